@@ -1,0 +1,166 @@
+package index
+
+import (
+	"sort"
+
+	"github.com/hushdex/hushdex/internal/codec"
+)
+
+// A Position is a place in the catalog's log. Positions rise, with gaps between changes.
+type Position uint64
+
+// A Generation numbers one life of a context, from 1, in log order. A removed
+// generation never returns.
+type Generation uint64
+
+// A ProviderNumber stands for a provider on the read side, from 1, in log
+// order. A provider that is reset gets a new one.
+type ProviderNumber uint32
+
+// A Context is the sealed record of one generation.
+type Context struct {
+	Generation Generation
+	Provider   ProviderNumber
+	// Alias is a second name for the record, or empty. Format ipni puts its
+	// metadata key here. It is fixed for a generation, and unique among live ones.
+	Alias  []byte
+	Sealed []byte
+}
+
+// A Provider is the sealed record of one provider.
+type Provider struct {
+	Number ProviderNumber
+	// Hidden keeps the provider's entries stored but out of every answer.
+	Hidden bool
+	Sealed []byte
+}
+
+// MaxValueSize bounds a sealed value. Format ipni needs 16 bytes, a peer ID and a context ID.
+const MaxValueSize = 255
+
+// A Run is entries of one generation in strictly rising key order. Each is a
+// key followed by a sealed value of ValueSize bytes. A key and a generation
+// fix the value, so twins are identical.
+type Run struct {
+	Generation Generation
+	ValueSize  uint8
+	Data       []byte
+}
+
+// Stride returns the size of one entry.
+func (r Run) Stride() int { return KeySize + int(r.ValueSize) }
+
+// Len returns the number of entries.
+func (r Run) Len() int { return len(r.Data) / r.Stride() }
+
+// Entry returns entry i: its key, then its value.
+func (r Run) Entry(i int) []byte { return r.Data[i*r.Stride() : (i+1)*r.Stride()] }
+
+// Key returns the key of entry i.
+func (r Run) Key(i int) Key { return Key(r.Data[i*r.Stride():]) }
+
+// Value returns the sealed value of entry i.
+func (r Run) Value(i int) []byte { return r.Entry(i)[KeySize:] }
+
+// Search returns the index of the first entry whose key is k or later.
+func (r Run) Search(k Key) int {
+	return sort.Search(r.Len(), func(i int) bool { return r.Key(i).Compare(k) >= 0 })
+}
+
+// Slice returns the entries inside s, sharing r's memory.
+func (r Run) Slice(s Span) Run {
+	from := sort.Search(r.Len(), func(i int) bool { return r.Key(i).Slot() >= s.First })
+	to := sort.Search(r.Len(), func(i int) bool { return r.Key(i).Slot() > s.Last })
+	r.Data = r.Data[from*r.Stride() : to*r.Stride()]
+	return r
+}
+
+// Sorted reports whether the keys strictly rise.
+func (r Run) Sorted() bool {
+	for i := 1; i < r.Len(); i++ {
+		if r.Key(i-1).Compare(r.Key(i)) >= 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// A Change is the net effect of one log record on the read side. It is atomic,
+// and its fields apply in the order in which they are declared. A record that is
+// listed replaces the one before it. Removing what is absent does nothing.
+type Change struct {
+	Position  Position
+	Providers []Provider
+	Contexts  []Context
+	Runs      []Run
+	// Removed generations lose their record and their entries.
+	Removed []Generation
+	// RemovedProviders lose their record and all their generations.
+	RemovedProviders []ProviderNumber
+	// Map, if set, replaces the shard map.
+	Map *Map
+}
+
+// Empty reports whether c changes nothing.
+func (c *Change) Empty() bool {
+	return len(c.Providers)+len(c.Contexts)+len(c.Runs)+len(c.Removed)+len(c.RemovedProviders) == 0 && c.Map == nil
+}
+
+// Append encodes c.
+func (c Change) Append(dst []byte) []byte {
+	dst = codec.AppendUint(dst, c.Position)
+	dst = codec.AppendList(dst, c.Providers, Provider.Append)
+	dst = codec.AppendList(dst, c.Contexts, Context.Append)
+	dst = codec.AppendList(dst, c.Runs, Run.Append)
+	dst = codec.AppendUints(dst, c.Removed)
+	dst = codec.AppendUints(dst, c.RemovedProviders)
+	return AppendOptionalMap(dst, c.Map)
+}
+
+// ReadChange decodes a Change that aliases the reader's buffer.
+func ReadChange(r *codec.Reader) Change {
+	return Change{
+		Position:         codec.Uint[Position](r),
+		Providers:        codec.List(r, ReadProvider),
+		Contexts:         codec.List(r, ReadContext),
+		Runs:             codec.List(r, ReadRun),
+		Removed:          codec.List(r, codec.Uint[Generation]),
+		RemovedProviders: codec.List(r, codec.Uint[ProviderNumber]),
+		Map:              ReadOptionalMap(r),
+	}
+}
+
+// Append encodes p.
+func (p Provider) Append(dst []byte) []byte {
+	return codec.AppendBytes(codec.AppendBool(codec.AppendUint(dst, p.Number), p.Hidden), p.Sealed)
+}
+
+// ReadProvider decodes a Provider.
+func ReadProvider(r *codec.Reader) Provider {
+	return Provider{codec.Uint[ProviderNumber](r), r.Bool(), r.Bytes()}
+}
+
+// Append encodes c.
+func (c Context) Append(dst []byte) []byte {
+	dst = codec.AppendUint(codec.AppendUint(dst, c.Generation), c.Provider)
+	return codec.AppendBytes(codec.AppendBytes(dst, c.Alias), c.Sealed)
+}
+
+// ReadContext decodes a Context.
+func ReadContext(r *codec.Reader) Context {
+	return Context{codec.Uint[Generation](r), codec.Uint[ProviderNumber](r), r.Bytes(), r.Bytes()}
+}
+
+// Append encodes r.
+func (r Run) Append(dst []byte) []byte {
+	return codec.AppendBytes(codec.AppendUint(codec.AppendUint(dst, r.Generation), r.ValueSize), r.Data)
+}
+
+// ReadRun decodes a Run. It checks the run's size but not its order.
+func ReadRun(r *codec.Reader) Run {
+	run := Run{codec.Uint[Generation](r), codec.Uint[uint8](r), r.Bytes()}
+	if len(run.Data)%run.Stride() != 0 {
+		r.Fail()
+	}
+	return run
+}

@@ -1,0 +1,159 @@
+package index
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/hushdex/hushdex/internal/codec"
+)
+
+// A GroupID numbers a group, from 1. Numbers are not reused.
+type GroupID uint32
+
+// A Node is one read-side process.
+type Node struct {
+	Name string `json:"name"`
+	Zone string `json:"zone,omitempty"`
+	// Mesh is the host:port on which other processes of the cluster reach it.
+	Mesh string `json:"mesh"`
+	// URL is where readers reach it.
+	URL string `json:"url"`
+}
+
+// A Group is the replicas of some shards.
+type Group struct {
+	ID    GroupID `json:"id"`
+	Nodes []Node  `json:"nodes"`
+}
+
+// Majority returns how many of the group's nodes are more than half.
+func (g Group) Majority() int { return len(g.Nodes)/2 + 1 }
+
+// A Shard is a span of slots and the group that answers for it.
+type Shard struct {
+	Span
+	Owner GroupID `json:"owner"`
+	// Heir is the group that is copying the shard to take it over, or 0.
+	Heir GroupID `json:"heir,omitempty"`
+}
+
+// A Map says which nodes hold which keys. It is never changed once shared.
+type Map struct {
+	// Version counts the cluster's maps, from 1.
+	Version uint64  `json:"version"`
+	Format  Format  `json:"format"`
+	Groups  []Group `json:"groups"` // by rising ID
+	Shards  []Shard `json:"shards"` // in order, covering every slot once
+}
+
+// Overlapping returns the shards that hold a part of s.
+func (m *Map) Overlapping(s Span) []Shard {
+	from := sort.Search(len(m.Shards), func(i int) bool { return m.Shards[i].Last >= s.First })
+	to := from + 1
+	for m.Shards[to-1].Last < s.Last {
+		to++
+	}
+	return m.Shards[from:to]
+}
+
+// Group returns the group with the given ID, or a group without nodes.
+func (m *Map) Group(id GroupID) Group {
+	i := sort.Search(len(m.Groups), func(i int) bool { return m.Groups[i].ID >= id })
+	if i == len(m.Groups) || m.Groups[i].ID != id {
+		return Group{}
+	}
+	return m.Groups[i]
+}
+
+// GroupOf returns the group of the named node, or 0.
+func (m *Map) GroupOf(name string) GroupID {
+	for _, g := range m.Groups {
+		if slices.ContainsFunc(g.Nodes, func(n Node) bool { return n.Name == name }) {
+			return g.ID
+		}
+	}
+	return 0
+}
+
+// Duties returns the slots that a group owns, and those that it owns or is heir to.
+func (m *Map) Duties(id GroupID) (owned, wanted Spans) {
+	if id == 0 {
+		return nil, nil
+	}
+	for _, s := range m.Shards {
+		if s.Owner == id {
+			owned = append(owned, s.Span)
+		} else if s.Heir == id {
+			wanted = append(wanted, s.Span)
+		}
+	}
+	return owned.With(), wanted.With(owned...)
+}
+
+// Append encodes n.
+func (n Node) Append(dst []byte) []byte {
+	for _, field := range [...]string{n.Name, n.Zone, n.Mesh, n.URL} {
+		dst = codec.AppendBytes(dst, field)
+	}
+	return dst
+}
+
+// ReadNode decodes a Node.
+func ReadNode(r *codec.Reader) Node { return Node{r.Text(), r.Text(), r.Text(), r.Text()} }
+
+// Append encodes m.
+func (m *Map) Append(dst []byte) []byte {
+	dst = codec.AppendBytes(codec.AppendUint(dst, m.Version), m.Format)
+	dst = codec.AppendList(dst, m.Groups, func(g Group, dst []byte) []byte {
+		return codec.AppendList(codec.AppendUint(dst, g.ID), g.Nodes, Node.Append)
+	})
+	return codec.AppendList(dst, m.Shards, func(s Shard, dst []byte) []byte {
+		return codec.AppendUint(codec.AppendUint(s.Append(dst), s.Owner), s.Heir)
+	})
+}
+
+// ReadMap decodes a Map, and fails the reader unless it is Valid.
+func ReadMap(r *codec.Reader) *Map {
+	m := &Map{
+		Version: r.Uint64(),
+		Format:  Format(r.Text()),
+		Groups: codec.List(r, func(r *codec.Reader) Group {
+			return Group{codec.Uint[GroupID](r), codec.List(r, ReadNode)}
+		}),
+		Shards: codec.List(r, func(r *codec.Reader) Shard {
+			return Shard{ReadSpan(r), codec.Uint[GroupID](r), codec.Uint[GroupID](r)}
+		}),
+	}
+	if !m.Valid() {
+		r.Fail()
+	}
+	return m
+}
+
+// Valid reports whether every slot has exactly one owner, with nodes.
+func (m *Map) Valid() bool {
+	next := 0
+	for _, s := range m.Shards {
+		if int(s.First) != next || s.Last < s.First || len(m.Group(s.Owner).Nodes) == 0 {
+			return false
+		}
+		next = int(s.Last) + 1
+	}
+	return next == Slots
+}
+
+// AppendOptionalMap encodes a map that may be nil.
+func AppendOptionalMap(dst []byte, m *Map) []byte {
+	if dst = codec.AppendBool(dst, m != nil); m != nil {
+		return m.Append(dst)
+	}
+	return dst
+}
+
+// ReadOptionalMap decodes what AppendOptionalMap wrote.
+func ReadOptionalMap(r *codec.Reader) *Map {
+	if r.Bool() {
+		return ReadMap(r)
+	}
+	return nil
+}

@@ -1,0 +1,138 @@
+package loop
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"math/rand/v2"
+	"sync"
+	"time"
+)
+
+// A Loop is the Env of a real process.
+type Loop struct {
+	// Network must be set before Run.
+	Network
+
+	start  time.Time
+	random *rand.Rand
+	events *fifo
+	queues map[Queue]*fifo // used only on the loop
+	jobs   sync.WaitGroup
+
+	life context.Context
+	end  context.CancelCauseFunc
+}
+
+// New returns a loop that is not yet running. Until Run, its creator may use it as if on the loop.
+func New() *Loop {
+	var seed [32]byte
+	cryptorand.Read(seed[:])
+	l := &Loop{
+		start:  time.Now(),
+		random: rand.New(rand.NewChaCha8(seed)),
+		events: newFifo(),
+		queues: map[Queue]*fifo{},
+	}
+	l.life, l.end = context.WithCancelCause(context.Background())
+	return l
+}
+
+// Run runs the loop until ctx ends, when it returns nil, or until Halt, when it
+// returns that error. It waits for the jobs that have begun and drops the rest.
+func (l *Loop) Run(ctx context.Context) error {
+	defer context.AfterFunc(ctx, func() { l.end(nil) })()
+	l.events.serve(l.life)
+	l.jobs.Wait()
+	if err := context.Cause(l.life); err != context.Canceled { //nolint:errorlint // a Halt may wrap a cancellation
+		return err
+	}
+	return nil
+}
+
+// Done is closed once nothing more will run on the loop.
+func (l *Loop) Done() <-chan struct{} { return l.life.Done() }
+
+// Deliver runs f on the loop and waits for it to start. A connection that
+// delivers its messages this way cannot fill the loop's memory.
+func (l *Loop) Deliver(f func()) {
+	started := make(chan struct{})
+	l.Post(func() {
+		close(started)
+		f()
+	})
+	select {
+	case <-started:
+	case <-l.life.Done():
+	}
+}
+
+// Now implements Env.
+func (l *Loop) Now() time.Duration { return time.Since(l.start) }
+
+// Post implements Env.
+func (l *Loop) Post(f func()) { l.events.push(f) }
+
+// After implements Env.
+func (l *Loop) After(d time.Duration, f func()) { time.AfterFunc(d, func() { l.Post(f) }) }
+
+// Rand implements Env.
+func (l *Loop) Rand() *rand.Rand { return l.random }
+
+// Halt implements Env.
+func (l *Loop) Halt(err error) { l.end(err) }
+
+// Work implements Env.
+func (l *Loop) Work(q Queue, work, done func()) {
+	jobs := l.queues[q]
+	if jobs == nil {
+		jobs = newFifo()
+		l.queues[q] = jobs
+		l.jobs.Go(func() { jobs.serve(l.life) })
+	}
+	jobs.push(func() {
+		work()
+		if done != nil {
+			l.Post(done)
+		}
+	})
+}
+
+// A fifo runs functions in order. Those who push to it bound its length.
+type fifo struct {
+	mu      sync.Mutex
+	waiting []func()
+	wake    chan struct{}
+}
+
+func newFifo() *fifo { return &fifo{wake: make(chan struct{}, 1)} }
+
+func (q *fifo) push(f func()) {
+	q.mu.Lock()
+	q.waiting = append(q.waiting, f)
+	q.mu.Unlock()
+	select {
+	case q.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (q *fifo) serve(ctx context.Context) {
+	var batch []func()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-q.wake:
+		}
+		q.mu.Lock()
+		batch, q.waiting = q.waiting, batch[:0]
+		q.mu.Unlock()
+		for i, f := range batch {
+			if ctx.Err() != nil {
+				return
+			}
+			batch[i] = nil
+			f()
+		}
+	}
+}

@@ -1,0 +1,116 @@
+// Package store defines how a node keeps the published index. A store holds
+// no versions and nothing unpublished: the node gives it a change only once
+// that change is published, and keeps its own log of what is not yet durable here.
+package store
+
+import (
+	"fmt"
+
+	"github.com/hushdex/hushdex/internal/index"
+)
+
+// State is what a store saves atomically with the data that it describes.
+type State struct {
+	Position index.Position
+	// Note is the node's own bookkeeping, opaque here. It is empty in a new store.
+	Note []byte
+}
+
+// An Update is applied atomically: first Reset, then Drop, then Changes in order.
+type Update struct {
+	// Reset forgets all entries and records.
+	Reset bool
+	// Drop forgets the entries in these slots, readable or not.
+	Drop index.Spans
+	// Changes never hold the twin of an entry that is stored or that comes
+	// earlier in the update. Their Map and Position are not the store's concern.
+	// A context whose provider has no record, and a run whose generation has
+	// none, are ignored. The store copies what it keeps.
+	Changes []index.Change
+	State   State
+}
+
+// A Store is one node's entries and records. Apply and Flush are called by one
+// goroutine, Maintain and Scrub by one each, and View and Stats by any. A store's
+// results depend only on those calls: it starts no work by itself that shows.
+//
+// After a crash a store opens exactly as some Apply left it, no earlier than the
+// one that Durable described.
+type Store interface {
+	// Apply makes u visible to later views. An error, such as a full disk,
+	// leaves the store as it was, and the call can be repeated.
+	Apply(u Update) error
+	// Flush makes every Apply so far durable.
+	Flush() error
+	// Durable returns the position that is sure to survive a crash.
+	Durable() index.Position
+	// View returns the state after the last Apply. It is cheap and never waits for a disk.
+	View() View
+	// Maintain does one small piece of merging or reclaiming, and reports whether
+	// more is due. The caller sets the pace. With idle set, the store also does
+	// work that it would put off while changes keep coming.
+	Maintain(idle bool) (more bool, err error)
+	// Scrub verifies the next piece of what is on disk, going round for ever, and returns its size.
+	Scrub() (bytes int64, err error)
+	Stats() Stats
+	// Close releases the store without flushing it. All views must have been released.
+	Close() error
+}
+
+// A View is an unchanging state, safe for concurrent use. What it returns is
+// valid until Release and must not be modified.
+type View interface {
+	State() State
+	// Scan replaces buf.Matches with the entries in r whose generation is live, by
+	// key and then generation. It stops early, at the end of a key, once it has
+	// maxKeys distinct keys, and then reports whether r may hold more.
+	Scan(r index.Range, maxKeys int, buf *Buffer) (more bool, err error)
+	// Sift returns run without the entries whose twin is stored. It leaves run's memory alone.
+	Sift(run index.Run) (index.Run, error)
+	// Alias returns the live context that has this alias.
+	Alias(alias []byte) (c index.Context, found bool, err error)
+	// Contexts returns up to limit live contexts that follow a generation, in order.
+	// It returns fewer only at the end.
+	Contexts(after index.Generation, limit int) ([]index.Context, error)
+	// Provider returns a provider's record, from memory. Every live context has one.
+	Provider(n index.ProviderNumber) (p index.Provider, found bool)
+	// Providers returns every provider's record, in order.
+	Providers() []index.Provider
+	// Retain returns the view with one more Release owed.
+	Retain() View
+	Release()
+}
+
+// A Match is an entry joined with its context's record.
+type Match struct {
+	Key        index.Key
+	Provider   index.ProviderNumber
+	Generation index.Generation
+	Value      []byte
+	Context    []byte // the context's sealed record
+}
+
+// A Buffer is reusable memory for scans. Matches are valid until its next use or the view's Release.
+type Buffer struct {
+	Matches []Match
+	// Scratch is the store's to use.
+	Scratch []byte
+}
+
+// Stats describes a store for operators.
+type Stats struct {
+	Entries   int64 // an estimate, which counts removed entries until they are reclaimed
+	Contexts  int64
+	DiskBytes int64
+}
+
+// CorruptError reports stored bytes that failed their checksum. Opening a store
+// and every method can return it. The node repairs the damage from its group.
+type CorruptError struct {
+	// Entries holds the slots whose entries are lost; dropping them clears the fault.
+	// If it is empty, records or the store's own structure are lost, and only a new store helps.
+	Entries index.Spans
+	File    string
+}
+
+func (e *CorruptError) Error() string { return fmt.Sprintf("store file %s is corrupt", e.File) }
