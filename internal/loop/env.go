@@ -34,6 +34,15 @@ const (
 	Admin   Role = "admin"
 )
 
+// The first byte of a payload names the protocol that it belongs to.
+const (
+	ConsensusProtocol byte = 1 + iota // between catalog members
+	FollowProtocol                    // between nodes and the catalog, and between nodes for repair
+	CatalogProtocol                   // from workers and operators to the catalog
+	ForwardProtocol                   // lookups between nodes
+	WorkerProtocol                    // between workers
+)
+
 // MaxMessageSize bounds a message's payload.
 const MaxMessageSize = 32 << 20
 
