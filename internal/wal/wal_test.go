@@ -1,0 +1,129 @@
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+const testDir = "data/log"
+
+type record struct {
+	at   Location
+	data []byte
+}
+
+func open(t *testing.T, fs vfs.FS) (*Log, []record) {
+	t.Helper()
+	var found []record
+	l, err := Open(fs, testDir, 300, func(at Location, data []byte) error {
+		found = append(found, record{at, data})
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return l, found
+}
+
+func same(a, b []record) bool {
+	return slices.EqualFunc(a, b, func(a, b record) bool { return a.at == b.at && bytes.Equal(a.data, b.data) })
+}
+
+func appendRandom(l *Log, random *rand.Rand) ([]record, error) {
+	batch := make([][]byte, 1+random.IntN(3))
+	for i := range batch {
+		batch[i] = bytes.Repeat([]byte{byte(random.Uint32())}, random.IntN(90))
+	}
+	locations, err := l.Append(batch...)
+	var added []record
+	for i, at := range locations {
+		added = append(added, record{at, batch[i]})
+	}
+	return added, err
+}
+
+func TestKeepsExactlyWhatWasAppended(t *testing.T) {
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		disk, failing := vfs.NewCrashableMem(), false
+		faults := errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if failing && op.Kind != errorfs.OpRemove && random.IntN(3) == 0 {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		l, want := open(t, errorfs.Wrap(disk, faults))
+		for range 60 {
+			failing = true
+			added, err := appendRandom(l, random)
+			failing = false
+			want = append(want, added...)
+			switch choice := random.IntN(10); {
+			case err != nil:
+			case choice == 0:
+				first, keep := want[0], want[random.IntN(len(want))].at.Segment+1
+				if err := l.TrimBefore(keep); err != nil {
+					t.Fatal(err)
+				}
+				want = slices.DeleteFunc(want, func(r record) bool { return r.at.Segment < keep })
+				if _, err := l.Read(first.at); !errors.Is(err, ErrTrimmed) {
+					t.Fatalf("seed %d: a trimmed record reads as %v", seed, err)
+				}
+			case choice == 1:
+				disk = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100 * random.IntN(2), RNG: random})
+				var got []record
+				if l, got = open(t, errorfs.Wrap(disk, faults)); !same(got, want) || l.Damaged() {
+					t.Fatalf("seed %d: %d records after a crash, want %d; damaged %v", seed, len(got), len(want), l.Damaged())
+				}
+			}
+			for _, r := range want {
+				if data, err := l.Read(r.at); err != nil || !bytes.Equal(data, r.data) {
+					t.Fatalf("seed %d: record %v: %v", seed, r.at, err)
+				}
+			}
+		}
+		if err := l.TrimBefore(math.MaxUint64); err != nil || l.Size() != 0 {
+			t.Fatalf("seed %d: an emptied log has %d bytes: %v", seed, l.Size(), err)
+		}
+	}
+}
+
+func FuzzDamage(f *testing.F) {
+	for i := range uint16(100) {
+		f.Add(uint8(i), i*7, []byte{1 << (i % 8)})
+	}
+	f.Fuzz(func(t *testing.T, pick uint8, offset uint16, mask []byte) {
+		disk, random := vfs.NewMem(), rand.New(rand.NewPCG(1, 2))
+		l, want := open(t, disk)
+		for range 20 {
+			added, _ := appendRandom(l, random)
+			want = append(want, added...)
+		}
+		file, _ := disk.UnsafeGetFileDataBuffer(l.path(want[int(pick)%len(want)].at.Segment))
+		before := slices.Clone(file)
+		for i, bits := range mask {
+			file[(int(offset)+i)%len(file)] ^= bits
+		}
+		for _, r := range want {
+			if data, err := l.Read(r.at); !errors.Is(err, ErrCorrupt) && !bytes.Equal(data, r.data) {
+				t.Fatalf("a damaged record was served: %v", err)
+			}
+		}
+		l, got := open(t, disk)
+		if !same(got, want[:len(got)]) || l.Damaged() == bytes.Equal(before, file) {
+			t.Fatalf("%d of %d records, damaged %v", len(got), len(want), l.Damaged())
+		}
+		added, _ := appendRandom(l, random)
+		if l, again := open(t, disk); !same(again, append(got, added...)) || l.Damaged() {
+			t.Fatal("what was cut off came back")
+		}
+	})
+}
