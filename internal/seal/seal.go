@@ -1,0 +1,132 @@
+// Package seal is the only code that turns plaintext into sealed bytes and back.
+//
+// A content hash opens an entry's value, which is its context's secret. That
+// opens the context's record, which holds the secret of the provider's record.
+// Sealing is deterministic: the same plaintext always gives the same bytes.
+package seal
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/codec"
+	"github.com/hushdex/hushdex/internal/envelope"
+	"github.com/hushdex/hushdex/internal/index"
+)
+
+const (
+	secretSize = 16
+	tagSize    = 16
+)
+
+// A Sealer seals the entries and records of one cluster. It is cheap to make, and safe for concurrent use.
+type Sealer struct {
+	format index.Format
+	secret [32]byte
+}
+
+// New returns the Sealer of a cluster, given its format and sealing secret.
+func New(format index.Format, secret [32]byte) Sealer { return Sealer{format, secret} }
+
+// An EntrySealer seals the entries of one context. It is safe for concurrent use.
+type EntrySealer struct {
+	format index.Format
+	nonce  []byte
+	secret ContextSecret
+}
+
+// Entries returns the sealer of one context's entries. It fails if the two IDs are too long for a value.
+func (s Sealer) Entries(provider peer.ID, contextID []byte) (EntrySealer, error) {
+	e := s.entries(provider, contextID)
+	if s.format == index.IPNI && len(e.secret)+tagSize > index.MaxValueSize {
+		return EntrySealer{}, fmt.Errorf("provider ID and context ID take %d bytes, and the limit is %d",
+			len(e.secret), index.MaxValueSize-tagSize)
+	}
+	return e, nil
+}
+
+func (s Sealer) entries(provider peer.ID, contextID []byte) EntrySealer {
+	// An entry's key depends only on the content hash. A nonce that left the
+	// provider out would repeat under one key whenever two share a context ID.
+	e := EntrySealer{format: s.format, nonce: s.derive("entry nonce", []byte(provider), contextID)[:envelope.NonceSize]}
+	if s.format == index.IPNI {
+		e.secret = valueKey(provider, contextID)
+	} else {
+		e.secret = s.derive("context secret", []byte(provider), contextID)[:secretSize]
+	}
+	return e
+}
+
+// ValueSize returns the size of each of the context's values.
+func (e EntrySealer) ValueSize() uint8 {
+	if e.format == index.IPNI {
+		return uint8(len(e.secret) + tagSize)
+	}
+	return secretSize
+}
+
+// Append appends the entry for h as an index.Run holds it: the key, then the
+// value. In format compact it does not allocate.
+func (e EntrySealer) Append(dst []byte, h ContentHash) []byte {
+	key := h.Second().Key()
+	dst = append(dst, key[:]...)
+	if e.format == index.IPNI {
+		return cipherFor(h).Seal(dst, e.nonce, e.secret, nil)
+	}
+	return appendMasked(dst, h, e.nonce, e.secret)
+}
+
+// Alias returns a context's index.Context.Alias: the metadata key in format ipni, and otherwise nil.
+func (s Sealer) Alias(provider peer.ID, contextID []byte) []byte {
+	if s.format != index.IPNI {
+		return nil
+	}
+	alias := sha256.Sum256(valueKey(provider, contextID))
+	return alias[:]
+}
+
+// Context returns the sealed record of one of a provider's contexts.
+func (s Sealer) Context(provider peer.ID, c Context) []byte {
+	e := s.entries(provider, c.ID)
+	outside := envelope.Context{EntryNonce: e.nonce}
+	if s.format == index.IPNI {
+		outside.Metadata = s.appendBox(nil, e.secret, c.Metadata)
+	}
+	return s.appendBox(outside.Append(nil), e.secret, c.append(s.providerSecret(provider)))
+}
+
+// Provider returns a provider's sealed record.
+func (s Sealer) Provider(p Provider) []byte {
+	return s.appendBox([]byte{envelope.Version}, s.providerSecret(p.ID), p.append(nil))
+}
+
+func (s Sealer) providerSecret(provider peer.ID) ProviderSecret {
+	return s.derive("provider secret", []byte(provider))[:secretSize]
+}
+
+// appendBox appends a nonce, the ciphertext and a tag that also covers header.
+// The nonce repeats only when the secret, the header and the plaintext all do.
+func (s Sealer) appendBox(header, secret, plaintext []byte) []byte {
+	nonce := s.derive("record nonce", secret, header, plaintext)[:envelope.NonceSize]
+	return cipherFor(secret).Seal(slices.Concat(header, nonce), nonce, plaintext, header)
+}
+
+// derive returns a keyed hash of a purpose and its inputs, each after its length.
+func (s Sealer) derive(purpose string, inputs ...[]byte) []byte {
+	message := codec.AppendBytes(nil, purpose)
+	for _, input := range inputs {
+		message = codec.AppendBytes(message, input)
+	}
+	mac := hmac.New(sha256.New, s.secret[:])
+	mac.Write(message)
+	return mac.Sum(nil)
+}
+
+// valueKey is IPNI's name for a context. A peer ID states its own length, so no two contexts share one.
+func valueKey(provider peer.ID, contextID []byte) []byte {
+	return append([]byte(provider), contextID...)
+}
