@@ -1,0 +1,9 @@
+package pebblestore
+
+import (
+	"testing"
+
+	"github.com/hushdex/hushdex/internal/read/store/storetest"
+)
+
+func TestConformance(t *testing.T) { storetest.Run(t, Open) }
