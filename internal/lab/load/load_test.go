@@ -1,0 +1,137 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// simulate runs a plan on a simulated clock. answer gets the number of the lookup and the time.
+func simulate(t *testing.T, plan Plan, answer func(ctx context.Context, n int64, at time.Duration) error) (r *Result) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		var sent atomic.Int64
+		start := time.Now()
+		r = Run(t.Context(), plan, func() Lookup {
+			return func(ctx context.Context) error { return answer(ctx, sent.Add(1), time.Since(start)) }
+		})
+	})
+	return r
+}
+
+func TestHeld(t *testing.T) {
+	every := func(k int64, err error, delay time.Duration) func(context.Context, int64, time.Duration) error {
+		return func(_ context.Context, n int64, _ time.Duration) error {
+			if n%k != 0 {
+				return nil
+			}
+			time.Sleep(delay)
+			return err
+		}
+	}
+	for name, c := range map[string]struct {
+		answer       func(context.Context, int64, time.Duration) error
+		acknowledged float64
+		reason       string // empty if held
+	}{
+		"all just in time":   {every(1, nil, Limit-2*time.Millisecond), 0.95, ""},
+		"all just too slow":  {every(1, nil, Limit), 1, "only 0.00%"},
+		"few slow":           {every(125, nil, time.Second), 1, ""},
+		"many slow":          {every(80, nil, time.Second), 1, "only 98.7"},
+		"few refused":        {every(1000, ErrRefused, 0), 1, ""},
+		"many refused":       {every(500, ErrRefused, 0), 1, "got no answer"},
+		"many failed":        {every(500, errors.New("reset"), 0), 1, "reset"},
+		"one wrong":          {every(30_000, fmt.Errorf("%w: revived", ErrWrong), 0), 1, "revived"},
+		"ingestion lags":     {every(1, nil, 0), 0.94, "acknowledged"},
+		"one window stalled": {stall(15*time.Second, 200*time.Millisecond), 1, "from second 10"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := simulate(t, Plan{1000, 30 * time.Second}, c.answer)
+			if r.Total.Offered != 30_000 || len(r.Seconds) != 30 || len(r.Windows) != 3 {
+				t.Fatalf("%d lookups in %d seconds and %d windows", r.Total.Offered, len(r.Seconds), len(r.Windows))
+			}
+			err := r.Held(c.acknowledged)
+			if (err == nil) != (c.reason == "") || err != nil && !strings.Contains(err.Error(), c.reason) {
+				t.Errorf("Held = %v, want %q", err, c.reason)
+			}
+		})
+	}
+}
+
+// stall is a server that answers nothing for a while. A closed loop would see one slow lookup.
+func stall(from, length time.Duration) func(context.Context, int64, time.Duration) error {
+	return func(_ context.Context, _ int64, at time.Duration) error {
+		if at >= from {
+			time.Sleep(from + length - at)
+		}
+		return nil
+	}
+}
+
+func TestStallDelaysEveryLookupScheduledInIt(t *testing.T) {
+	r := simulate(t, Plan{1000, 3 * time.Second}, stall(time.Second, 500*time.Millisecond))
+	if got := r.Seconds[1].Slow; got < 459 || got > 462 {
+		t.Errorf("%d slow lookups, want the 460 scheduled over %v before the stall ended", got, Limit)
+	}
+	if p99 := WorstP99(r.Seconds); p99 < 489*time.Millisecond || p99 > 510*time.Millisecond {
+		t.Errorf("worst p99 %v, want about 490ms", p99)
+	}
+}
+
+func TestSilentServerIsCountedInFull(t *testing.T) {
+	r := simulate(t, Plan{2000, 2 * time.Second}, func(ctx context.Context, _ int64, _ time.Duration) error {
+		<-ctx.Done()
+		return ctx.Err()
+	})
+	if w := r.Total; w.Offered != 4000 || w.Failed == 0 || w.Unsent == 0 || w.Unanswered() != 4000 || w.Percentile(50) != Never {
+		t.Errorf("offered %d, failed %d, unsent %d, p50 %v", w.Offered, w.Failed, w.Unsent, w.Percentile(50))
+	}
+}
+
+func TestStoppingFailsNoLookup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 2500*time.Millisecond)
+		defer cancel()
+		r := Run(ctx, Plan{1000, time.Hour}, func() Lookup {
+			return func(ctx context.Context) error { time.Sleep(10 * time.Millisecond); return ctx.Err() }
+		})
+		if err := r.Held(1); err != nil || len(r.Seconds) != 3 || r.Total.Offered < 2500 || r.Total.Offered > 2501 {
+			t.Errorf("%d lookups in %d seconds: %v", r.Total.Offered, len(r.Seconds), err)
+		}
+	})
+}
+
+func TestBucketsBoundLatencyFromAbove(t *testing.T) {
+	for d := time.Duration(0); d < 2*time.Minute; d += d/50 + time.Microsecond {
+		if end := bucketEnd(bucketOf(d)); end <= d || end > d+d/32+time.Microsecond {
+			t.Fatalf("%v falls in a bucket that ends at %v", d, end)
+		}
+	}
+}
+
+func TestSearchReturnsOnlyAConfirmedRate(t *testing.T) {
+	s := Search{From: 10_000, Probe: time.Second, Confirm: time.Minute, Precision: 0.05}
+	for _, c := range []struct{ briefly, forLong, atLeast float64 }{
+		{1e6, 1e6, 0.95e6}, {700, 700, 665}, {50_000, 40_000, 35_000}, {0, 0, 0}, {50_000, 0, 0},
+	} {
+		got, err := s.Highest(t.Context(), func(_ context.Context, p Plan) (bool, error) {
+			return p.Rate <= c.forLong || p.Rate <= c.briefly && p.Duration == s.Probe, nil
+		})
+		if got < c.atLeast || got > c.forLong || errors.Is(err, ErrNothingHeld) != (c.forLong == 0) {
+			t.Errorf("%+v: found %.0f, %v", c, got, err)
+		}
+	}
+}
+
+// BenchmarkDriver reports what the driver alone costs and delays at two million lookups a second.
+func BenchmarkDriver(b *testing.B) {
+	for b.Loop() {
+		r := Run(b.Context(), Plan{2e6, time.Second}, func() Lookup { return func(context.Context) error { return nil } })
+		b.ReportMetric(Milliseconds(r.Total.Percentile(99)), "p99-ms")
+	}
+}

@@ -1,0 +1,165 @@
+package load
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// Limit is the latency that 99% of lookups must stay under.
+	Limit = 40 * time.Millisecond
+	// Never is the latency of a lookup that got no answer.
+	Never = time.Duration(math.MaxInt64)
+
+	windowSeconds   = 10
+	maxUnanswered   = 0.001
+	minAcknowledged = 0.95
+)
+
+// A Window counts the lookups that were scheduled in some stretch of a run.
+type Window struct {
+	Offered int64
+	Timely  int64 // correct within Limit
+	Slow    int64 // correct, but later
+	Refused int64 // explicitly
+	Failed  int64 // without an answer or an explicit refusal
+	Wrong   int64
+	Unsent  int64 // never sent, because too many were in flight
+	Late    int64 // sent, but only once Limit had passed
+
+	latencies [buckets]int64
+}
+
+func (w *Window) add(t *tally) {
+	for o, count := range [outcomes]*int64{
+		timely: &w.Timely, slow: &w.Slow, refused: &w.Refused, failed: &w.Failed, wrong: &w.Wrong, unsent: &w.Unsent,
+	} {
+		n := int64(t.outcomes[o].Load())
+		*count += n
+		w.Offered += n
+	}
+	w.Late += int64(t.late.Load())
+	for b := range t.latencies {
+		w.latencies[b] += int64(t.latencies[b].Load())
+	}
+}
+
+// Unanswered returns how many lookups were refused, failed or were never sent.
+func (w *Window) Unanswered() int64 { return w.Refused + w.Failed + w.Unsent }
+
+// Percentile returns the latency that p percent of the offered lookups stayed
+// under. An unanswered lookup counts as Never.
+func (w *Window) Percentile(p float64) time.Duration {
+	if w.Offered == 0 {
+		return 0
+	}
+	left := int64(math.Ceil(float64(w.Offered) * p / 100))
+	for b, n := range w.latencies {
+		if left -= n; left <= 0 {
+			return bucketEnd(b)
+		}
+	}
+	return Never
+}
+
+// Milliseconds returns a latency for a report. Never is the longest that a histogram holds.
+func Milliseconds(d time.Duration) float64 {
+	return float64(min(d, bucketEnd(buckets-1)).Microseconds()) / 1000
+}
+
+// A Result is what happened in one run.
+type Result struct {
+	Rate    float64
+	Start   time.Time
+	Elapsed time.Duration // over which lookups were offered
+	Total   Window
+	// Seconds has a window for each second, and Windows one for each ten.
+	Seconds, Windows []Window
+	// The first error of each kind that some lane saw, or nil.
+	FirstWrong, FirstRefusal, FirstFailure error
+}
+
+func collect(plan Plan, start time.Time, lanes []*lane) *Result {
+	r := &Result{Rate: plan.Rate, Start: start}
+	for _, l := range lanes {
+		r.Elapsed = max(r.Elapsed, l.offered)
+	}
+	seconds := int((r.Elapsed + time.Second - 1) / time.Second)
+	r.Seconds = make([]Window, seconds)
+	r.Windows = make([]Window, (seconds+windowSeconds-1)/windowSeconds)
+	for _, l := range lanes {
+		for s := range seconds {
+			r.Total.add(&l.seconds[s])
+			r.Seconds[s].add(&l.seconds[s])
+			r.Windows[s/windowSeconds].add(&l.seconds[s])
+		}
+		r.FirstWrong = cmp.Or(r.FirstWrong, l.notes[wrong].first)
+		r.FirstRefusal = cmp.Or(r.FirstRefusal, l.notes[refused].first)
+		r.FirstFailure = cmp.Or(r.FirstFailure, l.notes[failed].first)
+	}
+	return r
+}
+
+// WorstP99 returns the highest 99th percentile among windows.
+func WorstP99(windows []Window) time.Duration {
+	var worst time.Duration
+	for i := range windows {
+		worst = max(worst, windows[i].Percentile(99))
+	}
+	return worst
+}
+
+// Held returns nil if the rate was held, and otherwise the first reason why not.
+// acknowledged is the share of the hashes offered for ingestion during the run
+// that the index acknowledged, or 1 if none were offered.
+//
+// A rate is held when no answer is wrong, the generator kept up, p99 is under Limit
+// in every 10-second window with unanswered lookups counted as too slow, at most
+// 0.1% are unanswered, and at least 95% of the hashes were acknowledged.
+func (r *Result) Held(acknowledged float64) error {
+	if r.Total.Wrong > 0 {
+		return fmt.Errorf("%d answers were wrong, such as: %w", r.Total.Wrong, r.FirstWrong)
+	}
+	if r.Total.Offered == 0 {
+		return fmt.Errorf("no lookup was offered in %v", r.Elapsed)
+	}
+	if slices.ContainsFunc(r.Windows, func(w Window) bool { return w.Late*100 > w.Offered }) {
+		return fmt.Errorf("the generator fell behind: %d lookups were sent over %v late", r.Total.Late, Limit)
+	}
+	for i := range r.Windows {
+		if w := &r.Windows[i]; w.Timely*100 < w.Offered*99 {
+			return fmt.Errorf("only %.2f%% were answered within %v from second %d on",
+				100*float64(w.Timely)/float64(w.Offered), Limit, i*windowSeconds)
+		}
+	}
+	if r.Total.Unsent > 0 {
+		return fmt.Errorf("the generator fell behind: %d lookups were never sent", r.Total.Unsent)
+	}
+	if n := r.Total.Unanswered(); float64(n) > maxUnanswered*float64(r.Total.Offered) {
+		return fmt.Errorf("%d of %d lookups got no answer, such as: %w", n, r.Total.Offered, cmp.Or(r.FirstRefusal, r.FirstFailure))
+	}
+	if acknowledged < minAcknowledged {
+		return fmt.Errorf("only %.1f%% of the offered hashes were acknowledged", 100*acknowledged)
+	}
+	return nil
+}
+
+// MarshalJSON gives the counts and the percentiles of a run.
+func (r *Result) MarshalJSON() ([]byte, error) {
+	bySecond := make([]float64, len(r.Seconds))
+	for s := range r.Seconds {
+		bySecond[s] = Milliseconds(r.Seconds[s].Percentile(99))
+	}
+	t := &r.Total
+	return json.Marshal(map[string]any{
+		"rate": math.Round(r.Rate), "seconds": r.Elapsed.Seconds(),
+		"offered": t.Offered, "timely": t.Timely, "slow": t.Slow, "refused": t.Refused,
+		"failed": t.Failed, "wrong": t.Wrong, "unsent": t.Unsent, "late": t.Late,
+		"p50_ms": Milliseconds(t.Percentile(50)), "p99_ms": Milliseconds(t.Percentile(99)),
+		"worst_window_p99_ms": Milliseconds(WorstP99(r.Windows)), "p99_ms_by_second": bySecond,
+	})
+}
