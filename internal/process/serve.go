@@ -1,0 +1,132 @@
+package process
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/errgroup"
+)
+
+// stopTimeout bounds draining, and then finishing the requests under way.
+const stopTimeout = 5 * time.Second
+
+// A Service is what one role adds to a process. Any field may be nil.
+type Service struct {
+	// Handler answers on the public listener, except for /health, /ready and /metrics.
+	Handler http.Handler
+	// Ready says why the process cannot do its job now, or returns nil. Any goroutine may call it.
+	Ready func() error
+	// Work runs beside the loop until its context ends. An error stops the process.
+	Work func(context.Context) error
+	// Drain runs first when the process is told to stop, while everything else still works.
+	Drain func(context.Context)
+}
+
+// Serve runs the process until ctx ends or something fails. It stops in this
+// order: Drain, the public listener, Work, the loop, the mesh.
+func (p *Process) Serve(ctx context.Context, s Service) error {
+	// Only a failure ends alive, so that Drain can tell one from being told to stop.
+	return p.Run(context.WithoutCancel(ctx), func(alive context.Context) error {
+		p.mesh.Listen(p.peers)
+		tasks, alive := errgroup.WithContext(alive)
+		working, stopWork := context.WithCancel(alive)
+		if s.Work != nil {
+			tasks.Go(func() error {
+				if err := s.Work(working); working.Err() == nil {
+					return err
+				}
+				return nil
+			})
+		}
+		public := NewHTTPServer(p.routes(ctx, s), p.Log)
+		tasks.Go(func() error { return serveHTTP(public, p.public) })
+		if p.profiles != nil {
+			profiles := NewHTTPServer(profileRoutes(), p.Log)
+			context.AfterFunc(working, func() { profiles.Close() })
+			tasks.Go(func() error { return serveHTTP(profiles, p.profiles) })
+		}
+
+		select {
+		case <-alive.Done():
+		case <-ctx.Done():
+			p.Log.Info("stopping")
+			if s.Drain != nil {
+				draining, cancel := context.WithTimeout(alive, stopTimeout)
+				s.Drain(draining)
+				cancel()
+			}
+		}
+		finishing, cancel := context.WithTimeout(alive, stopTimeout)
+		defer cancel()
+		if public.Shutdown(finishing) != nil {
+			public.Close()
+		}
+		stopWork()
+		return tasks.Wait()
+	})
+}
+
+// NewHTTPServer returns a server with limits fit for a public listener. It logs no request.
+func NewHTTPServer(handler http.Handler, log *slog.Logger) *http.Server {
+	return &http.Server{
+		Handler:           handler,
+		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       30 * time.Second,
+		WriteTimeout:      time.Minute,
+		IdleTimeout:       2 * time.Minute,
+		MaxHeaderBytes:    16 << 10,
+		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
+	}
+}
+
+func serveHTTP(server *http.Server, listener net.Listener) error {
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// routes adds the operator's paths to a service's own. The process is not ready once ctx ends.
+func (p *Process) routes(ctx context.Context, s Service) http.Handler {
+	metrics := promhttp.HandlerFor(p.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 4})
+	if s.Handler == nil {
+		s.Handler = http.NotFoundHandler()
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case "/health":
+			fmt.Fprintln(w, "ok")
+		case "/ready":
+			var err error
+			if ctx.Err() != nil {
+				err = errors.New("stopping")
+			} else if s.Ready != nil {
+				err = s.Ready()
+			}
+			if err != nil {
+				http.Error(w, err.Error(), http.StatusServiceUnavailable)
+				return
+			}
+			fmt.Fprintln(w, "ready")
+		case "/metrics":
+			metrics.ServeHTTP(w, r)
+		default:
+			s.Handler.ServeHTTP(w, r)
+		}
+	})
+}
+
+func profileRoutes() http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	return mux
+}
