@@ -1,0 +1,117 @@
+package publisher
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"iter"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/ipni/go-libipni/maurl"
+	"github.com/multiformats/go-multiaddr"
+)
+
+const (
+	// maxCandidates bounds a client's addresses, and so the requests that one fetch can start.
+	maxCandidates = 12
+	// maxOffered leaves room, after any one announce, for addresses known before it.
+	maxOffered = 8
+	// adPath is both the usual path of a chain and the name of its protocol.
+	adPath = "/ipni/v1/ad"
+)
+
+// shortlist returns the addresses most worth trying, plain HTTP first.
+func shortlist(addrs []multiaddr.Multiaddr) []multiaddr.Multiaddr {
+	var list []multiaddr.Multiaddr
+	for _, wantHTTP := range []bool{true, false} {
+		for _, addr := range addrs {
+			if len(list) < maxOffered && len(addr) > 0 && isHTTP(addr) == wantHTTP &&
+				len(addr.Bytes()) <= MaxAddressSize && !slices.ContainsFunc(list, addr.Equal) {
+				list = append(list, addr)
+			}
+		}
+	}
+	return list
+}
+
+func isHTTP(addr multiaddr.Multiaddr) bool {
+	return slices.ContainsFunc(addr, func(c multiaddr.Component) bool {
+		return c.Code() == multiaddr.P_HTTP || c.Code() == multiaddr.P_HTTPS
+	})
+}
+
+// A candidate is one address at which a publisher may be.
+type candidate struct {
+	addr multiaddr.Multiaddr
+	// base is the URL of the chain, set once the address has given a verified answer.
+	base atomic.Pointer[string]
+	// head is the last head from here that came with an ETag.
+	head atomic.Pointer[taggedHead]
+}
+
+func (a *candidate) proven() bool { return a.base.Load() != nil }
+
+// A fetcher gets one resource from under base, and verifies it.
+type fetcher[T any] func(ctx context.Context, from *candidate, client *http.Client, base string) (T, error)
+
+// fetchFrom runs f at one address. Until it knows where the address keeps the
+// chain, or if search is set, it follows a refusal by trying the other places.
+func fetchFrom[T any](ctx context.Context, c *Client, a *candidate, search bool, f fetcher[T]) (value T, err error) {
+	client, known := c.network.web, a.base.Load()
+	if known != nil {
+		if value, err = f(ctx, a, client, *known); err == nil || !search || errors.Is(err, ErrUnreachable) {
+			return value, err
+		}
+	}
+	if !isHTTP(a.addr) {
+		return value, fmt.Errorf("%w: %s is not an HTTP address", ErrUnreachable, a.addr)
+	}
+	root, urlErr := maurl.ToURL(a.addr)
+	if urlErr != nil {
+		return value, failure(ErrUnreachable, urlErr)
+	}
+	for base := range c.network.bases(ctx, client, root) {
+		if known != nil && base == *known {
+			continue
+		}
+		got, failed := f(ctx, a, client, base)
+		if failed == nil {
+			a.base.Store(&base)
+			return got, nil
+		}
+		if errors.Is(failed, ErrUnreachable) {
+			return value, failed
+		}
+		if err == nil || errors.Is(err, ErrRefused) && !errors.Is(failed, ErrRefused) {
+			err = failed // the first refusal, unless some place gave more than a refusal
+		}
+	}
+	return value, err
+}
+
+// bases yields the URLs under which a server may keep its chain: the usual one,
+// the one that it declares as a libp2p HTTP server, and that of older publishers.
+func (n *Network) bases(ctx context.Context, client *http.Client, root *url.URL) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		if !yield(root.JoinPath(adPath).String()) {
+			return
+		}
+		host := url.URL{Scheme: root.Scheme, Host: root.Host}
+		for _, path := range []string{"/.well-known/libp2p/protocols", "/.well-known/libp2p"} {
+			var declared map[string]struct{ Path string }
+			resp, err := n.get(ctx, client, host.String()+path, request{limit: maxHeadSize})
+			if err == nil && json.Unmarshal(resp.body, &declared) == nil && declared[adPath].Path != "" {
+				if !yield(strings.TrimSuffix(host.JoinPath(declared[adPath].Path).String(), "/")) {
+					return
+				}
+				break
+			}
+		}
+		yield(strings.TrimSuffix(root.String(), "/"))
+	}
+}
