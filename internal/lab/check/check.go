@@ -1,0 +1,183 @@
+// Package check judges answers against the chains of a workload.
+//
+// An answer is right if, for each provider, it is exactly what the chain says at
+// one stage between the floor when the lookup began and the ceiling when it ended.
+// The earliest stage that fits then becomes the floor, which is what holds later
+// lookups, by any reader and on any shard, to chain order.
+package check
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/lab/workload"
+)
+
+// contextCap is how many contexts of one provider a capped answer must carry.
+const contextCap = 64
+
+// A Record says that a provider holds a hash in one context.
+type Record struct {
+	Provider  peer.ID  `json:"provider"`
+	ContextID []byte   `json:"context"`
+	Metadata  []byte   `json:"metadata"`
+	Addrs     []string `json:"addrs"`
+}
+
+// An Answer is the result of a lookup that did not fail, in any order. The zero
+// Answer is "not found".
+type Answer struct {
+	Records []Record `json:"records,omitempty"`
+	// Capped is set if the index said that it left out older contexts.
+	Capped bool `json:"capped,omitempty"`
+}
+
+// Options adapt a Checker to how answers are got.
+type Options struct {
+	// Lenient is for answers that are put together from several requests, and for
+	// indexes that promise less. Revived, Torn and OldAddresses are counted apart
+	// and not returned, addresses may be left out, and answers raise no floor.
+	Lenient bool
+	// Refresh, if set, brings the ceilings up to date. It is called only for an
+	// answer that would otherwise be wrong. Publishers in other processes need it.
+	Refresh func() error
+}
+
+// A Checker judges answers. It is safe for concurrent use, and takes a lock only to
+// count a fault or raise a floor.
+type Checker struct {
+	model
+	progress *workload.Progress
+	options  Options
+
+	mu    sync.Mutex
+	tally Tally
+}
+
+// New returns a checker for the world of progress.
+func New(progress *workload.Progress, o Options) *Checker {
+	tally := Tally{map[Kind]uint64{}, map[Kind]uint64{}}
+	return &Checker{model: newModel(progress.World()), progress: progress, options: o, tally: tally}
+}
+
+// Begin must be called before a lookup is sent. Its result goes to Check.
+func (c *Checker) Begin() workload.Moment { return c.progress.Now() }
+
+// Check judges the answer to a lookup of h, and keeps no part of it. It returns nil,
+// a *Fault, or the error of Options.Refresh.
+func (c *Checker) Check(began workload.Moment, h workload.Hash, answer Answer) error {
+	faults := c.judge(began, h, answer)
+	if len(faults) > 0 && c.options.Refresh != nil {
+		if err := c.options.Refresh(); err != nil {
+			return err
+		}
+		faults = c.judge(began, h, answer)
+	}
+	if len(faults) == 0 {
+		return nil
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, f := range faults {
+		if !c.options.Lenient || f.Kind != Revived && f.Kind != Torn && f.Kind != OldAddresses {
+			c.tally.Wrong[f.Kind]++
+			f.Hash = h
+			return &f
+		}
+	}
+	c.tally.Tolerated[faults[0].Kind]++
+	return nil
+}
+
+// Tally returns the faults so far, one for each answer that had any.
+func (c *Checker) Tally() Tally {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return Tally{maps.Clone(c.tally.Wrong), maps.Clone(c.tally.Tolerated)}
+}
+
+// A claim is what an answer says of one context that ever holds the hash.
+type claim struct {
+	adders []*workload.Ad // of the hash to the context, one for each generation
+	record *Record        // nil if the context is not listed
+}
+
+func (c *Checker) judge(began workload.Moment, h workload.Hash, answer Answer) (faults []Fault) {
+	claims := make([]claim, 0, 8)
+	for adders := c.adders[c.stretch(h)]; len(adders) > 0; {
+		n := 1
+		for n < len(adders) && adders[n].Context == adders[0].Context {
+			n++
+		}
+		claims, adders = append(claims, claim{adders: adders[:n]}), adders[n:]
+	}
+	for i := range answer.Records {
+		record := &answer.Records[i]
+		at, found := 0, false
+		if context := c.providers[record.Provider][string(record.ContextID)]; context != nil {
+			at, found = slices.BinarySearchFunc(claims, context, func(c claim, context *workload.Context) int {
+				return compareContexts(c.adders[0].Context, context)
+			})
+		}
+		if found && claims[at].record == nil {
+			claims[at].record = record
+			continue
+		}
+		fault := Fault{Kind: Foreign, Detail: fmt.Sprintf("provider %s, context %x", record.Provider, record.ContextID)}
+		if found {
+			fault.Kind = Duplicate
+		}
+		return []Fault{fault}
+	}
+	for len(claims) > 0 {
+		provider, n := claims[0].adders[0].Provider, 1
+		for n < len(claims) && claims[n].adders[0].Provider == provider {
+			n++
+		}
+		chain := verdict{provider: provider, floor: c.progress.Floor(provider, began), ceiling: c.progress.Ceiling(provider)}
+		if answer.Capped {
+			excuseOlder(claims[:n])
+		}
+		if stage := chain.fit(claims[:n], c.options.Lenient); len(chain.faults) > 0 {
+			faults = append(faults, chain.faults...)
+		} else if stage > chain.floor && !c.options.Lenient {
+			c.progress.RaiseFloor(provider, stage)
+		}
+		claims = claims[n:]
+	}
+	return faults
+}
+
+// excuseOlder lets one provider's claims leave out the generations that are older
+// than all those listed, if enough are listed.
+func excuseOlder(claims []claim) {
+	listed, oldest := 0, int(workload.Never)
+	for _, c := range claims {
+		if c.record == nil {
+			continue
+		}
+		if versions := c.versions(); len(versions) > 0 {
+			listed, oldest = listed+1, min(oldest, versions[0].Generation.Seq)
+		}
+	}
+	for i := range claims {
+		c := &claims[i]
+		for listed >= contextCap && c.record == nil && len(c.adders) > 0 && c.adders[0].Generation.Seq < oldest {
+			c.adders = c.adders[1:]
+		}
+	}
+}
+
+// versions returns the context's versions from the listed one on, or none.
+func (c claim) versions() []*workload.Ad {
+	versions := c.adders[0].Context.Versions
+	for len(versions) > 0 && (versions[0].Removes() || !bytes.Equal(versions[0].Metadata, c.record.Metadata)) {
+		versions = versions[1:]
+	}
+	return versions
+}

@@ -1,0 +1,121 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/hushdex/hushdex/internal/lab/workload"
+)
+
+// A verdict weighs what one answer says of one provider.
+type verdict struct {
+	provider       *workload.Provider
+	floor, ceiling workload.Stage
+	// The listed records are all true from stage from up to, but not including, until.
+	from, until workload.Stage
+	faults      []Fault
+}
+
+// fit returns the earliest stage at which all claims are true, unless it finds faults.
+func (v *verdict) fit(claims []claim, addressesOptional bool) workload.Stage {
+	v.from, v.until = v.floor, v.ceiling+1
+	for _, c := range claims {
+		if c.record == nil {
+			if c.absentFrom(v.floor) > v.ceiling {
+				v.blame(Missing, c)
+			}
+			continue
+		}
+		v.weighEntry(c)
+		if len(c.record.Addrs) > 0 || !addressesOptional {
+			v.weighAddresses(c)
+		}
+	}
+	if len(v.faults) > 0 {
+		return 0
+	}
+	// Each unlisted context may push the stage on, to where another one is present.
+	for stage := v.from; stage < v.until; {
+		tried := stage
+		for _, c := range claims {
+			if c.record == nil {
+				stage = c.absentFrom(stage)
+			}
+		}
+		if stage == tried {
+			return stage
+		}
+	}
+	v.faults = []Fault{{Kind: Torn, Detail: v.String()}}
+	return 0
+}
+
+// absentFrom returns the first stage, from the given one on, at which the context
+// may lack the hash.
+func (c claim) absentFrom(stage workload.Stage) workload.Stage {
+	for _, ad := range c.adders {
+		if ad.Done() <= stage {
+			stage = max(stage, ad.Ends())
+		}
+	}
+	return stage
+}
+
+func (v *verdict) weighEntry(c claim) {
+	versions := c.versions()
+	if len(versions) == 0 {
+		v.blame(Garbled, c)
+		return
+	}
+	listed := versions[0]
+	i := slices.IndexFunc(c.adders, func(ad *workload.Ad) bool { return ad.Generation == listed.Generation })
+	switch {
+	case i < 0 && c.adders[0].Seq < listed.Seq:
+		v.blame(Revived, c)
+	case i < 0:
+		v.blame(Foreign, c)
+	case len(versions) == 1:
+		v.narrow(max(listed.Begun(), c.adders[i].Begun()), workload.Never, "", c)
+	case listed.Ends() <= v.floor:
+		v.blame(Unremoved, c)
+	default:
+		v.narrow(max(listed.Begun(), c.adders[i].Begun()), versions[1].Done(), OldMetadata, c)
+	}
+}
+
+func (v *verdict) weighAddresses(c claim) {
+	p := v.provider
+	for i, addresses := range slices.Backward(p.Addresses) {
+		if slices.Equal(addresses.Addrs, c.record.Addrs) {
+			until := workload.Never
+			if i+1 < len(p.Addresses) {
+				until = p.Chain[p.Addresses[i+1].Since].Done()
+			}
+			v.narrow(p.Chain[addresses.Since].Begun(), until, OldAddresses, c)
+			return
+		}
+	}
+	v.blame(Garbled, c)
+}
+
+// narrow takes in that a part of c is true only from one stage until another.
+func (v *verdict) narrow(from, until workload.Stage, outdated Kind, c claim) {
+	switch {
+	case from > v.ceiling:
+		v.blame(Premature, c)
+	case until <= v.floor:
+		v.blame(outdated, c)
+	}
+	v.from, v.until = max(v.from, from), min(v.until, until)
+}
+
+func (v *verdict) blame(kind Kind, c claim) {
+	ad := c.adders[0]
+	detail := fmt.Sprintf("%s: context %d, first added by advertisement %d", v.String(), ad.Context.Number, ad.Seq)
+	v.faults = append(v.faults, Fault{Kind: kind, Detail: detail})
+}
+
+func (v *verdict) String() string {
+	return fmt.Sprintf("provider %d (%s), with %g to %g advertisements applied",
+		v.provider.Number, v.provider.ID, float64(v.floor)/2, float64(v.ceiling)/2)
+}
