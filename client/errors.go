@@ -1,0 +1,35 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/hushdex/hushdex/internal/wire"
+)
+
+// A lookup that fails says nothing about who has the content. Match these with errors.Is.
+var (
+	// ErrOverloaded means that the lookup was refused because of load. Try again in a second.
+	ErrOverloaded = errors.New("the index is overloaded")
+	// ErrUnavailable means that no replica that could vouch for an answer was reached in time.
+	ErrUnavailable = errors.New("the index is unavailable")
+	// ErrTooLarge means that the answer is past the protocol's limits. Ask for
+	// fewer candidates, allow a longer prefix, or leave AllContexts off.
+	ErrTooLarge = fmt.Errorf("the answer would exceed %d candidates or %d MiB", wire.MaxCandidates, wire.MaxFrameSize>>20)
+	// ErrBadAnswer means that the server's answer is malformed, or holds an entry for this hash that does not open.
+	ErrBadAnswer = errors.New("the index gave a damaged or forged answer")
+	// ErrClosed means that the client was closed.
+	ErrClosed = errors.New("the client is closed")
+)
+
+var refusals = [...]error{wire.Overloaded: ErrOverloaded, wire.Unavailable: ErrUnavailable, wire.TooLarge: ErrTooLarge}
+
+// statusError returns the error for an HTTP status other than 200. Even a 404 is
+// a failure: it comes from something that is not an index.
+func statusError(url string, code int) error {
+	if code == http.StatusTooManyRequests {
+		return ErrOverloaded
+	}
+	return fmt.Errorf("%w: %s answered %d %s", ErrUnavailable, url, code, http.StatusText(code))
+}
