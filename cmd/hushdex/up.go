@@ -1,0 +1,75 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/local"
+	"github.com/hushdex/hushdex/internal/loop"
+)
+
+const defaultBasePort = 7500
+
+func init() {
+	var o local.Options
+	cmd := &cobra.Command{
+		Use:   "up --dir DIR",
+		Short: "Start or reopen a whole cluster on this machine",
+		Long: `Start or reopen a whole cluster on this machine: three catalog members, two
+workers and some nodes, each a process of its own, on loopback. Any provider
+may publish to it, from loopback too.
+
+Once it serves, DIR/cluster.json lists its URLs and processes. Logs are in
+DIR/logs. The command stays in the foreground, restarts nothing, and stops the
+cluster on Ctrl-C or SIGTERM. DIR keeps the data, and remembers --nodes,
+--format and --base-port.`,
+		Example: "  hushdex up --dir demo --demo",
+		Args:    cobra.NoArgs,
+		RunE:    func(cmd *cobra.Command, _ []string) error { return up(cmd, o) },
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&o.Dir, "dir", "", "`folder` for the cluster's data, credentials and logs (required)")
+	flags.IntVar(&o.Nodes, "nodes", 0, fmt.Sprintf("`number` of nodes, three to a group (default %d)", local.DefaultNodes))
+	flags.StringVar((*string)(&o.Format), "format", "", fmt.Sprintf("`format` of sealed entries: %s or %s (default %s)", index.Compact, index.IPNI, index.DefaultFormat))
+	flags.IntVar(&o.BasePort, "base-port", 0, fmt.Sprintf("first `port` to use; each process takes two (default %d)", defaultBasePort))
+	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
+	root.AddCommand(cmd)
+}
+
+func up(cmd *cobra.Command, o local.Options) (err error) {
+	ctx, out := cmd.Context(), cmd.OutOrStdout()
+	if cmd.Flags().Changed("nodes") && o.Nodes == 0 {
+		return errors.New("--nodes 0: a cluster needs nodes")
+	}
+	if o.Binary, err = os.Executable(); err != nil {
+		return err
+	}
+	if o.BasePort == 0 && !local.Exists(o.Dir) {
+		o.BasePort = defaultBasePort
+	}
+	o.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+	cluster, err := local.Start(ctx, o)
+	if err != nil {
+		if ctx.Err() != nil {
+			return nil //nolint:nilerr // told to stop while starting
+		}
+		return err
+	}
+	defer cluster.Close()
+
+	nodes := cluster.URLs(loop.Node)
+	fmt.Fprintf(out, "Serving from %s: %d nodes, format %s. Ctrl-C stops it.\n", o.Dir, len(nodes), cluster.Format())
+	fmt.Fprintf(out, "  lookups    %s (or any other node)\n", nodes[0])
+	fmt.Fprintf(out, "  announces  %s\n", strings.Join(cluster.URLs(loop.Ingest), " or "))
+	fmt.Fprintf(out, "  logs       %s\n", filepath.Join(o.Dir, "logs"))
+	<-ctx.Done()
+	fmt.Fprintln(out, "Stopping.")
+	return nil
+}

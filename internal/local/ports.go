@@ -1,0 +1,64 @@
+package local
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"strconv"
+)
+
+const (
+	// Reservations are whole blocks, below the ports that Linux gives to outgoing connections.
+	blockSize  = 100
+	firstBlock = 100
+	endBlock   = 327
+)
+
+// Ports is a range of loopback ports that no other holder of a Ports, in any process, has.
+type Ports struct {
+	Base   int
+	claims []io.Closer
+}
+
+// ReservePorts finds at least n free ports in a row. It claims each block by
+// binding its first port for UDP, which leaves the TCP ports free to use.
+func ReservePorts(n int) (*Ports, error) {
+	blocks := (n + blockSize - 1) / blockSize
+	for range 200 {
+		p := &Ports{Base: (firstBlock + rand.N(endBlock-firstBlock-blocks)) * blockSize}
+		for i := range blocks {
+			claim, err := net.ListenPacket("udp", loopback(p.Base+i*blockSize))
+			if err != nil {
+				break
+			}
+			p.claims = append(p.claims, claim)
+		}
+		if len(p.claims) == blocks && checkFree(p.Base, blocks*blockSize) == nil {
+			return p, nil
+		}
+		p.Release()
+	}
+	return nil, errors.New("found no free range of loopback ports")
+}
+
+// Release ends the reservation.
+func (p *Ports) Release() {
+	for _, claim := range p.claims {
+		claim.Close()
+	}
+}
+
+func checkFree(base, n int) error {
+	for port := base; port < base+n; port++ {
+		listener, err := net.Listen("tcp", loopback(port))
+		if err != nil {
+			return fmt.Errorf("the cluster needs ports %d to %d (--base-port moves a new cluster): %w", base, base+n-1, err)
+		}
+		listener.Close()
+	}
+	return nil
+}
+
+func loopback(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
