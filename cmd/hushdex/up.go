@@ -19,6 +19,7 @@ const defaultBasePort = 7500
 
 func init() {
 	var o local.Options
+	var demo bool
 	cmd := &cobra.Command{
 		Use:   "up --dir DIR",
 		Short: "Start or reopen a whole cluster on this machine",
@@ -32,18 +33,19 @@ cluster on Ctrl-C or SIGTERM. DIR keeps the data, and remembers --nodes,
 --format and --base-port.`,
 		Example: "  hushdex up --dir demo --demo",
 		Args:    cobra.NoArgs,
-		RunE:    func(cmd *cobra.Command, _ []string) error { return up(cmd, o) },
+		RunE:    func(cmd *cobra.Command, _ []string) error { return up(cmd, o, demo) },
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&o.Dir, "dir", "", "`folder` for the cluster's data, credentials and logs (required)")
 	flags.IntVar(&o.Nodes, "nodes", 0, fmt.Sprintf("`number` of nodes, three to a group (default %d)", local.DefaultNodes))
 	flags.StringVar((*string)(&o.Format), "format", "", fmt.Sprintf("`format` of sealed entries: %s or %s (default %s)", index.Compact, index.IPNI, index.DefaultFormat))
 	flags.IntVar(&o.BasePort, "base-port", 0, fmt.Sprintf("first `port` to use; each process takes two (default %d)", defaultBasePort))
+	flags.BoolVar(&demo, "demo", false, "also index synthetic providers, and print a lookup to try")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	root.AddCommand(cmd)
 }
 
-func up(cmd *cobra.Command, o local.Options) (err error) {
+func up(cmd *cobra.Command, o local.Options, demo bool) (err error) {
 	ctx, out := cmd.Context(), cmd.OutOrStdout()
 	if cmd.Flags().Changed("nodes") && o.Nodes == 0 {
 		return errors.New("--nodes 0: a cluster needs nodes")
@@ -69,6 +71,11 @@ func up(cmd *cobra.Command, o local.Options) (err error) {
 	fmt.Fprintf(out, "  lookups    %s (or any other node)\n", nodes[0])
 	fmt.Fprintf(out, "  announces  %s\n", strings.Join(cluster.URLs(loop.Ingest), " or "))
 	fmt.Fprintf(out, "  logs       %s\n", filepath.Join(o.Dir, "logs"))
+	if demo {
+		if err := runDemo(ctx, out, cluster, o.Binary); ctx.Err() == nil {
+			return fmt.Errorf("demo: %w", err)
+		}
+	}
 	<-ctx.Done()
 	fmt.Fprintln(out, "Stopping.")
 	return nil

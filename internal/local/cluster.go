@@ -198,6 +198,11 @@ func (c *Cluster) Catalog() []string {
 	return addrs
 }
 
+// SpareAddr returns the loopback address after the last node's.
+func (c *Cluster) SpareAddr() string {
+	return loopback(c.settings.BasePort + portsFor(c.settings.Nodes))
+}
+
 // Role returns the processes of one role.
 func (c *Cluster) Role(role loop.Role) []*Process {
 	var chosen []*Process
