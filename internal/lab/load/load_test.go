@@ -12,21 +12,23 @@ import (
 )
 
 // simulate runs a plan on a simulated clock. answer gets the number of the lookup and the time.
-func simulate(t *testing.T, plan Plan, answer func(ctx context.Context, n int64, at time.Duration) error) (r *Result) {
+func simulate(t *testing.T, plan Plan, answer func(n int64, at time.Duration) error) (r *Result) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		var sent atomic.Int64
 		start := time.Now()
 		r = Run(t.Context(), plan, func() Lookup {
-			return func(ctx context.Context) error { return answer(ctx, sent.Add(1), time.Since(start)) }
+			return func(_ time.Time, done func(error)) {
+				go func() { done(answer(sent.Add(1), time.Since(start))) }()
+			}
 		})
 	})
 	return r
 }
 
 func TestHeld(t *testing.T) {
-	every := func(k int64, err error, delay time.Duration) func(context.Context, int64, time.Duration) error {
-		return func(_ context.Context, n int64, _ time.Duration) error {
+	every := func(k int64, err error, delay time.Duration) func(int64, time.Duration) error {
+		return func(n int64, _ time.Duration) error {
 			if n%k != 0 {
 				return nil
 			}
@@ -35,7 +37,7 @@ func TestHeld(t *testing.T) {
 		}
 	}
 	for name, c := range map[string]struct {
-		answer       func(context.Context, int64, time.Duration) error
+		answer       func(int64, time.Duration) error
 		acknowledged float64
 		reason       string // empty if held
 	}{
@@ -64,8 +66,8 @@ func TestHeld(t *testing.T) {
 }
 
 // stall is a server that answers nothing for a while. A closed loop would see one slow lookup.
-func stall(from, length time.Duration) func(context.Context, int64, time.Duration) error {
-	return func(_ context.Context, _ int64, at time.Duration) error {
+func stall(from, length time.Duration) func(int64, time.Duration) error {
+	return func(_ int64, at time.Duration) error {
 		if at >= from {
 			time.Sleep(from + length - at)
 		}
@@ -84,13 +86,27 @@ func TestStallDelaysEveryLookupScheduledInIt(t *testing.T) {
 }
 
 func TestSilentServerIsCountedInFull(t *testing.T) {
-	r := simulate(t, Plan{2000, 2 * time.Second}, func(ctx context.Context, _ int64, _ time.Duration) error {
-		<-ctx.Done()
-		return ctx.Err()
+	synctest.Test(t, func(t *testing.T) {
+		r := Run(t.Context(), Plan{2 * maxInFlight, time.Second}, func() Lookup {
+			return func(_ time.Time, done func(error)) {
+				time.AfterFunc(5*time.Second, func() { done(context.DeadlineExceeded) })
+			}
+		})
+		if w := r.Total; w.Failed > maxInFlight || w.Failed == 0 || w.Failed+w.Unsent != 2*maxInFlight || w.Percentile(50) != Never {
+			t.Errorf("offered %d, failed %d, unsent %d, p50 %v", w.Offered, w.Failed, w.Unsent, w.Percentile(50))
+		}
 	})
-	if w := r.Total; w.Offered != 4000 || w.Failed == 0 || w.Unsent == 0 || w.Unanswered() != 4000 || w.Percentile(50) != Never {
-		t.Errorf("offered %d, failed %d, unsent %d, p50 %v", w.Offered, w.Failed, w.Unsent, w.Percentile(50))
-	}
+}
+
+func TestSlowGeneratorIsBlamed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := Run(t.Context(), Plan{10_000, 5 * time.Second}, func() Lookup {
+			return func(_ time.Time, done func(error)) { time.Sleep(time.Second / 10); done(nil) }
+		})
+		if err := r.Held(1); err == nil || !strings.Contains(err.Error(), "generator") || r.Total.Offered != 50_000 {
+			t.Errorf("%d lookups: %v", r.Total.Offered, err)
+		}
+	})
 }
 
 func TestStoppingFailsNoLookup(t *testing.T) {
@@ -98,9 +114,9 @@ func TestStoppingFailsNoLookup(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 2500*time.Millisecond)
 		defer cancel()
 		r := Run(ctx, Plan{1000, time.Hour}, func() Lookup {
-			return func(ctx context.Context) error { time.Sleep(10 * time.Millisecond); return ctx.Err() }
+			return func(_ time.Time, done func(error)) { time.AfterFunc(Limit/2, func() { done(nil) }) }
 		})
-		if err := r.Held(1); err != nil || len(r.Seconds) != 3 || r.Total.Offered < 2500 || r.Total.Offered > 2501 {
+		if err := r.Held(1); err != nil || len(r.Seconds) != 3 || r.Total.Offered < 2499 || r.Total.Offered > 2501 {
 			t.Errorf("%d lookups in %d seconds: %v", r.Total.Offered, len(r.Seconds), err)
 		}
 	})
@@ -131,7 +147,7 @@ func TestSearchReturnsOnlyAConfirmedRate(t *testing.T) {
 // BenchmarkDriver reports what the driver alone costs and delays at two million lookups a second.
 func BenchmarkDriver(b *testing.B) {
 	for b.Loop() {
-		r := Run(b.Context(), Plan{2e6, time.Second}, func() Lookup { return func(context.Context) error { return nil } })
+		r := Run(b.Context(), Plan{2e6, time.Second}, func() Lookup { return func(_ time.Time, done func(error)) { done(nil) } })
 		b.ReportMetric(Milliseconds(r.Total.Percentile(99)), "p99-ms")
 	}
 }

@@ -28,7 +28,7 @@ type Window struct {
 	Refused int64 // explicitly
 	Failed  int64 // without an answer or an explicit refusal
 	Wrong   int64
-	Unsent  int64 // never sent, because too many were in flight
+	Unsent  int64 // never sent: too many were in flight, or the generator was a second behind
 	Late    int64 // sent, but only once Limit had passed
 
 	latencies [buckets]int64

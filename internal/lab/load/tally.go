@@ -17,7 +17,7 @@ const (
 	refused
 	failed
 	wrong
-	unsent // too many were in flight
+	unsent
 	outcomes
 )
 

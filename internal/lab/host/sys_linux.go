@@ -1,0 +1,53 @@
+package host
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+const errThreadEnded = unix.ESRCH
+
+// AllowedCores returns the cores that this process may run on.
+func AllowedCores() (Cores, error) {
+	var set unix.CPUSet
+	if err := unix.SchedGetaffinity(os.Getpid(), &set); err != nil {
+		return nil, err
+	}
+	var cores Cores
+	for i := 0; len(cores) < set.Count(); i++ {
+		if set.IsSet(i) {
+			cores = append(cores, i)
+		}
+	}
+	return cores, nil
+}
+
+func (c Cores) pinThread(id int) error {
+	var set unix.CPUSet
+	for _, core := range c {
+		set.Set(core)
+	}
+	return unix.SchedSetaffinity(id, &set)
+}
+
+func allocated(path string) (int64, error) {
+	var stat unix.Stat_t
+	err := unix.Stat(path, &stat)
+	return stat.Blocks * 512, err
+}
+
+// evict drops a file from the page cache, but for pages that a process has mapped.
+func evict(f *os.File) error {
+	if err := f.Sync(); err != nil {
+		return err
+	}
+	return unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED)
+}
+
+// cached returns how many bytes of a file are in the page cache.
+func cached(f *os.File) (int64, error) {
+	var stat unix.Cachestat_t
+	err := unix.Cachestat(uint(f.Fd()), &unix.CachestatRange{}, &stat, 0)
+	return int64(stat.Cache) * int64(os.Getpagesize()), err
+}

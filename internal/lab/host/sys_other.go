@@ -1,0 +1,21 @@
+//go:build !linux
+
+package host
+
+import (
+	"errors"
+	"os"
+	"syscall"
+)
+
+const errThreadEnded = syscall.ESRCH
+
+var errNotLinux = errors.New("benchmarks need Linux")
+
+// AllowedCores returns the cores that this process may run on.
+func AllowedCores() (Cores, error) { return nil, errNotLinux }
+
+func (Cores) pinThread(int) error     { return errNotLinux }
+func allocated(string) (int64, error) { return 0, errNotLinux }
+func evict(*os.File) error            { return errNotLinux }
+func cached(*os.File) (int64, error)  { return 0, errNotLinux }

@@ -1,0 +1,78 @@
+// Package host measures and confines processes from outside, so that Hushdex and
+// any other index are treated alike. It needs Linux.
+package host
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+// Usage is what processes have used since they started.
+type Usage struct {
+	CPU     time.Duration // user and system
+	Written int64         // bytes sent to storage
+}
+
+// Add returns the sum of two usages.
+func (u Usage) Add(v Usage) Usage { return Usage{u.CPU + v.CPU, u.Written + v.Written} }
+
+// Since returns what was used after an earlier reading.
+func (u Usage) Since(v Usage) Usage { return Usage{u.CPU - v.CPU, u.Written - v.Written} }
+
+// Used returns the usage of a process.
+func Used(pid int) (Usage, error) {
+	p, err := procfs.NewProc(pid)
+	if err != nil {
+		return Usage{}, fmt.Errorf("find process %d: %w", pid, err)
+	}
+	stat, statErr := p.Stat()
+	io, ioErr := p.IO()
+	if err := errors.Join(statErr, ioErr); err != nil {
+		return Usage{}, fmt.Errorf("read the usage of process %d: %w", pid, err)
+	}
+	return Usage{time.Duration(stat.CPUTime() * float64(time.Second)), int64(io.WriteBytes)}, nil
+}
+
+// Memory returns the bytes that a process holds, without the page cache.
+func Memory(pid int) (int64, error) {
+	p, err := procfs.NewProc(pid)
+	if err != nil {
+		return 0, fmt.Errorf("find process %d: %w", pid, err)
+	}
+	status, err := p.NewStatus()
+	return int64(status.RssAnon), err
+}
+
+// DiskSpace returns the bytes of disk that the files under dirs take.
+func DiskSpace(dirs ...string) (total int64, err error) {
+	err = eachFile(dirs, func(path string) error {
+		n, err := allocated(path)
+		total += n
+		return err
+	})
+	return total, err
+}
+
+// eachFile visits the regular files under dirs, but for those that their owner deletes meanwhile.
+func eachFile(dirs []string, visit func(path string) error) error {
+	for _, dir := range dirs {
+		err := filepath.WalkDir(dir, func(path string, d fs.DirEntry, err error) error {
+			if err == nil && d.Type().IsRegular() {
+				err = visit(path)
+			}
+			if errors.Is(err, fs.ErrNotExist) && path != dir {
+				return nil
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

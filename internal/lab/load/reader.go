@@ -1,0 +1,141 @@
+package load
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/hushdex/hushdex/client"
+	"github.com/hushdex/hushdex/internal/lab/check"
+	"github.com/hushdex/hushdex/internal/lab/workload"
+)
+
+// A Reader makes complete lookups.
+type Reader interface {
+	// Find starts a lookup and calls done once, on any goroutine. It keeps no part of hash.
+	// An error wraps ErrRefused or ErrWrong, or is any other failure.
+	Find(hash []byte, done func(check.Answer, error))
+	// Close waits for the lookups under way.
+	Close()
+}
+
+// A Protocol is a way to look up.
+type Protocol string
+
+const (
+	// Prefix is the Hushdex client as it comes.
+	Prefix Protocol = "prefix"
+	// Exact is the Hushdex client, sending whole keys.
+	Exact Protocol = "exact"
+	// IPNI is the requests of go-libipni's private reader. Its answers are put together
+	// from several requests and a cache, so they need a lenient checker.
+	IPNI Protocol = "ipni"
+)
+
+// DefaultClients is how many Hushdex clients share the lookups. Each has its own
+// connections and batches, as separate gateways would.
+const DefaultClients = 4
+
+// ReaderOptions say whom a Reader asks, and how.
+type ReaderOptions struct {
+	Protocol Protocol
+	Find     []string
+	// Providers is the URL that serves /providers, for protocol IPNI.
+	Providers string
+	// Candidates and Clients, if zero, are the client's default and DefaultClients.
+	Candidates, Clients int
+}
+
+// NewReader returns a reader. It makes no request yet.
+func NewReader(o ReaderOptions) (Reader, error) {
+	if len(o.Find) == 0 {
+		return nil, errors.New("a reader needs a find URL")
+	}
+	switch o.Protocol {
+	case IPNI:
+		r, err := newIPNIReader(o.Find, o.Providers)
+		if err != nil {
+			return nil, err
+		}
+		return r, nil
+	case Prefix, Exact:
+		var r nativeReader
+		for range max(cmp.Or(o.Clients, DefaultClients), 1) {
+			c, err := client.New(o.Find, client.Options{Exact: o.Protocol == Exact, Candidates: o.Candidates})
+			if err != nil {
+				r.Close()
+				return nil, err
+			}
+			r = append(r, c)
+		}
+		return r, nil
+	}
+	return nil, fmt.Errorf("unknown protocol %q: use %s, %s or %s", o.Protocol, Prefix, Exact, IPNI)
+}
+
+// A nativeReader gives each lookup to one of its clients, at random.
+type nativeReader []*client.Client
+
+func (r nativeReader) Find(hash []byte, done func(check.Answer, error)) {
+	r[rand.IntN(len(r))].FindAsync(hash, func(records []client.Record, err error) {
+		switch {
+		case errors.Is(err, client.ErrOverloaded), errors.Is(err, client.ErrUnavailable):
+			err = refusal{err}
+		case errors.Is(err, client.ErrBadAnswer):
+			err = fmt.Errorf("%w: %w", ErrWrong, err)
+		}
+		answer := check.Answer{Records: make([]check.Record, len(records))}
+		for i := range records {
+			from := &records[i]
+			answer.Records[i] = check.Record{Provider: from.Provider, ContextID: from.ContextID, Metadata: from.Metadata, Addrs: from.Addrs}
+			answer.Capped = answer.Capped || from.MoreContexts
+		}
+		done(answer, err)
+	})
+}
+
+func (r nativeReader) Close() {
+	for _, c := range r {
+		c.Close()
+	}
+}
+
+// A refusal matches ErrRefused. Overload makes millions, so it formats nothing.
+type refusal struct{ error }
+
+func (refusal) Is(target error) bool { return target == ErrRefused }
+func (r refusal) Unwrap() error      { return r.error }
+
+// Checked returns a source that draws hashes from the mix, looks them up and checks each
+// answer. Sources of different streams draw independently, and so do the runs of one source.
+func Checked(r Reader, c *check.Checker, g *workload.Progress, mix workload.MixOptions, stream uint32) Source {
+	began := time.Now()
+	var made atomic.Uint32
+	return func() Lookup {
+		draws := workload.NewMix(g, uint64(stream)<<32|uint64(made.Add(1)), mix)
+		var multihash []byte
+		return func(due time.Time, done func(error)) {
+			h := draws.Next(due.Sub(began))
+			multihash = g.World().AppendMultihash(multihash[:0], h)
+			moment := c.Begin()
+			r.Find(multihash, func(answer check.Answer, err error) {
+				if err == nil {
+					err = Judge(c, moment, h, answer)
+				}
+				done(err)
+			})
+		}
+	}
+}
+
+// Judge checks an answer, and marks a fault with ErrWrong.
+func Judge(c *check.Checker, began workload.Moment, h workload.Hash, answer check.Answer) error {
+	err := c.Check(began, h, answer)
+	if fault, ok := errors.AsType[*check.Fault](err); ok {
+		return fmt.Errorf("%w: %w", ErrWrong, fault)
+	}
+	return err
+}
