@@ -85,6 +85,29 @@ func (r Run) Sorted() bool {
 	return true
 }
 
+// Union returns the entries of runs, which share a generation, with each key once.
+func Union(runs []Run) Run {
+	if len(runs) == 1 {
+		return runs[0]
+	}
+	a, b := Union(runs[:len(runs)/2]), Union(runs[len(runs)/2:])
+	union, stride := a, a.Stride()
+	union.Data = make([]byte, 0, len(a.Data)+len(b.Data))
+	for len(a.Data) > 0 && len(b.Data) > 0 {
+		order := a.Key(0).Compare(b.Key(0))
+		if order <= 0 {
+			union.Data, a.Data = append(union.Data, a.Data[:stride]...), a.Data[stride:]
+		} else {
+			union.Data = append(union.Data, b.Data[:stride]...)
+		}
+		if order >= 0 {
+			b.Data = b.Data[stride:]
+		}
+	}
+	union.Data = append(append(union.Data, a.Data...), b.Data...)
+	return union
+}
+
 // A Change is the net effect of one log record on the read side. It is atomic,
 // and its fields apply in the order in which they are declared. A record that is
 // listed replaces the one before it. Removing what is absent does nothing.
@@ -104,6 +127,22 @@ type Change struct {
 // Empty reports whether c changes nothing.
 func (c *Change) Empty() bool {
 	return len(c.Providers)+len(c.Contexts)+len(c.Runs)+len(c.Removed)+len(c.RemovedProviders) == 0 && c.Map == nil
+}
+
+// Size estimates the bytes that c takes, encoded or in memory.
+func (c *Change) Size() int {
+	const itemOverhead = 16
+	size := itemOverhead * (1 + len(c.Providers) + len(c.Contexts) + len(c.Runs) + len(c.Removed) + len(c.RemovedProviders))
+	for _, p := range c.Providers {
+		size += len(p.Sealed)
+	}
+	for _, context := range c.Contexts {
+		size += len(context.Alias) + len(context.Sealed)
+	}
+	for _, run := range c.Runs {
+		size += len(run.Data)
+	}
+	return size
 }
 
 // Append encodes c.

@@ -86,6 +86,12 @@ func (set Spans) Without(other Spans) Spans {
 	return rest
 }
 
+// Within returns the slots of the set that are also in other.
+func (set Spans) Within(other Spans) Spans { return set.Without(set.Without(other)) }
+
+// Includes reports whether every slot of other is in the set.
+func (set Spans) Includes(other Spans) bool { return len(other.Without(set)) == 0 }
+
 // Covers reports whether every slot of s is in the set.
 func (set Spans) Covers(s Span) bool {
 	i := set.search(s.First)

@@ -1,0 +1,56 @@
+package replica
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	repeats, questions, corruptions, scrubbed, copied                     prometheus.Counter
+	leased, position, behind, missing, entries, contexts, bytes, troubled prometheus.Gauge
+}
+
+func newMetrics(registry prometheus.Registerer) *metrics {
+	factory := promauto.With(registry)
+	counter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: "hushdex_node_" + name, Help: help})
+	}
+	gauge := func(name, help string) prometheus.Gauge {
+		return factory.NewGauge(prometheus.GaugeOpts{Name: "hushdex_node_" + name, Help: help})
+	}
+	return &metrics{
+		repeats:     counter("repeats_total", "Entries dropped on arrival because the store had their twin."),
+		questions:   counter("questions_total", "Questions sent to the catalog for lookups in doubt."),
+		corruptions: counter("corruptions_total", "Checksum failures that started a repair."),
+		scrubbed:    counter("scrubbed_bytes_total", "Bytes verified by the background scrub."),
+		copied:      counter("copied_bytes_total", "Bytes copied from other nodes."),
+		leased:      gauge("leased", "1 if the node may answer lookups."),
+		position:    gauge("position", "The log position of the node's store."),
+		behind:      gauge("positions_behind", "Published log records that the node has not stored."),
+		missing:     gauge("missing_slots", "Slots that the node has still to copy."),
+		entries:     gauge("entries", "Entries stored, with removed ones until they are reclaimed."),
+		contexts:    gauge("contexts", "Live contexts."),
+		bytes:       gauge("disk_bytes", "Size of the store."),
+		troubled:    gauge("disk_failing", "1 if the last write to the disk failed."),
+	}
+}
+
+func (m *metrics) observe(r *Replica) {
+	d := r.disk
+	stats := d.store.Stats()
+	m.leased.Set(oneIf(r.env.Now() < r.lease.until))
+	m.position.Set(float64(d.position()))
+	m.behind.Set(float64(max(r.published, d.position()) - d.position()))
+	m.missing.Set(float64(d.note.missing().Len()))
+	m.entries.Set(float64(stats.Entries))
+	m.contexts.Set(float64(stats.Contexts))
+	m.bytes.Set(float64(stats.DiskBytes))
+	m.troubled.Set(oneIf(d.trouble[logQueue] != nil || d.trouble[storeQueue] != nil))
+}
+
+func oneIf(condition bool) float64 {
+	if condition {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,96 @@
+package replica
+
+import (
+	"fmt"
+
+	"github.com/hushdex/hushdex/internal/codec"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/protocol"
+	"github.com/hushdex/hushdex/internal/read/store"
+)
+
+const noteVersion = 1
+
+// A note says what a store's contents amount to. It is saved atomically with them.
+type note struct {
+	Cluster protocol.ClusterID
+	Mark    protocol.Mark
+	// Newest is the newest generation born by Mark.
+	Newest index.Generation
+	// CopyingRecords is set while the records are only partly copied from another node.
+	CopyingRecords bool
+	// ExactFrom is the newest position that a page of records was read at. The
+	// records are a mix of positions until the log has been replayed that far.
+	ExactFrom index.Position
+	duties
+}
+
+// duties are a node's part in one shard map.
+type duties struct {
+	Map   *index.Map
+	Group index.GroupID
+	// Held is the wanted slots of which the node has every entry.
+	Held index.Spans
+	// owned and wanted follow from Map and Group.
+	owned, wanted index.Spans
+}
+
+// under returns the named node's duties once next replaces the map.
+func (d duties) under(next *index.Map, name string) duties {
+	d.Map, d.Group = next, next.GroupOf(name)
+	d.owned, d.wanted = next.Duties(d.Group)
+	d.Held = d.Held.Within(d.wanted)
+	return d
+}
+
+// after returns the named node's duties once it has followed the log through c.
+func (d duties) after(c *index.Change, name string) duties {
+	if c.Map == nil {
+		return d
+	}
+	d = d.under(c.Map, name)
+	if c.Map.Version == 1 { // no entry comes before the first map
+		d.Held = d.wanted
+	}
+	return d
+}
+
+func (d duties) missing() index.Spans { return d.wanted.Without(d.Held) }
+
+// exact reports whether the records are those of the note's position.
+func (n *note) exact() bool {
+	return n.Map != nil && !n.CopyingRecords && n.Mark.Position >= n.ExactFrom
+}
+
+func (n *note) state() store.State {
+	buf := codec.AppendUint([]byte{noteVersion}, n.Cluster)
+	buf = codec.AppendUint(codec.AppendUint(buf, n.Mark.Term), n.Newest)
+	buf = codec.AppendUint(codec.AppendBool(buf, n.CopyingRecords), n.ExactFrom)
+	buf = n.Held.Append(codec.AppendUint(index.AppendOptionalMap(buf, n.Map), n.Group))
+	return store.State{Position: n.Mark.Position, Note: buf}
+}
+
+func decodeNote(s store.State) (note, error) {
+	if len(s.Note) == 0 {
+		return note{}, nil
+	}
+	if s.Note[0] != noteVersion {
+		return note{}, fmt.Errorf("the store's note has version %d, and this program reads version %d", s.Note[0], noteVersion)
+	}
+	r := codec.NewReader(s.Note[1:])
+	n := note{
+		Cluster:        codec.Uint[protocol.ClusterID](r),
+		Mark:           protocol.Mark{Position: s.Position, Term: r.Uint64()},
+		Newest:         codec.Uint[index.Generation](r),
+		CopyingRecords: r.Bool(),
+		ExactFrom:      codec.Uint[index.Position](r),
+		duties:         duties{Map: index.ReadOptionalMap(r), Group: codec.Uint[index.GroupID](r), Held: index.ReadSpans(r)},
+	}
+	if err := r.Close(); err != nil {
+		return note{}, fmt.Errorf("read the store's note: %w", err)
+	}
+	if n.Map != nil {
+		n.owned, n.wanted = n.Map.Duties(n.Group)
+	}
+	return n, nil
+}

@@ -1,0 +1,78 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/read/store"
+)
+
+const (
+	maintainQueue loop.Queue = "merge"
+	scrubQueue    loop.Queue = "scrub"
+
+	// flushSize and flushAge bound the write-ahead log, and so the time to restart.
+	flushSize = 32 << 20
+	flushAge  = time.Minute
+	// quietAfter is how long after its last write a store counts as idle.
+	quietAfter = 3 * time.Second
+
+	// maintainPoll is the wait when no merge is due.
+	maintainPoll = 250 * time.Millisecond
+
+	// scrubRate, in bytes a second, covers a 5 GB node in 20 minutes.
+	scrubRate     = 4 << 20
+	minScrubPause = 100 * time.Millisecond
+
+	// copyRate, in bytes a second, refills a 5 GB node in under three minutes,
+	// with a fifth of a small machine's network.
+	copyRate = 32 << 20
+)
+
+func (d *disk) quiet(now time.Duration) bool { return now-d.changedAt >= quietAfter }
+
+func (d *disk) flushDue(now time.Duration) bool {
+	finishedCopy := d.copiedUnflushed && len(d.note.missing()) == 0
+	return d.unflushed > 0 && (finishedCopy || d.quiet(now) || now-d.dirtyAt >= flushAge)
+}
+
+// maintain merges for as long as d is in use, resting as long as it works.
+func (r *Replica) maintain(d *disk) {
+	if r.disk != d {
+		return
+	}
+	start, more := r.env.Now(), false
+	idle := d.quiet(start)
+	r.job(maintainQueue, func(store.View) (err error) {
+		more, err = d.store.Maintain(idle)
+		return err
+	}, func(err error) {
+		if !d.busy { // the old view pins the files that a merge replaced
+			r.takeView(func() {})
+		}
+		rest := maintainPoll
+		if more && err == nil {
+			rest = r.env.Now() - start
+		}
+		r.env.After(rest, func() { r.maintain(d) })
+	})
+}
+
+// scrub verifies the store for as long as d is in use, to find damage that no lookup meets.
+func (r *Replica) scrub(d *disk) {
+	if r.disk != d {
+		return
+	}
+	var size int64
+	r.job(scrubQueue, func(store.View) (err error) {
+		size, err = d.store.Scrub()
+		return err
+	}, func(error) {
+		r.metrics.scrubbed.Add(float64(size))
+		r.env.After(max(timeToMove(size, scrubRate), minScrubPause), func() { r.scrub(d) })
+	})
+}
+
+func timeToMove(bytes, perSecond int64) time.Duration {
+	return time.Duration(float64(bytes) / float64(perSecond) * float64(time.Second))
+}
