@@ -1,0 +1,173 @@
+package ledger
+
+import (
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/index"
+)
+
+// An Action is what an Op does with its advertisement.
+type Action uint8
+
+const (
+	// Apply gives the advertisement its effect.
+	Apply Action = iota
+	// Reuse is Apply for entries that this generation already has. The ledger checks that it does.
+	Reuse
+	// Supersede leaves the context alone, because a later advertisement removes it.
+	Supersede
+	// Reject records why the advertisement has no effect.
+	Reject
+	// Pass goes past an advertisement that is applied already.
+	Pass
+)
+
+// An Op is one advertisement, or one piece of a large one.
+type Op struct {
+	Action Action
+	Ad     Ad
+	// Reason says why, for Supersede.
+	Reason string
+	// Run is 1 more than the index of the run that holds the op's entries, or 0.
+	// Ops of one generation share a run.
+	Run uint32
+	// Hashes is how many the op brings, repeats included.
+	Hashes uint64
+	// Continues is set on every piece but the first.
+	Continues bool
+	// Resume is set on every piece but the last, and becomes Partial.Resume.
+	Resume []byte
+}
+
+func (op *Op) code(c *coder) {
+	number(c, &op.Action)
+	op.Ad.code(c)
+	text(c, &op.Reason)
+	number(c, &op.Run)
+	number(c, &op.Hashes)
+	c.flag(&op.Continues)
+	c.bytes(&op.Resume)
+}
+
+// An Advance moves one chain on, if its token is still From.
+type Advance struct {
+	Publisher peer.ID
+	From, To  Token
+	Open      bool
+	// Published is any position known to be published. It lets the ledger drop history.
+	Published index.Position
+	// Queued are advertisements that a walk has found, newest first. The first is Distance from the head.
+	Queued   []cid.Cid
+	Distance uint64
+	// Ops are in chain order.
+	Ops      []Op
+	Progress Progress
+	// AtHead says that nothing is left to do after this step.
+	AtHead bool
+}
+
+func (*Advance) kind() uint8 { return advanceKind }
+
+func (a *Advance) code(c *coder) {
+	text(c, &a.Publisher)
+	a.From.code(c)
+	a.To.code(c)
+	c.flag(&a.Open)
+	number(c, &a.Published)
+	list(c, &a.Queued, (*coder).cid)
+	number(c, &a.Distance)
+	list(c, &a.Ops, record)
+	a.Progress.code(c)
+	c.flag(&a.AtHead)
+}
+
+func (a *Advance) apply(x *tx) *Refusal {
+	ch := x.editChain(a.Publisher)
+	if ch.Token != a.From {
+		return refuse(Outdated, "the chain has been moved by another worker or by the operator")
+	}
+	for i, ad := range a.Queued {
+		x.markOpen(ad, a.Publisher, mark{Kind: markQueued, Distance: a.Distance + uint64(i)})
+	}
+	for i := range a.Ops {
+		if refusal := a.applyOp(x, &a.Ops[i]); refusal != nil {
+			refusal.Op = uint32(i)
+			return refusal
+		}
+	}
+	was := ch.Presence
+	ch.Token, ch.Progress = a.To, a.Progress
+	if ch.Blocked.Defined() {
+		x.markOpen(ch.Blocked, a.Publisher, mark{Kind: markQueued, Distance: max(ch.Lag, 1) - 1})
+	}
+	if a.AtHead {
+		ch.Drained, ch.Rewound = x.at, false
+	}
+	if ch.Presence != was {
+		for _, id := range x.spokenFor(a.Publisher) {
+			x.review(id)
+		}
+	}
+	if ch.Presence == Gone {
+		x.forget(a.Publisher)
+	}
+	return nil
+}
+
+func (a *Advance) applyOp(x *tx, op *Op) *Refusal {
+	ch, ad := x.chain(a.Publisher), &op.Ad
+	if !ad.CID.Defined() || op.Action > Pass {
+		return refuse(Invalid, "an op needs an advertisement and an action")
+	}
+	_, done := x.applied(ad.CID)
+	reason := x.judge(a.Publisher, ad, a.Open)
+	switch {
+	case done != (op.Action == Pass):
+		return refuse(Outdated, "advertisement %s was applied or reset meanwhile", ad.CID)
+	case done:
+	case (reason != "") != (op.Action == Reject):
+		return refuse(Outdated, "the policy for advertisement %s changed meanwhile", ad.CID)
+	case op.Action == Reject:
+		ch.Gaps = ch.Gaps || ad.Invalid == ""
+		x.mark(ad.CID, a.Publisher, mark{Kind: markRejected, Reason: reason})
+	case op.Continues && (ch.Partial.Ad != ad.CID || !x.resumable(ch.Partial)):
+		return refuse(Outdated, "the first pieces of advertisement %s were removed meanwhile", ad.CID)
+	default:
+		p, refusal := x.effect(a.Publisher, op)
+		if refusal != nil {
+			return refusal
+		}
+		if op.Resume != nil {
+			ch.Partial = Partial{ad.CID, op.Resume, ad.Provider, ad.ContextID, x.context(p.Number, ad.ContextID).Generation}
+			x.mark(ad.CID, a.Publisher, mark{Kind: markQueued, Distance: max(a.Progress.Lag, 1) - 1})
+			return nil
+		}
+		p.note(ad.CID, x.at, x.now, a.Published)
+		x.set(key(appliedSpace, ad.CID.KeyString()), &applied{a.Publisher, ad.Provider, p.Number, x.at, x.now, op.Reason})
+		x.delete(markKey(ad.CID, a.Publisher))
+	}
+	ch.Cursor, ch.Partial = ad.CID, Partial{}
+	return nil
+}
+
+// effect carries out an advertisement that has been judged sound. Doing so again for a later piece changes only entries.
+func (x *tx) effect(publisher peer.ID, op *Op) (*provider, *Refusal) {
+	ad := &op.Ad
+	p := x.editProvider(ad.Provider)
+	if p.Number == 0 {
+		x.global.LastProvider++
+		p.Number = x.global.LastProvider
+	}
+	p.Publisher, p.Hidden = publisher, false
+	if len(ad.Addrs) > 0 {
+		p.Addrs = ad.Addrs
+	}
+	if ad.Extends && len(ad.ContextID) == 0 {
+		p.Extended = ad.Extension.Providers
+	}
+	if op.Action == Supersede {
+		return p, nil
+	}
+	return p, x.changeContext(p, op)
+}

@@ -1,0 +1,121 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/index"
+)
+
+const (
+	// MaxPublishers bounds the publishers that an open index follows beyond its allow list.
+	MaxPublishers = 10_000
+	// MaxCandidates bounds the announced addresses kept for one publisher.
+	MaxCandidates = 8
+	// maxAnnounced bounds the announced advertisements that one publisher has marked.
+	maxAnnounced = 16
+)
+
+// A Contact is what has been announced about a publisher. Announces are not
+// signed, so it holds hints only, and a worker never needs a fence against it.
+type Contact struct {
+	// Position is that of the last announce, or of the last order that concerns the publisher.
+	Position index.Position
+	// Candidates are addresses to try, newest first.
+	Candidates []string
+	// Announced are advertisements, newest first.
+	Announced []cid.Cid
+}
+
+func (ct *Contact) code(c *coder) {
+	number(c, &ct.Position)
+	list(c, &ct.Candidates, text)
+	list(c, &ct.Announced, (*coder).cid)
+}
+
+// An Announce says that a publisher may have something new.
+type Announce struct {
+	Publisher peer.ID
+	Ad        cid.Cid
+	Addrs     []string
+	// Open admits publishers that are not on the allow list.
+	Open bool
+}
+
+func (*Announce) kind() uint8 { return announceKind }
+
+func (a *Announce) code(c *coder) {
+	text(c, &a.Publisher)
+	c.cid(&a.Ad)
+	list(c, &a.Addrs, text)
+	c.flag(&a.Open)
+}
+
+func (a *Announce) apply(x *tx) *Refusal {
+	if a.Publisher == "" || !a.Ad.Defined() {
+		return refuse(Invalid, "an announce needs a publisher and an advertisement")
+	}
+	if reason := x.barred(a.Publisher, a.Open); reason != "" {
+		return refuse(Forbidden, "%s", reason)
+	}
+	contact, known := x.contact(a.Publisher)
+	if !known {
+		if x.global.Contacts >= MaxPublishers && x.barred(a.Publisher, false) != "" {
+			return refuse(OverLimit, "this index follows its limit of %d publishers, and takes more only from its allow list", MaxPublishers)
+		}
+		x.global.Contacts++
+		if x.chain(a.Publisher).Presence == Gone {
+			x.editChain(a.Publisher).Progress = Progress{}
+		}
+	}
+	contact.Candidates, _ = newestFirst(a.Addrs, contact.Candidates, MaxCandidates)
+	var dropped []cid.Cid
+	contact.Announced, dropped = newestFirst([]cid.Cid{a.Ad}, contact.Announced, maxAnnounced)
+	x.unmarkAnnounced(a.Publisher, dropped)
+	x.markOpen(a.Ad, a.Publisher, mark{Kind: markAnnounced})
+	x.notice(a.Publisher, contact)
+	return nil
+}
+
+// newestFirst puts recent before earlier, drops repeats, and splits the result at limit.
+func newestFirst[T comparable](recent, earlier []T, limit int) (kept, dropped []T) {
+	for _, v := range slices.Concat(recent, earlier) {
+		switch {
+		case slices.Contains(kept, v):
+		case len(kept) < limit:
+			kept = append(kept, v)
+		default:
+			dropped = append(dropped, v)
+		}
+	}
+	return kept, dropped
+}
+
+func (x *tx) unmarkAnnounced(publisher peer.ID, ads []cid.Cid) {
+	for _, ad := range ads {
+		var m mark
+		if k := markKey(ad, publisher); x.load(k, &m) && m.Kind == markAnnounced {
+			x.delete(k)
+		}
+	}
+}
+
+// notice stores contact, and moves its publisher to the end of the list that workers watch.
+func (x *tx) notice(publisher peer.ID, contact Contact) {
+	x.delete(key(noticeSpace, ordered(contact.Position), string(publisher)))
+	contact.Position = x.at
+	x.set(key(noticeSpace, ordered(contact.Position), string(publisher)))
+	x.set(key(contactSpace, string(publisher)), &contact)
+}
+
+// forget stops a publisher from being polled, until it is announced again.
+func (x *tx) forget(publisher peer.ID) {
+	if contact, found := x.contact(publisher); found {
+		x.unmarkAnnounced(publisher, contact.Announced)
+		x.delete(key(noticeSpace, ordered(contact.Position), string(publisher)))
+		x.delete(key(contactSpace, string(publisher)))
+		x.global.Contacts--
+	}
+}

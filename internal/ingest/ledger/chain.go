@@ -1,0 +1,218 @@
+package ledger
+
+import (
+	"time"
+
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/index"
+)
+
+// A Token names one state of a chain, for compare-and-swap. A plain counter
+// would not do: a loser's second pipelined step would fit the winner's first.
+type Token struct {
+	// Session is a worker's random choice, or 0 for the ledger's own changes.
+	Session uint64
+	Step    uint64
+}
+
+func (t *Token) code(c *coder) {
+	number(c, &t.Session)
+	number(c, &t.Step)
+}
+
+// Presence is whether a publisher still answers.
+type Presence uint8
+
+const (
+	// Unheard publishers were announced, but have served no head yet.
+	Unheard Presence = iota
+	// Present publishers have served a head lately.
+	Present
+	// Silent publishers no longer keep their providers in answers.
+	Silent
+	// Gone publishers are forgotten, and no longer keep their providers stored.
+	Gone
+)
+
+// Progress is what a chain's worker reports with each step.
+type Progress struct {
+	// Addrs have served the publisher's head. The first is in use.
+	Addrs []string
+	// Head is the newest signed head that led to something new.
+	Head cid.Cid
+	// Lag counts the advertisements found and not yet committed.
+	Lag uint64
+	// Waiting says why the chain cannot go on, or is empty.
+	Waiting      string
+	WaitingSince time.Time
+	// Blocked is the advertisement that it waits at, if it is one.
+	Blocked cid.Cid
+	// Forked is when the chain last left the branch that had been applied.
+	Forked time.Time
+	// Served is the Contact.Position up to which announces have been looked into.
+	Served   index.Position
+	Presence Presence
+	// Silence is for how long workers have asked in vain for a head, by their monotonic clocks.
+	Silence time.Duration
+}
+
+func (p *Progress) code(c *coder) {
+	list(c, &p.Addrs, text)
+	c.cid(&p.Head)
+	number(c, &p.Lag)
+	text(c, &p.Waiting)
+	c.time(&p.WaitingSince)
+	c.cid(&p.Blocked)
+	c.time(&p.Forked)
+	number(c, &p.Served)
+	number(c, &p.Presence)
+	c.duration(&p.Silence)
+}
+
+// A Partial is an advertisement of which only the first pieces are committed.
+type Partial struct {
+	Ad cid.Cid
+	// Resume says, in the worker's own terms, where the next piece starts.
+	Resume []byte
+	// The pieces went to this generation of this context.
+	Provider   peer.ID
+	ContextID  []byte
+	Generation index.Generation
+}
+
+func (p *Partial) code(c *coder) {
+	c.cid(&p.Ad)
+	c.bytes(&p.Resume)
+	text(c, &p.Provider)
+	c.bytes(&p.ContextID)
+	number(c, &p.Generation)
+}
+
+// A Chain is how far one publisher's advertisements have been ingested.
+type Chain struct {
+	Token Token
+	// Cursor is the last advertisement that the chain has gone past.
+	Cursor  cid.Cid
+	Partial Partial
+	Progress
+	// Drained is the position at which the chain last reached its head.
+	Drained index.Position
+	// Epoch rises at each rewind, which voids the chain's rejections and skips.
+	Epoch uint64
+	// Rewound makes walks go past applied advertisements, until the head is reached again.
+	Rewound bool
+	// Gaps is set once the policy has rejected an advertisement of this chain.
+	// From then on, what the chain applies says nothing about what came before.
+	Gaps bool
+}
+
+func (ch *Chain) code(c *coder) {
+	ch.Token.code(c)
+	c.cid(&ch.Cursor)
+	ch.Partial.code(c)
+	ch.Progress.code(c)
+	number(c, &ch.Drained)
+	number(c, &ch.Epoch)
+	c.flag(&ch.Rewound)
+	c.flag(&ch.Gaps)
+}
+
+// resumable reports whether the generation that took p's pieces still lives.
+func (s *state) resumable(p Partial) bool {
+	return p.Ad.Defined() && s.context(s.provider(p.Provider).Number, p.ContextID).Generation == p.Generation
+}
+
+// fence makes every step fail that was planned before now, and wakes the chain's worker.
+func (x *tx) fence(publisher peer.ID) {
+	x.editChain(publisher).Token = Token{Step: uint64(x.at)}
+	if contact, found := x.contact(publisher); found {
+		x.notice(publisher, contact)
+	}
+}
+
+// rewind makes a chain be read again from its start. What is still applied is passed over.
+func (x *tx) rewind(publisher peer.ID) {
+	ch := x.editChain(publisher)
+	ch.Cursor, ch.Partial, ch.Rewound = cid.Undef, Partial{}, true
+	ch.Epoch++
+}
+
+// An applied records that an advertisement has had its effect, through whichever publisher.
+type applied struct {
+	Publisher  peer.ID
+	Provider   peer.ID
+	Number     index.ProviderNumber
+	Position   index.Position
+	Time       time.Time
+	Superseded string // why its entries were left out, or empty
+}
+
+func (a *applied) code(c *coder) {
+	text(c, &a.Publisher)
+	text(c, &a.Provider)
+	number(c, &a.Number)
+	number(c, &a.Position)
+	c.time(&a.Time)
+	text(c, &a.Superseded)
+}
+
+type markKind uint8
+
+const (
+	markAnnounced markKind = iota
+	markQueued
+	// The chain has gone past an advertisement with this kind of mark, or a later kind.
+	markRejected
+	markSkipped
+)
+
+// A mark is what one publisher's chain knows of an advertisement that it has
+// not applied. It binds no other publisher.
+type mark struct {
+	Kind     markKind
+	Epoch    uint64
+	Position index.Position
+	Time     time.Time
+	Reason   string
+	// Distance counts the advertisements between this one and the head that led to it.
+	Distance uint64
+}
+
+func (m *mark) code(c *coder) {
+	number(c, &m.Kind)
+	number(c, &m.Epoch)
+	number(c, &m.Position)
+	c.time(&m.Time)
+	text(c, &m.Reason)
+	number(c, &m.Distance)
+}
+
+// holds reports whether m is still true of its chain.
+func (m *mark) holds(ch *Chain) bool {
+	switch m.Kind {
+	case markAnnounced:
+		return m.Position > ch.Served
+	case markQueued:
+		return m.Position > ch.Drained
+	default:
+		return m.Epoch == ch.Epoch
+	}
+}
+
+func (x *tx) mark(ad cid.Cid, publisher peer.ID, m mark) {
+	m.Epoch, m.Position, m.Time = x.chain(publisher).Epoch, x.at, x.now
+	x.set(markKey(ad, publisher), &m)
+}
+
+// markOpen marks ad, unless the chain has nothing left to do for it.
+func (x *tx) markOpen(ad cid.Cid, publisher peer.ID, m mark) {
+	var old mark
+	if x.load(markKey(ad, publisher), &old) && old.Kind > m.Kind && old.holds(x.chain(publisher)) {
+		return
+	}
+	if _, done := x.applied(ad); !done {
+		x.mark(ad, publisher, m)
+	}
+}

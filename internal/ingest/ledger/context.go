@@ -1,0 +1,122 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/ipfs/go-cid"
+
+	"github.com/hushdex/hushdex/internal/index"
+)
+
+// inlineLinks is how many entries links a context's own record holds. Most
+// contexts have one, and so need no other key and no range deletion.
+const inlineLinks = 4
+
+// A description is the part of a context that nodes keep.
+type description struct {
+	// Generation is 0 until the context gets entries. Its Extension may come first.
+	Generation index.Generation
+	Metadata   []byte
+	Extension  Extension
+}
+
+func (d *description) code(c *coder) {
+	number(c, &d.Generation)
+	c.bytes(&d.Metadata)
+	d.Extension.code(c)
+}
+
+type contextRecord struct {
+	description
+	Hashes uint64
+	// Links are the first entries links that this generation has ingested whole.
+	Links []cid.Cid
+}
+
+func (r *contextRecord) code(c *coder) {
+	r.description.code(c)
+	number(c, &r.Hashes)
+	list(c, &r.Links, (*coder).cid)
+}
+
+// linkKey returns the key of one link of a generation or, for cid.Undef, the prefix of all.
+func linkKey(number index.ProviderNumber, generation index.Generation, link cid.Cid) []byte {
+	return key(linkSpace, ordered(number), ordered(generation), link.KeyString())
+}
+
+// ingested reports whether the live generation of ad's context has all of ad's entries.
+func (s *state) ingested(ad *Ad) bool {
+	number := s.provider(ad.Provider).Number
+	c := s.context(number, ad.ContextID)
+	found := slices.Contains(c.Links, ad.Entries)
+	if !found && len(c.Links) == inlineLinks {
+		_, found = s.t.Get(linkKey(number, c.Generation, ad.Entries))
+	}
+	return found
+}
+
+// changeContext applies what an op says about its context.
+func (x *tx) changeContext(p *provider, op *Op) *Refusal {
+	ad := &op.Ad
+	c := x.editContext(ad.Provider, ad.ContextID)
+	if ad.Remove {
+		if len(c.Links) == inlineLinks {
+			x.deleteAll(linkKey(p.Number, c.Generation, cid.Undef))
+		}
+		p.release(c)
+		*c = contextRecord{}
+		return nil
+	}
+	before := p.usage
+	if ad.Extends && len(ad.ContextID) > 0 {
+		p.ExtendedBytes += ad.Extension.size() - c.Extension.size()
+		if c.Extension = ad.Extension; len(c.Extension.Providers) == 0 {
+			c.Extension = Extension{}
+		}
+	}
+	if ad.Entries.Defined() {
+		if refusal := x.addEntries(p, c, op); refusal != nil {
+			return refusal
+		}
+	}
+	if c.Generation != 0 && len(ad.Metadata) > 0 {
+		c.Metadata = ad.Metadata
+	}
+	return p.usage.check(before, x.quota(ad.Provider))
+}
+
+func (x *tx) addEntries(p *provider, c *contextRecord, op *Op) *Refusal {
+	ad := &op.Ad
+	if c.Generation == 0 {
+		x.global.LastGeneration++
+		c.Generation = x.global.LastGeneration
+		p.Contexts++
+	}
+	link := linkKey(p.Number, c.Generation, ad.Entries)
+	known := x.newLinks[string(link)] || x.ingested(ad)
+	switch {
+	case op.Action == Reuse && !known:
+		return refuse(Outdated, "the context of advertisement %s no longer has its entries", ad.CID)
+	case known || op.Resume != nil:
+	case len(c.Links) < inlineLinks:
+		c.Links = append(c.Links, ad.Entries)
+	default:
+		x.newLinks[string(link)] = true
+		x.set(link)
+	}
+	c.Hashes += op.Hashes
+	p.Hashes += op.Hashes
+	if op.Run == 0 {
+		return nil
+	}
+	switch i := int(op.Run - 1); {
+	case i >= len(x.runs):
+		return refuse(Invalid, "advertisement %s names a run that the step lacks", ad.CID)
+	case x.generations[i] == 0:
+		x.owners[i], x.generations[i] = c, c.Generation
+		p.spread(x.runs[i])
+	case x.generations[i] != c.Generation:
+		return refuse(Invalid, "advertisement %s shares a run with another generation", ad.CID)
+	}
+	return nil
+}

@@ -1,0 +1,169 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
+)
+
+// Standing is a peer's place on the operator's lists.
+type Standing uint8
+
+const (
+	// Unlisted peers are ingested only by workers that are open.
+	Unlisted Standing = iota
+	// Allowed peers are always ingested.
+	Allowed
+	// Denied peers are not ingested, and what they have advertised is hidden.
+	Denied
+)
+
+func (s Standing) String() string {
+	return map[Standing]string{Unlisted: "unlisted", Allowed: "allowed", Denied: "denied"}[s]
+}
+
+// A Policy is what the operator has decided about one provider.
+type Policy struct {
+	Standing Standing
+	// Publishers may publish and sign for the provider, as it may itself.
+	Publishers []peer.ID
+	Quota      Quota
+}
+
+func (p *Policy) code(c *coder) {
+	number(c, &p.Standing)
+	list(c, &p.Publishers, text)
+	p.Quota.code(c)
+}
+
+func (p *Policy) quota(g globals) Quota { return p.Quota.or(g.Quota).or(DefaultQuota) }
+
+// bars returns why the peer with this policy is not ingested, or "".
+func (p *Policy) bars(id peer.ID, open bool) string {
+	switch {
+	case p.Standing == Denied:
+		return fmt.Sprintf("%s is denied by the operator", id)
+	case p.Standing == Unlisted && !open:
+		return fmt.Sprintf("%s is not on this index's allow list", id)
+	}
+	return ""
+}
+
+// barred returns why a publisher's chain is not followed, or "".
+func (s *state) barred(publisher peer.ID, open bool) string {
+	own := s.policy(publisher)
+	reason := own.bars(publisher, open)
+	if reason != "" && own.Standing != Denied {
+		if slices.ContainsFunc(s.spokenFor(publisher), func(id peer.ID) bool { return s.policy(id).Standing == Allowed }) {
+			return ""
+		}
+	}
+	return reason
+}
+
+// A Verb is what an Order does.
+type Verb uint8
+
+const (
+	// SetStanding puts Peer on a list, or takes it off.
+	SetStanding Verb = 1 + iota
+	// AllowPublisher lets Publisher publish and sign for Peer.
+	AllowPublisher
+	// RevokePublisher undoes AllowPublisher. What was applied stays.
+	RevokePublisher
+	// SetQuota sets the quota of Peer or, with no Peer, the default.
+	SetQuota
+	// Skip makes the chain of publisher Peer go past Ad, at which it must be waiting.
+	Skip
+	// Reset drops all that Peer has advertised, and ingests it again from its publishers' heads.
+	Reset
+)
+
+// An Order is the operator's. Each Verb reads only the fields that it names.
+type Order struct {
+	Verb      Verb
+	Peer      peer.ID
+	Standing  Standing
+	Publisher peer.ID
+	Quota     Quota
+	Ad        cid.Cid
+}
+
+func (*Order) kind() uint8 { return orderKind }
+
+func (o *Order) code(c *coder) {
+	number(c, &o.Verb)
+	text(c, &o.Peer)
+	number(c, &o.Standing)
+	text(c, &o.Publisher)
+	o.Quota.code(c)
+	c.cid(&o.Ad)
+}
+
+func (o *Order) apply(x *tx) *Refusal {
+	switch {
+	case o.Verb == SetQuota && o.Peer == "":
+		x.global.Quota = o.Quota
+		return nil
+	case o.Peer == "":
+		return refuse(Invalid, "the order names no peer")
+	case o.Verb == Skip:
+		return x.skip(o.Peer, o.Ad)
+	case o.Verb == Reset && x.provider(o.Peer).Number == 0:
+		return refuse(Invalid, "nothing is stored for provider %s", o.Peer)
+	case o.Verb == Reset:
+		x.erase(o.Peer)
+		return nil
+	}
+	return o.changePolicy(x)
+}
+
+func (o *Order) changePolicy(x *tx) *Refusal {
+	policy, concerned := x.policy(o.Peer), x.speakers(o.Peer)
+	right := key(rightSpace, string(o.Publisher), string(o.Peer))
+	listed := slices.Index(policy.Publishers, o.Publisher)
+	widened := false
+	switch {
+	case o.Verb == SetQuota:
+		policy.Quota = o.Quota
+	case o.Verb == SetStanding && o.Standing <= Denied:
+		widened = o.Standing != policy.Standing && o.Standing != Denied
+		policy.Standing = o.Standing
+	case o.Verb == AllowPublisher && o.Publisher != "":
+		if widened = !x.speaksFor(o.Publisher, o.Peer); widened {
+			policy.Publishers = append(policy.Publishers, o.Publisher)
+			concerned = append(concerned, o.Publisher)
+			x.set(right)
+		}
+	case o.Verb == RevokePublisher:
+		if listed >= 0 {
+			policy.Publishers = slices.Delete(policy.Publishers, listed, listed+1)
+			x.delete(right)
+		}
+	default:
+		return refuse(Invalid, "the order is unknown or incomplete")
+	}
+	x.set(key(policySpace, string(o.Peer)), policy)
+	for _, publisher := range concerned {
+		// What the old policy rejected gets a second hearing.
+		if widened && x.chain(publisher).Gaps {
+			x.rewind(publisher)
+		}
+		x.fence(publisher)
+	}
+	x.review(o.Peer)
+	return nil
+}
+
+func (x *tx) skip(publisher peer.ID, ad cid.Cid) *Refusal {
+	ch := x.editChain(publisher)
+	if !ad.Defined() || ch.Blocked != ad {
+		return refuse(Invalid, "the chain of publisher %s is not waiting at that advertisement", publisher)
+	}
+	x.mark(ad, publisher, mark{Kind: markSkipped, Reason: "skipped by the operator while waiting: " + ch.Waiting})
+	ch.Cursor, ch.Partial, ch.Blocked, ch.Waiting = ad, Partial{}, cid.Undef, ""
+	x.fence(publisher)
+	return nil
+}

@@ -1,0 +1,124 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/seal"
+)
+
+// A listing is the part of a provider that nodes keep.
+type listing struct {
+	// Number is 0 while the provider has nothing stored.
+	Number   index.ProviderNumber
+	Hidden   bool
+	Addrs    []string
+	Extended []seal.Extended
+}
+
+func (l *listing) code(c *coder) {
+	number(c, &l.Number)
+	c.flag(&l.Hidden)
+	list(c, &l.Addrs, text)
+	list(c, &l.Extended, (*coder).extended)
+}
+
+type provider struct {
+	listing
+	// Publisher served the last advertisement.
+	Publisher peer.ID
+	usage
+	// History holds the last advertisement of each recent step, oldest first.
+	History []milestone
+	// Clock is the time of the last milestone. It outlives a reset, because
+	// go-libipni's reader keeps its copy of a provider until it sees a later time.
+	Clock time.Time
+}
+
+func (p *provider) code(c *coder) {
+	p.listing.code(c)
+	text(c, &p.Publisher)
+	p.usage.code(c)
+	list(c, &p.History, record)
+	c.time(&p.Clock)
+}
+
+// A milestone becomes a provider's last advertisement once its position is published.
+type milestone struct {
+	Position index.Position
+	Ad       cid.Cid
+	Time     time.Time
+	// Count is how many advertisements were applied, up to and including this one.
+	Count uint64
+}
+
+func (m *milestone) code(c *coder) {
+	number(c, &m.Position)
+	c.cid(&m.Ad)
+	c.time(&m.Time)
+	number(c, &m.Count)
+}
+
+// maxHistory bounds a provider's milestones. Past it, LastAdvertisement moves late, but never early or back.
+const maxHistory = 32
+
+// note records that ad was applied at a position.
+func (p *provider) note(ad cid.Cid, at index.Position, now time.Time, published index.Position) {
+	if p.Clock = p.Clock.Add(time.Microsecond); now.After(p.Clock) {
+		p.Clock = now
+	}
+	for len(p.History) > 1 && p.History[1].Position <= published {
+		p.History = p.History[1:]
+	}
+	last := p.milestoneAt(at)
+	if last.Position == at || len(p.History) >= maxHistory && last.Position > published {
+		p.History = p.History[:len(p.History)-1]
+	}
+	p.History = append(p.History, milestone{at, ad, p.Clock, last.Count + 1})
+}
+
+// milestoneAt returns the newest milestone at or before a position, or the zero one.
+func (p *provider) milestoneAt(at index.Position) milestone {
+	for _, m := range slices.Backward(p.History) {
+		if m.Position <= at {
+			return m
+		}
+	}
+	return milestone{}
+}
+
+// review hides, shows or deletes a provider, by its policy and the most present of its publishers.
+func (x *tx) review(id peer.ID) {
+	if x.provider(id).Number == 0 {
+		return
+	}
+	best := Unheard
+	for _, publisher := range x.speakers(id) {
+		if presence := x.chain(publisher).Presence; presence != Unheard && (best == Unheard || presence < best) {
+			best = presence
+		}
+	}
+	if best == Gone {
+		x.erase(id)
+	} else {
+		x.editProvider(id).Hidden = best == Silent || x.policy(id).Standing == Denied
+	}
+}
+
+// erase drops all that a provider has advertised, and lets it be ingested afresh.
+func (x *tx) erase(id peer.ID) {
+	if p := x.provider(id); p.Number != 0 {
+		for _, space := range []byte{contextSpace, extensionSpace, linkSpace} {
+			x.deleteAll(key(space, ordered(p.Number)))
+		}
+		*x.editProvider(id) = provider{Clock: p.Clock}
+	}
+	for _, publisher := range x.speakers(id) {
+		x.rewind(publisher)
+		x.fence(publisher)
+	}
+}

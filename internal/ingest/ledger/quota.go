@@ -1,0 +1,115 @@
+package ledger
+
+import (
+	"cmp"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/index"
+)
+
+// A Quota bounds one provider. A field that is 0 takes its default.
+type Quota struct {
+	// Hashes bounds the hashes sent for live contexts. The ledger sees no hash,
+	// so one that is sent again under a new entries link counts again.
+	Hashes   uint64
+	Contexts uint64
+	// Crowding bounds the entries that a provider may put in one 256th of the
+	// key space, beyond twice the even share.
+	Crowding uint64
+}
+
+// DefaultQuota holds unless the operator sets another. Its hashes leave room
+// for a provider with a quarter of 120 billion entries, and for repeats.
+// Honest second hashes never crowd, except for one popular block in many
+// contexts: the default is ten times the 26,000 that have been seen in public.
+var DefaultQuota = Quota{Hashes: 100_000_000_000, Contexts: 20_000_000, Crowding: 260_000}
+
+// maxExtendedBytes bounds all the extended providers of a provider's contexts, since /providers lists them.
+const maxExtendedBytes = 4 << 20
+
+func (q *Quota) code(c *coder) {
+	number(c, &q.Hashes)
+	number(c, &q.Contexts)
+	number(c, &q.Crowding)
+}
+
+// or fills the unset fields of q from other.
+func (q Quota) or(other Quota) Quota {
+	return Quota{cmp.Or(q.Hashes, other.Hashes), cmp.Or(q.Contexts, other.Contexts), cmp.Or(q.Crowding, other.Crowding)}
+}
+
+func (x *tx) quota(provider peer.ID) Quota { return x.policy(provider).quota(x.global) }
+
+const (
+	// regions is how finely crowding is measured: by a key's first byte.
+	regions = 256
+	// spreadWindow is the total at which the counts per region are halved, so
+	// that a long honest past buys no more than 2 × spreadWindow / regions entries.
+	spreadWindow = 1 << 26
+)
+
+// usage is what a provider's quota bounds.
+type usage struct {
+	Hashes, Contexts, ExtendedBytes uint64
+	// Crowding is how far the fullest region is past twice the even share.
+	Crowding uint64
+	// Spread counts recent entries by region, or is empty.
+	Spread []uint32
+}
+
+func (u *usage) code(c *coder) {
+	number(c, &u.Hashes)
+	number(c, &u.Contexts)
+	number(c, &u.ExtendedBytes)
+	number(c, &u.Crowding)
+	list(c, &u.Spread, number)
+}
+
+func (u *usage) release(c *contextRecord) {
+	if c.Generation != 0 {
+		u.Contexts--
+	}
+	u.Hashes -= c.Hashes
+	u.ExtendedBytes -= c.Extension.size()
+}
+
+// spread counts a run's entries.
+func (u *usage) spread(run index.Run) {
+	if len(u.Spread) != regions {
+		u.Spread = make([]uint32, regions)
+	}
+	for i, stride := 0, run.Stride(); i < len(run.Data); i += stride {
+		u.Spread[run.Data[i]]++
+	}
+	var total, fullest uint64
+	for _, n := range u.Spread {
+		total += uint64(n)
+		fullest = max(fullest, uint64(n))
+	}
+	u.Crowding = fullest - min(fullest, 2*total/regions)
+	if total > spreadWindow {
+		for i := range u.Spread {
+			u.Spread[i] /= 2
+		}
+	}
+}
+
+// check refuses whatever has grown since before and is past its limit. A
+// provider that is over its quota can still remove, and update what it has.
+func (u *usage) check(before usage, q Quota) *Refusal {
+	for _, limit := range [...]struct {
+		before, now, most uint64
+		name              string
+	}{
+		{before.Hashes, u.Hashes, q.Hashes, "hashes"},
+		{before.Contexts, u.Contexts, q.Contexts, "contexts"},
+		{before.Crowding, u.Crowding, q.Crowding, "entries crowded into one part of the key space"},
+		{before.ExtendedBytes, u.ExtendedBytes, maxExtendedBytes, "bytes of contextual extended providers"},
+	} {
+		if limit.now > limit.before && limit.now > limit.most {
+			return refuse(OverLimit, "the provider would pass its quota of %d %s", limit.most, limit.name)
+		}
+	}
+	return nil
+}

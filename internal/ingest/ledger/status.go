@@ -1,0 +1,173 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/seal"
+)
+
+// A State is where an advertisement stands.
+type State string
+
+const (
+	// Unknown advertisements were not announced, or were not found under a signed head.
+	Unknown State = "unknown"
+	// Rejected advertisements have no effect.
+	Rejected State = "rejected"
+	// Skipped advertisements were given up by the operator.
+	Skipped State = "skipped"
+	// Waiting advertisements are at, or behind, something that cannot be done now.
+	Waiting State = "waiting"
+	// Queued advertisements await their turn.
+	Queued State = "queued"
+	// InProgress advertisements are committed in part or whole, but not yet acknowledged.
+	InProgress State = "in-progress"
+	// Superseded advertisements were withdrawn by their provider before their entries were read.
+	Superseded State = "superseded"
+	// Acknowledged advertisements are durable, and show in every lookup.
+	Acknowledged State = "acknowledged"
+)
+
+// promise orders the states of marks. When publishers differ, the status is the most promising.
+var promise = []State{Unknown, Rejected, Skipped, Waiting, Queued, InProgress}
+
+// maxMarks bounds how many publishers' marks one status looks at.
+const maxMarks = 256
+
+// An AdStatus is the status of one advertisement.
+type AdStatus struct {
+	State     State
+	Reason    string
+	Publisher peer.ID
+	// Provider is known once the advertisement is committed.
+	Provider peer.ID
+	// Since is when it was queued, began to wait, or was decided.
+	Since time.Time
+	// Distance counts the advertisements between it and the head, as of when it was queued.
+	Distance uint64
+	// Lag counts the advertisements that its chain has yet to commit.
+	Lag uint64
+}
+
+func (a *AdStatus) code(c *coder) {
+	text(c, &a.State)
+	text(c, &a.Reason)
+	text(c, &a.Publisher)
+	text(c, &a.Provider)
+	c.time(&a.Since)
+	number(c, &a.Distance)
+	number(c, &a.Lag)
+}
+
+func (s *state) adStatus(ad cid.Cid, published index.Position) *AdStatus {
+	if a, ok := s.applied(ad); ok {
+		status := &AdStatus{State: Acknowledged, Publisher: a.Publisher, Provider: a.Provider, Since: a.Time, Lag: s.chain(a.Publisher).Lag}
+		if a.Position > published {
+			status.State = InProgress
+		} else if a.Superseded != "" {
+			status.State, status.Reason = Superseded, a.Superseded
+		}
+		return status
+	}
+	best, seen := &AdStatus{State: Unknown}, 0
+	s.scan(markKey(ad, ""), "", func(publisher string, value []byte) bool {
+		var m mark
+		mustDecode(value, &m)
+		if status := m.status(ad, s.chain(peer.ID(publisher))); slices.Index(promise, status.State) > slices.Index(promise, best.State) {
+			best, status.Publisher = status, peer.ID(publisher)
+		}
+		seen++
+		return seen < maxMarks
+	})
+	return best
+}
+
+func (m *mark) status(ad cid.Cid, ch *Chain) *AdStatus {
+	status := &AdStatus{State: Queued, Reason: m.Reason, Since: m.Time, Distance: m.Distance, Lag: ch.Lag}
+	switch {
+	case !m.holds(ch):
+		status.State = Unknown
+	case m.Kind == markRejected:
+		status.State = Rejected
+	case m.Kind == markSkipped:
+		status.State = Skipped
+	case ch.Waiting != "":
+		status.State, status.Reason, status.Since = Waiting, ch.Waiting, ch.WaitingSince
+	case ch.Partial.Ad == ad:
+		status.State = InProgress
+	}
+	return status
+}
+
+// A ContextExtension is the extended providers of one context.
+type ContextExtension struct {
+	ContextID []byte
+	Extension
+}
+
+func (e *ContextExtension) code(c *coder) {
+	c.bytes(&e.ContextID)
+	e.Extension.code(c)
+}
+
+// A ProviderStatus describes a provider from its first committed step on, which is before any entry of it shows.
+type ProviderStatus struct {
+	ID         peer.ID
+	Addrs      []string
+	Extended   []seal.Extended
+	Contextual []ContextExtension
+	// Hidden providers are denied, or their publishers have fallen silent.
+	Hidden bool
+	// LastAd is the newest that is acknowledged, if any is. LastAdTime strictly increases with it.
+	LastAd     cid.Cid
+	LastAdTime time.Time
+	// Lag counts the advertisements that are known and not yet acknowledged.
+	Lag              uint64
+	Hashes, Contexts uint64
+	Quota            Quota
+	// Publisher served its last advertisement, and Progress is that of its chain.
+	Publisher peer.ID
+	Progress  Progress
+}
+
+func (p *ProviderStatus) code(c *coder) {
+	text(c, &p.ID)
+	list(c, &p.Addrs, text)
+	list(c, &p.Extended, (*coder).extended)
+	list(c, &p.Contextual, record)
+	c.flag(&p.Hidden)
+	c.cid(&p.LastAd)
+	c.time(&p.LastAdTime)
+	number(c, &p.Lag)
+	number(c, &p.Hashes)
+	number(c, &p.Contexts)
+	p.Quota.code(c)
+	text(c, &p.Publisher)
+	p.Progress.code(c)
+}
+
+func (s *state) providerStatus(id peer.ID, published index.Position) *ProviderStatus {
+	p := s.provider(id)
+	progress := s.chain(p.Publisher).Progress
+	acknowledged, committed := p.milestoneAt(published), p.milestoneAt(^index.Position(0))
+	status := &ProviderStatus{
+		ID: id, Addrs: p.Addrs, Extended: p.Extended, Hidden: p.Hidden,
+		LastAd: acknowledged.Ad, LastAdTime: acknowledged.Time,
+		Lag:    progress.Lag + committed.Count - acknowledged.Count,
+		Hashes: p.Hashes, Contexts: p.Contexts, Quota: s.policy(id).quota(s.globals()),
+		Publisher: p.Publisher, Progress: progress,
+	}
+	if p.ExtendedBytes > 0 {
+		s.scan(key(extensionSpace, ordered(p.Number)), "", func(contextID string, _ []byte) bool {
+			id := []byte(contextID)
+			status.Contextual = append(status.Contextual, ContextExtension{id, s.context(p.Number, id).Extension})
+			return true
+		})
+	}
+	return status
+}
