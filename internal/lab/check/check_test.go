@@ -1,0 +1,296 @@
+package check
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/hushdex/hushdex/internal/lab/workload"
+)
+
+// A plainIndex applies advertisements to maps. It reads only what a real index can
+// read of them, so it shares no reasoning with the checker.
+type plainIndex struct {
+	contexts map[*workload.Context]*plainContext
+	addrs    map[*workload.Provider][]string
+	revives  bool // keeps a removed context's hashes, as the IPNI reference does
+}
+
+type plainContext struct {
+	born     int
+	metadata []byte
+	hashes   map[workload.Hash]bool
+}
+
+// apply applies ad with only the first n of its entries.
+func (x *plainIndex) apply(ad *workload.Ad, n uint64) {
+	for _, a := range ad.Provider.Addresses {
+		if a.Since <= ad.Seq {
+			x.addrs[ad.Provider] = a.Addrs
+		}
+	}
+	switch c := x.contexts[ad.Context]; {
+	case ad.Context == nil:
+	case ad.Removes() && !x.revives:
+		delete(x.contexts, ad.Context)
+	default:
+		if c == nil {
+			c = &plainContext{born: ad.Seq, hashes: map[workload.Hash]bool{}}
+			x.contexts[ad.Context] = c
+		}
+		c.metadata = ad.Metadata
+		for i := range n {
+			c.hashes[ad.Entries.At(i)] = true
+		}
+	}
+}
+
+// lookup lists the newest contexts first.
+func (x *plainIndex) lookup(h workload.Hash) (a Answer) {
+	var holders []*workload.Context
+	for context, c := range x.contexts {
+		if c.hashes[h] && c.metadata != nil {
+			holders = append(holders, context)
+		}
+	}
+	slices.SortFunc(holders, func(a, b *workload.Context) int { return x.contexts[b].born - x.contexts[a].born })
+	for _, c := range holders {
+		a.Records = append(a.Records, Record{c.Provider.ID, c.ID, x.contexts[c].metadata, x.addrs[c.Provider]})
+	}
+	return a
+}
+
+type rig struct {
+	*testing.T
+	*plainIndex
+	world    *workload.World
+	progress *workload.Progress
+	checker  *Checker
+}
+
+func newRig(t *testing.T, c workload.Config, o Options) *rig {
+	w := workload.New(c)
+	g := workload.NewProgress(w)
+	x := &plainIndex{contexts: map[*workload.Context]*plainContext{}, addrs: map[*workload.Provider][]string{}}
+	return &rig{t, x, w, g, New(g, o)}
+}
+
+var standard = workload.Config{Seed: 1, Hashes: 2000, Providers: 5, Stream: 4000}
+
+func (r *rig) release(ad *workload.Ad)     { r.progress.RaiseCeiling(ad.Provider, ad.Done()) }
+func (r *rig) acknowledge(ad *workload.Ad) { r.progress.RaiseFloor(ad.Provider, ad.Done()) }
+
+func (r *rig) ingest(script ...*workload.Ad) {
+	for _, ad := range script {
+		r.release(ad)
+		r.apply(ad, ad.Entries.Len())
+		r.acknowledge(ad)
+	}
+}
+
+// until ingests Base up to the first advertisement that fits, and returns that one.
+func (r *rig) until(fits func(*workload.Ad) bool) *workload.Ad {
+	i := slices.IndexFunc(r.world.Base, fits)
+	r.ingest(r.world.Base[:i]...)
+	return r.world.Base[i]
+}
+
+// expect checks an answer that is begun and ended now. The empty kind means right.
+func (r *rig) expect(want Kind, h workload.Hash, a Answer) {
+	r.Helper()
+	var got Kind
+	err := r.checker.Check(r.checker.Begin(), h, a)
+	if fault, ok := errors.AsType[*Fault](err); ok {
+		got = fault.Kind
+	}
+	if got != want {
+		r.Fatalf("want %q, got %v", want, err)
+	}
+}
+
+// own returns the last hash of ad's subject, which is newer than those it shares.
+func own(ad *workload.Ad) workload.Hash { return ad.Subject().At(ad.Subject().Len() - 1) }
+
+func TestRightAnswersPass(t *testing.T) {
+	for seed := range uint64(3) {
+		config := standard
+		config.Seed, config.Again, config.Churn = seed, true, 10
+		r, rng := newRig(t, config, Options{}), rand.New(rand.NewPCG(seed, 0))
+		script := slices.Concat(r.world.Base, r.world.Again, r.world.Stream, r.world.Churn)
+		var slow []func() // lookups that read the index earlier and end later
+		for i, ad := range script {
+			r.release(script[min(i+rng.IntN(30), len(script)-1)])
+			r.release(ad)
+			for _, n := range []uint64{ad.Entries.Len() / 2, ad.Entries.Len()} {
+				r.apply(ad, n)
+				h, began := r.progress.Recent(rng), r.checker.Begin()
+				answer := r.lookup(h)
+				slow = append(slow, func() {
+					if err := r.checker.Check(began, h, answer); err != nil {
+						t.Fatalf("seed %d: %v", seed, err)
+					}
+				})
+				if subject := ad.Subject(); len(subject) > 0 {
+					h := subject.At(rng.Uint64N(subject.Len()))
+					r.expect("", h, r.lookup(h))
+				}
+			}
+			if rng.IntN(20) == 0 {
+				r.acknowledge(ad)
+				for _, end := range slow {
+					end()
+				}
+				slow = nil
+			}
+		}
+	}
+}
+
+func TestAlteredAnswersAreCaught(t *testing.T) {
+	r := newRig(t, standard, Options{})
+	r.ingest(r.world.Base...)
+	other := r.lookup(1999).Records[0]
+	for name, c := range map[string]struct {
+		want  Kind
+		alter func(a *Answer)
+	}{
+		"untouched":         {"", func(*Answer) {}},
+		"falsely empty":     {Missing, func(a *Answer) { a.Records = nil }},
+		"partial":           {Missing, func(a *Answer) { a.Records = a.Records[1:] }},
+		"capped too soon":   {Missing, func(a *Answer) { a.Records, a.Capped = a.Records[:len(a.Records)-1], true }},
+		"twice":             {Duplicate, func(a *Answer) { a.Records = append(a.Records, a.Records[0]) }},
+		"another's record":  {Foreign, func(a *Answer) { a.Records = append(a.Records, other) }},
+		"unknown provider":  {Foreign, func(a *Answer) { a.Records[0].Provider = "nobody" }},
+		"unknown context":   {Foreign, func(a *Answer) { a.Records[0].ContextID = []byte("nothing") }},
+		"swapped metadata":  {Garbled, func(a *Answer) { a.Records[0].Metadata = other.Metadata }},
+		"no metadata":       {Garbled, func(a *Answer) { a.Records[0].Metadata = nil }},
+		"no addresses":      {Garbled, func(a *Answer) { a.Records[0].Addrs = nil }},
+		"strange addresses": {Garbled, func(a *Answer) { a.Records[0].Addrs = []string{"/ip4/192.0.2.1"} }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r.T = t
+			answer := r.lookup(3)
+			c.alter(&answer)
+			r.expect(c.want, 3, answer)
+		})
+	}
+	r.T = t
+	r.expect(Foreign, workload.Absent, r.lookup(3))
+}
+
+func TestOutdatedAnswersAreCaught(t *testing.T) {
+	for want, fits := range map[Kind]func(*workload.Ad) bool{
+		Missing:      func(ad *workload.Ad) bool { return len(ad.New) > 0 },
+		Unremoved:    (*workload.Ad).Removes,
+		OldMetadata:  func(ad *workload.Ad) bool { return ad.Metadata != nil && len(ad.Entries) == 0 },
+		OldAddresses: func(ad *workload.Ad) bool { return ad.Context == nil },
+	} {
+		for _, learned := range []string{"acknowledged", "seen"} {
+			t.Run(string(want)+" once "+learned, func(t *testing.T) {
+				r := newRig(t, standard, Options{})
+				ad := r.until(fits)
+				about := ad
+				if ad.Context == nil {
+					about = ad.Provider.Chain[0]
+				}
+				h := own(about)
+				old, began := r.lookup(h), r.checker.Begin()
+				r.apply(ad, ad.Entries.Len())
+				r.expect(map[bool]Kind{false: Premature, true: Missing}[ad.Removes()], h, r.lookup(h))
+				r.release(ad)
+				r.expect("", h, old)
+
+				if learned == "acknowledged" {
+					r.acknowledge(ad)
+				} else { // by another reader, in another hash, of a later advertisement
+					for _, later := range ad.Provider.Chain[ad.Seq+1:] {
+						r.release(later)
+						if r.apply(later, later.Entries.Len()); len(later.New) > 0 {
+							r.expect("", own(later), r.lookup(own(later)))
+							break
+						}
+					}
+				}
+				r.expect(want, h, old)
+				if err := r.checker.Check(began, h, old); err != nil {
+					t.Fatalf("a lookup that began earlier may be older: %v", err)
+				}
+			})
+		}
+	}
+}
+
+func TestRevivalIsCaughtOrCounted(t *testing.T) {
+	for _, lenient := range []bool{false, true} {
+		r := newRig(t, standard, Options{Lenient: lenient})
+		r.revives = true
+		ad := r.until(func(ad *workload.Ad) bool {
+			return ad.Generation == ad && ad.Context.Versions[0] != ad && !slices.Equal(ad.Entries, ad.Context.Versions[0].Entries)
+		})
+		r.ingest(ad)
+		old := ad.Context.Versions[0].Entries
+		h := old[len(old)-1].First
+		r.expect(map[bool]Kind{false: Revived}[lenient], h, r.lookup(h))
+		if tally := r.checker.Tally(); lenient && !maps.Equal(tally.Tolerated, map[Kind]uint64{Revived: 1}) || lenient == (tally.Total() == 1) {
+			t.Fatalf("lenient %v: %+v", lenient, tally)
+		}
+		r.expect(Missing, own(ad), Answer{})
+	}
+}
+
+func TestOrderWithinOneAnswer(t *testing.T) {
+	r := newRig(t, workload.Config{Providers: 1, Crowd: 8}, Options{})
+	first, second := r.world.Crowd[0], r.world.Crowd[4]
+	r.release(second)
+	r.apply(second, 1)
+	r.expect(Torn, workload.Crowded, r.lookup(workload.Crowded))
+	r.apply(first, 1)
+	r.expect("", workload.Crowded, r.lookup(workload.Crowded))
+}
+
+func TestCappedAnswersKeepTheNewest(t *testing.T) {
+	r := newRig(t, workload.Config{Providers: 1, Crowd: 4 * 70}, Options{})
+	r.ingest(r.world.Crowd...)
+	all := r.lookup(workload.Crowded).Records
+	r.expect("", workload.Crowded, Answer{all[:4*contextCap], true})
+	r.expect(Missing, workload.Crowded, Answer{all[:4*contextCap], false})
+	r.expect(Missing, workload.Crowded, Answer{all[:4*contextCap-1], true})
+	r.expect(Missing, workload.Crowded, Answer{all[4 : 4+4*contextCap], true})
+}
+
+func TestRefreshComesBeforeBlame(t *testing.T) {
+	var r *rig
+	r = newRig(t, standard, Options{Refresh: func() error { r.release(r.world.Base[0]); return nil }})
+	ad := r.world.Base[0]
+	r.apply(ad, ad.Entries.Len())
+	r.expect("", own(ad), r.lookup(own(ad)))
+}
+
+func BenchmarkCheck(b *testing.B) {
+	w := workload.New(workload.Config{Seed: 1, Hashes: 50_000_000})
+	g := workload.NewProgress(w)
+	for _, ad := range w.Base {
+		g.RaiseCeiling(ad.Provider, ad.Done())
+		g.RaiseFloor(ad.Provider, ad.Done())
+	}
+	c, mix := New(g, Options{}), workload.NewMix(g, 0, workload.MixOptions{})
+	hashes, answers := make([]workload.Hash, 1<<14), make([]Answer, 1<<14)
+	for i := range hashes {
+		hashes[i] = mix.Next(0)
+		for _, ad := range c.adders[c.stretch(hashes[i])] {
+			if p, versions := ad.Provider, ad.Context.Versions; ad.Ends() == workload.Never {
+				record := Record{p.ID, ad.Context.ID, bytes.Clone(versions[len(versions)-1].Metadata), p.Addresses[len(p.Addresses)-1].Addrs}
+				answers[i].Records = append(answers[i].Records, record)
+			}
+		}
+	}
+	b.ReportAllocs()
+	for i := 0; b.Loop(); i = (i + 1) % len(hashes) {
+		if err := c.Check(c.Begin(), hashes[i], answers[i]); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
