@@ -59,8 +59,8 @@ func AppendRequest(dst []byte, queries []Query) []byte {
 
 var errVersion = errors.New("unknown protocol version")
 
-// ParseRequest appends a request's queries to dst.
-func ParseRequest(dst []Query, request []byte) ([]Query, error) {
+// ParseRequest decodes a request.
+func ParseRequest(request []byte) ([]Query, error) {
 	r := codec.NewReader(request)
 	if r.Uint64() != Version {
 		return nil, errVersion
@@ -69,6 +69,7 @@ func ParseRequest(dst []Query, request []byte) ([]Query, error) {
 	if n > MaxQueries {
 		return nil, fmt.Errorf("%d lookups in one request, and the limit is %d", n, MaxQueries)
 	}
+	queries := make([]Query, 0, n)
 	for range n {
 		head := r.Fixed(1)
 		if head == nil || head[0]&^allFlag > index.KeyBits {
@@ -80,7 +81,7 @@ func ParseRequest(dst []Query, request []byte) ([]Query, error) {
 		if q.Key != q.Range().First {
 			return nil, errors.New("bits are set past the end of a prefix")
 		}
-		dst = append(dst, q)
+		queries = append(queries, q)
 	}
-	return dst, r.Close()
+	return queries, r.Close()
 }

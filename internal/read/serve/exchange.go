@@ -1,0 +1,224 @@
+package serve
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/wire"
+)
+
+const (
+	// answerTimeout outlasts a catalog election, and ends before a client's default timeout.
+	answerTimeout = 3 * time.Second
+	// linger is how long finished answers wait for the rest of their request:
+	// about one round trip to a peer or the catalog.
+	linger = 2 * time.Millisecond
+	// fullFrame is the size at which a frame takes no more answers.
+	fullFrame = 1 << 20
+	// maxHeld bounds the full frames that wait for slow readers, over all requests.
+	maxHeld = 128 << 20
+	// maxOpen bounds the lookups under way.
+	maxOpen = 1 << 17
+)
+
+// A kind is what a lookup asks for.
+type kind uint8
+
+const (
+	newestContexts kind = iota // a range's entries, under the limit of wire.MaxContexts
+	allContexts                // a range's entries
+	byAlias                    // one context's record, as an entry with nothing else
+	kinds
+)
+
+type lookup struct {
+	kind kind
+	index.Range
+	alias []byte
+}
+
+// An origin is who started an exchange.
+type origin uint8
+
+const (
+	// fromReader is a reader's request.
+	fromReader origin = iota
+	// fromPeer is a forwarded request. It is never forwarded again, so there are no loops.
+	fromPeer
+	// fromSelf is a request that this server needs answered.
+	fromSelf
+)
+
+// An exchange is the lookups of one request on their way to being answered.
+// Any goroutine may answer one; a single consumer takes the frames and closes it.
+type exchange struct {
+	server  *Server
+	origin  origin
+	lookups []lookup // a lookup's ID is its place here
+	arrived time.Time
+
+	mu       sync.Mutex
+	progress []progress
+	open     int // lookups without an answer
+	counts   [wire.TooLarge + 1]int
+	builder  *wire.Builder // nil once closed
+	full     [][]byte
+	wake     chan struct{} // set while the consumer waits
+}
+
+type progress struct {
+	answered bool
+	// asking counts the peers that may still answer, and overloaded is set once one has said so.
+	asking     uint8
+	overloaded bool
+}
+
+var builders = sync.Pool{New: func() any { return new(wire.Builder) }}
+
+// start answers what the replica can answer at once, and sets the rest going.
+func (s *Server) start(origin origin, lookups []lookup, arrived time.Time) *exchange {
+	x := &exchange{
+		server: s, origin: origin, lookups: lookups, arrived: arrived,
+		progress: make([]progress, len(lookups)), open: len(lookups), builder: builders.Get().(*wire.Builder),
+	}
+	ids := make([]int, len(lookups))
+	for id := range ids {
+		ids[id] = id
+	}
+	if s.open.Add(int64(len(ids))) > maxOpen && x.sheddable() {
+		x.refuse(ids, wire.Overloaded)
+	} else if v, err := s.source.begin(); err != nil {
+		s.relay(x, ids)
+	} else {
+		s.read(x, ids, v)
+	}
+	return x
+}
+
+// sheddable is false for a stock reader's follow-up: that reader would take a refusal for a removal.
+func (x *exchange) sheddable() bool { return len(x.lookups) > 0 && x.lookups[0].kind != byAlias }
+
+// ask waits for the answers to lookups, and returns them in order.
+func (s *Server) ask(origin origin, lookups []lookup, arrived time.Time) []wire.Answer {
+	x := s.start(origin, lookups, arrived)
+	defer x.close()
+	answers := make([]wire.Answer, len(lookups))
+	var p wire.Parser
+	for more := true; more; {
+		var frame []byte
+		frame, more = x.next(nil)
+		p.Reset(frame)
+		for a, ok := p.Next(); ok; a, ok = p.Next() {
+			a.Entries = slices.Clone(a.Entries)
+			answers[a.ID] = a
+		}
+	}
+	return answers
+}
+
+// answer settles a lookup, unless it is settled already. It copies the entries.
+func (x *exchange) answer(a wire.Answer) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.add(a)
+}
+
+func (x *exchange) refuse(ids []int, why wire.Status) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for _, id := range ids {
+		x.add(wire.Answer{ID: id, Status: why})
+	}
+}
+
+// add needs mu.
+func (x *exchange) add(a wire.Answer) {
+	if x.builder == nil || x.progress[a.ID].answered {
+		return
+	}
+	if len(x.full) > 0 && x.server.held.Load() > maxHeld {
+		a = wire.Answer{ID: a.ID, Status: wire.Overloaded}
+	}
+	if !x.builder.Add(a) {
+		a = wire.Answer{ID: a.ID, Status: wire.TooLarge}
+		x.builder.Add(a)
+	}
+	if x.builder.Len() >= fullFrame {
+		frame := x.builder.AppendFrame(nil, x.server.header())
+		x.server.held.Add(int64(len(frame)))
+		x.full = append(x.full, frame)
+	}
+	x.progress[a.ID].answered = true
+	x.counts[a.Status]++
+	x.open--
+	if x.wake != nil && x.open == 0 {
+		close(x.wake)
+		x.wake = nil
+	}
+}
+
+// unanswered returns those of ids that still need an answer.
+func (x *exchange) unanswered(ids []int) []int {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(ids), func(id int) bool { return x.builder == nil || x.progress[id].answered })
+}
+
+// next waits for a frame, appends it to dst, and reports whether another follows.
+func (x *exchange) next(dst []byte) (frame []byte, more bool) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for pause := linger; x.open > 0 && len(x.full) == 0; pause = min(2*pause, 4*linger) {
+		x.wait(pause)
+		if time.Since(x.arrived) > answerTimeout {
+			for id := range x.lookups {
+				x.add(wire.Answer{ID: id, Status: wire.Unavailable})
+			}
+		}
+		if x.builder.Len() > 0 {
+			break
+		}
+	}
+	if len(x.full) > 0 {
+		frame = append(dst, x.full[0]...)
+		x.server.held.Add(-int64(len(x.full[0])))
+		x.full = slices.Delete(x.full, 0, 1)
+	} else {
+		frame = x.builder.AppendFrame(dst, x.server.header())
+	}
+	return frame, x.open > 0 || len(x.full) > 0 || x.builder.Len() > 0
+}
+
+// wait gives up mu until every lookup is answered or d has passed.
+func (x *exchange) wait(d time.Duration) {
+	wake := make(chan struct{})
+	x.wake = wake
+	x.mu.Unlock()
+	select {
+	case <-wake:
+	case <-time.After(d):
+	}
+	x.mu.Lock()
+}
+
+// refusal returns the status that every lookup got, if that is not OK.
+func (x *exchange) refusal() wire.Status {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return wire.Status(max(slices.Index(x.counts[:], len(x.lookups)), 0))
+}
+
+func (x *exchange) close() {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.builder.Reset()
+	builders.Put(x.builder)
+	x.builder = nil
+	for _, frame := range x.full {
+		x.server.held.Add(-int64(len(frame)))
+	}
+	x.server.open.Add(-int64(len(x.lookups)))
+	x.server.metrics.observe(x)
+}

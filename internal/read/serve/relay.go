@@ -1,0 +1,62 @@
+package serve
+
+import (
+	"slices"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/wire"
+)
+
+// relay sends lookups that this replica cannot answer to the groups that own them.
+func (s *Server) relay(x *exchange, ids []int) {
+	m := s.source.Map()
+	if m == nil || x.origin == fromPeer {
+		x.refuse(ids, wire.Unavailable)
+		return
+	}
+	type route struct {
+		group index.GroupID
+		first int
+	}
+	routes := map[route][]int{}
+	for _, id := range ids {
+		l := &x.lookups[id]
+		shards := m.Overlapping(l.Span())
+		if len(shards) > 1 {
+			s.spawn(func() { s.gather(x, id, shards) })
+			continue
+		}
+		group := shards[0].Owner
+		// Every group has every record. The reader has just reached this one.
+		if l.kind == byAlias && m.GroupOf(s.name) != 0 {
+			group = m.GroupOf(s.name)
+		}
+		r := route{group, wire.Preferred(l.First.Slot(), len(m.Group(group).Nodes))}
+		routes[r] = append(routes[r], id)
+	}
+	for r, ids := range routes {
+		nodes := m.Group(r.group).Nodes
+		nodes = slices.DeleteFunc(slices.Concat(nodes[r.first:], nodes[:r.first]), func(n index.Node) bool { return n.Name == s.name })
+		s.metrics.forwarded.Add(float64(len(ids)))
+		s.forwarder.forward(x, ids, nodes)
+	}
+}
+
+// gather answers a lookup that spans shards. Every part must succeed, because
+// only the reader knows which part it needs.
+func (s *Server) gather(x *exchange, id int, shards []index.Shard) {
+	parts := make([]lookup, len(shards))
+	for i, shard := range shards {
+		parts[i] = x.lookups[id]
+		parts[i].Range = parts[i].Clip(shard.Span)
+	}
+	whole := wire.Answer{ID: id}
+	for _, part := range s.ask(fromSelf, parts, x.arrived) {
+		if part.Status != wire.OK {
+			x.refuse([]int{id}, part.Status)
+			return
+		}
+		whole.Entries = append(whole.Entries, part.Entries...)
+	}
+	x.answer(whole)
+}

@@ -1,0 +1,141 @@
+package serve
+
+import (
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/hex"
+	"mime"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/ipfs/go-cid"
+	"github.com/mr-tron/base58"
+	"github.com/multiformats/go-multihash"
+
+	"github.com/hushdex/hushdex/internal/envelope"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/wire"
+)
+
+// The endpoints of IPNI's own private reader. It takes any 404 to mean that
+// nothing is stored, so nothing else may get that status.
+const (
+	encryptedPath = "/encrypted/"
+	metadataPath  = "/metadata/"
+
+	jsonType   = "application/json"
+	ndjsonType = "application/x-ndjson"
+
+	// maxHashText is longer than a second hash in any base but 2. Decoding base58 takes quadratic time.
+	maxHashText = 128
+)
+
+var (
+	notStored  = failure{http.StatusNotFound, "Nothing is stored under this key."}
+	unreadable = failure{http.StatusInternalServerError, "A stored record has a layout that this version cannot read."}
+)
+
+// negotiate returns the first type in an Accept header that can be served.
+func negotiate(accept string) (string, failure) {
+	if accept == "" || accept == jsonType {
+		return jsonType, failure{}
+	}
+	for item := range strings.SplitSeq(accept, ",") {
+		switch name, _, _ := mime.ParseMediaType(item); name {
+		case ndjsonType:
+			return ndjsonType, failure{}
+		case jsonType, "application/*", "*/*":
+			return jsonType, failure{}
+		}
+	}
+	return "", failure{http.StatusBadRequest, "Accept must allow " + jsonType + " or " + ndjsonType + "."}
+}
+
+// parseSecondHash returns the multihash in "multihash/{base58 or hex}" or "cid/{cid}", or nil if it is no second hash.
+func parseSecondHash(path string) []byte {
+	const size = 2 + sha256.Size
+	var h []byte
+	var err error
+	switch form, text, _ := strings.Cut(path, "/"); {
+	case len(text) > maxHashText:
+	case form == "cid":
+		var c cid.Cid
+		if c, err = cid.Decode(text); err == nil {
+			h = c.Hash()
+		}
+	case form == "multihash" && len(text) == 2*size:
+		h, err = hex.DecodeString(text)
+	case form == "multihash":
+		h, err = base58.Decode(text)
+	}
+	if err != nil || len(h) != size || h[0] != multihash.DBL_SHA2_256 || h[1] != sha256.Size {
+		return nil
+	}
+	return h
+}
+
+// stockEntries appends the answer to a request under encryptedPath.
+func (s *Server) stockEntries(dst []byte, path, contentType string, arrived time.Time) ([]byte, failure) {
+	h := parseSecondHash(path)
+	if h == nil {
+		return dst, failure{http.StatusBadRequest, "This path takes a second hash: a multihash of code 0x56. " + plaintextRefusal}
+	}
+	entries, f := s.stock(lookup{kind: allContexts, Range: index.Exact(index.Key(h[2:]))}, arrived)
+	if f.code != 0 {
+		return dst, f
+	}
+	before, between, after := `{"EncryptedValueKey":"`, "\"}\n"+`{"EncryptedValueKey":"`, "\"}\n"
+	if contentType == jsonType {
+		dst = base64.StdEncoding.AppendEncode(append(dst, `{"EncryptedMultihashResults":[{"Multihash":"`...), h)
+		before, between, after = `","EncryptedValueKeys":["`, `","`, "\"]}]}\n"
+	}
+	for _, e := range entries {
+		outside, err := envelope.Parse(e.Context)
+		if err != nil {
+			return dst, unreadable
+		}
+		// A nonce is a whole number of base64 groups, so the two can be encoded apart.
+		dst = base64.StdEncoding.AppendEncode(append(dst, before...), outside.EntryNonce)
+		dst, before = base64.StdEncoding.AppendEncode(dst, e.Value), between
+	}
+	return append(dst, after...), failure{}
+}
+
+// stockMetadata appends the answer to a request under metadataPath.
+func (s *Server) stockMetadata(dst []byte, text string, arrived time.Time) ([]byte, failure) {
+	alias, err := base58.Decode(text[:min(len(text), maxHashText)])
+	if err != nil || len(alias) != sha256.Size {
+		return dst, failure{http.StatusBadRequest, "This path takes a metadata key: 32 bytes in base58."}
+	}
+	entries, f := s.stock(lookup{kind: byAlias, Range: index.Exact(index.Key(alias)), alias: alias}, arrived)
+	if f.code != 0 {
+		return dst, f
+	}
+	outside, err := envelope.Parse(entries[0].Context)
+	if err != nil {
+		return dst, unreadable
+	}
+	dst = base64.StdEncoding.AppendEncode(append(dst, `{"EncryptedMetadata":"`...), outside.Metadata)
+	return append(dst, "\"}\n"...), failure{}
+}
+
+// stock returns at least one entry, or a failure.
+func (s *Server) stock(l lookup, arrived time.Time) ([]wire.Entry, failure) {
+	switch s.header().Format {
+	case index.IPNI:
+	case "":
+		return nil, refusals[wire.Unavailable]
+	default:
+		return nil, failure{http.StatusNotImplemented, "IPNI's encrypted endpoints need a cluster made with --format ipni. " +
+			"For this one, use `hushdex find`, the Go client, or `hushdex gateway` on your own machine."}
+	}
+	switch a := s.ask(fromReader, []lookup{l}, arrived)[0]; {
+	case a.Status != wire.OK:
+		return nil, refusals[a.Status]
+	case len(a.Entries) == 0:
+		return nil, notStored
+	default:
+		return a.Entries, failure{}
+	}
+}
