@@ -4,15 +4,16 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"iter"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/ipni/go-libipni/maurl"
+	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multiaddr"
 )
 
@@ -48,10 +49,16 @@ func isHTTP(addr multiaddr.Multiaddr) bool {
 // A candidate is one address at which a publisher may be.
 type candidate struct {
 	addr multiaddr.Multiaddr
+	// url converts an HTTP address, once.
+	url func() (*url.URL, error)
 	// base is the URL of the chain, set once the address has given a verified answer.
 	base atomic.Pointer[string]
 	// head is the last head from here that came with an ETag.
 	head atomic.Pointer[taggedHead]
+}
+
+func newCandidate(addr multiaddr.Multiaddr) *candidate {
+	return &candidate{addr: addr, url: sync.OnceValues(func() (*url.URL, error) { return maurl.ToURL(addr) })}
 }
 
 func (a *candidate) proven() bool { return a.base.Load() != nil }
@@ -62,18 +69,15 @@ type fetcher[T any] func(ctx context.Context, from *candidate, client *http.Clie
 // fetchFrom runs f at one address. Until it knows where the address keeps the
 // chain, or if search is set, it follows a refusal by trying the other places.
 func fetchFrom[T any](ctx context.Context, c *Client, a *candidate, search bool, f fetcher[T]) (value T, err error) {
-	client, known := c.network.web, a.base.Load()
+	client, root, err := c.route(a)
+	if err != nil {
+		return value, failure(ErrUnreachable, err)
+	}
+	known := a.base.Load()
 	if known != nil {
 		if value, err = f(ctx, a, client, *known); err == nil || !search || errors.Is(err, ErrUnreachable) {
 			return value, err
 		}
-	}
-	if !isHTTP(a.addr) {
-		return value, fmt.Errorf("%w: %s is not an HTTP address", ErrUnreachable, a.addr)
-	}
-	root, urlErr := maurl.ToURL(a.addr)
-	if urlErr != nil {
-		return value, failure(ErrUnreachable, urlErr)
 	}
 	for base := range c.network.bases(ctx, client, root) {
 		if known != nil && base == *known {
@@ -92,6 +96,16 @@ func fetchFrom[T any](ctx context.Context, c *Client, a *candidate, search bool,
 		}
 	}
 	return value, err
+}
+
+// route returns how to reach an address, and its URL.
+func (c *Client) route(a *candidate) (*http.Client, *url.URL, error) {
+	if isHTTP(a.addr) {
+		root, err := a.url()
+		return c.network.web, root, err
+	}
+	// In this form a peer ID survives the case folding of host names.
+	return c.network.streams, &url.URL{Scheme: "http", Host: peer.ToCid(c.id).String()}, c.network.learn(c.id, a.addr)
 }
 
 // bases yields the URLs under which a server may keep its chain: the usual one,

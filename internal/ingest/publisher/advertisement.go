@@ -58,8 +58,8 @@ type ExtendedProvider struct {
 func DecodeAdvertisement(id cid.Cid, block []byte) (*Advertisement, error) {
 	ad := &Advertisement{CID: id, Block: block}
 	var err error
-	if ad.signed, err = schema.BytesToAdvertisement(id, block); err != nil {
-		ad.invalid = failure(errors.New("not an advertisement"), err)
+	if ad.signed, err = decodeWith(schema.BytesToAdvertisement, id, block); err != nil {
+		ad.invalid = err
 		if ad.Previous, err = salvagePrevious(id, block); err != nil {
 			return nil, err
 		}
@@ -137,12 +137,8 @@ func readExtended(x *schema.ExtendedProvider) (*Extended, error) {
 // readProvider drops addresses that do not parse, as long as one does: a
 // transport newer than this program is no reason to lose the content.
 func readProvider(id string, addrs []string, metadata []byte) (p ExtendedProvider, err error) {
-	// Decoding base58 takes quadratic time, and no peer ID comes near this length.
-	if len(id) > MaxAddressSize {
-		return p, errors.New("the provider is not a peer ID")
-	}
-	if p.ID, err = peer.Decode(id); err != nil {
-		return p, fmt.Errorf("the provider %.80q is not a peer ID", id)
+	if p.ID, err = decodePeer(id); err != nil {
+		return p, fmt.Errorf("the provider %w", err)
 	}
 	if p.Metadata = metadata; len(metadata) > schema.MaxMetadataLen {
 		return p, fmt.Errorf("%w: metadata may have %d bytes", ErrLimit, schema.MaxMetadataLen)

@@ -22,6 +22,8 @@ type Announce struct {
 	Addrs []multiaddr.Multiaddr
 }
 
+var errAnnounce = errors.New("cannot decode the announce")
+
 // DecodeAnnounce decodes the body of an HTTP announce, which is CBOR unless
 // contentType says JSON.
 func DecodeAnnounce(contentType string, body []byte) (Announce, error) {
@@ -31,12 +33,15 @@ func DecodeAnnounce(contentType string, body []byte) (Announce, error) {
 	var msg message.Message
 	var err error
 	if mediaType, _, _ := mime.ParseMediaType(contentType); mediaType == "application/json" {
+		if err := checkLinkText(body); err != nil {
+			return Announce{}, err
+		}
 		err = json.Unmarshal(body, &msg)
 	} else {
 		err = msg.UnmarshalCBOR(bytes.NewReader(body))
 	}
 	if err != nil {
-		return Announce{}, failure(errors.New("cannot decode the announce"), err)
+		return Announce{}, failure(errAnnounce, err)
 	}
 	return newAnnounce(msg, "")
 }

@@ -1,16 +1,10 @@
 package publisher
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
 
 	"github.com/ipfs/go-cid"
-	"github.com/ipld/go-ipld-prime/codec/dagcbor"
-	"github.com/ipld/go-ipld-prime/codec/dagjson"
-	"github.com/ipld/go-ipld-prime/datamodel"
-	cidlink "github.com/ipld/go-ipld-prime/linking/cid"
-	"github.com/ipld/go-ipld-prime/node/basicnode"
+	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multihash"
 )
 
@@ -54,28 +48,12 @@ func checkBlock(link cid.Cid, block []byte) error {
 	return nil
 }
 
-// decodeAny decodes a block without a schema.
-func decodeAny(link cid.Cid, block []byte) (datamodel.Node, error) {
-	if len(block) > MaxNodeSize {
-		return nil, fmt.Errorf("%w: a block other than an entry chunk may have %d bytes", ErrLimit, MaxNodeSize)
+// decodePeer is peer.Decode for text from outside.
+func decodePeer(text string) (peer.ID, error) {
+	if len(text) <= maxIDText {
+		if id, err := peer.Decode(text); err == nil {
+			return id, nil
+		}
 	}
-	decode := dagjson.DecodeOptions{ParseLinks: true, ParseBytes: true, MaxDepth: maxNesting}.Decode
-	if link.Type() == cid.DagCBOR {
-		decode = dagcbor.DecodeOptions{AllowLinks: true, MaxDepth: maxNesting}.Decode
-	}
-	builder := basicnode.Prototype.Any.NewBuilder()
-	err := decode(builder, bytes.NewReader(block))
-	if errors.Is(err, dagjson.ErrDecodeDepthExceeded) || errors.Is(err, dagcbor.ErrDecodeDepthExceeded) {
-		return nil, fmt.Errorf("%w: a block may nest %d levels", ErrLimit, maxNesting)
-	}
-	if err != nil {
-		return nil, failure(ErrMalformed, err)
-	}
-	return builder.Build(), nil
-}
-
-// cidOf returns the CID in link, or cid.Undef for an absent link.
-func cidOf(link datamodel.Link) cid.Cid {
-	l, _ := link.(cidlink.Link)
-	return l.Cid
+	return "", fmt.Errorf("%.80q is not a peer ID", text)
 }

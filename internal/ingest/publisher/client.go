@@ -56,7 +56,7 @@ func (c *Client) Offer(addrs ...multiaddr.Multiaddr) {
 			}
 			list = slices.Delete(list, drop, drop+1)
 		}
-		list = append(list, &candidate{addr: addr})
+		list = append(list, newCandidate(addr))
 	}
 	c.candidates = list
 }

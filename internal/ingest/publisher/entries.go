@@ -18,23 +18,30 @@ type Cursor []byte
 
 const cursorVersion = 1
 
-// place is a decoded Cursor.
+// place is a decoded Cursor. It has a chunk or a path, never both.
 type place struct {
-	blocks uint64  // read so far
-	link   cid.Cid // the next chunk
+	blocks uint64   // read so far
+	chunk  cid.Cid  // the next chunk of a list
+	path   []uint32 // the next node of a HAMT: which child to take at each level
 }
 
 func (p place) cursor() Cursor {
-	return codec.AppendBytes(codec.AppendUint(Cursor{cursorVersion}, p.blocks), p.link.KeyString())
+	c := codec.AppendUint(Cursor{cursorVersion}, p.blocks)
+	return codec.AppendUints(codec.AppendBytes(c, p.chunk.KeyString()), p.path)
 }
+
+var errCursor = fmt.Errorf("%w: not a cursor into these entries", ErrMalformed)
 
 func readCursor(c Cursor) (p place, err error) {
 	r := codec.NewReader(c)
 	version := r.Uint64()
 	p.blocks = r.Uint64()
-	p.link, err = cid.Cast(r.Bytes())
-	if err != nil || r.Close() != nil || version != cursorVersion {
-		return p, fmt.Errorf("%w: not an entries cursor of version %d", ErrMalformed, cursorVersion)
+	if chunk := r.Bytes(); chunk != nil {
+		p.chunk, err = cid.Cast(chunk)
+	}
+	p.path = codec.List(r, codec.Uint[uint32])
+	if err != nil || r.Close() != nil || version != cursorVersion || p.chunk.Defined() == (p.path != nil) {
+		return place{}, errCursor
 	}
 	return p, nil
 }
@@ -48,20 +55,22 @@ type Piece struct {
 	Next Cursor
 }
 
-// An EntryReader reads one advertisement's entries. It is not safe for concurrent use.
+// An EntryReader reads one advertisement's entries, which are a list of chunks
+// or a HAMT. It is not safe for concurrent use.
 type EntryReader struct {
 	client *Client
 	root   cid.Cid
+	// trail holds the HAMT node last visited at each depth, which saves fetching it again.
+	trail [maxNesting]branch
 }
 
 // Entries returns a reader of the entries under root.
 func (c *Client) Entries(root cid.Cid) *EntryReader { return &EntryReader{client: c, root: root} }
 
 // Read returns the piece at a cursor. A root and a cursor always give the same piece.
-func (r *EntryReader) Read(ctx context.Context, at Cursor) (Piece, error) {
-	p := place{link: r.root}
+func (r *EntryReader) Read(ctx context.Context, at Cursor) (piece Piece, err error) {
+	p := place{chunk: r.root}
 	if len(at) > 0 {
-		var err error
 		if p, err = readCursor(at); err != nil {
 			return Piece{}, err
 		}
@@ -69,17 +78,30 @@ func (r *EntryReader) Read(ctx context.Context, at Cursor) (Piece, error) {
 	if p.blocks >= MaxEntryBlocks {
 		return Piece{}, fmt.Errorf("%w: an advertisement's entries may take %d blocks", ErrLimit, MaxEntryBlocks)
 	}
-	block, err := r.client.block(ctx, p.link, request{schema: "EntryChunk", limit: MaxChunkSize})
+	if p.path != nil {
+		piece, err = r.readHAMT(ctx, p, nil)
+	} else {
+		piece, err = r.readChunk(ctx, p)
+	}
+	piece.Hashes = slices.DeleteFunc(piece.Hashes, notMultihash)
+	return piece, err
+}
+
+func (r *EntryReader) readChunk(ctx context.Context, p place) (Piece, error) {
+	block, err := r.client.block(ctx, p.chunk, request{schema: "EntryChunk", limit: MaxChunkSize})
 	if err != nil {
 		return Piece{}, err
 	}
-	chunk, err := schema.BytesToEntryChunk(p.link, block)
+	chunk, err := decodeChunk(p.chunk, block)
 	if err != nil {
-		return Piece{}, failure(ErrMalformed, err)
+		if p.blocks == 0 && isHAMT(p.chunk, block) {
+			return r.startHAMT(ctx, block)
+		}
+		return Piece{}, err
 	}
-	piece := Piece{Hashes: slices.DeleteFunc(chunk.Entries, notMultihash)}
+	piece := Piece{Hashes: chunk.Entries}
 	if next := cidOf(chunk.Next); next.Defined() && !next.Equals(schema.NoEntries.Cid) {
-		piece.Next = place{p.blocks + 1, next}.cursor()
+		piece.Next = place{blocks: p.blocks + 1, chunk: next}.cursor()
 	}
 	return piece, nil
 }

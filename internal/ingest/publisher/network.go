@@ -10,8 +10,11 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"sync"
 	"syscall"
 	"time"
+
+	"github.com/libp2p/go-libp2p/core/host"
 )
 
 const (
@@ -19,6 +22,7 @@ const (
 	// A whole request may take this many time-outs: the usual chunk then needs 19 kB/s.
 	timeoutsPerRequest = 6
 	maxRedirects       = 4
+	userAgent          = "hushdex"
 )
 
 // Options configure a Network. The zero value is safe.
@@ -35,6 +39,11 @@ type Network struct {
 	guard   guard
 	dialer  net.Dialer
 	web     *http.Client
+	streams *http.Client // HTTP over libp2p, where a URL's host is a peer ID
+
+	mu     sync.Mutex
+	host   host.Host // nil until it is needed
+	closed bool
 }
 
 // NewNetwork returns a Network, which must be closed.
@@ -51,12 +60,20 @@ func NewNetwork(opts Options) *Network {
 		}
 		return n.guard(to)
 	}}
-	n.web = n.httpClient(n.dialer.DialContext)
+	n.web, n.streams = n.httpClient(n.dialer.DialContext), n.httpClient(n.dialStream)
 	return n
 }
 
 // Close drops the connections.
-func (n *Network) Close() { n.web.CloseIdleConnections() }
+func (n *Network) Close() {
+	n.web.CloseIdleConnections()
+	n.streams.CloseIdleConnections()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.closed = true; n.host != nil {
+		_ = n.host.Close() // nothing is left to be done about a failure
+	}
+}
 
 // httpClient ignores the environment's proxy, which would hide addresses from the guard.
 func (n *Network) httpClient(dial func(ctx context.Context, network, address string) (net.Conn, error)) *http.Client {
@@ -102,7 +119,7 @@ func (n *Network) get(ctx context.Context, client *http.Client, url string, r re
 		return response{}, failure(ErrUnreachable, err)
 	}
 	// Asked for here, gzip is left to readBody, which bounds both of its sides.
-	req.Header = http.Header{"Accept-Encoding": {"gzip"}, "User-Agent": {"hushdex"}}
+	req.Header = http.Header{"Accept-Encoding": {"gzip"}, "User-Agent": {userAgent}}
 	if r.schema != "" {
 		req.Header.Set("Ipni-Cid-Schema-Type", r.schema)
 	}

@@ -32,6 +32,8 @@ const (
 	// MaxChunkSize is twice what the IPNI specification advises. The usual chunk,
 	// 16,384 hashes in DAG-JSON, takes 1.1 MB.
 	MaxChunkSize = 8 << 20
+	// MaxChunkHashes is more SHA-256 hashes than fit in MaxChunkSize.
+	MaxChunkHashes = 1 << 18
 	// MaxNodeSize bounds an advertisement or a HAMT node. Those may be decoded
 	// without a schema, which can take 60 times their size in memory.
 	MaxNodeSize = 1 << 20
@@ -44,7 +46,9 @@ const (
 	MaxExtendedProviders = 256
 
 	maxHeadSize = 64 << 10
-	// maxNesting is far above the 6 levels that any IPNI block has.
+	// maxIDText bounds a CID or peer ID in text. The longest that could be used has 270 characters.
+	maxIDText = 512
+	// maxNesting bounds the levels in a block, where 7 are needed, and in a HAMT.
 	maxNesting = 32
 )
 

@@ -1,0 +1,91 @@
+package publisher
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/ipfs/go-cid"
+	"github.com/ipld/go-ipld-prime/codec/dagcbor"
+	"github.com/ipld/go-ipld-prime/codec/dagjson"
+	"github.com/ipld/go-ipld-prime/datamodel"
+	cidlink "github.com/ipld/go-ipld-prime/linking/cid"
+	"github.com/ipld/go-ipld-prime/node/basicnode"
+	"github.com/ipni/go-libipni/ingest/schema"
+)
+
+var errChunkHashes = fmt.Errorf("%w: an entry chunk may have %d hashes", ErrLimit, MaxChunkHashes)
+
+func decodeChunk(link cid.Cid, block []byte) (schema.EntryChunk, error) {
+	chunk, err := decodeWith(schema.BytesToEntryChunk, link, block)
+	if len(chunk.Entries) > MaxChunkHashes {
+		return schema.EntryChunk{}, errChunkHashes
+	}
+	return chunk, err
+}
+
+// decodeAny decodes a block without a schema.
+func decodeAny(link cid.Cid, block []byte) (datamodel.Node, error) {
+	if len(block) > MaxNodeSize {
+		return nil, fmt.Errorf("%w: a block other than an entry chunk may have %d bytes", ErrLimit, MaxNodeSize)
+	}
+	return decodeWith(func(link cid.Cid, block []byte) (datamodel.Node, error) {
+		decode := dagjson.DecodeOptions{ParseLinks: true, ParseBytes: true, MaxDepth: maxNesting}.Decode
+		if link.Type() == cid.DagCBOR {
+			decode = dagcbor.DecodeOptions{AllowLinks: true, MaxDepth: maxNesting}.Decode
+		}
+		builder := basicnode.Prototype.Any.NewBuilder()
+		if err := decode(builder, bytes.NewReader(block)); err != nil {
+			return nil, err
+		}
+		return builder.Build(), nil
+	}, link, block)
+}
+
+// decodeWith runs a library's decoder, and sorts its error into our kinds.
+func decodeWith[T any](decode func(cid.Cid, []byte) (T, error), link cid.Cid, block []byte) (value T, err error) {
+	if link.Type() == cid.DagJSON {
+		if err := checkLinkText(block); err != nil {
+			return value, err
+		}
+	}
+	switch value, err = decode(link, block); {
+	case errors.Is(err, dagjson.ErrDecodeDepthExceeded), errors.Is(err, dagcbor.ErrDecodeDepthExceeded):
+		return value, fmt.Errorf("%w: a block may nest %d levels", ErrLimit, maxNesting)
+	case err != nil:
+		return value, failure(ErrMalformed, err)
+	}
+	return value, nil
+}
+
+// checkLinkText refuses JSON in which a very long string follows the key "/".
+// A decoder would parse it as a CID, and base58 takes quadratic time.
+func checkLinkText(json []byte) error {
+	var previous []byte
+	for start := 0; start < len(json); start++ {
+		if json[start] != '"' {
+			continue
+		}
+		end := start + 1
+		for ; end < len(json) && json[end] != '"'; end++ {
+			if json[end] == '\\' {
+				end++
+			}
+		}
+		text := json[start+1 : min(end, len(json))]
+		if len(text) > maxIDText {
+			if key := string(previous); key == "/" || key == `\/` || strings.EqualFold(key, `\u002f`) {
+				return fmt.Errorf("%w: a link may have %d characters", ErrLimit, maxIDText)
+			}
+		}
+		previous, start = text, end
+	}
+	return nil
+}
+
+// cidOf returns the CID in link, or cid.Undef for an absent link.
+func cidOf(link datamodel.Link) cid.Cid {
+	l, _ := link.(cidlink.Link)
+	return l.Cid
+}
