@@ -185,6 +185,9 @@ func (s *Publishers) Wait(ctx context.Context, script Script) error {
 func (s *Publishers) release(ad *Ad) {
 	p := s.publishers[ad.Provider.Number]
 	s.CID(ad)
+	if s.options.Witness != nil {
+		s.options.Witness.Released(ad)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.progress.RaiseCeiling(ad.Provider, ad.Done())
@@ -201,6 +204,9 @@ func (s *Publishers) release(ad *Ad) {
 // acknowledge records that the first n advertisements of p are acknowledged.
 func (s *Publishers) acknowledge(p *publisher, n int) {
 	s.progress.RaiseFloor(p.provider, Stage(2*n))
+	if s.options.Witness != nil {
+		s.options.Witness.Acknowledged(p.provider.Chain[n-1])
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for ; p.acknowledged < n; p.acknowledged, p.pending = p.acknowledged+1, p.pending[1:] {

@@ -31,6 +31,14 @@ type Options struct {
 	Status []string
 	// Part is the share of the providers that this process runs. The zero value is all.
 	Part Part
+	// Witness, if set, hears of each release before it and each acknowledgement after it.
+	Witness Witness
+}
+
+// A Witness is told how far chains have come. An advertisement stands for all before it too.
+type Witness interface {
+	Released(*Ad)
+	Acknowledged(*Ad)
 }
 
 // A Part is share Index, from 0, of Count.

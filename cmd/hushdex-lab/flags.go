@@ -1,0 +1,82 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/hushdex/hushdex/internal/lab/workload"
+	"github.com/hushdex/hushdex/internal/process"
+)
+
+// clusterFlags name a running index.
+type clusterFlags struct {
+	dir    string
+	Find   []string `json:"find"`
+	Ingest []string `json:"ingest"`
+}
+
+func addClusterFlags(set *pflag.FlagSet) *clusterFlags {
+	f := new(clusterFlags)
+	set.StringVar(&f.dir, "dir", "", "`folder` of a cluster started by 'hushdex up', instead of URLs")
+	set.StringSliceVar(&f.Find, "find", nil, "`URLs` that answer lookups")
+	set.StringSliceVar(&f.Ingest, "ingest", nil, "`URLs` that take announces")
+	return f
+}
+
+// resolve fills in the URLs from --dir.
+func (f *clusterFlags) resolve() error {
+	if (f.dir == "") == (len(f.Find)+len(f.Ingest) == 0) {
+		return errors.New("name the index with either --dir, or --find and --ingest")
+	}
+	if f.dir == "" {
+		return nil
+	}
+	data, err := os.ReadFile(filepath.Join(f.dir, process.ClusterFile))
+	if err != nil {
+		return fmt.Errorf("no cluster is running in %s: %w", f.dir, err)
+	}
+	return json.Unmarshal(data, f)
+}
+
+// providerFlags describe a workload, and where its providers listen.
+type providerFlags struct {
+	config   workload.Config
+	options  workload.Options
+	rate     float64
+	duration time.Duration
+}
+
+func addProviderFlags(set *pflag.FlagSet) *providerFlags {
+	f := new(providerFlags)
+	set.Uint64Var(&f.config.Seed, "seed", 1, "what the whole workload follows from")
+	set.Uint64Var(&f.config.Hashes, "hashes", 1_000_000, "distinct hashes in the base load")
+	set.IntVar(&f.config.Providers, "providers", workload.StandardProviders, "providers that share them")
+	set.Float64Var(&f.rate, "ingest-rate", workload.StandardRate, "hashes a second in the stream after the base load")
+	set.DurationVar(&f.duration, "duration", 30*time.Second, "how long to play the stream")
+	set.Uint64Var(&f.config.Stream, "stream", 0, "hashes in the whole stream, which each run continues (default ten runs' worth)")
+	set.StringVar(&f.options.Listen, "listen", "127.0.0.1:0", "`host:port` to serve the chains on")
+	set.StringVar(&f.options.Advertise, "advertise", "", "`host` by which the index reaches --listen")
+	set.StringSliceVar(&f.options.Status, "status", nil, "`URLs` that serve /providers and /sync/status, if not the ingest URLs")
+	return f
+}
+
+// start plans the workload and serves it.
+func (f *providerFlags) start(cluster *clusterFlags) (*workload.Publishers, error) {
+	if f.config.Hashes == 0 || f.config.Providers < 1 || f.rate < 0 || f.duration <= 0 {
+		return nil, errors.New("--hashes, --providers and --duration must be positive, and --ingest-rate not negative")
+	}
+	if err := cluster.resolve(); err != nil {
+		return nil, err
+	}
+	if f.config.Stream == 0 {
+		f.config.Stream = uint64(10 * f.rate * f.duration.Seconds())
+	}
+	f.options.Ingest = cluster.Ingest
+	return workload.Start(workload.New(f.config), f.options)
+}

@@ -1,0 +1,185 @@
+package check
+
+import (
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/lab/workload"
+)
+
+const historyVersion = 1
+
+// A history is gzipped lines of JSON: a header, then events. A lookup's start is
+// written before it is sent and its end after it is answered, so the order of the
+// lines is an order of causes. The times are only for people.
+type header struct {
+	Version  int             `json:"version"`
+	Workload workload.Config `json:"workload"`
+}
+
+type event struct {
+	Millis int64 `json:"ms"`
+	// Type is "released" or "acknowledged", with Provider and Seq; "asked", with Lookup,
+	// Reader and Hash; "answered", with Lookup and Answer; "failed", with Lookup and
+	// Text; or "note", with Text.
+	Type     string        `json:"type"`
+	Provider int           `json:"provider,omitempty"`
+	Seq      int           `json:"seq,omitempty"`
+	Lookup   uint64        `json:"lookup,omitempty"`
+	Reader   string        `json:"reader,omitempty"`
+	Hash     workload.Hash `json:"hash,omitempty"`
+	Answer   Answer        `json:"answer,omitzero"`
+	Text     string        `json:"text,omitempty"`
+}
+
+// A History records what clients sent and got, for Replay. It is a workload.Witness,
+// and safe for concurrent use.
+type History struct {
+	began time.Time
+
+	mu      sync.Mutex
+	zip     *gzip.Writer
+	lines   *json.Encoder
+	lookups uint64
+	err     error // the first
+}
+
+// NewHistory starts the history of a workload on w.
+func NewHistory(w io.Writer, c workload.Config) *History {
+	h := &History{began: time.Now()}
+	h.zip, _ = gzip.NewWriterLevel(w, gzip.BestSpeed) // the level is valid
+	h.lines = json.NewEncoder(h.zip)
+	h.err = h.lines.Encode(header{historyVersion, c})
+	return h
+}
+
+func (h *History) write(e event) (lookup uint64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if e.Millis = time.Since(h.began).Milliseconds(); e.Type == "asked" {
+		h.lookups++
+		e.Lookup = h.lookups
+	}
+	if h.err == nil {
+		h.err = h.lines.Encode(e)
+	}
+	return e.Lookup
+}
+
+// Released implements workload.Witness.
+func (h *History) Released(ad *workload.Ad) {
+	h.write(event{Type: "released", Provider: ad.Provider.Number, Seq: ad.Seq})
+}
+
+// Acknowledged implements workload.Witness.
+func (h *History) Acknowledged(ad *workload.Ad) {
+	h.write(event{Type: "acknowledged", Provider: ad.Provider.Number, Seq: ad.Seq})
+}
+
+// Note records something for people to read, such as a fault.
+func (h *History) Note(text string) { h.write(event{Type: "note", Text: text}) }
+
+// Asked records a lookup that is about to be sent, and returns what records its end.
+func (h *History) Asked(reader string, hash workload.Hash) func(Answer, error) {
+	lookup := h.write(event{Type: "asked", Reader: reader, Hash: hash})
+	return func(answer Answer, err error) {
+		if err != nil {
+			h.write(event{Type: "failed", Lookup: lookup, Text: err.Error()})
+		} else {
+			h.write(event{Type: "answered", Lookup: lookup, Answer: answer})
+		}
+	}
+}
+
+// Close ends the history, and returns the first error in writing it.
+func (h *History) Close() error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return errors.Join(h.err, h.zip.Close())
+}
+
+// A Review is the outcome of checking a history.
+type Review struct {
+	Answered uint64 `json:"answered"`
+	Failed   uint64 `json:"failed"`
+	Faults   Tally  `json:"faults"`
+	// First describes the first wrong answer.
+	First string `json:"first,omitempty"`
+}
+
+// Replay checks every answer in a history again, from nothing but that history.
+func Replay(r io.Reader) (review Review, err error) {
+	unzipped, err := gzip.NewReader(r)
+	if err != nil {
+		return review, fmt.Errorf("read the history: %w", err)
+	}
+	lines := json.NewDecoder(unzipped)
+	var h header
+	if err := lines.Decode(&h); err != nil || h.Version != historyVersion {
+		return review, fmt.Errorf("not a history of version %d", historyVersion)
+	}
+	progress := workload.NewProgress(workload.New(h.Workload))
+	p := replay{checker: New(progress, Options{}), open: map[uint64]asked{}}
+	for line := 2; ; line++ {
+		var e event
+		if err = lines.Decode(&e); errors.Is(err, io.EOF) {
+			p.Faults = p.checker.Tally()
+			return p.Review, nil
+		} else if err == nil {
+			err = p.take(e)
+		}
+		if err != nil {
+			return review, fmt.Errorf("line %d of the history: %w", line, err)
+		}
+	}
+}
+
+type replay struct {
+	Review
+	checker *Checker
+	open    map[uint64]asked
+}
+
+type asked struct {
+	event
+	began workload.Moment
+}
+
+func (p *replay) take(e event) error {
+	switch progress := p.checker.progress; e.Type {
+	case "released", "acknowledged":
+		providers := progress.World().Providers
+		if uint(e.Provider) >= uint(len(providers)) || uint(e.Seq) >= uint(len(providers[e.Provider].Chain)) {
+			return errors.New("the workload has no such advertisement")
+		}
+		if ad := providers[e.Provider].Chain[e.Seq]; e.Type == "released" {
+			progress.RaiseCeiling(ad.Provider, ad.Done())
+		} else {
+			progress.RaiseFloor(ad.Provider, ad.Done())
+		}
+	case "asked":
+		p.open[e.Lookup] = asked{e, p.checker.Begin()}
+	case "answered":
+		question, found := p.open[e.Lookup]
+		if !found {
+			return errors.New("an answer to no lookup")
+		}
+		delete(p.open, e.Lookup)
+		p.Answered++
+		if err := p.checker.Check(question.began, question.Hash, e.Answer); err != nil && p.First == "" {
+			p.First = fmt.Sprintf("lookup %d by %s, from %d to %d ms: %v", e.Lookup, question.Reader, question.Millis, e.Millis, err)
+		}
+	case "failed":
+		delete(p.open, e.Lookup)
+		p.Failed++
+	case "note":
+	default:
+		return fmt.Errorf("unknown type %q", e.Type)
+	}
+	return nil
+}
