@@ -1,0 +1,56 @@
+package consensus
+
+import (
+	"errors"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A patientDisk makes Pebble wait for space. Left alone, Pebble ends the process
+// when it cannot write its manifest, and spins when it cannot flush.
+type patientDisk struct {
+	vfs.FS
+	waiting atomic.Int32
+	closed  atomic.Bool
+}
+
+func (d *patientDisk) retry(try func() error) error {
+	for {
+		err := try()
+		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) || d.closed.Load() {
+			return err
+		}
+		d.waiting.Add(1)
+		time.Sleep(writeRetry)
+		d.waiting.Add(-1)
+	}
+}
+
+func (d *patientDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	var file vfs.File
+	err := d.retry(func() (err error) {
+		file, err = d.FS.Create(name, category)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return patientFile{file, d}, nil
+}
+
+type patientFile struct {
+	vfs.File
+	disk *patientDisk
+}
+
+func (f patientFile) Write(p []byte) (written int, err error) {
+	err = f.disk.retry(func() error {
+		n, err := f.File.Write(p[written:])
+		written += n
+		return err
+	})
+	return written, err
+}
