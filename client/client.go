@@ -37,6 +37,9 @@ type Options struct {
 	Transport *http.Transport
 }
 
+// DefaultTimeout is the default of Options.Timeout.
+const DefaultTimeout = 5 * time.Second
+
 // maxPending bounds the lookups that FindAsync has under way.
 const maxPending = 4096
 
@@ -62,7 +65,7 @@ func New(urls []string, options Options) (*Client, error) {
 		}
 		c.urls = append(c.urls, strings.TrimRight(raw, "/"))
 	}
-	c.options.Timeout = cmp.Or(options.Timeout, 5*time.Second)
+	c.options.Timeout = cmp.Or(options.Timeout, DefaultTimeout)
 	c.options.Transport = cmp.Or(options.Transport, &http.Transport{MaxIdleConnsPerHost: maxPending})
 	return c, nil
 }

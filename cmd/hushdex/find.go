@@ -1,0 +1,211 @@
+package main
+
+import (
+	"cmp"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"text/tabwriter"
+	"unicode/utf8"
+
+	"github.com/spf13/cobra"
+
+	"github.com/hushdex/hushdex/client"
+	"github.com/hushdex/hushdex/internal/hashlist"
+)
+
+// findWindow is how many lookups of a list are made at once.
+const findWindow = 256
+
+func init() {
+	var (
+		urls, files []string
+		asJSON      bool
+		options     client.Options
+	)
+	cmd := &cobra.Command{
+		Use:   "find --index URL [CID...]",
+		Short: "Find who holds content, without sending its CID",
+		Long: `Find who holds content, without sending its CID.
+
+A CID may be of any version and base, or be a multihash, an ipfs:// URL or an
+/ipfs/ path, whose root is looked up. With no CID and no --file, or with "-",
+a list is read from standard input.
+
+The exit status is 0 if every CID was found, 1 if nobody has one of them, and 2
+on any error. An error never means that nobody has the content.`,
+		Example: `  hushdex find --index https://find.example bafkreigh2akiscaildcqabsyg3dfr6chu3fgpregiymsck7e7aqa4s52zy
+  ipfs pin ls | hushdex find --index https://find.example --json`,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			items, err := readHashes(args, files, cmd.InOrStdin())
+			if err != nil {
+				return err
+			}
+			c, err := client.New(urls, options)
+			if err != nil {
+				return err
+			}
+			defer c.Close()
+			return find(cmd, c, items, asJSON)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringSliceVar(&urls, "index", nil, "find `URL` of the index; give several to survive the loss of one")
+	flags.StringArrayVarP(&files, "file", "f", nil, "read a list of CIDs from `FILE`")
+	flags.BoolVar(&asJSON, "json", false, "print one line of JSON for each CID")
+	flags.BoolVar(&options.Exact, "exact", false, "send the whole second hash: cheaper, but an index that knows the CID can recognise it")
+	flags.BoolVar(&options.AllContexts, "all", false, "list every context of a provider, not just its newest 64")
+	flags.DurationVar(&options.Timeout, "timeout", client.DefaultTimeout, "give up on a lookup after this long")
+	cobra.CheckErr(cmd.MarkFlagRequired("index"))
+	root.AddCommand(cmd)
+}
+
+// readHashes reads everything before the first lookup, so that a bad line costs no half-finished run.
+func readHashes(args, files []string, stdin io.Reader) (items []hashlist.Item, err error) {
+	if len(args)+len(files) == 0 {
+		args = []string{"-"}
+	}
+	for _, arg := range args {
+		if arg == "-" {
+			files = append(files, arg)
+			continue
+		}
+		hash, err := hashlist.Parse(arg)
+		if err != nil {
+			return nil, fmt.Errorf("%w (for a list in a file, use --file)", err)
+		}
+		items = append(items, hashlist.Item{Text: strings.TrimSpace(arg), Hash: hash})
+	}
+	for _, name := range files {
+		list := stdin
+		if name == "-" {
+			name = "standard input"
+		} else {
+			file, err := os.Open(name)
+			if err != nil {
+				return nil, err
+			}
+			defer file.Close()
+			list = file
+		}
+		for item, err := range hashlist.Read(list) {
+			if err != nil {
+				return nil, fmt.Errorf("%s: %w", name, err)
+			}
+			items = append(items, item)
+		}
+	}
+	return items, nil
+}
+
+// A finding is one line of --json. It has either Records or Error.
+type finding struct {
+	CID     string        `json:"cid"`
+	Records []foundRecord `json:"records,omitzero"`
+	Error   string        `json:"error,omitempty"`
+	// Reason is "overloaded", "unavailable" or "failed".
+	Reason string `json:"reason,omitempty"`
+}
+
+type foundRecord struct {
+	Provider     string   `json:"provider"`
+	Addrs        []string `json:"addrs"`
+	Protocols    []string `json:"protocols"`
+	ContextID    []byte   `json:"context_id"`
+	Metadata     []byte   `json:"metadata"`
+	ExtendedFrom string   `json:"extended_from,omitempty"`
+	MoreContexts bool     `json:"more_contexts,omitempty"`
+}
+
+func newFinding(text string, records []client.Record, err error) finding {
+	switch {
+	case errors.Is(err, client.ErrOverloaded):
+		return finding{CID: text, Error: err.Error(), Reason: "overloaded"}
+	case errors.Is(err, client.ErrUnavailable):
+		return finding{CID: text, Error: err.Error(), Reason: "unavailable"}
+	case err != nil:
+		return finding{CID: text, Error: err.Error(), Reason: "failed"}
+	}
+	f := finding{CID: text, Records: make([]foundRecord, len(records))}
+	for i, r := range records {
+		f.Records[i] = foundRecord{
+			Provider: r.Provider.String(), Addrs: append([]string{}, r.Addrs...), Protocols: r.Protocols(),
+			ContextID: append([]byte{}, r.ContextID...), Metadata: append([]byte{}, r.Metadata...), MoreContexts: r.MoreContexts,
+		}
+		if r.Extended {
+			f.Records[i].ExtendedFrom = r.Advertiser.String()
+		}
+	}
+	return f
+}
+
+func find(cmd *cobra.Command, c *client.Client, items []hashlist.Item, asJSON bool) error {
+	table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+	lines := json.NewEncoder(cmd.OutOrStdout())
+	status := exitCode(0)
+	for window := range slices.Chunk(items, findWindow) {
+		findings := make([]finding, len(window))
+		var lookups sync.WaitGroup
+		for i, item := range window {
+			lookups.Go(func() {
+				records, err := c.Find(cmd.Context(), item.Hash)
+				findings[i] = newFinding(item.Text, records, err)
+			})
+		}
+		lookups.Wait()
+		if err := cmd.Context().Err(); err != nil {
+			return err
+		}
+		for _, f := range findings {
+			if f.Error != "" {
+				status = 2
+				cmd.PrintErrf("hushdex: %s: %s\n", asText(f.CID), asText(f.Error))
+			} else if len(f.Records) == 0 {
+				status = max(status, 1)
+			}
+			if !asJSON {
+				f.print(table)
+			} else if err := lines.Encode(f); err != nil {
+				return err
+			}
+		}
+	}
+	if err := table.Flush(); err != nil || status == 0 {
+		return err
+	}
+	return status
+}
+
+func (f finding) print(w io.Writer) {
+	if f.Error != "" {
+		return
+	}
+	if len(f.Records) == 0 {
+		fmt.Fprintf(w, "%s: nobody has it\n", asText(f.CID))
+		return
+	}
+	fmt.Fprintf(w, "%s\n  PROVIDER\tPROTOCOLS\tCONTEXT\tADDRESSES\n", asText(f.CID))
+	for _, r := range f.Records {
+		context := base64.StdEncoding.EncodeToString(r.ContextID)
+		fmt.Fprintf(w, "  %s\t%s\t%s\t%s\n", r.Provider, cmp.Or(strings.Join(r.Protocols, ","), "-"), cmp.Or(context, "-"),
+			cmp.Or(asText(strings.Join(r.Addrs, " ")), "-"))
+	}
+	if slices.ContainsFunc(f.Records, func(r foundRecord) bool { return r.MoreContexts }) {
+		fmt.Fprintln(w, "  A provider has it under more contexts than these: --all lists them.")
+	}
+}
+
+// asText escapes whatever could move a terminal's cursor or break a table.
+func asText(s string) string {
+	if strings.ContainsFunc(s, func(r rune) bool { return !strconv.IsPrint(r) || r == utf8.RuneError }) {
+		return strconv.Quote(s)
+	}
+	return s
+}
