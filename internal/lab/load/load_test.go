@@ -131,12 +131,15 @@ func TestBucketsBoundLatencyFromAbove(t *testing.T) {
 }
 
 func TestSearchReturnsOnlyAConfirmedRate(t *testing.T) {
-	s := Search{From: 10_000, Probe: time.Second, Confirm: time.Minute, Precision: 0.05}
+	s := Search{From: 10_000, Probe: time.Second, Confirm: time.Minute, Precision: 0.05, Climb: true}
 	for _, c := range []struct{ briefly, forLong, atLeast float64 }{
-		{1e6, 1e6, 0.95e6}, {700, 700, 665}, {50_000, 40_000, 35_000}, {0, 0, 0}, {50_000, 0, 0},
+		{1e6, 1e6, 0.95e6}, {700, 700, 665}, {50_000, 40_000, 35_000}, {30_000, 40_000, 33_000}, {0, 0, 0}, {50_000, 0, 0},
 	} {
 		got, err := s.Highest(t.Context(), func(_ context.Context, p Plan) (bool, error) {
-			return p.Rate <= c.forLong || p.Rate <= c.briefly && p.Duration == s.Probe, nil
+			if p.Duration == s.Probe {
+				return p.Rate <= c.briefly, nil
+			}
+			return p.Rate <= c.forLong, nil
 		})
 		if got < c.atLeast || got > c.forLong || errors.Is(err, ErrNothingHeld) != (c.forLong == 0) {
 			t.Errorf("%+v: found %.0f, %v", c, got, err)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -138,4 +139,14 @@ func Judge(c *check.Checker, began workload.Moment, h workload.Hash, answer chec
 		return fmt.Errorf("%w: %w", ErrWrong, fault)
 	}
 	return err
+}
+
+// LastingHash returns a hash of the base data that is never removed, and is not a crowded one.
+func LastingHash(w *workload.World) workload.Hash {
+	for _, ad := range slices.Backward(w.Base) {
+		if n := ad.New.Len(); n > 0 && ad.Generation.Removal == nil {
+			return ad.New.At(n - 1)
+		}
+	}
+	return workload.Hash(w.Config.Hashes - 1)
 }

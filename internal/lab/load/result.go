@@ -78,6 +78,7 @@ type Result struct {
 	Elapsed time.Duration // over which lookups were offered
 	Total   Window
 	// Seconds has a window for each second, and Windows one for each ten.
+	// The last of those reaches back into the one before, rather than be short.
 	Seconds, Windows []Window
 	// The first error of each kind that some lane saw, or nil.
 	FirstWrong, FirstRefusal, FirstFailure error
@@ -95,7 +96,12 @@ func collect(plan Plan, start time.Time, lanes []*lane) *Result {
 		for s := range seconds {
 			r.Total.add(&l.seconds[s])
 			r.Seconds[s].add(&l.seconds[s])
-			r.Windows[s/windowSeconds].add(&l.seconds[s])
+		}
+		for w := range r.Windows {
+			end := min((w+1)*windowSeconds, seconds)
+			for s := max(end-windowSeconds, 0); s < end; s++ {
+				r.Windows[w].add(&l.seconds[s])
+			}
 		}
 		r.FirstWrong = cmp.Or(r.FirstWrong, l.notes[wrong].first)
 		r.FirstRefusal = cmp.Or(r.FirstRefusal, l.notes[refused].first)
@@ -113,6 +119,14 @@ func WorstP99(windows []Window) time.Duration {
 	return worst
 }
 
+// KeptUp returns nil if the generator sent every lookup, and in each window 99% of them within Limit.
+func (r *Result) KeptUp() error {
+	if r.Total.Unsent > 0 || slices.ContainsFunc(r.Windows, func(w Window) bool { return w.Late*100 > w.Offered }) {
+		return fmt.Errorf("the generator sent %d lookups over %v late, and %d not at all", r.Total.Late, Limit, r.Total.Unsent)
+	}
+	return nil
+}
+
 // Held returns nil if the rate was held, and otherwise the first reason why not.
 // acknowledged is the share of the hashes offered for ingestion during the run
 // that the index acknowledged, or 1 if none were offered.
@@ -127,17 +141,14 @@ func (r *Result) Held(acknowledged float64) error {
 	if r.Total.Offered == 0 {
 		return fmt.Errorf("no lookup was offered in %v", r.Elapsed)
 	}
-	if slices.ContainsFunc(r.Windows, func(w Window) bool { return w.Late*100 > w.Offered }) {
-		return fmt.Errorf("the generator fell behind: %d lookups were sent over %v late", r.Total.Late, Limit)
+	if err := r.KeptUp(); err != nil {
+		return err
 	}
 	for i := range r.Windows {
 		if w := &r.Windows[i]; w.Timely*100 < w.Offered*99 {
 			return fmt.Errorf("only %.2f%% were answered within %v from second %d on",
 				100*float64(w.Timely)/float64(w.Offered), Limit, i*windowSeconds)
 		}
-	}
-	if r.Total.Unsent > 0 {
-		return fmt.Errorf("the generator fell behind: %d lookups were never sent", r.Total.Unsent)
 	}
 	if n := r.Total.Unanswered(); float64(n) > maxUnanswered*float64(r.Total.Offered) {
 		return fmt.Errorf("%d of %d lookups got no answer, such as: %w", n, r.Total.Offered, cmp.Or(r.FirstRefusal, r.FirstFailure))

@@ -19,6 +19,9 @@ type Search struct {
 	Probe     time.Duration // the length of the runs that narrow the range
 	Confirm   time.Duration // the length of the run that counts
 	Precision float64       // the probes stop once the range is within this share
+	// Climb, if the first run of full length holds, tries higher ones until one does not.
+	// It keeps a probe that met a burst of ingestion from capping the result.
+	Climb bool
 }
 
 // lowestRate ends a search: below it, a window has too few lookups for a 99th percentile.
@@ -52,9 +55,20 @@ func (s Search) Highest(ctx context.Context, try Trial) (float64, error) {
 		}
 	}
 	for rate, step := low, s.Precision; rate >= lowestRate; rate, step = rate*(1-step), min(1.5*step, 0.5) {
-		if held, err := try(ctx, Plan{rate, s.Confirm}); held || err != nil {
+		switch held, err := try(ctx, Plan{rate, s.Confirm}); {
+		case held && s.Climb && rate == low:
+			return s.climb(ctx, try, rate)
+		case held || err != nil:
 			return rate, err
 		}
 	}
 	return 0, ErrNothingHeld
+}
+
+func (s Search) climb(ctx context.Context, try Trial, rate float64) (float64, error) {
+	for step := s.Precision; ; rate, step = rate*(1+step), 1.5*step {
+		if held, err := try(ctx, Plan{rate * (1 + step), s.Confirm}); !held || err != nil {
+			return rate, err
+		}
+	}
 }

@@ -75,7 +75,7 @@ func (s *Publishers) countIndexed(ctx context.Context, p *publisher, first, n in
 // Call it before anything is played.
 func (s *Publishers) Resume(ctx context.Context) error {
 	var listed []model.ProviderInfo
-	if err := s.ask(ctx, s.options.Status, 0, http.MethodGet, "/providers", nil, &listed); err != nil {
+	if err := s.ask(ctx, s.options.Providers, 0, http.MethodGet, "/providers", nil, &listed); err != nil {
 		return err
 	}
 	lasts := map[string]cid.Cid{}

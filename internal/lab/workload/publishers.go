@@ -27,8 +27,10 @@ type Options struct {
 	Advertise string
 	// Ingest is the URLs that take announces. When one fails, the next is tried.
 	Ingest []string
-	// Status is the URLs that serve /sync/status/ad and /providers, if not Ingest.
+	// Status is the URLs that serve /sync/status/ad, if not Ingest.
 	Status []string
+	// Providers is the URLs that serve /providers, if not Status.
+	Providers []string
 	// Part is the share of the providers that this process runs. The zero value is all.
 	Part Part
 	// Witness, if set, hears of each release before it and each acknowledgement after it.
@@ -93,6 +95,9 @@ type publisher struct {
 func Start(w *World, o Options) (*Publishers, error) {
 	if len(o.Status) == 0 {
 		o.Status = o.Ingest
+	}
+	if len(o.Providers) == 0 {
+		o.Providers = o.Status
 	}
 	if len(o.Ingest) == 0 {
 		return nil, errors.New("publishers need an ingest URL")

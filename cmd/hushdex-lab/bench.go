@@ -1,0 +1,71 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/lab/bench"
+)
+
+func init() {
+	var o bench.Options
+	group := &cobra.Command{
+		Use:   "bench NAME",
+		Short: "Run one benchmark on a cluster of its own",
+		Long: `Run one benchmark on a cluster of its own, checking every answer.
+
+The servers are pinned to the first cores that this process may use, and the
+generator to the rest. Progress goes to standard error, and one line of JSON with
+name, value, unit and wrong to standard output.`,
+		Example: "  hushdex-lab bench lookup --quick\n  taskset -c 16-31 hushdex-lab bench ingest --hashes 10000000 --profiles /tmp/profiles",
+		Args:    cobra.ArbitraryArgs,
+		RunE: func(_ *cobra.Command, args []string) error {
+			return fmt.Errorf("%q names no benchmark: --help lists them", args)
+		},
+	}
+	flags := group.PersistentFlags()
+	flags.BoolVar(&o.Quick, "quick", false, "use little data and short runs, to finish in under two minutes")
+	flags.Uint64Var(&o.Seed, "seed", 1, "the workload's seed")
+	flags.Uint64Var(&o.Hashes, "hashes", 0, "distinct hashes in the index (default 50 million; with --quick, 250,000 a server core)")
+	flags.IntVar(&o.Ads, "ads", 0, "advertisements in replay's chain (default 100,000; with --quick, 20,000)")
+	flags.Func("format", "`name` of the cluster's format (default "+string(index.DefaultFormat)+"; ipni for lookup-ipni)", func(name string) (err error) {
+		o.Format, err = index.ParseFormat(name)
+		return err
+	})
+	flags.IntVar(&o.Candidates, "candidates", 0, "how many hashes a prefix lookup hides among (default: the client's)")
+	flags.IntVar(&o.Clients, "clients", 0, "how many clients share the lookups (default 4)")
+	flags.IntVar(&o.Nodes, "nodes", 0, "nodes in the cluster (default 3; 12 for hot-key)")
+	flags.IntVar(&o.Cores, "cores", 0, "cores for all servers together, at most half of those allowed (default 6)")
+	flags.Float64Var(&o.Rate, "rate", 0, "lookups a second to take as the held rate, instead of searching for it")
+	flags.DurationVar(&o.Duration, "duration", 0, "length of a run that counts (default 30s; with --quick, 10s)")
+	flags.StringVar(&o.Dir, "dir", "", "keep the cluster in this `folder`; a later run with the same size, seed, format and nodes skips the loading")
+	flags.StringVar(&o.Binary, "binary", "", "`path` of hushdex (default: the one beside this program, or else built from the current checkout)")
+	flags.StringVar(&o.Profiles, "profiles", "", "write a CPU profile of each server and of the generator to this `folder`")
+	flags.StringSliceVar(&o.Other.Find, "find", nil, "measure another IPNI index on this machine: `URLs` of its encrypted lookups")
+	flags.StringSliceVar(&o.Other.Ingest, "ingest", nil, "with --find: `URLs` that take announces and serve /sync/status/ad")
+	flags.StringVar(&o.Other.Providers, "providers", "", "with --find: `URL` that serves /providers")
+	flags.IntSliceVar(&o.Other.PIDs, "pid", nil, "with --find: its processes, to pin and to measure")
+	flags.StringSliceVar(&o.Other.Dirs, "data", nil, "with --find: the `folders` that hold its data")
+	group.MarkFlagsRequiredTogether("find", "ingest", "providers", "pid", "data")
+
+	for _, b := range bench.All {
+		group.AddCommand(&cobra.Command{
+			Use:   b.Name,
+			Short: fmt.Sprintf("%s (%s)", b.About, b.Unit),
+			Args:  cobra.NoArgs,
+			RunE: func(cmd *cobra.Command, _ []string) error {
+				o.Log = slog.Default()
+				report, err := b.Run(cmd.Context(), o)
+				if report == nil {
+					return err
+				}
+				return errors.Join(err, finish(cmd, report, report.Wrong()))
+			},
+		})
+	}
+	root.AddCommand(group)
+}

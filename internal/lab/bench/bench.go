@@ -1,0 +1,128 @@
+// Package bench holds the benchmarks. Each starts a cluster of its own on pinned cores,
+// or drives another index by its URLs, and checks every answer that it gets.
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/lab/load"
+)
+
+// A Benchmark measures one figure.
+type Benchmark struct {
+	Name, Unit, About string
+
+	format index.Format // if not the product's default
+	nodes  int          // if not one group
+	reads  load.Protocol
+	run    func(context.Context, *rig) (float64, error)
+}
+
+const perCore = "lookups held a second per core"
+
+// All lists the benchmarks.
+var All = []Benchmark{
+	{Name: "lookup", Unit: perCore, About: "the client's default lookups, during ingestion", run: lookup},
+	{Name: "lookup-exact", Unit: perCore, About: "exact lookups, during ingestion", reads: load.Exact, run: lookup},
+	{Name: "lookup-ipni", Unit: perCore, About: "the stock IPNI requests, during ingestion", format: index.IPNI, reads: load.IPNI, run: lookup},
+	{Name: "lookup-cold", Unit: "disk reads per lookup", About: "lookup, with a page cache of a quarter of the data", run: lookupCold},
+	{Name: "size", Unit: "bytes per entry", About: "everything on a node's disk, settled", run: size},
+	{Name: "ingest", Unit: "CPU seconds per million hashes", About: "new hashes, from announce until the cluster has settled", run: ingest},
+	{Name: "repeats", Unit: "percent", About: "peak growth of the nodes' disks when everything is sent again, reshuffled", run: repeats},
+	{Name: "remove", Unit: "seconds", About: "removing one huge context, at half the held rate", run: remove},
+	{Name: "replay", Unit: "seconds", About: "one long chain whose worker is killed half way, at half the held rate", run: replay},
+	{Name: "hot-key", Unit: "share of the standard rate", About: "the rate held when half of all lookups ask for one key", nodes: 12, run: hotKey},
+	{Name: "fresh", Unit: "p99 seconds", About: "announce to acknowledgement of 10,000 hashes, at half the held rate", run: fresh},
+	{Name: "failover", Unit: "ms", About: "worst one-second p99 while a node is killed and another frozen, at half the held rate", run: failover},
+	{Name: "overload", Unit: "share of the held rate", About: "timely answers when three times the held rate is offered", run: overload},
+}
+
+// Options change a benchmark. Each zero value stands for the benchmark's own choice.
+type Options struct {
+	// Quick shrinks the data and the runs so that a benchmark takes under two minutes.
+	Quick bool
+	Seed  uint64
+	// Hashes is how many distinct hashes the index holds.
+	Hashes uint64
+	// Ads is the length of replay's chain.
+	Ads        int
+	Format     index.Format
+	Candidates int
+	// Clients is how many clients share the lookups.
+	Clients int
+	Nodes   int
+	// Cores is how many cores all the servers share.
+	Cores int
+	// Rate stands in for the search for the held rate.
+	Rate float64
+	// Duration is the length of a run that counts.
+	Duration time.Duration
+	// Dir keeps the cluster, and a later benchmark of the same size goes on from it.
+	Dir    string
+	Binary string
+	// Profiles is a folder for CPU profiles of the last measured run.
+	Profiles string
+	// Other, if it has URLs, is measured instead of a cluster.
+	Other Other
+	Log   *slog.Logger
+}
+
+// Other is an IPNI index on this machine that someone else started.
+type Other struct {
+	Find, Ingest []string
+	Providers    string
+	PIDs         []int
+	Dirs         []string
+}
+
+// A Report holds name, value, unit and wrong, and the figures behind them.
+type Report map[string]any
+
+// Wrong returns how many answers were wrong.
+func (r Report) Wrong() uint64 { n, _ := r["wrong"].(uint64); return n }
+
+// Run runs the benchmark. After a wrong answer it returns a report even if it also fails.
+func (b Benchmark) Run(ctx context.Context, o Options) (Report, error) {
+	o.Format = cmp.Or(o.Format, b.format, index.DefaultFormat)
+	o.Nodes = cmp.Or(o.Nodes, b.nodes, copies)
+	r, err := newRig(o, cmp.Or(b.reads, load.Prefix))
+	if err != nil {
+		return nil, err
+	}
+	value, err := b.run(ctx, r)
+	if err = errors.Join(err, r.close()); err != nil {
+		err = fmt.Errorf("%s: %w", b.Name, err)
+		if r.wrong.Load() == 0 {
+			return nil, err
+		}
+	}
+	r.note("value", value)
+	r.report["name"], r.report["unit"], r.report["wrong"] = b.Name, b.Unit, r.wrong.Load()
+	return r.report, err
+}
+
+// note adds a figure to the report, to four digits.
+func (r *rig) note(name string, value float64) { r.report[name] = round(value) }
+
+func round(x float64) float64 {
+	if x == 0 || math.IsInf(x, 0) || math.IsNaN(x) {
+		return 0
+	}
+	scale := math.Pow10(max(3-int(math.Floor(math.Log10(math.Abs(x)))), 0))
+	return math.Round(x*scale) / scale
+}
+
+// sized returns full, or quick if the benchmark is to be quick.
+func sized[T any](r *rig, full, quick T) T {
+	if r.Quick {
+		return quick
+	}
+	return full
+}

@@ -1,0 +1,178 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/lab/check"
+	"github.com/hushdex/hushdex/internal/lab/host"
+	"github.com/hushdex/hushdex/internal/lab/load"
+	"github.com/hushdex/hushdex/internal/lab/workload"
+	"github.com/hushdex/hushdex/internal/local"
+	"github.com/hushdex/hushdex/internal/loop"
+)
+
+// nearRecent sends a few lookups to what has just changed, so that the event itself is checked.
+var nearRecent = workload.MixOptions{Recent: 0.01}
+
+func remove(ctx context.Context, r *rig) (seconds float64, err error) {
+	if err := r.startLoaded(ctx, workload.Config{Huge: r.Hashes}); err != nil {
+		return 0, err
+	}
+	without, err := host.DiskSpace(r.index.dirs...)
+	if err != nil {
+		return 0, err
+	}
+	huge := r.world.Huge
+	if err := errors.Join(r.prepareUnseen(ctx, huge), r.load(ctx, huge), r.settle(ctx)); err != nil {
+		return 0, err
+	}
+	with, err := host.DiskSpace(r.index.dirs...)
+	if err != nil {
+		return 0, err
+	}
+	r.report["removed_entries"] = huge.Hashes()
+	patience := sized(r, 10*time.Minute, 20*time.Second)
+	_, err = r.atHalfRate(ctx, patience+time.Minute, nearRecent, func(ctx context.Context) error {
+		before, err := r.index.read()
+		if err != nil {
+			return err
+		}
+		entries := r.entries() - huge.Hashes()
+		r.chains.Announce(r.world.HugeRemoval)
+		if err := errors.Join(r.chains.Wait(ctx, r.world.HugeRemoval), r.checkEverywhere(ctx, huge)); err != nil {
+			return err
+		}
+		seconds = time.Since(before.at).Seconds()
+
+		// The space is back once nine tenths of what the context took are free, allowing for the stream's new entries.
+		perEntry, back := float64(with-without)/float64(huge.Hashes()), 0.0
+		for back < 0.9 && time.Since(before.at) < patience {
+			disk, err := host.DiskSpace(r.index.dirs...)
+			if err := errors.Join(err, sleep(ctx, time.Second)); err != nil {
+				return err
+			}
+			back = (float64(before.disk-disk) + perEntry*(float64(r.entries())-float64(entries))) / float64(with-without)
+		}
+		r.note("space_back_share", back)
+		r.note("space_watched_seconds", time.Since(before.at).Seconds())
+		return nil
+	})
+	return seconds, err
+}
+
+// checkEverywhere looks up hashes of a script at each find URL, and checks the answers.
+func (r *rig) checkEverywhere(ctx context.Context, script workload.Script) error {
+	const each = 200
+	var mu sync.Mutex
+	var first error
+	for _, url := range r.index.find {
+		reader, err := r.newReader([]string{url})
+		if err != nil {
+			return err
+		}
+		for range each {
+			entries := script[rand.IntN(len(script))].Entries
+			h, began := entries.At(rand.Uint64N(entries.Len())), r.checker.Begin()
+			reader.Find(r.world.Multihash(h), func(answer check.Answer, err error) {
+				if err == nil {
+					err = load.Judge(r.checker, began, h, answer)
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				first = cmp.Or(first, err)
+			})
+		}
+		reader.Close()
+	}
+	if errors.Is(first, load.ErrWrong) {
+		r.wrong.Add(1)
+	}
+	return cmp.Or(first, ctx.Err())
+}
+
+// replay kills every worker, so that the chain's own is among them, and starts them again at once.
+// Another index is left running.
+func replay(ctx context.Context, r *rig) (seconds float64, err error) {
+	if err := r.startLoaded(ctx, workload.Config{Replay: cmp.Or(r.Ads, sized(r, 100_000, 20_000))}); err != nil {
+		return 0, err
+	}
+	chain := r.world.Replay
+	if err := r.prepareUnseen(ctx, chain); err != nil {
+		return 0, err
+	}
+	r.report["advertisements"] = len(chain)
+	_, err = r.atHalfRate(ctx, 30*time.Minute, nearRecent, func(ctx context.Context) error {
+		began := time.Now()
+		r.chains.Announce(chain)
+		if r.index.cluster != nil {
+			if err := r.chains.Wait(ctx, chain[:len(chain)/2]); err != nil {
+				return err
+			}
+			r.note("killed_after_seconds", time.Since(began).Seconds())
+			r.report["acknowledged_when_killed"] = int(r.chains.Progress().Floor(chain[0].Provider, r.checker.Begin()) / 2)
+			if err := restart(ctx, r.index.cluster.Role(loop.Ingest), (*local.Process).Kill); err != nil {
+				return err
+			}
+		}
+		err := r.chains.Wait(ctx, chain)
+		seconds = time.Since(began).Seconds()
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	r.note("advertisements_per_second", float64(len(chain))/seconds)
+	return seconds, r.checkEverywhere(ctx, chain)
+}
+
+// restart ends processes, starts them again and waits until they are ready.
+func restart(ctx context.Context, processes []*local.Process, end func(*local.Process)) error {
+	var errs []error
+	for _, p := range processes {
+		end(p)
+	}
+	for _, p := range processes {
+		errs = append(errs, p.Start())
+	}
+	for _, p := range processes {
+		errs = append(errs, p.WaitReady(ctx))
+	}
+	return errors.Join(errs...)
+}
+
+// failover keeps each node away for longer than a lease, so that the catalog drops it and takes it back.
+func failover(ctx context.Context, r *rig) (float64, error) {
+	if len(r.Other.Find) > 0 {
+		return 0, errNeedsCluster
+	}
+	if err := r.startLoaded(ctx, workload.Config{}); err != nil {
+		return 0, err
+	}
+	nodes, away := r.index.cluster.Role(loop.Node), sized(r, 15*time.Second, 8*time.Second)
+	t, err := r.atHalfRate(ctx, 5*time.Minute, nearRecent, func(ctx context.Context) error {
+		began := time.Now()
+		err := restart(ctx, nodes[:1], func(p *local.Process) {
+			p.Kill()
+			_ = sleep(ctx, away) // if ctx has ended, so does the wait for readiness
+		})
+		if err := cmp.Or(err, sleep(ctx, away/3)); err != nil {
+			return fmt.Errorf("bring back the killed node: %w", err)
+		}
+		r.note("frozen_after_seconds", time.Since(began).Seconds())
+		nodes[1].Freeze()
+		err = sleep(ctx, away)
+		nodes[1].Thaw()
+		return cmp.Or(err, nodes[1].WaitReady(ctx), sleep(ctx, away/3))
+	})
+	if err != nil {
+		return 0, err
+	}
+	r.report["unanswered"] = t.Total.Unanswered()
+	return load.Milliseconds(load.WorstP99(t.Seconds)), nil
+}

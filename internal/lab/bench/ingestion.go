@@ -1,0 +1,131 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/lab/host"
+	"github.com/hushdex/hushdex/internal/lab/load"
+	"github.com/hushdex/hushdex/internal/lab/workload"
+)
+
+func size(ctx context.Context, r *rig) (float64, error) {
+	if err := r.startLoaded(ctx, workload.Config{}); err != nil {
+		return 0, err
+	}
+	perEntry, err := r.bytesPerEntry()
+	return perEntry, errors.Join(err, r.sample(ctx))
+}
+
+func (r *rig) bytesPerEntry() (float64, error) {
+	disk, err := host.DiskSpace(r.index.dirs...)
+	r.report["entries"], r.report["bytes_per_copy"] = r.entries(), disk/int64(r.index.copies)
+	return float64(disk) / float64(r.index.copies) / float64(r.entries()), err
+}
+
+// sample checks that what was measured is a working index.
+func (r *rig) sample(ctx context.Context) error {
+	result := r.lookUp(ctx, load.Plan{Rate: 2000, Duration: 3 * time.Second}, workload.MixOptions{Recent: 0.1})
+	r.report["checked"] = result.Total.Offered - result.Total.Unanswered()
+	return errors.Join(result.FirstWrong, result.FirstRefusal, result.FirstFailure)
+}
+
+// prepareUnseen builds a script's blocks, so that the providers' work is not timed.
+func (r *rig) prepareUnseen(ctx context.Context, script workload.Script) error {
+	if len(r.chains.Released(script)) > 0 {
+		return errors.New("the index has had these advertisements in an earlier run: start from an empty folder")
+	}
+	return r.chains.Prepare(ctx, script)
+}
+
+// ingestAll loads a script and waits until the index has settled, so that work
+// which it puts off past the acknowledgement is counted too.
+func (r *rig) ingestAll(ctx context.Context, script workload.Script) (reading, error) {
+	if err := r.prepareUnseen(ctx, script); err != nil {
+		return reading{}, err
+	}
+	hashes := float64(script.Hashes())
+	used, err := r.index.measure(func() error {
+		defer r.profile(ctx, sized(r, 10*time.Second, 3*time.Second))()
+		loading, err := r.index.measure(func() error { return r.load(ctx, script) })
+		if err != nil {
+			return err
+		}
+		r.note("seconds", loading.elapsed.Seconds())
+		r.note("hashes_per_second", hashes/loading.elapsed.Seconds())
+		r.note("cpu_seconds_per_million_until_acknowledged", loading.total().CPU.Seconds()/hashes*1e6)
+		if r.report["memory_mib"], err = r.index.memory(); err != nil {
+			return err
+		}
+		return r.settle(ctx)
+	})
+	r.report["advertised"], r.report["cpu_seconds_per_million"] = script.Hashes(), used.cpuByRole(hashes/1e6)
+	r.note("bytes_written_per_hash", float64(used.total().Written)/hashes)
+	return used, err
+}
+
+func ingest(ctx context.Context, r *rig) (float64, error) {
+	if err := r.start(ctx, workload.Config{}); err != nil {
+		return 0, err
+	}
+	used, err := r.ingestAll(ctx, r.world.Base)
+	if err != nil {
+		return 0, err
+	}
+	perEntry, err := r.bytesPerEntry()
+	r.note("bytes_per_entry", perEntry)
+	return used.total().CPU.Seconds() / float64(r.world.Base.Hashes()) * 1e6, errors.Join(err, r.sample(ctx))
+}
+
+func repeats(ctx context.Context, r *rig) (float64, error) {
+	if err := r.startLoaded(ctx, workload.Config{Again: true}); err != nil {
+		return 0, err
+	}
+	before, err := host.DiskSpace(r.index.dirs...)
+	if err != nil {
+		return 0, err
+	}
+	var used reading
+	peak := before
+	err = during(ctx, 100*time.Millisecond, func() error {
+		now, err := host.DiskSpace(r.index.dirs...)
+		peak = max(peak, now)
+		return err
+	}, func(ctx context.Context) (err error) {
+		used, err = r.ingestAll(ctx, r.world.Again)
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	growth := func(disk int64) float64 { return 100 * float64(disk-before) / float64(before) }
+	r.note("settled_growth_percent", growth(used.disk))
+	return growth(max(peak, used.disk)), r.sample(ctx)
+}
+
+func fresh(ctx context.Context, r *rig) (float64, error) {
+	const gap = 200 * time.Millisecond
+	if err := r.startLoaded(ctx, workload.Config{Fresh: sized(r, 300, 100)}); err != nil {
+		return 0, err
+	}
+	script := r.world.Fresh
+	if err := r.prepareUnseen(ctx, script); err != nil {
+		return 0, err
+	}
+	_, err := r.atHalfRate(ctx, 10*time.Minute, nearRecent, func(ctx context.Context) error {
+		if err := r.chains.Play(ctx, script, float64(script[0].Entries.Len())/gap.Seconds()); err != nil {
+			return err
+		}
+		return r.chains.Wait(ctx, script)
+	})
+	var acks workload.Stats
+	for _, ack := range r.chains.Stats().Acks {
+		if ack.Ad.Provider == script[0].Provider {
+			acks.Acks = append(acks.Acks, ack)
+		}
+	}
+	r.report["advertisements"] = len(acks.Acks)
+	r.note("p50_seconds", acks.Delay(0.5).Seconds())
+	return acks.Delay(0.99).Seconds(), err
+}

@@ -1,0 +1,158 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/lab/host"
+	"github.com/hushdex/hushdex/internal/lab/load"
+	"github.com/hushdex/hushdex/internal/lab/workload"
+	"github.com/hushdex/hushdex/internal/local"
+	"github.com/hushdex/hushdex/internal/loop"
+)
+
+func lookup(ctx context.Context, r *rig) (float64, error) {
+	if err := r.startLoaded(ctx, workload.Config{}); err != nil {
+		return 0, err
+	}
+	t, err := r.best(ctx, workload.MixOptions{}, r.firstRate())
+	if err != nil || t.held() != nil {
+		return 0, err
+	}
+	return t.Rate / float64(len(r.servers)), nil
+}
+
+// best reports a run at the highest held rate, or at the rate that the options give.
+func (r *rig) best(ctx context.Context, mix workload.MixOptions, from float64) (t *trial, err error) {
+	plan := load.Plan{Rate: r.Rate, Duration: r.Duration}
+	if plan.Rate == 0 {
+		if t, err = r.highest(ctx, mix, from); err != nil {
+			return nil, err
+		}
+		plan.Rate = t.Rate
+	} else if _, err := r.run(ctx, load.Plan{Rate: plan.Rate, Duration: 2 * time.Second}, mix, nil); err != nil { // to connect
+		return nil, err
+	}
+	if t == nil || r.Profiles != "" {
+		wait := r.profile(ctx, plan.Duration)
+		again, err := r.run(ctx, plan, mix, nil)
+		if wait(); err != nil {
+			return nil, err
+		}
+		t = cmp.Or(t, again)
+	}
+	r.note("rate", t.Rate)
+	r.note("server_cpu_us_per_lookup", float64(t.used.total().CPU.Microseconds())/float64(t.Total.Offered))
+	return t, r.describe(t)
+}
+
+// lookupCold counts every read of every process, so those of ingestion are charged to the lookups too.
+func lookupCold(ctx context.Context, r *rig) (perLookup float64, err error) {
+	if err := r.startLoaded(ctx, workload.Config{}); err != nil {
+		return 0, err
+	}
+	data, err := host.DiskSpace(r.index.dirs...)
+	if err != nil {
+		return 0, err
+	}
+	if r.index.cluster != nil { // only ending a process frees the pages that it has mapped
+		if err := restart(ctx, r.index.cluster.Role(loop.Node), (*local.Process).Stop); err != nil {
+			return 0, err
+		}
+	}
+	holders := r.index.processes()
+	maps.DeleteFunc(holders, func(_ int, role loop.Role) bool { return role != loop.Node && role != other })
+	cage, err := host.NewCage(slices.Collect(maps.Keys(holders)))
+	if err != nil {
+		return 0, err
+	}
+	defer func() { err = errors.Join(err, cage.Close()) }()
+	if err := host.Evict(r.index.dirs...); err != nil {
+		return 0, err
+	}
+	r.note("cache_cap_mib", float64(data/4>>20))
+	err = during(ctx, 50*time.Millisecond, func() error { return cage.CapCache(data / 4) }, func(ctx context.Context) (err error) {
+		perLookup, err = r.countReads(ctx, cage, data)
+		return err
+	})
+	return perLookup, err
+}
+
+func (r *rig) countReads(ctx context.Context, cage *host.Cage, data int64) (float64, error) {
+	// Fill the cache as the workload would, or the search would begin with less than its quarter.
+	for began := time.Now(); time.Since(began) < sized(r, time.Minute, 6*time.Second); {
+		if cached, err := host.Cached(r.index.dirs...); err != nil {
+			return 0, err
+		} else if cached > data/5 {
+			break
+		}
+		r.lookUp(ctx, load.Plan{Rate: r.firstRate() / 4, Duration: 2 * time.Second}, workload.MixOptions{})
+	}
+	best, err := r.best(ctx, workload.MixOptions{}, r.firstRate()/4)
+	if err != nil {
+		return 0, err
+	}
+	r.note("held_per_core", best.Rate/float64(len(r.servers)))
+
+	plan := load.Plan{Rate: best.Rate, Duration: r.Duration}
+	first, firstErr := cage.Reads()
+	idle := r.lookUp(ctx, load.Plan{Rate: plan.Rate, Duration: plan.Duration / 3}, workload.MixOptions{})
+	second, secondErr := cage.Reads()
+	busy, err := r.run(ctx, plan, workload.MixOptions{}, nil)
+	third, thirdErr := cage.Reads()
+	cached, cachedErr := host.Cached(r.index.dirs...)
+	if err := errors.Join(err, firstErr, secondErr, thirdErr, cachedErr); err != nil {
+		return 0, err
+	}
+	if third == 0 {
+		return 0, errors.New("no disk read was seen: is the data on a disk?")
+	}
+	r.note("cached_share", float64(cached)/float64(data))
+	r.note("reads_per_lookup_without_ingestion", float64(second-first)/float64(idle.Total.Offered))
+	return float64(third-second) / float64(busy.Total.Offered), nil
+}
+
+func hotKey(ctx context.Context, r *rig) (float64, error) {
+	if err := r.startLoaded(ctx, workload.Config{}); err != nil {
+		return 0, err
+	}
+	standard, err := r.heldRate(ctx)
+	if err != nil {
+		return 0, err
+	}
+	r.Rate = 0 // it stood in for the standard mix only
+	t, err := r.best(ctx, workload.MixOptions{OneKey: 0.5, Key: load.LastingHash(r.world)}, standard)
+	if err != nil {
+		return 0, err
+	}
+	var busiest, all time.Duration
+	for pid, u := range t.used.usage {
+		if t.used.roles[pid] == loop.Node {
+			busiest, all = max(busiest, u.CPU), all+u.CPU
+		}
+	}
+	r.note("busiest_node_cpu_share", float64(busiest)/float64(all))
+	return t.Rate / standard, nil
+}
+
+func overload(ctx context.Context, r *rig) (float64, error) {
+	if err := r.startLoaded(ctx, workload.Config{}); err != nil {
+		return 0, err
+	}
+	rate, err := r.heldRate(ctx)
+	if err != nil {
+		return 0, err
+	}
+	wait := r.profile(ctx, r.Duration)
+	t, err := r.run(ctx, load.Plan{Rate: 3 * rate, Duration: r.Duration}, workload.MixOptions{}, nil)
+	if wait(); err != nil {
+		return 0, err
+	}
+	r.note("refused_share_of_the_rest", float64(t.Total.Refused)/float64(t.Total.Offered-t.Total.Timely))
+	r.report["generator_kept_up"] = t.KeptUp() == nil
+	return float64(t.Total.Timely) / t.Elapsed.Seconds() / rate, r.describe(t)
+}
