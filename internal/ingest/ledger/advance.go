@@ -65,6 +65,8 @@ type Advance struct {
 	Progress Progress
 	// AtHead says that nothing is left to do after this step.
 	AtHead bool
+	// Forget stops the publisher from being polled until it is announced again.
+	Forget bool
 }
 
 func (*Advance) kind() uint8 { return advanceKind }
@@ -80,6 +82,7 @@ func (a *Advance) code(c *coder) {
 	list(c, &a.Ops, record)
 	a.Progress.code(c)
 	c.flag(&a.AtHead)
+	c.flag(&a.Forget)
 }
 
 func (a *Advance) apply(x *tx) *Refusal {
@@ -109,7 +112,7 @@ func (a *Advance) apply(x *tx) *Refusal {
 			x.review(id)
 		}
 	}
-	if ch.Presence == Gone {
+	if a.Forget {
 		x.forget(a.Publisher)
 	}
 	return nil

@@ -66,9 +66,7 @@ func (a *Announce) apply(x *tx) *Refusal {
 			return refuse(OverLimit, "this index follows its limit of %d publishers, and takes more only from its allow list", MaxPublishers)
 		}
 		x.global.Contacts++
-		if x.chain(a.Publisher).Presence == Gone {
-			x.editChain(a.Publisher).Progress = Progress{}
-		}
+		x.editChain(a.Publisher).Progress = Progress{}
 	}
 	contact.Candidates, _ = newestFirst(a.Addrs, contact.Candidates, MaxCandidates)
 	var dropped []cid.Cid
@@ -110,11 +108,11 @@ func (x *tx) notice(publisher peer.ID, contact Contact) {
 	x.set(key(contactSpace, string(publisher)), &contact)
 }
 
-// forget stops a publisher from being polled, until it is announced again.
 func (x *tx) forget(publisher peer.ID) {
 	if contact, found := x.contact(publisher); found {
 		x.unmarkAnnounced(publisher, contact.Announced)
 		x.delete(key(noticeSpace, ordered(contact.Position), string(publisher)))
+		x.delete(key(noticeSpace, ordered(x.at), string(publisher))) // if this same step fenced it
 		x.delete(key(contactSpace, string(publisher)))
 		x.global.Contacts--
 	}

@@ -32,7 +32,7 @@ const (
 	Present
 	// Silent publishers no longer keep their providers in answers.
 	Silent
-	// Gone publishers are forgotten, and no longer keep their providers stored.
+	// Gone publishers no longer keep their providers stored.
 	Gone
 )
 
