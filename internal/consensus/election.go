@@ -1,13 +1,17 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
 )
 
-// slowWrite is how long a write of the log may take before it counts as trouble.
-const slowWrite = time.Second
+const (
+	// slowWrite is how long a write of the log may take before it counts as trouble.
+	slowWrite       = time.Second
+	lastResortTicks = 6 * electionTicks
+)
 
 // An election is a follower's timer. Raft's own draws on crypto/rand, which a
 // seed cannot replay. It counts ticks, so that a pause of this process is not
@@ -74,7 +78,10 @@ func (m *Member) tickElection() {
 	if e.silence++; e.silence == electionTicks {
 		_ = m.node.ForgetLeader() // From now on it may back another.
 	}
-	if e.silence >= e.timeout && m.mayLead() && !m.writer.busy {
+	// A damaged member is the last resort: its log may be the only one that can win.
+	// It then brings another member up to date, and hands over.
+	lastResort := !m.life.abstaining && e.silence >= lastResortTicks
+	if e.silence >= e.timeout && (m.mayLead() || lastResort) && !m.writer.busy {
 		m.restartTimer()
 		_ = m.node.Campaign()
 	}
@@ -100,8 +107,11 @@ func (m *Member) HandOver() bool {
 	if m.role != raft.StateLeader {
 		return false
 	}
+	// Ties fall at random, so that a member that declines is not asked for ever.
+	others := slices.Collect(m.others())
+	m.env.Rand().Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	var heir *peer
-	for p := range m.others() {
+	for _, p := range others {
 		if m.age()-p.echo < electionTicks*tickPeriod && (heir == nil || m.progress(p).Match > m.progress(heir).Match) {
 			heir = p
 		}

@@ -209,7 +209,7 @@ func (m *Member) Propose(data []byte) (index uint64, ok bool) {
 
 // leading reports whether the leadership that the machine was told of still lasts.
 func (m *Member) leading() bool {
-	return m.role == raft.StateLeader && m.applier.leadTerm == m.term
+	return m.role == raft.StateLeader && m.applier.leadTerm == m.term && m.tables.damage() == nil
 }
 
 // Leader returns the member believed to lead, or "".

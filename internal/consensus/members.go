@@ -103,7 +103,7 @@ func (m *Member) adopt(next membership) {
 	apply := func(kind pb.ConfChangeType, addrs []loop.Addr, except membership) {
 		for _, addr := range addrs {
 			if !except.has(addr) {
-				m.node.ApplyConfChange(&pb.ConfChange{Type: &kind, NodeId: new(idOf(addr))})
+				m.changeVoter(kind, idOf(addr))
 			}
 		}
 	}

@@ -22,9 +22,10 @@ const (
 	maxLoading = 64
 	// maxProbeBytes bounds what is sent with every heartbeat to a member whose log's end is unknown.
 	maxProbeBytes = 16 << 10
+	// phantom is a number that idOf never gives.
+	phantom = 1<<63 + 1
 )
 
-// startRaft makes the member a follower with no leader, whatever it was.
 func (m *Member) startRaft() {
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: m.id, Storage: storage{m}, Applied: m.log.commit, Logger: libraryLog{m.cfg.Log},
@@ -38,7 +39,7 @@ func (m *Member) startRaft() {
 	if err != nil {
 		panic(err) // The configuration is fixed.
 	}
-	m.node, m.role, m.leader = node, raft.StateFollower, raft.None
+	m.node = node
 }
 
 func (m *Member) receiveRaft(p *peer, msg *pb.Message) {
@@ -89,15 +90,20 @@ func (m *Member) step(msg *pb.Message) {
 }
 
 // forgetProgress makes a leader forget what p has acknowledged. Raft has no call
-// for that, but removing and adding a member in one change does it and nothing else.
+// for that but to remove p and add it again. A phantom that never acknowledges
+// anything stands in meanwhile, so that the quorum never shrinks.
 func (m *Member) forgetProgress(p *peer) {
 	p.lapsed = true
 	if m.role == raft.StateLeader && m.members.has(p.addr) {
-		m.node.ApplyConfChange(&pb.ConfChangeV2{Changes: []*pb.ConfChangeSingle{
-			{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: new(p.id)},
-			{Type: pb.ConfChangeAddNode.Enum(), NodeId: new(p.id)},
-		}})
+		m.changeVoter(pb.ConfChangeAddNode, phantom)
+		m.changeVoter(pb.ConfChangeRemoveNode, p.id)
+		m.changeVoter(pb.ConfChangeAddNode, p.id)
+		m.changeVoter(pb.ConfChangeRemoveNode, phantom)
 	}
+}
+
+func (m *Member) changeVoter(kind pb.ConfChangeType, id uint64) {
+	m.node.ApplyConfChange(&pb.ConfChange{Type: &kind, NodeId: &id})
 }
 
 // pump does all that Raft has asked for, and calls nothing of the machine's.
@@ -131,7 +137,7 @@ func (m *Member) ready() {
 		m.adoptCommitted(committed)
 		for _, msg := range rd.Messages {
 			switch msg.GetTo() {
-			case raft.LocalAppendThread:
+			case raft.LocalAppendThread, phantom:
 			case raft.LocalApplyThread:
 				// deliver follows the commit index by itself: Raft would wait for this member's disk.
 				for _, response := range msg.GetResponses() {

@@ -66,8 +66,8 @@ func (m *Member) tickRepair() {
 	case err == nil || m.repair.erasing:
 	case len(m.members.addrs) == 1:
 		m.env.Halt(fmt.Errorf("the catalog is damaged and has no other member to rebuild from; restore a backup: %w", err))
-	case m.role != raft.StateFollower:
-		m.startRaft()
+	case m.role == raft.StateLeader:
+		m.HandOver()
 	case m.leader == raft.None:
 	case m.log.corrupt.Load():
 		// A new life, as after a restart with no log. The table stays.

@@ -1,0 +1,39 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/sim/world"
+)
+
+func runChaos(t *testing.T, w *world.World) {
+	c := newCluster(t, w, world.Pick(w, []int{1, 3, 3, 3, 5, 5}))
+	var forgetful *world.Process
+	chaos := world.Chaos{
+		World: w, Processes: c.processes,
+		MayForget: func(p *world.Process) bool {
+			return len(c.processes) > 1 && (forgetful == nil || forgetful == p || sound(forgetful))
+		},
+		Forgot: func(p *world.Process) { forgetful = p },
+		Favourite: func() *world.Process {
+			leader, _ := c.roles()
+			return leader
+		},
+	}
+	chaos.Run(40*time.Second, t.Failed)
+	c.awaitProgress(c.processes...)
+}
+
+func TestRandomFaults(t *testing.T) { world.ForSeeds(t, 60, runChaos) }
+
+func TestSeedReplays(t *testing.T) {
+	world.ForSeeds(t, 10, func(t *testing.T, w *world.World) {
+		again := world.New(w.Seed)
+		defer again.Close()
+		runChaos(t, w)
+		if runChaos(t, again); w.Trace() != again.Trace() {
+			t.Fatal("two runs of the seed differ")
+		}
+	})
+}

@@ -1,0 +1,169 @@
+package world
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Chaos deals random faults to a world's processes, one after another, each
+// ending by itself. They overlap freely, but for loss of data: see MayForget.
+type Chaos struct {
+	World     *World
+	Processes []*Process
+	// MayForget reports whether p may lose data now: whether all that lost some
+	// before, and that hold the same, have got it back.
+	MayForget func(p *Process) bool
+	// Forgot is told of each such loss.
+	Forgot func(p *Process)
+	// Favourite, if not nil, may name a process that is worth hitting more often, such as a leader.
+	Favourite func() *Process
+	// Dealt counts the faults of each kind.
+	Dealt map[string]int
+
+	faults []fault
+	images map[*Process][]Image
+	down   map[*Process]int
+	open   int
+}
+
+type fault struct {
+	name string
+	// begin returns nil if the fault does not apply now.
+	begin func(c *Chaos, p *Process) (end func())
+}
+
+var faults = []fault{
+	{"kill", func(c *Chaos, p *Process) func() { return c.stop(p, false) }},
+	{"power cut", func(c *Chaos, p *Process) func() { return c.stop(p, true) }},
+	{"power cut in a write", func(c *Chaos, p *Process) func() {
+		p.CutPowerMidWrite()
+		return func() { c.stop(p, false)() }
+	}},
+	{"power cut of all", (*Chaos).stopAll},
+	{"freeze", func(_ *Chaos, p *Process) func() { return p.Freeze() }},
+	{"isolate", func(c *Chaos, p *Process) func() { return c.World.Split([]*Process{p}, c.Processes) }},
+	{"mute", func(c *Chaos, p *Process) func() { return c.World.Cut([]*Process{p}, c.Processes) }},
+	{"deafen", func(c *Chaos, p *Process) func() { return c.World.Cut(c.Processes, []*Process{p}) }},
+	{"cut some links", func(c *Chaos, p *Process) func() {
+		some, _ := c.halves(p)
+		return c.World.Split([]*Process{p}, some)
+	}},
+	{"partition", func(c *Chaos, p *Process) func() { return c.World.Split(c.halves(p)) }},
+	{"storm", (*Chaos).storm},
+	{"slow disk", func(c *Chaos, p *Process) func() {
+		p.JobDelay = Pick(c.World, []time.Duration{50, 500, 3000}) * time.Millisecond
+		return func() { p.JobDelay = FastDisk }
+	}},
+	{"full disk", func(_ *Chaos, p *Process) func() {
+		p.Disk.Full = true
+		return func() { p.Disk.Full = false }
+	}},
+	{"empty disk", forget(func(_ *Chaos, p *Process) { p.Disk.Restore(Image{}) })},
+	{"old disk", forget(func(c *Chaos, p *Process) { p.Disk.Restore(Pick(c.World, c.images[p])) })},
+	{"flipped bit", forget(func(_ *Chaos, p *Process) { p.Disk.Corrupt() })},
+	{"corrupt tables", forget(func(_ *Chaos, p *Process) { p.Disk.CorruptPebble() })},
+}
+
+func forget(harm func(*Chaos, *Process)) func(*Chaos, *Process) func() {
+	return func(c *Chaos, p *Process) func() {
+		if !c.MayForget(p) {
+			return nil
+		}
+		end := c.stop(p, true)
+		harm(c, p)
+		c.Forgot(p)
+		return end
+	}
+}
+
+// Run deals faults for d, and returns when the last has ended or when stop holds.
+// Each run draws its own pace and its own subset of the kinds, because rare
+// orders of events need some faults to be absent as much as others to be present.
+func (c *Chaos) Run(d time.Duration, stop func() bool) {
+	w := c.World
+	c.Dealt, c.images, c.down = map[string]int{}, map[*Process][]Image{}, map[*Process]int{}
+	for len(c.faults) == 0 {
+		c.faults = slices.DeleteFunc(slices.Clone(faults), func(fault) bool { return w.Chance(0.5) })
+	}
+	gap := Pick(w, []time.Duration{1, 3, 6}) * time.Second
+	for end := w.now + d; w.now < end && !w.RunUntil(w.Upto(gap), stop); {
+		c.deal()
+	}
+	w.RunUntil(time.Minute, func() bool { return c.open == 0 || stop() })
+}
+
+func (c *Chaos) deal() {
+	w := c.World
+	p, f := Pick(w, c.Processes), Pick(w, c.faults)
+	if c.Favourite != nil && w.Chance(0.25) {
+		if favourite := c.Favourite(); favourite != nil {
+			p = favourite
+		}
+	}
+	for _, q := range []*Process{p, Pick(w, c.Processes)} {
+		if len(c.images[q]) == 0 || w.Chance(0.5) {
+			c.images[q] = append(c.images[q], q.Disk.Image())
+		}
+	}
+	end := f.begin(c, p)
+	if end == nil {
+		return
+	}
+	length := w.Upto(Pick(w, []time.Duration{20, 500, 3000, 8000}) * time.Millisecond)
+	w.logger(p.Addr).Warn(fmt.Sprintf("FAULT: %s for %v", f.name, length.Round(time.Millisecond)))
+	c.Dealt[f.name]++
+	c.open++
+	w.After(length, func() {
+		c.open--
+		end()
+	})
+}
+
+func (c *Chaos) stop(p *Process, powerCut bool) (end func()) {
+	c.down[p]++
+	p.Crash(powerCut)
+	return func() {
+		if c.down[p]--; c.down[p] == 0 {
+			p.Start()
+		}
+	}
+}
+
+func (c *Chaos) stopAll(*Process) func() {
+	var ends []func()
+	for _, p := range c.Processes {
+		ends = append(ends, c.stop(p, true))
+	}
+	return func() {
+		for _, end := range ends {
+			c.open++
+			c.World.After(c.World.Upto(time.Second), func() {
+				c.open--
+				end()
+			})
+		}
+	}
+}
+
+// halves deals the processes into two sides, with p on the second.
+func (c *Chaos) halves(p *Process) (without, with []*Process) {
+	for _, q := range c.Processes {
+		if q == p || c.World.Chance(0.4) {
+			with = append(with, q)
+		} else {
+			without = append(without, q)
+		}
+	}
+	return without, with
+}
+
+func (c *Chaos) storm(*Process) func() {
+	w := c.World
+	w.Weather = Weather{
+		Delay:    Pick(w, []time.Duration{2, 30, 200}) * time.Millisecond,
+		Loss:     Pick(w, []float64{0, 0.05, 0.3}),
+		Straggle: Pick(w, []float64{0, 0.05, 0.3}), StraggleDelay: Pick(w, []time.Duration{100, 2000, 10000}) * time.Millisecond,
+	}
+	return func() { w.Weather = Calm }
+}
