@@ -26,9 +26,9 @@ const findWindow = 256
 
 func init() {
 	var (
-		urls, files []string
-		asJSON      bool
-		options     client.Options
+		index  indexFlags
+		files  []string
+		asJSON bool
 	)
 	cmd := &cobra.Command{
 		Use:   "find --index URL [CID...]",
@@ -48,7 +48,7 @@ on any error. An error never means that nobody has the content.`,
 			if err != nil {
 				return err
 			}
-			c, err := client.New(urls, options)
+			c, err := client.New(index.urls, index.options)
 			if err != nil {
 				return err
 			}
@@ -56,15 +56,26 @@ on any error. An error never means that nobody has the content.`,
 			return find(cmd, c, items, asJSON)
 		},
 	}
+	index.add(cmd)
 	flags := cmd.Flags()
-	flags.StringSliceVar(&urls, "index", nil, "find `URL` of the index; give several to survive the loss of one")
 	flags.StringArrayVarP(&files, "file", "f", nil, "read a list of CIDs from `FILE`")
 	flags.BoolVar(&asJSON, "json", false, "print one line of JSON for each CID")
-	flags.BoolVar(&options.Exact, "exact", false, "send the whole second hash: cheaper, but an index that knows the CID can recognise it")
-	flags.BoolVar(&options.AllContexts, "all", false, "list every context of a provider, not just its newest 64")
-	flags.DurationVar(&options.Timeout, "timeout", client.DefaultTimeout, "give up on a lookup after this long")
-	cobra.CheckErr(cmd.MarkFlagRequired("index"))
+	flags.BoolVar(&index.options.AllContexts, "all", false, "list every context of a provider, not just its newest 64")
 	root.AddCommand(cmd)
+}
+
+// indexFlags say which index to ask, and how.
+type indexFlags struct {
+	urls    []string
+	options client.Options
+}
+
+func (f *indexFlags) add(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringSliceVar(&f.urls, "index", nil, "find `URL` of the index; give several to survive the loss of one")
+	flags.BoolVar(&f.options.Exact, "exact", false, "send the whole second hash: cheaper, but an index that knows the CID can recognise it")
+	flags.DurationVar(&f.options.Timeout, "timeout", client.DefaultTimeout, "give up on a lookup after this long")
+	cobra.CheckErr(cmd.MarkFlagRequired("index"))
 }
 
 // readHashes reads everything before the first lookup, so that a bad line costs no half-finished run.

@@ -1,0 +1,55 @@
+package main
+
+import (
+	"net"
+
+	"github.com/spf13/cobra"
+
+	"github.com/hushdex/hushdex/client"
+	"github.com/hushdex/hushdex/internal/gateway"
+)
+
+func init() {
+	var (
+		index  indexFlags
+		listen string
+	)
+	cmd := &cobra.Command{
+		Use:   "gateway --index URL",
+		Short: "Let IPFS software look up content privately",
+		Long: `Let IPFS software look up content privately.
+
+Kubo, rainbow, Helia and IPNI clients send CIDs in the clear. The gateway takes
+their requests and asks the index without the CID, so run it on their machine.
+It serves /routing/v1/providers/{cid}, /cid/{cid} and /multihash/{hash}.`,
+		Example: `  hushdex gateway --index https://find.example
+  ipfs config --json Routing.DelegatedRouters '["http://127.0.0.1:7390"]'`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			providers, err := client.New(index.urls, index.options)
+			if err != nil {
+				return err
+			}
+			defer providers.Close()
+			index.options.AllContexts = true
+			contexts, err := client.New(index.urls, index.options)
+			if err != nil {
+				return err
+			}
+			defer contexts.Close()
+
+			listener, err := net.Listen("tcp", listen)
+			if err != nil {
+				return err
+			}
+			cmd.PrintErrf("Listening on http://%s\n", listener.Addr())
+			if !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
+				cmd.PrintErrln("Requests from other machines carry their CIDs over the network in the clear.")
+			}
+			return gateway.Gateway{Providers: providers.Find, Contexts: contexts.Find}.Serve(cmd.Context(), listener)
+		},
+	}
+	index.add(cmd)
+	cmd.Flags().StringVar(&listen, "listen", "127.0.0.1:7390", "`HOST:PORT` to serve on")
+	root.AddCommand(cmd)
+}

@@ -1,0 +1,262 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"reflect"
+	"strings"
+	"testing"
+
+	routing "github.com/ipfs/boxo/routing/http/client"
+	"github.com/ipfs/boxo/routing/http/filters"
+	"github.com/ipfs/boxo/routing/http/types"
+	"github.com/ipfs/boxo/routing/http/types/iter"
+	"github.com/ipfs/go-cid"
+	ipni "github.com/ipni/go-libipni/find/client"
+	"github.com/ipni/go-libipni/find/model"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/multiformats/go-multihash"
+	"pgregory.net/rapid"
+
+	"github.com/hushdex/hushdex/client"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func hashOf(name string) multihash.Multihash {
+	return must(multihash.Sum([]byte(name), multihash.SHA2_256, -1))
+}
+
+const (
+	bitswap     = "\x80\x12"
+	trustless   = "\xa0\x12\x00"
+	tcpAddr     = "/ip4/192.0.2.1/tcp/4001"
+	webAddr     = "/dns4/b.example/tcp/443/https"
+	hostileAddr = "/dns4/\"\\\n<b>\u2028/tcp/1"
+)
+
+var (
+	alice, bob = peer.ID(hashOf("alice")), peer.ID(hashOf("bob"))
+	content    = cid.NewCidV1(cid.Raw, hashOf("content"))
+	absent     = cid.NewCidV1(cid.Raw, hashOf("absent"))
+	records    = []client.Record{
+		{Provider: alice, Addrs: []string{tcpAddr, hostileAddr}, ContextID: []byte("one"), Metadata: []byte(bitswap)},
+		{Provider: bob, Addrs: []string{webAddr + "/httpath/a"}, ContextID: []byte{0xff}, Metadata: []byte(trustless)},
+		{Provider: alice, Addrs: []string{tcpAddr, webAddr}, ContextID: []byte("two"), Metadata: []byte(bitswap + trustless)},
+	}
+)
+
+func holding(_ context.Context, hash multihash.Multihash) ([]client.Record, error) {
+	if string(hash) == string(content.Hash()) {
+		return records, nil
+	}
+	return nil, nil
+}
+
+func start(t *testing.T, g Gateway) (url string) {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	done := make(chan error)
+	go func() { done <- g.Serve(t.Context(), listener) }()
+	t.Cleanup(func() {
+		if err := <-done; err != nil {
+			t.Error(err)
+		}
+	})
+	return "http://" + listener.Addr().String()
+}
+
+type reply struct {
+	status int
+	header http.Header
+	body   string
+}
+
+func send(t *testing.T, method, url, accept string) reply {
+	req := must(http.NewRequestWithContext(t.Context(), method, url, nil))
+	req.Header.Set("Accept", accept)
+	resp, err := http.DefaultClient.Do(req)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer resp.Body.Close()
+	if h := resp.Header; h.Get("Cache-Control") != "no-store" || h.Get("Access-Control-Allow-Origin") != "*" {
+		t.Errorf("%s %s has headers %v", method, url, h)
+	}
+	return reply{resp.StatusCode, resp.Header, string(must(io.ReadAll(resp.Body)))}
+}
+
+func describePeers(found iter.ResultIter[types.Record]) (all []string) {
+	defer found.Close()
+	for _, r := range must(iter.ReadAllResults(found)) {
+		p := r.(*types.PeerRecord)
+		all = append(all, fmt.Sprint(p.ID, p.Addrs, p.Protocols))
+	}
+	return all
+}
+
+// asking overrides the Accept header of a library's client.
+type asking string
+
+func (a asking) Do(r *http.Request) (*http.Response, error) {
+	r.Header.Set("Accept", string(a))
+	return http.DefaultClient.Do(r)
+}
+
+func TestBoxoGetsEachProviderOnce(t *testing.T) {
+	url := start(t, Gateway{Providers: holding})
+	both := []string{
+		fmt.Sprint(&alice, []string{tcpAddr, hostileAddr, webAddr}, []string{"transport-bitswap", "transport-ipfs-gateway-http"}),
+		fmt.Sprint(&bob, []string{webAddr + "/http-path/a"}, []string{"transport-ipfs-gateway-http"}),
+	}
+	for _, accept := range []asking{jsonType, ndjsonType} {
+		for _, tc := range []struct {
+			key              cid.Cid
+			protocols, addrs []string
+			want             []string
+		}{
+			{key: content, want: both},
+			{key: cid.NewCidV0(content.Hash()), protocols: routing.DefaultProtocolFilter, want: both[:1]},
+			{key: content, addrs: []string{"http-path", "!quic-v1"}, want: both[1:]},
+			{key: absent},
+		} {
+			c := must(routing.New(url, routing.WithHTTPClient(accept), routing.WithDisabledLocalFiltering(true),
+				routing.WithProtocolFilter(tc.protocols), routing.WithAddrFilter(tc.addrs)))
+			if got := describePeers(must(c.FindProviders(t.Context(), tc.key))); !reflect.DeepEqual(got, tc.want) {
+				t.Errorf("%s, %v, %v: got\n%q, want\n%q", accept, tc.protocols, tc.addrs, got, tc.want)
+			}
+		}
+	}
+}
+
+func TestFiltersAgreeWithBoxo(t *testing.T) {
+	some := func(from ...string) *rapid.Generator[[]string] { return rapid.SliceOfN(rapid.SampledFrom(from), 0, 3) }
+	decode := func(peers []peerRecord) iter.ResultIter[types.Record] {
+		var list []types.Record
+		for _, p := range peers {
+			list = append(list, new(types.PeerRecord))
+			must(0, json.Unmarshal(appendPeer(nil, p), list[len(list)-1]))
+		}
+		return iter.ToResultIter(iter.FromSlice(list))
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		p := peerRecord{alice, some(tcpAddr, webAddr, "/ip6/::1/udp/1/quic-v1", "/dns4/tcp/udp/1").Draw(t, "addrs"), some("a", "b").Draw(t, "protocols")}
+		protocols := strings.Join(some("a", "B", "c", "unknown").Draw(t, "filter-protocols"), ",")
+		addrs := strings.Join(some("tcp", "!tcp", "HTTPS", "!ip6", "udp", "unknown", "other", "!other").Draw(t, "filter-addrs"), ",")
+		want := describePeers(filters.ApplyFiltersToIter(decode([]peerRecord{p}), filters.ParseFilter(addrs), filters.ParseFilter(protocols)))
+		if got := describePeers(decode(filter([]peerRecord{p}, protocols, addrs))); !reflect.DeepEqual(got, want) {
+			t.Fatalf("got %q, want %q", got, want)
+		}
+	})
+}
+
+func TestIPNIClientGetsEveryContext(t *testing.T) {
+	url := start(t, Gateway{Contexts: holding})
+	c := must(ipni.New(url))
+	if found := must(c.Find(t.Context(), absent.Hash())); len(found.MultihashResults) > 0 {
+		t.Errorf("found %v", found)
+	}
+	whole := must(c.Find(t.Context(), content.Hash())).MultihashResults[0]
+	lines := strings.Split(send(t, "GET", url+"/cid/"+content.String(), ndjsonType).body, "\n")
+	if string(whole.Multihash) != string(content.Hash()) || len(whole.ProviderResults) != len(records) || len(lines) != len(records)+1 {
+		t.Fatalf("got %v and %q", whole, lines)
+	}
+	for i, want := range records {
+		var line model.ProviderResult
+		must(0, json.Unmarshal([]byte(lines[i]), &line))
+		for _, got := range []model.ProviderResult{whole.ProviderResults[i], line} {
+			if fmt.Sprint(got.Provider.ID, got.Provider.Addrs, got.ContextID, got.Metadata) != fmt.Sprint(want.Provider, want.Addrs, want.ContextID, want.Metadata) {
+				t.Errorf("record %d is %v", i, got)
+			}
+		}
+	}
+}
+
+func TestAnIndexErrorStaysAnError(t *testing.T) {
+	for cause, status := range map[error]int{client.ErrOverloaded: 429, client.ErrUnavailable: 503, client.ErrBadAnswer: 502, errors.New("other"): 502} {
+		failing := func(context.Context, multihash.Multihash) ([]client.Record, error) { return nil, cause }
+		url := start(t, Gateway{failing, failing})
+		for _, path := range []string{"/routing/v1/providers/", "/cid/"} {
+			if r := send(t, "GET", url+path+content.String(), ndjsonType); r.status != status || (r.header.Get("Retry-After") == "") != (status == 502) {
+				t.Errorf("%v at %s: %v", cause, path, r)
+			}
+		}
+		_, routingErr := must(routing.New(url)).FindProviders(t.Context(), content)
+		if _, ipniErr := must(ipni.New(url)).Find(t.Context(), content.Hash()); routingErr == nil || ipniErr == nil {
+			t.Errorf("%v became %v and %v", cause, routingErr, ipniErr)
+		}
+	}
+}
+
+func TestStatusesAndTypes(t *testing.T) {
+	url := start(t, Gateway{holding, holding})
+	found := "/routing/v1/providers/" + content.String()
+	for _, tc := range []struct {
+		method, path, accept string
+		status               int
+		contentType          string
+	}{
+		{"GET", found, "", 200, jsonType},
+		{"HEAD", found, "", 200, jsonType},
+		{"GET", found, "text/html, */*;q=0.8", 200, jsonType},
+		{"GET", found, "application/json, application/x-ndjson", 200, ndjsonType},
+		{"GET", found, "application/x-ndjson;q=0.5, application/json", 200, jsonType},
+		{"GET", found, "application/x-ndjson;q=0", 400, textType},
+		{"GET", found, "text/html", 400, textType},
+		{"PUT", "/routing/v1/providers", "", 405, textType},
+		{"GET", "/routing/v1/providers/nonsense", "", 422, textType},
+		{"GET", "/routing/v1/peers/" + alice.String(), "", 501, textType},
+		{"GET", "/multihash/" + content.Hash().HexString(), "", 200, jsonType},
+		{"GET", "/multihash/000161", "", 404, textType},
+		{"GET", "/multihash/", "", 400, textType},
+		{"GET", "/cid/" + absent.String(), "", 404, textType},
+		{"GET", "/health", "", 200, textType},
+	} {
+		if r := send(t, tc.method, url+tc.path, tc.accept); r.status != tc.status || r.header.Get("Content-Type") != tc.contentType {
+			t.Errorf("%v: got %v", tc, r)
+		}
+	}
+	if r := send(t, "GET", url+"/routing/v1/providers/"+absent.String(), ""); r.status != 200 || r.body != `{"Providers":[]}`+"\n" {
+		t.Errorf("absent content: %v", r)
+	}
+	if r := send(t, "OPTIONS", url+found, ""); r.status != 204 || !strings.Contains(r.header.Get("Access-Control-Allow-Methods"), "GET") {
+		t.Errorf("preflight: %v", r)
+	}
+}
+
+func FuzzAnswer(f *testing.F) {
+	f.Add("/routing/v1/providers/"+content.String(), "application/json;q=1", "unknown,transport-bitswap", "!tcp,https", hostileAddr, []byte(bitswap))
+	f.Add("/multihash/"+content.Hash().B58String(), ndjsonType, "", "", "/httpath/%", []byte(trustless))
+	f.Fuzz(func(t *testing.T, path, accept, protocols, addrs, addr string, metadata []byte) {
+		find := func(context.Context, multihash.Multihash) ([]client.Record, error) {
+			return []client.Record{{Provider: alice, Addrs: []string{addr}, Metadata: metadata}}, nil
+		}
+		r := Gateway{find, find}.answer(t.Context(), request{"GET", path, accept, protocols, addrs}, nil)
+		for line := range strings.Lines(string(r.body)) {
+			if r.contentType != textType && !json.Valid([]byte(line)) {
+				t.Fatalf("not JSON: %q", line)
+			}
+		}
+	})
+}
+
+func BenchmarkAnswer(b *testing.B) {
+	find := func(context.Context, multihash.Multihash) ([]client.Record, error) {
+		return []client.Record{{Provider: alice, Addrs: []string{tcpAddr}, Metadata: []byte(bitswap)}, {Provider: bob, Addrs: []string{webAddr}, Metadata: []byte(bitswap)}}, nil
+	}
+	r := request{"GET", "/routing/v1/providers/" + content.String(), ndjsonType, "transport-bitswap,unknown", ""}
+	buf := make([]byte, 0, 1024)
+	b.ReportAllocs()
+	for b.Loop() {
+		Gateway{Providers: find}.answer(b.Context(), r, buf)
+	}
+}
