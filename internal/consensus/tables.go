@@ -63,8 +63,14 @@ type tables struct {
 	current atomic.Pointer[generation]
 }
 
-func openTables(cfg Config) (*tables, error) {
+func newTables(cfg Config) *tables {
 	t := &tables{cfg: cfg, disk: &patientDisk{FS: cfg.FS}}
+	t.current.Store(&generation{})
+	return t
+}
+
+func openTables(cfg Config) (*tables, error) {
+	t := newTables(cfg)
 	numbers, err := t.list()
 	if err != nil {
 		return nil, err
@@ -78,7 +84,6 @@ func openTables(cfg Config) (*tables, error) {
 		}
 	}
 	if newest == 0 {
-		t.current.Store(&generation{})
 		if err := t.begin(); err != nil {
 			return t, err
 		}

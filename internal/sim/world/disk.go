@@ -107,6 +107,9 @@ func (d *Disk) tear(data []byte) []byte {
 	return data
 }
 
+// Files gives a stopped process's files to a tool.
+func (d *Disk) Files() vfs.FS { return d.files }
+
 // An Image is a copy of a disk.
 type Image struct{ files *vfs.MemFS }
 

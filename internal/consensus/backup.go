@@ -1,0 +1,106 @@
+package consensus
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hushdex/hushdex/internal/loop"
+)
+
+// A backup is backupMagic, pages of the table that each follow their length in
+// four bytes, an empty page, and the SHA-256 of all that.
+const (
+	backupMagic    = "hushdex catalog backup 1\n"
+	backupPageSize = 1 << 20
+)
+
+var errBadBackup = errors.New("the backup is cut short or damaged")
+
+// Backup writes one consistent state of the table. Any goroutine may call it, and it blocks.
+func (m *Member) Backup(w io.Writer) error {
+	sum := sha256.New()
+	out := io.MultiWriter(w, sum)
+	_, err := io.WriteString(out, backupMagic)
+	// An error of w's says nothing of the table, so it must not reach the reader.
+	viewErr := m.tables.view(func(r *reader) {
+		for next, more := []byte(nil), true; more && err == nil && r.err == nil; more = next != nil {
+			var pairs []byte
+			if pairs, next = r.page(next, backupPageSize); len(pairs) > 0 {
+				_, err = out.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(pairs))), pairs...))
+			}
+		}
+	})
+	if err = errors.Join(err, viewErr); err != nil {
+		return err
+	}
+	if _, err := out.Write(make([]byte, 4)); err != nil {
+		return err
+	}
+	_, err = w.Write(sum.Sum(nil))
+	return err
+}
+
+// Restore makes a member's folder from a backup. The catalog that it starts has
+// the members that it is configured with; the others may start empty. Restore
+// refuses a folder that has been used, and leaves nothing behind if it fails.
+func Restore(fs vfs.FS, dir string, backup io.Reader) (err error) {
+	lock, err := lockDir(fs, dir)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, lock.Close()) }()
+	t := newTables(Config{FS: fs, Dir: dir, Log: slog.Default()})
+	if numbers, err := t.list(); err != nil || len(numbers) > 0 {
+		return errors.Join(fmt.Errorf("%s already holds a catalog", dir), err)
+	}
+	defer func() { err = errors.Join(err, t.abandon(), t.close()) }()
+	if err := t.begin(); err != nil {
+		return err
+	}
+	err = readBackup(backup, func(pairs []byte) error {
+		return update(t.incoming.db, func(w *tableWriter) {
+			w.setPage(pairs)
+			w.Delete(membersKey)
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return t.install()
+}
+
+func readBackup(backup io.Reader, take func(pairs []byte) error) error {
+	sum := sha256.New()
+	in := io.TeeReader(backup, sum)
+	magic := make([]byte, len(backupMagic))
+	if _, err := io.ReadFull(in, magic); err != nil || string(magic) != backupMagic {
+		return errors.New("this is no backup of a catalog, or one from a newer program")
+	}
+	for {
+		var size uint32
+		if err := binary.Read(in, binary.BigEndian, &size); err != nil || size > loop.MaxMessageSize {
+			return errors.Join(errBadBackup, err)
+		}
+		if size == 0 {
+			break
+		}
+		pairs := make([]byte, size)
+		if _, err := io.ReadFull(in, pairs); err != nil {
+			return errors.Join(errBadBackup, err)
+		}
+		if err := take(pairs); err != nil {
+			return err
+		}
+	}
+	if rest, err := io.ReadAll(io.LimitReader(backup, sha256.Size+1)); err != nil || !bytes.Equal(rest, sum.Sum(nil)) {
+		return errors.Join(errBadBackup, err)
+	}
+	return nil
+}
