@@ -52,7 +52,7 @@ var faults = []fault{
 	{"partition", func(c *Chaos, p *Process) func() { return c.World.Split(c.halves(p)) }},
 	{"storm", (*Chaos).storm},
 	{"slow disk", func(c *Chaos, p *Process) func() {
-		p.JobDelay = Pick(c.World, []time.Duration{50, 500, 3000}) * time.Millisecond
+		p.JobDelay = c.World.Millis(50, 500, 3000)
 		return func() { p.JobDelay = FastDisk }
 	}},
 	{"full disk", func(_ *Chaos, p *Process) func() {
@@ -86,7 +86,7 @@ func (c *Chaos) Run(d time.Duration, stop func() bool) {
 	for len(c.faults) == 0 {
 		c.faults = slices.DeleteFunc(slices.Clone(faults), func(fault) bool { return w.Chance(0.5) })
 	}
-	gap := Pick(w, []time.Duration{1, 3, 6}) * time.Second
+	gap := w.Millis(1000, 3000, 6000)
 	for end := w.now + d; w.now < end && !w.RunUntil(w.Upto(gap), stop); {
 		c.deal()
 	}
@@ -110,7 +110,7 @@ func (c *Chaos) deal() {
 	if end == nil {
 		return
 	}
-	length := w.Upto(Pick(w, []time.Duration{20, 500, 3000, 8000}) * time.Millisecond)
+	length := w.Upto(w.Millis(20, 500, 3000, 8000))
 	w.logger(p.Addr).Warn(fmt.Sprintf("FAULT: %s for %v", f.name, length.Round(time.Millisecond)))
 	c.Dealt[f.name]++
 	c.open++
@@ -161,9 +161,9 @@ func (c *Chaos) halves(p *Process) (without, with []*Process) {
 func (c *Chaos) storm(*Process) func() {
 	w := c.World
 	w.Weather = Weather{
-		Delay:    Pick(w, []time.Duration{2, 30, 200}) * time.Millisecond,
+		Delay:    w.Millis(2, 30, 200),
 		Loss:     Pick(w, []float64{0, 0.05, 0.3}),
-		Straggle: Pick(w, []float64{0, 0.05, 0.3}), StraggleDelay: Pick(w, []time.Duration{100, 2000, 10000}) * time.Millisecond,
+		Straggle: Pick(w, []float64{0, 0.05, 0.3}), StraggleDelay: w.Millis(100, 2000, 10000),
 	}
 	return func() { w.Weather = Calm }
 }

@@ -102,6 +102,11 @@ func (w *World) Upto(d time.Duration) time.Duration {
 // Pick returns one of items.
 func Pick[T any](w *World, items []T) T { return items[w.Rand.IntN(len(items))] }
 
+// Millis returns one of the given numbers of milliseconds.
+func (w *World) Millis(choices ...int) time.Duration {
+	return time.Duration(Pick(w, choices)) * time.Millisecond
+}
+
 // Trace is a hash of every message so far, with its time and route.
 func (w *World) Trace() uint64 { return w.trace.Sum64() }
 
