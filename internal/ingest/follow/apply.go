@@ -164,10 +164,11 @@ func (a *applier) ingest(j *job) error {
 	}
 	for {
 		piece, err := a.await(j)
-		if a.ctx.Err() != nil {
-			return a.ctx.Err()
-		} else if err != nil {
-			return a.failed(j, err)
+		if err := cmp.Or(err, a.ctx.Err()); err != nil {
+			return err
+		}
+		if j.err != nil {
+			return a.failed(j, j.err)
 		}
 		at, used := j.cursor, min(j.used, len(piece.Hashes))
 		var resume []byte
@@ -195,7 +196,7 @@ func (a *applier) ingest(j *job) error {
 	}
 }
 
-// await returns j's next piece, and keeps the fetches for the jobs after it going.
+// await returns j's next piece, or leaves the reason in j.err. It keeps the fetches for the jobs after j going.
 func (a *applier) await(j *job) (publisher.Piece, error) {
 	if err := a.turn.prepare(a.ctx); err != nil {
 		return publisher.Piece{}, err
@@ -208,7 +209,16 @@ func (a *applier) await(j *job) (publisher.Piece, error) {
 			a.fetch(next)
 		}
 	}
-	a.turn.await(j.fetched)
+	if !a.turn.soon(j.fetched) {
+		// Neither other chains nor this one's earlier advertisements should wait for it.
+		a.turn.give()
+		if len(a.draft.Ops) > 0 {
+			if err := a.flush(); err != nil {
+				return publisher.Piece{}, err
+			}
+		}
+	}
+	j.fetched()
 	a.fetches = slices.DeleteFunc(a.fetches, func(other *job) bool { return other == j })
 	piece, size := j.piece, 1
 	j.piece = publisher.Piece{}
@@ -216,7 +226,7 @@ func (a *applier) await(j *job) (publisher.Piece, error) {
 		size += 2 * len(h) // it took about as much again to fetch
 	}
 	a.window = max(min(2*a.window, fetchesAhead, bytesAhead/size), 2)
-	return piece, cmp.Or(j.err, a.turn.take(a.ctx))
+	return piece, a.turn.take(a.ctx)
 }
 
 func (a *applier) fetch(j *job) {

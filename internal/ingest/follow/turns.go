@@ -26,20 +26,20 @@ func (t *Turns) Load() (taken, waiting int) { return len(t.taken), int(t.waiting
 // A turn is one follower's claim on Turns. With no Turns it does nothing.
 type turn struct {
 	turns *Turns
-	held  atomic.Bool
+	held  bool
 	// slow is whether the last fetch outlasted patience.
 	slow bool
 }
 
 func (t *turn) take(ctx context.Context) error {
-	if t.turns == nil || t.held.Load() {
+	if t.turns == nil || t.held {
 		return nil
 	}
 	t.turns.waiting.Add(1)
 	defer t.turns.waiting.Add(-1)
 	select {
 	case t.turns.taken <- struct{}{}:
-		t.held.Store(true)
+		t.held = true
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
@@ -54,24 +54,29 @@ func (t *turn) prepare(ctx context.Context) error {
 	return t.take(ctx)
 }
 
-// await waits for a fetch, and gives up the turn if that takes long.
-func (t *turn) await(fetched func()) {
+// soon waits for a fetch, and reports false if that takes longer than patience.
+func (t *turn) soon(fetched func()) bool {
 	if t.turns == nil {
-		fetched()
-		return
+		return true
 	}
-	given := make(chan struct{})
-	timer := time.AfterFunc(patience, func() { t.give(); close(given) })
-	fetched()
-	if t.slow = !timer.Stop(); t.slow {
-		<-given
+	done := make(chan struct{})
+	go func() { fetched(); close(done) }()
+	timer := time.NewTimer(patience)
+	defer timer.Stop()
+	select {
+	case <-done:
+		t.slow = false
+	case <-timer.C:
+		t.slow = true
 	}
+	return !t.slow
 }
 
-func (t *turn) wanted() bool { return t.held.Load() && t.turns.waiting.Load() > 0 }
+func (t *turn) wanted() bool { return t.held && t.turns.waiting.Load() > 0 }
 
 func (t *turn) give() {
-	if t.held.Swap(false) {
+	if t.held {
+		t.held = false
 		<-t.turns.taken
 	}
 }

@@ -105,7 +105,7 @@ func (a *Advance) apply(x *tx) *Refusal {
 		x.markOpen(ch.Blocked, a.Publisher, mark{Kind: markQueued, Distance: max(ch.Lag, 1) - 1})
 	}
 	if a.AtHead {
-		ch.Drained, ch.Rewound = x.at, false
+		ch.Drained, ch.Rewound = x.at, ch.Rewound && !ch.Cursor.Defined()
 	}
 	if ch.Presence != was {
 		for _, id := range x.spokenFor(a.Publisher) {

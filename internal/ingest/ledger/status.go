@@ -171,3 +171,30 @@ func (s *state) providerStatus(id peer.ID, published index.Position) *ProviderSt
 	}
 	return status
 }
+
+// State returns that of the provider's newest advertisements.
+func (p *ProviderStatus) State() State {
+	switch {
+	case p.Progress.Waiting != "":
+		return Waiting
+	case p.Lag > 0:
+		return InProgress
+	}
+	return Acknowledged
+}
+
+// Idle is the state of a chain that has committed all that it knows of.
+const Idle State = "idle"
+
+// State returns that of the publisher's chain.
+func (p *Publisher) State() State {
+	switch {
+	case p.Waiting != "":
+		return Waiting
+	case p.Lag > 0:
+		return InProgress
+	case p.Served < p.Contact.Position:
+		return Queued
+	}
+	return Idle
+}

@@ -1,0 +1,209 @@
+package worker
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"io"
+	"net/http"
+	"net/netip"
+
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/time/rate"
+
+	"github.com/hushdex/hushdex/internal/ingest/ledger"
+	"github.com/hushdex/hushdex/internal/ingest/publisher"
+)
+
+const (
+	// AnnounceRate is the announces a second that one sender may make. It is not
+	// counted by publisher, since anyone could use up a publisher's allowance.
+	AnnounceRate  = 500
+	announceBurst = 4 * AnnounceRate
+	// Announces, small queries and whole lists each have their own bound on
+	// requests at the catalog, so that a flood of one kind leaves the others alone.
+	maxAnnounces = 1024
+	maxQueries   = 1024
+	maxLists     = 32
+)
+
+// A failure is an answer other than success.
+type failure struct {
+	code int
+	text string
+}
+
+func (f *failure) Error() string { return f.text }
+
+func fail(code int, format string, args ...any) error {
+	return &failure{code, fmt.Sprintf(format, args...)}
+}
+
+// An endpoint answers with a value as JSON, or with 204 if the value is nil.
+type endpoint func(*http.Request) (any, error)
+
+func (e endpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Access-Control-Allow-Origin", "*")
+	w.Header().Set("Cache-Control", "no-store")
+	value, err := e(r)
+	if err != nil {
+		code := http.StatusServiceUnavailable
+		if f, ok := errors.AsType[*failure](err); ok {
+			code = f.code
+		}
+		if code == http.StatusServiceUnavailable || code == http.StatusTooManyRequests {
+			w.Header().Set("Retry-After", "1")
+		}
+		http.Error(w, err.Error(), code)
+		return
+	}
+	if value == nil {
+		w.WriteHeader(http.StatusNoContent)
+		return
+	}
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(value) // fails only if the client has gone
+}
+
+// A gate bounds the requests that wait for the catalog.
+type gate chan struct{}
+
+func (g gate) around(e endpoint) endpoint {
+	return func(r *http.Request) (any, error) {
+		select {
+		case g <- struct{}{}:
+			defer func() { <-g }()
+			return e(r)
+		default:
+			return nil, fail(http.StatusServiceUnavailable, "this worker is at its limit of %d such requests at once", cap(g))
+		}
+	}
+}
+
+// senders limits announces by source address. Sources share a fixed number of allowances.
+type senders struct {
+	seed       maphash.Seed
+	allowances [4096]*rate.Limiter
+}
+
+func newSenders() *senders {
+	s := &senders{seed: maphash.MakeSeed()}
+	for i := range s.allowances {
+		s.allowances[i] = rate.NewLimiter(AnnounceRate, announceBurst)
+	}
+	return s
+}
+
+func (s *senders) allow(r *http.Request) bool {
+	from, _ := netip.ParseAddrPort(r.RemoteAddr)
+	addr := from.Addr().Unmap()
+	network, _ := addr.Prefix(min(addr.BitLen(), 64)) // one IPv6 host has a whole /64
+	return s.allowances[maphash.Comparable(s.seed, network)%uint64(len(s.allowances))].Allow()
+}
+
+// Handler returns the public API of an ingest URL.
+func (w *Worker) Handler() http.Handler {
+	mux := http.NewServeMux()
+	announce := promhttp.InstrumentHandlerCounter(w.metrics.announces, w.takeAnnounce(newSenders(), make(gate, maxAnnounces)))
+	mux.Handle("PUT /announce", announce)
+	mux.Handle("PUT /ingest/announce", announce)
+	queries, lists := make(gate, maxQueries), make(gate, maxLists)
+	mux.Handle("GET /providers", lists.around(w.getProviders))
+	mux.Handle("GET /providers/{id}", queries.around(w.getProvider))
+	mux.Handle("GET /sync/status", lists.around(w.getChains))
+	mux.Handle("GET /sync/status/{id}", queries.around(w.getChain))
+	mux.Handle("GET /sync/status/ad/{cid}", queries.around(w.getAd))
+	return mux
+}
+
+var refusalCodes = map[ledger.Cause]int{
+	ledger.Invalid:   http.StatusBadRequest,
+	ledger.Forbidden: http.StatusForbidden,
+	ledger.OverLimit: http.StatusTooManyRequests,
+}
+
+func (w *Worker) takeAnnounce(senders *senders, g gate) endpoint {
+	return func(r *http.Request) (any, error) {
+		if !senders.allow(r) {
+			return nil, fail(http.StatusTooManyRequests, "past the limit of %d announces a second from one address", AnnounceRate)
+		}
+		body, err := io.ReadAll(io.LimitReader(r.Body, publisher.MaxAnnounceSize+1))
+		if err != nil {
+			return nil, fail(http.StatusBadRequest, "reading the announce: %v", err)
+		}
+		a, err := publisher.DecodeAnnounce(r.Header.Get("Content-Type"), body)
+		if err != nil {
+			return nil, fail(http.StatusBadRequest, "%v", err)
+		}
+		_, err = g.around(func(r *http.Request) (any, error) { return nil, w.Announce(r.Context(), a) })(r)
+		if refusal, ok := errors.AsType[*ledger.Refusal](err); ok {
+			return nil, fail(refusalCodes[refusal.Cause], "%s", refusal.Reason)
+		}
+		return nil, err
+	}
+}
+
+func pathPeer(r *http.Request) (peer.ID, error) {
+	id, err := peer.Decode(r.PathValue("id"))
+	if err != nil {
+		return "", fail(http.StatusBadRequest, "not a peer ID: %v", err)
+	}
+	return id, nil
+}
+
+func (w *Worker) getAd(r *http.Request) (any, error) {
+	ad, err := cid.Decode(r.PathValue("cid"))
+	if err != nil {
+		return nil, fail(http.StatusBadRequest, "not a CID: %v", err)
+	}
+	status, err := w.ledger.Ad(r.Context(), ad)
+	if status.State == ledger.Queued || status.State == ledger.InProgress {
+		status.Reason = w.roster.Load().Stalled
+	}
+	return describeAd(ad, status), err
+}
+
+func (w *Worker) getProviders(r *http.Request) (any, error) {
+	providers, err := w.ledger.Providers(r.Context())
+	return describeAll(providers, describeProvider), err
+}
+
+func (w *Worker) getProvider(r *http.Request) (any, error) {
+	id, err := pathPeer(r)
+	if err != nil {
+		return nil, err
+	}
+	switch p, err := w.ledger.Provider(r.Context(), id); {
+	case err != nil:
+		return nil, err
+	case p.ID == "":
+		return nil, fail(http.StatusNotFound, "no advertisement of this provider is committed; /sync/status/%s shows its chain", id)
+	case p.Hidden:
+		return nil, fail(http.StatusNotFound, "this provider is inactive")
+	default:
+		return describeProvider(p), nil
+	}
+}
+
+func (w *Worker) getChains(r *http.Request) (any, error) {
+	publishers, err := w.ledger.Publishers(r.Context())
+	if len(publishers) == 0 {
+		return nil, err
+	}
+	return describeAll(publishers, describeChain), err
+}
+
+func (w *Worker) getChain(r *http.Request) (any, error) {
+	id, err := pathPeer(r)
+	if err != nil {
+		return nil, err
+	}
+	p, err := w.ledger.Publisher(r.Context(), id, w.Open)
+	if p.Contact.Position == 0 {
+		return nil, err
+	}
+	return describeChain(p), err
+}

@@ -1,0 +1,77 @@
+package worker
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/hushdex/hushdex/internal/ingest/ledger"
+)
+
+type metrics struct {
+	steps, hashes, failedRounds prometheus.Counter
+	ads                         map[ledger.Action]prometheus.Counter
+	announces                   *prometheus.CounterVec
+}
+
+func newMetrics(w *Worker) *metrics {
+	const prefix = "hushdex_ingest_"
+	with := promauto.With(w.Metrics)
+	counter := func(name, help string) prometheus.Counter {
+		return with.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})
+	}
+	counters := func(name, help, label string) *prometheus.CounterVec {
+		return with.NewCounterVec(prometheus.CounterOpts{Name: prefix + name, Help: help}, []string{label})
+	}
+	gauge := func(name, help string, read func() int) {
+		with.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, func() float64 { return float64(read()) })
+	}
+	sum := func(name, help string, of func(*chain) int) {
+		gauge(name, help, func() (total int) {
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			for _, c := range w.chains {
+				if c != nil {
+					total += of(c)
+				}
+			}
+			return total
+		})
+	}
+	sum("chains", "Chains that this worker follows.", func(*chain) int { return 1 })
+	sum("lag_advertisements", "Advertisements found and not yet committed.", func(c *chain) int { return int(c.lag.Load()) })
+	sum("chains_waiting", "Chains that cannot go on. `hushdex provider list` says why.", func(c *chain) int {
+		if c.waiting.Load() {
+			return 1
+		}
+		return 0
+	})
+	gauge("turns_limit", "Chains that may read and seal entries at once.", func() int { return turns })
+	gauge("turns_taken", "Chains that are reading and sealing entries.", func() int { n, _ := w.turns.Load(); return n })
+	gauge("turns_wanted", "Chains that wait for a turn.", func() int { _, n := w.turns.Load(); return n })
+
+	ads := counters("advertisements_total", "Advertisements committed, by outcome.", "outcome")
+	return &metrics{
+		steps:        counter("steps_total", "Steps committed."),
+		hashes:       counter("hashes_total", "Hashes committed, repeats included."),
+		failedRounds: counter("failed_rounds_total", "Attempts to reach a chain's head that fell short."),
+		announces:    counters("announces_total", "Announces over HTTP, by the status of the answer.", "code"),
+		ads: map[ledger.Action]prometheus.Counter{
+			ledger.Apply:     ads.WithLabelValues("applied"),
+			ledger.Reuse:     ads.WithLabelValues("reused"),
+			ledger.Supersede: ads.WithLabelValues("superseded"),
+			ledger.Reject:    ads.WithLabelValues("rejected"),
+			ledger.Pass:      ads.WithLabelValues("passed"),
+		},
+	}
+}
+
+func (m *metrics) count(step *ledger.Advance) {
+	m.steps.Inc()
+	for i := range step.Ops {
+		op := &step.Ops[i]
+		m.hashes.Add(float64(op.Hashes))
+		if op.Resume == nil {
+			m.ads[op.Action].Inc()
+		}
+	}
+}

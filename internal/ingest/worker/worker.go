@@ -1,0 +1,289 @@
+// Package worker is one ingest process. It follows its share of the publishers,
+// and takes announces and gives status for all of them.
+package worker
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"github.com/hushdex/hushdex/internal/catalog/api"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/ingest/follow"
+	"github.com/hushdex/hushdex/internal/ingest/ledger"
+	"github.com/hushdex/hushdex/internal/ingest/publisher"
+	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/seal"
+)
+
+const (
+	heartbeat = 250 * time.Millisecond
+	// turns is how many chains read and seal entries at once. Each may hold about 20 MiB.
+	turns = 12
+	// roundsPerSecond bounds how often announces can make a worker ask one publisher for its head.
+	roundsPerSecond = 50
+)
+
+// A Catalog is an *api.Client.
+type Catalog interface {
+	ledger.Callbacks
+	Join(w api.Worker, done func(api.Roster, error))
+}
+
+// A Config is what a worker is made of.
+type Config struct {
+	Self    api.Worker
+	Catalog Catalog
+	// Mesh reaches the other workers. What they send goes to Receive.
+	Mesh       loop.Network
+	Publishers *publisher.Network
+	// Open admits providers that are not on the allow list.
+	Open   bool
+	Timing follow.Timing
+	// Dir is a folder on FS that the worker empties and then spools to.
+	FS      vfs.FS
+	Dir     string
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// A Worker follows the chains that fall to it among the workers on the roster.
+type Worker struct {
+	Config
+	ledger  ledger.Client
+	turns   *follow.Turns
+	metrics *metrics
+	// roster is the last one received, and joinErr is why the last heartbeat failed, if it did.
+	roster  atomic.Pointer[api.Roster]
+	joinErr atomic.Pointer[error]
+	// nudged holds a token when the ledger may have a notice for this worker.
+	nudged chan struct{}
+
+	mu sync.Mutex
+	// chains has every publisher that the ledger lists. Those of other workers are nil.
+	chains map[peer.ID]*chain
+	// running counts the chains' goroutines.
+	running sync.WaitGroup
+}
+
+// A chain is a publisher that this worker follows.
+type chain struct {
+	stop context.CancelFunc
+	// wake holds a token when the next round should not wait.
+	wake    chan struct{}
+	waiting atomic.Bool
+	lag     atomic.Uint64
+}
+
+// New returns a worker that is not yet running.
+func New(cfg Config) *Worker {
+	w := &Worker{
+		Config: cfg,
+		ledger: ledger.Client{Catalog: ledger.Blocking(cfg.Catalog)},
+		turns:  follow.NewTurns(turns),
+		nudged: make(chan struct{}, 1),
+		chains: map[peer.ID]*chain{},
+	}
+	w.roster.Store(&api.Roster{})
+	w.joinErr.Store(new(errors.New("the catalog has not answered yet")))
+	w.metrics = newMetrics(w)
+	return w
+}
+
+// Ready says why the worker cannot reach the catalog, or returns nil.
+func (w *Worker) Ready() error { return *w.joinErr.Load() }
+
+// Receive takes a message from another worker. The only one there is says to read the ledger's notices now.
+func (w *Worker) Receive(loop.Message) { signal(w.nudged) }
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// Run follows chains until ctx ends.
+func (w *Worker) Run(ctx context.Context) error {
+	if err := errors.Join(w.FS.RemoveAll(w.Dir), w.FS.MkdirAll(w.Dir, 0o700)); err != nil {
+		return fmt.Errorf("clearing the spool: %w", err)
+	}
+	defer w.running.Wait()
+	w.running.Go(func() { w.beat(ctx) })
+	var bookmark string
+	var team []api.Worker
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-w.nudged:
+		}
+		roster := w.roster.Load()
+		if !slices.Equal(team, roster.Workers) {
+			team = roster.Workers
+			w.Log.Info("sharing publishers", "workers", len(team))
+			w.reassign(ctx, roster)
+		}
+		noticed, next, err := w.ledger.Notices(ctx, bookmark)
+		if err != nil {
+			continue // the heartbeat reports a catalog that is down, and nudges once it is back
+		}
+		bookmark = next
+		w.mu.Lock()
+		for _, id := range noticed {
+			if c := w.assign(ctx, roster, id); c != nil {
+				signal(c.wake)
+			}
+		}
+		w.mu.Unlock()
+	}
+}
+
+// beat keeps the worker on the roster. It also makes up for any nudge that was lost.
+func (w *Worker) beat(ctx context.Context) {
+	ticker := time.NewTicker(heartbeat)
+	defer ticker.Stop()
+	for {
+		roster, err := ledger.Promise(func(done func(api.Roster, error)) { w.Catalog.Join(w.Self, done) })(ctx)
+		if was := w.joinErr.Swap(&err); err == nil {
+			w.roster.Store(&roster)
+			signal(w.nudged)
+		} else if *was == nil && ctx.Err() == nil {
+			w.Log.Warn("cannot reach the catalog", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+}
+
+// owner picks a publisher's worker by rendezvous hashing, so a change of workers moves only the chains that it must.
+func owner(workers []api.Worker, publisher peer.ID) (chosen api.Worker) {
+	var best uint64
+	for _, w := range workers {
+		sum := sha256.Sum256(append([]byte(publisher), w.Name...))
+		if score := binary.BigEndian.Uint64(sum[:]); score >= best {
+			chosen, best = w, score
+		}
+	}
+	return chosen
+}
+
+func (w *Worker) reassign(ctx context.Context, roster *api.Roster) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for id := range w.chains {
+		w.assign(ctx, roster, id)
+	}
+}
+
+// assign starts or stops following a publisher. It returns the chain if this worker was following it and still is.
+func (w *Worker) assign(ctx context.Context, roster *api.Roster, id peer.ID) *chain {
+	c := w.chains[id]
+	switch mine := owner(roster.Workers, id).Name == w.Self.Name; {
+	case mine && c != nil:
+		return c
+	case mine:
+		ctx, stop := context.WithCancel(ctx)
+		c = &chain{stop: stop, wake: make(chan struct{}, 1)}
+		w.chains[id] = c
+		w.running.Go(func() { w.follow(ctx, roster.Sealing, id, c) })
+	default:
+		if c != nil {
+			c.stop()
+		}
+		w.chains[id] = nil
+	}
+	return nil
+}
+
+func (w *Worker) follow(ctx context.Context, sealing api.Sealing, id peer.ID, c *chain) {
+	defer c.stop()
+	f := follow.New(follow.Config{
+		Publisher: id, Session: rand.Uint64() | 1<<63, Open: w.Open, Timing: w.Timing,
+		Sealer: seal.New(sealing.Format, sealing.Secret), Ledger: w.ledger,
+		Source: follow.Remote{Client: w.Publishers.Client(id)}, Runtime: follow.Goroutines{},
+		Published: func() index.Position { return w.roster.Load().Published },
+		FS:        w.FS, Dir: w.Dir, Turns: w.turns,
+		Committed: func(step *ledger.Advance) { w.committed(c, step) },
+	})
+	defer f.Close()
+	for pace := rate.NewLimiter(roundsPerSecond, 4); pace.Wait(ctx) == nil; {
+		again, err := f.Round(ctx)
+		if errors.Is(err, follow.ErrForgotten) && w.drop(id, c) {
+			return
+		}
+		if err != nil && ctx.Err() == nil {
+			w.metrics.failedRounds.Inc()
+			w.Log.Debug("a round fell short", "publisher", id, "error", err, "again", again)
+		}
+		select {
+		case <-ctx.Done():
+		case <-c.wake:
+		case <-time.After(again):
+		}
+	}
+}
+
+// drop forgets a publisher, unless it has just been announced again.
+func (w *Worker) drop(id peer.ID, c *chain) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(c.wake) > 0 {
+		return false
+	}
+	if w.chains[id] == c {
+		delete(w.chains, id)
+	}
+	return true
+}
+
+func (w *Worker) committed(c *chain, step *ledger.Advance) {
+	w.metrics.count(step)
+	c.lag.Store(step.Progress.Lag)
+	switch waiting := step.Progress.Waiting != ""; {
+	case c.waiting.Swap(waiting) == waiting:
+	case waiting:
+		w.Log.Warn("a chain waits", "publisher", step.Publisher, "reason", step.Progress.Waiting)
+	default:
+		w.Log.Info("a chain goes on", "publisher", step.Publisher)
+	}
+}
+
+// Announce puts an announce in the ledger, where no crash loses it, and tells the publisher's worker.
+func (w *Worker) Announce(ctx context.Context, a publisher.Announce) error {
+	command := &ledger.Announce{Publisher: a.Publisher, Ad: a.Head, Addrs: follow.Texts(a.Addrs), Open: w.Open}
+	if _, err := w.ledger.Send(time.Now(), command)(ctx); err != nil {
+		return err
+	}
+	if to := owner(w.roster.Load().Workers, a.Publisher); to.Name == w.Self.Name {
+		signal(w.nudged)
+	} else if to.Mesh != "" {
+		w.Mesh.Send(to.Mesh, loop.Control, []byte{loop.WorkerProtocol})
+	}
+	return nil
+}
+
+// Gossip takes announces from a gossipsub topic until ctx ends.
+func (w *Worker) Gossip(ctx context.Context, peers []peer.AddrInfo, topic string) error {
+	return w.Publishers.Gossip(ctx, w.Log, peers, topic, func(a publisher.Announce) {
+		if err := w.Announce(ctx, a); err != nil {
+			w.Log.Debug("a gossiped announce was not taken", "publisher", a.Publisher, "error", err)
+		}
+	})
+}
