@@ -42,6 +42,9 @@ var All = []Benchmark{
 	{Name: "fresh", Unit: "p99 seconds", About: "announce to acknowledgement of 10,000 hashes, at half the held rate", run: fresh},
 	{Name: "failover", Unit: "ms", About: "worst one-second p99 while a node is killed and another frozen, at half the held rate", run: failover},
 	{Name: "overload", Unit: "share of the held rate", About: "timely answers when three times the held rate is offered", run: overload},
+	{Name: "crowded", Unit: "ms", About: "p99 of other lookups while a hash in 26,000 contexts is asked for, at half the held rate", run: crowded},
+	{Name: "start-up", Unit: "seconds", About: "until a loaded cluster serves again after every process is killed", run: startUp},
+	{Name: "catch-up", Unit: "seconds", About: "until a node that lost its disk serves again, at half the held rate", run: catchUp},
 }
 
 // Options change a benchmark. Each zero value stands for the benchmark's own choice.
@@ -62,6 +65,8 @@ type Options struct {
 	Cores int
 	// Rate stands in for the search for the held rate.
 	Rate float64
+	// Idle leaves out the stream of advertisements that runs beside lookups.
+	Idle bool
 	// Duration is the length of a run that counts.
 	Duration time.Duration
 	// Dir keeps the cluster, and a later benchmark of the same size goes on from it.

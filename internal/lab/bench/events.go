@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"sync"
 	"time"
 
@@ -148,10 +149,7 @@ func restart(ctx context.Context, processes []*local.Process, end func(*local.Pr
 
 // failover keeps each node away for longer than a lease, so that the catalog drops it and takes it back.
 func failover(ctx context.Context, r *rig) (float64, error) {
-	if len(r.Other.Find) > 0 {
-		return 0, errNeedsCluster
-	}
-	if err := r.startLoaded(ctx, workload.Config{}); err != nil {
+	if err := r.startOwn(ctx); err != nil {
 		return 0, err
 	}
 	nodes, away := r.index.cluster.Role(loop.Node), sized(r, 15*time.Second, 8*time.Second)
@@ -175,4 +173,58 @@ func failover(ctx context.Context, r *rig) (float64, error) {
 	}
 	r.report["unanswered"] = t.Total.Unanswered()
 	return load.Milliseconds(load.WorstP99(t.Seconds)), nil
+}
+
+// startOwn is startLoaded for the benchmarks that end processes.
+func (r *rig) startOwn(ctx context.Context) error {
+	if len(r.Other.Find) > 0 {
+		return errors.New("this benchmark ends processes, so it runs only on a cluster of its own")
+	}
+	return r.startLoaded(ctx, workload.Config{})
+}
+
+func startUp(ctx context.Context, r *rig) (float64, error) {
+	if err := r.startOwn(ctx); err != nil {
+		return 0, err
+	}
+	// A stretch of the stream leaves a log to replay, as a real crash would.
+	if _, err := r.run(ctx, load.Plan{Rate: 1000, Duration: r.Duration}, nearRecent, nil); err != nil {
+		return 0, err
+	}
+	began := time.Now()
+	if err := r.watched(ctx, func(ctx context.Context) error {
+		return restart(ctx, r.index.cluster.Processes, (*local.Process).Kill)
+	}); err != nil {
+		return 0, err
+	}
+	return time.Since(began).Seconds(), r.checkEverywhere(ctx, r.world.Base[:1])
+}
+
+func catchUp(ctx context.Context, r *rig) (seconds float64, err error) {
+	if err := r.startOwn(ctx); err != nil {
+		return 0, err
+	}
+	node := r.index.cluster.Role(loop.Node)[0]
+	lost, err := host.DiskSpace(node.Dir)
+	if err != nil {
+		return 0, err
+	}
+	_, err = r.atHalfRate(ctx, 30*time.Minute, nearRecent, func(ctx context.Context) error {
+		node.Kill()
+		if err := os.RemoveAll(node.Dir); err != nil {
+			return err
+		}
+		began := time.Now()
+		if err := node.Start(); err != nil {
+			return err
+		}
+		err := node.WaitReady(ctx)
+		seconds = time.Since(began).Seconds()
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	r.note("mib_per_second", float64(lost>>20)/seconds)
+	return seconds, r.sample(ctx)
 }

@@ -156,3 +156,24 @@ func overload(ctx context.Context, r *rig) (float64, error) {
 	r.report["generator_kept_up"] = t.KeptUp() == nil
 	return float64(t.Total.Timely) / t.Elapsed.Seconds() / rate, r.describe(t)
 }
+
+// crowded asks for the crowded hash through the same clients as everything else.
+func crowded(ctx context.Context, r *rig) (float64, error) {
+	const contexts, perSecond = 26_000, 50
+	if err := r.startLoaded(ctx, workload.Config{Crowd: contexts}); err != nil {
+		return 0, err
+	}
+	if err := r.load(ctx, r.world.Crowd); err != nil {
+		return 0, err
+	}
+	var crowd *load.Result
+	t, err := r.atHalfRate(ctx, r.Duration+time.Minute, workload.MixOptions{}, func(ctx context.Context) error {
+		crowd = r.lookUp(ctx, load.Plan{Rate: perSecond, Duration: r.Duration}, workload.MixOptions{OneKey: 1, Key: workload.Crowded})
+		return crowd.FirstWrong
+	})
+	if err != nil {
+		return 0, err
+	}
+	r.report["crowded_lookups"] = crowd
+	return load.Milliseconds(load.WorstP99(t.Windows)), nil
+}

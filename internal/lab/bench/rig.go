@@ -40,7 +40,7 @@ type rig struct {
 	checker *check.Checker
 	reader  load.Reader
 
-	runs   uint32 // of lookups, each with a random stream of its own
+	runs   atomic.Uint32 // of lookups, each with a random stream of its own
 	wrong  atomic.Uint64
 	report Report
 }
@@ -55,7 +55,7 @@ func newRig(o Options, reads load.Protocol) (*rig, error) {
 	r.Hashes = cmp.Or(o.Hashes, sized(r, fullHashes, quickHashes*uint64(len(r.servers))))
 	r.Duration = cmp.Or(o.Duration, sized(r, 30*time.Second, 10*time.Second))
 	r.report = Report{
-		"quick": o.Quick, "seed": o.Seed, "hashes": r.Hashes,
+		"quick": o.Quick, "idle": o.Idle, "seed": o.Seed, "hashes": r.Hashes,
 		"server_cores": len(r.servers), "generator_cores": len(r.generator),
 	}
 	if len(o.Other.Find) > 0 {
@@ -149,8 +149,7 @@ func during(ctx context.Context, period time.Duration, tick func() error, work f
 		case <-ticks:
 			if err := tick(); err != nil {
 				cancel()
-				<-done
-				return err
+				return cmp.Or(err, <-done)
 			}
 		}
 	}

@@ -19,8 +19,6 @@ import (
 // other is the role of every process of an index that is not ours.
 const other loop.Role = "other"
 
-var errNeedsCluster = errors.New("this benchmark stops and starts processes, so it runs only on a cluster of its own")
-
 // A subject is the index being measured.
 type subject struct {
 	find, ingest []string

@@ -25,7 +25,12 @@ type trial struct {
 }
 
 // held returns nil if the trial's rate was held.
-func (t *trial) held() error { return t.Held(float64(t.acknowledged) / float64(max(t.offered, 1))) }
+func (t *trial) held() error {
+	if t.offered == 0 {
+		return t.Held(1)
+	}
+	return t.Held(float64(t.acknowledged) / float64(t.offered))
+}
 
 // run offers a plan of lookups while the stream plays. If event is set, it runs beside
 // them and the trial ends when it returns, or fails if the plan ends first.
@@ -37,7 +42,7 @@ func (r *rig) run(ctx context.Context, plan load.Plan, mix workload.MixOptions, 
 		running, stop := context.WithCancel(ctx)
 		var group errgroup.Group
 		group.Go(func() error {
-			if r.chains.Play(running, r.world.Stream, workload.StandardRate) == nil {
+			if !r.Idle && r.chains.Play(running, r.world.Stream, workload.StandardRate) == nil {
 				return errors.New("the stream of advertisements has run out: start from an empty folder")
 			}
 			return nil
@@ -74,8 +79,7 @@ func (r *rig) run(ctx context.Context, plan load.Plan, mix workload.MixOptions, 
 
 // lookUp offers a plan of checked lookups.
 func (r *rig) lookUp(ctx context.Context, plan load.Plan, mix workload.MixOptions) *load.Result {
-	r.runs++
-	result := load.Run(ctx, plan, load.Checked(r.reader, r.checker, r.chains.Progress(), mix, r.runs))
+	result := load.Run(ctx, plan, load.Checked(r.reader, r.checker, r.chains.Progress(), mix, r.runs.Add(1)))
 	r.wrong.Add(uint64(result.Total.Wrong))
 	return result
 }
