@@ -16,10 +16,8 @@ type State struct {
 	Note []byte
 }
 
-// An Update is applied atomically: first Reset, then Drop, then Changes in order.
+// An Update is applied atomically: first Drop, then Changes in order.
 type Update struct {
-	// Reset forgets all entries and records.
-	Reset bool
 	// Drop forgets the entries in these slots, readable or not.
 	Drop index.Spans
 	// Changes never hold the twin of an entry that is stored or that comes
@@ -35,15 +33,13 @@ type Update struct {
 // results depend only on those calls: it starts no work by itself that shows.
 //
 // After a crash a store opens exactly as some Apply left it, no earlier than the
-// one that Durable described.
+// last Flush.
 type Store interface {
 	// Apply makes u visible to later views. An error, such as a full disk,
 	// leaves the store as it was, and the call can be repeated.
 	Apply(u Update) error
 	// Flush makes every Apply so far durable.
 	Flush() error
-	// Durable returns the position that is sure to survive a crash.
-	Durable() index.Position
 	// View returns the state after the last Apply. It is cheap and never waits for a disk.
 	View() View
 	// Maintain does one small piece of merging or reclaiming, and reports whether
@@ -93,8 +89,9 @@ type Match struct {
 // A Buffer is reusable memory for scans. Matches are valid until its next use or the view's Release.
 type Buffer struct {
 	Matches []Match
-	// Scratch is the store's to use.
+	// Scratch and Work are the store's to use.
 	Scratch []byte
+	Work    any
 }
 
 // Stats describes a store for operators.

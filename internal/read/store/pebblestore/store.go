@@ -10,7 +10,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -87,8 +86,7 @@ func decodeHead(b []byte) (head, error) {
 }
 
 type pebbleStore struct {
-	db      *pebble.DB
-	durable atomic.Uint64
+	db *pebble.DB
 
 	writing    sync.Mutex // orders Apply and the sweep, and guards what follows
 	head       head
@@ -121,7 +119,6 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (store.Store, error) {
 	if err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
-	s.durable.Store(uint64(s.head.state.Position))
 	s.current = newView(db, s.head)
 	return s, nil
 }
@@ -154,18 +151,7 @@ func (s *pebbleStore) commit(w *writer) error {
 	return nil
 }
 
-func (s *pebbleStore) Flush() error {
-	v := s.View()
-	position := v.State().Position
-	v.Release()
-	if err := s.db.Flush(); err != nil {
-		return err
-	}
-	s.durable.Store(uint64(position))
-	return nil
-}
-
-func (s *pebbleStore) Durable() index.Position { return index.Position(s.durable.Load()) }
+func (s *pebbleStore) Flush() error { return s.db.Flush() }
 
 func (s *pebbleStore) View() store.View {
 	s.mu.Lock()

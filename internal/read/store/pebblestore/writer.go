@@ -32,11 +32,6 @@ func (w *writer) context(g index.Generation) (index.Context, bool) {
 }
 
 func (w *writer) update(u store.Update) {
-	if u.Reset {
-		w.fail(w.batch.DeleteRange([]byte{aliasSpace}, []byte{headSpace}, nil))
-		clear(w.providers)
-		w.entries, w.contexts = 0, 0
-	}
 	for _, s := range u.Drop {
 		first, end := entryBounds(s.Range())
 		w.fail(w.batch.DeleteRange(first, end, nil))

@@ -29,9 +29,6 @@ func copyOf[K comparable, V any](m map[K]V) map[K]V { return maps.Collect(maps.A
 
 // After returns the model that u leads to.
 func (m Model) After(u store.Update) Model {
-	if u.Reset {
-		m = Model{}
-	}
 	m = Model{u.State, copyOf(m.providers), copyOf(m.contexts), copyOf(m.entries)}
 	maps.DeleteFunc(m.entries, func(e twin, _ []byte) bool { return u.Drop.Covers(index.Exact(e.key).Span()) })
 	for _, c := range u.Changes {

@@ -101,11 +101,7 @@ func pick[K ~uint32 | ~uint64, V any](s *Source, m map[K]V, highest K) K {
 // Update returns an update that may follow m.
 func (s *Source) Update(m Model) store.Update {
 	s.position += 1 + index.Position(s.IntN(3))
-	u := store.Update{Reset: s.IntN(40) == 0, State: store.State{Position: s.position, Note: s.bytes(s.IntN(9))}}
-	if u.Reset && s.IntN(2) == 0 {
-		// A new copy of the index brings back the same numbers.
-		s.generation, s.provider = 0, 0
-	}
+	u := store.Update{State: store.State{Position: s.position, Note: s.bytes(s.IntN(9))}}
 	for s.IntN(8) == 0 {
 		u.Drop = u.Drop.With(s.Range().Span())
 	}

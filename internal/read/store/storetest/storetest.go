@@ -80,7 +80,7 @@ type machine struct {
 	fs      *vfs.MemFS
 	store   store.Store
 	source  *Source
-	history []Model // what each Apply since the last crash left
+	history []Model // what each Apply since the last flush left
 	held    []heldView
 }
 
@@ -99,9 +99,7 @@ func (m *machine) apply(t *rapid.T) {
 
 func (m *machine) flush(t *rapid.T) {
 	Must(t, m.store.Flush())
-	if got, want := m.store.Durable(), m.model().State.Position; got != want {
-		t.Fatalf("durable to %d after a flush at %d", got, want)
-	}
+	m.history = m.history[len(m.history)-1:]
 }
 
 func (m *machine) maintain(t *rapid.T) {
@@ -141,17 +139,23 @@ func (m *machine) close(t *rapid.T) {
 }
 
 func (m *machine) crash(t *rapid.T) {
-	durable := m.store.Durable()
 	kept := rapid.SampledFrom([]int{0, 50, 100}).Draw(t, "percent kept")
 	m.fs = m.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: kept, RNG: rand.New(rand.NewPCG(m.source.Uint64(), 0))})
 	m.close(t)
 	m.store = m.open.Open(t, m.fs)
-	at := m.store.Durable()
-	i := slices.IndexFunc(m.history, func(past Model) bool { return past.State.Position == at })
-	if i < 0 || at < durable {
-		t.Fatalf("opened at %d, having been durable to %d", at, durable)
+	m.history = []Model{Recovered(t, m.store, m.history)}
+}
+
+// Recovered returns the one of the possible models that a store was opened at.
+func Recovered(t T, s store.Store, possible []Model) Model {
+	t.Helper()
+	v := s.View()
+	defer v.Release()
+	i := slices.IndexFunc(possible, func(m Model) bool { return m.State.Position == v.State().Position })
+	if i < 0 {
+		t.Fatal("opened at", v.State().Position, "after a flush at", possible[0].State.Position)
 	}
-	m.history = m.history[i : i+1]
+	return possible[i]
 }
 
 func (m *machine) check(t *rapid.T) {

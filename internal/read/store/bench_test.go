@@ -1,0 +1,259 @@
+//go:build linux
+
+package store_test
+
+import (
+	"encoding/binary"
+	"errors"
+	"flag"
+	"fmt"
+	"log/slog"
+	"math/bits"
+	"math/rand/v2"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/lab/host"
+	"github.com/hushdex/hushdex/internal/read/store"
+	"github.com/hushdex/hushdex/internal/read/store/filestore"
+	"github.com/hushdex/hushdex/internal/read/store/pebblestore"
+	"github.com/hushdex/hushdex/internal/read/store/storetest"
+)
+
+var (
+	entries   = flag.Int("entries", 1<<20, "entries to load, two for each key")
+	contexts  = flag.Int("contexts", 400, "contexts to spread them over")
+	valueSize = flag.Int("value", 16, "bytes in a sealed value")
+	cold      = flag.Bool("cold", false, "also measure with the page cache capped at a quarter of the data (needs root and cgroup v1)")
+
+	must = storetest.Must
+)
+
+const (
+	stepSize  = 1 << 14 // entries in one Apply while loading
+	flushSize = 32 << 20
+	inFlight  = 8 // contexts that are loaded side by side
+)
+
+// keyOf returns the key of entry i. Entries half the store apart share one.
+func keyOf(i int) (k index.Key) {
+	if i < *entries {
+		i %= *entries / 2
+	}
+	noise := *rand.NewPCG(uint64(i)*0x9e3779b97f4a7c15, uint64(i))
+	binary.BigEndian.PutUint64(k[:], noise.Uint64())
+	binary.BigEndian.PutUint32(k[8:], uint32(noise.Uint64()))
+	return k
+}
+
+func contextSize() int { return *entries / *contexts }
+
+// runOf returns entries from up to end, which belong to one context.
+func runOf(from, end int) index.Run {
+	keys := make([]index.Key, end-from)
+	for i := range keys {
+		keys[i] = keyOf(from + i)
+	}
+	return storetest.MakeRun(index.Generation(1+from/contextSize()), uint8(*valueSize), keys)
+}
+
+func usage() (cpu time.Duration, written int64) {
+	var u syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &u) // cannot fail with these arguments
+	return time.Duration(u.Utime.Nano() + u.Stime.Nano()), u.Oublock * 512
+}
+
+// A rig drives a store as a node does.
+type rig struct {
+	store.Store
+	dir       string
+	unflushed int
+}
+
+func (r *rig) apply(runs []index.Run) error {
+	c := index.Change{Providers: []index.Provider{{Number: 1, Sealed: make([]byte, 200)}}}
+	v := r.View()
+	defer v.Release()
+	for _, run := range runs {
+		fresh, err := v.Sift(run)
+		if err != nil {
+			return err
+		}
+		if fresh.Len() > 0 {
+			sealed := storetest.MakeRun(run.Generation, 150-index.KeySize, []index.Key{{}}).Data
+			c.Contexts, c.Runs = append(c.Contexts, index.Context{Generation: run.Generation, Provider: 1, Sealed: sealed}), append(c.Runs, fresh)
+		}
+	}
+	if err := r.Apply(store.Update{Changes: []index.Change{c}}); err != nil {
+		return err
+	}
+	if r.unflushed += c.Size(); r.unflushed < flushSize {
+		return nil
+	}
+	r.unflushed = 0
+	err := r.Flush()
+	for more := true; more && err == nil; {
+		more, err = r.Maintain(false)
+	}
+	return err
+}
+
+func (r *rig) load(b *testing.B) {
+	var making time.Duration
+	var runs []index.Run
+	cpu, written := usage()
+	size, pending := contextSize(), 0
+	for first := 0; first < *contexts; first += inFlight {
+		for at := 0; at < size; at += stepSize {
+			for c := first; c < min(first+inFlight, *contexts); c++ {
+				start := time.Now()
+				run := runOf(c*size+at, c*size+min(at+stepSize, size))
+				making += time.Since(start)
+				if runs, pending = append(runs, run), pending+run.Len(); pending >= stepSize {
+					must(b, r.apply(runs))
+					runs, pending = nil, 0
+				}
+			}
+		}
+	}
+	must(b, r.apply(runs))
+	storetest.Settle(b, r)
+	cpuAfter, writtenAfter := usage()
+	debug.FreeOSMemory()
+	var memory runtime.MemStats
+	runtime.ReadMemStats(&memory)
+	n := float64(*entries)
+	fmt.Printf("%s: an entry took %.0f ns of CPU, %.0f bytes written and %.2f bytes of disk; heap %d MiB\n", b.Name(),
+		float64(cpuAfter-cpu-making)/n, float64(writtenAfter-written)/n, float64(r.Stats().DiskBytes)/n, memory.HeapAlloc>>20)
+}
+
+// A mix returns the range of a lookup.
+type mix func(*rand.Rand) index.Range
+
+// exact finds nothing half of the time.
+func exact(random *rand.Rand) index.Range { return index.Exact(keyOf(random.IntN(2 * *entries))) }
+
+// around returns the bucket of about 16 keys that holds k.
+func around(k index.Key) index.Range { return index.Bucket(k, bits.Len(uint(*entries/45))) }
+
+func bucket(random *rand.Rand) index.Range { return around(exact(random).First) }
+
+// skewed sends 40% of lookups to 1% of keys.
+func skewed(random *rand.Rand) index.Range {
+	if random.IntN(10) < 4 {
+		return around(keyOf(random.IntN(*entries / 200)))
+	}
+	return bucket(random)
+}
+
+// lookups shares b.N scans among goroutines, which take a view for each 64.
+func (r *rig) lookups(next mix, goroutines int) func(*testing.B) {
+	return func(b *testing.B) {
+		var group sync.WaitGroup
+		for range goroutines {
+			group.Go(func() {
+				var buf store.Buffer
+				random := rand.New(rand.NewPCG(rand.Uint64(), 0))
+				for range (b.N/goroutines + 63) / 64 {
+					v := r.View()
+					for range 64 {
+						if _, err := v.Scan(next(random), 1024, &buf); err != nil {
+							b.Error(err)
+						}
+					}
+					v.Release()
+				}
+			})
+		}
+		group.Wait()
+	}
+}
+
+// sift measures one repeated entry, in steps that are shuffled out of a context.
+func (r *rig) sift(b *testing.B) {
+	v := r.View()
+	defer v.Release()
+	for left := b.N; left > 0; {
+		b.StopTimer()
+		from := rand.IntN(*contexts) * contextSize()
+		run := runOf(from, from+min(left, stepSize, contextSize()))
+		left -= run.Len()
+		b.StartTimer()
+		if fresh, err := v.Sift(run); err != nil || fresh.Len() > 0 {
+			b.Fatalf("%d repeats were left, error %v", fresh.Len(), err)
+		}
+	}
+}
+
+// trickle adds a minute of the standard workload's new entries: 8,000 a second in ten Applies.
+func (r *rig) trickle(b *testing.B) {
+	for i := range 600 {
+		from := 2**entries + 800*i
+		must(b, r.apply([]index.Run{runOf(from, from+800)}))
+	}
+}
+
+// capped returns work that also counts disk reads, with the page cache capped at a quarter of the data.
+func (r *rig) capped(cage *host.Cage, work func(*testing.B)) func(*testing.B) {
+	return func(b *testing.B) {
+		must(b, cage.CapCache(r.Stats().DiskBytes/4))
+		before, err := cage.Reads()
+		must(b, err)
+		cpu, _ := usage()
+		work(b)
+		cpuAfter, _ := usage()
+		after, err := cage.Reads()
+		must(b, err)
+		b.ReportMetric(float64(after-before)/float64(b.N), "reads/op")
+		b.ReportMetric(float64(cpuAfter-cpu)/float64(b.N), "cpu-ns/op")
+	}
+}
+
+func BenchmarkStore(b *testing.B) {
+	b.Run("files", func(b *testing.B) { race(b, filestore.Open) })
+	b.Run("pebble", func(b *testing.B) { race(b, pebblestore.Open) })
+}
+
+func race(b *testing.B, open storetest.Opener) {
+	r := &rig{dir: b.TempDir()}
+	start := func() {
+		var err error
+		r.Store, err = open(vfs.Default, r.dir, slog.New(slog.DiscardHandler))
+		must(b, err)
+	}
+	start()
+	defer func() { must(b, r.Close()) }()
+	r.load(b)
+	b.Run("exact", r.lookups(exact, 1))
+	b.Run("bucket", r.lookups(bucket, 1))
+	b.Run("skewed", r.lookups(skewed, 1))
+	b.Run("sift", r.sift)
+	b.Run("open", func(b *testing.B) {
+		for b.Loop() {
+			must(b, r.Close())
+			start()
+		}
+	})
+	if *cold {
+		cage, err := host.NewCage([]int{os.Getpid()})
+		must(b, errors.Join(err, r.Close(), host.Evict(r.dir)))
+		start()
+		b.Run("cold-filling", r.capped(cage, r.lookups(bucket, 32)))
+		b.Run("cold-bucket", r.capped(cage, r.lookups(bucket, 1)))
+		b.Run("cold-bucket-32", r.capped(cage, r.lookups(bucket, 32)))
+		b.Run("cold-sift", r.capped(cage, r.sift))
+		must(b, cage.Close())
+		return
+	}
+	r.trickle(b)
+	b.Run("ingesting-exact", r.lookups(exact, 1))
+	b.Run("ingesting-bucket", r.lookups(bucket, 1))
+}

@@ -1,0 +1,204 @@
+package filestore
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"runtime"
+	"slices"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/read/store"
+)
+
+// inflowWindow is the number of Applies that the inflow averages over: some seconds' worth.
+const inflowWindow = 64
+
+// Apply touches no disk, unless it drops slots, which is made durable at once.
+func (s *fileStore) Apply(u store.Update) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	a := applier{snapshot: s.current.snapshot, edit: new(edit)}
+	if len(u.Drop) > 0 {
+		l := a.disk.clone()
+		l.shelves[entryTree] = newShelf(l.shelves[entryTree].without(func(*entryFile) index.Spans { return u.Drop }))
+		a.rebase(l)
+		a.trees[entryTree].mem.drop(u.Drop)
+	}
+	for i := range u.Changes {
+		if err := a.change(&u.Changes[i]); err != nil {
+			return err
+		}
+	}
+	s.inflow.Add((int64(len(a.staged[entryTree].rows)) - s.inflow.Load()) / inflowWindow)
+	for i := range a.trees {
+		a.trees[i].mem.add(&a.staged[i])
+	}
+	a.state, a.dirty = store.State{Position: u.State.Position, Note: slices.Clone(u.State.Note)}, true
+	if len(u.Drop) > 0 || a.trees[entryTree].mem.bytes()+len(a.records)+8*len(a.touched) > s.unsavedLimit {
+		return s.save(&a.snapshot)
+	}
+	s.publish(a.snapshot)
+	return nil
+}
+
+// An applier builds the next snapshot.
+type applier struct {
+	snapshot
+	edit   *edit
+	staged [treeCount]batch
+}
+
+func (a *applier) change(c *index.Change) error {
+	for _, p := range c.Providers {
+		p.Sealed = slices.Clone(p.Sealed)
+		a.providers.set(a.edit, p.Number, p)
+	}
+	for i := range c.Contexts {
+		if err := a.put(&c.Contexts[i]); err != nil {
+			return err
+		}
+	}
+	for _, run := range c.Runs {
+		if a.contexts.get(run.Generation) == nil {
+			continue
+		}
+		if !run.Sorted() {
+			return fmt.Errorf("the entries of generation %d are out of order", run.Generation)
+		}
+		a.trees[entryTree].mem.stage(&a.staged[entryTree], run)
+	}
+	a.remove(c.Removed)
+	for _, n := range c.RemovedProviders {
+		a.removeProvider(n)
+	}
+	return nil
+}
+
+func (a *applier) put(c *index.Context) error {
+	if c.Generation == 0 || c.Generation > maxGeneration || len(c.Alias) > math.MaxUint16 {
+		return fmt.Errorf("generation %d is not from 1 to 2^56-1, or has an alias of over 65,535 bytes", c.Generation)
+	}
+	if a.providers.get(c.Provider) == nil {
+		return nil
+	}
+	if len(c.Alias) > 0 && a.contexts.get(c.Generation) == nil {
+		a.trees[aliasTree].mem.stage(&a.staged[aliasTree], index.Run{Generation: c.Generation, Data: aliasKey(c.Alias)})
+	}
+	var l locator
+	a.records, l = appendRecord(a.records, c)
+	a.contexts.set(a.edit, c.Generation, l)
+	a.touched = append(a.touched, c.Generation)
+	return nil
+}
+
+func (a *applier) remove(generations []index.Generation) {
+	for _, g := range generations {
+		if a.contexts.delete(a.edit, g) {
+			a.touched = append(a.touched, g)
+			a.removals++
+		}
+	}
+}
+
+// removeProvider is the one change that reads every locator. It is rare, and 5 million take 20 ms.
+func (a *applier) removeProvider(n index.ProviderNumber) {
+	if !a.providers.delete(a.edit, n) {
+		return
+	}
+	var owned []index.Generation
+	for g, l := range a.contexts.from(0) {
+		if l.provider == n {
+			owned = append(owned, g)
+		}
+	}
+	a.remove(owned)
+}
+
+func (s *fileStore) Flush() error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if !s.current.dirty {
+		return nil
+	}
+	return s.save(&s.current.snapshot)
+}
+
+// save writes what a snapshot holds in memory, and commits it. The caller holds s.writing.
+func (s *fileStore) save(from *snapshot) error {
+	l := from.disk.clone()
+	l.summary = from.summary
+	if err := errors.Join(s.saveRecords(from, l), s.saveTree(from, l, entryTree), s.saveTree(from, l, aliasTree)); err != nil {
+		s.discard(except(l.files(), from.disk.files())...)
+		return err
+	}
+	return s.commit(snapshotOf(l))
+}
+
+func (s *fileStore) saveRecords(from *snapshot, l *layout) error {
+	var fresh, dead []listing
+	for _, g := range slices.Compact(slices.Sorted(slices.Values(from.touched))) {
+		if old := from.disk.contexts.get(g); old != nil {
+			dead = append(dead, listing{g, *old})
+		}
+		if now := from.contexts.get(g); now != nil {
+			fresh = append(fresh, listing{g, *now})
+		}
+	}
+	if l.bury(dead); len(fresh) == 0 {
+		return nil
+	}
+	f, written, err := s.writeRecords(fresh, func(at *locator) []byte { return at.in(from.records) }, &s.recordCache)
+	if err != nil {
+		return err
+	}
+	place, err := l.admit(f, written, s.recordMemory)
+	if err != nil {
+		s.discard(&f.file)
+		return err
+	}
+	e := new(edit)
+	for _, record := range written {
+		record.place = place
+		l.contexts.set(e, record.generation, record.locator)
+	}
+	return nil
+}
+
+func (s *fileStore) saveTree(from *snapshot, l *layout, i int) error {
+	mem := from.trees[i].mem
+	if mem.rows == 0 {
+		return nil
+	}
+	written, err := s.writeEntries(&tree{newShelf(nil), mem}, mem.span(), float64(len(mem.values)+mem.rows*index.KeySize), &l.contexts)
+	l.shelves[i] = newShelf(slices.Concat(l.shelves[i].parts, written))
+	return err
+}
+
+// writeEntries writes t's live entries, about that many bytes inside the span, to one part or none.
+func (s *fileStore) writeEntries(t *tree, span index.Span, bytes float64, live *contextTable) ([]part, error) {
+	w := s.createEntries(span, bytes)
+	var b batch
+	err := t.walk(&b, rangeOf(span), min(chunkBytes, s.piece), func() (bool, error) {
+		runtime.Gosched() // lookups go first, also on one core
+		rows := b.rows[:0]
+		for _, r := range b.rows {
+			if live.get(r.generation()) != nil && (len(rows) == 0 || !r.twin(&rows[len(rows)-1])) {
+				rows = append(rows, r)
+			}
+		}
+		return true, w.write(rows, b.data)
+	})
+	if err == nil && w.entries == 0 {
+		return nil, nil
+	}
+	var f *entryFile
+	if err == nil {
+		f, err = w.finish(&s.entryCache)
+	}
+	if err != nil {
+		w.abandon()
+		return nil, err
+	}
+	return []part{{f, index.Spans{w.span}, f.entries}}, nil
+}

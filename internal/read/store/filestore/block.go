@@ -1,0 +1,126 @@
+package filestore
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"math"
+	"math/bits"
+
+	"github.com/hushdex/hushdex/internal/index"
+)
+
+// A block is the unit that has a checksum:
+//
+//	checksum (4) | length (2) | shape (1) | value size (1) | the keys' common prefix | entries
+//
+// and an entry is: the rest of its key | generation | value size, if mixed | value.
+// The shape holds the prefix's length, the generations' width and whether sizes are mixed.
+const (
+	checksumSize = 4
+	blockHeader  = checksumSize + 4
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// checksum is CRC-32C from a seed that names the place of b, so that sound bytes
+// in the wrong place fail too.
+func checksum(seed uint64, b []byte) uint32 {
+	return crc32.Update(uint32(seed*0x9e3779b97f4a7c15>>32), castagnoli, b)
+}
+
+// seal writes the checksum of the rest of b into its start.
+func seal(seed uint64, b []byte) { binary.BigEndian.PutUint32(b, checksum(seed, b[checksumSize:])) }
+
+// sound reports whether b is as seal left it.
+func sound(seed uint64, b []byte) bool {
+	return len(b) >= checksumSize && binary.BigEndian.Uint32(b) == checksum(seed, b[checksumSize:])
+}
+
+func blockSeed(n fileNumber, offset uint32) uint64 { return uint64(n)<<32 | uint64(offset) }
+
+// appendBlock encodes sorted rows, of which there is at least one.
+func appendBlock(dst []byte, seed uint64, rows []row, data []byte) []byte {
+	first, last := &rows[0], &rows[len(rows)-1]
+	prefix := bits.LeadingZeros64(first.head^last.head) / 8
+	if prefix == 8 {
+		prefix += bits.LeadingZeros32(first.tail^last.tail) / 8
+	}
+	var tags uint64
+	mixed, length := 0, blockHeader+prefix
+	for i := range rows {
+		tags |= rows[i].tag
+		length += int(rows[i].size())
+		if rows[i].size() != first.size() {
+			mixed = 1
+		}
+	}
+	width := (bits.Len64(tags>>8) + 7) / 8
+	length += len(rows) * (index.KeySize - prefix + width + mixed)
+
+	// Fields are written as whole words, each over the excess of the one before.
+	dst, b := extend(dst, length+index.KeySize)
+	binary.BigEndian.PutUint16(b[checksumSize:], uint16(length))
+	b[6], b[7] = byte(prefix<<4|width<<1|mixed), first.size()
+	first.key().put((*index.Key)(b[blockHeader:]))
+	at, skip := blockHeader+prefix, uint(8*prefix)
+	for i := range rows {
+		r := &rows[i]
+		tail := uint64(r.tail) << 32
+		binary.BigEndian.PutUint64(b[at:], r.head<<skip|tail>>(64-skip)|tail<<(skip-64))
+		binary.BigEndian.PutUint32(b[at+8:], r.tail<<skip)
+		at += index.KeySize - prefix
+		binary.BigEndian.PutUint64(b[at:], r.tag<<(56-8*uint(width)))
+		at += width + mixed
+		at += copy(b[at:], r.value(data))
+	}
+	seal(seed, b[:length])
+	return dst[:len(dst)-index.KeySize]
+}
+
+// decodeBlock verifies the block at b.data[start:] and adds its rows that lie in
+// r. It returns the block's length, or 0 if it is damaged.
+func (b *batch) decodeBlock(start int, seed uint64, r keyRange) int {
+	block := b.data[start:]
+	if len(block) < blockHeader+index.KeySize {
+		return 0
+	}
+	length := int(binary.BigEndian.Uint16(block[checksumSize:]))
+	prefix, width, mixed := int(block[6]>>4), int(block[6]>>1&7), int(block[6]&1)
+	if length < blockHeader+index.KeySize || length > len(block) || prefix > index.KeySize || !sound(seed, block[:length]) {
+		return 0
+	}
+	block = block[:length]
+
+	// Fields are read as whole words that end where they do, and masked.
+	headMask, tailMask := uint64(math.MaxUint64)>>(8*prefix), uint32(math.MaxUint32)>>(8*max(prefix-8, 0))
+	common := keyOf(block[blockHeader:])
+	common = key{common.head &^ headMask, common.tail &^ tailMask}
+	tagMask, size := uint64(1)<<(8*(width+mixed))-1, uint64(block[7])
+	fixed := index.KeySize - prefix + width + mixed
+	if fixed == 0 {
+		return 0
+	}
+	rows, at := b.rows, blockHeader+prefix
+	for at+fixed <= length {
+		k := keyOf(block[at-prefix:])
+		k = key{k.head&headMask | common.head, k.tail&tailMask | common.tail}
+		at += fixed
+		tag := binary.BigEndian.Uint64(block[at-8:]) & tagMask
+		valueAt := at
+		if mixed == 0 {
+			tag = tag<<8 | size
+			at += int(size)
+		} else {
+			at += int(uint8(tag))
+		}
+		if k.less(r.first) {
+			continue
+		}
+		if r.last.less(k) || at > length {
+			break
+		}
+		rows = append(rows, row{k.head, k.tail, uint32(start + valueAt), tag})
+	}
+	b.rows = rows
+	return length
+}

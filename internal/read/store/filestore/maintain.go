@@ -1,0 +1,136 @@
+package filestore
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/hushdex/hushdex/internal/index"
+)
+
+func (s *fileStore) Maintain(idle bool) (more bool, err error) {
+	rules := serving
+	if idle {
+		rules = resting
+	} else if s.inflow.Load() >= loadingInflow {
+		rules = loading
+	}
+	more, err = s.maintain(rules)
+	return more, errors.Join(err, s.reap())
+}
+
+func (s *fileStore) maintain(rules policy) (worked bool, err error) {
+	v := s.view()
+	defer v.Release()
+	for _, p := range v.disk.shelves[entryTree].parts {
+		if p.lost { // the repair should not wait for a lookup or the scrub
+			return false, p.explain(errDamaged, p.live)
+		}
+	}
+	if places := planRecords(v.disk, rules, s.piece); places != nil {
+		return true, s.mergeRecords(v.disk, places)
+	}
+	// Aliases are few, so they go first: a long sweep of entries would starve them.
+	for _, tree := range [...]int{aliasTree, entryTree} {
+		planner := &s.planners[tree]
+		survey := planner.survey(v.disk, v.disk.shelves[tree], rules, s.piece)
+		if planner.removalPending(v, survey) {
+			return true, s.Flush()
+		}
+		if j := planner.plan(survey); j != nil {
+			return true, aboutTree(tree, s.merge(v.disk, tree, j, survey.dead))
+		}
+	}
+	return false, nil
+}
+
+// merge rewrites a job's live entries as one file.
+func (s *fileStore) merge(from *layout, i int, j job, dead map[fileNumber]float64) error {
+	var spans index.Spans
+	var bytes float64
+	for _, p := range j {
+		spans, bytes = spans.With(p.live...), bytes+p.liveWeight()*(1-dead[p.number])
+	}
+	hull := index.Span{First: spans[0].First, Last: spans[len(spans)-1].Last}
+	written, err := s.writeEntries(&tree{shelf: newShelf(slices.Clone(j))}, hull, bytes, &from.contexts)
+	if err != nil {
+		return err
+	}
+
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	next, l := s.current.snapshot, s.current.disk.clone()
+	now := job(l.shelves[i].parts)
+	if slices.ContainsFunc(j, func(p part) bool { return len(p.live.Without(now.spansOf(p.entryFile))) > 0 }) {
+		// A drop came between, and the new file would undo it.
+		for _, p := range written {
+			s.discard(&p.file)
+		}
+		return nil
+	}
+	parts := l.shelves[i].without(j.spansOf)
+	for _, p := range written {
+		p.live = intersect(p.live, spans)
+		parts = append(parts, p)
+	}
+	l.shelves[i] = newShelf(parts)
+	next.rebase(l)
+	return s.commit(next)
+}
+
+// mergeRecords rewrites the live records of some files as one.
+func (s *fileStore) mergeRecords(from *layout, places []uint16) error {
+	var list []listing
+	bodies := map[uint16][]byte{}
+	for _, place := range places {
+		live, body, err := from.records[place].readAll(place)
+		if err != nil {
+			return err
+		}
+		list, bodies[place] = append(list, live...), body
+	}
+	slices.SortFunc(list, func(a, b listing) int { return cmp.Compare(a.generation, b.generation) })
+	f, written, err := s.writeRecords(list, func(at *locator) []byte { return at.in(bodies[at.place]) }, &s.recordCache)
+	if err != nil {
+		return err
+	}
+
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	next, l := s.current.snapshot, s.current.disk.clone()
+	for _, place := range places {
+		if l.records[place].recordFile != from.records[place].recordFile {
+			s.discard(&f.file) // all of an input died meanwhile
+			return nil
+		}
+		l.records[place] = recordPart{}
+	}
+	place, err := l.admit(f, written, s.recordMemory)
+	if err != nil {
+		s.discard(&f.file)
+		return err
+	}
+	// A record may have been replaced since, durably or not yet.
+	move := func(table *contextTable) (stale []listing) {
+		e := new(edit)
+		for i, record := range written {
+			record.place = place
+			if at := table.get(record.generation); at != nil && *at == list[i].locator {
+				table.set(e, record.generation, record.locator)
+			} else {
+				stale = append(stale, record)
+			}
+		}
+		return stale
+	}
+	if l.bury(move(&l.contexts)); len(next.touched) == 0 {
+		next.contexts = l.contexts
+	} else {
+		move(&next.contexts)
+	}
+	if l.records[place].recordFile == nil {
+		s.discard(&f.file)
+	}
+	next.rebase(l)
+	return s.commit(next)
+}

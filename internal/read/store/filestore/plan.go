@@ -1,0 +1,229 @@
+package filestore
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"github.com/hushdex/hushdex/internal/index"
+)
+
+// A policy trades the cost of writing against that of reading and of space.
+type policy struct {
+	// ratio: a file is merged with the lighter ones in its slots once they weigh
+	// 1/ratio of it. An entry is rewritten about ratio times in each tier.
+	ratio float64
+	// waste is the share of dead or superseded bytes that is worth reclaiming.
+	waste float64
+	// smallFiles is how many small files are worth joining.
+	smallFiles int
+}
+
+var (
+	// loading suits tens of thousands of entries a second, when writing is the cost that matters.
+	loading = policy{ratio: 1.1, waste: 1. / 8, smallFiles: 4}
+	// serving keeps all but the heaviest file of a slot light enough to stay cached.
+	serving = policy{ratio: 16, waste: 1. / 16, smallFiles: 4}
+	resting = policy{ratio: 64, waste: 1. / 64, smallFiles: 2}
+)
+
+const (
+	// loadingInflow is the mean entries in an Apply from which a store is loading.
+	loadingInflow = 2500
+	// momentum lets a sweep that has begun pass slots that fall just short of being due.
+	momentum = 1.25
+	// smallShare: a file of less than 1/smallShare of a piece is small.
+	smallShare = 32
+	// maxFiles makes pieces grow with the store, past 4 GiB, so that open files stay few.
+	maxFiles = 512
+	// maxPiece keeps a merged file's offsets in 32 bits, also if one slot holds more.
+	maxPiece = 1 << 30
+)
+
+// A job is the parts that one merge reads, with only the slots that it takes from them.
+type job []part
+
+func (j *job) take(p *part, span index.Span) {
+	if i := slices.IndexFunc(*j, func(taken part) bool { return taken.entryFile == p.entryFile }); i >= 0 {
+		(*j)[i].live = (*j)[i].live.With(span)
+	} else {
+		*j = append(*j, part{entryFile: p.entryFile, live: index.Spans{span}})
+	}
+}
+
+// spansOf returns what the job takes from a file.
+func (j job) spansOf(f *entryFile) index.Spans {
+	for _, p := range j {
+		if p.entryFile == f {
+			return p.live
+		}
+	}
+	return nil
+}
+
+func deadShare(f *entryFile, live *contextTable) float64 {
+	dead := 0
+	for _, g := range f.samples {
+		if live.get(g) == nil {
+			dead++
+		}
+	}
+	return float64(dead) / float64(len(f.samples))
+}
+
+// A planner chooses the merges of one tree. It sweeps the slots in order, so that
+// each file is used up, and deleted, soon after it is begun.
+type planner struct {
+	cursor   index.Slot
+	sweeping bool // the last job ended just before the cursor
+	// dead remembers deadShare, while the layout's removals stay the same.
+	dead     map[fileNumber]float64
+	removals uint64
+	turn     int
+}
+
+// A survey is a planner's look at one shelf.
+type survey struct {
+	policy
+	*shelf
+	dead map[fileNumber]float64
+	// cluttered is set if files that are partly merged away hold too much space.
+	cluttered bool
+	piece     float64
+}
+
+func supersededShare(p *part) float64 { return 1 - float64(p.count)/float64(max(p.entries, 1)) }
+
+func (pl *planner) survey(l *layout, shelf *shelf, rules policy, piece int) *survey {
+	s := &survey{policy: rules, shelf: shelf, dead: make(map[fileNumber]float64, len(shelf.parts))}
+	var total, superseded float64
+	for i := range shelf.parts {
+		p := &shelf.parts[i]
+		dead, known := pl.dead[p.number]
+		if !known || pl.removals != l.removals {
+			dead = deadShare(p.entryFile, &l.contexts)
+		}
+		s.dead[p.number] = dead
+		total, superseded = total+float64(p.size), superseded+float64(p.size)*supersededShare(p)
+	}
+	pl.dead, pl.removals = s.dead, l.removals
+	s.cluttered, s.piece = superseded > total*rules.waste, min(max(float64(piece), total/maxFiles), maxPiece/2)
+	return s
+}
+
+// plan returns the next job, or nil.
+func (pl *planner) plan(s *survey) job {
+	if j := s.joinSmall(); j != nil {
+		return j
+	}
+	slot := pl.cursor
+	for range len(s.stripes) + 1 {
+		if j, last := s.pieceFrom(slot, pl.sweeping); j != nil {
+			pl.cursor, pl.sweeping = last+1, true
+			return j
+		}
+		slot, pl.sweeping = s.stripes[s.stripeOf(slot)].Last+1, false
+	}
+	return nil
+}
+
+// joinSmall keeps flushes of a few entries from piling up files.
+func (s *survey) joinSmall() (j job) {
+	for _, p := range s.parts {
+		if float64(p.size) < s.piece/smallShare {
+			j = append(j, p)
+		}
+	}
+	if len(j) < s.smallFiles {
+		return nil
+	}
+	slices.SortStableFunc(j, func(a, b part) int { return cmp.Compare(a.live[0].First, b.live[0].First) })
+	return j[:min(len(j), smallShare)]
+}
+
+// pieceFrom returns about a piece of the merging that is due from a slot on, and its last slot.
+func (s *survey) pieceFrom(slot index.Slot, sweeping bool) (j job, last index.Slot) {
+	room := s.piece
+	for _, stripe := range s.stripes[s.stripeOf(slot):] {
+		span := index.Span{First: max(slot, stripe.First), Last: stripe.Last}
+		due := s.due(stripe.parts, span, sweeping || j != nil)
+		weight := func(last index.Slot) (bytes float64) {
+			for _, p := range due {
+				bytes += p.weight(index.Span{First: span.First, Last: last})
+			}
+			return bytes
+		}
+		if due == nil || weight(span.First) > maxPiece || (j == nil && weight(span.Last) == 0) {
+			break
+		}
+		// A stripe usually ends where a file does, so it is taken whole if it nearly fits.
+		if weight(span.Last) > room+s.piece/2 {
+			span.Last = span.First + index.Slot(sort.Search(span.Len()-1, func(i int) bool { return weight(span.First+index.Slot(i+1)) > room }))
+		}
+		for _, p := range due {
+			j.take(p, span)
+		}
+		last = span.Last
+		if room -= weight(span.Last); room < s.piece/4 || last < stripe.Last {
+			break
+		}
+	}
+	return j, last
+}
+
+// due returns the parts to merge in a span: the heaviest that calls for it, and all lighter ones.
+func (s *survey) due(parts []*part, span index.Span, sweeping bool) []*part {
+	weight := func(p *part) float64 { return p.weight(span) * (1 - s.dead[p.number]) }
+	parts = slices.Clone(parts)
+	slices.SortStableFunc(parts, func(a, b *part) int { return cmp.Compare(weight(b), weight(a)) })
+	ratio := s.ratio
+	if sweeping {
+		ratio *= momentum
+	}
+	var due []*part
+	lighter := 0.0
+	for i, p := range slices.Backward(parts) {
+		wasteful := s.dead[p.number] >= s.waste || (s.cluttered && supersededShare(p) > s.waste)
+		if wasteful || (i < len(parts)-1 && lighter*ratio >= weight(p)) {
+			due = parts[i:]
+		}
+		lighter += weight(p)
+	}
+	return due
+}
+
+// removalPending reports whether much would be reclaimed if v's removals were
+// durable. It looks at one file a call: a context's entries are spread over all.
+func (pl *planner) removalPending(v *view, s *survey) bool {
+	if v.removals == v.disk.removals || len(s.parts) == 0 {
+		return false
+	}
+	pl.turn++
+	p := &s.parts[pl.turn%len(s.parts)]
+	return float64(p.size) >= s.piece/smallShare && deadShare(p.entryFile, &v.contexts)-s.dead[p.number] >= s.waste
+}
+
+// planRecords returns the places of the record files to rewrite as one, or nil.
+func planRecords(l *layout, rules policy, piece int) (places []uint16) {
+	var wasteful, small []uint16
+	for place, p := range l.records {
+		switch {
+		case p.recordFile == nil:
+		case float64(p.deadBytes) > float64(p.body)*2*rules.waste:
+			wasteful = append(wasteful, uint16(place))
+		case int(p.body) < piece/2:
+			small = append(small, uint16(place))
+		}
+	}
+	// The number of record files costs lookups nothing, so they are joined seldom.
+	if len(small) < 8 {
+		small = nil
+	}
+	for _, place := range append(wasteful, small...) {
+		places = append(places, place)
+		if piece -= int(l.records[place].body); piece <= 0 {
+			break
+		}
+	}
+	return places
+}

@@ -1,0 +1,133 @@
+package filestore
+
+import (
+	"iter"
+	"math/bits"
+	"slices"
+)
+
+const radixBits = 6
+
+// A radix maps small integers to values. A copy is a snapshot: a change copies
+// the nodes on its path, so it costs the same however large the map is. Leaves are
+// dense arrays, which the collector need not scan if V has no pointers.
+type radix[K ~uint32 | ~uint64, V any] struct {
+	root  *radixNode[V]
+	shift uint // of the key's bits that index the root
+	len   int
+}
+
+// An edit is a series of changes between snapshots. It changes its own nodes in place.
+type edit struct{ _ byte }
+
+type radixNode[V any] struct {
+	present  uint64 // which of the 64 places are in children or values
+	values   []V
+	children []*radixNode[V]
+	owner    *edit
+}
+
+func (n *radixNode[V]) place(k uint64, shift uint) (bit uint64, i int) {
+	bit = 1 << (k >> (shift & 63) % (1 << radixBits))
+	return bit, bits.OnesCount64(n.present & (bit - 1))
+}
+
+// get returns k's value, which must not be changed, or nil.
+func (t *radix[K, V]) get(k K) *V {
+	if t.root == nil || uint64(k)>>(t.shift&63)>>radixBits != 0 {
+		return nil
+	}
+	for n, shift := t.root, t.shift; ; shift -= radixBits {
+		bit, i := n.place(uint64(k), shift)
+		if n.present&bit == 0 {
+			return nil
+		}
+		if shift == 0 {
+			return &n.values[i]
+		}
+		n = n.children[i]
+	}
+}
+
+func (n *radixNode[V]) ownedBy(e *edit) *radixNode[V] {
+	if n == nil {
+		return &radixNode[V]{owner: e}
+	}
+	if n.owner == e {
+		return n
+	}
+	return &radixNode[V]{n.present, slices.Clone(n.values), slices.Clone(n.children), e}
+}
+
+func (t *radix[K, V]) set(e *edit, k K, v V) {
+	for ; uint64(k)>>t.shift>>radixBits != 0; t.shift += radixBits {
+		if t.root != nil {
+			t.root = &radixNode[V]{present: 1, children: []*radixNode[V]{t.root}, owner: e}
+		}
+	}
+	t.root = t.root.ownedBy(e)
+	n := t.root
+	for shift := t.shift; shift > 0; shift -= radixBits {
+		bit, i := n.place(uint64(k), shift)
+		if n.present&bit == 0 {
+			n.present, n.children = n.present|bit, slices.Insert(n.children, i, nil)
+		}
+		n.children[i] = n.children[i].ownedBy(e)
+		n = n.children[i]
+	}
+	if bit, i := n.place(uint64(k), 0); n.present&bit == 0 {
+		n.present, n.values = n.present|bit, slices.Insert(n.values, i, v)
+		t.len++
+	} else {
+		n.values[i] = v
+	}
+}
+
+// delete reports whether k was present.
+func (t *radix[K, V]) delete(e *edit, k K) bool {
+	if t.get(k) == nil {
+		return false
+	}
+	t.root = t.root.without(e, uint64(k), t.shift)
+	t.len--
+	return true
+}
+
+// without returns n less a key that it has, or nil if that was the last.
+func (n *radixNode[V]) without(e *edit, k uint64, shift uint) *radixNode[V] {
+	n = n.ownedBy(e)
+	bit, i := n.place(k, shift)
+	if shift == 0 {
+		n.values = slices.Delete(n.values, i, i+1)
+	} else if n.children[i] = n.children[i].without(e, k, shift-radixBits); n.children[i] == nil {
+		n.children = slices.Delete(n.children, i, i+1)
+	} else {
+		return n
+	}
+	if n.present &^= bit; n.present == 0 {
+		return nil
+	}
+	return n
+}
+
+// from yields the keys from first on, in order.
+func (t *radix[K, V]) from(first K) iter.Seq2[K, *V] {
+	var walk func(n *radixNode[V], base uint64, shift uint, yield func(K, *V) bool) bool
+	walk = func(n *radixNode[V], base uint64, shift uint, yield func(K, *V) bool) bool {
+		for i, rest := 0, n.present; rest != 0; i, rest = i+1, rest&(rest-1) {
+			k := base | uint64(bits.TrailingZeros64(rest))<<shift
+			if k>>shift < uint64(first)>>shift {
+				continue
+			}
+			if (shift == 0 && !yield(K(k), &n.values[i])) || (shift > 0 && !walk(n.children[i], k, shift-radixBits, yield)) {
+				return false
+			}
+		}
+		return true
+	}
+	return func(yield func(K, *V) bool) {
+		if t.root != nil {
+			walk(t.root, 0, t.shift, yield)
+		}
+	}
+}

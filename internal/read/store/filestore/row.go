@@ -1,0 +1,164 @@
+package filestore
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/hushdex/hushdex/internal/index"
+)
+
+// A key is an index.Key as two integers, which compare in two instructions.
+type key struct {
+	head uint64
+	tail uint32
+}
+
+func keyOf(b []byte) key { return key{binary.BigEndian.Uint64(b), binary.BigEndian.Uint32(b[8:])} }
+
+func (k key) put(b *index.Key) {
+	binary.BigEndian.PutUint64(b[:], k.head)
+	binary.BigEndian.PutUint32(b[8:], k.tail)
+}
+
+func (k key) less(other key) bool {
+	return k.head < other.head || (k.head == other.head && k.tail < other.tail)
+}
+
+const slotShift = 48
+
+func (k key) slot() index.Slot { return index.Slot(k.head >> slotShift) }
+
+func (k key) next() key {
+	if k.tail++; k.tail == 0 {
+		k.head++
+	}
+	return k
+}
+
+// A keyRange includes both its ends.
+type keyRange struct{ first, last key }
+
+func rangeOf(s index.Span) keyRange {
+	return keyRange{key{uint64(s.First) << slotShift, 0}, key{uint64(s.Last+1)<<slotShift - 1, math.MaxUint32}}
+}
+
+// limit makes r end no later than last, or at its first key.
+func (r *keyRange) limit(last key) {
+	if last.less(r.first) {
+		r.last = r.first
+	} else if last.less(r.last) {
+		r.last = last
+	}
+}
+
+// maxGeneration leaves a row's tag a byte for the value's size.
+const maxGeneration = 1<<56 - 1
+
+// A row is an entry whose value lies in a separate buffer, so that merging moves 24 bytes.
+type row struct {
+	head uint64
+	tail uint32
+	at   uint32 // where the value starts
+	tag  uint64 // the generation, then one byte of value size
+}
+
+func (r *row) key() key                     { return key{r.head, r.tail} }
+func (r *row) generation() index.Generation { return index.Generation(r.tag >> 8) }
+func (r *row) size() uint8                  { return uint8(r.tag) }
+func (r *row) value(data []byte) []byte     { return data[r.at:][:r.size():r.size()] }
+
+func (r *row) less(other *row) bool {
+	if r.head != other.head {
+		return r.head < other.head
+	}
+	return r.tail < other.tail || (r.tail == other.tail && r.tag < other.tag)
+}
+
+// twin reports whether two rows are the same entry. Callers sift twins out; one that
+// slips through costs space until the next merge, and never shows in an answer.
+func (r *row) twin(other *row) bool { return r.key() == other.key() && r.tag == other.tag }
+
+// mergeRows fills dst with the rows of a and b. It works from the back, so dst may start with a.
+func mergeRows(dst, a, b []row) {
+	i := len(a) - 1
+	for j := len(b) - 1; j >= 0; j-- {
+		for ; i >= 0 && b[j].less(&a[i]); i-- {
+			dst[i+j+1] = a[i]
+		}
+		dst[i+j+1] = b[j]
+	}
+	if i >= 0 && &dst[0] != &a[0] {
+		copy(dst, a[:i+1])
+	}
+}
+
+// A batch collects sorted sequences of rows and merges them into one.
+type batch struct {
+	rows []row
+	data []byte // holds the rows' values
+
+	starts  []int // of the sequences not yet merged
+	spare   []row
+	extents []extent
+}
+
+func (b *batch) reset() { b.rows, b.data, b.starts = b.rows[:0], b.data[:0], b.starts[:0] }
+
+// endSequence notes that the rows from start on are in order. Sequences of like
+// size merge at once, which keeps the whole sort at n log k.
+func (b *batch) endSequence(start int) {
+	if start == len(b.rows) {
+		return
+	}
+	b.starts = append(b.starts, start)
+	for n := len(b.starts); n > 1 && b.starts[n-1]-b.starts[n-2] < 2*(len(b.rows)-b.starts[n-1]); n-- {
+		b.mergeLast()
+	}
+}
+
+func (b *batch) sort() {
+	for len(b.starts) > 1 {
+		b.mergeLast()
+	}
+}
+
+func (b *batch) mergeLast() {
+	n := len(b.starts)
+	start, middle := b.starts[n-2], b.starts[n-1]
+	b.starts = b.starts[:n-1]
+	b.spare = append(b.spare[:0], b.rows[middle:]...)
+	mergeRows(b.rows[start:], b.rows[start:middle], b.spare)
+}
+
+// extend lengthens s by n items of any content, and returns it and them.
+func extend[T any](s []T, n int) (whole, added []T) {
+	whole = slices.Grow(s, n)[:len(s)+n]
+	return whole, whole[len(s):]
+}
+
+// A grid cuts a range of keys into equal cells by their leading bits. Keys are
+// uniform, so a key's cell is all the index that most lookups need.
+type grid struct {
+	shift uint8
+	base  uint64 // the first cell's keys, shifted
+	cells int
+}
+
+// newGrid returns the finest grid over r that has at most the given number of cells, or two.
+func newGrid(r keyRange, cells int) grid {
+	shift := uint8(63)
+	for shift > 0 && r.last.head>>(shift-1)-r.first.head>>(shift-1) < uint64(cells) {
+		shift--
+	}
+	base := r.first.head >> shift
+	return grid{shift, base, int(r.last.head>>shift-base) + 1}
+}
+
+// cell returns the cell of a key's head, or the nearest one.
+func (g *grid) cell(head uint64) int {
+	return int(min(max(head>>(g.shift&63), g.base)-g.base, uint64(g.cells-1)))
+}
+
+// start returns the head of the first key of a cell.
+func (g *grid) start(cell int) uint64 { return (g.base + uint64(cell)) << g.shift }

@@ -1,0 +1,103 @@
+package filestore
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/hushdex/hushdex/internal/index"
+)
+
+// scrubBytes is about how much of an entry file one call verifies.
+const scrubBytes = 1 << 20
+
+// A scrubber goes through the files by number, and then the manifest.
+type scrubber struct {
+	// done is the last file that was finished, or 0.
+	done fileNumber
+	// at is where to go on in the file numbered current.
+	current fileNumber
+	at      key
+	batch   batch
+}
+
+func (s *fileStore) Scrub() (bytes int64, err error) {
+	v := s.view()
+	defer v.Release()
+	c := &s.scrubber
+	files := slices.DeleteFunc(v.disk.files(), func(f *file) bool { return f.number <= c.done })
+	if len(files) == 0 {
+		c.done, c.current = 0, 0
+		return 0, s.scrubManifest()
+	}
+	f := slices.MinFunc(files, func(a, b *file) int { return cmp.Compare(a.number, b.number) })
+	finished := true
+	defer func() {
+		if finished || err != nil {
+			c.done = f.number
+		}
+	}()
+	for i, shelf := range v.disk.shelves {
+		if j := slices.IndexFunc(shelf.parts, func(p part) bool { return &p.file == f }); j >= 0 {
+			bytes, finished, err = s.scrubPart(shelf.parts[j])
+			return bytes, aboutTree(i, err)
+		}
+	}
+	place := slices.IndexFunc(v.disk.records, func(p recordPart) bool { return p.recordFile != nil && &p.file == f })
+	if err := s.checkName(f); err != nil {
+		return 0, f.explain(err, nil)
+	}
+	_, _, err = v.disk.records[place].readAll(uint16(place))
+	return int64(f.size), err
+}
+
+// checkName finds a file that was deleted while open, which the next Open would miss.
+func (s *fileStore) checkName(f *file) error {
+	_, err := s.fs.Stat(s.path(f.number.String()))
+	if err == nil {
+		return nil
+	}
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if !slices.Contains(s.current.disk.files(), f) {
+		return nil // merged away since the scrub took its view
+	}
+	return classify(err)
+}
+
+func (s *fileStore) scrubPart(p part) (bytes int64, finished bool, err error) {
+	c := &s.scrubber
+	if p.lost {
+		return 0, true, p.explain(errDamaged, p.live)
+	}
+	if c.current != p.number {
+		c.current, c.at, bytes = p.number, key{}, int64(p.size-p.body)
+		if err = s.checkName(&p.file); err == nil {
+			_, err = p.readIndex()
+		}
+		if err != nil {
+			return 0, true, p.explain(err, p.live)
+		}
+	}
+	t, end := tree{shelf: newShelf([]part{p})}, rangeOf(index.Everything).last
+	for bytes < int64(min(scrubBytes, s.piece)) {
+		last, err := t.gather(&c.batch, keyRange{c.at, end}, chunkBytes)
+		bytes, c.at = bytes+int64(len(c.batch.data)), last.next()
+		if err != nil || last == end {
+			return bytes, true, err
+		}
+	}
+	return bytes, false, nil
+}
+
+// scrubManifest rewrites a damaged manifest, all of which is in memory.
+func (s *fileStore) scrubManifest() error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	_, err := s.readManifest()
+	if errors.Is(err, errManifest) {
+		s.log.Warn("rewriting the store's damaged manifest")
+		_, err = s.writeManifest(s.current.disk)
+	}
+	return err
+}

@@ -1,0 +1,201 @@
+package filestore
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/hushdex/hushdex/internal/index"
+)
+
+// A part is the slots of a file that still count: merges and drops take the others.
+type part struct {
+	*entryFile
+	live index.Spans
+	// count estimates the entries in the live slots.
+	count uint64
+}
+
+func (p *part) liveWeight() (bytes float64) {
+	for _, s := range p.live {
+		bytes += p.weight(s)
+	}
+	return bytes
+}
+
+// without returns p less some slots, and false if no entry is left.
+func (p part) without(spans index.Spans) (part, bool) {
+	rest := part{p.entryFile, p.live.Without(spans), p.count}
+	if p.lost || slices.Equal(rest.live, p.live) {
+		return rest, len(rest.live) > 0
+	}
+	weight := rest.liveWeight()
+	if weight == 0 {
+		return rest, false
+	}
+	rest.count = uint64(float64(p.count) * weight / p.liveWeight())
+	return rest, true
+}
+
+func intersect(a, b index.Spans) index.Spans { return a.Without(a.Without(b)) }
+
+// load adds the rows of an extent that lie in r.
+func (p *part) load(b *batch, e extent, r keyRange) error {
+	start := len(b.data)
+	var dst []byte
+	b.data, dst = extend(b.data, e.size())
+	if err := p.read(dst, e.from); err != nil {
+		return p.explain(err, p.live)
+	}
+	for offset := e.from; offset < e.to; {
+		n := b.decodeBlock(start+int(offset-e.from), blockSeed(p.number, offset), r)
+		if n == 0 {
+			return p.explain(errDamaged, intersect(p.live, index.Spans{p.slotsAt(offset)}))
+		}
+		offset += uint32(n)
+	}
+	return nil
+}
+
+// A stripe is a span of slots in which the same parts are live.
+type stripe struct {
+	index.Span
+	parts []*part // about from the densest down
+}
+
+// A shelf is a set of parts, and never changes. Entries have no versions and
+// removals leave no tombstones, so no file takes precedence over another: any can
+// be merged with any, a few slots at a time.
+type shelf struct {
+	parts   []part
+	stripes []stripe     // in order, covering every slot
+	firsts  []index.Slot // of the stripes, packed for searching
+}
+
+func newShelf(parts []part) *shelf {
+	s := &shelf{parts: parts, firsts: []index.Slot{0}}
+	slices.SortFunc(parts, func(a, b part) int {
+		return cmp.Or(cmp.Compare(b.count*uint64(a.live.Len()), a.count*uint64(b.live.Len())), cmp.Compare(a.number, b.number))
+	})
+	for _, p := range parts {
+		for _, span := range p.live {
+			s.firsts = append(s.firsts, span.First, span.Last+1) // the end wraps to 0
+		}
+	}
+	slices.Sort(s.firsts)
+	s.firsts = slices.Compact(s.firsts)
+	for i, first := range s.firsts {
+		s.stripes = append(s.stripes, stripe{Span: index.Span{First: first, Last: s.firsts[(i+1)%len(s.firsts)] - 1}})
+	}
+	for i := range parts {
+		for _, span := range parts[i].live {
+			for j := s.stripeOf(span.First); j < len(s.stripes) && s.stripes[j].Last <= span.Last; j++ {
+				s.stripes[j].parts = append(s.stripes[j].parts, &parts[i])
+			}
+		}
+	}
+	return s
+}
+
+// stripeOf searches without branches, which random keys would mispredict.
+func (s *shelf) stripeOf(slot index.Slot) int {
+	at := 0
+	for n := len(s.firsts); n > 1; n -= n / 2 {
+		at += n / 2 &^ ((int(slot) - int(s.firsts[at+n/2])) >> 31)
+	}
+	return at
+}
+
+// without returns the parts, each less the slots that cut names for it.
+func (s *shelf) without(cut func(*entryFile) index.Spans) (parts []part) {
+	for _, p := range s.parts {
+		if rest, left := p.without(cut(p.entryFile)); left {
+			parts = append(parts, rest)
+		}
+	}
+	return parts
+}
+
+// A tree is entries in files and in memory.
+type tree struct {
+	*shelf
+	mem memtable
+}
+
+// gather fills b with the sorted rows, dead ones too, from the start of r to the
+// key that it returns. It takes about budget bytes from each source, but never part of a key.
+func (t *tree) gather(b *batch, r keyRange, budget int) (last key, err error) {
+	b.reset()
+	stripe := &t.stripes[t.stripeOf(r.first.slot())]
+	r.limit(rangeOf(stripe.Span).last)
+	b.extents = b.extents[:0]
+	for _, p := range stripe.parts {
+		if p.lost {
+			return last, p.explain(errDamaged, p.live)
+		}
+		b.extents = append(b.extents, p.find(r))
+	}
+	if r.first != r.last {
+		t.shorten(stripe, b.extents, &r, budget)
+	}
+	for i, p := range stripe.parts {
+		if start := len(b.rows); b.extents[i].size() > 0 {
+			if err := p.load(b, b.extents[i], r); err != nil {
+				return last, err
+			}
+			b.endSequence(start)
+		}
+	}
+	for _, s := range t.mem.segments {
+		start := len(b.rows)
+		for _, found := range s.from(r.first) {
+			if r.last.less(found.key()) {
+				break
+			}
+			value := found.value(t.mem.values)
+			found.at = uint32(len(b.data))
+			b.rows, b.data = append(b.rows, found), append(b.data, value...)
+		}
+		b.endSequence(start)
+	}
+	b.sort()
+	return r.last, nil
+}
+
+// shorten ends r, and the extents that hold it, where the first source exceeds the budget.
+func (t *tree) shorten(stripe *stripe, extents []extent, r *keyRange, budget int) {
+	whole := *r
+	for i, p := range stripe.parts {
+		if extents[i].size() > budget {
+			r.limit(p.keyAt(extents[i].from + uint32(budget)))
+		}
+	}
+	for _, s := range t.mem.segments {
+		if n := budget / rowSize; int(s.starts[s.cell(r.last.head)+1]-s.starts[s.cell(r.first.head)]) > n {
+			if rows := s.from(r.first); len(rows) > n {
+				r.limit(rows[n].key())
+			}
+		}
+	}
+	if *r != whole {
+		for i, p := range stripe.parts {
+			extents[i] = p.find(*r)
+		}
+	}
+}
+
+// chunkBytes is the budget for reading in bulk: a chunk's rows stay in the processor's cache.
+const chunkBytes = 128 << 10
+
+// walk calls visit with b holding each chunk of r in turn, until it returns false.
+func (t *tree) walk(b *batch, r keyRange, budget int, visit func() (more bool, err error)) error {
+	for {
+		last, err := t.gather(b, r, budget)
+		if err != nil {
+			return err
+		}
+		if more, err := visit(); !more || err != nil || last == r.last {
+			return err
+		}
+		r.first = last.next()
+	}
+}
