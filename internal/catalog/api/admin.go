@@ -28,8 +28,8 @@ type Status struct {
 // MemberStatus describes one catalog member.
 type MemberStatus struct {
 	Addr loop.Addr `json:"addr"`
-	// Current is set if the member is in touch and has the leader's log.
-	Current bool `json:"current"`
+	// Up is set if the leader has heard from the member lately.
+	Up bool `json:"up"`
 }
 
 // NodeStatus describes one node.

@@ -6,8 +6,8 @@ import (
 )
 
 type metrics struct {
-	repeats, questions, corruptions, scrubbed, copied                     prometheus.Counter
-	leased, position, behind, missing, entries, contexts, bytes, troubled prometheus.Gauge
+	repeats, questions, corruptions, scrubbed, copied                            prometheus.Counter
+	leased, group, position, behind, missing, entries, contexts, bytes, troubled prometheus.Gauge
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {
@@ -25,6 +25,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		scrubbed:    counter("scrubbed_bytes_total", "Bytes verified by the background scrub."),
 		copied:      counter("copied_bytes_total", "Bytes copied from other nodes."),
 		leased:      gauge("leased", "1 if the node may answer lookups."),
+		group:       gauge("group", "The node's group, or 0 for a spare."),
 		position:    gauge("position", "The log position of the node's store."),
 		behind:      gauge("positions_behind", "Published log records that the node has not stored."),
 		missing:     gauge("missing_slots", "Slots that the node has still to copy."),
@@ -39,6 +40,7 @@ func (m *metrics) observe(r *Replica) {
 	d := r.disk
 	stats := d.store.Stats()
 	m.leased.Set(oneIf(r.env.Now() < r.lease.until))
+	m.group.Set(float64(d.note.Group))
 	m.position.Set(float64(d.position()))
 	m.behind.Set(float64(max(r.published, d.position()) - d.position()))
 	m.missing.Set(float64(d.note.missing().Len()))

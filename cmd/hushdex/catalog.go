@@ -1,0 +1,67 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"github.com/hushdex/hushdex/internal/catalog"
+	"github.com/hushdex/hushdex/internal/catalog/layout"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/ingest/ledger"
+	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/process"
+)
+
+var catalogCommand = &cobra.Command{
+	Use:   "catalog",
+	Short: "Run a catalog member, which orders and publishes every change",
+	Long: `Run one of the catalog's 3 or 5 members. Give each the same --catalog list,
+in which its own entry is the address that it advertises.`,
+	Args: cobra.NoArgs,
+}
+
+func init() {
+	set := catalogCommand.Flags()
+	common := process.AddFlags(set, loop.Catalog)
+	cfg := catalog.Config{FS: vfs.Default, Ledger: ledger.New()}
+	format := set.String("format", string(index.DefaultFormat), "how a new cluster seals its entries: compact or ipni")
+	set.IntVar(&cfg.Nodes, "nodes", layout.GroupSize, "how many nodes a new cluster waits for before it forms groups of three")
+	retention := set.Uint16("log-retention", catalog.DefaultRetention>>20, "`MiB` of log to keep for a node that is behind; past that it copies from its group")
+	set.DurationVar(&cfg.ReplaceAfter, "replace-after", catalog.DefaultReplaceAfter, "how long a node may be silent before a spare takes its place")
+
+	catalogCommand.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if cfg.Format, err = index.ParseFormat(*format); err != nil {
+			return err
+		}
+		if cfg.Nodes < layout.GroupSize {
+			return fmt.Errorf("--nodes must be %d or more", layout.GroupSize)
+		}
+		if cfg.Retention = int64(*retention) << 20; cfg.Retention == 0 || cfg.ReplaceAfter <= 0 {
+			return errors.New("--log-retention and --replace-after must be above 0")
+		}
+		return runCatalog(cmd.Context(), common, cfg)
+	}
+	root.AddCommand(catalogCommand)
+}
+
+func runCatalog(ctx context.Context, common *process.Flags, cfg catalog.Config) error {
+	p, err := common.Start()
+	if err != nil {
+		return err
+	}
+	defer p.Close()
+	cfg.Self, cfg.Members, cfg.Dir, cfg.Log, cfg.Metrics = p.Mesh, p.Catalog, p.Dir, p.Log, p.Metrics
+	member, err := catalog.Open(p.Loop, cfg)
+	if err != nil {
+		return err
+	}
+	for _, protocol := range []byte{loop.ConsensusProtocol, loop.FollowProtocol, loop.CatalogProtocol} {
+		p.Handle(protocol, member.Receive)
+	}
+	err = p.Serve(ctx, process.Service{Ready: member.Ready})
+	return errors.Join(err, member.Close())
+}

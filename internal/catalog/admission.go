@@ -1,0 +1,199 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/catalog/api"
+	"github.com/hushdex/hushdex/internal/codec"
+	"github.com/hushdex/hushdex/internal/index"
+)
+
+const (
+	// maxUnpublished bounds the steps that are in the log but not acknowledged, and with them
+	// the memory of members and nodes. It rides out a dead node's lease during a burst.
+	maxUnpublished = 64 << 20
+	// maxShare is the part of that which one source may take.
+	maxShare = maxUnpublished / 4
+	// maxHeld bounds the steps that wait for room.
+	maxHeld = 128 << 20
+	// minCharge makes the bounds hold for the number of steps too.
+	minCharge = 4 << 10
+	// smallStepReserve is extra room for steps within minCharge, such as announces, removals
+	// and an operator's commands, which should not queue behind bulk data.
+	smallStepReserve = 16 << 20
+	// maxFraming is what a step may spend on its source's name and its runs' headers.
+	maxFraming = 1 << 20
+)
+
+// admission lets steps into the log as earlier ones are published, taking the sources in turn.
+type admission struct {
+	sources map[string]*source
+	// turns are the sources with steps held back. The first goes next.
+	turns []*source
+	// charges are the unpublished steps, and awaiting those not yet applied, both in log order.
+	charges           []charge
+	awaiting          []heldStep
+	unpublished, held int
+}
+
+type source struct {
+	name        string
+	held        []heldStep
+	unpublished int
+}
+
+type heldStep struct {
+	caller
+	record []byte
+	size   int
+	// room is how much may be unpublished when the step goes in.
+	room       int
+	receivedAt time.Duration
+	at         index.Position
+}
+
+type charge struct {
+	source     *source
+	at         index.Position
+	size       int
+	receivedAt time.Duration
+}
+
+// inherit accounts for what earlier leaders left unpublished.
+func (l *leader) inherit(through index.Position, size int64) {
+	l.sources = map[string]*source{}
+	if l.state.Head > l.state.Published {
+		l.charges = []charge{{&source{unpublished: int(size)}, min(through, l.state.Head), int(size), l.since}}
+		l.unpublished = int(size)
+	}
+}
+
+// crowded reports whether steps are waiting for a publication, so that rounds should not pause.
+func (l *leader) crowded() bool { return len(l.turns) > 0 }
+
+func (l *leader) onStep(from caller, body []byte) {
+	r := codec.NewReader(body)
+	step := api.ReadStep(r)
+	size := max(len(body), minCharge)
+	switch {
+	case r.Close() != nil || slices.ContainsFunc(step.Runs, func(run index.Run) bool { return !run.Sorted() }):
+		l.refuse(from, "the step is malformed")
+	case step.Size() > api.MaxStepSize || len(body) > api.MaxStepSize+maxFraming:
+		l.refuse(from, fmt.Sprintf("a step may hold %d bytes", api.MaxStepSize))
+	case l.held+size > maxHeld && size > minCharge || l.held > maxHeld+smallStepReserve:
+		l.turnAway(from)
+	default:
+		s := l.sources[step.Source]
+		if s == nil {
+			s = &source{name: step.Source}
+			l.sources[s.name] = s
+		}
+		if len(s.held) == 0 {
+			l.turns = append(l.turns, s)
+		}
+		room := maxUnpublished
+		if size == minCharge {
+			room += smallStepReserve
+		}
+		s.held = append(s.held, heldStep{caller: from, record: encodeStep(from.role, body), size: size, room: room, receivedAt: l.env.Now()})
+		l.held += size
+		l.admit()
+	}
+}
+
+func (l *leader) turnAway(from caller) {
+	l.metrics.busy.Inc()
+	l.reply(from, api.Busy, nil)
+}
+
+// admit proposes held steps, one from each source in turn, while there is room.
+func (l *leader) admit() {
+	for passed := 0; passed < len(l.turns) && l.shards != nil; {
+		s := l.turns[0]
+		l.turns = l.turns[1:]
+		if s.unpublished >= maxShare || l.unpublished >= s.held[0].room {
+			l.turns, passed = append(l.turns, s), passed+1
+			continue
+		}
+		step := l.takeHeld(s)
+		if passed = 0; len(s.held) > 0 {
+			l.turns = append(l.turns, s)
+		}
+		var ok bool
+		if step.at, ok = l.propose(step.record); !ok {
+			l.turnAway(step.caller)
+			l.forgetIfIdle(s)
+			continue
+		}
+		step.record = nil
+		l.awaiting = append(l.awaiting, step)
+		l.charges = append(l.charges, charge{s, step.at, step.size, step.receivedAt})
+		l.unpublished, s.unpublished = l.unpublished+step.size, s.unpublished+step.size
+		l.metrics.stepBytes.Add(float64(step.size))
+	}
+}
+
+func (l *leader) takeHeld(s *source) heldStep {
+	step := s.held[0]
+	s.held = slices.Delete(s.held, 0, 1)
+	l.held -= step.size
+	return step
+}
+
+func (l *leader) forgetIfIdle(s *source) {
+	if len(s.held) == 0 && s.unpublished == 0 && l.sources[s.name] == s {
+		delete(l.sources, s.name)
+	}
+}
+
+func (l *leader) onApplied(at index.Position, reply []byte) {
+	if len(l.awaiting) > 0 && l.awaiting[0].at == at {
+		l.reply(l.awaiting[0].caller, api.Done, api.Positioned(at, reply))
+		l.awaiting = l.awaiting[1:]
+	}
+}
+
+// discharge frees the room of the steps that are now published.
+func (l *leader) discharge() {
+	for len(l.charges) > 0 && l.charges[0].at <= l.state.Published {
+		c := l.charges[0]
+		l.charges = l.charges[1:]
+		l.unpublished, c.source.unpublished = l.unpublished-c.size, c.source.unpublished-c.size
+		l.forgetIfIdle(c.source)
+		l.metrics.acknowledgeTime.Observe((l.env.Now() - c.receivedAt).Seconds())
+	}
+	l.env.Post(func() { // not from inside the log's own callback
+		if l.current() {
+			l.admit()
+		}
+	})
+}
+
+// expireSteps turns away every step of a source whose oldest has waited too long, since the rest build on it.
+func (l *leader) expireSteps() {
+	l.admit()
+	l.dropHeld(func(s *source) bool { return l.env.Now()-s.held[0].receivedAt >= api.MaxHold })
+}
+
+func (l *leader) dropHeld(drop func(*source) bool) {
+	l.turns = slices.DeleteFunc(l.turns, func(s *source) bool {
+		if !drop(s) {
+			return false
+		}
+		for len(s.held) > 0 {
+			l.turnAway(l.takeHeld(s).caller)
+		}
+		l.forgetIfIdle(s)
+		return true
+	})
+}
+
+// resign answers the steps that this leader will never see through.
+func (l *leader) resign() {
+	l.dropHeld(func(*source) bool { return true })
+	for _, step := range l.awaiting {
+		l.reply(step.caller, api.Unavailable, nil)
+	}
+}

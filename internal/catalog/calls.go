@@ -1,0 +1,142 @@
+package catalog
+
+import (
+	"cmp"
+	"encoding/json"
+	"slices"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/catalog/api"
+	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/table"
+)
+
+const (
+	maxQueries = 4096
+	// workerPatience is how long a silent worker keeps its publishers.
+	workerPatience = 2 * time.Second
+	workerRollCall = 900 * time.Millisecond
+)
+
+// queryQueues are several, so that a long query does not hold up short ones.
+var queryQueues = [...]loop.Queue{"query 1", "query 2", "query 3", "query 4"}
+
+// A caller is where the reply to one request goes.
+type caller struct {
+	addr loop.Addr
+	role loop.Role
+	id   uint64
+}
+
+type joinedWorker struct {
+	api.Worker
+	heardAt time.Duration
+}
+
+func (c *Catalog) reply(to caller, kind api.Kind, body []byte) {
+	c.env.Send(to.addr, loop.Control, api.Frame{Kind: kind, ID: to.id, Body: body}.Payload())
+}
+
+func (c *Catalog) refuse(to caller, reason string) { c.reply(to, api.Refused, []byte(reason)) }
+
+func (c *Catalog) replyJSON(to caller, v any) {
+	body, err := json.Marshal(v)
+	if err != nil {
+		c.refuse(to, err.Error())
+		return
+	}
+	c.reply(to, api.Done, body)
+}
+
+// receiveCall handles a request from a worker or an operator.
+func (c *Catalog) receiveCall(m loop.Message) {
+	request, err := api.ParseFrame(m.Payload)
+	if err != nil {
+		return
+	}
+	from := caller{m.From, m.Role, request.ID}
+	if !c.leading() {
+		c.reply(from, api.NotLeader, []byte(c.member.Leader()))
+		return
+	}
+	var worker api.Worker
+	var order api.Order
+	switch {
+	case request.Kind == api.Ping:
+		c.reply(from, api.Done, nil)
+	case request.Kind == api.Commit:
+		c.lead.onStep(from, request.Body)
+	case request.Kind == api.Query:
+		c.lead.onQuery(from, request.Body)
+	case request.Kind == api.Join && json.Unmarshal(request.Body, &worker) == nil:
+		c.lead.onJoin(from, worker)
+	case request.Kind == api.Inspect:
+		c.replyJSON(from, c.lead.status())
+	case request.Kind == api.Administer && m.Role != loop.Admin:
+		c.refuse(from, "this needs the admin credential")
+	case request.Kind == api.Administer && json.Unmarshal(request.Body, &order) == nil:
+		c.lead.onOrder(from, order)
+	default:
+		c.refuse(from, "the request is malformed")
+	}
+}
+
+func (l *leader) onQuery(from caller, query []byte) {
+	if l.queries >= maxQueries {
+		l.reply(from, api.Unavailable, nil)
+		return
+	}
+	l.queries++
+	l.member.Confirm(func(ok bool) {
+		if !ok { // the client sends it again, to whoever leads by then
+			l.queries--
+			return
+		}
+		l.whenApplied(func() { l.runQuery(from, query) })
+	})
+}
+
+func (c *Catalog) runQuery(from caller, query []byte) {
+	least := uint64(c.applied)
+	c.env.Work(queryQueues[from.id%uint64(len(queryQueues))], func() {
+		var answer []byte
+		err := c.member.View(func(t table.Reader, applied uint64) {
+			if now, err := readState(t); err == nil && applied >= least {
+				answer = api.Positioned(now.Published, c.cfg.Ledger.Query(t, now.Published, query))
+			}
+		})
+		if err != nil || answer == nil {
+			c.reply(from, api.Unavailable, nil)
+			return
+		}
+		c.reply(from, api.Done, answer)
+	}, func() { c.queries-- })
+}
+
+func (l *leader) onJoin(from caller, worker api.Worker) {
+	roster := api.Roster{Sealing: api.Sealing{Format: l.state.Sealing.Format}, Published: l.state.Published, Stalled: l.stalled()}
+	if from.role == loop.Ingest {
+		roster.Sealing = l.state.Sealing
+	}
+	if from.role == loop.Ingest && worker.Name != "" {
+		i, known := slices.BinarySearchFunc(l.workers, worker.Name, func(w joinedWorker, name string) int { return cmp.Compare(w.Name, name) })
+		if !known {
+			l.workers = slices.Insert(l.workers, i, joinedWorker{})
+		}
+		l.workers[i] = joinedWorker{worker, l.env.Now()}
+	}
+	// A new leader first lets every worker show up, so that an election moves no chain.
+	l.env.After(max(l.since+workerRollCall-l.env.Now(), 0), func() {
+		roster.Workers = l.liveWorkers()
+		l.replyJSON(from, roster)
+	})
+}
+
+func (l *leader) liveWorkers() []api.Worker {
+	l.workers = slices.DeleteFunc(l.workers, func(w joinedWorker) bool { return l.env.Now()-w.heardAt >= workerPatience })
+	live := make([]api.Worker, len(l.workers))
+	for i, w := range l.workers {
+		live[i] = w.Worker
+	}
+	return live
+}

@@ -1,0 +1,174 @@
+// Package catalog orders every change to the index, feeds it to the nodes, and
+// decides when it is published.
+//
+// What must survive is in the replicated log. Who holds a lease, and how far each
+// node has come, is known only to the present leader, which starts by assuming the worst.
+package catalog
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/hushdex/hushdex/internal/catalog/api"
+	"github.com/hushdex/hushdex/internal/consensus"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/protocol"
+)
+
+const (
+	// DefaultRetention holds seven minutes of a full burst in format compact.
+	DefaultRetention = 1 << 30
+	// DefaultReplaceAfter lets a machine reboot before its data is copied elsewhere.
+	DefaultReplaceAfter = 10 * time.Minute
+
+	tickPeriod = 100 * time.Millisecond
+)
+
+// Config describes one catalog member.
+type Config struct {
+	Self loop.Addr
+	// Members includes Self.
+	Members []loop.Addr
+	FS      vfs.FS
+	Dir     string
+	Ledger  api.Ledger
+
+	// Format and Nodes count only when the cluster is made. Its first groups form once Nodes nodes have shown up.
+	Format index.Format
+	Nodes  int
+
+	// Retention is how many bytes of published log are kept for a node that is behind. 0 means DefaultRetention.
+	Retention int64
+	// ReplaceAfter is how long a node may be silent before a spare takes its place. 0 means DefaultReplaceAfter.
+	ReplaceAfter time.Duration
+
+	Log *slog.Logger
+	// Metrics may be nil.
+	Metrics prometheus.Registerer
+}
+
+// A Catalog is one member: a state machine on a loop.Env. Its methods run on the loop unless they say otherwise.
+type Catalog struct {
+	env     loop.Env
+	cfg     Config
+	metrics *metrics
+	member  *consensus.Member
+
+	// state and shards are as of committed, which is ahead of the table.
+	state  state
+	shards *index.Map
+	// committed and applied are the newest records that state and the table reflect.
+	committed, applied index.Position
+	// afterApply holds what waits for the table, by rising position.
+	afterApply []deferred
+
+	feeder feeder
+	// lead is nil unless this member leads.
+	lead *leader
+	// queries counts those being answered.
+	queries int
+
+	readiness readiness
+}
+
+type deferred struct {
+	until index.Position
+	run   func()
+}
+
+// Open loads a member's data and joins the others.
+func Open(env loop.Env, cfg Config) (*Catalog, error) {
+	cfg.Retention = cmp.Or(cfg.Retention, DefaultRetention)
+	cfg.ReplaceAfter = cmp.Or(cfg.ReplaceAfter, DefaultReplaceAfter)
+	c := &Catalog{env: env, cfg: cfg, metrics: newMetrics(cfg.Metrics)}
+	c.readiness.set("starting")
+	member, err := consensus.Open(env, consensus.Config{
+		Self: cfg.Self, Peers: cfg.Members, FS: cfg.FS, Dir: cfg.Dir, Log: cfg.Log,
+		SegmentSize: min(cfg.Retention/8, 32<<20),
+	}, machine{c})
+	if err != nil {
+		return nil, fmt.Errorf("open the catalog's data: %w", err)
+	}
+	c.member = member
+	loop.Every(env, tickPeriod, c.tick)
+	return c, nil
+}
+
+// Close releases the member's files, after its loop has stopped.
+func (c *Catalog) Close() error { return c.member.Close() }
+
+// Receive handles a message of loop.ConsensusProtocol, loop.FollowProtocol or loop.CatalogProtocol.
+func (c *Catalog) Receive(m loop.Message) {
+	switch {
+	case len(m.Payload) == 0:
+	case m.Payload[0] == loop.ConsensusProtocol && m.Role == loop.Catalog:
+		c.member.Receive(m)
+	case m.Payload[0] == loop.FollowProtocol && m.Role == loop.Node:
+		c.receiveFromNode(m)
+	case m.Payload[0] == loop.CatalogProtocol && (m.Role == loop.Ingest || m.Role == loop.Admin):
+		c.receiveCall(m)
+	}
+}
+
+func (c *Catalog) receiveFromNode(m loop.Message) {
+	decoded, err := protocol.Decode(m.Payload)
+	if err != nil {
+		c.cfg.Log.Warn("dropped a malformed message from a node")
+		return
+	}
+	if fetch, isFetch := decoded.(protocol.Fetch); isFetch {
+		c.onFetch(m.From, fetch)
+		return
+	}
+	if !c.leading() {
+		c.tell(m.From, protocol.Redirect{Leader: c.member.Leader()})
+		return
+	}
+	switch request := decoded.(type) {
+	case protocol.Report:
+		c.lead.onReport(m.From, request)
+	case protocol.Question:
+		c.lead.onQuestion(m.From, request)
+	}
+}
+
+// leading reports whether this member leads a cluster that has been founded.
+func (c *Catalog) leading() bool { return c.lead != nil && c.state.Cluster != 0 }
+
+func (c *Catalog) tell(node loop.Addr, m protocol.Message) {
+	c.env.Send(node, loop.Control, protocol.Encode(m))
+}
+
+// whenApplied runs f once the table reflects all that is committed now.
+func (c *Catalog) whenApplied(f func()) {
+	if c.applied >= c.committed {
+		f()
+		return
+	}
+	c.afterApply = append(c.afterApply, deferred{c.committed, f})
+}
+
+// reached notes that the table reflects a position.
+func (c *Catalog) reached(at index.Position) {
+	c.applied = at
+	for len(c.afterApply) > 0 && c.afterApply[0].until <= at {
+		next := c.afterApply[0]
+		c.afterApply = c.afterApply[1:]
+		next.run()
+	}
+	c.wakeFetches()
+}
+
+func (c *Catalog) tick() {
+	c.expireFetches()
+	if c.lead != nil {
+		c.lead.tick()
+	}
+	c.observe()
+}

@@ -1,0 +1,98 @@
+package catalog
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/catalog/api"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/protocol"
+)
+
+// A leader is the state of one spell of leadership. None of it outlives the spell.
+type leader struct {
+	*Catalog
+	since time.Duration
+
+	// sessions are the incarnations heard from lately, in the order first heard.
+	sessions      []*session
+	byIncarnation map[protocol.Incarnation]*session
+	// latest is each node's most recently heard session, kept for as long as it is in the shard map.
+	latest map[string]*session
+
+	rounds
+	admission
+	// remapAt is the position of the last shard map proposed. No other is proposed until it is committed.
+	remapAt index.Position
+	// reshapeAt is when to look next for changes that the map needs.
+	reshapeAt time.Duration
+	workers   []joinedWorker
+}
+
+func newLeader(c *Catalog) *leader {
+	l := &leader{
+		Catalog: c, since: c.env.Now(),
+		byIncarnation: map[protocol.Incarnation]*session{}, latest: map[string]*session{},
+	}
+	l.proposed, l.target = c.state.Published, c.state.Published
+	l.inherit(c.committed, c.member.BytesSince(uint64(c.state.Published)))
+	if c.state.Cluster != 0 {
+		// Earlier leaders granted leases that this one knows nothing of, to any incarnation of any node.
+		l.publishFrom = l.since + leaseWait
+	}
+	c.cfg.Log.Info("leading the catalog", "position", c.committed)
+	c.env.Post(l.start)
+	return l
+}
+
+// current reports whether this spell of leadership lasts.
+func (l *leader) current() bool { return l.lead == l }
+
+func (l *leader) start() {
+	if !l.current() {
+		return
+	}
+	if l.state.Cluster == 0 {
+		f := founding{Cluster: protocol.ClusterID(l.env.Rand().Uint64() | 1), Sealing: api.Sealing{Format: l.cfg.Format}}
+		for i := 0; i < len(f.Sealing.Secret); i += 8 {
+			binary.LittleEndian.PutUint64(f.Sealing.Secret[i:], l.env.Rand().Uint64())
+		}
+		l.propose(f.append(recordOf(kindFounding)))
+	}
+	l.review()
+}
+
+func (l *leader) propose(record []byte) (index.Position, bool) {
+	at, ok := l.member.Propose(record)
+	return index.Position(at), ok
+}
+
+// confirm runs f once a majority has shown that no newer leader exists. It drops f if that fails.
+func (l *leader) confirm(f func()) {
+	l.member.Confirm(func(ok bool) {
+		if ok && l.current() {
+			f()
+		}
+	})
+}
+
+func (l *leader) onCommit(record any) {
+	if _, published := record.(publication); published {
+		l.onPublished()
+	}
+	l.review()
+}
+
+func (l *leader) onQuestion(from loop.Addr, q protocol.Question) {
+	l.confirm(func() {
+		l.tell(from, protocol.Verdict{ID: q.ID, Cluster: l.state.Cluster, Published: l.state.Published})
+	})
+}
+
+func (l *leader) tick() {
+	l.forgetSessions()
+	l.reshape()
+	l.expireSteps()
+	l.review()
+}

@@ -1,0 +1,125 @@
+package catalog
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/protocol"
+)
+
+const (
+	// leaseWait is when a lease has surely run out, on a clock that runs up to a tenth faster than the node's.
+	leaseWait = protocol.Lease + protocol.Lease/10
+	// silentAfter is how long after its last report a node counts as down. It reports twice a second.
+	silentAfter = 2 * time.Second
+	// lagLimit is how long a round waits for a node that its group can do without.
+	lagLimit = 2 * time.Second
+)
+
+// A session is one incarnation of a node. Leases belong to sessions, not to
+// nodes, since a node's earlier self may be only frozen.
+type session struct {
+	protocol.Report // the newest
+	from            loop.Addr
+	heardAt         time.Duration
+	// leasedUntil is how long publication must wait for this session.
+	leasedUntil  time.Duration
+	contradicted bool
+}
+
+// up reports whether s is a node that follows this log and has reported lately.
+func (l *leader) up(s *session) bool {
+	return s != nil && !s.contradicted && s.Wish != protocol.WishRelease && l.env.Now()-s.heardAt < silentAfter
+}
+
+func (l *leader) leased(s *session) bool { return s != nil && l.env.Now() < s.leasedUntil }
+
+func (l *leader) onReport(from loop.Addr, report protocol.Report) {
+	s := l.byIncarnation[report.Incarnation]
+	if s == nil {
+		s = &session{}
+		l.sessions, l.byIncarnation[report.Incarnation] = append(l.sessions, s), s
+	} else if report.Serial <= s.Serial {
+		return
+	}
+	s.Report, s.from, s.heardAt = report, from, l.env.Now()
+	// Nodes get only what is committed, and a true leader has all of that. A deposed one
+	// may be wrong here, but it cannot confirm its lead, and so never says it.
+	s.contradicted = report.Durable.Position > l.committed || l.contradicts(report.Cluster, report.Durable)
+	l.latest[report.Node.Name] = s
+
+	switch report.Wish {
+	case protocol.WishRelease:
+		s.leasedUntil = 0
+	case protocol.WishLease, protocol.WishNotice:
+		ruling := l.rule(s)
+		l.confirm(func() {
+			notice := l.notice(s)
+			notice.Sent, notice.Ruling, notice.Members = report.Sent, ruling, l.member.Status().Members
+			if ruling == protocol.Contradicted {
+				notice.Published, notice.Target = 0, 0
+			}
+			l.tell(from, notice)
+		})
+	case protocol.WishNothing:
+	}
+	l.review()
+}
+
+// rule decides on a session's newest report. From the moment of a grant,
+// before the node can know of it, publication waits for the session.
+func (l *leader) rule(s *session) protocol.Ruling {
+	switch {
+	case s.contradicted:
+		return protocol.Contradicted
+	case s.Wish != protocol.WishLease || s.Durable.Position < l.proposed:
+		return protocol.NoRuling
+	case l.lagging(s):
+		return protocol.Lagging
+	}
+	s.leasedUntil = l.env.Now() + leaseWait
+	return protocol.Granted
+}
+
+// lagging reports whether s has kept the round waiting, while a majority of its group is there and answering.
+func (l *leader) lagging(s *session) bool {
+	if !l.open() || s.Durable.Position >= l.target || l.env.Now()-l.openedAt < lagLimit {
+		return false
+	}
+	group := l.targetMap.Group(l.targetMap.GroupOf(s.Node.Name))
+	serving := 0
+	for _, node := range group.Nodes {
+		if other := l.latest[node.Name]; l.reachedTarget(other) && other.HoldsOwned && l.up(other) && l.leased(other) {
+			serving++
+		}
+	}
+	return len(group.Nodes) == 0 || serving >= group.Majority()
+}
+
+func (l *leader) notice(s *session) protocol.Notice {
+	return protocol.Notice{Cluster: l.state.Cluster, Incarnation: s.Incarnation, Published: l.state.Published, Target: l.target}
+}
+
+// broadcast tells every node the published position and the target.
+func (l *leader) broadcast() {
+	for _, s := range l.sessions {
+		if l.up(s) {
+			l.tell(s.from, l.notice(s))
+		}
+	}
+}
+
+// forgetSessions drops the sessions that are silent and hold no lease.
+func (l *leader) forgetSessions() {
+	l.sessions = slices.DeleteFunc(l.sessions, func(s *session) bool {
+		if l.env.Now()-s.heardAt < leaseWait {
+			return false
+		}
+		delete(l.byIncarnation, s.Incarnation)
+		if l.latest[s.Node.Name] == s && (l.shards == nil || l.shards.GroupOf(s.Node.Name) == 0) {
+			delete(l.latest, s.Node.Name)
+		}
+		return true
+	})
+}

@@ -1,0 +1,147 @@
+package catalog
+
+import (
+	"encoding/binary"
+
+	"github.com/hushdex/hushdex/internal/catalog/api"
+	"github.com/hushdex/hushdex/internal/codec"
+	"github.com/hushdex/hushdex/internal/consensus"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/table"
+)
+
+var (
+	stateKey = []byte{table.CatalogSpace, 's'}
+	mapKey   = []byte{table.CatalogSpace, 'm'}
+)
+
+// outcomeKey names the row that holds a change without its entries. Rows are kept past state.Oldest.
+func outcomeKey(at index.Position) []byte {
+	return binary.BigEndian.AppendUint64([]byte{table.CatalogSpace, 'o'}, uint64(at))
+}
+
+// An outcome is a change whose runs are still in the step's record.
+type outcome struct {
+	change      index.Change
+	generations []index.Generation
+}
+
+func (o outcome) encode() []byte { return codec.AppendUints(o.change.Append(nil), o.generations) }
+
+func decodeOutcome(row []byte) (outcome, error) {
+	r := codec.NewReader(row)
+	o := outcome{index.ReadChange(r), codec.List(r, codec.Uint[index.Generation])}
+	return o, r.Close()
+}
+
+// with returns the whole change, given the step's runs.
+func (o outcome) with(runs []index.Run) index.Change {
+	change := o.change
+	for i, generation := range o.generations {
+		if run := runs[i]; generation != 0 {
+			run.Generation = generation
+			change.Runs = append(change.Runs, run)
+		}
+	}
+	return change
+}
+
+// machine is the catalog as the replicated log drives it.
+type machine struct{ *Catalog }
+
+func readState(t table.Reader) (state, error) {
+	if row, found := t.Get(stateKey); found {
+		return decodeState(row)
+	}
+	return state{}, nil
+}
+
+func (m machine) Load(t table.Reader, applied uint64) {
+	var err error
+	m.shards = nil
+	if m.state, err = readState(t); err == nil && m.state.MapVersion > 0 {
+		row, _ := t.Get(mapKey)
+		r := codec.NewReader(row)
+		m.shards, err = index.ReadMap(r), r.Close()
+	}
+	if err != nil {
+		m.env.Halt(err)
+		return
+	}
+	m.committed = index.Position(applied)
+	m.feeder.forget(m.committed)
+	m.applied = m.committed
+}
+
+func (m machine) Commit(e consensus.Entry) {
+	m.committed = index.Position(e.Index)
+	record, err := decodeRecord(e.Data)
+	if err != nil {
+		m.env.Halt(err)
+		return
+	}
+	counts := m.state.advance(m.committed, record)
+	if next, isRemap := record.(remap); isRemap && counts {
+		m.shards = next.Map
+	}
+	if m.lead != nil {
+		m.lead.onCommit(record)
+	}
+}
+
+func (m machine) Apply(e consensus.Entry, t table.Writer) (done func()) {
+	at := index.Position(e.Index)
+	record, err := decodeRecord(e.Data)
+	var before state
+	if err == nil {
+		before, err = readState(t)
+	}
+	if err != nil {
+		return func() { m.env.Halt(err) }
+	}
+	after := before
+	if !after.advance(at, record) {
+		return func() { m.reached(at) }
+	}
+	t.Set(stateKey, after.encode())
+	if after.Oldest > before.Oldest {
+		t.DeleteRange(outcomeKey(before.Oldest+1), outcomeKey(after.Oldest+1))
+	}
+
+	var result api.Outcome
+	var runs []index.Run
+	switch record := record.(type) {
+	case remap:
+		t.Set(mapKey, record.Map.Append(nil))
+		result.Change.Map = record.Map
+	case stepRecord:
+		result, runs = m.cfg.Ledger.Apply(t, after.Sealing, at, record.By, record.Step), record.Runs
+	}
+	result.Change.Position = at
+	stored := outcome{result.Change, result.Generations}
+	change := stored.with(runs)
+	if len(change.Runs) == 0 {
+		stored.generations = nil
+	}
+	if !change.Empty() {
+		t.Set(outcomeKey(at), stored.encode())
+	}
+	return func() {
+		m.feeder.add(change, after.Published)
+		m.member.Retain(uint64(after.Oldest) + 1)
+		if m.lead != nil {
+			m.lead.onApplied(at, result.Reply)
+		}
+		m.reached(at)
+	}
+}
+
+func (m machine) Lead(leading bool) {
+	if m.lead != nil {
+		m.lead.resign()
+		m.lead = nil
+	}
+	if leading {
+		m.lead = newLeader(m.Catalog)
+	}
+}

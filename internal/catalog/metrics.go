@@ -1,0 +1,66 @@
+package catalog
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	stepBytes, busy, fed                                                         prometheus.Counter
+	leading, published, oldest, logBytes, unpublished, held, nodesDown, roundAge prometheus.Gauge
+	roundTime, acknowledgeTime                                                   prometheus.Histogram
+}
+
+func newMetrics(registry prometheus.Registerer) *metrics {
+	const prefix = "hushdex_catalog_"
+	factory := promauto.With(registry)
+	counter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})
+	}
+	gauge := func(name, help string) prometheus.Gauge {
+		return factory.NewGauge(prometheus.GaugeOpts{Name: prefix + name, Help: help})
+	}
+	seconds := func(name, help string) prometheus.Histogram {
+		return factory.NewHistogram(prometheus.HistogramOpts{Name: prefix + name, Help: help, Buckets: prometheus.ExponentialBuckets(0.004, 2, 15)})
+	}
+	return &metrics{
+		stepBytes:       counter("step_bytes_total", "Bytes of steps that this member proposed as leader."),
+		busy:            counter("steps_turned_away_total", "Steps refused because too much was unacknowledged."),
+		fed:             counter("fed_bytes_total", "Bytes of the log sent to nodes."),
+		leading:         gauge("leading", "1 if this member leads."),
+		published:       gauge("published_position", "The newest acknowledged position."),
+		oldest:          gauge("log_first", "The oldest position from which a node can follow the log."),
+		logBytes:        gauge("log_bytes", "Size of the log that is kept for nodes."),
+		unpublished:     gauge("unpublished_bytes", "Steps in the log and not yet acknowledged. The limit is 64 MiB. Leader only."),
+		held:            gauge("held_bytes", "Steps waiting for room in the log. The limit is 128 MiB. Leader only."),
+		nodesDown:       gauge("nodes_down", "Nodes in groups that are silent. Leader only."),
+		roundAge:        gauge("round_age_seconds", "How long the open round has waited for nodes. Leader only."),
+		roundTime:       seconds("round_seconds", "From naming a round's target until the nodes have it."),
+		acknowledgeTime: seconds("acknowledge_seconds", "From a step's arrival until it is acknowledged."),
+	}
+}
+
+func (m *metrics) observe(c *Catalog) {
+	m.published.Set(float64(c.state.Published))
+	m.oldest.Set(float64(c.state.Oldest))
+	m.logBytes.Set(float64(c.member.BytesSince(uint64(c.state.Oldest))))
+	var leading, unpublished, held, down, roundAge float64
+	if l := c.lead; l != nil {
+		leading, unpublished, held = 1, float64(l.unpublished), float64(l.held)
+		for _, g := range l.groups() {
+			for _, node := range g.Nodes {
+				if l.silence(node.Name) >= silentAfter {
+					down++
+				}
+			}
+		}
+		if l.open() {
+			roundAge = (c.env.Now() - l.openedAt).Seconds()
+		}
+	}
+	m.leading.Set(leading)
+	m.unpublished.Set(unpublished)
+	m.held.Set(held)
+	m.nodesDown.Set(down)
+	m.roundAge.Set(roundAge)
+}

@@ -1,0 +1,192 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/catalog/api"
+	"github.com/hushdex/hushdex/internal/catalog/layout"
+	"github.com/hushdex/hushdex/internal/index"
+)
+
+const reshapePeriod = 300 * time.Millisecond
+
+var errRemapping = errors.New("the shard map is just changing; try again")
+
+// reshape proposes the change that the shard map needs without being told, if any.
+func (l *leader) reshape() {
+	if !l.leading() || l.remapAt > l.committed || l.env.Now() < l.reshapeAt {
+		return
+	}
+	l.reshapeAt = l.env.Now() + reshapePeriod
+	if l.shards == nil {
+		if spares := l.spares(); len(spares) >= l.cfg.Nodes {
+			if first, err := layout.First(l.state.Sealing.Format, spares); err == nil {
+				l.remap(first, "formed the first groups")
+			}
+		}
+	} else if moved := l.movedNodes(); len(moved) > 0 {
+		l.remap(layout.Seat(l.shards, moved), "nodes have new addresses")
+	} else if next := layout.HandOver(l.shards, l.readyToInherit); next != nil {
+		l.remap(next, "shards passed to their heirs")
+	} else {
+		l.replaceSilent()
+	}
+}
+
+func (l *leader) remap(next *index.Map, why string) bool {
+	at, ok := l.propose(next.Append(recordOf(kindRemap)))
+	if ok {
+		l.remapAt = at
+		l.cfg.Log.Info("changing the shard map", "version", next.Version, "why", why)
+	}
+	return ok
+}
+
+// spares returns the nodes that are up and in no group.
+func (l *leader) spares() []index.Node {
+	var spares []index.Node
+	grouped := l.groupsByNode()
+	for _, s := range l.sessions {
+		if l.up(s) && l.latest[s.Node.Name] == s && grouped[s.Node.Name] == 0 {
+			spares = append(spares, s.Node)
+		}
+	}
+	return spares
+}
+
+func (l *leader) groups() []index.Group {
+	if l.shards == nil {
+		return nil
+	}
+	return l.shards.Groups
+}
+
+func (l *leader) groupsByNode() map[string]index.GroupID {
+	grouped := map[string]index.GroupID{}
+	for _, g := range l.groups() {
+		for _, node := range g.Nodes {
+			grouped[node.Name] = g.ID
+		}
+	}
+	return grouped
+}
+
+// movedNodes returns the nodes whose addresses or zone differ from the map's.
+// Two processes that claim one name move nothing, for as long as the known one reports.
+func (l *leader) movedNodes() map[string]index.Node {
+	reporting := map[index.Node]bool{}
+	for _, s := range l.sessions {
+		reporting[s.Node] = reporting[s.Node] || l.up(s)
+	}
+	moved := map[string]index.Node{}
+	for _, g := range l.groups() {
+		for _, node := range g.Nodes {
+			if s := l.latest[node.Name]; l.up(s) && !reporting[node] {
+				moved[node.Name] = s.Node
+			}
+		}
+	}
+	return moved
+}
+
+// readyToInherit reports whether every node of g that is up, and a majority, has copied and serves all that g is heir to.
+func (l *leader) readyToInherit(g index.Group) bool {
+	ready := 0
+	for _, node := range g.Nodes {
+		s := l.latest[node.Name]
+		if !l.up(s) {
+			continue
+		}
+		if s.MapVersion != l.shards.Version || !s.HoldsAll || !l.leased(s) {
+			return false
+		}
+		ready++
+	}
+	return ready >= g.Majority()
+}
+
+// silence returns how long this leader has not heard from a node.
+func (l *leader) silence(name string) time.Duration {
+	if s := l.latest[name]; s != nil {
+		return l.env.Now() - s.heardAt
+	}
+	return l.env.Now() - l.since
+}
+
+func (l *leader) replaceSilent() {
+	spares := l.spares()
+	for _, g := range l.groups() {
+		for _, node := range g.Nodes {
+			if l.silence(node.Name) < l.cfg.ReplaceAfter {
+				continue
+			}
+			if next, why, err := l.planReplacement(g, node.Name, spares); err == nil {
+				l.remap(next, why)
+				return
+			}
+		}
+	}
+}
+
+// planReplacement gives a node's place to a spare. A node that leaves deletes its
+// shards, so a working one may leave only if the other two are complete.
+func (l *leader) planReplacement(g index.Group, name string, spares []index.Node) (*index.Map, string, error) {
+	complete, needed := 0, 1
+	for _, node := range g.Nodes {
+		if s := l.latest[node.Name]; !l.up(s) || !s.HoldsOwned {
+			continue
+		} else if node.Name == name {
+			needed = g.Majority()
+		} else {
+			complete++
+		}
+	}
+	if complete < needed {
+		return nil, "", fmt.Errorf("too few other nodes of group %d are up and complete", g.ID)
+	}
+	spare, err := layout.Substitute(g, name, spares)
+	if err != nil {
+		return nil, "", err
+	}
+	why := fmt.Sprintf("%s takes the place of %s in group %d", spare.Name, name, g.ID)
+	return layout.Seat(l.shards, map[string]index.Node{name: spare}), why, nil
+}
+
+func (l *leader) onOrder(from caller, order api.Order) {
+	next, why, err := l.plan(order)
+	if err == nil && !l.remap(next, why) {
+		err = errRemapping
+	}
+	if err != nil {
+		l.refuse(from, err.Error())
+		return
+	}
+	l.afterApply = append(l.afterApply, deferred{l.remapAt, func() {
+		if l.current() {
+			l.replyJSON(from, why)
+		} else {
+			l.reply(from, api.Unavailable, nil)
+		}
+	}})
+}
+
+func (l *leader) plan(order api.Order) (next *index.Map, why string, err error) {
+	switch {
+	case l.shards == nil:
+		return nil, "", errors.New(l.stalled())
+	case l.remapAt > l.committed:
+		return nil, "", errRemapping
+	case order.AddGroups != 0:
+		next, err = layout.Grow(l.shards, l.spares(), order.AddGroups)
+		return next, fmt.Sprintf("growing to %d groups", len(l.shards.Groups)+order.AddGroups), err
+	case order.DrainGroup != 0:
+		next, err = layout.Drain(l.shards, order.DrainGroup)
+		return next, fmt.Sprintf("draining group %d", order.DrainGroup), err
+	case l.shards.GroupOf(order.ReplaceNode) != 0:
+		return l.planReplacement(l.shards.Group(l.shards.GroupOf(order.ReplaceNode)), order.ReplaceNode, l.spares())
+	default:
+		return nil, "", fmt.Errorf("no group has a node named %q", order.ReplaceNode)
+	}
+}

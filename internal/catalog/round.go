@@ -1,0 +1,190 @@
+package catalog
+
+import (
+	"fmt"
+	"sort"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/index"
+)
+
+const (
+	// Rounds start at least minRoundGap apart, and roundGapPerNode for each node
+	// in a large cluster, which holds the leader's messages a second level.
+	minRoundGap     = 125 * time.Millisecond
+	roundGapPerNode = 500 * time.Microsecond
+	// reviewGapPerNode gathers reports, so that a round looks through the nodes a few times and not once for each.
+	reviewGapPerNode = 10 * time.Microsecond
+	// stallAfter is how long a round may last before operators are told what it waits for.
+	stallAfter = 2 * time.Second
+)
+
+// rounds is the state of publishing. A round names a target, waits until the
+// nodes have it, and proposes its publication.
+type rounds struct {
+	// proposed is the newest position whose publication is in the log, committed or not.
+	// A round is open while target is past it.
+	proposed, target index.Position
+	// targetMap is the shard map in force at target. publishedMap is the one at proposed, if known.
+	targetMap, publishedMap *index.Map
+	openedAt                time.Duration
+	// publishFrom is when the leases of earlier leaders have surely run out.
+	publishFrom time.Duration
+	// reviewAt is when the next review is set to run, if one is.
+	reviewAt  time.Duration
+	reviewing bool
+}
+
+func (r *rounds) open() bool { return r.target > r.proposed }
+
+// review has the rounds looked at soon.
+func (l *leader) review() {
+	l.reviewIn(time.Duration(len(l.sessions)) * reviewGapPerNode)
+}
+
+func (l *leader) reviewIn(wait time.Duration) {
+	at := l.env.Now() + wait
+	if l.reviewing && l.reviewAt <= at {
+		return
+	}
+	l.reviewing, l.reviewAt = true, at
+	l.env.After(wait, func() {
+		if l.current() && l.reviewing && l.reviewAt == at {
+			l.reviewing = false
+			l.advanceRounds()
+		}
+	})
+}
+
+func (l *leader) advanceRounds() {
+	if l.open() && l.obstacle() == nil {
+		if _, ok := l.propose(publication{l.target, l.oldestNeeded()}.append(recordOf(kindPublication))); ok {
+			l.proposed, l.publishedMap = l.target, l.targetMap
+			l.metrics.roundTime.Observe((l.env.Now() - l.openedAt).Seconds())
+		}
+	}
+	if l.state.Head <= l.target || l.open() && !l.abandonRound() {
+		return
+	}
+	gap := max(minRoundGap, time.Duration(len(l.sessions))*roundGapPerNode)
+	if wait := l.openedAt + gap - l.env.Now(); wait > 0 && !l.crowded() {
+		l.reviewIn(wait)
+		return
+	}
+	if l.state.MapAt <= l.proposed {
+		l.publishedMap = l.shards
+	}
+	l.target, l.targetMap, l.openedAt = l.state.Head, l.shards, l.env.Now()
+	l.broadcast()
+}
+
+// abandonRound reports whether the open round should move on to a newer shard map,
+// which may have replaced the very nodes that it waits for.
+func (l *leader) abandonRound() bool {
+	return l.shards != l.targetMap && l.env.Now()-l.openedAt >= stallAfter
+}
+
+func (l *leader) reachedTarget(s *session) bool {
+	return s != nil && !s.contradicted && s.Durable.Position >= l.target
+}
+
+// obstacle returns why the target cannot be published yet, or nil. The reason is built only when asked for.
+func (l *leader) obstacle() func() string {
+	for _, group := range l.targetMap.Groups {
+		if !l.groupHasTarget(group) {
+			return func() string { return l.describeGroup(group) }
+		}
+	}
+	for _, s := range l.sessions {
+		if l.leased(s) && s.Durable.Position < l.target {
+			return func() string { return fmt.Sprintf("waiting for node %q, or for its lease to run out", s.Node.Name) }
+		}
+	}
+	if l.env.Now() < l.publishFrom {
+		return func() string { return "a new catalog leader is waiting for old leases to run out" }
+	}
+	return nil
+}
+
+// groupHasTarget reports whether a majority of a group has its shards on disk through the target.
+func (l *leader) groupHasTarget(group index.Group) bool {
+	complete, joining := 0, 0
+	for _, node := range group.Nodes {
+		switch s := l.latest[node.Name]; {
+		case !l.reachedTarget(s):
+		case s.HoldsOwned:
+			complete++
+		case l.publishedMap == nil || l.publishedMap.GroupOf(node.Name) != group.ID:
+			// A node starts to copy only once its place in the group is published.
+			joining++
+		}
+	}
+	if l.targetMap == l.publishedMap {
+		joining = 0
+	}
+	return complete > 0 && complete+joining >= group.Majority()
+}
+
+func (l *leader) describeGroup(group index.Group) string {
+	text := fmt.Sprintf("waiting for a majority of group %d", group.ID)
+	for _, node := range group.Nodes {
+		if s := l.latest[node.Name]; !l.up(s) {
+			text += fmt.Sprintf("; node %q is down", node.Name)
+		} else if s.Trouble != "" {
+			text += fmt.Sprintf("; node %q: %s", node.Name, s.Trouble)
+		}
+	}
+	return text
+}
+
+// stalled tells operators why nothing is being acknowledged, if so.
+func (l *leader) stalled() string {
+	if l.shards == nil {
+		return fmt.Sprintf("waiting for the first %d nodes; %d have shown up", l.cfg.Nodes, len(l.spares()))
+	}
+	if trouble := l.member.Status().Trouble; trouble != "" {
+		return "the catalog's leader cannot write: " + trouble
+	}
+	if l.open() && l.env.Now()-l.openedAt >= stallAfter {
+		if reason := l.obstacle(); reason != nil {
+			return reason()
+		}
+	}
+	return ""
+}
+
+// oldestNeeded returns where the log may be trimmed to. A sixteenth of the retention is
+// always kept, for a node that lost its last writes. The rest is kept while a node needs it.
+func (l *leader) oldestNeeded() index.Position {
+	oldest := min(l.state.Published, l.keeping(l.cfg.Retention/16))
+	for _, group := range l.targetMap.Groups {
+		for _, node := range group.Nodes {
+			if s := l.latest[node.Name]; s == nil {
+				oldest = 0
+			} else {
+				oldest = min(oldest, s.Durable.Position)
+			}
+		}
+	}
+	for _, s := range l.sessions { // spares too
+		oldest = min(oldest, s.Durable.Position)
+	}
+	oldest = max(oldest, min(l.state.Published, l.keeping(l.cfg.Retention)))
+	if l.member.BytesSince(uint64(l.state.Oldest))-l.member.BytesSince(uint64(oldest)) < l.cfg.Retention/64 {
+		return l.state.Oldest // each trim leaves a tombstone in the table, so trims are few and large
+	}
+	return oldest
+}
+
+// keeping returns the oldest position that is followed by at most so many bytes of log.
+func (l *leader) keeping(bytes int64) index.Position {
+	from := l.state.Oldest
+	return from + index.Position(sort.Search(int(l.committed-from), func(i int) bool {
+		return l.member.BytesSince(uint64(from)+uint64(i)) <= bytes
+	}))
+}
+
+func (l *leader) onPublished() {
+	l.broadcast()
+	l.discharge()
+}

@@ -1,0 +1,73 @@
+package catalog
+
+import (
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	"github.com/hushdex/hushdex/internal/catalog/api"
+	"github.com/hushdex/hushdex/internal/catalog/layout"
+	"github.com/hushdex/hushdex/internal/index"
+)
+
+func (l *leader) status() api.Status {
+	status := api.Status{
+		Leader: l.cfg.Self, Format: l.state.Sealing.Format,
+		Committed: l.state.Head, Published: l.state.Published, Stalled: l.stalled(),
+		Map: l.shards, Moving: l.shards != nil && (layout.Moving(l.shards) || l.state.MapAt > l.state.Published),
+		Workers: l.liveWorkers(),
+	}
+	consensus := l.member.Status()
+	for _, member := range consensus.Members {
+		status.Members = append(status.Members, api.MemberStatus{Addr: member, Up: !slices.Contains(consensus.Silent, member)})
+	}
+	for _, g := range l.groups() {
+		for _, node := range g.Nodes {
+			status.Nodes = append(status.Nodes, l.nodeStatus(node, g.ID))
+		}
+	}
+	for _, node := range l.spares() {
+		status.Nodes = append(status.Nodes, l.nodeStatus(node, 0))
+	}
+	return status
+}
+
+func (l *leader) nodeStatus(node index.Node, group index.GroupID) api.NodeStatus {
+	status := api.NodeStatus{Node: node, Group: group, Silent: l.silence(node.Name)}
+	if s := l.latest[node.Name]; s != nil {
+		status.Up, status.Leased, status.Complete = l.up(s), l.leased(s), s.HoldsOwned
+		status.Position, status.Entries, status.DiskBytes, status.Trouble = s.Durable.Position, s.Entries, s.DiskBytes, s.Trouble
+		if s.contradicted {
+			status.Trouble = "its data comes from another log than the catalog's"
+		}
+	}
+	return status
+}
+
+// readiness is why a member cannot do its job, or empty.
+type readiness struct{ reason atomic.Pointer[string] }
+
+func (r *readiness) set(reason string) { r.reason.Store(&reason) }
+
+// Ready returns nil if the member knows a leader, has caught up, and can write. Any goroutine may call it.
+func (c *Catalog) Ready() error {
+	if reason := *c.readiness.reason.Load(); reason != "" {
+		return errors.New(reason)
+	}
+	return nil
+}
+
+// observe updates the readiness and the gauges.
+func (c *Catalog) observe() {
+	switch status := c.member.Status(); {
+	case status.Trouble != "":
+		c.readiness.set(status.Trouble)
+	case status.Abstaining:
+		c.readiness.set("this member is catching up")
+	case status.Leader == "" || c.state.Cluster == 0:
+		c.readiness.set("the catalog has no leader")
+	default:
+		c.readiness.set("")
+	}
+	c.metrics.observe(c)
+}
