@@ -88,7 +88,7 @@ func (r *rig) lookUp(ctx context.Context, plan load.Plan, mix workload.MixOption
 func (r *rig) highest(ctx context.Context, mix workload.MixOptions, from float64) (last *trial, err error) {
 	search := load.Search{
 		From: from, Probe: sized(r, 5*time.Second, 2*time.Second), Confirm: r.Duration,
-		Precision: sized(r, 0.05, 0.12), Climb: !r.Quick,
+		Precision: sized(r, 0.06, 0.12), Climb: !r.Quick,
 	}
 	var tried []any
 	_, err = search.Highest(ctx, func(ctx context.Context, plan load.Plan) (bool, error) {
@@ -109,7 +109,7 @@ func (r *rig) highest(ctx context.Context, mix workload.MixOptions, from float64
 // firstRate is where a search begins.
 func (r *rig) firstRate() float64 {
 	if r.reads == load.IPNI {
-		return 3000 * float64(len(r.servers))
+		return 1000 * float64(len(r.servers))
 	}
 	return 25_000 * float64(len(r.servers))
 }

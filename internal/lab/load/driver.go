@@ -34,6 +34,8 @@ type Source func() Lookup
 type Plan struct {
 	Rate     float64 // lookups a second
 	Duration time.Duration
+	// GiveUp ends the run as soon as a window has had too many slow lookups to hold.
+	GiveUp bool
 }
 
 const (
@@ -47,6 +49,8 @@ const (
 // Run offers the plan and returns once every lookup has ended. If ctx ends first
 // it stops offering, and the result covers what was offered until then.
 func Run(ctx context.Context, plan Plan, source Source) *Result {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	lanes := make([]*lane, runtime.GOMAXPROCS(0))
 	for i := range lanes {
 		lanes[i] = &lane{lookup: source(), seconds: make([]tally, (plan.Duration+time.Second-1)/time.Second)}
@@ -58,8 +62,37 @@ func Run(ctx context.Context, plan Plan, source Source) *Result {
 		l.start = start
 		running.Go(func() { l.run(ctx, plan, i, len(lanes)) })
 	}
+	if plan.GiveUp {
+		running.Go(func() {
+			for ctx.Err() == nil && time.Since(start) < plan.Duration {
+				if lost(plan, lanes) {
+					stop()
+				}
+				time.Sleep(100 * time.Millisecond)
+			}
+		})
+	}
 	running.Wait()
 	return collect(plan, start, lanes)
+}
+
+// lost reports whether over 1% of some window's lookups have ended badly already.
+func lost(plan Plan, lanes []*lane) bool {
+	allowed := plan.Rate * min(plan.Duration.Seconds(), windowSeconds) / 100
+	for first := 0; first < len(lanes[0].seconds); first += windowSeconds {
+		var bad float64
+		for _, l := range lanes {
+			for s := first; s < min(first+windowSeconds, len(l.seconds)); s++ {
+				for o := timely + 1; o < outcomes; o++ {
+					bad += float64(l.seconds[s].outcomes[o].Load())
+				}
+			}
+		}
+		if bad > allowed {
+			return true
+		}
+	}
+	return false
 }
 
 // A lane sends every n-th lookup of a plan, and keeps its own counts, so that no

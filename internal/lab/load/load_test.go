@@ -53,7 +53,7 @@ func TestHeld(t *testing.T) {
 		"one window stalled": {stall(15*time.Second, 200*time.Millisecond), 1, "from second 10"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := simulate(t, Plan{1000, 30 * time.Second}, c.answer)
+			r := simulate(t, Plan{Rate: 1000, Duration: 30 * time.Second}, c.answer)
 			if r.Total.Offered != 30_000 || len(r.Seconds) != 30 || len(r.Windows) != 3 {
 				t.Fatalf("%d lookups in %d seconds and %d windows", r.Total.Offered, len(r.Seconds), len(r.Windows))
 			}
@@ -76,7 +76,7 @@ func stall(from, length time.Duration) func(int64, time.Duration) error {
 }
 
 func TestStallDelaysEveryLookupScheduledInIt(t *testing.T) {
-	r := simulate(t, Plan{1000, 3 * time.Second}, stall(time.Second, 500*time.Millisecond))
+	r := simulate(t, Plan{Rate: 1000, Duration: 3 * time.Second}, stall(time.Second, 500*time.Millisecond))
 	if got := r.Seconds[1].Slow; got < 459 || got > 462 {
 		t.Errorf("%d slow lookups, want the 460 scheduled over %v before the stall ended", got, Limit)
 	}
@@ -85,9 +85,19 @@ func TestStallDelaysEveryLookupScheduledInIt(t *testing.T) {
 	}
 }
 
+func TestGivingUp(t *testing.T) {
+	plan := Plan{Rate: 1000, Duration: time.Minute, GiveUp: true}
+	if r := simulate(t, plan, stall(12*time.Second, 200*time.Millisecond)); r.Held(1) == nil || r.Elapsed > 13*time.Second {
+		t.Errorf("a lost run took %v: %v", r.Elapsed, r.Held(1))
+	}
+	if r := simulate(t, plan, stall(time.Second, 100*time.Millisecond)); r.Held(1) != nil || r.Elapsed != time.Minute {
+		t.Errorf("a run that could hold took %v: %v", r.Elapsed, r.Held(1))
+	}
+}
+
 func TestSilentServerIsCountedInFull(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := Run(t.Context(), Plan{2 * maxInFlight, time.Second}, func() Lookup {
+		r := Run(t.Context(), Plan{Rate: 2 * maxInFlight, Duration: time.Second}, func() Lookup {
 			return func(_ time.Time, done func(error)) {
 				time.AfterFunc(5*time.Second, func() { done(context.DeadlineExceeded) })
 			}
@@ -100,7 +110,7 @@ func TestSilentServerIsCountedInFull(t *testing.T) {
 
 func TestSlowGeneratorIsBlamed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := Run(t.Context(), Plan{10_000, 5 * time.Second}, func() Lookup {
+		r := Run(t.Context(), Plan{Rate: 10_000, Duration: 5 * time.Second}, func() Lookup {
 			return func(_ time.Time, done func(error)) { time.Sleep(time.Second / 10); done(nil) }
 		})
 		if err := r.Held(1); err == nil || !strings.Contains(err.Error(), "generator") || r.Total.Offered != 50_000 {
@@ -113,7 +123,7 @@ func TestStoppingFailsNoLookup(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 2500*time.Millisecond)
 		defer cancel()
-		r := Run(ctx, Plan{1000, time.Hour}, func() Lookup {
+		r := Run(ctx, Plan{Rate: 1000, Duration: time.Hour}, func() Lookup {
 			return func(_ time.Time, done func(error)) { time.AfterFunc(Limit/2, func() { done(nil) }) }
 		})
 		if err := r.Held(1); err != nil || len(r.Seconds) != 3 || r.Total.Offered < 2499 || r.Total.Offered > 2501 {
@@ -133,10 +143,10 @@ func TestBucketsBoundLatencyFromAbove(t *testing.T) {
 func TestSearchReturnsOnlyAConfirmedRate(t *testing.T) {
 	s := Search{From: 10_000, Probe: time.Second, Confirm: time.Minute, Precision: 0.05, Climb: true}
 	for _, c := range []struct{ briefly, forLong, atLeast float64 }{
-		{1e6, 1e6, 0.95e6}, {700, 700, 665}, {50_000, 40_000, 35_000}, {30_000, 40_000, 33_000}, {0, 0, 0}, {50_000, 0, 0},
+		{1e6, 1e6, 0.95e6}, {700, 700, 665}, {50_000, 40_000, 38_000}, {30_000, 40_000, 38_000}, {0, 0, 0}, {50_000, 0, 0},
 	} {
 		got, err := s.Highest(t.Context(), func(_ context.Context, p Plan) (bool, error) {
-			if p.Duration == s.Probe {
+			if p.Duration <= s.Probe {
 				return p.Rate <= c.briefly, nil
 			}
 			return p.Rate <= c.forLong, nil
@@ -150,7 +160,7 @@ func TestSearchReturnsOnlyAConfirmedRate(t *testing.T) {
 // BenchmarkDriver reports what the driver alone costs and delays at two million lookups a second.
 func BenchmarkDriver(b *testing.B) {
 	for b.Loop() {
-		r := Run(b.Context(), Plan{2e6, time.Second}, func() Lookup { return func(_ time.Time, done func(error)) { done(nil) } })
+		r := Run(b.Context(), Plan{Rate: 2e6, Duration: time.Second}, func() Lookup { return func(_ time.Time, done func(error)) { done(nil) } })
 		b.ReportMetric(Milliseconds(r.Total.Percentile(99)), "p99-ms")
 	}
 }

@@ -77,6 +77,7 @@ type Result struct {
 	Start   time.Time
 	Elapsed time.Duration // over which lookups were offered
 	Total   Window
+	gaveUp  bool
 	// Seconds has a window for each second, and Windows one for each ten.
 	// The last of those reaches back into the one before, rather than be short.
 	Seconds, Windows []Window
@@ -85,7 +86,7 @@ type Result struct {
 }
 
 func collect(plan Plan, start time.Time, lanes []*lane) *Result {
-	r := &Result{Rate: plan.Rate, Start: start}
+	r := &Result{Rate: plan.Rate, Start: start, gaveUp: plan.GiveUp && lost(plan, lanes)}
 	for _, l := range lanes {
 		r.Elapsed = max(r.Elapsed, l.offered)
 	}
@@ -149,6 +150,9 @@ func (r *Result) Held(acknowledged float64) error {
 			return fmt.Errorf("only %.2f%% were answered within %v from second %d on",
 				100*float64(w.Timely)/float64(w.Offered), Limit, i*windowSeconds)
 		}
+	}
+	if r.gaveUp {
+		return fmt.Errorf("over 1%% of a window were not answered within %v", Limit)
 	}
 	if n := r.Total.Unanswered(); float64(n) > maxUnanswered*float64(r.Total.Offered) {
 		return fmt.Errorf("%d of %d lookups got no answer, such as: %w", n, r.Total.Offered, cmp.Or(r.FirstRefusal, r.FirstFailure))

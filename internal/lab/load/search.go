@@ -18,30 +18,42 @@ type Search struct {
 	From      float64       // the first rate to try
 	Probe     time.Duration // the length of the runs that narrow the range
 	Confirm   time.Duration // the length of the run that counts
-	Precision float64       // the probes stop once the range is within this share
-	// Climb, if the first run of full length holds, tries higher ones until one does not.
-	// It keeps a probe that met a burst of ingestion from capping the result.
+	Precision float64       // the search stops once the edge is known within this share
+	// Climb goes on with runs of full length until the edge is found with those too. Otherwise
+	// the first that holds is the result, and one unlucky probe can make that too low.
 	Climb bool
 }
+
+// probePrecision is about how far short runs at one rate disagree.
+const probePrecision = 0.1
 
 // lowestRate ends a search: below it, a window has too few lookups for a 99th percentile.
 const lowestRate = 50
 
-// Highest doubles or halves the rate until one probe holds and another does not, and
-// bisects between them. It returns the first rate that a run of full length then
-// holds, stepping down further after each that does not.
+// Highest finds the edge with short probes, and then with runs of full length, stepping
+// further down after each that does not hold. It returns only a rate that one of those held.
 func (s Search) Highest(ctx context.Context, try Trial) (float64, error) {
-	low, high := 0.0, math.Inf(1)
-	for rate := s.From; high > low*(1+s.Precision); {
-		if rate < lowestRate {
-			return 0, ErrNothingHeld
-		}
-		held, err := try(ctx, Plan{rate, s.Probe})
-		if err == nil && !held && low == 0 {
-			// Nothing has held yet, so this may be cold caches and new connections.
-			held, err = try(ctx, Plan{rate, s.Probe})
-		}
-		switch {
+	probe := func(rate float64) (bool, error) { return try(ctx, Plan{Rate: rate, Duration: s.Probe, GiveUp: true}) }
+	confirm := func(rate float64) (bool, error) { return try(ctx, Plan{Rate: rate, Duration: s.Confirm, GiveUp: true}) }
+	// Connections and caches are cold at first, so this run says nothing.
+	if _, err := try(ctx, Plan{Rate: s.From / 2, Duration: s.Probe / 2}); err != nil {
+		return 0, err
+	}
+	rate, err := edge(probe, s.From, 2, max(s.Precision, probePrecision), true)
+	if err != nil {
+		return 0, err
+	}
+	if !s.Climb {
+		return edge(confirm, rate, 1+s.Precision, 0, false)
+	}
+	return edge(confirm, rate, 1+2*s.Precision, s.Precision, true)
+}
+
+// edge moves from rate by a growing factor until one rate holds and another does not, and
+// bisects until the two are within precision. Without climb, it never tries a higher rate.
+func edge(holds func(rate float64) (bool, error), rate, factor, precision float64, climb bool) (float64, error) {
+	for low, high := 0.0, math.Inf(1); rate >= lowestRate; factor = min(math.Pow(factor, 1.5), 2) {
+		switch held, err := holds(rate); {
 		case err != nil:
 			return 0, err
 		case held:
@@ -49,26 +61,14 @@ func (s Search) Highest(ctx context.Context, try Trial) (float64, error) {
 		default:
 			high = rate
 		}
-		rate = min(math.Sqrt(low*high), 2*low)
-		if low == 0 {
-			rate = high / 2
-		}
-	}
-	for rate, step := low, s.Precision; rate >= lowestRate; rate, step = rate*(1-step), min(1.5*step, 0.5) {
-		switch held, err := try(ctx, Plan{rate, s.Confirm}); {
-		case held && s.Climb && rate == low:
-			return s.climb(ctx, try, rate)
-		case held || err != nil:
-			return rate, err
+		switch {
+		case low == 0:
+			rate = high / factor
+		case !climb || high <= low*(1+precision):
+			return low, nil
+		default:
+			rate = min(math.Sqrt(low*high), low*factor)
 		}
 	}
 	return 0, ErrNothingHeld
-}
-
-func (s Search) climb(ctx context.Context, try Trial, rate float64) (float64, error) {
-	for step := s.Precision; ; rate, step = rate*(1+step), 1.5*step {
-		if held, err := try(ctx, Plan{rate * (1 + step), s.Confirm}); !held || err != nil {
-			return rate, err
-		}
-	}
 }
