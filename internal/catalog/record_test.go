@@ -1,0 +1,95 @@
+package catalog
+
+import (
+	"encoding/hex"
+	"reflect"
+	"testing"
+
+	"github.com/hushdex/hushdex/internal/catalog/api"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/loop"
+)
+
+var (
+	someFounding = founding{7, api.Sealing{Format: index.IPNI, Secret: [32]byte{1, 31: 2}}}
+	someStep     = api.Step{Source: "s", Command: []byte("c"), Runs: []index.Run{{ValueSize: 1, Data: []byte("0123456789abv")}}}
+	someMap      = &index.Map{
+		Version: 1, Format: index.IPNI,
+		Groups: []index.Group{{ID: 1, Nodes: []index.Node{{Name: "n"}}}},
+		Shards: []index.Shard{{Span: index.Everything, Owner: 1}},
+	}
+)
+
+// storedRecords are records of version 1, which every later program must read.
+var storedRecords = []struct {
+	record  any
+	encoded []byte
+	hex     string
+}{
+	{someFounding, someFounding.append(recordOf(kindFounding)), "0100070469706e690100000000000000000000000000000000000000000000000000000000000002"},
+	{stepRecord{loop.Ingest, someStep}, encodeStep(loop.Ingest, someStep.Append(nil)), "010106696e67657374017301630100010d30313233343536373839616276"},
+	{remap{someMap}, someMap.Append(recordOf(kindRemap)), "0102010469706e69010101016e0000000100ffff030100"},
+	{publication{300, 2}, publication{300, 2}.append(recordOf(kindPublication)), "0103ac0202"},
+}
+
+func TestRecordsKeepTheirEncoding(t *testing.T) {
+	for _, stored := range storedRecords {
+		if got := hex.EncodeToString(stored.encoded); got != stored.hex {
+			t.Errorf("%T now encodes as %s", stored.record, got)
+		}
+		if got, err := decodeRecord(stored.encoded); err != nil || !reflect.DeepEqual(got, stored.record) {
+			t.Errorf("%T decodes as %+v, %v", stored.record, got, err)
+		}
+	}
+	if _, err := decodeRecord([]byte{formatVersion + 1, kindPublication, 1, 1}); err == nil {
+		t.Error("a record of a later version was accepted")
+	}
+}
+
+func TestRecordsOfARaceBetweenLeadersDoNotCount(t *testing.T) {
+	var s state
+	for i, step := range []struct {
+		record any
+		counts bool
+	}{
+		{someFounding, true}, {founding{Cluster: 8}, false},
+		{remap{someMap}, true}, {remap{someMap}, false},
+		{publication{3, 2}, true}, {publication{1, 1}, true},
+	} {
+		if got := s.advance(index.Position(i+1), step.record); got != step.counts {
+			t.Errorf("record %d counts: %v", i+1, got)
+		}
+	}
+	want := state{someFounding, publication{3, 2}, 3, 1, 3}
+	if got, err := decodeState(s.encode()); err != nil || got != want {
+		t.Errorf("got %+v, %v, want %+v", got, err, want)
+	}
+}
+
+func FuzzStoredBytes(f *testing.F) {
+	for _, stored := range storedRecords {
+		f.Add(stored.encoded)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if record, err := decodeRecord(data); err == nil {
+			if next, isRemap := record.(remap); isRemap && len(next.Map.Overlapping(index.Everything)) != len(next.Map.Shards) {
+				t.Fatalf("accepted a map with a gap: %+v", next.Map)
+			}
+		}
+		if s, err := decodeState(data); err == nil {
+			if again, err := decodeState(s.encode()); err != nil || again != s {
+				t.Fatalf("%+v does not survive encoding: %v", s, err)
+			}
+		}
+		if o, err := decodeOutcome(data); err == nil {
+			if again, err := decodeOutcome(o.encode()); err != nil || !reflect.DeepEqual(again, o) {
+				t.Fatalf("%+v does not survive encoding: %v", o, err)
+			}
+		}
+		if frame, err := api.ParseFrame(data); err == nil {
+			if again, err := api.ParseFrame(frame.Payload()); err != nil || !reflect.DeepEqual(again, frame) {
+				t.Fatalf("%+v does not survive encoding: %v", frame, err)
+			}
+		}
+	})
+}
