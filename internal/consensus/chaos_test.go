@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/loop"
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
 
@@ -35,5 +36,29 @@ func TestSeedReplays(t *testing.T) {
 		if runChaos(t, again); w.Trace() != again.Trace() {
 			t.Fatal("two runs of the seed differ")
 		}
+	})
+}
+
+func TestReplaceUnderFaults(t *testing.T) {
+	world.ForSeeds(t, 20, func(t *testing.T, w *world.World) {
+		c := newCluster(t, w, 3)
+		c.awaitProgress(c.processes...)
+		old, addrs := c.processes[0], []loop.Addr{"b", "c", "x"}
+		c.add("x", addrs)
+		replaced := false
+		var ask func()
+		ask = func() {
+			if leader, _ := c.roles(); leader != nil && leader.Awake() {
+				machineOf(leader).Replace(old.Addr, "x", func(err error) { replaced = replaced || err == nil })
+			}
+			w.After(w.Upto(3*time.Second), ask)
+		}
+		w.After(w.Upto(10*time.Second), ask)
+		chaos := world.Chaos{World: w, Processes: c.processes, MayForget: func(*world.Process) bool { return false }}
+		chaos.Run(20*time.Second, t.Failed)
+		c.await("the change", func() bool { return replaced })
+		c.awaitProgress(c.processes[1:]...)
+		old.Crash(true)
+		c.awaitProgress(c.processes[1:]...)
 	})
 }

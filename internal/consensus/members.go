@@ -113,10 +113,11 @@ func (m *Member) adopt(next membership) {
 
 // A change is a call of Replace under way. It takes one entry for each member.
 type change struct {
-	remove, add loop.Addr
-	term        uint64
-	index       uint64 // of its last entry
-	done        func(error)
+	remove, add  loop.Addr
+	term         uint64
+	index        uint64 // of its last entry
+	began, asked int    // ticks
+	done         func(error)
 }
 
 // Replace removes one member and then adds another; either may be "". The new
@@ -131,12 +132,10 @@ func (m *Member) Replace(remove, add loop.Addr, done func(error)) {
 		err = errors.New("another change of members is under way")
 	case remove == add:
 		err = errors.New("to replace a member at the same address, just start it with an empty folder")
-	case add != "" && !m.members.has(add) && (m.peers[idOf(add)] == nil || !m.alive(m.peer(add))):
-		err = fmt.Errorf("nothing has been heard from %s: start it first, with the new list of members", add)
 	case remove == m.cfg.Self && m.HandOver():
 		err = ErrNotLeader
 	default:
-		m.change = &change{remove: remove, add: add, term: m.term, done: done}
+		m.change = &change{remove: remove, add: add, term: m.term, began: m.ticks, asked: -1, done: done}
 		m.env.Post(m.settle)
 		return
 	}
@@ -153,6 +152,15 @@ func (m *Member) settleChange() {
 		err = ErrNotLeader
 	case m.node.BasicStatus().Applied < max(c.index, m.members.index):
 		return // Raft takes one change at a time.
+	case c.add != "" && !m.members.has(c.add) && !m.alive(m.peer(c.add)):
+		if m.ticks-c.began < 2*secondTicks {
+			if c.asked < m.ticks {
+				c.asked = m.ticks
+				m.ask(m.peer(c.add))
+			}
+			return
+		}
+		err = fmt.Errorf("%s does not answer: start it first, with the new list of members", c.add)
 	case m.members.has(c.remove):
 		err = m.proposeMembers(pb.ConfChangeRemoveNode, c.remove,
 			slices.DeleteFunc(slices.Clone(m.members.addrs), func(addr loop.Addr) bool { return addr == c.remove }))

@@ -20,7 +20,7 @@ const (
 
 type hardState struct {
 	term, vote, commit uint64
-	size               uint64 // how many members there are
+	size               uint64 // how many members were configured, or 0 once the log decides
 }
 
 func (h hardState) record() []byte {

@@ -74,9 +74,11 @@ func (m *Member) age() time.Duration { return m.env.Now() - m.life.born + 1 }
 // alive reports whether p's present life is known to have lasted until promiseLife ago.
 func (m *Member) alive(p *peer) bool { return p.echo > 0 && m.age()-p.echo <= promiseLife }
 
+func (m *Member) ask(p *peer) { m.env.Send(p.addr, loop.Control, m.head(p, askKind)) }
+
 func (m *Member) askAll() {
 	for p := range m.others() {
-		m.env.Send(p.addr, loop.Control, m.head(p, askKind))
+		m.ask(p)
 	}
 }
 

@@ -79,7 +79,10 @@ func (m *Member) write() {
 	}
 	b := w.next
 	w.next = batch{}
-	state := hardState{m.term, m.vote, m.log.commit, uint64(len(m.members.addrs))}
+	state := hardState{term: m.term, vote: m.vote, commit: m.log.commit}
+	if m.members.index == 0 {
+		state.size = uint64(len(m.members.addrs))
+	}
 	if b.reset == nil && len(b.entries) == 0 && (len(b.replies) == 0 || state.term == w.saved.term && state.vote == w.saved.vote) {
 		m.reply(b.replies)
 		return

@@ -25,6 +25,7 @@ type Chaos struct {
 	images map[*Process][]Image
 	down   map[*Process]int
 	open   int
+	rotten *Process
 }
 
 type fault struct {
@@ -62,12 +63,13 @@ var faults = []fault{
 	{"empty disk", forget(func(_ *Chaos, p *Process) { p.Disk.Restore(Image{}) })},
 	{"old disk", forget(func(c *Chaos, p *Process) { p.Disk.Restore(Pick(c.World, c.images[p])) })},
 	{"flipped bit", forget(func(_ *Chaos, p *Process) { p.Disk.Corrupt() })},
+	{"bit flipped while running", (*Chaos).rot},
 	{"corrupt tables", forget(func(_ *Chaos, p *Process) { p.Disk.CorruptPebble() })},
 }
 
 func forget(harm func(*Chaos, *Process)) func(*Chaos, *Process) func() {
 	return func(c *Chaos, p *Process) func() {
-		if !c.MayForget(p) {
+		if !c.mayForget(p) {
 			return nil
 		}
 		end := c.stop(p, true)
@@ -75,6 +77,19 @@ func forget(harm func(*Chaos, *Process)) func(*Chaos, *Process) func() {
 		c.Forgot(p)
 		return end
 	}
+}
+
+// rot may go unnoticed for long, so no other process loses data after it.
+func (c *Chaos) rot(p *Process) func() {
+	if !c.mayForget(p) || !p.Disk.Corrupt() {
+		return nil
+	}
+	c.rotten = p
+	return func() {}
+}
+
+func (c *Chaos) mayForget(p *Process) bool {
+	return (c.rotten == nil || c.rotten == p) && c.MayForget(p)
 }
 
 // Run deals faults for d, and returns when the last has ended or when stop holds.
