@@ -55,7 +55,7 @@ func TestEveryMessageSurvivesAndNoPartOfOnePasses(t *testing.T) {
 		if got, err := Decode(payload); err != nil || !reflect.DeepEqual(got, m) {
 			t.Errorf("%T: got %+v, %v", m, got, err)
 		}
-		for size := range len(payload) {
+		for size := range payload {
 			if _, err := Decode(payload[:size]); err == nil {
 				t.Errorf("%T cut to %d bytes was accepted", m, size)
 			}

@@ -47,7 +47,8 @@ func TestGrowingAndDrainingKeepSharesEvenAndMoveLittle(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		m, _ := First(index.Compact, nodesFrom(0, 3))
 		for step := 1; step <= 8; step++ {
-			groups, share := len(m.Groups), 0
+			groups := len(m.Groups)
+			var share int
 			var next *index.Map
 			var err error
 			if groups > 1 && rapid.Bool().Draw(t, "drain") {

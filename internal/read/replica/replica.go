@@ -110,9 +110,10 @@ func (r *Replica) Receive(m loop.Message) {
 	if r.disk == nil {
 		return
 	}
-	if m.Role == loop.Catalog {
+	switch m.Role {
+	case loop.Catalog:
 		r.receiveFromCatalog(m.From, decoded)
-	} else if m.Role == loop.Node {
+	case loop.Node:
 		r.receiveFromNode(m.From, decoded)
 	}
 	r.advance()
