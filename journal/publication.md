@@ -29,3 +29,7 @@ For the same reason a new leader cannot shorten its wait by hearing from every n
 ## Rounds
 
 If each node reported whatever it had, the published position would trail the slowest report, and every node would be ahead of it nearly always, with some answers in doubt at all times. So the leader names a target and nodes fetch exactly that far. A node is then in doubt only from its report until the publication. It also means one fetch, one sync and one store write for each round, however many steps the round has.
+
+## Telling one log from another
+
+Nodes first sent the Raft term of their position, as Raft's own members do. But terms are counters. If every member is rolled back, the next leader takes a term that the lost history also used, writes other steps at the same positions, and a node from that history matches. Each leader now draws a random number and puts it in every change.

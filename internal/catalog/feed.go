@@ -95,15 +95,9 @@ func (c *Catalog) expireFetches() {
 	}
 }
 
-// contradicts reports whether a node has followed another log than this member's, as far as that is committed.
-func (c *Catalog) contradicts(cluster protocol.ClusterID, mark protocol.Mark) bool {
-	term, known := c.member.Term(uint64(mark.Position))
-	return !cluster.Admits(c.state.Cluster) || known && mark.Position <= c.committed && mark.Term != 0 && mark.Term != term
-}
-
 // feed serves a fetch whose end has been applied.
 func (c *Catalog) feed(to loop.Addr, fetch protocol.Fetch) {
-	if c.contradicts(fetch.Cluster, fetch.After) {
+	if c.state.contradicts(fetch.Cluster, fetch.After) {
 		delete(c.feeder.busy, to)
 		return
 	}
@@ -122,7 +116,7 @@ func (c *Catalog) feed(to loop.Addr, fetch protocol.Fetch) {
 		case err != nil:
 			c.cfg.Log.Error("cannot read the log for a node", "error", err)
 		default:
-			s.feed.Through.Term, _ = c.member.Term(uint64(s.feed.Through.Position))
+			s.feed.Through = c.state.mark(s.feed.Through.Position)
 			c.metrics.fed.Add(float64(s.size))
 			c.env.Work(recentQueue, func() { c.env.Send(to, loop.Bulk, protocol.Encode(s.feed)) }, nil)
 		}

@@ -13,6 +13,7 @@ import (
 // A leader is the state of one spell of leadership. None of it outlives the spell.
 type leader struct {
 	*Catalog
+	reign protocol.Reign
 	since time.Duration
 
 	// sessions are the incarnations heard from lately, in the order first heard.
@@ -32,7 +33,7 @@ type leader struct {
 
 func newLeader(c *Catalog) *leader {
 	l := &leader{
-		Catalog: c, since: c.env.Now(),
+		Catalog: c, reign: protocol.Reign(c.env.Rand().Uint64() | 1), since: c.env.Now(),
 		byIncarnation: map[protocol.Incarnation]*session{}, latest: map[string]*session{},
 	}
 	l.proposed, l.target = c.state.Published, c.state.Published

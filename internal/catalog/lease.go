@@ -46,7 +46,7 @@ func (l *leader) onReport(from loop.Addr, report protocol.Report) {
 	s.Report, s.from, s.heardAt = report, from, l.env.Now()
 	// Nodes get only what is committed, and a true leader has all of that. A deposed one
 	// may be wrong here, but it cannot confirm its lead, and so never says it.
-	s.contradicted = report.Durable.Position > l.committed || l.contradicts(report.Cluster, report.Durable)
+	s.contradicted = l.state.contradicts(report.Cluster, report.Durable)
 	l.latest[report.Node.Name] = s
 
 	switch report.Wish {

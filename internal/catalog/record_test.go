@@ -8,6 +8,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/api"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/protocol"
 )
 
 var (
@@ -27,8 +28,8 @@ var storedRecords = []struct {
 	hex     string
 }{
 	{someFounding, someFounding.append(recordOf(kindFounding)), "0100070469706e690100000000000000000000000000000000000000000000000000000000000002"},
-	{stepRecord{loop.Ingest, someStep}, encodeStep(loop.Ingest, someStep.Append(nil)), "010106696e67657374017301630100010d30313233343536373839616276"},
-	{remap{someMap}, someMap.Append(recordOf(kindRemap)), "0102010469706e69010101016e0000000100ffff030100"},
+	{stepRecord{9, loop.Ingest, someStep}, encodeStep(9, loop.Ingest, someStep.Append(nil)), "01010906696e67657374017301630100010d30313233343536373839616276"},
+	{remap{9, someMap}, remap{9, someMap}.encode(), "010209010469706e69010101016e0000000100ffff030100"},
 	{publication{300, 2}, publication{300, 2}.append(recordOf(kindPublication)), "0103ac0202"},
 }
 
@@ -53,16 +54,34 @@ func TestRecordsOfARaceBetweenLeadersDoNotCount(t *testing.T) {
 		counts bool
 	}{
 		{someFounding, true}, {founding{Cluster: 8}, false},
-		{remap{someMap}, true}, {remap{someMap}, false},
+		{remap{9, someMap}, true}, {remap{9, someMap}, false},
 		{publication{3, 2}, true}, {publication{1, 1}, true},
 	} {
 		if got := s.advance(index.Position(i+1), step.record); got != step.counts {
 			t.Errorf("record %d counts: %v", i+1, got)
 		}
 	}
-	want := state{someFounding, publication{3, 2}, 3, 1, 3}
+	want := state{someFounding, publication{3, 2}, 3, 1, 3, [keptReigns]protocol.Mark{{Position: 3, Reign: 9}}}
 	if got, err := decodeState(s.encode()); err != nil || got != want {
 		t.Errorf("got %+v, %v, want %+v", got, err, want)
+	}
+}
+
+// The whole catalog was rolled back to position 10, and has since written other changes at 11 and 12.
+func TestANodeFromALostFutureIsContradicted(t *testing.T) {
+	s := state{founding: someFounding}
+	s.advance(10, stepRecord{Reign: 1})
+	s.advance(12, stepRecord{Reign: 3})
+	for mark, want := range map[protocol.Mark]bool{
+		{}: false, {Position: 9, Reign: 1}: false, {Position: 10, Reign: 1}: false, {Position: 12, Reign: 3}: false,
+		{Position: 11, Reign: 1}: true, {Position: 12, Reign: 2}: true, {Position: 13}: true,
+	} {
+		if got := s.contradicts(someFounding.Cluster, mark); got != want {
+			t.Errorf("%+v: contradicted is %v", mark, got)
+		}
+	}
+	if !s.contradicts(someFounding.Cluster+1, protocol.Mark{}) || s.contradicts(0, protocol.Mark{}) {
+		t.Error("only a node of another cluster should be contradicted by its ID")
 	}
 }
 

@@ -24,20 +24,24 @@ func (id ClusterID) Admits(other ClusterID) bool { return id == 0 || id == other
 // never falls. A node draws a new one when it starts and when it hands back a lease.
 type Incarnation uint64
 
-// A Mark is a position and the Raft term of the record there, or 0 if that is
+// A Reign names one spell of leadership. Unlike a Raft term it is random, so it
+// is not used twice even by a catalog whose members have all been rolled back.
+type Reign uint64
+
+// A Mark is a position and the reign that wrote the change there, or 0 if that is
 // not known. Two logs that agree on a mark agree on everything before it.
 type Mark struct {
 	Position index.Position
-	Term     uint64
+	Reign    Reign
 }
 
 // Append encodes m.
 func (m Mark) Append(dst []byte) []byte {
-	return codec.AppendUint(codec.AppendUint(dst, m.Position), m.Term)
+	return codec.AppendUint(codec.AppendUint(dst, m.Position), m.Reign)
 }
 
 // ReadMark decodes a Mark.
-func ReadMark(r *codec.Reader) Mark { return Mark{codec.Uint[index.Position](r), r.Uint64()} }
+func ReadMark(r *codec.Reader) Mark { return Mark{codec.Uint[index.Position](r), codec.Uint[Reign](r)} }
 
 // A Message is one of this package's message types.
 type Message interface {

@@ -64,7 +64,7 @@ func (n *note) exact() bool {
 
 func (n *note) state() store.State {
 	buf := codec.AppendUint([]byte{noteVersion}, n.Cluster)
-	buf = codec.AppendUint(codec.AppendUint(buf, n.Mark.Term), n.Newest)
+	buf = codec.AppendUint(codec.AppendUint(buf, n.Mark.Reign), n.Newest)
 	buf = codec.AppendUint(codec.AppendBool(buf, n.CopyingRecords), n.ExactFrom)
 	buf = n.Held.Append(codec.AppendUint(index.AppendOptionalMap(buf, n.Map), n.Group))
 	return store.State{Position: n.Mark.Position, Note: buf}
@@ -80,7 +80,7 @@ func decodeNote(s store.State) (note, error) {
 	r := codec.NewReader(s.Note[1:])
 	n := note{
 		Cluster:        codec.Uint[protocol.ClusterID](r),
-		Mark:           protocol.Mark{Position: s.Position, Term: r.Uint64()},
+		Mark:           protocol.Mark{Position: s.Position, Reign: codec.Uint[protocol.Reign](r)},
 		Newest:         codec.Uint[index.Generation](r),
 		CopyingRecords: r.Bool(),
 		ExactFrom:      codec.Uint[index.Position](r),
