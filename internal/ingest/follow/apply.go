@@ -56,16 +56,22 @@ type applier struct {
 	window int
 	// withdrawing is set once the publisher has shown that it drops the entries of what it removes.
 	withdrawing bool
-	// links[0] and links[1] hold the last entries link of each context that
-	// this segment and the one before it touch, or cid.Undef after a removal.
-	// They cover for steps that the ledger has yet to see. It checks the guess.
-	links [2]map[contextKey]cid.Cid
+	// planned[0] and planned[1] hold the contexts that this segment and the one before
+	// it touch. They cover for steps that the ledger has yet to see, and it checks the guess.
+	planned [2]map[contextKey]outlook
 
 	// jobs are what is left of the present segment, and later are the segments after it.
 	jobs  []*job
 	later []segment
 	// kept holds the contexts of jobs that no later segment removes. It is nil until needed.
 	kept map[contextKey]bool
+}
+
+// An outlook is what a context will have once the steps planned so far are committed.
+type outlook struct {
+	// removed means that the links that the ledger knows of will be gone.
+	removed bool
+	links   []cid.Cid
 }
 
 // apply commits the backlog, oldest first.
@@ -127,7 +133,7 @@ func (a *applier) spoilt(err error) error {
 
 // plan makes a job of each advertisement that an earlier round has not committed.
 func (a *applier) plan(ads ledger.Ads, verdicts []ledger.Verdict) {
-	a.links = [2]map[contextKey]cid.Cid{{}, a.links[0]}
+	a.planned = [2]map[contextKey]outlook{{}, a.planned[0]}
 	for i, ad := range ads {
 		if verdicts[i].Done {
 			a.progress.Lag--
@@ -138,22 +144,25 @@ func (a *applier) plan(ads ledger.Ads, verdicts []ledger.Verdict) {
 		if j.op.Action == ledger.Reject || j.op.Action == ledger.Pass || !ad.Remove && !ad.Entries.Defined() {
 			continue
 		}
-		last, touched := a.links[0][j.context]
-		if !touched {
-			last, touched = a.links[1][j.context]
+		o, ok := a.planned[0][j.context]
+		if !ok {
+			o = a.planned[1][j.context]
 		}
-		a.links[0][j.context] = ad.Entries
 		switch {
 		case ad.Remove:
+			a.planned[0][j.context] = outlook{removed: true}
+			continue
 		case ad.CID == a.chain.Partial.Ad:
 			r := codec.NewReader(a.chain.Partial.Resume)
 			j.op.Action, j.op.Continues = ledger.Apply, true
 			j.used, j.cursor = int(codec.Uint[uint32](r)), r.Rest()
-		case last == ad.Entries:
+		case slices.Contains(o.links, ad.Entries):
 			j.op.Action = ledger.Reuse
-		case touched:
+		case o.removed:
 			j.op.Action = ledger.Apply
 		}
+		o.links = append(o.links[max(len(o.links)-segmentAds, 0):], ad.Entries)
+		a.planned[0][j.context] = o
 	}
 }
 
@@ -280,7 +289,7 @@ func (a *applier) failed(j *job, err error) error {
 
 // unplan withdraws the guess that j's entries will be there for later jobs to reuse.
 func (a *applier) unplan(j *job) {
-	a.links[0][j.context] = cid.Undef
+	a.planned[0][j.context] = outlook{removed: true}
 	for _, next := range a.jobs[1:] {
 		if next.context == j.context && next.op.Action == ledger.Reuse {
 			next.op.Action = ledger.Apply

@@ -63,11 +63,12 @@ func (m *milestone) code(c *coder) {
 	number(c, &m.Count)
 }
 
-// maxHistory bounds a provider's milestones. Past it, LastAdvertisement moves late, but never early or back.
-const maxHistory = 32
+// maxHistory bounds a provider's steps that are not known to be published. The
+// next is refused: dropping a milestone could make LastAdvertisement go back.
+const maxHistory = 1024
 
 // note records that ad was applied at a position.
-func (p *provider) note(ad cid.Cid, at index.Position, now time.Time, published index.Position) {
+func (p *provider) note(ad cid.Cid, at index.Position, now time.Time, published index.Position) *Refusal {
 	if p.Clock = p.Clock.Add(time.Microsecond); now.After(p.Clock) {
 		p.Clock = now
 	}
@@ -75,10 +76,13 @@ func (p *provider) note(ad cid.Cid, at index.Position, now time.Time, published 
 		p.History = p.History[1:]
 	}
 	last := p.milestoneAt(at)
-	if last.Position == at || len(p.History) >= maxHistory && last.Position > published {
+	if last.Position == at {
 		p.History = p.History[:len(p.History)-1]
+	} else if len(p.History) == maxHistory {
+		return refuse(Outdated, "the provider is at its limit of %d unacknowledged steps", maxHistory)
 	}
 	p.History = append(p.History, milestone{at, ad, p.Clock, last.Count + 1})
+	return nil
 }
 
 // milestoneAt returns the newest milestone at or before a position, or the zero one.

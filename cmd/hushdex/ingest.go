@@ -1,0 +1,91 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/hushdex/hushdex/internal/catalog/api"
+	"github.com/hushdex/hushdex/internal/ingest/follow"
+	"github.com/hushdex/hushdex/internal/ingest/publisher"
+	"github.com/hushdex/hushdex/internal/ingest/worker"
+	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/process"
+)
+
+type ingestOptions struct {
+	process     *process.Flags
+	open        bool
+	timing      follow.Timing
+	network     publisher.Options
+	gossipPeers []string
+	gossipTopic string
+}
+
+func init() {
+	var o ingestOptions
+	cmd := &cobra.Command{
+		Use:   "ingest",
+		Short: "Run a worker, which takes announces and ingests providers' chains",
+		Long: `Run a worker. Workers share the publishers among themselves, and each takes any
+announce and gives any status. A worker's folder holds only a spool.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return o.run(cmd.Context()) },
+	}
+	flags := cmd.Flags()
+	o.process = process.AddFlags(flags, loop.Ingest)
+	flags.BoolVar(&o.open, "open", false, "ingest any provider that is not denied, and not only the allow list")
+	flags.BoolVar(&o.network.AllowPrivate, "allow-private", false, "also fetch from loopback, private and link-local addresses")
+	flags.DurationVar(&o.timing.Poll, "poll", follow.DefaultTiming.Poll, "how often to ask a publisher for its head when it announces nothing")
+	flags.DurationVar(&o.timing.Hide, "hide-after", follow.DefaultTiming.Hide, "leave a provider out of answers once its publishers have been silent this long")
+	flags.DurationVar(&o.timing.Delete, "delete-after", follow.DefaultTiming.Delete, "delete a provider once its publishers have been silent this long")
+	flags.StringArrayVar(&o.gossipPeers, "gossip-peer", nil, "`multiaddr`, ending in /p2p/ID, of a peer to take gossipsub announces from (repeatable)")
+	flags.StringVar(&o.gossipTopic, "gossip-topic", publisher.DefaultTopic, "the gossipsub topic of announces")
+	root.AddCommand(cmd)
+}
+
+func (o *ingestOptions) run(ctx context.Context) error {
+	if t := o.timing; t.Poll <= 0 || t.Hide <= 0 || t.Delete < t.Hide {
+		return errors.New("--poll and --hide-after must be positive, and --delete-after no less than --hide-after")
+	}
+	var gossipPeers []peer.AddrInfo
+	for _, text := range o.gossipPeers {
+		info, err := peer.AddrInfoFromString(text)
+		if err != nil {
+			return fmt.Errorf("--gossip-peer %q: %w", text, err)
+		}
+		gossipPeers = append(gossipPeers, *info)
+	}
+	p, err := o.process.Start()
+	if err != nil {
+		return err
+	}
+	defer p.Close()
+	network := publisher.NewNetwork(o.network)
+	defer network.Close()
+
+	catalog := api.NewClient(p.Loop, p.Catalog)
+	w := worker.New(worker.Config{
+		Self:    api.Worker{Name: p.Name, Mesh: p.Mesh, URL: p.URL},
+		Catalog: catalog, Mesh: p.Loop, Publishers: network,
+		Open: o.open, Timing: o.timing,
+		FS: vfs.Default, Dir: filepath.Join(p.Dir, "spool"),
+		Log: p.Log, Metrics: p.Metrics,
+	})
+	p.Handle(loop.CatalogProtocol, catalog.Receive)
+	p.HandleDirect(loop.WorkerProtocol, w.Receive)
+	return p.Serve(ctx, process.Service{Handler: w.Handler(), Ready: w.Ready, Work: func(ctx context.Context) error {
+		group, ctx := errgroup.WithContext(ctx)
+		group.Go(func() error { return w.Run(ctx) })
+		if len(gossipPeers) > 0 {
+			group.Go(func() error { return w.Gossip(ctx, gossipPeers, o.gossipTopic) })
+		}
+		return group.Wait()
+	}})
+}

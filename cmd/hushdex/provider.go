@@ -1,0 +1,90 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/spf13/cobra"
+
+	"github.com/hushdex/hushdex/internal/catalog/api"
+	"github.com/hushdex/hushdex/internal/ingest/admin"
+	"github.com/hushdex/hushdex/internal/ingest/ledger"
+	"github.com/hushdex/hushdex/internal/process"
+)
+
+// A providerAction is one subcommand of `hushdex provider`. Its arguments are all peer IDs.
+type providerAction func(ctx context.Context, c ledger.Client, out io.Writer, ids []peer.ID) error
+
+func init() {
+	parent := &cobra.Command{Use: "provider", Short: "See and decide which providers are ingested"}
+	cluster := process.AddAdminFlags(parent.PersistentFlags())
+	add := func(use, short string, args cobra.PositionalArgs, action providerAction) *cobra.Command {
+		cmd := &cobra.Command{Use: use, Short: short, Args: args, RunE: func(cmd *cobra.Command, args []string) error {
+			return runProviderAction(cmd, cluster, args, action)
+		}}
+		parent.AddCommand(cmd)
+		return cmd
+	}
+	one, two, some := cobra.ExactArgs(1), cobra.ExactArgs(2), cobra.MinimumNArgs(1)
+
+	add("list", "List providers and publishers, with their lag and what they wait for", cobra.NoArgs, admin.List)
+	add("status ID", "Show all that is known of one provider or publisher", one, admin.Show)
+	add("allow ID...", "Put providers on the allow list", some, standing(ledger.Allowed))
+	add("deny ID...", "Stop ingesting providers, and leave them out of answers", some, standing(ledger.Denied))
+	add("unlist ID...", "Undo allow or deny", some, standing(ledger.Unlisted))
+	add("allow-publisher PROVIDER PUBLISHER", "Let a publisher publish and sign for a provider", two, publisherRight(ledger.AllowPublisher))
+	add("revoke-publisher PROVIDER PUBLISHER", "Undo allow-publisher; what was ingested stays", two, publisherRight(ledger.RevokePublisher))
+	add("skip PUBLISHER", "Give up the advertisement that a chain is waiting at", one, admin.Skip)
+	add("reset PROVIDER", "Drop all that a provider has advertised, and ingest its present chain again", one,
+		func(ctx context.Context, c ledger.Client, _ io.Writer, ids []peer.ID) error {
+			return order(ctx, c, ledger.Order{Verb: ledger.Reset, Peer: ids[0]})
+		})
+
+	var quota ledger.Quota
+	flags := add("quota [PROVIDER]", "Replace one provider's quota, or the default; a limit left out takes its default", cobra.MaximumNArgs(1),
+		func(ctx context.Context, c ledger.Client, _ io.Writer, ids []peer.ID) error {
+			return order(ctx, c, ledger.Order{Verb: ledger.SetQuota, Peer: append(ids, "")[0], Quota: quota})
+		}).Flags()
+	flags.Uint64Var(&quota.Hashes, "hashes", 0, fmt.Sprintf("hashes sent for live contexts, repeats included (at first %d)", ledger.DefaultQuota.Hashes))
+	flags.Uint64Var(&quota.Contexts, "contexts", 0, fmt.Sprintf("live contexts (at first %d)", ledger.DefaultQuota.Contexts))
+	flags.Uint64Var(&quota.Crowding, "crowding", 0, fmt.Sprintf("entries in one 256th of the key space, past twice the even share (at first %d)", ledger.DefaultQuota.Crowding))
+	root.AddCommand(parent)
+}
+
+func runProviderAction(cmd *cobra.Command, cluster *process.AdminFlags, args []string, action providerAction) error {
+	ids := make([]peer.ID, len(args))
+	for i, arg := range args {
+		var err error
+		if ids[i], err = peer.Decode(arg); err != nil {
+			return fmt.Errorf("%q is not a peer ID: %w", arg, err)
+		}
+	}
+	return withCatalog(cmd.Context(), cluster, func(ctx context.Context, catalog *api.Client) error {
+		return action(ctx, ledger.Client{Catalog: ledger.Blocking(catalog)}, cmd.OutOrStdout(), ids)
+	})
+}
+
+func order(ctx context.Context, c ledger.Client, o ledger.Order) error {
+	_, err := c.Send(time.Now(), &o)(ctx)
+	return err
+}
+
+func standing(s ledger.Standing) providerAction {
+	return func(ctx context.Context, c ledger.Client, _ io.Writer, ids []peer.ID) error {
+		for _, id := range ids {
+			if err := order(ctx, c, ledger.Order{Verb: ledger.SetStanding, Peer: id, Standing: s}); err != nil {
+				return fmt.Errorf("%s: %w", id, err)
+			}
+		}
+		return nil
+	}
+}
+
+func publisherRight(verb ledger.Verb) providerAction {
+	return func(ctx context.Context, c ledger.Client, _ io.Writer, ids []peer.ID) error {
+		return order(ctx, c, ledger.Order{Verb: verb, Peer: ids[0], Publisher: ids[1]})
+	}
+}

@@ -1,0 +1,53 @@
+package ledgertest
+
+import (
+	"bytes"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// memTable is a table.Writer on a Pebble that is in memory, and so cannot fail.
+type memTable struct {
+	db *pebble.DB
+	// writes counts the calls that change it.
+	writes int
+}
+
+func must(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func (t *memTable) Get(key []byte) ([]byte, bool) {
+	value, closer, err := t.db.Get(key)
+	if err != nil {
+		return nil, false
+	}
+	defer closer.Close()
+	return bytes.Clone(value), true
+}
+
+func (t *memTable) Scan(first, end []byte, visit func(key, value []byte) bool) {
+	it, err := t.db.NewIter(&pebble.IterOptions{LowerBound: first, UpperBound: end})
+	must(err)
+	for ok := it.First(); ok && visit(it.Key(), it.Value()); {
+		ok = it.Next()
+	}
+	must(it.Close())
+}
+
+func (t *memTable) Set(key, value []byte) { t.wrote(t.db.Set(key, value, pebble.NoSync)) }
+func (t *memTable) Delete(key []byte)     { t.wrote(t.db.Delete(key, pebble.NoSync)) }
+func (t *memTable) DeleteRange(first, end []byte) {
+	t.wrote(t.db.DeleteRange(first, end, pebble.NoSync))
+}
+
+func (t *memTable) wrote(err error) {
+	must(err)
+	t.writes++
+}
+
+type quiet struct{ pebble.Logger }
+
+func (quiet) Infof(string, ...any) {}

@@ -1,0 +1,368 @@
+package worker_test
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ipfs/go-cid"
+	"github.com/ipld/go-ipld-prime"
+	cidlink "github.com/ipld/go-ipld-prime/linking/cid"
+	"github.com/ipld/go-ipld-prime/storage/memstore"
+	"github.com/ipni/go-libipni/announce"
+	"github.com/ipni/go-libipni/announce/httpsender"
+	"github.com/ipni/go-libipni/dagsync/ipnisync"
+	"github.com/ipni/go-libipni/ingest/schema"
+	"github.com/ipni/go-libipni/maurl"
+	"github.com/ipni/go-libipni/pcache"
+	"github.com/libp2p/go-libp2p/core/crypto"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/multiformats/go-multiaddr"
+	"github.com/multiformats/go-multihash"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/hushdex/hushdex/internal/catalog/api"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/ingest/admin"
+	"github.com/hushdex/hushdex/internal/ingest/follow"
+	"github.com/hushdex/hushdex/internal/ingest/ledger"
+	"github.com/hushdex/hushdex/internal/ingest/ledger/ledgertest"
+	"github.com/hushdex/hushdex/internal/ingest/publisher"
+	"github.com/hushdex/hushdex/internal/ingest/worker"
+	"github.com/hushdex/hushdex/internal/local/localtest"
+	"github.com/hushdex/hushdex/internal/loop"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func hash(n int) multihash.Multihash {
+	return must(multihash.Sum(fmt.Append(nil, n), multihash.SHA2_256, -1))
+}
+
+// silentMesh loses every message, which may cost a heartbeat and nothing more.
+type silentMesh struct{}
+
+func (silentMesh) Send(loop.Addr, loop.Lane, []byte) {}
+
+type runningWorker struct {
+	t       *testing.T
+	url     string
+	metrics *prometheus.Registry
+	stop    func()
+}
+
+func startWorker(t *testing.T, c *ledgertest.Catalog, name string, edit ...func(*worker.Config)) *runningWorker {
+	metrics := prometheus.NewRegistry()
+	cfg := worker.Config{
+		Self: api.Worker{Name: name, Mesh: loop.Addr(name)}, Catalog: ledgertest.Conn{Catalog: c, Role: loop.Ingest}, Mesh: silentMesh{},
+		Publishers: publisher.NewNetwork(publisher.Options{AllowPrivate: true, Timeout: time.Hour}),
+		Open:       true, Timing: follow.DefaultTiming,
+		FS: vfs.NewMem(), Dir: "spool", Log: slog.New(slog.DiscardHandler), Metrics: metrics,
+	}
+	for _, f := range edit {
+		f(&cfg)
+	}
+	w := worker.New(cfg)
+	server := httptest.NewServer(w.Handler())
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() {
+		if err := w.Run(ctx); err != nil {
+			t.Error(err)
+		}
+	})
+	stop := sync.OnceFunc(func() { server.Close(); cancel(); running.Wait(); cfg.Publishers.Close(); c.Leave(name) })
+	t.Cleanup(stop)
+	return &runningWorker{t, server.URL, metrics, stop}
+}
+
+func (w *runningWorker) request(method, path, body string) (code int, answer string) {
+	resp := must(http.DefaultClient.Do(must(http.NewRequest(method, w.url+path, strings.NewReader(body)))))
+	defer resp.Body.Close()
+	return resp.StatusCode, string(must(io.ReadAll(resp.Body)))
+}
+
+func (w *runningWorker) await(ad cid.Cid, want ledger.State) (status worker.AdStatus) {
+	w.t.Helper()
+	localtest.Eventually(w.t, func() error {
+		_, body := w.request(http.MethodGet, "/sync/status/ad/"+ad.String(), "")
+		if json.Unmarshal([]byte(body), &status) != nil || status.State != want || status.Indexed != (want == ledger.Acknowledged) {
+			return fmt.Errorf("want %s, got %s", want, body)
+		}
+		return nil
+	})
+	return status
+}
+
+func (w *runningWorker) gauge(name string) int {
+	for _, family := range must(w.metrics.Gather()) {
+		if family.GetName() == "hushdex_ingest_"+name {
+			return int(family.Metric[0].GetGauge().GetValue())
+		}
+	}
+	return -1
+}
+
+// A provider publishes with go-libipni's own publisher.
+type provider struct {
+	key   crypto.PrivKey
+	id    peer.ID
+	addr  multiaddr.Multiaddr
+	links ipld.LinkSystem
+	stock *ipnisync.Publisher
+	head  cid.Cid
+	// mu covers the blocks. A request for the block hangs is never answered.
+	mu    sync.RWMutex
+	hangs atomic.Value
+	hung  atomic.Bool
+}
+
+func newProvider(t *testing.T, seed byte) *provider {
+	key, _, err := crypto.GenerateEd25519Key(rand.NewChaCha8([32]byte{seed}))
+	p := &provider{key: key, id: must(peer.IDFromPrivateKey(must(key, err))), links: cidlink.DefaultLinkSystem()}
+	store := &memstore.Store{}
+	p.links.SetReadStorage(store)
+	p.links.SetWriteStorage(store)
+	p.stock = must(ipnisync.NewPublisher(p.links, key, ipnisync.WithStartServer(false)))
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if path.Base(r.URL.Path) == p.hangs.Load() {
+			p.hung.Store(true)
+			<-t.Context().Done()
+			return
+		}
+		p.mu.RLock()
+		defer p.mu.RUnlock()
+		p.stock.ServeHTTP(w, r)
+	}))
+	t.Cleanup(server.Close)
+	p.addr = must(maurl.FromURL(must(url.Parse(server.URL))))
+	return p
+}
+
+func (p *provider) put(node ipld.Node, err error) cidlink.Link {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return must(p.links.Store(ipld.LinkContext{}, schema.Linkproto, must(node, err))).(cidlink.Link)
+}
+
+// draft returns an advertisement with one chunk for each hash.
+func (p *provider) draft(context string, hashes ...int) schema.Advertisement {
+	ad := schema.Advertisement{
+		Provider: p.id.String(), Addresses: []string{"/dns4/p.example/tcp/1"},
+		ContextID: []byte(context), Metadata: []byte("m"), Entries: schema.NoEntries,
+	}
+	if p.head.Defined() {
+		ad.PreviousID = cidlink.Link{Cid: p.head}
+	}
+	var next ipld.Link
+	for _, n := range hashes {
+		next = p.put(schema.EntryChunk{Entries: []multihash.Multihash{hash(n)}, Next: next}.ToNode())
+		ad.Entries = next
+	}
+	return ad
+}
+
+func (p *provider) serve(ad schema.Advertisement) cid.Cid {
+	p.head = p.put(ad.ToNode()).Cid
+	p.stock.SetRoot(p.head)
+	return p.head
+}
+
+func (p *provider) publish(ad schema.Advertisement) cid.Cid {
+	must(0, ad.Sign(p.key))
+	return p.serve(ad)
+}
+
+func (p *provider) announce(w *runningWorker) error {
+	sender := must(httpsender.New([]*url.URL{must(url.Parse(w.url))}, p.id))
+	defer sender.Close()
+	return announce.Send(context.Background(), p.head, []multiaddr.Multiaddr{p.addr}, sender)
+}
+
+func wantFound(t *testing.T, c *ledgertest.Catalog, n int, want string) {
+	t.Helper()
+	if got := fmt.Sprint(c.Find(hash(n))); got != "["+want+"]" {
+		t.Fatalf("hash %d is at %s, want %s", n, got, want)
+	}
+}
+
+func TestStockPublisherAndProviderCache(t *testing.T) {
+	c := ledgertest.New(t, index.IPNI)
+	w, p, partner := startWorker(t, c, "w"), newProvider(t, 1), newProvider(t, 2)
+
+	first := p.draft("a", 1, 2)
+	first.Addresses = nil
+	p.publish(first)
+	tampered := p.draft("b", 3)
+	must(0, tampered.Sign(p.key))
+	tampered.Metadata = []byte("other")
+	bad := p.serve(tampered)
+	extend := func(signer crypto.PrivKey, addr string) cid.Cid {
+		ad := p.draft("")
+		ad.ExtendedProvider = &schema.ExtendedProvider{Providers: []schema.Provider{
+			{ID: p.id.String(), Addresses: ad.Addresses}, {ID: partner.id.String(), Addresses: []string{addr}},
+		}}
+		must(0, ad.SignWithExtendedProviders(p.key, func(string) (crypto.PrivKey, error) { return signer, nil }))
+		return p.serve(ad)
+	}
+	last, forged := extend(partner.key, "/dns4/partner.example/tcp/1"), extend(p.key, "/dns4/forged.example/tcp/1")
+	must(0, p.announce(w))
+
+	w.await(last, ledger.Acknowledged)
+	if a, b := w.await(bad, ledger.Rejected).Reason, w.await(forged, ledger.Rejected).Reason; !strings.Contains(a, "signature") || !strings.Contains(b, "extended provider") {
+		t.Fatalf("reasons: %q, %q", a, b)
+	}
+	wantFound(t, c, 1, "a=m@/dns4/p.example/tcp/1")
+	wantFound(t, c, 3, "")
+
+	cache := must(pcache.New(pcache.WithSourceURL(w.url)))
+	info := must(cache.Get(t.Context(), p.id))
+	results := must(cache.GetResults(t.Context(), p.id, []byte("a"), []byte("m")))
+	if info.LastAdvertisement != last || !info.Publisher.Addrs[0].Equal(p.addr) ||
+		len(results) != 2 || results[1].Provider.Addrs[0].String() != "/dns4/partner.example/tcp/1" {
+		t.Fatalf("the stock cache has %+v and %+v", info, results)
+	}
+
+	moved := p.draft("a")
+	moved.Addresses = []string{"/dns4/moved.example/tcp/1"}
+	p.publish(moved)
+	must(0, p.announce(w))
+	w.await(p.head, ledger.Acknowledged)
+	must(0, cache.Refresh(t.Context()))
+	if info := must(cache.Get(t.Context(), p.id)); info.AddrInfo.Addrs[0].String() != moved.Addresses[0] {
+		t.Fatalf("the stock cache kept %v", info.AddrInfo)
+	}
+}
+
+func TestWorkersSharePublishersAndTakeOver(t *testing.T) {
+	c := ledgertest.New(t, index.Compact)
+	often := func(cfg *worker.Config) { cfg.Timing.Poll = 300 * time.Millisecond }
+	a, b := startWorker(t, c, "a", often), startWorker(t, c, "b", often)
+	var providers []*provider
+	for n := range 24 {
+		p := newProvider(t, byte(n))
+		p.publish(p.draft("first", n))
+		must(0, p.announce(a))
+		providers = append(providers, p)
+	}
+	for _, p := range providers {
+		b.await(p.head, ledger.Acknowledged)
+	}
+	localtest.Eventually(t, func() error {
+		if x, y := a.gauge("chains"), b.gauge("chains"); x+y != len(providers) || min(x, y) < len(providers)/4 {
+			return fmt.Errorf("the workers follow %d and %d chains", x, y)
+		}
+		return nil
+	})
+	a.stop()
+	for n, p := range providers {
+		p.publish(p.draft("unannounced", 100+n))
+	}
+	for n, p := range providers {
+		b.await(p.head, ledger.Acknowledged)
+		wantFound(t, c, 100+n, "unannounced=m@/dns4/p.example/tcp/1")
+	}
+}
+
+// The fetches that hang here never time out, so any wait for them fails the test.
+func TestHangingPublishersDelayNobody(t *testing.T) {
+	c := ledgertest.New(t, index.Compact)
+	w := startWorker(t, c, "w")
+	var hanging []*provider
+	var sound []cid.Cid
+	for n := range 60 {
+		p := newProvider(t, byte(n))
+		before, ad := p.publish(p.draft("sound", n)), p.draft("hangs", 100)
+		p.publish(ad)
+		p.hangs.Store([]string{"head", p.head.String(), ad.Entries.String()}[min(n%5, 2)])
+		if n%5 >= 2 {
+			sound = append(sound, before)
+		}
+		must(0, p.announce(w))
+		hanging = append(hanging, p)
+	}
+	localtest.Eventually(t, func() error {
+		if slices.ContainsFunc(hanging, func(p *provider) bool { return !p.hung.Load() }) {
+			return fmt.Errorf("not every publisher has been asked")
+		}
+		return nil
+	})
+	healthy := newProvider(t, 255)
+	healthy.publish(healthy.draft("a", 1000))
+	must(0, healthy.announce(w))
+	for _, ad := range append(sound, healthy.head) {
+		w.await(ad, ledger.Acknowledged)
+	}
+}
+
+func TestOperatorSeesAndSkipsAWaitingChain(t *testing.T) {
+	c := ledgertest.New(t, index.Compact)
+	w, p := startWorker(t, c, "w", func(cfg *worker.Config) { cfg.Open = false }), newProvider(t, 1)
+	lost := p.draft("lost")
+	lost.Entries = cidlink.Link{Cid: cid.NewCidV1(cid.DagJSON, hash(0))}
+	blocked := p.publish(lost)
+	p.publish(p.draft("a", 1))
+	if err := p.announce(w); err == nil || !strings.Contains(err.Error(), "403") {
+		t.Fatalf("an announce from off the allow list got %v", err)
+	}
+	operator, ids := c.Client(loop.Admin), []peer.ID{p.id}
+	must(operator.Send(time.Now(), &ledger.Order{Verb: ledger.SetStanding, Peer: p.id, Standing: ledger.Allowed})(t.Context()))
+	must(0, p.announce(w))
+	w.await(p.head, ledger.Waiting)
+
+	var list, show strings.Builder
+	must(0, admin.List(t.Context(), operator, &list, nil))
+	must(0, admin.Show(t.Context(), operator, &show, ids))
+	_, public := w.request(http.MethodGet, "/sync/status/"+p.id.String(), "")
+	for _, text := range []string{list.String(), show.String(), public} {
+		if !strings.Contains(text, "waiting") || !strings.Contains(text, blocked.String()) {
+			t.Errorf("this does not say what the chain waits for: %s", text)
+		}
+	}
+	must(0, admin.Skip(t.Context(), operator, io.Discard, ids))
+	w.await(blocked, ledger.Skipped)
+	w.await(p.head, ledger.Acknowledged)
+}
+
+func TestBadRequests(t *testing.T) {
+	w, stranger := startWorker(t, ledgertest.New(t, index.Compact), "w"), newProvider(t, 1).id.String()
+	for _, test := range []struct {
+		method, path, body string
+		code               int
+		answer             string
+	}{
+		{http.MethodGet, "/providers", "", 200, "[]"},
+		{http.MethodGet, "/providers/" + stranger, "", 404, "/sync/status/"},
+		{http.MethodGet, "/providers/x", "", 400, "peer ID"},
+		{http.MethodGet, "/sync/status", "", 204, ""},
+		{http.MethodGet, "/sync/status/" + stranger, "", 204, ""},
+		{http.MethodGet, "/sync/status/ad/x", "", 400, "CID"},
+		{http.MethodGet, "/sync/status/ad/" + schema.NoEntries.String(), "", 200, `"Indexed":false,"State":"unknown"`},
+		{http.MethodPut, "/ingest/announce", "x", 400, ""},
+		{http.MethodPut, "/announce", strings.Repeat("x", publisher.MaxAnnounceSize+1), 400, "limit"},
+		{http.MethodGet, "/announce", "", 405, ""},
+	} {
+		if code, answer := w.request(test.method, test.path, test.body); code != test.code || !strings.Contains(answer, test.answer) {
+			t.Errorf("%s %s: %d %s", test.method, test.path, code, answer)
+		}
+	}
+}
