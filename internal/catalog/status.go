@@ -44,6 +44,9 @@ func (l *leader) nodeStatus(node index.Node, group index.GroupID) api.NodeStatus
 	return status
 }
 
+// Published returns the newest position that this member knows to be published.
+func (c *Catalog) Published() index.Position { return c.state.Published }
+
 // readiness is why a member cannot do its job, or empty.
 type readiness struct{ reason atomic.Pointer[string] }
 

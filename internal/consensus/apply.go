@@ -44,7 +44,7 @@ func (m *Member) load() {
 	})
 	if err != nil {
 		a.applied = position{}
-		m.machine.Load(&reader{err: err}, 0)
+		m.machine.Load(emptyTable{}, 0)
 	}
 	a.delivered, a.flushed = a.applied.index, a.applied.index
 }

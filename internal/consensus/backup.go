@@ -30,7 +30,7 @@ func (m *Member) Backup(w io.Writer) error {
 	_, err := io.WriteString(out, backupMagic)
 	// An error of w's says nothing of the table, so it must not reach the reader.
 	viewErr := m.tables.view(func(r *reader) {
-		for next, more := []byte(nil), true; more && err == nil && r.err == nil; more = next != nil {
+		for next, more := []byte(nil), true; more && err == nil; more = next != nil {
 			var pairs []byte
 			if pairs, next = r.page(next, backupPageSize); len(pairs) > 0 {
 				_, err = out.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(pairs))), pairs...))

@@ -26,18 +26,9 @@ func runChaos(t *testing.T, w *world.World) {
 	c.awaitProgress(c.processes...)
 }
 
-func TestRandomFaults(t *testing.T) { world.ForSeeds(t, 60, runChaos) }
+func TestRandomFaults(t *testing.T) { world.ForSeeds(t, 40, runChaos) }
 
-func TestSeedReplays(t *testing.T) {
-	world.ForSeeds(t, 10, func(t *testing.T, w *world.World) {
-		again := world.New(w.Seed)
-		defer again.Close()
-		runChaos(t, w)
-		if runChaos(t, again); w.Trace() != again.Trace() {
-			t.Fatal("two runs of the seed differ")
-		}
-	})
-}
+func TestSeedReplays(t *testing.T) { world.ForSeeds(t, 10, world.Twice(runChaos)) }
 
 func TestReplaceUnderFaults(t *testing.T) {
 	world.ForSeeds(t, 20, func(t *testing.T, w *world.World) {

@@ -197,10 +197,9 @@ func (t *tables) lend(to loop.Addr, fresh bool, f fetch, size int) (p page, ok b
 		if ok = g.lent[to] != nil; !ok {
 			return nil // This table has itself been replaced.
 		}
-		r := &reader{from: g.lent[to]}
+		r := &reader{g.lent[to]}
 		p.fetch = f
-		p.pairs, p.next = r.page(f.first, size)
-		return r.err
+		return attempt(func() { p.pairs, p.next = r.page(f.first, size) })
 	})
 	return p, ok && err == nil
 }

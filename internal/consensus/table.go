@@ -20,65 +20,78 @@ var (
 	errNewerTable = errors.New("the table is from a newer program")
 )
 
-// A reader is a table.Reader that keeps its first error, and finds nothing after it.
-type reader struct {
-	from pebble.Reader
-	err  error
+// A reader is a table.Reader. A read that fails unwinds the stack up to attempt,
+// so that the machine never acts on a table with a hole in it.
+type reader struct{ from pebble.Reader }
+
+type tableFailure struct{ err error }
+
+func must(err error) {
+	if err != nil {
+		panic(tableFailure{err})
+	}
 }
 
-func (r *reader) fail(err error) {
-	if r.err == nil {
-		r.err = err
-	}
+// attempt calls f, and returns the failure that cut it short, if any.
+func attempt(f func()) (err error) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case tableFailure:
+			err = cause.err
+		default:
+			panic(cause)
+		}
+	}()
+	f()
+	return nil
 }
 
 func (r *reader) Get(key []byte) ([]byte, bool) {
-	if r.err != nil {
-		return nil, false
-	}
 	value, closer, err := r.from.Get(key)
-	if err != nil {
-		if !errors.Is(err, pebble.ErrNotFound) {
-			r.fail(err)
-		}
+	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, false
 	}
+	must(err)
 	value = bytes.Clone(value)
-	r.fail(closer.Close())
+	must(closer.Close())
 	return value, true
 }
 
 func (r *reader) Scan(first, end []byte, visit func(key, value []byte) bool) {
-	if r.err != nil || end != nil && bytes.Compare(first, end) >= 0 {
+	if end != nil && bytes.Compare(first, end) >= 0 {
 		return
 	}
 	it, err := r.from.NewIter(&pebble.IterOptions{LowerBound: first, UpperBound: end})
-	if err != nil {
-		r.fail(err)
-		return
-	}
+	must(err)
+	defer func() { must(it.Close()) }()
 	for ok := it.First(); ok; ok = it.Next() {
 		value, err := it.ValueAndErr()
-		if r.fail(err); err != nil || !visit(it.Key(), value) {
-			break
+		if must(err); !visit(it.Key(), value) {
+			return
 		}
 	}
-	r.fail(it.Close())
 }
+
+// emptyTable stands in for a damaged one.
+type emptyTable struct{}
+
+func (emptyTable) Get([]byte) ([]byte, bool)                   { return nil, false }
+func (emptyTable) Scan(_, _ []byte, _ func(_, _ []byte) bool) {}
 
 // decode reads one of this package's own values, if it is there.
 func (r *reader) decode(key []byte, read func(*codec.Reader)) {
 	if value, found := r.Get(key); found {
 		in := codec.NewReader(value)
 		read(in)
-		r.fail(in.Close())
+		must(in.Close())
 	}
 }
 
 func (r *reader) applied() (p position) {
 	r.decode(appliedKey, func(in *codec.Reader) {
 		if version := in.Uint64(); version != tableVersion {
-			r.fail(fmt.Errorf("%w: format %d", errNewerTable, version))
+			must(fmt.Errorf("%w: format %d", errNewerTable, version))
 		}
 		p = readPosition(in)
 	})
@@ -109,12 +122,12 @@ type tableWriter struct {
 	batch *pebble.Batch
 }
 
-func (w *tableWriter) Set(key, value []byte) { w.fail(w.batch.Set(key, value, nil)) }
-func (w *tableWriter) Delete(key []byte)     { w.fail(w.batch.Delete(key, nil)) }
+func (w *tableWriter) Set(key, value []byte) { must(w.batch.Set(key, value, nil)) }
+func (w *tableWriter) Delete(key []byte)     { must(w.batch.Delete(key, nil)) }
 
 func (w *tableWriter) DeleteRange(first, end []byte) {
 	if bytes.Compare(first, end) < 0 {
-		w.fail(w.batch.DeleteRange(first, end, nil))
+		must(w.batch.DeleteRange(first, end, nil))
 	}
 }
 
@@ -124,14 +137,14 @@ func (w *tableWriter) setPage(pairs []byte) {
 	for in.Len() > 0 {
 		w.Set(in.Bytes(), in.Bytes())
 	}
-	w.fail(in.Close())
+	must(in.Close())
 }
 
 func update(db *pebble.DB, write func(*tableWriter)) error {
 	batch := db.NewIndexedBatch()
-	w := &tableWriter{reader{from: batch}, batch}
-	if write(w); w.err == nil {
-		w.err = batch.Commit(pebble.NoSync)
-	}
-	return errors.Join(w.err, batch.Close())
+	err := attempt(func() {
+		write(&tableWriter{reader{batch}, batch})
+		must(batch.Commit(pebble.NoSync))
+	})
+	return errors.Join(err, batch.Close())
 }

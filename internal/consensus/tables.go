@@ -215,9 +215,7 @@ func (t *tables) use(f func(*generation) error) error {
 func (t *tables) view(read func(*reader)) error {
 	return t.use(func(g *generation) error {
 		snapshot := g.db.NewSnapshot()
-		r := &reader{from: snapshot}
-		read(r)
-		return errors.Join(r.err, snapshot.Close())
+		return errors.Join(attempt(func() { read(&reader{snapshot}) }), snapshot.Close())
 	})
 }
 

@@ -1,8 +1,8 @@
 // Package table is the ordered key-value state that the catalog replicates.
 package table
 
-// A Reader reads one consistent state. Methods return no errors: a member whose
-// disk fails a read discards the work that made it and rebuilds its table.
+// A Reader reads one consistent state. Methods return no errors: when the disk
+// fails a read, the member unwinds and discards the work that made it, and rebuilds its table.
 type Reader interface {
 	// Get returns a copy of the key's value.
 	Get(key []byte) (value []byte, found bool)

@@ -53,8 +53,8 @@ var faults = []fault{
 	{"partition", func(c *Chaos, p *Process) func() { return c.World.Split(c.halves(p)) }},
 	{"storm", (*Chaos).storm},
 	{"slow disk", func(c *Chaos, p *Process) func() {
-		p.JobDelay = c.World.Millis(50, 500, 3000)
-		return func() { p.JobDelay = FastDisk }
+		p.Slowness = c.World.Millis(50, 500, 3000)
+		return func() { p.Slowness = 0 }
 	}},
 	{"full disk", func(_ *Chaos, p *Process) func() {
 		p.Disk.Full = true

@@ -10,9 +10,6 @@ import (
 	"github.com/hushdex/hushdex/internal/loop"
 )
 
-// FastDisk is the most that a job takes on a healthy machine.
-const FastDisk = 3 * time.Millisecond
-
 // A Program is a running state machine. Close is called after a crash too, to
 // free memory: what it writes then is lost.
 type Program interface {
@@ -28,8 +25,8 @@ type Process struct {
 	Addr loop.Addr
 	Role loop.Role
 	Disk *Disk
-	// JobDelay is the most that a job takes.
-	JobDelay time.Duration
+	// A job takes up to Healthy and Slowness together.
+	Healthy, Slowness time.Duration
 	// Err is why the program last failed to start or halted, until it next starts.
 	Err error
 
@@ -40,7 +37,7 @@ type Process struct {
 
 // Add adds a process with an empty disk, not yet started.
 func (w *World) Add(addr loop.Addr, role loop.Role, boot Boot) *Process {
-	p := &Process{Addr: addr, Role: role, Disk: newDisk(w), JobDelay: FastDisk, world: w, boot: boot}
+	p := &Process{Addr: addr, Role: role, Disk: newDisk(w), Healthy: 3 * time.Millisecond, world: w, boot: boot}
 	w.processes[addr] = p
 	return p
 }
@@ -172,7 +169,7 @@ func (l *life) Work(q loop.Queue, work, done func()) {
 
 // serve does the queue's first job. Other events come both before the work and between it and done.
 func (l *life) serve(q loop.Queue) {
-	j, delay := l.queues[q][0], l.world.Upto(l.JobDelay)
+	j, delay := l.queues[q][0], l.world.Upto(l.Healthy+l.Slowness)
 	l.After(delay*3/4, func() {
 		j.work()
 		l.After(delay/4, func() {

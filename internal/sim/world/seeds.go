@@ -4,7 +4,10 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"runtime"
 	"runtime/debug"
+	"sync"
+	"sync/atomic"
 	"testing"
 )
 
@@ -20,21 +23,43 @@ func ForSeeds(t *testing.T, quick uint64, test func(t *testing.T, w *World)) {
 	if *seedCount > 0 || alone {
 		count = max(*seedCount, 1)
 	}
-	for i := range count {
-		seed := max(*firstSeed, 1) + i
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			t.Parallel()
-			w := New(seed)
-			if alone {
-				w.Log = os.Stderr
-			}
-			defer w.Close()
-			defer func() {
-				if failure := recover(); failure != nil {
-					t.Errorf("at %v: %v\n%s", w.now, failure, debug.Stack())
+	debug.SetGCPercent(400) // A world's heap is small and short-lived.
+	var taken atomic.Uint64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		// Not t.Parallel, so that -failfast can stop a long run.
+		workers.Go(func() {
+			for n := taken.Add(1); n <= count; n = taken.Add(1) {
+				w := New(max(*firstSeed, 1) + n - 1)
+				if alone {
+					w.Log = os.Stderr
 				}
-			}()
-			test(t, w)
+				t.Run(fmt.Sprint("seed=", w.seed), func(t *testing.T) { w.run(t, test) })
+			}
 		})
+	}
+	workers.Wait()
+}
+
+// run turns a panic into a failure of its seed.
+func (w *World) run(t *testing.T, test func(*testing.T, *World)) {
+	defer w.Close()
+	defer func() {
+		if failure := recover(); failure != nil {
+			t.Errorf("at %v: %v\n%s", w.now, failure, debug.Stack())
+		}
+	}()
+	test(t, w)
+}
+
+// Twice returns a test that runs test again from the same seed, and fails unless every message is the same.
+func Twice(test func(*testing.T, *World)) func(*testing.T, *World) {
+	return func(t *testing.T, w *World) {
+		again := New(w.seed)
+		defer again.Close()
+		test(t, w)
+		if test(t, again); w.trace.Sum64() != again.trace.Sum64() {
+			t.Fatal("two runs of the seed differ")
+		}
 	}
 }

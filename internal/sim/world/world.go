@@ -17,7 +17,6 @@ import (
 
 // A World holds the processes and all that is due to happen to them.
 type World struct {
-	Seed uint64
 	// Rand is for the test's own choices too.
 	Rand *rand.Rand
 	// Weather may be changed at any time.
@@ -27,13 +26,14 @@ type World struct {
 	// Log, if not nil, receives what the processes log.
 	Log io.Writer
 
+	seed      uint64
 	now       time.Duration
 	events    events
 	count     uint64
 	processes map[loop.Addr]*Process
 	cut       map[link]int
 	arrivals  map[route]time.Duration
-	trace     hash.Hash64
+	trace     hash.Hash64 // of every message so far, with its time and route
 }
 
 // Weather is how the network treats every message.
@@ -60,7 +60,7 @@ type route struct {
 // New returns an empty world with calm weather.
 func New(seed uint64) *World {
 	return &World{
-		Seed: seed, Rand: rand.New(rand.NewPCG(seed, 0)), Weather: Calm, trace: fnv.New64a(),
+		seed: seed, Rand: rand.New(rand.NewPCG(seed, 0)), Weather: Calm, trace: fnv.New64a(),
 		processes: map[loop.Addr]*Process{}, cut: map[link]int{}, arrivals: map[route]time.Duration{},
 	}
 }
@@ -106,9 +106,6 @@ func Pick[T any](w *World, items []T) T { return items[w.Rand.IntN(len(items))] 
 func (w *World) Millis(choices ...int) time.Duration {
 	return time.Duration(Pick(w, choices)) * time.Millisecond
 }
-
-// Trace is a hash of every message so far, with its time and route.
-func (w *World) Trace() uint64 { return w.trace.Sum64() }
 
 // Cut loses all that the processes in from send to those in to, until mend is called.
 func (w *World) Cut(from, to []*Process) (mend func()) {

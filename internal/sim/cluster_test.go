@@ -1,0 +1,244 @@
+package sim
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hushdex/hushdex/internal/catalog"
+	"github.com/hushdex/hushdex/internal/catalog/api"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/ingest/ledger"
+	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/read/replica"
+	"github.com/hushdex/hushdex/internal/read/store"
+	"github.com/hushdex/hushdex/internal/read/store/filestore"
+	"github.com/hushdex/hushdex/internal/sim/world"
+)
+
+// A cluster is the product's processes, with providers that advertise, readers
+// that check each answer, and an operator who may reshape it.
+type cluster struct {
+	*testing.T
+	w       *world.World
+	shape   shape
+	history *history
+
+	providers               []*provider
+	members, nodes, workers []*world.Process
+	operator                *world.Process
+	catalog                 []loop.Addr
+
+	// seen is the newest position that any member has known to be published.
+	seen index.Position
+	// acknowledged counts, for each provider, the advertisements up to the last that a worker was told is acknowledged.
+	acknowledged map[*provider]int
+	// status is what the operator last saw.
+	status api.Status
+	// calm stops the providers and the operator.
+	calm bool
+	// forgetful holds the last process of each role to lose data, and when it was last seen without it.
+	forgetful map[loop.Role]lapse
+	tally     tally
+	buffer    store.Buffer
+}
+
+type lapse struct {
+	*world.Process
+	at time.Duration
+}
+
+// A shape is what a seed makes of the cluster, apart from its faults.
+type shape struct {
+	Format                 index.Format
+	Members, Nodes, Spares int
+	Retention              int64
+	// Rivals makes every worker follow every chain, which the ledger must fence.
+	Rivals bool
+	// Reshaping has the operator add, drain and mend groups.
+	Reshaping bool
+	// Pace is the longest gap between a provider's advertisements.
+	Pace time.Duration
+	// Sluggish is the most that a healthy member's disk takes, which holds publications open for longer.
+	Sluggish time.Duration
+}
+
+func randomShape(w *world.World) shape {
+	s := shape{
+		Format:  world.Pick(w, []index.Format{index.IPNI, index.Compact}),
+		Members: world.Pick(w, []int{3, 3, 3, 5}), Nodes: world.Pick(w, []int{3, 3, 6}),
+		Retention: world.Pick(w, []int64{16 << 10, 64 << 10, 1 << 20}),
+		Rivals:    w.Chance(0.2), Reshaping: w.Chance(0.3),
+		Pace: w.Millis(300, 1000), Sluggish: w.Millis(3, 3, 30, 100),
+	}
+	if s.Reshaping {
+		s.Spares = world.Pick(w, []int{1, 3, 4})
+	}
+	return s
+}
+
+func newCluster(t *testing.T, w *world.World, s shape) *cluster {
+	c := &cluster{T: t, w: w, shape: s, acknowledged: map[*provider]int{}, forgetful: map[loop.Role]lapse{}}
+	w.Drift = 0.04
+	for n := range 3 {
+		c.providers = append(c.providers, newProvider(n))
+		c.repeat(s.Pace, func() { c.providers[n].advertise(w) })
+	}
+	c.history = newHistory(t, ledger.New(), c.providers)
+	c.members = c.add(loop.Catalog, s.Members, c.bootMember)
+	for _, p := range c.members {
+		c.catalog, p.Healthy = append(c.catalog, p.Addr), s.Sluggish
+	}
+	c.nodes = c.add(loop.Node, s.Nodes+s.Spares, c.bootNode)
+	c.workers = c.add(loop.Ingest, 2, c.bootWorker)
+	c.operator = c.add(loop.Admin, 1, c.bootOperator)[0]
+	for _, p := range append(c.servers(), c.operator) {
+		p.Start()
+	}
+	c.keepReading()
+	return c
+}
+
+func (c *cluster) servers() []*world.Process { return slices.Concat(c.members, c.nodes, c.workers) }
+
+// repeat calls f at random times, until the cluster is calm.
+func (c *cluster) repeat(gap time.Duration, f func()) {
+	c.w.After(c.w.Upto(gap), func() {
+		if !c.calm {
+			f()
+			c.repeat(gap, f)
+		}
+	})
+}
+
+func (c *cluster) add(role loop.Role, count int, boot func(n int, self loop.Addr) world.Boot) (added []*world.Process) {
+	for n := range count {
+		addr := loop.Addr(fmt.Sprint(role, n+1))
+		added = append(added, c.w.Add(addr, role, boot(n, addr)))
+	}
+	return added
+}
+
+// A member notes what it knows to be published before that can be lost in a crash.
+type member struct {
+	*catalog.Catalog
+	c *cluster
+}
+
+func (m member) Close() error {
+	m.c.seen = max(m.c.seen, m.Published())
+	return m.Catalog.Close()
+}
+
+func (c *cluster) bootMember(_ int, self loop.Addr) world.Boot {
+	return func(env loop.Env, fs vfs.FS, log *slog.Logger) (world.Program, error) {
+		opened, err := catalog.Open(env, catalog.Config{
+			Self: self, Members: c.catalog, FS: fs, Dir: "catalog", Ledger: c.history, Log: log,
+			Format: c.shape.Format, Nodes: c.shape.Nodes, Retention: c.shape.Retention, ReplaceAfter: 6 * time.Second,
+		})
+		return member{opened, c}, err
+	}
+}
+
+func (c *cluster) bootNode(n int, self loop.Addr) world.Boot {
+	return func(env loop.Env, fs vfs.FS, log *slog.Logger) (world.Program, error) {
+		return replica.Open(env, replica.Config{
+			Node:    index.Node{Name: string(self), Mesh: string(self), Zone: fmt.Sprint("zone", n%3)},
+			Catalog: c.catalog, FS: fs, Dir: "node", OpenStore: filestore.Open, Log: log,
+		})
+	}
+}
+
+type operator struct{ *api.Client }
+
+func (operator) Close() error { return nil }
+
+func (c *cluster) bootOperator(int, loop.Addr) world.Boot {
+	return func(env loop.Env, _ vfs.FS, log *slog.Logger) (world.Program, error) {
+		client := api.NewClient(env, c.catalog)
+		loop.Every(env, time.Second, func() {
+			client.Status(func(status api.Status, err error) {
+				if err != nil {
+					return
+				}
+				if c.status = status; c.shape.Reshaping && !c.calm && status.Map != nil && c.w.Chance(0.25) {
+					group := world.Pick(c.w, status.Map.Groups)
+					order := world.Pick(c.w, []api.Order{{AddGroups: 1}, {DrainGroup: group.ID}, {ReplaceNode: world.Pick(c.w, group.Nodes).Name}})
+					client.Administer(order, func(effect string, err error) { log.Info("ordered", "effect", effect, "error", err) })
+				}
+			})
+		})
+		return operator{client}, nil
+	}
+}
+
+// published returns the true published position: the newest that any member has learnt of.
+func (c *cluster) published() index.Position {
+	for _, p := range c.members {
+		if m, ok := p.Program().(member); ok {
+			c.seen = max(c.seen, m.Published())
+		}
+	}
+	return c.seen
+}
+
+func ready(p *world.Process) error {
+	if program, ok := p.Program().(interface{ Ready() error }); ok {
+		return program.Ready()
+	}
+	if p.Program() == nil {
+		return fmt.Errorf("down: %w", p.Err)
+	}
+	return nil
+}
+
+// mayForget keeps the loss of data to one member and one node at a time. A
+// process has its data back once it is ready, and has had time to scrub its disk.
+func (c *cluster) mayForget(p *world.Process) bool {
+	last := c.forgetful[p.Role]
+	return last.Process == nil || last.Process == p || ready(last.Process) == nil && c.w.Now()-last.at > 10*time.Second
+}
+
+func (c *cluster) chaos() *world.Chaos {
+	return &world.Chaos{
+		World: c.w, Processes: c.servers(), MayForget: c.mayForget,
+		Forgot: func(p *world.Process) { c.forgetful[p.Role] = lapse{p, c.w.Now()} },
+		Favourite: func() *world.Process {
+			return c.members[max(slices.Index(c.catalog, c.status.Leader), 0)]
+		},
+	}
+}
+
+// await gives the cluster a minute, as its promises do.
+func (c *cluster) await(what string, done func() bool) {
+	c.Helper()
+	for range 600 {
+		if done() {
+			return
+		}
+		c.w.Run(100 * time.Millisecond)
+	}
+	for _, p := range c.servers() {
+		if err := ready(p); err != nil {
+			c.Logf("%s: %v", p.Addr, err)
+		}
+	}
+	c.Fatalf("at %v: waited a minute for %s\nshape: %+v\nstalled: %s", c.w.Now(), what, c.shape, c.status.Stalled)
+}
+
+// settle checks that a cluster left alone acknowledges everything, and that every node then answers with it.
+func (c *cluster) settle() {
+	c.Helper()
+	c.calm = true
+	c.await("every advertisement to be acknowledged", func() bool {
+		return !slices.ContainsFunc(c.providers, func(p *provider) bool { return c.acknowledged[p] < len(p.chain) })
+	})
+	c.await("every node to answer for its shards", func() bool {
+		return !c.status.Moving && !slices.ContainsFunc(c.servers(), func(p *world.Process) bool { return ready(p) != nil }) &&
+			!slices.ContainsFunc(c.nodes, func(p *world.Process) bool { return !c.answersAll(p) })
+	})
+}

@@ -1,0 +1,170 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+	"testing"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/catalog/api"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/read/store"
+	"github.com/hushdex/hushdex/internal/read/store/storetest"
+	"github.com/hushdex/hushdex/internal/seal"
+	"github.com/hushdex/hushdex/internal/table"
+)
+
+// A history is the truth at every position. It stands between the catalog and
+// the ledger, and checks there that all members agree on each step, and that each
+// step leaves every provider at a stage of its chain no earlier than before.
+type history struct {
+	api.Ledger
+	t         *testing.T
+	providers []*provider
+
+	model   storetest.Model
+	records map[index.ProviderNumber][]byte
+	changes map[index.Position][]byte
+	opened  map[row]opened
+	newest  index.Position
+	states  []state
+}
+
+// A state is the whole index from one position until the next state's.
+type state struct {
+	position index.Position
+	rows     []row
+	listings map[peer.ID]string
+	stages   map[peer.ID]int
+}
+
+// A row is all that an answer says about one entry, sealed.
+type row struct {
+	key                      index.Key
+	generation               index.Generation
+	value, context, provider string
+}
+
+type opened struct {
+	provider peer.ID
+	line     string
+}
+
+func rowsOf(matches []store.Match, provider func(index.ProviderNumber) []byte) (rows []row) {
+	for _, m := range matches {
+		rows = append(rows, row{m.Key, m.Generation, string(m.Value), string(m.Context), string(provider(m.Provider))})
+	}
+	return rows
+}
+
+var keys = func() (keys []index.Key) {
+	for _, h := range contents {
+		keys = append(keys, seal.ContentHash(h).Second().Key())
+	}
+	return keys
+}()
+
+func newHistory(t *testing.T, ledger api.Ledger, providers []*provider) *history {
+	return &history{
+		Ledger: ledger, t: t, providers: providers, states: []state{{}},
+		records: map[index.ProviderNumber][]byte{}, changes: map[index.Position][]byte{}, opened: map[row]opened{},
+	}
+}
+
+func (h *history) Apply(t table.Writer, sealing api.Sealing, at index.Position, by loop.Role, step api.Step) api.Outcome {
+	outcome := h.Ledger.Apply(t, sealing, at, by, step)
+	change := outcome.Change
+	for i, generation := range outcome.Generations {
+		if run := step.Runs[i]; generation != 0 {
+			run.Generation = generation
+			change.Runs = append(change.Runs, run)
+		}
+	}
+	encoded := change.Append(slices.Clone(outcome.Reply))
+	if at <= h.newest {
+		if !bytes.Equal(encoded, h.changes[at]) {
+			h.t.Fatalf("members disagree on the step at %d", at)
+		}
+		return outcome
+	}
+	h.newest, h.changes[at] = at, encoded
+	if !change.Empty() {
+		h.extend(sealing.Format, at, change)
+	}
+	return outcome
+}
+
+func (h *history) extend(format index.Format, at index.Position, change index.Change) {
+	h.model = h.model.After(store.Update{Changes: []index.Change{change}})
+	for _, p := range change.Providers {
+		h.records[p.Number] = p.Sealed
+	}
+	next := state{position: at, listings: map[peer.ID]string{}, stages: map[peer.ID]int{}}
+	next.rows = rowsOf(h.model.Matches(index.Everything.Range()), func(n index.ProviderNumber) []byte { return h.records[n] })
+	lines := map[peer.ID][]string{}
+	for _, r := range next.rows {
+		o, known := h.opened[r]
+		if !known {
+			var err error
+			if o.provider, o.line, err = r.open(format); err != nil {
+				h.t.Fatalf("at %d: %v", at, err)
+			}
+			h.opened[r] = o
+		}
+		lines[o.provider] = append(lines[o.provider], o.line)
+	}
+	for _, p := range h.providers {
+		from, got := h.states[len(h.states)-1].stages[p.id], listing(lines[p.id])
+		ahead := slices.Index(p.stages[from:], got)
+		if ahead < 0 {
+			h.t.Fatalf("at %d, provider %s is at no stage of its chain from %d on: %s", at, p.id, from, got)
+		}
+		next.listings[p.id], next.stages[p.id] = got, from+ahead
+	}
+	h.states = append(h.states, next)
+}
+
+// open reads a row as a reader would.
+func (r row) open(format index.Format) (peer.ID, string, error) {
+	content := slices.Index(keys, r.key)
+	secret, err := seal.OpenValue(nil, format, seal.ContentHash(contents[content]), []byte(r.value), []byte(r.context))
+	if err != nil {
+		return "", "", err
+	}
+	context, providerSecret, err := secret.Open([]byte(r.context))
+	if err != nil {
+		return "", "", err
+	}
+	p, err := providerSecret.Open([]byte(r.provider))
+	if err != nil || len(p.Addrs) != 1 {
+		return "", "", errors.Join(err, fmt.Errorf("addresses are %v", p.Addrs))
+	}
+	return p.ID, line(content, string(context.ID), string(context.Metadata), p.Addrs[0]), nil
+}
+
+// between returns the states in force at the positions from first to last.
+func (h *history) between(first, last index.Position) []state {
+	after := func(at index.Position) int {
+		return sort.Search(len(h.states), func(i int) bool { return h.states[i].position > at })
+	}
+	return h.states[after(first)-1 : after(last)]
+}
+
+// allows reports whether rows are all that r held at some position from first to last.
+func (h *history) allows(r index.Range, rows []row, first, last index.Position) bool {
+	return slices.ContainsFunc(h.between(first, last), func(s state) bool {
+		from := sort.Search(len(s.rows), func(i int) bool { return s.rows[i].key.Compare(r.First) >= 0 })
+		to := sort.Search(len(s.rows), func(i int) bool { return s.rows[i].key.Compare(r.Last) > 0 })
+		return slices.Equal(s.rows[from:to], rows)
+	})
+}
+
+// includes reports whether the index at a position shows all of an advertisement, or what came after it.
+func (h *history) includes(at index.Position, p *provider, ad advertisement) bool {
+	return slices.Contains(p.stages[ad.stage:], h.between(at, at)[0].listings[p.id])
+}

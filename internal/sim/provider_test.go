@@ -1,0 +1,204 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/multiformats/go-multihash"
+
+	"github.com/hushdex/hushdex/internal/ingest/follow"
+	"github.com/hushdex/hushdex/internal/ingest/ledger"
+	"github.com/hushdex/hushdex/internal/ingest/publisher"
+	"github.com/hushdex/hushdex/internal/sim/world"
+)
+
+// Few hashes and context IDs, so that providers and advertisements keep meeting in them.
+var (
+	contextIDs = []string{"a", "b", "c"}
+	contents   = func() (hashes []multihash.Multihash) {
+		for i := range 24 {
+			hashes = append(hashes, hashOf(fmt.Sprint("content ", i)))
+		}
+		return hashes
+	}()
+)
+
+func hashOf(text string) multihash.Multihash {
+	h, _ := multihash.Sum([]byte(text), multihash.SHA2_256, -1)
+	return h
+}
+
+// A provider makes a random chain, and models what the index should say of it.
+type provider struct {
+	id      peer.ID
+	chain   []advertisement
+	place   map[cid.Cid]int
+	entries map[cid.Cid][][]int // pieces, of indexes into contents
+	links   []cid.Cid
+
+	addr     string
+	contexts map[string]*holding
+	// stages holds a listing for every point at which the chain can be cut: after
+	// an advertisement, or after one piece of its entries.
+	stages []string
+}
+
+type advertisement struct {
+	ledger.Ad
+	stage int // the first that has all of it
+}
+
+type holding struct {
+	metadata string
+	contents map[int]bool
+}
+
+func newProvider(n int) *provider {
+	return &provider{
+		id: peer.ID(hashOf(fmt.Sprint("provider ", n))), place: map[cid.Cid]int{}, entries: map[cid.Cid][][]int{},
+		contexts: map[string]*holding{}, stages: []string{""},
+	}
+}
+
+// line is what a reader learns from one entry. A listing is all of a provider's lines, sorted.
+func line(content int, contextID, metadata, addr string) string {
+	return fmt.Sprintf("%d in %s with %s at %s; ", content, contextID, metadata, addr)
+}
+
+func listing(lines []string) string {
+	slices.Sort(lines)
+	return strings.Join(lines, "")
+}
+
+func (p *provider) endStage() {
+	var lines []string
+	for id, h := range p.contexts {
+		for content := range h.contents {
+			lines = append(lines, line(content, id, h.metadata, p.addr))
+		}
+	}
+	p.stages = append(p.stages, listing(lines))
+}
+
+func (p *provider) head() cid.Cid {
+	if len(p.chain) == 0 {
+		return cid.Undef
+	}
+	return p.chain[len(p.chain)-1].CID
+}
+
+// advertise adds, extends, updates or removes a context.
+func (p *provider) advertise(w *world.World) {
+	n, id := len(p.chain), world.Pick(w, contextIDs)
+	if n == 0 || w.Chance(0.05) {
+		p.addr = fmt.Sprint("/ip4/192.0.2.1/tcp/", n)
+	}
+	ad := ledger.Ad{
+		CID:      cid.NewCidV1(cid.DagCBOR, hashOf(fmt.Sprint(p.id, n))),
+		Provider: p.id, Signer: p.id, Addrs: []string{p.addr}, ContextID: []byte(id), Remove: w.Chance(0.35),
+	}
+	if ad.Remove {
+		delete(p.contexts, id)
+		p.endStage()
+	} else {
+		p.add(w, &ad)
+	}
+	p.place[ad.CID], p.chain = n, append(p.chain, advertisement{ad, len(p.stages) - 1})
+}
+
+func (p *provider) add(w *world.World, ad *ledger.Ad) {
+	h := p.contexts[string(ad.ContextID)]
+	fresh := h == nil
+	if fresh {
+		h = &holding{contents: map[int]bool{}}
+		p.contexts[string(ad.ContextID)] = h
+	}
+	if fresh || w.Chance(0.3) {
+		h.metadata = fmt.Sprint("metadata ", len(p.chain))
+	}
+	if ad.Metadata = []byte(h.metadata); !fresh && w.Chance(0.15) {
+		p.endStage()
+		return
+	}
+	ad.Entries = p.link(w)
+	for _, piece := range p.entries[ad.Entries] {
+		for _, content := range piece {
+			h.contents[content] = true
+		}
+		p.endStage()
+	}
+}
+
+// link returns new entries, or some that were advertised lately.
+func (p *provider) link(w *world.World) cid.Cid {
+	if len(p.links) > 0 && w.Chance(0.3) {
+		return world.Pick(w, p.links[max(len(p.links)-3, 0):])
+	}
+	pieces := make([][]int, 1+w.Rand.IntN(3))
+	for i := range pieces {
+		pieces[i] = []int{w.Rand.IntN(len(contents)), w.Rand.IntN(len(contents))}
+	}
+	link := cid.NewCidV1(cid.DagCBOR, hashOf(fmt.Sprint(pieces)))
+	p.links, p.entries[link] = append(p.links, link), pieces
+	return link
+}
+
+// A source is a provider as one worker reaches it, through the world's weather.
+type source struct {
+	*provider
+	w     *world.World
+	tasks *tasks
+}
+
+func (s source) travel() error {
+	s.tasks.sleep(s.w.Upto(10*time.Millisecond + s.w.Weather.Delay))
+	if s.w.Chance(s.w.Weather.Loss) {
+		return publisher.ErrUnreachable
+	}
+	return nil
+}
+
+func (source) Offer([]string)                       {}
+func (source) Addrs() []string                      { return nil }
+func (source) OtherHeads(context.Context) []cid.Cid { return nil }
+
+func (s source) Head(context.Context) (cid.Cid, error) {
+	head := s.head()
+	if err := s.travel(); err != nil {
+		return cid.Undef, err
+	}
+	return head, nil
+}
+
+func (s source) Advertisement(_ context.Context, id cid.Cid) (follow.Link, error) {
+	n := s.place[id]
+	link := follow.Link{Size: 300, Verify: func() ledger.Ad { return s.chain[n].Ad }}
+	if n > 0 {
+		link.Previous = s.chain[n-1].CID
+	}
+	return link, s.travel()
+}
+
+func (s source) Entries(root cid.Cid) follow.ReadEntries {
+	return func(_ context.Context, at publisher.Cursor) (piece publisher.Piece, err error) {
+		n := len(at)
+		if s.w.Chance(0.02) {
+			s.tasks.sleep(300 * time.Millisecond) // long enough for the step to end in the middle of the entries
+		}
+		if err := s.travel(); err != nil {
+			return piece, err
+		}
+		for _, content := range s.entries[root][n] {
+			piece.Hashes = append(piece.Hashes, contents[content])
+		}
+		if n+1 < len(s.entries[root]) {
+			piece.Next = make(publisher.Cursor, n+1)
+		}
+		return piece, nil
+	}
+}

@@ -1,0 +1,82 @@
+package sim
+
+import (
+	"errors"
+	"math"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/read/replica"
+	"github.com/hushdex/hushdex/internal/sim/world"
+)
+
+// A tally counts how lookups ended.
+type tally struct{ atOnce, settled, refused int }
+
+// A lookup asks one node for a range of keys.
+type lookup struct {
+	node  *world.Process
+	keys  index.Range
+	since index.Position // published when it arrived
+}
+
+// keepReading sends lookups to all nodes. One that is frozen gets them too, as if only its loop were held up.
+func (c *cluster) keepReading() {
+	c.w.After(c.w.Upto(10*time.Millisecond), func() {
+		p, ranges := world.Pick(c.w, c.nodes), make([]index.Range, 4)
+		for i := range ranges {
+			ranges[i] = index.Bucket(world.Pick(c.w, keys), world.Pick(c.w, []int{index.KeyBits, index.KeyBits, 4}))
+		}
+		if node, ok := p.Program().(*replica.Replica); ok {
+			for _, r := range ranges {
+				c.look(node, lookup{p, r, c.published()})
+			}
+		}
+		c.keepReading()
+	})
+}
+
+func (c *cluster) look(node *replica.Replica, l lookup) {
+	reading, err := node.Begin()
+	if err == nil {
+		err = c.answer(reading, l)
+	}
+	switch {
+	case err == nil:
+		c.tally.atOnce++
+	case (errors.Is(err, replica.ErrInDoubt) || errors.Is(err, replica.ErrUnavailable)) && c.w.Chance(0.05):
+		node.Settle(func(reading *replica.Reading, err error) {
+			if err == nil && c.answer(reading, l) == nil {
+				c.tally.settled++
+			}
+		})
+	default:
+		c.tally.refused++
+	}
+}
+
+// answer reads, checks the result against the reading rule, and releases the reading.
+func (c *cluster) answer(reading *replica.Reading, l lookup) error {
+	defer reading.Release()
+	if _, err := reading.Find(l.keys, math.MaxInt32, &c.buffer); err != nil {
+		return err
+	}
+	if rows := rowsOf(c.buffer.Matches, reading.Provider); !c.history.allows(l.keys, rows, l.since, c.published()) {
+		c.Fatalf("WRONG ANSWER at %v: %s gave %d entries, which is not the truth at any position from %d to %d\nshape: %+v",
+			c.w.Now(), l.node.Addr, len(rows), l.since, c.published(), c.shape)
+	}
+	return nil
+}
+
+// answersAll reports whether a node answers at once for every key that its group owns.
+func (c *cluster) answersAll(p *world.Process) bool {
+	node, m := p.Program().(*replica.Replica), c.status.Map
+	for _, key := range keys {
+		if r := index.Exact(key); m.Overlapping(r.Span())[0].Owner == m.GroupOf(string(p.Addr)) {
+			if reading, err := node.Begin(); err != nil || c.answer(reading, lookup{p, r, c.published()}) != nil {
+				return false
+			}
+		}
+	}
+	return true
+}

@@ -1,0 +1,110 @@
+package sim
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hushdex/hushdex/internal/catalog/api"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/ingest/follow"
+	"github.com/hushdex/hushdex/internal/ingest/ledger"
+	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/seal"
+	"github.com/hushdex/hushdex/internal/sim/world"
+)
+
+// A worker runs the product's followers as coroutines. It is their ledger.Catalog.
+type worker struct {
+	*tasks
+	c      *cluster
+	client *api.Client
+	fs     vfs.FS
+	log    *slog.Logger
+}
+
+func (c *cluster) bootWorker(n int, _ loop.Addr) world.Boot {
+	return func(env loop.Env, fs vfs.FS, log *slog.Logger) (world.Program, error) {
+		w := &worker{&tasks{env: env, live: map[*task]bool{}}, c, api.NewClient(env, c.catalog), fs, log}
+		for i, p := range c.providers {
+			if c.shape.Rivals || i%2 == n {
+				w.Start(func() { w.follow(p) })
+				w.Start(func() { w.watch(p) })
+			}
+		}
+		return w, nil
+	}
+}
+
+func (w *worker) Receive(m loop.Message) { w.client.Receive(m) }
+
+func (w *worker) Close() error {
+	w.close()
+	return nil
+}
+
+func (w *worker) Commit(step api.Step) func(context.Context) (api.Receipt, error) {
+	return promise(w.tasks, func(done func(api.Receipt, error)) { w.client.Commit(step, done) })
+}
+
+func (w *worker) Query(ctx context.Context, query []byte) (api.Answer, error) {
+	return promise(w.tasks, func(done func(api.Answer, error)) { w.client.Query(query, done) })(ctx)
+}
+
+// enlist announces p, and returns the roster.
+func (w *worker) enlist(ctx context.Context, p *provider) api.Roster {
+	for ; ; w.sleep(200 * time.Millisecond) {
+		roster, err := promise(w.tasks, func(done func(api.Roster, error)) { w.client.Join(api.Worker{}, done) })(ctx)
+		if err == nil {
+			_, err = ledger.Client{Catalog: w}.Send(w.Now(), &ledger.Announce{Publisher: p.id, Ad: p.head(), Open: true})(ctx)
+		}
+		if err == nil {
+			return roster
+		}
+	}
+}
+
+func (w *worker) follow(p *provider) {
+	ctx := context.Background()
+	roster := w.enlist(ctx, p)
+	follower := follow.New(follow.Config{
+		Publisher: p.id, Session: w.env.Rand().Uint64() | 1, Open: true, Timing: follow.DefaultTiming,
+		Sealer: seal.New(roster.Sealing.Format, roster.Sealing.Secret), Ledger: ledger.Client{Catalog: w},
+		Source: source{p, w.c.w, w.tasks}, Runtime: w.tasks, FS: w.fs, Dir: "/",
+		Published: func() index.Position { return roster.Published },
+	})
+	for {
+		head := p.head()
+		again, err := follower.Round(ctx)
+		if err != nil {
+			w.log.Info("a round fell short", "provider", p.id, "error", err)
+		}
+		// A new head stands for an announce.
+		for due := w.env.Now() + again; w.env.Now() < due && p.head() == head; {
+			w.sleep(20 * time.Millisecond)
+		}
+	}
+}
+
+// watch asks after p's advertisements, and checks that one called acknowledged is in the published index.
+func (w *worker) watch(p *provider) {
+	for c := w.c; ; w.sleep(c.w.Upto(500 * time.Millisecond)) {
+		if len(p.chain) == 0 {
+			continue
+		}
+		known := c.acknowledged[p]
+		n := world.Pick(c.w, []int{max(known-1, 0), min(known, len(p.chain)-1), len(p.chain) - 1})
+		status, err := ledger.Client{Catalog: w}.Ad(context.Background(), p.chain[n].CID)
+		switch acknowledged := status.State == ledger.Acknowledged; {
+		case err != nil:
+		case !acknowledged && n < known:
+			c.Fatalf("at %v: advertisement %d of %s was acknowledged, and now is %s", c.w.Now(), n, p.id, status.State)
+		case acknowledged && !c.history.includes(c.published(), p, p.chain[n]):
+			c.Fatalf("at %v: advertisement %d of %s is acknowledged, but not published", c.w.Now(), n, p.id)
+		case acknowledged:
+			c.acknowledged[p] = max(c.acknowledged[p], n+1)
+		}
+	}
+}
