@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -17,14 +18,22 @@ import (
 // Patience is how long a test waits for something that should happen. It allows for a small, busy machine.
 const Patience = 90 * time.Second
 
+const command = "github.com/hushdex/hushdex/cmd/hushdex"
+
 var (
 	binaries string // set by Main
 	build    = sync.OnceValue(func() error {
-		output, err := exec.Command("go", "build", "-o", binaries, "github.com/hushdex/hushdex/cmd/hushdex").CombinedOutput()
-		if err != nil {
+		if output, err := exec.Command("go", "build", "-o", binaries, command).CombinedOutput(); err != nil {
 			return fmt.Errorf("build hushdex: %w\n%s", err, output)
 		}
-		return nil
+		// `go test` reuses a result unless a file that the test itself opened has changed.
+		folders, err := exec.Command("go", "list", "-deps", "-f", "{{if and .Module .Module.Main}}{{.Dir}}{{end}}", command).Output()
+		for folder := range strings.Lines(string(folders)) {
+			if _, err := os.ReadDir(strings.TrimSpace(folder)); err != nil {
+				return err
+			}
+		}
+		return err
 	})
 )
 

@@ -1,0 +1,52 @@
+package test
+
+import (
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const module = "github.com/hushdex/hushdex/"
+
+// imports returns those of the forbidden packages, and of the packages below them, that pattern depends on.
+func imports(t *testing.T, pattern string, forbidden ...string) (found []string) {
+	t.Helper()
+	listed := strings.Fields(string(must(exec.Command("go", "list", "-deps", module+pattern).Output())))
+	if len(listed) == 0 {
+		t.Fatalf("no package matches %s", pattern)
+	}
+	for _, path := range listed {
+		if slices.ContainsFunc(forbidden, func(f string) bool { return strings.HasPrefix(path+"/", f+"/") }) {
+			found = append(found, path)
+		}
+	}
+	return found
+}
+
+func TestTheReadSideCannotImportPlaintextCode(t *testing.T) {
+	t.Parallel()
+	plaintext := []string{
+		module + "internal/seal", module + "internal/ingest", module + "internal/catalog", module + "internal/gateway",
+		module + "client", "github.com/ipni/go-libipni", "github.com/libp2p/go-libp2p",
+	}
+	for _, pattern := range []string{"internal/read/...", "internal/process"} {
+		if found := imports(t, pattern, plaintext...); found != nil {
+			t.Errorf("%s imports %q", pattern, found)
+		}
+	}
+	if imports(t, "internal/ingest/...", module+"internal/seal") == nil {
+		t.Error("the check does not see that the ingest side seals")
+	}
+}
+
+func TestTheClientImportsNoServerCode(t *testing.T) {
+	t.Parallel()
+	server := []string{
+		module + "internal/read", module + "internal/ingest", module + "internal/catalog", module + "internal/mesh",
+		"github.com/cockroachdb/pebble", "go.etcd.io/raft", "github.com/prometheus",
+	}
+	if found := imports(t, "client", server...); found != nil {
+		t.Errorf("the client imports %q", found)
+	}
+}

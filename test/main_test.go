@@ -1,0 +1,152 @@
+// Package test runs Hushdex as its users do: as real processes, seen from outside.
+package test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os/exec"
+	"slices"
+	"testing"
+
+	"github.com/multiformats/go-multihash"
+
+	"github.com/hushdex/hushdex/client"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/local"
+	"github.com/hushdex/hushdex/internal/local/localtest"
+	"github.com/hushdex/hushdex/internal/loop"
+)
+
+func TestMain(m *testing.M) { localtest.Main(m) }
+
+// must is for steps that only set a test up.
+func must[T any](v T, err error) T {
+	check(err)
+	return v
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+var formats = []index.Format{index.IPNI, index.Compact}
+
+// inEachFormat runs f against a new cluster of each format.
+func inEachFormat(t *testing.T, f func(*testing.T, *local.Cluster)) {
+	for _, format := range formats {
+		t.Run(string(format), func(t *testing.T) {
+			t.Parallel()
+			f(t, localtest.Start(t, local.Options{Format: format}))
+		})
+	}
+}
+
+// An outcome is how a command ended.
+type outcome struct {
+	code           int
+	stdout, stderr string
+}
+
+func run(t *testing.T, argv ...string) outcome {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), localtest.Patience)
+	defer cancel()
+	var stdout, stderr bytes.Buffer
+	cmd := exec.CommandContext(ctx, argv[0], argv[1:]...)
+	cmd.Dir, cmd.Stdout, cmd.Stderr = t.TempDir(), &stdout, &stderr
+	if err := cmd.Run(); ctx.Err() != nil || cmd.ProcessState == nil {
+		t.Fatalf("%q: %v\n%s%s", argv, err, &stdout, &stderr)
+	}
+	return outcome{cmd.ProcessState.ExitCode(), stdout.String(), stderr.String()}
+}
+
+func hushdex(t *testing.T, args ...string) outcome {
+	t.Helper()
+	return run(t, append([]string{localtest.Binary(t)}, args...)...)
+}
+
+type response struct {
+	*http.Response
+	body []byte
+}
+
+// get takes headers as pairs of name and value.
+func get(url string, headers ...string) (response, error) {
+	request := must(http.NewRequest(http.MethodGet, url, nil))
+	for pair := range slices.Chunk(headers, 2) {
+		request.Header.Set(pair[0], pair[1])
+	}
+	r, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return response{}, err
+	}
+	defer r.Body.Close()
+	body, err := io.ReadAll(r.Body)
+	return response{r, body}, err
+}
+
+func getJSON[T any](url string) (v T, err error) {
+	r, err := get(url)
+	if err != nil {
+		return v, err
+	}
+	if r.StatusCode != http.StatusOK {
+		return v, fmt.Errorf("GET %s: %s: %s", url, r.Status, r.body)
+	}
+	return v, json.Unmarshal(r.body, &v)
+}
+
+// A reader checks a cluster's answers through the public client.
+type reader struct {
+	t       *testing.T
+	clients []*client.Client
+}
+
+// newReader returns a reader that takes turns among the URLs.
+func newReader(t *testing.T, urls []string) *reader {
+	r := &reader{t: t}
+	for _, url := range urls {
+		c := must(client.New([]string{url}, client.Options{}))
+		t.Cleanup(func() { c.Close() })
+		r.clients = append(r.clients, c)
+	}
+	return r
+}
+
+func readerOf(t *testing.T, c *local.Cluster) *reader { return newReader(t, c.URLs(loop.Node)) }
+
+// describe puts a record in a form that can be compared and read.
+func describe(provider fmt.Stringer, contextID, metadata []byte, addrs []string) string {
+	return fmt.Sprintf("%s context=%q metadata=%q %s", provider, contextID, metadata, addrs)
+}
+
+// expect fails the test unless the first answer for each hash is exactly the
+// records described. It waits out refusals, which a busy machine may cause.
+func (r *reader) expect(hashes []multihash.Multihash, want ...string) {
+	r.t.Helper()
+	slices.Sort(want)
+	for i, hash := range hashes {
+		var records []client.Record
+		localtest.Eventually(r.t, func() (err error) {
+			records, err = r.clients[i%len(r.clients)].Find(r.t.Context(), hash)
+			if err != nil && !errors.Is(err, client.ErrUnavailable) && !errors.Is(err, client.ErrOverloaded) {
+				r.t.Fatalf("hash %d: %v", i, err)
+			}
+			return err
+		})
+		var got []string
+		for _, record := range records {
+			got = append(got, describe(record.Provider, record.ContextID, record.Metadata, record.Addrs))
+		}
+		if slices.Sort(got); !slices.Equal(got, want) {
+			r.t.Fatalf("hash %d of %d has records\n%q, want\n%q", i, len(hashes), got, want)
+		}
+	}
+}
