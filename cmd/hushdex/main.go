@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -14,10 +15,23 @@ import (
 
 // Each command adds itself to root, from its own file.
 var root = &cobra.Command{
-	Use:           "hushdex",
-	Short:         "An index that finds who holds content without learning what was asked for",
+	Use:   "hushdex",
+	Short: "An index that finds who holds content without learning what was asked for",
+	Long: `Hushdex is an index that finds who holds content without learning what was asked for.
+
+To try it, run "hushdex up --dir demo --demo".`,
+	Version:       version(),
 	SilenceUsage:  true,
 	SilenceErrors: true,
+}
+
+// version returns the tag or commit that the Go toolchain stamped on the program.
+func version() string {
+	info, ok := debug.ReadBuildInfo()
+	if !ok {
+		return "unknown"
+	}
+	return info.Main.Version + " " + info.GoVersion
 }
 
 // exitCode ends the program with that status. The command has already said why.
@@ -27,8 +41,11 @@ func (c exitCode) Error() string { return fmt.Sprintf("exit status %d", int(c)) 
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // a second signal ends the program at once
+	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
+		return fmt.Errorf("%w: see '%s --help'", err, cmd.CommandPath())
+	})
 	err := root.ExecuteContext(ctx)
-	stop()
 	if code, ok := errors.AsType[exitCode](err); ok {
 		os.Exit(int(code))
 	}
