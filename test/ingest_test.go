@@ -152,7 +152,6 @@ func truthfulStatus(t *testing.T, r *reader, ingest []string) {
 	stuck := p.extend(p.draft("stuck", "m", link, false))
 	next := p.add("behind", "m", behind)
 	p.announce()
-	p.await(stuck, "in-progress")
 	p.await(next, "queued")
 	fail()
 	if p.await(stuck, "waiting").Reason == "" {

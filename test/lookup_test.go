@@ -171,9 +171,14 @@ func TestFoundAbsentAndUnavailableStayApart(t *testing.T) {
 			}
 		}
 
+		t.Log("and nothing is acknowledged until the others are back")
+		p.add("c", "m2", p.hashes(40))
+		p.announce()
+		p.await(p.head, "in-progress")
 		for _, node := range nodes {
 			check(node.Start())
 		}
-		readerOf(t, c).expect(hashes, p.record("c", "m"))
+		p.await(p.head, "acknowledged")
+		readerOf(t, c).expect(hashes, p.record("c", "m2"))
 	})
 }
