@@ -45,6 +45,7 @@ var All = []Benchmark{
 	{Name: "crowded", Unit: "ms", About: "p99 of other lookups while a hash in 26,000 contexts is asked for, at half the held rate", run: crowded},
 	{Name: "start-up", Unit: "seconds", About: "until a loaded cluster serves again after every process is killed", run: startUp},
 	{Name: "catch-up", Unit: "seconds", About: "until a node that lost its disk serves again, at half the held rate", run: catchUp},
+	{Name: "scale", Unit: "p99 seconds", About: "announce to acknowledgement with many --nodes, the leader's load, and the loss of a zone", nodes: 100, run: scale},
 }
 
 // Options change a benchmark. Each zero value stands for the benchmark's own choice.

@@ -1,0 +1,125 @@
+package bench
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+
+	"github.com/hushdex/hushdex/internal/lab/load"
+	"github.com/hushdex/hushdex/internal/lab/workload"
+	"github.com/hushdex/hushdex/internal/local"
+	"github.com/hushdex/hushdex/internal/loop"
+)
+
+// The data and the lookups are the same at every size of cluster, so that only the cost of its size varies.
+const (
+	scaleHashes = 1_000_000
+	scaleRate   = 5000
+)
+
+// scale measures what it costs to keep many nodes in step, and then kills a zone.
+func scale(ctx context.Context, r *rig) (seconds float64, err error) {
+	r.Hashes, r.report["hashes"] = scaleHashes, scaleHashes
+	if err := r.start(ctx, workload.Config{}); err != nil {
+		return 0, err
+	}
+	if err := r.load(ctx, r.world.Base); err != nil {
+		return 0, err
+	}
+	// The first run opens the connections, and does not count.
+	if _, err := r.run(ctx, load.Plan{Rate: scaleRate, Duration: 5 * time.Second}, workload.MixOptions{}, nil); err != nil {
+		return 0, err
+	}
+	plan, processes := load.Plan{Rate: scaleRate, Duration: r.Duration}, r.index.cluster.Processes
+	before, err := scrapeAll(ctx, processes)
+	if err != nil {
+		return 0, err
+	}
+	acks := r.chains.Stats()
+	t, err := r.run(ctx, plan, workload.MixOptions{}, nil)
+	if err != nil {
+		return 0, err
+	}
+	seconds = r.chains.Stats().Since(acks).Delay(0.99).Seconds()
+	r.note("acknowledge_p50_seconds", r.chains.Stats().Since(acks).Delay(0.5).Seconds())
+	after, err := scrapeAll(ctx, processes)
+	if err != nil {
+		return 0, err
+	}
+	var asked, read float64
+	for i, p := range processes {
+		grew := func(name string) float64 { return after[i].values[name] - before[i].values[name] }
+		asked, read = asked+grew("hushdex_lookups_asked_total"), read+grew("hushdex_lookups_read_total")
+		if after[i].values["hushdex_catalog_leading"] == 1 {
+			r.note("leader_cores", t.used.usage[p.PID()].CPU.Seconds()/t.used.elapsed.Seconds())
+			r.note("leader_messages_per_second", grew("hushdex_mesh_messages_total")/after[i].at.Sub(before[i].at).Seconds())
+		}
+	}
+	r.note("asked_share", asked/read)
+	if err := r.describe(t); err != nil {
+		return 0, err
+	}
+	return seconds, r.loseZone(ctx, plan)
+}
+
+// loseZone kills a third of the nodes and one catalog member, two seconds into a run.
+func (r *rig) loseZone(ctx context.Context, plan load.Plan) error {
+	cluster, acks := r.index.cluster, r.chains.Stats()
+	zone := cluster.Role(loop.Node)[0].Zone
+	t, err := r.run(ctx, load.Plan{Rate: plan.Rate, Duration: 10 * plan.Duration}, nearRecent, func(ctx context.Context) error {
+		if err := sleep(ctx, 2*time.Second); err != nil {
+			return err
+		}
+		cluster.Role(loop.Catalog)[0].Kill()
+		for _, node := range cluster.Role(loop.Node) {
+			if node.Zone == zone {
+				node.Kill()
+			}
+		}
+		return sleep(ctx, plan.Duration)
+	})
+	if err != nil {
+		return err
+	}
+	r.report["zone_lost"] = map[string]any{
+		"lookups": t.Result, "longest_acknowledgement_seconds": round(r.chains.Stats().Since(acks).Delay(1).Seconds()),
+	}
+	return nil
+}
+
+// A scrape is one process's counters and gauges, each summed over its labels.
+type scrape struct {
+	at     time.Time
+	values map[string]float64
+}
+
+func scrapeAll(ctx context.Context, processes []*local.Process) ([]scrape, error) {
+	scrapes := make([]scrape, len(processes))
+	for i, p := range processes {
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, p.URL+"/metrics", nil)
+		if err != nil {
+			return nil, err
+		}
+		request.Close = true
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return nil, err
+		}
+		parser := expfmt.NewTextParser(model.UTF8Validation)
+		families, err := parser.TextToMetricFamilies(response.Body)
+		response.Body.Close()
+		if err != nil {
+			return nil, err
+		}
+		scrapes[i] = scrape{time.Now(), map[string]float64{}}
+		for name, family := range families {
+			for _, m := range family.GetMetric() {
+				scrapes[i].values[name] += m.GetCounter().GetValue() + m.GetGauge().GetValue()
+			}
+		}
+	}
+	return scrapes, nil
+}
