@@ -32,6 +32,7 @@ func init() {
 	set.IntVar(&cfg.Nodes, "nodes", layout.GroupSize, "how many nodes a new cluster waits for before it forms groups of three")
 	retention := set.Uint16("log-retention", catalog.DefaultRetention>>20, "`MiB` of log to keep for a node that is behind; past that it copies from its group")
 	set.DurationVar(&cfg.ReplaceAfter, "replace-after", catalog.DefaultReplaceAfter, "how long a node may be silent before a spare takes its place")
+	gone := set.StringSlice("gone", nil, "`address` of a member that is lost for good, so that this one, whose disk was not rolled back, starts without it")
 
 	catalogCommand.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if cfg.Format, err = index.ParseFormat(*format); err != nil {
@@ -42,6 +43,9 @@ func init() {
 		}
 		if cfg.Retention = int64(*retention) << 20; cfg.Retention == 0 || cfg.ReplaceAfter <= 0 {
 			return errors.New("--log-retention and --replace-after must be above 0")
+		}
+		for _, addr := range *gone {
+			cfg.Gone = append(cfg.Gone, loop.Addr(addr))
 		}
 		return runCatalog(cmd.Context(), common, cfg)
 	}
@@ -62,6 +66,11 @@ func runCatalog(ctx context.Context, common *process.Flags, cfg catalog.Config) 
 	for _, protocol := range []byte{loop.ConsensusProtocol, loop.FollowProtocol, loop.CatalogProtocol} {
 		p.Handle(protocol, member.Receive)
 	}
-	err = p.Serve(ctx, process.Service{Ready: member.Ready})
+	err = p.Serve(ctx, process.Service{Ready: member.Ready, Drain: func(ctx context.Context) {
+		ctx, handedOver := context.WithCancel(ctx)
+		defer handedOver()
+		p.Loop.Post(func() { member.HandOver(handedOver) })
+		<-ctx.Done()
+	}})
 	return errors.Join(err, member.Close())
 }

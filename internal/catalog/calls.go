@@ -72,8 +72,10 @@ func (c *Catalog) receiveCall(m loop.Message) {
 		c.lead.onJoin(from, worker)
 	case request.Kind == api.Inspect:
 		c.replyJSON(from, c.lead.status())
-	case request.Kind == api.Administer && m.Role != loop.Admin:
+	case (request.Kind == api.Administer || request.Kind == api.Backup) && m.Role != loop.Admin:
 		c.refuse(from, "this needs the admin credential")
+	case request.Kind == api.Backup:
+		c.lead.onBackup(from, request.Body)
 	case request.Kind == api.Administer && json.Unmarshal(request.Body, &order) == nil:
 		c.lead.onOrder(from, order)
 	default:

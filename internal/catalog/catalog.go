@@ -35,9 +35,11 @@ type Config struct {
 	Self loop.Addr
 	// Members includes Self.
 	Members []loop.Addr
-	FS      vfs.FS
-	Dir     string
-	Ledger  api.Ledger
+	// Gone lists the members that the operator says are lost for good.
+	Gone   []loop.Addr
+	FS     vfs.FS
+	Dir    string
+	Ledger api.Ledger
 
 	// Format and Nodes count only when the cluster is made. Its first groups form once Nodes nodes have shown up.
 	Format index.Format
@@ -89,7 +91,7 @@ func Open(env loop.Env, cfg Config) (*Catalog, error) {
 	c := &Catalog{env: env, cfg: cfg, metrics: newMetrics(cfg.Metrics)}
 	c.readiness.set("starting")
 	member, err := consensus.Open(env, consensus.Config{
-		Self: cfg.Self, Peers: cfg.Members, FS: cfg.FS, Dir: cfg.Dir, Log: cfg.Log,
+		Self: cfg.Self, Peers: cfg.Members, Gone: cfg.Gone, FS: cfg.FS, Dir: cfg.Dir, Log: cfg.Log,
 		SegmentSize: min(cfg.Retention/8, 32<<20),
 	}, machine{c})
 	if err != nil {

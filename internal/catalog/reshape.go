@@ -155,6 +155,10 @@ func (l *leader) planReplacement(g index.Group, name string, spares []index.Node
 }
 
 func (l *leader) onOrder(from caller, order api.Order) {
+	if order.RemoveMember != "" || order.AddMember != "" {
+		l.changeMembers(from, order)
+		return
+	}
 	next, why, err := l.plan(order)
 	if err == nil && !l.remap(next, why) {
 		err = errRemapping

@@ -12,32 +12,27 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/table"
 )
 
 // A backup is backupMagic, pages of the table that each follow their length in
 // four bytes, an empty page, and the SHA-256 of all that.
-const (
-	backupMagic    = "hushdex catalog backup 1\n"
-	backupPageSize = 1 << 20
-)
+const backupMagic = "hushdex catalog backup 1\n"
 
 var errBadBackup = errors.New("the backup is cut short or damaged")
 
-// Backup writes one consistent state of the table. Any goroutine may call it, and it blocks.
-func (m *Member) Backup(w io.Writer) error {
+// WriteBackup writes the pages that a member lends, which read must fetch.
+func WriteBackup(w io.Writer, read func(first []byte) (pairs, next []byte, err error)) error {
 	sum := sha256.New()
 	out := io.MultiWriter(w, sum)
 	_, err := io.WriteString(out, backupMagic)
-	// An error of w's says nothing of the table, so it must not reach the reader.
-	viewErr := m.tables.view(func(r *reader) {
-		for next, more := []byte(nil), true; more && err == nil; more = next != nil {
-			var pairs []byte
-			if pairs, next = r.page(next, backupPageSize); len(pairs) > 0 {
-				_, err = out.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(pairs))), pairs...))
-			}
+	for next, more := []byte(nil), true; more && err == nil; more = next != nil {
+		var pairs []byte
+		if pairs, next, err = read(next); len(pairs) > 0 {
+			_, err = out.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(pairs))), pairs...))
 		}
-	})
-	if err = errors.Join(err, viewErr); err != nil {
+	}
+	if err != nil {
 		return err
 	}
 	if _, err := out.Write(make([]byte, 4)); err != nil {
@@ -47,10 +42,10 @@ func (m *Member) Backup(w io.Writer) error {
 	return err
 }
 
-// Restore makes a member's folder from a backup. The catalog that it starts has
+// Restore makes a member's folder from a backup, changed by edit. Its catalog has
 // the members that it is configured with; the others may start empty. Restore
 // refuses a folder that has been used, and leaves nothing behind if it fails.
-func Restore(fs vfs.FS, dir string, backup io.Reader) (err error) {
+func Restore(fs vfs.FS, dir string, backup io.Reader, edit func(table.Writer)) (err error) {
 	lock, err := lockDir(fs, dir)
 	if err != nil {
 		return err
@@ -65,12 +60,12 @@ func Restore(fs vfs.FS, dir string, backup io.Reader) (err error) {
 		return err
 	}
 	err = readBackup(backup, func(pairs []byte) error {
-		return update(t.incoming.db, func(w *tableWriter) {
-			w.setPage(pairs)
-			w.Delete(membersKey)
-		})
+		return update(t.incoming.db, func(w *tableWriter) { w.setPage(pairs) })
 	})
 	if err != nil {
+		return err
+	}
+	if err := update(t.incoming.db, func(w *tableWriter) { w.Delete(membersKey); edit(w) }); err != nil {
 		return err
 	}
 	return t.install()

@@ -32,6 +32,7 @@ type cluster struct {
 	// retained is how many entries the machines ask the log to keep.
 	retained uint64
 	idle     bool
+	gone     []loop.Addr
 
 	confirmed, copies int
 }
@@ -62,7 +63,7 @@ func (c *cluster) add(addr loop.Addr, peers []loop.Addr) *world.Process {
 	p := c.w.Add(addr, loop.Catalog, func(env loop.Env, fs vfs.FS, log *slog.Logger) (world.Program, error) {
 		m := &machine{c: c}
 		var err error
-		m.Member, err = Open(env, Config{Self: addr, Peers: peers, FS: fs, Dir: "catalog", Log: log, SegmentSize: testSegmentSize}, m)
+		m.Member, err = Open(env, Config{Self: addr, Peers: peers, Gone: c.gone, FS: fs, Dir: "catalog", Log: log, SegmentSize: testSegmentSize}, m)
 		loop.Every(env, 30*time.Millisecond, m.work)
 		return m, err
 	})

@@ -2,9 +2,6 @@ package consensus
 
 import (
 	"bytes"
-	"maps"
-	"math"
-	"slices"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -14,7 +11,6 @@ import (
 )
 
 const (
-	lendQueue loop.Queue = "consensus-lend"
 	// pagesPerSegment and pagePause pace a copy: 1 MiB at a time, and under 100 MB/s.
 	pagesPerSegment = 16
 	pagePause       = 10 * time.Millisecond
@@ -118,8 +114,8 @@ func (m *Member) receivePage(p page) {
 	if c == nil || c.writing || p.copyID != c.want.copyID || !bytes.Equal(p.first, c.want.first) {
 		return
 	}
-	if p.next == nil && !m.needsTable() && m.applier.delivered > p.atLeast {
-		m.abandonCopy() // The log has overtaken it.
+	if p.next == nil && !m.needsTable() && m.applier.delivered > c.want.atLeast {
+		m.abandonCopy() // The log has caught up by itself.
 		return
 	}
 	var err error
@@ -153,83 +149,4 @@ func (t *tables) takePage(p page) error {
 		return err
 	}
 	return t.install()
-}
-
-// A loan is one state of the table, held for a member that copies it. The log
-// after that state is held too, or a long copy would never catch up.
-type loan struct {
-	copyID  uint64
-	index   uint64 // the state has applied at least this
-	used    time.Duration
-	opened  bool
-	reading bool
-}
-
-func (m *Member) serveFetch(p *peer, f fetch) {
-	if p.loan != nil && p.loan.reading {
-		return
-	}
-	if p.loan == nil || p.loan.copyID != f.copyID {
-		if f.first != nil || m.applier.applied.index < f.atLeast || !m.members.has(p.addr) {
-			return
-		}
-		p.loan = &loan{copyID: f.copyID, index: m.applier.applied.index}
-	}
-	l, head := p.loan, m.head(p, pageKind)
-	fresh := !l.opened
-	l.opened, l.reading, l.used = true, true, m.env.Now()
-	f.atLeast = l.index
-	m.env.Work(lendQueue, func() {
-		if pg, ok := m.tables.lend(p.addr, fresh, f, int(m.cfg.SegmentSize/pagesPerSegment)); ok {
-			m.env.Send(p.addr, loop.Bulk, pg.append(head))
-		}
-	}, func() { l.reading = false })
-}
-
-func (t *tables) lend(to loop.Addr, fresh bool, f fetch, size int) (p page, ok bool) {
-	if fresh {
-		t.endLoan(to)
-	}
-	err := t.use(func(g *generation) error {
-		if fresh {
-			g.lent[to] = g.db.NewSnapshot()
-		}
-		if ok = g.lent[to] != nil; !ok {
-			return nil // This table has itself been replaced.
-		}
-		r := &reader{g.lent[to]}
-		p.fetch = f
-		return attempt(func() { p.pairs, p.next = r.page(f.first, size) })
-	})
-	return p, ok && err == nil
-}
-
-func (t *tables) endLoan(to loop.Addr) {
-	// If the table is damaged, closing it ends the loan.
-	_ = t.use(func(g *generation) (err error) {
-		if snapshot := g.lent[to]; snapshot != nil {
-			delete(g.lent, to)
-			err = snapshot.Close()
-		}
-		return err
-	})
-}
-
-func (m *Member) expireLoans() {
-	for _, id := range slices.Sorted(maps.Keys(m.peers)) {
-		if p := m.peers[id]; p.loan != nil && !p.loan.reading && m.env.Now()-p.loan.used > copyPatience {
-			p.loan = nil
-			m.env.Work(lendQueue, func() { m.tables.endLoan(p.addr) }, nil)
-		}
-	}
-}
-
-func (m *Member) oldestLoan() uint64 {
-	oldest := uint64(math.MaxUint64)
-	for p := range m.others() {
-		if p.loan != nil {
-			oldest = min(oldest, p.loan.index)
-		}
-	}
-	return oldest
 }

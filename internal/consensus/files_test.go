@@ -26,10 +26,20 @@ import (
 func backupOf(t *testing.T, c *cluster) []byte {
 	var backup bytes.Buffer
 	leader, _ := c.roles()
-	if err := machineOf(leader).Backup(&backup); err != nil {
+	err := WriteBackup(&backup, func(first []byte) (pairs, next []byte, err error) {
+		lent := false
+		machineOf(leader).Lend("operator", 1, first, func(p, n []byte, e error) { pairs, next, err, lent = p, n, e, true })
+		c.await("a page", func() bool { return lent && !machineOf(leader).loans["operator"].reading })
+		return pairs, next, err
+	})
+	if err != nil {
 		t.Fatal(err)
 	}
 	return backup.Bytes()
+}
+
+func restore(fs vfs.FS, backup []byte) error {
+	return Restore(fs, "catalog", bytes.NewReader(backup), func(table.Writer) {})
 }
 
 func TestRestoreStartsANewCatalog(t *testing.T) {
@@ -48,10 +58,10 @@ func TestRestoreStartsANewCatalog(t *testing.T) {
 			p.Crash(true)
 			p.Disk.Restore(world.Image{})
 			if i < restored {
-				if err := Restore(p.Disk.Files(), "catalog", bytes.NewReader(backup)); err != nil {
+				if err := restore(p.Disk.Files(), backup); err != nil {
 					t.Fatal(err)
 				}
-				if Restore(p.Disk.Files(), "catalog", bytes.NewReader(backup)) == nil {
+				if restore(p.Disk.Files(), backup) == nil {
 					t.Fatal("a restore overwrote a catalog")
 				}
 			}
@@ -67,11 +77,11 @@ func TestRestoreRefusesADamagedBackup(t *testing.T) {
 	for i := 0; i < len(backup); i += 7 {
 		flipped := slices.Clone(backup)
 		flipped[i] ^= 4
-		if Restore(fs, "catalog", bytes.NewReader(flipped)) == nil || Restore(fs, "catalog", bytes.NewReader(backup[:i])) == nil {
+		if restore(fs, flipped) == nil || restore(fs, backup[:i]) == nil {
 			t.Fatalf("damage at byte %d passed", i)
 		}
 	}
-	if err := Restore(fs, "catalog", bytes.NewReader(backup)); err != nil {
+	if err := restore(fs, backup); err != nil {
 		t.Fatal(err)
 	}
 }

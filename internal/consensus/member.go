@@ -65,9 +65,12 @@ type Config struct {
 	Self loop.Addr
 	// Peers lists all members, Self too. Once the log has recorded a change of members, the log decides.
 	Peers []loop.Addr
-	FS    vfs.FS
-	Dir   string
-	Log   *slog.Logger
+	// Gone lists members that the operator says are lost for good, so that a start need not wait for
+	// them. It is the operator's word that this member's disk was not rolled back.
+	Gone []loop.Addr
+	FS   vfs.FS
+	Dir  string
+	Log  *slog.Logger
 	// SegmentSize is the size of the log's files, or 0 for the default. Caches,
 	// pages and the slack kept for a lagging member are sized from it.
 	SegmentSize int64
@@ -103,6 +106,7 @@ type Member struct {
 	scrub    scrub
 	change   *change
 	copying  *tableCopy
+	loans    map[loop.Addr]*loan
 }
 
 // Open opens or creates the member in cfg.Dir and calls the machine's Load.
@@ -112,7 +116,7 @@ func Open(env loop.Env, cfg Config, machine Machine) (*Member, error) {
 	if !slices.Contains(cfg.Peers, cfg.Self) {
 		return nil, fmt.Errorf("this member's address %s is not among the members %v", cfg.Self, cfg.Peers)
 	}
-	m := &Member{env: env, cfg: cfg, machine: machine, id: idOf(cfg.Self), peers: map[uint64]*peer{}}
+	m := &Member{env: env, cfg: cfg, machine: machine, id: idOf(cfg.Self), peers: map[uint64]*peer{}, loans: map[loop.Addr]*loan{}}
 	if err := m.open(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the catalog in %s: %w", cfg.Dir, err), m.Close())
 	}
@@ -222,9 +226,6 @@ func (m *Member) Leader() loop.Addr {
 	}
 	return ""
 }
-
-// Term returns the term of an entry from First()-1 to the last.
-func (m *Member) Term(index uint64) (term uint64, ok bool) { return m.log.term(index) }
 
 // First returns the oldest index that Read serves.
 func (m *Member) First() uint64 { return m.log.base.index + 1 }

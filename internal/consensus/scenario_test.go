@@ -110,14 +110,16 @@ func TestFiveRecoverFromAPowerCutWithoutOne(t *testing.T) {
 	c.awaitProgress(c.processes[1:]...)
 }
 
-func TestOperatorVouchesWhenAMemberIsGone(t *testing.T) {
+func TestOperatorDeclaresAMemberGone(t *testing.T) {
 	c := settled(t, 3)
 	_, followers := c.roles()
 	followers[0].Crash(true)
 	followers[1].Crash(true)
 	followers[1].Start()
 	c.holdsStill()
-	machineOf(followers[1]).Vouch()
+	c.gone = []loop.Addr{followers[0].Addr}
+	followers[1].Crash(false)
+	followers[1].Start()
 	c.awaitProgress(followers[1])
 }
 

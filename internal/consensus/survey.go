@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -31,8 +32,7 @@ type life struct {
 	born  time.Duration
 	stamp time.Duration // the last sent of an envelope; no two are equal
 	// blank is true if the life began with no log, and so can vouch for nothing.
-	blank   bool
-	vouched bool
+	blank bool
 	// abstaining lasts until the durable log has reached floor, which is set once there is a Raft node.
 	abstaining bool
 	floor      position
@@ -102,17 +102,19 @@ func (m *Member) receiveAnswer(p *peer, a answer) {
 
 // surveyEnough reports whether the answers at hand meet every majority in a member other than this one.
 func (m *Member) surveyEnough() bool {
-	answered, sound := 0, 0
+	answered, sound, gone := 0, 0, 0
 	for p := range m.others() {
 		if p.answer != nil {
 			answered++
 			if !p.answer.blank && p.answer.after > promiseGone {
 				sound++
 			}
+		} else if slices.Contains(m.cfg.Gone, p.addr) {
+			gone++
 		}
 	}
 	n := len(m.members.addrs)
-	return answered == n-1 || sound > n-m.members.quorum() || m.life.vouched && answered+1 >= m.members.quorum()
+	return answered == n-1 || sound > n-m.members.quorum() || answered+gone == n-1 && n-gone >= m.members.quorum()
 }
 
 // conclude ends the survey, and later the abstention, as soon as each can end.
@@ -156,8 +158,3 @@ func (m *Member) join(term uint64, newestLog position) {
 
 // mayBack reports whether the member may vote for a candidate whose log ends at last.
 func (m *Member) mayBack(last position) bool { return !last.before(m.life.floor) }
-
-// Vouch is the operator's word that this member's disk was not rolled back. The
-// survey then needs only a majority that includes it. That is the way out when a
-// member restarts while another is gone for good.
-func (m *Member) Vouch() { m.life.vouched = true }

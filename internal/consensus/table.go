@@ -76,7 +76,7 @@ func (r *reader) Scan(first, end []byte, visit func(key, value []byte) bool) {
 // emptyTable stands in for a damaged one.
 type emptyTable struct{}
 
-func (emptyTable) Get([]byte) ([]byte, bool)                   { return nil, false }
+func (emptyTable) Get([]byte) ([]byte, bool)                  { return nil, false }
 func (emptyTable) Scan(_, _ []byte, _ func(_, _ []byte) bool) {}
 
 // decode reads one of this package's own values, if it is there.

@@ -60,8 +60,6 @@ type peer struct {
 	addr loop.Addr
 	// loading counts the messages to it that wait for the disk.
 	loading int
-	// loan is the state of the table that it is copying from this member.
-	loan *loan
 	contact
 }
 

@@ -48,7 +48,7 @@ type NodeStatus struct {
 	Trouble   string         `json:"trouble,omitempty"`
 }
 
-// An Order is an operator's change to the cluster. It sets exactly one field.
+// An Order is an operator's change to the cluster. It sets one field, or both of the last two.
 type Order struct {
 	// AddGroups makes this many groups of spare nodes, and moves an equal share of the shards to each.
 	AddGroups int `json:"add_groups,omitempty"`
@@ -56,4 +56,7 @@ type Order struct {
 	DrainGroup index.GroupID `json:"drain_group,omitempty"`
 	// ReplaceNode gives the named node's place to a spare.
 	ReplaceNode string `json:"replace_node,omitempty"`
+	// RemoveMember and AddMember change the catalog's members. Such an order can be repeated.
+	RemoveMember loop.Addr `json:"remove_member,omitempty"`
+	AddMember    loop.Addr `json:"add_member,omitempty"`
 }

@@ -1,11 +1,13 @@
 package api
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/codec"
 	"github.com/hushdex/hushdex/internal/loop"
 )
 
@@ -89,6 +91,19 @@ func (c *Client) Status(done func(Status, error)) { callJSON(c, Inspect, struct{
 // Administer carries out an order, and tells what it has set going. It needs the admin credential.
 func (c *Client) Administer(order Order, done func(string, error)) {
 	callJSON(c, Administer, order, done)
+}
+
+// A BackupPage is a part of the catalog's table. Next is where the following one starts, or nil.
+type BackupPage struct{ Next, Pairs []byte }
+
+// Backup reads the page that starts at first, which is nil at the outset. Pages
+// with one id come from one state. It needs the admin credential.
+func (c *Client) Backup(id uint64, first []byte, done func(BackupPage, error)) {
+	c.call(Backup, codec.AppendBytes(codec.AppendUint(nil, id), first), func(body []byte, err error) {
+		r := codec.NewReader(body)
+		page := BackupPage{r.Bytes(), r.Rest()}
+		done(page, cmp.Or(err, r.Err()))
+	})
 }
 
 func callJSON[Reply any](c *Client, kind Kind, request any, done func(Reply, error)) {

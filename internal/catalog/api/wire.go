@@ -9,7 +9,7 @@ import (
 // A Kind says what a frame asks for or, from Done on, how a request ended.
 type Kind uint8
 
-// Steps, queries and their replies are binary. The other bodies are JSON.
+// Steps, queries, backups and their replies are binary. The other bodies are JSON.
 const (
 	Ping Kind = iota
 	Commit
@@ -17,6 +17,7 @@ const (
 	Join
 	Inspect
 	Administer
+	Backup
 
 	Done
 	// NotLeader carries the leader's address, if known. The request had no effect.

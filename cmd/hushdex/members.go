@@ -1,0 +1,140 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"github.com/hushdex/hushdex/internal/catalog"
+	"github.com/hushdex/hushdex/internal/catalog/api"
+	"github.com/hushdex/hushdex/internal/consensus"
+	"github.com/hushdex/hushdex/internal/ingest/ledger"
+	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/process"
+	"github.com/hushdex/hushdex/internal/table"
+	"github.com/hushdex/hushdex/internal/wal"
+)
+
+// changeAttempts covers an election or two. Repeating a change of members is safe.
+const changeAttempts = 4
+
+func init() {
+	const startFirst = "Start the new member first, with an empty --dir and the new list in --catalog.\n"
+	const updateAfter = "Afterwards give every process the new list, for its next start."
+	catalogCommand.AddCommand(
+		memberCommand("replace OLD NEW", "Give a member's place to one at a new address", 2,
+			startFirst+updateAfter+"\nAt the same address, no command is needed: just start it with an empty --dir.",
+			func(addrs []string) api.Order {
+				return api.Order{RemoveMember: loop.Addr(addrs[0]), AddMember: loop.Addr(addrs[1])}
+			}),
+		memberCommand("add NEW", "Add a member", 1, startFirst+updateAfter,
+			func(addrs []string) api.Order { return api.Order{AddMember: loop.Addr(addrs[0])} }),
+		memberCommand("remove OLD", "Remove a member", 1, updateAfter,
+			func(addrs []string) api.Order { return api.Order{RemoveMember: loop.Addr(addrs[0])} }),
+		backupCommand(), restoreCommand(),
+	)
+}
+
+func memberCommand(use, short string, count int, help string, order func(addrs []string) api.Order) *cobra.Command {
+	cmd := &cobra.Command{Use: use, Short: short, Long: short + ". Members are named by their mesh addresses.\n\n" + help, Args: cobra.ExactArgs(count)}
+	flags := process.AddAdminFlags(cmd.Flags())
+	cmd.RunE = func(cmd *cobra.Command, addrs []string) error {
+		for _, addr := range addrs {
+			if _, _, err := net.SplitHostPort(addr); err != nil {
+				return fmt.Errorf("a member is named HOST:PORT: %w", err)
+			}
+		}
+		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *api.Client) error {
+			for attempt := 1; ; attempt++ {
+				result, err := ledger.Promise(func(done func(string, error)) { client.Administer(order(addrs), done) })(ctx)
+				if err == nil {
+					fmt.Fprintln(cmd.OutOrStdout(), result)
+				}
+				if !errors.Is(err, api.ErrUnavailable) || attempt == changeAttempts {
+					return err
+				}
+			}
+		})
+	}
+	return cmd
+}
+
+func backupCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "backup FILE",
+		Short: "Save the running catalog to a file",
+		Long: `Save one consistent state of the running catalog: the operator's policy, the
+publishers and their chains, the shard map and the sealing secret. It holds no
+entries. Guard it as you do the credentials. FILE is replaced only by a whole backup.`,
+		Args: cobra.ExactArgs(1),
+	}
+	flags := process.AddAdminFlags(cmd.Flags())
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *api.Client) error {
+			id := rand.Uint64()
+			return replaceFile(args[0], func(w io.Writer) error {
+				return consensus.WriteBackup(w, func(first []byte) (pairs, next []byte, err error) {
+					page, err := ledger.Promise(func(done func(api.BackupPage, error)) { client.Backup(id, first, done) })(ctx)
+					return page.Pairs, page.Next, err
+				})
+			})
+		})
+	}
+	return cmd
+}
+
+// replaceFile puts what write makes in place of name, durably, or leaves name alone.
+func replaceFile(name string, write func(io.Writer) error) error {
+	dir := filepath.Dir(name)
+	draft, err := os.CreateTemp(dir, filepath.Base(name)+".*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(draft.Name())
+	if err := errors.Join(write(draft), draft.Sync(), draft.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(draft.Name(), name); err != nil {
+		return err
+	}
+	return wal.SyncDir(vfs.Default, dir)
+}
+
+func restoreCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "restore FILE --dir DIR",
+		Short: "Make a member's folder from a backup, when the whole catalog is lost",
+		Long: `Make one member's folder from a backup. Stop every member first, and start the
+others with empty folders.
+
+The nodes keep their data, if nothing has been ingested since the backup. Nodes
+that have moved on refuse the restored catalog. Then restore with --reindex, and
+empty every node's folder: the policy and the publishers are kept, and every
+chain is ingested again.`,
+		Args: cobra.ExactArgs(1),
+	}
+	dir := cmd.Flags().String("dir", "", "the member's `folder`, which must be empty")
+	reindex := cmd.Flags().Bool("reindex", false, "start with empty nodes, and ingest every chain again")
+	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		backup, err := os.Open(args[0])
+		if err != nil {
+			return err
+		}
+		defer backup.Close()
+		var forget func(table.Writer)
+		if *reindex {
+			forget = ledger.ForgetIngested
+		}
+		return catalog.Restore(vfs.Default, *dir, backup, forget)
+	}
+	return cmd
+}

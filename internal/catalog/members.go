@@ -1,0 +1,75 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hushdex/hushdex/internal/catalog/api"
+	"github.com/hushdex/hushdex/internal/codec"
+	"github.com/hushdex/hushdex/internal/consensus"
+	"github.com/hushdex/hushdex/internal/table"
+)
+
+// HandOver asks another member to lead, if this one does, and calls done once one has or a second has passed.
+func (c *Catalog) HandOver(done func()) {
+	deadline := c.env.Now()
+	if c.member.HandOver() {
+		deadline += time.Second
+	}
+	var check func()
+	check = func() {
+		// Until the heir has won, it may need this member's vote.
+		if leader := c.member.Leader(); c.env.Now() < deadline && (leader == "" || leader == c.cfg.Self) {
+			c.env.After(10*time.Millisecond, check)
+			return
+		}
+		done()
+	}
+	check()
+}
+
+func (l *leader) changeMembers(from caller, order api.Order) {
+	l.member.Replace(order.RemoveMember, order.AddMember, func(err error) {
+		switch {
+		case errors.Is(err, consensus.ErrNotLeader):
+			l.reply(from, api.Unavailable, nil)
+		case err != nil:
+			l.refuse(from, err.Error())
+		default:
+			l.replyJSON(from, fmt.Sprint("the catalog's members are ", l.member.Status().Members))
+		}
+	})
+}
+
+func (l *leader) onBackup(from caller, body []byte) {
+	r := codec.NewReader(body)
+	id, first := r.Uint64(), r.Bytes()
+	if r.Close() != nil {
+		l.refuse(from, "the request is malformed")
+		return
+	}
+	l.member.Lend(from.addr, id, first, func(pairs, next []byte, err error) {
+		if err != nil {
+			l.refuse(from, err.Error())
+			return
+		}
+		l.reply(from, api.Done, append(codec.AppendBytes(nil, next), pairs...))
+	})
+}
+
+// Restore makes a member's folder from a backup. With forget nil, the catalog is
+// exactly as it was, and suits only nodes that have not moved on since. Otherwise
+// it founds a new cluster for empty nodes, and forget must make the ledger start over.
+func Restore(fs vfs.FS, dir string, backup io.Reader, forget func(table.Writer)) error {
+	return consensus.Restore(fs, dir, backup, func(t table.Writer) {
+		if forget != nil {
+			space := []byte{table.CatalogSpace}
+			t.DeleteRange(space, table.PrefixEnd(space))
+			forget(t)
+		}
+	})
+}
