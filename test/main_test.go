@@ -79,11 +79,15 @@ type response struct {
 
 // get takes headers as pairs of name and value.
 func get(url string, headers ...string) (response, error) {
+	return getWith(http.DefaultClient, url, headers...)
+}
+
+func getWith(web *http.Client, url string, headers ...string) (response, error) {
 	request := must(http.NewRequest(http.MethodGet, url, nil))
 	for pair := range slices.Chunk(headers, 2) {
 		request.Header.Set(pair[0], pair[1])
 	}
-	r, err := http.DefaultClient.Do(request)
+	r, err := web.Do(request)
 	if err != nil {
 		return response{}, err
 	}
@@ -92,8 +96,10 @@ func get(url string, headers ...string) (response, error) {
 	return response{r, body}, err
 }
 
-func getJSON[T any](url string) (v T, err error) {
-	r, err := get(url)
+func getJSON[T any](url string) (T, error) { return getJSONWith[T](http.DefaultClient, url) }
+
+func getJSONWith[T any](web *http.Client, url string) (v T, err error) {
+	r, err := getWith(web, url)
 	if err != nil {
 		return v, err
 	}

@@ -65,15 +65,13 @@ type taps struct {
 // prepare moves p's listeners to other ports, and puts taps where they were.
 func (ts *taps) prepare(p *local.Process) {
 	credentials := p.Argv[slices.Index(p.Argv, "--credentials")+1]
-	credential := func(role loop.Role) *tls.Config { return must(mesh.LoadCredential(credentials, role)).TLS() }
-	own := credential(p.Role)
 	as := map[loop.Role]*tls.Config{}
 	for _, role := range mesh.Roles {
-		as[role] = credential(role)
+		as[role] = credentialOf(credentials, role)
 	}
 	p.Argv = append(p.Argv, "--advertise", p.Mesh, "--url", p.URL, "--verbose")
 	ts.insert(p, "--mesh", func(in, out net.Conn) {
-		caller := tls.Server(in, own)
+		caller := tls.Server(in, as[p.Role])
 		if caller.Handshake() != nil {
 			return
 		}

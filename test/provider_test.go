@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net/http"
 	"net/url"
 	"slices"
 	"sync"
@@ -38,6 +39,7 @@ type provider struct {
 	id     peer.ID
 	addrs  []string
 	ingest string // where it announces
+	web    *http.Client
 	head   cid.Cid
 
 	links     ipld.LinkSystem
@@ -49,7 +51,7 @@ type provider struct {
 
 // newProvider returns a provider whose key and content follow from its name and the test's.
 func newProvider(t *testing.T, name, ingest string) *provider {
-	p := &provider{t: t, random: rand.NewChaCha8(sha256.Sum256([]byte(t.Name() + name))), ingest: ingest}
+	p := &provider{t: t, random: rand.NewChaCha8(sha256.Sum256([]byte(t.Name() + name))), ingest: ingest, web: http.DefaultClient}
 	key, _, err := crypto.GenerateEd25519Key(p.random)
 	check(err)
 	p.key, p.id, p.addrs = key, must(peer.IDFromPrivateKey(key)), p.newAddrs()
@@ -108,6 +110,8 @@ func (p *provider) entries(hashes []multihash.Multihash) (link ipld.Link) {
 	return link
 }
 
+func linkTo(c cid.Cid) ipld.Link { return cidlink.Link{Cid: c} }
+
 // draft returns the next advertisement, signed.
 func (p *provider) draft(contextID, metadata string, entries ipld.Link, remove bool) schema.Advertisement {
 	ad := schema.Advertisement{
@@ -115,7 +119,7 @@ func (p *provider) draft(contextID, metadata string, entries ipld.Link, remove b
 		ContextID: []byte(contextID), Metadata: []byte(metadata), IsRm: remove,
 	}
 	if p.head.Defined() {
-		ad.PreviousID = cidlink.Link{Cid: p.head}
+		ad.PreviousID = linkTo(p.head)
 	}
 	check(ad.Sign(p.key))
 	return ad
@@ -142,7 +146,7 @@ func (p *provider) record(contextID, metadata string) string {
 }
 
 func (p *provider) sender(path string) *httpsender.Sender {
-	return must(httpsender.New([]*url.URL{must(url.Parse(p.ingest + path))}, p.id))
+	return must(httpsender.New([]*url.URL{must(url.Parse(p.ingest + path))}, p.id, httpsender.WithClient(p.web)))
 }
 
 // announce sends the head in CBOR, again until it is accepted, as providers do.
@@ -176,7 +180,7 @@ type adStatus struct {
 func (p *provider) await(ad cid.Cid, state string) (status adStatus) {
 	p.t.Helper()
 	localtest.Eventually(p.t, func() (err error) {
-		if status, err = getJSON[adStatus](p.ingest + "/sync/status/ad/" + ad.String()); err != nil {
+		if status, err = getJSONWith[adStatus](p.web, p.ingest+"/sync/status/ad/"+ad.String()); err != nil {
 			return err
 		}
 		if status.Indexed != (status.State == "acknowledged") {

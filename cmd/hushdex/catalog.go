@@ -58,7 +58,7 @@ func runCatalog(ctx context.Context, common *process.Flags, cfg catalog.Config) 
 		return err
 	}
 	defer p.Close()
-	cfg.Self, cfg.Members, cfg.Dir, cfg.Log, cfg.Metrics = p.Mesh, p.Catalog, p.Dir, p.Log, p.Metrics
+	cfg.Self, cfg.URL, cfg.Members, cfg.Dir, cfg.Log, cfg.Metrics = p.Mesh, p.URL, p.Catalog, p.Dir, p.Log, p.Metrics
 	member, err := catalog.Open(p.Loop, cfg)
 	if err != nil {
 		return err

@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"time"
 
@@ -30,7 +29,7 @@ func runDemo(ctx context.Context, out io.Writer, cluster *local.Cluster, binary 
 		return err
 	}
 	world := workload.New(demoWorld)
-	publishers, err := workload.Start(world, workload.Options{Listen: cluster.SpareAddr(), Ingest: cluster.URLs(loop.Ingest)})
+	publishers, err := workload.Start(world, workload.Options{Listen: cluster.SpareAddr(1), Ingest: cluster.URLs(loop.Ingest)})
 	if err != nil {
 		return err
 	}
@@ -57,11 +56,20 @@ func runDemo(ctx context.Context, out io.Writer, cluster *local.Cluster, binary 
 		fmt.Fprintf(out, "  %5.1f s  %3d%%  %d hashes acknowledged\n", time.Since(start).Seconds(), 100*done/total, done)
 	}
 
-	live := slices.IndexFunc(world.Base, func(ad *workload.Ad) bool { return len(ad.New) > 0 && ad.Generation.Removal == nil })
-	content := cid.NewCidV1(cid.Raw, world.Multihash(world.Base[live].New.At(world.Base[live].New.Len()-1)))
+	content := cid.NewCidV1(cid.Raw, world.Multihash(example(world)))
 	fmt.Fprintf(out, "\nIn another terminal, find who holds a CID without sending it:\n\n  %s find --index %s %s\n\n", command, cluster.URLs(loop.Node)[0], content)
 	<-ctx.Done()
 	return nil
+}
+
+// example returns a hash that stays advertised, and by few enough providers to read: the lowest are the most crowded.
+func example(world *workload.World) (h workload.Hash) {
+	for _, ad := range world.Base {
+		if len(ad.New) > 0 && ad.Generation.Removal == nil && ad.New.At(0) < workload.Hash(world.Config.Hashes/8) {
+			h = max(h, ad.New.At(0))
+		}
+	}
+	return h
 }
 
 var plainWord = regexp.MustCompile(`^[\w./@+-]+$`)

@@ -9,10 +9,12 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/local"
 	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/status"
 )
 
 const defaultBasePort = 7500
@@ -65,18 +67,26 @@ func up(cmd *cobra.Command, o local.Options, demo bool) (err error) {
 		return err
 	}
 	defer cluster.Close()
+	page, err := status.Listen(cluster.SpareAddr(0))
+	if err != nil {
+		return fmt.Errorf("status page: %w", err)
+	}
 
 	nodes := cluster.URLs(loop.Node)
 	fmt.Fprintf(out, "Serving from %s: %d nodes, format %s. Ctrl-C stops it.\n", o.Dir, len(nodes), cluster.Format())
 	fmt.Fprintf(out, "  lookups    %s (or any other node)\n", nodes[0])
 	fmt.Fprintf(out, "  announces  %s\n", strings.Join(cluster.URLs(loop.Ingest), " or "))
+	fmt.Fprintf(out, "  status     http://%s/\n", page.Addr())
 	fmt.Fprintf(out, "  logs       %s\n", filepath.Join(o.Dir, "logs"))
+
+	tasks, running := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return serveStatus(running, cluster.Admin(), page) })
 	if demo {
-		if err := runDemo(ctx, out, cluster, o.Binary); ctx.Err() == nil {
-			return fmt.Errorf("demo: %w", err)
-		}
+		tasks.Go(func() error { return runDemo(running, out, cluster, o.Binary) })
 	}
-	<-ctx.Done()
+	if err := tasks.Wait(); ctx.Err() == nil {
+		return err
+	}
 	fmt.Fprintln(out, "Stopping.")
 	return nil
 }

@@ -33,6 +33,8 @@ const (
 // Config describes one catalog member.
 type Config struct {
 	Self loop.Addr
+	// URL is where this member serves its metrics.
+	URL string
 	// Members includes Self.
 	Members []loop.Addr
 	// Gone lists the members that the operator says are lost for good.

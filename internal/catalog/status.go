@@ -12,7 +12,7 @@ import (
 
 func (l *leader) status() api.Status {
 	status := api.Status{
-		Leader: l.cfg.Self, Format: l.state.Sealing.Format,
+		Leader: l.cfg.Self, LeaderURL: l.cfg.URL, Format: l.state.Sealing.Format,
 		Committed: l.state.Head, Published: l.state.Published, Stalled: l.stalled(),
 		Map: l.shards, Moving: l.shards != nil && (layout.Moving(l.shards) || l.state.MapAt > l.state.Published),
 		Workers: l.liveWorkers(),

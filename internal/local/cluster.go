@@ -26,12 +26,14 @@ const (
 	maxNodes = 3000
 	// spareNodes is how many nodes a cluster that chose its own ports has room to add.
 	spareNodes = 30
+	// sparePorts, after the last node's, are for the status page and the demo's providers.
+	sparePorts = 2
 )
 
 var zones = [...]string{"a", "b", "c"}
 
 // portsFor counts a cluster's ports. Members, workers and nodes, in that order, take two each: HTTP, then the mesh.
-func portsFor(nodes int) int { return 2 * (members + workers + nodes) }
+func portsFor(nodes int) int { return 2*(members+workers+nodes) + sparePorts }
 
 // Options say what cluster to start. A folder remembers Nodes, Format and BasePort.
 type Options struct {
@@ -198,9 +200,14 @@ func (c *Cluster) Catalog() []string {
 	return addrs
 }
 
-// SpareAddr returns the loopback address after the last node's.
-func (c *Cluster) SpareAddr() string {
-	return loopback(c.settings.BasePort + portsFor(c.settings.Nodes))
+// SpareAddr returns the loopback address of spare port 0 or 1.
+func (c *Cluster) SpareAddr(i int) string {
+	return loopback(c.settings.BasePort + portsFor(c.settings.Nodes) - sparePorts + i)
+}
+
+// Admin returns what an operator's command needs to reach the cluster.
+func (c *Cluster) Admin() *process.AdminFlags {
+	return &process.AdminFlags{Catalog: c.Catalog(), Credentials: c.Credentials()}
 }
 
 // Role returns the processes of one role.

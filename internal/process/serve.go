@@ -46,11 +46,11 @@ func (p *Process) Serve(ctx context.Context, s Service) error {
 			})
 		}
 		public := NewHTTPServer(p.routes(ctx, s), p.Log)
-		tasks.Go(func() error { return serveHTTP(public, p.public) })
+		tasks.Go(func() error { return ServeHTTP(public, p.public) })
 		if p.profiles != nil {
 			profiles := NewHTTPServer(profileRoutes(), p.Log)
 			context.AfterFunc(working, func() { profiles.Close() })
-			tasks.Go(func() error { return serveHTTP(profiles, p.profiles) })
+			tasks.Go(func() error { return ServeHTTP(profiles, p.profiles) })
 		}
 
 		select {
@@ -86,7 +86,8 @@ func NewHTTPServer(handler http.Handler, log *slog.Logger) *http.Server {
 	}
 }
 
-func serveHTTP(server *http.Server, listener net.Listener) error {
+// ServeHTTP serves until the server is closed, which is no error.
+func ServeHTTP(server *http.Server, listener net.Listener) error {
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}

@@ -9,9 +9,10 @@ import (
 
 // Status is the cluster as its leader sees it.
 type Status struct {
-	Leader  loop.Addr      `json:"leader"`
-	Members []MemberStatus `json:"members"`
-	Format  index.Format   `json:"format"`
+	Leader    loop.Addr      `json:"leader"`
+	LeaderURL string         `json:"leader_url"`
+	Members   []MemberStatus `json:"members"`
+	Format    index.Format   `json:"format"`
 	// Committed is the position of the newest change, and Published of the newest acknowledged one.
 	Committed index.Position `json:"committed"`
 	Published index.Position `json:"published"`

@@ -63,24 +63,55 @@ func (v *view) summary() (state string, lag uint64, progress ledger.Progress) {
 	return "not announced", 0, progress
 }
 
-// List writes one line for each provider, each publisher, and each peer that the policy names.
-func List(ctx context.Context, c ledger.Client, out io.Writer, _ []peer.ID) error {
+// A Summary tells in brief of a provider, a publisher, or a peer that the policy names.
+type Summary struct {
+	ID     peer.ID `json:"id"`
+	Policy string  `json:"policy"`
+	State  string  `json:"state"`
+	// Lag counts the advertisements that are known and not yet acknowledged.
+	Lag      uint64 `json:"lag"`
+	Contexts uint64 `json:"contexts"`
+	Hashes   uint64 `json:"hashes"`
+	// Addrs and LastError hold text from outside.
+	Addrs     []string  `json:"addrs,omitempty"`
+	LastError string    `json:"last_error,omitempty"`
+	Forked    time.Time `json:"forked,omitzero"`
+}
+
+// Summaries returns a Summary of every peer, in order of ID.
+func Summaries(ctx context.Context, c ledger.Client) ([]Summary, error) {
 	all, err := views(ctx, c)
+	if err != nil {
+		return nil, err
+	}
+	summaries := make([]Summary, 0, len(all))
+	for _, id := range slices.Sorted(maps.Keys(all)) {
+		v := all[id]
+		state, lag, progress := v.summary()
+		summaries = append(summaries, Summary{
+			ID: id, Policy: v.policy.Standing.String(), State: state, Lag: lag, Contexts: v.provider.Contexts, Hashes: v.provider.Hashes,
+			Addrs: v.provider.Addrs, LastError: progress.Waiting, Forked: progress.Forked,
+		})
+	}
+	return summaries, nil
+}
+
+// List writes one line for each Summary.
+func List(ctx context.Context, c ledger.Client, out io.Writer, _ []peer.ID) error {
+	summaries, err := Summaries(ctx, c)
 	if err != nil {
 		return err
 	}
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(w, "ID\tPOLICY\tSTATE\tLAG\tCONTEXTS\tHASHES\tNOTE")
-	for _, id := range slices.Sorted(maps.Keys(all)) {
-		v := all[id]
-		state, lag, progress := v.summary()
+	for _, s := range summaries {
 		var note string
-		if progress.Waiting != "" {
-			note = fmt.Sprintf("%q", progress.Waiting)
-		} else if !progress.Forked.IsZero() {
-			note = "forked " + progress.Forked.Format(time.RFC3339)
+		if s.LastError != "" {
+			note = fmt.Sprintf("%q", s.LastError)
+		} else if !s.Forked.IsZero() {
+			note = "forked " + s.Forked.Format(time.RFC3339)
 		}
-		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%d\t%d\t%s\n", id, v.policy.Standing, state, lag, v.provider.Contexts, v.provider.Hashes, note)
+		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%d\t%d\t%s\n", s.ID, s.Policy, s.State, s.Lag, s.Contexts, s.Hashes, note)
 	}
 	return w.Flush()
 }

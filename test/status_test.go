@@ -1,0 +1,135 @@
+package test
+
+import (
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"html"
+	"net/http"
+	"os"
+	"os/exec"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/hushdex/hushdex/internal/local"
+	"github.com/hushdex/hushdex/internal/local/localtest"
+	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/status"
+)
+
+var screenshot = flag.String("screenshot", "", "absolute path of a PNG file to save the status page in")
+
+// markup is what a provider might put in a field. A multiaddr has no room for a slash.
+const markup = `"'><img src=x onerror=document.title=42><script>document.title=42`
+
+// metric returns the value of one series, named as /metrics writes it.
+func metric(url, series string) float64 {
+	match := regexp.MustCompile(`(?m)^` + regexp.QuoteMeta(series) + ` (.*)$`).FindSubmatch(must(get(url + "/metrics")).body)
+	return must(strconv.ParseFloat(string(match[1]), 64))
+}
+
+func TestStatus(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{})
+	ingest := c.URLs(loop.Ingest)[0]
+	good, hostile := newProvider(t, "good", ingest), newProvider(t, "hostile", ingest)
+	hashes := good.hashes(50)
+	good.add("c", "m", hashes)
+	good.publish()
+	hostile.addrs = []string{"/dns4/" + markup + "\x1b[2J\u202e\n.invalid/tcp/1"}
+	hostile.add(markup[:60], markup, hostile.hashes(10))
+	hostile.publish()
+	link := hostile.entries(hostile.hashes(10))
+	hostile.faults.Store(link, func() error { return errors.New(markup) })
+	hostile.extend(hostile.draft("stuck", "m", link, false))
+	hostile.announce()
+	hostile.await(hostile.head, "waiting")
+
+	text := func(code int, want string) (o outcome) {
+		localtest.Eventually(t, func() error {
+			if o = hushdex(t, "status", "--dir", c.Dir); o.code != code || !strings.Contains(o.stdout, want) {
+				return fmt.Errorf("%+v", o)
+			}
+			return nil
+		})
+		return o
+	}
+	if o := text(0, "Healthy"); !strings.Contains(o.stdout, markup+`\x1b[2J\u202e\n`) || strings.Count(o.stdout, "serving") != local.DefaultNodes {
+		t.Errorf("status prints\n%s", o.stdout)
+	}
+	var report status.Report
+	check(json.Unmarshal([]byte(hushdex(t, "status", "--dir", c.Dir, "--json").stdout), &report))
+	if p := report.Providers; len(p) != 2 || p[0].ID != hostile.id || p[0].Lag != 1 || p[0].LastError == "" || p[1].Hashes != 50 || len(report.Map.Groups) != 2 {
+		t.Errorf("the report is %+v", report)
+	}
+
+	if o := hushdex(t, "status", "--dir", c.Dir, "--listen", "0.0.0.0:0"); o.code != 2 || !strings.Contains(o.stderr, "loopback") {
+		t.Errorf("a page for everyone: %+v", o)
+	}
+	page := startDaemon(t, localtest.Binary(t), "status", "--dir", c.Dir, "--listen", "127.0.0.1:0").await(`http://\S+/`)
+	rebound := must(http.NewRequest(http.MethodGet, page, nil))
+	rebound.Host = "elsewhere.invalid"
+	if r := must(http.DefaultClient.Do(rebound)); r.Body.Close() != nil || r.StatusCode != http.StatusForbidden {
+		t.Errorf("under another site's name, the page gives %s", r.Status)
+	}
+
+	t.Log("every chart rises with traffic")
+	r, risen := readerOf(t, c), regexp.MustCompile(`peak [0.]*[1-9]`)
+	localtest.Eventually(t, func() error {
+		r.expect(hashes, good.record("c", "m"))
+		good.add("more", "m", good.hashes(50))
+		good.publish()
+		if body := must(get(page)).body; len(risen.FindAll(body, -1)) != 4 {
+			return fmt.Errorf("the page is\n%s", body)
+		}
+		return nil
+	})
+
+	c.Role(loop.Node)[0].Kill()
+	text(1, "node node-1 is down")
+	localtest.Eventually(t, func() error {
+		if body := string(must(get(page)).body); !strings.Contains(body, "node node-1 is down") {
+			return fmt.Errorf("the page is\n%s", body)
+		}
+		return nil
+	})
+
+	t.Run("in a browser", func(t *testing.T) {
+		dom := render(t, page)
+		if strings.Contains(dom, "<img") || strings.Contains(dom, "<script") || !strings.Contains(dom, "<title>Hushdex status</title>") {
+			t.Errorf("a provider's text became markup:\n%s", dom)
+		}
+		for _, want := range []string{markup, hostile.id.String(), good.addrs[0], "waiting", "node-6", `<path d="M`} {
+			if !strings.Contains(html.UnescapeString(dom), want) {
+				t.Errorf("the page lacks %q:\n%s", want, dom)
+			}
+		}
+	})
+}
+
+// render returns the document that Chromium makes of a page.
+func render(t *testing.T, url string) string {
+	chromium, err := exec.LookPath("chromium")
+	if err != nil {
+		t.Skip("needs chromium on PATH")
+	}
+	argv := []string{
+		chromium, "--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
+		"--disable-component-update", "--disable-sync", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+		"--user-data-dir=" + t.TempDir(), "--window-size=1400,950", "--dump-dom",
+	}
+	if os.Geteuid() == 0 {
+		argv = append(argv, "--no-sandbox")
+	}
+	if *screenshot != "" {
+		argv = append(argv, "--screenshot="+*screenshot)
+	}
+	o := run(t, append(argv, url)...)
+	if o.code != 0 {
+		t.Fatalf("%+v", o)
+	}
+	return o.stdout
+}
