@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"net/http"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -50,7 +51,8 @@ func runNode(ctx context.Context, common *process.Flags, zone string) error {
 	server := serve.New(serve.Config{Name: p.Name, Replica: shards, Network: p.Loop, Metrics: p.Metrics, Log: p.Log})
 	p.Handle(loop.FollowProtocol, shards.Receive)
 	p.HandleDirect(loop.ForwardProtocol, server.Receive)
-	err = p.Serve(ctx, process.Service{Handler: server, Ready: shards.Ready, Drain: func(context.Context) {
+	public := func(operator http.Handler) process.Server { return server.NewHTTPServer(operator) }
+	err = p.Serve(ctx, process.Service{NewServer: public, Ready: shards.Ready, Drain: func(context.Context) {
 		p.Loop.Post(shards.Resign)
 		time.Sleep(resignGrace)
 	}})

@@ -17,10 +17,19 @@ import (
 // stopTimeout bounds draining, and then finishing the requests under way.
 const stopTimeout = 5 * time.Second
 
+// A Server serves a listener, as an http.Server does.
+type Server interface {
+	Serve(net.Listener) error
+	Shutdown(context.Context) error
+	Close() error
+}
+
 // A Service is what one role adds to a process. Any field may be nil.
 type Service struct {
 	// Handler answers on the public listener, except for /health, /ready and /metrics.
 	Handler http.Handler
+	// NewServer makes the public server in place of NewHTTPServer. It must pass those three paths to the handler given.
+	NewServer func(http.Handler) Server
 	// Ready says why the process cannot do its job now, or returns nil. Any goroutine may call it.
 	Ready func() error
 	// Work runs beside the loop until its context ends. An error stops the process.
@@ -45,7 +54,10 @@ func (p *Process) Serve(ctx context.Context, s Service) error {
 				return nil
 			})
 		}
-		public := NewHTTPServer(p.routes(ctx, s), p.Log)
+		if s.NewServer == nil {
+			s.NewServer = func(h http.Handler) Server { return NewHTTPServer(h, p.Log) }
+		}
+		public := s.NewServer(p.routes(ctx, s))
 		tasks.Go(func() error { return ServeHTTP(public, p.public) })
 		if p.profiles != nil {
 			profiles := NewHTTPServer(profileRoutes(), p.Log)
@@ -87,7 +99,7 @@ func NewHTTPServer(handler http.Handler, log *slog.Logger) *http.Server {
 }
 
 // ServeHTTP serves until the server is closed, which is no error.
-func ServeHTTP(server *http.Server, listener net.Listener) error {
+func ServeHTTP(server Server, listener net.Listener) error {
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}

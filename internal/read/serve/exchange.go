@@ -30,6 +30,7 @@ const (
 	newestContexts kind = iota // a range's entries, under the limit of wire.MaxContexts
 	allContexts                // a range's entries
 	byAlias                    // one context's record, as an entry with nothing else
+	sample                     // a range's first sampleKeys keys, as entries with nothing else
 	kinds
 )
 
@@ -87,18 +88,21 @@ func (s *Server) start(origin origin, lookups []lookup, arrived time.Time) *exch
 	for id := range ids {
 		ids[id] = id
 	}
-	if s.open.Add(int64(len(ids))) > maxOpen && x.sheddable() {
+	if open := s.open.Add(int64(len(ids))); x.sheddable() && (open > maxOpen || !s.gate.admit(arrived, time.Now())) {
 		x.refuse(ids, wire.Overloaded)
 	} else if v, err := s.source.begin(); err != nil {
 		s.relay(x, ids)
 	} else {
-		s.read(x, ids, v)
+		s.read(x, ids, v, true)
 	}
 	return x
 }
 
 // sheddable is false for a stock reader's follow-up: that reader would take a refusal for a removal.
-func (x *exchange) sheddable() bool { return len(x.lookups) > 0 && x.lookups[0].kind != byAlias }
+// It is also false for the census, and for parts of what was admitted already.
+func (x *exchange) sheddable() bool {
+	return x.origin != fromSelf && len(x.lookups) > 0 && x.lookups[0].kind <= allContexts
+}
 
 // ask waits for the answers to lookups, and returns them in order.
 func (s *Server) ask(origin origin, lookups []lookup, arrived time.Time) []wire.Answer {
@@ -180,6 +184,12 @@ func (x *exchange) next(dst []byte) (frame []byte, more bool) {
 		if x.builder.Len() > 0 {
 			break
 		}
+	}
+	if x.origin == fromReader && x.counts[wire.TooLarge] > 0 {
+		// The reader's prefix may be too short because the index has grown: tell it the size now.
+		x.mu.Unlock()
+		x.server.awaitCensus(x.arrived)
+		x.mu.Lock()
 	}
 	if len(x.full) > 0 {
 		frame = append(dst, x.full[0]...)

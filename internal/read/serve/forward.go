@@ -45,7 +45,7 @@ type peer struct {
 // An attempt is one request to one peer.
 type attempt struct {
 	x    *exchange
-	peer *peer
+	to   index.Node
 	sent time.Time
 	// ids maps the request's IDs to the exchange's. It holds -1 where the peer has replied.
 	ids  []int
@@ -81,7 +81,7 @@ func (f *forwarder) send(x *exchange, ids []int, nodes []index.Node) {
 		lookups[i] = x.lookups[id]
 	}
 	serial := f.post(nodes[0], lookups, now)
-	a := &attempt{x: x, peer: f.peers[nodes[0].Name], sent: now, ids: slices.Clone(ids), open: len(ids), rest: nodes[1:]}
+	a := &attempt{x: x, to: nodes[0], sent: now, ids: slices.Clone(ids), open: len(ids), rest: nodes[1:]}
 	a.timer = time.AfterFunc(hedgeAfter, func() { f.check(serial) })
 	f.attempts[serial] = a
 }
@@ -91,6 +91,13 @@ func (f *forwarder) post(to index.Node, lookups []lookup, now time.Time) (serial
 	f.peers[to.Name].asked = now
 	f.network.Send(loop.Addr(to.Mesh), loop.Control, codec.AppendList(appendHead(f.serial, requestMessage), lookups, lookup.append))
 	return f.serial
+}
+
+// probe tells a peer that is gone from one that is working on a slow answer.
+func (f *forwarder) probe(n index.Node, now time.Time) {
+	if now.Sub(f.peers[n.Name].asked) > probeEvery {
+		f.post(n, nil, now)
+	}
 }
 
 // rank puts silent nodes last and leaves out those that are down. It probes both.
@@ -109,9 +116,7 @@ func (f *forwarder) rank(nodes []index.Node, now time.Time) []index.Node {
 		if now.Sub(p.asked) > 2*downAfter { // silence proves nothing while nobody asks
 			p.silentSince = now
 		}
-		if now.Sub(p.asked) > probeEvery {
-			f.post(n, nil, now)
-		}
+		f.probe(n, now)
 		if now.Sub(p.silentSince) < downAfter {
 			silent = append(silent, n)
 		}
@@ -127,12 +132,15 @@ func (f *forwarder) check(serial uint64) {
 	if a == nil {
 		return
 	}
-	now, p := time.Now(), a.peer
+	now, p := time.Now(), f.peers[a.to.Name]
 	age := now.Sub(a.sent)
 	if silence := min(age, now.Sub(p.heard)); silence >= hedgeAfter && p.silentSince.IsZero() {
 		p.silentSince = now.Add(-silence)
 	}
 	silent := !p.silentSince.IsZero()
+	if silent {
+		f.probe(a.to, now)
+	}
 	ids := a.x.unanswered(slices.DeleteFunc(slices.Clone(a.ids), func(id int) bool { return id < 0 }))
 	if len(ids) > 0 && len(a.rest) > 0 && (silent || age >= slowAfter) {
 		f.server.metrics.hedged.Add(float64(len(ids)))

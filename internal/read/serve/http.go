@@ -1,11 +1,18 @@
 package serve
 
 import (
+	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"time"
+
+	"github.com/valyala/fasthttp"
+	"github.com/valyala/fasthttp/fasthttpadaptor"
 
 	"github.com/hushdex/hushdex/internal/wire"
 )
@@ -13,7 +20,7 @@ import (
 const plaintextRefusal = "This index takes no plaintext lookups, and has not kept this one. " +
 	"Use `hushdex find`, the Go client, or `hushdex gateway` on your own machine."
 
-// A failure is an HTTP status with its explanation, which never quotes the request.
+// A failure is an HTTP status with its explanation, which never quotes the request. The zero value is success.
 type failure struct {
 	code int
 	text string
@@ -26,85 +33,189 @@ var refusals = [...]failure{
 	wire.TooLarge:    {http.StatusUnprocessableEntity, fmt.Sprintf("The answer would exceed %d MiB.", wire.MaxFrameSize>>20)},
 }
 
-// ServeHTTP handles the node's find URL.
-func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	w.Header().Set("Access-Control-Allow-Origin", "*")
-	w.Header().Set("Access-Control-Expose-Headers", "Retry-After")
-	w.Header().Set("Cache-Control", "no-store")
-	var body []byte
-	var f failure
-	contentType := jsonType
-	switch path := r.URL.Path; {
-	case r.Method == http.MethodOptions:
-		w.Header().Set("Access-Control-Allow-Headers", "*")
-		w.Header().Set("Access-Control-Max-Age", "86400")
-		w.WriteHeader(http.StatusNoContent)
+// An HTTPServer serves a node's find URL.
+type HTTPServer struct {
+	server   *Server
+	operator fasthttp.RequestHandler
+	http     fasthttp.Server
+	life     context.Context
+	end      context.CancelFunc
+}
+
+// NewHTTPServer returns the server of the find URL. It leaves /health, /ready and /metrics to operator.
+func (s *Server) NewHTTPServer(operator http.Handler) *HTTPServer {
+	h := &HTTPServer{server: s, operator: fasthttpadaptor.NewFastHTTPHandler(operator)}
+	h.life, h.end = context.WithCancel(context.Background())
+	h.http = fasthttp.Server{
+		Handler:      h.handle,
+		ErrorHandler: handleUnreadable,
+		// Its messages can quote a request, and so a key or a CID.
+		Logger:                       silence{},
+		ReadTimeout:                  10 * time.Second,
+		WriteTimeout:                 30 * time.Second,
+		IdleTimeout:                  2 * time.Minute,
+		Concurrency:                  1 << 15,
+		ReadBufferSize:               8 << 10, // the limit of a request's header
+		MaxRequestBodySize:           wire.MaxRequestSize,
+		DisablePreParseMultipartForm: true,
+		NoDefaultServerHeader:        true,
+		NoDefaultContentType:         true,
+		CloseOnShutdown:              true,
+	}
+	return h
+}
+
+type silence struct{}
+
+func (silence) Printf(string, ...any) {}
+
+// Serve answers on a listener until Shutdown.
+func (h *HTTPServer) Serve(l net.Listener) error {
+	// fasthttp itself would miss a Shutdown that comes before it has begun.
+	defer context.AfterFunc(h.life, func() { l.Close() })()
+	return h.http.Serve(l)
+}
+
+// Shutdown closes the listener, and waits for the requests under way until ctx ends.
+func (h *HTTPServer) Shutdown(ctx context.Context) error {
+	defer h.end()
+	return h.http.ShutdownWithContext(ctx)
+}
+
+// Close closes the listener. Requests under way are left to their timeouts.
+func (h *HTTPServer) Close() error {
+	h.end()
+	return nil
+}
+
+func handleUnreadable(c *fasthttp.RequestCtx, err error) {
+	if _, silent := errors.AsType[net.Error](err); silent {
+		// Clients open spare connections. One would take a reply to its silence for the answer to its next request.
+		c.Conn().Close()
+	} else if errors.Is(err, fasthttp.ErrBodyTooLarge) {
+		fail(c, failure{http.StatusRequestEntityTooLarge, fmt.Sprintf("A request's body may take %d bytes.", wire.MaxRequestSize)})
+	} else {
+		fail(c, failure{http.StatusBadRequest, "The request is malformed, or its header exceeds 8 KiB."})
+	}
+}
+
+func (h *HTTPServer) handle(c *fasthttp.RequestCtx) {
+	s, header := h.server, &c.Response.Header
+	path := string(c.Path())
+	if path == "/health" || path == "/ready" || path == "/metrics" {
+		h.operator(c)
 		return
-	case path == wire.LookupPath && r.Method == http.MethodPost:
-		if f = s.native(w, r); f.code == 0 {
-			return
-		}
+	}
+	header.Add("Access-Control-Allow-Origin", "*")
+	header.Add("Cache-Control", "no-store")
+	// The body's buffer is the connection's own, and is borrowed to build the answer in.
+	body, contentType := c.Response.SwapBody(nil)[:0], jsonType
+	var f failure
+	switch {
+	case c.IsOptions():
+		header.Add("Access-Control-Allow-Headers", "*")
+		header.Add("Access-Control-Max-Age", "86400")
+		c.SetStatusCode(http.StatusNoContent)
+		return
+	case path == wire.LookupPath && c.IsPost():
+		s.native(c, body)
+		return
 	case strings.HasPrefix(path, "/multihash"), strings.HasPrefix(path, "/cid/"), strings.HasPrefix(path, "/routing/v1/providers/"):
 		f = failure{http.StatusBadRequest, plaintextRefusal}
-	case r.Method != http.MethodGet:
-		f = failure{http.StatusMethodNotAllowed, "Use GET, or POST for " + wire.LookupPath + "."}
+	case path == wire.LookupPath || !c.IsGet() && !c.IsHead():
+		f = failure{http.StatusMethodNotAllowed, "Use POST for " + wire.LookupPath + ", and GET for all else."}
 	case strings.HasPrefix(path, encryptedPath):
-		if contentType, f = negotiate(r.Header.Get("Accept")); f.code == 0 {
-			body, f = s.stockEntries(nil, path[len(encryptedPath):], contentType, time.Now())
+		if contentType, f = negotiate(string(c.Request.Header.Peek("Accept"))); f.code == 0 {
+			body, f = s.stockEntries(body, path[len(encryptedPath):], contentType, arrival(c.Conn(), c.Time()))
 		}
 	case strings.HasPrefix(path, metadataPath):
-		body, f = s.stockMetadata(nil, path[len(metadataPath):], time.Now())
+		body, f = s.stockMetadata(body, path[len(metadataPath):], c.Time())
+	case path == wire.LayoutPath:
+		body, f = s.layout(c.Time())
 	case strings.HasPrefix(path, "/providers"):
 		f = failure{http.StatusBadRequest, "Providers are listed at an ingest URL, not at a find URL."}
 	default:
 		f = failure{http.StatusBadRequest, "This is a Hushdex find URL, and it has no such path."}
 	}
+	c.Response.SwapBody(body)
+	c.SetContentType(contentType)
 	if f.code != 0 {
-		setRetry(w, f.code)
-		http.Error(w, f.text, f.code)
+		fail(c, f)
+	}
+}
+
+func fail(c *fasthttp.RequestCtx, f failure) {
+	setStatus(c, f.code)
+	c.SetContentType("text/plain; charset=utf-8")
+	c.SetBodyString(f.text)
+	c.Response.AppendBodyString("\n")
+}
+
+func setStatus(c *fasthttp.RequestCtx, code int) {
+	c.SetStatusCode(code)
+	if code == http.StatusTooManyRequests || code == http.StatusServiceUnavailable {
+		c.Response.Header.Add("Retry-After", "1")
+		c.Response.Header.Add("Access-Control-Expose-Headers", "Retry-After")
+	}
+}
+
+func (s *Server) layout(now time.Time) ([]byte, failure) {
+	m := s.source.Map()
+	if m == nil {
+		return nil, refusals[wire.Unavailable]
+	}
+	s.awaitCensus(now.Add(-freshCensus))
+	body, _ := json.Marshal(wire.NewLayout(m, s.census.keys.Load())) // it holds only numbers and strings
+	return body, failure{}
+}
+
+func (s *Server) native(c *fasthttp.RequestCtx, buf []byte) {
+	queries, err := wire.ParseRequest(c.PostBody())
+	if err != nil {
+		fail(c, failure{http.StatusBadRequest, "Bad lookup request: " + err.Error() + "."})
 		return
 	}
-	w.Header().Set("Content-Type", contentType)
-	_, _ = w.Write(body) // a reader that has gone needs nothing more
-}
-
-func setRetry(w http.ResponseWriter, code int) {
-	if code == http.StatusTooManyRequests || code == http.StatusServiceUnavailable {
-		w.Header().Set("Retry-After", "1")
-	}
-}
-
-func (s *Server) native(w http.ResponseWriter, r *http.Request) failure {
-	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, wire.MaxRequestSize))
-	if err != nil {
-		return failure{http.StatusRequestEntityTooLarge, fmt.Sprintf("A request may take %d bytes.", wire.MaxRequestSize)}
-	}
-	lookups, err := parseLookups(body)
-	if err != nil {
-		return failure{http.StatusBadRequest, "Bad lookup request: " + err.Error() + "."}
-	}
-	x := s.start(fromReader, lookups, time.Now())
-	defer x.close()
-	frame, more := x.next(nil)
-	code := refusals[x.refusal()].code
-	w.Header().Set("Content-Type", wire.ContentType)
-	setRetry(w, code)
-	w.WriteHeader(code)
-	for {
-		if _, err := w.Write(frame); err != nil || !more || http.NewResponseController(w).Flush() != nil {
-			return failure{}
-		}
-		frame, more = x.next(frame[:0])
-	}
-}
-
-func parseLookups(request []byte) ([]lookup, error) {
-	queries, err := wire.ParseRequest(request)
 	lookups := make([]lookup, len(queries))
 	for i, q := range queries {
 		if lookups[i].Range = q.Range(); q.All {
 			lookups[i].kind = allContexts
 		}
 	}
-	return lookups, err
+	s.refreshCensus(c.Time())
+	x := s.start(fromReader, lookups, arrival(c.Conn(), c.Time()))
+	frame, more := x.next(buf)
+	setStatus(c, refusals[x.refusal()].code)
+	c.SetContentType(wire.ContentType)
+	if more {
+		c.Response.Header.Add("X-Accel-Buffering", "no") // or nginx holds early answers back for late ones
+		c.SetBodyStream(&frameStream{x, frame}, -1)
+		return
+	}
+	x.close()
+	c.Response.SwapBody(frame)
+}
+
+// A frameStream is a response whose later answers are still to come. fasthttp
+// sends each write at once, as a chunk, and closes the stream however it ends.
+type frameStream struct {
+	x     *exchange
+	first []byte
+}
+
+func (f *frameStream) WriteTo(w io.Writer) (total int64, err error) {
+	for frame, more := f.first, true; ; frame, more = f.x.next(frame[:0]) {
+		n, err := w.Write(frame)
+		if total += int64(n); err != nil || !more {
+			return total, err
+		}
+	}
+}
+
+func (f *frameStream) SupportsBodyWriteTo() bool { return true }
+
+func (f *frameStream) Read([]byte) (int, error) { return 0, errors.ErrUnsupported }
+
+func (f *frameStream) Close() error {
+	f.x.close()
+	return nil
 }

@@ -10,9 +10,9 @@ import (
 )
 
 type metrics struct {
-	results                        [wire.TooLarge + 1]prometheus.Counter
-	read, asked, forwarded, hedged prometheus.Counter
-	seconds                        prometheus.Histogram
+	results                                 [wire.TooLarge + 1]prometheus.Counter
+	read, asked, forwarded, hedged, crowded prometheus.Counter
+	seconds                                 prometheus.Histogram
 }
 
 func newMetrics(r prometheus.Registerer, s *Server) *metrics {
@@ -29,6 +29,7 @@ func newMetrics(r prometheus.Registerer, s *Server) *metrics {
 			"Lookups that had to ask the catalog. Divide by hushdex_lookups_read_total for their share."),
 		forwarded: counter("hushdex_lookups_forwarded_total", "Lookups passed on to peers."),
 		hedged:    counter("hushdex_lookups_hedged_total", "Forwarded lookups sent again because a peer was late."),
+		crowded:   counter("hushdex_lookups_crowded_total", "Lookups put in the slow line because they meet a key with thousands of entries."),
 		seconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "hushdex_lookup_request_seconds", Help: "Time from the arrival of a reader's request to its last answer.",
 			Buckets: []float64{.00025, .001, .0025, .005, .01, .02, .04, .1, .25, 1, 3},
@@ -42,6 +43,7 @@ func newMetrics(r prometheus.Registerer, s *Server) *metrics {
 	}
 	gauge("hushdex_lookups_open", "Lookups under way. Past 131,072, new ones are refused.", s.open.Load)
 	gauge("hushdex_lookups_held_bytes", "Large answers that wait for their readers. Past 128 MiB, more are refused.", s.held.Load)
+	gauge("hushdex_keys_estimate", "Distinct hashes in the whole index, as this node tells readers.", func() int64 { return int64(s.census.keys.Load()) })
 	return m
 }
 

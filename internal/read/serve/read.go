@@ -2,8 +2,10 @@ package serve
 
 import (
 	"errors"
+	"iter"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/read/replica"
@@ -19,31 +21,58 @@ type scanner struct {
 
 var scanners = sync.Pool{New: func() any { return new(scanner) }}
 
-// read answers lookups from v and releases it. Those in doubt go to the catalog, and those that v cannot answer to peers.
-func (s *Server) read(x *exchange, ids []int, v reading) {
+// checkEvery is how many lookups are answered between two looks at the clock.
+const checkEvery = 32
+
+// misses are the lookups that a reading could not answer.
+type misses struct {
+	doubts, elsewhere []int
+	answered          int
+}
+
+func (m *misses) answer(x *exchange, a wire.Answer, err error) {
+	switch {
+	case err == nil:
+		x.answer(a)
+		m.answered++
+	case errors.Is(err, replica.ErrInDoubt):
+		m.doubts = append(m.doubts, a.ID)
+	default:
+		m.elsewhere = append(m.elsewhere, a.ID)
+	}
+}
+
+// pursue takes lookups in doubt to the catalog, and other misses to peers.
+func (s *Server) pursue(x *exchange, m misses) {
+	s.metrics.read.Add(float64(m.answered))
+	if len(m.doubts) > 0 {
+		s.settle(x, m.doubts)
+	}
+	if len(m.elsewhere) > 0 {
+		s.relay(x, m.elsewhere)
+	}
+}
+
+// read answers lookups from v and releases it. The first reading of a request may shed or put off some.
+func (s *Server) read(x *exchange, ids []int, v reading, first bool) {
 	scan := scanners.Get().(*scanner)
-	var doubts, elsewhere []int
-	for _, id := range ids {
-		status, err := scan.find(v, &x.lookups[id])
-		switch {
-		case err == nil:
-			x.answer(wire.Answer{ID: id, Status: status, Entries: scan.entries})
-		case errors.Is(err, replica.ErrInDoubt):
-			doubts = append(doubts, id)
-		default:
-			elsewhere = append(elsewhere, id)
+	var missed misses
+	for i, id := range ids {
+		// A slow disk makes a queue inside one request.
+		if first && i%checkEvery == checkEvery-1 && s.gate.late(x.arrived, time.Now()) {
+			x.refuse(ids[i:], wire.Overloaded)
+			break
+		}
+		if l := &x.lookups[id]; first && s.crowded(l) {
+			s.queueCrowded(x, id)
+		} else {
+			status, err := s.find(scan, v, l)
+			missed.answer(x, wire.Answer{ID: id, Status: status, Entries: scan.entries}, err)
 		}
 	}
 	v.Release()
 	scanners.Put(scan)
-
-	s.metrics.read.Add(float64(len(ids) - len(doubts) - len(elsewhere)))
-	if len(doubts) > 0 {
-		s.settle(x, doubts)
-	}
-	if len(elsewhere) > 0 {
-		s.relay(x, elsewhere)
-	}
+	s.pursue(x, missed)
 }
 
 // settle answers lookups at the position that the catalog has published.
@@ -52,41 +81,68 @@ func (s *Server) settle(x *exchange, ids []int) {
 	s.source.settle(func(v reading, err error) {
 		if err != nil {
 			s.spawn(func() { s.relay(x, ids) })
-		} else if !s.spawn(func() { s.read(x, x.unanswered(ids), v) }) {
+		} else if !s.spawn(func() { s.read(x, x.unanswered(ids), v, false) }) {
 			v.Release()
 		}
 	})
 }
 
 // find leaves a lookup's entries in scan.entries.
-func (scan *scanner) find(v reading, l *lookup) (wire.Status, error) {
+func (s *Server) find(scan *scanner, v reading, l *lookup) (wire.Status, error) {
 	scan.entries = scan.entries[:0]
-	if l.kind == byAlias {
+	switch {
+	case l.kind == byAlias:
 		c, found, err := v.Alias(l.alias)
 		if found {
 			scan.entries = append(scan.entries, wire.Entry{Context: c.Sealed})
 		}
 		return wire.OK, err
+	case l.kind == sample:
+		_, err := v.Find(l.Range, sampleKeys, &scan.buf)
+		for matches := range byKey(scan.buf.Matches) {
+			scan.entries = append(scan.entries, wire.Entry{Key: matches[0].Key})
+		}
+		return wire.OK, err
+	case s.census.expectedKeys(l.Range) > 2*wire.MaxCandidates:
+		return wire.TooLarge, nil
 	}
 	more, err := v.Find(l.Range, wire.MaxCandidates+1, &scan.buf)
 	if err != nil || more {
 		return wire.TooLarge, err
 	}
-	for matches := scan.buf.Matches; len(matches) > 0; {
-		n := 1
-		for n < len(matches) && matches[n].Key == matches[0].Key {
-			n++
+	var crowded []index.Key
+	for matches := range byKey(scan.buf.Matches) {
+		if len(matches) >= crowdedAt {
+			crowded = append(crowded, matches[0].Key)
 		}
-		if n > wire.MaxContexts && l.kind == newestContexts {
-			scan.addNewest(v, matches[:n])
-		} else {
-			for i := range n {
-				scan.add(v, &matches[i], false)
-			}
+		if len(matches) > wire.MaxContexts && l.kind == newestContexts {
+			scan.addNewest(v, matches)
+			continue
 		}
-		matches = matches[n:]
+		for i := range matches {
+			scan.add(v, &matches[i], false)
+		}
+	}
+	if len(crowded) > 0 || s.crowd.meets(l.Range) {
+		s.crowd.note(l.Range, crowded)
 	}
 	return wire.OK, nil
+}
+
+// byKey yields the matches of each key.
+func byKey(matches []store.Match) iter.Seq[[]store.Match] {
+	return func(yield func([]store.Match) bool) {
+		for len(matches) > 0 {
+			n := 1
+			for n < len(matches) && matches[n].Key == matches[0].Key {
+				n++
+			}
+			if !yield(matches[:n]) {
+				return
+			}
+			matches = matches[n:]
+		}
+	}
 }
 
 func (scan *scanner) add(v reading, m *store.Match, more bool) {

@@ -56,6 +56,9 @@ type Server struct {
 	log       *slog.Logger
 	metrics   *metrics
 	forwarder *forwarder
+	gate      gate
+	crowd     crowd
+	census    census
 
 	// open counts the lookups under way, and held the bytes of finished frames that nobody has taken yet.
 	open, held atomic.Int64
@@ -99,5 +102,5 @@ func (s *Server) header() wire.Header {
 	if m == nil {
 		return wire.Header{}
 	}
-	return wire.Header{Format: m.Format, MapVersion: m.Version}
+	return wire.Header{Format: m.Format, MapVersion: m.Version, Keys: s.census.keys.Load()}
 }

@@ -1,0 +1,34 @@
+package serve
+
+import (
+	"crypto/tls"
+	"net"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// arrival returns when the kernel got the request that was just read from conn, to
+// within a clock tick. A busy process queues requests before Go can see them: in
+// socket buffers, in epoll and in run queues. Only the kernel knows that wait.
+func arrival(conn net.Conn, now time.Time) time.Time {
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
+	socket, ok := conn.(syscall.Conn)
+	if !ok {
+		return now
+	}
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return now
+	}
+	var waited time.Duration
+	_ = raw.Control(func(fd uintptr) { // a closed connection has not waited
+		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			waited = time.Duration(info.Last_data_recv) * time.Millisecond
+		}
+	})
+	return now.Add(-waited)
+}

@@ -1,0 +1,145 @@
+package serve
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/wire"
+)
+
+const (
+	// crowdedAt is how many entries make a key crowded: it then costs as much as 100 usual lookups.
+	crowdedAt = 2048
+	// maxCrowded bounds the keys remembered as crowded.
+	maxCrowded = 4096
+	// maxCrowdWait is how long a crowded lookup waits for its turn before it is refused.
+	maxCrowdWait = time.Second
+	maxCrowdJobs = 1024
+)
+
+// A crowd keeps lookups that meet a crowded key out of the way of all others.
+// One goroutine answers them, so together they get one core at most.
+type crowd struct {
+	keys atomic.Pointer[[]index.Key] // sorted; replaced, never changed
+
+	mu      sync.Mutex
+	jobs    []crowdJob
+	working bool
+}
+
+type crowdJob struct {
+	x  *exchange
+	id int
+}
+
+// find returns the known crowded keys, and the place of the first that is not before k.
+func (c *crowd) find(k index.Key) (keys []index.Key, i int) {
+	if p := c.keys.Load(); p != nil {
+		keys = *p
+	}
+	i, _ = slices.BinarySearchFunc(keys, k, index.Key.Compare)
+	return keys, i
+}
+
+// meets reports whether r holds a key that was crowded when it was last read.
+func (c *crowd) meets(r index.Range) bool {
+	keys, i := c.find(r.First)
+	return i < len(keys) && r.Contains(keys[i])
+}
+
+// note replaces what is known about the keys in r.
+func (c *crowd) note(r index.Range, crowded []index.Key) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	keys, from := c.find(r.First)
+	to := from
+	for to < len(keys) && r.Contains(keys[to]) {
+		to++
+	}
+	if slices.Equal(keys[from:to], crowded) {
+		return
+	}
+	if keys = slices.Concat(keys[:from], crowded, keys[to:]); len(keys) > maxCrowded {
+		keys = nil // those still asked for are soon met again
+	}
+	c.keys.Store(&keys)
+}
+
+// crowded reports whether a lookup is likely to read thousands of entries.
+func (s *Server) crowded(l *lookup) bool {
+	return l.kind <= allContexts && (s.crowd.meets(l.Range) || s.census.expectedKeys(l.Range) > crowdedAt)
+}
+
+// queueCrowded puts a lookup in line.
+func (s *Server) queueCrowded(x *exchange, id int) {
+	c := &s.crowd
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.jobs) == maxCrowdJobs {
+		x.refuse([]int{id}, wire.Overloaded)
+		return
+	}
+	s.metrics.crowded.Inc()
+	c.jobs = append(c.jobs, crowdJob{x, id})
+	c.working = c.working || s.spawn(s.serveCrowded)
+}
+
+// serveCrowded takes all the lookups in line that ask the same, and answers them
+// from one scan. They all arrived before its reading began, as the rule demands.
+func (s *Server) serveCrowded() {
+	for {
+		jobs := s.crowd.take()
+		if jobs == nil {
+			return
+		}
+		jobs = slices.DeleteFunc(jobs, func(j crowdJob) bool {
+			late := time.Since(j.x.arrived) > maxCrowdWait
+			if late {
+				j.x.refuse([]int{j.id}, wire.Overloaded)
+			}
+			return late
+		})
+		if len(jobs) > 0 {
+			s.readCrowded(jobs)
+		}
+	}
+}
+
+func (c *crowd) take() (same []crowdJob) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.working = len(c.jobs) > 0; !c.working {
+		return nil
+	}
+	first := c.jobs[0].x.lookups[c.jobs[0].id]
+	c.jobs = slices.DeleteFunc(c.jobs, func(j crowdJob) bool {
+		l := &j.x.lookups[j.id]
+		if l.Range != first.Range || l.kind != first.kind {
+			return false
+		}
+		same = append(same, j)
+		return true
+	})
+	return same
+}
+
+func (s *Server) readCrowded(jobs []crowdJob) {
+	scan := scanners.Get().(*scanner)
+	defer scanners.Put(scan)
+	status := wire.OK
+	v, err := s.source.begin()
+	if err == nil {
+		defer v.Release()
+		status, err = s.find(scan, v, &jobs[0].x.lookups[jobs[0].id])
+	}
+	for _, j := range jobs {
+		var missed misses
+		missed.answer(j.x, wire.Answer{ID: j.id, Status: status, Entries: scan.entries}, err)
+		s.pursue(j.x, missed)
+		runtime.Gosched() // on a node with one core, too, the others go first
+	}
+}

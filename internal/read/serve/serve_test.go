@@ -1,0 +1,195 @@
+package serve
+
+import (
+	"encoding/json"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/codec"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/read/store"
+	"github.com/hushdex/hushdex/internal/wire"
+)
+
+var (
+	low        = wire.Query{Key: index.Key{0x00}, Bits: 8}
+	high       = wire.Query{Key: index.Key{0xf0}, Bits: 8}
+	everything = wire.Query{}
+)
+
+func TestAnyNodeAnswersAnyLookupThroughFaults(t *testing.T) {
+	for name, fault := range map[string]func(nodes []*testNode){
+		"none":             func([]*testNode) {},
+		"no lease":         func(n []*testNode) { n[0].noLease.Store(true); n[3].noLease.Store(true); n[4].noLease.Store(true) },
+		"in doubt":         func(n []*testNode) { n[0].inDoubt.Store(true); n[3].inDoubt.Store(true) },
+		"two silent peers": func(n []*testNode) { n[3].cutOff.Store(true); n[5].cutOff.Store(true) },
+		"a wrong map":      func(n []*testNode) { n[0].held = index.Span{}; n[4].held = n[1].held },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, index.Compact)
+			queries := c.fill(500)
+			fault(c.nodes)
+			for range 3 {
+				c.nodes[0].wantTruth(queries...)
+				c.nodes[1].wantTruth(queries...)
+			}
+		})
+	}
+}
+
+func TestLostGroupIsRefusedAndResumes(t *testing.T) {
+	c := newTestCluster(t, index.Compact)
+	c.fill(5000)
+	node := c.nodes[0]
+	for _, n := range c.nodes[3:] {
+		n.cutOff.Store(true)
+	}
+	answers := node.lookUp(low, high, wire.Query{})
+	if answers[0].Status != wire.OK || answers[1].Status != wire.Unavailable || answers[2].Status != wire.Unavailable {
+		t.Errorf("got %v, %v, and %v for a bucket that is half lost", answers[0].Status, answers[1].Status, answers[2].Status)
+	}
+	if r := node.post(high); r.StatusCode != http.StatusServiceUnavailable || r.Header.Get("Retry-After") == "" {
+		t.Errorf("got %s with %v", r.Status, r.Header)
+	}
+	c.nodes[4].cutOff.Store(false)
+	c.eventually("the group answers", func() bool { return node.lookUp(high)[0].Status == wire.OK })
+	node.wantTruth(high, everything)
+}
+
+func TestSlowPeerIsNotTakenForDown(t *testing.T) {
+	c := newTestCluster(t, index.Compact)
+	c.fill(500)
+	stall := func(index.Range) { time.Sleep(downAfter + 2*probeEvery) }
+	for _, n := range c.nodes[3:] {
+		n.beforeFind.Store(&stall)
+	}
+	c.nodes[0].wantTruth(high)
+}
+
+func TestForwardingDoesNotLoop(t *testing.T) {
+	c := newTestCluster(t, index.Compact)
+	for _, n := range c.nodes {
+		n.noLease.Store(true)
+	}
+	if a := c.nodes[0].ask(fromReader, []lookup{{Range: high.Range()}}, time.Now())[0]; a.Status != wire.Unavailable {
+		t.Errorf("got %v", a.Status)
+	}
+	for _, n := range c.nodes[3:] {
+		if got := n.requests.Load(); got != 1 {
+			t.Errorf("node %s got %d messages", n.name, got)
+		}
+	}
+}
+
+// crowdOut gives low's key many contexts of provider 1, and one older context of provider 2.
+func (c *testCluster) crowdOut(contexts index.Generation) {
+	matches := []store.Match{match(low.Key, 2, 0)}
+	for g := range contexts {
+		matches = append(matches, match(low.Key, 1, g+1))
+	}
+	c.add(matches...)
+}
+
+func TestNewestContextsOfEveryProvider(t *testing.T) {
+	for _, contexts := range []int{wire.MaxContexts, wire.MaxContexts + 1, 26000} {
+		c := newTestCluster(t, index.Compact)
+		c.crowdOut(index.Generation(contexts))
+		want := slices.Concat(c.matches[:1], c.matches[1+contexts-wire.MaxContexts:])
+		for _, n := range []*testNode{c.nodes[0], c.nodes[0], c.nodes[3]} {
+			entries := n.lookUp(low)[0].Entries
+			if !slices.EqualFunc(entries, want, isMatch) || entries[0].More || entries[1].More != (contexts > wire.MaxContexts) {
+				t.Errorf("%d contexts gave %d entries", contexts, len(entries))
+			}
+			n.wantTruth(wire.Query{Bits: 8, All: true}, high, wire.Query{Bits: 96, All: true})
+		}
+	}
+}
+
+func TestCrowdedKeyDoesNotHoldUpItsRequest(t *testing.T) {
+	c := newTestCluster(t, index.Compact)
+	c.crowdOut(26000)
+	node := c.nodes[0]
+	node.lookUp(low)
+
+	release := make(chan struct{})
+	stall := func(r index.Range) {
+		if r == low.Range() {
+			<-release
+		}
+	}
+	node.beforeFind.Store(&stall)
+	body := node.post(low, wire.Query{Key: index.Key{1}, Bits: 8}).Body
+	first, _, _ := c.frame(body)
+	close(release)
+	second, _, _ := c.frame(body)
+	if len(first) != 1 || first[0].ID != 1 || len(second) != 1 || len(second[0].Entries) != wire.MaxContexts+1 {
+		t.Errorf("frames of %d and %d answers", len(first), len(second))
+	}
+}
+
+func TestCensusAndOversizedBuckets(t *testing.T) {
+	c := newTestCluster(t, index.Compact)
+	near := func(estimate uint64) bool { return estimate > 70_000 && estimate < 140_000 }
+	c.nodes[0].awaitCensus(time.Now())
+	c.fill(100_000)
+	c.eventually("a refusal states the new size", func() bool {
+		answers, header, _ := c.frame(c.nodes[0].post(everything).Body)
+		if answers[0].Status != wire.TooLarge {
+			t.Fatalf("got %v", answers[0].Status)
+		}
+		return near(header.Keys)
+	})
+
+	c.nodes[1].noLease.Store(true)
+	var layout wire.Layout
+	if err := json.NewDecoder(c.do(http.MethodGet, c.nodes[1].url+wire.LayoutPath, "", nil).Body).Decode(&layout); err != nil {
+		t.Fatal(err)
+	}
+	if layout.Check() != nil || !near(layout.Keys) || layout.Groups[1][0] != c.nodes[3].url {
+		t.Errorf("layout %+v", layout)
+	}
+}
+
+func TestGateShedsOnlyAStandingQueue(t *testing.T) {
+	var g gate
+	now := time.Now()
+	// offer sends a request each millisecond, and returns how many were refused.
+	offer := func(n int, waited func(i int) time.Duration) (refused int) {
+		for i := range n {
+			if now = now.Add(time.Millisecond); !g.admit(now.Add(-waited(i)), now) {
+				refused++
+			}
+		}
+		return refused
+	}
+	drains := func(i int) time.Duration { return time.Duration(100-i) * time.Millisecond }
+	for range 10 {
+		now = now.Add(time.Second)
+		if n := offer(80, drains); n > 0 {
+			t.Fatalf("%d refusals after a pause", n)
+		}
+	}
+	offer(1, func(int) time.Duration { return 0 })
+	if n := offer(1000, func(int) time.Duration { return 30 * time.Millisecond }); n != 800 {
+		t.Errorf("%d of 1000 refused under a standing queue", n)
+	}
+	if n := offer(1000, func(i int) time.Duration { return time.Duration(i%2) * 30 * time.Millisecond }); n != 500 {
+		t.Errorf("%d refused while shedding, want the 500 late ones", n)
+	}
+	offer(300, func(int) time.Duration { return 0 })
+	if n := offer(100, drains); n > 0 {
+		t.Errorf("%d refusals after the overload ended", n)
+	}
+}
+
+func FuzzReceive(f *testing.F) {
+	f.Add(codec.AppendList(appendHead(1, requestMessage), []lookup{{Range: low.Range()}, {kind: byAlias}}, lookup.append)[1:])
+	f.Add(new(wire.Builder).AppendFrame(codec.AppendBytes(appendHead(1, replyMessage), "3"), wire.Header{})[1:])
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		c := newQuietCluster(t, index.IPNI)
+		c.nodes[0].Receive(loop.Message{From: "1", Payload: append([]byte{loop.ForwardProtocol}, payload...)})
+	})
+}
