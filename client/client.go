@@ -1,14 +1,24 @@
 // Package client finds who holds a piece of content in a Hushdex index, without
 // sending the content's hash.
+//
+// A lookup sends only a prefix of a second hash of that hash. The index returns
+// the whole bucket, about 16 candidates, all sealed, and the client opens the
+// one that it wanted. Nothing that it sends, first or later, depends on which
+// one that was.
+//
+// A lookup gives every provider or an error, never a part. No records and no
+// error means that nobody has the content.
+//
+// Use one Client for a whole process: it puts concurrent lookups into shared
+// requests, sends them straight to a replica, and turns to another when that
+// one is slow or gone.
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
 	"strings"
@@ -19,121 +29,151 @@ import (
 	"github.com/multiformats/go-multihash"
 
 	"github.com/hushdex/hushdex/internal/index"
-	"github.com/hushdex/hushdex/internal/seal"
-	"github.com/hushdex/hushdex/internal/wire"
 )
+
+// The defaults of Options.
+const (
+	DefaultCandidates = 16
+	// DefaultMaxPrefixBits still leaves 14 candidates in an index of 60 billion hashes.
+	DefaultMaxPrefixBits = 32
+	DefaultTimeout       = 5 * time.Second
+)
+
+// MaxCandidates bounds Options.Candidates.
+const MaxCandidates = 4096
+
+// MaxPending is how many lookups a Client has under way at most. More fail with ErrOverloaded.
+const MaxPending = 1 << 17
 
 // Options adjusts a Client. The zero value gives the defaults.
 type Options struct {
-	// Candidates is about how many stored hashes a lookup hides among. For now every lookup is exact.
+	// Candidates is about how many stored hashes a lookup hides among.
 	Candidates int
-	// Exact sends the whole key, which is cheaper and hides the hash only from those who do not know it.
+	// MaxPrefixBits caps the prefix. The index says how large it is, and one that
+	// overstates this gets longer prefixes, but never longer than the cap.
+	MaxPrefixBits int
+	// Exact sends the whole key. That is cheaper, and hides the content only from
+	// an index that does not know its hash.
 	Exact bool
 	// AllContexts asks for every context of a provider, instead of its newest 64.
 	AllContexts bool
-	// Timeout bounds a lookup, retries included. The default is 5 seconds.
+	// OnlyGivenURLs keeps the client from the other nodes that the index names.
+	// It does so anyway if the given URLs are not nodes', as with a load balancer.
+	OnlyGivenURLs bool
+	// Timeout bounds a lookup, retries included.
 	Timeout time.Duration
-	// Transport carries the requests. Set it for a proxy or a private certificate authority.
-	Transport *http.Transport
+	// Transport carries the requests. Set it for a private certificate authority, say.
+	Transport http.RoundTripper
 }
 
-// DefaultTimeout is the default of Options.Timeout.
-const DefaultTimeout = 5 * time.Second
-
-// maxPending bounds the lookups that FindAsync has under way.
-const maxPending = 4096
-
-// A Client looks up content. It is safe for concurrent use, and one is enough for a process.
+// A Client looks up content. It is safe for concurrent use.
 type Client struct {
 	options Options
-	urls    []string
-	turn    atomic.Uint32
+	given   []*link
 	opener  opener
-	pending chan struct{}
-	tasks   sync.WaitGroup
+	spare   budget
+
+	// routes is nil until the index has described itself. keys is set before it.
+	routes atomic.Pointer[routes]
+	keys   atomic.Uint64
+
+	mu        sync.Mutex
+	parked    []*lookup // waiting for the first routes
+	fetching  bool
+	fetchedAt time.Time
+
+	life    context.Context
+	end     context.CancelFunc
+	pending atomic.Int64
+	drained chan struct{} // gets a value when the last lookup of a closed client ends
+	ownPool *http.Transport
 }
 
 // New returns a client for the index at one or more find URLs. It makes no request yet.
-func New(urls []string, options Options) (*Client, error) {
-	if len(urls) == 0 {
+func New(urls []string, o Options) (*Client, error) {
+	switch {
+	case len(urls) == 0:
 		return nil, errors.New("no find URL was given")
+	case o.Candidates < 0 || o.Candidates > MaxCandidates:
+		return nil, fmt.Errorf("the number of candidates must be from 1 to %d", MaxCandidates)
+	case o.MaxPrefixBits < 0 || o.MaxPrefixBits > index.KeyBits:
+		return nil, fmt.Errorf("the longest prefix must be from 1 to %d bits", index.KeyBits)
+	case o.Timeout < 0:
+		return nil, errors.New("the timeout must be positive")
 	}
-	c := &Client{options: options, pending: make(chan struct{}, maxPending)}
-	for _, raw := range urls {
-		if u, err := url.Parse(raw); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
-			return nil, fmt.Errorf("find URL %q must start with http:// or https://", raw)
+	o.Candidates = cmp.Or(o.Candidates, DefaultCandidates)
+	o.MaxPrefixBits = cmp.Or(o.MaxPrefixBits, DefaultMaxPrefixBits)
+	o.Timeout = cmp.Or(o.Timeout, DefaultTimeout)
+	c := &Client{options: o, drained: make(chan struct{}, 1)}
+	if o.Transport == nil {
+		c.ownPool = &http.Transport{
+			Proxy: http.ProxyFromEnvironment, ForceAttemptHTTP2: true, DisableCompression: true,
+			MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute,
 		}
-		c.urls = append(c.urls, strings.TrimRight(raw, "/"))
+		c.options.Transport = c.ownPool
 	}
-	c.options.Timeout = cmp.Or(options.Timeout, DefaultTimeout)
-	c.options.Transport = cmp.Or(options.Transport, &http.Transport{MaxIdleConnsPerHost: maxPending})
+	for _, raw := range urls {
+		u, err := url.Parse(raw)
+		if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" || strings.ContainsAny(raw, "?#") {
+			return nil, fmt.Errorf("find URL %q must look like https://host[:port][/path]", raw)
+		}
+		c.given = append(c.given, &link{client: c, url: strings.TrimRight(raw, "/")})
+	}
+	c.life, c.end = context.WithCancel(context.Background())
 	return c, nil
 }
 
-// Find returns every record for a multihash. No records and no error means that nobody has the content.
-func (c *Client) Find(ctx context.Context, hash multihash.Multihash) (records []Record, err error) {
-	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
-	defer cancel()
-	first := int(c.turn.Add(1))
-	for i := range c.urls {
-		records, err = c.ask(ctx, c.urls[(first+i)%len(c.urls)]+wire.LookupPath, seal.ContentHash(hash))
-		if !errors.Is(err, ErrUnavailable) {
-			break
-		}
+// Find returns every record for a multihash, which for a CID is its Hash().
+// No records and no error means that nobody has the content.
+func (c *Client) Find(ctx context.Context, hash multihash.Multihash) ([]Record, error) {
+	type result struct {
+		records []Record
+		err     error
 	}
-	return records, err
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	done := make(chan result, 1)
+	c.FindAsync(hash, func(records []Record, err error) { done <- result{records, err} })
+	select {
+	case r := <-done:
+		return r.records, r.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
 // FindAsync is Find for callers with very many lookups. It never blocks, and
-// calls done exactly once, on any goroutine and perhaps before it returns. Done
-// should be quick. The caller may reuse hash at once.
+// calls done exactly once, on any goroutine and perhaps before it returns. Other
+// lookups wait while done runs. The caller may reuse hash at once.
 func (c *Client) FindAsync(hash multihash.Multihash, done func([]Record, error)) {
-	select {
-	case c.pending <- struct{}{}:
-	default:
-		done(nil, ErrOverloaded)
-		return
+	l := newLookup(c, hash, done)
+	switch pending := c.pending.Add(1); {
+	case c.life.Err() != nil:
+		l.finish(nil, ErrClosed)
+	case pending > MaxPending:
+		l.finish(nil, ErrOverloaded)
+	case c.routes.Load() != nil || !c.park(l):
+		l.start()
 	}
-	hash = bytes.Clone(hash)
-	c.tasks.Go(func() {
-		done(c.Find(context.Background(), hash))
-		<-c.pending
-	})
 }
 
-// Close waits for the lookups under way and releases the client's connections.
+// Close ends the lookups under way with ErrClosed, waits for their callbacks,
+// and drops the client's connections. A callback must not call it.
 func (c *Client) Close() {
-	c.tasks.Wait()
-	c.options.Transport.CloseIdleConnections()
+	c.end()
+	for c.pending.Load() > 0 {
+		<-c.drained
+	}
+	c.signalDrained() // for another Close
+	if c.ownPool != nil {
+		c.ownPool.CloseIdleConnections()
+	}
 }
 
-func (c *Client) ask(ctx context.Context, url string, h seal.ContentHash) ([]Record, error) {
-	query := wire.Query{Key: h.Second().Key(), Bits: index.KeyBits, All: c.options.AllContexts}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(wire.AppendRequest(nil, []wire.Query{query})))
-	if err != nil {
-		return nil, err
+func (c *Client) signalDrained() {
+	select {
+	case c.drained <- struct{}{}:
+	default:
 	}
-	request.Header.Set("Content-Type", wire.ContentType)
-	response, err := c.options.Transport.RoundTrip(request)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return nil, statusError(url, response.StatusCode)
-	}
-	body, err := io.ReadAll(io.LimitReader(response.Body, 2*wire.MaxFrameSize))
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
-	}
-	var frame wire.Parser
-	frame.Reset(body)
-	answer, ok := frame.Next()
-	if !ok {
-		return nil, ErrBadAnswer
-	}
-	if answer.Status != wire.OK {
-		return nil, refusals[answer.Status]
-	}
-	return c.opener.open(frame.Format, h, query.Key, answer.Entries)
 }

@@ -23,7 +23,13 @@ var (
 	ErrClosed = errors.New("the client is closed")
 )
 
-var refusals = [...]error{wire.Overloaded: ErrOverloaded, wire.Unavailable: ErrUnavailable, wire.TooLarge: ErrTooLarge}
+var (
+	errRefused    = fmt.Errorf("%w: no replica can answer now", ErrUnavailable)
+	errTimedOut   = fmt.Errorf("%w: no answer in time", ErrUnavailable)
+	errUnanswered = fmt.Errorf("%w: the response ended early", ErrUnavailable)
+)
+
+var refusals = [...]error{wire.Overloaded: ErrOverloaded, wire.Unavailable: errRefused, wire.TooLarge: ErrTooLarge}
 
 // statusError returns the error for an HTTP status other than 200. Even a 404 is
 // a failure: it comes from something that is not an index.

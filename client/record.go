@@ -47,13 +47,22 @@ type opened struct {
 	records           []Record
 }
 
-// maxRemembered bounds the sealed bytes behind one remembered context, and so the opener's memory.
-const maxRemembered = 4 << 10
+const (
+	// maxRemembered bounds the cost of one remembered context, and so the opener's memory.
+	maxRemembered = 8 << 10
+	// maxOpened bounds the cost of one answer. Entries share records, so a small answer can open to a vast one.
+	maxOpened = 256 << 20
+)
+
+// cost estimates the bytes that an entry takes once it is open.
+func cost(e *wire.Entry, records []Record) int {
+	return len(e.Context) + len(e.Provider) + 128*len(records)
+}
 
 // open returns the records of the entries that have h's key, and leaves the other candidates sealed.
 func (o *opener) open(format index.Format, h seal.ContentHash, key index.Key, entries []wire.Entry) ([]Record, error) {
 	var records []Record
-	var secret seal.ContextSecret
+	secret, spent := seal.ContextSecret(nil), 0
 	for i := range entries {
 		e := &entries[i]
 		if e.Key != key {
@@ -66,6 +75,9 @@ func (o *opener) open(format index.Format, h seal.ContentHash, key index.Key, en
 		found, err := o.records(secret, e)
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrBadAnswer, err)
+		}
+		if spent += cost(e, found); spent > maxOpened {
+			return nil, ErrTooLarge
 		}
 		for _, r := range found {
 			r.MoreContexts = e.More
@@ -91,7 +103,7 @@ func (o *opener) records(secret seal.ContextSecret, e *wire.Entry) ([]Record, er
 		return nil, err
 	}
 	records := expand(p, c)
-	if len(e.Context)+len(e.Provider) <= maxRemembered {
+	if cost(e, records) <= maxRemembered {
 		slot.Store(&opened{bytes.Clone(e.Context), bytes.Clone(e.Provider), slices.Clone(secret), records})
 	}
 	return records, nil

@@ -74,6 +74,11 @@ func (f *indexFlags) add(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringSliceVar(&f.urls, "index", nil, "find `URL` of the index; give several to survive the loss of one")
 	flags.BoolVar(&f.options.Exact, "exact", false, "send the whole second hash: cheaper, but an index that knows the CID can recognise it")
+	flags.IntVar(&f.options.Candidates, "candidates", client.DefaultCandidates, "hide each lookup among about this many stored hashes")
+	flags.IntVar(&f.options.MaxPrefixBits, "max-prefix-bits", client.DefaultMaxPrefixBits, "never send a longer prefix, however large the index says it is")
+	flags.BoolVar(&f.options.OnlyGivenURLs, "only-given-urls", false, "never connect to other nodes that the index names")
+	cmd.MarkFlagsMutuallyExclusive("exact", "candidates")
+	cmd.MarkFlagsMutuallyExclusive("exact", "max-prefix-bits")
 	flags.DurationVar(&f.options.Timeout, "timeout", client.DefaultTimeout, "give up on a lookup after this long")
 	cobra.CheckErr(cmd.MarkFlagRequired("index"))
 }

@@ -1,0 +1,426 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os/exec"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ipfs/go-cid"
+	"github.com/ipni/go-libipni/metadata"
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/seal"
+	"github.com/hushdex/hushdex/internal/wire"
+)
+
+type responder = func(x *fakeIndex, w http.ResponseWriter, r *http.Request, queries []wire.Query)
+
+func refuse(why wire.Status) responder {
+	return func(x *fakeIndex, w http.ResponseWriter, _ *http.Request, q []wire.Query) { x.send(w, refused(q, why)) }
+}
+
+// lie changes honest answers.
+func lie(change func([]wire.Answer) []wire.Answer) responder {
+	return func(x *fakeIndex, w http.ResponseWriter, _ *http.Request, q []wire.Query) {
+		x.send(w, change(honest(q)))
+	}
+}
+
+func raw(code int, contentType, body string) responder {
+	return func(_ *fakeIndex, w http.ResponseWriter, _ *http.Request, _ []wire.Query) {
+		w.Header().Set("Content-Type", contentType)
+		w.WriteHeader(code)
+		fmt.Fprint(w, body)
+	}
+}
+
+// faults are ways for a node to fail, with the error that a reader gets if all nodes fail so.
+var faults = map[string]struct {
+	respond responder
+	want    error
+}{
+	"overloaded":   {refuse(wire.Overloaded), ErrOverloaded},
+	"unavailable":  {refuse(wire.Unavailable), ErrUnavailable},
+	"frozen":       {func(_ *fakeIndex, _ http.ResponseWriter, r *http.Request, _ []wire.Query) { <-r.Context().Done() }, ErrUnavailable},
+	"proxy's 404":  {raw(404, "text/html", "not found"), ErrUnavailable},
+	"proxy's 429":  {raw(429, "text/html", ""), ErrOverloaded},
+	"empty body":   {raw(200, wire.ContentType, ""), ErrUnavailable},
+	"cut short":    {raw(200, wire.ContentType, "\x00\x00\x01\x00\x01"), ErrUnavailable},
+	"vast frame":   {raw(200, wire.ContentType, "\xff\xff\xff\xff"), ErrUnavailable},
+	"garbage":      {raw(200, wire.ContentType, "\x00\x00\x00\x02\x01\x09"), ErrBadAnswer},
+	"no answer":    {lie(func([]wire.Answer) []wire.Answer { return nil }), ErrUnavailable},
+	"stray answer": {lie(func([]wire.Answer) []wire.Answer { return []wire.Answer{{ID: 999}} }), ErrBadAnswer},
+}
+
+// fail makes the given nodes respond so.
+func (x *fakeIndex) fail(respond responder, nodes ...int) {
+	x.change(func() {
+		x.respond = func(w http.ResponseWriter, r *http.Request, node int, queries []wire.Query) {
+			if slices.Contains(nodes, node) {
+				respond(x, w, r, queries)
+			} else {
+				x.send(w, honest(queries))
+			}
+		}
+	})
+}
+
+func TestFailuresAreNeverEmptyAnswers(t *testing.T) {
+	for name, fault := range faults {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			x := newFakeIndex(t)
+			x.fail(fault.respond, 0, 1, 2)
+			if records, err := x.client(0, Options{Timeout: 2 * time.Second}).Find(t.Context(), hash(1)); !errors.Is(err, fault.want) {
+				t.Errorf("all nodes fail: %v, %v", records, err)
+			}
+			x.fail(fault.respond, 0, 2)
+			c := x.client(0, Options{})
+			for i := stored - 10; i < stored+10; i++ {
+				x.wantTruth(c, i)
+			}
+		})
+	}
+}
+
+func TestConcurrentLookupsShareRequests(t *testing.T) {
+	x := newFakeIndex(t)
+	c := x.client(0, Options{})
+	var lookups sync.WaitGroup
+	for i := range 2 * stored {
+		lookups.Add(1)
+		c.FindAsync(hash(i), func(records []Record, err error) {
+			x.check(i, records, err)
+			lookups.Done()
+		})
+	}
+	lookups.Wait()
+	if requests := len(x.take()); requests > stored {
+		t.Errorf("%d requests for %d lookups", requests, 2*stored)
+	}
+}
+
+func TestPrefixLength(t *testing.T) {
+	for _, test := range []struct {
+		claimed uint64
+		options Options
+		bits    uint8
+	}{
+		{0, Options{}, 0},
+		{stored, Options{}, 8},
+		{stored, Options{Candidates: 256}, 4},
+		{stored, Options{Exact: true}, 96},
+		{60e9, Options{}, 32},
+		{1<<64 - 1, Options{}, 32},
+		{1<<64 - 1, Options{MaxPrefixBits: 10}, 10},
+	} {
+		x := newFakeIndex(t)
+		x.layout.Keys = test.claimed
+		x.wantTruth(x.client(0, test.options), 1)
+		if bits := x.take()[0].queries[0].Bits; bits != test.bits {
+			t.Errorf("%+v: a prefix of %d bits", test, bits)
+		}
+	}
+}
+
+func TestPrefixFollowsAGrowingIndex(t *testing.T) {
+	x := newFakeIndex(t)
+	x.layout.Keys = 1
+	x.fail(func(x *fakeIndex, w http.ResponseWriter, _ *http.Request, q []wire.Query) {
+		x.change(func() { x.layout.Keys = stored })
+		if len(q) > 0 && q[0].Bits < 8 {
+			x.send(w, refused(q, wire.TooLarge))
+		} else {
+			x.send(w, honest(q))
+		}
+	}, 0, 1, 2)
+	x.wantTruth(x.client(0, Options{}), 1)
+	if _, err := x.client(0, Options{MaxPrefixBits: 7}).Find(t.Context(), hash(1)); !errors.Is(err, ErrTooLarge) {
+		t.Errorf("past the cap: %v", err)
+	}
+}
+
+// inMemory reaches a fake index without sockets, so that a test can run on a simulated clock.
+type inMemory struct{ *fakeIndex }
+
+func (m inMemory) RoundTrip(r *http.Request) (*http.Response, error) {
+	w := httptest.NewRecorder()
+	m.serve(w, r, slices.Index(m.urls, "http://"+r.URL.Host))
+	return w.Result(), r.Context().Err()
+}
+
+func TestTrafficIsTheSameForAWholeBucket(t *testing.T) {
+	// Hash 0, another stored hash of its bucket, and one of its bucket that is not stored.
+	wanted := []int{0}
+	for i := 1; len(wanted) < 3; i++ {
+		if key(i)[0] == key(0)[0] && (len(wanted) == 1 || i >= stored) {
+			wanted = append(wanted, i)
+		}
+	}
+	touchHashZero := func(change func(*wire.Entry)) responder {
+		return lie(func(answers []wire.Answer) []wire.Answer {
+			for _, a := range answers {
+				change(&a.Entries[slices.IndexFunc(a.Entries, func(e wire.Entry) bool { return e.Key == key(0) })])
+			}
+			return answers
+		})
+	}
+	servers := map[string]responder{
+		"honest":             touchHashZero(func(*wire.Entry) {}),
+		"damages one":        touchHashZero(func(e *wire.Entry) { e.Value = make([]byte, 16) }),
+		"says one has more":  touchHashZero(func(e *wire.Entry) { e.More = true }),
+		"bucket is too full": refuse(wire.TooLarge),
+	}
+	for name, fault := range faults {
+		servers[name] = fault.respond
+	}
+	x := newFakeIndex(t)
+	for name, respond := range servers {
+		x.fail(respond, 0, 1, 2)
+		var traffic [][]seenRequest
+		for _, i := range wanted {
+			synctest.Test(t, func(t *testing.T) {
+				c, _ := New(x.urls[:1], Options{Transport: inMemory{x}})
+				defer c.Close()
+				if _, err := c.Find(t.Context(), hash(i)); name == "damages one" && errors.Is(err, ErrBadAnswer) != (i == 0) {
+					t.Errorf("hash %d: %v", i, err)
+				}
+				time.Sleep(time.Minute)
+			})
+			traffic = append(traffic, x.take())
+		}
+		if len(traffic[0]) == 0 || !reflect.DeepEqual(traffic[0], traffic[1]) || !reflect.DeepEqual(traffic[0], traffic[2]) {
+			t.Errorf("%s: the traffic differs: %v", name, traffic)
+		}
+	}
+}
+
+func TestFrozenReplicaCostsOneHedgeAndIsUsedAgainLater(t *testing.T) {
+	x := newFakeIndex(t)
+	preferred := wire.Preferred(index.Bucket(key(1), 8).First.Slot(), 3)
+	synctest.Test(t, func(t *testing.T) {
+		c, _ := New(x.urls[:1], Options{Transport: inMemory{x}})
+		defer c.Close()
+		took := func() time.Duration {
+			start := time.Now()
+			x.wantTruth(c, 1)
+			return time.Since(start)
+		}
+		lone := took()
+		x.fail(faults["frozen"].respond, preferred)
+		if hedged, later := took(), took(); lone != 0 || hedged != 10*time.Millisecond || later != 0 {
+			t.Errorf("on the simulated clock, lookups took %v, then %v, then %v", lone, hedged, later)
+		}
+		x.fail(nil)
+		time.Sleep(time.Second)
+		took()
+		synctest.Wait()
+		x.take()
+		if took(); x.take()[0].node != preferred {
+			t.Error("the replica is still passed over")
+		}
+	})
+}
+
+func TestHotKeyIsSpread(t *testing.T) {
+	x := newFakeIndex(t)
+	x.fail(func(x *fakeIndex, w http.ResponseWriter, _ *http.Request, q []wire.Query) {
+		time.Sleep(time.Millisecond)
+		x.send(w, honest(q))
+	}, 0, 1, 2)
+	synctest.Test(t, func(*testing.T) {
+		c, _ := New(x.urls[:1], Options{Transport: inMemory{x}})
+		defer c.Close()
+		for range 3000 {
+			c.FindAsync(hash(1), func(records []Record, err error) { x.check(1, records, err) })
+		}
+		time.Sleep(time.Second)
+	})
+	var lookups [3]int
+	for _, r := range x.take() {
+		lookups[r.node] += len(r.queries)
+	}
+	if slices.Min(lookups[:]) < 300 {
+		t.Errorf("the replicas got %v", lookups)
+	}
+}
+
+func TestWhichNodesAreAsked(t *testing.T) {
+	for name, test := range map[string]struct {
+		given   int
+		options Options
+		change  func(*fakeIndex)
+		want    []int
+	}{
+		"a node's URL":    {want: []int{0, 1, 2}},
+		"a load balancer": {given: 3, want: []int{3}},
+		"only given":      {options: Options{OnlyGivenURLs: true}, want: []int{0}},
+		"a path is named": {change: func(x *fakeIndex) { x.layout.Groups = [][]string{{x.urls[0], x.urls[1] + "/admin?"}} }, want: []int{0}},
+	} {
+		x := newFakeIndex(t)
+		if test.change != nil {
+			test.change(x)
+		}
+		c := x.client(test.given, test.options)
+		for i := range 40 {
+			x.wantTruth(c, i)
+		}
+		var asked []int
+		for _, r := range x.take() {
+			asked = append(asked, r.node)
+		}
+		if slices.Sort(asked); !slices.Equal(slices.Compact(asked), test.want) {
+			t.Errorf("%s: asked %v", name, asked)
+		}
+	}
+}
+
+func TestNewMapIsFollowed(t *testing.T) {
+	x := newFakeIndex(t)
+	synctest.Test(t, func(t *testing.T) {
+		c, _ := New(x.urls[:1], Options{Transport: inMemory{x}})
+		defer c.Close()
+		x.wantTruth(c, 1)
+		x.change(func() { x.layout.MapVersion, x.layout.Groups = 2, [][]string{x.urls[3:]} })
+		for range 2 {
+			time.Sleep(2 * refreshEvery)
+			x.take()
+			x.wantTruth(c, 1)
+		}
+		if node := x.take()[0].node; node != 3 {
+			t.Errorf("asked node %d", node)
+		}
+	})
+}
+
+func TestCloseAndCancel(t *testing.T) {
+	x := newFakeIndex(t)
+	x.fail(faults["frozen"].respond, 0, 1, 2)
+	c := x.client(0, Options{Timeout: time.Hour})
+	var closed error
+	c.FindAsync(hash(1), func(_ []Record, err error) { closed = err })
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	_, canceled := c.Find(ctx, hash(1))
+	c.Close()
+	if _, late := c.Find(t.Context(), hash(1)); !errors.Is(canceled, context.DeadlineExceeded) || !errors.Is(closed, ErrClosed) || !errors.Is(late, ErrClosed) {
+		t.Errorf("got %v, %v and %v", canceled, closed, late)
+	}
+}
+
+func TestOpenerFollowsRecordsAndExtendedProviders(t *testing.T) {
+	chain, contextual := seal.Extended{ID: "chain"}, seal.Extended{ID: "contextual", Metadata: []byte("its own")}
+	p := seal.Provider{ID: "main", Extended: []seal.Extended{{ID: "main"}, chain}}
+	moved := p
+	moved.Addrs = []string{"new"}
+	for _, format := range []index.Format{index.IPNI, index.Compact} {
+		var o opener
+		for _, test := range []struct {
+			p    seal.Provider
+			c    seal.Context
+			want string
+		}{
+			{p, seal.Context{Metadata: []byte("m")}, "main[] m;chain[] m;"},
+			{moved, seal.Context{Metadata: []byte("m")}, "main[new] m;chain[] m;"},
+			{p, seal.Context{Metadata: []byte("n"), Extended: []seal.Extended{contextual}}, "main[] n;contextual[] its own;chain[] n;"},
+			{p, seal.Context{Metadata: []byte("n"), Extended: []seal.Extended{contextual}, Override: true}, "main[] n;contextual[] its own;"},
+		} {
+			e := entry(format, 1, test.p, test.c)
+			records, err := o.open(format, seal.ContentHash(hash(1)), key(1), []wire.Entry{e})
+			var got strings.Builder
+			for i, r := range records {
+				if r.Advertiser == peer.ID("main") && r.Extended == (i > 0) {
+					fmt.Fprintf(&got, "%s%v %s;", string(r.Provider), r.Addrs, r.Metadata)
+				}
+			}
+			if err != nil || got.String() != test.want {
+				t.Errorf("got %q, %v, want %q", got.String(), err, test.want)
+			}
+			// A server that moves an entry to another key must not get past the remembered record.
+			e.Key = key(2)
+			if _, err := o.open(format, seal.ContentHash(hash(2)), key(2), []wire.Entry{e}); !errors.Is(err, ErrBadAnswer) {
+				t.Errorf("a moved entry gave %v", err)
+			}
+		}
+	}
+}
+
+func threeProtocols(t testing.TB) []byte {
+	all := metadata.Default.New(&metadata.Bitswap{}, &metadata.GraphsyncFilecoinV1{PieceCID: cid.NewCidV1(cid.Raw, hash(1))}, &metadata.IpfsGatewayHttp{})
+	encoded, err := all.MarshalBinary()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return encoded
+}
+
+func TestProtocols(t *testing.T) {
+	want := []string{"transport-bitswap", "transport-graphsync-filecoinv1", "transport-ipfs-gateway-http"}
+	if got := (Record{Metadata: threeProtocols(t)}).Protocols(); !slices.Equal(got, want) {
+		t.Errorf("got %v", got)
+	}
+}
+
+func FuzzProtocols(f *testing.F) {
+	f.Add(threeProtocols(f))
+	f.Fuzz(func(t *testing.T, metadata []byte) {
+		if names := (Record{Metadata: metadata}).Protocols(); len(names) > len(metadata) {
+			t.Errorf("%d protocols in %d bytes", len(names), len(metadata))
+		}
+	})
+}
+
+// replay answers every request with the same bytes.
+type replay struct{ layout, frames []byte }
+
+func (p replay) RoundTrip(r *http.Request) (*http.Response, error) {
+	body := p.frames
+	if r.URL.Path == wire.LayoutPath {
+		body = p.layout
+	}
+	return &http.Response{StatusCode: http.StatusOK, Header: http.Header{"Content-Type": {wire.ContentType}}, Body: io.NopCloser(bytes.NewReader(body))}, nil
+}
+
+func FuzzLyingServer(f *testing.F) {
+	var frames bytes.Buffer
+	new(fakeIndex).send(&frames, honest([]wire.Query{{Key: key(1), Bits: 11}}))
+	f.Add([]byte(`{"keys":9,"groups":[["http://a","http://b"]],"shards":[{"last":65535,"group":0}]}`), frames.Bytes())
+	f.Fuzz(func(t *testing.T, layout, frames []byte) {
+		c, _ := New([]string{"http://a"}, Options{Transport: replay{layout, frames}})
+		defer c.Close()
+		records, _ := c.Find(t.Context(), hash(1))
+		for _, r := range records {
+			if r.Provider != provider.ID || string(r.ContextID) != "1" {
+				t.Errorf("forged %+v", r)
+			}
+		}
+	})
+}
+
+func TestClientPullsInNoServerCode(t *testing.T) {
+	out, err := exec.Command("go", "list", "-deps", ".").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for dependency := range strings.FieldsSeq(string(out)) {
+		own, ours := strings.CutPrefix(dependency, "github.com/hushdex/hushdex/internal/")
+		heavy := slices.ContainsFunc([]string{"pebble", "raft", "prometheus", "fasthttp", "go-libipni", "libp2p/p2p", "cobra"},
+			func(name string) bool { return strings.Contains(dependency, name) })
+		if heavy || ours && !slices.Contains([]string{"codec", "envelope", "index", "seal", "wire"}, own) {
+			t.Errorf("the client imports %s", dependency)
+		}
+	}
+}

@@ -1,0 +1,182 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/multiformats/go-multihash"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/seal"
+	"github.com/hushdex/hushdex/internal/wire"
+)
+
+// stored is how many hashes a fake index has, from 0. Hash i is in the context named i%10.
+const stored = 4096
+
+func hash(i int) multihash.Multihash {
+	h, _ := multihash.Sum(fmt.Append(nil, i), multihash.SHA2_256, -1)
+	return h
+}
+
+func key(i int) index.Key { return seal.ContentHash(hash(i)).Second().Key() }
+
+var provider = seal.Provider{ID: peer.ID(hash(-1)), Addrs: []string{"/dns4/a.example/tcp/1"}}
+
+func entry(format index.Format, i int, p seal.Provider, c seal.Context) wire.Entry {
+	sealer := seal.New(format, [32]byte{})
+	entries, _ := sealer.Entries(p.ID, c.ID)
+	value := entries.Append(nil, seal.ContentHash(hash(i)))[index.KeySize:]
+	return wire.Entry{Key: key(i), Value: value, Context: sealer.Context(p.ID, c), Provider: sealer.Provider(p)}
+}
+
+var allEntries = sync.OnceValue(func() (entries []wire.Entry) {
+	for i := range stored {
+		entries = append(entries, entry(index.Compact, i, provider, seal.Context{ID: fmt.Append(nil, i%10), Metadata: []byte{0x80, 0x12}}))
+	}
+	slices.SortFunc(entries, func(a, b wire.Entry) int { return a.Key.Compare(b.Key) })
+	return entries
+})
+
+// A fakeIndex is one group of three nodes, and a fourth that is not in its layout.
+type fakeIndex struct {
+	*testing.T
+	urls []string
+
+	mu     sync.Mutex
+	layout wire.Layout
+	seen   []seenRequest // probes aside
+	// respond replaces honest.
+	respond func(w http.ResponseWriter, r *http.Request, node int, queries []wire.Query)
+}
+
+type seenRequest struct {
+	node    int
+	bytes   string
+	queries []wire.Query
+}
+
+func newFakeIndex(t *testing.T) *fakeIndex {
+	x, stop := startFakeIndex()
+	x.T = t
+	t.Cleanup(stop)
+	return x
+}
+
+// StartExampleIndex returns the URL of an index for the examples to ask.
+func StartExampleIndex() (url string, stop func()) {
+	x, stop := startFakeIndex()
+	return x.urls[0], stop
+}
+
+func startFakeIndex() (x *fakeIndex, stop func()) {
+	allEntries() // or the first answer would take as long as sealing them all
+	x = new(fakeIndex)
+	var servers []*httptest.Server
+	x.respond = func(w http.ResponseWriter, _ *http.Request, _ int, queries []wire.Query) { x.send(w, honest(queries)) }
+	for node := range 4 {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { x.serve(w, r, node) }))
+		servers, x.urls = append(servers, server), append(x.urls, server.URL)
+	}
+	x.layout = wire.Layout{Keys: stored, MapVersion: 1, Groups: [][]string{x.urls[:3]}, Shards: []wire.Shard{{Last: index.Slots - 1}}}
+	return x, func() {
+		for _, server := range servers {
+			server.Close()
+		}
+	}
+}
+
+func (x *fakeIndex) serve(w http.ResponseWriter, r *http.Request, node int) {
+	body, _ := io.ReadAll(r.Body)
+	queries, _ := wire.ParseRequest(body)
+	x.mu.Lock()
+	layout, respond := x.layout, x.respond
+	if len(queries) > 0 {
+		x.seen = append(x.seen, seenRequest{node, fmt.Sprint(r.URL, r.Header, string(body)), queries})
+	}
+	x.mu.Unlock()
+	if r.URL.Path == wire.LayoutPath {
+		_ = json.NewEncoder(w).Encode(layout) // the client may have taken another node's
+		return
+	}
+	w.Header().Set("Content-Type", wire.ContentType)
+	respond(w, r, node, queries)
+}
+
+func honest(queries []wire.Query) (answers []wire.Answer) {
+	for id, q := range queries {
+		entries := allEntries()
+		from, _ := slices.BinarySearchFunc(entries, q.Range().First, func(e wire.Entry, k index.Key) int { return e.Key.Compare(k) })
+		to := from
+		for to < len(entries) && q.Range().Contains(entries[to].Key) {
+			to++
+		}
+		answers = append(answers, wire.Answer{ID: id, Entries: slices.Clone(entries[from:to])})
+	}
+	return answers
+}
+
+func refused(queries []wire.Query, why wire.Status) (answers []wire.Answer) {
+	for id := range queries {
+		answers = append(answers, wire.Answer{ID: id, Status: why})
+	}
+	return answers
+}
+
+func (x *fakeIndex) send(w io.Writer, answers []wire.Answer) {
+	var b wire.Builder
+	for _, a := range answers {
+		b.Add(a)
+	}
+	x.mu.Lock()
+	header := wire.Header{Format: index.Compact, MapVersion: x.layout.MapVersion, Keys: x.layout.Keys}
+	x.mu.Unlock()
+	_, _ = w.Write(b.AppendFrame(nil, header)) // the client may have gone
+}
+
+// change runs f while no request reads the index's settings.
+func (x *fakeIndex) change(f func()) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	f()
+}
+
+// take returns the requests seen since the last call.
+func (x *fakeIndex) take() (seen []seenRequest) {
+	x.change(func() { seen, x.seen = x.seen, nil })
+	return seen
+}
+
+// client returns a client that was given one node's URL.
+func (x *fakeIndex) client(node int, options Options) *Client {
+	c, err := New(x.urls[node:node+1], options)
+	if err != nil {
+		x.Fatal(err)
+	}
+	x.Cleanup(c.Close)
+	return c
+}
+
+func (x *fakeIndex) check(i int, records []Record, err error) {
+	x.Helper()
+	if i >= stored && err == nil && len(records) == 0 {
+		return
+	}
+	if err != nil || len(records) != 1 || records[0].Provider != provider.ID || string(records[0].ContextID) != fmt.Sprint(i%10) {
+		x.Errorf("hash %d: %+v, %v", i, records, err)
+	}
+}
+
+func (x *fakeIndex) wantTruth(c *Client, i int) {
+	x.Helper()
+	records, err := c.Find(context.Background(), hash(i))
+	x.check(i, records, err)
+}

@@ -1,0 +1,184 @@
+package client
+
+import (
+	"errors"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/seal"
+	"github.com/hushdex/hushdex/internal/wire"
+)
+
+// maxTries allows a group's three replicas, and one node outside it that can forward.
+const maxTries = 4
+
+// A lookup is one call of FindAsync.
+//
+// Privacy rests on one rule: only the opener sees hash and key. All that decides
+// what is sent, when and to whom sees the query, which is the same for a whole bucket.
+type lookup struct {
+	client   *Client
+	hash     seal.ContentHash
+	key      index.Key
+	done     func([]Record, error)
+	deadline time.Time
+	finished atomic.Bool
+	room     [34]byte // holds the usual hash
+
+	mu      sync.Mutex
+	query   wire.Query
+	tried   [maxTries]*link
+	tries   uint8
+	asking  uint8 // tries that may yet answer
+	resized bool
+	err     error // why tries have failed
+}
+
+func newLookup(c *Client, hash []byte, done func([]Record, error)) *lookup {
+	l := &lookup{client: c, done: done, deadline: time.Now().Add(c.options.Timeout)}
+	l.hash = append(l.room[:0], hash...)
+	l.key = l.hash.Second().Key()
+	return l
+}
+
+// prefixBits returns the prefix length whose buckets come closest to the wanted size.
+func (c *Client) prefixBits() uint8 {
+	if c.options.Exact {
+		return index.KeyBits
+	}
+	buckets := max(float64(c.keys.Load())/float64(c.options.Candidates), 1)
+	return uint8(min(math.Ilogb(buckets*math.Sqrt2), c.options.MaxPrefixBits))
+}
+
+// cut sets the query from the index's present size. It needs mu.
+func (l *lookup) cut() {
+	bits := l.client.prefixBits()
+	l.query = wire.Query{Key: index.Bucket(l.key, int(bits)).First, Bits: bits, All: l.client.options.AllContexts}
+}
+
+func (l *lookup) start() {
+	l.client.spare.earn()
+	l.mu.Lock()
+	l.cut()
+	l.try(anyNode)
+	l.mu.Unlock()
+}
+
+// try sends the lookup to a node that it has not tried, if there is one within reach. It needs mu.
+func (l *lookup) try(within reach) bool {
+	if l.tries == maxTries {
+		return false
+	}
+	to := l.client.routes.Load().pick(l.query.Key.Slot(), l.tried[:l.tries], within)
+	if to == nil {
+		return false
+	}
+	l.tried[l.tries] = to
+	l.tries++
+	l.asking++
+	to.enqueue(l, l.query)
+	return true
+}
+
+// hedge asks a second node while the first may still answer, and reports whether it did.
+func (l *lookup) hedge(free bool) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if free {
+		return l.try(soundNode)
+	}
+	return l.tryExtra(soundNode)
+}
+
+// tryExtra is try at the budget's expense.
+func (l *lookup) tryExtra(within reach) bool {
+	if !l.client.spare.available() || !l.try(within) {
+		return false
+	}
+	l.client.spare.spend()
+	return true
+}
+
+// fail ends one try. Unless another can follow or is under way, that ends the lookup.
+func (l *lookup) fail(err error) {
+	if l.finished.Load() {
+		return
+	}
+	c := l.client
+	l.mu.Lock()
+	l.asking--
+	if !errors.Is(l.err, ErrOverloaded) {
+		l.err = err
+	}
+	switch {
+	case c.life.Err() != nil:
+		l.err = ErrClosed
+	case errors.Is(err, ErrTooLarge):
+		// The index has grown since the prefix was cut, as the refusal itself has just said.
+		if !l.resized && c.prefixBits() > l.query.Bits {
+			l.resized, l.tries = true, 0
+			l.cut()
+			l.try(anyNode)
+		}
+	case errors.Is(err, ErrOverloaded):
+		l.tryExtra(soundReplica)
+	case time.Now().Before(l.deadline):
+		l.try(anyNode)
+	}
+	last, err := l.asking == 0, l.err
+	l.mu.Unlock()
+	if last {
+		l.finish(nil, err)
+	}
+}
+
+// abandon ends a lookup that waits on a silent node, if another node has refused it.
+func (l *lookup) abandon() {
+	l.mu.Lock()
+	err := l.err
+	l.mu.Unlock()
+	if errors.Is(err, errRefused) {
+		l.finish(nil, err)
+	}
+}
+
+// succeed ends the lookup with its bucket. An entry that does not open is final:
+// a retry would tell a server that damages one candidate which one was wanted.
+func (l *lookup) succeed(format index.Format, bucket []wire.Entry) {
+	if !l.finished.Load() {
+		l.finish(l.client.opener.open(format, l.hash, l.key, bucket))
+	}
+}
+
+func (l *lookup) finish(records []Record, err error) {
+	if !l.finished.CompareAndSwap(false, true) {
+		return
+	}
+	l.done(records, err)
+	if c := l.client; c.pending.Add(-1) == 0 && c.life.Err() != nil {
+		c.signalDrained()
+	}
+}
+
+// A budget keeps hedges and retries to a twentieth of the lookups, so that they
+// cannot turn a busy index into an overloaded one. It starts full.
+type budget struct{ debt atomic.Int64 }
+
+const (
+	extraTryCost = 20
+	// maxDebt covers all that a frozen node swallows in one hedge delay at 300,000 lookups a second.
+	maxDebt = 4096 * extraTryCost
+)
+
+func (b *budget) earn() {
+	if b.debt.Load() > 0 {
+		b.debt.Add(-1)
+	}
+}
+
+func (b *budget) available() bool { return b.debt.Load() < maxDebt }
+
+func (b *budget) spend() { b.debt.Add(extraTryCost) }

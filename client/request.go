@@ -1,0 +1,160 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/wire"
+)
+
+const (
+	// After freeHedgeAfter a hedge no longer needs the budget.
+	freeHedgeAfter = 250 * time.Millisecond
+	// After abandonAfter a silent node no longer holds up a lookup that another has refused.
+	abandonAfter = 500 * time.Millisecond
+)
+
+// A request is one POST to one node.
+type request struct {
+	link     *link
+	lookups  []*lookup
+	queries  []wire.Query
+	sent     time.Time
+	patience time.Duration
+
+	mu    sync.Mutex
+	timer *time.Timer // nil once the request has ended
+	// hedged is used only by watch.
+	hedged []bool
+}
+
+// A receiver is the reusable memory of one response.
+type receiver struct {
+	frame    bytes.Buffer
+	parser   wire.Parser
+	answered [maxBatch]bool
+}
+
+var receivers = sync.Pool{New: func() any { return new(receiver) }}
+
+func (r *request) run() {
+	c := r.link.client
+	ctx, cancel := context.WithTimeout(c.life, c.options.Timeout)
+	defer cancel()
+	r.mu.Lock()
+	r.sent, r.timer = time.Now(), time.AfterFunc(r.patience, r.watch)
+	r.mu.Unlock()
+
+	in := receivers.Get().(*receiver)
+	clear(in.answered[:])
+	err := r.exchange(ctx, in)
+
+	r.mu.Lock()
+	r.timer.Stop()
+	r.timer = nil
+	r.mu.Unlock()
+	r.link.end()
+	for id, l := range r.lookups {
+		if !in.answered[id] {
+			r.link.load.Add(-1)
+			l.fail(err)
+		}
+	}
+	receivers.Put(in)
+}
+
+// exchange passes on the answers that come, and returns the error for those that do not.
+func (r *request) exchange(ctx context.Context, in *receiver) error {
+	response, err := r.link.request(ctx, http.MethodPost, wire.LookupPath, wire.AppendRequest(nil, r.queries))
+	if err != nil {
+		r.link.firstWord(r, false)
+		return err
+	}
+	defer response.Body.Close()
+	// A node that refuses everything says so in its status too, but still sends frames.
+	native := response.Header.Get("Content-Type") == wire.ContentType
+	r.link.firstWord(r, native)
+	if !native {
+		return statusError(r.link.url, response.StatusCode)
+	}
+	for {
+		switch err := wire.ReadFrame(response.Body, &in.frame); {
+		case errors.Is(err, io.EOF):
+			return errUnanswered
+		case err != nil:
+			return r.link.unreachable(err)
+		}
+		if err := r.deliver(in); err != nil {
+			return fmt.Errorf("%w: %w", ErrBadAnswer, err)
+		}
+	}
+}
+
+// deliver passes on the answers of one frame.
+func (r *request) deliver(in *receiver) error {
+	p := &in.parser
+	if p.Reset(in.frame.Bytes()); p.Err() != nil {
+		return p.Err()
+	}
+	r.link.client.learn(p.Header, r.link)
+	_, unknownFormat := index.ParseFormat(string(p.Format))
+	delivered := int64(0)
+	defer func() { r.link.load.Add(-delivered) }()
+	for a, ok := p.Next(); ok; a, ok = p.Next() {
+		switch {
+		case a.ID >= len(r.lookups) || in.answered[a.ID]:
+			return errors.New("an answer that was not asked for")
+		case a.Status != wire.OK:
+			r.lookups[a.ID].fail(refusals[a.Status])
+		case unknownFormat != nil:
+			return unknownFormat
+		default:
+			r.lookups[a.ID].succeed(p.Format, a.Entries)
+		}
+		in.answered[a.ID] = true
+		delivered++
+	}
+	return p.Err()
+}
+
+// watch hedges the lookups of a late request, and ends those that are out of time.
+func (r *request) watch() {
+	r.mu.Lock()
+	running, age := r.timer != nil, time.Since(r.sent)
+	r.mu.Unlock()
+	if !running || len(r.lookups) == 0 {
+		return
+	}
+	if r.hedged == nil {
+		r.hedged = make([]bool, len(r.lookups))
+	}
+	// A node that answers other requests gets longer: it is more likely busy than gone.
+	mute := r.link.mute(r.patience)
+	late := mute || age >= 2*r.patience
+	now, open := time.Now(), false
+	for id, l := range r.lookups {
+		switch {
+		case l.finished.Load():
+			continue
+		case now.After(l.deadline):
+			l.finish(nil, errTimedOut)
+		case late && !r.hedged[id] && l.hedge(age >= freeHedgeAfter):
+			r.hedged[id] = true
+		case mute && age >= abandonAfter:
+			l.abandon()
+		}
+		open = true
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if open && r.timer != nil {
+		r.timer.Reset(min(r.patience/2, 50*time.Millisecond))
+	}
+}

@@ -1,0 +1,239 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/wire"
+)
+
+const (
+	// maxLayoutSize is five times the layout of 1,000 nodes with a shard for every slot.
+	maxLayoutSize = 8 << 20
+	// refreshEvery is the least time between two fetches of a layout that is merely old.
+	refreshEvery = time.Second
+	// askNextAfter is how long one URL has to give the layout before the next is asked too.
+	askNextAfter = 25 * time.Millisecond
+)
+
+// routes says which nodes to ask for which slots. It never changes once shared.
+type routes struct {
+	mapVersion uint64
+	shards     []wire.Shard
+	groups     [][]*link
+	// nodes holds every link if the client goes straight to the nodes, and is empty if it keeps to the given URLs.
+	nodes []*link
+}
+
+// A reach is how far to look for a node to ask.
+type reach uint8
+
+const (
+	soundReplica reach = iota // a replica that is not suspect
+	soundNode                 // or a node that can forward
+	anyNode                   // or a suspect replica
+)
+
+// pick returns the best node for a slot that has not been tried, or nil.
+func (r *routes) pick(slot index.Slot, tried []*link, within reach) *link {
+	replicas := r.groups[r.shards[sort.Search(len(r.shards), func(i int) bool { return r.shards[i].Last >= slot })].Group]
+	var best, suspect *link
+	first := wire.Preferred(slot, len(replicas))
+	for i := range replicas {
+		switch l := replicas[(first+i)%len(replicas)]; {
+		case slices.Contains(tried, l):
+		case l.suspect.Load():
+			l.probe()
+			if suspect == nil {
+				suspect = l
+			}
+		// Leaving the preferred replica costs cache, so it takes a clear difference, such as a hot key makes.
+		case best == nil || best.load.Load() > 2*l.load.Load()+maxBatch/4:
+			best = l
+		}
+	}
+	switch {
+	case best != nil:
+		return best
+	case len(r.nodes) == 0 && suspect == nil:
+		// Behind a load balancer, the same URL may lead to another node.
+		return replicas[(first+len(tried))%len(replicas)]
+	case within == soundReplica:
+		return nil
+	}
+	if l := r.outsider(replicas, tried); l != nil || within == soundNode {
+		return l
+	}
+	return suspect
+}
+
+// outsider returns a sound node that is not a replica, unless one has been tried. It may know a newer map.
+func (r *routes) outsider(replicas, tried []*link) *link {
+	if len(r.nodes) == 0 || slices.ContainsFunc(tried, func(l *link) bool { return !slices.Contains(replicas, l) }) {
+		return nil
+	}
+	first := rand.IntN(len(r.nodes))
+	for i := range r.nodes {
+		if l := r.nodes[(first+i)%len(r.nodes)]; !l.suspect.Load() && !slices.Contains(replicas, l) {
+			return l
+		}
+	}
+	return nil
+}
+
+// newRoutes follows a layout only if a given URL is one of its nodes, which
+// shows that this reader can reach nodes and is meant to.
+func (c *Client) newRoutes(layout wire.Layout, old *routes) *routes {
+	known := map[string]*link{}
+	direct := false
+	if old != nil {
+		for _, l := range old.nodes {
+			known[l.url], direct = l, true
+		}
+	}
+	urls := slices.Concat(layout.Groups...)
+	for _, l := range c.given {
+		known[l.url], direct = l, direct || slices.Contains(urls, l.url)
+	}
+	if !direct || c.options.OnlyGivenURLs || slices.ContainsFunc(urls, c.unfit) {
+		return &routes{mapVersion: layout.MapVersion, shards: []wire.Shard{{Last: index.Slots - 1}}, groups: [][]*link{c.given}}
+	}
+	r := &routes{mapVersion: layout.MapVersion, shards: layout.Shards, nodes: slices.Clone(c.given)}
+	for _, group := range layout.Groups {
+		var replicas []*link
+		for _, u := range group {
+			if known[u] == nil {
+				known[u] = &link{client: c, url: u}
+			}
+			replicas = append(replicas, known[u])
+		}
+		r.groups, r.nodes = append(r.groups, replicas), append(r.nodes, replicas...)
+	}
+	return r
+}
+
+// unfit reports whether a URL from the index would drop TLS, or choose the path of the client's requests.
+func (c *Client) unfit(raw string) bool {
+	u, err := url.Parse(raw)
+	return err != nil || raw != u.Scheme+"://"+u.Host ||
+		!slices.ContainsFunc(c.given, func(l *link) bool { return l.scheme() == u.Scheme })
+}
+
+// park holds a lookup until there are routes, or returns false if there are some now.
+func (c *Client) park(l *lookup) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.routes.Load() != nil {
+		return false
+	}
+	c.parked = append(c.parked, l)
+	c.refresh(c.given)
+	return true
+}
+
+// learn takes what a frame says about the index.
+func (c *Client) learn(h wire.Header, from *link) {
+	// Nodes' estimates differ a little. Following each would ask for one hash with two prefix lengths.
+	if keys := c.keys.Load(); h.Keys > 0 && (h.Keys/3 > keys/2 || h.Keys/2 < keys/3) {
+		c.keys.Store(h.Keys)
+	}
+	if h.MapVersion > c.routes.Load().mapVersion {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if time.Since(c.fetchedAt) > refreshEvery {
+			c.refresh([]*link{from})
+		}
+	}
+}
+
+// refresh fetches the layout in the background, unless that is under way. It needs mu.
+func (c *Client) refresh(sources []*link) {
+	if c.fetching {
+		return
+	}
+	c.fetching = true
+	go func() {
+		layout, err := c.firstLayout(sources)
+		c.mu.Lock()
+		if old := c.routes.Load(); err == nil {
+			if old == nil {
+				c.keys.Store(layout.Keys)
+			}
+			c.routes.Store(c.newRoutes(layout, old))
+		}
+		parked := c.parked
+		c.parked, c.fetching, c.fetchedAt = nil, false, time.Now()
+		c.mu.Unlock()
+		for _, l := range parked {
+			switch {
+			case err == nil:
+				l.start()
+			case c.life.Err() != nil:
+				l.finish(nil, ErrClosed)
+			default:
+				l.finish(nil, err)
+			}
+		}
+	}()
+}
+
+// firstLayout returns the first layout that any of the sources gives.
+func (c *Client) firstLayout(sources []*link) (wire.Layout, error) {
+	ctx, cancel := context.WithTimeout(c.life, c.options.Timeout)
+	defer cancel()
+	type result struct {
+		layout wire.Layout
+		err    error
+	}
+	results := make(chan result, len(sources))
+	first := rand.IntN(len(sources))
+	for asked, failed := 0, 0; ; {
+		var next <-chan time.Time
+		if asked < len(sources) {
+			source := sources[(first+asked)%len(sources)]
+			asked, next = asked+1, time.After(askNextAfter)
+			go func() {
+				layout, err := source.layout(ctx)
+				results <- result{layout, err}
+			}()
+		}
+		select {
+		case r := <-results:
+			if failed++; r.err == nil || failed == len(sources) {
+				return r.layout, r.err
+			}
+		case <-next:
+		}
+	}
+}
+
+func (l *link) layout(ctx context.Context) (layout wire.Layout, err error) {
+	response, err := l.request(ctx, http.MethodGet, wire.LayoutPath, nil)
+	if err != nil {
+		return layout, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return layout, statusError(l.url, response.StatusCode)
+	}
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxLayoutSize))
+	if err != nil {
+		return layout, l.unreachable(err)
+	}
+	if err = json.Unmarshal(body, &layout); err == nil {
+		err = layout.Check()
+	}
+	if err != nil {
+		return layout, fmt.Errorf("%w: is %s a find URL? Its layout: %w", ErrBadAnswer, l.url, err)
+	}
+	return layout, nil
+}

@@ -1,0 +1,32 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/hushdex/hushdex/client"
+)
+
+func TestFindKeepsProviderTextAsText(t *testing.T) {
+	var table strings.Builder
+	newFinding("cid", []client.Record{{Addrs: []string{"/dns4/\x1b[2J\tx\nforged \u202e\xff"}}}, nil).print(&table)
+	if got := table.String(); strings.Count(got, "\n") != 3 || !strings.Contains(got, `"/dns4/\x1b[2J\tx\nforged \u202e\xff"`) {
+		t.Errorf("printed %q", got)
+	}
+}
+
+func TestFindJSONKeepsOutcomesApart(t *testing.T) {
+	for err, want := range map[error]string{
+		nil:                  `{"cid":"c","records":[]}`,
+		client.ErrOverloaded: `{"cid":"c","error":"the index is overloaded","reason":"overloaded"}`,
+		fmt.Errorf("%w: x", client.ErrUnavailable): `{"cid":"c","error":"the index is unavailable: x","reason":"unavailable"}`,
+		errors.New("x"): `{"cid":"c","error":"x","reason":"failed"}`,
+	} {
+		if got, _ := json.Marshal(newFinding("c", nil, err)); string(got) != want {
+			t.Errorf("got %s, want %s", got, want)
+		}
+	}
+}
