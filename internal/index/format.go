@@ -13,7 +13,7 @@ const (
 )
 
 // DefaultFormat is the format of a cluster that is made without naming one.
-const DefaultFormat = IPNI
+const DefaultFormat = Compact
 
 // ParseFormat returns the format with the given name.
 func ParseFormat(name string) (Format, error) {
