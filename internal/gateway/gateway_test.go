@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -174,7 +175,8 @@ func TestIPNIClientGetsEveryContext(t *testing.T) {
 		var line model.ProviderResult
 		must(0, json.Unmarshal([]byte(lines[i]), &line))
 		for _, got := range []model.ProviderResult{whole.ProviderResults[i], line} {
-			if fmt.Sprint(got.Provider.ID, got.Provider.Addrs, got.ContextID, got.Metadata) != fmt.Sprint(want.Provider, want.Addrs, want.ContextID, want.Metadata) {
+			if fmt.Sprint(got.Provider.ID, got.Provider.Addrs) != fmt.Sprint(want.Provider, want.Addrs) ||
+				!bytes.Equal(got.ContextID, want.ContextID) || !bytes.Equal(got.Metadata, want.Metadata) {
 				t.Errorf("record %d is %v", i, got)
 			}
 		}

@@ -88,7 +88,8 @@ func TestChainSurvivesReopeningAndServesEveryHash(t *testing.T) {
 		}
 		at = piece.Next
 	}
-	for hash := range counting(n, nil) {
+	for i := range n {
+		hash := hashOf(i)
 		if !got[string(hash)] || len(got) != n || added.Hashes != n {
 			t.Fatalf("%s is missing, or %d and %d are not %d", hash, len(got), added.Hashes, n)
 		}
