@@ -58,7 +58,7 @@ type ExtendedProvider struct {
 func DecodeAdvertisement(id cid.Cid, block []byte) (*Advertisement, error) {
 	ad := &Advertisement{CID: id, Block: block}
 	var err error
-	if ad.signed, err = decodeWith(schema.BytesToAdvertisement, id, block); err != nil {
+	if ad.signed, err = decodeAdvertisement(id, block); err != nil {
 		ad.invalid = err
 		if ad.Previous, err = salvagePrevious(id, block); err != nil {
 			return nil, err

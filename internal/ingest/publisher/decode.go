@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/ipfs/go-cid"
@@ -13,16 +14,87 @@ import (
 	cidlink "github.com/ipld/go-ipld-prime/linking/cid"
 	"github.com/ipld/go-ipld-prime/node/basicnode"
 	"github.com/ipni/go-libipni/ingest/schema"
+	"github.com/multiformats/go-multihash"
 )
 
-var errChunkHashes = fmt.Errorf("%w: an entry chunk may have %d hashes", ErrLimit, MaxChunkHashes)
-
-func decodeChunk(link cid.Cid, block []byte) (schema.EntryChunk, error) {
-	chunk, err := decodeWith(schema.BytesToEntryChunk, link, block)
+func decodeChunk(link cid.Cid, block []byte) (chunk schema.EntryChunk, err error) {
+	chunk, ok := scanChunk(link, block)
+	if !ok && len(chunk.Entries) <= MaxChunkHashes {
+		chunk, err = decodeWith(schema.BytesToEntryChunk, link, block)
+	}
 	if len(chunk.Entries) > MaxChunkHashes {
-		return schema.EntryChunk{}, errChunkHashes
+		return schema.EntryChunk{}, fmt.Errorf("%w: an entry chunk may have %d hashes", ErrLimit, MaxChunkHashes)
 	}
 	return chunk, err
+}
+
+// scanChunk gives up at the first hash past MaxChunkHashes.
+func scanChunk(link cid.Cid, block []byte) (chunk schema.EntryChunk, ok bool) {
+	// What a SHA-256 multihash takes in a chunk.
+	hashSize := 36
+	if link.Type() == cid.DagJSON {
+		hashSize = 65
+	}
+	s := newScanner(link, block)
+	for key := range s.fields() {
+		switch {
+		case string(key) == "Entries" && chunk.Entries == nil:
+			chunk.Entries = make([]multihash.Multihash, 0, len(block)/hashSize)
+			for i := range s.items() {
+				if chunk.Entries = append(chunk.Entries, s.bytes()); i == MaxChunkHashes {
+					s.fail()
+				}
+			}
+		case string(key) == "Next" && chunk.Next == nil:
+			chunk.Next = s.link()
+		default:
+			s.fail()
+		}
+	}
+	return chunk, s.finished() && chunk.Entries != nil
+}
+
+func decodeAdvertisement(link cid.Cid, block []byte) (schema.Advertisement, error) {
+	if ad, ok := scanAdvertisement(link, block); ok {
+		return ad, nil
+	}
+	return decodeWith(schema.BytesToAdvertisement, link, block)
+}
+
+// adFields are the keys that scanAdvertisement knows. Only the first is optional.
+// It leaves extended providers, which are rare, to go-libipni.
+var adFields = []string{"PreviousID", "Provider", "Addresses", "Signature", "Entries", "ContextID", "Metadata", "IsRm"}
+
+func scanAdvertisement(link cid.Cid, block []byte) (ad schema.Advertisement, ok bool) {
+	s := newScanner(link, block)
+	seen := 0 // a bit for each of adFields
+	for key := range s.fields() {
+		i := slices.Index(adFields, string(key))
+		if i < 0 || seen&(1<<i) != 0 {
+			return ad, false
+		}
+		switch seen |= 1 << i; adFields[i] {
+		case "PreviousID":
+			ad.PreviousID = s.link()
+		case "Provider":
+			ad.Provider = string(s.text())
+		case "Addresses":
+			for range s.items() {
+				ad.Addresses = append(ad.Addresses, string(s.text()))
+			}
+		case "Signature":
+			ad.Signature = s.bytes()
+		case "Entries":
+			ad.Entries = s.link()
+		case "ContextID":
+			ad.ContextID = s.bytes()
+		case "Metadata":
+			ad.Metadata = s.bytes()
+		case "IsRm":
+			ad.IsRm = s.boolean()
+		}
+	}
+	return ad, s.finished() && seen|1 == 1<<len(adFields)-1
 }
 
 // decodeAny decodes a block without a schema.
