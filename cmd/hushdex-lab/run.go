@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -57,7 +58,9 @@ up hashes from every advertisement. It fails on any wrong answer.`,
 		})
 		stream, streamErr := flags.playStream(ctx, publishers)
 		reading.Wait()
-		audited, auditErr := load.Audit(ctx, progress.Sample(flags.config.Seed), load.Finder(reader, checker, progress.World()))
+		world := progress.World()
+		sample := publishers.Released(slices.Concat(world.Base, world.Stream)).Sample(rand.New(rand.NewPCG(world.Config.Seed, 0)))
+		audited, auditErr := load.Audit(ctx, sample, load.Finder(reader, checker, world))
 		if first := cmp.Or(lookups.FirstWrong, lookups.FirstFailure, lookups.FirstRefusal); first != nil {
 			slog.Warn("a lookup went badly", "error", first)
 		}

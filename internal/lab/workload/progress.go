@@ -3,7 +3,6 @@ package workload
 import (
 	"math"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -143,19 +142,4 @@ func (g *Progress) Entries() (n uint64) {
 		}
 	}
 	return n
-}
-
-// Sample returns a hash from each range that a released advertisement added. Together
-// they show any advertisement that was lost, and any removal that was undone.
-func (g *Progress) Sample(seed uint64) (hashes []Hash) {
-	rng := rand.New(rand.NewPCG(g.world.derive("sample"), seed))
-	for _, p := range g.world.Providers {
-		for _, ad := range p.Chain[:g.Ceiling(p)/2] {
-			for _, r := range ad.New {
-				hashes = append(hashes, r.First+Hash(rng.Uint64N(uint64(r.End-r.First))))
-			}
-		}
-	}
-	slices.Sort(hashes)
-	return slices.Compact(hashes)
 }

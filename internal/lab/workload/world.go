@@ -9,6 +9,7 @@ import (
 	"crypto/ed25519"
 	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/libp2p/go-libp2p/core/crypto"
@@ -75,6 +76,22 @@ func (s Script) Hashes() (n uint64) {
 		n += ad.Entries.Len()
 	}
 	return n
+}
+
+// Sample returns a hash from each range that s adds, revises or removes. Together
+// they show any of its advertisements that an index has lost.
+func (s Script) Sample(rng *rand.Rand) (hashes []Hash) {
+	for _, ad := range s {
+		ranges := ad.New
+		if len(ranges) == 0 {
+			ranges = ad.Subject()
+		}
+		for _, r := range ranges {
+			hashes = append(hashes, r.First+Hash(rng.Uint64N(uint64(r.End-r.First))))
+		}
+	}
+	slices.Sort(hashes)
+	return slices.Compact(hashes)
 }
 
 // A Provider publishes its own chain.

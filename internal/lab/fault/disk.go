@@ -1,0 +1,251 @@
+package fault
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/lab/workload"
+	"github.com/hushdex/hushdex/internal/local"
+)
+
+func diskFaults() []Scenario {
+	keepers := []victim{aNode, aFollower, theLeader}
+	return slices.Concat(
+		against("wipe", "kill %s, and start it with an empty disk", wipe, aNode, aWorker, aFollower, theLeader),
+		against("roll-back", "kill %s, and start it with an earlier copy of its disk", rollBack, keepers...),
+		against("tear", "kill %s, and garble the ends of the files that it wrote last", tear, keepers...),
+		against("flip", "flip bits in the files of %s while it runs, and restart it later", flip, keepers...),
+		against("fill", "leave %s no disk space for a while", func(t *trial, p *local.Process) {
+			t.fill(t.endure, p)
+		}, aNode, aWorker, aFollower, theLeader),
+		[]Scenario{
+			{Name: "fill-group", About: "leave a whole group no disk space: lookups go on", Seamless: true, run: func(t *trial) {
+				t.fill(t.endureFullDisks, t.groupOfAny()...)
+			}},
+			{Name: "fill-catalog", About: "leave every member no disk space: lookups go on", run: func(t *trial) {
+				t.fill(t.endureFullDisks, t.cluster.Role(catalog)...)
+			}},
+			{Name: "roll-back-quorum", About: "roll back the leader while one member lags: nothing acknowledged is lost", run: rollBackQuorum},
+			{Name: "source-dies", About: "leave a node behind the trimmed log, and kill its sources while it copies", run: sourceDies},
+		},
+	)
+}
+
+func wipe(t *trial, p *local.Process) {
+	t.kill(p)
+	t.note("empty the disk of %s", p.Name)
+	t.must(os.RemoveAll(p.Dir))
+}
+
+// snapshot copies p's files as of one instant, from where p's folder is seen at dir.
+// It returns a function that kills p and puts the copy in their place.
+func (t *trial) snapshot(p *local.Process, dir string) (restore func()) {
+	t.note("copy the disk of %s", p.Name)
+	saved := p.Dir + ".copy"
+	p.Freeze()
+	t.await(p.Name+" stands still", func(context.Context) error {
+		return errors.Join(frozen(p), os.RemoveAll(saved), os.CopyFS(saved, os.DirFS(dir)))
+	})
+	return func() {
+		if t.kill(p); t.ctx.Err() == nil {
+			t.note("give %s the copy of its disk", p.Name)
+			t.must(errors.Join(os.RemoveAll(p.Dir), os.Rename(saved, p.Dir)))
+		}
+	}
+}
+
+func rollBack(t *trial, p *local.Process) {
+	restore := t.snapshot(p, p.Dir)
+	p.Thaw()
+	t.endure()
+	restore()
+}
+
+// rollBackQuorum leaves one member as the only holder of what was acknowledged last,
+// and keeps it away. The other two are a majority, and must not act as one.
+func rollBackQuorum(t *trial) {
+	leader := t.leader()
+	others := without(t.cluster.Role(catalog), leader)
+	t.kill(others[0])
+	restore := t.snapshot(leader, leader.Dir)
+	leader.Thaw()
+	t.endure()
+	t.freeze(others[1])
+	restore()
+	t.restart(leader)
+	t.restart(others[0])
+	t.hold(2 * pastLease)
+}
+
+// A file is one of a process's, that is not empty.
+type file struct {
+	path string
+	fs.FileInfo
+}
+
+func (t *trial) files(p *local.Process) (files []file) {
+	t.must(filepath.Walk(p.Dir, func(path string, info fs.FileInfo, err error) error {
+		if err == nil && info.Mode().IsRegular() && info.Size() > 0 {
+			files = append(files, file{path, info})
+		}
+		return ignoreGone(err)
+	}))
+	return files
+}
+
+// ignoreGone allows for a running process's deleting its files.
+func ignoreGone(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// edit changes size bytes of f, at an offset.
+func (t *trial) edit(f file, offset, size int64, change func([]byte)) {
+	opened, err := os.OpenFile(f.path, os.O_RDWR, 0)
+	if err != nil {
+		t.must(ignoreGone(err))
+		return
+	}
+	defer opened.Close()
+	data := make([]byte, size)
+	if _, err = opened.ReadAt(data, offset); err == nil {
+		change(data)
+		_, err = opened.WriteAt(data, offset)
+	}
+	t.must(err)
+}
+
+// tear does not spare what was synced, as a disk that lies about syncing would not.
+func tear(t *trial, p *local.Process) {
+	t.kill(p)
+	files := t.files(p)
+	slices.SortFunc(files, func(a, b file) int { return b.ModTime().Compare(a.ModTime()) })
+	for _, f := range files[:min(len(files), 2)] {
+		size := 1 + t.rng.Int64N(min(f.Size(), 64<<10))
+		t.note("tear the last %d bytes of %s", size, f.path)
+		t.edit(f, f.Size()-size, size, func(data []byte) { clear(data[:(size+1)/2]) })
+		t.must(os.Truncate(f.path, f.Size()-t.rng.Int64N(size/2+1)))
+	}
+}
+
+func flip(t *trial, p *local.Process) {
+	for _, f := range t.files(p) {
+		// One bit in every 64 KiB, so that some are sure to be in data that is in use.
+		t.note("flip bits in %s", f.path)
+		for start := int64(0); start < f.Size(); start += 64 << 10 {
+			offset := start + t.rng.Int64N(min(f.Size()-start, 64<<10))
+			t.edit(f, offset, 1, func(data []byte) { data[0] ^= 1 << t.rng.IntN(8) })
+		}
+	}
+	t.endure()
+	t.kill(p) // so that nothing comes from a cache
+	t.restart(p)
+	if p.Role == node {
+		t.expectWhole(p)
+	}
+}
+
+// expectWhole requires that p alone of its group can answer for all of the base load.
+func (t *trial) expectWhole(p *local.Process) {
+	hashes := make([]workload.Hash, min(t.Hashes, 20_000))
+	for i := range hashes {
+		hashes[i] = workload.Hash(t.rng.Uint64N(t.Hashes))
+	}
+	t.sweep(p, hashes) // which meets any damage that the scrub has not yet
+	t.await(p.Name+" is whole", p.WaitReady, t.ingesting, t.settled)
+	t.stop(without(t.groupOf(p), p)...)
+	t.sweep(p, hashes)
+}
+
+func sourceDies(t *trial) {
+	t.reconfigure("--log-retention", "1")
+	group := t.groupOfAny()
+	p := pick(t, group)
+	sources := without(group, p)
+	t.kill(p)
+	t.endure()
+	t.await("the log has been trimmed", t.metricGrows(t.leader(), stepBytes, 2<<20), t.ingesting)
+	copying := t.metricGrows(p, copiedBytes, 1<<20)
+	t.restart(p)
+	t.await(p.Name+" has copied a part", copying)
+	t.kill(sources...)
+	t.restart(pick(t, sources))
+	t.endure()
+	t.recover()
+	t.expectWhole(p)
+}
+
+// smallDisk is a shell script that runs a command with a copy of a folder in memory,
+// in the folder's place. Under unshare, only that process sees the mount, which ends with it.
+const smallDisk = `cd "$0" && size=$(($(du -sk . | cut -f1) * 2 + 262144)) &&
+mount -t tmpfs -o size=${size}k tmpfs "$0" && cp -R ./. "$0" && exec "$@"`
+
+// fill moves each process to a small disk, and keeps that full while during runs.
+func (t *trial) fill(during func(), processes ...*local.Process) {
+	prefix := []string{"unshare", "--user", "--map-root-user", "--mount"}
+	if output, err := exec.Command(prefix[0], append(prefix[1:], "true")...).CombinedOutput(); err != nil {
+		t.fail(fmt.Errorf("a small disk needs user namespaces: %w: %s", err, output))
+	}
+	seen := func(p *local.Process) string { return fmt.Sprintf("/proc/%d/root%s", p.PID(), p.Dir) }
+	for _, p := range processes {
+		argv := p.Argv
+		t.stop(p)
+		p.Argv = slices.Concat(prefix, []string{"sh", "-c", smallDisk, p.Dir}, argv)
+		t.restart(p)
+		p.Argv = argv
+		t.await(p.Name+" is ready on a small disk", p.WaitReady, t.ingesting)
+		t.cleanup = append(t.cleanup, func() {
+			t.snapshot(p, seen(p))()
+			t.recover()
+		})
+	}
+	if t.ctx.Err() != nil {
+		return
+	}
+
+	t.note("fill the disks of %s", names(processes))
+	filling, stop := context.WithCancel(t.ctx)
+	var fillers sync.WaitGroup
+	for _, p := range processes {
+		fillers.Go(func() { t.must(keepFull(filling, seen(p))) })
+	}
+	during()
+	stop()
+	fillers.Wait()
+}
+
+// keepFull takes all free space in dir, also what becomes free, until ctx ends.
+func keepFull(ctx context.Context, dir string) error {
+	ballast, err := os.CreateTemp(dir, "ballast")
+	if err != nil {
+		return err
+	}
+	defer ballast.Close()
+	if err := os.Remove(ballast.Name()); err != nil {
+		return err
+	}
+	for block := make([]byte, 1<<20); ctx.Err() == nil; {
+		if _, err := ballast.Write(block); errors.Is(err, syscall.ENOSPC) {
+			time.Sleep(time.Millisecond)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *trial) endureFullDisks() {
+	t.hold(2 * pastLease)
+	t.await("lookups are answered", t.answering(t.anyNode))
+}

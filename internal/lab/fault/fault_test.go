@@ -1,0 +1,41 @@
+//go:build linux
+
+package fault
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/hushdex/hushdex/internal/lab/check"
+	"github.com/hushdex/hushdex/internal/local/localtest"
+)
+
+func TestMain(m *testing.M) { localtest.Main(m) }
+
+// TestShortSchedule has one fault of each family. `hushdex-lab faults` runs them all.
+func TestShortSchedule(t *testing.T) {
+	schedule, err := Named("isolate-node", "kill-worker", "freeze-leader", "wipe-node", "roll-back-follower", "tear-node", "group-down", "kill-everything")
+	if err != nil {
+		t.Fatal(err)
+	}
+	o := Options{
+		Binary: localtest.Binary(t), Dir: t.TempDir(), Seed: 1, Nodes: 6, Schedule: schedule,
+		Hashes: 20_000, IngestRate: 500, LookupRate: 200, Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
+	}
+	report, err := Run(t.Context(), o)
+	if err != nil {
+		t.Fatal(err)
+	}
+
+	history, err := os.Open(filepath.Join(o.Dir, HistoryFile))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer history.Close()
+	review, err := check.Replay(history)
+	if err != nil || review.Faults.Total() > 0 || review.Answered == 0 || review.Failed == 0 || len(report.Scenarios) != len(schedule) {
+		t.Fatalf("the history must hold right answers and refusals: %+v, %v", review, err)
+	}
+}

@@ -1,0 +1,172 @@
+package fault
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+
+	"github.com/hushdex/hushdex/internal/local"
+)
+
+// A flow is one direction of one connection between processes. The process that
+// dialled is nil if it is not of the cluster, as an operator's command is not.
+type flow struct {
+	from, to *local.Process
+	dialler  *local.Process
+}
+
+// A network puts a proxy in front of each process's mesh port. It needs no privileges.
+// Readers and publishers stay connected to everything, so that a node which is cut off
+// gets every chance to give an outdated answer.
+//
+// A flow that is cut loses nothing: as with TCP, its bytes and its end arrive late,
+// when the cut heals.
+type network struct {
+	ports   *local.Ports // where the processes really listen
+	life    context.Context
+	end     context.CancelFunc
+	running sync.WaitGroup
+
+	mu        sync.Mutex
+	processes []*local.Process
+	cuts      func(flow) bool // nil while the network is whole
+	changed   chan struct{}   // closed and replaced when cuts is
+}
+
+func newNetwork() (*network, error) {
+	ports, err := local.ReservePorts(maxProcesses)
+	if err != nil {
+		return nil, err
+	}
+	n := &network{ports: ports, changed: make(chan struct{})}
+	n.life, n.end = context.WithCancel(context.Background())
+	return n, nil
+}
+
+func (n *network) close() {
+	n.end()
+	n.running.Wait()
+	n.ports.Release()
+}
+
+// interpose takes over p's mesh address, before p first starts.
+func (n *network) interpose(p *local.Process) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if len(n.processes) == maxProcesses {
+		return fmt.Errorf("the lab has room for %d processes", maxProcesses)
+	}
+	listener, err := net.Listen("tcp", p.Mesh)
+	if err != nil {
+		return err
+	}
+	behind := fmt.Sprintf("127.0.0.1:%d", n.ports.Base+len(n.processes))
+	p.Argv = append(p.Argv, "--mesh", behind, "--advertise", p.Mesh)
+	n.processes = append(n.processes, p)
+	context.AfterFunc(n.life, func() { listener.Close() })
+	n.running.Go(func() {
+		for {
+			front, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			n.running.Go(func() { n.carry(front, p, behind) })
+		}
+	})
+	return nil
+}
+
+// cut stops the flows that cuts picks, in place of any earlier cut. Nil heals.
+func (n *network) cut(cuts func(flow) bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	close(n.changed)
+	n.cuts, n.changed = cuts, make(chan struct{})
+}
+
+func (n *network) carry(front net.Conn, p *local.Process, behind string) {
+	defer front.Close()
+	back, err := net.Dial("tcp", behind)
+	if err != nil {
+		return
+	}
+	ctx, hangUp := context.WithCancel(n.life)
+	context.AfterFunc(ctx, func() { front.Close(); back.Close() })
+	dialler := n.owner(front.RemoteAddr(), front.LocalAddr())
+	n.running.Go(func() {
+		defer hangUp()
+		n.pump(ctx, back, front, flow{dialler, p, dialler})
+	})
+	defer hangUp()
+	n.pump(ctx, front, back, flow{p, dialler, dialler})
+}
+
+// pump copies until src ends, and waits whenever the flow is cut.
+func (n *network) pump(ctx context.Context, dst, src net.Conn, f flow) {
+	for buffer := make([]byte, 64<<10); ; {
+		size, err := src.Read(buffer)
+		if !n.await(ctx, f) || err != nil {
+			return
+		}
+		// A closed dst is for the other direction to report, when that is open.
+		_, _ = dst.Write(buffer[:size])
+	}
+}
+
+// await reports whether f is open before ctx ends.
+func (n *network) await(ctx context.Context, f flow) bool {
+	for {
+		n.mu.Lock()
+		cuts, changed := n.cuts, n.changed
+		n.mu.Unlock()
+		if cuts == nil || f.dialler == nil || !cuts(f) {
+			return true
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+// owner returns the process whose socket connects from one address to another, or nil.
+func (n *network) owner(from, to net.Addr) *local.Process {
+	link, err := socketName(from.(*net.TCPAddr).Port, to.(*net.TCPAddr).Port)
+	if err != nil {
+		return nil
+	}
+	n.mu.Lock()
+	processes := n.processes
+	n.mu.Unlock()
+	for _, p := range processes {
+		files, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", p.PID())) // the pattern is well formed
+		for _, file := range files {
+			if target, _ := os.Readlink(file); target == link {
+				return p
+			}
+		}
+	}
+	return nil
+}
+
+// socketName returns what /proc calls the loopback socket between two ports.
+func socketName(from, to int) (string, error) {
+	for range 3 { // a reading can skip rows while other sockets come and go
+		table, err := os.ReadFile("/proc/net/tcp")
+		if err != nil {
+			return "", err
+		}
+		_, row, _ := strings.Cut(string(table), fmt.Sprintf(":%04X 0100007F:%04X ", from, to))
+		row, _, _ = strings.Cut(row, "\n")
+		if fields := strings.Fields(row); len(fields) > 6 {
+			return "socket:[" + fields[6] + "]", nil
+		}
+	}
+	return "", errors.New("no such socket")
+}

@@ -1,0 +1,187 @@
+package fault
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/catalog/api"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/local"
+	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/process"
+)
+
+// changes are what an operator does to a cluster that serves.
+var changes = []Scenario{
+	{Name: "rolling-restart", About: "stop and start every process in turn", Seamless: true, run: func(t *trial) {
+		t.roll(t.cluster.Processes)
+	}},
+	{Name: "grow", About: "grow to 12 nodes, and kill an old and a new one during the move", Seamless: true, run: func(t *trial) {
+		old := aNode.choose(t)
+		t.addGroups(max(4-len(t.status().Map.Groups), 1))
+		groups := t.status().Map.Groups
+		t.interruptMove(old, pick(t, t.nodesOf(groups[len(groups)-1])))
+	}},
+	{Name: "drain", About: "drain a group, and kill one of its nodes and the leader during the move", run: func(t *trial) {
+		t.needTwoGroups()
+		group := pick(t, t.status().Map.Groups)
+		t.order(api.Order{DrainGroup: group.ID})
+		t.interruptMove(pick(t, t.nodesOf(group)), t.leader())
+	}},
+	{Name: "spare", About: "kill a node: a spare takes its place unasked, and then the old one returns", Seamless: true, run: func(t *trial) {
+		t.reconfigure("--replace-after", pastLease.String())
+		t.needSpares(1)
+		group := pick(t, t.status().Map.Groups)
+		p := pick(t, t.nodesOf(group))
+		t.kill(p)
+		t.await("a spare has taken over", t.statusMeets(func(s api.Status) bool { return s.Map.GroupOf(p.Name) == 0 }), t.settled)
+		for _, heir := range without(t.nodesOf(t.status().Map.Group(group.ID)), t.nodesOf(group)...) {
+			t.expectWhole(heir)
+		}
+	}},
+}
+
+// connectOperator gives the rig an operator's line to the catalog, which no cut touches.
+func (r *rig) connectOperator() error {
+	endpoint, err := process.AdminFlags{Credentials: r.cluster.Credentials(), Catalog: r.cluster.Catalog()}.Connect()
+	if err != nil {
+		return err
+	}
+	r.operator = api.NewClient(endpoint.Loop, endpoint.Catalog)
+	endpoint.Handle(loop.CatalogProtocol, r.operator.Receive)
+	life, stop := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	// A loop that halts shows as calls that get no reply.
+	running.Go(func() { _ = endpoint.Run(life, func(ctx context.Context) error { <-ctx.Done(); return nil }) })
+	r.undo = append(r.undo, running.Wait, stop)
+	return nil
+}
+
+func wait[Reply any](ctx context.Context, call func(done func(Reply, error))) (reply Reply, err error) {
+	type result struct {
+		reply Reply
+		err   error
+	}
+	done := make(chan result, 1)
+	call(func(reply Reply, err error) { done <- result{reply, err} })
+	select {
+	case r := <-done:
+		return r.reply, r.err
+	case <-ctx.Done():
+		return reply, context.Cause(ctx)
+	}
+}
+
+func (t *trial) statusMeets(good func(api.Status) bool) func(context.Context) error {
+	return func(ctx context.Context) error {
+		status, err := wait(ctx, t.operator.Status)
+		if err == nil && (status.Map == nil || !good(status)) {
+			err = fmt.Errorf("the status is %+v", status)
+		}
+		return err
+	}
+}
+
+// status returns the leader's view, or after a failure the last that there was.
+func (t *trial) status() api.Status {
+	t.within("the catalog gives its status", t.statusMeets(func(s api.Status) bool { t.lastStatus = s; return true }))
+	return t.lastStatus
+}
+
+// settled is met when no shard is moving, and all members and all nodes of groups are whole.
+func (t *trial) settled(ctx context.Context) error {
+	return t.statusMeets(func(s api.Status) bool {
+		return !s.Moving && !slices.ContainsFunc(s.Members, func(m api.MemberStatus) bool { return !m.Up }) &&
+			!slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Group != 0 && (!n.Up || !n.Leased || !n.Complete) })
+	})(ctx)
+}
+
+func (t *trial) leader() *local.Process {
+	leader, members := string(t.status().Leader), t.cluster.Role(catalog)
+	return members[slices.IndexFunc(members, func(p *local.Process) bool { return p.Mesh == leader })]
+}
+
+func (t *trial) nodesOf(g index.Group) []*local.Process {
+	return slices.DeleteFunc(t.cluster.Role(node), func(p *local.Process) bool {
+		return !slices.ContainsFunc(g.Nodes, func(n index.Node) bool { return n.Name == p.Name })
+	})
+}
+
+func (t *trial) groupOfAny() []*local.Process { return t.nodesOf(pick(t, t.status().Map.Groups)) }
+
+func (t *trial) groupOf(p *local.Process) []*local.Process {
+	shards := t.status().Map
+	return t.nodesOf(shards.Group(shards.GroupOf(p.Name)))
+}
+
+func (t *trial) order(o api.Order) {
+	did, err := wait(t.ctx, func(done func(string, error)) { t.operator.Administer(o, done) })
+	t.must(err)
+	t.note("%s", did)
+}
+
+// needSpares starts nodes until each zone has n that are in no group.
+func (t *trial) needSpares(n int) {
+	for t.ctx.Err() == nil {
+		spares := map[string]int{}
+		for _, s := range t.status().Nodes {
+			if s.Group == 0 && s.Up {
+				spares[s.Zone]++
+			}
+		}
+		if !slices.ContainsFunc(t.cluster.Role(node), func(p *local.Process) bool { return spares[p.Zone] < n }) {
+			return
+		}
+		added, err := t.cluster.AddNodes(3)
+		t.must(errors.Join(err, t.watch(added)))
+		t.await("more spares are up", t.statusMeets(func(s api.Status) bool { return len(s.Nodes) == len(t.cluster.Role(node)) }))
+	}
+}
+
+func (t *trial) addGroups(n int) {
+	t.needSpares(n)
+	t.order(api.Order{AddGroups: n})
+}
+
+func (t *trial) needTwoGroups() {
+	if len(t.status().Map.Groups) == 1 {
+		t.addGroups(1)
+		t.await("the move is over", t.settled)
+	}
+}
+
+func (t *trial) interruptMove(victims ...*local.Process) {
+	t.hold(time.Duration(t.rng.Int64N(int64(300 * time.Millisecond))))
+	t.note("shards are still moving: %v", t.status().Moving)
+	t.kill(victims...)
+	t.endure()
+}
+
+// roll restarts processes one at a time, as an upgrade does.
+func (t *trial) roll(processes []*local.Process) {
+	for _, p := range processes {
+		t.stop(p)
+		t.restart(p)
+		t.await(p.Name+" is ready", p.WaitReady)
+	}
+}
+
+// reconfigure gives the catalog's members more flags, until the trial is over.
+func (t *trial) reconfigure(flags ...string) {
+	members := t.cluster.Role(catalog)
+	for _, p := range members {
+		p.Argv = append(p.Argv, flags...)
+	}
+	t.roll(members)
+	t.cleanup = append(t.cleanup, func() {
+		for _, p := range members {
+			p.Argv = p.Argv[:len(p.Argv)-len(flags)]
+		}
+		t.roll(members)
+		t.recover()
+	})
+}

@@ -1,0 +1,108 @@
+package fault
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/lab/load"
+	"github.com/hushdex/hushdex/internal/lab/workload"
+)
+
+const (
+	// floodRate is far more than a node answers in a tenth of its time.
+	floodRate = 100_000
+	// memoryLimit is what a node may use, without the page cache.
+	memoryLimit = 1 << 30
+)
+
+var pressures = []Scenario{
+	{Name: "overload", About: "flood nodes that get a tenth of their time: what is not answered is refused", run: overload},
+	{
+		Name: "crowded-hash", About: "look up a hash with up to 26,000 contexts, beside the usual load", Seamless: true,
+		needs: func(c *workload.Config) { c.Crowd = int(min(c.Hashes/30, 26_000)) },
+		run: func(t *trial) {
+			crowding, stop := context.WithCancel(t.ctx)
+			var crowd sync.WaitGroup
+			crowd.Go(func() {
+				t.offer(crowding, t.LookupRate/20, func(_ workload.Hash, done func(error)) { t.anyNode(workload.Crowded, done) })
+			})
+			t.ingest(t.world.Crowd)
+			t.endure()
+			stop()
+			crowd.Wait()
+		},
+	},
+	{
+		Name: "hanging-publishers", About: "announce fifty publishers that never answer", Seamless: true,
+		needs: func(c *workload.Config) { c.Hanging = 50 },
+		run: func(t *trial) {
+			t.publishers.Announce(t.world.Hanging)
+			t.endure()
+		},
+	},
+	{
+		Name: "churn", About: "add and remove up to 100,000 one-hash contexts, with each worker killed on the way", Seamless: true,
+		needs: func(c *workload.Config) { c.Churn = int(min(c.Hashes/10, 100_000)) },
+		run: func(t *trial) {
+			t.must(t.publishers.Prepare(t.ctx, t.world.Churn))
+			workers := t.cluster.Role(ingest)
+			for i, p := range workers {
+				t.publishers.Announce(t.world.Churn[:len(t.world.Churn)*(i+1)/len(workers)])
+				t.expectService()
+				t.kill(p)
+				t.restart(p)
+			}
+			t.ingest(t.world.Churn)
+		},
+	},
+}
+
+// ingest requires script to be acknowledged.
+func (t *trial) ingest(script workload.Script) {
+	t.must(t.publishers.Prepare(t.ctx, script))
+	t.publishers.Announce(script)
+	t.await(fmt.Sprintf("%d advertisements are acknowledged", len(script)), func(ctx context.Context) error {
+		return t.publishers.Wait(ctx, script)
+	})
+}
+
+// overload's flood is checked, but too large to record.
+func overload(t *trial) {
+	nodes := t.cluster.Role(node)
+	reader, err := load.NewReader(load.ReaderOptions{Protocol: load.Prefix, Find: t.cluster.URLs(node)})
+	if t.must(err); err != nil {
+		return
+	}
+	defer reader.Close()
+
+	t.note("flood the nodes")
+	flooding, stop := context.WithTimeout(t.ctx, 2*pastLease)
+	defer stop()
+	var throttles sync.WaitGroup
+	for _, p := range nodes {
+		throttles.Go(func() {
+			for flooding.Err() == nil {
+				p.Freeze()
+				time.Sleep(90 * time.Millisecond)
+				p.Thaw()
+				time.Sleep(10 * time.Millisecond)
+			}
+		})
+	}
+	flood := t.offer(flooding, floodRate, load.Finder(reader, t.checker, t.world))
+	throttles.Wait()
+
+	total := &flood.Total
+	t.note("of %d lookups in the flood, %d were answered and %d refused", total.Offered, total.Timely+total.Slow, total.Refused)
+	if flood.FirstFailure != nil {
+		t.fail(fmt.Errorf("a lookup was neither answered nor refused: %w", flood.FirstFailure))
+	}
+	for _, p := range nodes {
+		used, err := t.metric(t.ctx, p, heapBytes)
+		if t.must(err); used > memoryLimit {
+			t.fail(fmt.Errorf("%s grew to %.0f MiB", p.Name, used/(1<<20)))
+		}
+	}
+}

@@ -1,0 +1,208 @@
+// Package fault does harm to a cluster of real processes under the standard
+// workload. Every answer is checked and recorded, and after each fault the cluster
+// must recover within Bound. It needs Linux.
+package fault
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc64"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/catalog/api"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/lab/check"
+	"github.com/hushdex/hushdex/internal/lab/load"
+	"github.com/hushdex/hushdex/internal/lab/workload"
+	"github.com/hushdex/hushdex/internal/local"
+)
+
+const (
+	// Bound is how long the cluster has to get over a fault, or to serve in spite of one.
+	Bound = 60 * time.Second
+	// HistoryFile, in Options.Dir, is for check.Replay.
+	HistoryFile = "history.jsonl.gz"
+
+	maxProcesses = 100
+	// recentShare of the lookups are for hashes that are being ingested, where order shows.
+	recentShare = 0.3
+)
+
+// Options describe a run.
+type Options struct {
+	// Binary is the hushdex program. Dir must not hold a cluster yet.
+	Binary, Dir string
+	// Seed fixes the workload and each scenario's victims.
+	Seed   uint64
+	Nodes  int
+	Format index.Format
+	// Hashes is the size of the base load. The rates are per second.
+	Hashes                 uint64
+	IngestRate, LookupRate float64
+	Schedule               []Scenario
+	Log                    *slog.Logger
+}
+
+// A Report is what a run came to. It stops at the first scenario that fails.
+type Report struct {
+	Name      string      `json:"name"`
+	Seed      uint64      `json:"seed"`
+	Wrong     uint64      `json:"wrong"`
+	Faults    check.Tally `json:"faults"`
+	Scenarios []Outcome   `json:"scenarios"`
+}
+
+// A rig is a cluster with its providers and readers.
+type rig struct {
+	Options
+	cluster    *local.Cluster
+	network    *network
+	world      *workload.World
+	publishers *workload.Publishers
+	checker    *check.Checker
+	history    *check.History
+	operator   *api.Client
+	lastStatus api.Status
+
+	// anyNode is a reader that knows every node, as an application's would.
+	anyNode load.Find
+
+	mu sync.Mutex
+	// through has a reader for each node that knows only that node.
+	through map[*local.Process]load.Find
+	// undo is run backwards at the end.
+	undo []func()
+}
+
+// Run starts a cluster, loads it, and goes through the schedule.
+func Run(ctx context.Context, o Options) (report Report, err error) {
+	report = Report{Name: "faults", Seed: o.Seed}
+	config := workload.Config{Seed: o.Seed, Hashes: o.Hashes}
+	for _, s := range o.Schedule {
+		config.Stream += uint64(o.IngestRate * longestTrial.Seconds())
+		if s.needs != nil {
+			s.needs(&config)
+		}
+	}
+	if err := os.MkdirAll(o.Dir, 0o700); err != nil {
+		return report, err
+	}
+	file, err := os.OpenFile(filepath.Join(o.Dir, HistoryFile), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return report, fmt.Errorf("a run needs a folder of its own: %w", err)
+	}
+	r := &rig{Options: o, world: workload.New(config), history: check.NewHistory(file, config), through: map[*local.Process]load.Find{}}
+	defer func() {
+		for _, undo := range slices.Backward(r.undo) {
+			undo()
+		}
+		err = errors.Join(err, r.history.Close(), file.Close())
+	}()
+	if err := r.start(ctx); err != nil {
+		return report, err
+	}
+	for i, s := range o.Schedule {
+		rng := rand.New(rand.NewPCG(o.Seed+uint64(i)<<32, crc64.Checksum([]byte(s.Name), crc64.MakeTable(crc64.ISO))))
+		outcome, err := r.try(ctx, s, rng)
+		report.Scenarios, report.Faults = append(report.Scenarios, outcome), r.checker.Tally()
+		if report.Wrong += outcome.Wrong; err != nil {
+			return report, fmt.Errorf("%s: %w", s.Name, err)
+		}
+	}
+	return report, nil
+}
+
+func (r *rig) start(ctx context.Context) (err error) {
+	if r.network, err = newNetwork(); err != nil {
+		return err
+	}
+	r.undo = append(r.undo, r.network.close)
+	starting, cancel := context.WithTimeout(ctx, Bound)
+	defer cancel()
+	r.cluster, err = local.Start(starting, local.Options{
+		Binary: r.Binary, Dir: r.Dir, Nodes: r.Nodes, Format: r.Format,
+		Prepare: func(p *local.Process) {
+			if err := r.network.interpose(p); err != nil {
+				r.Log.Error("cannot put a proxy before a process", "name", p.Name, "error", err)
+				p.Argv = []string{"false"} // which fails the wait for it
+			}
+		},
+	})
+	if err != nil {
+		return err
+	}
+	r.undo = append(r.undo, r.cluster.Close)
+	if err := r.connectOperator(); err != nil {
+		return err
+	}
+	if r.lastStatus, err = wait(starting, r.operator.Status); err != nil {
+		return err
+	}
+
+	if r.publishers, err = workload.Start(r.world, workload.Options{Ingest: r.cluster.URLs(ingest), Witness: r.history}); err != nil {
+		return err
+	}
+	r.undo = append(r.undo, func() { r.publishers.Close() })
+	r.checker = check.New(r.publishers.Progress(), check.Options{})
+	if r.anyNode, err = r.connect("any", r.cluster.URLs(node)...); err != nil {
+		return err
+	}
+	if err := r.watch(r.cluster.Role(node)); err != nil {
+		return err
+	}
+	r.Log.Info("loading", "hashes", r.Hashes, "dir", r.Dir)
+	loading, cancel := context.WithTimeout(ctx, 2*Bound+time.Duration(r.Hashes)*50*time.Microsecond)
+	defer cancel()
+	if err := r.publishers.Load(loading, r.world.Base); err != nil {
+		return err
+	}
+
+	playing, stop := context.WithCancel(ctx)
+	var player sync.WaitGroup
+	// A stream that ran out would fail the next wait for an acknowledgement.
+	player.Go(func() { _ = r.publishers.Play(playing, r.world.Stream, r.IngestRate) })
+	r.undo = append(r.undo, player.Wait, stop)
+	return nil
+}
+
+// watch gives each of nodes a reader of its own.
+func (r *rig) watch(nodes []*local.Process) error {
+	for _, p := range nodes {
+		find, err := r.connect(p.Name, p.URL)
+		if err != nil {
+			return err
+		}
+		r.mu.Lock()
+		r.through[p] = find
+		r.mu.Unlock()
+	}
+	return nil
+}
+
+// connect returns a reader whose lookups are recorded and checked.
+func (r *rig) connect(name string, urls ...string) (load.Find, error) {
+	reader, err := load.NewReader(load.ReaderOptions{Protocol: load.Prefix, Find: urls, Clients: 1})
+	if err != nil {
+		return nil, err
+	}
+	r.undo = append(r.undo, reader.Close)
+	return func(h workload.Hash, done func(error)) {
+		ended, began := r.history.Asked(name, h), r.checker.Begin()
+		reader.Find(r.world.Multihash(h), func(answer check.Answer, err error) {
+			if ended(answer, err); err == nil {
+				err = load.Judge(r.checker, began, h, answer)
+			}
+			if err != nil {
+				err = fmt.Errorf("reader %s: %w", name, err)
+			}
+			done(err)
+		})
+	}, nil
+}

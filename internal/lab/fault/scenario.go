@@ -1,0 +1,93 @@
+package fault
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"github.com/hushdex/hushdex/internal/lab/workload"
+	"github.com/hushdex/hushdex/internal/local"
+)
+
+// A Scenario is a fault, and what must hold while it lasts. Whatever it leaves
+// killed, frozen or cut is put right after it, and the cluster must then recover.
+type Scenario struct {
+	Name, About string
+	// Seamless means that no lookup of a reader that knows every node may be refused.
+	Seamless bool
+
+	run func(*trial)
+	// needs, if set, adds scripts to the workload.
+	needs func(*workload.Config)
+}
+
+// Scenarios returns every scenario.
+func Scenarios() []Scenario {
+	return slices.Concat(minorityFaults(), outages, diskFaults(), pressures, changes)
+}
+
+// Named returns the scenarios with the given names, in that order.
+func Named(names ...string) ([]Scenario, error) {
+	all := Scenarios()
+	var schedule []Scenario
+	for _, name := range names {
+		i := slices.IndexFunc(all, func(s Scenario) bool { return s.Name == name })
+		if i < 0 {
+			return nil, fmt.Errorf("there is no scenario %q", name)
+		}
+		schedule = append(schedule, all[i])
+	}
+	return schedule, nil
+}
+
+// Draw returns n scenarios in an order that the seed fixes. None comes twice before all have come once.
+func Draw(seed uint64, n int) (schedule []Scenario) {
+	rng := rand.New(rand.NewPCG(seed, 0))
+	for len(schedule) < n {
+		all := Scenarios()
+		rng.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+		schedule = append(schedule, all...)
+	}
+	return schedule[:n]
+}
+
+// A victim is a way to choose the process that a fault strikes.
+type victim struct {
+	name, about string
+	choose      func(*trial) *local.Process
+}
+
+var (
+	aNode     = victim{"node", "a node", func(t *trial) *local.Process { return pick(t, t.groupOfAny()) }}
+	aWorker   = victim{"worker", "a worker", func(t *trial) *local.Process { return pick(t, t.cluster.Role(ingest)) }}
+	theLeader = victim{"leader", "the catalog's leader", (*trial).leader}
+	aFollower = victim{"follower", "a member that does not lead", func(t *trial) *local.Process {
+		return pick(t, without(t.cluster.Role(catalog), t.leader()))
+	}}
+)
+
+// against returns the scenario NAME-VICTIM for each victim. about has %s in the victim's place.
+func against(name, about string, harm func(*trial, *local.Process), victims ...victim) (scenarios []Scenario) {
+	for _, v := range victims {
+		scenarios = append(scenarios, Scenario{
+			Name: name + "-" + v.name, About: fmt.Sprintf(about, v.about),
+			// A lookup in doubt needs the leader, which every other victim leaves alone.
+			Seamless: v.name != theLeader.name,
+			run:      func(t *trial) { harm(t, v.choose(t)) },
+		})
+	}
+	return scenarios
+}
+
+func without(all []*local.Process, some ...*local.Process) []*local.Process {
+	return slices.DeleteFunc(slices.Clone(all), func(p *local.Process) bool { return slices.Contains(some, p) })
+}
+
+func names(processes []*local.Process) string {
+	list := make([]string, len(processes))
+	for i, p := range processes {
+		list[i] = p.Name
+	}
+	return strings.Join(list, ", ")
+}
