@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/lab/check"
 	"github.com/hushdex/hushdex/internal/local/localtest"
 )
@@ -21,7 +22,7 @@ func TestShortSchedule(t *testing.T) {
 		t.Fatal(err)
 	}
 	o := Options{
-		Binary: localtest.Binary(t), Dir: t.TempDir(), Seed: 1, Nodes: 6, Schedule: schedule,
+		Binary: localtest.Binary(t), Dir: t.TempDir(), Seed: 1, Nodes: 6, Format: index.DefaultFormat, Schedule: schedule,
 		Hashes: 20_000, IngestRate: 500, LookupRate: 200, Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	}
 	report, err := Run(t.Context(), o)

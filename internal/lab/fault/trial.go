@@ -104,7 +104,7 @@ func (r *rig) try(ctx context.Context, s Scenario, rng *rand.Rand) (Outcome, err
 	return o, err
 }
 
-func seconds(d time.Duration) float64 { return d.Round(10 * time.Millisecond).Seconds() }
+func seconds(d time.Duration) float64 { return float64(d.Milliseconds()/10) / 100 }
 
 // offer looks up the mix until ctx ends.
 func (t *trial) offer(ctx context.Context, rate float64, find load.Find) *load.Result {

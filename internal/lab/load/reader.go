@@ -48,6 +48,8 @@ type ReaderOptions struct {
 	Providers string
 	// Candidates and Clients, if zero, are the client's default and DefaultClients.
 	Candidates, Clients int
+	// OnlyGivenURLs is the client's option of that name.
+	OnlyGivenURLs bool
 }
 
 // NewReader returns a reader. It makes no request yet.
@@ -65,7 +67,7 @@ func NewReader(o ReaderOptions) (Reader, error) {
 	case Prefix, Exact:
 		var r nativeReader
 		for range max(cmp.Or(o.Clients, DefaultClients), 1) {
-			c, err := client.New(o.Find, client.Options{Exact: o.Protocol == Exact, Candidates: o.Candidates})
+			c, err := client.New(o.Find, client.Options{Exact: o.Protocol == Exact, Candidates: o.Candidates, OnlyGivenURLs: o.OnlyGivenURLs})
 			if err != nil {
 				r.Close()
 				return nil, err
