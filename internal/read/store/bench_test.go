@@ -154,18 +154,23 @@ func skewed(random *rand.Rand) index.Range {
 	return bucket(random)
 }
 
-// lookups shares b.N scans among goroutines, which take a view for each 64.
-func (r *rig) lookups(next mix, goroutines int) func(*testing.B) {
+// lookups shares b.N scans among goroutines, which take a view for each batch.
+func (r *rig) lookups(next mix, goroutines, batch int) func(*testing.B) {
 	return func(b *testing.B) {
 		var group sync.WaitGroup
 		for range goroutines {
 			group.Go(func() {
 				var buf store.Buffer
 				random := rand.New(rand.NewPCG(rand.Uint64(), 0))
-				for range (b.N/goroutines + 63) / 64 {
+				ranges := make([]index.Range, batch)
+				for range (b.N/goroutines + batch - 1) / batch {
+					for i := range ranges {
+						ranges[i] = next(random)
+					}
 					v := r.View()
-					for range 64 {
-						if _, err := v.Scan(next(random), 1024, &buf); err != nil {
+					v.Prefetch(ranges)
+					for _, keys := range ranges {
+						if _, err := v.Scan(keys, 1024, &buf); err != nil {
 							b.Error(err)
 						}
 					}
@@ -232,9 +237,11 @@ func race(b *testing.B, open storetest.Opener) {
 	start()
 	defer func() { must(b, r.Close()) }()
 	r.load(b)
-	b.Run("exact", r.lookups(exact, 1))
-	b.Run("bucket", r.lookups(bucket, 1))
-	b.Run("skewed", r.lookups(skewed, 1))
+	b.Run("lone-exact", r.lookups(exact, 1, 1))
+	b.Run("lone-bucket", r.lookups(bucket, 1, 1))
+	b.Run("exact", r.lookups(exact, 1, 64))
+	b.Run("bucket", r.lookups(bucket, 1, 64))
+	b.Run("skewed", r.lookups(skewed, 1, 64))
 	b.Run("sift", r.sift)
 	b.Run("open", func(b *testing.B) {
 		for b.Loop() {
@@ -246,14 +253,15 @@ func race(b *testing.B, open storetest.Opener) {
 		cage, err := host.NewCage([]int{os.Getpid()})
 		must(b, errors.Join(err, r.Close(), host.Evict(r.dir)))
 		start()
-		b.Run("cold-filling", r.capped(cage, r.lookups(bucket, 32)))
-		b.Run("cold-bucket", r.capped(cage, r.lookups(bucket, 1)))
-		b.Run("cold-bucket-32", r.capped(cage, r.lookups(bucket, 32)))
+		b.Run("cold-filling", r.capped(cage, r.lookups(bucket, 32, 64)))
+		b.Run("cold-bucket", r.capped(cage, r.lookups(bucket, 1, 64)))
+		b.Run("cold-lone-bucket", r.capped(cage, r.lookups(bucket, 1, 1)))
+		b.Run("cold-lone-bucket-32", r.capped(cage, r.lookups(bucket, 32, 1)))
 		b.Run("cold-sift", r.capped(cage, r.sift))
 		must(b, cage.Close())
 		return
 	}
 	r.trickle(b)
-	b.Run("ingesting-exact", r.lookups(exact, 1))
-	b.Run("ingesting-bucket", r.lookups(bucket, 1))
+	b.Run("ingesting-exact", r.lookups(exact, 1, 64))
+	b.Run("ingesting-bucket", r.lookups(bucket, 1, 64))
 }

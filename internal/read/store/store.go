@@ -61,6 +61,9 @@ type View interface {
 	// key and then generation. It stops early, at the end of a key, once it has
 	// maxKeys distinct keys, and then reports whether r may hold more.
 	Scan(r index.Range, maxKeys int, buf *Buffer) (more bool, err error)
+	// Prefetch hints that these ranges are about to be scanned. It lets the waits
+	// for memory or the disk overlap, for up to some hundred ranges at a time.
+	Prefetch(ranges []index.Range)
 	// Sift returns run without the entries whose twin is stored. It leaves run's memory alone.
 	Sift(run index.Run) (index.Run, error)
 	// Alias returns the live context that has this alias.

@@ -25,14 +25,24 @@ func (s *fileStore) Apply(u store.Update) error {
 		a.rebase(l)
 		a.trees[entryTree].mem.drop(u.Drop)
 	}
+	entries := 0
+	for i := range u.Changes {
+		for _, run := range u.Changes[i].Runs {
+			entries += run.Len()
+		}
+	}
+	if entries > s.filterWords>>10 { // a store that only ever gets a few entries is spared the memory
+		a.filters.renew(&a.trees[entryTree], s.filterWords)
+	}
+	a.staged[entryTree].rows = make([]row, 0, entries)
 	for i := range u.Changes {
 		if err := a.change(&u.Changes[i]); err != nil {
 			return err
 		}
 	}
-	s.inflow.Add((int64(len(a.staged[entryTree].rows)) - s.inflow.Load()) / inflowWindow)
+	s.inflow.Add((int64(entries) - s.inflow.Load()) / inflowWindow)
 	for i := range a.trees {
-		a.trees[i].mem.add(&a.staged[i])
+		a.trees[i].mem.add(&a.staged[i], s.rules().segmentRatio)
 	}
 	a.state, a.dirty = store.State{Position: u.State.Position, Note: slices.Clone(u.State.Note)}, true
 	if len(u.Drop) > 0 || a.trees[entryTree].mem.bytes()+len(a.records)+8*len(a.touched) > s.unsavedLimit {
@@ -67,6 +77,9 @@ func (a *applier) change(c *index.Change) error {
 			return fmt.Errorf("the entries of generation %d are out of order", run.Generation)
 		}
 		a.trees[entryTree].mem.stage(&a.staged[entryTree], run)
+		if f := a.filters.of(run.Generation); f != nil {
+			f.add(run)
+		}
 	}
 	a.remove(c.Removed)
 	for _, n := range c.RemovedProviders {
@@ -132,7 +145,9 @@ func (s *fileStore) save(from *snapshot) error {
 		s.discard(except(l.files(), from.disk.files())...)
 		return err
 	}
-	return s.commit(snapshotOf(l))
+	next := snapshotOf(l)
+	next.filters = from.filters
+	return s.commit(next)
 }
 
 func (s *fileStore) saveRecords(from *snapshot, l *layout) error {
@@ -179,11 +194,16 @@ func (s *fileStore) saveTree(from *snapshot, l *layout, i int) error {
 func (s *fileStore) writeEntries(t *tree, span index.Span, bytes float64, live *contextTable) ([]part, error) {
 	w := s.createEntries(span, bytes)
 	var b batch
+	var known [512]index.Generation // of live ones, by their last bits
 	err := t.walk(&b, rangeOf(span), min(chunkBytes, s.piece), func() (bool, error) {
 		runtime.Gosched() // lookups go first, also on one core
 		rows := b.rows[:0]
 		for _, r := range b.rows {
-			if live.get(r.generation()) != nil && (len(rows) == 0 || !r.twin(&rows[len(rows)-1])) {
+			g := r.generation()
+			if known[g%512] != g && live.get(g) == nil {
+				continue
+			}
+			if known[g%512] = g; len(rows) == 0 || !r.twin(&rows[len(rows)-1]) {
 				rows = append(rows, r)
 			}
 		}

@@ -71,7 +71,7 @@ func appendBlock(dst []byte, seed uint64, rows []row, data []byte) []byte {
 		at += index.KeySize - prefix
 		binary.BigEndian.PutUint64(b[at:], r.tag<<(56-8*uint(width)))
 		at += width + mixed
-		at += copy(b[at:], r.value(data))
+		at += copyValue(b[at:], r.value(data))
 	}
 	seal(seed, b[:length])
 	return dst[:len(dst)-index.KeySize]

@@ -87,8 +87,14 @@ type extent struct{ from, to uint32 }
 func (e extent) size() int { return int(e.to - e.from) }
 
 // find returns the blocks that hold the keys in r.
-func (x *entryIndex) find(r keyRange) extent {
-	e := extent{x.starts[x.cell(r.first.head)], x.starts[x.cell(r.last.head)+1]}
+func (x *entryIndex) find(r keyRange) extent { return x.narrow(x.cellsOf(r), r) }
+
+func (x *entryIndex) cellsOf(r keyRange) extent {
+	return extent{x.starts[x.cell(r.first.head)], x.starts[x.cell(r.last.head)+1]}
+}
+
+// narrow leaves out the blocks of crowded cells that lie outside r.
+func (x *entryIndex) narrow(e extent, r keyRange) extent {
 	if e.size() <= 2*blockBytes {
 		return e
 	}
@@ -161,8 +167,10 @@ type entryWriter struct {
 
 // createEntries expects about that many bytes of entries, all inside the span.
 func (d *folder) createEntries(span index.Span, bytes float64) *entryWriter {
+	w := d.create()
+	w.pending = make([]byte, 0, int(min(bytes, hugePage)*1.25))
 	return &entryWriter{
-		fileWriter:  d.create(),
+		fileWriter:  w,
 		entryIndex:  entryIndex{grid: newGrid(rangeOf(span), int(bytes/cellBytes)), oldest: maxGeneration},
 		sampleEvery: 1,
 	}
@@ -189,7 +197,7 @@ func (w *entryWriter) write(rows []row, data []byte) error {
 		w.pending = appendBlock(w.pending, blockSeed(w.number, w.offset()), rows[:n], data)
 		rows = rows[n:]
 	}
-	return w.spill(writeBuffer)
+	return w.spill(hugePage)
 }
 
 // startCells ends the cells before the given one.

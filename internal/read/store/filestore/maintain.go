@@ -8,12 +8,18 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 )
 
+// rules returns the policy for while changes keep coming.
+func (s *fileStore) rules() policy {
+	if s.inflow.Load() >= loadingInflow {
+		return loading
+	}
+	return serving
+}
+
 func (s *fileStore) Maintain(idle bool) (more bool, err error) {
-	rules := serving
+	rules := s.rules()
 	if idle {
 		rules = resting
-	} else if s.inflow.Load() >= loadingInflow {
-		rules = loading
 	}
 	more, err = s.maintain(rules)
 	return more, errors.Join(err, s.reap())

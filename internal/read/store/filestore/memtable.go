@@ -8,11 +8,8 @@ import (
 )
 
 const (
-	// segmentRatio is how much larger a segment is than the next: a lookup reads
-	// each segment, and an entry is moved about half this many times in each.
-	segmentRatio = 8
-	rowsPerCell  = 2
-	rowSize      = int(unsafe.Sizeof(row{}))
+	rowsPerCell = 2
+	rowSize     = int(unsafe.Sizeof(row{}))
 )
 
 // A segment is sorted rows in memory. It is never empty and never changes.
@@ -20,15 +17,16 @@ type segment struct {
 	grid
 	rows   []row
 	starts []uint32 // each cell's first row, and then the end
-	newest index.Generation
+	// oldest and newest bound the rows' generations.
+	oldest, newest index.Generation
 }
 
 func newSegment(rows []row) *segment {
-	s := &segment{rows: rows, grid: newGrid(keyRange{rows[0].key(), rows[len(rows)-1].key()}, len(rows)/rowsPerCell)}
+	s := &segment{rows: rows, oldest: maxGeneration, grid: newGrid(keyRange{rows[0].key(), rows[len(rows)-1].key()}, len(rows)/rowsPerCell)}
 	s.starts = make([]uint32, s.cells+1)
 	for i := range rows {
 		s.starts[s.cell(rows[i].head)+1] = uint32(i + 1)
-		s.newest = max(s.newest, rows[i].generation())
+		s.oldest, s.newest = min(s.oldest, rows[i].generation()), max(s.newest, rows[i].generation())
 	}
 	for i := range s.cells {
 		s.starts[i+1] = max(s.starts[i], s.starts[i+1])
@@ -66,25 +64,28 @@ func (m *memtable) stage(b *batch, run index.Run) {
 	tag, at := uint64(run.Generation)<<8|uint64(size), len(m.values)
 	var rows []row
 	b.rows, rows = extend(b.rows, run.Len())
+	if cap(m.values)-at < len(rows)*size {
+		m.values = slices.Grow(m.values, 3*at) // append would copy them five times over
+	}
 	m.values, _ = extend(m.values, len(rows)*size)
 	for i := range rows {
 		entry := run.Entry(i)
 		k := keyOf(entry)
 		rows[i] = row{k.head, k.tail, uint32(at), tag}
-		at += copy(m.values[at:], entry[index.KeySize:])
+		at += copyValue(m.values[at:], entry[index.KeySize:])
 	}
 	b.endSequence(start)
 }
 
-// add takes the staged rows, and their memory.
-func (m *memtable) add(b *batch) {
+// add takes the staged rows, and their memory. It leaves each segment at least ratio times the next.
+func (m *memtable) add(b *batch, ratio int) {
 	if len(b.rows) == 0 {
 		return
 	}
 	b.sort()
 	m.rows += len(b.rows)
 	keep, total := len(m.segments), len(b.rows)
-	for ; keep > 0 && len(m.segments[keep-1].rows) < segmentRatio*total; keep-- {
+	for ; keep > 0 && len(m.segments[keep-1].rows) < ratio*total; keep-- {
 		total += len(m.segments[keep-1].rows)
 	}
 	rows := slices.Grow(b.rows, total-len(b.rows))
@@ -103,7 +104,7 @@ func (m *memtable) drop(spans index.Spans) {
 		rows := slices.DeleteFunc(slices.Clone(s.rows), func(r row) bool {
 			return spans.Covers(index.Span{First: r.key().slot(), Last: r.key().slot()})
 		})
-		m.add(&batch{rows: rows})
+		m.add(&batch{rows: rows}, 1)
 	}
 }
 

@@ -139,7 +139,7 @@ func (d *folder) writeRecords(list []listing, record func(*locator) []byte, cach
 		b = codec.AppendUint(codec.AppendUint(b, l.generation-previous), l.provider)
 		b, previous = codec.AppendUint(codec.AppendUint(b, l.size), l.aliasSize), l.generation
 		w.pending = append(w.pending, record(&l.locator)...)
-		if err := w.spill(writeBuffer); err != nil {
+		if err := w.spill(hugePage); err != nil {
 			return nil, nil, err
 		}
 	}

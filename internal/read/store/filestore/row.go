@@ -131,6 +131,16 @@ func (b *batch) mergeLast() {
 	mergeRows(b.rows[start:], b.rows[start:middle], b.spare)
 }
 
+// copyValue is copy, without a call for the 16 bytes of format compact.
+func copyValue(dst, value []byte) int {
+	if len(value) != 16 {
+		return copy(dst, value)
+	}
+	words := [16]byte(value)
+	*(*[16]byte)(dst) = words
+	return 16
+}
+
 // extend lengthens s by n items of any content, and returns it and them.
 func extend[T any](s []T, n int) (whole, added []T) {
 	whole = slices.Grow(s, n)[:len(s)+n]

@@ -1,6 +1,8 @@
 package filestore
 
 import (
+	"slices"
+
 	"github.com/hushdex/hushdex/internal/index"
 )
 
@@ -8,86 +10,102 @@ func (v *view) Sift(run index.Run) (index.Run, error) {
 	if v.contexts.get(run.Generation) == nil {
 		return run, nil
 	}
-	s := sifter{run: run, stored: make([]bool, run.Len())}
-	t := &v.trees[entryTree]
-	for _, segment := range t.mem.segments {
-		if run.Generation <= segment.newest {
-			s.probeSegment(segment)
+	s := sifter{run: run}
+	if f := v.filters.of(run.Generation); f != nil {
+		s.suspects = f.maybe(run)
+	} else {
+		s.suspects = make([]int, run.Len())
+		for i := range s.suspects {
+			s.suspects[i] = i
 		}
 	}
-	for first := 0; first < len(s.stored); {
-		stripe, end := &t.stripes[t.stripeOf(s.key(first).slot())], first+1
-		for end < len(s.stored) && s.key(end).slot() <= stripe.Last {
-			end++
+	for some := range slices.Chunk(s.suspects, window) {
+		if err := s.search(&v.trees[entryTree], some); err != nil {
+			return run, err
 		}
-		for _, p := range stripe.parts {
-			if err := s.probePart(p, first, end); err != nil {
-				return run, err
-			}
-		}
-		first = end
 	}
 	return s.rest(), nil
 }
 
 // A sifter looks for the twins of a run's entries.
 type sifter struct {
-	run    index.Run
-	stored []bool
-	twins  int
+	run index.Run
+	// suspects are the indexes of the entries that may have one. Those that do are replaced by their complement.
+	suspects []int
+	twins    int
+
 	batch  batch
+	keys   []keyRange
+	probes []probe
+	askers []*int // the suspect of each probe
 }
 
-func (s *sifter) key(i int) key { return keyOf(s.run.Entry(i)) }
+func (s *sifter) search(t *tree, suspects []int) error {
+	g := s.run.Generation
+	s.keys, s.probes, s.askers = s.keys[:0], s.probes[:0], s.askers[:0]
+	var in *stripe
+	for n, i := range suspects {
+		k := keyOf(s.run.Entry(i))
+		s.keys = append(s.keys, keyRange{k, k})
+		if in == nil || k.slot() > in.Last {
+			in = &t.stripes[t.stripeOf(k.slot())]
+		}
+		for _, p := range in.parts {
+			if p.lost {
+				return p.explain(errDamaged, p.live)
+			}
+			if p.oldest <= g && g <= p.newest {
+				s.probes, s.askers = append(s.probes, probe{part: p, keyRange: keyRange{k, k}}), append(s.askers, &suspects[n])
+			}
+		}
+	}
+	prefetch(s.probes)
+	for n, p := range s.probes {
+		if *s.askers[n] >= 0 && p.size() > 0 {
+			s.batch.reset()
+			if err := p.part.load(&s.batch, p.extent, p.keyRange); err != nil {
+				return err
+			}
+			s.match(s.askers[n], p.first, s.batch.rows)
+		}
+	}
+	for _, segment := range t.mem.segments {
+		if g < segment.oldest || g > segment.newest {
+			continue
+		}
+		segment.prefetch(s.keys)
+		for n, r := range s.keys {
+			if suspects[n] >= 0 {
+				s.match(&suspects[n], r.first, segment.from(r.first))
+			}
+		}
+	}
+	return nil
+}
 
-// match looks for entry i's twin among rows that start at its key or later.
-func (s *sifter) match(i int, rows []row) {
-	for k := s.key(i); len(rows) > 0 && rows[0].key() == k; rows = rows[1:] {
+// match looks for a suspect's twin among rows that start at its key or later.
+func (s *sifter) match(suspect *int, k key, rows []row) {
+	for ; len(rows) > 0 && rows[0].key() == k; rows = rows[1:] {
 		if rows[0].generation() == s.run.Generation {
-			s.stored[i] = true
+			*suspect = ^*suspect
 			s.twins++
 			return
 		}
 	}
 }
 
-func (s *sifter) probeSegment(segment *segment) {
-	for i, stored := range s.stored {
-		if !stored {
-			s.match(i, segment.from(s.key(i)))
-		}
-	}
-}
-
-func (s *sifter) probePart(p *part, first, end int) error {
-	if p.lost {
-		return p.explain(errDamaged, p.live)
-	}
-	if s.run.Generation < p.oldest || s.run.Generation > p.newest {
-		return nil
-	}
-	for i := first; i < end; i++ {
-		r := keyRange{s.key(i), s.key(i)}
-		if e := p.find(r); e.size() > 0 && !s.stored[i] {
-			s.batch.reset()
-			if err := p.load(&s.batch, e, r); err != nil {
-				return err
-			}
-			s.match(i, s.batch.rows)
-		}
-	}
-	return nil
-}
-
 func (s *sifter) rest() index.Run {
-	rest := s.run
-	if s.twins > 0 {
-		rest.Data = make([]byte, 0, (len(s.stored)-s.twins)*rest.Stride())
-		for i, stored := range s.stored {
-			if !stored {
-				rest.Data = append(rest.Data, s.run.Entry(i)...)
-			}
+	if s.twins == 0 {
+		return s.run
+	}
+	rest, from := s.run, 0
+	rest.Data = make([]byte, 0, len(s.run.Data)-s.twins*s.run.Stride())
+	for _, i := range s.suspects {
+		if i < 0 {
+			rest.Data = append(rest.Data, s.run.Data[from:^i*s.run.Stride()]...)
+			from = (^i + 1) * s.run.Stride()
 		}
 	}
+	rest.Data = append(rest.Data, s.run.Data[from:]...)
 	return rest
 }

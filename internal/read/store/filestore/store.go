@@ -22,7 +22,7 @@ import (
 	"github.com/hushdex/hushdex/internal/wal"
 )
 
-// sizes are in bytes. Tests shrink them, to reach with little data what needs much.
+// sizes are the store's dimensions, most in bytes. Tests shrink them, to reach with little data what needs much.
 type sizes struct {
 	// piece is what one merge reads, and so the size of most files.
 	piece int
@@ -30,9 +30,11 @@ type sizes struct {
 	unsavedLimit int
 	// recordMemory is how much of the record files is kept in memory.
 	recordMemory int
+	// filterWords is the size of a filter, in words of 8 bytes.
+	filterWords int
 }
 
-var defaultSizes = sizes{piece: 8 << 20, unsavedLimit: 192 << 20, recordMemory: 32 << 20}
+var defaultSizes = sizes{piece: 8 << 20, unsavedLimit: 192 << 20, recordMemory: 32 << 20, filterWords: 1 << 20}
 
 type fileStore struct {
 	folder

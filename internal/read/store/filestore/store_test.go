@@ -17,7 +17,7 @@ import (
 )
 
 // tiny makes a few hundred entries take many files and merges, and keeps few records in memory.
-var tiny = sizes{piece: 4 << 10, unsavedLimit: 32 << 10, recordMemory: 500}
+var tiny = sizes{piece: 4 << 10, unsavedLimit: 32 << 10, recordMemory: 500, filterWords: 40}
 
 func TestConformance(t *testing.T) {
 	t.Run("default", func(t *testing.T) { storetest.Run(t, Open) })
@@ -66,7 +66,7 @@ func metered(t *testing.T, z sizes) (store.Store, *meter) {
 
 func TestCostsOfASettledStore(t *testing.T) {
 	const contexts, each = 40, 10_000
-	s, disk := metered(t, sizes{piece: 1 << 20, unsavedLimit: 2 << 20, recordMemory: 1 << 20})
+	s, disk := metered(t, sizes{piece: 1 << 20, unsavedLimit: 2 << 20, recordMemory: 1 << 20, filterWords: 1 << 10})
 	for g := range index.Generation(contexts) {
 		must(t, s.Apply(uniform(1<<20+g, each)))
 	}
@@ -106,7 +106,7 @@ func TestCostsOfASettledStore(t *testing.T) {
 }
 
 func TestRemovalIsReclaimedWithoutAFlush(t *testing.T) {
-	s, _ := metered(t, sizes{piece: 64 << 10, unsavedLimit: 1 << 20})
+	s, _ := metered(t, sizes{piece: 64 << 10, unsavedLimit: 1 << 20, filterWords: 1 << 10})
 	removal := index.Change{}
 	for g := range index.Generation(2000) {
 		must(t, s.Apply(uniform(g+1, 20)))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
+	"slices"
 	"sync/atomic"
 
 	"github.com/hushdex/hushdex/internal/index"
@@ -19,6 +20,7 @@ type snapshot struct {
 	// changed. Like a memtable's values, they are only ever appended to.
 	records []byte
 	touched []index.Generation
+	filters filters
 	// dirty is set if anything was applied after disk.
 	dirty bool
 }
@@ -126,14 +128,15 @@ func (v *view) Scan(r index.Range, maxKeys int, buf *store.Buffer) (more bool, e
 			if err != nil {
 				return false, err
 			}
-			at := len(buf.Scratch)
-			buf.Scratch = append(buf.Scratch, found.value(b.data)...)
+			var value []byte
+			buf.Scratch, value = extend(buf.Scratch, int(found.size()))
+			copyValue(value, found.value(b.data))
 			var added []store.Match
 			buf.Matches, added = extend(buf.Matches, 1)
 			m := &added[0]
 			previous.put(&m.Key)
 			m.Provider, m.Generation = l.provider, found.generation()
-			m.Value, m.Context = buf.Scratch[at:len(buf.Scratch):len(buf.Scratch)], l.sealed(record)
+			m.Value, m.Context = slices.Clip(value), l.sealed(record)
 		}
 		return true, nil
 	})

@@ -53,6 +53,8 @@ func (v *view) Scan(r index.Range, maxKeys int, buf *store.Buffer) (more bool, e
 	return more, cmp.Or(err, recordErr)
 }
 
+func (v *view) Prefetch([]index.Range) {}
+
 func (v *view) Sift(run index.Run) (index.Run, error) {
 	if _, live, err := getContext(v.snapshot, run.Generation); !live {
 		return run, err

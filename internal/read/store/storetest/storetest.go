@@ -162,8 +162,10 @@ func (m *machine) check(t *rapid.T) {
 	v, model := m.store.View(), m.model()
 	defer v.Release()
 	Must(t, model.Check(v))
-	for range 4 {
-		Must(t, model.CheckScan(v, m.source.Range(), 1+m.source.IntN(100)))
+	ranges := []index.Range{m.source.Range(), m.source.Range(), m.source.Range(), m.source.Range()}
+	v.Prefetch(ranges)
+	for _, r := range ranges {
+		Must(t, model.CheckScan(v, r, 1+m.source.IntN(100)))
 	}
 	if g := pick(m.source, model.contexts, 0); model.live(g) {
 		run := m.source.run(g)

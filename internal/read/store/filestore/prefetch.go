@@ -1,0 +1,92 @@
+package filestore
+
+import (
+	"runtime/debug"
+	"slices"
+
+	"github.com/hushdex/hushdex/internal/index"
+)
+
+// A lookup spends most of its time waiting: for memory, once in a directory and once
+// in a block, or for the disk. Asking for the bytes of many lookups before using
+// any makes those waits overlap. Go has no prefetch instruction, but the processor
+// overlaps plain loads if they come in a loop that does little else.
+const (
+	// window is how many lookups are prefetched together.
+	window = 64
+	// prefetchBytes covers any usual bucket.
+	prefetchBytes = 8 << 10
+	cacheLine     = 64
+)
+
+func (v *view) Prefetch(ranges []index.Range) {
+	if len(ranges) < 2 {
+		return
+	}
+	t := &v.trees[entryTree]
+	var rangeRoom [window]keyRange
+	var probeRoom [3 * window]probe
+	for some := range slices.Chunk(ranges, window) {
+		keys, probes := rangeRoom[:0], probeRoom[:0]
+		for i := range some {
+			r := keyRange{keyOf(some[i].First[:]), keyOf(some[i].Last[:])}
+			keys = append(keys, r)
+			for _, p := range t.stripes[t.stripeOf(r.first.slot())].parts {
+				if !p.lost && len(probes) < cap(probes) {
+					probes = append(probes, probe{part: p, keyRange: r})
+				}
+			}
+		}
+		prefetch(probes)
+		for _, s := range t.mem.segments {
+			s.prefetch(keys)
+		}
+	}
+}
+
+// A probe is a range that is about to be read from a part.
+type probe struct {
+	part *part
+	keyRange
+	extent
+}
+
+// prefetch finds each probe's extent, and starts to bring it closer. Its result only keeps the loads alive.
+//
+//go:noinline
+func prefetch(probes []probe) (sum byte) {
+	for i := range probes {
+		p := &probes[i]
+		p.extent = p.part.cellsOf(p.keyRange)
+	}
+	for i := range probes {
+		p := &probes[i]
+		p.extent = p.part.narrow(p.extent, p.keyRange)
+	}
+	// The read that follows meets any fault again, and reports it.
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() { _ = recover() }()
+	for i := range probes {
+		p := &probes[i]
+		if p.size() == 0 || p.size() > prefetchBytes {
+			continue
+		}
+		if f := &p.part.file; f.mapped != nil && f.cache.warm() {
+			for at := p.from &^ (cacheLine - 1); at < p.to; at += cacheLine {
+				sum += f.mapped[at]
+			}
+		} else {
+			_ = f.handle.Prefetch(int64(p.from), int64(p.size()))
+		}
+	}
+	return sum
+}
+
+//go:noinline
+func (s *segment) prefetch(ranges []keyRange) (sum uint64) {
+	for i := range ranges {
+		cell, last := s.cell(ranges[i].first.head), uint32(len(s.rows)-1)
+		sum += s.rows[min(s.starts[cell], last)].head + s.rows[min(s.starts[cell+1], last)].head
+	}
+	return sum
+}
