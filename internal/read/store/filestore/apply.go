@@ -185,14 +185,14 @@ func (s *fileStore) saveTree(from *snapshot, l *layout, i int) error {
 	if mem.rows == 0 {
 		return nil
 	}
-	written, err := s.writeEntries(&tree{newShelf(nil), mem}, mem.span(), float64(len(mem.values)+mem.rows*index.KeySize), &l.contexts)
+	written, err := s.writeEntries(&tree{newShelf(nil), mem}, mem.span(), float64(len(mem.values)+mem.rows*index.KeySize), &l.contexts, s.rules())
 	l.shelves[i] = newShelf(slices.Concat(l.shelves[i].parts, written))
 	return err
 }
 
 // writeEntries writes t's live entries, about that many bytes inside the span, to one part or none.
-func (s *fileStore) writeEntries(t *tree, span index.Span, bytes float64, live *contextTable) ([]part, error) {
-	w := s.createEntries(span, bytes)
+func (s *fileStore) writeEntries(t *tree, span index.Span, bytes float64, live *contextTable, rules policy) ([]part, error) {
+	w := s.createEntries(span, bytes, rules.writeUnit)
 	var b batch
 	var known [512]index.Generation // of live ones, by their last bits
 	err := t.walk(&b, rangeOf(span), min(chunkBytes, s.piece), func() (bool, error) {

@@ -163,16 +163,18 @@ type entryWriter struct {
 	entryIndex
 	span        index.Span // of the entries so far
 	sampleEvery uint64
+	unit        int // of writing
 }
 
 // createEntries expects about that many bytes of entries, all inside the span.
-func (d *folder) createEntries(span index.Span, bytes float64) *entryWriter {
+func (d *folder) createEntries(span index.Span, bytes float64, unit int) *entryWriter {
 	w := d.create()
-	w.pending = make([]byte, 0, int(min(bytes, hugePage)*1.25))
+	w.pending = make([]byte, 0, min(int(bytes)*5/4, unit+2*chunkBytes))
 	return &entryWriter{
 		fileWriter:  w,
 		entryIndex:  entryIndex{grid: newGrid(rangeOf(span), int(bytes/cellBytes)), oldest: maxGeneration},
 		sampleEvery: 1,
+		unit:        unit,
 	}
 }
 
@@ -197,7 +199,7 @@ func (w *entryWriter) write(rows []row, data []byte) error {
 		w.pending = appendBlock(w.pending, blockSeed(w.number, w.offset()), rows[:n], data)
 		rows = rows[n:]
 	}
-	return w.spill(hugePage)
+	return w.spill(w.unit)
 }
 
 // startCells ends the cells before the given one.

@@ -164,9 +164,13 @@ func (d *folder) discard(files ...*file) {
 	}
 }
 
-// hugePage is the unit of writing. Linux caches such a write, if it is aligned, as one
-// huge page, and a lookup in that is spared a walk of the page tables: 0.3 µs of 0.8.
-const hugePage = 2 << 20
+// Files are written in aligned units. Linux caches a write of hugePage as one page,
+// in which a lookup is spared most of a walk of the page tables. Such pages cost
+// twice as much to fill, so files that will soon be merged away use smallWrite.
+const (
+	hugePage   = 2 << 20
+	smallWrite = 256 << 10
+)
 
 // A fileWriter makes one file. After an error the caller abandons it.
 type fileWriter struct {

@@ -44,21 +44,21 @@ func (s *fileStore) maintain(rules policy) (worked bool, err error) {
 			return true, s.Flush()
 		}
 		if j := planner.plan(survey); j != nil {
-			return true, aboutTree(tree, s.merge(v.disk, tree, j, survey.dead))
+			return true, aboutTree(tree, s.merge(v.disk, tree, j, survey))
 		}
 	}
 	return false, nil
 }
 
 // merge rewrites a job's live entries as one file.
-func (s *fileStore) merge(from *layout, i int, j job, dead map[fileNumber]float64) error {
+func (s *fileStore) merge(from *layout, i int, j job, survey *survey) error {
 	var spans index.Spans
 	var bytes float64
 	for _, p := range j {
-		spans, bytes = spans.With(p.live...), bytes+p.liveWeight()*(1-dead[p.number])
+		spans, bytes = spans.With(p.live...), bytes+p.liveWeight()*(1-survey.dead[p.number])
 	}
 	hull := index.Span{First: spans[0].First, Last: spans[len(spans)-1].Last}
-	written, err := s.writeEntries(&tree{shelf: newShelf(slices.Clone(j))}, hull, bytes, &from.contexts)
+	written, err := s.writeEntries(&tree{shelf: newShelf(slices.Clone(j))}, hull, bytes, &from.contexts, survey.policy)
 	if err != nil {
 		return err
 	}

@@ -19,14 +19,15 @@ type policy struct {
 	smallFiles int
 	// segmentRatio is ratio for the segments in memory, each of which a lookup reads.
 	segmentRatio int
+	writeUnit    int
 }
 
 var (
 	// loading suits tens of thousands of entries a second, when writing is the cost that matters.
-	loading = policy{ratio: 1.1, waste: 1. / 8, smallFiles: 4, segmentRatio: 1}
+	loading = policy{ratio: 1.1, waste: 1. / 8, smallFiles: 4, segmentRatio: 1, writeUnit: smallWrite}
 	// serving keeps all but the heaviest file of a slot light enough to stay cached.
-	serving = policy{ratio: 16, waste: 1. / 16, smallFiles: 4, segmentRatio: 8}
-	resting = policy{ratio: 64, waste: 1. / 64, smallFiles: 2}
+	serving = policy{ratio: 16, waste: 1. / 16, smallFiles: 4, segmentRatio: 8, writeUnit: hugePage}
+	resting = policy{ratio: 64, waste: 1. / 64, smallFiles: 2, writeUnit: hugePage}
 )
 
 const (
