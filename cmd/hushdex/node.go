@@ -14,7 +14,7 @@ import (
 	"github.com/hushdex/hushdex/internal/process"
 	"github.com/hushdex/hushdex/internal/read/replica"
 	"github.com/hushdex/hushdex/internal/read/serve"
-	"github.com/hushdex/hushdex/internal/read/store/pebblestore"
+	"github.com/hushdex/hushdex/internal/read/store/filestore"
 )
 
 // resignGrace is how long a stopping node stays up after handing back its lease. Meanwhile
@@ -43,7 +43,7 @@ func runNode(ctx context.Context, common *process.Flags, zone string) error {
 	defer p.Close()
 	shards, err := replica.Open(p.Loop, replica.Config{
 		Node:    index.Node{Name: p.Name, Zone: zone, Mesh: string(p.Mesh), URL: p.URL},
-		Catalog: p.Catalog, FS: vfs.Default, Dir: p.Dir, OpenStore: pebblestore.Open, Log: p.Log, Metrics: p.Metrics,
+		Catalog: p.Catalog, FS: vfs.Default, Dir: p.Dir, OpenStore: filestore.Open, Log: p.Log, Metrics: p.Metrics,
 	})
 	if err != nil {
 		return err
