@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"sync/atomic"
 	"time"
 
@@ -81,7 +80,6 @@ func (r *rig) start(ctx context.Context, c workload.Config) (err error) {
 		return err
 	}
 	runtime.GOMAXPROCS(len(r.generator))
-	debug.SetGCPercent(800) // the generator's heap is small and its garbage plentiful
 
 	// The stream lasts for at least 20 minutes, and for hours at full size.
 	c.Seed, c.Hashes, c.Stream = r.Seed, r.Hashes, max(20*r.Hashes, 100_000_000)
