@@ -36,7 +36,8 @@ func (s *Publishers) follow(ctx context.Context, p *publisher) {
 			newest := p.provider.Chain[done+len(pending)-1]
 			if newest != announced && s.announce(ctx, p, newest) == nil {
 				announced = newest
-			} else if n := s.countIndexed(ctx, p, done, len(pending)); n > 0 {
+			}
+			if n := s.countIndexed(ctx, p, done, len(pending)); n > 0 {
 				s.acknowledge(p, done+n)
 			}
 			poll = time.After(min(max(time.Since(pending[0])/20, shortestPoll), longestPoll))
@@ -54,7 +55,7 @@ func (s *Publishers) announce(ctx context.Context, p *publisher, ad *Ad) error {
 	if err := (&message.Message{Cid: s.CID(ad), Addrs: [][]byte{p.addr.Bytes()}}).MarshalCBOR(&body); err != nil {
 		return err
 	}
-	return s.ask(ctx, s.options.Ingest, p.provider.Number, http.MethodPut, "/announce", body.Bytes(), nil)
+	return s.ask(ctx, s.options.Ingest, &p.via, http.MethodPut, "/announce", body.Bytes(), nil)
 }
 
 // countIndexed returns how many of the n advertisements from first on are
@@ -63,7 +64,7 @@ func (s *Publishers) countIndexed(ctx context.Context, p *publisher, first, n in
 	missing := func(i int) bool {
 		var status struct{ Indexed bool }
 		path := "/sync/status/ad/" + p.cid(first+i).String()
-		return s.ask(ctx, s.options.Status, p.provider.Number, http.MethodGet, path, nil, &status) != nil || !status.Indexed
+		return s.ask(ctx, s.options.Status, &p.via, http.MethodGet, path, nil, &status) != nil || !status.Indexed
 	}
 	if missing(0) {
 		return 0
@@ -75,7 +76,7 @@ func (s *Publishers) countIndexed(ctx context.Context, p *publisher, first, n in
 // Call it before anything is played.
 func (s *Publishers) Resume(ctx context.Context) error {
 	var listed []model.ProviderInfo
-	if err := s.ask(ctx, s.options.Providers, 0, http.MethodGet, "/providers", nil, &listed); err != nil {
+	if err := s.ask(ctx, s.options.Providers, new(int), http.MethodGet, "/providers", nil, &listed); err != nil {
 		return err
 	}
 	lasts := map[string]cid.Cid{}
@@ -108,12 +109,14 @@ func (s *Publishers) resume(ctx context.Context, p *publisher, last cid.Cid) err
 	return fmt.Errorf("the index has more of %s's chain than this workload: use a longer stream or another seed", p.provider.ID)
 }
 
-// ask tries each of urls once, from number first on, until one succeeds.
-func (s *Publishers) ask(ctx context.Context, urls []string, first int, method, path string, body []byte, reply any) (err error) {
-	for i := range urls {
-		if err = call(ctx, s.client, method, urls[(first+i)%len(urls)]+path, body, reply); err == nil {
+// ask tries each of urls once until one succeeds. It starts at number via, and leaves
+// that at the one that worked, so that a worker which hangs costs one time-out.
+func (s *Publishers) ask(ctx context.Context, urls []string, via *int, method, path string, body []byte, reply any) (err error) {
+	for range urls {
+		if err = call(ctx, s.client, method, urls[*via%len(urls)]+path, body, reply); err == nil {
 			return nil
 		}
+		*via++
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

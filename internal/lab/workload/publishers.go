@@ -85,6 +85,7 @@ type publisher struct {
 	*chain
 	addr multiaddr.Multiaddr
 	wake chan struct{} // signalled at each release
+	via  int           // which URL follow asks first
 	// pending holds when each advertisement was released that is not yet
 	// acknowledged. Publishers.mu covers both fields.
 	pending      []time.Time
@@ -127,7 +128,7 @@ func Start(w *World, o Options) (*Publishers, error) {
 			return nil, errors.Join(fmt.Errorf("advertise %s: %w", s.url.Host, err), listener.Close())
 		}
 		addr = addr.Encapsulate(multiaddr.StringCast("/p2p/" + p.ID.String()))
-		s.publishers[p.Number] = &publisher{chain: newChain(w, p), addr: addr, wake: make(chan struct{}, 1)}
+		s.publishers[p.Number] = &publisher{chain: newChain(w, p), addr: addr, via: p.Number, wake: make(chan struct{}, 1)}
 	}
 
 	mux := http.NewServeMux()
