@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"math"
+	"slices"
 
 	"github.com/hushdex/hushdex/internal/codec"
 	"github.com/hushdex/hushdex/internal/index"
@@ -13,8 +15,17 @@ import (
 // MaxFrameSize bounds a frame's body. It leaves room to wrap a frame in a message between nodes.
 const MaxFrameSize = 30 << 20
 
-// lengthSize is the size of the big-endian length before a frame's body.
+// lengthSize is the size of the big-endian length before a frame's body, and before a record.
 const lengthSize = 4
+
+// An entry is its key, these fields and its value. A lookup carries dozens, so they have fixed sizes.
+const (
+	contextAt   = index.KeySize
+	providerAt  = contextAt + 4
+	moreAt      = providerAt + 4
+	valueSizeAt = moreAt + 1
+	valueAt     = valueSizeAt + 1
+)
 
 // A Status says whether an answer is the whole truth, or why there is none.
 type Status uint8
@@ -40,7 +51,7 @@ func (s Status) Retryable() bool { return s == Overloaded || s == Unavailable }
 // An Entry is a key with all that its content hash opens.
 type Entry struct {
 	Key      index.Key
-	Value    []byte
+	Value    []byte // of index.MaxValueSize at most
 	Context  []byte // sealed record
 	Provider []byte // sealed record
 	// More says that older contexts of this provider were left out for this key.
@@ -81,9 +92,16 @@ func (b *Builder) Add(a Answer) bool {
 	dst := codec.AppendCount(append(codec.AppendCount(b.answers, a.ID), byte(a.Status)), len(a.Entries))
 	for i := range a.Entries {
 		e := &a.Entries[i]
-		dst = codec.AppendBytes(append(dst, e.Key[:]...), e.Value)
-		dst = codec.AppendUint(codec.AppendUint(dst, b.place(e.Context)), b.place(e.Provider))
-		dst = codec.AppendBool(dst, e.More)
+		at := len(dst)
+		dst = slices.Grow(dst, valueAt+len(e.Value))[:at+valueAt]
+		head := (*[valueAt]byte)(dst[at:])
+		*(*index.Key)(head[:]) = e.Key
+		binary.BigEndian.PutUint32(head[contextAt:], b.place(e.Context))
+		binary.BigEndian.PutUint32(head[providerAt:], b.place(e.Provider))
+		if head[moreAt], head[valueSizeAt] = 0, uint8(len(e.Value)); e.More {
+			head[moreAt] = 1
+		}
+		dst = append(dst, e.Value...)
 		// Refusals always fit: room is kept for a request full of them.
 		if len(dst)+len(b.records) > MaxFrameSize-headerRoom-8*MaxQueries {
 			b.records = b.records[:records]
@@ -100,23 +118,20 @@ func (b *Builder) place(record []byte) uint32 {
 	if n := len(record); n >= 2 {
 		guess = &b.offsets[int(binary.LittleEndian.Uint16(record[n-2:]))%len(b.offsets)]
 	}
-	if placed, ok := recordAt(b.records, uint64(*guess)); !ok || !bytes.Equal(placed, record) {
+	if placed, ok := recordAt(b.records, *guess); !ok || !bytes.Equal(placed, record) {
 		*guess = uint32(len(b.records))
-		b.records = codec.AppendBytes(b.records, record)
+		b.records = append(binary.BigEndian.AppendUint32(b.records, uint32(len(record))), record...)
 	}
 	return *guess
 }
 
-func recordAt(records []byte, offset uint64) ([]byte, bool) {
-	if offset >= uint64(len(records)) {
-		return nil, false
+func recordAt(records []byte, offset uint32) ([]byte, bool) {
+	if start := uint64(offset) + lengthSize; start <= uint64(len(records)) {
+		if end := start + uint64(binary.BigEndian.Uint32(records[offset:])); end <= uint64(len(records)) {
+			return records[start:end:end], true
+		}
 	}
-	rest := records[offset:]
-	size, n := binary.Uvarint(rest)
-	if n <= 0 || size > uint64(len(rest)-n) {
-		return nil, false
-	}
-	return rest[n:][:size:size], true
+	return nil, false
 }
 
 // AppendFrame appends a frame of the answers added, and empties the builder.
@@ -172,25 +187,26 @@ func (p *Parser) Next() (Answer, bool) {
 		return Answer{}, false
 	}
 	id, status, n := codec.Uint[uint32](r), codec.Uint[Status](r), r.Count()
-	if status > TooLarge || status != OK && n > 0 {
+	if id > math.MaxInt32 || status > TooLarge || status != OK && n > 0 {
 		r.Fail()
 	}
-	p.entries = p.entries[:0]
-	for ; n > 0 && r.Err() == nil; n-- {
-		var e Entry
-		copy(e.Key[:], r.Fixed(index.KeySize))
-		e.Value, e.Context, e.Provider, e.More = r.Bytes(), p.record(), p.record(), r.Bool()
-		p.entries = append(p.entries, e)
+	p.entries = slices.Grow(p.entries[:0], min(n, r.Len()/valueAt))
+	for range n {
+		head := r.Fixed(valueAt)
+		if head == nil {
+			break
+		}
+		p.entries = p.entries[:len(p.entries)+1]
+		e := &p.entries[len(p.entries)-1]
+		var hasContext, hasProvider bool
+		e.Key, e.Value, e.More = index.Key(head), r.Fixed(int(head[valueSizeAt])), head[moreAt] != 0
+		e.Context, hasContext = recordAt(p.records, binary.BigEndian.Uint32(head[contextAt:]))
+		e.Provider, hasProvider = recordAt(p.records, binary.BigEndian.Uint32(head[providerAt:]))
+		if !hasContext || !hasProvider {
+			r.Fail()
+		}
 	}
 	return Answer{int(id), status, p.entries}, r.Err() == nil
-}
-
-func (p *Parser) record() []byte {
-	record, ok := recordAt(p.records, p.r.Uint64())
-	if !ok {
-		p.r.Fail()
-	}
-	return record
 }
 
 // Err reports whether the frame, as far as it was read, is malformed.

@@ -3,6 +3,7 @@ package wire
 import (
 	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
@@ -118,6 +119,45 @@ func FuzzFrame(f *testing.F) {
 		if h, answers, err := parse(frame.Bytes()); err == nil {
 			if _, again, err := parse(build(new(Builder), h, answers)); err != nil || !reflect.DeepEqual(again, answers) {
 				t.Errorf("%v became %v, %v", answers, again, err)
+			}
+		}
+	})
+}
+
+// Benchmark times a frame of 32 buckets of 32 entries, drawn from 300 contexts of 100 providers.
+func Benchmark(b *testing.B) {
+	random := rand.NewChaCha8([32]byte{})
+	noise := func(n int) []byte {
+		data := make([]byte, n)
+		_, _ = random.Read(data) // never fails
+		return data
+	}
+	var pool []Entry
+	for i := range 300 {
+		pool = append(pool, Entry{Value: noise(16), Context: noise(100), Provider: noise(120)})
+		pool[i].Provider = pool[i%100].Provider
+	}
+	answers := make([]Answer, 32)
+	for i := range 32 * 32 {
+		answers[i/32].Entries = append(answers[i/32].Entries, pool[random.Uint64()%300])
+	}
+	var builder Builder
+	frame := build(&builder, Header{}, answers)
+	b.Run("build", func(b *testing.B) {
+		for b.Loop() {
+			for _, a := range answers {
+				builder.Add(a)
+			}
+			frame = builder.AppendFrame(frame[:0], Header{})
+		}
+		b.ReportMetric(float64(len(frame)), "B/frame")
+	})
+	b.Run("parse", func(b *testing.B) {
+		var p Parser
+		for b.Loop() {
+			p.Reset(frame)
+			for _, ok := p.Next(); ok; _, ok = p.Next() {
+				continue
 			}
 		}
 	})

@@ -41,7 +41,7 @@ type testNode struct {
 	*Server
 	cluster *testCluster
 	url     string
-	held    index.Span
+	owned   index.Span
 
 	noLease, inDoubt, cutOff atomic.Bool
 	readings, requests       atomic.Int64
@@ -79,7 +79,7 @@ func newQuietCluster(t *testing.T, format index.Format) *testCluster {
 		group := index.Group{ID: index.GroupID(g + 1)}
 		for range 3 {
 			name := fmt.Sprint(len(c.nodes))
-			n := &testNode{cluster: c, held: half}
+			n := &testNode{cluster: c, owned: half}
 			n.Server = newServer(Config{Name: name, Network: n, Metrics: prometheus.NewRegistry(), Log: log}, n)
 			t.Cleanup(n.stop)
 			c.nodes, group.Nodes = append(c.nodes, n), append(group.Nodes, index.Node{Name: name, Mesh: name})
@@ -91,7 +91,7 @@ func newQuietCluster(t *testing.T, format index.Format) *testCluster {
 
 func (n *testNode) stop() {
 	n.Close()
-	if readings, open, held := n.readings.Load(), n.open.Load(), n.Server.held.Load(); readings != 0 || open != 0 || held != 0 {
+	if readings, open, held := n.readings.Load(), n.open.Load(), n.held.Load(); readings != 0 || open != 0 || held != 0 {
 		n.cluster.Errorf("node %s leaked %d readings, %d lookups and %d bytes", n.name, readings, open, held)
 	}
 }
@@ -129,7 +129,7 @@ func (v testReading) Find(r index.Range, maxKeys int, buf *store.Buffer) (bool, 
 	if f := v.node.beforeFind.Load(); f != nil {
 		(*f)(r)
 	}
-	if !(index.Spans{v.node.held}).Covers(r.Span()) {
+	if !(index.Spans{v.node.owned}).Covers(r.Span()) {
 		return false, replica.ErrNotHeld
 	}
 	if v.inDoubt {

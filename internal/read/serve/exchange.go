@@ -66,6 +66,7 @@ type exchange struct {
 	counts   [wire.TooLarge + 1]int
 	builder  *wire.Builder // nil once closed
 	full     [][]byte
+	taken    int           // the size of the full frame that the consumer is sending
 	wake     chan struct{} // set while the consumer waits
 }
 
@@ -142,7 +143,7 @@ func (x *exchange) add(a wire.Answer) {
 	if x.builder == nil || x.progress[a.ID].answered {
 		return
 	}
-	if len(x.full) > 0 && x.server.held.Load() > maxHeld {
+	if large := len(x.full)+x.taken > 0 || len(a.Entries) >= crowdedAt; large && x.server.held.Load() > maxHeld {
 		a = wire.Answer{ID: a.ID, Status: wire.Overloaded}
 	}
 	if !x.builder.Add(a) {
@@ -174,6 +175,8 @@ func (x *exchange) unanswered(ids []int) []int {
 func (x *exchange) next(dst []byte) (frame []byte, more bool) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
+	x.server.held.Add(-int64(x.taken))
+	x.taken = 0
 	for pause := linger; x.open > 0 && len(x.full) == 0; pause = min(2*pause, 4*linger) {
 		x.wait(pause)
 		if time.Since(x.arrived) > answerTimeout {
@@ -193,7 +196,7 @@ func (x *exchange) next(dst []byte) (frame []byte, more bool) {
 	}
 	if len(x.full) > 0 {
 		frame = append(dst, x.full[0]...)
-		x.server.held.Add(-int64(len(x.full[0])))
+		x.taken = len(x.full[0])
 		x.full = slices.Delete(x.full, 0, 1)
 	} else {
 		frame = x.builder.AppendFrame(dst, x.server.header())
@@ -229,6 +232,7 @@ func (x *exchange) close() {
 	for _, frame := range x.full {
 		x.server.held.Add(-int64(len(frame)))
 	}
+	x.server.held.Add(-int64(x.taken))
 	x.server.open.Add(-int64(len(x.lookups)))
 	x.server.metrics.observe(x)
 }

@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -137,11 +138,27 @@ func (h *HTTPServer) handle(c *fasthttp.RequestCtx) {
 	default:
 		f = failure{http.StatusBadRequest, "This is a Hushdex find URL, and it has no such path."}
 	}
-	c.Response.SwapBody(body)
+	if len(body) < fullFrame {
+		c.Response.SwapBody(body)
+	} else {
+		s.held.Add(int64(len(body)))
+		c.SetBodyStream(heldBody{bytes.NewReader(body), s}, len(body))
+	}
 	c.SetContentType(contentType)
 	if f.code != 0 {
 		fail(c, f)
 	}
+}
+
+// A heldBody counts against maxHeld until it is sent, and is not kept for the connection's next answer.
+type heldBody struct {
+	*bytes.Reader
+	server *Server
+}
+
+func (b heldBody) Close() error {
+	b.server.held.Add(-b.Size())
+	return nil
 }
 
 func fail(c *fasthttp.RequestCtx, f failure) {
@@ -186,24 +203,25 @@ func (s *Server) native(c *fasthttp.RequestCtx, buf []byte) {
 	frame, more := x.next(buf)
 	setStatus(c, refusals[x.refusal()].code)
 	c.SetContentType(wire.ContentType)
-	if more {
+	if more || len(frame) >= fullFrame {
 		c.Response.Header.Add("X-Accel-Buffering", "no") // or nginx holds early answers back for late ones
-		c.SetBodyStream(&frameStream{x, frame}, -1)
+		c.SetBodyStream(&frameStream{x, frame, more}, -1)
 		return
 	}
 	x.close()
 	c.Response.SwapBody(frame)
 }
 
-// A frameStream is a response whose later answers are still to come. fasthttp
-// sends each write at once, as a chunk, and closes the stream however it ends.
+// A frameStream is a response that is large, or whose later answers are still to
+// come. fasthttp sends each write at once, as a chunk, and closes the stream however it ends.
 type frameStream struct {
 	x     *exchange
 	first []byte
+	more  bool
 }
 
 func (f *frameStream) WriteTo(w io.Writer) (total int64, err error) {
-	for frame, more := f.first, true; ; frame, more = f.x.next(frame[:0]) {
+	for frame, more := f.first, f.more; ; frame, more = f.x.next(frame[:0]) {
 		n, err := w.Write(frame)
 		if total += int64(n); err != nil || !more {
 			return total, err

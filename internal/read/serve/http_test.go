@@ -66,6 +66,20 @@ func TestStockEndpoints(t *testing.T) {
 	node.wantGet(storedRecord, "", 503, "")
 }
 
+func TestStockEndpointsReturnEveryContextOrAnError(t *testing.T) {
+	c := newTestCluster(t, index.IPNI)
+	c.crowdOut(26000)
+	node := c.nodes[0]
+	body, _ := io.ReadAll(c.do(http.MethodGet, node.url+hashPath, ndjsonType, nil).Body)
+	if lines := strings.Count(string(body), "\n"); lines != len(c.matches) {
+		t.Errorf("%d of %d entries", lines, len(c.matches))
+	}
+	node.held.Add(maxHeld + 1) // as if slow readers held all the room for large answers
+	defer node.held.Add(-maxHeld - 1)
+	node.wantGet(hashPath, "", 429, "overloaded")
+	node.wantGet("/encrypted/multihash/"+base58.Encode(absentHash), "", 404, "")
+}
+
 func TestStockEndpointsNeedFormatIPNI(t *testing.T) {
 	node := newTestCluster(t, index.Compact).nodes[0]
 	node.wantGet(hashPath, "", 501, "--format ipni")

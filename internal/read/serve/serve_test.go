@@ -26,7 +26,7 @@ func TestAnyNodeAnswersAnyLookupThroughFaults(t *testing.T) {
 		"no lease":         func(n []*testNode) { n[0].noLease.Store(true); n[3].noLease.Store(true); n[4].noLease.Store(true) },
 		"in doubt":         func(n []*testNode) { n[0].inDoubt.Store(true); n[3].inDoubt.Store(true) },
 		"two silent peers": func(n []*testNode) { n[3].cutOff.Store(true); n[5].cutOff.Store(true) },
-		"a wrong map":      func(n []*testNode) { n[0].held = index.Span{}; n[4].held = n[1].held },
+		"a wrong map":      func(n []*testNode) { n[0].owned = index.Span{}; n[4].owned = n[1].owned },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newTestCluster(t, index.Compact)

@@ -60,7 +60,7 @@ type Server struct {
 	crowd     crowd
 	census    census
 
-	// open counts the lookups under way, and held the bytes of finished frames that nobody has taken yet.
+	// open counts the lookups under way, and held the bytes of large answers that are not yet sent.
 	open, held atomic.Int64
 
 	mu     sync.Mutex
