@@ -82,7 +82,7 @@ func (x *tx) changeContext(p *provider, op *Op) *Refusal {
 	if c.Generation != 0 && len(ad.Metadata) > 0 {
 		c.Metadata = ad.Metadata
 	}
-	return p.usage.check(before, x.quota(ad.Provider))
+	return p.check(before, x.quota(ad.Provider))
 }
 
 func (x *tx) addEntries(p *provider, c *contextRecord, op *Op) *Refusal {

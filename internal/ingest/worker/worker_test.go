@@ -96,7 +96,10 @@ func startWorker(t *testing.T, c *ledgertest.Catalog, name string, edit ...func(
 }
 
 func (w *runningWorker) request(method, path, body string) (code int, answer string) {
-	resp := must(http.DefaultClient.Do(must(http.NewRequest(method, w.url+path, strings.NewReader(body)))))
+	resp, err := http.DefaultClient.Do(must(http.NewRequest(method, w.url+path, strings.NewReader(body))))
+	if err != nil {
+		w.t.Fatal(err)
+	}
 	defer resp.Body.Close()
 	return resp.StatusCode, string(must(io.ReadAll(resp.Body)))
 }
