@@ -124,7 +124,7 @@ func (w *Worker) Run(ctx context.Context) error {
 	defer w.running.Wait()
 	w.running.Go(func() { w.beat(ctx) })
 	var bookmark string
-	var team []api.Worker
+	last := &api.Roster{}
 	for {
 		select {
 		case <-ctx.Done():
@@ -132,11 +132,14 @@ func (w *Worker) Run(ctx context.Context) error {
 		case <-w.nudged:
 		}
 		roster := w.roster.Load()
-		if !slices.Equal(team, roster.Workers) {
-			team = roster.Workers
-			w.Log.Info("sharing publishers", "workers", len(team))
+		if !slices.Equal(last.Workers, roster.Workers) {
+			w.Log.Info("sharing publishers", "workers", len(roster.Workers))
 			w.reassign(ctx, roster)
 		}
+		if roster.Published < last.Published {
+			bookmark = "" // the catalog was restored from a backup, and uses positions again
+		}
+		last = roster
 		noticed, next, err := w.ledger.Notices(ctx, bookmark)
 		if err != nil {
 			continue // the heartbeat reports a catalog that is down, and nudges once it is back
