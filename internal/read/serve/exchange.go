@@ -89,7 +89,7 @@ func (s *Server) start(origin origin, lookups []lookup, arrived time.Time) *exch
 	for id := range ids {
 		ids[id] = id
 	}
-	if open := s.open.Add(int64(len(ids))); x.sheddable() && (open > maxOpen || !s.gate.admit(arrived, time.Now())) {
+	if open := s.open.Add(int64(len(ids))); x.sheddable() && (open > maxOpen || !s.gate.admit(len(ids), arrived, time.Now())) {
 		x.refuse(ids, wire.Overloaded)
 	} else if v, err := s.source.begin(); err != nil {
 		s.relay(x, ids)

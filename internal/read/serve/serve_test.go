@@ -159,7 +159,7 @@ func TestGateShedsOnlyAStandingQueue(t *testing.T) {
 	// offer sends a request each millisecond, and returns how many were refused.
 	offer := func(n int, waited func(i int) time.Duration) (refused int) {
 		for i := range n {
-			if now = now.Add(time.Millisecond); !g.admit(now.Add(-waited(i)), now) {
+			if now = now.Add(time.Millisecond); !g.admit(1, now.Add(-waited(i)), now) {
 				refused++
 			}
 		}
@@ -172,9 +172,9 @@ func TestGateShedsOnlyAStandingQueue(t *testing.T) {
 			t.Fatalf("%d refusals after a pause", n)
 		}
 	}
-	offer(1, func(int) time.Duration { return 0 })
-	if n := offer(1000, func(int) time.Duration { return 30 * time.Millisecond }); n != 800 {
-		t.Errorf("%d of 1000 refused under a standing queue", n)
+	now = now.Add(time.Second)
+	if n := offer(1000, func(i int) time.Duration { return time.Duration(i%4) * 30 * time.Millisecond }); n != 600 {
+		t.Errorf("%d refused under a standing queue, want the 600 late ones that follow the first 200 ms", n)
 	}
 	if n := offer(1000, func(i int) time.Duration { return time.Duration(i%2) * 30 * time.Millisecond }); n != 500 {
 		t.Errorf("%d refused while shedding, want the 500 late ones", n)
