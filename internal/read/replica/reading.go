@@ -142,6 +142,9 @@ func (v *Reading) Find(r index.Range, maxKeys int, buf *store.Buffer) (more bool
 	return more, nil
 }
 
+// Prefetch hints that these ranges are about to be passed to Find.
+func (v *Reading) Prefetch(ranges []index.Range) { v.at.view.Prefetch(ranges) }
+
 // Provider returns the sealed record of a provider that Find has just named.
 func (v *Reading) Provider(n index.ProviderNumber) []byte {
 	p, _ := v.at.view.Provider(n)

@@ -158,6 +158,8 @@ func (v testReading) Alias(alias []byte) (index.Context, bool, error) {
 	return index.Context{Sealed: sealedContext(1)}, bytes.Equal(alias, make([]byte, 32)), nil
 }
 
+func (v testReading) Prefetch([]index.Range) {}
+
 func (v testReading) Release() { v.node.readings.Add(-1) }
 
 func sealedContext(g index.Generation) []byte {

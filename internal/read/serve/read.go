@@ -16,13 +16,14 @@ import (
 // A scanner is the reusable memory of one pass over a reading.
 type scanner struct {
 	buf     store.Buffer
+	ranges  [stride]index.Range
 	entries []wire.Entry
 }
 
 var scanners = sync.Pool{New: func() any { return new(scanner) }}
 
-// checkEvery is how many lookups are answered between two looks at the clock.
-const checkEvery = 32
+// stride is how many lookups are prefetched together, and answered between two looks at the clock.
+const stride = 32
 
 // misses are the lookups that a reading could not answer.
 type misses struct {
@@ -59,9 +60,16 @@ func (s *Server) read(x *exchange, ids []int, v reading, first bool) {
 	var missed misses
 	for i, id := range ids {
 		// A slow disk makes a queue inside one request.
-		if first && i%checkEvery == checkEvery-1 && s.gate.late(x.arrived, time.Now()) {
+		if first && i > 0 && i%stride == 0 && s.gate.late(x.arrived, time.Now()) {
 			x.refuse(ids[i:], wire.Overloaded)
 			break
+		}
+		if i%stride == 0 {
+			next := ids[i:min(i+stride, len(ids))]
+			for j, id := range next {
+				scan.ranges[j] = x.lookups[id].Range
+			}
+			v.Prefetch(scan.ranges[:len(next)])
 		}
 		if l := &x.lookups[id]; first && s.crowded(l) {
 			s.queueCrowded(x, id)

@@ -36,6 +36,7 @@ type source interface {
 // A reading is a replica.Reading.
 type reading interface {
 	Find(r index.Range, maxKeys int, buf *store.Buffer) (more bool, err error)
+	Prefetch([]index.Range)
 	Provider(index.ProviderNumber) []byte
 	Alias(alias []byte) (c index.Context, found bool, err error)
 	Release()
