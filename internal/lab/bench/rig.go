@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -207,7 +208,8 @@ func (r *rig) close() (err error) {
 	if r.index != nil {
 		err = errors.Join(err, r.index.close())
 	}
-	return err
+	runtime.SetDefaultGOMAXPROCS()
+	return errors.Join(err, slices.Concat(r.servers, r.generator).Pin(os.Getpid()))
 }
 
 func sleep(ctx context.Context, d time.Duration) error {

@@ -1,0 +1,46 @@
+package bench
+
+import (
+	"log/slog"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/lab/load"
+	"github.com/hushdex/hushdex/internal/local/localtest"
+)
+
+func TestMain(m *testing.M) { localtest.Main(m) }
+
+// One small cluster is loaded, refuses to be measured loading again, and is then reopened and read.
+func TestBenchmarksShareAFolder(t *testing.T) {
+	o := Options{
+		Quick: true, Hashes: 5000, Format: index.IPNI, Rate: 100, Duration: time.Second, Idle: true,
+		Dir: t.TempDir(), Binary: localtest.Binary(t), Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
+	}
+	run := func(name string) (Report, error) {
+		return All[slices.IndexFunc(All, func(b Benchmark) bool { return b.Name == name })].Run(t.Context(), o)
+	}
+
+	report, err := run("ingest")
+	if err != nil {
+		t.Fatal(err)
+	}
+	entries, _ := report["entries"].(uint64)
+	if cpu, _ := report["value"].(float64); cpu <= 0 || report.Wrong() != 0 || entries < 9000 || entries > 11_000 {
+		t.Errorf("want some CPU time, no wrong answer and two entries a hash: %v", report)
+	}
+
+	if _, err := run("ingest"); err == nil || !strings.Contains(err.Error(), "earlier run") {
+		t.Errorf("measuring ingestion of data that is there already: %v", err)
+	}
+
+	if report, err = run("lookup-ipni"); err != nil {
+		t.Fatal(err)
+	}
+	if got := report["lookups"].(*load.Result).Total; got.Timely+got.Slow != 100 || report["faults"] != nil {
+		t.Errorf("want 100 right answers: %v", report)
+	}
+}
