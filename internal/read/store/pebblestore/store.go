@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hushdex/hushdex/internal/codec"
@@ -25,7 +26,7 @@ const (
 	contextSpace  = 'c' // generation: record
 	entrySpace    = 'e' // key and generation: sealed value
 	headSpace     = 'h' // the head
-	formatVersion = 1
+	formatVersion = 2
 )
 
 // pieceSize is how many entries one call of Maintain or Scrub reads.
@@ -37,13 +38,14 @@ func contextKey(g index.Generation) []byte {
 	return binary.BigEndian.AppendUint64([]byte{contextSpace}, uint64(g))
 }
 
+// entryKey keeps 32 bits of the generation, which is enough for a race.
 func entryKey(k index.Key, g index.Generation) []byte {
-	key := append(make([]byte, 0, 1+index.KeySize+8), entrySpace)
-	return binary.BigEndian.AppendUint64(append(key, k[:]...), uint64(g))
+	key := append(make([]byte, 0, 1+index.KeySize+4), entrySpace)
+	return binary.BigEndian.AppendUint32(append(key, k[:]...), uint32(g))
 }
 
 func splitEntryKey(key []byte) (index.Key, index.Generation) {
-	return index.Key(key[1:]), index.Generation(binary.BigEndian.Uint64(key[1+index.KeySize:]))
+	return index.Key(key[1:]), index.Generation(binary.BigEndian.Uint32(key[1+index.KeySize:]))
 }
 
 func entryBounds(r index.Range) (first, end []byte) {
@@ -58,6 +60,8 @@ type head struct {
 	// when the last complete sweep began.
 	removals, swept uint64
 	providers       map[index.ProviderNumber]index.Provider
+	// records spares scans a Get for each entry. It is copied on change, so it suits only few contexts.
+	records map[index.Generation]index.Context
 }
 
 func (h *head) providerList() (list []index.Provider) {
@@ -78,7 +82,7 @@ func decodeHead(b []byte) (head, error) {
 	if len(n) != 6 || n[0] != formatVersion {
 		return head{}, errors.New("store has an unknown format")
 	}
-	h := head{store.State{Position: index.Position(n[1]), Note: r.Bytes()}, n[2], n[3], n[4], n[5], map[index.ProviderNumber]index.Provider{}}
+	h := head{store.State{Position: index.Position(n[1]), Note: r.Bytes()}, n[2], n[3], n[4], n[5], map[index.ProviderNumber]index.Provider{}, nil}
 	for _, p := range codec.List(r, index.ReadProvider) {
 		h.providers[p.Number] = p
 	}
@@ -101,13 +105,28 @@ type pebbleStore struct {
 
 // Open opens the store in dir, or makes an empty one.
 func Open(fs vfs.FS, dir string, log *slog.Logger) (store.Store, error) {
-	db, err := pebble.Open(dir, &pebble.Options{
+	options := &pebble.Options{
 		FS:         fs,
 		DisableWAL: true, // the node has its own
 		Logger:     logger{log},
 		// By default Pebble ends the process, and prints keys.
 		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
-	})
+
+		FormatMajorVersion:    pebble.FormatNewest, // columnar blocks
+		CacheSize:             512 << 20,           // half of a node's memory
+		MemTableSize:          128 << 20,           // so that only the node's Flush flushes
+		LBaseMaxBytes:         256 << 20,
+		L0StopWritesThreshold: 1000,
+		MaxOpenFiles:          10_000,
+	}
+	options.TargetFileSizes[0] = 16 << 20
+	for i := range options.Levels {
+		options.Levels[i].FilterPolicy = bloom.FilterPolicy(10) // for Sift
+		options.Levels[i].IndexBlockSize = 256 << 10
+	}
+	options.Levels[6].FilterPolicy = pebble.NoFilterPolicy
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	db, err := pebble.Open(dir, options)
 	if err != nil {
 		return nil, classify(err)
 	}
@@ -116,6 +135,12 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (store.Store, error) {
 	if found {
 		s.head, err = decodeHead(saved)
 	}
+	s.head.records = map[index.Generation]index.Context{}
+	err = errors.Join(err, visit(db, []byte{contextSpace}, []byte{contextSpace + 1}, func(_, value []byte) bool {
+		c := index.ReadContext(codec.NewReader(slices.Clone(value)))
+		s.head.records[c.Generation] = c
+		return true
+	}))
 	if err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
@@ -128,7 +153,7 @@ func (s *pebbleStore) Apply(u store.Update) error {
 	defer s.writing.Unlock()
 	w := writer{batch: s.db.NewIndexedBatch(), head: s.head}
 	defer w.batch.Close()
-	w.providers = maps.Clone(w.providers)
+	w.providers, w.records = maps.Clone(w.providers), maps.Clone(w.records)
 	w.update(u)
 	return s.commit(&w)
 }
@@ -160,8 +185,11 @@ func (s *pebbleStore) View() store.View {
 }
 
 // Maintain sweeps the entries for those of removed generations.
-func (s *pebbleStore) Maintain(bool) (bool, error) {
+func (s *pebbleStore) Maintain(idle bool) (bool, error) {
 	deleted, more, err := s.sweep()
+	if idle && !more && err == nil { // one level makes lookups fastest
+		return false, classify(s.db.Compact(context.Background(), []byte{0}, []byte{0xff}, false))
+	}
 	if err != nil || deleted == nil {
 		return more, err
 	}

@@ -1,9 +1,8 @@
 package pebblestore
 
 import (
-	"bytes"
-	"cmp"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -17,6 +16,9 @@ type view struct {
 	head
 	snapshot *pebble.Snapshot
 	refs     atomic.Int64
+
+	mu   sync.Mutex
+	idle []*pebble.Iterator // making one costs more than a seek
 }
 
 func newView(db *pebble.DB, h head) *view {
@@ -27,37 +29,63 @@ func newView(db *pebble.DB, h head) *view {
 
 func (v *view) State() store.State { return v.state }
 
+// iterator lends out an iterator, until keep.
+func (v *view) iterator() (*pebble.Iterator, error) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if n := len(v.idle) - 1; n >= 0 {
+		it := v.idle[n]
+		v.idle = v.idle[:n]
+		return it, nil
+	}
+	it, err := v.snapshot.NewIter(nil)
+	return it, classify(err)
+}
+
+func (v *view) keep(it *pebble.Iterator) error {
+	if it.Error() != nil {
+		return classify(it.Close())
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.idle = append(v.idle, it)
+	return nil
+}
+
 func (v *view) Scan(r index.Range, maxKeys int, buf *store.Buffer) (more bool, err error) {
 	buf.Matches, buf.Scratch = buf.Matches[:0], buf.Scratch[:0]
+	it, err := v.iterator()
+	if err != nil {
+		return false, err
+	}
 	keys := 0
-	first, end := entryBounds(r)
-	var recordErr error
-	err = visit(v.snapshot, first, end, func(key, value []byte) bool {
-		k, g := splitEntryKey(key)
-		fresh := keys == 0 || k != buf.Matches[len(buf.Matches)-1].Key
-		if more = fresh && keys >= maxKeys; more {
-			return false
+	for ok := it.SeekGE(entryKey(r.First, 0)); ok && it.Key()[0] == entrySpace; ok = it.Next() {
+		k, g := splitEntryKey(it.Key())
+		if k.Compare(r.Last) > 0 {
+			break
 		}
-		c, live, err := getContext(v.snapshot, g)
-		if recordErr = err; !live {
-			return err == nil
+		c, live := v.records[g]
+		if !live {
+			continue
 		}
-		if fresh {
+		if keys == 0 || k != buf.Matches[len(buf.Matches)-1].Key {
+			if more = keys >= maxKeys; more {
+				break
+			}
 			keys++
 		}
 		at := len(buf.Scratch)
-		buf.Scratch = append(buf.Scratch, value...)
+		buf.Scratch = append(buf.Scratch, it.Value()...)
 		buf.Matches = append(buf.Matches, store.Match{Key: k, Provider: c.Provider, Generation: g, Value: buf.Scratch[at:], Context: c.Sealed})
-		return true
-	})
-	return more, cmp.Or(err, recordErr)
+	}
+	return more, v.keep(it)
 }
 
 func (v *view) Prefetch([]index.Range) {}
 
 func (v *view) Sift(run index.Run) (index.Run, error) {
-	if _, live, err := getContext(v.snapshot, run.Generation); !live {
-		return run, err
+	if _, live := v.records[run.Generation]; !live {
+		return run, nil
 	}
 	it, err := v.snapshot.NewIter(nil)
 	if err != nil {
@@ -65,7 +93,7 @@ func (v *view) Sift(run index.Run) (index.Run, error) {
 	}
 	rest := index.Run{Generation: run.Generation, ValueSize: run.ValueSize}
 	for i := 0; i < run.Len() && it.Error() == nil; i++ {
-		if key := entryKey(run.Key(i), run.Generation); !it.SeekGE(key) || !bytes.Equal(it.Key(), key) {
+		if !it.SeekPrefixGE(entryKey(run.Key(i), run.Generation)) {
 			rest.Data = append(rest.Data, run.Entry(i)...)
 		}
 	}
@@ -105,6 +133,9 @@ func (v *view) Retain() store.View {
 
 func (v *view) Release() {
 	if v.refs.Add(-1) == 0 {
+		for _, it := range v.idle {
+			_ = it.Close() // keep saw no error
+		}
 		_ = v.snapshot.Close() // always nil
 	}
 }

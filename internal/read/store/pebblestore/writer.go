@@ -56,6 +56,7 @@ func (w *writer) change(c *index.Change) {
 			w.contexts++
 		}
 		w.set(contextKey(record.Generation), record.Append(nil))
+		w.records[record.Generation] = index.ReadContext(codec.NewReader(record.Append(nil)))
 		if len(record.Alias) > 0 {
 			w.set(aliasKey(record.Alias), codec.AppendUint(nil, record.Generation))
 		}
@@ -83,6 +84,7 @@ func (w *writer) remove(g index.Generation) {
 		return
 	}
 	w.contexts--
+	delete(w.records, g)
 	w.removals++
 	w.fail(w.batch.Delete(contextKey(g), nil))
 	// A successor in the same change may have taken the alias already.
