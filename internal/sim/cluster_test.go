@@ -129,6 +129,8 @@ type member struct {
 	c *cluster
 }
 
+func (m member) Drain(done func()) { m.HandOver(done) }
+
 func (m member) Close() error {
 	m.c.seen = max(m.c.seen, m.Published())
 	return m.Catalog.Close()
@@ -144,12 +146,18 @@ func (c *cluster) bootMember(_ int, self loop.Addr) world.Boot {
 	}
 }
 
+type node struct{ *replica.Replica }
+
+// Drain leaves the node running, since it must not answer wrongly however long it takes to stop.
+func (n node) Drain(func()) { n.Resign() }
+
 func (c *cluster) bootNode(n int, self loop.Addr) world.Boot {
 	return func(env loop.Env, fs vfs.FS, log *slog.Logger) (world.Program, error) {
-		return replica.Open(env, replica.Config{
+		opened, err := replica.Open(env, replica.Config{
 			Node:    index.Node{Name: string(self), Mesh: string(self), Zone: fmt.Sprint("zone", n%3)},
 			Catalog: c.catalog, FS: fs, Dir: "node", OpenStore: filestore.Open, Log: log,
 		})
+		return node{opened}, err
 	}
 }
 
@@ -213,21 +221,29 @@ func (c *cluster) chaos() *world.Chaos {
 	}
 }
 
-// await gives the cluster a minute, as its promises do.
+const (
+	// patience is the minute of the promises.
+	patience   = time.Minute
+	pollPeriod = 100 * time.Millisecond
+)
+
 func (c *cluster) await(what string, done func() bool) {
 	c.Helper()
-	for range 600 {
+	for range patience / pollPeriod {
 		if done() {
 			return
 		}
-		c.w.Run(100 * time.Millisecond)
+		c.w.Run(pollPeriod)
 	}
 	for _, p := range c.servers() {
 		if err := ready(p); err != nil {
 			c.Logf("%s: %v", p.Addr, err)
 		}
 	}
-	c.Fatalf("at %v: waited a minute for %s\nshape: %+v\nstalled: %s", c.w.Now(), what, c.shape, c.status.Stalled)
+	for _, p := range c.providers {
+		c.Logf("%s: %d of %d advertisements acknowledged", p.id, c.acknowledged[p], len(p.chain))
+	}
+	c.Fatalf("at %v: waited too long for %s\nshape: %+v\nstalled: %s", c.w.Now(), what, c.shape, c.status.Stalled)
 }
 
 // settle checks that a cluster left alone acknowledges everything, and that every node then answers with it.

@@ -4,6 +4,7 @@
 // network and disks, and the tests supply providers and readers.
 //
 //	go test ./internal/sim                                    the quick set
-//	go test ./internal/sim -run Promises -seeds 10000 -timeout 0
-//	go test ./internal/sim -run Promises -seed 17             one seed, with its log
+//	go test ./internal/sim -run Faults -seeds 10000 -timeout 0
+//	go test ./internal/sim -run Faults -seed 17               one seed, with its log
+//	go test ./internal/sim -plant                             altered builds too
 package sim

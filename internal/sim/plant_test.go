@@ -3,15 +3,16 @@ package sim
 import (
 	"encoding/json"
 	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"strings"
 	"testing"
+	"time"
 )
 
-var plant = flag.Bool("plant", false, "build the product with each planted shortcut, and see the simulation catch it")
+var plant = flag.Bool("plant", false, "also simulate altered builds of the product: with planted shortcuts, and with small buffers")
 
 // A shortcut replaces the one occurrence of some text in a file under internal/.
 type shortcut struct {
@@ -62,24 +63,15 @@ var shortcuts = []shortcut{
 		"../consensus", "DiesWithItsLife", "on the word of"},
 }
 
-// TestShortcutsAreCaught shows that the simulation can fail. Each shortcut is
-// compiled in through an overlay, so the product holds no switch for it.
-// Without -plant, it checks only that the rules are still where it looks for them.
+// TestShortcutsAreCaught shows that the simulation can fail.
 func TestShortcutsAreCaught(t *testing.T) {
 	for _, s := range shortcuts {
 		t.Run(s.name, func(t *testing.T) {
-			file, _ := filepath.Abs(filepath.Join("..", s.file))
-			source, err := os.ReadFile(file)
-			if n := strings.Count(string(source), s.rule); err != nil || n != 1 {
-				t.Fatalf("%s has %q %d times, so the shortcut must be written anew: %v", s.file, s.rule, n, err)
-			}
-			if !*plant {
+			b := build{}
+			if b.replace(t, s.file, regexp.QuoteMeta(s.rule), s.broken); !*plant {
 				return
 			}
-			planted := writeTemp(t, "planted.go", []byte(strings.Replace(string(source), s.rule, s.broken, 1)))
-			overlay, _ := json.Marshal(map[string]any{"Replace": map[string]string{file: planted}})
-			output, err := exec.Command("go", "test", "-overlay", writeTemp(t, "overlay.json", overlay), "-vet=off",
-				s.pkg, "-run", s.run, "-failfast", "-timeout=0", "-seeds", "600").CombinedOutput()
+			output, err := b.test(t, s.pkg, "-run", s.run, "-failfast", "-seeds", "600")
 			found := regexp.MustCompile(`(--- FAIL: \S+).*\n.*(` + s.caught + `).*`).Find(output)
 			if err == nil || found == nil {
 				t.Fatalf("not caught:\n%s", output)
@@ -89,10 +81,72 @@ func TestShortcutsAreCaught(t *testing.T) {
 	}
 }
 
-func writeTemp(t *testing.T, name string, data []byte) string {
-	name = filepath.Join(t.TempDir(), name)
-	if err := os.WriteFile(name, data, 0o600); err != nil {
-		t.Fatal(err)
+// smallBuffers lets a few dozen entries fill pages, feeds, steps and queues that are made for megabytes.
+var smallBuffers = map[string]map[string]int{
+	"catalog/admission.go":   {"maxUnpublished": 64 << 10, "smallStepReserve": 16 << 10, "maxHeld": 128 << 10},
+	"catalog/feed.go":        {"recentSize": 2000, "feedSize": 600, "backlogSize": 1500},
+	"consensus/raft.go":      {"maxAppendBytes": 1000, "maxInflightBytes": 8000, "maxProbeBytes": 200},
+	"consensus/apply.go":     {"applyBytes": 2000},
+	"ingest/follow/step.go":  {"stepBytes": 600},
+	"ingest/follow/spool.go": {"spoolMemory": 300},
+	"ingest/follow/walk.go":  {"segmentAds": 4},
+	"read/replica/disk.go":   {"logSegmentSize": 1000},
+	"read/replica/source.go": {"pageSize": 200, "pageStep": 3},
+	"read/replica/upkeep.go": {"flushSize": 2000, "copyRate": 4000},
+	// Such a build takes in only a few advertisements a second, so a backlog needs longer.
+	"sim/cluster_test.go": {"patience": int(4 * time.Minute)},
+}
+
+func TestPromisesHoldWithSmallBuffers(t *testing.T) {
+	b := build{}
+	for file, constants := range smallBuffers {
+		for name, value := range constants {
+			b.replace(t, file, `(?m)^\t`+name+` += .*`, fmt.Sprintf("\t%s = %d", name, value))
+		}
 	}
-	return name
+	if !*plant {
+		return
+	}
+	// The flags that choose seeds are passed on.
+	seed, seeds := flag.Lookup("seed").Value.String(), flag.Lookup("seeds").Value.String()
+	if output, err := b.test(t, ".", "-run", "RandomFaults", "-seed", seed, "-seeds", seeds); err != nil {
+		t.Fatalf("%v:\n%s", err, output)
+	}
+}
+
+// A build is the product with some files altered. They are compiled in through an
+// overlay, so the product holds no switch for them. Without -plant, the tests check
+// only that the text to alter is still there.
+type build map[string]string
+
+func (b build) replace(t *testing.T, file, pattern, with string) {
+	file, _ = filepath.Abs(filepath.Join("..", file))
+	if b[file] == "" {
+		source, err := os.ReadFile(file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		b[file] = string(source)
+	}
+	text := regexp.MustCompile(pattern)
+	if n := len(text.FindAllString(b[file], -1)); n != 1 {
+		t.Fatalf("%s has %q %d times, so this test must follow the change", file, pattern, n)
+	}
+	b[file] = text.ReplaceAllLiteralString(b[file], with)
+}
+
+func (b build) test(t *testing.T, args ...string) ([]byte, error) {
+	write := func(data []byte) string {
+		name := filepath.Join(t.TempDir(), "overlay")
+		if err := os.WriteFile(name, data, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return name
+	}
+	altered := map[string]string{}
+	for file, source := range b {
+		altered[file] = write([]byte(source))
+	}
+	overlay, _ := json.Marshal(map[string]any{"Replace": altered})
+	return exec.Command("go", append([]string{"test", "-overlay", write(overlay), "-vet=off", "-timeout=0"}, args...)...).CombinedOutput()
 }

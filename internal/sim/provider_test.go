@@ -44,7 +44,7 @@ type provider struct {
 	addr     string
 	contexts map[string]*holding
 	// stages holds a listing for every point at which the chain can be cut: after
-	// an advertisement, or after one piece of its entries.
+	// an advertisement, or after one of its entries.
 	stages []string
 }
 
@@ -126,10 +126,8 @@ func (p *provider) add(w *world.World, ad *ledger.Ad) {
 		return
 	}
 	ad.Entries = p.link(w)
-	for _, piece := range p.entries[ad.Entries] {
-		for _, content := range piece {
-			h.contents[content] = true
-		}
+	for _, content := range slices.Concat(p.entries[ad.Entries]...) {
+		h.contents[content] = true
 		p.endStage()
 	}
 }

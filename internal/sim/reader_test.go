@@ -27,9 +27,9 @@ func (c *cluster) keepReading() {
 		for i := range ranges {
 			ranges[i] = index.Bucket(world.Pick(c.w, keys), world.Pick(c.w, []int{index.KeyBits, index.KeyBits, 4}))
 		}
-		if node, ok := p.Program().(*replica.Replica); ok {
+		if n, ok := p.Program().(node); ok {
 			for _, r := range ranges {
-				c.look(node, lookup{p, r, c.published()})
+				c.look(n.Replica, lookup{p, r, c.published()})
 			}
 		}
 		c.keepReading()
@@ -70,10 +70,10 @@ func (c *cluster) answer(reading *replica.Reading, l lookup) error {
 
 // answersAll reports whether a node answers at once for every key that its group owns.
 func (c *cluster) answersAll(p *world.Process) bool {
-	node, m := p.Program().(*replica.Replica), c.status.Map
+	n, m := p.Program().(node), c.status.Map
 	for _, key := range keys {
 		if r := index.Exact(key); m.Overlapping(r.Span())[0].Owner == m.GroupOf(string(p.Addr)) {
-			if reading, err := node.Begin(); err != nil || c.answer(reading, lookup{p, r, c.published()}) != nil {
+			if reading, err := n.Begin(); err != nil || c.answer(reading, lookup{p, r, c.published()}) != nil {
 				return false
 			}
 		}

@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hushdex/hushdex/internal/catalog/api"
-	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ingest/follow"
 	"github.com/hushdex/hushdex/internal/ingest/ledger"
 	"github.com/hushdex/hushdex/internal/loop"
@@ -73,7 +72,7 @@ func (w *worker) follow(p *provider) {
 		Publisher: p.id, Session: w.env.Rand().Uint64() | 1, Open: true, Timing: follow.DefaultTiming,
 		Sealer: seal.New(roster.Sealing.Format, roster.Sealing.Secret), Ledger: ledger.Client{Catalog: w},
 		Source: source{p, w.c.w, w.tasks}, Runtime: w.tasks, FS: w.fs, Dir: "/",
-		Published: func() index.Position { return roster.Published },
+		Published: w.c.published,
 	})
 	for {
 		head := p.head()

@@ -1,6 +1,7 @@
 package world
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -36,6 +37,7 @@ type fault struct {
 
 var faults = []fault{
 	{"kill", func(c *Chaos, p *Process) func() { return c.stop(p, false) }},
+	{"orderly restart", (*Chaos).drain},
 	{"power cut", func(c *Chaos, p *Process) func() { return c.stop(p, true) }},
 	{"power cut in a write", func(c *Chaos, p *Process) func() {
 		p.CutPowerMidWrite()
@@ -143,6 +145,21 @@ func (c *Chaos) stop(p *Process, powerCut bool) (end func()) {
 			p.Start()
 		}
 	}
+}
+
+var errDrained = errors.New("stopped in good order")
+
+// A Drainer is a Program with something to do before it stops in good order.
+type Drainer interface{ Drain(done func()) }
+
+func (c *Chaos) drain(p *Process) func() {
+	drainer, ok := p.Program().(Drainer)
+	if !ok {
+		return nil
+	}
+	l := p.life
+	l.Post(func() { drainer.Drain(func() { l.Halt(errDrained) }) })
+	return func() { c.stop(p, false)() }
 }
 
 func (c *Chaos) stopAll(*Process) func() {

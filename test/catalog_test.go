@@ -1,0 +1,115 @@
+package test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/hushdex/hushdex/internal/local"
+	"github.com/hushdex/hushdex/internal/local/localtest"
+	"github.com/hushdex/hushdex/internal/loop"
+)
+
+// succeed runs a command that must work, and returns its output.
+func succeed(t *testing.T, args ...string) string {
+	t.Helper()
+	result := hushdex(t, args...)
+	if result.code != 0 {
+		t.Fatalf("%q: %+v", args, result)
+	}
+	return result.stdout
+}
+
+func destroy(processes ...*local.Process) {
+	for _, p := range processes {
+		p.Kill()
+		check(os.RemoveAll(p.Dir))
+	}
+}
+
+func startAll(t *testing.T, processes ...*local.Process) {
+	t.Helper()
+	for _, p := range processes {
+		check(p.Start())
+	}
+	for _, p := range processes {
+		localtest.Eventually(t, func() error { return p.WaitReady(t.Context()) })
+	}
+}
+
+func TestCatalogIsRestoredFromABackup(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 3})
+	members, r := c.Role(loop.Catalog), readerOf(t, c)
+	p, denied := newProvider(t, "", c.URLs(loop.Ingest)[0]), newProvider(t, "denied", "")
+	before, after := p.hashes(100), p.hashes(100)
+	succeed(t, "provider", "deny", denied.id.String(), "--dir", c.Dir)
+	p.add("films", "m1", before)
+	p.publish()
+
+	t.Log("nodes that have not moved on keep their data")
+	backup := filepath.Join(t.TempDir(), "catalog.backup")
+	for _, worker := range c.Role(loop.Ingest) {
+		worker.Stop()
+	}
+	succeed(t, "catalog", "backup", backup, "--dir", c.Dir)
+	if refused := hushdex(t, "catalog", "restore", backup, "--dir", members[0].Dir); refused.code == 0 {
+		t.Fatal("a restore overwrote a running member")
+	}
+	destroy(members...)
+	succeed(t, "catalog", "restore", backup, "--dir", members[0].Dir)
+	startAll(t, c.Processes...)
+	p.add("music", "m2", after)
+	p.publish()
+	r.expect(before, p.record("films", "m1"))
+	r.expect(after, p.record("music", "m2"))
+
+	t.Log("now they have, so the same backup makes empty nodes ingest everything again, unannounced")
+	destroy(c.Processes...)
+	succeed(t, "catalog", "restore", backup, "--dir", members[1].Dir, "--reindex")
+	startAll(t, c.Processes...)
+	p.await(p.head, "acknowledged")
+	r.expect(before, p.record("films", "m1"))
+	r.expect(after, p.record("music", "m2"))
+	if status := succeed(t, "provider", "status", denied.id.String(), "--dir", c.Dir); !strings.Contains(status, "denied") {
+		t.Fatalf("the policy was lost:\n%s", status)
+	}
+}
+
+func TestDeadMemberIsReplacedAtANewAddress(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 3})
+	members, p := c.Role(loop.Catalog), newProvider(t, "", c.URLs(loop.Ingest)[0])
+	dead, restarted, hashes := members[0], members[1], p.hashes(100)
+	p.add("films", "m1", hashes)
+	p.publish()
+
+	t.Log("a member that restarts meanwhile needs the operator's word")
+	destroy(dead)
+	restarted.Kill()
+	restarted.Argv = append(restarted.Argv, "--gone", dead.Mesh)
+	startAll(t, restarted)
+
+	oldAddr, newAddr := dead.Mesh, c.SpareAddr()
+	if refused := hushdex(t, "catalog", "replace", oldAddr, newAddr, "--dir", c.Dir); !strings.Contains(refused.stderr, "start it first") {
+		t.Fatalf("a member that is not running was added: %+v", refused)
+	}
+	dead.Argv = slices.Clone(dead.Argv)
+	for i, arg := range dead.Argv {
+		dead.Argv[i] = strings.ReplaceAll(arg, oldAddr, newAddr)
+	}
+	check(dead.Start())
+	localtest.Eventually(t, func() error { _, err := get(dead.URL + "/health"); return err })
+	if list := succeed(t, "catalog", "replace", oldAddr, newAddr, "--dir", c.Dir); !strings.Contains(list, newAddr) || strings.Contains(list, oldAddr) {
+		t.Fatal(list)
+	}
+	startAll(t, dead)
+
+	t.Log("the new member now makes a majority")
+	restarted.Stop()
+	p.add("films", "m2", nil)
+	p.publish()
+	readerOf(t, c).expect(hashes, p.record("films", "m2"))
+}
