@@ -92,7 +92,7 @@ func TestDeadMemberIsReplacedAtANewAddress(t *testing.T) {
 	restarted.Argv = append(restarted.Argv, "--gone", dead.Mesh)
 	startAll(t, restarted)
 
-	oldAddr, newAddr := dead.Mesh, c.SpareAddr()
+	oldAddr, newAddr := dead.Mesh, c.SpareAddr(0)
 	if refused := hushdex(t, "catalog", "replace", oldAddr, newAddr, "--dir", c.Dir); !strings.Contains(refused.stderr, "start it first") {
 		t.Fatalf("a member that is not running was added: %+v", refused)
 	}

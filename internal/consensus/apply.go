@@ -22,6 +22,7 @@ type applier struct {
 	delivered uint64   // Commit has seen the entries up to here
 	applied   position // View shows those up to here
 	flushed   uint64   // and a crash keeps those up to here
+	lineage   uint64   // of the table
 	leadTerm  uint64   // the term of the last Lead(true), or 0 after Lead(false)
 
 	waiting []slot // for Apply
@@ -36,7 +37,7 @@ func (m *Member) load() {
 	a := &m.applier
 	*a = applier{loads: a.loads + 1, leadTerm: a.leadTerm}
 	err := m.tables.view(func(r *reader) {
-		a.applied = r.applied()
+		a.applied, a.lineage = r.applied(), r.lineage()
 		if members := r.members(); members.index > m.members.index {
 			m.adopt(members)
 		}
@@ -147,13 +148,13 @@ func (m *Member) flushTable() {
 		return
 	}
 	index, loads := a.applied.index, a.loads
-	var err error
+	var durable bool
 	a.flushing = true
-	m.env.Work(flushQueue, func() { err = m.tables.flush() }, func() {
+	m.env.Work(flushQueue, func() { durable = m.tables.flush() }, func() {
 		if loads != a.loads {
 			return
 		}
-		if a.flushing = false; err == nil {
+		if a.flushing = false; durable {
 			a.flushed = index
 		}
 	})

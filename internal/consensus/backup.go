@@ -6,11 +6,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/fnv"
 	"io"
 	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/hushdex/hushdex/internal/codec"
 	"github.com/hushdex/hushdex/internal/loop"
 	"github.com/hushdex/hushdex/internal/table"
 )
@@ -18,6 +20,20 @@ import (
 // A backup is backupMagic, pages of the table that each follow their length in
 // four bytes, an empty page, and the SHA-256 of all that.
 const backupMagic = "hushdex catalog backup 1\n"
+
+// A restore starts a new lineage. Members of different lineages ignore each other,
+// because the same index no longer means the same table.
+const (
+	noLineage       = 0 // of an empty table, which can join any
+	originalLineage = 1
+)
+
+func (m *Member) lineage() uint64 {
+	if m.applier.applied.index == 0 {
+		return noLineage
+	}
+	return m.applier.lineage
+}
 
 var errBadBackup = errors.New("the backup is cut short or damaged")
 
@@ -59,13 +75,21 @@ func Restore(fs vfs.FS, dir string, backup io.Reader, edit func(table.Writer)) (
 	if err := t.begin(); err != nil {
 		return err
 	}
-	err = readBackup(backup, func(pairs []byte) error {
+	// Equal restores get equal lineages.
+	lineage := fnv.New64a()
+	err = readBackup(io.TeeReader(backup, lineage), func(pairs []byte) error {
 		return update(t.incoming.db, func(w *tableWriter) { w.setPage(pairs) })
 	})
 	if err != nil {
 		return err
 	}
-	if err := update(t.incoming.db, func(w *tableWriter) { w.Delete(membersKey); edit(w) }); err != nil {
+	err = update(t.incoming.db, func(w *tableWriter) {
+		w.Delete(membersKey)
+		edit(w)
+		lineage.Write(w.batch.Repr())
+		w.Set(lineageKey, codec.AppendUint(nil, lineage.Sum64()|2))
+	})
+	if err != nil {
 		return err
 	}
 	return t.install()

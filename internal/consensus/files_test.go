@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -72,6 +73,32 @@ func TestRestoreStartsANewCatalog(t *testing.T) {
 	}
 }
 
+func TestRestoredMemberDoesNotMixWithAnOldOne(t *testing.T) {
+	c := settled(t, 3)
+	c.idle, c.retained = true, 0
+	c.w.Run(time.Second)
+	backup := backupOf(t, c)
+	c.w.Run(2 * flushSeconds * time.Second)
+	restored, emptied, old := c.processes[0], c.processes[1], c.processes[2]
+	for _, p := range c.processes {
+		p.Crash(true)
+	}
+	restored.Disk.Restore(world.Image{})
+	if err := restore(restored.Disk.Files(), backup); err != nil {
+		t.Fatal(err)
+	}
+	restored.Start()
+	old.Start()
+	restartWith(emptied, world.Image{})
+	c.idle = false
+	c.holdsStill()
+	if trouble := machineOf(restored).Status().Trouble; !strings.Contains(trouble, "same restore") {
+		t.Fatalf("trouble is %q", trouble)
+	}
+	restartWith(old, world.Image{})
+	c.awaitProgress(c.processes...)
+}
+
 func TestRestoreRefusesADamagedBackup(t *testing.T) {
 	backup, fs := backupOf(t, settled(t, 1)), vfs.NewMem()
 	for i := 0; i < len(backup); i += 7 {
@@ -112,7 +139,11 @@ func TestTableWaitsForSpace(t *testing.T) {
 	tables, openErr := openTables(Config{FS: fs, Dir: "catalog", Log: slog.Default()})
 	full.Store(true)
 	write := func(w *tableWriter) { w.Set([]byte("key"), nil) }
-	err = errors.Join(err, openErr, tables.update(write), tables.flush())
+	err = errors.Join(err, openErr, tables.update(write))
+	for err == nil && !tables.flush() {
+		err = tables.damage()
+		runtime.Gosched()
+	}
 	full.Store(false)
 	if err := errors.Join(err, tables.close()); err != nil {
 		t.Fatal(err)

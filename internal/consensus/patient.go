@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"errors"
+	"log/slog"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -13,20 +14,29 @@ import (
 // when it cannot write its manifest, and spins when it cannot flush.
 type patientDisk struct {
 	vfs.FS
+	log     *slog.Logger
 	waiting atomic.Int32
 	closed  atomic.Bool
 }
 
+func (d *patientDisk) full() bool { return d.waiting.Load() > 0 }
+
+func noSpace(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
 func (d *patientDisk) retry(try func() error) error {
-	for {
-		err := try()
-		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) || d.closed.Load() {
-			return err
-		}
-		d.waiting.Add(1)
-		time.Sleep(writeRetry)
-		d.waiting.Add(-1)
+	err := try()
+	if !noSpace(err) {
+		return err
 	}
+	if d.waiting.Add(1) == 1 {
+		d.log.Error("the table is waiting for disk space", "error", err)
+	}
+	defer d.waiting.Add(-1)
+	for noSpace(err) && !d.closed.Load() {
+		time.Sleep(writeRetry)
+		err = try()
+	}
+	return err
 }
 
 func (d *patientDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {

@@ -37,12 +37,17 @@ func (m *Member) trouble() string {
 	switch err := m.damage(); {
 	case m.writer.err != nil:
 		return "cannot write the log: " + m.writer.err.Error()
-	case m.tables.disk.waiting.Load() > 0:
+	case m.tables.disk.full():
 		return "cannot write the table: the disk is full"
 	case err != nil:
 		return "rebuilding from the other members: " + err.Error()
 	case m.stalled():
 		return fmt.Sprintf("the disk is slow: a write has taken %v", (m.env.Now() - m.writer.since).Round(time.Second))
+	}
+	for p := range m.others() {
+		if p.foreign && m.life.abstaining {
+			return fmt.Sprintf("this member and %s do not come from the same restore; empty the folder of the one that is outdated", p.addr)
+		}
 	}
 	return ""
 }

@@ -15,6 +15,7 @@ const tableVersion = 1
 
 var (
 	appliedKey = []byte{table.ConsensusSpace, 'a'}
+	lineageKey = []byte{table.ConsensusSpace, 'l'}
 	membersKey = []byte{table.ConsensusSpace, 'm'}
 
 	errNewerTable = errors.New("the table is from a newer program")
@@ -101,6 +102,12 @@ func (r *reader) applied() (p position) {
 func (r *reader) members() (ms membership) {
 	r.decode(membersKey, func(in *codec.Reader) { ms = readMembership(in) })
 	return ms
+}
+
+func (r *reader) lineage() uint64 {
+	lineage := uint64(originalLineage)
+	r.decode(lineageKey, func(in *codec.Reader) { lineage = in.Uint64() })
+	return lineage
 }
 
 // page encodes about size bytes of the table from the key first on. next is nil at the end.

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -64,7 +65,7 @@ type tables struct {
 }
 
 func newTables(cfg Config) *tables {
-	t := &tables{cfg: cfg, disk: &patientDisk{FS: cfg.FS}}
+	t := &tables{cfg: cfg, disk: &patientDisk{FS: cfg.FS, log: cfg.Log}}
 	t.current.Store(&generation{})
 	return t
 }
@@ -223,8 +224,23 @@ func (t *tables) update(write func(*tableWriter)) error {
 	return t.use(func(g *generation) error { return update(g.db, write) })
 }
 
-func (t *tables) flush() error {
-	return t.use(func(g *generation) error { return g.db.Flush() })
+// flush reports whether the table is now durable. It does not wait for space, which would hold up a shutdown.
+func (t *tables) flush() (durable bool) {
+	_ = t.use(func(g *generation) error {
+		if t.disk.full() {
+			return nil
+		}
+		flushed, err := g.db.AsyncFlush()
+		for err == nil && !durable && !t.disk.full() {
+			select {
+			case <-flushed:
+				durable = true
+			case <-time.After(writeRetry):
+			}
+		}
+		return err
+	})
+	return durable
 }
 
 func (t *tables) close() error {

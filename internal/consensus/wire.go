@@ -11,7 +11,7 @@ import (
 	"github.com/hushdex/hushdex/internal/loop"
 )
 
-const wireVersion = 1
+const wireVersion = 2
 
 type kind byte
 
@@ -33,12 +33,13 @@ type envelope struct {
 	// receiver, so the message is known to be later than that on the receiver's own clock.
 	sent, echo time.Duration
 	// wanted is the index after which some member lacks entries, if the sender leads.
-	wanted uint64
+	wanted  uint64
+	lineage uint64
 }
 
 func (e envelope) encode() []byte {
 	dst := codec.AppendBytes([]byte{loop.ConsensusProtocol, wireVersion, byte(e.kind)}, e.from)
-	for _, v := range []uint64{e.fromLife, e.toLife, uint64(e.sent), uint64(e.echo), e.wanted} {
+	for _, v := range []uint64{e.fromLife, e.toLife, uint64(e.sent), uint64(e.echo), e.wanted, e.lineage} {
 		dst = codec.AppendUint(dst, v)
 	}
 	return dst
@@ -50,7 +51,7 @@ func readEnvelope(r *codec.Reader) envelope {
 	}
 	return envelope{
 		kind: codec.Uint[kind](r), from: loop.Addr(r.Text()), fromLife: r.Uint64(), toLife: r.Uint64(),
-		sent: time.Duration(r.Uint64()), echo: time.Duration(r.Uint64()), wanted: r.Uint64(),
+		sent: time.Duration(r.Uint64()), echo: time.Duration(r.Uint64()), wanted: r.Uint64(), lineage: r.Uint64(),
 	}
 }
 
@@ -60,6 +61,8 @@ type peer struct {
 	addr loop.Addr
 	// loading counts the messages to it that wait for the disk.
 	loading int
+	// foreign is set while it is of another lineage.
+	foreign bool
 	contact
 }
 
@@ -82,7 +85,7 @@ func (m *Member) peer(addr loop.Addr) *peer {
 // head returns the start of a message to p.
 func (m *Member) head(p *peer, k kind) []byte {
 	m.life.stamp = max(m.life.stamp+1, m.age())
-	return envelope{k, m.cfg.Self, m.life.id, p.life, m.life.stamp, p.sent, m.writer.wanted}.encode()
+	return envelope{k, m.cfg.Self, m.life.id, p.life, m.life.stamp, p.sent, m.writer.wanted, m.lineage()}.encode()
 }
 
 // Receive takes a message of loop.ConsensusProtocol.
@@ -104,6 +107,9 @@ func (m *Member) Receive(msg loop.Message) {
 
 func (m *Member) dispatch(e envelope, r *codec.Reader) error {
 	p := m.peer(e.from)
+	if p.foreign = e.lineage != m.lineage() && e.lineage != noLineage && m.lineage() != noLineage; p.foreign {
+		return nil
+	}
 	if p.life != e.fromLife {
 		p.contact = contact{life: e.fromLife}
 		m.forgetProgress(p)
