@@ -137,3 +137,17 @@ func FuzzManifest(f *testing.F) {
 		}
 	})
 }
+
+func TestInspect(t *testing.T) {
+	fs, _ := sample(t)
+	var out strings.Builder
+	if must(t, Inspect(fs, storetest.Dir, &out)); !strings.Contains(out.String(), "position 9: 1 providers, 2 contexts") {
+		t.Errorf("the summary is wrong:\n%s", &out)
+	}
+	path := fs.PathJoin(storetest.Dir, fileNumber(2).String())
+	writeFile(t, fs, path, []byte("damage"))
+	err := Inspect(fs, storetest.Dir, &out)
+	if !errors.As(err, new(*store.CorruptError)) || strings.Count(out.String(), "DAMAGED") != 1 {
+		t.Errorf("damage gave %v and:\n%s", err, &out)
+	}
+}

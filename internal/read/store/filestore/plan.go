@@ -71,7 +71,7 @@ func deadShare(f *entryFile, live *contextTable) float64 {
 			dead++
 		}
 	}
-	return float64(dead) / float64(len(f.samples))
+	return float64(dead) / float64(max(len(f.samples), 1))
 }
 
 // A planner chooses the merges of one tree. It sweeps the slots in order, so that
