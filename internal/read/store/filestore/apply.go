@@ -11,8 +11,12 @@ import (
 	"github.com/hushdex/hushdex/internal/read/store"
 )
 
-// inflowWindow is the number of Applies that the inflow averages over: some seconds' worth.
-const inflowWindow = 64
+// The inflow averages over inflowWindow Applies, about 16 s, and counts each as at
+// most inflowCap entries, so that one large advertisement does not pass for a bulk load.
+const (
+	inflowWindow = 128
+	inflowCap    = 4 * loadingInflow
+)
 
 // Apply touches no disk, unless it drops slots, which is made durable at once.
 func (s *fileStore) Apply(u store.Update) error {
@@ -40,7 +44,7 @@ func (s *fileStore) Apply(u store.Update) error {
 			return err
 		}
 	}
-	s.inflow.Add((int64(entries) - s.inflow.Load()) / inflowWindow)
+	s.inflow.Add((int64(min(entries, inflowCap)) - s.inflow.Load()) / inflowWindow)
 	for i := range a.trees {
 		a.trees[i].mem.add(&a.staged[i], s.rules().segmentRatio)
 	}

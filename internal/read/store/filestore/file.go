@@ -88,15 +88,21 @@ func (g *cacheGauge) note(resident bool) {
 // longRead is the size from which a system call's cost no longer matters.
 const longRead = 16 << 10
 
+// useMapping reports whether to reach the byte at an offset through the mapping.
+func (f *file) useMapping(offset uint32) bool {
+	if f.mapped == nil {
+		return false
+	}
+	if rand.Uint32()%sampleEvery == 0 {
+		f.cache.note(resident(f.mapped, offset))
+	}
+	return f.cache.warm()
+}
+
 // read fills dst. Callers verify and use the copy, which cannot change under them.
 func (f *file) read(dst []byte, offset uint32) error {
-	if f.mapped != nil && len(dst) < longRead {
-		if rand.Uint32()%sampleEvery == 0 {
-			f.cache.note(resident(f.mapped, offset))
-		}
-		if f.cache.warm() {
-			return copyMapped(dst, f.mapped[offset:])
-		}
+	if len(dst) < longRead && f.useMapping(offset) {
+		return copyMapped(dst, f.mapped[offset:])
 	}
 	_, err := f.handle.ReadAt(dst, int64(offset))
 	return classify(err)

@@ -20,6 +20,7 @@ func (s *fileStore) Maintain(idle bool) (more bool, err error) {
 	rules := s.rules()
 	if idle {
 		rules = resting
+		s.inflow.Store(0)
 	}
 	more, err = s.maintain(rules)
 	return more, errors.Join(err, s.reap())

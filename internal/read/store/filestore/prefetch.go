@@ -71,7 +71,7 @@ func prefetch(probes []probe) (sum byte) {
 		if p.size() == 0 || p.size() > prefetchBytes {
 			continue
 		}
-		if f := &p.part.file; f.mapped != nil && f.cache.warm() {
+		if f := &p.part.file; f.useMapping(p.from) {
 			for at := p.from &^ (cacheLine - 1); at < p.to; at += cacheLine {
 				sum += f.mapped[at]
 			}
