@@ -78,6 +78,9 @@ type Options struct {
 	// Other, if it has URLs, is measured instead of a cluster.
 	Other Other
 	Log   *slog.Logger
+
+	// oneThread runs each node as on a machine with one core.
+	oneThread bool
 }
 
 // Other is an IPNI index on this machine that someone else started.

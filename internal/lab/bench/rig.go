@@ -51,7 +51,9 @@ func newRig(o Options, reads load.Protocol) (*rig, error) {
 		return nil, err
 	}
 	r := &rig{Options: o, reads: reads}
-	r.servers, r.generator = allowed.Split(cmp.Or(o.Cores, serverCores))
+	if r.servers, r.generator = allowed.Split(cmp.Or(o.Cores, serverCores)); o.Cores > 0 && o.Cores < len(allowed) {
+		r.servers, r.generator = allowed[:o.Cores], allowed[o.Cores:] // more than half, if that is asked for
+	}
 	r.Hashes = cmp.Or(o.Hashes, sized(r, fullHashes, quickHashes*uint64(len(r.servers))))
 	r.Duration = cmp.Or(o.Duration, sized(r, 30*time.Second, 10*time.Second))
 	r.report = Report{

@@ -22,7 +22,7 @@ const (
 
 // scale measures what it costs to keep many nodes in step, and then kills a zone.
 func scale(ctx context.Context, r *rig) (seconds float64, err error) {
-	r.Hashes, r.report["hashes"] = scaleHashes, scaleHashes
+	r.Hashes, r.report["hashes"], r.oneThread = scaleHashes, scaleHashes, true
 	if err := r.start(ctx, workload.Config{}); err != nil {
 		return 0, err
 	}

@@ -76,6 +76,9 @@ func startCluster(ctx context.Context, o Options, cores host.Cores) (_ *subject,
 		Binary: o.Binary, Dir: o.Dir, Nodes: o.Nodes, Format: o.Format, Log: o.Log,
 		Prepare: func(p *local.Process) {
 			p.Argv = append([]string{"taskset", "-c", list}, p.Argv...)
+			if o.oneThread && p.Role == loop.Node {
+				p.Env = append(p.Env, "GOMAXPROCS=1")
+			}
 			if s.ports != nil {
 				s.profiles[p.Name] = "127.0.0.1:" + strconv.Itoa(s.ports.Base+len(s.profiles))
 				p.Argv = append(p.Argv, "--pprof", s.profiles[p.Name])

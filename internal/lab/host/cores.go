@@ -17,7 +17,7 @@ func (c Cores) Split(n int) (servers, generator Cores) {
 	if len(c) == 1 {
 		return c, c
 	}
-	n = min(n, len(c)-1)
+	n = min(n, len(c)/2)
 	return c[:n], c[n:]
 }
 
