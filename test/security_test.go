@@ -142,7 +142,7 @@ func TestACredentialAllowsOnlyItsRolesWork(t *testing.T) {
 		})
 	}
 
-	t.Run("only a worker's gets the secret, and only an operator's gives orders", func(t *testing.T) {
+	t.Run("only a worker's joins with the secret, and only an operator's gives orders", func(t *testing.T) {
 		t.Parallel()
 		id := newProvider(t, "", "").id
 		for _, role := range []loop.Role{loop.Ingest, loop.Admin} {

@@ -115,7 +115,8 @@ func (f *Flags) Start() (*Process, error) {
 	slog.SetDefault(log)
 
 	p := &Process{Name: f.name, Dir: f.dir, Metrics: prometheus.NewRegistry()}
-	p.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	p.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewBuildInfoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	measureDisk(p.Metrics, f.dir)
 	var err error
 	if p.Endpoint, err = newEndpoint(f.role, f.credentials, f.catalog, log, p.Metrics); err != nil {
 		return nil, err

@@ -1,0 +1,67 @@
+# Prometheus alert rules. docs/operations.md says what to do about each.
+groups:
+  - name: hushdex
+    rules:
+      - alert: HushdexLookupsUnavailable
+        expr: sum(rate(hushdex_lookups_total{result="unavailable"}[2m])) / sum(rate(hushdex_lookups_total[2m])) > 0.001
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "Lookups are refused because no replica can answer"}
+      - alert: HushdexLookupsOverloaded
+        expr: sum(rate(hushdex_lookups_total{result="overloaded"}[2m])) / sum(rate(hushdex_lookups_total[2m])) > 0.001
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "Lookups are refused because nodes are overloaded"}
+      - alert: HushdexLookupsSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(hushdex_lookup_request_seconds_bucket[5m]))) > 0.04
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "The p99 of lookups is over 40 ms"}
+      - alert: HushdexNoLeader
+        expr: absent(hushdex_catalog_leading == 1)
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "The catalog has no leader, so nodes lose their leases"}
+      - alert: HushdexAcknowledgementsStalled
+        expr: max(hushdex_catalog_round_age_seconds) > 60
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Nothing has been acknowledged for over a minute"}
+      - alert: HushdexNoWorker
+        expr: absent(hushdex_ingest_chains)
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "No worker is running"}
+      - alert: HushdexProcessDown
+        expr: up{job=~"hushdex-.*"} == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} does not answer"}
+      - alert: HushdexNodeNotServing
+        expr: hushdex_node_leased == 0 and hushdex_node_group > 0 and hushdex_node_missing_slots == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} runs but has no lease"}
+      - alert: HushdexDiskFilling
+        expr: hushdex_disk_free_bytes / hushdex_disk_size_bytes < 0.2
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "The disk of {{ $labels.instance }} is over 80% full"}
+      - alert: HushdexDiskFailing
+        expr: hushdex_node_disk_failing == 1
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} cannot write to its disk"}
+      - alert: HushdexCorruption
+        expr: increase(hushdex_node_corruptions_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} found damaged data"}
+      - alert: HushdexChainsWaiting
+        expr: sum(hushdex_ingest_chains_waiting) > 0
+        for: 6h
+        labels: {severity: ticket}
+        annotations: {summary: "Some providers' chains cannot go on"}
+      - alert: HushdexForbiddenMessages
+        expr: increase(hushdex_mesh_dropped_messages_total{reason="forbidden"}[10m]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} exchanged messages that a credential does not allow"}

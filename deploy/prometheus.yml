@@ -1,0 +1,12 @@
+# Scrapes the cluster of docs/operations.md. The alerts and the dashboard expect jobs named hushdex-*.
+global:
+  scrape_interval: 15s
+  evaluation_interval: 15s
+rule_files: [alerts.yml]
+scrape_configs:
+  - job_name: hushdex-catalog
+    static_configs: [{targets: ["10.0.0.1:7420", "10.0.0.2:7420", "10.0.0.3:7420"]}]
+  - job_name: hushdex-ingest
+    static_configs: [{targets: ["10.0.0.1:7410", "10.0.0.2:7410"]}]
+  - job_name: hushdex-node
+    static_configs: [{targets: ["10.0.1.1:7400", "10.0.1.2:7400", "10.0.1.3:7400"]}]
