@@ -23,7 +23,7 @@ func TestInstall(t *testing.T) {
 	checkout := must(filepath.Abs(".."))
 	for name, script := range map[string]string{
 		"from an archive": `archive=$("$1/deploy/release" .); sha256sum -c "$archive.sha256"; tar -xzf "$archive"; cp hushdex-*/hushdex "$2"`,
-		"from a clone":    `git clone -q "file://$1" clone; cd clone; GOBIN=$2 go install ./cmd/hushdex`,
+		"from a clone":    `git clone -q "file://$1" clone; cd clone; GOBIN=$2 go install -buildvcs=true ./cmd/hushdex`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			bin, scratch := t.TempDir(), t.TempDir()

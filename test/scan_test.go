@@ -65,7 +65,7 @@ func (s scanner) addPart(what string, part []byte) {
 			s.addText(what+" in "+name, text[(8*shift+e.bits-1)/e.bits:8*(shift+len(part))/e.bits])
 		}
 	}
-	s.addText(what+" as Go prints bytes", strings.Trim(fmt.Sprint(part), "[]"))
+	s.addText(what+" as Go prints bytes", strings.Trim(fmt.Sprintf("%d", part), "[]"))
 }
 
 func (s scanner) addHash(hash multihash.Multihash) {
@@ -129,7 +129,7 @@ func TestTheScannerFindsEveryEncodingAtEveryAlignment(t *testing.T) {
 		}
 	}
 	v1 := cid.NewCidV1(cid.DagProtobuf, hash)
-	for _, text := range []string{hash.B58String(), v1.String(), must(v1.StringOfBase('z')), must(v1.StringOfBase('k')), fmt.Sprint([]byte(hash))} {
+	for _, text := range []string{hash.B58String(), v1.String(), must(v1.StringOfBase('z')), must(v1.StringOfBase('k')), fmt.Sprintf("%d", []byte(hash))} {
 		if s.find([]byte("GET /"+text+" HTTP/1.1")) == "" {
 			t.Errorf("missed %s", text)
 		}

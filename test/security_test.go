@@ -94,7 +94,7 @@ func TestACredentialAllowsOnlyItsRolesWork(t *testing.T) {
 	foreign := t.TempDir()
 	check(mesh.CreateCredentials(foreign))
 	var calls [][]byte
-	for _, kind := range []api.Kind{api.Ping, api.Query, api.Join, api.Inspect, api.Commit, api.Administer} {
+	for _, kind := range []api.Kind{api.Ping, api.Query, api.Join, api.Inspect, api.Commit, api.Administer, api.Backup} {
 		calls = append(calls, api.Frame{Kind: kind, ID: 1, Body: []byte("{}")}.Payload())
 	}
 

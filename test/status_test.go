@@ -72,8 +72,11 @@ func TestStatus(t *testing.T) {
 	page := startDaemon(t, localtest.Binary(t), "status", "--dir", c.Dir, "--listen", "127.0.0.1:0").await(`http://\S+/`)
 	rebound := must(http.NewRequest(http.MethodGet, page, nil))
 	rebound.Host = "elsewhere.invalid"
-	if r := must(http.DefaultClient.Do(rebound)); r.Body.Close() != nil || r.StatusCode != http.StatusForbidden {
-		t.Errorf("under another site's name, the page gives %s", r.Status)
+	refusal, err := http.DefaultClient.Do(rebound)
+	check(err)
+	defer refusal.Body.Close()
+	if refusal.StatusCode != http.StatusForbidden {
+		t.Errorf("under another site's name, the page gives %s", refusal.Status)
 	}
 
 	t.Log("every chart rises with traffic")

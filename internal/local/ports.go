@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+	"syscall"
 )
 
 const (
@@ -52,13 +53,25 @@ func (p *Ports) Release() {
 
 func checkFree(base, n int) error {
 	for port := base; port < base+n; port++ {
-		listener, err := net.Listen("tcp", loopback(port))
-		if err != nil {
-			return fmt.Errorf("the cluster needs ports %d to %d (--base-port moves a new cluster): %w", base, base+n-1, err)
+		if err := bind(port); err != nil {
+			return fmt.Errorf("the cluster needs ports %d to %d (--base-port moves a new cluster): port %d: %w", base, base+n-1, port, err)
 		}
-		listener.Close()
 	}
 	return nil
+}
+
+// bind tries a port without listening on it. A child that is being started
+// holds a copy of every socket for a moment, and a listening one would keep the port taken.
+func bind(port int) error {
+	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+	if err != nil {
+		return err
+	}
+	defer syscall.Close(socket)
+	if err := syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1); err != nil {
+		return err
+	}
+	return syscall.Bind(socket, &syscall.SockaddrInet4{Port: port, Addr: [4]byte{127, 0, 0, 1}})
 }
 
 func loopback(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
