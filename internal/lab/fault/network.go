@@ -2,12 +2,10 @@ package fault
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 
 	"github.com/hushdex/hushdex/internal/local"
@@ -39,6 +37,9 @@ type network struct {
 }
 
 func newNetwork() (*network, error) {
+	if err := trySocketInode(); err != nil {
+		return nil, fmt.Errorf("cuts need Linux's sock_diag: %w", err)
+	}
 	ports, err := local.ReservePorts(maxProcesses)
 	if err != nil {
 		return nil, err
@@ -46,6 +47,17 @@ func newNetwork() (*network, error) {
 	n := &network{ports: ports, changed: make(chan struct{})}
 	n.life, n.end = context.WithCancel(context.Background())
 	return n, nil
+}
+
+// trySocketInode keeps a machine on which no cut would take hold from passing the scenarios.
+func trySocketInode() error {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	_, err = socketInode(listener.Addr().(*net.TCPAddr), new(net.TCPAddr))
+	return err
 }
 
 func (n *network) close() {
@@ -97,17 +109,18 @@ func (n *network) carry(front net.Conn, p *local.Process, behind string) {
 	}
 	ctx, hangUp := context.WithCancel(n.life)
 	context.AfterFunc(ctx, func() { front.Close(); back.Close() })
-	dialler := n.owner(front.RemoteAddr(), front.LocalAddr())
+	// Finding the dialler is slow, so it waits for the first cut.
+	dialler := sync.OnceValue(func() *local.Process { return n.owner(front.RemoteAddr(), front.LocalAddr()) })
 	n.running.Go(func() {
 		defer hangUp()
-		n.pump(ctx, back, front, flow{dialler, p, dialler})
+		n.pump(ctx, back, front, func() flow { return flow{dialler(), p, dialler()} })
 	})
 	defer hangUp()
-	n.pump(ctx, front, back, flow{p, dialler, dialler})
+	n.pump(ctx, front, back, func() flow { return flow{p, dialler(), dialler()} })
 }
 
 // pump copies until src ends, and waits whenever the flow is cut.
-func (n *network) pump(ctx context.Context, dst, src net.Conn, f flow) {
+func (n *network) pump(ctx context.Context, dst, src net.Conn, f func() flow) {
 	for buffer := make([]byte, 64<<10); ; {
 		size, err := src.Read(buffer)
 		if !n.await(ctx, f) || err != nil {
@@ -119,12 +132,12 @@ func (n *network) pump(ctx context.Context, dst, src net.Conn, f flow) {
 }
 
 // await reports whether f is open before ctx ends.
-func (n *network) await(ctx context.Context, f flow) bool {
+func (n *network) await(ctx context.Context, f func() flow) bool {
 	for {
 		n.mu.Lock()
 		cuts, changed := n.cuts, n.changed
 		n.mu.Unlock()
-		if cuts == nil || f.dialler == nil || !cuts(f) {
+		if cuts == nil || f().dialler == nil || !cuts(f()) {
 			return true
 		}
 		select {
@@ -137,10 +150,11 @@ func (n *network) await(ctx context.Context, f flow) bool {
 
 // owner returns the process whose socket connects from one address to another, or nil.
 func (n *network) owner(from, to net.Addr) *local.Process {
-	link, err := socketName(from.(*net.TCPAddr).Port, to.(*net.TCPAddr).Port)
+	inode, err := socketInode(from.(*net.TCPAddr), to.(*net.TCPAddr))
 	if err != nil {
-		return nil
+		return nil // it has hung up
 	}
+	link := fmt.Sprintf("socket:[%d]", inode)
 	n.mu.Lock()
 	processes := n.processes
 	n.mu.Unlock()
@@ -153,20 +167,4 @@ func (n *network) owner(from, to net.Addr) *local.Process {
 		}
 	}
 	return nil
-}
-
-// socketName returns what /proc calls the loopback socket between two ports.
-func socketName(from, to int) (string, error) {
-	for range 3 { // a reading can skip rows while other sockets come and go
-		table, err := os.ReadFile("/proc/net/tcp")
-		if err != nil {
-			return "", err
-		}
-		_, row, _ := strings.Cut(string(table), fmt.Sprintf(":%04X 0100007F:%04X ", from, to))
-		row, _, _ = strings.Cut(row, "\n")
-		if fields := strings.Fields(row); len(fields) > 6 {
-			return "socket:[" + fields[6] + "]", nil
-		}
-	}
-	return "", errors.New("no such socket")
 }
