@@ -63,6 +63,8 @@ type applier struct {
 	// jobs are what is left of the present segment, and later are the segments after it.
 	jobs  []*job
 	later []segment
+	// next is later[0].
+	next *batch
 	// kept holds the contexts of jobs that no later segment removes. It is nil until needed.
 	kept map[contextKey]bool
 }
@@ -84,6 +86,8 @@ func (r *round) apply() error {
 	if r.stuck != nil {
 		r.progress.Lag += r.stuck.found.ads
 	}
+	a.next = a.load(a.later[0])
+	defer func() { a.next.loaded() }()
 	for len(a.later) > 0 {
 		if err := a.applySegment(); isHitch(err) && len(a.draft.Ops) > 0 {
 			return cmp.Or(a.flush(), err)
@@ -99,17 +103,34 @@ func (r *round) apply() error {
 	return a.flush()
 }
 
+// A batch is a segment that is being put to the ledger.
+type batch struct {
+	ads     ledger.Ads
+	readErr error
+	// The fields below are a task's until loaded returns.
+	loaded   func()
+	verdicts []ledger.Verdict
+	askErr   error
+}
+
+func (a *applier) load(s segment) *batch {
+	b := &batch{}
+	b.ads, b.readErr = a.backlog.read(s)
+	b.loaded = a.Runtime.Start(func() { b.verdicts, b.askErr = a.Ledger.Verdicts(a.ctx, a.Publisher, a.Open, b.ads) })
+	return b
+}
+
 func (a *applier) applySegment() error {
-	ads, err := a.backlog.read(a.later[0])
-	if err != nil {
-		return a.spoilt(err)
+	present := a.next
+	if present.loaded(); present.readErr != nil {
+		return a.spoilt(present.readErr)
+	} else if present.askErr != nil {
+		return present.askErr
 	}
-	verdicts, err := a.Ledger.Verdicts(a.ctx, a.Publisher, a.Open, ads)
-	if err != nil {
-		return err
+	if a.later, a.kept = a.later[1:], nil; len(a.later) > 0 {
+		a.next = a.load(a.later[0])
 	}
-	a.later, a.kept = a.later[1:], nil
-	for a.plan(ads, verdicts); len(a.jobs) > 0; a.jobs = a.jobs[1:] {
+	for a.plan(present.ads, present.verdicts); len(a.jobs) > 0; a.jobs = a.jobs[1:] {
 		if a.jobs[0].op.Ad.CID == a.barrier && len(a.draft.Ops) > 0 {
 			if err := a.flush(); err != nil {
 				return err

@@ -481,3 +481,43 @@ func TestExtendedProviders(t *testing.T) {
 	extend("", false)
 	want(1, 0, 0, false, 0)
 }
+
+func TestWalkAfterCrashUsesWaypoints(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	var ads []cid.Cid
+	grow := func(n int) {
+		for range n {
+			ads = append(ads, p.add(strconv.Itoa(len(ads)), "m", len(ads)))
+		}
+	}
+	waypoints := func() int {
+		points, _ := w.Client(loop.Ingest).Waypoints(t.Context(), p.id)
+		return len(points)
+	}
+	grow(4000)
+	w.failing[w.ads[ads[700]].Entries] = publisher.ErrUnreachable
+	w.failing[w.ads[ads[900]].Entries] = publisher.ErrUnreachable
+	_ = p.try()
+	first := waypoints()
+
+	// The next walk starts at another head, so its own stretches would not line up with the waypoints.
+	grow(1000)
+	delete(w.failing, w.ads[ads[700]].Entries)
+	p.restart()
+	p.follower.Runtime = Goroutines{}
+	_ = p.try()
+	w.wantState(ledger.Acknowledged, ads[:900]...)
+	w.wantState(ledger.Waiting, ads[900:]...)
+	if second := waypoints(); first < 4000/segmentAds || second > first+1000/segmentAds+2 || p.chain().Lag != 4100 {
+		t.Fatalf("%d waypoints, then %d, with a lag of %d", first, second, p.chain().Lag)
+	}
+
+	clear(w.failing)
+	p.restart()
+	p.sync()
+	w.wantState(ledger.Acknowledged, ads...)
+	if n := waypoints(); n != 0 || w.provider(p.id).Hashes != 5000 {
+		t.Fatalf("%d waypoints are left, and %d hashes were committed", n, w.provider(p.id).Hashes)
+	}
+}

@@ -108,42 +108,28 @@ func (r *round) finish(w *walk, mayFork bool) (news bool, err error) {
 	return true, nil
 }
 
-// A check is a stretch of a walk, being verified and put to the ledger.
-type check struct {
-	ads      ledger.Ads // newest first
-	previous cid.Cid    // of the oldest
-	verdicts []ledger.Verdict
-	err      error
-	wait     func()
-}
-
-// walk fetches until w is over. Each fetch needs the one before, so all other work is kept off its path.
+// walk fetches until w is over.
 func (r *round) walk(w *walk) error {
-	var checks []*check
-	defer func() {
-		for _, c := range checks {
-			c.wait()
+	rd := r.newReader()
+	defer rd.close()
+	var unsettled []*stretch
+	for next := w.next; ; {
+		s, err := rd.read(next)
+		if err != nil {
+			return err
 		}
-	}()
-	next := w.next
-	for size := 1; ; size = min(4*size, segmentAds) {
-		c, fetchErr := r.fetchLinks(next, size)
-		next, checks = c.previous, append(checks, c)
+		next, unsettled = s.previous, append(unsettled, s)
 		// Short stretches are settled at once: a walk that ends soon should not run past its end.
 		ahead := checksInFlight
-		if size < segmentAds || fetchErr != nil || r.known(next) {
+		if !s.long || s.fetchErr != nil || r.known(next) {
 			ahead = 0
 		}
-		for len(checks) > ahead && !w.over {
-			c, checks = checks[0], checks[1:]
-			if err := r.settle(w, c); err != nil {
+		for ; len(unsettled) > ahead; unsettled = unsettled[1:] {
+			if err := r.settle(w, unsettled[0]); err != nil || w.over {
 				return err
 			}
 		}
-		if w.over {
-			return nil
-		}
-		if fetchErr != nil {
+		if s.fetchErr != nil {
 			verdicts, err := r.Ledger.Verdicts(r.ctx, r.Publisher, r.Open, ledger.Ads{{CID: next}})
 			if err != nil {
 				return err
@@ -151,43 +137,21 @@ func (r *round) walk(w *walk) error {
 			if w.over, w.forks = verdicts[0].Done, verdicts[0].Own; w.over {
 				return nil
 			}
-			return hitchAt(next, "fetching advertisement %s: %w", next, fetchErr)
+			return hitchAt(next, "fetching advertisement %s: %w", next, s.fetchErr)
 		}
 	}
 }
 
-// fetchLinks fetches up to n advertisements, and starts a check of those that it got.
-func (r *round) fetchLinks(from cid.Cid, n int) (c *check, err error) {
-	c = &check{previous: from, wait: func() {}}
-	var links []Link
-	for size := 0; len(links) < n && size < segmentBytes && !r.known(c.previous); {
-		var link Link
-		if link, err = r.Source.Advertisement(r.ctx, c.previous); err != nil {
-			break
-		}
-		links, c.previous, size = append(links, link), link.Previous, size+link.Size
-	}
-	if len(links) > 0 {
-		c.wait = r.Runtime.Start(func() {
-			for _, link := range links {
-				c.ads = append(c.ads, link.Verify())
-			}
-			c.verdicts, c.err = r.Ledger.Verdicts(r.ctx, r.Publisher, r.Open, c.ads)
-		})
-	}
-	return c, err
-}
-
-// settle spools what a check found to be new, and marks it as queued.
-func (r *round) settle(w *walk, c *check) error {
-	if c.wait(); c.err != nil {
-		return c.err
+// settle spools what is new in a stretch, and marks it as queued.
+func (r *round) settle(w *walk, c *stretch) error {
+	if c.checked(); c.checkErr != nil {
+		return c.checkErr
 	}
 	ads, next, over, forks := c.ads, c.previous, r.known(c.previous), true
 	if i := slices.IndexFunc(c.verdicts, func(v ledger.Verdict) bool { return v.Done }); i >= 0 {
 		ads, next, over, forks = ads[:i], ads[i].CID, true, c.verdicts[i].Own
 	}
-	queue := &step{Advance: ledger.Advance{Distance: w.found.ads}}
+	queue := &step{Advance: ledger.Advance{Distance: w.found.ads, Waypoint: c.long}}
 	var removals []contextKey
 	for i := range ads {
 		switch ad, action := &ads[i], c.verdicts[i].Action; {
@@ -198,7 +162,12 @@ func (r *round) settle(w *walk, c *check) error {
 		case action != ledger.Reject && ad.Remove:
 			removals = append(removals, keyOf(ad))
 		}
-		queue.Queued = append(queue.Queued, ads[i].CID)
+		if ads[i].CID == r.progress.Blocked {
+			r.resume()
+		}
+		if c.verdicts[i].Action != ledger.Pass && !c.marked {
+			queue.Queued = append(queue.Queued, ads[i].CID)
+		}
 	}
 	if len(ads) > 0 {
 		slices.Reverse(ads)
@@ -207,12 +176,9 @@ func (r *round) settle(w *walk, c *check) error {
 		}
 	}
 	w.next, w.over, w.forks = next, over, forks
-	if slices.Contains(queue.Queued, r.progress.Blocked) {
-		r.resume()
-	}
-	r.progress.Lag = r.backlog.ads + w.found.ads
-	if len(ads) == 0 || len(ads) == 1 && slices.Contains(r.chain.Contact.Announced, ads[0].CID) {
-		return nil // an announce has marked it already
+	r.progress.Lag = max(r.progress.Lag, r.backlog.ads+w.found.ads)
+	if len(queue.Queued) == 0 || len(ads) == 1 && slices.Contains(r.chain.Contact.Announced, ads[0].CID) {
+		return nil // an earlier walk or an announce has marked them
 	}
 	return r.launch(queue)
 }

@@ -57,9 +57,11 @@ type Advance struct {
 	Open      bool
 	// Published is any position known to be published. It lets the ledger drop history.
 	Published index.Position
-	// Queued are advertisements that a walk has found, newest first. The first is Distance from the head.
+	// Queued are what a walk has found still to do, newest first. The first is Distance from the head.
 	Queued   []cid.Cid
 	Distance uint64
+	// Waypoint makes Queued[0] one of the chain's waypoints, until it reaches its head.
+	Waypoint bool
 	// Ops are in chain order.
 	Ops      []Op
 	Progress Progress
@@ -79,6 +81,7 @@ func (a *Advance) code(c *coder) {
 	number(c, &a.Published)
 	list(c, &a.Queued, (*coder).cid)
 	number(c, &a.Distance)
+	c.flag(&a.Waypoint)
 	list(c, &a.Ops, record)
 	a.Progress.code(c)
 	c.flag(&a.AtHead)
@@ -91,7 +94,10 @@ func (a *Advance) apply(x *tx) *Refusal {
 		return refuse(Outdated, "the chain has been moved by another worker or by the operator")
 	}
 	for i, ad := range a.Queued {
-		x.markOpen(ad, a.Publisher, mark{Kind: markQueued, Distance: a.Distance + uint64(i)})
+		x.mark(ad, a.Publisher, mark{Kind: markQueued, Distance: a.Distance + uint64(i)})
+		if i == 0 && a.Waypoint {
+			x.set(key(waypointSpace, string(a.Publisher), ordered(x.at), ad.KeyString()))
+		}
 	}
 	for i := range a.Ops {
 		if refusal := a.applyOp(x, &a.Ops[i]); refusal != nil {
@@ -105,6 +111,10 @@ func (a *Advance) apply(x *tx) *Refusal {
 		x.markOpen(ch.Blocked, a.Publisher, mark{Kind: markQueued, Distance: max(ch.Lag, 1) - 1})
 	}
 	if a.AtHead {
+		x.scan(key(waypointSpace, string(a.Publisher)), "", func(string, []byte) bool {
+			x.deleteAll(key(waypointSpace, string(a.Publisher))) // only if needed: range deletions slow reads
+			return false
+		})
 		ch.Drained, ch.Rewound = x.at, ch.Rewound && !ch.Cursor.Defined()
 	}
 	if ch.Presence != was {

@@ -144,6 +144,15 @@ func (c Client) Verdicts(ctx context.Context, publisher peer.ID, open bool, ads 
 	return ask[Verdict](ctx, c, &query{Kind: verdictsQuery, Peer: publisher, Open: open, Ads: ads})
 }
 
+// Waypoints returns advertisements that unfinished walks of a chain have passed, in the order of passing.
+func (c Client) Waypoints(ctx context.Context, publisher peer.ID) (ads []cid.Cid, err error) {
+	points, err := ask[waypoint](ctx, c, &query{Kind: waypointsQuery, Peer: publisher})
+	for _, point := range points {
+		ads = append(ads, point.Ad)
+	}
+	return ads, err
+}
+
 // Ad returns the status of an advertisement.
 func (c Client) Ad(ctx context.Context, ad cid.Cid) (AdStatus, error) {
 	return askOne[AdStatus](ctx, c, &query{Kind: adQuery, Ads: Ads{{CID: ad}}})

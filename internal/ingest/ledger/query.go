@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/index"
@@ -18,6 +19,7 @@ const (
 	providerQuery
 	providersQuery
 	policiesQuery
+	waypointsQuery
 )
 
 // A query holds the arguments of every kind of query.
@@ -58,11 +60,11 @@ func (p *page) code(c *coder) {
 
 func (p *page) add(item coded) { p.Items = append(p.Items, encode(item)) }
 
-// fill calls add for the keys of a space, from after on, until the page is full.
-func (p *page) fill(s *state, space byte, after string, add func(rest string)) {
+// fill calls add for the keys with a prefix, from after on, until the page is full.
+func (p *page) fill(s *state, prefix []byte, after string, add func(rest string)) {
 	var size int
 	p.Next = after
-	s.scan(key(space), after, func(rest string, _ []byte) bool {
+	s.scan(prefix, after, func(rest string, _ []byte) bool {
 		n := len(p.Items)
 		add(rest)
 		for _, item := range p.Items[n:] {
@@ -90,9 +92,9 @@ func (Ledger) Query(t table.Reader, published index.Position, data []byte) []byt
 	case publisherQuery:
 		p.add(s.publisher(q.Peer, q.Open))
 	case publishersQuery:
-		p.fill(s, contactSpace, q.After, func(id string) { p.add(s.publisher(peer.ID(id), true)) })
+		p.fill(s, key(contactSpace), q.After, func(id string) { p.add(s.publisher(peer.ID(id), true)) })
 	case noticesQuery:
-		p.fill(s, noticeSpace, q.After, func(rest string) { p.add(&notice{peer.ID(rest[len(ordered(published)):])}) })
+		p.fill(s, key(noticeSpace), q.After, func(rest string) { p.add(&notice{peer.ID(rest[orderedSize:])}) })
 	case verdictsQuery:
 		for i := range q.Ads {
 			p.add(s.verdict(q.Peer, &q.Ads[i], q.Open))
@@ -104,9 +106,14 @@ func (Ledger) Query(t table.Reader, published index.Position, data []byte) []byt
 	case providerQuery:
 		addProvider(string(q.Peer))
 	case providersQuery:
-		p.fill(s, providerSpace, q.After, addProvider)
+		p.fill(s, key(providerSpace), q.After, addProvider)
 	case policiesQuery:
-		p.fill(s, policySpace, q.After, func(id string) { p.add(&Rule{peer.ID(id), *s.policy(peer.ID(id))}) })
+		p.fill(s, key(policySpace), q.After, func(id string) { p.add(&Rule{peer.ID(id), *s.policy(peer.ID(id))}) })
+	case waypointsQuery:
+		p.fill(s, key(waypointSpace, string(q.Peer)), q.After, func(rest string) {
+			ad, _ := cid.Cast([]byte(rest[orderedSize:]))
+			p.add(&waypoint{ad})
+		})
 	default:
 		return nil
 	}
@@ -116,6 +123,10 @@ func (Ledger) Query(t table.Reader, published index.Position, data []byte) []byt
 type notice struct{ Publisher peer.ID }
 
 func (n *notice) code(c *coder) { text(c, &n.Publisher) }
+
+type waypoint struct{ Ad cid.Cid }
+
+func (w *waypoint) code(c *coder) { c.cid(&w.Ad) }
 
 // A Rule is a peer's Policy.
 type Rule struct {

@@ -22,6 +22,7 @@ const (
 	contactSpace   = 't' // publisher: Contact
 	noticeSpace    = 'n' // Contact.Position, publisher: nothing
 	chainSpace     = 'c' // publisher: Chain
+	waypointSpace  = 'w' // publisher, position, advertisement: nothing
 	markSpace      = 'm' // advertisement, publisher: mark
 	appliedSpace   = 'a' // advertisement: applied
 	providerSpace  = 'p' // provider: provider
@@ -37,6 +38,8 @@ func key(space byte, parts ...string) []byte {
 	}
 	return k
 }
+
+const orderedSize = 8
 
 // ordered returns a part of a key that sorts as v does.
 func ordered[T codec.Unsigned](v T) string {
