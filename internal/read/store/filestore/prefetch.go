@@ -90,3 +90,43 @@ func (s *segment) prefetch(ranges []keyRange) (sum uint64) {
 	}
 	return sum
 }
+
+// manyContexts is the number from which their records no longer stay in the processor's cache.
+const manyContexts = 10_000
+
+// prefetchRecords starts to fetch the records of up to a window of rows.
+//
+//go:noinline
+func (v *view) prefetchRecords(rows []row) (sum byte) {
+	var generations [window]index.Generation
+	var locators [window]*locator
+	rows = rows[:min(len(rows), window)]
+	for i := range rows {
+		generations[i] = rows[i].generation()
+	}
+	v.contexts.getAll(generations[:len(rows)], locators[:])
+	var found [window]locator
+	for i, l := range locators[:len(rows)] {
+		if l != nil {
+			found[i] = *l
+		}
+	}
+	var records [window][]byte
+	for i := range rows {
+		if l := &found[i]; l.place != unsaved {
+			if f := v.disk.records[l.place].recordFile; f.memory != nil {
+				records[i] = l.in(f.memory)
+			} else if f.useMapping(l.offset) {
+				records[i] = l.in(f.mapped)
+			}
+		}
+	}
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() { _ = recover() }()
+	for _, record := range records[:len(rows)] {
+		if n := len(record); n > 0 {
+			sum += record[0] + record[n/3] + record[2*n/3] + record[n-1]
+		}
+	}
+	return sum
+}

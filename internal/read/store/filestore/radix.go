@@ -49,6 +49,35 @@ func (t *radix[K, V]) get(k K) *V {
 	}
 }
 
+// getAll is get for up to a window of keys. It descends a level at a time, so
+// that their misses in the processor's cache overlap. Values must start as nil.
+func (t *radix[K, V]) getAll(keys []K, values []*V) {
+	var nodes [window]*radixNode[V]
+	var next [window]**radixNode[V]
+	for i, k := range keys {
+		if uint64(k)>>t.shift>>radixBits == 0 {
+			nodes[i] = t.root
+		}
+	}
+	for shift := int(t.shift); shift >= 0; shift -= radixBits {
+		for i, n := range nodes[:len(keys)] {
+			if next[i] = nil; n == nil {
+				continue
+			}
+			if bit, at := n.place(uint64(keys[i]), uint(shift)); n.present&bit != 0 && shift == 0 {
+				values[i] = &n.values[at]
+			} else if n.present&bit != 0 {
+				next[i] = &n.children[at]
+			}
+		}
+		for i, child := range next[:len(keys)] {
+			if nodes[i] = nil; child != nil {
+				nodes[i] = *child
+			}
+		}
+	}
+}
+
 func (n *radixNode[V]) ownedBy(e *edit) *radixNode[V] {
 	if n == nil {
 		return &radixNode[V]{owner: e}

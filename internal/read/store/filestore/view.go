@@ -113,6 +113,9 @@ func (v *view) Scan(r index.Range, maxKeys int, buf *store.Buffer) (more bool, e
 	budget := max(min(maxKeys, chunkBytes/64)*64, 8<<10)
 	err = v.trees[entryTree].walk(b, keyRange{keyOf(r.First[:]), keyOf(r.Last[:])}, budget, func() (bool, error) {
 		for i := range b.rows {
+			if i%window == 0 && v.contexts.len >= manyContexts {
+				v.prefetchRecords(b.rows[i:])
+			}
 			found := &b.rows[i]
 			l := v.contexts.get(found.generation())
 			if l == nil || (i > 0 && found.twin(&b.rows[i-1])) {
