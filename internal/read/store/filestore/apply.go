@@ -184,13 +184,23 @@ func (s *fileStore) saveRecords(from *snapshot, l *layout) error {
 	return nil
 }
 
-func (s *fileStore) saveTree(from *snapshot, l *layout, i int) error {
-	mem := from.trees[i].mem
-	if mem.rows == 0 {
+// saveTree cuts the memtable into files of about a piece. A sweep frees a file only
+// once it has passed all of it, so larger ones would hold their space twice for longer.
+func (s *fileStore) saveTree(from *snapshot, l *layout, i int) (err error) {
+	t := &tree{newShelf(nil), from.trees[i].mem}
+	if t.mem.rows == 0 {
 		return nil
 	}
-	written, err := s.writeEntries(&tree{newShelf(nil), mem}, mem.span(), float64(len(mem.values)+mem.rows*index.KeySize), &l.contexts, s.rules())
-	l.shelves[i] = newShelf(slices.Concat(l.shelves[i].parts, written))
+	parts, whole := slices.Clone(l.shelves[i].parts), t.mem.span()
+	entrySize := index.KeySize + len(t.mem.values)/t.mem.rows
+	n := min(1+t.mem.rows*entrySize/s.piece, whole.Len())
+	for j := 0; j < n && err == nil; j++ {
+		span := index.Span{First: whole.First + index.Slot(j*whole.Len()/n), Last: whole.First + index.Slot((j+1)*whole.Len()/n-1)}
+		var written []part
+		written, err = s.writeEntries(t, span, float64(t.mem.count(span)*entrySize), &l.contexts, s.rules())
+		parts = append(parts, written...)
+	}
+	l.shelves[i] = newShelf(parts)
 	return err
 }
 

@@ -108,6 +108,14 @@ func (m *memtable) drop(spans index.Spans) {
 	}
 }
 
+// count returns about how many entries lie in a span.
+func (m *memtable) count(span index.Span) (n int) {
+	for _, s := range m.segments {
+		n += len(s.from(rangeOf(span).first)) - len(s.from(rangeOf(span).last))
+	}
+	return n
+}
+
 // span returns the slots from the first entry's to the last's. There must be entries.
 func (m *memtable) span() index.Span {
 	span := index.Span{First: index.Slots - 1}
