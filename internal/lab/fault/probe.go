@@ -23,7 +23,7 @@ import (
 const (
 	catalog, ingest, node = loop.Catalog, loop.Ingest, loop.Node
 
-	stepBytes   = "hushdex_catalog_step_bytes_total"
+	logFirst    = "hushdex_catalog_log_first"
 	copiedBytes = "hushdex_node_copied_bytes_total"
 	heapBytes   = "go_memstats_sys_bytes"
 
@@ -63,13 +63,12 @@ func (t *trial) metric(ctx context.Context, p *local.Process, name string) (floa
 	return 0, fmt.Errorf("%s has no metric %s", p.Name, name)
 }
 
-// metricGrows is met once a metric is greater by some amount than it is now.
-func (t *trial) metricGrows(p *local.Process, name string, by float64) func(context.Context) error {
-	from, _ := t.metric(t.ctx, p, name) // 0 if p does not serve yet
+// metricPasses is met once a metric is above a bar.
+func (t *trial) metricPasses(p *local.Process, name string, bar float64) func(context.Context) error {
 	return func(ctx context.Context) error {
 		value, err := t.metric(ctx, p, name)
-		if err == nil && value-from < by {
-			err = fmt.Errorf("%s of %s has gone from %g to %g", name, p.Name, from, value)
+		if err == nil && value <= bar {
+			err = fmt.Errorf("%s of %s is %g, not above %g", name, p.Name, value, bar)
 		}
 		return err
 	}

@@ -85,8 +85,8 @@ type rig struct {
 func Run(ctx context.Context, o Options) (report Report, err error) {
 	report = Report{Name: "faults", Seed: o.Seed}
 	config := workload.Config{Seed: o.Seed, Hashes: o.Hashes}
+	config.Stream = uint64(o.IngestRate * (longestTrial + Bound*time.Duration(len(o.Schedule))).Seconds())
 	for _, s := range o.Schedule {
-		config.Stream += uint64(o.IngestRate * longestTrial.Seconds())
 		if s.needs != nil {
 			s.needs(&config)
 		}

@@ -167,12 +167,14 @@ func (t *trial) await(what string, conditions ...func(context.Context) error) ti
 
 // within tries each condition in turn until it is met, all within Bound.
 func (t *trial) within(what string, conditions ...func(context.Context) error) {
-	ctx, cancel := context.WithTimeout(t.ctx, Bound)
+	deadline := time.Now().Add(Bound)
+	// The last try has a moment longer, so that its error gives the reason and not the time-out.
+	ctx, cancel := context.WithDeadline(t.ctx, deadline.Add(time.Second))
 	defer cancel()
 	for _, met := range conditions {
 		for err := met(ctx); err != nil && t.ctx.Err() == nil; err = met(ctx) {
 			t.expectNoCrash()
-			if t.hold(20 * time.Millisecond); ctx.Err() != nil {
+			if t.hold(20 * time.Millisecond); time.Now().After(deadline) {
 				t.fail(fmt.Errorf("waited %v until %s: %w", Bound, what, err))
 			}
 		}
@@ -203,6 +205,9 @@ func (t *trial) answering(find load.Find) func(context.Context) error {
 // ingesting is met when the stream is acknowledged up to an advertisement released after the call.
 func (t *trial) ingesting(ctx context.Context) error {
 	next := len(t.publishers.Released(t.world.Stream))
+	if next == len(t.world.Stream) {
+		return errors.New("the stream has run out")
+	}
 	return t.publishers.Wait(ctx, t.world.Stream[:next+1])
 }
 
