@@ -177,6 +177,7 @@ func sourceDies(t *trial) {
 	reached := t.status().Committed
 	t.endure()
 	t.await("the log has been trimmed", t.metricPasses(t.leader(), logFirst, float64(reached)+100))
+	t.roll(t.cluster.Role(catalog)) // or they would feed p from memory
 	t.restart(p)
 	t.await(p.Name+" has copied a part", t.metricPasses(p, copiedBytes, 1<<20))
 	t.kill(sources...)
