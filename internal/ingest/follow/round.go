@@ -97,6 +97,7 @@ func (r *round) end() {
 		f.sent()
 	}
 	r.turn.give()
+	r.turn.busy = false
 }
 
 func (r *round) catchUp() error {

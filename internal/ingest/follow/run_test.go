@@ -11,7 +11,7 @@ import (
 	"github.com/hushdex/hushdex/internal/seal"
 )
 
-func makeRun(tb testing.TB, format index.Format, n, distinct int) (*plainRun, []multihash.Multihash) {
+func makeRun(tb testing.TB, format index.Format, n, distinct int) (seal.EntrySealer, []multihash.Multihash) {
 	sealer, err := seal.New(format, [32]byte{}).Entries(peerID("p"), make([]byte, 36))
 	if err != nil {
 		tb.Fatal(err)
@@ -20,19 +20,22 @@ func makeRun(tb testing.TB, format index.Format, n, distinct int) (*plainRun, []
 	for i := range n {
 		hashes = append(hashes, hash(i%distinct))
 	}
-	run := &plainRun{sealer: sealer}
-	run.add(hashes)
-	return run, hashes
+	return sealer, hashes
 }
 
 func TestRunIsSortedWithoutTwins(t *testing.T) {
-	run, hashes := makeRun(t, index.Compact, 5000, 3000)
+	sealer, hashes := makeRun(t, index.Compact, 5000, 3000)
 	var want [][]byte
 	for _, h := range hashes[:3000] {
-		want = append(want, run.sealer.Append(nil, seal.ContentHash(h)))
+		want = append(want, sealer.Append(nil, seal.ContentHash(h)))
 	}
 	slices.SortFunc(want, bytes.Compare)
-	if !bytes.Equal(run.seal().Data, slices.Concat(want...)) {
+	var p plaintext
+	run, other := p.newRun(sealer), p.newRun(sealer)
+	p.add(run, hashes[:1000])
+	p.add(other, []multihash.Multihash{hash("other")})
+	p.add(run, hashes[1000:])
+	if runs := p.seal(); runs[other].Len() != 1 || !bytes.Equal(runs[run].Data, slices.Concat(want...)) {
 		t.Fatal("the run is not its distinct entries in order")
 	}
 }
@@ -41,9 +44,11 @@ func BenchmarkSealRun(b *testing.B) {
 	const n = 16384
 	for _, format := range []index.Format{index.IPNI, index.Compact} {
 		b.Run(string(format), func(b *testing.B) {
-			run, _ := makeRun(b, format, n, n)
+			sealer, hashes := makeRun(b, format, n, n)
+			var p plaintext
 			for b.Loop() {
-				run.seal()
+				p.add(p.newRun(sealer), hashes)
+				p.seal()
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*n), "ns/hash")
 		})

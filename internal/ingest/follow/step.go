@@ -29,7 +29,8 @@ var errReplan = errors.New("a step must be cut differently")
 // A step is an Advance whose entries are not yet sealed.
 type step struct {
 	ledger.Advance
-	runs []*plainRun
+	// plain is nil while the step has no hashes.
+	plain *plaintext
 	// runOf holds the run of each context's live generation, counted from 1.
 	runOf map[contextKey]uint32
 	size  int
@@ -80,12 +81,14 @@ func (a *applier) add(j *job, hashes []multihash.Multihash, resume []byte) error
 		delete(s.runOf, j.context)
 	}
 	if len(hashes) > 0 {
+		if s.plain == nil {
+			s.plain = plaintexts.Get().(*plaintext)
+		}
 		if s.runOf[j.context] == 0 {
-			s.runs = append(s.runs, &plainRun{sealer: *j.sealer})
-			s.runOf[j.context] = uint32(len(s.runs))
+			s.runOf[j.context] = uint32(s.plain.newRun(*j.sealer) + 1)
 		}
 		op.Run, op.Hashes = s.runOf[j.context], op.Hashes+uint64(len(hashes))
-		s.runs[op.Run-1].add(hashes)
+		s.plain.add(int(op.Run-1), hashes)
 		for _, h := range hashes {
 			s.size += j.cost(h)
 		}
@@ -105,6 +108,7 @@ func (a *applier) flush() error {
 	s := a.draft
 	if len(s.Ops) > 0 {
 		a.resume()
+		a.turn.busy = true
 	}
 	err := a.launch(s)
 	if err == nil && a.turn.wanted() {
@@ -143,11 +147,12 @@ func (r *round) launch(s *step) error {
 		earlier = r.flights[n-1].sent
 	}
 	f.sent = r.Runtime.Start(func() {
-		runs := make([]index.Run, len(s.runs))
-		for i, run := range s.runs {
-			runs[i] = run.seal()
+		var runs []index.Run
+		if s.plain != nil {
+			runs = s.plain.seal()
+			plaintexts.Put(s.plain)
+			s.plain = nil
 		}
-		s.runs = nil
 		earlier()
 		f.committed = r.Ledger.Send(now, &s.Advance, runs...)
 	})

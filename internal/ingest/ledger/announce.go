@@ -14,6 +14,8 @@ const (
 	MaxPublishers = 10_000
 	// MaxCandidates bounds the announced addresses kept for one publisher.
 	MaxCandidates = 8
+	// MaxNameSize bounds a CID or a peer ID that comes unsigned. They usually have under 40 bytes.
+	MaxNameSize = 256
 	// maxAnnounced bounds the announced advertisements that one publisher has marked.
 	maxAnnounced = 16
 )
@@ -54,8 +56,8 @@ func (a *Announce) code(c *coder) {
 }
 
 func (a *Announce) apply(x *tx) *Refusal {
-	if a.Publisher == "" || !a.Ad.Defined() {
-		return refuse(Invalid, "an announce needs a publisher and an advertisement")
+	if a.Publisher == "" || !a.Ad.Defined() || max(len(a.Publisher), a.Ad.ByteLen()) > MaxNameSize {
+		return refuse(Invalid, "an announce needs a publisher and an advertisement, each of at most %d bytes", MaxNameSize)
 	}
 	if reason := x.barred(a.Publisher, a.Open); reason != "" {
 		return refuse(Forbidden, "%s", reason)

@@ -158,6 +158,11 @@ func (c Client) Ad(ctx context.Context, ad cid.Cid) (AdStatus, error) {
 	return askOne[AdStatus](ctx, c, &query{Kind: adQuery, Ads: Ads{{CID: ad}}})
 }
 
+// AdStatuses returns the status of each of ads, of which it reads only the CID.
+func (c Client) AdStatuses(ctx context.Context, ads Ads) ([]AdStatus, error) {
+	return ask[AdStatus](ctx, c, &query{Kind: adQuery, Ads: ads})
+}
+
 // Provider returns the status of a provider. Its ID is empty if the provider is unknown.
 func (c Client) Provider(ctx context.Context, id peer.ID) (ProviderStatus, error) {
 	return askOne[ProviderStatus](ctx, c, &query{Kind: providerQuery, Peer: id})

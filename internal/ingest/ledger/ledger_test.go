@@ -71,6 +71,7 @@ func TestRefusals(t *testing.T) {
 		"step from a node":        {loop.Node, advance(1, add(2, "b")), ledger.Forbidden},
 		"order from a worker":     {loop.Ingest, &ledger.Order{Verb: ledger.Reset, Peer: provider}, ledger.Forbidden},
 		"skip of nothing":         {loop.Admin, &ledger.Order{Verb: ledger.Skip, Peer: provider, Ad: name(2)}, ledger.Invalid},
+		"announce of a huge name": {loop.Ingest, &ledger.Announce{Publisher: peer.ID(make([]byte, 300)), Ad: name(2), Open: true}, ledger.Invalid},
 		"announce off the list":   {loop.Ingest, &ledger.Announce{Publisher: stranger, Ad: name(2)}, ledger.Forbidden},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -159,7 +159,10 @@ func (w *Worker) getAd(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, fail(http.StatusBadRequest, "not a CID: %v", err)
 	}
-	status, err := w.ledger.Ad(r.Context(), ad)
+	if ad.ByteLen() > ledger.MaxNameSize { // it would share a query with others
+		return nil, fail(http.StatusBadRequest, "a CID may have %d bytes", ledger.MaxNameSize)
+	}
+	status, err := w.adStatus(r.Context(), ad)
 	if status.State == ledger.Queued || status.State == ledger.InProgress {
 		status.Reason = w.roster.Load().Stalled
 	}

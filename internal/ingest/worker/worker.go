@@ -32,7 +32,7 @@ import (
 const (
 	heartbeat = 250 * time.Millisecond
 	// turns is how many chains read and seal entries at once. Each may hold about 20 MiB.
-	turns = 12
+	turns = 16
 	// roundsPerSecond bounds how often announces can make a worker ask one publisher for its head.
 	roundsPerSecond = 50
 )
@@ -70,7 +70,8 @@ type Worker struct {
 	roster  atomic.Pointer[api.Roster]
 	joinErr atomic.Pointer[error]
 	// nudged holds a token when the ledger may have a notice for this worker.
-	nudged chan struct{}
+	nudged    chan struct{}
+	inquiries chan inquiry
 
 	mu sync.Mutex
 	// chains has every publisher that the ledger lists. Those of other workers are nil.
@@ -91,11 +92,12 @@ type chain struct {
 // New returns a worker that is not yet running.
 func New(cfg Config) *Worker {
 	w := &Worker{
-		Config: cfg,
-		ledger: ledger.Client{Catalog: ledger.Blocking(cfg.Catalog)},
-		turns:  follow.NewTurns(turns),
-		nudged: make(chan struct{}, 1),
-		chains: map[peer.ID]*chain{},
+		Config:    cfg,
+		ledger:    ledger.Client{Catalog: ledger.Blocking(cfg.Catalog)},
+		turns:     follow.NewTurns(turns),
+		nudged:    make(chan struct{}, 1),
+		inquiries: make(chan inquiry, maxQueries),
+		chains:    map[peer.ID]*chain{},
 	}
 	w.roster.Store(&api.Roster{})
 	w.joinErr.Store(new(errors.New("the catalog has not answered yet")))
@@ -123,6 +125,7 @@ func (w *Worker) Run(ctx context.Context) error {
 	}
 	defer w.running.Wait()
 	w.running.Go(func() { w.beat(ctx) })
+	w.running.Go(func() { w.answerInquiries(ctx) })
 	var bookmark string
 	last := &api.Roster{}
 	for {
