@@ -27,7 +27,7 @@ import (
 const (
 	// Bound is how long the cluster has to get over a fault, or to serve in spite of one.
 	Bound = 60 * time.Second
-	// HistoryFile, in Options.Dir, is for check.Replay.
+	// HistoryFile is where in Options.Dir a run leaves its input for check.Replay.
 	HistoryFile = "history.jsonl.gz"
 
 	maxProcesses = 100
