@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/ipfs/go-cid"
 	"github.com/ipld/go-ipld-prime"
+	"github.com/ipld/go-ipld-prime/codec/dagcbor"
 	cidlink "github.com/ipld/go-ipld-prime/linking/cid"
 	"github.com/ipni/go-libipni/ingest/schema"
 	"github.com/multiformats/go-multihash"
@@ -89,6 +91,38 @@ func TestScannersAgreeOnEveryOneByteChange(t *testing.T) {
 				for _, b := range []byte{0, '\n', '"', ',', '=', '\\', 0x58, 0xff, block[i] + 1} {
 					compare(t, link, slices.Concat(block[:i], []byte{b}, block[i:]))
 					compare(t, link, slices.Concat(block[:i], []byte{b}, block[i+1:]))
+				}
+			}
+		}
+	}
+}
+
+// Byte changes rarely give a well-formed block of the wrong shape, which is
+// what could make a reflective decoder panic.
+func TestAnyValueInAnyPlaceGivesAtWorstAnError(t *testing.T) {
+	link := `{"/":"` + linkFor(false).String() + `"}`
+	const data = `{"/":{"bytes":"AA"}}`
+	values := []string{"null", "true", "-1", "1.5", `"a"`, data, link, "[]", "{}", "[null]", "[[]]", "[{}]", `{"a":1}`, `{"Providers":null}`}
+	for _, parts := range [][]string{
+		{`{"Entries":`, `[` + data + `]`, `,"Next":`, link, `}`},
+		{`{"hamt":[`, data, `,[`, link, `,[[`, data, `,`, "true", `]]]]}`},
+		{`{"head":`, link, `,"topic":`, `"a"`, `,"pubkey":`, data, `,"sig":`, data, `}`},
+		{`{"PreviousID":`, link, `,"Provider":`, `"a"`, `,"Addresses":`, `[]`, `,"Signature":`, data, `,"Entries":`, link,
+			`,"ContextID":`, data, `,"Metadata":`, data, `,"IsRm":`, "false", `,"ExtendedProvider":`, `{"Override":true,"Providers":[]}`, `}`},
+	} {
+		for i := 1; i < len(parts); i += 2 {
+			for _, value := range values {
+				text := []byte(strings.Join(slices.Concat(parts[:i], []string{value}, parts[i+1:]), ""))
+				if _, err := verifyHead(text, newIdentity(1).id); err == nil {
+					t.Errorf("%s passed for a head", text)
+				}
+				for cbor, block := range map[bool][]byte{false: text, true: must(ipld.Encode(must(decodeAny(linkFor(false), text)), dagcbor.Encode))} {
+					agreeOnChunk(t, linkFor(cbor), block)
+					agreeOnAdvertisement(t, linkFor(cbor), block)
+					_, _ = new(EntryReader).enter(0, linkFor(cbor), block)
+					if ad, err := DecodeAdvertisement(linkFor(cbor), block); err == nil && ad.Verify() == nil {
+						t.Errorf("%s passed for an advertisement", text)
+					}
 				}
 			}
 		}
