@@ -157,12 +157,12 @@ func during(ctx context.Context, period time.Duration, tick func() error, work f
 }
 
 // settle waits until the index's background work has ended: its files have kept their
-// size, and it has used under a fifth of a core, for some seconds in a row.
+// size, and it has written under 1 MiB a second, for some seconds in a row.
 func (r *rig) settle(ctx context.Context) error {
 	var last reading
 	began := time.Now()
 	for quiet := 0; quiet < sized(r, 10, 3); {
-		if time.Since(began) > sized(r, 10*time.Minute, 20*time.Second) {
+		if time.Since(began) > sized(r, 5*time.Minute, 20*time.Second) {
 			r.report["settled"] = false
 			break
 		}
@@ -171,7 +171,7 @@ func (r *rig) settle(ctx context.Context) error {
 			return err
 		}
 		quiet++
-		if now.since(last).total().CPU > time.Second/5*time.Duration(max(r.Nodes/copies, 1)) || max(now.disk-last.disk, last.disk-now.disk) > now.disk/1000 {
+		if now.since(last).total().Written > 1<<20 || max(now.disk-last.disk, last.disk-now.disk) > now.disk/1000 {
 			quiet = 0
 		}
 		last = now
