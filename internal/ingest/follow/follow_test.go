@@ -366,7 +366,9 @@ func TestQuotas(t *testing.T) {
 			aimed = append(aimed, n)
 		}
 	}
-	for name, quota := range map[string]ledger.Quota{"10 hashes": {Hashes: 10}, "2 contexts": {Contexts: 2}, "20 entries crowded": {Crowding: 20}} {
+	for name, quota := range map[string]ledger.Quota{
+		"10 hashes": {Hashes: 10}, "2 contexts": {Contexts: 2}, "20 entries crowded": {Crowding: 20}, "4 advertisements": {Ads: 4},
+	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
 			p := w.publisher("p")

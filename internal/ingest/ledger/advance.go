@@ -133,6 +133,9 @@ func (a *Advance) applyOp(x *tx, op *Op) *Refusal {
 	if !ad.CID.Defined() || op.Action > Pass {
 		return refuse(Invalid, "an op needs an advertisement and an action")
 	}
+	if most := x.quota(a.Publisher).Ads; ch.Ads >= most {
+		return refuse(OverLimit, "the publisher would pass its quota of %d advertisements", most)
+	}
 	_, done := x.applied(ad.CID)
 	reason := x.judge(a.Publisher, ad, a.Open)
 	switch {
@@ -163,6 +166,7 @@ func (a *Advance) applyOp(x *tx, op *Op) *Refusal {
 		x.delete(markKey(ad.CID, a.Publisher))
 	}
 	ch.Cursor, ch.Partial = ad.CID, Partial{}
+	ch.Ads++
 	return nil
 }
 

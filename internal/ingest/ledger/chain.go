@@ -97,6 +97,8 @@ type Chain struct {
 	Cursor  cid.Cid
 	Partial Partial
 	Progress
+	// Ads counts those that it has gone past since it was last rewound.
+	Ads uint64
 	// Drained is the position at which the chain last reached its head.
 	Drained index.Position
 	// Epoch rises at each rewind, which voids the chain's rejections and skips.
@@ -113,6 +115,7 @@ func (ch *Chain) code(c *coder) {
 	c.cid(&ch.Cursor)
 	ch.Partial.code(c)
 	ch.Progress.code(c)
+	number(c, &ch.Ads)
 	number(c, &ch.Drained)
 	number(c, &ch.Epoch)
 	c.flag(&ch.Rewound)
@@ -135,7 +138,7 @@ func (x *tx) fence(publisher peer.ID) {
 // rewind makes a chain be read again from its start. What is still applied is passed over.
 func (x *tx) rewind(publisher peer.ID) {
 	ch := x.editChain(publisher)
-	ch.Cursor, ch.Partial, ch.Rewound = cid.Undef, Partial{}, true
+	ch.Cursor, ch.Partial, ch.Ads, ch.Rewound = cid.Undef, Partial{}, 0, true
 	ch.Epoch++
 }
 

@@ -11,7 +11,7 @@ import (
 )
 
 // version starts every command, query, reply and stored record.
-const version = 1
+const version = 2
 
 // A coder either writes or reads, so that one method per type lists its fields for both.
 type coder struct {

@@ -17,13 +17,15 @@ type Quota struct {
 	// Crowding bounds the entries that a provider may put in one 256th of the
 	// key space, beyond twice the even share.
 	Crowding uint64
+	// Ads bounds the advertisements in the peer's own chain. Each leaves a record, even if it is rejected or removed.
+	Ads uint64
 }
 
 // DefaultQuota holds unless the operator sets another. Its hashes leave room
 // for a provider with a quarter of 120 billion entries, and for repeats.
 // Honest second hashes never crowd, except for one popular block in many
 // contexts: the default is ten times the 26,000 that have been seen in public.
-var DefaultQuota = Quota{Hashes: 100_000_000_000, Contexts: 20_000_000, Crowding: 260_000}
+var DefaultQuota = Quota{Hashes: 100_000_000_000, Contexts: 20_000_000, Crowding: 260_000, Ads: 100_000_000}
 
 // maxExtendedBytes bounds all the extended providers of a provider's contexts, since /providers lists them.
 const maxExtendedBytes = 4 << 20
@@ -32,11 +34,14 @@ func (q *Quota) code(c *coder) {
 	number(c, &q.Hashes)
 	number(c, &q.Contexts)
 	number(c, &q.Crowding)
+	number(c, &q.Ads)
 }
 
 // or fills the unset fields of q from other.
 func (q Quota) or(other Quota) Quota {
-	return Quota{cmp.Or(q.Hashes, other.Hashes), cmp.Or(q.Contexts, other.Contexts), cmp.Or(q.Crowding, other.Crowding)}
+	return Quota{
+		cmp.Or(q.Hashes, other.Hashes), cmp.Or(q.Contexts, other.Contexts), cmp.Or(q.Crowding, other.Crowding), cmp.Or(q.Ads, other.Ads),
+	}
 }
 
 func (x *tx) quota(provider peer.ID) Quota { return x.policy(provider).quota(x.global) }
