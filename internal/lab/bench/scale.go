@@ -39,6 +39,7 @@ func scale(ctx context.Context, r *rig) (seconds float64, err error) {
 		return 0, err
 	}
 	acks := r.chains.Stats()
+	defer r.profile(ctx, plan.Duration)()
 	t, err := r.run(ctx, plan, workload.MixOptions{}, nil)
 	if err != nil {
 		return 0, err
