@@ -191,6 +191,11 @@ func (f *publishFlags) advertise(cmd *cobra.Command, chain *publish.Chain, args 
 		change.Hashes = publish.ReadCAR(bufio.NewReader(file))
 	} else if listed {
 		change.Hashes = listedHashes(cmd, args, f.files)
+	} else if held, err := chain.Holds(change.ContextID); err != nil {
+		return ad, err
+	} else if !held {
+		// It is sent all the same: the index may have it from a chain that was lost.
+		cmd.PrintErrf("This chain has nothing in context %q. Check the name, --key and --dir.\n", f.context)
 	}
 	if ad, err = chain.Append(cmd.Context(), change); err != nil || f.remove {
 		return ad, err
@@ -203,6 +208,9 @@ func (f *publishFlags) advertise(cmd *cobra.Command, chain *publish.Chain, args 
 }
 
 func encodeProtocols(names []string) ([]byte, error) {
+	if len(names) == 0 {
+		return nil, errors.New("--protocol: give bitswap, http or both")
+	}
 	var protocols []metadata.Protocol
 	for _, name := range names {
 		if transferProtocols[name] == nil {

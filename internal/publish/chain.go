@@ -3,6 +3,7 @@
 package publish
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -69,6 +70,26 @@ func (c *Chain) Head() (cid.Cid, error) {
 		return cid.Undef, fmt.Errorf("%s: %w", path, err)
 	}
 	return head, nil
+}
+
+// Holds reports whether the chain has added to a context since it last removed it.
+func (c *Chain) Holds(contextID []byte) (bool, error) {
+	id, err := c.Head()
+	for err == nil && id.Defined() {
+		var block []byte
+		if block, err = os.ReadFile(filepath.Join(c.dir, id.String())); err != nil {
+			break
+		}
+		ad, err := publisher.DecodeAdvertisement(id, block)
+		if err != nil {
+			return false, err
+		}
+		if bytes.Equal(ad.ContextID, contextID) {
+			return !ad.Remove, nil
+		}
+		id = ad.Previous
+	}
+	return false, err
 }
 
 // A Change is what one advertisement says.

@@ -75,7 +75,11 @@ func TestChainSurvivesReopeningAndServesEveryHash(t *testing.T) {
 		t.Fatalf("an empty chain has head %s", head)
 	}
 	added := must(open(dir).Append(ctx, adding(n)))
+	held, stranger := must(open(dir).Holds([]byte("context"))), must(open(dir).Holds([]byte("other")))
 	removed := must(open(dir).Append(ctx, Change{ContextID: []byte("context")}))
+	if !held || stranger || must(open(dir).Holds([]byte("context"))) {
+		t.Error("the chain is wrong about which contexts it holds")
+	}
 	last := must(client.Advertisement(ctx, must(client.Head(ctx))))
 	if last.CID != removed.CID || !last.Remove || last.Previous != added.CID || last.Verify() != nil {
 		t.Fatalf("the head is %+v", last)

@@ -86,7 +86,7 @@ func (c *Client) promote(a *candidate) {
 
 // fetch runs f at the first address and, if that fails, at all the others at
 // once, so that any number of dead ones cost one time-out. If all fail, the
-// error is that of the first address, which no announce can choose.
+// kind of error is that of the first address, which no announce can choose.
 func fetch[T any](ctx context.Context, c *Client, search bool, f fetcher[T]) (value T, err error) {
 	candidates := c.snapshot()
 	if len(candidates) == 0 {
@@ -99,14 +99,20 @@ func fetch[T any](ctx context.Context, c *Client, search bool, f fetcher[T]) (va
 	defer cancel()
 	var won sync.Once
 	var wg sync.WaitGroup
-	for _, a := range candidates[1:] {
+	var newest error
+	for i, a := range candidates[1:] {
 		wg.Go(func() {
 			if got, failed := fetchFrom(ctx, c, a, search, f); failed == nil {
 				won.Do(func() { value, err = got, nil; c.promote(a); cancel() })
+			} else if i == len(candidates)-2 {
+				newest = failed
 			}
 		})
 	}
-	wg.Wait()
+	if wg.Wait(); err != nil && newest != nil {
+		// Whoever has just announced an address wants to know what is wrong with that one.
+		err = fmt.Errorf("%w; at the last address, %s", err, newest.Error())
+	}
 	return value, err
 }
 

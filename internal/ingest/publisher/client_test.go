@@ -231,7 +231,9 @@ func TestRefusalElsewhereDoesNotHideALostConnection(t *testing.T) {
 	c := newChain(cid.DagJSON)
 	drop := listen(t, func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
 	_, err := localNetwork(t).Client(c.id, drop, listen(t, status(404))).Advertisement(t.Context(), c.extend())
-	wantKind(t, err, ErrUnreachable)
+	if wantKind(t, err, ErrUnreachable); !strings.Contains(err.Error(), "status 404") {
+		t.Errorf("the other address's failure is missing from: %v", err)
+	}
 }
 
 func TestPublisherThatLeftAStaleCopyIsFound(t *testing.T) {
