@@ -138,7 +138,7 @@ func TestFoundAbsentAndUnavailableStayApart(t *testing.T) {
 		for _, node := range nodes[1:] {
 			node.Kill()
 		}
-		survivor := must(client.New([]string{nodes[0].URL}, client.Options{}))
+		survivor := must(client.New([]string{nodes[0].URL}, client.Options{Exact: true}))
 		defer survivor.Close()
 		results := make(chan multihash.Multihash, len(hashes))
 		for _, hash := range hashes {

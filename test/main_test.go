@@ -115,13 +115,17 @@ type reader struct {
 	clients []*client.Client
 }
 
-// newReader returns a reader that takes turns among the URLs.
+// newReader returns a reader that takes turns: as the client does by default, and through each URL alone, where most lookups are forwarded.
 func newReader(t *testing.T, urls []string) *reader {
 	r := &reader{t: t}
-	for _, url := range urls {
-		c := must(client.New([]string{url}, client.Options{}))
+	add := func(urls []string, o client.Options) {
+		c := must(client.New(urls, o))
 		t.Cleanup(func() { c.Close() })
 		r.clients = append(r.clients, c)
+	}
+	add(urls, client.Options{})
+	for i, url := range urls {
+		add([]string{url}, client.Options{OnlyGivenURLs: true, Exact: i%2 == 1})
 	}
 	return r
 }

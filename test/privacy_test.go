@@ -199,6 +199,13 @@ func testPrivacy(t *testing.T, format index.Format) {
 			t.Errorf("%s gives %s: %s", path, r.Status, r.body)
 		}
 	}
+	// HTTP libraries like to quote a request that they cannot parse.
+	for _, rest := range []string{" HTTP/1.1\r\nno colon\r\n", " HTTP/1.1\r\nHost: a\r\nContent-Length: x\r\n", "%zz\r\n", strings.Repeat("/", 1<<16)} {
+		conn := must(net.Dial("tcp", strings.TrimPrefix(nodes[0].URL, "http://")))
+		_, _ = io.WriteString(conn, "GET /cid/"+cidOf(hashes[1])+rest+"\r\n") // the node may hang up first
+		_, _ = conn.Read(make([]byte, 1))
+		conn.Close()
+	}
 	if secrets.find(ts.nodePublic.all()) == "" {
 		t.Error("the scan missed the plaintext lookups")
 	}
