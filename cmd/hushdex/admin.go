@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 
 	"github.com/hushdex/hushdex/internal/catalog/api"
 	"github.com/hushdex/hushdex/internal/loop"
@@ -16,5 +17,9 @@ func withCatalog(ctx context.Context, flags *process.AdminFlags, run func(contex
 	}
 	client := api.NewClient(endpoint.Loop, endpoint.Catalog)
 	endpoint.Handle(loop.CatalogProtocol, client.Receive)
-	return endpoint.Run(ctx, func(ctx context.Context) error { return run(ctx, client) })
+	err = endpoint.Run(ctx, func(ctx context.Context) error { return run(ctx, client) })
+	if errors.Is(err, api.ErrUnavailable) {
+		return endpoint.Explain(err)
+	}
+	return err
 }

@@ -15,6 +15,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -64,6 +65,7 @@ type Mesh struct {
 	log        *slog.Logger
 	warnings   rate.Sometimes
 	metrics    metrics
+	failure    atomic.Pointer[error]
 
 	life context.Context
 	end  context.CancelFunc
@@ -243,9 +245,18 @@ func (m *Mesh) serveAccepted(conn *tls.Conn) {
 	}
 }
 
+// LastFailure returns why a connection last failed, or nil if none has.
+func (m *Mesh) LastFailure() error {
+	if err := m.failure.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
 // report logs a failed connection, though not so often as to flood the log.
 func (m *Mesh) report(err error, peer string) {
 	if err != nil && m.life.Err() == nil {
+		m.failure.Store(&err)
 		m.warnings.Do(func() { m.log.Warn("mesh connection failed", "peer", peer, "error", err) })
 	}
 }

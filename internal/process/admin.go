@@ -53,6 +53,13 @@ func (f AdminFlags) Connect() (*Endpoint, error) {
 	case f.Dir != "" || f.Credentials == "" || len(f.Catalog) == 0:
 		return nil, errors.New("name the cluster with either --dir, or --catalog and --credentials")
 	}
-	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
-	return newEndpoint(loop.Admin, f.Credentials, f.Catalog, log, nil)
+	return newEndpoint(loop.Admin, f.Credentials, f.Catalog, slog.New(slog.DiscardHandler), nil)
+}
+
+// Explain adds to err why a connection last failed, if one has. An operator's command keeps no log to tell of that.
+func (e *Endpoint) Explain(err error) error {
+	if cause := e.mesh.LastFailure(); cause != nil {
+		return fmt.Errorf("%w: %w", err, cause)
+	}
+	return err
 }
