@@ -31,7 +31,8 @@ const (
 	// connectTimeout covers dialling and the handshake.
 	connectTimeout = 3 * time.Second
 	// idleTimeout closes a dialled connection that carries only heartbeats.
-	idleTimeout = time.Minute
+	// By then they have cost about twice the CPU of connecting again.
+	idleTimeout = 15 * time.Second
 
 	minBackoff = 20 * time.Millisecond
 	maxBackoff = 400 * time.Millisecond
