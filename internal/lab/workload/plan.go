@@ -23,7 +23,9 @@ type planner struct {
 	// minted is how many distinct hashes there are, and entries how many entries.
 	minted, entries, whaleEntries uint64
 	turn                          int
-	live                          []*Context
+	// live is the contexts that may be removed or shrink. Those of Base then pass to
+	// repeated, where they keep their sizes, so that the stream is the same at any length.
+	live, repeated []*Context
 }
 
 func (w *World) planStandard() {
@@ -41,7 +43,8 @@ func (w *World) planStandard() {
 			w.Again = append(w.Again, c.resend(p.rng.Uint64(), Range{}))
 		}
 	}
-	for sent := uint64(0); sent < w.Config.Stream && len(p.live) > 0; {
+	p.repeated, p.live = p.live, nil
+	for sent := uint64(0); sent < w.Config.Stream && len(p.repeated) > 0; {
 		ads := p.repeat()
 		w.Stream = append(w.Stream, ads...)
 		sent += ads.Hashes()
@@ -99,7 +102,7 @@ func (p *planner) fill(c *Context, kept Entries, size, limit uint64) *Ad {
 // repeat resends a context, and adds a ninth as many new entries, either mixed in
 // with the repeats or as a context of their own.
 func (p *planner) repeat() Script {
-	c := p.live[p.rng.IntN(len(p.live))]
+	c := p.repeated[p.rng.IntN(len(p.repeated))]
 	size := uint64(float64(c.last().Generation.Entries.Len())/9 + p.rng.Float64())
 	var ads Script
 	if size < 2 || p.rng.IntN(2) == 0 {
@@ -107,17 +110,21 @@ func (p *planner) repeat() Script {
 		p.entries += size
 	} else {
 		ads = Script{c.resend(p.rng.Uint64(), Range{})}
-		live := p.live
 		ads = append(ads, p.fill(p.addContext(c.Provider), nil, size, math.MaxUint64))
-		p.live = live // never resent, or the stream's advertisements would dwindle
 	}
 	return append(ads, p.maybeChange(size, math.MaxUint64)...)
 }
 
 // maybeChange, one time in ten, changes a context other than by adding to it.
 func (p *planner) maybeChange(size, limit uint64) Script {
+	if len(p.live) == 0 {
+		return nil
+	}
 	i := p.rng.IntN(len(p.live))
 	c, kind := p.live[i], p.rng.IntN(100)
+	if kind < 6 && len(p.repeated) > 0 {
+		c = p.repeated[p.rng.IntN(len(p.repeated))]
+	}
 	old := c.last().Generation
 	switch {
 	case kind >= 10 || len(p.live) == 1:

@@ -68,6 +68,12 @@ func TestStandardShape(t *testing.T) {
 	}
 }
 
+func TestALongStreamKeepsItsSizes(t *testing.T) {
+	stream := New(Config{Seed: 2, Hashes: 1_000_000, Stream: 300_000_000}).Stream
+	const n = 5000
+	near(t, "the last sizes over the first", float64(stream[len(stream)-n:].Hashes())/float64(stream[:n].Hashes()), 1, 0.2)
+}
+
 func TestLongerScriptsKeepTheChains(t *testing.T) {
 	short := New(Config{Seed: 7, Hashes: 2000, Providers: 4, Stream: 500})
 	long := New(Config{Seed: 7, Hashes: 2000, Providers: 4, Stream: 5000, Replay: 3})
