@@ -34,7 +34,7 @@ func describe(v any) string {
 	if ad, ok := v.(schema.Advertisement); ok {
 		extended := ad.ExtendedProvider
 		ad.ExtendedProvider = nil
-		return fmt.Sprintf("%q %v", any(ad), extended)
+		return fmt.Sprintf("%v %v", any(ad), extended)
 	}
 	return fmt.Sprintf("%q", v)
 }

@@ -103,7 +103,7 @@ func TestOverloadShedsOnlyFirstRequests(t *testing.T) {
 	defer node.open.Add(-maxOpen)
 	node.wantGet(hashPath, "", 429, "overloaded")
 	node.wantGet(storedRecord, "", 200, `{"EncryptedMetadata":"`+b64("metadata")+"\"}\n")
-	if r := node.post(low); r.StatusCode != 429 || r.Header.Get("Retry-After") == "" || node.lookUp(low)[0].Status != wire.Overloaded {
+	if r := node.post(low); r.StatusCode != http.StatusTooManyRequests || r.Header.Get("Retry-After") == "" || node.lookUp(low)[0].Status != wire.Overloaded {
 		t.Errorf("got %s", r.Status)
 	}
 	c.nodes[3].wantTruth(low) // by way of node 0's peers
@@ -120,7 +120,7 @@ func TestBadNativeRequests(t *testing.T) {
 			t.Errorf("%.8q: got %s, want %d", body, r.Status, code)
 		}
 	}
-	if r := c.do(http.MethodOptions, url, "", nil); r.StatusCode != 204 || r.Header.Get("Access-Control-Allow-Headers") == "" {
+	if r := c.do(http.MethodOptions, url, "", nil); r.StatusCode != http.StatusNoContent || r.Header.Get("Access-Control-Allow-Headers") == "" {
 		t.Errorf("a browser's preflight got %s, %v", r.Status, r.Header)
 	}
 }
