@@ -73,6 +73,7 @@ type Catalog struct {
 	afterApply []deferred
 
 	feeder feeder
+	strays strays
 	// lead is nil unless this member leads.
 	lead *leader
 	// queries counts those being answered.
@@ -131,6 +132,9 @@ func (c *Catalog) receiveFromNode(m loop.Message) {
 		return
 	}
 	if !c.leading() {
+		if report, isReport := decoded.(protocol.Report); isReport {
+			c.noteStray(report.Node.Name)
+		}
 		c.tell(m.From, protocol.Redirect{Leader: c.member.Leader()})
 		return
 	}
@@ -171,6 +175,7 @@ func (c *Catalog) reached(at index.Position) {
 
 func (c *Catalog) tick() {
 	c.expireFetches()
+	c.rescueStrays()
 	if c.lead != nil {
 		c.lead.tick()
 	}

@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	// pagesPerSegment and pagePause pace a copy: 1 MiB at a time, and under 100 MB/s.
+	// maxPageSize and pagePause keep a copy under 100 MB/s.
+	maxPageSize     = 1_000_000
 	pagesPerSegment = 16
 	pagePause       = 10 * time.Millisecond
 	fetchRetry      = time.Second
@@ -32,7 +33,7 @@ func (f fetch) append(dst []byte) []byte {
 
 func readFetch(r *codec.Reader) fetch { return fetch{r.Uint64(), r.Uint64(), r.Bytes()} }
 
-// A page answers a fetch. next is nil in the last one.
+// A page answers a fetch, whose atLeast it raises to the state lent. next is nil in the last one.
 type page struct {
 	fetch
 	next, pairs []byte
@@ -48,10 +49,12 @@ func readPage(r *codec.Reader) page { return page{readFetch(r), r.Bytes(), r.Byt
 type tableCopy struct {
 	source *peer
 	want   fetch
+	index  uint64 // that the copy has applied, once a page has told
 	// asked is when want was last sent, and moved when the copy last advanced.
 	asked, moved time.Duration
 	writing      bool
 	installing   bool
+	outdated     bool
 }
 
 func (m *Member) installing() bool { return m.copying != nil && m.copying.installing }
@@ -67,6 +70,9 @@ func (m *Member) admitSnapshot(p *peer, msg *pb.Message) bool {
 	start := position{metadata.GetTerm(), metadata.GetIndex()}
 	if term, _ := m.log.term(start.index); term == start.term || start.index <= max(m.log.commit, m.applier.flushed) {
 		return true
+	}
+	if c := m.copying; c != nil && c.index != 0 && c.index < start.index {
+		c.outdated = true // Only its source holds the log for it, and another member now leads.
 	}
 	if start.index > m.applier.delivered {
 		m.startCopy(p, start.index)
@@ -114,12 +120,12 @@ func (m *Member) receivePage(p page) {
 	if c == nil || c.writing || p.copyID != c.want.copyID || !bytes.Equal(p.first, c.want.first) {
 		return
 	}
-	if p.next == nil && !m.needsTable() && m.applier.delivered > c.want.atLeast {
-		m.abandonCopy() // The log has caught up by itself.
+	if caughtUp := !m.needsTable() && m.applier.delivered > c.want.atLeast; caughtUp || c.outdated {
+		m.abandonCopy()
 		return
 	}
 	var err error
-	c.writing, c.installing = true, p.next == nil
+	c.writing, c.installing, c.index = true, p.next == nil, p.atLeast
 	m.env.Work(applyQueue, func() { err = m.tables.takePage(p) }, func() {
 		switch {
 		case err != nil:

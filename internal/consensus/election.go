@@ -101,6 +101,14 @@ func (m *Member) yieldIfStalled() {
 	}
 }
 
+// Claim asks the leader to hand over to this member.
+func (m *Member) Claim() {
+	if m.role == raft.StateFollower && m.leader != raft.None && m.mayLead() {
+		m.node.TransferLeader(m.id)
+		m.pump()
+	}
+}
+
 // HandOver asks the most advanced of the other members to lead, and reports
 // whether it did ask. If that fails, this member leads on after a second.
 func (m *Member) HandOver() bool {

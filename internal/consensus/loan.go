@@ -42,13 +42,17 @@ func (m *Member) Lend(borrower loop.Addr, copyID uint64, first []byte, done func
 	}
 	l.reading, l.used = true, m.env.Now()
 	m.env.Work(lendQueue, func() {
-		done(m.tables.lend(borrower, fresh, first, int(m.cfg.SegmentSize/pagesPerSegment)))
+		done(m.tables.lend(borrower, fresh, first, int(min(m.cfg.SegmentSize/pagesPerSegment, maxPageSize))))
 	}, func() { l.reading = false })
 }
 
 func (m *Member) serveFetch(p *peer, f fetch) {
 	if m.applier.applied.index < f.atLeast || !m.members.has(p.addr) {
 		return
+	}
+	f.atLeast = m.applier.applied.index
+	if l := m.loans[p.addr]; l != nil && l.copyID == f.copyID {
+		f.atLeast = l.index
 	}
 	head := m.head(p, pageKind)
 	m.Lend(p.addr, f.copyID, f.first, func(pairs, next []byte, err error) {

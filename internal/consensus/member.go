@@ -273,7 +273,7 @@ type Status struct {
 	Commit     uint64 `json:"commit"`
 	Applied    uint64 `json:"applied"`
 	LogBytes   int64  `json:"logBytes"`
-	// Trouble says what is wrong with the disk, or is empty.
+	// Trouble says what keeps the member from doing its part, or is empty.
 	Trouble string `json:"trouble,omitempty"`
 }
 

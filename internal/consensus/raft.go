@@ -57,6 +57,8 @@ func (m *Member) admit(p *peer, msg *pb.Message) bool {
 	switch msg.GetType() {
 	case pb.MsgHeartbeat, pb.MsgHeartbeatResp, pb.MsgPreVoteResp, pb.MsgVoteResp:
 		return true
+	case pb.MsgTransferLeader:
+		return m.role == raft.StateLeader // A follower would pass it on, with a term that Raft forbids.
 	case pb.MsgApp:
 		return !m.backlogged()
 	case pb.MsgAppResp:

@@ -41,6 +41,8 @@ func (m *Member) trouble() string {
 		return "cannot write the table: the disk is full"
 	case err != nil:
 		return "rebuilding from the other members: " + err.Error()
+	case m.copying != nil:
+		return fmt.Sprintf("too far behind the log, and copying the table from %s", m.copying.source.addr)
 	case m.stalled():
 		return fmt.Sprintf("the disk is slow: a write has taken %v", (m.env.Now() - m.writer.since).Round(time.Second))
 	}

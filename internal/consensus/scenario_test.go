@@ -178,6 +178,26 @@ func TestCopySurvivesItsSource(t *testing.T) {
 	}
 }
 
+func TestCopyThatANewLeaderCannotExtendIsGivenUp(t *testing.T) {
+	c := settled(t, 5)
+	c.w.Run(15 * time.Second)
+	source, followers := c.roles()
+	slow := followers[0]
+	slow.Slowness = 2 * time.Second
+	restartWith(slow, world.Image{})
+	m := machineOf(slow)
+	c.await("a page", func() bool { return m.copying != nil && m.copying.index > 0 })
+	if m.Status().Trouble == "" {
+		t.Error("a member that cannot help commit reports no trouble")
+	}
+	first := m.copying
+	machineOf(source).HandOver()
+	c.await("another copy", func() bool { return m.copying != nil && m.copying != first })
+	if c.copies != 0 || m.copying.source.addr == source.Addr {
+		t.Fatalf("%d useless copies were finished", c.copies)
+	}
+}
+
 func TestScrubMendsTheLog(t *testing.T) {
 	for _, victim := range []int{0, 1} {
 		c := settled(t, 3)

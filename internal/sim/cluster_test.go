@@ -61,6 +61,8 @@ type shape struct {
 	Rivals bool
 	// Reshaping has the operator add, drain and mend groups.
 	Reshaping bool
+	// Policing has the operator deny, admit and reset providers.
+	Policing bool
 	// Pace is the longest gap between a provider's advertisements.
 	Pace time.Duration
 	// Sluggish is the most that a healthy member's disk takes, which holds publications open for longer.
@@ -72,7 +74,7 @@ func randomShape(w *world.World) shape {
 		Format:  world.Pick(w, []index.Format{index.IPNI, index.Compact}),
 		Members: world.Pick(w, []int{3, 3, 3, 5}), Nodes: world.Pick(w, []int{3, 3, 6}),
 		Retention: world.Pick(w, []int64{16 << 10, 64 << 10, 1 << 20}),
-		Rivals:    w.Chance(0.2), Reshaping: w.Chance(0.3),
+		Rivals:    w.Chance(0.2), Reshaping: w.Chance(0.3), Policing: w.Chance(0.2),
 		Pace: w.Millis(300, 1000), Sluggish: w.Millis(3, 3, 30, 100),
 	}
 	if s.Reshaping {
@@ -161,29 +163,6 @@ func (c *cluster) bootNode(n int, self loop.Addr) world.Boot {
 	}
 }
 
-type operator struct{ *api.Client }
-
-func (operator) Close() error { return nil }
-
-func (c *cluster) bootOperator(int, loop.Addr) world.Boot {
-	return func(env loop.Env, _ vfs.FS, log *slog.Logger) (world.Program, error) {
-		client := api.NewClient(env, c.catalog)
-		loop.Every(env, time.Second, func() {
-			client.Status(func(status api.Status, err error) {
-				if err != nil {
-					return
-				}
-				if c.status = status; c.shape.Reshaping && !c.calm && status.Map != nil && c.w.Chance(0.25) {
-					group := world.Pick(c.w, status.Map.Groups)
-					order := world.Pick(c.w, []api.Order{{AddGroups: 1}, {DrainGroup: group.ID}, {ReplaceNode: world.Pick(c.w, group.Nodes).Name}})
-					client.Administer(order, func(effect string, err error) { log.Info("ordered", "effect", effect, "error", err) })
-				}
-			})
-		})
-		return operator{client}, nil
-	}
-}
-
 // published returns the true published position: the newest that any member has learnt of.
 func (c *cluster) published() index.Position {
 	for _, p := range c.members {
@@ -202,6 +181,10 @@ func ready(p *world.Process) error {
 		return fmt.Errorf("down: %w", p.Err)
 	}
 	return nil
+}
+
+func (c *cluster) allReady() bool {
+	return !c.status.Moving && !slices.ContainsFunc(c.servers(), func(p *world.Process) bool { return ready(p) != nil })
 }
 
 // mayForget keeps the loss of data to one member and one node at a time. A
@@ -251,10 +234,11 @@ func (c *cluster) settle() {
 	c.Helper()
 	c.calm = true
 	c.await("every advertisement to be acknowledged", func() bool {
-		return !slices.ContainsFunc(c.providers, func(p *provider) bool { return c.acknowledged[p] < len(p.chain) })
+		return !slices.ContainsFunc(c.providers, func(p *provider) bool {
+			return c.acknowledged[p] < len(p.chain) || !c.history.includes(c.published(), p, p.chain[len(p.chain)-1])
+		})
 	})
 	c.await("every node to answer for its shards", func() bool {
-		return !c.status.Moving && !slices.ContainsFunc(c.servers(), func(p *world.Process) bool { return ready(p) != nil }) &&
-			!slices.ContainsFunc(c.nodes, func(p *world.Process) bool { return !c.answersAll(p) })
+		return c.allReady() && !slices.ContainsFunc(c.nodes, func(p *world.Process) bool { return !c.answersAll(p) })
 	})
 }

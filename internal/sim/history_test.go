@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sort"
 	"testing"
@@ -28,7 +29,10 @@ type history struct {
 	providers []*provider
 
 	model   storetest.Model
-	records map[index.ProviderNumber][]byte
+	records map[index.ProviderNumber]index.Provider
+	owners  map[index.ProviderNumber]peer.ID
+	// reset holds the providers that the operator has had ingested again.
+	reset   map[peer.ID]bool
 	changes map[index.Position][]byte
 	opened  map[row]opened
 	newest  index.Position
@@ -38,7 +42,7 @@ type history struct {
 // A state is the whole index from one position until the next state's.
 type state struct {
 	position index.Position
-	rows     []row
+	rows     []row // without those of hidden providers
 	listings map[peer.ID]string
 	stages   map[peer.ID]int
 }
@@ -72,7 +76,8 @@ var keys = func() (keys []index.Key) {
 func newHistory(t *testing.T, ledger api.Ledger, providers []*provider) *history {
 	return &history{
 		Ledger: ledger, t: t, providers: providers, states: []state{{}},
-		records: map[index.ProviderNumber][]byte{}, changes: map[index.Position][]byte{}, opened: map[row]opened{},
+		records: map[index.ProviderNumber]index.Provider{}, owners: map[index.ProviderNumber]peer.ID{}, reset: map[peer.ID]bool{},
+		changes: map[index.Position][]byte{}, opened: map[row]opened{},
 	}
 }
 
@@ -102,12 +107,16 @@ func (h *history) Apply(t table.Writer, sealing api.Sealing, at index.Position, 
 func (h *history) extend(format index.Format, at index.Position, change index.Change) {
 	h.model = h.model.After(store.Update{Changes: []index.Change{change}})
 	for _, p := range change.Providers {
-		h.records[p.Number] = p.Sealed
+		h.records[p.Number] = p
 	}
 	next := state{position: at, listings: map[peer.ID]string{}, stages: map[peer.ID]int{}}
-	next.rows = rowsOf(h.model.Matches(index.Everything.Range()), func(n index.ProviderNumber) []byte { return h.records[n] })
+	maps.Copy(next.stages, h.states[len(h.states)-1].stages)
+	for _, n := range change.RemovedProviders {
+		next.stages[h.owners[n]], h.reset[h.owners[n]] = 0, true
+	}
+	matches := h.model.Matches(index.Everything.Range())
 	lines := map[peer.ID][]string{}
-	for _, r := range next.rows {
+	for i, r := range rowsOf(matches, func(n index.ProviderNumber) []byte { return h.records[n].Sealed }) {
 		o, known := h.opened[r]
 		if !known {
 			var err error
@@ -117,9 +126,12 @@ func (h *history) extend(format index.Format, at index.Position, change index.Ch
 			h.opened[r] = o
 		}
 		lines[o.provider] = append(lines[o.provider], o.line)
+		if h.owners[matches[i].Provider] = o.provider; !h.records[matches[i].Provider].Hidden {
+			next.rows = append(next.rows, r)
+		}
 	}
 	for _, p := range h.providers {
-		from, got := h.states[len(h.states)-1].stages[p.id], listing(lines[p.id])
+		from, got := next.stages[p.id], listing(lines[p.id])
 		ahead := slices.Index(p.stages[from:], got)
 		if ahead < 0 {
 			h.t.Fatalf("at %d, provider %s is at no stage of its chain from %d on: %s", at, p.id, from, got)

@@ -16,6 +16,7 @@ import (
 )
 
 // A worker runs the product's followers as coroutines. It is their ledger.Catalog.
+// The operator is one that follows no chain.
 type worker struct {
 	*tasks
 	c      *cluster
@@ -24,9 +25,13 @@ type worker struct {
 	log    *slog.Logger
 }
 
+func (c *cluster) newWorker(env loop.Env, fs vfs.FS, log *slog.Logger) *worker {
+	return &worker{&tasks{env: env, live: map[*task]bool{}}, c, api.NewClient(env, c.catalog), fs, log}
+}
+
 func (c *cluster) bootWorker(n int, _ loop.Addr) world.Boot {
 	return func(env loop.Env, fs vfs.FS, log *slog.Logger) (world.Program, error) {
-		w := &worker{&tasks{env: env, live: map[*task]bool{}}, c, api.NewClient(env, c.catalog), fs, log}
+		w := c.newWorker(env, fs, log)
 		for i, p := range c.providers {
 			if c.shape.Rivals || i%2 == n {
 				w.Start(func() { w.follow(p) })
@@ -80,8 +85,8 @@ func (w *worker) follow(p *provider) {
 		if err != nil {
 			w.log.Info("a round fell short", "provider", p.id, "error", err)
 		}
-		// A new head stands for an announce.
-		for due := w.env.Now() + again; w.env.Now() < due && p.head() == head; {
+		// A new head stands for an announce, and a short wait for the notice of an order.
+		for due := w.env.Now() + min(again, 3*time.Second); w.env.Now() < due && p.head() == head; {
 			w.sleep(20 * time.Millisecond)
 		}
 	}
@@ -98,6 +103,10 @@ func (w *worker) watch(p *provider) {
 		status, err := ledger.Client{Catalog: w}.Ad(context.Background(), p.chain[n].CID)
 		switch acknowledged := status.State == ledger.Acknowledged; {
 		case err != nil:
+		case c.history.reset[p.id]: // Its acknowledgements are void, and it is checked at the end.
+			if c.acknowledged[p] = 0; acknowledged {
+				c.acknowledged[p] = n + 1
+			}
 		case !acknowledged && n < known:
 			c.Fatalf("at %v: advertisement %d of %s was acknowledged, and now is %s", c.w.Now(), n, p.id, status.State)
 		case acknowledged && !c.history.includes(c.published(), p, p.chain[n]):

@@ -35,7 +35,14 @@ type fault struct {
 	begin func(c *Chaos, p *Process) (end func())
 }
 
-var faults = []fault{
+// wideFaults hit many processes at once.
+var wideFaults = []fault{
+	{"power cut of all", (*Chaos).stopAll},
+	{"partition", func(c *Chaos, p *Process) func() { return c.World.Split(c.halves(p)) }},
+	{"storm", (*Chaos).storm},
+}
+
+var narrowFaults = []fault{
 	{"kill", func(c *Chaos, p *Process) func() { return c.stop(p, false) }},
 	{"orderly restart", (*Chaos).drain},
 	{"power cut", func(c *Chaos, p *Process) func() { return c.stop(p, true) }},
@@ -43,7 +50,6 @@ var faults = []fault{
 		p.CutPowerMidWrite()
 		return func() { c.stop(p, false)() }
 	}},
-	{"power cut of all", (*Chaos).stopAll},
 	{"freeze", func(_ *Chaos, p *Process) func() { return p.Freeze() }},
 	{"isolate", func(c *Chaos, p *Process) func() { return c.World.Split([]*Process{p}, c.Processes) }},
 	{"mute", func(c *Chaos, p *Process) func() { return c.World.Cut([]*Process{p}, c.Processes) }},
@@ -52,8 +58,6 @@ var faults = []fault{
 		some, _ := c.halves(p)
 		return c.World.Split([]*Process{p}, some)
 	}},
-	{"partition", func(c *Chaos, p *Process) func() { return c.World.Split(c.halves(p)) }},
-	{"storm", (*Chaos).storm},
 	{"slow disk", func(c *Chaos, p *Process) func() {
 		p.Slowness = c.World.Millis(50, 500, 3000)
 		return func() { p.Slowness = 0 }
@@ -99,9 +103,8 @@ func (c *Chaos) mayForget(p *Process) bool {
 // orders of events need some faults to be absent as much as others to be present.
 func (c *Chaos) Run(d time.Duration, stop func() bool) {
 	w := c.World
-	c.Dealt, c.images, c.down = map[string]int{}, map[*Process][]Image{}, map[*Process]int{}
 	for len(c.faults) == 0 {
-		c.faults = slices.DeleteFunc(slices.Clone(faults), func(fault) bool { return w.Chance(0.5) })
+		c.faults = slices.DeleteFunc(slices.Concat(narrowFaults, wideFaults), func(fault) bool { return w.Chance(0.5) })
 	}
 	gap := w.Millis(1000, 3000, 6000)
 	for end := w.now + d; w.now < end && !w.RunUntil(w.Upto(gap), stop); {
@@ -110,8 +113,18 @@ func (c *Chaos) Run(d time.Duration, stop func() bool) {
 	w.RunUntil(time.Minute, func() bool { return c.open == 0 || stop() })
 }
 
+// RunOne deals a fault to one process, and returns when it has ended.
+func (c *Chaos) RunOne() {
+	c.faults = narrowFaults
+	c.deal()
+	c.World.RunUntil(time.Minute, func() bool { return c.open == 0 })
+}
+
 func (c *Chaos) deal() {
 	w := c.World
+	if c.Dealt == nil {
+		c.Dealt, c.images, c.down = map[string]int{}, map[*Process][]Image{}, map[*Process]int{}
+	}
 	p, f := Pick(w, c.Processes), Pick(w, c.faults)
 	if c.Favourite != nil && w.Chance(0.25) {
 		if favourite := c.Favourite(); favourite != nil {

@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hushdex/hushdex/internal/catalog/api"
+	"github.com/hushdex/hushdex/internal/ingest/ledger"
+	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/sim/world"
+)
+
+func (c *cluster) bootOperator(int, loop.Addr) world.Boot {
+	return func(env loop.Env, fs vfs.FS, log *slog.Logger) (world.Program, error) {
+		w := c.newWorker(env, fs, log)
+		loop.Every(env, time.Second, func() { w.client.Status(w.inspect) })
+		if c.shape.Policing {
+			w.Start(w.police)
+		}
+		return w, nil
+	}
+}
+
+func (w *worker) inspect(status api.Status, err error) {
+	if err != nil {
+		return
+	}
+	c := w.c
+	if c.status = status; c.shape.Reshaping && !c.calm && status.Map != nil && c.w.Chance(0.25) {
+		group := world.Pick(c.w, status.Map.Groups)
+		order := world.Pick(c.w, []api.Order{{AddGroups: 1}, {DrainGroup: group.ID}, {ReplaceNode: world.Pick(c.w, group.Nodes).Name}})
+		w.client.Administer(order, func(effect string, err error) { w.log.Info("ordered", "effect", effect, "error", err) })
+	}
+}
+
+// police hides the first provider for a while now and then, and resets the second.
+func (w *worker) police() {
+	c := w.c
+	give := func(order ledger.Order) {
+		w.sleep(c.w.Upto(2 * time.Second))
+		_, err := ledger.Client{Catalog: w}.Send(w.Now(), &order)(context.Background())
+		w.log.Info("ordered", "verb", order.Verb, "standing", order.Standing, "error", err)
+	}
+	standing := ledger.Order{Verb: ledger.SetStanding, Peer: c.providers[0].id}
+	for !c.calm {
+		if c.w.Chance(0.3) {
+			give(ledger.Order{Verb: ledger.Reset, Peer: c.providers[1].id})
+		}
+		standing.Standing = world.Pick(c.w, []ledger.Standing{ledger.Denied, ledger.Allowed})
+		give(standing)
+	}
+	// A denial that was held up in the network may land at any time.
+	for standing.Standing = ledger.Allowed; ; w.sleep(5 * time.Second) {
+		give(standing)
+	}
+}
