@@ -56,7 +56,9 @@ func (m model) answers() (all []string) {
 // A history is a chain, and each state that chain order lets a reader see.
 type history struct {
 	*source
-	ads []cid.Cid
+	// mirror is a second publisher of the same chain.
+	mirror *source
+	ads    []cid.Cid
 	// states has one entry for each piece. Advertisement i is whole in states[whole[i]].
 	states [][]string
 	whole  []int
@@ -114,8 +116,8 @@ func (h *history) check(t *rapid.T) {
 }
 
 // TestChainsMatchModel runs two providers that share context IDs and entries
-// links through lost, repeated and late steps, failed fetches, crashes, and
-// followers that do not know that they have been replaced.
+// links through lost, repeated and late steps, failed fetches, crashes, second
+// publishers with old heads, and followers that do not know that they have been replaced.
 func TestChainsMatchModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		w := newWorld(t)
@@ -125,6 +127,10 @@ func TestChainsMatchModel(t *testing.T) {
 			h := &history{source: w.publisher(name), states: [][]string{nil}, last: model{"", map[string]string{}, map[string][]int{}}}
 			h.extend(t)
 			h.sync()
+			h.mirror = w.publisher(name + "'s mirror")
+			w.order(ledger.Order{Verb: ledger.AllowPublisher, Peer: h.id, Publisher: h.mirror.id})
+			h.mirror.head = h.head
+			h.mirror.sync()
 			chains = append(chains, h)
 		}
 		var late []func() api.Receipt
@@ -177,6 +183,15 @@ func TestChainsMatchModel(t *testing.T) {
 				h.restart()
 				rival = func() { _, _ = old.Round(t.Context()) }
 				_ = h.round()
+			},
+			"mirror": func(t *rapid.T) {
+				h := pick(t)
+				h.mirror.head = rapid.SampledFrom(h.ads).Draw(t, "head")
+				if rapid.Bool().Draw(t, "racing") {
+					rival = func() { _ = h.round() }
+				}
+				_ = h.mirror.round()
+				rival = nil
 			},
 			"deliver": func(*rapid.T) {
 				for _, apply := range late {

@@ -144,8 +144,10 @@ func (a *Advance) applyOp(x *tx, op *Op) *Refusal {
 	case done:
 	case (reason != "") != (op.Action == Reject):
 		return refuse(Outdated, "the policy for advertisement %s changed meanwhile", ad.CID)
+	case op.Action == Reject && ad.Invalid != "":
+		x.mark(ad.CID, a.Publisher, mark{Kind: markInvalid, Reason: reason})
 	case op.Action == Reject:
-		ch.Gaps = ch.Gaps || ad.Invalid == ""
+		ch.Gaps = true
 		x.mark(ad.CID, a.Publisher, mark{Kind: markRejected, Reason: reason})
 	case op.Continues && (ch.Partial.Ad != ad.CID || !x.resumable(ch.Partial)):
 		return refuse(Outdated, "the first pieces of advertisement %s were removed meanwhile", ad.CID)

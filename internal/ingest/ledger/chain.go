@@ -169,6 +169,8 @@ const (
 	// The chain has gone past an advertisement with this kind of mark, or a later kind.
 	markRejected
 	markSkipped
+	// markInvalid is a rejection that no other publisher of the same bytes would escape.
+	markInvalid
 )
 
 // A mark is what one publisher's chain knows of an advertisement that it has

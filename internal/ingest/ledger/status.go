@@ -78,11 +78,13 @@ func (s *state) adStatus(ad cid.Cid, published index.Position) *AdStatus {
 	s.scan(markKey(ad, ""), "", func(publisher string, value []byte) bool {
 		var m mark
 		mustDecode(value, &m)
-		if status := m.status(ad, s.chain(peer.ID(publisher))); slices.Index(promise, status.State) > slices.Index(promise, best.State) {
+		status := m.status(ad, s.chain(peer.ID(publisher)))
+		final := m.Kind == markInvalid && status.State == Rejected
+		if final || slices.Index(promise, status.State) > slices.Index(promise, best.State) {
 			best, status.Publisher = status, peer.ID(publisher)
 		}
 		seen++
-		return seen < maxMarks
+		return !final && seen < maxMarks
 	})
 	return best
 }
@@ -92,7 +94,7 @@ func (m *mark) status(ad cid.Cid, ch *Chain) *AdStatus {
 	switch {
 	case !m.holds(ch):
 		status.State = Unknown
-	case m.Kind == markRejected:
+	case m.Kind == markRejected, m.Kind == markInvalid:
 		status.State = Rejected
 	case m.Kind == markSkipped:
 		status.State = Skipped
