@@ -197,19 +197,19 @@ func (s *fileStore) saveTree(from *snapshot, l *layout, i int) (err error) {
 	for j := 0; j < n && err == nil; j++ {
 		span := index.Span{First: whole.First + index.Slot(j*whole.Len()/n), Last: whole.First + index.Slot((j+1)*whole.Len()/n-1)}
 		var written []part
-		written, err = s.writeEntries(t, span, float64(t.mem.count(span)*entrySize), &l.contexts, s.rules())
+		written, err = s.writeEntries(t, &l.contexts, forecast{span, float64(t.mem.count(span) * entrySize), l.shelves[i].depth(span) > 0, s.rules().writeUnit})
 		parts = append(parts, written...)
 	}
 	l.shelves[i] = newShelf(parts)
 	return err
 }
 
-// writeEntries writes t's live entries, about that many bytes inside the span, to one part or none.
-func (s *fileStore) writeEntries(t *tree, span index.Span, bytes float64, live *contextTable, rules policy) ([]part, error) {
-	w := s.createEntries(span, bytes, rules.writeUnit)
+// writeEntries writes t's live entries to one part, or none.
+func (s *fileStore) writeEntries(t *tree, live *contextTable, expected forecast) ([]part, error) {
+	w := s.createEntries(expected)
 	var b batch
 	var known [512]index.Generation // of live ones, by their last bits
-	err := t.walk(&b, rangeOf(span), min(chunkBytes, s.piece), func() (bool, error) {
+	err := t.walk(&b, rangeOf(expected.span), min(chunkBytes, s.piece), func() (bool, error) {
 		runtime.Gosched() // lookups go first, also on one core
 		rows := b.rows[:0]
 		for _, r := range b.rows {

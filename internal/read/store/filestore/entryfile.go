@@ -55,7 +55,7 @@ func (x *entryIndex) encode() []byte {
 
 func decodeEntryIndex(b []byte, body uint32) (x entryIndex, err error) {
 	r := codec.NewReader(b)
-	x.grid = grid{codec.Uint[uint8](r), r.Uint64(), r.Count()}
+	x.grid = grid{shift: codec.Uint[uint8](r), base: r.Uint64(), cells: r.Count()}
 	x.starts = make([]uint32, x.cells+1)
 	end := uint64(0)
 	for i := range x.cells {
@@ -90,7 +90,11 @@ func (e extent) size() int { return int(e.to - e.from) }
 func (x *entryIndex) find(r keyRange) extent { return x.narrow(x.cellsOf(r), r) }
 
 func (x *entryIndex) cellsOf(r keyRange) extent {
-	return extent{x.starts[x.cell(r.first.head)], x.starts[x.cell(r.last.head)+1]}
+	e := extent{x.starts[x.cell(r.first.head)], x.starts[x.cell(r.last.head)+1]}
+	if x.bitsIn(&r) == 0 {
+		e.to = e.from
+	}
+	return e
 }
 
 // narrow leaves out the blocks of crowded cells that lie outside r.
@@ -163,19 +167,26 @@ type entryWriter struct {
 	entryIndex
 	span        index.Span // of the entries so far
 	sampleEvery uint64
-	unit        int // of writing
+	unit        int
 }
 
-// createEntries expects about that many bytes of entries, all inside the span.
-func (d *folder) createEntries(span index.Span, bytes float64, unit int) *entryWriter {
-	w := d.create()
-	w.pending = make([]byte, 0, min(int(bytes)*5/4, unit+2*chunkBytes))
-	return &entryWriter{
-		fileWriter:  w,
-		entryIndex:  entryIndex{grid: newGrid(rangeOf(span), int(bytes/cellBytes)), oldest: maxGeneration},
-		sampleEvery: 1,
-		unit:        unit,
+// A forecast describes an entry file before it is written.
+type forecast struct {
+	span  index.Span // holds all its entries
+	bytes float64
+	// light is set if another file holds the bulk of its slots. Then, until the store
+	// closes, its grid says what is occupied, which would take too much memory for all files.
+	light bool
+	unit  int // of writing
+}
+
+func (d *folder) createEntries(f forecast) *entryWriter {
+	w := &entryWriter{fileWriter: d.create(), sampleEvery: 1, unit: f.unit}
+	w.pending = make([]byte, 0, min(int(f.bytes)*5/4, f.unit+2*chunkBytes))
+	if w.grid, w.oldest = newGrid(rangeOf(f.span), int(f.bytes/cellBytes)), maxGeneration; f.light {
+		w.occupied = make([]uint64, w.cells)
 	}
+	return w
 }
 
 func (w *entryWriter) write(rows []row, data []byte) error {
@@ -212,7 +223,9 @@ func (w *entryWriter) startCells(cell int) {
 func (w *entryWriter) describe(rows []row) {
 	for i := range rows {
 		g := rows[i].generation()
-		w.oldest, w.newest = min(w.oldest, g), max(w.newest, g)
+		if w.oldest, w.newest = min(w.oldest, g), max(w.newest, g); w.occupied != nil {
+			w.occupy(rows[i].head)
+		}
 		if (w.entries+uint64(i))&(w.sampleEvery-1) != 0 {
 			continue
 		}
@@ -235,8 +248,12 @@ func (w *entryWriter) finish(cache *cacheGauge) (*entryFile, error) {
 		return nil, err
 	}
 	f, err := w.folder.openEntries(info, cache)
-	if err == nil && f.lost {
+	if err != nil {
+		return nil, err
+	}
+	if f.lost {
 		return nil, errors.Join(errors.New("a new store file did not read back"), f.close())
 	}
-	return f, err
+	f.occupied = w.occupied
+	return f, nil
 }

@@ -59,7 +59,8 @@ func (s *fileStore) merge(from *layout, i int, j job, survey *survey) error {
 		spans, bytes = spans.With(p.live...), bytes+p.liveWeight()*(1-survey.dead[p.number])
 	}
 	hull := index.Span{First: spans[0].First, Last: spans[len(spans)-1].Last}
-	written, err := s.writeEntries(&tree{shelf: newShelf(slices.Clone(j))}, hull, bytes, &from.contexts, survey.policy)
+	inputs := newShelf(slices.Clone(j))
+	written, err := s.writeEntries(&tree{shelf: inputs}, &from.contexts, forecast{hull, bytes, survey.depth(hull) > inputs.depth(hull), survey.writeUnit})
 	if err != nil {
 		return err
 	}

@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	rowsPerCell = 2
+	// A cell has 4 to 8 rows on average, so about one in ten of its 64 bits is set.
+	rowsPerCell = 4
 	rowSize     = int(unsafe.Sizeof(row{}))
 )
 
@@ -23,9 +24,10 @@ type segment struct {
 
 func newSegment(rows []row) *segment {
 	s := &segment{rows: rows, oldest: maxGeneration, grid: newGrid(keyRange{rows[0].key(), rows[len(rows)-1].key()}, len(rows)/rowsPerCell)}
-	s.starts = make([]uint32, s.cells+1)
+	s.starts, s.occupied = make([]uint32, s.cells+1), make([]uint64, s.cells)
 	for i := range rows {
 		s.starts[s.cell(rows[i].head)+1] = uint32(i + 1)
+		s.occupy(rows[i].head)
 		s.oldest, s.newest = min(s.oldest, rows[i].generation()), max(s.newest, rows[i].generation())
 	}
 	for i := range s.cells {

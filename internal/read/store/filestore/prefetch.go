@@ -82,11 +82,24 @@ func prefetch(probes []probe) (sum byte) {
 	return sum
 }
 
+// prefetch takes up to a window of ranges.
+//
 //go:noinline
 func (s *segment) prefetch(ranges []keyRange) (sum uint64) {
+	var found [window]uint64
 	for i := range ranges {
-		cell, last := s.cell(ranges[i].first.head), uint32(len(s.rows)-1)
-		sum += s.rows[min(s.starts[cell], last)].head + s.rows[min(s.starts[cell+1], last)].head
+		found[i] = s.bitsIn(&ranges[i])
+	}
+	var room [window]int
+	cells := room[:0]
+	for i := range ranges {
+		if found[i] != 0 {
+			cells = append(cells, s.cell(ranges[i].first.head))
+		}
+	}
+	for _, cell := range cells {
+		from, to, last := s.starts[cell], s.starts[cell+1], uint32(len(s.rows)-1)
+		sum += s.rows[min(from, last)].head + s.rows[min((from+to)/2, last)].head + s.rows[min(to, last)].head
 	}
 	return sum
 }

@@ -153,6 +153,9 @@ type grid struct {
 	shift uint8
 	base  uint64 // the first cell's keys, shifted
 	cells int
+	// occupied, if it is kept, says which 64ths of each cell have a key. Most
+	// lookups find nothing among recent entries, and so need not read them.
+	occupied []uint64
 }
 
 // newGrid returns the finest grid over r that has at most the given number of cells, or two.
@@ -162,7 +165,7 @@ func newGrid(r keyRange, cells int) grid {
 		shift--
 	}
 	base := r.first.head >> shift
-	return grid{shift, base, int(r.last.head>>shift-base) + 1}
+	return grid{shift: shift, base: base, cells: int(r.last.head>>shift-base) + 1}
 }
 
 // cell returns the cell of a key's head, or the nearest one.
@@ -172,3 +175,16 @@ func (g *grid) cell(head uint64) int {
 
 // start returns the head of the first key of a cell.
 func (g *grid) start(cell int) uint64 { return (g.base + uint64(cell)) << g.shift }
+
+// bit returns the bit of the 64th of its cell that a key lies in.
+func (g *grid) bit(head uint64) uint64 { return 1 << (head << (64 - g.shift) >> 58) }
+
+func (g *grid) occupy(head uint64) { g.occupied[g.cell(head)] |= g.bit(head) }
+
+// bitsIn returns 0 only if no key lies in r. Not being a bool, it needs no branch on what it loads.
+func (g *grid) bitsIn(r *keyRange) uint64 {
+	if g.occupied == nil || (r.first.head^r.last.head)>>(g.shift&63) != 0 {
+		return 1
+	}
+	return g.occupied[g.cell(r.first.head)] & (2*g.bit(r.last.head) - g.bit(r.first.head))
+}

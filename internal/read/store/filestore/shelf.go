@@ -105,6 +105,11 @@ func (s *shelf) stripeOf(slot index.Slot) int {
 	return at
 }
 
+// depth returns how many parts cover the middle of a span.
+func (s *shelf) depth(span index.Span) int {
+	return len(s.stripes[s.stripeOf(span.First+(span.Last-span.First)/2)].parts)
+}
+
 // without returns the parts, each less the slots that cut names for it.
 func (s *shelf) without(cut func(*entryFile) index.Spans) (parts []part) {
 	for _, p := range s.parts {
@@ -146,6 +151,9 @@ func (t *tree) gather(b *batch, r keyRange, budget int) (last key, err error) {
 		}
 	}
 	for _, s := range t.mem.segments {
+		if s.bitsIn(&r) == 0 {
+			continue
+		}
 		start := len(b.rows)
 		for _, found := range s.from(r.first) {
 			if r.last.less(found.key()) {
@@ -170,7 +178,7 @@ func (t *tree) shorten(stripe *stripe, extents []extent, r *keyRange, budget int
 		}
 	}
 	for _, s := range t.mem.segments {
-		if n := budget / rowSize; int(s.starts[s.cell(r.last.head)+1]-s.starts[s.cell(r.first.head)]) > n {
+		if n := budget / rowSize; s.bitsIn(r) != 0 && int(s.starts[s.cell(r.last.head)+1]-s.starts[s.cell(r.first.head)]) > n {
 			if rows := s.from(r.first); len(rows) > n {
 				r.limit(rows[n].key())
 			}

@@ -75,7 +75,7 @@ func (s *sifter) search(t *tree, suspects []int) error {
 		}
 		segment.prefetch(s.keys)
 		for n, r := range s.keys {
-			if suspects[n] >= 0 {
+			if suspects[n] >= 0 && segment.bitsIn(&r) != 0 {
 				s.match(&suspects[n], r.first, segment.from(r.first))
 			}
 		}
