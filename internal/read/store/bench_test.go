@@ -19,6 +19,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/lab/host"
@@ -71,21 +73,43 @@ func usage() (cpu time.Duration, written int64) {
 	return time.Duration(u.Utime.Nano() + u.Stime.Nano()), u.Oublock * 512
 }
 
+// reportCPU reports the process's CPU time from now until its result is called.
+func reportCPU(b *testing.B) func() {
+	before, _ := usage()
+	return func() {
+		after, _ := usage()
+		b.ReportMetric(float64(after-before)/float64(b.N), "cpu-ns/op")
+	}
+}
+
+func threadTime() time.Duration {
+	var t unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &t) // cannot fail with these arguments
+	return time.Duration(t.Nano())
+}
+
 // A rig drives a store as a node does.
 type rig struct {
 	store.Store
+	open      storetest.Opener
 	dir       string
 	unflushed int
+	// blind leaves twins for merges to drop, and eager merges as if idle.
+	blind, eager bool
+	peak         int64
 }
 
 func (r *rig) apply(runs []index.Run) error {
 	c := index.Change{Providers: []index.Provider{{Number: 1, Sealed: make([]byte, 200)}}}
-	v := r.View()
-	defer v.Release()
 	for _, run := range runs {
-		fresh, err := v.Sift(run)
-		if err != nil {
-			return err
+		fresh := run
+		if !r.blind {
+			var err error
+			v := r.View()
+			fresh, err = v.Sift(run)
+			if v.Release(); err != nil {
+				return err
+			}
 		}
 		if fresh.Len() > 0 {
 			sealed := storetest.MakeRun(run.Generation, 150-index.KeySize, []index.Key{{}}).Data
@@ -101,22 +125,25 @@ func (r *rig) apply(runs []index.Run) error {
 	r.unflushed = 0
 	err := r.Flush()
 	for more := true; more && err == nil; {
-		more, err = r.Maintain(false)
+		r.peak = max(r.peak, r.Stats().DiskBytes)
+		more, err = r.Maintain(r.eager)
 	}
 	return err
 }
 
 func (r *rig) load(b *testing.B) {
-	var making time.Duration
+	var making time.Duration // the generator's share of the CPU
 	var runs []index.Run
 	cpu, written := usage()
 	size, pending := contextSize(), 0
 	for first := 0; first < *contexts; first += inFlight {
 		for at := 0; at < size; at += stepSize {
 			for c := first; c < min(first+inFlight, *contexts); c++ {
-				start := time.Now()
+				runtime.LockOSThread()
+				start := threadTime()
 				run := runOf(c*size+at, c*size+min(at+stepSize, size))
-				making += time.Since(start)
+				making += threadTime() - start
+				runtime.UnlockOSThread()
 				if runs, pending = append(runs, run), pending+run.Len(); pending >= stepSize {
 					must(b, r.apply(runs))
 					runs, pending = nil, 0
@@ -154,31 +181,32 @@ func skewed(random *rand.Rand) index.Range {
 	return bucket(random)
 }
 
-// lookups shares b.N scans among goroutines, which take a view for each batch.
+// scan makes n lookups, with a view and a prefetch for each batch.
+func (r *rig) scan(next mix, n, batch int) (err error) {
+	var buf store.Buffer
+	random, ranges := rand.New(rand.NewPCG(rand.Uint64(), 0)), make([]index.Range, batch)
+	for ; n > 0 && err == nil; n -= batch {
+		for i := range ranges {
+			ranges[i] = next(random)
+		}
+		v := r.View()
+		v.Prefetch(ranges)
+		for i := 0; i < batch && err == nil; i++ {
+			_, err = v.Scan(ranges[i], 1024, &buf)
+		}
+		v.Release()
+	}
+	return err
+}
+
 func (r *rig) lookups(next mix, goroutines, batch int) func(*testing.B) {
 	return func(b *testing.B) {
-		var group sync.WaitGroup
+		defer reportCPU(b)()
+		var group errgroup.Group
 		for range goroutines {
-			group.Go(func() {
-				var buf store.Buffer
-				random := rand.New(rand.NewPCG(rand.Uint64(), 0))
-				ranges := make([]index.Range, batch)
-				for range (b.N/goroutines + batch - 1) / batch {
-					for i := range ranges {
-						ranges[i] = next(random)
-					}
-					v := r.View()
-					v.Prefetch(ranges)
-					for _, keys := range ranges {
-						if _, err := v.Scan(keys, 1024, &buf); err != nil {
-							b.Error(err)
-						}
-					}
-					v.Release()
-				}
-			})
+			group.Go(func() error { return r.scan(next, b.N/goroutines, batch) })
 		}
-		group.Wait()
+		must(b, group.Wait())
 	}
 }
 
@@ -200,25 +228,71 @@ func (r *rig) sift(b *testing.B) {
 
 // trickle adds a minute of the standard workload's new entries: 8,000 a second in ten Applies.
 func (r *rig) trickle(b *testing.B) {
+	r.unflushed = flushSize - 300*800*(index.KeySize+*valueSize) // so that half are flushed
 	for i := range 600 {
 		from := 2**entries + 800*i
 		must(b, r.apply([]index.Run{runOf(from, from+800)}))
 	}
 }
 
-// capped returns work that also counts disk reads, with the page cache capped at a quarter of the data.
-func (r *rig) capped(cage *host.Cage, work func(*testing.B)) func(*testing.B) {
-	return func(b *testing.B) {
-		must(b, cage.CapCache(r.Stats().DiskBytes/4))
-		before, err := cage.Reads()
-		must(b, err)
-		cpu, _ := usage()
-		work(b)
-		cpuAfter, _ := usage()
-		after, err := cage.Reads()
-		must(b, err)
-		b.ReportMetric(float64(after-before)/float64(b.N), "reads/op")
-		b.ReportMetric(float64(cpuAfter-cpu)/float64(b.N), "cpu-ns/op")
+func (r *rig) start(b *testing.B) {
+	var err error
+	r.Store, err = r.open(vfs.Default, r.dir, slog.New(slog.DiscardHandler))
+	must(b, err)
+}
+
+func newRig(b *testing.B, open storetest.Opener) *rig {
+	r := &rig{open: open, dir: b.TempDir()}
+	r.start(b)
+	b.Cleanup(func() { must(b, r.Close()) })
+	r.load(b)
+	return r
+}
+
+// chill restarts the store with an empty page cache that is capped at a quarter of
+// the data. It returns a wrapper that makes work report its disk reads.
+func (r *rig) chill(b *testing.B) func(func(*testing.B)) func(*testing.B) {
+	limit := r.Stats().DiskBytes / 4
+	cage, err := host.NewCage([]int{os.Getpid()})
+	must(b, errors.Join(err, r.Close(), host.Evict(r.dir)))
+	var keeper sync.WaitGroup
+	keeper.Go(func() { // the heap shares the cap, and moves
+		for ; b.Context().Err() == nil; time.Sleep(50 * time.Millisecond) {
+			_ = cage.CapCache(limit) // fails while the kernel cannot reclaim fast enough
+		}
+	})
+	b.Cleanup(func() {
+		keeper.Wait()
+		must(b, cage.Close())
+	})
+	r.start(b)
+	return func(work func(*testing.B)) func(*testing.B) {
+		return func(b *testing.B) {
+			before, err := cage.Reads()
+			must(b, err)
+			work(b)
+			after, err := cage.Reads()
+			must(b, err)
+			b.ReportMetric(float64(after-before)/float64(b.N), "reads/op")
+		}
+	}
+}
+
+// BenchmarkRepeats sends everything again, and compares ways to drop it.
+func BenchmarkRepeats(b *testing.B) {
+	for _, name := range []string{"probe", "blind", "blind-eager"} {
+		b.Run(name, func(b *testing.B) {
+			r := newRig(b, filestore.Open)
+			size := r.Stats().DiskBytes
+			r.blind, r.eager, r.peak = name != "probe", name == "blind-eager", size
+			work := r.load
+			if *cold {
+				work = r.chill(b)(work)
+			}
+			b.ResetTimer()
+			work(b)
+			b.ReportMetric(100*float64(r.peak-size)/float64(size), "peak-growth-%")
+		})
 	}
 }
 
@@ -228,40 +302,29 @@ func BenchmarkStore(b *testing.B) {
 }
 
 func race(b *testing.B, open storetest.Opener) {
-	r := &rig{dir: b.TempDir()}
-	start := func() {
-		var err error
-		r.Store, err = open(vfs.Default, r.dir, slog.New(slog.DiscardHandler))
-		must(b, err)
-	}
-	start()
-	defer func() { must(b, r.Close()) }()
-	r.load(b)
+	r := newRig(b, open)
+	b.Run("open", func(b *testing.B) {
+		for b.Loop() {
+			must(b, r.Close())
+			r.start(b)
+		}
+	})
+	b.Run("warming", r.lookups(bucket, 1, 64))
 	b.Run("lone-exact", r.lookups(exact, 1, 1))
 	b.Run("lone-bucket", r.lookups(bucket, 1, 1))
 	b.Run("exact", r.lookups(exact, 1, 64))
 	b.Run("bucket", r.lookups(bucket, 1, 64))
 	b.Run("skewed", r.lookups(skewed, 1, 64))
 	b.Run("sift", r.sift)
-	b.Run("open", func(b *testing.B) {
-		for b.Loop() {
-			must(b, r.Close())
-			start()
-		}
-	})
-	if *cold {
-		cage, err := host.NewCage([]int{os.Getpid()})
-		must(b, errors.Join(err, r.Close(), host.Evict(r.dir)))
-		start()
-		b.Run("cold-filling", r.capped(cage, r.lookups(bucket, 32, 64)))
-		b.Run("cold-bucket", r.capped(cage, r.lookups(bucket, 1, 64)))
-		b.Run("cold-lone-bucket", r.capped(cage, r.lookups(bucket, 1, 1)))
-		b.Run("cold-lone-bucket-32", r.capped(cage, r.lookups(bucket, 32, 1)))
-		b.Run("cold-sift", r.capped(cage, r.sift))
-		must(b, cage.Close())
-		return
-	}
 	r.trickle(b)
 	b.Run("ingesting-exact", r.lookups(exact, 1, 64))
 	b.Run("ingesting-bucket", r.lookups(bucket, 1, 64))
+	if *cold {
+		counted := r.chill(b)
+		must(b, r.scan(bucket, int(r.Stats().DiskBytes/4/4096), 64)) // fills the cache
+		b.Run("cold-bucket", counted(r.lookups(bucket, 1, 64)))
+		b.Run("cold-lone-bucket", counted(r.lookups(bucket, 1, 1)))
+		b.Run("cold-32-lone-buckets", counted(r.lookups(bucket, 32, 1)))
+		b.Run("cold-sift", counted(r.sift))
+	}
 }
