@@ -82,11 +82,12 @@ type Client struct {
 	fetching  bool
 	fetchedAt time.Time
 
-	life    context.Context
-	end     context.CancelFunc
-	pending atomic.Int64
-	drained chan struct{} // gets a value when the last lookup of a closed client ends
-	ownPool *http.Transport
+	life     context.Context
+	end      context.CancelFunc
+	pending  atomic.Int64 // lookups
+	requests atomic.Int64
+	drained  chan struct{} // gets a value when the last lookup of a closed client ends
+	ownPool  *http.Transport
 }
 
 // New returns a client for the index at one or more find URLs. It makes no request yet.
@@ -108,7 +109,7 @@ func New(urls []string, o Options) (*Client, error) {
 	if o.Transport == nil {
 		c.ownPool = &http.Transport{
 			Proxy: http.ProxyFromEnvironment, ForceAttemptHTTP2: true, DisableCompression: true,
-			MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute,
+			MaxIdleConns: maxIdle, MaxIdleConnsPerHost: 2 * fewRequests, IdleConnTimeout: time.Minute,
 		}
 		c.options.Transport = c.ownPool
 	}

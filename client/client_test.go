@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -237,10 +238,7 @@ func TestFrozenReplicaCostsOneHedgeAndIsUsedAgainLater(t *testing.T) {
 
 func TestHotKeyIsSpread(t *testing.T) {
 	x := newFakeIndex(t)
-	x.fail(func(x *fakeIndex, w http.ResponseWriter, _ *http.Request, q []wire.Query) {
-		time.Sleep(time.Millisecond)
-		x.send(w, honest(q))
-	}, 0, 1, 2)
+	x.fail(stall(time.Millisecond), 0, 1, 2)
 	synctest.Test(t, func(*testing.T) {
 		c, _ := New(x.urls[:1], Options{Transport: inMemory{x}})
 		defer c.Close()
@@ -423,4 +421,92 @@ func TestClientPullsInNoServerCode(t *testing.T) {
 			t.Errorf("the client imports %s", dependency)
 		}
 	}
+}
+
+func TestThrottleKeepsExcessFromAnOverloadedNodeAndLifts(t *testing.T) {
+	x := newFakeIndex(t)
+	synctest.Test(t, func(t *testing.T) {
+		c, _ := New(x.urls[3:], Options{Transport: inMemory{x}})
+		defer c.Close()
+		x.wantTruth(c, 1)
+		// burst returns how many of its lookups were refused, and how many reached the node.
+		burst := func(answer responder) (refusals int64, sent int) {
+			x.fail(func(x *fakeIndex, w http.ResponseWriter, r *http.Request, q []wire.Query) {
+				time.Sleep(time.Millisecond)
+				answer(x, w, r, q)
+			}, 3)
+			x.take()
+			var n atomic.Int64
+			for i := range 1000 {
+				c.FindAsync(hash(i), func(records []Record, err error) {
+					if errors.Is(err, ErrOverloaded) {
+						n.Add(1)
+					} else {
+						x.check(i, records, err)
+					}
+				})
+			}
+			time.Sleep(100 * time.Millisecond)
+			for _, r := range x.take() {
+				sent += len(r.queries)
+			}
+			return n.Load(), sent
+		}
+		for range 20 {
+			burst(refuse(wire.Overloaded))
+		}
+		if refusals, sent := burst(refuse(wire.Overloaded)); refusals != 1000 || sent == 0 || sent > 200 {
+			t.Errorf("overloaded: %d refused, %d sent", refusals, sent)
+		}
+		time.Sleep(liftAfter)
+		if refusals, _ := burst(lie(slices.Clip)); refusals > 0 {
+			t.Errorf("%d refused after the overload", refusals)
+		}
+	})
+}
+
+func stall(d time.Duration) responder {
+	return func(x *fakeIndex, w http.ResponseWriter, _ *http.Request, q []wire.Query) {
+		time.Sleep(d)
+		x.send(w, honest(q))
+	}
+}
+
+func TestWhoseRefusalEndsTheWaitForSilentReplicas(t *testing.T) {
+	for refuser, want := range map[int]error{0: nil, 1: nil, 2: nil, 3: ErrUnavailable} {
+		x := newFakeIndex(t)
+		x.layout.Groups = append(x.layout.Groups, x.urls[3:])
+		x.respond = func(w http.ResponseWriter, r *http.Request, node int, q []wire.Query) {
+			if node == refuser {
+				refuse(wire.Unavailable)(x, w, r, q)
+			} else {
+				stall(2*time.Second)(x, w, r, q)
+			}
+		}
+		synctest.Test(t, func(t *testing.T) {
+			c, _ := New(x.urls[:1], Options{Transport: inMemory{x}})
+			defer c.Close()
+			if _, err := c.Find(t.Context(), hash(1)); !errors.Is(err, want) {
+				t.Errorf("node %d refuses: %v", refuser, err)
+			}
+			time.Sleep(time.Minute)
+		})
+	}
+}
+
+func TestAStallTakesFewConnections(t *testing.T) {
+	x := newFakeIndex(t)
+	x.fail(stall(2*time.Second), 3)
+	synctest.Test(t, func(t *testing.T) {
+		c, _ := New(x.urls[3:], Options{Transport: inMemory{x}})
+		defer c.Close()
+		for i := range 1000 {
+			c.FindAsync(hash(i), func(records []Record, err error) { x.check(i, records, err) })
+			time.Sleep(time.Millisecond)
+		}
+		if n := len(x.take()); n > fewRequests {
+			t.Errorf("%d requests at once", n)
+		}
+		time.Sleep(time.Minute)
+	})
 }

@@ -14,17 +14,24 @@ import (
 )
 
 const (
-	// A request leaves at once if fewer than eagerRequests await the node's first
-	// word. Otherwise lookups gather until it speaks, for maxHold at most. So a
-	// lone lookup never waits, and batches grow with load.
-	eagerRequests = 2
-	maxHold       = 2 * time.Millisecond
+	// A request leaves at once if no other awaits the node's first word. Otherwise
+	// lookups gather until it speaks, or for hold. So a lone lookup never waits, and
+	// batches grow with load.
+	hold = 2 * time.Millisecond
+	// Each request sent since the node last spoke doubles the hold, up to this many
+	// times. A stall then takes a few connections, not one for every hold.
+	maxDoublings = 9
 	// maxBatch keeps a node's work on one request to about a millisecond.
 	maxBatch = 256
-	// maxRequests bounds the connections to one node.
-	maxRequests = 512
+	// maxRequests bounds the connections to one node. The first fewRequests may skip the hold.
+	maxRequests = 256
+	fewRequests = 16
+	// Once a client has manyRequests under way, a node gets another only if it has answered
+	// all of its own. With maxIdle, that keeps a client of 1,000 nodes under 4,000 connections.
+	manyRequests = 1024
+	maxIdle      = 1536
 	// probeEvery is how often a suspect node is asked whether it is back.
-	probeEvery = 250 * time.Millisecond
+	probeEvery = 500 * time.Millisecond
 )
 
 // A link is the way to one find URL.
@@ -35,14 +42,16 @@ type link struct {
 	// suspect is set when a request fails or the node falls silent, until it is heard again.
 	suspect atomic.Bool
 	// load counts the lookups that are queued or unanswered.
-	load atomic.Int64
+	load     atomic.Int64
+	throttle throttle
 
 	mu       sync.Mutex
 	queue    []*request // only the last can have room
-	hold     *time.Timer
-	holding  bool
-	requests int // under way
-	silent   int // under way, and without a first word
+	timer    *time.Timer
+	alarm    time.Time // when timer goes off, or zero
+	requests int       // under way
+	silent   int       // under way, and without a first word
+	unheard  int       // sent since the last first word
 	heard    time.Time
 	probed   time.Time
 	// usual is a moving average of the time to a first word.
@@ -59,53 +68,65 @@ func (l *link) enqueue(lookup *lookup, query wire.Query) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.queue) == 0 || len(l.queue[len(l.queue)-1].lookups) == maxBatch {
-		l.queue = append(l.queue, &request{link: l})
+		l.queue = append(l.queue, &request{link: l, begun: time.Now()})
 	}
 	r := l.queue[len(l.queue)-1]
 	r.lookups, r.queries = append(r.lookups, lookup), append(r.queries, query)
-	l.flush(false)
+	if n := len(r.lookups); n == 1 || n == maxBatch {
+		l.flush()
+	}
 }
 
 // flush sends the requests that should not wait, and sets the timer for the rest. It needs mu.
-func (l *link) flush(overdue bool) {
-	for len(l.queue) > 0 && l.requests < maxRequests &&
-		(overdue || l.silent < eagerRequests || len(l.queue[0].lookups) == maxBatch) {
-		l.launch(l.queue[0])
+func (l *link) flush() {
+	var due time.Time
+	// When a limit stops the loop, the end of one of this link's requests resumes it.
+	for len(l.queue) > 0 && l.requests < maxRequests && (l.silent == 0 || l.client.requests.Load() < manyRequests) {
+		r := l.queue[0]
+		if l.requests >= fewRequests || l.silent > 0 && len(r.lookups) < maxBatch {
+			if at := r.begun.Add(hold << min(max(l.unheard-1, 0), maxDoublings)); time.Until(at) > 0 {
+				due = at
+				break
+			}
+		}
+		l.launch(r)
 		l.queue[0], l.queue = nil, l.queue[1:]
 	}
-	switch wait := len(l.queue) > 0; {
-	case wait == l.holding:
-	case !wait:
-		l.hold.Stop()
-	case l.hold == nil:
-		l.hold = time.AfterFunc(maxHold, l.release)
+	switch {
+	case due.Equal(l.alarm):
+	case due.IsZero():
+		l.timer.Stop()
+	case l.timer == nil:
+		l.timer = time.AfterFunc(time.Until(due), l.release)
 	default:
-		l.hold.Reset(maxHold)
+		l.timer.Reset(time.Until(due))
 	}
-	l.holding = len(l.queue) > 0
+	l.alarm = due
 }
 
 func (l *link) release() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.holding = false
-	l.flush(true)
+	l.alarm = time.Time{}
+	l.flush()
 }
 
 // launch needs mu.
 func (l *link) launch(r *request) {
 	l.requests++
 	l.silent++
+	l.unheard++
+	l.client.requests.Add(1)
 	// Twice the usual time, and 10 ms for the pauses of any busy machine, leave room for a second try within 40 ms.
 	r.patience = 10*time.Millisecond + 2*l.usual
 	go r.run()
 }
 
-// probe sends a request without lookups, unless one was sent lately.
+// probe sends a request without lookups, unless one was sent lately or connections are scarce.
 func (l *link) probe() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if now := time.Now(); now.Sub(l.probed) > probeEvery && l.requests < maxRequests {
+	if now := time.Now(); now.Sub(l.probed) > probeEvery && l.client.requests.Load() < manyRequests/2 {
 		l.probed = now
 		l.launch(&request{link: l})
 	}
@@ -116,20 +137,22 @@ func (l *link) firstWord(r *request, answered bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.silent--
+	l.unheard = 0
 	l.suspect.Store(!answered)
 	if answered {
 		l.heard = time.Now()
 		// A thaw ends requests that are seconds old. Each may raise the average only so far.
 		l.usual += (min(l.heard.Sub(r.sent), r.patience) - l.usual) / 8
 	}
-	l.flush(false)
+	l.flush()
 }
 
 func (l *link) end() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.requests--
-	l.flush(false)
+	l.client.requests.Add(-1)
+	l.flush()
 }
 
 // mute reports whether the node has said nothing for d, and if so makes it suspect.

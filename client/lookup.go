@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,7 +35,10 @@ type lookup struct {
 	tries   uint8
 	asking  uint8 // tries that may yet answer
 	resized bool
-	err     error // why tries have failed
+	// refusals weighs the answers that said unavailable. A replica may be cut off, and speaks
+	// only for itself. Another node has tried the whole group, and counts double.
+	refusals uint8
+	err      error // why tries have failed
 }
 
 func newLookup(c *Client, hash []byte, done func([]Record, error)) *lookup {
@@ -63,8 +67,11 @@ func (l *lookup) start() {
 	l.client.spare.earn()
 	l.mu.Lock()
 	l.cut()
-	l.try(anyNode)
+	sent := l.try(anyNode)
 	l.mu.Unlock()
+	if !sent {
+		l.finish(nil, ErrOverloaded)
+	}
 }
 
 // try sends the lookup to a node that it has not tried, if there is one within reach. It needs mu.
@@ -103,13 +110,18 @@ func (l *lookup) tryExtra(within reach) bool {
 }
 
 // fail ends one try. Unless another can follow or is under way, that ends the lookup.
-func (l *lookup) fail(err error) {
+func (l *lookup) fail(from *link, err error) {
 	if l.finished.Load() {
 		return
 	}
 	c := l.client
 	l.mu.Lock()
 	l.asking--
+	if errors.Is(err, errRefused) {
+		if l.refusals++; !slices.Contains(c.routes.Load().replicas(l.query.Key.Slot()), from) {
+			l.refusals++
+		}
+	}
 	if !errors.Is(l.err, ErrOverloaded) {
 		l.err = err
 	}
@@ -135,13 +147,13 @@ func (l *lookup) fail(err error) {
 	}
 }
 
-// abandon ends a lookup that waits on a silent node, if another node has refused it.
+// abandon ends a lookup that waits on a silent node, if others have found its group gone.
 func (l *lookup) abandon() {
 	l.mu.Lock()
-	err := l.err
+	gone := l.refusals >= 2
 	l.mu.Unlock()
-	if errors.Is(err, errRefused) {
-		l.finish(nil, err)
+	if gone {
+		l.finish(nil, errRefused)
 	}
 }
 

@@ -17,29 +17,31 @@ import (
 const (
 	// After freeHedgeAfter a hedge no longer needs the budget.
 	freeHedgeAfter = 250 * time.Millisecond
-	// After abandonAfter a silent node no longer holds up a lookup that another has refused.
+	// After abandonAfter a silent node no longer holds up a lookup that others have refused.
 	abandonAfter = 500 * time.Millisecond
 )
 
 // A request is one POST to one node.
 type request struct {
-	link     *link
-	lookups  []*lookup
-	queries  []wire.Query
-	sent     time.Time
-	patience time.Duration
+	link        *link
+	lookups     []*lookup
+	queries     []wire.Query
+	begun, sent time.Time
+	patience    time.Duration
 
 	mu    sync.Mutex
 	timer *time.Timer // nil once the request has ended
-	// hedged is used only by watch.
-	hedged []bool
+	// These are used only by watch. Watched leaves out time in which this process itself stood still.
+	watched time.Duration
+	hedged  []bool
 }
 
 // A receiver is the reusable memory of one response.
 type receiver struct {
-	frame    bytes.Buffer
-	parser   wire.Parser
-	answered [maxBatch]bool
+	frame      bytes.Buffer
+	parser     wire.Parser
+	answered   [maxBatch]bool
+	overloaded int
 }
 
 var receivers = sync.Pool{New: func() any { return new(receiver) }}
@@ -54,7 +56,11 @@ func (r *request) run() {
 
 	in := receivers.Get().(*receiver)
 	clear(in.answered[:])
+	in.overloaded = 0
+	load := r.link.load.Load()
 	err := r.exchange(ctx, in)
+	// A node that sheds load refuses whole requests. A few refusals come from a crowded key or another group.
+	r.link.throttle.observe(r.sent, load, in.overloaded == len(r.lookups) && in.overloaded >= minThrottle/4)
 
 	r.mu.Lock()
 	r.timer.Stop()
@@ -64,7 +70,7 @@ func (r *request) run() {
 	for id, l := range r.lookups {
 		if !in.answered[id] {
 			r.link.load.Add(-1)
-			l.fail(err)
+			l.fail(r.link, err)
 		}
 	}
 	receivers.Put(in)
@@ -112,7 +118,10 @@ func (r *request) deliver(in *receiver) error {
 		case a.ID >= len(r.lookups) || in.answered[a.ID]:
 			return errors.New("an answer that was not asked for")
 		case a.Status != wire.OK:
-			r.lookups[a.ID].fail(refusals[a.Status])
+			if a.Status == wire.Overloaded {
+				in.overloaded++
+			}
+			r.lookups[a.ID].fail(r.link, refusals[a.Status])
 		case unknownFormat != nil:
 			return unknownFormat
 		default:
@@ -147,7 +156,7 @@ func (r *request) watch() {
 			l.finish(nil, errTimedOut)
 		case late && !r.hedged[id] && l.hedge(age >= freeHedgeAfter):
 			r.hedged[id] = true
-		case mute && age >= abandonAfter:
+		case mute && r.watched >= abandonAfter:
 			l.abandon()
 		}
 		open = true
@@ -155,6 +164,8 @@ func (r *request) watch() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if open && r.timer != nil {
-		r.timer.Reset(min(r.patience/2, 50*time.Millisecond))
+		pause := min(r.patience/2, 50*time.Millisecond)
+		r.watched += pause
+		r.timer.Reset(pause)
 	}
 }

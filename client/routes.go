@@ -43,10 +43,15 @@ const (
 	anyNode                   // or a suspect replica
 )
 
+func (r *routes) replicas(slot index.Slot) []*link {
+	return r.groups[r.shards[sort.Search(len(r.shards), func(i int) bool { return r.shards[i].Last >= slot })].Group]
+}
+
 // pick returns the best node for a slot that has not been tried, or nil.
 func (r *routes) pick(slot index.Slot, tried []*link, within reach) *link {
-	replicas := r.groups[r.shards[sort.Search(len(r.shards), func(i int) bool { return r.shards[i].Last >= slot })].Group]
+	replicas := r.replicas(slot)
 	var best, suspect *link
+	full := false
 	first := wire.Preferred(slot, len(replicas))
 	for i := range replicas {
 		switch l := replicas[(first+i)%len(replicas)]; {
@@ -56,13 +61,15 @@ func (r *routes) pick(slot index.Slot, tried []*link, within reach) *link {
 			if suspect == nil {
 				suspect = l
 			}
+		case l.throttle.full(l.load.Load()):
+			full = true
 		// Leaving the preferred replica costs cache, so it takes a clear difference, such as a hot key makes.
 		case best == nil || best.load.Load() > 2*l.load.Load()+maxBatch/4:
 			best = l
 		}
 	}
 	switch {
-	case best != nil:
+	case best != nil || full:
 		return best
 	case len(r.nodes) == 0 && suspect == nil:
 		// Behind a load balancer, the same URL may lead to another node.
