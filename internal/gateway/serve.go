@@ -1,35 +1,60 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
-	"errors"
-	"log/slog"
+	"io"
+	"log"
 	"net"
-	"net/http"
-	"strings"
+	"time"
 
-	"github.com/hushdex/hushdex/internal/process"
+	"github.com/valyala/fasthttp"
 )
+
+// stopTimeout bounds the wait for requests under way.
+const stopTimeout = 5 * time.Second
 
 // Serve answers requests on listener until ctx ends.
 func (g Gateway) Serve(ctx context.Context, listener net.Listener) error {
-	server := process.NewHTTPServer(http.HandlerFunc(g.handle), slog.New(slog.DiscardHandler))
-	defer context.AfterFunc(ctx, func() { server.Close() })()
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		return err
+	server := &fasthttp.Server{
+		Handler:               g.handle,
+		Logger:                log.New(io.Discard, "", 0), // its messages can quote a request
+		ReadTimeout:           10 * time.Second,
+		WriteTimeout:          time.Minute,
+		IdleTimeout:           2 * time.Minute,
+		Concurrency:           1 << 14,
+		ReadBufferSize:        8 << 10, // the limit of a request's header
+		MaxRequestBodySize:    1 << 20, // enough to tell a client that tries to PUT why it cannot
+		NoDefaultServerHeader: true,
+		NoDefaultContentType:  true,
+
+		DisablePreParseMultipartForm: true,
 	}
-	return nil
+	// Shutdown alone would be missed if it came before Serve had begun.
+	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	err := server.Serve(listener)
+	stopping, cancel := context.WithTimeout(context.Background(), stopTimeout)
+	defer cancel()
+	_ = server.ShutdownWithContext(stopping) // it always reports the listener as closed already
+	return err
 }
 
-func (g Gateway) handle(w http.ResponseWriter, r *http.Request) {
-	query := r.URL.Query()
-	resp := g.answer(r.Context(), request{
-		r.Method, r.URL.Path, strings.Join(r.Header.Values("Accept"), ","), query.Get("filter-protocols"), query.Get("filter-addrs"),
-	}, make([]byte, 0, 512))
-	for _, h := range append(headers, extraHeaders[resp.status]...) {
-		w.Header().Set(h[0], h[1])
+func (g Gateway) handle(c *fasthttp.RequestCtx) {
+	query := c.QueryArgs()
+	// The client bounds each lookup's time.
+	resp := g.answer(context.Background(), request{
+		method:    string(c.Method()),
+		path:      string(c.Path()),
+		accept:    string(bytes.Join(c.Request.Header.PeekAll("Accept"), []byte(","))),
+		protocols: string(query.Peek("filter-protocols")),
+		addrs:     string(query.Peek("filter-addrs")),
+	}, c.Response.SwapBody(nil)[:0])
+	for _, list := range [...][][2]string{headers, extraHeaders[resp.status]} {
+		for _, h := range list {
+			c.Response.Header.Add(h[0], h[1])
+		}
 	}
-	w.Header().Set("Content-Type", resp.contentType)
-	w.WriteHeader(resp.status)
-	w.Write(resp.body)
+	c.SetStatusCode(resp.status)
+	c.SetContentType(resp.contentType)
+	c.Response.SwapBody(resp.body)
 }
