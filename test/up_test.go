@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/local"
 	"github.com/hushdex/hushdex/internal/local/localtest"
+	"github.com/hushdex/hushdex/internal/process"
 )
 
 func loopback(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
@@ -138,9 +140,9 @@ func TestTheDemoRunsStopsAndReopens(t *testing.T) {
 	if err := up.stop(syscall.SIGINT); err != nil {
 		t.Fatal(err)
 	}
-	for _, process := range c.Processes {
-		if syscall.Kill(process.PID, 0) == nil {
-			t.Errorf("%q outlived up", process.Argv)
+	for _, p := range c.Processes {
+		if syscall.Kill(p.PID, 0) == nil {
+			t.Errorf("%q outlived up", p.Argv)
 		}
 	}
 	if _, err := os.Stat(filepath.Join(dir, "cluster.json")); !errors.Is(err, fs.ErrNotExist) {
@@ -161,14 +163,34 @@ func TestTheDemoRunsStopsAndReopens(t *testing.T) {
 	}
 
 	t.Log("argv restarts each process, all having crashed")
-	for _, process := range c.Processes {
-		check(syscall.Kill(process.PID, syscall.SIGKILL))
+	for _, p := range c.Processes {
+		check(syscall.Kill(p.PID, syscall.SIGKILL))
 	}
 	up.await(fmt.Sprintf(`(?s)(not restarted.*){%d}`, len(c.Processes)))
-	for _, process := range c.Processes {
-		startDaemon(t, process.Argv...)
+	for _, p := range c.Processes {
+		startDaemon(t, p.Argv...)
 	}
 	newReader(t, c.Find).expect(hashes, p.record("c", "m"))
+}
+
+func TestNoProcessOutlivesAKilledUp(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux ends a child with its parent")
+	}
+	t.Parallel()
+	dir := t.TempDir()
+	up := startDaemon(t, localtest.Binary(t), "up", "--dir", dir, "--nodes", "4", "--base-port", strconv.Itoa(reservePorts(t)))
+	c := awaitClusterFile(t, dir)
+	_ = up.stop(syscall.SIGKILL) // which is its error
+	for _, p := range c.Processes {
+		localtest.Eventually(t, func() error {
+			lock, err := process.Lock(p.Dir)
+			if err != nil {
+				return err
+			}
+			return lock.Close()
+		})
+	}
 }
 
 func TestUpRefusesWhatCannotWork(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/pflag"
 
@@ -58,6 +59,8 @@ func (f *Flags) check() error {
 		return errors.New("--name, --dir, --credentials and --catalog are required")
 	case !validName.MatchString(f.name):
 		return fmt.Errorf("--name %q: use up to 63 letters, digits, dots, hyphens and underscores", f.name)
+	case strings.Contains(f.advertise, "/"):
+		return fmt.Errorf("--advertise %q: want a host; a URL goes in --url", f.advertise)
 	case (f.tlsCert == "") != (f.tlsKey == ""):
 		return errors.New("--tls-cert and --tls-key go together")
 	}
