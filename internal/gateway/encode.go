@@ -3,7 +3,10 @@ package gateway
 import (
 	"encoding/base64"
 	"encoding/json"
+	"hash/maphash"
+	"sync/atomic"
 
+	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multihash"
 
 	"github.com/hushdex/hushdex/client"
@@ -19,7 +22,7 @@ func appendPeers(dst []byte, contentType string, peers []peerRecord) []byte {
 }
 
 func appendPeer(dst []byte, p peerRecord) []byte {
-	dst = appendString(append(dst, `{"Schema":"peer","ID":`...), p.id.String())
+	dst = appendID(append(dst, `{"Schema":"peer","ID":`...), p.id)
 	dst = appendArray(append(dst, `,"Addrs":`...), p.addrs, appendString)
 	dst = appendArray(append(dst, `,"Protocols":`...), p.protocols, appendString)
 	return append(dst, '}')
@@ -38,7 +41,7 @@ func appendResults(dst []byte, contentType string, hash multihash.Multihash, rec
 func appendResult(dst []byte, r client.Record) []byte {
 	dst = appendBytes(append(dst, `{"ContextID":`...), r.ContextID)
 	dst = appendBytes(append(dst, `,"Metadata":`...), r.Metadata)
-	dst = appendString(append(dst, `,"Provider":{"ID":`...), r.Provider.String())
+	dst = appendID(append(dst, `,"Provider":{"ID":`...), r.Provider)
 	dst = appendArray(append(dst, `,"Addrs":`...), r.Addrs, appendString)
 	return append(dst, "}}"...)
 }
@@ -59,6 +62,28 @@ func appendArray[T any](dst []byte, items []T, appendItem func([]byte, T) []byte
 		dst = appendItem(dst, item)
 	}
 	return append(dst, ']')
+}
+
+type spelledID struct {
+	id   peer.ID
+	text string
+}
+
+// spelled remembers peer IDs in base58, which is slow to compute. An ID has one
+// place, and takes it from any other.
+var (
+	spelled     [8192]atomic.Pointer[spelledID]
+	spelledSeed = maphash.MakeSeed()
+)
+
+func appendID(dst []byte, id peer.ID) []byte {
+	place := &spelled[maphash.Comparable(spelledSeed, id)%uint64(len(spelled))]
+	s := place.Load()
+	if s == nil || s.id != id {
+		s = &spelledID{id, `"` + id.String() + `"`}
+		place.Store(s)
+	}
+	return append(dst, s.text...)
 }
 
 func appendBytes(dst, b []byte) []byte {

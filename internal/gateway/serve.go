@@ -51,7 +51,7 @@ func (g Gateway) handle(c *fasthttp.RequestCtx) {
 	}, c.Response.SwapBody(nil)[:0])
 	for _, list := range [...][][2]string{headers, extraHeaders[resp.status]} {
 		for _, h := range list {
-			c.Response.Header.Add(h[0], h[1])
+			c.Response.Header.SetCanonical([]byte(h[0]), []byte(h[1]))
 		}
 	}
 	c.SetStatusCode(resp.status)
