@@ -21,11 +21,13 @@ type Quota struct {
 	Ads uint64
 }
 
-// DefaultQuota holds unless the operator sets another. Its hashes leave room
-// for a provider with a quarter of 120 billion entries, and for repeats.
-// Honest second hashes never crowd, except for one popular block in many
-// contexts: the default is ten times the 26,000 that have been seen in public.
-var DefaultQuota = Quota{Hashes: 100_000_000_000, Contexts: 20_000_000, Crowding: 260_000, Ads: 100_000_000}
+// DefaultQuota holds unless the operator sets another. It must not stop the
+// largest honest provider for many years. Take one with a quarter of a network:
+// 30 billion entries in 10 million contexts, and each week 10 billion more hashes,
+// mostly repeats, in 100,000 advertisements. It
+// reaches none of these in 18 years. Honest second hashes never crowd, except for
+// one popular block in many contexts: ten times the 26,000 seen in public fit.
+var DefaultQuota = Quota{Hashes: 10_000_000_000_000, Contexts: 200_000_000, Crowding: 260_000, Ads: 100_000_000}
 
 // maxExtendedBytes bounds all the extended providers of a provider's contexts, since /providers lists them.
 const maxExtendedBytes = 4 << 20
