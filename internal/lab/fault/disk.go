@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/catalog/api"
 	"github.com/hushdex/hushdex/internal/lab/workload"
 	"github.com/hushdex/hushdex/internal/local"
 )
@@ -140,6 +141,7 @@ func tear(t *trial, p *local.Process) {
 }
 
 func flip(t *trial, p *local.Process) {
+	foundBefore, _ := t.metric(t.ctx, p, corruptions) // only a node has it
 	for _, f := range t.files(p) {
 		// One bit in every 64 KiB, so that some are sure to be in data that is in use.
 		t.note("flip bits in %s", f.path)
@@ -148,7 +150,9 @@ func flip(t *trial, p *local.Process) {
 			t.edit(f, offset, 1, func(data []byte) { data[0] ^= 1 << t.rng.IntN(8) })
 		}
 	}
-	t.endure()
+	if t.endure(); p.Role == node {
+		t.await(p.Name+" has found damage", t.metricPasses(p, corruptions, foundBefore))
+	}
 	t.kill(p) // so that nothing comes from a cache
 	t.restart(p)
 	if p.Role == node {
@@ -156,16 +160,20 @@ func flip(t *trial, p *local.Process) {
 	}
 }
 
-// expectWhole requires that p alone of its group can answer for all of the base load.
+// expectWhole requires that, after recovery, p alone of its group can answer for the base
+// load. That is no part of the fault: it may well overload one node.
 func (t *trial) expectWhole(p *local.Process) {
-	hashes := make([]workload.Hash, min(t.Hashes, 20_000))
+	hashes := make([]workload.Hash, min(t.Hashes/10, 20_000))
 	for i := range hashes {
 		hashes[i] = workload.Hash(t.rng.Uint64N(t.Hashes))
 	}
-	t.sweep(p, hashes) // which meets any damage that the scrub has not yet
-	t.await(p.Name+" is whole", p.WaitReady, t.ingesting, t.settled)
-	t.stop(without(t.groupOf(p), p)...)
-	t.sweep(p, hashes)
+	t.afterwards = append(t.afterwards, func() {
+		t.sweep(p, hashes) // which meets any damage that the scrub has not yet
+		t.await(p.Name+" is whole", p.WaitReady, t.ingesting, t.settled)
+		t.stop(without(t.groupOf(p), p)...)
+		t.sweep(p, hashes)
+		t.recover()
+	})
 }
 
 func sourceDies(t *trial) {
@@ -183,7 +191,6 @@ func sourceDies(t *trial) {
 	t.kill(sources...)
 	t.restart(pick(t, sources))
 	t.endure()
-	t.recover()
 	t.expectWhole(p)
 }
 
@@ -206,7 +213,7 @@ func (t *trial) fill(during func(), processes ...*local.Process) {
 		t.restart(p)
 		p.Argv = argv
 		t.await(p.Name+" is ready on a small disk", p.WaitReady, t.ingesting)
-		t.cleanup = append(t.cleanup, func() {
+		t.afterwards = append(t.afterwards, func() {
 			t.snapshot(p, seen(p))()
 			t.recover()
 		})
@@ -249,4 +256,6 @@ func keepFull(ctx context.Context, dir string) error {
 func (t *trial) endureFullDisks() {
 	t.hold(2 * pastLease)
 	t.await("lookups are answered", t.answering(t.anyNode))
+	t.await("the status says why ingestion has stopped", t.statusMeets(func(s api.Status) bool { return s.Stalled != "" }))
+	t.note("it says: %s", t.status().Stalled)
 }

@@ -177,7 +177,7 @@ func (t *trial) reconfigure(flags ...string) {
 		p.Argv = append(p.Argv, flags...)
 	}
 	t.roll(members)
-	t.cleanup = append(t.cleanup, func() {
+	t.afterwards = append(t.afterwards, func() {
 		for _, p := range members {
 			p.Argv = p.Argv[:len(p.Argv)-len(flags)]
 		}

@@ -24,6 +24,8 @@ const (
 	catalog, ingest, node = loop.Catalog, loop.Ingest, loop.Node
 
 	logFirst    = "hushdex_catalog_log_first"
+	storeBytes  = "hushdex_node_disk_bytes"
+	corruptions = "hushdex_node_corruptions_total"
 	copiedBytes = "hushdex_node_copied_bytes_total"
 	heapBytes   = "go_memstats_sys_bytes"
 

@@ -39,6 +39,7 @@ func minorityFaults() []Scenario {
 			cut("all to", func(f flow, p *local.Process) bool { return f.to == p }), aNode, theLeader),
 		against("firewall", "let %s dial others, but nobody dial it",
 			cut("connections to", func(f flow, p *local.Process) bool { return f.dialler != p && (f.from == p || f.to == p) }), aNode, theLeader),
+		against("lag", "delay all that %s is sent by up to 200 ms", lag, aNode, theLeader),
 		[]Scenario{
 			{Name: "split-leader", About: "cut off the leader with one node of a group and one worker", run: func(t *trial) {
 				t.split(t.leader(), aNode.choose(t), aWorker.choose(t))
@@ -80,6 +81,17 @@ var outages = []Scenario{
 		t.hold(pastLease)
 		t.expectRefusals(pick(t, t.cluster.Role(node)), false)
 	}},
+}
+
+// lag keeps p in the cluster, but behind: a node learns of each publication after readers may have.
+func lag(t *trial, p *local.Process) {
+	t.note("delay all to %s", p.Name)
+	for began := time.Now(); time.Since(began) < 2*pastLease && t.ctx.Err() == nil; {
+		t.network.cut(func(f flow) bool { return f.to == p })
+		t.hold(time.Duration(t.rng.Int64N(int64(200 * time.Millisecond))))
+		t.network.cut(nil)
+		t.hold(2 * time.Millisecond)
+	}
 }
 
 // flap strikes so often that each fault meets the recovery from the ones before.

@@ -163,6 +163,16 @@ func (r *rig) start(ctx context.Context) (err error) {
 	if err := r.publishers.Load(loading, r.world.Base); err != nil {
 		return err
 	}
+	// The stream would keep the base load in memory and logs, where faults of the disk miss it.
+	t := r.newTrial(loading, nil)
+	for _, g := range t.status().Map.Groups {
+		for _, p := range t.nodesOf(g) {
+			t.within(p.Name+" has its entries in files", t.metricPasses(p, storeBytes, 0))
+		}
+	}
+	if err := context.Cause(t.ctx); err != nil {
+		return err
+	}
 
 	playing, stop := context.WithCancel(ctx)
 	var player sync.WaitGroup

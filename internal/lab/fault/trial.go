@@ -56,16 +56,21 @@ type trial struct {
 	began time.Time
 	// down holds the processes that the trial has ended. Any other that ends has crashed.
 	down map[*local.Process]bool
-	// cleanup runs once the cluster has recovered, or has failed to.
-	cleanup []func()
-	wrong   atomic.Uint64
+	// afterwards runs backwards, once the cluster has recovered and the load has stopped.
+	afterwards []func()
+	wrong      atomic.Uint64
+}
+
+func (r *rig) newTrial(ctx context.Context, rng *rand.Rand) *trial {
+	t := &trial{rig: r, rng: rng, began: time.Now(), down: map[*local.Process]bool{}}
+	t.ctx, t.fail = context.WithCancelCause(ctx)
+	return t
 }
 
 func (r *rig) try(ctx context.Context, s Scenario, rng *rand.Rand) (Outcome, error) {
 	ctx, cancel := context.WithTimeout(ctx, longestTrial)
 	defer cancel()
-	t := &trial{rig: r, rng: rng, began: time.Now(), down: map[*local.Process]bool{}}
-	t.ctx, t.fail = context.WithCancelCause(ctx)
+	t := r.newTrial(ctx, rng)
 	t.note("scenario %s", s.Name)
 	before, earlier := r.publishers.Stats(), len(r.publishers.Released(r.world.Stream))
 
@@ -80,7 +85,7 @@ func (r *rig) try(ctx context.Context, s Scenario, rng *rand.Rand) (Outcome, err
 	stop()
 	readers.Wait()
 	t.audit(earlier)
-	for _, f := range slices.Backward(t.cleanup) {
+	for _, f := range slices.Backward(t.afterwards) {
 		f()
 	}
 
