@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"errors"
 	"runtime"
 	"slices"
 	"sync"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/read/replica"
 	"github.com/hushdex/hushdex/internal/wire"
 )
 
@@ -22,7 +24,7 @@ const (
 )
 
 // A crowd keeps lookups that meet a crowded key out of the way of all others.
-// One goroutine answers them, so together they get one core at most.
+// One goroutine answers them, so they cannot take over the node's cores.
 type crowd struct {
 	keys atomic.Pointer[[]index.Key] // sorted; replaced, never changed
 
@@ -104,7 +106,8 @@ func (s *Server) serveCrowded() {
 			return late
 		})
 		if len(jobs) > 0 {
-			s.readCrowded(jobs)
+			v, err := s.source.begin()
+			s.readCrowded(jobs, v, err)
 		}
 	}
 }
@@ -127,14 +130,19 @@ func (c *crowd) take() (same []crowdJob) {
 	return same
 }
 
-func (s *Server) readCrowded(jobs []crowdJob) {
+// readCrowded answers jobs that ask the same from v, and releases it.
+func (s *Server) readCrowded(jobs []crowdJob, v reading, err error) {
 	scan := scanners.Get().(*scanner)
 	defer scanners.Put(scan)
 	status := wire.OK
-	v, err := s.source.begin()
 	if err == nil {
 		defer v.Release()
 		status, err = s.find(scan, v, &jobs[0].x.lookups[jobs[0].id])
+	}
+	// A key that keeps gaining contexts is often in doubt. Its second scan is shared too.
+	if errors.Is(err, replica.ErrInDoubt) {
+		s.settle(len(jobs), func(v reading, err error) { s.readCrowded(jobs, v, err) })
+		return
 	}
 	for _, j := range jobs {
 		var missed misses

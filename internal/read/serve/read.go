@@ -47,7 +47,13 @@ func (m *misses) answer(x *exchange, a wire.Answer, err error) {
 func (s *Server) pursue(x *exchange, m misses) {
 	s.metrics.read.Add(float64(m.answered))
 	if len(m.doubts) > 0 {
-		s.settle(x, m.doubts)
+		s.settle(len(m.doubts), func(v reading, err error) {
+			if ids := x.unanswered(m.doubts); err == nil {
+				s.read(x, ids, v, false)
+			} else {
+				s.relay(x, ids)
+			}
+		})
 	}
 	if len(m.elsewhere) > 0 {
 		s.relay(x, m.elsewhere)
@@ -83,13 +89,11 @@ func (s *Server) read(x *exchange, ids []int, v reading, first bool) {
 	s.pursue(x, missed)
 }
 
-// settle answers lookups at the position that the catalog has published.
-func (s *Server) settle(x *exchange, ids []int) {
-	s.metrics.asked.Add(float64(len(ids)))
+// settle gets a reading that is never in doubt for some lookups, and passes it to then, which may block.
+func (s *Server) settle(lookups int, then func(reading, error)) {
+	s.metrics.asked.Add(float64(lookups))
 	s.source.settle(func(v reading, err error) {
-		if err != nil {
-			s.spawn(func() { s.relay(x, ids) })
-		} else if !s.spawn(func() { s.read(x, x.unanswered(ids), v, false) }) {
+		if !s.spawn(func() { then(v, err) }) && err == nil {
 			v.Release()
 		}
 	})

@@ -98,7 +98,8 @@ func TestNewestContextsOfEveryProvider(t *testing.T) {
 		c := newTestCluster(t, index.Compact)
 		c.crowdOut(index.Generation(contexts))
 		want := slices.Concat(c.matches[:1], c.matches[1+contexts-wire.MaxContexts:])
-		for _, n := range []*testNode{c.nodes[0], c.nodes[0], c.nodes[3]} {
+		c.nodes[1].inDoubt.Store(true)
+		for _, n := range []*testNode{c.nodes[0], c.nodes[0], c.nodes[1], c.nodes[3]} {
 			entries := n.lookUp(low)[0].Entries
 			if !slices.EqualFunc(entries, want, isMatch) || entries[0].More || entries[1].More != (contexts > wire.MaxContexts) {
 				t.Errorf("%d contexts gave %d entries", contexts, len(entries))
