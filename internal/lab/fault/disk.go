@@ -36,6 +36,16 @@ func diskFaults() []Scenario {
 				t.fill(t.endureFullDisks, t.cluster.Role(catalog)...)
 			}},
 			{Name: "roll-back-quorum", About: "roll back the leader while one member lags: nothing acknowledged is lost", run: rollBackQuorum},
+			{Name: "tear-everything", About: "kill every process, and tear the files of a member and of a node in each group", run: func(t *trial) {
+				torn := []*local.Process{t.leader()}
+				for _, g := range t.status().Map.Groups {
+					torn = append(torn, pick(t, t.nodesOf(g)))
+				}
+				t.kill(t.cluster.Processes...)
+				for _, p := range torn {
+					tear(t, p)
+				}
+			}},
 			{Name: "source-dies", About: "leave a node behind the trimmed log, and kill its sources while it copies", run: sourceDies},
 		},
 	)

@@ -32,6 +32,22 @@ var changes = []Scenario{
 		t.order(api.Order{DrainGroup: group.ID})
 		t.interruptMove(pick(t, t.nodesOf(group)), t.leader())
 	}},
+	{Name: "flap-move", About: "move shards while a node loses its disk and processes fail at random", run: func(t *trial) {
+		p := aNode.choose(t)
+		t.move(p)
+		wipe(t, p)
+		t.restart(p)
+		flap(t)
+	}},
+	{Name: "roll-back-move", About: "give a node and a member their disks from before shards moved", run: func(t *trial) {
+		p, member := aNode.choose(t), pick(t, t.cluster.Role(catalog))
+		for _, old := range []*local.Process{p, member} {
+			defer t.snapshot(old, old.Dir)()
+			old.Thaw()
+		}
+		t.move(p)
+		t.await("the move is over", t.settled)
+	}},
 	{Name: "spare", About: "kill a node: a spare takes its place unasked, and then the old one returns", Seamless: true, run: func(t *trial) {
 		t.reconfigure("--replace-after", pastLease.String())
 		t.needSpares(1)
@@ -151,6 +167,15 @@ func (t *trial) needTwoGroups() {
 	if len(t.status().Map.Groups) == 1 {
 		t.addGroups(1)
 		t.await("the move is over", t.settled)
+	}
+}
+
+// move starts to take some or all shards from p's group.
+func (t *trial) move(p *local.Process) {
+	if shards := t.status().Map; len(shards.Groups) > 1+t.rng.IntN(3) {
+		t.order(api.Order{DrainGroup: shards.GroupOf(p.Name)})
+	} else {
+		t.addGroups(1)
 	}
 }
 
