@@ -67,19 +67,22 @@ func runOf(from, end int) index.Run {
 	return storetest.MakeRun(index.Generation(1+from/contextSize()), uint8(*valueSize), keys)
 }
 
-func usage() (cpu time.Duration, written int64) {
+// A bill is what the process has used: CPU time, and bytes of disk traffic.
+type bill struct {
+	cpu           time.Duration
+	read, written int64
+}
+
+func usage() bill {
 	var u syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &u) // cannot fail with these arguments
-	return time.Duration(u.Utime.Nano() + u.Stime.Nano()), u.Oublock * 512
+	return bill{time.Duration(u.Utime.Nano() + u.Stime.Nano()), u.Inblock * 512, u.Oublock * 512}
 }
 
 // reportCPU reports the process's CPU time from now until its result is called.
 func reportCPU(b *testing.B) func() {
-	before, _ := usage()
-	return func() {
-		after, _ := usage()
-		b.ReportMetric(float64(after-before)/float64(b.N), "cpu-ns/op")
-	}
+	before := usage()
+	return func() { b.ReportMetric(float64(usage().cpu-before.cpu)/float64(b.N), "cpu-ns/op") }
 }
 
 func threadTime() time.Duration {
@@ -134,7 +137,7 @@ func (r *rig) apply(runs []index.Run) error {
 func (r *rig) load(b *testing.B) {
 	var making time.Duration // the generator's share of the CPU
 	var runs []index.Run
-	cpu, written := usage()
+	before := usage()
 	size, pending := contextSize(), 0
 	for first := 0; first < *contexts; first += inFlight {
 		for at := 0; at < size; at += stepSize {
@@ -153,13 +156,13 @@ func (r *rig) load(b *testing.B) {
 	}
 	must(b, r.apply(runs))
 	storetest.Settle(b, r)
-	cpuAfter, writtenAfter := usage()
+	after := usage()
 	debug.FreeOSMemory()
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
 	n := float64(*entries)
 	fmt.Printf("%s: an entry took %.0f ns of CPU, %.0f bytes written and %.2f bytes of disk; heap %d MiB\n", b.Name(),
-		float64(cpuAfter-cpu-making)/n, float64(writtenAfter-written)/n, float64(r.Stats().DiskBytes)/n, memory.HeapAlloc>>20)
+		float64(after.cpu-before.cpu-making)/n, float64(after.written-before.written)/n, float64(r.Stats().DiskBytes)/n, memory.HeapAlloc>>20)
 }
 
 // A mix returns the range of a lookup.
@@ -268,12 +271,9 @@ func (r *rig) chill(b *testing.B) func(func(*testing.B)) func(*testing.B) {
 	r.start(b)
 	return func(work func(*testing.B)) func(*testing.B) {
 		return func(b *testing.B) {
-			before, err := cage.Reads()
-			must(b, err)
+			before := usage()
 			work(b)
-			after, err := cage.Reads()
-			must(b, err)
-			b.ReportMetric(float64(after-before)/float64(b.N), "reads/op")
+			b.ReportMetric(float64(usage().read-before.read)/4096/float64(b.N), "pages-read/op")
 		}
 	}
 }
