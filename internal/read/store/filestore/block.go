@@ -101,6 +101,11 @@ func (b *batch) decodeBlock(start int, seed uint64, r keyRange) int {
 		return 0
 	}
 	rows, at := b.rows, blockHeader+prefix
+	if stride := fixed + int(size); mixed == 0 { // then the entries before r are passed by their heads alone
+		for at+stride < length && binary.BigEndian.Uint64(block[at-prefix:])&headMask|common.head < r.first.head {
+			at += stride
+		}
+	}
 	for at+fixed <= length {
 		k := keyOf(block[at-prefix:])
 		k = key{k.head&headMask | common.head, k.tail&tailMask | common.tail}
