@@ -20,12 +20,15 @@ const (
 	blockHeader  = checksumSize + 4
 )
 
+// golden is 2^64 divided by the golden ratio. Multiplying by it spreads low bits over the high.
+const golden = 0x9e3779b97f4a7c15
+
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // checksum is CRC-32C from a seed that names the place of b, so that sound bytes
 // in the wrong place fail too.
 func checksum(seed uint64, b []byte) uint32 {
-	return crc32.Update(uint32(seed*0x9e3779b97f4a7c15>>32), castagnoli, b)
+	return crc32.Update(uint32(seed*golden>>32), castagnoli, b)
 }
 
 // seal writes the checksum of the rest of b into its start.

@@ -2,7 +2,7 @@ package filestore
 
 import (
 	"slices"
-	"sync/atomic"
+	"sync"
 
 	"github.com/hushdex/hushdex/internal/index"
 )
@@ -13,37 +13,55 @@ import (
 // It is shared by views and only gains bits, so it errs only towards "maybe".
 type filter struct {
 	from  index.Generation
-	words []atomic.Uint64
 	added int // Apply's
+
+	mu    sync.RWMutex
+	words []uint64
 }
 
-// entriesPerWord is when a successor takes over the generations that are still to come.
-// Those under way stay: at twice the load, 1.5% of new entries are a "maybe".
-const entriesPerWord = 3
+const (
+	// entriesPerWord is when a successor takes over the generations that are still to come.
+	entriesPerWord = 3
+	// regionShare gives each generation a quarter of the words, which a processor can
+	// cache while the generation arrives. Past about 3 million entries, most are a "maybe".
+	regionShare = 4
+)
 
-// place returns an entry's word and its four bits. It mixes the whole key, because
+// region returns the words of a generation. Those of different ones overlap.
+func (f *filter) region(g index.Generation) []uint64 {
+	size := len(f.words) / regionShare
+	return f.words[uint64(g)*golden>>32%uint64(len(f.words)-size):][:size]
+}
+
+// spot returns an entry's word and its four bits. It mixes the whole key, because
 // a node's keys may all share their first bits.
-func (f *filter) place(k key, g index.Generation) (*atomic.Uint64, uint64) {
-	h := (k.head ^ uint64(k.tail)<<32 ^ uint64(g)) * 0x9e3779b97f4a7c15
+func spot(region []uint64, entry []byte, g index.Generation) (*uint64, uint64) {
+	k := keyOf(entry)
+	h := (k.head ^ uint64(k.tail)<<32 ^ uint64(g)) * golden
 	h ^= h >> 32
-	return &f.words[(h>>32)*uint64(len(f.words))>>32], 1<<(h&63) | 1<<(h>>6&63) | 1<<(h>>12&63) | 1<<(h>>18&63)
+	return &region[(h>>32)*uint64(len(region))>>32], 1<<(h&63) | 1<<(h>>6&63) | 1<<(h>>12&63) | 1<<(h>>18&63)
 }
 
 // maybe returns the indexes of the run's entries that may have been added.
 func (f *filter) maybe(run index.Run) (indexes []int) {
-	for i := range run.Len() {
-		if word, bits := f.place(keyOf(run.Entry(i)), run.Generation); word.Load()&bits == bits {
-			indexes = append(indexes, i)
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	region, stride := f.region(run.Generation), run.Stride()
+	for at := 0; at < len(run.Data); at += stride {
+		if word, bits := spot(region, run.Data[at:], run.Generation); *word&bits == bits {
+			indexes = append(indexes, at/stride)
 		}
 	}
 	return indexes
 }
 
 func (f *filter) add(run index.Run) {
-	f.maybe(run) // plain loads overlap their misses, and the atomic writes would not
-	for i := range run.Len() {
-		word, bits := f.place(keyOf(run.Entry(i)), run.Generation)
-		word.Or(bits)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	region, stride := f.region(run.Generation), run.Stride()
+	for at := 0; at < len(run.Data); at += stride {
+		word, bits := spot(region, run.Data[at:], run.Generation)
+		*word |= bits
 	}
 	f.added += run.Len()
 }
@@ -64,7 +82,7 @@ func (fs *filters) renew(t *tree, words int) {
 	if fs[0] != nil && fs[0].added < entriesPerWord*words {
 		return
 	}
-	next := &filter{words: make([]atomic.Uint64, words)}
+	next := &filter{words: make([]uint64, words)}
 	for _, p := range t.parts {
 		if next.from = max(next.from, p.newest+1); p.lost {
 			return

@@ -66,9 +66,6 @@ func (m *memtable) stage(b *batch, run index.Run) {
 	tag, at := uint64(run.Generation)<<8|uint64(size), len(m.values)
 	var rows []row
 	b.rows, rows = extend(b.rows, run.Len())
-	if cap(m.values)-at < len(rows)*size {
-		m.values = slices.Grow(m.values, 3*at) // append would copy them five times over
-	}
 	m.values, _ = extend(m.values, len(rows)*size)
 	for i := range rows {
 		entry := run.Entry(i)
