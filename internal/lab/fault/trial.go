@@ -32,12 +32,12 @@ const (
 type Outcome struct {
 	Name    string  `json:"name"`
 	Seconds float64 `json:"seconds"`
-	// Wrong counts the answers of all readers. The other counts and WorstP99, of one
-	// second, are of the reader that knows every node.
-	Wrong    uint64  `json:"wrong"`
-	Lookups  int64   `json:"lookups"`
-	Refused  int64   `json:"refused"`
-	WorstP99 float64 `json:"worst_p99_ms"`
+	// Wrong counts the answers of all readers. The rest are of the reader that knows every node.
+	Wrong   uint64 `json:"wrong"`
+	Lookups int64  `json:"lookups"`
+	Refused int64  `json:"refused"`
+	// WorstP99 is of one second. It is left out if in some second over 1% got no answer.
+	WorstP99 float64 `json:"worst_p99_ms,omitempty"`
 	// LongestAck is the longest that an advertisement waited to be acknowledged.
 	LongestAck float64 `json:"longest_acknowledge_s"`
 	// Recovery runs from the end of the fault until every process is ready, every
@@ -92,8 +92,11 @@ func (r *rig) try(ctx context.Context, s Scenario, rng *rand.Rand) (Outcome, err
 	o := Outcome{
 		Name: s.Name, Seconds: seconds(time.Since(t.began)), Wrong: t.wrong.Load(),
 		Lookups: lookups.Total.Offered, Refused: lookups.Total.Refused,
-		WorstP99: load.Milliseconds(load.WorstP99(lookups.Seconds)), Recovery: seconds(recovery),
+		Recovery:   seconds(recovery),
 		LongestAck: seconds(r.publishers.Stats().Since(before).Delay(1)),
+	}
+	if worst := load.WorstP99(lookups.Seconds); worst != load.Never {
+		o.WorstP99 = load.Milliseconds(worst)
 	}
 	if lookups.FirstFailure != nil {
 		t.fail(fmt.Errorf("a lookup was neither answered nor refused: %w", lookups.FirstFailure))
