@@ -31,8 +31,6 @@ type history struct {
 	model   storetest.Model
 	records map[index.ProviderNumber]index.Provider
 	owners  map[index.ProviderNumber]peer.ID
-	// reset holds the providers that the operator has had ingested again.
-	reset   map[peer.ID]bool
 	changes map[index.Position][]byte
 	opened  map[row]opened
 	newest  index.Position
@@ -76,7 +74,7 @@ var keys = func() (keys []index.Key) {
 func newHistory(t *testing.T, ledger api.Ledger, providers []*provider) *history {
 	return &history{
 		Ledger: ledger, t: t, providers: providers, states: []state{{}},
-		records: map[index.ProviderNumber]index.Provider{}, owners: map[index.ProviderNumber]peer.ID{}, reset: map[peer.ID]bool{},
+		records: map[index.ProviderNumber]index.Provider{}, owners: map[index.ProviderNumber]peer.ID{},
 		changes: map[index.Position][]byte{}, opened: map[row]opened{},
 	}
 }
@@ -112,7 +110,7 @@ func (h *history) extend(format index.Format, at index.Position, change index.Ch
 	next := state{position: at, listings: map[peer.ID]string{}, stages: map[peer.ID]int{}}
 	maps.Copy(next.stages, h.states[len(h.states)-1].stages)
 	for _, n := range change.RemovedProviders {
-		next.stages[h.owners[n]], h.reset[h.owners[n]] = 0, true
+		next.stages[h.owners[n]] = 0
 	}
 	matches := h.model.Matches(index.Everything.Range())
 	lines := map[peer.ID][]string{}

@@ -47,6 +47,7 @@ func (w *worker) police() {
 	standing := ledger.Order{Verb: ledger.SetStanding, Peer: c.providers[0].id}
 	for !c.calm {
 		if c.w.Chance(0.3) {
+			c.providers[1].reset = true
 			give(ledger.Order{Verb: ledger.Reset, Peer: c.providers[1].id})
 		}
 		standing.Standing = world.Pick(c.w, []ledger.Standing{ledger.Denied, ledger.Allowed})

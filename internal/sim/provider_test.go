@@ -46,6 +46,8 @@ type provider struct {
 	// stages holds a listing for every point at which the chain can be cut: after
 	// an advertisement, or after one of its entries.
 	stages []string
+	// reset is set once the operator has asked for the chain to be ingested again.
+	reset bool
 }
 
 type advertisement struct {

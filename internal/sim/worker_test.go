@@ -103,7 +103,7 @@ func (w *worker) watch(p *provider) {
 		status, err := ledger.Client{Catalog: w}.Ad(context.Background(), p.chain[n].CID)
 		switch acknowledged := status.State == ledger.Acknowledged; {
 		case err != nil:
-		case c.history.reset[p.id]: // Its acknowledgements are void, and it is checked at the end.
+		case p.reset: // Its acknowledgements are void, and it is checked at the end.
 			if c.acknowledged[p] = 0; acknowledged {
 				c.acknowledged[p] = n + 1
 			}
