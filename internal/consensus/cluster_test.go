@@ -175,7 +175,8 @@ func (m *machine) checkEntry(e Entry) {
 }
 
 func (m *machine) Apply(e Entry, t table.Writer) func() {
-	t.Set(machineKey(e.Index), binary.AppendUvarint(nil, extend(sumAt(t, e.Index-1), e)))
+	// The padding makes a copy of the table take many pages.
+	t.Set(machineKey(e.Index), append(binary.AppendUvarint(nil, extend(sumAt(t, e.Index-1), e)), make([]byte, testSegmentSize/4)...))
 	return func() {
 		if m.shown++; e.Index != m.shown || e.Index > m.committed {
 			m.c.Fatalf("%s applied %d in place of %d", m.cfg.Self, e.Index, m.shown)

@@ -12,10 +12,9 @@ import (
 
 const (
 	// maxPageSize and pagePause keep a copy under 100 MB/s.
-	maxPageSize     = 1_000_000
-	pagesPerSegment = 16
-	pagePause       = 10 * time.Millisecond
-	fetchRetry      = time.Second
+	maxPageSize = 1_000_000
+	pagePause   = 10 * time.Millisecond
+	fetchRetry  = time.Second
 	// copyPatience is how long either end of a copy waits for the other.
 	copyPatience = 8 * time.Second
 )

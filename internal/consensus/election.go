@@ -120,7 +120,7 @@ func (m *Member) HandOver() bool {
 	m.env.Rand().Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	var heir *peer
 	for _, p := range others {
-		if m.age()-p.echo < electionTicks*tickPeriod && (heir == nil || m.progress(p).Match > m.progress(heir).Match) {
+		if m.responsive(p) && (heir == nil || m.progress(p).Match > m.progress(heir).Match) {
 			heir = p
 		}
 	}

@@ -42,7 +42,7 @@ func (m *Member) Lend(borrower loop.Addr, copyID uint64, first []byte, done func
 	}
 	l.reading, l.used = true, m.env.Now()
 	m.env.Work(lendQueue, func() {
-		done(m.tables.lend(borrower, fresh, first, int(min(m.cfg.SegmentSize/pagesPerSegment, maxPageSize))))
+		done(m.tables.lend(borrower, fresh, first, int(min(m.cfg.SegmentSize, maxPageSize))))
 	}, func() { l.reading = false })
 }
 

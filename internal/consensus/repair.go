@@ -76,6 +76,11 @@ func (m *Member) tickRepair() {
 	case m.role == raft.StateLeader:
 		m.HandOver()
 	case m.leader == raft.None:
+	case m.log.corrupt.Load() && !m.couldSurvey():
+		// Until it could rejoin, its votes and acknowledgements may be what keeps the catalog going.
+		if m.ticks%heartbeatTicks == 0 {
+			m.askAll()
+		}
 	case m.log.corrupt.Load():
 		// A new life, as after a restart with no log. The table stays.
 		m.writer.next, m.repair.erasing = batch{erase: true}, true

@@ -220,6 +220,19 @@ func TestScrubMendsTheLog(t *testing.T) {
 	}
 }
 
+func TestCorruptLogIsKeptWhileAMemberIsDown(t *testing.T) {
+	c := settled(t, 3)
+	leader, followers := c.roles()
+	followers[0].Crash(true)
+	c.w.Run(time.Second)
+	m := machineOf(followers[1])
+	m.log.corrupt.Store(true)
+	c.w.Run(5 * time.Second)
+	c.awaitProgress(leader)
+	followers[0].Start()
+	c.awaitProgress(c.processes...)
+}
+
 func TestQuietLogShrinks(t *testing.T) {
 	c := settled(t, 3)
 	c.retained = 0

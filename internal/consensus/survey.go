@@ -74,6 +74,11 @@ func (m *Member) age() time.Duration { return m.env.Now() - m.life.born + 1 }
 // alive reports whether p's present life is known to have lasted until promiseLife ago.
 func (m *Member) alive(p *peer) bool { return p.echo > 0 && m.age()-p.echo <= promiseLife }
 
+// responsive reports whether p has answered within the least election timeout.
+func (m *Member) responsive(p *peer) bool {
+	return p.echo > 0 && m.age()-p.echo < electionTicks*tickPeriod
+}
+
 func (m *Member) ask(p *peer) { m.env.Send(p.addr, loop.Control, m.head(p, askKind)) }
 
 func (m *Member) askAll() {
@@ -115,6 +120,17 @@ func (m *Member) surveyEnough() bool {
 	}
 	n := len(m.members.addrs)
 	return answered == n-1 || sound > n-m.members.quorum() || answered+gone == n-1 && n-gone >= m.members.quorum()
+}
+
+// couldSurvey reports whether enough members are answering for a new life to begin.
+func (m *Member) couldSurvey() bool {
+	answering := 0
+	for p := range m.others() {
+		if m.responsive(p) {
+			answering++
+		}
+	}
+	return answering > len(m.members.addrs)-m.members.quorum()
 }
 
 // conclude ends the survey, and later the abstention, as soon as each can end.
