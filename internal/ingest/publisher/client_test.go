@@ -2,8 +2,10 @@ package publisher
 
 import (
 	"compress/gzip"
+	"context"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -64,7 +66,7 @@ func TestEveryAddressFormReachesTheChain(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := localNetwork(t)
-			n.web.Transport.(*http.Transport).TLSClientConfig = secure.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
+			n.web.Transport.(*transport).roots = secure.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs
 			wantHead(t, n.Client(c.id, addr), second)
 			// A new client finds the path from a block too, and from many at once.
 			client := n.Client(c.id, addr)
@@ -151,19 +153,21 @@ func TestFailuresAreToldApart(t *testing.T) {
 		want    error
 		handler http.HandlerFunc
 	}{
-		"404":       {ErrRefused, status(404)},
-		"410":       {ErrRefused, status(410)},
-		"500":       {ErrRefused, status(500)},
-		"429":       {ErrUnreachable, status(429)},
-		"504":       {ErrUnreachable, status(504)},
-		"silent":    {ErrUnreachable, hang},
-		"stalled":   {ErrUnreachable, func(w http.ResponseWriter, r *http.Request) { half(w); hang(w, r) }},
-		"cut short": {ErrUnreachable, func(w http.ResponseWriter, _ *http.Request) { half(w) }},
-		"loop":      {ErrUnreachable, func(w http.ResponseWriter, r *http.Request) { http.Redirect(w, r, "/again", http.StatusFound) }},
-		"wrong":     {ErrCorrupt, func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "{}") }},
-		"endless":   {ErrLimit, func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(make([]byte, 2*MaxNodeSize)) }},
-		"huge":      {ErrLimit, func(w http.ResponseWriter, _ *http.Request) { w.Header().Set("Content-Length", "99999999999") }},
-		"gzip bomb": {ErrLimit, func(w http.ResponseWriter, _ *http.Request) { gzipped(w, make([]byte, MaxNodeSize+1)) }},
+		"404":         {ErrRefused, status(404)},
+		"410":         {ErrRefused, status(410)},
+		"500":         {ErrRefused, status(500)},
+		"429":         {ErrUnreachable, status(429)},
+		"504":         {ErrUnreachable, status(504)},
+		"silent":      {ErrUnreachable, hang},
+		"stalled":     {ErrUnreachable, func(w http.ResponseWriter, r *http.Request) { half(w); hang(w, r) }},
+		"cut short":   {ErrUnreachable, func(w http.ResponseWriter, _ *http.Request) { half(w) }},
+		"loop":        {ErrUnreachable, func(w http.ResponseWriter, r *http.Request) { http.Redirect(w, r, "/again", http.StatusFound) }},
+		"long header": {ErrUnreachable, func(w http.ResponseWriter, _ *http.Request) { w.Header().Set("X", strings.Repeat("x", maxHeaderSize)) }},
+		"408":         {ErrUnreachable, status(408)},
+		"wrong":       {ErrCorrupt, func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "{}") }},
+		"endless":     {ErrLimit, func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(make([]byte, 2*MaxNodeSize)) }},
+		"huge":        {ErrLimit, func(w http.ResponseWriter, _ *http.Request) { w.Header().Set("Content-Length", "99999999999") }},
+		"gzip bomb":   {ErrLimit, func(w http.ResponseWriter, _ *http.Request) { gzipped(w, make([]byte, MaxNodeSize+1)) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			opts := Options{AllowPrivate: true}
@@ -175,6 +179,39 @@ func TestFailuresAreToldApart(t *testing.T) {
 			_, err := n.Client(c.id, listen(t, tc.handler)).Advertisement(t.Context(), id)
 			wantKind(t, err, tc.want)
 		})
+	}
+}
+
+func TestConnectionsAreReusedAndReplaced(t *testing.T) {
+	c := newChain(cid.DagJSON)
+	c.extend()
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.WriteHeader(http.StatusEarlyHints)
+		c.at(adPath)(w, r)
+	}))
+	var opened atomic.Int32
+	server.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context { opened.Add(1); return ctx }
+	server.Start()
+	defer server.Close()
+	client := localNetwork(t).Client(c.id, addrOf(server))
+	for round := int32(1); round <= 3; round++ {
+		wantHead(t, client, c.head)
+		_, err := client.Advertisement(t.Context(), linkFor(false))
+		wantKind(t, err, ErrRefused)
+		must(client.Advertisement(t.Context(), c.head))
+		if opened.Load() != round {
+			t.Fatalf("round %d ended with %d connections opened", round, opened.Load())
+		}
+		server.CloseClientConnections()
+	}
+}
+
+func TestUnknownCertificateIsRefused(t *testing.T) {
+	c := newChain(cid.DagJSON)
+	server := httptest.NewTLSServer(c.at(adPath))
+	defer server.Close()
+	if _, err := localNetwork(t).Client(c.id, addrOf(server)).Head(t.Context()); !errors.Is(err, ErrUnreachable) || !strings.Contains(err.Error(), "certificate") {
+		t.Fatal(err)
 	}
 }
 

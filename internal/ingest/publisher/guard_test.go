@@ -1,15 +1,18 @@
 package publisher
 
 import (
+	"context"
 	"errors"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 
+	gorilla "github.com/gorilla/websocket"
 	"github.com/ipfs/go-cid"
 	"github.com/multiformats/go-multiaddr"
 )
@@ -68,8 +71,20 @@ func TestLoopbackIsRefusedByDefault(t *testing.T) {
 			}
 		}
 	}
-	if n.web.Transport.(*http.Transport).Proxy != nil {
-		t.Error("a proxy would dial on the worker's behalf")
+}
+
+func TestTheEnvironmentsProxyIsNotUsed(t *testing.T) {
+	t.Setenv("HTTP_PROXY", forbidden(t).URL)
+	n := NewNetwork(Options{})
+	defer n.Close()
+	var dialed []string
+	n.web = n.httpClient(func(_ context.Context, _, address string) (net.Conn, error) {
+		dialed = append(dialed, address)
+		return nil, net.ErrClosed
+	})
+	_, _ = n.Client(newIdentity(1).id, multiaddr.StringCast("/dns4/publisher.example/http")).Head(t.Context())
+	if !slices.Equal(dialed, []string{"publisher.example:80"}) || gorilla.DefaultDialer.Proxy != nil {
+		t.Errorf("dialed %v", dialed)
 	}
 }
 

@@ -75,19 +75,9 @@ func (n *Network) Close() {
 	}
 }
 
-// httpClient ignores the environment's proxy, which would hide addresses from the guard.
 func (n *Network) httpClient(dial func(ctx context.Context, network, address string) (net.Conn, error)) *http.Client {
 	return &http.Client{
-		Transport: &http.Transport{
-			DialContext:            dial,
-			ForceAttemptHTTP2:      true,
-			TLSHandshakeTimeout:    n.timeout,
-			ResponseHeaderTimeout:  n.timeout,
-			MaxResponseHeaderBytes: 64 << 10,
-			IdleConnTimeout:        time.Minute,
-			MaxIdleConns:           1024,
-			MaxIdleConnsPerHost:    256, // one server may publish for many providers
-		},
+		Transport: &transport{dial: dial, timeout: n.timeout, idle: map[origin][]*conn{}},
 		CheckRedirect: func(_ *http.Request, via []*http.Request) error {
 			if len(via) > maxRedirects {
 				return fmt.Errorf("more than %d redirects", maxRedirects)
@@ -118,7 +108,6 @@ func (n *Network) get(ctx context.Context, client *http.Client, url string, r re
 	if err != nil {
 		return response{}, failure(ErrUnreachable, err)
 	}
-	// Asked for here, gzip is left to readBody, which bounds both of its sides.
 	req.Header = http.Header{"Accept-Encoding": {"gzip"}, "User-Agent": {userAgent}}
 	if r.schema != "" {
 		req.Header.Set("Ipni-Cid-Schema-Type", r.schema)
@@ -137,7 +126,7 @@ func (n *Network) get(ctx context.Context, client *http.Client, url string, r re
 	case http.StatusOK, http.StatusNoContent, http.StatusNotModified:
 		body, err := readBody(resp, r.limit)
 		return response{resp.StatusCode, resp.Header.Get("ETag"), body}, err
-	case http.StatusRequestTimeout, http.StatusTooManyRequests, http.StatusBadGateway, http.StatusGatewayTimeout:
+	case http.StatusTooManyRequests, http.StatusBadGateway, http.StatusGatewayTimeout:
 		kind = ErrUnreachable // a rate limit, or a proxy's word for a time-out or a lost connection
 	}
 	_, _ = io.CopyN(io.Discard, resp.Body, 4096) // so that the connection can be used again
