@@ -173,7 +173,7 @@ func flip(t *trial, p *local.Process) {
 // expectWhole requires that, after recovery, p alone of its group can answer for the base
 // load. That is no part of the fault: it may well overload one node.
 func (t *trial) expectWhole(p *local.Process) {
-	hashes := make([]workload.Hash, min(t.Hashes/10, 20_000))
+	hashes := make([]workload.Hash, min(t.Hashes, 20_000))
 	for i := range hashes {
 		hashes[i] = workload.Hash(t.rng.Uint64N(t.Hashes))
 	}
