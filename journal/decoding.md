@@ -30,7 +30,7 @@ different set of signatures than single verification does, and the walk's round 
 ([fetching](fetching.md)).
 
 Agreement is tested on generated blocks, on every truncation and deletion and 18 one-byte edits at each place in real
-ones, and on every kind of value in every field. A minute of fuzzing each (408,000 chunks, 315,000 advertisements)
+ones, and on every kind of value in every field. Under three minutes of fuzzing each (995,000 chunks, 815,000 advertisements)
 found no difference. The one allowed difference is our limits.
 
 ## What reading the libraries turned up
