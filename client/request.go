@@ -60,7 +60,7 @@ func (r *request) run() {
 	load := r.link.load.Load()
 	err := r.exchange(ctx, in)
 	// A node that sheds load refuses whole requests. A few refusals come from a crowded key or another group.
-	r.link.throttle.observe(r.sent, load, in.overloaded == len(r.lookups) && in.overloaded >= minThrottle/4)
+	r.link.throttle.observe(r.sent, load, in.overloaded == len(r.lookups) && in.overloaded >= minShed)
 
 	r.mu.Lock()
 	r.timer.Stop()

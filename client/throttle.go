@@ -6,11 +6,13 @@ import (
 )
 
 const (
-	// minThrottle keeps enough lookups going to a node to see it recover.
-	minThrottle = 32
+	// minThrottle keeps batches large enough to be cheap. Delay that is not due to load would otherwise shrink them to nothing.
+	minThrottle = maxBatch / 2
 	// A throttle grows by a twentieth each growEvery. That adds a few milliseconds
 	// to the node's queue in the time that the node takes to start refusing again.
 	growEvery = 25 * time.Millisecond
+	// minShed is how many lookups a wholly refused request must have to count as a sign of overload.
+	minShed = 8
 	// liftAfter is how long a node must have refused nothing for the limit to go.
 	liftAfter = 2 * time.Second
 )
