@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"runtime"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/libp2p/go-libp2p/core/peer"
@@ -18,6 +19,10 @@ import (
 	"github.com/hushdex/hushdex/internal/loop"
 	"github.com/hushdex/hushdex/internal/process"
 )
+
+// workerBallast is allocated and never touched. A worker keeps little and allocates
+// fast, so without it the collector would run many times a second.
+const workerBallast = 48 << 20
 
 type ingestOptions struct {
 	process     *process.Flags
@@ -67,6 +72,7 @@ func (o *ingestOptions) run(ctx context.Context) error {
 		return err
 	}
 	defer p.Close()
+	defer runtime.KeepAlive(make([]byte, workerBallast))
 	network := publisher.NewNetwork(o.network)
 	defer network.Close()
 
