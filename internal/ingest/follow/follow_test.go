@@ -403,6 +403,10 @@ func TestAllowListAndDeny(t *testing.T) {
 	w.order(allow)
 	p.sync()
 	w.wantFound(1, "a=m@")
+	token := p.chain().Token
+	if w.order(allow); p.chain().Token != token {
+		t.Fatal("an order that changes nothing fenced the chain")
+	}
 
 	w.order(ledger.Order{Verb: ledger.SetStanding, Peer: p.id, Standing: ledger.Denied})
 	w.wantFound(1)

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -124,7 +125,7 @@ func (o *Order) changePolicy(x *tx) *Refusal {
 	policy, concerned := x.policy(o.Peer), x.speakers(o.Peer)
 	right := key(rightSpace, string(o.Publisher), string(o.Peer))
 	listed := slices.Index(policy.Publishers, o.Publisher)
-	widened := false
+	before, widened := encode(policy), false
 	switch {
 	case o.Verb == SetQuota:
 		policy.Quota = o.Quota
@@ -144,6 +145,9 @@ func (o *Order) changePolicy(x *tx) *Refusal {
 		}
 	default:
 		return refuse(Invalid, "the order is unknown or incomplete")
+	}
+	if bytes.Equal(before, encode(policy)) {
+		return nil // a fence would cost the chain its walk
 	}
 	x.set(key(policySpace, string(o.Peer)), policy)
 	for _, publisher := range concerned {
