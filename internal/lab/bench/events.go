@@ -72,6 +72,7 @@ func (r *rig) checkEverywhere(ctx context.Context, script workload.Script) error
 	const each = 200
 	var mu sync.Mutex
 	var first error
+	var asked sync.WaitGroup
 	for _, url := range r.index.find {
 		reader, err := r.newReader([]string{url})
 		if err != nil {
@@ -80,7 +81,9 @@ func (r *rig) checkEverywhere(ctx context.Context, script workload.Script) error
 		for range each {
 			entries := script[rand.IntN(len(script))].Entries
 			h, began := entries.At(rand.Uint64N(entries.Len())), r.checker.Begin()
+			asked.Add(1)
 			reader.Find(r.world.Multihash(h), func(answer check.Answer, err error) {
+				defer asked.Done()
 				if err == nil {
 					err = load.Judge(r.checker, began, h, answer)
 				}
@@ -89,6 +92,7 @@ func (r *rig) checkEverywhere(ctx context.Context, script workload.Script) error
 				first = cmp.Or(first, err)
 			})
 		}
+		asked.Wait()
 		reader.Close()
 	}
 	if errors.Is(first, load.ErrWrong) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"os"
 	"slices"
 	"time"
 
@@ -76,13 +77,13 @@ func lookupCold(ctx context.Context, r *rig) (perLookup float64, err error) {
 	}
 	r.note("cache_cap_mib", float64(data/4>>20))
 	err = during(ctx, 50*time.Millisecond, func() error { return cage.CapCache(data / 4) }, func(ctx context.Context) (err error) {
-		perLookup, err = r.countReads(ctx, cage, data)
+		perLookup, err = r.coldRuns(ctx, data)
 		return err
 	})
 	return perLookup, err
 }
 
-func (r *rig) countReads(ctx context.Context, cage *host.Cage, data int64) (float64, error) {
+func (r *rig) coldRuns(ctx context.Context, data int64) (float64, error) {
 	// Fill the cache as the workload would, or the search would begin with less than its quarter.
 	for began := time.Now(); time.Since(began) < sized(r, time.Minute, 6*time.Second); {
 		if cached, err := host.Cached(r.index.dirs...); err != nil {
@@ -98,22 +99,34 @@ func (r *rig) countReads(ctx context.Context, cage *host.Cage, data int64) (floa
 	}
 	r.note("held_per_core", best.Rate/float64(len(r.servers)))
 
-	plan := load.Plan{Rate: best.Rate, Duration: r.Duration}
-	first, firstErr := cage.Reads()
-	idle := r.lookUp(ctx, load.Plan{Rate: plan.Rate, Duration: plan.Duration / 3}, workload.MixOptions{})
-	second, secondErr := cage.Reads()
-	busy, err := r.run(ctx, plan, workload.MixOptions{}, nil)
-	third, thirdErr := cage.Reads()
-	cached, cachedErr := host.Cached(r.index.dirs...)
-	if err := errors.Join(err, firstErr, secondErr, thirdErr, cachedErr); err != nil {
+	cached, err := host.Cached(r.index.dirs...)
+	if err != nil {
 		return 0, err
 	}
-	if third == 0 {
-		return 0, errors.New("no disk read was seen: is the data on a disk?")
-	}
 	r.note("cached_share", float64(cached)/float64(data))
-	r.note("reads_per_lookup_without_ingestion", float64(second-first)/float64(idle.Total.Offered))
-	return float64(third-second) / float64(busy.Total.Offered), nil
+	perLookup, err := r.countReads(ctx, "", load.Plan{Rate: best.Rate, Duration: r.Duration})
+	if err != nil {
+		return 0, err
+	}
+	r.Idle = true
+	_, err = r.countReads(ctx, "idle_", load.Plan{Rate: best.Rate, Duration: r.Duration / 3})
+	return perLookup, err
+}
+
+// countReads returns the disk reads per lookup of one run. The kernel counts requests only for a
+// whole disk, and only pages for a process. Neither can be too low, so the smaller is the figure.
+func (r *rig) countReads(ctx context.Context, label string, plan load.Plan) (float64, error) {
+	before, beforeErr := host.DiskReads(r.index.dirs[0])
+	t, err := r.run(ctx, plan, workload.MixOptions{}, nil)
+	after, afterErr := host.DiskReads(r.index.dirs[0])
+	if err := errors.Join(beforeErr, err, afterErr); err != nil {
+		return 0, err
+	}
+	answered := float64(t.Total.Offered - t.Total.Unanswered())
+	requests, pages := float64(after-before)/answered, float64(t.used.total().Read)/float64(os.Getpagesize())/answered
+	r.note(label+"disk_requests_per_lookup", requests)
+	r.note(label+"pages_read_per_lookup", pages)
+	return min(requests, pages), nil
 }
 
 func hotKey(ctx context.Context, r *rig) (float64, error) {

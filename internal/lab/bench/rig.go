@@ -84,8 +84,9 @@ func (r *rig) start(ctx context.Context, c workload.Config) (err error) {
 	}
 	runtime.GOMAXPROCS(len(r.generator))
 
-	// The stream lasts for at least 20 minutes, and for hours at full size.
-	c.Seed, c.Hashes, c.Stream = r.Seed, r.Hashes, max(20*r.Hashes, 100_000_000)
+	// The stream lasts for 20 minutes or more, unless the world is so small that planning
+	// it would take millions of tiny advertisements.
+	c.Seed, c.Hashes, c.Stream = r.Seed, r.Hashes, max(20*r.Hashes, min(200*r.Hashes, 100_000_000))
 	r.world = workload.New(c)
 	if r.chains, err = workload.Start(r.world, workload.Options{Ingest: r.index.ingest, Providers: []string{r.index.providers}}); err != nil {
 		return err

@@ -12,34 +12,30 @@ import (
 	"github.com/prometheus/procfs"
 )
 
-// A Cage caps the page cache of some processes and counts their disk reads. It is a
-// pair of version 1 control groups, made inside those of this process, so every
-// limit that already applies still does.
+// A Cage caps the page cache of some processes. It is a version 1 memory control group,
+// made inside that of this process, so every limit that already applies still does.
 type Cage struct {
-	memory, blkio string // the groups' folders
-	pids          []int
+	group string // its folder
+	pids  []int
 }
 
 // NewCage makes a cage and moves processes into it. Memory that they hold already
 // stays outside, so evict their files afterwards.
 func NewCage(pids []int) (*Cage, error) {
-	c := &Cage{pids: pids}
-	var err error
-	if c.memory, err = makeGroup("memory"); err == nil {
-		c.blkio, err = makeGroup("blkio")
-	}
-	for _, pid := range pids {
-		if err == nil {
-			err = errors.Join(join(c.memory, pid), join(c.blkio, pid))
-		}
-	}
+	group, err := makeGroup()
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("cap the page cache (it takes root and cgroup v1): %w", err), c.Close())
+		return nil, fmt.Errorf("cap the page cache, which takes root and cgroup v1: %w", err)
+	}
+	c := &Cage{group, pids}
+	for _, pid := range pids {
+		if err := join(group, pid); err != nil {
+			return nil, errors.Join(err, c.Close())
+		}
 	}
 	return c, nil
 }
 
-func makeGroup(controller string) (string, error) {
+func makeGroup() (string, error) {
 	self, err := procfs.Self()
 	if err != nil {
 		return "", err
@@ -49,11 +45,11 @@ func makeGroup(controller string) (string, error) {
 		return "", err
 	}
 	for _, g := range groups {
-		if slices.Contains(g.Controllers, controller) {
-			return os.MkdirTemp(filepath.Join("/sys/fs/cgroup", controller, g.Path), "hushdex-lab-")
+		if slices.Contains(g.Controllers, "memory") {
+			return os.MkdirTemp(filepath.Join("/sys/fs/cgroup/memory", g.Path), "hushdex-lab-")
 		}
 	}
-	return "", fmt.Errorf("this machine has no %s controller", controller)
+	return "", errors.New("this machine has no such memory controller")
 }
 
 func join(group string, pid int) error { return set(group, "cgroup.procs", int64(pid)) }
@@ -62,47 +58,41 @@ func set(group, file string, value int64) error {
 	return os.WriteFile(filepath.Join(group, file), strconv.AppendInt(nil, value, 10), 0)
 }
 
-// sum adds up the numbers that follow a word in one of a group's files.
-func sum(group, file, word string) (int64, error) {
-	text, err := os.ReadFile(filepath.Join(group, file))
-	fields := strings.Fields(string(text))
-	var total int64
-	for i := 1; i < len(fields) && err == nil; i++ {
-		if fields[i-1] == word {
-			var n int64
-			n, err = strconv.ParseInt(fields[i], 10, 64)
-			total += n
-		}
-	}
-	return total, err
-}
-
 // CapCache leaves the processes that many bytes of page cache on top of the memory
 // that they hold now. The kernel limits only the two together, so call it often.
 func (c *Cage) CapCache(bytes int64) error {
-	held, err := sum(c.memory, "memory.stat", "rss")
+	stat, err := os.ReadFile(filepath.Join(c.group, "memory.stat"))
 	if err != nil {
 		return err
 	}
-	return set(c.memory, "memory.limit_in_bytes", held+bytes)
+	_, rest, _ := strings.Cut(string(stat), "\nrss ")
+	var held int64
+	if _, err := fmt.Sscan(rest, &held); err != nil {
+		return fmt.Errorf("read the cage's memory: %w", err)
+	}
+	return set(c.group, "memory.limit_in_bytes", held+bytes)
 }
-
-// Reads returns how many read requests the processes have sent to disks.
-func (c *Cage) Reads() (int64, error) { return sum(c.blkio, "blkio.throttle.io_serviced", "Read") }
 
 // Close lets the processes out and removes the cage.
 func (c *Cage) Close() error {
-	var errs []error
-	for _, group := range []string{c.memory, c.blkio} {
-		if group == "" {
-			continue
-		}
-		for _, pid := range c.pids {
-			_ = join(filepath.Dir(group), pid) // it may have ended; if it is stuck, Remove fails
-		}
-		errs = append(errs, os.Remove(group))
+	for _, pid := range c.pids {
+		_ = join(filepath.Dir(c.group), pid) // it may have ended; if it is stuck, Remove fails
 	}
-	return errors.Join(errs...)
+	return os.Remove(c.group)
+}
+
+// DiskReads returns how many read requests the disk that holds dir has had, from all processes.
+func DiskReads(dir string) (n int64, err error) {
+	disk, err := device(dir)
+	if err != nil {
+		return 0, err
+	}
+	stat, err := os.ReadFile(filepath.Join("/sys/dev/block", disk, "stat"))
+	if err != nil {
+		return 0, fmt.Errorf("%s is not on a disk: %w", dir, err)
+	}
+	_, err = fmt.Sscan(string(stat), &n)
+	return n, err
 }
 
 // Evict drops the files under dirs from the page cache.

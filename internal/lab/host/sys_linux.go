@@ -1,6 +1,7 @@
 package host
 
 import (
+	"fmt"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -35,6 +36,13 @@ func allocated(path string) (int64, error) {
 	var stat unix.Stat_t
 	err := unix.Stat(path, &stat)
 	return stat.Blocks * 512, err
+}
+
+// device returns the major and minor number of the device that holds path.
+func device(path string) (string, error) {
+	var stat unix.Stat_t
+	err := unix.Stat(path, &stat)
+	return fmt.Sprintf("%d:%d", unix.Major(stat.Dev), unix.Minor(stat.Dev)), err
 }
 
 // evict drops a file from the page cache, but for pages that a process has mapped.

@@ -17,5 +17,6 @@ func AllowedCores() (Cores, error) { return nil, errNotLinux }
 
 func (Cores) pinThread(int) error     { return errNotLinux }
 func allocated(string) (int64, error) { return 0, errNotLinux }
+func device(string) (string, error)   { return "", errNotLinux }
 func evict(*os.File) error            { return errNotLinux }
 func cached(*os.File) (int64, error)  { return 0, errNotLinux }

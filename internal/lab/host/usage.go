@@ -14,15 +14,19 @@ import (
 
 // Usage is what processes have used since they started.
 type Usage struct {
-	CPU     time.Duration // user and system
-	Written int64         // bytes sent to storage
+	CPU           time.Duration // user and system
+	Read, Written int64         // bytes from and to storage
 }
 
 // Add returns the sum of two usages.
-func (u Usage) Add(v Usage) Usage { return Usage{u.CPU + v.CPU, u.Written + v.Written} }
+func (u Usage) Add(v Usage) Usage {
+	return Usage{u.CPU + v.CPU, u.Read + v.Read, u.Written + v.Written}
+}
 
 // Since returns what was used after an earlier reading.
-func (u Usage) Since(v Usage) Usage { return Usage{u.CPU - v.CPU, u.Written - v.Written} }
+func (u Usage) Since(v Usage) Usage {
+	return Usage{u.CPU - v.CPU, u.Read - v.Read, u.Written - v.Written}
+}
 
 // Used returns the usage of a process.
 func Used(pid int) (Usage, error) {
@@ -35,7 +39,7 @@ func Used(pid int) (Usage, error) {
 	if err := errors.Join(statErr, ioErr); err != nil {
 		return Usage{}, fmt.Errorf("read the usage of process %d: %w", pid, err)
 	}
-	return Usage{time.Duration(stat.CPUTime() * float64(time.Second)), int64(io.WriteBytes)}, nil
+	return Usage{time.Duration(stat.CPUTime() * float64(time.Second)), int64(io.ReadBytes), int64(io.WriteBytes)}, nil
 }
 
 // Memory returns the bytes that a process holds, without the page cache.

@@ -19,7 +19,7 @@ type Reader interface {
 	// Find starts a lookup and calls done once, on any goroutine. It keeps no part of hash.
 	// An error wraps ErrRefused or ErrWrong, or is any other failure.
 	Find(hash []byte, done func(check.Answer, error))
-	// Close waits for the lookups under way.
+	// Close may fail the lookups under way.
 	Close()
 }
 
