@@ -20,8 +20,8 @@ type State struct {
 type Update struct {
 	// Drop forgets the entries in these slots, readable or not.
 	Drop index.Spans
-	// Changes never hold the twin of an entry that is stored or that comes
-	// earlier in the update. Their Map and Position are not the store's concern.
+	// Changes should be sifted: a twin never shows, but takes space until it is
+	// merged away. Their Map and Position are not the store's concern.
 	// A context whose provider has no record, and a run whose generation has
 	// none, are ignored. The store copies what it keeps.
 	Changes []index.Change
@@ -65,6 +65,7 @@ type View interface {
 	// for memory or the disk overlap, for up to some hundred ranges at a time.
 	Prefetch(ranges []index.Range)
 	// Sift returns run without the entries whose twin is stored. It leaves run's memory alone.
+	// Only when a flood of repeats would need too many disk reads does it leave twins in.
 	Sift(run index.Run) (index.Run, error)
 	// Alias returns the live context that has this alias.
 	Alias(alias []byte) (c index.Context, found bool, err error)

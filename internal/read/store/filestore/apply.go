@@ -44,7 +44,9 @@ func (s *fileStore) Apply(u store.Update) error {
 			return err
 		}
 	}
-	s.inflow.Add((int64(min(entries, inflowCap)) - s.inflow.Load()) / inflowWindow)
+	// Twins are no bulk load: merged as one, they would double the store.
+	fresh := max(entries-s.probing.refill(), 0)
+	s.inflow.Add((int64(min(fresh, inflowCap)) - s.inflow.Load()) / inflowWindow)
 	for i := range a.trees {
 		a.trees[i].mem.add(&a.staged[i], s.rules().segmentRatio)
 	}

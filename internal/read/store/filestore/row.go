@@ -75,8 +75,8 @@ func (r *row) less(other *row) bool {
 	return r.tail < other.tail || (r.tail == other.tail && r.tag < other.tag)
 }
 
-// twin reports whether two rows are the same entry. Callers sift twins out; one that
-// slips through costs space until the next merge, and never shows in an answer.
+// twin reports whether two rows are the same entry. Sift removes most twins; one that
+// is stored costs space until the next merge, and never shows in an answer.
 func (r *row) twin(other *row) bool { return r.key() == other.key() && r.tag == other.tag }
 
 // mergeRows fills dst with the rows of a and b. It works from the back, so dst may start with a.

@@ -1,7 +1,7 @@
 package filestore
 
 import (
-	"slices"
+	"sync/atomic"
 
 	"github.com/hushdex/hushdex/internal/index"
 )
@@ -19,12 +19,50 @@ func (v *view) Sift(run index.Run) (index.Run, error) {
 			s.suspects[i] = i
 		}
 	}
-	for some := range slices.Chunk(s.suspects, window) {
-		if err := s.search(&v.trees[entryTree], some); err != nil {
+	for at := 0; at < len(s.suspects); at += window {
+		// The first window is a sample: only a run of repeats may be left to merges.
+		if at == window && s.twins > window/2 && !v.probing.allows(len(s.suspects)-at) {
+			break
+		}
+		if err := s.search(&v.trees[entryTree], s.suspects[at:min(at+window, len(s.suspects))]); err != nil {
 			return run, err
 		}
 	}
 	return s.rest(), nil
+}
+
+// A probeBudget bounds the disk reads that go to confirming repeats. Each costs over
+// 20 µs and competes with lookups, while a twin that is stored costs 2 µs until a merge
+// drops it. So a flood of repeats that misses the page cache is let through.
+type probeBudget struct {
+	cache *cacheGauge
+	spent atomic.Int64
+	// passed counts the entries let through since the last Apply.
+	passed atomic.Int64
+}
+
+const (
+	// probesPerApply comes to about 4,000 a second: a fifth of a small machine's disk.
+	probesPerApply = 500
+	probeBurst     = 32 * probesPerApply
+)
+
+func (b *probeBudget) allows(probes int) bool {
+	if b.cache.warm() {
+		return true
+	}
+	if b.spent.Load()+int64(probes) > probeBurst {
+		b.passed.Add(int64(probes))
+		return false
+	}
+	b.spent.Add(int64(probes))
+	return true
+}
+
+// refill is for each Apply. It returns how many entries were let through since the last.
+func (b *probeBudget) refill() int {
+	b.spent.Add(-min(b.spent.Load(), probesPerApply))
+	return int(b.passed.Swap(0))
 }
 
 // A sifter looks for the twins of a run's entries.

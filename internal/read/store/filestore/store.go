@@ -42,6 +42,7 @@ type fileStore struct {
 	log                     *slog.Logger
 	lock                    io.Closer
 	entryCache, recordCache cacheGauge
+	probing                 probeBudget
 
 	// writing is held to replace current, and guards the fields up to mu.
 	writing sync.Mutex
@@ -78,7 +79,8 @@ func (z sizes) open(fs vfs.FS, dir string, log *slog.Logger) (_ store.Store, err
 	if err != nil {
 		return nil, errors.Join(err, s.lock.Close())
 	}
-	s.current = &view{snapshot: snapshotOf(l)}
+	s.probing.cache = &s.entryCache
+	s.current = &view{snapshot: snapshotOf(l), probing: &s.probing}
 	return s, nil
 }
 
@@ -152,7 +154,7 @@ func (s *fileStore) Stats() store.Stats {
 
 // publish makes next the state that views see. The caller holds s.writing.
 func (s *fileStore) publish(next snapshot) {
-	v := &view{snapshot: next}
+	v := &view{snapshot: next, probing: &s.probing}
 	s.mu.Lock()
 	s.superseded, s.current = append(s.superseded, s.current), v
 	s.mu.Unlock()

@@ -170,6 +170,35 @@ func TestTwinsNeverShow(t *testing.T) {
 	}
 }
 
+func TestColdFloodOfRepeatsIsLeftToMerges(t *testing.T) {
+	const contexts, each = 20, 5000
+	s, disk := metered(t, sizes{piece: 256 << 10, unsavedLimit: 1 << 20, filterWords: 64})
+	var model storetest.Model
+	for g := range index.Generation(contexts) {
+		model = model.After(uniform(g+1, each))
+		must(t, s.Apply(uniform(g+1, each)))
+	}
+	storetest.Settle(t, s)
+	s.(*fileStore).entryCache.note(false) // on this file system no sample says otherwise
+	disk.reads.Store(0)
+	for g := range index.Generation(contexts) {
+		u, v := uniform(g+1, each), s.View()
+		rest, err := v.Sift(u.Changes[0].Runs[0])
+		if v.Release(); g == 0 && rest.Len() > 0 {
+			t.Fatalf("%d repeats were let through within the budget", rest.Len())
+		}
+		u.Changes[0].Runs[0] = rest
+		must(t, errors.Join(err, s.Apply(u)))
+	}
+	if reads := disk.reads.Load(); reads > 2*probeBurst {
+		t.Errorf("%d repeats took %d reads", contexts*each, reads)
+	}
+	must(t, check(s, model))
+	if storetest.Settle(t, s); s.Stats().Entries > contexts*each*65/64 {
+		t.Errorf("%d entries are stored for %d", s.Stats().Entries, contexts*each)
+	}
+}
+
 func TestConcurrentUse(t *testing.T) {
 	t.Chdir(t.TempDir())
 	s, source := openTiny(t, vfs.Default), storetest.NewSource(5)

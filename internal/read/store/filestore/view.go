@@ -41,8 +41,9 @@ func snapshotOf(l *layout) snapshot {
 
 type view struct {
 	snapshot
-	_    [64]byte // keeps refs, which every reader writes, out of the cache lines that they read
-	refs atomic.Int64
+	probing *probeBudget
+	_       [64]byte // keeps refs, which every reader writes, out of the cache lines that they read
+	refs    atomic.Int64
 }
 
 func (v *view) Retain() store.View {
