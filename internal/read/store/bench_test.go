@@ -26,7 +26,6 @@ import (
 	"github.com/hushdex/hushdex/internal/lab/host"
 	"github.com/hushdex/hushdex/internal/read/store"
 	"github.com/hushdex/hushdex/internal/read/store/filestore"
-	"github.com/hushdex/hushdex/internal/read/store/pebblestore"
 	"github.com/hushdex/hushdex/internal/read/store/storetest"
 )
 
@@ -94,7 +93,6 @@ func threadTime() time.Duration {
 // A rig drives a store as a node does.
 type rig struct {
 	store.Store
-	open      storetest.Opener
 	dir       string
 	unflushed int
 	// blind leaves twins for merges to drop, and eager merges as if idle.
@@ -240,12 +238,12 @@ func (r *rig) trickle(b *testing.B) {
 
 func (r *rig) start(b *testing.B) {
 	var err error
-	r.Store, err = r.open(vfs.Default, r.dir, slog.New(slog.DiscardHandler))
+	r.Store, err = filestore.Open(vfs.Default, r.dir, slog.New(slog.DiscardHandler))
 	must(b, err)
 }
 
-func newRig(b *testing.B, open storetest.Opener) *rig {
-	r := &rig{open: open, dir: b.TempDir()}
+func newRig(b *testing.B) *rig {
+	r := &rig{dir: b.TempDir()}
 	r.start(b)
 	b.Cleanup(func() { must(b, r.Close()) })
 	r.load(b)
@@ -280,11 +278,11 @@ func (r *rig) chill(b *testing.B) func(func(*testing.B)) func(*testing.B) {
 
 // BenchmarkRepeats sends everything again, and compares ways to drop it.
 func BenchmarkRepeats(b *testing.B) {
-	for _, name := range []string{"probe", "blind", "blind-eager"} {
+	for _, name := range []string{"sift", "blind", "blind-eager"} {
 		b.Run(name, func(b *testing.B) {
-			r := newRig(b, filestore.Open)
+			r := newRig(b)
 			size := r.Stats().DiskBytes
-			r.blind, r.eager, r.peak = name != "probe", name == "blind-eager", size
+			r.blind, r.eager, r.peak = name != "sift", name == "blind-eager", size
 			work := r.load
 			if *cold {
 				work = r.chill(b)(work)
@@ -297,12 +295,7 @@ func BenchmarkRepeats(b *testing.B) {
 }
 
 func BenchmarkStore(b *testing.B) {
-	b.Run("files", func(b *testing.B) { race(b, filestore.Open) })
-	b.Run("pebble", func(b *testing.B) { race(b, pebblestore.Open) })
-}
-
-func race(b *testing.B, open storetest.Opener) {
-	r := newRig(b, open)
+	r := newRig(b)
 	b.Run("open", func(b *testing.B) {
 		for b.Loop() {
 			must(b, r.Close())
@@ -325,6 +318,5 @@ func race(b *testing.B, open storetest.Opener) {
 		b.Run("cold-bucket", counted(r.lookups(bucket, 1, 64)))
 		b.Run("cold-lone-bucket", counted(r.lookups(bucket, 1, 1)))
 		b.Run("cold-32-lone-buckets", counted(r.lookups(bucket, 32, 1)))
-		b.Run("cold-sift", counted(r.sift))
 	}
 }

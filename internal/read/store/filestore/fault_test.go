@@ -170,6 +170,7 @@ func TestDamageIsNeverServed(t *testing.T) {
 
 // A disk that is full fails writes at random, and after each one the power may fail too.
 func TestFailedWritesCanBeRetried(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(15) {
 		mem, source := vfs.NewCrashableMem(), storetest.NewSource(seed)
 		history, failing, failures := []storetest.Model{{}}, false, 0
@@ -216,6 +217,7 @@ func TestFailedWritesCanBeRetried(t *testing.T) {
 
 // A merge works without the lock, so anything can be applied before it commits.
 func TestChangesDuringAMerge(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(25) {
 		mem, source := vfs.NewMem(), storetest.NewSource(seed)
 		var s store.Store

@@ -20,6 +20,7 @@ import (
 var tiny = sizes{piece: 4 << 10, unsavedLimit: 32 << 10, recordMemory: 500, filterWords: 40}
 
 func TestConformance(t *testing.T) {
+	t.Parallel()
 	t.Run("default", func(t *testing.T) { storetest.Run(t, Open) })
 	t.Run("tiny", func(t *testing.T) { storetest.Run(t, tiny.open) })
 }

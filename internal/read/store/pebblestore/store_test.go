@@ -1,9 +1,0 @@
-package pebblestore
-
-import (
-	"testing"
-
-	"github.com/hushdex/hushdex/internal/read/store/storetest"
-)
-
-func TestConformance(t *testing.T) { storetest.Run(t, Open) }
