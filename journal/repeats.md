@@ -29,7 +29,7 @@ CPU figure is an estimate. Keys kept by context would make cold probes sequentia
 ## Why
 
 **Merging blind** costs no more CPU than probing, but cannot meet both targets: at most 2% growth, and about
-290 bytes written for all copies. It doubles the store or rewrites it eighteen times.
+290 bytes written for all copies. It doubles the store or rewrites it nineteen times.
 
 **Filtering at the worker** is the cheapest in total, because a repeat would be probed once and never enter the
 log. But workers would hold 12 bytes for each of 120 billion entries, 1.5 TB, which must follow a publisher from

@@ -64,7 +64,7 @@ Variants were one-line changes, run side by side, and are not in the history.
 | A quarter cached, batches of 64, wall (50 million) | 178 | 24 | as `pread` |
 | A quarter cached, 32 goroutines on one processor, wall | 202 | 107 | as `pread` |
 
-A page fault keeps its processor, so goroutines gain nothing under a mapping. The store asks `mincore`
+The cold figures for `pread` are from the kept store, which chooses it there. A page fault keeps its processor, so goroutines gain nothing under a mapping. The store asks `mincore`
 about one read in 256, and leaves the mapping from about 1% of misses. The first version sampled after
 the prefetch had already touched the page, and so could never have seen a miss; reading the code found it.
 

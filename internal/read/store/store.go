@@ -29,8 +29,8 @@ type Update struct {
 }
 
 // A Store is one node's entries and records. Apply and Flush are called by one
-// goroutine, Maintain and Scrub by one each, and View and Stats by any. A store's
-// results depend only on those calls: it starts no work by itself that shows.
+// goroutine, Maintain and Scrub by one each, and View and Stats by any. A store
+// starts no work by itself, and on a file system in memory it is deterministic.
 //
 // After a crash a store opens exactly as some Apply left it, no earlier than the
 // last Flush.
