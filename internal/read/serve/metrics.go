@@ -12,13 +12,18 @@ import (
 type metrics struct {
 	results                                 [wire.TooLarge + 1]prometheus.Counter
 	read, asked, forwarded, hedged, crowded prometheus.Counter
-	seconds                                 prometheus.Histogram
+	seconds, settling                       prometheus.Histogram
 }
 
 func newMetrics(r prometheus.Registerer, s *Server) *metrics {
 	factory := promauto.With(r)
 	counter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	histogram := func(name, help string) prometheus.Histogram {
+		return factory.NewHistogram(prometheus.HistogramOpts{
+			Name: name, Help: help, Buckets: []float64{.00025, .001, .0025, .005, .01, .02, .04, .1, .25, 1, 3},
+		})
 	}
 	gauge := func(name, help string, value func() int64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) })
@@ -30,10 +35,8 @@ func newMetrics(r prometheus.Registerer, s *Server) *metrics {
 		forwarded: counter("hushdex_lookups_forwarded_total", "Lookups passed on to peers."),
 		hedged:    counter("hushdex_lookups_hedged_total", "Forwarded lookups sent again because a peer was late."),
 		crowded:   counter("hushdex_lookups_crowded_total", "Lookups put in the slow line because they meet a key with thousands of entries."),
-		seconds: factory.NewHistogram(prometheus.HistogramOpts{
-			Name: "hushdex_lookup_request_seconds", Help: "Time from the arrival of a reader's request to its last answer.",
-			Buckets: []float64{.00025, .001, .0025, .005, .01, .02, .04, .1, .25, 1, 3},
-		}),
+		seconds:   histogram("hushdex_lookup_request_seconds", "Time from the arrival of a reader's request to its last answer."),
+		settling:  histogram("hushdex_lookup_asking_seconds", "Time that lookups in doubt waited for the catalog's word, and for the store to reach it."),
 	}
 	results := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "hushdex_lookups_total", Help: "Readers' lookups, by result.",

@@ -92,7 +92,9 @@ func (s *Server) read(x *exchange, ids []int, v reading, first bool) {
 // settle gets a reading that is never in doubt for some lookups, and passes it to then, which may block.
 func (s *Server) settle(lookups int, then func(reading, error)) {
 	s.metrics.asked.Add(float64(lookups))
+	asked := time.Now()
 	s.source.settle(func(v reading, err error) {
+		s.metrics.settling.Observe(time.Since(asked).Seconds())
 		if !s.spawn(func() { then(v, err) }) && err == nil {
 			v.Release()
 		}
