@@ -28,6 +28,13 @@ func runChaos(t *testing.T, w *world.World) {
 
 func TestRandomFaults(t *testing.T) { world.ForSeeds(t, 40, runChaos) }
 
+// This seed trimmed entries that the table had applied and Raft had yet to read.
+func TestTrimWaitsForRaft(t *testing.T) {
+	w := world.New(2367)
+	defer w.Close()
+	runChaos(t, w)
+}
+
 func TestSeedReplays(t *testing.T) { world.ForSeeds(t, 10, world.Twice(runChaos)) }
 
 func TestReplaceUnderFaults(t *testing.T) {

@@ -47,7 +47,8 @@ func (m *Member) receiveRaft(p *peer, msg *pb.Message) {
 		return
 	}
 	m.step(msg)
-	if m.leader == p.id {
+	// A leader that has stepped down still sends other things, such as requests for votes.
+	if m.leader == p.id && msg.GetTerm() == m.term && (msg.GetType() == pb.MsgHeartbeat || msg.GetType() == pb.MsgApp) {
 		m.heardLeader()
 	}
 }

@@ -152,6 +152,21 @@ func TestLeaderWithAFullDiskHandsOver(t *testing.T) {
 	c.awaitProgress(followers...)
 }
 
+func TestDeafLeaderDoesNotPutOffTheElection(t *testing.T) {
+	world.ForSeeds(t, 3, func(t *testing.T, w *world.World) {
+		c := newCluster(t, w, 3)
+		c.awaitProgress(c.processes...)
+		deaf, followers := c.roles()
+		w.Cut(followers, one(deaf))
+		c.await("it to step down", func() bool { return !machineOf(deaf).leads })
+		// Its first request comes early, while the followers still count it as their leader.
+		w.After(300*time.Millisecond, func() { _ = machineOf(deaf).node.Campaign() })
+		if !w.RunUntil((electionTicks+2)*tickPeriod, func() bool { return machineOf(followers[0]).Leader() != deaf.Addr }) {
+			t.Fatal("a follower took a request for its vote as a sign of a leader")
+		}
+	})
+}
+
 func TestHandOverNeedsNoTimeout(t *testing.T) {
 	c := settled(t, 3)
 	old, _ := c.roles()

@@ -143,10 +143,11 @@ func (m *Member) trim() {
 	if m.leading() {
 		w.wanted = m.slowestMatch()
 	}
-	if w.trimming || w.retain == 0 || l.durable == 0 {
+	if w.trimming || w.retain == 0 || l.durable == 0 || m.node == nil {
 		return
 	}
-	limit := min(w.retain-1, m.applier.flushed, w.saved.commit, l.commit, l.durable-1, m.oldestLoan())
+	// Raft's own applied index can trail the table's, and Raft still reads the entries after it.
+	limit := min(w.retain-1, m.applier.flushed, w.saved.commit, m.node.BasicStatus().Applied, l.durable-1, m.oldestLoan())
 	through := max(l.base.index, min(limit, w.wanted))
 	for through < limit && l.bytesSince(through) > slackSegments*m.cfg.SegmentSize {
 		through++
