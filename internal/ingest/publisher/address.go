@@ -55,6 +55,8 @@ type candidate struct {
 	base atomic.Pointer[string]
 	// head is the last head from here that came with an ETag.
 	head atomic.Pointer[taggedHead]
+	// patience applies to blocks. A head is always quick, so it still tells a dead address in one time-out.
+	patience patience
 }
 
 func newCandidate(addr multiaddr.Multiaddr) *candidate {

@@ -208,7 +208,9 @@ func (c *Client) block(ctx context.Context, link cid.Cid, r request) ([]byte, er
 	if p := link.Prefix(); p.MhType == multihash.IDENTITY {
 		return link.Bytes()[link.ByteLen()-p.MhLength:], nil
 	}
-	return fetch(ctx, c, false, func(ctx context.Context, _ *candidate, client *http.Client, base string) ([]byte, error) {
+	return fetch(ctx, c, false, func(ctx context.Context, from *candidate, client *http.Client, base string) ([]byte, error) {
+		r := r
+		r.patience = &from.patience
 		resp, err := c.network.get(ctx, client, base+"/"+link.String(), r)
 		if err != nil {
 			return nil, err

@@ -182,6 +182,31 @@ func TestFailuresAreToldApart(t *testing.T) {
 	}
 }
 
+func TestAPublisherThatIsSlowToStartABlockGetsLonger(t *testing.T) {
+	const timeout = 50 * time.Millisecond
+	c := newChain(cid.DagJSON)
+	id := c.extend()
+	n := NewNetwork(Options{AllowPrivate: true, Timeout: timeout})
+	defer n.Close()
+	client := n.Client(c.id, listen(t, func(w http.ResponseWriter, r *http.Request) {
+		select { // longer than a whole request may take at first
+		case <-time.After((timeoutsPerRequest + 1) * timeout):
+			c.at(adPath)(w, r)
+		case <-r.Context().Done():
+		}
+	}))
+	_, err := client.Advertisement(t.Context(), id)
+	wantKind(t, err, ErrUnreachable)
+	for try := 0; err != nil && try < 3; try++ {
+		_, err = client.Advertisement(t.Context(), id)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, err = client.Head(t.Context())
+	wantKind(t, err, ErrUnreachable)
+}
+
 func TestConnectionsAreReusedAndReplaced(t *testing.T) {
 	c := newChain(cid.DagJSON)
 	c.extend()

@@ -92,6 +92,8 @@ type request struct {
 	schema string // the hint that tells a publisher where to look, or empty
 	limit  int
 	etag   string
+	// patience is nil for a request that never gets longer than the time-out.
+	patience *patience
 }
 
 // A response has status 200, 204 or 304.
@@ -102,7 +104,10 @@ type response struct {
 }
 
 func (n *Network) get(ctx context.Context, client *http.Client, url string, r request) (response, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeoutsPerRequest*n.timeout)
+	patience := cmp.Or(r.patience, new(patience))
+	extra := patience.extra.Load()
+	wait := time.Duration(extra) * n.timeout
+	ctx, cancel := context.WithTimeout(context.WithValue(ctx, extraWaitKey{}, wait), timeoutsPerRequest*n.timeout+wait)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
@@ -117,6 +122,7 @@ func (n *Network) get(ctx context.Context, client *http.Client, url string, r re
 	}
 	resp, err := client.Do(req)
 	if err != nil {
+		patience.note(extra, err)
 		return response{}, failure(ErrUnreachable, err)
 	}
 	defer resp.Body.Close()

@@ -89,7 +89,7 @@ func (t *transport) connect(req *http.Request) (*conn, error) {
 func (t *transport) exchange(c *conn, req *http.Request) (*http.Response, error) {
 	ctx := req.Context()
 	// Setting a deadline fails only on a closed connection, and then so does what follows.
-	_ = c.SetDeadline(time.Now().Add(t.timeout))
+	_ = c.SetDeadline(time.Now().Add(t.timeout + extraWait(ctx)))
 	b := &body{transport: t, conn: c, stop: context.AfterFunc(ctx, func() { _ = c.SetDeadline(time.Unix(1, 0)) })}
 	resp, err := c.send(req)
 	if err == nil {
