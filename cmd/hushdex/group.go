@@ -18,7 +18,7 @@ import (
 )
 
 func init() {
-	group := &cobra.Command{Use: "group", Short: "Grow, shrink or mend the groups of nodes while they serve"}
+	group := newParent("group", "Grow, shrink or mend the groups of nodes while they serve")
 	flags := process.AddAdminFlags(group.PersistentFlags())
 	wait := group.PersistentFlags().Bool("wait", false, "return only once the data has moved")
 	administer := func(cmd *cobra.Command, order api.Order) error {

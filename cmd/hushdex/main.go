@@ -25,6 +25,17 @@ To try it, run "hushdex up --dir demo --demo".`,
 	SilenceErrors: true,
 }
 
+// newParent returns a command that only holds others. Left to itself, cobra
+// answers a mistyped subcommand with the help text and exit status 0.
+func newParent(use, short string) *cobra.Command {
+	return &cobra.Command{Use: use, Short: short, RunE: func(cmd *cobra.Command, args []string) error {
+		if len(args) > 0 {
+			return fmt.Errorf("unknown command %q: see '%s --help'", args[0], cmd.CommandPath())
+		}
+		return cmd.Help()
+	}}
+}
+
 // version returns the tag or commit that the Go toolchain stamped on the program.
 func version() string {
 	info, ok := debug.ReadBuildInfo()

@@ -19,7 +19,7 @@ import (
 type providerAction func(ctx context.Context, c ledger.Client, out io.Writer, ids []peer.ID) error
 
 func init() {
-	parent := &cobra.Command{Use: "provider", Short: "See and decide which providers are ingested"}
+	parent := newParent("provider", "See and decide which providers are ingested")
 	cluster := process.AddAdminFlags(parent.PersistentFlags())
 	add := func(use, short string, args cobra.PositionalArgs, action providerAction) *cobra.Command {
 		cmd := &cobra.Command{Use: use, Short: short, Args: args, RunE: func(cmd *cobra.Command, args []string) error {
