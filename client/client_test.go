@@ -366,8 +366,8 @@ func threeProtocols(t testing.TB) []byte {
 }
 
 func TestProtocols(t *testing.T) {
-	want := []string{"transport-bitswap", "transport-graphsync-filecoinv1", "transport-ipfs-gateway-http"}
-	if got := (Record{Metadata: threeProtocols(t)}).Protocols(); !slices.Equal(got, want) {
+	want := []string{"transport-bitswap", "transport-graphsync-filecoinv1", "transport-ipfs-gateway-http", "0x300000"}
+	if got := (Record{Metadata: append(threeProtocols(t), 0x80, 0x80, 0xc0, 1, 1, 'x')}).Protocols(); !slices.Equal(got, want) {
 		t.Errorf("got %v", got)
 	}
 }

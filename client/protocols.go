@@ -2,6 +2,7 @@ package client
 
 import (
 	"encoding/binary"
+	"strconv"
 
 	"github.com/multiformats/go-multicodec"
 
@@ -9,7 +10,8 @@ import (
 )
 
 // Protocols returns the multicodec names of the transfer protocols in r.Metadata,
-// such as "transport-bitswap", as far as the metadata can be read.
+// such as "transport-bitswap", as far as the metadata can be read. A code
+// that has no name is given in hex, such as "0x300000".
 func (r Record) Protocols() []string {
 	// go-libipni's decoder allocates whatever length the metadata claims, and a provider chooses that.
 	names := []string{}
@@ -18,7 +20,11 @@ func (r Record) Protocols() []string {
 		if metadata.Err() != nil {
 			break
 		}
-		names = append(names, code.String())
+		name := code.String()
+		if name[0] == 'C' { // "Code(n)": real names are in lower case
+			name = "0x" + strconv.FormatUint(uint64(code), 16)
+		}
+		names = append(names, name)
 		switch code {
 		case multicodec.TransportBitswap:
 		case multicodec.TransportGraphsyncFilecoinv1:

@@ -209,13 +209,20 @@ func (f finding) print(w io.Writer) {
 	}
 	fmt.Fprintf(w, "%s\n  PROVIDER\tPROTOCOLS\tCONTEXT\tADDRESSES\n", asText(f.CID))
 	for _, r := range f.Records {
-		context := base64.StdEncoding.EncodeToString(r.ContextID)
-		fmt.Fprintf(w, "  %s\t%s\t%s\t%s\n", r.Provider, cmp.Or(strings.Join(r.Protocols, ","), "-"), cmp.Or(context, "-"),
+		fmt.Fprintf(w, "  %s\t%s\t%s\t%s\n", r.Provider, cmp.Or(strings.Join(r.Protocols, ","), "-"), contextText(r.ContextID),
 			cmp.Or(asText(strings.Join(r.Addrs, " ")), "-"))
 	}
 	if slices.ContainsFunc(f.Records, func(r foundRecord) bool { return r.MoreContexts }) {
 		fmt.Fprintln(w, "  A provider has it under more contexts than these: --all lists them.")
 	}
+}
+
+// contextText shows a context ID in quotes if it is text, and otherwise in base64.
+func contextText(id []byte) string {
+	if text := string(id); asText(text) == text {
+		return strconv.Quote(text)
+	}
+	return base64.StdEncoding.EncodeToString(id)
 }
 
 // asText escapes whatever could move a terminal's cursor or break a table.

@@ -30,3 +30,11 @@ func TestFindJSONKeepsOutcomesApart(t *testing.T) {
 		}
 	}
 }
+
+func TestFindShowsAContextAsItWasNamed(t *testing.T) {
+	for id, want := range map[string]string{"site": `"site"`, "": `""`, "\x01\x55\xff": "AVX/", "a\tb": "YQli"} {
+		if got := contextText([]byte(id)); got != want {
+			t.Errorf("%q is shown as %s, want %s", id, got, want)
+		}
+	}
+}
