@@ -37,5 +37,9 @@ func statusError(url string, code int) error {
 	if code == http.StatusTooManyRequests {
 		return ErrOverloaded
 	}
-	return fmt.Errorf("%w: %s answered %d %s", ErrUnavailable, url, code, http.StatusText(code))
+	hint := ""
+	if code < http.StatusInternalServerError {
+		hint = ": check that it is a find URL"
+	}
+	return fmt.Errorf("%w: %s answered %d %s%s", ErrUnavailable, url, code, http.StatusText(code), hint)
 }

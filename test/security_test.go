@@ -110,7 +110,7 @@ func TestACredentialAllowsOnlyItsRolesWork(t *testing.T) {
 			}
 		}
 		o := hushdex(t, "status", "--catalog", strings.Join(c.Catalog(), ","), "--credentials", foreign)
-		if o.code != 2 || o.stdout != "" || !strings.Contains(o.stderr, "certificate") {
+		if o.code != 2 || o.stdout != "" || !strings.Contains(o.stderr, "certificate is another cluster's") {
 			t.Errorf("status: %+v", o)
 		}
 	})

@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/ipni/go-libipni/maurl"
@@ -76,9 +77,11 @@ func (f *publishFlags) run(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return err
 	}
+	// Other publishers are configured with the announce endpoint, so that is what people have at hand.
+	ingest.Path = strings.TrimSuffix(strings.TrimSuffix(ingest.Path, "/ingest/announce"), "/announce")
 	listener, err := net.Listen("tcp", f.listen)
 	if err != nil {
-		return err
+		return fmt.Errorf("--listen: %w", err)
 	}
 	defer listener.Close()
 	addr, err := f.announcedAddr(listener)

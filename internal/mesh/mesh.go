@@ -7,7 +7,9 @@ package mesh
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -257,6 +259,11 @@ func (m *Mesh) LastFailure() error {
 // report logs a failed connection, though not so often as to flood the log.
 func (m *Mesh) report(err error, peer string) {
 	if err != nil && m.life.Err() == nil {
+		if _, ok := errors.AsType[x509.UnknownAuthorityError](err); ok {
+			err = errors.New("the peer's certificate is another cluster's: both ends need credentials from one run of `hushdex credentials`")
+		} else if _, ok := errors.AsType[tls.RecordHeaderError](err); ok {
+			err = fmt.Errorf("%w: the cluster's processes meet at --mesh addresses, and others use --listen", err)
+		}
 		m.failure.Store(&err)
 		m.warnings.Do(func() { m.log.Warn("mesh connection failed", "peer", peer, "error", err) })
 	}

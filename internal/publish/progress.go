@@ -55,7 +55,7 @@ func (p *Progress) Report(s Status) {
 		state += ": " + s.Reason
 	}
 	state = strconv.QuoteToASCII(state) // it must not move the cursor
-	state = state[1 : len(state)-1]
+	state = strings.ReplaceAll(state[1:len(state)-1], `\"`, `"`)
 	changed := state != p.last
 	p.last = state
 	if changed && (p.columns == 0 || s.Reason != "") {

@@ -124,7 +124,7 @@ func (h *HTTPServer) handle(c *fasthttp.RequestCtx) {
 	case strings.HasPrefix(path, "/multihash"), strings.HasPrefix(path, "/cid/"), strings.HasPrefix(path, "/routing/v1/providers/"):
 		f = failure{http.StatusBadRequest, plaintextRefusal}
 	case path == wire.LookupPath || !c.IsGet() && !c.IsHead():
-		f = failure{http.StatusMethodNotAllowed, "Use POST for " + wire.LookupPath + ", and GET for all else."}
+		f = failure{http.StatusMethodNotAllowed, "This is a find URL: use POST for " + wire.LookupPath + ", and GET for all else. Announces go to an ingest URL."}
 	case strings.HasPrefix(path, encryptedPath):
 		if contentType, f = negotiate(string(c.Request.Header.Peek("Accept"))); f.code == 0 {
 			body, f = s.stockEntries(body, path[len(encryptedPath):], contentType, arrival(c.Conn(), c.Time()))

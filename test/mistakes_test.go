@@ -1,0 +1,34 @@
+package test
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/hushdex/hushdex/internal/local"
+	"github.com/hushdex/hushdex/internal/local/localtest"
+	"github.com/hushdex/hushdex/internal/loop"
+)
+
+func TestAWrongAddressIsExplained(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 3})
+	find, ingest := c.URLs(loop.Node)[0], c.URLs(loop.Ingest)[0]
+	const content = "bafkreigh2akiscaildcqabsyg3dfr6chu3fgpregiymsck7e7aqa4s52zy"
+	publish := []string{"publish", "--dir", t.TempDir(), "--context", "c", content, "--ingest"}
+	notMesh := strings.TrimPrefix(c.URLs(loop.Catalog)[0], "http://")
+	for want, args := range map[string][]string{
+		"check that it is a find URL":   {"find", "--index", ingest, content},
+		"Announces go to an ingest URL": append(publish, find),
+		"--mesh addresses":              {"status", "--catalog", notMesh, "--credentials", filepath.Join(c.Dir, "credentials")},
+	} {
+		if o := hushdex(t, args...); o.code != 2 || !strings.Contains(o.stderr, want) {
+			t.Errorf("%q does not say %q: %+v", args, want, o)
+		}
+	}
+	for _, endpoint := range []string{"/announce", "/ingest/announce"} {
+		if o := hushdex(t, append(publish, ingest+endpoint)...); o.code != 0 {
+			t.Errorf("publishing to %s: %+v", endpoint, o)
+		}
+	}
+}
