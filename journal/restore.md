@@ -17,6 +17,8 @@ None was measured; they differ in what they can promise.
 
 The backup is read through the same paged loan of one table state that a lagging member uses, so the leader writes no second copy.
 
-## A trap
+## Two traps
+
+Our first `--reindex` answered while it refilled, with a warning in the docs. That is a false "not found" for content that was acknowledged. Such a catalog now grants no lease until the operator opens it, and the command checks that every chain is back.
 
 After `--reindex`, one index of the log means two different tables. An old member that the operator forgot to empty would have won the election and fed its log to the restored one, which would have diverged without a word. Each restore therefore starts a *lineage*, a hash of the backup and of the edit, and members of different lineages ignore each other and say why.

@@ -1,12 +1,14 @@
 package test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/hushdex/hushdex/client"
 	"github.com/hushdex/hushdex/internal/local"
 	"github.com/hushdex/hushdex/internal/local/localtest"
 	"github.com/hushdex/hushdex/internal/loop"
@@ -69,8 +71,25 @@ func TestCatalogIsRestoredFromABackup(t *testing.T) {
 	t.Log("now they have, so the same backup makes empty nodes ingest everything again, unannounced")
 	destroy(c.Processes...)
 	succeed(t, "catalog", "restore", backup, "--dir", members[1].Dir, "--reindex")
-	startAll(t, c.Processes...)
+	nodes, workers := c.Role(loop.Node), c.Role(loop.Ingest)
+	for _, node := range nodes {
+		check(node.Start())
+	}
+	startAll(t, members...)
+	if early := hushdex(t, "catalog", "open", "--dir", c.Dir); early.code == 0 || !strings.Contains(early.stderr, p.id.String()) {
+		t.Fatalf("the index opened with a chain missing: %+v", early)
+	}
+	startAll(t, workers...)
 	p.await(p.head, "acknowledged")
+	for _, reader := range r.clients {
+		if records, err := reader.Find(t.Context(), before[0]); !errors.Is(err, client.ErrUnavailable) {
+			t.Fatalf("a closed index gave %v, %v", records, err)
+		}
+	}
+	if status := hushdex(t, "status", "--dir", c.Dir); !strings.Contains(status.stdout, "catalog open") {
+		t.Fatalf("the status does not say why: %+v", status)
+	}
+	succeed(t, "catalog", "open", "--dir", c.Dir)
 	r.expect(before, p.record("films", "m1"))
 	r.expect(after, p.record("music", "m2"))
 	if status := succeed(t, "provider", "status", denied.id.String(), "--dir", c.Dir); !strings.Contains(status, "denied") {

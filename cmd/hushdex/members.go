@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
@@ -23,8 +24,8 @@ import (
 	"github.com/hushdex/hushdex/internal/wal"
 )
 
-// changeAttempts covers an election or two. Repeating a change of members is safe.
-const changeAttempts = 4
+// orderAttempts covers an election or two.
+const orderAttempts = 4
 
 func init() {
 	const startFirst = "Start the new member first, with an empty --dir and the new list in --catalog.\n"
@@ -39,7 +40,7 @@ func init() {
 			func(addrs []string) api.Order { return api.Order{AddMember: loop.Addr(addrs[0])} }),
 		memberCommand("remove OLD", "Remove a member", 1, updateAfter,
 			func(addrs []string) api.Order { return api.Order{RemoveMember: loop.Addr(addrs[0])} }),
-		backupCommand(), restoreCommand(),
+		backupCommand(), restoreCommand(), openCommand(),
 	)
 }
 
@@ -53,18 +54,23 @@ func memberCommand(use, short string, count int, help string, order func(addrs [
 			}
 		}
 		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *api.Client) error {
-			for attempt := 1; ; attempt++ {
-				result, err := ledger.Promise(func(done func(string, error)) { client.Administer(order(addrs), done) })(ctx)
-				if err == nil {
-					fmt.Fprintln(cmd.OutOrStdout(), result)
-				}
-				if !errors.Is(err, api.ErrUnavailable) || attempt == changeAttempts {
-					return err
-				}
-			}
+			return insist(ctx, client, order(addrs), cmd.OutOrStdout())
 		})
 	}
 	return cmd
+}
+
+// insist gives an order that is safe to repeat, and prints its effect.
+func insist(ctx context.Context, client *api.Client, order api.Order, out io.Writer) error {
+	for attempt := 1; ; attempt++ {
+		effect, err := ledger.Promise(func(done func(string, error)) { client.Administer(order, done) })(ctx)
+		if err == nil {
+			fmt.Fprintln(out, effect)
+		}
+		if !errors.Is(err, api.ErrUnavailable) || attempt == orderAttempts {
+			return err
+		}
+	}
 }
 
 func backupCommand() *cobra.Command {
@@ -118,7 +124,7 @@ others with empty folders.
 The nodes keep their data, if nothing has been ingested since the backup. Nodes
 that have moved on refuse the restored catalog. Then restore with --reindex, and
 empty every node's folder: the policy and the publishers are kept, and every
-chain is ingested again.`,
+chain is ingested again. Lookups are refused until "hushdex catalog open".`,
 		Args: cobra.ExactArgs(1),
 	}
 	dir := cmd.Flags().String("dir", "", "the member's `folder`, which must be empty")
@@ -135,6 +141,39 @@ chain is ingested again.`,
 			forget = ledger.ForgetIngested
 		}
 		return catalog.Restore(vfs.Default, *dir, backup, forget)
+	}
+	return cmd
+}
+
+func openCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "open",
+		Short: "Answer lookups again after a restore with --reindex, once every chain is back",
+		Args:  cobra.NoArgs,
+	}
+	flags := process.AddAdminFlags(cmd.Flags())
+	force := cmd.Flags().Bool("force", false, "open although some chains are not back, so that their content is not found")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *api.Client) error {
+			behind, through, err := ledger.Client{Catalog: ledger.Blocking(client)}.Reingested(ctx)
+			if err != nil {
+				return err
+			}
+			if len(behind) > 0 && !*force {
+				return fmt.Errorf("%d publishers' chains are not back yet, such as %s; wait, or give them up with --force", len(behind), behind[0])
+			}
+			for ; ; time.Sleep(200 * time.Millisecond) {
+				status, err := ledger.Promise(client.Status)(ctx)
+				switch {
+				case err != nil:
+					return err
+				case status.Published >= through:
+					return insist(ctx, client, api.Order{Open: true}, cmd.OutOrStdout())
+				case status.Stalled != "":
+					return fmt.Errorf("the chains are back, but not yet acknowledged: %s", status.Stalled)
+				}
+			}
+		})
 	}
 	return cmd
 }

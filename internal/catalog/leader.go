@@ -86,6 +86,9 @@ func (l *leader) onCommit(record any) {
 }
 
 func (l *leader) onQuestion(from loop.Addr, q protocol.Question) {
+	if l.state.Closed {
+		return
+	}
 	l.confirm(func() {
 		l.tell(from, protocol.Verdict{ID: q.ID, Cluster: l.state.Cluster, Published: l.state.Published})
 	})

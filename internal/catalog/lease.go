@@ -73,7 +73,7 @@ func (l *leader) rule(s *session) protocol.Ruling {
 	switch {
 	case s.contradicted:
 		return protocol.Contradicted
-	case s.Wish != protocol.WishLease || s.Durable.Position < l.proposed:
+	case l.state.Closed || s.Wish != protocol.WishLease || s.Durable.Position < l.proposed:
 		return protocol.NoRuling
 	case l.lagging(s):
 		return protocol.Lagging

@@ -45,6 +45,14 @@ func (l *leader) changeMembers(from caller, order api.Order) {
 	})
 }
 
+func (l *leader) onOpen(from caller) {
+	if at, ok := l.propose(recordOf(kindOpening)); ok {
+		l.replyWhenApplied(from, at, "the index is open for lookups")
+	} else {
+		l.reply(from, api.Unavailable, nil)
+	}
+}
+
 func (l *leader) onBackup(from caller, body []byte) {
 	r := codec.NewReader(body)
 	id, first := r.Uint64(), r.Bytes()
@@ -64,11 +72,13 @@ func (l *leader) onBackup(from caller, body []byte) {
 // Restore makes a member's folder from a backup. With forget nil, the catalog is
 // exactly as it was, and suits only nodes that have not moved on since. Otherwise
 // it founds a new cluster for empty nodes, and forget must make the ledger start over.
+// That cluster is closed, since it would deny content that was acknowledged.
 func Restore(fs vfs.FS, dir string, backup io.Reader, forget func(table.Writer)) error {
 	return consensus.Restore(fs, dir, backup, func(t table.Writer) {
 		if forget != nil {
 			space := []byte{table.CatalogSpace}
 			t.DeleteRange(space, table.PrefixEnd(space))
+			t.Set(stateKey, (&state{Closed: true}).encode())
 			forget(t)
 		}
 	})

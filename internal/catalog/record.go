@@ -20,6 +20,7 @@ const (
 	kindStep
 	kindRemap
 	kindPublication
+	kindOpening
 )
 
 // A founding gives a cluster its identity. Only the first one counts.
@@ -48,6 +49,9 @@ type publication struct {
 	Oldest index.Position
 }
 
+// An opening lets nodes answer again after a restore.
+type opening struct{}
+
 func (f founding) append(dst []byte) []byte {
 	return append(codec.AppendBytes(codec.AppendUint(dst, f.Cluster), f.Sealing.Format), f.Sealing.Secret[:]...)
 }
@@ -75,7 +79,7 @@ func encodeStep(reign protocol.Reign, by loop.Role, step []byte) []byte {
 
 func (m remap) encode() []byte { return m.Map.Append(codec.AppendUint(recordOf(kindRemap), m.Reign)) }
 
-// decodeRecord returns one of the four record types, or nil for an entry of Raft's own.
+// decodeRecord returns one of the record types, or nil for an entry of Raft's own.
 func decodeRecord(data []byte) (record any, err error) {
 	if len(data) == 0 {
 		return nil, nil
@@ -93,6 +97,8 @@ func decodeRecord(data []byte) (record any, err error) {
 		record = remap{codec.Uint[protocol.Reign](r), index.ReadMap(r)}
 	case kindPublication:
 		record = readPublication(r)
+	case kindOpening:
+		record = opening{}
 	default:
 		return nil, errors.New("a log record is of a kind that this program does not know")
 	}

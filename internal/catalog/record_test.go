@@ -31,6 +31,7 @@ var storedRecords = []struct {
 	{stepRecord{9, loop.Ingest, someStep}, encodeStep(9, loop.Ingest, someStep.Append(nil)), "01010906696e67657374017301630100010d30313233343536373839616276"},
 	{remap{9, someMap}, remap{9, someMap}.encode(), "010209010469706e69010101016e0000000100ffff030100"},
 	{publication{300, 2}, publication{300, 2}.append(recordOf(kindPublication)), "0103ac0202"},
+	{opening{}, recordOf(kindOpening), "0104"},
 }
 
 func TestRecordsKeepTheirEncoding(t *testing.T) {
@@ -61,7 +62,7 @@ func TestRecordsOfARaceBetweenLeadersDoNotCount(t *testing.T) {
 			t.Errorf("record %d counts: %v", i+1, got)
 		}
 	}
-	want := state{someFounding, publication{3, 2}, 3, 1, 3, [keptReigns]protocol.Mark{{Position: 3, Reign: 9}}}
+	want := state{someFounding, publication{3, 2}, 3, 1, 3, [keptReigns]protocol.Mark{{Position: 3, Reign: 9}}, false}
 	if got, err := decodeState(s.encode()); err != nil || got != want {
 		t.Errorf("got %+v, %v, want %+v", got, err, want)
 	}

@@ -159,6 +159,10 @@ func (l *leader) onOrder(from caller, order api.Order) {
 		l.changeMembers(from, order)
 		return
 	}
+	if order.Open {
+		l.onOpen(from)
+		return
+	}
 	next, why, err := l.plan(order)
 	if err == nil && !l.remap(next, why) {
 		err = errRemapping
@@ -167,9 +171,14 @@ func (l *leader) onOrder(from caller, order api.Order) {
 		l.refuse(from, err.Error())
 		return
 	}
-	l.afterApply = append(l.afterApply, deferred{l.remapAt, func() {
+	l.replyWhenApplied(from, l.remapAt, why)
+}
+
+// replyWhenApplied tells an operator the effect of the record just proposed, if this leader sees it through.
+func (l *leader) replyWhenApplied(from caller, at index.Position, effect string) {
+	l.afterApply = append(l.afterApply, deferred{at, func() {
 		if l.current() {
-			l.replyJSON(from, why)
+			l.replyJSON(from, effect)
 		} else {
 			l.reply(from, api.Unavailable, nil)
 		}

@@ -23,6 +23,8 @@ type state struct {
 	MapAt      index.Position
 	// Reigns holds the mark of the last change of each recent reign, newest first. The rest is zero.
 	Reigns [keptReigns]protocol.Mark
+	// Closed keeps nodes from answering, from a restore that emptied the index until an opening.
+	Closed bool
 }
 
 // advance takes a record into the state, and reports whether the record counts.
@@ -43,6 +45,8 @@ func (s *state) advance(at index.Position, record any) bool {
 		s.changed(protocol.Mark{Position: at, Reign: record.Reign})
 	case publication:
 		s.publication = publication{max(s.Published, record.Published), max(s.Oldest, record.Oldest)}
+	case opening:
+		s.Closed = false
 	default:
 		return false
 	}
@@ -77,6 +81,9 @@ func (s *state) encode() []byte {
 	for _, last := range s.Reigns {
 		dst = last.Append(dst)
 	}
+	if s.Closed {
+		dst = codec.AppendBool(dst, true)
+	}
 	return dst
 }
 
@@ -92,5 +99,6 @@ func decodeState(data []byte) (state, error) {
 	for i := range s.Reigns {
 		s.Reigns[i] = protocol.ReadMark(r)
 	}
+	s.Closed = r.Len() > 0 && r.Bool()
 	return s, r.Close()
 }

@@ -13,7 +13,7 @@ import (
 func (l *leader) status() api.Status {
 	status := api.Status{
 		Leader: l.cfg.Self, LeaderURL: l.cfg.URL, Format: l.state.Sealing.Format,
-		Committed: l.state.Head, Published: l.state.Published, Stalled: l.stalled(),
+		Committed: l.state.Head, Published: l.state.Published, Stalled: l.stalled(), Closed: l.state.Closed,
 		Map: l.shards, Moving: l.shards != nil && (layout.Moving(l.shards) || l.state.MapAt > l.state.Published),
 		Workers: l.liveWorkers(),
 	}

@@ -59,6 +59,9 @@ func problems(s api.Status) []string {
 			}
 		}
 	}
+	if s.Closed {
+		add("lookups are refused while the index is rebuilt after a restore; `hushdex catalog open` ends that once every chain is back")
+	}
 	if s.Stalled != "" {
 		add("nothing is being acknowledged: %s", s.Stalled)
 	}

@@ -18,6 +18,8 @@ type Status struct {
 	Published index.Position `json:"published"`
 	// Stalled says why nothing is being acknowledged, or is empty.
 	Stalled string `json:"stalled,omitempty"`
+	// Closed is set while lookups are refused, because the index is being rebuilt after a restore.
+	Closed bool `json:"closed,omitempty"`
 	// Map is nil until enough nodes have shown up.
 	Map *index.Map `json:"map"`
 	// Moving is set until the map is published and no shard has an heir.
@@ -57,6 +59,8 @@ type Order struct {
 	DrainGroup index.GroupID `json:"drain_group,omitempty"`
 	// ReplaceNode gives the named node's place to a spare.
 	ReplaceNode string `json:"replace_node,omitempty"`
+	// Open lets a closed index answer. It can be repeated.
+	Open bool `json:"open,omitempty"`
 	// RemoveMember and AddMember change the catalog's members. Such an order can be repeated.
 	RemoveMember loop.Addr `json:"remove_member,omitempty"`
 	AddMember    loop.Addr `json:"add_member,omitempty"`

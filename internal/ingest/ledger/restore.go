@@ -1,6 +1,12 @@
 package ledger
 
 import (
+	"context"
+	"slices"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/table"
 )
 
@@ -25,4 +31,21 @@ func ForgetIngested(t table.Writer) {
 	for _, space := range []byte{appliedSpace, providerSpace, contextSpace, extensionSpace, linkSpace} {
 		t.DeleteRange(key(space), table.PrefixEnd(key(space)))
 	}
+}
+
+// Reingested returns the publishers that served a chain before ForgetIngested and have
+// not reached its head since, and a position by which all the others have.
+func (c Client) Reingested(ctx context.Context) (behind []peer.ID, through index.Position, err error) {
+	rules, err := c.Rules(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	publishers, err := c.Publishers(ctx)
+	for _, p := range publishers {
+		denied := slices.ContainsFunc(rules, func(r Rule) bool { return r.Peer == p.ID && r.Standing == Denied })
+		if through = max(through, p.Drained); p.Drained == 0 && len(p.Addrs) > 0 && !denied {
+			behind = append(behind, p.ID)
+		}
+	}
+	return behind, through, err
 }
