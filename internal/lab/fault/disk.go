@@ -24,7 +24,8 @@ func diskFaults() []Scenario {
 		against("wipe", "kill %s, and start it with an empty disk", wipe, aNode, aWorker, aFollower, theLeader),
 		against("roll-back", "kill %s, and start it with an earlier copy of its disk", rollBack, keepers...),
 		against("tear", "kill %s, and garble the ends of the files that it wrote last", tear, keepers...),
-		against("flip", "flip bits in the files of %s while it runs, and restart it later", flip, keepers...),
+		against("flip", "flip bits in the files of %s while it runs, and restart it later", damage((*trial).flip), keepers...),
+		against("smear", "zero a quarter of each file of %s while it runs, and restart it later", damage((*trial).smear), aNode, aFollower),
 		against("fill", "leave %s no disk space for a while", func(t *trial, p *local.Process) {
 			t.fill(t.endure, p)
 		}, aNode, aWorker, aFollower, theLeader),
@@ -46,6 +47,7 @@ func diskFaults() []Scenario {
 					tear(t, p)
 				}
 			}},
+			{Name: "wrong-disk", About: "start a node on a copy of the disk of one in another group", Seamless: true, run: wrongDisk},
 			{Name: "source-dies", About: "leave a node behind the trimmed log, and kill its sources while it copies", run: sourceDies},
 		},
 	)
@@ -57,25 +59,28 @@ func wipe(t *trial, p *local.Process) {
 	t.must(os.RemoveAll(p.Dir))
 }
 
-// snapshot copies p's files as of one instant, from where p's folder is seen at dir.
-// It returns a function that kills p and puts the copy in their place.
-func (t *trial) snapshot(p *local.Process, dir string) (restore func()) {
-	t.note("copy the disk of %s", p.Name)
-	saved := p.Dir + ".copy"
-	p.Freeze()
-	t.await(p.Name+" stands still", func(context.Context) error {
-		return errors.Join(frozen(p), os.RemoveAll(saved), os.CopyFS(saved, os.DirFS(dir)))
+// snapshot freezes from and copies its files, as it sees them. It returns a function
+// that kills to and puts the copy in the place of its files.
+func (t *trial) snapshot(from, to *local.Process) (restore func()) {
+	t.note("copy the disk of %s", from.Name)
+	saved := to.Dir + ".copy"
+	from.Freeze()
+	t.within(from.Name+" stands still", func(context.Context) error {
+		return errors.Join(frozen(from), os.RemoveAll(saved), os.CopyFS(saved, os.DirFS(seenBy(from))))
 	})
 	return func() {
-		if t.kill(p); t.ctx.Err() == nil {
-			t.note("give %s the copy of its disk", p.Name)
-			t.must(errors.Join(os.RemoveAll(p.Dir), os.Rename(saved, p.Dir)))
+		if t.kill(to); t.ctx.Err() == nil {
+			t.note("give %s the copy of the disk of %s", to.Name, from.Name)
+			t.must(errors.Join(os.RemoveAll(to.Dir), os.Rename(saved, to.Dir)))
 		}
 	}
 }
 
+// seenBy returns a path to p's folder that goes through p's own mounts.
+func seenBy(p *local.Process) string { return fmt.Sprintf("/proc/%d/root%s", p.PID(), p.Dir) }
+
 func rollBack(t *trial, p *local.Process) {
-	restore := t.snapshot(p, p.Dir)
+	restore := t.snapshot(p, p)
 	p.Thaw()
 	t.endure()
 	restore()
@@ -87,7 +92,7 @@ func rollBackQuorum(t *trial) {
 	leader := t.leader()
 	others := without(t.cluster.Role(catalog), leader)
 	t.kill(others[0])
-	restore := t.snapshot(leader, leader.Dir)
+	restore := t.snapshot(leader, leader)
 	leader.Thaw()
 	t.endure()
 	t.freeze(others[1])
@@ -150,24 +155,50 @@ func tear(t *trial, p *local.Process) {
 	}
 }
 
-func flip(t *trial, p *local.Process) {
-	foundBefore, _ := t.metric(t.ctx, p, corruptions) // only a node has it
-	for _, f := range t.files(p) {
-		// One bit in every 64 KiB, so that some are sure to be in data that is in use.
-		t.note("flip bits in %s", f.path)
-		for start := int64(0); start < f.Size(); start += 64 << 10 {
-			offset := start + t.rng.Int64N(min(f.Size()-start, 64<<10))
-			t.edit(f, offset, 1, func(data []byte) { data[0] ^= 1 << t.rng.IntN(8) })
+// flip changes one bit in every 64 KiB, so that some are sure to be in data that is in use.
+func (t *trial) flip(f file) {
+	t.note("flip bits in %s", f.path)
+	for start := int64(0); start < f.Size(); start += 64 << 10 {
+		offset := start + t.rng.Int64N(min(f.Size()-start, 64<<10))
+		t.edit(f, offset, 1, func(data []byte) { data[0] ^= 1 << t.rng.IntN(8) })
+	}
+}
+
+func (t *trial) smear(f file) {
+	t.note("zero a quarter of %s", f.path)
+	t.edit(f, f.Size()/2, f.Size()/4, func(data []byte) { clear(data) })
+}
+
+// damage harms every file of a running process. A node must find and repair that by itself.
+func damage(harm func(*trial, file)) func(*trial, *local.Process) {
+	return func(t *trial, p *local.Process) {
+		foundBefore, _ := t.metric(t.ctx, p, corruptions) // only a node has it
+		for _, f := range t.files(p) {
+			harm(t, f)
 		}
+		if t.endure(); p.Role == node {
+			t.await(p.Name+" has found and repaired damage", t.metricPasses(p, corruptions, foundBefore), p.WaitReady, t.settled)
+			t.expectWhole(p)
+		}
+		t.kill(p) // so that nothing comes from a cache
 	}
-	if t.endure(); p.Role == node {
-		t.await(p.Name+" has found damage", t.metricPasses(p, corruptions, foundBefore))
-	}
-	t.kill(p) // so that nothing comes from a cache
+}
+
+// wrongDisk lets the node either refuse to start or start afresh.
+func wrongDisk(t *trial) {
+	t.needTwoGroups()
+	group := t.groupOfAny()
+	p, other := pick(t, group), pick(t, without(t.cluster.Role(node), group...))
+	restore := t.snapshot(other, p)
+	other.Thaw()
+	restore()
 	t.restart(p)
-	if p.Role == node {
-		t.expectWhole(p)
+	t.down[p] = true
+	t.endure()
+	if p.PID() == 0 {
+		wipe(t, p)
 	}
+	t.expectWhole(p)
 }
 
 // expectWhole requires that, after recovery, p alone of its group can answer for the base
@@ -215,7 +246,6 @@ func (t *trial) fill(during func(), processes ...*local.Process) {
 	if output, err := exec.Command(prefix[0], append(prefix[1:], "true")...).CombinedOutput(); err != nil {
 		t.fail(fmt.Errorf("a small disk needs user namespaces: %w: %s", err, output))
 	}
-	seen := func(p *local.Process) string { return fmt.Sprintf("/proc/%d/root%s", p.PID(), p.Dir) }
 	for _, p := range processes {
 		argv := p.Argv
 		t.stop(p)
@@ -224,7 +254,7 @@ func (t *trial) fill(during func(), processes ...*local.Process) {
 		p.Argv = argv
 		t.await(p.Name+" is ready on a small disk", p.WaitReady, t.ingesting)
 		t.afterwards = append(t.afterwards, func() {
-			t.snapshot(p, seen(p))()
+			t.snapshot(p, p)()
 			t.recover()
 		})
 	}
@@ -236,7 +266,7 @@ func (t *trial) fill(during func(), processes ...*local.Process) {
 	filling, stop := context.WithCancel(t.ctx)
 	var fillers sync.WaitGroup
 	for _, p := range processes {
-		fillers.Go(func() { t.must(keepFull(filling, seen(p))) })
+		fillers.Go(func() { t.must(keepFull(filling, seenBy(p))) })
 	}
 	during()
 	stop()

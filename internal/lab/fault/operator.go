@@ -42,7 +42,7 @@ var changes = []Scenario{
 	{Name: "roll-back-move", About: "give a node and a member their disks from before shards moved", run: func(t *trial) {
 		p, member := aNode.choose(t), pick(t, t.cluster.Role(catalog))
 		for _, old := range []*local.Process{p, member} {
-			defer t.snapshot(old, old.Dir)()
+			defer t.snapshot(old, old)()
 			old.Thaw()
 		}
 		t.move(p)

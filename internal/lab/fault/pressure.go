@@ -59,13 +59,20 @@ var pressures = []Scenario{
 	},
 }
 
-// ingest requires script to be acknowledged.
+// ingest announces script, and requires service for everyone else until it is acknowledged.
+// A chain is walked one round trip at a time, so a long one has the whole trial and not just Bound.
 func (t *trial) ingest(script workload.Script) {
 	t.must(t.publishers.Prepare(t.ctx, script))
 	t.publishers.Announce(script)
-	t.await(fmt.Sprintf("%d advertisements are acknowledged", len(script)), func(ctx context.Context) error {
-		return t.publishers.Wait(ctx, script)
-	})
+	for began := time.Now(); t.ctx.Err() == nil; {
+		t.within("others are served meanwhile", t.ingesting, t.answering(t.anyNode))
+		waiting, cancel := context.WithTimeout(t.ctx, time.Second)
+		err := t.publishers.Wait(waiting, script)
+		if cancel(); err == nil {
+			t.note("after %.2f s: %d advertisements are acknowledged", seconds(time.Since(began)), len(script))
+			return
+		}
+	}
 }
 
 // overload's flood is checked, but too large to record.

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// longestTrial ends a scenario whose every step only just keeps to Bound.
+	// longestTrial ends a scenario whose steps have no bound, or only just keep to it.
 	longestTrial = 6 * Bound
 	// pastLease is how long a fault lasts if it is to outlive a lease and an election.
 	pastLease = protocol.Lease + 2*time.Second
@@ -68,7 +68,7 @@ func (r *rig) newTrial(ctx context.Context, rng *rand.Rand) *trial {
 }
 
 func (r *rig) try(ctx context.Context, s Scenario, rng *rand.Rand) (Outcome, error) {
-	ctx, cancel := context.WithTimeout(ctx, longestTrial)
+	ctx, cancel := context.WithTimeoutCause(ctx, longestTrial, fmt.Errorf("not over after %v", longestTrial))
 	defer cancel()
 	t := r.newTrial(ctx, rng)
 	t.note("scenario %s", s.Name)
