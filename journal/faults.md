@@ -1,0 +1,61 @@
+# Faults against real processes
+
+**Problem.** The simulation runs the state machines, but not the mesh, the client, HTTP, mapped files or start-up.
+Those need real processes, on any developer's machine and in CI, without root.
+
+## Cutting a network on loopback
+
+| Option | |
+|---|---|
+| A network namespace for each process | Real packet loss, but needs root or a tool to join them. Not built. |
+| A proxy before each mesh port, with the dialler found in `/proc/net/tcp` | Built first. See below. |
+| The same proxy, asking `sock_diag` for one socket, and only once there is a cut | Kept. |
+
+Reading `/proc/net/tcp` walks every socket of the machine: 110 ms with 14,885 of them. Doing that for each connection, on a
+busy machine, pushed handshakes past their 3 s limit, and each retry read the table again. Five scenarios
+of five failed, and it looked like a catalog that could not hold an election. My first guess was other work on the
+machine; the logs' handshake time-outs between processes that nobody had harmed gave it away.
+
+A cut holds bytes back rather than dropping them, so old messages arrive after it heals. Readers are never cut: a node
+that is cut off from the catalog but not from its readers is the one that can give an outdated answer.
+
+A full disk is a tmpfs in a user namespace, which only that process sees and which cannot outlive it.
+
+## Can the scenarios fail?
+
+Four bugs were planted in the product, one at a time, at 100,000 hashes and 1,000 lookups a second.
+
+| Planted | Scenario | Result |
+|---|---|---|
+| A node answers after its lease has ended | `isolate-node` | `missing`, after 5 s |
+| A member votes right after a restart | `roll-back-quorum` | No wrong answer, as nodes refused the new log; no recovery |
+| Block checksums are not compared | `flip-node` | An entry that does not open |
+| A node in doubt answers without asking | `kill-worker`, `freeze-leader` | **Not caught** in 28,000 lookups |
+| The same | `lag-node` | `old_metadata`, after 11 s |
+
+On loopback a node hears of a publication before any reader can, so the rule for doubt was never needed. `lag-node` was
+written for that: the node keeps its lease but gets its news up to 200 ms late. Three in ten lookups aim at the latest
+advertisements, since the standard mix almost never asks for a hash that is just changing.
+
+Likewise `flip-node` at first flipped only a write-ahead log, because under a steady stream a small node had not yet written a
+store file. The stream now starts only once the base load is in files, and the scenario requires that damage was found.
+
+## What the runs found
+
+- **The client gave up too soon.** With one replica cut off and refusing, a stall of 500 ms at the two healthy ones ended
+  the lookup with an error, 0.7 s into its 5 s. A replica's refusal speaks only for itself.
+- **The Pebble store stopped the node** when a file was shorter than its manifest said, instead of starting a repair. That
+  store has since been removed.
+- **Two bugs of the lab.** A busy provider never polled for acknowledgements while one worker was frozen. And removals wore
+  the stream down to one tiny context, so that planning an hour took three minutes.
+
+What they did not find: an independent check got false "not found" answers from a node started on another's disk, and a
+repair of one block at a time after a large hole. `wrong-disk` and `smear-node` were added after that.
+
+## Two scenarios that were wrong
+
+- `spare` allows no refusal, but ended by stopping two nodes and auditing the third as fast as it could, which rightly shed
+  load. That audit now comes after the fault.
+- `churn` gave a chain of 200,000 advertisements 60 s. A chain is walked one round trip at a time, which a busy machine did
+  at 250 to 1,700 a second. The promise is about the other providers, so they are now held to 60 s throughout, and the
+  chain has the six minutes of the whole scenario.
