@@ -22,6 +22,9 @@ type leader struct {
 	// latest is each node's most recently heard session, kept for as long as it is in the shard map.
 	latest map[string]*session
 
+	// vouched is set once nodes have shown that the log holds all that was ever published.
+	vouched bool
+
 	rounds
 	admission
 	// remapAt is the position of the last shard map proposed. No other is proposed until it is committed.
@@ -86,7 +89,7 @@ func (l *leader) onCommit(record any) {
 }
 
 func (l *leader) onQuestion(from loop.Addr, q protocol.Question) {
-	if l.state.Closed {
+	if !l.answering() {
 		return
 	}
 	l.confirm(func() {

@@ -48,6 +48,7 @@ func (l *leader) onReport(from loop.Addr, report protocol.Report) {
 	// may be wrong here, but it cannot confirm its lead, and so never says it.
 	s.contradicted = l.state.contradicts(report.Cluster, report.Durable)
 	l.latest[report.Node.Name] = s
+	l.vouched = l.vouched || l.vouchesFor(s)
 
 	switch report.Wish {
 	case protocol.WishRelease:
@@ -67,13 +68,33 @@ func (l *leader) onReport(from loop.Addr, report protocol.Report) {
 	l.review()
 }
 
+// vouchesFor reports whether s shows that this log has lost nothing that was published, as
+// it would have if every member had been rolled back. Each publication was on every leased
+// node and on a majority of every group, so one of either would contradict such a log.
+func (l *leader) vouchesFor(s *session) bool {
+	if s.contradicted || l.shards == nil {
+		return false
+	}
+	group := l.shards.Group(l.shards.GroupOf(s.Node.Name))
+	agreeing := 0
+	for _, node := range group.Nodes {
+		if other := l.latest[node.Name]; other != nil && !other.contradicted && other.HoldsOwned {
+			agreeing++
+		}
+	}
+	return s.Leased || agreeing >= group.Majority()
+}
+
+// answering reports whether nodes may answer on this leader's word.
+func (l *leader) answering() bool { return l.vouched && !l.state.Closed }
+
 // rule decides on a session's newest report. From the moment of a grant,
 // before the node can know of it, publication waits for the session.
 func (l *leader) rule(s *session) protocol.Ruling {
 	switch {
 	case s.contradicted:
 		return protocol.Contradicted
-	case l.state.Closed || s.Wish != protocol.WishLease || s.Durable.Position < l.proposed:
+	case !l.answering() || s.Wish != protocol.WishLease || s.Durable.Position < l.proposed:
 		return protocol.NoRuling
 	case l.lagging(s):
 		return protocol.Lagging

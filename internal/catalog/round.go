@@ -145,6 +145,9 @@ func (l *leader) stalled() string {
 	if trouble := l.member.Status().Trouble; trouble != "" {
 		return "the catalog's leader cannot write: " + trouble
 	}
+	if !l.vouched && l.env.Now()-l.since >= stallAfter {
+		return "waiting for a majority of some group to agree with the catalog's log; until then no node answers"
+	}
 	if l.open() && l.env.Now()-l.openedAt >= stallAfter {
 		if reason := l.obstacle(); reason != nil {
 			return reason()

@@ -170,7 +170,7 @@ func (r *Replica) storeRecordsPage() {
 	records := index.Change{Providers: c.page.Records.Providers, Contexts: c.page.Records.Contexts}
 	readAt := c.page.Records.Position
 	if !next.CopyingRecords {
-		next = note{Cluster: r.cluster, Mark: protocol.Mark{Position: readAt}, Newest: c.page.Newest}
+		next = note{Name: next.Name, Cluster: r.cluster, Mark: protocol.Mark{Position: readAt}, Newest: c.page.Newest}
 		next.duties = next.under(c.page.Records.Map, r.cfg.Node.Name)
 	}
 	// Contexts born since the first page are left to the replay, where they come in order.

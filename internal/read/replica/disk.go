@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -23,6 +24,10 @@ const (
 )
 
 var errUnfinishedCopy = errors.New("a copy of the records was cut short")
+
+func errForeign(owner string) error {
+	return fmt.Errorf("it belongs to node %q: use that --name, or another --dir", owner)
+}
 
 // A disk is a store, a write-ahead log, and all work in progress on them. A node
 // that has to start again drops the whole value, so no late job can touch the next one.
@@ -68,6 +73,9 @@ func openDisk(cfg Config) (_ *disk, err error) {
 	}()
 	if d.note, err = decodeNote(d.view.State()); err != nil {
 		return nil, err
+	}
+	if d.note.Name = cmp.Or(d.note.Name, cfg.Node.Name); d.note.Name != cfg.Node.Name {
+		return nil, errForeign(d.note.Name)
 	}
 	if d.note.CopyingRecords {
 		return nil, errUnfinishedCopy

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/codec"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/loop"
 	"github.com/hushdex/hushdex/internal/protocol"
@@ -14,7 +15,7 @@ import (
 
 const (
 	logQueue loop.Queue = "write-ahead log"
-	// logRecordVersion is the first byte of a record in the write-ahead log. An encoded Feed follows.
+	// logRecordVersion is the first byte of a record in the write-ahead log. The node's name and an encoded Feed follow.
 	logRecordVersion = 1
 
 	// A fetch that gets no reply goes to the next member, after a wait that
@@ -94,14 +95,14 @@ func (r *Replica) onFeed(feed protocol.Feed) {
 		if feed.Changes, err = r.withoutRepeats(view, feed.Changes); err != nil {
 			return err
 		}
-		record := append([]byte{logRecordVersion}, protocol.Encode(feed)...)
+		record := append(codec.AppendBytes([]byte{logRecordVersion}, r.cfg.Node.Name), protocol.Encode(feed)...)
 		locations, err := d.log.Append(record)
 		if err != nil {
 			return err
 		}
 		at = locations[0]
 		// Decoding what was written lets go of the message, which is mostly repeats.
-		kept, err = decodeSlice(record)
+		kept, err = decodeSlice(record, r.cfg.Node.Name)
 		return err
 	}, func(err error) {
 		if d.appending = false; err != nil {
@@ -133,11 +134,16 @@ func (r *Replica) withoutRepeats(view store.View, changes []index.Change) ([]ind
 	return slices.DeleteFunc(changes, func(c index.Change) bool { return c.Empty() }), nil
 }
 
-func decodeSlice(record []byte) (slice, error) {
-	if len(record) == 0 || record[0] != logRecordVersion {
+// decodeSlice reads a record that the named node wrote.
+func decodeSlice(record []byte, name string) (slice, error) {
+	r := codec.NewReader(record)
+	if r.Uint64() != logRecordVersion {
 		return slice{}, fmt.Errorf("a record of the write-ahead log is not of version %d", logRecordVersion)
 	}
-	m, err := protocol.Decode(record[1:])
+	if owner := r.Text(); owner != name {
+		return slice{}, errForeign(owner)
+	}
+	m, err := protocol.Decode(r.Rest())
 	feed, isFeed := m.(protocol.Feed)
 	if !isFeed {
 		return slice{}, fmt.Errorf("a record of the write-ahead log is not a slice: %w", err)
@@ -147,7 +153,7 @@ func decodeSlice(record []byte) (slice, error) {
 
 // replay takes one record of the write-ahead log, at start-up.
 func (d *disk) replay(at wal.Location, record []byte) error {
-	s, err := decodeSlice(record)
+	s, err := decodeSlice(record, d.note.Name)
 	if err != nil {
 		return err
 	}

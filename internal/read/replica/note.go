@@ -13,6 +13,8 @@ const noteVersion = 1
 
 // A note says what a store's contents amount to. It is saved atomically with them.
 type note struct {
+	// Name is the node's. The contents are right only for the groups that it has been in.
+	Name    string
 	Cluster protocol.ClusterID
 	Mark    protocol.Mark
 	// Newest is the newest generation born by Mark.
@@ -63,7 +65,7 @@ func (n *note) exact() bool {
 }
 
 func (n *note) state() store.State {
-	buf := codec.AppendUint([]byte{noteVersion}, n.Cluster)
+	buf := codec.AppendUint(codec.AppendBytes([]byte{noteVersion}, n.Name), n.Cluster)
 	buf = codec.AppendUint(codec.AppendUint(buf, n.Mark.Reign), n.Newest)
 	buf = codec.AppendUint(codec.AppendBool(buf, n.CopyingRecords), n.ExactFrom)
 	buf = n.Held.Append(codec.AppendUint(index.AppendOptionalMap(buf, n.Map), n.Group))
@@ -79,6 +81,7 @@ func decodeNote(s store.State) (note, error) {
 	}
 	r := codec.NewReader(s.Note[1:])
 	n := note{
+		Name:           r.Text(),
 		Cluster:        codec.Uint[protocol.ClusterID](r),
 		Mark:           protocol.Mark{Position: s.Position, Reign: codec.Uint[protocol.Reign](r)},
 		Newest:         codec.Uint[index.Generation](r),

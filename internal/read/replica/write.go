@@ -89,8 +89,8 @@ func (r *Replica) takeView(prepare func()) {
 	old.Release()
 }
 
-// withoutTwins returns changes with no entry that is stored or comes twice. It
-// alone keeps dedup exact: a slice was sifted before earlier slices or copied pages were stored.
+// withoutTwins sifts changes again, and against each other: a slice was first
+// sifted before earlier slices or copied pages were stored.
 func withoutTwins(view store.View, changes []index.Change) ([]index.Change, error) {
 	runsOf := map[index.Generation][]index.Run{}
 	for i := range changes {

@@ -145,7 +145,8 @@ type entryFile struct {
 	file
 	entryIndex
 	// lost is set if the file or its index could not be read. Then its slots cannot be served.
-	lost bool
+	lost   bool
+	damage knownDamage
 }
 
 // openEntries opens a file even if it is lost.

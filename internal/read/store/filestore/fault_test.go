@@ -296,3 +296,34 @@ func TestDamageToAMappedFile(t *testing.T) {
 		})
 	}
 }
+
+func TestOneErrorNamesAllTheDamageInAFile(t *testing.T) {
+	fs := vfs.NewMem()
+	s := storetest.Opener(Open).Open(t, fs)
+	defer s.Close()
+	u := uniform(1, 10_000)
+	must(t, errors.Join(s.Apply(u), s.Flush()))
+	v := s.View()
+	defer v.Release()
+	path := s.(*fileStore).path(v.(*view).trees[entryTree].parts[0].number.String())
+	b := readFile(t, fs, path)
+	clear(b[len(b)/4 : len(b)/2])
+	b[len(b)*3/4] ^= 1
+	writeFile(t, fs, path, b)
+
+	var buf store.Buffer
+	var lost index.Spans
+	for run, i := u.Changes[0].Runs[0], 0; i < run.Len(); i++ {
+		r := index.Exact(run.Key(i))
+		_, err := v.Scan(r, 1, &buf)
+		if corrupt, ok := errors.AsType[*store.CorruptError](err); ok && lost == nil {
+			lost = corrupt.Entries
+		}
+		if err != nil && !lost.Covers(r.Span()) {
+			t.Fatalf("entry %d is damaged too, and the first error left it out: %v", i, err)
+		}
+	}
+	if lost.Len() < index.Slots/5 || lost.Len() > index.Slots/3 {
+		t.Fatalf("%d slots were given up for damage to a quarter of them", lost.Len())
+	}
+}

@@ -78,7 +78,7 @@ func (s *fileStore) merge(from *layout, i int, j job, survey *survey) error {
 	}
 	parts := l.shelves[i].without(j.spansOf)
 	for _, p := range written {
-		p.live = intersect(p.live, spans)
+		p.live = p.live.Within(spans)
 		parts = append(parts, p)
 	}
 	l.shelves[i] = newShelf(parts)

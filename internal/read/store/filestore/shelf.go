@@ -36,8 +36,6 @@ func (p part) without(spans index.Spans) (part, bool) {
 	return rest, true
 }
 
-func intersect(a, b index.Spans) index.Spans { return a.Without(a.Without(b)) }
-
 // load adds the rows of an extent that lie in r.
 func (p *part) load(b *batch, e extent, r keyRange) error {
 	start := len(b.data)
@@ -46,14 +44,22 @@ func (p *part) load(b *batch, e extent, r keyRange) error {
 	if err := p.read(dst, e.from); err != nil {
 		return p.explain(err, p.live)
 	}
+	if reached := p.decode(b, start, e, r); reached < e.to {
+		return p.explain(errDamaged, p.live.Within(p.damageAround(reached)))
+	}
+	return nil
+}
+
+// decode adds the rows in r of an extent that is at b.data[start:]. It returns the offset of the first bad block, or e.to.
+func (f *entryFile) decode(b *batch, start int, e extent, r keyRange) uint32 {
 	for offset := e.from; offset < e.to; {
-		n := b.decodeBlock(start+int(offset-e.from), blockSeed(p.number, offset), r)
+		n := b.decodeBlock(start+int(offset-e.from), blockSeed(f.number, offset), r)
 		if n == 0 {
-			return p.explain(errDamaged, intersect(p.live, index.Spans{p.slotsAt(offset)}))
+			return offset
 		}
 		offset += uint32(n)
 	}
-	return nil
+	return e.to
 }
 
 // A stripe is a span of slots in which the same parts are live.
