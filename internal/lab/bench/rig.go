@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -71,6 +72,9 @@ func newRig(o Options, reads load.Protocol) (*rig, error) {
 // start starts the index, and providers that have the standard scripts and those that c
 // asks for. It releases only what the index has acknowledged in an earlier run.
 func (r *rig) start(ctx context.Context, c workload.Config) (err error) {
+	if _, err := os.Stat(r.spoiledFile()); r.Dir != "" && err == nil {
+		return fmt.Errorf("an earlier run in %s ended with advertisements under way, so no answer could be checked: start from an empty folder", r.Dir)
+	}
 	if len(r.Other.Find) > 0 {
 		r.index, err = adopt(r.Other, r.servers)
 	} else {
@@ -97,6 +101,9 @@ func (r *rig) start(ctx context.Context, c workload.Config) (err error) {
 	}
 	return r.chains.Resume(ctx)
 }
+
+// spoiledFile marks a folder whose index may apply advertisements that a later run would not know of.
+func (r *rig) spoiledFile() string { return filepath.Join(r.Dir, "unacknowledged") }
 
 func (r *rig) newReader(find []string) (load.Reader, error) {
 	return load.NewReader(load.ReaderOptions{
@@ -207,6 +214,9 @@ func (r *rig) close() (err error) {
 	}
 	if r.chains != nil {
 		err = r.chains.Close()
+		if stats := r.chains.Stats(); r.Dir != "" && stats.Acknowledged < stats.Offered {
+			err = errors.Join(err, os.WriteFile(r.spoiledFile(), nil, 0o600))
+		}
 	}
 	if r.index != nil {
 		err = errors.Join(err, r.index.close())
