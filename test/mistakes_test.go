@@ -8,18 +8,20 @@ import (
 	"github.com/hushdex/hushdex/internal/local"
 	"github.com/hushdex/hushdex/internal/local/localtest"
 	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/publish"
 )
+
+const exampleCID = "bafkreigh2akiscaildcqabsyg3dfr6chu3fgpregiymsck7e7aqa4s52zy"
 
 func TestAWrongAddressIsExplained(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, local.Options{Nodes: 3})
 	find, ingest := c.URLs(loop.Node)[0], c.URLs(loop.Ingest)[0]
-	const content = "bafkreigh2akiscaildcqabsyg3dfr6chu3fgpregiymsck7e7aqa4s52zy"
-	publish := []string{"publish", "--dir", t.TempDir(), "--context", "c", content, "--ingest"}
+	publishTo := []string{"publish", "--dir", t.TempDir(), "--context", "c", exampleCID, "--ingest"}
 	notMesh := strings.TrimPrefix(c.URLs(loop.Catalog)[0], "http://")
 	for want, args := range map[string][]string{
-		"check that it is a find URL":   {"find", "--index", ingest, content},
-		"Announces go to an ingest URL": append(publish, find),
+		"check that it is a find URL":   {"find", "--index", ingest, exampleCID},
+		"Announces go to an ingest URL": append(publishTo, find),
 		"--mesh addresses":              {"status", "--catalog", notMesh, "--credentials", filepath.Join(c.Dir, "credentials")},
 	} {
 		if o := hushdex(t, args...); o.code != 2 || !strings.Contains(o.stderr, want) {
@@ -27,8 +29,26 @@ func TestAWrongAddressIsExplained(t *testing.T) {
 		}
 	}
 	for _, endpoint := range []string{"/announce", "/ingest/announce"} {
-		if o := hushdex(t, append(publish, ingest+endpoint)...); o.code != 0 {
+		if o := hushdex(t, append(publishTo, ingest+endpoint)...); o.code != 0 {
 			t.Errorf("publishing to %s: %+v", endpoint, o)
+		}
+	}
+}
+
+func TestAChangeRepeatedFromALostFolderIsApplied(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 3})
+	keys := t.TempDir()
+	must(publish.OwnKey(keys))
+	for range 2 {
+		for _, step := range []struct {
+			change string
+			exit   int
+		}{{exampleCID, 0}, {"--remove", 1}} {
+			publishWith(t, c, t.TempDir(), "--key", filepath.Join(keys, "key"), "--context", "c", step.change)
+			if o := hushdex(t, "find", "--index", c.URLs(loop.Node)[0], exampleCID); o.code != step.exit {
+				t.Fatalf("after publishing %s: %+v", step.change, o)
+			}
 		}
 	}
 }

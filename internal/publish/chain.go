@@ -5,6 +5,7 @@ package publish
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -35,6 +36,8 @@ const (
 	chunkHashes = 16384
 	// chunkBytes ends a chunk early when its hashes are long, to stay under every indexer's limit.
 	chunkBytes = 2 << 20
+	// nonceTag starts protobuf field 15, of bytes. An envelope defines fields up to 5.
+	nonceTag = 15<<3 | 2
 )
 
 // A Chain is one key's advertisements. Its folder holds each block in a file
@@ -174,6 +177,11 @@ func (c *Chain) putAdvertisement(ad *schema.Advertisement) (cid.Cid, error) {
 	if err := ad.Sign(c.key); err != nil {
 		return cid.Undef, err
 	}
+	// A chain restarted from an empty or older folder could repeat an advertisement
+	// byte for byte, which an index takes as already applied. So each gets a nonce, in the
+	// one place that means nothing: an unknown protobuf field of the signature's envelope.
+	nonce := rand.Text()
+	ad.Signature = append(append(ad.Signature, nonceTag, byte(len(nonce))), nonce...)
 	link, block, err := c.put(ad, cid.DagJSON, dagjson.Encode)
 	if err != nil {
 		return cid.Undef, err
