@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -50,5 +51,26 @@ func TestAChangeRepeatedFromALostFolderIsApplied(t *testing.T) {
 				t.Fatalf("after publishing %s: %+v", step.change, o)
 			}
 		}
+	}
+}
+
+func TestStatusNamesProcessesThatShareAName(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 4})
+	for _, role := range []loop.Role{loop.Node, loop.Ingest} {
+		all := c.Role(role)
+		twin := all[len(all)-1]
+		twin.Stop()
+		twin.Argv = append(twin.Argv, "--name", all[0].Name, "--dir", t.TempDir())
+		if err := twin.Start(); err != nil {
+			t.Fatal(err)
+		}
+		localtest.Eventually(t, func() error {
+			if o := hushdex(t, "status", "--dir", c.Dir); o.code != 1 || !strings.Contains(o.stdout, all[0].Name+`" is running at both`) {
+				return fmt.Errorf("%+v", o)
+			}
+			return nil
+		})
+		twin.Stop()
 	}
 }

@@ -31,6 +31,9 @@ type caller struct {
 type joinedWorker struct {
 	api.Worker
 	heardAt time.Duration
+	// displaced is another address that joined under this name, last at displacedAt.
+	displaced   loop.Addr
+	displacedAt time.Duration
 }
 
 func (c *Catalog) reply(to caller, kind api.Kind, body []byte) {
@@ -125,7 +128,11 @@ func (l *leader) onJoin(from caller, worker api.Worker) {
 		if !known {
 			l.workers = slices.Insert(l.workers, i, joinedWorker{})
 		}
-		l.workers[i] = joinedWorker{worker, l.env.Now()}
+		joined := &l.workers[i]
+		if joined.Mesh != worker.Mesh {
+			joined.displaced, joined.displacedAt = joined.Mesh, joined.heardAt
+		}
+		joined.Worker, joined.heardAt = worker, l.env.Now()
 	}
 	// A new leader first lets every worker show up, so that an election moves no chain.
 	l.env.After(max(l.since+workerRollCall-l.env.Now(), 0), func() {

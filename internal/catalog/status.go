@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 
@@ -15,7 +16,7 @@ func (l *leader) status() api.Status {
 		Leader: l.cfg.Self, LeaderURL: l.cfg.URL, Format: l.state.Sealing.Format,
 		Committed: l.state.Head, Published: l.state.Published, Stalled: l.stalled(), Closed: l.state.Closed,
 		Map: l.shards, Moving: l.shards != nil && (layout.Moving(l.shards) || l.state.MapAt > l.state.Published),
-		Workers: l.liveWorkers(),
+		Workers: l.liveWorkers(), Clashes: l.clashes(),
 	}
 	consensus := l.member.Status()
 	for _, member := range consensus.Members {
@@ -46,6 +47,26 @@ func (l *leader) nodeStatus(node index.Node, group index.GroupID) api.NodeStatus
 
 // Published returns the newest position that this member knows to be published.
 func (c *Catalog) Published() index.Position { return c.state.Published }
+
+func (l *leader) clashes() (clashes []string) {
+	note := func(name string, a, b any) {
+		clashes = append(clashes, fmt.Sprintf("%q is running at both %q and %q: give each its own --name", name, a, b))
+	}
+	firstAt := map[string]string{}
+	for _, s := range l.sessions {
+		if at, known := firstAt[s.Node.Name]; !known && l.up(s) {
+			firstAt[s.Node.Name] = s.Node.Mesh
+		} else if l.up(s) && at != s.Node.Mesh {
+			note(s.Node.Name, at, s.Node.Mesh)
+		}
+	}
+	for _, w := range l.workers {
+		if w.displaced != "" && l.env.Now()-w.displacedAt < workerPatience {
+			note(w.Name, w.displaced, w.Mesh)
+		}
+	}
+	return clashes
+}
 
 // readiness is why a member cannot do its job, or empty.
 type readiness struct{ reason atomic.Pointer[string] }

@@ -13,7 +13,7 @@ type Loop struct {
 	// Network must be set before Run.
 	Network
 
-	start  time.Time
+	start  time.Duration
 	random *rand.Rand
 	events *fifo
 	queues map[Queue]*fifo // used only on the loop
@@ -28,7 +28,7 @@ func New() *Loop {
 	var seed [32]byte
 	cryptorand.Read(seed[:])
 	l := &Loop{
-		start:  time.Now(),
+		start:  uptime(),
 		random: rand.New(rand.NewChaCha8(seed)),
 		events: newFifo(),
 		queues: map[Queue]*fifo{},
@@ -67,7 +67,7 @@ func (l *Loop) Deliver(f func()) {
 }
 
 // Now implements Env.
-func (l *Loop) Now() time.Duration { return time.Since(l.start) }
+func (l *Loop) Now() time.Duration { return uptime() - l.start }
 
 // Post implements Env.
 func (l *Loop) Post(f func()) { l.events.push(f) }

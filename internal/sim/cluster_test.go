@@ -229,8 +229,8 @@ func (c *cluster) await(what string, done func() bool) {
 	c.Fatalf("at %v: waited too long for %s\nshape: %+v\nstalled: %s", c.w.Now(), what, c.shape, c.status.Stalled)
 }
 
-// settle checks that a cluster left alone acknowledges everything, and that every node then answers with it.
-func (c *cluster) settle() {
+// settleChains checks that a cluster left alone acknowledges everything.
+func (c *cluster) settleChains() {
 	c.Helper()
 	c.calm = true
 	c.await("every advertisement to be acknowledged", func() bool {
@@ -238,6 +238,12 @@ func (c *cluster) settle() {
 			return c.acknowledged[p] < len(p.chain) || !c.history.includes(c.published(), p, p.chain[len(p.chain)-1])
 		})
 	})
+}
+
+// settle is settleChains, after which every node must answer with everything.
+func (c *cluster) settle() {
+	c.Helper()
+	c.settleChains()
 	c.await("every node to answer for its shards", func() bool {
 		return c.allReady() && !slices.ContainsFunc(c.nodes, func(p *world.Process) bool { return !c.answersAll(p) })
 	})

@@ -65,6 +65,9 @@ func problems(s api.Status) []string {
 	if s.Stalled != "" {
 		add("nothing is being acknowledged: %s", s.Stalled)
 	}
+	for _, clash := range s.Clashes {
+		add("%s", clash)
+	}
 	if len(s.Workers) == 0 {
 		add("no worker is running, so nothing is ingested")
 	}

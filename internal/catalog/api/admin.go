@@ -26,6 +26,8 @@ type Status struct {
 	Moving  bool         `json:"moving"`
 	Nodes   []NodeStatus `json:"nodes"`
 	Workers []Worker     `json:"workers"`
+	// Clashes describes each name that two running nodes, or two running workers, share.
+	Clashes []string `json:"clashes,omitempty"`
 }
 
 // MemberStatus describes one catalog member.
