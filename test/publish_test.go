@@ -121,3 +121,17 @@ func TestPublishedContentIsFoundThroughTheGateway(t *testing.T) {
 		t.Fatalf("with no node left, the errors are %v and %v", routingErr, plainErr)
 	}
 }
+
+func TestLaterRunsKeepTheProtocolAndCanMoveTheProvider(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 3})
+	gateway, dir := startGateway(t, c), t.TempDir()
+	const moved = "/dns4/new.invalid/tcp/443/https"
+	id := publishWith(t, c, dir, "--context", "c", "--protocol", "http", "--addr", "/dns4/old.invalid/tcp/443/https", exampleCID)
+	publishWith(t, c, dir, "--context", "c", exampleCID)
+	publishWith(t, c, dir, "--addr", moved)
+	want := fmt.Sprintf(`"ID":%q,"Addrs":[%q],"Protocols":["transport-ipfs-gateway-http"]`, id, moved)
+	if got := must(get(gateway + "/routing/v1/providers/" + exampleCID)); !strings.Contains(string(got.body), want) {
+		t.Errorf("got %s, want %s", got.body, want)
+	}
+}

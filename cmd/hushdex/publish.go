@@ -44,8 +44,9 @@ func init() {
 
 Each run adds one advertisement to a chain kept in --dir, serves the chain,
 announces it, and waits for the acknowledgement. Content is added to a context,
-and withdrawn a whole context at a time. Without --context nothing is added:
-the chain is announced as it is, which finishes a run that was cut short.
+and withdrawn a whole context at a time. Without --context no content
+changes: --addr gives new addresses, and otherwise the chain is announced as it
+is, which finishes a run that was cut short.
 
 An index in time hides a provider whose chain it can no longer reach, so keep
 one "hushdex publish --serve" running for as long as you provide the content.`,
@@ -61,7 +62,7 @@ one "hushdex publish --serve" running for as long as you provide the content.`,
 	flags.StringArrayVarP(&f.files, "file", "f", nil, "advertise a list of CIDs from `FILE`, or from standard input for -")
 	flags.BoolVar(&f.remove, "remove", false, "withdraw all of the context")
 	flags.StringArrayVar(&f.addrs, "addr", nil, "`MULTIADDR` at which readers get the content; if given, they replace those of earlier runs")
-	flags.StringSliceVar(&f.protocols, "protocol", []string{"bitswap"}, "how readers get the content: bitswap, http, or both with a comma")
+	flags.StringSliceVar(&f.protocols, "protocol", []string{"bitswap"}, "how readers get the content: bitswap, http, or both with a comma; a context keeps its last")
 	flags.StringVar(&f.key, "key", "", "`FILE` with the provider's libp2p private key, or its Kubo config (default: a key made in --dir)")
 	flags.StringVar(&f.dir, "dir", "", "`FOLDER` that keeps the chain (default: hushdex/publish in your configuration folder)")
 	flags.StringVar(&f.listen, "listen", "127.0.0.1:0", "`HOST:PORT` on which to serve the chain")
@@ -169,11 +170,11 @@ func (f *publishFlags) advertise(cmd *cobra.Command, chain *publish.Chain, args 
 	switch {
 	case err != nil:
 		return ad, err
-	case f.context == "" && (adding || f.remove || len(f.addrs) > 0 || !head.Defined()):
+	case f.context == "" && (adding || f.remove || !head.Defined()):
 		return ad, errors.New("give --context, a name under which to add or remove content")
-	case f.context == "":
+	case f.context == "" && len(f.addrs) == 0:
 		return publish.Appended{CID: head}, nil
-	case adding == f.remove || listed && f.car != "":
+	case f.context != "" && (adding == f.remove || listed && f.car != ""):
 		return ad, errors.New("give one of --car, a list of CIDs and --remove")
 	}
 	change := publish.Change{ContextID: []byte(f.context), Addrs: f.addrs}
@@ -182,25 +183,31 @@ func (f *publishFlags) advertise(cmd *cobra.Command, chain *publish.Chain, args 
 			return ad, fmt.Errorf("--addr: %w", err)
 		}
 	}
-	if change.Metadata, err = encodeProtocols(f.protocols); err != nil {
+	// Metadata holds for a whole context, so the default must not replace what an earlier run chose.
+	if change.Metadata, err = chain.Metadata(change.ContextID); err != nil {
 		return ad, err
 	}
-	if f.car != "" {
+	held := len(change.Metadata) > 0
+	if !held || cmd.Flags().Changed("protocol") {
+		if change.Metadata, err = encodeProtocols(f.protocols); err != nil {
+			return ad, err
+		}
+	}
+	switch {
+	case f.car != "":
 		file, err := os.Open(f.car)
 		if err != nil {
 			return ad, err
 		}
 		defer file.Close()
 		change.Hashes = publish.ReadCAR(bufio.NewReader(file))
-	} else if listed {
+	case listed:
 		change.Hashes = listedHashes(cmd, args, f.files)
-	} else if held, err := chain.Holds(change.ContextID); err != nil {
-		return ad, err
-	} else if !held {
+	case f.remove && !held:
 		// It is sent all the same: the index may have it from a chain that was lost.
 		cmd.PrintErrf("This chain has nothing in context %q. Check the name, --key and --dir.\n", f.context)
 	}
-	if ad, err = chain.Append(cmd.Context(), change); err != nil || f.remove {
+	if ad, err = chain.Append(cmd.Context(), change); err != nil || !adding {
 		return ad, err
 	}
 	cmd.PrintErrf("Hashes added to context %q: %d\n", f.context, ad.Hashes)

@@ -75,8 +75,8 @@ func (c *Chain) Head() (cid.Cid, error) {
 	return head, nil
 }
 
-// Holds reports whether the chain has added to a context since it last removed it.
-func (c *Chain) Holds(contextID []byte) (bool, error) {
+// Metadata returns a context's metadata, or nothing if the chain has not added to it since it last removed it.
+func (c *Chain) Metadata(contextID []byte) ([]byte, error) {
 	id, err := c.Head()
 	for err == nil && id.Defined() {
 		var block []byte
@@ -85,14 +85,14 @@ func (c *Chain) Holds(contextID []byte) (bool, error) {
 		}
 		ad, err := publisher.DecodeAdvertisement(id, block)
 		if err != nil {
-			return false, err
+			return nil, err
 		}
 		if bytes.Equal(ad.ContextID, contextID) {
-			return !ad.Remove, nil
+			return ad.Metadata, nil
 		}
 		id = ad.Previous
 	}
-	return false, err
+	return nil, err
 }
 
 // A Change is what one advertisement says.
@@ -101,7 +101,7 @@ type Change struct {
 	// Addrs, unless empty, replace the provider's addresses.
 	Addrs    []string
 	Metadata []byte
-	// Hashes are added to the context. Nil removes the context instead.
+	// Hashes are added to the context. Nil removes the context instead, if there is one.
 	Hashes iter.Seq2[multihash.Multihash, error]
 }
 
@@ -116,13 +116,13 @@ type Appended struct {
 func (c *Chain) Append(ctx context.Context, change Change) (Appended, error) {
 	ad := schema.Advertisement{
 		Provider: c.ID.String(), Addresses: change.Addrs, ContextID: change.ContextID,
-		Entries: schema.NoEntries, IsRm: change.Hashes == nil,
+		Entries: schema.NoEntries, IsRm: change.Hashes == nil && len(change.ContextID) > 0,
 	}
 	if len(ad.ContextID) > schema.MaxContextIDLen {
 		return Appended{}, fmt.Errorf("a context ID may have %d bytes, and this one has %d", schema.MaxContextIDLen, len(ad.ContextID))
 	}
 	var added Appended
-	if !ad.IsRm {
+	if change.Hashes != nil {
 		if err := c.putEntries(ctx, change.Hashes, &added); err != nil {
 			return Appended{}, err
 		}

@@ -75,9 +75,9 @@ func TestChainSurvivesReopeningAndServesEveryHash(t *testing.T) {
 		t.Fatalf("an empty chain has head %s", head)
 	}
 	added := must(open(dir).Append(ctx, adding(n)))
-	held, stranger := must(open(dir).Holds([]byte("context"))), must(open(dir).Holds([]byte("other")))
+	held, stranger := must(open(dir).Metadata([]byte("context"))), must(open(dir).Metadata([]byte("other")))
 	removed := must(open(dir).Append(ctx, Change{ContextID: []byte("context")}))
-	if !held || stranger || must(open(dir).Holds([]byte("context"))) {
+	if len(held) == 0 || len(stranger) > 0 || len(must(open(dir).Metadata([]byte("context")))) > 0 {
 		t.Error("the chain is wrong about which contexts it holds")
 	}
 	last := must(client.Advertisement(ctx, must(client.Head(ctx))))
