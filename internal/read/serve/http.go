@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -205,7 +206,11 @@ func (s *Server) native(c *fasthttp.RequestCtx, buf []byte) {
 	c.SetContentType(wire.ContentType)
 	if more || len(frame) >= fullFrame {
 		c.Response.Header.Add("X-Accel-Buffering", "no") // or nginx holds early answers back for late ones
-		c.SetBodyStream(&frameStream{x, frame, more}, -1)
+		// The stream takes the connection's buffer, and leaves it that of a stream that has ended.
+		stream := streams.Get().(*frameStream)
+		c.Response.SwapBody(stream.frame)
+		*stream = frameStream{x, frame, more}
+		c.SetBodyStream(stream, -1)
 		return
 	}
 	x.close()
@@ -216,12 +221,14 @@ func (s *Server) native(c *fasthttp.RequestCtx, buf []byte) {
 // come. fasthttp sends each write at once, as a chunk, and closes the stream however it ends.
 type frameStream struct {
 	x     *exchange
-	first []byte
+	frame []byte
 	more  bool
 }
 
+var streams = sync.Pool{New: func() any { return new(frameStream) }}
+
 func (f *frameStream) WriteTo(w io.Writer) (total int64, err error) {
-	for frame, more := f.first, f.more; ; frame, more = f.x.next(frame[:0]) {
+	for frame, more := f.frame, f.more; ; frame, more = f.x.next(frame[:0]) {
 		n, err := w.Write(frame)
 		if total += int64(n); err != nil || !more {
 			return total, err
@@ -235,5 +242,8 @@ func (f *frameStream) Read([]byte) (int, error) { return 0, errors.ErrUnsupporte
 
 func (f *frameStream) Close() error {
 	f.x.close()
+	if f.x = nil; cap(f.frame) < fullFrame {
+		streams.Put(f)
+	}
 	return nil
 }

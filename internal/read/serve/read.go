@@ -43,6 +43,10 @@ func (m *misses) answer(x *exchange, a wire.Answer, err error) {
 	}
 }
 
+// doubtful reports whether the rest of a request should wait for the catalog unread. While
+// a large provider's record is changing, nearly every bucket is in doubt, and would be read twice.
+func (m *misses) doubtful() bool { return len(m.doubts) >= 2 && 4*len(m.doubts) >= m.answered }
+
 // pursue takes lookups in doubt to the catalog, and other misses to peers.
 func (s *Server) pursue(x *exchange, m misses) {
 	s.metrics.read.Add(float64(m.answered))
@@ -70,7 +74,7 @@ func (s *Server) read(x *exchange, ids []int, v reading, first bool) {
 			x.refuse(ids[i:], wire.Overloaded)
 			break
 		}
-		if i%stride == 0 {
+		if i%stride == 0 && !missed.doubtful() {
 			next := ids[i:min(i+stride, len(ids))]
 			for j, id := range next {
 				scan.ranges[j] = x.lookups[id].Range
@@ -79,6 +83,8 @@ func (s *Server) read(x *exchange, ids []int, v reading, first bool) {
 		}
 		if l := &x.lookups[id]; first && s.crowded(l) {
 			s.queueCrowded(x, id)
+		} else if missed.doubtful() {
+			missed.doubts = append(missed.doubts, id)
 		} else {
 			status, err := s.find(scan, v, l)
 			missed.answer(x, wire.Answer{ID: id, Status: status, Entries: scan.entries}, err)

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,6 +38,23 @@ func TestAnyNodeAnswersAnyLookupThroughFaults(t *testing.T) {
 				c.nodes[1].wantTruth(queries...)
 			}
 		})
+	}
+}
+
+func TestARequestFullOfDoubtIsNotReadTwice(t *testing.T) {
+	c := newTestCluster(t, index.Compact)
+	c.fill(500)
+	var scans atomic.Int64
+	count := func(r index.Range) {
+		if r == low.Range() {
+			scans.Add(1)
+		}
+	}
+	c.nodes[0].beforeFind.Store(&count)
+	c.nodes[0].inDoubt.Store(true)
+	c.nodes[0].wantTruth(slices.Repeat([]wire.Query{low}, 100)...)
+	if n := scans.Load(); n > 102 {
+		t.Errorf("%d scans for 100 lookups", n)
 	}
 }
 
