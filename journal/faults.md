@@ -58,4 +58,4 @@ repair of one block at a time after a large hole. `wrong-disk` and `smear-node` 
   load. That audit now comes after the fault.
 - `churn` gave a chain of 200,000 advertisements 60 s. A chain is walked one round trip at a time, which a busy machine did
   at 250 to 1,700 a second. The promise is about the other providers, so they are now held to 60 s throughout, and the
-  chain has the six minutes of the whole scenario.
+  chain has the six minutes of the whole scenario. It took 278 s at a load average of 100 to 180.
