@@ -9,9 +9,10 @@ import (
 	"github.com/hushdex/hushdex/internal/ingest/ledger"
 )
 
-// inquiryPause is the least time between two queries for advertisements' status.
-// Providers poll for it, and each query costs the catalog a round among its members.
-const inquiryPause = 5 * time.Millisecond
+// inquiryPause follows a query that served several inquiries. Providers poll for
+// status, and each query costs the catalog a round among its members. One who
+// asks alone, perhaps for a long list, is not made to wait.
+const inquiryPause = 20 * time.Millisecond
 
 // An inquiry asks for one advertisement's status.
 type inquiry struct {
@@ -46,7 +47,6 @@ func (w *Worker) answerInquiries(ctx context.Context) {
 		for i, q := range batch {
 			ads[i].CID = q.ad
 		}
-		pause := time.After(inquiryPause)
 		statuses, err := w.ledger.AdStatuses(ctx, ads)
 		if err != nil {
 			statuses = make([]ledger.AdStatus, len(batch))
@@ -54,6 +54,8 @@ func (w *Worker) answerInquiries(ctx context.Context) {
 		for i, q := range batch {
 			q.answer(statuses[i], err)
 		}
-		<-pause
+		if len(batch)+len(w.inquiries) > 1 {
+			time.Sleep(inquiryPause)
+		}
 	}
 }
