@@ -11,7 +11,7 @@ Any ingest URL must take any announce and give the same true status, a 204 must 
 
 A mark is never swept. It holds only while its position is later than the last time that the chain reached its head, so marks on an abandoned branch lapse by themselves.
 
-Polling for status turned out to be real load: with 420 providers waiting on a bulk load, serving it was 13% of a worker's profile and queries were 13% of the catalog leader's. Requests that wait now share one query, at most every 5 ms.
+Polling for status turned out to be real load: with 420 providers waiting on a bulk load, serving it was 13% of a worker's profile and queries were 13% of the catalog leader's. Requests that wait now share one query. Stretching the pause between shared queries from 5 to 20 ms took the workers from 0.79 to 0.66 cores under `fresh --quick`, and did nothing for the catalog (1.48), which we had expected to gain most.
 
 ## The token is not a counter
 
@@ -33,6 +33,12 @@ The model test runs two providers through lost, late and repeated steps, failed 
 
 - An invalid advertisement showed as `waiting` when a second publisher was stuck fetching it. The status took the most hopeful of all publishers' marks. A defect of the bytes themselves now wins.
 - A plain test found that `LastAdvertisement` could go back. The ledger is not told what is published when it applies a step, so a provider keeps its recent milestones and a query picks one. With the list full we replaced the newest, which could already be published. Now a full list refuses the step.
+
+A review with real processes found three more, all in what a worker keeps between rounds:
+
+- It trusted its backlog whenever the chain's token was of its own session. If the catalog had gone back to an earlier one of its steps, it jumped over those that were lost. It now also demands a step no older than the last that it saw commit.
+- It kept its sealer when the cluster was made anew beneath it, and its entries were acknowledged and never opened. Each step now carries a fingerprint of its sealer.
+- It threw an interrupted walk away at the second failure if the head had moved, so a growing chain with a flaky publisher never started. It now gives up only a walk that makes no progress.
 
 ## Quotas count what is sent
 

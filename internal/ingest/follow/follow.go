@@ -97,8 +97,10 @@ type Follower struct {
 	turn turn
 	// steps and spools count those made, to name the next.
 	steps, spools uint64
-	// seen is the chain's token when the last round began.
-	seen ledger.Token
+	// The backlog goes on from where the chain was at token basis, and from
+	// there only steps numbered after basisSteps can have moved it.
+	basis      ledger.Token
+	basisSteps uint64
 
 	// backlog is what walks have found and steps have not yet committed.
 	backlog backlog

@@ -527,3 +527,62 @@ func TestWalkAfterCrashUsesWaypoints(t *testing.T) {
 		t.Fatalf("%d waypoints are left, and %d hashes were committed", n, w.provider(p.id).Hashes)
 	}
 }
+
+func TestStepsThatTheCatalogLostAreSentAgain(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	var ads []cid.Cid
+	for n := range 6 * stepOps {
+		ads = append(ads, p.add(strconv.Itoa(n), "m", n))
+	}
+	// From the third step with entries on, each gets a receipt and is then lost.
+	sent := 0
+	w.Intercept = func(step api.Step, apply func() api.Receipt) (api.Receipt, error) {
+		if sent += min(len(step.Runs), 1); sent < 3 {
+			return apply(), nil
+		}
+		return api.Receipt{}, nil
+	}
+	w.failing[w.ads[p.head].Entries] = publisher.ErrUnreachable
+	if p.announce() != nil || p.round() == nil {
+		t.Fatal("want the announce to succeed and the round to fall short")
+	}
+	w.Intercept = nil
+	clear(w.failing)
+	p.sync()
+	w.wantState(ledger.Acknowledged, ads...)
+}
+
+func TestGrowingChainWithFlakyPublisher(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	first := p.add("0", "m", 0)
+	for n := 1; n < 400; n++ {
+		p.publish(ledger.Ad{})
+	}
+	requests := 0
+	w.fault = func() error {
+		if requests++; requests%60 == 0 {
+			return publisher.ErrRefused
+		}
+		return nil
+	}
+	_ = p.announce()
+	for range 10 {
+		p.publish(ledger.Ad{})
+		_ = p.round()
+	}
+	w.wantState(ledger.Acknowledged, first)
+}
+
+func TestNewChainReplacesAWalkThatCannotEnd(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	w.failing[p.add("a", "m", 1)] = publisher.ErrRefused
+	p.add("b", "m", 2)
+	_ = p.try()
+	p.head = cid.Undef
+	p.add("c", "m", 3)
+	p.sync()
+	w.wantFound(3, "c=m@")
+}

@@ -60,11 +60,13 @@ func (r *round) run() (err error) {
 		return ErrForgotten
 	}
 	r.token, r.progress = r.chain.Token, r.chain.Progress
-	if r.token != r.seen && r.token.Session != r.Session {
-		r.Close() // what was planned may be on a branch that another worker has left, or against a new policy
-		r.declined = nil
+	if r.token.Session == r.Session && r.token.Step > r.basisSteps {
+		r.basis, r.basisSteps = r.token, r.token.Step
+	} else if r.token != r.basis {
+		// Another worker may have left this branch, the policy may be new, or the catalog may have lost steps.
+		r.Close()
+		r.declined, r.basis, r.basisSteps = nil, r.token, r.steps
 	}
-	r.seen = r.token
 
 	err = r.catchUp()
 	if err == nil || isHitch(err) {

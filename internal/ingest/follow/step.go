@@ -137,6 +137,7 @@ func (r *round) launch(s *step) error {
 	}
 	r.steps++
 	s.Publisher, s.Open, s.Published = r.Publisher, r.Open, r.Published()
+	s.Sealing = ledger.Fingerprint(r.Sealer)
 	s.From, s.To = r.token, ledger.Token{Session: r.Session, Step: r.steps}
 	s.Progress = r.progress
 	s.Progress.Addrs = r.Source.Addrs()
@@ -170,6 +171,7 @@ func (r *round) land(keep int) error {
 			return r.aborted(f.step, err)
 		}
 		r.backlog.drop(f.segments)
+		r.basis, r.basisSteps = f.To, f.To.Step
 		r.committedOps = r.committedOps || len(f.Ops) > 0
 		if r.Committed != nil {
 			r.Committed(&f.Advance)

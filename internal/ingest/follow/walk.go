@@ -2,6 +2,7 @@ package follow
 
 import (
 	"slices"
+	"time"
 
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
@@ -15,6 +16,10 @@ const (
 	segmentBytes = 256 << 10
 	// checksInFlight is how many full segments may be verified while the walk goes on.
 	checksInFlight = 3
+	// A walk is given up for a newer head once it has made no progress in more than walkRetries
+	// tries, and in walkPatience for each advertisement found: about what doing it again would take.
+	walkRetries  = 4
+	walkPatience = 5 * time.Millisecond
 	// maxDeclined bounds Follower.declined, at twice the addresses that could serve such heads.
 	maxDeclined = 4 * ledger.MaxCandidates
 )
@@ -28,6 +33,9 @@ type walk struct {
 	over bool
 	// forks is whether it has ended on this same chain, and not where the chain had got to.
 	forks bool
+	// retries counts the tries since stuckSince, when it last made progress.
+	retries    int
+	stuckSince time.Time
 	// overtaken holds the providers of which it has passed an applied advertisement.
 	overtaken map[peer.ID]bool
 }
@@ -42,9 +50,14 @@ func (f *Follower) dropStuck() {
 // discover adds to the backlog what head leads to.
 func (r *round) discover(head cid.Cid) error {
 	if w := r.stuck; w != nil {
-		// A long walk is not thrown away just because the chain has grown.
-		same := w.found.head == head
-		if _, err := r.finish(w, true); same || err != nil && !isHitch(err) {
+		same, before := w.found.head == head, w.found.ads
+		_, err := r.finish(w, true)
+		if w.retries++; w.found.ads != before || w.retries == 1 {
+			w.retries, w.stuckSince = 1, r.Runtime.Now()
+		}
+		// The chain may just have grown, or what the walk needs may be gone for good.
+		hopeless := w.retries > walkRetries && r.Runtime.Now().Sub(w.stuckSince) >= time.Duration(w.found.ads)*walkPatience
+		if same || err != nil && (!isHitch(err) || !hopeless) {
 			return err
 		}
 		r.dropStuck()

@@ -1,10 +1,14 @@
 package ledger
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
+
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/seal"
 )
 
 // An Action is what an Op does with its advertisement.
@@ -55,6 +59,8 @@ type Advance struct {
 	Publisher peer.ID
 	From, To  Token
 	Open      bool
+	// Sealing is the Fingerprint of what sealed the runs.
+	Sealing uint64
 	// Published is any position known to be published. It lets the ledger drop history.
 	Published index.Position
 	// Queued are what a walk has found still to do, newest first. The first is Distance from the head.
@@ -71,6 +77,13 @@ type Advance struct {
 	Forget bool
 }
 
+// Fingerprint differs between sealers whose entries would not open with each other's records.
+func Fingerprint(sealer seal.Sealer) uint64 {
+	entries, _ := sealer.Entries("", nil) // only long IDs fail
+	sum := sha256.Sum256(entries.Append(nil, nil))
+	return binary.BigEndian.Uint64(sum[:])
+}
+
 func (*Advance) kind() uint8 { return advanceKind }
 
 func (a *Advance) code(c *coder) {
@@ -78,6 +91,7 @@ func (a *Advance) code(c *coder) {
 	a.From.code(c)
 	a.To.code(c)
 	c.flag(&a.Open)
+	number(c, &a.Sealing)
 	number(c, &a.Published)
 	list(c, &a.Queued, (*coder).cid)
 	number(c, &a.Distance)
@@ -89,6 +103,9 @@ func (a *Advance) code(c *coder) {
 }
 
 func (a *Advance) apply(x *tx) *Refusal {
+	if a.Sealing != Fingerprint(x.sealer) {
+		return refuse(Outdated, "the step was sealed for another cluster, or for this one before it was restored")
+	}
 	ch := x.editChain(a.Publisher)
 	if ch.Token != a.From {
 		return refuse(Outdated, "the chain has been moved by another worker or by the operator")

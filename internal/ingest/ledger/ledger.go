@@ -114,9 +114,9 @@ func (Ledger) Apply(t table.Writer, sealing api.Sealing, at index.Position, by l
 	if by != needed {
 		return api.Outcome{Reply: encode(refuse(Forbidden, "this takes a credential of role %s", needed))}
 	}
-	x := newTx(t, at, s.Time, step.Runs)
+	x := newTx(t, seal.New(sealing.Format, sealing.Secret), at, s.Time, step.Runs)
 	if refusal := s.Command.apply(x); refusal != nil {
 		return api.Outcome{Reply: encode(refusal)}
 	}
-	return x.commit(t, seal.New(sealing.Format, sealing.Secret))
+	return x.commit(t)
 }

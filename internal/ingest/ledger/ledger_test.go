@@ -48,6 +48,9 @@ func advance(from uint64, ops ...ledger.Op) *ledger.Advance {
 }
 
 func send(c *ledgertest.Catalog, role loop.Role, command ledger.Command) error {
+	if a, ok := command.(*ledger.Advance); ok && a.Sealing == 0 {
+		a.Sealing = ledger.Fingerprint(c.Sealer())
+	}
 	_, err := c.Client(role).Send(time.Unix(1e9, 0), command, index.Run{Data: make([]byte, index.KeySize)})(context.Background())
 	return err
 }
@@ -61,6 +64,7 @@ func TestRefusals(t *testing.T) {
 		want    ledger.Cause
 	}{
 		"stale token":             {loop.Ingest, advance(0, add(2, "b")), ledger.Outdated},
+		"another cluster's seal":  {loop.Ingest, &ledger.Advance{Publisher: stranger, Sealing: 1}, ledger.Outdated},
 		"applied twice":           {loop.Ingest, advance(1, add(2, "b"), add(1, "a")), ledger.Outdated},
 		"link of another context": {loop.Ingest, advance(1, with(add(2, "b"), reuse)), ledger.Outdated},
 		"link of a past life":     {loop.Ingest, advance(1, remove(2, "a"), with(add(3, "a"), reuse)), ledger.Outdated},

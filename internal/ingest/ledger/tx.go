@@ -19,6 +19,7 @@ import (
 // a step that is refused half way changes nothing.
 type tx struct {
 	*state
+	sealer seal.Sealer
 	at     index.Position
 	now    time.Time
 	global globals
@@ -43,10 +44,10 @@ type oldContext struct {
 	id       []byte
 }
 
-func newTx(t table.Reader, at index.Position, now time.Time, runs []index.Run) *tx {
+func newTx(t table.Reader, sealer seal.Sealer, at index.Position, now time.Time, runs []index.Run) *tx {
 	s := newState(t)
 	return &tx{
-		state: s, at: at, now: now, global: s.globals(),
+		state: s, sealer: sealer, at: at, now: now, global: s.globals(),
 		runs:         runs,
 		owners:       make([]*contextRecord, len(runs)),
 		generations:  make([]index.Generation, len(runs)),
@@ -94,16 +95,16 @@ func (x *tx) editContext(provider peer.ID, id []byte) *contextRecord {
 }
 
 // commit writes the step, and returns its net effect on the read side.
-func (x *tx) commit(t table.Writer, sealer seal.Sealer) api.Outcome {
+func (x *tx) commit(t table.Writer) api.Outcome {
 	var change index.Change
 	for _, id := range slices.Sorted(maps.Keys(x.editedChains)) {
 		x.set(key(chainSpace, string(id)), x.chain(id))
 	}
 	for _, id := range slices.Sorted(maps.Keys(x.oldProviders)) {
-		x.commitProvider(id, sealer, &change)
+		x.commitProvider(id, &change)
 	}
 	for _, name := range slices.Sorted(maps.Keys(x.oldContexts)) {
-		x.commitContext(name, sealer, &change)
+		x.commitContext(name, &change)
 	}
 	x.set(key(globalsSpace), &x.global)
 	for _, write := range x.writes {
@@ -118,19 +119,19 @@ func (x *tx) commit(t table.Writer, sealer seal.Sealer) api.Outcome {
 	return api.Outcome{Change: change, Generations: x.generations}
 }
 
-func (x *tx) commitProvider(id peer.ID, sealer seal.Sealer, change *index.Change) {
+func (x *tx) commitProvider(id peer.ID, change *index.Change) {
 	old, p := x.oldProviders[id], x.provider(id)
 	x.set(key(providerSpace, string(id)), p)
 	if old.Number != 0 && old.Number != p.Number {
 		change.RemovedProviders = append(change.RemovedProviders, old.Number)
 	}
 	if p.Number != 0 && !bytes.Equal(encode(&old.listing), encode(&p.listing)) {
-		sealed := sealer.Provider(seal.Provider{ID: id, Addrs: p.Addrs, Extended: p.Extended})
+		sealed := x.sealer.Provider(seal.Provider{ID: id, Addrs: p.Addrs, Extended: p.Extended})
 		change.Providers = append(change.Providers, index.Provider{Number: p.Number, Hidden: p.Hidden, Sealed: sealed})
 	}
 }
 
-func (x *tx) commitContext(name string, sealer seal.Sealer, change *index.Change) {
+func (x *tx) commitContext(name string, change *index.Change) {
 	old, c := x.oldContexts[name], x.contexts[name]
 	extended := len(c.Extension.Providers) > 0
 	if c.Generation != 0 || extended {
@@ -151,8 +152,8 @@ func (x *tx) commitContext(name string, sealer seal.Sealer, change *index.Change
 		change.Contexts = append(change.Contexts, index.Context{
 			Generation: c.Generation,
 			Provider:   x.provider(old.provider).Number,
-			Alias:      sealer.Alias(old.provider, old.id),
-			Sealed:     sealer.Context(old.provider, plain),
+			Alias:      x.sealer.Alias(old.provider, old.id),
+			Sealed:     x.sealer.Context(old.provider, plain),
 		})
 	}
 }

@@ -135,6 +135,13 @@ func (w *Worker) Run(ctx context.Context) error {
 		case <-w.nudged:
 		}
 		roster := w.roster.Load()
+		if roster.Sealing != last.Sealing { // the cluster was made anew, so nothing known of it holds
+			w.reassign(ctx, &api.Roster{})
+			w.mu.Lock()
+			clear(w.chains)
+			w.mu.Unlock()
+			bookmark = ""
+		}
 		if !slices.Equal(last.Workers, roster.Workers) {
 			w.Log.Info("sharing publishers", "workers", len(roster.Workers))
 			w.reassign(ctx, roster)

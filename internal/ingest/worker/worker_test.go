@@ -346,6 +346,36 @@ func TestOperatorSeesAndSkipsAWaitingChain(t *testing.T) {
 	w.await(p.head, ledger.Acknowledged)
 }
 
+// A switchboard passes calls to whichever catalog is current.
+type switchboard struct {
+	atomic.Pointer[ledgertest.Catalog]
+}
+
+func (s *switchboard) conn() ledgertest.Conn {
+	return ledgertest.Conn{Catalog: s.Load(), Role: loop.Ingest}
+}
+
+func (s *switchboard) Commit(step api.Step, done func(api.Receipt, error)) {
+	s.conn().Commit(step, done)
+}
+func (s *switchboard) Query(q []byte, done func(api.Answer, error))    { s.conn().Query(q, done) }
+func (s *switchboard) Join(w api.Worker, done func(api.Roster, error)) { s.conn().Join(w, done) }
+
+func TestClusterMadeAnewBeneathAWorker(t *testing.T) {
+	var catalog switchboard
+	catalog.Store(ledgertest.New(t, index.Compact))
+	w, p := startWorker(t, catalog.Load(), "w", func(cfg *worker.Config) { cfg.Catalog = &catalog }), newProvider(t, 1)
+	p.publish(p.draft("a", 1))
+	for n := range byte(2) {
+		must(0, p.announce(w))
+		w.await(p.head, ledger.Acknowledged)
+		wantFound(t, catalog.Load(), 1, "a=m@/dns4/p.example/tcp/1")
+		next := ledgertest.New(t, index.Compact)
+		next.Sealing.Secret[1] = n + 1
+		catalog.Store(next)
+	}
+}
+
 func TestBadRequests(t *testing.T) {
 	w, stranger := startWorker(t, ledgertest.New(t, index.Compact), "w"), newProvider(t, 1).id.String()
 	for _, test := range []struct {
