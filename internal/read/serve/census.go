@@ -61,7 +61,7 @@ func (s *Server) awaitCensus(t time.Time) {
 
 // count samples this node's own shards if it has any, so that it rarely needs a peer.
 func (s *Server) count() {
-	m := s.source.Map()
+	m := s.shardMap()
 	if m == nil {
 		return
 	}

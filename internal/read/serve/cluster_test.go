@@ -43,8 +43,8 @@ type testNode struct {
 	url     string
 	owned   index.Span
 
-	noLease, inDoubt, cutOff atomic.Bool
-	readings, requests       atomic.Int64
+	noMap, noLease, inDoubt, cutOff atomic.Bool
+	readings, requests              atomic.Int64
 	// beforeFind, if set, runs inside each Find.
 	beforeFind atomic.Pointer[func(index.Range)]
 }
@@ -103,7 +103,12 @@ func (n *testNode) Send(to loop.Addr, _ loop.Lane, payload []byte) {
 	}
 }
 
-func (n *testNode) Map() *index.Map { return n.cluster.shards }
+func (n *testNode) Map() *index.Map {
+	if n.noMap.Load() {
+		return nil
+	}
+	return n.cluster.shards
+}
 
 func (n *testNode) begin() (reading, error) { return n.reading(n.inDoubt.Load()) }
 

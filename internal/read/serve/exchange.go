@@ -91,6 +91,8 @@ func (s *Server) start(origin origin, lookups []lookup, arrived time.Time) *exch
 	}
 	if open := s.open.Add(int64(len(ids))); x.sheddable() && (open > maxOpen || !s.gate.admit(len(ids), arrived, time.Now())) {
 		x.refuse(ids, wire.Overloaded)
+	} else if s.shardMap() == nil {
+		x.refuse(ids, wire.Unavailable)
 	} else if v, err := s.source.begin(); err != nil {
 		s.relay(x, ids)
 	} else {

@@ -178,7 +178,7 @@ func setStatus(c *fasthttp.RequestCtx, code int) {
 }
 
 func (s *Server) layout(now time.Time) ([]byte, failure) {
-	m := s.source.Map()
+	m := s.shardMap()
 	if m == nil {
 		return nil, refusals[wire.Unavailable]
 	}

@@ -9,8 +9,8 @@ import (
 
 // relay sends lookups that this replica cannot answer to the groups that own them.
 func (s *Server) relay(x *exchange, ids []int) {
-	m := s.source.Map()
-	if m == nil || x.origin == fromPeer {
+	m := s.shardMap()
+	if x.origin == fromPeer {
 		x.refuse(ids, wire.Unavailable)
 		return
 	}

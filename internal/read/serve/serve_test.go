@@ -58,6 +58,24 @@ func TestARequestFullOfDoubtIsNotReadTwice(t *testing.T) {
 	}
 }
 
+func TestAnswersKeepTheirFormatWhenTheReplicaForgetsItsMap(t *testing.T) {
+	c := newTestCluster(t, index.Compact)
+	node := c.nodes[0]
+	node.noMap.Store(true)
+	if a := node.lookUp(low)[0]; a.Status != wire.Unavailable {
+		t.Errorf("before any map: %v", a.Status)
+	}
+	node.noMap.Store(false)
+	forget := func(index.Range) { node.noMap.Store(true) }
+	node.beforeFind.Store(&forget)
+	node.lookUp(low)
+	for _, q := range []wire.Query{low, high} {
+		if answers, header, _ := c.frame(node.post(q).Body); answers[0].Status != wire.OK || header.Format != index.Compact {
+			t.Errorf("got %v in format %q", answers[0].Status, header.Format)
+		}
+	}
+}
+
 func TestLostGroupIsRefusedAndResumes(t *testing.T) {
 	c := newTestCluster(t, index.Compact)
 	c.fill(5000)

@@ -58,6 +58,7 @@ type Server struct {
 	metrics   *metrics
 	forwarder *forwarder
 	gate      gate
+	lastMap   atomic.Pointer[index.Map]
 	crowd     crowd
 	census    census
 
@@ -98,8 +99,17 @@ func (s *Server) spawn(f func()) bool {
 	return !s.closed
 }
 
+// shardMap returns the last map seen, or nil. A replica that starts again with an empty
+// store forgets its map, while answers read before that still need their format.
+func (s *Server) shardMap() *index.Map {
+	if m := s.source.Map(); m != nil && m != s.lastMap.Load() {
+		s.lastMap.Store(m)
+	}
+	return s.lastMap.Load()
+}
+
 func (s *Server) header() wire.Header {
-	m := s.source.Map()
+	m := s.shardMap()
 	if m == nil {
 		return wire.Header{}
 	}
