@@ -20,7 +20,7 @@ const (
 	// tries, and in walkPatience for each advertisement found: about what doing it again would take.
 	walkRetries  = 4
 	walkPatience = 5 * time.Millisecond
-	// maxDeclined bounds Follower.declined, at twice the addresses that could serve such heads.
+	// maxDeclined bounds Follower.declined, well above the addresses that could serve such heads.
 	maxDeclined = 4 * ledger.MaxCandidates
 )
 
