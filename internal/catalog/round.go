@@ -15,6 +15,8 @@ const (
 	roundGapPerNode = 500 * time.Microsecond
 	// reviewGapPerNode gathers reports, so that a round looks through the nodes a few times and not once for each.
 	reviewGapPerNode = 10 * time.Microsecond
+	// roundSizePerGroup is the bytes of steps that end a round: half a second of a full burst.
+	roundSizePerGroup = 1 << 20
 	// stallAfter is how long a round may last before operators are told what it waits for.
 	stallAfter = 2 * time.Second
 )
@@ -28,6 +30,8 @@ type rounds struct {
 	// targetMap is the shard map in force at target. publishedMap is the one at proposed, if known.
 	targetMap, publishedMap *index.Map
 	openedAt                time.Duration
+	// cutShort is set if the last round left committed steps for the next, which then need not wait.
+	cutShort bool
 	// publishFrom is when the leases of earlier leaders have surely run out.
 	publishFrom time.Duration
 	// reviewAt is when the next review is set to run, if one is.
@@ -67,15 +71,34 @@ func (l *leader) advanceRounds() {
 		return
 	}
 	gap := max(minRoundGap, time.Duration(len(l.sessions))*roundGapPerNode)
-	if wait := l.openedAt + gap - l.env.Now(); wait > 0 && !l.crowded() {
+	if wait := l.openedAt + gap - l.env.Now(); wait > 0 && !l.crowded() && !l.cutShort {
 		l.reviewIn(wait)
 		return
 	}
 	if l.state.MapAt <= l.proposed {
 		l.publishedMap = l.shards
 	}
-	l.target, l.targetMap, l.openedAt = l.state.Head, l.shards, l.env.Now()
+	l.target, l.targetMap, l.openedAt = l.nextTarget(), l.shards, l.env.Now()
+	l.cutShort = l.target < l.state.Head
 	l.broadcast()
+}
+
+// nextTarget returns the newest change, unless that would make a large round. Lookups
+// in doubt wait while a node stores a round, so what piled up in a stall goes in parts.
+func (l *leader) nextTarget() index.Position {
+	if l.crowded() || l.state.MapAt > l.proposed {
+		return l.state.Head
+	}
+	room := roundSizePerGroup * len(l.shards.Groups)
+	for _, c := range l.charges {
+		if c.at <= l.target {
+			continue
+		}
+		if room -= c.size; room <= 0 {
+			return min(c.at, l.state.Head)
+		}
+	}
+	return l.state.Head
 }
 
 // abandonRound reports whether the open round should move on to a newer shard map,
