@@ -236,7 +236,7 @@ func TestFrozenReplicaCostsOneHedgeAndIsUsedAgainLater(t *testing.T) {
 	})
 }
 
-func TestHotKeyIsSpread(t *testing.T) {
+func TestHotKeyIsSharedAndSpread(t *testing.T) {
 	x := newFakeIndex(t)
 	x.fail(stall(time.Millisecond), 0, 1, 2)
 	synctest.Test(t, func(*testing.T) {
@@ -247,12 +247,15 @@ func TestHotKeyIsSpread(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 	})
-	var lookups [3]int
+	var requests [3]int
 	for _, r := range x.take() {
-		lookups[r.node] += len(r.queries)
+		if requests[r.node]++; len(r.queries) != 1 {
+			t.Errorf("%d queries for one bucket in a request", len(r.queries))
+		}
 	}
-	if slices.Min(lookups[:]) < 300 {
-		t.Errorf("the replicas got %v", lookups)
+	// A request holds 256 lookups at most, and each replica's first holds one.
+	if slices.Min(requests[:]) < 3 {
+		t.Errorf("the replicas got %v requests", requests)
 	}
 }
 

@@ -21,8 +21,6 @@ const (
 	// Each request sent since the node last spoke doubles the hold, up to this many
 	// times. A stall then takes a few connections, not one for every hold.
 	maxDoublings = 9
-	// maxBatch keeps a node's work on one request to about a millisecond.
-	maxBatch = 256
 	// maxRequests bounds the connections to one node. The first fewRequests may skip the hold.
 	maxRequests = 256
 	fewRequests = 16
@@ -71,7 +69,7 @@ func (l *link) enqueue(lookup *lookup, query wire.Query) {
 		l.queue = append(l.queue, &request{link: l, begun: time.Now()})
 	}
 	r := l.queue[len(l.queue)-1]
-	r.lookups, r.queries = append(r.lookups, lookup), append(r.queries, query)
+	r.add(lookup, query)
 	if n := len(r.lookups); n == 1 || n == maxBatch {
 		l.flush()
 	}

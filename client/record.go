@@ -34,8 +34,8 @@ type Record struct {
 }
 
 // An opener opens entries. It remembers opened records, because most answers
-// name the same few large contexts and opening one costs 30 times more than
-// recognising it. Only identical sealed bytes and secret make a hit, so a
+// name the same few large contexts and opening one takes microseconds.
+// Only identical sealed bytes and secret make a hit, so a
 // remembered record is never stale.
 type opener struct {
 	recent [1 << 13]atomic.Pointer[opened]

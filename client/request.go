@@ -23,9 +23,8 @@ const (
 
 // A request is one POST to one node.
 type request struct {
+	batch
 	link        *link
-	lookups     []*lookup
-	queries     []wire.Query
 	begun, sent time.Time
 	patience    time.Duration
 
@@ -60,15 +59,18 @@ func (r *request) run() {
 	load := r.link.load.Load()
 	err := r.exchange(ctx, in)
 	// A node that sheds load refuses whole requests. A few refusals come from a crowded key or another group.
-	r.link.throttle.observe(r.sent, load, in.overloaded == len(r.lookups) && in.overloaded >= minShed)
+	r.link.throttle.observe(r.sent, load, in.overloaded == len(r.queries) && in.overloaded >= minShed)
 
 	r.mu.Lock()
 	r.timer.Stop()
 	r.timer = nil
 	r.mu.Unlock()
 	r.link.end()
-	for id, l := range r.lookups {
-		if !in.answered[id] {
+	for id := range r.queries {
+		if in.answered[id] {
+			continue
+		}
+		for l := range r.askers(id) {
 			r.link.load.Add(-1)
 			l.fail(r.link, err)
 		}
@@ -115,20 +117,21 @@ func (r *request) deliver(in *receiver) error {
 	defer func() { r.link.load.Add(-delivered) }()
 	for a, ok := p.Next(); ok; a, ok = p.Next() {
 		switch {
-		case a.ID >= len(r.lookups) || in.answered[a.ID]:
+		case a.ID >= len(r.queries) || in.answered[a.ID]:
 			return errors.New("an answer that was not asked for")
-		case a.Status != wire.OK:
-			if a.Status == wire.Overloaded {
-				in.overloaded++
-			}
-			r.lookups[a.ID].fail(r.link, refusals[a.Status])
-		case unknownFormat != nil:
+		case a.Status == wire.OK && unknownFormat != nil:
 			return unknownFormat
-		default:
-			r.lookups[a.ID].succeed(p.Format, a.Entries)
+		case a.Status == wire.Overloaded:
+			in.overloaded++
 		}
 		in.answered[a.ID] = true
-		delivered++
+		for l := range r.askers(a.ID) {
+			if delivered++; a.Status == wire.OK {
+				l.succeed(p.Format, a.Entries)
+			} else {
+				l.fail(r.link, refusals[a.Status])
+			}
+		}
 	}
 	return p.Err()
 }
