@@ -40,8 +40,10 @@ Seeds run in parallel, so a lower one may catch it too.
 | fb41615 | Any nodes lose their data; answers must still be true | 1,500 | 0 |
 | fb41615 | One fault at a time | 1,500 | 1 outage |
 | fb41615 | Consensus alone; and while replacing a member | 3,000 each | 1 panic; 0 |
+| bd0b3ed | Whole cluster, after every fix below | 10,000 | 0 |
+| bd0b3ed | One fault at a time | 1,000 | 0 |
 
-With small buffers, 1,500 seeds passed when that build was added.
+Consensus alone passed 3,000 seeds again after its last fix. With small buffers, 1,500 seeds passed when that build was added.
 
 ## What it found
 
