@@ -236,6 +236,26 @@ func TestFrozenReplicaCostsOneHedgeAndIsUsedAgainLater(t *testing.T) {
 	})
 }
 
+func TestReplicaThatIsBehindIsPassedOver(t *testing.T) {
+	x := newFakeIndex(t)
+	preferred := wire.Preferred(index.Bucket(key(1), 8).First.Slot(), 3)
+	x.fail(func(x *fakeIndex, w http.ResponseWriter, _ *http.Request, q []wire.Query) {
+		w.Header().Set(wire.BehindHeader, "1")
+		x.send(w, honest(q))
+	}, preferred)
+	synctest.Test(t, func(t *testing.T) {
+		c, _ := New(x.urls[:1], Options{Transport: inMemory{x}})
+		defer c.Close()
+		for i := range 5 {
+			x.wantTruth(c, 1)
+			time.Sleep(time.Second)
+			if asked := x.take()[0].node == preferred; asked != (i == 0) {
+				t.Errorf("lookup %d: asked is %v", i, asked)
+			}
+		}
+	})
+}
+
 func TestHotKeyIsSharedAndSpread(t *testing.T) {
 	x := newFakeIndex(t)
 	x.fail(stall(time.Millisecond), 0, 1, 2)

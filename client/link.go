@@ -37,7 +37,7 @@ type link struct {
 	client *Client
 	url    string
 
-	// suspect is set when a request fails or the node falls silent, until it is heard again.
+	// suspect is set when a request fails, or the node falls silent or says that it is behind, until it answers well again.
 	suspect atomic.Bool
 	// load counts the lookups that are queued or unanswered.
 	load     atomic.Int64
@@ -131,12 +131,12 @@ func (l *link) probe() {
 }
 
 // firstWord notes that a request has been answered or has failed.
-func (l *link) firstWord(r *request, answered bool) {
+func (l *link) firstWord(r *request, answered, behind bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.silent--
 	l.unheard = 0
-	l.suspect.Store(!answered)
+	l.suspect.Store(!answered || behind)
 	if answered {
 		l.heard = time.Now()
 		// A thaw ends requests that are seconds old. Each may raise the average only so far.

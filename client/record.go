@@ -34,9 +34,8 @@ type Record struct {
 }
 
 // An opener opens entries. It remembers opened records, because most answers
-// name the same few large contexts and opening one takes microseconds.
-// Only identical sealed bytes and secret make a hit, so a
-// remembered record is never stale.
+// name the same few large contexts and opening one takes microseconds. Only identical
+// sealed bytes and secret make a hit, so a remembered record is never stale.
 type opener struct {
 	recent [1 << 13]atomic.Pointer[opened]
 }

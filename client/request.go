@@ -82,13 +82,13 @@ func (r *request) run() {
 func (r *request) exchange(ctx context.Context, in *receiver) error {
 	response, err := r.link.request(ctx, http.MethodPost, wire.LookupPath, wire.AppendRequest(nil, r.queries))
 	if err != nil {
-		r.link.firstWord(r, false)
+		r.link.firstWord(r, false, false)
 		return err
 	}
 	defer response.Body.Close()
 	// A node that refuses everything says so in its status too, but still sends frames.
 	native := response.Header.Get("Content-Type") == wire.ContentType
-	r.link.firstWord(r, native)
+	r.link.firstWord(r, native, response.Header.Get(wire.BehindHeader) != "")
 	if !native {
 		return statusError(r.link.url, response.StatusCode)
 	}

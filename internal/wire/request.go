@@ -16,8 +16,10 @@ const Version = 1
 
 // The protocol's place under a find URL.
 const (
-	LookupPath  = "/hushdex/v1/lookup"
-	ContentType = "application/vnd.hushdex.lookup"
+	LookupPath = "/hushdex/v1/lookup"
+	// BehindHeader marks the response of a replica that has no lease, and so forwards everything.
+	BehindHeader = "Hushdex-Behind"
+	ContentType  = "application/vnd.hushdex.lookup"
 )
 
 const (

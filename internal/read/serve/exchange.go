@@ -59,6 +59,7 @@ type exchange struct {
 	origin  origin
 	lookups []lookup // a lookup's ID is its place here
 	arrived time.Time
+	behind  bool // this replica had no lease
 
 	mu       sync.Mutex
 	progress []progress
@@ -94,6 +95,7 @@ func (s *Server) start(origin origin, lookups []lookup, arrived time.Time) *exch
 	} else if s.shardMap() == nil {
 		x.refuse(ids, wire.Unavailable)
 	} else if v, err := s.source.begin(); err != nil {
+		x.behind = s.shardMap().GroupOf(s.name) != 0
 		s.relay(x, ids)
 	} else {
 		s.read(x, ids, v, true)

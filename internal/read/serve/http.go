@@ -204,6 +204,9 @@ func (s *Server) native(c *fasthttp.RequestCtx, buf []byte) {
 	frame, more := x.next(buf)
 	setStatus(c, refusals[x.refusal()].code)
 	c.SetContentType(wire.ContentType)
+	if x.behind {
+		c.Response.Header.Add(wire.BehindHeader, "1")
+	}
 	if more || len(frame) >= fullFrame {
 		c.Response.Header.Add("X-Accel-Buffering", "no") // or nginx holds early answers back for late ones
 		// The stream takes the connection's buffer, and leaves it that of a stream that has ended.

@@ -76,6 +76,16 @@ func TestAnswersKeepTheirFormatWhenTheReplicaForgetsItsMap(t *testing.T) {
 	}
 }
 
+func TestReplicaWithoutALeaseSaysSo(t *testing.T) {
+	c := newTestCluster(t, index.Compact)
+	c.nodes[0].noLease.Store(true)
+	for i, n := range c.nodes[:2] {
+		if behind := n.post().Header.Get(wire.BehindHeader) != ""; behind != (i == 0) {
+			t.Errorf("node %d: behind is %v", i, behind)
+		}
+	}
+}
+
 func TestLostGroupIsRefusedAndResumes(t *testing.T) {
 	c := newTestCluster(t, index.Compact)
 	c.fill(5000)
