@@ -20,6 +20,15 @@ Neither run refused a lookup. Two earlier ones did, while the machine was busier
 
 We had expected the fault itself to be the worst second. It never was. Publication stands still until the lost node's lease ends, and then seconds of ingestion land in one round. Lookups in doubt wait for that write, 40 to 100 ms at worst in the second run, and no hedge helps because every replica does the same.
 
+Two changes followed. Rounds were capped in size (26235bb). That left spikes when a node came back: it answered probes at once, and then forwarded a third of all lookups while it caught up. So a replica without a lease now says so in a header, and the client passes it over (d69c52a).
+
+| p99 in ms, three runs each | A lease after the kill | A lease after the freeze | The killed node is back | The frozen one is | Worst second |
+|---|---|---|---|---|---|
+| Capped rounds | 113, 18, 22 | 30, 37, 11 | 72, 39, 28 | 30, 48, 25 | 113, 48, 42 |
+| And the header | 14, 11, 18 | 15, 9, 11 | 9, 9, 6 | 5, 7, 7 | 32, 15, 18 |
+
+None refused a lookup. The machine was also quieter for the second row, as its first two columns show: the header cannot have changed those. Nor do these runs show what the cap alone gained.
+
 ## Wrong guesses
 
 - **A refusal speaks for the group.** To fail fast when a group is frozen, the client gave up on silent replicas half a second after any refusal. A fault test cut one replica off, which refused at once, while the other two stalled and then answered. Now it takes a refusal from outside the group, or from two replicas, and the client's own pauses do not count.
