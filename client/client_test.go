@@ -259,11 +259,18 @@ func TestReplicaThatIsBehindIsPassedOver(t *testing.T) {
 func TestHotKeyIsSharedAndSpread(t *testing.T) {
 	x := newFakeIndex(t)
 	x.fail(stall(time.Millisecond), 0, 1, 2)
-	synctest.Test(t, func(*testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		c, _ := New(x.urls[:1], Options{Transport: inMemory{x}})
 		defer c.Close()
 		for range 3000 {
 			c.FindAsync(hash(1), func(records []Record, err error) { x.check(1, records, err) })
+		}
+		// No time has passed, so each replica's load is all the lookups that it was given.
+		synctest.Wait()
+		for _, l := range c.routes.Load().replicas(index.Bucket(key(1), 8).First.Slot()) {
+			if lookups := l.load.Load(); lookups < 300 {
+				t.Errorf("%s got %d lookups", l.url, lookups)
+			}
 		}
 		time.Sleep(time.Second)
 	})

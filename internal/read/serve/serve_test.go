@@ -220,6 +220,10 @@ func TestGateShedsOnlyAStandingQueue(t *testing.T) {
 		}
 	}
 	now = now.Add(time.Second)
+	if n := offer(1000, func(int) time.Duration { return 30 * time.Millisecond }); n != 800 {
+		t.Errorf("%d refused when every request is late, want the 800 that follow the first 200 ms", n)
+	}
+	now = now.Add(time.Second)
 	if n := offer(1000, func(i int) time.Duration { return time.Duration(i%4) * 30 * time.Millisecond }); n != 600 {
 		t.Errorf("%d refused under a standing queue, want the 600 late ones that follow the first 200 ms", n)
 	}
