@@ -80,3 +80,6 @@ Each change that moved or loosened an assertion was read again.
 | 6288249 | A simulated chain may be cut after any entry, followers know the true published position, and the build with small buffers gets 4 minutes | Looser, within the promises. A follower's lagging position is left to real processes. |
 | dd78e89 | Simulated followers poll at least every 3 s | The simulation cannot see a lost wake-up. |
 | 524fb72 | A hostile chain of 200,000 advertisements gets the whole trial, and others are held to 60 s throughout | Nothing promises that chain 60 s. It is stricter for the others, though 60 s is a loose test of "not delayed". |
+| 96abb1a | A hot key's spread is counted in requests, not lookups | The old count no longer applied, since lookups for one bucket share a query. But the new one was looser: a client altered to give two replicas 267 of 3,000 lookups passed it. The old bound of 300 is back, read from the client's queues, and that client fails it. |
+| d144a15 | The gate's standing queue has one timely request in four | The old test was incomplete, not wrong. The new case is exact, and fails if a timely request resets the gate. The case in which every request is late had been dropped, and is back beside it. |
+| 8b21f2f, 919a91c, bfdd79f, bd0b3ed, 26235bb, d69c52a | Renamed or split helpers, a more exact message, smaller simulated rounds, new tests | Nothing was loosened. |
