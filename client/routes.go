@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -193,7 +194,8 @@ func (c *Client) refresh(sources []*link) {
 	}()
 }
 
-// firstLayout returns the first layout that any of the sources gives.
+// firstLayout returns the first layout that any of the sources gives. Few sources
+// are asked again, since behind a load balancer the same URL may lead to another node.
 func (c *Client) firstLayout(sources []*link) (wire.Layout, error) {
 	ctx, cancel := context.WithTimeout(c.life, c.options.Timeout)
 	defer cancel()
@@ -201,13 +203,17 @@ func (c *Client) firstLayout(sources []*link) (wire.Layout, error) {
 		layout wire.Layout
 		err    error
 	}
-	results := make(chan result, len(sources))
+	tries := max(len(sources), maxTries)
+	results := make(chan result, tries)
 	first := rand.IntN(len(sources))
 	for asked, failed := 0, 0; ; {
 		var next <-chan time.Time
-		if asked < len(sources) {
-			source := sources[(first+asked)%len(sources)]
-			asked, next = asked+1, time.After(askNextAfter)
+		if asked < tries {
+			source, patience := sources[(first+asked)%len(sources)], askNextAfter
+			if asked++; asked >= len(sources) {
+				patience = freeHedgeAfter
+			}
+			next = time.After(patience)
 			go func() {
 				layout, err := source.layout(ctx)
 				results <- result{layout, err}
@@ -215,7 +221,9 @@ func (c *Client) firstLayout(sources []*link) (wire.Layout, error) {
 		}
 		select {
 		case r := <-results:
-			if failed++; r.err == nil || failed == len(sources) {
+			failed++
+			pointless := failed == asked && asked >= len(sources) && !errors.Is(r.err, ErrUnavailable)
+			if r.err == nil || failed == tries || pointless {
 				return r.layout, r.err
 			}
 		case <-next:

@@ -118,16 +118,17 @@ type reader struct {
 // newReader returns a reader that takes turns: as the client does by default, and through each URL alone, where most lookups are forwarded.
 func newReader(t *testing.T, urls []string) *reader {
 	r := &reader{t: t}
-	add := func(urls []string, o client.Options) {
-		c := must(client.New(urls, o))
-		t.Cleanup(func() { c.Close() })
-		r.clients = append(r.clients, c)
-	}
-	add(urls, client.Options{})
+	r.add(urls, client.Options{})
 	for i, url := range urls {
-		add([]string{url}, client.Options{OnlyGivenURLs: true, Exact: i%2 == 1})
+		r.add([]string{url}, client.Options{OnlyGivenURLs: true, Exact: i%2 == 1})
 	}
 	return r
+}
+
+func (r *reader) add(urls []string, o client.Options) {
+	c := must(client.New(urls, o))
+	r.t.Cleanup(func() { c.Close() })
+	r.clients = append(r.clients, c)
 }
 
 func readerOf(t *testing.T, c *local.Cluster) *reader { return newReader(t, c.URLs(loop.Node)) }
