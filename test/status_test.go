@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"html"
 	"net/http"
-	"os"
-	"os/exec"
 	"regexp"
 	"strconv"
 	"strings"
@@ -101,7 +99,11 @@ func TestStatus(t *testing.T) {
 	})
 
 	t.Run("in a browser", func(t *testing.T) {
-		dom := render(t, page)
+		var flags []string
+		if *screenshot != "" {
+			flags = append(flags, "--screenshot="+*screenshot)
+		}
+		dom := render(t, page, flags...)
 		if strings.Contains(dom, "<img") || strings.Contains(dom, "<script") || !strings.Contains(dom, "<title>Hushdex status</title>") {
 			t.Errorf("a provider's text became markup:\n%s", dom)
 		}
@@ -111,28 +113,4 @@ func TestStatus(t *testing.T) {
 			}
 		}
 	})
-}
-
-// render returns the document that Chromium makes of a page.
-func render(t *testing.T, url string) string {
-	chromium, err := exec.LookPath("chromium")
-	if err != nil {
-		t.Skip("needs chromium on PATH")
-	}
-	argv := []string{
-		chromium, "--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
-		"--disable-component-update", "--disable-sync", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-		"--user-data-dir=" + t.TempDir(), "--window-size=1400,950", "--dump-dom",
-	}
-	if os.Geteuid() == 0 {
-		argv = append(argv, "--no-sandbox")
-	}
-	if *screenshot != "" {
-		argv = append(argv, "--screenshot="+*screenshot)
-	}
-	o := run(t, append(argv, url)...)
-	if o.code != 0 {
-		t.Fatalf("%+v", o)
-	}
-	return o.stdout
 }
