@@ -38,6 +38,8 @@ type Outcome struct {
 	Refused int64  `json:"refused"`
 	// WorstP99 is of one second. It is left out if in some second over 1% got no answer.
 	WorstP99 float64 `json:"worst_p99_ms,omitempty"`
+	// WorstWindowP99 is the same for ten seconds.
+	WorstWindowP99 float64 `json:"worst_window_p99_ms,omitempty"`
 	// LongestAck is the longest that an advertisement waited to be acknowledged.
 	LongestAck float64 `json:"longest_acknowledge_s"`
 	// Recovery runs from the end of the fault until every process is ready, every
@@ -97,6 +99,9 @@ func (r *rig) try(ctx context.Context, s Scenario, rng *rand.Rand) (Outcome, err
 	}
 	if worst := load.WorstP99(lookups.Seconds); worst != load.Never {
 		o.WorstP99 = load.Milliseconds(worst)
+	}
+	if worst := load.WorstP99(lookups.Windows); worst != load.Never {
+		o.WorstWindowP99 = load.Milliseconds(worst)
 	}
 	if lookups.FirstFailure != nil {
 		t.fail(fmt.Errorf("a lookup was neither answered nor refused: %w", lookups.FirstFailure))
