@@ -1,12 +1,14 @@
 package check
 
 import (
+	"bufio"
+	"cmp"
 	"compress/gzip"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/lab/workload"
@@ -40,35 +42,44 @@ type event struct {
 // A History records what clients sent and got, for Replay. It is a workload.Witness,
 // and safe for concurrent use.
 type History struct {
-	began time.Time
-
-	mu      sync.Mutex
-	zip     *gzip.Writer
-	lines   *json.Encoder
-	lookups uint64
-	err     error // the first
+	began   time.Time
+	lookups atomic.Uint64
+	// Callers encode their own lines, and one goroutine compresses them. A nil line is the last.
+	lines  chan []byte
+	closed chan struct{}
+	err    error // set before closed is
 }
 
-// NewHistory starts the history of a workload on w.
+// maxUnwritten is how many lines may wait before callers do: a second's worth at 30,000 lookups.
+const maxUnwritten = 1 << 16
+
+// NewHistory starts the history of a workload on w. It must be closed.
 func NewHistory(w io.Writer, c workload.Config) *History {
-	h := &History{began: time.Now()}
-	h.zip, _ = gzip.NewWriterLevel(w, gzip.BestSpeed) // the level is valid
-	h.lines = json.NewEncoder(h.zip)
-	h.err = h.lines.Encode(header{historyVersion, c})
+	h := &History{began: time.Now(), lines: make(chan []byte, maxUnwritten), closed: make(chan struct{})}
+	go func() {
+		defer close(h.closed)
+		file := bufio.NewWriterSize(w, 1<<16)
+		zip, _ := gzip.NewWriterLevel(file, gzip.BestSpeed) // the level is valid
+		h.err = json.NewEncoder(zip).Encode(header{historyVersion, c})
+		for line := <-h.lines; line != nil; line = <-h.lines {
+			_, _ = zip.Write(line) // Close returns the first error
+		}
+		h.err = cmp.Or(h.err, zip.Close(), file.Flush())
+	}()
 	return h
 }
 
-func (h *History) write(e event) (lookup uint64) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if e.Millis = time.Since(h.began).Milliseconds(); e.Type == "asked" {
-		h.lookups++
-		e.Lookup = h.lookups
+func (h *History) write(e event) {
+	e.Millis = time.Since(h.began).Milliseconds()
+	line, _ := json.Marshal(e) // nothing in an event can fail to encode
+	h.send(append(line, '\n'))
+}
+
+func (h *History) send(line []byte) {
+	select {
+	case h.lines <- line:
+	case <-h.closed:
 	}
-	if h.err == nil {
-		h.err = h.lines.Encode(e)
-	}
-	return e.Lookup
 }
 
 // Released implements workload.Witness.
@@ -86,7 +97,8 @@ func (h *History) Note(text string) { h.write(event{Type: "note", Text: text}) }
 
 // Asked records a lookup that is about to be sent, and returns what records its end.
 func (h *History) Asked(reader string, hash workload.Hash) func(Answer, error) {
-	lookup := h.write(event{Type: "asked", Reader: reader, Hash: hash})
+	lookup := h.lookups.Add(1)
+	h.write(event{Type: "asked", Lookup: lookup, Reader: reader, Hash: hash})
 	return func(answer Answer, err error) {
 		if err != nil {
 			h.write(event{Type: "failed", Lookup: lookup, Text: err.Error()})
@@ -98,9 +110,9 @@ func (h *History) Asked(reader string, hash workload.Hash) func(Answer, error) {
 
 // Close ends the history, and returns the first error in writing it.
 func (h *History) Close() error {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return errors.Join(h.err, h.zip.Close())
+	h.send(nil)
+	<-h.closed
+	return h.err
 }
 
 // A Review is the outcome of checking a history.
