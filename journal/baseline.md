@@ -1,0 +1,45 @@
+# The baseline, the peer, and what measuring them taught
+
+`baseline` is commit 5dacc4b01827bbda3ae5c9ba936d09e8310687a5: format `ipni`, Pebble for entries, net/http.
+[docs/performance.md](../docs/performance.md) has the method, the peer's version and today's figures.
+
+## Figures
+
+All on 6 server cores, with 2 million hashes (4 million entries) unless a row says otherwise.
+The baseline ran on a machine that had only another of our benchmarks on its other 16 cores, and the peer on a busy one of the same kind.
+Its `hushdex-lab` had one line changed, so that settling is judged by writes (see below).
+
+| | Baseline | Peer |
+|---|---|---|
+| `lookup-ipni`, per core | **0**: no rate was held | 1,502 |
+| The same with `--idle --quick` | 1,834 (462 µs of CPU a lookup) | not searched for |
+| `ingest`, CPU seconds per million | 35.5 and 56.0 (32.1 and 29.0 until acknowledged) | 25.2 |
+| Hashes a second while loading | 173,000 and 196,000 | 184,000 |
+| Bytes written per new entry, all copies | 2,108 and 4,074 | 769 |
+| `size`, bytes per entry | 113.7 and 117.4 | 238; 148 at 10 million hashes; 133 at 50 million |
+| `replay` | 14.8 s for 20,000 advertisements (1,353 a second), workers killed, `--idle`, 1,000 lookups a second | 134 s for 5,000 (37 a second) at 10 million hashes, nothing killed, during the stream, 1,500 lookups a second |
+
+The two `replay` figures are not like for like, and the peer's was taken with a load average over 100.
+
+The baseline held nothing because it could not ingest the stream: at 100 lookups a second p99 was 29 ms, but the servers used
+5.4 cores and acknowledged 84% of the hashes. At 10 million hashes it was worse: loading 21 million entries took 7 minutes, and at
+800 lookups a second it acknowledged 68%. That is why the baseline has no figure at full size. Its two `ingest` runs differ in
+the compaction after the last acknowledgement, which went on for over a minute in one.
+
+For comparison, `ipni` on today's store at 50 million hashes holds 7,522 lookups per core and ingests for 9.8 CPU seconds per million.
+
+## What went wrong in the measuring
+
+| Guess | What happened | Now |
+|---|---|---|
+| Short probes find the held rate, and a long run confirms it | The peer held 6,364 a second for 5 s and then failed five 30 s runs, down to 4,126. An advertisement of a million hashes is a 12 s burst that a probe often misses. Stepping down in growing steps could leave a quarter of the rate uncounted. | Runs of full length bisect too, and a lost run ends at once, which pays for them. |
+| A settled index uses under a fifth of a core | An idle cluster used a quarter on a busy machine, so each benchmark waited out its limit. | Settled means no writes and no change of size. |
+| A goroutine for each lookup in flight is cheap enough | With no work in them, 2 million a second took about 4 cores. | A lookup is started and calls back. 1.8 million real, checked lookups a second take 8.7 cores. |
+| `GOGC=800` is free for the generator | It also multiplied a backlog, to 5 GB. | A fixed 256 MiB ballast. |
+| The blkio control group counts reads | It stays at 0 on this kernel. | The smaller of the disk's requests and the processes' pages. |
+| A folder can be reused after any run | After an interrupted run the checker reported 26 missing or premature answers: the index went on to apply advertisements that the next run had not released. The same benchmark on a cleanly loaded folder had none. | Such a folder is marked and refused. |
+
+## What is still weak
+
+The held rate is a threshold on the worst window, so one stall of 100 ms loses a run. On a busy machine the search then walks down
+on noise: the peer gave 1,638 and then 51 per core on the same data, seven minutes apart. Every ratio therefore uses the peer's best run.
