@@ -52,6 +52,32 @@ store file. The stream now starts only once the base load is in files, and the s
 What they did not find: an independent check got false "not found" answers from a node started on another's disk, and a
 repair of one block at a time after a large hole. `wrong-disk` and `smear-node` were added after that.
 
+## Does p99 hold while the cluster grows?
+
+`faults grow --nodes 3 --rate 20000` goes from 3 to 12 nodes with a million hashes, and kills an old and a new node while
+shards move. The readers of single nodes add 10,000 lookups a second, which are checked but not timed here.
+
+Our first runs could not say: the lab sent only half of the lookups, because the history was encoded and compressed under
+one lock. With that fixed, eight cores were still too few (7.5 busy, ten-second p99 of 121 and 238 ms). These runs had
+16 cores to themselves, of which cluster and lab used 12 to 14. The machine's other 16 ran a benchmark.
+
+| Run | Worst p99 of one second, ms | Of ten seconds, ms | Refused | Wrong |
+|---|---|---|---|---|
+| `grow`, seed 1 | 38 | 23 | 0 of 195,106 | 0 |
+| `grow`, seed 2 | 74 | 32 | 0 of 184,155 | 0 |
+| `grow`, seed 3 | 57 | 24 | 0 of 185,378 | 0 |
+| `crowded-hash`, 2,000 a second | 25 | 6 | 0 of 23,973 | 0 |
+| `crowded-hash`, 20,000 a second | over 1% unsent | 1,671 | 0 of 419,545 | 0 |
+| The same again, with a profiler | over 1% unsent | over 1% unsent | 0 of 659,629 | 0 |
+
+So growing holds 40 ms over ten seconds, but not in every second. Each run is only about ten seconds long, and a move of
+much more data was not timed.
+
+At 20,000, `crowded-hash` measures the lab. It then asks for the crowded hash 1,000 times a second, through the same client
+as the timed lookups. The lab took 9 cores, 45% of its time in the checker and 14% in encoding the history, and the six
+nodes took about 4. `bench crowded --quick`, which asks for that hash 50 times a second beside 20,000 others, gave those a
+ten-second p99 of 18 ms (49 ms in the worst second). What nodes do at 1,000 a second is therefore still unknown.
+
 ## Two scenarios that were wrong
 
 - `spare` allows no refusal, but ended by stopping two nodes and auditing the third as fast as it could, which rightly shed

@@ -23,7 +23,9 @@ We did not keep the spool across restarts, because the successor is usually anot
 
 ## Memory
 
-One chain of a million advertisements went through a worker whose resident memory peaked at 69 MiB, with 238 MB of spool. The ballast below adds about 52 MiB to that.
+One chain of a million advertisements went through a worker whose resident memory peaked at 69 MiB, with 238 MB of spool. That was before the ballast below, which we guessed would make it about 120 MiB.
+
+Measured again with the ballast (`bench replay --quick --ads 1000000 --rate 1000 --cores 4`, reading `VmHWM` twice a second), the worker that walked the chain and applied half peaked at 143 MiB, and the one that took over at no more than 141. The first had reached its peak in the base load of 420 chains, where its fellow reached 159. The chain took 548 s, and no answer was wrong.
 
 Many chains are the harder case, since each may hold blocks, plaintext and sealed steps.
 
