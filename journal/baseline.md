@@ -41,5 +41,10 @@ For comparison, `ipni` on today's store at 50 million hashes holds 7,522 lookups
 
 ## What is still weak
 
-The held rate is a threshold on the worst window, so one stall of 100 ms loses a run. On a busy machine the search then walks down
-on noise: the peer gave 1,638 and then 51 per core on the same data, seven minutes apart. Every ratio therefore uses the peer's best run.
+The held rate is a threshold on the worst window, so one stall of 100 ms loses a run. The search also assumes that a lower rate is easier
+to hold, which is false when ingestion is what fails. The peer gave 1,638 and then 51 per core on the same data, seven minutes apart. We first
+blamed the busy machine, but p99 was under 12 ms in every run of the second search: its probes met large advertisements that the peer
+acknowledged late, whatever the lookups. Every ratio therefore uses the peer's best run.
+
+At half the held rate, with `--quick` on 1139ea7 and the baseline on the other cores, `fresh`, `remove` and `failover` each had 16,000 to 44,000 refusals,
+while `crowded`, which aims no lookups at what was just announced, had none. That pointed at lookups in doubt. On 6e54469, at full size, all three had none.
