@@ -29,7 +29,11 @@ const (
 	copyRate = 32 << 20
 )
 
-func (d *disk) quiet(now time.Duration) bool { return now-d.changedAt >= quietAfter }
+// quiet reports whether ingestion has stopped. A node that waits for a publication is not
+// quiet: a burst comes next, and lookups in doubt would wait behind any flush begun now.
+func (d *disk) quiet(now time.Duration) bool {
+	return len(d.pending) == 0 && now-d.changedAt >= quietAfter
+}
 
 func (d *disk) flushDue(now time.Duration) bool {
 	finishedCopy := d.copiedUnflushed && len(d.note.missing()) == 0
