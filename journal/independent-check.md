@@ -67,6 +67,11 @@ Shorter runs found 5 and 7. In the last two passes, 63,534 requests were refused
 not yet known when they began, and 5.9 GB were searched for plaintext. The longest wait for recovery was under 23 s. The count of scenarios includes steps that only
 set up others, such as letting the stores flush.
 
+The check was repeated on 8a712fd, once with each of seeds 1 and 2, so that all 88 scenarios ran in both formats. Together the records hold
+64,764 advertisements, 12.6 million hashes, 1,177,619 checked answers, 64,454 statuses and 58,216 refusals or dead connections, and 5.5 GB
+were searched for plaintext. There was no violation, and the errors planted in the records were caught. The longest wait for recovery was
+under 34 s, of the 60 allowed.
+
 ## Tests that were changed
 
 Each change that moved or loosened an assertion was read again.
