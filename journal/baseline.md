@@ -28,6 +28,19 @@ the compaction after the last acknowledgement, which went on for over a minute i
 
 For comparison, `ipni` on today's store at 50 million hashes holds 7,522 lookups per core and ingests for 9.8 CPU seconds per million.
 
+## Against 6394705, in turn
+
+`bench ingest --quick --hashes 1000000`, each commit with its own lab and default format, alternating on a quiet machine.
+
+| | Baseline | 6394705 |
+|---|---|---|
+| CPU seconds per million | 42.2 and 39.0; a third run was stopped at 60 s | 6.2, 6.7 and 6.3 |
+| Hashes a second | 197,000 and 233,000 | 730,000, 684,000 and 737,000 |
+| Bytes per entry | 117 and 116 | 28.8 |
+
+A load of three seconds is dearer for each hash than the full size's 4.2, mostly in the catalog. A first try drove both with today's lab,
+which cannot check the baseline's answers, since the native protocol has changed. Today's commit gave 7.2, 6.9 and 6.8 in it.
+
 ## What went wrong in the measuring
 
 | Guess | What happened | Now |
