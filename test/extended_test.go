@@ -1,0 +1,114 @@
+package test
+
+import (
+	"fmt"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"testing"
+
+	"github.com/ipni/go-libipni/announce"
+	"github.com/ipni/go-libipni/ingest/schema"
+	"github.com/ipni/go-libipni/maurl"
+	"github.com/libp2p/go-libp2p/core/crypto"
+	"github.com/multiformats/go-multiaddr"
+
+	"github.com/hushdex/hushdex/internal/local"
+	"github.com/hushdex/hushdex/internal/local/localtest"
+	"github.com/hushdex/hushdex/internal/loop"
+)
+
+// extendWith advertises an extended provider, for one context or, without a context ID, for all.
+func (p *provider) extendWith(contextID string, override bool, extra *provider, metadata string) {
+	ad := p.draft(contextID, "", schema.NoEntries, false)
+	ad.ExtendedProvider = &schema.ExtendedProvider{Override: override, Providers: []schema.Provider{
+		{ID: p.id.String(), Addresses: p.addrs},
+		{ID: extra.id.String(), Addresses: extra.addrs, Metadata: []byte(metadata)},
+	}}
+	keys := map[string]crypto.PrivKey{p.id.String(): p.key, extra.id.String(): extra.key}
+	check(ad.SignWithExtendedProviders(p.key, func(id string) (crypto.PrivKey, error) { return keys[id], nil }))
+	p.extend(ad)
+	p.publish()
+}
+
+func TestExtendedProviders(t *testing.T) {
+	inEachFormat(t, func(t *testing.T, c *local.Cluster) {
+		ingest, r := c.URLs(loop.Ingest)[0], readerOf(t, c)
+		p, everywhere, here := newProvider(t, "main", ingest), newProvider(t, "everywhere", ingest), newProvider(t, "here", ingest)
+		a, b := p.hashes(3), p.hashes(3)
+		p.add("a", "ma", a)
+		p.add("b", "mb", b)
+
+		p.extendWith("", false, everywhere, "chain")
+		r.expect(a, p.record("a", "ma"), everywhere.record("a", "chain"))
+
+		p.extendWith("a", false, here, "context")
+		r.expect(a, p.record("a", "ma"), everywhere.record("a", "chain"), here.record("a", "context"))
+
+		p.extendWith("a", true, here, "context")
+		r.expect(a, p.record("a", "ma"), here.record("a", "context"))
+		r.expect(b, p.record("b", "mb"), everywhere.record("b", "chain"))
+	})
+}
+
+func TestOneAllowedPublisherForSeveralProviders(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 3})
+	ingest := c.URLs(loop.Ingest)[0]
+	publisher := newProvider(t, "publisher", ingest)
+	hashes := publisher.hashes(3)
+	var want []string
+	for _, name := range []string{"first", "second", "stranger"} {
+		p, state := newProvider(t, name, ingest), "rejected"
+		if name != "stranger" {
+			if o := hushdex(t, "provider", "allow-publisher", p.id.String(), publisher.id.String(), "--dir", c.Dir); o.code != 0 {
+				t.Fatalf("%+v", o)
+			}
+			state, want = "acknowledged", append(want, p.record("c", name))
+		}
+		ad := publisher.draft("c", name, publisher.entries(hashes), false)
+		ad.Provider, ad.Addresses = p.id.String(), p.addrs
+		check(ad.Sign(publisher.key))
+		publisher.extend(ad)
+		publisher.announce()
+		publisher.await(publisher.head, state)
+	}
+	readerOf(t, c).expect(hashes, want...)
+}
+
+func TestASilentProviderIsHiddenUntilItReturns(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 3, Prepare: func(p *local.Process) {
+		if p.Role == loop.Ingest {
+			p.Argv = append(p.Argv, "--poll", "200ms", "--hide-after", "3s")
+		}
+	}})
+	ingest := c.URLs(loop.Ingest)[0]
+	p := newProvider(t, "p", ingest)
+	hashes := p.hashes(3)
+	p.add("c", "m", hashes)
+	// Closing go-libipni's publisher leaves its open connections served, so it stands behind a proxy that drops them.
+	appear := func() *httptest.Server {
+		front := httptest.NewServer(httputil.NewSingleHostReverseProxy(must(maurl.ToURL(p.publisher.Addrs()[0]))))
+		t.Cleanup(front.Close)
+		addrs := []multiaddr.Multiaddr{must(maurl.FromURL(must(url.Parse(front.URL))))}
+		localtest.Eventually(t, func() error { return announce.Send(t.Context(), p.head, addrs, p.sender("/announce")) })
+		return front
+	}
+	findExits := func(code int) {
+		t.Helper()
+		localtest.Eventually(t, func() error {
+			if o := hushdex(t, "find", "--index", c.URLs(loop.Node)[0], hashes[0].B58String()); o.code != code {
+				return fmt.Errorf("want exit status %d: %+v", code, o)
+			}
+			return nil
+		})
+	}
+	front := appear()
+	findExits(0)
+	front.Close()
+	findExits(1)
+	appear() // with the same head, on another port
+	findExits(0)
+	readerOf(t, c).expect(hashes, p.record("c", "m"))
+}
