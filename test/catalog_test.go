@@ -1,6 +1,7 @@
 package test
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -8,10 +9,15 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/hushdex/hushdex/client"
+	"github.com/hushdex/hushdex/internal/consensus"
+	"github.com/hushdex/hushdex/internal/ingest/ledger"
 	"github.com/hushdex/hushdex/internal/local"
 	"github.com/hushdex/hushdex/internal/local/localtest"
 	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/table"
 )
 
 // succeed runs a command that must work, and returns its output.
@@ -94,6 +100,33 @@ func TestCatalogIsRestoredFromABackup(t *testing.T) {
 	r.expect(after, p.record("music", "m2"))
 	if status := succeed(t, "provider", "status", denied.id.String(), "--dir", c.Dir); !strings.Contains(status, "denied") {
 		t.Fatalf("the policy was lost:\n%s", status)
+	}
+}
+
+func TestALedgerOfAnotherVersionIsRefused(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 3})
+	members, p := c.Role(loop.Catalog), newProvider(t, "", c.URLs(loop.Ingest)[0])
+	p.add("films", "m", p.hashes(3))
+	p.publish()
+	backup := filepath.Join(t.TempDir(), "catalog.backup")
+	succeed(t, "catalog", "backup", backup, "--dir", c.Dir)
+	destroy(members...)
+
+	const want = "the catalog's ledger has version 99"
+	check(consensus.Restore(vfs.Default, members[0].Dir, bytes.NewReader(must(os.ReadFile(backup))), func(w table.Writer) error {
+		space := []byte{table.LedgerSpace}
+		w.Scan(space, table.PrefixEnd(space), func(key, row []byte) bool {
+			w.Set(key, append([]byte{99}, row[1:]...))
+			return true
+		})
+		if err := ledger.ForgetIngested(w); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("a restore with --reindex gave %v", err)
+		}
+		return nil
+	}))
+	if o := hushdex(t, members[0].Argv[1:]...); o.code != 2 || !strings.Contains(o.stderr, want) || strings.Contains(o.stderr, "panic") {
+		t.Fatalf("%+v", o)
 	}
 }
 

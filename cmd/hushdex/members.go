@@ -136,7 +136,7 @@ chain is ingested again. Lookups are refused until "hushdex catalog open".`,
 			return err
 		}
 		defer backup.Close()
-		var forget func(table.Writer)
+		var forget func(table.Writer) error
 		if *reindex {
 			forget = ledger.ForgetIngested
 		}

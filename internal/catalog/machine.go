@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"github.com/hushdex/hushdex/internal/catalog/api"
@@ -64,7 +65,7 @@ func (m machine) Load(t table.Reader, applied uint64) {
 		r := codec.NewReader(row)
 		m.shards, err = index.ReadMap(r), r.Close()
 	}
-	if err != nil {
+	if err = cmp.Or(err, m.cfg.Ledger.Check(t)); err != nil {
 		m.env.Halt(err)
 		return
 	}

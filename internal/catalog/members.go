@@ -73,13 +73,14 @@ func (l *leader) onBackup(from caller, body []byte) {
 // exactly as it was, and suits only nodes that have not moved on since. Otherwise
 // it founds a new cluster for empty nodes, and forget must make the ledger start over.
 // That cluster is closed, since it would deny content that was acknowledged.
-func Restore(fs vfs.FS, dir string, backup io.Reader, forget func(table.Writer)) error {
-	return consensus.Restore(fs, dir, backup, func(t table.Writer) {
-		if forget != nil {
-			space := []byte{table.CatalogSpace}
-			t.DeleteRange(space, table.PrefixEnd(space))
-			t.Set(stateKey, (&state{Closed: true}).encode())
-			forget(t)
+func Restore(fs vfs.FS, dir string, backup io.Reader, forget func(table.Writer) error) error {
+	return consensus.Restore(fs, dir, backup, func(t table.Writer) error {
+		if forget == nil {
+			return nil
 		}
+		space := []byte{table.CatalogSpace}
+		t.DeleteRange(space, table.PrefixEnd(space))
+		t.Set(stateKey, (&state{Closed: true}).encode())
+		return forget(t)
 	})
 }

@@ -61,7 +61,7 @@ func WriteBackup(w io.Writer, read func(first []byte) (pairs, next []byte, err e
 // Restore makes a member's folder from a backup, changed by edit. Its catalog has
 // the members that it is configured with; the others may start empty. Restore
 // refuses a folder that has been used, and leaves nothing behind if it fails.
-func Restore(fs vfs.FS, dir string, backup io.Reader, edit func(table.Writer)) (err error) {
+func Restore(fs vfs.FS, dir string, backup io.Reader, edit func(table.Writer) error) (err error) {
 	lock, err := lockDir(fs, dir)
 	if err != nil {
 		return err
@@ -85,7 +85,7 @@ func Restore(fs vfs.FS, dir string, backup io.Reader, edit func(table.Writer)) (
 	}
 	err = update(t.incoming.db, func(w *tableWriter) {
 		w.Delete(membersKey)
-		edit(w)
+		must(edit(w))
 		lineage.Write(w.batch.Repr())
 		w.Set(lineageKey, codec.AppendUint(nil, lineage.Sum64()|2))
 	})

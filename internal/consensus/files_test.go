@@ -40,7 +40,7 @@ func backupOf(t *testing.T, c *cluster) []byte {
 }
 
 func restore(fs vfs.FS, backup []byte) error {
-	return Restore(fs, "catalog", bytes.NewReader(backup), func(table.Writer) {})
+	return Restore(fs, "catalog", bytes.NewReader(backup), func(table.Writer) error { return nil })
 }
 
 func TestRestoreStartsANewCatalog(t *testing.T) {

@@ -73,6 +73,8 @@ type Roster struct {
 // loop, and must reach the same state from the same log. It keeps all its state
 // in the table, under table.LedgerSpace. Query runs at the same time as Apply.
 type Ledger interface {
+	// Check returns an error if t is in a format that Apply and Query cannot read.
+	Check(t table.Reader) error
 	// Apply carries out a step that a holder of the given role sent. A malformed or
 	// outdated step changes nothing, and says so in its reply.
 	Apply(t table.Writer, sealing Sealing, at index.Position, by loop.Role, step Step) Outcome

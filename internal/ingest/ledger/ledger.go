@@ -23,6 +23,15 @@ type Ledger struct{}
 // New returns a Ledger.
 func New() Ledger { return Ledger{} }
 
+// Check implements api.Ledger. Every step that changes the table also writes the
+// globals, so they have the version of the last program that did.
+func (Ledger) Check(t table.Reader) error {
+	if row, _ := t.Get(key(globalsSpace)); len(row) > 0 && row[0] != version {
+		return fmt.Errorf("the catalog's ledger has version %d, and this program reads version %d: use the release that wrote it", row[0], version)
+	}
+	return nil
+}
+
 // A Cause is why a step was refused.
 type Cause uint8
 

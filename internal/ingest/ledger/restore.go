@@ -13,7 +13,10 @@ import (
 // ForgetIngested makes a restored table ingest every chain again from its start.
 // It keeps what cannot be fetched: the operator's policy and skips, and who the
 // publishers are and where they were reached.
-func ForgetIngested(t table.Writer) {
+func ForgetIngested(t table.Writer) error {
+	if err := New().Check(t); err != nil {
+		return err
+	}
 	s := newState(t)
 	s.scan(key(chainSpace), "", func(publisher string, value []byte) bool {
 		var old Chain
@@ -31,6 +34,7 @@ func ForgetIngested(t table.Writer) {
 	for _, space := range []byte{appliedSpace, providerSpace, contextSpace, extensionSpace, linkSpace} {
 		t.DeleteRange(key(space), table.PrefixEnd(key(space)))
 	}
+	return nil
 }
 
 // Reingested returns the publishers that served a chain before ForgetIngested and have

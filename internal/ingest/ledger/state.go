@@ -69,6 +69,7 @@ func (s *state) load(k []byte, v coded) bool {
 	return found
 }
 
+// mustDecode reads a row of a table that has passed Check. Rows are checksummed, so a failure is a bug.
 func mustDecode(stored []byte, v coded) {
 	if err := decode(stored, v); err != nil {
 		panic(fmt.Sprintf("the ledger holds a %T that it cannot read: %v", v, err))
