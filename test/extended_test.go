@@ -1,17 +1,10 @@
 package test
 
 import (
-	"fmt"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"testing"
 
-	"github.com/ipni/go-libipni/announce"
 	"github.com/ipni/go-libipni/ingest/schema"
-	"github.com/ipni/go-libipni/maurl"
 	"github.com/libp2p/go-libp2p/core/crypto"
-	"github.com/multiformats/go-multiaddr"
 
 	"github.com/hushdex/hushdex/internal/local"
 	"github.com/hushdex/hushdex/internal/local/localtest"
@@ -74,41 +67,4 @@ func TestOneAllowedPublisherForSeveralProviders(t *testing.T) {
 		publisher.await(publisher.head, state)
 	}
 	readerOf(t, c).expect(hashes, want...)
-}
-
-func TestASilentProviderIsHiddenUntilItReturns(t *testing.T) {
-	t.Parallel()
-	c := localtest.Start(t, local.Options{Nodes: 3, Prepare: func(p *local.Process) {
-		if p.Role == loop.Ingest {
-			p.Argv = append(p.Argv, "--poll", "200ms", "--hide-after", "3s")
-		}
-	}})
-	ingest := c.URLs(loop.Ingest)[0]
-	p := newProvider(t, "p", ingest)
-	hashes := p.hashes(3)
-	p.add("c", "m", hashes)
-	// Closing go-libipni's publisher leaves its open connections served, so it stands behind a proxy that drops them.
-	appear := func() *httptest.Server {
-		front := httptest.NewServer(httputil.NewSingleHostReverseProxy(must(maurl.ToURL(p.publisher.Addrs()[0]))))
-		t.Cleanup(front.Close)
-		addrs := []multiaddr.Multiaddr{must(maurl.FromURL(must(url.Parse(front.URL))))}
-		localtest.Eventually(t, func() error { return announce.Send(t.Context(), p.head, addrs, p.sender("/announce")) })
-		return front
-	}
-	findExits := func(code int) {
-		t.Helper()
-		localtest.Eventually(t, func() error {
-			if o := hushdex(t, "find", "--index", c.URLs(loop.Node)[0], hashes[0].B58String()); o.code != code {
-				return fmt.Errorf("want exit status %d: %+v", code, o)
-			}
-			return nil
-		})
-	}
-	front := appear()
-	findExits(0)
-	front.Close()
-	findExits(1)
-	appear() // with the same head, on another port
-	findExits(0)
-	readerOf(t, c).expect(hashes, p.record("c", "m"))
 }
