@@ -115,6 +115,10 @@ func replay(ctx context.Context, r *rig) (seconds float64, err error) {
 	_, err = r.atHalfRate(ctx, 30*time.Minute, nearRecent, func(ctx context.Context) error {
 		began := time.Now()
 		r.chains.Announce(chain)
+		if err := r.chains.Wait(ctx, chain[:1]); err != nil {
+			return err
+		}
+		r.note("first_acknowledged_after_seconds", time.Since(began).Seconds())
 		if r.index.cluster != nil {
 			if err := r.chains.Wait(ctx, chain[:len(chain)/2]); err != nil {
 				return err
