@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -90,6 +91,9 @@ func (f *loadFlags) run(cmd *cobra.Command) error {
 	}
 	if why != nil {
 		report["not_held"] = why.Error()
+	}
+	if first := cmp.Or(result.FirstFailure, result.FirstRefusal); first != nil {
+		report["first_unanswered"] = first.Error()
 	}
 	return errors.Join(<-followed, result.FirstWrong, finish(cmd, report, wrong))
 }

@@ -2,18 +2,13 @@ package main
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/hushdex/hushdex/internal/lab/load"
 	"github.com/hushdex/hushdex/internal/lab/workload"
 )
-
-// settleTimeout is how long the end of a stream may take to be acknowledged.
-const settleTimeout = time.Minute
 
 func init() {
 	cmd := &cobra.Command{
@@ -26,7 +21,9 @@ follow through the URL that is logged at the start.`,
 	}
 	cluster, flags := addClusterFlags(cmd.Flags()), addProviderFlags(cmd.Flags())
 	cmd.Flags().Var(&flags.options.Part, "part", "run only this share of the providers; give every part the same workload flags")
-	stay := cmd.Flags().Bool("stay", false, "after the result, serve until interrupted")
+	cmd.Flags().Uint64Var(&flags.config.Huge, "huge", 0, "hashes in the one context of the scripts huge and huge-removal")
+	cmd.Flags().IntVar(&flags.config.Replay, "replay", 0, "ten-hash advertisements in the script replay")
+	stay := cmd.Flags().Bool("stay", false, "after the result, serve readers and 'hushdex-lab play' until interrupted")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		ctx := cmd.Context()
 		publishers, err := flags.start(cluster)
@@ -39,7 +36,7 @@ follow through the URL that is logged at the start.`,
 		if err != nil {
 			return err
 		}
-		stream, err := flags.playStream(ctx, publishers)
+		stream, err := publishers.PlayStream(ctx, flags.rate, flags.duration)
 		if err != nil {
 			return err
 		}
@@ -54,31 +51,11 @@ follow through the URL that is logged at the start.`,
 	root.AddCommand(cmd)
 }
 
-// An ingestion is what the index took in during one phase.
-type ingestion struct {
-	Seconds      float64 `json:"seconds"`
-	Offered      uint64  `json:"offered"`
-	Acknowledged uint64  `json:"acknowledged"`
-	Rate         uint64  `json:"hashes_per_second"`
-	P50          float64 `json:"acknowledge_p50_ms"`
-	P99          float64 `json:"acknowledge_p99_ms"`
-}
-
-// measure returns a function that says what has been ingested since.
-func measure(publishers *workload.Publishers) func() ingestion {
-	began, before := time.Now(), publishers.Stats()
-	return func() ingestion {
-		s, seconds := publishers.Stats().Since(before), time.Since(began).Seconds()
-		rate := uint64(float64(s.Acknowledged) / seconds)
-		return ingestion{seconds, s.Offered, s.Acknowledged, rate, load.Milliseconds(s.Delay(0.5)), load.Milliseconds(s.Delay(0.99))}
-	}
-}
-
-func loadBase(ctx context.Context, publishers *workload.Publishers) (ingestion, error) {
+func loadBase(ctx context.Context, publishers *workload.Publishers) (workload.Ingestion, error) {
 	if err := publishers.Resume(ctx); err != nil {
-		return ingestion{}, err
+		return workload.Ingestion{}, err
 	}
-	sofar, done := measure(publishers), make(chan error)
+	sofar, done := publishers.Measure(), make(chan error)
 	go func() { done <- publishers.Load(ctx, publishers.Progress().World().Base) }()
 	for tick := time.Tick(5 * time.Second); ; {
 		select {
@@ -89,19 +66,4 @@ func loadBase(ctx context.Context, publishers *workload.Publishers) (ingestion, 
 			slog.Info("loading", "acknowledged", now.Acknowledged, "rate", now.Rate)
 		}
 	}
-}
-
-// playStream returns what was ingested within the duration, once the rest is acknowledged too.
-func (f *providerFlags) playStream(ctx context.Context, publishers *workload.Publishers) (ingestion, error) {
-	stream, sofar := publishers.Progress().World().Stream, measure(publishers)
-	playing, stop := context.WithTimeout(ctx, f.duration)
-	defer stop()
-	if f.rate > 0 && publishers.Play(playing, stream, f.rate) == nil {
-		return ingestion{}, errors.New("the stream ran out: give a larger --stream")
-	}
-	<-playing.Done()
-	result := sofar()
-	settling, stop := context.WithTimeout(ctx, settleTimeout)
-	defer stop()
-	return result, publishers.Wait(settling, publishers.Released(stream))
 }

@@ -56,7 +56,7 @@ up hashes from every advertisement. It fails on any wrong answer.`,
 			source := load.Checked(reader, checker, progress, workload.MixOptions{Recent: *recent}, 0)
 			lookups = load.Run(ctx, load.Plan{Rate: *rate, Duration: flags.duration}, source)
 		})
-		stream, streamErr := flags.playStream(ctx, publishers)
+		stream, streamErr := publishers.PlayStream(ctx, flags.rate, flags.duration)
 		reading.Wait()
 		world := progress.World()
 		sample := publishers.Released(slices.Concat(world.Base, world.Stream)).Sample(rand.New(rand.NewPCG(world.Config.Seed, 0)))

@@ -134,6 +134,7 @@ func Start(w *World, o Options) (*Publishers, error) {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /{provider}/ipni/v1/ad/{block}", s.serveBlock)
 	mux.HandleFunc("POST "+exchangePath, s.serveExchange)
+	mux.HandleFunc("POST "+cuePath, s.serveCue)
 	s.server = &http.Server{Handler: mux, ReadHeaderTimeout: requestTimeout}
 	s.running.Go(func() {
 		if err := s.server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {

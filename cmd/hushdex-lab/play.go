@@ -1,0 +1,36 @@
+package main
+
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/hushdex/hushdex/internal/lab/workload"
+)
+
+func init() {
+	var cue workload.Cue
+	cmd := &cobra.Command{
+		Use:   "play stream|huge|huge-removal|replay --publishers URLs",
+		Short: "Have running providers play a script",
+		Long: `Has "hushdex-lab providers --stay" play a script, waits until it is acknowledged, and
+reports what each part saw ingested meanwhile. The stream goes on from where it stopped.
+Naming another script again announces nothing, and waits for the rest of it.`,
+		Args: cobra.ExactArgs(1),
+	}
+	flags := cmd.Flags()
+	publishers := flags.StringSlice("publishers", nil, "`URLs` of all parts of the synthetic providers")
+	flags.Float64Var(&cue.Rate, "ingest-rate", workload.StandardRate, "hashes a second in the stream")
+	flags.DurationVar(&cue.Duration, "duration", time.Minute, "how long to play the stream")
+	flags.Float64Var(&cue.Until, "until", 1, "return once this `share` of a script other than the stream is acknowledged")
+	cobra.CheckErr(cmd.MarkFlagRequired("publishers"))
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		cue.Script = args[0]
+		parts, err := cue.Send(cmd.Context(), *publishers)
+		if err != nil {
+			return err
+		}
+		return finish(cmd, map[string]any{"name": "play", "script": cue.Script, "parts": parts}, 0)
+	}
+	root.AddCommand(cmd)
+}
