@@ -108,6 +108,34 @@ func Union(runs []Run) Run {
 	return union
 }
 
+// A Cursor is a place among entries: just past the entry with this key and
+// generation. With generation 0 it is just before the key.
+type Cursor struct {
+	Key        Key
+	Generation Generation
+}
+
+// Append encodes c.
+func (c Cursor) Append(dst []byte) []byte {
+	return codec.AppendUint(append(dst, c.Key[:]...), c.Generation)
+}
+
+// ReadCursor decodes a Cursor.
+func ReadCursor(r *codec.Reader) (c Cursor) {
+	copy(c.Key[:], r.Fixed(KeySize))
+	c.Generation = codec.Uint[Generation](r)
+	return c
+}
+
+// A Page is entries in order, on their way from one store to another.
+type Page struct {
+	// Data is in the store's own encoding.
+	Data []byte
+	// Next is past the last entry. If Done is not set, more may follow it.
+	Next Cursor
+	Done bool
+}
+
 // A Change is the net effect of one log record on the read side. It is atomic,
 // and its fields apply in the order in which they are declared. A record that is
 // listed replaces the one before it. Removing what is absent does nothing.

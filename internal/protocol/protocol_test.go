@@ -40,8 +40,8 @@ var (
 		Trimmed{1, 2, 3, someMap},
 		RecordsRequest{Request{1, 2, 3}, 4, 5},
 		RecordsPage{1, someChange, 2},
-		EntriesRequest{Request{1, 2, 3}, Cursor{index.Key{0, 1, 2}, 4}, 5},
-		EntriesPage{1, someChange, Cursor{index.Key{9}, 2}, true},
+		EntriesRequest{Request{1, 2, 3}, index.Cursor{Key: index.Key{0, 1, 2}, Generation: 4}, 5},
+		EntriesPage{1, 2, 3, index.Page{Data: []byte("entries"), Next: index.Cursor{Key: index.Key{9}, Generation: 2}, Done: true}},
 		Decline{1},
 	}
 )

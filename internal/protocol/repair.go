@@ -60,58 +60,45 @@ func readRecordsPage(r *codec.Reader) Message {
 	return m
 }
 
-// A Cursor is a place among entries: just past the entry with this key and
-// generation. With generation 0 it is just before the key.
-type Cursor struct {
-	Key        index.Key
-	Generation index.Generation
-}
-
-func (c Cursor) appendTo(dst []byte) []byte {
-	return codec.AppendUint(append(dst, c.Key[:]...), c.Generation)
-}
-
-func readCursor(r *codec.Reader) (c Cursor) {
-	copy(c.Key[:], r.Fixed(index.KeySize))
-	c.Generation = codec.Uint[index.Generation](r)
-	return c
-}
-
 // An EntriesRequest asks a node for the entries from a cursor to the end of a slot.
 type EntriesRequest struct {
 	Request
-	From Cursor
+	From index.Cursor
 	Last index.Slot
 }
 
 func (m EntriesRequest) append(dst []byte) []byte {
-	return codec.AppendUint(m.From.appendTo(m.appendTo(append(dst, kindEntriesRequest))), m.Last)
+	return codec.AppendUint(m.From.Append(m.appendTo(append(dst, kindEntriesRequest))), m.Last)
 }
 
 func readEntriesRequest(r *codec.Reader) Message {
-	m := EntriesRequest{readRequest(r), readCursor(r), codec.Uint[index.Slot](r)}
+	m := EntriesRequest{readRequest(r), index.ReadCursor(r), codec.Uint[index.Slot](r)}
 	if m.From.Key.Slot() > m.Last {
 		r.Fail()
 	}
 	return m
 }
 
-// An EntriesPage holds every entry from the request's cursor to Next or, if Done, to the request's end.
+// An EntriesPage holds the entries that follow a request's cursor.
 type EntriesPage struct {
 	ID uint64
-	// Entries also carries the position that it was read at.
-	Entries index.Change
-	Next    Cursor
-	Done    bool
+	// Position is where it was read.
+	Position index.Position
+	// Last is the request's or, if the source lacks a slot before that, the one before the gap.
+	Last index.Slot
+	Page index.Page
 }
 
 func (m EntriesPage) append(dst []byte) []byte {
-	dst = m.Entries.Append(codec.AppendUint(append(dst, kindEntriesPage), m.ID))
-	return codec.AppendBool(m.Next.appendTo(dst), m.Done)
+	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(append(dst, kindEntriesPage), m.ID), m.Position), m.Last)
+	return codec.AppendBytes(codec.AppendBool(m.Page.Next.Append(dst), m.Page.Done), m.Page.Data)
 }
 
 func readEntriesPage(r *codec.Reader) Message {
-	return EntriesPage{r.Uint64(), index.ReadChange(r), readCursor(r), r.Bool()}
+	return EntriesPage{
+		r.Uint64(), codec.Uint[index.Position](r), codec.Uint[index.Slot](r),
+		index.Page{Next: index.ReadCursor(r), Done: r.Bool(), Data: r.Bytes()},
+	}
 }
 
 // A Decline says that a node cannot give the page now.

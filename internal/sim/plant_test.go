@@ -83,17 +83,19 @@ func TestShortcutsAreCaught(t *testing.T) {
 
 // smallBuffers lets a few dozen entries fill pages, feeds, steps and queues that are made for megabytes.
 var smallBuffers = map[string]map[string]int{
-	"catalog/admission.go":   {"maxUnpublished": 64 << 10, "smallStepReserve": 16 << 10, "maxHeld": 128 << 10},
-	"catalog/round.go":       {"roundSizePerGroup": 8 << 10},
-	"catalog/feed.go":        {"recentSize": 2000, "feedSize": 600, "backlogSize": 1500},
-	"consensus/raft.go":      {"maxAppendBytes": 1000, "maxInflightBytes": 8000, "maxProbeBytes": 200},
-	"consensus/apply.go":     {"applyBytes": 2000},
-	"ingest/follow/step.go":  {"stepBytes": 600},
-	"ingest/follow/spool.go": {"spoolMemory": 300},
-	"ingest/follow/walk.go":  {"segmentAds": 4},
-	"read/replica/disk.go":   {"logSegmentSize": 1000},
-	"read/replica/source.go": {"pageSize": 200, "pageStep": 3},
-	"read/replica/upkeep.go": {"flushSize": 2000, "copyRate": 4000},
+	"catalog/admission.go":    {"maxUnpublished": 64 << 10, "smallStepReserve": 16 << 10, "maxHeld": 128 << 10},
+	"catalog/round.go":        {"roundSizePerGroup": 8 << 10},
+	"catalog/feed.go":         {"recentSize": 2000, "feedSize": 600, "backlogSize": 1500},
+	"consensus/raft.go":       {"maxAppendBytes": 1000, "maxInflightBytes": 8000, "maxProbeBytes": 200},
+	"consensus/apply.go":      {"applyBytes": 2000},
+	"ingest/follow/step.go":   {"stepBytes": 600},
+	"ingest/follow/spool.go":  {"spoolMemory": 300},
+	"ingest/follow/walk.go":   {"segmentAds": 4},
+	"read/replica/disk.go":    {"logSegmentSize": 1000},
+	"read/replica/source.go":  {"pageSize": 200, "pageStep": 3},
+	"read/replica/upkeep.go":  {"flushSize": 2000},
+	"read/replica/pace.go":    {"minGap": int(50 * time.Millisecond)},
+	"read/replica/entries.go": {"haulSize": 150},
 	// Such a build takes in only a few advertisements a second, so a backlog needs longer.
 	"sim/cluster_test.go": {"patience": int(4 * time.Minute)},
 }

@@ -26,16 +26,9 @@ const (
 // a set that only grows, so any reading of a slot from after the node began to
 // follow it, together with the log since, is the whole slot.
 type copying struct {
-	// At most one of records and entries is set.
+	// No entries are copied while records is set.
 	records *recordsCopy
-	entries *entriesCopy
-	// page waits until the store has reached the position that it was read at.
-	page *protocol.EntriesPage
-
-	// request is the ID of the page awaited, or 0. askAt is when to ask again.
-	request uint64
-	askAt   time.Duration
-	source  int
+	entriesCopy
 
 	// While copiedUnflushed is set, a crash could lose any slot beyond heldBeforeCopy.
 	copiedUnflushed bool
@@ -43,14 +36,20 @@ type copying struct {
 }
 
 type recordsCopy struct {
+	asking
 	next    protocol.RecordsRequest
 	sources []index.Node
 	page    *protocol.RecordsPage
 }
 
-type entriesCopy struct {
-	next protocol.EntriesRequest
-	span index.Span
+// asking is the state of asking for one page after another.
+type asking struct {
+	// request is the ID of the page awaited, or 0. askAt is when to ask again.
+	request uint64
+	askAt   time.Duration
+	// source picks a node. A lane whose own failed it stays with another until strayUntil.
+	source     int
+	strayUntil time.Duration
 }
 
 func (r *Replica) onTrimmed(m protocol.Trimmed) {
@@ -71,88 +70,54 @@ func (r *Replica) onTrimmed(m protocol.Trimmed) {
 	for _, g := range m.Map.Groups {
 		d.records.sources = append(d.records.sources, g.Nodes...)
 	}
-	d.entries, d.page, d.request, d.askAt, d.source = nil, nil, 0, 0, 0
 }
 
-// requestPage asks for the next page, of the next source if the last one failed.
-func (r *Replica) requestPage() {
-	d, now := r.disk, r.env.Now()
-	if now < d.askAt || d.page != nil || d.records != nil && d.records.page != nil {
-		return
-	}
-	if d.request != 0 {
-		d.source++
-	}
-	if d.records != nil {
-		d.records.next.ID = r.env.Rand().Uint64() | 1
-		r.askSource(d.records.sources, d.records.next.ID, d.records.next)
-	} else if r.chooseEntries() {
-		d.entries.next.ID = r.env.Rand().Uint64() | 1
-		owner := d.note.Map.Overlapping(d.entries.span)[0].Owner
-		r.askSource(d.note.Map.Group(owner).Nodes, d.entries.next.ID, d.entries.next)
+// requestPages asks for the pages that are due.
+func (r *Replica) requestPages() {
+	if c := r.disk.records; c == nil {
+		r.copyEntries()
+	} else if c.page == nil && r.env.Now() >= c.askAt {
+		r.askSource(&c.asking, c.sources, &c.next.Request, &c.next)
 	}
 }
 
-func (r *Replica) askSource(nodes []index.Node, id uint64, m protocol.Message) {
-	d := r.disk
-	if nodes[d.source%len(nodes)].Name == r.cfg.Node.Name {
-		d.source++
+// askSource sends m, which starts with head, to the next of the nodes if the last one failed.
+func (r *Replica) askSource(a *asking, nodes []index.Node, head *protocol.Request, m protocol.Message) {
+	now := r.env.Now()
+	if a.request != 0 {
+		a.source, a.strayUntil = a.source+1, now+sourceGrudge
 	}
-	d.request, d.askAt = id, r.env.Now()+pagePatience
-	r.send(loop.Addr(nodes[d.source%len(nodes)].Mesh), loop.Bulk, m)
-}
-
-// chooseEntries reports whether there are entries to copy, picking a span if none is under way.
-func (r *Replica) chooseEntries() bool {
-	d := r.disk
-	if d.entries != nil {
-		return true
-	}
-	missing := d.note.missing()
-	if len(missing) == 0 || !d.note.exact() {
-		return false
-	}
-	// At random, so that slots which nobody can give do not hold up the rest.
-	span := missing[r.env.Rand().IntN(len(missing))]
-	span.Last = min(span.Last, d.note.Map.Overlapping(span)[0].Last)
-	d.source = r.env.Rand().IntN(1 << 16)
-	d.entries = &entriesCopy{span: span, next: protocol.EntriesRequest{
-		Request: protocol.Request{Cluster: r.cluster, AtLeast: d.position()},
-		From:    protocol.Cursor{Key: span.Range().First},
-		Last:    span.Last,
-	}}
-	return true
-}
-
-// abandonEntries stops the copy under way if some of its slots were dropped.
-func (c *copying) abandonEntries(dropped index.Spans) {
-	if c.entries != nil && len(dropped.Within(index.Spans{c.entries.span})) > 0 {
-		c.entries, c.page, c.request, c.askAt = nil, nil, 0, 0
+	head.ID = r.env.Rand().Uint64() | 1
+	a.request, a.askAt = head.ID, now+pagePatience
+	others := slices.DeleteFunc(slices.Clone(nodes), func(n index.Node) bool { return n.Name == r.cfg.Node.Name })
+	if len(others) > 0 {
+		r.send(loop.Addr(others[a.source%len(others)].Mesh), loop.Bulk, m)
 	}
 }
 
 func (r *Replica) onDecline(m protocol.Decline) {
-	d := r.disk
-	if m.ID != d.request {
-		return
-	}
-	d.askAt = r.env.Now() + declinePause
-	if d.entries != nil && d.entries.next.From == (protocol.Cursor{Key: d.entries.span.Range().First}) && d.source%8 == 0 {
-		d.entries = nil // nothing is lost by trying other slots now and then
+	d, retryAt := r.disk, r.env.Now()+declinePause
+	if l := d.laneAwaiting(m.ID); l != nil {
+		l.askAt, l.strayUntil = retryAt, retryAt+sourceGrudge
+		d.declined(l)
+	} else if d.records != nil && d.records.request == m.ID {
+		d.records.askAt = retryAt
 	}
 }
 
-// received paces the copy by the size of a page that has arrived.
-func (r *Replica) received(page *index.Change) {
-	size := page.Size()
+// received notes that a page has arrived, and paces the next.
+func (r *Replica) received(a *asking, size int) {
 	r.metrics.copied.Add(float64(size))
-	r.disk.request, r.disk.askAt = 0, r.env.Now()+timeToMove(int64(size), copyRate)
-	r.env.After(r.disk.askAt-r.env.Now(), r.advance)
+	now := r.env.Now()
+	wait := r.pacer.turn(now)
+	if a.request, a.askAt = 0, now+wait; wait > 0 {
+		r.env.After(wait, r.advance)
+	}
 }
 
 func (r *Replica) onRecordsPage(m protocol.RecordsPage) {
 	d := r.disk
-	if m.ID != d.request || d.records == nil {
+	if d.records == nil || m.ID != d.records.request {
 		return
 	}
 	if !d.note.CopyingRecords && d.durable.Position > 0 {
@@ -160,7 +125,7 @@ func (r *Replica) onRecordsPage(m protocol.RecordsPage) {
 		r.startAgain(errors.New("the catalog's log no longer reaches this node"))
 		return
 	}
-	r.received(&m.Records)
+	r.received(&d.records.asking, m.Records.Size())
 	d.records.page = &m
 }
 
@@ -190,32 +155,6 @@ func (r *Replica) storeRecordsPage() {
 		d.durable = next.Mark
 		if !next.CopyingRecords {
 			d.records, d.refetchAt = nil, 0
-		}
-	})
-}
-
-func (r *Replica) onEntriesPage(m protocol.EntriesPage) {
-	if d := r.disk; m.ID == d.request && d.entries != nil {
-		r.received(&m.Entries)
-		d.page = &m
-	}
-}
-
-func (r *Replica) storeEntriesPage() {
-	d := r.disk
-	c, page, next := d.entries, d.page, d.note
-	if page.Done {
-		next.Held = next.Held.With(c.span)
-	} else if reached := page.Next.Key.Slot(); reached > c.span.First {
-		next.Held = next.Held.With(index.Span{First: c.span.First, Last: reached - 1})
-	}
-	if !d.copiedUnflushed {
-		d.copiedUnflushed, d.heldBeforeCopy = true, d.note.Held
-	}
-	r.apply(store.Update{Changes: []index.Change{{Runs: page.Entries.Runs}}}, next, func() {
-		d.page, c.next.From = nil, page.Next
-		if page.Done {
-			d.entries = nil
 		}
 	})
 }

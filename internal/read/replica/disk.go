@@ -202,7 +202,7 @@ func (r *Replica) replaceDisk(old *disk) {
 
 // troubleText tells an operator what keeps the node from being a full replica, if anything.
 func (d *disk) troubleText() string {
-	for _, q := range [...]loop.Queue{logQueue, storeQueue, maintainQueue, scrubQueue} {
+	for _, q := range [...]loop.Queue{logQueue, storeQueue, importQueue, maintainQueue, scrubQueue} {
 		if err := d.trouble[q]; err != nil {
 			return fmt.Sprintf("%s: %v", q, err)
 		}

@@ -47,7 +47,7 @@ func (m *metrics) observe(r *Replica) {
 	m.entries.Set(float64(stats.Entries))
 	m.contexts.Set(float64(stats.Contexts))
 	m.bytes.Set(float64(stats.DiskBytes))
-	m.troubled.Set(oneIf(d.trouble[logQueue] != nil || d.trouble[storeQueue] != nil))
+	m.troubled.Set(oneIf(d.trouble[logQueue] != nil || d.trouble[storeQueue] != nil || d.trouble[importQueue] != nil))
 }
 
 func oneIf(condition bool) float64 {

@@ -60,6 +60,7 @@ type Replica struct {
 	contact  contact
 	lease    lease
 	settling settling
+	pacer    pacer
 
 	// mu covers shown, which is what lookups see.
 	mu    sync.RWMutex
@@ -166,5 +167,5 @@ func (r *Replica) advance() {
 	r.write()
 	r.fetch()
 	r.trimLog()
-	r.requestPage()
+	r.requestPages()
 }

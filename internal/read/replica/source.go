@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"slices"
-
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/loop"
 	"github.com/hushdex/hushdex/internal/protocol"
@@ -13,8 +11,8 @@ const (
 	sourceQueue loop.Queue = "pages for other nodes"
 	// maxServing bounds the pages being read at once. Further requests are declined.
 	maxServing = 8
-	// A page ends once it has pageSize bytes. It is read in pieces of pageStep keys or records.
-	pageSize = 1 << 20
+	// A page ends once it has pageSize bytes, which take a small machine's network 3 ms. Records are read pageStep at a time.
+	pageSize = 512 << 10
 	pageStep = 1024
 )
 
@@ -26,7 +24,7 @@ func (r *Replica) servePage(to loop.Addr, req protocol.Request, read func(store.
 		return
 	}
 	d.serving++
-	r.job(sourceQueue, func(view store.View) error {
+	serve := func(view store.View) error {
 		var page protocol.Message
 		at, err := decodeNote(view.State())
 		if err == nil && at.exact() && at.Mark.Position >= req.AtLeast {
@@ -37,7 +35,12 @@ func (r *Replica) servePage(to loop.Addr, req protocol.Request, read func(store.
 		}
 		r.send(to, loop.Bulk, page)
 		return err
-	}, func(error) { d.serving-- })
+	}
+	r.env.After(r.pacer.turn(r.env.Now()), func() {
+		if r.disk == d {
+			r.job(sourceQueue, serve, func(error) { d.serving-- })
+		}
+	})
 }
 
 func (r *Replica) serveRecords(to loop.Addr, req protocol.RecordsRequest) {
@@ -74,49 +77,10 @@ func (r *Replica) serveEntries(to loop.Addr, req protocol.EntriesRequest) {
 		if len(held) == 0 || held[0].First != first {
 			return nil, nil
 		}
-		page := protocol.EntriesPage{ID: req.ID, Entries: index.Change{Position: at.Mark.Position}, Next: req.From}
-		last := held[0].Range().Last
-		ended, err := fillPage(view, &page, last)
+		page, err := view.Export(req.From, held[0].Last, pageSize)
 		if err != nil {
 			return nil, err
 		}
-		if page.Done = ended && held[0].Last == req.Last; ended && !page.Done {
-			next, _ := last.Next()
-			page.Next = protocol.Cursor{Key: next}
-		}
-		return page, nil
+		return protocol.EntriesPage{ID: req.ID, Position: at.Mark.Position, Last: held[0].Last, Page: page}, nil
 	})
-}
-
-// fillPage adds the entries from page.Next on, moving that cursor, and reports whether it got past the key last.
-func fillPage(view store.View, page *protocol.EntriesPage, last index.Key) (ended bool, err error) {
-	runOf := map[index.Generation]int{}
-	var buf store.Buffer
-	for size := 0; ; {
-		from := page.Next
-		more, err := view.Scan(index.Range{First: from.Key, Last: last}, pageStep, &buf)
-		if err != nil {
-			return false, err
-		}
-		for _, m := range buf.Matches {
-			if m.Key == from.Key && m.Generation <= from.Generation {
-				continue
-			}
-			if size >= pageSize {
-				return false, nil
-			}
-			i, known := runOf[m.Generation]
-			if !known {
-				i, runOf[m.Generation] = len(page.Entries.Runs), len(page.Entries.Runs)
-				page.Entries.Runs = append(page.Entries.Runs, index.Run{Generation: m.Generation, ValueSize: uint8(len(m.Value))})
-			}
-			run := &page.Entries.Runs[i]
-			run.Data = append(append(slices.Grow(run.Data, run.Stride()), m.Key[:]...), m.Value...)
-			size += run.Stride()
-			page.Next = protocol.Cursor{Key: m.Key, Generation: m.Generation}
-		}
-		if !more {
-			return true, nil
-		}
-	}
 }

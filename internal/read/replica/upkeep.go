@@ -23,10 +23,6 @@ const (
 	// scrubRate, in bytes a second, covers a 5 GB node in 20 minutes.
 	scrubRate     = 4 << 20
 	minScrubPause = 100 * time.Millisecond
-
-	// copyRate, in bytes a second, refills a 5 GB node in under three minutes,
-	// with a fifth of a small machine's network.
-	copyRate = 32 << 20
 )
 
 // quiet reports whether ingestion has stopped. A node that waits for a publication is not

@@ -39,8 +39,8 @@ func (r *Replica) write() {
 		r.flush()
 	case len(d.pending) > 0 && d.position() < r.published:
 		r.storePublished()
-	case d.page != nil && d.page.Entries.Position <= d.position():
-		r.storeEntriesPage()
+	case d.haulsDue(now):
+		r.storeHauls()
 	case d.records != nil && d.records.page != nil:
 		r.storeRecordsPage()
 	case d.flushDue(now):

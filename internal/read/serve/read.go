@@ -90,6 +90,9 @@ func (s *Server) read(x *exchange, ids []int, v reading, first bool) {
 			missed.answer(x, wire.Answer{ID: id, Status: status, Entries: scan.entries}, err)
 		}
 	}
+	if first {
+		v.Answered(len(ids), time.Since(x.arrived))
+	}
 	v.Release()
 	scanners.Put(scan)
 	s.pursue(x, missed)

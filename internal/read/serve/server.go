@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -39,6 +40,7 @@ type reading interface {
 	Prefetch([]index.Range)
 	Provider(index.ProviderNumber) []byte
 	Alias(alias []byte) (c index.Context, found bool, err error)
+	Answered(lookups int, took time.Duration)
 	Release()
 }
 

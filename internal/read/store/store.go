@@ -16,8 +16,11 @@ type State struct {
 	Note []byte
 }
 
-// An Update is applied atomically: first Drop, then Changes in order.
+// An Update is applied atomically: first Parcels, then Drop, then Changes in order.
 type Update struct {
+	// Parcels are used up, also by an Apply that fails. The store must have
+	// heard of every generation in them. Their entries may have twins.
+	Parcels []Parcel
 	// Drop forgets the entries in these slots, readable or not.
 	Drop index.Spans
 	// Changes should be sifted: a twin never shows, but takes space until it is
@@ -28,8 +31,12 @@ type Update struct {
 	State   State
 }
 
+// A Parcel is entries that Import has put on disk, and that are not yet part of the
+// store. Only that store understands it. If it is never applied, the next Open deletes it.
+type Parcel any
+
 // A Store is one node's entries and records. Apply and Flush are called by one
-// goroutine, Maintain and Scrub by one each, and View and Stats by any. A store
+// goroutine, Import, Maintain and Scrub by one each, and View and Stats by any. A store
 // starts no work by itself, and on a file system in memory it is deterministic.
 //
 // After a crash a store opens exactly as some Apply left it, no earlier than the
@@ -38,6 +45,9 @@ type Store interface {
 	// Apply makes u visible to later views. An error, such as a full disk,
 	// leaves the store as it was, and the call can be repeated.
 	Apply(u Update) error
+	// Import makes a parcel of the data of consecutive pages, whose entries lie
+	// in span. It returns nil if they hold none.
+	Import(span index.Span, pages [][]byte) (Parcel, error)
 	// Flush makes every Apply so far durable.
 	Flush() error
 	// View returns the state after the last Apply. It is cheap and never waits for a disk.
@@ -61,6 +71,8 @@ type View interface {
 	// key and then generation. It stops early, at the end of a key, once it has
 	// maxKeys distinct keys, and then reports whether r may hold more.
 	Scan(r index.Range, maxKeys int, buf *Buffer) (more bool, err error)
+	// Export returns about size bytes of the live entries from a cursor to the end of a slot.
+	Export(from index.Cursor, last index.Slot, size int) (index.Page, error)
 	// Prefetch hints that these ranges are about to be scanned. It lets the waits
 	// for memory or the disk overlap, for up to some hundred ranges at a time.
 	Prefetch(ranges []index.Range)

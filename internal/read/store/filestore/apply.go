@@ -18,15 +18,12 @@ const (
 	inflowCap    = 4 * loadingInflow
 )
 
-// Apply touches no disk, unless it drops slots, which is made durable at once.
+// Apply touches no disk, unless it adds parcels or drops slots, which is made durable at once.
 func (s *fileStore) Apply(u store.Update) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	a := applier{snapshot: s.current.snapshot, edit: new(edit)}
 	if len(u.Drop) > 0 {
-		l := a.disk.clone()
-		l.shelves[entryTree] = newShelf(l.shelves[entryTree].without(func(*entryFile) index.Spans { return u.Drop }))
-		a.rebase(l)
 		a.trees[entryTree].mem.drop(u.Drop)
 	}
 	entries := 0
@@ -51,7 +48,17 @@ func (s *fileStore) Apply(u store.Update) error {
 		a.trees[i].mem.add(&a.staged[i], s.rules().segmentRatio)
 	}
 	a.state, a.dirty = store.State{Position: u.State.Position, Note: slices.Clone(u.State.Note)}, true
-	if len(u.Drop) > 0 || a.trees[entryTree].mem.bytes()+len(a.records)+8*len(a.touched) > s.unsavedLimit {
+	if len(u.Parcels) > 0 {
+		a.filters = filters{} // which have not seen these entries
+	}
+	if len(u.Parcels)+len(u.Drop) > 0 {
+		l, err := s.reshelve(u)
+		if err != nil {
+			return err
+		}
+		a.rebase(l)
+	}
+	if a.disk != s.current.disk || a.trees[entryTree].mem.bytes()+len(a.records)+8*len(a.touched) > s.unsavedLimit {
 		return s.save(&a.snapshot)
 	}
 	s.publish(a.snapshot)
@@ -148,7 +155,7 @@ func (s *fileStore) save(from *snapshot) error {
 	l := from.disk.clone()
 	l.summary = from.summary
 	if err := errors.Join(s.saveRecords(from, l), s.saveTree(from, l, entryTree), s.saveTree(from, l, aliasTree)); err != nil {
-		s.discard(except(l.files(), from.disk.files())...)
+		s.discard(except(l.files(), s.current.disk.files())...)
 		return err
 	}
 	next := snapshotOf(l)
@@ -208,24 +215,35 @@ func (s *fileStore) saveTree(from *snapshot, l *layout, i int) (err error) {
 	return err
 }
 
+// A sieve picks out the rows that count.
+type sieve struct {
+	contexts *contextTable
+	known    [512]index.Generation // of live ones, by their last bits
+}
+
+// keep returns the sorted rows that are live, one of each twin, in the same memory.
+func (s *sieve) keep(rows []row) []row {
+	kept := rows[:0]
+	for _, r := range rows {
+		g := r.generation()
+		if s.known[g%512] != g && s.contexts.get(g) == nil {
+			continue
+		}
+		if s.known[g%512] = g; len(kept) == 0 || !r.twin(&kept[len(kept)-1]) {
+			kept = append(kept, r)
+		}
+	}
+	return kept
+}
+
 // writeEntries writes t's live entries to one part, or none.
 func (s *fileStore) writeEntries(t *tree, live *contextTable, expected forecast) ([]part, error) {
 	w := s.createEntries(expected)
 	var b batch
-	var known [512]index.Generation // of live ones, by their last bits
+	sieve := sieve{contexts: live}
 	err := t.walk(&b, rangeOf(expected.span), min(chunkBytes, s.piece), func() (bool, error) {
 		runtime.Gosched() // lookups go first, also on one core
-		rows := b.rows[:0]
-		for _, r := range b.rows {
-			g := r.generation()
-			if known[g%512] != g && live.get(g) == nil {
-				continue
-			}
-			if known[g%512] = g; len(rows) == 0 || !r.twin(&rows[len(rows)-1]) {
-				rows = append(rows, r)
-			}
-		}
-		return true, w.write(rows, b.data)
+		return true, w.write(sieve.keep(b.rows), b.data)
 	})
 	if err == nil && w.entries == 0 {
 		return nil, nil

@@ -63,7 +63,7 @@ func Run(t *testing.T, open Opener) {
 		defer m.close(t)
 		t.Repeat(map[string]func(*rapid.T){
 			"apply": m.apply, "apply again": m.apply, "apply more": m.apply,
-			"flush": m.flush, "maintain": m.maintain, "scrub": m.scrub, "hold": m.hold, "crash": m.crash, "": m.check,
+			"copy": m.copy, "flush": m.flush, "maintain": m.maintain, "scrub": m.scrub, "hold": m.hold, "crash": m.crash, "": m.check,
 		})
 	}))
 	t.Run("removal", func(t *testing.T) { removal(t, open) })
@@ -95,6 +95,27 @@ func (m *machine) apply(t *rapid.T) {
 	u.State.Note, u.Changes = r.Bytes(), codec.List(r, index.ReadChange)
 	Must(t, m.store.Apply(u))
 	clear(lent)
+}
+
+// copy exports some slots, drops them, and imports them again.
+func (m *machine) copy(t *rapid.T) {
+	span, size := m.source.Range().Span(), rapid.IntRange(1, 3000).Draw(t, "page size")
+	v, model := m.store.View(), m.model()
+	defer v.Release()
+	var pages [][]byte
+	for page := (index.Page{Next: index.Cursor{Key: span.Range().First}}); !page.Done; {
+		var err error
+		page, err = v.Export(page.Next, span.Last, size)
+		Must(t, err)
+		pages = append(pages, page.Data)
+	}
+	Must(t, m.store.Apply(store.Update{Drop: index.Spans{span}, State: model.State}))
+	parcel, err := m.store.Import(span, pages)
+	Must(t, err)
+	if parcel != nil {
+		Must(t, m.store.Apply(store.Update{Parcels: []store.Parcel{parcel}, State: model.State}))
+	}
+	m.flush(t)
 }
 
 func (m *machine) flush(t *rapid.T) {
