@@ -17,7 +17,7 @@ const Version = 1
 // The protocol's place under a find URL.
 const (
 	LookupPath = "/hushdex/v1/lookup"
-	// BehindHeader marks the response of a replica that has no lease, and so forwards everything.
+	// BehindHeader marks the response of a replica that forwards much or all, for lack of a lease or of entries.
 	BehindHeader = "Hushdex-Behind"
 	ContentType  = "application/vnd.hushdex.lookup"
 )

@@ -27,6 +27,8 @@ type standing struct {
 	doubts []*doubts
 	// hiding is set if any provider is hidden.
 	hiding bool
+	// sparse is set if over an eighth of the group's slots are still to be copied.
+	sparse bool
 
 	leasedUntil, heardUntil time.Duration
 	contradicted            bool
@@ -37,6 +39,7 @@ func (r *Replica) show() {
 	next := standing{leasedUntil: r.lease.until, heardUntil: r.contact.heardUntil, contradicted: r.contact.contradicted}
 	if d := r.disk; d != nil {
 		next.disk, next.view, next.duties, next.hiding = d, d.view, d.note.duties, d.hiding
+		next.sparse = 8*next.owned.Without(next.Held).Len() > next.owned.Len()
 		for _, s := range d.pending {
 			if len(s.Changes) > 0 {
 				next.doubts = append(next.doubts, s.doubts)
@@ -118,6 +121,9 @@ func (v *Reading) Release() {
 
 // Held returns the slots that the reading can answer for.
 func (v *Reading) Held() index.Spans { return v.at.Held }
+
+// Sparse reports whether the node lacks so much that readers are better off with another replica.
+func (v *Reading) Sparse() bool { return v.at.sparse }
 
 // Map returns the shard map at the reading's position, or nil.
 func (v *Reading) Map() *index.Map { return v.at.Map }

@@ -165,6 +165,8 @@ func (v testReading) Alias(alias []byte) (index.Context, bool, error) {
 
 func (v testReading) Prefetch([]index.Range) {}
 
+func (v testReading) Sparse() bool { return false }
+
 func (v testReading) Answered(int, time.Duration) {}
 
 func (v testReading) Release() { v.node.readings.Add(-1) }

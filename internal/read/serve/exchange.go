@@ -59,7 +59,7 @@ type exchange struct {
 	origin  origin
 	lookups []lookup // a lookup's ID is its place here
 	arrived time.Time
-	behind  bool // this replica had no lease
+	behind  bool // this replica had no lease, or was still copying its shards
 
 	mu       sync.Mutex
 	progress []progress
@@ -98,6 +98,7 @@ func (s *Server) start(origin origin, lookups []lookup, arrived time.Time) *exch
 		x.behind = s.shardMap().GroupOf(s.name) != 0
 		s.relay(x, ids)
 	} else {
+		x.behind = v.Sparse()
 		s.read(x, ids, v, true)
 	}
 	return x

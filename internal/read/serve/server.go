@@ -40,6 +40,7 @@ type reading interface {
 	Prefetch([]index.Range)
 	Provider(index.ProviderNumber) []byte
 	Alias(alias []byte) (c index.Context, found bool, err error)
+	Sparse() bool
 	Answered(lookups int, took time.Duration)
 	Release()
 }
