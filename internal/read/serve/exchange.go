@@ -104,10 +104,12 @@ func (s *Server) start(origin origin, lookups []lookup, arrived time.Time) *exch
 	return x
 }
 
-// sheddable is false for a stock reader's follow-up: that reader would take a refusal for a removal.
-// It is also false for the census, and for parts of what was admitted already.
+// sheddable is false for the census, and for a stock reader's follow-up: that reader would take a refusal for a removal.
+func (l *lookup) sheddable() bool { return l.kind <= allContexts }
+
+// sheddable is false for parts of what was admitted already.
 func (x *exchange) sheddable() bool {
-	return x.origin != fromSelf && len(x.lookups) > 0 && x.lookups[0].kind <= allContexts
+	return x.origin != fromSelf && len(x.lookups) > 0 && x.lookups[0].sheddable()
 }
 
 // ask waits for the answers to lookups, and returns them in order.

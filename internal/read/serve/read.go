@@ -98,6 +98,41 @@ func (s *Server) read(x *exchange, ids []int, v reading, first bool) {
 	s.pursue(x, missed)
 }
 
+// askOne lends use the answer to a reader's lone lookup. Most need no exchange,
+// which would cost more than the scan.
+func (s *Server) askOne(l lookup, arrived time.Time, use func(wire.Answer)) {
+	if !s.glance(&l, arrived, use) {
+		use(s.ask(fromReader, []lookup{l}, arrived)[0])
+	}
+}
+
+// glance is askOne for a lookup that is on time and that the replica answers at once. It reports whether l was one.
+func (s *Server) glance(l *lookup, arrived time.Time, use func(wire.Answer)) bool {
+	if s.crowded(l) {
+		return false
+	}
+	v, err := s.source.begin()
+	if err != nil {
+		return false
+	}
+	defer v.Release()
+	scan := scanners.Get().(*scanner)
+	defer scanners.Put(scan)
+	status := wire.Overloaded
+	if !l.sheddable() || s.gate.admit(1, arrived, time.Now()) {
+		if status, err = s.find(scan, v, l); err != nil || status != wire.OK || len(scan.entries) >= crowdedAt {
+			return false
+		}
+		s.metrics.read.Inc()
+		use(wire.Answer{Entries: scan.entries})
+	} else {
+		use(wire.Answer{Status: status})
+	}
+	s.metrics.results[status].Inc()
+	s.metrics.seconds.Observe(time.Since(arrived).Seconds())
+	return true
+}
+
 // settle gets a reading that is never in doubt for some lookups, and passes it to then, which may block.
 func (s *Server) settle(lookups int, then func(reading, error)) {
 	s.metrics.asked.Add(float64(lookups))

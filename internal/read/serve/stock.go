@@ -81,25 +81,17 @@ func (s *Server) stockEntries(dst []byte, path, contentType string, arrived time
 	if h == nil {
 		return dst, failure{http.StatusBadRequest, "This path takes a second hash: a multihash of code 0x56. " + plaintextRefusal}
 	}
-	entries, f := s.stock(lookup{kind: allContexts, Range: index.Exact(index.Key(h[2:]))}, arrived)
-	if f.code != 0 {
-		return dst, f
-	}
 	before, between, after := `{"EncryptedValueKey":"`, "\"}\n"+`{"EncryptedValueKey":"`, "\"}\n"
 	if contentType == jsonType {
 		dst = base64.StdEncoding.AppendEncode(append(dst, `{"EncryptedMultihashResults":[{"Multihash":"`...), h)
 		before, between, after = `","EncryptedValueKeys":["`, `","`, "\"]}]}\n"
 	}
-	for _, e := range entries {
-		outside, err := envelope.Parse(e.Context)
-		if err != nil {
-			return dst, unreadable
-		}
+	f := s.stock(lookup{kind: allContexts, Range: index.Exact(index.Key(h[2:]))}, arrived, func(value []byte, c envelope.Context) {
 		// A nonce is a whole number of base64 groups, so the two can be encoded apart.
-		dst = base64.StdEncoding.AppendEncode(append(dst, before...), outside.EntryNonce)
-		dst, before = base64.StdEncoding.AppendEncode(dst, e.Value), between
-	}
-	return append(dst, after...), failure{}
+		dst = base64.StdEncoding.AppendEncode(append(dst, before...), c.EntryNonce)
+		dst, before = base64.StdEncoding.AppendEncode(dst, value), between
+	})
+	return append(dst, after...), f
 }
 
 // stockMetadata appends the answer to a request under metadataPath.
@@ -108,34 +100,36 @@ func (s *Server) stockMetadata(dst []byte, text string, arrived time.Time) ([]by
 	if err != nil || len(alias) != sha256.Size {
 		return dst, failure{http.StatusBadRequest, "This path takes a metadata key: 32 bytes in base58."}
 	}
-	entries, f := s.stock(lookup{kind: byAlias, Range: index.Exact(index.Key(alias)), alias: alias}, arrived)
-	if f.code != 0 {
-		return dst, f
-	}
-	outside, err := envelope.Parse(entries[0].Context)
-	if err != nil {
-		return dst, unreadable
-	}
-	dst = base64.StdEncoding.AppendEncode(append(dst, `{"EncryptedMetadata":"`...), outside.Metadata)
-	return append(dst, "\"}\n"...), failure{}
+	f := s.stock(lookup{kind: byAlias, Range: index.Exact(index.Key(alias)), alias: alias}, arrived, func(_ []byte, c envelope.Context) {
+		dst = base64.StdEncoding.AppendEncode(append(dst, `{"EncryptedMetadata":"`...), c.Metadata)
+	})
+	return append(dst, "\"}\n"...), f
 }
 
-// stock returns at least one entry, or a failure.
-func (s *Server) stock(l lookup, arrived time.Time) ([]wire.Entry, failure) {
+// stock lends each entry of a lookup's answer to visit. It fails if there is none.
+func (s *Server) stock(l lookup, arrived time.Time, visit func(value []byte, c envelope.Context)) (f failure) {
 	switch s.header().Format {
 	case index.IPNI:
 	case "":
-		return nil, refusals[wire.Unavailable]
+		return refusals[wire.Unavailable]
 	default:
-		return nil, failure{http.StatusNotImplemented, "IPNI's encrypted endpoints need a cluster made with --format ipni. " +
+		return failure{http.StatusNotImplemented, "IPNI's encrypted endpoints need a cluster made with --format ipni. " +
 			"For this one, use `hushdex find`, the Go client, or `hushdex gateway` on your own machine."}
 	}
-	switch a := s.ask(fromReader, []lookup{l}, arrived)[0]; {
-	case a.Status != wire.OK:
-		return nil, refusals[a.Status]
-	case len(a.Entries) == 0:
-		return nil, notStored
-	default:
-		return a.Entries, failure{}
-	}
+	s.askOne(l, arrived, func(a wire.Answer) {
+		if a.Status != wire.OK {
+			f = refusals[a.Status]
+		} else if len(a.Entries) == 0 {
+			f = notStored
+		}
+		for _, e := range a.Entries {
+			outside, err := envelope.Parse(e.Context)
+			if err != nil {
+				f = unreadable
+				return
+			}
+			visit(e.Value, outside)
+		}
+	})
+	return f
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/hushdex/hushdex/internal/index"
@@ -160,10 +161,13 @@ func aboutTree(tree int, err error) error {
 	return err
 }
 
+var aliasBatches = sync.Pool{New: func() any { return new(batch) }}
+
 func (v *view) Alias(alias []byte) (index.Context, bool, error) {
-	var b batch
+	b := aliasBatches.Get().(*batch)
+	defer aliasBatches.Put(b)
 	k := keyOf(aliasKey(alias))
-	if _, err := v.trees[aliasTree].gather(&b, keyRange{k, k}, 0); err != nil {
+	if _, err := v.trees[aliasTree].gather(b, keyRange{k, k}, 0); err != nil {
 		return index.Context{}, false, aboutTree(aliasTree, err)
 	}
 	for _, found := range b.rows {
