@@ -31,14 +31,14 @@ name, value, unit and wrong to standard output.`,
 	flags.BoolVar(&o.Quick, "quick", false, "use little data and short runs, to finish in under two minutes")
 	flags.Uint64Var(&o.Seed, "seed", 1, "the workload's seed")
 	flags.Uint64Var(&o.Hashes, "hashes", 0, "distinct hashes in the index (default 50 million; with --quick, 250,000 a server core)")
-	flags.IntVar(&o.Ads, "ads", 0, "advertisements in replay's chain (default 100,000; with --quick, 20,000)")
+	flags.IntVar(&o.Ads, "ads", 0, "advertisements in replay's chain (default 100,000; with --quick, 20,000), or in contexts (5 million; 100,000)")
 	flags.Func("format", "`name` of the cluster's format (default "+string(index.DefaultFormat)+"; ipni for lookup-ipni)", func(name string) (err error) {
 		o.Format, err = index.ParseFormat(name)
 		return err
 	})
 	flags.IntVar(&o.Candidates, "candidates", 0, "how many hashes a prefix lookup hides among (default: the client's)")
 	flags.IntVar(&o.Clients, "clients", 0, "how many clients share the lookups (default 4)")
-	flags.IntVar(&o.Nodes, "nodes", 0, "nodes in the cluster (default 3; 12 for hot-key)")
+	flags.IntVar(&o.Nodes, "nodes", 0, "nodes in the cluster (default 3; 12 for hot-key and lookup-forwarded)")
 	flags.IntVar(&o.Cores, "cores", 0, "cores for all servers together, at most half of those allowed (default 6)")
 	flags.Float64Var(&o.Rate, "rate", 0, "lookups a second to take as the held rate, instead of searching for it")
 	flags.BoolVar(&o.Idle, "idle", false, "ingest nothing while lookups run")

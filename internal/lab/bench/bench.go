@@ -21,8 +21,11 @@ type Benchmark struct {
 
 	format index.Format // if not the product's default
 	nodes  int          // if not one group
+	hashes uint64       // if not the standard size
 	reads  load.Protocol
-	run    func(context.Context, *rig) (float64, error)
+	// oneAddress leaves the clients only the first node.
+	oneAddress bool
+	run        func(context.Context, *rig) (float64, error)
 }
 
 const perCore = "lookups held a second per core"
@@ -32,6 +35,7 @@ var All = []Benchmark{
 	{Name: "lookup", Unit: perCore, About: "the client's default lookups, during ingestion", run: lookup},
 	{Name: "lookup-exact", Unit: perCore, About: "exact lookups, during ingestion", reads: load.Exact, run: lookup},
 	{Name: "lookup-ipni", Unit: perCore, About: "the stock IPNI requests, during ingestion", format: index.IPNI, reads: load.IPNI, run: lookup},
+	{Name: "lookup-forwarded", Unit: perCore, About: "lookup, with clients that reach only one of 12 nodes", nodes: 12, oneAddress: true, run: lookup},
 	{Name: "lookup-cold", Unit: "disk reads per lookup", About: "lookup, with a page cache of a quarter of the data", run: lookupCold},
 	{Name: "size", Unit: "bytes per entry", About: "everything on a node's disk, settled", run: size},
 	{Name: "ingest", Unit: "CPU seconds per million hashes", About: "new hashes, from announce until the cluster has settled", run: ingest},
@@ -43,6 +47,7 @@ var All = []Benchmark{
 	{Name: "failover", Unit: "ms", About: "worst one-second p99 while a node is killed and another frozen, at half the held rate", run: failover},
 	{Name: "overload", Unit: "share of the held rate", About: "timely answers when three times the held rate is offered", run: overload},
 	{Name: "crowded", Unit: "ms", About: "p99 of other lookups while a hash in 26,000 contexts is asked for, at half the held rate", run: crowded},
+	{Name: "contexts", Unit: "MiB", About: "the most memory that any process holds with 5 million contexts, and the rate then held", hashes: 1_000_000, run: contexts},
 	{Name: "start-up", Unit: "seconds", About: "until a loaded cluster serves again after every process is killed", run: startUp},
 	{Name: "catch-up", Unit: "seconds", About: "until a node that lost its disk serves again, at half the held rate", run: catchUp},
 	{Name: "scale", Unit: "p99 seconds", About: "announce to acknowledgement with many --nodes, the leader's load, and the loss of a zone", nodes: 100, run: scale},
@@ -55,7 +60,7 @@ type Options struct {
 	Seed  uint64
 	// Hashes is how many distinct hashes the index holds.
 	Hashes uint64
-	// Ads is the length of replay's chain.
+	// Ads is the length of replay's chain, and the number of contexts in the benchmark of that name.
 	Ads        int
 	Format     index.Format
 	Candidates int
@@ -80,7 +85,8 @@ type Options struct {
 	Log   *slog.Logger
 
 	// oneThread runs each node as on a machine with one core.
-	oneThread bool
+	oneThread  bool
+	oneAddress bool
 }
 
 // Other is an IPNI index on this machine that someone else started.
@@ -101,6 +107,7 @@ func (r Report) Wrong() uint64 { n, _ := r["wrong"].(uint64); return n }
 func (b Benchmark) Run(ctx context.Context, o Options) (Report, error) {
 	o.Format = cmp.Or(o.Format, b.format, index.DefaultFormat)
 	o.Nodes = cmp.Or(o.Nodes, b.nodes, copies)
+	o.Hashes, o.oneAddress = cmp.Or(o.Hashes, b.hashes), b.oneAddress
 	r, err := newRig(o, cmp.Or(b.reads, load.Prefix))
 	if err != nil {
 		return nil, err

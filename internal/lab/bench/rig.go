@@ -96,7 +96,11 @@ func (r *rig) start(ctx context.Context, c workload.Config) (err error) {
 		return err
 	}
 	r.checker = check.New(r.chains.Progress(), check.Options{Lenient: r.reads == load.IPNI})
-	if r.reader, err = r.newReader(r.index.find); err != nil {
+	find := r.index.find
+	if r.oneAddress {
+		find = find[:1]
+	}
+	if r.reader, err = r.newReader(find); err != nil {
 		return err
 	}
 	return r.chains.Resume(ctx)
@@ -108,6 +112,7 @@ func (r *rig) spoiledFile() string { return filepath.Join(r.Dir, "unacknowledged
 func (r *rig) newReader(find []string) (load.Reader, error) {
 	return load.NewReader(load.ReaderOptions{
 		Protocol: r.reads, Find: find, Providers: r.index.providers, Candidates: r.Candidates, Clients: r.Clients,
+		OnlyGivenURLs: r.oneAddress,
 	})
 }
 

@@ -16,9 +16,10 @@ const (
 
 // MixOptions divert shares of all lookups from the standard mix.
 type MixOptions struct {
-	// OneKey is the share that asks for Key.
+	// OneKey is the share that asks for Key, or with Spread for any of that many hashes from Key on.
 	OneKey float64
 	Key    Hash
+	Spread uint64
 	// Recent is the share drawn by Progress.Recent.
 	Recent float64
 }
@@ -46,6 +47,9 @@ func NewMix(g *Progress, stream uint64, o MixOptions) *Mix {
 // Next draws the hash for a lookup that is due so long after the load began.
 func (m *Mix) Next(elapsed time.Duration) Hash {
 	if u := m.rng.Float64(); u < m.options.OneKey {
+		if m.options.Spread > 0 {
+			return m.options.Key + Hash(m.rng.Uint64N(m.options.Spread))
+		}
 		return m.options.Key
 	} else if u < m.options.OneKey+m.options.Recent {
 		return m.progress.Recent(m.rng)

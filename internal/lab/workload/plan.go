@@ -174,6 +174,7 @@ func (w *World) planSpecial() {
 	w.Fresh = w.planSeries("fresh", 1, c.Fresh, freshHashes, 10_000, 10_000, false)
 	w.Crowd = w.planSeries("crowd", 4, c.Crowd, Crowded, 1, 0, false)
 	w.Hanging = w.planSeries("hanging", c.Hanging, c.Hanging, hangingHashes, 1, 1, false)
+	w.Contexts = w.planSeries("contexts", 64, c.Contexts, contextsHashes, 4, 2, false)
 	for _, ad := range w.Hanging {
 		ad.Provider.hangs = true
 	}

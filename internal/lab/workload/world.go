@@ -37,11 +37,12 @@ type Config struct {
 	Stream uint64 `json:"stream,omitempty"`
 	Huge   uint64 `json:"huge,omitempty"`
 	// These are the lengths of those scripts, in advertisements that add hashes.
-	Replay  int `json:"replay,omitempty"`
-	Churn   int `json:"churn,omitempty"`
-	Fresh   int `json:"fresh,omitempty"`
-	Crowd   int `json:"crowd,omitempty"`
-	Hanging int `json:"hanging,omitempty"`
+	Replay   int `json:"replay,omitempty"`
+	Churn    int `json:"churn,omitempty"`
+	Fresh    int `json:"fresh,omitempty"`
+	Crowd    int `json:"crowd,omitempty"`
+	Hanging  int `json:"hanging,omitempty"`
+	Contexts int `json:"contexts,omitempty"`
 }
 
 // A World is providers and their whole chains. It never changes after New.
@@ -63,6 +64,7 @@ type World struct {
 	Fresh       Script // advertisements of 10,000 hashes, to play one at a time
 	Crowd       Script // puts the hash Crowded in one context after another
 	Hanging     Script // one advertisement each from publishers that never answer
+	Contexts    Script // contexts of four hashes, each of which is in two
 
 	salt uint64
 }
@@ -167,6 +169,8 @@ const (
 	Crowded
 	// Absent and all later hashes are never advertised.
 	Absent
+
+	contextsHashes = freshHashes + 1<<47
 )
 
 // A Range is the hashes from First up to, but not including, End.
