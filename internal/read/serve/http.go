@@ -35,6 +35,9 @@ var refusals = [...]failure{
 	wire.TooLarge:    {http.StatusUnprocessableEntity, fmt.Sprintf("The answer would exceed %d MiB.", wire.MaxFrameSize>>20)},
 }
 
+// commonHeader is in every answer to a reader.
+var commonHeader = [...]struct{ name, value string }{{"Access-Control-Allow-Origin", "*"}, {"Cache-Control", "no-store"}}
+
 // An HTTPServer serves a node's find URL.
 type HTTPServer struct {
 	server   *Server
@@ -51,6 +54,7 @@ func (s *Server) NewHTTPServer(operator http.Handler) *HTTPServer {
 	h.http = fasthttp.Server{
 		Handler:      h.handle,
 		ErrorHandler: handleUnreadable,
+		ConnState:    noteIdle,
 		// Its messages can quote a request, and so a key or a CID.
 		Logger:                       silence{},
 		ReadTimeout:                  10 * time.Second,
@@ -75,7 +79,7 @@ func (silence) Printf(string, ...any) {}
 func (h *HTTPServer) Serve(l net.Listener) error {
 	// fasthttp itself would miss a Shutdown that comes before it has begun.
 	defer context.AfterFunc(h.life, func() { l.Close() })()
-	return h.http.Serve(l)
+	return h.http.Serve(expressListener{l, h.server})
 }
 
 // Shutdown closes the listener, and waits for the requests under way until ctx ends.
@@ -108,8 +112,9 @@ func (h *HTTPServer) handle(c *fasthttp.RequestCtx) {
 		h.operator(c)
 		return
 	}
-	header.Add("Access-Control-Allow-Origin", "*")
-	header.Add("Cache-Control", "no-store")
+	for _, field := range commonHeader {
+		header.Add(field.name, field.value)
+	}
 	// The body's buffer is the connection's own, and is borrowed to build the answer in.
 	body, contentType := c.Response.SwapBody(nil)[:0], jsonType
 	var f failure
@@ -126,18 +131,12 @@ func (h *HTTPServer) handle(c *fasthttp.RequestCtx) {
 		f = failure{http.StatusBadRequest, plaintextRefusal}
 	case path == wire.LookupPath || !c.IsGet() && !c.IsHead():
 		f = failure{http.StatusMethodNotAllowed, "This is a find URL: use POST for " + wire.LookupPath + ", and GET for all else. Announces go to an ingest URL."}
-	case strings.HasPrefix(path, encryptedPath):
-		if contentType, f = negotiate(string(c.Request.Header.Peek("Accept"))); f.code == 0 {
-			body, f = s.stockEntries(body, path[len(encryptedPath):], contentType, arrival(c.Conn(), c.Time()))
-		}
-	case strings.HasPrefix(path, metadataPath):
-		body, f = s.stockMetadata(body, path[len(metadataPath):], c.Time())
 	case path == wire.LayoutPath:
 		body, f = s.layout(c.Time())
 	case strings.HasPrefix(path, "/providers"):
 		f = failure{http.StatusBadRequest, "Providers are listed at an ingest URL, not at a find URL."}
 	default:
-		f = failure{http.StatusBadRequest, "This is a Hushdex find URL, and it has no such path."}
+		body, contentType, f = s.stock(body, stockRequest{path: path, accept: string(c.Request.Header.Peek("Accept")), conn: c.Conn(), read: c.Time()})
 	}
 	if len(body) < fullFrame {
 		c.Response.SwapBody(body)
@@ -164,7 +163,7 @@ func (b heldBody) Close() error {
 
 func fail(c *fasthttp.RequestCtx, f failure) {
 	setStatus(c, f.code)
-	c.SetContentType("text/plain; charset=utf-8")
+	c.SetContentType(textType)
 	c.SetBodyString(f.text)
 	c.Response.AppendBodyString("\n")
 }

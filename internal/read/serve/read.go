@@ -98,16 +98,9 @@ func (s *Server) read(x *exchange, ids []int, v reading, first bool) {
 	s.pursue(x, missed)
 }
 
-// askOne lends use the answer to a reader's lone lookup. Most need no exchange,
-// which would cost more than the scan.
-func (s *Server) askOne(l lookup, arrived time.Time, use func(wire.Answer)) {
-	if !s.glance(&l, arrived, use) {
-		use(s.ask(fromReader, []lookup{l}, arrived)[0])
-	}
-}
-
-// glance is askOne for a lookup that is on time and that the replica answers at once. It reports whether l was one.
-func (s *Server) glance(l *lookup, arrived time.Time, use func(wire.Answer)) bool {
+// glance lends use the answer to a reader's lone lookup, if that is small, is admitted and is here. Then
+// it needs no exchange, which would cost more than the scan. Otherwise it returns false, and the caller must ask.
+func (s *Server) glance(l *lookup, arrived time.Time, use func([]wire.Entry)) bool {
 	if s.crowded(l) {
 		return false
 	}
@@ -118,17 +111,15 @@ func (s *Server) glance(l *lookup, arrived time.Time, use func(wire.Answer)) boo
 	defer v.Release()
 	scan := scanners.Get().(*scanner)
 	defer scanners.Put(scan)
-	status := wire.Overloaded
-	if !l.sheddable() || s.gate.admit(1, arrived, time.Now()) {
-		if status, err = s.find(scan, v, l); err != nil || status != wire.OK || len(scan.entries) >= crowdedAt {
-			return false
-		}
-		s.metrics.read.Inc()
-		use(wire.Answer{Entries: scan.entries})
-	} else {
-		use(wire.Answer{Status: status})
+	if l.sheddable() && (s.open.Load() >= maxOpen || !s.gate.admit(1, arrived, time.Now())) {
+		return false
 	}
-	s.metrics.results[status].Inc()
+	if status, err := s.find(scan, v, l); err != nil || status != wire.OK || len(scan.entries) >= crowdedAt {
+		return false
+	}
+	use(scan.entries)
+	s.metrics.read.Inc()
+	s.metrics.results[wire.OK].Inc()
 	s.metrics.seconds.Observe(time.Since(arrived).Seconds())
 	return true
 }

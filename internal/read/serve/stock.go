@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"mime"
+	"net"
 	"net/http"
 	"strings"
 	"time"
@@ -26,6 +27,7 @@ const (
 
 	jsonType   = "application/json"
 	ndjsonType = "application/x-ndjson"
+	textType   = "text/plain; charset=utf-8"
 
 	// maxHashText is longer than a second hash in any base but 2. Decoding base58 takes quadratic time.
 	maxHashText = 128
@@ -75,9 +77,33 @@ func parseSecondHash(path string) []byte {
 	return h
 }
 
-// stockEntries appends the answer to a request under encryptedPath.
-func (s *Server) stockEntries(dst []byte, path, contentType string, arrived time.Time) ([]byte, failure) {
-	h := parseSecondHash(path)
+// A stockRequest is a GET that may be for one of the two endpoints.
+type stockRequest struct {
+	path, accept string
+	conn         net.Conn
+	read         time.Time // when it was read from conn
+	// atOnce asks for a failure instead of any wait or refusal.
+	atOnce bool
+}
+
+// stock appends the answer to a request, and returns its type.
+func (s *Server) stock(dst []byte, r stockRequest) (body []byte, contentType string, f failure) {
+	if text, ok := strings.CutPrefix(r.path, metadataPath); ok {
+		body, f = s.stockMetadata(dst, r, text)
+		return body, jsonType, f
+	}
+	text, ok := strings.CutPrefix(r.path, encryptedPath)
+	if !ok {
+		return dst, "", failure{http.StatusBadRequest, "This is a Hushdex find URL, and it has no such path."}
+	}
+	if contentType, f = negotiate(r.accept); f.code == 0 {
+		dst, f = s.stockEntries(dst, r, text, contentType)
+	}
+	return dst, contentType, f
+}
+
+func (s *Server) stockEntries(dst []byte, r stockRequest, text, contentType string) ([]byte, failure) {
+	h := parseSecondHash(text)
 	if h == nil {
 		return dst, failure{http.StatusBadRequest, "This path takes a second hash: a multihash of code 0x56. " + plaintextRefusal}
 	}
@@ -86,7 +112,8 @@ func (s *Server) stockEntries(dst []byte, path, contentType string, arrived time
 		dst = base64.StdEncoding.AppendEncode(append(dst, `{"EncryptedMultihashResults":[{"Multihash":"`...), h)
 		before, between, after = `","EncryptedValueKeys":["`, `","`, "\"]}]}\n"
 	}
-	f := s.stock(lookup{kind: allContexts, Range: index.Exact(index.Key(h[2:]))}, arrived, func(value []byte, c envelope.Context) {
+	l := lookup{kind: allContexts, Range: index.Exact(index.Key(h[2:]))}
+	f := s.eachEntry(l, arrival(r.conn, r.read), r.atOnce, func(value []byte, c envelope.Context) {
 		// A nonce is a whole number of base64 groups, so the two can be encoded apart.
 		dst = base64.StdEncoding.AppendEncode(append(dst, before...), c.EntryNonce)
 		dst, before = base64.StdEncoding.AppendEncode(dst, value), between
@@ -94,20 +121,20 @@ func (s *Server) stockEntries(dst []byte, path, contentType string, arrived time
 	return append(dst, after...), f
 }
 
-// stockMetadata appends the answer to a request under metadataPath.
-func (s *Server) stockMetadata(dst []byte, text string, arrived time.Time) ([]byte, failure) {
+func (s *Server) stockMetadata(dst []byte, r stockRequest, text string) ([]byte, failure) {
 	alias, err := base58.Decode(text[:min(len(text), maxHashText)])
 	if err != nil || len(alias) != sha256.Size {
 		return dst, failure{http.StatusBadRequest, "This path takes a metadata key: 32 bytes in base58."}
 	}
-	f := s.stock(lookup{kind: byAlias, Range: index.Exact(index.Key(alias)), alias: alias}, arrived, func(_ []byte, c envelope.Context) {
+	l := lookup{kind: byAlias, Range: index.Exact(index.Key(alias)), alias: alias}
+	f := s.eachEntry(l, r.read, r.atOnce, func(_ []byte, c envelope.Context) {
 		dst = base64.StdEncoding.AppendEncode(append(dst, `{"EncryptedMetadata":"`...), c.Metadata)
 	})
 	return append(dst, "\"}\n"...), f
 }
 
-// stock lends each entry of a lookup's answer to visit. It fails if there is none.
-func (s *Server) stock(l lookup, arrived time.Time, visit func(value []byte, c envelope.Context)) (f failure) {
+// eachEntry lends each entry of a lookup's answer to visit. It fails if there is none.
+func (s *Server) eachEntry(l lookup, arrived time.Time, atOnce bool, visit func(value []byte, c envelope.Context)) (f failure) {
 	switch s.header().Format {
 	case index.IPNI:
 	case "":
@@ -116,13 +143,11 @@ func (s *Server) stock(l lookup, arrived time.Time, visit func(value []byte, c e
 		return failure{http.StatusNotImplemented, "IPNI's encrypted endpoints need a cluster made with --format ipni. " +
 			"For this one, use `hushdex find`, the Go client, or `hushdex gateway` on your own machine."}
 	}
-	s.askOne(l, arrived, func(a wire.Answer) {
-		if a.Status != wire.OK {
-			f = refusals[a.Status]
-		} else if len(a.Entries) == 0 {
+	use := func(entries []wire.Entry) {
+		if len(entries) == 0 {
 			f = notStored
 		}
-		for _, e := range a.Entries {
+		for _, e := range entries {
 			outside, err := envelope.Parse(e.Context)
 			if err != nil {
 				f = unreadable
@@ -130,6 +155,17 @@ func (s *Server) stock(l lookup, arrived time.Time, visit func(value []byte, c e
 			}
 			visit(e.Value, outside)
 		}
-	})
+	}
+	if s.glance(&l, arrived, use) {
+		return f
+	}
+	if atOnce {
+		return refusals[wire.Unavailable]
+	}
+	a := s.ask(fromReader, []lookup{l}, arrived)[0]
+	if a.Status != wire.OK {
+		return refusals[a.Status]
+	}
+	use(a.Entries)
 	return f
 }

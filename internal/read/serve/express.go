@@ -1,0 +1,131 @@
+package serve
+
+import (
+	"bufio"
+	"bytes"
+	"net"
+	"net/http"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/valyala/fasthttp"
+)
+
+// expressFor is how long a connection goes without fasthttp seeing a request, and so renewing
+// its deadlines. It is short against the write timeout and the idle timeout.
+const expressFor = 5 * time.Second
+
+// An expressListener makes expressConns of plain TCP connections.
+type expressListener struct {
+	net.Listener
+	server *Server
+}
+
+func (l expressListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	tcp, ok := conn.(*net.TCPConn)
+	if !ok {
+		return conn, err
+	}
+	raw, err := tcp.SyscallConn()
+	return &expressConn{TCPConn: tcp, raw: raw, server: l.server}, err
+}
+
+// An expressConn answers the usual stock requests by itself, while fasthttp waits for the next
+// request. They come one to a message, so what HTTP costs around them is most of what they cost.
+// Anything else, and whatever the replica cannot answer at once, reaches fasthttp untouched.
+type expressConn struct {
+	*net.TCPConn
+	raw    syscall.RawConn
+	server *Server
+	// idle is set between requests. If fasthttp reads then, it holds no byte unparsed or unsent.
+	idle bool
+}
+
+// noteIdle is a fasthttp.Server's ConnState.
+func noteIdle(conn net.Conn, state fasthttp.ConnState) {
+	if c, ok := conn.(*expressConn); ok {
+		c.idle = state == fasthttp.StateIdle
+	}
+}
+
+func (c *expressConn) Read(p []byte) (n int, err error) {
+	if !c.idle {
+		return c.TCPConn.Read(p)
+	}
+	until := time.Now().Add(expressFor)
+	var writeErr error
+	// A short read has emptied the socket, and a RawConn's Read misses nothing that arrives
+	// after it began. So it can wait at once, where Conn.Read would first try a read that fails.
+	err = c.raw.Read(func(fd uintptr) (done bool) {
+		var readErr error
+		if n, readErr = syscall.Read(int(fd), p); n <= 0 || n == len(p) {
+			return readErr != syscall.EAGAIN //nolint:errorlint // it is a bare errno
+		}
+		now := time.Now()
+		if now.After(until) {
+			return true
+		}
+		e := expresses.Get().(*express)
+		defer expresses.Put(e)
+		if !e.answer(c.server, c.TCPConn, p[:n], now) {
+			return true
+		}
+		_, writeErr = c.Write(e.response)
+		return writeErr != nil
+	})
+	switch {
+	case err != nil:
+		return 0, err
+	case writeErr != nil:
+		return 0, writeErr
+	case n <= 0: // Conn.Read meets the same end, and names it
+		return c.TCPConn.Read(p)
+	}
+	return n, nil
+}
+
+// An express is the memory for one request. It is shared by connections, so it stays in the processor's cache.
+type express struct {
+	message        bytes.Reader
+	buffered       bufio.Reader
+	header         fasthttp.RequestHeader
+	body, response []byte
+}
+
+var expresses = sync.Pool{New: func() any { return new(express) }}
+
+// answer sets e.response, if message is one whole request that can be answered at once.
+func (e *express) answer(s *Server, conn net.Conn, message []byte, now time.Time) bool {
+	const noBody = -2 // as a content length
+	if !bytes.HasPrefix(message, []byte("GET /")) {
+		return false
+	}
+	e.message.Reset(message)
+	e.buffered.Reset(&e.message)
+	h := &e.header
+	if h.Read(&e.buffered) != nil || e.buffered.Buffered()+e.message.Len() > 0 ||
+		!h.IsHTTP11() || h.ConnectionClose() || h.ContentLength() != noBody {
+		return false
+	}
+	request := stockRequest{path: string(h.RequestURI()), accept: string(h.Peek("Accept")), conn: conn, read: now, atOnce: true}
+	var contentType string
+	var f failure
+	status := "200 OK"
+	if e.body, contentType, f = s.stock(e.body[:0], request); f == notStored {
+		status, contentType, e.body = "404 Not Found", textType, append(append(e.body[:0], f.text...), '\n')
+	} else if f.code != 0 {
+		return false
+	}
+	r := append(append(e.response[:0], "HTTP/1.1 "...), status...)
+	r = now.UTC().AppendFormat(append(r, "\r\nDate: "...), http.TimeFormat)
+	r = append(append(r, "\r\nContent-Type: "...), contentType...)
+	r = strconv.AppendInt(append(r, "\r\nContent-Length: "...), int64(len(e.body)), 10)
+	for _, field := range commonHeader {
+		r = append(append(append(append(r, "\r\n"...), field.name...), ": "...), field.value...)
+	}
+	e.response = append(append(r, "\r\n\r\n"...), e.body...)
+	return true
+}
