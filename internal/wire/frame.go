@@ -18,6 +18,9 @@ const MaxFrameSize = 30 << 20
 // lengthSize is the size of the big-endian length before a frame's body, and before a record.
 const lengthSize = 4
 
+// headerRoom is more than a frame takes besides its records and answers.
+const headerRoom = 64
+
 // An entry is its key, these fields and its value. A lookup carries dozens, so they have fixed sizes.
 const (
 	contextAt   = index.KeySize
@@ -87,7 +90,6 @@ func (b *Builder) Len() int { return len(b.answers) + len(b.records) }
 
 // Add copies an answer into the frame. If the frame would be too large it adds nothing and returns false.
 func (b *Builder) Add(a Answer) bool {
-	const headerRoom = 64
 	records := len(b.records)
 	dst := codec.AppendCount(append(codec.AppendCount(b.answers, a.ID), byte(a.Status)), len(a.Entries))
 	for i := range a.Entries {
@@ -137,7 +139,7 @@ func recordAt(records []byte, offset uint32) ([]byte, bool) {
 // AppendFrame appends a frame of the answers added, and empties the builder.
 func (b *Builder) AppendFrame(dst []byte, h Header) []byte {
 	start := len(dst)
-	dst = append(binary.BigEndian.AppendUint32(dst, 0), Version)
+	dst = append(binary.BigEndian.AppendUint32(slices.Grow(dst, headerRoom+b.Len()), 0), Version)
 	dst = codec.AppendUint(codec.AppendUint(codec.AppendBytes(dst, h.Format), h.MapVersion), h.Keys)
 	dst = append(codec.AppendBytes(dst, b.records), b.answers...)
 	binary.BigEndian.PutUint32(dst[start:], uint32(len(dst)-start-lengthSize))
