@@ -8,9 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/loop"
@@ -24,8 +23,6 @@ const (
 	queueOverhead = 64
 )
 
-var errIdle = errors.New("idle")
-
 // A link is the messages that wait for one route, and whatever connection carries them now.
 type link struct {
 	mesh  *Mesh
@@ -35,8 +32,6 @@ type link struct {
 	// Guarded by mesh.mu.
 	queue  [][]byte
 	queued int
-
-	heard atomic.Bool // a message has arrived since the writer last looked
 }
 
 // push needs mesh.mu.
@@ -66,19 +61,21 @@ func (l *link) take(spare [][]byte) [][]byte {
 
 func (l *link) discard() { l.mesh.metrics.unreachable.Add(float64(len(l.take(nil)))) }
 
-// serve carries messages both ways until conn fails or, if idle is not 0, has carried none for that long.
+// serve carries messages both ways until conn fails or has carried nothing for idle.
 func (l *link) serve(conn *tls.Conn, idle time.Duration) error {
 	l.mesh.metrics.connections.Inc()
 	defer l.mesh.metrics.connections.Dec()
 	raw := conn.NetConn().(*socket)
-	raw.watched = true
+	raw.idle = idle
+	owed := newDebt()
+	defer owed.due.Stop()
 
 	ctx, fail := context.WithCancelCause(l.mesh.life)
 	// Closing conn itself would wait to say goodbye to a peer that may be gone.
 	context.AfterFunc(ctx, func() { raw.Close() })
 	var reader sync.WaitGroup
-	reader.Go(func() { fail(l.read(conn)) })
-	fail(l.write(ctx, conn, idle))
+	reader.Go(func() { fail(l.read(conn, owed)) })
+	fail(l.write(ctx, conn, owed))
 	reader.Wait()
 	if err := context.Cause(ctx); !errors.Is(err, errIdle) {
 		return err
@@ -86,57 +83,60 @@ func (l *link) serve(conn *tls.Conn, idle time.Duration) error {
 	return nil
 }
 
-func (l *link) read(conn *tls.Conn) error {
+func (l *link) read(conn *tls.Conn, owed *debt) error {
 	m, peer := l.mesh, PeerRole(conn)
 	for {
-		payload, err := readFrame(conn)
-		switch {
-		case err != nil:
+		payload, err := readFrame(conn, owed.begin)
+		if err != nil {
 			return err
-		case len(payload) == 0:
-		case !isParty(peer, payload):
-			m.metrics.forbidden.Inc()
-		default:
-			l.heard.Store(true)
+		}
+		if len(payload) == 0 {
+			continue
+		}
+		owed.incur()
+		if isParty(peer, payload) {
 			m.metrics.receivedBytes.Add(float64(len(payload)))
 			m.metrics.receivedMessages.Inc()
 			m.handle(loop.Message{From: l.route.addr, Role: peer, Payload: payload})
+		} else {
+			m.metrics.forbidden.Inc()
 		}
+		owed.end()
 	}
 }
 
-func (l *link) write(ctx context.Context, conn *tls.Conn, idle time.Duration) error {
-	m, peer := l.mesh, PeerRole(conn)
+func (l *link) write(ctx context.Context, conn *tls.Conn, owed *debt) error {
+	m, peer, raw := l.mesh, PeerRole(conn), conn.NetConn().(*socket)
 	out := bufio.NewWriterSize(conn, recordSize)
-	beat := time.NewTimer(heartbeat)
-	defer beat.Stop()
+	forbidden := func(payload []byte) bool { return !isParty(peer, payload) }
 	var batch [][]byte
-	for used := time.Now(); ; beat.Reset(heartbeat) {
+	for {
 		batch = l.take(batch)
-		if len(batch) > 0 || l.heard.Swap(false) {
-			used = time.Now()
-		} else if idle > 0 && time.Since(used) > idle {
-			return errIdle
-		}
-		for _, payload := range batch {
-			if !isParty(peer, payload) {
-				m.metrics.forbidden.Inc()
-				continue
+		taken := len(batch)
+		batch = slices.DeleteFunc(batch, forbidden)
+		m.metrics.forbidden.Add(float64(taken - len(batch)))
+		if len(batch) > 0 {
+			owed.pay()
+			raw.beginSending()
+			for _, payload := range batch {
+				writeFrame(out, payload)
+				m.metrics.sentBytes.Add(float64(len(payload)))
+				m.metrics.sentMessages.Inc()
 			}
-			writeFrame(out, payload)
-			m.metrics.sentBytes.Add(float64(len(payload)))
-			m.metrics.sentMessages.Inc()
+			clear(batch)
 		}
-		clear(batch)
 		if err := out.Flush(); err != nil {
 			return err
 		}
+		raw.endSending()
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-l.wake:
-		case <-beat.C:
-			writeFrame(out, nil)
+		case <-owed.due.C:
+			if owed.collect() {
+				writeFrame(out, nil)
+			}
 		}
 	}
 }
@@ -147,7 +147,8 @@ func writeFrame(out *bufio.Writer, payload []byte) {
 	_, _ = out.Write(payload)
 }
 
-func readFrame(in io.Reader) ([]byte, error) {
+// readFrame calls begun once it knows that the frame is a message.
+func readFrame(in io.Reader, begun func()) ([]byte, error) {
 	var header [headerSize]byte
 	if _, err := io.ReadFull(in, header[:]); err != nil {
 		return nil, err
@@ -156,23 +157,10 @@ func readFrame(in io.Reader) ([]byte, error) {
 	if size > loop.MaxMessageSize {
 		return nil, fmt.Errorf("a message of %d bytes is past the limit of %d", size, loop.MaxMessageSize)
 	}
+	if size > 0 {
+		begun()
+	}
 	payload := make([]byte, size)
 	_, err := io.ReadFull(in, payload)
 	return payload, err
-}
-
-// A socket fails a read after a silence. It sits under TLS, so that a large
-// message on a slow network counts as progress.
-type socket struct {
-	net.Conn
-	watched bool // set after the handshake, which has a limit of its own
-}
-
-func (s *socket) Read(p []byte) (int, error) {
-	if s.watched {
-		if err := s.SetReadDeadline(time.Now().Add(silence)); err != nil {
-			return 0, err
-		}
-	}
-	return s.Conn.Read(p)
 }

@@ -27,13 +27,10 @@ import (
 )
 
 const (
-	// A connection sends something every heartbeat, and is dead after a silence.
-	heartbeat = 500 * time.Millisecond
-	silence   = 4 * heartbeat
 	// connectTimeout covers dialling and the handshake.
 	connectTimeout = 3 * time.Second
-	// idleTimeout closes a dialled connection that carries only heartbeats.
-	// By then they have cost about twice the CPU of connecting again.
+	// idleTimeout closes a dialled connection that is not used. It bounds how long one can be dead
+	// unnoticed, and swallow the next message. The other end waits twice as long.
 	idleTimeout = 15 * time.Second
 
 	minBackoff = 20 * time.Millisecond
@@ -241,7 +238,7 @@ func (m *Mesh) serveAccepted(conn *tls.Conn) {
 	m.accepted++
 	l := m.addLink(route{addr: loop.Addr(acceptedPrefix + strconv.FormatUint(m.accepted, 10))})
 	m.mu.Unlock()
-	err := l.serve(conn, 0)
+	err := l.serve(conn, 2*idleTimeout)
 	m.log.Debug("mesh connection ended", "peer", conn.RemoteAddr().String(), "error", err)
 	for !m.retire(l) {
 		l.discard()

@@ -232,7 +232,7 @@ func TestOnlyThisClustersCredentialsConnect(t *testing.T) {
 		c.change(config)
 		conn, err := tls.Dial("tcp", string(catalog.addr), config)
 		if err == nil {
-			_, err = readFrame(conn) // a heartbeat, for those let in
+			_, err = readFrame(conn, func() {}) // a heartbeat, for those let in
 			conn.Close()
 		}
 		if (err == nil) != c.welcome {
@@ -304,7 +304,7 @@ func FuzzFrame(f *testing.F) {
 	f.Add([]byte{0, 0, 0, 1, 9})
 	f.Add([]byte{0xff, 0xff, 0xff, 0xff})
 	f.Fuzz(func(t *testing.T, data []byte) {
-		payload, err := readFrame(bytes.NewReader(data))
+		payload, err := readFrame(bytes.NewReader(data), func() {})
 		if err != nil {
 			return
 		}

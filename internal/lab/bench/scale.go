@@ -50,16 +50,21 @@ func scale(ctx context.Context, r *rig) (seconds float64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	var asked, read float64
+	var asked, read, forwarded, connections float64
 	for i, p := range processes {
 		grew := func(name string) float64 { return after[i].values[name] - before[i].values[name] }
 		asked, read = asked+grew("hushdex_lookups_asked_total"), read+grew("hushdex_lookups_read_total")
+		if p.Role == loop.Node {
+			forwarded, connections = forwarded+grew("hushdex_lookups_forwarded_total"), connections+after[i].values["hushdex_mesh_connections"]
+		}
 		if after[i].values["hushdex_catalog_leading"] == 1 {
 			r.note("leader_cores", t.used.usage[p.PID()].CPU.Seconds()/t.used.elapsed.Seconds())
 			r.note("leader_messages_per_second", grew("hushdex_mesh_messages_total")/after[i].at.Sub(before[i].at).Seconds())
 		}
 	}
 	r.note("asked_share", asked/read)
+	r.note("forwarded_share", forwarded/read)
+	r.note("connections_per_node", connections/float64(r.Nodes))
 	if err := r.describe(t); err != nil {
 		return 0, err
 	}
@@ -85,9 +90,13 @@ func (r *rig) loseZone(ctx context.Context, plan load.Plan) error {
 	if err != nil {
 		return err
 	}
-	r.report["zone_lost"] = map[string]any{
+	lost := map[string]any{
 		"lookups": t.Result, "longest_acknowledgement_seconds": round(r.chains.Stats().Since(acks).Delay(1).Seconds()),
 	}
+	if t.FirstRefusal != nil {
+		lost["first_refusal"] = t.FirstRefusal.Error()
+	}
+	r.report["zone_lost"] = lost
 	return nil
 }
 
