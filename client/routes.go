@@ -40,12 +40,23 @@ type reach uint8
 
 const (
 	soundReplica reach = iota // a replica that is not suspect
-	soundNode                 // or a node that can forward
-	anyNode                   // or a suspect replica
+	soundNode                 // or a neighbour, which can forward
+	anyNode                   // or a suspect replica, and then any node that can forward
 )
 
-func (r *routes) replicas(slot index.Slot) []*link {
-	return r.groups[r.shards[sort.Search(len(r.shards), func(i int) bool { return r.shards[i].Last >= slot })].Group]
+func (r *routes) group(slot index.Slot) int {
+	return r.shards[sort.Search(len(r.shards), func(i int) bool { return r.shards[i].Last >= slot })].Group
+}
+
+func (r *routes) replicas(slot index.Slot) []*link { return r.groups[r.group(slot)] }
+
+// neighbours returns the nodes that forward for a slot's group: the next group, if there is one.
+// If any node did, a cluster in which many are slow would connect each to every other, and be slower still.
+func (r *routes) neighbours(slot index.Slot) []*link {
+	if len(r.groups) == 1 {
+		return r.nodes
+	}
+	return r.groups[(r.group(slot)+1)%len(r.groups)]
 }
 
 // pick returns the best node for a slot that has not been tried, or nil.
@@ -78,20 +89,26 @@ func (r *routes) pick(slot index.Slot, tried []*link, within reach) *link {
 	case within == soundReplica:
 		return nil
 	}
-	if l := r.outsider(replicas, tried); l != nil || within == soundNode {
+	if l := outsider(r.neighbours(slot), replicas, tried); l != nil {
 		return l
 	}
-	return suspect
+	switch {
+	case within == soundNode:
+		return nil
+	case suspect != nil:
+		return suspect
+	}
+	return outsider(r.nodes, replicas, tried)
 }
 
-// outsider returns a sound node that is not a replica, unless one has been tried. It may know a newer map.
-func (r *routes) outsider(replicas, tried []*link) *link {
-	if len(r.nodes) == 0 || slices.ContainsFunc(tried, func(l *link) bool { return !slices.Contains(replicas, l) }) {
+// outsider returns a sound one of nodes that is not a replica, unless one such has been tried. It may know a newer map.
+func outsider(nodes, replicas, tried []*link) *link {
+	if len(nodes) == 0 || slices.ContainsFunc(tried, func(l *link) bool { return !slices.Contains(replicas, l) }) {
 		return nil
 	}
-	first := rand.IntN(len(r.nodes))
-	for i := range r.nodes {
-		if l := r.nodes[(first+i)%len(r.nodes)]; !l.suspect.Load() && !slices.Contains(replicas, l) {
+	first := rand.IntN(len(nodes))
+	for i := range nodes {
+		if l := nodes[(first+i)%len(nodes)]; !l.suspect.Load() && !slices.Contains(replicas, l) {
 			return l
 		}
 	}
