@@ -62,11 +62,11 @@ type charge struct {
 }
 
 // inherit accounts for what earlier leaders left unpublished.
-func (l *leader) inherit(through index.Position, size int64) {
+func (l *leader) inherit() {
 	l.sources = map[string]*source{}
 	if l.state.Head > l.state.Published {
-		l.charges = []charge{{&source{unpublished: int(size)}, min(through, l.state.Head), int(size), l.since}}
-		l.unpublished = int(size)
+		l.unpublished = int(l.member.BytesSince(uint64(l.state.Published)))
+		l.charges = []charge{{&source{unpublished: l.unpublished}, l.state.Head, l.unpublished, l.since}}
 	}
 }
 

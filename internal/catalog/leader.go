@@ -40,7 +40,7 @@ func newLeader(c *Catalog) *leader {
 		byIncarnation: map[protocol.Incarnation]*session{}, latest: map[string]*session{},
 	}
 	l.proposed, l.target = c.state.Published, c.state.Published
-	l.inherit(c.committed, c.member.BytesSince(uint64(c.state.Published)))
+	l.inherit()
 	if c.state.Cluster != 0 {
 		// Earlier leaders granted leases that this one knows nothing of, to any incarnation of any node.
 		l.publishFrom = l.since + leaseWait
