@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/prometheus/common/expfmt"
@@ -79,12 +80,14 @@ func (r *rig) loseZone(ctx context.Context, plan load.Plan) error {
 		if err := sleep(ctx, 2*time.Second); err != nil {
 			return err
 		}
-		cluster.Role(loop.Catalog)[0].Kill()
+		var killing sync.WaitGroup
+		killing.Go(cluster.Role(loop.Catalog)[0].Kill)
 		for _, node := range cluster.Role(loop.Node) {
 			if node.Zone == zone {
-				node.Kill()
+				killing.Go(node.Kill)
 			}
 		}
+		killing.Wait()
 		return sleep(ctx, plan.Duration)
 	})
 	if err != nil {
