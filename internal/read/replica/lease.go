@@ -10,8 +10,8 @@ import (
 
 const (
 	renewPeriod = 500 * time.Millisecond
-	// leaderPatience is how long a node waits for the leader's reply before it asks every member.
-	leaderPatience = 300 * time.Millisecond
+	// A node whose last renewal got no reply asks every member, this often.
+	searchPeriod = 300 * time.Millisecond
 )
 
 // contact is what a node knows of the catalog's members.
@@ -73,7 +73,10 @@ func (r *Replica) report(wish protocol.Wish) {
 		wish = protocol.WishLease
 	}
 	if (wish == protocol.WishNotice || wish == protocol.WishLease) && (!r.lease.awaiting || now >= r.lease.renewAt) {
-		r.lease.awaiting, r.lease.renewAt = true, now+leaderPatience
+		r.lease.awaiting, r.lease.renewAt = true, now+renewPeriod
+		if r.contact.leader == "" {
+			r.lease.renewAt = now + searchPeriod
+		}
 	}
 	r.lease.serial++
 	ahead, stats := r.dutiesAhead(), d.store.Stats()
@@ -118,8 +121,10 @@ func (r *Replica) onNotice(from loop.Addr, m protocol.Notice) {
 	}
 	now := r.env.Now()
 	if len(m.Members) > 0 {
-		r.contact.members, r.contact.leader = m.Members, from
-		r.lease.awaiting, r.lease.renewAt = false, now+renewPeriod
+		if r.contact.leader == "" {
+			r.lease.renewAt = now + renewPeriod
+		}
+		r.contact.members, r.contact.leader, r.lease.awaiting = m.Members, from, false
 	}
 	if m.Ruling == protocol.Contradicted || !r.cluster.Admits(m.Cluster) {
 		if !r.contact.contradicted {

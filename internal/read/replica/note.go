@@ -35,11 +35,13 @@ type duties struct {
 	Held index.Spans
 	// owned and wanted follow from Map and Group.
 	owned, wanted index.Spans
+	// encodedMap spares each write to the store the encoding of every node's name and addresses.
+	encodedMap []byte
 }
 
 // under returns the named node's duties once next replaces the map.
 func (d duties) under(next *index.Map, name string) duties {
-	d.Map, d.Group = next, next.GroupOf(name)
+	d.Map, d.Group, d.encodedMap = next, next.GroupOf(name), next.Append(nil)
 	d.owned, d.wanted = next.Duties(d.Group)
 	d.Held = d.Held.Within(d.wanted)
 	return d
@@ -68,7 +70,8 @@ func (n *note) state() store.State {
 	buf := codec.AppendUint(codec.AppendBytes([]byte{noteVersion}, n.Name), n.Cluster)
 	buf = codec.AppendUint(codec.AppendUint(buf, n.Mark.Reign), n.Newest)
 	buf = codec.AppendUint(codec.AppendBool(buf, n.CopyingRecords), n.ExactFrom)
-	buf = n.Held.Append(codec.AppendUint(index.AppendOptionalMap(buf, n.Map), n.Group))
+	buf = append(codec.AppendBool(buf, n.Map != nil), n.encodedMap...)
+	buf = n.Held.Append(codec.AppendUint(buf, n.Group))
 	return store.State{Position: n.Mark.Position, Note: buf}
 }
 
@@ -94,6 +97,7 @@ func decodeNote(s store.State) (note, error) {
 	}
 	if n.Map != nil {
 		n.owned, n.wanted = n.Map.Duties(n.Group)
+		n.encodedMap = n.Map.Append(nil)
 	}
 	return n, nil
 }

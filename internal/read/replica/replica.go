@@ -26,7 +26,7 @@ import (
 )
 
 const (
-	// tickPeriod is how often a node looks for lost messages and overdue work.
+	// tickPeriod is how often a node that waits for something looks for lost messages and overdue work.
 	tickPeriod = 100 * time.Millisecond
 	// diskRetry is how long a node waits before it repeats a write that failed.
 	diskRetry = 500 * time.Millisecond
@@ -85,7 +85,6 @@ func Open(env loop.Env, cfg Config) (*Replica, error) {
 		return nil, fmt.Errorf("open the node's data: %w", err)
 	}
 	r.adopt(d)
-	loop.Every(env, tickPeriod, r.tick)
 	env.Post(r.tick)
 	return r, nil
 }
@@ -157,6 +156,17 @@ func (r *Replica) tick() {
 		r.metrics.observe(r)
 	}
 	r.tickSettling()
+	r.env.After(r.untilTick(), r.tick)
+}
+
+// untilTick lets a node that waits for nothing sleep until its next renewal.
+// Waking a process costs more than all that a tick does.
+func (r *Replica) untilTick() time.Duration {
+	d := r.disk
+	if d == nil || d.durable.Position < r.target || r.settling.count.Load() > 0 || r.contact.leader == "" || d.troubleText() != "" {
+		return tickPeriod
+	}
+	return max(r.lease.renewAt-r.env.Now(), tickPeriod)
 }
 
 // advance starts whatever has become possible. It is safe to call at any time.

@@ -18,11 +18,13 @@ const (
 	quietAfter = 3 * time.Second
 
 	// maintainPoll is the wait when no merge is due.
-	maintainPoll = 250 * time.Millisecond
+	maintainPoll = time.Second
 
 	// scrubRate, in bytes a second, covers a 5 GB node in 20 minutes.
-	scrubRate     = 4 << 20
+	scrubRate = 4 << 20
+	// minScrubPause follows a small file, and scrubRest a whole pass, lest a small store be read over and over.
 	minScrubPause = 100 * time.Millisecond
+	scrubRest     = 5 * time.Second
 )
 
 // quiet reports whether ingestion has stopped. A node that waits for a publication is not
@@ -67,9 +69,13 @@ func (r *Replica) scrub(d *disk) {
 	r.job(scrubQueue, func(store.View) (err error) {
 		size, err = d.store.Scrub()
 		return err
-	}, func(error) {
+	}, func(err error) {
 		r.metrics.scrubbed.Add(float64(size))
-		r.env.After(max(timeToMove(size, scrubRate), minScrubPause), func() { r.scrub(d) })
+		rest := max(timeToMove(size, scrubRate), minScrubPause)
+		if size == 0 && err == nil {
+			rest = scrubRest
+		}
+		r.env.After(rest, func() { r.scrub(d) })
 	})
 }
 

@@ -56,7 +56,8 @@ type Store interface {
 	// more is due. The caller sets the pace. With idle set, the store also does
 	// work that it would put off while changes keep coming.
 	Maintain(idle bool) (more bool, err error)
-	// Scrub verifies the next piece of what is on disk, going round for ever, and returns its size.
+	// Scrub verifies the next piece of what is on disk, going round for ever, and returns its size,
+	// which is 0 at the end of each pass.
 	Scrub() (bytes int64, err error)
 	Stats() Stats
 	// Close releases the store without flushing it. All views must have been released.
