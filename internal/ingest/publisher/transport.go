@@ -42,6 +42,7 @@ type origin struct{ scheme, host string }
 
 type conn struct {
 	net.Conn
+	spinner
 	origin origin
 	// limit lies under r, and bounds a response's header.
 	limit  io.LimitedReader
@@ -77,10 +78,14 @@ func (t *transport) connect(req *http.Request) (*conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	var spin spinner
+	if tcp, ok := socket.(*net.TCPConn); ok {
+		spin.socket, _ = tcp.SyscallConn() // it fails only on a nil connection
+	}
 	if u.Scheme == "https" { // the first write shakes hands
 		socket = tls.Client(socket, &tls.Config{ServerName: u.Hostname(), RootCAs: t.roots})
 	}
-	c := &conn{Conn: socket, origin: origin{u.Scheme, u.Host}, limit: io.LimitedReader{R: socket}, w: bufio.NewWriterSize(socket, 512)}
+	c := &conn{Conn: socket, spinner: spin, origin: origin{u.Scheme, u.Host}, limit: io.LimitedReader{R: socket}, w: bufio.NewWriterSize(socket, 512)}
 	c.r = bufio.NewReader(&c.limit)
 	return c, nil
 }
@@ -108,6 +113,7 @@ func (c *conn) send(req *http.Request) (*http.Response, error) {
 	c.limit.N = maxHeaderSize
 	err := cmp.Or(req.Write(c.w), c.w.Flush())
 	if err == nil {
+		c.hurry(req.Context())
 		_, err = c.r.Peek(1)
 	}
 	if errors.Is(err, os.ErrDeadlineExceeded) {
