@@ -12,6 +12,10 @@ import (
 	"github.com/hushdex/hushdex/internal/seal"
 )
 
+// batchesAhead is how many segments are put to the ledger before their turn. Its answer waits
+// for the steps sent before the question, which takes longer than fetching a segment's entries.
+const batchesAhead = 3
+
 // A job is one advertisement on its way into steps.
 type job struct {
 	op      ledger.Op
@@ -45,15 +49,15 @@ type applier struct {
 	window int
 	// withdrawing is set once the publisher has shown that it drops the entries of what it removes.
 	withdrawing bool
-	// planned[0] and planned[1] hold the contexts that this segment and the one before
-	// it touch. They cover for steps that the ledger has yet to see, and it checks the guess.
-	planned [2]map[contextKey]outlook
+	// planned holds the contexts that this segment and those before it touch, newest first.
+	// They cover for steps that the ledger has yet to see, and it checks the guess.
+	planned [1 + batchesAhead]map[contextKey]outlook
 
 	// jobs are what is left of the present segment, and later are the segments after it.
 	jobs  []*job
 	later []segment
-	// next is later[0].
-	next *batch
+	// ahead holds the first few of later.
+	ahead []*batch
 	// kept holds the contexts of jobs that no later segment removes. It is nil until needed.
 	kept map[contextKey]bool
 }
@@ -75,8 +79,12 @@ func (r *round) apply() error {
 	if r.stuck != nil {
 		r.progress.Lag += r.stuck.found.ads
 	}
-	a.next = a.load(a.later[0])
-	defer func() { a.next.loaded() }()
+	a.loadAhead()
+	defer func() {
+		for _, b := range a.ahead {
+			b.loaded()
+		}
+	}()
 	for len(a.later) > 0 {
 		if err := a.applySegment(); isHitch(err) && len(a.draft.Ops) > 0 {
 			return cmp.Or(a.flush(), err)
@@ -102,23 +110,24 @@ type batch struct {
 	askErr   error
 }
 
-func (a *applier) load(s segment) *batch {
-	b := &batch{}
-	b.ads, b.readErr = a.backlog.read(s)
-	b.loaded = a.Runtime.Start(func() { b.verdicts, b.askErr = a.Ledger.Verdicts(a.ctx, a.Publisher, a.Open, b.ads) })
-	return b
+func (a *applier) loadAhead() {
+	for _, s := range a.later[len(a.ahead):min(len(a.later), batchesAhead)] {
+		b := &batch{}
+		b.ads, b.readErr = a.backlog.read(s)
+		b.loaded = a.Runtime.Start(func() { b.verdicts, b.askErr = a.Ledger.Verdicts(a.ctx, a.Publisher, a.Open, b.ads) })
+		a.ahead = append(a.ahead, b)
+	}
 }
 
 func (a *applier) applySegment() error {
-	present := a.next
+	present := a.ahead[0]
 	if present.loaded(); present.readErr != nil {
 		return a.spoilt(present.readErr)
 	} else if present.askErr != nil {
 		return present.askErr
 	}
-	if a.later, a.kept = a.later[1:], nil; len(a.later) > 0 {
-		a.next = a.load(a.later[0])
-	}
+	a.later, a.ahead, a.kept = a.later[1:], slices.Delete(a.ahead, 0, 1), nil
+	a.loadAhead()
 	for a.plan(present.ads, present.verdicts); len(a.jobs) > 0; a.jobs = a.jobs[1:] {
 		if a.jobs[0].op.Ad.CID == a.barrier && len(a.draft.Ops) > 0 {
 			if err := a.flush(); err != nil {
@@ -143,7 +152,8 @@ func (a *applier) spoilt(err error) error {
 
 // plan makes a job of each advertisement that an earlier round has not committed.
 func (a *applier) plan(ads ledger.Ads, verdicts []ledger.Verdict) {
-	a.planned = [2]map[contextKey]outlook{{}, a.planned[0]}
+	copy(a.planned[1:], a.planned[:])
+	a.planned[0] = map[contextKey]outlook{}
 	for i, ad := range ads {
 		if verdicts[i].Done {
 			a.progress.Lag--
@@ -154,10 +164,7 @@ func (a *applier) plan(ads ledger.Ads, verdicts []ledger.Verdict) {
 		if j.op.Action == ledger.Reject || j.op.Action == ledger.Pass || !ad.Remove && !ad.Entries.Defined() {
 			continue
 		}
-		o, ok := a.planned[0][j.context]
-		if !ok {
-			o = a.planned[1][j.context]
-		}
+		o := a.outlook(j.context)
 		switch {
 		case ad.Remove:
 			a.planned[0][j.context] = outlook{removed: true}
@@ -174,4 +181,13 @@ func (a *applier) plan(ads ledger.Ads, verdicts []ledger.Verdict) {
 		o.links = append(o.links[max(len(o.links)-segmentAds, 0):], ad.Entries)
 		a.planned[0][j.context] = o
 	}
+}
+
+func (a *applier) outlook(context contextKey) outlook {
+	for _, touched := range a.planned {
+		if o, ok := touched[context]; ok {
+			return o
+		}
+	}
+	return outlook{}
 }
