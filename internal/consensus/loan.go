@@ -74,7 +74,7 @@ func (t *tables) lend(to loop.Addr, fresh bool, first []byte, size int) (pairs, 
 		if held = g.lent[to] != nil; !held {
 			return nil // This table has itself been replaced.
 		}
-		return attempt(func() { pairs, next = (&reader{g.lent[to]}).page(first, size) })
+		return attempt(func() { pairs, next = (&reader{from: g.lent[to]}).page(first, size) })
 	})
 	if err == nil && !held {
 		err = errLoanEnded

@@ -23,7 +23,20 @@ var (
 
 // A reader is a table.Reader. A read that fails unwinds the stack up to attempt,
 // so that the machine never acts on a table with a hole in it.
-type reader struct{ from pebble.Reader }
+type reader struct {
+	from pebble.Reader
+	// point serves every Get, and is nil until the first.
+	point *pebble.Iterator
+}
+
+// pointOptions let a key that is absent, as most are, be ruled out by the last level's filter. Pebble's own Get does not use it.
+var pointOptions = pebble.IterOptions{UseL6Filters: true}
+
+func (r *reader) close() {
+	if r.point != nil {
+		must(r.point.Close())
+	}
+}
 
 type tableFailure struct{ err error }
 
@@ -49,14 +62,20 @@ func attempt(f func()) (err error) {
 }
 
 func (r *reader) Get(key []byte) ([]byte, bool) {
-	value, closer, err := r.from.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
+	if r.point == nil {
+		it, err := r.from.NewIter(&pointOptions)
+		must(err)
+		r.point = it
+	} else {
+		r.point.SetOptions(&pointOptions) // shows it what has been written to a batch since
+	}
+	if !r.point.SeekPrefixGE(key) { // a key is its own prefix
+		must(r.point.Error())
 		return nil, false
 	}
+	value, err := r.point.ValueAndErr()
 	must(err)
-	value = bytes.Clone(value)
-	must(closer.Close())
-	return value, true
+	return bytes.Clone(value), true
 }
 
 func (r *reader) Scan(first, end []byte, visit func(key, value []byte) bool) {
@@ -150,8 +169,12 @@ func (w *tableWriter) setPage(pairs []byte) {
 func update(db *pebble.DB, write func(*tableWriter)) error {
 	batch := db.NewIndexedBatch()
 	err := attempt(func() {
-		write(&tableWriter{reader{batch}, batch})
-		must(batch.Commit(pebble.NoSync))
+		w := &tableWriter{reader{from: batch}, batch}
+		defer w.close()
+		write(w)
 	})
+	if err == nil {
+		err = batch.Commit(pebble.NoSync)
+	}
 	return errors.Join(err, batch.Close())
 }

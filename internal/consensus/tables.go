@@ -216,7 +216,11 @@ func (t *tables) use(f func(*generation) error) error {
 func (t *tables) view(read func(*reader)) error {
 	return t.use(func(g *generation) error {
 		snapshot := g.db.NewSnapshot()
-		return errors.Join(attempt(func() { read(&reader{snapshot}) }), snapshot.Close())
+		return errors.Join(attempt(func() {
+			r := &reader{from: snapshot}
+			defer r.close()
+			read(r)
+		}), snapshot.Close())
 	})
 }
 
