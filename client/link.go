@@ -37,8 +37,8 @@ type link struct {
 	client *Client
 	url    string
 
-	// suspect is set when a request fails, or the node falls silent or says that it is behind, until it answers well again.
-	suspect atomic.Bool
+	// suspected is when a request failed, or the node fell silent or said that it is behind. It is nil once it answers well again.
+	suspected atomic.Pointer[time.Time]
 	// load counts the lookups that are queued or unanswered.
 	load     atomic.Int64
 	throttle throttle
@@ -59,6 +59,16 @@ type link struct {
 func (l *link) scheme() string {
 	scheme, _, _ := strings.Cut(l.url, ":")
 	return scheme
+}
+
+func (l *link) sound() bool { return l.suspected.Load() == nil }
+
+func (l *link) suspect() { l.suspected.CompareAndSwap(nil, new(time.Now())) }
+
+// hopeful reports whether the node may be only slow, as every node of a busy machine is now and then.
+func (l *link) hopeful() bool {
+	since := l.suspected.Load()
+	return since == nil || time.Since(*since) < freeHedgeAfter
 }
 
 func (l *link) enqueue(lookup *lookup, query wire.Query) {
@@ -136,7 +146,11 @@ func (l *link) firstWord(r *request, answered, behind bool) {
 	defer l.mu.Unlock()
 	l.silent--
 	l.unheard = 0
-	l.suspect.Store(!answered || behind)
+	if answered && !behind {
+		l.suspected.Store(nil)
+	} else {
+		l.suspect()
+	}
 	if answered {
 		l.heard = time.Now()
 		// A thaw ends requests that are seconds old. Each may raise the average only so far.
@@ -160,7 +174,7 @@ func (l *link) mute(d time.Duration) bool {
 	if l.silent == 0 || time.Since(l.heard) < d {
 		return false
 	}
-	l.suspect.Store(true)
+	l.suspect()
 	return true
 }
 

@@ -97,12 +97,12 @@ func (l *lookup) hedge(free bool) bool {
 	if free {
 		return l.try(soundNode)
 	}
-	return l.tryExtra(soundNode)
+	return l.tryExtra()
 }
 
-// tryExtra is try at the budget's expense.
-func (l *lookup) tryExtra(within reach) bool {
-	if !l.client.spare.available() || !l.try(within) {
+// tryExtra tries another sound replica, at the budget's expense.
+func (l *lookup) tryExtra() bool {
+	if !l.client.spare.available() || !l.try(soundReplica) {
 		return false
 	}
 	l.client.spare.spend()
@@ -136,8 +136,11 @@ func (l *lookup) fail(from *link, err error) {
 			l.try(anyNode)
 		}
 	case errors.Is(err, ErrOverloaded):
-		l.tryExtra(soundReplica)
-	case time.Now().Before(l.deadline):
+		l.tryExtra()
+	case !time.Now().Before(l.deadline):
+	case l.refusals > 0: // the group is within reach, so a far node can do no better
+		l.try(anyReplica)
+	default:
 		l.try(anyNode)
 	}
 	last, err := l.asking == 0, l.err

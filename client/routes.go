@@ -41,7 +41,8 @@ type reach uint8
 const (
 	soundReplica reach = iota // a replica that is not suspect
 	soundNode                 // or a neighbour, which can forward
-	anyNode                   // or a suspect replica, and then any node that can forward
+	anyReplica                // or a suspect replica
+	anyNode                   // or any node that can forward
 )
 
 func (r *routes) group(slot index.Slot) int {
@@ -68,9 +69,9 @@ func (r *routes) pick(slot index.Slot, tried []*link, within reach) *link {
 	for i := range replicas {
 		switch l := replicas[(first+i)%len(replicas)]; {
 		case slices.Contains(tried, l):
-		case l.suspect.Load():
+		case !l.sound():
 			l.probe()
-			if suspect == nil {
+			if suspect == nil || !suspect.hopeful() && l.hopeful() {
 				suspect = l
 			}
 		case l.throttle.full(l.load.Load()):
@@ -88,6 +89,8 @@ func (r *routes) pick(slot index.Slot, tried []*link, within reach) *link {
 		return replicas[(first+len(tried))%len(replicas)]
 	case within == soundReplica:
 		return nil
+	case within >= anyReplica && suspect != nil && suspect.hopeful():
+		return suspect // a neighbour would wait for the same replicas
 	}
 	if l := outsider(r.neighbours(slot), replicas, tried); l != nil {
 		return l
@@ -95,7 +98,7 @@ func (r *routes) pick(slot index.Slot, tried []*link, within reach) *link {
 	switch {
 	case within == soundNode:
 		return nil
-	case suspect != nil:
+	case suspect != nil || within == anyReplica:
 		return suspect
 	}
 	return outsider(r.nodes, replicas, tried)
@@ -108,7 +111,7 @@ func outsider(nodes, replicas, tried []*link) *link {
 	}
 	first := rand.IntN(len(nodes))
 	for i := range nodes {
-		if l := nodes[(first+i)%len(nodes)]; !l.suspect.Load() && !slices.Contains(replicas, l) {
+		if l := nodes[(first+i)%len(nodes)]; l.sound() && !slices.Contains(replicas, l) {
 			return l
 		}
 	}
