@@ -59,16 +59,29 @@ func (s *Server) awaitCensus(t time.Time) {
 	}
 }
 
-// count samples this node's own shards if it has any, so that it rarely needs a peer.
+// count samples this node's own shards if it has any, so that it rarely needs a peer. Failing that it turns to
+// the next group alone: when many nodes are in trouble at once, they must not all connect to each other.
 func (s *Server) count() {
 	m := s.shardMap()
 	if m == nil {
 		return
 	}
 	own := m.GroupOf(s.name)
-	shards := slices.DeleteFunc(slices.Clone(m.Shards), func(shard index.Shard) bool { return shard.Owner != own })
-	if len(shards) == 0 || !s.countFrom(shards) {
+	first := slices.IndexFunc(m.Shards, func(shard index.Shard) bool { return shard.Owner == own })
+	if first < 0 {
 		s.countFrom(m.Shards)
+		return
+	}
+	var ours, next []index.Shard
+	for _, shard := range slices.Concat(m.Shards[first:], m.Shards[:first]) {
+		if shard.Owner == own {
+			ours = append(ours, shard)
+		} else if len(next) == 0 || shard.Owner == next[0].Owner {
+			next = append(next, shard)
+		}
+	}
+	if !s.countFrom(ours) && len(next) > 0 {
+		s.countFrom(next)
 	}
 }
 
