@@ -80,10 +80,13 @@ type Header struct {
 // A Builder makes frames, in which a record that many entries share is sent once.
 type Builder struct {
 	answers, records []byte
-	// offsets is a guess at where a record lies in records, by the end of its tag.
-	// Every guess is checked, so it is never cleared, and a miss only costs bytes.
-	offsets [1 << 13]uint32
+	// guesses say where a record may lie in records, by the end of its tag.
+	// Every guess is checked, so they are never cleared, and a miss only costs bytes.
+	guesses [1 << 13]guess
 }
+
+// A guess holds its record's last bytes. They rule out most wrong ones without a read of records, which would miss the cache.
+type guess struct{ ending, offset uint32 }
 
 // Len returns the size of the answers added since the last frame.
 func (b *Builder) Len() int { return len(b.answers) + len(b.records) }
@@ -116,15 +119,19 @@ func (b *Builder) Add(a Answer) bool {
 
 // place returns the offset of a record, after adding it if need be.
 func (b *Builder) place(record []byte) uint32 {
-	guess := &b.offsets[0]
-	if n := len(record); n >= 2 {
-		guess = &b.offsets[int(binary.LittleEndian.Uint16(record[n-2:]))%len(b.offsets)]
+	var ending uint32
+	if n := len(record); n >= 4 {
+		ending = binary.BigEndian.Uint32(record[n-4:])
 	}
-	if placed, ok := recordAt(b.records, *guess); !ok || !bytes.Equal(placed, record) {
-		*guess = uint32(len(b.records))
-		b.records = append(binary.BigEndian.AppendUint32(b.records, uint32(len(record))), record...)
+	g := &b.guesses[ending%uint32(len(b.guesses))]
+	if g.ending == ending {
+		if placed, ok := recordAt(b.records, g.offset); ok && bytes.Equal(placed, record) {
+			return g.offset
+		}
 	}
-	return *guess
+	*g = guess{ending, uint32(len(b.records))}
+	b.records = append(binary.BigEndian.AppendUint32(b.records, uint32(len(record))), record...)
+	return g.offset
 }
 
 func recordAt(records []byte, offset uint32) ([]byte, bool) {
