@@ -51,7 +51,9 @@ func contexts(ctx context.Context, r *rig) (float64, error) {
 	if err != nil {
 		return 0, err
 	}
-	r.note("held_per_core", t.Rate/float64(len(r.servers)))
+	if t.held() == nil {
+		r.note("held_per_core", t.Rate/float64(len(r.servers)))
+	}
 	for role, mib := range r.report["memory_mib"].(map[loop.Role]int64) {
 		peak[role] = max(peak[role], mib)
 	}

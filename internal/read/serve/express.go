@@ -56,6 +56,7 @@ func (c *expressConn) Read(p []byte) (n int, err error) {
 		return c.TCPConn.Read(p)
 	}
 	until := time.Now().Add(expressFor)
+	var previous time.Time // when the last request was read
 	var writeErr error
 	// A short read has emptied the socket, and a RawConn's Read misses nothing that arrives
 	// after it began. So it can wait at once, where Conn.Read would first try a read that fails.
@@ -70,7 +71,12 @@ func (c *expressConn) Read(p []byte) (n int, err error) {
 		}
 		e := expresses.Get().(*express)
 		defer expresses.Put(e)
-		if !e.answer(c.server, c.TCPConn, p[:n], now) {
+		// A request is newer than the one before it, so the kernel need not be asked about one that follows closely.
+		var waitedIn net.Conn
+		if now.Sub(previous) > shedAfter {
+			waitedIn = c.TCPConn
+		}
+		if previous = now; !e.answer(c.server, waitedIn, p[:n], now) {
 			return true
 		}
 		_, writeErr = c.Write(e.response)

@@ -80,7 +80,7 @@ func parseSecondHash(path string) []byte {
 // A stockRequest is a GET that may be for one of the two endpoints.
 type stockRequest struct {
 	path, accept string
-	conn         net.Conn
+	conn         net.Conn  // nil if the request cannot have waited long there
 	read         time.Time // when it was read from conn
 	// atOnce asks for a failure instead of any wait or refusal.
 	atOnce bool
