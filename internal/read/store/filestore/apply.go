@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"runtime"
 	"slices"
 
 	"github.com/hushdex/hushdex/internal/index"
@@ -242,7 +241,7 @@ func (s *fileStore) writeEntries(t *tree, live *contextTable, expected forecast)
 	var b batch
 	sieve := sieve{contexts: live}
 	err := t.walk(&b, rangeOf(expected.span), min(chunkBytes, s.piece), func() (bool, error) {
-		runtime.Gosched() // lookups go first, also on one core
+		yield()
 		return true, w.write(sieve.keep(b.rows), b.data)
 	})
 	if err == nil && w.entries == 0 {

@@ -24,6 +24,9 @@ func (v *view) Sift(run index.Run) (index.Run, error) {
 		if at == window && s.twins > window/2 && !v.probing.allows(len(s.suspects)-at) {
 			break
 		}
+		if at%(8*window) == 7*window {
+			yield()
+		}
 		if err := s.search(&v.trees[entryTree], s.suspects[at:min(at+window, len(s.suspects))]); err != nil {
 			return run, err
 		}

@@ -2,7 +2,6 @@ package filestore
 
 import (
 	"errors"
-	"runtime"
 	"slices"
 
 	"github.com/hushdex/hushdex/internal/index"
@@ -24,7 +23,7 @@ func (v *view) Export(from index.Cursor, last index.Slot, size int) (index.Page,
 	var b batch
 	keys := keyRange{start.key(), rangeOf(index.Span{Last: last}).last}
 	err := v.trees[entryTree].walk(&b, keys, chunkBytes/2, func() (bool, error) {
-		runtime.Gosched()
+		yield()
 		rows := live.keep(b.rows)
 		for len(rows) > 0 && !start.less(&rows[0]) {
 			rows = rows[1:]
@@ -63,7 +62,7 @@ func (s *fileStore) Import(span index.Span, pages [][]byte) (_ store.Parcel, err
 	var b batch
 	previous := rowAt(index.Cursor{Key: span.Range().First})
 	for _, page := range pages {
-		runtime.Gosched()
+		yield()
 		if !b.decodePage(page) {
 			return nil, errBadPage
 		}

@@ -1,0 +1,27 @@
+package filestore
+
+import (
+	"os"
+	"runtime"
+	"sync"
+)
+
+// bell is a pipe that the process keeps for good.
+var bell = sync.OnceValues(func() (r, w *os.File) {
+	r, w, _ = os.Pipe() // without one, the calls below fail at once, and yield is runtime.Gosched
+	return r, w
+})
+
+// yield lets lookups go first. Long work calls it every few hundred microseconds.
+//
+// With one processor, runtime.Gosched does not do that: Go looks at the network only when no
+// goroutine can run, or else every 10 ms. So the caller waits for a byte, which it takes that look to see.
+func yield() {
+	if runtime.GOMAXPROCS(0) == 1 {
+		r, w := bell()
+		var b [1]byte
+		go w.Write(b[:]) //nolint:errcheck // a pipe that is open takes a byte
+		_, _ = r.Read(b[:])
+	}
+	runtime.Gosched()
+}
