@@ -85,29 +85,6 @@ func (r Run) Sorted() bool {
 	return true
 }
 
-// Union returns the entries of runs, which share a generation, with each key once.
-func Union(runs []Run) Run {
-	if len(runs) == 1 {
-		return runs[0]
-	}
-	a, b := Union(runs[:len(runs)/2]), Union(runs[len(runs)/2:])
-	union, stride := a, a.Stride()
-	union.Data = make([]byte, 0, len(a.Data)+len(b.Data))
-	for len(a.Data) > 0 && len(b.Data) > 0 {
-		order := a.Key(0).Compare(b.Key(0))
-		if order <= 0 {
-			union.Data, a.Data = append(union.Data, a.Data[:stride]...), a.Data[stride:]
-		} else {
-			union.Data = append(union.Data, b.Data[:stride]...)
-		}
-		if order >= 0 {
-			b.Data = b.Data[stride:]
-		}
-	}
-	union.Data = append(append(union.Data, a.Data...), b.Data...)
-	return union
-}
-
 // A Cursor is a place among entries: just past the entry with this key and
 // generation. With generation 0 it is just before the key.
 type Cursor struct {

@@ -1,8 +1,6 @@
 package index
 
 import (
-	"bytes"
-	"maps"
 	"math/big"
 	"slices"
 	"testing"
@@ -63,32 +61,6 @@ func TestBucketKeepsExactlyItsBits(t *testing.T) {
 		last.FillBytes(want.Last[:])
 		if got := Bucket(key, bits); got != want {
 			t.Fatalf("got %x, want %x", got, want)
-		}
-	})
-}
-
-func TestUnionHasEachKeyOnce(t *testing.T) {
-	runOf := func(keys []byte) Run {
-		run := Run{Generation: 7, ValueSize: 1}
-		for _, k := range keys {
-			key := Key{KeySize - 1: k}
-			run.Data = append(append(run.Data, key[:]...), ^k)
-		}
-		return run
-	}
-	rapid.Check(t, func(t *rapid.T) {
-		var runs []Run
-		all := map[byte]bool{}
-		for _, keys := range rapid.SliceOfN(rapid.SliceOfDistinct(rapid.ByteMax(20), rapid.ID), 1, 6).Draw(t, "runs") {
-			slices.Sort(keys)
-			runs = append(runs, runOf(keys))
-			for _, k := range keys {
-				all[k] = true
-			}
-		}
-		got, want := Union(runs), runOf(slices.Sorted(maps.Keys(all)))
-		if !bytes.Equal(got.Data, want.Data) || got.Generation != want.Generation || !got.Sorted() {
-			t.Fatalf("got %v, want %v", got, want)
 		}
 	})
 }

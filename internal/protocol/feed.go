@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"slices"
+
 	"github.com/hushdex/hushdex/internal/codec"
 	"github.com/hushdex/hushdex/internal/index"
 )
@@ -34,7 +36,11 @@ type Feed struct {
 }
 
 func (m Feed) append(dst []byte) []byte {
-	dst = codec.AppendUint(codec.AppendUint(append(dst, kindFeed), m.Cluster), m.After)
+	size := 0
+	for i := range m.Changes {
+		size += m.Changes[i].Size()
+	}
+	dst = codec.AppendUint(codec.AppendUint(append(slices.Grow(dst, size), kindFeed), m.Cluster), m.After)
 	return codec.AppendList(m.Through.Append(dst), m.Changes, index.Change.Append)
 }
 

@@ -48,6 +48,8 @@ type following struct {
 type slice struct {
 	protocol.Feed
 	doubts *doubts
+	// siftedAt is a position that the store had reached when repeats were dropped.
+	siftedAt index.Position
 }
 
 type loggedSegment struct {
@@ -71,7 +73,7 @@ func (r *Replica) dutiesAhead() duties {
 func (r *Replica) fetch() {
 	d, now := r.disk, r.env.Now()
 	backlog := len(d.pending) >= maxUnstored && d.pending[maxUnstored-1].Through.Position <= r.published
-	if d.durable.Position >= r.target || d.appending || now < d.refetchAt || backlog || d.records != nil {
+	if d.durable.Position >= r.target || d.appending || d.holding || now < d.refetchAt || backlog || d.records != nil {
 		return
 	}
 	if d.unanswered > 0 {
@@ -103,6 +105,7 @@ func (r *Replica) onFeed(feed protocol.Feed) {
 		at = locations[0]
 		// Decoding what was written lets go of the message, which is mostly repeats.
 		kept, err = decodeSlice(record, r.cfg.Node.Name)
+		kept.siftedAt = view.State().Position
 		return err
 	}, func(err error) {
 		if d.appending = false; err != nil {
@@ -119,8 +122,9 @@ func (r *Replica) onFeed(feed protocol.Feed) {
 
 // withoutRepeats drops the entries that the store already has, so that a repeat costs no write.
 func (r *Replica) withoutRepeats(view store.View, changes []index.Change) ([]index.Change, error) {
+	changes = slices.Clone(changes)
 	for i := range changes {
-		runs := changes[i].Runs
+		runs := slices.Clone(changes[i].Runs)
 		for j, run := range runs {
 			fresh, err := view.Sift(run)
 			if err != nil {
@@ -148,7 +152,7 @@ func decodeSlice(record []byte, name string) (slice, error) {
 	if !isFeed {
 		return slice{}, fmt.Errorf("a record of the write-ahead log is not a slice: %w", err)
 	}
-	return slice{feed, newDoubts(feed.Changes)}, nil
+	return slice{Feed: feed, doubts: newDoubts(feed.Changes)}, nil
 }
 
 // replay takes one record of the write-ahead log, at start-up.

@@ -16,6 +16,8 @@ const storeQueue loop.Queue = "store"
 type writing struct {
 	busy    bool
 	retryAt time.Duration
+	// holding is set during a flush that no publication may overtake.
+	holding bool
 	// damaged is the slots that failed a checksum and are still to be dropped.
 	damaged index.Spans
 
@@ -43,7 +45,11 @@ func (r *Replica) write() {
 		r.storeHauls()
 	case d.records != nil && d.records.page != nil:
 		r.storeRecordsPage()
-	case d.flushDue(now):
+	case d.flushOverdue(now):
+		r.flush()
+	case d.flushDue(now) && d.position() >= r.target:
+		// Lookups in doubt would wait for the flush. This way an acknowledgement does instead.
+		d.holding = true
 		r.flush()
 	}
 }
@@ -52,9 +58,14 @@ func (r *Replica) write() {
 func (r *Replica) apply(u store.Update, next note, done func()) {
 	d := r.disk
 	d.busy = true
+	// A slice was sifted before those ahead of it were stored. A flush drops the twins
+	// that this leaves in memory, so only a slice that a flush came before is sifted again.
+	stale := len(d.pending) > 0 && d.pending[0].siftedAt < d.flushed
 	r.job(storeQueue, func(view store.View) (err error) {
-		if u.Changes, err = withoutTwins(view, u.Changes); err != nil {
-			return err
+		if stale {
+			if u.Changes, err = r.withoutRepeats(view, u.Changes); err != nil {
+				return err
+			}
 		}
 		u.State = next.state()
 		return d.store.Apply(u)
@@ -87,36 +98,6 @@ func (r *Replica) takeView(prepare func()) {
 	prepare()
 	r.show()
 	old.Release()
-}
-
-// withoutTwins sifts changes again, and against each other: a slice was first
-// sifted before earlier slices or copied pages were stored.
-func withoutTwins(view store.View, changes []index.Change) ([]index.Change, error) {
-	runsOf := map[index.Generation][]index.Run{}
-	for i := range changes {
-		for _, run := range changes[i].Runs {
-			runsOf[run.Generation] = append(runsOf[run.Generation], run)
-		}
-	}
-	exact := slices.Clone(changes)
-	for i := range exact {
-		exact[i].Runs = nil
-		for _, run := range changes[i].Runs {
-			runs, first := runsOf[run.Generation]
-			if !first {
-				continue
-			}
-			delete(runsOf, run.Generation)
-			fresh, err := view.Sift(index.Union(runs))
-			if err != nil {
-				return nil, err
-			}
-			if fresh.Len() > 0 {
-				exact[i].Runs = append(exact[i].Runs, fresh)
-			}
-		}
-	}
-	return exact, nil
 }
 
 // storePublished moves the pending changes that are published into the store.
@@ -189,7 +170,7 @@ func (r *Replica) flush() {
 	d := r.disk
 	d.busy = true
 	r.job(storeQueue, func(store.View) error { return d.store.Flush() }, func(err error) {
-		if d.busy = false; err != nil {
+		if d.busy, d.holding = false, false; err != nil {
 			d.retryAt = r.env.Now() + diskRetry
 			return
 		}
