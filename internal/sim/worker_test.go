@@ -76,7 +76,7 @@ func (w *worker) follow(p *provider) {
 	follower := follow.New(follow.Config{
 		Publisher: p.id, Session: w.env.Rand().Uint64() | 1, Open: true, Timing: follow.DefaultTiming,
 		Sealer: seal.New(roster.Sealing.Format, roster.Sealing.Secret), Ledger: ledger.Client{Catalog: w},
-		Source: source{p, w.c.w, w.tasks}, Runtime: w.tasks, FS: w.fs, Dir: "/",
+		Source: source{p, w.c.w, w.tasks}, Runtime: w.tasks, FS: w.fs, Dir: "/", Leftovers: "/",
 		Published: w.c.published,
 	})
 	for {

@@ -79,9 +79,9 @@ type Config struct {
 	Runtime Runtime
 	// Published returns any position that is known to be published.
 	Published func() index.Position
-	// Dir is a folder on FS for spools. What a crash leaves there is of no use.
-	FS  vfs.FS
-	Dir string
+	// Dir is a folder on FS for spools. Leftovers holds those of a process that crashed, and is only read.
+	FS             vfs.FS
+	Dir, Leftovers string
 	// Turns, if set, is shared by all followers of a process.
 	Turns *Turns
 	// Committed, if set, hears of each step that the ledger has taken.

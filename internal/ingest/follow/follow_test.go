@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
@@ -510,6 +511,7 @@ func TestWalkAfterCrashUsesWaypoints(t *testing.T) {
 	// The next walk starts at another head, so its own stretches would not line up with the waypoints.
 	grow(1000)
 	delete(w.failing, w.ads[ads[700]].Entries)
+	w.fs = vfs.NewMem() // each successor is on another machine
 	p.restart()
 	p.follower.Runtime = Goroutines{}
 	_ = p.try()
@@ -520,6 +522,7 @@ func TestWalkAfterCrashUsesWaypoints(t *testing.T) {
 	}
 
 	clear(w.failing)
+	w.fs = vfs.NewMem()
 	p.restart()
 	p.sync()
 	w.wantState(ledger.Acknowledged, ads...)

@@ -66,6 +66,7 @@ func (r *round) run() (err error) {
 		// Another worker may have left this branch, the policy may be new, or the catalog may have lost steps.
 		r.Close()
 		r.declined, r.basis, r.basisSteps = nil, r.token, r.steps
+		r.inherit()
 	}
 
 	err = r.catchUp()

@@ -20,7 +20,7 @@ const (
 	MaxSpoolSize = 8 << 30
 )
 
-// A spool holds bytes for the life of a process. It is never synced.
+// A spool holds bytes that can be fetched again. It is never synced.
 type spool struct {
 	fs   vfs.FS
 	name string
@@ -38,30 +38,36 @@ type extent struct {
 
 func (f *Follower) newSpool() *spool {
 	f.spools++
-	return &spool{fs: f.FS, name: f.FS.PathJoin(f.Dir, fmt.Sprintf("%016x-%d", f.Session, f.spools))}
+	return &spool{fs: f.FS, name: f.FS.PathJoin(f.Dir, fmt.Sprint(spoolPrefix(f.Session), f.spools))}
 }
+
+func spoolPrefix(session uint64) string { return fmt.Sprintf("%016x-", session) }
 
 func (s *spool) put(data []byte) (e extent, err error) {
 	e = extent{s.onDisk + int64(len(s.tail)), uint32(len(data)), crc32.ChecksumIEEE(data)}
 	if e.offset+int64(len(data)) > MaxSpoolSize {
 		return e, fmt.Errorf("the chain's unapplied advertisements are past the limit of %d GiB", MaxSpoolSize>>30)
 	}
-	tail := append(s.tail, data...)
-	if len(tail) <= spoolMemory {
-		s.tail = tail
-		return e, nil
+	if s.tail = append(s.tail, data...); len(s.tail) > spoolMemory {
+		if err = s.flush(); err != nil {
+			s.tail = s.tail[:len(s.tail)-len(data)]
+		}
 	}
+	return e, err
+}
+
+func (s *spool) flush() (err error) {
 	if s.file == nil {
 		s.file, err = s.fs.OpenReadWrite(s.name, vfs.WriteCategoryUnspecified)
 	}
 	if err == nil {
-		_, err = s.file.WriteAt(tail, s.onDisk)
+		_, err = s.file.WriteAt(s.tail, s.onDisk)
 	}
 	if err != nil {
-		return e, fmt.Errorf("writing the spool: %w", err)
+		return fmt.Errorf("writing the spool: %w", err)
 	}
-	s.onDisk, s.tail = s.onDisk+int64(len(tail)), nil
-	return e, nil
+	s.onDisk, s.tail = s.onDisk+int64(len(s.tail)), nil
+	return nil
 }
 
 func (s *spool) get(e extent) ([]byte, error) {
@@ -80,7 +86,7 @@ func (s *spool) get(e extent) ([]byte, error) {
 
 func (s *spool) close() {
 	if s != nil && s.file != nil {
-		// The worker empties the folder when it next starts.
+		// The worker clears out the folder when it next starts.
 		_ = s.file.Close()
 		_ = s.fs.Remove(s.name)
 	}

@@ -112,11 +112,15 @@ func (r *round) finish(w *walk, mayFork bool) (news bool, err error) {
 	if forks {
 		r.progress.Forked = r.Runtime.Now()
 	}
+	long := w.found.ads > segmentAds
 	if !extends {
 		r.backlog, w.found = w.found, r.backlog
 	} else if err := r.backlog.extend(&w.found); err != nil {
 		r.backlog.clear()
 		return false, hitchAt(cid.Undef, "%w", err)
+	}
+	if long {
+		r.bequeath()
 	}
 	return true, nil
 }

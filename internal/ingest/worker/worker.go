@@ -35,6 +35,8 @@ const (
 	turns = 16
 	// roundsPerSecond bounds how often announces can make a worker ask one publisher for its head.
 	roundsPerSecond = 50
+	// leftoversKept is how long after a start the chains that come back to a worker can use what it had spooled.
+	leftoversKept = time.Minute
 )
 
 // A Catalog is an *api.Client.
@@ -118,12 +120,24 @@ func signal(c chan<- struct{}) {
 	}
 }
 
+// leftovers is the folder to which Run moves the spools of the last process.
+func (w *Worker) leftovers() string { return w.Dir + ".old" }
+
 // Run follows chains until ctx ends.
 func (w *Worker) Run(ctx context.Context) error {
-	if err := errors.Join(w.FS.RemoveAll(w.Dir), w.FS.MkdirAll(w.Dir, 0o700)); err != nil {
+	err := errors.Join(w.FS.RemoveAll(w.leftovers()), w.FS.MkdirAll(w.Dir, 0o700),
+		w.FS.Rename(w.Dir, w.leftovers()), w.FS.MkdirAll(w.Dir, 0o700))
+	if err != nil {
 		return fmt.Errorf("clearing the spool: %w", err)
 	}
 	defer w.running.Wait()
+	w.running.Go(func() {
+		select {
+		case <-ctx.Done():
+		case <-time.After(leftoversKept):
+			_ = w.FS.RemoveAll(w.leftovers()) // the next start tries again, and reports a failure
+		}
+	})
 	w.running.Go(func() { w.beat(ctx) })
 	w.running.Go(func() { w.answerInquiries(ctx) })
 	var bookmark string
@@ -232,7 +246,7 @@ func (w *Worker) follow(ctx context.Context, sealing api.Sealing, id peer.ID, c 
 		Sealer: seal.New(sealing.Format, sealing.Secret), Ledger: w.ledger,
 		Source: follow.Remote{Client: w.Publishers.Client(id)}, Runtime: follow.Goroutines{},
 		Published: func() index.Position { return w.roster.Load().Published },
-		FS:        w.FS, Dir: w.Dir, Turns: w.turns,
+		FS:        w.FS, Dir: w.Dir, Leftovers: w.leftovers(), Turns: w.turns,
 		Committed: func(step *ledger.Advance) { w.committed(c, step) },
 	})
 	defer f.Close()
