@@ -234,6 +234,8 @@ func (r *rig) trickle(b *testing.B) {
 		from := 2**entries + 800*i
 		must(b, r.apply([]index.Run{runOf(from, from+800)}))
 	}
+	_, err := r.Maintain(false)
+	must(b, err)
 }
 
 func (r *rig) start(b *testing.B) {

@@ -43,9 +43,8 @@ func (s *fileStore) Apply(u store.Update) error {
 	// Twins are no bulk load: merged as one, they would double the store.
 	fresh := max(entries-s.probing.refill(), 0)
 	s.inflow.Add((int64(min(fresh, inflowCap)) - s.inflow.Load()) / inflowWindow)
-	for i := range a.trees {
-		a.trees[i].mem.add(&a.staged[i], s.rules().segmentRatio)
-	}
+	a.trees[entryTree].mem.add(&a.staged[entryTree], s.rules().segmentRatio, s.quickMerge)
+	a.trees[aliasTree].mem.add(&a.staged[aliasTree], s.rules().segmentRatio, math.MaxInt)
 	a.state, a.dirty = store.State{Position: u.State.Position, Note: slices.Clone(u.State.Note)}, true
 	if len(u.Parcels) > 0 {
 		a.filters = filters{} // which have not seen these entries

@@ -22,6 +22,7 @@ func (s *fileStore) Maintain(idle bool) (more bool, err error) {
 		rules = resting
 		s.inflow.Store(0)
 	}
+	s.tidy(rules.segmentRatio)
 	more, err = s.maintain(rules)
 	return more, errors.Join(err, s.reap())
 }

@@ -1,6 +1,7 @@
 package filestore
 
 import (
+	"math"
 	"slices"
 	"unsafe"
 
@@ -53,7 +54,7 @@ func (s *segment) from(k key) []row {
 // A memtable holds the entries that are in no file yet. Copies share memory:
 // only the newest is added to, and that writes nothing that the others see.
 type memtable struct {
-	segments []*segment // from the largest down
+	segments []*segment // from the oldest on
 	values   []byte
 	rows     int
 }
@@ -76,24 +77,69 @@ func (m *memtable) stage(b *batch, run index.Run) {
 	b.endSequence(start)
 }
 
-// add takes the staged rows, and their memory. It leaves each segment at least ratio times the next.
-func (m *memtable) add(b *batch, ratio int) {
+// add takes the staged rows, and their memory. Lookups in doubt wait for it, so
+// it merges only segments that come to at most limit rows, and leaves the rest to tidy.
+func (m *memtable) add(b *batch, ratio, limit int) {
 	if len(b.rows) == 0 {
 		return
 	}
 	b.sort()
 	m.rows += len(b.rows)
-	keep, total := len(m.segments), len(b.rows)
-	for ; keep > 0 && len(m.segments[keep-1].rows) < ratio*total; keep-- {
-		total += len(m.segments[keep-1].rows)
+	keep := outweighing(m.segments, len(b.rows), ratio, limit)
+	m.segments = append(m.segments[:keep:keep], mergeSegments(b.rows, m.segments[keep:]))
+}
+
+// outweighing returns how many segments stay when so many rows follow them and take in
+// the rest: each segment that is under ratio times the sum, until that would pass limit.
+func outweighing(segments []*segment, rows, ratio, limit int) (keep int) {
+	for keep = len(segments); keep > 0; keep-- {
+		next := len(segments[keep-1].rows)
+		if next >= ratio*rows || rows+next > limit {
+			break
+		}
+		rows += next
 	}
-	rows := slices.Grow(b.rows, total-len(b.rows))
-	for _, s := range slices.Backward(m.segments[keep:]) {
+	return keep
+}
+
+// mergeSegments takes the memory of rows, which are sorted.
+func mergeSegments(rows []row, segments []*segment) *segment {
+	more := 0
+	for _, s := range segments {
+		more += len(s.rows)
+	}
+	rows = slices.Grow(rows, more)
+	for _, s := range slices.Backward(segments) {
 		merged := rows[:len(rows)+len(s.rows)]
 		mergeRows(merged, rows, s.rows)
 		rows = merged
 	}
-	m.segments = append(m.segments[:keep:keep], newSegment(rows))
+	return newSegment(rows)
+}
+
+// tidy does the merging of segments that add has left, since a lookup reads each one.
+func (s *fileStore) tidy(ratio int) {
+	v := s.view()
+	v.Release() // segments need no files
+	all := v.trees[entryTree].mem.segments
+	// The newest rows may be merged by an Apply meanwhile.
+	end := outweighing(all, 1, s.quickMerge+1, s.quickMerge)
+	if end < 2 {
+		return
+	}
+	first := outweighing(all[:end-1], len(all[end-1].rows), ratio, math.MaxInt)
+	if first == end-1 {
+		return
+	}
+	merged := mergeSegments(nil, all[first:end])
+
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	next := s.current.snapshot
+	if m := &next.trees[entryTree].mem; len(m.segments) >= end && slices.Equal(m.segments[:end], all[:end]) {
+		m.segments = slices.Concat(all[:first], []*segment{merged}, m.segments[end:])
+		s.publish(next)
+	}
 }
 
 func (m *memtable) drop(spans index.Spans) {
@@ -103,7 +149,7 @@ func (m *memtable) drop(spans index.Spans) {
 		rows := slices.DeleteFunc(slices.Clone(s.rows), func(r row) bool {
 			return spans.Covers(index.Span{First: r.key().slot(), Last: r.key().slot()})
 		})
-		m.add(&batch{rows: rows}, 1)
+		m.add(&batch{rows: rows}, 1, math.MaxInt)
 	}
 }
 

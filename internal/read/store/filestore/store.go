@@ -32,9 +32,11 @@ type sizes struct {
 	recordMemory int
 	// filterWords is the size of a filter, in words of 8 bytes.
 	filterWords int
+	// quickMerge is the most rows that an Apply merges in memory: about a millisecond.
+	quickMerge int
 }
 
-var defaultSizes = sizes{piece: 8 << 20, unsavedLimit: 192 << 20, recordMemory: 32 << 20, filterWords: 1 << 20}
+var defaultSizes = sizes{piece: 8 << 20, unsavedLimit: 192 << 20, recordMemory: 32 << 20, filterWords: 1 << 20, quickMerge: 32 << 10}
 
 type fileStore struct {
 	folder

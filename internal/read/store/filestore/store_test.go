@@ -17,7 +17,7 @@ import (
 )
 
 // tiny makes a few hundred entries take many files and merges, and keeps few records in memory.
-var tiny = sizes{piece: 4 << 10, unsavedLimit: 32 << 10, recordMemory: 500, filterWords: 40}
+var tiny = sizes{piece: 4 << 10, unsavedLimit: 32 << 10, recordMemory: 500, filterWords: 40, quickMerge: 50}
 
 func TestConformance(t *testing.T) {
 	t.Parallel()
