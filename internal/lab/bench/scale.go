@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"sync"
 	"time"
@@ -51,6 +52,7 @@ func scale(ctx context.Context, r *rig) (seconds float64, err error) {
 	if err != nil {
 		return 0, err
 	}
+	var leader *local.Process
 	var asked, read, forwarded, connections float64
 	for i, p := range processes {
 		grew := func(name string) float64 { return after[i].values[name] - before[i].values[name] }
@@ -59,6 +61,7 @@ func scale(ctx context.Context, r *rig) (seconds float64, err error) {
 			forwarded, connections = forwarded+grew("hushdex_lookups_forwarded_total"), connections+after[i].values["hushdex_mesh_connections"]
 		}
 		if after[i].values["hushdex_catalog_leading"] == 1 {
+			leader = p
 			r.note("leader_cores", t.used.usage[p.PID()].CPU.Seconds()/t.used.elapsed.Seconds())
 			r.note("leader_messages_per_second", grew("hushdex_mesh_messages_total")/after[i].at.Sub(before[i].at).Seconds())
 		}
@@ -69,11 +72,14 @@ func scale(ctx context.Context, r *rig) (seconds float64, err error) {
 	if err := r.describe(t); err != nil {
 		return 0, err
 	}
-	return seconds, r.loseZone(ctx, plan)
+	if leader == nil {
+		return 0, errors.New("the catalog has no leader")
+	}
+	return seconds, r.loseZone(ctx, plan, leader)
 }
 
-// loseZone kills a third of the nodes and one catalog member, two seconds into a run.
-func (r *rig) loseZone(ctx context.Context, plan load.Plan) error {
+// loseZone kills a third of the nodes and the catalog's leader, two seconds into a run.
+func (r *rig) loseZone(ctx context.Context, plan load.Plan, leader *local.Process) error {
 	cluster, acks := r.index.cluster, r.chains.Stats()
 	zone := cluster.Role(loop.Node)[0].Zone
 	t, err := r.run(ctx, load.Plan{Rate: plan.Rate, Duration: 10 * plan.Duration}, nearRecent, func(ctx context.Context) error {
@@ -81,7 +87,7 @@ func (r *rig) loseZone(ctx context.Context, plan load.Plan) error {
 			return err
 		}
 		var killing sync.WaitGroup
-		killing.Go(cluster.Role(loop.Catalog)[0].Kill)
+		killing.Go(leader.Kill)
 		for _, node := range cluster.Role(loop.Node) {
 			if node.Zone == zone {
 				killing.Go(node.Kill)
