@@ -12,7 +12,9 @@ import (
 const (
 	// settlePatience outlasts an election.
 	settlePatience = 1500 * time.Millisecond
-	maxSettling    = 16 << 10
+	// repeatAfter is the wait for a known leader's verdict. A question is seldom lost, and repeating it slows a busy leader.
+	repeatAfter = 400 * time.Millisecond
+	maxSettling = 16 << 10
 )
 
 // settling is the lookups that wait to learn the published position. A verdict
@@ -95,7 +97,8 @@ func (r *Replica) tickSettling() {
 			*waiters = (*waiters)[1:]
 		}
 	}
-	if len(s.asked) > 0 && now-s.askedAt >= tickPeriod {
+	if len(s.asked) > 0 && (r.contact.leader == "" || now-s.askedAt >= repeatAfter) {
+		s.askedAt = now
 		r.sendToLeader(s.question)
 	}
 	r.ask()
