@@ -68,7 +68,8 @@ type exchange struct {
 	builder  *wire.Builder // nil once closed
 	full     [][]byte
 	taken    int           // the size of the full frame that the consumer is sending
-	wake     chan struct{} // set while the consumer waits
+	wake     chan struct{} // set while the consumer waits for open to fall to wakeAt
+	wakeAt   int
 }
 
 type progress struct {
@@ -165,7 +166,7 @@ func (x *exchange) add(a wire.Answer) {
 	x.progress[a.ID].answered = true
 	x.counts[a.Status]++
 	x.open--
-	if x.wake != nil && x.open == 0 {
+	if x.wake != nil && x.open <= x.wakeAt {
 		close(x.wake)
 		x.wake = nil
 	}
@@ -184,15 +185,15 @@ func (x *exchange) next(dst []byte) (frame []byte, more bool) {
 	defer x.mu.Unlock()
 	x.server.held.Add(-int64(x.taken))
 	x.taken = 0
-	for pause := linger; x.open > 0 && len(x.full) == 0; pause = min(2*pause, 4*linger) {
-		x.wait(pause)
+	if x.open > 0 && len(x.full) == 0 {
+		if x.builder.Len() == 0 {
+			x.wait(x.open-1, answerTimeout-time.Since(x.arrived))
+		}
+		x.wait(0, linger)
 		if time.Since(x.arrived) > answerTimeout {
 			for id := range x.lookups {
 				x.add(wire.Answer{ID: id, Status: wire.Unavailable})
 			}
-		}
-		if x.builder.Len() > 0 {
-			break
 		}
 	}
 	if x.origin == fromReader && x.counts[wire.TooLarge] > 0 {
@@ -211,10 +212,13 @@ func (x *exchange) next(dst []byte) (frame []byte, more bool) {
 	return frame, x.open > 0 || len(x.full) > 0 || x.builder.Len() > 0
 }
 
-// wait gives up mu until every lookup is answered or d has passed.
-func (x *exchange) wait(d time.Duration) {
+// wait gives up mu until at most so many lookups are open, or d has passed.
+func (x *exchange) wait(open int, d time.Duration) {
+	if x.open <= open {
+		return
+	}
 	wake := make(chan struct{})
-	x.wake = wake
+	x.wake, x.wakeAt = wake, open
 	x.mu.Unlock()
 	select {
 	case <-wake:

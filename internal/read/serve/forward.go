@@ -152,7 +152,7 @@ func (f *forwarder) check(serial uint64) {
 		a.x.giveUp(ids, wire.Unavailable)
 		return
 	}
-	a.timer.Reset(hedgeAfter)
+	a.timer.Reset(max(hedgeAfter, age/4)) // a node that waits long for many must not spend its time looking
 }
 
 // receive takes one frame of a peer's reply.
