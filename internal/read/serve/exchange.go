@@ -172,11 +172,11 @@ func (x *exchange) add(a wire.Answer) {
 	}
 }
 
-// unanswered returns those of ids that still need an answer.
-func (x *exchange) unanswered(ids []int) []int {
+// awaits reports whether a lookup still needs an answer.
+func (x *exchange) awaits(id int) bool {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(ids), func(id int) bool { return x.builder == nil || x.progress[id].answered })
+	return x.builder != nil && !x.progress[id].answered
 }
 
 // next waits for a frame, appends it to dst, and reports whether another follows.

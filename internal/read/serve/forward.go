@@ -1,8 +1,8 @@
 package serve
 
 import (
+	"math"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -13,46 +13,54 @@ import (
 )
 
 const (
-	// A peer that says nothing at all for hedgeAfter is passed over until it is heard again.
-	hedgeAfter = 10 * time.Millisecond
-	// A peer that answers others but not this request gets longer. Hedging it
+	// A message costs as much as ten lookups. So while a peer has yet to speak, the lookups of all
+	// readers gather for it, for up to hold. A lone lookup never waits, and batches grow with load.
+	hold     = 2 * time.Millisecond
+	maxBatch = 256
+
+	// A peer that answers others but not this request gets slowAfter. Hedging it
 	// sooner would add load just when all replicas are busy.
 	slowAfter = 50 * time.Millisecond
-	// After downAfter of silence nobody waits for a peer, so a lost group gives quick refusals.
-	downAfter = 500 * time.Millisecond
-	// probeEvery is how often a peer that is passed over is asked whether it is back.
-	probeEvery = 100 * time.Millisecond
+	// Hedges, and second tries after overload, get one lookup in secondTryShare, or a busy
+	// group would be sent everything twice. secondTryBurst covers what a peer holds when it freezes.
+	secondTryShare = 20
+	secondTryBurst = 4096
+	// After freeHedgeAfter a request is more likely lost than queued, and is hedged regardless.
+	freeHedgeAfter = 250 * time.Millisecond
 )
 
-// A forwarder asks peers. The mesh reports no failures, so it judges them by their silence.
+// A forwarder asks peers.
 type forwarder struct {
 	server  *Server
 	network loop.Network
 
-	// mu is taken before any exchange's.
+	// mu guards the peers and attempts too, and is taken before any exchange's.
 	mu       sync.Mutex
 	serial   uint64
 	attempts map[uint64]*attempt
 	peers    map[string]*peer // by name
+	due      []*peer          // whose waiting lookups leave at unlock
+	// owed is how many lookups must be forwarded to make up for the second tries so far.
+	owed int
 }
 
-type peer struct {
-	heard, asked time.Time
-	// silentSince is set once the peer has missed hedgeAfter, until it is heard.
-	silentSince time.Time
+// An errand is one lookup on its way round the replicas that can answer it.
+type errand struct {
+	x         *exchange
+	id        int
+	replicas  []index.Node
+	preferred int
+	tried     uint64 // a bit for each replica
+	replied   bool
 }
 
-// An attempt is one request to one peer.
+// An attempt is one request to one peer. A lookup's ID there is its errand's place.
 type attempt struct {
-	x    *exchange
-	to   index.Node
-	sent time.Time
-	// ids maps the request's IDs to the exchange's. It holds -1 where the peer has replied.
-	ids  []int
-	open int
-	// rest is who to ask next. It is emptied once they have been asked for everything.
-	rest  []index.Node
-	timer *time.Timer
+	to      *peer
+	sent    time.Time
+	errands []errand
+	open    int // without a reply
+	timer   *time.Timer
 }
 
 func newForwarder(s *Server, network loop.Network) *forwarder {
@@ -60,96 +68,128 @@ func newForwarder(s *Server, network loop.Network) *forwarder {
 	return &forwarder{server: s, network: network, serial: rand.Uint64(), attempts: map[uint64]*attempt{}, peers: map[string]*peer{}}
 }
 
-// forward gets lookups answered or refused, by the first of nodes that will.
-func (f *forwarder) forward(x *exchange, ids []int, nodes []index.Node) {
+// unlock sends what is due, and gives up mu.
+func (f *forwarder) unlock() {
+	for _, p := range f.due {
+		f.release(p)
+	}
+	f.due = f.due[:0]
+	f.mu.Unlock()
+}
+
+// forward gets each lookup answered or refused, by the first of its replicas that will.
+func (f *forwarder) forward(errands []errand) {
 	f.mu.Lock()
-	defer f.mu.Unlock()
-	x.expect(ids)
-	f.send(x, ids, nodes)
-	x.giveUp(ids, wire.Unavailable)
-}
-
-// send asks the best of nodes, if any is worth asking. It needs mu.
-func (f *forwarder) send(x *exchange, ids []int, nodes []index.Node) {
+	defer f.unlock()
+	f.owed = max(f.owed-len(errands), 0)
 	now := time.Now()
-	if nodes = f.rank(nodes, now); len(nodes) == 0 || len(ids) == 0 {
-		return
+	for _, e := range errands {
+		if !f.try(e, now) {
+			e.x.answer(wire.Answer{ID: e.id, Status: wire.Unavailable})
+		}
 	}
-	x.expect(ids)
-	lookups := make([]lookup, len(ids))
-	for i, id := range ids {
-		lookups[i] = x.lookups[id]
-	}
-	serial := f.post(nodes[0], lookups, now)
-	a := &attempt{x: x, to: nodes[0], sent: now, ids: slices.Clone(ids), open: len(ids), rest: nodes[1:]}
-	a.timer = time.AfterFunc(hedgeAfter, func() { f.check(serial) })
-	f.attempts[serial] = a
 }
 
-func (f *forwarder) post(to index.Node, lookups []lookup, now time.Time) (serial uint64) {
+// afford takes a second try from the budget, if it has one. It needs mu.
+func (f *forwarder) afford() bool {
+	if f.owed >= secondTryShare*secondTryBurst {
+		return false
+	}
+	f.owed += secondTryShare
+	return true
+}
+
+// try asks an errand's next replica, if any is worth asking. It needs mu.
+func (f *forwarder) try(e errand, now time.Time) bool {
+	p := f.choose(&e, now)
+	if p == nil {
+		return false
+	}
+	e.x.expect(e.id)
+	if !e.x.lookups[e.id].sheddable() { // a peer sheds whole requests
+		f.launch(p, []errand{e})
+		return true
+	}
+	switch p.waiting = append(p.waiting, e); {
+	case len(p.waiting) == maxBatch:
+		f.release(p)
+	case len(p.waiting) > 1:
+	case !p.awaited:
+		f.due = append(f.due, p)
+	default:
+		p.holding = time.AfterFunc(hold, func() {
+			f.mu.Lock()
+			defer f.unlock()
+			f.release(p)
+		})
+	}
+	return true
+}
+
+// release sends the lookups that wait for a peer. It needs mu.
+func (f *forwarder) release(p *peer) {
+	if p.holding != nil {
+		p.holding.Stop()
+	}
+	if len(p.waiting) > 0 {
+		f.launch(p, p.waiting)
+	}
+	p.waiting, p.holding = nil, nil
+}
+
+// launch needs mu.
+func (f *forwarder) launch(to *peer, errands []errand) {
+	now := time.Now()
+	serial := f.post(to, errands, now)
+	to.awaited = true
+	f.attempts[serial] = &attempt{to, now, errands, len(errands), time.AfterFunc(hedgeAfter, func() { f.check(serial) })}
+}
+
+// post needs mu.
+func (f *forwarder) post(to *peer, errands []errand, now time.Time) (serial uint64) {
 	f.serial++
-	f.peers[to.Name].asked = now
-	f.network.Send(loop.Addr(to.Mesh), loop.Control, codec.AppendList(appendHead(f.serial, requestMessage), lookups, lookup.append))
+	to.asked = now
+	message := codec.AppendList(appendHead(f.serial, requestMessage), errands, func(e errand, dst []byte) []byte {
+		return e.x.lookups[e.id].append(dst)
+	})
+	f.network.Send(loop.Addr(to.mesh), loop.Control, message)
 	return f.serial
-}
-
-// probe tells a peer that is gone from one that is working on a slow answer.
-func (f *forwarder) probe(n index.Node, now time.Time) {
-	if now.Sub(f.peers[n.Name].asked) > probeEvery {
-		f.post(n, nil, now)
-	}
-}
-
-// rank puts silent nodes last and leaves out those that are down. It probes both.
-func (f *forwarder) rank(nodes []index.Node, now time.Time) []index.Node {
-	var well, silent []index.Node
-	for _, n := range nodes {
-		p := f.peers[n.Name]
-		if p == nil {
-			p = new(peer)
-			f.peers[n.Name] = p
-		}
-		if p.silentSince.IsZero() {
-			well = append(well, n)
-			continue
-		}
-		if now.Sub(p.asked) > 2*downAfter { // silence proves nothing while nobody asks
-			p.silentSince = now
-		}
-		f.probe(n, now)
-		if now.Sub(p.silentSince) < downAfter {
-			silent = append(silent, n)
-		}
-	}
-	return append(well, silent...)
 }
 
 // check hedges an attempt that is late, and ends one that is hopeless.
 func (f *forwarder) check(serial uint64) {
 	f.mu.Lock()
-	defer f.mu.Unlock()
+	defer f.unlock()
 	a := f.attempts[serial]
 	if a == nil {
 		return
 	}
-	now, p := time.Now(), f.peers[a.to.Name]
+	now, p := time.Now(), a.to
 	age := now.Sub(a.sent)
-	if silence := min(age, now.Sub(p.heard)); silence >= hedgeAfter && p.silentSince.IsZero() {
+	if silence := min(age, now.Sub(p.heard)); silence >= hedgeAfter && !p.silent() {
 		p.silentSince = now.Add(-silence)
 	}
-	silent := !p.silentSince.IsZero()
-	if silent {
-		f.probe(a.to, now)
+	if p.silent() {
+		f.probe(p, now)
 	}
-	ids := a.x.unanswered(slices.DeleteFunc(slices.Clone(a.ids), func(id int) bool { return id < 0 }))
-	if len(ids) > 0 && len(a.rest) > 0 && (silent || age >= slowAfter) {
-		f.server.metrics.hedged.Add(float64(len(ids)))
-		f.send(a.x, ids, a.rest)
-		a.rest = nil
+	late, down, wanted := p.silent() || age >= slowAfter, p.silent() && now.Sub(p.silentSince) >= downAfter, false
+	for i := range a.errands {
+		e := &a.errands[i]
+		if e.replied || !e.x.awaits(e.id) {
+			continue
+		}
+		if late && e.tried != math.MaxUint64 && (down || age >= freeHedgeAfter || f.afford()) {
+			if f.try(*e, now) {
+				f.server.metrics.hedged.Inc()
+			}
+			e.tried = math.MaxUint64 // the hedge goes on to the others
+		}
+		if wanted = true; down {
+			e.x.giveUp(e.id, wire.Unavailable)
+		}
 	}
-	if len(ids) == 0 || silent && now.Sub(p.silentSince) >= downAfter {
+	if !wanted || down {
 		delete(f.attempts, serial)
-		a.x.giveUp(ids, wire.Unavailable)
 		return
 	}
 	a.timer.Reset(max(hedgeAfter, age/4)) // a node that waits long for many must not spend its time looking
@@ -159,53 +199,58 @@ func (f *forwarder) check(serial uint64) {
 func (f *forwarder) receive(serial uint64, from string, frame []byte) {
 	f.mu.Lock()
 	if p := f.peers[from]; p != nil {
-		p.heard, p.silentSince = time.Now(), time.Time{}
+		p.heard, p.silentSince, p.awaited = time.Now(), time.Time{}, false
+		f.release(p)
 	}
 	a := f.attempts[serial]
+	f.unlock()
 	if a == nil {
-		f.mu.Unlock()
 		return
 	}
-	ids := slices.Clone(a.ids)
-	f.mu.Unlock()
 
-	// Copying entries is the costly part, and is done outside the lock.
-	var p wire.Parser
-	var replies []wire.Answer
+	// Copying entries is the costly part, and is done outside the lock. An errand's lookup never changes.
+	p := parsers.Get().(*wire.Parser)
+	defer parsers.Put(p)
+	replies := make([]reply, 0, len(a.errands))
 	p.Reset(frame)
-	for answer, ok := p.Next(); ok && answer.ID < len(ids); answer, ok = p.Next() {
-		replies = append(replies, wire.Answer{ID: answer.ID, Status: answer.Status})
-		if answer.ID = ids[answer.ID]; answer.ID >= 0 && !answer.Status.Retryable() {
-			a.x.answer(answer)
+	for answer, ok := p.Next(); ok && answer.ID < len(a.errands); answer, ok = p.Next() {
+		e := &a.errands[answer.ID]
+		replies = append(replies, reply{e, answer.Status})
+		if answer.ID = e.id; !answer.Status.Retryable() {
+			e.x.answer(answer)
 		}
 	}
 	f.conclude(serial, replies)
 }
 
+var parsers = sync.Pool{New: func() any { return new(wire.Parser) }}
+
+type reply struct {
+	*errand
+	status wire.Status
+}
+
 // conclude notes what a peer has replied to, and takes its refusals to the next.
-func (f *forwarder) conclude(serial uint64, replies []wire.Answer) {
+func (f *forwarder) conclude(serial uint64, replies []reply) {
 	f.mu.Lock()
-	defer f.mu.Unlock()
+	defer f.unlock()
 	a := f.attempts[serial]
 	if a == nil {
 		return
 	}
-	var refused []int
-	why := wire.Unavailable
-	for _, reply := range replies {
-		id := a.ids[reply.ID]
-		if id < 0 {
+	now := time.Now()
+	for _, r := range replies {
+		if r.replied {
 			continue
 		}
-		a.ids[reply.ID] = -1
-		a.open--
-		if reply.Status.Retryable() {
-			refused, why = append(refused, id), min(why, reply.Status)
+		if r.status == wire.Unavailable || r.status == wire.Overloaded && f.afford() {
+			f.try(*r.errand, now)
 		}
-	}
-	if len(refused) > 0 {
-		f.send(a.x, refused, a.rest)
-		a.x.giveUp(refused, why)
+		if r.status.Retryable() {
+			r.x.giveUp(r.id, r.status)
+		}
+		r.replied = true
+		a.open--
 	}
 	if a.open == 0 {
 		a.timer.Stop()
@@ -213,29 +258,22 @@ func (f *forwarder) conclude(serial uint64, replies []wire.Answer) {
 	}
 }
 
-// expect notes that one more peer may answer these lookups.
-func (x *exchange) expect(ids []int) {
+// expect notes that one more peer may answer a lookup.
+func (x *exchange) expect(id int) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	for _, id := range ids {
-		x.progress[id].asking++
-	}
+	x.progress[id].asking++
 }
 
-// giveUp undoes expect, and refuses the lookups that nobody else may answer.
-func (x *exchange) giveUp(ids []int, why wire.Status) {
+// giveUp undoes expect, and refuses the lookup if nobody else may answer it.
+func (x *exchange) giveUp(id int, why wire.Status) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	for _, id := range ids {
-		p := &x.progress[id]
-		p.overloaded = p.overloaded || why == wire.Overloaded
-		if p.asking--; p.asking > 0 {
-			continue
-		}
-		if p.overloaded {
-			x.add(wire.Answer{ID: id, Status: wire.Overloaded})
-		} else {
-			x.add(wire.Answer{ID: id, Status: wire.Unavailable})
-		}
+	p := &x.progress[id]
+	if p.overloaded = p.overloaded || why == wire.Overloaded; p.overloaded {
+		why = wire.Overloaded
+	}
+	if p.asking--; p.asking == 0 {
+		x.add(wire.Answer{ID: id, Status: why})
 	}
 }

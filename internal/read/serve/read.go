@@ -52,7 +52,7 @@ func (s *Server) pursue(x *exchange, m misses) {
 	s.metrics.read.Add(float64(m.answered))
 	if len(m.doubts) > 0 {
 		s.settle(len(m.doubts), func(v reading, err error) {
-			if ids := x.unanswered(m.doubts); err == nil {
+			if ids := slices.DeleteFunc(m.doubts, func(id int) bool { return !x.awaits(id) }); err == nil {
 				s.read(x, ids, v, false)
 			} else {
 				s.relay(x, ids)

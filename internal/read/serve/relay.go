@@ -1,8 +1,6 @@
 package serve
 
 import (
-	"slices"
-
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/wire"
 )
@@ -14,11 +12,7 @@ func (s *Server) relay(x *exchange, ids []int) {
 		x.refuse(ids, wire.Unavailable)
 		return
 	}
-	type route struct {
-		group index.GroupID
-		first int
-	}
-	routes := map[route][]int{}
+	errands := make([]errand, 0, len(ids))
 	for _, id := range ids {
 		l := &x.lookups[id]
 		shards := m.Overlapping(l.Span())
@@ -31,15 +25,11 @@ func (s *Server) relay(x *exchange, ids []int) {
 		if l.kind == byAlias && m.GroupOf(s.name) != 0 {
 			group = m.GroupOf(s.name)
 		}
-		r := route{group, wire.Preferred(l.First.Slot(), len(m.Group(group).Nodes))}
-		routes[r] = append(routes[r], id)
+		replicas := m.Group(group).Nodes
+		errands = append(errands, errand{x: x, id: id, replicas: replicas, preferred: wire.Preferred(l.First.Slot(), len(replicas))})
 	}
-	for r, ids := range routes {
-		nodes := m.Group(r.group).Nodes
-		nodes = slices.DeleteFunc(slices.Concat(nodes[r.first:], nodes[:r.first]), func(n index.Node) bool { return n.Name == s.name })
-		s.metrics.forwarded.Add(float64(len(ids)))
-		s.forwarder.forward(x, ids, nodes)
-	}
+	s.metrics.forwarded.Add(float64(len(errands)))
+	s.forwarder.forward(errands)
 }
 
 // gather answers a lookup that spans shards. Every part must succeed, because
