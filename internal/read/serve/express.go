@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"net"
-	"net/http"
 	"strconv"
 	"sync"
 	"syscall"
@@ -62,7 +61,7 @@ func (c *expressConn) Read(p []byte) (n int, err error) {
 	// after it began. So it can wait at once, where Conn.Read would first try a read that fails.
 	err = c.raw.Read(func(fd uintptr) (done bool) {
 		var readErr error
-		if n, readErr = syscall.Read(int(fd), p); n <= 0 || n == len(p) {
+		if n, readErr = readSocket(fd, p); n <= 0 || n == len(p) {
 			return readErr != syscall.EAGAIN //nolint:errorlint // it is a bare errno
 		}
 		now := time.Now()
@@ -79,7 +78,9 @@ func (c *expressConn) Read(p []byte) (n int, err error) {
 		if previous = now; !e.answer(c.server, waitedIn, p[:n], now) {
 			return true
 		}
-		_, writeErr = c.Write(e.response)
+		if sent, _ := writeSocket(fd, e.response); sent < len(e.response) { // Conn.Write waits for room, or names the failure
+			_, writeErr = c.Write(e.response[max(sent, 0):])
+		}
 		return writeErr != nil
 	})
 	switch {
@@ -99,6 +100,8 @@ type express struct {
 	buffered       bufio.Reader
 	header         fasthttp.RequestHeader
 	body, response []byte
+	date           []byte
+	dated          int64 // the second that date gives
 }
 
 var expresses = sync.Pool{New: func() any { return new(express) }}
@@ -126,7 +129,10 @@ func (e *express) answer(s *Server, conn net.Conn, message []byte, now time.Time
 		return false
 	}
 	r := append(append(e.response[:0], "HTTP/1.1 "...), status...)
-	r = now.UTC().AppendFormat(append(r, "\r\nDate: "...), http.TimeFormat)
+	if e.dated != now.Unix() {
+		e.dated, e.date = now.Unix(), fasthttp.AppendHTTPDate(e.date[:0], now)
+	}
+	r = append(append(r, "\r\nDate: "...), e.date...)
 	r = append(append(r, "\r\nContent-Type: "...), contentType...)
 	r = strconv.AppendInt(append(r, "\r\nContent-Length: "...), int64(len(e.body)), 10)
 	for _, field := range commonHeader {

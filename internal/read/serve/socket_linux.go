@@ -5,6 +5,7 @@ import (
 	"net"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -31,4 +32,17 @@ func arrival(conn net.Conn, now time.Time) time.Time {
 		}
 	})
 	return now.Add(-waited)
+}
+
+// readSocket and writeSocket never block, so they need not tell the scheduler. If they did, it would
+// take the processor from a thread that the kernel had paused in one, and wake another thread for it.
+func readSocket(fd uintptr, p []byte) (int, error)  { return transfer(unix.SYS_READ, fd, p) }
+func writeSocket(fd uintptr, p []byte) (int, error) { return transfer(unix.SYS_WRITE, fd, p) }
+
+func transfer(call, fd uintptr, p []byte) (int, error) {
+	n, _, errno := unix.RawSyscall(call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)))
+	if errno != 0 {
+		return -1, errno
+	}
+	return int(n), nil
 }
