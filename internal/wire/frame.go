@@ -79,14 +79,9 @@ type Header struct {
 
 // A Builder makes frames, in which a record that many entries share is sent once.
 type Builder struct {
-	answers, records []byte
-	// guesses say where a record may lie in records, by the end of its tag.
-	// Every guess is checked, so they are never cleared, and a miss only costs bytes.
-	guesses [1 << 13]guess
+	answers []byte
+	recordSet
 }
-
-// A guess holds its record's last bytes. They rule out most wrong ones without a read of records, which would miss the cache.
-type guess struct{ ending, offset uint32 }
 
 // Len returns the size of the answers added since the last frame.
 func (b *Builder) Len() int { return len(b.answers) + len(b.records) }
@@ -117,32 +112,6 @@ func (b *Builder) Add(a Answer) bool {
 	return true
 }
 
-// place returns the offset of a record, after adding it if need be.
-func (b *Builder) place(record []byte) uint32 {
-	var ending uint32
-	if n := len(record); n >= 4 {
-		ending = binary.BigEndian.Uint32(record[n-4:])
-	}
-	g := &b.guesses[ending%uint32(len(b.guesses))]
-	if g.ending == ending {
-		if placed, ok := recordAt(b.records, g.offset); ok && bytes.Equal(placed, record) {
-			return g.offset
-		}
-	}
-	*g = guess{ending, uint32(len(b.records))}
-	b.records = append(binary.BigEndian.AppendUint32(b.records, uint32(len(record))), record...)
-	return g.offset
-}
-
-func recordAt(records []byte, offset uint32) ([]byte, bool) {
-	if start := uint64(offset) + lengthSize; start <= uint64(len(records)) {
-		if end := start + uint64(binary.BigEndian.Uint32(records[offset:])); end <= uint64(len(records)) {
-			return records[start:end:end], true
-		}
-	}
-	return nil, false
-}
-
 // AppendFrame appends a frame of the answers added, and empties the builder.
 func (b *Builder) AppendFrame(dst []byte, h Header) []byte {
 	start := len(dst)
@@ -155,7 +124,10 @@ func (b *Builder) AppendFrame(dst []byte, h Header) []byte {
 }
 
 // Reset forgets the answers added.
-func (b *Builder) Reset() { b.answers, b.records = b.answers[:0], b.records[:0] }
+func (b *Builder) Reset() {
+	b.answers = b.answers[:0]
+	b.reset()
+}
 
 // ReadFrame replaces buf's contents with the stream's next frame. At the stream's end it returns io.EOF.
 func ReadFrame(stream io.Reader, buf *bytes.Buffer) error {
