@@ -10,13 +10,16 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+
+	"github.com/hushdex/hushdex/internal/index"
 )
 
 // expressFor is how long a connection goes without fasthttp seeing a request, and so renewing
 // its deadlines. It is short against the write timeout and the idle timeout.
 const expressFor = 5 * time.Second
 
-// An expressListener makes expressConns of plain TCP connections.
+// An expressListener makes expressConns of plain TCP connections, in format ipni. In another they
+// would only cost: fasthttp sends a large response in one call only to a bare connection.
 type expressListener struct {
 	net.Listener
 	server *Server
@@ -25,7 +28,7 @@ type expressListener struct {
 func (l expressListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	tcp, ok := conn.(*net.TCPConn)
-	if !ok {
+	if !ok || l.server.header().Format != index.IPNI {
 		return conn, err
 	}
 	raw, err := tcp.SyscallConn()

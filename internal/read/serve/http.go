@@ -61,7 +61,8 @@ func (s *Server) NewHTTPServer(operator http.Handler) *HTTPServer {
 		WriteTimeout:                 30 * time.Second,
 		IdleTimeout:                  2 * time.Minute,
 		Concurrency:                  1 << 15,
-		ReadBufferSize:               8 << 10, // the limit of a request's header
+		ReadBufferSize:               8 << 10,  // the limit of a request's header
+		WriteBufferSize:              32 << 10, // a frame of a few buckets leaves in one message, also as a chunk or under TLS
 		MaxRequestBodySize:           wire.MaxRequestSize,
 		DisablePreParseMultipartForm: true,
 		NoDefaultServerHeader:        true,

@@ -4,8 +4,10 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/codec"
@@ -113,6 +115,57 @@ func TestSlowPeerIsNotTakenForDown(t *testing.T) {
 		n.beforeFind.Store(&stall)
 	}
 	c.nodes[0].wantTruth(high)
+}
+
+// The clock stands still here unless everything waits, so a message's timing follows from the rules alone.
+func TestLookupsOfManyReadersShareMessages(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newQuietCluster(t, index.Compact)
+		c.add(match(low.Key, 1, 1))
+		front, readers := c.nodes[3], 2*maxBatch+11
+		slow := func(index.Range) { time.Sleep(time.Microsecond) }
+		for _, n := range c.nodes {
+			n.beforeFind.Store(&slow)
+		}
+		ask := func(l lookup) {
+			if a := front.ask(fromReader, []lookup{l}, time.Now())[0]; a.Status != wire.OK || len(a.Entries) != 1 {
+				t.Errorf("%v with %d entries", a.Status, len(a.Entries))
+			}
+		}
+		began := time.Now()
+		if ask(lookup{Range: low.Range()}); time.Since(began) >= hold {
+			t.Errorf("a lone lookup waited %v", time.Since(began))
+		}
+		var group sync.WaitGroup
+		for range readers {
+			group.Go(func() { ask(lookup{Range: low.Range()}) })
+		}
+		group.Wait()
+		// The lone one; the first of the many; two full batches; the rest.
+		if got := front.requests.Load(); got != 5 {
+			t.Errorf("%d lookups took %d replies", readers+1, got)
+		}
+	})
+}
+
+func TestBusyGroupIsNotAskedEverythingTwice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newQuietCluster(t, index.Compact)
+		front, lookups := c.nodes[3], slices.Repeat([]lookup{{Range: low.Range()}}, 4*secondTryBurst)
+		for _, n := range c.nodes[:3] {
+			n.open.Add(maxOpen)
+			defer n.open.Add(-maxOpen)
+		}
+		for _, a := range front.ask(fromReader, lookups, time.Now()) {
+			if a.Status != wire.Overloaded {
+				t.Fatalf("got %v", a.Status)
+			}
+		}
+		// Without a budget, each of the three replicas would be asked for everything.
+		if got, most := front.requests.Load(), (len(lookups)+2*secondTryBurst)/maxBatch; got > int64(most) {
+			t.Errorf("%d requests, want at most %d", got, most)
+		}
+	})
 }
 
 func TestForwardingDoesNotLoop(t *testing.T) {
