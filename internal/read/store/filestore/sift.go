@@ -1,6 +1,7 @@
 package filestore
 
 import (
+	"os"
 	"sync/atomic"
 
 	"github.com/hushdex/hushdex/internal/index"
@@ -51,7 +52,7 @@ const (
 )
 
 func (b *probeBudget) allows(probes int) bool {
-	if b.cache.warm() {
+	if b.cache.warm() || os.Getenv("HUSHDEX_REPEATS") == "probe" { // an experiment: no budget
 		return true
 	}
 	if b.spent.Load()+int64(probes) > probeBurst {
