@@ -10,7 +10,6 @@ package follow
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -95,8 +94,7 @@ var ErrForgotten = errors.New("the publisher is forgotten")
 // A Follower follows one chain. Two that follow the same chain slow each other, and do no harm.
 type Follower struct {
 	Config
-	turn   turn
-	filter filter
+	turn turn
 	// steps and spools count those made, to name the next.
 	steps, spools uint64
 	// The backlog goes on from where the chain was at token basis, and from
@@ -124,9 +122,7 @@ type Follower struct {
 }
 
 // New returns a Follower, which must be closed.
-func New(cfg Config) *Follower {
-	return &Follower{Config: cfg, turn: turn{turns: cfg.Turns}, filter: filter{dir: cfg.FS.PathJoin(cfg.Dir, fmt.Sprint("keys-", cfg.Session))}}
-}
+func New(cfg Config) *Follower { return &Follower{Config: cfg, turn: turn{turns: cfg.Turns}} }
 
 // Close deletes the follower's spools.
 func (f *Follower) Close() {
@@ -145,9 +141,6 @@ func (f *Follower) Round(ctx context.Context) (again time.Duration, err error) {
 	r := &round{Follower: f, ctx: ctx, cancel: cancel}
 	err = r.run()
 	r.end()
-	if f.filter.keys = nil; filtering && err != nil {
-		f.filter.forget()
-	}
 	now := f.Runtime.Now()
 	if err == nil || r.committedOps {
 		f.failingSince = time.Time{}

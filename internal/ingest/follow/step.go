@@ -155,9 +155,6 @@ func (r *round) launch(s *step) error {
 			s.plain = nil
 		}
 		earlier()
-		if filtering {
-			r.filter.sift(s.Ops, runs)
-		}
 		f.committed = r.Ledger.Send(now, &s.Advance, runs...)
 	})
 	r.flights = append(r.flights, f)

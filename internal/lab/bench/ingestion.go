@@ -3,14 +3,11 @@ package bench
 import (
 	"context"
 	"errors"
-	"os"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/lab/host"
 	"github.com/hushdex/hushdex/internal/lab/load"
 	"github.com/hushdex/hushdex/internal/lab/workload"
-	"github.com/hushdex/hushdex/internal/local"
-	"github.com/hushdex/hushdex/internal/loop"
 )
 
 func size(ctx context.Context, r *rig) (float64, error) {
@@ -89,37 +86,9 @@ func repeats(ctx context.Context, r *rig) (float64, error) {
 	if err != nil {
 		return 0, err
 	}
-	capCache := func() error { return nil }
-	if os.Getenv("HUSHDEX_COLD") != "" { // an experiment: the nodes' page cache holds a quarter of their data
-		nodes := r.index.cluster.Role(loop.Node)
-		if err := restart(ctx, nodes, (*local.Process).Stop); err != nil {
-			return 0, err
-		}
-		var pids []int
-		for _, node := range nodes {
-			pids = append(pids, node.PID())
-		}
-		cage, err := host.NewCage(pids)
-		if err != nil {
-			return 0, err
-		}
-		defer func() { _ = cage.Close() }()
-		capCache = func() error { return cage.CapCache(before / 4) }
-		if err := host.Evict(r.index.dirs...); err != nil {
-			return 0, err
-		}
-		for _, worker := range r.index.cluster.Role(loop.Ingest) {
-			if err := host.Evict(worker.Dir); err != nil {
-				return 0, err
-			}
-		}
-	}
 	var used reading
 	peak := before
 	err = during(ctx, 100*time.Millisecond, func() error {
-		if err := capCache(); err != nil {
-			return err
-		}
 		now, err := host.DiskSpace(r.index.dirs...)
 		peak = max(peak, now)
 		return err
@@ -130,7 +99,6 @@ func repeats(ctx context.Context, r *rig) (float64, error) {
 	if err != nil {
 		return 0, err
 	}
-	r.note("bytes_read_per_hash", float64(used.total().Read)/float64(r.world.Again.Hashes()))
 	growth := func(disk int64) float64 { return 100 * float64(disk-before) / float64(before) }
 	r.note("settled_growth_percent", growth(used.disk))
 	return growth(max(peak, used.disk)), r.sample(ctx)

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"os"
 	"slices"
 	"time"
 
@@ -123,9 +122,6 @@ func (r *Replica) onFeed(feed protocol.Feed) {
 
 // withoutRepeats drops the entries that the store already has, so that a repeat costs no write.
 func (r *Replica) withoutRepeats(view store.View, changes []index.Change) ([]index.Change, error) {
-	if os.Getenv("HUSHDEX_REPEATS") == "blind" { // an experiment: merges drop them
-		return changes, nil
-	}
 	changes = slices.Clone(changes)
 	for i := range changes {
 		runs := slices.Clone(changes[i].Runs)

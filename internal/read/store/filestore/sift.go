@@ -1,7 +1,6 @@
 package filestore
 
 import (
-	"os"
 	"sync/atomic"
 
 	"github.com/hushdex/hushdex/internal/index"
@@ -52,7 +51,7 @@ const (
 )
 
 func (b *probeBudget) allows(probes int) bool {
-	if b.cache.warm() || os.Getenv("HUSHDEX_REPEATS") == "probe" { // an experiment: no budget
+	if b.cache.warm() {
 		return true
 	}
 	if b.spent.Load()+int64(probes) > probeBurst {
