@@ -94,6 +94,7 @@ func (n *testNode) stop() {
 	if readings, open, held := n.readings.Load(), n.open.Load(), n.held.Load(); readings != 0 || open != 0 || held != 0 {
 		n.cluster.Errorf("node %s leaked %d readings, %d lookups and %d bytes", n.name, readings, open, held)
 	}
+	n.cluster.eventually("no lookup counts as forwarded", func() bool { return n.forwarder.open.Load() == 0 })
 }
 
 func (n *testNode) Send(to loop.Addr, _ loop.Lane, payload []byte) {

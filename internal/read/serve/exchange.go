@@ -91,6 +91,9 @@ func (s *Server) start(origin origin, lookups []lookup, arrived time.Time) *exch
 	for id := range ids {
 		ids[id] = id
 	}
+	if origin == fromReader {
+		arrived = arrived.Add(-s.forwarder.backlog())
+	}
 	if open := s.open.Add(int64(len(ids))); x.sheddable() && (open > maxOpen || !s.gate.admit(len(ids), arrived, time.Now())) {
 		x.refuse(ids, wire.Overloaded)
 	} else if s.shardMap() == nil {

@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/codec"
@@ -13,10 +14,13 @@ import (
 )
 
 const (
-	// A message costs as much as ten lookups. So while a peer has yet to speak, the lookups of all
-	// readers gather for it, for up to hold. A lone lookup never waits, and batches grow with load.
+	// A message and its reply cost as much as ten lookups. So a peer that is in demand gets
+	// one every hold, with the lookups of all readers. Lookups that come one at a time never wait.
 	hold     = 2 * time.Millisecond
 	maxBatch = 256
+	// With more than longQueue lookups at peers, their wait counts toward shedding this node's requests.
+	// Fewer may be waiting for one slow group or for the catalog, and refusing others would not help them.
+	longQueue = 2048
 
 	// A peer that answers others but not this request gets slowAfter. Hedging it
 	// sooner would add load just when all replicas are busy.
@@ -42,6 +46,9 @@ type forwarder struct {
 	due      []*peer          // whose waiting lookups leave at unlock
 	// owed is how many lookups must be forwarded to make up for the second tries so far.
 	owed int
+
+	// open counts the lookups at peers, and lag is how long the latest reply took, in nanoseconds.
+	open, lag atomic.Int64
 }
 
 // An errand is one lookup on its way round the replicas that can answer it.
@@ -66,6 +73,14 @@ type attempt struct {
 func newForwarder(s *Server, network loop.Network) *forwarder {
 	// The random start keeps a reply meant for this node's last life from matching a request of this one.
 	return &forwarder{server: s, network: network, serial: rand.Uint64(), attempts: map[uint64]*attempt{}, peers: map[string]*peer{}}
+}
+
+// backlog returns how long a new lookup would wait behind those that were forwarded before it.
+func (f *forwarder) backlog() time.Duration {
+	if f.open.Load() <= longQueue {
+		return 0
+	}
+	return time.Duration(f.lag.Load())
 }
 
 // unlock sends what is due, and gives up mu.
@@ -114,10 +129,10 @@ func (f *forwarder) try(e errand, now time.Time) bool {
 	case len(p.waiting) == maxBatch:
 		f.release(p)
 	case len(p.waiting) > 1:
-	case !p.awaited:
+	case !p.inDemand || now.Sub(p.asked) >= hold:
 		f.due = append(f.due, p)
 	default:
-		p.holding = time.AfterFunc(hold, func() {
+		p.holding = time.AfterFunc(hold-now.Sub(p.asked), func() {
 			f.mu.Lock()
 			defer f.unlock()
 			f.release(p)
@@ -141,7 +156,8 @@ func (f *forwarder) release(p *peer) {
 func (f *forwarder) launch(to *peer, errands []errand) {
 	now := time.Now()
 	serial := f.post(to, errands, now)
-	to.awaited = true
+	to.inDemand, to.shared = true, len(errands) > 1
+	f.open.Add(int64(len(errands)))
 	f.attempts[serial] = &attempt{to, now, errands, len(errands), time.AfterFunc(hedgeAfter, func() { f.check(serial) })}
 }
 
@@ -190,6 +206,7 @@ func (f *forwarder) check(serial uint64) {
 	}
 	if !wanted || down {
 		delete(f.attempts, serial)
+		f.open.Add(-int64(a.open))
 		return
 	}
 	a.timer.Reset(max(hedgeAfter, age/4)) // a node that waits long for many must not spend its time looking
@@ -199,8 +216,7 @@ func (f *forwarder) check(serial uint64) {
 func (f *forwarder) receive(serial uint64, from string, frame []byte) {
 	f.mu.Lock()
 	if p := f.peers[from]; p != nil {
-		p.heard, p.silentSince, p.awaited = time.Now(), time.Time{}, false
-		f.release(p)
+		p.heard, p.silentSince, p.inDemand = time.Now(), time.Time{}, p.shared
 	}
 	a := f.attempts[serial]
 	f.unlock()
@@ -239,6 +255,7 @@ func (f *forwarder) conclude(serial uint64, replies []reply) {
 		return
 	}
 	now := time.Now()
+	f.lag.Store(int64(now.Sub(a.sent)))
 	for _, r := range replies {
 		if r.replied {
 			continue
@@ -251,6 +268,7 @@ func (f *forwarder) conclude(serial uint64, replies []reply) {
 		}
 		r.replied = true
 		a.open--
+		f.open.Add(-1)
 	}
 	if a.open == 0 {
 		a.timer.Stop()

@@ -22,10 +22,10 @@ type peer struct {
 	// silentSince is set once the peer has missed hedgeAfter, until it is heard.
 	silentSince time.Time
 
-	// awaited is set from a request until the peer's next word. Meanwhile lookups gather in waiting.
-	awaited bool
-	waiting []errand
-	holding *time.Timer // set while some wait
+	// inDemand is set while the last request is unanswered, and stays so if that was shared by several lookups.
+	inDemand, shared bool
+	waiting          []errand
+	holding          *time.Timer // set while some wait
 }
 
 func (p *peer) silent() bool { return !p.silentSince.IsZero() }

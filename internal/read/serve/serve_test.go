@@ -168,6 +168,37 @@ func TestBusyGroupIsNotAskedEverythingTwice(t *testing.T) {
 	})
 }
 
+func TestLongQueueAtPeersIsShedAndAShortOneIsNot(t *testing.T) {
+	for perRequest, wantShed := range map[int]bool{1: false, maxBatch: true} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newQuietCluster(t, index.Compact)
+			// However large a batch is, it takes three times what makes a request late.
+			slow := func(r index.Range) {
+				if r != low.Range() {
+					time.Sleep(3 * shedAfter)
+				}
+			}
+			for _, n := range c.nodes {
+				n.beforeFind.Store(&slow)
+			}
+			lookups := append(slices.Repeat([]lookup{{Range: low.Range()}}, perRequest-1), lookup{Range: index.Exact(low.Key)})
+			var shed atomic.Bool
+			var group sync.WaitGroup
+			for range 200 {
+				time.Sleep(hold)
+				group.Go(func() {
+					if c.nodes[3].ask(fromReader, lookups, time.Now())[0].Status == wire.Overloaded {
+						shed.Store(true)
+					}
+				})
+			}
+			if group.Wait(); shed.Load() != wantShed {
+				t.Errorf("%d lookups a request: shed is %v", perRequest, shed.Load())
+			}
+		})
+	}
+}
+
 func TestForwardingDoesNotLoop(t *testing.T) {
 	c := newTestCluster(t, index.Compact)
 	for _, n := range c.nodes {
