@@ -5,9 +5,41 @@ must be exact, so a filter can clear a new entry but never confirm a repeat: tha
 
 **Kept: probe at the nodes; and when the page cache is cold and repeats flood in, let merges drop them.**
 
-## The options
+## On a running cluster
 
-All were run on one store, on an overloaded shared machine, so the figures are CPU time from single runs and
+c532aa4 has all the options behind environment variables (`HUSHDEX_REPEATS`, `HUSHDEX_COLD`). Each row is one run of
+`bench repeats --hashes 10000000 --cores 5`: 20 million repeats sent as fast as they are taken, to three nodes on a disk that other
+work also used. Cold means the nodes' page cache capped at a quarter of their data, and their files and the workers' evicted first.
+CPU and bytes are for one repeat, all processes together. No answer was wrong.
+
+| | CPU, µs: workers + catalog + nodes | Written, B | Read, B | Peak growth | Repeats a second |
+|---|---|---|---|---|---|
+| Warm: probe at the nodes (the product) | 0.88 + 0.80 + 1.99 = 3.7 | 85 | 0.4 | 0.001% | 1.1 million |
+| Warm: merge blind | 0.89 + 0.87 + 2.05 = 3.8 | 392 | 0.7 | 100% | 1.5 million |
+| Warm: filter at the worker | 0.93 + 0.26 + 0.03 = 1.2 | 0.8 | 0 | 0.001% | 4.0 million |
+| Cold: probe within a budget (the product) | 0.92 + 1.01 + 2.62 = 4.5 | 363 | 267 | 101% | 1.4 million |
+| Cold: probe every repeat | stopped after 4 minutes | | | | about 50,000 |
+| Cold: merge blind | 1.00 + 1.08 + 2.61 = 4.7 | 352 | 193 | 103% | 1.5 million |
+| Cold: filter at the worker | 1.00 + 0.29 + 0.05 = 1.3 | 1.0 | 23 | 0.004% | 3.8 million |
+
+**The filter wins every column,** and by more than I had guessed: I expected a cold cache to hurt it as it hurts probing. It keeps one file
+of keys for each context, so a repeated advertisement is one sequential read. Under a cold flood the product is no better than merging blind.
+
+It is still not kept, because the 120 lines that were measured are not exact, and what they save is small where it matters:
+
+- They would drop new entries after an operator's reset, or a removal through a second publisher. To be exact, each step would have to name the
+  generation that its filter relied on, and a restored catalog, which uses generation numbers again, would have to void every filter. A mistake there loses
+  acknowledged content without a trace. A mistake in probing costs only space.
+- They hold a whole context in memory, 24 to 48 bytes a key, and 12 bytes on disk for every entry of the index. A restart or a change of workers
+  loses it all, so the nodes need their probe anyway.
+- At the real 72,000 repeats a second, 2.5 µs each is 0.18 cores in a cluster of 1,000. And each node sees 240 repeats a second, a sixteenth of its budget
+  for cold probes, so the cold rows do not arise (both are arithmetic, not runs).
+
+The filter is the thing to build for a cluster of a few groups whose data is far larger than its memory. There, today, sending everything again at once doubles the disk until merges catch up.
+
+## On one store
+
+These came first. All were run on one store, on an overloaded shared machine, so the figures are CPU time from single runs and
 good to about 30%. `go test ./internal/read/store -bench Repeats -benchtime 1x -entries 20000000 [-cold]` sends
 everything again. Cold means the page cache capped at a quarter of the data. The figures are for one copy,
 without the node's log, to which a stored repeat adds 28 bytes.
@@ -22,9 +54,9 @@ without the node's log, to which a stored repeat adds 28 bytes.
 (a) Wall time of Sift alone, 16 to 20 µs, with 64 reads in flight, at commit 316fab4. Cold bucket scans in the same
 runs took as much CPU as wall time.
 
-(b) **Not built into the worker.** I measured the store that it would need: the same files with empty values.
+(b) Before it was built, I measured the store that it would need: the same files with empty values.
 That took 12.3 bytes an entry and 0.46 µs to add one. A probe took 0.9 µs of wall time, and is the node's code, so the
-CPU figure is an estimate. Keys kept by context would make cold probes sequential; that was not built either.
+CPU figure is an estimate.
 
 ## Why
 
@@ -52,4 +84,4 @@ are merged when they weigh a sixteenth of the data. The same run then acknowledg
 merging together were 12% of the nodes' CPU.
 
 The price: during such a flood a repeat is written, roughly as in the third row, and the 2% bound on growth does not hold.
-The node also counts those repeats as changes, so more lookups have to ask the catalog. I measured neither on the cluster.
+The node also counts those repeats as changes, so more lookups have to ask the catalog. That was not measured.
