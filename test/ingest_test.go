@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strconv"
 	"sync"
 	"testing"
 
+	"github.com/ipfs/go-cid"
 	"github.com/ipld/go-ipld-prime"
 	"github.com/ipni/go-libipni/find/model"
 	"github.com/ipni/go-libipni/ingest/schema"
@@ -231,4 +233,36 @@ func TestAChainResumesAfterItsWorkersCrash(t *testing.T) {
 	r.expect(early, p.record("early", "m"))
 	r.expect(late, p.record("late", "m"))
 	r.expect(unannounced, p.record("unannounced", "m"))
+}
+
+func TestARestartedWorkerDoesNotWalkALongChainAgain(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 3})
+	worker := c.Role(loop.Ingest)[0]
+	for _, other := range c.Role(loop.Ingest)[1:] {
+		other.Stop()
+	}
+	p := newProvider(t, "", worker.URL)
+	hashes := p.hashes(1000)
+	var ads []cid.Cid
+	for i := range hashes {
+		ads = append(ads, p.add(strconv.Itoa(i), "m", hashes[i:i+1]))
+	}
+	missing := p.entries(hashes[300:301])
+	p.faults.Store(missing, func() error { return errors.New("not yet") })
+	p.announce()
+	p.await(ads[299], "acknowledged")
+
+	worker.Kill()
+	p.faults.Delete(missing)
+	p.faults.Store(linkTo(ads[900]), func() error {
+		t.Error("an advertisement was fetched again")
+		return nil
+	})
+	startAll(t, worker)
+	p.await(p.head, "acknowledged")
+	r := readerOf(t, c)
+	for i := 0; i < len(hashes); i += 25 {
+		r.expect(hashes[i:i+1], p.record(strconv.Itoa(i), "m"))
+	}
 }
