@@ -195,6 +195,59 @@ func TestABlackHoleIsNoticedAndRedialled(t *testing.T) {
 	})
 }
 
+func TestOnlyAMessageIsOwedAHeartbeat(t *testing.T) {
+	t.Parallel()
+	dir := credentials(t)
+	catalog := start(t, dir, loop.Catalog)
+	conn := must(tls.Dial("tcp", string(catalog.addr), must(LoadCredential(dir, loop.Node)).TLS()))
+	defer conn.Close()
+	send := func(payload []byte) {
+		out := bufio.NewWriter(conn)
+		writeFrame(out, payload)
+		if err := out.Flush(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	hears := func(within time.Duration) bool {
+		_ = conn.SetReadDeadline(time.Now().Add(within))
+		_, err := readFrame(conn, func() {})
+		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Fatal(err)
+		}
+		return err == nil
+	}
+	if !hears(patience) {
+		t.Fatal("the handshake got no heartbeat")
+	}
+	if send(nil); hears(silence + heartbeat) {
+		t.Fatal("an idle connection carried a frame")
+	}
+	send(follow(0))
+	if catalog.next(t); !hears(patience) {
+		t.Fatal("a message got no heartbeat")
+	}
+}
+
+func TestABusyPeerKeepsItsConnection(t *testing.T) {
+	t.Parallel()
+	dir := credentials(t)
+	node, catalog := start(t, dir, loop.Node), start(t, dir, loop.Catalog)
+	// The handler holds the first message all this time, so the rest are not read.
+	sent := 0
+	for began := time.Now(); time.Since(began) < 2*silence; time.Sleep(heartbeat / 4) {
+		node.Send(catalog.addr, loop.Control, follow(sent))
+		sent++
+	}
+	for i := range sent {
+		if m := catalog.next(t); !bytes.Equal(m.Payload, follow(i)) {
+			t.Fatalf("message %d is %+v", i, m)
+		}
+	}
+	if err := node.LastFailure(); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestAnUnreachableAddressLeavesNothingBehind(t *testing.T) {
 	t.Parallel()
 	dir := credentials(t)
