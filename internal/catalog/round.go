@@ -13,11 +13,6 @@ const (
 	// in a large cluster, which holds the leader's messages a second level.
 	minRoundGap     = 125 * time.Millisecond
 	roundGapPerNode = 500 * time.Microsecond
-	// In a large cluster whose rounds are slow, the gap stretches to gapPerRoundTime times
-	// the last one's length, up to maxStretch times its usual length and to maxRoundGap.
-	gapPerRoundTime = 4
-	maxStretch      = 4
-	maxRoundGap     = time.Second
 	// reviewGapPerNode gathers reports, so that a round looks through the nodes a few times and not once for each.
 	reviewGapPerNode = 10 * time.Microsecond
 	// roundSizePerGroup is the bytes of steps that end a round: half a second of a full burst.
@@ -34,8 +29,7 @@ type rounds struct {
 	proposed, target index.Position
 	// targetMap is the shard map in force at target. publishedMap is the one at proposed, if known.
 	targetMap, publishedMap *index.Map
-	// took is how long the nodes needed for the last round.
-	openedAt, took time.Duration
+	openedAt                time.Duration
 	// cutShort is set if the last round left committed steps for the next, which then need not wait.
 	cutShort bool
 	// publishFrom is when the leases of earlier leaders have surely run out.
@@ -69,14 +63,15 @@ func (l *leader) reviewIn(wait time.Duration) {
 func (l *leader) advanceRounds() {
 	if l.open() && l.obstacle() == nil {
 		if _, ok := l.propose(publication{l.target, l.oldestNeeded()}.append(recordOf(kindPublication))); ok {
-			l.proposed, l.publishedMap, l.took = l.target, l.targetMap, l.env.Now()-l.openedAt
-			l.metrics.roundTime.Observe(l.took.Seconds())
+			l.proposed, l.publishedMap = l.target, l.targetMap
+			l.metrics.roundTime.Observe((l.env.Now() - l.openedAt).Seconds())
 		}
 	}
 	if l.state.Head <= l.target || l.open() && !l.abandonRound() {
 		return
 	}
-	if wait := l.openedAt + l.roundGap() - l.env.Now(); wait > 0 && !l.crowded() && !l.cutShort {
+	gap := max(minRoundGap, time.Duration(len(l.sessions))*roundGapPerNode)
+	if wait := l.openedAt + gap - l.env.Now(); wait > 0 && !l.crowded() && !l.cutShort {
 		l.reviewIn(wait)
 		return
 	}
@@ -86,13 +81,6 @@ func (l *leader) advanceRounds() {
 	l.target, l.targetMap, l.openedAt = l.nextTarget(), l.shards, l.env.Now()
 	l.cutShort = l.target < l.state.Head
 	l.broadcast()
-}
-
-// roundGap returns the time from the start of one round to the start of the next. Much of a round's
-// cost is the same whatever it holds, so a cluster that is short of CPU is helped by fewer.
-func (l *leader) roundGap() time.Duration {
-	usual := time.Duration(len(l.sessions)) * roundGapPerNode
-	return max(minRoundGap, usual, min(gapPerRoundTime*l.took, maxStretch*usual, maxRoundGap))
 }
 
 // nextTarget returns the newest change, unless that would make a large round. Lookups
