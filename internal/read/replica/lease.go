@@ -12,6 +12,8 @@ const (
 	renewPeriod = 500 * time.Millisecond
 	// A node whose last renewal got no reply asks every member, this often.
 	searchPeriod = 300 * time.Millisecond
+	// greetPeriod is shorter than the mesh keeps an unused connection.
+	greetPeriod = 10 * time.Second
 )
 
 // contact is what a node knows of the catalog's members.
@@ -24,6 +26,7 @@ type contact struct {
 	// heardUntil is one lease past the last reply.
 	heardUntil   time.Duration
 	contradicted bool
+	greetAt      time.Duration
 }
 
 // lease is a node's right to answer without asking the catalog.
@@ -59,6 +62,22 @@ func (r *Replica) renew() {
 		r.contact.leader = ""
 	}
 	r.report(protocol.WishNotice)
+	r.greet()
+}
+
+// greet keeps a connection open to each member that may lead next. Otherwise every
+// node's handshake would reach them at once, while lookups in doubt wait for their election.
+func (r *Replica) greet() {
+	c := &r.contact
+	if r.env.Now() < c.greetAt {
+		return
+	}
+	c.greetAt = r.env.Now() + greetPeriod
+	for _, member := range c.members {
+		if member != c.leader {
+			r.send(member, loop.Control, protocol.Question{ID: r.env.Rand().Uint64()})
+		}
+	}
 }
 
 // report tells the leader where the node stands. A node that has slots to answer
