@@ -21,6 +21,9 @@ const (
 	// maxCrowdWait is how long a crowded lookup waits for its turn before it is refused.
 	maxCrowdWait = time.Second
 	maxCrowdJobs = 1024
+	// rescanAfter is the pause between two scans for the same lookup. One takes milliseconds, so
+	// without it a crowded key in demand would keep a core of each replica busy, sharing few scans.
+	rescanAfter = 10 * time.Millisecond
 )
 
 // A crowd keeps lookups that meet a crowded key out of the way of all others.
@@ -107,9 +110,23 @@ func (s *Server) serveCrowded() {
 		})
 		if len(jobs) > 0 {
 			v, err := s.source.begin()
-			s.readCrowded(jobs, v, err)
+			if s.readCrowded(jobs, v, err); s.crowd.wantsOnly(jobs[0]) {
+				time.Sleep(rescanAfter)
+			}
 		}
 	}
+}
+
+func (j crowdJob) same(other crowdJob) bool {
+	a, b := &j.x.lookups[j.id], &other.x.lookups[other.id]
+	return a.Range == b.Range && a.kind == b.kind
+}
+
+// wantsOnly reports whether there is a line, and all in it ask the same as j.
+func (c *crowd) wantsOnly(j crowdJob) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.jobs) > 0 && !slices.ContainsFunc(c.jobs, func(other crowdJob) bool { return !j.same(other) })
 }
 
 func (c *crowd) take() (same []crowdJob) {
@@ -118,10 +135,9 @@ func (c *crowd) take() (same []crowdJob) {
 	if c.working = len(c.jobs) > 0; !c.working {
 		return nil
 	}
-	first := c.jobs[0].x.lookups[c.jobs[0].id]
+	first := c.jobs[0]
 	c.jobs = slices.DeleteFunc(c.jobs, func(j crowdJob) bool {
-		l := &j.x.lookups[j.id]
-		if l.Range != first.Range || l.kind != first.kind {
+		if !j.same(first) {
 			return false
 		}
 		same = append(same, j)
@@ -130,10 +146,13 @@ func (c *crowd) take() (same []crowdJob) {
 	return same
 }
 
+// crowdScanners grow to megabytes, which the usual ones would then all do in turn.
+var crowdScanners = sync.Pool{New: scanners.New}
+
 // readCrowded answers jobs that ask the same from v, and releases it.
 func (s *Server) readCrowded(jobs []crowdJob, v reading, err error) {
-	scan := scanners.Get().(*scanner)
-	defer scanners.Put(scan)
+	scan := crowdScanners.Get().(*scanner)
+	defer crowdScanners.Put(scan)
 	status := wire.OK
 	if err == nil {
 		defer v.Release()
