@@ -2,6 +2,8 @@
 
 All figures are from one 32-core AMD EPYC that was running other work, so wall times vary by a factor of two between runs. Pairs were run back to back.
 
+This is the first design. [replay.md](replay.md) has what changed since: how the walk waits, and a spool that outlives a crash.
+
 ## The walk is the cost
 
 An advertisement names only the one before it, and none may be applied before the oldest. So a new chain costs one round trip for each advertisement before anything shows. We guessed 100 µs on loopback. It was 225 µs with net/http and 160 µs with our own transport ([fetching.md](fetching.md)), and about 280 µs while the same six cores also served lookups and 80,000 hashes a second.
@@ -49,3 +51,8 @@ We first planned a budget of bytes. But a block's size is unknown until it has a
 The ballast gained more than the profile promised, which showed the collector at 8%. Our guess is that the rest was threads being woken and stopped for its many cycles. It is one pair of runs.
 
 `ingest` (10 million distinct hashes) measured 3.84 CPU seconds a million: 0.93 in workers, 0.87 in the catalog and 2.04 in nodes. That was before the ballast. `fresh --quick` had a p99 of 0.175 s.
+
+A later profile of the same load, on 5 cores, had the workers at 0.81 of 3.52 CPU seconds a million, so a million entries a second take less than one core of a worker.
+Of a worker's time, 51% was the two SHA-256 digests of each entry, 15% sorting, 13% fetching and scanning, and 2% serving status. Queries of all kinds were 4% of the leader's.
+Nothing was changed. Keeping each entry's bucket while sorting gained nothing (396 to 412 ns a hash before, 393 to 442 after). Starting the second hash from the salt's saved state
+took it from 156 to 87 ns, but that is 2% of ingestion, for a second copy of the code that readers must agree with.
