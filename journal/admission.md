@@ -31,4 +31,13 @@ The throttle's first floor was 32 lookups. When other jobs took half of the serv
 
 A hash in 26,000 contexts costs milliseconds even when cut to 64 a provider, and would hold up the 255 lookups that share its request. A node remembers keys that had over 2,048 entries, and moves lookups that meet one to a line with a single worker, where those that ask the same share a scan. With 50 such lookups a second among 200,000, the others had a p99 of 11 ms and the crowded ones 33 ms. The first lookup of a crowded key is not yet known as one.
 
+At 1,000 a second the lab's checker, which takes 2 ms for such an answer, swamps the generator. So for that rate we checked one crowded answer in 50, with 50,000 other lookups a second on 3 busy cores. Nearly every lookup got a scan of its own, of about 3 ms, and the line took 26% of the nodes' CPU. A pause of 10 ms between two scans for the same key cut that to 14%.
+
+| Three runs each, the last while profiling | Median of the crowded, ms | Their p99 | p99 of the others | A node's memory, MiB |
+|---|---|---|---|---|
+| No pause (d440b7e) | 14, 8, 27 | refusals, 96, refusals | refusals, 39, refusals | 229, 187 |
+| The pause, and buffers of the line's own | 18, 14, 19 | 86, 60, 180 | 43, 23, 82 | 131, 134 |
+
+Those cores were nearly full, so this shows the direction and not what a quiet node gives.
+
 Such refusals say nothing about the node, so the throttle ignores a request that was only partly refused.

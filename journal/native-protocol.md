@@ -52,3 +52,18 @@ The gain comes from few clients with many lookups each. A thousand clients with 
 ## Lookups in doubt
 
 We took doubt to be rare, because new keys touch few buckets. But a bucket holds some 32 entries, so a pending change to one large provider's record puts nearly every bucket in doubt, and each was scanned twice. Now, once a fifth of a request is in doubt, the rest waits for the catalog unread (431665a). In three failover runs 0.5%, 2.8% and 6.9% of lookups asked, the last with this rule. Half of the questions took under 2.5 ms in two of them, and over 10 ms in the one in which the node was saturated.
+
+## Records in a frame
+
+A profile of `lookup` put 18% of a node's time in placing records: more than scanning the store. The table of guesses had a fixed 8,192 places, so in a frame of a few buckets each record missed the cache there, and a stale guess then missed it again in the frame.
+
+| Share of the nodes' profiles, one run each | `lookup`, 130,000 a second on 3 cores | `lookup-forwarded` | Building 1,024 entries, in a loop |
+|---|---|---|---|
+| Fixed table, with the record's last bytes in each guess (24cc4be) | 17.7% | 17.8% | 35 µs, 84.5 kB |
+| A table that grows with the frame, and probes (077863b) | 12.7% | 14.4% | 55 µs, 81.8 kB |
+
+The loop, whose table is always in the cache, favours the one that lost. We kept the one that wins in a node, and that never sends a record twice for a collision.
+
+The same profile showed fasthttp's 4 KiB buffer cutting a chunk into three system calls. It is now 32 KiB. What remains is spread thin: 21% `write`, 13% the scan, 7% its prefetch, 9% ingestion, 8% the scheduler.
+
+A forwarded answer that travels alone measured 6.6 kB. By the layout, about 1.2 kB of that is entries, 3.5 kB contexts' records and 1.9 kB providers'. Only the last could be saved, by a cache in the client and a list of what it holds in each request. We did not build that: the list would link a reader's requests.
