@@ -1,4 +1,4 @@
-# Replay: from 77 s to 34, against a target of 30
+# Replay: 34 s, against a target of 30
 
 `replay` is one chain of 100,000 ten-hash advertisements, its workers killed half way, at half the held rate. **It is still missed, by about 4 s.**
 All of the gain is in the product: the lab's publisher is unchanged, and it already signed its blocks before the clock starts.
