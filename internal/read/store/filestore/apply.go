@@ -41,7 +41,9 @@ func (s *fileStore) Apply(u store.Update) error {
 		}
 	}
 	// Twins are no bulk load: merged as one, they would double the store.
-	fresh := max(entries-s.probing.refill(), 0)
+	twins := s.probing.refill()
+	fresh := max(entries-twins, 0)
+	s.recentTwins.Add(int64(twins) - s.recentTwins.Load()/inflowWindow)
 	s.inflow.Add((int64(min(fresh, inflowCap)) - s.inflow.Load()) / inflowWindow)
 	a.trees[entryTree].mem.add(&a.staged[entryTree], s.rules().segmentRatio, s.quickMerge)
 	a.trees[aliasTree].mem.add(&a.staged[aliasTree], s.rules().segmentRatio, math.MaxInt)

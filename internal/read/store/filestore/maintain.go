@@ -10,10 +10,17 @@ import (
 
 // rules returns the policy for while changes keep coming.
 func (s *fileStore) rules() policy {
-	if s.inflow.Load() >= loadingInflow {
+	fresh, twins := s.inflow.Load(), s.recentTwins.Load()/inflowWindow
+	if fresh >= loadingInflow {
 		return loading
 	}
-	return serving
+	rules := serving
+	// Twins that are under a fifth of the new entries come to little over 1% of the store anyway.
+	if twins > 1+fresh/4 {
+		rules.ratio = min(max(floodMerging/float64(fresh+twins), serving.ratio), floodRatio)
+		rules.clutter = 1 / (4 * rules.ratio)
+	}
+	return rules
 }
 
 func (s *fileStore) Maintain(idle bool) (more bool, err error) {

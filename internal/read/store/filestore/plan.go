@@ -13,8 +13,8 @@ type policy struct {
 	// ratio: a file is merged with the lighter ones in its slots once they weigh
 	// 1/ratio of it. An entry is rewritten about ratio times in each tier.
 	ratio float64
-	// waste is the share of dead or superseded bytes that is worth reclaiming.
-	waste float64
+	// waste is the share of dead bytes that is worth reclaiming, and clutter that of bytes already merged away.
+	waste, clutter float64
 	// smallFiles is how many small files are worth joining.
 	smallFiles int
 	// segmentRatio is ratio for the segments in memory, each of which a lookup reads.
@@ -24,15 +24,19 @@ type policy struct {
 
 var (
 	// loading suits tens of thousands of entries a second, when writing is the cost that matters.
-	loading = policy{ratio: 1.1, waste: 1. / 8, smallFiles: 4, segmentRatio: 1, writeUnit: smallWrite}
+	loading = policy{ratio: 1.1, waste: 1. / 8, clutter: 1. / 8, smallFiles: 4, segmentRatio: 1, writeUnit: smallWrite}
 	// serving keeps all but the heaviest file of a slot light enough to stay cached.
-	serving = policy{ratio: 16, waste: 1. / 16, smallFiles: 4, segmentRatio: 8, writeUnit: hugePage}
-	resting = policy{ratio: 64, waste: 1. / 64, smallFiles: 2, writeUnit: hugePage}
+	serving = policy{ratio: 16, waste: 1. / 16, clutter: 1. / 16, smallFiles: 4, segmentRatio: 8, writeUnit: hugePage}
+	resting = policy{ratio: 64, waste: 1. / 64, clutter: 1. / 64, smallFiles: 2, writeUnit: hugePage}
 )
 
 const (
 	// loadingInflow is the mean entries in an Apply from which a store is loading.
 	loadingInflow = 2500
+	// While repeats are stored unprobed, a store merges at floodRatio, which keeps them to 1% of
+	// it, as long as that rewrites at most floodMerging entries for each Apply: 32 MiB a second.
+	floodRatio   = 100
+	floodMerging = 150_000
 	// momentum lets a sweep that has begun pass slots that fall just short of being due.
 	momentum = 1.25
 	// smallShare: a file of less than 1/smallShare of a piece is small.
@@ -110,7 +114,7 @@ func (pl *planner) survey(l *layout, shelf *shelf, rules policy, piece int) *sur
 		total, superseded = total+float64(p.size), superseded+float64(p.size)*supersededShare(p)
 	}
 	pl.dead, pl.removals = s.dead, l.removals
-	s.cluttered, s.piece = superseded > total*rules.waste, min(max(float64(piece), total/maxFiles), maxPiece/2)
+	s.cluttered, s.piece = superseded > total*rules.clutter, min(max(float64(piece), total/maxFiles), maxPiece/2)
 	return s
 }
 
@@ -186,7 +190,7 @@ func (s *survey) due(parts []*part, span index.Span, sweeping bool) []*part {
 	var due []*part
 	lighter := 0.0
 	for i, p := range slices.Backward(parts) {
-		wasteful := s.dead[p.number] >= s.waste || (s.cluttered && supersededShare(p) > s.waste)
+		wasteful := s.dead[p.number] >= s.waste || (s.cluttered && supersededShare(p) > s.clutter)
 		if wasteful || (i < len(parts)-1 && lighter*ratio >= weight(p)) {
 			due = parts[i:]
 		}

@@ -55,6 +55,8 @@ type fileStore struct {
 	pinned atomic.Int64
 	// inflow is a moving mean of the entries in an Apply.
 	inflow atomic.Int64
+	// recentTwins is a moving sum, over inflowWindow Applies, of the repeats that Sift let through.
+	recentTwins atomic.Int64
 
 	mu      sync.Mutex // never held across a call to the disk
 	current *view

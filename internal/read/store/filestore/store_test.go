@@ -122,7 +122,7 @@ func TestRemovalIsReclaimedWithoutAFlush(t *testing.T) {
 		var err error
 		more, err = s.Maintain(false)
 		if must(t, err); s.Stats().DiskBytes > before*11/10 {
-			t.Fatalf("reclaiming grew the store from %d to %d bytes", before, s.Stats().DiskBytes)
+			t.Fatalf("reclaiming grew the store from %d to %d entries", before, s.Stats().DiskBytes)
 		}
 	}
 	if after := s.Stats().DiskBytes; after > before/8 {
@@ -197,6 +197,33 @@ func TestColdFloodOfRepeatsIsLeftToMerges(t *testing.T) {
 	must(t, check(s, model))
 	if storetest.Settle(t, s); s.Stats().Entries > contexts*each*65/64 {
 		t.Errorf("%d entries are stored for %d", s.Stats().Entries, contexts*each)
+	}
+}
+
+// 12,000 repeats a second are three times what is probed.
+func TestColdRepeatsGrowAStoreByUnderTwoPercent(t *testing.T) {
+	t.Parallel()
+	const contexts, each = 300, 1500
+	s, _ := metered(t, sizes{piece: 1 << 20, unsavedLimit: 4 << 20, filterWords: 64})
+	for g := range index.Generation(contexts) {
+		must(t, s.Apply(uniform(g+1, each)))
+	}
+	storetest.Settle(t, s)
+	s.(*fileStore).entryCache.note(false)
+	settled, peak := s.Stats().Entries, int64(0)
+	for g := range index.Generation(40) {
+		run, v := uniform(g+1, each).Changes[0].Runs[0], s.View()
+		rest, err := v.Sift(run)
+		v.Release()
+		must(t, errors.Join(err, s.Apply(store.Update{Changes: []index.Change{{Runs: []index.Run{rest}}}}), s.Flush()))
+		for more := true; more; {
+			peak = max(peak, s.Stats().Entries)
+			more, err = s.Maintain(false)
+			must(t, err)
+		}
+	}
+	if peak == settled || peak > settled*102/100 {
+		t.Errorf("the store grew from %d to %d bytes", settled, peak)
 	}
 }
 
