@@ -50,6 +50,8 @@ type slice struct {
 	doubts *doubts
 	// siftedAt is a position that the store had reached when repeats were dropped.
 	siftedAt index.Position
+	// endsRound is set if it reached the target, so that it may be published at any time.
+	endsRound bool
 }
 
 type loggedSegment struct {
@@ -73,7 +75,7 @@ func (r *Replica) dutiesAhead() duties {
 func (r *Replica) fetch() {
 	d, now := r.disk, r.env.Now()
 	backlog := len(d.pending) >= maxUnstored && d.pending[maxUnstored-1].Through.Position <= r.published
-	if d.durable.Position >= r.target || d.appending || d.holding || now < d.refetchAt || backlog || d.records != nil {
+	if d.durable.Position >= r.target || d.appending || now < d.refetchAt || backlog || d.records != nil {
 		return
 	}
 	if d.unanswered > 0 {
@@ -108,16 +110,27 @@ func (r *Replica) onFeed(feed protocol.Feed) {
 		kept.siftedAt = view.State().Position
 		return err
 	}, func(err error) {
-		if d.appending = false; err != nil {
-			d.refetchAt = r.env.Now() + diskRetry
+		if err != nil {
+			d.appending, d.refetchAt = false, r.env.Now()+diskRetry
 			return
 		}
-		d.extend(kept, at)
-		r.show() // lookups must know of the doubt before the catalog knows of the position
-		if d.durable.Position >= r.target {
-			r.report(protocol.WishNothing)
-		}
+		r.onLogged(kept, at)
 	})
+}
+
+// onLogged takes a slice that has become durable.
+func (r *Replica) onLogged(s slice, at wal.Location) {
+	d := r.disk
+	if s.endsRound = s.Through.Position >= r.target; s.endsRound && d.holding {
+		d.held = func() { r.onLogged(s, at) }
+		return
+	}
+	d.appending = false
+	d.extend(s, at)
+	r.show() // lookups must know of the doubt before the catalog knows of the position
+	if s.endsRound {
+		r.report(protocol.WishNothing)
+	}
 }
 
 // withoutRepeats drops the entries that the store already has, so that a repeat costs no write.

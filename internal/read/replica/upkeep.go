@@ -36,11 +36,11 @@ func (d *disk) quiet(now time.Duration) bool {
 // flushOverdue reports whether a flush should no longer wait for a gap between rounds.
 func (d *disk) flushOverdue(now time.Duration) bool {
 	finishedCopy := d.copiedUnflushed && len(d.note.missing()) == 0
-	return d.unflushed > 0 && (finishedCopy || now-d.dirtyAt >= 2*flushAge)
+	return d.unflushed > 0 && (finishedCopy || d.unflushed >= flushSize*3/2 || now-d.dirtyAt >= 2*flushAge)
 }
 
 func (d *disk) flushDue(now time.Duration) bool {
-	return d.unflushed > 0 && (d.quiet(now) || now-d.dirtyAt >= flushAge)
+	return d.unflushed > 0 && (d.unflushed >= flushSize || d.quiet(now) || now-d.dirtyAt >= flushAge)
 }
 
 // maintain merges for as long as d is in use, resting as long as it works.

@@ -16,8 +16,9 @@ const storeQueue loop.Queue = "store"
 type writing struct {
 	busy    bool
 	retryAt time.Duration
-	// holding is set during a flush that no publication may overtake.
+	// holding is set during a flush that no publication should overtake. The slice that ends a round then waits in held.
 	holding bool
+	held    func()
 	// damaged is the slots that failed a checksum and are still to be dropped.
 	damaged index.Spans
 
@@ -37,7 +38,7 @@ func (r *Replica) write() {
 	case d.busy || now < d.retryAt:
 	case len(d.damaged) > 0:
 		r.dropDamaged()
-	case d.unflushed >= flushSize:
+	case d.flushOverdue(now):
 		r.flush()
 	case len(d.pending) > 0 && d.position() < r.published:
 		r.storePublished()
@@ -45,9 +46,7 @@ func (r *Replica) write() {
 		r.storeHauls()
 	case d.records != nil && d.records.page != nil:
 		r.storeRecordsPage()
-	case d.flushOverdue(now):
-		r.flush()
-	case d.flushDue(now) && d.position() >= r.target:
+	case d.flushDue(now) && !slices.ContainsFunc(d.pending, func(s slice) bool { return s.endsRound }):
 		// Lookups in doubt would wait for the flush. This way an acknowledgement does instead.
 		d.holding = true
 		r.flush()
@@ -170,7 +169,10 @@ func (r *Replica) flush() {
 	d := r.disk
 	d.busy = true
 	r.job(storeQueue, func(store.View) error { return d.store.Flush() }, func(err error) {
-		if d.busy, d.holding = false, false; err != nil {
+		if held := d.held; held != nil {
+			defer held()
+		}
+		if d.busy, d.holding, d.held = false, false, nil; err != nil {
 			d.retryAt = r.env.Now() + diskRetry
 			return
 		}
