@@ -85,3 +85,5 @@ merging together were 12% of the nodes' CPU.
 
 The price: during such a flood a repeat is written, roughly as in the third row, and the 2% bound on growth does not hold.
 The node also counts those repeats as changes, so more lookups have to ask the catalog. That was not measured.
+
+[Cold repeats](cold-repeats.md) has later measurements, and a tighter bound at lower rates.
