@@ -209,7 +209,8 @@ func (f *forwarder) check(serial uint64) {
 		f.open.Add(-int64(a.open))
 		return
 	}
-	a.timer.Reset(max(hedgeAfter, age/4)) // a node that waits long for many must not spend its time looking
+	// A node that waits long for many must not spend its time looking, but must probe well within downAfter.
+	a.timer.Reset(min(max(hedgeAfter, age/4), probeEvery))
 }
 
 // receive takes one frame of a peer's reply.
