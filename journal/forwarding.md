@@ -27,6 +27,6 @@ All on 4 or 5 cores of a busy machine, with 8 million hashes and the standard st
 
 ## What is left
 
-- The rate held is far below what the cores can do: 30,600 a second on 6 busy cores, with nearly two of them idle. At 50,000 on 5 cores, forwarded and direct lookups to the same 12 nodes cost the same CPU (89 and 91 µs). The direct ones held, and so did the forwarded ones without ingestion, but with it 11% were late, and 6% with a quarter as many collections. We suspect that a burst of ingestion on all 12 nodes takes the cores from the one that every lookup passes through, and have not shown it.
+- The rate held is below what the cores can do. On a quiet machine it is 94,700 a second on 6 cores (15,784 a core, 46 µs a lookup; 1a9096a, 8 million hashes, 10 s runs), and on a busy one 30,600, each with nearly two cores idle. At 50,000 on 5 cores, forwarded and direct lookups to the same 12 nodes cost the same CPU (89 and 91 µs). The direct ones held, and so did the forwarded ones without ingestion, but with it 11% were late, and 6% with a quarter as many collections. We suspect that a burst of ingestion on all 12 nodes takes the cores from the one that every lookup passes through, and have not shown it.
 - Rebuilding peers' frames into the reader's is a third of the first node's time. Passing them on as they are would save that, but a record that several peers send would go to the reader several times. Bytes cost more than that work between real machines (at 200 MB/s, an estimated 5 µs a kB), so we did not build it.
 - Lookups gather for each peer, so the gain shrinks as the cluster grows. With hundreds of nodes behind a balancer, each message again holds one lookup. Clients that follow the map do not have this cost.

@@ -33,6 +33,9 @@ A `write` took 10 to 11 µs. On loopback it runs the receiver's TCP too and wake
 | Before, 30 s runs | 7,522 |
 | With 1 to 3 (0912271), 10 s runs | 11,016 |
 | The same, workers at nice 10 | 11,658 |
+| With 1 to 5 (1a9096a), 10 s runs | 10,716 |
+
+Each is one search, and the three machines were separate instances of one kind. On the last, the same ingestion cost a sixth more than on the second, and the load's final merges were cut short. **So the aim of 15,000 is missed by over a quarter, and the gain of steps 4 and 5 is shown only by the shorter runs below.** Runs of 10 s also hold a little more easily than runs of 30 s. At 10,716 a lookup costs the servers 82 µs.
 
 | 84,000 lookups a second (14,000 per core), 20 million hashes, one 10 s run each | Generator's cores | Median | Seconds with a p99 over 40 ms |
 |---|---|---|---|
