@@ -17,8 +17,8 @@ const (
 
 // A peer is what a forwarder knows of another node. The mesh reports no failures, so it is judged by its silence.
 type peer struct {
-	mesh         string
-	heard, asked time.Time
+	mesh                 string
+	heard, asked, probed time.Time
 	// silentSince is set once the peer has missed hedgeAfter, until it is heard.
 	silentSince time.Time
 
@@ -69,7 +69,8 @@ func (f *forwarder) choose(e *errand, now time.Time) (best *peer) {
 
 // probe tells a peer that is gone from one that is working on a slow answer. It needs mu.
 func (f *forwarder) probe(p *peer, now time.Time) {
-	if now.Sub(p.asked) > probeEvery {
+	if now.Sub(p.probed) > probeEvery { // other requests are no substitute: they may all be slow
+		p.probed = now
 		f.post(p, nil, now)
 	}
 }
