@@ -31,7 +31,7 @@ Heartbeats cost more than I had guessed (0.1 core). With 1,000 peers on two lane
 
 So 8 s of idling cost as much as connecting again, and the idle time-out went from 60 s to 15 s.
 
-That was not enough for [a large cluster](scale.md), where heartbeats on idle connections took a third of the CPU. Since b2bce75 a sign of life is owed only for a message: whoever gets one writes something within 750 ms, and goes on doing so while it is still reading or handling it. Whoever sent one hangs up after 2 s without a byte. The price is that a dead connection is noticed only when it is used, so it can swallow one more message. The idle time-out stays at 15 s to bound that.
+That was not enough for [a large cluster](scale.md), where each node came to have dozens of idle connections. Since b2bce75 a sign of life is owed only for a message: whoever gets one writes something within 750 ms, and goes on doing so while it is still reading or handling it. Whoever sent one hangs up after 2 s without a byte. The price is that a dead connection is noticed only when it is used, so it can swallow one more message. The idle time-out stays at 15 s to bound that.
 
 ## Credentials
 
