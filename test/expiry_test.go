@@ -79,9 +79,17 @@ func TestASilentProviderExpires(t *testing.T) {
 			p.extend(p.draft("c", "m", entries, false))
 			var reads atomic.Int64
 			p.faults.Store(entries, func() error { reads.Add(1); return nil })
+			expectOwn := func(exit int, want ...string) {
+				t.Helper()
+				r.expect(own, want...)
+				if o := hushdex(t, "find", "--index", c.URLs(loop.Node)[0], own[0].B58String()); o.code != exit {
+					t.Fatalf("want exit status %d: %+v", exit, o)
+				}
+			}
 			front := p.appear()
 			p.await(p.head, "acknowledged")
 			r.expect(shared, steady.record("c", "m"), p.record("c", "m"))
+			expectOwn(0, p.record("c", "m"))
 
 			silenced := time.Now()
 			front.Close()
@@ -92,16 +100,14 @@ func TestASilentProviderExpires(t *testing.T) {
 			}
 			awaitPublication()
 			r.expect(shared, steady.record("c", "m"))
-			if o := hushdex(t, "find", "--index", c.URLs(loop.Node)[0], own[0].B58String()); o.code != 1 {
-				t.Fatalf("want exit status 1: %+v", o)
-			}
+			expectOwn(1)
 
 			p.appear() // with the same head
 			awaitStatus(p, "/providers/", http.StatusOK)
 			p.await(p.head, "acknowledged")
 			awaitPublication()
 			r.expect(shared, steady.record("c", "m"), p.record("c", "m"))
-			r.expect(own, p.record("c", "m"))
+			expectOwn(0, p.record("c", "m"))
 			if got := reads.Load(); got != test.reads {
 				t.Fatalf("the entries were fetched %d times, want %d", got, test.reads)
 			}
