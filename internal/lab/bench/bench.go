@@ -40,6 +40,7 @@ var All = []Benchmark{
 	{Name: "size", Unit: "bytes per entry", About: "everything on a node's disk, settled", run: size},
 	{Name: "ingest", Unit: "CPU seconds per million hashes", About: "new hashes, from announce until the cluster has settled", run: ingest},
 	{Name: "repeats", Unit: "percent", About: "peak growth of the nodes' disks when everything is sent again, reshuffled", run: repeats},
+	{Name: "repeats-cold", Unit: "percent", About: "repeats, with a page cache of a quarter of the data; with --rate, beside lookups at half of it", run: repeatsCold},
 	{Name: "remove", Unit: "seconds", About: "removing one huge context, at half the held rate", run: remove},
 	{Name: "replay", Unit: "seconds", About: "one long chain whose worker is killed half way, at half the held rate", run: replay},
 	{Name: "hot-key", Unit: "share of the standard rate", About: "the rate held when half of all lookups ask for one key", nodes: 12, run: hotKey},

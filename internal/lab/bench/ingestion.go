@@ -86,9 +86,34 @@ func repeats(ctx context.Context, r *rig) (float64, error) {
 	if err != nil {
 		return 0, err
 	}
+	return r.sendAgain(ctx, before)
+}
+
+// repeatsCold runs lookups beside the flood if the options give a rate.
+func repeatsCold(ctx context.Context, r *rig) (float64, error) {
+	if err := r.startLoaded(ctx, workload.Config{Again: true}); err != nil {
+		return 0, err
+	}
+	return r.cold(ctx, func(ctx context.Context, data int64) (growth float64, err error) {
+		flood := func(ctx context.Context) (err error) {
+			growth, err = r.sendAgain(ctx, data)
+			return err
+		}
+		if r.Rate == 0 {
+			err = flood(ctx)
+		} else {
+			r.Idle = true
+			_, err = r.atHalfRate(ctx, time.Hour, workload.MixOptions{}, flood)
+		}
+		return growth, err
+	})
+}
+
+// sendAgain returns the percent by which the disks grow, at the peak, from their size before.
+func (r *rig) sendAgain(ctx context.Context, before int64) (float64, error) {
 	var used reading
 	peak := before
-	err = during(ctx, 100*time.Millisecond, func() error {
+	err := during(ctx, 100*time.Millisecond, func() error {
 		now, err := host.DiskSpace(r.index.dirs...)
 		peak = max(peak, now)
 		return err
@@ -100,6 +125,7 @@ func repeats(ctx context.Context, r *rig) (float64, error) {
 		return 0, err
 	}
 	growth := func(disk int64) float64 { return 100 * float64(disk-before) / float64(before) }
+	r.note("peak_growth_mib", float64((peak-before)>>20))
 	r.note("settled_growth_percent", growth(used.disk))
 	return growth(max(peak, used.disk)), r.sample(ctx)
 }

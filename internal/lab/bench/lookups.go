@@ -52,10 +52,15 @@ func (r *rig) best(ctx context.Context, mix workload.MixOptions, from float64) (
 }
 
 // lookupCold counts every read of every process, so those of ingestion are charged to the lookups too.
-func lookupCold(ctx context.Context, r *rig) (perLookup float64, err error) {
+func lookupCold(ctx context.Context, r *rig) (float64, error) {
 	if err := r.startLoaded(ctx, workload.Config{}); err != nil {
 		return 0, err
 	}
+	return r.cold(ctx, r.coldRuns)
+}
+
+// cold calls run with the size of the data, while the page cache is capped at a quarter of that.
+func (r *rig) cold(ctx context.Context, run func(ctx context.Context, data int64) (float64, error)) (value float64, err error) {
 	data, err := host.DiskSpace(r.index.dirs...)
 	if err != nil {
 		return 0, err
@@ -77,10 +82,10 @@ func lookupCold(ctx context.Context, r *rig) (perLookup float64, err error) {
 	}
 	r.note("cache_cap_mib", float64(data/4>>20))
 	err = during(ctx, 50*time.Millisecond, func() error { return cage.CapCache(data / 4) }, func(ctx context.Context) (err error) {
-		perLookup, err = r.coldRuns(ctx, data)
+		value, err = run(ctx, data)
 		return err
 	})
-	return perLookup, err
+	return value, err
 }
 
 func (r *rig) coldRuns(ctx context.Context, data int64) (float64, error) {
