@@ -104,8 +104,9 @@ func (l *leader) rule(s *session) protocol.Ruling {
 }
 
 // lagging reports whether s has kept the round waiting, while a majority of its group is there and answering.
+// A paced node is waited for: left behind, it would have no lease for as long as the flood lasts.
 func (l *leader) lagging(s *session) bool {
-	if !l.open() || s.Durable.Position >= l.target || l.env.Now()-l.openedAt < lagLimit {
+	if s.Paced || !l.open() || s.Durable.Position >= l.target || l.env.Now()-l.openedAt < lagLimit {
 		return false
 	}
 	group := l.targetMap.Group(l.targetMap.GroupOf(s.Node.Name))

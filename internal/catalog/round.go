@@ -85,8 +85,9 @@ func (l *leader) advanceRounds() {
 
 // nextTarget returns the newest change, unless that would make a large round. Lookups
 // in doubt wait while a node stores a round, so what piled up in a stall goes in parts.
+// A bulk load goes in whole, unless a node is paced: its merges can drop only twins that are published.
 func (l *leader) nextTarget() index.Position {
-	if l.crowded() || l.state.MapAt > l.proposed {
+	if l.crowded() && !l.anyPaced() || l.state.MapAt > l.proposed {
 		return l.state.Head
 	}
 	room := roundSizePerGroup * len(l.shards.Groups)
@@ -99,6 +100,15 @@ func (l *leader) nextTarget() index.Position {
 		}
 	}
 	return l.state.Head
+}
+
+func (l *leader) anyPaced() bool {
+	for _, s := range l.sessions {
+		if s.Paced && l.up(s) {
+			return true
+		}
+	}
+	return false
 }
 
 // abandonRound reports whether the open round should move on to a newer shard map,

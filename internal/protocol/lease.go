@@ -35,6 +35,8 @@ type Report struct {
 	Durable Mark
 	// Leased is set if the node has a lease now, so that nothing past Durable is published.
 	Leased bool
+	// Paced is set while the node holds back a flood of repeats for its merges, and they are getting on.
+	Paced bool
 	// MapVersion is the shard map in force at Durable. By that map, the node has
 	// on disk every entry of the shards that its group owns (HoldsOwned), and of
 	// those that it is heir to as well (HoldsAll).
@@ -49,14 +51,15 @@ func (m Report) append(dst []byte) []byte {
 	dst = m.Node.Append(append(dst, kindReport))
 	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, m.Cluster), m.Incarnation), m.Serial)
 	dst = m.Durable.Append(codec.AppendUint(codec.AppendUint(dst, m.Wish), uint64(m.Sent)))
-	dst = codec.AppendBool(codec.AppendBool(codec.AppendUint(codec.AppendBool(dst, m.Leased), m.MapVersion), m.HoldsOwned), m.HoldsAll)
+	dst = codec.AppendBool(codec.AppendBool(dst, m.Leased), m.Paced)
+	dst = codec.AppendBool(codec.AppendBool(codec.AppendUint(dst, m.MapVersion), m.HoldsOwned), m.HoldsAll)
 	return codec.AppendBytes(codec.AppendUint(codec.AppendUint(dst, m.Entries), m.DiskBytes), m.Trouble)
 }
 
 func readReport(r *codec.Reader) Message {
 	return Report{
 		index.ReadNode(r), codec.Uint[ClusterID](r), codec.Uint[Incarnation](r), r.Uint64(),
-		codec.Uint[Wish](r), time.Duration(r.Uint64()), ReadMark(r), r.Bool(),
+		codec.Uint[Wish](r), time.Duration(r.Uint64()), ReadMark(r), r.Bool(), r.Bool(),
 		r.Uint64(), r.Bool(), r.Bool(), r.Uint64(), r.Uint64(), r.Text(),
 	}
 }

@@ -30,7 +30,7 @@ var (
 
 	// samples holds one message of each kind, with every field set.
 	samples = []Message{
-		Report{someNode, 1, 2, 3, WishLease, -4, Mark{5, 6}, true, 7, true, true, 8, 9, "full"},
+		Report{someNode, 1, 2, 3, WishLease, -4, Mark{5, 6}, true, true, 7, true, true, 8, 9, "full"},
 		Notice{1, 2, 3, Lagging, 4, 5, []loop.Addr{"a:1", "b:2"}},
 		Redirect{"a:1"},
 		Question{1},

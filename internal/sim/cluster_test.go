@@ -16,7 +16,6 @@ import (
 	"github.com/hushdex/hushdex/internal/loop"
 	"github.com/hushdex/hushdex/internal/read/replica"
 	"github.com/hushdex/hushdex/internal/read/store"
-	"github.com/hushdex/hushdex/internal/read/store/filestore"
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
 
@@ -43,8 +42,10 @@ type cluster struct {
 	calm bool
 	// forgetful holds the last process of each role to lose data, and when it was last seen without it.
 	forgetful map[loop.Role]lapse
-	tally     tally
-	buffer    store.Buffer
+	// floods holds the nodes whose merges are behind a flood of repeats, and how those merges end.
+	floods map[loop.Addr]error
+	tally  tally
+	buffer store.Buffer
 }
 
 type lapse struct {
@@ -157,7 +158,7 @@ func (c *cluster) bootNode(n int, self loop.Addr) world.Boot {
 	return func(env loop.Env, fs vfs.FS, log *slog.Logger) (world.Program, error) {
 		opened, err := replica.Open(env, replica.Config{
 			Node:    index.Node{Name: string(self), Mesh: string(self), Zone: fmt.Sprint("zone", n%3)},
-			Catalog: c.catalog, FS: fs, Dir: "node", OpenStore: filestore.Open, Log: log,
+			Catalog: c.catalog, FS: fs, Dir: "node", OpenStore: c.openStore(self), Log: log,
 		})
 		return node{opened}, err
 	}

@@ -42,6 +42,8 @@ type following struct {
 	unanswered int
 	// trimmed counts the Trimmed replies since the last feed.
 	trimmed int
+	// pacedUntil is pacedFor past the last merge that fetching had to wait for.
+	pacedUntil time.Duration
 }
 
 // A slice is a feed that is durable but not yet wholly in the store.
@@ -76,6 +78,9 @@ func (r *Replica) fetch() {
 	d, now := r.disk, r.env.Now()
 	backlog := len(d.pending) >= maxUnstored && d.pending[maxUnstored-1].Through.Position <= r.published
 	if d.durable.Position >= r.target || d.appending || now < d.refetchAt || backlog || d.records != nil {
+		return
+	}
+	if d.store.Pressure().Wait { // rounds slow to the pace of the merges, and the end of each merge leads here
 		return
 	}
 	if d.unanswered > 0 {

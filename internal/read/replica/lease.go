@@ -105,7 +105,7 @@ func (r *Replica) report(wish protocol.Wish) {
 	}
 	m := protocol.Report{
 		Node: r.cfg.Node, Cluster: r.cluster, Incarnation: r.lease.incarnation, Serial: r.lease.serial,
-		Wish: wish, Sent: now, Durable: d.durable, Leased: now < r.lease.until,
+		Wish: wish, Sent: now, Durable: d.durable, Leased: now < r.lease.until, Paced: now < d.pacedUntil,
 		Entries: uint64(stats.Entries), DiskBytes: uint64(stats.DiskBytes), Trouble: d.troubleText(),
 	}
 	if ahead.Map != nil {

@@ -19,6 +19,8 @@ const (
 
 	// maintainPoll is the wait when no merge is due.
 	maintainPoll = time.Second
+	// pacedFor spans the gap between merges. A node whose merges fail or hang for longer is merely slow.
+	pacedFor = 3 * time.Second
 
 	// scrubRate, in bytes a second, covers a 5 GB node in 20 minutes.
 	scrubRate = 4 << 20
@@ -40,16 +42,16 @@ func (d *disk) flushOverdue(now time.Duration) bool {
 }
 
 func (d *disk) flushDue(now time.Duration) bool {
-	return d.unflushed > 0 && (d.unflushed >= flushSize || d.quiet(now) || now-d.dirtyAt >= flushAge)
+	return d.unflushed > 0 && (d.unflushed >= flushSize || d.quiet(now) || now-d.dirtyAt >= flushAge || d.store.Pressure().Flush)
 }
 
-// maintain merges for as long as d is in use, resting as long as it works.
+// maintain merges for as long as d is in use, resting as long as it works unless fetching waits for it.
 func (r *Replica) maintain(d *disk) {
 	if r.disk != d {
 		return
 	}
 	start, more := r.env.Now(), false
-	idle := d.quiet(start)
+	idle, awaited := d.quiet(start), d.store.Pressure().Wait
 	r.job(maintainQueue, func(store.View) (err error) {
 		more, err = d.store.Maintain(idle)
 		return err
@@ -58,7 +60,9 @@ func (r *Replica) maintain(d *disk) {
 			r.takeView(func() {})
 		}
 		rest := maintainPoll
-		if more && err == nil {
+		if awaited && err == nil {
+			rest, d.pacedUntil = 0, r.env.Now()+pacedFor
+		} else if more && err == nil {
 			rest = r.env.Now() - start
 		}
 		r.env.After(rest, func() { r.maintain(d) })

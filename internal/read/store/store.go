@@ -36,7 +36,7 @@ type Update struct {
 type Parcel any
 
 // A Store is one node's entries and records. Apply and Flush are called by one
-// goroutine, Import, Maintain and Scrub by one each, and View and Stats by any. A store
+// goroutine, Import, Maintain and Scrub by one each, and the rest by any. A store
 // starts no work by itself, and on a file system in memory it is deterministic.
 //
 // After a crash a store opens exactly as some Apply left it, no earlier than the
@@ -60,6 +60,8 @@ type Store interface {
 	// which is 0 at the end of each pass.
 	Scrub() (bytes int64, err error)
 	Stats() Stats
+	// Pressure tells what the twins that Sift let through call for. It is cheap.
+	Pressure() Pressure
 	// Close releases the store without flushing it. All views must have been released.
 	Close() error
 }
@@ -109,6 +111,14 @@ type Buffer struct {
 	// Scratch and Work are the store's to use.
 	Scratch []byte
 	Work    any
+}
+
+// Pressure is what a store's caller must do to keep a flood of repeats from filling the disk.
+type Pressure struct {
+	// Flush asks for one soon: merges drop only the twins that are in files.
+	Flush bool
+	// Wait asks that nothing more be sifted. Calls of Maintain that succeed end it.
+	Wait bool
 }
 
 // Stats describes a store for operators.

@@ -160,6 +160,7 @@ func (s *fileStore) save(from *snapshot) error {
 	}
 	next := snapshotOf(l)
 	next.filters = from.filters
+	s.probing.unsaved.Store(0)
 	// The next memtable is likely to be as large, and growing it would copy it five times over.
 	next.trees[entryTree].mem.values = make([]byte, 0, len(from.trees[entryTree].mem.values)*5/4)
 	return s.commit(next)

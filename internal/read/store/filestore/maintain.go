@@ -24,13 +24,18 @@ func (s *fileStore) rules() policy {
 }
 
 func (s *fileStore) Maintain(idle bool) (more bool, err error) {
-	rules := s.rules()
+	rules, debt := s.rules(), s.probing.debt.Load()
 	if idle {
 		rules = resting
 		s.inflow.Store(0)
 	}
+	if debt > 0 {
+		rules = repaying
+	}
 	s.tidy(rules.segmentRatio)
-	more, err = s.maintain(rules)
+	if more, err = s.maintain(rules); debt > 0 && !more && err == nil {
+		s.probing.debt.Add(-debt) // the files hold too few twins to merge for
+	}
 	return more, errors.Join(err, s.reap())
 }
 
@@ -91,7 +96,10 @@ func (s *fileStore) merge(from *layout, i int, j job, survey *survey) error {
 	}
 	l.shelves[i] = newShelf(parts)
 	next.rebase(l)
-	return s.commit(next)
+	if err = s.commit(next); err == nil && s.probing.debt.Load() > 0 {
+		s.probing.debt.Add(-int64(bytes))
+	}
+	return err
 }
 
 // mergeRecords rewrites the live records of some files as one.

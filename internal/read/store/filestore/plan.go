@@ -28,6 +28,8 @@ var (
 	// serving keeps all but the heaviest file of a slot light enough to stay cached.
 	serving = policy{ratio: 16, waste: 1. / 16, clutter: 1. / 16, smallFiles: 4, segmentRatio: 8, writeUnit: hugePage}
 	resting = policy{ratio: 64, waste: 1. / 64, clutter: 1. / 64, smallFiles: 2, writeUnit: hugePage}
+	// repaying is for while twins call for merging. Their debt sets the pace, so nearly any slot is due.
+	repaying = policy{ratio: floodRatio, waste: 1. / 16, clutter: 1. / 64, smallFiles: 4, segmentRatio: 8, writeUnit: hugePage}
 )
 
 const (

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/read/store"
 )
 
 func (v *view) Sift(run index.Run) (index.Run, error) {
@@ -21,7 +22,7 @@ func (v *view) Sift(run index.Run) (index.Run, error) {
 	}
 	for at := 0; at < len(s.suspects); at += window {
 		// The first window is a sample: only a run of repeats may be left to merges.
-		if at == window && s.twins > window/2 && !v.probing.allows(len(s.suspects)-at) {
+		if at == window && s.twins > window/2 && !v.probing.allows(len(s.suspects)-at, run.Stride()) {
 			break
 		}
 		if at%(8*window) == 7*window {
@@ -36,26 +37,45 @@ func (v *view) Sift(run index.Run) (index.Run, error) {
 
 // A probeBudget bounds the disk reads that go to confirming repeats. Each costs over
 // 20 µs and competes with lookups, while a twin that is stored costs 2 µs until a merge
-// drops it. So a flood of repeats that misses the page cache is let through.
+// drops it. So a flood of repeats that misses the page cache is let through, on credit.
 type probeBudget struct {
 	cache *cacheGauge
 	spent atomic.Int64
 	// passed counts the entries let through since the last Apply.
 	passed atomic.Int64
+	// unsaved is the bytes let through since the last flush, and debt the bytes of merging that all of them still call for.
+	unsaved, debt atomic.Int64
 }
 
 const (
 	// probesPerApply comes to about 4,000 a second: a fifth of a small machine's disk.
 	probesPerApply = 500
 	probeBurst     = 32 * probesPerApply
+	// Each byte let through calls for twinCost bytes of merging. So a sweep of the whole store ends
+	// before twins of 1/twinCost of it have come, however fast they are offered. At 32, three cold
+	// nodes that were busy with lookups no longer kept up with 72,000 repeats a second.
+	twinCost = 16
+	// A flush is due once the twins in memory weigh 1/unsavedShare of the store.
+	unsavedShare = 256
 )
 
-func (b *probeBudget) allows(probes int) bool {
+// Pressure allows a piece of twins on credit, so that a steady stream never waits for one merge.
+func (s *fileStore) Pressure() store.Pressure {
+	unsaved, piece := s.probing.unsaved.Load(), int64(s.piece)
+	return store.Pressure{
+		Flush: unsaved > piece && unsaved > s.Stats().DiskBytes/unsavedShare,
+		Wait:  s.probing.debt.Load() > piece*twinCost,
+	}
+}
+
+func (b *probeBudget) allows(probes, entrySize int) bool {
 	if b.cache.warm() {
 		return true
 	}
 	if b.spent.Load()+int64(probes) > probeBurst {
 		b.passed.Add(int64(probes))
+		b.unsaved.Add(int64(probes * entrySize))
+		b.debt.Add(int64(probes*entrySize) * twinCost)
 		return false
 	}
 	b.spent.Add(int64(probes))

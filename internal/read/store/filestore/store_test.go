@@ -122,7 +122,7 @@ func TestRemovalIsReclaimedWithoutAFlush(t *testing.T) {
 		var err error
 		more, err = s.Maintain(false)
 		if must(t, err); s.Stats().DiskBytes > before*11/10 {
-			t.Fatalf("reclaiming grew the store from %d to %d entries", before, s.Stats().DiskBytes)
+			t.Fatalf("reclaiming grew the store from %d to %d bytes", before, s.Stats().DiskBytes)
 		}
 	}
 	if after := s.Stats().DiskBytes; after > before/8 {
@@ -223,7 +223,7 @@ func TestColdRepeatsGrowAStoreByUnderTwoPercent(t *testing.T) {
 		}
 	}
 	if peak == settled || peak > settled*102/100 {
-		t.Errorf("the store grew from %d to %d bytes", settled, peak)
+		t.Errorf("the store grew from %d to %d entries", settled, peak)
 	}
 }
 
@@ -266,4 +266,38 @@ func TestConcurrentUse(t *testing.T) {
 		return err
 	})
 	must(t, errors.Join(group.Wait(), check(s, model)))
+}
+
+// Merges get only the turns that the store insists on. The flood is a quarter of the store.
+func TestPressureBoundsAColdFloodOfRepeats(t *testing.T) {
+	t.Parallel()
+	const contexts, each = 200, 2000
+	s, _ := metered(t, sizes{piece: 64 << 10, unsavedLimit: 4 << 20, filterWords: 64})
+	for g := range index.Generation(contexts) {
+		must(t, s.Apply(uniform(g+1, each)))
+	}
+	storetest.Settle(t, s)
+	if s.Pressure() != (store.Pressure{}) {
+		t.Fatalf("new entries caused pressure: %+v", s.Pressure())
+	}
+	s.(*fileStore).entryCache.note(false)
+	settled, peak, passed := s.Stats().DiskBytes, int64(0), 0
+	for g := range index.Generation(contexts / 4) {
+		run, v := uniform(g+1, each).Changes[0].Runs[0], s.View()
+		rest, err := v.Sift(run)
+		v.Release()
+		passed += rest.Len()
+		must(t, errors.Join(err, s.Apply(store.Update{Changes: []index.Change{{Runs: []index.Run{rest}}}})))
+		if s.Pressure().Flush {
+			must(t, s.Flush())
+		}
+		for s.Pressure().Wait {
+			peak = max(peak, s.Stats().DiskBytes)
+			_, err := s.Maintain(false)
+			must(t, err)
+		}
+	}
+	if passed < contexts*each/8 || peak < settled || peak > settled*109/100 {
+		t.Errorf("%d repeats were let through, and grew the store from %d to %d bytes", passed, settled, peak)
+	}
 }
