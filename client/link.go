@@ -14,13 +14,17 @@ import (
 )
 
 const (
-	// A request leaves at once if no other awaits the node's first word. Otherwise
-	// lookups gather until it speaks, or for hold. So a lone lookup never waits, and
-	// batches grow with load.
+	// While a request awaits the node's first word, lookups gather until it speaks,
+	// or for hold. So a lone lookup never waits, and batches grow with load.
 	hold = 2 * time.Millisecond
 	// Each request sent since the node last spoke doubles the hold, up to this many
 	// times. A stall then takes a few connections, not one for every hold.
 	maxDoublings = 9
+	// From calmRequests to busyRequests under way to all nodes, lookups come to gather for busyDelays
+	// times a node's usual delay. On 72 machines, 1.5 and 2 times left the slowest of them overloaded.
+	calmRequests, busyRequests = 4, 16
+	busyDelays                 = 3
+	maxBusyHold                = 16 * time.Millisecond
 	// maxRequests bounds the connections to one node. The first fewRequests may skip the hold.
 	maxRequests = 256
 	fewRequests = 16
@@ -42,6 +46,8 @@ type link struct {
 	// load counts the lookups that are queued or unanswered.
 	load     atomic.Int64
 	throttle throttle
+	// usual is a moving average of the nanoseconds to a first word. Changing it needs mu.
+	usual atomic.Int64
 
 	mu       sync.Mutex
 	queue    []*request // only the last can have room
@@ -50,16 +56,17 @@ type link struct {
 	requests int       // under way
 	silent   int       // under way, and without a first word
 	unheard  int       // sent since the last first word
+	launched time.Time
 	heard    time.Time
 	probed   time.Time
-	// usual is a moving average of the time to a first word.
-	usual time.Duration
 }
 
 func (l *link) scheme() string {
 	scheme, _, _ := strings.Cut(l.url, ":")
 	return scheme
 }
+
+func (l *link) delay() time.Duration { return time.Duration(l.usual.Load()) }
 
 func (l *link) sound() bool { return l.suspected.Load() == nil }
 
@@ -80,7 +87,9 @@ func (l *link) enqueue(lookup *lookup, query wire.Query) {
 	}
 	r := l.queue[len(l.queue)-1]
 	r.add(lookup, query)
-	if n := len(r.lookups); n == 1 || n == maxBatch {
+	hurries := lookup.tries > 1 && !r.urgent
+	r.urgent = r.urgent || hurries
+	if n := len(r.lookups); n == 1 || n == maxBatch || hurries {
 		l.flush()
 	}
 }
@@ -91,11 +100,9 @@ func (l *link) flush() {
 	// When a limit stops the loop, the end of one of this link's requests resumes it.
 	for len(l.queue) > 0 && l.requests < maxRequests && (l.silent == 0 || l.client.requests.Load() < manyRequests) {
 		r := l.queue[0]
-		if l.requests >= fewRequests || l.silent > 0 && len(r.lookups) < maxBatch {
-			if at := r.begun.Add(hold << min(max(l.unheard-1, 0), maxDoublings)); time.Until(at) > 0 {
-				due = at
-				break
-			}
+		if at := r.begun.Add(l.gathering(r)); time.Until(at) > 0 {
+			due = at
+			break
 		}
 		l.launch(r)
 		l.queue[0], l.queue = nil, l.queue[1:]
@@ -112,6 +119,32 @@ func (l *link) flush() {
 	l.alarm = due
 }
 
+// gathering returns how long r may gather lookups. It needs mu.
+func (l *link) gathering(r *request) time.Duration {
+	full := len(r.lookups) == maxBatch
+	var wait time.Duration
+	if !full && !r.urgent {
+		wait = busyHold(l.delay(), l.client.requests.Load(), r.begun.Sub(l.launched))
+	}
+	if l.requests >= fewRequests || l.silent > 0 && !full {
+		wait = max(wait, hold<<min(max(l.unheard-1, 0), maxDoublings))
+	}
+	return wait
+}
+
+// busyHold returns how long a busy client gathers lookups even for a node that has answered all.
+// Spread over many nodes, they would each travel alone, and a message costs a node several lookups' work.
+// The wait follows the node's delay, so a node that messages slow down gets fewer. There is none
+// if the last request left so long ago that no other lookup is likely to come.
+func busyHold(delay time.Duration, underWay int64, sinceLast time.Duration) time.Duration {
+	busy := time.Duration(max(min(underWay, busyRequests)-calmRequests, 0))
+	wait := min(delay*busyDelays*busy/(busyRequests-calmRequests), maxBusyHold)
+	if sinceLast > 2*wait {
+		return 0
+	}
+	return wait
+}
+
 func (l *link) release() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -124,9 +157,10 @@ func (l *link) launch(r *request) {
 	l.requests++
 	l.silent++
 	l.unheard++
+	l.launched = time.Now()
 	l.client.requests.Add(1)
 	// Twice the usual time, and 10 ms for the pauses of any busy machine, leave room for a second try within 40 ms.
-	r.patience = 10*time.Millisecond + 2*l.usual
+	r.patience = 10*time.Millisecond + 2*l.delay()
 	go r.run()
 }
 
@@ -154,7 +188,7 @@ func (l *link) firstWord(r *request, answered, behind bool) {
 	if answered {
 		l.heard = time.Now()
 		// A thaw ends requests that are seconds old. Each may raise the average only so far.
-		l.usual += (min(l.heard.Sub(r.sent), r.patience) - l.usual) / 8
+		l.usual.Add(int64(min(l.heard.Sub(r.sent), r.patience)-l.delay()) / 8)
 	}
 	l.flush()
 }

@@ -27,6 +27,8 @@ type request struct {
 	link        *link
 	begun, sent time.Time
 	patience    time.Duration
+	// urgent is set if some lookup is on its second try, and so has waited enough.
+	urgent bool
 
 	mu    sync.Mutex
 	timer *time.Timer // nil once the request has ended

@@ -60,6 +60,12 @@ func (r *routes) neighbours(slot index.Slot) []*link {
 	return r.groups[(r.group(slot)+1)%len(r.groups)]
 }
 
+// tolerance returns how much slower than another replica the preferred one may be, from 1 to 5 ms.
+// It depends on the slot, so that a slow machine loses load by degrees, and all clients move the same slots.
+func tolerance(slot index.Slot) time.Duration {
+	return time.Millisecond + time.Duration(slot%64)*60*time.Microsecond
+}
+
 // pick returns the best node for a slot that has not been tried, or nil.
 func (r *routes) pick(slot index.Slot, tried []*link, within reach) *link {
 	replicas := r.replicas(slot)
@@ -78,6 +84,11 @@ func (r *routes) pick(slot index.Slot, tried []*link, within reach) *link {
 			full = true
 		// Leaving the preferred replica costs cache, so it takes a clear difference, such as a hot key makes.
 		case best == nil || best.load.Load() > 2*l.load.Load()+maxBatch/4:
+			best = l
+		case best.delay() > l.delay()+tolerance(slot):
+			if best.load.Load() == 0 {
+				best.probe() // or it would never be seen to recover
+			}
 			best = l
 		}
 	}

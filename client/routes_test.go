@@ -42,3 +42,28 @@ func TestWhoIsAskedForSuspectReplicas(t *testing.T) {
 	expect("the replicas have refused", replicas, anyReplica, nobody)
 	expect("the replicas are out of reach", replicas, anyNode, rest)
 }
+
+func TestASlowReplicaLosesSlotsByDegrees(t *testing.T) {
+	r := &routes{shards: []wire.Shard{{Last: index.Slots - 1}}, groups: make([][]*link, 1)}
+	for range 3 {
+		l := &link{probed: time.Now().Add(time.Hour)}
+		l.usual.Store(int64(2 * time.Millisecond))
+		r.groups[0] = append(r.groups[0], l)
+	}
+	slow := r.groups[0][0]
+	for _, c := range []struct {
+		delay       time.Duration
+		least, most int
+	}{{2 * time.Millisecond, 64, 64}, {3 * time.Millisecond, 64, 64}, {5 * time.Millisecond, 24, 40}, {7 * time.Millisecond, 0, 0}} {
+		slow.usual.Store(int64(c.delay))
+		kept := 0
+		for slot := range index.Slot(3 * 64) {
+			if r.pick(slot, nil, anyNode) == slow {
+				kept++
+			}
+		}
+		if kept < c.least || kept > c.most {
+			t.Errorf("at %v against 2 ms it kept %d of its 64 slots, want %d to %d", c.delay, kept, c.least, c.most)
+		}
+	}
+}
