@@ -3,7 +3,7 @@
 Nine in ten ingested hashes are entries that the index already has, reshuffled into new chunks. Dropping them
 must be exact, so a filter can clear a new entry but never confirm a repeat: that takes the stored key.
 
-**Kept: probe at the nodes; and when the page cache is cold and repeats flood in, let merges drop them.**
+**Kept: probe at the nodes; and when the page cache is cold and repeats flood in, let merges drop them, at their own pace.**
 
 ## On a running cluster
 
@@ -17,13 +17,13 @@ CPU and bytes are for one repeat, all processes together. No answer was wrong.
 | Warm: probe at the nodes (the product) | 0.88 + 0.80 + 1.99 = 3.7 | 85 | 0.4 | 0.001% | 1.1 million |
 | Warm: merge blind | 0.89 + 0.87 + 2.05 = 3.8 | 392 | 0.7 | 100% | 1.5 million |
 | Warm: filter at the worker | 0.93 + 0.26 + 0.03 = 1.2 | 0.8 | 0 | 0.001% | 4.0 million |
-| Cold: probe within a budget (the product) | 0.92 + 1.01 + 2.62 = 4.5 | 363 | 267 | 101% | 1.4 million |
+| Cold: probe within a budget (the product then) | 0.92 + 1.01 + 2.62 = 4.5 | 363 | 267 | 101% | 1.4 million |
 | Cold: probe every repeat | stopped after 4 minutes | | | | about 50,000 |
 | Cold: merge blind | 1.00 + 1.08 + 2.61 = 4.7 | 352 | 193 | 103% | 1.5 million |
 | Cold: filter at the worker | 1.00 + 0.29 + 0.05 = 1.3 | 1.0 | 23 | 0.004% | 3.8 million |
 
 **The filter wins every column,** and by more than I had guessed: I expected a cold cache to hurt it as it hurts probing. It keeps one file
-of keys for each context, so a repeated advertisement is one sequential read. Under a cold flood the product is no better than merging blind.
+of keys for each context, so a repeated advertisement is one sequential read. Under a cold flood the product was no better than merging blind, until [merges paced it](cold-repeats.md).
 
 It is still not kept, because the 120 lines that were measured are not exact, and what they save is small where it matters:
 
@@ -35,7 +35,7 @@ It is still not kept, because the 120 lines that were measured are not exact, an
 - At the real 72,000 repeats a second, 2.5 µs each is 0.18 cores in a cluster of 1,000. And each node sees 240 repeats a second, a sixteenth of its budget
   for cold probes, so the cold rows do not arise (both are arithmetic, not runs).
 
-The filter is the thing to build for a cluster of a few groups whose data is far larger than its memory. There, today, sending everything again at once doubles the disk until merges catch up.
+The filter is the thing to build for a cluster of a few groups whose data is far larger than its memory. There, today, sending everything again at once is slowed to the pace of merges, and grew the disks by 11 to 12%.
 
 ## On one store
 
@@ -86,4 +86,4 @@ merging together were 12% of the nodes' CPU.
 The price: during such a flood a repeat is written, roughly as in the third row, and the 2% bound on growth does not hold.
 The node also counts those repeats as changes, so more lookups have to ask the catalog. That was not measured.
 
-[Cold repeats](cold-repeats.md) has later measurements, and a tighter bound at lower rates.
+[Cold repeats](cold-repeats.md) has later measurements, the bound on a flood, and a tighter one at lower rates.
