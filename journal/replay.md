@@ -1,6 +1,7 @@
-# Replay: 34 s, against a target of 30
+# Replay: the rate holds, and the 30 s are missed
 
-`replay` is one chain of 100,000 ten-hash advertisements, its workers killed half way, at half the held rate. **It is still missed, by about 4 s.**
+`replay` is one chain of 100,000 ten-hash advertisements, its workers killed half way, at half the held rate. **The time is still missed.**
+It took 34 s while lookups suffered for it. Since 9a95b93 [lookups go first](#holding-the-rate), which made it a quarter slower on 4 server cores; the table below is from before that.
 All of the gain is in the product: the lab's publisher is unchanged, and it already signed its blocks before the clock starts.
 
 | Full size, `--rate 450000`, a 32-core machine that ran nothing else, 6 server cores | First acknowledged | Half | All | Worst 10 s p99 |
@@ -57,7 +58,69 @@ Lookups and the stream take 4.3 of the 6 cores even at half the held rate. These
 | Asleep, or waiting for a core | 1.15 | Worker: the rest | 0.8 |
 
 So the walk, 24 s, is the publisher's answer and the wait for a core. The 10 s after it are bound by CPU: roughly 190 µs an advertisement on the 1.7 cores that are free.
-That is also when p99 suffers. Each run's worst second, 74 to 96 ms, came just after the restart, when both workers also ask 420 publishers for their heads.
+That is also when p99 suffered. Each run's worst second, 74 to 96 ms, came just after the restart.
 
-Not built, with estimated gains: reusing the walk's verdicts when applying (1.4 s), and fetching and sealing entries during the walk (1.5 s, less what it slows the walk).
-Serving the lab's chains with fasthttp or from another process was not tried, since it would not help with any real publisher.
+## Holding the rate
+
+All figures from here on are from 4 server cores and 4 for the generator, 8 million hashes on tmpfs, and builds with throwaway timers.
+The machine's other cores were busy, and the same build's walk varied by a third. A search held 238,000 lookups a second.
+
+I suspected the restart, when both workers ask 420 publishers for their heads. That was wrong: p99 rose with the first step applied, before any kill, and stayed high to the end.
+Applying ran as fast as it could, and left the cores 1 to 4% idle. Every process then waited for the kernel, and whatever needs several threads in turn suffered most:
+
+| On one node, or in the catalog | During the walk | During applying |
+|---|---|---|
+| Requests in doubt, each second | 2 to 42 | 120 to 280 |
+| Their mean wait, by the second | 2 to 8 ms | 15 to 50 ms |
+| The slowest question to the leader | 20 ms | 64 ms |
+| Longest pause for the collector: catalog; node | not measured | 32 ms; 16 ms |
+
+| 40,000 advertisements at 100,000 lookups a second | Worst one-second p99 while applying, by run | Applying took |
+|---|---|---|
+| All at one priority | 74 ms, 92 ms, refusals, refusals | 5.9 to 10.5 s |
+| Workers as `SCHED_BATCH` | 37, 68, 82 | 5.5 to 7.1 |
+| Nodes and catalog with time slices of 0.5 ms | refusals | 9.9 |
+| `GOMAXPROCS` 2 for workers, 10 for the catalog | 197 | 7.8 |
+| Workers at nice 4 or 5 (four runs also tried a cheaper walk) | 25, 32, 42, 74, 106, refusals | 9.6 to 11.8 |
+| **Workers at nice 10** (kept) | 18, 26, 34 | 11.8 to 14.1 |
+
+Changing who goes first did not help, and changing the shares did. The catalog does most of the work, but it also answers lookups in doubt, so it keeps its priority: the worker feeds it, and slowing the worker slows both.
+
+| 100,000 advertisements, one run each | Walk | Applying | All | Worst 10 s p99 |
+|---|---|---|---|---|
+| Before, 119,000 lookups a second | 31.6 s | 18.1 s | 49.7 s | refusals in 12 seconds: not held |
+| After | 30.9 | 31.2 | 62.1 | 27 ms: held |
+| After, 1,000 lookups a second | 20.2 | 11.8 | 32.0 | 8 ms |
+
+[An earlier entry](stock-requests.md) left this out for fear of starving ingestion. At the highest held rate the whole stream was still acknowledged in time (218,000 a second, one step of the search below 238,000).
+The p99 of `fresh` was 0.40 s with its rate held, against 0.64 s and not held. On a machine that other work fills, a worker's thread does get only a tenth of another's share.
+
+## Why the time stays missed
+
+| CPU for each advertisement, with hardly any lookups; the stream's share is included | Walk | Applying |
+|---|---|---|
+| Workers | 246 µs | 116 µs |
+| Catalog, three members | 125 | 229 |
+
+That is 72 core-seconds on this machine, where a signature took about 85 µs. At half the held rate the nodes take 2.6 of the 4 cores, since fewer lookups make smaller batches. The 1.4 that remain need 51 s.
+So overlapping the two phases cannot help: only less work can, and the profile is flat.
+
+| Share of | |
+|---|---|
+| The walking goroutine | Verifying 48% (Ed25519 41), polling 17, socket calls 12, decoding 7. All of net/http and the rest is 16. |
+| Fetching entries | System calls 28%, decoding 10, hashing 5, and most of the rest net/http, contexts and timers |
+| A member's applying | Pebble's reads 27% and writes 17, sealing the context's record 18 |
+
+**The lab's share** is the wait for its publisher beyond the time that verifying takes: at most 55 of 217 µs an advertisement with hardly any lookups, and 68 of 277 under load, where it includes waits for a core. The rest is the product's.
+The lab is unchanged.
+
+| Tried or weighed | Why not |
+|---|---|
+| Faster signatures, from a table for the provider's key | As a bound I skipped two verifications in three. The walk took 14.8 s against 14.1: the worker polled for longer instead. |
+| Serving the lab's chains with fasthttp | 11.0 and 14.2 s, and 12.4 with the skipping too, which is within the noise. Real publishers use net/http. |
+| Fetching and sealing entries during the walk | Not built. It moves work to a phase that has no spare core either. |
+| Reusing the walk's verdicts when applying | Not built: an estimated 1.4 s, and a link that comes again later in the same backlog would be fetched again. |
+| A cheaper restart | From the kill to ready takes 0.1 to 0.3 s. |
+
+None of this matters much to a real provider. **Between separate machines, with a round trip of 1 to 2 ms, the same chain took over 200 s.**
+Each advertisement names the one before it, so the protocol allows one for each round trip.

@@ -51,7 +51,7 @@ In a run with 1 to 4 at that rate, 56% of the samples on the servers' cores were
 ## What failed, and wrong guesses
 
 - **Fewer threads.** Three nodes with six processors each on six cores looked wasteful. Two each did use less CPU (4.4 cores against 4.9), and had seconds of refusals.
-- **Workers at a lower priority** gained one step of the search, which is within its precision. It would also starve ingestion on any machine that other work keeps busy, so we left it out.
+- **Workers at a lower priority** gained one step of the search, which is within its precision. It would also starve ingestion on any machine that other work keeps busy, so we left it out. [Replay](replay.md#holding-the-rate) later needed it.
 - **The first step seemed to gain nothing.** The CPU per lookup stayed at 87 µs, because both runs were saturated and the figure divides by lookups offered. Only held rates and refusals showed the gain.
 - **Wrapping every connection** cost native responses a second system call: fasthttp uses `writev` only on a bare `*net.TCPConn`. A profile of `lookup` showed it. Only clusters of format `ipni` wrap now.
 - **An idle generator slows the server**, as the table's first two rows suggest, presumably since each answer must wake a sleeping core. We left the generator as it was.
