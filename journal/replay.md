@@ -66,7 +66,7 @@ All figures from here on are from 4 server cores and 4 for the generator, 8 mill
 The machine's other cores were busy, and the same build's walk varied by a third. A search held 238,000 lookups a second.
 
 I suspected the restart, when both workers ask 420 publishers for their heads. That was wrong: p99 rose with the first step applied, before any kill, and stayed high to the end.
-Applying ran as fast as it could, and left the cores 1 to 4% idle. Every process then waited for the kernel, and whatever needs several threads in turn suffered most:
+Applying ran as fast as it could, and left the cores under 6% idle. Every process then waited for the kernel, and whatever needs several threads in turn suffered most:
 
 | On one node, or in the catalog | During the walk | During applying |
 |---|---|---|
@@ -88,7 +88,7 @@ Changing who goes first did not help, and changing the shares did. The catalog d
 
 | 100,000 advertisements, one run each | Walk | Applying | All | Worst 10 s p99 |
 |---|---|---|---|---|
-| Before, 119,000 lookups a second | 31.6 s | 18.1 s | 49.7 s | refusals in 12 seconds: not held |
+| Before, 119,000 lookups a second | 31.6 s | 18.1 s | 49.7 s | refusals in 14 of its seconds: not held |
 | After | 30.9 | 31.2 | 62.1 | 27 ms: held |
 | After, 1,000 lookups a second | 20.2 | 11.8 | 32.0 | 8 ms |
 
