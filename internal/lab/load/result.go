@@ -165,9 +165,12 @@ func (r *Result) Held(acknowledged float64) error {
 
 // MarshalJSON gives the counts and the percentiles of a run.
 func (r *Result) MarshalJSON() ([]byte, error) {
-	bySecond, unanswered := make([]float64, len(r.Seconds)), map[int]int64{}
+	bySecond, slow, unanswered := make([]float64, len(r.Seconds)), map[int]int64{}, map[int]int64{}
 	for s := range r.Seconds {
 		bySecond[s] = Milliseconds(r.Seconds[s].Percentile(99))
+		if n := r.Seconds[s].Slow; n > 0 {
+			slow[s] = n
+		}
 		if n := r.Seconds[s].Unanswered(); n > 0 {
 			unanswered[s] = n
 		}
@@ -178,6 +181,7 @@ func (r *Result) MarshalJSON() ([]byte, error) {
 		"offered": t.Offered, "timely": t.Timely, "slow": t.Slow, "refused": t.Refused,
 		"failed": t.Failed, "wrong": t.Wrong, "unsent": t.Unsent, "late": t.Late,
 		"p50_ms": Milliseconds(t.Percentile(50)), "p99_ms": Milliseconds(t.Percentile(99)),
-		"worst_window_p99_ms": Milliseconds(WorstP99(r.Windows)), "p99_ms_by_second": bySecond, "unanswered_by_second": unanswered,
+		"worst_window_p99_ms": Milliseconds(WorstP99(r.Windows)), "p99_ms_by_second": bySecond,
+		"slow_by_second": slow, "unanswered_by_second": unanswered,
 	})
 }
