@@ -16,6 +16,8 @@ const (
 	maxUnpublished = 64 << 20
 	// maxShare is the part of that which one source may take.
 	maxShare = maxUnpublished / 4
+	// sharePerGroup lowers it in a small cluster, where a small advertisement would wait over a second behind a large one.
+	sharePerGroup = 4 * roundSizePerGroup
 	// maxHeld bounds the steps that wait for room.
 	maxHeld = 128 << 20
 	// minCharge makes the bounds hold for the number of steps too.
@@ -113,7 +115,7 @@ func (l *leader) admit() {
 	for passed := 0; passed < len(l.turns) && l.shards != nil; {
 		s := l.turns[0]
 		l.turns = l.turns[1:]
-		if s.unpublished >= maxShare || l.unpublished >= s.held[0].room {
+		if s.unpublished >= min(maxShare, sharePerGroup*len(l.shards.Groups)) || l.unpublished >= s.held[0].room {
 			l.turns, passed = append(l.turns, s), passed+1
 			continue
 		}

@@ -87,7 +87,7 @@ func (l *leader) advanceRounds() {
 // in doubt wait while a node stores a round, so what piled up in a stall goes in parts.
 // A bulk load goes in whole, unless a node is paced: its merges can drop only twins that are published.
 func (l *leader) nextTarget() index.Position {
-	if l.crowded() && !l.anyPaced() || l.state.MapAt > l.proposed {
+	if l.crowded() && l.unpublished >= maxShare && !l.anyPaced() || l.state.MapAt > l.proposed {
 		return l.state.Head
 	}
 	room := roundSizePerGroup * len(l.shards.Groups)
