@@ -26,7 +26,7 @@ The baseline held nothing because it could not ingest the stream: at 100 lookups
 800 lookups a second it acknowledged 68%. That is why the baseline has no figure at full size. Its two `ingest` runs differ in
 the compaction after the last acknowledgement, which went on for over a minute in one.
 
-For comparison, `ipni` on today's store at 50 million hashes holds 7,522 lookups per core and ingests for 9.8 CPU seconds per million.
+For comparison, `ipni` on our own store (d106c85) at 50 million hashes held 7,522 lookups per core and ingested for 9.8 CPU seconds per million.
 
 ## Against 6394705, in turn
 
@@ -40,6 +40,31 @@ For comparison, `ipni` on today's store at 50 million hashes holds 7,522 lookups
 
 A load of three seconds is dearer for each hash than the full size's 4.2, mostly in the catalog. A first try drove both with today's lab,
 which cannot check the baseline's answers, since the native protocol has changed. Today's commit gave 7.2, 6.9 and 6.8 in it.
+
+## The peer and afb2bed, in turn
+
+50 million hashes, servers on cores 16 to 21 and the generator on 22 to 31, in the order of the rows and then of the columns. Other work had cores 0 to 15.
+Each index was restarted for each run, with its files read into the page cache first. Cells are lookups held a second per core, and the mean load average.
+
+| | `lookup` | Peer | `lookup-ipni` (tmpfs) | `lookup-exact` |
+|---|---|---|---|---|
+| First | 45,827 (39) | 858 (31) | 9,739 (36) | 171,141 (38) |
+| Second | 58,086 (34) | 1,000 (23) | 8,371 (20) | 195,376 (16) |
+| Third | 72,863 (16) | 971 (46) | 12,338 (30) | 195,570 (144) |
+
+The peer's searches used a lab in which `trial.held` is `return t.Held(1)`, so that late acknowledgements lose no run and cannot send the search downwards.
+In the runs that count it acknowledged 68%, 100% and 76% in time. By the full rule, the best 30 s steps of those searches were none, 1,000 and 917.
+
+I expected the peer to beat its earlier 1,638 on a machine that was less busy, and it did not. It held 1,400 to 1,540 in probes of 5 s, and lost longer runs well below that.
+Its store had taken more of the stream since, and its block cache began empty; we did not find out whether either is the cause. So the page gives the ratios against 1,638 too.
+
+## The first full-size figures
+
+One run each of 6e54469, on the quiet machine, for the record of what later work changed.
+
+| `lookup` | `lookup-exact` | `replay` | `fresh` | `failover` | `hot-key` | `overload` | `catch-up` (36213b2, shared) |
+|---|---|---|---|---|---|---|---|
+| 75,080 | 300,320 | 53.1 s | 0.86 s | 88 ms | 1.26 | 1.25 | 19 MiB a second, unfinished |
 
 ## What went wrong in the measuring
 
@@ -57,7 +82,7 @@ which cannot check the baseline's answers, since the native protocol has changed
 The held rate is a threshold on the worst window, so one stall of 100 ms loses a run. The search also assumes that a lower rate is easier
 to hold, which is false when ingestion is what fails. The peer gave 1,638 and then 51 per core on the same data, seven minutes apart. We first
 blamed the busy machine, but p99 was under 12 ms in every run of the second search: its probes met large advertisements that the peer
-acknowledged late, whatever the lookups. Every ratio therefore uses the peer's best run.
+acknowledged late, whatever the lookups. So its later searches ignore acknowledgements.
 
 At half the held rate, with `--quick` on 1139ea7 and the baseline on the other cores, `fresh`, `remove` and `failover` each had 16,000 to 44,000 refusals,
 while `crowded`, which aims no lookups at what was just announced, had none. That pointed at lookups in doubt. On 6e54469, at full size, all three had none.
