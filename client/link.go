@@ -20,7 +20,7 @@ const (
 	// Each request sent since the node last spoke doubles the hold, up to this many
 	// times. A stall then takes a few connections, not one for every hold.
 	maxDoublings = 9
-	// From calmRequests to busyRequests under way to all nodes, lookups come to gather for busyDelays
+	// From calmRequests to busyRequests under way to other nodes, lookups come to gather for busyDelays
 	// times a node's usual delay. On 72 machines, 1.5 and 2 times left the slowest of them overloaded.
 	calmRequests, busyRequests = 4, 16
 	busyDelays                 = 3
@@ -124,7 +124,7 @@ func (l *link) gathering(r *request) time.Duration {
 	full := len(r.lookups) == maxBatch
 	var wait time.Duration
 	if !full && !r.urgent {
-		wait = busyHold(l.delay(), l.client.requests.Load(), r.begun.Sub(l.launched))
+		wait = busyHold(l.delay(), l.client.requests.Load()-int64(l.requests), r.begun.Sub(l.launched))
 	}
 	if l.requests >= fewRequests || l.silent > 0 && !full {
 		wait = max(wait, hold<<min(max(l.unheard-1, 0), maxDoublings))

@@ -1,7 +1,7 @@
-# Replay: the rate holds, and the 30 s are missed
+# Replay: the 30 s are missed
 
 `replay` is one chain of 100,000 ten-hash advertisements, its workers killed half way, at half the held rate. **The time is still missed.**
-It took 34 s while lookups suffered for it. Since 9a95b93 [lookups go first](#holding-the-rate), which made it a quarter slower on 4 server cores; the table below is from before that.
+It takes 34 s, and where all roles share cores lookups suffer for it. [Lowering the workers' priority](#holding-the-rate) cured that and starved ingestion, so we took it out again.
 All of the gain is in the product: the lab's publisher is unchanged, and it already signed its blocks before the clock starts.
 
 | Full size, `--rate 450000`, a 32-core machine that ran nothing else, 6 server cores | First acknowledged | Half | All | Worst 10 s p99 |
@@ -82,7 +82,7 @@ Applying ran as fast as it could, and left the cores under 6% idle. Every proces
 | Nodes and catalog with time slices of 0.5 ms | refusals | 9.9 |
 | `GOMAXPROCS` 2 for workers, 10 for the catalog | 197 | 7.8 |
 | Workers at nice 4 or 5 (four runs also tried a cheaper walk) | 25, 32, 42, 74, 106, refusals | 9.6 to 11.8 |
-| **Workers at nice 10** (kept) | 18, 26, 34 | 11.8 to 14.1 |
+| Workers at nice 10 (9a95b93) | 18, 26, 34 | 11.8 to 14.1 |
 
 Changing who goes first did not help, and changing the shares did. The catalog does most of the work, but it also answers lookups in doubt, so it keeps its priority: the worker feeds it, and slowing the worker slows both.
 
@@ -93,7 +93,10 @@ Changing who goes first did not help, and changing the shares did. The catalog d
 | After, 1,000 lookups a second | 20.2 | 11.8 | 32.0 | 8 ms |
 
 [An earlier entry](stock-requests.md) left this out for fear of starving ingestion. At the highest held rate the whole stream was still acknowledged in time (218,000 a second, one step of the search below 238,000).
-The p99 of `fresh` was 0.40 s with its rate held, against 0.64 s and not held. On a machine that other work fills, a worker's thread does get only a tenth of another's share.
+The p99 of `fresh` was 0.40 s with its rate held, against 0.64 s and not held. On a machine that other work fills, though, a worker's thread gets only a tenth of another's share.
+
+**That fear was right.** With six fault labs filling 12 cores, `kill-worker` left two chains unacknowledged for 60 s and failed. Side by side on full cores, the longest acknowledgement was 10.1 s at nice 10 and 3.8 s at nice 0.
+A chain of 9,000 advertisements had nothing acknowledged after 60 s, against a start after 26 s. Ingestion must not stall by default, so the priority is gone. What is wanted is a pace that follows the nodes' latency, as repair's does. It is not built.
 
 ## Why the time stays missed
 

@@ -24,10 +24,6 @@ import (
 // fast, so without it the collector would run many times a second.
 const workerBallast = 48 << 20
 
-// workerNiceness puts lookups first where roles share cores. A worker sets the pace of the
-// catalog and of the nodes' writing, so they ease off with it. At 5, replaying a chain still took p99 to 40 ms.
-const workerNiceness = 10
-
 type ingestOptions struct {
 	process     *process.Flags
 	open        bool
@@ -76,9 +72,6 @@ func (o *ingestOptions) run(ctx context.Context) error {
 		return err
 	}
 	defer p.Close()
-	if err := process.LowerPriority(workerNiceness); err != nil {
-		p.Log.Warn("ingestion may slow the lookups of nodes on this machine", "error", err)
-	}
 	defer runtime.KeepAlive(make([]byte, workerBallast))
 	network := publisher.NewNetwork(o.network)
 	defer network.Close()
