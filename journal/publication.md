@@ -33,3 +33,14 @@ If each node reported whatever it had, the published position would trail the sl
 ## Telling one log from another
 
 Nodes first sent the Raft term of their position, as Raft's own members do. But terms are counters. If every member is rolled back, the next leader takes a term that the lost history also used, writes other steps at the same positions, and a node from that history matches. Each leader now draws a random number and puts it in every change.
+
+## One chain's share of what is unpublished
+
+Rounds publish in log order, so a small advertisement waits for all that was committed before it. One chain could commit 16 MiB ahead, 600,000 entries, which three nodes take over a second to probe once they yield to lookups. `fresh` then missed its 1 s. The share is now 4 MiB for each group, so large clusters keep the old one.
+
+| Full size, quiet machine, not in turn | `fresh`, p99 | Loading, million hashes a second |
+|---|---|---|
+| 16 MiB (afb2bed) | 1.70, 1.53, 1.008 s | 1.38, 1.39 |
+| 4 MiB a group (73fcdb4) | 0.53, 0.58, 0.60 s | 1.19, 1.16 |
+
+The second row also had [workers at nice 10](replay.md#holding-the-rate), so the two changes share the credit and the cost.

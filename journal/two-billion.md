@@ -58,7 +58,7 @@ The price is latency: the median is 6 to 11 ms at this load, and 3 ms at a thirt
 
 Those three are one bad second each, with 91% of the run's refusals. The first came as we ran a command on every machine, and the others while 299 machines were joining the network. We believe that these caused them, and did not prove it.
 
-Smaller bursts remain, every minute or so: one second in which 1,000 to 4,000 lookups are refused. We suspect large advertisements of repeats, which a node probes on disk, meeting the slowest machines. We did not trace one.
+Smaller bursts remain, every minute or two: one second in which 1,000 to 4,000 lookups are refused. We suspect large advertisements of repeats, which a node probes on disk, meeting the slowest machines. We did not trace one.
 
 ## The highest rate
 
