@@ -137,8 +137,8 @@ func (l *link) gathering(r *request) time.Duration {
 // The wait follows the node's delay, so a node that messages slow down gets fewer. There is none
 // if the last request left so long ago that no other lookup is likely to come.
 func busyHold(delay time.Duration, underWay int64, sinceLast time.Duration) time.Duration {
-	busy := time.Duration(max(min(underWay, busyRequests)-calmRequests, 0))
-	wait := min(delay*busyDelays*busy/(busyRequests-calmRequests), maxBusyHold)
+	busy := max(min(underWay, busyRequests)-calmRequests, 0)
+	wait := min(delay*time.Duration(busyDelays*busy)/(busyRequests-calmRequests), maxBusyHold)
 	if sinceLast > 2*wait {
 		return 0
 	}
