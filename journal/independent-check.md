@@ -72,6 +72,46 @@ The check was repeated on 8a712fd, once with each of seeds 1 and 2, so that all 
 were searched for plaintext. There was no violation, and the errors planted in the records were caught. The longest wait for recovery was
 under 34 s, of the 60 allowed.
 
+## The check of 745f9ff
+
+Copying, the spool, forwarding, stock requests, the catalog's table and the mesh had all changed since 8a712fd, so the harness was extended.
+
+| Aimed at | How |
+|---|---|
+| Copies and moves | The copier is frozen once it has some megabytes. Then it or a source is killed, frozen, emptied or damaged, its writes fail, or the map changes, while large contexts are removed and return. |
+| One lost entry | A sample would miss one at the edge of a page. So these runs end by looking up every hash ever advertised, through the last copier. |
+| The spool | The only worker dies while it applies 8,000 advertisements. Meanwhile the chain grows, forks before or behind the cursor or is reset, or the spool is damaged. |
+| Stock requests | Bare sockets, in every run of format `ipni`: pipelined, split anywhere, and in 16 odd but legal forms, such as a body that reads as a request |
+| The rest | The leader's table is damaged while old contexts are removed. Peers stutter under a flood of forwarded lookups, or fail while nobody asks. Nodes fail during a flood of repeats. |
+
+| Harness | Scenarios | Advertisements | Answers checked | Violations |
+|---|---|---|---|---|
+| New scenarios, d662625, seed 1 | 37 | 34,976 | 541,588, and 5.6 million in full sweeps | One chain was late: see below |
+| New scenarios, 745f9ff, seed 2 | 42 | 43,441 | 719,734, and 5.8 million in full sweeps | None |
+| Floods of repeats, 745f9ff built to take its cache for cold, seed 3 | 6 | 6,923 | 197,908, and 1.4 million in a full sweep | The flooding provider was not acknowledged in 60 s, in one of two runs, during the overload below |
+| The earlier scenarios, 745f9ff, seed 1 | 88 | 49,108 | 801,986 | None |
+| A few of each kind in both formats, dee6dd0 (two lines of the client later), seed 4 | 12 | 4,400 | 370,244 | None |
+
+No answer was wrong, and no plaintext was found. In the run of seed 2, 12 of 13 faults provably struck during a copy, 11 of 11 during a chain,
+and 3 of 8 restarts reused the spool, while most of the others were meant to make it useless.
+
+**Workers at nice 10 starved.** On full cores, a chain of 9,000 had nothing acknowledged after 60 s, in two runs of two; at nice 0 it began after 26 s.
+The lab's `kill-worker` failed in the same way on 73fcdb4, where 100 other scenarios passed before the run was stopped. 745f9ff took the priority out.
+
+**A half-closed connection can linger.** In 10 of 20 tries, a stock request followed at once by a FIN was answered, but the connection was still open a second later.
+The fast path waits after a short read without reading again, so it misses an end that came with the data. The idle timeout bounds that, and it is documented, not fixed.
+
+**The lab's 62 scenarios** ran unchanged on 745f9ff in both formats, with 6.4 million lookups and no wrong answer. Of the 124, 122 passed, two of them at a second try.
+The check itself spoiled the rest: it ran six labs and then its own clusters on 16 cores, some shared with a benchmark, and the load average reached 325.
+
+| Scenario | What happened |
+|---|---|
+| `rolling-restart` and `grow`, in `ipni` | Both missed the 60 s for recovery in that overload, and refused lookups. Run once more, on a fresh cluster with more room, they recovered in 2.4 and 5.4 s and refused none. |
+| `churn`, both formats | **It did not pass.** One run reached its 6 minutes, and three were stopped when they could no longer end in time. The walk of its 200,000 advertisements made 230 a second on full cores and 800 with half of that load gone, much as [before](faults.md). It was not run on quiet cores. |
+
+Not covered: a cache that is really cold, a fault aimed at a node while it paces (one node paced, by chance, in the special build), partitions outside the lab,
+and stores above 80 MiB. On 745f9ff each scenario of the harness ran in one format only.
+
 ## Tests that were changed
 
 Each change that moved or loosened an assertion was read again.
@@ -88,3 +128,4 @@ Each change that moved or loosened an assertion was read again.
 | 96abb1a | A hot key's spread is counted in requests, not lookups | The old count no longer applied, since lookups for one bucket share a query. But the new one was looser: a client altered to give two replicas 267 of 3,000 lookups passed it. The old bound of 300 is back, read from the client's queues, and that client fails it. |
 | d144a15 | The gate's standing queue has one timely request in four | The old test was incomplete, not wrong. The new case is exact, and fails if a timely request resets the gate. The case in which every request is late had been dropped, and is back beside it. |
 | 8b21f2f, 919a91c, bfdd79f, bd0b3ed, 26235bb, d69c52a | Renamed or split helpers, a more exact message, smaller simulated rounds, new tests | Nothing was loosened. |
+| 8a712fd to 745f9ff | The simulation's small build paces copies by a gap and a haul size, not a rate. The test of `index.Union` went with that function. The expiry test was rewritten. | No fault scenario changed. The expiry test checks hiding, deletion and the return on real processes, with a provider that must stay. |
