@@ -99,7 +99,7 @@ and 3 of 8 restarts reused the spool, while most of the others were meant to mak
 The lab's `kill-worker` failed in the same way on 73fcdb4, where 100 other scenarios passed before the run was stopped. 745f9ff took the priority out.
 
 **A half-closed connection can linger.** In 10 of 20 tries, a stock request followed at once by a FIN was answered, but the connection was still open a second later.
-The fast path waits after a short read without reading again, so it misses an end that came with the data. The idle timeout bounds that, and it is documented, not fixed.
+The fast path waited after a short read without reading again, so it missed an end that came with the data. It now reads until a read fails (`TestAHalfClosedConnectionEnds`).
 
 **The lab's 62 scenarios** ran unchanged on 745f9ff in both formats, with 6.4 million lookups and no wrong answer. Of the 124, 122 passed, two of them at a second try.
 The check itself spoiled the rest: it ran six labs and then its own clusters on 16 cores, some shared with a benchmark, and the load average reached 325.

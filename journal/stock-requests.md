@@ -24,7 +24,7 @@ A `write` took 10 to 11 µs. On loopback it runs the receiver's TCP too and wake
 
 1. **No exchange for a lone lookup.** Each request had built a frame, parsed it and copied the entries out.
 2. **A loop beside fasthttp's** (`express.go`). While fasthttp waits for a connection's next request, our `Read` answers those that are one whole plain GET and that the replica can answer at once. It uses fasthttp's own header parser. All else, with every refusal and wait, goes to fasthttp untouched, and so does one request every 5 s, which renews the deadlines.
-3. **No read that fails.** Go reads before it waits, and between requests that read always fails. Inside one `RawConn.Read` we can wait first.
+3. **No read that fails.** Go reads before it waits, and between requests that read always fails. Inside one `RawConn.Read` we could wait first. That was wrong: it missed a stream's end that came with a request. The failing read is back, and the figures here were taken without it.
 4. **`TCP_INFO` only when needed.** A request cannot have waited longer than since the one before it.
 5. **Raw system calls** (4bdff9d). Our reading of why they help: the processes share their cores, so the kernel often pauses a thread inside `write`, and Go then takes its processor away and wakes another thread.
 

@@ -60,15 +60,10 @@ func (c *expressConn) Read(p []byte) (n int, err error) {
 	until := time.Now().Add(expressFor)
 	var previous time.Time // when the last request was read
 	var writeErr error
-	// A short read has emptied the socket, and a RawConn's Read misses nothing that arrives
-	// after it began. So it can wait at once, where Conn.Read would first try a read that fails.
-	err = c.raw.Read(func(fd uintptr) (done bool) {
-		var readErr error
-		if n, readErr = readSocket(fd, p); n <= 0 || n == len(p) {
-			return readErr != syscall.EAGAIN //nolint:errorlint // it is a bare errno
-		}
+	// serve answers what was read, or reports that Read must return.
+	serve := func(fd uintptr) (done bool) {
 		now := time.Now()
-		if now.After(until) {
+		if n == len(p) || now.After(until) {
 			return true
 		}
 		e := expresses.Get().(*express)
@@ -85,6 +80,17 @@ func (c *expressConn) Read(p []byte) (n int, err error) {
 			_, writeErr = c.Write(e.response[max(sent, 0):])
 		}
 		return writeErr != nil
+	}
+	// Only a read that fails may be followed by a wait: a short one can leave the stream's end unread.
+	err = c.raw.Read(func(fd uintptr) (done bool) {
+		for !done {
+			var readErr error
+			if n, readErr = readSocket(fd, p); n <= 0 {
+				return readErr != syscall.EAGAIN //nolint:errorlint // it is a bare errno
+			}
+			done = serve(fd)
+		}
+		return true
 	})
 	switch {
 	case err != nil:

@@ -2,6 +2,7 @@ package serve
 
 import (
 	"bufio"
+	"errors"
 	"io"
 	"maps"
 	"net"
@@ -121,4 +122,24 @@ func FuzzExpress(f *testing.F) {
 			t.Error("answered what is not exactly one request")
 		}
 	})
+}
+
+// The end of a stream that comes together with a request wakes nobody a second time.
+func TestAHalfClosedConnectionEnds(t *testing.T) {
+	n := newTestCluster(t, index.IPNI).nodes[0]
+	for range 200 {
+		c := n.dial()
+		c.send(get(hashPath))
+		first := c.receive()
+		c.send(get(hashPath))
+		if err := errors.Join(c.Conn.(*net.TCPConn).CloseWrite(), c.SetReadDeadline(time.Now().Add(20*time.Second))); err != nil {
+			t.Fatal(err)
+		}
+		if got := c.receive(); got != first {
+			t.Fatalf("got %q, want %q", got, first)
+		}
+		if _, err := c.responses.ReadByte(); !errors.Is(err, io.EOF) {
+			t.Fatalf("after the answer: %v, want the end", err)
+		}
+	}
 }
