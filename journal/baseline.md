@@ -28,18 +28,20 @@ the compaction after the last acknowledgement, which went on for over a minute i
 
 For comparison, `ipni` on our own store (d106c85) at 50 million hashes held 7,522 lookups per core and ingested for 9.8 CPU seconds per million.
 
-## Against 6394705, in turn
+## Against 745f9ff, in turn
 
-`bench ingest --quick --hashes 1000000`, each commit with its own lab and default format, alternating on a quiet machine.
+`bench NAME --quick --hashes 2000000`, each commit with its own unchanged lab and default format, on a quiet machine. The second and third rounds ran side by side.
 
-| | Baseline | 6394705 |
-|---|---|---|
-| CPU seconds per million | 42.2 and 39.0; a third run was stopped at 60 s | 6.2, 6.7 and 6.3 |
-| Hashes a second | 197,000 and 233,000 | 730,000, 684,000 and 737,000 |
-| Bytes per entry | 117 and 116 | 28.8 |
+| | Baseline | 745f9ff | Medians |
+|---|---|---|---|
+| `lookup --idle`, per core | 3,318, 2,580, 2,799 | 45,850 three times (the same step of the search) | 16× |
+| `lookup`, per core | none held: one run, stopped after 150 s at 1,251 a second | 40,938, 38,555, 45,850 | |
+| `ingest`, CPU seconds per million | 40.8, 44.2, 46.8 | 5.90, 5.07, 5.56 | 7.9× |
+| Hashes a second | 152,000, 139,000, 129,000 | 948,000, 870,000, 843,000 | 6.3× |
+| Bytes written per hash | 2,250, 2,271, 2,239 | 404, 322, 376 | 6.0× |
+| `size`, bytes per entry | 115.6, 115.2, 120.1 | 28.8 three times | 4.0× |
 
-A load of three seconds is dearer for each hash than the full size's 4.2, mostly in the catalog. A first try drove both with today's lab,
-which cannot check the baseline's answers, since the native protocol has changed. Today's commit gave 7.2, 6.9 and 6.8 in it.
+The baseline's lab never found it settled, so its `ingest` may leave out some compaction. Earlier, at a million hashes, 6394705 took 6.2, 6.7 and 6.3 CPU seconds a million against 42.2 and 39.0.
 
 ## The peer and afb2bed, in turn
 
@@ -58,6 +60,24 @@ In the runs that count it acknowledged 68%, 100% and 76% in time. By the full ru
 I expected the peer to beat its earlier 1,638 on a machine that was less busy, and it did not. It held 1,400 to 1,540 in probes of 5 s, and lost longer runs well below that.
 Its store had taken more of the stream since, and its block cache began empty; we did not find out whether either is the cause. So the page gives the ratios against 1,638 too.
 
+### Cold, ingest and repeats
+
+Each cell ends with the mean load average. The first two cold runs of ours are of 73fcdb4, whose workers ran at nice 10, and all else is of 745f9ff.
+
+| | Hushdex | Peer |
+|---|---|---|
+| `lookup-cold`: reads a lookup, held per core | 0.65, 10,268 (193); 0.73, 10,319 (197); 0.57, 9,400 (161) | 0.96, 488 (169); 0.95, 426 (245); 0.92, 917 (84) |
+| The run that counts reads: the lost window's share in time | 98.1%, 96.5%, 91.5% | held, held, 96.5% |
+| `ingest` of 10 million, on 8 cores that other work filled | 4.13 (174), 3.94 (185) | 26.9 (275), 26.6 (275) |
+| The same, on cores 16 to 31 | 4.58 (63) | 30.7 (72) |
+| `repeats` of 10 million, percent | 0.001 (41), 0.002 (80), 1.81 (68) | 30.7 (143), 30.7 (141) |
+
+Sharing its cores did not raise the peer's CPU: it loaded at 79,000 hashes a second instead of 140,000, and took less. One more `repeats` of ours did not start, because its port was taken.
+A lone `ingest` of 10 million at 1a9096a took 4.47 (71). We did not look into the peak of 1.81%.
+
+I reused the folders of `ingest` for the peer's `repeats` and for our first. But `repeats` makes a world of its own, so those indexes held 20 million hashes and were sent half of them again.
+That understates their growth in percent, the peer's 1.6 GiB most of all. Our other two began empty, and did not alternate with the peer.
+
 ## The first full-size figures
 
 One run each of 6e54469, on the quiet machine, for the record of what later work changed.
@@ -65,6 +85,8 @@ One run each of 6e54469, on the quiet machine, for the record of what later work
 | `lookup` | `lookup-exact` | `replay` | `fresh` | `failover` | `hot-key` | `overload` | `catch-up` (36213b2, shared) |
 |---|---|---|---|---|---|---|---|
 | 75,080 | 300,320 | 53.1 s | 0.86 s | 88 ms | 1.26 | 1.25 | 19 MiB a second, unfinished |
+
+`lookup-exact` has not run on a quiet machine since, so its 195,000 on the shared one is not comparable. `fresh` later rose to 1.008, 1.53 and 1.70 s (afb2bed), and the slowest of those runs refused 29,648 lookups in 3 s, for no known reason.
 
 ## What went wrong in the measuring
 
