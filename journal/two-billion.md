@@ -49,6 +49,8 @@ Our first guess, a wait that grows with the client's own load, treats all nodes 
 
 The price is latency: the median is 6 to 11 ms at this load, and 3 ms at a thirtieth of it. It is also why 20 ms is missed. A client far from its nodes pays up to 16 ms when it is busy, though no node is.
 
+745f9ff counts only requests to other nodes, so that a client behind one address does not gather in this way. We made that change on a suspicion that gathering slowed forwarded lookups. Three quick pairs then showed no difference: 13,000 to 27,000 a core with it, and 12,000 to 27,000 without.
+
 ## Ten minutes, twice
 
 | 150 million lookups each | p99 of each reader | Late or refused | 10-second windows |
