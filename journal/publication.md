@@ -43,4 +43,4 @@ Rounds publish in log order, so a small advertisement waits for all that was com
 | 16 MiB (afb2bed) | 1.70, 1.53, 1.008 s | 1.38, 1.39 |
 | 4 MiB a group (73fcdb4) | 0.53, 0.58, 0.60 s | 1.19, 1.16 |
 
-The second row also had [workers at nice 10](replay.md#holding-the-rate), so the two changes share the credit and the cost.
+The second row also had [workers at nice 10](replay.md#holding-the-rate), so the two changes share the credit and the cost. Without that, one run on another machine gave 0.87 s.
