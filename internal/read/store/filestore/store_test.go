@@ -200,15 +200,20 @@ func TestColdFloodOfRepeatsIsLeftToMerges(t *testing.T) {
 	}
 }
 
+func settledStore(t *testing.T, z sizes, contexts index.Generation, each int) store.Store {
+	s, _ := metered(t, z)
+	for g := range contexts {
+		must(t, s.Apply(uniform(g+1, each)))
+	}
+	storetest.Settle(t, s)
+	return s
+}
+
 // 12,000 repeats a second are three times what is probed.
 func TestColdRepeatsGrowAStoreByUnderTwoPercent(t *testing.T) {
 	t.Parallel()
 	const contexts, each = 300, 1500
-	s, _ := metered(t, sizes{piece: 1 << 20, unsavedLimit: 4 << 20, filterWords: 64})
-	for g := range index.Generation(contexts) {
-		must(t, s.Apply(uniform(g+1, each)))
-	}
-	storetest.Settle(t, s)
+	s := settledStore(t, sizes{piece: 1 << 20, unsavedLimit: 4 << 20, filterWords: 64}, contexts, each)
 	s.(*fileStore).entryCache.note(false)
 	settled, peak := s.Stats().Entries, int64(0)
 	for g := range index.Generation(40) {
@@ -272,11 +277,7 @@ func TestConcurrentUse(t *testing.T) {
 func TestPressureBoundsAColdFloodOfRepeats(t *testing.T) {
 	t.Parallel()
 	const contexts, each = 200, 2000
-	s, _ := metered(t, sizes{piece: 64 << 10, unsavedLimit: 4 << 20, filterWords: 64})
-	for g := range index.Generation(contexts) {
-		must(t, s.Apply(uniform(g+1, each)))
-	}
-	storetest.Settle(t, s)
+	s := settledStore(t, sizes{piece: 64 << 10, unsavedLimit: 4 << 20, filterWords: 64}, contexts, each)
 	if s.Pressure() != (store.Pressure{}) {
 		t.Fatalf("new entries caused pressure: %+v", s.Pressure())
 	}
