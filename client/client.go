@@ -29,6 +29,7 @@ import (
 	"github.com/multiformats/go-multihash"
 
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/wire"
 )
 
 // The defaults of Options.
@@ -71,7 +72,7 @@ type Client struct {
 	options Options
 	given   []*link
 	opener  opener
-	spare   budget
+	spare   wire.Budget
 
 	// routes is nil until the index has described itself. keys is set before it.
 	routes atomic.Pointer[routes]

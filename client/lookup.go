@@ -64,7 +64,7 @@ func (l *lookup) cut() {
 }
 
 func (l *lookup) start() {
-	l.client.spare.earn()
+	l.client.spare.Earn(1)
 	l.mu.Lock()
 	l.cut()
 	sent := l.try(anyNode)
@@ -102,10 +102,10 @@ func (l *lookup) hedge(free bool) bool {
 
 // tryExtra tries another sound replica, at the budget's expense.
 func (l *lookup) tryExtra() bool {
-	if !l.client.spare.available() || !l.try(soundReplica) {
+	if !l.client.spare.Available() || !l.try(soundReplica) {
 		return false
 	}
-	l.client.spare.spend()
+	l.client.spare.Spend()
 	return true
 }
 
@@ -177,23 +177,3 @@ func (l *lookup) finish(records []Record, err error) {
 		c.signalDrained()
 	}
 }
-
-// A budget keeps hedges and retries to a twentieth of the lookups, so that they
-// cannot turn a busy index into an overloaded one. It starts full.
-type budget struct{ debt atomic.Int64 }
-
-const (
-	extraTryCost = 20
-	// maxDebt covers all that a frozen node swallows in one hedge delay at 300,000 lookups a second.
-	maxDebt = 4096 * extraTryCost
-)
-
-func (b *budget) earn() {
-	if b.debt.Load() > 0 {
-		b.debt.Add(-1)
-	}
-}
-
-func (b *budget) available() bool { return b.debt.Load() < maxDebt }
-
-func (b *budget) spend() { b.debt.Add(extraTryCost) }

@@ -25,10 +25,6 @@ const (
 	// A peer that answers others but not this request gets slowAfter. Hedging it
 	// sooner would add load just when all replicas are busy.
 	slowAfter = 50 * time.Millisecond
-	// Hedges, and second tries after overload, get one lookup in secondTryShare, or a busy
-	// group would be sent everything twice. secondTryBurst covers what a peer holds when it freezes.
-	secondTryShare = 20
-	secondTryBurst = 4096
 	// After freeHedgeAfter a request is more likely lost than queued, and is hedged regardless.
 	freeHedgeAfter = 250 * time.Millisecond
 )
@@ -44,8 +40,7 @@ type forwarder struct {
 	attempts map[uint64]*attempt
 	peers    map[string]*peer // by name
 	due      []*peer          // whose waiting lookups leave at unlock
-	// owed is how many lookups must be forwarded to make up for the second tries so far.
-	owed int
+	spare    wire.Budget
 
 	// open counts the lookups at peers, and lag is how long the latest reply took, in nanoseconds.
 	open, lag atomic.Int64
@@ -96,7 +91,7 @@ func (f *forwarder) unlock() {
 func (f *forwarder) forward(errands []errand) {
 	f.mu.Lock()
 	defer f.unlock()
-	f.owed = max(f.owed-len(errands), 0)
+	f.spare.Earn(len(errands))
 	now := time.Now()
 	for _, e := range errands {
 		if !f.try(e, now) {
@@ -107,10 +102,10 @@ func (f *forwarder) forward(errands []errand) {
 
 // afford takes a second try from the budget, if it has one. It needs mu.
 func (f *forwarder) afford() bool {
-	if f.owed >= secondTryShare*secondTryBurst {
+	if !f.spare.Available() {
 		return false
 	}
-	f.owed += secondTryShare
+	f.spare.Spend()
 	return true
 }
 

@@ -151,7 +151,7 @@ func TestLookupsOfManyReadersShareMessages(t *testing.T) {
 func TestBusyGroupIsNotAskedEverythingTwice(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newQuietCluster(t, index.Compact)
-		front, lookups := c.nodes[3], slices.Repeat([]lookup{{Range: low.Range()}}, 4*secondTryBurst)
+		front, lookups := c.nodes[3], slices.Repeat([]lookup{{Range: low.Range()}}, 4*wire.SecondTryBurst)
 		for _, n := range c.nodes[:3] {
 			n.open.Add(maxOpen)
 			defer n.open.Add(-maxOpen)
@@ -162,7 +162,7 @@ func TestBusyGroupIsNotAskedEverythingTwice(t *testing.T) {
 			}
 		}
 		// Without a budget, each of the three replicas would be asked for everything.
-		if got, most := front.requests.Load(), (len(lookups)+2*secondTryBurst)/maxBatch; got > int64(most) {
+		if got, most := front.requests.Load(), (len(lookups)+2*wire.SecondTryBurst)/maxBatch; got > int64(most) {
 			t.Errorf("%d requests, want at most %d", got, most)
 		}
 	})
