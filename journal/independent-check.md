@@ -109,7 +109,7 @@ The check itself spoiled the rest: it ran six labs and then its own clusters on 
 | `rolling-restart` and `grow`, in `ipni` | Both missed the 60 s for recovery in that overload, and refused lookups. Run once more, on a fresh cluster with more room, they recovered in 2.4 and 5.4 s and refused none. |
 | `churn`, both formats | **It did not pass in that overload.** One run reached its 6 minutes, and three were stopped when they could no longer end in time. The walk of its 200,000 advertisements made 230 a second on full cores and 800 with half of that load gone, much as [before](faults.md). Run once more, on 8 cores each without that load (dee6dd0), it passed in 86 and 62 s with no refusal. |
 
-The harness ran once more after that fix, on 99afd8f with seed 4: 88 scenarios, 697,678 answers and no violation.
+The harness ran once more after that fix, on 99afd8f with seed 4: 88 scenarios, 697,678 answers and no violation. On 5fbf2bd, with seed 5, it was 696,166 answers and none.
 
 Not covered: a cache that is really cold, a fault aimed at a node while it paces (one node paced, by chance, in the special build), partitions outside the lab,
 and stores above 80 MiB. On 745f9ff each scenario of the harness ran in one format only.
