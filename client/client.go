@@ -29,7 +29,7 @@ import (
 	"github.com/multiformats/go-multihash"
 
 	"github.com/hushdex/hushdex/internal/index"
-	"github.com/hushdex/hushdex/internal/wire"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
 // The defaults of Options.
@@ -72,14 +72,14 @@ type Client struct {
 	options Options
 	given   []*link
 	opener  opener
-	spare   wire.Budget
+	spare   lookup.Budget
 
 	// routes is nil until the index has described itself. keys is set before it.
 	routes atomic.Pointer[routes]
 	keys   atomic.Uint64
 
 	mu        sync.Mutex
-	parked    []*lookup // waiting for the first routes
+	parked    []*call // waiting for the first routes
 	fetching  bool
 	fetchedAt time.Time
 

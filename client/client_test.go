@@ -23,25 +23,27 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/seal"
-	"github.com/hushdex/hushdex/internal/wire"
 )
 
-type responder = func(x *fakeIndex, w http.ResponseWriter, r *http.Request, queries []wire.Query)
+type responder = func(x *fakeIndex, w http.ResponseWriter, r *http.Request, queries []lookup.Query)
 
-func refuse(why wire.Status) responder {
-	return func(x *fakeIndex, w http.ResponseWriter, _ *http.Request, q []wire.Query) { x.send(w, refused(q, why)) }
+func refuse(why lookup.Status) responder {
+	return func(x *fakeIndex, w http.ResponseWriter, _ *http.Request, q []lookup.Query) {
+		x.send(w, refused(q, why))
+	}
 }
 
 // lie changes honest answers.
-func lie(change func([]wire.Answer) []wire.Answer) responder {
-	return func(x *fakeIndex, w http.ResponseWriter, _ *http.Request, q []wire.Query) {
+func lie(change func([]lookup.Answer) []lookup.Answer) responder {
+	return func(x *fakeIndex, w http.ResponseWriter, _ *http.Request, q []lookup.Query) {
 		x.send(w, change(honest(q)))
 	}
 }
 
 func raw(code int, contentType, body string) responder {
-	return func(_ *fakeIndex, w http.ResponseWriter, _ *http.Request, _ []wire.Query) {
+	return func(_ *fakeIndex, w http.ResponseWriter, _ *http.Request, _ []lookup.Query) {
 		w.Header().Set("Content-Type", contentType)
 		w.WriteHeader(code)
 		fmt.Fprint(w, body)
@@ -53,23 +55,23 @@ var faults = map[string]struct {
 	respond responder
 	want    error
 }{
-	"overloaded":   {refuse(wire.Overloaded), ErrOverloaded},
-	"unavailable":  {refuse(wire.Unavailable), ErrUnavailable},
-	"frozen":       {func(_ *fakeIndex, _ http.ResponseWriter, r *http.Request, _ []wire.Query) { <-r.Context().Done() }, ErrUnavailable},
+	"overloaded":   {refuse(lookup.Overloaded), ErrOverloaded},
+	"unavailable":  {refuse(lookup.Unavailable), ErrUnavailable},
+	"frozen":       {func(_ *fakeIndex, _ http.ResponseWriter, r *http.Request, _ []lookup.Query) { <-r.Context().Done() }, ErrUnavailable},
 	"proxy's 404":  {raw(404, "text/html", "not found"), ErrUnavailable},
 	"proxy's 429":  {raw(429, "text/html", ""), ErrOverloaded},
-	"empty body":   {raw(200, wire.ContentType, ""), ErrUnavailable},
-	"cut short":    {raw(200, wire.ContentType, "\x00\x00\x01\x00\x01"), ErrUnavailable},
-	"vast frame":   {raw(200, wire.ContentType, "\xff\xff\xff\xff"), ErrUnavailable},
-	"garbage":      {raw(200, wire.ContentType, "\x00\x00\x00\x02\x01\x09"), ErrBadAnswer},
-	"no answer":    {lie(func([]wire.Answer) []wire.Answer { return nil }), ErrUnavailable},
-	"stray answer": {lie(func([]wire.Answer) []wire.Answer { return []wire.Answer{{ID: 999}} }), ErrBadAnswer},
+	"empty body":   {raw(200, lookup.ContentType, ""), ErrUnavailable},
+	"cut short":    {raw(200, lookup.ContentType, "\x00\x00\x01\x00\x01"), ErrUnavailable},
+	"vast frame":   {raw(200, lookup.ContentType, "\xff\xff\xff\xff"), ErrUnavailable},
+	"garbage":      {raw(200, lookup.ContentType, "\x00\x00\x00\x02\x01\x09"), ErrBadAnswer},
+	"no answer":    {lie(func([]lookup.Answer) []lookup.Answer { return nil }), ErrUnavailable},
+	"stray answer": {lie(func([]lookup.Answer) []lookup.Answer { return []lookup.Answer{{ID: 999}} }), ErrBadAnswer},
 }
 
 // fail makes the given nodes respond so.
 func (x *fakeIndex) fail(respond responder, nodes ...int) {
 	x.change(func() {
-		x.respond = func(w http.ResponseWriter, r *http.Request, node int, queries []wire.Query) {
+		x.respond = func(w http.ResponseWriter, r *http.Request, node int, queries []lookup.Query) {
 			if slices.Contains(nodes, node) {
 				respond(x, w, r, queries)
 			} else {
@@ -140,10 +142,10 @@ func TestPrefixLength(t *testing.T) {
 func TestPrefixFollowsAGrowingIndex(t *testing.T) {
 	x := newFakeIndex(t)
 	x.layout.Keys = 1
-	x.fail(func(x *fakeIndex, w http.ResponseWriter, _ *http.Request, q []wire.Query) {
+	x.fail(func(x *fakeIndex, w http.ResponseWriter, _ *http.Request, q []lookup.Query) {
 		x.change(func() { x.layout.Keys = stored })
 		if len(q) > 0 && q[0].Bits < 8 {
-			x.send(w, refused(q, wire.TooLarge))
+			x.send(w, refused(q, lookup.TooLarge))
 		} else {
 			x.send(w, honest(q))
 		}
@@ -171,19 +173,19 @@ func TestTrafficIsTheSameForAWholeBucket(t *testing.T) {
 			wanted = append(wanted, i)
 		}
 	}
-	touchHashZero := func(change func(*wire.Entry)) responder {
-		return lie(func(answers []wire.Answer) []wire.Answer {
+	touchHashZero := func(change func(*lookup.Entry)) responder {
+		return lie(func(answers []lookup.Answer) []lookup.Answer {
 			for _, a := range answers {
-				change(&a.Entries[slices.IndexFunc(a.Entries, func(e wire.Entry) bool { return e.Key == key(0) })])
+				change(&a.Entries[slices.IndexFunc(a.Entries, func(e lookup.Entry) bool { return e.Key == key(0) })])
 			}
 			return answers
 		})
 	}
 	servers := map[string]responder{
-		"honest":             touchHashZero(func(*wire.Entry) {}),
-		"damages one":        touchHashZero(func(e *wire.Entry) { e.Value = make([]byte, 16) }),
-		"says one has more":  touchHashZero(func(e *wire.Entry) { e.More = true }),
-		"bucket is too full": refuse(wire.TooLarge),
+		"honest":             touchHashZero(func(*lookup.Entry) {}),
+		"damages one":        touchHashZero(func(e *lookup.Entry) { e.Value = make([]byte, 16) }),
+		"says one has more":  touchHashZero(func(e *lookup.Entry) { e.More = true }),
+		"bucket is too full": refuse(lookup.TooLarge),
 	}
 	for name, fault := range faults {
 		servers[name] = fault.respond
@@ -211,7 +213,7 @@ func TestTrafficIsTheSameForAWholeBucket(t *testing.T) {
 
 func TestFrozenReplicaCostsOneHedgeAndIsUsedAgainLater(t *testing.T) {
 	x := newFakeIndex(t)
-	preferred := wire.Preferred(index.Bucket(key(1), 8).First.Slot(), 3)
+	preferred := lookup.Preferred(index.Bucket(key(1), 8).First.Slot(), 3)
 	synctest.Test(t, func(t *testing.T) {
 		c, _ := New(x.urls[:1], Options{Transport: inMemory{x}})
 		defer c.Close()
@@ -238,9 +240,9 @@ func TestFrozenReplicaCostsOneHedgeAndIsUsedAgainLater(t *testing.T) {
 
 func TestReplicaThatIsBehindIsPassedOver(t *testing.T) {
 	x := newFakeIndex(t)
-	preferred := wire.Preferred(index.Bucket(key(1), 8).First.Slot(), 3)
-	x.fail(func(x *fakeIndex, w http.ResponseWriter, _ *http.Request, q []wire.Query) {
-		w.Header().Set(wire.BehindHeader, "1")
+	preferred := lookup.Preferred(index.Bucket(key(1), 8).First.Slot(), 3)
+	x.fail(func(x *fakeIndex, w http.ResponseWriter, _ *http.Request, q []lookup.Query) {
+		w.Header().Set(lookup.BehindHeader, "1")
 		x.send(w, honest(q))
 	}, preferred)
 	synctest.Test(t, func(t *testing.T) {
@@ -367,7 +369,7 @@ func TestOpenerFollowsRecordsAndExtendedProviders(t *testing.T) {
 			{p, seal.Context{Metadata: []byte("n"), Extended: []seal.Extended{contextual}, Override: true}, "main[] n;contextual[] its own;"},
 		} {
 			e := entry(format, 1, test.p, test.c)
-			records, err := o.open(format, seal.ContentHash(hash(1)), key(1), []wire.Entry{e})
+			records, err := o.open(format, seal.ContentHash(hash(1)), key(1), []lookup.Entry{e})
 			var got strings.Builder
 			for i, r := range records {
 				if r.Advertiser == peer.ID("main") && r.Extended == (i > 0) {
@@ -379,7 +381,7 @@ func TestOpenerFollowsRecordsAndExtendedProviders(t *testing.T) {
 			}
 			// A server that moves an entry to another key must not get past the remembered record.
 			e.Key = key(2)
-			if _, err := o.open(format, seal.ContentHash(hash(2)), key(2), []wire.Entry{e}); !errors.Is(err, ErrBadAnswer) {
+			if _, err := o.open(format, seal.ContentHash(hash(2)), key(2), []lookup.Entry{e}); !errors.Is(err, ErrBadAnswer) {
 				t.Errorf("a moved entry gave %v", err)
 			}
 		}
@@ -416,15 +418,15 @@ type replay struct{ layout, frames []byte }
 
 func (p replay) RoundTrip(r *http.Request) (*http.Response, error) {
 	body := p.frames
-	if r.URL.Path == wire.LayoutPath {
+	if r.URL.Path == lookup.LayoutPath {
 		body = p.layout
 	}
-	return &http.Response{StatusCode: http.StatusOK, Header: http.Header{"Content-Type": {wire.ContentType}}, Body: io.NopCloser(bytes.NewReader(body))}, nil
+	return &http.Response{StatusCode: http.StatusOK, Header: http.Header{"Content-Type": {lookup.ContentType}}, Body: io.NopCloser(bytes.NewReader(body))}, nil
 }
 
 func FuzzLyingServer(f *testing.F) {
 	var frames bytes.Buffer
-	new(fakeIndex).send(&frames, honest([]wire.Query{{Key: key(1), Bits: 11}}))
+	new(fakeIndex).send(&frames, honest([]lookup.Query{{Key: key(1), Bits: 11}}))
 	f.Add([]byte(`{"keys":9,"groups":[["http://a","http://b"]],"shards":[{"last":65535,"group":0}]}`), frames.Bytes())
 	f.Fuzz(func(t *testing.T, layout, frames []byte) {
 		c, _ := New([]string{"http://a"}, Options{Transport: replay{layout, frames}})
@@ -461,7 +463,7 @@ func TestThrottleKeepsExcessFromAnOverloadedNodeAndLifts(t *testing.T) {
 		x.wantTruth(c, 1)
 		// burst returns how many of its lookups were refused, and how many reached the node.
 		burst := func(answer responder) (refusals int64, sent int) {
-			x.fail(func(x *fakeIndex, w http.ResponseWriter, r *http.Request, q []wire.Query) {
+			x.fail(func(x *fakeIndex, w http.ResponseWriter, r *http.Request, q []lookup.Query) {
 				time.Sleep(time.Millisecond)
 				answer(x, w, r, q)
 			}, 3)
@@ -483,9 +485,9 @@ func TestThrottleKeepsExcessFromAnOverloadedNodeAndLifts(t *testing.T) {
 			return n.Load(), sent
 		}
 		for range 20 {
-			burst(refuse(wire.Overloaded))
+			burst(refuse(lookup.Overloaded))
 		}
-		if refusals, sent := burst(refuse(wire.Overloaded)); refusals != 1000 || sent == 0 || sent > 200 {
+		if refusals, sent := burst(refuse(lookup.Overloaded)); refusals != 1000 || sent == 0 || sent > 200 {
 			t.Errorf("overloaded: %d refused, %d sent", refusals, sent)
 		}
 		time.Sleep(liftAfter)
@@ -496,7 +498,7 @@ func TestThrottleKeepsExcessFromAnOverloadedNodeAndLifts(t *testing.T) {
 }
 
 func stall(d time.Duration) responder {
-	return func(x *fakeIndex, w http.ResponseWriter, _ *http.Request, q []wire.Query) {
+	return func(x *fakeIndex, w http.ResponseWriter, _ *http.Request, q []lookup.Query) {
 		time.Sleep(d)
 		x.send(w, honest(q))
 	}
@@ -506,9 +508,9 @@ func TestWhoseRefusalEndsTheWaitForSilentReplicas(t *testing.T) {
 	for refuser, want := range map[int]error{0: nil, 1: nil, 2: nil, 3: ErrUnavailable} {
 		x := newFakeIndex(t)
 		x.layout.Groups = append(x.layout.Groups, x.urls[3:])
-		x.respond = func(w http.ResponseWriter, r *http.Request, node int, q []wire.Query) {
+		x.respond = func(w http.ResponseWriter, r *http.Request, node int, q []lookup.Query) {
 			if node == refuser {
-				refuse(wire.Unavailable)(x, w, r, q)
+				refuse(lookup.Unavailable)(x, w, r, q)
 			} else {
 				stall(2*time.Second)(x, w, r, q)
 			}

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"net/http"
 
-	"github.com/hushdex/hushdex/internal/wire"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
 // A lookup that fails says nothing about who has the content. Match these with errors.Is.
@@ -16,7 +16,7 @@ var (
 	ErrUnavailable = errors.New("the index is unavailable")
 	// ErrTooLarge means that the answer is past the protocol's limits. Ask for
 	// fewer candidates, allow a longer prefix, or leave AllContexts off.
-	ErrTooLarge = fmt.Errorf("the answer would exceed %d candidates or %d MiB", wire.MaxCandidates, wire.MaxFrameSize>>20)
+	ErrTooLarge = fmt.Errorf("the answer would exceed %d candidates or %d MiB", lookup.MaxCandidates, lookup.MaxFrameSize>>20)
 	// ErrBadAnswer means that the server's answer is malformed, or holds an entry for this hash that does not open.
 	ErrBadAnswer = errors.New("the index gave a damaged or forged answer")
 	// ErrClosed means that the client was closed.
@@ -29,7 +29,7 @@ var (
 	errUnanswered = fmt.Errorf("%w: the response ended early", ErrUnavailable)
 )
 
-var refusals = [...]error{wire.Overloaded: ErrOverloaded, wire.Unavailable: errRefused, wire.TooLarge: ErrTooLarge}
+var refusals = [...]error{lookup.Overloaded: ErrOverloaded, lookup.Unavailable: errRefused, lookup.TooLarge: ErrTooLarge}
 
 // statusError returns the error for an HTTP status other than 200. Even a 404 is
 // a failure: it comes from something that is not an index.

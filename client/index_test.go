@@ -15,8 +15,8 @@ import (
 	"github.com/multiformats/go-multihash"
 
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/seal"
-	"github.com/hushdex/hushdex/internal/wire"
 )
 
 // stored is how many hashes a fake index has, from 0. Hash i is in the context named i%10.
@@ -31,18 +31,18 @@ func key(i int) index.Key { return seal.ContentHash(hash(i)).Second().Key() }
 
 var provider = seal.Provider{ID: peer.ID(hash(-1)), Addrs: []string{"/dns4/a.example/tcp/1"}}
 
-func entry(format index.Format, i int, p seal.Provider, c seal.Context) wire.Entry {
+func entry(format index.Format, i int, p seal.Provider, c seal.Context) lookup.Entry {
 	sealer := seal.New(format, [32]byte{})
 	entries, _ := sealer.Entries(p.ID, c.ID)
 	value := entries.Append(nil, seal.ContentHash(hash(i)))[index.KeySize:]
-	return wire.Entry{Key: key(i), Value: value, Context: sealer.Context(p.ID, c), Provider: sealer.Provider(p)}
+	return lookup.Entry{Key: key(i), Value: value, Context: sealer.Context(p.ID, c), Provider: sealer.Provider(p)}
 }
 
-var allEntries = sync.OnceValue(func() (entries []wire.Entry) {
+var allEntries = sync.OnceValue(func() (entries []lookup.Entry) {
 	for i := range stored {
 		entries = append(entries, entry(index.Compact, i, provider, seal.Context{ID: fmt.Append(nil, i%10), Metadata: []byte{0x80, 0x12}}))
 	}
-	slices.SortFunc(entries, func(a, b wire.Entry) int { return a.Key.Compare(b.Key) })
+	slices.SortFunc(entries, func(a, b lookup.Entry) int { return a.Key.Compare(b.Key) })
 	return entries
 })
 
@@ -52,16 +52,16 @@ type fakeIndex struct {
 	urls []string
 
 	mu     sync.Mutex
-	layout wire.Layout
+	layout lookup.Layout
 	seen   []seenRequest // probes aside
 	// respond replaces honest.
-	respond func(w http.ResponseWriter, r *http.Request, node int, queries []wire.Query)
+	respond func(w http.ResponseWriter, r *http.Request, node int, queries []lookup.Query)
 }
 
 type seenRequest struct {
 	node    int
 	bytes   string
-	queries []wire.Query
+	queries []lookup.Query
 }
 
 func newFakeIndex(t *testing.T) *fakeIndex {
@@ -81,12 +81,14 @@ func startFakeIndex() (x *fakeIndex, stop func()) {
 	allEntries() // or the first answer would take as long as sealing them all
 	x = new(fakeIndex)
 	var servers []*httptest.Server
-	x.respond = func(w http.ResponseWriter, _ *http.Request, _ int, queries []wire.Query) { x.send(w, honest(queries)) }
+	x.respond = func(w http.ResponseWriter, _ *http.Request, _ int, queries []lookup.Query) {
+		x.send(w, honest(queries))
+	}
 	for node := range 4 {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { x.serve(w, r, node) }))
 		servers, x.urls = append(servers, server), append(x.urls, server.URL)
 	}
-	x.layout = wire.Layout{Keys: stored, MapVersion: 1, Groups: [][]string{x.urls[:3]}, Shards: []wire.Shard{{Last: index.Slots - 1}}}
+	x.layout = lookup.Layout{Keys: stored, MapVersion: 1, Groups: [][]string{x.urls[:3]}, Shards: []lookup.Shard{{Last: index.Slots - 1}}}
 	return x, func() {
 		for _, server := range servers {
 			server.Close()
@@ -96,48 +98,48 @@ func startFakeIndex() (x *fakeIndex, stop func()) {
 
 func (x *fakeIndex) serve(w http.ResponseWriter, r *http.Request, node int) {
 	body, _ := io.ReadAll(r.Body)
-	queries, _ := wire.ParseRequest(body)
+	queries, _ := lookup.ParseRequest(body)
 	x.mu.Lock()
 	layout, respond := x.layout, x.respond
 	if len(queries) > 0 {
 		x.seen = append(x.seen, seenRequest{node, fmt.Sprint(r.URL, r.Header, string(body)), queries})
 	}
 	x.mu.Unlock()
-	if r.URL.Path == wire.LayoutPath {
+	if r.URL.Path == lookup.LayoutPath {
 		_ = json.NewEncoder(w).Encode(layout) // the client may have taken another node's
 		return
 	}
-	w.Header().Set("Content-Type", wire.ContentType)
+	w.Header().Set("Content-Type", lookup.ContentType)
 	respond(w, r, node, queries)
 }
 
-func honest(queries []wire.Query) (answers []wire.Answer) {
+func honest(queries []lookup.Query) (answers []lookup.Answer) {
 	for id, q := range queries {
 		entries := allEntries()
-		from, _ := slices.BinarySearchFunc(entries, q.Range().First, func(e wire.Entry, k index.Key) int { return e.Key.Compare(k) })
+		from, _ := slices.BinarySearchFunc(entries, q.Range().First, func(e lookup.Entry, k index.Key) int { return e.Key.Compare(k) })
 		to := from
 		for to < len(entries) && q.Range().Contains(entries[to].Key) {
 			to++
 		}
-		answers = append(answers, wire.Answer{ID: id, Entries: slices.Clone(entries[from:to])})
+		answers = append(answers, lookup.Answer{ID: id, Entries: slices.Clone(entries[from:to])})
 	}
 	return answers
 }
 
-func refused(queries []wire.Query, why wire.Status) (answers []wire.Answer) {
+func refused(queries []lookup.Query, why lookup.Status) (answers []lookup.Answer) {
 	for id := range queries {
-		answers = append(answers, wire.Answer{ID: id, Status: why})
+		answers = append(answers, lookup.Answer{ID: id, Status: why})
 	}
 	return answers
 }
 
-func (x *fakeIndex) send(w io.Writer, answers []wire.Answer) {
-	var b wire.Builder
+func (x *fakeIndex) send(w io.Writer, answers []lookup.Answer) {
+	var b lookup.Builder
 	for _, a := range answers {
 		b.Add(a)
 	}
 	x.mu.Lock()
-	header := wire.Header{Format: index.Compact, MapVersion: x.layout.MapVersion, Keys: x.layout.Keys}
+	header := lookup.Header{Format: index.Compact, MapVersion: x.layout.MapVersion, Keys: x.layout.Keys}
 	x.mu.Unlock()
 	_, _ = w.Write(b.AppendFrame(nil, header)) // the client may have gone
 }

@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/hushdex/hushdex/internal/wire"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
 const (
@@ -78,7 +78,7 @@ func (l *link) hopeful() bool {
 	return since == nil || time.Since(*since) < freeHedgeAfter
 }
 
-func (l *link) enqueue(lookup *lookup, query wire.Query) {
+func (l *link) enqueue(call *call, query lookup.Query) {
 	l.load.Add(1)
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -86,8 +86,8 @@ func (l *link) enqueue(lookup *lookup, query wire.Query) {
 		l.queue = append(l.queue, &request{link: l, begun: time.Now()})
 	}
 	r := l.queue[len(l.queue)-1]
-	r.add(lookup, query)
-	hurries := lookup.tries > 1 && !r.urgent
+	r.add(call, query)
+	hurries := call.tries > 1 && !r.urgent
 	r.urgent = r.urgent || hurries
 	if n := len(r.lookups); n == 1 || n == maxBatch || hurries {
 		l.flush()
@@ -219,7 +219,7 @@ func (l *link) request(ctx context.Context, method, path string, body []byte) (*
 		return nil, l.unreachable(err)
 	}
 	// An empty Idempotency-Key is not sent, but lets net/http retry on a connection that has gone stale.
-	r.Header = http.Header{"Content-Type": {wire.ContentType}, "User-Agent": {""}, "Idempotency-Key": nil}
+	r.Header = http.Header{"Content-Type": {lookup.ContentType}, "User-Agent": {""}, "Idempotency-Key": nil}
 	response, err := l.client.options.Transport.RoundTrip(r)
 	if err != nil {
 		return nil, l.unreachable(err)

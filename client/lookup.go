@@ -9,18 +9,18 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/seal"
-	"github.com/hushdex/hushdex/internal/wire"
 )
 
 // maxTries allows a group's three replicas, and one node outside it that can forward.
 const maxTries = 4
 
-// A lookup is one call of FindAsync.
+// A call is one use of FindAsync.
 //
 // Privacy rests on one rule: only the opener sees hash and key. All that decides
 // what is sent, when and to whom sees the query, which is the same for a whole bucket.
-type lookup struct {
+type call struct {
 	client   *Client
 	hash     seal.ContentHash
 	key      index.Key
@@ -30,7 +30,7 @@ type lookup struct {
 	room     [34]byte // holds the usual hash
 
 	mu      sync.Mutex
-	query   wire.Query
+	query   lookup.Query
 	tried   [maxTries]*link
 	tries   uint8
 	asking  uint8 // tries that may yet answer
@@ -41,8 +41,8 @@ type lookup struct {
 	err      error // why tries have failed
 }
 
-func newLookup(c *Client, hash []byte, done func([]Record, error)) *lookup {
-	l := &lookup{client: c, done: done, deadline: time.Now().Add(c.options.Timeout)}
+func newLookup(c *Client, hash []byte, done func([]Record, error)) *call {
+	l := &call{client: c, done: done, deadline: time.Now().Add(c.options.Timeout)}
 	l.hash = append(l.room[:0], hash...)
 	l.key = l.hash.Second().Key()
 	return l
@@ -58,12 +58,12 @@ func (c *Client) prefixBits() uint8 {
 }
 
 // cut sets the query from the index's present size. It needs mu.
-func (l *lookup) cut() {
+func (l *call) cut() {
 	bits := l.client.prefixBits()
-	l.query = wire.Query{Key: index.Bucket(l.key, int(bits)).First, Bits: bits, All: l.client.options.AllContexts}
+	l.query = lookup.Query{Key: index.Bucket(l.key, int(bits)).First, Bits: bits, All: l.client.options.AllContexts}
 }
 
-func (l *lookup) start() {
+func (l *call) start() {
 	l.client.spare.Earn(1)
 	l.mu.Lock()
 	l.cut()
@@ -75,7 +75,7 @@ func (l *lookup) start() {
 }
 
 // try sends the lookup to a node that it has not tried, if there is one within reach. It needs mu.
-func (l *lookup) try(within reach) bool {
+func (l *call) try(within reach) bool {
 	if l.tries == maxTries {
 		return false
 	}
@@ -91,7 +91,7 @@ func (l *lookup) try(within reach) bool {
 }
 
 // hedge asks a second node while the first may still answer, and reports whether it did.
-func (l *lookup) hedge(free bool) bool {
+func (l *call) hedge(free bool) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if free {
@@ -101,7 +101,7 @@ func (l *lookup) hedge(free bool) bool {
 }
 
 // tryExtra tries another sound replica, at the budget's expense.
-func (l *lookup) tryExtra() bool {
+func (l *call) tryExtra() bool {
 	if !l.client.spare.Available() || !l.try(soundReplica) {
 		return false
 	}
@@ -110,7 +110,7 @@ func (l *lookup) tryExtra() bool {
 }
 
 // fail ends one try. Unless another can follow or is under way, that ends the lookup.
-func (l *lookup) fail(from *link, err error) {
+func (l *call) fail(from *link, err error) {
 	if l.finished.Load() {
 		return
 	}
@@ -151,7 +151,7 @@ func (l *lookup) fail(from *link, err error) {
 }
 
 // abandon ends a lookup that waits on a silent node, if others have found its group gone.
-func (l *lookup) abandon() {
+func (l *call) abandon() {
 	l.mu.Lock()
 	gone := l.refusals >= 2
 	l.mu.Unlock()
@@ -162,13 +162,13 @@ func (l *lookup) abandon() {
 
 // succeed ends the lookup with its bucket. An entry that does not open is final:
 // a retry would tell a server that damages one candidate which one was wanted.
-func (l *lookup) succeed(format index.Format, bucket []wire.Entry) {
+func (l *call) succeed(format index.Format, bucket []lookup.Entry) {
 	if !l.finished.Load() {
 		l.finish(l.client.opener.open(format, l.hash, l.key, bucket))
 	}
 }
 
-func (l *lookup) finish(records []Record, err error) {
+func (l *call) finish(records []Record, err error) {
 	if !l.finished.CompareAndSwap(false, true) {
 		return
 	}

@@ -6,7 +6,7 @@ import (
 
 	"github.com/multiformats/go-multicodec"
 
-	"github.com/hushdex/hushdex/internal/codec"
+	"github.com/hushdex/hushdex/internal/platform/codec"
 )
 
 // Protocols returns the multicodec names of the transfer protocols in r.Metadata,

@@ -11,8 +11,8 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/seal"
-	"github.com/hushdex/hushdex/internal/wire"
 )
 
 // A Record is one way to get a piece of content. Its slices are shared between
@@ -54,12 +54,12 @@ const (
 )
 
 // cost estimates the bytes that an entry takes once it is open.
-func cost(e *wire.Entry, records []Record) int {
+func cost(e *lookup.Entry, records []Record) int {
 	return len(e.Context) + len(e.Provider) + 128*len(records)
 }
 
 // open returns the records of the entries that have h's key, and leaves the other candidates sealed.
-func (o *opener) open(format index.Format, h seal.ContentHash, key index.Key, entries []wire.Entry) ([]Record, error) {
+func (o *opener) open(format index.Format, h seal.ContentHash, key index.Key, entries []lookup.Entry) ([]Record, error) {
 	var records []Record
 	secret, spent := seal.ContextSecret(nil), 0
 	for i := range entries {
@@ -87,7 +87,7 @@ func (o *opener) open(format index.Format, h seal.ContentHash, key index.Key, en
 }
 
 // records takes an entry whose context is long enough to hold a nonce.
-func (o *opener) records(secret seal.ContextSecret, e *wire.Entry) ([]Record, error) {
+func (o *opener) records(secret seal.ContextSecret, e *lookup.Entry) ([]Record, error) {
 	slot := &o.recent[int(binary.LittleEndian.Uint16(e.Context[len(e.Context)-2:]))%len(o.recent)]
 	if known := slot.Load(); known != nil && bytes.Equal(known.context, e.Context) &&
 		bytes.Equal(known.provider, e.Provider) && subtle.ConstantTimeCompare(known.secret, secret) == 1 {

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
-	"github.com/hushdex/hushdex/internal/wire"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
 const (
@@ -40,7 +40,7 @@ type request struct {
 // A receiver is the reusable memory of one response.
 type receiver struct {
 	frame      bytes.Buffer
-	parser     wire.Parser
+	parser     lookup.Parser
 	answered   [maxBatch]bool
 	overloaded int
 }
@@ -82,20 +82,20 @@ func (r *request) run() {
 
 // exchange passes on the answers that come, and returns the error for those that do not.
 func (r *request) exchange(ctx context.Context, in *receiver) error {
-	response, err := r.link.request(ctx, http.MethodPost, wire.LookupPath, wire.AppendRequest(nil, r.queries))
+	response, err := r.link.request(ctx, http.MethodPost, lookup.LookupPath, lookup.AppendRequest(nil, r.queries))
 	if err != nil {
 		r.link.firstWord(r, false, false)
 		return err
 	}
 	defer response.Body.Close()
 	// A node that refuses everything says so in its status too, but still sends frames.
-	native := response.Header.Get("Content-Type") == wire.ContentType
-	r.link.firstWord(r, native, response.Header.Get(wire.BehindHeader) != "")
+	native := response.Header.Get("Content-Type") == lookup.ContentType
+	r.link.firstWord(r, native, response.Header.Get(lookup.BehindHeader) != "")
 	if !native {
 		return statusError(r.link.url, response.StatusCode)
 	}
 	for {
-		switch err := wire.ReadFrame(response.Body, &in.frame); {
+		switch err := lookup.ReadFrame(response.Body, &in.frame); {
 		case errors.Is(err, io.EOF):
 			return errUnanswered
 		case err != nil:
@@ -121,14 +121,14 @@ func (r *request) deliver(in *receiver) error {
 		switch {
 		case a.ID >= len(r.queries) || in.answered[a.ID]:
 			return errors.New("an answer that was not asked for")
-		case a.Status == wire.OK && unknownFormat != nil:
+		case a.Status == lookup.OK && unknownFormat != nil:
 			return unknownFormat
-		case a.Status == wire.Overloaded:
+		case a.Status == lookup.Overloaded:
 			in.overloaded++
 		}
 		in.answered[a.ID] = true
 		for l := range r.askers(a.ID) {
-			if delivered++; a.Status == wire.OK {
+			if delivered++; a.Status == lookup.OK {
 				l.succeed(p.Format, a.Entries)
 			} else {
 				l.fail(r.link, refusals[a.Status])

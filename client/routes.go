@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
-	"github.com/hushdex/hushdex/internal/wire"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
 const (
@@ -29,7 +29,7 @@ const (
 // routes says which nodes to ask for which slots. It never changes once shared.
 type routes struct {
 	mapVersion uint64
-	shards     []wire.Shard
+	shards     []lookup.Shard
 	groups     [][]*link
 	// nodes holds every link if the client goes straight to the nodes, and is empty if it keeps to the given URLs.
 	nodes []*link
@@ -71,7 +71,7 @@ func (r *routes) pick(slot index.Slot, tried []*link, within reach) *link {
 	replicas := r.replicas(slot)
 	var best, suspect *link
 	full := false
-	first := wire.Preferred(slot, len(replicas))
+	first := lookup.Preferred(slot, len(replicas))
 	for i := range replicas {
 		switch l := replicas[(first+i)%len(replicas)]; {
 		case slices.Contains(tried, l):
@@ -131,7 +131,7 @@ func outsider(nodes, replicas, tried []*link) *link {
 
 // newRoutes follows a layout only if a given URL is one of its nodes, which
 // shows that this reader can reach nodes and is meant to.
-func (c *Client) newRoutes(layout wire.Layout, old *routes) *routes {
+func (c *Client) newRoutes(layout lookup.Layout, old *routes) *routes {
 	known := map[string]*link{}
 	direct := false
 	if old != nil {
@@ -144,7 +144,7 @@ func (c *Client) newRoutes(layout wire.Layout, old *routes) *routes {
 		known[l.url], direct = l, direct || slices.Contains(urls, l.url)
 	}
 	if !direct || c.options.OnlyGivenURLs || slices.ContainsFunc(urls, c.unfit) {
-		return &routes{mapVersion: layout.MapVersion, shards: []wire.Shard{{Last: index.Slots - 1}}, groups: [][]*link{c.given}}
+		return &routes{mapVersion: layout.MapVersion, shards: []lookup.Shard{{Last: index.Slots - 1}}, groups: [][]*link{c.given}}
 	}
 	r := &routes{mapVersion: layout.MapVersion, shards: layout.Shards, nodes: slices.Clone(c.given)}
 	for _, group := range layout.Groups {
@@ -168,7 +168,7 @@ func (c *Client) unfit(raw string) bool {
 }
 
 // park holds a lookup until there are routes, or returns false if there are some now.
-func (c *Client) park(l *lookup) bool {
+func (c *Client) park(l *call) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.routes.Load() != nil {
@@ -180,7 +180,7 @@ func (c *Client) park(l *lookup) bool {
 }
 
 // learn takes what a frame says about the index.
-func (c *Client) learn(h wire.Header, from *link) {
+func (c *Client) learn(h lookup.Header, from *link) {
 	// Nodes' estimates differ a little. Following each would ask for one hash with two prefix lengths.
 	if keys := c.keys.Load(); h.Keys > 0 && (h.Keys/3 > keys/2 || h.Keys/2 < keys/3) {
 		c.keys.Store(h.Keys)
@@ -227,11 +227,11 @@ func (c *Client) refresh(sources []*link) {
 
 // firstLayout returns the first layout that any of the sources gives. Few sources
 // are asked again, since behind a load balancer the same URL may lead to another node.
-func (c *Client) firstLayout(sources []*link) (wire.Layout, error) {
+func (c *Client) firstLayout(sources []*link) (lookup.Layout, error) {
 	ctx, cancel := context.WithTimeout(c.life, c.options.Timeout)
 	defer cancel()
 	type result struct {
-		layout wire.Layout
+		layout lookup.Layout
 		err    error
 	}
 	tries := max(len(sources), maxTries)
@@ -262,8 +262,8 @@ func (c *Client) firstLayout(sources []*link) (wire.Layout, error) {
 	}
 }
 
-func (l *link) layout(ctx context.Context) (layout wire.Layout, err error) {
-	response, err := l.request(ctx, http.MethodGet, wire.LayoutPath, nil)
+func (l *link) layout(ctx context.Context) (layout lookup.Layout, err error) {
+	response, err := l.request(ctx, http.MethodGet, lookup.LayoutPath, nil)
 	if err != nil {
 		return layout, err
 	}

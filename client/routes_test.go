@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
-	"github.com/hushdex/hushdex/internal/wire"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
 func TestWhoIsAskedForSuspectReplicas(t *testing.T) {
-	r := &routes{shards: []wire.Shard{{Last: index.Slots - 1}}}
+	r := &routes{shards: []lookup.Shard{{Last: index.Slots - 1}}}
 	for range 100 {
 		var group []*link
 		for range 3 {
@@ -44,7 +44,7 @@ func TestWhoIsAskedForSuspectReplicas(t *testing.T) {
 }
 
 func TestASlowReplicaLosesSlotsByDegrees(t *testing.T) {
-	r := &routes{shards: []wire.Shard{{Last: index.Slots - 1}}, groups: make([][]*link, 1)}
+	r := &routes{shards: []lookup.Shard{{Last: index.Slots - 1}}, groups: make([][]*link, 1)}
 	for range 3 {
 		l := &link{probed: time.Now().Add(time.Hour)}
 		l.usual.Store(int64(2 * time.Millisecond))

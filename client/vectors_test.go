@@ -10,8 +10,8 @@ import (
 	"github.com/multiformats/go-multihash"
 
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/seal"
-	"github.com/hushdex/hushdex/internal/wire"
 )
 
 // vectors returns the block of docs/test-vectors.md for one format.
@@ -28,14 +28,14 @@ func vectors(t *testing.T, format index.Format) string {
 
 	sealer := seal.New(format, sealingSecret)
 	entries, _ := sealer.Entries(p.ID, c.ID)
-	e := wire.Entry{Key: h.Second().Key(), Value: entries.Append(nil, h)[index.KeySize:], Context: sealer.Context(p.ID, c), Provider: sealer.Provider(p)}
+	e := lookup.Entry{Key: h.Second().Key(), Value: entries.Append(nil, h)[index.KeySize:], Context: sealer.Context(p.ID, c), Provider: sealer.Provider(p)}
 	contextSecret, _ := seal.OpenValue(nil, format, h, e.Value, e.Context)
 	_, providerSecret, err := contextSecret.Open(e.Context)
 	if err != nil {
 		t.Fatal(err)
 	}
-	var frame wire.Builder
-	frame.Add(wire.Answer{Entries: []wire.Entry{e}})
+	var frame lookup.Builder
+	frame.Add(lookup.Answer{Entries: []lookup.Entry{e}})
 
 	var block strings.Builder
 	line := func(name string, value any) { fmt.Fprintf(&block, "%-16s%x\n", name, value) }
@@ -51,8 +51,8 @@ func vectors(t *testing.T, format index.Format) string {
 	if format == index.IPNI {
 		line("metadata key", sealer.Alias(p.ID, c.ID))
 	}
-	line("request", wire.AppendRequest(nil, []wire.Query{{Key: e.Key, Bits: 22}}))
-	line("response", frame.AppendFrame(nil, wire.Header{Format: format, MapVersion: 1, Keys: 50_000_000}))
+	line("request", lookup.AppendRequest(nil, []lookup.Query{{Key: e.Key, Bits: 22}}))
+	line("response", frame.AppendFrame(nil, lookup.Header{Format: format, MapVersion: 1, Keys: 50_000_000}))
 	return block.String()
 }
 

@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"github.com/hushdex/hushdex/client"
-	"github.com/hushdex/hushdex/internal/local"
-	"github.com/hushdex/hushdex/internal/local/localtest"
-	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/tools/local"
+	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 )
 
 // A balancer is the plainest kind: it takes the nodes in turn, checks no health and retries nothing.
@@ -39,13 +39,13 @@ func newBalancer(t *testing.T, nodes []string) *balancer {
 func TestOneAddressBehindALoadBalancer(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, local.Options{})
-	nodes := c.Role(loop.Node)
-	p := newProvider(t, "", c.URLs(loop.Ingest)[0])
+	nodes := c.Role(auth.Node)
+	p := newProvider(t, "", c.URLs(auth.Ingest)[0])
 	hashes, absent := p.hashes(120), p.hashes(30)
 	p.add("c", "m", hashes)
 	p.publish()
 
-	b := newBalancer(t, c.URLs(loop.Node))
+	b := newBalancer(t, c.URLs(auth.Node))
 	r := &reader{t: t}
 	for _, o := range []client.Options{{Candidates: 8}, {Exact: true}} {
 		r.add([]string{b.url}, o)

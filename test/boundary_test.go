@@ -27,10 +27,10 @@ func imports(t *testing.T, pattern string, forbidden ...string) (found []string)
 func TestTheReadSideCannotImportPlaintextCode(t *testing.T) {
 	t.Parallel()
 	plaintext := []string{
-		module + "internal/seal", module + "internal/ingest", module + "internal/catalog", module + "internal/gateway",
+		module + "internal/seal", module + "internal/ingest", module + "internal/catalog", module + "internal/tools/gateway",
 		module + "client", "github.com/ipni/go-libipni", "github.com/libp2p/go-libp2p",
 	}
-	for _, pattern := range []string{"internal/read/...", "internal/process"} {
+	for _, pattern := range []string{"internal/node/...", "internal/platform/process"} {
 		if found := imports(t, pattern, plaintext...); found != nil {
 			t.Errorf("%s imports %q", pattern, found)
 		}
@@ -43,7 +43,7 @@ func TestTheReadSideCannotImportPlaintextCode(t *testing.T) {
 func TestTheClientImportsNoServerCode(t *testing.T) {
 	t.Parallel()
 	server := []string{
-		module + "internal/read", module + "internal/ingest", module + "internal/catalog", module + "internal/mesh",
+		module + "internal/node", module + "internal/ingest", module + "internal/catalog", module + "internal/platform/mesh",
 		"github.com/cockroachdb/pebble", "go.etcd.io/raft", "github.com/prometheus",
 	}
 	if found := imports(t, "client", server...); found != nil {

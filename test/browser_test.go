@@ -14,10 +14,10 @@ import (
 	"testing"
 
 	"github.com/hushdex/hushdex/client"
-	"github.com/hushdex/hushdex/internal/local"
-	"github.com/hushdex/hushdex/internal/local/localtest"
-	"github.com/hushdex/hushdex/internal/loop"
-	"github.com/hushdex/hushdex/internal/wire"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
+	"github.com/hushdex/hushdex/internal/tools/local"
+	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 )
 
 //go:embed testdata/lookup.html
@@ -31,7 +31,7 @@ type tap struct {
 
 func (w *tap) RoundTrip(r *http.Request) (*http.Response, error) {
 	response, err := http.DefaultTransport.RoundTrip(r)
-	if err != nil || r.URL.Path != wire.LookupPath || response.StatusCode != http.StatusOK {
+	if err != nil || r.URL.Path != lookup.LookupPath || response.StatusCode != http.StatusOK {
 		return response, err
 	}
 	defer response.Body.Close()
@@ -39,7 +39,7 @@ func (w *tap) RoundTrip(r *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.ContentLength > int64(len(wire.AppendRequest(nil, nil))) { // not a probe
+	if r.ContentLength > int64(len(lookup.AppendRequest(nil, nil))) { // not a probe
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		w.body = body
@@ -53,8 +53,8 @@ func (w *tap) entries() (text string) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	var frame bytes.Buffer
-	var p wire.Parser
-	check(wire.ReadFrame(bytes.NewReader(w.body), &frame))
+	var p lookup.Parser
+	check(lookup.ReadFrame(bytes.NewReader(w.body), &frame))
 	p.Reset(frame.Bytes())
 	answer, _ := p.Next()
 	check(p.Err())
@@ -67,8 +67,8 @@ func (w *tap) entries() (text string) {
 func TestABrowserOnAnotherOriginGetsTheClientsBucket(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, local.Options{})
-	node := c.URLs(loop.Node)[0]
-	p := newProvider(t, "", c.URLs(loop.Ingest)[0])
+	node := c.URLs(auth.Node)[0]
+	p := newProvider(t, "", c.URLs(auth.Ingest)[0])
 	hashes := p.hashes(400)
 	p.add("one", "m1", hashes)
 	p.add("two", "m2", hashes[:200])
@@ -78,7 +78,7 @@ func TestABrowserOnAnotherOriginGetsTheClientsBucket(t *testing.T) {
 	const bits = 3
 	r, seen := &reader{t: t}, new(tap)
 	localtest.Eventually(t, func() error {
-		layout, err := getJSON[wire.Layout](node + wire.LayoutPath)
+		layout, err := getJSON[lookup.Layout](node + lookup.LayoutPath)
 		if err == nil && layout.Keys < 1<<bits {
 			return fmt.Errorf("the node counts %d keys", layout.Keys)
 		}

@@ -12,12 +12,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hushdex/hushdex/client"
-	"github.com/hushdex/hushdex/internal/consensus"
-	"github.com/hushdex/hushdex/internal/ingest/ledger"
-	"github.com/hushdex/hushdex/internal/local"
-	"github.com/hushdex/hushdex/internal/local/localtest"
-	"github.com/hushdex/hushdex/internal/loop"
-	"github.com/hushdex/hushdex/internal/table"
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/raftlog"
+	"github.com/hushdex/hushdex/internal/catalog/table"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/tools/local"
+	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 )
 
 // succeed runs a command that must work, and returns its output.
@@ -50,8 +50,8 @@ func startAll(t *testing.T, processes ...*local.Process) {
 func TestCatalogIsRestoredFromABackup(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, local.Options{Nodes: 3})
-	members, r := c.Role(loop.Catalog), readerOf(t, c)
-	p, denied := newProvider(t, "", c.URLs(loop.Ingest)[0]), newProvider(t, "denied", "")
+	members, r := c.Role(auth.Catalog), readerOf(t, c)
+	p, denied := newProvider(t, "", c.URLs(auth.Ingest)[0]), newProvider(t, "denied", "")
 	before, after := p.hashes(100), p.hashes(100)
 	succeed(t, "provider", "deny", denied.id.String(), "--dir", c.Dir)
 	p.add("films", "m1", before)
@@ -59,7 +59,7 @@ func TestCatalogIsRestoredFromABackup(t *testing.T) {
 
 	t.Log("nodes that have not moved on keep their data")
 	backup := filepath.Join(t.TempDir(), "catalog.backup")
-	for _, worker := range c.Role(loop.Ingest) {
+	for _, worker := range c.Role(auth.Ingest) {
 		worker.Stop()
 	}
 	succeed(t, "catalog", "backup", backup, "--dir", c.Dir)
@@ -77,7 +77,7 @@ func TestCatalogIsRestoredFromABackup(t *testing.T) {
 	t.Log("now they have, so the same backup makes empty nodes ingest everything again, unannounced")
 	destroy(c.Processes...)
 	succeed(t, "catalog", "restore", backup, "--dir", members[1].Dir, "--reindex")
-	nodes, workers := c.Role(loop.Node), c.Role(loop.Ingest)
+	nodes, workers := c.Role(auth.Node), c.Role(auth.Ingest)
 	for _, node := range nodes {
 		check(node.Start())
 	}
@@ -106,7 +106,7 @@ func TestCatalogIsRestoredFromABackup(t *testing.T) {
 func TestALedgerOfAnotherVersionIsRefused(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, local.Options{Nodes: 3})
-	members, p := c.Role(loop.Catalog), newProvider(t, "", c.URLs(loop.Ingest)[0])
+	members, p := c.Role(auth.Catalog), newProvider(t, "", c.URLs(auth.Ingest)[0])
 	p.add("films", "m", p.hashes(3))
 	p.publish()
 	backup := filepath.Join(t.TempDir(), "catalog.backup")
@@ -114,7 +114,7 @@ func TestALedgerOfAnotherVersionIsRefused(t *testing.T) {
 	destroy(members...)
 
 	const want = "the catalog's ledger has version 99"
-	check(consensus.Restore(vfs.Default, members[0].Dir, bytes.NewReader(must(os.ReadFile(backup))), func(w table.Writer) error {
+	check(raftlog.Restore(vfs.Default, members[0].Dir, bytes.NewReader(must(os.ReadFile(backup))), func(w table.Writer) error {
 		space := []byte{table.LedgerSpace}
 		w.Scan(space, table.PrefixEnd(space), func(key, row []byte) bool {
 			w.Set(key, append([]byte{99}, row[1:]...))
@@ -133,7 +133,7 @@ func TestALedgerOfAnotherVersionIsRefused(t *testing.T) {
 func TestDeadMemberIsReplacedAtANewAddress(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, local.Options{Nodes: 3})
-	members, p := c.Role(loop.Catalog), newProvider(t, "", c.URLs(loop.Ingest)[0])
+	members, p := c.Role(auth.Catalog), newProvider(t, "", c.URLs(auth.Ingest)[0])
 	dead, restarted, hashes := members[0], members[1], p.hashes(100)
 	p.add("films", "m1", hashes)
 	p.publish()

@@ -7,9 +7,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/hushdex/hushdex/internal/local"
-	"github.com/hushdex/hushdex/internal/local/localtest"
-	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/tools/local"
+	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 )
 
 func readFile(path string) string { return string(must(os.ReadFile("../" + path))) }
@@ -17,7 +17,7 @@ func readFile(path string) string { return string(must(os.ReadFile("../" + path)
 func TestMonitoringNamesOnlyExportedMetrics(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, local.Options{Nodes: 3})
-	p := newProvider(t, "", c.URLs(loop.Ingest)[0])
+	p := newProvider(t, "", c.URLs(auth.Ingest)[0])
 	p.add("c", "m", p.hashes(10))
 	p.publish()
 	var exported string

@@ -15,9 +15,9 @@ import (
 	"github.com/ipni/go-libipni/maurl"
 	"github.com/multiformats/go-multiaddr"
 
-	"github.com/hushdex/hushdex/internal/local"
-	"github.com/hushdex/hushdex/internal/local/localtest"
-	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/tools/local"
+	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 )
 
 // appear announces p's head at a new port, which the caller closes to silence p. Closing
@@ -49,11 +49,11 @@ func TestASilentProviderExpires(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
 			c := localtest.Start(t, local.Options{Nodes: 3, Prepare: func(p *local.Process) {
-				if p.Role == loop.Ingest {
+				if p.Role == auth.Ingest {
 					p.Argv = append(p.Argv, "--poll", poll.String(), "--hide-after", hideAfter.String(), "--delete-after", test.deleteAfter.String())
 				}
 			}})
-			ingest, r := c.URLs(loop.Ingest)[0], readerOf(t, c)
+			ingest, r := c.URLs(auth.Ingest)[0], readerOf(t, c)
 			awaitStatus := func(p *provider, path string, want int) {
 				t.Helper()
 				localtest.Eventually(t, func() error {
@@ -82,7 +82,7 @@ func TestASilentProviderExpires(t *testing.T) {
 			expectOwn := func(exit int, want ...string) {
 				t.Helper()
 				r.expect(own, want...)
-				if o := hushdex(t, "find", "--index", c.URLs(loop.Node)[0], own[0].B58String()); o.code != exit {
+				if o := hushdex(t, "find", "--index", c.URLs(auth.Node)[0], own[0].B58String()); o.code != exit {
 					t.Fatalf("want exit status %d: %+v", exit, o)
 				}
 			}

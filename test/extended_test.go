@@ -6,9 +6,9 @@ import (
 	"github.com/ipni/go-libipni/ingest/schema"
 	"github.com/libp2p/go-libp2p/core/crypto"
 
-	"github.com/hushdex/hushdex/internal/local"
-	"github.com/hushdex/hushdex/internal/local/localtest"
-	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/tools/local"
+	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 )
 
 // extendWith advertises an extended provider, for one context or, without a context ID, for all.
@@ -26,7 +26,7 @@ func (p *provider) extendWith(contextID string, override bool, extra *provider, 
 
 func TestExtendedProviders(t *testing.T) {
 	inEachFormat(t, func(t *testing.T, c *local.Cluster) {
-		ingest, r := c.URLs(loop.Ingest)[0], readerOf(t, c)
+		ingest, r := c.URLs(auth.Ingest)[0], readerOf(t, c)
 		p, everywhere, here := newProvider(t, "main", ingest), newProvider(t, "everywhere", ingest), newProvider(t, "here", ingest)
 		a, b := p.hashes(3), p.hashes(3)
 		p.add("a", "ma", a)
@@ -47,7 +47,7 @@ func TestExtendedProviders(t *testing.T) {
 func TestOneAllowedPublisherForSeveralProviders(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, local.Options{Nodes: 3})
-	ingest := c.URLs(loop.Ingest)[0]
+	ingest := c.URLs(auth.Ingest)[0]
 	publisher := newProvider(t, "publisher", ingest)
 	hashes := publisher.hashes(3)
 	var want []string

@@ -16,9 +16,9 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/hushdex/hushdex/internal/lab/host"
-	"github.com/hushdex/hushdex/internal/local"
-	"github.com/hushdex/hushdex/internal/local/localtest"
-	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/tools/local"
+	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 )
 
 // BenchmarkGateway asks a gateway that has one core, as Kubo would, over 256
@@ -33,7 +33,7 @@ func BenchmarkGateway(b *testing.B) {
 	held := cids[:providers*share]
 	for p := range providers {
 		next := (p + 1) % providers
-		cmd := exec.Command(localtest.Binary(b), "publish", "--ingest", c.URLs(loop.Ingest)[0], "--dir", b.TempDir(),
+		cmd := exec.Command(localtest.Binary(b), "publish", "--ingest", c.URLs(auth.Ingest)[0], "--dir", b.TempDir(),
 			"--context", strings.Repeat("c", 36), "--addr", fmt.Sprintf("/dns4/provider-%d.invalid/tcp/4001", p), "-")
 		cmd.Stdin = strings.NewReader(strings.Join(held[p*share:][:share], "\n") + "\n" + strings.Join(held[next*share:][:share], "\n"))
 		must(cmd.CombinedOutput())
@@ -45,7 +45,7 @@ func BenchmarkGateway(b *testing.B) {
 	check(others.Pin(os.Getpid()))
 
 	for _, exact := range []string{"--exact=false", "--exact=true"} {
-		cmd := exec.Command(localtest.Binary(b), "gateway", "--index", strings.Join(c.URLs(loop.Node), ","), "--listen", "127.0.0.1:0", exact)
+		cmd := exec.Command(localtest.Binary(b), "gateway", "--index", strings.Join(c.URLs(auth.Node), ","), "--listen", "127.0.0.1:0", exact)
 		cmd.Env = append(os.Environ(), "GOMAXPROCS=1")
 		output := bufio.NewReader(must(cmd.StderrPipe()))
 		check(cmd.Start())

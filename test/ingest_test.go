@@ -14,9 +14,9 @@ import (
 	"github.com/ipni/go-libipni/find/model"
 	"github.com/ipni/go-libipni/ingest/schema"
 
-	"github.com/hushdex/hushdex/internal/local"
-	"github.com/hushdex/hushdex/internal/local/localtest"
-	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/tools/local"
+	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 )
 
 func TestChains(t *testing.T) {
@@ -29,7 +29,7 @@ func TestChains(t *testing.T) {
 			"truthful status":        truthfulStatus,
 			"superseded":             superseded,
 		} {
-			t.Run(name, func(t *testing.T) { story(t, readerOf(t, c), c.URLs(loop.Ingest)) })
+			t.Run(name, func(t *testing.T) { story(t, readerOf(t, c), c.URLs(auth.Ingest)) })
 		}
 	})
 }
@@ -198,7 +198,7 @@ func superseded(t *testing.T, r *reader, ingest []string) {
 func TestAChainResumesAfterItsWorkersCrash(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, local.Options{})
-	p := newProvider(t, "", c.URLs(loop.Ingest)[0])
+	p := newProvider(t, "", c.URLs(auth.Ingest)[0])
 	early, late, unannounced := p.hashes(200), p.hashes(200), p.hashes(10)
 	done := p.add("early", "m", early)
 	p.publish()
@@ -214,7 +214,7 @@ func TestAChainResumesAfterItsWorkersCrash(t *testing.T) {
 	p.add("late", "m", late)
 	p.announce()
 	<-reached
-	for _, worker := range c.Role(loop.Ingest) {
+	for _, worker := range c.Role(auth.Ingest) {
 		worker.Kill()
 	}
 	close(release)
@@ -225,7 +225,7 @@ func TestAChainResumesAfterItsWorkersCrash(t *testing.T) {
 
 	// Nobody announces again, so only polling finds this one.
 	p.add("unannounced", "m", unannounced)
-	for _, worker := range c.Role(loop.Ingest) {
+	for _, worker := range c.Role(auth.Ingest) {
 		check(worker.Start())
 	}
 	p.await(p.head, "acknowledged")
@@ -238,8 +238,8 @@ func TestAChainResumesAfterItsWorkersCrash(t *testing.T) {
 func TestARestartedWorkerDoesNotWalkALongChainAgain(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, local.Options{Nodes: 3})
-	worker := c.Role(loop.Ingest)[0]
-	for _, other := range c.Role(loop.Ingest)[1:] {
+	worker := c.Role(auth.Ingest)[0]
+	for _, other := range c.Role(auth.Ingest)[1:] {
 		other.Stop()
 	}
 	p := newProvider(t, "", worker.URL)

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/hushdex/hushdex/internal/local"
-	"github.com/hushdex/hushdex/internal/local/localtest"
+	"github.com/hushdex/hushdex/internal/tools/local"
+	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 )
 
 // offline turns off what still calls out under Kubo's "test" profile, which

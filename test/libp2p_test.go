@@ -14,9 +14,9 @@ import (
 	"github.com/ipni/go-libipni/ingest/schema"
 	"github.com/libp2p/go-libp2p"
 
-	"github.com/hushdex/hushdex/internal/local"
-	"github.com/hushdex/hushdex/internal/local/localtest"
-	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/tools/local"
+	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 )
 
 func TestAHAMTGossipedAndServedOnlyOverLibp2p(t *testing.T) {
@@ -29,11 +29,11 @@ func TestAHAMTGossipedAndServedOnlyOverLibp2p(t *testing.T) {
 	gossip := must(p2psender.New(host, "/indexer/ingest/mainnet"))
 	defer gossip.Close()
 	c := localtest.Start(t, local.Options{Nodes: 3, Prepare: func(process *local.Process) {
-		if process.Role == loop.Ingest {
+		if process.Role == auth.Ingest {
 			process.Argv = append(process.Argv, "--gossip-peer", fmt.Sprintf("%s/p2p/%s", host.Addrs()[0], p.id))
 		}
 	}})
-	p.ingest = c.URLs(loop.Ingest)[0]
+	p.ingest = c.URLs(auth.Ingest)[0]
 
 	hashes := p.hashes(500)
 	builder := hamt.NewBuilder(hamt.Prototype{BitWidth: 3, BucketSize: 2}).WithLinking(p.links, schema.Linkproto)

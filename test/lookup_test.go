@@ -17,9 +17,9 @@ import (
 
 	"github.com/hushdex/hushdex/client"
 	"github.com/hushdex/hushdex/internal/index"
-	"github.com/hushdex/hushdex/internal/local"
-	"github.com/hushdex/hushdex/internal/local/localtest"
-	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/tools/local"
+	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 )
 
 func cidOf(hash multihash.Multihash) string { return cid.NewCidV1(cid.Raw, hash).String() }
@@ -56,7 +56,7 @@ func stockReader(node, ingest string) *findclient.DHashClient {
 func TestStockIPNISoftware(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, local.Options{Format: index.IPNI})
-	nodes, ingest := c.URLs(loop.Node), c.URLs(loop.Ingest)
+	nodes, ingest := c.URLs(auth.Node), c.URLs(auth.Ingest)
 	p, q := newProvider(t, "p", ingest[0]), newProvider(t, "q", ingest[1])
 	hashes, absent := p.hashes(20), p.hashes(1)[0]
 	p.add("one", "m1", hashes)
@@ -110,8 +110,8 @@ func TestStockIPNISoftware(t *testing.T) {
 func TestFoundAbsentAndUnavailableStayApart(t *testing.T) {
 	t.Parallel()
 	inEachFormat(t, func(t *testing.T, c *local.Cluster) {
-		nodes := c.Role(loop.Node)
-		p := newProvider(t, "", c.URLs(loop.Ingest)[0])
+		nodes := c.Role(auth.Node)
+		p := newProvider(t, "", c.URLs(auth.Ingest)[0])
 		hashes, absent := p.hashes(40), p.hashes(1)[0]
 		p.add("c", "m", hashes)
 		p.publish()

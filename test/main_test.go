@@ -17,9 +17,9 @@ import (
 
 	"github.com/hushdex/hushdex/client"
 	"github.com/hushdex/hushdex/internal/index"
-	"github.com/hushdex/hushdex/internal/local"
-	"github.com/hushdex/hushdex/internal/local/localtest"
-	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/tools/local"
+	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 )
 
 func TestMain(m *testing.M) { localtest.Main(m) }
@@ -131,7 +131,7 @@ func (r *reader) add(urls []string, o client.Options) {
 	r.clients = append(r.clients, c)
 }
 
-func readerOf(t *testing.T, c *local.Cluster) *reader { return newReader(t, c.URLs(loop.Node)) }
+func readerOf(t *testing.T, c *local.Cluster) *reader { return newReader(t, c.URLs(auth.Node)) }
 
 // describe puts a record in a form that can be compared and read.
 func describe(provider fmt.Stringer, contextID, metadata []byte, addrs []string) string {

@@ -6,10 +6,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/hushdex/hushdex/internal/local"
-	"github.com/hushdex/hushdex/internal/local/localtest"
-	"github.com/hushdex/hushdex/internal/loop"
-	"github.com/hushdex/hushdex/internal/publish"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/tools/local"
+	"github.com/hushdex/hushdex/internal/tools/local/localtest"
+	"github.com/hushdex/hushdex/internal/tools/publish"
 )
 
 const exampleCID = "bafkreigh2akiscaildcqabsyg3dfr6chu3fgpregiymsck7e7aqa4s52zy"
@@ -17,9 +17,9 @@ const exampleCID = "bafkreigh2akiscaildcqabsyg3dfr6chu3fgpregiymsck7e7aqa4s52zy"
 func TestAWrongAddressIsExplained(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, local.Options{Nodes: 3})
-	find, ingest := c.URLs(loop.Node)[0], c.URLs(loop.Ingest)[0]
+	find, ingest := c.URLs(auth.Node)[0], c.URLs(auth.Ingest)[0]
 	publishTo := []string{"publish", "--dir", t.TempDir(), "--context", "c", exampleCID, "--ingest"}
-	notMesh := strings.TrimPrefix(c.URLs(loop.Catalog)[0], "http://")
+	notMesh := strings.TrimPrefix(c.URLs(auth.Catalog)[0], "http://")
 	for want, args := range map[string][]string{
 		"check that it is a find URL":   {"find", "--index", ingest, exampleCID},
 		"Announces go to an ingest URL": append(publishTo, find),
@@ -47,7 +47,7 @@ func TestAChangeRepeatedFromALostFolderIsApplied(t *testing.T) {
 			exit   int
 		}{{exampleCID, 0}, {"--remove", 1}} {
 			publishWith(t, c, t.TempDir(), "--key", filepath.Join(keys, "key"), "--context", "c", step.change)
-			if o := hushdex(t, "find", "--index", c.URLs(loop.Node)[0], exampleCID); o.code != step.exit {
+			if o := hushdex(t, "find", "--index", c.URLs(auth.Node)[0], exampleCID); o.code != step.exit {
 				t.Fatalf("after publishing %s: %+v", step.change, o)
 			}
 		}
@@ -57,7 +57,7 @@ func TestAChangeRepeatedFromALostFolderIsApplied(t *testing.T) {
 func TestStatusNamesProcessesThatShareAName(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, local.Options{Nodes: 4})
-	for _, role := range []loop.Role{loop.Node, loop.Ingest} {
+	for _, role := range []auth.Role{auth.Node, auth.Ingest} {
 		all := c.Role(role)
 		twin := all[len(all)-1]
 		twin.Stop()

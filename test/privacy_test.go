@@ -17,10 +17,10 @@ import (
 	"github.com/multiformats/go-multihash"
 
 	"github.com/hushdex/hushdex/internal/index"
-	"github.com/hushdex/hushdex/internal/local"
-	"github.com/hushdex/hushdex/internal/local/localtest"
-	"github.com/hushdex/hushdex/internal/loop"
-	"github.com/hushdex/hushdex/internal/mesh"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/platform/mesh"
+	"github.com/hushdex/hushdex/internal/tools/local"
+	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 )
 
 // A capture is the bytes of some connections, with each direction of each in one piece.
@@ -65,7 +65,7 @@ type taps struct {
 // prepare moves p's listeners to other ports, and puts taps where they were.
 func (ts *taps) prepare(p *local.Process) {
 	credentials := p.Argv[slices.Index(p.Argv, "--credentials")+1]
-	as := map[loop.Role]*tls.Config{}
+	as := map[auth.Role]*tls.Config{}
 	for _, role := range mesh.Roles {
 		as[role] = credentialOf(credentials, role)
 	}
@@ -76,14 +76,14 @@ func (ts *taps) prepare(p *local.Process) {
 			return
 		}
 		role, c := mesh.PeerRole(caller), &ts.ingestSide
-		if role == loop.Node || p.Role == loop.Node {
+		if role == auth.Node || p.Role == auth.Node {
 			c = &ts.nodeMesh
 		}
 		callee := tls.Client(out, as[role])
 		go c.relay(callee, caller)
 		c.relay(caller, callee)
 	})
-	if p.Role == loop.Node {
+	if p.Role == auth.Node {
 		ts.insert(p, "--listen", func(in, out net.Conn) {
 			go ts.nodePublic.relay(out, in)
 			ts.nodePublic.relay(in, out)
@@ -126,7 +126,7 @@ func TestNodesNeverSeePlaintext(t *testing.T) {
 
 // exercise publishes, changes, removes and looks up content in every way, and returns a scanner for all that was advertised.
 func exercise(t *testing.T, c *local.Cluster) (scanner, []multihash.Multihash) {
-	secrets, ingest, r := scanner{}, c.URLs(loop.Ingest), readerOf(t, c)
+	secrets, ingest, r := scanner{}, c.URLs(auth.Ingest), readerOf(t, c)
 	var all []multihash.Multihash
 	for i, name := range []string{"p", "q", "r"} {
 		p := newProvider(t, name, ingest[i%len(ingest)])
@@ -155,7 +155,7 @@ func exercise(t *testing.T, c *local.Cluster) (scanner, []multihash.Multihash) {
 		r.expect(hashes[:100], p.record(kept, metadata))
 		r.expect(hashes[100:])
 		if c.Format() == index.IPNI {
-			stock := stockReader(c.URLs(loop.Node)[i], p.ingest)
+			stock := stockReader(c.URLs(auth.Node)[i], p.ingest)
 			for _, hash := range hashes[:20] {
 				if got := stockFind(t, stock, hash); len(got) != 1 {
 					t.Fatalf("the stock reader got %q", got)
@@ -173,7 +173,7 @@ func testPrivacy(t *testing.T, format index.Format) {
 	ts := &taps{t: t, next: reservePorts(t)}
 	c := localtest.Start(t, local.Options{Format: format, Prepare: ts.prepare})
 	secrets, hashes := exercise(t, c)
-	nodes := c.Role(loop.Node)
+	nodes := c.Role(auth.Node)
 
 	var metrics []byte
 	for _, node := range nodes {

@@ -25,7 +25,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multihash"
 
-	"github.com/hushdex/hushdex/internal/local/localtest"
+	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 )
 
 // chunkSize is small, so that most advertisements have several chunks.

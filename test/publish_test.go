@@ -16,21 +16,21 @@ import (
 	findclient "github.com/ipni/go-libipni/find/client"
 	"github.com/multiformats/go-multihash"
 
-	"github.com/hushdex/hushdex/internal/local"
-	"github.com/hushdex/hushdex/internal/local/localtest"
-	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/tools/local"
+	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 )
 
 // startGateway returns the URL of a gateway to the cluster.
 func startGateway(t *testing.T, c *local.Cluster) string {
-	index := strings.Join(c.URLs(loop.Node), ",")
+	index := strings.Join(c.URLs(auth.Node), ",")
 	return startDaemon(t, localtest.Binary(t), "gateway", "--index", index, "--listen", "127.0.0.1:0").await(`http://127\.0\.0\.1:\d+`)
 }
 
 // publishWith runs hushdex publish on a chain in dir, and returns the provider's ID.
 func publishWith(t *testing.T, c *local.Cluster, dir string, args ...string) string {
 	t.Helper()
-	out := hushdex(t, append([]string{"publish", "--ingest", c.URLs(loop.Ingest)[0], "--dir", dir}, args...)...)
+	out := hushdex(t, append([]string{"publish", "--ingest", c.URLs(auth.Ingest)[0], "--dir", dir}, args...)...)
 	if out.code != 0 || !strings.HasPrefix(out.stdout, "Acknowledged ") {
 		t.Fatalf("publish %q: %+v", args, out)
 	}
@@ -79,7 +79,7 @@ func TestPublishedContentIsFoundThroughTheGateway(t *testing.T) {
 			t.Fatalf("found %q under %q, want %q under %q", gotProviders, gotContexts, providers, contexts)
 		}
 	}
-	other := newProvider(t, "other", c.URLs(loop.Ingest)[0])
+	other := newProvider(t, "other", c.URLs(auth.Ingest)[0])
 	hashes := other.hashes(20_000)
 	first, last, list := hashes[0], hashes[len(hashes)-1], []byte("# a list\r\n")
 	for _, hash := range hashes {
@@ -113,7 +113,7 @@ func TestPublishedContentIsFoundThroughTheGateway(t *testing.T) {
 	other.publish()
 	expect(last, []string{fmt.Sprint(&other.id, other.addrs, []string{"transport-bitswap"})}, contexts...)
 
-	for _, node := range c.Role(loop.Node) {
+	for _, node := range c.Role(auth.Node) {
 		node.Kill()
 	}
 	_, routingErr := routed(t, gateway, first)

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/hushdex/hushdex/internal/local"
-	"github.com/hushdex/hushdex/internal/local/localtest"
-	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/tools/local"
+	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 )
 
 func TestTheReadmesLinesIndexContent(t *testing.T) {
@@ -19,7 +19,7 @@ func TestTheReadmesLinesIndexContent(t *testing.T) {
 	block := regexp.MustCompile("(?s)## Index your own content.*?go build ./cmd/hushdex\n(.*?)```")
 	script := block.FindStringSubmatch(string(must(os.ReadFile("../README.md"))))[1]
 	// The README's ports are those of a cluster at the default base port.
-	base := must(strconv.Atoi(must(url.Parse(c.URLs(loop.Catalog)[0])).Port()))
+	base := must(strconv.Atoi(must(url.Parse(c.URLs(auth.Catalog)[0])).Port()))
 	script = regexp.MustCompile(`:75\d\d`).ReplaceAllStringFunc(script, func(port string) string {
 		return ":" + strconv.Itoa(must(strconv.Atoi(port[1:]))-7500+base)
 	})

@@ -23,15 +23,16 @@ import (
 
 	"github.com/ipni/go-libipni/announce"
 
-	"github.com/hushdex/hushdex/internal/catalog/api"
-	"github.com/hushdex/hushdex/internal/ingest/ledger"
-	"github.com/hushdex/hushdex/internal/local"
-	"github.com/hushdex/hushdex/internal/local/localtest"
-	"github.com/hushdex/hushdex/internal/loop"
-	"github.com/hushdex/hushdex/internal/mesh"
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/platform/mesh"
+	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/tools/local"
+	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 )
 
-func credentialOf(dir string, role loop.Role) *tls.Config {
+func credentialOf(dir string, role auth.Role) *tls.Config {
 	return must(mesh.LoadCredential(dir, role)).TLS()
 }
 
@@ -59,13 +60,13 @@ func exchange(addr string, config *tls.Config, stream []byte) (reply []byte, err
 }
 
 // asRole runs f with a catalog client that holds a role's credential.
-func asRole(t *testing.T, c *local.Cluster, role loop.Role, f func(context.Context, *api.Client)) {
+func asRole(t *testing.T, c *local.Cluster, role auth.Role, f func(context.Context, *control.Client)) {
 	var members []loop.Addr
 	for _, addr := range c.Catalog() {
 		members = append(members, loop.Addr(addr))
 	}
 	l := loop.New()
-	client := api.NewClient(l, members)
+	client := control.NewClient(l, members)
 	network := mesh.New(must(mesh.LoadCredential(c.Credentials(), role)), func(m loop.Message) {
 		l.Deliver(func() { client.Receive(m) })
 	}, slog.New(slog.DiscardHandler), nil)
@@ -82,7 +83,7 @@ func asRole(t *testing.T, c *local.Cluster, role loop.Role, f func(context.Conte
 // answered makes a call again for as long as the catalog is unavailable.
 func answered[T any](ctx context.Context, call func(func(T, error))) (T, error) {
 	for {
-		if v, err := ledger.Promise(call)(ctx); !errors.Is(err, api.ErrUnavailable) {
+		if v, err := ledger.Promise(call)(ctx); !errors.Is(err, control.ErrUnavailable) {
 			return v, err
 		}
 	}
@@ -94,14 +95,14 @@ func TestACredentialAllowsOnlyItsRolesWork(t *testing.T) {
 	foreign := t.TempDir()
 	check(mesh.CreateCredentials(foreign))
 	var calls [][]byte
-	for _, kind := range []api.Kind{api.Ping, api.Query, api.Join, api.Inspect, api.Commit, api.Administer, api.Backup} {
-		calls = append(calls, api.Frame{Kind: kind, ID: 1, Body: []byte("{}")}.Payload())
+	for _, kind := range []control.Kind{control.Ping, control.Query, control.Join, control.Inspect, control.Commit, control.Administer, control.Backup} {
+		calls = append(calls, control.Frame{Kind: kind, ID: 1, Body: []byte("{}")}.Payload())
 	}
 
 	t.Run("none, or another cluster's", func(t *testing.T) {
 		t.Parallel()
-		for _, certificates := range [][]tls.Certificate{nil, credentialOf(foreign, loop.Admin).Certificates} {
-			config := credentialOf(c.Credentials(), loop.Admin)
+		for _, certificates := range [][]tls.Certificate{nil, credentialOf(foreign, auth.Admin).Certificates} {
+			config := credentialOf(c.Credentials(), auth.Admin)
 			config.Certificates = certificates
 			for _, p := range c.Processes {
 				if reply, err := exchange(p.Mesh, config, frames(calls...)); err == nil || len(reply) > 0 {
@@ -119,7 +120,7 @@ func TestACredentialAllowsOnlyItsRolesWork(t *testing.T) {
 	t.Run("a worker's is heard", func(t *testing.T) {
 		t.Parallel()
 		localtest.Eventually(t, func() error {
-			if reply, err := exchange(c.Catalog()[0], credentialOf(c.Credentials(), loop.Ingest), frames(calls[0])); len(reply) == 0 {
+			if reply, err := exchange(c.Catalog()[0], credentialOf(c.Credentials(), auth.Ingest), frames(calls[0])); len(reply) == 0 {
 				return errors.Join(errors.New("no reply"), err)
 			}
 			return nil
@@ -127,11 +128,11 @@ func TestACredentialAllowsOnlyItsRolesWork(t *testing.T) {
 	})
 
 	forbidden := append(slices.Clone(calls), []byte{loop.ConsensusProtocol, 1}, []byte{loop.WorkerProtocol, 1})
-	for _, p := range slices.Concat(c.Role(loop.Catalog), c.Role(loop.Ingest)) {
+	for _, p := range slices.Concat(c.Role(auth.Catalog), c.Role(auth.Ingest)) {
 		t.Run("a node's gets nothing of "+p.Name, func(t *testing.T) {
 			t.Parallel()
 			localtest.Eventually(t, func() error {
-				if reply, _ := exchange(p.Mesh, credentialOf(c.Credentials(), loop.Node), frames(forbidden...)); len(reply) > 0 {
+				if reply, _ := exchange(p.Mesh, credentialOf(c.Credentials(), auth.Node), frames(forbidden...)); len(reply) > 0 {
 					t.Fatalf("it answered %q", reply)
 				}
 				if n := metric(p.URL, `hushdex_mesh_dropped_messages_total{reason="forbidden"}`); n < float64(len(forbidden)) {
@@ -145,23 +146,23 @@ func TestACredentialAllowsOnlyItsRolesWork(t *testing.T) {
 	t.Run("only a worker's joins with the secret, and only an operator's gives orders", func(t *testing.T) {
 		t.Parallel()
 		id := newProvider(t, "", "").id
-		for _, role := range []loop.Role{loop.Ingest, loop.Admin} {
-			asRole(t, c, role, func(ctx context.Context, catalog *api.Client) {
-				roster, err := answered(ctx, func(done func(api.Roster, error)) { catalog.Join(api.Worker{}, done) })
-				if has := roster.Sealing.Secret != [32]byte{}; err != nil || has != (role == loop.Ingest) {
+		for _, role := range []auth.Role{auth.Ingest, auth.Admin} {
+			asRole(t, c, role, func(ctx context.Context, catalog *control.Client) {
+				roster, err := answered(ctx, func(done func(control.Roster, error)) { catalog.Join(control.Worker{}, done) })
+				if has := roster.Sealing.Secret != [32]byte{}; err != nil || has != (role == auth.Ingest) {
 					t.Errorf("%s has the secret: %v, %v", role, has, err)
 				}
 				// There is no spare, so an operator is refused too, for another reason.
-				_, err = answered(ctx, func(done func(string, error)) { catalog.Administer(api.Order{AddGroups: 1}, done) })
-				if !errors.Is(err, api.ErrRefused) || strings.Contains(err.Error(), "admin credential") != (role == loop.Ingest) {
+				_, err = answered(ctx, func(done func(string, error)) { catalog.Administer(control.Order{AddGroups: 1}, done) })
+				if !errors.Is(err, control.ErrRefused) || strings.Contains(err.Error(), "admin credential") != (role == auth.Ingest) {
 					t.Errorf("%s adds a group: %v", role, err)
 				}
 				allow := &ledger.Order{Verb: ledger.SetStanding, Peer: id, Standing: ledger.Allowed}
-				for err = api.ErrUnavailable; errors.Is(err, api.ErrUnavailable); {
+				for err = control.ErrUnavailable; errors.Is(err, control.ErrUnavailable); {
 					_, err = ledger.Client{Catalog: ledger.Blocking(catalog)}.Send(time.Now(), allow)(ctx)
 				}
 				refusal, refused := errors.AsType[*ledger.Refusal](err)
-				if role == loop.Admin && err != nil || role == loop.Ingest && (!refused || refusal.Cause != ledger.Forbidden) {
+				if role == auth.Admin && err != nil || role == auth.Ingest && (!refused || refusal.Cause != ledger.Forbidden) {
 					t.Errorf("%s allows a provider: %v", role, err)
 				}
 			})

@@ -12,10 +12,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/hushdex/hushdex/internal/local"
-	"github.com/hushdex/hushdex/internal/local/localtest"
-	"github.com/hushdex/hushdex/internal/loop"
-	"github.com/hushdex/hushdex/internal/status"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/tools/local"
+	"github.com/hushdex/hushdex/internal/tools/local/localtest"
+	"github.com/hushdex/hushdex/internal/tools/status"
 )
 
 var screenshot = flag.String("screenshot", "", "absolute path of a PNG file to save the status page in")
@@ -32,7 +32,7 @@ func metric(url, series string) float64 {
 func TestStatus(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, local.Options{})
-	ingest := c.URLs(loop.Ingest)[0]
+	ingest := c.URLs(auth.Ingest)[0]
 	good, hostile := newProvider(t, "good", ingest), newProvider(t, "hostile", ingest)
 	hashes := good.hashes(50)
 	good.add("c", "m", hashes)
@@ -89,7 +89,7 @@ func TestStatus(t *testing.T) {
 		return nil
 	})
 
-	c.Role(loop.Node)[0].Kill()
+	c.Role(auth.Node)[0].Kill()
 	text(1, "node node-1 is down")
 	localtest.Eventually(t, func() error {
 		if body := string(must(get(page)).body); !strings.Contains(body, "node node-1 is down") {

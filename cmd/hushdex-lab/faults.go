@@ -13,7 +13,7 @@ import (
 	"github.com/hushdex/hushdex/internal/lab/bench"
 	"github.com/hushdex/hushdex/internal/lab/check"
 	"github.com/hushdex/hushdex/internal/lab/fault"
-	"github.com/hushdex/hushdex/internal/lab/workload"
+	"github.com/hushdex/hushdex/internal/synth"
 )
 
 func init() {
@@ -31,7 +31,7 @@ wrong answer or late recovery, and then keeps the logs, the data and the history
 	set.Uint64Var(&o.Seed, "seed", 1, "what the workload, the order and the victims follow from")
 	set.IntVar(&o.Nodes, "nodes", 6, "nodes to start with")
 	set.Uint64Var(&o.Hashes, "hashes", 1_000_000, "distinct hashes in the base load")
-	set.Float64Var(&o.IngestRate, "ingest-rate", workload.StandardRate, "hashes a second in the stream")
+	set.Float64Var(&o.IngestRate, "ingest-rate", synth.StandardRate, "hashes a second in the stream")
 	set.Float64Var(&o.LookupRate, "rate", 2000, "lookups a second")
 	format := set.String("format", string(index.DefaultFormat), "the cluster's format")
 	count := set.Int("count", len(fault.Scenarios()), "how many scenarios to draw, if none is named")

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/hushdex/hushdex/internal/lab/workload"
-	"github.com/hushdex/hushdex/internal/process"
+	"github.com/hushdex/hushdex/internal/platform/process"
+	"github.com/hushdex/hushdex/internal/synth"
 )
 
 // clusterFlags name a running index.
@@ -46,8 +46,8 @@ func (f *clusterFlags) resolve() error {
 
 // providerFlags describe a workload, and where its providers listen.
 type providerFlags struct {
-	config   workload.Config
-	options  workload.Options
+	config   synth.Config
+	options  synth.Options
 	rate     float64
 	duration time.Duration
 }
@@ -56,8 +56,8 @@ func addProviderFlags(set *pflag.FlagSet) *providerFlags {
 	f := new(providerFlags)
 	set.Uint64Var(&f.config.Seed, "seed", 1, "what the whole workload follows from")
 	set.Uint64Var(&f.config.Hashes, "hashes", 1_000_000, "distinct hashes in the base load")
-	set.IntVar(&f.config.Providers, "providers", workload.StandardProviders, "providers that share them")
-	set.Float64Var(&f.rate, "ingest-rate", workload.StandardRate, "hashes a second in the stream after the base load")
+	set.IntVar(&f.config.Providers, "providers", synth.StandardProviders, "providers that share them")
+	set.Float64Var(&f.rate, "ingest-rate", synth.StandardRate, "hashes a second in the stream after the base load")
 	set.DurationVar(&f.duration, "duration", 30*time.Second, "how long to play the stream")
 	set.Uint64Var(&f.config.Stream, "stream", 0, "hashes in the whole stream, which each run continues (default ten runs' worth)")
 	set.StringVar(&f.options.Listen, "listen", "127.0.0.1:0", "`host:port` to serve the chains on")
@@ -67,7 +67,7 @@ func addProviderFlags(set *pflag.FlagSet) *providerFlags {
 }
 
 // start plans the workload and serves it.
-func (f *providerFlags) start(cluster *clusterFlags) (*workload.Publishers, error) {
+func (f *providerFlags) start(cluster *clusterFlags) (*synth.Publishers, error) {
 	if f.config.Hashes == 0 || f.config.Providers < 1 || f.rate < 0 || f.duration <= 0 {
 		return nil, errors.New("--hashes, --providers and --duration must be positive, and --ingest-rate not negative")
 	}
@@ -78,5 +78,5 @@ func (f *providerFlags) start(cluster *clusterFlags) (*workload.Publishers, erro
 		f.config.Stream = uint64(10 * f.rate * f.duration.Seconds())
 	}
 	f.options.Ingest = cluster.Ingest
-	return workload.Start(workload.New(f.config), f.options)
+	return synth.Start(synth.New(f.config), f.options)
 }

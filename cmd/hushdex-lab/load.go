@@ -11,14 +11,14 @@ import (
 
 	"github.com/hushdex/hushdex/internal/lab/check"
 	"github.com/hushdex/hushdex/internal/lab/load"
-	"github.com/hushdex/hushdex/internal/lab/workload"
+	"github.com/hushdex/hushdex/internal/synth"
 )
 
 type loadFlags struct {
 	publishers []string
 	reader     load.ReaderOptions
 	plan       load.Plan
-	mix        workload.MixOptions
+	mix        synth.MixOptions
 	start      int64
 }
 
@@ -56,7 +56,7 @@ func (f *loadFlags) run(cmd *cobra.Command) error {
 	}
 	ctx, stop := context.WithCancel(cmd.Context())
 	defer stop()
-	follower, err := workload.Follow(ctx, f.publishers)
+	follower, err := synth.Follow(ctx, f.publishers)
 	if err != nil {
 		return err
 	}

@@ -5,11 +5,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hushdex/hushdex/internal/lab/workload"
+	"github.com/hushdex/hushdex/internal/synth"
 )
 
 func init() {
-	var cue workload.Cue
+	var cue synth.Cue
 	cmd := &cobra.Command{
 		Use:   "play stream|huge|huge-removal|replay --publishers URLs",
 		Short: "Have running providers play a script",
@@ -20,7 +20,7 @@ Naming another script again announces nothing, and waits for the rest of it.`,
 	}
 	flags := cmd.Flags()
 	publishers := flags.StringSlice("publishers", nil, "`URLs` of all parts of the synthetic providers")
-	flags.Float64Var(&cue.Rate, "ingest-rate", workload.StandardRate, "hashes a second in the stream")
+	flags.Float64Var(&cue.Rate, "ingest-rate", synth.StandardRate, "hashes a second in the stream")
 	flags.DurationVar(&cue.Duration, "duration", time.Minute, "how long to play the stream")
 	flags.Float64Var(&cue.Until, "until", 1, "return once this `share` of a script other than the stream is acknowledged")
 	cobra.CheckErr(cmd.MarkFlagRequired("publishers"))

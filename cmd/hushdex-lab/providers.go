@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hushdex/hushdex/internal/lab/workload"
+	"github.com/hushdex/hushdex/internal/synth"
 )
 
 func init() {
@@ -51,9 +51,9 @@ follow through the URL that is logged at the start.`,
 	root.AddCommand(cmd)
 }
 
-func loadBase(ctx context.Context, publishers *workload.Publishers) (workload.Ingestion, error) {
+func loadBase(ctx context.Context, publishers *synth.Publishers) (synth.Ingestion, error) {
 	if err := publishers.Resume(ctx); err != nil {
-		return workload.Ingestion{}, err
+		return synth.Ingestion{}, err
 	}
 	sofar, done := publishers.Measure(), make(chan error)
 	go func() { done <- publishers.Load(ctx, publishers.Progress().World().Base) }()

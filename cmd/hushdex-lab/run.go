@@ -12,7 +12,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/lab/check"
 	"github.com/hushdex/hushdex/internal/lab/load"
-	"github.com/hushdex/hushdex/internal/lab/workload"
+	"github.com/hushdex/hushdex/internal/synth"
 )
 
 func init() {
@@ -53,7 +53,7 @@ up hashes from every advertisement. It fails on any wrong answer.`,
 		var lookups *load.Result
 		var reading sync.WaitGroup
 		reading.Go(func() {
-			source := load.Checked(reader, checker, progress, workload.MixOptions{Recent: *recent}, 0)
+			source := load.Checked(reader, checker, progress, synth.MixOptions{Recent: *recent}, 0)
 			lookups = load.Run(ctx, load.Plan{Rate: *rate, Duration: flags.duration}, source)
 		})
 		stream, streamErr := publishers.PlayStream(ctx, flags.rate, flags.duration)

@@ -9,11 +9,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hushdex/hushdex/internal/catalog"
-	"github.com/hushdex/hushdex/internal/catalog/layout"
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/placement"
 	"github.com/hushdex/hushdex/internal/index"
-	"github.com/hushdex/hushdex/internal/ingest/ledger"
-	"github.com/hushdex/hushdex/internal/loop"
-	"github.com/hushdex/hushdex/internal/process"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/platform/process"
 )
 
 var catalogCommand = &cobra.Command{
@@ -26,10 +27,10 @@ in which its own entry is the address that it advertises.`,
 
 func init() {
 	set := catalogCommand.Flags()
-	common := process.AddFlags(set, loop.Catalog)
+	common := process.AddFlags(set, auth.Catalog)
 	cfg := catalog.Config{FS: vfs.Default, Ledger: ledger.New()}
 	format := set.String("format", string(index.DefaultFormat), "how a new cluster seals its entries: compact or ipni")
-	set.IntVar(&cfg.Nodes, "nodes", layout.GroupSize, "how many nodes a new cluster waits for before it forms groups of three")
+	set.IntVar(&cfg.Nodes, "nodes", placement.GroupSize, "how many nodes a new cluster waits for before it forms groups of three")
 	retention := set.Uint16("log-retention", catalog.DefaultRetention>>20, "`MiB` of log to keep for a node that is behind; past that it copies from its group")
 	set.DurationVar(&cfg.ReplaceAfter, "replace-after", catalog.DefaultReplaceAfter, "how long a node may be silent before a spare takes its place")
 	gone := set.StringSlice("gone", nil, "`address` of a member that is lost for good, so that this one, whose disk was not rolled back, starts without it")
@@ -38,8 +39,8 @@ func init() {
 		if cfg.Format, err = index.ParseFormat(*format); err != nil {
 			return err
 		}
-		if cfg.Nodes < layout.GroupSize {
-			return fmt.Errorf("--nodes must be %d or more", layout.GroupSize)
+		if cfg.Nodes < placement.GroupSize {
+			return fmt.Errorf("--nodes must be %d or more", placement.GroupSize)
 		}
 		if cfg.Retention = int64(*retention) << 20; cfg.Retention == 0 || cfg.ReplaceAfter <= 0 {
 			return errors.New("--log-retention and --replace-after must be above 0")

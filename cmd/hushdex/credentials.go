@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hushdex/hushdex/internal/mesh"
+	"github.com/hushdex/hushdex/internal/platform/mesh"
 )
 
 func init() {

@@ -14,13 +14,13 @@ import (
 
 	"github.com/ipfs/go-cid"
 
-	"github.com/hushdex/hushdex/internal/lab/workload"
-	"github.com/hushdex/hushdex/internal/local"
-	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/synth"
+	"github.com/hushdex/hushdex/internal/tools/local"
 )
 
 // demoWorld takes seconds to index on two cores. Its seed is fixed, so that a reopened demo finds its own chains.
-var demoWorld = workload.Config{Seed: 1, Hashes: 200_000, Providers: 24}
+var demoWorld = synth.Config{Seed: 1, Hashes: 200_000, Providers: 24}
 
 // runDemo indexes synthetic providers, says what to try, and serves their chains until ctx ends.
 func runDemo(ctx context.Context, out io.Writer, cluster *local.Cluster, binary string) error {
@@ -28,8 +28,8 @@ func runDemo(ctx context.Context, out io.Writer, cluster *local.Cluster, binary 
 	if err != nil {
 		return err
 	}
-	world := workload.New(demoWorld)
-	publishers, err := workload.Start(world, workload.Options{Listen: cluster.SpareAddr(1), Ingest: cluster.URLs(loop.Ingest)})
+	world := synth.New(demoWorld)
+	publishers, err := synth.Start(world, synth.Options{Listen: cluster.SpareAddr(1), Ingest: cluster.URLs(auth.Ingest)})
 	if err != nil {
 		return err
 	}
@@ -57,15 +57,15 @@ func runDemo(ctx context.Context, out io.Writer, cluster *local.Cluster, binary 
 	}
 
 	content := cid.NewCidV1(cid.Raw, world.Multihash(example(world)))
-	fmt.Fprintf(out, "\nIn another terminal, find who holds a CID without sending it:\n\n  %s find --index %s %s\n\n", command, cluster.URLs(loop.Node)[0], content)
+	fmt.Fprintf(out, "\nIn another terminal, find who holds a CID without sending it:\n\n  %s find --index %s %s\n\n", command, cluster.URLs(auth.Node)[0], content)
 	<-ctx.Done()
 	return nil
 }
 
 // example returns a hash that stays advertised, and by few enough providers to read: the lowest are the most crowded.
-func example(world *workload.World) (h workload.Hash) {
+func example(world *synth.World) (h synth.Hash) {
 	for _, ad := range world.Base {
-		if len(ad.New) > 0 && ad.Generation.Removal == nil && ad.New.At(0) < workload.Hash(world.Config.Hashes/8) {
+		if len(ad.New) > 0 && ad.Generation.Removal == nil && ad.New.At(0) < synth.Hash(world.Config.Hashes/8) {
 			h = max(h, ad.New.At(0))
 		}
 	}

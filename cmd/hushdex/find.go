@@ -18,7 +18,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hushdex/hushdex/client"
-	"github.com/hushdex/hushdex/internal/hashlist"
+	"github.com/hushdex/hushdex/internal/tools/hashlist"
 )
 
 // findWindow is how many lookups of a list are made at once.

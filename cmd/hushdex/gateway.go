@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hushdex/hushdex/client"
-	"github.com/hushdex/hushdex/internal/gateway"
+	"github.com/hushdex/hushdex/internal/tools/gateway"
 )
 
 func init() {

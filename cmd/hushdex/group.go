@@ -11,18 +11,18 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hushdex/hushdex/internal/catalog/api"
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/index"
-	"github.com/hushdex/hushdex/internal/ingest/ledger"
-	"github.com/hushdex/hushdex/internal/process"
+	"github.com/hushdex/hushdex/internal/platform/process"
+	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
 func init() {
 	group := newParent("group", "Grow, shrink or mend the groups of nodes while they serve")
 	flags := process.AddAdminFlags(group.PersistentFlags())
 	wait := group.PersistentFlags().Bool("wait", false, "return only once the data has moved")
-	administer := func(cmd *cobra.Command, order api.Order) error {
-		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *api.Client) error {
+	administer := func(cmd *cobra.Command, order control.Order) error {
+		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *control.Client) error {
 			begun, err := ledger.Promise(func(done func(string, error)) { client.Administer(order, done) })(ctx)
 			if err != nil {
 				return err
@@ -46,7 +46,7 @@ func init() {
 		if *count < 1 {
 			return errors.New("--count must be 1 or more")
 		}
-		return administer(cmd, api.Order{AddGroups: *count})
+		return administer(cmd, control.Order{AddGroups: *count})
 	}
 
 	group.AddCommand(add, &cobra.Command{
@@ -58,22 +58,22 @@ func init() {
 			if err != nil || id == 0 {
 				return fmt.Errorf("%q is not a group's number; `hushdex status` lists them", args[0])
 			}
-			return administer(cmd, api.Order{DrainGroup: index.GroupID(id)})
+			return administer(cmd, control.Order{DrainGroup: index.GroupID(id)})
 		},
 	}, &cobra.Command{
 		Use:   "replace NODE",
 		Short: "Give a node's place in its group to a spare",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return administer(cmd, api.Order{ReplaceNode: args[0]})
+			return administer(cmd, control.Order{ReplaceNode: args[0]})
 		},
 	})
 	root.AddCommand(group)
 }
 
 // awaitMove returns once no shard is moving and every node that is up has its shards. It rides out elections.
-func awaitMove(ctx context.Context, client *api.Client, out io.Writer) error {
-	copying := func(n api.NodeStatus) bool { return n.Group != 0 && n.Up && !n.Complete }
+func awaitMove(ctx context.Context, client *control.Client, out io.Writer) error {
+	copying := func(n control.NodeStatus) bool { return n.Group != 0 && n.Up && !n.Complete }
 	poll := time.NewTicker(500 * time.Millisecond)
 	defer poll.Stop()
 	for {

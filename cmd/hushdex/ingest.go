@@ -12,12 +12,13 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/hushdex/hushdex/internal/catalog/api"
-	"github.com/hushdex/hushdex/internal/ingest/follow"
-	"github.com/hushdex/hushdex/internal/ingest/publisher"
+	"github.com/hushdex/hushdex/internal/ingest/chain"
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/ingest/worker"
-	"github.com/hushdex/hushdex/internal/loop"
-	"github.com/hushdex/hushdex/internal/process"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/platform/process"
+	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
 // workerBallast is allocated and never touched. A worker keeps little and allocates
@@ -27,8 +28,8 @@ const workerBallast = 48 << 20
 type ingestOptions struct {
 	process     *process.Flags
 	open        bool
-	timing      follow.Timing
-	network     publisher.Options
+	timing      chain.Timing
+	network     fetch.Options
 	gossipPeers []string
 	gossipTopic string
 }
@@ -44,14 +45,14 @@ announce and gives any status. A worker's folder holds only a spool.`,
 		RunE: func(cmd *cobra.Command, _ []string) error { return o.run(cmd.Context()) },
 	}
 	flags := cmd.Flags()
-	o.process = process.AddFlags(flags, loop.Ingest)
+	o.process = process.AddFlags(flags, auth.Ingest)
 	flags.BoolVar(&o.open, "open", false, "ingest any provider that is not denied, and not only the allow list")
 	flags.BoolVar(&o.network.AllowPrivate, "allow-private", false, "also fetch from loopback, private and link-local addresses")
-	flags.DurationVar(&o.timing.Poll, "poll", follow.DefaultTiming.Poll, "how often to ask a publisher for its head when it announces nothing")
-	flags.DurationVar(&o.timing.Hide, "hide-after", follow.DefaultTiming.Hide, "leave a provider out of answers once its publishers have been silent this long")
-	flags.DurationVar(&o.timing.Delete, "delete-after", follow.DefaultTiming.Delete, "delete a provider once its publishers have been silent this long")
+	flags.DurationVar(&o.timing.Poll, "poll", chain.DefaultTiming.Poll, "how often to ask a publisher for its head when it announces nothing")
+	flags.DurationVar(&o.timing.Hide, "hide-after", chain.DefaultTiming.Hide, "leave a provider out of answers once its publishers have been silent this long")
+	flags.DurationVar(&o.timing.Delete, "delete-after", chain.DefaultTiming.Delete, "delete a provider once its publishers have been silent this long")
 	flags.StringArrayVar(&o.gossipPeers, "gossip-peer", nil, "`multiaddr`, ending in /p2p/ID, of a peer to take gossipsub announces from (repeatable)")
-	flags.StringVar(&o.gossipTopic, "gossip-topic", publisher.DefaultTopic, "the gossipsub topic of announces")
+	flags.StringVar(&o.gossipTopic, "gossip-topic", fetch.DefaultTopic, "the gossipsub topic of announces")
 	root.AddCommand(cmd)
 }
 
@@ -73,12 +74,12 @@ func (o *ingestOptions) run(ctx context.Context) error {
 	}
 	defer p.Close()
 	defer runtime.KeepAlive(make([]byte, workerBallast))
-	network := publisher.NewNetwork(o.network)
+	network := fetch.NewNetwork(o.network)
 	defer network.Close()
 
-	catalog := api.NewClient(p.Loop, p.Catalog)
+	catalog := control.NewClient(p.Loop, p.Catalog)
 	w := worker.New(worker.Config{
-		Self:    api.Worker{Name: p.Name, Mesh: p.Mesh, URL: p.URL},
+		Self:    control.Worker{Name: p.Name, Mesh: p.Mesh, URL: p.URL},
 		Catalog: catalog, Mesh: p.Loop, Publishers: network,
 		Open: o.open, Timing: o.timing,
 		FS: vfs.Default, Dir: filepath.Join(p.Dir, "spool"),

@@ -4,7 +4,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"github.com/hushdex/hushdex/internal/read/store/filestore"
+	"github.com/hushdex/hushdex/internal/node/store/filestore"
 )
 
 func init() {

@@ -15,13 +15,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hushdex/hushdex/internal/catalog"
-	"github.com/hushdex/hushdex/internal/catalog/api"
-	"github.com/hushdex/hushdex/internal/consensus"
-	"github.com/hushdex/hushdex/internal/ingest/ledger"
-	"github.com/hushdex/hushdex/internal/loop"
-	"github.com/hushdex/hushdex/internal/process"
-	"github.com/hushdex/hushdex/internal/table"
-	"github.com/hushdex/hushdex/internal/wal"
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/raftlog"
+	"github.com/hushdex/hushdex/internal/catalog/table"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/platform/process"
+	"github.com/hushdex/hushdex/internal/platform/wal"
+	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
 // orderAttempts covers an election or two.
@@ -33,18 +33,18 @@ func init() {
 	catalogCommand.AddCommand(
 		memberCommand("replace OLD NEW", "Give a member's place to one at a new address", 2,
 			startFirst+updateAfter+"\nAt the same address, no command is needed: just start it with an empty --dir.",
-			func(addrs []string) api.Order {
-				return api.Order{RemoveMember: loop.Addr(addrs[0]), AddMember: loop.Addr(addrs[1])}
+			func(addrs []string) control.Order {
+				return control.Order{RemoveMember: loop.Addr(addrs[0]), AddMember: loop.Addr(addrs[1])}
 			}),
 		memberCommand("add NEW", "Add a member", 1, startFirst+updateAfter,
-			func(addrs []string) api.Order { return api.Order{AddMember: loop.Addr(addrs[0])} }),
+			func(addrs []string) control.Order { return control.Order{AddMember: loop.Addr(addrs[0])} }),
 		memberCommand("remove OLD", "Remove a member", 1, updateAfter,
-			func(addrs []string) api.Order { return api.Order{RemoveMember: loop.Addr(addrs[0])} }),
+			func(addrs []string) control.Order { return control.Order{RemoveMember: loop.Addr(addrs[0])} }),
 		backupCommand(), restoreCommand(), openCommand(),
 	)
 }
 
-func memberCommand(use, short string, count int, help string, order func(addrs []string) api.Order) *cobra.Command {
+func memberCommand(use, short string, count int, help string, order func(addrs []string) control.Order) *cobra.Command {
 	cmd := &cobra.Command{Use: use, Short: short, Long: short + ". Members are named by their mesh addresses.\n\n" + help, Args: cobra.ExactArgs(count)}
 	flags := process.AddAdminFlags(cmd.Flags())
 	cmd.RunE = func(cmd *cobra.Command, addrs []string) error {
@@ -53,7 +53,7 @@ func memberCommand(use, short string, count int, help string, order func(addrs [
 				return fmt.Errorf("a member is named HOST:PORT: %w", err)
 			}
 		}
-		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *api.Client) error {
+		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *control.Client) error {
 			return insist(ctx, client, order(addrs), cmd.OutOrStdout())
 		})
 	}
@@ -61,13 +61,13 @@ func memberCommand(use, short string, count int, help string, order func(addrs [
 }
 
 // insist gives an order that is safe to repeat, and prints its effect.
-func insist(ctx context.Context, client *api.Client, order api.Order, out io.Writer) error {
+func insist(ctx context.Context, client *control.Client, order control.Order, out io.Writer) error {
 	for attempt := 1; ; attempt++ {
 		effect, err := ledger.Promise(func(done func(string, error)) { client.Administer(order, done) })(ctx)
 		if err == nil {
 			fmt.Fprintln(out, effect)
 		}
-		if !errors.Is(err, api.ErrUnavailable) || attempt == orderAttempts {
+		if !errors.Is(err, control.ErrUnavailable) || attempt == orderAttempts {
 			return err
 		}
 	}
@@ -84,11 +84,11 @@ entries. Guard it as you do the credentials. FILE is replaced only by a whole ba
 	}
 	flags := process.AddAdminFlags(cmd.Flags())
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *api.Client) error {
+		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *control.Client) error {
 			id := rand.Uint64()
 			return replaceFile(args[0], func(w io.Writer) error {
-				return consensus.WriteBackup(w, func(first []byte) (pairs, next []byte, err error) {
-					page, err := ledger.Promise(func(done func(api.BackupPage, error)) { client.Backup(id, first, done) })(ctx)
+				return raftlog.WriteBackup(w, func(first []byte) (pairs, next []byte, err error) {
+					page, err := ledger.Promise(func(done func(control.BackupPage, error)) { client.Backup(id, first, done) })(ctx)
 					return page.Pairs, page.Next, err
 				})
 			})
@@ -154,7 +154,7 @@ func openCommand() *cobra.Command {
 	flags := process.AddAdminFlags(cmd.Flags())
 	force := cmd.Flags().Bool("force", false, "open although some chains are not back, so that their content is not found")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *api.Client) error {
+		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *control.Client) error {
 			behind, through, err := ledger.Client{Catalog: ledger.Blocking(client)}.Reingested(ctx)
 			if err != nil {
 				return err
@@ -168,7 +168,7 @@ func openCommand() *cobra.Command {
 				case err != nil:
 					return err
 				case status.Published >= through:
-					return insist(ctx, client, api.Order{Open: true}, cmd.OutOrStdout())
+					return insist(ctx, client, control.Order{Open: true}, cmd.OutOrStdout())
 				case status.Stalled != "":
 					return fmt.Errorf("the chains are back, but not yet acknowledged: %s", status.Stalled)
 				}

@@ -10,11 +10,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hushdex/hushdex/internal/index"
-	"github.com/hushdex/hushdex/internal/loop"
-	"github.com/hushdex/hushdex/internal/process"
-	"github.com/hushdex/hushdex/internal/read/replica"
-	"github.com/hushdex/hushdex/internal/read/serve"
-	"github.com/hushdex/hushdex/internal/read/store/filestore"
+	"github.com/hushdex/hushdex/internal/node/replica"
+	"github.com/hushdex/hushdex/internal/node/serve"
+	"github.com/hushdex/hushdex/internal/node/store/filestore"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/platform/process"
 )
 
 // resignGrace is how long a stopping node stays up after handing back its lease. Meanwhile
@@ -29,7 +30,7 @@ func init() {
 shard map has that name, even with an empty --dir, and otherwise as a spare.`,
 		Args: cobra.NoArgs,
 	}
-	common := process.AddFlags(command.Flags(), loop.Node)
+	common := process.AddFlags(command.Flags(), auth.Node)
 	zone := command.Flags().String("zone", "", "the failure zone of this machine; a group takes its nodes from different zones")
 	command.RunE = func(cmd *cobra.Command, _ []string) error { return runNode(cmd.Context(), common, *zone) }
 	root.AddCommand(command)

@@ -9,10 +9,10 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/spf13/cobra"
 
-	"github.com/hushdex/hushdex/internal/catalog/api"
-	"github.com/hushdex/hushdex/internal/ingest/admin"
-	"github.com/hushdex/hushdex/internal/ingest/ledger"
-	"github.com/hushdex/hushdex/internal/process"
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/platform/process"
+	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/tools/admin"
 )
 
 // A providerAction is one subcommand of `hushdex provider`. Its arguments are all peer IDs.
@@ -63,7 +63,7 @@ func runProviderAction(cmd *cobra.Command, cluster *process.AdminFlags, args []s
 			return fmt.Errorf("%q is not a peer ID: %w", arg, err)
 		}
 	}
-	return withCatalog(cmd.Context(), cluster, func(ctx context.Context, catalog *api.Client) error {
+	return withCatalog(cmd.Context(), cluster, func(ctx context.Context, catalog *control.Client) error {
 		return action(ctx, ledger.Client{Catalog: ledger.Blocking(catalog)}, cmd.OutOrStdout(), ids)
 	})
 }

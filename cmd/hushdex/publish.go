@@ -22,8 +22,8 @@ import (
 	"github.com/multiformats/go-multihash"
 	"github.com/spf13/cobra"
 
-	"github.com/hushdex/hushdex/internal/process"
-	"github.com/hushdex/hushdex/internal/publish"
+	"github.com/hushdex/hushdex/internal/platform/process"
+	"github.com/hushdex/hushdex/internal/tools/publish"
 )
 
 var transferProtocols = map[string]metadata.Protocol{"bitswap": &metadata.Bitswap{}, "http": &metadata.IpfsGatewayHttp{}}

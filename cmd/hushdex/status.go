@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hushdex/hushdex/internal/catalog/api"
-	"github.com/hushdex/hushdex/internal/process"
-	"github.com/hushdex/hushdex/internal/status"
+	"github.com/hushdex/hushdex/internal/platform/process"
+	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/tools/status"
 )
 
 func init() {
@@ -39,7 +39,7 @@ catalog does not answer. A provider that waits is not the cluster's problem.`,
 			fmt.Fprintf(out, "http://%s/\n", listener.Addr())
 			return serveStatus(cmd.Context(), cluster, listener)
 		}
-		return withCatalog(cmd.Context(), cluster, func(ctx context.Context, catalog *api.Client) error {
+		return withCatalog(cmd.Context(), cluster, func(ctx context.Context, catalog *control.Client) error {
 			report, err := status.Gather(ctx, catalog)
 			if err != nil {
 				return err
@@ -59,7 +59,7 @@ catalog does not answer. A provider that waits is not the cluster's problem.`,
 }
 
 func serveStatus(ctx context.Context, cluster *process.AdminFlags, listener net.Listener) error {
-	return withCatalog(ctx, cluster, func(ctx context.Context, catalog *api.Client) error {
+	return withCatalog(ctx, cluster, func(ctx context.Context, catalog *control.Client) error {
 		return status.Serve(ctx, listener, func(ctx context.Context) (status.Report, error) { return status.Gather(ctx, catalog) })
 	})
 }

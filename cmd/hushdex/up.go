@@ -12,9 +12,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hushdex/hushdex/internal/index"
-	"github.com/hushdex/hushdex/internal/local"
-	"github.com/hushdex/hushdex/internal/loop"
-	"github.com/hushdex/hushdex/internal/status"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/tools/local"
+	"github.com/hushdex/hushdex/internal/tools/status"
 )
 
 const defaultBasePort = 7500
@@ -72,10 +72,10 @@ func up(cmd *cobra.Command, o local.Options, demo bool) (err error) {
 		return fmt.Errorf("status page: %w", err)
 	}
 
-	nodes := cluster.URLs(loop.Node)
+	nodes := cluster.URLs(auth.Node)
 	fmt.Fprintf(out, "Serving from %s: %d nodes, format %s. Ctrl-C stops it.\n", o.Dir, len(nodes), cluster.Format())
 	fmt.Fprintf(out, "  lookups    %s (or any other node)\n", nodes[0])
-	fmt.Fprintf(out, "  announces  %s\n", strings.Join(cluster.URLs(loop.Ingest), " or "))
+	fmt.Fprintf(out, "  announces  %s\n", strings.Join(cluster.URLs(auth.Ingest), " or "))
 	fmt.Fprintf(out, "  status     http://%s/\n", page.Addr())
 	fmt.Fprintf(out, "  logs       %s\n", filepath.Join(o.Dir, "logs"))
 

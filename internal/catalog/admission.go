@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hushdex/hushdex/internal/catalog/api"
-	"github.com/hushdex/hushdex/internal/codec"
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/codec"
+	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
 const (
@@ -77,13 +77,13 @@ func (l *leader) crowded() bool { return len(l.turns) > 0 }
 
 func (l *leader) onStep(from caller, body []byte) {
 	r := codec.NewReader(body)
-	step := api.ReadStep(r)
+	step := control.ReadStep(r)
 	size := max(len(body), minCharge)
 	switch {
 	case r.Close() != nil || slices.ContainsFunc(step.Runs, func(run index.Run) bool { return !run.Sorted() }):
 		l.refuse(from, "the step is malformed")
-	case step.Size() > api.MaxStepSize || len(body) > api.MaxStepSize+maxFraming:
-		l.refuse(from, fmt.Sprintf("a step may hold %d bytes", api.MaxStepSize))
+	case step.Size() > control.MaxStepSize || len(body) > control.MaxStepSize+maxFraming:
+		l.refuse(from, fmt.Sprintf("a step may hold %d bytes", control.MaxStepSize))
 	case l.held+size > maxHeld && size > minCharge || l.held > maxHeld+smallStepReserve:
 		l.turnAway(from)
 	default:
@@ -107,7 +107,7 @@ func (l *leader) onStep(from caller, body []byte) {
 
 func (l *leader) turnAway(from caller) {
 	l.metrics.busy.Inc()
-	l.reply(from, api.Busy, nil)
+	l.reply(from, control.Busy, nil)
 }
 
 // admit proposes held steps, one from each source in turn, while there is room.
@@ -152,7 +152,7 @@ func (l *leader) forgetIfIdle(s *source) {
 
 func (l *leader) onApplied(at index.Position, reply []byte) {
 	if len(l.awaiting) > 0 && l.awaiting[0].at == at {
-		l.reply(l.awaiting[0].caller, api.Done, api.Positioned(at, reply))
+		l.reply(l.awaiting[0].caller, control.Done, control.Positioned(at, reply))
 		l.awaiting = l.awaiting[1:]
 	}
 }
@@ -176,7 +176,7 @@ func (l *leader) discharge() {
 // expireSteps turns away every step of a source whose oldest has waited too long, since the rest build on it.
 func (l *leader) expireSteps() {
 	l.admit()
-	l.dropHeld(func(s *source) bool { return l.env.Now()-s.held[0].receivedAt >= api.MaxHold })
+	l.dropHeld(func(s *source) bool { return l.env.Now()-s.held[0].receivedAt >= control.MaxHold })
 }
 
 func (l *leader) dropHeld(drop func(*source) bool) {
@@ -196,6 +196,6 @@ func (l *leader) dropHeld(drop func(*source) bool) {
 func (l *leader) resign() {
 	l.dropHeld(func(*source) bool { return true })
 	for _, step := range l.awaiting {
-		l.reply(step.caller, api.Unavailable, nil)
+		l.reply(step.caller, control.Unavailable, nil)
 	}
 }

@@ -6,9 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hushdex/hushdex/internal/catalog/api"
-	"github.com/hushdex/hushdex/internal/loop"
-	"github.com/hushdex/hushdex/internal/table"
+	"github.com/hushdex/hushdex/internal/catalog/table"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
 const (
@@ -24,23 +25,23 @@ var queryQueues = [...]loop.Queue{"query 1", "query 2", "query 3", "query 4"}
 // A caller is where the reply to one request goes.
 type caller struct {
 	addr loop.Addr
-	role loop.Role
+	role auth.Role
 	id   uint64
 }
 
 type joinedWorker struct {
-	api.Worker
+	control.Worker
 	heardAt time.Duration
 	// displaced is another address that joined under this name, last at displacedAt.
 	displaced   loop.Addr
 	displacedAt time.Duration
 }
 
-func (c *Catalog) reply(to caller, kind api.Kind, body []byte) {
-	c.env.Send(to.addr, loop.Control, api.Frame{Kind: kind, ID: to.id, Body: body}.Payload())
+func (c *Catalog) reply(to caller, kind control.Kind, body []byte) {
+	c.env.Send(to.addr, loop.Control, control.Frame{Kind: kind, ID: to.id, Body: body}.Payload())
 }
 
-func (c *Catalog) refuse(to caller, reason string) { c.reply(to, api.Refused, []byte(reason)) }
+func (c *Catalog) refuse(to caller, reason string) { c.reply(to, control.Refused, []byte(reason)) }
 
 func (c *Catalog) replyJSON(to caller, v any) {
 	body, err := json.Marshal(v)
@@ -48,38 +49,38 @@ func (c *Catalog) replyJSON(to caller, v any) {
 		c.refuse(to, err.Error())
 		return
 	}
-	c.reply(to, api.Done, body)
+	c.reply(to, control.Done, body)
 }
 
 // receiveCall handles a request from a worker or an operator.
 func (c *Catalog) receiveCall(m loop.Message) {
-	request, err := api.ParseFrame(m.Payload)
+	request, err := control.ParseFrame(m.Payload)
 	if err != nil {
 		return
 	}
 	from := caller{m.From, m.Role, request.ID}
 	if !c.leading() {
-		c.reply(from, api.NotLeader, []byte(c.member.Leader()))
+		c.reply(from, control.NotLeader, []byte(c.member.Leader()))
 		return
 	}
-	var worker api.Worker
-	var order api.Order
+	var worker control.Worker
+	var order control.Order
 	switch {
-	case request.Kind == api.Ping:
-		c.reply(from, api.Done, nil)
-	case request.Kind == api.Commit:
+	case request.Kind == control.Ping:
+		c.reply(from, control.Done, nil)
+	case request.Kind == control.Commit:
 		c.lead.onStep(from, request.Body)
-	case request.Kind == api.Query:
+	case request.Kind == control.Query:
 		c.lead.onQuery(from, request.Body)
-	case request.Kind == api.Join && json.Unmarshal(request.Body, &worker) == nil:
+	case request.Kind == control.Join && json.Unmarshal(request.Body, &worker) == nil:
 		c.lead.onJoin(from, worker)
-	case request.Kind == api.Inspect:
+	case request.Kind == control.Inspect:
 		c.replyJSON(from, c.lead.status())
-	case (request.Kind == api.Administer || request.Kind == api.Backup) && m.Role != loop.Admin:
+	case (request.Kind == control.Administer || request.Kind == control.Backup) && m.Role != auth.Admin:
 		c.refuse(from, "this needs the admin credential")
-	case request.Kind == api.Backup:
+	case request.Kind == control.Backup:
 		c.lead.onBackup(from, request.Body)
-	case request.Kind == api.Administer && json.Unmarshal(request.Body, &order) == nil:
+	case request.Kind == control.Administer && json.Unmarshal(request.Body, &order) == nil:
 		c.lead.onOrder(from, order)
 	default:
 		c.refuse(from, "the request is malformed")
@@ -88,7 +89,7 @@ func (c *Catalog) receiveCall(m loop.Message) {
 
 func (l *leader) onQuery(from caller, query []byte) {
 	if l.queries >= maxQueries {
-		l.reply(from, api.Unavailable, nil)
+		l.reply(from, control.Unavailable, nil)
 		return
 	}
 	l.queries++
@@ -107,23 +108,23 @@ func (c *Catalog) runQuery(from caller, query []byte) {
 		var answer []byte
 		err := c.member.View(func(t table.Reader, applied uint64) {
 			if now, err := readState(t); err == nil && applied >= least {
-				answer = api.Positioned(now.Published, c.cfg.Ledger.Query(t, now.Published, query))
+				answer = control.Positioned(now.Published, c.cfg.Ledger.Query(t, now.Published, query))
 			}
 		})
 		if err != nil || answer == nil {
-			c.reply(from, api.Unavailable, nil)
+			c.reply(from, control.Unavailable, nil)
 			return
 		}
-		c.reply(from, api.Done, answer)
+		c.reply(from, control.Done, answer)
 	}, func() { c.queries-- })
 }
 
-func (l *leader) onJoin(from caller, worker api.Worker) {
-	roster := api.Roster{Sealing: api.Sealing{Format: l.state.Sealing.Format}, Published: l.state.Published, Stalled: l.stalled()}
-	if from.role == loop.Ingest {
+func (l *leader) onJoin(from caller, worker control.Worker) {
+	roster := control.Roster{Sealing: control.Sealing{Format: l.state.Sealing.Format}, Published: l.state.Published, Stalled: l.stalled()}
+	if from.role == auth.Ingest {
 		roster.Sealing = l.state.Sealing
 	}
-	if from.role == loop.Ingest && worker.Name != "" {
+	if from.role == auth.Ingest && worker.Name != "" {
 		i, known := slices.BinarySearchFunc(l.workers, worker.Name, func(w joinedWorker, name string) int { return cmp.Compare(w.Name, name) })
 		if !known {
 			l.workers = slices.Insert(l.workers, i, joinedWorker{})
@@ -141,9 +142,9 @@ func (l *leader) onJoin(from caller, worker api.Worker) {
 	})
 }
 
-func (l *leader) liveWorkers() []api.Worker {
+func (l *leader) liveWorkers() []control.Worker {
 	l.workers = slices.DeleteFunc(l.workers, func(w joinedWorker) bool { return l.env.Now()-w.heardAt >= workerPatience })
-	live := make([]api.Worker, len(l.workers))
+	live := make([]control.Worker, len(l.workers))
 	for i, w := range l.workers {
 		live[i] = w.Worker
 	}

@@ -14,11 +14,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/hushdex/hushdex/internal/catalog/api"
-	"github.com/hushdex/hushdex/internal/consensus"
+	"github.com/hushdex/hushdex/internal/catalog/raftlog"
 	"github.com/hushdex/hushdex/internal/index"
-	"github.com/hushdex/hushdex/internal/loop"
-	"github.com/hushdex/hushdex/internal/protocol"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
 const (
@@ -41,7 +42,7 @@ type Config struct {
 	Gone   []loop.Addr
 	FS     vfs.FS
 	Dir    string
-	Ledger api.Ledger
+	Ledger control.Ledger
 
 	// Format and Nodes count only when the cluster is made. Its first groups form once Nodes nodes have shown up.
 	Format index.Format
@@ -62,7 +63,7 @@ type Catalog struct {
 	env     loop.Env
 	cfg     Config
 	metrics *metrics
-	member  *consensus.Member
+	member  *raftlog.Member
 
 	// state and shards are as of committed, which is ahead of the table.
 	state  state
@@ -93,7 +94,7 @@ func Open(env loop.Env, cfg Config) (*Catalog, error) {
 	cfg.ReplaceAfter = cmp.Or(cfg.ReplaceAfter, DefaultReplaceAfter)
 	c := &Catalog{env: env, cfg: cfg, metrics: newMetrics(cfg.Metrics)}
 	c.readiness.set("starting")
-	member, err := consensus.Open(env, consensus.Config{
+	member, err := raftlog.Open(env, raftlog.Config{
 		Self: cfg.Self, Peers: cfg.Members, Gone: cfg.Gone, FS: cfg.FS, Dir: cfg.Dir, Log: cfg.Log,
 		SegmentSize: min(cfg.Retention/8, 32<<20),
 	}, machine{c})
@@ -112,36 +113,36 @@ func (c *Catalog) Close() error { return c.member.Close() }
 func (c *Catalog) Receive(m loop.Message) {
 	switch {
 	case len(m.Payload) == 0:
-	case m.Payload[0] == loop.ConsensusProtocol && m.Role == loop.Catalog:
+	case m.Payload[0] == loop.ConsensusProtocol && m.Role == auth.Catalog:
 		c.member.Receive(m)
-	case m.Payload[0] == loop.FollowProtocol && m.Role == loop.Node:
+	case m.Payload[0] == loop.FollowProtocol && m.Role == auth.Node:
 		c.receiveFromNode(m)
-	case m.Payload[0] == loop.CatalogProtocol && (m.Role == loop.Ingest || m.Role == loop.Admin):
+	case m.Payload[0] == loop.CatalogProtocol && (m.Role == auth.Ingest || m.Role == auth.Admin):
 		c.receiveCall(m)
 	}
 }
 
 func (c *Catalog) receiveFromNode(m loop.Message) {
-	decoded, err := protocol.Decode(m.Payload)
+	decoded, err := replication.Decode(m.Payload)
 	if err != nil {
 		c.cfg.Log.Warn("dropped a malformed message from a node")
 		return
 	}
-	if fetch, isFetch := decoded.(protocol.Fetch); isFetch {
+	if fetch, isFetch := decoded.(replication.Fetch); isFetch {
 		c.onFetch(m.From, fetch)
 		return
 	}
 	if !c.leading() {
-		if report, isReport := decoded.(protocol.Report); isReport {
+		if report, isReport := decoded.(replication.Report); isReport {
 			c.noteStray(report.Node.Name)
 		}
-		c.tell(m.From, protocol.Redirect{Leader: c.member.Leader()})
+		c.tell(m.From, replication.Redirect{Leader: c.member.Leader()})
 		return
 	}
 	switch request := decoded.(type) {
-	case protocol.Report:
+	case replication.Report:
 		c.lead.onReport(m.From, request)
-	case protocol.Question:
+	case replication.Question:
 		c.lead.onQuestion(m.From, request)
 	}
 }
@@ -149,8 +150,8 @@ func (c *Catalog) receiveFromNode(m loop.Message) {
 // leading reports whether this member leads a cluster that has been founded.
 func (c *Catalog) leading() bool { return c.lead != nil && c.state.Cluster != 0 }
 
-func (c *Catalog) tell(node loop.Addr, m protocol.Message) {
-	c.env.Send(node, loop.Control, protocol.Encode(m))
+func (c *Catalog) tell(node loop.Addr, m replication.Message) {
+	c.env.Send(node, loop.Control, replication.Encode(m))
 }
 
 // whenApplied runs f once the table reflects all that is committed now.

@@ -7,11 +7,11 @@ import (
 	"sort"
 	"time"
 
-	"github.com/hushdex/hushdex/internal/consensus"
+	"github.com/hushdex/hushdex/internal/catalog/raftlog"
+	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
-	"github.com/hushdex/hushdex/internal/loop"
-	"github.com/hushdex/hushdex/internal/protocol"
-	"github.com/hushdex/hushdex/internal/table"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
 const (
@@ -40,7 +40,7 @@ type feeder struct {
 }
 
 type parkedFetch struct {
-	protocol.Fetch
+	replication.Fetch
 	from     loop.Addr
 	deadline time.Duration
 }
@@ -66,7 +66,7 @@ func (f *feeder) add(change index.Change, published index.Position) {
 	f.recent = slices.Clone(f.recent) // lets go of the dropped changes
 }
 
-func (c *Catalog) onFetch(from loop.Addr, fetch protocol.Fetch) {
+func (c *Catalog) onFetch(from loop.Addr, fetch replication.Fetch) {
 	if c.feeder.busy[from] || fetch.Until <= fetch.After.Position {
 		return
 	}
@@ -96,12 +96,12 @@ func (c *Catalog) expireFetches() {
 }
 
 // feed serves a fetch whose end has been applied.
-func (c *Catalog) feed(to loop.Addr, fetch protocol.Fetch) {
+func (c *Catalog) feed(to loop.Addr, fetch replication.Fetch) {
 	if c.state.contradicts(fetch.Cluster, fetch.After) {
 		delete(c.feeder.busy, to)
 		return
 	}
-	s := slicer{slots: fetch.Slots, feed: protocol.Feed{Cluster: c.state.Cluster, After: fetch.After.Position}}
+	s := slicer{slots: fetch.Slots, feed: replication.Feed{Cluster: c.state.Cluster, After: fetch.After.Position}}
 	s.feed.Through.Position = fetch.Until
 	var err error
 	queue, work := backlogQueue, func() { err = c.sliceBacklog(&s) }
@@ -111,14 +111,14 @@ func (c *Catalog) feed(to loop.Addr, fetch protocol.Fetch) {
 	c.env.Work(queue, work, func() {
 		delete(c.feeder.busy, to)
 		switch {
-		case errors.Is(err, consensus.ErrTrimmed) && c.shards != nil:
-			c.tell(to, protocol.Trimmed{Cluster: c.state.Cluster, After: s.feed.After, Oldest: c.state.Oldest, Map: c.shards})
+		case errors.Is(err, raftlog.ErrTrimmed) && c.shards != nil:
+			c.tell(to, replication.Trimmed{Cluster: c.state.Cluster, After: s.feed.After, Oldest: c.state.Oldest, Map: c.shards})
 		case err != nil:
 			c.cfg.Log.Error("cannot read the log for a node", "error", err)
 		default:
 			s.feed.Through = c.state.mark(s.feed.Through.Position)
 			c.metrics.fed.Add(float64(s.size))
-			c.env.Work(recentQueue, func() { c.env.Send(to, loop.Bulk, protocol.Encode(s.feed)) }, nil)
+			c.env.Work(recentQueue, func() { c.env.Send(to, loop.Bulk, replication.Encode(s.feed)) }, nil)
 		}
 	})
 }
@@ -126,7 +126,7 @@ func (c *Catalog) feed(to loop.Addr, fetch protocol.Fetch) {
 // A slicer builds one feed. Through starts at the end asked for, and moves back if the feed fills first.
 type slicer struct {
 	slots index.Spans
-	feed  protocol.Feed
+	feed  replication.Feed
 	size  int
 }
 
@@ -186,7 +186,7 @@ func (c *Catalog) sliceBacklog(s *slicer) (err error) {
 	viewErr := c.member.View(func(t table.Reader, applied uint64) {
 		var now state
 		if now, err = readState(t); err == nil && (s.feed.After < now.Oldest || index.Position(applied) < s.feed.Through.Position) {
-			err = consensus.ErrTrimmed
+			err = raftlog.ErrTrimmed
 		}
 		if err == nil {
 			t.Scan(outcomeKey(s.feed.After+1), outcomeKey(s.feed.Through.Position+1), visit)

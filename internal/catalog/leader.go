@@ -4,21 +4,21 @@ import (
 	"encoding/binary"
 	"time"
 
-	"github.com/hushdex/hushdex/internal/catalog/api"
 	"github.com/hushdex/hushdex/internal/index"
-	"github.com/hushdex/hushdex/internal/loop"
-	"github.com/hushdex/hushdex/internal/protocol"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
 // A leader is the state of one spell of leadership. None of it outlives the spell.
 type leader struct {
 	*Catalog
-	reign protocol.Reign
+	reign replication.Reign
 	since time.Duration
 
 	// sessions are the incarnations heard from lately, in the order first heard.
 	sessions      []*session
-	byIncarnation map[protocol.Incarnation]*session
+	byIncarnation map[replication.Incarnation]*session
 	// latest is each node's most recently heard session, kept for as long as it is in the shard map.
 	latest map[string]*session
 
@@ -36,8 +36,8 @@ type leader struct {
 
 func newLeader(c *Catalog) *leader {
 	l := &leader{
-		Catalog: c, reign: protocol.Reign(c.env.Rand().Uint64() | 1), since: c.env.Now(),
-		byIncarnation: map[protocol.Incarnation]*session{}, latest: map[string]*session{},
+		Catalog: c, reign: replication.Reign(c.env.Rand().Uint64() | 1), since: c.env.Now(),
+		byIncarnation: map[replication.Incarnation]*session{}, latest: map[string]*session{},
 	}
 	l.proposed, l.target = c.state.Published, c.state.Published
 	l.inherit()
@@ -58,7 +58,7 @@ func (l *leader) start() {
 		return
 	}
 	if l.state.Cluster == 0 {
-		f := founding{Cluster: protocol.ClusterID(l.env.Rand().Uint64() | 1), Sealing: api.Sealing{Format: l.cfg.Format}}
+		f := founding{Cluster: replication.ClusterID(l.env.Rand().Uint64() | 1), Sealing: control.Sealing{Format: l.cfg.Format}}
 		for i := 0; i < len(f.Sealing.Secret); i += 8 {
 			binary.LittleEndian.PutUint64(f.Sealing.Secret[i:], l.env.Rand().Uint64())
 		}
@@ -88,12 +88,12 @@ func (l *leader) onCommit(record any) {
 	l.review()
 }
 
-func (l *leader) onQuestion(from loop.Addr, q protocol.Question) {
+func (l *leader) onQuestion(from loop.Addr, q replication.Question) {
 	if !l.answering() {
 		return
 	}
 	l.confirm(func() {
-		l.tell(from, protocol.Verdict{ID: q.ID, Cluster: l.state.Cluster, Published: l.state.Published})
+		l.tell(from, replication.Verdict{ID: q.ID, Cluster: l.state.Cluster, Published: l.state.Published})
 	})
 }
 

@@ -4,13 +4,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hushdex/hushdex/internal/loop"
-	"github.com/hushdex/hushdex/internal/protocol"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
 const (
 	// leaseWait is when a lease has surely run out, on a clock that runs up to a tenth faster than the node's.
-	leaseWait = protocol.Lease + protocol.Lease/10
+	leaseWait = replication.Lease + replication.Lease/10
 	// silentAfter is how long after its last report a node counts as down. It reports twice a second.
 	silentAfter = 2 * time.Second
 	// lagLimit is how long a round waits for a node that its group can do without.
@@ -20,9 +20,9 @@ const (
 // A session is one incarnation of a node. Leases belong to sessions, not to
 // nodes, since a node's earlier self may be only frozen.
 type session struct {
-	protocol.Report // the newest
-	from            loop.Addr
-	heardAt         time.Duration
+	replication.Report // the newest
+	from               loop.Addr
+	heardAt            time.Duration
 	// leasedUntil is how long publication must wait for this session.
 	leasedUntil  time.Duration
 	contradicted bool
@@ -30,12 +30,12 @@ type session struct {
 
 // up reports whether s is a node that follows this log and has reported lately.
 func (l *leader) up(s *session) bool {
-	return s != nil && !s.contradicted && s.Wish != protocol.WishRelease && l.env.Now()-s.heardAt < silentAfter
+	return s != nil && !s.contradicted && s.Wish != replication.WishRelease && l.env.Now()-s.heardAt < silentAfter
 }
 
 func (l *leader) leased(s *session) bool { return s != nil && l.env.Now() < s.leasedUntil }
 
-func (l *leader) onReport(from loop.Addr, report protocol.Report) {
+func (l *leader) onReport(from loop.Addr, report replication.Report) {
 	s := l.byIncarnation[report.Incarnation]
 	if s == nil {
 		s = &session{}
@@ -51,19 +51,19 @@ func (l *leader) onReport(from loop.Addr, report protocol.Report) {
 	l.vouched = l.vouched || l.vouchesFor(s)
 
 	switch report.Wish {
-	case protocol.WishRelease:
+	case replication.WishRelease:
 		s.leasedUntil = 0
-	case protocol.WishLease, protocol.WishNotice:
+	case replication.WishLease, replication.WishNotice:
 		ruling := l.rule(s)
 		l.confirm(func() {
 			notice := l.notice(s)
 			notice.Sent, notice.Ruling, notice.Members = report.Sent, ruling, l.member.Status().Members
-			if ruling == protocol.Contradicted {
+			if ruling == replication.Contradicted {
 				notice.Published, notice.Target = 0, 0
 			}
 			l.tell(from, notice)
 		})
-	case protocol.WishNothing:
+	case replication.WishNothing:
 	}
 	l.review()
 }
@@ -90,17 +90,17 @@ func (l *leader) answering() bool { return l.vouched && !l.state.Closed }
 
 // rule decides on a session's newest report. From the moment of a grant,
 // before the node can know of it, publication waits for the session.
-func (l *leader) rule(s *session) protocol.Ruling {
+func (l *leader) rule(s *session) replication.Ruling {
 	switch {
 	case s.contradicted:
-		return protocol.Contradicted
-	case !l.answering() || s.Wish != protocol.WishLease || s.Durable.Position < l.proposed:
-		return protocol.NoRuling
+		return replication.Contradicted
+	case !l.answering() || s.Wish != replication.WishLease || s.Durable.Position < l.proposed:
+		return replication.NoRuling
 	case l.lagging(s):
-		return protocol.Lagging
+		return replication.Lagging
 	}
 	s.leasedUntil = l.env.Now() + leaseWait
-	return protocol.Granted
+	return replication.Granted
 }
 
 // lagging reports whether s has kept the round waiting, while a majority of its group is there and answering.
@@ -119,8 +119,8 @@ func (l *leader) lagging(s *session) bool {
 	return len(group.Nodes) == 0 || serving >= group.Majority()
 }
 
-func (l *leader) notice(s *session) protocol.Notice {
-	return protocol.Notice{Cluster: l.state.Cluster, Incarnation: s.Incarnation, Published: l.state.Published, Target: l.target}
+func (l *leader) notice(s *session) replication.Notice {
+	return replication.Notice{Cluster: l.state.Cluster, Incarnation: s.Incarnation, Published: l.state.Published, Target: l.target}
 }
 
 // broadcast tells every node the published position and the target.

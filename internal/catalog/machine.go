@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"encoding/binary"
 
-	"github.com/hushdex/hushdex/internal/catalog/api"
-	"github.com/hushdex/hushdex/internal/codec"
-	"github.com/hushdex/hushdex/internal/consensus"
+	"github.com/hushdex/hushdex/internal/catalog/raftlog"
+	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
-	"github.com/hushdex/hushdex/internal/table"
+	"github.com/hushdex/hushdex/internal/platform/codec"
+	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
 var (
@@ -74,7 +74,7 @@ func (m machine) Load(t table.Reader, applied uint64) {
 	m.applied = m.committed
 }
 
-func (m machine) Commit(e consensus.Entry) {
+func (m machine) Commit(e raftlog.Entry) {
 	m.committed = index.Position(e.Index)
 	record, err := decodeRecord(e.Data)
 	if err != nil {
@@ -90,7 +90,7 @@ func (m machine) Commit(e consensus.Entry) {
 	}
 }
 
-func (m machine) Apply(e consensus.Entry, t table.Writer) (done func()) {
+func (m machine) Apply(e raftlog.Entry, t table.Writer) (done func()) {
 	at := index.Position(e.Index)
 	record, err := decodeRecord(e.Data)
 	var before state
@@ -109,7 +109,7 @@ func (m machine) Apply(e consensus.Entry, t table.Writer) (done func()) {
 		t.DeleteRange(outcomeKey(before.Oldest+1), outcomeKey(after.Oldest+1))
 	}
 
-	var result api.Outcome
+	var result control.Outcome
 	var runs []index.Run
 	switch record := record.(type) {
 	case remap:

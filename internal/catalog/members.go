@@ -8,10 +8,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/hushdex/hushdex/internal/catalog/api"
-	"github.com/hushdex/hushdex/internal/codec"
-	"github.com/hushdex/hushdex/internal/consensus"
-	"github.com/hushdex/hushdex/internal/table"
+	"github.com/hushdex/hushdex/internal/catalog/raftlog"
+	"github.com/hushdex/hushdex/internal/catalog/table"
+	"github.com/hushdex/hushdex/internal/platform/codec"
+	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
 // HandOver asks another member to lead, if this one does, and calls done once one has or a second has passed.
@@ -32,11 +32,11 @@ func (c *Catalog) HandOver(done func()) {
 	check()
 }
 
-func (l *leader) changeMembers(from caller, order api.Order) {
+func (l *leader) changeMembers(from caller, order control.Order) {
 	l.member.Replace(order.RemoveMember, order.AddMember, func(err error) {
 		switch {
-		case errors.Is(err, consensus.ErrNotLeader):
-			l.reply(from, api.Unavailable, nil)
+		case errors.Is(err, raftlog.ErrNotLeader):
+			l.reply(from, control.Unavailable, nil)
 		case err != nil:
 			l.refuse(from, err.Error())
 		default:
@@ -49,7 +49,7 @@ func (l *leader) onOpen(from caller) {
 	if at, ok := l.propose(recordOf(kindOpening)); ok {
 		l.replyWhenApplied(from, at, "the index is open for lookups")
 	} else {
-		l.reply(from, api.Unavailable, nil)
+		l.reply(from, control.Unavailable, nil)
 	}
 }
 
@@ -65,7 +65,7 @@ func (l *leader) onBackup(from caller, body []byte) {
 			l.refuse(from, err.Error())
 			return
 		}
-		l.reply(from, api.Done, append(codec.AppendBytes(nil, next), pairs...))
+		l.reply(from, control.Done, append(codec.AppendBytes(nil, next), pairs...))
 	})
 }
 
@@ -74,7 +74,7 @@ func (l *leader) onBackup(from caller, body []byte) {
 // it founds a new cluster for empty nodes, and forget must make the ledger start over.
 // That cluster is closed, since it would deny content that was acknowledged.
 func Restore(fs vfs.FS, dir string, backup io.Reader, forget func(table.Writer) error) error {
-	return consensus.Restore(fs, dir, backup, func(t table.Writer) error {
+	return raftlog.Restore(fs, dir, backup, func(t table.Writer) error {
 		if forget == nil {
 			return nil
 		}

@@ -4,11 +4,11 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/hushdex/hushdex/internal/catalog/api"
-	"github.com/hushdex/hushdex/internal/codec"
 	"github.com/hushdex/hushdex/internal/index"
-	"github.com/hushdex/hushdex/internal/loop"
-	"github.com/hushdex/hushdex/internal/protocol"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/platform/codec"
+	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
 // formatVersion is the first byte of every log record, and of the state in the table.
@@ -25,20 +25,20 @@ const (
 
 // A founding gives a cluster its identity. Only the first one counts.
 type founding struct {
-	Cluster protocol.ClusterID
-	Sealing api.Sealing
+	Cluster replication.ClusterID
+	Sealing control.Sealing
 }
 
 // A stepRecord is a step and the role of its sender.
 type stepRecord struct {
-	Reign protocol.Reign
-	By    loop.Role
-	api.Step
+	Reign replication.Reign
+	By    auth.Role
+	control.Step
 }
 
 // A remap replaces the shard map, if its version is the next.
 type remap struct {
-	Reign protocol.Reign
+	Reign replication.Reign
 	Map   *index.Map
 }
 
@@ -57,7 +57,7 @@ func (f founding) append(dst []byte) []byte {
 }
 
 func readFounding(r *codec.Reader) (f founding) {
-	f.Cluster, f.Sealing.Format = codec.Uint[protocol.ClusterID](r), index.Format(r.Text())
+	f.Cluster, f.Sealing.Format = codec.Uint[replication.ClusterID](r), index.Format(r.Text())
 	copy(f.Sealing.Secret[:], r.Fixed(len(f.Sealing.Secret)))
 	return f
 }
@@ -73,7 +73,7 @@ func readPublication(r *codec.Reader) publication {
 func recordOf(kind byte) []byte { return []byte{formatVersion, kind} }
 
 // encodeStep makes a record of a step that is already encoded.
-func encodeStep(reign protocol.Reign, by loop.Role, step []byte) []byte {
+func encodeStep(reign replication.Reign, by auth.Role, step []byte) []byte {
 	return append(codec.AppendBytes(codec.AppendUint(recordOf(kindStep), reign), by), step...)
 }
 
@@ -92,9 +92,9 @@ func decodeRecord(data []byte) (record any, err error) {
 	case kindFounding:
 		record = readFounding(r)
 	case kindStep:
-		record = stepRecord{codec.Uint[protocol.Reign](r), loop.Role(r.Text()), api.ReadStep(r)}
+		record = stepRecord{codec.Uint[replication.Reign](r), auth.Role(r.Text()), control.ReadStep(r)}
 	case kindRemap:
-		record = remap{codec.Uint[protocol.Reign](r), index.ReadMap(r)}
+		record = remap{codec.Uint[replication.Reign](r), index.ReadMap(r)}
 	case kindPublication:
 		record = readPublication(r)
 	case kindOpening:

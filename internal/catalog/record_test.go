@@ -5,15 +5,15 @@ import (
 	"reflect"
 	"testing"
 
-	"github.com/hushdex/hushdex/internal/catalog/api"
 	"github.com/hushdex/hushdex/internal/index"
-	"github.com/hushdex/hushdex/internal/loop"
-	"github.com/hushdex/hushdex/internal/protocol"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
 var (
-	someFounding = founding{7, api.Sealing{Format: index.IPNI, Secret: [32]byte{1, 31: 2}}}
-	someStep     = api.Step{Source: "s", Command: []byte("c"), Runs: []index.Run{{ValueSize: 1, Data: []byte("0123456789abv")}}}
+	someFounding = founding{7, control.Sealing{Format: index.IPNI, Secret: [32]byte{1, 31: 2}}}
+	someStep     = control.Step{Source: "s", Command: []byte("c"), Runs: []index.Run{{ValueSize: 1, Data: []byte("0123456789abv")}}}
 	someMap      = &index.Map{
 		Version: 1, Format: index.IPNI,
 		Groups: []index.Group{{ID: 1, Nodes: []index.Node{{Name: "n"}}}},
@@ -28,7 +28,7 @@ var storedRecords = []struct {
 	hex     string
 }{
 	{someFounding, someFounding.append(recordOf(kindFounding)), "0100070469706e690100000000000000000000000000000000000000000000000000000000000002"},
-	{stepRecord{9, loop.Ingest, someStep}, encodeStep(9, loop.Ingest, someStep.Append(nil)), "01010906696e67657374017301630100010d30313233343536373839616276"},
+	{stepRecord{9, auth.Ingest, someStep}, encodeStep(9, auth.Ingest, someStep.Append(nil)), "01010906696e67657374017301630100010d30313233343536373839616276"},
 	{remap{9, someMap}, remap{9, someMap}.encode(), "010209010469706e69010101016e0000000100ffff030100"},
 	{publication{300, 2}, publication{300, 2}.append(recordOf(kindPublication)), "0103ac0202"},
 	{opening{}, recordOf(kindOpening), "0104"},
@@ -62,7 +62,7 @@ func TestRecordsOfARaceBetweenLeadersDoNotCount(t *testing.T) {
 			t.Errorf("record %d counts: %v", i+1, got)
 		}
 	}
-	want := state{someFounding, publication{3, 2}, 3, 1, 3, [keptReigns]protocol.Mark{{Position: 3, Reign: 9}}, false}
+	want := state{someFounding, publication{3, 2}, 3, 1, 3, [keptReigns]replication.Mark{{Position: 3, Reign: 9}}, false}
 	if got, err := decodeState(s.encode()); err != nil || got != want {
 		t.Errorf("got %+v, %v, want %+v", got, err, want)
 	}
@@ -73,7 +73,7 @@ func TestANodeFromALostFutureIsContradicted(t *testing.T) {
 	s := state{founding: someFounding}
 	s.advance(10, stepRecord{Reign: 1})
 	s.advance(12, stepRecord{Reign: 3})
-	for mark, want := range map[protocol.Mark]bool{
+	for mark, want := range map[replication.Mark]bool{
 		{}: false, {Position: 9, Reign: 1}: false, {Position: 10, Reign: 1}: false, {Position: 12, Reign: 3}: false,
 		{Position: 11, Reign: 1}: true, {Position: 12, Reign: 2}: true, {Position: 13}: true,
 	} {
@@ -81,7 +81,7 @@ func TestANodeFromALostFutureIsContradicted(t *testing.T) {
 			t.Errorf("%+v: contradicted is %v", mark, got)
 		}
 	}
-	if !s.contradicts(someFounding.Cluster+1, protocol.Mark{}) || s.contradicts(0, protocol.Mark{}) {
+	if !s.contradicts(someFounding.Cluster+1, replication.Mark{}) || s.contradicts(0, replication.Mark{}) {
 		t.Error("only a node of another cluster should be contradicted by its ID")
 	}
 }
@@ -106,8 +106,8 @@ func FuzzStoredBytes(f *testing.F) {
 				t.Fatalf("%+v does not survive encoding: %v", o, err)
 			}
 		}
-		if frame, err := api.ParseFrame(data); err == nil {
-			if again, err := api.ParseFrame(frame.Payload()); err != nil || !reflect.DeepEqual(again, frame) {
+		if frame, err := control.ParseFrame(data); err == nil {
+			if again, err := control.ParseFrame(frame.Payload()); err != nil || !reflect.DeepEqual(again, frame) {
 				t.Fatalf("%+v does not survive encoding: %v", frame, err)
 			}
 		}

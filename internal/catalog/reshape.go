@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/hushdex/hushdex/internal/catalog/api"
-	"github.com/hushdex/hushdex/internal/catalog/layout"
+	"github.com/hushdex/hushdex/internal/catalog/placement"
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
 const reshapePeriod = 300 * time.Millisecond
@@ -22,13 +22,13 @@ func (l *leader) reshape() {
 	l.reshapeAt = l.env.Now() + reshapePeriod
 	if l.shards == nil {
 		if spares := l.spares(); len(spares) >= l.cfg.Nodes {
-			if first, err := layout.First(l.state.Sealing.Format, spares); err == nil {
+			if first, err := placement.First(l.state.Sealing.Format, spares); err == nil {
 				l.remap(first, "formed the first groups")
 			}
 		}
 	} else if moved := l.movedNodes(); len(moved) > 0 {
-		l.remap(layout.Seat(l.shards, moved), "nodes have new addresses")
-	} else if next := layout.HandOver(l.shards, l.readyToInherit); next != nil {
+		l.remap(placement.Seat(l.shards, moved), "nodes have new addresses")
+	} else if next := placement.HandOver(l.shards, l.readyToInherit); next != nil {
 		l.remap(next, "shards passed to their heirs")
 	} else {
 		l.replaceSilent()
@@ -146,15 +146,15 @@ func (l *leader) planReplacement(g index.Group, name string, spares []index.Node
 	if complete < needed {
 		return nil, "", fmt.Errorf("too few other nodes of group %d are up and complete", g.ID)
 	}
-	spare, err := layout.Substitute(g, name, spares)
+	spare, err := placement.Substitute(g, name, spares)
 	if err != nil {
 		return nil, "", err
 	}
 	why := fmt.Sprintf("%s takes the place of %s in group %d", spare.Name, name, g.ID)
-	return layout.Seat(l.shards, map[string]index.Node{name: spare}), why, nil
+	return placement.Seat(l.shards, map[string]index.Node{name: spare}), why, nil
 }
 
-func (l *leader) onOrder(from caller, order api.Order) {
+func (l *leader) onOrder(from caller, order control.Order) {
 	if order.RemoveMember != "" || order.AddMember != "" {
 		l.changeMembers(from, order)
 		return
@@ -180,22 +180,22 @@ func (l *leader) replyWhenApplied(from caller, at index.Position, effect string)
 		if l.current() {
 			l.replyJSON(from, effect)
 		} else {
-			l.reply(from, api.Unavailable, nil)
+			l.reply(from, control.Unavailable, nil)
 		}
 	}})
 }
 
-func (l *leader) plan(order api.Order) (next *index.Map, why string, err error) {
+func (l *leader) plan(order control.Order) (next *index.Map, why string, err error) {
 	switch {
 	case l.shards == nil:
 		return nil, "", errors.New(l.stalled())
 	case l.remapAt > l.committed:
 		return nil, "", errRemapping
 	case order.AddGroups != 0:
-		next, err = layout.Grow(l.shards, l.spares(), order.AddGroups)
+		next, err = placement.Grow(l.shards, l.spares(), order.AddGroups)
 		return next, fmt.Sprintf("growing to %d groups", len(l.shards.Groups)+order.AddGroups), err
 	case order.DrainGroup != 0:
-		next, err = layout.Drain(l.shards, order.DrainGroup)
+		next, err = placement.Drain(l.shards, order.DrainGroup)
 		return next, fmt.Sprintf("draining group %d", order.DrainGroup), err
 	case l.shards.GroupOf(order.ReplaceNode) != 0:
 		return l.planReplacement(l.shards.Group(l.shards.GroupOf(order.ReplaceNode)), order.ReplaceNode, l.spares())

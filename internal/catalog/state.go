@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/hushdex/hushdex/internal/codec"
 	"github.com/hushdex/hushdex/internal/index"
-	"github.com/hushdex/hushdex/internal/protocol"
+	"github.com/hushdex/hushdex/internal/platform/codec"
+	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
 // keptReigns is how many leaders back a node's mark can be checked.
@@ -22,7 +22,7 @@ type state struct {
 	MapVersion uint64
 	MapAt      index.Position
 	// Reigns holds the mark of the last change of each recent reign, newest first. The rest is zero.
-	Reigns [keptReigns]protocol.Mark
+	Reigns [keptReigns]replication.Mark
 	// Closed keeps nodes from answering, from a restore that emptied the index until an opening.
 	Closed bool
 }
@@ -36,13 +36,13 @@ func (s *state) advance(at index.Position, record any) bool {
 		}
 		s.founding = record
 	case stepRecord:
-		s.changed(protocol.Mark{Position: at, Reign: record.Reign})
+		s.changed(replication.Mark{Position: at, Reign: record.Reign})
 	case remap:
 		if record.Map.Version != s.MapVersion+1 {
 			return false
 		}
 		s.MapAt, s.MapVersion = at, record.Map.Version
-		s.changed(protocol.Mark{Position: at, Reign: record.Reign})
+		s.changed(replication.Mark{Position: at, Reign: record.Reign})
 	case publication:
 		s.publication = publication{max(s.Published, record.Published), max(s.Oldest, record.Oldest)}
 	case opening:
@@ -53,7 +53,7 @@ func (s *state) advance(at index.Position, record any) bool {
 	return true
 }
 
-func (s *state) changed(mark protocol.Mark) {
+func (s *state) changed(mark replication.Mark) {
 	if s.Reigns[0].Reign != mark.Reign {
 		copy(s.Reigns[1:], s.Reigns[:])
 	}
@@ -61,16 +61,16 @@ func (s *state) changed(mark protocol.Mark) {
 }
 
 // mark returns the mark of a position up to Head. Its reign is 0 if that is too long ago.
-func (s *state) mark(at index.Position) protocol.Mark {
-	mark := protocol.Mark{Position: at}
-	if older := slices.IndexFunc(s.Reigns[:], func(last protocol.Mark) bool { return last.Position < at }); older > 0 {
+func (s *state) mark(at index.Position) replication.Mark {
+	mark := replication.Mark{Position: at}
+	if older := slices.IndexFunc(s.Reigns[:], func(last replication.Mark) bool { return last.Position < at }); older > 0 {
 		mark.Reign = s.Reigns[older-1].Reign
 	}
 	return mark
 }
 
 // contradicts reports whether a node has followed another log than this one, or this one further than Head.
-func (s *state) contradicts(cluster protocol.ClusterID, theirs protocol.Mark) bool {
+func (s *state) contradicts(cluster replication.ClusterID, theirs replication.Mark) bool {
 	ours := s.mark(theirs.Position)
 	return !cluster.Admits(s.Cluster) || theirs.Position > s.Head || ours.Reign != 0 && theirs.Reign != 0 && ours != theirs
 }
@@ -97,7 +97,7 @@ func decodeState(data []byte) (state, error) {
 		Head: codec.Uint[index.Position](r), MapVersion: r.Uint64(), MapAt: codec.Uint[index.Position](r),
 	}
 	for i := range s.Reigns {
-		s.Reigns[i] = protocol.ReadMark(r)
+		s.Reigns[i] = replication.ReadMark(r)
 	}
 	s.Closed = r.Len() > 0 && r.Bool()
 	return s, r.Close()

@@ -6,21 +6,21 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/hushdex/hushdex/internal/catalog/api"
-	"github.com/hushdex/hushdex/internal/catalog/layout"
+	"github.com/hushdex/hushdex/internal/catalog/placement"
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
-func (l *leader) status() api.Status {
-	status := api.Status{
+func (l *leader) status() control.Status {
+	status := control.Status{
 		Leader: l.cfg.Self, LeaderURL: l.cfg.URL, Format: l.state.Sealing.Format,
 		Committed: l.state.Head, Published: l.state.Published, Stalled: l.stalled(), Closed: l.state.Closed,
-		Map: l.shards, Moving: l.shards != nil && (layout.Moving(l.shards) || l.state.MapAt > l.state.Published),
+		Map: l.shards, Moving: l.shards != nil && (placement.Moving(l.shards) || l.state.MapAt > l.state.Published),
 		Workers: l.liveWorkers(), Clashes: l.clashes(),
 	}
 	consensus := l.member.Status()
 	for _, member := range consensus.Members {
-		status.Members = append(status.Members, api.MemberStatus{Addr: member, Up: !slices.Contains(consensus.Silent, member)})
+		status.Members = append(status.Members, control.MemberStatus{Addr: member, Up: !slices.Contains(consensus.Silent, member)})
 	}
 	for _, g := range l.groups() {
 		for _, node := range g.Nodes {
@@ -33,8 +33,8 @@ func (l *leader) status() api.Status {
 	return status
 }
 
-func (l *leader) nodeStatus(node index.Node, group index.GroupID) api.NodeStatus {
-	status := api.NodeStatus{Node: node, Group: group, Silent: l.silence(node.Name)}
+func (l *leader) nodeStatus(node index.Node, group index.GroupID) control.NodeStatus {
+	status := control.NodeStatus{Node: node, Group: group, Silent: l.silence(node.Name)}
 	if s := l.latest[node.Name]; s != nil {
 		status.Up, status.Leased, status.Complete = l.up(s), l.leased(s), s.HoldsOwned
 		status.Position, status.Entries, status.DiskBytes, status.Trouble = s.Durable.Position, s.Entries, s.DiskBytes, s.Trouble

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"time"
 
-	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/platform/loop"
 )
 
 const (

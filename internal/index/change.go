@@ -3,7 +3,7 @@ package index
 import (
 	"sort"
 
-	"github.com/hushdex/hushdex/internal/codec"
+	"github.com/hushdex/hushdex/internal/platform/codec"
 )
 
 // A Position is a place in the catalog's log. Positions rise, with gaps between changes.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/hushdex/hushdex/internal/codec"
+	"github.com/hushdex/hushdex/internal/platform/codec"
 )
 
 // A GroupID numbers a group, from 1. Numbers are not reused.

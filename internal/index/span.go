@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/hushdex/hushdex/internal/codec"
+	"github.com/hushdex/hushdex/internal/platform/codec"
 )
 
 // A Slot is the first 16 bits of a key: the unit in which keys are owned, moved and repaired.

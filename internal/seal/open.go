@@ -3,9 +3,9 @@ package seal
 import (
 	"errors"
 
-	"github.com/hushdex/hushdex/internal/codec"
-	"github.com/hushdex/hushdex/internal/envelope"
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/index/envelope"
+	"github.com/hushdex/hushdex/internal/platform/codec"
 )
 
 // ErrBroken reports sealed bytes that were damaged or forged. Keys are long

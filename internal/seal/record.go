@@ -3,7 +3,7 @@ package seal
 import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/codec"
+	"github.com/hushdex/hushdex/internal/platform/codec"
 )
 
 // A Context is the plaintext of a context's record.

@@ -13,9 +13,9 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/codec"
-	"github.com/hushdex/hushdex/internal/envelope"
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/index/envelope"
+	"github.com/hushdex/hushdex/internal/platform/codec"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multihash"
 
-	"github.com/hushdex/hushdex/internal/envelope"
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/index/envelope"
 	"github.com/hushdex/hushdex/internal/seal"
 )
 

@@ -10,12 +10,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hushdex/hushdex/internal/catalog"
-	"github.com/hushdex/hushdex/internal/catalog/api"
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/index"
-	"github.com/hushdex/hushdex/internal/ingest/ledger"
-	"github.com/hushdex/hushdex/internal/loop"
-	"github.com/hushdex/hushdex/internal/read/replica"
-	"github.com/hushdex/hushdex/internal/read/store"
+	"github.com/hushdex/hushdex/internal/node/replica"
+	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
 
@@ -37,11 +38,11 @@ type cluster struct {
 	// acknowledged counts, for each provider, the advertisements up to the last that a worker was told is acknowledged.
 	acknowledged map[*provider]int
 	// status is what the operator last saw.
-	status api.Status
+	status control.Status
 	// calm stops the providers and the operator.
 	calm bool
 	// forgetful holds the last process of each role to lose data, and when it was last seen without it.
-	forgetful map[loop.Role]lapse
+	forgetful map[auth.Role]lapse
 	// floods holds the nodes whose merges are behind a flood of repeats, and how those merges end.
 	floods map[loop.Addr]error
 	tally  tally
@@ -85,20 +86,20 @@ func randomShape(w *world.World) shape {
 }
 
 func newCluster(t *testing.T, w *world.World, s shape) *cluster {
-	c := &cluster{T: t, w: w, shape: s, acknowledged: map[*provider]int{}, forgetful: map[loop.Role]lapse{}}
+	c := &cluster{T: t, w: w, shape: s, acknowledged: map[*provider]int{}, forgetful: map[auth.Role]lapse{}}
 	w.Drift = 0.04
 	for n := range 3 {
 		c.providers = append(c.providers, newProvider(n))
 		c.repeat(s.Pace, func() { c.providers[n].advertise(w) })
 	}
 	c.history = newHistory(t, ledger.New(), c.providers)
-	c.members = c.add(loop.Catalog, s.Members, c.bootMember)
+	c.members = c.add(auth.Catalog, s.Members, c.bootMember)
 	for _, p := range c.members {
 		c.catalog, p.Healthy = append(c.catalog, p.Addr), s.Sluggish
 	}
-	c.nodes = c.add(loop.Node, s.Nodes+s.Spares, c.bootNode)
-	c.workers = c.add(loop.Ingest, 2, c.bootWorker)
-	c.operator = c.add(loop.Admin, 1, c.bootOperator)[0]
+	c.nodes = c.add(auth.Node, s.Nodes+s.Spares, c.bootNode)
+	c.workers = c.add(auth.Ingest, 2, c.bootWorker)
+	c.operator = c.add(auth.Admin, 1, c.bootOperator)[0]
 	for _, p := range append(c.servers(), c.operator) {
 		p.Start()
 	}
@@ -118,7 +119,7 @@ func (c *cluster) repeat(gap time.Duration, f func()) {
 	})
 }
 
-func (c *cluster) add(role loop.Role, count int, boot func(n int, self loop.Addr) world.Boot) (added []*world.Process) {
+func (c *cluster) add(role auth.Role, count int, boot func(n int, self loop.Addr) world.Boot) (added []*world.Process) {
 	for n := range count {
 		addr := loop.Addr(fmt.Sprint(role, n+1))
 		added = append(added, c.w.Add(addr, role, boot(n, addr)))

@@ -8,9 +8,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/hushdex/hushdex/internal/loop"
-	"github.com/hushdex/hushdex/internal/read/store"
-	"github.com/hushdex/hushdex/internal/read/store/filestore"
+	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/node/store/filestore"
+	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
 

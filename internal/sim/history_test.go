@@ -11,20 +11,20 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/catalog/api"
+	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
-	"github.com/hushdex/hushdex/internal/loop"
-	"github.com/hushdex/hushdex/internal/read/store"
-	"github.com/hushdex/hushdex/internal/read/store/storetest"
+	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/node/store/storetest"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/seal"
-	"github.com/hushdex/hushdex/internal/table"
 )
 
 // A history is the truth at every position. It stands between the catalog and
 // the ledger, and checks there that all members agree on each step, and that each
 // step leaves every provider at a stage of its chain no earlier than before.
 type history struct {
-	api.Ledger
+	control.Ledger
 	t         *testing.T
 	providers []*provider
 
@@ -71,7 +71,7 @@ var keys = func() (keys []index.Key) {
 	return keys
 }()
 
-func newHistory(t *testing.T, ledger api.Ledger, providers []*provider) *history {
+func newHistory(t *testing.T, ledger control.Ledger, providers []*provider) *history {
 	return &history{
 		Ledger: ledger, t: t, providers: providers, states: []state{{}},
 		records: map[index.ProviderNumber]index.Provider{}, owners: map[index.ProviderNumber]peer.ID{},
@@ -79,7 +79,7 @@ func newHistory(t *testing.T, ledger api.Ledger, providers []*provider) *history
 	}
 }
 
-func (h *history) Apply(t table.Writer, sealing api.Sealing, at index.Position, by loop.Role, step api.Step) api.Outcome {
+func (h *history) Apply(t table.Writer, sealing control.Sealing, at index.Position, by auth.Role, step control.Step) control.Outcome {
 	outcome := h.Ledger.Apply(t, sealing, at, by, step)
 	change := outcome.Change
 	for i, generation := range outcome.Generations {

@@ -7,9 +7,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/hushdex/hushdex/internal/catalog/api"
-	"github.com/hushdex/hushdex/internal/ingest/ledger"
-	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
 
@@ -24,14 +24,14 @@ func (c *cluster) bootOperator(int, loop.Addr) world.Boot {
 	}
 }
 
-func (w *worker) inspect(status api.Status, err error) {
+func (w *worker) inspect(status control.Status, err error) {
 	if err != nil {
 		return
 	}
 	c := w.c
 	if c.status = status; c.shape.Reshaping && !c.calm && status.Map != nil && c.w.Chance(0.25) {
 		group := world.Pick(c.w, status.Map.Groups)
-		order := world.Pick(c.w, []api.Order{{AddGroups: 1}, {DrainGroup: group.ID}, {ReplaceNode: world.Pick(c.w, group.Nodes).Name}})
+		order := world.Pick(c.w, []control.Order{{AddGroups: 1}, {DrainGroup: group.ID}, {ReplaceNode: world.Pick(c.w, group.Nodes).Name}})
 		w.client.Administer(order, func(effect string, err error) { w.log.Info("ordered", "effect", effect, "error", err) })
 	}
 }

@@ -26,9 +26,9 @@ func wrongAnswer(name, file, rule, broken string) shortcut {
 }
 
 var shortcuts = []shortcut{
-	wrongAnswer("answer without asking when in doubt", "read/replica/reading.go",
+	wrongAnswer("answer without asking when in doubt", "node/replica/reading.go",
 		"if d.touchAnswer(r, buf.Matches) {", "if false && d.touchAnswer(r, buf.Matches) {"),
-	wrongAnswer("doubt only what differs at the two ends", "read/replica/reading.go",
+	wrongAnswer("doubt only what differs at the two ends", "node/replica/reading.go",
 		"next.doubts = append(next.doubts, s.doubts)", `
 		var net []index.Change
 		for _, c := range s.Changes {
@@ -40,7 +40,7 @@ var shortcuts = []shortcut{
 			net = append(net, c)
 		}
 		next.doubts = append(next.doubts, newDoubts(net))`),
-	wrongAnswer("answer without a lease", "read/replica/reading.go",
+	wrongAnswer("answer without a lease", "node/replica/reading.go",
 		"if r.env.Now() >= reading.at.leasedUntil {", "if reading.at.leasedUntil == 0 {"),
 	wrongAnswer("stop waiting for a node before its lease ends", "catalog/lease.go",
 		"s.leasedUntil = l.env.Now() + leaseWait", "s.leasedUntil = l.env.Now() + leaseWait*3/4"),
@@ -55,12 +55,12 @@ var shortcuts = []shortcut{
 	wrongAnswer("publish as a new leader before old leases end", "catalog/leader.go",
 		"l.publishFrom = l.since + leaseWait", "l.publishFrom = l.since"),
 
-	{"vote after a restart without a survey", "consensus/survey.go", "return answered == n-1 ||", "return true ||",
-		"../consensus", "RandomFaults", "unlike the one committed|both led|was confirmed at"},
-	{"back a log older than the survey's", "consensus/survey.go", "return !last.before(m.life.floor)", "return true",
-		"../consensus", "StaleOne", "unlike the one committed|went on without"},
-	{"count an acknowledgement of any age", "consensus/raft.go", "if !p.lapsed && !m.alive(p) {", "if false {",
-		"../consensus", "DiesWithItsLife", "on the word of"},
+	{"vote after a restart without a survey", "catalog/raftlog/survey.go", "return answered == n-1 ||", "return true ||",
+		"../catalog/raftlog", "RandomFaults", "unlike the one committed|both led|was confirmed at"},
+	{"back a log older than the survey's", "catalog/raftlog/survey.go", "return !last.before(m.life.floor)", "return true",
+		"../catalog/raftlog", "StaleOne", "unlike the one committed|went on without"},
+	{"count an acknowledgement of any age", "catalog/raftlog/raft.go", "if !p.lapsed && !m.alive(p) {", "if false {",
+		"../catalog/raftlog", "DiesWithItsLife", "on the word of"},
 }
 
 // TestShortcutsAreCaught shows that the simulation can fail.
@@ -83,19 +83,19 @@ func TestShortcutsAreCaught(t *testing.T) {
 
 // smallBuffers lets a few dozen entries fill pages, feeds, steps and queues that are made for megabytes.
 var smallBuffers = map[string]map[string]int{
-	"catalog/admission.go":    {"maxUnpublished": 64 << 10, "smallStepReserve": 16 << 10, "maxHeld": 128 << 10},
-	"catalog/round.go":        {"roundSizePerGroup": 8 << 10},
-	"catalog/feed.go":         {"recentSize": 2000, "feedSize": 600, "backlogSize": 1500},
-	"consensus/raft.go":       {"maxAppendBytes": 1000, "maxInflightBytes": 8000, "maxProbeBytes": 200},
-	"consensus/apply.go":      {"applyBytes": 2000},
-	"ingest/follow/step.go":   {"stepBytes": 600},
-	"ingest/follow/spool.go":  {"spoolMemory": 300},
-	"ingest/follow/walk.go":   {"segmentAds": 4},
-	"read/replica/disk.go":    {"logSegmentSize": 1000},
-	"read/replica/source.go":  {"pageSize": 200, "pageStep": 3},
-	"read/replica/upkeep.go":  {"flushSize": 2000},
-	"read/replica/pace.go":    {"minGap": int(50 * time.Millisecond)},
-	"read/replica/entries.go": {"haulSize": 150},
+	"catalog/admission.go":     {"maxUnpublished": 64 << 10, "smallStepReserve": 16 << 10, "maxHeld": 128 << 10},
+	"catalog/round.go":         {"roundSizePerGroup": 8 << 10},
+	"catalog/feed.go":          {"recentSize": 2000, "feedSize": 600, "backlogSize": 1500},
+	"catalog/raftlog/raft.go":  {"maxAppendBytes": 1000, "maxInflightBytes": 8000, "maxProbeBytes": 200},
+	"catalog/raftlog/apply.go": {"applyBytes": 2000},
+	"ingest/chain/step.go":     {"stepBytes": 600},
+	"ingest/chain/spool.go":    {"spoolMemory": 300},
+	"ingest/chain/walk.go":     {"segmentAds": 4},
+	"node/replica/disk.go":     {"logSegmentSize": 1000},
+	"node/replica/source.go":   {"pageSize": 200, "pageStep": 3},
+	"node/replica/upkeep.go":   {"flushSize": 2000},
+	"node/replica/pace.go":     {"minGap": int(50 * time.Millisecond)},
+	"node/replica/entries.go":  {"haulSize": 150},
 	// Such a build takes in only a few advertisements a second, so a backlog needs longer.
 	"sim/cluster_test.go": {"patience": int(4 * time.Minute)},
 }

@@ -11,9 +11,9 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multihash"
 
-	"github.com/hushdex/hushdex/internal/ingest/follow"
-	"github.com/hushdex/hushdex/internal/ingest/ledger"
-	"github.com/hushdex/hushdex/internal/ingest/publisher"
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/ingest/chain"
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
 
@@ -158,7 +158,7 @@ type source struct {
 func (s source) travel() error {
 	s.tasks.sleep(s.w.Upto(10*time.Millisecond + s.w.Weather.Delay))
 	if s.w.Chance(s.w.Weather.Loss) {
-		return publisher.ErrUnreachable
+		return fetch.ErrUnreachable
 	}
 	return nil
 }
@@ -175,17 +175,17 @@ func (s source) Head(context.Context) (cid.Cid, error) {
 	return head, nil
 }
 
-func (s source) Advertisement(_ context.Context, id cid.Cid) (follow.Link, error) {
+func (s source) Advertisement(_ context.Context, id cid.Cid) (chain.Link, error) {
 	n := s.place[id]
-	link := follow.Link{Size: 300, Verify: func() ledger.Ad { return s.chain[n].Ad }}
+	link := chain.Link{Size: 300, Verify: func() ledger.Ad { return s.chain[n].Ad }}
 	if n > 0 {
 		link.Previous = s.chain[n-1].CID
 	}
 	return link, s.travel()
 }
 
-func (s source) Entries(root cid.Cid) follow.ReadEntries {
-	return func(_ context.Context, at publisher.Cursor) (piece publisher.Piece, err error) {
+func (s source) Entries(root cid.Cid) chain.ReadEntries {
+	return func(_ context.Context, at fetch.Cursor) (piece fetch.Piece, err error) {
 		n := len(at)
 		if s.w.Chance(0.02) {
 			s.tasks.sleep(300 * time.Millisecond) // long enough for the step to end in the middle of the entries
@@ -197,7 +197,7 @@ func (s source) Entries(root cid.Cid) follow.ReadEntries {
 			piece.Hashes = append(piece.Hashes, contents[content])
 		}
 		if n+1 < len(s.entries[root]) {
-			piece.Next = make(publisher.Cursor, n+1)
+			piece.Next = make(fetch.Cursor, n+1)
 		}
 		return piece, nil
 	}

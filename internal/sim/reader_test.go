@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
-	"github.com/hushdex/hushdex/internal/read/replica"
+	"github.com/hushdex/hushdex/internal/node/replica"
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
 

@@ -6,10 +6,10 @@ import (
 	"iter"
 	"time"
 
-	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/platform/loop"
 )
 
-// tasks runs blocking code on a loop, as coroutines. It is a follow.Runtime.
+// tasks runs blocking code on a loop, as coroutines. It is a chain.Runtime.
 type tasks struct {
 	env     loop.Env
 	running *task

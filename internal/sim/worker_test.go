@@ -7,10 +7,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/hushdex/hushdex/internal/catalog/api"
-	"github.com/hushdex/hushdex/internal/ingest/follow"
-	"github.com/hushdex/hushdex/internal/ingest/ledger"
-	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/ingest/chain"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/seal"
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
@@ -20,13 +20,13 @@ import (
 type worker struct {
 	*tasks
 	c      *cluster
-	client *api.Client
+	client *control.Client
 	fs     vfs.FS
 	log    *slog.Logger
 }
 
 func (c *cluster) newWorker(env loop.Env, fs vfs.FS, log *slog.Logger) *worker {
-	return &worker{&tasks{env: env, live: map[*task]bool{}}, c, api.NewClient(env, c.catalog), fs, log}
+	return &worker{&tasks{env: env, live: map[*task]bool{}}, c, control.NewClient(env, c.catalog), fs, log}
 }
 
 func (c *cluster) bootWorker(n int, _ loop.Addr) world.Boot {
@@ -49,18 +49,18 @@ func (w *worker) Close() error {
 	return nil
 }
 
-func (w *worker) Commit(step api.Step) func(context.Context) (api.Receipt, error) {
-	return promise(w.tasks, func(done func(api.Receipt, error)) { w.client.Commit(step, done) })
+func (w *worker) Commit(step control.Step) func(context.Context) (control.Receipt, error) {
+	return promise(w.tasks, func(done func(control.Receipt, error)) { w.client.Commit(step, done) })
 }
 
-func (w *worker) Query(ctx context.Context, query []byte) (api.Answer, error) {
-	return promise(w.tasks, func(done func(api.Answer, error)) { w.client.Query(query, done) })(ctx)
+func (w *worker) Query(ctx context.Context, query []byte) (control.Answer, error) {
+	return promise(w.tasks, func(done func(control.Answer, error)) { w.client.Query(query, done) })(ctx)
 }
 
 // enlist announces p, and returns the roster.
-func (w *worker) enlist(ctx context.Context, p *provider) api.Roster {
+func (w *worker) enlist(ctx context.Context, p *provider) control.Roster {
 	for ; ; w.sleep(200 * time.Millisecond) {
-		roster, err := promise(w.tasks, func(done func(api.Roster, error)) { w.client.Join(api.Worker{}, done) })(ctx)
+		roster, err := promise(w.tasks, func(done func(control.Roster, error)) { w.client.Join(control.Worker{}, done) })(ctx)
 		if err == nil {
 			_, err = ledger.Client{Catalog: w}.Send(w.Now(), &ledger.Announce{Publisher: p.id, Ad: p.head(), Open: true})(ctx)
 		}
@@ -73,8 +73,8 @@ func (w *worker) enlist(ctx context.Context, p *provider) api.Roster {
 func (w *worker) follow(p *provider) {
 	ctx := context.Background()
 	roster := w.enlist(ctx, p)
-	follower := follow.New(follow.Config{
-		Publisher: p.id, Session: w.env.Rand().Uint64() | 1, Open: true, Timing: follow.DefaultTiming,
+	follower := chain.New(chain.Config{
+		Publisher: p.id, Session: w.env.Rand().Uint64() | 1, Open: true, Timing: chain.DefaultTiming,
 		Sealer: seal.New(roster.Sealing.Format, roster.Sealing.Secret), Ledger: ledger.Client{Catalog: w},
 		Source: source{p, w.c.w, w.tasks}, Runtime: w.tasks, FS: w.fs, Dir: "/", Leftovers: "/",
 		Published: w.c.published,

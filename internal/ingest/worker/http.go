@@ -14,8 +14,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/time/rate"
 
-	"github.com/hushdex/hushdex/internal/ingest/ledger"
-	"github.com/hushdex/hushdex/internal/ingest/publisher"
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
 const (
@@ -130,11 +130,11 @@ func (w *Worker) takeAnnounce(senders *senders, g gate) endpoint {
 		if !senders.allow(r) {
 			return nil, fail(http.StatusTooManyRequests, "past the limit of %d announces a second from one address", AnnounceRate)
 		}
-		body, err := io.ReadAll(io.LimitReader(r.Body, publisher.MaxAnnounceSize+1))
+		body, err := io.ReadAll(io.LimitReader(r.Body, fetch.MaxAnnounceSize+1))
 		if err != nil {
 			return nil, fail(http.StatusBadRequest, "reading the announce: %v", err)
 		}
-		a, err := publisher.DecodeAnnounce(r.Header.Get("Content-Type"), body)
+		a, err := fetch.DecodeAnnounce(r.Header.Get("Content-Type"), body)
 		if err != nil {
 			return nil, fail(http.StatusBadRequest, "%v", err)
 		}

@@ -6,7 +6,7 @@ import (
 
 	"github.com/ipfs/go-cid"
 
-	"github.com/hushdex/hushdex/internal/ingest/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
 )
 
 // inquiryPause follows a query that served several inquiries. Providers poll for

@@ -4,7 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/hushdex/hushdex/internal/ingest/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
 )
 
 type metrics struct {
@@ -25,7 +25,7 @@ func newMetrics(w *Worker) *metrics {
 	gauge := func(name, help string, read func() int) {
 		with.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, func() float64 { return float64(read()) })
 	}
-	sum := func(name, help string, of func(*chain) int) {
+	sum := func(name, help string, of func(*followed) int) {
 		gauge(name, help, func() (total int) {
 			w.mu.Lock()
 			defer w.mu.Unlock()
@@ -37,9 +37,9 @@ func newMetrics(w *Worker) *metrics {
 			return total
 		})
 	}
-	sum("chains", "Chains that this worker follows.", func(*chain) int { return 1 })
-	sum("lag_advertisements", "Advertisements found and not yet committed.", func(c *chain) int { return int(c.lag.Load()) })
-	sum("chains_waiting", "Chains that cannot go on. `hushdex provider list` says why.", func(c *chain) int {
+	sum("chains", "Chains that this worker follows.", func(*followed) int { return 1 })
+	sum("lag_advertisements", "Advertisements found and not yet committed.", func(c *followed) int { return int(c.lag.Load()) })
+	sum("chains_waiting", "Chains that cannot go on. `hushdex provider list` says why.", func(c *followed) int {
 		if c.waiting.Load() {
 			return 1
 		}

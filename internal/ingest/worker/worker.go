@@ -20,12 +20,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
-	"github.com/hushdex/hushdex/internal/catalog/api"
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/index"
-	"github.com/hushdex/hushdex/internal/ingest/follow"
-	"github.com/hushdex/hushdex/internal/ingest/ledger"
-	"github.com/hushdex/hushdex/internal/ingest/publisher"
-	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/ingest/chain"
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/seal"
 )
 
@@ -42,19 +42,19 @@ const (
 // A Catalog is an *api.Client.
 type Catalog interface {
 	ledger.Callbacks
-	Join(w api.Worker, done func(api.Roster, error))
+	Join(w control.Worker, done func(control.Roster, error))
 }
 
 // A Config is what a worker is made of.
 type Config struct {
-	Self    api.Worker
+	Self    control.Worker
 	Catalog Catalog
 	// Mesh reaches the other workers. What they send goes to Receive.
 	Mesh       loop.Network
-	Publishers *publisher.Network
+	Publishers *fetch.Network
 	// Open admits providers that are not on the allow list.
 	Open   bool
-	Timing follow.Timing
+	Timing chain.Timing
 	// Dir is a folder on FS that the worker empties and then spools to.
 	FS      vfs.FS
 	Dir     string
@@ -66,10 +66,10 @@ type Config struct {
 type Worker struct {
 	Config
 	ledger  ledger.Client
-	turns   *follow.Turns
+	turns   *chain.Turns
 	metrics *metrics
 	// roster is the last one received, and joinErr is why the last heartbeat failed, if it did.
-	roster  atomic.Pointer[api.Roster]
+	roster  atomic.Pointer[control.Roster]
 	joinErr atomic.Pointer[error]
 	// nudged holds a token when the ledger may have a notice for this worker.
 	nudged    chan struct{}
@@ -77,13 +77,13 @@ type Worker struct {
 
 	mu sync.Mutex
 	// chains has every publisher that the ledger lists. Those of other workers are nil.
-	chains map[peer.ID]*chain
+	chains map[peer.ID]*followed
 	// running counts the chains' goroutines.
 	running sync.WaitGroup
 }
 
-// A chain is a publisher that this worker follows.
-type chain struct {
+// followed is the state of a publisher that this worker follows.
+type followed struct {
 	stop context.CancelFunc
 	// wake holds a token when the next round should not wait.
 	wake    chan struct{}
@@ -96,12 +96,12 @@ func New(cfg Config) *Worker {
 	w := &Worker{
 		Config:    cfg,
 		ledger:    ledger.Client{Catalog: ledger.Blocking(cfg.Catalog)},
-		turns:     follow.NewTurns(turns),
+		turns:     chain.NewTurns(turns),
 		nudged:    make(chan struct{}, 1),
 		inquiries: make(chan inquiry, maxQueries),
-		chains:    map[peer.ID]*chain{},
+		chains:    map[peer.ID]*followed{},
 	}
-	w.roster.Store(&api.Roster{})
+	w.roster.Store(&control.Roster{})
 	w.joinErr.Store(new(errors.New("the catalog has not answered yet")))
 	w.metrics = newMetrics(w)
 	return w
@@ -141,7 +141,7 @@ func (w *Worker) Run(ctx context.Context) error {
 	w.running.Go(func() { w.beat(ctx) })
 	w.running.Go(func() { w.answerInquiries(ctx) })
 	var bookmark string
-	last := &api.Roster{}
+	last := &control.Roster{}
 	for {
 		select {
 		case <-ctx.Done():
@@ -150,7 +150,7 @@ func (w *Worker) Run(ctx context.Context) error {
 		}
 		roster := w.roster.Load()
 		if roster.Sealing != last.Sealing { // the cluster was made anew, so nothing known of it holds
-			w.reassign(ctx, &api.Roster{})
+			w.reassign(ctx, &control.Roster{})
 			w.mu.Lock()
 			clear(w.chains)
 			w.mu.Unlock()
@@ -184,7 +184,7 @@ func (w *Worker) beat(ctx context.Context) {
 	ticker := time.NewTicker(heartbeat)
 	defer ticker.Stop()
 	for {
-		roster, err := ledger.Promise(func(done func(api.Roster, error)) { w.Catalog.Join(w.Self, done) })(ctx)
+		roster, err := ledger.Promise(func(done func(control.Roster, error)) { w.Catalog.Join(w.Self, done) })(ctx)
 		if was := w.joinErr.Swap(&err); err == nil {
 			w.roster.Store(&roster)
 			signal(w.nudged)
@@ -200,7 +200,7 @@ func (w *Worker) beat(ctx context.Context) {
 }
 
 // owner picks a publisher's worker by rendezvous hashing, so a change of workers moves only the chains that it must.
-func owner(workers []api.Worker, publisher peer.ID) (chosen api.Worker) {
+func owner(workers []control.Worker, publisher peer.ID) (chosen control.Worker) {
 	var best uint64
 	for _, w := range workers {
 		sum := sha256.Sum256(append([]byte(publisher), w.Name...))
@@ -211,7 +211,7 @@ func owner(workers []api.Worker, publisher peer.ID) (chosen api.Worker) {
 	return chosen
 }
 
-func (w *Worker) reassign(ctx context.Context, roster *api.Roster) {
+func (w *Worker) reassign(ctx context.Context, roster *control.Roster) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for id := range w.chains {
@@ -220,14 +220,14 @@ func (w *Worker) reassign(ctx context.Context, roster *api.Roster) {
 }
 
 // assign starts or stops following a publisher. It returns the chain if this worker was following it and still is.
-func (w *Worker) assign(ctx context.Context, roster *api.Roster, id peer.ID) *chain {
+func (w *Worker) assign(ctx context.Context, roster *control.Roster, id peer.ID) *followed {
 	c := w.chains[id]
 	switch mine := owner(roster.Workers, id).Name == w.Self.Name; {
 	case mine && c != nil:
 		return c
 	case mine:
 		ctx, stop := context.WithCancel(ctx)
-		c = &chain{stop: stop, wake: make(chan struct{}, 1)}
+		c = &followed{stop: stop, wake: make(chan struct{}, 1)}
 		w.chains[id] = c
 		w.running.Go(func() { w.follow(ctx, roster.Sealing, id, c) })
 	default:
@@ -239,12 +239,12 @@ func (w *Worker) assign(ctx context.Context, roster *api.Roster, id peer.ID) *ch
 	return nil
 }
 
-func (w *Worker) follow(ctx context.Context, sealing api.Sealing, id peer.ID, c *chain) {
+func (w *Worker) follow(ctx context.Context, sealing control.Sealing, id peer.ID, c *followed) {
 	defer c.stop()
-	f := follow.New(follow.Config{
+	f := chain.New(chain.Config{
 		Publisher: id, Session: rand.Uint64() | 1<<63, Open: w.Open, Timing: w.Timing,
 		Sealer: seal.New(sealing.Format, sealing.Secret), Ledger: w.ledger,
-		Source: follow.Remote{Client: w.Publishers.Client(id)}, Runtime: follow.Goroutines{},
+		Source: chain.Remote{Client: w.Publishers.Client(id)}, Runtime: chain.Goroutines{},
 		Published: func() index.Position { return w.roster.Load().Published },
 		FS:        w.FS, Dir: w.Dir, Leftovers: w.leftovers(), Turns: w.turns,
 		Committed: func(step *ledger.Advance) { w.committed(c, step) },
@@ -252,7 +252,7 @@ func (w *Worker) follow(ctx context.Context, sealing api.Sealing, id peer.ID, c 
 	defer f.Close()
 	for pace := rate.NewLimiter(roundsPerSecond, 4); pace.Wait(ctx) == nil; {
 		again, err := f.Round(ctx)
-		if errors.Is(err, follow.ErrForgotten) && w.drop(id, c) {
+		if errors.Is(err, chain.ErrForgotten) && w.drop(id, c) {
 			return
 		}
 		if err != nil && ctx.Err() == nil {
@@ -268,7 +268,7 @@ func (w *Worker) follow(ctx context.Context, sealing api.Sealing, id peer.ID, c 
 }
 
 // drop forgets a publisher, unless it has just been announced again.
-func (w *Worker) drop(id peer.ID, c *chain) bool {
+func (w *Worker) drop(id peer.ID, c *followed) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if len(c.wake) > 0 {
@@ -280,7 +280,7 @@ func (w *Worker) drop(id peer.ID, c *chain) bool {
 	return true
 }
 
-func (w *Worker) committed(c *chain, step *ledger.Advance) {
+func (w *Worker) committed(c *followed, step *ledger.Advance) {
 	w.metrics.count(step)
 	c.lag.Store(step.Progress.Lag)
 	switch waiting := step.Progress.Waiting != ""; {
@@ -293,8 +293,8 @@ func (w *Worker) committed(c *chain, step *ledger.Advance) {
 }
 
 // Announce puts an announce in the ledger, where no crash loses it, and tells the publisher's worker.
-func (w *Worker) Announce(ctx context.Context, a publisher.Announce) error {
-	command := &ledger.Announce{Publisher: a.Publisher, Ad: a.Head, Addrs: follow.Texts(a.Addrs), Open: w.Open}
+func (w *Worker) Announce(ctx context.Context, a fetch.Announce) error {
+	command := &ledger.Announce{Publisher: a.Publisher, Ad: a.Head, Addrs: chain.Texts(a.Addrs), Open: w.Open}
 	if _, err := w.ledger.Send(time.Now(), command)(ctx); err != nil {
 		return err
 	}
@@ -308,7 +308,7 @@ func (w *Worker) Announce(ctx context.Context, a publisher.Announce) error {
 
 // Gossip takes announces from a gossipsub topic until ctx ends.
 func (w *Worker) Gossip(ctx context.Context, peers []peer.AddrInfo, topic string) error {
-	return w.Publishers.Gossip(ctx, w.Log, peers, topic, func(a publisher.Announce) {
+	return w.Publishers.Gossip(ctx, w.Log, peers, topic, func(a fetch.Announce) {
 		if err := w.Announce(ctx, a); err != nil {
 			w.Log.Debug("a gossiped announce was not taken", "publisher", a.Publisher, "error", err)
 		}

@@ -35,16 +35,17 @@ import (
 	"github.com/multiformats/go-multihash"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/hushdex/hushdex/internal/catalog/api"
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
 	"github.com/hushdex/hushdex/internal/index"
-	"github.com/hushdex/hushdex/internal/ingest/admin"
-	"github.com/hushdex/hushdex/internal/ingest/follow"
-	"github.com/hushdex/hushdex/internal/ingest/ledger"
-	"github.com/hushdex/hushdex/internal/ingest/ledger/ledgertest"
-	"github.com/hushdex/hushdex/internal/ingest/publisher"
+	"github.com/hushdex/hushdex/internal/ingest/chain"
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/ingest/worker"
-	"github.com/hushdex/hushdex/internal/local/localtest"
-	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/tools/admin"
+	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 )
 
 func must[T any](v T, err error) T {
@@ -73,9 +74,9 @@ type runningWorker struct {
 func startWorker(t *testing.T, c *ledgertest.Catalog, name string, edit ...func(*worker.Config)) *runningWorker {
 	metrics := prometheus.NewRegistry()
 	cfg := worker.Config{
-		Self: api.Worker{Name: name, Mesh: loop.Addr(name)}, Catalog: ledgertest.Conn{Catalog: c, Role: loop.Ingest}, Mesh: silentMesh{},
-		Publishers: publisher.NewNetwork(publisher.Options{AllowPrivate: true, Timeout: time.Hour}),
-		Open:       true, Timing: follow.DefaultTiming,
+		Self: control.Worker{Name: name, Mesh: loop.Addr(name)}, Catalog: ledgertest.Conn{Catalog: c, Role: auth.Ingest}, Mesh: silentMesh{},
+		Publishers: fetch.NewNetwork(fetch.Options{AllowPrivate: true, Timeout: time.Hour}),
+		Open:       true, Timing: chain.DefaultTiming,
 		FS: vfs.NewMem(), Dir: "spool", Log: slog.New(slog.DiscardHandler), Metrics: metrics,
 	}
 	for _, f := range edit {
@@ -327,7 +328,7 @@ func TestOperatorSeesAndSkipsAWaitingChain(t *testing.T) {
 	if err := p.announce(w); err == nil || !strings.Contains(err.Error(), "403") {
 		t.Fatalf("an announce from off the allow list got %v", err)
 	}
-	operator, ids := c.Client(loop.Admin), []peer.ID{p.id}
+	operator, ids := c.Client(auth.Admin), []peer.ID{p.id}
 	must(operator.Send(time.Now(), &ledger.Order{Verb: ledger.SetStanding, Peer: p.id, Standing: ledger.Allowed})(t.Context()))
 	must(0, p.announce(w))
 	w.await(p.head, ledger.Waiting)
@@ -352,14 +353,16 @@ type switchboard struct {
 }
 
 func (s *switchboard) conn() ledgertest.Conn {
-	return ledgertest.Conn{Catalog: s.Load(), Role: loop.Ingest}
+	return ledgertest.Conn{Catalog: s.Load(), Role: auth.Ingest}
 }
 
-func (s *switchboard) Commit(step api.Step, done func(api.Receipt, error)) {
+func (s *switchboard) Commit(step control.Step, done func(control.Receipt, error)) {
 	s.conn().Commit(step, done)
 }
-func (s *switchboard) Query(q []byte, done func(api.Answer, error))    { s.conn().Query(q, done) }
-func (s *switchboard) Join(w api.Worker, done func(api.Roster, error)) { s.conn().Join(w, done) }
+func (s *switchboard) Query(q []byte, done func(control.Answer, error)) { s.conn().Query(q, done) }
+func (s *switchboard) Join(w control.Worker, done func(control.Roster, error)) {
+	s.conn().Join(w, done)
+}
 
 func TestClusterMadeAnewBeneathAWorker(t *testing.T) {
 	var catalog switchboard
@@ -391,7 +394,7 @@ func TestBadRequests(t *testing.T) {
 		{http.MethodGet, "/sync/status/ad/x", "", 400, "CID"},
 		{http.MethodGet, "/sync/status/ad/" + schema.NoEntries.String(), "", 200, `"Indexed":false,"State":"unknown"`},
 		{http.MethodPut, "/ingest/announce", "x", 400, ""},
-		{http.MethodPut, "/announce", strings.Repeat("x", publisher.MaxAnnounceSize+1), 400, "limit"},
+		{http.MethodPut, "/announce", strings.Repeat("x", fetch.MaxAnnounceSize+1), 400, "limit"},
 		{http.MethodGet, "/announce", "", 405, ""},
 	} {
 		if code, answer := w.request(test.method, test.path, test.body); code != test.code || !strings.Contains(answer, test.answer) {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/lab/load"
-	"github.com/hushdex/hushdex/internal/local/localtest"
+	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 )
 
 func TestMain(m *testing.M) { localtest.Main(m) }

@@ -7,19 +7,19 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hushdex/hushdex/internal/lab/workload"
-	"github.com/hushdex/hushdex/internal/local"
-	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/synth"
+	"github.com/hushdex/hushdex/internal/tools/local"
 )
 
 // contexts loads millions of small contexts, one advertisement each. They then hold most entries, so
 // those of a bucket share no record. Half of all lookups ask for their hashes.
 func contexts(ctx context.Context, r *rig) (float64, error) {
 	count := cmp.Or(r.Ads, sized(r, 5_000_000, 100_000))
-	if err := r.startLoaded(ctx, workload.Config{Contexts: count}); err != nil {
+	if err := r.startLoaded(ctx, synth.Config{Contexts: count}); err != nil {
 		return 0, err
 	}
-	script, peak := r.world.Contexts, map[loop.Role]int64{}
+	script, peak := r.world.Contexts, map[auth.Role]int64{}
 	first, end := script[0].Entries[0].First, script[count-1].Entries[0].End
 	r.report["contexts"], r.report["peak_memory_mib"] = count, peak
 	err := during(ctx, 250*time.Millisecond, func() error {
@@ -47,14 +47,14 @@ func contexts(ctx context.Context, r *rig) (float64, error) {
 	if err != nil {
 		return 0, err
 	}
-	t, err := r.best(ctx, workload.MixOptions{OneKey: 0.5, Key: first, Spread: uint64(end - first)}, r.firstRate()/2)
+	t, err := r.best(ctx, synth.MixOptions{OneKey: 0.5, Key: first, Spread: uint64(end - first)}, r.firstRate()/2)
 	if err != nil {
 		return 0, err
 	}
 	if t.held() == nil {
 		r.note("held_per_core", t.Rate/float64(len(r.servers)))
 	}
-	for role, mib := range r.report["memory_mib"].(map[loop.Role]int64) {
+	for role, mib := range r.report["memory_mib"].(map[auth.Role]int64) {
 		peak[role] = max(peak[role], mib)
 	}
 	return float64(slices.Max(slices.Collect(maps.Values(peak)))), nil

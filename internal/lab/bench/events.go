@@ -13,16 +13,16 @@ import (
 	"github.com/hushdex/hushdex/internal/lab/check"
 	"github.com/hushdex/hushdex/internal/lab/host"
 	"github.com/hushdex/hushdex/internal/lab/load"
-	"github.com/hushdex/hushdex/internal/lab/workload"
-	"github.com/hushdex/hushdex/internal/local"
-	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/synth"
+	"github.com/hushdex/hushdex/internal/tools/local"
 )
 
 // nearRecent sends a few lookups to what has just changed, so that the event itself is checked.
-var nearRecent = workload.MixOptions{Recent: 0.01}
+var nearRecent = synth.MixOptions{Recent: 0.01}
 
 func remove(ctx context.Context, r *rig) (seconds float64, err error) {
-	if err := r.startLoaded(ctx, workload.Config{Huge: r.Hashes}); err != nil {
+	if err := r.startLoaded(ctx, synth.Config{Huge: r.Hashes}); err != nil {
 		return 0, err
 	}
 	without, err := host.DiskSpace(r.index.dirs...)
@@ -68,7 +68,7 @@ func remove(ctx context.Context, r *rig) (seconds float64, err error) {
 }
 
 // checkEverywhere looks up hashes of a script at each find URL, and checks the answers.
-func (r *rig) checkEverywhere(ctx context.Context, script workload.Script) error {
+func (r *rig) checkEverywhere(ctx context.Context, script synth.Script) error {
 	const each = 200
 	var mu sync.Mutex
 	var first error
@@ -104,7 +104,7 @@ func (r *rig) checkEverywhere(ctx context.Context, script workload.Script) error
 // replay kills every worker, so that the chain's own is among them, and starts them again at once.
 // Another index is left running.
 func replay(ctx context.Context, r *rig) (seconds float64, err error) {
-	if err := r.startLoaded(ctx, workload.Config{Replay: cmp.Or(r.Ads, sized(r, 100_000, 20_000))}); err != nil {
+	if err := r.startLoaded(ctx, synth.Config{Replay: cmp.Or(r.Ads, sized(r, 100_000, 20_000))}); err != nil {
 		return 0, err
 	}
 	chain := r.world.Replay
@@ -125,7 +125,7 @@ func replay(ctx context.Context, r *rig) (seconds float64, err error) {
 			}
 			r.note("killed_after_seconds", time.Since(began).Seconds())
 			r.report["acknowledged_when_killed"] = int(r.chains.Progress().Floor(chain[0].Provider, r.checker.Begin()) / 2)
-			if err := restart(ctx, r.index.cluster.Role(loop.Ingest), (*local.Process).Kill); err != nil {
+			if err := restart(ctx, r.index.cluster.Role(auth.Ingest), (*local.Process).Kill); err != nil {
 				return err
 			}
 		}
@@ -160,7 +160,7 @@ func failover(ctx context.Context, r *rig) (float64, error) {
 	if err := r.startOwn(ctx); err != nil {
 		return 0, err
 	}
-	nodes, away := r.index.cluster.Role(loop.Node), sized(r, 15*time.Second, 8*time.Second)
+	nodes, away := r.index.cluster.Role(auth.Node), sized(r, 15*time.Second, 8*time.Second)
 	t, err := r.atHalfRate(ctx, 5*time.Minute, nearRecent, func(ctx context.Context) error {
 		began := time.Now()
 		err := restart(ctx, nodes[:1], func(p *local.Process) {
@@ -188,7 +188,7 @@ func (r *rig) startOwn(ctx context.Context) error {
 	if len(r.Other.Find) > 0 {
 		return errors.New("this benchmark ends processes, so it runs only on a cluster of its own")
 	}
-	return r.startLoaded(ctx, workload.Config{})
+	return r.startLoaded(ctx, synth.Config{})
 }
 
 func startUp(ctx context.Context, r *rig) (float64, error) {
@@ -212,7 +212,7 @@ func catchUp(ctx context.Context, r *rig) (seconds float64, err error) {
 	if err := r.startOwn(ctx); err != nil {
 		return 0, err
 	}
-	node := r.index.cluster.Role(loop.Node)[0]
+	node := r.index.cluster.Role(auth.Node)[0]
 	lost, err := host.DiskSpace(node.Dir)
 	if err != nil {
 		return 0, err

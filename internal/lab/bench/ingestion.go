@@ -7,11 +7,11 @@ import (
 
 	"github.com/hushdex/hushdex/internal/lab/host"
 	"github.com/hushdex/hushdex/internal/lab/load"
-	"github.com/hushdex/hushdex/internal/lab/workload"
+	"github.com/hushdex/hushdex/internal/synth"
 )
 
 func size(ctx context.Context, r *rig) (float64, error) {
-	if err := r.startLoaded(ctx, workload.Config{}); err != nil {
+	if err := r.startLoaded(ctx, synth.Config{}); err != nil {
 		return 0, err
 	}
 	perEntry, err := r.bytesPerEntry()
@@ -26,13 +26,13 @@ func (r *rig) bytesPerEntry() (float64, error) {
 
 // sample checks that what was measured is a working index.
 func (r *rig) sample(ctx context.Context) error {
-	result := r.lookUp(ctx, load.Plan{Rate: 2000, Duration: 3 * time.Second}, workload.MixOptions{Recent: 0.1})
+	result := r.lookUp(ctx, load.Plan{Rate: 2000, Duration: 3 * time.Second}, synth.MixOptions{Recent: 0.1})
 	r.report["checked"] = result.Total.Offered - result.Total.Unanswered()
 	return errors.Join(result.FirstWrong, result.FirstRefusal, result.FirstFailure)
 }
 
 // prepareUnseen builds a script's blocks, so that the providers' work is not timed.
-func (r *rig) prepareUnseen(ctx context.Context, script workload.Script) error {
+func (r *rig) prepareUnseen(ctx context.Context, script synth.Script) error {
 	if len(r.chains.Released(script)) > 0 {
 		return errors.New("the index has had these advertisements in an earlier run: start from an empty folder")
 	}
@@ -41,7 +41,7 @@ func (r *rig) prepareUnseen(ctx context.Context, script workload.Script) error {
 
 // ingestAll loads a script and waits until the index has settled, so that work
 // which it puts off past the acknowledgement is counted too.
-func (r *rig) ingestAll(ctx context.Context, script workload.Script) (reading, error) {
+func (r *rig) ingestAll(ctx context.Context, script synth.Script) (reading, error) {
 	if err := r.prepareUnseen(ctx, script); err != nil {
 		return reading{}, err
 	}
@@ -66,7 +66,7 @@ func (r *rig) ingestAll(ctx context.Context, script workload.Script) (reading, e
 }
 
 func ingest(ctx context.Context, r *rig) (float64, error) {
-	if err := r.start(ctx, workload.Config{}); err != nil {
+	if err := r.start(ctx, synth.Config{}); err != nil {
 		return 0, err
 	}
 	used, err := r.ingestAll(ctx, r.world.Base)
@@ -79,7 +79,7 @@ func ingest(ctx context.Context, r *rig) (float64, error) {
 }
 
 func repeats(ctx context.Context, r *rig) (float64, error) {
-	if err := r.startLoaded(ctx, workload.Config{Again: true}); err != nil {
+	if err := r.startLoaded(ctx, synth.Config{Again: true}); err != nil {
 		return 0, err
 	}
 	before, err := host.DiskSpace(r.index.dirs...)
@@ -91,7 +91,7 @@ func repeats(ctx context.Context, r *rig) (float64, error) {
 
 // repeatsCold runs lookups beside the flood if the options give a rate.
 func repeatsCold(ctx context.Context, r *rig) (float64, error) {
-	if err := r.startLoaded(ctx, workload.Config{Again: true}); err != nil {
+	if err := r.startLoaded(ctx, synth.Config{Again: true}); err != nil {
 		return 0, err
 	}
 	return r.cold(ctx, func(ctx context.Context, data int64) (growth float64, err error) {
@@ -103,7 +103,7 @@ func repeatsCold(ctx context.Context, r *rig) (float64, error) {
 			err = flood(ctx)
 		} else {
 			r.Idle = true
-			_, err = r.atHalfRate(ctx, time.Hour, workload.MixOptions{}, flood)
+			_, err = r.atHalfRate(ctx, time.Hour, synth.MixOptions{}, flood)
 		}
 		return growth, err
 	})
@@ -132,7 +132,7 @@ func (r *rig) sendAgain(ctx context.Context, before int64) (float64, error) {
 
 func fresh(ctx context.Context, r *rig) (float64, error) {
 	const gap = 200 * time.Millisecond
-	if err := r.startLoaded(ctx, workload.Config{Fresh: sized(r, 300, 100)}); err != nil {
+	if err := r.startLoaded(ctx, synth.Config{Fresh: sized(r, 300, 100)}); err != nil {
 		return 0, err
 	}
 	script := r.world.Fresh
@@ -145,7 +145,7 @@ func fresh(ctx context.Context, r *rig) (float64, error) {
 		}
 		return r.chains.Wait(ctx, script)
 	})
-	var acks workload.Stats
+	var acks synth.Stats
 	for _, ack := range r.chains.Stats().Acks {
 		if ack.Ad.Provider == script[0].Provider {
 			acks.Acks = append(acks.Acks, ack)

@@ -11,16 +11,16 @@ import (
 
 	"github.com/hushdex/hushdex/internal/lab/host"
 	"github.com/hushdex/hushdex/internal/lab/load"
-	"github.com/hushdex/hushdex/internal/lab/workload"
-	"github.com/hushdex/hushdex/internal/local"
-	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/synth"
+	"github.com/hushdex/hushdex/internal/tools/local"
 )
 
 func lookup(ctx context.Context, r *rig) (float64, error) {
-	if err := r.startLoaded(ctx, workload.Config{}); err != nil {
+	if err := r.startLoaded(ctx, synth.Config{}); err != nil {
 		return 0, err
 	}
-	t, err := r.best(ctx, workload.MixOptions{}, r.firstRate())
+	t, err := r.best(ctx, synth.MixOptions{}, r.firstRate())
 	if err != nil || t.held() != nil {
 		return 0, err
 	}
@@ -28,7 +28,7 @@ func lookup(ctx context.Context, r *rig) (float64, error) {
 }
 
 // best reports a run at the highest held rate, or at the rate that the options give.
-func (r *rig) best(ctx context.Context, mix workload.MixOptions, from float64) (t *trial, err error) {
+func (r *rig) best(ctx context.Context, mix synth.MixOptions, from float64) (t *trial, err error) {
 	plan := load.Plan{Rate: r.Rate, Duration: r.Duration}
 	if plan.Rate == 0 {
 		if t, err = r.highest(ctx, mix, from); err != nil {
@@ -53,7 +53,7 @@ func (r *rig) best(ctx context.Context, mix workload.MixOptions, from float64) (
 
 // lookupCold counts every read of every process, so those of ingestion are charged to the lookups too.
 func lookupCold(ctx context.Context, r *rig) (float64, error) {
-	if err := r.startLoaded(ctx, workload.Config{}); err != nil {
+	if err := r.startLoaded(ctx, synth.Config{}); err != nil {
 		return 0, err
 	}
 	return r.cold(ctx, r.coldRuns)
@@ -66,12 +66,12 @@ func (r *rig) cold(ctx context.Context, run func(ctx context.Context, data int64
 		return 0, err
 	}
 	if r.index.cluster != nil { // only ending a process frees the pages that it has mapped
-		if err := restart(ctx, r.index.cluster.Role(loop.Node), (*local.Process).Stop); err != nil {
+		if err := restart(ctx, r.index.cluster.Role(auth.Node), (*local.Process).Stop); err != nil {
 			return 0, err
 		}
 	}
 	holders := r.index.processes()
-	maps.DeleteFunc(holders, func(_ int, role loop.Role) bool { return role != loop.Node && role != other })
+	maps.DeleteFunc(holders, func(_ int, role auth.Role) bool { return role != auth.Node && role != other })
 	cage, err := host.NewCage(slices.Collect(maps.Keys(holders)))
 	if err != nil {
 		return 0, err
@@ -96,9 +96,9 @@ func (r *rig) coldRuns(ctx context.Context, data int64) (float64, error) {
 		} else if cached > data/5 {
 			break
 		}
-		r.lookUp(ctx, load.Plan{Rate: r.firstRate() / 4, Duration: 2 * time.Second}, workload.MixOptions{})
+		r.lookUp(ctx, load.Plan{Rate: r.firstRate() / 4, Duration: 2 * time.Second}, synth.MixOptions{})
 	}
-	best, err := r.best(ctx, workload.MixOptions{}, r.firstRate()/4)
+	best, err := r.best(ctx, synth.MixOptions{}, r.firstRate()/4)
 	if err != nil {
 		return 0, err
 	}
@@ -122,7 +122,7 @@ func (r *rig) coldRuns(ctx context.Context, data int64) (float64, error) {
 // whole disk, and only pages for a process. Neither can be too low, so the smaller is the figure.
 func (r *rig) countReads(ctx context.Context, label string, plan load.Plan) (float64, error) {
 	before, beforeErr := host.DiskReads(r.index.dirs[0])
-	t, err := r.run(ctx, plan, workload.MixOptions{}, nil)
+	t, err := r.run(ctx, plan, synth.MixOptions{}, nil)
 	after, afterErr := host.DiskReads(r.index.dirs[0])
 	if err := errors.Join(beforeErr, err, afterErr); err != nil {
 		return 0, err
@@ -135,7 +135,7 @@ func (r *rig) countReads(ctx context.Context, label string, plan load.Plan) (flo
 }
 
 func hotKey(ctx context.Context, r *rig) (float64, error) {
-	if err := r.startLoaded(ctx, workload.Config{}); err != nil {
+	if err := r.startLoaded(ctx, synth.Config{}); err != nil {
 		return 0, err
 	}
 	standard, err := r.heldRate(ctx)
@@ -143,13 +143,13 @@ func hotKey(ctx context.Context, r *rig) (float64, error) {
 		return 0, err
 	}
 	r.Rate = 0 // it stood in for the standard mix only
-	t, err := r.best(ctx, workload.MixOptions{OneKey: 0.5, Key: load.LastingHash(r.world)}, standard)
+	t, err := r.best(ctx, synth.MixOptions{OneKey: 0.5, Key: load.LastingHash(r.world)}, standard)
 	if err != nil {
 		return 0, err
 	}
 	var busiest, all time.Duration
 	for pid, u := range t.used.usage {
-		if t.used.roles[pid] == loop.Node {
+		if t.used.roles[pid] == auth.Node {
 			busiest, all = max(busiest, u.CPU), all+u.CPU
 		}
 	}
@@ -158,7 +158,7 @@ func hotKey(ctx context.Context, r *rig) (float64, error) {
 }
 
 func overload(ctx context.Context, r *rig) (float64, error) {
-	if err := r.startLoaded(ctx, workload.Config{}); err != nil {
+	if err := r.startLoaded(ctx, synth.Config{}); err != nil {
 		return 0, err
 	}
 	rate, err := r.heldRate(ctx)
@@ -166,7 +166,7 @@ func overload(ctx context.Context, r *rig) (float64, error) {
 		return 0, err
 	}
 	wait := r.profile(ctx, r.Duration)
-	t, err := r.run(ctx, load.Plan{Rate: 3 * rate, Duration: r.Duration}, workload.MixOptions{}, nil)
+	t, err := r.run(ctx, load.Plan{Rate: 3 * rate, Duration: r.Duration}, synth.MixOptions{}, nil)
 	if wait(); err != nil {
 		return 0, err
 	}
@@ -178,15 +178,15 @@ func overload(ctx context.Context, r *rig) (float64, error) {
 // crowded asks for the crowded hash through the same clients as everything else.
 func crowded(ctx context.Context, r *rig) (float64, error) {
 	const contexts, perSecond = 26_000, 50
-	if err := r.startLoaded(ctx, workload.Config{Crowd: contexts}); err != nil {
+	if err := r.startLoaded(ctx, synth.Config{Crowd: contexts}); err != nil {
 		return 0, err
 	}
 	if err := r.load(ctx, r.world.Crowd); err != nil {
 		return 0, err
 	}
 	var crowd *load.Result
-	t, err := r.atHalfRate(ctx, r.Duration+time.Minute, workload.MixOptions{}, func(ctx context.Context) error {
-		crowd = r.lookUp(ctx, load.Plan{Rate: perSecond, Duration: r.Duration}, workload.MixOptions{OneKey: 1, Key: workload.Crowded})
+	t, err := r.atHalfRate(ctx, r.Duration+time.Minute, synth.MixOptions{}, func(ctx context.Context) error {
+		crowd = r.lookUp(ctx, load.Plan{Rate: perSecond, Duration: r.Duration}, synth.MixOptions{OneKey: 1, Key: synth.Crowded})
 		return crowd.FirstWrong
 	})
 	if err != nil {

@@ -15,7 +15,7 @@ import (
 	"github.com/hushdex/hushdex/internal/lab/check"
 	"github.com/hushdex/hushdex/internal/lab/host"
 	"github.com/hushdex/hushdex/internal/lab/load"
-	"github.com/hushdex/hushdex/internal/lab/workload"
+	"github.com/hushdex/hushdex/internal/synth"
 )
 
 const (
@@ -36,8 +36,8 @@ type rig struct {
 
 	// These are set by start.
 	index   *subject
-	world   *workload.World
-	chains  *workload.Publishers
+	world   *synth.World
+	chains  *synth.Publishers
 	checker *check.Checker
 	reader  load.Reader
 
@@ -71,7 +71,7 @@ func newRig(o Options, reads load.Protocol) (*rig, error) {
 
 // start starts the index, and providers that have the standard scripts and those that c
 // asks for. It releases only what the index has acknowledged in an earlier run.
-func (r *rig) start(ctx context.Context, c workload.Config) (err error) {
+func (r *rig) start(ctx context.Context, c synth.Config) (err error) {
 	if _, err := os.Stat(r.spoiledFile()); r.Dir != "" && err == nil {
 		return fmt.Errorf("an earlier run in %s ended with advertisements under way, so no answer could be checked: start from an empty folder", r.Dir)
 	}
@@ -91,8 +91,8 @@ func (r *rig) start(ctx context.Context, c workload.Config) (err error) {
 	// The stream lasts for 20 minutes or more, unless the world is so small that planning
 	// it would take millions of tiny advertisements.
 	c.Seed, c.Hashes, c.Stream = r.Seed, r.Hashes, max(20*r.Hashes, min(200*r.Hashes, 100_000_000))
-	r.world = workload.New(c)
-	if r.chains, err = workload.Start(r.world, workload.Options{Ingest: r.index.ingest, Providers: []string{r.index.providers}}); err != nil {
+	r.world = synth.New(c)
+	if r.chains, err = synth.Start(r.world, synth.Options{Ingest: r.index.ingest, Providers: []string{r.index.providers}}); err != nil {
 		return err
 	}
 	r.checker = check.New(r.chains.Progress(), check.Options{Lenient: r.reads == load.IPNI})
@@ -117,7 +117,7 @@ func (r *rig) newReader(find []string) (load.Reader, error) {
 }
 
 // startLoaded is start, followed by loading the base data and letting the index settle.
-func (r *rig) startLoaded(ctx context.Context, c workload.Config) error {
+func (r *rig) startLoaded(ctx context.Context, c synth.Config) error {
 	if err := r.start(ctx, c); err != nil {
 		return err
 	}
@@ -128,7 +128,7 @@ func (r *rig) startLoaded(ctx context.Context, c workload.Config) error {
 }
 
 // load has the index ingest a script as fast as it can.
-func (r *rig) load(ctx context.Context, script workload.Script) error {
+func (r *rig) load(ctx context.Context, script synth.Script) error {
 	return r.watched(ctx, func(ctx context.Context) error { return r.chains.Load(ctx, script) })
 }
 

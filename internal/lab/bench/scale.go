@@ -11,9 +11,9 @@ import (
 	"github.com/prometheus/common/model"
 
 	"github.com/hushdex/hushdex/internal/lab/load"
-	"github.com/hushdex/hushdex/internal/lab/workload"
-	"github.com/hushdex/hushdex/internal/local"
-	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/synth"
+	"github.com/hushdex/hushdex/internal/tools/local"
 )
 
 // The data and the lookups are the same at every size of cluster, so that only the cost of its size varies.
@@ -25,14 +25,14 @@ const (
 // scale measures what it costs to keep many nodes in step, and then kills a zone.
 func scale(ctx context.Context, r *rig) (seconds float64, err error) {
 	r.Hashes, r.report["hashes"], r.oneThread = scaleHashes, scaleHashes, true
-	if err := r.start(ctx, workload.Config{}); err != nil {
+	if err := r.start(ctx, synth.Config{}); err != nil {
 		return 0, err
 	}
 	if err := r.load(ctx, r.world.Base); err != nil {
 		return 0, err
 	}
 	// The first run opens the connections, and does not count.
-	if _, err := r.run(ctx, load.Plan{Rate: scaleRate, Duration: 5 * time.Second}, workload.MixOptions{}, nil); err != nil {
+	if _, err := r.run(ctx, load.Plan{Rate: scaleRate, Duration: 5 * time.Second}, synth.MixOptions{}, nil); err != nil {
 		return 0, err
 	}
 	plan, processes := load.Plan{Rate: scaleRate, Duration: r.Duration}, r.index.cluster.Processes
@@ -42,7 +42,7 @@ func scale(ctx context.Context, r *rig) (seconds float64, err error) {
 	}
 	acks := r.chains.Stats()
 	defer r.profile(ctx, plan.Duration)()
-	t, err := r.run(ctx, plan, workload.MixOptions{}, nil)
+	t, err := r.run(ctx, plan, synth.MixOptions{}, nil)
 	if err != nil {
 		return 0, err
 	}
@@ -57,7 +57,7 @@ func scale(ctx context.Context, r *rig) (seconds float64, err error) {
 	for i, p := range processes {
 		grew := func(name string) float64 { return after[i].values[name] - before[i].values[name] }
 		asked, read = asked+grew("hushdex_lookups_asked_total"), read+grew("hushdex_lookups_read_total")
-		if p.Role == loop.Node {
+		if p.Role == auth.Node {
 			forwarded, connections = forwarded+grew("hushdex_lookups_forwarded_total"), connections+after[i].values["hushdex_mesh_connections"]
 		}
 		if after[i].values["hushdex_catalog_leading"] == 1 {
@@ -81,14 +81,14 @@ func scale(ctx context.Context, r *rig) (seconds float64, err error) {
 // loseZone kills a third of the nodes and the catalog's leader, two seconds into a run.
 func (r *rig) loseZone(ctx context.Context, plan load.Plan, leader *local.Process) error {
 	cluster, acks := r.index.cluster, r.chains.Stats()
-	zone := cluster.Role(loop.Node)[0].Zone
+	zone := cluster.Role(auth.Node)[0].Zone
 	t, err := r.run(ctx, load.Plan{Rate: plan.Rate, Duration: 10 * plan.Duration}, nearRecent, func(ctx context.Context) error {
 		if err := sleep(ctx, 2*time.Second); err != nil {
 			return err
 		}
 		var killing sync.WaitGroup
 		killing.Go(leader.Kill)
-		for _, node := range cluster.Role(loop.Node) {
+		for _, node := range cluster.Role(auth.Node) {
 			if node.Zone == zone {
 				killing.Go(node.Kill)
 			}

@@ -12,12 +12,12 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/lab/host"
-	"github.com/hushdex/hushdex/internal/local"
-	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/tools/local"
 )
 
 // other is the role of every process of an index that is not ours.
-const other loop.Role = "other"
+const other auth.Role = "other"
 
 // A subject is the index being measured.
 type subject struct {
@@ -76,7 +76,7 @@ func startCluster(ctx context.Context, o Options, cores host.Cores) (_ *subject,
 		Binary: o.Binary, Dir: o.Dir, Nodes: o.Nodes, Format: o.Format, Log: o.Log,
 		Prepare: func(p *local.Process) {
 			p.Argv = append([]string{"taskset", "-c", list}, p.Argv...)
-			if o.oneThread && p.Role == loop.Node {
+			if o.oneThread && p.Role == auth.Node {
 				p.Env = append(p.Env, "GOMAXPROCS=1")
 			}
 			if s.ports != nil {
@@ -88,9 +88,9 @@ func startCluster(ctx context.Context, o Options, cores host.Cores) (_ *subject,
 	if err != nil {
 		return nil, err
 	}
-	s.find, s.ingest = s.cluster.URLs(loop.Node), s.cluster.URLs(loop.Ingest)
+	s.find, s.ingest = s.cluster.URLs(auth.Node), s.cluster.URLs(auth.Ingest)
 	s.providers = s.ingest[0]
-	for _, node := range s.cluster.Role(loop.Node) {
+	for _, node := range s.cluster.Role(auth.Node) {
 		s.dirs = append(s.dirs, node.Dir)
 	}
 	return s, nil
@@ -123,8 +123,8 @@ func (s *subject) close() error {
 }
 
 // processes returns the role of each running process, by its ID.
-func (s *subject) processes() map[int]loop.Role {
-	roles := map[int]loop.Role{}
+func (s *subject) processes() map[int]auth.Role {
+	roles := map[int]auth.Role{}
 	for _, pid := range s.pids {
 		roles[pid] = other
 	}
@@ -143,7 +143,7 @@ type reading struct {
 	at        time.Time
 	elapsed   time.Duration
 	usage     map[int]host.Usage // by process
-	roles     map[int]loop.Role
+	roles     map[int]auth.Role
 	generator host.Usage
 	disk      int64 // that all copies of the entries take, at the later moment
 }
@@ -180,8 +180,8 @@ func (r reading) total() (total host.Usage) {
 }
 
 // cpuByRole returns each role's CPU seconds, divided by per.
-func (r reading) cpuByRole(per float64) map[loop.Role]float64 {
-	byRole := map[loop.Role]float64{}
+func (r reading) cpuByRole(per float64) map[auth.Role]float64 {
+	byRole := map[auth.Role]float64{}
 	for pid, u := range r.usage {
 		byRole[r.roles[pid]] += u.CPU.Seconds() / per
 	}
@@ -205,8 +205,8 @@ func (s *subject) measure(work func() error) (reading, error) {
 }
 
 // memory returns the most that one process of each role holds, in MiB.
-func (s *subject) memory() (map[loop.Role]int64, error) {
-	most := map[loop.Role]int64{}
+func (s *subject) memory() (map[auth.Role]int64, error) {
+	most := map[auth.Role]int64{}
 	for pid, role := range s.processes() {
 		n, err := host.Memory(pid)
 		if err != nil {

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hushdex/hushdex/internal/lab/load"
-	"github.com/hushdex/hushdex/internal/lab/workload"
+	"github.com/hushdex/hushdex/internal/synth"
 )
 
 // ackGrace is how long past its share of the stream an advertisement still counts as acknowledged.
@@ -34,7 +34,7 @@ func (t *trial) held() error {
 
 // run offers a plan of lookups while the stream plays. If event is set, it runs beside
 // them and the trial ends when it returns, or fails if the plan ends first.
-func (r *rig) run(ctx context.Context, plan load.Plan, mix workload.MixOptions, event func(context.Context) error) (*trial, error) {
+func (r *rig) run(ctx context.Context, plan load.Plan, mix synth.MixOptions, event func(context.Context) error) (*trial, error) {
 	t, before := new(trial), r.chains.Stats()
 	ours := r.chains.Released(r.world.Stream)
 	var err error
@@ -42,7 +42,7 @@ func (r *rig) run(ctx context.Context, plan load.Plan, mix workload.MixOptions, 
 		running, stop := context.WithCancel(ctx)
 		var group errgroup.Group
 		group.Go(func() error {
-			if !r.Idle && r.chains.Play(running, r.world.Stream, workload.StandardRate) == nil {
+			if !r.Idle && r.chains.Play(running, r.world.Stream, synth.StandardRate) == nil {
 				return errors.New("the stream of advertisements has run out: start from an empty folder")
 			}
 			return nil
@@ -62,7 +62,7 @@ func (r *rig) run(ctx context.Context, plan load.Plan, mix workload.MixOptions, 
 	// is up to 12 s long. The last one is not overdue until that has passed.
 	released := r.chains.Released(r.world.Stream)[len(ours):]
 	t.offered = released.Hashes()
-	due := t.Start.Add(time.Duration(float64(t.offered) / workload.StandardRate * float64(time.Second)))
+	due := t.Start.Add(time.Duration(float64(t.offered) / synth.StandardRate * float64(time.Second)))
 	if err := r.watched(ctx, func(ctx context.Context) error { return r.chains.Wait(ctx, released) }); err != nil {
 		return nil, err
 	}
@@ -78,14 +78,14 @@ func (r *rig) run(ctx context.Context, plan load.Plan, mix workload.MixOptions, 
 }
 
 // lookUp offers a plan of checked lookups.
-func (r *rig) lookUp(ctx context.Context, plan load.Plan, mix workload.MixOptions) *load.Result {
+func (r *rig) lookUp(ctx context.Context, plan load.Plan, mix synth.MixOptions) *load.Result {
 	result := load.Run(ctx, plan, load.Checked(r.reader, r.checker, r.chains.Progress(), mix, r.runs.Add(1)))
 	r.wrong.Add(uint64(result.Total.Wrong))
 	return result
 }
 
 // highest returns a run of full length at the highest rate that is held.
-func (r *rig) highest(ctx context.Context, mix workload.MixOptions, from float64) (last *trial, err error) {
+func (r *rig) highest(ctx context.Context, mix synth.MixOptions, from float64) (last *trial, err error) {
 	search := load.Search{
 		From: from, Probe: sized(r, 5*time.Second, 2*time.Second), Confirm: r.Duration,
 		Precision: sized(r, 0.06, 0.12), Climb: !r.Quick,
@@ -118,7 +118,7 @@ func (r *rig) firstRate() float64 {
 func (r *rig) heldRate(ctx context.Context) (float64, error) {
 	rate := r.Rate
 	if rate == 0 {
-		t, err := r.highest(ctx, workload.MixOptions{}, r.firstRate())
+		t, err := r.highest(ctx, synth.MixOptions{}, r.firstRate())
 		if err != nil {
 			return 0, err
 		}
@@ -130,7 +130,7 @@ func (r *rig) heldRate(ctx context.Context) (float64, error) {
 }
 
 // atHalfRate runs event at half the held rate, and reports whether that was held throughout.
-func (r *rig) atHalfRate(ctx context.Context, limit time.Duration, mix workload.MixOptions, event func(context.Context) error) (*trial, error) {
+func (r *rig) atHalfRate(ctx context.Context, limit time.Duration, mix synth.MixOptions, event func(context.Context) error) (*trial, error) {
 	rate, err := r.heldRate(ctx)
 	if err != nil {
 		return nil, err

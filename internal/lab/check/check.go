@@ -15,7 +15,7 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/lab/workload"
+	"github.com/hushdex/hushdex/internal/synth"
 )
 
 // contextCap is how many contexts of one provider a capped answer must carry.
@@ -52,7 +52,7 @@ type Options struct {
 // count a fault or raise a floor.
 type Checker struct {
 	model
-	progress *workload.Progress
+	progress *synth.Progress
 	options  Options
 
 	mu    sync.Mutex
@@ -60,17 +60,17 @@ type Checker struct {
 }
 
 // New returns a checker for the world of progress.
-func New(progress *workload.Progress, o Options) *Checker {
+func New(progress *synth.Progress, o Options) *Checker {
 	tally := Tally{map[Kind]uint64{}, map[Kind]uint64{}}
 	return &Checker{model: newModel(progress.World()), progress: progress, options: o, tally: tally}
 }
 
 // Begin must be called before a lookup is sent. Its result goes to Check.
-func (c *Checker) Begin() workload.Moment { return c.progress.Now() }
+func (c *Checker) Begin() synth.Moment { return c.progress.Now() }
 
 // Check judges the answer to a lookup of h, and keeps no part of it. It returns nil,
 // a *Fault, or the error of Options.Refresh.
-func (c *Checker) Check(began workload.Moment, h workload.Hash, answer Answer) error {
+func (c *Checker) Check(began synth.Moment, h synth.Hash, answer Answer) error {
 	faults := c.judge(began, h, answer)
 	if len(faults) > 0 && c.options.Refresh != nil {
 		if err := c.options.Refresh(); err != nil {
@@ -103,11 +103,11 @@ func (c *Checker) Tally() Tally {
 
 // A claim is what an answer says of one context that ever holds the hash.
 type claim struct {
-	adders []*workload.Ad // of the hash to the context, one for each generation
-	record *Record        // nil if the context is not listed
+	adders []*synth.Ad // of the hash to the context, one for each generation
+	record *Record     // nil if the context is not listed
 }
 
-func (c *Checker) judge(began workload.Moment, h workload.Hash, answer Answer) (faults []Fault) {
+func (c *Checker) judge(began synth.Moment, h synth.Hash, answer Answer) (faults []Fault) {
 	claims := make([]claim, 0, 8)
 	for adders := c.adders[c.stretch(h)]; len(adders) > 0; {
 		n := 1
@@ -120,7 +120,7 @@ func (c *Checker) judge(began workload.Moment, h workload.Hash, answer Answer) (
 		record := &answer.Records[i]
 		at, found := 0, false
 		if context := c.providers[record.Provider][string(record.ContextID)]; context != nil {
-			at, found = slices.BinarySearchFunc(claims, context, func(c claim, context *workload.Context) int {
+			at, found = slices.BinarySearchFunc(claims, context, func(c claim, context *synth.Context) int {
 				return compareContexts(c.adders[0].Context, context)
 			})
 		}
@@ -156,7 +156,7 @@ func (c *Checker) judge(began workload.Moment, h workload.Hash, answer Answer) (
 // excuseOlder lets one provider's claims leave out the generations that are older
 // than all those listed, if enough are listed.
 func excuseOlder(claims []claim) {
-	listed, oldest := 0, int(workload.Never)
+	listed, oldest := 0, int(synth.Never)
 	for _, c := range claims {
 		if c.record == nil {
 			continue
@@ -174,7 +174,7 @@ func excuseOlder(claims []claim) {
 }
 
 // versions returns the context's versions from the listed one on, or none.
-func (c claim) versions() []*workload.Ad {
+func (c claim) versions() []*synth.Ad {
 	versions := c.adders[0].Context.Versions
 	for len(versions) > 0 && (versions[0].Removes() || !bytes.Equal(versions[0].Metadata, c.record.Metadata)) {
 		versions = versions[1:]

@@ -8,25 +8,25 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/hushdex/hushdex/internal/lab/workload"
+	"github.com/hushdex/hushdex/internal/synth"
 )
 
 // A plainIndex applies advertisements to maps. It reads only what a real index can
 // read of them, so it shares no reasoning with the checker.
 type plainIndex struct {
-	contexts map[*workload.Context]*plainContext
-	addrs    map[*workload.Provider][]string
+	contexts map[*synth.Context]*plainContext
+	addrs    map[*synth.Provider][]string
 	revives  bool // keeps a removed context's hashes, as the IPNI reference does
 }
 
 type plainContext struct {
 	born     int
 	metadata []byte
-	hashes   map[workload.Hash]bool
+	hashes   map[synth.Hash]bool
 }
 
 // apply applies ad with only the first n of its entries.
-func (x *plainIndex) apply(ad *workload.Ad, n uint64) {
+func (x *plainIndex) apply(ad *synth.Ad, n uint64) {
 	for _, a := range ad.Provider.Addresses {
 		if a.Since <= ad.Seq {
 			x.addrs[ad.Provider] = a.Addrs
@@ -38,7 +38,7 @@ func (x *plainIndex) apply(ad *workload.Ad, n uint64) {
 		delete(x.contexts, ad.Context)
 	default:
 		if c == nil {
-			c = &plainContext{born: ad.Seq, hashes: map[workload.Hash]bool{}}
+			c = &plainContext{born: ad.Seq, hashes: map[synth.Hash]bool{}}
 			x.contexts[ad.Context] = c
 		}
 		c.metadata = ad.Metadata
@@ -49,14 +49,14 @@ func (x *plainIndex) apply(ad *workload.Ad, n uint64) {
 }
 
 // lookup lists the newest contexts first.
-func (x *plainIndex) lookup(h workload.Hash) (a Answer) {
-	var holders []*workload.Context
+func (x *plainIndex) lookup(h synth.Hash) (a Answer) {
+	var holders []*synth.Context
 	for context, c := range x.contexts {
 		if c.hashes[h] && c.metadata != nil {
 			holders = append(holders, context)
 		}
 	}
-	slices.SortFunc(holders, func(a, b *workload.Context) int { return x.contexts[b].born - x.contexts[a].born })
+	slices.SortFunc(holders, func(a, b *synth.Context) int { return x.contexts[b].born - x.contexts[a].born })
 	for _, c := range holders {
 		a.Records = append(a.Records, Record{c.Provider.ID, c.ID, x.contexts[c].metadata, x.addrs[c.Provider]})
 	}
@@ -66,24 +66,24 @@ func (x *plainIndex) lookup(h workload.Hash) (a Answer) {
 type rig struct {
 	*testing.T
 	*plainIndex
-	world    *workload.World
-	progress *workload.Progress
+	world    *synth.World
+	progress *synth.Progress
 	checker  *Checker
 }
 
-func newRig(t *testing.T, c workload.Config, o Options) *rig {
-	w := workload.New(c)
-	g := workload.NewProgress(w)
-	x := &plainIndex{contexts: map[*workload.Context]*plainContext{}, addrs: map[*workload.Provider][]string{}}
+func newRig(t *testing.T, c synth.Config, o Options) *rig {
+	w := synth.New(c)
+	g := synth.NewProgress(w)
+	x := &plainIndex{contexts: map[*synth.Context]*plainContext{}, addrs: map[*synth.Provider][]string{}}
 	return &rig{t, x, w, g, New(g, o)}
 }
 
-var standard = workload.Config{Seed: 1, Hashes: 2000, Providers: 5, Stream: 4000}
+var standard = synth.Config{Seed: 1, Hashes: 2000, Providers: 5, Stream: 4000}
 
-func (r *rig) release(ad *workload.Ad)     { r.progress.RaiseCeiling(ad.Provider, ad.Done()) }
-func (r *rig) acknowledge(ad *workload.Ad) { r.progress.RaiseFloor(ad.Provider, ad.Done()) }
+func (r *rig) release(ad *synth.Ad)     { r.progress.RaiseCeiling(ad.Provider, ad.Done()) }
+func (r *rig) acknowledge(ad *synth.Ad) { r.progress.RaiseFloor(ad.Provider, ad.Done()) }
 
-func (r *rig) ingest(script ...*workload.Ad) {
+func (r *rig) ingest(script ...*synth.Ad) {
 	for _, ad := range script {
 		r.release(ad)
 		r.apply(ad, ad.Entries.Len())
@@ -92,14 +92,14 @@ func (r *rig) ingest(script ...*workload.Ad) {
 }
 
 // until ingests Base up to the first advertisement that fits, and returns that one.
-func (r *rig) until(fits func(*workload.Ad) bool) *workload.Ad {
+func (r *rig) until(fits func(*synth.Ad) bool) *synth.Ad {
 	i := slices.IndexFunc(r.world.Base, fits)
 	r.ingest(r.world.Base[:i]...)
 	return r.world.Base[i]
 }
 
 // expect checks an answer that is begun and ended now. The empty kind means right.
-func (r *rig) expect(want Kind, h workload.Hash, a Answer) {
+func (r *rig) expect(want Kind, h synth.Hash, a Answer) {
 	r.Helper()
 	var got Kind
 	err := r.checker.Check(r.checker.Begin(), h, a)
@@ -112,7 +112,7 @@ func (r *rig) expect(want Kind, h workload.Hash, a Answer) {
 }
 
 // own returns the last hash of ad's subject, which is newer than those it shares.
-func own(ad *workload.Ad) workload.Hash { return ad.Subject().At(ad.Subject().Len() - 1) }
+func own(ad *synth.Ad) synth.Hash { return ad.Subject().At(ad.Subject().Len() - 1) }
 
 func TestRightAnswersPass(t *testing.T) {
 	for seed := range uint64(3) {
@@ -178,15 +178,15 @@ func TestAlteredAnswersAreCaught(t *testing.T) {
 		})
 	}
 	r.T = t
-	r.expect(Foreign, workload.Absent, r.lookup(3))
+	r.expect(Foreign, synth.Absent, r.lookup(3))
 }
 
 func TestOutdatedAnswersAreCaught(t *testing.T) {
-	for want, fits := range map[Kind]func(*workload.Ad) bool{
-		Missing:      func(ad *workload.Ad) bool { return len(ad.New) > 0 },
-		Unremoved:    (*workload.Ad).Removes,
-		OldMetadata:  func(ad *workload.Ad) bool { return ad.Metadata != nil && len(ad.Entries) == 0 },
-		OldAddresses: func(ad *workload.Ad) bool { return ad.Context == nil },
+	for want, fits := range map[Kind]func(*synth.Ad) bool{
+		Missing:      func(ad *synth.Ad) bool { return len(ad.New) > 0 },
+		Unremoved:    (*synth.Ad).Removes,
+		OldMetadata:  func(ad *synth.Ad) bool { return ad.Metadata != nil && len(ad.Entries) == 0 },
+		OldAddresses: func(ad *synth.Ad) bool { return ad.Context == nil },
 	} {
 		for _, learned := range []string{"acknowledged", "seen"} {
 			t.Run(string(want)+" once "+learned, func(t *testing.T) {
@@ -227,7 +227,7 @@ func TestRevivalIsCaughtOrCounted(t *testing.T) {
 	for _, lenient := range []bool{false, true} {
 		r := newRig(t, standard, Options{Lenient: lenient})
 		r.revives = true
-		ad := r.until(func(ad *workload.Ad) bool {
+		ad := r.until(func(ad *synth.Ad) bool {
 			return ad.Generation == ad && ad.Context.Versions[0] != ad && !slices.Equal(ad.Entries, ad.Context.Versions[0].Entries)
 		})
 		r.ingest(ad)
@@ -242,23 +242,23 @@ func TestRevivalIsCaughtOrCounted(t *testing.T) {
 }
 
 func TestOrderWithinOneAnswer(t *testing.T) {
-	r := newRig(t, workload.Config{Providers: 1, Crowd: 8}, Options{})
+	r := newRig(t, synth.Config{Providers: 1, Crowd: 8}, Options{})
 	first, second := r.world.Crowd[0], r.world.Crowd[4]
 	r.release(second)
 	r.apply(second, 1)
-	r.expect(Torn, workload.Crowded, r.lookup(workload.Crowded))
+	r.expect(Torn, synth.Crowded, r.lookup(synth.Crowded))
 	r.apply(first, 1)
-	r.expect("", workload.Crowded, r.lookup(workload.Crowded))
+	r.expect("", synth.Crowded, r.lookup(synth.Crowded))
 }
 
 func TestCappedAnswersKeepTheNewest(t *testing.T) {
-	r := newRig(t, workload.Config{Providers: 1, Crowd: 4 * 70}, Options{})
+	r := newRig(t, synth.Config{Providers: 1, Crowd: 4 * 70}, Options{})
 	r.ingest(r.world.Crowd...)
-	all := r.lookup(workload.Crowded).Records
-	r.expect("", workload.Crowded, Answer{all[:4*contextCap], true})
-	r.expect(Missing, workload.Crowded, Answer{all[:4*contextCap], false})
-	r.expect(Missing, workload.Crowded, Answer{all[:4*contextCap-1], true})
-	r.expect(Missing, workload.Crowded, Answer{all[4 : 4+4*contextCap], true})
+	all := r.lookup(synth.Crowded).Records
+	r.expect("", synth.Crowded, Answer{all[:4*contextCap], true})
+	r.expect(Missing, synth.Crowded, Answer{all[:4*contextCap], false})
+	r.expect(Missing, synth.Crowded, Answer{all[:4*contextCap-1], true})
+	r.expect(Missing, synth.Crowded, Answer{all[4 : 4+4*contextCap], true})
 }
 
 func TestRefreshComesBeforeBlame(t *testing.T) {
@@ -270,18 +270,18 @@ func TestRefreshComesBeforeBlame(t *testing.T) {
 }
 
 func BenchmarkCheck(b *testing.B) {
-	w := workload.New(workload.Config{Seed: 1, Hashes: 50_000_000})
-	g := workload.NewProgress(w)
+	w := synth.New(synth.Config{Seed: 1, Hashes: 50_000_000})
+	g := synth.NewProgress(w)
 	for _, ad := range w.Base {
 		g.RaiseCeiling(ad.Provider, ad.Done())
 		g.RaiseFloor(ad.Provider, ad.Done())
 	}
-	c, mix := New(g, Options{}), workload.NewMix(g, 0, workload.MixOptions{})
-	hashes, answers := make([]workload.Hash, 1<<14), make([]Answer, 1<<14)
+	c, mix := New(g, Options{}), synth.NewMix(g, 0, synth.MixOptions{})
+	hashes, answers := make([]synth.Hash, 1<<14), make([]Answer, 1<<14)
 	for i := range hashes {
 		hashes[i] = mix.Next(0)
 		for _, ad := range c.adders[c.stretch(hashes[i])] {
-			if p, versions := ad.Provider, ad.Context.Versions; ad.Ends() == workload.Never {
+			if p, versions := ad.Provider, ad.Context.Versions; ad.Ends() == synth.Never {
 				record := Record{p.ID, ad.Context.ID, bytes.Clone(versions[len(versions)-1].Metadata), p.Addresses[len(p.Addresses)-1].Addrs}
 				answers[i].Records = append(answers[i].Records, record)
 			}

@@ -3,7 +3,7 @@ package check
 import (
 	"fmt"
 
-	"github.com/hushdex/hushdex/internal/lab/workload"
+	"github.com/hushdex/hushdex/internal/synth"
 )
 
 // A Kind is one way in which an answer can be wrong.
@@ -27,7 +27,7 @@ const (
 // A Fault is what is wrong with an answer.
 type Fault struct {
 	Kind   Kind
-	Hash   workload.Hash
+	Hash   synth.Hash
 	Detail string
 }
 

@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/hushdex/hushdex/internal/lab/workload"
+	"github.com/hushdex/hushdex/internal/synth"
 )
 
 const historyVersion = 1
@@ -20,8 +20,8 @@ const historyVersion = 1
 // written before it is sent and its end after it is answered, so the order of the
 // lines is an order of causes. The times are only for people.
 type header struct {
-	Version  int             `json:"version"`
-	Workload workload.Config `json:"workload"`
+	Version  int          `json:"version"`
+	Workload synth.Config `json:"workload"`
 }
 
 type event struct {
@@ -29,17 +29,17 @@ type event struct {
 	// Type is "released" or "acknowledged", with Provider and Seq; "asked", with Lookup,
 	// Reader and Hash; "answered", with Lookup and Answer; "failed", with Lookup and
 	// Text; or "note", with Text.
-	Type     string        `json:"type"`
-	Provider int           `json:"provider,omitempty"`
-	Seq      int           `json:"seq,omitempty"`
-	Lookup   uint64        `json:"lookup,omitempty"`
-	Reader   string        `json:"reader,omitempty"`
-	Hash     workload.Hash `json:"hash,omitempty"`
-	Answer   Answer        `json:"answer,omitzero"`
-	Text     string        `json:"text,omitempty"`
+	Type     string     `json:"type"`
+	Provider int        `json:"provider,omitempty"`
+	Seq      int        `json:"seq,omitempty"`
+	Lookup   uint64     `json:"lookup,omitempty"`
+	Reader   string     `json:"reader,omitempty"`
+	Hash     synth.Hash `json:"hash,omitempty"`
+	Answer   Answer     `json:"answer,omitzero"`
+	Text     string     `json:"text,omitempty"`
 }
 
-// A History records what clients sent and got, for Replay. It is a workload.Witness,
+// A History records what clients sent and got, for Replay. It is a synth.Witness,
 // and safe for concurrent use.
 type History struct {
 	began   time.Time
@@ -54,7 +54,7 @@ type History struct {
 const maxUnwritten = 1 << 16
 
 // NewHistory starts the history of a workload on w. It must be closed.
-func NewHistory(w io.Writer, c workload.Config) *History {
+func NewHistory(w io.Writer, c synth.Config) *History {
 	h := &History{began: time.Now(), lines: make(chan []byte, maxUnwritten), closed: make(chan struct{})}
 	go func() {
 		defer close(h.closed)
@@ -82,13 +82,13 @@ func (h *History) send(line []byte) {
 	}
 }
 
-// Released implements workload.Witness.
-func (h *History) Released(ad *workload.Ad) {
+// Released implements synth.Witness.
+func (h *History) Released(ad *synth.Ad) {
 	h.write(event{Type: "released", Provider: ad.Provider.Number, Seq: ad.Seq})
 }
 
-// Acknowledged implements workload.Witness.
-func (h *History) Acknowledged(ad *workload.Ad) {
+// Acknowledged implements synth.Witness.
+func (h *History) Acknowledged(ad *synth.Ad) {
 	h.write(event{Type: "acknowledged", Provider: ad.Provider.Number, Seq: ad.Seq})
 }
 
@@ -96,7 +96,7 @@ func (h *History) Acknowledged(ad *workload.Ad) {
 func (h *History) Note(text string) { h.write(event{Type: "note", Text: text}) }
 
 // Asked records a lookup that is about to be sent, and returns what records its end.
-func (h *History) Asked(reader string, hash workload.Hash) func(Answer, error) {
+func (h *History) Asked(reader string, hash synth.Hash) func(Answer, error) {
 	lookup := h.lookups.Add(1)
 	h.write(event{Type: "asked", Lookup: lookup, Reader: reader, Hash: hash})
 	return func(answer Answer, err error) {
@@ -135,7 +135,7 @@ func Replay(r io.Reader) (review Review, err error) {
 	if err := lines.Decode(&h); err != nil || h.Version != historyVersion {
 		return review, fmt.Errorf("not a history of version %d", historyVersion)
 	}
-	progress := workload.NewProgress(workload.New(h.Workload))
+	progress := synth.NewProgress(synth.New(h.Workload))
 	p := replay{checker: New(progress, Options{}), open: map[uint64]asked{}}
 	for line := 2; ; line++ {
 		var e event
@@ -159,7 +159,7 @@ type replay struct {
 
 type asked struct {
 	event
-	began workload.Moment
+	began synth.Moment
 }
 
 func (p *replay) take(e event) error {

@@ -7,7 +7,7 @@ import (
 	"maps"
 	"testing"
 
-	"github.com/hushdex/hushdex/internal/lab/workload"
+	"github.com/hushdex/hushdex/internal/synth"
 )
 
 func TestReplayJudgesByTheOrderOfLines(t *testing.T) {
@@ -41,7 +41,7 @@ func TestReplayJudgesByTheOrderOfLines(t *testing.T) {
 }
 
 func FuzzReplay(f *testing.F) {
-	w := workload.New(standard)
+	w := synth.New(standard)
 	f.Add([]byte(`[{"type":"released","provider":2},{"type":"asked","lookup":1},{"type":"answered","lookup":1}]`))
 	f.Add([]byte(`[{"type":"acknowledged","provider":-1,"seq":99999}]`))
 	f.Fuzz(func(_ *testing.T, data []byte) {
@@ -49,7 +49,7 @@ func FuzzReplay(f *testing.F) {
 		if json.Unmarshal(data, &events) != nil {
 			return
 		}
-		p := replay{checker: New(workload.NewProgress(w), Options{}), open: map[uint64]asked{}}
+		p := replay{checker: New(synth.NewProgress(w), Options{}), open: map[uint64]asked{}}
 		for _, e := range events {
 			if p.take(e) != nil {
 				return

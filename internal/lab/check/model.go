@@ -6,25 +6,25 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
-	"github.com/hushdex/hushdex/internal/lab/workload"
+	"github.com/hushdex/hushdex/internal/synth"
 )
 
 // A model finds the advertisements that ever add a hash. It cuts the hashes into
 // stretches at the ends of every advertised range, so that within a stretch all
 // hashes have the same history.
 type model struct {
-	starts []workload.Hash // of the stretches, rising from 0
+	starts []synth.Hash // of the stretches, rising from 0
 	// adders lists for each stretch the advertisements whose New covers it, by
 	// provider, then context, then place in the chain.
-	adders    [][]*workload.Ad
-	providers map[peer.ID]map[string]*workload.Context
+	adders    [][]*synth.Ad
+	providers map[peer.ID]map[string]*synth.Context
 }
 
-func newModel(w *workload.World) model {
-	m := model{starts: []workload.Hash{0}, providers: map[peer.ID]map[string]*workload.Context{}}
-	var ads []*workload.Ad
+func newModel(w *synth.World) model {
+	m := model{starts: []synth.Hash{0}, providers: map[peer.ID]map[string]*synth.Context{}}
+	var ads []*synth.Ad
 	for _, p := range w.Providers {
-		contexts := make(map[string]*workload.Context, len(p.Contexts))
+		contexts := make(map[string]*synth.Context, len(p.Contexts))
 		for _, c := range p.Contexts {
 			contexts[string(c.ID)] = c
 		}
@@ -40,8 +40,8 @@ func newModel(w *workload.World) model {
 	}
 	slices.Sort(m.starts)
 	m.starts = slices.Compact(m.starts)
-	slices.SortStableFunc(ads, func(a, b *workload.Ad) int { return compareContexts(a.Context, b.Context) })
-	m.adders = make([][]*workload.Ad, len(m.starts))
+	slices.SortStableFunc(ads, func(a, b *synth.Ad) int { return compareContexts(a.Context, b.Context) })
+	m.adders = make([][]*synth.Ad, len(m.starts))
 	for _, ad := range ads {
 		for _, r := range ad.New {
 			for i := m.stretch(r.First); m.starts[i] < r.End; i++ {
@@ -52,7 +52,7 @@ func newModel(w *workload.World) model {
 	return m
 }
 
-func (m *model) stretch(h workload.Hash) int {
+func (m *model) stretch(h synth.Hash) int {
 	i, found := slices.BinarySearch(m.starts, h)
 	if !found {
 		i--
@@ -60,6 +60,6 @@ func (m *model) stretch(h workload.Hash) int {
 	return i
 }
 
-func compareContexts(a, b *workload.Context) int {
+func compareContexts(a, b *synth.Context) int {
 	return cmp.Or(a.Provider.Number-b.Provider.Number, a.Number-b.Number)
 }

@@ -4,20 +4,20 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/hushdex/hushdex/internal/lab/workload"
+	"github.com/hushdex/hushdex/internal/synth"
 )
 
 // A verdict weighs what one answer says of one provider.
 type verdict struct {
-	provider       *workload.Provider
-	floor, ceiling workload.Stage
+	provider       *synth.Provider
+	floor, ceiling synth.Stage
 	// The listed records are all true from stage from up to, but not including, until.
-	from, until workload.Stage
+	from, until synth.Stage
 	faults      []Fault
 }
 
 // fit returns the earliest stage at which all claims are true, unless it finds faults.
-func (v *verdict) fit(claims []claim, addressesOptional bool) workload.Stage {
+func (v *verdict) fit(claims []claim, addressesOptional bool) synth.Stage {
 	v.from, v.until = v.floor, v.ceiling+1
 	for _, c := range claims {
 		if c.record == nil {
@@ -52,7 +52,7 @@ func (v *verdict) fit(claims []claim, addressesOptional bool) workload.Stage {
 
 // absentFrom returns the first stage, from the given one on, at which the context
 // may lack the hash.
-func (c claim) absentFrom(stage workload.Stage) workload.Stage {
+func (c claim) absentFrom(stage synth.Stage) synth.Stage {
 	for _, ad := range c.adders {
 		if ad.Done() <= stage {
 			stage = max(stage, ad.Ends())
@@ -68,14 +68,14 @@ func (v *verdict) weighEntry(c claim) {
 		return
 	}
 	listed := versions[0]
-	i := slices.IndexFunc(c.adders, func(ad *workload.Ad) bool { return ad.Generation == listed.Generation })
+	i := slices.IndexFunc(c.adders, func(ad *synth.Ad) bool { return ad.Generation == listed.Generation })
 	switch {
 	case i < 0 && c.adders[0].Seq < listed.Seq:
 		v.blame(Revived, c)
 	case i < 0:
 		v.blame(Foreign, c)
 	case len(versions) == 1:
-		v.narrow(max(listed.Begun(), c.adders[i].Begun()), workload.Never, "", c)
+		v.narrow(max(listed.Begun(), c.adders[i].Begun()), synth.Never, "", c)
 	case listed.Ends() <= v.floor:
 		v.blame(Unremoved, c)
 	default:
@@ -87,7 +87,7 @@ func (v *verdict) weighAddresses(c claim) {
 	p := v.provider
 	for i, addresses := range slices.Backward(p.Addresses) {
 		if slices.Equal(addresses.Addrs, c.record.Addrs) {
-			until := workload.Never
+			until := synth.Never
 			if i+1 < len(p.Addresses) {
 				until = p.Chain[p.Addresses[i+1].Since].Done()
 			}
@@ -99,7 +99,7 @@ func (v *verdict) weighAddresses(c claim) {
 }
 
 // narrow takes in that a part of c is true only from one stage until another.
-func (v *verdict) narrow(from, until workload.Stage, outdated Kind, c claim) {
+func (v *verdict) narrow(from, until synth.Stage, outdated Kind, c claim) {
 	switch {
 	case from > v.ceiling:
 		v.blame(Premature, c)

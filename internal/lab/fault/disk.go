@@ -13,9 +13,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/hushdex/hushdex/internal/catalog/api"
-	"github.com/hushdex/hushdex/internal/lab/workload"
-	"github.com/hushdex/hushdex/internal/local"
+	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/synth"
+	"github.com/hushdex/hushdex/internal/tools/local"
 )
 
 func diskFaults() []Scenario {
@@ -204,9 +204,9 @@ func wrongDisk(t *trial) {
 // expectWhole requires that, after recovery, p alone of its group can answer for the base
 // load. That is no part of the fault: it may well overload one node.
 func (t *trial) expectWhole(p *local.Process) {
-	hashes := make([]workload.Hash, min(t.Hashes, 20_000))
+	hashes := make([]synth.Hash, min(t.Hashes, 20_000))
 	for i := range hashes {
-		hashes[i] = workload.Hash(t.rng.Uint64N(t.Hashes))
+		hashes[i] = synth.Hash(t.rng.Uint64N(t.Hashes))
 	}
 	t.afterwards = append(t.afterwards, func() {
 		t.sweep(p, hashes) // which meets any damage that the scrub has not yet
@@ -296,6 +296,6 @@ func keepFull(ctx context.Context, dir string) error {
 func (t *trial) endureFullDisks() {
 	t.hold(2 * pastLease)
 	t.await("lookups are answered", t.answering(t.anyNode))
-	t.await("the status says why ingestion has stopped", t.statusMeets(func(s api.Status) bool { return s.Stalled != "" }))
+	t.await("the status says why ingestion has stopped", t.statusMeets(func(s control.Status) bool { return s.Stalled != "" }))
 	t.note("it says: %s", t.status().Stalled)
 }

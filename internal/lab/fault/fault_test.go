@@ -10,7 +10,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/lab/check"
-	"github.com/hushdex/hushdex/internal/local/localtest"
+	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 )
 
 func TestMain(m *testing.M) { localtest.Main(m) }

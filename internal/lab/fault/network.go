@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"sync"
 
-	"github.com/hushdex/hushdex/internal/local"
+	"github.com/hushdex/hushdex/internal/tools/local"
 )
 
 // A flow is one direction of one connection between processes. The process that

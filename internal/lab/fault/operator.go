@@ -8,11 +8,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hushdex/hushdex/internal/catalog/api"
 	"github.com/hushdex/hushdex/internal/index"
-	"github.com/hushdex/hushdex/internal/local"
-	"github.com/hushdex/hushdex/internal/loop"
-	"github.com/hushdex/hushdex/internal/process"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/platform/process"
+	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/tools/local"
 )
 
 // changes are what an operator does to a cluster that serves.
@@ -29,7 +29,7 @@ var changes = []Scenario{
 	{Name: "drain", About: "drain a group, and kill one of its nodes and the leader during the move", run: func(t *trial) {
 		t.needTwoGroups()
 		group := pick(t, t.status().Map.Groups)
-		t.order(api.Order{DrainGroup: group.ID})
+		t.order(control.Order{DrainGroup: group.ID})
 		t.interruptMove(pick(t, t.nodesOf(group)), t.leader())
 	}},
 	{Name: "flap-move", About: "move shards while a node loses its disk and processes fail at random", run: func(t *trial) {
@@ -54,7 +54,7 @@ var changes = []Scenario{
 		group := pick(t, t.status().Map.Groups)
 		p := pick(t, t.nodesOf(group))
 		t.kill(p)
-		t.await("a spare has taken over", t.statusMeets(func(s api.Status) bool { return s.Map.GroupOf(p.Name) == 0 }), t.settled)
+		t.await("a spare has taken over", t.statusMeets(func(s control.Status) bool { return s.Map.GroupOf(p.Name) == 0 }), t.settled)
 		for _, heir := range without(t.nodesOf(t.status().Map.Group(group.ID)), t.nodesOf(group)...) {
 			t.expectWhole(heir)
 		}
@@ -67,7 +67,7 @@ func (r *rig) connectOperator() error {
 	if err != nil {
 		return err
 	}
-	r.operator = api.NewClient(endpoint.Loop, endpoint.Catalog)
+	r.operator = control.NewClient(endpoint.Loop, endpoint.Catalog)
 	endpoint.Handle(loop.CatalogProtocol, r.operator.Receive)
 	life, stop := context.WithCancel(context.Background())
 	var running sync.WaitGroup
@@ -92,7 +92,7 @@ func wait[Reply any](ctx context.Context, call func(done func(Reply, error))) (r
 	}
 }
 
-func (t *trial) statusMeets(good func(api.Status) bool) func(context.Context) error {
+func (t *trial) statusMeets(good func(control.Status) bool) func(context.Context) error {
 	return func(ctx context.Context) error {
 		status, err := wait(ctx, t.operator.Status)
 		if err == nil && (status.Map == nil || !good(status)) {
@@ -103,16 +103,16 @@ func (t *trial) statusMeets(good func(api.Status) bool) func(context.Context) er
 }
 
 // status returns the leader's view, or after a failure the last that there was.
-func (t *trial) status() api.Status {
-	t.within("the catalog gives its status", t.statusMeets(func(s api.Status) bool { t.lastStatus = s; return true }))
+func (t *trial) status() control.Status {
+	t.within("the catalog gives its status", t.statusMeets(func(s control.Status) bool { t.lastStatus = s; return true }))
 	return t.lastStatus
 }
 
 // settled is met when no shard is moving, and all members and all nodes of groups are whole.
 func (t *trial) settled(ctx context.Context) error {
-	return t.statusMeets(func(s api.Status) bool {
-		return !s.Moving && !slices.ContainsFunc(s.Members, func(m api.MemberStatus) bool { return !m.Up }) &&
-			!slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Group != 0 && (!n.Up || !n.Leased || !n.Complete) })
+	return t.statusMeets(func(s control.Status) bool {
+		return !s.Moving && !slices.ContainsFunc(s.Members, func(m control.MemberStatus) bool { return !m.Up }) &&
+			!slices.ContainsFunc(s.Nodes, func(n control.NodeStatus) bool { return n.Group != 0 && (!n.Up || !n.Leased || !n.Complete) })
 	})(ctx)
 }
 
@@ -134,7 +134,7 @@ func (t *trial) groupOf(p *local.Process) []*local.Process {
 	return t.nodesOf(shards.Group(shards.GroupOf(p.Name)))
 }
 
-func (t *trial) order(o api.Order) {
+func (t *trial) order(o control.Order) {
 	did, err := wait(t.ctx, func(done func(string, error)) { t.operator.Administer(o, done) })
 	t.must(err)
 	t.note("%s", did)
@@ -154,13 +154,13 @@ func (t *trial) needSpares(n int) {
 		}
 		added, err := t.cluster.AddNodes(3)
 		t.must(errors.Join(err, t.watch(added)))
-		t.await("more spares are up", t.statusMeets(func(s api.Status) bool { return len(s.Nodes) == len(t.cluster.Role(node)) }))
+		t.await("more spares are up", t.statusMeets(func(s control.Status) bool { return len(s.Nodes) == len(t.cluster.Role(node)) }))
 	}
 }
 
 func (t *trial) addGroups(n int) {
 	t.needSpares(n)
-	t.order(api.Order{AddGroups: n})
+	t.order(control.Order{AddGroups: n})
 }
 
 func (t *trial) needTwoGroups() {
@@ -173,7 +173,7 @@ func (t *trial) needTwoGroups() {
 // move starts to take some or all shards from p's group.
 func (t *trial) move(p *local.Process) {
 	if shards := t.status().Map; len(shards.Groups) > 1+t.rng.IntN(3) {
-		t.order(api.Order{DrainGroup: shards.GroupOf(p.Name)})
+		t.order(control.Order{DrainGroup: shards.GroupOf(p.Name)})
 	} else {
 		t.addGroups(1)
 	}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/lab/load"
-	"github.com/hushdex/hushdex/internal/lab/workload"
+	"github.com/hushdex/hushdex/internal/synth"
 )
 
 const (
@@ -21,12 +21,12 @@ var pressures = []Scenario{
 	{Name: "overload", About: "flood nodes that get a tenth of their time: what is not answered is refused", run: overload},
 	{
 		Name: "crowded-hash", About: "look up a hash with up to 26,000 contexts, beside the usual load", Seamless: true,
-		needs: func(c *workload.Config) { c.Crowd = int(min(c.Hashes/30, 26_000)) },
+		needs: func(c *synth.Config) { c.Crowd = int(min(c.Hashes/30, 26_000)) },
 		run: func(t *trial) {
 			crowding, stop := context.WithCancel(t.ctx)
 			var crowd sync.WaitGroup
 			crowd.Go(func() {
-				t.offer(crowding, t.LookupRate/20, func(_ workload.Hash, done func(error)) { t.anyNode(workload.Crowded, done) })
+				t.offer(crowding, t.LookupRate/20, func(_ synth.Hash, done func(error)) { t.anyNode(synth.Crowded, done) })
 			})
 			t.ingest(t.world.Crowd)
 			t.endure()
@@ -36,7 +36,7 @@ var pressures = []Scenario{
 	},
 	{
 		Name: "hanging-publishers", About: "announce fifty publishers that never answer", Seamless: true,
-		needs: func(c *workload.Config) { c.Hanging = 50 },
+		needs: func(c *synth.Config) { c.Hanging = 50 },
 		run: func(t *trial) {
 			t.publishers.Announce(t.world.Hanging)
 			t.endure()
@@ -44,7 +44,7 @@ var pressures = []Scenario{
 	},
 	{
 		Name: "churn", About: "add and remove up to 100,000 one-hash contexts, with each worker killed on the way", Seamless: true,
-		needs: func(c *workload.Config) { c.Churn = int(min(c.Hashes/10, 100_000)) },
+		needs: func(c *synth.Config) { c.Churn = int(min(c.Hashes/10, 100_000)) },
 		run: func(t *trial) {
 			t.must(t.publishers.Prepare(t.ctx, t.world.Churn))
 			workers := t.cluster.Role(ingest)
@@ -61,7 +61,7 @@ var pressures = []Scenario{
 
 // ingest announces script, and requires service for everyone else until it is acknowledged.
 // A chain is walked one round trip at a time, so a long one has the whole trial and not just Bound.
-func (t *trial) ingest(script workload.Script) {
+func (t *trial) ingest(script synth.Script) {
 	t.must(t.publishers.Prepare(t.ctx, script))
 	t.publishers.Announce(script)
 	for began := time.Now(); t.ctx.Err() == nil; {

@@ -15,13 +15,13 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
-	"github.com/hushdex/hushdex/internal/local"
-	"github.com/hushdex/hushdex/internal/loop"
-	"github.com/hushdex/hushdex/internal/wire"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
+	"github.com/hushdex/hushdex/internal/tools/local"
 )
 
 const (
-	catalog, ingest, node = loop.Catalog, loop.Ingest, loop.Node
+	catalog, ingest, node = auth.Catalog, auth.Ingest, auth.Node
 
 	logFirst    = "hushdex_catalog_log_first"
 	storeBytes  = "hushdex_node_disk_bytes"
@@ -41,7 +41,7 @@ func send(ctx context.Context, method, url string, body []byte) (status int, hea
 	if err != nil {
 		return 0, nil, nil, err
 	}
-	request.Header.Set("Content-Type", wire.ContentType)
+	request.Header.Set("Content-Type", lookup.ContentType)
 	response, err := probes.Do(request)
 	if err != nil {
 		return 0, nil, nil, err
@@ -82,10 +82,10 @@ func (t *trial) expectRefusals(p *local.Process, someAnswered bool) {
 	const keys = 32
 	refused, slowest := 0, time.Duration(0)
 	for i := 0; i < keys && t.ctx.Err() == nil; i++ {
-		query := wire.Query{Bits: index.KeyBits}
+		query := lookup.Query{Bits: index.KeyBits}
 		binary.BigEndian.PutUint16(query.Key[:], uint16(i*index.Slots/keys))
 		began := time.Now()
-		status, header, _, err := send(t.ctx, http.MethodPost, p.URL+wire.LookupPath, wire.AppendRequest(nil, []wire.Query{query}))
+		status, header, _, err := send(t.ctx, http.MethodPost, p.URL+lookup.LookupPath, lookup.AppendRequest(nil, []lookup.Query{query}))
 		if t.must(err); status == http.StatusServiceUnavailable && header.Get("Retry-After") != "" {
 			refused, slowest = refused+1, max(slowest, time.Since(began))
 		} else if status != http.StatusOK {

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hushdex/hushdex/internal/local"
+	"github.com/hushdex/hushdex/internal/tools/local"
 )
 
 // minorityFaults are those that the cluster must serve through.

@@ -16,12 +16,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hushdex/hushdex/internal/catalog/api"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/lab/check"
 	"github.com/hushdex/hushdex/internal/lab/load"
-	"github.com/hushdex/hushdex/internal/lab/workload"
-	"github.com/hushdex/hushdex/internal/local"
+	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/synth"
+	"github.com/hushdex/hushdex/internal/tools/local"
 )
 
 const (
@@ -64,12 +64,12 @@ type rig struct {
 	Options
 	cluster    *local.Cluster
 	network    *network
-	world      *workload.World
-	publishers *workload.Publishers
+	world      *synth.World
+	publishers *synth.Publishers
 	checker    *check.Checker
 	history    *check.History
-	operator   *api.Client
-	lastStatus api.Status
+	operator   *control.Client
+	lastStatus control.Status
 
 	// anyNode is a reader that knows every node, as an application's would.
 	anyNode load.Find
@@ -84,7 +84,7 @@ type rig struct {
 // Run starts a cluster, loads it, and goes through the schedule.
 func Run(ctx context.Context, o Options) (report Report, err error) {
 	report = Report{Name: "faults", Seed: o.Seed}
-	config := workload.Config{Seed: o.Seed, Hashes: o.Hashes}
+	config := synth.Config{Seed: o.Seed, Hashes: o.Hashes}
 	config.Stream = uint64(o.IngestRate * (longestTrial + Bound*time.Duration(len(o.Schedule))).Seconds())
 	for _, s := range o.Schedule {
 		if s.needs != nil {
@@ -98,7 +98,7 @@ func Run(ctx context.Context, o Options) (report Report, err error) {
 	if err != nil {
 		return report, fmt.Errorf("a run needs a folder of its own: %w", err)
 	}
-	r := &rig{Options: o, world: workload.New(config), history: check.NewHistory(file, config), through: map[*local.Process]load.Find{}}
+	r := &rig{Options: o, world: synth.New(config), history: check.NewHistory(file, config), through: map[*local.Process]load.Find{}}
 	defer func() {
 		for _, undo := range slices.Backward(r.undo) {
 			undo()
@@ -146,7 +146,7 @@ func (r *rig) start(ctx context.Context) (err error) {
 		return err
 	}
 
-	if r.publishers, err = workload.Start(r.world, workload.Options{Ingest: r.cluster.URLs(ingest), Witness: r.history}); err != nil {
+	if r.publishers, err = synth.Start(r.world, synth.Options{Ingest: r.cluster.URLs(ingest), Witness: r.history}); err != nil {
 		return err
 	}
 	r.undo = append(r.undo, func() { r.publishers.Close() })
@@ -203,7 +203,7 @@ func (r *rig) connect(name string, urls ...string) (load.Find, error) {
 		return nil, err
 	}
 	r.undo = append(r.undo, reader.Close)
-	return func(h workload.Hash, done func(error)) {
+	return func(h synth.Hash, done func(error)) {
 		ended, began := r.history.Asked(name, h), r.checker.Begin()
 		reader.Find(r.world.Multihash(h), func(answer check.Answer, err error) {
 			if ended(answer, err); err == nil {

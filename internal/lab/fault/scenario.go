@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/hushdex/hushdex/internal/lab/workload"
-	"github.com/hushdex/hushdex/internal/local"
+	"github.com/hushdex/hushdex/internal/synth"
+	"github.com/hushdex/hushdex/internal/tools/local"
 )
 
 // A Scenario is a fault, and what must hold while it lasts. Whatever it leaves
@@ -19,7 +19,7 @@ type Scenario struct {
 
 	run func(*trial)
 	// needs, if set, adds scripts to the workload.
-	needs func(*workload.Config)
+	needs func(*synth.Config)
 }
 
 // Scenarios returns every scenario.

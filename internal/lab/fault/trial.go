@@ -12,16 +12,16 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/lab/load"
-	"github.com/hushdex/hushdex/internal/lab/workload"
-	"github.com/hushdex/hushdex/internal/local"
-	"github.com/hushdex/hushdex/internal/protocol"
+	"github.com/hushdex/hushdex/internal/proto/replication"
+	"github.com/hushdex/hushdex/internal/synth"
+	"github.com/hushdex/hushdex/internal/tools/local"
 )
 
 const (
 	// longestTrial ends a scenario whose steps have no bound, or only just keep to it.
 	longestTrial = 6 * Bound
 	// pastLease is how long a fault lasts if it is to outlive a lease and an election.
-	pastLease = protocol.Lease + 2*time.Second
+	pastLease = replication.Lease + 2*time.Second
 	// probeSize is how many lookups in a row must be answered to count as service.
 	probeSize = 100
 	// olderAudited is how many earlier advertisements an audit adds to those of its own trial.
@@ -123,14 +123,14 @@ func seconds(d time.Duration) float64 { return float64(d.Milliseconds()/10) / 10
 func (t *trial) offer(ctx context.Context, rate float64, find load.Find) *load.Result {
 	find = t.strict(find)
 	return load.Run(ctx, load.Plan{Rate: rate, Duration: longestTrial}, func() load.Lookup {
-		mix := workload.NewMix(t.publishers.Progress(), rand.Uint64(), workload.MixOptions{Recent: recentShare})
+		mix := synth.NewMix(t.publishers.Progress(), rand.Uint64(), synth.MixOptions{Recent: recentShare})
 		return func(due time.Time, done func(error)) { find(mix.Next(due.Sub(t.began)), done) }
 	})
 }
 
 // strict makes a wrong answer from find fail the trial.
 func (t *trial) strict(find load.Find) load.Find {
-	return func(h workload.Hash, done func(error)) {
+	return func(h synth.Hash, done func(error)) {
 		find(h, func(err error) {
 			if errors.Is(err, load.ErrWrong) {
 				t.wrong.Add(1)
@@ -141,7 +141,7 @@ func (t *trial) strict(find load.Find) load.Find {
 	}
 }
 
-func (t *trial) throughSomeNode(h workload.Hash, done func(error)) {
+func (t *trial) throughSomeNode(h synth.Hash, done func(error)) {
 	t.mu.Lock()
 	readers := slices.Collect(maps.Values(t.through))
 	t.mu.Unlock()
@@ -205,8 +205,8 @@ func (t *trial) expectNoCrash() {
 // answering is met when find answers a row of lookups.
 func (t *trial) answering(find load.Find) func(context.Context) error {
 	return func(ctx context.Context) error {
-		mix := workload.NewMix(t.publishers.Progress(), rand.Uint64(), workload.MixOptions{Recent: recentShare})
-		hashes := make([]workload.Hash, probeSize)
+		mix := synth.NewMix(t.publishers.Progress(), rand.Uint64(), synth.MixOptions{Recent: recentShare})
+		hashes := make([]synth.Hash, probeSize)
 		for i := range hashes {
 			hashes[i] = mix.Next(0)
 		}
@@ -259,7 +259,7 @@ func (t *trial) audit(first int) {
 }
 
 // sweep requires p to answer for each of hashes. It may refuse at first.
-func (t *trial) sweep(p *local.Process, hashes []workload.Hash) {
+func (t *trial) sweep(p *local.Process, hashes []synth.Hash) {
 	var pieces []func(context.Context) error
 	for piece := range slices.Chunk(hashes, 1000) {
 		pieces = append(pieces, func(ctx context.Context) error {

@@ -11,7 +11,7 @@ import (
 
 	"github.com/hushdex/hushdex/client"
 	"github.com/hushdex/hushdex/internal/lab/check"
-	"github.com/hushdex/hushdex/internal/lab/workload"
+	"github.com/hushdex/hushdex/internal/synth"
 )
 
 // A Reader makes complete lookups.
@@ -114,11 +114,11 @@ func (r refusal) Unwrap() error      { return r.error }
 
 // Checked returns a source that draws hashes from the mix, looks them up and checks each
 // answer. Sources of different streams draw independently, and so do the runs of one source.
-func Checked(r Reader, c *check.Checker, g *workload.Progress, mix workload.MixOptions, stream uint32) Source {
+func Checked(r Reader, c *check.Checker, g *synth.Progress, mix synth.MixOptions, stream uint32) Source {
 	began := time.Now()
 	var made atomic.Uint32
 	return func() Lookup {
-		draws := workload.NewMix(g, uint64(stream)<<32|uint64(made.Add(1)), mix)
+		draws := synth.NewMix(g, uint64(stream)<<32|uint64(made.Add(1)), mix)
 		var multihash []byte
 		return func(due time.Time, done func(error)) {
 			h := draws.Next(due.Sub(began))
@@ -135,7 +135,7 @@ func Checked(r Reader, c *check.Checker, g *workload.Progress, mix workload.MixO
 }
 
 // Judge checks an answer, and marks a fault with ErrWrong.
-func Judge(c *check.Checker, began workload.Moment, h workload.Hash, answer check.Answer) error {
+func Judge(c *check.Checker, began synth.Moment, h synth.Hash, answer check.Answer) error {
 	err := c.Check(began, h, answer)
 	if fault, ok := errors.AsType[*check.Fault](err); ok {
 		return fmt.Errorf("%w: %w", ErrWrong, fault)
@@ -144,11 +144,11 @@ func Judge(c *check.Checker, began workload.Moment, h workload.Hash, answer chec
 }
 
 // LastingHash returns a hash of the base data that is never removed, and is not a crowded one.
-func LastingHash(w *workload.World) workload.Hash {
+func LastingHash(w *synth.World) synth.Hash {
 	for _, ad := range slices.Backward(w.Base) {
 		if n := ad.New.Len(); n > 0 && ad.Generation.Removal == nil {
 			return ad.New.At(n - 1)
 		}
 	}
-	return workload.Hash(w.Config.Hashes - 1)
+	return synth.Hash(w.Config.Hashes - 1)
 }

@@ -7,7 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/platform/loop"
 )
 
 // A Program is a running state machine. Close is called after a crash too, to
@@ -23,7 +24,7 @@ type Boot func(env loop.Env, fs vfs.FS, log *slog.Logger) (Program, error)
 // A Process is one machine, with its disk and the program that it runs.
 type Process struct {
 	Addr loop.Addr
-	Role loop.Role
+	Role auth.Role
 	Disk *Disk
 	// A job takes up to Healthy and Slowness together.
 	Healthy, Slowness time.Duration
@@ -36,7 +37,7 @@ type Process struct {
 }
 
 // Add adds a process with an empty disk, not yet started.
-func (w *World) Add(addr loop.Addr, role loop.Role, boot Boot) *Process {
+func (w *World) Add(addr loop.Addr, role auth.Role, boot Boot) *Process {
 	p := &Process{Addr: addr, Role: role, Disk: newDisk(w), Healthy: 3 * time.Millisecond, world: w, boot: boot}
 	w.processes[addr] = p
 	return p

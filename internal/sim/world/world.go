@@ -12,7 +12,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hushdex/hushdex/internal/loop"
+	"github.com/hushdex/hushdex/internal/platform/loop"
 )
 
 // A World holds the processes and all that is due to happen to them.

@@ -1,0 +1,131 @@
+package ledger
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/ipfs/go-cid"
+
+	"github.com/hushdex/hushdex/internal/platform/codec"
+	"github.com/hushdex/hushdex/internal/seal"
+)
+
+// version starts every command, query, reply and stored record.
+const version = 2
+
+// A coder either writes or reads, so that one method per type lists its fields for both.
+type coder struct {
+	out []byte
+	in  *codec.Reader // nil when writing
+}
+
+type coded interface{ code(*coder) }
+
+type pointerTo[T any] interface {
+	*T
+	coded
+}
+
+func encode(parts ...coded) []byte {
+	c := coder{out: append(make([]byte, 0, 128), version)}
+	for _, part := range parts {
+		part.code(&c)
+	}
+	return c.out
+}
+
+// decode fills v, which then aliases data.
+func decode(data []byte, v coded) error {
+	if len(data) == 0 || data[0] != version {
+		return fmt.Errorf("%w: not version %d of the ledger's format", codec.ErrMalformed, version)
+	}
+	c := coder{in: codec.NewReader(data[1:])}
+	v.code(&c)
+	return c.in.Close()
+}
+
+func number[T codec.Unsigned](c *coder, v *T) {
+	if c.in == nil {
+		c.out = codec.AppendUint(c.out, *v)
+	} else {
+		*v = codec.Uint[T](c.in)
+	}
+}
+
+func text[T ~string](c *coder, v *T) {
+	if c.in == nil {
+		c.out = codec.AppendBytes(c.out, *v)
+	} else {
+		*v = T(c.in.Bytes())
+	}
+}
+
+func list[T any](c *coder, v *[]T, item func(*coder, *T)) {
+	if c.in != nil {
+		*v = codec.List(c.in, func(*codec.Reader) (read T) { item(c, &read); return read })
+		return
+	}
+	c.out = codec.AppendCount(c.out, len(*v))
+	for i := range *v {
+		item(c, &(*v)[i])
+	}
+}
+
+// record adapts a type's code method to list.
+func record[T any, P pointerTo[T]](c *coder, v *T) {
+	P(v).code(c)
+}
+
+func (c *coder) bytes(v *[]byte) {
+	if c.in == nil {
+		c.out = codec.AppendBytes(c.out, *v)
+	} else {
+		*v = c.in.Bytes()
+	}
+}
+
+func (c *coder) flag(v *bool) {
+	if c.in == nil {
+		c.out = codec.AppendBool(c.out, *v)
+	} else {
+		*v = c.in.Bool()
+	}
+}
+
+func (c *coder) cid(v *cid.Cid) {
+	if c.in == nil {
+		c.out = codec.AppendBytes(c.out, v.KeyString())
+	} else if raw := c.in.Bytes(); raw != nil {
+		var err error
+		if *v, err = cid.Cast(raw); err != nil {
+			c.in.Fail()
+		}
+	}
+}
+
+func (c *coder) duration(v *time.Duration) {
+	if c.in == nil {
+		c.out = codec.AppendUint(c.out, uint64(*v))
+	} else {
+		*v = time.Duration(c.in.Uint64())
+	}
+}
+
+func (c *coder) time(v *time.Time) {
+	switch {
+	case c.in != nil:
+		if micros := c.in.Uint64(); micros != 0 {
+			*v = time.UnixMicro(int64(micros)).UTC()
+		}
+	case v.IsZero():
+		c.out = append(c.out, 0)
+	default:
+		c.out = codec.AppendUint(c.out, uint64(v.UnixMicro()))
+	}
+}
+
+func (c *coder) extended(v *seal.Extended) {
+	text(c, &v.ID)
+	list(c, &v.Addrs, text)
+	c.bytes(&v.Metadata)
+}

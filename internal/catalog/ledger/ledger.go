@@ -1,0 +1,131 @@
+// Package ledger is the replicated state of ingestion: chains, advertisements,
+// providers, contexts and the operator's policy. The catalog runs a Ledger on
+// every member. Workers and operators reach it through a Client.
+//
+// The ledger is on the ingest side. It holds provider records in plaintext and
+// seals them itself, but never sees a content hash.
+package ledger
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/catalog/table"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/seal"
+)
+
+// Ledger implements control.Ledger. All its state is in the table.
+type Ledger struct{}
+
+// New returns a Ledger.
+func New() Ledger { return Ledger{} }
+
+// Check implements control.Ledger. Every step that changes the table also writes the
+// globals, so they have the version of the last program that did.
+func (Ledger) Check(t table.Reader) error {
+	if row, _ := t.Get(key(globalsSpace)); len(row) > 0 && row[0] != version {
+		return fmt.Errorf("the catalog's ledger has version %d, and this program reads version %d: use the release that wrote it", row[0], version)
+	}
+	return nil
+}
+
+// A Cause is why a step was refused.
+type Cause uint8
+
+// The causes of a refusal.
+const (
+	// Invalid: the step is malformed, or makes no sense in the present state.
+	Invalid Cause = 1 + iota
+	// Forbidden: the sender's role or the operator's policy rules it out.
+	Forbidden
+	// Outdated: the step was planned on a state that has since changed.
+	Outdated
+	// OverLimit: the step would pass a quota or another stated limit.
+	OverLimit
+)
+
+// A Refusal is the reply to a step that changed nothing.
+type Refusal struct {
+	Cause  Cause
+	Reason string
+	// Op is the index of the Op that was refused, if one was.
+	Op uint32
+}
+
+func (r *Refusal) Error() string { return r.Reason }
+
+func (r *Refusal) code(c *coder) {
+	number(c, &r.Cause)
+	text(c, &r.Reason)
+	number(c, &r.Op)
+}
+
+func refuse(cause Cause, format string, args ...any) *Refusal {
+	return &Refusal{Cause: cause, Reason: fmt.Sprintf(format, args...)}
+}
+
+// A Command is an *Announce, an *Advance or an *Order.
+type Command interface {
+	coded
+	kind() uint8
+	apply(*tx) *Refusal
+}
+
+const (
+	announceKind uint8 = 1 + iota
+	advanceKind
+	orderKind
+)
+
+// A stamped is a Command as it stands in the log.
+type stamped struct {
+	// Time is the sender's wall clock. It is only ever shown: nothing is decided by it.
+	Time    time.Time
+	Command Command
+}
+
+func (s *stamped) code(c *coder) {
+	var kind uint8
+	if s.Command != nil {
+		kind = s.Command.kind()
+	}
+	number(c, &kind)
+	c.time(&s.Time)
+	if c.in != nil {
+		switch kind {
+		case announceKind:
+			s.Command = new(Announce)
+		case advanceKind:
+			s.Command = new(Advance)
+		case orderKind:
+			s.Command = new(Order)
+		default:
+			c.in.Fail()
+			return
+		}
+	}
+	s.Command.code(c)
+}
+
+// Apply implements control.Ledger. The reply is empty, or a Refusal.
+func (Ledger) Apply(t table.Writer, sealing control.Sealing, at index.Position, by auth.Role, step control.Step) control.Outcome {
+	var s stamped
+	if err := decode(step.Command, &s); err != nil {
+		return control.Outcome{Reply: encode(refuse(Invalid, "command: %v", err))}
+	}
+	needed := auth.Ingest
+	if s.Command.kind() == orderKind {
+		needed = auth.Admin
+	}
+	if by != needed {
+		return control.Outcome{Reply: encode(refuse(Forbidden, "this takes a credential of role %s", needed))}
+	}
+	x := newTx(t, seal.New(sealing.Format, sealing.Secret), at, s.Time, step.Runs)
+	if refusal := s.Command.apply(x); refusal != nil {
+		return control.Outcome{Reply: encode(refusal)}
+	}
+	return x.commit(t)
+}

@@ -1,0 +1,169 @@
+package ledger_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/multiformats/go-multihash"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/proto/control"
+)
+
+// Package follow checks the ledger against a model, through real steps. These
+// tests send what a sound worker would not, or would only by losing a race.
+
+func name(v any) cid.Cid {
+	h, _ := multihash.Sum(fmt.Append(nil, v), multihash.SHA2_256, -1)
+	return cid.NewCidV1(cid.Raw, h)
+}
+
+var provider, stranger = peer.ID(name("provider").Hash()), peer.ID(name("stranger").Hash())
+
+func add(n int, context string) ledger.Op {
+	return ledger.Op{Ad: ledger.Ad{
+		CID: name(n), Provider: provider, Signer: provider, ContextID: []byte(context), Metadata: []byte("m"), Entries: name("entries"),
+	}}
+}
+
+func with(op ledger.Op, change func(*ledger.Op)) ledger.Op {
+	change(&op)
+	return op
+}
+
+func remove(n int, context string) ledger.Op {
+	return with(add(n, context), func(op *ledger.Op) { op.Ad.Remove, op.Ad.Entries = true, cid.Undef })
+}
+
+func advance(from uint64, ops ...ledger.Op) *ledger.Advance {
+	return &ledger.Advance{Publisher: provider, From: ledger.Token{Step: from}, To: ledger.Token{Step: from + 1}, Open: true, Ops: ops}
+}
+
+func send(c *ledgertest.Catalog, role auth.Role, command ledger.Command) error {
+	if a, ok := command.(*ledger.Advance); ok && a.Sealing == 0 {
+		a.Sealing = ledger.Fingerprint(c.Sealer())
+	}
+	_, err := c.Client(role).Send(time.Unix(1e9, 0), command, index.Run{Data: make([]byte, index.KeySize)})(context.Background())
+	return err
+}
+
+func TestRefusals(t *testing.T) {
+	reuse := func(op *ledger.Op) { op.Action = ledger.Reuse }
+	inRun := func(op *ledger.Op) { op.Run = 1 }
+	for name, test := range map[string]struct {
+		role    auth.Role
+		command ledger.Command
+		want    ledger.Cause
+	}{
+		"stale token":             {auth.Ingest, advance(0, add(2, "b")), ledger.Outdated},
+		"another cluster's seal":  {auth.Ingest, &ledger.Advance{Publisher: stranger, Sealing: 1}, ledger.Outdated},
+		"applied twice":           {auth.Ingest, advance(1, add(2, "b"), add(1, "a")), ledger.Outdated},
+		"link of another context": {auth.Ingest, advance(1, with(add(2, "b"), reuse)), ledger.Outdated},
+		"link of a past life":     {auth.Ingest, advance(1, remove(2, "a"), with(add(3, "a"), reuse)), ledger.Outdated},
+		"piece without a first":   {auth.Ingest, advance(1, with(add(2, "b"), func(op *ledger.Op) { op.Continues = true })), ledger.Outdated},
+		"no right":                {auth.Ingest, advance(1, with(add(2, "b"), func(op *ledger.Op) { op.Ad.Signer = stranger })), ledger.Outdated},
+		"missing run":             {auth.Ingest, advance(1, with(add(2, "b"), func(op *ledger.Op) { op.Run = 2 })), ledger.Invalid},
+		"run of two contexts":     {auth.Ingest, advance(1, with(add(2, "b"), inRun), with(add(3, "c"), inRun)), ledger.Invalid},
+		"step from a node":        {auth.Node, advance(1, add(2, "b")), ledger.Forbidden},
+		"order from a worker":     {auth.Ingest, &ledger.Order{Verb: ledger.Reset, Peer: provider}, ledger.Forbidden},
+		"skip of nothing":         {auth.Admin, &ledger.Order{Verb: ledger.Skip, Peer: provider, Ad: name(2)}, ledger.Invalid},
+		"announce of a huge name": {auth.Ingest, &ledger.Announce{Publisher: peer.ID(make([]byte, 300)), Ad: name(2), Open: true}, ledger.Invalid},
+		"announce off the list":   {auth.Ingest, &ledger.Announce{Publisher: stranger, Ad: name(2)}, ledger.Forbidden},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := ledgertest.New(t, index.Compact) // it checks that a refused step writes nothing
+			if err := send(c, auth.Ingest, advance(0, add(1, "a"))); err != nil {
+				t.Fatal(err)
+			}
+			err := send(c, test.role, test.command)
+			if refusal, ok := errors.AsType[*ledger.Refusal](err); !ok || refusal.Cause != test.want {
+				t.Fatalf("got %#v, want cause %d", err, test.want)
+			}
+		})
+	}
+}
+
+func TestLastAdvertisementWaitsForPublication(t *testing.T) {
+	c := ledgertest.New(t, index.Compact)
+	var last ledger.ProviderStatus
+	for n := range 200 {
+		held := n%100 > 0
+		if n%100 < 2 {
+			c.Hold(held)
+		}
+		if err := send(c, auth.Ingest, advance(uint64(n), add(n, "a"))); err != nil {
+			t.Fatal(err)
+		}
+		now, err := c.Client(auth.Ingest).Provider(t.Context(), provider)
+		if err != nil || now.LastAd != name(n-n%100) || now.Lag != uint64(n%100) || now.LastAdTime.After(last.LastAdTime) == held {
+			t.Fatalf("after step %d: %+v, %v", n, now, err)
+		}
+		last = now
+	}
+}
+
+func TestPublishersAreBoundedAndPaged(t *testing.T) {
+	c := ledgertest.New(t, index.Compact)
+	announce := func(id peer.ID) error {
+		return send(c, auth.Ingest, &ledger.Announce{Publisher: id, Ad: name(1), Open: true})
+	}
+	for n := range ledger.MaxPublishers {
+		if err := announce(peer.ID(name(n).Hash())); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if announce(provider) == nil {
+		t.Fatal("one publisher too many was taken")
+	}
+	client := c.Client(auth.Admin)
+	_, bookmark, _ := client.Notices(t.Context(), "")
+	if err := errors.Join(send(c, auth.Admin, &ledger.Order{Verb: ledger.SetStanding, Peer: provider, Standing: ledger.Allowed}), announce(provider)); err != nil {
+		t.Fatal(err)
+	}
+	if news, _, err := client.Notices(t.Context(), bookmark); err != nil || len(news) != 1 || news[0] != provider {
+		t.Fatalf("notices: %v, %v", news, err)
+	}
+	if all, err := client.Publishers(t.Context()); err != nil || len(all) != ledger.MaxPublishers+1 {
+		t.Fatalf("listed %d, %v", len(all), err)
+	}
+}
+
+// FuzzLedger gives any bytes to a ledger as a command, as a query and as a spooled list.
+func FuzzLedger(f *testing.F) {
+	seeds := ledgertest.New(f, index.Compact)
+	seeds.Intercept = func(step control.Step, _ func() control.Receipt) (control.Receipt, error) {
+		f.Add(step.Command)
+		return control.Receipt{}, nil
+	}
+	_ = send(seeds, auth.Ingest, advance(1, add(2, "b"), remove(3, "a")))
+	_ = send(seeds, auth.Ingest, &ledger.Announce{Publisher: provider, Ad: name(1), Addrs: []string{"a"}, Open: true})
+	_ = send(seeds, auth.Admin, &ledger.Order{Verb: ledger.Reset, Peer: provider})
+	f.Add(ledger.Ads{add(1, "a").Ad}.Encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		c := ledgertest.New(t, index.Compact)
+		if err := send(c, auth.Ingest, advance(0, add(1, "a"))); err != nil {
+			t.Fatal(err)
+		}
+		for _, role := range []auth.Role{auth.Ingest, auth.Admin} {
+			conn := ledgertest.Conn{Catalog: c, Role: role}
+			conn.Commit(control.Step{Command: data}, func(control.Receipt, error) {})
+			conn.Query(data, func(control.Answer, error) {})
+		}
+		if _, err := c.Client(auth.Admin).Providers(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		if ads, err := ledger.DecodeAds(data); err == nil {
+			if _, err := ledger.DecodeAds(ads.Encode()); err != nil {
+				t.Fatal(err)
+			}
+		}
+	})
+}

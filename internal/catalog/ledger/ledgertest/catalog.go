@@ -1,0 +1,206 @@
+// Package ledgertest is a catalog and a node in one object, for testing the ingest side without a cluster.
+package ledgertest
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/seal"
+)
+
+// A Catalog applies each step at once, and publishes it unless it is held. It
+// panics if the ledger or a worker breaks what the read side relies on.
+type Catalog struct {
+	Sealing control.Sealing
+	// Intercept, if set before use, sees each step. It may call apply or not, and its result is the sender's.
+	Intercept func(step control.Step, apply func() control.Receipt) (control.Receipt, error)
+
+	mu                   sync.Mutex
+	table                memTable
+	committed, published index.Position
+	held                 bool
+	workers              map[string]control.Worker
+
+	providers map[index.ProviderNumber]index.Provider
+	contexts  map[index.Generation]index.Context
+	entries   map[index.Key]map[index.Generation][]byte
+	// The highest numbers so far. A lower one that has no record has been removed.
+	lastProvider   index.ProviderNumber
+	lastGeneration index.Generation
+}
+
+// New returns an empty Catalog, which is closed when the test ends.
+func New(t interface{ Cleanup(func()) }, format index.Format) *Catalog {
+	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), DisableWAL: true, Logger: quiet{pebble.DefaultLogger}})
+	must(err)
+	t.Cleanup(func() { must(db.Close()) })
+	return &Catalog{
+		Sealing:   control.Sealing{Format: format, Secret: [32]byte{1}},
+		table:     memTable{db: db},
+		workers:   map[string]control.Worker{},
+		providers: map[index.ProviderNumber]index.Provider{},
+		contexts:  map[index.Generation]index.Context{},
+		entries:   map[index.Key]map[index.Generation][]byte{},
+	}
+}
+
+// Sealer returns the cluster's.
+func (c *Catalog) Sealer() seal.Sealer { return seal.New(c.Sealing.Format, c.Sealing.Secret) }
+
+// Hold stops or resumes publication. Find shows what is committed either way.
+func (c *Catalog) Hold(held bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.held, c.published = held, c.committed
+}
+
+// Leave takes a worker off the roster.
+func (c *Catalog) Leave(name string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.workers, name)
+}
+
+// A Conn stands in for an control.Client with one role's credential.
+type Conn struct {
+	*Catalog
+	Role auth.Role
+}
+
+// Client returns a ledger client with a role's credential.
+func (c *Catalog) Client(role auth.Role) ledger.Client {
+	return ledger.Client{Catalog: ledger.Blocking(Conn{c, role})}
+}
+
+// Commit is control.Client's.
+func (c Conn) Commit(step control.Step, done func(control.Receipt, error)) {
+	if c.Intercept == nil {
+		done(c.apply(step), nil)
+	} else {
+		done(c.Intercept(step, func() control.Receipt { return c.apply(step) }))
+	}
+}
+
+// Query is control.Client's.
+func (c Conn) Query(query []byte, done func(control.Answer, error)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	done(control.Answer{Published: c.published, Reply: ledger.New().Query(&c.table, c.published, query)}, nil)
+}
+
+// Join is control.Client's.
+func (c Conn) Join(w control.Worker, done func(control.Roster, error)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.workers[w.Name] = w
+	workers := slices.SortedFunc(maps.Values(c.workers), func(a, b control.Worker) int { return strings.Compare(a.Name, b.Name) })
+	done(control.Roster{Sealing: c.Sealing, Published: c.published, Workers: workers}, nil)
+}
+
+func ensure(ok bool, what string) {
+	if !ok {
+		panic("broken rule: " + what)
+	}
+}
+
+func (c Conn) apply(step control.Step) control.Receipt {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.committed++; !c.held {
+		c.published = c.committed
+	}
+	size, writes := len(step.Command), c.table.writes
+	outcome := ledger.New().Apply(&c.table, c.Sealing, c.committed, c.Role, step)
+	if len(outcome.Reply) > 0 {
+		ensure(writes == c.table.writes && outcome.Change.Empty() && len(outcome.Generations) == 0, "a refused step changes nothing")
+	}
+	for i, generation := range outcome.Generations {
+		run := step.Runs[i]
+		size += len(run.Data)
+		if run.Generation = generation; generation != 0 {
+			ensure(!slices.Contains(outcome.Generations[:i], generation), "a generation has one run in a step")
+			outcome.Change.Runs = append(outcome.Change.Runs, run)
+		}
+	}
+	ensure(size <= control.MaxStepSize, "a step is bounded")
+	c.follow(outcome.Change)
+	return control.Receipt{Position: c.committed, Reply: outcome.Reply}
+}
+
+func (c *Catalog) follow(change index.Change) {
+	lastProvider := c.lastProvider
+	for _, p := range change.Providers {
+		old, live := c.providers[p.Number]
+		ensure(live || p.Number > lastProvider, "a removed provider number never returns")
+		ensure(old.Hidden != p.Hidden || !slices.Equal(old.Sealed, p.Sealed), "an unchanged provider makes no change")
+		c.providers[p.Number], c.lastProvider = p, max(c.lastProvider, p.Number)
+	}
+	for _, context := range change.Contexts {
+		old, live := c.contexts[context.Generation]
+		ensure(live || context.Generation > c.lastGeneration, "a removed generation never returns")
+		ensure(!slices.Equal(old.Sealed, context.Sealed), "an unchanged context makes no change")
+		ensure(c.providers[context.Provider].Number != 0, "a context has a provider")
+		c.contexts[context.Generation], c.lastGeneration = context, max(c.lastGeneration, context.Generation)
+	}
+	for _, run := range change.Runs {
+		ensure(run.Sorted(), "a run is sorted")
+		ensure(c.contexts[run.Generation].Generation != 0 && !slices.Contains(change.Removed, run.Generation), "a run's generation lives")
+		for i := range run.Len() {
+			if c.entries[run.Key(i)] == nil {
+				c.entries[run.Key(i)] = map[index.Generation][]byte{}
+			}
+			c.entries[run.Key(i)][run.Generation] = run.Value(i)
+		}
+	}
+	for _, generation := range change.Removed {
+		delete(c.contexts, generation)
+	}
+	for _, number := range change.RemovedProviders {
+		delete(c.providers, number)
+		maps.DeleteFunc(c.contexts, func(_ index.Generation, context index.Context) bool { return context.Provider == number })
+	}
+}
+
+// A Record is one context that has a hash, opened.
+type Record struct {
+	Provider seal.Provider
+	Context  seal.Context
+}
+
+// Find does what a reader would, on all that is committed. Records are in the order of their generations.
+func (c *Catalog) Find(hash []byte) (records []Record) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	values := c.entries[seal.ContentHash(hash).Second().Key()]
+	for _, generation := range slices.Sorted(maps.Keys(values)) {
+		context, live := c.contexts[generation]
+		if !live || c.providers[context.Provider].Hidden {
+			continue
+		}
+		secret, err := seal.OpenValue(nil, c.Sealing.Format, hash, values[generation], context.Sealed)
+		must(err)
+		var r Record
+		var providerSecret seal.ProviderSecret
+		r.Context, providerSecret, err = secret.Open(context.Sealed)
+		must(err)
+		r.Provider, err = providerSecret.Open(c.providers[context.Provider].Sealed)
+		must(err)
+		records = append(records, r)
+	}
+	return records
+}
+
+// String gives the context ID, metadata and addresses, which tests make readable.
+func (r Record) String() string {
+	return fmt.Sprintf("%s=%s@%s", r.Context.ID, r.Context.Metadata, strings.Join(r.Provider.Addrs, ","))
+}

@@ -1,0 +1,203 @@
+package ledger
+
+import (
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/catalog/table"
+	"github.com/hushdex/hushdex/internal/index"
+)
+
+type queryKind uint8
+
+const (
+	publisherQuery queryKind = 1 + iota
+	publishersQuery
+	noticesQuery
+	verdictsQuery
+	adQuery
+	providerQuery
+	providersQuery
+	policiesQuery
+	waypointsQuery
+)
+
+// A query holds the arguments of every kind of query.
+type query struct {
+	Kind queryKind
+	Peer peer.ID
+	Open bool
+	Ads  Ads
+	// After is the Next of the previous page.
+	After string
+}
+
+func (q *query) code(c *coder) {
+	number(c, &q.Kind)
+	text(c, &q.Peer)
+	c.flag(&q.Open)
+	q.Ads.code(c)
+	text(c, &q.After)
+}
+
+// pageBytes is the size at which a page ends. One provider adds at most maxExtendedBytes and a little more.
+const pageBytes = 1 << 20
+
+// A page is the reply to every query.
+type page struct {
+	// Items are each encoded by themselves.
+	Items [][]byte
+	// Next is where the scan stopped, and More is whether it stopped early.
+	Next string
+	More bool
+}
+
+func (p *page) code(c *coder) {
+	list(c, &p.Items, (*coder).bytes)
+	text(c, &p.Next)
+	c.flag(&p.More)
+}
+
+func (p *page) add(item coded) { p.Items = append(p.Items, encode(item)) }
+
+// fill calls add for the keys with a prefix, from after on, until the page is full.
+func (p *page) fill(s *state, prefix []byte, after string, add func(rest string)) {
+	var size int
+	p.Next = after
+	s.scan(prefix, after, func(rest string, _ []byte) bool {
+		n := len(p.Items)
+		add(rest)
+		for _, item := range p.Items[n:] {
+			size += len(item)
+		}
+		p.Next, p.More = rest, size >= pageBytes
+		return !p.More
+	})
+}
+
+// Query implements control.Ledger. The reply to a malformed query is empty.
+func (Ledger) Query(t table.Reader, published index.Position, data []byte) []byte {
+	var q query
+	if decode(data, &q) != nil {
+		return nil
+	}
+	s := newState(t)
+	var p page
+	addProvider := func(id string) {
+		if s.provider(peer.ID(id)).Number != 0 {
+			p.add(s.providerStatus(peer.ID(id), published))
+		}
+	}
+	switch q.Kind {
+	case publisherQuery:
+		p.add(s.publisher(q.Peer, q.Open))
+	case publishersQuery:
+		p.fill(s, key(contactSpace), q.After, func(id string) { p.add(s.publisher(peer.ID(id), true)) })
+	case noticesQuery:
+		p.fill(s, key(noticeSpace), q.After, func(rest string) { p.add(&notice{peer.ID(rest[orderedSize:])}) })
+	case verdictsQuery:
+		for i := range q.Ads {
+			p.add(s.verdict(q.Peer, &q.Ads[i], q.Open))
+		}
+	case adQuery:
+		for _, ad := range q.Ads {
+			p.add(s.adStatus(ad.CID, published))
+		}
+	case providerQuery:
+		addProvider(string(q.Peer))
+	case providersQuery:
+		p.fill(s, key(providerSpace), q.After, addProvider)
+	case policiesQuery:
+		p.fill(s, key(policySpace), q.After, func(id string) { p.add(&Rule{peer.ID(id), *s.policy(peer.ID(id))}) })
+	case waypointsQuery:
+		p.fill(s, key(waypointSpace, string(q.Peer)), q.After, func(rest string) {
+			ad, _ := cid.Cast([]byte(rest[orderedSize:]))
+			p.add(&waypoint{ad})
+		})
+	default:
+		return nil
+	}
+	return encode(&p)
+}
+
+type notice struct{ Publisher peer.ID }
+
+func (n *notice) code(c *coder) { text(c, &n.Publisher) }
+
+type waypoint struct{ Ad cid.Cid }
+
+func (w *waypoint) code(c *coder) { c.cid(&w.Ad) }
+
+// A Rule is a peer's Policy.
+type Rule struct {
+	Peer peer.ID
+	Policy
+}
+
+func (r *Rule) code(c *coder) {
+	text(c, &r.Peer)
+	r.Policy.code(c)
+}
+
+// A Publisher is all that the ledger knows of one.
+type Publisher struct {
+	ID peer.ID
+	// Barred says why the publisher is not followed, or is empty.
+	Barred string
+	// Contact has Position 0 if the publisher is unknown or forgotten.
+	Contact Contact
+	Chain
+}
+
+func (p *Publisher) code(c *coder) {
+	text(c, &p.ID)
+	text(c, &p.Barred)
+	p.Contact.code(c)
+	p.Chain.code(c)
+}
+
+func (s *state) publisher(id peer.ID, open bool) *Publisher {
+	p := &Publisher{ID: id, Barred: s.barred(id, open), Chain: *s.chain(id)}
+	p.Contact, _ = s.contact(id)
+	if !s.resumable(p.Partial) {
+		p.Partial = Partial{}
+	}
+	return p
+}
+
+// A Verdict is what one publisher's chain should do with an advertisement.
+type Verdict struct {
+	// Done means that the chain has nothing to do for it or for any before it.
+	Done bool
+	// Own means that it is Done because this same chain went past it.
+	Own bool
+	// Action is Apply, Reuse, Reject or Pass, unless Done.
+	Action Action
+}
+
+func (v *Verdict) code(c *coder) {
+	c.flag(&v.Done)
+	c.flag(&v.Own)
+	number(c, &v.Action)
+}
+
+func (s *state) verdict(publisher peer.ID, ad *Ad, open bool) *Verdict {
+	ch := s.chain(publisher)
+	if ad.CID == ch.Cursor || s.settled(ad.CID, publisher) {
+		return &Verdict{Done: true, Own: true}
+	}
+	if a, ok := s.applied(ad.CID); ok {
+		// A publisher that speaks for only some providers of a chain must not be
+		// able to end other walks, by applying its own advertisement first.
+		own := a.Publisher == publisher
+		done := !ch.Rewound && (own || !s.chain(a.Publisher).Gaps)
+		return &Verdict{Done: done, Own: done && own, Action: Pass}
+	}
+	switch {
+	case s.judge(publisher, ad, open) != "":
+		return &Verdict{Action: Reject}
+	case ad.Entries.Defined() && s.ingested(ad):
+		return &Verdict{Action: Reuse}
+	}
+	return &Verdict{Action: Apply}
+}

@@ -1,0 +1,166 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/catalog/table"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/codec"
+)
+
+// The second byte of a key says what it holds, and what follows in the key.
+// CIDs and peer IDs state their own length, so none is a prefix of another.
+const (
+	globalsSpace   = 'g' // globals
+	policySpace    = 'o' // provider: Policy
+	rightSpace     = 's' // publisher, provider: nothing; mirrors Policy.Publishers
+	contactSpace   = 't' // publisher: Contact
+	noticeSpace    = 'n' // Contact.Position, publisher: nothing
+	chainSpace     = 'c' // publisher: Chain
+	waypointSpace  = 'w' // publisher, position, advertisement: nothing
+	markSpace      = 'm' // advertisement, publisher: mark
+	appliedSpace   = 'a' // advertisement: applied
+	providerSpace  = 'p' // provider: provider
+	contextSpace   = 'x' // provider number, context ID: contextRecord
+	extensionSpace = 'y' // provider number, context ID: nothing; the context has an Extension
+	linkSpace      = 'e' // provider number, generation, entries link: nothing; past inlineLinks
+)
+
+func key(space byte, parts ...string) []byte {
+	k := append(make([]byte, 0, 96), table.LedgerSpace, space)
+	for _, part := range parts {
+		k = append(k, part...)
+	}
+	return k
+}
+
+const orderedSize = 8
+
+// ordered returns a part of a key that sorts as v does.
+func ordered[T codec.Unsigned](v T) string {
+	return string(binary.BigEndian.AppendUint64(nil, uint64(v)))
+}
+
+// A state reads the table for one step or query. What it returns by pointer it
+// returns again, so a step sees its own changes before they are written.
+type state struct {
+	t         table.Reader
+	policies  map[peer.ID]*Policy
+	chains    map[peer.ID]*Chain
+	providers map[peer.ID]*provider
+	contexts  map[string]*contextRecord
+}
+
+func newState(t table.Reader) *state {
+	return &state{t, map[peer.ID]*Policy{}, map[peer.ID]*Chain{}, map[peer.ID]*provider{}, map[string]*contextRecord{}}
+}
+
+// load fills v from the table, or leaves it alone and returns false.
+func (s *state) load(k []byte, v coded) bool {
+	data, found := s.t.Get(k)
+	if found {
+		mustDecode(data, v)
+	}
+	return found
+}
+
+// mustDecode reads a row of a table that has passed Check. Rows are checksummed, so a failure is a bug.
+func mustDecode(stored []byte, v coded) {
+	if err := decode(stored, v); err != nil {
+		panic(fmt.Sprintf("the ledger holds a %T that it cannot read: %v", v, err))
+	}
+}
+
+// scan visits, in order, the keys that start with prefix and go on with more than after.
+// Visit gets the rest of the key, and may keep its arguments.
+func (s *state) scan(prefix []byte, after string, visit func(rest string, value []byte) bool) {
+	first := prefix
+	if after != "" {
+		first = append(append(bytes.Clone(prefix), after...), 0)
+	}
+	s.t.Scan(first, table.PrefixEnd(prefix), func(k, value []byte) bool {
+		return visit(string(k[len(prefix):]), bytes.Clone(value))
+	})
+}
+
+// cached returns the record under k, which is the zero value if there is none.
+func cached[K ~string, T any, P pointerTo[T]](s *state, cache map[K]P, space byte, k K) P {
+	v, ok := cache[k]
+	if !ok {
+		v = new(T)
+		s.load(key(space, string(k)), v)
+		cache[k] = v
+	}
+	return v
+}
+
+func (s *state) policy(id peer.ID) *Policy     { return cached(s, s.policies, policySpace, id) }
+func (s *state) chain(id peer.ID) *Chain       { return cached(s, s.chains, chainSpace, id) }
+func (s *state) provider(id peer.ID) *provider { return cached(s, s.providers, providerSpace, id) }
+
+func (s *state) context(number index.ProviderNumber, id []byte) *contextRecord {
+	return cached(s, s.contexts, contextSpace, contextName(number, id))
+}
+
+func contextName(number index.ProviderNumber, id []byte) string { return ordered(number) + string(id) }
+
+func (s *state) contact(publisher peer.ID) (contact Contact, found bool) {
+	found = s.load(key(contactSpace, string(publisher)), &contact)
+	return contact, found
+}
+
+// applied returns the record of an advertisement that has had its effect. A provider's reset undoes that.
+func (s *state) applied(ad cid.Cid) (a applied, ok bool) {
+	ok = s.load(key(appliedSpace, ad.KeyString()), &a) && s.provider(a.Provider).Number == a.Number
+	return a, ok
+}
+
+func markKey(ad cid.Cid, publisher peer.ID) []byte {
+	return key(markSpace, ad.KeyString(), string(publisher))
+}
+
+// settled reports whether publisher's chain has gone past ad without applying it.
+func (s *state) settled(ad cid.Cid, publisher peer.ID) bool {
+	var m mark
+	return s.load(markKey(ad, publisher), &m) && m.Kind >= markRejected && m.holds(s.chain(publisher))
+}
+
+// spokenFor returns the providers that publisher may publish for, itself included.
+func (s *state) spokenFor(publisher peer.ID) []peer.ID {
+	providers := []peer.ID{publisher}
+	s.scan(key(rightSpace, string(publisher)), "", func(id string, _ []byte) bool {
+		providers = append(providers, peer.ID(id))
+		return true
+	})
+	return providers
+}
+
+// speakers returns the publishers that may publish for provider, itself included.
+func (s *state) speakers(provider peer.ID) []peer.ID {
+	return append([]peer.ID{provider}, s.policy(provider).Publishers...)
+}
+
+// globals is the one record that belongs to no peer.
+type globals struct {
+	LastGeneration index.Generation
+	LastProvider   index.ProviderNumber
+	Contacts       uint64
+	Quota          Quota
+}
+
+func (g *globals) code(c *coder) {
+	number(c, &g.LastGeneration)
+	number(c, &g.LastProvider)
+	number(c, &g.Contacts)
+	g.Quota.code(c)
+}
+
+func (s *state) globals() (g globals) {
+	s.load(key(globalsSpace), &g)
+	return g
+}

@@ -1,0 +1,185 @@
+// Package placement works out shard maps: which nodes form groups, and which slots each group gets.
+// Its functions leave the map that they are given alone, and return its successor.
+package placement
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/hushdex/hushdex/internal/index"
+)
+
+// GroupSize is the number of replicas of each shard.
+const GroupSize = 3
+
+// ErrMoving refuses a move while another is under way.
+var ErrMoving = errors.New("shards are still moving; wait until `hushdex status` shows that they are done")
+
+// First returns a cluster's first map, with as many groups as the nodes make.
+func First(format index.Format, nodes []index.Node) (*index.Map, error) {
+	groups, err := formGroups(nodes, len(nodes)/GroupSize, 1)
+	if err != nil {
+		return nil, err
+	}
+	m := &index.Map{Version: 1, Format: format, Groups: groups}
+	for i, g := range groups {
+		span := index.Span{First: index.Slot(i * index.Slots / len(groups)), Last: index.Slot((i+1)*index.Slots/len(groups) - 1)}
+		m.Shards = append(m.Shards, index.Shard{Span: span, Owner: g.ID})
+	}
+	return m, nil
+}
+
+// formGroups makes count groups. Each takes a node from each of the three zones that have most
+// left, so a zone holds two replicas of a group only if too few zones have nodes left.
+func formGroups(nodes []index.Node, count int, firstID index.GroupID) ([]index.Group, error) {
+	if count < 1 || count > len(nodes)/GroupSize {
+		return nil, fmt.Errorf("each new group needs %d spare nodes, and %d are up", GroupSize, len(nodes))
+	}
+	nodes = slices.SortedFunc(slices.Values(nodes), func(a, b index.Node) int {
+		return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
+	})
+	var zones [][]index.Node
+	for i, n := range nodes {
+		if i == 0 || n.Zone != nodes[i-1].Zone {
+			zones = append(zones, nil)
+		}
+		zones[len(zones)-1] = append(zones[len(zones)-1], n)
+	}
+	groups := make([]index.Group, count)
+	for i := range groups {
+		slices.SortStableFunc(zones, func(a, b []index.Node) int { return len(b) - len(a) })
+		groups[i].ID = firstID + index.GroupID(i)
+		for z := 0; len(groups[i].Nodes) < GroupSize; z = (z + 1) % len(zones) {
+			if len(zones[z]) > 0 {
+				groups[i].Nodes, zones[z] = append(groups[i].Nodes, zones[z][0]), zones[z][1:]
+			}
+		}
+	}
+	return groups, nil
+}
+
+// Moving reports whether any shard has an heir.
+func Moving(m *index.Map) bool {
+	return slices.ContainsFunc(m.Shards, func(s index.Shard) bool { return s.Heir != 0 })
+}
+
+func successor(m *index.Map) *index.Map {
+	return &index.Map{Version: m.Version + 1, Format: m.Format, Groups: slices.Clone(m.Groups), Shards: slices.Clone(m.Shards)}
+}
+
+// Grow adds count groups of spares, and makes them heirs to an equal share of the slots.
+func Grow(m *index.Map, spares []index.Node, count int) (*index.Map, error) {
+	if Moving(m) {
+		return nil, ErrMoving
+	}
+	added, err := formGroups(spares, count, m.Groups[len(m.Groups)-1].ID+1)
+	if err != nil {
+		return nil, err
+	}
+	next := successor(m)
+	next.Groups = append(next.Groups, added...)
+	next.Shards = balance(m.Shards, next.Groups)
+	return next, nil
+}
+
+// Drain makes the other groups heirs to a group's slots.
+func Drain(m *index.Map, id index.GroupID) (*index.Map, error) {
+	staying := slices.DeleteFunc(slices.Clone(m.Groups), func(g index.Group) bool { return g.ID == id })
+	switch {
+	case len(staying) == len(m.Groups):
+		return nil, fmt.Errorf("there is no group %d", id)
+	case len(staying) == 0:
+		return nil, errors.New("the last group cannot be drained")
+	case Moving(m):
+		return nil, ErrMoving
+	}
+	next := successor(m)
+	next.Shards = balance(m.Shards, staying)
+	return next, nil
+}
+
+// balance names heirs so that the given groups end with equal shares and any other with none. It moves no more than that takes.
+func balance(shards []index.Shard, groups []index.Group) []index.Shard {
+	excess := map[index.GroupID]int{}
+	for _, s := range shards {
+		excess[s.Owner] += s.Len()
+	}
+	for i, g := range groups {
+		excess[g.ID] -= (i+1)*index.Slots/len(groups) - i*index.Slots/len(groups)
+	}
+	var balanced []index.Shard
+	heirs := groups
+	for _, rest := range shards {
+		left := rest.Len()
+		for left > 0 && excess[rest.Owner] > 0 {
+			for excess[heirs[0].ID] >= 0 {
+				heirs = heirs[1:]
+			}
+			n := min(left, excess[rest.Owner], -excess[heirs[0].ID])
+			moved := index.Shard{Span: index.Span{First: rest.First, Last: rest.First + index.Slot(n-1)}, Owner: rest.Owner, Heir: heirs[0].ID}
+			balanced = append(balanced, moved)
+			excess[moved.Owner], excess[moved.Heir] = excess[moved.Owner]-n, excess[moved.Heir]+n
+			rest.First, left = moved.Last+1, left-n
+		}
+		if left > 0 {
+			balanced = append(balanced, rest)
+		}
+	}
+	return balanced
+}
+
+// HandOver gives each shard whose heir is ready to that heir, and dissolves the groups
+// that are left with nothing. It returns nil if no heir is ready.
+func HandOver(m *index.Map, ready func(index.Group) bool) *index.Map {
+	next := successor(m)
+	next.Shards = nil
+	needed, changed := map[index.GroupID]bool{}, false
+	for _, s := range m.Shards {
+		if s.Heir != 0 && ready(m.Group(s.Heir)) {
+			s.Owner, s.Heir, changed = s.Heir, 0, true
+		}
+		needed[s.Owner], needed[s.Heir] = true, true
+		if n := len(next.Shards); n > 0 && next.Shards[n-1].Owner == s.Owner && next.Shards[n-1].Heir == s.Heir {
+			next.Shards[n-1].Last = s.Last
+		} else {
+			next.Shards = append(next.Shards, s)
+		}
+	}
+	if !changed {
+		return nil
+	}
+	next.Groups = slices.DeleteFunc(next.Groups, func(g index.Group) bool { return !needed[g.ID] })
+	return next
+}
+
+// Seat puts each of the given nodes in the place of the node whose name is its key.
+func Seat(m *index.Map, seats map[string]index.Node) *index.Map {
+	next := successor(m)
+	for i, g := range next.Groups {
+		next.Groups[i].Nodes = slices.Clone(g.Nodes)
+		for j, old := range g.Nodes {
+			if node, changed := seats[old.Name]; changed {
+				next.Groups[i].Nodes[j] = node
+			}
+		}
+	}
+	return next
+}
+
+// Substitute picks the spare to take a node's place in a group: one that does not
+// share a zone with the group's other nodes, unless the node that leaves did too.
+func Substitute(g index.Group, leaving string, spares []index.Node) (index.Node, error) {
+	others := slices.DeleteFunc(slices.Clone(g.Nodes), func(n index.Node) bool { return n.Name == leaving })
+	shares := func(n index.Node) bool {
+		return slices.ContainsFunc(others, func(other index.Node) bool { return other.Zone == n.Zone })
+	}
+	if i := slices.IndexFunc(spares, func(n index.Node) bool { return !shares(n) }); i >= 0 {
+		return spares[i], nil
+	}
+	if len(spares) > 0 && slices.ContainsFunc(g.Nodes, func(n index.Node) bool { return n.Name == leaving && shares(n) }) {
+		return spares[0], nil
+	}
+	return index.Node{}, fmt.Errorf("no spare node is up in a zone that group %d lacks; start one first", g.ID)
+}

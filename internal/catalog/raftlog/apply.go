@@ -1,0 +1,161 @@
+package raftlog
+
+import (
+	"go.etcd.io/raft/v3"
+
+	"github.com/hushdex/hushdex/internal/platform/loop"
+)
+
+const (
+	applyQueue  loop.Queue = "consensus-apply"
+	replayQueue loop.Queue = "consensus-replay"
+	flushQueue  loop.Queue = "consensus-flush"
+	// applyBytes bounds one write to the table, and one read of the log for it.
+	applyBytes = 8 << 20
+	// flushSeconds is how much of the log a restart applies again, at most.
+	flushSeconds = 5
+)
+
+// An applier hands committed entries to the machine. The table may be ahead of
+// the log, after a copy or a repair: those entries are then not handed over again.
+type applier struct {
+	delivered uint64   // Commit has seen the entries up to here
+	applied   position // View shows those up to here
+	flushed   uint64   // and a crash keeps those up to here
+	lineage   uint64   // of the table
+	leadTerm  uint64   // the term of the last Lead(true), or 0 after Lead(false)
+
+	waiting []slot // for Apply
+	backlog int64  // their bytes, with those of the batch being applied
+	loads   int    // counts calls of Load, which make all earlier work void
+
+	replaying, applying, flushing bool
+}
+
+// load starts the machine afresh from the table.
+func (m *Member) load() {
+	a := &m.applier
+	*a = applier{loads: a.loads + 1, leadTerm: a.leadTerm}
+	err := m.tables.view(func(r *reader) {
+		a.applied, a.lineage = r.applied(), r.lineage()
+		if members := r.members(); members.index > m.members.index {
+			m.adopt(members)
+		}
+		m.machine.Load(r, a.applied.index)
+	})
+	if err != nil {
+		a.applied = position{}
+		m.machine.Load(emptyTable{}, 0)
+	}
+	a.delivered, a.flushed = a.applied.index, a.applied.index
+}
+
+// needsTable reports whether only a copy of another member's table can move this one on.
+func (m *Member) needsTable() bool {
+	return m.tables.damage() != nil || m.applier.delivered < m.log.base.index
+}
+
+func (m *Member) deliver() {
+	a := &m.applier
+	if a.leadTerm != 0 && !m.leading() {
+		a.leadTerm = 0
+		m.machine.Lead(false)
+	}
+	// A leader stops proposing at maxBacklog, so its Commit never waits for Apply.
+	for a.delivered < m.log.commit && a.backlog < 2*maxBacklog && !a.replaying && !m.needsTable() && !m.installing() {
+		if next := *m.log.slot(a.delivered + 1); next.loaded() {
+			m.commit(next)
+		} else if !m.log.corrupt.Load() {
+			m.replay()
+		} else {
+			break
+		}
+	}
+	m.apply()
+}
+
+func (m *Member) commit(s slot) {
+	a := &m.applier
+	a.delivered, a.waiting, a.backlog = s.index, append(a.waiting, s), a.backlog+s.cost()
+	m.machine.Commit(s.entry())
+	if m.role == raft.StateLeader && s.term == m.term && a.leadTerm == 0 {
+		a.leadTerm = m.term
+		m.machine.Lead(true)
+	}
+}
+
+// replay commits entries that memory no longer holds.
+func (m *Member) replay() {
+	a := &m.applier
+	slots, loads := m.log.span(a.delivered+1, m.log.commit, applyBytes), a.loads
+	var err error
+	a.replaying = true
+	m.env.Work(replayQueue, func() { err = m.log.fill(slots) }, func() {
+		if loads != a.loads {
+			return
+		}
+		if a.replaying = false; err == nil && !m.installing() && (a.leadTerm == 0 || m.leading()) {
+			for _, s := range slots {
+				m.commit(s)
+			}
+		}
+		m.settle()
+	})
+}
+
+func (m *Member) apply() {
+	a := &m.applier
+	if a.applying || len(a.waiting) == 0 || m.installing() || m.tables.damage() != nil {
+		return
+	}
+	n, bytes := 0, int64(0)
+	for ; n < len(a.waiting) && bytes < applyBytes; n++ {
+		bytes += a.waiting[n].cost()
+	}
+	slots := a.waiting[:n:n]
+	var dones []func()
+	var err error
+	a.waiting, a.applying = a.waiting[n:], true
+	m.env.Work(applyQueue, func() {
+		err = m.tables.update(func(w *tableWriter) {
+			for _, s := range slots {
+				if s.members {
+					w.Set(membersKey, s.membership().append(nil))
+				}
+				if done := m.machine.Apply(s.entry(), w); done != nil {
+					dones = append(dones, done)
+				}
+			}
+			w.Set(appliedKey, slots[n-1].append([]byte{tableVersion}))
+		})
+	}, func() {
+		a.applying, a.backlog = false, a.backlog-bytes
+		if err == nil {
+			a.applied = slots[n-1].position
+			for _, done := range dones {
+				done()
+			}
+		}
+		clear(slots)
+		m.settle()
+	})
+}
+
+// flushTable makes the table durable now and then, so that the log can be trimmed.
+func (m *Member) flushTable() {
+	a := &m.applier
+	if a.flushing || a.flushed == a.applied.index || m.ticks%(flushSeconds*secondTicks) != 0 {
+		return
+	}
+	index, loads := a.applied.index, a.loads
+	var durable bool
+	a.flushing = true
+	m.env.Work(flushQueue, func() { durable = m.tables.flush() }, func() {
+		if loads != a.loads {
+			return
+		}
+		if a.flushing = false; durable {
+			a.flushed = index
+		}
+	})
+}

@@ -1,0 +1,125 @@
+package raftlog
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/fnv"
+	"io"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hushdex/hushdex/internal/catalog/table"
+	"github.com/hushdex/hushdex/internal/platform/codec"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+)
+
+// A backup is backupMagic, pages of the table that each follow their length in
+// four bytes, an empty page, and the SHA-256 of all that.
+const backupMagic = "hushdex catalog backup 1\n"
+
+// A restore starts a new lineage. Members of different lineages ignore each other,
+// because the same index no longer means the same table.
+const (
+	noLineage       = 0 // of an empty table, which can join any
+	originalLineage = 1
+)
+
+func (m *Member) lineage() uint64 {
+	if m.applier.applied.index == 0 {
+		return noLineage
+	}
+	return m.applier.lineage
+}
+
+var errBadBackup = errors.New("the backup is cut short or damaged")
+
+// WriteBackup writes the pages that a member lends, which read must fetch.
+func WriteBackup(w io.Writer, read func(first []byte) (pairs, next []byte, err error)) error {
+	sum := sha256.New()
+	out := io.MultiWriter(w, sum)
+	_, err := io.WriteString(out, backupMagic)
+	for next, more := []byte(nil), true; more && err == nil; more = next != nil {
+		var pairs []byte
+		if pairs, next, err = read(next); len(pairs) > 0 {
+			_, err = out.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(pairs))), pairs...))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if _, err := out.Write(make([]byte, 4)); err != nil {
+		return err
+	}
+	_, err = w.Write(sum.Sum(nil))
+	return err
+}
+
+// Restore makes a member's folder from a backup, changed by edit. Its catalog has
+// the members that it is configured with; the others may start empty. Restore
+// refuses a folder that has been used, and leaves nothing behind if it fails.
+func Restore(fs vfs.FS, dir string, backup io.Reader, edit func(table.Writer) error) (err error) {
+	lock, err := lockDir(fs, dir)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, lock.Close()) }()
+	t := newTables(Config{FS: fs, Dir: dir, Log: slog.Default()})
+	if numbers, err := t.list(); err != nil || len(numbers) > 0 {
+		return errors.Join(fmt.Errorf("%s already holds a catalog", dir), err)
+	}
+	defer func() { err = errors.Join(err, t.abandon(), t.close()) }()
+	if err := t.begin(); err != nil {
+		return err
+	}
+	// Equal restores get equal lineages.
+	lineage := fnv.New64a()
+	err = readBackup(io.TeeReader(backup, lineage), func(pairs []byte) error {
+		return update(t.incoming.db, func(w *tableWriter) { w.setPage(pairs) })
+	})
+	if err != nil {
+		return err
+	}
+	err = update(t.incoming.db, func(w *tableWriter) {
+		w.Delete(membersKey)
+		must(edit(w))
+		lineage.Write(w.batch.Repr())
+		w.Set(lineageKey, codec.AppendUint(nil, lineage.Sum64()|2))
+	})
+	if err != nil {
+		return err
+	}
+	return t.install()
+}
+
+func readBackup(backup io.Reader, take func(pairs []byte) error) error {
+	sum := sha256.New()
+	in := io.TeeReader(backup, sum)
+	magic := make([]byte, len(backupMagic))
+	if _, err := io.ReadFull(in, magic); err != nil || string(magic) != backupMagic {
+		return errors.New("this is no backup of a catalog, or one from a newer program")
+	}
+	for {
+		var size uint32
+		if err := binary.Read(in, binary.BigEndian, &size); err != nil || size > loop.MaxMessageSize {
+			return errors.Join(errBadBackup, err)
+		}
+		if size == 0 {
+			break
+		}
+		pairs := make([]byte, size)
+		if _, err := io.ReadFull(in, pairs); err != nil {
+			return errors.Join(errBadBackup, err)
+		}
+		if err := take(pairs); err != nil {
+			return err
+		}
+	}
+	if rest, err := io.ReadAll(io.LimitReader(backup, sha256.Size+1)); err != nil || !bytes.Equal(rest, sum.Sum(nil)) {
+		return errors.Join(errBadBackup, err)
+	}
+	return nil
+}

@@ -1,0 +1,64 @@
+package raftlog
+
+import (
+	"slices"
+	"time"
+)
+
+// confirms are the calls of Confirm that wait for a majority. A round asks every
+// member for its term, which needs no disk; calls made meanwhile share the next.
+type confirms struct {
+	waiting []confirm
+	asked   time.Duration // the stamp that the last round is later than
+}
+
+type confirm struct {
+	after  time.Duration // answers must be later than this stamp
+	term   uint64
+	commit uint64
+	done   func(ok bool)
+}
+
+// Confirm calls done, later. ok says that a majority knew of no later leader
+// after this call, and that Commit has seen all that was committed before it.
+func (m *Member) Confirm(done func(ok bool)) {
+	if !m.leading() {
+		m.env.Post(func() { done(false) })
+		return
+	}
+	c := &m.confirms
+	if c.waiting = append(c.waiting, confirm{m.life.stamp, m.term, m.log.commit, done}); len(c.waiting) == 1 {
+		m.env.Post(m.settle)
+	}
+}
+
+// confirmed reports whether a majority has answered after the given stamp with no later term.
+func (m *Member) confirmed(after time.Duration) bool {
+	votes := 1
+	for p := range m.others() {
+		if a := p.answer; a != nil && a.after > after && a.surveyed && a.term <= m.term {
+			votes++
+		}
+	}
+	return votes >= m.members.quorum()
+}
+
+func (m *Member) settleConfirms() {
+	c := &m.confirms
+	n := 0
+	for _, w := range c.waiting {
+		if m.leading() && w.term == m.term && (w.commit > m.applier.delivered || !m.confirmed(w.after)) {
+			break
+		}
+		n++
+	}
+	ready := slices.Clone(c.waiting[:n])
+	c.waiting = slices.Delete(c.waiting, 0, n)
+	if len(c.waiting) > 0 && c.waiting[0].after > c.asked {
+		c.asked = m.life.stamp
+		m.askAll()
+	}
+	for _, w := range ready {
+		w.done(m.leading() && w.term == m.term)
+	}
+}

@@ -1,0 +1,157 @@
+package raftlog
+
+import (
+	"bytes"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/hushdex/hushdex/internal/platform/codec"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+)
+
+const (
+	// maxPageSize and pagePause keep a copy under 100 MB/s.
+	maxPageSize = 1_000_000
+	pagePause   = 10 * time.Millisecond
+	fetchRetry  = time.Second
+	// copyPatience is how long either end of a copy waits for the other.
+	copyPatience = 8 * time.Second
+)
+
+// A fetch asks for the page of a copy that starts at the key first.
+type fetch struct {
+	copyID  uint64
+	atLeast uint64 // the table must have applied this index
+	first   []byte
+}
+
+func (f fetch) append(dst []byte) []byte {
+	return codec.AppendBytes(codec.AppendUint(codec.AppendUint(dst, f.copyID), f.atLeast), f.first)
+}
+
+func readFetch(r *codec.Reader) fetch { return fetch{r.Uint64(), r.Uint64(), r.Bytes()} }
+
+// A page answers a fetch, whose atLeast it raises to the state lent. next is nil in the last one.
+type page struct {
+	fetch
+	next, pairs []byte
+}
+
+func (p page) append(dst []byte) []byte {
+	return codec.AppendBytes(codec.AppendBytes(p.fetch.append(dst), p.next), p.pairs)
+}
+
+func readPage(r *codec.Reader) page { return page{readFetch(r), r.Bytes(), r.Bytes()} }
+
+// A tableCopy is this member's fetching of another's table, a page at a time.
+type tableCopy struct {
+	source *peer
+	want   fetch
+	index  uint64 // that the copy has applied, once a page has told
+	// asked is when want was last sent, and moved when the copy last advanced.
+	asked, moved time.Duration
+	writing      bool
+	installing   bool
+	outdated     bool
+}
+
+func (m *Member) installing() bool { return m.copying != nil && m.copying.installing }
+
+// admitSnapshot lets the leader restart this member's log only once the table
+// has durably passed that point. Until then the old log and table stay whole.
+func (m *Member) admitSnapshot(p *peer, msg *pb.Message) bool {
+	metadata := msg.GetSnapshot().GetMetadata()
+	if metadata == nil || msg.GetTerm() < m.term {
+		return false
+	}
+	metadata.ConfState = m.members.confState()
+	start := position{metadata.GetTerm(), metadata.GetIndex()}
+	if term, _ := m.log.term(start.index); term == start.term || start.index <= max(m.log.commit, m.applier.flushed) {
+		return true
+	}
+	if c := m.copying; c != nil && c.index != 0 && c.index < start.index {
+		c.outdated = true // Only its source holds the log for it, and another member now leads.
+	}
+	if start.index > m.applier.delivered {
+		m.startCopy(p, start.index)
+	}
+	return false
+}
+
+func (m *Member) startCopy(source *peer, atLeast uint64) {
+	if m.copying != nil {
+		return
+	}
+	m.cfg.Log.Info("copying the table", "from", source.addr)
+	want := fetch{copyID: m.env.Rand().Uint64(), atLeast: max(atLeast, m.applier.delivered, m.log.base.index)}
+	m.copying = &tableCopy{source: source, want: want, moved: m.env.Now()}
+	m.sendFetch(m.copying)
+}
+
+func (m *Member) sendFetch(c *tableCopy) {
+	c.asked = m.env.Now()
+	m.env.Send(c.source.addr, loop.Control, c.want.append(m.head(c.source, fetchKind)))
+}
+
+func (m *Member) tickCopy() {
+	switch c, now := m.copying, m.env.Now(); {
+	case c == nil || c.writing:
+	case now-c.moved > copyPatience || m.leader == m.id:
+		m.abandonCopy()
+	case now-c.asked > fetchRetry:
+		m.sendFetch(c)
+	}
+}
+
+// abandonCopy gives up. Whatever called for the copy will start another.
+func (m *Member) abandonCopy() {
+	m.copying = nil
+	m.env.Work(applyQueue, func() {
+		if err := m.tables.abandon(); err != nil {
+			m.cfg.Log.Warn("cannot remove an unfinished copy of the table", "error", err)
+		}
+	}, nil)
+}
+
+func (m *Member) receivePage(p page) {
+	c := m.copying
+	if c == nil || c.writing || p.copyID != c.want.copyID || !bytes.Equal(p.first, c.want.first) {
+		return
+	}
+	if caughtUp := !m.needsTable() && m.applier.delivered > c.want.atLeast; caughtUp || c.outdated {
+		m.abandonCopy()
+		return
+	}
+	var err error
+	c.writing, c.installing, c.index = true, p.next == nil, p.atLeast
+	m.env.Work(applyQueue, func() { err = m.tables.takePage(p) }, func() {
+		switch {
+		case err != nil:
+			m.cfg.Log.Error("cannot store a copy of the table", "error", err)
+			m.env.After(fetchRetry, m.abandonCopy)
+		case c.installing:
+			m.copying = nil
+			m.load()
+			m.cfg.Log.Info("copied the table", "index", m.applier.applied.index)
+			m.settle()
+		default:
+			m.env.After(pagePause, func() {
+				c.writing, c.moved, c.want.first = false, m.env.Now(), p.next
+				m.sendFetch(c)
+			})
+		}
+	})
+}
+
+func (t *tables) takePage(p page) error {
+	if p.first == nil {
+		if err := t.begin(); err != nil {
+			return err
+		}
+	}
+	if err := update(t.incoming.db, func(w *tableWriter) { w.setPage(p.pairs) }); err != nil || p.next != nil {
+		return err
+	}
+	return t.install()
+}

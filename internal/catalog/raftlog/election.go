@@ -1,0 +1,132 @@
+package raftlog
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+)
+
+const (
+	// slowWrite is how long a write of the log may take before it counts as trouble.
+	slowWrite       = time.Second
+	lastResortTicks = 6 * electionTicks
+)
+
+// An election is a follower's timer. Raft's own draws on crypto/rand, which a
+// seed cannot replay. It counts ticks, so that a pause of this process is not
+// taken for the leader's silence.
+type election struct {
+	silence  int           // ticks since the leader was heard or a vote was cast
+	timeout  int           // the silence at which to campaign
+	attempts int           // votes cast since a leader was last heard
+	began    time.Duration // the member's age when it last cast one
+	// stalledAt is where a leader's log ended when its disk became slow, or 0.
+	stalledAt uint64
+}
+
+func (m *Member) heardLeader() {
+	m.election.attempts = 0
+	m.restartTimer()
+}
+
+// restartTimer waits longer after failed elections, so that slow disks get to sync their votes.
+func (m *Member) restartTimer() {
+	e := &m.election
+	e.silence = 0
+	e.timeout = (electionTicks + m.env.Rand().IntN(electionTicks)) << min(e.attempts/2, 2)
+}
+
+func (m *Member) noteVote(term, vote uint64) {
+	if vote != raft.None && (term != m.term || vote != m.vote) {
+		m.election.began = m.age()
+		m.election.attempts++
+		m.restartTimer()
+	}
+	m.term, m.vote = term, vote
+}
+
+func (m *Member) noteRole(role raft.StateType, leader uint64) {
+	changed := leader != m.leader
+	m.role, m.leader = role, leader
+	if changed && leader != raft.None {
+		m.heardLeader()
+		m.cfg.Log.Info("the catalog has a leader", "leader", m.Leader(), "term", m.term)
+	}
+}
+
+// mayLead reports whether the member could serve if it were elected.
+func (m *Member) mayLead() bool {
+	return !m.life.abstaining && !m.needsTable() && m.copying == nil && !m.log.corrupt.Load() && !m.stalled()
+}
+
+func (m *Member) stalled() bool {
+	return m.writer.busy && (m.writer.err != nil || m.env.Now()-m.writer.since > slowWrite)
+}
+
+func (m *Member) tickElection() {
+	if m.node == nil {
+		return
+	}
+	if m.role == raft.StateLeader {
+		m.node.Tick()
+		m.ready()
+		m.yieldIfStalled()
+		return
+	}
+	e := &m.election
+	if e.silence++; e.silence == electionTicks {
+		_ = m.node.ForgetLeader() // From now on it may back another.
+	}
+	// A damaged member is the last resort: its log may be the only one that can win.
+	// It then brings another member up to date, and hands over.
+	lastResort := !m.life.abstaining && e.silence >= lastResortTicks
+	if e.silence >= e.timeout && (m.mayLead() || lastResort) && !m.writer.busy {
+		m.restartTimer()
+		_ = m.node.Campaign()
+	}
+	m.ready()
+}
+
+// yieldIfStalled hands over when the others commit what this disk cannot take.
+// If their disks are full too, an election would fail, and leases need a leader.
+func (m *Member) yieldIfStalled() {
+	switch e := &m.election; {
+	case !m.stalled():
+		e.stalledAt = 0
+	case e.stalledAt == 0:
+		e.stalledAt = m.log.last().index
+	case m.log.commit > e.stalledAt:
+		m.HandOver()
+	}
+}
+
+// Claim asks the leader to hand over to this member.
+func (m *Member) Claim() {
+	if m.role == raft.StateFollower && m.leader != raft.None && m.mayLead() {
+		m.node.TransferLeader(m.id)
+		m.pump()
+	}
+}
+
+// HandOver asks the most advanced of the other members to lead, and reports
+// whether it did ask. If that fails, this member leads on after a second.
+func (m *Member) HandOver() bool {
+	if m.role != raft.StateLeader {
+		return false
+	}
+	// Ties fall at random, so that a member that declines is not asked for ever.
+	others := slices.Collect(m.others())
+	m.env.Rand().Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	var heir *peer
+	for _, p := range others {
+		if m.responsive(p) && (heir == nil || m.progress(p).Match > m.progress(heir).Match) {
+			heir = p
+		}
+	}
+	if heir != nil && m.node.BasicStatus().LeadTransferee == raft.None {
+		m.node.TransferLeader(heir.id)
+		m.pump()
+	}
+	return heir != nil
+}

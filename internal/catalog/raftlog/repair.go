@@ -1,0 +1,128 @@
+package raftlog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/platform/wal"
+)
+
+const (
+	scrubQueue loop.Queue = "consensus-scrub"
+	// scrubBytes of the log and as much of the table are read each second: 84 GiB a day.
+	scrubBytes = 1 << 20
+	// scrubRest separates passes, so that a small catalog is mostly left alone.
+	scrubRest = 20 * time.Second
+)
+
+var errNoTable = errors.New("the table is older than the log's start")
+
+// damage returns what must be mended from the other members, or nil.
+func (m *Member) damage() error {
+	switch {
+	case m.log.corrupt.Load():
+		return wal.ErrCorrupt
+	case m.needsTable():
+		return cmp.Or(m.tables.damage(), errNoTable)
+	}
+	return nil
+}
+
+func (m *Member) trouble() string {
+	switch err := m.damage(); {
+	case m.writer.err != nil:
+		return "cannot write the log: " + m.writer.err.Error()
+	case m.tables.disk.full():
+		return "cannot write the table: the disk is full"
+	case err != nil:
+		return "rebuilding from the other members: " + err.Error()
+	case m.copying != nil:
+		return fmt.Sprintf("too far behind the log, and copying the table from %s", m.copying.source.addr)
+	case m.stalled():
+		return fmt.Sprintf("the disk is slow: a write has taken %v", (m.env.Now() - m.writer.since).Round(time.Second))
+	}
+	for p := range m.others() {
+		if p.foreign && m.life.abstaining {
+			return fmt.Sprintf("this member and %s do not come from the same restore; empty the folder of the one that is outdated", p.addr)
+		}
+	}
+	return ""
+}
+
+type repair struct {
+	reported bool
+	// erasing is true from the discarding of a corrupt log until its files are gone.
+	erasing bool
+}
+
+// tickRepair mends a damaged log or table. Nothing is thrown away until another
+// member leads, which shows that the catalog can do without this copy.
+func (m *Member) tickRepair() {
+	err := m.damage()
+	m.repair.erasing = m.repair.erasing && m.log.corrupt.Load()
+	if err != nil && !m.repair.reported {
+		m.cfg.Log.Error("the catalog's files are damaged", "error", err)
+	}
+	m.repair.reported = err != nil
+	switch {
+	case err == nil || m.repair.erasing:
+	case len(m.members.addrs) == 1:
+		m.env.Halt(fmt.Errorf("the catalog is damaged and has no other member to rebuild from; restore a backup: %w", err))
+	case m.role == raft.StateLeader:
+		m.HandOver()
+	case m.leader == raft.None:
+	case m.log.corrupt.Load() && !m.couldSurvey():
+		// Until it could rejoin, its votes and acknowledgements may be what keeps the catalog going.
+		if m.ticks%heartbeatTicks == 0 {
+			m.askAll()
+		}
+	case m.log.corrupt.Load():
+		// A new life, as after a restart with no log. The table stays.
+		m.writer.next, m.repair.erasing = batch{erase: true}, true
+		m.resetLog(position{})
+		m.beginLife()
+	default:
+		m.startCopy(m.peers[m.leader], 0)
+	}
+}
+
+// A scrub reads the log and the table slowly, to find damage while the other members can still mend it.
+type scrub struct {
+	busy      bool
+	restUntil time.Duration
+	index     uint64 // the log has been read up to here
+	key       []byte // and the table up to here
+	tableDone bool
+}
+
+func (m *Member) scrubSome() {
+	s := &m.scrub
+	if s.busy || m.env.Now() < s.restUntil {
+		return
+	}
+	slots := m.log.span(max(s.index, m.log.base.index)+1, m.log.durable, scrubBytes)
+	key, tableDone := s.key, s.tableDone
+	s.busy = true
+	// A read that fails marks the log or the table as damaged.
+	m.env.Work(scrubQueue, func() {
+		for _, entry := range slots {
+			_, _ = m.log.read(entry.at)
+		}
+		if !tableDone {
+			_ = m.tables.view(func(r *reader) { _, key = r.page(key, scrubBytes) })
+		}
+	}, func() {
+		s.busy, s.key, s.tableDone = false, key, key == nil
+		if len(slots) > 0 {
+			s.index = slots[len(slots)-1].index
+		}
+		if s.tableDone && m.log.bytesSince(s.index) < scrubBytes {
+			*s = scrub{restUntil: m.env.Now() + scrubRest}
+		}
+	})
+}

@@ -1,0 +1,176 @@
+package raftlog
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/hushdex/hushdex/internal/platform/codec"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+)
+
+// Raft is safe only if members remember their votes and their entries, and a
+// member cannot tell a restart from a disk that was rolled back. So each start
+// begins a new life, which takes no part until it has surveyed enough of the
+// others to meet every majority that an earlier life can have been in. It then
+// votes only in terms later than theirs, and only for a log as new as theirs.
+//
+// A promise of an earlier life may still be on its way to a majority: a leader
+// has counted its acknowledgement, and a third member's comes after the survey.
+// If all the others answer, whoever holds that promise is among them. If not,
+// only answers given after promiseLife count, and no member counts a promise
+// older than that. So only catalogs of four or more rely on the clocks' rates.
+const (
+	promiseLife = 4 * time.Second
+	// promiseGone allows for clocks that run a tenth fast and slow.
+	promiseGone = promiseLife * 5 / 4
+)
+
+type life struct {
+	id    uint64
+	born  time.Duration
+	stamp time.Duration // the last sent of an envelope; no two are equal
+	// blank is true if the life began with no log, and so can vouch for nothing.
+	blank bool
+	// abstaining lasts until the durable log has reached floor, which is set once there is a Raft node.
+	abstaining bool
+	floor      position
+}
+
+// An answer is how a member stands.
+type answer struct {
+	term          uint64
+	last, applied position
+	// surveyed is true if term is at least any term that the member ever voted in.
+	surveyed bool
+	blank    bool
+	members  membership
+	// after is an age of the receiver's that the answer is later than. It is not sent.
+	after time.Duration
+}
+
+func (a answer) append(dst []byte) []byte {
+	dst = a.applied.append(a.last.append(codec.AppendUint(dst, a.term)))
+	return a.members.append(codec.AppendBool(codec.AppendBool(dst, a.surveyed), a.blank))
+}
+
+func readAnswer(r *codec.Reader) answer {
+	return answer{term: r.Uint64(), last: readPosition(r), applied: readPosition(r), surveyed: r.Bool(), blank: r.Bool(), members: readMembership(r)}
+}
+
+func (m *Member) beginLife() {
+	m.life = life{id: m.env.Rand().Uint64() | 1, born: m.env.Now(), blank: m.log.last().index == 0, abstaining: true}
+	m.node, m.role, m.leader = nil, raft.StateFollower, raft.None
+	m.confirms.asked = 0
+	for _, p := range m.peers {
+		p.contact = contact{}
+	}
+}
+
+// age starts at 1, so that 0 can mean never.
+func (m *Member) age() time.Duration { return m.env.Now() - m.life.born + 1 }
+
+// alive reports whether p's present life is known to have lasted until promiseLife ago.
+func (m *Member) alive(p *peer) bool { return p.echo > 0 && m.age()-p.echo <= promiseLife }
+
+// responsive reports whether p has answered within the least election timeout.
+func (m *Member) responsive(p *peer) bool {
+	return p.echo > 0 && m.age()-p.echo < electionTicks*tickPeriod
+}
+
+func (m *Member) ask(p *peer) { m.env.Send(p.addr, loop.Control, m.head(p, askKind)) }
+
+func (m *Member) askAll() {
+	for p := range m.others() {
+		m.ask(p)
+	}
+}
+
+func (m *Member) sendAnswer(p *peer) {
+	a := answer{
+		term: m.term, last: m.log.last(), applied: m.applier.applied,
+		surveyed: m.node != nil, blank: m.life.blank && m.life.abstaining, members: m.members,
+	}
+	m.env.Send(p.addr, loop.Control, a.append(m.head(p, answerKind)))
+}
+
+func (m *Member) receiveAnswer(p *peer, a answer) {
+	if p.answer == nil || a.after >= p.answer.after {
+		p.answer = &a
+	}
+	if a.members.index > m.members.index && m.role != raft.StateLeader {
+		m.adopt(a.members)
+	}
+	m.conclude()
+}
+
+// surveyEnough reports whether the answers at hand meet every majority in a member other than this one.
+func (m *Member) surveyEnough() bool {
+	answered, sound, gone := 0, 0, 0
+	for p := range m.others() {
+		if p.answer != nil {
+			answered++
+			if !p.answer.blank && p.answer.after > promiseGone {
+				sound++
+			}
+		} else if slices.Contains(m.cfg.Gone, p.addr) {
+			gone++
+		}
+	}
+	n := len(m.members.addrs)
+	return answered == n-1 || sound > n-m.members.quorum() || answered+gone == n-1 && n-gone >= m.members.quorum()
+}
+
+// couldSurvey reports whether enough members are answering for a new life to begin.
+func (m *Member) couldSurvey() bool {
+	answering := 0
+	for p := range m.others() {
+		if m.responsive(p) {
+			answering++
+		}
+	}
+	return answering > len(m.members.addrs)-m.members.quorum()
+}
+
+// conclude ends the survey, and later the abstention, as soon as each can end.
+func (m *Member) conclude() {
+	if !m.life.abstaining || !m.members.has(m.cfg.Self) {
+		return
+	}
+	if m.surveyEnough() {
+		term, logs, tables := m.term, m.log.last(), m.applier.applied
+		for p := range m.others() {
+			if a := p.answer; a != nil {
+				term, logs, tables = max(term, a.term), newest(logs, a.last), newest(tables, a.applied)
+			}
+		}
+		// The newest log may end in entries that were never committed and are then
+		// lost. The survey goes on, so that the floor comes down in that case.
+		if floor := newest(logs, tables); m.node == nil || floor.before(m.life.floor) {
+			m.life.floor = floor
+		}
+		if m.node == nil {
+			m.join(max(term, tables.term), logs)
+		}
+	}
+	durableTerm, _ := m.log.term(m.log.durable)
+	if m.node != nil && !(position{durableTerm, m.log.durable}).before(m.life.floor) {
+		m.life.abstaining = false
+		m.cfg.Log.Info("caught up with the other members", "index", m.log.durable)
+	}
+}
+
+func (m *Member) join(term uint64, newestLog position) {
+	if newestLog.before(m.applier.applied) {
+		// No log reaches this table: it is a restored backup, or all that damage has left.
+		m.resetLog(m.applier.applied)
+	}
+	// It may have voted in this term already. A vote for itself bars any other.
+	m.term, m.vote = term, m.id
+	m.startRaft()
+	m.election = election{timeout: m.env.Rand().IntN(3*len(m.members.addrs) - 2)}
+}
+
+// mayBack reports whether the member may vote for a candidate whose log ends at last.
+func (m *Member) mayBack(last position) bool { return !last.before(m.life.floor) }

@@ -1,0 +1,180 @@
+package raftlog
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/hushdex/hushdex/internal/catalog/table"
+	"github.com/hushdex/hushdex/internal/platform/codec"
+)
+
+const tableVersion = 1
+
+var (
+	appliedKey = []byte{table.ConsensusSpace, 'a'}
+	lineageKey = []byte{table.ConsensusSpace, 'l'}
+	membersKey = []byte{table.ConsensusSpace, 'm'}
+
+	errNewerTable = errors.New("the table is from a newer program")
+)
+
+// A reader is a table.Reader. A read that fails unwinds the stack up to attempt,
+// so that the machine never acts on a table with a hole in it.
+type reader struct {
+	from pebble.Reader
+	// point serves every Get, and is nil until the first.
+	point *pebble.Iterator
+}
+
+// pointOptions let a key that is absent, as most are, be ruled out by the last level's filter. Pebble's own Get does not use it.
+var pointOptions = pebble.IterOptions{UseL6Filters: true}
+
+func (r *reader) close() {
+	if r.point != nil {
+		must(r.point.Close())
+	}
+}
+
+type tableFailure struct{ err error }
+
+func must(err error) {
+	if err != nil {
+		panic(tableFailure{err})
+	}
+}
+
+// attempt calls f, and returns the failure that cut it short, if any.
+func attempt(f func()) (err error) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case tableFailure:
+			err = cause.err
+		default:
+			panic(cause)
+		}
+	}()
+	f()
+	return nil
+}
+
+func (r *reader) Get(key []byte) ([]byte, bool) {
+	if r.point == nil {
+		it, err := r.from.NewIter(&pointOptions)
+		must(err)
+		r.point = it
+	} else {
+		r.point.SetOptions(&pointOptions) // shows it what has been written to a batch since
+	}
+	if !r.point.SeekPrefixGE(key) { // a key is its own prefix
+		must(r.point.Error())
+		return nil, false
+	}
+	value, err := r.point.ValueAndErr()
+	must(err)
+	return bytes.Clone(value), true
+}
+
+func (r *reader) Scan(first, end []byte, visit func(key, value []byte) bool) {
+	if end != nil && bytes.Compare(first, end) >= 0 {
+		return
+	}
+	it, err := r.from.NewIter(&pebble.IterOptions{LowerBound: first, UpperBound: end})
+	must(err)
+	defer func() { must(it.Close()) }()
+	for ok := it.First(); ok; ok = it.Next() {
+		value, err := it.ValueAndErr()
+		if must(err); !visit(it.Key(), value) {
+			return
+		}
+	}
+}
+
+// emptyTable stands in for a damaged one.
+type emptyTable struct{}
+
+func (emptyTable) Get([]byte) ([]byte, bool)                  { return nil, false }
+func (emptyTable) Scan(_, _ []byte, _ func(_, _ []byte) bool) {}
+
+// decode reads one of this package's own values, if it is there.
+func (r *reader) decode(key []byte, read func(*codec.Reader)) {
+	if value, found := r.Get(key); found {
+		in := codec.NewReader(value)
+		read(in)
+		must(in.Close())
+	}
+}
+
+func (r *reader) applied() (p position) {
+	r.decode(appliedKey, func(in *codec.Reader) {
+		if version := in.Uint64(); version != tableVersion {
+			must(fmt.Errorf("%w: format %d", errNewerTable, version))
+		}
+		p = readPosition(in)
+	})
+	return p
+}
+
+func (r *reader) members() (ms membership) {
+	r.decode(membersKey, func(in *codec.Reader) { ms = readMembership(in) })
+	return ms
+}
+
+func (r *reader) lineage() uint64 {
+	lineage := uint64(originalLineage)
+	r.decode(lineageKey, func(in *codec.Reader) { lineage = in.Uint64() })
+	return lineage
+}
+
+// page encodes about size bytes of the table from the key first on. next is nil at the end.
+func (r *reader) page(first []byte, size int) (pairs, next []byte) {
+	r.Scan(first, nil, func(key, value []byte) bool {
+		if len(pairs) >= size {
+			next = bytes.Clone(key)
+			return false
+		}
+		pairs = codec.AppendBytes(codec.AppendBytes(pairs, key), value)
+		return true
+	})
+	return pairs, next
+}
+
+// A tableWriter is a table.Writer whose writes are all made, or none.
+type tableWriter struct {
+	reader
+	batch *pebble.Batch
+}
+
+func (w *tableWriter) Set(key, value []byte) { must(w.batch.Set(key, value, nil)) }
+func (w *tableWriter) Delete(key []byte)     { must(w.batch.Delete(key, nil)) }
+
+func (w *tableWriter) DeleteRange(first, end []byte) {
+	if bytes.Compare(first, end) < 0 {
+		must(w.batch.DeleteRange(first, end, nil))
+	}
+}
+
+// setPage sets what page encoded.
+func (w *tableWriter) setPage(pairs []byte) {
+	in := codec.NewReader(pairs)
+	for in.Len() > 0 {
+		w.Set(in.Bytes(), in.Bytes())
+	}
+	must(in.Close())
+}
+
+func update(db *pebble.DB, write func(*tableWriter)) error {
+	batch := db.NewIndexedBatch()
+	err := attempt(func() {
+		w := &tableWriter{reader{from: batch}, batch}
+		defer w.close()
+		write(w)
+	})
+	if err == nil {
+		err = batch.Commit(pebble.NoSync)
+	}
+	return errors.Join(err, batch.Close())
+}

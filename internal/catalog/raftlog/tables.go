@@ -1,0 +1,257 @@
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/platform/wal"
+)
+
+const (
+	tableFormat = "table-%d"
+	// completeFile marks a generation that is whole. The newest one with it is the table.
+	completeFile = "COMPLETE"
+)
+
+var errClosed = errors.New("the table is closed")
+
+// A generation is one Pebble database. It has no log of its own: it records the
+// index that it has applied, and the replicated log supplies the rest.
+type generation struct {
+	number uint64
+	db     *pebble.DB // nil if it would not open
+	damage atomic.Pointer[error]
+	// lent holds the states that other members are copying. Only lendQueue uses it.
+	lent map[loop.Addr]*pebble.Snapshot
+}
+
+func (g *generation) check(err error) error {
+	if err != nil {
+		g.damage.CompareAndSwap(nil, &err)
+	}
+	return err
+}
+
+func (g *generation) close() (err error) {
+	if g == nil || g.db == nil {
+		return nil
+	}
+	for _, snapshot := range g.lent {
+		err = errors.Join(err, snapshot.Close())
+	}
+	return errors.Join(err, g.db.Close())
+}
+
+// tables holds the table, and the next one while it is being copied. A damaged
+// table is never read again, but stays on disk until its replacement is whole.
+// All methods but damage may block.
+type tables struct {
+	cfg  Config
+	disk *patientDisk
+	// incoming is used by one goroutine at a time: that of applyQueue.
+	incoming *generation
+
+	mu      sync.RWMutex // held to replace or close current, and shared to use it
+	current atomic.Pointer[generation]
+}
+
+func newTables(cfg Config) *tables {
+	t := &tables{cfg: cfg, disk: &patientDisk{FS: cfg.FS, log: cfg.Log}}
+	t.current.Store(&generation{})
+	return t
+}
+
+func openTables(cfg Config) (*tables, error) {
+	t := newTables(cfg)
+	numbers, err := t.list()
+	if err != nil {
+		return nil, err
+	}
+	var newest uint64
+	for _, number := range numbers {
+		if _, err := cfg.FS.Stat(cfg.FS.PathJoin(t.path(number), completeFile)); err == nil {
+			newest = max(newest, number)
+		} else if isEnvironment(err) {
+			return nil, err
+		}
+	}
+	if newest == 0 {
+		if err := t.begin(); err != nil {
+			return t, err
+		}
+		return t, t.install()
+	}
+	g, err := t.open(newest)
+	t.current.Store(g)
+	if g.check(err) == nil {
+		err = t.view(func(r *reader) { r.applied() })
+	}
+	if isEnvironment(err) || errors.Is(err, errNewerTable) {
+		return t, err
+	}
+	return t, t.removeOthers()
+}
+
+// isEnvironment tells an error such as a lack of space or permission from damage to the files.
+func isEnvironment(err error) bool {
+	errno, ok := errors.AsType[syscall.Errno](err)
+	return ok && errno != syscall.ENOENT && errno != syscall.EIO
+}
+
+func (t *tables) path(number uint64) string {
+	return t.cfg.FS.PathJoin(t.cfg.Dir, fmt.Sprintf(tableFormat, number))
+}
+
+func (t *tables) list() (numbers []uint64, err error) {
+	names, err := t.cfg.FS.List(t.cfg.Dir)
+	for _, name := range names {
+		var number uint64
+		if _, err := fmt.Sscanf(name, tableFormat, &number); err == nil {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers, err
+}
+
+func (t *tables) removeOthers() error {
+	numbers, err := t.list()
+	for _, number := range numbers {
+		if number != t.current.Load().number {
+			err = errors.Join(err, t.cfg.FS.RemoveAll(t.path(number)))
+		}
+	}
+	return errors.Join(err, wal.SyncDir(t.cfg.FS, t.cfg.Dir))
+}
+
+func (t *tables) open(number uint64) (g *generation, err error) {
+	g = &generation{number: number, lent: map[loop.Addr]*pebble.Snapshot{}}
+	options := &pebble.Options{
+		FS: t.disk, DisableWAL: true, FormatMajorVersion: pebble.FormatTableFormatV6,
+		CacheSize: 128 << 20, MemTableSize: 32 << 20, MemTableStopWritesThreshold: 4,
+		Logger: libraryLog{t.cfg.Log},
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(info pebble.DataCorruptionInfo) { _ = g.check(info.Details) },
+			// Pebble retries a failed compaction at once, and would fill the log.
+			BackgroundError: func(err error) {
+				if g.damage.Load() == nil {
+					t.cfg.Log.Error("background work on the table failed", "error", err)
+				}
+			},
+		},
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	g.db, err = pebble.Open(t.path(number), options)
+	return g, err
+}
+
+// begin starts an empty incoming table, in place of any other.
+func (t *tables) begin() error {
+	if err := t.abandon(); err != nil {
+		return err
+	}
+	g, err := t.open(t.current.Load().number + 1)
+	if err == nil {
+		t.incoming = g
+	}
+	return err
+}
+
+func (t *tables) abandon() error {
+	err := t.incoming.close()
+	t.incoming = nil
+	return errors.Join(err, t.removeOthers())
+}
+
+// install makes the incoming table the table, unless it fails before that is durable.
+func (t *tables) install() error {
+	dir := t.path(t.incoming.number)
+	if err := t.incoming.db.Flush(); err != nil {
+		return err
+	}
+	mark, err := t.cfg.FS.Create(t.cfg.FS.PathJoin(dir, completeFile), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(mark.Close(), wal.SyncDir(t.cfg.FS, dir), wal.SyncDir(t.cfg.FS, t.cfg.Dir)); err != nil {
+		return err
+	}
+	t.mu.Lock()
+	old := t.current.Swap(t.incoming)
+	t.mu.Unlock()
+	t.incoming = old
+	if err := t.abandon(); err != nil {
+		t.cfg.Log.Warn("cannot remove the old table", "error", err)
+	}
+	return nil
+}
+
+// damage returns why the table cannot be used, or nil.
+func (t *tables) damage() error {
+	if err := t.current.Load().damage.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// use calls f with the table unless it is damaged. An error from f means that it now is.
+func (t *tables) use(f func(*generation) error) error {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	if err := t.damage(); err != nil {
+		return err
+	}
+	g := t.current.Load()
+	return g.check(f(g))
+}
+
+func (t *tables) view(read func(*reader)) error {
+	return t.use(func(g *generation) error {
+		snapshot := g.db.NewSnapshot()
+		return errors.Join(attempt(func() {
+			r := &reader{from: snapshot}
+			defer r.close()
+			read(r)
+		}), snapshot.Close())
+	})
+}
+
+func (t *tables) update(write func(*tableWriter)) error {
+	return t.use(func(g *generation) error { return update(g.db, write) })
+}
+
+// flush reports whether the table is now durable. It does not wait for space, which would hold up a shutdown.
+func (t *tables) flush() (durable bool) {
+	_ = t.use(func(g *generation) error {
+		if t.disk.full() {
+			return nil
+		}
+		flushed, err := g.db.AsyncFlush()
+		for err == nil && !durable && !t.disk.full() {
+			select {
+			case <-flushed:
+				durable = true
+			case <-time.After(writeRetry):
+			}
+		}
+		return err
+	})
+	return durable
+}
+
+func (t *tables) close() error {
+	t.disk.closed.Store(true)
+	closed := &generation{}
+	_ = closed.check(errClosed)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return errors.Join(t.current.Swap(closed).close(), t.incoming.close())
+}

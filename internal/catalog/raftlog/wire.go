@@ -1,0 +1,178 @@
+package raftlog
+
+import (
+	"errors"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/platform/codec"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+)
+
+const wireVersion = 2
+
+type kind byte
+
+const (
+	raftKind   kind = 1 + iota // a Raft message
+	askKind                    // asks for an answer
+	answerKind                 // a member's term and log
+	fetchKind                  // asks for a page of the table
+	pageKind                   // a page of the table
+)
+
+// An envelope starts every message between members.
+type envelope struct {
+	kind kind
+	from loop.Addr
+	// fromLife is the sender's life, and toLife the receiver's as the sender knows it.
+	fromLife, toLife uint64
+	// sent is the sender's clock. echo is the latest sent that it has had from the
+	// receiver, so the message is known to be later than that on the receiver's own clock.
+	sent, echo time.Duration
+	// wanted is the index after which some member lacks entries, if the sender leads.
+	wanted  uint64
+	lineage uint64
+}
+
+func (e envelope) encode() []byte {
+	dst := codec.AppendBytes([]byte{loop.ConsensusProtocol, wireVersion, byte(e.kind)}, e.from)
+	for _, v := range []uint64{e.fromLife, e.toLife, uint64(e.sent), uint64(e.echo), e.wanted, e.lineage} {
+		dst = codec.AppendUint(dst, v)
+	}
+	return dst
+}
+
+func readEnvelope(r *codec.Reader) envelope {
+	if codec.Uint[byte](r) != loop.ConsensusProtocol || codec.Uint[byte](r) != wireVersion {
+		r.Fail()
+	}
+	return envelope{
+		kind: codec.Uint[kind](r), from: loop.Addr(r.Text()), fromLife: r.Uint64(), toLife: r.Uint64(),
+		sent: time.Duration(r.Uint64()), echo: time.Duration(r.Uint64()), wanted: r.Uint64(), lineage: r.Uint64(),
+	}
+}
+
+// A peer is another process that speaks this protocol, usually a member.
+type peer struct {
+	id   uint64
+	addr loop.Addr
+	// loading counts the messages to it that wait for the disk.
+	loading int
+	// foreign is set while it is of another lineage.
+	foreign bool
+	contact
+}
+
+// A contact is what is known of a peer's present life.
+type contact struct {
+	life       uint64
+	sent, echo time.Duration // the latest of each that it has sent
+	lapsed     bool          // Raft holds nothing that this life acknowledged
+	answer     *answer
+}
+
+func (m *Member) peer(addr loop.Addr) *peer {
+	id := idOf(addr)
+	if m.peers[id] == nil {
+		m.peers[id] = &peer{id: id, addr: addr}
+	}
+	return m.peers[id]
+}
+
+// head returns the start of a message to p.
+func (m *Member) head(p *peer, k kind) []byte {
+	m.life.stamp = max(m.life.stamp+1, m.age())
+	return envelope{k, m.cfg.Self, m.life.id, p.life, m.life.stamp, p.sent, m.writer.wanted, m.lineage()}.encode()
+}
+
+// Receive takes a message of loop.ConsensusProtocol.
+func (m *Member) Receive(msg loop.Message) {
+	if msg.Role != auth.Catalog {
+		return
+	}
+	r := codec.NewReader(msg.Payload)
+	e := readEnvelope(r)
+	err := r.Err()
+	if err == nil && e.from != m.cfg.Self {
+		err = m.dispatch(e, r)
+	}
+	if err != nil {
+		m.cfg.Log.Warn("dropped a message from a member; do all run the same version?", "from", msg.From, "error", err)
+	}
+	m.settle()
+}
+
+func (m *Member) dispatch(e envelope, r *codec.Reader) error {
+	p := m.peer(e.from)
+	if p.foreign = e.lineage != m.lineage() && e.lineage != noLineage && m.lineage() != noLineage; p.foreign {
+		return nil
+	}
+	if p.life != e.fromLife {
+		p.contact = contact{life: e.fromLife}
+		m.forgetProgress(p)
+	}
+	p.sent = max(p.sent, e.sent)
+	if e.toLife != m.life.id {
+		// It was meant for an earlier life, whose log may have been different. The answer introduces this one.
+		m.sendAnswer(p)
+		return nil
+	}
+	p.echo = max(p.echo, e.echo)
+	if p.id == m.leader {
+		m.writer.wanted = e.wanted
+	}
+	switch e.kind {
+	case raftKind:
+		msg, err := readRaft(r)
+		if err == nil && msg.GetFrom() == p.id {
+			m.receiveRaft(p, msg)
+		}
+		return err
+	case askKind:
+		m.sendAnswer(p)
+	case answerKind:
+		if a := readAnswer(r); r.Close() == nil {
+			a.after = e.echo
+			m.receiveAnswer(p, a)
+		}
+	case fetchKind:
+		if f := readFetch(r); r.Close() == nil {
+			m.serveFetch(p, f)
+		}
+	case pageKind:
+		if pg := readPage(r); r.Close() == nil {
+			m.receivePage(pg)
+		}
+	default:
+		r.Fail()
+	}
+	return r.Close()
+}
+
+func appendRaft(dst []byte, msg *pb.Message) []byte {
+	dst, err := proto.MarshalOptions{}.MarshalAppend(dst, msg)
+	if err != nil {
+		panic(err) // Raft's messages have no field that can fail to encode.
+	}
+	return dst
+}
+
+func readRaft(r *codec.Reader) (*pb.Message, error) {
+	msg := &pb.Message{}
+	if err := proto.Unmarshal(r.Rest(), msg); err != nil {
+		return nil, err
+	}
+	if msg.GetTerm() == 0 {
+		return nil, errors.New("no term") // Raft would take it for a command of this member's own.
+	}
+	for i, e := range msg.GetEntries() {
+		if e.GetIndex() != msg.GetIndex()+1+uint64(i) {
+			return nil, errors.New("entries are out of order")
+		}
+	}
+	return msg, nil
+}

@@ -1,0 +1,168 @@
+package raftlog
+
+import (
+	"math"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/platform/wal"
+)
+
+const (
+	logQueue     loop.Queue = "consensus-log"
+	everySegment            = math.MaxUint64
+	writeRetry              = 200 * time.Millisecond
+	// slackSegments bounds the log that is kept only because a member lags.
+	slackSegments = 64
+	// maxReplies bounds the messages that wait for a stalled disk.
+	maxReplies = 4096
+)
+
+// A writer keeps the disk up with the log, one synced batch at a time.
+type writer struct {
+	next     batch
+	busy     bool
+	since    time.Duration // when the batch being written was first tried
+	err      error         // why its last try failed
+	saved    hardState
+	trimming bool
+
+	retain uint64 // the machine needs the entries from here on
+	wanted uint64 // and some member needs those after here, as the leader sees it
+}
+
+// A batch is done in the order of its fields.
+type batch struct {
+	erase   bool
+	reset   *position
+	entries []batchEntry
+	replies []*pb.Message
+}
+
+type batchEntry struct {
+	slot
+	previousTerm uint64
+}
+
+// resetLog empties the log, to go on after base.
+func (m *Member) resetLog(base position) {
+	m.log.reset(base)
+	m.writer.next.reset, m.writer.next.entries = &base, nil
+}
+
+// enqueue takes what Raft wants written.
+func (m *Member) enqueue(msg *pb.Message) {
+	if snapshot := msg.GetSnapshot().GetMetadata(); snapshot != nil {
+		m.resetLog(position{snapshot.GetTerm(), snapshot.GetIndex()})
+	}
+	next := &m.writer.next
+	for _, e := range msg.GetEntries() {
+		s := slot{position: position{e.GetTerm(), e.GetIndex()}, members: e.GetType() != pb.EntryNormal, size: len(e.GetData()), data: e.GetData()}
+		previousTerm, _ := m.log.term(s.index - 1)
+		m.log.put(s)
+		next.entries = append(next.entries, batchEntry{s, previousTerm})
+	}
+	next.replies = append(next.replies, msg.GetResponses()...)
+}
+
+func (m *Member) backlogged() bool {
+	return len(m.writer.next.replies) > maxReplies || m.log.bytesSince(m.log.durable) > maxBacklog
+}
+
+// write starts on the next batch. A new commit index alone is not worth a sync.
+func (m *Member) write() {
+	w := &m.writer
+	if w.busy {
+		return
+	}
+	b := w.next
+	w.next = batch{}
+	state := hardState{term: m.term, vote: m.vote, commit: m.log.commit}
+	if m.members.index == 0 {
+		state.size = uint64(len(m.members.addrs))
+	}
+	if b.reset == nil && len(b.entries) == 0 && (len(b.replies) == 0 || state.term == w.saved.term && state.vote == w.saved.vote) {
+		m.reply(b.replies)
+		return
+	}
+	w.busy, w.since = true, m.env.Now()
+	m.tryWrite(b, state, m.life.id)
+}
+
+func (m *Member) tryWrite(b batch, state hardState, life uint64) {
+	var locations []wal.Location
+	var err error
+	m.env.Work(logQueue, func() { locations, err = m.log.write(b, state) }, func() {
+		w := &m.writer
+		if err != nil && w.err == nil {
+			m.cfg.Log.Error("cannot write the log, and will keep trying", "error", err)
+		}
+		if w.err = err; err != nil {
+			m.env.After(writeRetry, func() { m.tryWrite(b, state, life) })
+			return
+		}
+		w.busy, w.saved = false, state
+		if life == m.life.id {
+			for i, e := range b.entries {
+				m.log.stored(e.position, locations[i])
+			}
+			m.reply(b.replies)
+		}
+		m.settle()
+	})
+}
+
+// write runs off the loop, and returns the locations of the batch's entries.
+func (l *entryLog) write(b batch, state hardState) ([]wal.Location, error) {
+	if b.erase {
+		if err := l.file.TrimBefore(everySegment); err != nil {
+			return nil, err
+		}
+		l.corrupt.Store(false)
+	}
+	var records [][]byte
+	if b.reset != nil {
+		records = append(records, b.reset.append([]byte{resetRecord}))
+	}
+	first := len(records)
+	for _, e := range b.entries {
+		records = append(records, e.record(e.previousTerm))
+	}
+	locations, err := l.file.Append(append(records, state.record())...)
+	if err != nil {
+		return nil, err
+	}
+	return locations[first:], nil
+}
+
+// trim drops the entries that the machine, the table and the other members can all do without.
+func (m *Member) trim() {
+	w, l := &m.writer, m.log
+	if m.leading() {
+		w.wanted = m.slowestMatch()
+	}
+	if w.trimming || w.retain == 0 || l.durable == 0 || m.node == nil {
+		return
+	}
+	// Raft's own applied index can trail the table's, and Raft still reads the entries after it.
+	limit := min(w.retain-1, m.applier.flushed, w.saved.commit, m.node.BasicStatus().Applied, l.durable-1, m.oldestLoan())
+	through := max(l.base.index, min(limit, w.wanted))
+	for through < limit && l.bytesSince(through) > slackSegments*m.cfg.SegmentSize {
+		through++
+	}
+	if through == l.base.index {
+		return
+	}
+	l.dropThrough(through)
+	segment := l.slot(through + 1).at.Segment
+	var err error
+	w.trimming = true
+	m.env.Work(logQueue, func() { err = l.file.TrimBefore(segment) }, func() {
+		w.trimming = false
+		if err != nil {
+			m.cfg.Log.Error("cannot trim the log", "error", err)
+		}
+	})
+}

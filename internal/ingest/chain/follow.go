@@ -1,0 +1,158 @@
+// Package chain ingests one publisher's chain: it walks back from the signed
+// head to what is already applied, cuts what it found into steps, and commits them.
+//
+// A Follower is plain blocking code on one goroutine. All that it knows of the
+// network, the disk, time and other goroutines comes through its Config, so a
+// simulation can run it unchanged. It keeps nothing that the ledger and the
+// publisher cannot give again.
+package chain
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
+	"github.com/hushdex/hushdex/internal/seal"
+)
+
+// A Source is one publisher. Its errors wrap those of package publisher.
+// Tasks call it at the same time.
+type Source interface {
+	// Offer adds addresses to try, and Addrs returns all, the one in use first.
+	Offer(addrs []string)
+	Addrs() []string
+	// Head returns the head that the publisher signed, or cid.Undef if its chain is empty.
+	Head(ctx context.Context) (cid.Cid, error)
+	// OtherHeads returns the signed heads at the addresses that are not in use.
+	OtherHeads(ctx context.Context) []cid.Cid
+	Advertisement(ctx context.Context, id cid.Cid) (Link, error)
+	Entries(root cid.Cid) ReadEntries
+}
+
+// A Link is an advertisement that has been fetched but not yet verified.
+type Link struct {
+	Previous cid.Cid
+	// Size is about how many bytes Verify holds on to.
+	Size   int
+	Verify func() ledger.Ad
+}
+
+// ReadEntries returns the piece at a cursor, and the same one every time. Calls do not overlap.
+type ReadEntries func(ctx context.Context, at fetch.Cursor) (fetch.Piece, error)
+
+// A Runtime is a follower's clock and its only way to do two things at once.
+type Runtime interface {
+	Now() time.Time
+	// Start runs a task, which may block. It may do so before it returns.
+	// Wait may be called any number of times, also by other tasks.
+	Start(task func()) (wait func())
+}
+
+// Timing says how often publishers are asked for their head, and what their silence costs.
+type Timing struct {
+	Poll time.Duration
+	// Hide and Delete are the silence after which a publisher's providers leave answers, and storage.
+	Hide, Delete time.Duration
+}
+
+// DefaultTiming polls 420 publishers 7 times a second in all, and expires them as other indexers do.
+var DefaultTiming = Timing{Poll: time.Minute, Hide: 7 * 24 * time.Hour, Delete: 14 * 24 * time.Hour}
+
+// A Config is a follower's world.
+type Config struct {
+	Publisher peer.ID
+	// Session must be random, not 0, and new for each Follower.
+	Session uint64
+	// Open admits providers that are not on the allow list.
+	Open    bool
+	Timing  Timing
+	Sealer  seal.Sealer
+	Ledger  ledger.Client
+	Source  Source
+	Runtime Runtime
+	// Published returns any position that is known to be published.
+	Published func() index.Position
+	// Dir is a folder on FS for spools. Leftovers holds those of a process that crashed, and is only read.
+	FS             vfs.FS
+	Dir, Leftovers string
+	// Turns, if set, is shared by all followers of a process.
+	Turns *Turns
+	// Committed, if set, hears of each step that the ledger has taken.
+	Committed func(*ledger.Advance)
+}
+
+// ErrForgotten means that the ledger no longer lists the publisher, so following it is over.
+var ErrForgotten = errors.New("the publisher is forgotten")
+
+// A Follower follows one chain. Two that follow the same chain slow each other, and do no harm.
+type Follower struct {
+	Config
+	turn turn
+	// steps and spools count those made, to name the next.
+	steps, spools uint64
+	// The backlog goes on from where the chain was at token basis, and from
+	// there only steps numbered after basisSteps can have moved it.
+	basis      ledger.Token
+	basisSteps uint64
+
+	// backlog is what walks have found and steps have not yet committed.
+	backlog backlog
+	// stuck is a walk that a failed fetch has interrupted.
+	stuck *walk
+	// declined holds heads that other addresses served, and that led off the chain.
+	declined []cid.Cid
+	// barrier is an advertisement that must start a step, because the ledger refused it in the middle of one.
+	barrier cid.Cid
+	// refused is the advertisement whose entries the publisher has been refusing since refusedSince.
+	refused      cid.Cid
+	refusedSince time.Time
+
+	// failingSince is when the present run of failed rounds began.
+	failingSince time.Time
+	// asked is when the head was last asked for, and silence is what the ledger has yet to be told of.
+	asked   time.Time
+	silence time.Duration
+}
+
+// New returns a Follower, which must be closed.
+func New(cfg Config) *Follower { return &Follower{Config: cfg, turn: turn{turns: cfg.Turns}} }
+
+// Close deletes the follower's spools.
+func (f *Follower) Close() {
+	f.backlog.clear()
+	f.dropStuck()
+}
+
+// firstRetry is the least wait after a failure. Later ones are a quarter of the time spent failing.
+const firstRetry = 200 * time.Millisecond
+
+// Round brings the chain up to its present head, or as far as it can go. It
+// returns when to call it again if nothing is announced first, and why it fell short.
+// No task is left running.
+func (f *Follower) Round(ctx context.Context) (again time.Duration, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	r := &round{Follower: f, ctx: ctx, cancel: cancel}
+	err = r.run()
+	r.end()
+	now := f.Runtime.Now()
+	if err == nil || r.committedOps {
+		f.failingSince = time.Time{}
+	}
+	switch {
+	case err == nil:
+		// Sessions are random, which keeps publishers from being polled all at once.
+		return f.Timing.Poll - f.Timing.Poll/1024*time.Duration(f.Session%256), nil
+	case errors.Is(err, errReplan):
+		return 0, err
+	case f.failingSince.IsZero():
+		f.failingSince = now
+	}
+	return min(max(now.Sub(f.failingSince)/4, firstRetry), f.Timing.Poll), err
+}

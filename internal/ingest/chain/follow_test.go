@@ -1,0 +1,591 @@
+package chain
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/seal"
+)
+
+func count(from, n int) (numbers []int) {
+	for i := range n {
+		numbers = append(numbers, from+i)
+	}
+	return numbers
+}
+
+func TestStatusFollowsAnAdvertisement(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	first := p.add("a", "m", 1)
+	w.wantState(ledger.Unknown, first)
+	p.sync()
+	before := w.provider(p.id)
+
+	w.now = w.now.Add(-time.Hour) // the worker's clock is stepped back
+	second, third := p.add("b", "m", 2), p.add("c", "m", 3)
+	if err := p.announce(); err != nil {
+		t.Fatal(err)
+	}
+	w.wantState(ledger.Queued, third)
+	w.failing[w.ads[second].Entries] = fetch.ErrUnreachable
+	_ = p.round()
+	w.wantState(ledger.Waiting, second, third)
+	if s := w.status(second); s.Distance != 1 || s.Lag != 2 || s.Since.IsZero() {
+		t.Fatalf("got %+v", s)
+	}
+
+	clear(w.failing)
+	w.Hold(true)
+	p.sync()
+	w.wantState(ledger.InProgress, second, third)
+	if s := w.provider(p.id); s.LastAd != first || s.Lag != 2 || s.Progress.Waiting != "" {
+		t.Fatalf("before publication: %+v", s)
+	}
+	w.Hold(false)
+	w.wantState(ledger.Acknowledged, second, third)
+	if s := w.provider(p.id); s.LastAd != third || s.Lag != 0 || !s.LastAdTime.After(before.LastAdTime) {
+		t.Fatalf("after publication: %+v", s)
+	}
+}
+
+func TestAnnounceOutsideTheChainBecomesUnknown(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	signed := p.add("a", "m", 1)
+	forged := p.remove("a")
+	if err := p.announce(); err != nil {
+		t.Fatal(err)
+	}
+	p.head = signed
+	p.sync()
+	w.wantState(ledger.Unknown, forged)
+	w.wantFound(1, "a=m@")
+}
+
+func TestKnownLinkIsNotFetched(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	for round := range 2 {
+		for _, metadata := range []string{"m", "n"} {
+			for n := range 6 {
+				p.add("a", metadata, n)
+			}
+			p.add("a", metadata, 5)
+			p.sync()
+		}
+		for n := range 6 {
+			w.wantFound(n, "a=n@")
+			if got := w.fetched[w.link([]int{n})]; got != round+1 {
+				t.Fatalf("link %d was fetched %d times in %d generations", n, got, round+1)
+			}
+		}
+		p.remove("a")
+	}
+}
+
+func TestLargeAdvertisementResumesAfterCrash(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	const chunk = 40_000 // more than a step holds
+	root := w.link(count(0, chunk), count(chunk, chunk), []int{0, 2 * chunk})
+	ad := p.publish(ledger.Ad{ContextID: []byte("a"), Metadata: []byte("m"), Entries: root})
+	steps := 0
+	w.Intercept = func(step control.Step, apply func() control.Receipt) (control.Receipt, error) {
+		if steps += len(step.Runs); steps > 2 {
+			return control.Receipt{}, control.ErrUnavailable
+		}
+		return apply(), nil
+	}
+	if p.announce() != nil || p.round() == nil {
+		t.Fatal("want the announce to succeed and the round to fail")
+	}
+	w.wantState(ledger.InProgress, ad)
+	w.Intercept = nil
+	p.restart()
+	p.sync()
+	w.wantState(ledger.Acknowledged, ad)
+	for n := 0; n <= 2*chunk; n += 8 {
+		w.wantFound(n, "a=m@")
+	}
+	if got := w.provider(p.id).Hashes; got != 2*chunk+2 || w.fetched[root] != 1 {
+		t.Fatalf("%d hashes were committed and the first chunk was fetched %d times", got, w.fetched[root])
+	}
+}
+
+func TestLongChainSpoolsAndResumesItsWalk(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	p.follower.Runtime, p.follower.Turns = Goroutines{}, NewTurns(1)
+	p.follower = New(p.follower.Config)
+	var ads []cid.Cid
+	for n := range 3000 {
+		ads = append(ads, p.add(strconv.Itoa(n), "m", n))
+	}
+	w.failing[ads[500]] = fetch.ErrUnreachable
+	if p.try() == nil {
+		t.Fatal("the walk went past a missing advertisement")
+	}
+	w.wantState(ledger.Waiting, ads[500], ads[501], ads[2999])
+	if files, _ := w.fs.List(""); len(files) != 1 {
+		t.Fatalf("spools: %q", files)
+	}
+	clear(w.failing)
+	ads = append(ads, p.add("last", "m", 3000))
+	p.sync()
+	w.wantState(ledger.Acknowledged, ads...)
+	if files, _ := w.fs.List(""); len(files) != 0 || w.fetched[ads[2000]] != 1 {
+		t.Fatalf("spools left: %q; an advertisement was fetched %d times", files, w.fetched[ads[2000]])
+	}
+}
+
+func TestDamagedSpoolIsWalkedAgain(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	first := p.add("0", "m", 0)
+	for n := 1; n < 1000; n++ {
+		p.add(strconv.Itoa(n), "m", n)
+	}
+	w.failing[w.ads[first].Entries] = fetch.ErrUnreachable
+	_ = p.try()
+	if _, err := p.follower.backlog.spool.file.WriteAt([]byte("damage"), 20_000); err != nil {
+		t.Fatal(err)
+	}
+	clear(w.failing)
+	p.sync()
+	for n := range 1000 {
+		w.wantFound(n, fmt.Sprint(n, "=m@"))
+	}
+}
+
+func TestForgeriesHaveNoEffect(t *testing.T) {
+	w := newWorld(t)
+	p, thief := w.publisher("p"), w.publisher("thief")
+	p.add("a", "m", 1)
+	p.sync()
+	base := p.head
+
+	// The provider's signature is real: it does not cover the context ID.
+	thief.head = base
+	removal := thief.publish(ledger.Ad{Provider: p.id, ContextID: []byte("a"), Remove: true})
+	extension := thief.adding("t", "m", 2)
+	extension.Extends, extension.ExtendedSigners = true, []peer.ID{thief.id}
+	extension.Extension.Providers = []seal.Extended{{ID: p.id}}
+	extended := thief.publish(extension)
+	honest := thief.add("t", "m", 3)
+	thief.sync()
+	w.wantState(ledger.Rejected, removal, extended)
+	wantText(t, w.status(removal).Reason, "not allowed to publish")
+	w.wantState(ledger.Acknowledged, base, honest)
+	w.wantFound(1, "a=m@")
+	w.wantFound(2)
+
+	// The thief's rejection does not bind the provider.
+	if p.remove("a") != removal {
+		t.Fatal("want the same advertisement")
+	}
+	unsigned := p.adding("b", "m", 4)
+	unsigned.Signer = thief.id
+	p.publish(unsigned)
+	p.sync()
+	w.wantState(ledger.Acknowledged, removal)
+	w.wantState(ledger.Rejected, p.head)
+	w.wantFound(1)
+	w.wantFound(4)
+}
+
+func TestOldHeadsAndForks(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	root := p.add("a", "m", 1)
+	removal := p.remove("a")
+	tip := p.add("a", "n", 2)
+	p.sync()
+	p.head = removal
+	p.sync()
+	w.wantFound(2, "a=n@")
+
+	// A branch that was never applied cannot come in through another address.
+	p.head = root
+	p.publish(ledger.Ad{ContextID: []byte("a"), Remove: true, Addrs: []string{"old"}})
+	p.otherHeads, p.head = []cid.Cid{p.head}, tip
+	p.sync()
+	w.wantFound(2, "a=n@")
+	w.wantState(ledger.Unknown, p.otherHeads...)
+
+	// One that goes on from the cursor can: the publisher has moved.
+	p.otherHeads, p.head = []cid.Cid{p.add("b", "m", 3)}, tip
+	p.sync()
+	w.wantFound(3, "b=m@")
+	if !p.chain().Forked.IsZero() {
+		t.Fatal("flagged without a fork")
+	}
+
+	p.otherHeads, p.head = nil, root
+	p.add("c", "m", 4)
+	p.sync()
+	w.wantFound(2, "a=n@")
+	w.wantFound(4, "c=m@")
+	if p.chain().Forked.IsZero() {
+		t.Fatal("the fork is not flagged")
+	}
+
+	w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id})
+	w.wantFound(4)
+	p.sync()
+	w.wantFound(1, "a=m@")
+	w.wantFound(2)
+	w.wantFound(4, "c=m@")
+}
+
+func TestSharedPublisher(t *testing.T) {
+	w := newWorld(t)
+	host, x, y := w.publisher("host"), w.publisher("x"), w.publisher("y")
+	as := func(provider *source, context string, n int) cid.Cid {
+		ad := host.adding(context, "m", n)
+		ad.Provider = provider.id
+		return host.publish(ad)
+	}
+	x1, y1, x2, y2 := as(x, "x1", 1), as(y, "y1", 2), as(x, "x2", 3), as(y, "y2", 4)
+
+	// By serving part of the chain first, y must not hide x1 from the host's walk.
+	y.head = y1
+	y.sync()
+	w.order(ledger.Order{Verb: ledger.AllowPublisher, Peer: x.id, Publisher: host.id})
+	host.sync()
+	w.wantState(ledger.Acknowledged, x1, y1, x2)
+	w.wantState(ledger.Rejected, y2)
+
+	w.order(ledger.Order{Verb: ledger.AllowPublisher, Peer: y.id, Publisher: host.id})
+	host.sync()
+	w.wantState(ledger.Acknowledged, y2)
+
+	w.order(ledger.Order{Verb: ledger.Reset, Peer: x.id})
+	w.wantFound(1)
+	host.sync()
+	for n, context := range []string{"x1", "y1", "x2", "y2"} {
+		w.wantFound(n+1, context+"=m@")
+	}
+	if n := w.fetched[w.ads[y1].Entries]; n != 1 {
+		t.Fatalf("y1 was applied %d times", n)
+	}
+
+	w.order(ledger.Order{Verb: ledger.RevokePublisher, Peer: x.id, Publisher: host.id})
+	late := as(x, "x3", 5)
+	host.sync()
+	w.wantState(ledger.Rejected, late)
+}
+
+func TestSecondHearingKeepsChainOrder(t *testing.T) {
+	w := newWorld(t)
+	p, helper := w.publisher("p"), peerID("helper")
+	signed := p.adding("a", "m", 1)
+	signed.Signer = helper
+	early := p.publish(signed)
+	p.remove("a")
+	p.sync()
+	w.order(ledger.Order{Verb: ledger.AllowPublisher, Peer: p.id, Publisher: helper})
+	p.sync()
+	w.wantState(ledger.Rejected, early)
+	w.wantFound(1)
+}
+
+func TestRefusedEntries(t *testing.T) {
+	for _, test := range []struct {
+		name    string
+		failure error
+		removal ledger.Ad
+		want    ledger.State
+	}{
+		{"withdrawn", fetch.ErrRefused, ledger.Ad{ContextID: []byte("a"), Remove: true}, ledger.Superseded},
+		{"time-out", fetch.ErrUnreachable, ledger.Ad{ContextID: []byte("a"), Remove: true}, ledger.Waiting},
+		{"other context", fetch.ErrRefused, ledger.Ad{ContextID: []byte("b"), Remove: true}, ledger.Waiting},
+		{"forged removal", fetch.ErrRefused, ledger.Ad{ContextID: []byte("a"), Remove: true, Signer: "thief"}, ledger.Waiting},
+		{"undecodable", fetch.ErrMalformed, ledger.Ad{}, ledger.Rejected},
+	} {
+		for _, gap := range []int{0, 2 * segmentAds} {
+			t.Run(fmt.Sprint(test.name, " ", gap), func(t *testing.T) {
+				w := newWorld(t)
+				p := w.publisher("p")
+				before, ad, again := p.add("z", "m", 0), p.add("a", "m", 1), p.add("a", "n", 1)
+				w.failing[w.ads[ad].Entries] = test.failure
+				_ = p.try()
+				for n := range gap {
+					p.add("z", "m", n+10)
+				}
+				p.publish(test.removal)
+				after := p.add("c", "m", -2)
+				err := p.try()
+				w.wantState(ledger.Acknowledged, before)
+				w.wantState(test.want, ad, again)
+				if test.want == ledger.Waiting {
+					wantText(t, w.status(after).Reason, ad.String())
+					w.wantFound(-2)
+					for _, blocked := range []cid.Cid{ad, again} {
+						w.order(ledger.Order{Verb: ledger.Skip, Peer: p.id, Ad: blocked})
+						err = p.try()
+					}
+					w.wantState(ledger.Skipped, ad, again)
+				}
+				if err != nil {
+					t.Fatal(err)
+				}
+				w.wantFound(-2, "c=m@")
+			})
+		}
+	}
+}
+
+func TestSkipOfMissingAdvertisement(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	missing, last := p.add("a", "m", 1), p.add("b", "m", 2)
+	w.failing[missing] = fetch.ErrRefused
+	_ = p.try()
+	w.wantState(ledger.Waiting, missing, last)
+	w.order(ledger.Order{Verb: ledger.Skip, Peer: p.id, Ad: missing})
+	p.sync()
+	w.wantState(ledger.Skipped, missing)
+	w.wantFound(2, "b=m@")
+}
+
+func TestQuotas(t *testing.T) {
+	var aimed []int
+	for n := 100; len(aimed) < 50; n++ {
+		if seal.ContentHash(hash(n)).Second()[0] == 0 {
+			aimed = append(aimed, n)
+		}
+	}
+	for name, quota := range map[string]ledger.Quota{
+		"10 hashes": {Hashes: 10}, "2 contexts": {Contexts: 2}, "20 entries crowded": {Crowding: 20}, "4 advertisements": {Ads: 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			p := w.publisher("p")
+			w.order(ledger.Order{Verb: ledger.SetQuota, Quota: quota})
+			within := []cid.Cid{p.add("z", "m", 1), p.remove("z"), p.add("a", "m", 1), p.add("b", "m", 2)}
+			over, behind := p.add("c", "m", aimed...), p.add("a", "m", 3)
+			_ = p.try()
+			w.wantState(ledger.Acknowledged, within...)
+			w.wantState(ledger.Waiting, over, behind)
+			wantText(t, w.status(over).Reason, "quota of "+name)
+			w.wantFound(aimed[0])
+			if lag := p.chain().Lag; lag != 2 {
+				t.Fatalf("lag is %d", lag)
+			}
+			w.order(ledger.Order{Verb: ledger.SetQuota, Peer: p.id, Quota: ledger.DefaultQuota})
+			p.sync()
+			w.wantState(ledger.Acknowledged, over, behind)
+		})
+	}
+}
+
+func TestAllowListAndDeny(t *testing.T) {
+	w := newWorld(t)
+	w.open = false
+	p := w.publisher("p")
+	p.add("a", "m", 1)
+	wantText(t, fmt.Sprint(p.announce()), "allow list")
+	allow := ledger.Order{Verb: ledger.SetStanding, Peer: p.id, Standing: ledger.Allowed}
+	if _, err := w.Client(auth.Ingest).Send(w.now, &allow)(t.Context()); err == nil {
+		t.Fatal("a worker changed the policy")
+	}
+	w.order(allow)
+	p.sync()
+	w.wantFound(1, "a=m@")
+	token := p.chain().Token
+	if w.order(allow); p.chain().Token != token {
+		t.Fatal("an order that changes nothing fenced the chain")
+	}
+
+	w.order(ledger.Order{Verb: ledger.SetStanding, Peer: p.id, Standing: ledger.Denied})
+	w.wantFound(1)
+	p.add("b", "m", 2)
+	wantText(t, fmt.Sprint(p.round()), "denied")
+	w.order(allow)
+	w.wantFound(1, "a=m@")
+	w.wantFound(2)
+	p.sync()
+	w.wantFound(2, "b=m@")
+}
+
+func TestSilentProviderExpiresAndReturns(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	p.follower.Timing = Timing{Poll: time.Minute, Hide: time.Hour, Delete: 2 * time.Hour}
+	p.add("a", "m", 1)
+	p.sync()
+	silence := func(d time.Duration) (err error) {
+		p.down = true
+		for end := w.now.Add(d); w.now.Before(end) && !errors.Is(err, ErrForgotten); {
+			err = p.round()
+		}
+		p.down = false
+		return err
+	}
+	w.now = w.now.Add(1000 * time.Hour) // time in which nobody asked
+	_ = silence(50 * time.Minute)
+	w.wantFound(1, "a=m@")
+	_ = silence(20 * time.Minute)
+	w.wantFound(1)
+	if err := p.round(); err != nil {
+		t.Fatal(err)
+	}
+	w.wantFound(1, "a=m@")
+
+	if err := silence(3 * time.Hour); !errors.Is(err, ErrForgotten) || w.provider(p.id).ID != "" {
+		t.Fatalf("got %v, want the provider deleted", err)
+	}
+	if listed, _, _ := w.Client(auth.Ingest).Notices(t.Context(), ""); len(listed) != 0 {
+		t.Fatalf("still polled: %v", listed)
+	}
+	p.sync()
+	w.wantFound(1, "a=m@")
+}
+
+func TestExtendedProviders(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	extend := func(context string, override bool, names ...string) {
+		ad := ledger.Ad{ContextID: []byte(context), Extends: true, Extension: ledger.Extension{Override: override}}
+		for _, name := range names {
+			ad.Extension.Providers = append(ad.Extension.Providers, seal.Extended{ID: peerID(name)})
+			ad.ExtendedSigners = append(ad.ExtendedSigners, peerID(name))
+		}
+		p.publish(ad)
+	}
+	want := func(n, chain, contextual int, override bool, listed int) {
+		t.Helper()
+		p.sync()
+		r, s := w.Find(hash(n))[0], w.provider(p.id)
+		if len(r.Provider.Extended) != chain || len(r.Context.Extended) != contextual || r.Context.Override != override ||
+			len(s.Extended) != chain || len(s.Contextual) != listed {
+			t.Fatalf("found %+v and %+v; listed %+v", r.Provider, r.Context, s)
+		}
+	}
+	extend("a", true, "p", "q", "r") // before the context has entries
+	extend("b", false, "p")
+	extend("", false, "p", "s")
+	p.add("a", "m", 1)
+	p.add("b", "m", 2)
+	want(1, 2, 3, true, 2)
+	want(2, 2, 1, false, 2)
+	extend("b", false)
+	want(2, 2, 0, false, 1)
+	p.remove("a")
+	p.add("a", "m", 1)
+	extend("", false)
+	want(1, 0, 0, false, 0)
+}
+
+func TestWalkAfterCrashUsesWaypoints(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	var ads []cid.Cid
+	grow := func(n int) {
+		for range n {
+			ads = append(ads, p.add(strconv.Itoa(len(ads)), "m", len(ads)))
+		}
+	}
+	waypoints := func() int {
+		points, _ := w.Client(auth.Ingest).Waypoints(t.Context(), p.id)
+		return len(points)
+	}
+	grow(4000)
+	w.failing[w.ads[ads[700]].Entries] = fetch.ErrUnreachable
+	w.failing[w.ads[ads[900]].Entries] = fetch.ErrUnreachable
+	_ = p.try()
+	first := waypoints()
+
+	// The next walk starts at another head, so its own stretches would not line up with the waypoints.
+	grow(1000)
+	delete(w.failing, w.ads[ads[700]].Entries)
+	w.fs = vfs.NewMem() // each successor is on another machine
+	p.restart()
+	p.follower.Runtime = Goroutines{}
+	_ = p.try()
+	w.wantState(ledger.Acknowledged, ads[:900]...)
+	w.wantState(ledger.Waiting, ads[900:]...)
+	if second := waypoints(); first < 4000/segmentAds || second > first+1000/segmentAds+2 || p.chain().Lag != 4100 {
+		t.Fatalf("%d waypoints, then %d, with a lag of %d", first, second, p.chain().Lag)
+	}
+
+	clear(w.failing)
+	w.fs = vfs.NewMem()
+	p.restart()
+	p.sync()
+	w.wantState(ledger.Acknowledged, ads...)
+	if n := waypoints(); n != 0 || w.provider(p.id).Hashes != 5000 {
+		t.Fatalf("%d waypoints are left, and %d hashes were committed", n, w.provider(p.id).Hashes)
+	}
+}
+
+func TestStepsThatTheCatalogLostAreSentAgain(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	var ads []cid.Cid
+	for n := range 6 * stepOps {
+		ads = append(ads, p.add(strconv.Itoa(n), "m", n))
+	}
+	// From the third step with entries on, each gets a receipt and is then lost.
+	sent := 0
+	w.Intercept = func(step control.Step, apply func() control.Receipt) (control.Receipt, error) {
+		if sent += min(len(step.Runs), 1); sent < 3 {
+			return apply(), nil
+		}
+		return control.Receipt{}, nil
+	}
+	w.failing[w.ads[p.head].Entries] = fetch.ErrUnreachable
+	if p.announce() != nil || p.round() == nil {
+		t.Fatal("want the announce to succeed and the round to fall short")
+	}
+	w.Intercept = nil
+	clear(w.failing)
+	p.sync()
+	w.wantState(ledger.Acknowledged, ads...)
+}
+
+func TestGrowingChainWithFlakyPublisher(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	first := p.add("0", "m", 0)
+	for n := 1; n < 400; n++ {
+		p.publish(ledger.Ad{})
+	}
+	requests := 0
+	w.fault = func() error {
+		if requests++; requests%60 == 0 {
+			return fetch.ErrRefused
+		}
+		return nil
+	}
+	_ = p.announce()
+	for range 10 {
+		p.publish(ledger.Ad{})
+		_ = p.round()
+	}
+	w.wantState(ledger.Acknowledged, first)
+}
+
+func TestNewChainReplacesAWalkThatCannotEnd(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	w.failing[p.add("a", "m", 1)] = fetch.ErrRefused
+	p.add("b", "m", 2)
+	_ = p.try()
+	p.head = cid.Undef
+	p.add("c", "m", 3)
+	p.sync()
+	w.wantFound(3, "c=m@")
+}

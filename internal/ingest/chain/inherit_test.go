@@ -1,0 +1,124 @@
+package chain
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ipfs/go-cid"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
+)
+
+// halfApplied returns a publisher whose follower has spooled n advertisements and applied the first stop.
+func halfApplied(t testingT, n, stop int) (p *source, ads []cid.Cid) {
+	p = newWorld(t).publisher("p")
+	for i := range n {
+		ads = append(ads, p.add(strconv.Itoa(i), "m", i))
+	}
+	p.stopAt(ads[stop])
+	return p, ads
+}
+
+func (s *source) stopAt(ad cid.Cid) {
+	s.failing[s.ads[ad].Entries] = fetch.ErrUnreachable
+	_ = s.try()
+	clear(s.failing)
+}
+
+func (s *source) spooled() []byte {
+	file, err := s.fs.Open(s.follower.backlog.spool.name)
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	defer file.Close()
+	data, _ := io.ReadAll(file)
+	return data
+}
+
+func writeFile(fs vfs.FS, name string, data []byte) vfs.File {
+	file, _ := fs.Create(name, vfs.WriteCategoryUnspecified) // in memory, neither can fail
+	_, _ = file.Write(slices.Clone(data))
+	return file
+}
+
+func TestRestartedFollowerGoesOnFromItsSpool(t *testing.T) {
+	const n, stop = 1200, 300
+	damage := func(edit func([]byte) []byte) func(*source, []cid.Cid) {
+		return func(p *source, _ []cid.Cid) { writeFile(p.fs, p.follower.backlog.spool.name, edit(p.spooled())) }
+	}
+	for name, test := range map[string]struct {
+		meanwhile func(*source, []cid.Cid)
+		// walks is how often an advertisement that was not yet applied is fetched in all.
+		walks int
+	}{
+		"nothing":         {func(*source, []cid.Cid) {}, 1},
+		"a longer chain":  {func(p *source, _ []cid.Cid) { p.add("more", "m", n) }, 1},
+		"an earlier heir": {func(p *source, ads []cid.Cid) { p.restart(); p.stopAt(ads[2*stop]) }, 1},
+		"an order":        {func(p *source, _ []cid.Cid) { p.order(ledger.Order{Verb: ledger.Reset, Peer: p.id}) }, 2},
+		"a flipped bit":   {damage(func(b []byte) []byte { b[100] ^= 1; return b }), 2},
+		"a torn end":      {damage(func(b []byte) []byte { return b[:len(b)-1] }), 2},
+		"another worker": {func(p *source, ads []cid.Cid) {
+			p.restart()
+			p.follower.FS = vfs.NewMem()
+			p.stopAt(ads[2*stop])
+		}, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p, ads := halfApplied(t, n, stop)
+			test.meanwhile(p, ads)
+			p.restart()
+			p.sync()
+			p.wantState(ledger.Acknowledged, append(ads, p.head)...)
+			for i := range n {
+				p.wantFound(i, fmt.Sprint(i, "=m@"))
+			}
+			if got := p.fetched[ads[n-2]]; got != test.walks {
+				t.Fatalf("the chain was walked %d times, want %d", got, test.walks)
+			}
+		})
+	}
+}
+
+func TestSpoolOfAnAbandonedBranchIsNotInherited(t *testing.T) {
+	p, ads := halfApplied(t, 1000, 300)
+	name, abandoned := p.follower.backlog.spool.name, p.spooled()
+	p.head = ads[299]
+	var fork []cid.Cid
+	for i := range 1000 {
+		fork = append(fork, p.add(fmt.Sprint("fork", i), "m", 1000+i))
+	}
+	p.stopAt(fork[0])
+	// A power cut brings the deleted spool back, and then only the newer head can be fetched.
+	p.fs = vfs.NewMem()
+	writeFile(p.fs, name, abandoned)
+	p.restart()
+	p.failing[p.head] = fetch.ErrUnreachable
+	_ = p.try()
+	p.wantFound(300)
+	clear(p.failing)
+	p.sync()
+	p.wantState(ledger.Acknowledged, fork...)
+	p.wantFound(300)
+}
+
+func FuzzInventory(f *testing.F) {
+	header := []byte("header")
+	f.Add([]byte("\x06header\x01\x01" + string(extent{size: 4}.append(extent{size: 4}.append(nil)))))
+	f.Fuzz(func(t *testing.T, inventory []byte) {
+		s := &spool{}
+		e, _ := s.put(inventory[:min(len(inventory), spoolMemory)])
+		for _, data := range [][]byte{inventory, e.append(s.tail)} {
+			left, err := readInventory(writeFile(vfs.NewMem(), "spool", data), header)
+			for i := 0; err == nil && i < len(left.segments); i++ {
+				if _, err := left.read(left.segments[i]); err != nil {
+					t.Log(err)
+				}
+			}
+		}
+	})
+}

@@ -1,0 +1,227 @@
+package chain
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ipfs/go-cid"
+	"pgregory.net/rapid"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
+	"github.com/hushdex/hushdex/internal/proto/control"
+)
+
+const modelHashes = 8
+
+// A model is one provider after some advertisements.
+type model struct {
+	addr     string
+	metadata map[string]string
+	hashes   map[string][]int
+}
+
+func (m model) after(ad ledger.Ad, hashes []int) model {
+	if ad.Invalid != "" {
+		return m
+	}
+	m.metadata, m.hashes = maps.Clone(m.metadata), maps.Clone(m.hashes)
+	id := string(ad.ContextID)
+	if len(ad.Addrs) > 0 {
+		m.addr = ad.Addrs[0]
+	}
+	if ad.Remove {
+		delete(m.hashes, id)
+	} else if len(ad.Metadata) > 0 {
+		m.metadata[id], m.hashes[id] = string(ad.Metadata), slices.Concat(m.hashes[id], hashes)
+	}
+	return m
+}
+
+func (m model) answers() (all []string) {
+	for id, hashes := range m.hashes {
+		for _, n := range hashes {
+			all = append(all, fmt.Sprintf("%d:%s=%s@%s", n, id, m.metadata[id], m.addr))
+		}
+	}
+	slices.Sort(all)
+	return slices.Compact(all)
+}
+
+// A history is a chain, and each state that chain order lets a reader see.
+type history struct {
+	*source
+	// mirror is a second publisher of the same chain.
+	mirror *source
+	ads    []cid.Cid
+	// states has one entry for each piece. Advertisement i is whole in states[whole[i]].
+	states [][]string
+	whole  []int
+	last   model
+	// seen is the earliest state that fits all that was observed so far.
+	seen int
+}
+
+func (h *history) extend(t *rapid.T) {
+	ad := ledger.Ad{ContextID: []byte(rapid.SampledFrom([]string{"", "a", "b"}).Draw(t, "context"))}
+	ad.Addrs = rapid.SliceOfN(rapid.SampledFrom([]string{"x", "y"}), 0, 1).Draw(t, "addrs")
+	chunks := [][]int{nil}
+	switch kind := rapid.IntRange(0, 9).Draw(t, "kind"); kind {
+	case 0:
+	case 1, 2:
+		ad.Remove = true
+	default:
+		ad.Metadata = []byte(rapid.SampledFrom([]string{"m", "n"}).Draw(t, "metadata"))
+		if kind > 3 {
+			chunks = rapid.SliceOfN(rapid.SliceOfN(rapid.IntRange(0, modelHashes-1), 0, 2), 1, 3).Draw(t, "chunks")
+			ad.Entries = h.link(chunks...)
+		}
+		if kind == 9 {
+			ad.Invalid = "bad signature"
+		}
+	}
+	for _, chunk := range chunks {
+		h.last = h.last.after(ad, chunk)
+		h.states = append(h.states, h.last.answers())
+	}
+	h.ads, h.whole = append(h.ads, h.publish(ad)), append(h.whole, len(h.states)-1)
+}
+
+// check fails unless the index shows a state no earlier than the last one seen, with all that it has acknowledged.
+func (h *history) check(t *rapid.T) {
+	var got []string
+	for n := range modelHashes {
+		for _, r := range h.Find(hash(n)) {
+			if r.Provider.ID == h.id {
+				got = append(got, fmt.Sprintf("%d:%s", n, r))
+			}
+		}
+	}
+	slices.Sort(got)
+	for i := len(h.ads) - 1; i >= 0 && h.whole[i] > h.seen; i-- {
+		if h.status(h.ads[i]).State == ledger.Acknowledged {
+			h.seen = h.whole[i]
+		}
+	}
+	ahead := slices.IndexFunc(h.states[h.seen:], func(state []string) bool { return slices.Equal(state, got) })
+	if ahead < 0 {
+		t.Fatalf("the index shows %q, which is none of %q", got, h.states[h.seen:])
+	}
+	h.seen += ahead
+}
+
+// TestChainsMatchModel runs two providers that share context IDs and entries
+// links through lost, repeated and late steps, failed fetches, crashes, second
+// publishers with old heads, and followers that do not know that they have been replaced.
+func TestChainsMatchModel(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		w := newWorld(t)
+		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+		var chains []*history
+		for _, name := range []string{"p", "q"} {
+			h := &history{source: w.publisher(name), states: [][]string{nil}, last: model{"", map[string]string{}, map[string][]int{}}}
+			h.extend(t)
+			h.sync()
+			h.mirror = w.publisher(name + "'s mirror")
+			w.order(ledger.Order{Verb: ledger.AllowPublisher, Peer: h.id, Publisher: h.mirror.id})
+			h.mirror.head = h.head
+			h.mirror.sync()
+			chains = append(chains, h)
+		}
+		var late []func() control.Receipt
+		var rival func()
+		faulty := true
+		w.Intercept = func(_ control.Step, apply func() control.Receipt) (receipt control.Receipt, err error) {
+			if run := rival; run != nil && random.IntN(2) == 0 {
+				rival = nil
+				run()
+			}
+			switch fate := random.IntN(16); {
+			case !faulty || fate > 3:
+				receipt = apply()
+			case fate == 0:
+				err = control.ErrBusy
+			case fate == 1:
+				late, err = append(late, apply), control.ErrUnavailable
+			case fate == 2:
+				apply()
+				err = control.ErrUnavailable
+			default:
+				apply()
+				receipt = apply()
+			}
+			for _, h := range chains {
+				h.check(t)
+			}
+			return receipt, err
+		}
+		w.fault = func() error {
+			w.now = w.now.Add(time.Duration(random.IntN(2)) * stepAge) // cuts steps at random places
+			if faulty && random.IntN(12) == 0 {
+				return fetch.ErrUnreachable
+			}
+			return nil
+		}
+		pick := func(t *rapid.T) *history { return chains[rapid.IntRange(0, 1).Draw(t, "chain")] }
+		t.Repeat(map[string]func(*rapid.T){
+			"publish": func(t *rapid.T) {
+				h := pick(t)
+				for range rapid.IntRange(1, 8).Draw(t, "count") {
+					h.extend(t)
+				}
+			},
+			"round":   func(t *rapid.T) { _ = pick(t).round() },
+			"restart": func(t *rapid.T) { pick(t).restart() },
+			"rival": func(t *rapid.T) {
+				h := pick(t)
+				old := h.follower
+				h.restart()
+				rival = func() { _, _ = old.Round(t.Context()) }
+				_ = h.round()
+			},
+			"mirror": func(t *rapid.T) {
+				h := pick(t)
+				h.mirror.head = rapid.SampledFrom(h.ads).Draw(t, "head")
+				if rapid.Bool().Draw(t, "racing") {
+					rival = func() { _ = h.round() }
+				}
+				_ = h.mirror.round()
+				rival = nil
+			},
+			"deliver": func(*rapid.T) {
+				for _, apply := range late {
+					apply()
+				}
+				late = nil
+			},
+		})
+		faulty, rival = false, nil
+		for _, h := range chains {
+			h.sync()
+			h.seen = len(h.states) - 1
+			h.check(t)
+			for _, ad := range h.ads {
+				want := ledger.Acknowledged
+				if w.ads[ad].Invalid != "" {
+					want = ledger.Rejected
+				}
+				w.wantState(want, ad)
+			}
+			if p := h.chain(); p.State() != ledger.Idle || !p.Forked.IsZero() {
+				t.Fatalf("the chain ends as %+v", p)
+			}
+		}
+	})
+}
+
+func wantText(t *testing.T, got, part string) {
+	t.Helper()
+	if !strings.Contains(got, part) {
+		t.Fatalf("got %q, want it to mention %q", got, part)
+	}
+}

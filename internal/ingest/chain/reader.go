@@ -1,0 +1,138 @@
+package chain
+
+import (
+	"context"
+	"maps"
+
+	"github.com/ipfs/go-cid"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
+)
+
+// stretchesAhead is how many stretches are fetched at the same time, where waypoints say how they start.
+const stretchesAhead = 8
+
+// A stretch is consecutive advertisements of a walk, at most a segment of them.
+type stretch struct {
+	// long is whether the walk had grown to whole segments.
+	long bool
+	// marked is whether an earlier walk has marked these as queued.
+	marked bool
+	// previous comes before the oldest. If fetchErr is set, it could not be fetched.
+	previous cid.Cid
+	fetchErr error
+
+	// The fields below are a task's until checked returns.
+	checked  func()
+	links    []Link
+	ads      ledger.Ads // newest first
+	verdicts []ledger.Verdict
+	checkErr error
+}
+
+// A reader fetches a walk's stretches. Each advertisement names the next to
+// fetch, so a first walk goes one round trip at a time, and verifies each
+// while it waits for the next. It leaves waypoints in the ledger, and a walk that
+// follows a crash fetches from several at once. They are only guesses: a
+// stretch is used when the chain itself leads to its start.
+type reader struct {
+	*round
+	ctx    context.Context
+	cancel context.CancelFunc
+	// size is the length of the next stretch.
+	size      int
+	waypoints []cid.Cid
+	places    map[cid.Cid]int // in waypoints; nil until the walk is long
+	guessed   map[cid.Cid]*stretch
+	tasks     []func()
+}
+
+func (r *round) newReader() *reader {
+	ctx, cancel := context.WithCancel(r.ctx)
+	return &reader{round: r, ctx: ctx, cancel: cancel, size: 1, guessed: map[cid.Cid]*stretch{}}
+}
+
+func (rd *reader) close() {
+	rd.cancel()
+	for _, wait := range rd.tasks {
+		wait()
+	}
+}
+
+func (rd *reader) start(task func()) (wait func()) {
+	// No more than this many can be of use, so the oldest is done or was a wrong guess.
+	if len(rd.tasks) > stretchesAhead+checksInFlight {
+		rd.tasks[0]()
+		rd.tasks = rd.tasks[1:]
+	}
+	wait = rd.Runtime.Start(task)
+	rd.tasks = append(rd.tasks, wait)
+	return wait
+}
+
+// read returns the stretch that starts at from, fetched but perhaps not yet checked.
+func (rd *reader) read(from cid.Cid) (_ *stretch, err error) {
+	size := rd.size
+	rd.size = min(4*size, segmentAds)
+	if size == segmentAds && rd.places == nil {
+		if rd.waypoints, err = rd.Ledger.Waypoints(rd.ctx, rd.Publisher); err != nil {
+			return nil, err
+		}
+		rd.places = map[cid.Cid]int{}
+		for i, ad := range rd.waypoints {
+			rd.places[ad] = i
+		}
+	}
+	place, ok := rd.places[from]
+	if !ok {
+		s := rd.fetch(&stretch{long: size == segmentAds}, from, size)
+		s.checked = rd.start(func() { rd.check(s) })
+		return s, nil
+	}
+	maps.DeleteFunc(rd.guessed, func(ad cid.Cid, _ *stretch) bool {
+		return rd.places[ad] < place || rd.places[ad] >= place+stretchesAhead
+	})
+	for _, ad := range rd.waypoints[place:min(place+stretchesAhead, len(rd.waypoints))] {
+		if rd.guessed[ad] == nil {
+			s := &stretch{long: true, marked: true}
+			s.checked, rd.guessed[ad] = rd.start(func() { rd.check(rd.fetch(s, ad, segmentAds)) }), s
+		}
+	}
+	rd.guessed[from].checked()
+	return rd.guessed[from], nil
+}
+
+// fetch fills s with up to n advertisements. It stops before a waypoint.
+func (rd *reader) fetch(s *stretch, from cid.Cid, n int) *stretch {
+	s.previous = from
+	for size := 0; len(s.links) < n && size < segmentBytes && !rd.known(s.previous); {
+		ctx := rd.ctx
+		if s.long && !s.marked {
+			ctx = fetch.Hurry(ctx, s.verify)
+		}
+		var link Link
+		if link, s.fetchErr = rd.Source.Advertisement(ctx, s.previous); s.fetchErr != nil {
+			break
+		}
+		s.links, s.previous, size = append(s.links, link), link.Previous, size+link.Size
+		if _, ok := rd.places[s.previous]; ok {
+			break
+		}
+	}
+	return s
+}
+
+// verify catches ads up with links.
+func (s *stretch) verify() {
+	for _, link := range s.links[len(s.ads):] {
+		s.ads = append(s.ads, link.Verify())
+	}
+}
+
+func (rd *reader) check(s *stretch) {
+	s.verify()
+	if s.links = nil; len(s.ads) > 0 {
+		s.verdicts, s.checkErr = rd.Ledger.Verdicts(rd.ctx, rd.Publisher, rd.Open, s.ads)
+	}
+}

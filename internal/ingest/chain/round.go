@@ -1,0 +1,197 @@
+package chain
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ipfs/go-cid"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+)
+
+// A hitch is why a chain waits. Unlike a failure of the catalog, it is put on the record.
+type hitch struct {
+	// ad is the advertisement that the operator could skip, if there is one.
+	ad  cid.Cid
+	err error
+}
+
+func (h *hitch) Error() string { return h.err.Error() }
+func (h *hitch) Unwrap() error { return h.err }
+
+func hitchAt(ad cid.Cid, format string, args ...any) error {
+	return &hitch{ad, fmt.Errorf(format, args...)}
+}
+
+func isHitch(err error) bool {
+	_, ok := errors.AsType[*hitch](err)
+	return ok
+}
+
+// A round is one call of Round.
+type round struct {
+	*Follower
+	ctx    context.Context
+	cancel context.CancelFunc
+	// chain is as the ledger had it when the round began. The head is asked for
+	// only afterwards, so the compare-and-swap also fences a head that has grown stale.
+	chain ledger.Publisher
+	// token and progress are as they will be once all steps sent are committed.
+	token    ledger.Token
+	progress ledger.Progress
+	flights  []*flight
+	// fetches are started and not yet consumed.
+	fetches      []*job
+	committedOps bool
+	// settled is whether the last step sent said all that there is to say.
+	settled bool
+}
+
+func (r *round) run() (err error) {
+	if r.chain, err = r.Ledger.Publisher(r.ctx, r.Publisher, r.Open); err != nil {
+		return err
+	}
+	if r.chain.Contact.Position == 0 {
+		return ErrForgotten
+	}
+	r.token, r.progress = r.chain.Token, r.chain.Progress
+	if r.token.Session == r.Session && r.token.Step > r.basisSteps {
+		r.basis, r.basisSteps = r.token, r.token.Step
+	} else if r.token != r.basis {
+		// Another worker may have left this branch, the policy may be new, or the catalog may have lost steps.
+		r.Close()
+		r.declined, r.basis, r.basisSteps = nil, r.token, r.steps
+		r.inherit()
+	}
+
+	err = r.catchUp()
+	if err == nil || isHitch(err) {
+		if failed := r.land(0); failed != nil {
+			err = failed
+		}
+	}
+	h, waits := errors.AsType[*hitch](err)
+	switch {
+	case err != nil && !waits, r.ctx.Err() != nil:
+		return cmp.Or(r.ctx.Err(), err)
+	case waits:
+		r.wait(h)
+	case r.settled:
+		return nil
+	}
+	if failed := r.report(!waits); failed != nil {
+		return failed
+	}
+	return err
+}
+
+// end stops the round's tasks. A step that was sent may still commit, and the next round then starts over.
+func (r *round) end() {
+	r.cancel()
+	for _, j := range r.fetches {
+		j.fetched()
+	}
+	for _, f := range r.flights {
+		f.sent()
+	}
+	r.turn.give()
+	r.turn.busy = false
+}
+
+func (r *round) catchUp() error {
+	if r.chain.Barred != "" {
+		return hitchAt(cid.Undef, "%s", r.chain.Barred)
+	}
+	r.Source.Offer(r.chain.Addrs)
+	r.Source.Offer(r.chain.Contact.Candidates)
+	head, err := r.Source.Head(r.ctx)
+	r.heard(head.Defined())
+	if err != nil {
+		return hitchAt(cid.Undef, "fetching the head: %w", err)
+	}
+	if !r.progress.Blocked.Defined() {
+		r.resume()
+	}
+	err = r.discover(head)
+	if err != nil && !isHitch(err) {
+		return err
+	}
+	if failed := r.apply(); failed != nil {
+		return failed
+	}
+	return err
+}
+
+// unheardFor is how long a publisher that has never served a head is polled.
+const unheardFor = 24 * time.Hour
+
+// heard notes whether the publisher has just served a signed head.
+func (r *round) heard(answered bool) {
+	now, p := r.Runtime.Now(), &r.progress
+	if answered {
+		r.silence, p.Silence, p.Presence = 0, 0, ledger.Present
+	} else if !r.asked.IsZero() {
+		// Only time spent asking counts, so neither a paused worker nor a stepped clock expires anyone.
+		r.silence += min(max(now.Sub(r.asked), 0), 2*r.Timing.Poll)
+	}
+	r.asked = now
+	if r.silence >= min(r.Timing.Hide/16, time.Hour) {
+		p.Silence, r.silence = p.Silence+r.silence, 0
+	}
+	switch {
+	case p.Presence == ledger.Unheard:
+	case p.Silence >= r.Timing.Delete:
+		p.Presence = ledger.Gone
+	case p.Silence >= r.Timing.Hide:
+		p.Presence = ledger.Silent
+	}
+}
+
+// maxReason bounds text that may quote a publisher.
+const maxReason = 400
+
+func reason(err error) string {
+	text := err.Error()
+	return strings.ToValidUTF8(text[:min(len(text), maxReason)], "?")
+}
+
+func (r *round) wait(h *hitch) {
+	p := &r.progress
+	if p.Waiting == "" || p.Blocked != h.ad {
+		p.WaitingSince = r.Runtime.Now()
+	}
+	p.Waiting, p.Blocked = reason(h), h.ad
+}
+
+func (r *round) resume() {
+	r.progress.Waiting, r.progress.WaitingSince, r.progress.Blocked = "", time.Time{}, cid.Undef
+}
+
+// reachHead notes that everything announced before the round began is dealt with.
+func (r *round) reachHead() {
+	r.resume()
+	r.progress.Lag, r.progress.Served = 0, r.chain.Contact.Position
+}
+
+// report commits the chain's progress, if the ledger does not have it yet.
+func (r *round) report(atHead bool) error {
+	if atHead {
+		r.reachHead()
+	}
+	p, old := r.progress, r.chain.Progress
+	forget := p.Presence == ledger.Gone || p.Presence == ledger.Unheard && p.Silence >= min(unheardFor, r.Timing.Delete)
+	if !forget && r.token == r.chain.Token && slices.Equal(r.Source.Addrs(), old.Addrs) &&
+		p.Waiting == old.Waiting && p.Blocked == old.Blocked && p.Lag == old.Lag &&
+		p.Served == old.Served && p.Presence == old.Presence && p.Silence == old.Silence {
+		return nil
+	}
+	if err := r.launch(&step{Advance: ledger.Advance{AtHead: atHead, Forget: forget}}); err != nil {
+		return err
+	}
+	return r.land(0)
+}

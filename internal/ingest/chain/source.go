@@ -1,0 +1,90 @@
+package chain
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/ipfs/go-cid"
+	"github.com/multiformats/go-multiaddr"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
+	"github.com/hushdex/hushdex/internal/seal"
+)
+
+// Goroutines is the Runtime of a real process.
+type Goroutines struct{}
+
+// Now implements Runtime.
+func (Goroutines) Now() time.Time { return time.Now() }
+
+// Start implements Runtime.
+func (Goroutines) Start(task func()) (wait func()) {
+	var done sync.WaitGroup
+	done.Go(task)
+	return done.Wait
+}
+
+// Remote is the Source for a real publisher.
+type Remote struct{ *fetch.Client }
+
+// Offer implements Source.
+func (r Remote) Offer(addrs []string) {
+	for _, text := range addrs {
+		if addr, err := multiaddr.NewMultiaddr(text); err == nil {
+			r.Client.Offer(addr) // one at a time, which keeps their order
+		}
+	}
+}
+
+// Addrs implements Source.
+func (r Remote) Addrs() []string { return Texts(r.Client.Addrs()) }
+
+// Entries implements Source.
+func (r Remote) Entries(root cid.Cid) ReadEntries { return r.Client.Entries(root).Read }
+
+// Advertisement implements Source.
+func (r Remote) Advertisement(ctx context.Context, id cid.Cid) (Link, error) {
+	ad, err := r.Client.Advertisement(ctx, id)
+	if err != nil {
+		return Link{}, err
+	}
+	return Link{Previous: ad.Previous, Size: len(ad.Block), Verify: func() ledger.Ad {
+		verified, err := verify(ad)
+		if err != nil {
+			return ledger.Ad{CID: id, Invalid: reason(err)}
+		}
+		return verified
+	}}, nil
+}
+
+func verify(from *fetch.Advertisement) (ledger.Ad, error) {
+	if err := from.Verify(); err != nil {
+		return ledger.Ad{}, err
+	}
+	ad := ledger.Ad{
+		CID: from.CID, Provider: from.Provider, Signer: from.Signer, Addrs: Texts(from.Addrs),
+		ContextID: from.ContextID, Metadata: from.Metadata, Entries: from.Entries, Remove: from.Remove,
+	}
+	if from.Extended != nil {
+		ad.Extends, ad.Extension.Override = true, from.Extended.Override
+		for _, p := range from.Extended.Providers {
+			ad.Extension.Providers = append(ad.Extension.Providers, seal.Extended{ID: p.ID, Addrs: Texts(p.Addrs), Metadata: p.Metadata})
+			ad.ExtendedSigners = append(ad.ExtendedSigners, p.Signer)
+		}
+	}
+	if ad.Size() > ledger.MaxAdSize {
+		return ad, fmt.Errorf("its fields are past the limit of %d KiB", ledger.MaxAdSize>>10)
+	}
+	return ad, nil
+}
+
+// Texts returns addresses as the ledger keeps them.
+func Texts(addrs []multiaddr.Multiaddr) (texts []string) {
+	for _, addr := range addrs {
+		texts = append(texts, addr.String())
+	}
+	return texts
+}

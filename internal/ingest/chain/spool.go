@@ -1,0 +1,195 @@
+package chain
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ipfs/go-cid"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+)
+
+const (
+	// spoolMemory is how much a spool holds before it needs a file. Most rounds find a few advertisements.
+	spoolMemory = 32 << 10
+	// MaxSpoolSize bounds one chain's unapplied advertisements, which usually take 300 bytes each.
+	MaxSpoolSize = 8 << 30
+)
+
+// A spool holds bytes that can be fetched again. It is never synced.
+type spool struct {
+	fs   vfs.FS
+	name string
+	// The contents are what is in file, and then tail.
+	file   vfs.File
+	onDisk int64
+	tail   []byte
+}
+
+// An extent is something that was put in a spool.
+type extent struct {
+	offset    int64
+	size, sum uint32
+}
+
+func (f *Follower) newSpool() *spool {
+	f.spools++
+	return &spool{fs: f.FS, name: f.FS.PathJoin(f.Dir, fmt.Sprint(spoolPrefix(f.Session), f.spools))}
+}
+
+func spoolPrefix(session uint64) string { return fmt.Sprintf("%016x-", session) }
+
+func (s *spool) put(data []byte) (e extent, err error) {
+	e = extent{s.onDisk + int64(len(s.tail)), uint32(len(data)), crc32.ChecksumIEEE(data)}
+	if e.offset+int64(len(data)) > MaxSpoolSize {
+		return e, fmt.Errorf("the chain's unapplied advertisements are past the limit of %d GiB", MaxSpoolSize>>30)
+	}
+	if s.tail = append(s.tail, data...); len(s.tail) > spoolMemory {
+		if err = s.flush(); err != nil {
+			s.tail = s.tail[:len(s.tail)-len(data)]
+		}
+	}
+	return e, err
+}
+
+func (s *spool) flush() (err error) {
+	if s.file == nil {
+		s.file, err = s.fs.OpenReadWrite(s.name, vfs.WriteCategoryUnspecified)
+	}
+	if err == nil {
+		_, err = s.file.WriteAt(s.tail, s.onDisk)
+	}
+	if err != nil {
+		return fmt.Errorf("writing the spool: %w", err)
+	}
+	s.onDisk, s.tail = s.onDisk+int64(len(s.tail)), nil
+	return nil
+}
+
+func (s *spool) get(e extent) ([]byte, error) {
+	if e.offset >= s.onDisk {
+		return s.tail[e.offset-s.onDisk:][:e.size], nil
+	}
+	data := make([]byte, e.size)
+	if _, err := s.file.ReadAt(data, e.offset); err != nil {
+		return nil, fmt.Errorf("reading the spool: %w", err)
+	}
+	if crc32.ChecksumIEEE(data) != e.sum {
+		return nil, errors.New("reading the spool: its checksum is wrong")
+	}
+	return data, nil
+}
+
+func (s *spool) close() {
+	if s != nil && s.file != nil {
+		// The worker clears out the folder when it next starts.
+		_ = s.file.Close()
+		_ = s.fs.Remove(s.name)
+	}
+}
+
+// A contextKey stands for a provider and a context ID.
+type contextKey [sha256.Size]byte
+
+func keyOf(ad *ledger.Ad) contextKey {
+	return sha256.Sum256(append([]byte(ad.Provider), ad.ContextID...))
+}
+
+// A segment is consecutive advertisements, oldest first.
+type segment struct {
+	count uint64
+	ads   extent
+	// removals holds the key of each context that a sound one of them removes.
+	removals extent
+}
+
+// A backlog is a stretch of a chain. It takes 40 bytes of memory a segment.
+type backlog struct {
+	head     cid.Cid
+	segments []segment // oldest first
+	ads      uint64
+	spool    *spool
+}
+
+func (b *backlog) clear() {
+	b.spool.close()
+	*b = backlog{}
+}
+
+func (b *backlog) add(ads ledger.Ads, removals []contextKey) error {
+	var keys []byte
+	for _, key := range removals {
+		keys = append(keys, key[:]...)
+	}
+	return b.put(uint64(len(ads)), ads.Encode(), keys)
+}
+
+func (b *backlog) put(count uint64, ads, removals []byte) (err error) {
+	s := segment{count: count}
+	if s.ads, err = b.spool.put(ads); err != nil {
+		return err
+	}
+	if s.removals, err = b.spool.put(removals); err != nil {
+		return err
+	}
+	b.segments, b.ads = append(b.segments, s), b.ads+count
+	return nil
+}
+
+// extend copies a stretch that follows b's head.
+func (b *backlog) extend(newer *backlog) error {
+	for _, s := range newer.segments {
+		ads, err := newer.spool.get(s.ads)
+		if err != nil {
+			return err
+		}
+		removals, err := newer.spool.get(s.removals)
+		if err != nil {
+			return err
+		}
+		if err := b.put(s.count, ads, removals); err != nil {
+			return err
+		}
+	}
+	b.head = newer.head
+	return nil
+}
+
+// drop forgets the oldest n segments.
+func (b *backlog) drop(n int) {
+	for _, s := range b.segments[:n] {
+		b.ads -= s.count
+	}
+	if b.segments = b.segments[n:]; n > 0 && len(b.segments) == 0 {
+		b.clear()
+	}
+}
+
+func (b *backlog) read(s segment) (ledger.Ads, error) {
+	data, err := b.spool.get(s.ads)
+	if err != nil {
+		return nil, err
+	}
+	return ledger.DecodeAds(data)
+}
+
+// findRemovals deletes from kept the contexts that any of segments removes.
+func (b *backlog) findRemovals(segments []segment, kept map[contextKey]bool) error {
+	for _, s := range segments {
+		if len(kept) == 0 {
+			break
+		}
+		keys, err := b.spool.get(s.removals)
+		if err != nil {
+			return err
+		}
+		for key := range slices.Chunk(keys, len(contextKey{})) {
+			delete(kept, contextKey(key))
+		}
+	}
+	return nil
+}

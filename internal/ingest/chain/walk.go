@@ -1,0 +1,201 @@
+package chain
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+)
+
+const (
+	// A segment ends at either bound. It is the unit of verifying, spooling and asking the ledger.
+	segmentAds   = 256
+	segmentBytes = 256 << 10
+	// checksInFlight is how many full segments may be verified while the walk goes on.
+	checksInFlight = 3
+	// A walk is given up for a newer head once it has made no progress in more than walkRetries
+	// tries, and in walkPatience for each advertisement found: about what doing it again would take.
+	walkRetries  = 4
+	walkPatience = 5 * time.Millisecond
+	// maxDeclined bounds Follower.declined, well above the addresses that could serve such heads.
+	maxDeclined = 4 * ledger.MaxCandidates
+)
+
+// A walk goes back from a head, until it meets something known or the start of the chain.
+type walk struct {
+	// found lists its segments newest first, until the walk is over.
+	found backlog
+	// next is the advertisement to fetch or, once over, the one that ended the walk.
+	next cid.Cid
+	over bool
+	// forks is whether it has ended on this same chain, and not where the chain had got to.
+	forks bool
+	// retries counts the tries since stuckSince, when it last made progress.
+	retries    int
+	stuckSince time.Time
+	// overtaken holds the providers of which it has passed an applied advertisement.
+	overtaken map[peer.ID]bool
+}
+
+func (f *Follower) dropStuck() {
+	if f.stuck != nil {
+		f.stuck.found.clear()
+		f.stuck = nil
+	}
+}
+
+// discover adds to the backlog what head leads to.
+func (r *round) discover(head cid.Cid) error {
+	if w := r.stuck; w != nil {
+		same, before := w.found.head == head, w.found.ads
+		_, err := r.finish(w, true)
+		if w.retries++; w.found.ads != before || w.retries == 1 {
+			w.retries, w.stuckSince = 1, r.Runtime.Now()
+		}
+		// The chain may just have grown, or what the walk needs may be gone for good.
+		hopeless := w.retries > walkRetries && r.Runtime.Now().Sub(w.stuckSince) >= time.Duration(w.found.ads)*walkPatience
+		if same || err != nil && (!isHitch(err) || !hopeless) {
+			return err
+		}
+		r.dropStuck()
+	}
+	if news, err := r.explore(head, true); news || err != nil {
+		return err
+	}
+	// Anyone can announce an address and replay a signed head there. So while the
+	// address in use answers, another can only add to its chain, never replace it.
+	for _, other := range r.Source.OtherHeads(r.ctx) {
+		if slices.Contains(r.declined, other) {
+			continue
+		}
+		news, err := r.explore(other, false)
+		if news || err != nil && !isHitch(err) {
+			return err
+		}
+		r.dropStuck()
+		if err == nil {
+			r.declined = append(r.declined[max(len(r.declined)-maxDeclined, 0):], other)
+		}
+	}
+	return nil
+}
+
+// known reports whether a walk can end at id without asking the ledger.
+func (r *round) known(id cid.Cid) bool {
+	return !id.Defined() || id == r.chain.Cursor || id == r.backlog.head
+}
+
+func (r *round) explore(head cid.Cid, mayFork bool) (news bool, err error) {
+	if r.known(head) {
+		return false, nil
+	}
+	r.stuck = &walk{found: backlog{head: head, spool: r.newSpool()}, next: head, overtaken: map[peer.ID]bool{}}
+	return r.finish(r.stuck, mayFork)
+}
+
+// finish takes the stuck walk to its end, and makes the backlog lead to its head.
+func (r *round) finish(w *walk, mayFork bool) (news bool, err error) {
+	if err := r.walk(w); err != nil {
+		return false, err
+	}
+	defer r.dropStuck()
+	extends := w.next.Defined() && w.next == r.backlog.head
+	forks := w.forks && !extends && r.chain.Cursor.Defined() && w.next != r.chain.Cursor
+	if w.found.ads == 0 || !mayFork && (forks || !extends && r.backlog.ads > 0) {
+		return false, nil
+	}
+	slices.Reverse(w.found.segments)
+	r.progress.Head = w.found.head
+	if forks {
+		r.progress.Forked = r.Runtime.Now()
+	}
+	long := w.found.ads > segmentAds
+	if !extends {
+		r.backlog, w.found = w.found, r.backlog
+	} else if err := r.backlog.extend(&w.found); err != nil {
+		r.backlog.clear()
+		return false, hitchAt(cid.Undef, "%w", err)
+	}
+	if long {
+		r.bequeath()
+	}
+	return true, nil
+}
+
+// walk fetches until w is over.
+func (r *round) walk(w *walk) error {
+	rd := r.newReader()
+	defer rd.close()
+	var unsettled []*stretch
+	for next := w.next; ; {
+		s, err := rd.read(next)
+		if err != nil {
+			return err
+		}
+		next, unsettled = s.previous, append(unsettled, s)
+		// Short stretches are settled at once: a walk that ends soon should not run past its end.
+		ahead := checksInFlight
+		if !s.long || s.fetchErr != nil || r.known(next) {
+			ahead = 0
+		}
+		for ; len(unsettled) > ahead; unsettled = unsettled[1:] {
+			if err := r.settle(w, unsettled[0]); err != nil || w.over {
+				return err
+			}
+		}
+		if s.fetchErr != nil {
+			verdicts, err := r.Ledger.Verdicts(r.ctx, r.Publisher, r.Open, ledger.Ads{{CID: next}})
+			if err != nil {
+				return err
+			}
+			if w.over, w.forks = verdicts[0].Done, verdicts[0].Own; w.over {
+				return nil
+			}
+			return hitchAt(next, "fetching advertisement %s: %w", next, s.fetchErr)
+		}
+	}
+}
+
+// settle spools what is new in a stretch, and marks it as queued.
+func (r *round) settle(w *walk, c *stretch) error {
+	if c.checked(); c.checkErr != nil {
+		return c.checkErr
+	}
+	ads, next, over, forks := c.ads, c.previous, r.known(c.previous), true
+	if i := slices.IndexFunc(c.verdicts, func(v ledger.Verdict) bool { return v.Done }); i >= 0 {
+		ads, next, over, forks = ads[:i], ads[i].CID, true, c.verdicts[i].Own
+	}
+	queue := &step{Advance: ledger.Advance{Distance: w.found.ads, Waypoint: c.long}}
+	var removals []contextKey
+	for i := range ads {
+		switch ad, action := &ads[i], c.verdicts[i].Action; {
+		case action == ledger.Pass:
+			w.overtaken[ad.Provider] = true
+		case action != ledger.Reject && w.overtaken[ad.Provider]:
+			*ad = ledger.Ad{CID: ad.CID, Invalid: "a later advertisement of its provider was applied first"}
+		case action != ledger.Reject && ad.Remove:
+			removals = append(removals, keyOf(ad))
+		}
+		if ads[i].CID == r.progress.Blocked {
+			r.resume()
+		}
+		if c.verdicts[i].Action != ledger.Pass && !c.marked {
+			queue.Queued = append(queue.Queued, ads[i].CID)
+		}
+	}
+	if len(ads) > 0 {
+		slices.Reverse(ads)
+		if err := w.found.add(ads, removals); err != nil {
+			return hitchAt(w.next, "%w", err)
+		}
+	}
+	w.next, w.over, w.forks = next, over, forks
+	r.progress.Lag = max(r.progress.Lag, r.backlog.ads+w.found.ads)
+	if len(queue.Queued) == 0 || len(ads) == 1 && slices.Contains(r.chain.Contact.Announced, ads[0].CID) {
+		return nil // an earlier walk or an announce has marked them
+	}
+	return r.launch(queue)
+}

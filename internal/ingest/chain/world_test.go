@@ -1,0 +1,270 @@
+package chain
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/multiformats/go-multihash"
+	"pgregory.net/rapid"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+)
+
+func hash(name any) multihash.Multihash {
+	h, _ := multihash.Sum(fmt.Append(nil, name), multihash.SHA2_256, -1)
+	return h
+}
+
+func name(parts ...any) cid.Cid { return cid.NewCidV1(cid.DagJSON, hash(parts)) }
+
+func peerID(name string) peer.ID { return peer.ID(hash(name)) }
+
+type testingT interface {
+	rapid.TB
+	Cleanup(func())
+}
+
+// A world is a ledger, blocks that any publisher can serve, and a clock that moves only when told.
+type world struct {
+	*ledgertest.Catalog
+	t        testingT
+	fs       *vfs.MemFS
+	now      time.Time
+	sessions uint64
+	open     bool
+
+	mu      sync.Mutex
+	ads     map[cid.Cid]block
+	entries map[cid.Cid][][]multihash.Multihash
+	// failing holds the error for a block, and fetched counts requests for each.
+	failing map[cid.Cid]error
+	fetched map[cid.Cid]int
+	// fault, if set, may fail any request.
+	fault func() error
+}
+
+type block struct {
+	ledger.Ad
+	previous cid.Cid
+}
+
+func newWorld(t testingT) *world {
+	return &world{
+		Catalog: ledgertest.New(t, index.IPNI), t: t, fs: vfs.NewMem(), now: time.Unix(1e9, 0), open: true,
+		ads: map[cid.Cid]block{}, entries: map[cid.Cid][][]multihash.Multihash{},
+		failing: map[cid.Cid]error{}, fetched: map[cid.Cid]int{},
+	}
+}
+
+func (w *world) Now() time.Time { return w.now }
+
+func (w *world) Start(task func()) func() {
+	task()
+	return func() {}
+}
+
+func (w *world) serve(id cid.Cid) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.fetched[id]++
+	if w.fault != nil && w.failing[id] == nil {
+		return w.fault()
+	}
+	return w.failing[id]
+}
+
+// link stores entries, each argument a chunk.
+func (w *world) link(chunks ...[]int) cid.Cid {
+	root := name(chunks)
+	w.entries[root] = nil
+	for _, chunk := range chunks {
+		var hashes []multihash.Multihash
+		for _, n := range chunk {
+			hashes = append(hashes, hash(n))
+		}
+		w.entries[root] = append(w.entries[root], hashes)
+	}
+	return root
+}
+
+func (w *world) order(o ledger.Order) {
+	w.t.Helper()
+	if _, err := w.Client(auth.Admin).Send(w.now, &o)(context.Background()); err != nil {
+		w.t.Fatal(err)
+	}
+}
+
+func (w *world) status(ad cid.Cid) ledger.AdStatus {
+	status, err := w.Client(auth.Ingest).Ad(context.Background(), ad)
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	return status
+}
+
+func (w *world) provider(id peer.ID) ledger.ProviderStatus {
+	status, err := w.Client(auth.Ingest).Provider(context.Background(), id)
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	return status
+}
+
+func (w *world) wantState(want ledger.State, ads ...cid.Cid) {
+	w.t.Helper()
+	for i, ad := range ads {
+		if got := w.status(ad); got.State != want {
+			w.t.Fatalf("advertisement %d is %s (%s), want %s", i, got.State, got.Reason, want)
+		}
+	}
+}
+
+func (w *world) find(n int) (found []string) {
+	for _, r := range w.Find(hash(n)) {
+		found = append(found, r.String())
+	}
+	slices.Sort(found)
+	return found
+}
+
+func (w *world) wantFound(n int, want ...string) {
+	w.t.Helper()
+	if got := w.find(n); !slices.Equal(got, want) {
+		w.t.Fatalf("hash %d is at %q, want %q", n, got, want)
+	}
+}
+
+// A source is one publisher, and its follower.
+type source struct {
+	*world
+	id         peer.ID
+	head       cid.Cid
+	otherHeads []cid.Cid
+	down       bool
+	follower   *Follower
+}
+
+func (w *world) publisher(name string) *source {
+	s := &source{world: w, id: peerID(name)}
+	s.restart()
+	return s
+}
+
+// restart gives the chain to a new follower.
+func (s *source) restart() {
+	s.sessions++
+	s.follower = New(Config{
+		Publisher: s.id, Session: s.sessions, Open: s.open, Timing: DefaultTiming,
+		Sealer: s.Sealer(), Ledger: s.Client(auth.Ingest), Source: s, Runtime: s.world,
+		Published: func() index.Position { return 0 }, FS: s.fs,
+	})
+}
+
+// publish puts an advertisement on top of the chain. Its provider and signer default to the publisher.
+func (s *source) publish(ad ledger.Ad) cid.Cid {
+	if ad.Provider == "" {
+		ad.Provider = s.id
+	}
+	if ad.Signer == "" {
+		ad.Signer = ad.Provider
+	}
+	ad.CID = name(s.head, ledger.Ads{ad}.Encode())
+	s.ads[ad.CID], s.head = block{ad, s.head}, ad.CID
+	return ad.CID
+}
+
+func (s *source) adding(context, metadata string, hashes ...int) ledger.Ad {
+	return ledger.Ad{ContextID: []byte(context), Metadata: []byte(metadata), Entries: s.link(hashes)}
+}
+
+func (s *source) add(context, metadata string, hashes ...int) cid.Cid {
+	return s.publish(s.adding(context, metadata, hashes...))
+}
+
+func (s *source) remove(context string) cid.Cid {
+	return s.publish(ledger.Ad{ContextID: []byte(context), Remove: true})
+}
+
+func (s *source) announce() error {
+	_, err := s.Client(auth.Ingest).Send(s.now, &ledger.Announce{Publisher: s.id, Ad: s.head, Open: s.open})(context.Background())
+	return err
+}
+
+// round runs one round, and lets the time pass that it asks for.
+func (s *source) round() error {
+	again, err := s.follower.Round(context.Background())
+	s.now = s.now.Add(again)
+	return err
+}
+
+// try announces the head, and runs rounds until one succeeds or the chain has surely settled.
+func (s *source) try() (err error) {
+	s.t.Helper()
+	if err := s.announce(); err != nil {
+		s.t.Fatal(err)
+	}
+	for range 20 {
+		if err = s.round(); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+func (s *source) sync() {
+	s.t.Helper()
+	if err := s.try(); err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+func (s *source) chain() ledger.Publisher {
+	p, err := s.Client(auth.Ingest).Publisher(context.Background(), s.id, s.open)
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	return p
+}
+
+func (*source) Offer([]string)  {}
+func (*source) Addrs() []string { return nil }
+
+func (s *source) Head(context.Context) (cid.Cid, error) {
+	if s.down {
+		return cid.Undef, fetch.ErrUnreachable
+	}
+	return s.head, nil
+}
+
+func (s *source) OtherHeads(context.Context) []cid.Cid { return s.otherHeads }
+
+func (s *source) Advertisement(_ context.Context, id cid.Cid) (Link, error) {
+	b := s.ads[id]
+	return Link{Previous: b.previous, Size: b.Size(), Verify: func() ledger.Ad { return b.Ad }}, s.serve(id)
+}
+
+func (s *source) Entries(root cid.Cid) ReadEntries {
+	return func(_ context.Context, at fetch.Cursor) (piece fetch.Piece, err error) {
+		n, id := 0, root
+		if len(at) > 0 {
+			n, id = int(at[0]), name(root, at[0])
+		}
+		if err := s.serve(id); err != nil {
+			return piece, err
+		}
+		if piece.Hashes = s.entries[root][n]; n+1 < len(s.entries[root]) {
+			piece.Next = fetch.Cursor{byte(n + 1)}
+		}
+		return piece, nil
+	}
+}

@@ -1,0 +1,188 @@
+package fetch
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/ipfs/go-cid"
+	"github.com/ipld/go-ipld-prime/datamodel"
+	"github.com/ipni/go-libipni/ingest/schema"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/core/record"
+	"github.com/multiformats/go-multiaddr"
+)
+
+// An Advertisement is one link of a chain. CID, Previous and Block are always
+// right, so a walk can pass an invalid one. The other fields are mere claims,
+// and may be missing, until Verify has returned nil.
+type Advertisement struct {
+	CID      cid.Cid
+	Previous cid.Cid // cid.Undef at the start of a chain
+	Block    []byte  // for DecodeAdvertisement
+
+	Provider  peer.ID
+	Addrs     []multiaddr.Multiaddr
+	ContextID []byte
+	Metadata  []byte
+	Remove    bool
+	Entries   cid.Cid   // cid.Undef if there are none, and in a removal
+	Extended  *Extended // nil if the advertisement leaves them as they are
+	// Signer is set by Verify. It need not be the provider.
+	Signer peer.ID
+
+	signed  schema.Advertisement
+	invalid error
+}
+
+// Extended lists further providers of a context or, in an advertisement with
+// no context ID, of all the provider's content. An empty list clears the last.
+type Extended struct {
+	// Override hides the chain-level list for this context.
+	Override bool
+	// Providers, unless empty, includes the advertisement's own provider.
+	Providers []ExtendedProvider
+}
+
+// An ExtendedProvider is one entry of Extended. Addrs and Metadata may be empty.
+type ExtendedProvider struct {
+	ID       peer.ID
+	Addrs    []multiaddr.Multiaddr
+	Metadata []byte
+	// Signer is set by Verify. It need not be ID.
+	Signer peer.ID
+}
+
+// DecodeAdvertisement decodes a block that was checked against id. It fails
+// only if the block does not even show which advertisement came before it.
+// Any other defect is left for Verify to report. The result keeps block.
+func DecodeAdvertisement(id cid.Cid, block []byte) (*Advertisement, error) {
+	ad := &Advertisement{CID: id, Block: block}
+	var err error
+	if ad.signed, err = decodeAdvertisement(id, block); err != nil {
+		ad.invalid = err
+		if ad.Previous, err = salvagePrevious(id, block); err != nil {
+			return nil, err
+		}
+		return ad, nil
+	}
+	ad.Previous = ad.signed.PreviousCid()
+	ad.invalid = ad.readFields()
+	return ad, nil
+}
+
+// salvagePrevious finds the PreviousID of a block that does not fit the schema.
+func salvagePrevious(id cid.Cid, block []byte) (cid.Cid, error) {
+	node, err := decodeAny(id, block)
+	if err != nil {
+		return cid.Undef, err
+	}
+	if node.Kind() != datamodel.Kind_Map {
+		return cid.Undef, fmt.Errorf("%w: an advertisement must be a map", ErrMalformed)
+	}
+	previous, _ := node.LookupByString("PreviousID") // on a map, it fails only for an absent key
+	if previous == nil || previous.IsNull() {
+		return cid.Undef, nil
+	}
+	link, err := previous.AsLink()
+	if err != nil {
+		return cid.Undef, fmt.Errorf("%w: PreviousID must be a link", ErrMalformed)
+	}
+	return cidOf(link), nil
+}
+
+func (ad *Advertisement) readFields() error {
+	s := &ad.signed
+	main, err := readProvider(s.Provider, s.Addresses, s.Metadata)
+	if err != nil {
+		return err
+	}
+	ad.Provider, ad.Addrs, ad.Metadata, ad.ContextID, ad.Remove = main.ID, main.Addrs, s.Metadata, s.ContextID, s.IsRm
+	if len(s.ContextID) > schema.MaxContextIDLen {
+		return fmt.Errorf("%w: a context ID may have %d bytes", ErrLimit, schema.MaxContextIDLen)
+	}
+	if entries := cidOf(s.Entries); !s.IsRm && !entries.Equals(schema.NoEntries.Cid) {
+		if len(s.Metadata) == 0 {
+			return errors.New("entries without metadata")
+		}
+		if err := checkLink(entries); err != nil {
+			return fmt.Errorf("entries: %w", err)
+		}
+		ad.Entries = entries
+	}
+	// The IPNI specification has an indexer ignore the list in these two cases.
+	// The advertisement's own signature does not cover it.
+	if x := s.ExtendedProvider; x == nil || s.IsRm || x.Override && len(s.ContextID) == 0 {
+		s.ExtendedProvider = nil
+		return nil
+	}
+	ad.Extended, err = readExtended(s.ExtendedProvider)
+	return err
+}
+
+func readExtended(x *schema.ExtendedProvider) (*Extended, error) {
+	if len(x.Providers) > MaxExtendedProviders {
+		return nil, fmt.Errorf("%w: an advertisement may list %d extended providers", ErrLimit, MaxExtendedProviders)
+	}
+	extended := &Extended{Override: x.Override}
+	for i, p := range x.Providers {
+		provider, err := readProvider(p.ID, p.Addresses, p.Metadata)
+		if err != nil {
+			return nil, fmt.Errorf("extended provider %d: %w", i+1, err)
+		}
+		extended.Providers = append(extended.Providers, provider)
+	}
+	return extended, nil
+}
+
+// readProvider drops addresses that do not parse, as long as one does: a
+// transport newer than this program is no reason to lose the content.
+func readProvider(id string, addrs []string, metadata []byte) (p ExtendedProvider, err error) {
+	if p.ID, err = decodePeer(id); err != nil {
+		return p, fmt.Errorf("the provider %w", err)
+	}
+	if p.Metadata = metadata; len(metadata) > schema.MaxMetadataLen {
+		return p, fmt.Errorf("%w: metadata may have %d bytes", ErrLimit, schema.MaxMetadataLen)
+	}
+	if len(addrs) > MaxAddresses {
+		return p, fmt.Errorf("%w: a provider may list %d addresses", ErrLimit, MaxAddresses)
+	}
+	for _, text := range addrs {
+		if len(text) > MaxAddressSize {
+			return p, fmt.Errorf("%w: an address may have %d bytes", ErrLimit, MaxAddressSize)
+		}
+		if addr, err := multiaddr.NewMultiaddr(text); err == nil {
+			p.Addrs = append(p.Addrs, addr)
+		}
+	}
+	if len(addrs) > 0 && len(p.Addrs) == 0 {
+		return p, fmt.Errorf("the address %.80q is not a multiaddr", addrs[0])
+	}
+	return p, nil
+}
+
+// Verify checks the fields and the signatures, and sets every Signer. An error
+// is the reason to reject the advertisement. Verify does no I/O and costs about
+// 50 µs a signature, so a caller with many should spread them over its cores.
+func (ad *Advertisement) Verify() error {
+	if ad.invalid != nil {
+		return ad.invalid
+	}
+	signer, err := ad.signed.VerifySignature()
+	if err != nil {
+		return failure(errors.New("bad signature"), err)
+	}
+	if ad.Extended != nil {
+		// go-libipni has checked these envelopes, but does not tell whose keys they hold.
+		for i, p := range ad.signed.ExtendedProvider.Providers {
+			envelope, err := record.UnmarshalEnvelope(p.Signature)
+			if err != nil {
+				return err
+			}
+			if ad.Extended.Providers[i].Signer, err = peer.IDFromPublicKey(envelope.PublicKey); err != nil {
+				return err
+			}
+		}
+	}
+	ad.Signer = signer
+	return nil
+}

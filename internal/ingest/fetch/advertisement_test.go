@@ -1,0 +1,128 @@
+package fetch
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ipfs/go-cid"
+	"github.com/ipni/go-libipni/ingest/schema"
+	"github.com/libp2p/go-libp2p/core/crypto"
+)
+
+type edit = func(*schema.Advertisement)
+
+func (c *chain) decode(ad schema.Advertisement) *Advertisement {
+	id := c.put(must(ad.ToNode()))
+	return must(DecodeAdvertisement(id, c.get(id)))
+}
+
+func TestInvalidAdvertisementStillShowsItsPredecessor(t *testing.T) {
+	for reason, spoil := range map[string]edit{
+		"context ID may have 64":   func(ad *schema.Advertisement) { ad.ContextID = make([]byte, 65) },
+		"metadata may have 1024":   func(ad *schema.Advertisement) { ad.Metadata = make([]byte, 1025) },
+		"entries without metadata": func(ad *schema.Advertisement) { ad.Metadata = nil },
+		"not a peer ID":            func(ad *schema.Advertisement) { ad.Provider = strings.Repeat("Q", 100_000) },
+		"not a multiaddr":          func(ad *schema.Advertisement) { ad.Addresses = []string{"<script>"} },
+		"may list 128 addresses":   func(ad *schema.Advertisement) { ad.Addresses = slices.Repeat(ad.Addresses, 129) },
+		"bad signature":            func(ad *schema.Advertisement) { ad.IsRm = true },
+	} {
+		for _, codec := range codecs {
+			c := newChain(codec)
+			c.extend()
+			draft := c.draft()
+			check(draft.Sign(c.key))
+			spoil(&draft)
+			ad := c.decode(draft)
+			if err := ad.Verify(); err == nil || !strings.Contains(err.Error(), reason) || len(err.Error()) > 400 || ad.Signer != "" || ad.Previous != c.head {
+				t.Errorf("%s: got %v, previous %v", reason, err, ad.Previous)
+			}
+		}
+	}
+}
+
+func TestBlockOutsideTheSchema(t *testing.T) {
+	c := newChain(cid.DagJSON)
+	previous := c.extend()
+	block := []byte(`{"IsRm":7,"PreviousID":{"/":"` + previous.String() + `"}}`)
+	if ad := must(DecodeAdvertisement(c.putBytes(block), block)); ad.Previous != previous || ad.Verify() == nil {
+		t.Errorf("got %+v", ad)
+	}
+	for text, want := range map[string]error{
+		`[]`:                               ErrMalformed,
+		`{"PreviousID":7}`:                 ErrMalformed,
+		`{"IsRm":`:                         ErrMalformed,
+		`{"x":` + strings.Repeat("[", 999): ErrLimit,
+		`{"PreviousID":{"\u002F":"z` + strings.Repeat("2", 900_000) + `"}}`: ErrLimit,
+	} {
+		_, err := DecodeAdvertisement(previous, []byte(text))
+		wantKind(t, err, want)
+	}
+}
+
+func TestVerifyTellsWhoReallySigned(t *testing.T) {
+	for _, codec := range codecs {
+		c, publisher, victim, forger := newChain(codec), newIdentity(2), newIdentity(3), newIdentity(4)
+		draft := c.draft()
+		draft.Addresses = append(draft.Addresses, "/transport-of-the-future/1")
+		draft.ExtendedProvider = &schema.ExtendedProvider{Override: true, Providers: []schema.Provider{
+			{ID: c.id.String()}, {ID: victim.id.String(), Addresses: []string{"/dns4/forger.example/tcp/1"}, Metadata: []byte{1}},
+		}}
+		check(draft.SignWithExtendedProviders(publisher.key, func(string) (crypto.PrivKey, error) { return forger.key, nil }))
+		ad := c.decode(draft)
+		check(ad.Verify())
+		if ad.Provider != c.id || ad.Signer != publisher.id || len(ad.Addrs) != 1 || ad.Entries != cidOf(draft.Entries) ||
+			!bytes.Equal(ad.ContextID, draft.ContextID) || !bytes.Equal(ad.Metadata, draft.Metadata) || !ad.Extended.Override {
+			t.Errorf("got %+v", ad)
+		}
+		if x := ad.Extended.Providers; x[0].Signer != publisher.id || x[1].ID != victim.id || x[1].Signer != forger.id {
+			t.Errorf("got %+v", x)
+		}
+
+		draft.ExtendedProvider.Providers[1].Metadata = []byte{2}
+		if c.decode(draft).Verify() == nil {
+			t.Error("an altered extended provider passed")
+		}
+	}
+}
+
+func TestFieldsWithoutMeaningAreIgnored(t *testing.T) {
+	c := newChain(cid.DagJSON)
+	for name, change := range map[string]edit{
+		"removal":                  func(ad *schema.Advertisement) { ad.IsRm = true },
+		"override with no context": func(ad *schema.Advertisement) { ad.ContextID, ad.Entries = nil, schema.NoEntries },
+	} {
+		draft := c.draft()
+		change(&draft)
+		check(draft.Sign(c.key))
+		draft.ExtendedProvider = &schema.ExtendedProvider{Override: true, Providers: []schema.Provider{{ID: c.id.String()}}}
+		ad := c.decode(draft)
+		if err := ad.Verify(); err != nil || ad.Extended != nil || ad.Entries.Defined() || ad.Remove != draft.IsRm {
+			t.Errorf("%s: got %+v, %v", name, ad, err)
+		}
+	}
+}
+
+func linkFor(cbor bool) cid.Cid {
+	return cid.NewCidV1(map[bool]uint64{true: cid.DagCBOR, false: cid.DagJSON}[cbor], hashes(1)[0])
+}
+
+func FuzzAdvertisement(f *testing.F) {
+	for _, codec := range codecs {
+		c := newChain(codec)
+		f.Add(codec == cid.DagCBOR, c.get(c.extend()))
+		f.Add(codec == cid.DagCBOR, c.get(c.extend()))
+		draft := c.draft()
+		draft.ExtendedProvider = &schema.ExtendedProvider{Providers: []schema.Provider{{ID: c.id.String()}}}
+		check(draft.SignWithExtendedProviders(c.key, nil))
+		f.Add(codec == cid.DagCBOR, c.decode(draft).Block)
+	}
+	signer := newIdentity(1).id
+	f.Fuzz(func(t *testing.T, cbor bool, block []byte) {
+		agreeOnAdvertisement(t, linkFor(cbor), block)
+		if ad, err := DecodeAdvertisement(linkFor(cbor), block); err == nil && ad.Verify() == nil && ad.Signer != signer {
+			t.Fatalf("signed by %s", ad.Signer)
+		}
+	})
+}

@@ -1,0 +1,134 @@
+package fetch
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ipfs/go-cid"
+	"github.com/ipni/go-libipni/announce/httpsender"
+	"github.com/ipni/go-libipni/announce/message"
+	"github.com/ipni/go-libipni/announce/p2psender"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/multiformats/go-multiaddr"
+)
+
+func announceOf(head cid.Cid, addrs ...string) message.Message {
+	msg := message.Message{Cid: head}
+	for _, addr := range addrs {
+		msg.Addrs = append(msg.Addrs, multiaddr.StringCast(addr).Bytes())
+	}
+	return msg
+}
+
+func cborOf(msg message.Message) []byte {
+	var buf bytes.Buffer
+	check(msg.MarshalCBOR(&buf))
+	return buf.Bytes()
+}
+
+func TestAnnouncesFromTheStockSender(t *testing.T) {
+	const web, stream = "/dns4/a.example/https/http-path/x", "/dns4/a.example/tcp/1"
+	id, head := newIdentity(1).id, linkFor(false)
+	got := make(chan Announce, 1)
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		got <- must(DecodeAnnounce(r.Header.Get("Content-Type"), must(io.ReadAll(r.Body))))
+	}))
+	defer server.Close()
+	sender := must(httpsender.New([]*url.URL{must(url.Parse(server.URL))}, id))
+	for _, send := range []func(context.Context, message.Message) error{sender.Send, sender.SendJson} {
+		check(send(t.Context(), announceOf(head, stream, web, web)))
+		if a := <-got; a.Publisher != id || a.Head != head || fmt.Sprint(a.Addrs) != "["+web+" "+stream+"]" {
+			t.Errorf("got %+v", a)
+		}
+	}
+}
+
+func TestBadAnnouncesAreRefused(t *testing.T) {
+	head, addr := linkFor(false), "/dns4/a.example/https"
+	for reason, body := range map[string][]byte{
+		"needs an address": cborOf(announceOf(head)),
+		"/p2p/":            cborOf(announceOf(head, addr)),
+		"more than one":    cborOf(announceOf(head, addr+"/p2p/"+newIdentity(1).id.String(), addr+"/p2p/"+newIdentity(2).id.String())),
+		"cannot decode":    []byte("hello"),
+		"1048576 bytes":    make([]byte, MaxAnnounceSize+1),
+		"no CID":           []byte(`{}`),
+		"512 characters":   []byte(`{"Cid":{"/":"z` + strings.Repeat("2", 900_000) + `"}}`),
+	} {
+		contentType := map[bool]string{true: "application/json; charset=utf-8"}[body[0] == '{']
+		if _, err := DecodeAnnounce(contentType, body); err == nil || !strings.Contains(err.Error(), reason) {
+			t.Errorf("%s: got %v", reason, err)
+		}
+	}
+}
+
+func TestGossipFromTheStockSender(t *testing.T) {
+	author, origin := newIdentity(1), newIdentity(2)
+	h := author.host(t, "/ip4/127.0.0.1/tcp/0")
+	sender := must(p2psender.New(h, DefaultTopic))
+	defer sender.Close()
+
+	n := NewNetwork(Options{}) // a peer that the operator chose passes the guard
+	defer n.Close()
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	defer stop()
+	got, done := make(chan Announce, 1000), make(chan error)
+	go func() {
+		done <- n.Gossip(ctx, slog.New(slog.DiscardHandler), []peer.AddrInfo{{ID: h.ID(), Addrs: h.Addrs()}}, DefaultTopic, func(a Announce) { got <- a })
+	}()
+
+	own, relayed := announceOf(linkFor(false)), announceOf(linkFor(true), "/dns4/origin.example/https")
+	relayed.OrigPeer = origin.id.String()
+	heard := map[peer.ID]Announce{}
+	for i := 0; len(heard) < 2; i++ { // what is sent before the subscription arrives is lost
+		for _, msg := range []message.Message{own, relayed} {
+			msg.ExtraData = fmt.Append(nil, i)
+			check(sender.Send(ctx, msg))
+		}
+		select {
+		case a := <-got:
+			heard[a.Publisher] = a
+		case err := <-done:
+			t.Fatalf("heard only %v: %v", heard, err)
+		case <-time.After(100 * time.Millisecond):
+		}
+	}
+	stop()
+	check(<-done)
+	if a := heard[author.id]; a.Head != own.Cid || !slices.ContainsFunc(a.Addrs, h.Addrs()[0].Equal) {
+		t.Errorf("the author's own: %+v", a)
+	}
+	if a := heard[origin.id]; a.Head != relayed.Cid || fmt.Sprint(a.Addrs) != "[/dns4/origin.example/https]" {
+		t.Errorf("relayed: %+v", a)
+	}
+}
+
+func FuzzAnnounce(f *testing.F) {
+	id := newIdentity(1).id
+	msg := announceOf(linkFor(false), "/ip4/192.0.2.1/tcp/80/http/http-path/a/p2p/"+id.String())
+	msg.OrigPeer = id.String()
+	f.Add(cborOf(msg))
+	f.Add(must(json.Marshal(msg)))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		_, _ = decodeGossip(id, body)
+		for _, contentType := range []string{"", "application/json"} {
+			a, err := DecodeAnnounce(contentType, body)
+			if err == nil && (a.Publisher == "" || !a.Head.Defined() || len(a.Addrs) > maxOffered) {
+				t.Fatalf("accepted %+v", a)
+			}
+			for _, addr := range a.Addrs {
+				_, _ = newCandidate(addr).url()
+			}
+		}
+	})
+}

@@ -1,0 +1,115 @@
+package fetch
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/ipfs/go-cid"
+	"github.com/ipni/go-libipni/ingest/schema"
+	"github.com/multiformats/go-multihash"
+
+	"github.com/hushdex/hushdex/internal/platform/codec"
+)
+
+// A Cursor is a place in an advertisement's entries. It is opaque, usually
+// under 50 bytes, and can be stored. The empty Cursor is the start.
+type Cursor []byte
+
+const cursorVersion = 1
+
+// place is a decoded Cursor. It has a chunk or a path, never both.
+type place struct {
+	blocks uint64   // read so far
+	chunk  cid.Cid  // the next chunk of a list
+	path   []uint32 // the next node of a HAMT: which child to take at each level
+}
+
+func (p place) cursor() Cursor {
+	c := codec.AppendUint(Cursor{cursorVersion}, p.blocks)
+	return codec.AppendUints(codec.AppendBytes(c, p.chunk.KeyString()), p.path)
+}
+
+var errCursor = fmt.Errorf("%w: not a cursor into these entries", ErrMalformed)
+
+func readCursor(c Cursor) (p place, err error) {
+	r := codec.NewReader(c)
+	version := r.Uint64()
+	p.blocks = r.Uint64()
+	if chunk := r.Bytes(); chunk != nil {
+		p.chunk, err = cid.Cast(chunk)
+	}
+	p.path = codec.List(r, codec.Uint[uint32])
+	if err != nil || r.Close() != nil || version != cursorVersion || p.chunk.Defined() == (p.path != nil) {
+		return place{}, errCursor
+	}
+	return p, nil
+}
+
+// A Piece is some of an advertisement's hashes. The caller owns it.
+type Piece struct {
+	// Hashes are well-formed multihashes; others are dropped. They may be none,
+	// may repeat, and share their memory.
+	Hashes []multihash.Multihash
+	// Next is where the piece after this one starts. It is empty after the last.
+	Next Cursor
+}
+
+// An EntryReader reads one advertisement's entries, which are a list of chunks
+// or a HAMT. It is not safe for concurrent use.
+type EntryReader struct {
+	client *Client
+	root   cid.Cid
+	// trail holds the HAMT node last visited at each depth, which saves fetching it again.
+	trail [maxNesting]branch
+}
+
+// Entries returns a reader of the entries under root.
+func (c *Client) Entries(root cid.Cid) *EntryReader { return &EntryReader{client: c, root: root} }
+
+// Read returns the piece at a cursor. A root and a cursor always give the same piece.
+func (r *EntryReader) Read(ctx context.Context, at Cursor) (piece Piece, err error) {
+	p := place{chunk: r.root}
+	if len(at) > 0 {
+		if p, err = readCursor(at); err != nil {
+			return Piece{}, err
+		}
+	}
+	if p.blocks >= MaxEntryBlocks {
+		return Piece{}, fmt.Errorf("%w: an advertisement's entries may take %d blocks", ErrLimit, MaxEntryBlocks)
+	}
+	if p.path != nil {
+		piece, err = r.readHAMT(ctx, p, nil)
+	} else {
+		piece, err = r.readChunk(ctx, p)
+	}
+	piece.Hashes = slices.DeleteFunc(piece.Hashes, notMultihash)
+	return piece, err
+}
+
+func (r *EntryReader) readChunk(ctx context.Context, p place) (Piece, error) {
+	block, err := r.client.block(ctx, p.chunk, request{schema: "EntryChunk", limit: MaxChunkSize})
+	if err != nil {
+		return Piece{}, err
+	}
+	chunk, err := decodeChunk(p.chunk, block)
+	if err != nil {
+		if p.blocks == 0 && isHAMT(p.chunk, block) {
+			return r.startHAMT(ctx, block)
+		}
+		return Piece{}, err
+	}
+	piece := Piece{Hashes: chunk.Entries}
+	if next := cidOf(chunk.Next); next.Defined() && !next.Equals(schema.NoEntries.Cid) {
+		piece.Next = place{blocks: p.blocks + 1, chunk: next}.cursor()
+	}
+	return piece, nil
+}
+
+func notMultihash(h multihash.Multihash) bool {
+	if len(h) >= 2 && h[0] < 0x80 && h[1] < 0x80 { // code and length take a byte each
+		return int(h[1]) != len(h)-2
+	}
+	_, err := multihash.Cast(h)
+	return err != nil
+}

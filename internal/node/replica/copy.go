@@ -1,0 +1,160 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/proto/replication"
+)
+
+const (
+	// pagePatience is how long a source has to give a page before the next source is tried.
+	pagePatience = 3 * time.Second
+	declinePause = 100 * time.Millisecond
+)
+
+// copying is the state of filling a store from other nodes. One mechanism serves
+// an empty disk, a node behind the trimmed log, damage, and a shard that moves.
+//
+// It needs no snapshot. Records are copied first, each page at whatever position
+// its source has reached, and replaying the log from the first page's position
+// makes them exact. Entries are copied while the node follows the log. They form
+// a set that only grows, so any reading of a slot from after the node began to
+// follow it, together with the log since, is the whole slot.
+type copying struct {
+	// No entries are copied while records is set.
+	records *recordsCopy
+	entriesCopy
+
+	// While copiedUnflushed is set, a crash could lose any slot beyond heldBeforeCopy.
+	copiedUnflushed bool
+	heldBeforeCopy  index.Spans
+}
+
+type recordsCopy struct {
+	asking
+	next    replication.RecordsRequest
+	sources []index.Node
+	page    *replication.RecordsPage
+}
+
+// asking is the state of asking for one page after another.
+type asking struct {
+	// request is the ID of the page awaited, or 0. askAt is when to ask again.
+	request uint64
+	askAt   time.Duration
+	// source picks a node. A lane whose own failed it stays with another until strayUntil.
+	source     int
+	strayUntil time.Duration
+}
+
+func (r *Replica) onTrimmed(m replication.Trimmed) {
+	d := r.disk
+	if m.Cluster != r.cluster || m.After != d.durable.Position || d.appending || d.records != nil {
+		return
+	}
+	// A member that was rebuilt has a shorter log than the rest, so all get their turn first.
+	if d.trimmed++; d.trimmed < len(r.contact.members) {
+		d.refetchAt = 0
+		return
+	}
+	d.trimmed = 0
+	r.cfg.Log.Info("the catalog's log no longer reaches this node; copying from another", "position", m.After)
+	d.records = &recordsCopy{next: replication.RecordsRequest{Request: replication.Request{Cluster: r.cluster, AtLeast: m.Oldest}}}
+	// Every node has every record. The node's own group goes first, to spread the work.
+	d.records.sources = slices.Clone(m.Map.Group(m.Map.GroupOf(r.cfg.Node.Name)).Nodes)
+	for _, g := range m.Map.Groups {
+		d.records.sources = append(d.records.sources, g.Nodes...)
+	}
+}
+
+// requestPages asks for the pages that are due.
+func (r *Replica) requestPages() {
+	if c := r.disk.records; c == nil {
+		r.copyEntries()
+	} else if c.page == nil && r.env.Now() >= c.askAt {
+		r.askSource(&c.asking, c.sources, &c.next.Request, &c.next)
+	}
+}
+
+// askSource sends m, which starts with head, to the next of the nodes if the last one failed.
+func (r *Replica) askSource(a *asking, nodes []index.Node, head *replication.Request, m replication.Message) {
+	now := r.env.Now()
+	if a.request != 0 {
+		a.source, a.strayUntil = a.source+1, now+sourceGrudge
+	}
+	head.ID = r.env.Rand().Uint64() | 1
+	a.request, a.askAt = head.ID, now+pagePatience
+	others := slices.DeleteFunc(slices.Clone(nodes), func(n index.Node) bool { return n.Name == r.cfg.Node.Name })
+	if len(others) > 0 {
+		r.send(loop.Addr(others[a.source%len(others)].Mesh), loop.Bulk, m)
+	}
+}
+
+func (r *Replica) onDecline(m replication.Decline) {
+	d, retryAt := r.disk, r.env.Now()+declinePause
+	if l := d.laneAwaiting(m.ID); l != nil {
+		l.askAt, l.strayUntil = retryAt, retryAt+sourceGrudge
+		d.declined(l)
+	} else if d.records != nil && d.records.request == m.ID {
+		d.records.askAt = retryAt
+	}
+}
+
+// received notes that a page has arrived, and paces the next.
+func (r *Replica) received(a *asking, size int) {
+	r.metrics.copied.Add(float64(size))
+	now := r.env.Now()
+	wait := r.pacer.turn(now)
+	if a.request, a.askAt = 0, now+wait; wait > 0 {
+		r.env.After(wait, r.advance)
+	}
+}
+
+func (r *Replica) onRecordsPage(m replication.RecordsPage) {
+	d := r.disk
+	if d.records == nil || m.ID != d.records.request {
+		return
+	}
+	if !d.note.CopyingRecords && d.durable.Position > 0 {
+		// Old data is given up only now that a source has shown itself.
+		r.startAgain(errors.New("the catalog's log no longer reaches this node"))
+		return
+	}
+	r.received(&d.records.asking, m.Records.Size())
+	d.records.page = &m
+}
+
+func (r *Replica) storeRecordsPage() {
+	d := r.disk
+	c, next := d.records, d.note
+	records := index.Change{Providers: c.page.Records.Providers, Contexts: c.page.Records.Contexts}
+	readAt := c.page.Records.Position
+	if !next.CopyingRecords {
+		next = note{Name: next.Name, Cluster: r.cluster, Mark: replication.Mark{Position: readAt}, Newest: c.page.Newest}
+		next.duties = next.under(c.page.Records.Map, r.cfg.Node.Name)
+	}
+	// Contexts born since the first page are left to the replay, where they come in order.
+	if i := slices.IndexFunc(records.Contexts, func(c index.Context) bool { return c.Generation > next.Newest }); i >= 0 {
+		records.Contexts = records.Contexts[:i]
+	}
+	next.CopyingRecords, next.ExactFrom = !records.Empty(), max(next.ExactFrom, readAt)
+	r.apply(store.Update{Changes: []index.Change{records}}, next, func() {
+		c.page, c.next.AtLeast = nil, next.Mark.Position
+		if n := len(records.Providers); n > 0 {
+			c.next.AfterProvider = records.Providers[n-1].Number
+		}
+		if n := len(records.Contexts); n > 0 {
+			c.next.AfterGeneration = records.Contexts[n-1].Generation
+		}
+		// Reporting the position at once keeps the catalog from trimming what is to be replayed.
+		d.durable = next.Mark
+		if !next.CopyingRecords {
+			d.records, d.refetchAt = nil, 0
+		}
+	})
+}

@@ -1,0 +1,229 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/platform/wal"
+	"github.com/hushdex/hushdex/internal/proto/replication"
+)
+
+const (
+	dataDir = "data"
+	// trashDir is dataDir while it is being deleted, so that a crash never leaves half of it in use.
+	trashDir       = "trash"
+	logSegmentSize = 8 << 20
+)
+
+var errUnfinishedCopy = errors.New("a copy of the records was cut short")
+
+func errForeign(owner string) error {
+	return fmt.Errorf("it belongs to node %q: use that --name, or another --dir", owner)
+}
+
+// A disk is a store, a write-ahead log, and all work in progress on them. A node
+// that has to start again drops the whole value, so no late job can touch the next one.
+type disk struct {
+	store store.Store
+	log   *wal.Log
+	// view is the store after the last write, and note is what was saved with it.
+	view store.View
+	note note
+	// hiding is set if any provider in view may be hidden, which spares lookups the check.
+	hiding bool
+	// alarmed is set while a lookup's report of damage is on its way to the loop.
+	alarmed atomic.Bool
+
+	// jobs counts work in flight that uses the store or the log.
+	jobs int
+	// trouble is the last failure of each queue's work, until that work succeeds.
+	trouble map[loop.Queue]error
+
+	following
+	writing
+	copying
+	// serving counts pages being read for other nodes.
+	serving int
+}
+
+func openDisk(cfg Config) (_ *disk, err error) {
+	if err := cfg.FS.RemoveAll(cfg.FS.PathJoin(cfg.Dir, trashDir)); err != nil {
+		return nil, err
+	}
+	if err := wal.MakeDir(cfg.FS, cfg.FS.PathJoin(cfg.Dir, dataDir)); err != nil {
+		return nil, err
+	}
+	d := &disk{trouble: map[loop.Queue]error{}}
+	if d.store, err = cfg.OpenStore(cfg.FS, cfg.FS.PathJoin(cfg.Dir, dataDir, "store"), cfg.Log); err != nil {
+		return nil, err
+	}
+	d.view = d.store.View()
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, d.close())
+		}
+	}()
+	if d.note, err = decodeNote(d.view.State()); err != nil {
+		return nil, err
+	}
+	if d.note.Name = cmp.Or(d.note.Name, cfg.Node.Name); d.note.Name != cfg.Node.Name {
+		return nil, errForeign(d.note.Name)
+	}
+	if d.note.CopyingRecords {
+		return nil, errUnfinishedCopy
+	}
+	d.durable, d.flushed, d.hiding = d.note.Mark, d.position(), anyHidden(d.view.Providers())
+	if d.log, err = wal.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, dataDir, "log"), logSegmentSize, d.replay); err != nil {
+		return nil, err
+	}
+	if d.log.Damaged() {
+		cfg.Log.Warn("cut a damaged end off the write-ahead log; it will be fetched again")
+	}
+	return d, nil
+}
+
+// freshDisk deletes the node's data, which must be closed, and opens it empty.
+func freshDisk(cfg Config) (*disk, error) {
+	trash := cfg.FS.PathJoin(cfg.Dir, trashDir)
+	if err := cfg.FS.RemoveAll(trash); err != nil {
+		return nil, err
+	}
+	if err := cfg.FS.Rename(cfg.FS.PathJoin(cfg.Dir, dataDir), trash); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if err := wal.SyncDir(cfg.FS, cfg.Dir); err != nil {
+		return nil, err
+	}
+	return openDisk(cfg)
+}
+
+func (d *disk) close() error {
+	d.view.Release()
+	err := d.store.Close()
+	if d.log != nil {
+		err = errors.Join(err, d.log.Close())
+	}
+	return err
+}
+
+// adopt puts a newly opened disk to use.
+func (r *Replica) adopt(d *disk) {
+	r.disk = d
+	if d.note.Cluster != 0 {
+		r.cluster = d.note.Cluster
+	} else if len(d.pending) > 0 {
+		r.cluster = d.pending[0].Cluster
+	}
+	d.changedAt = r.env.Now()
+	r.show()
+	r.maintain(d)
+	r.scrub(d)
+}
+
+// job runs work off the loop, on the present view, and then done, unless the
+// disk has been dropped meanwhile. Damage that the work finds is repaired.
+func (r *Replica) job(q loop.Queue, work func(store.View) error, done func(error)) {
+	d := r.disk
+	d.jobs++
+	var err error
+	// The view is taken when the work starts, so that work dropped by a stopping loop holds none.
+	r.env.Work(q, func() {
+		view := d.store.View()
+		defer view.Release()
+		err = work(view)
+	}, func() {
+		if d.jobs--; r.disk != d {
+			return
+		}
+		if err != nil && d.trouble[q] == nil {
+			r.cfg.Log.Error("disk work failed", "work", q, "error", err)
+		}
+		d.trouble[q] = err
+		done(err)
+		r.repair(d, err)
+		r.advance()
+	})
+}
+
+// repair reacts to an error from d, if it reports damage.
+func (r *Replica) repair(d *disk, err error) {
+	damage, found := errors.AsType[*store.CorruptError](err)
+	if !found || r.disk != d {
+		return
+	}
+	r.metrics.corruptions.Inc()
+	if len(damage.Entries) == 0 {
+		r.startAgain(damage)
+		return
+	}
+	d.damaged = d.damaged.With(damage.Entries...)
+}
+
+// startAgain replaces the node's data with an empty store, which then fills as a new node's does.
+func (r *Replica) startAgain(reason error) {
+	r.cfg.Log.Warn("starting again with an empty store", "reason", reason)
+	r.release()
+	old := r.disk
+	r.disk = nil
+	r.show()
+	r.replaceDisk(old)
+}
+
+// replaceDisk waits until nothing uses old, which is nil once closed.
+func (r *Replica) replaceDisk(old *disk) {
+	if old != nil && (old.jobs > 0 || r.readers.Load() > 0) {
+		r.env.After(10*time.Millisecond, func() { r.replaceDisk(old) })
+		return
+	}
+	var fresh *disk
+	var err error
+	r.env.Work(storeQueue, func() {
+		if old != nil {
+			_ = old.close() // its files are about to be deleted
+		}
+		fresh, err = freshDisk(r.cfg)
+	}, func() {
+		if err != nil {
+			r.cfg.Log.Error("cannot make an empty store", "error", err)
+			r.env.After(diskRetry, func() { r.replaceDisk(nil) })
+			return
+		}
+		r.adopt(fresh)
+	})
+}
+
+// troubleText tells an operator what keeps the node from being a full replica, if anything.
+func (d *disk) troubleText() string {
+	for _, q := range [...]loop.Queue{logQueue, storeQueue, importQueue, maintainQueue, scrubQueue} {
+		if err := d.trouble[q]; err != nil {
+			return fmt.Sprintf("%s: %v", q, err)
+		}
+	}
+	if d.records != nil {
+		return "copying records from another node"
+	}
+	if missing := d.note.missing(); len(missing) > 0 {
+		return fmt.Sprintf("copying %d of %d slots from other nodes", missing.Len(), d.note.wanted.Len())
+	}
+	return ""
+}
+
+func anyHidden(providers []index.Provider) bool {
+	return slices.ContainsFunc(providers, func(p index.Provider) bool { return p.Hidden })
+}
+
+// position returns how far the store has come. That position is published.
+func (d *disk) position() index.Position { return d.note.Mark.Position }
+
+// send encodes m and sends it. Any goroutine may call it.
+func (r *Replica) send(to loop.Addr, lane loop.Lane, m replication.Message) {
+	r.env.Send(to, lane, replication.Encode(m))
+}

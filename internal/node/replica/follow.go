@@ -1,0 +1,219 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/platform/codec"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/platform/wal"
+	"github.com/hushdex/hushdex/internal/proto/replication"
+)
+
+const (
+	logQueue loop.Queue = "write-ahead log"
+	// logRecordVersion is the first byte of a record in the write-ahead log. The node's name and an encoded Feed follow.
+	logRecordVersion = 1
+
+	// A fetch that gets no reply goes to the next member, after a wait that
+	// doubles between these bounds, since the reply may only be large.
+	minFetchPatience = 400 * time.Millisecond
+	maxFetchPatience = 4 * time.Second
+
+	// maxUnstored is how many published slices may wait for the store before fetching pauses.
+	maxUnstored = 4
+)
+
+// following is the state of fetching the log and making it durable.
+type following struct {
+	// durable is how far the store and the write-ahead log reach together. It is what the node reports.
+	durable replication.Mark
+	// pending is what lies between the store's position and durable.
+	pending []slice
+	// logged is what the write-ahead log holds, oldest first, one item a segment.
+	logged []loggedSegment
+
+	appending bool
+	// refetchAt is when the next fetch may be sent. unanswered counts those sent since the last reply.
+	refetchAt  time.Duration
+	unanswered int
+	// trimmed counts the Trimmed replies since the last feed.
+	trimmed int
+	// pacedUntil is pacedFor past the last merge that fetching had to wait for.
+	pacedUntil time.Duration
+}
+
+// A slice is a feed that is durable but not yet wholly in the store.
+type slice struct {
+	replication.Feed
+	doubts *doubts
+	// siftedAt is a position that the store had reached when repeats were dropped.
+	siftedAt index.Position
+	// endsRound is set if it reached the target, so that it may be published at any time.
+	endsRound bool
+}
+
+type loggedSegment struct {
+	segment uint64
+	through index.Position
+}
+
+// dutiesAhead returns the node's duties at the durable position.
+func (r *Replica) dutiesAhead() duties {
+	ahead := r.disk.note.duties
+	for _, s := range r.disk.pending {
+		if n := len(s.Changes); n > 0 {
+			ahead = ahead.after(&s.Changes[n-1], r.cfg.Node.Name)
+		}
+	}
+	return ahead
+}
+
+// fetch asks for the log up to the round's target. Following round by round
+// makes one fetch, one sync and one write to the store serve many steps.
+func (r *Replica) fetch() {
+	d, now := r.disk, r.env.Now()
+	backlog := len(d.pending) >= maxUnstored && d.pending[maxUnstored-1].Through.Position <= r.published
+	if d.durable.Position >= r.target || d.appending || now < d.refetchAt || backlog || d.records != nil {
+		return
+	}
+	if d.store.Pressure().Wait { // rounds slow to the pace of the merges, and the end of each merge leads here
+		return
+	}
+	if d.unanswered > 0 {
+		r.contact.feeder++
+	}
+	d.refetchAt = now + min(minFetchPatience<<min(d.unanswered/len(r.contact.members), 8), maxFetchPatience)
+	d.unanswered++
+	r.send(r.contact.members[r.contact.feeder%len(r.contact.members)], loop.Bulk,
+		replication.Fetch{Cluster: r.cluster, After: d.durable, Until: r.target, Slots: r.dutiesAhead().wanted})
+}
+
+func (r *Replica) onFeed(feed replication.Feed) {
+	d := r.disk
+	if feed.Cluster != r.cluster || feed.After != d.durable.Position || d.appending || d.records != nil {
+		return
+	}
+	d.appending, d.unanswered, d.trimmed, d.refetchAt = true, 0, 0, 0
+	var at wal.Location
+	var kept slice
+	r.job(logQueue, func(view store.View) (err error) {
+		if feed.Changes, err = r.withoutRepeats(view, feed.Changes); err != nil {
+			return err
+		}
+		record := append(codec.AppendBytes([]byte{logRecordVersion}, r.cfg.Node.Name), replication.Encode(feed)...)
+		locations, err := d.log.Append(record)
+		if err != nil {
+			return err
+		}
+		at = locations[0]
+		// Decoding what was written lets go of the message, which is mostly repeats.
+		kept, err = decodeSlice(record, r.cfg.Node.Name)
+		kept.siftedAt = view.State().Position
+		return err
+	}, func(err error) {
+		if err != nil {
+			d.appending, d.refetchAt = false, r.env.Now()+diskRetry
+			return
+		}
+		r.onLogged(kept, at)
+	})
+}
+
+// onLogged takes a slice that has become durable.
+func (r *Replica) onLogged(s slice, at wal.Location) {
+	d := r.disk
+	if s.endsRound = s.Through.Position >= r.target; s.endsRound && d.holding {
+		d.held = func() { r.onLogged(s, at) }
+		return
+	}
+	d.appending = false
+	d.extend(s, at)
+	r.show() // lookups must know of the doubt before the catalog knows of the position
+	if s.endsRound {
+		r.report(replication.WishNothing)
+	}
+}
+
+// withoutRepeats drops the entries that the store already has, so that a repeat costs no write.
+func (r *Replica) withoutRepeats(view store.View, changes []index.Change) ([]index.Change, error) {
+	changes = slices.Clone(changes)
+	for i := range changes {
+		runs := slices.Clone(changes[i].Runs)
+		for j, run := range runs {
+			fresh, err := view.Sift(run)
+			if err != nil {
+				return nil, err
+			}
+			r.metrics.repeats.Add(float64(run.Len() - fresh.Len()))
+			runs[j] = fresh
+		}
+		changes[i].Runs = slices.DeleteFunc(runs, func(run index.Run) bool { return run.Len() == 0 })
+	}
+	return slices.DeleteFunc(changes, func(c index.Change) bool { return c.Empty() }), nil
+}
+
+// decodeSlice reads a record that the named node wrote.
+func decodeSlice(record []byte, name string) (slice, error) {
+	r := codec.NewReader(record)
+	if r.Uint64() != logRecordVersion {
+		return slice{}, fmt.Errorf("a record of the write-ahead log is not of version %d", logRecordVersion)
+	}
+	if owner := r.Text(); owner != name {
+		return slice{}, errForeign(owner)
+	}
+	m, err := replication.Decode(r.Rest())
+	feed, isFeed := m.(replication.Feed)
+	if !isFeed {
+		return slice{}, fmt.Errorf("a record of the write-ahead log is not a slice: %w", err)
+	}
+	return slice{Feed: feed, doubts: newDoubts(feed.Changes)}, nil
+}
+
+// replay takes one record of the write-ahead log, at start-up.
+func (d *disk) replay(at wal.Location, record []byte) error {
+	s, err := decodeSlice(record, d.note.Name)
+	if err != nil {
+		return err
+	}
+	reached := d.durable.Position
+	if !d.note.Cluster.Admits(s.Cluster) || s.After > reached || s.Through.Position <= reached {
+		d.noteLogged(at, 0) // already stored, or past a gap
+		return nil
+	}
+	s.Changes = slices.DeleteFunc(s.Changes, func(c index.Change) bool { return c.Position <= reached })
+	d.extend(s, at)
+	return nil
+}
+
+func (d *disk) extend(s slice, at wal.Location) {
+	d.pending = append(d.pending, s)
+	d.durable = s.Through
+	d.noteLogged(at, s.Through.Position)
+}
+
+func (d *disk) noteLogged(at wal.Location, through index.Position) {
+	if n := len(d.logged); n > 0 && d.logged[n-1].segment == at.Segment {
+		d.logged[n-1].through = max(d.logged[n-1].through, through)
+	} else {
+		d.logged = append(d.logged, loggedSegment{at.Segment, through})
+	}
+}
+
+// trimLog deletes the segments whose contents the store has made durable.
+func (r *Replica) trimLog() {
+	d := r.disk
+	if d.appending { // that slice is not in logged yet
+		return
+	}
+	var keepFrom uint64
+	for len(d.logged) > 0 && d.logged[0].through <= d.flushed {
+		keepFrom, d.logged = d.logged[0].segment+1, d.logged[1:]
+	}
+	if keepFrom > 0 {
+		r.job(logQueue, func(store.View) error { return d.log.TrimBefore(keepFrom) }, func(error) {})
+	}
+}

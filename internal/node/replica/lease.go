@@ -1,0 +1,165 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/proto/replication"
+)
+
+const (
+	renewPeriod = 500 * time.Millisecond
+	// A node whose last renewal got no reply asks every member, this often.
+	searchPeriod = 300 * time.Millisecond
+	// greetPeriod is shorter than the mesh keeps an unused connection.
+	greetPeriod = 10 * time.Second
+)
+
+// contact is what a node knows of the catalog's members.
+type contact struct {
+	members []loop.Addr
+	// leader is the member that last replied as leader or was named as one. It is empty when in doubt.
+	leader loop.Addr
+	// feeder picks the member to fetch from. It starts at random, to spread the nodes over the members.
+	feeder int
+	// heardUntil is one lease past the last reply.
+	heardUntil   time.Duration
+	contradicted bool
+	greetAt      time.Duration
+}
+
+// lease is a node's right to answer without asking the catalog.
+type lease struct {
+	incarnation replication.Incarnation
+	serial      uint64
+	until       time.Duration
+	// renewAt is when to ask next. awaiting is set from asking until a reply.
+	renewAt  time.Duration
+	awaiting bool
+	resigned bool
+}
+
+// Resign hands back the lease for good, so that the catalog need not wait for it to run out.
+func (r *Replica) Resign() {
+	r.release()
+	r.lease.resigned = true
+}
+
+// release hands back the lease. Grants still on their way name the old incarnation, and so are void.
+func (r *Replica) release() {
+	r.lease.until = 0
+	r.show()
+	r.report(replication.WishRelease)
+	r.lease.incarnation = replication.Incarnation(r.env.Rand().Uint64())
+}
+
+func (r *Replica) renew() {
+	if r.env.Now() < r.lease.renewAt {
+		return
+	}
+	if r.lease.awaiting {
+		r.contact.leader = ""
+	}
+	r.report(replication.WishNotice)
+	r.greet()
+}
+
+// greet keeps a connection open to each member that may lead next. Otherwise every
+// node's handshake would reach them at once, while lookups in doubt wait for their election.
+func (r *Replica) greet() {
+	c := &r.contact
+	if r.env.Now() < c.greetAt {
+		return
+	}
+	c.greetAt = r.env.Now() + greetPeriod
+	for _, member := range c.members {
+		if member != c.leader {
+			r.send(member, loop.Control, replication.Question{ID: r.env.Rand().Uint64()})
+		}
+	}
+}
+
+// report tells the leader where the node stands. A node that has slots to answer
+// for asks for a lease with every notice, and with every report while it has none.
+func (r *Replica) report(wish replication.Wish) {
+	d, now := r.disk, r.env.Now()
+	if d == nil || r.lease.resigned {
+		return
+	}
+	needsLease := wish == replication.WishNotice || wish == replication.WishNothing && now >= r.lease.until
+	if needsLease && len(d.note.Held) > 0 {
+		wish = replication.WishLease
+	}
+	if (wish == replication.WishNotice || wish == replication.WishLease) && (!r.lease.awaiting || now >= r.lease.renewAt) {
+		r.lease.awaiting, r.lease.renewAt = true, now+renewPeriod
+		if r.contact.leader == "" {
+			r.lease.renewAt = now + searchPeriod
+		}
+	}
+	r.lease.serial++
+	ahead, stats := r.dutiesAhead(), d.store.Stats()
+	safe := ahead.Held.Without(d.damaged)
+	if d.copiedUnflushed {
+		safe = safe.Within(d.heldBeforeCopy)
+	}
+	m := replication.Report{
+		Node: r.cfg.Node, Cluster: r.cluster, Incarnation: r.lease.incarnation, Serial: r.lease.serial,
+		Wish: wish, Sent: now, Durable: d.durable, Leased: now < r.lease.until, Paced: now < d.pacedUntil,
+		Entries: uint64(stats.Entries), DiskBytes: uint64(stats.DiskBytes), Trouble: d.troubleText(),
+	}
+	if ahead.Map != nil {
+		m.MapVersion, m.HoldsOwned, m.HoldsAll = ahead.Map.Version, safe.Includes(ahead.owned), safe.Includes(ahead.wanted)
+	}
+	r.sendToLeader(m)
+}
+
+func (r *Replica) sendToLeader(m replication.Message) {
+	if r.contact.leader != "" {
+		r.send(r.contact.leader, loop.Control, m)
+		return
+	}
+	for _, member := range r.contact.members {
+		r.send(member, loop.Control, m)
+	}
+}
+
+func (r *Replica) onRedirect(from loop.Addr, m replication.Redirect) {
+	if from == r.contact.leader {
+		r.contact.leader = ""
+		r.report(replication.WishNotice)
+	}
+	if m.Leader != "" && !slices.Contains(r.contact.members, m.Leader) {
+		r.contact.members = append(r.contact.members, m.Leader)
+	}
+}
+
+func (r *Replica) onNotice(from loop.Addr, m replication.Notice) {
+	if m.Incarnation != r.lease.incarnation {
+		return
+	}
+	now := r.env.Now()
+	if len(m.Members) > 0 {
+		if r.contact.leader == "" {
+			r.lease.renewAt = now + renewPeriod
+		}
+		r.contact.members, r.contact.leader, r.lease.awaiting = m.Members, from, false
+	}
+	if m.Ruling == replication.Contradicted || !r.cluster.Admits(m.Cluster) {
+		if !r.contact.contradicted {
+			r.cfg.Log.Error("the catalog's log contradicts this node's; check --catalog, or empty --dir to join it anyway")
+		}
+		r.contact.contradicted = true
+		r.show()
+		return
+	}
+	r.cluster, r.contact.contradicted, r.contact.heardUntil = m.Cluster, false, now+replication.Lease
+	r.published, r.target = max(r.published, m.Published), max(r.target, m.Target)
+	if m.Ruling == replication.Granted {
+		r.lease.until = max(r.lease.until, m.Sent+replication.Lease)
+	} else if m.Ruling == replication.Lagging && now < r.lease.until {
+		r.cfg.Log.Warn("handing back the lease, so as not to hold up ingestion", "trouble", r.disk.troubleText())
+		r.release()
+	}
+	r.show()
+}

@@ -1,0 +1,192 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/node/store"
+)
+
+var (
+	// ErrUnavailable means that this node cannot know the truth now. Another may.
+	ErrUnavailable = errors.New("this node is out of touch with the catalog")
+	// ErrNotHeld means that this node lacks some of the keys asked for.
+	ErrNotHeld = errors.New("this node does not hold the shard")
+	// ErrInDoubt means that the answer depends on whether a recent change is published. Settle finds out.
+	ErrInDoubt = errors.New("the answer is changing")
+)
+
+// A standing is all that lookups need of the node's state, as of one instant.
+type standing struct {
+	disk *disk // only to name where damage was found
+	view store.View
+	duties
+	// doubts cover everything from the view's position to the newest that was reported.
+	doubts []*doubts
+	// hiding is set if any provider is hidden.
+	hiding bool
+	// sparse is set if over an eighth of the group's slots are still to be copied.
+	sparse bool
+
+	leasedUntil, heardUntil time.Duration
+	contradicted            bool
+}
+
+// show lets lookups see the node's present state. Before a view is released, show must have replaced it.
+func (r *Replica) show() {
+	next := standing{leasedUntil: r.lease.until, heardUntil: r.contact.heardUntil, contradicted: r.contact.contradicted}
+	if d := r.disk; d != nil {
+		next.disk, next.view, next.duties, next.hiding = d, d.view, d.note.duties, d.hiding
+		next.sparse = 8*next.owned.Without(next.Held).Len() > next.owned.Len()
+		for _, s := range d.pending {
+			if len(s.Changes) > 0 {
+				next.doubts = append(next.doubts, s.doubts)
+			}
+		}
+	}
+	r.mu.Lock()
+	r.shown = next
+	r.mu.Unlock()
+}
+
+// A Reading answers lookups that arrived before it began. Each answer is the
+// whole truth at the published position of some instant since then. A reading is
+// safe for concurrent use, and what it returns is valid until Release.
+type Reading struct {
+	replica *Replica
+	at      standing
+}
+
+// Begin returns a reading under the node's lease. Any goroutine may call it.
+func (r *Replica) Begin() (*Reading, error) {
+	// The clock is read second: if the lease holds now, it held when the view was taken.
+	reading := r.reading()
+	if reading == nil {
+		return nil, ErrUnavailable
+	}
+	if r.env.Now() >= reading.at.leasedUntil {
+		reading.Release()
+		return nil, ErrUnavailable
+	}
+	return reading, nil
+}
+
+func (r *Replica) reading() *Reading {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if r.shown.view == nil {
+		return nil
+	}
+	r.readers.Add(1)
+	reading := &Reading{r, r.shown}
+	reading.at.view = r.shown.view.Retain()
+	return reading
+}
+
+func (r *Replica) standing() standing {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.shown
+}
+
+// Map returns the newest published shard map that the node has, or nil. Any goroutine may call it.
+func (r *Replica) Map() *index.Map { return r.standing().Map }
+
+// Ready returns nil if the node answers for all of its group's shards or, if it
+// has none, can forward. Any goroutine may call it.
+func (r *Replica) Ready() error {
+	at, now := r.standing(), r.env.Now()
+	switch {
+	case at.contradicted:
+		return errors.New("the catalog's log contradicts this node's")
+	case now >= at.heardUntil:
+		return ErrUnavailable
+	case at.Map == nil:
+		return errors.New("this node has no shard map yet")
+	case !at.Held.Includes(at.owned):
+		return errors.New("this node is copying its shards")
+	case len(at.owned) > 0 && now >= at.leasedUntil:
+		return errors.New("this node is catching up")
+	}
+	return nil
+}
+
+// Release ends the reading.
+func (v *Reading) Release() {
+	v.at.view.Release()
+	v.replica.readers.Add(-1)
+}
+
+// Held returns the slots that the reading can answer for.
+func (v *Reading) Held() index.Spans { return v.at.Held }
+
+// Sparse reports whether the node lacks so much that readers are better off with another replica.
+func (v *Reading) Sparse() bool { return v.at.sparse }
+
+// Map returns the shard map at the reading's position, or nil.
+func (v *Reading) Map() *index.Map { return v.at.Map }
+
+// Find puts the visible entries in r into buf.Matches, as store.View.Scan does.
+// It returns ErrNotHeld, ErrInDoubt, or an error of this node's disk.
+func (v *Reading) Find(r index.Range, maxKeys int, buf *store.Buffer) (more bool, err error) {
+	if !v.at.Held.Covers(r.Span()) {
+		return false, ErrNotHeld
+	}
+	if more, err = v.at.view.Scan(r, maxKeys, buf); err != nil {
+		return false, v.failed(err)
+	}
+	for _, d := range v.at.doubts {
+		if d.touchAnswer(r, buf.Matches) {
+			return false, ErrInDoubt
+		}
+	}
+	if v.at.hiding {
+		buf.Matches = slices.DeleteFunc(buf.Matches, func(m store.Match) bool { return v.hidden(m.Provider) })
+	}
+	return more, nil
+}
+
+// Prefetch hints that these ranges are about to be passed to Find.
+func (v *Reading) Prefetch(ranges []index.Range) { v.at.view.Prefetch(ranges) }
+
+// Provider returns the sealed record of a provider that Find has just named.
+func (v *Reading) Provider(n index.ProviderNumber) []byte {
+	p, _ := v.at.view.Provider(n)
+	return p.Sealed
+}
+
+// Alias returns the visible context that has this alias. It fails as Find does.
+func (v *Reading) Alias(alias []byte) (c index.Context, found bool, err error) {
+	if len(v.at.Held) == 0 { // the records may be only partly copied
+		return c, false, ErrNotHeld
+	}
+	if c, found, err = v.at.view.Alias(alias); err != nil {
+		return c, false, v.failed(err)
+	}
+	for _, d := range v.at.doubts {
+		if d.aliases[string(alias)] || found && d.touchRecords(c.Generation, c.Provider) {
+			return c, false, ErrInDoubt
+		}
+	}
+	return c, found && !v.hidden(c.Provider), nil
+}
+
+func (v *Reading) hidden(n index.ProviderNumber) bool {
+	p, _ := v.at.view.Provider(n)
+	return p.Hidden
+}
+
+// failed has the node repair whatever damage err reports.
+func (v *Reading) failed(err error) error {
+	r, d := v.replica, v.at.disk
+	if d.alarmed.CompareAndSwap(false, true) { // one alarm at a time, however many lookups meet the damage
+		r.env.Post(func() {
+			d.alarmed.Store(false)
+			r.repair(d, err)
+			r.advance()
+		})
+	}
+	return err
+}

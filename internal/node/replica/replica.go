@@ -1,0 +1,182 @@
+// Package replica is a node's copy of its group's shards: it follows the
+// catalog's log, repairs itself from other nodes, and hands out readings that
+// obey the reading rule.
+//
+// A slice of the log goes first to the node's write-ahead log, and is reported.
+// It enters the store only once it is published. So the store needs no versions,
+// and what is reported but not yet stored serves only to tell which answers are in doubt.
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/proto/replication"
+)
+
+const (
+	// tickPeriod is how often a node that waits for something looks for lost messages and overdue work.
+	tickPeriod = 100 * time.Millisecond
+	// diskRetry is how long a node waits before it repeats a write that failed.
+	diskRetry = 500 * time.Millisecond
+)
+
+// Config describes a node.
+type Config struct {
+	Node index.Node
+	// Catalog lists some or all of the catalog's members.
+	Catalog   []loop.Addr
+	FS        vfs.FS
+	Dir       string
+	OpenStore func(fs vfs.FS, dir string, log *slog.Logger) (store.Store, error)
+	Log       *slog.Logger
+	// Metrics may be nil.
+	Metrics prometheus.Registerer
+}
+
+// A Replica is a state machine on a loop.Env. Its methods run on the loop unless they say otherwise.
+type Replica struct {
+	env     loop.Env
+	cfg     Config
+	metrics *metrics
+
+	cluster replication.ClusterID
+	// published and target are the furthest that any leader has told of.
+	published, target index.Position
+	// disk is nil while a damaged or outdated one is being replaced.
+	disk *disk
+
+	contact  contact
+	lease    lease
+	settling settling
+	pacer    pacer
+
+	// mu covers shown, which is what lookups see.
+	mu    sync.RWMutex
+	shown standing
+	// readers counts unreleased readings.
+	readers atomic.Int64
+}
+
+// Open loads a node's data and starts to follow the catalog.
+func Open(env loop.Env, cfg Config) (*Replica, error) {
+	r := &Replica{env: env, cfg: cfg}
+	r.metrics = newMetrics(cfg.Metrics)
+	r.contact.members = slices.Clone(cfg.Catalog)
+	r.contact.feeder = env.Rand().IntN(len(cfg.Catalog))
+	r.lease.incarnation = replication.Incarnation(env.Rand().Uint64())
+	d, err := openDisk(cfg)
+	if errors.As(err, new(*store.CorruptError)) || errors.Is(err, errUnfinishedCopy) {
+		cfg.Log.Warn("starting again with an empty store", "reason", err)
+		d, err = freshDisk(cfg)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open the node's data: %w", err)
+	}
+	r.adopt(d)
+	env.Post(r.tick)
+	return r, nil
+}
+
+// Close releases the node's files, after its loop has stopped and its readings have been released.
+func (r *Replica) Close() error {
+	d := r.disk
+	r.disk = nil
+	r.show()
+	if d == nil {
+		return nil
+	}
+	return d.close()
+}
+
+// Receive handles a message of loop.FollowProtocol.
+func (r *Replica) Receive(m loop.Message) {
+	decoded, err := replication.Decode(m.Payload)
+	if err != nil {
+		r.cfg.Log.Warn("dropped a malformed message", "role", m.Role)
+		return
+	}
+	if r.disk == nil {
+		return
+	}
+	switch m.Role {
+	case auth.Catalog:
+		r.receiveFromCatalog(m.From, decoded)
+	case auth.Node:
+		r.receiveFromNode(m.From, decoded)
+	}
+	r.advance()
+}
+
+func (r *Replica) receiveFromCatalog(from loop.Addr, m replication.Message) {
+	switch m := m.(type) {
+	case replication.Notice:
+		r.onNotice(from, m)
+	case replication.Redirect:
+		r.onRedirect(from, m)
+	case replication.Verdict:
+		r.onVerdict(m)
+	case replication.Feed:
+		r.onFeed(m)
+	case replication.Trimmed:
+		r.onTrimmed(m)
+	}
+}
+
+func (r *Replica) receiveFromNode(from loop.Addr, m replication.Message) {
+	switch m := m.(type) {
+	case replication.RecordsRequest:
+		r.serveRecords(from, m)
+	case replication.EntriesRequest:
+		r.serveEntries(from, m)
+	case replication.RecordsPage:
+		r.onRecordsPage(m)
+	case replication.EntriesPage:
+		r.onEntriesPage(m)
+	case replication.Decline:
+		r.onDecline(m)
+	}
+}
+
+func (r *Replica) tick() {
+	if r.disk != nil {
+		r.renew()
+		r.advance()
+		r.metrics.observe(r)
+	}
+	r.tickSettling()
+	r.env.After(r.untilTick(), r.tick)
+}
+
+// untilTick lets a node that waits for nothing sleep until its next renewal.
+// Waking a process costs more than all that a tick does.
+func (r *Replica) untilTick() time.Duration {
+	d := r.disk
+	if d == nil || d.durable.Position < r.target || r.settling.count.Load() > 0 || r.contact.leader == "" || d.troubleText() != "" {
+		return tickPeriod
+	}
+	return max(r.lease.renewAt-r.env.Now(), tickPeriod)
+}
+
+// advance starts whatever has become possible. It is safe to call at any time.
+func (r *Replica) advance() {
+	if r.disk == nil {
+		return
+	}
+	r.write()
+	r.fetch()
+	r.trimLog()
+	r.requestPages()
+}

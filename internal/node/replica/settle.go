@@ -1,0 +1,115 @@
+package replica
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/proto/replication"
+)
+
+const (
+	// settlePatience outlasts an election.
+	settlePatience = 1500 * time.Millisecond
+	// repeatAfter is the wait for a known leader's verdict. A question is seldom lost, and repeating it slows a busy leader.
+	repeatAfter = 400 * time.Millisecond
+	maxSettling = 16 << 10
+)
+
+// settling is the lookups that wait to learn the published position. A verdict
+// serves only those that were waiting when its question was first sent.
+type settling struct {
+	count atomic.Int64
+	// Waiters move from unasked to asked to told, and keep their order.
+	unasked, asked, told []waiter
+	question             replication.Question
+	askedAt              time.Duration
+}
+
+type waiter struct {
+	done      func(*Reading, error)
+	deadline  time.Duration
+	published index.Position
+}
+
+// Settle gives done a reading in which nothing is in doubt, at a position that
+// was the published one at some instant after the call, or ErrUnavailable. It
+// needs no lease. Any goroutine may call it. done runs on the loop.
+func (r *Replica) Settle(done func(*Reading, error)) {
+	admitted := r.settling.count.Add(1) <= maxSettling
+	r.env.Post(func() {
+		w := waiter{done: done, deadline: r.env.Now() + settlePatience}
+		if !admitted {
+			r.finish(w, nil)
+			return
+		}
+		r.settling.unasked = append(r.settling.unasked, w)
+		r.ask()
+	})
+}
+
+func (r *Replica) ask() {
+	s := &r.settling
+	if len(s.asked) > 0 || len(s.unasked) == 0 {
+		return
+	}
+	s.asked, s.unasked = s.unasked, nil
+	s.question, s.askedAt = replication.Question{ID: r.env.Rand().Uint64()}, r.env.Now()
+	r.metrics.questions.Inc()
+	r.sendToLeader(s.question)
+}
+
+func (r *Replica) onVerdict(m replication.Verdict) {
+	s := &r.settling
+	if m.ID != s.question.ID || m.Cluster != r.cluster || r.contact.contradicted {
+		return
+	}
+	r.published, r.target = max(r.published, m.Published), max(r.target, m.Published)
+	for _, w := range s.asked {
+		w.published = m.Published
+		s.told = append(s.told, w)
+	}
+	s.asked = nil
+	r.serveSettled()
+	r.ask()
+}
+
+// serveSettled serves the waiters whose position the store has reached. If it has
+// gone further, that position too was published while they waited.
+func (r *Replica) serveSettled() {
+	r.settling.told = slices.DeleteFunc(r.settling.told, func(w waiter) bool {
+		if w.published > r.disk.position() {
+			return false
+		}
+		reading := r.reading()
+		reading.at.doubts = nil
+		r.finish(w, reading)
+		return true
+	})
+}
+
+func (r *Replica) tickSettling() {
+	s, now := &r.settling, r.env.Now()
+	for _, waiters := range [...]*[]waiter{&s.told, &s.asked, &s.unasked} {
+		for len(*waiters) > 0 && (*waiters)[0].deadline <= now {
+			r.finish((*waiters)[0], nil)
+			*waiters = (*waiters)[1:]
+		}
+	}
+	if len(s.asked) > 0 && (r.contact.leader == "" || now-s.askedAt >= repeatAfter) {
+		s.askedAt = now
+		r.sendToLeader(s.question)
+	}
+	r.ask()
+}
+
+// finish gives w the reading or, if that is nil, an error.
+func (r *Replica) finish(w waiter, reading *Reading) {
+	r.settling.count.Add(-1)
+	if reading == nil {
+		w.done(nil, ErrUnavailable)
+	} else {
+		w.done(reading, nil)
+	}
+}

@@ -1,0 +1,93 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+)
+
+const (
+	maintainQueue loop.Queue = "merge"
+	scrubQueue    loop.Queue = "scrub"
+
+	// flushSize and flushAge bound the write-ahead log, and so the time to restart.
+	flushSize = 32 << 20
+	flushAge  = time.Minute
+	// quietAfter is how long after its last write a store counts as idle.
+	quietAfter = 3 * time.Second
+
+	// maintainPoll is the wait when no merge is due.
+	maintainPoll = time.Second
+	// pacedFor spans the gap between merges. A node whose merges fail or hang for longer is merely slow.
+	pacedFor = 3 * time.Second
+
+	// scrubRate, in bytes a second, covers a 5 GB node in 20 minutes.
+	scrubRate = 4 << 20
+	// minScrubPause follows a small file, and scrubRest a whole pass, lest a small store be read over and over.
+	minScrubPause = 100 * time.Millisecond
+	scrubRest     = 5 * time.Second
+)
+
+// quiet reports whether ingestion has stopped. A node that waits for a publication is not
+// quiet: a burst comes next, and lookups in doubt would wait behind any flush begun now.
+func (d *disk) quiet(now time.Duration) bool {
+	return len(d.pending) == 0 && now-d.changedAt >= quietAfter
+}
+
+// flushOverdue reports whether a flush should no longer wait for a gap between rounds.
+func (d *disk) flushOverdue(now time.Duration) bool {
+	finishedCopy := d.copiedUnflushed && len(d.note.missing()) == 0
+	return d.unflushed > 0 && (finishedCopy || d.unflushed >= flushSize*3/2 || now-d.dirtyAt >= 2*flushAge)
+}
+
+func (d *disk) flushDue(now time.Duration) bool {
+	return d.unflushed > 0 && (d.unflushed >= flushSize || d.quiet(now) || now-d.dirtyAt >= flushAge || d.store.Pressure().Flush)
+}
+
+// maintain merges for as long as d is in use, resting as long as it works unless fetching waits for it.
+func (r *Replica) maintain(d *disk) {
+	if r.disk != d {
+		return
+	}
+	start, more := r.env.Now(), false
+	idle, awaited := d.quiet(start), d.store.Pressure().Wait
+	r.job(maintainQueue, func(store.View) (err error) {
+		more, err = d.store.Maintain(idle)
+		return err
+	}, func(err error) {
+		if !d.busy { // the old view pins the files that a merge replaced
+			r.takeView(func() {})
+		}
+		rest := maintainPoll
+		if awaited && err == nil {
+			rest, d.pacedUntil = 0, r.env.Now()+pacedFor
+		} else if more && err == nil {
+			rest = r.env.Now() - start
+		}
+		r.env.After(rest, func() { r.maintain(d) })
+	})
+}
+
+// scrub verifies the store for as long as d is in use, to find damage that no lookup meets.
+func (r *Replica) scrub(d *disk) {
+	if r.disk != d {
+		return
+	}
+	var size int64
+	r.job(scrubQueue, func(store.View) (err error) {
+		size, err = d.store.Scrub()
+		return err
+	}, func(err error) {
+		r.metrics.scrubbed.Add(float64(size))
+		rest := max(timeToMove(size, scrubRate), minScrubPause)
+		if size == 0 && err == nil {
+			rest = scrubRest
+		}
+		r.env.After(rest, func() { r.scrub(d) })
+	})
+}
+
+func timeToMove(bytes, perSecond int64) time.Duration {
+	return time.Duration(float64(bytes) / float64(perSecond) * float64(time.Second))
+}

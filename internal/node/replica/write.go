@@ -1,0 +1,185 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/proto/replication"
+)
+
+const storeQueue loop.Queue = "store"
+
+// writing is the state of the store's one writer.
+type writing struct {
+	busy    bool
+	retryAt time.Duration
+	// holding is set during a flush that no publication should overtake. The slice that ends a round then waits in held.
+	holding bool
+	held    func()
+	// damaged is the slots that failed a checksum and are still to be dropped.
+	damaged index.Spans
+
+	// flushed is the store's durable position.
+	flushed index.Position
+	// unflushed is the size of the writes since the last flush, of which the first was at dirtyAt.
+	unflushed int
+	dirtyAt   time.Duration
+	// changedAt is when the store was last written to.
+	changedAt time.Duration
+}
+
+// write starts the most urgent write to the store, if there is one.
+func (r *Replica) write() {
+	d, now := r.disk, r.env.Now()
+	switch {
+	case d.busy || now < d.retryAt:
+	case len(d.damaged) > 0:
+		r.dropDamaged()
+	case d.flushOverdue(now):
+		r.flush()
+	case len(d.pending) > 0 && d.position() < r.published:
+		r.storePublished()
+	case d.haulsDue(now):
+		r.storeHauls()
+	case d.records != nil && d.records.page != nil:
+		r.storeRecordsPage()
+	case d.flushDue(now) && !slices.ContainsFunc(d.pending, func(s slice) bool { return s.endsRound }):
+		// Lookups in doubt would wait for the flush. This way an acknowledgement does instead.
+		d.holding = true
+		r.flush()
+	}
+}
+
+// apply writes u and next to the store, shows the result to lookups, and then calls done.
+func (r *Replica) apply(u store.Update, next note, done func()) {
+	d := r.disk
+	d.busy = true
+	// A slice was sifted before those ahead of it were stored. A flush drops the twins
+	// that this leaves in memory, so only a slice that a flush came before is sifted again.
+	stale := len(d.pending) > 0 && d.pending[0].siftedAt < d.flushed
+	r.job(storeQueue, func(view store.View) (err error) {
+		if stale {
+			if u.Changes, err = r.withoutRepeats(view, u.Changes); err != nil {
+				return err
+			}
+		}
+		u.State = next.state()
+		return d.store.Apply(u)
+	}, func(err error) {
+		now := r.env.Now()
+		if d.busy = false; err != nil {
+			d.retryAt = now + diskRetry
+			return
+		}
+		if d.changedAt = now; d.unflushed == 0 {
+			d.dirtyAt = now
+		}
+		d.unflushed++
+		for i := range u.Changes {
+			d.unflushed += u.Changes[i].Size()
+			d.hiding = d.hiding || anyHidden(u.Changes[i].Providers)
+		}
+		d.note = next
+		r.takeView(done)
+		r.serveSettled()
+	})
+}
+
+// takeView moves lookups to the store's present view, once prepare has brought
+// the rest of the node's state in line. No write may be under way.
+func (r *Replica) takeView(prepare func()) {
+	d := r.disk
+	old := d.view
+	d.view = d.store.View()
+	prepare()
+	r.show()
+	old.Release()
+}
+
+// storePublished moves the pending changes that are published into the store.
+func (r *Replica) storePublished() {
+	d := r.disk
+	var u store.Update
+	next := d.note
+	next.Cluster = r.cluster
+	u.Changes, next.Mark = d.nextChanges(r.published)
+	for i := range u.Changes {
+		next.duties = next.after(&u.Changes[i], r.cfg.Node.Name)
+		for _, context := range u.Changes[i].Contexts {
+			next.Newest = max(next.Newest, context.Generation)
+		}
+	}
+	u.Drop = d.note.wanted.Without(next.wanted)
+	remapped := next.Map != d.note.Map
+	r.apply(u, next, func() {
+		stored := next.Mark.Position
+		d.pending = slices.DeleteFunc(d.pending, func(s slice) bool { return s.Through.Position <= stored })
+		if len(d.pending) > 0 {
+			d.pending[0].Changes = slices.DeleteFunc(d.pending[0].Changes, func(c index.Change) bool { return c.Position <= stored })
+		}
+		if remapped {
+			d.abandonEntries(u.Drop)
+			r.report(replication.WishNotice)
+		}
+	})
+}
+
+// nextChanges returns the pending changes for one write, and the mark that they
+// bring the store to. A new shard map goes by itself, because the slots that it
+// takes away are dropped before a write's entries are added.
+func (d *disk) nextChanges(published index.Position) (changes []index.Change, reached replication.Mark) {
+	for _, s := range d.pending {
+		for _, c := range s.Changes {
+			switch {
+			case c.Position > published:
+				return changes, replication.Mark{Position: published}
+			case c.Map != nil && len(changes) > 0:
+				return changes, replication.Mark{Position: c.Position - 1}
+			case c.Map != nil:
+				return []index.Change{c}, s.Through
+			}
+			changes = append(changes, c)
+		}
+		if s.Through.Position > published {
+			return changes, replication.Mark{Position: published}
+		}
+		if reached = s.Through; reached.Position == published {
+			break
+		}
+	}
+	return changes, reached
+}
+
+// dropDamaged gives up the slots that failed a checksum, which are then copied again.
+func (r *Replica) dropDamaged() {
+	d := r.disk
+	next, lost := d.note, d.damaged
+	next.Held = next.Held.Without(lost)
+	r.apply(store.Update{Drop: lost}, next, func() {
+		r.cfg.Log.Warn("dropped damaged slots, to copy them again", "slots", lost.Len())
+		d.damaged = d.damaged.Without(lost)
+		d.abandonEntries(lost)
+	})
+}
+
+func (r *Replica) flush() {
+	d := r.disk
+	d.busy = true
+	r.job(storeQueue, func(store.View) error { return d.store.Flush() }, func(err error) {
+		if held := d.held; held != nil {
+			defer held()
+		}
+		if d.busy, d.holding, d.held = false, false, nil; err != nil {
+			d.retryAt = r.env.Now() + diskRetry
+			return
+		}
+		r.takeView(func() { d.unflushed, d.flushed = 0, d.position() })
+		if d.copiedUnflushed {
+			d.copiedUnflushed = false
+			r.report(replication.WishNotice)
+		}
+	})
+}

@@ -1,0 +1,260 @@
+package filestore
+
+import (
+	"errors"
+	"math"
+	"sort"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/codec"
+)
+
+const (
+	// cellBytes is the least mean size of a cell; the most is twice that. A lookup
+	// copies and verifies whole cells, and each costs 10 bytes of disk and 4 of memory.
+	cellBytes = 384
+	// blockBytes splits only the cells that are crowded.
+	blockBytes = 1280
+	// maxSamples, or at least half as many, resolve a dead share of about 1%.
+	maxSamples = 512
+)
+
+// A fence marks a block that is not the first of its cell.
+type fence struct {
+	first  key
+	offset uint32
+}
+
+// An entryIndex finds keys among the blocks of a file. No block crosses a cell.
+type entryIndex struct {
+	grid
+	starts  []uint32 // each cell's offset, and then the end
+	fences  []fence
+	entries uint64
+	// oldest and newest bound the entries' generations.
+	oldest, newest index.Generation
+	// samples are the generations of evenly spaced entries. They tell how much
+	// of the file is dead, at a cost that does not grow with the contexts.
+	samples []index.Generation
+}
+
+func (x *entryIndex) encode() []byte {
+	b := codec.AppendUint(codec.AppendUint(nil, x.shift), x.base)
+	b = codec.AppendCount(b, x.cells)
+	for i := range x.cells {
+		b = codec.AppendUint(b, x.starts[i+1]-x.starts[i])
+	}
+	b = codec.AppendList(b, x.fences, func(f fence, b []byte) []byte {
+		var first index.Key
+		f.first.put(&first)
+		return codec.AppendUint(append(b, first[:]...), f.offset)
+	})
+	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, x.entries), x.oldest), x.newest)
+	return codec.AppendUints(b, x.samples)
+}
+
+func decodeEntryIndex(b []byte, body uint32) (x entryIndex, err error) {
+	r := codec.NewReader(b)
+	x.grid = grid{shift: codec.Uint[uint8](r), base: r.Uint64(), cells: r.Count()}
+	x.starts = make([]uint32, x.cells+1)
+	end := uint64(0)
+	for i := range x.cells {
+		end += uint64(codec.Uint[uint32](r))
+		x.starts[i+1] = uint32(end)
+	}
+	previous := uint32(0)
+	x.fences = codec.List(r, func(r *codec.Reader) fence {
+		var first index.Key
+		copy(first[:], r.Fixed(index.KeySize))
+		f := fence{keyOf(first[:]), codec.Uint[uint32](r)}
+		if f.offset <= previous || f.offset >= body {
+			r.Fail()
+		}
+		previous = f.offset
+		return f
+	})
+	x.entries, x.oldest, x.newest = r.Uint64(), codec.Uint[index.Generation](r), codec.Uint[index.Generation](r)
+	x.samples = codec.List(r, codec.Uint[index.Generation])
+	if r.Close() != nil || x.shift > 63 || x.cells == 0 || end != uint64(body) || len(x.samples) == 0 {
+		return entryIndex{}, errDamaged
+	}
+	return x, nil
+}
+
+// An extent is whole blocks of a file, from one offset up to another.
+type extent struct{ from, to uint32 }
+
+func (e extent) size() int { return int(e.to - e.from) }
+
+// find returns the blocks that hold the keys in r.
+func (x *entryIndex) find(r keyRange) extent { return x.narrow(x.cellsOf(r), r) }
+
+func (x *entryIndex) cellsOf(r keyRange) extent {
+	e := extent{x.starts[x.cell(r.first.head)], x.starts[x.cell(r.last.head)+1]}
+	if x.bitsIn(&r) == 0 {
+		e.to = e.from
+	}
+	return e
+}
+
+// narrow leaves out the blocks of crowded cells that lie outside r.
+func (x *entryIndex) narrow(e extent, r keyRange) extent {
+	if e.size() <= 2*blockBytes {
+		return e
+	}
+	if i := sort.Search(len(x.fences), func(i int) bool { return !x.fences[i].first.less(r.first) }); i > 0 {
+		e.from = max(e.from, x.fences[i-1].offset)
+	}
+	if i := sort.Search(len(x.fences), func(i int) bool { return r.last.less(x.fences[i].first) }); i < len(x.fences) {
+		e.to = min(e.to, x.fences[i].offset)
+	}
+	return extent{min(e.from, e.to), e.to}
+}
+
+func (x *entryIndex) cellAt(offset uint32) int {
+	return sort.Search(x.cells-1, func(i int) bool { return x.starts[i+1] > offset })
+}
+
+// keyAt returns the earliest key that the block around an offset can hold.
+func (x *entryIndex) keyAt(offset uint32) key {
+	k := key{head: x.start(x.cellAt(offset))}
+	if i := sort.Search(len(x.fences), func(i int) bool { return x.fences[i].offset > offset }); i > 0 && k.less(x.fences[i-1].first) {
+		return x.fences[i-1].first
+	}
+	return k
+}
+
+// slotsAt returns the slots whose lookups can read the byte at an offset.
+func (x *entryIndex) slotsAt(offset uint32) index.Span {
+	cell := x.cellAt(offset)
+	return index.Span{First: key{head: x.start(cell)}.slot(), Last: key{head: x.start(cell+1) - 1}.slot()}
+}
+
+// weight estimates the bytes that hold a span's entries. It is 0 only if there are none.
+func (x *entryIndex) weight(s index.Span) float64 {
+	before := func(slot int) float64 {
+		at := math.Ldexp(float64(slot), slotShift-int(x.shift)) - float64(x.base)
+		cell := int(min(max(at, 0), float64(x.cells-1)))
+		return float64(x.starts[cell]) + min(max(at-float64(cell), 0), 1)*float64(x.starts[cell+1]-x.starts[cell])
+	}
+	return before(int(s.Last)+1) - before(int(s.First))
+}
+
+// An entryFile holds sorted entries in blocks.
+type entryFile struct {
+	file
+	entryIndex
+	// lost is set if the file or its index could not be read. Then its slots cannot be served.
+	lost   bool
+	damage knownDamage
+}
+
+// openEntries opens a file even if it is lost.
+func (d *folder) openEntries(info fileInfo, cache *cacheGauge) (*entryFile, error) {
+	f := &entryFile{file: file{fileInfo: info, cache: cache}}
+	b, err := d.open(&f.file)
+	if err == nil {
+		f.entryIndex, err = decodeEntryIndex(b, f.body)
+	}
+	if f.lost = errors.Is(err, errDamaged); err != nil && !f.lost {
+		return nil, errors.Join(err, f.close())
+	}
+	return f, nil
+}
+
+// An entryWriter makes an entryFile from rows that come in order.
+type entryWriter struct {
+	fileWriter
+	entryIndex
+	span        index.Span // of the entries so far
+	sampleEvery uint64
+	unit        int
+}
+
+// A forecast describes an entry file before it is written.
+type forecast struct {
+	span  index.Span // holds all its entries
+	bytes float64
+	// light is set if another file holds the bulk of its slots. Then, until the store
+	// closes, its grid says what is occupied, which would take too much memory for all files.
+	light bool
+	unit  int // of writing
+}
+
+func (d *folder) createEntries(f forecast) *entryWriter {
+	w := &entryWriter{fileWriter: d.create(), sampleEvery: 1, unit: f.unit}
+	w.pending = make([]byte, 0, min(int(f.bytes)*5/4, f.unit+2*chunkBytes))
+	if w.grid, w.oldest = newGrid(rangeOf(f.span), int(f.bytes/cellBytes)), maxGeneration; f.light {
+		w.occupied = make([]uint64, w.cells)
+	}
+	return w
+}
+
+func (w *entryWriter) write(rows []row, data []byte) error {
+	if len(rows) == 0 {
+		return nil
+	}
+	if w.entries == 0 {
+		w.span.First = rows[0].key().slot()
+	}
+	w.span.Last = rows[len(rows)-1].key().slot()
+	w.describe(rows)
+	for len(rows) > 0 {
+		cell, n := w.cell(rows[0].head), 0
+		for size := 0; n < len(rows) && size < blockBytes && rows[n].head>>w.shift == rows[0].head>>w.shift; n++ {
+			size += index.KeySize + int(rows[n].size())
+		}
+		if cell < len(w.starts) {
+			w.fences = append(w.fences, fence{rows[0].key(), w.offset()})
+		}
+		w.startCells(cell)
+		w.pending = appendBlock(w.pending, blockSeed(w.number, w.offset()), rows[:n], data)
+		rows = rows[n:]
+	}
+	return w.spill(w.unit)
+}
+
+// startCells ends the cells before the given one.
+func (w *entryWriter) startCells(cell int) {
+	for len(w.starts) <= cell {
+		w.starts = append(w.starts, w.offset())
+	}
+}
+
+func (w *entryWriter) describe(rows []row) {
+	for i := range rows {
+		g := rows[i].generation()
+		if w.oldest, w.newest = min(w.oldest, g), max(w.newest, g); w.occupied != nil {
+			w.occupy(rows[i].head)
+		}
+		if (w.entries+uint64(i))&(w.sampleEvery-1) != 0 {
+			continue
+		}
+		if len(w.samples) == maxSamples {
+			for j := range maxSamples / 2 {
+				w.samples[j] = w.samples[2*j]
+			}
+			w.samples, w.sampleEvery = w.samples[:maxSamples/2], 2*w.sampleEvery
+		}
+		w.samples = append(w.samples, g)
+	}
+	w.entries += uint64(len(rows))
+}
+
+// finish opens the file, which must have entries, and so verifies its index.
+func (w *entryWriter) finish(cache *cacheGauge) (*entryFile, error) {
+	w.startCells(w.cells)
+	info, err := w.fileWriter.finish(w.encode())
+	if err != nil {
+		return nil, err
+	}
+	f, err := w.folder.openEntries(info, cache)
+	if err != nil {
+		return nil, err
+	}
+	if f.lost {
+		return nil, errors.Join(errors.New("a new store file did not read back"), f.close())
+	}
+	f.occupied = w.occupied
+	return f, nil
+}

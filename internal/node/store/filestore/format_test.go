@@ -1,0 +1,153 @@
+package filestore
+
+import (
+	"encoding/hex"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/node/store/storetest"
+)
+
+var update = flag.Bool("update", false, "rewrite the golden file, which is right only with a new format version")
+
+// sample writes a store that uses every field of the format.
+func sample(t *testing.T) (vfs.FS, storetest.Model) {
+	fs := vfs.NewMem()
+	s := storetest.Opener(Open).Open(t, fs)
+	first := store.Update{Changes: []index.Change{{
+		Providers: []index.Provider{{Number: 7, Hidden: true, Sealed: []byte("provider")}},
+		Contexts: []index.Context{
+			{Generation: 1, Provider: 7, Alias: []byte("alias 1"), Sealed: []byte("one")},
+			{Generation: 2, Provider: 7, Sealed: []byte("two")},
+			{Generation: 300, Provider: 7, Sealed: []byte("three hundred")},
+		},
+		Runs: []index.Run{
+			storetest.MakeRun(1, 2, []index.Key{{0x12, 0x34, 1}, {0x12, 0x34, 2}, {0xf0}}),
+			storetest.MakeRun(300, 4, []index.Key{{0xf0}, {0xf8}}),
+			storetest.MakeRun(2, 255, []index.Key{{0x90, 1}, {0x90, 2}, {0x90, 3}, {0x90, 4}, {0x90, 5}, {0x90, 6}}),
+		},
+	}}}
+	second := store.Update{
+		Drop:    index.Spans{{First: 0xf800, Last: 0xffff}},
+		Changes: []index.Change{{Removed: []index.Generation{2}}},
+		State:   store.State{Position: 9, Note: []byte("note")},
+	}
+	must(t, errors.Join(s.Apply(first), s.Flush(), s.Apply(second), s.Close()))
+	return fs, storetest.Model{}.After(first).After(second)
+}
+
+func TestGoldenBytes(t *testing.T) {
+	fs, model := sample(t)
+	var got strings.Builder
+	for _, path := range storeFiles(t, fs) {
+		fmt.Fprintf(&got, "%s %x\n", path, readFile(t, fs, path))
+	}
+	golden := fmt.Sprintf("testdata/format%d.txt", formatVersion)
+	if *update {
+		must(t, os.WriteFile(golden, []byte(got.String()), 0o600))
+	}
+	want, err := os.ReadFile(golden)
+	if must(t, err); got.String() != string(want) {
+		t.Errorf("the format changed without a new version:\n%s", &got)
+	}
+
+	fs = vfs.NewMem()
+	must(t, fs.MkdirAll(storetest.Dir, 0o700))
+	for line := range strings.Lines(string(want)) {
+		fields := strings.Fields(line)
+		b, err := hex.DecodeString(fields[1])
+		must(t, err)
+		writeFile(t, fs, fields[0], b)
+	}
+	s := openTiny(t, fs)
+	must(t, errors.Join(check(s, model), s.Close()))
+}
+
+func TestLaterFormatIsRefusedNotRepaired(t *testing.T) {
+	fs, _ := sample(t)
+	path := fs.PathJoin(storetest.Dir, manifestName)
+	b := readFile(t, fs, path)
+	b[checksumSize+len(magic)]++
+	seal(0, b)
+	writeFile(t, fs, path, b)
+	_, err := Open(fs, storetest.Dir, discard)
+	if _, corrupt := errors.AsType[*store.CorruptError](err); err == nil || corrupt {
+		t.Fatalf("Open returned %v", err)
+	}
+}
+
+// sealed lets fuzzed bytes past the checksum.
+func sealed(b []byte) []byte {
+	b = slices.Concat(make([]byte, checksumSize), b)
+	seal(0, b)
+	return b
+}
+
+func FuzzBlock(f *testing.F) {
+	f.Add(appendBlock(nil, 0, []row{{1, 2, 0, 3<<8 | 1}, {4, 5, 0, 6<<8 | 2}}, []byte("ab"))[checksumSize:])
+	f.Fuzz(func(t *testing.T, input []byte) {
+		b, everything := batch{data: sealed(input)}, rangeOf(index.Everything)
+		b.decodeBlock(0, 0, everything)
+		for _, r := range b.rows {
+			if int(r.at)+int(r.size()) > len(b.data) {
+				t.Fatal("a value lies outside its block")
+			}
+		}
+	})
+}
+
+func FuzzIndexes(f *testing.F) {
+	x := entryIndex{grid: grid{shift: 60, base: 3, cells: 2}, starts: []uint32{0, 4000, 9000}, fences: []fence{{key{3 << 60, 1}, 2000}}, samples: []index.Generation{1}}
+	f.Add(x.encode(), uint32(9000), uint64(3<<60))
+	f.Add([]byte{1, 1, 1, 9, 2}, uint32(9), uint64(0))
+	f.Fuzz(func(t *testing.T, input []byte, body uint32, head uint64) {
+		if x, err := decodeEntryIndex(input, body); err == nil {
+			if e := x.find(keyRange{key{head: head}, key{head: head}}); e.from > e.to || e.to > body {
+				t.Fatalf("extent %v of %d bytes", e, body)
+			}
+		}
+		list, _ := decodeRecordIndex(input, body, 1)
+		for _, l := range list {
+			if uint64(l.offset)+uint64(l.size) > uint64(body) {
+				t.Fatalf("record %v in %d bytes", l, body)
+			}
+		}
+	})
+}
+
+func FuzzManifest(f *testing.F) {
+	m := manifest{records: []recordInfo{{fileInfo{1, 2, 3, 4}, []index.Generation{5}}}}
+	m.parts[entryTree] = []partInfo{{fileInfo{2, 3, 4, 5}, index.Spans{index.Everything}, 6}}
+	f.Add(m.encode()[checksumSize:])
+	f.Fuzz(func(t *testing.T, input []byte) {
+		if m, err := decodeManifest(sealed(input)); err == nil {
+			again, err := decodeManifest(m.encode())
+			if must(t, err); !slices.Equal(again.encode(), m.encode()) {
+				t.Fatal("a manifest changed on a round trip")
+			}
+		}
+	})
+}
+
+func TestInspect(t *testing.T) {
+	fs, _ := sample(t)
+	var out strings.Builder
+	if must(t, Inspect(fs, storetest.Dir, &out)); !strings.Contains(out.String(), "position 9: 1 providers, 2 contexts") {
+		t.Errorf("the summary is wrong:\n%s", &out)
+	}
+	path := fs.PathJoin(storetest.Dir, fileNumber(2).String())
+	writeFile(t, fs, path, []byte("damage"))
+	err := Inspect(fs, storetest.Dir, &out)
+	if !errors.As(err, new(*store.CorruptError)) || strings.Count(out.String(), "DAMAGED") != 1 {
+		t.Errorf("damage gave %v and:\n%s", err, &out)
+	}
+}

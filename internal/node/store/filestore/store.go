@@ -1,0 +1,216 @@
+// Package filestore keeps a node's entries in immutable sorted files that are
+// made for uniform keys, and its records in files beside them. docs/storage.md
+// describes the formats.
+//
+// A layout is the durable state, and a snapshot adds what was applied since, in
+// memory. Flush folds the snapshot into a new layout. Merges go from one layout to
+// another and know nothing of the snapshot, so they never reclaim what a crash could revive.
+package filestore
+
+import (
+	"errors"
+	"io"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/platform/wal"
+)
+
+// sizes are the store's dimensions, most in bytes. Tests shrink them, to reach with little data what needs much.
+type sizes struct {
+	// piece is what one merge reads, and so the size of most files.
+	piece int
+	// unsavedLimit makes Apply flush, should its caller not.
+	unsavedLimit int
+	// recordMemory is how much of the record files is kept in memory.
+	recordMemory int
+	// filterWords is the size of a filter, in words of 8 bytes.
+	filterWords int
+	// quickMerge is the most rows that an Apply merges in memory: about a millisecond.
+	quickMerge int
+}
+
+var defaultSizes = sizes{piece: 8 << 20, unsavedLimit: 192 << 20, recordMemory: 32 << 20, filterWords: 1 << 20, quickMerge: 32 << 10}
+
+type fileStore struct {
+	folder
+	sizes
+	log                     *slog.Logger
+	lock                    io.Closer
+	entryCache, recordCache cacheGauge
+	probing                 probeBudget
+
+	// writing is held to replace current, and guards the fields up to mu.
+	writing sync.Mutex
+	// superseded holds earlier views that may be in use, and retired the deleted files that they may read.
+	superseded []*view
+	retired    []*file
+	// pinned is the size of the retired files.
+	pinned atomic.Int64
+	// inflow is a moving mean of the entries in an Apply.
+	inflow atomic.Int64
+	// recentTwins is a moving sum, over inflowWindow Applies, of the repeats that Sift let through.
+	recentTwins atomic.Int64
+
+	mu      sync.Mutex // never held across a call to the disk
+	current *view
+
+	planners [treeCount]planner // Maintain's
+	scrubber scrubber           // Scrub's
+}
+
+// Open opens the store in dir, or makes an empty one. It opens a store whose entry
+// files are damaged: the calls that need those report the slots that are lost.
+func Open(fs vfs.FS, dir string, log *slog.Logger) (store.Store, error) {
+	return defaultSizes.open(fs, dir, log)
+}
+
+func (z sizes) open(fs vfs.FS, dir string, log *slog.Logger) (_ store.Store, err error) {
+	s := &fileStore{folder: folder{fs: fs, dir: dir}, sizes: z, log: log}
+	if err := wal.MakeDir(fs, dir); err != nil {
+		return nil, err
+	}
+	if s.lock, err = fs.Lock(s.path("LOCK")); err != nil {
+		return nil, err
+	}
+	l, err := s.recover()
+	if err != nil {
+		return nil, errors.Join(err, s.lock.Close())
+	}
+	s.probing.cache = &s.entryCache
+	s.current = &view{snapshot: snapshotOf(l), probing: &s.probing}
+	return s, nil
+}
+
+// recover loads the manifest's layout, and deletes the files that a crash left outside it.
+func (s *fileStore) recover() (*layout, error) {
+	names, err := s.fs.List(s.dir)
+	if err != nil {
+		return nil, err
+	}
+	hasManifest := slices.Contains(names, manifestName)
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, fileSuffix) })
+	if !hasManifest && len(names) == 0 {
+		l := emptyLayout()
+		_, err := s.writeManifest(l)
+		return l, err
+	}
+	m, err := s.readManifest()
+	if err != nil {
+		return nil, err
+	}
+	// The manifest may be one whose rename the last process did not live to sync.
+	if err := wal.SyncDir(s.fs, s.dir); err != nil {
+		return nil, err
+	}
+	s.lastNumber.Store(uint64(m.lastNumber))
+	l, err := s.load(m)
+	if err != nil {
+		return nil, err
+	}
+	needed := map[string]bool{}
+	for _, f := range l.files() {
+		needed[f.number.String()] = true
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		if !needed[name] {
+			s.remove(name)
+		}
+	}
+	return l, nil
+}
+
+// remove deletes a file that is no longer needed. Failing to costs only space, until the next Open.
+func (s *fileStore) remove(name string) {
+	if err := classify(s.fs.Remove(s.path(name))); err != nil && !errors.Is(err, errDamaged) {
+		s.log.Warn("cannot delete a store file", "file", name, "error", err)
+	}
+}
+
+func (s *fileStore) View() store.View { return s.view() }
+
+func (s *fileStore) view() *view {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.current.refs.Add(1)
+	return s.current
+}
+
+func (s *fileStore) Stats() store.Stats {
+	v := s.view()
+	defer v.Release()
+	stats := store.Stats{Entries: int64(v.trees[entryTree].mem.rows), Contexts: int64(v.contexts.len), DiskBytes: s.pinned.Load()}
+	for _, p := range v.trees[entryTree].parts {
+		stats.Entries += int64(p.count)
+	}
+	for _, f := range v.disk.files() {
+		stats.DiskBytes += int64(f.size)
+	}
+	return stats
+}
+
+// publish makes next the state that views see. The caller holds s.writing.
+func (s *fileStore) publish(next snapshot) {
+	v := &view{snapshot: next, probing: &s.probing}
+	s.mu.Lock()
+	s.superseded, s.current = append(s.superseded, s.current), v
+	s.mu.Unlock()
+	s.superseded = slices.DeleteFunc(s.superseded, func(v *view) bool { return v.refs.Load() == 0 })
+}
+
+// commit saves next's layout and publishes it. It owns the layout's new files,
+// whatever happens. The caller holds s.writing.
+func (s *fileStore) commit(next snapshot) error {
+	before, after := s.current.disk.files(), next.disk.files()
+	if doubt, err := s.writeManifest(next.disk); doubt && err != nil {
+		return errors.Join(err, closeAll(except(after, before)))
+	} else if err != nil {
+		s.discard(except(after, before)...)
+		return err
+	}
+	for _, f := range except(before, after) {
+		s.remove(f.number.String())
+		s.retired = append(s.retired, f)
+		s.pinned.Add(int64(f.size))
+	}
+	s.publish(next)
+	return nil
+}
+
+// except returns the files that are not among the others.
+func except(files, others []*file) []*file {
+	skip := make(map[*file]bool, len(others))
+	for _, f := range others {
+		skip[f] = true
+	}
+	return slices.DeleteFunc(slices.Clone(files), func(f *file) bool { return skip[f] })
+}
+
+// reap closes the retired files that no view can read, which frees their space.
+func (s *fileStore) reap() error {
+	s.writing.Lock()
+	unused := s.retired
+	seen := map[*layout]bool{s.current.disk: true}
+	for _, v := range s.superseded {
+		if len(unused) > 0 && v.refs.Load() > 0 && !seen[v.disk] {
+			seen[v.disk], unused = true, except(unused, v.disk.files())
+		}
+	}
+	s.retired = except(s.retired, unused)
+	s.writing.Unlock()
+	for _, f := range unused {
+		s.pinned.Add(-int64(f.size))
+	}
+	return closeAll(unused)
+}
+
+func (s *fileStore) Close() error {
+	return errors.Join(closeAll(s.retired), closeAll(s.current.disk.files()), s.lock.Close())
+}

@@ -1,0 +1,195 @@
+package filestore
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/node/store"
+)
+
+// A snapshot is a layout and what was applied after it.
+type snapshot struct {
+	summary
+	disk  *layout
+	trees [treeCount]tree
+	// records holds the unsaved records, and touched the generations whose record
+	// changed. Like a memtable's values, they are only ever appended to.
+	records []byte
+	touched []index.Generation
+	filters filters
+	// dirty is set if anything was applied after disk.
+	dirty bool
+}
+
+// rebase puts s on a layout that holds the same state as its present one.
+func (s *snapshot) rebase(l *layout) {
+	s.disk = l
+	for i := range s.trees {
+		s.trees[i].shelf = l.shelves[i]
+	}
+}
+
+func snapshotOf(l *layout) snapshot {
+	s := snapshot{summary: l.summary}
+	s.rebase(l)
+	return s
+}
+
+type view struct {
+	snapshot
+	probing *probeBudget
+	_       [64]byte // keeps refs, which every reader writes, out of the cache lines that they read
+	refs    atomic.Int64
+}
+
+func (v *view) Retain() store.View {
+	v.refs.Add(1)
+	return v
+}
+
+// Release leaves the closing of files to the store's upkeep, so no lookup pays for it.
+func (v *view) Release() {
+	if v.refs.Add(-1) < 0 {
+		panic("a store view was released too often")
+	}
+}
+
+func (s *summary) State() store.State { return s.state }
+
+func (s *summary) Provider(n index.ProviderNumber) (index.Provider, bool) {
+	if p := s.providers.get(n); p != nil {
+		return *p, true
+	}
+	return index.Provider{}, false
+}
+
+func (s *summary) Providers() []index.Provider {
+	list := make([]index.Provider, 0, s.providers.len)
+	for _, p := range s.providers.from(0) {
+		list = append(list, *p)
+	}
+	return list
+}
+
+// record returns a verified record. If it has to be read, it is appended to scratch.
+func (v *view) record(g index.Generation, l *locator, scratch *[]byte) (record []byte, err error) {
+	if l.place == unsaved {
+		return l.in(v.records), nil
+	}
+	f := v.disk.records[l.place].recordFile
+	if f.memory != nil {
+		return l.in(f.memory), nil
+	}
+	*scratch, record = extend(*scratch, int(l.size))
+	if err = f.read(record, l.offset); err == nil && !sound(uint64(g), record) {
+		err = errDamaged
+	}
+	if err != nil {
+		return nil, f.explain(err, nil)
+	}
+	return record[:l.size:l.size], nil
+}
+
+func (v *view) context(g index.Generation, l *locator) (index.Context, error) {
+	record, err := v.record(g, l, new([]byte))
+	if err != nil {
+		return index.Context{}, err
+	}
+	return index.Context{Generation: g, Provider: l.provider, Alias: l.alias(record), Sealed: l.sealed(record)}, nil
+}
+
+func (v *view) Scan(r index.Range, maxKeys int, buf *store.Buffer) (more bool, err error) {
+	b, ok := buf.Work.(*batch)
+	if !ok {
+		b = new(batch)
+		buf.Work = b
+	}
+	buf.Matches, buf.Scratch = buf.Matches[:0], buf.Scratch[:0]
+	keys, previous := 0, key{}
+	// A key has two entries on average; the least budget takes any usual bucket at once.
+	budget := max(min(maxKeys, chunkBytes/64)*64, 8<<10)
+	err = v.trees[entryTree].walk(b, keyRange{keyOf(r.First[:]), keyOf(r.Last[:])}, budget, func() (bool, error) {
+		for i := range b.rows {
+			if i%window == 0 && v.contexts.len >= manyContexts {
+				v.prefetchRecords(b.rows[i:])
+			}
+			found := &b.rows[i]
+			l := v.contexts.get(found.generation())
+			if l == nil || (i > 0 && found.twin(&b.rows[i-1])) {
+				continue
+			}
+			if keys == 0 || found.key() != previous {
+				if more = keys >= maxKeys; more {
+					return false, nil
+				}
+				keys, previous = keys+1, found.key()
+			}
+			record, err := v.record(found.generation(), l, &buf.Scratch)
+			if err != nil {
+				return false, err
+			}
+			var value []byte
+			buf.Scratch, value = extend(buf.Scratch, int(found.size()))
+			copyValue(value, found.value(b.data))
+			var added []store.Match
+			buf.Matches, added = extend(buf.Matches, 1)
+			m := &added[0]
+			previous.put(&m.Key)
+			m.Provider, m.Generation = l.provider, found.generation()
+			m.Value, m.Context = slices.Clip(value), l.sealed(record)
+		}
+		return true, nil
+	})
+	return more, err
+}
+
+func aliasKey(alias []byte) []byte {
+	sum := sha256.Sum256(alias)
+	return sum[:index.KeySize]
+}
+
+// aboutTree corrects an error's claim that dropping slots would help, if it is about aliases.
+func aboutTree(tree int, err error) error {
+	if corrupt, ok := errors.AsType[*store.CorruptError](err); ok && tree == aliasTree {
+		return &store.CorruptError{File: corrupt.File}
+	}
+	return err
+}
+
+var aliasBatches = sync.Pool{New: func() any { return new(batch) }}
+
+func (v *view) Alias(alias []byte) (index.Context, bool, error) {
+	b := aliasBatches.Get().(*batch)
+	defer aliasBatches.Put(b)
+	k := keyOf(aliasKey(alias))
+	if _, err := v.trees[aliasTree].gather(b, keyRange{k, k}, 0); err != nil {
+		return index.Context{}, false, aboutTree(aliasTree, err)
+	}
+	for _, found := range b.rows {
+		if l := v.contexts.get(found.generation()); l != nil {
+			if c, err := v.context(found.generation(), l); err != nil || bytes.Equal(c.Alias, alias) {
+				return c, err == nil, err
+			}
+		}
+	}
+	return index.Context{}, false, nil
+}
+
+func (v *view) Contexts(after index.Generation, limit int) (list []index.Context, err error) {
+	for g, l := range v.contexts.from(min(after, maxGeneration) + 1) {
+		if len(list) >= limit {
+			break
+		}
+		c, err := v.context(g, l)
+		if err != nil {
+			return nil, err
+		}
+		list = append(list, c)
+	}
+	return list, nil
+}

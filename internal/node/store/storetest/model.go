@@ -1,0 +1,183 @@
+package storetest
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/node/store"
+)
+
+type twin struct {
+	key        index.Key
+	generation index.Generation
+}
+
+// A Model is the plainest possible store, and never changes.
+type Model struct {
+	State     store.State
+	providers map[index.ProviderNumber]index.Provider
+	contexts  map[index.Generation]index.Context
+	entries   map[twin][]byte
+}
+
+func copyOf[K comparable, V any](m map[K]V) map[K]V { return maps.Collect(maps.All(m)) }
+
+// After returns the model that u leads to.
+func (m Model) After(u store.Update) Model {
+	m = Model{u.State, copyOf(m.providers), copyOf(m.contexts), copyOf(m.entries)}
+	maps.DeleteFunc(m.entries, func(e twin, _ []byte) bool { return u.Drop.Covers(index.Exact(e.key).Span()) })
+	for _, c := range u.Changes {
+		for _, p := range c.Providers {
+			m.providers[p.Number] = p
+		}
+		for _, record := range c.Contexts {
+			if _, ok := m.providers[record.Provider]; ok {
+				m.contexts[record.Generation] = record
+			}
+		}
+		for _, run := range c.Runs {
+			for i := range run.Len() {
+				m.entries[twin{run.Key(i), run.Generation}] = run.Value(i)
+			}
+		}
+		for _, n := range c.RemovedProviders {
+			delete(m.providers, n)
+		}
+		maps.DeleteFunc(m.contexts, func(g index.Generation, record index.Context) bool {
+			return slices.Contains(c.Removed, g) || slices.Contains(c.RemovedProviders, record.Provider)
+		})
+		maps.DeleteFunc(m.entries, func(e twin, _ []byte) bool { return !m.live(e.generation) })
+	}
+	return m
+}
+
+func (m Model) live(g index.Generation) bool {
+	_, ok := m.contexts[g]
+	return ok
+}
+
+// Matches returns what a complete scan of r finds.
+func (m Model) Matches(r index.Range) (list []store.Match) {
+	for e, value := range m.entries {
+		if r.Contains(e.key) {
+			c := m.contexts[e.generation]
+			list = append(list, store.Match{Key: e.key, Provider: c.Provider, Generation: e.generation, Value: value, Context: c.Sealed})
+		}
+	}
+	slices.SortFunc(list, func(a, b store.Match) int {
+		return cmp.Or(a.Key.Compare(b.Key), cmp.Compare(a.Generation, b.Generation))
+	})
+	return list
+}
+
+func (m Model) sift(run index.Run) index.Run {
+	rest := index.Run{Generation: run.Generation, ValueSize: run.ValueSize}
+	for i := range run.Len() {
+		if _, stored := m.entries[twin{run.Key(i), run.Generation}]; !stored {
+			rest.Data = append(rest.Data, run.Entry(i)...)
+		}
+	}
+	return rest
+}
+
+func sameMatch(a, b store.Match) bool {
+	return a.Key == b.Key && a.Generation == b.Generation && a.Provider == b.Provider &&
+		bytes.Equal(a.Value, b.Value) && bytes.Equal(a.Context, b.Context)
+}
+
+func sameContext(a, b index.Context) bool { return bytes.Equal(a.Append(nil), b.Append(nil)) }
+
+// CheckScan pages through r and compares what it finds with the model.
+func (m Model) CheckScan(v store.View, r index.Range, maxKeys int) error {
+	var buf store.Buffer
+	for want := m.Matches(r); ; {
+		more, err := v.Scan(r, maxKeys, &buf)
+		if err != nil {
+			return err
+		}
+		n, keys := 0, 0
+		for ; n < len(want); n++ {
+			if n == 0 || want[n].Key != want[n-1].Key {
+				if keys == maxKeys {
+					break
+				}
+				keys++
+			}
+		}
+		if !slices.EqualFunc(buf.Matches, want[:n], sameMatch) {
+			return fmt.Errorf("scan of %x: got %d matches, which differ from the %d wanted", r, len(buf.Matches), n)
+		}
+		if want = want[n:]; (!more && len(want) > 0) || (more && keys < maxKeys) {
+			return fmt.Errorf("scan of %x: more is %v after %d keys, with %d matches to go", r, more, keys, len(want))
+		}
+		if !more || buf.Matches[n-1].Key == r.Last {
+			return nil
+		}
+		r.First, _ = buf.Matches[n-1].Key.Next()
+	}
+}
+
+// Check compares all of a view with the model.
+func (m Model) Check(v store.View) error {
+	if got := v.State(); got.Position != m.State.Position || !bytes.Equal(got.Note, m.State.Note) {
+		return fmt.Errorf("state is %v, want %v", got, m.State)
+	}
+	var providers []index.Provider
+	for _, n := range slices.Sorted(maps.Keys(m.providers)) {
+		p, _ := v.Provider(n)
+		if !reflect.DeepEqual(p, m.providers[n]) {
+			return fmt.Errorf("provider %d is %v, want %v", n, p, m.providers[n])
+		}
+		providers = append(providers, p)
+	}
+	if got := v.Providers(); len(got)+len(providers) > 0 && !reflect.DeepEqual(got, providers) {
+		return fmt.Errorf("providers are %v, want %v", got, providers)
+	}
+	if err := m.checkContexts(v); err != nil {
+		return err
+	}
+	return m.CheckScan(v, index.Everything.Range(), 1+len(m.entries)/2)
+}
+
+func (m Model) checkContexts(v store.View) error {
+	const page = 5
+	after := index.Generation(0)
+	for want := slices.Sorted(maps.Keys(m.contexts)); ; want = want[page:] {
+		got, err := v.Contexts(after, page)
+		if err != nil {
+			return err
+		}
+		if !slices.EqualFunc(got, want[:min(page, len(want))], func(c index.Context, g index.Generation) bool { return sameContext(c, m.contexts[g]) }) {
+			return fmt.Errorf("contexts after %d are %v, want the first of %v", after, got, want)
+		}
+		if len(got) < page {
+			break
+		}
+		after = got[page-1].Generation
+	}
+	for i := range aliases {
+		want, held := m.holder(alias(i))
+		got, found, err := v.Alias(alias(i))
+		if err != nil {
+			return err
+		}
+		if found != held || (found && !sameContext(got, want)) {
+			return fmt.Errorf("alias %d leads to %v (%v), want %v (%v)", i, got, found, want, held)
+		}
+	}
+	return nil
+}
+
+func (m Model) holder(alias []byte) (index.Context, bool) {
+	for _, c := range m.contexts {
+		if bytes.Equal(c.Alias, alias) {
+			return c, true
+		}
+	}
+	return index.Context{}, false
+}

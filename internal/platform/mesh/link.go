@@ -1,0 +1,166 @@
+package mesh
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/platform/loop"
+)
+
+const (
+	headerSize = 4
+	// recordSize is the most that one TLS record holds.
+	recordSize = 16 << 10
+	// queueOverhead is what a waiting message costs besides its bytes, so that tiny ones are bounded too.
+	queueOverhead = 64
+)
+
+// A link is the messages that wait for one route, and whatever connection carries them now.
+type link struct {
+	mesh  *Mesh
+	route route
+	wake  chan struct{} // signalled when the queue grows
+
+	// Guarded by mesh.mu.
+	queue  [][]byte
+	queued int
+}
+
+// push needs mesh.mu.
+func (l *link) push(payload []byte) {
+	size := len(payload) + queueOverhead
+	if l.queued+size > maxQueued {
+		l.mesh.metrics.full.Inc()
+		return
+	}
+	l.queue, l.queued = append(l.queue, payload), l.queued+size
+	l.mesh.metrics.queued.Add(float64(size))
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+// take empties the queue, which goes on in spare.
+func (l *link) take(spare [][]byte) [][]byte {
+	l.mesh.mu.Lock()
+	defer l.mesh.mu.Unlock()
+	taken := l.queue
+	l.mesh.metrics.queued.Sub(float64(l.queued))
+	l.queue, l.queued = spare[:0], 0
+	return taken
+}
+
+func (l *link) discard() { l.mesh.metrics.unreachable.Add(float64(len(l.take(nil)))) }
+
+// serve carries messages both ways until conn fails or has carried nothing for idle.
+func (l *link) serve(conn *tls.Conn, idle time.Duration) error {
+	l.mesh.metrics.connections.Inc()
+	defer l.mesh.metrics.connections.Dec()
+	raw := conn.NetConn().(*socket)
+	raw.idle = idle
+	owed := newDebt()
+	defer owed.due.Stop()
+
+	ctx, fail := context.WithCancelCause(l.mesh.life)
+	// Closing conn itself would wait to say goodbye to a peer that may be gone.
+	context.AfterFunc(ctx, func() { raw.Close() })
+	var reader sync.WaitGroup
+	reader.Go(func() { fail(l.read(conn, owed)) })
+	fail(l.write(ctx, conn, owed))
+	reader.Wait()
+	if err := context.Cause(ctx); !errors.Is(err, errIdle) {
+		return err
+	}
+	return nil
+}
+
+func (l *link) read(conn *tls.Conn, owed *debt) error {
+	m, peer := l.mesh, PeerRole(conn)
+	for {
+		payload, err := readFrame(conn, owed.begin)
+		if err != nil {
+			return err
+		}
+		if len(payload) == 0 {
+			continue
+		}
+		owed.incur()
+		if isParty(peer, payload) {
+			m.metrics.receivedBytes.Add(float64(len(payload)))
+			m.metrics.receivedMessages.Inc()
+			m.handle(loop.Message{From: l.route.addr, Role: peer, Payload: payload})
+		} else {
+			m.metrics.forbidden.Inc()
+		}
+		owed.end()
+	}
+}
+
+func (l *link) write(ctx context.Context, conn *tls.Conn, owed *debt) error {
+	m, peer, raw := l.mesh, PeerRole(conn), conn.NetConn().(*socket)
+	out := bufio.NewWriterSize(conn, recordSize)
+	forbidden := func(payload []byte) bool { return !isParty(peer, payload) }
+	var batch [][]byte
+	for {
+		batch = l.take(batch)
+		taken := len(batch)
+		batch = slices.DeleteFunc(batch, forbidden)
+		m.metrics.forbidden.Add(float64(taken - len(batch)))
+		if len(batch) > 0 {
+			owed.pay()
+			raw.beginSending()
+			for _, payload := range batch {
+				writeFrame(out, payload)
+				m.metrics.sentBytes.Add(float64(len(payload)))
+				m.metrics.sentMessages.Inc()
+			}
+			clear(batch)
+		}
+		if err := out.Flush(); err != nil {
+			return err
+		}
+		raw.endSending()
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-l.wake:
+		case <-owed.due.C:
+			if owed.collect() {
+				writeFrame(out, nil)
+			}
+		}
+	}
+}
+
+// writeFrame leaves any error for Flush to return.
+func writeFrame(out *bufio.Writer, payload []byte) {
+	_, _ = out.Write(binary.BigEndian.AppendUint32(out.AvailableBuffer(), uint32(len(payload))))
+	_, _ = out.Write(payload)
+}
+
+// readFrame calls begun once it knows that the frame is a message.
+func readFrame(in io.Reader, begun func()) ([]byte, error) {
+	var header [headerSize]byte
+	if _, err := io.ReadFull(in, header[:]); err != nil {
+		return nil, err
+	}
+	size := binary.BigEndian.Uint32(header[:])
+	if size > loop.MaxMessageSize {
+		return nil, fmt.Errorf("a message of %d bytes is past the limit of %d", size, loop.MaxMessageSize)
+	}
+	if size > 0 {
+		begun()
+	}
+	payload := make([]byte, size)
+	_, err := io.ReadFull(in, payload)
+	return payload, err
+}

@@ -1,0 +1,268 @@
+// Package mesh carries messages between the processes of a cluster, over
+// mutual TLS. A frame is a 4-byte big-endian length and a payload; an empty
+// frame is a heartbeat. Each lane to each address has a connection of its own,
+// dialled when first needed.
+package mesh
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+)
+
+const (
+	// connectTimeout covers dialling and the handshake.
+	connectTimeout = 3 * time.Second
+	// idleTimeout closes a dialled connection that is not used. It bounds how long one can be dead
+	// unnoticed, and swallow the next message. The other end waits twice as long.
+	idleTimeout = 15 * time.Second
+
+	minBackoff = 20 * time.Millisecond
+	maxBackoff = 400 * time.Millisecond
+
+	// maxQueued bounds the bytes that wait for one connection.
+	maxQueued = 2 * loop.MaxMessageSize
+	// maxHandshakes bounds the accepted connections that have proved nothing
+	// yet. It lets 1,000 nodes bring both lanes to a new leader at once.
+	maxHandshakes = 4096
+
+	// acceptedPrefix starts the address of an accepted connection. No host name does.
+	acceptedPrefix = "#"
+)
+
+// parties lists who may send or receive each protocol. Checking the receiver
+// too keeps secrets from a process that took over another's address.
+var parties = map[byte][]auth.Role{
+	loop.ConsensusProtocol: {auth.Catalog},
+	loop.FollowProtocol:    {auth.Catalog, auth.Node},
+	loop.CatalogProtocol:   {auth.Catalog, auth.Ingest, auth.Admin},
+	loop.ForwardProtocol:   {auth.Node},
+	loop.WorkerProtocol:    {auth.Ingest, auth.Admin},
+}
+
+func isParty(role auth.Role, payload []byte) bool { return slices.Contains(parties[payload[0]], role) }
+
+// A Mesh is a process's loop.Network.
+type Mesh struct {
+	credential *Credential
+	handle     func(loop.Message)
+	log        *slog.Logger
+	warnings   rate.Sometimes
+	metrics    metrics
+	failure    atomic.Pointer[error]
+
+	life context.Context
+	end  context.CancelFunc
+
+	mu       sync.Mutex
+	links    map[route]*link
+	accepted uint64
+	tasks    sync.WaitGroup // added to only under mu, while life lasts
+}
+
+// A route is a dialled address and a lane, or an accepted connection.
+type route struct {
+	addr loop.Addr
+	lane loop.Lane
+}
+
+// New returns a mesh that gives each message to handle, on its connection's
+// goroutine. While handle blocks, that connection is not read. Payloads are never empty.
+func New(credential *Credential, handle func(loop.Message), log *slog.Logger, reg prometheus.Registerer) *Mesh {
+	m := &Mesh{
+		credential: credential,
+		handle:     handle,
+		log:        log,
+		warnings:   rate.Sometimes{First: 5, Interval: 10 * time.Second},
+		metrics:    newMetrics(reg),
+		links:      map[route]*link{},
+	}
+	m.life, m.end = context.WithCancel(context.Background())
+	return m
+}
+
+// Listen accepts connections from listener until Close, which closes it.
+func (m *Mesh) Listen(listener net.Listener) {
+	context.AfterFunc(m.life, func() { listener.Close() })
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.life.Err() == nil {
+		m.tasks.Go(func() { m.accept(listener) })
+	}
+}
+
+// Close drops every connection and waits for the calls of handle to return.
+func (m *Mesh) Close() {
+	m.mu.Lock()
+	m.end()
+	m.mu.Unlock()
+	m.tasks.Wait()
+}
+
+// Send implements loop.Network.
+func (m *Mesh) Send(to loop.Addr, lane loop.Lane, payload []byte) {
+	if len(payload) == 0 || len(payload) > loop.MaxMessageSize {
+		m.metrics.invalid.Inc()
+		m.log.Error("dropped a message of an impossible size", "bytes", len(payload), "limit", loop.MaxMessageSize)
+		return
+	}
+	r, reply := route{to, lane}, strings.HasPrefix(string(to), acceptedPrefix)
+	if reply {
+		r = route{addr: to}
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	l := m.links[r]
+	if l == nil {
+		if reply || m.life.Err() != nil {
+			m.metrics.unreachable.Inc()
+			return
+		}
+		l = m.addLink(r)
+		m.tasks.Go(func() { m.dial(l) })
+	}
+	l.push(payload)
+}
+
+// addLink needs mu.
+func (m *Mesh) addLink(r route) *link {
+	l := &link{mesh: m, route: r, wake: make(chan struct{}, 1)}
+	m.links[r] = l
+	return l
+}
+
+// retire forgets l unless messages wait for it, and reports whether it did.
+func (m *Mesh) retire(l *link) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if len(l.queue) > 0 {
+		return false
+	}
+	delete(m.links, l.route)
+	return true
+}
+
+// dial connects l again and again, for as long as messages wait for it.
+func (m *Mesh) dial(l *link) {
+	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
+		start := time.Now()
+		conn, err := m.connect(l.route.addr)
+		if err == nil {
+			err = l.serve(conn, idleTimeout)
+		} else {
+			l.discard()
+		}
+		m.report(err, string(l.route.addr))
+		if time.Since(start) > maxBackoff {
+			backoff = minBackoff
+		}
+		select {
+		case <-m.life.Done():
+			return
+		case <-time.After(backoff/2 + rand.N(backoff/2)):
+		}
+		if m.retire(l) {
+			return
+		}
+	}
+}
+
+func (m *Mesh) connect(addr loop.Addr) (*tls.Conn, error) {
+	ctx, cancel := context.WithTimeout(m.life, connectTimeout)
+	defer cancel()
+	raw, err := new(net.Dialer).DialContext(ctx, "tcp", string(addr))
+	if err != nil {
+		return nil, err
+	}
+	conn := tls.Client(&socket{Conn: raw}, m.credential.tls)
+	return conn, m.handshake(conn)
+}
+
+// handshake closes conn if it fails.
+func (m *Mesh) handshake(conn *tls.Conn) error {
+	ctx, cancel := context.WithTimeout(m.life, connectTimeout)
+	defer cancel()
+	err := conn.HandshakeContext(ctx)
+	if err != nil {
+		m.metrics.failedHandshakes.Inc()
+		conn.NetConn().Close()
+	}
+	return err
+}
+
+func (m *Mesh) accept(listener net.Listener) {
+	handshakes := make(chan struct{}, maxHandshakes)
+	for {
+		handshakes <- struct{}{}
+		raw, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil { // out of file descriptors, for now
+			<-handshakes
+			m.report(err, "")
+			time.Sleep(maxBackoff)
+			continue
+		}
+		m.tasks.Go(func() {
+			conn := tls.Server(&socket{Conn: raw}, m.credential.tls)
+			err := m.handshake(conn)
+			<-handshakes
+			if err != nil {
+				m.report(err, raw.RemoteAddr().String())
+				return
+			}
+			m.serveAccepted(conn)
+		})
+	}
+}
+
+func (m *Mesh) serveAccepted(conn *tls.Conn) {
+	m.mu.Lock()
+	m.accepted++
+	l := m.addLink(route{addr: loop.Addr(acceptedPrefix + strconv.FormatUint(m.accepted, 10))})
+	m.mu.Unlock()
+	err := l.serve(conn, 2*idleTimeout)
+	m.log.Debug("mesh connection ended", "peer", conn.RemoteAddr().String(), "error", err)
+	for !m.retire(l) {
+		l.discard()
+	}
+}
+
+// LastFailure returns why a connection last failed, or nil if none has.
+func (m *Mesh) LastFailure() error {
+	if err := m.failure.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// report logs a failed connection, though not so often as to flood the log.
+func (m *Mesh) report(err error, peer string) {
+	if err != nil && m.life.Err() == nil {
+		if _, ok := errors.AsType[x509.UnknownAuthorityError](err); ok {
+			err = errors.New("the peer's certificate is another cluster's: both ends need credentials from one run of `hushdex credentials`")
+		} else if _, ok := errors.AsType[tls.RecordHeaderError](err); ok {
+			err = fmt.Errorf("%w: the cluster's processes meet at --mesh addresses, and others use --listen", err)
+		}
+		m.failure.Store(&err)
+		m.warnings.Do(func() { m.log.Warn("mesh connection failed", "peer", peer, "error", err) })
+	}
+}

@@ -1,0 +1,206 @@
+// Package process is what every role does to start and stop: flags, logging,
+// the lock on its folder, the loop, the mesh, metrics and the public listener.
+package process
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"strings"
+	"syscall"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/platform/mesh"
+)
+
+// An Endpoint is a loop that talks to a cluster.
+type Endpoint struct {
+	Loop *loop.Loop
+	Log  *slog.Logger
+	// Catalog holds the mesh addresses of the catalog's members, as they were given.
+	Catalog []loop.Addr
+
+	mesh     *mesh.Mesh
+	handlers [256]func(loop.Message)
+	running  chan struct{} // closed once handlers is complete
+}
+
+func newEndpoint(role auth.Role, credentials string, catalog []string, log *slog.Logger, reg prometheus.Registerer) (*Endpoint, error) {
+	members, err := parseMembers(catalog)
+	if err != nil {
+		return nil, err
+	}
+	credential, err := mesh.LoadCredential(credentials, role)
+	if err != nil {
+		return nil, err
+	}
+	e := &Endpoint{Loop: loop.New(), Log: log, Catalog: members, running: make(chan struct{})}
+	e.mesh = mesh.New(credential, e.dispatch, log, reg)
+	e.Loop.Network = e.mesh
+	return e, nil
+}
+
+// Handle runs f on the loop for each message of a protocol. The payload still
+// starts with the protocol's byte. Call it before Run.
+func (e *Endpoint) Handle(protocol byte, f func(loop.Message)) {
+	e.HandleDirect(protocol, func(m loop.Message) { e.Loop.Deliver(func() { f(m) }) })
+}
+
+// HandleDirect is like Handle, but runs f on the goroutine of the message's connection.
+func (e *Endpoint) HandleDirect(protocol byte, f func(loop.Message)) { e.handlers[protocol] = f }
+
+func (e *Endpoint) dispatch(m loop.Message) {
+	select {
+	case <-e.running:
+		if f := e.handlers[m.Payload[0]]; f != nil {
+			f(m)
+		}
+	default: // a reply that came too soon is lost, as any message may be
+	}
+}
+
+// Run runs the loop while f runs. If the loop halts, f's context ends and Run returns the loop's error.
+func (e *Endpoint) Run(ctx context.Context, f func(context.Context) error) error {
+	defer e.mesh.Close()
+	close(e.running)
+	ctx, cancel := context.WithCancel(ctx)
+	// The loop outlives ctx, so that f can use it to stop in good order.
+	life, stop := context.WithCancel(context.WithoutCancel(ctx))
+	halted := make(chan error, 1)
+	go func() { halted <- e.Loop.Run(life) }()
+	go func() { // Loop.Run waits for disk jobs, and a halted process must not serve meanwhile
+		<-e.Loop.Done()
+		cancel()
+	}()
+	err := f(ctx)
+	stop()
+	if halt := <-halted; halt != nil {
+		return halt
+	}
+	return err
+}
+
+// A Process is one catalog member, worker or node, between Start and Close.
+type Process struct {
+	*Endpoint
+	Name string
+	// Dir exists, and no other process has it.
+	Dir     string
+	Metrics *prometheus.Registry
+	// Mesh and URL are where others reach this process.
+	Mesh loop.Addr
+	URL  string
+
+	lock                    *os.File
+	peers, public, profiles net.Listener
+}
+
+// Start takes the process's folder and ports. Nothing is served until Serve.
+func (f *Flags) Start() (*Process, error) {
+	if err := f.check(); err != nil {
+		return nil, err
+	}
+	level := slog.LevelInfo
+	if f.verbose {
+		level = slog.LevelDebug
+	}
+	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level}))
+	slog.SetDefault(log)
+
+	p := &Process{Name: f.name, Dir: f.dir, Metrics: prometheus.NewRegistry()}
+	p.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewBuildInfoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	measureDisk(p.Metrics, f.dir)
+	var err error
+	if p.Endpoint, err = newEndpoint(f.role, f.credentials, f.catalog, log, p.Metrics); err != nil {
+		return nil, err
+	}
+	if p.lock, err = Lock(f.dir); err != nil {
+		return nil, err
+	}
+	if err := p.listen(f); err != nil {
+		p.Close()
+		return nil, err
+	}
+	log.Info("starting", "role", f.role, "name", p.Name, "mesh", p.Mesh, "url", p.URL)
+	return p, nil
+}
+
+func (p *Process) listen(f *Flags) (err error) {
+	if p.peers, err = net.Listen("tcp", f.mesh); err != nil {
+		return fmt.Errorf("--mesh: %w", err)
+	}
+	if p.public, err = net.Listen("tcp", f.listen); err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	if f.pprof != "" {
+		if p.profiles, err = net.Listen("tcp", f.pprof); err != nil {
+			return fmt.Errorf("--pprof: %w", err)
+		}
+	}
+	scheme := "http://"
+	if f.tlsCert != "" {
+		pair, err := tls.LoadX509KeyPair(f.tlsCert, f.tlsKey)
+		if err != nil {
+			return fmt.Errorf("--tls-cert and --tls-key: %w", err)
+		}
+		scheme = "https://"
+		p.public = tls.NewListener(p.public, &tls.Config{Certificates: []tls.Certificate{pair}, MinVersion: tls.VersionTLS12})
+	}
+
+	meshAddr := f.advertise
+	host, _, err := net.SplitHostPort(f.advertise)
+	if err != nil { // no port
+		host = strings.Trim(f.advertise, "[]")
+		if meshAddr, err = advertised(host, f.mesh, p.peers); err != nil {
+			return fmt.Errorf("--mesh: %w", err)
+		}
+	}
+	p.Mesh, p.URL = loop.Addr(meshAddr), strings.TrimRight(f.url, "/")
+	if p.URL == "" {
+		public, err := advertised(host, f.listen, p.public)
+		if err != nil {
+			return fmt.Errorf("--listen: %w", err)
+		}
+		p.URL = scheme + public
+	}
+	return nil
+}
+
+// Close gives back the ports and the folder. Close the process's own files first.
+func (p *Process) Close() {
+	p.mesh.Close()
+	for _, listener := range []net.Listener{p.peers, p.public, p.profiles} {
+		if listener != nil {
+			listener.Close()
+		}
+	}
+	p.lock.Close()
+}
+
+// Lock makes dir if needed, and keeps other processes out of it until the file is closed.
+// It locks the folder itself, so that it works on a full disk and survives clearing the folder.
+func Lock(dir string) (*os.File, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	f, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		f.Close()
+		if errors.Is(err, syscall.EWOULDBLOCK) {
+			return nil, fmt.Errorf("%s is in use by another hushdex process", dir)
+		}
+		return nil, fmt.Errorf("lock %s: %w", dir, err)
+	}
+	return f, nil
+}

@@ -1,0 +1,69 @@
+package control
+
+import (
+	"time"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+)
+
+// Status is the cluster as its leader sees it.
+type Status struct {
+	Leader    loop.Addr      `json:"leader"`
+	LeaderURL string         `json:"leader_url"`
+	Members   []MemberStatus `json:"members"`
+	Format    index.Format   `json:"format"`
+	// Committed is the position of the newest change, and Published of the newest acknowledged one.
+	Committed index.Position `json:"committed"`
+	Published index.Position `json:"published"`
+	// Stalled says why nothing is being acknowledged, or is empty.
+	Stalled string `json:"stalled,omitempty"`
+	// Closed is set while lookups are refused, because the index is being rebuilt after a restore.
+	Closed bool `json:"closed,omitempty"`
+	// Map is nil until enough nodes have shown up.
+	Map *index.Map `json:"map"`
+	// Moving is set until the map is published and no shard has an heir.
+	Moving  bool         `json:"moving"`
+	Nodes   []NodeStatus `json:"nodes"`
+	Workers []Worker     `json:"workers"`
+	// Clashes describes each name that two running nodes, or two running workers, share.
+	Clashes []string `json:"clashes,omitempty"`
+}
+
+// MemberStatus describes one catalog member.
+type MemberStatus struct {
+	Addr loop.Addr `json:"addr"`
+	// Up is set if the leader has heard from the member lately.
+	Up bool `json:"up"`
+}
+
+// NodeStatus describes one node.
+type NodeStatus struct {
+	index.Node
+	// Group is 0 for a spare.
+	Group index.GroupID `json:"group"`
+	// Up is set if the node has reported lately. If not, the fields below are from its last report, if any.
+	Up        bool           `json:"up"`
+	Silent    time.Duration  `json:"silent_ns"`
+	Leased    bool           `json:"leased"`
+	Complete  bool           `json:"complete"`
+	Position  index.Position `json:"position"`
+	Entries   uint64         `json:"entries"`
+	DiskBytes uint64         `json:"disk_bytes"`
+	Trouble   string         `json:"trouble,omitempty"`
+}
+
+// An Order is an operator's change to the cluster. It sets one field, or both of the last two.
+type Order struct {
+	// AddGroups makes this many groups of spare nodes, and moves an equal share of the shards to each.
+	AddGroups int `json:"add_groups,omitempty"`
+	// DrainGroup moves a group's shards to the others. Its nodes then become spares.
+	DrainGroup index.GroupID `json:"drain_group,omitempty"`
+	// ReplaceNode gives the named node's place to a spare.
+	ReplaceNode string `json:"replace_node,omitempty"`
+	// Open lets a closed index answer. It can be repeated.
+	Open bool `json:"open,omitempty"`
+	// RemoveMember and AddMember change the catalog's members. Such an order can be repeated.
+	RemoveMember loop.Addr `json:"remove_member,omitempty"`
+	AddMember    loop.Addr `json:"add_member,omitempty"`
+}

@@ -1,0 +1,94 @@
+// Package control is how workers and operators talk to the catalog.
+package control
+
+import (
+	"errors"
+
+	"github.com/hushdex/hushdex/internal/catalog/table"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+)
+
+// MaxStepSize bounds a step's command and runs together.
+const MaxStepSize = 4 << 20
+
+var (
+	// ErrUnavailable means that no leader answered in time. A step may or may not have been committed.
+	ErrUnavailable = errors.New("the catalog is unavailable")
+	// ErrBusy means that a step was not committed, because too much earlier work is not yet acknowledged.
+	ErrBusy = errors.New("the catalog is holding back ingestion")
+	// ErrRefused means that the request is malformed, too large, or not allowed for this credential.
+	ErrRefused = errors.New("the catalog refused the request")
+)
+
+// Sealing is what seals a cluster's entries and records. It never reaches a node.
+type Sealing struct {
+	Format index.Format
+	Secret [32]byte
+}
+
+// A Step is one atomic write to the ledger.
+type Step struct {
+	// Source is who the step is for, such as a chain. Sources get equal shares of
+	// the log, and steps of one source are proposed in the order they arrive.
+	Source string
+	// Command is for the Ledger to read.
+	Command []byte
+	// Runs are sealed entries. Their Generation is left 0, for the Ledger to decide.
+	Runs []index.Run
+}
+
+// A Receipt says that a step is in the log. The step's effect is acknowledged
+// once the published position reaches Position.
+type Receipt struct {
+	Position index.Position
+	Reply    []byte // from the Ledger
+}
+
+// An Answer is the Ledger's reply to a query. It reflects every step that was
+// committed, and every publication that was made, before the query was sent.
+type Answer struct {
+	Published index.Position
+	Reply     []byte
+}
+
+// A Worker is one ingest process.
+type Worker struct {
+	Name string    `json:"name"`
+	Mesh loop.Addr `json:"mesh"`
+	URL  string    `json:"url"`
+}
+
+// A Roster is what a worker needs to take its share of the publishers.
+type Roster struct {
+	Sealing   Sealing
+	Published index.Position
+	// Workers are those heard from lately, by name.
+	Workers []Worker
+	// Stalled says why nothing is being acknowledged, or is empty.
+	Stalled string
+}
+
+// A Ledger gives steps and queries their meaning. Every member runs it, off the
+// loop, and must reach the same state from the same log. It keeps all its state
+// in the table, under table.LedgerSpace. Query runs at the same time as Apply.
+type Ledger interface {
+	// Check returns an error if t is in a format that Apply and Query cannot read.
+	Check(t table.Reader) error
+	// Apply carries out a step that a holder of the given role sent. A malformed or
+	// outdated step changes nothing, and says so in its reply.
+	Apply(t table.Writer, sealing Sealing, at index.Position, by auth.Role, step Step) Outcome
+	// Query reads t, in which steps past published are committed but not yet acknowledged.
+	Query(t table.Reader, published index.Position, query []byte) (reply []byte)
+}
+
+// An Outcome is what a step did.
+type Outcome struct {
+	Reply []byte
+	// Change is the net effect on records. Its Position, Runs and Map are left unset.
+	Change index.Change
+	// Generations holds the generation of each of the step's runs, or 0 to drop
+	// that run. If it is empty, all are dropped.
+	Generations []index.Generation
+}

@@ -1,0 +1,239 @@
+package control
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/platform/codec"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+)
+
+const (
+	// MaxHold is how long the catalog keeps a step waiting for room before it answers ErrBusy.
+	MaxHold = 5 * time.Second
+	// callPatience covers MaxHold and an election.
+	callPatience = MaxHold + 3*time.Second
+
+	clientTick = 100 * time.Millisecond
+	// A leader that has been silent for pingAfter is pinged, and after doubtAfter every member is.
+	pingAfter  = 200 * time.Millisecond
+	doubtAfter = 600 * time.Millisecond
+	// resendAfter is when a request that is safe to repeat counts as lost.
+	resendAfter = time.Second
+)
+
+// A Client calls the catalog's leader, wherever that is. Any goroutine may make
+// a call. Its done runs on the loop, exactly once. Callers bound their own calls in flight.
+type Client struct {
+	env     loop.Env
+	members []loop.Addr
+	// leader is the member that last answered a ping as leader. Requests wait while it is empty.
+	leader  loop.Addr
+	heardAt time.Duration
+	lastID  uint64
+	calls   []*call // by rising ID
+}
+
+type call struct {
+	Frame
+	done     func(body []byte, err error)
+	deadline time.Duration
+	sent     bool
+	sentAt   time.Duration
+}
+
+// repeatable reports whether a request may be sent again when its fate is unknown.
+func (c *call) repeatable() bool { return c.Kind != Commit && c.Kind != Administer }
+
+// NewClient returns a client that knows some or all of the catalog's members.
+func NewClient(env loop.Env, members []loop.Addr) *Client {
+	c := &Client{env: env, members: slices.Clone(members)}
+	env.Post(func() {
+		// A reply meant for an earlier life of this process must match no call.
+		c.lastID = env.Rand().Uint64() >> 8
+		loop.Every(env, clientTick, c.tick)
+	})
+	return c
+}
+
+// Commit appends a step to the log. Steps go out in the order of the calls.
+func (c *Client) Commit(step Step, done func(Receipt, error)) {
+	c.call(Commit, step.Append(make([]byte, 0, step.Size()+256)), func(body []byte, err error) {
+		var receipt Receipt
+		if err == nil {
+			receipt.Position, receipt.Reply, err = readPositioned(body)
+		}
+		done(receipt, err)
+	})
+}
+
+// Query asks the Ledger.
+func (c *Client) Query(query []byte, done func(Answer, error)) {
+	c.call(Query, query, func(body []byte, err error) {
+		var answer Answer
+		if err == nil {
+			answer.Published, answer.Reply, err = readPositioned(body)
+		}
+		done(answer, err)
+	})
+}
+
+// Join keeps w on the roster for the next few seconds. The zero Worker only reads
+// the roster. Only a worker's credential gets the sealing secret.
+func (c *Client) Join(w Worker, done func(Roster, error)) { callJSON(c, Join, w, done) }
+
+// Status describes the cluster.
+func (c *Client) Status(done func(Status, error)) { callJSON(c, Inspect, struct{}{}, done) }
+
+// Administer carries out an order, and tells what it has set going. It needs the admin credential.
+func (c *Client) Administer(order Order, done func(string, error)) {
+	callJSON(c, Administer, order, done)
+}
+
+// A BackupPage is a part of the catalog's table. Next is where the following one starts, or nil.
+type BackupPage struct{ Next, Pairs []byte }
+
+// Backup reads the page that starts at first, which is nil at the outset. Pages
+// with one id come from one state. It needs the admin credential.
+func (c *Client) Backup(id uint64, first []byte, done func(BackupPage, error)) {
+	c.call(Backup, codec.AppendBytes(codec.AppendUint(nil, id), first), func(body []byte, err error) {
+		r := codec.NewReader(body)
+		page := BackupPage{r.Bytes(), r.Rest()}
+		done(page, cmp.Or(err, r.Err()))
+	})
+}
+
+func callJSON[Reply any](c *Client, kind Kind, request any, done func(Reply, error)) {
+	body, err := json.Marshal(request)
+	if err != nil {
+		panic(err) // this package's request types always encode
+	}
+	c.call(kind, body, func(body []byte, err error) {
+		var reply Reply
+		if err == nil {
+			err = json.Unmarshal(body, &reply)
+		}
+		done(reply, err)
+	})
+}
+
+func (c *Client) call(kind Kind, body []byte, done func([]byte, error)) {
+	c.env.Post(func() {
+		now := c.env.Now()
+		if len(c.calls) == 0 { // silence counts only while a reply is owed
+			c.heardAt = now
+		}
+		c.lastID++
+		pending := &call{Frame: Frame{kind, c.lastID, body}, done: done, deadline: now + callPatience}
+		c.calls = append(c.calls, pending)
+		if c.leader != "" {
+			c.send(pending)
+		} else if len(c.calls) == 1 {
+			c.ping(c.members...)
+		}
+	})
+}
+
+func (c *Client) send(pending *call) {
+	lane := loop.Control
+	if pending.Kind == Commit {
+		lane = loop.Bulk
+	}
+	pending.sent, pending.sentAt = true, c.env.Now()
+	c.env.Send(c.leader, lane, pending.Payload())
+	if !pending.repeatable() {
+		pending.Body = nil
+	}
+}
+
+func (c *Client) ping(members ...loop.Addr) {
+	for _, member := range members {
+		c.env.Send(member, loop.Control, Frame{Kind: Ping}.Payload())
+	}
+}
+
+func (c *Client) tick() {
+	now := c.env.Now()
+	c.failWhere(func(pending *call) bool { return now >= pending.deadline })
+	switch silence := now - c.heardAt; {
+	case len(c.calls) == 0:
+	case c.leader == "" || silence >= doubtAfter:
+		c.ping(c.members...)
+	case silence >= pingAfter:
+		c.ping(c.leader)
+	default:
+		for _, pending := range c.calls {
+			if pending.repeatable() && now-pending.sentAt >= resendAfter {
+				c.send(pending)
+			}
+		}
+	}
+}
+
+func (c *Client) failWhere(lost func(*call) bool) {
+	c.calls = slices.DeleteFunc(c.calls, func(pending *call) bool {
+		if !lost(pending) {
+			return false
+		}
+		pending.done(nil, ErrUnavailable) // a call that it makes is posted, so c.calls stays put
+		return true
+	})
+}
+
+// follow turns to a new leader, or to none. What the old one was sent either goes again or fails.
+func (c *Client) follow(leader loop.Addr) {
+	c.leader = leader
+	c.failWhere(func(pending *call) bool { return pending.sent && !pending.repeatable() })
+	if leader == "" {
+		c.ping(c.members...)
+		return
+	}
+	for _, pending := range c.calls {
+		c.send(pending)
+	}
+}
+
+// Receive handles a message of loop.CatalogProtocol, on the loop.
+func (c *Client) Receive(m loop.Message) {
+	reply, err := ParseFrame(m.Payload)
+	if err != nil || m.Role != auth.Catalog {
+		return
+	}
+	if reply.Kind == NotLeader {
+		if hint := loop.Addr(reply.Body); hint != "" && !slices.Contains(c.members, hint) {
+			c.members = append(c.members, hint)
+		}
+		if m.From == c.leader {
+			c.follow("")
+		}
+		return
+	}
+	if reply.ID == 0 && m.From != c.leader && (c.leader == "" || c.env.Now()-c.heardAt >= doubtAfter) {
+		c.follow(m.From)
+	}
+	if m.From == c.leader {
+		c.heardAt = c.env.Now()
+	}
+	if i := slices.IndexFunc(c.calls, func(pending *call) bool { return pending.ID == reply.ID }); i >= 0 {
+		pending := c.calls[i]
+		c.calls = slices.Delete(c.calls, i, i+1)
+		pending.done(reply.Body, reply.failure())
+	}
+}
+
+func (f Frame) failure() error {
+	switch f.Kind {
+	case Done:
+		return nil
+	case Busy:
+		return ErrBusy
+	case Refused:
+		return fmt.Errorf("%w: %s", ErrRefused, f.Body)
+	default:
+		return ErrUnavailable
+	}
+}

@@ -1,0 +1,79 @@
+package control
+
+import (
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/codec"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+)
+
+// A Kind says what a frame asks for or, from Done on, how a request ended.
+type Kind uint8
+
+// Steps, queries, backups and their replies are binary. The other bodies are JSON.
+const (
+	Ping Kind = iota
+	Commit
+	Query
+	Join
+	Inspect
+	Administer
+	Backup
+
+	Done
+	// NotLeader carries the leader's address, if known. The request had no effect.
+	NotLeader
+	Unavailable
+	Busy
+	// Refused carries the reason.
+	Refused
+)
+
+// A Frame is a request or the reply with the same ID.
+type Frame struct {
+	Kind Kind
+	ID   uint64
+	Body []byte
+}
+
+// Payload encodes f.
+func (f Frame) Payload() []byte {
+	payload := append(make([]byte, 0, len(f.Body)+12), loop.CatalogProtocol, byte(f.Kind))
+	return append(codec.AppendUint(payload, f.ID), f.Body...)
+}
+
+// ParseFrame decodes a payload of loop.CatalogProtocol.
+func ParseFrame(payload []byte) (Frame, error) {
+	r := codec.NewReader(payload)
+	r.Fixed(1)
+	f := Frame{codec.Uint[Kind](r), r.Uint64(), r.Rest()}
+	return f, r.Close()
+}
+
+// Append encodes s.
+func (s Step) Append(dst []byte) []byte {
+	return codec.AppendList(codec.AppendBytes(codec.AppendBytes(dst, s.Source), s.Command), s.Runs, index.Run.Append)
+}
+
+// ReadStep decodes a Step that aliases the reader's buffer.
+func ReadStep(r *codec.Reader) Step {
+	return Step{r.Text(), r.Bytes(), codec.List(r, index.ReadRun)}
+}
+
+// Size returns what counts toward MaxStepSize.
+func (s Step) Size() int {
+	size := len(s.Command)
+	for _, run := range s.Runs {
+		size += len(run.Data)
+	}
+	return size
+}
+
+// Positioned encodes the body of a Receipt or an Answer.
+func Positioned(at index.Position, reply []byte) []byte {
+	return append(codec.AppendUint(nil, at), reply...)
+}
+
+func readPositioned(body []byte) (index.Position, []byte, error) {
+	r := codec.NewReader(body)
+	return codec.Uint[index.Position](r), r.Rest(), r.Err()
+}

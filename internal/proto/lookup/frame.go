@@ -1,0 +1,194 @@
+package lookup
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/codec"
+)
+
+// MaxFrameSize bounds a frame's body. It leaves room to wrap a frame in a message between nodes.
+const MaxFrameSize = 30 << 20
+
+// lengthSize is the size of the big-endian length before a frame's body, and before a record.
+const lengthSize = 4
+
+// headerRoom is more than a frame takes besides its records and answers.
+const headerRoom = 64
+
+// An entry is its key, these fields and its value. A lookup carries dozens, so they have fixed sizes.
+const (
+	contextAt   = index.KeySize
+	providerAt  = contextAt + 4
+	moreAt      = providerAt + 4
+	valueSizeAt = moreAt + 1
+	valueAt     = valueSizeAt + 1
+)
+
+// A Status says whether an answer is the whole truth, or why there is none.
+type Status uint8
+
+const (
+	// OK comes with every entry asked for, which may be none.
+	OK Status = iota
+	// Overloaded means that the lookup was refused to keep others fast.
+	Overloaded
+	// Unavailable means that no replica could vouch for an answer.
+	Unavailable
+	// TooLarge means that the answer would exceed MaxCandidates or a frame.
+	TooLarge
+)
+
+func (s Status) String() string {
+	return [...]string{"ok", "overloaded", "unavailable", "too_large"}[s]
+}
+
+// Retryable reports whether another replica might answer what this one refused.
+func (s Status) Retryable() bool { return s == Overloaded || s == Unavailable }
+
+// An Entry is a key with all that its content hash opens.
+type Entry struct {
+	Key      index.Key
+	Value    []byte // of index.MaxValueSize at most
+	Context  []byte // sealed record
+	Provider []byte // sealed record
+	// More says that older contexts of this provider were left out for this key.
+	More bool
+}
+
+// An Answer settles one query. Only an OK answer has entries.
+type Answer struct {
+	ID      int
+	Status  Status
+	Entries []Entry
+}
+
+// A Header is what every frame says about the index.
+type Header struct {
+	// Format is empty if the node does not know it yet, and so has nothing but refusals.
+	Format     index.Format
+	MapVersion uint64
+	// Keys estimates the index's distinct keys. It is 0 if the node has no estimate.
+	Keys uint64
+}
+
+// A Builder makes frames, in which a record that many entries share is sent once.
+type Builder struct {
+	answers []byte
+	recordSet
+}
+
+// Len returns the size of the answers added since the last frame.
+func (b *Builder) Len() int { return len(b.answers) + len(b.records) }
+
+// Add copies an answer into the frame. If the frame would be too large it adds nothing and returns false.
+func (b *Builder) Add(a Answer) bool {
+	records := len(b.records)
+	dst := codec.AppendCount(append(codec.AppendCount(b.answers, a.ID), byte(a.Status)), len(a.Entries))
+	for i := range a.Entries {
+		e := &a.Entries[i]
+		at := len(dst)
+		dst = slices.Grow(dst, valueAt+len(e.Value))[:at+valueAt]
+		head := (*[valueAt]byte)(dst[at:])
+		*(*index.Key)(head[:]) = e.Key
+		binary.BigEndian.PutUint32(head[contextAt:], b.place(e.Context))
+		binary.BigEndian.PutUint32(head[providerAt:], b.place(e.Provider))
+		if head[moreAt], head[valueSizeAt] = 0, uint8(len(e.Value)); e.More {
+			head[moreAt] = 1
+		}
+		dst = append(dst, e.Value...)
+		// Refusals always fit: room is kept for a request full of them.
+		if len(dst)+len(b.records) > MaxFrameSize-headerRoom-8*MaxQueries {
+			b.records = b.records[:records]
+			return false
+		}
+	}
+	b.answers = dst
+	return true
+}
+
+// AppendFrame appends a frame of the answers added, and empties the builder.
+func (b *Builder) AppendFrame(dst []byte, h Header) []byte {
+	start := len(dst)
+	dst = append(binary.BigEndian.AppendUint32(slices.Grow(dst, headerRoom+b.Len()), 0), Version)
+	dst = codec.AppendUint(codec.AppendUint(codec.AppendBytes(dst, h.Format), h.MapVersion), h.Keys)
+	dst = append(codec.AppendBytes(dst, b.records), b.answers...)
+	binary.BigEndian.PutUint32(dst[start:], uint32(len(dst)-start-lengthSize))
+	b.Reset()
+	return dst
+}
+
+// Reset forgets the answers added.
+func (b *Builder) Reset() {
+	b.answers = b.answers[:0]
+	b.reset()
+}
+
+// ReadFrame replaces buf's contents with the stream's next frame. At the stream's end it returns io.EOF.
+func ReadFrame(stream io.Reader, buf *bytes.Buffer) error {
+	buf.Reset()
+	if _, err := io.CopyN(buf, stream, lengthSize); err != nil {
+		return err
+	}
+	size := binary.BigEndian.Uint32(buf.Bytes())
+	if size > MaxFrameSize {
+		return fmt.Errorf("a frame of %d bytes, and the limit is %d", size, MaxFrameSize)
+	}
+	_, err := io.CopyN(buf, stream, int64(size))
+	return err
+}
+
+// A Parser reads the answers of a frame. What it returns aliases the frame.
+type Parser struct {
+	Header
+	r       codec.Reader
+	records []byte
+	entries []Entry
+}
+
+// Reset starts on a frame and reads its header.
+func (p *Parser) Reset(frame []byte) {
+	p.r = *codec.NewReader(frame)
+	if size := p.r.Fixed(lengthSize); size == nil || int(binary.BigEndian.Uint32(size)) != p.r.Len() || p.r.Uint64() != Version {
+		p.r.Fail()
+	}
+	p.Header = Header{index.Format(p.r.Text()), p.r.Uint64(), p.r.Uint64()}
+	p.records = p.r.Bytes()
+}
+
+// Next returns the next answer, which lasts until the next call, or false at the end or on an error.
+func (p *Parser) Next() (Answer, bool) {
+	r := &p.r
+	if r.Len() == 0 {
+		return Answer{}, false
+	}
+	id, status, n := codec.Uint[uint32](r), codec.Uint[Status](r), r.Count()
+	if id > math.MaxInt32 || status > TooLarge || status != OK && n > 0 {
+		r.Fail()
+	}
+	p.entries = slices.Grow(p.entries[:0], min(n, r.Len()/valueAt))
+	for range n {
+		head := r.Fixed(valueAt)
+		if head == nil {
+			break
+		}
+		p.entries = p.entries[:len(p.entries)+1]
+		e := &p.entries[len(p.entries)-1]
+		var hasContext, hasProvider bool
+		e.Key, e.Value, e.More = index.Key(head), r.Fixed(int(head[valueSizeAt])), head[moreAt] != 0
+		e.Context, hasContext = recordAt(p.records, binary.BigEndian.Uint32(head[contextAt:]))
+		e.Provider, hasProvider = recordAt(p.records, binary.BigEndian.Uint32(head[providerAt:]))
+		if !hasContext || !hasProvider {
+			r.Fail()
+		}
+	}
+	return Answer{int(id), status, p.entries}, r.Err() == nil
+}
+
+// Err reports whether the frame, as far as it was read, is malformed.
+func (p *Parser) Err() error { return p.r.Err() }

@@ -1,0 +1,67 @@
+package lookup
+
+import (
+	"errors"
+
+	"github.com/hushdex/hushdex/internal/index"
+)
+
+// LayoutPath is where a find URL serves its Layout, as JSON.
+const LayoutPath = "/hushdex/v1/layout"
+
+// A Layout is what a reader needs before its first lookup: how long to make a
+// prefix and whom to ask. An old one costs time, never a wrong answer, because
+// any node answers any lookup in full or refuses it.
+type Layout struct {
+	Format     index.Format `json:"format"`
+	Keys       uint64       `json:"keys"`
+	MapVersion uint64       `json:"map_version"`
+	// Groups holds the find URLs of each group's replicas.
+	Groups [][]string `json:"groups"`
+	Shards []Shard    `json:"shards"`
+}
+
+// A Shard is the slots after those of the shard before it, up to and including Last.
+type Shard struct {
+	Last index.Slot `json:"last"`
+	// Group is a place in Layout.Groups.
+	Group int `json:"group"`
+}
+
+// NewLayout returns the public part of a shard map.
+func NewLayout(m *index.Map, keys uint64) Layout {
+	l := Layout{Format: m.Format, Keys: keys, MapVersion: m.Version}
+	places := map[index.GroupID]int{}
+	for place, g := range m.Groups {
+		places[g.ID] = place
+		urls := make([]string, len(g.Nodes))
+		for i, n := range g.Nodes {
+			urls[i] = n.URL
+		}
+		l.Groups = append(l.Groups, urls)
+	}
+	for _, s := range m.Shards {
+		l.Shards = append(l.Shards, Shard{s.Last, places[s.Owner]})
+	}
+	return l
+}
+
+// Check returns an error unless every slot has a group with replicas.
+func (l Layout) Check() error {
+	next := 0
+	for _, s := range l.Shards {
+		if int(s.Last) < next || s.Group < 0 || s.Group >= len(l.Groups) || len(l.Groups[s.Group]) == 0 {
+			return errors.New("a shard is out of order or has no replicas")
+		}
+		next = int(s.Last) + 1
+	}
+	if next != index.Slots {
+		return errors.New("the shards do not cover every slot")
+	}
+	return nil
+}
+
+// Preferred returns which of a group's n replicas to ask first for a slot. If
+// everyone keeps to it, each replica needs only a third of its data in memory.
+// Runs of 64 slots keep what a replica reads together on its disk.
+func Preferred(slot index.Slot, n int) int { return int(slot/64) % n }

@@ -1,0 +1,79 @@
+package lookup
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+)
+
+// A recordSet is the records of one frame, each after its length.
+type recordSet struct {
+	records []byte
+	// table finds a record by its last bytes, which are part of a tag. It grows with the frame,
+	// so that a small frame stays in the processor's cache. What it says is checked against
+	// records, which may have been cut since, and what it misses only costs bytes.
+	table, spare []placement
+	placed       int // in table
+}
+
+// A placement is free while its end is 0.
+type placement struct{ ending, end uint32 }
+
+const (
+	// firstTable has room for the records of a usual bucket.
+	firstTable = 256
+	// maxProbes bounds the work for records that end alike.
+	maxProbes = 8
+)
+
+// place returns the offset of a record, after adding it if need be.
+func (s *recordSet) place(record []byte) uint32 {
+	if 2*s.placed >= len(s.table) {
+		s.grow()
+	}
+	var ending uint32
+	if n := len(record); n >= 4 {
+		ending = binary.BigEndian.Uint32(record[n-4:])
+	}
+	size := uint32(lengthSize + len(record))
+	var p *placement
+	for i := range uint32(maxProbes) {
+		if p = &s.table[(ending+i)&uint32(len(s.table)-1)]; p.end == 0 {
+			break
+		}
+		if p.ending == ending {
+			if placed, ok := recordAt(s.records, p.end-size); ok && bytes.Equal(placed, record) {
+				return p.end - size
+			}
+		}
+	}
+	s.records = append(binary.BigEndian.AppendUint32(s.records, uint32(len(record))), record...)
+	*p = placement{ending, uint32(len(s.records))}
+	s.placed++
+	return p.end - size
+}
+
+func (s *recordSet) grow() {
+	old, size := s.table, max(4*len(s.table), firstTable)
+	s.table, s.spare = slices.Grow(s.spare[:0], size)[:size], old
+	clear(s.table)
+	for _, p := range old {
+		for i := p.ending; p.end != 0; i++ {
+			if free := &s.table[i&uint32(size-1)]; free.end == 0 {
+				*free = p
+				break
+			}
+		}
+	}
+}
+
+func (s *recordSet) reset() { s.records, s.table, s.placed = s.records[:0], s.table[:0], 0 }
+
+func recordAt(records []byte, offset uint32) ([]byte, bool) {
+	if start := uint64(offset) + lengthSize; start <= uint64(len(records)) {
+		if end := start + uint64(binary.BigEndian.Uint32(records[offset:])); end <= uint64(len(records)) {
+			return records[start:end:end], true
+		}
+	}
+	return nil, false
+}

@@ -1,0 +1,140 @@
+package replication
+
+import (
+	"time"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/codec"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+)
+
+// A Wish is what a report asks of the leader.
+type Wish uint8
+
+const (
+	// WishNothing only tells the node's position.
+	WishNothing Wish = iota
+	// WishNotice asks for a Notice in reply.
+	WishNotice
+	// WishLease asks for a Notice that grants a lease.
+	WishLease
+	// WishRelease hands back every lease of this incarnation, and is its last report.
+	WishRelease
+)
+
+// A Report tells the leader what a node has on disk.
+type Report struct {
+	Node        index.Node
+	Cluster     ClusterID
+	Incarnation Incarnation
+	// Serial rises within an incarnation.
+	Serial uint64
+	Wish   Wish
+	// Sent is the node's clock. A grant echoes it.
+	Sent    time.Duration
+	Durable Mark
+	// Leased is set if the node has a lease now, so that nothing past Durable is published.
+	Leased bool
+	// Paced is set while the node holds back a flood of repeats for its merges, and they are getting on.
+	Paced bool
+	// MapVersion is the shard map in force at Durable. By that map, the node has
+	// on disk every entry of the shards that its group owns (HoldsOwned), and of
+	// those that it is heir to as well (HoldsAll).
+	MapVersion           uint64
+	HoldsOwned, HoldsAll bool
+	// Entries, DiskBytes and Trouble are for operators.
+	Entries, DiskBytes uint64
+	Trouble            string
+}
+
+func (m Report) append(dst []byte) []byte {
+	dst = m.Node.Append(append(dst, kindReport))
+	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, m.Cluster), m.Incarnation), m.Serial)
+	dst = m.Durable.Append(codec.AppendUint(codec.AppendUint(dst, m.Wish), uint64(m.Sent)))
+	dst = codec.AppendBool(codec.AppendBool(dst, m.Leased), m.Paced)
+	dst = codec.AppendBool(codec.AppendBool(codec.AppendUint(dst, m.MapVersion), m.HoldsOwned), m.HoldsAll)
+	return codec.AppendBytes(codec.AppendUint(codec.AppendUint(dst, m.Entries), m.DiskBytes), m.Trouble)
+}
+
+func readReport(r *codec.Reader) Message {
+	return Report{
+		index.ReadNode(r), codec.Uint[ClusterID](r), codec.Uint[Incarnation](r), r.Uint64(),
+		codec.Uint[Wish](r), time.Duration(r.Uint64()), ReadMark(r), r.Bool(), r.Bool(),
+		r.Uint64(), r.Bool(), r.Bool(), r.Uint64(), r.Uint64(), r.Text(),
+	}
+}
+
+// A Ruling is the leader's answer to a report.
+type Ruling uint8
+
+const (
+	// NoRuling grants nothing.
+	NoRuling Ruling = iota
+	// Granted lets the node answer until Lease after Sent.
+	Granted
+	// Lagging asks the node to hand back its lease, because it alone holds up publication.
+	Lagging
+	// Contradicted says that the node has followed another log. The notice's positions are left out.
+	Contradicted
+)
+
+// A Notice tells a node how far to follow the log. The leader sends one when a
+// round opens or is published, and in reply to a report that asks for one.
+type Notice struct {
+	Cluster ClusterID
+	// Incarnation and Sent echo the report that Ruling answers.
+	Incarnation Incarnation
+	Sent        time.Duration
+	Ruling      Ruling
+	Published   index.Position
+	// Target is the position that the leader means to publish next.
+	Target index.Position
+	// Members is set only in a reply.
+	Members []loop.Addr
+}
+
+func (m Notice) append(dst []byte) []byte {
+	dst = codec.AppendUint(codec.AppendUint(append(dst, kindNotice), m.Cluster), m.Incarnation)
+	dst = codec.AppendUint(codec.AppendUint(dst, uint64(m.Sent)), m.Ruling)
+	dst = codec.AppendUint(codec.AppendUint(dst, m.Published), m.Target)
+	return codec.AppendList(dst, m.Members, func(a loop.Addr, dst []byte) []byte { return codec.AppendBytes(dst, a) })
+}
+
+func readNotice(r *codec.Reader) Message {
+	return Notice{
+		codec.Uint[ClusterID](r), codec.Uint[Incarnation](r), time.Duration(r.Uint64()), codec.Uint[Ruling](r),
+		codec.Uint[index.Position](r), codec.Uint[index.Position](r),
+		codec.List(r, func(r *codec.Reader) loop.Addr { return loop.Addr(r.Text()) }),
+	}
+}
+
+// A Redirect is a follower's reply to what only the leader can answer. Leader is empty if it knows of none.
+type Redirect struct{ Leader loop.Addr }
+
+func (m Redirect) append(dst []byte) []byte {
+	return codec.AppendBytes(append(dst, kindRedirect), m.Leader)
+}
+
+func readRedirect(r *codec.Reader) Message { return Redirect{loop.Addr(r.Text())} }
+
+// A Question asks the leader for the published position. Its ID is random.
+type Question struct{ ID uint64 }
+
+func (m Question) append(dst []byte) []byte { return codec.AppendUint(append(dst, kindQuestion), m.ID) }
+
+func readQuestion(r *codec.Reader) Message { return Question{r.Uint64()} }
+
+// A Verdict gives the position that was the published one at some instant after the question was first sent.
+type Verdict struct {
+	ID        uint64
+	Cluster   ClusterID
+	Published index.Position
+}
+
+func (m Verdict) append(dst []byte) []byte {
+	return codec.AppendUint(codec.AppendUint(codec.AppendUint(append(dst, kindVerdict), m.ID), m.Cluster), m.Published)
+}
+
+func readVerdict(r *codec.Reader) Message {
+	return Verdict{r.Uint64(), codec.Uint[ClusterID](r), codec.Uint[index.Position](r)}
+}

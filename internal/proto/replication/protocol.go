@@ -1,0 +1,98 @@
+// Package replication defines what nodes say to the catalog, and to each other for
+// repair. Any message may be lost, late or repeated. None carries plaintext.
+package replication
+
+import (
+	"time"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/codec"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+)
+
+// Lease is how long a grant lets a node answer, counted from when the node
+// asked. It outlasts two elections in a row plus the time between renewals.
+const Lease = 4 * time.Second
+
+// A ClusterID tells one catalog's log from any other. A new node has 0.
+type ClusterID uint64
+
+// Admits reports whether a holder of id may follow the given cluster.
+func (id ClusterID) Admits(other ClusterID) bool { return id == 0 || id == other }
+
+// An Incarnation names one unbroken series of reports, in which the position
+// never falls. A node draws a new one when it starts and when it hands back a lease.
+type Incarnation uint64
+
+// A Reign names one spell of leadership. Unlike a Raft term it is random, so it
+// is not used twice even by a catalog whose members have all been rolled back.
+type Reign uint64
+
+// A Mark is a position and the reign that wrote the change there, or 0 if that is
+// not known. Two logs that agree on a mark agree on everything before it.
+type Mark struct {
+	Position index.Position
+	Reign    Reign
+}
+
+// Append encodes m.
+func (m Mark) Append(dst []byte) []byte {
+	return codec.AppendUint(codec.AppendUint(dst, m.Position), m.Reign)
+}
+
+// ReadMark decodes a Mark.
+func ReadMark(r *codec.Reader) Mark { return Mark{codec.Uint[index.Position](r), codec.Uint[Reign](r)} }
+
+// A Message is one of this package's message types.
+type Message interface {
+	// append encodes the message's kind and then its fields.
+	append(dst []byte) []byte
+}
+
+const (
+	kindReport = iota
+	kindNotice
+	kindRedirect
+	kindQuestion
+	kindVerdict
+	kindFetch
+	kindFeed
+	kindTrimmed
+	kindRecordsRequest
+	kindRecordsPage
+	kindEntriesRequest
+	kindEntriesPage
+	kindDecline
+)
+
+var decoders = [...]func(*codec.Reader) Message{
+	kindReport:         readReport,
+	kindNotice:         readNotice,
+	kindRedirect:       readRedirect,
+	kindQuestion:       readQuestion,
+	kindVerdict:        readVerdict,
+	kindFetch:          readFetch,
+	kindFeed:           readFeed,
+	kindTrimmed:        readTrimmed,
+	kindRecordsRequest: readRecordsRequest,
+	kindRecordsPage:    readRecordsPage,
+	kindEntriesRequest: readEntriesRequest,
+	kindEntriesPage:    readEntriesPage,
+	kindDecline:        readDecline,
+}
+
+// Encode returns the payload that carries m.
+func Encode(m Message) []byte { return m.append(append(make([]byte, 0, 64), loop.FollowProtocol)) }
+
+// Decode returns the message in a payload, which it aliases.
+func Decode(payload []byte) (Message, error) {
+	if len(payload) < 2 || payload[0] != loop.FollowProtocol || int(payload[1]) >= len(decoders) {
+		return nil, codec.ErrMalformed
+	}
+	r := codec.NewReader(payload[2:])
+	m := decoders[payload[1]](r)
+	if err := r.Close(); err != nil {
+		return nil, err
+	}
+	return m, nil
+}

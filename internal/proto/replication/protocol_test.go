@@ -1,0 +1,91 @@
+package replication
+
+import (
+	"bytes"
+	"encoding/hex"
+	"reflect"
+	"testing"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+)
+
+var (
+	someNode = index.Node{Name: "n", Zone: "z", Mesh: "h:1", URL: "http://h:2"}
+	someMap  = &index.Map{
+		Version: 3, Format: index.Compact,
+		Groups: []index.Group{{ID: 1, Nodes: []index.Node{someNode}}, {ID: 4, Nodes: []index.Node{someNode}}},
+		Shards: []index.Shard{{Span: index.Span{Last: 9}, Owner: 1, Heir: 4}, {Span: index.Span{First: 10, Last: index.Slots - 1}, Owner: 4}},
+	}
+	someChange = index.Change{
+		Position:         300,
+		Providers:        []index.Provider{{Number: 2, Hidden: true, Sealed: []byte("p")}},
+		Contexts:         []index.Context{{Generation: 5, Provider: 2, Alias: []byte("a"), Sealed: []byte("c")}},
+		Runs:             []index.Run{{Generation: 5, ValueSize: 1, Data: []byte("0123456789abv")}},
+		Removed:          []index.Generation{4},
+		RemovedProviders: []index.ProviderNumber{1},
+		Map:              someMap,
+	}
+	someFeed = Feed{1, 2, Mark{300, 4}, []index.Change{someChange}}
+
+	// samples holds one message of each kind, with every field set.
+	samples = []Message{
+		Report{someNode, 1, 2, 3, WishLease, -4, Mark{5, 6}, true, true, 7, true, true, 8, 9, "full"},
+		Notice{1, 2, 3, Lagging, 4, 5, []loop.Addr{"a:1", "b:2"}},
+		Redirect{"a:1"},
+		Question{1},
+		Verdict{1, 2, 3},
+		Fetch{1, Mark{2, 3}, 4, index.Spans{{First: 1, Last: 2}, {First: 9, Last: 9}}},
+		someFeed,
+		Trimmed{1, 2, 3, someMap},
+		RecordsRequest{Request{1, 2, 3}, 4, 5},
+		RecordsPage{1, someChange, 2},
+		EntriesRequest{Request{1, 2, 3}, index.Cursor{Key: index.Key{0, 1, 2}, Generation: 4}, 5},
+		EntriesPage{1, 2, 3, index.Page{Data: []byte("entries"), Next: index.Cursor{Key: index.Key{9}, Generation: 2}, Done: true}},
+		Decline{1},
+	}
+)
+
+func TestEveryMessageSurvivesAndNoPartOfOnePasses(t *testing.T) {
+	if len(samples) != len(decoders) {
+		t.Fatalf("%d samples for %d kinds", len(samples), len(decoders))
+	}
+	for _, m := range samples {
+		payload := Encode(m)
+		if got, err := Decode(payload); err != nil || !reflect.DeepEqual(got, m) {
+			t.Errorf("%T: got %+v, %v", m, got, err)
+		}
+		for size := range payload {
+			if _, err := Decode(payload[:size]); err == nil {
+				t.Errorf("%T cut to %d bytes was accepted", m, size)
+			}
+		}
+		if _, err := Decode(append(payload, 0)); err == nil {
+			t.Errorf("%T with an extra byte was accepted", m)
+		}
+	}
+}
+
+// Nodes store feeds in their write-ahead log, so these bytes must stay readable.
+func TestFeedEncodingIsStable(t *testing.T) {
+	const stored = "02060102ac020401ac020102010170010502016101630105010d3031323334353637383961627601040101010307636f6d70616374020101016e017a03683a310a687474703a2f2f683a320401016e017a03683a310a687474703a2f2f683a3202000901040affff030400"
+	if got := hex.EncodeToString(Encode(someFeed)); got != stored {
+		t.Fatalf("a feed now encodes as %s", got)
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	for _, m := range samples {
+		f.Add(Encode(m))
+	}
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		m, err := Decode(payload)
+		if err != nil {
+			return
+		}
+		again, err := Decode(Encode(m))
+		if err != nil || !bytes.Equal(Encode(again), Encode(m)) {
+			t.Fatalf("%+v does not survive encoding: %v", m, err)
+		}
+	})
+}

@@ -1,0 +1,109 @@
+package replication
+
+import (
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/codec"
+)
+
+// A Request is what both kinds of request for a page start with. A source keeps
+// nothing between pages, so the next one can come from another node.
+type Request struct {
+	// ID is random, and echoed by the page or the Decline.
+	ID      uint64
+	Cluster ClusterID
+	// AtLeast is the oldest position that the page may be read at.
+	AtLeast index.Position
+}
+
+func (m Request) appendTo(dst []byte) []byte {
+	return codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, m.ID), m.Cluster), m.AtLeast)
+}
+
+func readRequest(r *codec.Reader) Request {
+	return Request{r.Uint64(), codec.Uint[ClusterID](r), codec.Uint[index.Position](r)}
+}
+
+// A RecordsRequest asks a node for providers' records and, once those are through, contexts' records.
+type RecordsRequest struct {
+	Request
+	AfterProvider   index.ProviderNumber
+	AfterGeneration index.Generation
+}
+
+func (m RecordsRequest) append(dst []byte) []byte {
+	dst = m.appendTo(append(dst, kindRecordsRequest))
+	return codec.AppendUint(codec.AppendUint(dst, m.AfterProvider), m.AfterGeneration)
+}
+
+func readRecordsRequest(r *codec.Reader) Message {
+	return RecordsRequest{readRequest(r), codec.Uint[index.ProviderNumber](r), codec.Uint[index.Generation](r)}
+}
+
+// A RecordsPage holds the next records. A page without any is the last.
+type RecordsPage struct {
+	ID uint64
+	// Records also carries the position that it was read at, and the shard map there.
+	Records index.Change
+	// Newest is the newest generation that had been born by then.
+	Newest index.Generation
+}
+
+func (m RecordsPage) append(dst []byte) []byte {
+	return codec.AppendUint(m.Records.Append(codec.AppendUint(append(dst, kindRecordsPage), m.ID)), m.Newest)
+}
+
+func readRecordsPage(r *codec.Reader) Message {
+	m := RecordsPage{r.Uint64(), index.ReadChange(r), codec.Uint[index.Generation](r)}
+	if m.Records.Map == nil {
+		r.Fail()
+	}
+	return m
+}
+
+// An EntriesRequest asks a node for the entries from a cursor to the end of a slot.
+type EntriesRequest struct {
+	Request
+	From index.Cursor
+	Last index.Slot
+}
+
+func (m EntriesRequest) append(dst []byte) []byte {
+	return codec.AppendUint(m.From.Append(m.appendTo(append(dst, kindEntriesRequest))), m.Last)
+}
+
+func readEntriesRequest(r *codec.Reader) Message {
+	m := EntriesRequest{readRequest(r), index.ReadCursor(r), codec.Uint[index.Slot](r)}
+	if m.From.Key.Slot() > m.Last {
+		r.Fail()
+	}
+	return m
+}
+
+// An EntriesPage holds the entries that follow a request's cursor.
+type EntriesPage struct {
+	ID uint64
+	// Position is where it was read.
+	Position index.Position
+	// Last is the request's or, if the source lacks a slot before that, the one before the gap.
+	Last index.Slot
+	Page index.Page
+}
+
+func (m EntriesPage) append(dst []byte) []byte {
+	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(append(dst, kindEntriesPage), m.ID), m.Position), m.Last)
+	return codec.AppendBytes(codec.AppendBool(m.Page.Next.Append(dst), m.Page.Done), m.Page.Data)
+}
+
+func readEntriesPage(r *codec.Reader) Message {
+	return EntriesPage{
+		r.Uint64(), codec.Uint[index.Position](r), codec.Uint[index.Slot](r),
+		index.Page{Next: index.ReadCursor(r), Done: r.Bool(), Data: r.Bytes()},
+	}
+}
+
+// A Decline says that a node cannot give the page now.
+type Decline struct{ ID uint64 }
+
+func (m Decline) append(dst []byte) []byte { return codec.AppendUint(append(dst, kindDecline), m.ID) }
+
+func readDecline(r *codec.Reader) Message { return Decline{r.Uint64()} }

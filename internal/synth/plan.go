@@ -1,0 +1,254 @@
+package synth
+
+import (
+	"encoding/binary"
+	"math"
+	"math/rand/v2"
+	"slices"
+)
+
+const (
+	// largestAd is the size of the largest advertisement. The smallest is a thousandth of it.
+	largestAd = 1_000_000
+	// The first whales providers supply half of the entries.
+	whales = 2
+	// crowdedHashes is how many hashes, from 0, are in a large share of all contexts.
+	crowdedHashes = 32
+)
+
+// A planner writes the standard scripts.
+type planner struct {
+	*World
+	rng *rand.Rand
+	// minted is how many distinct hashes there are, and entries how many entries.
+	minted, entries, whaleEntries uint64
+	turn                          int
+	// live is the contexts that may be removed or shrink. Those of Base then pass to
+	// repeated, where they keep their sizes, so that the stream is the same at any length.
+	live, repeated []*Context
+}
+
+func (w *World) planStandard() {
+	for n := range w.Config.Providers {
+		w.addProvider("standard", n)
+	}
+	p := planner{World: w, rng: rand.New(rand.NewPCG(w.derive("plan"), 0))}
+	for p.minted < w.Config.Hashes {
+		size := min(p.drawSize(), 2*(w.Config.Hashes-p.minted))
+		w.Base = append(w.Base, p.fill(w.addContext(p.drawProvider(size)), nil, size, w.Config.Hashes))
+		w.Base = append(w.Base, p.maybeChange(size, w.Config.Hashes)...)
+	}
+	if w.Config.Again {
+		for _, c := range p.live {
+			w.Again = append(w.Again, c.resend(p.rng.Uint64(), Range{}))
+		}
+	}
+	p.repeated, p.live = p.live, nil
+	for sent := uint64(0); sent < w.Config.Stream && len(p.repeated) > 0; {
+		ads := p.repeat()
+		w.Stream = append(w.Stream, ads...)
+		sent += ads.Hashes()
+	}
+}
+
+// drawSize is log-uniform. Below 50 million hashes the sizes shrink with the world,
+// which keeps about 700 advertisements: enough for every provider to have one.
+func (p *planner) drawSize() uint64 {
+	largest := p.largest()
+	smallest := max(largest/1000, 2)
+	return uint64(smallest * math.Pow(largest/smallest, p.rng.Float64()))
+}
+
+func (p *planner) largest() float64 { return min(max(float64(p.Config.Hashes/50), 8), largestAd) }
+
+// drawProvider gives the whales large advertisements while they are short of their
+// half, and the others the rest in turn.
+func (p *planner) drawProvider(size uint64) *Provider {
+	others := p.Config.Providers - whales
+	if others <= 0 || 2*p.whaleEntries+size <= p.entries && float64(size) > p.largest()/4 {
+		p.whaleEntries += size
+		return p.Providers[p.rng.IntN(min(whales, p.Config.Providers))]
+	}
+	p.turn++
+	return p.Providers[whales+p.turn%others]
+}
+
+// mint returns up to n new hashes, below limit.
+func (p *planner) mint(n, limit uint64) Range {
+	first := p.minted
+	p.minted = min(first+n, limit)
+	return Range{Hash(first), Hash(p.minted)}
+}
+
+// fill starts a generation of c with kept and about size more hashes. It keeps two
+// entries per hash by borrowing from the oldest quarter of the hashes, so that the
+// others have one entry each. Hash i < crowdedHashes is in one context of 4(i+1).
+func (p *planner) fill(c *Context, kept Entries, size, limit uint64) *Ad {
+	entries := kept
+	if pool := p.minted / 4; pool > crowdedHashes && len(kept) == 0 {
+		lacking := max(int64(2*p.minted+size)-int64(p.entries), 0) / 2
+		n := min(uint64(lacking), size-1, pool-crowdedHashes)
+		first := crowdedHashes + p.rng.Uint64N(pool-crowdedHashes-n+1)
+		crowded := min(0.25/p.rng.Float64(), crowdedHashes)
+		entries = entries.with(Range{0, Hash(crowded)}, Range{Hash(first), Hash(first + n)})
+		size -= n
+	}
+	entries = entries.with(p.mint(size, limit))
+	p.entries += entries.Len()
+	p.live = append(p.live, c)
+	return c.start(entries, p.rng.Uint64())
+}
+
+// repeat resends a context, and adds a ninth as many new entries, either mixed in
+// with the repeats or as a context of their own.
+func (p *planner) repeat() Script {
+	c := p.repeated[p.rng.IntN(len(p.repeated))]
+	size := uint64(float64(c.last().Generation.Entries.Len())/9 + p.rng.Float64())
+	var ads Script
+	if size < 2 || p.rng.IntN(2) == 0 {
+		ads = Script{c.resend(p.rng.Uint64(), p.mint(size, math.MaxUint64))}
+		p.entries += size
+	} else {
+		ads = Script{c.resend(p.rng.Uint64(), Range{})}
+		ads = append(ads, p.fill(p.addContext(c.Provider), nil, size, math.MaxUint64))
+	}
+	return append(ads, p.maybeChange(size, math.MaxUint64)...)
+}
+
+// maybeChange, one time in ten, changes a context other than by adding to it.
+func (p *planner) maybeChange(size, limit uint64) Script {
+	if len(p.live) == 0 {
+		return nil
+	}
+	i := p.rng.IntN(len(p.live))
+	c, kind := p.live[i], p.rng.IntN(100)
+	if kind < 6 && len(p.repeated) > 0 {
+		c = p.repeated[p.rng.IntN(len(p.repeated))]
+	}
+	old := c.last().Generation
+	switch {
+	case kind >= 10 || len(p.live) == 1:
+		return nil
+	case kind < 2:
+		c.Provider.addAddresses()
+		return Script{c.Provider.publish(&Ad{})}
+	case kind < 4:
+		return Script{c.revise(&Ad{Generation: old})}
+	case kind < 5: // as index-provider changes metadata: with the old entries link
+		return Script{c.revise(&Ad{Generation: old, Entries: old.Entries, shuffle: old.shuffle})}
+	}
+	removal := c.remove()
+	if kind < 6 { // back with the old entries link
+		return Script{removal, c.start(old.Entries, old.shuffle)}
+	}
+	p.live = slices.Delete(p.live, i, i+1)
+	p.entries -= old.Entries.Len()
+	if c.Provider.Number < whales {
+		p.whaleEntries -= min(p.whaleEntries, old.Entries.Len())
+	}
+	if kind < 8 {
+		return Script{removal}
+	}
+	// Back with some of the old hashes. The others must stay gone.
+	kept := old.Entries[len(old.Entries)-1]
+	kept.First += (kept.End - kept.First) / 2
+	return Script{removal, p.fill(c, Entries{kept}, size/2, limit)}
+}
+
+func (w *World) planSpecial() {
+	c := w.Config
+	if c.Huge > 0 {
+		huge := w.addContext(w.addProvider("huge", 0))
+		for first, end := hugeHashes, hugeHashes+Hash(c.Huge); first < end; first += largestAd {
+			entries := Entries{{first, min(first+largestAd, end)}}
+			if first == hugeHashes {
+				w.Huge = Script{huge.start(entries, 0)}
+			} else {
+				w.Huge = append(w.Huge, huge.extend(&Ad{Entries: entries, New: entries}))
+			}
+		}
+		w.HugeRemoval = Script{huge.remove()}
+	}
+	w.Replay = w.planSeries("replay", 1, c.Replay, replayHashes, 10, 10, false)
+	w.Churn = w.planSeries("churn", 1, c.Churn, churnHashes, 1, 1, true)
+	w.Fresh = w.planSeries("fresh", 1, c.Fresh, freshHashes, 10_000, 10_000, false)
+	w.Crowd = w.planSeries("crowd", 4, c.Crowd, Crowded, 1, 0, false)
+	w.Hanging = w.planSeries("hanging", c.Hanging, c.Hanging, hangingHashes, 1, 1, false)
+	w.Contexts = w.planSeries("contexts", 64, c.Contexts, contextsHashes, 4, 2, false)
+	for _, ad := range w.Hanging {
+		ad.Provider.hangs = true
+	}
+}
+
+// planSeries has some new providers take turns to fill count contexts, each with
+// size hashes that begin stride after those of the one before.
+func (w *World) planSeries(role string, providers, count int, first, size, stride Hash, remove bool) (s Script) {
+	for i := range count {
+		var p *Provider
+		if i < providers {
+			p = w.addProvider(role, i)
+		} else {
+			p = s[i%providers].Provider
+		}
+		c := w.addContext(p)
+		s = append(s, c.start(Entries{{first, first + size}}, 0))
+		if first += stride; remove {
+			s = append(s, c.remove())
+		}
+	}
+	return s
+}
+
+// addContext makes a context whose ID looks like a CID. Each provider's first ID is
+// the same, since IDs need only be distinct within a provider.
+func (w *World) addContext(p *Provider) *Context {
+	c := &Context{Provider: p, Number: len(p.Contexts)}
+	seed := w.derive("context")
+	if c.Number > 0 {
+		seed = w.derive(string(p.ID), uint64(c.Number))
+	}
+	c.ID = appendNoise([]byte{0x01, 0x55, 0x12, 32}, seed, 4)
+	p.Contexts = append(p.Contexts, c)
+	return c
+}
+
+func (p *Provider) publish(ad *Ad) *Ad {
+	ad.Provider, ad.Seq, ad.addresses = p, len(p.Chain), len(p.Addresses)-1
+	p.Chain = append(p.Chain, ad)
+	return ad
+}
+
+func (c *Context) last() *Ad { return c.Versions[len(c.Versions)-1] }
+
+func (c *Context) start(entries Entries, shuffle uint64) *Ad {
+	ad := &Ad{Entries: entries, New: entries, shuffle: shuffle}
+	ad.Generation = ad
+	return c.revise(ad)
+}
+
+// revise publishes ad with new metadata: the protocol bitswap, then a protocol from
+// the range for private use, whose 8 bytes tell all versions of all contexts apart.
+func (c *Context) revise(ad *Ad) *Ad {
+	id := []byte(c.Provider.ID)
+	seed := mix(binary.LittleEndian.Uint64(id[len(id)-8:]) + uint64(len(c.Provider.Chain)))
+	ad.Context, ad.Metadata = c, appendNoise([]byte{0x80, 0x12, 0x80, 0x80, 0xc0, 0x01, 8}, seed, 1)
+	c.Versions = append(c.Versions, ad)
+	return c.Provider.publish(ad)
+}
+
+func (c *Context) extend(ad *Ad) *Ad {
+	ad.Context, ad.Metadata, ad.Generation = c, c.last().Metadata, c.last().Generation
+	return c.Provider.publish(ad)
+}
+
+// resend advertises the hashes that started the generation again, with added among them.
+func (c *Context) resend(shuffle uint64, added Range) *Ad {
+	return c.extend(&Ad{Entries: c.last().Generation.Entries.with(added), New: Entries{}.with(added), shuffle: shuffle})
+}
+
+func (c *Context) remove() *Ad {
+	ad := &Ad{Context: c, Generation: c.last().Generation}
+	ad.Generation.Removal = ad
+	c.Versions = append(c.Versions, ad)
+	return c.Provider.publish(ad)
+}

@@ -1,0 +1,227 @@
+package synth
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// loadWindow is how many providers Load keeps waiting at once: enough to keep every
+// worker busy, and few enough that polling their status costs the index little.
+const loadWindow = 32
+
+// Stats count what one process's publishers have done.
+type Stats struct {
+	// Offered and Acknowledged count hashes, repeats included.
+	Offered, Acknowledged uint64
+	// Acks lists the acknowledged advertisements, in the order that they were noticed.
+	Acks []Ack
+}
+
+// An Ack is the acknowledgement of one advertisement.
+type Ack struct {
+	Ad *Ad
+	// Announced is when the first announce was due. Polling adds up to 5 ms or a
+	// twentieth to Delay, whichever is more.
+	Announced time.Time
+	Delay     time.Duration
+}
+
+// Delay returns a quantile of the times from announce to acknowledgement, or 0.
+func (s Stats) Delay(quantile float64) time.Duration {
+	if len(s.Acks) == 0 {
+		return 0
+	}
+	delays := make([]time.Duration, len(s.Acks))
+	for i, ack := range s.Acks {
+		delays[i] = ack.Delay
+	}
+	slices.Sort(delays)
+	return delays[min(int(quantile*float64(len(delays))), len(delays)-1)]
+}
+
+// Since returns what happened after earlier was taken.
+func (s Stats) Since(earlier Stats) Stats {
+	return Stats{s.Offered - earlier.Offered, s.Acknowledged - earlier.Acknowledged, s.Acks[len(earlier.Acks):]}
+}
+
+// Stats returns the counts since Start. The caller must not change Acks.
+func (s *Publishers) Stats() Stats {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.stats
+}
+
+// Released returns the advertisements of script that have been released.
+func (s *Publishers) Released(script Script) Script {
+	return slices.DeleteFunc(slices.Clone(script), func(ad *Ad) bool { return !s.released(ad) })
+}
+
+func (s *Publishers) released(ad *Ad) bool { return s.progress.Ceiling(ad.Provider) >= ad.Done() }
+
+// unreleased returns what this part has yet to release of script.
+func (s *Publishers) unreleased(script Script) Script {
+	return slices.DeleteFunc(slices.Clone(script), func(ad *Ad) bool {
+		return !s.options.Part.has(ad.Provider) || s.released(ad)
+	})
+}
+
+// lasts returns each provider's last advertisement in script, within this part.
+func (s *Publishers) lasts(script Script) (lasts Script) {
+	seen := map[*Provider]bool{}
+	for _, ad := range slices.Backward(script) {
+		if s.options.Part.has(ad.Provider) && !seen[ad.Provider] {
+			seen[ad.Provider] = true
+			lasts = append(lasts, ad)
+		}
+	}
+	return lasts
+}
+
+// Prepare signs and hashes script's blocks now, on all cores, so that playing it
+// only has to serve them. It returns early if ctx ends.
+func (s *Publishers) Prepare(ctx context.Context, script Script) error {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, last := range s.lasts(script) {
+		group.Go(func() error {
+			for _, ad := range last.Provider.Chain[:last.Seq+1] {
+				if ctx.Err() != nil {
+					return context.Cause(ctx)
+				}
+				s.CID(ad)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// Announce releases all of script at once, with one announce for each provider.
+// It does not wait for the index.
+func (s *Publishers) Announce(script Script) {
+	for _, ad := range s.lasts(script) {
+		s.release(ad)
+	}
+}
+
+// Load releases script as fast as the index takes it, and waits until it is acknowledged.
+func (s *Publishers) Load(ctx context.Context, script Script) error {
+	// Longest chain first, since each is ingested in order and would otherwise finish alone.
+	lasts, sizes := s.lasts(script), map[*Provider]int{}
+	for _, ad := range s.unreleased(script) {
+		sizes[ad.Provider] += int(ad.Entries.Len())
+	}
+	slices.SortStableFunc(lasts, func(a, b *Ad) int { return sizes[b.Provider] - sizes[a.Provider] })
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(loadWindow)
+	for _, last := range lasts {
+		group.Go(func() error { return s.loadChain(ctx, last) })
+	}
+	return group.Wait()
+}
+
+// loadChain releases a chain up to last, in pieces so that building overlaps ingestion.
+func (s *Publishers) loadChain(ctx context.Context, last *Ad) error {
+	var piece uint64
+	for _, ad := range last.Provider.Chain[:last.Seq+1] {
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		if piece += ad.Entries.Len(); piece >= largestAd || ad == last {
+			s.release(ad)
+			piece = 0
+		}
+	}
+	return s.Wait(ctx, Script{last})
+}
+
+// Play releases the rest of script at rate hashes a second over all parts, whether
+// or not the index keeps up. It returns when all is released or ctx ends.
+func (s *Publishers) Play(ctx context.Context, script Script, rate float64) error {
+	rest := s.unreleased(script)
+	if len(rest) == 0 {
+		return nil
+	}
+	start, sent := time.Now(), uint64(0)
+	for _, ad := range script[slices.Index(script, rest[0]):] {
+		if s.options.Part.has(ad.Provider) {
+			s.CID(ad)
+			if err := sleep(ctx, time.Until(start.Add(time.Duration(float64(sent)/rate*float64(time.Second))))); err != nil {
+				return err
+			}
+			s.release(ad)
+		}
+		sent += ad.Entries.Len()
+	}
+	return nil
+}
+
+// Wait returns when this part's share of script is acknowledged.
+func (s *Publishers) Wait(ctx context.Context, script Script) error {
+	for lasts := s.lasts(script); len(lasts) > 0; {
+		s.mu.Lock()
+		lasts = slices.DeleteFunc(lasts, func(ad *Ad) bool { return s.publishers[ad.Provider.Number].acknowledged > ad.Seq })
+		changed, lastErr := s.changed, s.lastErr
+		s.mu.Unlock()
+		if len(lasts) == 0 {
+			break
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return fmt.Errorf("%d chains are not acknowledged, such as %s up to %s (last failed request: %v): %w",
+				len(lasts), lasts[0].Provider.ID, s.CID(lasts[0]), lastErr, context.Cause(ctx)) //nolint:errorlint // lastErr may be nil
+		}
+	}
+	return nil
+}
+
+// release makes ad its chain's head, unless a later one is, and has it announced.
+func (s *Publishers) release(ad *Ad) {
+	p := s.publishers[ad.Provider.Number]
+	s.CID(ad)
+	if s.options.Witness != nil {
+		s.options.Witness.Released(ad)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.progress.RaiseCeiling(ad.Provider, ad.Done())
+	for now, seq := time.Now(), p.acknowledged+len(p.pending); seq <= ad.Seq; seq++ {
+		p.pending = append(p.pending, now)
+		s.stats.Offered += ad.Provider.Chain[seq].Entries.Len()
+	}
+	select {
+	case p.wake <- struct{}{}:
+	default:
+	}
+}
+
+// acknowledge records that the first n advertisements of p are acknowledged.
+func (s *Publishers) acknowledge(p *publisher, n int) {
+	s.progress.RaiseFloor(p.provider, Stage(2*n))
+	if s.options.Witness != nil {
+		s.options.Witness.Acknowledged(p.provider.Chain[n-1])
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for ; p.acknowledged < n; p.acknowledged, p.pending = p.acknowledged+1, p.pending[1:] {
+		ad := p.provider.Chain[p.acknowledged]
+		s.stats.Acknowledged += ad.Entries.Len()
+		s.stats.Acks = append(s.stats.Acks, Ack{ad, p.pending[0], time.Since(p.pending[0])})
+	}
+	close(s.changed)
+	s.changed = make(chan struct{})
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return context.Cause(ctx)
+}

@@ -1,0 +1,167 @@
+// Package admin shows an operator what the ledger knows of providers and publishers.
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"text/tabwriter"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+)
+
+// A view is one peer, as a provider, as a publisher, and in the policy. Any part may be zero.
+type view struct {
+	provider  ledger.ProviderStatus
+	publisher ledger.Publisher
+	policy    ledger.Policy
+}
+
+func views(ctx context.Context, c ledger.Client) (map[peer.ID]*view, error) {
+	all := map[peer.ID]*view{}
+	of := func(id peer.ID) *view {
+		all[id] = cmp.Or(all[id], &view{})
+		return all[id]
+	}
+	providers, err := c.Providers(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, p := range providers {
+		of(p.ID).provider = p
+	}
+	publishers, err := c.Publishers(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, p := range publishers {
+		of(p.ID).publisher = p
+	}
+	rules, err := c.Rules(ctx)
+	for _, r := range rules {
+		of(r.Peer).policy = r.Policy
+	}
+	return all, err
+}
+
+// summary tells of the provider if there is one, and otherwise of the publisher.
+func (v *view) summary() (state string, lag uint64, progress ledger.Progress) {
+	switch {
+	case v.provider.Hidden:
+		return "hidden", v.provider.Lag, v.provider.Progress
+	case v.provider.ID != "":
+		return string(v.provider.State()), v.provider.Lag, v.provider.Progress
+	case v.publisher.ID != "":
+		return string(v.publisher.State()), v.publisher.Lag, v.publisher.Progress
+	}
+	return "not announced", 0, progress
+}
+
+// A Summary tells in brief of a provider, a publisher, or a peer that the policy names.
+type Summary struct {
+	ID     peer.ID `json:"id"`
+	Policy string  `json:"policy"`
+	State  string  `json:"state"`
+	// Lag counts the advertisements that are known and not yet acknowledged.
+	Lag      uint64 `json:"lag"`
+	Contexts uint64 `json:"contexts"`
+	Hashes   uint64 `json:"hashes"`
+	// Addrs and LastError hold text from outside.
+	Addrs     []string  `json:"addrs,omitempty"`
+	LastError string    `json:"last_error,omitempty"`
+	Forked    time.Time `json:"forked,omitzero"`
+}
+
+// Summaries returns a Summary of every peer, in order of ID.
+func Summaries(ctx context.Context, c ledger.Client) ([]Summary, error) {
+	all, err := views(ctx, c)
+	if err != nil {
+		return nil, err
+	}
+	summaries := make([]Summary, 0, len(all))
+	for _, id := range slices.Sorted(maps.Keys(all)) {
+		v := all[id]
+		state, lag, progress := v.summary()
+		summaries = append(summaries, Summary{
+			ID: id, Policy: v.policy.Standing.String(), State: state, Lag: lag, Contexts: v.provider.Contexts, Hashes: v.provider.Hashes,
+			Addrs: v.provider.Addrs, LastError: progress.Waiting, Forked: progress.Forked,
+		})
+	}
+	return summaries, nil
+}
+
+// List writes one line for each Summary.
+func List(ctx context.Context, c ledger.Client, out io.Writer, _ []peer.ID) error {
+	summaries, err := Summaries(ctx, c)
+	if err != nil {
+		return err
+	}
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(w, "ID\tPOLICY\tSTATE\tLAG\tCONTEXTS\tHASHES\tNOTE")
+	for _, s := range summaries {
+		var note string
+		if s.LastError != "" {
+			note = fmt.Sprintf("%q", s.LastError)
+		} else if !s.Forked.IsZero() {
+			note = "forked " + s.Forked.Format(time.RFC3339)
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%d\t%d\t%s\n", s.ID, s.Policy, s.State, s.Lag, s.Contexts, s.Hashes, note)
+	}
+	return w.Flush()
+}
+
+// Show writes all that is known of the peer ids[0]. Text that came from a publisher is quoted.
+func Show(ctx context.Context, c ledger.Client, out io.Writer, ids []peer.ID) error {
+	all, err := views(ctx, c)
+	if err != nil {
+		return err
+	}
+	v := all[ids[0]]
+	if v == nil {
+		return fmt.Errorf("%s is unknown: it has not been announced, and no policy names it", ids[0])
+	}
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	state, lag, progress := v.summary()
+	fmt.Fprintf(w, "State\t%s\nLag\t%d advertisements\n", state, lag)
+	fmt.Fprintf(w, "Policy\t%s\nAllowed publishers\t%s\n", v.policy.Standing, v.policy.Publishers)
+	if p := v.provider; p.ID != "" {
+		fmt.Fprintf(w, "Addresses\t%q\nPublisher\t%s\n", p.Addrs, p.Publisher)
+		fmt.Fprintf(w, "Contexts\t%d of %d\nHashes\t%d of %d\n", p.Contexts, p.Quota.Contexts, p.Hashes, p.Quota.Hashes)
+		if p.LastAd.Defined() {
+			fmt.Fprintf(w, "Last acknowledged\t%s at %s\n", p.LastAd, p.LastAdTime.Format(time.RFC3339))
+		}
+	}
+	fmt.Fprintf(w, "Publisher's addresses\t%q\n", progress.Addrs)
+	if progress.Head.Defined() {
+		fmt.Fprintf(w, "Head\t%s\n", progress.Head)
+	}
+	if !progress.Forked.IsZero() {
+		fmt.Fprintf(w, "Forked\t%s\n", progress.Forked.Format(time.RFC3339))
+	}
+	if progress.Waiting != "" {
+		fmt.Fprintf(w, "Waiting\tsince %s: %q\n", progress.WaitingSince.Format(time.RFC3339), progress.Waiting)
+	}
+	return w.Flush()
+}
+
+// Skip gives up the advertisement at which the chain of publisher ids[0] waits, and says which that was.
+func Skip(ctx context.Context, c ledger.Client, out io.Writer, ids []peer.ID) error {
+	p, err := c.Publisher(ctx, ids[0], true)
+	if err != nil {
+		return err
+	}
+	if !p.Blocked.Defined() {
+		return fmt.Errorf("the chain of publisher %s is not waiting at an advertisement", p.ID)
+	}
+	if _, err := c.Send(time.Now(), &ledger.Order{Verb: ledger.Skip, Peer: p.ID, Ad: p.Blocked})(ctx); err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(out, "skipped %s, which waited for %q\n", p.Blocked, p.Waiting)
+	return err
+}

@@ -1,0 +1,96 @@
+// Package localtest gives tests a cluster of real processes.
+package localtest
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/tools/local"
+)
+
+// Patience is how long a test waits for something that should happen. It allows for a small, busy machine.
+const Patience = 90 * time.Second
+
+const command = "github.com/hushdex/hushdex/cmd/hushdex"
+
+var (
+	binaries string // set by Main
+	build    = sync.OnceValue(func() error {
+		if output, err := exec.Command("go", "build", "-o", binaries, command).CombinedOutput(); err != nil {
+			return fmt.Errorf("build hushdex: %w\n%s", err, output)
+		}
+		// `go test` reuses a result unless a file that the test itself opened has changed.
+		folders, err := exec.Command("go", "list", "-deps", "-f", "{{if and .Module .Module.Main}}{{.Dir}}{{end}}", command).Output()
+		for folder := range strings.Lines(string(folders)) {
+			if _, err := os.ReadDir(strings.TrimSpace(folder)); err != nil {
+				return err
+			}
+		}
+		return err
+	})
+)
+
+// Main is the TestMain of a package that uses Binary or Start.
+func Main(m *testing.M) {
+	var err error
+	if binaries, err = os.MkdirTemp("", "hushdex-test"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(binaries)
+	m.Run()
+}
+
+// Binary returns the path of a hushdex built from this checkout.
+func Binary(t testing.TB) string {
+	t.Helper()
+	if binaries == "" {
+		t.Fatal("TestMain must call localtest.Main")
+	}
+	if err := build(); err != nil {
+		t.Fatal(err)
+	}
+	return filepath.Join(binaries, "hushdex")
+}
+
+// Start returns a ready cluster that lasts as long as the test, and shows its
+// logs if the test fails. It fills in o.Binary, and o.Dir if that is empty.
+func Start(t testing.TB, o local.Options) *local.Cluster {
+	t.Helper()
+	if o.Binary = Binary(t); o.Dir == "" {
+		o.Dir = t.TempDir()
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), Patience)
+	defer cancel()
+	c, err := local.Start(ctx, o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if t.Failed() {
+			for _, p := range c.Processes {
+				t.Logf("the end of %s's log:\n%s", p.Name, p.LogTail())
+			}
+		}
+		c.Close()
+	})
+	return c
+}
+
+// Eventually calls check until it returns nil, and fails the test with its last error after Patience.
+func Eventually(t testing.TB, check func() error) {
+	t.Helper()
+	deadline := time.Now().Add(Patience)
+	for err := check(); err != nil; err = check() {
+		if time.Now().After(deadline) {
+			t.Fatalf("after %v: %v", Patience, err)
+		}
+		time.Sleep(25 * time.Millisecond)
+	}
+}

@@ -1,0 +1,196 @@
+package local
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"os"
+	"os/exec"
+	"runtime"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/platform/auth"
+)
+
+// stopTimeout is longer than a process takes to drain and finish its requests.
+const stopTimeout = 15 * time.Second
+
+// probes asks for /ready. It keeps no connection to a process that may be killed.
+var probes = &http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+
+// A Process is one member of a local cluster. Its methods may be called from any goroutine.
+type Process struct {
+	Role auth.Role
+	Name string
+	Zone string // of a node
+	Dir  string
+	Log  string // the file that takes its output
+	URL  string
+	Mesh string
+	// Argv and Env, which adds to the parent's environment, are read at each Start.
+	Argv []string
+	Env  []string
+
+	log *slog.Logger
+
+	mu   sync.Mutex
+	last *run
+}
+
+// A run is one life of a process.
+type run struct {
+	*exec.Cmd
+	exited chan struct{} // closed once ProcessState is set
+}
+
+// Start runs the process, unless it is running. It does not wait until it is ready.
+func (p *Process) Start() error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.last != nil && !p.last.ended() {
+		return nil
+	}
+	output, err := os.OpenFile(p.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer output.Close()
+	r := &run{exec.Command(p.Argv[0], p.Argv[1:]...), make(chan struct{})}
+	r.Env = append(os.Environ(), p.Env...)
+	r.Stdout, r.Stderr, r.SysProcAttr = output, output, &childAttributes
+	started := make(chan error)
+	go func() {
+		runtime.LockOSThread() // the parent that a child dies with is the thread that started it
+		err := r.Start()
+		if started <- err; err != nil {
+			return
+		}
+		if err := r.Wait(); err != nil {
+			p.log.Warn("a process ended, and is not restarted", "name", p.Name, "cause", err, "log", p.Log)
+		}
+		close(r.exited)
+	}()
+	if err := <-started; err != nil {
+		return fmt.Errorf("start %s: %w", p.Name, err)
+	}
+	p.last = r
+	return nil
+}
+
+func (r *run) ended() bool {
+	select {
+	case <-r.exited:
+		return true
+	default:
+		return false
+	}
+}
+
+// current returns the run under way, or nil.
+func (p *Process) current() *run {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.last == nil || p.last.ended() {
+		return nil
+	}
+	return p.last
+}
+
+// PID returns the process's ID, or 0 if it is not running.
+func (p *Process) PID() int {
+	if r := p.current(); r != nil {
+		return r.Process.Pid
+	}
+	return 0
+}
+
+// signal returns a channel that is closed once the process is not running.
+func (p *Process) signal(signals ...syscall.Signal) <-chan struct{} {
+	r := p.current()
+	if r == nil {
+		gone := make(chan struct{})
+		close(gone)
+		return gone
+	}
+	for _, s := range signals {
+		_ = r.Process.Signal(s) // fails only if it has just ended
+	}
+	return r.exited
+}
+
+// Kill ends the process as a crash would, and waits until it is gone.
+func (p *Process) Kill() { <-p.signal(syscall.SIGKILL) }
+
+// Stop asks the process to stop, kills it if it does not, and waits until it is gone.
+func (p *Process) Stop() {
+	select {
+	case <-p.signal(syscall.SIGTERM, syscall.SIGCONT):
+	case <-time.After(stopTimeout):
+		p.Kill()
+	}
+}
+
+// Freeze suspends the process, leaving its connections open.
+func (p *Process) Freeze() { p.signal(syscall.SIGSTOP) }
+
+// Thaw undoes Freeze.
+func (p *Process) Thaw() { p.signal(syscall.SIGCONT) }
+
+// WaitReady returns once the process answers /ready with 200. It fails if the process ends first.
+func (p *Process) WaitReady(ctx context.Context) error {
+	exited := p.signal()
+	slow := time.NewTicker(10 * time.Second)
+	defer slow.Stop()
+	for {
+		why := p.ready(ctx)
+		if why == nil {
+			return nil
+		}
+		select {
+		case <-exited:
+			return p.notRunning()
+		case <-ctx.Done():
+			return fmt.Errorf("%s is not ready (%w): %w", p.Name, why, ctx.Err())
+		case <-slow.C:
+			p.log.Info("waiting for a process", "name", p.Name, "why", why)
+		case <-time.After(50 * time.Millisecond):
+		}
+	}
+}
+
+func (p *Process) notRunning() error {
+	return fmt.Errorf("%s is not running. The end of %s:\n%s", p.Name, p.Log, p.LogTail())
+}
+
+func (p *Process) ready(ctx context.Context) error {
+	request, err := http.NewRequestWithContext(context.WithoutCancel(ctx), http.MethodGet, p.URL+"/ready", nil)
+	if err != nil {
+		return err
+	}
+	response, err := probes.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		why, _ := io.ReadAll(io.LimitReader(response.Body, 1024))
+		return fmt.Errorf("%s: %s", response.Status, bytes.TrimSpace(why))
+	}
+	return nil
+}
+
+// LogTail returns the last lines that the process logged.
+func (p *Process) LogTail() string {
+	data, err := os.ReadFile(p.Log)
+	if err != nil {
+		return err.Error()
+	}
+	lines := strings.Split(strings.TrimSpace(string(data)), "\n")
+	return strings.Join(lines[max(0, len(lines)-20):], "\n")
+}

@@ -1,0 +1,219 @@
+// Package publish is the provider's side of IPNI: it keeps a chain of
+// advertisements in a folder, serves it, and waits for an index to acknowledge it.
+package publish
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"iter"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/gofrs/flock"
+	"github.com/google/renameio/v2"
+	"github.com/ipfs/go-cid"
+	"github.com/ipld/go-ipld-prime"
+	"github.com/ipld/go-ipld-prime/codec/dagcbor"
+	"github.com/ipld/go-ipld-prime/codec/dagjson"
+	cidlink "github.com/ipld/go-ipld-prime/linking/cid"
+	"github.com/ipni/go-libipni/ingest/schema"
+	"github.com/libp2p/go-libp2p/core/crypto"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/multiformats/go-multihash"
+
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
+	"github.com/hushdex/hushdex/internal/platform/wal"
+)
+
+const (
+	// chunkHashes is what other providers put in a chunk.
+	chunkHashes = 16384
+	// chunkBytes ends a chunk early when its hashes are long, to stay under every indexer's limit.
+	chunkBytes = 2 << 20
+	// nonceTag starts protobuf field 15, of bytes. An envelope defines fields up to 5.
+	nonceTag = 15<<3 | 2
+)
+
+// A Chain is one key's advertisements. Its folder holds each block in a file
+// named by its CID, and the newest advertisement's CID in "head". Any number of
+// processes may use it at once.
+type Chain struct {
+	ID  peer.ID
+	key crypto.PrivKey
+	dir string
+}
+
+// Open returns the chain that dir keeps for key, which may be empty.
+func Open(dir string, key crypto.PrivKey) (*Chain, error) {
+	id, err := peer.IDFromPrivateKey(key)
+	if err != nil {
+		return nil, err
+	}
+	c := &Chain{id, key, filepath.Join(dir, "v1", id.String())}
+	return c, wal.MakeDir(vfs.Default, c.dir)
+}
+
+// Head returns the newest advertisement, or cid.Undef.
+func (c *Chain) Head() (cid.Cid, error) {
+	path := filepath.Join(c.dir, "head")
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return cid.Undef, nil
+	} else if err != nil {
+		return cid.Undef, err
+	}
+	head, err := cid.Decode(strings.TrimSpace(string(text)))
+	if err != nil {
+		return cid.Undef, fmt.Errorf("%s: %w", path, err)
+	}
+	return head, nil
+}
+
+// Metadata returns a context's metadata, or nothing if the chain has not added to it since it last removed it.
+func (c *Chain) Metadata(contextID []byte) ([]byte, error) {
+	id, err := c.Head()
+	for err == nil && id.Defined() {
+		var block []byte
+		if block, err = os.ReadFile(filepath.Join(c.dir, id.String())); err != nil {
+			break
+		}
+		ad, err := fetch.DecodeAdvertisement(id, block)
+		if err != nil {
+			return nil, err
+		}
+		if bytes.Equal(ad.ContextID, contextID) {
+			return ad.Metadata, nil
+		}
+		id = ad.Previous
+	}
+	return nil, err
+}
+
+// A Change is what one advertisement says.
+type Change struct {
+	ContextID []byte
+	// Addrs, unless empty, replace the provider's addresses.
+	Addrs    []string
+	Metadata []byte
+	// Hashes are added to the context. Nil removes the context instead, if there is one.
+	Hashes iter.Seq2[multihash.Multihash, error]
+}
+
+// An Appended is an advertisement that is on disk.
+type Appended struct {
+	CID    cid.Cid
+	Hashes int
+	Chunks []cid.Cid
+}
+
+// Append adds an advertisement. If it fails, the chain is as it was.
+func (c *Chain) Append(ctx context.Context, change Change) (Appended, error) {
+	ad := schema.Advertisement{
+		Provider: c.ID.String(), Addresses: change.Addrs, ContextID: change.ContextID,
+		Entries: schema.NoEntries, IsRm: change.Hashes == nil && len(change.ContextID) > 0,
+	}
+	if len(ad.ContextID) > schema.MaxContextIDLen {
+		return Appended{}, fmt.Errorf("a context ID may have %d bytes, and this one has %d", schema.MaxContextIDLen, len(ad.ContextID))
+	}
+	var added Appended
+	if change.Hashes != nil {
+		if err := c.putEntries(ctx, change.Hashes, &added); err != nil {
+			return Appended{}, err
+		}
+		ad.Entries, ad.Metadata = cidlink.Link{Cid: added.Chunks[len(added.Chunks)-1]}, change.Metadata
+	}
+
+	lock := flock.New(filepath.Join(c.dir, "lock"))
+	if err := lock.Lock(); err != nil {
+		return Appended{}, err
+	}
+	defer lock.Close()
+	previous, err := c.Head()
+	if err != nil {
+		return Appended{}, err
+	}
+	if previous.Defined() {
+		ad.PreviousID = cidlink.Link{Cid: previous}
+	}
+	if added.CID, err = c.putAdvertisement(&ad); err != nil {
+		return Appended{}, err
+	}
+	return added, writeFile(filepath.Join(c.dir, "head"), []byte(added.CID.String()+"\n"))
+}
+
+// putEntries links each chunk to the one written before it, so it holds only one in memory.
+func (c *Chain) putEntries(ctx context.Context, hashes iter.Seq2[multihash.Multihash, error], added *Appended) error {
+	var chunk schema.EntryChunk
+	size := 0
+	flush := func() error {
+		link, _, err := c.put(chunk, cid.DagCBOR, dagcbor.Encode)
+		added.Chunks, added.Hashes = append(added.Chunks, link), added.Hashes+len(chunk.Entries)
+		chunk, size = schema.EntryChunk{Entries: chunk.Entries[:0], Next: cidlink.Link{Cid: link}}, 0
+		return err
+	}
+	for hash, err := range hashes {
+		if err = errors.Join(err, ctx.Err()); err == nil && (len(chunk.Entries) == chunkHashes || size >= chunkBytes) {
+			err = flush()
+		}
+		if err != nil {
+			return err
+		}
+		chunk.Entries, size = append(chunk.Entries, hash), size+len(hash)
+	}
+	if len(chunk.Entries) == 0 {
+		return errors.New("there are no blocks to advertise")
+	}
+	return flush()
+}
+
+// putAdvertisement refuses one that the index would reject, since a chain cannot take it back.
+func (c *Chain) putAdvertisement(ad *schema.Advertisement) (cid.Cid, error) {
+	if err := ad.Sign(c.key); err != nil {
+		return cid.Undef, err
+	}
+	// A chain restarted from an empty or older folder could repeat an advertisement
+	// byte for byte, which an index takes as already applied. So each gets a nonce, in the
+	// one place that means nothing: an unknown protobuf field of the signature's envelope.
+	nonce := rand.Text()
+	ad.Signature = append(append(ad.Signature, nonceTag, byte(len(nonce))), nonce...)
+	link, block, err := c.put(ad, cid.DagJSON, dagjson.Encode)
+	if err != nil {
+		return cid.Undef, err
+	}
+	seen, err := fetch.DecodeAdvertisement(link, block)
+	if err != nil {
+		return cid.Undef, err
+	}
+	return link, seen.Verify()
+}
+
+func (c *Chain) put(value interface{ ToNode() (ipld.Node, error) }, codec uint64, encode ipld.Encoder) (cid.Cid, []byte, error) {
+	node, err := value.ToNode()
+	if err != nil {
+		return cid.Undef, nil, err
+	}
+	block, err := ipld.Encode(node, encode)
+	if err != nil {
+		return cid.Undef, nil, err
+	}
+	link, err := cid.V1Builder{Codec: codec, MhType: multihash.SHA2_256}.Sum(block)
+	if err != nil {
+		return cid.Undef, nil, err
+	}
+	return link, block, writeFile(filepath.Join(c.dir, link.String()), block)
+}
+
+// writeFile is atomic and durable.
+func writeFile(path string, data []byte) error {
+	dir := filepath.Dir(path)
+	if err := renameio.WriteFile(path, data, 0o600, renameio.WithTempDir(dir)); err != nil {
+		return err
+	}
+	return wal.SyncDir(vfs.Default, dir)
+}

@@ -1,0 +1,230 @@
+package publish
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/ipfs/go-cid"
+	"github.com/ipld/go-car/v2"
+	"github.com/ipld/go-car/v2/storage"
+	"github.com/ipni/go-libipni/maurl"
+	"github.com/multiformats/go-multiaddr"
+	"github.com/multiformats/go-multihash"
+
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func hashOf(i int) multihash.Multihash {
+	return must(multihash.Sum(fmt.Append(nil, i), multihash.SHA2_256, -1))
+}
+
+// counting yields n hashes, and then err if there is one.
+func counting(n int, err error) iter.Seq2[multihash.Multihash, error] {
+	return func(yield func(multihash.Multihash, error) bool) {
+		for i := range n {
+			if !yield(hashOf(i), nil) {
+				return
+			}
+		}
+		if err != nil {
+			yield(nil, err)
+		}
+	}
+}
+
+func open(dir string) *Chain { return must(Open(dir, must(OwnKey(dir)))) }
+
+func adding(n int) Change {
+	return Change{ContextID: []byte("context"), Metadata: []byte{0x80, 0x12}, Hashes: counting(n, nil)}
+}
+
+func fetcher(t *testing.T, c *Chain) *fetch.Client {
+	server := httptest.NewServer(c.Handler(func(cid.Cid) {}))
+	t.Cleanup(server.Close)
+	network := fetch.NewNetwork(fetch.Options{AllowPrivate: true})
+	t.Cleanup(network.Close)
+	return network.Client(c.ID, must(maurl.FromURL(must(url.Parse(server.URL)))))
+}
+
+func TestChainSurvivesReopeningAndServesEveryHash(t *testing.T) {
+	const n = 2*chunkHashes + 1
+	dir, ctx := t.TempDir(), t.Context()
+	client := fetcher(t, open(dir))
+	if head := must(client.Head(ctx)); head.Defined() {
+		t.Fatalf("an empty chain has head %s", head)
+	}
+	added := must(open(dir).Append(ctx, adding(n)))
+	held, stranger := must(open(dir).Metadata([]byte("context"))), must(open(dir).Metadata([]byte("other")))
+	removed := must(open(dir).Append(ctx, Change{ContextID: []byte("context")}))
+	if len(held) == 0 || len(stranger) > 0 || len(must(open(dir).Metadata([]byte("context")))) > 0 {
+		t.Error("the chain is wrong about which contexts it holds")
+	}
+	last := must(client.Advertisement(ctx, must(client.Head(ctx))))
+	if last.CID != removed.CID || !last.Remove || last.Previous != added.CID || last.Verify() != nil {
+		t.Fatalf("the head is %+v", last)
+	}
+	entries, got := client.Entries(must(client.Advertisement(ctx, added.CID)).Entries), map[string]bool{}
+	for at, more := fetch.Cursor(nil), true; more; more = len(at) > 0 {
+		piece := must(entries.Read(ctx, at))
+		for _, hash := range piece.Hashes {
+			got[string(hash)] = true
+		}
+		at = piece.Next
+	}
+	for i := range n {
+		hash := hashOf(i)
+		if !got[string(hash)] || len(got) != n || added.Hashes != n {
+			t.Fatalf("%s is missing, or %d and %d are not %d", hash, len(got), added.Hashes, n)
+		}
+	}
+}
+
+func TestRunsAtOnceMakeOneChain(t *testing.T) {
+	const runs = 8
+	dir := t.TempDir()
+	var wg sync.WaitGroup
+	for range runs {
+		wg.Go(func() { must(open(dir).Append(t.Context(), adding(1))) })
+	}
+	wg.Wait()
+	client, length := fetcher(t, open(dir)), 0
+	for id := must(client.Head(t.Context())); id.Defined(); id = must(client.Advertisement(t.Context(), id)).Previous {
+		length++
+	}
+	if length != runs {
+		t.Fatalf("%d runs made a chain of %d", runs, length)
+	}
+}
+
+func TestBadInputLeavesTheChainAsItWas(t *testing.T) {
+	c := open(t.TempDir())
+	head := must(c.Append(t.Context(), adding(1))).CID
+	for reason, spoil := range map[string]func(*Change){
+		"no blocks":       func(c *Change) { c.Hashes = counting(0, nil) },
+		"bad line":        func(c *Change) { c.Hashes = counting(chunkHashes+1, errors.New("bad line")) },
+		"64 bytes":        func(c *Change) { c.ContextID = make([]byte, 65) },
+		"not a multiaddr": func(c *Change) { c.Addrs = []string{"example.org"} },
+	} {
+		change := adding(1)
+		spoil(&change)
+		if _, err := c.Append(t.Context(), change); err == nil || !strings.Contains(err.Error(), reason) || must(c.Head()) != head {
+			t.Errorf("%s: got %v", reason, err)
+		}
+	}
+}
+
+func TestReadKeyTakesAKuboConfig(t *testing.T) {
+	dir := t.TempDir()
+	key, config := must(OwnKey(dir)), filepath.Join(dir, "config")
+	must(0, os.WriteFile(config, must(json.Marshal(map[string]any{"Identity": map[string]any{"PrivKey": must(os.ReadFile(filepath.Join(dir, "key")))}})), 0o600))
+	if !must(ReadKey(config)).Equals(key) {
+		t.Error("the key differs")
+	}
+	must(0, os.WriteFile(filepath.Join(dir, "key"), []byte("damaged"), 0o600))
+	if _, err := OwnKey(dir); err == nil {
+		t.Error("a damaged key was replaced")
+	}
+}
+
+func TestReadCAR(t *testing.T) {
+	count := func(data []byte) (n int, err error) {
+		for hash, err := range ReadCAR(bytes.NewReader(data)) {
+			if err != nil {
+				return n, err
+			}
+			if !bytes.Equal(hash, hashOf(n)) {
+				t.Fatalf("block %d has hash %s", n, hash)
+			}
+			n++
+		}
+		return n, nil
+	}
+	for _, v1 := range []bool{true, false} {
+		file := must(os.Create(filepath.Join(t.TempDir(), "car")))
+		defer file.Close()
+		w := must(storage.NewWritable(file, []cid.Cid{cid.NewCidV0(hashOf(0))}, car.WriteAsCarV1(v1)))
+		for i := range 3 {
+			must(0, w.Put(t.Context(), cid.NewCidV1(cid.Raw, hashOf(i)).KeyString(), fmt.Append(nil, i)))
+		}
+		must(0, w.Finalize())
+		data := must(os.ReadFile(file.Name()))
+		if n, err := count(data); n != 3 || err != nil {
+			t.Errorf("got %d blocks, %v", n, err)
+		}
+		// The last block is a length, a CID of 36 bytes, and one byte of data.
+		end := bytes.Index(data, hashOf(2)) + 34 + 1
+		for cut := 1; cut <= 37; cut++ {
+			if _, err := count(data[:end-cut]); err == nil {
+				t.Errorf("version 1 %v: a file short of %d bytes passed", v1, cut)
+			}
+		}
+		data[end-1]++
+		if _, err := count(data); err == nil {
+			t.Error("a damaged block passed")
+		}
+	}
+}
+
+func TestAwait(t *testing.T) {
+	c, ad := open(t.TempDir()), cid.NewCidV0(hashOf(0))
+	for name, tc := range map[string]struct {
+		announce int
+		statuses []string
+		shown    string
+		err      string
+	}{
+		"acknowledged":  {204, []string{`{"State":"queued"}`, `{"State":"queued"}`, `{"State":"acknowledged","Indexed":true}`}, "queued\nacknowledged\n", ""},
+		"after a fault": {204, []string{``, `{"Indexed":true}`}, "no status: EOF\nacknowledged\n", ""},
+		"rejected":      {204, []string{`{"State":"rejected","Reason":"\u001b[2J"}`}, `rejected: \x1b[2J` + "\n", "was rejected"},
+		"not allowed":   {403, nil, "", "403"},
+	} {
+		var asked atomic.Int32
+		index := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/announce" {
+				w.WriteHeader(tc.announce)
+			} else if r.URL.Path == "/sync/status/ad/"+ad.String() {
+				_, _ = io.WriteString(w, tc.statuses[asked.Add(1)-1])
+			}
+		}))
+		var shown strings.Builder
+		err := c.Await(context.Background(), must(url.Parse(index.URL)), multiaddr.StringCast("/dns4/a.example/https"), ad, NewProgress(&shown, nil).Report)
+		index.Close()
+		if shown.String() != tc.shown || (err == nil) != (tc.err == "") || !strings.Contains(fmt.Sprint(err), tc.err) {
+			t.Errorf("%s: showed %q and returned %v", name, &shown, err)
+		}
+	}
+}
+
+func TestProgressOnATerminal(t *testing.T) {
+	var shown strings.Builder
+	chunk := cid.NewCidV0(hashOf(0))
+	p := NewProgress(&shown, []cid.Cid{chunk})
+	p.columns = 80
+	p.Sent(chunk)
+	p.Sent(chunk)
+	p.Report(Status{State: "in-progress"})
+	if want := "\r[============            ]  50% in-progress\x1b[K"; shown.String() != want {
+		t.Errorf("showed %q", &shown)
+	}
+}

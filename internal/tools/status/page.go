@@ -1,0 +1,167 @@
+package status
+
+import (
+	"context"
+	_ "embed"
+	"html/template"
+	"log/slog"
+	"math"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/hushdex/hushdex/internal/platform/process"
+)
+
+const (
+	// A round of readings is at least minPeriod after the last, and perNode
+	// more for each node, so that watching a large cluster stays cheap.
+	minPeriod = 2 * time.Second
+	perNode   = 10 * time.Millisecond
+	// maxScrapes bounds the processes that are read at once.
+	maxScrapes = 64
+)
+
+//go:embed page.html
+var pageSource string
+
+var pageTemplate = template.Must(template.New("").Parse(pageSource))
+
+// A view is all that the page shows. It does not change once stored.
+type view struct {
+	At       time.Time
+	Summary  string
+	Problems []string
+	// Unread counts the processes that are missing from the charts.
+	Unread int
+	Span   time.Duration
+	Charts []chart
+	Tables []table
+}
+
+// A page watches a cluster, from the first time that somebody looks.
+type page struct {
+	gather  func(context.Context) (Report, error)
+	wanted  chan struct{} // closed by the first request
+	want    sync.Once
+	shown   chan struct{} // closed once current is set
+	current atomic.Pointer[view]
+}
+
+// Listen listens for a status page. Since the page has no login, the address must be on loopback.
+func Listen(addr string) (net.Listener, error) {
+	if host, _, err := net.SplitHostPort(addr); err != nil || !isLoopback(host) {
+		return nil, &net.AddrError{Addr: addr, Err: "the status page has no login, so it listens only on loopback, such as 127.0.0.1:7430; ssh -L reaches it from elsewhere"}
+	}
+	return net.Listen("tcp", addr)
+}
+
+func isLoopback(host string) bool {
+	addr, err := netip.ParseAddr(host)
+	return host == "localhost" || err == nil && addr.IsLoopback()
+}
+
+// Serve serves the status page until ctx ends. It closes the listener.
+func Serve(ctx context.Context, listener net.Listener, gather func(context.Context) (Report, error)) error {
+	p := &page{gather: gather, wanted: make(chan struct{}), shown: make(chan struct{})}
+	mux := http.NewServeMux()
+	mux.Handle("GET /{$}", p)
+	server := process.NewHTTPServer(mux, slog.Default())
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return process.ServeHTTP(server, listener) })
+	tasks.Go(func() error {
+		p.watch(ctx)
+		return server.Close()
+	})
+	return tasks.Wait()
+}
+
+func (p *page) watch(ctx context.Context) {
+	select {
+	case <-p.wanted:
+	case <-ctx.Done():
+		return
+	}
+	var samples []sample
+	var before map[string]reading
+	for {
+		v := &view{At: time.Now()}
+		report, err := p.gather(ctx)
+		var after map[string]reading
+		if err != nil {
+			v.Problems = []string{err.Error()}
+		} else {
+			v.Summary, v.Problems, v.Tables = report.summary(), report.Problems, report.tables()
+			after, v.Unread = readAll(ctx, report)
+		}
+		s := between(before, after)
+		if len(before) == 0 || len(after) == 0 {
+			s.lookups, s.hashes = math.NaN(), math.NaN()
+		}
+		samples, before = append(samples[max(0, len(samples)+1-maxSamples):], s), after
+
+		period := minPeriod + perNode*time.Duration(len(report.Nodes))
+		v.Charts, v.Span = charts(samples), (maxSamples * period).Round(time.Minute)
+		if p.current.Swap(v) == nil {
+			close(p.shown)
+		}
+		select {
+		case <-time.After(period):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// readAll reads the leader, the workers and the nodes that are up. It also counts those that do not answer.
+func readAll(ctx context.Context, r Report) (map[string]reading, int) {
+	urls := []string{r.LeaderURL}
+	for _, w := range r.Workers {
+		urls = append(urls, w.URL)
+	}
+	for _, n := range r.Nodes {
+		if n.Up {
+			urls = append(urls, n.URL)
+		}
+	}
+	var mu sync.Mutex
+	readings := map[string]reading{}
+	var scrapes errgroup.Group
+	scrapes.SetLimit(maxScrapes)
+	for _, url := range urls {
+		scrapes.Go(func() error {
+			if got, err := scrape(ctx, url); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				readings[url] = got
+			}
+			return nil
+		})
+	}
+	_ = scrapes.Wait() // none fails
+	return readings, len(urls) - len(readings)
+}
+
+func (p *page) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	// A site that points its own name at loopback must not read the page through the operator's browser.
+	if !isLoopback((&url.URL{Host: r.Host}).Hostname()) {
+		http.Error(w, "open this page as localhost or 127.0.0.1", http.StatusForbidden)
+		return
+	}
+	p.want.Do(func() { close(p.wanted) })
+	select {
+	case <-p.shown:
+	case <-r.Context().Done():
+		return
+	}
+	w.Header().Set("Content-Type", "text/html; charset=utf-8")
+	w.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'")
+	w.Header().Set("Cache-Control", "no-store")
+	_ = pageTemplate.Execute(w, p.current.Load()) // fails only if the browser has gone
+}

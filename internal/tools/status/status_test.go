@@ -1,0 +1,66 @@
+package status
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/proto/control"
+)
+
+func TestASampleCountsOnlyGrowthWithinOneLife(t *testing.T) {
+	then, now, inf := time.Unix(0, 0), time.Unix(2, 0), math.Inf(1)
+	s := between(map[string]reading{
+		"a":         {at: then, lookups: 1000, latency: histogram{0.01: 0, 0.02: 0, inf: 1000}},
+		"b":         {at: then, latency: histogram{}},
+		"restarted": {at: then, started: 1, lookups: 5000},
+		"gone":      {at: then, lookups: 5000},
+	}, map[string]reading{
+		"a":         {at: now, lookups: 1100, latency: histogram{0.01: 100, 0.02: 100, inf: 1100}},
+		"b":         {at: now, lookups: 100, latency: histogram{0.01: 96, 0.02: 100, inf: 100}},
+		"restarted": {at: now, started: 2, lookups: 3},
+		"new":       {at: now, lookups: 5000},
+	})
+	if s.lookups != 100 || math.Abs(s.latency-0.015) > 1e-9 || !math.IsNaN(s.acknowledge) {
+		t.Errorf("the sample is %+v", s)
+	}
+	if q := (histogram{1: 0, 3: 0, inf: 10}).quantile(0.99); q != 3 {
+		t.Errorf("past the last bucket, the p99 is %v", q)
+	}
+}
+
+func TestAChartLeavesGapsAndSurvivesZero(t *testing.T) {
+	c := charts([]sample{{lookups: 10}, {lookups: math.NaN()}, {lookups: 0}, {lookups: 5}})
+	if want := (chart{"Lookups a second", "5", "10", "M147 0.0L147 0.0M149 100.0L149 100.0L150 50.0"}); c[0] != want {
+		t.Errorf("the chart is %+v", c[0])
+	}
+	if idle := c[2]; strings.Contains(idle.Path, "NaN") || idle.Peak != "0" {
+		t.Errorf("the idle chart is %+v", idle)
+	}
+}
+
+func TestProblems(t *testing.T) {
+	a, b := index.Node{Name: "a"}, index.Node{Name: "b"}
+	got := problems(control.Status{
+		Members: []control.MemberStatus{{Addr: "m:1", Up: true}, {Addr: "m:2"}},
+		Map: &index.Map{
+			Groups: []index.Group{{ID: 1, Nodes: []index.Node{a}}, {ID: 2, Nodes: []index.Node{b}}},
+			Shards: []index.Shard{{Span: index.Span{Last: 9}, Owner: 1}, {Span: index.Span{First: 10, Last: index.Slots - 1}, Owner: 2}},
+		},
+		Nodes: []control.NodeStatus{
+			{Node: a, Group: 1, Up: true, Leased: true, Trouble: "disk full"},
+			{Node: b, Group: 2, Leased: true},
+			{Node: index.Node{Name: "a spare that has left"}},
+		},
+	})
+	want := []string{
+		"no node of group 2 is serving, so its lookups are refused", "no worker is running, so nothing is ingested",
+		"catalog member m:2 is down", "node a: disk full", "node b is down",
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("the problems are %q", got)
+	}
+}
