@@ -30,7 +30,7 @@ func TestTheReadSideCannotImportPlaintextCode(t *testing.T) {
 		module + "internal/seal", module + "internal/ingest", module + "internal/catalog", module + "internal/tools/gateway",
 		module + "client", "github.com/ipni/go-libipni", "github.com/libp2p/go-libp2p",
 	}
-	for _, pattern := range []string{"internal/node/...", "internal/platform/process"} {
+	for _, pattern := range []string{"internal/node/...", "internal/platform/..."} {
 		if found := imports(t, pattern, plaintext...); found != nil {
 			t.Errorf("%s imports %q", pattern, found)
 		}

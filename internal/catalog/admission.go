@@ -99,7 +99,7 @@ func (l *leader) onStep(from caller, body []byte) {
 		if size == minCharge {
 			room += smallStepReserve
 		}
-		s.held = append(s.held, heldStep{caller: from, record: encodeStep(l.reign, from.role, body), size: size, room: room, receivedAt: l.env.Now()})
+		s.held = append(s.held, heldStep{caller: from, record: encodeStep(l.epoch, from.role, body), size: size, room: room, receivedAt: l.env.Now()})
 		l.held += size
 		l.admit()
 	}

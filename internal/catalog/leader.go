@@ -13,7 +13,7 @@ import (
 // A leader is the state of one spell of leadership. None of it outlives the spell.
 type leader struct {
 	*Catalog
-	reign replication.Reign
+	epoch replication.Epoch
 	since time.Duration
 
 	// sessions are the incarnations heard from lately, in the order first heard.
@@ -36,7 +36,7 @@ type leader struct {
 
 func newLeader(c *Catalog) *leader {
 	l := &leader{
-		Catalog: c, reign: replication.Reign(c.env.Rand().Uint64() | 1), since: c.env.Now(),
+		Catalog: c, epoch: replication.Epoch(c.env.Rand().Uint64() | 1), since: c.env.Now(),
 		byIncarnation: map[replication.Incarnation]*session{}, latest: map[string]*session{},
 	}
 	l.proposed, l.target = c.state.Published, c.state.Published
@@ -88,12 +88,12 @@ func (l *leader) onCommit(record any) {
 	l.review()
 }
 
-func (l *leader) onQuestion(from loop.Addr, q replication.Question) {
+func (l *leader) onReadIndexRequest(from loop.Addr, q replication.ReadIndexRequest) {
 	if !l.answering() {
 		return
 	}
 	l.confirm(func() {
-		l.tell(from, replication.Verdict{ID: q.ID, Cluster: l.state.Cluster, Published: l.state.Published})
+		l.tell(from, replication.ReadIndexReply{ID: q.ID, Cluster: l.state.Cluster, Published: l.state.Published})
 	})
 }
 

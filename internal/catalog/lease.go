@@ -30,7 +30,7 @@ type session struct {
 
 // up reports whether s is a node that follows this log and has reported lately.
 func (l *leader) up(s *session) bool {
-	return s != nil && !s.contradicted && s.Wish != replication.WishRelease && l.env.Now()-s.heardAt < silentAfter
+	return s != nil && !s.contradicted && s.LeaseRequest != replication.RequestRelease && l.env.Now()-s.heardAt < silentAfter
 }
 
 func (l *leader) leased(s *session) bool { return s != nil && l.env.Now() < s.leasedUntil }
@@ -50,20 +50,20 @@ func (l *leader) onReport(from loop.Addr, report replication.Report) {
 	l.latest[report.Node.Name] = s
 	l.vouched = l.vouched || l.vouchesFor(s)
 
-	switch report.Wish {
-	case replication.WishRelease:
+	switch report.LeaseRequest {
+	case replication.RequestRelease:
 		s.leasedUntil = 0
-	case replication.WishLease, replication.WishNotice:
+	case replication.RequestLease, replication.RequestNotice:
 		ruling := l.rule(s)
 		l.confirm(func() {
 			notice := l.notice(s)
-			notice.Sent, notice.Ruling, notice.Members = report.Sent, ruling, l.member.Status().Members
+			notice.Sent, notice.LeaseDecision, notice.Members = report.Sent, ruling, l.member.Status().Members
 			if ruling == replication.Contradicted {
 				notice.Published, notice.Target = 0, 0
 			}
 			l.tell(from, notice)
 		})
-	case replication.WishNothing:
+	case replication.RequestNothing:
 	}
 	l.review()
 }
@@ -90,12 +90,12 @@ func (l *leader) answering() bool { return l.vouched && !l.state.Closed }
 
 // rule decides on a session's newest report. From the moment of a grant,
 // before the node can know of it, publication waits for the session.
-func (l *leader) rule(s *session) replication.Ruling {
+func (l *leader) rule(s *session) replication.LeaseDecision {
 	switch {
 	case s.contradicted:
 		return replication.Contradicted
-	case !l.answering() || s.Wish != replication.WishLease || s.Durable.Position < l.proposed:
-		return replication.NoRuling
+	case !l.answering() || s.LeaseRequest != replication.RequestLease || s.Durable.Position < l.proposed:
+		return replication.NoDecision
 	case l.lagging(s):
 		return replication.Lagging
 	}

@@ -31,14 +31,14 @@ type founding struct {
 
 // A stepRecord is a step and the role of its sender.
 type stepRecord struct {
-	Reign replication.Reign
+	Epoch replication.Epoch
 	By    auth.Role
 	control.Step
 }
 
 // A remap replaces the shard map, if its version is the next.
 type remap struct {
-	Reign replication.Reign
+	Epoch replication.Epoch
 	Map   *index.Map
 }
 
@@ -73,11 +73,11 @@ func readPublication(r *codec.Reader) publication {
 func recordOf(kind byte) []byte { return []byte{formatVersion, kind} }
 
 // encodeStep makes a record of a step that is already encoded.
-func encodeStep(reign replication.Reign, by auth.Role, step []byte) []byte {
-	return append(codec.AppendBytes(codec.AppendUint(recordOf(kindStep), reign), by), step...)
+func encodeStep(epoch replication.Epoch, by auth.Role, step []byte) []byte {
+	return append(codec.AppendBytes(codec.AppendUint(recordOf(kindStep), epoch), by), step...)
 }
 
-func (m remap) encode() []byte { return m.Map.Append(codec.AppendUint(recordOf(kindRemap), m.Reign)) }
+func (m remap) encode() []byte { return m.Map.Append(codec.AppendUint(recordOf(kindRemap), m.Epoch)) }
 
 // decodeRecord returns one of the record types, or nil for an entry of Raft's own.
 func decodeRecord(data []byte) (record any, err error) {
@@ -92,9 +92,9 @@ func decodeRecord(data []byte) (record any, err error) {
 	case kindFounding:
 		record = readFounding(r)
 	case kindStep:
-		record = stepRecord{codec.Uint[replication.Reign](r), auth.Role(r.Text()), control.ReadStep(r)}
+		record = stepRecord{codec.Uint[replication.Epoch](r), auth.Role(r.Text()), control.ReadStep(r)}
 	case kindRemap:
-		record = remap{codec.Uint[replication.Reign](r), index.ReadMap(r)}
+		record = remap{codec.Uint[replication.Epoch](r), index.ReadMap(r)}
 	case kindPublication:
 		record = readPublication(r)
 	case kindOpening:

@@ -62,7 +62,7 @@ func TestRecordsOfARaceBetweenLeadersDoNotCount(t *testing.T) {
 			t.Errorf("record %d counts: %v", i+1, got)
 		}
 	}
-	want := state{someFounding, publication{3, 2}, 3, 1, 3, [keptReigns]replication.Mark{{Position: 3, Reign: 9}}, false}
+	want := state{someFounding, publication{3, 2}, 3, 1, 3, [keptEpochs]replication.Mark{{Position: 3, Epoch: 9}}, false}
 	if got, err := decodeState(s.encode()); err != nil || got != want {
 		t.Errorf("got %+v, %v, want %+v", got, err, want)
 	}
@@ -71,11 +71,11 @@ func TestRecordsOfARaceBetweenLeadersDoNotCount(t *testing.T) {
 // The whole catalog was rolled back to position 10, and has since written other changes at 11 and 12.
 func TestANodeFromALostFutureIsContradicted(t *testing.T) {
 	s := state{founding: someFounding}
-	s.advance(10, stepRecord{Reign: 1})
-	s.advance(12, stepRecord{Reign: 3})
+	s.advance(10, stepRecord{Epoch: 1})
+	s.advance(12, stepRecord{Epoch: 3})
 	for mark, want := range map[replication.Mark]bool{
-		{}: false, {Position: 9, Reign: 1}: false, {Position: 10, Reign: 1}: false, {Position: 12, Reign: 3}: false,
-		{Position: 11, Reign: 1}: true, {Position: 12, Reign: 2}: true, {Position: 13}: true,
+		{}: false, {Position: 9, Epoch: 1}: false, {Position: 10, Epoch: 1}: false, {Position: 12, Epoch: 3}: false,
+		{Position: 11, Epoch: 1}: true, {Position: 12, Epoch: 2}: true, {Position: 13}: true,
 	} {
 		if got := s.contradicts(someFounding.Cluster, mark); got != want {
 			t.Errorf("%+v: contradicted is %v", mark, got)

@@ -36,7 +36,7 @@ func (l *leader) reshape() {
 }
 
 func (l *leader) remap(next *index.Map, why string) bool {
-	at, ok := l.propose(remap{l.reign, next}.encode())
+	at, ok := l.propose(remap{l.epoch, next}.encode())
 	if ok {
 		l.remapAt = at
 		l.cfg.Log.Info("changing the shard map", "version", next.Version, "why", why)

@@ -9,8 +9,8 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
-// keptReigns is how many leaders back a node's mark can be checked.
-const keptReigns = 16
+// keptEpochs is how many leaders back a node's mark can be checked.
+const keptEpochs = 16
 
 // state is what the log says of the cluster, apart from the shard map and the ledger.
 type state struct {
@@ -21,8 +21,8 @@ type state struct {
 	// MapVersion and MapAt are the newest shard map's version and position.
 	MapVersion uint64
 	MapAt      index.Position
-	// Reigns holds the mark of the last change of each recent reign, newest first. The rest is zero.
-	Reigns [keptReigns]replication.Mark
+	// Epochs holds the mark of the last change of each recent epoch, newest first. The rest is zero.
+	Epochs [keptEpochs]replication.Mark
 	// Closed keeps nodes from answering, from a restore that emptied the index until an opening.
 	Closed bool
 }
@@ -36,13 +36,13 @@ func (s *state) advance(at index.Position, record any) bool {
 		}
 		s.founding = record
 	case stepRecord:
-		s.changed(replication.Mark{Position: at, Reign: record.Reign})
+		s.changed(replication.Mark{Position: at, Epoch: record.Epoch})
 	case remap:
 		if record.Map.Version != s.MapVersion+1 {
 			return false
 		}
 		s.MapAt, s.MapVersion = at, record.Map.Version
-		s.changed(replication.Mark{Position: at, Reign: record.Reign})
+		s.changed(replication.Mark{Position: at, Epoch: record.Epoch})
 	case publication:
 		s.publication = publication{max(s.Published, record.Published), max(s.Oldest, record.Oldest)}
 	case opening:
@@ -54,17 +54,17 @@ func (s *state) advance(at index.Position, record any) bool {
 }
 
 func (s *state) changed(mark replication.Mark) {
-	if s.Reigns[0].Reign != mark.Reign {
-		copy(s.Reigns[1:], s.Reigns[:])
+	if s.Epochs[0].Epoch != mark.Epoch {
+		copy(s.Epochs[1:], s.Epochs[:])
 	}
-	s.Head, s.Reigns[0] = mark.Position, mark
+	s.Head, s.Epochs[0] = mark.Position, mark
 }
 
-// mark returns the mark of a position up to Head. Its reign is 0 if that is too long ago.
+// mark returns the mark of a position up to Head. Its epoch is 0 if that is too long ago.
 func (s *state) mark(at index.Position) replication.Mark {
 	mark := replication.Mark{Position: at}
-	if older := slices.IndexFunc(s.Reigns[:], func(last replication.Mark) bool { return last.Position < at }); older > 0 {
-		mark.Reign = s.Reigns[older-1].Reign
+	if older := slices.IndexFunc(s.Epochs[:], func(last replication.Mark) bool { return last.Position < at }); older > 0 {
+		mark.Epoch = s.Epochs[older-1].Epoch
 	}
 	return mark
 }
@@ -72,13 +72,13 @@ func (s *state) mark(at index.Position) replication.Mark {
 // contradicts reports whether a node has followed another log than this one, or this one further than Head.
 func (s *state) contradicts(cluster replication.ClusterID, theirs replication.Mark) bool {
 	ours := s.mark(theirs.Position)
-	return !cluster.Admits(s.Cluster) || theirs.Position > s.Head || ours.Reign != 0 && theirs.Reign != 0 && ours != theirs
+	return !cluster.Admits(s.Cluster) || theirs.Position > s.Head || ours.Epoch != 0 && theirs.Epoch != 0 && ours != theirs
 }
 
 func (s *state) encode() []byte {
 	dst := s.publication.append(s.founding.append([]byte{formatVersion}))
 	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, s.Head), s.MapVersion), s.MapAt)
-	for _, last := range s.Reigns {
+	for _, last := range s.Epochs {
 		dst = last.Append(dst)
 	}
 	if s.Closed {
@@ -96,8 +96,8 @@ func decodeState(data []byte) (state, error) {
 		founding: readFounding(r), publication: readPublication(r),
 		Head: codec.Uint[index.Position](r), MapVersion: r.Uint64(), MapAt: codec.Uint[index.Position](r),
 	}
-	for i := range s.Reigns {
-		s.Reigns[i] = replication.ReadMark(r)
+	for i := range s.Epochs {
+		s.Epochs[i] = replication.ReadMark(r)
 	}
 	s.Closed = r.Len() > 0 && r.Bool()
 	return s, r.Close()

@@ -33,8 +33,8 @@ func (g Group) Majority() int { return len(g.Nodes)/2 + 1 }
 type Shard struct {
 	Span
 	Owner GroupID `json:"owner"`
-	// Heir is the group that is copying the shard to take it over, or 0.
-	Heir GroupID `json:"heir,omitempty"`
+	// MoveTarget is the group that is copying the shard to take it over, or 0.
+	MoveTarget GroupID `json:"heir,omitempty"`
 }
 
 // A Map says which nodes hold which keys. It is never changed once shared.
@@ -83,7 +83,7 @@ func (m *Map) Duties(id GroupID) (owned, wanted Spans) {
 	for _, s := range m.Shards {
 		if s.Owner == id {
 			owned = append(owned, s.Span)
-		} else if s.Heir == id {
+		} else if s.MoveTarget == id {
 			wanted = append(wanted, s.Span)
 		}
 	}
@@ -108,7 +108,7 @@ func (m *Map) Append(dst []byte) []byte {
 		return codec.AppendList(codec.AppendUint(dst, g.ID), g.Nodes, Node.Append)
 	})
 	return codec.AppendList(dst, m.Shards, func(s Shard, dst []byte) []byte {
-		return codec.AppendUint(codec.AppendUint(s.Append(dst), s.Owner), s.Heir)
+		return codec.AppendUint(codec.AppendUint(s.Append(dst), s.Owner), s.MoveTarget)
 	})
 }
 

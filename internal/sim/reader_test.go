@@ -45,7 +45,7 @@ func (c *cluster) look(node *replica.Replica, l lookup) {
 	case err == nil:
 		c.tally.atOnce++
 	case (errors.Is(err, replica.ErrInDoubt) || errors.Is(err, replica.ErrUnavailable)) && c.w.Chance(0.05):
-		node.Settle(func(reading *replica.Reading, err error) {
+		node.ReadIndex(func(reading *replica.Reading, err error) {
 			if err == nil && c.answer(reading, l) == nil {
 				c.tally.settled++
 			}

@@ -31,7 +31,7 @@ const (
 )
 
 // entriesCopy is the state of copying the slots that a node lacks, in hauls. A haul's
-// pages are in order, so they become a file as they are, and are never sifted or sorted.
+// pages are in order, so they become a file as they are, and are never deduped or sorted.
 type entriesCopy struct {
 	hauls []*haul
 	lanes [lanes]lane

@@ -50,8 +50,8 @@ type following struct {
 type slice struct {
 	replication.Feed
 	doubts *doubts
-	// siftedAt is a position that the store had reached when repeats were dropped.
-	siftedAt index.Position
+	// dedupedAt is a position that the store had reached when repeats were dropped.
+	dedupedAt index.Position
 	// endsRound is set if it reached the target, so that it may be published at any time.
 	endsRound bool
 }
@@ -112,7 +112,7 @@ func (r *Replica) onFeed(feed replication.Feed) {
 		at = locations[0]
 		// Decoding what was written lets go of the message, which is mostly repeats.
 		kept, err = decodeSlice(record, r.cfg.Node.Name)
-		kept.siftedAt = view.State().Position
+		kept.dedupedAt = view.State().Position
 		return err
 	}, func(err error) {
 		if err != nil {
@@ -134,7 +134,7 @@ func (r *Replica) onLogged(s slice, at wal.Location) {
 	d.extend(s, at)
 	r.show() // lookups must know of the doubt before the catalog knows of the position
 	if s.endsRound {
-		r.report(replication.WishNothing)
+		r.report(replication.RequestNothing)
 	}
 }
 
@@ -144,7 +144,7 @@ func (r *Replica) withoutRepeats(view store.View, changes []index.Change) ([]ind
 	for i := range changes {
 		runs := slices.Clone(changes[i].Runs)
 		for j, run := range runs {
-			fresh, err := view.Sift(run)
+			fresh, err := view.Dedup(run)
 			if err != nil {
 				return nil, err
 			}

@@ -50,7 +50,7 @@ func (r *Replica) Resign() {
 func (r *Replica) release() {
 	r.lease.until = 0
 	r.show()
-	r.report(replication.WishRelease)
+	r.report(replication.RequestRelease)
 	r.lease.incarnation = replication.Incarnation(r.env.Rand().Uint64())
 }
 
@@ -61,7 +61,7 @@ func (r *Replica) renew() {
 	if r.lease.awaiting {
 		r.contact.leader = ""
 	}
-	r.report(replication.WishNotice)
+	r.report(replication.RequestNotice)
 	r.greet()
 }
 
@@ -75,23 +75,23 @@ func (r *Replica) greet() {
 	c.greetAt = r.env.Now() + greetPeriod
 	for _, member := range c.members {
 		if member != c.leader {
-			r.send(member, loop.Control, replication.Question{ID: r.env.Rand().Uint64()})
+			r.send(member, loop.Control, replication.ReadIndexRequest{ID: r.env.Rand().Uint64()})
 		}
 	}
 }
 
 // report tells the leader where the node stands. A node that has slots to answer
 // for asks for a lease with every notice, and with every report while it has none.
-func (r *Replica) report(wish replication.Wish) {
+func (r *Replica) report(wish replication.LeaseRequest) {
 	d, now := r.disk, r.env.Now()
 	if d == nil || r.lease.resigned {
 		return
 	}
-	needsLease := wish == replication.WishNotice || wish == replication.WishNothing && now >= r.lease.until
+	needsLease := wish == replication.RequestNotice || wish == replication.RequestNothing && now >= r.lease.until
 	if needsLease && len(d.note.Held) > 0 {
-		wish = replication.WishLease
+		wish = replication.RequestLease
 	}
-	if (wish == replication.WishNotice || wish == replication.WishLease) && (!r.lease.awaiting || now >= r.lease.renewAt) {
+	if (wish == replication.RequestNotice || wish == replication.RequestLease) && (!r.lease.awaiting || now >= r.lease.renewAt) {
 		r.lease.awaiting, r.lease.renewAt = true, now+renewPeriod
 		if r.contact.leader == "" {
 			r.lease.renewAt = now + searchPeriod
@@ -105,7 +105,7 @@ func (r *Replica) report(wish replication.Wish) {
 	}
 	m := replication.Report{
 		Node: r.cfg.Node, Cluster: r.cluster, Incarnation: r.lease.incarnation, Serial: r.lease.serial,
-		Wish: wish, Sent: now, Durable: d.durable, Leased: now < r.lease.until, Paced: now < d.pacedUntil,
+		LeaseRequest: wish, Sent: now, Durable: d.durable, Leased: now < r.lease.until, Paced: now < d.pacedUntil,
 		Entries: uint64(stats.Entries), DiskBytes: uint64(stats.DiskBytes), Trouble: d.troubleText(),
 	}
 	if ahead.Map != nil {
@@ -127,7 +127,7 @@ func (r *Replica) sendToLeader(m replication.Message) {
 func (r *Replica) onRedirect(from loop.Addr, m replication.Redirect) {
 	if from == r.contact.leader {
 		r.contact.leader = ""
-		r.report(replication.WishNotice)
+		r.report(replication.RequestNotice)
 	}
 	if m.Leader != "" && !slices.Contains(r.contact.members, m.Leader) {
 		r.contact.members = append(r.contact.members, m.Leader)
@@ -145,7 +145,7 @@ func (r *Replica) onNotice(from loop.Addr, m replication.Notice) {
 		}
 		r.contact.members, r.contact.leader, r.lease.awaiting = m.Members, from, false
 	}
-	if m.Ruling == replication.Contradicted || !r.cluster.Admits(m.Cluster) {
+	if m.LeaseDecision == replication.Contradicted || !r.cluster.Admits(m.Cluster) {
 		if !r.contact.contradicted {
 			r.cfg.Log.Error("the catalog's log contradicts this node's; check --catalog, or empty --dir to join it anyway")
 		}
@@ -155,9 +155,9 @@ func (r *Replica) onNotice(from loop.Addr, m replication.Notice) {
 	}
 	r.cluster, r.contact.contradicted, r.contact.heardUntil = m.Cluster, false, now+replication.Lease
 	r.published, r.target = max(r.published, m.Published), max(r.target, m.Target)
-	if m.Ruling == replication.Granted {
+	if m.LeaseDecision == replication.Granted {
 		r.lease.until = max(r.lease.until, m.Sent+replication.Lease)
-	} else if m.Ruling == replication.Lagging && now < r.lease.until {
+	} else if m.LeaseDecision == replication.Lagging && now < r.lease.until {
 		r.cfg.Log.Warn("handing back the lease, so as not to hold up ingestion", "trouble", r.disk.troubleText())
 		r.release()
 	}

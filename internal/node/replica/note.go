@@ -68,7 +68,7 @@ func (n *note) exact() bool {
 
 func (n *note) state() store.State {
 	buf := codec.AppendUint(codec.AppendBytes([]byte{noteVersion}, n.Name), n.Cluster)
-	buf = codec.AppendUint(codec.AppendUint(buf, n.Mark.Reign), n.Newest)
+	buf = codec.AppendUint(codec.AppendUint(buf, n.Mark.Epoch), n.Newest)
 	buf = codec.AppendUint(codec.AppendBool(buf, n.CopyingRecords), n.ExactFrom)
 	buf = append(codec.AppendBool(buf, n.Map != nil), n.encodedMap...)
 	buf = n.Held.Append(codec.AppendUint(buf, n.Group))
@@ -86,7 +86,7 @@ func decodeNote(s store.State) (note, error) {
 	n := note{
 		Name:           r.Text(),
 		Cluster:        codec.Uint[replication.ClusterID](r),
-		Mark:           replication.Mark{Position: s.Position, Reign: codec.Uint[replication.Reign](r)},
+		Mark:           replication.Mark{Position: s.Position, Epoch: codec.Uint[replication.Epoch](r)},
 		Newest:         codec.Uint[index.Generation](r),
 		CopyingRecords: r.Bool(),
 		ExactFrom:      codec.Uint[index.Position](r),

@@ -14,7 +14,7 @@ var (
 	ErrUnavailable = errors.New("this node is out of touch with the catalog")
 	// ErrNotHeld means that this node lacks some of the keys asked for.
 	ErrNotHeld = errors.New("this node does not hold the shard")
-	// ErrInDoubt means that the answer depends on whether a recent change is published. Settle finds out.
+	// ErrInDoubt means that the answer depends on whether a recent change is published. ReadIndex finds out.
 	ErrInDoubt = errors.New("the answer is changing")
 )
 

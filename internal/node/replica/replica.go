@@ -126,8 +126,8 @@ func (r *Replica) receiveFromCatalog(from loop.Addr, m replication.Message) {
 		r.onNotice(from, m)
 	case replication.Redirect:
 		r.onRedirect(from, m)
-	case replication.Verdict:
-		r.onVerdict(m)
+	case replication.ReadIndexReply:
+		r.onReadIndexReply(m)
 	case replication.Feed:
 		r.onFeed(m)
 	case replication.Trimmed:

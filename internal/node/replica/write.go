@@ -57,9 +57,9 @@ func (r *Replica) write() {
 func (r *Replica) apply(u store.Update, next note, done func()) {
 	d := r.disk
 	d.busy = true
-	// A slice was sifted before those ahead of it were stored. A flush drops the twins
-	// that this leaves in memory, so only a slice that a flush came before is sifted again.
-	stale := len(d.pending) > 0 && d.pending[0].siftedAt < d.flushed
+	// A slice was deduped before those ahead of it were stored. A flush drops the twins
+	// that this leaves in memory, so only a slice that a flush came before is deduped again.
+	stale := len(d.pending) > 0 && d.pending[0].dedupedAt < d.flushed
 	r.job(storeQueue, func(view store.View) (err error) {
 		if stale {
 			if u.Changes, err = r.withoutRepeats(view, u.Changes); err != nil {
@@ -122,7 +122,7 @@ func (r *Replica) storePublished() {
 		}
 		if remapped {
 			d.abandonEntries(u.Drop)
-			r.report(replication.WishNotice)
+			r.report(replication.RequestNotice)
 		}
 	})
 }
@@ -179,7 +179,7 @@ func (r *Replica) flush() {
 		r.takeView(func() { d.unflushed, d.flushed = 0, d.position() })
 		if d.copiedUnflushed {
 			d.copiedUnflushed = false
-			r.report(replication.WishNotice)
+			r.report(replication.RequestNotice)
 		}
 	})
 }

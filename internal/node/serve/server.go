@@ -50,7 +50,7 @@ type replicaSource struct{ *replica.Replica }
 func (r replicaSource) begin() (reading, error) { return r.Begin() }
 
 func (r replicaSource) settle(done func(reading, error)) {
-	r.Settle(func(v *replica.Reading, err error) { done(v, err) })
+	r.ReadIndex(func(v *replica.Reading, err error) { done(v, err) })
 }
 
 // A Server is the lookup side of one node.

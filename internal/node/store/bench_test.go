@@ -107,7 +107,7 @@ func (r *rig) apply(runs []index.Run) error {
 		if !r.blind {
 			var err error
 			v := r.View()
-			fresh, err = v.Sift(run)
+			fresh, err = v.Dedup(run)
 			if v.Release(); err != nil {
 				return err
 			}
@@ -211,8 +211,8 @@ func (r *rig) lookups(next mix, goroutines, batch int) func(*testing.B) {
 	}
 }
 
-// sift measures one repeated entry, in steps that are shuffled out of a context.
-func (r *rig) sift(b *testing.B) {
+// dedup measures one repeated entry, in steps that are shuffled out of a context.
+func (r *rig) dedup(b *testing.B) {
 	v := r.View()
 	defer v.Release()
 	for left := b.N; left > 0; {
@@ -221,7 +221,7 @@ func (r *rig) sift(b *testing.B) {
 		run := runOf(from, from+min(left, stepSize, contextSize()))
 		left -= run.Len()
 		b.StartTimer()
-		if fresh, err := v.Sift(run); err != nil || fresh.Len() > 0 {
+		if fresh, err := v.Dedup(run); err != nil || fresh.Len() > 0 {
 			b.Fatalf("%d repeats were left, error %v", fresh.Len(), err)
 		}
 	}
@@ -280,11 +280,11 @@ func (r *rig) chill(b *testing.B) func(func(*testing.B)) func(*testing.B) {
 
 // BenchmarkRepeats sends everything again, and compares ways to drop it.
 func BenchmarkRepeats(b *testing.B) {
-	for _, name := range []string{"sift", "blind", "blind-eager"} {
+	for _, name := range []string{"dedup", "blind", "blind-eager"} {
 		b.Run(name, func(b *testing.B) {
 			r := newRig(b)
 			size := r.Stats().DiskBytes
-			r.blind, r.eager, r.peak = name != "sift", name == "blind-eager", size
+			r.blind, r.eager, r.peak = name != "dedup", name == "blind-eager", size
 			work := r.load
 			if *cold {
 				work = r.chill(b)(work)
@@ -310,7 +310,7 @@ func BenchmarkStore(b *testing.B) {
 	b.Run("exact", r.lookups(exact, 1, 64))
 	b.Run("bucket", r.lookups(bucket, 1, 64))
 	b.Run("skewed", r.lookups(skewed, 1, 64))
-	b.Run("sift", r.sift)
+	b.Run("dedup", r.dedup)
 	r.trickle(b)
 	b.Run("ingesting-exact", r.lookups(exact, 1, 64))
 	b.Run("ingesting-bucket", r.lookups(bucket, 1, 64))

@@ -23,7 +23,7 @@ type Update struct {
 	Parcels []Parcel
 	// Drop forgets the entries in these slots, readable or not.
 	Drop index.Spans
-	// Changes should be sifted: a twin never shows, but takes space until it is
+	// Changes should be deduped: a twin never shows, but takes space until it is
 	// merged away. Their Map and Position are not the store's concern.
 	// A context whose provider has no record, and a run whose generation has
 	// none, are ignored. The store copies what it keeps.
@@ -60,7 +60,7 @@ type Store interface {
 	// which is 0 at the end of each pass.
 	Scrub() (bytes int64, err error)
 	Stats() Stats
-	// Pressure tells what the twins that Sift let through call for. It is cheap.
+	// Pressure tells what the twins that Dedup let through call for. It is cheap.
 	Pressure() Pressure
 	// Close releases the store without flushing it. All views must have been released.
 	Close() error
@@ -79,9 +79,9 @@ type View interface {
 	// Prefetch hints that these ranges are about to be scanned. It lets the waits
 	// for memory or the disk overlap, for up to some hundred ranges at a time.
 	Prefetch(ranges []index.Range)
-	// Sift returns run without the entries whose twin is stored. It leaves run's memory alone.
+	// Dedup returns run without the entries whose twin is stored. It leaves run's memory alone.
 	// Only when a flood of repeats would need too many disk reads does it leave twins in.
-	Sift(run index.Run) (index.Run, error)
+	Dedup(run index.Run) (index.Run, error)
 	// Alias returns the live context that has this alias.
 	Alias(alias []byte) (c index.Context, found bool, err error)
 	// Contexts returns up to limit live contexts that follow a generation, in order.
@@ -117,7 +117,7 @@ type Buffer struct {
 type Pressure struct {
 	// Flush asks for one soon: merges drop only the twins that are in files.
 	Flush bool
-	// Wait asks that nothing more be sifted. Calls of Maintain that succeed end it.
+	// Wait asks that nothing more be deduped. Calls of Maintain that succeed end it.
 	Wait bool
 }
 

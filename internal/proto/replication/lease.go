@@ -8,18 +8,18 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/loop"
 )
 
-// A Wish is what a report asks of the leader.
-type Wish uint8
+// A LeaseRequest is what a report asks of the leader.
+type LeaseRequest uint8
 
 const (
-	// WishNothing only tells the node's position.
-	WishNothing Wish = iota
-	// WishNotice asks for a Notice in reply.
-	WishNotice
-	// WishLease asks for a Notice that grants a lease.
-	WishLease
-	// WishRelease hands back every lease of this incarnation, and is its last report.
-	WishRelease
+	// RequestNothing only tells the node's position.
+	RequestNothing LeaseRequest = iota
+	// RequestNotice asks for a Notice in reply.
+	RequestNotice
+	// RequestLease asks for a Notice that grants a lease.
+	RequestLease
+	// RequestRelease hands back every lease of this incarnation, and is its last report.
+	RequestRelease
 )
 
 // A Report tells the leader what a node has on disk.
@@ -28,8 +28,8 @@ type Report struct {
 	Cluster     ClusterID
 	Incarnation Incarnation
 	// Serial rises within an incarnation.
-	Serial uint64
-	Wish   Wish
+	Serial       uint64
+	LeaseRequest LeaseRequest
 	// Sent is the node's clock. A grant echoes it.
 	Sent    time.Duration
 	Durable Mark
@@ -50,7 +50,7 @@ type Report struct {
 func (m Report) append(dst []byte) []byte {
 	dst = m.Node.Append(append(dst, kindReport))
 	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, m.Cluster), m.Incarnation), m.Serial)
-	dst = m.Durable.Append(codec.AppendUint(codec.AppendUint(dst, m.Wish), uint64(m.Sent)))
+	dst = m.Durable.Append(codec.AppendUint(codec.AppendUint(dst, m.LeaseRequest), uint64(m.Sent)))
 	dst = codec.AppendBool(codec.AppendBool(dst, m.Leased), m.Paced)
 	dst = codec.AppendBool(codec.AppendBool(codec.AppendUint(dst, m.MapVersion), m.HoldsOwned), m.HoldsAll)
 	return codec.AppendBytes(codec.AppendUint(codec.AppendUint(dst, m.Entries), m.DiskBytes), m.Trouble)
@@ -59,17 +59,17 @@ func (m Report) append(dst []byte) []byte {
 func readReport(r *codec.Reader) Message {
 	return Report{
 		index.ReadNode(r), codec.Uint[ClusterID](r), codec.Uint[Incarnation](r), r.Uint64(),
-		codec.Uint[Wish](r), time.Duration(r.Uint64()), ReadMark(r), r.Bool(), r.Bool(),
+		codec.Uint[LeaseRequest](r), time.Duration(r.Uint64()), ReadMark(r), r.Bool(), r.Bool(),
 		r.Uint64(), r.Bool(), r.Bool(), r.Uint64(), r.Uint64(), r.Text(),
 	}
 }
 
-// A Ruling is the leader's answer to a report.
-type Ruling uint8
+// A LeaseDecision is the leader's answer to a report.
+type LeaseDecision uint8
 
 const (
-	// NoRuling grants nothing.
-	NoRuling Ruling = iota
+	// NoDecision grants nothing.
+	NoDecision LeaseDecision = iota
 	// Granted lets the node answer until Lease after Sent.
 	Granted
 	// Lagging asks the node to hand back its lease, because it alone holds up publication.
@@ -82,11 +82,11 @@ const (
 // round opens or is published, and in reply to a report that asks for one.
 type Notice struct {
 	Cluster ClusterID
-	// Incarnation and Sent echo the report that Ruling answers.
-	Incarnation Incarnation
-	Sent        time.Duration
-	Ruling      Ruling
-	Published   index.Position
+	// Incarnation and Sent echo the report that LeaseDecision answers.
+	Incarnation   Incarnation
+	Sent          time.Duration
+	LeaseDecision LeaseDecision
+	Published     index.Position
 	// Target is the position that the leader means to publish next.
 	Target index.Position
 	// Members is set only in a reply.
@@ -95,14 +95,14 @@ type Notice struct {
 
 func (m Notice) append(dst []byte) []byte {
 	dst = codec.AppendUint(codec.AppendUint(append(dst, kindNotice), m.Cluster), m.Incarnation)
-	dst = codec.AppendUint(codec.AppendUint(dst, uint64(m.Sent)), m.Ruling)
+	dst = codec.AppendUint(codec.AppendUint(dst, uint64(m.Sent)), m.LeaseDecision)
 	dst = codec.AppendUint(codec.AppendUint(dst, m.Published), m.Target)
 	return codec.AppendList(dst, m.Members, func(a loop.Addr, dst []byte) []byte { return codec.AppendBytes(dst, a) })
 }
 
 func readNotice(r *codec.Reader) Message {
 	return Notice{
-		codec.Uint[ClusterID](r), codec.Uint[Incarnation](r), time.Duration(r.Uint64()), codec.Uint[Ruling](r),
+		codec.Uint[ClusterID](r), codec.Uint[Incarnation](r), time.Duration(r.Uint64()), codec.Uint[LeaseDecision](r),
 		codec.Uint[index.Position](r), codec.Uint[index.Position](r),
 		codec.List(r, func(r *codec.Reader) loop.Addr { return loop.Addr(r.Text()) }),
 	}
@@ -117,24 +117,26 @@ func (m Redirect) append(dst []byte) []byte {
 
 func readRedirect(r *codec.Reader) Message { return Redirect{loop.Addr(r.Text())} }
 
-// A Question asks the leader for the published position. Its ID is random.
-type Question struct{ ID uint64 }
+// A ReadIndexRequest asks the leader for the published position. Its ID is random.
+type ReadIndexRequest struct{ ID uint64 }
 
-func (m Question) append(dst []byte) []byte { return codec.AppendUint(append(dst, kindQuestion), m.ID) }
+func (m ReadIndexRequest) append(dst []byte) []byte {
+	return codec.AppendUint(append(dst, kindReadIndexRequest), m.ID)
+}
 
-func readQuestion(r *codec.Reader) Message { return Question{r.Uint64()} }
+func readReadIndexRequest(r *codec.Reader) Message { return ReadIndexRequest{r.Uint64()} }
 
-// A Verdict gives the position that was the published one at some instant after the question was first sent.
-type Verdict struct {
+// A ReadIndexReply gives the position that was the published one at some instant after the question was first sent.
+type ReadIndexReply struct {
 	ID        uint64
 	Cluster   ClusterID
 	Published index.Position
 }
 
-func (m Verdict) append(dst []byte) []byte {
-	return codec.AppendUint(codec.AppendUint(codec.AppendUint(append(dst, kindVerdict), m.ID), m.Cluster), m.Published)
+func (m ReadIndexReply) append(dst []byte) []byte {
+	return codec.AppendUint(codec.AppendUint(codec.AppendUint(append(dst, kindReadIndexReply), m.ID), m.Cluster), m.Published)
 }
 
-func readVerdict(r *codec.Reader) Message {
-	return Verdict{r.Uint64(), codec.Uint[ClusterID](r), codec.Uint[index.Position](r)}
+func readReadIndexReply(r *codec.Reader) Message {
+	return ReadIndexReply{r.Uint64(), codec.Uint[ClusterID](r), codec.Uint[index.Position](r)}
 }

@@ -24,24 +24,24 @@ func (id ClusterID) Admits(other ClusterID) bool { return id == 0 || id == other
 // never falls. A node draws a new one when it starts and when it hands back a lease.
 type Incarnation uint64
 
-// A Reign names one spell of leadership. Unlike a Raft term it is random, so it
+// An Epoch names one spell of leadership. Unlike a Raft term it is random, so it
 // is not used twice even by a catalog whose members have all been rolled back.
-type Reign uint64
+type Epoch uint64
 
-// A Mark is a position and the reign that wrote the change there, or 0 if that is
+// A Mark is a position and the epoch that wrote the change there, or 0 if that is
 // not known. Two logs that agree on a mark agree on everything before it.
 type Mark struct {
 	Position index.Position
-	Reign    Reign
+	Epoch    Epoch
 }
 
 // Append encodes m.
 func (m Mark) Append(dst []byte) []byte {
-	return codec.AppendUint(codec.AppendUint(dst, m.Position), m.Reign)
+	return codec.AppendUint(codec.AppendUint(dst, m.Position), m.Epoch)
 }
 
 // ReadMark decodes a Mark.
-func ReadMark(r *codec.Reader) Mark { return Mark{codec.Uint[index.Position](r), codec.Uint[Reign](r)} }
+func ReadMark(r *codec.Reader) Mark { return Mark{codec.Uint[index.Position](r), codec.Uint[Epoch](r)} }
 
 // A Message is one of this package's message types.
 type Message interface {
@@ -53,8 +53,8 @@ const (
 	kindReport = iota
 	kindNotice
 	kindRedirect
-	kindQuestion
-	kindVerdict
+	kindReadIndexRequest
+	kindReadIndexReply
 	kindFetch
 	kindFeed
 	kindTrimmed
@@ -66,19 +66,19 @@ const (
 )
 
 var decoders = [...]func(*codec.Reader) Message{
-	kindReport:         readReport,
-	kindNotice:         readNotice,
-	kindRedirect:       readRedirect,
-	kindQuestion:       readQuestion,
-	kindVerdict:        readVerdict,
-	kindFetch:          readFetch,
-	kindFeed:           readFeed,
-	kindTrimmed:        readTrimmed,
-	kindRecordsRequest: readRecordsRequest,
-	kindRecordsPage:    readRecordsPage,
-	kindEntriesRequest: readEntriesRequest,
-	kindEntriesPage:    readEntriesPage,
-	kindDecline:        readDecline,
+	kindReport:           readReport,
+	kindNotice:           readNotice,
+	kindRedirect:         readRedirect,
+	kindReadIndexRequest: readReadIndexRequest,
+	kindReadIndexReply:   readReadIndexReply,
+	kindFetch:            readFetch,
+	kindFeed:             readFeed,
+	kindTrimmed:          readTrimmed,
+	kindRecordsRequest:   readRecordsRequest,
+	kindRecordsPage:      readRecordsPage,
+	kindEntriesRequest:   readEntriesRequest,
+	kindEntriesPage:      readEntriesPage,
+	kindDecline:          readDecline,
 }
 
 // Encode returns the payload that carries m.

@@ -15,7 +15,7 @@ var (
 	someMap  = &index.Map{
 		Version: 3, Format: index.Compact,
 		Groups: []index.Group{{ID: 1, Nodes: []index.Node{someNode}}, {ID: 4, Nodes: []index.Node{someNode}}},
-		Shards: []index.Shard{{Span: index.Span{Last: 9}, Owner: 1, Heir: 4}, {Span: index.Span{First: 10, Last: index.Slots - 1}, Owner: 4}},
+		Shards: []index.Shard{{Span: index.Span{Last: 9}, Owner: 1, MoveTarget: 4}, {Span: index.Span{First: 10, Last: index.Slots - 1}, Owner: 4}},
 	}
 	someChange = index.Change{
 		Position:         300,
@@ -30,11 +30,11 @@ var (
 
 	// samples holds one message of each kind, with every field set.
 	samples = []Message{
-		Report{someNode, 1, 2, 3, WishLease, -4, Mark{5, 6}, true, true, 7, true, true, 8, 9, "full"},
+		Report{someNode, 1, 2, 3, RequestLease, -4, Mark{5, 6}, true, true, 7, true, true, 8, 9, "full"},
 		Notice{1, 2, 3, Lagging, 4, 5, []loop.Addr{"a:1", "b:2"}},
 		Redirect{"a:1"},
-		Question{1},
-		Verdict{1, 2, 3},
+		ReadIndexRequest{1},
+		ReadIndexReply{1, 2, 3},
 		Fetch{1, Mark{2, 3}, 4, index.Spans{{First: 1, Last: 2}, {First: 9, Last: 9}}},
 		someFeed,
 		Trimmed{1, 2, 3, someMap},

@@ -8,7 +8,7 @@ import (
 )
 
 // A filter is a Bloom filter of every entry of the generations from one on. A large
-// advertisement arrives in many steps, each of which must be sifted against the
+// advertisement arrives in many steps, each of which must be deduped against the
 // earlier ones; the filter clears nearly all its entries with one access to memory.
 // It is shared by views and only gains bits, so it errs only towards "maybe".
 type filter struct {

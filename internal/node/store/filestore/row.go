@@ -75,7 +75,7 @@ func (r *row) less(other *row) bool {
 	return r.tail < other.tail || (r.tail == other.tail && r.tag < other.tag)
 }
 
-// twin reports whether two rows are the same entry. Sift removes most twins; one that
+// twin reports whether two rows are the same entry. Dedup removes most twins; one that
 // is stored costs space until the next merge, and never shows in an answer.
 func (r *row) twin(other *row) bool { return r.key() == other.key() && r.tag == other.tag }
 

@@ -55,7 +55,7 @@ type fileStore struct {
 	pinned atomic.Int64
 	// inflow is a moving mean of the entries in an Apply.
 	inflow atomic.Int64
-	// recentTwins is a moving sum, over inflowWindow Applies, of the repeats that Sift let through.
+	// recentTwins is a moving sum, over inflowWindow Applies, of the repeats that Dedup let through.
 	recentTwins atomic.Int64
 
 	mu      sync.Mutex // never held across a call to the disk

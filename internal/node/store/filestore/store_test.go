@@ -92,7 +92,7 @@ func TestCostsOfASettledStore(t *testing.T) {
 	}
 
 	disk.writes.Store(0)
-	repeat, err := v.Sift(uniform(1<<20, each).Changes[0].Runs[0])
+	repeat, err := v.Dedup(uniform(1<<20, each).Changes[0].Runs[0])
 	if storetest.Settle(t, s); err != nil || repeat.Len() > 0 || disk.writes.Load() > 0 {
 		t.Errorf("a repeat left %d entries and made %d writes, error %v", repeat.Len(), disk.writes.Load(), err)
 	}
@@ -101,8 +101,8 @@ func TestCostsOfASettledStore(t *testing.T) {
 	newer := s.View()
 	defer newer.Release()
 	disk.reads.Store(0)
-	if fresh, err := newer.Sift(uniform(1<<21, each).Changes[0].Runs[0]); err != nil || fresh.Len() != each || disk.reads.Load() > 0 {
-		t.Errorf("sifting a new generation left %d entries and made %d reads, error %v", fresh.Len(), disk.reads.Load(), err)
+	if fresh, err := newer.Dedup(uniform(1<<21, each).Changes[0].Runs[0]); err != nil || fresh.Len() != each || disk.reads.Load() > 0 {
+		t.Errorf("dedup a new generation left %d entries and made %d reads, error %v", fresh.Len(), disk.reads.Load(), err)
 	}
 }
 
@@ -184,7 +184,7 @@ func TestColdFloodOfRepeatsIsLeftToMerges(t *testing.T) {
 	disk.reads.Store(0)
 	for g := range index.Generation(contexts) {
 		u, v := uniform(g+1, each), s.View()
-		rest, err := v.Sift(u.Changes[0].Runs[0])
+		rest, err := v.Dedup(u.Changes[0].Runs[0])
 		if v.Release(); g == 0 && rest.Len() > 0 {
 			t.Fatalf("%d repeats were let through within the budget", rest.Len())
 		}
@@ -218,7 +218,7 @@ func TestColdRepeatsGrowAStoreByUnderTwoPercent(t *testing.T) {
 	settled, peak := s.Stats().Entries, int64(0)
 	for g := range index.Generation(40) {
 		run, v := uniform(g+1, each).Changes[0].Runs[0], s.View()
-		rest, err := v.Sift(run)
+		rest, err := v.Dedup(run)
 		v.Release()
 		must(t, errors.Join(err, s.Apply(store.Update{Changes: []index.Change{{Runs: []index.Run{rest}}}}), s.Flush()))
 		for more := true; more; {
@@ -285,7 +285,7 @@ func TestPressureBoundsAColdFloodOfRepeats(t *testing.T) {
 	settled, peak, passed := s.Stats().DiskBytes, int64(0), 0
 	for g := range index.Generation(contexts / 4) {
 		run, v := uniform(g+1, each).Changes[0].Runs[0], s.View()
-		rest, err := v.Sift(run)
+		rest, err := v.Dedup(run)
 		v.Release()
 		passed += rest.Len()
 		must(t, errors.Join(err, s.Apply(store.Update{Changes: []index.Change{{Runs: []index.Run{rest}}}})))

@@ -28,7 +28,7 @@ func exported(t *testing.T, u store.Update) (pages [][]byte) {
 	return pages
 }
 
-func TestImportedEntriesAreSiftedAgainstAndDropped(t *testing.T) {
+func TestImportedEntriesAreDedupedAgainstAndDropped(t *testing.T) {
 	u, fs := uniform(1, 1000), vfs.NewMem()
 	s, pages := openTiny(t, fs), exported(t, u)
 	must(t, s.Apply(uniform(1, 10))) // starts a filter, which does not see the import
@@ -36,7 +36,7 @@ func TestImportedEntriesAreSiftedAgainstAndDropped(t *testing.T) {
 	must(t, errors.Join(err, s.Apply(store.Update{Parcels: []store.Parcel{parcel}, State: u.State})))
 	must(t, check(s, storetest.Model{}.After(u)))
 	v := s.View()
-	rest, err := v.Sift(u.Changes[0].Runs[0])
+	rest, err := v.Dedup(u.Changes[0].Runs[0])
 	if v.Release(); err != nil || rest.Len() > 0 {
 		t.Errorf("%d repeats were not seen: %v", rest.Len(), err)
 	}

@@ -75,7 +75,7 @@ func (m Model) Matches(r index.Range) (list []store.Match) {
 	return list
 }
 
-func (m Model) sift(run index.Run) index.Run {
+func (m Model) dedup(run index.Run) index.Run {
 	rest := index.Run{Generation: run.Generation, ValueSize: run.ValueSize}
 	for i := range run.Len() {
 		if _, stored := m.entries[twin{run.Key(i), run.Generation}]; !stored {

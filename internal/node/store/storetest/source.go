@@ -140,7 +140,7 @@ func (s *Source) change(m Model) (c index.Change) {
 	}
 	for range s.IntN(4) {
 		m := now()
-		c.Runs = append(c.Runs, m.sift(s.run(pick(s, m.contexts, s.generation))))
+		c.Runs = append(c.Runs, m.dedup(s.run(pick(s, m.contexts, s.generation))))
 	}
 	for c.Removed = replaced; s.IntN(4) == 0; {
 		c.Removed = append(c.Removed, pick(s, m.contexts, s.generation))

@@ -191,10 +191,10 @@ func (m *machine) check(t *rapid.T) {
 	if g := pick(m.source, model.contexts, 0); model.live(g) {
 		run := m.source.run(g)
 		before := slices.Clone(run.Data)
-		got, err := v.Sift(run)
+		got, err := v.Dedup(run)
 		Must(t, err)
-		if !bytes.Equal(got.Append(nil), model.sift(run).Append(nil)) || !bytes.Equal(run.Data, before) {
-			t.Fatalf("sifted %d entries to %d, want %d", run.Len(), got.Len(), model.sift(run).Len())
+		if !bytes.Equal(got.Append(nil), model.dedup(run).Append(nil)) || !bytes.Equal(run.Data, before) {
+			t.Fatalf("deduped %d entries to %d, want %d", run.Len(), got.Len(), model.dedup(run).Len())
 		}
 	}
 	if got := m.store.Stats().Contexts; got != int64(len(model.contexts)) {

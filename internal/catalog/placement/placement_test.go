@@ -67,7 +67,7 @@ func TestGrowingAndDrainingKeepSharesEvenAndMoveLittle(t *testing.T) {
 				if s.Owner != m.Overlapping(s.Span)[0].Owner {
 					t.Fatalf("shard %v changed hands before it was copied", s)
 				}
-				if s.Heir != 0 {
+				if s.MoveTarget != 0 {
 					moving += s.Len()
 				}
 			}
@@ -78,7 +78,7 @@ func TestGrowingAndDrainingKeepSharesEvenAndMoveLittle(t *testing.T) {
 				t.Fatalf("a second move during the first gave %v", err)
 			}
 			for m = next; Moving(m); {
-				lucky := rapid.SampledFrom(m.Shards).Draw(t, "shard").Heir
+				lucky := rapid.SampledFrom(m.Shards).Draw(t, "shard").MoveTarget
 				if next = HandOver(m, func(g index.Group) bool { return lucky == 0 || g.ID == lucky }); next != nil {
 					m = next
 				}

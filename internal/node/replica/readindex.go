@@ -23,7 +23,7 @@ type settling struct {
 	count atomic.Int64
 	// Waiters move from unasked to asked to told, and keep their order.
 	unasked, asked, told []waiter
-	question             replication.Question
+	question             replication.ReadIndexRequest
 	askedAt              time.Duration
 }
 
@@ -33,10 +33,10 @@ type waiter struct {
 	published index.Position
 }
 
-// Settle gives done a reading in which nothing is in doubt, at a position that
+// ReadIndex gives done a reading in which nothing is in doubt, at a position that
 // was the published one at some instant after the call, or ErrUnavailable. It
 // needs no lease. Any goroutine may call it. done runs on the loop.
-func (r *Replica) Settle(done func(*Reading, error)) {
+func (r *Replica) ReadIndex(done func(*Reading, error)) {
 	admitted := r.settling.count.Add(1) <= maxSettling
 	r.env.Post(func() {
 		w := waiter{done: done, deadline: r.env.Now() + settlePatience}
@@ -55,12 +55,12 @@ func (r *Replica) ask() {
 		return
 	}
 	s.asked, s.unasked = s.unasked, nil
-	s.question, s.askedAt = replication.Question{ID: r.env.Rand().Uint64()}, r.env.Now()
+	s.question, s.askedAt = replication.ReadIndexRequest{ID: r.env.Rand().Uint64()}, r.env.Now()
 	r.metrics.questions.Inc()
 	r.sendToLeader(s.question)
 }
 
-func (r *Replica) onVerdict(m replication.Verdict) {
+func (r *Replica) onReadIndexReply(m replication.ReadIndexReply) {
 	s := &r.settling
 	if m.ID != s.question.ID || m.Cluster != r.cluster || r.contact.contradicted {
 		return

@@ -7,11 +7,11 @@ import (
 	"github.com/hushdex/hushdex/internal/node/store"
 )
 
-func (v *view) Sift(run index.Run) (index.Run, error) {
+func (v *view) Dedup(run index.Run) (index.Run, error) {
 	if v.contexts.get(run.Generation) == nil {
 		return run, nil
 	}
-	s := sifter{run: run}
+	s := deduper{run: run}
 	if f := v.filters.of(run.Generation); f != nil {
 		s.suspects = f.maybe(run)
 	} else {
@@ -88,8 +88,8 @@ func (b *probeBudget) refill() int {
 	return int(b.passed.Swap(0))
 }
 
-// A sifter looks for the twins of a run's entries.
-type sifter struct {
+// A deduper looks for the twins of a run's entries.
+type deduper struct {
 	run index.Run
 	// suspects are the indexes of the entries that may have one. Those that do are replaced by their complement.
 	suspects []int
@@ -101,7 +101,7 @@ type sifter struct {
 	askers []*int // the suspect of each probe
 }
 
-func (s *sifter) search(t *tree, suspects []int) error {
+func (s *deduper) search(t *tree, suspects []int) error {
 	g := s.run.Generation
 	s.keys, s.probes, s.askers = s.keys[:0], s.probes[:0], s.askers[:0]
 	var in *stripe
@@ -145,7 +145,7 @@ func (s *sifter) search(t *tree, suspects []int) error {
 }
 
 // match looks for a suspect's twin among rows that start at its key or later.
-func (s *sifter) match(suspect *int, k key, rows []row) {
+func (s *deduper) match(suspect *int, k key, rows []row) {
 	for ; len(rows) > 0 && rows[0].key() == k; rows = rows[1:] {
 		if rows[0].generation() == s.run.Generation {
 			*suspect = ^*suspect
@@ -155,7 +155,7 @@ func (s *sifter) match(suspect *int, k key, rows []row) {
 	}
 }
 
-func (s *sifter) rest() index.Run {
+func (s *deduper) rest() index.Run {
 	if s.twins == 0 {
 		return s.run
 	}

@@ -62,7 +62,7 @@ func formGroups(nodes []index.Node, count int, firstID index.GroupID) ([]index.G
 
 // Moving reports whether any shard has an heir.
 func Moving(m *index.Map) bool {
-	return slices.ContainsFunc(m.Shards, func(s index.Shard) bool { return s.Heir != 0 })
+	return slices.ContainsFunc(m.Shards, func(s index.Shard) bool { return s.MoveTarget != 0 })
 }
 
 func successor(m *index.Map) *index.Map {
@@ -118,9 +118,9 @@ func balance(shards []index.Shard, groups []index.Group) []index.Shard {
 				heirs = heirs[1:]
 			}
 			n := min(left, excess[rest.Owner], -excess[heirs[0].ID])
-			moved := index.Shard{Span: index.Span{First: rest.First, Last: rest.First + index.Slot(n-1)}, Owner: rest.Owner, Heir: heirs[0].ID}
+			moved := index.Shard{Span: index.Span{First: rest.First, Last: rest.First + index.Slot(n-1)}, Owner: rest.Owner, MoveTarget: heirs[0].ID}
 			balanced = append(balanced, moved)
-			excess[moved.Owner], excess[moved.Heir] = excess[moved.Owner]-n, excess[moved.Heir]+n
+			excess[moved.Owner], excess[moved.MoveTarget] = excess[moved.Owner]-n, excess[moved.MoveTarget]+n
 			rest.First, left = moved.Last+1, left-n
 		}
 		if left > 0 {
@@ -137,11 +137,11 @@ func HandOver(m *index.Map, ready func(index.Group) bool) *index.Map {
 	next.Shards = nil
 	needed, changed := map[index.GroupID]bool{}, false
 	for _, s := range m.Shards {
-		if s.Heir != 0 && ready(m.Group(s.Heir)) {
-			s.Owner, s.Heir, changed = s.Heir, 0, true
+		if s.MoveTarget != 0 && ready(m.Group(s.MoveTarget)) {
+			s.Owner, s.MoveTarget, changed = s.MoveTarget, 0, true
 		}
-		needed[s.Owner], needed[s.Heir] = true, true
-		if n := len(next.Shards); n > 0 && next.Shards[n-1].Owner == s.Owner && next.Shards[n-1].Heir == s.Heir {
+		needed[s.Owner], needed[s.MoveTarget] = true, true
+		if n := len(next.Shards); n > 0 && next.Shards[n-1].Owner == s.Owner && next.Shards[n-1].MoveTarget == s.MoveTarget {
 			next.Shards[n-1].Last = s.Last
 		} else {
 			next.Shards = append(next.Shards, s)
