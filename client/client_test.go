@@ -232,7 +232,8 @@ func TestFrozenReplicaCostsOneHedgeAndIsUsedAgainLater(t *testing.T) {
 		took()
 		synctest.Wait()
 		x.take()
-		if took(); x.take()[0].node != preferred {
+		took()
+		if x.take()[0].node != preferred {
 			t.Error("the replica is still passed over")
 		}
 	})
@@ -278,7 +279,8 @@ func TestHotKeyIsSharedAndSpread(t *testing.T) {
 	})
 	var requests [3]int
 	for _, r := range x.take() {
-		if requests[r.node]++; len(r.queries) != 1 {
+		requests[r.node]++
+		if len(r.queries) != 1 {
 			t.Errorf("%d queries for one bucket in a request", len(r.queries))
 		}
 	}
@@ -312,7 +314,8 @@ func TestWhichNodesAreAsked(t *testing.T) {
 		for _, r := range x.take() {
 			asked = append(asked, r.node)
 		}
-		if slices.Sort(asked); !slices.Equal(slices.Compact(asked), test.want) {
+		slices.Sort(asked)
+		if !slices.Equal(slices.Compact(asked), test.want) {
 			t.Errorf("%s: asked %v", name, asked)
 		}
 	}

@@ -118,7 +118,8 @@ func (l *call) fail(from *link, err error) {
 	l.mu.Lock()
 	l.asking--
 	if errors.Is(err, errRefused) {
-		if l.refusals++; !slices.Contains(c.routes.Load().replicas(l.query.Key.Slot()), from) {
+		l.refusals++
+		if !slices.Contains(c.routes.Load().replicas(l.query.Key.Slot()), from) {
 			l.refusals++
 		}
 	}

@@ -68,14 +68,16 @@ func (o *opener) open(format index.Format, h seal.ContentHash, key index.Key, en
 			continue
 		}
 		var err error
-		if secret, err = seal.OpenValue(secret[:0], format, h, e.Value, e.Context); err != nil {
+		secret, err = seal.OpenValue(secret[:0], format, h, e.Value, e.Context)
+		if err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrBadAnswer, err)
 		}
 		found, err := o.records(secret, e)
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrBadAnswer, err)
 		}
-		if spent += cost(e, found); spent > maxOpened {
+		spent += cost(e, found)
+		if spent > maxOpened {
 			return nil, ErrTooLarge
 		}
 		for _, r := range found {

@@ -110,7 +110,8 @@ func (r *request) exchange(ctx context.Context, in *receiver) error {
 // deliver passes on the answers of one frame.
 func (r *request) deliver(in *receiver) error {
 	p := &in.parser
-	if p.Reset(in.frame.Bytes()); p.Err() != nil {
+	p.Reset(in.frame.Bytes())
+	if p.Err() != nil {
 		return p.Err()
 	}
 	r.link.client.learn(p.Header, r.link)
@@ -128,7 +129,8 @@ func (r *request) deliver(in *receiver) error {
 		}
 		in.answered[a.ID] = true
 		for l := range r.askers(a.ID) {
-			if delivered++; a.Status == lookup.OK {
+			delivered++
+			if a.Status == lookup.OK {
 				l.succeed(p.Format, a.Entries)
 			} else {
 				l.fail(r.link, refusals[a.Status])

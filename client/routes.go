@@ -241,7 +241,8 @@ func (c *Client) firstLayout(sources []*link) (lookup.Layout, error) {
 		var next <-chan time.Time
 		if asked < tries {
 			source, patience := sources[(first+asked)%len(sources)], askNextAfter
-			if asked++; asked >= len(sources) {
+			asked++
+			if asked >= len(sources) {
 				patience = freeHedgeAfter
 			}
 			next = time.After(patience)

@@ -74,7 +74,8 @@ func BenchmarkGateway(b *testing.B) {
 					}
 				})
 			}
-			if wg.Wait(); wrong.Load() > 0 {
+			wg.Wait()
+			if wrong.Load() > 0 {
 				b.Fatalf("%d of %d lookups were refused or wrong", wrong.Load(), b.N)
 			}
 			b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "lookups/s")

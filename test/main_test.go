@@ -156,7 +156,8 @@ func (r *reader) expect(hashes []multihash.Multihash, want ...string) {
 		for _, record := range records {
 			got = append(got, describe(record.Provider, record.ContextID, record.Metadata, record.Addrs))
 		}
-		if slices.Sort(got); !slices.Equal(got, want) {
+		slices.Sort(got)
+		if !slices.Equal(got, want) {
 			r.t.Fatalf("hash %d of %d has records\n%q, want\n%q", i, len(hashes), got, want)
 		}
 	}

@@ -180,7 +180,8 @@ type adStatus struct {
 func (p *provider) await(ad cid.Cid, state string) (status adStatus) {
 	p.t.Helper()
 	localtest.Eventually(p.t, func() (err error) {
-		if status, err = getJSONWith[adStatus](p.web, p.ingest+"/sync/status/ad/"+ad.String()); err != nil {
+		status, err = getJSONWith[adStatus](p.web, p.ingest+"/sync/status/ad/"+ad.String())
+		if err != nil {
 			return err
 		}
 		if status.Indexed != (status.State == "acknowledged") {

@@ -48,7 +48,8 @@ func TestStatus(t *testing.T) {
 
 	text := func(code int, want string) (o outcome) {
 		localtest.Eventually(t, func() error {
-			if o = hushdex(t, "status", "--dir", c.Dir); o.code != code || !strings.Contains(o.stdout, want) {
+			o = hushdex(t, "status", "--dir", c.Dir)
+			if o.code != code || !strings.Contains(o.stdout, want) {
 				return fmt.Errorf("%+v", o)
 			}
 			return nil

@@ -64,7 +64,8 @@ func (d *daemon) stop(signal syscall.Signal) error {
 func (d *daemon) await(pattern string) (match string) {
 	d.t.Helper()
 	localtest.Eventually(d.t, func() error {
-		if match = string(regexp.MustCompile(pattern).Find(must(os.ReadFile(d.log)))); match == "" {
+		match = string(regexp.MustCompile(pattern).Find(must(os.ReadFile(d.log))))
+		if match == "" {
 			return fmt.Errorf("no output matches %s", pattern)
 		}
 		return nil

@@ -47,10 +47,12 @@ wrong answer or late recovery, and then keeps the logs, the data and the history
 		if o.Hashes == 0 || o.IngestRate <= 0 || o.LookupRate <= 0 || *count <= 0 {
 			return errors.New("--hashes, --ingest-rate, --rate and --count must be positive")
 		}
-		if o.Format, err = index.ParseFormat(*format); err != nil {
+		o.Format, err = index.ParseFormat(*format)
+		if err != nil {
 			return err
 		}
-		if o.Schedule, err = fault.Named(names...); err != nil {
+		o.Schedule, err = fault.Named(names...)
+		if err != nil {
 			return err
 		}
 		if len(names) == 0 {
@@ -69,12 +71,14 @@ wrong answer or late recovery, and then keeps the logs, the data and the history
 func runFaults(cmd *cobra.Command, o fault.Options) (err error) {
 	temporary := o.Dir == ""
 	if temporary {
-		if o.Dir, err = os.MkdirTemp("", "hushdex-faults"); err != nil {
+		o.Dir, err = os.MkdirTemp("", "hushdex-faults")
+		if err != nil {
 			return err
 		}
 	}
 	if o.Binary == "" {
-		if o.Binary, err = bench.ProductBinary(cmd.Context(), o.Dir); err != nil {
+		o.Binary, err = bench.ProductBinary(cmd.Context(), o.Dir)
+		if err != nil {
 			return err
 		}
 	}

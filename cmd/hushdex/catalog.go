@@ -36,13 +36,15 @@ func init() {
 	gone := set.StringSlice("gone", nil, "`address` of a member that is lost for good, so that this one, whose disk was not rolled back, starts without it")
 
 	catalogCommand.RunE = func(cmd *cobra.Command, _ []string) (err error) {
-		if cfg.Format, err = index.ParseFormat(*format); err != nil {
+		cfg.Format, err = index.ParseFormat(*format)
+		if err != nil {
 			return err
 		}
 		if cfg.Nodes < placement.GroupSize {
 			return fmt.Errorf("--nodes must be %d or more", placement.GroupSize)
 		}
-		if cfg.Retention = int64(*retention) << 20; cfg.Retention == 0 || cfg.ReplaceAfter <= 0 {
+		cfg.Retention = int64(*retention) << 20
+		if cfg.Retention == 0 || cfg.ReplaceAfter <= 0 {
 			return errors.New("--log-retention and --replace-after must be above 0")
 		}
 		for _, addr := range *gone {

@@ -59,7 +59,8 @@ func runProviderAction(cmd *cobra.Command, cluster *process.AdminFlags, args []s
 	ids := make([]peer.ID, len(args))
 	for i, arg := range args {
 		var err error
-		if ids[i], err = peer.Decode(arg); err != nil {
+		ids[i], err = peer.Decode(arg)
+		if err != nil {
 			return fmt.Errorf("%q is not a peer ID: %w", arg, err)
 		}
 	}

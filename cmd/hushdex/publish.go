@@ -118,7 +118,8 @@ func (f *publishFlags) run(cmd *cobra.Command, args []string) error {
 	if _, err := fmt.Fprintf(cmd.OutOrStdout(), "Acknowledged %s\n", ad.CID); err != nil || !f.serve {
 		return err
 	}
-	if <-ctx.Done(); cmd.Context().Err() != nil {
+	<-ctx.Done()
+	if cmd.Context().Err() != nil {
 		return nil
 	}
 	return context.Cause(ctx)
@@ -145,7 +146,8 @@ func (f *publishFlags) announcedAddr(listener net.Listener) (multiaddr.Multiaddr
 
 func (f *publishFlags) openChain() (_ *publish.Chain, err error) {
 	if f.dir == "" {
-		if f.dir, err = os.UserConfigDir(); err != nil {
+		f.dir, err = os.UserConfigDir()
+		if err != nil {
 			return nil, fmt.Errorf("give --dir: %w", err)
 		}
 		f.dir = filepath.Join(f.dir, "hushdex", "publish")
@@ -184,12 +186,14 @@ func (f *publishFlags) advertise(cmd *cobra.Command, chain *publish.Chain, args 
 		}
 	}
 	// Metadata holds for a whole context, so the default must not replace what an earlier run chose.
-	if change.Metadata, err = chain.Metadata(change.ContextID); err != nil {
+	change.Metadata, err = chain.Metadata(change.ContextID)
+	if err != nil {
 		return ad, err
 	}
 	held := len(change.Metadata) > 0
 	if !held || cmd.Flags().Changed("protocol") {
-		if change.Metadata, err = encodeProtocols(f.protocols); err != nil {
+		change.Metadata, err = encodeProtocols(f.protocols)
+		if err != nil {
 			return ad, err
 		}
 	}
@@ -207,7 +211,8 @@ func (f *publishFlags) advertise(cmd *cobra.Command, chain *publish.Chain, args 
 		// It is sent all the same: the index may have it from a chain that was lost.
 		cmd.PrintErrf("This chain has nothing in context %q. Check the name, --key and --dir.\n", f.context)
 	}
-	if ad, err = chain.Append(cmd.Context(), change); err != nil || !adding {
+	ad, err = chain.Append(cmd.Context(), change)
+	if err != nil || !adding {
 		return ad, err
 	}
 	cmd.PrintErrf("Hashes added to context %q: %d\n", f.context, ad.Hashes)

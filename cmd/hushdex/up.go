@@ -52,7 +52,8 @@ func up(cmd *cobra.Command, o local.Options, demo bool) (err error) {
 	if cmd.Flags().Changed("nodes") && o.Nodes == 0 {
 		return errors.New("--nodes 0: a cluster needs nodes")
 	}
-	if o.Binary, err = os.Executable(); err != nil {
+	o.Binary, err = os.Executable()
+	if err != nil {
 		return err
 	}
 	if o.BasePort == 0 && !local.Exists(o.Dir) {

@@ -120,11 +120,13 @@ func (l *leader) admit() {
 			continue
 		}
 		step := l.takeHeld(s)
-		if passed = 0; len(s.held) > 0 {
+		passed = 0
+		if len(s.held) > 0 {
 			l.turns = append(l.turns, s)
 		}
 		var ok bool
-		if step.at, ok = l.propose(step.record); !ok {
+		step.at, ok = l.propose(step.record)
+		if !ok {
 			l.turnAway(step.caller)
 			l.forgetIfIdle(s)
 			continue

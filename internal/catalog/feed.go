@@ -175,17 +175,20 @@ func (c *Catalog) sliceBacklog(s *slicer) (err error) {
 	visit := func(key, row []byte) bool {
 		var change index.Change
 		at := index.Position(binary.BigEndian.Uint64(key[len(key)-8:]))
-		if change, err = c.loadChange(at, slices.Clone(row)); err != nil || !s.add(change) {
+		change, err = c.loadChange(at, slices.Clone(row))
+		if err != nil || !s.add(change) {
 			return false
 		}
-		if read += change.Size(); read >= backlogSize {
+		read += change.Size()
+		if read >= backlogSize {
 			s.feed.Through.Position = at
 		}
 		return read < backlogSize
 	}
 	viewErr := c.member.View(func(t table.Reader, applied uint64) {
 		var now state
-		if now, err = readState(t); err == nil && (s.feed.After < now.Oldest || index.Position(applied) < s.feed.Through.Position) {
+		now, err = readState(t)
+		if err == nil && (s.feed.After < now.Oldest || index.Position(applied) < s.feed.Through.Position) {
 			err = raftlog.ErrTrimmed
 		}
 		if err == nil {

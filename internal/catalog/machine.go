@@ -60,7 +60,8 @@ func readState(t table.Reader) (state, error) {
 func (m machine) Load(t table.Reader, applied uint64) {
 	var err error
 	m.shards = nil
-	if m.state, err = readState(t); err == nil && m.state.MapVersion > 0 {
+	m.state, err = readState(t)
+	if err == nil && m.state.MapVersion > 0 {
 		row, _ := t.Get(mapKey)
 		r := codec.NewReader(row)
 		m.shards, err = index.ReadMap(r), r.Close()

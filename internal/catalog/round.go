@@ -95,7 +95,8 @@ func (l *leader) nextTarget() index.Position {
 		if c.at <= l.target {
 			continue
 		}
-		if room -= c.size; room <= 0 {
+		room -= c.size
+		if room <= 0 {
 			return min(c.at, l.state.Head)
 		}
 	}

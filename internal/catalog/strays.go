@@ -32,7 +32,8 @@ func (c *Catalog) noteStray(name string) {
 		return
 	}
 	s, known := c.strays.nodes[name]
-	if s.last = c.env.Now(); !known {
+	s.last = c.env.Now()
+	if !known {
 		s.first = s.last
 	}
 	c.strays.nodes[name] = s

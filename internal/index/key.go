@@ -29,7 +29,8 @@ func (k Key) Slot() Slot { return Slot(binary.BigEndian.Uint16(k[:])) }
 // Next returns the key after k, or false if k is the last.
 func (k Key) Next() (Key, bool) {
 	for i := KeySize - 1; i >= 0; i-- {
-		if k[i]++; k[i] != 0 {
+		k[i]++
+		if k[i] != 0 {
 			return k, true
 		}
 	}

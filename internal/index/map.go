@@ -144,7 +144,8 @@ func (m *Map) Valid() bool {
 
 // AppendOptionalMap encodes a map that may be nil.
 func AppendOptionalMap(dst []byte, m *Map) []byte {
-	if dst = codec.AppendBool(dst, m != nil); m != nil {
+	dst = codec.AppendBool(dst, m != nil)
+	if m != nil {
 		return m.Append(dst)
 	}
 	return dst

@@ -25,7 +25,8 @@ func OpenValue(dst ContextSecret, format index.Format, h ContentHash, value, sea
 	switch {
 	case err != nil:
 	case format == index.IPNI:
-		if dst, err = cipherFor(h).Open(dst, outside.EntryNonce, value, nil); err == nil {
+		dst, err = cipherFor(h).Open(dst, outside.EntryNonce, value, nil)
+		if err == nil {
 			return dst, nil
 		}
 	case len(value) == secretSize:

@@ -118,13 +118,15 @@ func (h *history) extend(format index.Format, at index.Position, change index.Ch
 		o, known := h.opened[r]
 		if !known {
 			var err error
-			if o.provider, o.line, err = r.open(format); err != nil {
+			o.provider, o.line, err = r.open(format)
+			if err != nil {
 				h.t.Fatalf("at %d: %v", at, err)
 			}
 			h.opened[r] = o
 		}
 		lines[o.provider] = append(lines[o.provider], o.line)
-		if h.owners[matches[i].Provider] = o.provider; !h.records[matches[i].Provider].Hidden {
+		h.owners[matches[i].Provider] = o.provider
+		if !h.records[matches[i].Provider].Hidden {
 			next.rows = append(next.rows, r)
 		}
 	}

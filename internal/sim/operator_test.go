@@ -29,7 +29,8 @@ func (w *worker) inspect(status control.Status, err error) {
 		return
 	}
 	c := w.c
-	if c.status = status; c.shape.Reshaping && !c.calm && status.Map != nil && c.w.Chance(0.25) {
+	c.status = status
+	if c.shape.Reshaping && !c.calm && status.Map != nil && c.w.Chance(0.25) {
 		group := world.Pick(c.w, status.Map.Groups)
 		order := world.Pick(c.w, []control.Order{{AddGroups: 1}, {DrainGroup: group.ID}, {ReplaceNode: world.Pick(c.w, group.Nodes).Name}})
 		w.client.Administer(order, func(effect string, err error) { w.log.Info("ordered", "effect", effect, "error", err) })

@@ -68,7 +68,8 @@ func TestShortcutsAreCaught(t *testing.T) {
 	for _, s := range shortcuts {
 		t.Run(s.name, func(t *testing.T) {
 			b := build{}
-			if b.replace(t, s.file, regexp.QuoteMeta(s.rule), s.broken); !*plant {
+			b.replace(t, s.file, regexp.QuoteMeta(s.rule), s.broken)
+			if !*plant {
 				return
 			}
 			output, err := b.test(t, s.pkg, "-run", s.run, "-failfast", "-seeds", "600")

@@ -123,7 +123,8 @@ func (p *provider) add(w *world.World, ad *ledger.Ad) {
 	if fresh || w.Chance(0.3) {
 		h.metadata = fmt.Sprint("metadata ", len(p.chain))
 	}
-	if ad.Metadata = []byte(h.metadata); !fresh && w.Chance(0.15) {
+	ad.Metadata = []byte(h.metadata)
+	if !fresh && w.Chance(0.15) {
 		p.endStage()
 		return
 	}

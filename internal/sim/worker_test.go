@@ -104,7 +104,8 @@ func (w *worker) watch(p *provider) {
 		switch acknowledged := status.State == ledger.Acknowledged; {
 		case err != nil:
 		case p.reset: // Its acknowledgements are void, and it is checked at the end.
-			if c.acknowledged[p] = 0; acknowledged {
+			c.acknowledged[p] = 0
+			if acknowledged {
 				c.acknowledged[p] = n + 1
 			}
 		case !acknowledged && n < known:

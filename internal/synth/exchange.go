@@ -96,7 +96,8 @@ func Follow(ctx context.Context, urls []string) (*Follower, error) {
 		if max(r.Part.Count, 1) != len(urls) || slices.Contains(parts, r.Part.Index) {
 			return nil, fmt.Errorf("%s is part %s of the providers: name every part once", url, &r.Part)
 		}
-		if parts = append(parts, r.Part.Index); f.progress == nil {
+		parts = append(parts, r.Part.Index)
+		if f.progress == nil {
 			f.progress = NewProgress(New(r.Config))
 		}
 	}

@@ -192,7 +192,8 @@ func (w *World) planSeries(role string, providers, count int, first, size, strid
 		}
 		c := w.addContext(p)
 		s = append(s, c.start(Entries{{first, first + size}}, 0))
-		if first += stride; remove {
+		first += stride
+		if remove {
 			s = append(s, c.remove())
 		}
 	}

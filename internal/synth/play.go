@@ -132,7 +132,8 @@ func (s *Publishers) loadChain(ctx context.Context, last *Ad) error {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		if piece += ad.Entries.Len(); piece >= largestAd || ad == last {
+		piece += ad.Entries.Len()
+		if piece >= largestAd || ad == last {
 			s.release(ad)
 			piece = 0
 		}

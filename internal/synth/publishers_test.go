@@ -118,7 +118,8 @@ func TestPlayAndResume(t *testing.T) {
 
 	shorter := small
 	shorter.Stream = 0
-	if _, s = start(t, shorter, options); s.Resume(t.Context()) == nil {
+	_, s = start(t, shorter, options)
+	if s.Resume(t.Context()) == nil {
 		t.Fatal("resumed against an index that is ahead of the whole workload")
 	}
 }

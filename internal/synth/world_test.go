@@ -17,7 +17,8 @@ import (
 
 func near(t *testing.T, what string, got, want, slack float64) {
 	t.Helper()
-	if t.Logf("%s: %.3f", what, got); math.Abs(got-want) > slack {
+	t.Logf("%s: %.3f", what, got)
+	if math.Abs(got-want) > slack {
 		t.Errorf("%s is %.3f, want %g ± %g", what, got, want, slack)
 	}
 }
@@ -36,7 +37,8 @@ func TestStandardShape(t *testing.T) {
 				byWhales += ad.Entries.Len()
 			}
 			for _, r := range ad.Entries {
-				if end = max(end, uint64(r.End)); r.First == 0 {
+				end = max(end, uint64(r.End))
+				if r.First == 0 {
 					crowd++
 				}
 			}

@@ -97,7 +97,8 @@ func (c *coder) cid(v *cid.Cid) {
 		c.out = codec.AppendBytes(c.out, v.KeyString())
 	} else if raw := c.in.Bytes(); raw != nil {
 		var err error
-		if *v, err = cid.Cast(raw); err != nil {
+		*v, err = cid.Cast(raw)
+		if err != nil {
 			c.in.Fail()
 		}
 	}

@@ -70,7 +70,8 @@ func (x *tx) changeContext(p *provider, op *Op) *Refusal {
 	before := p.usage
 	if ad.Extends && len(ad.ContextID) > 0 {
 		p.ExtendedBytes += ad.Extension.size() - c.Extension.size()
-		if c.Extension = ad.Extension; len(c.Extension.Providers) == 0 {
+		c.Extension = ad.Extension
+		if len(c.Extension.Providers) == 0 {
 			c.Extension = Extension{}
 		}
 	}

@@ -133,7 +133,8 @@ func (o *Order) changePolicy(x *tx) *Refusal {
 		widened = o.Standing != policy.Standing && o.Standing != Denied
 		policy.Standing = o.Standing
 	case o.Verb == AllowPublisher && o.Publisher != "":
-		if widened = !x.speaksFor(o.Publisher, o.Peer); widened {
+		widened = !x.speaksFor(o.Publisher, o.Peer)
+		if widened {
 			policy.Publishers = append(policy.Publishers, o.Publisher)
 			concerned = append(concerned, o.Publisher)
 			x.set(right)

@@ -69,7 +69,8 @@ const maxHistory = 1024
 
 // note records that ad was applied at a position.
 func (p *provider) note(ad cid.Cid, at index.Position, now time.Time, published index.Position) *Refusal {
-	if p.Clock = p.Clock.Add(time.Microsecond); now.After(p.Clock) {
+	p.Clock = p.Clock.Add(time.Microsecond)
+	if now.After(p.Clock) {
 		p.Clock = now
 	}
 	for len(p.History) > 1 && p.History[1].Position <= published {

@@ -26,7 +26,8 @@ func ForgetIngested(t table.Writer) error {
 	})
 	s.scan(key(markSpace), "", func(rest string, value []byte) bool {
 		var m mark
-		if mustDecode(value, &m); m.Kind != markSkipped {
+		mustDecode(value, &m)
+		if m.Kind != markSkipped {
 			t.Delete(key(markSpace, rest))
 		}
 		return true
@@ -47,7 +48,8 @@ func (c Client) Reingested(ctx context.Context) (behind []peer.ID, through index
 	publishers, err := c.Publishers(ctx)
 	for _, p := range publishers {
 		denied := slices.ContainsFunc(rules, func(r Rule) bool { return r.Peer == p.ID && r.Standing == Denied })
-		if through = max(through, p.Drained); p.Drained == 0 && len(p.Addrs) > 0 && !denied {
+		through = max(through, p.Drained)
+		if p.Drained == 0 && len(p.Addrs) > 0 && !denied {
 			behind = append(behind, p.ID)
 		}
 	}

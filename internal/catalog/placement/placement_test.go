@@ -79,7 +79,8 @@ func TestGrowingAndDrainingKeepSharesEvenAndMoveLittle(t *testing.T) {
 			}
 			for m = next; Moving(m); {
 				lucky := rapid.SampledFrom(m.Shards).Draw(t, "shard").MoveTarget
-				if next = HandOver(m, func(g index.Group) bool { return lucky == 0 || g.ID == lucky }); next != nil {
+				next = HandOver(m, func(g index.Group) bool { return lucky == 0 || g.ID == lucky })
+				if next != nil {
 					m = next
 				}
 			}

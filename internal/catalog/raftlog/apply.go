@@ -94,7 +94,8 @@ func (m *Member) replay() {
 		if loads != a.loads {
 			return
 		}
-		if a.replaying = false; err == nil && !m.installing() && (a.leadTerm == 0 || m.leading()) {
+		a.replaying = false
+		if err == nil && !m.installing() && (a.leadTerm == 0 || m.leading()) {
 			for _, s := range slots {
 				m.commit(s)
 			}
@@ -154,7 +155,8 @@ func (m *Member) flushTable() {
 		if loads != a.loads {
 			return
 		}
-		if a.flushing = false; durable {
+		a.flushing = false
+		if durable {
 			a.flushed = index
 		}
 	})

@@ -44,7 +44,8 @@ func WriteBackup(w io.Writer, read func(first []byte) (pairs, next []byte, err e
 	_, err := io.WriteString(out, backupMagic)
 	for next, more := []byte(nil), true; more && err == nil; more = next != nil {
 		var pairs []byte
-		if pairs, next, err = read(next); len(pairs) > 0 {
+		pairs, next, err = read(next)
+		if len(pairs) > 0 {
 			_, err = out.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(pairs))), pairs...))
 		}
 	}

@@ -159,7 +159,8 @@ func (m *machine) Load(_ table.Reader, applied uint64) {
 }
 
 func (m *machine) Commit(e Entry) {
-	if m.committed++; e.Index != m.committed || e.Index > m.c.last()+1 {
+	m.committed++
+	if e.Index != m.committed || e.Index > m.c.last()+1 {
 		m.c.Fatalf("%s committed %d in place of %d", m.cfg.Self, e.Index, m.committed)
 	}
 	if e.Index > m.c.last() {
@@ -179,7 +180,8 @@ func (m *machine) Apply(e Entry, t table.Writer) func() {
 	// The padding makes a copy of the table take many pages.
 	t.Set(machineKey(e.Index), append(binary.AppendUvarint(nil, extend(sumAt(t, e.Index-1), e)), make([]byte, testSegmentSize/4)...))
 	return func() {
-		if m.shown++; e.Index != m.shown || e.Index > m.committed {
+		m.shown++
+		if e.Index != m.shown || e.Index > m.committed {
 			m.c.Fatalf("%s applied %d in place of %d", m.cfg.Self, e.Index, m.shown)
 		}
 	}
@@ -189,7 +191,8 @@ func (m *machine) Lead(leading bool) {
 	if leading == m.leads {
 		m.c.Fatalf("%s was told Lead(%v) twice", m.cfg.Self, leading)
 	}
-	if m.leads = leading; leading {
+	m.leads = leading
+	if leading {
 		if other, taken := m.c.leaders[m.term]; taken {
 			m.c.Fatalf("%s and %s both led term %d", other, m.cfg.Self, m.term)
 		}

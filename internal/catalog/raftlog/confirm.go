@@ -27,7 +27,8 @@ func (m *Member) Confirm(done func(ok bool)) {
 		return
 	}
 	c := &m.confirms
-	if c.waiting = append(c.waiting, confirm{m.life.stamp, m.term, m.log.commit, done}); len(c.waiting) == 1 {
+	c.waiting = append(c.waiting, confirm{m.life.stamp, m.term, m.log.commit, done})
+	if len(c.waiting) == 1 {
 		m.env.Post(m.settle)
 	}
 }

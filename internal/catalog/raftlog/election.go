@@ -75,7 +75,8 @@ func (m *Member) tickElection() {
 		return
 	}
 	e := &m.election
-	if e.silence++; e.silence == electionTicks {
+	e.silence++
+	if e.silence == electionTicks {
 		_ = m.node.ForgetLeader() // From now on it may back another.
 	}
 	// A damaged member is the last resort: its log may be the only one that can win.

@@ -185,9 +185,11 @@ func (p *pipe) Apply(Entry, table.Writer) func() { return nil }
 func (p *pipe) Lead(bool)                        { p.fill() }
 
 func (p *pipe) Commit(e Entry) {
-	if p.Retain(e.Index); len(e.Data) > 0 && p.pending > 0 {
+	p.Retain(e.Index)
+	if len(e.Data) > 0 && p.pending > 0 {
 		p.pending--
-		if p.fill(); p.pending == 0 {
+		p.fill()
+		if p.pending == 0 {
 			p.finish()
 		}
 	}
@@ -218,7 +220,8 @@ func BenchmarkThreeMembers(b *testing.B) {
 			for _, addr := range addrs {
 				l, p := loop.New(), &pipe{data: make([]byte, size), left: b.N, finish: finish}
 				var err error
-				if p.Member, err = Open(l, Config{Self: addr, Peers: addrs, FS: vfs.Default, Dir: b.TempDir()}, p); err != nil {
+				p.Member, err = Open(l, Config{Self: addr, Peers: addrs, FS: vfs.Default, Dir: b.TempDir()}, p)
+				if err != nil {
 					b.Fatal(err)
 				}
 				defer p.Close()

@@ -71,7 +71,8 @@ func (t *tables) lend(to loop.Addr, fresh bool, first []byte, size int) (pairs, 
 		if fresh {
 			g.lent[to] = g.db.NewSnapshot()
 		}
-		if held = g.lent[to] != nil; !held {
+		held = g.lent[to] != nil
+		if !held {
 			return nil // This table has itself been replaced.
 		}
 		return attempt(func() { pairs, next = (&reader{from: g.lent[to]}).page(first, size) })

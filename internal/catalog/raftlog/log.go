@@ -113,7 +113,8 @@ func (l *entryLog) term(index uint64) (uint64, bool) {
 }
 
 func (l *entryLog) bytesSince(index uint64) int64 {
-	if index = max(index, l.base.index) + 1; !l.holds(index) {
+	index = max(index, l.base.index) + 1
+	if !l.holds(index) {
 		return 0
 	}
 	return l.slots[len(l.slots)-1].end - l.slot(index).end + l.slot(index).cost()
@@ -189,7 +190,8 @@ func (l *entryLog) committed(from, to uint64, maxBytes int) ([]slot, error) {
 	if from <= l.base.index {
 		return nil, ErrTrimmed
 	}
-	if to = min(to, l.commit); from > to {
+	to = min(to, l.commit)
+	if from > to {
 		return nil, fmt.Errorf("this member holds no committed entry %d", from)
 	}
 	return l.span(from, to, maxBytes), nil
@@ -236,7 +238,8 @@ func (s storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 	var entries []*pb.Entry
 	for bytes := uint64(0); lo < hi; lo++ {
 		next := s.log.slot(lo)
-		if bytes += uint64(next.cost()); bytes > maxSize && len(entries) > 0 {
+		bytes += uint64(next.cost())
+		if bytes > maxSize && len(entries) > 0 {
 			break
 		}
 		entries = append(entries, next.raftEntry(zeros[:next.size]))

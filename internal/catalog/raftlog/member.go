@@ -127,15 +127,18 @@ func Open(env loop.Env, cfg Config, machine Machine) (*Member, error) {
 }
 
 func (m *Member) open() (err error) {
-	if m.lock, err = lockDir(m.cfg.FS, m.cfg.Dir); err != nil {
+	m.lock, err = lockDir(m.cfg.FS, m.cfg.Dir)
+	if err != nil {
 		return err
 	}
 	var saved hardState
-	if m.log, saved, err = openLog(m.cfg); err != nil {
+	m.log, saved, err = openLog(m.cfg)
+	if err != nil {
 		return err
 	}
 	m.term, m.vote, m.writer.saved = saved.term, saved.vote, saved
-	if m.tables, err = openTables(m.cfg); err != nil {
+	m.tables, err = openTables(m.cfg)
+	if err != nil {
 		return err
 	}
 	m.adopt(membership{addrs: slices.Compact(slices.Sorted(slices.Values(m.cfg.Peers)))})

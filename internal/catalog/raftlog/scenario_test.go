@@ -26,7 +26,8 @@ func (c *cluster) holdsStill() {
 	c.Helper()
 	c.w.Run(2 * time.Second)
 	last, confirmed := c.last(), c.confirmed
-	if c.w.Run(20 * time.Second); c.last() != last || c.confirmed != confirmed {
+	c.w.Run(20 * time.Second)
+	if c.last() != last || c.confirmed != confirmed {
 		c.Fatal("the catalog went on without a trustworthy majority")
 	}
 }
@@ -131,7 +132,8 @@ func TestConfirmGoesOnWhileEveryDiskIsFull(t *testing.T) {
 	}
 	for range 30 {
 		confirmed := c.confirmed
-		if c.w.Run(time.Second); c.confirmed == confirmed {
+		c.w.Run(time.Second)
+		if c.confirmed == confirmed {
 			t.Fatalf("no Confirm passed in the second before %v", c.w.Now())
 		}
 	}

@@ -87,7 +87,8 @@ func (r *reader) Scan(first, end []byte, visit func(key, value []byte) bool) {
 	defer func() { must(it.Close()) }()
 	for ok := it.First(); ok; ok = it.Next() {
 		value, err := it.ValueAndErr()
-		if must(err); !visit(it.Key(), value) {
+		must(err)
+		if !visit(it.Key(), value) {
 			return
 		}
 	}

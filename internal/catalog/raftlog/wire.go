@@ -108,7 +108,8 @@ func (m *Member) Receive(msg loop.Message) {
 
 func (m *Member) dispatch(e envelope, r *codec.Reader) error {
 	p := m.peer(e.from)
-	if p.foreign = e.lineage != m.lineage() && e.lineage != noLineage && m.lineage() != noLineage; p.foreign {
+	p.foreign = e.lineage != m.lineage() && e.lineage != noLineage && m.lineage() != noLineage
+	if p.foreign {
 		return nil
 	}
 	if p.life != e.fromLife {

@@ -99,7 +99,8 @@ func (m *Member) tryWrite(b batch, state hardState, life uint64) {
 		if err != nil && w.err == nil {
 			m.cfg.Log.Error("cannot write the log, and will keep trying", "error", err)
 		}
-		if w.err = err; err != nil {
+		w.err = err
+		if err != nil {
 			m.env.After(writeRetry, func() { m.tryWrite(b, state, life) })
 			return
 		}

@@ -121,7 +121,8 @@ func (a *applier) loadAhead() {
 
 func (a *applier) applySegment() error {
 	present := a.ahead[0]
-	if present.loaded(); present.readErr != nil {
+	present.loaded()
+	if present.readErr != nil {
 		return a.spoilt(present.readErr)
 	} else if present.askErr != nil {
 		return present.askErr

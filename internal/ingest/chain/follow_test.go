@@ -103,7 +103,8 @@ func TestLargeAdvertisementResumesAfterCrash(t *testing.T) {
 	ad := p.publish(ledger.Ad{ContextID: []byte("a"), Metadata: []byte("m"), Entries: root})
 	steps := 0
 	w.Intercept = func(step control.Step, apply func() control.Receipt) (control.Receipt, error) {
-		if steps += len(step.Runs); steps > 2 {
+		steps += len(step.Runs)
+		if steps > 2 {
 			return control.Receipt{}, control.ErrUnavailable
 		}
 		return apply(), nil
@@ -405,7 +406,8 @@ func TestAllowListAndDeny(t *testing.T) {
 	p.sync()
 	w.wantFound(1, "a=m@")
 	token := p.chain().Token
-	if w.order(allow); p.chain().Token != token {
+	w.order(allow)
+	if p.chain().Token != token {
 		t.Fatal("an order that changes nothing fenced the chain")
 	}
 
@@ -541,7 +543,8 @@ func TestStepsThatTheCatalogLostAreSentAgain(t *testing.T) {
 	// From the third step with entries on, each gets a receipt and is then lost.
 	sent := 0
 	w.Intercept = func(step control.Step, apply func() control.Receipt) (control.Receipt, error) {
-		if sent += min(len(step.Runs), 1); sent < 3 {
+		sent += min(len(step.Runs), 1)
+		if sent < 3 {
 			return apply(), nil
 		}
 		return control.Receipt{}, nil
@@ -565,7 +568,8 @@ func TestGrowingChainWithFlakyPublisher(t *testing.T) {
 	}
 	requests := 0
 	w.fault = func() error {
-		if requests++; requests%60 == 0 {
+		requests++
+		if requests%60 == 0 {
 			return fetch.ErrRefused
 		}
 		return nil

@@ -124,7 +124,8 @@ func readInventory(file vfs.File, header []byte) (*backlog, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r = codec.NewReader(inventory); !slices.Equal(r.Bytes(), header) {
+	r = codec.NewReader(inventory)
+	if !slices.Equal(r.Bytes(), header) {
 		return nil, errors.New("the spool is of another version, policy or head")
 	}
 	segments := codec.List(r, func(r *codec.Reader) segment { return segment{r.Uint64(), s.readExtent(r), s.readExtent(r)} })

@@ -76,7 +76,8 @@ func (rd *reader) read(from cid.Cid) (_ *stretch, err error) {
 	size := rd.size
 	rd.size = min(4*size, segmentAds)
 	if size == segmentAds && rd.places == nil {
-		if rd.waypoints, err = rd.Ledger.Waypoints(rd.ctx, rd.Publisher); err != nil {
+		rd.waypoints, err = rd.Ledger.Waypoints(rd.ctx, rd.Publisher)
+		if err != nil {
 			return nil, err
 		}
 		rd.places = map[cid.Cid]int{}
@@ -112,7 +113,8 @@ func (rd *reader) fetch(s *stretch, from cid.Cid, n int) *stretch {
 			ctx = fetch.Hurry(ctx, s.verify)
 		}
 		var link Link
-		if link, s.fetchErr = rd.Source.Advertisement(ctx, s.previous); s.fetchErr != nil {
+		link, s.fetchErr = rd.Source.Advertisement(ctx, s.previous)
+		if s.fetchErr != nil {
 			break
 		}
 		s.links, s.previous, size = append(s.links, link), link.Previous, size+link.Size
@@ -132,7 +134,8 @@ func (s *stretch) verify() {
 
 func (rd *reader) check(s *stretch) {
 	s.verify()
-	if s.links = nil; len(s.ads) > 0 {
+	s.links = nil
+	if len(s.ads) > 0 {
 		s.verdicts, s.checkErr = rd.Ledger.Verdicts(rd.ctx, rd.Publisher, rd.Open, s.ads)
 	}
 }

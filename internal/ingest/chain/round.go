@@ -53,7 +53,8 @@ type round struct {
 }
 
 func (r *round) run() (err error) {
-	if r.chain, err = r.Ledger.Publisher(r.ctx, r.Publisher, r.Open); err != nil {
+	r.chain, err = r.Ledger.Publisher(r.ctx, r.Publisher, r.Open)
+	if err != nil {
 		return err
 	}
 	if r.chain.Contact.Position == 0 {

@@ -97,7 +97,8 @@ func (p *plaintext) sort(loose index.Run) index.Run {
 		for b := bucket(order[0]); len(tied) < len(order) && bucket(order[len(tied)]) == b; {
 			tied = order[:len(tied)+1]
 		}
-		if order = order[len(tied):]; len(tied) > 1 {
+		order = order[len(tied):]
+		if len(tied) > 1 {
 			slices.SortFunc(tied, func(a, b uint32) int { return key(a).Compare(key(b)) })
 			tied = slices.CompactFunc(tied, func(a, b uint32) bool { return key(a) == key(b) })
 		}

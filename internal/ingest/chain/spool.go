@@ -48,7 +48,8 @@ func (s *spool) put(data []byte) (e extent, err error) {
 	if e.offset+int64(len(data)) > MaxSpoolSize {
 		return e, fmt.Errorf("the chain's unapplied advertisements are past the limit of %d GiB", MaxSpoolSize>>30)
 	}
-	if s.tail = append(s.tail, data...); len(s.tail) > spoolMemory {
+	s.tail = append(s.tail, data...)
+	if len(s.tail) > spoolMemory {
 		if err = s.flush(); err != nil {
 			s.tail = s.tail[:len(s.tail)-len(data)]
 		}
@@ -130,10 +131,12 @@ func (b *backlog) add(ads ledger.Ads, removals []contextKey) error {
 
 func (b *backlog) put(count uint64, ads, removals []byte) (err error) {
 	s := segment{count: count}
-	if s.ads, err = b.spool.put(ads); err != nil {
+	s.ads, err = b.spool.put(ads)
+	if err != nil {
 		return err
 	}
-	if s.removals, err = b.spool.put(removals); err != nil {
+	s.removals, err = b.spool.put(removals)
+	if err != nil {
 		return err
 	}
 	b.segments, b.ads = append(b.segments, s), b.ads+count
@@ -164,7 +167,8 @@ func (b *backlog) drop(n int) {
 	for _, s := range b.segments[:n] {
 		b.ads -= s.count
 	}
-	if b.segments = b.segments[n:]; n > 0 && len(b.segments) == 0 {
+	b.segments = b.segments[n:]
+	if n > 0 && len(b.segments) == 0 {
 		b.clear()
 	}
 }

@@ -52,7 +52,8 @@ func (r *round) discover(head cid.Cid) error {
 	if w := r.stuck; w != nil {
 		same, before := w.found.head == head, w.found.ads
 		_, err := r.finish(w, true)
-		if w.retries++; w.found.ads != before || w.retries == 1 {
+		w.retries++
+		if w.found.ads != before || w.retries == 1 {
 			w.retries, w.stuckSince = 1, r.Runtime.Now()
 		}
 		// The chain may just have grown, or what the walk needs may be gone for good.
@@ -151,7 +152,8 @@ func (r *round) walk(w *walk) error {
 			if err != nil {
 				return err
 			}
-			if w.over, w.forks = verdicts[0].Done, verdicts[0].Own; w.over {
+			w.over, w.forks = verdicts[0].Done, verdicts[0].Own
+			if w.over {
 				return nil
 			}
 			return hitchAt(next, "fetching advertisement %s: %w", next, s.fetchErr)
@@ -161,7 +163,8 @@ func (r *round) walk(w *walk) error {
 
 // settle spools what is new in a stretch, and marks it as queued.
 func (r *round) settle(w *walk, c *stretch) error {
-	if c.checked(); c.checkErr != nil {
+	c.checked()
+	if c.checkErr != nil {
 		return c.checkErr
 	}
 	ads, next, over, forks := c.ads, c.previous, r.known(c.previous), true

@@ -262,7 +262,8 @@ func (s *source) Entries(root cid.Cid) ReadEntries {
 		if err := s.serve(id); err != nil {
 			return piece, err
 		}
-		if piece.Hashes = s.entries[root][n]; n+1 < len(s.entries[root]) {
+		piece.Hashes = s.entries[root][n]
+		if n+1 < len(s.entries[root]) {
 			piece.Next = fetch.Cursor{byte(n + 1)}
 		}
 		return piece, nil

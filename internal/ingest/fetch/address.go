@@ -77,7 +77,8 @@ func fetchFrom[T any](ctx context.Context, c *Client, a *candidate, search bool,
 	}
 	known := a.base.Load()
 	if known != nil {
-		if value, err = f(ctx, a, client, *known); err == nil || !search || errors.Is(err, ErrUnreachable) {
+		value, err = f(ctx, a, client, *known)
+		if err == nil || !search || errors.Is(err, ErrUnreachable) {
 			return value, err
 		}
 	}

@@ -58,9 +58,11 @@ type ExtendedProvider struct {
 func DecodeAdvertisement(id cid.Cid, block []byte) (*Advertisement, error) {
 	ad := &Advertisement{CID: id, Block: block}
 	var err error
-	if ad.signed, err = decodeAdvertisement(id, block); err != nil {
+	ad.signed, err = decodeAdvertisement(id, block)
+	if err != nil {
 		ad.invalid = err
-		if ad.Previous, err = salvagePrevious(id, block); err != nil {
+		ad.Previous, err = salvagePrevious(id, block)
+		if err != nil {
 			return nil, err
 		}
 		return ad, nil
@@ -137,10 +139,12 @@ func readExtended(x *schema.ExtendedProvider) (*Extended, error) {
 // readProvider drops addresses that do not parse, as long as one does: a
 // transport newer than this program is no reason to lose the content.
 func readProvider(id string, addrs []string, metadata []byte) (p ExtendedProvider, err error) {
-	if p.ID, err = decodePeer(id); err != nil {
+	p.ID, err = decodePeer(id)
+	if err != nil {
 		return p, fmt.Errorf("the provider %w", err)
 	}
-	if p.Metadata = metadata; len(metadata) > schema.MaxMetadataLen {
+	p.Metadata = metadata
+	if len(metadata) > schema.MaxMetadataLen {
 		return p, fmt.Errorf("%w: metadata may have %d bytes", ErrLimit, schema.MaxMetadataLen)
 	}
 	if len(addrs) > MaxAddresses {
@@ -178,7 +182,8 @@ func (ad *Advertisement) Verify() error {
 			if err != nil {
 				return err
 			}
-			if ad.Extended.Providers[i].Signer, err = peer.IDFromPublicKey(envelope.PublicKey); err != nil {
+			ad.Extended.Providers[i].Signer, err = peer.IDFromPublicKey(envelope.PublicKey)
+			if err != nil {
 				return err
 			}
 		}

@@ -92,7 +92,8 @@ func fetch[T any](ctx context.Context, c *Client, search bool, f fetcher[T]) (va
 	if len(candidates) == 0 {
 		return value, fmt.Errorf("%w: no address is known", ErrUnreachable)
 	}
-	if value, err = fetchFrom(ctx, c, candidates[0], search, f); err == nil {
+	value, err = fetchFrom(ctx, c, candidates[0], search, f)
+	if err == nil {
 		return value, nil
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -109,7 +110,8 @@ func fetch[T any](ctx context.Context, c *Client, search bool, f fetcher[T]) (va
 			}
 		})
 	}
-	if wg.Wait(); err != nil && newest != nil {
+	wg.Wait()
+	if err != nil && newest != nil {
 		// Whoever has just announced an address wants to know what is wrong with that one.
 		err = fmt.Errorf("%w; at the last address, %s", err, newest.Error())
 	}

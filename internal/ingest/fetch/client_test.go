@@ -110,7 +110,8 @@ func TestHeadUsesGzipAndETag(t *testing.T) {
 	var bodies atomic.Int32
 	client := localNetwork(t).Client(c.id, listen(t, func(w http.ResponseWriter, r *http.Request) {
 		etag := `"` + c.head.String() + `"`
-		if w.Header().Set("ETag", etag); r.Header.Get("If-None-Match") == etag {
+		w.Header().Set("ETag", etag)
+		if r.Header.Get("If-None-Match") == etag {
 			w.WriteHeader(http.StatusNotModified)
 		} else if r.Header.Get("Accept-Encoding") == "gzip" {
 			bodies.Add(1)
@@ -293,7 +294,8 @@ func TestRefusalElsewhereDoesNotHideALostConnection(t *testing.T) {
 	c := newChain(cid.DagJSON)
 	drop := listen(t, func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
 	_, err := localNetwork(t).Client(c.id, drop, listen(t, status(404))).Advertisement(t.Context(), c.extend())
-	if wantKind(t, err, ErrUnreachable); !strings.Contains(err.Error(), "status 404") {
+	wantKind(t, err, ErrUnreachable)
+	if !strings.Contains(err.Error(), "status 404") {
 		t.Errorf("the other address's failure is missing from: %v", err)
 	}
 }

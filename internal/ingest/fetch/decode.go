@@ -41,7 +41,8 @@ func scanChunk(link cid.Cid, block []byte) (chunk schema.EntryChunk, ok bool) {
 		case string(key) == "Entries" && chunk.Entries == nil:
 			chunk.Entries = make([]multihash.Multihash, 0, len(block)/hashSize)
 			for i := range s.items() {
-				if chunk.Entries = append(chunk.Entries, s.bytes()); i == MaxChunkHashes {
+				chunk.Entries = append(chunk.Entries, s.bytes())
+				if i == MaxChunkHashes {
 					s.fail()
 				}
 			}
@@ -73,7 +74,8 @@ func scanAdvertisement(link cid.Cid, block []byte) (ad schema.Advertisement, ok 
 		if i < 0 || seen&(1<<i) != 0 {
 			return ad, false
 		}
-		switch seen |= 1 << i; adFields[i] {
+		seen |= 1 << i
+		switch adFields[i] {
 		case "PreviousID":
 			ad.PreviousID = s.link()
 		case "Provider":
@@ -122,7 +124,8 @@ func decodeWith[T any](decode func(cid.Cid, []byte) (T, error), link cid.Cid, bl
 			return value, err
 		}
 	}
-	switch value, err = decode(link, block); {
+	value, err = decode(link, block)
+	switch {
 	case errors.Is(err, dagjson.ErrDecodeDepthExceeded), errors.Is(err, dagcbor.ErrDecodeDepthExceeded):
 		return value, fmt.Errorf("%w: a block may nest %d levels", ErrLimit, maxNesting)
 	case err != nil:

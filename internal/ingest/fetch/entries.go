@@ -71,7 +71,8 @@ func (c *Client) Entries(root cid.Cid) *EntryReader { return &EntryReader{client
 func (r *EntryReader) Read(ctx context.Context, at Cursor) (piece Piece, err error) {
 	p := place{chunk: r.root}
 	if len(at) > 0 {
-		if p, err = readCursor(at); err != nil {
+		p, err = readCursor(at)
+		if err != nil {
 			return Piece{}, err
 		}
 	}

@@ -52,7 +52,8 @@ func forbidden(t *testing.T) *httptest.Server {
 	server.Config.ConnState = func(net.Conn, http.ConnState) { connections.Add(1) }
 	server.Start()
 	t.Cleanup(func() {
-		if server.Close(); connections.Load() > 0 {
+		server.Close()
+		if connections.Load() > 0 {
 			t.Error("the guard let a connection through")
 		}
 	})

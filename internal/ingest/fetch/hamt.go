@@ -64,7 +64,8 @@ func (r *EntryReader) visit(ctx context.Context, path []uint32) (keys []multihas
 			if err != nil {
 				return nil, err
 			}
-			if keys, err = r.enter(depth, link, block); err != nil || depth == len(path) {
+			keys, err = r.enter(depth, link, block)
+			if err != nil || depth == len(path) {
 				return keys, err
 			}
 		}
@@ -82,7 +83,8 @@ func (r *EntryReader) after(path []uint32) []uint32 {
 		return append(path, 0)
 	}
 	for depth := len(path) - 1; depth >= 0; depth-- {
-		if path[depth]++; int(path[depth]) < len(r.trail[depth].children) {
+		path[depth]++
+		if int(path[depth]) < len(r.trail[depth].children) {
 			return path[:depth+1]
 		}
 	}

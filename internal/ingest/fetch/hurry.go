@@ -64,7 +64,8 @@ func (s *spinner) spin() (ready bool) {
 		wanted := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}
 		for began := time.Now(); ; {
 			n, _ := unix.Poll(wanted, 0)
-			if ready = n > 0; ready || time.Since(began) >= spinLimit {
+			ready = n > 0
+			if ready || time.Since(began) >= spinLimit {
 				return
 			}
 		}

@@ -70,7 +70,8 @@ func (n *Network) Close() {
 	n.streams.CloseIdleConnections()
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.closed = true; n.host != nil {
+	n.closed = true
+	if n.host != nil {
 		_ = n.host.Close() // nothing is left to be done about a failure
 	}
 }

@@ -92,7 +92,8 @@ type jsonScanner struct {
 }
 
 func (s *jsonScanner) sequence(opening, closing string, yield func(int) bool) {
-	if s.expect(opening); s.skip(closing) {
+	s.expect(opening)
+	if s.skip(closing) {
 		return
 	}
 	for i := 0; !s.failed && yield(i); i++ {
@@ -143,7 +144,8 @@ func (s *jsonScanner) text() []byte {
 func (s *jsonScanner) link() datamodel.Link {
 	s.expect(`{"/":`)
 	text := s.text()
-	if s.expect("}"); len(text) <= maxIDText {
+	s.expect("}")
+	if len(text) <= maxIDText {
 		if id, err := cid.Decode(string(text)); err == nil {
 			return cidlink.Link{Cid: id}
 		}

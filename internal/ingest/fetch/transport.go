@@ -154,7 +154,8 @@ func (b *body) Read(p []byte) (int, error) {
 
 func (b *body) Close() error {
 	c := b.conn
-	if b.conn = nil; c == nil || b.stop() && b.keep && b.drained && c.r.Buffered() == 0 && b.transport.put(c) {
+	b.conn = nil
+	if c == nil || b.stop() && b.keep && b.drained && c.r.Buffered() == 0 && b.transport.put(c) {
 		return nil
 	}
 	return c.Close()
@@ -174,7 +175,8 @@ func (t *transport) put(c *conn) bool {
 		if i >= 0 {
 			t.remove(c.origin, i)
 		}
-		if t.mu.Unlock(); i >= 0 {
+		t.mu.Unlock()
+		if i >= 0 {
 			c.Close()
 		}
 	})
@@ -195,7 +197,8 @@ func (t *transport) take(to origin) *conn {
 func (t *transport) remove(from origin, i int) *conn {
 	c := t.idle[from][i]
 	c.expiry.Stop()
-	if t.idle[from] = slices.Delete(t.idle[from], i, i+1); len(t.idle[from]) == 0 {
+	t.idle[from] = slices.Delete(t.idle[from], i, i+1)
+	if len(t.idle[from]) == 0 {
 		delete(t.idle, from)
 	}
 	t.count--

@@ -37,7 +37,8 @@ func TestBenchmarksShareAFolder(t *testing.T) {
 		t.Errorf("measuring ingestion of data that is there already: %v", err)
 	}
 
-	if report, err = run("lookup-ipni"); err != nil {
+	report, err = run("lookup-ipni")
+	if err != nil {
 		t.Fatal(err)
 	}
 	if got := report["lookups"].(*load.Result).Total; got.Timely+got.Slow != 100 || report["faults"] != nil {

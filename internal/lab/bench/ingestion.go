@@ -55,7 +55,8 @@ func (r *rig) ingestAll(ctx context.Context, script synth.Script) (reading, erro
 		r.note("seconds", loading.elapsed.Seconds())
 		r.note("hashes_per_second", hashes/loading.elapsed.Seconds())
 		r.note("cpu_seconds_per_million_until_acknowledged", loading.total().CPU.Seconds()/hashes*1e6)
-		if r.report["memory_mib"], err = r.index.memory(); err != nil {
+		r.report["memory_mib"], err = r.index.memory()
+		if err != nil {
 			return err
 		}
 		return r.settle(ctx)

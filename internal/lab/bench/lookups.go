@@ -31,7 +31,8 @@ func lookup(ctx context.Context, r *rig) (float64, error) {
 func (r *rig) best(ctx context.Context, mix synth.MixOptions, from float64) (t *trial, err error) {
 	plan := load.Plan{Rate: r.Rate, Duration: r.Duration}
 	if plan.Rate == 0 {
-		if t, err = r.highest(ctx, mix, from); err != nil {
+		t, err = r.highest(ctx, mix, from)
+		if err != nil {
 			return nil, err
 		}
 		plan.Rate = t.Rate
@@ -41,7 +42,8 @@ func (r *rig) best(ctx context.Context, mix synth.MixOptions, from float64) (t *
 	if t == nil || r.Profiles != "" {
 		wait := r.profile(ctx, plan.Duration)
 		again, err := r.run(ctx, plan, mix, nil)
-		if wait(); err != nil {
+		wait()
+		if err != nil {
 			return nil, err
 		}
 		t = cmp.Or(t, again)
@@ -167,7 +169,8 @@ func overload(ctx context.Context, r *rig) (float64, error) {
 	}
 	wait := r.profile(ctx, r.Duration)
 	t, err := r.run(ctx, load.Plan{Rate: 3 * rate, Duration: r.Duration}, synth.MixOptions{}, nil)
-	if wait(); err != nil {
+	wait()
+	if err != nil {
 		return 0, err
 	}
 	r.note("refused_share_of_the_rest", float64(t.Total.Refused)/float64(t.Total.Offered-t.Total.Timely))

@@ -52,7 +52,8 @@ func newRig(o Options, reads load.Protocol) (*rig, error) {
 		return nil, err
 	}
 	r := &rig{Options: o, reads: reads}
-	if r.servers, r.generator = allowed.Split(cmp.Or(o.Cores, serverCores)); o.Cores > 0 && o.Cores < len(allowed) {
+	r.servers, r.generator = allowed.Split(cmp.Or(o.Cores, serverCores))
+	if o.Cores > 0 && o.Cores < len(allowed) {
 		r.servers, r.generator = allowed[:o.Cores], allowed[o.Cores:] // more than half, if that is asked for
 	}
 	r.Hashes = cmp.Or(o.Hashes, sized(r, fullHashes, quickHashes*uint64(len(r.servers))))
@@ -92,7 +93,8 @@ func (r *rig) start(ctx context.Context, c synth.Config) (err error) {
 	// it would take millions of tiny advertisements.
 	c.Seed, c.Hashes, c.Stream = r.Seed, r.Hashes, max(20*r.Hashes, min(200*r.Hashes, 100_000_000))
 	r.world = synth.New(c)
-	if r.chains, err = synth.Start(r.world, synth.Options{Ingest: r.index.ingest, Providers: []string{r.index.providers}}); err != nil {
+	r.chains, err = synth.Start(r.world, synth.Options{Ingest: r.index.ingest, Providers: []string{r.index.providers}})
+	if err != nil {
 		return err
 	}
 	r.checker = check.New(r.chains.Progress(), check.Options{Lenient: r.reads == load.IPNI})
@@ -100,7 +102,8 @@ func (r *rig) start(ctx context.Context, c synth.Config) (err error) {
 	if r.oneAddress {
 		find = find[:1]
 	}
-	if r.reader, err = r.newReader(find); err != nil {
+	r.reader, err = r.newReader(find)
+	if err != nil {
 		return err
 	}
 	return r.chains.Resume(ctx)

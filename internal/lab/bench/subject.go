@@ -52,19 +52,22 @@ func startCluster(ctx context.Context, o Options, cores host.Cores) (_ *subject,
 			err = errors.Join(err, s.close())
 		}
 	}()
-	if s.scratch, err = os.MkdirTemp("", "hushdex-bench-"); err != nil {
+	s.scratch, err = os.MkdirTemp("", "hushdex-bench-")
+	if err != nil {
 		return nil, err
 	}
 	if o.Dir == "" {
 		o.Dir = filepath.Join(s.scratch, "cluster")
 	}
 	if o.Binary == "" {
-		if o.Binary, err = ProductBinary(ctx, s.scratch); err != nil {
+		o.Binary, err = ProductBinary(ctx, s.scratch)
+		if err != nil {
 			return nil, err
 		}
 	}
 	if o.Profiles != "" {
-		if s.ports, err = local.ReservePorts(2*o.Nodes + 10); err != nil {
+		s.ports, err = local.ReservePorts(2*o.Nodes + 10)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -151,11 +154,13 @@ type reading struct {
 func (s *subject) read() (r reading, err error) {
 	r = reading{at: time.Now(), usage: map[int]host.Usage{}, roles: s.processes()}
 	for pid := range r.roles {
-		if r.usage[pid], err = host.Used(pid); err != nil {
+		r.usage[pid], err = host.Used(pid)
+		if err != nil {
 			return r, err
 		}
 	}
-	if r.generator, err = host.Used(os.Getpid()); err != nil {
+	r.generator, err = host.Used(os.Getpid())
+	if err != nil {
 		return r, err
 	}
 	r.disk, err = host.DiskSpace(s.dirs...)

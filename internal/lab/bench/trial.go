@@ -96,7 +96,8 @@ func (r *rig) highest(ctx context.Context, mix synth.MixOptions, from float64) (
 		if err != nil {
 			return false, err
 		}
-		if tried = append(tried, t.summary()); t.held() != nil {
+		tried = append(tried, t.summary())
+		if t.held() != nil {
 			return false, nil
 		}
 		last = t

@@ -208,7 +208,8 @@ func TestOutdatedAnswersAreCaught(t *testing.T) {
 				} else { // by another reader, in another hash, of a later advertisement
 					for _, later := range ad.Provider.Chain[ad.Seq+1:] {
 						r.release(later)
-						if r.apply(later, later.Entries.Len()); len(later.New) > 0 {
+						r.apply(later, later.Entries.Len())
+						if len(later.New) > 0 {
 							r.expect("", own(later), r.lookup(own(later)))
 							break
 						}

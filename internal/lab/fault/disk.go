@@ -69,7 +69,8 @@ func (t *trial) snapshot(from, to *local.Process) (restore func()) {
 		return errors.Join(frozen(from), os.RemoveAll(saved), os.CopyFS(saved, os.DirFS(seenBy(from))))
 	})
 	return func() {
-		if t.kill(to); t.ctx.Err() == nil {
+		t.kill(to)
+		if t.ctx.Err() == nil {
 			t.note("give %s the copy of the disk of %s", to.Name, from.Name)
 			t.must(errors.Join(os.RemoveAll(to.Dir), os.Rename(saved, to.Dir)))
 		}
@@ -176,7 +177,8 @@ func damage(harm func(*trial, file)) func(*trial, *local.Process) {
 		for _, f := range t.files(p) {
 			harm(t, f)
 		}
-		if t.endure(); p.Role == node {
+		t.endure()
+		if p.Role == node {
 			t.await(p.Name+" has found and repaired damage", t.metricPasses(p, corruptions, foundBefore), p.WaitReady, t.settled)
 			t.expectWhole(p)
 		}

@@ -68,7 +68,8 @@ func (t *trial) ingest(script synth.Script) {
 		t.within("others are served meanwhile", t.ingesting, t.answering(t.anyNode))
 		waiting, cancel := context.WithTimeout(t.ctx, time.Second)
 		err := t.publishers.Wait(waiting, script)
-		if cancel(); err == nil {
+		cancel()
+		if err == nil {
 			t.note("after %.2f s: %d advertisements are acknowledged", seconds(time.Since(began)), len(script))
 			return
 		}
@@ -79,7 +80,8 @@ func (t *trial) ingest(script synth.Script) {
 func overload(t *trial) {
 	nodes := t.cluster.Role(node)
 	reader, err := load.NewReader(load.ReaderOptions{Protocol: load.Prefix, Find: t.cluster.URLs(node)})
-	if t.must(err); err != nil {
+	t.must(err)
+	if err != nil {
 		return
 	}
 	defer reader.Close()
@@ -108,7 +110,8 @@ func overload(t *trial) {
 	}
 	for _, p := range nodes {
 		used, err := t.metric(t.ctx, p, heapBytes)
-		if t.must(err); used > memoryLimit {
+		t.must(err)
+		if used > memoryLimit {
 			t.fail(fmt.Errorf("%s grew to %.0f MiB", p.Name, used/(1<<20)))
 		}
 	}

@@ -86,14 +86,16 @@ func (t *trial) expectRefusals(p *local.Process, someAnswered bool) {
 		binary.BigEndian.PutUint16(query.Key[:], uint16(i*index.Slots/keys))
 		began := time.Now()
 		status, header, _, err := send(t.ctx, http.MethodPost, p.URL+lookup.LookupPath, lookup.AppendRequest(nil, []lookup.Query{query}))
-		if t.must(err); status == http.StatusServiceUnavailable && header.Get("Retry-After") != "" {
+		t.must(err)
+		if status == http.StatusServiceUnavailable && header.Get("Retry-After") != "" {
 			refused, slowest = refused+1, max(slowest, time.Since(began))
 		} else if status != http.StatusOK {
 			t.fail(fmt.Errorf("%s answered with status %d and Retry-After %q", p.Name, status, header.Get("Retry-After")))
 		}
 	}
 	result := fmt.Sprintf("%s refused %d of %d lookups, the slowest after %v", p.Name, refused, keys, slowest)
-	if t.note("%s", result); refused == 0 || someAnswered == (refused == keys) || slowest > quickRefusal {
+	t.note("%s", result)
+	if refused == 0 || someAnswered == (refused == keys) || slowest > quickRefusal {
 		t.fail(errors.New(result))
 	}
 }

@@ -112,7 +112,8 @@ func Run(ctx context.Context, o Options) (report Report, err error) {
 		rng := rand.New(rand.NewPCG(o.Seed+uint64(i)<<32, crc64.Checksum([]byte(s.Name), crc64.MakeTable(crc64.ISO))))
 		outcome, err := r.try(ctx, s, rng)
 		report.Scenarios, report.Faults = append(report.Scenarios, outcome), r.checker.Tally()
-		if report.Wrong += outcome.Wrong; err != nil {
+		report.Wrong += outcome.Wrong
+		if err != nil {
 			return report, fmt.Errorf("%s: %w", s.Name, err)
 		}
 	}
@@ -120,7 +121,8 @@ func Run(ctx context.Context, o Options) (report Report, err error) {
 }
 
 func (r *rig) start(ctx context.Context) (err error) {
-	if r.network, err = newNetwork(); err != nil {
+	r.network, err = newNetwork()
+	if err != nil {
 		return err
 	}
 	r.undo = append(r.undo, r.network.close)
@@ -142,16 +144,19 @@ func (r *rig) start(ctx context.Context) (err error) {
 	if err := r.connectOperator(); err != nil {
 		return err
 	}
-	if r.lastStatus, err = wait(starting, r.operator.Status); err != nil {
+	r.lastStatus, err = wait(starting, r.operator.Status)
+	if err != nil {
 		return err
 	}
 
-	if r.publishers, err = synth.Start(r.world, synth.Options{Ingest: r.cluster.URLs(ingest), Witness: r.history}); err != nil {
+	r.publishers, err = synth.Start(r.world, synth.Options{Ingest: r.cluster.URLs(ingest), Witness: r.history})
+	if err != nil {
 		return err
 	}
 	r.undo = append(r.undo, func() { r.publishers.Close() })
 	r.checker = check.New(r.publishers.Progress(), check.Options{})
-	if r.anyNode, err = r.connect("any", r.cluster.URLs(node)...); err != nil {
+	r.anyNode, err = r.connect("any", r.cluster.URLs(node)...)
+	if err != nil {
 		return err
 	}
 	if err := r.watch(r.cluster.Role(node)); err != nil {
@@ -206,7 +211,8 @@ func (r *rig) connect(name string, urls ...string) (load.Find, error) {
 	return func(h synth.Hash, done func(error)) {
 		ended, began := r.history.Asked(name, h), r.checker.Begin()
 		reader.Find(r.world.Multihash(h), func(answer check.Answer, err error) {
-			if ended(answer, err); err == nil {
+			ended(answer, err)
+			if err == nil {
 				err = load.Judge(r.checker, began, h, answer)
 			}
 			if err != nil {

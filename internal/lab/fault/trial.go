@@ -187,7 +187,8 @@ func (t *trial) within(what string, conditions ...func(context.Context) error) {
 	for _, met := range conditions {
 		for err := met(ctx); err != nil && t.ctx.Err() == nil; err = met(ctx) {
 			t.expectNoCrash()
-			if t.hold(20 * time.Millisecond); time.Now().After(deadline) {
+			t.hold(20 * time.Millisecond)
+			if time.Now().After(deadline) {
 				t.fail(fmt.Errorf("waited %v until %s: %w", Bound, what, err))
 			}
 		}

@@ -113,10 +113,12 @@ func (r *ipniReader) follow(l ipniLookup, server *endpoint, sealed []byte) (reco
 	}
 	var answer struct{ EncryptedMetadata []byte }
 	alias := sha256.Sum256(key)
-	if live, err = server.get(l.deadline, "/metadata/", base58.Encode(alias[:]), &answer); !live {
+	live, err = server.get(l.deadline, "/metadata/", base58.Encode(alias[:]), &answer)
+	if !live {
 		return record, false, err
 	}
-	if record.Metadata, err = dhash.DecryptMetadata(answer.EncryptedMetadata, key); err != nil {
+	record.Metadata, err = dhash.DecryptMetadata(answer.EncryptedMetadata, key)
+	if err != nil {
 		return record, false, fmt.Errorf("%w: open metadata: %w", ErrWrong, err)
 	}
 	record.Addrs, err = r.addrs(l.deadline, record.Provider)

@@ -59,7 +59,8 @@ func (w *Window) Percentile(p float64) time.Duration {
 	}
 	left := int64(math.Ceil(float64(w.Offered) * p / 100))
 	for b, n := range w.latencies {
-		if left -= n; left <= 0 {
+		left -= n
+		if left <= 0 {
 			return bucketEnd(b)
 		}
 	}

@@ -58,7 +58,8 @@ func (r *Replica) onTrimmed(m replication.Trimmed) {
 		return
 	}
 	// A member that was rebuilt has a shorter log than the rest, so all get their turn first.
-	if d.trimmed++; d.trimmed < len(r.contact.members) {
+	d.trimmed++
+	if d.trimmed < len(r.contact.members) {
 		d.refetchAt = 0
 		return
 	}
@@ -110,7 +111,8 @@ func (r *Replica) received(a *asking, size int) {
 	r.metrics.copied.Add(float64(size))
 	now := r.env.Now()
 	wait := r.pacer.turn(now)
-	if a.request, a.askAt = 0, now+wait; wait > 0 {
+	a.request, a.askAt = 0, now+wait
+	if wait > 0 {
 		r.env.After(wait, r.advance)
 	}
 }

@@ -62,7 +62,8 @@ func openDisk(cfg Config) (_ *disk, err error) {
 		return nil, err
 	}
 	d := &disk{trouble: map[loop.Queue]error{}}
-	if d.store, err = cfg.OpenStore(cfg.FS, cfg.FS.PathJoin(cfg.Dir, dataDir, "store"), cfg.Log); err != nil {
+	d.store, err = cfg.OpenStore(cfg.FS, cfg.FS.PathJoin(cfg.Dir, dataDir, "store"), cfg.Log)
+	if err != nil {
 		return nil, err
 	}
 	d.view = d.store.View()
@@ -71,17 +72,20 @@ func openDisk(cfg Config) (_ *disk, err error) {
 			err = errors.Join(err, d.close())
 		}
 	}()
-	if d.note, err = decodeNote(d.view.State()); err != nil {
+	d.note, err = decodeNote(d.view.State())
+	if err != nil {
 		return nil, err
 	}
-	if d.note.Name = cmp.Or(d.note.Name, cfg.Node.Name); d.note.Name != cfg.Node.Name {
+	d.note.Name = cmp.Or(d.note.Name, cfg.Node.Name)
+	if d.note.Name != cfg.Node.Name {
 		return nil, errForeign(d.note.Name)
 	}
 	if d.note.CopyingRecords {
 		return nil, errUnfinishedCopy
 	}
 	d.durable, d.flushed, d.hiding = d.note.Mark, d.position(), anyHidden(d.view.Providers())
-	if d.log, err = wal.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, dataDir, "log"), logSegmentSize, d.replay); err != nil {
+	d.log, err = wal.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, dataDir, "log"), logSegmentSize, d.replay)
+	if err != nil {
 		return nil, err
 	}
 	if d.log.Damaged() {
@@ -140,7 +144,8 @@ func (r *Replica) job(q loop.Queue, work func(store.View) error, done func(error
 		defer view.Release()
 		err = work(view)
 	}, func() {
-		if d.jobs--; r.disk != d {
+		d.jobs--
+		if r.disk != d {
 			return
 		}
 		if err != nil && d.trouble[q] == nil {

@@ -78,7 +78,8 @@ func (r *Replica) copyEntries() {
 	for i := range d.lanes {
 		l := &d.lanes[i]
 		if l.haul == nil && now >= l.askAt {
-			if l.haul = r.nextHaul(); now >= l.strayUntil {
+			l.haul = r.nextHaul()
+			if now >= l.strayUntil {
 				l.source = i
 			}
 		}
@@ -98,11 +99,13 @@ func (r *Replica) nextHaul() *haul {
 	}
 	var claimed []index.Span
 	for _, h := range d.hauls {
-		if claimed = append(claimed, h.span); !h.written() {
+		claimed = append(claimed, h.span)
+		if !h.written() {
 			unwritten++
 		}
 	}
-	if free = free.Without(index.Spans{}.With(claimed...)); len(free) == 0 || unwritten >= maxUnwritten {
+	free = free.Without(index.Spans{}.With(claimed...))
+	if len(free) == 0 || unwritten >= maxUnwritten {
 		return nil
 	}
 	// At random, so that slots which nobody can give do not hold up the rest.
@@ -177,7 +180,8 @@ func (r *Replica) importHaul(h *haul) {
 
 // abandon stops a haul. Its parcels still go to the store, which alone can dispose of them.
 func (c *entriesCopy) abandon(h *haul) {
-	if h.fetched, h.abandoned = true, true; !h.importing {
+	h.fetched, h.abandoned = true, true
+	if !h.importing {
 		h.pages, h.pagesSize = nil, 0
 	}
 	for i := range c.lanes {
@@ -214,7 +218,8 @@ func (r *Replica) storeHauls() {
 		if !d.storable(h) {
 			continue
 		}
-		if taken, u.Parcels = append(taken, h), append(u.Parcels, h.parcels...); h.abandoned {
+		taken, u.Parcels = append(taken, h), append(u.Parcels, h.parcels...)
+		if h.abandoned {
 			u.Drop = u.Drop.With(index.Spans{h.span}.Without(next.wanted)...)
 		} else {
 			next.Held = next.Held.With(h.span)
@@ -222,7 +227,8 @@ func (r *Replica) storeHauls() {
 		// Should the write fail, the parcels are gone, and the slots are to be copied again.
 		h.parcels, h.abandoned = nil, true
 	}
-	if d.storeAt = r.env.Now() + storeEvery; !d.copiedUnflushed {
+	d.storeAt = r.env.Now() + storeEvery
+	if !d.copiedUnflushed {
 		d.copiedUnflushed, d.heldBeforeCopy = true, d.note.Held
 	}
 	r.apply(u, next, func() {

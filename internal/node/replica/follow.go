@@ -101,7 +101,8 @@ func (r *Replica) onFeed(feed replication.Feed) {
 	var at wal.Location
 	var kept slice
 	r.job(logQueue, func(view store.View) (err error) {
-		if feed.Changes, err = r.withoutRepeats(view, feed.Changes); err != nil {
+		feed.Changes, err = r.withoutRepeats(view, feed.Changes)
+		if err != nil {
 			return err
 		}
 		record := append(codec.AppendBytes([]byte{logRecordVersion}, r.cfg.Node.Name), replication.Encode(feed)...)
@@ -126,7 +127,8 @@ func (r *Replica) onFeed(feed replication.Feed) {
 // onLogged takes a slice that has become durable.
 func (r *Replica) onLogged(s slice, at wal.Location) {
 	d := r.disk
-	if s.endsRound = s.Through.Position >= r.target; s.endsRound && d.holding {
+	s.endsRound = s.Through.Position >= r.target
+	if s.endsRound && d.holding {
 		d.held = func() { r.onLogged(s, at) }
 		return
 	}

@@ -29,7 +29,8 @@ type pacer struct {
 // Answered tells the node how long some lookups took since they arrived.
 func (v *Reading) Answered(lookups int, took time.Duration) {
 	p := &v.replica.pacer
-	if p.lookups.Add(int64(lookups)); took > slowLookup {
+	p.lookups.Add(int64(lookups))
+	if took > slowLookup {
 		p.slow.Add(int64(lookups))
 	}
 }

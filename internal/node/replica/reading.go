@@ -134,7 +134,8 @@ func (v *Reading) Find(r index.Range, maxKeys int, buf *store.Buffer) (more bool
 	if !v.at.Held.Covers(r.Span()) {
 		return false, ErrNotHeld
 	}
-	if more, err = v.at.view.Scan(r, maxKeys, buf); err != nil {
+	more, err = v.at.view.Scan(r, maxKeys, buf)
+	if err != nil {
 		return false, v.failed(err)
 	}
 	for _, d := range v.at.doubts {
@@ -162,7 +163,8 @@ func (v *Reading) Alias(alias []byte) (c index.Context, found bool, err error) {
 	if len(v.at.Held) == 0 { // the records may be only partly copied
 		return c, false, ErrNotHeld
 	}
-	if c, found, err = v.at.view.Alias(alias); err != nil {
+	c, found, err = v.at.view.Alias(alias)
+	if err != nil {
 		return c, false, v.failed(err)
 	}
 	for _, d := range v.at.doubts {

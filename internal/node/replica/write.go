@@ -62,7 +62,8 @@ func (r *Replica) apply(u store.Update, next note, done func()) {
 	stale := len(d.pending) > 0 && d.pending[0].dedupedAt < d.flushed
 	r.job(storeQueue, func(view store.View) (err error) {
 		if stale {
-			if u.Changes, err = r.withoutRepeats(view, u.Changes); err != nil {
+			u.Changes, err = r.withoutRepeats(view, u.Changes)
+			if err != nil {
 				return err
 			}
 		}
@@ -70,11 +71,13 @@ func (r *Replica) apply(u store.Update, next note, done func()) {
 		return d.store.Apply(u)
 	}, func(err error) {
 		now := r.env.Now()
-		if d.busy = false; err != nil {
+		d.busy = false
+		if err != nil {
 			d.retryAt = now + diskRetry
 			return
 		}
-		if d.changedAt = now; d.unflushed == 0 {
+		d.changedAt = now
+		if d.unflushed == 0 {
 			d.dirtyAt = now
 		}
 		d.unflushed++
@@ -146,7 +149,8 @@ func (d *disk) nextChanges(published index.Position) (changes []index.Change, re
 		if s.Through.Position > published {
 			return changes, replication.Mark{Position: published}
 		}
-		if reached = s.Through; reached.Position == published {
+		reached = s.Through
+		if reached.Position == published {
 			break
 		}
 	}
@@ -172,7 +176,8 @@ func (r *Replica) flush() {
 		if held := d.held; held != nil {
 			defer held()
 		}
-		if d.busy, d.holding, d.held = false, false, nil; err != nil {
+		d.busy, d.holding, d.held = false, false, nil
+		if err != nil {
 			d.retryAt = r.env.Now() + diskRetry
 			return
 		}

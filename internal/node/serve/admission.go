@@ -34,7 +34,8 @@ func (g *gate) admit(lookups int, arrived, now time.Time) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if over := now.Sub(g.windowEnd); over >= 0 {
-		if g.run++; g.balance <= 0 || over > window {
+		g.run++
+		if g.balance <= 0 || over > window {
 			g.run = 0
 		}
 		g.windowEnd, g.balance = now.Add(window), 0

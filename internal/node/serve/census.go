@@ -104,7 +104,8 @@ func (s *Server) countFrom(shards []index.Shard) (counted bool) {
 		share := (float64(r.Last.Head()-r.First.Head()) + 1) / math.Exp2(64)
 		estimates = append(estimates, float64(len(a.Entries))/share)
 	}
-	if slices.Sort(estimates); len(estimates) > 0 {
+	slices.Sort(estimates)
+	if len(estimates) > 0 {
 		// 0 is kept for having no estimate.
 		s.census.keys.Store(uint64(min(estimates[len(estimates)/2], 1<<62)) + 1)
 	}

@@ -144,7 +144,8 @@ func (v testReading) Find(r index.Range, maxKeys int, buf *store.Buffer) (bool, 
 	}
 	buf.Matches = buf.Matches[:0]
 	for matches := range byKey(within(v.matches, r)) {
-		if maxKeys--; maxKeys < 0 {
+		maxKeys--
+		if maxKeys < 0 {
 			return true, nil
 		}
 		buf.Matches = append(buf.Matches, matches...)

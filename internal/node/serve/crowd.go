@@ -68,7 +68,8 @@ func (c *crowd) note(r index.Range, crowded []index.Key) {
 	if slices.Equal(keys[from:to], crowded) {
 		return
 	}
-	if keys = slices.Concat(keys[:from], crowded, keys[to:]); len(keys) > maxCrowded {
+	keys = slices.Concat(keys[:from], crowded, keys[to:])
+	if len(keys) > maxCrowded {
 		keys = nil // those still asked for are soon met again
 	}
 	c.keys.Store(&keys)
@@ -110,7 +111,8 @@ func (s *Server) serveCrowded() {
 		})
 		if len(jobs) > 0 {
 			v, err := s.source.begin()
-			if s.readCrowded(jobs, v, err); s.crowd.wantsOnly(jobs[0]) {
+			s.readCrowded(jobs, v, err)
+			if s.crowd.wantsOnly(jobs[0]) {
 				time.Sleep(rescanAfter)
 			}
 		}
@@ -132,7 +134,8 @@ func (c *crowd) wantsOnly(j crowdJob) bool {
 func (c *crowd) take() (same []crowdJob) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.working = len(c.jobs) > 0; !c.working {
+	c.working = len(c.jobs) > 0
+	if !c.working {
 		return nil
 	}
 	first := c.jobs[0]

@@ -73,7 +73,8 @@ func (c *expressConn) Read(p []byte) (n int, err error) {
 		if now.Sub(previous) > shedAfter {
 			waitedIn = c.TCPConn
 		}
-		if previous = now; !e.answer(c.server, waitedIn, p[:n], now) {
+		previous = now
+		if !e.answer(c.server, waitedIn, p[:n], now) {
 			return true
 		}
 		if sent, _ := writeSocket(fd, e.response); sent < len(e.response) { // Conn.Write waits for room, or names the failure
@@ -85,7 +86,8 @@ func (c *expressConn) Read(p []byte) (n int, err error) {
 	err = c.raw.Read(func(fd uintptr) (done bool) {
 		for !done {
 			var readErr error
-			if n, readErr = readSocket(fd, p); n <= 0 {
+			n, readErr = readSocket(fd, p)
+			if n <= 0 {
 				return readErr != syscall.EAGAIN //nolint:errorlint // it is a bare errno
 			}
 			done = serve(fd)
@@ -132,7 +134,8 @@ func (e *express) answer(s *Server, conn net.Conn, message []byte, now time.Time
 	var contentType string
 	var f failure
 	status := "200 OK"
-	if e.body, contentType, f = s.stock(e.body[:0], request); f == notStored {
+	e.body, contentType, f = s.stock(e.body[:0], request)
+	if f == notStored {
 		status, contentType, e.body = "404 Not Found", textType, append(append(e.body[:0], f.text...), '\n')
 	} else if f.code != 0 {
 		return false

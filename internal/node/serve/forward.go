@@ -120,7 +120,8 @@ func (f *forwarder) try(e errand, now time.Time) bool {
 		f.launch(p, []errand{e})
 		return true
 	}
-	switch p.waiting = append(p.waiting, e); {
+	p.waiting = append(p.waiting, e)
+	switch {
 	case len(p.waiting) == maxBatch:
 		f.release(p)
 	case len(p.waiting) > 1:
@@ -195,7 +196,8 @@ func (f *forwarder) check(serial uint64) {
 			}
 			e.tried = math.MaxUint64 // the hedge goes on to the others
 		}
-		if wanted = true; down {
+		wanted = true
+		if down {
 			e.x.giveUp(e.id, lookup.Unavailable)
 		}
 	}
@@ -228,7 +230,8 @@ func (f *forwarder) receive(serial uint64, from string, frame []byte) {
 	for answer, ok := p.Next(); ok && answer.ID < len(a.errands); answer, ok = p.Next() {
 		e := &a.errands[answer.ID]
 		replies = append(replies, reply{e, answer.Status})
-		if answer.ID = e.id; !answer.Status.Retryable() {
+		answer.ID = e.id
+		if !answer.Status.Retryable() {
 			e.x.answer(answer)
 		}
 	}
@@ -284,10 +287,12 @@ func (x *exchange) giveUp(id int, why lookup.Status) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	p := &x.progress[id]
-	if p.overloaded = p.overloaded || why == lookup.Overloaded; p.overloaded {
+	p.overloaded = p.overloaded || why == lookup.Overloaded
+	if p.overloaded {
 		why = lookup.Overloaded
 	}
-	if p.asking--; p.asking == 0 {
+	p.asking--
+	if p.asking == 0 {
 		x.add(lookup.Answer{ID: id, Status: why})
 	}
 }

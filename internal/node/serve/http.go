@@ -195,7 +195,8 @@ func (s *Server) native(c *fasthttp.RequestCtx, buf []byte) {
 	}
 	lookups := make([]query, len(queries))
 	for i, q := range queries {
-		if lookups[i].Range = q.Range(); q.All {
+		lookups[i].Range = q.Range()
+		if q.All {
 			lookups[i].kind = allContexts
 		}
 	}
@@ -233,7 +234,8 @@ var streams = sync.Pool{New: func() any { return new(frameStream) }}
 func (f *frameStream) WriteTo(w io.Writer) (total int64, err error) {
 	for frame, more := f.frame, f.more; ; frame, more = f.x.next(frame[:0]) {
 		n, err := w.Write(frame)
-		if total += int64(n); err != nil || !more {
+		total += int64(n)
+		if err != nil || !more {
 			return total, err
 		}
 	}
@@ -245,7 +247,8 @@ func (f *frameStream) Read([]byte) (int, error) { return 0, errors.ErrUnsupporte
 
 func (f *frameStream) Close() error {
 	f.x.close()
-	if f.x = nil; cap(f.frame) < fullFrame {
+	f.x = nil
+	if cap(f.frame) < fullFrame {
 		streams.Put(f)
 	}
 	return nil

@@ -32,7 +32,8 @@ func readLookup(r *codec.Reader) query {
 	l := query{kind: codec.Uint[kind](r)}
 	copy(l.First[:], r.Fixed(index.KeySize))
 	copy(l.Last[:], r.Fixed(index.KeySize))
-	if l.alias = r.Bytes(); l.kind >= kinds || l.First.Compare(l.Last) > 0 {
+	l.alias = r.Bytes()
+	if l.kind >= kinds || l.First.Compare(l.Last) > 0 {
 		r.Fail()
 	}
 	return l

@@ -55,7 +55,8 @@ func (f *forwarder) choose(e *errand, now time.Time) (best *peer) {
 			if now.Sub(p.asked) > 2*downAfter { // silence proves nothing while nobody asks
 				p.silentSince = now
 			}
-			if f.probe(p, now); now.Sub(p.silentSince) >= downAfter {
+			f.probe(p, now)
+			if now.Sub(p.silentSince) >= downAfter {
 				continue
 			}
 		}

@@ -215,7 +215,8 @@ func (scan *scanner) addNewest(v reading, matches []store.Match) {
 	scan.entries = slices.Grow(scan.entries, min(len(matches), len(tallies)*lookup.MaxContexts))
 	for i := range matches {
 		t := tallies[matches[i].Provider]
-		if t.seen++; t.total-t.seen < lookup.MaxContexts {
+		t.seen++
+		if t.total-t.seen < lookup.MaxContexts {
 			scan.add(v, &matches[i], t.total > lookup.MaxContexts)
 		}
 	}

@@ -133,7 +133,8 @@ func TestLookupsOfManyReadersShareMessages(t *testing.T) {
 			}
 		}
 		began := time.Now()
-		if ask(query{Range: low.Range()}); time.Since(began) >= hold {
+		ask(query{Range: low.Range()})
+		if time.Since(began) >= hold {
 			t.Errorf("a lone lookup waited %v", time.Since(began))
 		}
 		var group sync.WaitGroup
@@ -192,7 +193,8 @@ func TestLongQueueAtPeersIsShedAndAShortOneIsNot(t *testing.T) {
 					}
 				})
 			}
-			if group.Wait(); shed.Load() != wantShed {
+			group.Wait()
+			if shed.Load() != wantShed {
 				t.Errorf("%d lookups a request: shed is %v", perRequest, shed.Load())
 			}
 		})
@@ -290,7 +292,8 @@ func TestGateShedsOnlyAStandingQueue(t *testing.T) {
 	// offer sends a request each millisecond, and returns how many were refused.
 	offer := func(n int, waited func(i int) time.Duration) (refused int) {
 		for i := range n {
-			if now = now.Add(time.Millisecond); !g.admit(1, now.Add(-waited(i)), now) {
+			now = now.Add(time.Millisecond)
+			if !g.admit(1, now.Add(-waited(i)), now) {
 				refused++
 			}
 		}

@@ -63,7 +63,8 @@ func parseSecondHash(path string) []byte {
 	case len(text) > maxHashText:
 	case form == "cid":
 		var c cid.Cid
-		if c, err = cid.Decode(text); err == nil {
+		c, err = cid.Decode(text)
+		if err == nil {
 			h = c.Hash()
 		}
 	case form == "multihash" && len(text) == 2*size:
@@ -96,7 +97,8 @@ func (s *Server) stock(dst []byte, r stockRequest) (body []byte, contentType str
 	if !ok {
 		return dst, "", failure{http.StatusBadRequest, "This is a Hushdex find URL, and it has no such path."}
 	}
-	if contentType, f = negotiate(r.accept); f.code == 0 {
+	contentType, f = negotiate(r.accept)
+	if f.code == 0 {
 		dst, f = s.stockEntries(dst, r, text, contentType)
 	}
 	return dst, contentType, f

@@ -108,7 +108,8 @@ func (r *rig) apply(runs []index.Run) error {
 			var err error
 			v := r.View()
 			fresh, err = v.Dedup(run)
-			if v.Release(); err != nil {
+			v.Release()
+			if err != nil {
 				return err
 			}
 		}
@@ -120,7 +121,8 @@ func (r *rig) apply(runs []index.Run) error {
 	if err := r.Apply(store.Update{Changes: []index.Change{c}}); err != nil {
 		return err
 	}
-	if r.unflushed += c.Size(); r.unflushed < flushSize {
+	r.unflushed += c.Size()
+	if r.unflushed < flushSize {
 		return nil
 	}
 	r.unflushed = 0
@@ -145,7 +147,8 @@ func (r *rig) load(b *testing.B) {
 				run := runOf(c*size+at, c*size+min(at+stepSize, size))
 				making += threadTime() - start
 				runtime.UnlockOSThread()
-				if runs, pending = append(runs, run), pending+run.Len(); pending >= stepSize {
+				runs, pending = append(runs, run), pending+run.Len()
+				if pending >= stepSize {
 					must(b, r.apply(runs))
 					runs, pending = nil, 0
 				}

@@ -95,7 +95,8 @@ func (s *socket) beginSending() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	awaited := s.awaiting()
-	if s.sending, s.unheard = true, true; !awaited {
+	s.sending, s.unheard = true, true
+	if !awaited {
 		s.watch()
 	}
 }
@@ -104,7 +105,8 @@ func (s *socket) endSending() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	awaited := s.awaiting()
-	if s.sending = false; awaited && !s.awaiting() {
+	s.sending = false
+	if awaited && !s.awaiting() {
 		s.watch()
 	}
 }

@@ -220,11 +220,13 @@ func TestOnlyAMessageIsOwedAHeartbeat(t *testing.T) {
 	if !hears(patience) {
 		t.Fatal("the handshake got no heartbeat")
 	}
-	if send(nil); hears(silence + heartbeat) {
+	send(nil)
+	if hears(silence + heartbeat) {
 		t.Fatal("an idle connection carried a frame")
 	}
 	send(follow(0))
-	if catalog.next(t); !hears(patience) {
+	catalog.next(t)
+	if !hears(patience) {
 		t.Fatal("a message got no heartbeat")
 	}
 }

@@ -119,10 +119,12 @@ func (f *Flags) Start() (*Process, error) {
 	p.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewBuildInfoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	measureDisk(p.Metrics, f.dir)
 	var err error
-	if p.Endpoint, err = newEndpoint(f.role, f.credentials, f.catalog, log, p.Metrics); err != nil {
+	p.Endpoint, err = newEndpoint(f.role, f.credentials, f.catalog, log, p.Metrics)
+	if err != nil {
 		return nil, err
 	}
-	if p.lock, err = Lock(f.dir); err != nil {
+	p.lock, err = Lock(f.dir)
+	if err != nil {
 		return nil, err
 	}
 	if err := p.listen(f); err != nil {
@@ -134,14 +136,17 @@ func (f *Flags) Start() (*Process, error) {
 }
 
 func (p *Process) listen(f *Flags) (err error) {
-	if p.peers, err = net.Listen("tcp", f.mesh); err != nil {
+	p.peers, err = net.Listen("tcp", f.mesh)
+	if err != nil {
 		return fmt.Errorf("--mesh: %w", err)
 	}
-	if p.public, err = net.Listen("tcp", f.listen); err != nil {
+	p.public, err = net.Listen("tcp", f.listen)
+	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
 	if f.pprof != "" {
-		if p.profiles, err = net.Listen("tcp", f.pprof); err != nil {
+		p.profiles, err = net.Listen("tcp", f.pprof)
+		if err != nil {
 			return fmt.Errorf("--pprof: %w", err)
 		}
 	}
@@ -159,7 +164,8 @@ func (p *Process) listen(f *Flags) (err error) {
 	host, _, err := net.SplitHostPort(f.advertise)
 	if err != nil { // no port
 		host = strings.Trim(f.advertise, "[]")
-		if meshAddr, err = advertised(host, f.mesh, p.peers); err != nil {
+		meshAddr, err = advertised(host, f.mesh, p.peers)
+		if err != nil {
 			return fmt.Errorf("--mesh: %w", err)
 		}
 	}

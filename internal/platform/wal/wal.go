@@ -69,7 +69,8 @@ func (l *Log) load(replay func(Location, []byte) error) error {
 	kept := 0
 	for whole := true; whole && kept < len(l.segments); kept++ {
 		s := l.segments[kept]
-		if whole, err = s.scan(ends[kept], replay); err != nil {
+		whole, err = s.scan(ends[kept], replay)
+		if err != nil {
 			return err
 		}
 		l.damaged = !whole

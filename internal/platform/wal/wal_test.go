@@ -80,7 +80,8 @@ func TestKeepsExactlyWhatWasAppended(t *testing.T) {
 			case choice == 1:
 				disk = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100 * random.IntN(2), RNG: random})
 				var got []record
-				if l, got = open(t, errorfs.Wrap(disk, faults)); !same(got, want) || l.Damaged() {
+				l, got = open(t, errorfs.Wrap(disk, faults))
+				if !same(got, want) || l.Damaged() {
 					t.Fatalf("seed %d: %d records after a crash, want %d; damaged %v", seed, len(got), len(want), l.Damaged())
 				}
 			}

@@ -98,7 +98,8 @@ func (b *Builder) Add(a Answer) bool {
 		*(*index.Key)(head[:]) = e.Key
 		binary.BigEndian.PutUint32(head[contextAt:], b.place(e.Context))
 		binary.BigEndian.PutUint32(head[providerAt:], b.place(e.Provider))
-		if head[moreAt], head[valueSizeAt] = 0, uint8(len(e.Value)); e.More {
+		head[moreAt], head[valueSizeAt] = 0, uint8(len(e.Value))
+		if e.More {
 			head[moreAt] = 1
 		}
 		dst = append(dst, e.Value...)

@@ -38,7 +38,8 @@ func (s *recordSet) place(record []byte) uint32 {
 	size := uint32(lengthSize + len(record))
 	var p *placement
 	for i := range uint32(maxProbes) {
-		if p = &s.table[(ending+i)&uint32(len(s.table)-1)]; p.end == 0 {
+		p = &s.table[(ending+i)&uint32(len(s.table)-1)]
+		if p.end == 0 {
 			break
 		}
 		if p.ending == ending {

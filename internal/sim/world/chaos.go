@@ -154,7 +154,8 @@ func (c *Chaos) stop(p *Process, powerCut bool) (end func()) {
 	c.down[p]++
 	p.Crash(powerCut)
 	return func() {
-		if c.down[p]--; c.down[p] == 0 {
+		c.down[p]--
+		if c.down[p] == 0 {
 			p.Start()
 		}
 	}

@@ -47,7 +47,8 @@ func (d *Disk) mount() vfs.FS {
 		if op.Kind.ReadOrWrite() == errorfs.OpIsRead || op.Kind == errorfs.OpFileClose || d.isPebble(op.Path) || !d.mounted {
 			return nil
 		}
-		if d.fuse--; d.fuse == 0 {
+		d.fuse--
+		if d.fuse == 0 {
 			d.crash(true)
 		}
 		if d.Full && (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt) {
@@ -59,7 +60,8 @@ func (d *Disk) mount() vfs.FS {
 
 // crash swaps in what survives. The dying program keeps the old files.
 func (d *Disk) crash(powerCut bool) {
-	if d.fuse = 0; !d.mounted && !powerCut {
+	d.fuse = 0
+	if !d.mounted && !powerCut {
 		return
 	}
 	d.mounted = false
@@ -118,7 +120,8 @@ func (d *Disk) Image() Image { return Image{d.files.CrashClone(vfs.CrashCloneCfg
 
 // Restore gives a stopped process the disk that an image shows. The zero Image is an empty disk.
 func (d *Disk) Restore(image Image) {
-	if d.files = vfs.NewCrashableMem(); image.files != nil {
+	d.files = vfs.NewCrashableMem()
+	if image.files != nil {
 		d.files = whole(image.files)
 	}
 }

@@ -140,7 +140,8 @@ func (l *life) run(f func()) {
 	case l.frozen > 0:
 		l.held = append(l.held, f)
 	default:
-		if f(); l.Err != nil || !l.Disk.mounted {
+		f()
+		if l.Err != nil || !l.Disk.mounted {
 			l.Crash(false)
 		}
 	}
@@ -163,7 +164,8 @@ func (l *life) After(d time.Duration, f func()) {
 }
 
 func (l *life) Work(q loop.Queue, work, done func()) {
-	if l.queues[q] = append(l.queues[q], job{work, done}); len(l.queues[q]) == 1 {
+	l.queues[q] = append(l.queues[q], job{work, done})
+	if len(l.queues[q]) == 1 {
 		l.serve(q)
 	}
 }
@@ -174,7 +176,8 @@ func (l *life) serve(q loop.Queue) {
 	l.After(delay*3/4, func() {
 		j.work()
 		l.After(delay/4, func() {
-			if l.queues[q] = l.queues[q][1:]; len(l.queues[q]) > 0 {
+			l.queues[q] = l.queues[q][1:]
+			if len(l.queues[q]) > 0 {
 				l.serve(q)
 			}
 			if j.done != nil {

@@ -58,7 +58,8 @@ func Twice(test func(*testing.T, *World)) func(*testing.T, *World) {
 		again := New(w.seed)
 		defer again.Close()
 		test(t, w)
-		if test(t, again); w.trace.Sum64() != again.trace.Sum64() {
+		test(t, again)
+		if w.trace.Sum64() != again.trace.Sum64() {
 			t.Fatal("two runs of the seed differ")
 		}
 	}

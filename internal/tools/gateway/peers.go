@@ -51,7 +51,8 @@ func filter(peers []peerRecord, protocols, addrs string) []peerRecord {
 		}
 		p.addrs = respell(p.addrs)
 		if addrs != "" && (len(p.addrs) > 0 || !matches(addrs, nil)) {
-			if p.addrs = slices.DeleteFunc(slices.Clone(p.addrs), func(a string) bool { return !admits(addrs, a) }); len(p.addrs) == 0 {
+			p.addrs = slices.DeleteFunc(slices.Clone(p.addrs), func(a string) bool { return !admits(addrs, a) })
+			if len(p.addrs) == 0 {
 				continue
 			}
 		}

@@ -89,7 +89,8 @@ func Read(r io.Reader) iter.Seq2[Item, error] {
 				return
 			}
 			for _, item := range items {
-				if begun = true; !yield(item, nil) {
+				begun = true
+				if !yield(item, nil) {
 					return
 				}
 			}

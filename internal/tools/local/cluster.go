@@ -69,13 +69,16 @@ type Cluster struct {
 func Start(ctx context.Context, o Options) (_ *Cluster, err error) {
 	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
 	c := &Cluster{options: o, ports: new(Ports)}
-	if c.Dir, err = filepath.Abs(o.Dir); err != nil {
+	c.Dir, err = filepath.Abs(o.Dir)
+	if err != nil {
 		return nil, err
 	}
-	if c.settings, err = loadSettings(o); err != nil {
+	c.settings, err = loadSettings(o)
+	if err != nil {
 		return nil, err
 	}
-	if c.lock, err = process.Lock(o.Dir); err != nil {
+	c.lock, err = process.Lock(o.Dir)
+	if err != nil {
 		return nil, err
 	}
 	if err := c.start(ctx); err != nil {

@@ -80,7 +80,8 @@ func (c *Chain) Metadata(contextID []byte) ([]byte, error) {
 	id, err := c.Head()
 	for err == nil && id.Defined() {
 		var block []byte
-		if block, err = os.ReadFile(filepath.Join(c.dir, id.String())); err != nil {
+		block, err = os.ReadFile(filepath.Join(c.dir, id.String()))
+		if err != nil {
 			break
 		}
 		ad, err := fetch.DecodeAdvertisement(id, block)
@@ -141,7 +142,8 @@ func (c *Chain) Append(ctx context.Context, change Change) (Appended, error) {
 	if previous.Defined() {
 		ad.PreviousID = cidlink.Link{Cid: previous}
 	}
-	if added.CID, err = c.putAdvertisement(&ad); err != nil {
+	added.CID, err = c.putAdvertisement(&ad)
+	if err != nil {
 		return Appended{}, err
 	}
 	return added, writeFile(filepath.Join(c.dir, "head"), []byte(added.CID.String()+"\n"))

@@ -116,7 +116,8 @@ func ensure(ok bool, what string) {
 func (c Conn) apply(step control.Step) control.Receipt {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.committed++; !c.held {
+	c.committed++
+	if !c.held {
 		c.published = c.committed
 	}
 	size, writes := len(step.Command), c.table.writes
@@ -127,7 +128,8 @@ func (c Conn) apply(step control.Step) control.Receipt {
 	for i, generation := range outcome.Generations {
 		run := step.Runs[i]
 		size += len(run.Data)
-		if run.Generation = generation; generation != 0 {
+		run.Generation = generation
+		if generation != 0 {
 			ensure(!slices.Contains(outcome.Generations[:i], generation), "a generation has one run in a step")
 			outcome.Change.Runs = append(outcome.Change.Runs, run)
 		}

@@ -176,7 +176,8 @@ func (s *fileStore) saveRecords(from *snapshot, l *layout) error {
 			fresh = append(fresh, listing{g, *now})
 		}
 	}
-	if l.bury(dead); len(fresh) == 0 {
+	l.bury(dead)
+	if len(fresh) == 0 {
 		return nil
 	}
 	f, written, err := s.writeRecords(fresh, func(at *locator) []byte { return at.in(from.records) }, &s.recordCache)
@@ -230,7 +231,8 @@ func (s *sieve) keep(rows []row) []row {
 		if s.known[g%512] != g && s.contexts.get(g) == nil {
 			continue
 		}
-		if s.known[g%512] = g; len(kept) == 0 || !r.twin(&kept[len(kept)-1]) {
+		s.known[g%512] = g
+		if len(kept) == 0 || !r.twin(&kept[len(kept)-1]) {
 			kept = append(kept, r)
 		}
 	}

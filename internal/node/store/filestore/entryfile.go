@@ -156,7 +156,8 @@ func (d *folder) openEntries(info fileInfo, cache *cacheGauge) (*entryFile, erro
 	if err == nil {
 		f.entryIndex, err = decodeEntryIndex(b, f.body)
 	}
-	if f.lost = errors.Is(err, errDamaged); err != nil && !f.lost {
+	f.lost = errors.Is(err, errDamaged)
+	if err != nil && !f.lost {
 		return nil, errors.Join(err, f.close())
 	}
 	return f, nil
@@ -184,7 +185,8 @@ type forecast struct {
 func (d *folder) createEntries(f forecast) *entryWriter {
 	w := &entryWriter{fileWriter: d.create(), sampleEvery: 1, unit: f.unit}
 	w.pending = make([]byte, 0, min(int(f.bytes)*5/4, f.unit+2*chunkBytes))
-	if w.grid, w.oldest = newGrid(rangeOf(f.span), int(f.bytes/cellBytes)), maxGeneration; f.light {
+	w.grid, w.oldest = newGrid(rangeOf(f.span), int(f.bytes/cellBytes)), maxGeneration
+	if f.light {
 		w.occupied = make([]uint64, w.cells)
 	}
 	return w
@@ -224,7 +226,8 @@ func (w *entryWriter) startCells(cell int) {
 func (w *entryWriter) describe(rows []row) {
 	for i := range rows {
 		g := rows[i].generation()
-		if w.oldest, w.newest = min(w.oldest, g), max(w.newest, g); w.occupied != nil {
+		w.oldest, w.newest = min(w.oldest, g), max(w.newest, g)
+		if w.occupied != nil {
 			w.occupy(rows[i].head)
 		}
 		if (w.entries+uint64(i))&(w.sampleEvery-1) != 0 {

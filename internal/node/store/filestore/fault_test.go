@@ -109,7 +109,8 @@ func survive(t *testing.T, s store.Store, model storetest.Model) (noticed bool) 
 		}
 		corrupt := asCorrupt(check(s, model))
 		if corrupt == nil {
-			if corrupt = asCorrupt(scrubRound(s)); corrupt == nil {
+			corrupt = asCorrupt(scrubRound(s))
+			if corrupt == nil {
 				return noticed
 			}
 		}
@@ -146,9 +147,11 @@ func TestDamageIsNeverServed(t *testing.T) {
 				b[random.IntN(len(b))] ^= 1 << random.IntN(8)
 				writeFile(t, fs, path, b)
 			}
-			if trials++; s == nil {
+			trials++
+			if s == nil {
 				var err error
-				if s, err = tiny.open(fs, storetest.Dir, discard); err != nil {
+				s, err = tiny.open(fs, storetest.Dir, discard)
+				if err != nil {
 					if corrupt, ok := errors.AsType[*store.CorruptError](err); !ok || len(corrupt.Entries) > 0 {
 						t.Fatalf("%s: Open failed with %v", path, err)
 					}
@@ -209,7 +212,8 @@ func TestFailedWritesCanBeRetried(t *testing.T) {
 			must(t, check(s, after))
 		}
 		failing = false
-		if must(t, s.Close()); failures == 0 {
+		must(t, s.Close())
+		if failures == 0 {
 			t.Fatalf("seed %d: no write failed", seed)
 		}
 	}
@@ -225,7 +229,8 @@ func TestChangesDuringAMerge(t *testing.T) {
 		apply := func() {
 			u := source.Update(model)
 			model = model.After(u)
-			if must(t, s.Apply(u)); source.IntN(2) == 0 {
+			must(t, s.Apply(u))
+			if source.IntN(2) == 0 {
 				must(t, s.Flush())
 			}
 		}

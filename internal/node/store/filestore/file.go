@@ -199,11 +199,13 @@ func (w *fileWriter) spill(unit int) (err error) {
 	if n == 0 {
 		return nil
 	}
-	if w.written += int64(n); w.written > math.MaxUint32-hugePage {
+	w.written += int64(n)
+	if w.written > math.MaxUint32-hugePage {
 		return errors.New("a store file would reach 4 GiB")
 	}
 	if w.handle == nil {
-		if w.handle, err = w.folder.fs.Create(w.folder.path(w.number.String()), vfs.WriteCategoryUnspecified); err != nil {
+		w.handle, err = w.folder.fs.Create(w.folder.path(w.number.String()), vfs.WriteCategoryUnspecified)
+		if err != nil {
 			return err
 		}
 	}

@@ -84,7 +84,8 @@ func (fs *filters) renew(t *tree, words int) {
 	}
 	next := &filter{words: make([]uint64, words)}
 	for _, p := range t.parts {
-		if next.from = max(next.from, p.newest+1); p.lost {
+		next.from = max(next.from, p.newest+1)
+		if p.lost {
 			return
 		}
 	}

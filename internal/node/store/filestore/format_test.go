@@ -56,7 +56,8 @@ func TestGoldenBytes(t *testing.T) {
 		must(t, os.WriteFile(golden, []byte(got.String()), 0o600))
 	}
 	want, err := os.ReadFile(golden)
-	if must(t, err); got.String() != string(want) {
+	must(t, err)
+	if got.String() != string(want) {
 		t.Errorf("the format changed without a new version:\n%s", &got)
 	}
 
@@ -131,7 +132,8 @@ func FuzzManifest(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input []byte) {
 		if m, err := decodeManifest(sealed(input)); err == nil {
 			again, err := decodeManifest(m.encode())
-			if must(t, err); !slices.Equal(again.encode(), m.encode()) {
+			must(t, err)
+			if !slices.Equal(again.encode(), m.encode()) {
 				t.Fatal("a manifest changed on a round trip")
 			}
 		}
@@ -141,7 +143,8 @@ func FuzzManifest(f *testing.F) {
 func TestInspect(t *testing.T) {
 	fs, _ := sample(t)
 	var out strings.Builder
-	if must(t, Inspect(fs, storetest.Dir, &out)); !strings.Contains(out.String(), "position 9: 1 providers, 2 contexts") {
+	must(t, Inspect(fs, storetest.Dir, &out))
+	if !strings.Contains(out.String(), "position 9: 1 providers, 2 contexts") {
 		t.Errorf("the summary is wrong:\n%s", &out)
 	}
 	path := fs.PathJoin(storetest.Dir, fileNumber(2).String())

@@ -33,7 +33,8 @@ func (s *fileStore) Maintain(idle bool) (more bool, err error) {
 		rules = repaying
 	}
 	s.tidy(rules.segmentRatio)
-	if more, err = s.maintain(rules); debt > 0 && !more && err == nil {
+	more, err = s.maintain(rules)
+	if debt > 0 && !more && err == nil {
 		s.probing.debt.Add(-debt) // the files hold too few twins to merge for
 	}
 	return more, errors.Join(err, s.reap())
@@ -147,7 +148,8 @@ func (s *fileStore) mergeRecords(from *layout, places []uint16) error {
 		}
 		return stale
 	}
-	if l.bury(move(&l.contexts)); len(next.touched) == 0 {
+	l.bury(move(&l.contexts))
+	if len(next.touched) == 0 {
 		next.contexts = l.contexts
 	} else {
 		move(&next.contexts)

@@ -173,7 +173,8 @@ func (s *survey) pieceFrom(slot index.Slot, sweeping bool) (j job, last index.Sl
 			j.take(p, span)
 		}
 		last = span.Last
-		if room -= weight(span.Last); room < s.piece/4 || last < stripe.Last {
+		room -= weight(span.Last)
+		if room < s.piece/4 || last < stripe.Last {
 			break
 		}
 	}
@@ -230,7 +231,8 @@ func planRecords(l *layout, rules policy, piece int) (places []uint16) {
 	}
 	for _, place := range append(wasteful, small...) {
 		places = append(places, place)
-		if piece -= int(l.records[place].body); piece <= 0 {
+		piece -= int(l.records[place].body)
+		if piece <= 0 {
 			break
 		}
 	}

@@ -61,7 +61,8 @@ func (t *radix[K, V]) getAll(keys []K, values []*V) {
 	}
 	for shift := int(t.shift); shift >= 0; shift -= radixBits {
 		for i, n := range nodes[:len(keys)] {
-			if next[i] = nil; n == nil {
+			next[i] = nil
+			if n == nil {
 				continue
 			}
 			if bit, at := n.place(uint64(keys[i]), uint(shift)); n.present&bit != 0 && shift == 0 {
@@ -71,7 +72,8 @@ func (t *radix[K, V]) getAll(keys []K, values []*V) {
 			}
 		}
 		for i, child := range next[:len(keys)] {
-			if nodes[i] = nil; child != nil {
+			nodes[i] = nil
+			if child != nil {
 				nodes[i] = *child
 			}
 		}
@@ -133,7 +135,8 @@ func (n *radixNode[V]) without(e *edit, k uint64, shift uint) *radixNode[V] {
 	} else {
 		return n
 	}
-	if n.present &^= bit; n.present == 0 {
+	n.present &^= bit
+	if n.present == 0 {
 		return nil
 	}
 	return n

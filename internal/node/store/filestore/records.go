@@ -66,7 +66,8 @@ func decodeRecordIndex(b []byte, body uint32, place uint16) ([]listing, error) {
 	list := codec.List(r, func(r *codec.Reader) listing {
 		g += codec.Uint[index.Generation](r)
 		l := locator{codec.Uint[index.ProviderNumber](r), uint32(end), codec.Uint[uint32](r), codec.Uint[uint16](r), place}
-		if end += uint64(l.size); l.size < checksumSize+uint32(l.aliasSize) {
+		end += uint64(l.size)
+		if l.size < checksumSize+uint32(l.aliasSize) {
 			r.Fail()
 		}
 		return listing{g, l}
@@ -158,13 +159,15 @@ func (l *layout) admit(f *recordFile, live []listing, budget int) (place uint16,
 		}
 	}
 	if int(f.body) <= budget {
-		if f.memory, err = f.readBody(live); err != nil {
+		f.memory, err = f.readBody(live)
+		if err != nil {
 			return 0, err
 		}
 	}
 	free := 1 + slices.IndexFunc(l.records[1:], func(p recordPart) bool { return p.recordFile == nil })
 	if free == unsaved {
-		if free = len(l.records); free > math.MaxUint16 {
+		free = len(l.records)
+		if free > math.MaxUint16 {
 			return 0, errors.New("a store holds at most 65,535 files of records")
 		}
 		l.records = append(l.records, recordPart{})
@@ -185,7 +188,8 @@ func (l *layout) bury(dead []listing) {
 	}
 	for place := range changed {
 		p := &l.records[place]
-		if slices.Sort(p.dead); p.deadBytes == p.body {
+		slices.Sort(p.dead)
+		if p.deadBytes == p.body {
 			*p = recordPart{}
 		}
 	}

@@ -30,7 +30,8 @@ const slotShift = 48
 func (k key) slot() index.Slot { return index.Slot(k.head >> slotShift) }
 
 func (k key) next() key {
-	if k.tail++; k.tail == 0 {
+	k.tail++
+	if k.tail == 0 {
 		k.head++
 	}
 	return k

@@ -76,7 +76,8 @@ func (z sizes) open(fs vfs.FS, dir string, log *slog.Logger) (_ store.Store, err
 	if err := wal.MakeDir(fs, dir); err != nil {
 		return nil, err
 	}
-	if s.lock, err = fs.Lock(s.path("LOCK")); err != nil {
+	s.lock, err = fs.Lock(s.path("LOCK"))
+	if err != nil {
 		return nil, err
 	}
 	l, err := s.recover()

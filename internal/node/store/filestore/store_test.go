@@ -93,7 +93,8 @@ func TestCostsOfASettledStore(t *testing.T) {
 
 	disk.writes.Store(0)
 	repeat, err := v.Dedup(uniform(1<<20, each).Changes[0].Runs[0])
-	if storetest.Settle(t, s); err != nil || repeat.Len() > 0 || disk.writes.Load() > 0 {
+	storetest.Settle(t, s)
+	if err != nil || repeat.Len() > 0 || disk.writes.Load() > 0 {
 		t.Errorf("a repeat left %d entries and made %d writes, error %v", repeat.Len(), disk.writes.Load(), err)
 	}
 
@@ -121,7 +122,8 @@ func TestRemovalIsReclaimedWithoutAFlush(t *testing.T) {
 	for more := true; more; {
 		var err error
 		more, err = s.Maintain(false)
-		if must(t, err); s.Stats().DiskBytes > before*11/10 {
+		must(t, err)
+		if s.Stats().DiskBytes > before*11/10 {
 			t.Fatalf("reclaiming grew the store from %d to %d bytes", before, s.Stats().DiskBytes)
 		}
 	}
@@ -166,7 +168,8 @@ func TestTwinsNeverShow(t *testing.T) {
 	for range 2 {
 		must(t, errors.Join(s.Apply(u), s.Apply(u), check(s, storetest.Model{}.After(u)), s.Flush()))
 	}
-	if storetest.Settle(t, s); s.Stats().Entries != 100 {
+	storetest.Settle(t, s)
+	if s.Stats().Entries != 100 {
 		t.Fatalf("%d entries are stored", s.Stats().Entries)
 	}
 }
@@ -185,7 +188,8 @@ func TestColdFloodOfRepeatsIsLeftToMerges(t *testing.T) {
 	for g := range index.Generation(contexts) {
 		u, v := uniform(g+1, each), s.View()
 		rest, err := v.Dedup(u.Changes[0].Runs[0])
-		if v.Release(); g == 0 && rest.Len() > 0 {
+		v.Release()
+		if g == 0 && rest.Len() > 0 {
 			t.Fatalf("%d repeats were let through within the budget", rest.Len())
 		}
 		u.Changes[0].Runs[0] = rest
@@ -195,7 +199,8 @@ func TestColdFloodOfRepeatsIsLeftToMerges(t *testing.T) {
 		t.Errorf("%d repeats took %d reads", contexts*each, reads)
 	}
 	must(t, check(s, model))
-	if storetest.Settle(t, s); s.Stats().Entries > contexts*each*65/64 {
+	storetest.Settle(t, s)
+	if s.Stats().Entries > contexts*each*65/64 {
 		t.Errorf("%d entries are stored for %d", s.Stats().Entries, contexts*each)
 	}
 }

@@ -32,7 +32,8 @@ func (v *view) Export(from index.Cursor, last index.Slot, size int) (index.Page,
 			page.Data = appendBlock(page.Data, 0, block, b.data)
 			end := &block[len(block)-1]
 			end.key().put(&page.Next.Key)
-			if page.Next.Generation = end.generation(); len(page.Data) >= size {
+			page.Next.Generation = end.generation()
+			if len(page.Data) >= size {
 				page.Done = false
 				break
 			}
@@ -95,7 +96,8 @@ func (b *batch) decodePage(page []byte) bool {
 	b.rows, b.data = b.rows[:0], page
 	for at := 1; at < len(page); {
 		n := b.decodeBlock(at, 0, rangeOf(index.Everything))
-		if at += n; n == 0 {
+		at += n
+		if n == 0 {
 			return false
 		}
 	}

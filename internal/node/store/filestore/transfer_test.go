@@ -37,7 +37,8 @@ func TestImportedEntriesAreDedupedAgainstAndDropped(t *testing.T) {
 	must(t, check(s, storetest.Model{}.After(u)))
 	v := s.View()
 	rest, err := v.Dedup(u.Changes[0].Runs[0])
-	if v.Release(); err != nil || rest.Len() > 0 {
+	v.Release()
+	if err != nil || rest.Len() > 0 {
 		t.Errorf("%d repeats were not seen: %v", rest.Len(), err)
 	}
 

@@ -124,7 +124,8 @@ func (v *view) Scan(r index.Range, maxKeys int, buf *store.Buffer) (more bool, e
 				continue
 			}
 			if keys == 0 || found.key() != previous {
-				if more = keys >= maxKeys; more {
+				more = keys >= maxKeys
+				if more {
 					return false, nil
 				}
 				keys, previous = keys+1, found.key()

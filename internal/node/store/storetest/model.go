@@ -112,7 +112,8 @@ func (m Model) CheckScan(v store.View, r index.Range, maxKeys int) error {
 		if !slices.EqualFunc(buf.Matches, want[:n], sameMatch) {
 			return fmt.Errorf("scan of %x: got %d matches, which differ from the %d wanted", r, len(buf.Matches), n)
 		}
-		if want = want[n:]; (!more && len(want) > 0) || (more && keys < maxKeys) {
+		want = want[n:]
+		if (!more && len(want) > 0) || (more && keys < maxKeys) {
 			return fmt.Errorf("scan of %x: more is %v after %d keys, with %d matches to go", r, more, keys, len(want))
 		}
 		if !more || buf.Matches[n-1].Key == r.Last {

@@ -40,7 +40,8 @@ var (
 // Main is the TestMain of a package that uses Binary or Start.
 func Main(m *testing.M) {
 	var err error
-	if binaries, err = os.MkdirTemp("", "hushdex-test"); err != nil {
+	binaries, err = os.MkdirTemp("", "hushdex-test")
+	if err != nil {
 		panic(err)
 	}
 	defer os.RemoveAll(binaries)
@@ -63,7 +64,8 @@ func Binary(t testing.TB) string {
 // logs if the test fails. It fills in o.Binary, and o.Dir if that is empty.
 func Start(t testing.TB, o local.Options) *local.Cluster {
 	t.Helper()
-	if o.Binary = Binary(t); o.Dir == "" {
+	o.Binary = Binary(t)
+	if o.Dir == "" {
 		o.Dir = t.TempDir()
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), Patience)
