@@ -130,10 +130,12 @@ func (n *radixNode[V]) without(e *edit, k uint64, shift uint) *radixNode[V] {
 	bit, i := n.place(k, shift)
 	if shift == 0 {
 		n.values = slices.Delete(n.values, i, i+1)
-	} else if n.children[i] = n.children[i].without(e, k, shift-radixBits); n.children[i] == nil {
-		n.children = slices.Delete(n.children, i, i+1)
 	} else {
-		return n
+		n.children[i] = n.children[i].without(e, k, shift-radixBits)
+		if n.children[i] != nil {
+			return n
+		}
+		n.children = slices.Delete(n.children, i, i+1)
 	}
 	n.present &^= bit
 	if n.present == 0 {
