@@ -25,20 +25,21 @@ func init() {
 	cmd := &cobra.Command{
 		Use:   "up --dir DIR",
 		Short: "Start or reopen a whole cluster on this machine",
-		Long: `Start or reopen a whole cluster on this machine: three catalog members, two
+		Long: `Start or reopen a whole cluster on this machine: a catalog, two
 workers and some nodes, each a process of its own, on loopback. Any provider
 may publish to it, from loopback too.
 
 Once it serves, DIR/cluster.json lists its URLs and processes. Logs are in
 DIR/logs. The command stays in the foreground, restarts nothing, and stops the
-cluster on Ctrl-C or SIGTERM. DIR keeps the data, and remembers --nodes,
---format and --base-port.`,
+cluster on Ctrl-C or SIGTERM. DIR keeps the data, and remembers --members,
+--nodes, --format and --base-port.`,
 		Example: "  hushdex up --dir demo --demo",
 		Args:    cobra.NoArgs,
 		RunE:    func(cmd *cobra.Command, _ []string) error { return up(cmd, o, demo) },
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&o.Dir, "dir", "", "`folder` for the cluster's data, credentials and logs (required)")
+	flags.IntVar(&o.Members, "members", 0, fmt.Sprintf("`number` of catalog members, 3 or 5 (default %d)", local.DefaultMembers))
 	flags.IntVar(&o.Nodes, "nodes", 0, fmt.Sprintf("`number` of nodes, three to a group (default %d)", local.DefaultNodes))
 	flags.StringVar((*string)(&o.Format), "format", "", fmt.Sprintf("`format` of sealed entries: %s or %s (default %s)", index.Compact, index.IPNI, index.DefaultFormat))
 	flags.IntVar(&o.BasePort, "base-port", 0, fmt.Sprintf("first `port` to use; each process takes two (default %d)", defaultBasePort))

@@ -21,7 +21,6 @@ import (
 )
 
 const (
-	members  = 3
 	workers  = 2
 	maxNodes = 3000
 	// spareNodes is how many nodes a cluster that chose its own ports has room to add.
@@ -32,17 +31,18 @@ const (
 
 var zones = [...]string{"a", "b", "c"}
 
-// portsFor counts a cluster's ports. Members, workers and nodes, in that order, take two each: HTTP, then the mesh.
-func portsFor(nodes int) int { return 2*(members+workers+nodes) + sparePorts }
+// ports counts a cluster's ports. Members, workers and nodes, in that order, take two each: HTTP, then the mesh.
+func (s settings) ports() int { return 2*(s.Members+workers+s.Nodes) + sparePorts }
 
-// Options say what cluster to start. A folder remembers Nodes, Format and BasePort.
+// Options say what cluster to start. A folder remembers Members, Nodes, Format and BasePort.
 type Options struct {
 	// Binary is the path of the hushdex program.
 	Binary string
 	Dir    string
-	// Nodes and Format, if zero, are the folder's or the defaults.
-	Nodes  int
-	Format index.Format
+	// Members, Nodes and Format, if zero, are the folder's or the defaults.
+	Members int
+	Nodes   int
+	Format  index.Format
 	// BasePort, if zero, is the folder's or the start of any free range.
 	BasePort int
 	// Prepare, if set, may change each process's Argv and Env before it first starts.
@@ -93,13 +93,13 @@ func (c *Cluster) start(ctx context.Context) error {
 		return err
 	}
 	if c.settings.BasePort == 0 {
-		ports, err := ReservePorts(portsFor(c.settings.Nodes + spareNodes))
+		ports, err := ReservePorts(c.settings.ports() + 2*spareNodes)
 		if err != nil {
 			return err
 		}
 		c.ports, c.settings.BasePort = ports, ports.Base
 	}
-	if err := checkFree(c.settings.BasePort, portsFor(c.settings.Nodes)); err != nil {
+	if err := checkFree(c.settings.BasePort, c.settings.ports()); err != nil {
 		return err
 	}
 	if err := errors.Join(os.MkdirAll(c.path("logs"), 0o700), ensureCredentials(c.Dir)); err != nil {
@@ -119,7 +119,7 @@ func (c *Cluster) grow() error {
 	if err := writeJSON(c.path(settingsFile), c.settings); err != nil {
 		return err
 	}
-	for i := len(c.Processes); i < members+workers+c.settings.Nodes; i++ {
+	for i := len(c.Processes); i < c.settings.Members+workers+c.settings.Nodes; i++ {
 		p := c.plan(i)
 		if c.options.Prepare != nil {
 			c.options.Prepare(p)
@@ -135,6 +135,7 @@ func (c *Cluster) grow() error {
 // plan describes the process with index i in Processes.
 func (c *Cluster) plan(i int) *Process {
 	p := &Process{log: c.options.Log}
+	members := c.settings.Members
 	var number int
 	var flags []string
 	switch {
@@ -196,7 +197,7 @@ func (c *Cluster) Credentials() string { return c.path(process.CredentialsFolder
 
 // Catalog returns the mesh addresses of the catalog's members.
 func (c *Cluster) Catalog() []string {
-	addrs := make([]string, members)
+	addrs := make([]string, c.settings.Members)
 	for i := range addrs {
 		addrs[i] = c.meshAddr(i)
 	}
@@ -205,7 +206,7 @@ func (c *Cluster) Catalog() []string {
 
 // SpareAddr returns the loopback address of spare port 0 or 1.
 func (c *Cluster) SpareAddr(i int) string {
-	return loopback(c.settings.BasePort + portsFor(c.settings.Nodes) - sparePorts + i)
+	return loopback(c.settings.BasePort + c.settings.ports() - sparePorts + i)
 }
 
 // Admin returns what an operator's command needs to reach the cluster.

@@ -17,6 +17,8 @@ import (
 const (
 	// DefaultNodes makes two groups, the fewest with which lookups are forwarded.
 	DefaultNodes = 6
+	// DefaultMembers is the smallest catalog that outlasts the loss of a member.
+	DefaultMembers = 3
 
 	settingsFile    = "up.json"
 	settingsVersion = 1
@@ -25,6 +27,7 @@ const (
 // settings are what a folder remembers of the cluster in it.
 type settings struct {
 	Version  int          `json:"version"`
+	Members  int          `json:"members"`
 	Nodes    int          `json:"nodes"`
 	Format   index.Format `json:"format"`
 	BasePort int          `json:"base_port"`
@@ -41,12 +44,12 @@ func loadSettings(o Options) (settings, error) {
 	path := filepath.Join(o.Dir, settingsFile)
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		s := settings{settingsVersion, cmp.Or(o.Nodes, DefaultNodes), cmp.Or(o.Format, index.DefaultFormat), o.BasePort}
+		s := settings{settingsVersion, cmp.Or(o.Members, DefaultMembers), cmp.Or(o.Nodes, DefaultNodes), cmp.Or(o.Format, index.DefaultFormat), o.BasePort}
 		return s, s.check()
 	} else if err != nil {
 		return settings{}, err
 	}
-	var s settings
+	s := settings{Members: DefaultMembers}
 	if err := json.Unmarshal(data, &s); err != nil {
 		return s, fmt.Errorf("%s: %w", path, err)
 	}
@@ -55,6 +58,7 @@ func loadSettings(o Options) (settings, error) {
 	}
 	return s, errors.Join(
 		s.check(),
+		agree(o.Dir, "--members", s.Members, o.Members),
 		agree(o.Dir, "--nodes", s.Nodes, o.Nodes),
 		agree(o.Dir, "--format", s.Format, o.Format),
 		agree(o.Dir, "--base-port", s.BasePort, o.BasePort),
@@ -69,11 +73,14 @@ func agree[T comparable](dir, flag string, has, asked T) error {
 }
 
 func (s settings) check() error {
+	if s.Members != 3 && s.Members != 5 {
+		return fmt.Errorf("--members %d: a catalog has 3 or 5", s.Members)
+	}
 	if s.Nodes < len(zones) || s.Nodes > maxNodes {
 		return fmt.Errorf("--nodes %d: a cluster on one machine has %d to %d nodes", s.Nodes, len(zones), maxNodes)
 	}
-	if s.BasePort < 0 || s.BasePort > 1<<16-portsFor(s.Nodes) {
-		return fmt.Errorf("--base-port %d: the cluster needs %d ports from there up, below 65536", s.BasePort, portsFor(s.Nodes))
+	if s.BasePort < 0 || s.BasePort > 1<<16-s.ports() {
+		return fmt.Errorf("--base-port %d: the cluster needs %d ports from there up, below 65536", s.BasePort, s.ports())
 	}
 	_, err := index.ParseFormat(string(s.Format))
 	return err
