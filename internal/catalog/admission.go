@@ -63,8 +63,8 @@ type charge struct {
 	receivedAt time.Duration
 }
 
-// inherit accounts for what earlier leaders left unpublished.
-func (l *leader) inherit() {
+// chargeInherited accounts for what earlier leaders left unpublished.
+func (l *leader) chargeInherited() {
 	l.sources = map[string]*source{}
 	if l.state.Head > l.state.Published {
 		l.unpublished = int(l.member.BytesSince(uint64(l.state.Published)))
@@ -72,8 +72,8 @@ func (l *leader) inherit() {
 	}
 }
 
-// crowded reports whether steps are waiting for a publication, so that rounds should not pause.
-func (l *leader) crowded() bool { return len(l.turns) > 0 }
+// backlogged reports whether steps are waiting for a publication, so that rounds should not pause.
+func (l *leader) backlogged() bool { return len(l.turns) > 0 }
 
 func (l *leader) onStep(from caller, body []byte) {
 	r := codec.NewReader(body)
@@ -194,7 +194,7 @@ func (l *leader) dropHeld(drop func(*source) bool) {
 	})
 }
 
-// resign answers the steps that this leader will never see through.
+// resign fails the steps that are held or not yet applied, so that their workers try the next leader.
 func (l *leader) resign() {
 	l.dropHeld(func(*source) bool { return true })
 	for _, step := range l.awaiting {

@@ -14,9 +14,9 @@ import (
 
 const (
 	maxQueries = 4096
-	// workerPatience is how long a silent worker keeps its publishers.
-	workerPatience = 2 * time.Second
-	workerRollCall = 900 * time.Millisecond
+	// workerTimeout is how long a silent worker keeps its publishers.
+	workerTimeout    = 2 * time.Second
+	workerJoinWindow = 900 * time.Millisecond
 )
 
 // queryQueues are several, so that a long query does not hold up short ones.
@@ -136,14 +136,14 @@ func (l *leader) onJoin(from caller, worker control.Worker) {
 		joined.Worker, joined.heardAt = worker, l.env.Now()
 	}
 	// A new leader first lets every worker show up, so that an election moves no chain.
-	l.env.After(max(l.since+workerRollCall-l.env.Now(), 0), func() {
+	l.env.After(max(l.since+workerJoinWindow-l.env.Now(), 0), func() {
 		roster.Workers = l.liveWorkers()
 		l.replyJSON(from, roster)
 	})
 }
 
 func (l *leader) liveWorkers() []control.Worker {
-	l.workers = slices.DeleteFunc(l.workers, func(w joinedWorker) bool { return l.env.Now()-w.heardAt >= workerPatience })
+	l.workers = slices.DeleteFunc(l.workers, func(w joinedWorker) bool { return l.env.Now()-w.heardAt >= workerTimeout })
 	live := make([]control.Worker, len(l.workers))
 	for i, w := range l.workers {
 		live[i] = w.Worker

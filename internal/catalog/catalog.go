@@ -73,8 +73,8 @@ type Catalog struct {
 	// afterApply holds what waits for the table, by rising position.
 	afterApply []deferred
 
-	feeder feeder
-	strays strays
+	feeder      feeder
+	unreachable unreachableNodes
 	// lead is nil unless this member leads.
 	lead *leader
 	// queries counts those being answered.
@@ -134,7 +134,7 @@ func (c *Catalog) receiveFromNode(m loop.Message) {
 	}
 	if !c.leading() {
 		if report, isReport := decoded.(replication.Report); isReport {
-			c.noteStray(report.Node.Name)
+			c.noteUnreachable(report.Node.Name)
 		}
 		c.tell(m.From, replication.Redirect{Leader: c.member.Leader()})
 		return
@@ -176,7 +176,7 @@ func (c *Catalog) reached(at index.Position) {
 
 func (c *Catalog) tick() {
 	c.expireFetches()
-	c.rescueStrays()
+	c.claimLeadIfUnreachable()
 	if c.lead != nil {
 		c.lead.tick()
 	}

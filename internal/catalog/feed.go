@@ -23,8 +23,8 @@ const (
 	// A feed ends once it holds feedSize bytes, or once backlogSize bytes were read from disk to make it.
 	feedSize    = 4 << 20
 	backlogSize = 32 << 20
-	// parkPatience is how long a fetch waits for this member to catch up. By then the node has asked another.
-	parkPatience = 2 * time.Second
+	// parkTimeout is how long a fetch waits for this member to catch up. By then the node has asked another.
+	parkTimeout = 2 * time.Second
 )
 
 // A feeder gives nodes their slices of the log. Every member has one, so the leader does not carry them all.
@@ -72,7 +72,7 @@ func (c *Catalog) onFetch(from loop.Addr, fetch replication.Fetch) {
 	}
 	c.feeder.busy[from] = true
 	if fetch.Until > c.applied {
-		c.feeder.parked = append(c.feeder.parked, parkedFetch{fetch, from, c.env.Now() + parkPatience})
+		c.feeder.parked = append(c.feeder.parked, parkedFetch{fetch, from, c.env.Now() + parkTimeout})
 		return
 	}
 	c.feed(from, fetch)

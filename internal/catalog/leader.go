@@ -10,7 +10,7 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
-// A leader is the state of one spell of leadership. None of it outlives the spell.
+// A leader is the state of one leader epoch. None of it outlives the epoch.
 type leader struct {
 	*Catalog
 	epoch replication.Epoch
@@ -40,7 +40,7 @@ func newLeader(c *Catalog) *leader {
 		byIncarnation: map[replication.Incarnation]*session{}, latest: map[string]*session{},
 	}
 	l.proposed, l.target = c.state.Published, c.state.Published
-	l.inherit()
+	l.chargeInherited()
 	if c.state.Cluster != 0 {
 		// Earlier leaders granted leases that this one knows nothing of, to any incarnation of any node.
 		l.publishFrom = l.since + leaseWait
@@ -50,7 +50,7 @@ func newLeader(c *Catalog) *leader {
 	return l
 }
 
-// current reports whether this spell of leadership lasts.
+// current reports whether this leader epoch is still the current one.
 func (l *leader) current() bool { return l.lead == l }
 
 func (l *leader) start() {

@@ -18,7 +18,7 @@ const (
 )
 
 // A session is one incarnation of a node. Leases belong to sessions, not to
-// nodes, since a node's earlier self may be only frozen.
+// nodes, since an earlier process of the same name may be only frozen.
 type session struct {
 	replication.Report // the newest
 	from               loop.Addr
@@ -44,8 +44,8 @@ func (l *leader) onReport(from loop.Addr, report replication.Report) {
 		return
 	}
 	s.Report, s.from, s.heardAt = report, from, l.env.Now()
-	// Nodes get only what is committed, and a true leader has all of that. A deposed one
-	// may be wrong here, but it cannot confirm its lead, and so never says it.
+	// Nodes get only what is committed, and the current leader has all of that. A deposed leader
+	// may see a false contradiction, but never tells the node, since it cannot confirm its lead.
 	s.contradicted = l.state.contradicts(report.Cluster, report.Durable)
 	l.latest[report.Node.Name] = s
 	l.vouched = l.vouched || l.vouchesFor(s)
@@ -54,11 +54,11 @@ func (l *leader) onReport(from loop.Addr, report replication.Report) {
 	case replication.RequestRelease:
 		s.leasedUntil = 0
 	case replication.RequestLease, replication.RequestNotice:
-		ruling := l.rule(s)
+		decision := l.decideLease(s)
 		l.confirm(func() {
 			notice := l.notice(s)
-			notice.Sent, notice.LeaseDecision, notice.Members = report.Sent, ruling, l.member.Status().Members
-			if ruling == replication.Contradicted {
+			notice.Sent, notice.LeaseDecision, notice.Members = report.Sent, decision, l.member.Status().Members
+			if decision == replication.Contradicted {
 				notice.Published, notice.Target = 0, 0
 			}
 			l.tell(from, notice)
@@ -85,12 +85,12 @@ func (l *leader) vouchesFor(s *session) bool {
 	return s.Leased || agreeing >= group.Majority()
 }
 
-// answering reports whether nodes may answer on this leader's word.
+// answering reports whether this leader may grant leases and give out the published position.
 func (l *leader) answering() bool { return l.vouched && !l.state.Closed }
 
-// rule decides on a session's newest report. From the moment of a grant,
+// decideLease decides on a session's newest report. From the moment of a grant,
 // before the node can know of it, publication waits for the session.
-func (l *leader) rule(s *session) replication.LeaseDecision {
+func (l *leader) decideLease(s *session) replication.LeaseDecision {
 	switch {
 	case s.contradicted:
 		return replication.Contradicted

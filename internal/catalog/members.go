@@ -22,7 +22,7 @@ func (c *Catalog) HandOver(done func()) {
 	}
 	var check func()
 	check = func() {
-		// Until the heir has won, it may need this member's vote.
+		// Until the next leader has won, it may need this member's vote.
 		if leader := c.member.Leader(); c.env.Now() < deadline && (leader == "" || leader == c.cfg.Self) {
 			c.env.After(10*time.Millisecond, check)
 			return
@@ -60,7 +60,7 @@ func (l *leader) onBackup(from caller, body []byte) {
 		l.refuse(from, "the request is malformed")
 		return
 	}
-	l.member.Lend(from.addr, id, first, func(pairs, next []byte, err error) {
+	l.member.ReadSnapshot(from.addr, id, first, func(pairs, next []byte, err error) {
 		if err != nil {
 			l.refuse(from, err.Error())
 			return

@@ -28,8 +28,8 @@ func (l *leader) reshape() {
 		}
 	} else if moved := l.movedNodes(); len(moved) > 0 {
 		l.remap(placement.Seat(l.shards, moved), "nodes have new addresses")
-	} else if next := placement.HandOver(l.shards, l.readyToInherit); next != nil {
-		l.remap(next, "shards passed to their heirs")
+	} else if next := placement.HandOver(l.shards, l.readyToOwn); next != nil {
+		l.remap(next, "shards passed to their move targets")
 	} else {
 		l.replaceSilent()
 	}
@@ -91,8 +91,8 @@ func (l *leader) movedNodes() map[string]index.Node {
 	return moved
 }
 
-// readyToInherit reports whether every node of g that is up, and a majority, has copied and serves all that g is heir to.
-func (l *leader) readyToInherit(g index.Group) bool {
+// readyToOwn reports whether every node of g that is up, and a majority, has copied and serves all that is moving to g.
+func (l *leader) readyToOwn(g index.Group) bool {
 	ready := 0
 	for _, node := range g.Nodes {
 		s := l.latest[node.Name]
@@ -174,7 +174,7 @@ func (l *leader) onOrder(from caller, order control.Order) {
 	l.replyWhenApplied(from, l.remapAt, why)
 }
 
-// replyWhenApplied tells an operator the effect of the record just proposed, if this leader sees it through.
+// replyWhenApplied tells an operator the effect of the record just proposed, if this member still leads once it is applied.
 func (l *leader) replyWhenApplied(from caller, at index.Position, effect string) {
 	l.afterApply = append(l.afterApply, deferred{at, func() {
 		if l.current() {

@@ -10,7 +10,7 @@ import (
 
 const (
 	// Rounds start at least minRoundGap apart, and roundGapPerNode for each node
-	// in a large cluster, which holds the leader's messages a second level.
+	// in a large cluster, so that the leader's messages a second do not grow with the nodes.
 	minRoundGap     = 125 * time.Millisecond
 	roundGapPerNode = 500 * time.Microsecond
 	// reviewGapPerNode gathers reports, so that a round looks through the nodes a few times and not once for each.
@@ -41,7 +41,7 @@ type rounds struct {
 
 func (r *rounds) open() bool { return r.target > r.proposed }
 
-// review has the rounds looked at soon.
+// review schedules advanceRounds, after a wait that lets more reports arrive.
 func (l *leader) review() {
 	l.reviewIn(time.Duration(len(l.sessions)) * reviewGapPerNode)
 }
@@ -71,7 +71,7 @@ func (l *leader) advanceRounds() {
 		return
 	}
 	gap := max(minRoundGap, time.Duration(len(l.sessions))*roundGapPerNode)
-	if wait := l.openedAt + gap - l.env.Now(); wait > 0 && !l.crowded() && !l.cutShort {
+	if wait := l.openedAt + gap - l.env.Now(); wait > 0 && !l.backlogged() && !l.cutShort {
 		l.reviewIn(wait)
 		return
 	}
@@ -87,7 +87,7 @@ func (l *leader) advanceRounds() {
 // in doubt wait while a node stores a round, so what piled up in a stall goes in parts.
 // A bulk load goes in whole, unless a node is paced: its merges can drop only twins that are published.
 func (l *leader) nextTarget() index.Position {
-	if l.crowded() && l.unpublished >= maxShare && !l.anyPaced() || l.state.MapAt > l.proposed {
+	if l.backlogged() && l.unpublished >= maxShare && !l.anyPaced() || l.state.MapAt > l.proposed {
 		return l.state.Head
 	}
 	room := roundSizePerGroup * len(l.shards.Groups)

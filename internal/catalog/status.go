@@ -61,7 +61,7 @@ func (l *leader) clashes() (clashes []string) {
 		}
 	}
 	for _, w := range l.workers {
-		if w.displaced != "" && l.env.Now()-w.displacedAt < workerPatience {
+		if w.displaced != "" && l.env.Now()-w.displacedAt < workerTimeout {
 			note(w.Name, w.displaced, w.Mesh)
 		}
 	}

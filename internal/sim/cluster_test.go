@@ -207,14 +207,14 @@ func (c *cluster) chaos() *world.Chaos {
 }
 
 const (
-	// patience is the minute of the promises.
-	patience   = time.Minute
-	pollPeriod = 100 * time.Millisecond
+	// recoveryTimeout is the minute of the promises.
+	recoveryTimeout = time.Minute
+	pollPeriod      = 100 * time.Millisecond
 )
 
 func (c *cluster) await(what string, done func() bool) {
 	c.Helper()
-	for range patience / pollPeriod {
+	for range recoveryTimeout / pollPeriod {
 		if done() {
 			return
 		}
@@ -231,8 +231,8 @@ func (c *cluster) await(what string, done func() bool) {
 	c.Fatalf("at %v: waited too long for %s\nshape: %+v\nstalled: %s", c.w.Now(), what, c.shape, c.status.Stalled)
 }
 
-// settleChains checks that a cluster left alone acknowledges everything.
-func (c *cluster) settleChains() {
+// awaitAcknowledged checks that a cluster left alone acknowledges everything.
+func (c *cluster) awaitAcknowledged() {
 	c.Helper()
 	c.calm = true
 	c.await("every advertisement to be acknowledged", func() bool {
@@ -242,10 +242,10 @@ func (c *cluster) settleChains() {
 	})
 }
 
-// settle is settleChains, after which every node must answer with everything.
-func (c *cluster) settle() {
+// awaitRecovery is awaitAcknowledged, after which every node must answer with everything.
+func (c *cluster) awaitRecovery() {
 	c.Helper()
-	c.settleChains()
+	c.awaitAcknowledged()
 	c.await("every node to answer for its shards", func() bool {
 		return c.allReady() && !slices.ContainsFunc(c.nodes, func(p *world.Process) bool { return !c.answersAll(p) })
 	})

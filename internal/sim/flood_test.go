@@ -59,6 +59,6 @@ func TestAFloodedNodeIsWaitedForWhileItsMergesWork(t *testing.T) {
 			t.Fatalf("while merges fail: ingestion went on %v, the node answers %v", advanced, answering)
 		}
 		c.floods = nil
-		c.settle()
+		c.awaitRecovery()
 	})
 }

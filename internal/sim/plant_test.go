@@ -29,7 +29,7 @@ var shortcuts = []shortcut{
 	wrongAnswer("answer without asking when in doubt", "node/replica/reading.go",
 		"if d.touchAnswer(r, buf.Matches) {", "if false && d.touchAnswer(r, buf.Matches) {"),
 	wrongAnswer("doubt only what differs at the two ends", "node/replica/reading.go",
-		"next.doubts = append(next.doubts, s.doubts)", `
+		"next.pending = append(next.pending, s.touched)", `
 		var net []index.Change
 		for _, c := range s.Changes {
 			c.Runs = slices.DeleteFunc(slices.Clone(c.Runs), func(run index.Run) bool {
@@ -39,7 +39,7 @@ var shortcuts = []shortcut{
 			})
 			net = append(net, c)
 		}
-		next.doubts = append(next.doubts, newDoubts(net))`),
+		next.pending = append(next.pending, newPendingChanges(net))`),
 	wrongAnswer("answer without a lease", "node/replica/reading.go",
 		"if r.env.Now() >= reading.at.leasedUntil {", "if reading.at.leasedUntil == 0 {"),
 	wrongAnswer("stop waiting for a node before its lease ends", "catalog/lease.go",
@@ -57,10 +57,10 @@ var shortcuts = []shortcut{
 
 	{"vote after a restart without a survey", "catalog/raftlog/survey.go", "return answered == n-1 ||", "return true ||",
 		"../catalog/raftlog", "RandomFaults", "unlike the one committed|both led|was confirmed at"},
-	{"back a log older than the survey's", "catalog/raftlog/survey.go", "return !last.before(m.life.floor)", "return true",
+	{"back a log older than the survey's", "catalog/raftlog/survey.go", "return !last.before(m.incarnation.floor)", "return true",
 		"../catalog/raftlog", "StaleOne", "unlike the one committed|went on without"},
 	{"count an acknowledgement of any age", "catalog/raftlog/raft.go", "if !p.lapsed && !m.alive(p) {", "if false {",
-		"../catalog/raftlog", "DiesWithItsLife", "on the word of"},
+		"../catalog/raftlog", "DiesWithItsIncarnation", "on the word of"},
 }
 
 // TestShortcutsAreCaught shows that the simulation can fail.
@@ -96,9 +96,9 @@ var smallBuffers = map[string]map[string]int{
 	"node/replica/source.go":   {"pageSize": 200, "pageStep": 3},
 	"node/replica/upkeep.go":   {"flushSize": 2000},
 	"node/replica/pace.go":     {"minGap": int(50 * time.Millisecond)},
-	"node/replica/entries.go":  {"haulSize": 150},
+	"node/replica/entries.go":  {"transferSize": 150},
 	// Such a build takes in only a few advertisements a second, so a backlog needs longer.
-	"sim/cluster_test.go": {"patience": int(4 * time.Minute)},
+	"sim/cluster_test.go": {"recoveryTimeout": int(4 * time.Minute)},
 }
 
 func TestPromisesHoldWithSmallBuffers(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 )
 
 // A tally counts how lookups ended.
-type tally struct{ atOnce, settled, refused int }
+type tally struct{ atOnce, afterReadIndex, refused int }
 
 // A lookup asks one node for a range of keys.
 type lookup struct {
@@ -47,7 +47,7 @@ func (c *cluster) look(node *replica.Replica, l lookup) {
 	case (errors.Is(err, replica.ErrInDoubt) || errors.Is(err, replica.ErrUnavailable)) && c.w.Chance(0.05):
 		node.ReadIndex(func(reading *replica.Reading, err error) {
 			if err == nil && c.answer(reading, l) == nil {
-				c.tally.settled++
+				c.tally.afterReadIndex++
 			}
 		})
 	default:

@@ -44,7 +44,7 @@ func TestNoNodeAnswersForACatalogRolledBackWhole(t *testing.T) {
 			images = append(images, p.Disk.Image())
 		}
 		w.Run(15 * time.Second)
-		c.settleChains()
+		c.awaitAcknowledged()
 		// Nobody may write to the rolled-back log, since the checker knows only one history.
 		for _, p := range append(slices.Concat(c.workers, c.members), c.operator) {
 			p.Crash(false)

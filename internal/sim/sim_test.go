@@ -13,7 +13,7 @@ func runChaos(t *testing.T, w *world.World) {
 	c.await("the first answer", func() bool { return c.tally.atOnce > 0 })
 	chaos := c.chaos()
 	chaos.Run(25*time.Second, t.Failed)
-	c.settle()
+	c.awaitRecovery()
 	t.Logf("%+v, lookups %+v, %d states, faults %v", c.shape, c.tally, len(c.history.states), chaos.Dealt)
 }
 
@@ -70,7 +70,7 @@ func TestLeaderThatNodesCannotReachIsReplaced(t *testing.T) {
 			func() { w.Split(leader, c.nodes) },
 		})()
 		w.Run(15 * time.Second)
-		c.settle()
+		c.awaitRecovery()
 	})
 }
 

@@ -19,15 +19,15 @@ const (
 // An applier hands committed entries to the machine. The table may be ahead of
 // the log, after a copy or a repair: those entries are then not handed over again.
 type applier struct {
-	delivered uint64   // Commit has seen the entries up to here
-	applied   position // View shows those up to here
-	flushed   uint64   // and a crash keeps those up to here
-	lineage   uint64   // of the table
-	leadTerm  uint64   // the term of the last Lead(true), or 0 after Lead(false)
+	delivered uint64  // Commit has seen the entries up to here
+	applied   entryID // View shows those up to here
+	flushed   uint64  // and a crash keeps those up to here
+	lineage   uint64  // of the table
+	leadTerm  uint64  // the term of the last Lead(true), or 0 after Lead(false)
 
-	waiting []slot // for Apply
-	backlog int64  // their bytes, with those of the batch being applied
-	loads   int    // counts calls of Load, which make all earlier work void
+	waiting []logEntry // for Apply
+	backlog int64      // their bytes, with those of the batch being applied
+	loads   int        // counts calls of Load, which make all earlier work void
 
 	replaying, applying, flushing bool
 }
@@ -44,7 +44,7 @@ func (m *Member) load() {
 		m.machine.Load(r, a.applied.index)
 	})
 	if err != nil {
-		a.applied = position{}
+		a.applied = entryID{}
 		m.machine.Load(emptyTable{}, 0)
 	}
 	a.delivered, a.flushed = a.applied.index, a.applied.index
@@ -63,7 +63,7 @@ func (m *Member) deliver() {
 	}
 	// A leader stops proposing at maxBacklog, so its Commit never waits for Apply.
 	for a.delivered < m.log.commit && a.backlog < 2*maxBacklog && !a.replaying && !m.needsTable() && !m.installing() {
-		if next := *m.log.slot(a.delivered + 1); next.loaded() {
+		if next := *m.log.get(a.delivered + 1); next.loaded() {
 			m.commit(next)
 		} else if !m.log.corrupt.Load() {
 			m.replay()
@@ -74,7 +74,7 @@ func (m *Member) deliver() {
 	m.apply()
 }
 
-func (m *Member) commit(s slot) {
+func (m *Member) commit(s logEntry) {
 	a := &m.applier
 	a.delivered, a.waiting, a.backlog = s.index, append(a.waiting, s), a.backlog+s.cost()
 	m.machine.Commit(s.entry())
@@ -87,20 +87,20 @@ func (m *Member) commit(s slot) {
 // replay commits entries that memory no longer holds.
 func (m *Member) replay() {
 	a := &m.applier
-	slots, loads := m.log.span(a.delivered+1, m.log.commit, applyBytes), a.loads
+	entries, loads := m.log.span(a.delivered+1, m.log.commit, applyBytes), a.loads
 	var err error
 	a.replaying = true
-	m.env.Work(replayQueue, func() { err = m.log.fill(slots) }, func() {
+	m.env.Work(replayQueue, func() { err = m.log.fill(entries) }, func() {
 		if loads != a.loads {
 			return
 		}
 		a.replaying = false
 		if err == nil && !m.installing() && (a.leadTerm == 0 || m.leading()) {
-			for _, s := range slots {
+			for _, s := range entries {
 				m.commit(s)
 			}
 		}
-		m.settle()
+		m.finishEvent()
 	})
 }
 
@@ -113,13 +113,13 @@ func (m *Member) apply() {
 	for ; n < len(a.waiting) && bytes < applyBytes; n++ {
 		bytes += a.waiting[n].cost()
 	}
-	slots := a.waiting[:n:n]
+	entries := a.waiting[:n:n]
 	var dones []func()
 	var err error
 	a.waiting, a.applying = a.waiting[n:], true
 	m.env.Work(applyQueue, func() {
 		err = m.tables.update(func(w *tableWriter) {
-			for _, s := range slots {
+			for _, s := range entries {
 				if s.members {
 					w.Set(membersKey, s.membership().append(nil))
 				}
@@ -127,18 +127,18 @@ func (m *Member) apply() {
 					dones = append(dones, done)
 				}
 			}
-			w.Set(appliedKey, slots[n-1].append([]byte{tableVersion}))
+			w.Set(appliedKey, entries[n-1].append([]byte{tableVersion}))
 		})
 	}, func() {
 		a.applying, a.backlog = false, a.backlog-bytes
 		if err == nil {
-			a.applied = slots[n-1].position
+			a.applied = entries[n-1].entryID
 			for _, done := range dones {
 				done()
 			}
 		}
-		clear(slots)
-		m.settle()
+		clear(entries)
+		m.finishEvent()
 	})
 }
 

@@ -37,7 +37,7 @@ func (m *Member) lineage() uint64 {
 
 var errBadBackup = errors.New("the backup is cut short or damaged")
 
-// WriteBackup writes the pages that a member lends, which read must fetch.
+// WriteBackup writes the pages that a member serves, which read must fetch.
 func WriteBackup(w io.Writer, read func(first []byte) (pairs, next []byte, err error)) error {
 	sum := sha256.New()
 	out := io.MultiWriter(w, sum)

@@ -51,8 +51,8 @@ func newCluster(t *testing.T, w *world.World, size int) *cluster {
 	return c
 }
 
-// settled returns a calm cluster that has committed something.
-func settled(t *testing.T, size int) *cluster {
+// runningCluster returns a calm cluster that has committed something.
+func runningCluster(t *testing.T, size int) *cluster {
 	w := world.New(1)
 	t.Cleanup(w.Close)
 	c := newCluster(t, w, size)
@@ -126,7 +126,7 @@ func (c *cluster) awaitProgress(members ...*world.Process) {
 
 func sound(p *world.Process) bool {
 	m := machineOf(p)
-	return m != nil && !m.life.abstaining && m.damage() == nil && m.applier.applied.index > 0
+	return m != nil && !m.incarnation.abstaining && m.damage() == nil && m.applier.applied.index > 0
 }
 
 // A machine keeps, under a few keys, checksums of the log.

@@ -27,9 +27,9 @@ func (m *Member) Confirm(done func(ok bool)) {
 		return
 	}
 	c := &m.confirms
-	c.waiting = append(c.waiting, confirm{m.life.stamp, m.term, m.log.commit, done})
+	c.waiting = append(c.waiting, confirm{m.incarnation.stamp, m.term, m.log.commit, done})
 	if len(c.waiting) == 1 {
-		m.env.Post(m.settle)
+		m.env.Post(m.finishEvent)
 	}
 }
 
@@ -44,7 +44,7 @@ func (m *Member) confirmed(after time.Duration) bool {
 	return votes >= m.members.quorum()
 }
 
-func (m *Member) settleConfirms() {
+func (m *Member) advanceConfirms() {
 	c := &m.confirms
 	n := 0
 	for _, w := range c.waiting {
@@ -56,7 +56,7 @@ func (m *Member) settleConfirms() {
 	ready := slices.Clone(c.waiting[:n])
 	c.waiting = slices.Delete(c.waiting, 0, n)
 	if len(c.waiting) > 0 && c.waiting[0].after > c.asked {
-		c.asked = m.life.stamp
+		c.asked = m.incarnation.stamp
 		m.askAll()
 	}
 	for _, w := range ready {

@@ -15,8 +15,8 @@ const (
 	maxPageSize = 1_000_000
 	pagePause   = 10 * time.Millisecond
 	fetchRetry  = time.Second
-	// copyPatience is how long either end of a copy waits for the other.
-	copyPatience = 8 * time.Second
+	// copyTimeout is how long either end of a copy waits for the other.
+	copyTimeout = 8 * time.Second
 )
 
 // A fetch asks for the page of a copy that starts at the key first.
@@ -32,7 +32,7 @@ func (f fetch) append(dst []byte) []byte {
 
 func readFetch(r *codec.Reader) fetch { return fetch{r.Uint64(), r.Uint64(), r.Bytes()} }
 
-// A page answers a fetch, whose atLeast it raises to the state lent. next is nil in the last one.
+// A page answers a fetch, whose atLeast it raises to the state that is being copied. next is nil in the last one.
 type page struct {
 	fetch
 	next, pairs []byte
@@ -66,7 +66,7 @@ func (m *Member) admitSnapshot(p *peer, msg *pb.Message) bool {
 		return false
 	}
 	metadata.ConfState = m.members.confState()
-	start := position{metadata.GetTerm(), metadata.GetIndex()}
+	start := entryID{metadata.GetTerm(), metadata.GetIndex()}
 	if term, _ := m.log.term(start.index); term == start.term || start.index <= max(m.log.commit, m.applier.flushed) {
 		return true
 	}
@@ -97,7 +97,7 @@ func (m *Member) sendFetch(c *tableCopy) {
 func (m *Member) tickCopy() {
 	switch c, now := m.copying, m.env.Now(); {
 	case c == nil || c.writing:
-	case now-c.moved > copyPatience || m.leader == m.id:
+	case now-c.moved > copyTimeout || m.leader == m.id:
 		m.abandonCopy()
 	case now-c.asked > fetchRetry:
 		m.sendFetch(c)
@@ -134,7 +134,7 @@ func (m *Member) receivePage(p page) {
 			m.copying = nil
 			m.load()
 			m.cfg.Log.Info("copied the table", "index", m.applier.applied.index)
-			m.settle()
+			m.finishEvent()
 		default:
 			m.env.After(pagePause, func() {
 				c.writing, c.moved, c.want.first = false, m.env.Now(), p.next

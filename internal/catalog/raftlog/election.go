@@ -57,7 +57,7 @@ func (m *Member) noteRole(role raft.StateType, leader uint64) {
 
 // mayLead reports whether the member could serve if it were elected.
 func (m *Member) mayLead() bool {
-	return !m.life.abstaining && !m.needsTable() && m.copying == nil && !m.log.corrupt.Load() && !m.stalled()
+	return !m.incarnation.abstaining && !m.needsTable() && m.copying == nil && !m.log.corrupt.Load() && !m.stalled()
 }
 
 func (m *Member) stalled() bool {
@@ -81,7 +81,7 @@ func (m *Member) tickElection() {
 	}
 	// A damaged member is the last resort: its log may be the only one that can win.
 	// It then brings another member up to date, and hands over.
-	lastResort := !m.life.abstaining && e.silence >= lastResortTicks
+	lastResort := !m.incarnation.abstaining && e.silence >= lastResortTicks
 	if e.silence >= e.timeout && (m.mayLead() || lastResort) && !m.writer.busy {
 		m.restartTimer()
 		_ = m.node.Campaign()
@@ -119,15 +119,15 @@ func (m *Member) HandOver() bool {
 	// Ties fall at random, so that a member that declines is not asked for ever.
 	others := slices.Collect(m.others())
 	m.env.Rand().Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	var heir *peer
+	var successor *peer
 	for _, p := range others {
-		if m.responsive(p) && (heir == nil || m.progress(p).Match > m.progress(heir).Match) {
-			heir = p
+		if m.responsive(p) && (successor == nil || m.progress(p).Match > m.progress(successor).Match) {
+			successor = p
 		}
 	}
-	if heir != nil && m.node.BasicStatus().LeadTransferee == raft.None {
-		m.node.TransferLeader(heir.id)
+	if successor != nil && m.node.BasicStatus().LeadTransferee == raft.None {
+		m.node.TransferLeader(successor.id)
 		m.pump()
 	}
-	return heir != nil
+	return successor != nil
 }

@@ -29,9 +29,9 @@ func backupOf(t *testing.T, c *cluster) []byte {
 	var backup bytes.Buffer
 	leader, _ := c.roles()
 	err := WriteBackup(&backup, func(first []byte) (pairs, next []byte, err error) {
-		lent := false
-		machineOf(leader).Lend("operator", 1, first, func(p, n []byte, e error) { pairs, next, err, lent = p, n, e, true })
-		c.await("a page", func() bool { return lent && !machineOf(leader).loans["operator"].reading })
+		served := false
+		machineOf(leader).ReadSnapshot("operator", 1, first, func(p, n []byte, e error) { pairs, next, err, served = p, n, e, true })
+		c.await("a page", func() bool { return served && !machineOf(leader).snapshotSessions["operator"].reading })
 		return pairs, next, err
 	})
 	if err != nil {
@@ -46,7 +46,7 @@ func restore(fs vfs.FS, backup []byte) error {
 
 func TestRestoreStartsANewCatalog(t *testing.T) {
 	for _, restored := range []int{1, 3} {
-		c := settled(t, 3)
+		c := runningCluster(t, 3)
 		c.idle, c.retained = true, 0
 		c.w.Run(time.Second)
 		backup := backupOf(t, c)
@@ -75,7 +75,7 @@ func TestRestoreStartsANewCatalog(t *testing.T) {
 }
 
 func TestRestoredMemberDoesNotMixWithAnOldOne(t *testing.T) {
-	c := settled(t, 3)
+	c := runningCluster(t, 3)
 	c.idle, c.retained = true, 0
 	c.w.Run(time.Second)
 	backup := backupOf(t, c)
@@ -101,7 +101,7 @@ func TestRestoredMemberDoesNotMixWithAnOldOne(t *testing.T) {
 }
 
 func TestRestoreRefusesADamagedBackup(t *testing.T) {
-	backup, fs := backupOf(t, settled(t, 1)), vfs.NewMem()
+	backup, fs := backupOf(t, runningCluster(t, 1)), vfs.NewMem()
 	for i := 0; i < len(backup); i += 7 {
 		flipped := slices.Clone(backup)
 		flipped[i] ^= 4
@@ -115,7 +115,7 @@ func TestRestoreRefusesADamagedBackup(t *testing.T) {
 }
 
 func TestShorterListOfMembersIsRefused(t *testing.T) {
-	c := settled(t, 3)
+	c := runningCluster(t, 3)
 	p := c.processes[0]
 	p.Crash(true)
 	_, err := Open(loop.New(), Config{Self: p.Addr, Peers: []loop.Addr{p.Addr}, FS: p.Disk.Files(), Dir: "catalog"}, &machine{c: c})
@@ -155,7 +155,7 @@ func FuzzDecoders(f *testing.F) {
 	f.Add(envelope{kind: askKind, from: "a"}.encode())
 	f.Add(answer{members: membership{addrs: []loop.Addr{"a"}}}.append(nil))
 	f.Add(page{next: []byte("k"), pairs: []byte{1, 'k', 0}}.append(nil))
-	f.Add((&slot{position: position{1, 1}}).record(0))
+	f.Add((&logEntry{entryID: entryID{1, 1}}).record(0))
 	f.Add([]byte(backupMagic + "\x00\x00\x00\x01x"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		r := codec.NewReader(data)

@@ -23,26 +23,26 @@ const (
 	cachedSegments = 4
 )
 
-// A position names an entry. Of two logs, the one with the greater last position is newer.
-type position struct{ term, index uint64 }
+// An entryID names an entry. Of two logs, the one whose last entry has the greater ID is newer.
+type entryID struct{ term, index uint64 }
 
-func (p position) compare(q position) int {
+func (p entryID) compare(q entryID) int {
 	return cmp.Or(cmp.Compare(p.term, q.term), cmp.Compare(p.index, q.index))
 }
 
-func (p position) before(q position) bool { return p.compare(q) < 0 }
+func (p entryID) before(q entryID) bool { return p.compare(q) < 0 }
 
-func newest(positions ...position) position { return slices.MaxFunc(positions, position.compare) }
+func newest(ids ...entryID) entryID { return slices.MaxFunc(ids, entryID.compare) }
 
-func (p position) append(dst []byte) []byte {
+func (p entryID) append(dst []byte) []byte {
 	return codec.AppendUint(codec.AppendUint(dst, p.term), p.index)
 }
 
-func readPosition(r *codec.Reader) position { return position{r.Uint64(), r.Uint64()} }
+func readEntryID(r *codec.Reader) entryID { return entryID{r.Uint64(), r.Uint64()} }
 
-// A slot is what memory keeps of an entry.
-type slot struct {
-	position
+// A logEntry is what memory keeps of an entry.
+type logEntry struct {
+	entryID
 	// members marks a change of members, whose data always stays in memory.
 	members bool
 	size    int
@@ -53,18 +53,18 @@ type slot struct {
 	at   wal.Location
 }
 
-func (s *slot) written() bool { return s.at.Size > 0 }
-func (s *slot) loaded() bool  { return len(s.data) == s.size }
-func (s *slot) cost() int64   { return int64(s.size) + entryOverhead }
+func (s *logEntry) written() bool { return s.at.Size > 0 }
+func (s *logEntry) loaded() bool  { return len(s.data) == s.size }
+func (s *logEntry) cost() int64   { return int64(s.size) + entryOverhead }
 
-func (s *slot) entry() Entry {
+func (s *logEntry) entry() Entry {
 	if s.members {
 		return Entry{Index: s.index, Term: s.term}
 	}
 	return Entry{Index: s.index, Term: s.term, Data: s.data}
 }
 
-func (s *slot) raftEntry(data []byte) *pb.Entry {
+func (s *logEntry) raftEntry(data []byte) *pb.Entry {
 	kind := pb.EntryNormal
 	if s.members {
 		kind, data = pb.EntryConfChangeV2, s.data
@@ -83,28 +83,28 @@ type entryLog struct {
 	evicted uint64 // entries up to here have no data in memory
 
 	// mu is held by the loop to change what follows, and by others to read it.
-	mu     sync.RWMutex
-	base   position // the entry before the first, which is committed
-	slots  []slot
-	commit uint64
+	mu      sync.RWMutex
+	base    entryID // the entry before the first, which is committed
+	entries []logEntry
+	commit  uint64
 }
 
-func (l *entryLog) slot(index uint64) *slot { return &l.slots[index-l.base.index-1] }
+func (l *entryLog) get(index uint64) *logEntry { return &l.entries[index-l.base.index-1] }
 
 func (l *entryLog) holds(index uint64) bool {
 	return index > l.base.index && index <= l.last().index
 }
 
-func (l *entryLog) last() position {
-	if len(l.slots) == 0 {
+func (l *entryLog) last() entryID {
+	if len(l.entries) == 0 {
 		return l.base
 	}
-	return l.slots[len(l.slots)-1].position
+	return l.entries[len(l.entries)-1].entryID
 }
 
 func (l *entryLog) term(index uint64) (uint64, bool) {
 	if l.holds(index) {
-		return l.slot(index).term, true
+		return l.get(index).term, true
 	}
 	if index == l.base.index {
 		return l.base.term, true
@@ -117,27 +117,27 @@ func (l *entryLog) bytesSince(index uint64) int64 {
 	if !l.holds(index) {
 		return 0
 	}
-	return l.slots[len(l.slots)-1].end - l.slot(index).end + l.slot(index).cost()
+	return l.entries[len(l.entries)-1].end - l.get(index).end + l.get(index).cost()
 }
 
 // put adds an entry, in place of any at or after its index.
-func (l *entryLog) put(s slot) {
+func (l *entryLog) put(s logEntry) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	keep := int(s.index - l.base.index - 1)
 	s.end = s.cost()
 	if keep > 0 {
-		s.end += l.slots[keep-1].end
+		s.end += l.entries[keep-1].end
 	}
-	l.slots = append(slices.Delete(l.slots, keep, len(l.slots)), s)
+	l.entries = append(slices.Delete(l.entries, keep, len(l.entries)), s)
 	l.durable, l.evicted = min(l.durable, s.index-1), min(l.evicted, s.index-1)
 }
 
 // reset empties the log, to go on after base.
-func (l *entryLog) reset(base position) {
+func (l *entryLog) reset(base entryID) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.base, l.slots = base, nil
+	l.base, l.entries = base, nil
 	l.commit, l.durable, l.evicted = base.index, base.index, base.index
 }
 
@@ -148,18 +148,18 @@ func (l *entryLog) setCommit(index uint64) {
 }
 
 // stored notes where an entry was written, unless it has been replaced since.
-func (l *entryLog) stored(p position, at wal.Location) {
+func (l *entryLog) stored(p entryID, at wal.Location) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.holds(p.index) && l.slot(p.index).term == p.term {
-		l.slot(p.index).at = at
+	if l.holds(p.index) && l.get(p.index).term == p.term {
+		l.get(p.index).at = at
 	}
-	for l.holds(l.durable+1) && l.slot(l.durable+1).written() {
+	for l.holds(l.durable+1) && l.get(l.durable+1).written() {
 		l.durable++
 	}
 	for l.evicted < l.durable && l.bytesSince(l.evicted) > l.cacheSize {
 		l.evicted++
-		if s := l.slot(l.evicted); !s.members {
+		if s := l.get(l.evicted); !s.members {
 			s.data = nil
 		}
 	}
@@ -169,22 +169,22 @@ func (l *entryLog) stored(p position, at wal.Location) {
 func (l *entryLog) dropThrough(index uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	base, n := l.slot(index).position, index-l.base.index
-	clear(l.slots[:n])
-	l.base, l.slots, l.evicted = base, l.slots[n:], max(l.evicted, index)
+	base, n := l.get(index).entryID, index-l.base.index
+	clear(l.entries[:n])
+	l.base, l.entries, l.evicted = base, l.entries[n:], max(l.evicted, index)
 }
 
-// span copies the slots from from to to, and stops once they pass maxBytes.
-func (l *entryLog) span(from, to uint64, maxBytes int) (slots []slot) {
-	for bytes := 0; from <= to && (len(slots) == 0 || bytes < maxBytes); from++ {
-		slots = append(slots, *l.slot(from))
-		bytes += int(l.slot(from).cost())
+// span copies the entries from from to to, and stops once they pass maxBytes.
+func (l *entryLog) span(from, to uint64, maxBytes int) (entries []logEntry) {
+	for bytes := 0; from <= to && (len(entries) == 0 || bytes < maxBytes); from++ {
+		entries = append(entries, *l.get(from))
+		bytes += int(l.get(from).cost())
 	}
-	return slots
+	return entries
 }
 
 // committed is span for any goroutine.
-func (l *entryLog) committed(from, to uint64, maxBytes int) ([]slot, error) {
+func (l *entryLog) committed(from, to uint64, maxBytes int) ([]logEntry, error) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	if from <= l.base.index {
@@ -197,17 +197,17 @@ func (l *entryLog) committed(from, to uint64, maxBytes int) ([]slot, error) {
 	return l.span(from, to, maxBytes), nil
 }
 
-// fill reads the data that copies of slots lack. It may block.
-func (l *entryLog) fill(slots []slot) error {
-	for i := range slots {
-		if slots[i].loaded() {
+// fill reads the data that copies of entries lack. It may block.
+func (l *entryLog) fill(entries []logEntry) error {
+	for i := range entries {
+		if entries[i].loaded() {
 			continue
 		}
-		data, err := l.read(slots[i].at)
+		data, err := l.read(entries[i].at)
 		if err != nil {
 			return err
 		}
-		slots[i].data = data[len(data)-slots[i].size:]
+		entries[i].data = data[len(data)-entries[i].size:]
 	}
 	return nil
 }
@@ -237,7 +237,7 @@ func (s storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 	}
 	var entries []*pb.Entry
 	for bytes := uint64(0); lo < hi; lo++ {
-		next := s.log.slot(lo)
+		next := s.log.get(lo)
 		bytes += uint64(next.cost())
 		if bytes > maxSize && len(entries) > 0 {
 			break

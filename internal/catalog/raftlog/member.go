@@ -30,7 +30,7 @@ const (
 	defaultSegmentSize = 16 << 20
 
 	tickPeriod = 50 * time.Millisecond
-	// heartbeatTicks is also how often a member repeats a question.
+	// heartbeatTicks is also how often a member repeats a request.
 	heartbeatTicks = 2
 	// electionTicks is the least silence after which a follower campaigns. The most is twice that.
 	electionTicks = 10
@@ -97,16 +97,16 @@ type Member struct {
 	peers      map[uint64]*peer
 	ticks      int
 
-	life     life
-	election election
-	writer   writer
-	applier  applier
-	confirms confirms
-	repair   repair
-	scrub    scrub
-	change   *change
-	copying  *tableCopy
-	loans    map[loop.Addr]*loan
+	incarnation      incarnation
+	election         election
+	writer           writer
+	applier          applier
+	confirms         confirms
+	repair           repair
+	scrub            scrub
+	change           *change
+	copying          *tableCopy
+	snapshotSessions map[loop.Addr]*snapshotSession
 }
 
 // Open opens or creates the member in cfg.Dir and calls the machine's Load.
@@ -116,11 +116,11 @@ func Open(env loop.Env, cfg Config, machine Machine) (*Member, error) {
 	if !slices.Contains(cfg.Peers, cfg.Self) {
 		return nil, fmt.Errorf("this member's address %s is not among the members %v", cfg.Self, cfg.Peers)
 	}
-	m := &Member{env: env, cfg: cfg, machine: machine, id: idOf(cfg.Self), peers: map[uint64]*peer{}, loans: map[loop.Addr]*loan{}}
+	m := &Member{env: env, cfg: cfg, machine: machine, id: idOf(cfg.Self), peers: map[uint64]*peer{}, snapshotSessions: map[loop.Addr]*snapshotSession{}}
 	if err := m.open(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the catalog in %s: %w", cfg.Dir, err), m.Close())
 	}
-	m.beginLife()
+	m.beginIncarnation()
 	env.Post(m.tick)
 	loop.Every(env, tickPeriod, m.tick)
 	return m, nil
@@ -177,7 +177,7 @@ func (m *Member) Close() (err error) {
 
 func (m *Member) tick() {
 	m.ticks++
-	if m.ticks%heartbeatTicks == 1 && (m.life.abstaining || m.leader == raft.None || len(m.confirms.waiting) > 0) {
+	if m.ticks%heartbeatTicks == 1 && (m.incarnation.abstaining || m.leader == raft.None || len(m.confirms.waiting) > 0) {
 		m.askAll()
 	}
 	m.conclude()
@@ -188,18 +188,18 @@ func (m *Member) tick() {
 		m.flushTable()
 		m.trim()
 		m.scrubSome()
-		m.expireLoans()
+		m.expireSnapshots()
 	}
-	m.settle()
+	m.finishEvent()
 }
 
-// settle ends every event. It alone calls the machine's Commit and Lead, so
+// finishEvent ends every event. It alone calls the machine's Commit and Lead, so
 // that neither runs inside a call that the machine made.
-func (m *Member) settle() {
+func (m *Member) finishEvent() {
 	m.pump()
 	m.deliver()
-	m.settleChange()
-	m.settleConfirms()
+	m.advanceChange()
+	m.advanceConfirms()
 }
 
 // Propose adds an entry if this member leads, and returns the index that it will
@@ -242,16 +242,16 @@ func (m *Member) BytesSince(index uint64) int64 { return m.log.bytesSince(index)
 // Read returns committed entries from from up to and including to: at least one,
 // and no more once they pass maxBytes. Any goroutine may call it, and it may block.
 func (m *Member) Read(from, to uint64, maxBytes int) ([]Entry, error) {
-	slots, err := m.log.committed(from, to, maxBytes)
+	held, err := m.log.committed(from, to, maxBytes)
 	if err == nil {
-		err = m.log.fill(slots)
+		err = m.log.fill(held)
 	}
 	if err != nil {
 		return nil, err
 	}
-	entries := make([]Entry, len(slots))
-	for i, s := range slots {
-		entries[i] = s.entry()
+	entries := make([]Entry, len(held))
+	for i, e := range held {
+		entries[i] = e.entry()
 	}
 	return entries, nil
 }
@@ -284,7 +284,7 @@ type Status struct {
 func (m *Member) Status() Status {
 	s := Status{
 		Self: m.cfg.Self, Leader: m.Leader(), Members: slices.Clone(m.members.addrs),
-		Abstaining: m.life.abstaining, Term: m.term, First: m.First(), Commit: m.log.commit,
+		Abstaining: m.incarnation.abstaining, Term: m.term, First: m.First(), Commit: m.log.commit,
 		Applied: m.applier.applied.index, LogBytes: m.log.file.Size(), Trouble: m.trouble(),
 	}
 	if m.leader == raft.None || m.leader == m.id {

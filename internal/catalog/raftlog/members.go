@@ -58,7 +58,7 @@ func readMembership(r *codec.Reader) membership {
 	return ms
 }
 
-func (s *slot) membership() membership {
+func (s *logEntry) membership() membership {
 	var change pb.ConfChangeV2
 	err := proto.Unmarshal(s.data, &change)
 	r := codec.NewReader(change.GetContext())
@@ -84,7 +84,7 @@ func (m *Member) others() iter.Seq[*peer] {
 // adoptCommitted takes on the changes of members that were committed after index.
 func (m *Member) adoptCommitted(index uint64) {
 	for index = max(index, m.log.base.index, m.members.index) + 1; index <= m.log.commit; index++ {
-		if s := m.log.slot(index); s.members {
+		if s := m.log.get(index); s.members {
 			m.adopt(s.membership())
 		}
 	}
@@ -136,13 +136,13 @@ func (m *Member) Replace(remove, add loop.Addr, done func(error)) {
 		err = ErrNotLeader
 	default:
 		m.change = &change{remove: remove, add: add, term: m.term, began: m.ticks, asked: -1, done: done}
-		m.env.Post(m.settle)
+		m.env.Post(m.finishEvent)
 		return
 	}
 	m.env.Post(func() { done(err) })
 }
 
-func (m *Member) settleChange() {
+func (m *Member) advanceChange() {
 	c := m.change
 	var err error
 	switch {

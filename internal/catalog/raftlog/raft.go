@@ -66,7 +66,7 @@ func (m *Member) admit(p *peer, msg *pb.Message) bool {
 		p.lapsed = p.lapsed && !m.alive(p)
 		return m.alive(p)
 	case pb.MsgVote, pb.MsgPreVote:
-		return !m.backlogged() && m.mayBack(position{msg.GetLogTerm(), msg.GetIndex()})
+		return !m.backlogged() && m.mayBack(entryID{msg.GetLogTerm(), msg.GetIndex()})
 	case pb.MsgTimeoutNow:
 		return m.mayLead()
 	case pb.MsgSnap:
@@ -78,7 +78,7 @@ func (m *Member) admit(p *peer, msg *pb.Message) bool {
 
 // step gives Raft a message, after voiding the promises that have grown too old to count.
 func (m *Member) step(msg *pb.Message) {
-	if msg.GetType() == pb.MsgVoteResp && m.age()-m.election.began > promiseLife {
+	if msg.GetType() == pb.MsgVoteResp && m.age()-m.election.began > promiseTTL {
 		return
 	}
 	if msg.GetType() == pb.MsgAppResp {
@@ -183,19 +183,19 @@ func (m *Member) sendAppend(p *peer, msg *pb.Message) {
 	if m.log.bytesSince(first-1)-m.log.bytesSince(first-1+n) > maxProbeBytes && m.progress(p).State == tracker.StateProbe {
 		n = 0
 	}
-	head, slots := m.head(p, raftKind), m.log.span(first, first-1+n, math.MaxInt)
+	head, entries := m.head(p, raftKind), m.log.span(first, first-1+n, math.MaxInt)
 	send := func() {
-		if m.log.fill(slots) != nil {
+		if m.log.fill(entries) != nil {
 			return // as if the message were lost
 		}
-		msg.Entries = make([]*pb.Entry, len(slots))
-		for i := range slots {
-			msg.Entries[i] = slots[i].raftEntry(slots[i].data)
+		msg.Entries = make([]*pb.Entry, len(entries))
+		for i := range entries {
+			msg.Entries[i] = entries[i].raftEntry(entries[i].data)
 		}
 		m.env.Send(p.addr, loop.Bulk, appendRaft(head, msg))
 	}
 	switch {
-	case p.loading == 0 && !slices.ContainsFunc(slots, func(s slot) bool { return !s.loaded() }):
+	case p.loading == 0 && !slices.ContainsFunc(entries, func(s logEntry) bool { return !s.loaded() }):
 		send()
 	case p.loading < maxLoading:
 		p.loading++

@@ -31,7 +31,7 @@ func (h hardState) record() []byte {
 	return dst
 }
 
-func (s *slot) record(previousTerm uint64) []byte {
+func (s *logEntry) record(previousTerm uint64) []byte {
 	dst := s.append(append(make([]byte, 0, 32+s.size), entryRecord))
 	return append(codec.AppendBool(codec.AppendUint(dst, previousTerm), s.members), s.data...)
 }
@@ -52,7 +52,7 @@ func openLog(cfg Config) (*entryLog, hardState, error) {
 	state.term = max(state.term, l.last().term)
 	if state.commit < l.base.index {
 		// The damage took the proof that what is left starts at a committed entry.
-		l.reset(position{})
+		l.reset(entryID{})
 		state.commit = 0
 		err = l.file.TrimBefore(everySegment)
 	}
@@ -64,8 +64,8 @@ func (l *entryLog) replay(state *hardState, at wal.Location, record []byte) erro
 	r := codec.NewReader(record)
 	switch kind := codec.Uint[byte](r); kind {
 	case entryRecord:
-		s := slot{position: readPosition(r)}
-		previous := position{term: r.Uint64(), index: s.index - 1}
+		s := logEntry{entryID: readEntryID(r)}
+		previous := entryID{term: r.Uint64(), index: s.index - 1}
 		s.members, s.data = r.Bool(), r.Rest()
 		s.size = len(s.data)
 		if r.Err() != nil || s.index == 0 {
@@ -75,9 +75,9 @@ func (l *entryLog) replay(state *hardState, at wal.Location, record []byte) erro
 			l.reset(previous)
 		}
 		l.put(s)
-		l.stored(s.position, at)
+		l.stored(s.entryID, at)
 	case resetRecord:
-		l.reset(readPosition(r))
+		l.reset(readEntryID(r))
 		state.commit = l.base.index
 	case stateRecord:
 		*state = hardState{r.Uint64(), r.Uint64(), r.Uint64(), r.Uint64()}

@@ -47,7 +47,7 @@ func (m *Member) trouble() string {
 		return fmt.Sprintf("the disk is slow: a write has taken %v", (m.env.Now() - m.writer.since).Round(time.Second))
 	}
 	for p := range m.others() {
-		if p.foreign && m.life.abstaining {
+		if p.foreign && m.incarnation.abstaining {
 			return fmt.Sprintf("this member and %s do not come from the same restore; empty the folder of the one that is outdated", p.addr)
 		}
 	}
@@ -82,10 +82,10 @@ func (m *Member) tickRepair() {
 			m.askAll()
 		}
 	case m.log.corrupt.Load():
-		// A new life, as after a restart with no log. The table stays.
+		// A new incarnation, as after a restart with no log. The table stays.
 		m.writer.next, m.repair.erasing = batch{erase: true}, true
-		m.resetLog(position{})
-		m.beginLife()
+		m.resetLog(entryID{})
+		m.beginIncarnation()
 	default:
 		m.startCopy(m.peers[m.leader], 0)
 	}
@@ -105,12 +105,12 @@ func (m *Member) scrubSome() {
 	if s.busy || m.env.Now() < s.restUntil {
 		return
 	}
-	slots := m.log.span(max(s.index, m.log.base.index)+1, m.log.durable, scrubBytes)
+	entries := m.log.span(max(s.index, m.log.base.index)+1, m.log.durable, scrubBytes)
 	key, tableDone := s.key, s.tableDone
 	s.busy = true
 	// A read that fails marks the log or the table as damaged.
 	m.env.Work(scrubQueue, func() {
-		for _, entry := range slots {
+		for _, entry := range entries {
 			_, _ = m.log.read(entry.at)
 		}
 		if !tableDone {
@@ -118,8 +118,8 @@ func (m *Member) scrubSome() {
 		}
 	}, func() {
 		s.busy, s.key, s.tableDone = false, key, key == nil
-		if len(slots) > 0 {
-			s.index = slots[len(slots)-1].index
+		if len(entries) > 0 {
+			s.index = entries[len(entries)-1].index
 		}
 		if s.tableDone && m.log.bytesSince(s.index) < scrubBytes {
 			*s = scrub{restUntil: m.env.Now() + scrubRest}

@@ -33,7 +33,7 @@ func (c *cluster) holdsStill() {
 }
 
 func TestRolledBackMemberDoesNotBackAStaleOne(t *testing.T) {
-	c := settled(t, 3)
+	c := runningCluster(t, 3)
 	leader, followers := c.roles()
 	stale, forgetful := followers[0], followers[1]
 	old := forgetful.Disk.Image()
@@ -53,7 +53,7 @@ func TestRolledBackMemberDoesNotBackAStaleOne(t *testing.T) {
 }
 
 func TestRolledBackMemberDoesNotConfirmADeposedLeader(t *testing.T) {
-	c := settled(t, 3)
+	c := runningCluster(t, 3)
 	deposed, _ := c.roles()
 	images := map[*world.Process]world.Image{}
 	for _, p := range c.processes {
@@ -74,8 +74,8 @@ func TestRolledBackMemberDoesNotConfirmADeposedLeader(t *testing.T) {
 
 // Of five, the leader and one follower hold an entry. The follower loses it and
 // surveys the other three. Its old acknowledgement must not then make a majority.
-func TestAcknowledgementDiesWithItsLife(t *testing.T) {
-	c := settled(t, 5)
+func TestAcknowledgementDiesWithItsIncarnation(t *testing.T) {
+	c := runningCluster(t, 5)
 	c.idle = true
 	c.w.Run(time.Second)
 	leader, followers := c.roles()
@@ -101,7 +101,7 @@ func TestAcknowledgementDiesWithItsLife(t *testing.T) {
 }
 
 func TestFiveRecoverFromAPowerCutWithoutOne(t *testing.T) {
-	c := settled(t, 5)
+	c := runningCluster(t, 5)
 	for _, p := range c.processes {
 		p.Crash(true)
 	}
@@ -112,7 +112,7 @@ func TestFiveRecoverFromAPowerCutWithoutOne(t *testing.T) {
 }
 
 func TestOperatorDeclaresAMemberGone(t *testing.T) {
-	c := settled(t, 3)
+	c := runningCluster(t, 3)
 	_, followers := c.roles()
 	followers[0].Crash(true)
 	followers[1].Crash(true)
@@ -125,7 +125,7 @@ func TestOperatorDeclaresAMemberGone(t *testing.T) {
 }
 
 func TestConfirmGoesOnWhileEveryDiskIsFull(t *testing.T) {
-	c := settled(t, 3)
+	c := runningCluster(t, 3)
 	leader, _ := c.roles()
 	for _, p := range c.processes {
 		p.Disk.Full = true
@@ -147,7 +147,7 @@ func TestConfirmGoesOnWhileEveryDiskIsFull(t *testing.T) {
 }
 
 func TestLeaderWithAFullDiskHandsOver(t *testing.T) {
-	c := settled(t, 3)
+	c := runningCluster(t, 3)
 	leader, followers := c.roles()
 	leader.Disk.Full = true
 	c.await("the hand-over", func() bool { return !machineOf(leader).leads })
@@ -170,7 +170,7 @@ func TestDeafLeaderDoesNotPutOffTheElection(t *testing.T) {
 }
 
 func TestHandOverNeedsNoTimeout(t *testing.T) {
-	c := settled(t, 3)
+	c := runningCluster(t, 3)
 	old, _ := c.roles()
 	machineOf(old).HandOver()
 	if !c.w.RunUntil(electionTicks*tickPeriod/2, func() bool { leader, _ := c.roles(); return leader != nil && leader != old }) {
@@ -179,7 +179,7 @@ func TestHandOverNeedsNoTimeout(t *testing.T) {
 }
 
 func TestCopySurvivesItsSource(t *testing.T) {
-	c := settled(t, 5)
+	c := runningCluster(t, 5)
 	source, followers := c.roles()
 	c.await("a trim", func() bool {
 		return !slices.ContainsFunc(c.processes, func(p *world.Process) bool { return machineOf(p).First() == 1 })
@@ -196,7 +196,7 @@ func TestCopySurvivesItsSource(t *testing.T) {
 }
 
 func TestCopyThatANewLeaderCannotExtendIsGivenUp(t *testing.T) {
-	c := settled(t, 5)
+	c := runningCluster(t, 5)
 	c.w.Run(15 * time.Second)
 	source, followers := c.roles()
 	slow := followers[0]
@@ -217,7 +217,7 @@ func TestCopyThatANewLeaderCannotExtendIsGivenUp(t *testing.T) {
 
 func TestScrubMendsTheLog(t *testing.T) {
 	for _, victim := range []int{0, 1} {
-		c := settled(t, 3)
+		c := runningCluster(t, 3)
 		c.retained = 1 << 30
 		c.w.Run(3 * time.Second)
 		c.idle = true
@@ -226,9 +226,9 @@ func TestScrubMendsTheLog(t *testing.T) {
 		for range 10 {
 			p.Disk.Corrupt()
 		}
-		m, life := machineOf(p), machineOf(p).life.id
+		m, incarnation := machineOf(p), machineOf(p).incarnation.id
 		c.retained = 0 // so that the checker reads nothing old
-		c.await("the repair", func() bool { return m.life.id != life && sound(p) })
+		c.await("the repair", func() bool { return m.incarnation.id != incarnation && sound(p) })
 		c.idle = false
 		c.awaitProgress(c.processes...)
 		if _, err := m.Read(m.First(), m.committed, 1<<30); err != nil {
@@ -238,7 +238,7 @@ func TestScrubMendsTheLog(t *testing.T) {
 }
 
 func TestCorruptLogIsKeptWhileAMemberIsDown(t *testing.T) {
-	c := settled(t, 3)
+	c := runningCluster(t, 3)
 	leader, followers := c.roles()
 	followers[0].Crash(true)
 	c.w.Run(time.Second)
@@ -251,7 +251,7 @@ func TestCorruptLogIsKeptWhileAMemberIsDown(t *testing.T) {
 }
 
 func TestQuietLogShrinks(t *testing.T) {
-	c := settled(t, 3)
+	c := runningCluster(t, 3)
 	c.retained = 0
 	c.w.Run(10 * time.Second)
 	c.idle = true
@@ -275,7 +275,7 @@ func (c *cluster) replace(remove, add loop.Addr) error {
 }
 
 func TestReplaceMembersAtNewAddresses(t *testing.T) {
-	c := settled(t, 3)
+	c := runningCluster(t, 3)
 	c.w.Run(10 * time.Second)
 	leader, followers := c.roles()
 	dead, kept := followers[0], followers[1]

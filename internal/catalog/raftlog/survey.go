@@ -12,36 +12,36 @@ import (
 
 // Raft is safe only if members remember their votes and their entries, and a
 // member cannot tell a restart from a disk that was rolled back. So each start
-// begins a new life, which takes no part until it has surveyed enough of the
-// others to meet every majority that an earlier life can have been in. It then
+// begins a new incarnation, which takes no part until it has surveyed enough of
+// the others to meet every majority that an earlier one can have been in. It then
 // votes only in terms later than theirs, and only for a log as new as theirs.
 //
-// A promise of an earlier life may still be on its way to a majority: a leader
+// A promise of an earlier incarnation may still be on its way to a majority: a leader
 // has counted its acknowledgement, and a third member's comes after the survey.
 // If all the others answer, whoever holds that promise is among them. If not,
-// only answers given after promiseLife count, and no member counts a promise
+// only answers given after promiseTTL count, and no member counts a promise
 // older than that. So only catalogs of four or more rely on the clocks' rates.
 const (
-	promiseLife = 4 * time.Second
+	promiseTTL = 4 * time.Second
 	// promiseGone allows for clocks that run a tenth fast and slow.
-	promiseGone = promiseLife * 5 / 4
+	promiseGone = promiseTTL * 5 / 4
 )
 
-type life struct {
+type incarnation struct {
 	id    uint64
 	born  time.Duration
 	stamp time.Duration // the last sent of an envelope; no two are equal
-	// blank is true if the life began with no log, and so can vouch for nothing.
+	// blank is true if the incarnation began with no log, and so can vouch for nothing.
 	blank bool
 	// abstaining lasts until the durable log has reached floor, which is set once there is a Raft node.
 	abstaining bool
-	floor      position
+	floor      entryID
 }
 
-// An answer is how a member stands.
+// An answer tells a surveying member this member's term, log and table.
 type answer struct {
 	term          uint64
-	last, applied position
+	last, applied entryID
 	// surveyed is true if term is at least any term that the member ever voted in.
 	surveyed bool
 	blank    bool
@@ -56,11 +56,11 @@ func (a answer) append(dst []byte) []byte {
 }
 
 func readAnswer(r *codec.Reader) answer {
-	return answer{term: r.Uint64(), last: readPosition(r), applied: readPosition(r), surveyed: r.Bool(), blank: r.Bool(), members: readMembership(r)}
+	return answer{term: r.Uint64(), last: readEntryID(r), applied: readEntryID(r), surveyed: r.Bool(), blank: r.Bool(), members: readMembership(r)}
 }
 
-func (m *Member) beginLife() {
-	m.life = life{id: m.env.Rand().Uint64() | 1, born: m.env.Now(), blank: m.log.last().index == 0, abstaining: true}
+func (m *Member) beginIncarnation() {
+	m.incarnation = incarnation{id: m.env.Rand().Uint64() | 1, born: m.env.Now(), blank: m.log.last().index == 0, abstaining: true}
 	m.node, m.role, m.leader = nil, raft.StateFollower, raft.None
 	m.confirms.asked = 0
 	for _, p := range m.peers {
@@ -69,10 +69,10 @@ func (m *Member) beginLife() {
 }
 
 // age starts at 1, so that 0 can mean never.
-func (m *Member) age() time.Duration { return m.env.Now() - m.life.born + 1 }
+func (m *Member) age() time.Duration { return m.env.Now() - m.incarnation.born + 1 }
 
-// alive reports whether p's present life is known to have lasted until promiseLife ago.
-func (m *Member) alive(p *peer) bool { return p.echo > 0 && m.age()-p.echo <= promiseLife }
+// alive reports whether p's present incarnation is known to have lasted until promiseTTL ago.
+func (m *Member) alive(p *peer) bool { return p.echo > 0 && m.age()-p.echo <= promiseTTL }
 
 // responsive reports whether p has answered within the least election timeout.
 func (m *Member) responsive(p *peer) bool {
@@ -90,7 +90,7 @@ func (m *Member) askAll() {
 func (m *Member) sendAnswer(p *peer) {
 	a := answer{
 		term: m.term, last: m.log.last(), applied: m.applier.applied,
-		surveyed: m.node != nil, blank: m.life.blank && m.life.abstaining, members: m.members,
+		surveyed: m.node != nil, blank: m.incarnation.blank && m.incarnation.abstaining, members: m.members,
 	}
 	m.env.Send(p.addr, loop.Control, a.append(m.head(p, answerKind)))
 }
@@ -122,7 +122,7 @@ func (m *Member) surveyEnough() bool {
 	return answered == n-1 || sound > n-m.members.quorum() || answered+gone == n-1 && n-gone >= m.members.quorum()
 }
 
-// couldSurvey reports whether enough members are answering for a new life to begin.
+// couldSurvey reports whether enough members are answering for a new incarnation to begin.
 func (m *Member) couldSurvey() bool {
 	answering := 0
 	for p := range m.others() {
@@ -135,7 +135,7 @@ func (m *Member) couldSurvey() bool {
 
 // conclude ends the survey, and later the abstention, as soon as each can end.
 func (m *Member) conclude() {
-	if !m.life.abstaining || !m.members.has(m.cfg.Self) {
+	if !m.incarnation.abstaining || !m.members.has(m.cfg.Self) {
 		return
 	}
 	if m.surveyEnough() {
@@ -147,21 +147,21 @@ func (m *Member) conclude() {
 		}
 		// The newest log may end in entries that were never committed and are then
 		// lost. The survey goes on, so that the floor comes down in that case.
-		if floor := newest(logs, tables); m.node == nil || floor.before(m.life.floor) {
-			m.life.floor = floor
+		if floor := newest(logs, tables); m.node == nil || floor.before(m.incarnation.floor) {
+			m.incarnation.floor = floor
 		}
 		if m.node == nil {
 			m.join(max(term, tables.term), logs)
 		}
 	}
 	durableTerm, _ := m.log.term(m.log.durable)
-	if m.node != nil && !(position{durableTerm, m.log.durable}).before(m.life.floor) {
-		m.life.abstaining = false
+	if m.node != nil && !(entryID{durableTerm, m.log.durable}).before(m.incarnation.floor) {
+		m.incarnation.abstaining = false
 		m.cfg.Log.Info("caught up with the other members", "index", m.log.durable)
 	}
 }
 
-func (m *Member) join(term uint64, newestLog position) {
+func (m *Member) join(term uint64, newestLog entryID) {
 	if newestLog.before(m.applier.applied) {
 		// No log reaches this table: it is a restored backup, or all that damage has left.
 		m.resetLog(m.applier.applied)
@@ -173,4 +173,4 @@ func (m *Member) join(term uint64, newestLog position) {
 }
 
 // mayBack reports whether the member may vote for a candidate whose log ends at last.
-func (m *Member) mayBack(last position) bool { return !last.before(m.life.floor) }
+func (m *Member) mayBack(last entryID) bool { return !last.before(m.incarnation.floor) }

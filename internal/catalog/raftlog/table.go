@@ -109,12 +109,12 @@ func (r *reader) decode(key []byte, read func(*codec.Reader)) {
 	}
 }
 
-func (r *reader) applied() (p position) {
+func (r *reader) applied() (p entryID) {
 	r.decode(appliedKey, func(in *codec.Reader) {
 		if version := in.Uint64(); version != tableVersion {
 			must(fmt.Errorf("%w: format %d", errNewerTable, version))
 		}
-		p = readPosition(in)
+		p = readEntryID(in)
 	})
 	return p
 }

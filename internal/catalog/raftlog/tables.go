@@ -18,34 +18,34 @@ import (
 
 const (
 	tableFormat = "table-%d"
-	// completeFile marks a generation that is whole. The newest one with it is the table.
+	// completeFile marks a table version that is whole. The newest one with it is the table.
 	completeFile = "COMPLETE"
 )
 
 var errClosed = errors.New("the table is closed")
 
-// A generation is one Pebble database. It has no log of its own: it records the
+// A tableDB is one Pebble database. It has no log of its own: it records the
 // index that it has applied, and the replicated log supplies the rest.
-type generation struct {
+type tableDB struct {
 	number uint64
 	db     *pebble.DB // nil if it would not open
 	damage atomic.Pointer[error]
-	// lent holds the states that other members are copying. Only lendQueue uses it.
-	lent map[loop.Addr]*pebble.Snapshot
+	// snapshots holds the states that other members are copying. Only snapshotQueue uses it.
+	snapshots map[loop.Addr]*pebble.Snapshot
 }
 
-func (g *generation) check(err error) error {
+func (g *tableDB) check(err error) error {
 	if err != nil {
 		g.damage.CompareAndSwap(nil, &err)
 	}
 	return err
 }
 
-func (g *generation) close() (err error) {
+func (g *tableDB) close() (err error) {
 	if g == nil || g.db == nil {
 		return nil
 	}
-	for _, snapshot := range g.lent {
+	for _, snapshot := range g.snapshots {
 		err = errors.Join(err, snapshot.Close())
 	}
 	return errors.Join(err, g.db.Close())
@@ -56,17 +56,17 @@ func (g *generation) close() (err error) {
 // All methods but damage may block.
 type tables struct {
 	cfg  Config
-	disk *patientDisk
+	disk *spaceWaitingFS
 	// incoming is used by one goroutine at a time: that of applyQueue.
-	incoming *generation
+	incoming *tableDB
 
 	mu      sync.RWMutex // held to replace or close current, and shared to use it
-	current atomic.Pointer[generation]
+	current atomic.Pointer[tableDB]
 }
 
 func newTables(cfg Config) *tables {
-	t := &tables{cfg: cfg, disk: &patientDisk{FS: cfg.FS, log: cfg.Log}}
-	t.current.Store(&generation{})
+	t := &tables{cfg: cfg, disk: &spaceWaitingFS{FS: cfg.FS, log: cfg.Log}}
+	t.current.Store(&tableDB{})
 	return t
 }
 
@@ -132,8 +132,8 @@ func (t *tables) removeOthers() error {
 	return errors.Join(err, wal.SyncDir(t.cfg.FS, t.cfg.Dir))
 }
 
-func (t *tables) open(number uint64) (g *generation, err error) {
-	g = &generation{number: number, lent: map[loop.Addr]*pebble.Snapshot{}}
+func (t *tables) open(number uint64) (g *tableDB, err error) {
+	g = &tableDB{number: number, snapshots: map[loop.Addr]*pebble.Snapshot{}}
 	options := &pebble.Options{
 		FS: t.disk, DisableWAL: true, FormatMajorVersion: pebble.FormatTableFormatV6,
 		CacheSize: 128 << 20, MemTableSize: 32 << 20, MemTableStopWritesThreshold: 4,
@@ -203,7 +203,7 @@ func (t *tables) damage() error {
 }
 
 // use calls f with the table unless it is damaged. An error from f means that it now is.
-func (t *tables) use(f func(*generation) error) error {
+func (t *tables) use(f func(*tableDB) error) error {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	if err := t.damage(); err != nil {
@@ -214,7 +214,7 @@ func (t *tables) use(f func(*generation) error) error {
 }
 
 func (t *tables) view(read func(*reader)) error {
-	return t.use(func(g *generation) error {
+	return t.use(func(g *tableDB) error {
 		snapshot := g.db.NewSnapshot()
 		return errors.Join(attempt(func() {
 			r := &reader{from: snapshot}
@@ -225,12 +225,12 @@ func (t *tables) view(read func(*reader)) error {
 }
 
 func (t *tables) update(write func(*tableWriter)) error {
-	return t.use(func(g *generation) error { return update(g.db, write) })
+	return t.use(func(g *tableDB) error { return update(g.db, write) })
 }
 
 // flush reports whether the table is now durable. It does not wait for space, which would hold up a shutdown.
 func (t *tables) flush() (durable bool) {
-	_ = t.use(func(g *generation) error {
+	_ = t.use(func(g *tableDB) error {
 		if t.disk.full() {
 			return nil
 		}
@@ -249,7 +249,7 @@ func (t *tables) flush() (durable bool) {
 
 func (t *tables) close() error {
 	t.disk.closed.Store(true)
-	closed := &generation{}
+	closed := &tableDB{}
 	_ = closed.check(errClosed)
 	t.mu.Lock()
 	defer t.mu.Unlock()

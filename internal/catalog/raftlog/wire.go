@@ -28,8 +28,8 @@ const (
 type envelope struct {
 	kind kind
 	from loop.Addr
-	// fromLife is the sender's life, and toLife the receiver's as the sender knows it.
-	fromLife, toLife uint64
+	// fromIncarnation is the sender's incarnation, and toIncarnation the receiver's as the sender knows it.
+	fromIncarnation, toIncarnation uint64
 	// sent is the sender's clock. echo is the latest sent that it has had from the
 	// receiver, so the message is known to be later than that on the receiver's own clock.
 	sent, echo time.Duration
@@ -40,7 +40,7 @@ type envelope struct {
 
 func (e envelope) encode() []byte {
 	dst := codec.AppendBytes([]byte{loop.ConsensusProtocol, wireVersion, byte(e.kind)}, e.from)
-	for _, v := range []uint64{e.fromLife, e.toLife, uint64(e.sent), uint64(e.echo), e.wanted, e.lineage} {
+	for _, v := range []uint64{e.fromIncarnation, e.toIncarnation, uint64(e.sent), uint64(e.echo), e.wanted, e.lineage} {
 		dst = codec.AppendUint(dst, v)
 	}
 	return dst
@@ -51,7 +51,7 @@ func readEnvelope(r *codec.Reader) envelope {
 		r.Fail()
 	}
 	return envelope{
-		kind: codec.Uint[kind](r), from: loop.Addr(r.Text()), fromLife: r.Uint64(), toLife: r.Uint64(),
+		kind: codec.Uint[kind](r), from: loop.Addr(r.Text()), fromIncarnation: r.Uint64(), toIncarnation: r.Uint64(),
 		sent: time.Duration(r.Uint64()), echo: time.Duration(r.Uint64()), wanted: r.Uint64(), lineage: r.Uint64(),
 	}
 }
@@ -67,12 +67,12 @@ type peer struct {
 	contact
 }
 
-// A contact is what is known of a peer's present life.
+// A contact is what is known of a peer's present incarnation.
 type contact struct {
-	life       uint64
-	sent, echo time.Duration // the latest of each that it has sent
-	lapsed     bool          // Raft holds nothing that this life acknowledged
-	answer     *answer
+	incarnation uint64
+	sent, echo  time.Duration // the latest of each that it has sent
+	lapsed      bool          // Raft holds nothing that this incarnation acknowledged
+	answer      *answer
 }
 
 func (m *Member) peer(addr loop.Addr) *peer {
@@ -85,8 +85,8 @@ func (m *Member) peer(addr loop.Addr) *peer {
 
 // head returns the start of a message to p.
 func (m *Member) head(p *peer, k kind) []byte {
-	m.life.stamp = max(m.life.stamp+1, m.age())
-	return envelope{k, m.cfg.Self, m.life.id, p.life, m.life.stamp, p.sent, m.writer.wanted, m.lineage()}.encode()
+	m.incarnation.stamp = max(m.incarnation.stamp+1, m.age())
+	return envelope{k, m.cfg.Self, m.incarnation.id, p.incarnation, m.incarnation.stamp, p.sent, m.writer.wanted, m.lineage()}.encode()
 }
 
 // Receive takes a message of loop.ConsensusProtocol.
@@ -103,7 +103,7 @@ func (m *Member) Receive(msg loop.Message) {
 	if err != nil {
 		m.cfg.Log.Warn("dropped a message from a member; do all run the same version?", "from", msg.From, "error", err)
 	}
-	m.settle()
+	m.finishEvent()
 }
 
 func (m *Member) dispatch(e envelope, r *codec.Reader) error {
@@ -112,13 +112,13 @@ func (m *Member) dispatch(e envelope, r *codec.Reader) error {
 	if p.foreign {
 		return nil
 	}
-	if p.life != e.fromLife {
-		p.contact = contact{life: e.fromLife}
+	if p.incarnation != e.fromIncarnation {
+		p.contact = contact{incarnation: e.fromIncarnation}
 		m.forgetProgress(p)
 	}
 	p.sent = max(p.sent, e.sent)
-	if e.toLife != m.life.id {
-		// It was meant for an earlier life, whose log may have been different. The answer introduces this one.
+	if e.toIncarnation != m.incarnation.id {
+		// It was meant for an earlier incarnation, whose log may have been different. The answer introduces this one.
 		m.sendAnswer(p)
 		return nil
 	}

@@ -36,18 +36,18 @@ type writer struct {
 // A batch is done in the order of its fields.
 type batch struct {
 	erase   bool
-	reset   *position
+	reset   *entryID
 	entries []batchEntry
 	replies []*pb.Message
 }
 
 type batchEntry struct {
-	slot
+	logEntry
 	previousTerm uint64
 }
 
 // resetLog empties the log, to go on after base.
-func (m *Member) resetLog(base position) {
+func (m *Member) resetLog(base entryID) {
 	m.log.reset(base)
 	m.writer.next.reset, m.writer.next.entries = &base, nil
 }
@@ -55,11 +55,11 @@ func (m *Member) resetLog(base position) {
 // enqueue takes what Raft wants written.
 func (m *Member) enqueue(msg *pb.Message) {
 	if snapshot := msg.GetSnapshot().GetMetadata(); snapshot != nil {
-		m.resetLog(position{snapshot.GetTerm(), snapshot.GetIndex()})
+		m.resetLog(entryID{snapshot.GetTerm(), snapshot.GetIndex()})
 	}
 	next := &m.writer.next
 	for _, e := range msg.GetEntries() {
-		s := slot{position: position{e.GetTerm(), e.GetIndex()}, members: e.GetType() != pb.EntryNormal, size: len(e.GetData()), data: e.GetData()}
+		s := logEntry{entryID: entryID{e.GetTerm(), e.GetIndex()}, members: e.GetType() != pb.EntryNormal, size: len(e.GetData()), data: e.GetData()}
 		previousTerm, _ := m.log.term(s.index - 1)
 		m.log.put(s)
 		next.entries = append(next.entries, batchEntry{s, previousTerm})
@@ -88,10 +88,10 @@ func (m *Member) write() {
 		return
 	}
 	w.busy, w.since = true, m.env.Now()
-	m.tryWrite(b, state, m.life.id)
+	m.tryWrite(b, state, m.incarnation.id)
 }
 
-func (m *Member) tryWrite(b batch, state hardState, life uint64) {
+func (m *Member) tryWrite(b batch, state hardState, incarnation uint64) {
 	var locations []wal.Location
 	var err error
 	m.env.Work(logQueue, func() { locations, err = m.log.write(b, state) }, func() {
@@ -101,17 +101,17 @@ func (m *Member) tryWrite(b batch, state hardState, life uint64) {
 		}
 		w.err = err
 		if err != nil {
-			m.env.After(writeRetry, func() { m.tryWrite(b, state, life) })
+			m.env.After(writeRetry, func() { m.tryWrite(b, state, incarnation) })
 			return
 		}
 		w.busy, w.saved = false, state
-		if life == m.life.id {
+		if incarnation == m.incarnation.id {
 			for i, e := range b.entries {
-				m.log.stored(e.position, locations[i])
+				m.log.stored(e.entryID, locations[i])
 			}
 			m.reply(b.replies)
 		}
-		m.settle()
+		m.finishEvent()
 	})
 }
 
@@ -148,7 +148,7 @@ func (m *Member) trim() {
 		return
 	}
 	// Raft's own applied index can trail the table's, and Raft still reads the entries after it.
-	limit := min(w.retain-1, m.applier.flushed, w.saved.commit, m.node.BasicStatus().Applied, l.durable-1, m.oldestLoan())
+	limit := min(w.retain-1, m.applier.flushed, w.saved.commit, m.node.BasicStatus().Applied, l.durable-1, m.oldestSnapshot())
 	through := max(l.base.index, min(limit, w.wanted))
 	for through < limit && l.bytesSince(through) > slackSegments*m.cfg.SegmentSize {
 		through++
@@ -157,7 +157,7 @@ func (m *Member) trim() {
 		return
 	}
 	l.dropThrough(through)
-	segment := l.slot(through + 1).at.Segment
+	segment := l.get(through + 1).at.Segment
 	var err error
 	w.trimming = true
 	m.env.Work(logQueue, func() { err = l.file.TrimBefore(segment) }, func() {

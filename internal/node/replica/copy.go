@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// pagePatience is how long a source has to give a page before the next source is tried.
-	pagePatience = 3 * time.Second
+	// pageTimeout is how long a source has to give a page before the next source is tried.
+	pageTimeout  = 3 * time.Second
 	declinePause = 100 * time.Millisecond
 )
 
@@ -36,20 +36,20 @@ type copying struct {
 }
 
 type recordsCopy struct {
-	asking
+	pageRequests
 	next    replication.RecordsRequest
 	sources []index.Node
 	page    *replication.RecordsPage
 }
 
-// asking is the state of asking for one page after another.
-type asking struct {
+// pageRequests is the state of asking for one page after another.
+type pageRequests struct {
 	// request is the ID of the page awaited, or 0. askAt is when to ask again.
 	request uint64
 	askAt   time.Duration
-	// source picks a node. A lane whose own failed it stays with another until strayUntil.
-	source     int
-	strayUntil time.Duration
+	// source picks a node. A lane whose usual source failed stays with another until fallbackUntil.
+	source        int
+	fallbackUntil time.Duration
 }
 
 func (r *Replica) onTrimmed(m replication.Trimmed) {
@@ -78,18 +78,18 @@ func (r *Replica) requestPages() {
 	if c := r.disk.records; c == nil {
 		r.copyEntries()
 	} else if c.page == nil && r.env.Now() >= c.askAt {
-		r.askSource(&c.asking, c.sources, &c.next.Request, &c.next)
+		r.askSource(&c.pageRequests, c.sources, &c.next.Request, &c.next)
 	}
 }
 
 // askSource sends m, which starts with head, to the next of the nodes if the last one failed.
-func (r *Replica) askSource(a *asking, nodes []index.Node, head *replication.Request, m replication.Message) {
+func (r *Replica) askSource(a *pageRequests, nodes []index.Node, head *replication.Request, m replication.Message) {
 	now := r.env.Now()
 	if a.request != 0 {
-		a.source, a.strayUntil = a.source+1, now+sourceGrudge
+		a.source, a.fallbackUntil = a.source+1, now+sourceBackoff
 	}
 	head.ID = r.env.Rand().Uint64() | 1
-	a.request, a.askAt = head.ID, now+pagePatience
+	a.request, a.askAt = head.ID, now+pageTimeout
 	others := slices.DeleteFunc(slices.Clone(nodes), func(n index.Node) bool { return n.Name == r.cfg.Node.Name })
 	if len(others) > 0 {
 		r.send(loop.Addr(others[a.source%len(others)].Mesh), loop.Bulk, m)
@@ -99,7 +99,7 @@ func (r *Replica) askSource(a *asking, nodes []index.Node, head *replication.Req
 func (r *Replica) onDecline(m replication.Decline) {
 	d, retryAt := r.disk, r.env.Now()+declinePause
 	if l := d.laneAwaiting(m.ID); l != nil {
-		l.askAt, l.strayUntil = retryAt, retryAt+sourceGrudge
+		l.askAt, l.fallbackUntil = retryAt, retryAt+sourceBackoff
 		d.declined(l)
 	} else if d.records != nil && d.records.request == m.ID {
 		d.records.askAt = retryAt
@@ -107,7 +107,7 @@ func (r *Replica) onDecline(m replication.Decline) {
 }
 
 // received notes that a page has arrived, and paces the next.
-func (r *Replica) received(a *asking, size int) {
+func (r *Replica) received(a *pageRequests, size int) {
 	r.metrics.copied.Add(float64(size))
 	now := r.env.Now()
 	wait := r.pacer.turn(now)
@@ -123,11 +123,11 @@ func (r *Replica) onRecordsPage(m replication.RecordsPage) {
 		return
 	}
 	if !d.note.CopyingRecords && d.durable.Position > 0 {
-		// Old data is given up only now that a source has shown itself.
+		// Old data is given up only now that a source has answered.
 		r.startAgain(errors.New("the catalog's log no longer reaches this node"))
 		return
 	}
-	r.received(&d.records.asking, m.Records.Size())
+	r.received(&d.records.pageRequests, m.Records.Size())
 	d.records.page = &m
 }
 

@@ -17,39 +17,39 @@ const (
 	// lanes is how many pages are awaited at once: two from each other member of a
 	// group, so that a source reads one while it sends another.
 	lanes = 4
-	// A haul is meant to have haulSize bytes, the size of the store's files. One that
-	// turns out larger, as a single slot may, is written out every maxHaulMemory bytes.
-	haulSize      = 8 << 20
-	maxHaulMemory = 4 * haulSize
-	// maxUnwritten bounds the hauls in memory, and maxHauls those that the store has yet to take.
+	// A transfer is meant to have transferSize bytes, the size of the store's files. One that
+	// turns out larger, as a single slot may, is written out every maxTransferMemory bytes.
+	transferSize      = 8 << 20
+	maxTransferMemory = 4 * transferSize
+	// maxUnwritten bounds the transfers in memory, and maxTransfers those that the store has yet to take.
 	maxUnwritten = lanes + 2
-	maxHauls     = 256
-	// storeEvery spaces the writes that take hauls, each of which is a flush.
+	maxTransfers = 256
+	// storeEvery spaces the writes that take transfers, each of which is a flush.
 	storeEvery = time.Second
-	// sourceGrudge is how long a lane stays away from a source that failed it.
-	sourceGrudge = 30 * time.Second
+	// sourceBackoff is how long a lane avoids a source that failed.
+	sourceBackoff = 30 * time.Second
 )
 
-// entriesCopy is the state of copying the slots that a node lacks, in hauls. A haul's
+// entriesCopy is the state of copying the slots that a node lacks, in transfers. A transfer's
 // pages are in order, so they become a file as they are, and are never deduped or sorted.
 type entriesCopy struct {
-	hauls []*haul
-	lanes [lanes]lane
+	transfers []*transfer
+	lanes     [lanes]lane
 	// since, unless 0, is a position from which the node has followed all missing slots.
 	since index.Position
-	// stride is how many slots the next haul takes, less one.
+	// stride is how many slots the next transfer takes, less one.
 	stride  int
 	storeAt time.Duration
 }
 
-// A lane fetches one haul at a time.
+// A lane fetches one transfer at a time.
 type lane struct {
-	asking
-	haul *haul
+	pageRequests
+	transfer *transfer
 }
 
-// A haul is the entries of some slots, on their way into the store.
-type haul struct {
+// A transfer is the entries of some slots, on their way into the store.
+type transfer struct {
 	span index.Span
 	next replication.EntriesRequest
 	// fetched is set once no page is to come. abandoned is set if the slots were dropped meanwhile.
@@ -65,42 +65,42 @@ type haul struct {
 	parcels   []store.Parcel
 }
 
-func (h *haul) written() bool { return h.fetched && len(h.pages) == 0 }
+func (t *transfer) written() bool { return t.fetched && len(t.pages) == 0 }
 
 // copyEntries starts the requests and imports that have become possible.
 func (r *Replica) copyEntries() {
 	d, now := r.disk, r.env.Now()
-	for _, h := range d.hauls {
-		if len(h.pages) > 0 && (h.fetched || h.pagesSize >= maxHaulMemory) && !h.importing {
-			r.importHaul(h)
+	for _, t := range d.transfers {
+		if len(t.pages) > 0 && (t.fetched || t.pagesSize >= maxTransferMemory) && !t.importing {
+			r.importTransfer(t)
 		}
 	}
 	for i := range d.lanes {
 		l := &d.lanes[i]
-		if l.haul == nil && now >= l.askAt {
-			l.haul = r.nextHaul()
-			if now >= l.strayUntil {
+		if l.transfer == nil && now >= l.askAt {
+			l.transfer = r.nextTransfer()
+			if now >= l.fallbackUntil {
 				l.source = i
 			}
 		}
-		if h := l.haul; h != nil && h.pagesSize < maxHaulMemory && now >= l.askAt {
-			owner := d.note.Map.Overlapping(h.span)[0].Owner
-			r.askSource(&l.asking, d.note.Map.Group(owner).Nodes, &h.next.Request, &h.next)
+		if t := l.transfer; t != nil && t.pagesSize < maxTransferMemory && now >= l.askAt {
+			owner := d.note.Map.Overlapping(t.span)[0].Owner
+			r.askSource(&l.pageRequests, d.note.Map.Group(owner).Nodes, &t.next.Request, &t.next)
 		}
 	}
 }
 
-// nextHaul claims some missing slots of one shard, or returns nil.
-func (r *Replica) nextHaul() *haul {
+// nextTransfer claims some missing slots of one shard, or returns nil.
+func (r *Replica) nextTransfer() *transfer {
 	d := r.disk
 	free, unwritten := d.note.missing(), 0
-	if len(free) == 0 || !d.note.exact() || len(d.hauls) >= maxHauls {
+	if len(free) == 0 || !d.note.exact() || len(d.transfers) >= maxTransfers {
 		return nil
 	}
 	var claimed []index.Span
-	for _, h := range d.hauls {
-		claimed = append(claimed, h.span)
-		if !h.written() {
+	for _, t := range d.transfers {
+		claimed = append(claimed, t.span)
+		if !t.written() {
 			unwritten++
 		}
 	}
@@ -112,19 +112,19 @@ func (r *Replica) nextHaul() *haul {
 	span := free[r.env.Rand().IntN(len(free))]
 	span.Last = min(span.First+index.Slot(min(d.stride, span.Len()-1)), d.note.Map.Overlapping(span)[0].Last)
 	d.since = cmp.Or(d.since, d.position())
-	h := &haul{span: span, next: replication.EntriesRequest{
+	t := &transfer{span: span, next: replication.EntriesRequest{
 		Request: replication.Request{Cluster: r.cluster, AtLeast: d.since},
 		From:    index.Cursor{Key: span.Range().First},
 		Last:    span.Last,
 	}}
-	d.hauls = append(d.hauls, h)
-	return h
+	d.transfers = append(d.transfers, t)
+	return t
 }
 
 // laneAwaiting returns the lane that sent a request, or nil.
 func (c *entriesCopy) laneAwaiting(id uint64) *lane {
 	for i := range c.lanes {
-		if l := &c.lanes[i]; l.haul != nil && l.request == id {
+		if l := &c.lanes[i]; l.transfer != nil && l.request == id {
 			return l
 		}
 	}
@@ -134,59 +134,59 @@ func (c *entriesCopy) laneAwaiting(id uint64) *lane {
 func (r *Replica) onEntriesPage(m replication.EntriesPage) {
 	d := r.disk
 	l := d.laneAwaiting(m.ID)
-	if l == nil || m.Last < l.haul.span.First {
+	if l == nil || m.Last < l.transfer.span.First {
 		return
 	}
-	h, size := l.haul, len(m.Page.Data)
-	r.received(&l.asking, size)
-	h.pages, h.pagesSize, h.size = append(h.pages, m.Page.Data), h.pagesSize+size, h.size+size
-	h.readAt, h.next.From = max(h.readAt, m.Position), m.Page.Next
+	t, size := l.transfer, len(m.Page.Data)
+	r.received(&l.pageRequests, size)
+	t.pages, t.pagesSize, t.size = append(t.pages, m.Page.Data), t.pagesSize+size, t.size+size
+	t.readAt, t.next.From = max(t.readAt, m.Position), m.Page.Next
 	if m.Page.Done {
-		h.fetched, h.span.Last, l.haul = true, min(h.span.Last, m.Last), nil
+		t.fetched, t.span.Last, l.transfer = true, min(t.span.Last, m.Last), nil
 		// A few slots say little of the rest, so the stride grows by steps.
-		d.stride = min(int(int64(h.span.Len())*haulSize/int64(h.size+1)), 32*(d.stride+1), index.Slots) - 1
+		d.stride = min(int(int64(t.span.Len())*transferSize/int64(t.size+1)), 32*(d.stride+1), index.Slots) - 1
 		d.stride = max(d.stride, 0)
 	}
 }
 
-// declined frees a lane whose haul has not begun, since nothing is lost by trying other slots.
+// declined frees a lane whose transfer has not begun, since nothing is lost by trying other slots.
 func (c *entriesCopy) declined(l *lane) {
-	if l.haul.size == 0 {
-		c.hauls = slices.DeleteFunc(c.hauls, func(h *haul) bool { return h == l.haul })
-		l.haul = nil
+	if l.transfer.size == 0 {
+		c.transfers = slices.DeleteFunc(c.transfers, func(t *transfer) bool { return t == l.transfer })
+		l.transfer = nil
 	}
 }
 
-func (r *Replica) importHaul(h *haul) {
-	d, span, pages := r.disk, h.span, h.pages
-	h.importing = true
+func (r *Replica) importTransfer(t *transfer) {
+	d, span, pages := r.disk, t.span, t.pages
+	t.importing = true
 	var parcel store.Parcel
 	r.job(importQueue, func(store.View) (err error) {
 		parcel, err = d.store.Import(span, pages)
 		return err
 	}, func(err error) {
-		h.importing = false
+		t.importing = false
 		if err != nil {
-			d.abandon(h) // the pages may be what is wrong
+			d.abandon(t) // the pages may be what is wrong
 			for i := range d.lanes {
 				d.lanes[i].askAt = max(d.lanes[i].askAt, r.env.Now()+diskRetry)
 			}
 		} else if parcel != nil {
-			h.parcels = append(h.parcels, parcel)
+			t.parcels = append(t.parcels, parcel)
 		}
-		h.pages, h.pagesSize = nil, 0
+		t.pages, t.pagesSize = nil, 0
 	})
 }
 
-// abandon stops a haul. Its parcels still go to the store, which alone can dispose of them.
-func (c *entriesCopy) abandon(h *haul) {
-	h.fetched, h.abandoned = true, true
-	if !h.importing {
-		h.pages, h.pagesSize = nil, 0
+// abandon stops a transfer. Its parcels still go to the store, which alone can dispose of them.
+func (c *entriesCopy) abandon(t *transfer) {
+	t.fetched, t.abandoned = true, true
+	if !t.importing {
+		t.pages, t.pagesSize = nil, 0
 	}
 	for i := range c.lanes {
-		if l := &c.lanes[i]; l.haul == h {
-			l.haul, l.request, l.askAt = nil, 0, 0
+		if l := &c.lanes[i]; l.transfer == t {
+			l.transfer, l.request, l.askAt = nil, 0, 0
 		}
 	}
 }
@@ -194,44 +194,44 @@ func (c *entriesCopy) abandon(h *haul) {
 // abandonEntries is for a new shard map or dropped slots: pages from before them no longer make a slot whole.
 func (c *entriesCopy) abandonEntries(dropped index.Spans) {
 	c.since = 0
-	for _, h := range c.hauls {
-		if len(dropped.Within(index.Spans{h.span})) > 0 {
-			c.abandon(h)
+	for _, t := range c.transfers {
+		if len(dropped.Within(index.Spans{t.span})) > 0 {
+			c.abandon(t)
 		}
 	}
 }
 
-// storable reports whether the store can take a haul now.
-func (d *disk) storable(h *haul) bool { return h.written() && h.readAt <= d.position() }
+// storable reports whether the store can take a transfer now.
+func (d *disk) storable(t *transfer) bool { return t.written() && t.readAt <= d.position() }
 
-// haulsDue reports whether to store hauls. The last ones do not wait.
-func (d *disk) haulsDue(now time.Duration) bool {
-	return slices.ContainsFunc(d.hauls, d.storable) &&
-		(now >= d.storeAt || !slices.ContainsFunc(d.hauls, func(h *haul) bool { return !h.written() }))
+// transfersDue reports whether to store transfers. The last ones do not wait.
+func (d *disk) transfersDue(now time.Duration) bool {
+	return slices.ContainsFunc(d.transfers, d.storable) &&
+		(now >= d.storeAt || !slices.ContainsFunc(d.transfers, func(t *transfer) bool { return !t.written() }))
 }
 
-func (r *Replica) storeHauls() {
+func (r *Replica) storeTransfers() {
 	d := r.disk
 	u, next := store.Update{}, d.note
-	var taken []*haul
-	for _, h := range d.hauls {
-		if !d.storable(h) {
+	var taken []*transfer
+	for _, t := range d.transfers {
+		if !d.storable(t) {
 			continue
 		}
-		taken, u.Parcels = append(taken, h), append(u.Parcels, h.parcels...)
-		if h.abandoned {
-			u.Drop = u.Drop.With(index.Spans{h.span}.Without(next.wanted)...)
+		taken, u.Parcels = append(taken, t), append(u.Parcels, t.parcels...)
+		if t.abandoned {
+			u.Drop = u.Drop.With(index.Spans{t.span}.Without(next.wanted)...)
 		} else {
-			next.Held = next.Held.With(h.span)
+			next.Held = next.Held.With(t.span)
 		}
 		// Should the write fail, the parcels are gone, and the slots are to be copied again.
-		h.parcels, h.abandoned = nil, true
+		t.parcels, t.abandoned = nil, true
 	}
 	d.storeAt = r.env.Now() + storeEvery
 	if !d.copiedUnflushed {
 		d.copiedUnflushed, d.heldBeforeCopy = true, d.note.Held
 	}
 	r.apply(u, next, func() {
-		d.hauls = slices.DeleteFunc(d.hauls, func(h *haul) bool { return slices.Contains(taken, h) })
+		d.transfers = slices.DeleteFunc(d.transfers, func(t *transfer) bool { return slices.Contains(taken, t) })
 	})
 }

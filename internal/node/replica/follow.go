@@ -20,8 +20,8 @@ const (
 
 	// A fetch that gets no reply goes to the next member, after a wait that
 	// doubles between these bounds, since the reply may only be large.
-	minFetchPatience = 400 * time.Millisecond
-	maxFetchPatience = 4 * time.Second
+	minFetchTimeout = 400 * time.Millisecond
+	maxFetchTimeout = 4 * time.Second
 
 	// maxUnstored is how many published slices may wait for the store before fetching pauses.
 	maxUnstored = 4
@@ -49,7 +49,7 @@ type following struct {
 // A slice is a feed that is durable but not yet wholly in the store.
 type slice struct {
 	replication.Feed
-	doubts *doubts
+	touched *pendingChanges
 	// dedupedAt is a position that the store had reached when repeats were dropped.
 	dedupedAt index.Position
 	// endsRound is set if it reached the target, so that it may be published at any time.
@@ -80,13 +80,13 @@ func (r *Replica) fetch() {
 	if d.durable.Position >= r.target || d.appending || now < d.refetchAt || backlog || d.records != nil {
 		return
 	}
-	if d.store.Pressure().Wait { // rounds slow to the pace of the merges, and the end of each merge leads here
+	if d.store.Pressure().Wait { // rounds slow to the pace of the merges; each merge that ends calls fetch again
 		return
 	}
 	if d.unanswered > 0 {
 		r.contact.feeder++
 	}
-	d.refetchAt = now + min(minFetchPatience<<min(d.unanswered/len(r.contact.members), 8), maxFetchPatience)
+	d.refetchAt = now + min(minFetchTimeout<<min(d.unanswered/len(r.contact.members), 8), maxFetchTimeout)
 	d.unanswered++
 	r.send(r.contact.members[r.contact.feeder%len(r.contact.members)], loop.Bulk,
 		replication.Fetch{Cluster: r.cluster, After: d.durable, Until: r.target, Slots: r.dutiesAhead().wanted})
@@ -172,7 +172,7 @@ func decodeSlice(record []byte, name string) (slice, error) {
 	if !isFeed {
 		return slice{}, fmt.Errorf("a record of the write-ahead log is not a slice: %w", err)
 	}
-	return slice{Feed: feed, doubts: newDoubts(feed.Changes)}, nil
+	return slice{Feed: feed, touched: newPendingChanges(feed.Changes)}, nil
 }
 
 // replay takes one record of the write-ahead log, at start-up.

@@ -12,21 +12,21 @@ const (
 	renewPeriod = 500 * time.Millisecond
 	// A node whose last renewal got no reply asks every member, this often.
 	searchPeriod = 300 * time.Millisecond
-	// greetPeriod is shorter than the mesh keeps an unused connection.
-	greetPeriod = 10 * time.Second
+	// keepAlivePeriod is shorter than the mesh keeps an unused connection.
+	keepAlivePeriod = 10 * time.Second
 )
 
 // contact is what a node knows of the catalog's members.
 type contact struct {
 	members []loop.Addr
-	// leader is the member that last replied as leader or was named as one. It is empty when in doubt.
+	// leader is the member that last replied as leader or was named as one. It is empty when none is known.
 	leader loop.Addr
 	// feeder picks the member to fetch from. It starts at random, to spread the nodes over the members.
 	feeder int
 	// heardUntil is one lease past the last reply.
 	heardUntil   time.Duration
 	contradicted bool
-	greetAt      time.Duration
+	keepAliveAt  time.Duration
 }
 
 // lease is a node's right to answer without asking the catalog.
@@ -62,17 +62,17 @@ func (r *Replica) renew() {
 		r.contact.leader = ""
 	}
 	r.report(replication.RequestNotice)
-	r.greet()
+	r.keepAlive()
 }
 
-// greet keeps a connection open to each member that may lead next. Otherwise every
+// keepAlive keeps a connection open to each member that may lead next. Otherwise every
 // node's handshake would reach them at once, while lookups in doubt wait for their election.
-func (r *Replica) greet() {
+func (r *Replica) keepAlive() {
 	c := &r.contact
-	if r.env.Now() < c.greetAt {
+	if r.env.Now() < c.keepAliveAt {
 		return
 	}
-	c.greetAt = r.env.Now() + greetPeriod
+	c.keepAliveAt = r.env.Now() + keepAlivePeriod
 	for _, member := range c.members {
 		if member != c.leader {
 			r.send(member, loop.Control, replication.ReadIndexRequest{ID: r.env.Rand().Uint64()})
@@ -82,16 +82,16 @@ func (r *Replica) greet() {
 
 // report tells the leader where the node stands. A node that has slots to answer
 // for asks for a lease with every notice, and with every report while it has none.
-func (r *Replica) report(wish replication.LeaseRequest) {
+func (r *Replica) report(request replication.LeaseRequest) {
 	d, now := r.disk, r.env.Now()
 	if d == nil || r.lease.resigned {
 		return
 	}
-	needsLease := wish == replication.RequestNotice || wish == replication.RequestNothing && now >= r.lease.until
+	needsLease := request == replication.RequestNotice || request == replication.RequestNothing && now >= r.lease.until
 	if needsLease && len(d.note.Held) > 0 {
-		wish = replication.RequestLease
+		request = replication.RequestLease
 	}
-	if (wish == replication.RequestNotice || wish == replication.RequestLease) && (!r.lease.awaiting || now >= r.lease.renewAt) {
+	if (request == replication.RequestNotice || request == replication.RequestLease) && (!r.lease.awaiting || now >= r.lease.renewAt) {
 		r.lease.awaiting, r.lease.renewAt = true, now+renewPeriod
 		if r.contact.leader == "" {
 			r.lease.renewAt = now + searchPeriod
@@ -105,7 +105,7 @@ func (r *Replica) report(wish replication.LeaseRequest) {
 	}
 	m := replication.Report{
 		Node: r.cfg.Node, Cluster: r.cluster, Incarnation: r.lease.incarnation, Serial: r.lease.serial,
-		LeaseRequest: wish, Sent: now, Durable: d.durable, Leased: now < r.lease.until, Paced: now < d.pacedUntil,
+		LeaseRequest: request, Sent: now, Durable: d.durable, Leased: now < r.lease.until, Paced: now < d.pacedUntil,
 		Entries: uint64(stats.Entries), DiskBytes: uint64(stats.DiskBytes), Trouble: d.troubleText(),
 	}
 	if ahead.Map != nil {

@@ -6,7 +6,7 @@ import (
 )
 
 type metrics struct {
-	repeats, questions, corruptions, scrubbed, copied                            prometheus.Counter
+	repeats, readIndexRequests, corruptions, scrubbed, copied                    prometheus.Counter
 	leased, group, position, behind, missing, entries, contexts, bytes, troubled prometheus.Gauge
 }
 
@@ -19,20 +19,20 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		return factory.NewGauge(prometheus.GaugeOpts{Name: "hushdex_node_" + name, Help: help})
 	}
 	return &metrics{
-		repeats:     counter("repeats_total", "Entries dropped on arrival because the store had their twin."),
-		questions:   counter("questions_total", "Questions sent to the catalog for lookups in doubt."),
-		corruptions: counter("corruptions_total", "Checksum failures that started a repair."),
-		scrubbed:    counter("scrubbed_bytes_total", "Bytes verified by the background scrub."),
-		copied:      counter("copied_bytes_total", "Bytes copied from other nodes."),
-		leased:      gauge("leased", "1 if the node may answer lookups."),
-		group:       gauge("group", "The node's group, or 0 for a spare."),
-		position:    gauge("position", "The log position of the node's store."),
-		behind:      gauge("positions_behind", "Published log records that the node has not stored."),
-		missing:     gauge("missing_slots", "Slots that the node has still to copy."),
-		entries:     gauge("entries", "Entries stored, with removed ones until they are reclaimed."),
-		contexts:    gauge("contexts", "Live contexts."),
-		bytes:       gauge("disk_bytes", "Size of the store."),
-		troubled:    gauge("disk_failing", "1 if the last write to the disk failed."),
+		repeats:           counter("repeats_total", "Entries dropped on arrival because the store had their twin."),
+		readIndexRequests: counter("questions_total", "Read index requests sent to the catalog for lookups in doubt."),
+		corruptions:       counter("corruptions_total", "Checksum failures that started a repair."),
+		scrubbed:          counter("scrubbed_bytes_total", "Bytes verified by the background scrub."),
+		copied:            counter("copied_bytes_total", "Bytes copied from other nodes."),
+		leased:            gauge("leased", "1 if the node may answer lookups."),
+		group:             gauge("group", "The node's group, or 0 for a spare."),
+		position:          gauge("position", "The log position of the node's store."),
+		behind:            gauge("positions_behind", "Published log records that the node has not stored."),
+		missing:           gauge("missing_slots", "Slots that the node has still to copy."),
+		entries:           gauge("entries", "Entries stored, with removed ones until they are reclaimed."),
+		contexts:          gauge("contexts", "Live contexts."),
+		bytes:             gauge("disk_bytes", "Size of the store."),
+		troubled:          gauge("disk_failing", "1 if the last write to the disk failed."),
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 
 const noteVersion = 1
 
-// A note says what a store's contents amount to. It is saved atomically with them.
+// A note describes a store's contents: whose they are, and as of which position and map. It is saved atomically with them.
 type note struct {
 	// Name is the node's. The contents are right only for the groups that it has been in.
 	Name    string

@@ -10,20 +10,20 @@ import (
 )
 
 const (
-	// settlePatience outlasts an election.
-	settlePatience = 1500 * time.Millisecond
-	// repeatAfter is the wait for a known leader's verdict. A question is seldom lost, and repeating it slows a busy leader.
-	repeatAfter = 400 * time.Millisecond
-	maxSettling = 16 << 10
+	// readIndexTimeout outlasts an election.
+	readIndexTimeout = 1500 * time.Millisecond
+	// repeatAfter is the wait for a known leader's reply. A request is seldom lost, and repeating it slows a busy leader.
+	repeatAfter         = 400 * time.Millisecond
+	maxReadIndexWaiters = 16 << 10
 )
 
-// settling is the lookups that wait to learn the published position. A verdict
-// serves only those that were waiting when its question was first sent.
-type settling struct {
+// readIndexQueue is the lookups that wait to learn the published position. A reply
+// serves only those that were waiting when its request was first sent.
+type readIndexQueue struct {
 	count atomic.Int64
 	// Waiters move from unasked to asked to told, and keep their order.
 	unasked, asked, told []waiter
-	question             replication.ReadIndexRequest
+	request              replication.ReadIndexRequest
 	askedAt              time.Duration
 }
 
@@ -37,32 +37,32 @@ type waiter struct {
 // was the published one at some instant after the call, or ErrUnavailable. It
 // needs no lease. Any goroutine may call it. done runs on the loop.
 func (r *Replica) ReadIndex(done func(*Reading, error)) {
-	admitted := r.settling.count.Add(1) <= maxSettling
+	admitted := r.readIndex.count.Add(1) <= maxReadIndexWaiters
 	r.env.Post(func() {
-		w := waiter{done: done, deadline: r.env.Now() + settlePatience}
+		w := waiter{done: done, deadline: r.env.Now() + readIndexTimeout}
 		if !admitted {
 			r.finish(w, nil)
 			return
 		}
-		r.settling.unasked = append(r.settling.unasked, w)
+		r.readIndex.unasked = append(r.readIndex.unasked, w)
 		r.ask()
 	})
 }
 
 func (r *Replica) ask() {
-	s := &r.settling
+	s := &r.readIndex
 	if len(s.asked) > 0 || len(s.unasked) == 0 {
 		return
 	}
 	s.asked, s.unasked = s.unasked, nil
-	s.question, s.askedAt = replication.ReadIndexRequest{ID: r.env.Rand().Uint64()}, r.env.Now()
-	r.metrics.questions.Inc()
-	r.sendToLeader(s.question)
+	s.request, s.askedAt = replication.ReadIndexRequest{ID: r.env.Rand().Uint64()}, r.env.Now()
+	r.metrics.readIndexRequests.Inc()
+	r.sendToLeader(s.request)
 }
 
 func (r *Replica) onReadIndexReply(m replication.ReadIndexReply) {
-	s := &r.settling
-	if m.ID != s.question.ID || m.Cluster != r.cluster || r.contact.contradicted {
+	s := &r.readIndex
+	if m.ID != s.request.ID || m.Cluster != r.cluster || r.contact.contradicted {
 		return
 	}
 	r.published, r.target = max(r.published, m.Published), max(r.target, m.Published)
@@ -71,26 +71,26 @@ func (r *Replica) onReadIndexReply(m replication.ReadIndexReply) {
 		s.told = append(s.told, w)
 	}
 	s.asked = nil
-	r.serveSettled()
+	r.serveTold()
 	r.ask()
 }
 
-// serveSettled serves the waiters whose position the store has reached. If it has
+// serveTold serves the waiters whose position the store has reached. If it has
 // gone further, that position too was published while they waited.
-func (r *Replica) serveSettled() {
-	r.settling.told = slices.DeleteFunc(r.settling.told, func(w waiter) bool {
+func (r *Replica) serveTold() {
+	r.readIndex.told = slices.DeleteFunc(r.readIndex.told, func(w waiter) bool {
 		if w.published > r.disk.position() {
 			return false
 		}
 		reading := r.reading()
-		reading.at.doubts = nil
+		reading.at.pending = nil
 		r.finish(w, reading)
 		return true
 	})
 }
 
-func (r *Replica) tickSettling() {
-	s, now := &r.settling, r.env.Now()
+func (r *Replica) tickReadIndex() {
+	s, now := &r.readIndex, r.env.Now()
 	for _, waiters := range [...]*[]waiter{&s.told, &s.asked, &s.unasked} {
 		for len(*waiters) > 0 && (*waiters)[0].deadline <= now {
 			r.finish((*waiters)[0], nil)
@@ -99,14 +99,14 @@ func (r *Replica) tickSettling() {
 	}
 	if len(s.asked) > 0 && (r.contact.leader == "" || now-s.askedAt >= repeatAfter) {
 		s.askedAt = now
-		r.sendToLeader(s.question)
+		r.sendToLeader(s.request)
 	}
 	r.ask()
 }
 
 // finish gives w the reading or, if that is nil, an error.
 func (r *Replica) finish(w waiter, reading *Reading) {
-	r.settling.count.Add(-1)
+	r.readIndex.count.Add(-1)
 	if reading == nil {
 		w.done(nil, ErrUnavailable)
 	} else {

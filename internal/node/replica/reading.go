@@ -18,13 +18,13 @@ var (
 	ErrInDoubt = errors.New("the answer is changing")
 )
 
-// A standing is all that lookups need of the node's state, as of one instant.
-type standing struct {
+// A snapshot is all that lookups need of the node's state, as of one instant.
+type snapshot struct {
 	disk *disk // only to name where damage was found
 	view store.View
 	duties
-	// doubts cover everything from the view's position to the newest that was reported.
-	doubts []*doubts
+	// pending covers everything from the view's position to the newest that was reported.
+	pending []*pendingChanges
 	// hiding is set if any provider is hidden.
 	hiding bool
 	// sparse is set if over an eighth of the group's slots are still to be copied.
@@ -36,13 +36,13 @@ type standing struct {
 
 // show lets lookups see the node's present state. Before a view is released, show must have replaced it.
 func (r *Replica) show() {
-	next := standing{leasedUntil: r.lease.until, heardUntil: r.contact.heardUntil, contradicted: r.contact.contradicted}
+	next := snapshot{leasedUntil: r.lease.until, heardUntil: r.contact.heardUntil, contradicted: r.contact.contradicted}
 	if d := r.disk; d != nil {
 		next.disk, next.view, next.duties, next.hiding = d, d.view, d.note.duties, d.hiding
 		next.sparse = 8*next.owned.Without(next.Held).Len() > next.owned.Len()
 		for _, s := range d.pending {
 			if len(s.Changes) > 0 {
-				next.doubts = append(next.doubts, s.doubts)
+				next.pending = append(next.pending, s.touched)
 			}
 		}
 	}
@@ -56,7 +56,7 @@ func (r *Replica) show() {
 // safe for concurrent use, and what it returns is valid until Release.
 type Reading struct {
 	replica *Replica
-	at      standing
+	at      snapshot
 }
 
 // Begin returns a reading under the node's lease. Any goroutine may call it.
@@ -85,19 +85,19 @@ func (r *Replica) reading() *Reading {
 	return reading
 }
 
-func (r *Replica) standing() standing {
+func (r *Replica) snapshot() snapshot {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	return r.shown
 }
 
 // Map returns the newest published shard map that the node has, or nil. Any goroutine may call it.
-func (r *Replica) Map() *index.Map { return r.standing().Map }
+func (r *Replica) Map() *index.Map { return r.snapshot().Map }
 
 // Ready returns nil if the node answers for all of its group's shards or, if it
 // has none, can forward. Any goroutine may call it.
 func (r *Replica) Ready() error {
-	at, now := r.standing(), r.env.Now()
+	at, now := r.snapshot(), r.env.Now()
 	switch {
 	case at.contradicted:
 		return errors.New("the catalog's log contradicts this node's")
@@ -138,7 +138,7 @@ func (v *Reading) Find(r index.Range, maxKeys int, buf *store.Buffer) (more bool
 	if err != nil {
 		return false, v.failed(err)
 	}
-	for _, d := range v.at.doubts {
+	for _, d := range v.at.pending {
 		if d.touchAnswer(r, buf.Matches) {
 			return false, ErrInDoubt
 		}
@@ -167,7 +167,7 @@ func (v *Reading) Alias(alias []byte) (c index.Context, found bool, err error) {
 	if err != nil {
 		return c, false, v.failed(err)
 	}
-	for _, d := range v.at.doubts {
+	for _, d := range v.at.pending {
 		if d.aliases[string(alias)] || found && d.touchRecords(c.Generation, c.Provider) {
 			return c, false, ErrInDoubt
 		}

@@ -58,14 +58,14 @@ type Replica struct {
 	// disk is nil while a damaged or outdated one is being replaced.
 	disk *disk
 
-	contact  contact
-	lease    lease
-	settling settling
-	pacer    pacer
+	contact   contact
+	lease     lease
+	readIndex readIndexQueue
+	pacer     pacer
 
 	// mu covers shown, which is what lookups see.
 	mu    sync.RWMutex
-	shown standing
+	shown snapshot
 	// readers counts unreleased readings.
 	readers atomic.Int64
 }
@@ -156,7 +156,7 @@ func (r *Replica) tick() {
 		r.advance()
 		r.metrics.observe(r)
 	}
-	r.tickSettling()
+	r.tickReadIndex()
 	r.env.After(r.untilTick(), r.tick)
 }
 
@@ -164,7 +164,7 @@ func (r *Replica) tick() {
 // Waking a process costs more than all that a tick does.
 func (r *Replica) untilTick() time.Duration {
 	d := r.disk
-	if d == nil || d.durable.Position < r.target || r.settling.count.Load() > 0 || r.contact.leader == "" || d.troubleText() != "" {
+	if d == nil || d.durable.Position < r.target || r.readIndex.count.Load() > 0 || r.contact.leader == "" || d.troubleText() != "" {
 		return tickPeriod
 	}
 	return max(r.lease.renewAt-r.env.Now(), tickPeriod)

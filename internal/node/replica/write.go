@@ -16,7 +16,7 @@ const storeQueue loop.Queue = "store"
 type writing struct {
 	busy    bool
 	retryAt time.Duration
-	// holding is set during a flush that no publication should overtake. The slice that ends a round then waits in held.
+	// holding is set during a flush between rounds. The report that would end the next round waits in held until it is over.
 	holding bool
 	held    func()
 	// damaged is the slots that failed a checksum and are still to be dropped.
@@ -42,12 +42,12 @@ func (r *Replica) write() {
 		r.flush()
 	case len(d.pending) > 0 && d.position() < r.published:
 		r.storePublished()
-	case d.haulsDue(now):
-		r.storeHauls()
+	case d.transfersDue(now):
+		r.storeTransfers()
 	case d.records != nil && d.records.page != nil:
 		r.storeRecordsPage()
 	case d.flushDue(now) && !slices.ContainsFunc(d.pending, func(s slice) bool { return s.endsRound }):
-		// Lookups in doubt would wait for the flush. This way an acknowledgement does instead.
+		// Between rounds, so that lookups in doubt do not wait for the flush. The next acknowledgement does instead.
 		d.holding = true
 		r.flush()
 	}
@@ -87,7 +87,7 @@ func (r *Replica) apply(u store.Update, next note, done func()) {
 		}
 		d.note = next
 		r.takeView(done)
-		r.serveSettled()
+		r.serveTold()
 	})
 }
 

@@ -39,7 +39,7 @@ type Report struct {
 	Paced bool
 	// MapVersion is the shard map in force at Durable. By that map, the node has
 	// on disk every entry of the shards that its group owns (HoldsOwned), and of
-	// those that it is heir to as well (HoldsAll).
+	// those that are moving to it as well (HoldsAll).
 	MapVersion           uint64
 	HoldsOwned, HoldsAll bool
 	// Entries, DiskBytes and Trouble are for operators.
@@ -126,7 +126,7 @@ func (m ReadIndexRequest) append(dst []byte) []byte {
 
 func readReadIndexRequest(r *codec.Reader) Message { return ReadIndexRequest{r.Uint64()} }
 
-// A ReadIndexReply gives the position that was the published one at some instant after the question was first sent.
+// A ReadIndexReply gives the position that was the published one at some instant after the request was first sent.
 type ReadIndexReply struct {
 	ID        uint64
 	Cluster   ClusterID

@@ -24,7 +24,7 @@ func (id ClusterID) Admits(other ClusterID) bool { return id == 0 || id == other
 // never falls. A node draws a new one when it starts and when it hands back a lease.
 type Incarnation uint64
 
-// An Epoch names one spell of leadership. Unlike a Raft term it is random, so it
+// An Epoch names one unbroken period of leadership. Unlike a Raft term it is random, so it
 // is not used twice even by a catalog whose members have all been rolled back.
 type Epoch uint64
 

@@ -171,7 +171,7 @@ func (c *Chaos) drain(p *Process) func() {
 	if !ok {
 		return nil
 	}
-	l := p.life
+	l := p.incarnation
 	l.Post(func() { drainer.Drain(func() { l.Halt(errDrained) }) })
 	return func() { c.stop(p, false)() }
 }

@@ -31,9 +31,9 @@ type Process struct {
 	// Err is why the program last failed to start or halted, until it next starts.
 	Err error
 
-	world *World
-	boot  Boot
-	life  *life
+	world       *World
+	boot        Boot
+	incarnation *incarnation
 }
 
 // Add adds a process with an empty disk, not yet started.
@@ -45,26 +45,26 @@ func (w *World) Add(addr loop.Addr, role auth.Role, boot Boot) *Process {
 
 // Program returns the running program, or nil.
 func (p *Process) Program() Program {
-	if p.life == nil {
+	if p.incarnation == nil {
 		return nil
 	}
-	return p.life.program
+	return p.incarnation.program
 }
 
 // Awake reports whether the process runs and is not frozen.
-func (p *Process) Awake() bool { return p.life != nil && p.life.frozen == 0 }
+func (p *Process) Awake() bool { return p.incarnation != nil && p.incarnation.frozen == 0 }
 
 // Start starts the program, unless it runs.
 func (p *Process) Start() {
-	if p.life != nil {
+	if p.incarnation != nil {
 		return
 	}
 	w := p.world
-	l := &life{
+	l := &incarnation{
 		Process: p, offset: w.Upto(time.Hour), rate: 1 + w.Drift*(2*w.Rand.Float64()-1),
 		random: rand.New(rand.NewPCG(w.Rand.Uint64(), 0)), queues: map[loop.Queue][]job{},
 	}
-	p.life, p.Err = l, nil
+	p.incarnation, p.Err = l, nil
 	program, err := p.boot(l, p.Disk.mount(), w.logger(p.Addr))
 	if err != nil {
 		l.Halt(err)
@@ -100,12 +100,12 @@ func (p *Process) end() {
 	if program := p.Program(); program != nil {
 		_ = program.Close()
 	}
-	p.life = nil
+	p.incarnation = nil
 }
 
 // Freeze holds back all that is due to the running program until thaw is called. Its clock goes on.
 func (p *Process) Freeze() (thaw func()) {
-	l := p.life
+	l := p.incarnation
 	if l == nil {
 		return func() {}
 	}
@@ -120,8 +120,8 @@ func (p *Process) Freeze() (thaw func()) {
 	}
 }
 
-// A life is the Env of one run of a program.
-type life struct {
+// An incarnation is the Env of one run of a program.
+type incarnation struct {
 	*Process
 	program Program
 	offset  time.Duration
@@ -134,9 +134,9 @@ type life struct {
 
 type job struct{ work, done func() }
 
-func (l *life) run(f func()) {
+func (l *incarnation) run(f func()) {
 	switch {
-	case l.life != l:
+	case l.incarnation != l:
 	case l.frozen > 0:
 		l.held = append(l.held, f)
 	default:
@@ -147,23 +147,25 @@ func (l *life) run(f func()) {
 	}
 }
 
-func (l *life) Send(to loop.Addr, lane loop.Lane, payload []byte) {
-	if l.life == l && l.Disk.mounted {
+func (l *incarnation) Send(to loop.Addr, lane loop.Lane, payload []byte) {
+	if l.incarnation == l && l.Disk.mounted {
 		l.world.send(l.Process, to, lane, payload)
 	}
 }
 
-func (l *life) Now() time.Duration { return l.offset + time.Duration(float64(l.world.now)*l.rate) }
-func (l *life) Post(f func())      { l.world.After(0, func() { l.run(f) }) }
-func (l *life) Rand() *rand.Rand   { return l.random }
-func (l *life) Halt(err error)     { l.Err = err }
+func (l *incarnation) Now() time.Duration {
+	return l.offset + time.Duration(float64(l.world.now)*l.rate)
+}
+func (l *incarnation) Post(f func())    { l.world.After(0, func() { l.run(f) }) }
+func (l *incarnation) Rand() *rand.Rand { return l.random }
+func (l *incarnation) Halt(err error)   { l.Err = err }
 
-func (l *life) After(d time.Duration, f func()) {
+func (l *incarnation) After(d time.Duration, f func()) {
 	// A little more, so that rounding never makes a timer early.
 	l.world.After(time.Duration(float64(max(d, 0))/l.rate)+2, func() { l.run(f) })
 }
 
-func (l *life) Work(q loop.Queue, work, done func()) {
+func (l *incarnation) Work(q loop.Queue, work, done func()) {
 	l.queues[q] = append(l.queues[q], job{work, done})
 	if len(l.queues[q]) == 1 {
 		l.serve(q)
@@ -171,7 +173,7 @@ func (l *life) Work(q loop.Queue, work, done func()) {
 }
 
 // serve does the queue's first job. Other events come both before the work and between it and done.
-func (l *life) serve(q loop.Queue) {
+func (l *incarnation) serve(q loop.Queue) {
 	j, delay := l.queues[q][0], l.world.Upto(l.Healthy+l.Slowness)
 	l.After(delay*3/4, func() {
 		j.work()

@@ -150,7 +150,7 @@ func (w *World) send(from *Process, to loop.Addr, lane loop.Lane, payload []byte
 	}
 	message := loop.Message{From: from.Addr, Role: from.Role, Payload: slices.Clone(payload)}
 	w.After(at-w.now, func() {
-		if l := target.life; l != nil {
+		if l := target.incarnation; l != nil {
 			l.run(func() { l.program.Receive(message) })
 		}
 	})

@@ -10,20 +10,20 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// A patientDisk makes Pebble wait for space. Left alone, Pebble ends the process
+// A spaceWaitingFS makes Pebble wait for space. Left alone, Pebble ends the process
 // when it cannot write its manifest, and spins when it cannot flush.
-type patientDisk struct {
+type spaceWaitingFS struct {
 	vfs.FS
 	log     *slog.Logger
 	waiting atomic.Int32
 	closed  atomic.Bool
 }
 
-func (d *patientDisk) full() bool { return d.waiting.Load() > 0 }
+func (d *spaceWaitingFS) full() bool { return d.waiting.Load() > 0 }
 
 func noSpace(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
-func (d *patientDisk) retry(try func() error) error {
+func (d *spaceWaitingFS) retry(try func() error) error {
 	err := try()
 	if !noSpace(err) {
 		return err
@@ -39,7 +39,7 @@ func (d *patientDisk) retry(try func() error) error {
 	return err
 }
 
-func (d *patientDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (d *spaceWaitingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	var file vfs.File
 	err := d.retry(func() (err error) {
 		file, err = d.FS.Create(name, category)
@@ -48,15 +48,15 @@ func (d *patientDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 	if err != nil {
 		return nil, err
 	}
-	return patientFile{file, d}, nil
+	return spaceWaitingFile{file, d}, nil
 }
 
-type patientFile struct {
+type spaceWaitingFile struct {
 	vfs.File
-	disk *patientDisk
+	disk *spaceWaitingFS
 }
 
-func (f patientFile) Write(p []byte) (written int, err error) {
+func (f spaceWaitingFile) Write(p []byte) (written int, err error) {
 	err = f.disk.retry(func() error {
 		n, err := f.File.Write(p[written:])
 		written += n

@@ -10,9 +10,9 @@ import (
 	"github.com/hushdex/hushdex/internal/node/store"
 )
 
-// doubts is everything that some changes touch. An answer that it does not
+// pendingChanges indexes everything that some changes touch. An answer that they do not
 // touch is the same at every position from before the changes to after them.
-type doubts struct {
+type pendingChanges struct {
 	added headSet
 	// generations and providers have had their record replaced or removed. Both are sorted.
 	generations []index.Generation
@@ -22,49 +22,49 @@ type doubts struct {
 	remapped bool
 }
 
-func newDoubts(changes []index.Change) *doubts {
-	d := &doubts{aliases: map[string]bool{}}
+func newPendingChanges(changes []index.Change) *pendingChanges {
+	pc := &pendingChanges{aliases: map[string]bool{}}
 	var runs []index.Run
 	for _, c := range changes {
 		runs = append(runs, c.Runs...)
 		for _, context := range c.Contexts {
-			d.generations = append(d.generations, context.Generation)
+			pc.generations = append(pc.generations, context.Generation)
 			if len(context.Alias) > 0 {
-				d.aliases[string(context.Alias)] = true
+				pc.aliases[string(context.Alias)] = true
 			}
 		}
 		for _, p := range c.Providers {
-			d.providers = append(d.providers, p.Number)
+			pc.providers = append(pc.providers, p.Number)
 		}
-		d.generations = append(d.generations, c.Removed...)
-		d.providers = append(d.providers, c.RemovedProviders...)
-		d.remapped = d.remapped || c.Map != nil
+		pc.generations = append(pc.generations, c.Removed...)
+		pc.providers = append(pc.providers, c.RemovedProviders...)
+		pc.remapped = pc.remapped || c.Map != nil
 	}
-	d.added = newHeadSet(runs)
-	slices.Sort(d.generations)
-	slices.Sort(d.providers)
-	return d
+	pc.added = newHeadSet(runs)
+	slices.Sort(pc.generations)
+	slices.Sort(pc.providers)
+	return pc
 }
 
 // touchAnswer reports whether the changes add to r or alter any of its matches.
-func (d *doubts) touchAnswer(r index.Range, matches []store.Match) bool {
-	if d.remapped || d.added.meets(r.First.Head(), r.Last.Head()) {
+func (pc *pendingChanges) touchAnswer(r index.Range, matches []store.Match) bool {
+	if pc.remapped || pc.added.meets(r.First.Head(), r.Last.Head()) {
 		return true
 	}
-	if len(d.generations)+len(d.providers) == 0 {
+	if len(pc.generations)+len(pc.providers) == 0 {
 		return false
 	}
 	for i := range matches {
-		if d.touchRecords(matches[i].Generation, matches[i].Provider) {
+		if pc.touchRecords(matches[i].Generation, matches[i].Provider) {
 			return true
 		}
 	}
 	return false
 }
 
-func (d *doubts) touchRecords(g index.Generation, p index.ProviderNumber) bool {
-	_, context := slices.BinarySearch(d.generations, g)
-	_, provider := slices.BinarySearch(d.providers, p)
+func (pc *pendingChanges) touchRecords(g index.Generation, p index.ProviderNumber) bool {
+	_, context := slices.BinarySearch(pc.generations, g)
+	_, provider := slices.BinarySearch(pc.providers, p)
 	return context || provider
 }
 
@@ -81,8 +81,8 @@ type headSet struct {
 const (
 	// headsPerCell fills a cache line.
 	headsPerCell = 8
-	// A cell of over crowdedCell heads is sorted.
-	crowdedCell = 64
+	// A cell of over largeCell heads is sorted.
+	largeCell = 64
 )
 
 func newHeadSet(runs []index.Run) headSet {
@@ -114,7 +114,7 @@ func newHeadSet(runs []index.Run) headSet {
 		s.heads[*start] = head
 	})
 	for i := range s.starts[1:] {
-		if cell := s.heads[s.starts[i]:s.starts[i+1]]; len(cell) > crowdedCell {
+		if cell := s.heads[s.starts[i]:s.starts[i+1]]; len(cell) > largeCell {
 			slices.Sort(cell)
 		}
 	}
@@ -133,7 +133,7 @@ func (s *headSet) meets(first, last uint64) bool {
 	}
 	for i, end := s.cell(first), s.cell(last); i <= end; i++ {
 		cell := s.heads[s.starts[i]:s.starts[i+1]]
-		if len(cell) > crowdedCell {
+		if len(cell) > largeCell {
 			at, _ := slices.BinarySearch(cell, first)
 			cell = cell[at:min(at+1, len(cell))]
 		}

@@ -16,9 +16,9 @@ func TestHeadSetMeetsWhatAListDoes(t *testing.T) {
 		var runs []index.Run
 		var heads []uint64
 		for range rapid.IntRange(0, 4).Draw(t, "runs") {
-			keys := make([]index.Key, rapid.IntRange(0, 5*crowdedCell).Draw(t, "entries"))
+			keys := make([]index.Key, rapid.IntRange(0, 5*largeCell).Draw(t, "entries"))
 			for i := range keys {
-				heads = append(heads, rapid.Uint64().Draw(t, "head")) // mostly small, so that a cell is crowded
+				heads = append(heads, rapid.Uint64().Draw(t, "head")) // mostly small, so that a cell is large
 				binary.BigEndian.PutUint64(keys[i][:], heads[len(heads)-1])
 			}
 			runs = append(runs, storetest.MakeRun(1, 16, keys))

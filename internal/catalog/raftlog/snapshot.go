@@ -1,0 +1,114 @@
+package raftlog
+
+import (
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/platform/loop"
+)
+
+const snapshotQueue loop.Queue = "consensus-snapshot"
+
+var errSnapshotReleased = errors.New("this member no longer holds the state that was being copied; start again")
+
+// A snapshotSession is one state of the table, held while a member or a backup copies it. For a member,
+// the log after that state is held too, or a long copy would never catch up.
+type snapshotSession struct {
+	copyID  uint64
+	index   uint64 // the state has applied at least this
+	used    time.Duration
+	reading bool
+}
+
+// ReadSnapshot reads a page of the table, from the key first on, for a copy or a backup.
+// All pages with one client and copyID come from one state, and the first page
+// has no key. done runs off the loop, or never if an earlier page is still being read.
+func (m *Member) ReadSnapshot(client loop.Addr, copyID uint64, first []byte, done func(pairs, next []byte, err error)) {
+	l := m.snapshotSessions[client]
+	if l != nil && l.reading {
+		return
+	}
+	fresh := l == nil || l.copyID != copyID
+	if fresh && first != nil {
+		m.env.Work(snapshotQueue, func() { done(nil, nil, errSnapshotReleased) }, nil)
+		return
+	}
+	if fresh {
+		l = &snapshotSession{copyID: copyID, index: m.applier.applied.index}
+		m.snapshotSessions[client] = l
+	}
+	l.reading, l.used = true, m.env.Now()
+	m.env.Work(snapshotQueue, func() {
+		done(m.tables.readSnapshot(client, fresh, first, int(min(m.cfg.SegmentSize, maxPageSize))))
+	}, func() { l.reading = false })
+}
+
+func (m *Member) serveFetch(p *peer, f fetch) {
+	if m.applier.applied.index < f.atLeast || !m.members.has(p.addr) {
+		return
+	}
+	f.atLeast = m.applier.applied.index
+	if l := m.snapshotSessions[p.addr]; l != nil && l.copyID == f.copyID {
+		f.atLeast = l.index
+	}
+	head := m.head(p, pageKind)
+	m.ReadSnapshot(p.addr, f.copyID, f.first, func(pairs, next []byte, err error) {
+		if err == nil {
+			m.env.Send(p.addr, loop.Bulk, page{f, next, pairs}.append(head))
+		}
+	})
+}
+
+func (t *tables) readSnapshot(to loop.Addr, fresh bool, first []byte, size int) (pairs, next []byte, err error) {
+	if fresh {
+		t.releaseSnapshot(to)
+	}
+	held := false
+	err = t.use(func(g *tableDB) error {
+		if fresh {
+			g.snapshots[to] = g.db.NewSnapshot()
+		}
+		held = g.snapshots[to] != nil
+		if !held {
+			return nil // This table has itself been replaced.
+		}
+		return attempt(func() { pairs, next = (&reader{from: g.snapshots[to]}).page(first, size) })
+	})
+	if err == nil && !held {
+		err = errSnapshotReleased
+	}
+	return pairs, next, err
+}
+
+func (t *tables) releaseSnapshot(to loop.Addr) {
+	// If the table is damaged, closing it releases the snapshot.
+	_ = t.use(func(g *tableDB) (err error) {
+		if snapshot := g.snapshots[to]; snapshot != nil {
+			delete(g.snapshots, to)
+			err = snapshot.Close()
+		}
+		return err
+	})
+}
+
+func (m *Member) expireSnapshots() {
+	for _, client := range slices.Sorted(maps.Keys(m.snapshotSessions)) {
+		if l := m.snapshotSessions[client]; !l.reading && m.env.Now()-l.used > copyTimeout {
+			delete(m.snapshotSessions, client)
+			m.env.Work(snapshotQueue, func() { m.tables.releaseSnapshot(client) }, nil)
+		}
+	}
+}
+
+func (m *Member) oldestSnapshot() uint64 {
+	oldest := uint64(math.MaxUint64)
+	for p := range m.others() {
+		if l := m.snapshotSessions[p.addr]; l != nil {
+			oldest = min(oldest, l.index)
+		}
+	}
+	return oldest
+}
