@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/hushdex/hushdex/internal/platform/codec"
 )
 
 // Spans are drawn from a few slots at both ends, where they collide and could overflow.
@@ -63,4 +65,14 @@ func TestBucketKeepsExactlyItsBits(t *testing.T) {
 			t.Fatalf("got %x, want %x", got, want)
 		}
 	})
+}
+
+func TestContextKeepsItsClass(t *testing.T) {
+	for _, class := range []Class{Unclassed, 1, MaxClasses} {
+		want := Context{Generation: 7, Provider: 1<<32 - 1, Class: class}
+		r := codec.NewReader(want.Append(nil))
+		if got := ReadContext(r); r.Close() != nil || got.Class != class || got.Provider != want.Provider {
+			t.Errorf("%+v reads back as %+v", want, got)
+		}
+	}
 }
