@@ -30,6 +30,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
+	"github.com/hushdex/hushdex/internal/route"
 )
 
 // The defaults of Options.
@@ -45,6 +46,12 @@ const MaxCandidates = 4096
 
 // MaxPending is how many lookups a Client has under way at most. More fail with ErrOverloaded.
 const MaxPending = 1 << 17
+
+// With the router's own limits, these keep a client of 1,000 nodes under 4,000 connections.
+const (
+	maxIdle        = 1536
+	maxIdlePerHost = 32
+)
 
 // Options adjusts a Client. The zero value gives the defaults.
 type Options struct {
@@ -70,25 +77,23 @@ type Options struct {
 // A Client looks up content. It is safe for concurrent use.
 type Client struct {
 	options Options
-	given   []*link
+	given   []*target
 	opener  opener
-	spare   lookup.Budget
 
-	// routes is nil until the index has described itself. keys is set before it.
-	routes atomic.Pointer[routes]
-	keys   atomic.Uint64
+	// router has no table until the index has described itself. keys and mapVersion are set before it.
+	router           *route.Router[lookup.Query]
+	keys, mapVersion atomic.Uint64
 
 	mu        sync.Mutex
-	parked    []*call // waiting for the first routes
+	parked    []*call // waiting for the first layout
 	fetching  bool
 	fetchedAt time.Time
 
-	life     context.Context
-	end      context.CancelFunc
-	pending  atomic.Int64 // lookups
-	requests atomic.Int64
-	drained  chan struct{} // gets a value when the last lookup of a closed client ends
-	ownPool  *http.Transport
+	life    context.Context
+	end     context.CancelFunc
+	pending atomic.Int64  // lookups
+	drained chan struct{} // gets a value when the last lookup of a closed client ends
+	ownPool *http.Transport
 }
 
 // New returns a client for the index at one or more find URLs. It makes no request yet.
@@ -107,11 +112,14 @@ func New(urls []string, o Options) (*Client, error) {
 	o.MaxPrefixBits = cmp.Or(o.MaxPrefixBits, DefaultMaxPrefixBits)
 	o.Timeout = cmp.Or(o.Timeout, DefaultTimeout)
 	c := &Client{options: o, drained: make(chan struct{}, 1)}
+	c.router = route.New(route.Config[lookup.Query]{Send: c.send})
 	if o.Transport == nil {
+		// HTTP/1.1 costs both ends less than HTTP/2, and a large answer holds up no other request.
 		c.ownPool = &http.Transport{
-			Proxy: http.ProxyFromEnvironment, ForceAttemptHTTP2: true, DisableCompression: true,
-			MaxIdleConns: maxIdle, MaxIdleConnsPerHost: 2 * fewRequests, IdleConnTimeout: time.Minute,
+			Proxy: http.ProxyFromEnvironment, DisableCompression: true, Protocols: new(http.Protocols),
+			MaxIdleConns: maxIdle, MaxIdleConnsPerHost: maxIdlePerHost, IdleConnTimeout: time.Minute,
 		}
+		c.ownPool.Protocols.SetHTTP1(true)
 		c.options.Transport = c.ownPool
 	}
 	for _, raw := range urls {
@@ -119,7 +127,7 @@ func New(urls []string, o Options) (*Client, error) {
 		if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" || strings.ContainsAny(raw, "?#") {
 			return nil, fmt.Errorf("find URL %q must look like https://host[:port][/path]", raw)
 		}
-		c.given = append(c.given, &link{client: c, url: strings.TrimRight(raw, "/")})
+		c.given = append(c.given, c.router.NewTarget(strings.TrimRight(raw, "/")))
 	}
 	c.life, c.end = context.WithCancel(context.Background())
 	return c, nil
@@ -155,7 +163,7 @@ func (c *Client) FindAsync(hash multihash.Multihash, done func([]Record, error))
 		l.finish(nil, ErrClosed)
 	case pending > MaxPending:
 		l.finish(nil, ErrOverloaded)
-	case c.routes.Load() != nil || !c.park(l):
+	case c.router.Table() != nil || !c.park(l):
 		l.start()
 	}
 }
@@ -168,6 +176,7 @@ func (c *Client) Close() {
 		<-c.drained
 	}
 	c.signalDrained() // for another Close
+	c.router.Wait()
 	if c.ownPool != nil {
 		c.ownPool.CloseIdleConnections()
 	}

@@ -24,6 +24,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
+	"github.com/hushdex/hushdex/internal/route"
 	"github.com/hushdex/hushdex/internal/seal"
 )
 
@@ -270,9 +271,9 @@ func TestHotKeyIsSharedAndSpread(t *testing.T) {
 		}
 		// No time has passed, so each replica's load is all the lookups that it was given.
 		synctest.Wait()
-		for _, l := range c.routes.Load().replicas(index.Bucket(key(1), 8).First.Slot()) {
-			if lookups := l.load.Load(); lookups < 300 {
-				t.Errorf("%s got %d lookups", l.url, lookups)
+		for _, l := range c.router.Table().Groups[0] {
+			if lookups := l.Load(); lookups < 300 {
+				t.Errorf("%s got %d lookups", l.Addr, lookups)
 			}
 		}
 		time.Sleep(time.Second)
@@ -452,7 +453,7 @@ func TestClientPullsInNoServerCode(t *testing.T) {
 		own, ours := strings.CutPrefix(dependency, "github.com/hushdex/hushdex/internal/")
 		heavy := slices.ContainsFunc([]string{"pebble", "raft", "prometheus", "fasthttp", "go-libipni", "libp2p/p2p", "cobra"},
 			func(name string) bool { return strings.Contains(dependency, name) })
-		if heavy || ours && !slices.Contains([]string{"platform/codec", "index/envelope", "index", "seal", "proto/lookup"}, own) {
+		if heavy || ours && !slices.Contains([]string{"platform/codec", "index/envelope", "index", "seal", "proto/lookup", "route"}, own) {
 			t.Errorf("the client imports %s", dependency)
 		}
 	}
@@ -493,7 +494,7 @@ func TestThrottleKeepsExcessFromAnOverloadedNodeAndLifts(t *testing.T) {
 		if refusals, sent := burst(refuse(lookup.Overloaded)); refusals != 1000 || sent == 0 || sent > 200 {
 			t.Errorf("overloaded: %d refused, %d sent", refusals, sent)
 		}
-		time.Sleep(liftAfter)
+		time.Sleep(route.LiftAfter)
 		if refusals, _ := burst(lie(slices.Clip)); refusals > 0 {
 			t.Errorf("%d refused after the overload", refusals)
 		}
@@ -539,7 +540,7 @@ func TestAStallTakesFewConnections(t *testing.T) {
 			c.FindAsync(hash(i), func(records []Record, err error) { x.check(i, records, err) })
 			time.Sleep(time.Millisecond)
 		}
-		if n := len(x.take()); n > fewRequests {
+		if n := len(x.take()); n > 16 {
 			t.Errorf("%d requests at once", n)
 		}
 		time.Sleep(time.Minute)

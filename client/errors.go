@@ -6,14 +6,15 @@ import (
 	"net/http"
 
 	"github.com/hushdex/hushdex/internal/proto/lookup"
+	"github.com/hushdex/hushdex/internal/route"
 )
 
 // A lookup that fails says nothing about who has the content. Match these with errors.Is.
 var (
 	// ErrOverloaded means that the lookup was refused because of load. Try again in a second.
-	ErrOverloaded = errors.New("the index is overloaded")
+	ErrOverloaded = route.ErrOverloaded
 	// ErrUnavailable means that no replica that could vouch for an answer was reached in time.
-	ErrUnavailable = errors.New("the index is unavailable")
+	ErrUnavailable = route.ErrUnavailable
 	// ErrTooLarge means that the answer is past the protocol's limits. Ask for
 	// fewer candidates, allow a longer prefix, or leave AllContexts off.
 	ErrTooLarge = fmt.Errorf("the answer would exceed %d candidates or %d MiB", lookup.MaxCandidates, lookup.MaxFrameSize>>20)
@@ -23,13 +24,7 @@ var (
 	ErrClosed = errors.New("the client is closed")
 )
 
-var (
-	errRefused    = fmt.Errorf("%w: no replica can answer now", ErrUnavailable)
-	errTimedOut   = fmt.Errorf("%w: no answer in time", ErrUnavailable)
-	errUnanswered = fmt.Errorf("%w: the response ended early", ErrUnavailable)
-)
-
-var refusals = [...]error{lookup.Overloaded: ErrOverloaded, lookup.Unavailable: errRefused, lookup.TooLarge: ErrTooLarge}
+var errUnanswered = fmt.Errorf("%w: the response ended early", ErrUnavailable)
 
 // statusError returns the error for an HTTP status other than 200. Even a 404 is
 // a failure: it comes from something that is not an index.

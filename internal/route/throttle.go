@@ -1,4 +1,4 @@
-package client
+package route
 
 import (
 	"sync/atomic"
@@ -7,17 +7,17 @@ import (
 
 const (
 	// minThrottle keeps batches large enough to be cheap. Delay that is not due to load would otherwise shrink them to nothing.
-	minThrottle = maxBatch / 2
+	minThrottle = MaxBatch / 2
 	// A throttle grows by a twentieth each growEvery. That adds a few milliseconds
 	// to the node's queue in the time that the node takes to start refusing again.
 	growEvery = 25 * time.Millisecond
 	// minShed is how many lookups a wholly refused request must have to count as a sign of overload.
 	minShed = 8
-	// liftAfter is how long a node must have refused nothing for the limit to go.
-	liftAfter = 2 * time.Second
+	// LiftAfter is how long a node must have refused nothing for the limit to go.
+	LiftAfter = 2 * time.Second
 )
 
-// A throttle limits the lookups under way to a node that has refused some as
+// A throttle limits the lookups under way to a target that has refused some as
 // overloaded. The excess then fails at once, and costs neither side a request.
 type throttle struct{ state atomic.Pointer[limit] }
 
@@ -29,7 +29,7 @@ type limit struct {
 // current returns the limit in force, or nil.
 func (t *throttle) current() *limit {
 	l := t.state.Load()
-	if l != nil && time.Since(l.cut) > liftAfter {
+	if l != nil && time.Since(l.cut) > LiftAfter {
 		t.state.CompareAndSwap(l, nil)
 		return nil
 	}
