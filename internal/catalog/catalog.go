@@ -68,6 +68,8 @@ type Catalog struct {
 	// state and shards are as of committed, which is ahead of the table.
 	state  state
 	shards *index.Map
+	// restoredKeys are those of the cluster that a restore replaced. They go into the first shard map.
+	restoredKeys index.OHTTPKeys
 	// committed and applied are the newest records that state and the table reflect.
 	committed, applied index.Position
 	// afterApply holds what waits for the table, by rising position.

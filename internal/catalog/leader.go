@@ -59,9 +59,7 @@ func (l *leader) start() {
 	}
 	if l.state.Cluster == 0 {
 		f := founding{Cluster: replication.ClusterID(l.env.Rand().Uint64() | 1), Sealing: control.Sealing{Format: l.cfg.Format}}
-		for i := 0; i < len(f.Sealing.Secret); i += 8 {
-			binary.LittleEndian.PutUint64(f.Sealing.Secret[i:], l.env.Rand().Uint64())
-		}
+		l.fillRandom(f.Sealing.Secret[:])
 		l.propose(f.append(recordOf(kindFounding)))
 	}
 	l.review()
@@ -102,4 +100,11 @@ func (l *leader) tick() {
 	l.reshape()
 	l.expireSteps()
 	l.review()
+}
+
+// fillRandom fills a secret whose size is a multiple of 8.
+func (l *leader) fillRandom(secret []byte) {
+	for i := 0; i < len(secret); i += 8 {
+		binary.LittleEndian.PutUint64(secret[i:], l.env.Rand().Uint64())
+	}
 }

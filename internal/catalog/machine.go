@@ -61,10 +61,12 @@ func (m machine) Load(t table.Reader, applied uint64) {
 	var err error
 	m.shards = nil
 	m.state, err = readState(t)
-	if err == nil && m.state.MapVersion > 0 {
-		row, _ := t.Get(mapKey)
+	if row, found := t.Get(mapKey); err == nil && (found || m.state.MapVersion > 0) {
 		r := codec.NewReader(row)
 		m.shards, err = index.ReadMap(r), r.Close()
+		if m.state.MapVersion == 0 {
+			m.shards, m.restoredKeys = nil, m.shards.OHTTP
+		}
 	}
 	if err = cmp.Or(err, m.cfg.Ledger.Check(t)); err != nil {
 		m.env.Halt(err)

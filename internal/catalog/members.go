@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -79,7 +80,12 @@ func Restore(fs vfs.FS, dir string, backup io.Reader, forget func(table.Writer) 
 			return nil
 		}
 		space := []byte{table.CatalogSpace}
+		lastMap, hadMap := t.Get(mapKey)
+		lastMap = slices.Clone(lastMap)
 		t.DeleteRange(space, table.PrefixEnd(space))
+		if hadMap {
+			t.Set(mapKey, lastMap) // only for its Oblivious HTTP keys, which readers have pinned
+		}
 		t.Set(stateKey, (&state{Closed: true}).encode())
 		return forget(t)
 	})

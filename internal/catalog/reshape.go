@@ -23,6 +23,7 @@ func (l *leader) reshape() {
 	if l.shards == nil {
 		if spares := l.spares(); len(spares) >= l.cfg.Nodes {
 			if first, err := placement.First(l.state.Sealing.Format, spares); err == nil {
+				first.OHTTP = l.restoredKeys
 				l.remap(first, "formed the first groups")
 			}
 		}
@@ -30,6 +31,8 @@ func (l *leader) reshape() {
 		l.remap(placement.Seat(l.shards, moved), "nodes have new addresses")
 	} else if next := placement.HandOver(l.shards, l.readyToOwn); next != nil {
 		l.remap(next, "shards passed to their move targets")
+	} else if l.shards.OHTTP.Staged && l.state.MapAt <= l.state.Published {
+		l.remap(placement.WithKeys(l.shards, index.OHTTPKeys{Keys: l.shards.OHTTP.Keys}), "the nodes have the new Oblivious HTTP key")
 	} else {
 		l.replaceSilent()
 	}
@@ -191,6 +194,14 @@ func (l *leader) plan(order control.Order) (next *index.Map, why string, err err
 		return nil, "", errors.New(l.stalled())
 	case l.remapAt > l.committed:
 		return nil, "", errRemapping
+	case order.RotateKey:
+		var salt [16]byte
+		l.fillRandom(salt[:])
+		keys, err := l.shards.OHTTP.Stage(salt)
+		return placement.WithKeys(l.shards, keys), "adding an Oblivious HTTP key", err
+	case order.RetireKeys:
+		keys, err := l.shards.OHTTP.Retire()
+		return placement.WithKeys(l.shards, keys), "retiring the older Oblivious HTTP keys", err
 	case order.AddGroups != 0:
 		next, err = placement.Grow(l.shards, l.spares(), order.AddGroups)
 		return next, fmt.Sprintf("growing to %d groups", len(l.shards.Groups)+order.AddGroups), err

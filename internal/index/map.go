@@ -44,6 +44,8 @@ type Map struct {
 	Format  Format  `json:"format"`
 	Groups  []Group `json:"groups"` // by rising ID
 	Shards  []Shard `json:"shards"` // in order, covering every slot once
+	// OHTTP is here because every node and front follows the map.
+	OHTTP OHTTPKeys `json:"ohttp,omitzero"`
 }
 
 // Overlapping returns the shards that hold a part of s.
@@ -101,8 +103,14 @@ func (n Node) Append(dst []byte) []byte {
 // ReadNode decodes a Node.
 func ReadNode(r *codec.Reader) Node { return Node{r.Text(), r.Text(), r.Text(), r.Text()} }
 
+// withKeys starts a map that lists Oblivious HTTP keys. Any other starts with its version, which is never 0.
+const withKeys = 0
+
 // Append encodes m.
 func (m *Map) Append(dst []byte) []byte {
+	if len(m.OHTTP.Keys) > 0 {
+		dst = m.OHTTP.append(append(dst, withKeys))
+	}
 	dst = codec.AppendBytes(codec.AppendUint(dst, m.Version), m.Format)
 	dst = codec.AppendList(dst, m.Groups, func(g Group, dst []byte) []byte {
 		return codec.AppendList(codec.AppendUint(dst, g.ID), g.Nodes, Node.Append)
@@ -114,8 +122,14 @@ func (m *Map) Append(dst []byte) []byte {
 
 // ReadMap decodes a Map, and fails the reader unless it is Valid.
 func ReadMap(r *codec.Reader) *Map {
+	var keys OHTTPKeys
+	version := r.Uint64()
+	if version == withKeys {
+		keys, version = readOHTTPKeys(r), r.Uint64()
+	}
 	m := &Map{
-		Version: r.Uint64(),
+		Version: version,
+		OHTTP:   keys,
 		Format:  Format(r.Text()),
 		Groups: codec.List(r, func(r *codec.Reader) Group {
 			return Group{codec.Uint[GroupID](r), codec.List(r, ReadNode)}

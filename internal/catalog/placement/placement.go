@@ -66,7 +66,16 @@ func Moving(m *index.Map) bool {
 }
 
 func successor(m *index.Map) *index.Map {
-	return &index.Map{Version: m.Version + 1, Format: m.Format, Groups: slices.Clone(m.Groups), Shards: slices.Clone(m.Shards)}
+	next := *m
+	next.Version, next.Groups, next.Shards = m.Version+1, slices.Clone(m.Groups), slices.Clone(m.Shards)
+	return &next
+}
+
+// WithKeys returns the next map, which differs only in its Oblivious HTTP keys.
+func WithKeys(m *index.Map, keys index.OHTTPKeys) *index.Map {
+	next := successor(m)
+	next.OHTTP = keys
+	return next
 }
 
 // Grow adds count groups of spares, and makes them heirs to an equal share of the slots.

@@ -2,7 +2,9 @@ package mesh
 
 import (
 	"crypto/ed25519"
+	"crypto/hkdf"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
@@ -142,3 +144,16 @@ func (c *Credential) TLS() *tls.Config { return c.tls }
 func PeerRole(conn *tls.Conn) auth.Role { return roleOf(conn.ConnectionState().PeerCertificates[0]) }
 
 func roleOf(leaf *x509.Certificate) auth.Role { return auth.Role(leaf.Subject.CommonName) }
+
+// Secret derives a secret for one purpose. All holders of this role's credential get the same one, and no other role can.
+func (c *Credential) Secret(purpose string) ([32]byte, error) {
+	private, err := x509.MarshalPKCS8PrivateKey(c.tls.Certificates[0].PrivateKey)
+	if err != nil {
+		return [32]byte{}, err
+	}
+	secret, err := hkdf.Key(sha256.New, private, nil, purpose, 32)
+	if err != nil {
+		return [32]byte{}, err
+	}
+	return [32]byte(secret), nil
+}

@@ -27,6 +27,8 @@ type Endpoint struct {
 	Log  *slog.Logger
 	// Catalog holds the mesh addresses of the catalog's members, as they were given.
 	Catalog []loop.Addr
+	// Credential is that of the process's role.
+	Credential *mesh.Credential
 
 	mesh     *mesh.Mesh
 	handlers [256]func(loop.Message)
@@ -42,7 +44,7 @@ func newEndpoint(role auth.Role, credentials string, catalog []string, log *slog
 	if err != nil {
 		return nil, err
 	}
-	e := &Endpoint{Loop: loop.New(), Log: log, Catalog: members, running: make(chan struct{})}
+	e := &Endpoint{Loop: loop.New(), Log: log, Catalog: members, Credential: credential, running: make(chan struct{})}
 	e.mesh = mesh.New(credential, e.dispatch, log, reg)
 	e.Loop.Network = e.mesh
 	return e, nil

@@ -61,6 +61,10 @@ type Order struct {
 	DrainGroup index.GroupID `json:"drain_group,omitempty"`
 	// ReplaceNode gives the named node's place to a spare.
 	ReplaceNode string `json:"replace_node,omitempty"`
+	// RotateKey adds an Oblivious HTTP key, which is offered to readers once the nodes have it.
+	RotateKey bool `json:"rotate_key,omitempty"`
+	// RetireKeys drops every Oblivious HTTP key but the one offered.
+	RetireKeys bool `json:"retire_keys,omitempty"`
 	// Open lets a closed index answer. It can be repeated.
 	Open bool `json:"open,omitempty"`
 	// RemoveMember and AddMember change the catalog's members. Such an order can be repeated.

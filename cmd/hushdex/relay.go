@@ -1,0 +1,98 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/spf13/cobra"
+
+	"github.com/hushdex/hushdex/internal/platform/process"
+	"github.com/hushdex/hushdex/internal/tools/relay"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "relay --index URL",
+		Short: "Run an Oblivious HTTP relay, which hides from an index who asks",
+		Long: `Run an Oblivious HTTP relay, which hides from an index who asks.
+
+The relay sees readers' addresses and cannot read their lookups. The index reads
+the lookups and sees only the relay. That protects readers only if the relay is
+run by someone other than the index's operator. It needs no credential or disk.`,
+		Example: `  hushdex relay --index https://find.example --listen :443 --tls-cert cert.pem --tls-key key.pem
+  hushdex find --relay https://relay.example CID`,
+		Args: cobra.NoArgs,
+	}
+	flags := cmd.Flags()
+	urls := flags.StringSlice("index", nil, "find `URL` of the index; give several to survive the loss of one")
+	listen := flags.String("listen", "127.0.0.1:7380", "`HOST:PORT` to serve on")
+	certFile := flags.String("tls-cert", "", "PEM certificate `file`: serve HTTPS")
+	keyFile := flags.String("tls-key", "", "PEM key `file` for --tls-cert")
+	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
+	cobra.CheckErr(cmd.MarkFlagRequired("index"))
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		metrics := prometheus.NewRegistry()
+		r, err := relay.New(*urls, relay.NewTransport(), metrics)
+		if err != nil {
+			return err
+		}
+		// The server's own messages would name readers' addresses.
+		server := process.NewHTTPServer(relayRoutes(r, metrics), slog.New(slog.DiscardHandler))
+		listener, err := net.Listen("tcp", *listen)
+		if err != nil {
+			return err
+		}
+		defer listener.Close()
+		scheme := "http"
+		if *certFile != "" {
+			pair, err := tls.LoadX509KeyPair(*certFile, *keyFile)
+			if err != nil {
+				return err
+			}
+			server.TLSConfig = &tls.Config{Certificates: []tls.Certificate{pair}, NextProtos: []string{"h2", "http/1.1"}}
+			scheme, listener = "https", tls.NewListener(listener, server.TLSConfig)
+		}
+		cmd.PrintErrf("Listening on %s://%s\n", scheme, listener.Addr())
+		return serveUntilDone(cmd.Context(), server, listener)
+	}
+	root.AddCommand(cmd)
+}
+
+func relayRoutes(r *relay.Relay, metrics *prometheus.Registry) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/", r)
+	mux.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
+	mux.HandleFunc("GET /health", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("GET /ready", func(w http.ResponseWriter, request *http.Request) {
+		if err := r.Ready(request.Context()); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ready")
+	})
+	return mux
+}
+
+// serveUntilDone serves until ctx ends, and then gives the requests under way a moment to finish.
+func serveUntilDone(ctx context.Context, server *http.Server, listener net.Listener) error {
+	failed := make(chan error, 1)
+	go func() { failed <- server.Serve(listener) }()
+	select {
+	case err := <-failed:
+		return err
+	case <-ctx.Done():
+	}
+	finishing, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+	defer cancel()
+	if server.Shutdown(finishing) != nil {
+		return server.Close()
+	}
+	return nil
+}

@@ -1,0 +1,29 @@
+package ohttp
+
+const (
+	// paddedRequest is the size of every request that Hushdex's clients seal. One lookup takes 64 bytes at most.
+	paddedRequest = 128
+	// MaxRequestSize bounds a sealed request. It leaves other software room for its fields and its padding.
+	MaxRequestSize = 8 << 10
+
+	// smallestResponse holds nearly every bucket of 16 candidates, so that nearly all responses look alike to a relay.
+	smallestResponse = 16 << 10
+	// largestResponse holds a frame of the largest size.
+	largestResponse = 32 << 20
+	// MaxResponseSize bounds a sealed response.
+	MaxResponseSize = responseNonceSize + largestResponse + tagSize
+)
+
+// PaddedSize returns the size to which a response of n bytes is padded: 16 KiB, or that times a power of four.
+func PaddedSize(n int) int {
+	size := smallestResponse
+	for size < n {
+		size *= 4
+	}
+	return max(n, min(size, largestResponse))
+}
+
+// pad appends zeros to the message that starts at buf[start], until it has the given size.
+func pad(buf []byte, start, size int) []byte {
+	return append(buf, make([]byte, start+size-len(buf))...)
+}

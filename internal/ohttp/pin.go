@@ -1,0 +1,93 @@
+package ohttp
+
+import (
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/index"
+)
+
+// PrefixBitsHeader comes with a gateway's key, and holds the rest of the index's present pin.
+const PrefixBitsHeader = "Hushdex-Prefix-Bits"
+
+const pinVersion = "hdx1"
+
+// maxKeysSize leaves room for a gateway that lists post-quantum keys too.
+const maxKeysSize = 16 << 10
+
+// A Pin is all that a reader's requests take from the index. Readers that got
+// the same one from a source that they trust cannot be told apart by it.
+type Pin struct {
+	Key        KeyConfig
+	PrefixBits uint8
+}
+
+// String returns the pin as it is published: the version, the prefix length, and the key after its ID.
+func (p Pin) String() string {
+	key := base64.RawURLEncoding.EncodeToString(append([]byte{p.Key.ID}, p.Key.Public[:]...))
+	return fmt.Sprintf("%s.%d.%s", pinVersion, p.PrefixBits, key)
+}
+
+var errBadPin = errors.New("a pin looks like hdx1.22. and then 44 characters, as `hushdex status` prints it")
+
+// ParsePin reads what Pin.String wrote.
+func ParsePin(text string) (Pin, error) {
+	parts := strings.Split(strings.TrimSpace(text), ".")
+	if len(parts) != 3 || parts[0] != pinVersion {
+		return Pin{}, errBadPin
+	}
+	bits, ok := parseBits(parts[1])
+	key, err := base64.RawURLEncoding.DecodeString(parts[2])
+	if !ok || err != nil || len(key) != 1+publicSize {
+		return Pin{}, errBadPin
+	}
+	return Pin{KeyConfig{key[0], [publicSize]byte(key[1:])}, bits}, nil
+}
+
+func parseBits(text string) (bits uint8, ok bool) {
+	n, err := strconv.ParseUint(text, 10, 8)
+	return uint8(n), err == nil && n <= index.KeyBits
+}
+
+// FetchPin asks a gateway, or a relay that passes on the gateway's key, for the present pin,
+// and returns how long it may be kept. Whoever answers chooses both. FetchPin follows no redirect.
+func FetchPin(ctx context.Context, transport http.RoundTripper, url string) (Pin, time.Duration, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return Pin{}, 0, err
+	}
+	request.Header = http.Header{"Accept": {KeysType}, "User-Agent": nil}
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		return Pin{}, 0, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return Pin{}, 0, fmt.Errorf("%s answered %d %s", url, response.StatusCode, http.StatusText(response.StatusCode))
+	}
+	bits, ok := parseBits(response.Header.Get(PrefixBitsHeader))
+	if !ok || !IsType(response.Header.Get("Content-Type"), KeysType) {
+		return Pin{}, 0, fmt.Errorf("%s does not serve the key and prefix length of an index", url)
+	}
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxKeysSize))
+	if err != nil {
+		return Pin{}, 0, err
+	}
+	key, err := ParseKeys(body)
+	// A value that is missing or has other directives gives 0.
+	seconds, _ := strconv.ParseUint(strings.TrimPrefix(response.Header.Get("Cache-Control"), "max-age="), 10, 16)
+	return Pin{key, bits}, time.Duration(seconds) * time.Second, err
+}
+
+// IsType reports whether the value of a Content-Type field names a media type.
+func IsType(contentType, mediaType string) bool {
+	named, _, _ := strings.Cut(contentType, ";")
+	return strings.EqualFold(strings.TrimSpace(named), mediaType)
+}

@@ -1,0 +1,107 @@
+package ohttp
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hkdf"
+	"crypto/hpke"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+const (
+	// headerSize covers a sealed request's key ID and cipher suite.
+	headerSize = 7
+	// The sizes of AES-128-GCM. A response's own nonce is as long as the longer of the first two.
+	keySize, nonceSize, tagSize = 16, 12, 16
+	responseNonceSize           = keySize
+
+	requestLabel  = "message/bhttp request\x00"
+	responseLabel = "message/bhttp response"
+)
+
+// ErrForged reports a response that the holder of the key did not seal for this request.
+var ErrForged = errors.New("the sealed response does not open")
+
+func (c KeyConfig) header() []byte { return slices.Concat([]byte{c.ID}, kemID, symmetric) }
+
+// An Exchange is the secret that one request leaves at both ends, for its response.
+type Exchange struct {
+	secret []byte
+	// enc is the request's ephemeral public key.
+	enc [publicSize]byte
+}
+
+// exporter is either end's HPKE context.
+type exporter interface {
+	Export(label string, length int) ([]byte, error)
+}
+
+func newExchange(context exporter, enc []byte) (Exchange, error) {
+	secret, err := context.Export(responseLabel, responseNonceSize)
+	return Exchange{secret, [publicSize]byte(enc)}, err
+}
+
+// Seal seals a request for the key's holder, under a new ephemeral key. Every result has the same size.
+func (c KeyConfig) Seal(r Request) (sealed []byte, x Exchange, err error) {
+	message := r.append(make([]byte, 0, paddedRequest))
+	if len(message) > paddedRequest {
+		return nil, Exchange{}, fmt.Errorf("a request of %d bytes would stand out from those of %d", len(message), paddedRequest)
+	}
+	public, err := kem.NewPublicKey(c.Public[:])
+	if err != nil {
+		return nil, Exchange{}, err
+	}
+	header := c.header()
+	enc, sender, err := hpke.NewSender(public, kdf, aead, append([]byte(requestLabel), header...))
+	if err != nil {
+		return nil, Exchange{}, fmt.Errorf("the index's key is unusable: %w", err)
+	}
+	box, err := sender.Seal(nil, pad(message, 0, paddedRequest))
+	if err != nil {
+		return nil, Exchange{}, err
+	}
+	x, err = newExchange(sender, enc)
+	return slices.Concat(header, enc, box), x, err
+}
+
+// cipher derives a response's key and nonce from its random start (RFC 9458, 4.4).
+func (x Exchange) cipher(responseNonce []byte) (gcm cipher.AEAD, nonce []byte) {
+	// None of these calls can fail for these sizes.
+	prk, _ := hkdf.Extract(sha256.New, x.secret, append(x.enc[:], responseNonce...))
+	key, _ := hkdf.Expand(sha256.New, prk, "key", keySize)
+	nonce, _ = hkdf.Expand(sha256.New, prk, "nonce", nonceSize)
+	block, _ := aes.NewCipher(key)
+	gcm, _ = cipher.NewGCM(block)
+	return gcm, nonce
+}
+
+// AppendResponse pads and seals the response. Its body must not overlap dst's spare room.
+func (x Exchange) AppendResponse(dst []byte, r Response) []byte {
+	head := r.appendHead(make([]byte, 0, 128))
+	size := PaddedSize(len(head) + len(r.Body) + 1) // the padding's first zero is the empty trailer
+	start := len(dst) + responseNonceSize
+	dst = slices.Grow(dst, responseNonceSize+size+tagSize)[:start]
+	responseNonce := dst[start-responseNonceSize:]
+	_, _ = rand.Read(responseNonce) // it never fails
+	gcm, nonce := x.cipher(responseNonce)
+	dst = pad(append(append(dst, head...), r.Body...), start, size)
+	return gcm.Seal(dst[:start], nonce, dst[start:], nil)
+}
+
+// OpenResponse opens a sealed response in place.
+func (x Exchange) OpenResponse(sealed []byte) (Response, error) {
+	if len(sealed) < responseNonceSize {
+		return Response{}, ErrForged
+	}
+	gcm, nonce := x.cipher(sealed[:responseNonceSize])
+	box := sealed[responseNonceSize:]
+	message, err := gcm.Open(box[:0], nonce, box, nil)
+	if err != nil {
+		return Response{}, ErrForged
+	}
+	return parseResponse(message)
+}

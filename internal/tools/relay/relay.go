@@ -1,0 +1,210 @@
+// Package relay is an Oblivious HTTP relay (RFC 9458) for one index. It sees who
+// asks and cannot read what, and passes on nothing but sealed bytes either way.
+// It logs no request.
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/hushdex/hushdex/internal/ohttp"
+)
+
+const (
+	// pinLifetime is how long all readers get the same pin. Their copies expire with
+	// the relay's, so an index that changes its key all the time still tags nobody.
+	pinLifetime = 10 * time.Second
+	// requestTimeout bounds a request, from its last byte to the last byte of its response.
+	requestTimeout = 15 * time.Second
+	// dialTimeout leaves a lookup the time to try another find URL.
+	dialTimeout = time.Second
+)
+
+// A Relay is an http.Handler that answers on every path.
+type Relay struct {
+	gateways  []string
+	transport http.RoundTripper
+	pins      ohttp.PinCache
+	admission admission
+	responses *prometheus.CounterVec
+}
+
+// NewTransport returns a pool of connections to an index, which all readers share.
+func NewTransport() *http.Transport {
+	return &http.Transport{
+		Proxy: http.ProxyFromEnvironment, DialContext: (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		ForceAttemptHTTP2: true, DisableCompression: true, MaxResponseHeaderBytes: 16 << 10,
+		MaxIdleConnsPerHost: crowded, IdleConnTimeout: time.Minute, ReadBufferSize: bufferSize,
+	}
+}
+
+// New returns a relay to the index at the given find URLs.
+func New(urls []string, transport http.RoundTripper, metrics prometheus.Registerer) (*Relay, error) {
+	if len(urls) == 0 {
+		return nil, errors.New("no find URL was given")
+	}
+	r := &Relay{transport: transport}
+	for _, raw := range urls {
+		u, err := url.Parse(raw)
+		if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" || strings.ContainsAny(raw, "?#") {
+			return nil, fmt.Errorf("find URL %q must look like https://host[:port][/path]", raw)
+		}
+		r.gateways = append(r.gateways, strings.TrimSuffix(strings.TrimRight(raw, "/"), ohttp.GatewayPath)+ohttp.GatewayPath)
+	}
+	r.pins.Fetch = r.fetchPin
+	r.responses = promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{
+		Name: "hushdex_relay_responses_total", Help: "Responses to sealed requests, by HTTP status.",
+	}, []string{"status"})
+	return r, nil
+}
+
+func (r *Relay) ServeHTTP(w http.ResponseWriter, request *http.Request) {
+	for _, field := range ohttp.CORS {
+		w.Header().Set(field[0], field[1])
+	}
+	switch request.Method {
+	case http.MethodPost:
+		r.responses.WithLabelValues(strconv.Itoa(r.forward(w, request))).Inc()
+	case http.MethodGet, http.MethodHead:
+		r.servePin(w, request)
+	case http.MethodOptions:
+		for _, field := range ohttp.Preflight {
+			w.Header().Set(field[0], field[1])
+		}
+		w.WriteHeader(http.StatusNoContent)
+	default:
+		w.Header().Set("Allow", "GET, HEAD, POST, OPTIONS")
+		refuse(w, http.StatusMethodNotAllowed, "POST a sealed request, or GET the index's key")
+	}
+}
+
+func refuse(w http.ResponseWriter, status int, why string) int {
+	if status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable {
+		w.Header().Set("Retry-After", "1")
+	}
+	http.Error(w, why, status)
+	return status
+}
+
+// forward passes one sealed request on, and returns the status that it answered with.
+func (r *Relay) forward(w http.ResponseWriter, request *http.Request) (status int) {
+	if !ohttp.IsType(request.Header.Get("Content-Type"), ohttp.RequestType) {
+		return refuse(w, http.StatusUnsupportedMediaType, "a relay takes only "+ohttp.RequestType)
+	}
+	sealed, err := io.ReadAll(io.LimitReader(request.Body, ohttp.MaxRequestSize+1))
+	if err != nil {
+		return refuse(w, http.StatusBadRequest, "the request ended early")
+	}
+	if len(sealed) > ohttp.MaxRequestSize {
+		return refuse(w, http.StatusRequestEntityTooLarge, fmt.Sprintf("a sealed request has %d bytes at most", ohttp.MaxRequestSize))
+	}
+	reader := readerOf(request.RemoteAddr)
+	if !r.admission.enter(reader) {
+		return refuse(w, http.StatusTooManyRequests, "too many requests from this address are under way")
+	}
+	defer r.admission.leave(reader)
+
+	// The index must not see a reader hang up: that would let it learn who waits for a response that it holds back.
+	deadline := time.Now().Add(requestTimeout)
+	ctx, cancel := context.WithDeadline(context.Background(), deadline)
+	defer cancel()
+	_ = http.NewResponseController(w).SetWriteDeadline(deadline) // it fails only on a connection that is closed
+	var response *http.Response
+	err = r.anyGateway(func(gateway string) (err error) {
+		response, err = ohttp.Post(ctx, r.transport, gateway, sealed) //nolint:bodyclose // closed below
+		return err
+	})
+	if err != nil {
+		return refuse(w, http.StatusBadGateway, "the relay cannot reach the index")
+	}
+	defer response.Body.Close()
+	return r.passBack(w, response)
+}
+
+// anyGateway calls try for each gateway, from a random one on, until one call succeeds.
+func (r *Relay) anyGateway(try func(gateway string) error) (err error) {
+	first := rand.IntN(len(r.gateways))
+	for i := range r.gateways {
+		err = try(r.gateways[(first+i)%len(r.gateways)])
+		if err == nil {
+			break
+		}
+	}
+	return err
+}
+
+// bufferSize holds a response of the usual size, with its header.
+const bufferSize = 20 << 10
+
+var buffers = sync.Pool{New: func() any { return new([bufferSize]byte) }}
+
+// passBack copies a sealed response, and puts an error into the relay's own words.
+// No cookie, redirect or text of the index's reaches the reader.
+func (r *Relay) passBack(w http.ResponseWriter, response *http.Response) (status int) {
+	switch status := response.StatusCode; {
+	case status == http.StatusOK && ohttp.IsType(response.Header.Get("Content-Type"), ohttp.ResponseType):
+	case ohttp.IsKeyProblem(response):
+		w.Header().Set("Content-Type", ohttp.ProblemType)
+		w.WriteHeader(http.StatusBadRequest)
+		_, _ = io.WriteString(w, ohttp.KeyProblem)
+		return http.StatusBadRequest
+	case status == http.StatusTooManyRequests:
+		r.admission.pushBack()
+		return refuse(w, status, "the index is overloaded")
+	case status == http.StatusServiceUnavailable:
+		return refuse(w, status, "the index is unavailable")
+	default:
+		return refuse(w, http.StatusBadGateway, fmt.Sprintf("the index answered %d without a sealed response", status))
+	}
+	w.Header().Set("Content-Type", ohttp.ResponseType)
+	w.Header().Set("Cache-Control", "no-store")
+	if response.ContentLength >= 0 {
+		w.Header().Set("Content-Length", strconv.FormatInt(response.ContentLength, 10))
+	}
+	buffer := buffers.Get().(*[bufferSize]byte)
+	defer buffers.Put(buffer)
+	// The wrapper hides ReadFrom, which would send the header and the body apart.
+	if _, err := io.CopyBuffer(struct{ io.Writer }{w}, io.LimitReader(response.Body, ohttp.MaxResponseSize), buffer[:]); err != nil {
+		panic(http.ErrAbortHandler) // so that the reader sees a broken response, not a forged one
+	}
+	return http.StatusOK
+}
+
+func (r *Relay) fetchPin(ctx context.Context) (pin ohttp.Pin, lifetime time.Duration, err error) {
+	err = r.anyGateway(func(gateway string) (err error) {
+		pin, _, err = ohttp.FetchPin(ctx, r.transport, gateway)
+		return err
+	})
+	return pin, pinLifetime, err
+}
+
+// Ready returns nil if the index has lately given its key.
+func (r *Relay) Ready(ctx context.Context) error {
+	_, _, err := r.pins.Get(ctx)
+	return err
+}
+
+func (r *Relay) servePin(w http.ResponseWriter, request *http.Request) {
+	pin, expires, err := r.pins.Get(request.Context())
+	if err != nil {
+		refuse(w, http.StatusBadGateway, "the relay cannot get the index's key")
+		return
+	}
+	w.Header().Set("Content-Type", ohttp.KeysType)
+	w.Header().Set("Cache-Control", "max-age="+strconv.Itoa(int(max(time.Until(expires), 0).Seconds())))
+	w.Header().Set(ohttp.PrefixBitsHeader, strconv.Itoa(int(pin.PrefixBits)))
+	w.Write(pin.Key.Keys())
+}

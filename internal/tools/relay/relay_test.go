@@ -1,0 +1,136 @@
+package relay
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/ohttp"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// start returns the URL of a relay that knows one dead find URL and one that index serves.
+func start(t *testing.T, index http.HandlerFunc) string {
+	gateway := httptest.NewServer(index)
+	t.Cleanup(gateway.Close)
+	dead := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	t.Cleanup(dead.Close)
+	relay := httptest.NewServer(must(New([]string{dead.URL, gateway.URL}, NewTransport(), nil)))
+	t.Cleanup(relay.Close)
+	return relay.URL
+}
+
+func TestOnlySealedBytesPassEitherWay(t *testing.T) {
+	url := start(t, func(w http.ResponseWriter, r *http.Request) {
+		seen := fmt.Sprint(r.URL, r.Header, string(must(io.ReadAll(r.Body))))
+		if want := ohttp.GatewayPath + " map[Content-Length:[6] Content-Type:[message/ohttp-req]]sealed"; seen != want {
+			t.Errorf("the index saw %s", seen)
+		}
+		w.Header().Set("Content-Type", ohttp.ResponseType+"; tag=secret")
+		w.Header().Set("Set-Cookie", "secret")
+		w.Header().Set("Alt-Svc", "secret")
+		fmt.Fprint(w, "answer")
+	})
+	for range 10 {
+		request := must(http.NewRequest(http.MethodPost, url+"/path?query", strings.NewReader("sealed")))
+		request.Header = http.Header{"Content-Type": {ohttp.RequestType + "; a=b"}, "Cookie": {"c"}, "X-Forwarded-For": {"d"}}
+		response := must(http.DefaultClient.Do(request))
+		body := must(io.ReadAll(response.Body))
+		response.Body.Close()
+		if string(body) != "answer" || strings.Contains(fmt.Sprint(response.Header), "secret") {
+			t.Fatalf("the reader got %v %q", response.Header, body)
+		}
+	}
+}
+
+func TestErrorsOfTheIndex(t *testing.T) {
+	key := ohttp.KeyConfig{Public: [32]byte{9}}
+	for status, want := range map[int]error{
+		200: ohttp.StatusError(502), 307: ohttp.StatusError(502), 404: ohttp.StatusError(502),
+		400: ohttp.ErrKey, 429: ohttp.StatusError(429), 503: ohttp.StatusError(503),
+	} {
+		url := start(t, func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Location", "/elsewhere")
+			w.WriteHeader(status)
+			if status == http.StatusBadRequest {
+				fmt.Fprint(w, ohttp.KeyProblem)
+			}
+		})
+		if _, err := ohttp.RoundTrip(t.Context(), http.DefaultTransport, url, key, ohttp.Request{}); !errors.Is(err, want) {
+			t.Errorf("%d from the index gives %v, want %v", status, err, want)
+		}
+	}
+}
+
+func TestBadRequestsStopAtTheRelay(t *testing.T) {
+	url := start(t, func(http.ResponseWriter, *http.Request) { t.Error("a bad request reached the index") })
+	for contentType, want := range map[string]int{"text/plain": 415, ohttp.RequestType: 413} {
+		response := must(http.Post(url, contentType, bytes.NewReader(make([]byte, ohttp.MaxRequestSize+1))))
+		response.Body.Close()
+		if response.StatusCode != want {
+			t.Errorf("%s: %s", contentType, response.Status)
+		}
+	}
+}
+
+func TestReadersShareOnePinAndItsExpiry(t *testing.T) {
+	var asked atomic.Int32
+	url := start(t, func(w http.ResponseWriter, _ *http.Request) {
+		n := asked.Add(1)
+		w.Header().Set("Content-Type", ohttp.KeysType)
+		w.Header().Set("Cache-Control", "max-age=60000")
+		w.Header().Set(ohttp.PrefixBitsHeader, fmt.Sprint(n))
+		w.Write(ohttp.KeyConfig{ID: uint8(n)}.Keys())
+	})
+	begun, pins := time.Now(), map[ohttp.Pin]bool{}
+	for range 20 {
+		pin, lifetime, err := ohttp.FetchPin(t.Context(), http.DefaultTransport, url)
+		if err != nil || lifetime >= pinLifetime {
+			t.Fatalf("a pin for %s: %v", lifetime, err)
+		}
+		pins[pin] = true
+	}
+	if len(pins) > 1+int(time.Since(begun)/pinLifetime) {
+		t.Fatalf("readers got %d pins", len(pins))
+	}
+}
+
+func TestOneReaderCannotTakeTheRelay(t *testing.T) {
+	var a admission
+	admitted := func(addr string) (n int) {
+		for a.enter(readerOf(addr)) {
+			n++
+		}
+		return n
+	}
+	if n := admitted("[2001:db8::1]:1"); n != full/2 || admitted("[2001:db8::2]:2") != 0 {
+		t.Fatalf("one network got %d", n)
+	}
+	if n := admitted("192.0.2.1:1"); n < few {
+		t.Fatalf("another reader got %d", n)
+	}
+
+	a = admission{}
+	heavy, light := readerOf("192.0.2.1:1"), readerOf("192.0.2.2:1")
+	for range 100 {
+		a.enter(heavy)
+	}
+	a.enter(light)
+	a.pushBack()
+	if a.enter(heavy) || !a.enter(light) {
+		t.Fatal("when the index is overloaded, the heavier reader must be the one refused")
+	}
+}
