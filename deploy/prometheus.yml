@@ -10,3 +10,5 @@ scrape_configs:
     static_configs: [{targets: ["10.0.0.1:7410", "10.0.0.2:7410"]}]
   - job_name: hushdex-node
     static_configs: [{targets: ["10.0.1.1:7400", "10.0.1.2:7400", "10.0.1.3:7400"]}]
+  - job_name: hushdex-front
+    static_configs: [{targets: []}] # such as "10.0.2.1:7400"; add `scheme: https` if they serve TLS

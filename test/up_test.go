@@ -75,6 +75,7 @@ func (d *daemon) await(pattern string) (match string) {
 
 type clusterFile struct {
 	Find      []string `json:"find"`
+	Front     []string `json:"front"`
 	Ingest    []string `json:"ingest"`
 	Processes []struct {
 		Role string   `json:"role"`

@@ -57,7 +57,7 @@ func runDemo(ctx context.Context, out io.Writer, cluster *local.Cluster, binary 
 	}
 
 	content := cid.NewCidV1(cid.Raw, world.Multihash(example(world)))
-	fmt.Fprintf(out, "\nIn another terminal, find who holds a CID without sending it:\n\n  %s find --index %s %s\n\n", command, cluster.URLs(auth.Node)[0], content)
+	fmt.Fprintf(out, "\nIn another terminal, find who holds a CID without sending it:\n\n  %s find --index %s %s\n\n", command, cluster.PublicURLs()[0], content)
 	<-ctx.Done()
 	return nil
 }

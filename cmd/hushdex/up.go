@@ -26,13 +26,13 @@ func init() {
 		Use:   "up --dir DIR",
 		Short: "Start or reopen a whole cluster on this machine",
 		Long: `Start or reopen a whole cluster on this machine: a catalog, two
-workers and some nodes, each a process of its own, on loopback. Any provider
-may publish to it, from loopback too.
+workers, some nodes and any fronts, each a process of its own, on loopback.
+Any provider may publish to it, from loopback too.
 
 Once it serves, DIR/cluster.json lists its URLs and processes. Logs are in
 DIR/logs. The command stays in the foreground, restarts nothing, and stops the
 cluster on Ctrl-C or SIGTERM. DIR keeps the data, and remembers --members,
---nodes, --format and --base-port.`,
+--nodes, --fronts, --format and --base-port. Only --fronts can change later.`,
 		Example: "  hushdex up --dir demo --demo",
 		Args:    cobra.NoArgs,
 		RunE:    func(cmd *cobra.Command, _ []string) error { return up(cmd, o, demo) },
@@ -41,6 +41,7 @@ cluster on Ctrl-C or SIGTERM. DIR keeps the data, and remembers --members,
 	flags.StringVar(&o.Dir, "dir", "", "`folder` for the cluster's data, credentials and logs (required)")
 	flags.IntVar(&o.Members, "members", 0, fmt.Sprintf("`number` of catalog members, 3 or 5 (default %d)", local.DefaultMembers))
 	flags.IntVar(&o.Nodes, "nodes", 0, fmt.Sprintf("`number` of nodes, three to a group (default %d)", local.DefaultNodes))
+	flags.IntVar(&o.Fronts, "fronts", 0, "`number` of fronts, which face readers in the nodes' place")
 	flags.StringVar((*string)(&o.Format), "format", "", fmt.Sprintf("`format` of sealed entries: %s or %s (default %s)", index.Compact, index.IPNI, index.DefaultFormat))
 	flags.IntVar(&o.BasePort, "base-port", 0, fmt.Sprintf("first `port` to use; each process takes two (default %d)", defaultBasePort))
 	flags.BoolVar(&demo, "demo", false, "also index synthetic providers, and print a lookup to try")
@@ -52,6 +53,12 @@ func up(cmd *cobra.Command, o local.Options, demo bool) (err error) {
 	ctx, out := cmd.Context(), cmd.OutOrStdout()
 	if cmd.Flags().Changed("nodes") && o.Nodes == 0 {
 		return errors.New("--nodes 0: a cluster needs nodes")
+	}
+	if o.Fronts < 0 {
+		return fmt.Errorf("--fronts %d: want 0 or more", o.Fronts)
+	}
+	if cmd.Flags().Changed("fronts") && o.Fronts == 0 {
+		o.Fronts = local.NoFronts
 	}
 	o.Binary, err = os.Executable()
 	if err != nil {
@@ -76,7 +83,11 @@ func up(cmd *cobra.Command, o local.Options, demo bool) (err error) {
 
 	nodes := cluster.URLs(auth.Node)
 	fmt.Fprintf(out, "Serving from %s: %d nodes, format %s. Ctrl-C stops it.\n", o.Dir, len(nodes), cluster.Format())
-	fmt.Fprintf(out, "  lookups    %s (or any other node)\n", nodes[0])
+	if fronts := cluster.URLs(local.Front); len(fronts) > 0 {
+		fmt.Fprintf(out, "  lookups    %s\n", strings.Join(fronts, " or "))
+	} else {
+		fmt.Fprintf(out, "  lookups    %s (or any other node)\n", nodes[0])
+	}
 	fmt.Fprintf(out, "  announces  %s\n", strings.Join(cluster.URLs(auth.Ingest), " or "))
 	fmt.Fprintf(out, "  status     http://%s/\n", page.Addr())
 	fmt.Fprintf(out, "  logs       %s\n", filepath.Join(o.Dir, "logs"))

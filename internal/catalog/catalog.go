@@ -144,6 +144,8 @@ func (c *Catalog) receiveFromNode(m loop.Message) {
 	switch request := decoded.(type) {
 	case replication.Report:
 		c.lead.onReport(m.From, request)
+	case replication.FrontReport:
+		c.lead.onFrontReport(m.From, request)
 	case replication.ReadIndexRequest:
 		c.lead.onReadIndexRequest(m.From, request)
 	}

@@ -15,6 +15,8 @@ type leader struct {
 	*Catalog
 	epoch replication.Epoch
 	since time.Duration
+	// founder is set if no leader came before this one.
+	founder bool
 
 	// sessions are the incarnations heard from lately, in the order first heard.
 	sessions      []*session
@@ -27,6 +29,7 @@ type leader struct {
 
 	rounds
 	admission
+	frontRoster
 	// remapAt is the position of the last shard map proposed. No other is proposed until it is committed.
 	remapAt index.Position
 	// reshapeAt is when to look next for changes that the map needs.
@@ -36,12 +39,12 @@ type leader struct {
 
 func newLeader(c *Catalog) *leader {
 	l := &leader{
-		Catalog: c, epoch: replication.Epoch(c.env.Rand().Uint64() | 1), since: c.env.Now(),
+		Catalog: c, epoch: replication.Epoch(c.env.Rand().Uint64() | 1), since: c.env.Now(), founder: c.state.Cluster == 0,
 		byIncarnation: map[replication.Incarnation]*session{}, latest: map[string]*session{},
 	}
 	l.proposed, l.target = c.state.Published, c.state.Published
 	l.chargeInherited()
-	if c.state.Cluster != 0 {
+	if !l.founder {
 		// Earlier leaders granted leases that this one knows nothing of, to any incarnation of any node.
 		l.publishFrom = l.since + leaseWait
 	}
@@ -97,6 +100,7 @@ func (l *leader) onReadIndexRequest(from loop.Addr, q replication.ReadIndexReque
 
 func (l *leader) tick() {
 	l.forgetSessions()
+	l.listFronts()
 	l.reshape()
 	l.expireSteps()
 	l.review()

@@ -54,18 +54,24 @@ func (l *leader) onReport(from loop.Addr, report replication.Report) {
 	case replication.RequestRelease:
 		s.leasedUntil = 0
 	case replication.RequestLease, replication.RequestNotice:
-		decision := l.decideLease(s)
-		l.confirm(func() {
-			notice := l.notice(s)
-			notice.Sent, notice.LeaseDecision, notice.Members = report.Sent, decision, l.member.Status().Members
-			if decision == replication.Contradicted {
-				notice.Published, notice.Target = 0, 0
-			}
-			l.tell(from, notice)
-		})
+		l.answerReport(s, l.decideLease(s))
 	case replication.RequestNothing:
 	}
 	l.review()
+}
+
+// answerReport replies to a session's newest report, once the lead is confirmed.
+func (l *leader) answerReport(s *session, decision replication.LeaseDecision) {
+	from, incarnation, sent := s.from, s.Incarnation, s.Sent
+	l.confirm(func() {
+		notice := l.notice(s)
+		notice.Incarnation, notice.Sent, notice.LeaseDecision, notice.Members = incarnation, sent, decision, l.member.Status().Members
+		if decision == replication.Contradicted {
+			notice.Published, notice.Target = 0, 0
+		}
+		l.tell(from, notice)
+		l.tellFronts(s)
+	})
 }
 
 // vouchesFor reports whether s shows that this log has lost nothing that was published, as
@@ -123,9 +129,9 @@ func (l *leader) notice(s *session) replication.Notice {
 	return replication.Notice{Cluster: l.state.Cluster, Incarnation: s.Incarnation, Published: l.state.Published, Target: l.target}
 }
 
-// broadcast tells every node the published position and the target.
+// broadcast tells every node and front the published position and the target.
 func (l *leader) broadcast() {
-	for _, s := range l.sessions {
+	for _, s := range l.followers() {
 		if l.up(s) {
 			l.tell(s.from, l.notice(s))
 		}

@@ -6,9 +6,9 @@ import (
 )
 
 type metrics struct {
-	stepBytes, busy, fed                                                         prometheus.Counter
-	leading, published, oldest, logBytes, unpublished, held, nodesDown, roundAge prometheus.Gauge
-	roundTime, acknowledgeTime                                                   prometheus.Histogram
+	stepBytes, busy, fed                                                                 prometheus.Counter
+	leading, published, oldest, logBytes, unpublished, held, nodesDown, fronts, roundAge prometheus.Gauge
+	roundTime, acknowledgeTime                                                           prometheus.Histogram
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {
@@ -34,6 +34,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		unpublished:     gauge("unpublished_bytes", "Steps in the log and not yet acknowledged. The limit is 64 MiB. Leader only."),
 		held:            gauge("held_bytes", "Steps waiting for room in the log. The limit is 128 MiB. Leader only."),
 		nodesDown:       gauge("nodes_down", "Nodes in groups that are silent. Leader only."),
+		fronts:          gauge("fronts", "Fronts that are serving. Leader only."),
 		roundAge:        gauge("round_age_seconds", "How long the open round has waited for nodes. Leader only."),
 		roundTime:       seconds("round_seconds", "From naming a round's target until the nodes have it."),
 		acknowledgeTime: seconds("acknowledge_seconds", "From a step's arrival until it is acknowledged."),
@@ -44,7 +45,7 @@ func (m *metrics) observe(c *Catalog) {
 	m.published.Set(float64(c.state.Published))
 	m.oldest.Set(float64(c.state.Oldest))
 	m.logBytes.Set(float64(c.member.BytesSince(uint64(c.state.Oldest))))
-	var leading, unpublished, held, down, roundAge float64
+	var leading, unpublished, held, down, fronts, roundAge float64
 	if l := c.lead; l != nil {
 		leading, unpublished, held = 1, float64(l.unpublished), float64(l.held)
 		for _, g := range l.groups() {
@@ -54,6 +55,9 @@ func (m *metrics) observe(c *Catalog) {
 				}
 			}
 		}
+		if l.frontList != nil {
+			fronts = float64(len(l.frontList.Fronts))
+		}
 		if l.open() {
 			roundAge = (c.env.Now() - l.openedAt).Seconds()
 		}
@@ -62,5 +66,6 @@ func (m *metrics) observe(c *Catalog) {
 	m.unpublished.Set(unpublished)
 	m.held.Set(held)
 	m.nodesDown.Set(down)
+	m.fronts.Set(fronts)
 	m.roundAge.Set(roundAge)
 }

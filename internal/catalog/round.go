@@ -203,7 +203,7 @@ func (l *leader) oldestNeeded() index.Position {
 			}
 		}
 	}
-	for _, s := range l.sessions { // spares too
+	for _, s := range l.followers() { // spares and fronts too
 		oldest = min(oldest, s.Durable.Position)
 	}
 	oldest = max(oldest, min(l.state.Published, l.keeping(l.cfg.Retention)))

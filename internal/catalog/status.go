@@ -16,7 +16,7 @@ func (l *leader) status() control.Status {
 		Leader: l.cfg.Self, LeaderURL: l.cfg.URL, Format: l.state.Sealing.Format,
 		Committed: l.state.Head, Published: l.state.Published, Stalled: l.stalled(), Closed: l.state.Closed,
 		Map: l.shards, Moving: l.shards != nil && (placement.Moving(l.shards) || l.state.MapAt > l.state.Published),
-		Workers: l.liveWorkers(), Clashes: l.clashes(),
+		Fronts: l.frontStatuses(), Workers: l.liveWorkers(), Clashes: l.clashes(),
 	}
 	consensus := l.member.Status()
 	for _, member := range consensus.Members {
@@ -37,12 +37,16 @@ func (l *leader) nodeStatus(node index.Node, group index.GroupID) control.NodeSt
 	status := control.NodeStatus{Node: node, Group: group, Silent: l.silence(node.Name)}
 	if s := l.latest[node.Name]; s != nil {
 		status.Up, status.Leased, status.Complete = l.up(s), l.leased(s), s.HoldsOwned
-		status.Position, status.Entries, status.DiskBytes, status.Trouble = s.Durable.Position, s.Entries, s.DiskBytes, s.Trouble
-		if s.contradicted {
-			status.Trouble = "its data comes from another log than the catalog's"
-		}
+		status.Position, status.Entries, status.DiskBytes, status.Trouble = s.Durable.Position, s.Entries, s.DiskBytes, s.trouble()
 	}
 	return status
+}
+
+func (s *session) trouble() string {
+	if s.contradicted {
+		return "its data comes from another log than the catalog's"
+	}
+	return s.Trouble
 }
 
 // Published returns the newest position that this member knows to be published.
@@ -53,7 +57,7 @@ func (l *leader) clashes() (clashes []string) {
 		clashes = append(clashes, fmt.Sprintf("%q is running at both %q and %q: give each its own --name", name, a, b))
 	}
 	firstAt := map[string]string{}
-	for _, s := range l.sessions {
+	for _, s := range l.followers() {
 		if at, known := firstAt[s.Node.Name]; !known && l.up(s) {
 			firstAt[s.Node.Name] = s.Node.Mesh
 		} else if l.up(s) && at != s.Node.Mesh {

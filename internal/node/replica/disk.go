@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -26,7 +27,10 @@ const (
 var errUnfinishedCopy = errors.New("a copy of the records was cut short")
 
 func errForeign(owner string) error {
-	return fmt.Errorf("it belongs to node %q: use that --name, or another --dir", owner)
+	if name, isFront := strings.CutPrefix(owner, frontPrefix); isFront {
+		return fmt.Errorf("it belongs to front %q: run `hushdex front` with that --name, or use another --dir", name)
+	}
+	return fmt.Errorf("it belongs to node %q: run `hushdex node` with that --name, or use another --dir", owner)
 }
 
 // A disk is a store, a write-ahead log, and all work in progress on them. A node

@@ -41,7 +41,12 @@ type lease struct {
 }
 
 // Resign hands back the lease for good, so that the catalog need not wait for it to run out.
+// A front leaves the list of fronts instead.
 func (r *Replica) Resign() {
+	if r.cfg.Front {
+		r.leave()
+		return
+	}
 	r.release()
 	r.lease.resigned = true
 }
@@ -111,7 +116,7 @@ func (r *Replica) report(request replication.LeaseRequest) {
 	if ahead.Map != nil {
 		m.MapVersion, m.HoldsOwned, m.HoldsAll = ahead.Map.Version, safe.Includes(ahead.owned), safe.Includes(ahead.wanted)
 	}
-	r.sendToLeader(m)
+	r.sendReport(m)
 }
 
 func (r *Replica) sendToLeader(m replication.Message) {

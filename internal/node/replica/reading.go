@@ -101,6 +101,8 @@ func (r *Replica) Ready() error {
 	switch {
 	case at.contradicted:
 		return errors.New("the catalog's log contradicts this node's")
+	case r.cfg.Front:
+		return r.frontReady(at)
 	case now >= at.heardUntil:
 		return ErrUnavailable
 	case at.Map == nil:

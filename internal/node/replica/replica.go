@@ -36,6 +36,8 @@ const (
 // Config describes a node.
 type Config struct {
 	Node index.Node
+	// Front is set for a front, which follows every record and is never given a shard.
+	Front bool
 	// Catalog lists some or all of the catalog's members.
 	Catalog   []loop.Addr
 	FS        vfs.FS
@@ -62,6 +64,8 @@ type Replica struct {
 	lease     lease
 	readIndex readIndexQueue
 	pacer     pacer
+	front     frontRole
+	fronts    knownFronts
 
 	// mu covers shown, which is what lookups see.
 	mu    sync.RWMutex
@@ -72,7 +76,12 @@ type Replica struct {
 
 // Open loads a node's data and starts to follow the catalog.
 func Open(env loop.Env, cfg Config) (*Replica, error) {
-	r := &Replica{env: env, cfg: cfg}
+	r := &Replica{env: env}
+	if cfg.Front {
+		r.front.self = cfg.Node
+		cfg.Node.Name = frontPrefix + cfg.Node.Name
+	}
+	r.cfg = cfg
 	r.metrics = newMetrics(cfg.Metrics)
 	r.contact.members = slices.Clone(cfg.Catalog)
 	r.contact.feeder = env.Rand().IntN(len(cfg.Catalog))
@@ -132,6 +141,8 @@ func (r *Replica) receiveFromCatalog(from loop.Addr, m replication.Message) {
 		r.onFeed(m)
 	case replication.Trimmed:
 		r.onTrimmed(m)
+	case replication.FrontList:
+		r.onFrontList(m)
 	}
 }
 
@@ -147,6 +158,8 @@ func (r *Replica) receiveFromNode(from loop.Addr, m replication.Message) {
 		r.onEntriesPage(m)
 	case replication.Decline:
 		r.onDecline(m)
+	case replication.FrontProbe:
+		r.onFrontProbe(from, m)
 	}
 }
 
@@ -179,4 +192,5 @@ func (r *Replica) advance() {
 	r.fetch()
 	r.trimLog()
 	r.requestPages()
+	r.noteCaughtUp()
 }

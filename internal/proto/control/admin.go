@@ -23,10 +23,11 @@ type Status struct {
 	// Map is nil until enough nodes have shown up.
 	Map *index.Map `json:"map"`
 	// Moving is set until the map is published and no shard has an heir.
-	Moving  bool         `json:"moving"`
-	Nodes   []NodeStatus `json:"nodes"`
-	Workers []Worker     `json:"workers"`
-	// Clashes describes each name that two running nodes, or two running workers, share.
+	Moving  bool          `json:"moving"`
+	Nodes   []NodeStatus  `json:"nodes"`
+	Fronts  []FrontStatus `json:"fronts"`
+	Workers []Worker      `json:"workers"`
+	// Clashes describes each name that two running nodes or fronts, or two running workers, share.
 	Clashes []string `json:"clashes,omitempty"`
 }
 
@@ -49,6 +50,16 @@ type NodeStatus struct {
 	Complete  bool           `json:"complete"`
 	Position  index.Position `json:"position"`
 	Entries   uint64         `json:"entries"`
+	DiskBytes uint64         `json:"disk_bytes"`
+	Trouble   string         `json:"trouble,omitempty"`
+}
+
+// FrontStatus describes a front that has reported lately.
+type FrontStatus struct {
+	index.Node
+	// State is "catching up", "serving" or "stopping".
+	State     string         `json:"state"`
+	Position  index.Position `json:"position"`
 	DiskBytes uint64         `json:"disk_bytes"`
 	Trouble   string         `json:"trouble,omitempty"`
 }

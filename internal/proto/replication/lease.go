@@ -45,22 +45,27 @@ type Report struct {
 	// Entries, DiskBytes and Trouble are for operators.
 	Entries, DiskBytes uint64
 	Trouble            string
+	// Fronts is the digest of the list of fronts that the node has.
+	Fronts FrontsDigest
 }
 
-func (m Report) append(dst []byte) []byte {
-	dst = m.Node.Append(append(dst, kindReport))
+func (m Report) append(dst []byte) []byte { return m.appendFields(append(dst, kindReport)) }
+
+func (m Report) appendFields(dst []byte) []byte {
+	dst = m.Node.Append(dst)
 	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, m.Cluster), m.Incarnation), m.Serial)
 	dst = m.Durable.Append(codec.AppendUint(codec.AppendUint(dst, m.LeaseRequest), uint64(m.Sent)))
 	dst = codec.AppendBool(codec.AppendBool(dst, m.Leased), m.Paced)
 	dst = codec.AppendBool(codec.AppendBool(codec.AppendUint(dst, m.MapVersion), m.HoldsOwned), m.HoldsAll)
-	return codec.AppendBytes(codec.AppendUint(codec.AppendUint(dst, m.Entries), m.DiskBytes), m.Trouble)
+	dst = codec.AppendBytes(codec.AppendUint(codec.AppendUint(dst, m.Entries), m.DiskBytes), m.Trouble)
+	return codec.AppendUint(dst, m.Fronts)
 }
 
 func readReport(r *codec.Reader) Message {
 	return Report{
 		index.ReadNode(r), codec.Uint[ClusterID](r), codec.Uint[Incarnation](r), r.Uint64(),
 		codec.Uint[LeaseRequest](r), time.Duration(r.Uint64()), ReadMark(r), r.Bool(), r.Bool(),
-		r.Uint64(), r.Bool(), r.Bool(), r.Uint64(), r.Uint64(), r.Text(),
+		r.Uint64(), r.Bool(), r.Bool(), r.Uint64(), r.Uint64(), r.Text(), codec.Uint[FrontsDigest](r),
 	}
 }
 

@@ -63,6 +63,9 @@ const (
 	kindEntriesRequest
 	kindEntriesPage
 	kindDecline
+	kindFrontReport
+	kindFrontList
+	kindFrontProbe
 )
 
 var decoders = [...]func(*codec.Reader) Message{
@@ -79,6 +82,9 @@ var decoders = [...]func(*codec.Reader) Message{
 	kindEntriesRequest:   readEntriesRequest,
 	kindEntriesPage:      readEntriesPage,
 	kindDecline:          readDecline,
+	kindFrontReport:      readFrontReport,
+	kindFrontList:        readFrontList,
+	kindFrontProbe:       readFrontProbe,
 }
 
 // Encode returns the payload that carries m.

@@ -30,7 +30,7 @@ var (
 
 	// samples holds one message of each kind, with every field set.
 	samples = []Message{
-		Report{someNode, 1, 2, 3, RequestLease, -4, Mark{5, 6}, true, true, 7, true, true, 8, 9, "full"},
+		Report{someNode, 1, 2, 3, RequestLease, -4, Mark{5, 6}, true, true, 7, true, true, 8, 9, "full", 10},
 		Notice{1, 2, 3, Lagging, 4, 5, []loop.Addr{"a:1", "b:2"}},
 		Redirect{"a:1"},
 		ReadIndexRequest{1},
@@ -43,6 +43,9 @@ var (
 		EntriesRequest{Request{1, 2, 3}, index.Cursor{Key: index.Key{0, 1, 2}, Generation: 4}, 5},
 		EntriesPage{1, 2, 3, index.Page{Data: []byte("entries"), Next: index.Cursor{Key: index.Key{9}, Generation: 2}, Done: true}},
 		Decline{1},
+		FrontReport{Report{Node: someNode, Serial: 1}, FrontServing},
+		FrontList{1, []index.Node{someNode}},
+		FrontProbe{1, true},
 	}
 )
 

@@ -5,6 +5,7 @@ package local
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -21,20 +22,27 @@ import (
 )
 
 const (
-	workers  = 2
-	maxNodes = 3000
+	workers   = 2
+	maxNodes  = 3000
+	maxFronts = 100
 	// spareNodes is how many nodes a cluster that chose its own ports has room to add.
 	spareNodes = 30
-	// sparePorts, after the last node's, are for the status page and the demo's providers.
+	// sparePorts, after the last process's, are for the status page and the demo's providers.
 	sparePorts = 2
 )
 
+// Front is the role of a front's process. Its credential is a node's.
+const Front auth.Role = "front"
+
+// NoFronts, as Options.Fronts, drops the fronts that a folder remembers.
+const NoFronts = -1
+
 var zones = [...]string{"a", "b", "c"}
 
-// ports counts a cluster's ports. Members, workers and nodes, in that order, take two each: HTTP, then the mesh.
-func (s settings) ports() int { return 2*(s.Members+workers+s.Nodes) + sparePorts }
+// ports counts a cluster's ports. Members, workers, nodes and fronts, in that order, take two each: HTTP, then the mesh.
+func (s settings) ports() int { return 2*(s.Members+workers+s.Nodes+s.Fronts) + sparePorts }
 
-// Options say what cluster to start. A folder remembers Members, Nodes, Format and BasePort.
+// Options say what cluster to start. A folder remembers Members, Nodes, Fronts, Format and BasePort.
 type Options struct {
 	// Binary is the path of the hushdex program.
 	Binary string
@@ -43,6 +51,10 @@ type Options struct {
 	Members int
 	Nodes   int
 	Format  index.Format
+	// Fronts, if zero, is the folder's. Unlike the rest, it may differ from one Start to the next.
+	Fronts int
+	// TLS makes nodes and fronts serve HTTPS, with a certificate that Cluster.TLSConfig trusts.
+	TLS bool
 	// BasePort, if zero, is the folder's or the start of any free range.
 	BasePort int
 	// Prepare, if set, may change each process's Argv and Env before it first starts.
@@ -55,13 +67,14 @@ type Options struct {
 type Cluster struct {
 	// Dir is an absolute path.
 	Dir string
-	// Processes holds the catalog's members, then the workers, then the nodes.
+	// Processes holds the catalog's members, the workers, the nodes, the fronts, and then any nodes added since Start.
 	Processes []*Process
 
 	options  Options
 	settings settings
 	lock     *os.File
 	ports    *Ports
+	trust    *tls.Config
 }
 
 // Start makes or reopens a cluster, and returns once every process is ready.
@@ -105,6 +118,13 @@ func (c *Cluster) start(ctx context.Context) error {
 	if err := errors.Join(os.MkdirAll(c.path("logs"), 0o700), ensureCredentials(c.Dir)); err != nil {
 		return err
 	}
+	if c.options.TLS {
+		trust, err := WriteCertificate(c.CertificateFile(), c.KeyFile())
+		if err != nil {
+			return err
+		}
+		c.trust = trust
+	}
 	if err := c.grow(); err != nil {
 		return err
 	}
@@ -119,41 +139,45 @@ func (c *Cluster) grow() error {
 	if err := writeJSON(c.path(settingsFile), c.settings); err != nil {
 		return err
 	}
-	for i := len(c.Processes); i < c.settings.Members+workers+c.settings.Nodes; i++ {
-		p := c.plan(i)
-		if c.options.Prepare != nil {
-			c.options.Prepare(p)
-		}
-		c.Processes = append(c.Processes, p)
-		if err := p.Start(); err != nil {
-			return err
+	for _, wanted := range []struct {
+		role  auth.Role
+		count int
+	}{{auth.Catalog, c.settings.Members}, {auth.Ingest, workers}, {auth.Node, c.settings.Nodes}, {Front, c.settings.Fronts}} {
+		for number := len(c.Role(wanted.role)); number < wanted.count; number++ {
+			p := c.plan(wanted.role, number)
+			if c.options.Prepare != nil {
+				c.options.Prepare(p)
+			}
+			c.Processes = append(c.Processes, p)
+			if err := p.Start(); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
-// plan describes the process with index i in Processes.
-func (c *Cluster) plan(i int) *Process {
-	p := &Process{log: c.options.Log}
-	members := c.settings.Members
-	var number int
+// plan describes the next of Processes, which has the given number in its role.
+func (c *Cluster) plan(role auth.Role, number int) *Process {
+	i, scheme := len(c.Processes), "http://"
+	p := &Process{Role: role, log: c.options.Log, probes: newProbes(c.TLSConfig())}
 	var flags []string
-	switch {
-	case i < members:
-		p.Role, number = auth.Catalog, i
+	switch role {
+	case auth.Catalog:
 		flags = []string{"--format", string(c.settings.Format), "--nodes", strconv.Itoa(c.settings.Nodes)}
-	case i < members+workers:
-		p.Role, number = auth.Ingest, i-members
+	case auth.Ingest:
 		flags = []string{"--open", "--allow-private"}
 	default:
-		p.Role, number = auth.Node, i-members-workers
 		p.Zone = zones[number%len(zones)]
 		flags = []string{"--zone", p.Zone}
+		if c.options.TLS {
+			scheme, flags = "https://", append(flags, "--tls-cert", c.CertificateFile(), "--tls-key", c.KeyFile())
+		}
 	}
 	listen := loopback(c.settings.BasePort + 2*i)
 	p.Name = fmt.Sprintf("%s-%d", p.Role, number+1)
 	p.Dir, p.Log = c.path(p.Name), c.path("logs", p.Name+".log")
-	p.URL, p.Mesh = "http://"+listen, c.meshAddr(i)
+	p.URL, p.Mesh = scheme+listen, c.meshAddr(i)
 	p.Argv = append([]string{
 		c.options.Binary, string(p.Role), "--name", p.Name, "--dir", p.Dir, "--credentials", c.Credentials(),
 		"--catalog", strings.Join(c.Catalog(), ","), "--mesh", p.Mesh, "--listen", listen,
@@ -182,11 +206,12 @@ func (c *Cluster) describe() error {
 	}
 	return writeJSON(c.path(process.ClusterFile), struct {
 		Find      []string     `json:"find"`
+		Front     []string     `json:"front"`
 		Ingest    []string     `json:"ingest"`
 		Catalog   []string     `json:"catalog"`
 		Format    index.Format `json:"format"`
 		Processes []entry      `json:"processes"`
-	}{c.URLs(auth.Node), c.URLs(auth.Ingest), c.Catalog(), c.Format(), processes})
+	}{c.URLs(auth.Node), c.URLs(Front), c.URLs(auth.Ingest), c.Catalog(), c.Format(), processes})
 }
 
 // Format returns the cluster's format.
@@ -227,11 +252,19 @@ func (c *Cluster) Role(role auth.Role) []*Process {
 
 // URLs returns where the processes of one role serve HTTP.
 func (c *Cluster) URLs(role auth.Role) []string {
-	var urls []string
+	urls := []string{}
 	for _, p := range c.Role(role) {
 		urls = append(urls, p.URL)
 	}
 	return urls
+}
+
+// PublicURLs returns where readers go: to the fronts or, if there are none, to the nodes.
+func (c *Cluster) PublicURLs() []string {
+	if c.settings.Fronts > 0 {
+		return c.URLs(Front)
+	}
+	return c.URLs(auth.Node)
 }
 
 // WaitReady returns once every process has been ready. It fails if one is not running.
@@ -274,7 +307,7 @@ func (c *Cluster) AddNodes(n int) ([]*Process, error) {
 // Close stops every process: the catalog last, so that nodes can hand back their leases.
 func (c *Cluster) Close() {
 	_ = os.Remove(c.path(process.ClusterFile)) // the next Start reports one that will not go
-	for _, role := range []auth.Role{auth.Ingest, auth.Node, auth.Catalog} {
+	for _, role := range []auth.Role{auth.Ingest, Front, auth.Node, auth.Catalog} {
 		var stopping sync.WaitGroup
 		for _, p := range c.Role(role) {
 			stopping.Go(p.Stop)

@@ -3,6 +3,7 @@ package local
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"log/slog"
@@ -21,14 +22,16 @@ import (
 // stopTimeout is longer than a process takes to drain and finish its requests.
 const stopTimeout = 15 * time.Second
 
-// probes asks for /ready. It keeps no connection to a process that may be killed.
-var probes = &http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+// newProbes returns a client that asks for /ready. It keeps no connection to a process that may be killed.
+func newProbes(trust *tls.Config) *http.Client {
+	return &http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: trust}}
+}
 
 // A Process is one member of a local cluster. Its methods may be called from any goroutine.
 type Process struct {
 	Role auth.Role
 	Name string
-	Zone string // of a node
+	Zone string // of a node or a front
 	Dir  string
 	Log  string // the file that takes its output
 	URL  string
@@ -37,13 +40,14 @@ type Process struct {
 	Argv []string
 	Env  []string
 
-	log *slog.Logger
+	log    *slog.Logger
+	probes *http.Client
 
 	mu   sync.Mutex
 	last *run
 }
 
-// A run is one life of a process.
+// A run is one start of a process, until it exits.
 type run struct {
 	*exec.Cmd
 	exited chan struct{} // closed once ProcessState is set
@@ -173,7 +177,7 @@ func (p *Process) ready(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	response, err := probes.Do(request)
+	response, err := p.probes.Do(request)
 	if err != nil {
 		return err
 	}

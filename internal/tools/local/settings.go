@@ -29,6 +29,7 @@ type settings struct {
 	Version  int          `json:"version"`
 	Members  int          `json:"members"`
 	Nodes    int          `json:"nodes"`
+	Fronts   int          `json:"fronts,omitempty"`
 	Format   index.Format `json:"format"`
 	BasePort int          `json:"base_port"`
 }
@@ -44,7 +45,7 @@ func loadSettings(o Options) (settings, error) {
 	path := filepath.Join(o.Dir, settingsFile)
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		s := settings{settingsVersion, cmp.Or(o.Members, DefaultMembers), cmp.Or(o.Nodes, DefaultNodes), cmp.Or(o.Format, index.DefaultFormat), o.BasePort}
+		s := settings{settingsVersion, cmp.Or(o.Members, DefaultMembers), cmp.Or(o.Nodes, DefaultNodes), max(o.Fronts, 0), cmp.Or(o.Format, index.DefaultFormat), o.BasePort}
 		return s, s.check()
 	} else if err != nil {
 		return settings{}, err
@@ -56,6 +57,7 @@ func loadSettings(o Options) (settings, error) {
 	if s.Version != settingsVersion {
 		return s, fmt.Errorf("%s has version %d, and this hushdex reads version %d", path, s.Version, settingsVersion)
 	}
+	s.Fronts = max(cmp.Or(o.Fronts, s.Fronts), 0)
 	return s, errors.Join(
 		s.check(),
 		agree(o.Dir, "--members", s.Members, o.Members),
@@ -78,6 +80,9 @@ func (s settings) check() error {
 	}
 	if s.Nodes < len(zones) || s.Nodes > maxNodes {
 		return fmt.Errorf("--nodes %d: a cluster on one machine has %d to %d nodes", s.Nodes, len(zones), maxNodes)
+	}
+	if s.Fronts > maxFronts {
+		return fmt.Errorf("--fronts %d: a cluster on one machine has at most %d", s.Fronts, maxFronts)
 	}
 	if s.BasePort < 0 || s.BasePort > 1<<16-s.ports() {
 		return fmt.Errorf("--base-port %d: the cluster needs %d ports from there up, below 65536", s.BasePort, s.ports())

@@ -119,11 +119,14 @@ func (p *page) watch(ctx context.Context) {
 	}
 }
 
-// readAll reads the leader, the workers and the nodes that are up. It also counts those that do not answer.
+// readAll reads the leader, the workers, the fronts and the nodes that are up. It also counts those that do not answer.
 func readAll(ctx context.Context, r Report) (map[string]reading, int) {
 	urls := []string{r.LeaderURL}
 	for _, w := range r.Workers {
 		urls = append(urls, w.URL)
+	}
+	for _, f := range r.Fronts {
+		urls = append(urls, f.URL)
 	}
 	for _, n := range r.Nodes {
 		if n.Up {

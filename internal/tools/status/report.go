@@ -83,6 +83,11 @@ func problems(s control.Status) []string {
 			add("node %s: %s", n.Name, n.Trouble)
 		}
 	}
+	for _, f := range s.Fronts {
+		if f.Trouble != "" {
+			add("front %s: %s", f.Name, f.Trouble)
+		}
+	}
 	return found
 }
 
@@ -123,7 +128,7 @@ func (r Report) summary() string {
 }
 
 func (r Report) tables() []table {
-	processes := table{Title: "Catalog and workers", Columns: []string{"Role", "Name", "State", "URL"}}
+	processes := table{Title: "Catalog, workers and fronts", Columns: []string{"Role", "Name", "State", "URL"}}
 	for _, m := range r.Members {
 		state, url := "following", ""
 		if m.Addr == r.Leader {
@@ -135,6 +140,9 @@ func (r Report) tables() []table {
 	}
 	for _, w := range r.Workers {
 		processes.add(false, "ingest", w.Name, "up", w.URL)
+	}
+	for _, f := range r.Fronts {
+		processes.add(f.Trouble != "", "front", f.Name, f.State, f.URL)
 	}
 
 	nodes := table{Title: "Groups and nodes", Columns: []string{"Group", "Share", "Node", "Zone", "State", "Position", "Entries", "Disk", "URL"}}

@@ -1,0 +1,102 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/proto/replication"
+)
+
+// A front is a process that faces readers and holds no shard. Fronts are kept apart
+// from the nodes' sessions, so that no rule about groups, spares, leases or rounds can see one.
+type front struct {
+	session
+	state replication.FrontState
+}
+
+// frontRoster is what a leader knows of the fronts. None of it is in the log.
+type frontRoster struct {
+	// fronts are those heard from lately, by name and then mesh address.
+	fronts []*front
+	// frontList is nil until every front has had time to find this leader.
+	// Until then, nodes and fronts keep the list of the last one.
+	frontList    *replication.FrontList
+	frontsDigest replication.FrontsDigest
+}
+
+func (l *leader) onFrontReport(from loop.Addr, report replication.FrontReport) {
+	i, known := slices.BinarySearchFunc(l.fronts, report.Node, func(f *front, n index.Node) int {
+		return cmp.Or(cmp.Compare(f.Node.Name, n.Name), cmp.Compare(f.Node.Mesh, n.Mesh))
+	})
+	if !known {
+		l.fronts = slices.Insert(l.fronts, i, new(front))
+	}
+	f := l.fronts[i]
+	if report.Incarnation == f.Incarnation && report.Serial <= f.Serial {
+		return
+	}
+	f.Report, f.state, f.from, f.heardAt = report.Report, report.State, from, l.env.Now()
+	f.contradicted = l.state.contradicts(report.Cluster, report.Durable)
+	if report.LeaseRequest == replication.RequestNotice {
+		decision := replication.NoDecision
+		if f.contradicted {
+			decision = replication.Contradicted
+		}
+		l.answerReport(&f.session, decision)
+	}
+	l.listFronts()
+}
+
+// listFronts forgets the fronts that are silent, and tells everyone if the list has changed.
+func (l *leader) listFronts() {
+	now := l.env.Now()
+	l.fronts = slices.DeleteFunc(l.fronts, func(f *front) bool { return now-f.heardAt >= silentAfter })
+	if !l.leading() || !l.founder && now-l.since < silentAfter {
+		return
+	}
+	list := replication.FrontList{Cluster: l.state.Cluster}
+	for _, f := range l.fronts {
+		if f.state == replication.FrontServing && l.up(&f.session) {
+			list.Fronts = append(list.Fronts, f.Node)
+		}
+	}
+	if l.frontList != nil && slices.Equal(list.Fronts, l.frontList.Fronts) {
+		return
+	}
+	l.frontList, l.frontsDigest = &list, list.Digest()
+	// A deposed leader hears from no front, and must not say that there are none.
+	l.confirm(func() {
+		for _, s := range l.followers() {
+			l.tellFronts(s)
+		}
+	})
+}
+
+// tellFronts sends s the list of fronts, unless its last report shows that it has it.
+func (l *leader) tellFronts(s *session) {
+	if l.frontList != nil && l.up(s) && s.Fronts != l.frontsDigest {
+		l.tell(s.from, *l.frontList)
+	}
+}
+
+// followers returns the sessions of the nodes and of the fronts.
+func (l *leader) followers() []*session {
+	all := slices.Clip(l.sessions)
+	for _, f := range l.fronts {
+		all = append(all, &f.session)
+	}
+	return all
+}
+
+func (l *leader) frontStatuses() []control.FrontStatus {
+	statuses := make([]control.FrontStatus, len(l.fronts))
+	for i, f := range l.fronts {
+		statuses[i] = control.FrontStatus{
+			Node: f.Node, State: string(f.state), Position: f.Durable.Position, DiskBytes: f.DiskBytes, Trouble: f.trouble(),
+		}
+	}
+	return statuses
+}

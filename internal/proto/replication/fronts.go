@@ -1,0 +1,74 @@
+package replication
+
+import (
+	"hash/fnv"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/codec"
+)
+
+// A FrontReport is a front's Report. The leader replies with notices, but never
+// gives a front a group or a lease, and never waits for one.
+type FrontReport struct {
+	Report
+	State FrontState
+}
+
+// A FrontState says whether a front wants readers.
+type FrontState string
+
+// Only a front that is serving is listed.
+const (
+	FrontCatchingUp FrontState = "catching up"
+	FrontServing    FrontState = "serving"
+	FrontStopping   FrontState = "stopping"
+)
+
+func (m FrontReport) append(dst []byte) []byte {
+	return codec.AppendBytes(m.appendFields(append(dst, kindFrontReport)), m.State)
+}
+
+func readFrontReport(r *codec.Reader) Message {
+	return FrontReport{readReport(r).(Report), FrontState(r.Text())}
+}
+
+// A FrontList names the fronts that are serving, by name. The leader sends it to
+// everyone when it changes, and in reply to a report that has another list's digest.
+type FrontList struct {
+	Cluster ClusterID
+	Fronts  []index.Node
+}
+
+// A FrontsDigest tells lists of fronts apart. That of the empty list is 0.
+type FrontsDigest uint64
+
+// Digest returns the digest of the list's fronts.
+func (m FrontList) Digest() FrontsDigest {
+	if len(m.Fronts) == 0 {
+		return 0
+	}
+	sum := fnv.New64a()
+	sum.Write(codec.AppendList(nil, m.Fronts, index.Node.Append))
+	return FrontsDigest(sum.Sum64())
+}
+
+func (m FrontList) append(dst []byte) []byte {
+	return codec.AppendList(codec.AppendUint(append(dst, kindFrontList), m.Cluster), m.Fronts, index.Node.Append)
+}
+
+func readFrontList(r *codec.Reader) Message {
+	return FrontList{codec.Uint[ClusterID](r), codec.List(r, index.ReadNode)}
+}
+
+// A FrontProbe comes from a front that does not hear from the catalog. A node of
+// its cluster that is ready sends it back with Reply set.
+type FrontProbe struct {
+	Cluster ClusterID
+	Reply   bool
+}
+
+func (m FrontProbe) append(dst []byte) []byte {
+	return codec.AppendBool(codec.AppendUint(append(dst, kindFrontProbe), m.Cluster), m.Reply)
+}
+
+func readFrontProbe(r *codec.Reader) Message { return FrontProbe{codec.Uint[ClusterID](r), r.Bool()} }
