@@ -65,9 +65,10 @@ type Catalog struct {
 	metrics *metrics
 	member  *raftlog.Member
 
-	// state and shards are as of committed, which is ahead of the table.
-	state  state
-	shards *index.Map
+	// state and the maps are as of committed, which is ahead of the table.
+	state      state
+	shards     *index.Map
+	superseded []supersededMap // oldest first
 	// restoredKeys are those of the cluster that a restore replaced. They go into the first shard map.
 	restoredKeys index.OHTTPKeys
 	// committed and applied are the newest records that state and the table reflect.

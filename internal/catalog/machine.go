@@ -59,16 +59,8 @@ func readState(t table.Reader) (state, error) {
 
 func (m machine) Load(t table.Reader, applied uint64) {
 	var err error
-	m.shards = nil
 	m.state, err = readState(t)
-	if row, found := t.Get(mapKey); err == nil && (found || m.state.MapVersion > 0) {
-		r := codec.NewReader(row)
-		m.shards, err = index.ReadMap(r), r.Close()
-		if m.state.MapVersion == 0 {
-			m.shards, m.restoredKeys = nil, m.shards.OHTTP
-		}
-	}
-	if err = cmp.Or(err, m.cfg.Ledger.Check(t)); err != nil {
+	if err = cmp.Or(err, m.loadMaps(t), m.cfg.Ledger.Check(t)); err != nil {
 		m.env.Halt(err)
 		return
 	}
@@ -84,9 +76,8 @@ func (m machine) Commit(e raftlog.Entry) {
 		m.env.Halt(err)
 		return
 	}
-	counts := m.state.advance(m.committed, record)
-	if next, isRemap := record.(remap); isRemap && counts {
-		m.shards = next.Map
+	if m.state.advance(m.committed, record) {
+		m.commitMaps(record)
 	}
 	if m.lead != nil {
 		m.lead.onCommit(record)
@@ -108,6 +99,7 @@ func (m machine) Apply(e raftlog.Entry, t table.Writer) (done func()) {
 		return func() { m.reached(at) }
 	}
 	t.Set(stateKey, after.encode())
+	applyMaps(t, &before, &after, record)
 	if after.Oldest > before.Oldest {
 		t.DeleteRange(outcomeKey(before.Oldest+1), outcomeKey(after.Oldest+1))
 	}
@@ -116,7 +108,6 @@ func (m machine) Apply(e raftlog.Entry, t table.Writer) (done func()) {
 	var runs []index.Run
 	switch record := record.(type) {
 	case remap:
-		t.Set(mapKey, record.Map.Append(nil))
 		result.Change.Map = record.Map
 	case stepRecord:
 		result, runs = m.cfg.Ledger.Apply(t, after.Sealing, at, record.By, record.Step), record.Runs

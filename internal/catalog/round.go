@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"slices"
 	"sort"
 	"time"
 
@@ -29,7 +30,9 @@ type rounds struct {
 	proposed, target index.Position
 	// targetMap is the shard map in force at target. publishedMap is the one at proposed, if known.
 	targetMap, publishedMap *index.Map
-	openedAt                time.Duration
+	// dissolved are the groups that own slots at proposed and none at target.
+	dissolved []index.Group
+	openedAt  time.Duration
 	// cutShort is set if the last round left committed steps for the next, which then need not wait.
 	cutShort bool
 	// publishFrom is when the leases of earlier leaders have surely run out.
@@ -63,7 +66,7 @@ func (l *leader) reviewIn(wait time.Duration) {
 func (l *leader) advanceRounds() {
 	if l.open() && l.obstacle() == nil {
 		if _, ok := l.propose(publication{l.target, l.oldestNeeded()}.append(recordOf(kindPublication))); ok {
-			l.proposed, l.publishedMap = l.target, l.targetMap
+			l.proposed = l.target
 			l.metrics.roundTime.Observe((l.env.Now() - l.openedAt).Seconds())
 		}
 	}
@@ -75,10 +78,9 @@ func (l *leader) advanceRounds() {
 		l.reviewIn(wait)
 		return
 	}
-	if l.state.MapAt <= l.proposed {
-		l.publishedMap = l.shards
-	}
 	l.target, l.targetMap, l.openedAt = l.nextTarget(), l.shards, l.env.Now()
+	l.publishedMap = l.mapAt(l.proposed)
+	l.dissolved = dissolvedGroups(l.publishedMap, l.targetMap)
 	l.cutShort = l.target < l.state.Head
 	l.broadcast()
 }
@@ -129,6 +131,13 @@ func (l *leader) obstacle() func() string {
 			return func() string { return l.describeGroup(group) }
 		}
 	}
+	for _, group := range l.dissolved {
+		if !l.groupKnowsTarget(group) {
+			return func() string {
+				return l.describeGroup(group) + "; the group has been drained, and must learn of that: if its nodes are lost, start two with their names and empty folders"
+			}
+		}
+	}
 	for _, s := range l.sessions {
 		if s.Durable.Position < l.target && l.leased(s) {
 			return func() string { return fmt.Sprintf("waiting for node %q, or for its lease to run out", s.Node.Name) }
@@ -157,6 +166,32 @@ func (l *leader) groupHasTarget(group index.Group) bool {
 		joining = 0
 	}
 	return complete > 0 && complete+joining >= group.Majority()
+}
+
+// groupKnowsTarget reports whether a majority of a group has followed the log to the target. A group that
+// loses its last slots must have: cut off from the catalog, it would otherwise answer from the past for ever.
+func (l *leader) groupKnowsTarget(group index.Group) bool {
+	reached := 0
+	for _, node := range group.Nodes {
+		if l.reachedTarget(l.latest[node.Name]) {
+			reached++
+		}
+	}
+	return reached >= group.Majority()
+}
+
+// dissolvedGroups returns the groups that own slots in one map, which may be nil, and none in a later one.
+func dissolvedGroups(before, after *index.Map) (dissolved []index.Group) {
+	if before == nil || before == after {
+		return nil
+	}
+	for _, group := range before.Groups {
+		owns := func(s index.Shard) bool { return s.Owner == group.ID }
+		if slices.ContainsFunc(before.Shards, owns) && !slices.ContainsFunc(after.Shards, owns) {
+			dissolved = append(dissolved, group)
+		}
+	}
+	return dissolved
 }
 
 func (l *leader) describeGroup(group index.Group) string {
