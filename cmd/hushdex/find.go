@@ -44,7 +44,7 @@ on any error. An error never means that nobody has the content.`,
 		Example: `  hushdex find --index https://find.example bafkreigh2akiscaildcqabsyg3dfr6chu3fgpregiymsck7e7aqa4s52zy
   ipfs pin ls | hushdex find --index https://find.example --json`,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			items, err := readHashes(args, files, cmd.InOrStdin())
+			items, err := readHashes(cmd, args, files)
 			if err != nil {
 				return err
 			}
@@ -84,7 +84,7 @@ func (f *indexFlags) add(cmd *cobra.Command) {
 }
 
 // readHashes reads everything before the first lookup, so that a bad line costs no half-finished run.
-func readHashes(args, files []string, stdin io.Reader) (items []hashlist.Item, err error) {
+func readHashes(cmd *cobra.Command, args, files []string) (items []hashlist.Item, err error) {
 	if len(args)+len(files) == 0 {
 		args = []string{"-"}
 	}
@@ -100,7 +100,7 @@ func readHashes(args, files []string, stdin io.Reader) (items []hashlist.Item, e
 		items = append(items, hashlist.Item{Text: strings.TrimSpace(arg), Hash: hash})
 	}
 	for _, name := range files {
-		list := stdin
+		in := cmd.InOrStdin()
 		if name == "-" {
 			name = "standard input"
 		} else {
@@ -109,14 +109,16 @@ func readHashes(args, files []string, stdin io.Reader) (items []hashlist.Item, e
 				return nil, err
 			}
 			defer file.Close()
-			list = file
+			in = file
 		}
-		for item, err := range hashlist.Read(list) {
-			if err != nil {
-				return nil, fmt.Errorf("%s: %w", name, err)
-			}
-			items = append(items, item)
+		list, err := hashlist.Read(in)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", name, err)
 		}
+		for _, title := range list.Titles {
+			cmd.PrintErrf("%s: line %d is skipped as a title: %.100q\n", name, title.Number, title.Text)
+		}
+		items = append(items, list.Items...)
 	}
 	return items, nil
 }

@@ -20,6 +20,7 @@ const (
 	providersQuery
 	policiesQuery
 	waypointsQuery
+	contextsQuery
 )
 
 // A query holds the arguments of every kind of query.
@@ -109,6 +110,8 @@ func (Ledger) Query(t table.Reader, published index.Position, data []byte) []byt
 		p.fill(s, key(providerSpace), q.After, addProvider)
 	case policiesQuery:
 		p.fill(s, key(policySpace), q.After, func(id string) { p.add(&Rule{peer.ID(id), *s.policy(peer.ID(id))}) })
+	case contextsQuery:
+		p.listContexts(s, q.Peer, q.After)
 	case waypointsQuery:
 		p.fill(s, key(waypointSpace, string(q.Peer)), q.After, func(rest string) {
 			ad, _ := cid.Cast([]byte(rest[orderedSize:]))

@@ -113,6 +113,7 @@ func (w *Worker) Handler() http.Handler {
 	queries, lists := make(gate, maxQueries), make(gate, maxLists)
 	mux.Handle("GET /providers", lists.around(w.getProviders))
 	mux.Handle("GET /providers/{id}", queries.around(w.getProvider))
+	mux.Handle("GET /providers/{id}/contexts", lists.around(w.getContexts))
 	mux.Handle("GET /sync/status", lists.around(w.getChains))
 	mux.Handle("GET /sync/status/{id}", queries.around(w.getChain))
 	mux.Handle("GET /sync/status/ad/{cid}", queries.around(w.getAd))

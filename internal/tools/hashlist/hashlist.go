@@ -3,37 +3,32 @@ package hashlist
 
 import (
 	"bufio"
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
-	"iter"
 	"regexp"
 	"strings"
-	"unicode"
 
 	"github.com/ipfs/go-cid"
 	"github.com/multiformats/go-multibase"
+	"github.com/multiformats/go-multicodec"
 	"github.com/multiformats/go-multihash"
-	encoding "golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
 
 const (
-	// maxLine allows a JSON array of 250,000 CIDs on one line.
-	maxLine = 16 << 20
 	// maxText is longer than any hash in base 2. Decoding base58 takes quadratic time.
 	maxText = 1024
 	// minDigest keeps short words and numbers from passing for bare multihashes.
 	minDigest = 16
 )
 
-var (
-	// rooted finds the CID in an ipfs:// URL, an /ipfs/ path or a subdomain gateway's URL.
-	rooted = regexp.MustCompile(`^(?i:ipfs://(?:ipfs/)?([^/?#]+)|https?://([^./]{40,})\.ipfs\.|(?:https?://[^/]+)?/?ipfs/([^/?#]+))`)
-	// hashLike matches what was surely meant as a hash, even if it was cut short.
-	hashLike = regexp.MustCompile(`^(Qm|baf)[[:alnum:]]{10}|[[:alnum:]]{32}|ip[fn]s(://|/)`)
-)
+// rooted finds the CID in an ipfs:// URL, an /ipfs/ path or a subdomain gateway's URL.
+var rooted = regexp.MustCompile(`^(?i:ipfs://(?:ipfs/)?([^/?#]+)|https?://([^./]{40,})\.ipfs\.|(?:https?://[^/]+)?/?ipfs/([^/?#]+))`)
+
+// jsonStart tells JSON from a title in brackets, and from a list in brackets without quotes.
+var jsonStart = regexp.MustCompile(`^\s*(\{\s*"|\[\s*["{[])`)
 
 // An Item is one hash of a list.
 type Item struct {
@@ -58,7 +53,7 @@ func Parse(text string) (multihash.Multihash, error) {
 		return c.Hash(), nil
 	}
 	for _, decode := range []func(string) (multihash.Multihash, error){multihash.FromB58String, multihash.FromHexString, fromMultibase} {
-		if h, err := decode(name); err == nil && len(h) >= 2+minDigest {
+		if h, err := decode(name); err == nil && isPlausible(h) {
 			return h, nil
 		}
 	}
@@ -73,73 +68,51 @@ func fromMultibase(text string) (multihash.Multihash, error) {
 	return multihash.Cast(data)
 }
 
-// Read yields a list's hashes, and stops after the first error. A line holds
-// only hashes, or one hash among other columns. Blank lines and lines that start
-// with # are skipped, and so are titles and headers before the first hash.
-func Read(r io.Reader) iter.Seq2[Item, error] {
-	return func(yield func(Item, error) bool) {
-		lines := bufio.NewScanner(transform.NewReader(r, encoding.BOMOverride(transform.Nop)))
-		lines.Buffer(nil, maxLine)
-		lines.Split(splitLines)
-		begun := false
-		for number := 1; lines.Scan(); number++ {
-			items, err := parseLine(lines.Text(), begun)
-			if err != nil {
-				yield(Item{}, fmt.Errorf("line %d: %w", number, err))
-				return
-			}
-			for _, item := range items {
-				begun = true
-				if !yield(item, nil) {
-					return
-				}
-			}
-		}
-		switch err := lines.Err(); {
-		case errors.Is(err, bufio.ErrTooLong):
-			yield(Item{}, fmt.Errorf("a line is longer than %d MiB", maxLine>>20))
-		case err != nil:
-			yield(Item{}, err)
-		case !begun:
-			yield(Item{}, errors.New("the list holds no CID"))
-		}
-	}
+// isPlausible keeps checksums from passing for bare multihashes: one in 500 has the right length byte.
+func isPlausible(h multihash.Multihash) bool {
+	decoded, err := multihash.Decode(h)
+	return err == nil && decoded.Length >= minDigest && multicodec.Code(decoded.Code).Tag() == "multihash"
 }
 
-// splitLines is bufio.ScanLines for which a lone carriage return also ends a line.
-func splitLines(data []byte, atEOF bool) (int, []byte, error) {
-	if i := bytes.IndexAny(data, "\r\n"); i >= 0 && i+1 < len(data) && data[i] == '\r' && data[i+1] != '\n' {
-		return i + 1, data[:i], nil
+// parseField is Parse for one field among others, where a short word may happen to decode as a CID.
+func parseField(field string) (Item, bool) {
+	if len(field) <= minDigest && !strings.HasPrefix(field, "baf") {
+		return Item{}, false
 	}
-	return bufio.ScanLines(data, atEOF)
+	hash, err := Parse(field)
+	return Item{strings.TrimSpace(field), hash}, err == nil
 }
 
-func isSeparator(r rune) bool {
-	return unicode.IsSpace(r) || unicode.IsControl(r) || unicode.In(r, unicode.Cf, unicode.Quotation_Mark) || strings.ContainsRune(",;|[]{}`", r)
+// A List is what a file holds.
+type List struct {
+	Items []Item
+	// Titles are the lines above the header or first row, which were passed over.
+	Titles []Line
 }
 
-func parseLine(line string, begun bool) ([]Item, error) {
-	if strings.HasPrefix(strings.TrimLeftFunc(line, isSeparator), "#") {
-		return nil, nil
+// A Line is a line of a file, or several if a quoted cell spans them. The first has Number 1.
+type Line struct {
+	Number int
+	Text   string
+}
+
+func (l Line) fail(err error) error { return fmt.Errorf("line %d: %w", l.Number, err) }
+
+// Read reads a list in JSON or as lines of text. Every row must give a hash:
+// the error names the first that does not.
+func Read(r io.Reader) (List, error) {
+	text := bufio.NewReader(transform.NewReader(r, unicode.BOMOverride(transform.Nop)))
+	start, err := text.Peek(maxText)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return List{}, err
 	}
-	var items []Item
-	var stray error
-	for field := range strings.FieldsFuncSeq(line, isSeparator) {
-		h, err := Parse(field)
-		switch {
-		case err == nil && (len(field) > minDigest || strings.HasPrefix(field, "baf")):
-			items = append(items, Item{field, h})
-		case err != nil && hashLike.MatchString(field):
-			return nil, err
-		case stray == nil:
-			stray = fmt.Errorf("no CID in %.100q: start the line with # to skip it", line)
-		}
+	read := readText
+	if jsonStart.Match(start) {
+		read = readJSON
 	}
-	switch {
-	case stray != nil && len(items) > 1:
-		return nil, fmt.Errorf("%d hashes among other columns: keep only the column to use", len(items))
-	case len(items) == 0 && begun:
-		return nil, stray
+	list, err := read(text)
+	if err == nil && len(list.Items) == 0 {
+		err = errors.New("the list holds no CID")
 	}
-	return items, nil
+	return list, err
 }

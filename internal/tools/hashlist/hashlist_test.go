@@ -2,6 +2,8 @@ package hashlist
 
 import (
 	"bytes"
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -15,6 +17,9 @@ var (
 	hash, _ = multihash.Sum([]byte("content"), multihash.SHA2_256, -1)
 	v0, v1  = cid.NewCidV0(hash).String(), cid.NewCidV1(cid.Raw, hash).String()
 )
+
+// checksum is a SHA-256 digest whose second byte happens to be the length of the rest.
+var checksum = "7b1e" + strings.Repeat("ab", 30)
 
 func TestParseTakesEveryForm(t *testing.T) {
 	forms := []string{
@@ -31,61 +36,123 @@ func TestParseTakesEveryForm(t *testing.T) {
 			t.Errorf("%q gave %x, %v", form, got, err)
 		}
 	}
-	for _, form := range []string{"", "11", "0000", v1[:50], hash.HexString()[4:], "/ipns/" + v1, "ipfs://"} {
+	for _, form := range []string{"", "11", "0000", v1[:50], hash.HexString()[4:], "/ipns/" + v1, checksum, "ipfs://"} {
 		if got, err := Parse(form); err == nil {
 			t.Errorf("%q gave %x", form, got)
 		}
 	}
 }
 
-func read(text string) (n int, err error) {
-	for item, err := range Read(strings.NewReader(text)) {
-		if err != nil {
-			return n, err
-		}
-		if bytes.Equal(item.Hash, hash) {
-			n++
-		}
-	}
-	return n, nil
+// fill puts distinct CIDs in place of $A, $B and $C, and the start of one in place of $CUT.
+var fill = strings.NewReplacer("$CUT", v0[:20], "$A", v0, "$B", cidOf("b"), "$C", cidOf("c"), "$SUM", checksum).Replace
+
+func cidOf(content string) string {
+	hash, _ := multihash.Sum([]byte(content), multihash.SHA2_256, -1)
+	return cid.NewCidV1(cid.Raw, hash).String()
 }
 
 func TestReadTakesListsAsPeopleSaveThem(t *testing.T) {
-	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(v0 + "\r\n" + v1 + "\r\n")
+	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(fill("$A\r\n$B\r\n"))
 	for name, text := range map[string]string{
-		"plain":       v0 + "\n" + v1,
-		"PowerShell":  utf16,
-		"BOM and CR":  "\ufeff" + v0 + "\r" + v1 + "\r",
-		"comments":    "# " + v0 + "\n\n" + v0 + " # first\n  \n" + v1 + "\n",
-		"spreadsheet": "My files;;\nname;cid;size\n\"a b\";\"" + v0 + "\";12\n;;\nc;" + v1 + ";0000\n",
-		"JSON":        `["` + v0 + `", "` + v1 + `"]`,
-		"ipfs add":    "added " + v0 + " a.txt\nadded " + v1 + " b.txt\n",
+		"plain":              "$A\n$B",
+		"one line":           "$A, $B",
+		"PowerShell":         utf16,
+		"BOM and CR":         "\ufeff$A\r$B\r",
+		"comments":           "# $C\n#$C\n# a.txt,$C\n\n$A # was $C\n  \n$B\n",
+		"one column":         "CID\n$A\n$B\n",
+		"spreadsheet":        "name;cid;size\n\"a b\";\"$A\";12\n;;\nc;$B;0000\n",
+		"no header":          "a.txt,$A\nb, c.txt,$B\n",
+		"named after a CID":  "name,cid\n$C,$A\n$CUT,$B\n",
+		"two CID columns":    "piece_cid\tcid\tsize\n$C\t$A\t1\n$C\t$B\t2\n",
+		"checksums":          "$SUM,$A\n$SUM,$B\n",
+		"a name with #":      "name,cid\n\"#1.txt\",$A\nb #2,$B\n",
+		"a cell of two rows": "cid,note\n$A,\"see\n$C\"\n$B,5\" disk\n",
+		"two files joined":   "name,cid\na,$A\nname,cid\nb,$B\n",
+		"Markdown":           "| name | CID |\n|---|---|\n| a | `$A` |\n| b | $B |\n",
+		"ipfs add":           "added $A site/main.0123456789abcdef0123456789abcdef01234567.js\nadded $B site/a,\"b $C\n",
+		"ipfs add of a CID":  "added $A $C\nadded $B ipfs/$CUT\n",
+		"ipfs pin ls":        "$A recursive copy of $C\n$B indirect through $C\n",
+		"ipfs ls -v":         "Hash  Size Name\n$A 2    $C\n$B -    sub/\n",
+		"JSON":               `["$A", "$B"]`,
+		"pin ls in JSON":     `{"Keys":{"$A":{"Type":"recursive","Name":"$C"},"$B":{"Type":"indirect","Name":""}}}`,
+		"refs in JSON":       `{"Ref":"$A","Err":""}` + "\n" + `{"Ref":"$B","Err":""}`,
+		"the API's add":      `{"Name":"$C","Hash":"$A","Size":"9"}` + "\n" + `{"Name":"b","Hash":"$B","Size":"9"}`,
+		"DAG-JSON links":     `[{"/":"$A"},{"name":"b","cid":{"/":"$B"}}]`,
+		"pinning service":    `{"count":2,"results":[{"status":"pinned","pin":{"cid":"$A"}},{"pin":{"name":"b","cid":"$B"}}]}`,
+		"names to CIDs":      `{"hash.js":"$A","b.txt":"$B"}`,
+		"rows as arrays":     `[["a","$A"],["b","$B"]]`,
 	} {
-		if n, err := read(text); n != 2 || err != nil {
-			t.Errorf("%s: %d hashes, %v", name, n, err)
+		list, err := Read(strings.NewReader(fill(text)))
+		var got []string
+		for _, item := range list.Items {
+			got = append(got, item.Text)
+		}
+		if err != nil || !slices.Equal(got, []string{fill("$A"), fill("$B")}) || len(list.Titles) > 0 {
+			t.Errorf("%s: got %q under %v, %v", name, got, list.Titles, err)
 		}
 	}
 }
 
-func TestReadNamesWhatItCannotUse(t *testing.T) {
+func TestReadReportsTheTitlesThatItSkips(t *testing.T) {
 	for text, want := range map[string]string{
-		v0[:20] + "\n" + v1:       "line 1",
-		v0 + "\r\n\r\noops\r\n":   "line 3",
-		"a," + v0 + "," + v1:      "keep only the column",
-		"title\n# nothing more\n": "no CID",
+		"My files\n\n$A\n":                       "[{1 My files}]",
+		"My files\na.txt,$A\n":                   "[{1 My files}]",
+		"CID export;;\n2026;;\nname;cid\na;$A\n": "[{1 CID export;;} {2 2026;;}]",
 	} {
-		if _, err := read(text); err == nil || !strings.Contains(err.Error(), want) {
-			t.Errorf("%q gave %v, want %q", text, err, want)
+		if list, err := Read(strings.NewReader(fill(text))); err != nil || len(list.Items) != 1 || fmt.Sprint(list.Titles) != want {
+			t.Errorf("%q gave %v, %v", text, list, err)
+		}
+	}
+}
+
+func TestReadNamesTheRowThatItCannotUse(t *testing.T) {
+	for text, want := range map[string]string{
+		"name,cid\na.txt,n/a\nb.txt,\nc.txt,$A\n": `line 2: no CID in "a.txt,n/a"`,
+		"name,cid\nb.txt,\nc.txt,$A\n":            "line 2",
+		"name,cid\na.txt,no cid\nc.txt,$A\n":      "line 2",
+		"name,cid\na.txt,n/a\n":                   "line 2",
+		"name,cid\n$B,n/a\nc.txt,$A\n":            "line 2",
+		"a.txt,pending\nc.txt,$A\n":               "line 1",
+		"a.txt,\nc.txt,$A\n":                      "line 1",
+		"a.txt failed\nc.txt $A\n":                "line 1",
+		"a.txt,$A\n$B,n/a\n":                      "line 2",
+		"n/a\n$A\n":                               "line 1",
+		"$A\n#N/A\n":                              "line 2",
+		"name,cid\n#1.txt,$A\n":                   "line 2: \"#1.txt",
+		"$CUT\n$B":                                "line 1",
+		"$A $CUT":                                 "not a whole CID",
+		"added $CUT $B":                           "line 1",
+		"$A\r\n\r\noops\r\n":                      "line 3",
+		"a,$A,$B":                                 "keep only the column",
+		"$A,\"open\n$B,b\n":                       "line 1: a quotation mark",
+		"title\n# nothing more\n":                 "no CID",
+		"":                                        "no CID",
+		"[\n\"n/a\",\n\"$A\"]":                    `line 2: "n/a"`,
+		`["$A", null]`:                            "no CID",
+		`["$A", "$B"`:                             "unexpected EOF",
+		`["$A"] oops`:                             "not valid JSON",
+		`{"Keys":{"$A":{},"oops":{}}}`:            `"oops"`,
+		`[{"name":"a"},{"name":"b","cid":"$A"}]`:  "no CID",
+		`[{"name":"$B","cid":""},{"cid":"$A"}]`:   `"" is not a CID`,
+		`{"a.txt":"n/a","b.txt":"$A"}`:            `"n/a"`,
+		`{"a":{"cid":null},"b":{"cid":"$A"}}`:     "no CID",
+		`{"Ref":"$A"}` + "\n" + `{"Ref":"","Err":"not found"}`: "line 2",
+		strings.Repeat("[", 1000):                              "nested",
+	} {
+		if _, err := Read(strings.NewReader(fill(text))); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%.80q gave %v, want %q", text, err, want)
 		}
 	}
 }
 
 func FuzzRead(f *testing.F) {
-	f.Add("cid\r\n" + v0 + ",1\nipfs://" + v1)
+	f.Add(fill("name,cid\r\n\"a\n\",$A\n#b,ipfs://$B"))
+	f.Add(fill(`{"Keys":{"$A":{}}} [{"cid":"$B"}]`))
 	f.Fuzz(func(t *testing.T, text string) {
-		for item, err := range Read(strings.NewReader(text)) {
-			if _, invalid := multihash.Cast(item.Hash); err == nil && invalid != nil {
-				t.Errorf("%q is no multihash: %v", item.Text, invalid)
+		list, _ := Read(strings.NewReader(text))
+		for _, item := range list.Items {
+			if _, err := multihash.Cast(item.Hash); err != nil {
+				t.Errorf("%q is no multihash: %v", item.Text, err)
 			}
 		}
 	})

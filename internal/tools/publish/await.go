@@ -2,10 +2,7 @@ package publish
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
-	"io"
-	"net/http"
 	"net/url"
 	"time"
 
@@ -29,26 +26,30 @@ type Status struct {
 }
 
 // Await announces that the chain is served at addr, and returns once the index
-// at ingest has acknowledged ad. If the first announce is accepted, it rides
+// has acknowledged each of ads, which end in the head. If the first announce is accepted, it rides
 // out errors until ctx ends. It reports each status that it sees.
-func (c *Chain) Await(ctx context.Context, ingest *url.URL, addr multiaddr.Multiaddr, ad cid.Cid, report func(Status)) error {
-	sender, err := httpsender.New([]*url.URL{ingest.JoinPath("announce")}, c.ID, httpsender.WithTimeout(requestTimeout))
+func (c *Chain) Await(ctx context.Context, index Index, addr multiaddr.Multiaddr, ads []cid.Cid, report func(Status)) error {
+	sender, err := httpsender.New([]*url.URL{index.URL.JoinPath("announce")}, c.ID, httpsender.WithTimeout(requestTimeout))
 	if err != nil {
 		return err
 	}
 	defer sender.Close()
-	send := func() error { return announce.Send(ctx, ad, []multiaddr.Multiaddr{addr}, sender) }
+	send := func() error { return announce.Send(ctx, ads[len(ads)-1], []multiaddr.Multiaddr{addr}, sender) }
 	if err := send(); err != nil {
 		return err
 	}
 	announced := time.Now()
 	for {
-		status, err := askStatus(ctx, ingest.JoinPath("sync/status/ad", ad.String()).String())
-		if err != nil {
+		var status Status
+		if err := index.get(ctx, &status, nil, "sync/status/ad", ads[0].String()); err != nil {
 			status = Status{State: "no status", Reason: err.Error()}
 		}
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
+		}
+		if status.Indexed && len(ads) > 1 {
+			ads = ads[1:]
+			continue
 		}
 		report(status)
 		switch status.State {
@@ -73,23 +74,4 @@ type NotAppliedError struct{ Status }
 
 func (e *NotAppliedError) Error() string {
 	return fmt.Sprintf("the advertisement was %s: %q", e.State, e.Reason)
-}
-
-func askStatus(ctx context.Context, url string) (status Status, err error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return status, err
-	}
-	resp, err := http.DefaultClient.Do(req)
-	if err != nil {
-		return status, err
-	}
-	defer resp.Body.Close()
-	if resp.StatusCode != http.StatusOK {
-		return status, fmt.Errorf("the index answered with status %d", resp.StatusCode)
-	}
-	err = json.NewDecoder(io.LimitReader(resp.Body, 64<<10)).Decode(&status)
-	return status, err
 }

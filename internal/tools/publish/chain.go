@@ -75,8 +75,15 @@ func (c *Chain) Head() (cid.Cid, error) {
 	return head, nil
 }
 
-// Metadata returns a context's metadata, or nothing if the chain has not added to it since it last removed it.
-func (c *Chain) Metadata(contextID []byte) ([]byte, error) {
+// Has reports whether the folder holds a block.
+func (c *Chain) Has(block cid.Cid) bool {
+	_, err := os.Stat(filepath.Join(c.dir, block.String()))
+	return err == nil
+}
+
+// Metadata returns a context's metadata, or nothing if the chain has not added to
+// it since it last removed it. Known is whether any advertisement names the context.
+func (c *Chain) Metadata(contextID []byte) (metadata []byte, known bool, err error) {
 	id, err := c.Head()
 	for err == nil && id.Defined() {
 		var block []byte
@@ -86,17 +93,17 @@ func (c *Chain) Metadata(contextID []byte) ([]byte, error) {
 		}
 		ad, err := fetch.DecodeAdvertisement(id, block)
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		if bytes.Equal(ad.ContextID, contextID) {
-			return ad.Metadata, nil
+			return ad.Metadata, true, nil
 		}
 		id = ad.Previous
 	}
-	return nil, err
+	return nil, false, err
 }
 
-// A Change is what one advertisement says.
+// A Change is what one run says.
 type Change struct {
 	ContextID []byte
 	// Addrs, unless empty, replace the provider's addresses.
@@ -104,16 +111,19 @@ type Change struct {
 	Metadata []byte
 	// Hashes are added to the context. Nil removes the context instead, if there is one.
 	Hashes iter.Seq2[multihash.Multihash, error]
+	// Replace drops whatever else the context holds.
+	Replace bool
 }
 
-// An Appended is an advertisement that is on disk.
+// An Appended is a change that is on disk.
 type Appended struct {
-	CID    cid.Cid
+	// Ads are the advertisements that must be acknowledged for it to be done. The last is the head.
+	Ads    []cid.Cid
 	Hashes int
 	Chunks []cid.Cid
 }
 
-// Append adds an advertisement. If it fails, the chain is as it was.
+// Append adds the advertisements of a change. If it fails, the chain is as it was.
 func (c *Chain) Append(ctx context.Context, change Change) (Appended, error) {
 	ad := schema.Advertisement{
 		Provider: c.ID.String(), Addresses: change.Addrs, ContextID: change.ContextID,
@@ -130,23 +140,47 @@ func (c *Chain) Append(ctx context.Context, change Change) (Appended, error) {
 		ad.Entries, ad.Metadata = cidlink.Link{Cid: added.Chunks[len(added.Chunks)-1]}, change.Metadata
 	}
 
+	ads := []schema.Advertisement{ad}
+	if change.Replace {
+		ads = replacement(ad)
+	}
+
 	lock := flock.New(filepath.Join(c.dir, "lock"))
 	if err := lock.Lock(); err != nil {
 		return Appended{}, err
 	}
 	defer lock.Close()
-	previous, err := c.Head()
+	head, err := c.Head()
 	if err != nil {
 		return Appended{}, err
 	}
-	if previous.Defined() {
-		ad.PreviousID = cidlink.Link{Cid: previous}
+	for _, ad := range ads {
+		if head.Defined() {
+			ad.PreviousID = cidlink.Link{Cid: head}
+		}
+		head, err = c.putAdvertisement(&ad)
+		if err != nil {
+			return Appended{}, err
+		}
+		added.Ads = append(added.Ads, head)
 	}
-	added.CID, err = c.putAdvertisement(&ad)
-	if err != nil {
-		return Appended{}, err
+	if change.Replace {
+		added.Ads = added.Ads[2:] // an index may pass over the temporary context, since it is removed again
 	}
-	return added, writeFile(filepath.Join(c.dir, "head"), []byte(added.CID.String()+"\n"))
+	return added, writeFile(filepath.Join(c.dir, "head"), []byte(head.String()+"\n"))
+}
+
+// replacement returns advertisements that leave a context with only the entries
+// of add. IPNI can only remove a whole context, and a hash that stays would be
+// missing until it was added again. So a temporary context holds the new entries meanwhile.
+func replacement(add schema.Advertisement) []schema.Advertisement {
+	removal := func(ad schema.Advertisement) schema.Advertisement {
+		ad.Entries, ad.Metadata, ad.IsRm = schema.NoEntries, nil, true
+		return ad
+	}
+	temporary := add
+	temporary.ContextID = []byte("replacing-" + rand.Text())
+	return []schema.Advertisement{temporary, removal(add), add, removal(temporary)}
 }
 
 // putEntries links each chunk to the one written before it, so it holds only one in memory.

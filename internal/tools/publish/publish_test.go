@@ -1,7 +1,6 @@
 package publish
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -19,8 +18,6 @@ import (
 	"testing"
 
 	"github.com/ipfs/go-cid"
-	"github.com/ipld/go-car/v2"
-	"github.com/ipld/go-car/v2/storage"
 	"github.com/ipni/go-libipni/maurl"
 	"github.com/multiformats/go-multiaddr"
 	"github.com/multiformats/go-multihash"
@@ -75,16 +72,17 @@ func TestChainSurvivesReopeningAndServesEveryHash(t *testing.T) {
 		t.Fatalf("an empty chain has head %s", head)
 	}
 	added := must(open(dir).Append(ctx, adding(n)))
-	held, stranger := must(open(dir).Metadata([]byte("context"))), must(open(dir).Metadata([]byte("other")))
+	knowledge := func(contextID string) string { return fmt.Sprint(open(dir).Metadata([]byte(contextID))) }
+	held, stranger := knowledge("context"), knowledge("other")
 	removed := must(open(dir).Append(ctx, Change{ContextID: []byte("context")}))
-	if len(held) == 0 || len(stranger) > 0 || len(must(open(dir).Metadata([]byte("context")))) > 0 {
+	if held != "[128 18] true <nil>" || stranger != "[] false <nil>" || knowledge("context") != "[] true <nil>" {
 		t.Error("the chain is wrong about which contexts it holds")
 	}
 	last := must(client.Advertisement(ctx, must(client.Head(ctx))))
-	if last.CID != removed.CID || !last.Remove || last.Previous != added.CID || last.Verify() != nil {
+	if last.CID != removed.Ads[0] || !last.Remove || last.Previous != added.Ads[0] || last.Verify() != nil {
 		t.Fatalf("the head is %+v", last)
 	}
-	entries, got := client.Entries(must(client.Advertisement(ctx, added.CID)).Entries), map[string]bool{}
+	entries, got := client.Entries(must(client.Advertisement(ctx, added.Ads[0])).Entries), map[string]bool{}
 	for at, more := fetch.Cursor(nil), true; more; more = len(at) > 0 {
 		piece := must(entries.Read(ctx, at))
 		for _, hash := range piece.Hashes {
@@ -119,7 +117,7 @@ func TestRunsAtOnceMakeOneChain(t *testing.T) {
 
 func TestBadInputLeavesTheChainAsItWas(t *testing.T) {
 	c := open(t.TempDir())
-	head := must(c.Append(t.Context(), adding(1))).CID
+	head := must(c.Append(t.Context(), adding(1))).Ads[0]
 	for reason, spoil := range map[string]func(*Change){
 		"no blocks":       func(c *Change) { c.Hashes = counting(0, nil) },
 		"bad line":        func(c *Change) { c.Hashes = counting(chunkHashes+1, errors.New("bad line")) },
@@ -147,42 +145,19 @@ func TestReadKeyTakesAKuboConfig(t *testing.T) {
 	}
 }
 
-func TestReadCAR(t *testing.T) {
-	count := func(data []byte) (n int, err error) {
-		for hash, err := range ReadCAR(bytes.NewReader(data)) {
-			if err != nil {
-				return n, err
-			}
-			if !bytes.Equal(hash, hashOf(n)) {
-				t.Fatalf("block %d has hash %s", n, hash)
-			}
-			n++
-		}
-		return n, nil
+func TestAFolderGetsNoSecondProviderUnasked(t *testing.T) {
+	dir := t.TempDir()
+	given := must(Open(dir, must(OwnKey(t.TempDir()))))
+	must(given.Append(t.Context(), adding(1)))
+	if _, _, err := OpenOwn(dir); err == nil || !strings.Contains(err.Error(), given.ID.String()) {
+		t.Errorf("beside another's chain: %v", err)
 	}
-	for _, v1 := range []bool{true, false} {
-		file := must(os.Create(filepath.Join(t.TempDir(), "car")))
-		defer file.Close()
-		w := must(storage.NewWritable(file, []cid.Cid{cid.NewCidV0(hashOf(0))}, car.WriteAsCarV1(v1)))
-		for i := range 3 {
-			must(0, w.Put(t.Context(), cid.NewCidV1(cid.Raw, hashOf(i)).KeyString(), fmt.Append(nil, i)))
-		}
-		must(0, w.Finalize())
-		data := must(os.ReadFile(file.Name()))
-		if n, err := count(data); n != 3 || err != nil {
-			t.Errorf("got %d blocks, %v", n, err)
-		}
-		// The last block is a length, a CID of 36 bytes, and one byte of data.
-		end := bytes.Index(data, hashOf(2)) + 34 + 1
-		for cut := 1; cut <= 37; cut++ {
-			if _, err := count(data[:end-cut]); err == nil {
-				t.Errorf("version 1 %v: a file short of %d bytes passed", v1, cut)
-			}
-		}
-		data[end-1]++
-		if _, err := count(data); err == nil {
-			t.Error("a damaged block passed")
-		}
+	if _, err := os.Stat(filepath.Join(dir, "key")); err == nil {
+		t.Error("a key was made")
+	}
+	must(open(dir).Append(t.Context(), adding(1)))
+	if own, others, err := OpenOwn(dir); err != nil || own.ID != open(dir).ID || len(others) != 1 || others[0] != given.ID.String() {
+		t.Errorf("with both chains: %v, %v", others, err)
 	}
 }
 
@@ -208,7 +183,7 @@ func TestAwait(t *testing.T) {
 			}
 		}))
 		var shown strings.Builder
-		err := c.Await(context.Background(), must(url.Parse(index.URL)), multiaddr.StringCast("/dns4/a.example/https"), ad, NewProgress(&shown, nil).Report)
+		err := c.Await(context.Background(), Index{must(url.Parse(index.URL))}, multiaddr.StringCast("/dns4/a.example/https"), []cid.Cid{ad}, NewProgress(&shown, nil).Report)
 		index.Close()
 		if shown.String() != tc.shown || (err == nil) != (tc.err == "") || !strings.Contains(fmt.Sprint(err), tc.err) {
 			t.Errorf("%s: showed %q and returned %v", name, &shown, err)

@@ -4,17 +4,15 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
-	"iter"
-	"math"
 	"os"
+	"path"
 	"path/filepath"
+	"strings"
 
 	"github.com/gofrs/flock"
-	"github.com/ipld/go-car/v2"
 	"github.com/libp2p/go-libp2p/core/crypto"
-	"github.com/multiformats/go-multihash"
+	"github.com/libp2p/go-libp2p/core/peer"
 )
 
 // ReadKey reads a libp2p private key in its protobuf encoding, or from a Kubo node's config file.
@@ -59,31 +57,36 @@ func OwnKey(dir string) (crypto.PrivKey, error) {
 	return key, writeFile(path, data)
 }
 
-// ReadCAR yields the hash of each block in a CAR file of version 1 or 2, after
-// checking the block against it. It stops after the first error.
-func ReadCAR(r io.Reader) iter.Seq2[multihash.Multihash, error] {
-	return func(yield func(multihash.Multihash, error) bool) {
-		// go-car takes a file that ends just after a block's length for a whole
-		// one. The reader counts down, and so shows whether that happened.
-		counted := &io.LimitedReader{R: r, N: math.MaxInt64}
-		blocks, err := car.NewBlockReader(counted)
-		if err != nil {
-			yield(nil, fmt.Errorf("not a CAR file: %w", err))
-			return
-		}
-		for n := 1; ; n++ {
-			before := counted.N
-			block, err := blocks.Next()
-			if errors.Is(err, io.EOF) && counted.N == before {
-				return
-			}
-			if err != nil {
-				yield(nil, fmt.Errorf("block %d of the CAR file: %w", n, err))
-				return
-			}
-			if !yield(block.Cid().Hash(), nil) {
-				return
-			}
+// OpenOwn returns the chain of the key that dir keeps, and the other providers
+// that have a chain there. It starts no chain beside another, since whoever
+// asks for that has most likely forgotten to name their key.
+func OpenOwn(dir string) (_ *Chain, others []string, err error) {
+	var own peer.ID
+	// The chains are listed first: another run writes its key before its head.
+	heads, err := fs.Glob(os.DirFS(dir), "v1/*/head")
+	if err != nil {
+		return nil, nil, err
+	}
+	key, err := ReadKey(filepath.Join(dir, "key"))
+	if err == nil {
+		own, err = peer.IDFromPrivateKey(key)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, nil, err
+	}
+	for _, head := range heads {
+		if id := path.Base(path.Dir(head)); id != own.String() {
+			others = append(others, id)
 		}
 	}
+	if len(others) > 0 && len(others) == len(heads) {
+		return nil, nil, fmt.Errorf("%s holds the chain of provider %s: give its --key again, or another --dir to publish as a new provider",
+			dir, strings.Join(others, " and "))
+	}
+	key, err = OwnKey(dir)
+	if err != nil {
+		return nil, nil, err
+	}
+	chain, err := Open(dir, key)
+	return chain, others, err
 }

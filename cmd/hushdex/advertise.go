@@ -1,0 +1,135 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"os"
+
+	"github.com/ipfs/go-cid"
+	"github.com/ipni/go-libipni/metadata"
+	"github.com/multiformats/go-multiaddr"
+	"github.com/multiformats/go-multihash"
+	"github.com/spf13/cobra"
+
+	"github.com/hushdex/hushdex/internal/tools/publish"
+)
+
+var transferProtocols = map[string]metadata.Protocol{"bitswap": &metadata.Bitswap{}, "http": &metadata.IpfsGatewayHttp{}}
+
+// advertise appends what the flags of `hushdex publish` ask for. If that is nothing, it returns the chain's head.
+func (f *publishFlags) advertise(cmd *cobra.Command, chain *publish.Chain, index publish.Index, args []string) (added publish.Appended, err error) {
+	head, err := chain.Head()
+	listed := len(args)+len(f.files) > 0
+	adding := listed || f.car != ""
+	switch {
+	case err != nil:
+		return added, err
+	case f.context == "" && (adding || f.remove || f.replace || !head.Defined()):
+		return added, errors.New("give --context, a name under which to add or remove content")
+	case f.context != "" && (adding == f.remove || listed && f.car != ""):
+		return added, errors.New("give one of --car, a list of CIDs and --remove")
+	}
+	for _, addr := range f.addrs {
+		if _, err := multiaddr.NewMultiaddr(addr); err != nil {
+			return added, fmt.Errorf("--addr: %w", err)
+		}
+	}
+	// An index that cannot say this fails the announce too, which is reported.
+	if seen, _ := index.Head(cmd.Context(), chain.ID); seen.Defined() && !chain.Has(seen) {
+		cmd.PrintErrf("This chain forks from the one that the index has: %s lacks advertisement %s, so it is new or an older copy.\n"+
+			"What the other chain published stays listed, and --list shows it.\n", f.dir, seen)
+	}
+	if f.context == "" && len(f.addrs) == 0 {
+		return publish.Appended{Ads: []cid.Cid{head}}, nil
+	}
+	change := publish.Change{ContextID: []byte(f.context), Addrs: f.addrs, Replace: f.replace}
+	if f.context != "" {
+		change.Metadata, err = f.metadata(cmd, chain, index)
+		if err != nil {
+			return added, err
+		}
+	}
+	if listed {
+		change.Hashes = listedHashes(cmd, args, f.files)
+	} else if adding {
+		file, err := os.Open(f.car)
+		if err != nil {
+			return added, err
+		}
+		defer file.Close()
+		change.Hashes = publish.ReadCAR(file, f.partial)
+	}
+	added, err = chain.Append(cmd.Context(), change)
+	switch {
+	case errors.Is(err, publish.ErrIncomplete):
+		return added, fmt.Errorf("%w. If it is meant to be a part, give --partial", err)
+	case err != nil || !adding:
+		return added, err
+	case f.replace:
+		cmd.PrintErrf("Hashes that replace those of context %q: %d\n", f.context, added.Hashes)
+	default:
+		cmd.PrintErrf("Hashes added to context %q: %d\n", f.context, added.Hashes)
+	}
+	if !head.Defined() && len(f.addrs) == 0 {
+		cmd.PrintErrln("Without --addr, readers learn who has this content but not where to get it.")
+	}
+	return added, nil
+}
+
+// metadata returns what the context is to have. That holds for all its content, so the
+// default must not replace an earlier choice. It refuses to remove a context that never was.
+func (f *publishFlags) metadata(cmd *cobra.Command, chain *publish.Chain, index publish.Index) ([]byte, error) {
+	held, known, err := chain.Metadata([]byte(f.context))
+	if err != nil {
+		return nil, err
+	}
+	if !known { // the index may have it from a chain that was lost
+		held, err = index.Metadata(cmd.Context(), chain.ID, []byte(f.context))
+	}
+	switch {
+	case known || !f.remove: // an addition is saved even if the index cannot be asked
+	case len(held) > 0:
+		cmd.PrintErrf("Removing context %q, which the index has from another chain of this provider.\n", f.context)
+	case errors.Is(err, publish.ErrNotSupported):
+		cmd.PrintErrf("Removing context %q, in case the index has it from another chain of this provider.\n", f.context)
+	case err != nil:
+		return nil, fmt.Errorf("nothing was removed: this chain has no context %q, and asking the index failed: %w", f.context, err)
+	default:
+		return nil, fmt.Errorf("nothing was removed: provider %s has no context %q, in this chain or in the index. See --list, and check --key and --dir", chain.ID, f.context)
+	}
+	if len(held) > 0 && !cmd.Flags().Changed("protocol") {
+		return held, nil
+	}
+	return encodeProtocols(f.protocols)
+}
+
+func encodeProtocols(names []string) ([]byte, error) {
+	if len(names) == 0 {
+		return nil, errors.New("--protocol: give bitswap, http or both")
+	}
+	var protocols []metadata.Protocol
+	for _, name := range names {
+		if transferProtocols[name] == nil {
+			return nil, fmt.Errorf("--protocol: %q is neither bitswap nor http", name)
+		}
+		protocols = append(protocols, transferProtocols[name])
+	}
+	encoded := metadata.Default.New(protocols...)
+	return encoded.MarshalBinary()
+}
+
+func listedHashes(cmd *cobra.Command, args, files []string) iter.Seq2[multihash.Multihash, error] {
+	return func(yield func(multihash.Multihash, error) bool) {
+		items, err := readHashes(cmd, args, files)
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		for _, item := range items {
+			if !yield(item.Hash, nil) {
+				return
+			}
+		}
+	}
+}

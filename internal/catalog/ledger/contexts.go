@@ -1,0 +1,42 @@
+package ledger
+
+import (
+	"context"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+)
+
+// ContextsPerPage is the most contexts that one query lists.
+const ContextsPerPage = 1000
+
+// A ContextStatus describes a context that has entries, as of the last committed step.
+type ContextStatus struct {
+	ID       []byte
+	Metadata []byte
+	// Hashes counts those that were sent for it, repeats included.
+	Hashes uint64
+}
+
+func (s *ContextStatus) code(c *coder) {
+	c.bytes(&s.ID)
+	c.bytes(&s.Metadata)
+	number(c, &s.Hashes)
+}
+
+// listContexts adds a provider's contexts in order of ID, from the first that is not before from.
+func (p *page) listContexts(s *state, provider peer.ID, from string) {
+	owner := s.provider(provider).Number
+	add := func(id string) bool {
+		if c := s.context(owner, []byte(id)); c.Generation != 0 {
+			p.add(&ContextStatus{[]byte(id), c.Metadata, c.Hashes})
+		}
+		return len(p.Items) < ContextsPerPage
+	}
+	add(from)
+	s.scan(key(contextSpace, ordered(owner)), from, func(id string, _ []byte) bool { return id == from || add(id) })
+}
+
+// Contexts returns up to ContextsPerPage of a provider's contexts in order of ID, from the first that is not before from.
+func (c Client) Contexts(ctx context.Context, provider peer.ID, from []byte) ([]ContextStatus, error) {
+	return ask[ContextStatus](ctx, c, &query{Kind: contextsQuery, Peer: provider, After: string(from)})
+}

@@ -1,0 +1,74 @@
+package hashlist
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"regexp"
+	"strings"
+)
+
+// maxLine allows 250,000 CIDs on one line.
+const maxLine = 16 << 20
+
+// openQuote matches a line that ends inside a quoted cell.
+var openQuote = regexp.MustCompile(`(^|[,;\t])"([^"]|"")*$`)
+
+// lines yields the lines of r, joining those that a quoted cell spans. It stops after the first error.
+func lines(r io.Reader) iter.Seq2[Line, error] {
+	return func(yield func(Line, error) bool) {
+		scanner := bufio.NewScanner(r)
+		scanner.Buffer(nil, maxLine)
+		scanner.Split(splitLines)
+		number := 1
+		for ; scanner.Scan(); number++ {
+			line := Line{number, scanner.Text()}
+			if startsLongCell(line.Text) {
+				rest, err := restOfCell(scanner)
+				if err != nil {
+					yield(Line{}, line.fail(err))
+					return
+				}
+				line.Text += rest
+				number += strings.Count(rest, "\n")
+			}
+			if !yield(line, nil) {
+				return
+			}
+		}
+		switch err := scanner.Err(); {
+		case errors.Is(err, bufio.ErrTooLong):
+			yield(Line{}, fmt.Errorf("line %d is longer than %d MiB", number, maxLine>>20))
+		case err != nil:
+			yield(Line{}, err)
+		}
+	}
+}
+
+func hasOddQuotes(text string) bool { return strings.Count(text, `"`)%2 == 1 }
+
+func startsLongCell(text string) bool {
+	return hasOddQuotes(text) && openQuote.MatchString(text) && !strings.HasPrefix(text, "#") && !kuboRow.MatchString(text)
+}
+
+func restOfCell(scanner *bufio.Scanner) (string, error) {
+	var rest strings.Builder
+	for rest.Len() < maxLine && scanner.Scan() {
+		rest.WriteString("\n" + scanner.Text())
+		if hasOddQuotes(scanner.Text()) {
+			return rest.String(), nil
+		}
+	}
+	return "", errors.Join(errors.New("a quotation mark is never closed"), scanner.Err())
+}
+
+// splitLines is bufio.ScanLines for which a lone carriage return also ends a line.
+func splitLines(data []byte, atEOF bool) (int, []byte, error) {
+	if i := bytes.IndexAny(data, "\r\n"); i >= 0 && i+1 < len(data) && data[i] == '\r' && data[i+1] != '\n' {
+		return i + 1, data[:i], nil
+	}
+	return bufio.ScanLines(data, atEOF)
+}

@@ -1,0 +1,211 @@
+package publish
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"math"
+	"slices"
+
+	"github.com/ipfs/go-cid"
+	"github.com/ipld/go-car/v2"
+	dagpb "github.com/ipld/go-codec-dagpb"
+	"github.com/ipld/go-ipld-prime"
+	"github.com/ipld/go-ipld-prime/codec/dagcbor"
+	"github.com/ipld/go-ipld-prime/codec/dagjson"
+	cidlink "github.com/ipld/go-ipld-prime/linking/cid"
+	"github.com/ipld/go-ipld-prime/traversal"
+	"github.com/multiformats/go-multicodec"
+	"github.com/multiformats/go-multihash"
+)
+
+// ErrIncomplete reports a CARv1 that lacks blocks of its DAG. That format has
+// no length, so nothing else shows that a file was cut between two blocks.
+var ErrIncomplete = errors.New("the CAR file was cut short, or holds only part of its DAG")
+
+var errStopped = errors.New("the caller stopped reading")
+
+// ReadCAR yields the hash of each block in a CAR file of version 1 or 2, after
+// checking the block against it. It stops after the first error, which may come
+// after the last block. With partial it never gives ErrIncomplete.
+func ReadCAR(r io.Reader, partial bool) iter.Seq2[multihash.Multihash, error] {
+	return func(yield func(multihash.Multihash, error) bool) {
+		err := readCAR(bufio.NewReader(r), partial, func(hash multihash.Multihash) bool { return yield(hash, nil) })
+		if err != nil && !errors.Is(err, errStopped) {
+			yield(nil, err)
+		}
+	}
+}
+
+func readCAR(r *bufio.Reader, partial bool, yield func(multihash.Multihash) bool) error {
+	if start, _ := r.Peek(car.PragmaSize); !bytes.Equal(start, car.Pragma) { // an error comes again with the next read
+		return readPayload(r, !partial, yield)
+	}
+	var header car.Header
+	_, _ = r.Discard(car.PragmaSize) // it is in the buffer
+	if _, err := header.ReadFrom(r); err != nil {
+		return fmt.Errorf("the CARv2 header: %w", err)
+	}
+	if err := skip(r, header.DataOffset-car.PragmaSize-car.HeaderSize); err != nil {
+		return fmt.Errorf("the CAR file ends before its blocks: %w", err)
+	}
+	payload := &io.LimitedReader{R: r, N: int64(header.DataSize)}
+	if err := readPayload(bufio.NewReader(payload), false, yield); err != nil {
+		return err
+	}
+	if payload.N > 0 {
+		return fmt.Errorf("the CAR file was cut short: %d of the %d bytes of blocks that its header names are missing", payload.N, header.DataSize)
+	}
+	if end := header.DataOffset + header.DataSize; header.IndexOffset >= end {
+		if err := skipIndex(r, header.IndexOffset-end); err != nil {
+			return fmt.Errorf("the CAR file was cut short, in its index: %w", err)
+		}
+	}
+	return nil
+}
+
+// readPayload reads a CARv1 to the end of r. Filecoin pads a piece with zeros, which read as an empty section.
+func readPayload(r *bufio.Reader, wholeDAG bool, yield func(multihash.Multihash) bool) error {
+	blocks, err := car.NewBlockReader(r)
+	if err != nil {
+		return fmt.Errorf("not a CAR file: %w", err)
+	}
+	dag := dagCheck{}
+	for _, root := range blocks.Roots {
+		dag.want(root)
+	}
+	// Tools that split a DAG into many files give each an empty root.
+	wholeDAG = wholeDAG && len(dag) > 0
+	for n := 1; ; n++ {
+		switch next, err := r.Peek(1); {
+		case errors.Is(err, io.EOF) && wholeDAG:
+			return dag.missing()
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return err
+		case next[0] == 0:
+			return skipPadding(r, n-1)
+		}
+		block, err := blocks.Next()
+		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			return fmt.Errorf("the CAR file was cut short, in block %d", n)
+		} else if err != nil {
+			return fmt.Errorf("block %d of the CAR file: %w", n, err)
+		}
+		if wholeDAG {
+			dag.add(block.Cid(), block.RawData())
+		}
+		if !yield(block.Cid().Hash()) {
+			return errStopped
+		}
+	}
+}
+
+func skipPadding(r io.Reader, blocks int) error {
+	buf := make([]byte, 64<<10)
+	for {
+		n, err := r.Read(buf)
+		switch {
+		case bytes.Count(buf[:n], []byte{0}) < n:
+			return fmt.Errorf("the CAR file has more data behind the zeros that follow block %d: it is damaged, or several files in one", blocks)
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return err
+		}
+	}
+}
+
+func skip(r io.Reader, n uint64) error {
+	_, err := io.CopyN(io.Discard, r, int64(min(n, math.MaxInt64)))
+	return err
+}
+
+// skipIndex reads past some padding and an index, if it is of a known format.
+// The reader in go-car would allocate whatever length a damaged file names.
+func skipIndex(r *bufio.Reader, padding uint64) error {
+	if err := skip(r, padding); err != nil {
+		return err
+	}
+	format, err := binary.ReadUvarint(r)
+	switch multicodec.Code(format) {
+	case multicodec.CarIndexSorted:
+		return skipEach(r, skipBucket)
+	case multicodec.CarMultihashIndexSorted:
+		return skipEach(r, func(r io.Reader) error {
+			if err := skip(r, 8); err != nil { // the hash function's code
+				return err
+			}
+			return skipEach(r, skipBucket)
+		})
+	default:
+		return err
+	}
+}
+
+func skipEach(r io.Reader, skipOne func(io.Reader) error) error {
+	var count uint32
+	err := binary.Read(r, binary.LittleEndian, &count)
+	for ; err == nil && count > 0; count-- {
+		err = skipOne(r)
+	}
+	return err
+}
+
+func skipBucket(r io.Reader) error {
+	var bucket struct {
+		Width uint32
+		Size  uint64
+	}
+	if err := binary.Read(r, binary.LittleEndian, &bucket); err != nil {
+		return err
+	}
+	return skip(r, bucket.Size)
+}
+
+// A dagCheck holds the multihash of each block that was seen or linked to, and whether it was seen.
+type dagCheck map[string]bool
+
+var linkDecoders = map[uint64]ipld.Decoder{cid.DagProtobuf: dagpb.Decode, cid.DagCBOR: dagcbor.Decode, cid.DagJSON: dagjson.Decode}
+
+// want ignores a link that needs no block: one that holds its data, or names no data.
+func (d dagCheck) want(link cid.Cid) {
+	if empty, _ := link.Prefix().Sum(nil); link.Prefix().MhType != multihash.IDENTITY && !empty.Equals(link) && !d[string(link.Hash())] {
+		d[string(link.Hash())] = false
+	}
+}
+
+// add takes a block that does not decode for one without links. It is content all the same.
+func (d dagCheck) add(id cid.Cid, data []byte) {
+	d[string(id.Hash())] = true
+	decoder := linkDecoders[id.Type()]
+	if decoder == nil {
+		return
+	}
+	node, err := ipld.Decode(data, decoder)
+	if err != nil {
+		return
+	}
+	links, _ := traversal.SelectLinks(node) // cannot fail on a decoded node
+	for _, link := range links {
+		d.want(link.(cidlink.Link).Cid)
+	}
+}
+
+func (d dagCheck) missing() error {
+	var hashes []string
+	for hash, seen := range d {
+		if !seen {
+			hashes = append(hashes, hash)
+		}
+	}
+	if len(hashes) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: %d linked blocks are missing, such as %s", ErrIncomplete, len(hashes), multihash.Multihash(slices.Min(hashes)).B58String())
+}

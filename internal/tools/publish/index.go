@@ -1,0 +1,92 @@
+package publish
+
+import (
+	"bytes"
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
+)
+
+// maxAnswer is above a page of contexts that all have the largest metadata.
+const maxAnswer = 4 << 20
+
+// An Index is an indexer's ingest URL.
+type Index struct{ URL *url.URL }
+
+// ErrNotSupported is how indexers other than Hushdex answer a request that IPNI does not define.
+var ErrNotSupported = errors.New("the index answered with status 404")
+
+// get leaves v alone if the answer is empty.
+func (x Index) get(ctx context.Context, v any, query url.Values, path ...string) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	u := x.URL.JoinPath(path...)
+	u.RawQuery = query.Encode()
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, u.String(), nil)
+	if err != nil {
+		return err
+	}
+	resp, err := http.DefaultClient.Do(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	switch resp.StatusCode {
+	case http.StatusOK:
+		return json.NewDecoder(io.LimitReader(resp.Body, maxAnswer)).Decode(v)
+	case http.StatusNoContent:
+		return nil
+	case http.StatusNotFound:
+		return ErrNotSupported
+	}
+	text, _ := io.ReadAll(io.LimitReader(resp.Body, 512)) // the status is the error, and the text only adds to it
+	return fmt.Errorf("the index answered with status %d: %q", resp.StatusCode, bytes.TrimSpace(text))
+}
+
+// Head returns the newest advertisement that the index has seen in a publisher's chain, or cid.Undef.
+func (x Index) Head(ctx context.Context, publisher peer.ID) (cid.Cid, error) {
+	var chain struct{ Head cid.Cid }
+	err := x.get(ctx, &chain, nil, "sync/status", publisher.String())
+	return chain.Head, err
+}
+
+// A Context is one that an index holds.
+type Context struct {
+	ContextID, Metadata []byte
+	// Hashes counts those that were sent for it, repeats included.
+	Hashes uint64
+}
+
+// A ContextPage is a part of a provider's contexts, in order of ID.
+type ContextPage struct {
+	Contexts []Context
+	// Next names the next page, or is empty.
+	Next string
+	// Lag counts the provider's advertisements that lookups do not show yet.
+	Lag uint64
+	// Inactive providers are left out of lookups.
+	Inactive bool
+}
+
+// Contexts returns the page that another's Next names, or the first.
+func (x Index) Contexts(ctx context.Context, provider peer.ID, next string) (page ContextPage, err error) {
+	err = x.get(ctx, &page, url.Values{"from": {next}}, "providers", provider.String(), "contexts")
+	return page, err
+}
+
+// Metadata returns that of a context, or nothing if the index does not hold it.
+func (x Index) Metadata(ctx context.Context, provider peer.ID, contextID []byte) ([]byte, error) {
+	page, err := x.Contexts(ctx, provider, hex.EncodeToString(contextID))
+	if err != nil || len(page.Contexts) == 0 || !bytes.Equal(page.Contexts[0].ContextID, contextID) {
+		return nil, err
+	}
+	return page.Contexts[0].Metadata, nil
+}
