@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hushdex/hushdex/client"
+	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/tools/gateway"
 )
 
@@ -26,6 +27,7 @@ It serves /routing/v1/providers/{cid}, /cid/{cid} and /multihash/{hash}.`,
   ipfs config --json Routing.DelegatedRouters '["http://127.0.0.1:7390"]'`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			process.SurviveHangup()
 			providers, err := client.New(index.urls, index.options)
 			if err != nil {
 				return err

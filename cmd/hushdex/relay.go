@@ -33,11 +33,12 @@ run by someone other than the index's operator. It needs no credential or disk.`
 	flags := cmd.Flags()
 	urls := flags.StringSlice("index", nil, "find `URL` of the index; give several to survive the loss of one")
 	listen := flags.String("listen", "127.0.0.1:7380", "`HOST:PORT` to serve on")
-	certFile := flags.String("tls-cert", "", "PEM certificate `file`: serve HTTPS")
+	certFile := flags.String("tls-cert", "", "PEM certificate `file`: serve HTTPS; read again when it changes, and on SIGHUP")
 	keyFile := flags.String("tls-key", "", "PEM key `file` for --tls-cert")
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	cobra.CheckErr(cmd.MarkFlagRequired("index"))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		process.SurviveHangup()
 		metrics := prometheus.NewRegistry()
 		r, err := relay.New(*urls, relay.NewTransport(), metrics)
 		if err != nil {
@@ -52,11 +53,13 @@ run by someone other than the index's operator. It needs no credential or disk.`
 		defer listener.Close()
 		scheme := "http"
 		if *certFile != "" {
-			pair, err := tls.LoadX509KeyPair(*certFile, *keyFile)
+			certificate, err := process.LoadCertificate(*certFile, *keyFile, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)), metrics)
 			if err != nil {
 				return err
 			}
-			server.TLSConfig = &tls.Config{Certificates: []tls.Certificate{pair}, NextProtos: []string{"h2", "http/1.1"}}
+			go certificate.Watch(cmd.Context())
+			server.TLSConfig = certificate.TLSConfig()
+			server.TLSConfig.NextProtos = []string{"h2", "http/1.1"}
 			scheme, listener = "https", tls.NewListener(listener, server.TLSConfig)
 		}
 		cmd.PrintErrf("Listening on %s://%s\n", scheme, listener.Addr())

@@ -47,7 +47,7 @@ func AddFlags(set *pflag.FlagSet, role auth.Role) *Flags {
 	set.StringVar(&f.listen, "listen", loopback(0), "`host:port` to serve HTTP on")
 	set.StringVar(&f.advertise, "advertise", "", "`host` by which others reach this machine; add :port if the mesh port is forwarded")
 	set.StringVar(&f.url, "url", "", "`URL` by which clients reach --listen, if not the advertised host and that port")
-	set.StringVar(&f.tlsCert, "tls-cert", "", "PEM certificate `file`: serve HTTPS on --listen")
+	set.StringVar(&f.tlsCert, "tls-cert", "", "PEM certificate `file`: serve HTTPS on --listen; read again when it changes, and on SIGHUP")
 	set.StringVar(&f.tlsKey, "tls-key", "", "PEM key `file` for --tls-cert")
 	set.StringVar(&f.pprof, "pprof", "", "`host:port` to serve Go profiles on, without authentication")
 	set.BoolVar(&f.verbose, "verbose", false, "log debugging detail too")

@@ -75,9 +75,9 @@ func (e *Endpoint) Run(ctx context.Context, f func(context.Context) error) error
 	close(e.running)
 	ctx, cancel := context.WithCancel(ctx)
 	// The loop outlives ctx, so that f can use it to stop in good order.
-	life, stop := context.WithCancel(context.WithoutCancel(ctx))
+	looping, stop := context.WithCancel(context.WithoutCancel(ctx))
 	halted := make(chan error, 1)
-	go func() { halted <- e.Loop.Run(life) }()
+	go func() { halted <- e.Loop.Run(looping) }()
 	go func() { // Loop.Run waits for disk jobs, and a halted process must not serve meanwhile
 		<-e.Loop.Done()
 		cancel()
@@ -90,7 +90,7 @@ func (e *Endpoint) Run(ctx context.Context, f func(context.Context) error) error
 	return err
 }
 
-// A Process is one catalog member, worker or node, between Start and Close.
+// A Process is one catalog member, worker, node or front, between Start and Close.
 type Process struct {
 	*Endpoint
 	Name string
@@ -100,7 +100,10 @@ type Process struct {
 	// Mesh and URL are where others reach this process.
 	Mesh loop.Addr
 	URL  string
+	// TLS is nil unless the public listener serves HTTPS. Set its NextProtos before Serve.
+	TLS *tls.Config
 
+	certificate             *Certificate
 	lock                    *os.File
 	peers, public, profiles net.Listener
 }
@@ -110,6 +113,7 @@ func (f *Flags) Start() (*Process, error) {
 	if err := f.check(); err != nil {
 		return nil, err
 	}
+	SurviveHangup()
 	level := slog.LevelInfo
 	if f.verbose {
 		level = slog.LevelDebug
@@ -154,12 +158,12 @@ func (p *Process) listen(f *Flags) (err error) {
 	}
 	scheme := "http://"
 	if f.tlsCert != "" {
-		pair, err := tls.LoadX509KeyPair(f.tlsCert, f.tlsKey)
+		p.certificate, err = LoadCertificate(f.tlsCert, f.tlsKey, p.Log, p.Metrics)
 		if err != nil {
-			return fmt.Errorf("--tls-cert and --tls-key: %w", err)
+			return err
 		}
-		scheme = "https://"
-		p.public = tls.NewListener(p.public, &tls.Config{Certificates: []tls.Certificate{pair}, MinVersion: tls.VersionTLS12})
+		scheme, p.TLS = "https://", p.certificate.TLSConfig()
+		p.public = tls.NewListener(p.public, p.TLS)
 	}
 
 	meshAddr := f.advertise

@@ -54,6 +54,12 @@ func (p *Process) Serve(ctx context.Context, s Service) error {
 				return nil
 			})
 		}
+		if p.certificate != nil {
+			tasks.Go(func() error {
+				p.certificate.Watch(working)
+				return nil
+			})
+		}
 		if s.NewServer == nil {
 			s.NewServer = func(h http.Handler) Server { return NewHTTPServer(h, p.Log) }
 		}

@@ -34,7 +34,7 @@ const (
 // Front is the role of a front's process. Its credential is a node's.
 const Front auth.Role = "front"
 
-// NoFronts, as Options.Fronts, drops the fronts that a folder remembers.
+// NoFronts is the Options.Fronts that drops the fronts that a folder remembers.
 const NoFronts = -1
 
 var zones = [...]string{"a", "b", "c"}

@@ -3,10 +3,12 @@ package localtest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -23,7 +25,7 @@ const command = "github.com/hushdex/hushdex/cmd/hushdex"
 var (
 	binaries string // set by Main
 	build    = sync.OnceValue(func() error {
-		if output, err := exec.Command("go", "build", "-o", binaries, command).CombinedOutput(); err != nil {
+		if output, err := exec.Command("go", "build", "-race="+strconv.FormatBool(Race), "-o", binaries, command).CombinedOutput(); err != nil {
 			return fmt.Errorf("build hushdex: %w\n%s", err, output)
 		}
 		// `go test` reuses a result unless a file that the test itself opened has changed.
@@ -37,15 +39,35 @@ var (
 	})
 )
 
-// Main is the TestMain of a package that uses Binary or Start.
+// Main is the TestMain of a package that uses Binary or Start. It fails
+// the package if any process that the tests started has met a data race.
 func Main(m *testing.M) {
 	var err error
 	binaries, err = os.MkdirTemp("", "hushdex-test")
 	if err != nil {
 		panic(err)
 	}
-	defer os.RemoveAll(binaries)
-	m.Run()
+	// Reports go to files, since tests kill processes and drop their output.
+	reports := filepath.Join(binaries, "race")
+	if err := os.Setenv("GORACE", "atexit_sleep_ms=0 log_path="+reports); err != nil {
+		panic(err)
+	}
+	code := m.Run()
+	if err := errors.Join(racesIn(reports+".*"), os.RemoveAll(binaries)); err != nil {
+		fmt.Println("FAIL:", err)
+		code = 1
+	}
+	os.Exit(code)
+}
+
+// racesIn returns the race detector's reports as an error, or nil if there are none.
+func racesIn(pattern string) error {
+	files, err := filepath.Glob(pattern)
+	for _, file := range files {
+		report, readErr := os.ReadFile(file)
+		err = errors.Join(err, readErr, fmt.Errorf("a process of the tests had a data race:\n%s", report))
+	}
+	return err
 }
 
 // Binary returns the path of a hushdex built from this checkout.
