@@ -29,6 +29,7 @@ import (
 	"github.com/multiformats/go-multihash"
 
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/route"
 )
@@ -55,6 +56,12 @@ const (
 
 // Options adjusts a Client. The zero value gives the defaults.
 type Options struct {
+	// Relay is the URL of an Oblivious HTTP relay, which hides from the index who asks.
+	// The client then connects to nothing else, and needs no find URL.
+	Relay string
+	// Pin is the index's key and prefix length, as `hushdex status` prints them. It keeps the index
+	// from giving this reader a key or a length of its own. Without it, the relay or the index chooses them.
+	Pin string
 	// Candidates is about how many stored hashes a lookup hides among.
 	Candidates int
 	// MaxPrefixBits caps the prefix. The index says how large it is, and one that
@@ -79,6 +86,8 @@ type Client struct {
 	options Options
 	given   []*target
 	opener  opener
+	pin     *ohttp.Pin // or nil
+	relay   *relay     // or nil
 
 	// router has no table until the index has described itself. keys and mapVersion are set before it.
 	router           *route.Router[lookup.Query]
@@ -99,8 +108,8 @@ type Client struct {
 // New returns a client for the index at one or more find URLs. It makes no request yet.
 func New(urls []string, o Options) (*Client, error) {
 	switch {
-	case len(urls) == 0:
-		return nil, errors.New("no find URL was given")
+	case len(urls) == 0 && o.Relay == "":
+		return nil, errors.New("neither a find URL nor a relay was given")
 	case o.Candidates < 0 || o.Candidates > MaxCandidates:
 		return nil, fmt.Errorf("the number of candidates must be from 1 to %d", MaxCandidates)
 	case o.MaxPrefixBits < 0 || o.MaxPrefixBits > index.KeyBits:
@@ -120,7 +129,26 @@ func New(urls []string, o Options) (*Client, error) {
 			MaxIdleConns: maxIdle, MaxIdleConnsPerHost: maxIdlePerHost, IdleConnTimeout: time.Minute,
 		}
 		c.ownPool.Protocols.SetHTTP1(true)
+		if o.Relay != "" { // where every lookup is a request
+			c.ownPool.Protocols.SetHTTP2(true)
+			c.ownPool.MaxIdleConnsPerHost = maxRelayed
+		}
 		c.options.Transport = c.ownPool
+	}
+	if o.Pin != "" {
+		pin, err := ohttp.ParsePin(o.Pin)
+		if err != nil {
+			return nil, err
+		}
+		c.pin = &pin
+	}
+	if o.Relay != "" {
+		var err error
+		c.relay, err = newRelay(o.Relay, c.options.Transport, c.pin)
+		if err != nil {
+			return nil, err
+		}
+		urls = nil
 	}
 	for _, raw := range urls {
 		u, err := url.Parse(raw)
@@ -163,6 +191,8 @@ func (c *Client) FindAsync(hash multihash.Multihash, done func([]Record, error))
 		l.finish(nil, ErrClosed)
 	case pending > MaxPending:
 		l.finish(nil, ErrOverloaded)
+	case c.relay != nil:
+		go l.viaRelay()
 	case c.router.Table() != nil || !c.park(l):
 		l.start()
 	}

@@ -20,11 +20,16 @@ var (
 	ErrTooLarge = fmt.Errorf("the answer would exceed %d candidates or %d MiB", lookup.MaxCandidates, lookup.MaxFrameSize>>20)
 	// ErrBadAnswer means that the server's answer is malformed, or holds an entry for this hash that does not open.
 	ErrBadAnswer = errors.New("the index gave a damaged or forged answer")
+	// ErrStalePin means that the index has retired the key in Options.Pin, or never had it.
+	ErrStalePin = errors.New("the index does not have the pin's key: get its present pin")
 	// ErrClosed means that the client was closed.
 	ErrClosed = errors.New("the client is closed")
 )
 
 var errUnanswered = fmt.Errorf("%w: the response ended early", ErrUnavailable)
+
+// errTooLargeToRelay is ErrTooLarge, with the lower limits that a relay's readers have.
+var errTooLargeToRelay = fmt.Errorf("%w, or the budget of a relayed lookup: ask for fewer candidates, or get a newer pin if the index has grown", ErrTooLarge)
 
 // statusError returns the error for an HTTP status other than 200. Even a 404 is
 // a failure: it comes from something that is not an index.

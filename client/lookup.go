@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/route"
 	"github.com/hushdex/hushdex/internal/seal"
@@ -33,13 +34,27 @@ func newLookup(c *Client, hash []byte, done func([]Record, error)) *call {
 	return l
 }
 
-// prefixBits returns the prefix length whose buckets come closest to the wanted size.
+// prefixBits returns the prefix length for the index's size, as the pin or else the index gives it.
 func (c *Client) prefixBits() uint8 {
+	if c.pin != nil {
+		return c.prefixBitsFor(pinnedKeys(*c.pin))
+	}
+	return c.prefixBitsFor(float64(c.keys.Load()))
+}
+
+// pinnedKeys returns the size of index that a pin's prefix length is for.
+func pinnedKeys(pin ohttp.Pin) float64 { return math.Ldexp(ohttp.PinCandidates, int(pin.PrefixBits)) }
+
+// prefixBitsFor returns the prefix length whose buckets come closest to the wanted size.
+func (c *Client) prefixBitsFor(keys float64) uint8 {
 	if c.options.Exact {
 		return index.KeyBits
 	}
-	buckets := max(float64(c.keys.Load())/float64(c.options.Candidates), 1)
-	return uint8(min(math.Ilogb(buckets*math.Sqrt2), c.options.MaxPrefixBits))
+	return uint8(min(lookup.PrefixBits(keys, c.options.Candidates), c.options.MaxPrefixBits))
+}
+
+func (l *call) query(bits uint8) lookup.Query {
+	return lookup.Query{Key: index.Bucket(l.key, int(bits)).First, Bits: bits, All: l.client.options.AllContexts}
 }
 
 func (l *call) start() { l.send(&l.first) }
@@ -47,8 +62,7 @@ func (l *call) start() { l.send(&l.first) }
 // send asks for the bucket that suits the index's present size.
 func (l *call) send(routed *route.Call[lookup.Query]) {
 	c := l.client
-	bits := c.prefixBits()
-	routed.Query = lookup.Query{Key: index.Bucket(l.key, int(bits)).First, Bits: bits, All: c.options.AllContexts}
+	routed.Query = l.query(c.prefixBits())
 	routed.Slot, routed.Deadline, routed.Caller = routed.Query.Key.Slot(), l.deadline, l
 	c.router.Start(routed)
 }

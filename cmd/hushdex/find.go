@@ -80,7 +80,9 @@ func (f *indexFlags) add(cmd *cobra.Command) {
 	cmd.MarkFlagsMutuallyExclusive("exact", "candidates")
 	cmd.MarkFlagsMutuallyExclusive("exact", "max-prefix-bits")
 	flags.DurationVar(&f.options.Timeout, "timeout", client.DefaultTimeout, "give up on a lookup after this long")
-	cobra.CheckErr(cmd.MarkFlagRequired("index"))
+	flags.StringVar(&f.options.Relay, "relay", "", "`URL` of an Oblivious HTTP relay, which hides from the index who asks; the index is then never contacted")
+	flags.StringVar(&f.options.Pin, "pin", "", "the index's key and prefix length, as 'hushdex status' prints them, so that neither can be chosen for this reader")
+	cmd.MarkFlagsOneRequired("index", "relay")
 }
 
 // readHashes reads everything before the first lookup, so that a bad line costs no half-finished run.

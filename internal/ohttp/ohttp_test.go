@@ -3,6 +3,7 @@ package ohttp
 import (
 	"bytes"
 	"errors"
+	"net/http"
 	"reflect"
 	"strings"
 	"testing"
@@ -130,7 +131,7 @@ func TestEveryFramingOfARequest(t *testing.T) {
 		"\x00" + control + "\x00\x02hi\x04\x01k\x01v\x00\x00":         "hi",
 		"\x02" + control + "\x01k\x01v\x00\x01h\x01i\x00\x00\x00\x00": "hi",
 	} {
-		if r, err := ParseRequest([]byte(message)); err != nil || r.Method != "POST" || r.Path != "/p" || string(r.Body) != body {
+		if r, err := ParseRequest([]byte(message)); err != nil || r.Method != http.MethodPost || r.Path != "/p" || string(r.Body) != body {
 			t.Errorf("%q gives %+v, %v", message, r, err)
 		}
 	}

@@ -17,6 +17,9 @@ import (
 // PrefixBitsHeader comes with a gateway's key, and holds the rest of the index's present pin.
 const PrefixBitsHeader = "Hushdex-Prefix-Bits"
 
+// PinCandidates is the size of bucket that a pin's prefix length is chosen for.
+const PinCandidates = 16
+
 const pinVersion = "hdx1"
 
 // maxKeysSize leaves room for a gateway that lists post-quantum keys too.

@@ -2,6 +2,7 @@ package lookup
 
 import (
 	"errors"
+	"math"
 
 	"github.com/hushdex/hushdex/internal/index"
 )
@@ -59,6 +60,11 @@ func (l Layout) Check() error {
 		return errors.New("the shards do not cover every slot")
 	}
 	return nil
+}
+
+// PrefixBits returns the prefix length whose buckets come closest to holding a number of candidates.
+func PrefixBits(keys float64, candidates int) int {
+	return math.Ilogb(max(keys/float64(candidates), 1) * math.Sqrt2)
 }
 
 // Preferred returns which of a group's n replicas to ask first for a slot. If

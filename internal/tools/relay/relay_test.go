@@ -47,7 +47,10 @@ func TestOnlySealedBytesPassEitherWay(t *testing.T) {
 	for range 10 {
 		request := must(http.NewRequest(http.MethodPost, url+"/path?query", strings.NewReader("sealed")))
 		request.Header = http.Header{"Content-Type": {ohttp.RequestType + "; a=b"}, "Cookie": {"c"}, "X-Forwarded-For": {"d"}}
-		response := must(http.DefaultClient.Do(request))
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
 		body := must(io.ReadAll(response.Body))
 		response.Body.Close()
 		if string(body) != "answer" || strings.Contains(fmt.Sprint(response.Header), "secret") {
@@ -78,7 +81,10 @@ func TestErrorsOfTheIndex(t *testing.T) {
 func TestBadRequestsStopAtTheRelay(t *testing.T) {
 	url := start(t, func(http.ResponseWriter, *http.Request) { t.Error("a bad request reached the index") })
 	for contentType, want := range map[string]int{"text/plain": 415, ohttp.RequestType: 413} {
-		response := must(http.Post(url, contentType, bytes.NewReader(make([]byte, ohttp.MaxRequestSize+1))))
+		response, err := http.Post(url, contentType, bytes.NewReader(make([]byte, ohttp.MaxRequestSize+1)))
+		if err != nil {
+			t.Fatal(err)
+		}
 		response.Body.Close()
 		if response.StatusCode != want {
 			t.Errorf("%s: %s", contentType, response.Status)

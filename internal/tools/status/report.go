@@ -26,6 +26,9 @@ type Report struct {
 	Problems []string `json:"problems"`
 	// Providers has those that wait first, then those that lag.
 	Providers []admin.Summary `json:"providers"`
+	// Pin is for readers. If it is empty, NoPin says why.
+	Pin   string `json:"pin,omitempty"`
+	NoPin string `json:"no_pin,omitempty"`
 }
 
 // Gather asks the catalog for a Report.
@@ -35,14 +38,22 @@ func Gather(ctx context.Context, catalog *control.Client) (Report, error) {
 		return Report{}, err
 	}
 	providers, err := admin.Summaries(ctx, ledger.Client{Catalog: ledger.Blocking(catalog)})
-	return newReport(cluster, providers), err
+	if err != nil {
+		return Report{}, err
+	}
+	report := newReport(cluster, providers)
+	report.Pin, err = Pin(ctx, cluster)
+	if err != nil {
+		report.NoPin = err.Error()
+	}
+	return report, nil
 }
 
 func newReport(cluster control.Status, providers []admin.Summary) Report {
 	slices.SortStableFunc(providers, func(a, b admin.Summary) int {
 		return cmp.Or(cmp.Compare(min(len(b.LastError), 1), min(len(a.LastError), 1)), cmp.Compare(b.Lag, a.Lag))
 	})
-	return Report{cluster, problems(cluster), providers}
+	return Report{Status: cluster, Problems: problems(cluster), Providers: providers}
 }
 
 func problems(s control.Status) []string {
@@ -196,6 +207,7 @@ func (r Report) WriteText(out io.Writer) error {
 		fmt.Fprintln(w, "Problem:", printable(problem))
 	}
 	fmt.Fprintln(w, r.summary())
+	fmt.Fprintln(w, "Pin:", cmp.Or(r.Pin, "unknown, since "+printable(r.NoPin)))
 	for _, t := range r.tables() {
 		fmt.Fprintf(w, "\n%s\n", strings.ToUpper(strings.Join(t.Columns, "\t")))
 		for _, row := range t.Rows {

@@ -1,0 +1,174 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"sync"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/ohttp"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
+)
+
+const (
+	// maxRelayed bounds the lookups that are at a relay at once. Others wait their turn.
+	maxRelayed = 512
+	// relayTries bounds one lookup's requests. Each may reach another front.
+	relayTries = 4
+	// relayHedgeAfter allows for two hops, one of them on a mobile network.
+	relayHedgeAfter = time.Second
+)
+
+// A relay takes the router's place. Each lookup is a request of its own, since a batch would
+// tell the index that its lookups are one reader's. Nothing in an answer reaches a later request.
+type relay struct {
+	url       string
+	transport http.RoundTripper
+	// pin is nil if the reader gave none, and then offered holds the relay's.
+	pin     *ohttp.Pin
+	offered ohttp.PinCache
+	turns   chan struct{}
+}
+
+func newRelay(raw string, transport http.RoundTripper, pin *ohttp.Pin) (*relay, error) {
+	if u, err := url.Parse(raw); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+		return nil, fmt.Errorf("relay URL %q must look like https://host[:port][/path]", raw)
+	}
+	r := &relay{url: raw, transport: transport, pin: pin, turns: make(chan struct{}, maxRelayed)}
+	r.offered.Fetch = func(ctx context.Context) (ohttp.Pin, time.Duration, error) {
+		return ohttp.FetchPin(ctx, transport, raw)
+	}
+	return r, nil
+}
+
+// A bucket is an answer of status OK.
+type bucket struct {
+	format  index.Format
+	entries []lookup.Entry
+}
+
+// viaRelay runs a lookup from start to end.
+func (l *call) viaRelay() {
+	c := l.client
+	ctx, cancel := context.WithDeadline(c.life, l.deadline)
+	defer cancel()
+	pin, err := c.relay.currentPin(ctx)
+	if err != nil {
+		l.Fail(err)
+		return
+	}
+	b, err := c.relay.ask(ctx, pin.Key, l.query(c.prefixBitsFor(pinnedKeys(pin))))
+	if err != nil {
+		l.Fail(err)
+		return
+	}
+	l.finish(c.opener.open(b.format, l.hash, l.key, b.entries))
+}
+
+func (r *relay) currentPin(ctx context.Context) (ohttp.Pin, error) {
+	if r.pin != nil {
+		return *r.pin, nil
+	}
+	pin, _, err := r.offered.Get(ctx)
+	if err != nil {
+		return pin, fmt.Errorf("%w: no pin was given, and the relay did not pass on the index's key: %w", ErrUnavailable, err)
+	}
+	return pin, nil
+}
+
+// ask returns the first bucket that a few tries bring. It tries again after a
+// failure that another front might not share, and beside a try that stays silent.
+func (r *relay) ask(ctx context.Context, key ohttp.KeyConfig, q lookup.Query) (bucket, error) {
+	select {
+	case r.turns <- struct{}{}:
+		defer func() { <-r.turns }()
+	case <-ctx.Done():
+		return bucket{}, fmt.Errorf("%w: %d lookups are waiting for the relay", ErrOverloaded, maxRelayed)
+	}
+	type result struct {
+		bucket
+		err error
+	}
+	var tries sync.WaitGroup
+	defer tries.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan result, relayTries)
+	for started, failed := 0, 0; ; {
+		var hedge <-chan time.Time
+		if started < relayTries {
+			started++
+			hedge = time.After(relayHedgeAfter)
+			tries.Go(func() {
+				b, err := r.try(ctx, key, q)
+				results <- result{b, err}
+			})
+		}
+		select {
+		case got := <-results:
+			failed++
+			passing := errors.Is(got.err, ErrUnavailable) || errors.Is(got.err, ErrStalePin)
+			if !passing || failed == relayTries || ctx.Err() != nil {
+				return got.bucket, got.err
+			}
+		case <-hedge:
+		}
+	}
+}
+
+func (r *relay) try(ctx context.Context, key ohttp.KeyConfig, q lookup.Query) (bucket, error) {
+	request := ohttp.Request{Method: http.MethodPost, Path: lookup.LookupPath, Body: lookup.AppendRequest(nil, []lookup.Query{q})}
+	response, err := ohttp.RoundTrip(ctx, r.transport, r.url, key, request)
+	status, refused := errors.AsType[ohttp.StatusError](err)
+	switch {
+	case refused && status == http.StatusTooManyRequests:
+		return bucket{}, ErrOverloaded
+	case refused:
+		return bucket{}, fmt.Errorf("%w: the relay %s answered %w", ErrUnavailable, r.url, err)
+	case errors.Is(err, ohttp.ErrKey) && r.pin != nil:
+		return bucket{}, ErrStalePin
+	case errors.Is(err, ohttp.ErrForged), errors.Is(err, ohttp.ErrMalformed):
+		return bucket{}, fmt.Errorf("%w: %w", ErrBadAnswer, err)
+	case err != nil:
+		return bucket{}, fmt.Errorf("%w: through the relay %s: %w", ErrUnavailable, r.url, err)
+	case response.ContentType != lookup.ContentType:
+		return bucket{}, statusError("the index behind "+r.url, response.Status)
+	}
+	return bucketIn(response.Body)
+}
+
+// bucketIn returns the answer to a request of one query.
+func bucketIn(body []byte) (bucket, error) {
+	var frame bytes.Buffer
+	var p lookup.Parser
+	for frames := bytes.NewReader(body); ; {
+		if lookup.ReadFrame(frames, &frame) != nil {
+			return bucket{}, errUnanswered
+		}
+		p.Reset(frame.Bytes())
+		a, found := p.Next()
+		_, unknownFormat := index.ParseFormat(string(p.Format))
+		switch {
+		case p.Err() != nil:
+			return bucket{}, fmt.Errorf("%w: %w", ErrBadAnswer, p.Err())
+		case !found:
+		case a.ID != 0:
+			return bucket{}, fmt.Errorf("%w: an answer that was not asked for", ErrBadAnswer)
+		case a.Status == lookup.Overloaded:
+			return bucket{}, ErrOverloaded
+		case a.Status == lookup.Unavailable:
+			return bucket{}, fmt.Errorf("%w: no replica can answer now", ErrUnavailable)
+		case a.Status == lookup.TooLarge:
+			return bucket{}, errTooLargeToRelay
+		case unknownFormat != nil:
+			return bucket{}, fmt.Errorf("%w: %w", ErrBadAnswer, unknownFormat)
+		default:
+			return bucket{p.Format, a.Entries}, nil
+		}
+	}
+}

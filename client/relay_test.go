@@ -1,0 +1,191 @@
+package client
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/ohttp"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
+	relayserver "github.com/hushdex/hushdex/internal/tools/relay"
+)
+
+// A fakeGateway opens requests for a fakeIndex, behind a real relay. It offers another key
+// and prefix length each time that it is asked, and gives another size and map version in each answer.
+type fakeGateway struct {
+	*fakeIndex
+	keys       *ohttp.Keyring
+	url, relay string
+	told       atomic.Uint32
+
+	openedMu sync.Mutex
+	opened   []string
+}
+
+func newFakeGateway(t *testing.T) *fakeGateway {
+	g := &fakeGateway{fakeIndex: newFakeIndex(t)}
+	var listed index.OHTTPKeys
+	for id := range uint8(index.MaxOHTTPKeys) {
+		listed.Keys = append(listed.Keys, index.OHTTPKey{ID: id})
+	}
+	g.keys, _ = ohttp.NewKeyring([32]byte{}, listed)
+	gateway := httptest.NewServer(g)
+	t.Cleanup(gateway.Close)
+	handler, err := relayserver.New([]string{gateway.URL}, relayserver.NewTransport(), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	relay := httptest.NewServer(handler)
+	t.Cleanup(relay.Close)
+	g.url, g.relay = gateway.URL, relay.URL
+	return g
+}
+
+func (g *fakeGateway) pin(id, bits uint8) ohttp.Pin {
+	keys, _ := ohttp.NewKeyring([32]byte{}, index.OHTTPKeys{Keys: []index.OHTTPKey{{ID: id}}})
+	return ohttp.Pin{Key: keys.Offered, PrefixBits: bits}
+}
+
+func (g *fakeGateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	n := g.told.Add(1)
+	w.Header().Set("Set-Cookie", fmt.Sprint("reader=", n))
+	if r.Method == http.MethodGet {
+		pin := g.pin(uint8(n%index.MaxOHTTPKeys), uint8(4+n%8))
+		w.Header().Set("Content-Type", ohttp.KeysType)
+		w.Header().Set(ohttp.PrefixBitsHeader, fmt.Sprint(pin.PrefixBits))
+		w.Write(pin.Key.Keys())
+		return
+	}
+	sealed, _ := io.ReadAll(r.Body)
+	message, exchange, err := g.keys.Open(sealed)
+	if err != nil {
+		http.Error(w, ohttp.KeyProblem, http.StatusBadRequest)
+		return
+	}
+	g.openedMu.Lock()
+	g.opened = append(g.opened, fmt.Sprintf("%v %x %d %q", r.Header, sealed[:7], len(sealed), message))
+	g.openedMu.Unlock()
+	g.change(func() { g.layout.Keys, g.layout.MapVersion = 1<<(n%40), uint64(n) })
+	inner, _ := ohttp.ParseRequest(message)
+	answer := httptest.NewRecorder()
+	g.serve(answer, httptest.NewRequestWithContext(g.Context(), inner.Method, inner.Path, bytes.NewReader(inner.Body)), 0)
+	w.Header().Set("Content-Type", ohttp.ResponseType)
+	w.Write(exchange.AppendResponse(nil, ohttp.Response{Status: answer.Code, ContentType: answer.Header().Get("Content-Type"), Body: answer.Body.Bytes()}))
+}
+
+// distinct returns the different requests that were opened since the last call.
+func (g *fakeGateway) distinct() []string {
+	g.openedMu.Lock()
+	defer g.openedMu.Unlock()
+	opened := slices.Compact(slices.Sorted(slices.Values(g.opened)))
+	g.opened = nil
+	return opened
+}
+
+// onlyTo fails the test if a request goes anywhere but to one URL.
+type onlyTo struct {
+	*testing.T
+	url string
+}
+
+func (o onlyTo) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.String() != o.url {
+		o.Errorf("a reader contacted %s", r.URL)
+	}
+	return http.DefaultTransport.RoundTrip(r)
+}
+
+func (g *fakeGateway) reader(o Options) *Client {
+	o.Relay, o.Transport = g.relay, onlyTo{g.T, g.relay}
+	return g.client(0, o)
+}
+
+// sharingABucket returns stored and absent hashes whose keys start with the same 12 bits.
+func sharingABucket() (hashes []int) {
+	for i := 0; len(hashes) < 6; i++ {
+		if index.Bucket(key(0), 12).Contains(key(i)) {
+			hashes = append(hashes, i)
+		}
+	}
+	return hashes
+}
+
+func TestAServerThatTellsEachReaderSomethingElseTagsNobody(t *testing.T) {
+	g := newFakeGateway(t)
+	hashes := sharingABucket()
+	for name, o := range map[string]Options{"pinned": {Pin: g.pin(3, 8).String()}, "with the relay's pin": {}} {
+		begun := time.Now()
+		for range 5 {
+			c := g.reader(o)
+			for _, i := range hashes {
+				g.wantTruth(c, i)
+			}
+		}
+		pins := 1
+		if o.Pin == "" {
+			pins += int(time.Since(begun) / (10 * time.Second)) // all readers change together, as the relay's expires
+		}
+		if requests := g.distinct(); len(requests) > pins {
+			t.Errorf("%s, one bucket was asked for in %d ways:\n%q", name, len(requests), requests)
+		}
+	}
+}
+
+func TestFaultsThroughARelay(t *testing.T) {
+	for name, fault := range faults {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			g := newFakeGateway(t)
+			g.change(func() {
+				g.respond = func(w http.ResponseWriter, r *http.Request, _ int, q []lookup.Query) {
+					fault.respond(g.fakeIndex, w, r, q)
+				}
+			})
+			o := Options{Pin: g.pin(3, 8).String()}
+			if errors.Is(fault.want, ErrUnavailable) {
+				o.Timeout = 2 * time.Second
+			}
+			if records, err := g.reader(o).Find(t.Context(), hash(1)); records != nil || !errors.Is(err, fault.want) {
+				t.Errorf("got %v, %v, want %v", records, err, fault.want)
+			}
+			if requests := g.distinct(); len(requests) > 1 {
+				t.Errorf("the retries differ: %q", requests)
+			}
+		})
+	}
+}
+
+func TestAStalePinIsNeverReplaced(t *testing.T) {
+	g := newFakeGateway(t)
+	if _, err := g.reader(Options{Pin: g.pin(200, 8).String()}).Find(t.Context(), hash(1)); !errors.Is(err, ErrStalePin) {
+		t.Errorf("got %v", err)
+	}
+	if requests := g.distinct(); len(requests) > 0 {
+		t.Errorf("another key was used: %q", requests)
+	}
+}
+
+func TestAPinFixesThePrefixWithoutARelay(t *testing.T) {
+	g := newFakeGateway(t)
+	for candidates, want := range map[int]uint8{0: 8, 64: 6, 1: 12} {
+		c := g.client(0, Options{Pin: g.pin(1, 8).String(), Candidates: candidates})
+		for _, claimed := range []uint64{1 << 40, 1, 1 << 20} {
+			g.change(func() { g.layout.Keys = claimed })
+			g.wantTruth(c, 1)
+		}
+		for _, request := range g.take() {
+			if bits := request.queries[0].Bits; bits != want {
+				t.Errorf("for %d candidates, a prefix of %d bits, want %d", candidates, bits, want)
+			}
+		}
+	}
+}
