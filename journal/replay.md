@@ -1,7 +1,7 @@
 # Replay: the 30 s are missed
 
 `replay` is one chain of 100,000 ten-hash advertisements, its workers killed half way, at half the held rate. **The time is still missed.**
-It took 34 s at best ([the current figure](../docs/performance.md#on-quiet-machines)), and where all roles share cores lookups suffer for it. [Lowering the workers' priority](#holding-the-rate) cured that and starved ingestion, so we took it out again.
+It took 34 s at best ([the runs](first-benchmarks.md#on-quiet-machines)), and where all roles share cores lookups suffer for it. [Lowering the workers' priority](#holding-the-rate) cured that and starved ingestion, so we took it out again.
 All of the gain is in the product: the lab's publisher is unchanged, and it already signed its blocks before the clock starts.
 
 | Full size, `--rate 450000`, a 32-core machine that ran nothing else, 6 server cores | First acknowledged | Half | All | Worst 10 s p99 |

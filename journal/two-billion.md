@@ -1,6 +1,6 @@
 # Two billion hashes on 72 machines
 
-[docs/scale.md](../docs/scale.md) has the results and the machines. This is what the runs taught, in order. No answer was wrong in any of them.
+[The first scale runs](first-scale-runs.md) has the results and the machines. This is what the runs taught, in order. No answer was wrong in any of them.
 
 ## The rehearsal misled us
 

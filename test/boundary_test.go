@@ -1,6 +1,7 @@
 package test
 
 import (
+	"os"
 	"os/exec"
 	"slices"
 	"strings"
@@ -30,7 +31,15 @@ func TestTheReadSideCannotImportPlaintextCode(t *testing.T) {
 		module + "internal/seal", module + "internal/ingest", module + "internal/catalog", module + "internal/tools/gateway",
 		module + "client", "github.com/ipni/go-libipni", "github.com/libp2p/go-libp2p",
 	}
-	for _, pattern := range []string{"internal/node/...", "internal/platform/..."} {
+	// A folder counts as read side unless it is named here, so that a new one is checked from the start.
+	mayHavePlaintext := []string{"catalog", "ingest", "lab", "proto", "seal", "sim", "synth", "tools"}
+	readSide := []string{"internal/proto/lookup", "internal/proto/replication", "internal/tools/relay"}
+	for _, folder := range must(os.ReadDir("../internal")) {
+		if !slices.Contains(mayHavePlaintext, folder.Name()) {
+			readSide = append(readSide, "internal/"+folder.Name()+"/...")
+		}
+	}
+	for _, pattern := range readSide {
 		if found := imports(t, pattern, plaintext...); found != nil {
 			t.Errorf("%s imports %q", pattern, found)
 		}
@@ -43,10 +52,17 @@ func TestTheReadSideCannotImportPlaintextCode(t *testing.T) {
 func TestTheClientImportsNoServerCode(t *testing.T) {
 	t.Parallel()
 	server := []string{
-		module + "internal/node", module + "internal/ingest", module + "internal/catalog", module + "internal/platform/mesh",
+		module + "internal/node", module + "internal/front", module + "internal/ingest", module + "internal/catalog", module + "internal/platform/mesh",
 		"github.com/cockroachdb/pebble", "go.etcd.io/raft", "github.com/prometheus",
 	}
 	if found := imports(t, "client", server...); found != nil {
 		t.Errorf("the client imports %q", found)
+	}
+}
+
+func TestTheProductImportsNoTestingCode(t *testing.T) {
+	t.Parallel()
+	if found := imports(t, "cmd/hushdex", module+"internal/lab", module+"internal/sim", "testing"); found != nil {
+		t.Errorf("hushdex imports %q", found)
 	}
 }

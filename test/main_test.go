@@ -56,7 +56,7 @@ type outcome struct {
 
 func run(t *testing.T, argv ...string) outcome {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), localtest.Patience)
+	ctx, cancel := context.WithTimeout(t.Context(), localtest.Timeout)
 	defer cancel()
 	var stdout, stderr bytes.Buffer
 	cmd := exec.CommandContext(ctx, argv[0], argv[1:]...)

@@ -19,8 +19,8 @@ type Loop struct {
 	queues map[Queue]*fifo // used only on the loop
 	jobs   sync.WaitGroup
 
-	life context.Context
-	end  context.CancelCauseFunc
+	ctx context.Context
+	end context.CancelCauseFunc
 }
 
 // New returns a loop that is not yet running. Until Run, its creator may use it as if on the loop.
@@ -33,7 +33,7 @@ func New() *Loop {
 		events: newFifo(),
 		queues: map[Queue]*fifo{},
 	}
-	l.life, l.end = context.WithCancelCause(context.Background())
+	l.ctx, l.end = context.WithCancelCause(context.Background())
 	return l
 }
 
@@ -41,16 +41,16 @@ func New() *Loop {
 // returns that error. It waits for the jobs that have begun and drops the rest.
 func (l *Loop) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { l.end(nil) })()
-	l.events.serve(l.life)
+	l.events.serve(l.ctx)
 	l.jobs.Wait()
-	if err := context.Cause(l.life); err != context.Canceled { //nolint:errorlint // a Halt may wrap a cancellation
+	if err := context.Cause(l.ctx); err != context.Canceled { //nolint:errorlint // a Halt may wrap a cancellation
 		return err
 	}
 	return nil
 }
 
 // Done is closed once nothing more will run on the loop.
-func (l *Loop) Done() <-chan struct{} { return l.life.Done() }
+func (l *Loop) Done() <-chan struct{} { return l.ctx.Done() }
 
 // Deliver runs f on the loop and waits for it to start. A connection that
 // delivers its messages this way cannot fill the loop's memory.
@@ -62,7 +62,7 @@ func (l *Loop) Deliver(f func()) {
 	})
 	select {
 	case <-started:
-	case <-l.life.Done():
+	case <-l.ctx.Done():
 	}
 }
 
@@ -87,7 +87,7 @@ func (l *Loop) Work(q Queue, work, done func()) {
 	if jobs == nil {
 		jobs = newFifo()
 		l.queues[q] = jobs
-		l.jobs.Go(func() { jobs.serve(l.life) })
+		l.jobs.Go(func() { jobs.serve(l.ctx) })
 	}
 	jobs.push(func() {
 		work()

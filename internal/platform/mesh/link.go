@@ -67,15 +67,15 @@ func (l *link) serve(conn *tls.Conn, idle time.Duration) error {
 	defer l.mesh.metrics.connections.Dec()
 	raw := conn.NetConn().(*socket)
 	raw.idle = idle
-	owed := newDebt()
-	defer owed.due.Stop()
+	beat := newHeartbeatTimer()
+	defer beat.due.Stop()
 
-	ctx, fail := context.WithCancelCause(l.mesh.life)
+	ctx, fail := context.WithCancelCause(l.mesh.ctx)
 	// Closing conn itself would wait to say goodbye to a peer that may be gone.
 	context.AfterFunc(ctx, func() { raw.Close() })
 	var reader sync.WaitGroup
-	reader.Go(func() { fail(l.read(conn, owed)) })
-	fail(l.write(ctx, conn, owed))
+	reader.Go(func() { fail(l.read(conn, beat)) })
+	fail(l.write(ctx, conn, beat))
 	reader.Wait()
 	if err := context.Cause(ctx); !errors.Is(err, errIdle) {
 		return err
@@ -83,17 +83,17 @@ func (l *link) serve(conn *tls.Conn, idle time.Duration) error {
 	return nil
 }
 
-func (l *link) read(conn *tls.Conn, owed *debt) error {
+func (l *link) read(conn *tls.Conn, beat *heartbeatTimer) error {
 	m, peer := l.mesh, PeerRole(conn)
 	for {
-		payload, err := readFrame(conn, owed.begin)
+		payload, err := readFrame(conn, beat.begin)
 		if err != nil {
 			return err
 		}
 		if len(payload) == 0 {
 			continue
 		}
-		owed.incur()
+		beat.arm()
 		if isParty(peer, payload) {
 			m.metrics.receivedBytes.Add(float64(len(payload)))
 			m.metrics.receivedMessages.Inc()
@@ -101,11 +101,11 @@ func (l *link) read(conn *tls.Conn, owed *debt) error {
 		} else {
 			m.metrics.forbidden.Inc()
 		}
-		owed.end()
+		beat.end()
 	}
 }
 
-func (l *link) write(ctx context.Context, conn *tls.Conn, owed *debt) error {
+func (l *link) write(ctx context.Context, conn *tls.Conn, beat *heartbeatTimer) error {
 	m, peer, raw := l.mesh, PeerRole(conn), conn.NetConn().(*socket)
 	out := bufio.NewWriterSize(conn, recordSize)
 	forbidden := func(payload []byte) bool { return !isParty(peer, payload) }
@@ -116,7 +116,7 @@ func (l *link) write(ctx context.Context, conn *tls.Conn, owed *debt) error {
 		batch = slices.DeleteFunc(batch, forbidden)
 		m.metrics.forbidden.Add(float64(taken - len(batch)))
 		if len(batch) > 0 {
-			owed.pay()
+			beat.disarm()
 			raw.beginSending()
 			for _, payload := range batch {
 				writeFrame(out, payload)
@@ -133,8 +133,8 @@ func (l *link) write(ctx context.Context, conn *tls.Conn, owed *debt) error {
 		case <-ctx.Done():
 			return nil
 		case <-l.wake:
-		case <-owed.due.C:
-			if owed.collect() {
+		case <-beat.due.C:
+			if beat.fire() {
 				writeFrame(out, nil)
 			}
 		}

@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// A connection proves that it lives only when it is used, so an idle one costs no CPU.
+// A connection proves that it works only when it is used, so an idle one costs no CPU.
 // Whoever gets a message writes something within heartbeat, and whoever
 // sent one hangs up if nothing comes within silence.
 const (
@@ -20,46 +20,46 @@ const (
 
 var errIdle = errors.New("idle")
 
-// A debt is the sign of life that one end owes for the messages that it has got.
-// The reader calls begin, incur and end, and the writer pay and collect.
-type debt struct {
-	due    *time.Timer
-	unpaid atomic.Bool
+// A heartbeatTimer says when an end that has got messages, and written nothing since, must send a heartbeat.
+// The reader calls begin, arm and end, and the writer disarm and fire.
+type heartbeatTimer struct {
+	due   *time.Timer
+	armed atomic.Bool
 	// receiving is set while a message is read or handled. The peer may be waiting to send more all that time.
 	receiving atomic.Bool
 }
 
-// newDebt starts with one for the handshake.
-func newDebt() *debt {
-	d := &debt{due: time.NewTimer(heartbeat)}
-	d.unpaid.Store(true)
-	return d
+// newHeartbeatTimer starts armed, for the handshake.
+func newHeartbeatTimer() *heartbeatTimer {
+	h := &heartbeatTimer{due: time.NewTimer(heartbeat)}
+	h.armed.Store(true)
+	return h
 }
 
-func (d *debt) begin() {
-	d.receiving.Store(true)
-	d.incur()
+func (h *heartbeatTimer) begin() {
+	h.receiving.Store(true)
+	h.arm()
 }
 
-func (d *debt) incur() {
-	if !d.unpaid.Swap(true) {
-		d.due.Reset(heartbeat)
+func (h *heartbeatTimer) arm() {
+	if !h.armed.Swap(true) {
+		h.due.Reset(heartbeat)
 	}
 }
 
-func (d *debt) end() { d.receiving.Store(false) }
+func (h *heartbeatTimer) end() { h.receiving.Store(false) }
 
-// pay must be followed by a write.
-func (d *debt) pay() { d.unpaid.Store(false) }
+// disarm must be followed by a write.
+func (h *heartbeatTimer) disarm() { h.armed.Store(false) }
 
-// collect reports whether a heartbeat must be written, now that due has fired.
-func (d *debt) collect() bool {
-	unpaid := d.unpaid.Swap(false)
-	if d.receiving.Load() {
-		d.due.Reset(heartbeat)
+// fire reports whether a heartbeat must be written, now that due has fired.
+func (h *heartbeatTimer) fire() bool {
+	armed := h.armed.Swap(false)
+	if h.receiving.Load() {
+		h.due.Reset(heartbeat)
 		return true
 	}
-	return unpaid
+	return armed
 }
 
 // A socket fails a read once the peer is overdue, or with errIdle once it has long been unused.

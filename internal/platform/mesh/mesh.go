@@ -68,13 +68,13 @@ type Mesh struct {
 	metrics    metrics
 	failure    atomic.Pointer[error]
 
-	life context.Context
-	end  context.CancelFunc
+	ctx context.Context
+	end context.CancelFunc
 
 	mu       sync.Mutex
 	links    map[route]*link
 	accepted uint64
-	tasks    sync.WaitGroup // added to only under mu, while life lasts
+	tasks    sync.WaitGroup // added to only under mu, until ctx ends
 }
 
 // A route is a dialled address and a lane, or an accepted connection.
@@ -94,16 +94,16 @@ func New(credential *Credential, handle func(loop.Message), log *slog.Logger, re
 		metrics:    newMetrics(reg),
 		links:      map[route]*link{},
 	}
-	m.life, m.end = context.WithCancel(context.Background())
+	m.ctx, m.end = context.WithCancel(context.Background())
 	return m
 }
 
 // Listen accepts connections from listener until Close, which closes it.
 func (m *Mesh) Listen(listener net.Listener) {
-	context.AfterFunc(m.life, func() { listener.Close() })
+	context.AfterFunc(m.ctx, func() { listener.Close() })
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.life.Err() == nil {
+	if m.ctx.Err() == nil {
 		m.tasks.Go(func() { m.accept(listener) })
 	}
 }
@@ -131,7 +131,7 @@ func (m *Mesh) Send(to loop.Addr, lane loop.Lane, payload []byte) {
 	defer m.mu.Unlock()
 	l := m.links[r]
 	if l == nil {
-		if reply || m.life.Err() != nil {
+		if reply || m.ctx.Err() != nil {
 			m.metrics.unreachable.Inc()
 			return
 		}
@@ -174,7 +174,7 @@ func (m *Mesh) dial(l *link) {
 			backoff = minBackoff
 		}
 		select {
-		case <-m.life.Done():
+		case <-m.ctx.Done():
 			return
 		case <-time.After(backoff/2 + rand.N(backoff/2)):
 		}
@@ -185,7 +185,7 @@ func (m *Mesh) dial(l *link) {
 }
 
 func (m *Mesh) connect(addr loop.Addr) (*tls.Conn, error) {
-	ctx, cancel := context.WithTimeout(m.life, connectTimeout)
+	ctx, cancel := context.WithTimeout(m.ctx, connectTimeout)
 	defer cancel()
 	raw, err := new(net.Dialer).DialContext(ctx, "tcp", string(addr))
 	if err != nil {
@@ -197,7 +197,7 @@ func (m *Mesh) connect(addr loop.Addr) (*tls.Conn, error) {
 
 // handshake closes conn if it fails.
 func (m *Mesh) handshake(conn *tls.Conn) error {
-	ctx, cancel := context.WithTimeout(m.life, connectTimeout)
+	ctx, cancel := context.WithTimeout(m.ctx, connectTimeout)
 	defer cancel()
 	err := conn.HandshakeContext(ctx)
 	if err != nil {
@@ -256,7 +256,7 @@ func (m *Mesh) LastFailure() error {
 
 // report logs a failed connection, though not so often as to flood the log.
 func (m *Mesh) report(err error, peer string) {
-	if err != nil && m.life.Err() == nil {
+	if err != nil && m.ctx.Err() == nil {
 		if _, ok := errors.AsType[x509.UnknownAuthorityError](err); ok {
 			err = errors.New("the peer's certificate is another cluster's: both ends need credentials from one run of `hushdex credentials`")
 		} else if _, ok := errors.AsType[tls.RecordHeaderError](err); ok {

@@ -22,7 +22,7 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/loop"
 )
 
-const patience = 30 * time.Second
+const testTimeout = 30 * time.Second
 
 func must[T any](v T, err error) T {
 	if err != nil {
@@ -65,7 +65,7 @@ func (p *peer) next(t testing.TB) loop.Message {
 	select {
 	case m := <-p.inbox:
 		return m
-	case <-time.After(patience):
+	case <-time.After(testTimeout):
 		t.Fatal("no message came")
 		panic("unreachable")
 	}
@@ -79,7 +79,7 @@ func value(metric prometheus.Metric) float64 {
 
 func until(t *testing.T, what string, holds func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(patience); !holds(); time.Sleep(5 * time.Millisecond) {
+	for deadline := time.Now().Add(testTimeout); !holds(); time.Sleep(5 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("gave up waiting until " + what)
 		}
@@ -139,7 +139,7 @@ func TestAStuckLaneIsBoundedAndDelaysNoOther(t *testing.T) {
 	node.Send(addr, loop.Control, follow(1))
 	select {
 	case <-control:
-	case <-time.After(patience):
+	case <-time.After(testTimeout):
 		t.Fatal("the control lane waited for the bulk lane")
 	}
 }
@@ -217,7 +217,7 @@ func TestOnlyAMessageIsOwedAHeartbeat(t *testing.T) {
 		}
 		return err == nil
 	}
-	if !hears(patience) {
+	if !hears(testTimeout) {
 		t.Fatal("the handshake got no heartbeat")
 	}
 	send(nil)
@@ -226,7 +226,7 @@ func TestOnlyAMessageIsOwedAHeartbeat(t *testing.T) {
 	}
 	send(follow(0))
 	catalog.next(t)
-	if !hears(patience) {
+	if !hears(testTimeout) {
 		t.Fatal("a message got no heartbeat")
 	}
 }

@@ -17,8 +17,8 @@ import (
 	"github.com/hushdex/hushdex/internal/tools/local"
 )
 
-// Patience is how long a test waits for something that should happen. It allows for a small, busy machine.
-const Patience = 90 * time.Second
+// Timeout is how long a test waits for something that should happen. It allows for a small, busy machine.
+const Timeout = 90 * time.Second
 
 const command = "github.com/hushdex/hushdex/cmd/hushdex"
 
@@ -90,7 +90,7 @@ func Start(t testing.TB, o local.Options) *local.Cluster {
 	if o.Dir == "" {
 		o.Dir = t.TempDir()
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), Patience)
+	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
 	defer cancel()
 	c, err := local.Start(ctx, o)
 	if err != nil {
@@ -107,13 +107,13 @@ func Start(t testing.TB, o local.Options) *local.Cluster {
 	return c
 }
 
-// Eventually calls check until it returns nil, and fails the test with its last error after Patience.
+// Eventually calls check until it returns nil, and fails the test with its last error after Timeout.
 func Eventually(t testing.TB, check func() error) {
 	t.Helper()
-	deadline := time.Now().Add(Patience)
+	deadline := time.Now().Add(Timeout)
 	for err := check(); err != nil; err = check() {
 		if time.Now().After(deadline) {
-			t.Fatalf("after %v: %v", Patience, err)
+			t.Fatalf("after %v: %v", Timeout, err)
 		}
 		time.Sleep(25 * time.Millisecond)
 	}
