@@ -56,6 +56,7 @@ func (c *Catalog) replyJSON(to caller, v any) {
 func (c *Catalog) receiveCall(m loop.Message) {
 	request, err := control.ParseFrame(m.Payload)
 	if err != nil {
+		c.drop(m, err)
 		return
 	}
 	from := caller{m.From, m.Role, request.ID}
@@ -106,16 +107,26 @@ func (c *Catalog) runQuery(from caller, query []byte) {
 	least := uint64(c.applied)
 	c.env.Work(queryQueues[from.id%uint64(len(queryQueues))], func() {
 		var answer []byte
-		err := c.member.View(func(t table.Reader, applied uint64) {
-			if now, err := readState(t); err == nil && applied >= least {
-				answer = control.Positioned(now.Published, c.cfg.Ledger.Query(t, now.Published, query))
+		var stateErr, refusal error
+		viewErr := c.member.View(func(t table.Reader, applied uint64) {
+			var now state
+			now, stateErr = readState(t)
+			if stateErr == nil && applied >= least {
+				answer, refusal = c.cfg.Ledger.Query(t, now.Published, query)
+				answer = control.Positioned(now.Published, answer)
 			}
 		})
-		if err != nil || answer == nil {
+		switch err := cmp.Or(viewErr, stateErr); {
+		case err != nil:
+			c.cfg.Log.Error("cannot read the table for a query", "error", err)
 			c.reply(from, control.Unavailable, nil)
-			return
+		case refusal != nil:
+			c.refuse(from, refusal.Error())
+		case answer == nil: // a copy has just replaced the table
+			c.reply(from, control.Unavailable, nil)
+		default:
+			c.reply(from, control.Done, answer)
 		}
-		c.reply(from, control.Done, answer)
 	}, func() { c.queries-- })
 }
 

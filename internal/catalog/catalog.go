@@ -17,6 +17,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/raftlog"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/platform/codec"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/proto/replication"
@@ -76,6 +77,16 @@ type Catalog struct {
 	// afterApply holds what waits for the table, by rising position.
 	afterApply []deferred
 
+	// rules are the newest that this program can follow.
+	rules control.Rules
+	// checkpoints are as of applied. reportDue is set from a new one until the leader is told.
+	checkpoints checkpoints
+	reportDue   bool
+	// mismatched is whether outcomes differed at the last tick.
+	mismatched bool
+	// dropLogAt is when a dropped message may next be logged.
+	dropLogAt time.Duration
+
 	feeder      feeder
 	unreachable unreachableNodes
 	// lead is nil unless this member leads.
@@ -95,7 +106,7 @@ type deferred struct {
 func Open(env loop.Env, cfg Config) (*Catalog, error) {
 	cfg.Retention = cmp.Or(cfg.Retention, DefaultRetention)
 	cfg.ReplaceAfter = cmp.Or(cfg.ReplaceAfter, DefaultReplaceAfter)
-	c := &Catalog{env: env, cfg: cfg, metrics: newMetrics(cfg.Metrics)}
+	c := &Catalog{env: env, cfg: cfg, metrics: newMetrics(cfg.Metrics), rules: cfg.Ledger.Rules()}
 	c.readiness.set("starting")
 	member, err := raftlog.Open(env, raftlog.Config{
 		Self: cfg.Self, Peers: cfg.Members, Gone: cfg.Gone, FS: cfg.FS, Dir: cfg.Dir, Log: cfg.Log,
@@ -116,19 +127,33 @@ func (c *Catalog) Close() error { return c.member.Close() }
 func (c *Catalog) Receive(m loop.Message) {
 	switch {
 	case len(m.Payload) == 0:
+		c.drop(m, codec.ErrMalformed)
 	case m.Payload[0] == loop.ConsensusProtocol && m.Role == auth.Catalog:
 		c.member.Receive(m)
 	case m.Payload[0] == loop.FollowProtocol && m.Role == auth.Node:
 		c.receiveFromNode(m)
 	case m.Payload[0] == loop.CatalogProtocol && (m.Role == auth.Ingest || m.Role == auth.Admin):
 		c.receiveCall(m)
+	case m.Payload[0] == loop.CatalogProtocol && m.Role == auth.Catalog:
+		c.receiveFromMember(m)
+	default:
+		c.drop(m, fmt.Errorf("protocol %d is not for this role", m.Payload[0]))
+	}
+}
+
+// drop counts a message that cannot be used, and logs at most one a second.
+func (c *Catalog) drop(m loop.Message, why error) {
+	c.metrics.dropped.Inc()
+	if now := c.env.Now(); c.dropLogAt == 0 || now >= c.dropLogAt {
+		c.dropLogAt = now + time.Second
+		c.cfg.Log.Warn("dropped a message", "from", m.From, "role", m.Role, "bytes", len(m.Payload), "error", why)
 	}
 }
 
 func (c *Catalog) receiveFromNode(m loop.Message) {
 	decoded, err := replication.Decode(m.Payload)
 	if err != nil {
-		c.cfg.Log.Warn("dropped a malformed message from a node")
+		c.drop(m, err)
 		return
 	}
 	if fetch, isFetch := decoded.(replication.Fetch); isFetch {
@@ -149,6 +174,8 @@ func (c *Catalog) receiveFromNode(m loop.Message) {
 		c.lead.onFrontReport(m.From, request)
 	case replication.ReadIndexRequest:
 		c.lead.onReadIndexRequest(m.From, request)
+	default:
+		c.drop(m, fmt.Errorf("a %T is not for the catalog", request))
 	}
 }
 
@@ -185,5 +212,7 @@ func (c *Catalog) tick() {
 	if c.lead != nil {
 		c.lead.tick()
 	}
+	c.reportToLeader()
+	c.observeMismatch()
 	c.observe()
 }

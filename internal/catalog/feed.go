@@ -103,14 +103,25 @@ func (c *Catalog) feed(to loop.Addr, fetch replication.Fetch) {
 	}
 	s := slicer{slots: fetch.Slots, feed: replication.Feed{Cluster: c.state.Cluster, After: fetch.After.Position}}
 	s.feed.Through.Position = fetch.Until
-	var err error
-	queue, work := backlogQueue, func() { err = c.sliceBacklog(&s) }
+	queue, slice := backlogQueue, func() error { return c.sliceBacklog(&s) }
 	if recent := c.feeder.recent; fetch.After.Position >= c.feeder.recentAfter {
-		queue, work = recentQueue, func() { s.sliceRecent(recent) }
+		queue, slice = recentQueue, func() error { s.sliceRecent(recent); return nil }
+	}
+	var err error
+	var own replication.Digest
+	work := func() {
+		err = slice()
+		if err == nil {
+			err = c.member.View(func(t table.Reader, _ uint64) {
+				own = readDigest(t, fetch.Until)
+				s.feed.AfterDigest, s.feed.ThroughDigest = readDigest(t, s.feed.After), readDigest(t, s.feed.Through.Position)
+			})
+		}
 	}
 	c.env.Work(queue, work, func() {
 		delete(c.feeder.busy, to)
 		switch {
+		case own.Differs(fetch.UntilDigest): // the leader names this member, and the node asks another
 		case errors.Is(err, raftlog.ErrTrimmed) && c.shards != nil:
 			c.tell(to, replication.Trimmed{Cluster: c.state.Cluster, After: s.feed.After, Oldest: c.state.Oldest, Map: c.shards})
 		case err != nil:

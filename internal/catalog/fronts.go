@@ -39,7 +39,7 @@ func (l *leader) onFrontReport(from loop.Addr, report replication.FrontReport) {
 		return
 	}
 	f.Report, f.state, f.from, f.heardAt = report.Report, report.State, from, l.env.Now()
-	f.contradicted = l.state.contradicts(report.Cluster, report.Durable)
+	f.contradicted = l.state.contradicts(report.Cluster, report.Durable) || l.checkpoints.contradict(checkpoint{report.Durable.Position, report.Digest})
 	if report.LeaseRequest == replication.RequestNotice {
 		decision := replication.NoDecision
 		if f.contradicted {

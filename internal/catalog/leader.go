@@ -29,6 +29,7 @@ type leader struct {
 
 	rounds
 	admission
+	agreement
 	frontRoster
 	// remapAt is the position of the last shard map proposed. No other is proposed until it is committed.
 	remapAt index.Position
@@ -42,7 +43,8 @@ func newLeader(c *Catalog) *leader {
 		Catalog: c, epoch: replication.Epoch(c.env.Rand().Uint64() | 1), since: c.env.Now(), founder: c.state.Cluster == 0,
 		byIncarnation: map[replication.Incarnation]*session{}, latest: map[string]*session{},
 	}
-	l.proposed, l.target = c.state.Published, c.state.Published
+	l.proposed, l.target, l.targetDigest = c.state.Published, c.state.Published, c.state.Digest
+	l.agreement = agreement{peers: map[loop.Addr]*peerOutcomes{}, agreed: c.state.Published, agreedAt: l.since}
 	l.chargeInherited()
 	if !l.founder {
 		// Earlier leaders granted leases that this one knows nothing of, to any incarnation of any node.
@@ -94,13 +96,14 @@ func (l *leader) onReadIndexRequest(from loop.Addr, q replication.ReadIndexReque
 		return
 	}
 	l.confirm(func() {
-		l.tell(from, replication.ReadIndexReply{ID: q.ID, Cluster: l.state.Cluster, Published: l.state.Published})
+		l.tell(from, replication.ReadIndexReply{ID: q.ID, Cluster: l.state.Cluster, Published: l.state.Published, Digest: l.state.Digest})
 	})
 }
 
 func (l *leader) tick() {
 	l.forgetSessions()
 	l.listFronts()
+	l.proposeRules()
 	l.reshape()
 	l.expireSteps()
 	l.review()

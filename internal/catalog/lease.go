@@ -46,7 +46,7 @@ func (l *leader) onReport(from loop.Addr, report replication.Report) {
 	s.Report, s.from, s.heardAt = report, from, l.env.Now()
 	// Nodes get only what is committed, and the current leader has all of that. A deposed leader
 	// may see a false contradiction, but never tells the node, since it cannot confirm its lead.
-	s.contradicted = l.state.contradicts(report.Cluster, report.Durable)
+	s.contradicted = l.state.contradicts(report.Cluster, report.Durable) || l.diverged(s)
 	l.latest[report.Node.Name] = s
 	l.vouched = l.vouched || l.vouchesFor(s)
 
@@ -126,7 +126,7 @@ func (l *leader) lagging(s *session) bool {
 }
 
 func (l *leader) notice(s *session) replication.Notice {
-	return replication.Notice{Cluster: l.state.Cluster, Incarnation: s.Incarnation, Published: l.state.Published, Target: l.target}
+	return replication.Notice{Cluster: l.state.Cluster, Incarnation: s.Incarnation, Published: l.state.Published, Target: l.target, TargetDigest: l.targetDigest}
 }
 
 // broadcast tells every node and front the published position and the target.

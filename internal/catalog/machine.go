@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
 
 	"github.com/hushdex/hushdex/internal/catalog/raftlog"
 	"github.com/hushdex/hushdex/internal/catalog/table"
@@ -60,13 +61,22 @@ func readState(t table.Reader) (state, error) {
 func (m machine) Load(t table.Reader, applied uint64) {
 	var err error
 	m.state, err = readState(t)
-	if err = cmp.Or(err, m.loadMaps(t), m.cfg.Ledger.Check(t)); err != nil {
+	if err = cmp.Or(err, m.checkRules(), m.loadMaps(t), m.cfg.Ledger.Check(t)); err != nil {
 		m.env.Halt(err)
 		return
 	}
-	m.committed = index.Position(applied)
+	m.committed, m.checkpoints = index.Position(applied), loadCheckpoints(t, &m.state)
 	m.feeder.forget(m.committed)
 	m.applied = m.committed
+}
+
+// checkRules returns an error if the log has started rules that this program cannot follow.
+func (m machine) checkRules() error {
+	if m.state.Rules > m.rules.Version {
+		return fmt.Errorf("the catalog follows version %d of the rules, and this program knows them up to %d: run the release that the other members run",
+			m.state.Rules, m.rules.Version)
+	}
+	return nil
 }
 
 func (m machine) Commit(e raftlog.Entry) {
@@ -78,6 +88,10 @@ func (m machine) Commit(e raftlog.Entry) {
 	}
 	if m.state.advance(m.committed, record) {
 		m.commitMaps(record)
+	}
+	if err := m.checkRules(); err != nil {
+		m.env.Halt(err)
+		return
 	}
 	if m.lead != nil {
 		m.lead.onCommit(record)
@@ -102,6 +116,7 @@ func (m machine) Apply(e raftlog.Entry, t table.Writer) (done func()) {
 	applyMaps(t, &before, &after, record)
 	if after.Oldest > before.Oldest {
 		t.DeleteRange(outcomeKey(before.Oldest+1), outcomeKey(after.Oldest+1))
+		t.DeleteRange(digestKey(before.Oldest), digestKey(after.Oldest))
 	}
 
 	var result control.Outcome
@@ -109,6 +124,10 @@ func (m machine) Apply(e raftlog.Entry, t table.Writer) (done func()) {
 	switch record := record.(type) {
 	case remap:
 		result.Change.Map = record.Map
+	case control.Rules:
+		if err := m.cfg.Ledger.Adopt(t, record); err != nil {
+			return func() { m.env.Halt(err) }
+		}
 	case stepRecord:
 		result, runs = m.cfg.Ledger.Apply(t, after.Sealing, at, record.By, record.Step), record.Runs
 	}
@@ -121,7 +140,15 @@ func (m machine) Apply(e raftlog.Entry, t table.Writer) (done func()) {
 	if !change.Empty() {
 		t.Set(outcomeKey(at), stored.encode())
 	}
+	reached := checkpoint{at: at}
+	if after.Head == at && after.Rules > 0 {
+		reached.digest = nextDigest(readDigest(t, before.Head), result)
+		writeDigest(t, reached)
+	}
 	return func() {
+		if after.Head == at {
+			m.onCheckpoint(reached)
+		}
 		m.feeder.add(change, after.Published)
 		m.member.Retain(uint64(after.Oldest) + 1)
 		if m.lead != nil {

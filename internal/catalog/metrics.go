@@ -8,6 +8,8 @@ import (
 type metrics struct {
 	stepBytes, busy, fed                                                                 prometheus.Counter
 	leading, published, oldest, logBytes, unpublished, held, nodesDown, fronts, roundAge prometheus.Gauge
+	dropped                                                                              prometheus.Counter
+	rules, mismatch                                                                      prometheus.Gauge
 	roundTime, acknowledgeTime                                                           prometheus.Histogram
 }
 
@@ -27,6 +29,9 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		stepBytes:       counter("step_bytes_total", "Bytes of steps that this member proposed as leader."),
 		busy:            counter("steps_turned_away_total", "Steps refused because too much was unacknowledged."),
 		fed:             counter("fed_bytes_total", "Bytes of the log sent to nodes."),
+		dropped:         counter("dropped_messages_total", "Messages that were malformed or not for the catalog. The log has one a second."),
+		rules:           gauge("rules_version", "The version in force of the rules that decide outcomes."),
+		mismatch:        gauge("outcome_mismatch", "1 while this member knows that some member or node has had other outcomes than the rest."),
 		leading:         gauge("leading", "1 if this member leads."),
 		published:       gauge("published_position", "The newest acknowledged position."),
 		oldest:          gauge("log_first", "The oldest position from which a node can follow the log."),
@@ -43,6 +48,12 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 
 func (m *metrics) observe(c *Catalog) {
 	m.published.Set(float64(c.state.Published))
+	m.rules.Set(float64(c.state.Rules))
+	if c.mismatched {
+		m.mismatch.Set(1)
+	} else {
+		m.mismatch.Set(0)
+	}
 	m.oldest.Set(float64(c.state.Oldest))
 	m.logBytes.Set(float64(c.member.BytesSince(uint64(c.state.Oldest))))
 	var leading, unpublished, held, down, fronts, roundAge float64

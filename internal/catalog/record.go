@@ -11,7 +11,7 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
-// formatVersion is the first byte of every log record, and of the state in the table.
+// formatVersion is the first byte of every log record.
 const formatVersion = 1
 
 // A record's second byte is its kind.
@@ -21,6 +21,7 @@ const (
 	kindRemap
 	kindPublication
 	kindOpening
+	kindRules
 )
 
 // A founding gives a cluster its identity. Only the first one counts.
@@ -47,6 +48,8 @@ type publication struct {
 	Published index.Position
 	// Oldest is the oldest position from which a node may still follow the log.
 	Oldest index.Position
+	// Digest is that of the outcomes through Published. A member that applies the steps again checks itself against it.
+	Digest replication.Digest
 }
 
 // An opening lets nodes answer again after a restore.
@@ -66,8 +69,21 @@ func (p publication) append(dst []byte) []byte {
 	return codec.AppendUint(codec.AppendUint(dst, p.Published), p.Oldest)
 }
 
+// encode leaves out a digest that is 0, as all are before the first rules.
+func (p publication) encode() []byte {
+	if p.Digest == 0 {
+		return p.append(recordOf(kindPublication))
+	}
+	return codec.AppendUint(p.append(recordOf(kindPublication)), p.Digest)
+}
+
 func readPublication(r *codec.Reader) publication {
-	return publication{codec.Uint[index.Position](r), codec.Uint[index.Position](r)}
+	return publication{Published: codec.Uint[index.Position](r), Oldest: codec.Uint[index.Position](r)}
+}
+
+// encodeRules makes the record that starts new rules. It counts only if their version is higher than that in force.
+func encodeRules(rules control.Rules) []byte {
+	return codec.AppendBytes(codec.AppendUint(recordOf(kindRules), rules.Version), rules.Limits)
 }
 
 func recordOf(kind byte) []byte { return []byte{formatVersion, kind} }
@@ -96,7 +112,13 @@ func decodeRecord(data []byte) (record any, err error) {
 	case kindRemap:
 		record = remap{codec.Uint[replication.Epoch](r), index.ReadMap(r)}
 	case kindPublication:
-		record = readPublication(r)
+		p := readPublication(r)
+		if r.Len() > 0 {
+			p.Digest = codec.Uint[replication.Digest](r)
+		}
+		record = p
+	case kindRules:
+		record = control.Rules{Version: r.Uint64(), Limits: r.Bytes()}
 	case kindOpening:
 		record = opening{}
 	default:

@@ -14,6 +14,7 @@ import (
 var (
 	someFounding = founding{7, control.Sealing{Format: index.IPNI, Secret: [32]byte{1, 31: 2}}}
 	someStep     = control.Step{Source: "s", Command: []byte("c"), Runs: []index.Run{{ValueSize: 1, Data: []byte("0123456789abv")}}}
+	someRules    = control.Rules{Version: 2, Limits: []byte("l")}
 	someMap      = &index.Map{
 		Version: 1, Format: index.IPNI,
 		Groups: []index.Group{{ID: 1, Nodes: []index.Node{{Name: "n"}}}},
@@ -30,7 +31,9 @@ var storedRecords = []struct {
 	{someFounding, someFounding.append(recordOf(kindFounding)), "0100070469706e690100000000000000000000000000000000000000000000000000000000000002"},
 	{stepRecord{9, auth.Ingest, someStep}, encodeStep(9, auth.Ingest, someStep.Append(nil)), "01010906696e67657374017301630100010d30313233343536373839616276"},
 	{remap{9, someMap}, remap{9, someMap}.encode(), "010209010469706e69010101016e0000000100ffff030100"},
-	{publication{300, 2}, publication{300, 2}.append(recordOf(kindPublication)), "0103ac0202"},
+	{publication{300, 2, 0}, publication{300, 2, 0}.encode(), "0103ac0202"},
+	{publication{300, 2, 5}, publication{300, 2, 5}.encode(), "0103ac020205"},
+	{someRules, encodeRules(someRules), "010502016c"},
 	{opening{}, recordOf(kindOpening), "0104"},
 }
 
@@ -56,13 +59,14 @@ func TestRecordsOfARaceBetweenLeadersDoNotCount(t *testing.T) {
 	}{
 		{someFounding, true}, {founding{Cluster: 8}, false},
 		{remap{9, someMap}, true}, {remap{9, someMap}, false},
-		{publication{3, 2}, true}, {publication{1, 1}, true},
+		{publication{3, 2, 5}, true}, {publication{1, 1, 7}, true},
+		{someRules, true}, {someRules, false},
 	} {
 		if got := s.advance(index.Position(i+1), step.record); got != step.counts {
 			t.Errorf("record %d counts: %v", i+1, got)
 		}
 	}
-	want := state{someFounding, publication{3, 2}, 3, 1, 3, [keptEpochs]replication.Mark{{Position: 3, Epoch: 9}}, false}
+	want := state{someFounding, publication{3, 2, 5}, 3, 1, 3, [keptEpochs]replication.Mark{{Position: 3, Epoch: 9}}, false, 2}
 	if got, err := decodeState(s.encode()); err != nil || got != want {
 		t.Errorf("got %+v, %v, want %+v", got, err, want)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
 const (
@@ -28,6 +29,7 @@ type rounds struct {
 	// proposed is the newest position whose publication is in the log, committed or not.
 	// A round is open while target is past it.
 	proposed, target index.Position
+	targetDigest     replication.Digest
 	// targetMap is the shard map in force at target. publishedMap is the one at proposed, if known.
 	targetMap, publishedMap *index.Map
 	// dissolved are the groups that own slots at proposed and none at target.
@@ -64,13 +66,17 @@ func (l *leader) reviewIn(wait time.Duration) {
 }
 
 func (l *leader) advanceRounds() {
+	l.compareOutcomes()
+	if l.mismatch() != "" {
+		return
+	}
 	if l.open() && l.obstacle() == nil {
-		if _, ok := l.propose(publication{l.target, l.oldestNeeded()}.append(recordOf(kindPublication))); ok {
+		if _, ok := l.propose(publication{l.target, l.oldestNeeded(), l.targetDigest}.encode()); ok {
 			l.proposed = l.target
 			l.metrics.roundTime.Observe((l.env.Now() - l.openedAt).Seconds())
 		}
 	}
-	if l.state.Head <= l.target || l.open() && !l.abandonRound() {
+	if l.agreed <= l.target || l.agreed < l.state.MapAt || l.open() && !l.abandonRound() {
 		return
 	}
 	gap := max(minRoundGap, time.Duration(len(l.sessions))*roundGapPerNode)
@@ -81,16 +87,16 @@ func (l *leader) advanceRounds() {
 	l.target, l.targetMap, l.openedAt = l.nextTarget(), l.shards, l.env.Now()
 	l.publishedMap = l.mapAt(l.proposed)
 	l.dissolved = dissolvedGroups(l.publishedMap, l.targetMap)
-	l.cutShort = l.target < l.state.Head
+	l.targetDigest, l.cutShort = l.checkpoints.digestAt(l.target), l.target < l.agreed
 	l.broadcast()
 }
 
-// nextTarget returns the newest change, unless that would make a large round. Lookups
+// nextTarget returns the newest change that the members agree on, unless that would make a large round. Lookups
 // in doubt wait while a node stores a round, so what piled up in a stall goes in parts.
 // A bulk load goes in whole, unless a node is paced: its merges can drop only twins that are published.
 func (l *leader) nextTarget() index.Position {
 	if l.backlogged() && l.unpublished >= maxShare && !l.anyPaced() || l.state.MapAt > l.proposed {
-		return l.state.Head
+		return l.agreed
 	}
 	room := roundSizePerGroup * len(l.shards.Groups)
 	for _, c := range l.charges {
@@ -99,10 +105,10 @@ func (l *leader) nextTarget() index.Position {
 		}
 		room -= c.size
 		if room <= 0 {
-			return min(c.at, l.state.Head)
+			return min(c.at, l.agreed)
 		}
 	}
-	return l.state.Head
+	return l.agreed
 }
 
 func (l *leader) anyPaced() bool {
@@ -139,6 +145,11 @@ func (l *leader) obstacle() func() string {
 		}
 	}
 	for _, s := range l.sessions {
+		if !s.contradicted && s.Durable.Position > l.applied {
+			return func() string {
+				return fmt.Sprintf("waiting for the catalog's leader to apply what node %q holds", s.Node.Name)
+			}
+		}
 		if s.Durable.Position < l.target && l.leased(s) {
 			return func() string { return fmt.Sprintf("waiting for node %q, or for its lease to run out", s.Node.Name) }
 		}
@@ -208,6 +219,9 @@ func (l *leader) describeGroup(group index.Group) string {
 
 // stalled tells operators why nothing is being acknowledged, if so.
 func (l *leader) stalled() string {
+	if reason := l.disagreement(); reason != "" {
+		return reason
+	}
 	if l.shards == nil {
 		return fmt.Sprintf("waiting for the first %d nodes; %d have shown up", l.cfg.Nodes, len(l.spares()))
 	}

@@ -6,11 +6,16 @@ import (
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/codec"
+	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
-// keptEpochs is how many leaders back a node's mark can be checked.
-const keptEpochs = 16
+const (
+	// stateVersion is the first byte of the state in the table. Version 1 ends before Rules.
+	stateVersion = 2
+	// keptEpochs is how many leaders back a node's mark can be checked.
+	keptEpochs = 16
+)
 
 // state is what the log says of the cluster, apart from the shard map and the ledger.
 type state struct {
@@ -25,6 +30,8 @@ type state struct {
 	Epochs [keptEpochs]replication.Mark
 	// Closed keeps nodes from answering, from a restore that emptied the index until an opening.
 	Closed bool
+	// Rules is the version in force. While it is 0, steps follow the rules of release 92966d8 and have no digest.
+	Rules uint64
 }
 
 // advance takes a record into the state, and reports whether the record counts.
@@ -44,7 +51,15 @@ func (s *state) advance(at index.Position, record any) bool {
 		s.MapAt, s.MapVersion = at, record.Map.Version
 		s.changed(replication.Mark{Position: at, Epoch: record.Epoch})
 	case publication:
-		s.publication = publication{max(s.Published, record.Published), max(s.Oldest, record.Oldest)}
+		s.Oldest = max(s.Oldest, record.Oldest)
+		if record.Published > s.Published {
+			s.Published, s.Digest = record.Published, record.Digest
+		}
+	case control.Rules:
+		if record.Version <= s.Rules {
+			return false
+		}
+		s.Rules = record.Version
 	case opening:
 		s.Closed = false
 	default:
@@ -76,21 +91,19 @@ func (s *state) contradicts(cluster replication.ClusterID, theirs replication.Ma
 }
 
 func (s *state) encode() []byte {
-	dst := s.publication.append(s.founding.append([]byte{formatVersion}))
+	dst := s.publication.append(s.founding.append([]byte{stateVersion}))
 	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, s.Head), s.MapVersion), s.MapAt)
 	for _, last := range s.Epochs {
 		dst = last.Append(dst)
 	}
-	if s.Closed {
-		dst = codec.AppendBool(dst, true)
-	}
-	return dst
+	return codec.AppendUint(codec.AppendUint(codec.AppendBool(dst, s.Closed), s.Rules), s.Digest)
 }
 
 func decodeState(data []byte) (state, error) {
 	r := codec.NewReader(data)
-	if version := r.Uint64(); version != formatVersion {
-		return state{}, fmt.Errorf("the catalog's table has version %d, and this program reads version %d", version, formatVersion)
+	version := r.Uint64()
+	if version == 0 || version > stateVersion {
+		return state{}, fmt.Errorf("the catalog's table has version %d, and this program reads up to %d", version, stateVersion)
 	}
 	s := state{
 		founding: readFounding(r), publication: readPublication(r),
@@ -100,5 +113,8 @@ func decodeState(data []byte) (state, error) {
 		s.Epochs[i] = replication.ReadMark(r)
 	}
 	s.Closed = r.Len() > 0 && r.Bool()
+	if version > 1 {
+		s.Rules, s.Digest = r.Uint64(), codec.Uint[replication.Digest](r)
+	}
 	return s, r.Close()
 }

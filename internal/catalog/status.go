@@ -14,7 +14,7 @@ import (
 func (l *leader) status() control.Status {
 	status := control.Status{
 		Leader: l.cfg.Self, LeaderURL: l.cfg.URL, Format: l.state.Sealing.Format,
-		Committed: l.state.Head, Published: l.state.Published, Stalled: l.stalled(), Closed: l.state.Closed,
+		Committed: l.state.Head, Published: l.state.Published, Stalled: l.stalled(), Closed: l.state.Closed, Rules: l.state.Rules,
 		Map: l.shards, Moving: l.shards != nil && (placement.Moving(l.shards) || l.state.MapAt > l.state.Published),
 		Fronts: l.frontStatuses(), Workers: l.liveWorkers(), Clashes: l.clashes(),
 	}
@@ -90,6 +90,8 @@ func (c *Catalog) observe() {
 	switch status := c.member.Status(); {
 	case status.Trouble != "":
 		c.readiness.set(status.Trouble)
+	case c.mismatched && c.lead == nil:
+		c.readiness.set(c.mismatch())
 	case status.Abstaining:
 		c.readiness.set("this member is catching up")
 	case status.Leader == "" || c.state.Cluster == 0:

@@ -45,7 +45,7 @@ func (e *Extension) code(c *coder) {
 	c.flag(&e.Override)
 }
 
-// size is what e counts toward maxExtendedBytes.
+// size is what e counts toward rules.ExtendedBytes.
 func (e *Extension) size() uint64 {
 	if len(e.Providers) == 0 {
 		return 0

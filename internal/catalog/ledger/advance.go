@@ -178,7 +178,7 @@ func (a *Advance) applyOp(x *tx, op *Op) *Refusal {
 			x.mark(ad.CID, a.Publisher, mark{Kind: markQueued, Distance: max(a.Progress.Lag, 1) - 1})
 			return nil
 		}
-		if refusal := p.note(ad.CID, x.at, x.now, a.Published); refusal != nil {
+		if refusal := p.note(ad.CID, x.at, x.now, a.Published, x.rules().History); refusal != nil {
 			return refusal
 		}
 		x.set(key(appliedSpace, ad.CID.KeyString()), &applied{a.Publisher, ad.Provider, p.Number, x.at, x.now, op.Reason})

@@ -9,6 +9,7 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 )
 
+// These go into the rules that this program proposes.
 const (
 	// MaxPublishers bounds the publishers that an open index follows beyond its allow list.
 	MaxPublishers = 10_000
@@ -16,8 +17,6 @@ const (
 	MaxCandidates = 8
 	// MaxNameSize bounds a CID or a peer ID that comes unsigned. They usually have under 40 bytes.
 	MaxNameSize = 256
-	// maxAnnounced bounds the announced advertisements that one publisher has marked.
-	maxAnnounced = 16
 )
 
 // A Contact is what has been announced about a publisher. Announces are not
@@ -56,23 +55,24 @@ func (a *Announce) code(c *coder) {
 }
 
 func (a *Announce) apply(x *tx) *Refusal {
-	if a.Publisher == "" || !a.Ad.Defined() || max(len(a.Publisher), a.Ad.ByteLen()) > MaxNameSize {
-		return refuse(Invalid, "an announce needs a publisher and an advertisement, each of at most %d bytes", MaxNameSize)
+	rules := x.rules()
+	if a.Publisher == "" || !a.Ad.Defined() || uint64(max(len(a.Publisher), a.Ad.ByteLen())) > rules.NameSize {
+		return refuse(Invalid, "an announce needs a publisher and an advertisement, each of at most %d bytes", rules.NameSize)
 	}
 	if reason := x.barred(a.Publisher, a.Open); reason != "" {
 		return refuse(Forbidden, "%s", reason)
 	}
 	contact, known := x.contact(a.Publisher)
 	if !known {
-		if x.global.Contacts >= MaxPublishers && x.barred(a.Publisher, false) != "" {
-			return refuse(OverLimit, "this index follows its limit of %d publishers, and takes more only from its allow list", MaxPublishers)
+		if x.global.Contacts >= rules.Publishers && x.barred(a.Publisher, false) != "" {
+			return refuse(OverLimit, "this index follows its limit of %d publishers, and takes more only from its allow list", rules.Publishers)
 		}
 		x.global.Contacts++
 		x.editChain(a.Publisher).Progress = Progress{}
 	}
-	contact.Candidates, _ = newestFirst(a.Addrs, contact.Candidates, MaxCandidates)
+	contact.Candidates, _ = newestFirst(a.Addrs, contact.Candidates, rules.Candidates)
 	var dropped []cid.Cid
-	contact.Announced, dropped = newestFirst([]cid.Cid{a.Ad}, contact.Announced, maxAnnounced)
+	contact.Announced, dropped = newestFirst([]cid.Cid{a.Ad}, contact.Announced, rules.Announced)
 	x.unmarkAnnounced(a.Publisher, dropped)
 	x.markOpen(a.Ad, a.Publisher, mark{Kind: markAnnounced})
 	x.notice(a.Publisher, contact)
@@ -80,11 +80,11 @@ func (a *Announce) apply(x *tx) *Refusal {
 }
 
 // newestFirst puts recent before earlier, drops repeats, and splits the result at limit.
-func newestFirst[T comparable](recent, earlier []T, limit int) (kept, dropped []T) {
+func newestFirst[T comparable](recent, earlier []T, limit uint64) (kept, dropped []T) {
 	for _, v := range slices.Concat(recent, earlier) {
 		switch {
 		case slices.Contains(kept, v):
-		case len(kept) < limit:
+		case uint64(len(kept)) < limit:
 			kept = append(kept, v)
 		default:
 			dropped = append(dropped, v)

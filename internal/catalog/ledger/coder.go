@@ -10,13 +10,25 @@ import (
 	"github.com/hushdex/hushdex/internal/seal"
 )
 
-// version starts every command, query, reply and stored record.
-const version = 2
+// Every command, query, reply and stored record starts with the version of its encoding.
+const (
+	// oldestEncoding is that of release 92966d8. Its rows stay in the table until they next change.
+	oldestEncoding = 2
+	newestEncoding = 3
+)
 
 // A coder either writes or reads, so that one method per type lists its fields for both.
 type coder struct {
-	out []byte
-	in  *codec.Reader // nil when writing
+	out      []byte
+	in       *codec.Reader // nil when writing
+	encoding byte
+}
+
+// has reports whether the fields that an encoding added are there. If not, they keep their zero values.
+func (c *coder) has(encoding byte) bool { return c.encoding >= encoding }
+
+func readable(data []byte) bool {
+	return len(data) > 0 && data[0] >= oldestEncoding && data[0] <= newestEncoding
 }
 
 type coded interface{ code(*coder) }
@@ -27,7 +39,7 @@ type pointerTo[T any] interface {
 }
 
 func encode(parts ...coded) []byte {
-	c := coder{out: append(make([]byte, 0, 128), version)}
+	c := coder{out: append(make([]byte, 0, 128), newestEncoding), encoding: newestEncoding}
 	for _, part := range parts {
 		part.code(&c)
 	}
@@ -36,10 +48,10 @@ func encode(parts ...coded) []byte {
 
 // decode fills v, which then aliases data.
 func decode(data []byte, v coded) error {
-	if len(data) == 0 || data[0] != version {
-		return fmt.Errorf("%w: not version %d of the ledger's format", codec.ErrMalformed, version)
+	if !readable(data) {
+		return fmt.Errorf("%w: not one of versions %d to %d of the ledger's format", codec.ErrMalformed, oldestEncoding, newestEncoding)
 	}
-	c := coder{in: codec.NewReader(data[1:])}
+	c := coder{in: codec.NewReader(data[1:]), encoding: data[0]}
 	v.code(&c)
 	return c.in.Close()
 }

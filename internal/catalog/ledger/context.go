@@ -83,7 +83,7 @@ func (x *tx) changeContext(p *provider, op *Op) *Refusal {
 	if c.Generation != 0 && len(ad.Metadata) > 0 {
 		c.Metadata = ad.Metadata
 	}
-	return p.check(before, x.quota(ad.Provider))
+	return p.check(before, x.quota(ad.Provider), x.rules())
 }
 
 func (x *tx) addEntries(p *provider, c *contextRecord, op *Op) *Refusal {
@@ -115,7 +115,7 @@ func (x *tx) addEntries(p *provider, c *contextRecord, op *Op) *Refusal {
 		return refuse(Invalid, "advertisement %s names a run that the step lacks", ad.CID)
 	case x.generations[i] == 0:
 		x.owners[i], x.generations[i] = c, c.Generation
-		p.spread(x.runs[i])
+		p.spread(x.runs[i], x.rules().SpreadWindow)
 	case x.generations[i] != c.Generation:
 		return refuse(Invalid, "advertisement %s shares a run with another generation", ad.CID)
 	}

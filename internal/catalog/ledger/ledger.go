@@ -26,8 +26,8 @@ func New() Ledger { return Ledger{} }
 // Check implements control.Ledger. Every step that changes the table also writes the
 // globals, so they have the version of the last program that did.
 func (Ledger) Check(t table.Reader) error {
-	if row, _ := t.Get(key(globalsSpace)); len(row) > 0 && row[0] != version {
-		return fmt.Errorf("the catalog's ledger has version %d, and this program reads version %d: use the release that wrote it", row[0], version)
+	if row, _ := t.Get(key(globalsSpace)); len(row) > 0 && !readable(row) {
+		return fmt.Errorf("the catalog's ledger has version %d, and this program reads up to %d: use the release that wrote it", row[0], newestEncoding)
 	}
 	return nil
 }

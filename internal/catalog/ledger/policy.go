@@ -39,8 +39,6 @@ func (p *Policy) code(c *coder) {
 	p.Quota.code(c)
 }
 
-func (p *Policy) quota(g globals) Quota { return p.Quota.or(g.Quota).or(DefaultQuota) }
-
 // bars returns why the peer with this policy is not ingested, or "".
 func (p *Policy) bars(id peer.ID, open bool) string {
 	switch {

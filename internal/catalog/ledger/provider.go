@@ -63,12 +63,8 @@ func (m *milestone) code(c *coder) {
 	number(c, &m.Count)
 }
 
-// maxHistory bounds a provider's steps that are not known to be published. The
-// next is refused: dropping a milestone could make LastAdvertisement go back.
-const maxHistory = 1024
-
 // note records that ad was applied at a position.
-func (p *provider) note(ad cid.Cid, at index.Position, now time.Time, published index.Position) *Refusal {
+func (p *provider) note(ad cid.Cid, at index.Position, now time.Time, published index.Position, maxHistory uint64) *Refusal {
 	p.Clock = p.Clock.Add(time.Microsecond)
 	if now.After(p.Clock) {
 		p.Clock = now
@@ -79,7 +75,7 @@ func (p *provider) note(ad cid.Cid, at index.Position, now time.Time, published 
 	last := p.milestoneAt(at)
 	if last.Position == at {
 		p.History = p.History[:len(p.History)-1]
-	} else if len(p.History) == maxHistory {
+	} else if uint64(len(p.History)) >= maxHistory {
 		return refuse(Outdated, "the provider is at its limit of %d unacknowledged steps", maxHistory)
 	}
 	p.History = append(p.History, milestone{at, ad, p.Clock, last.Count + 1})

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"fmt"
+
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
@@ -41,7 +43,7 @@ func (q *query) code(c *coder) {
 	text(c, &q.After)
 }
 
-// pageBytes is the size at which a page ends. One provider adds at most maxExtendedBytes and a little more.
+// pageBytes is the size at which a page ends. One provider adds at most rules.ExtendedBytes and a little more.
 const pageBytes = 1 << 20
 
 // A page is the reply to every query.
@@ -76,11 +78,11 @@ func (p *page) fill(s *state, prefix []byte, after string, add func(rest string)
 	})
 }
 
-// Query implements control.Ledger. The reply to a malformed query is empty.
-func (Ledger) Query(t table.Reader, published index.Position, data []byte) []byte {
+// Query implements control.Ledger.
+func (Ledger) Query(t table.Reader, published index.Position, data []byte) ([]byte, error) {
 	var q query
-	if decode(data, &q) != nil {
-		return nil
+	if err := decode(data, &q); err != nil {
+		return nil, fmt.Errorf("the query: %w", err)
 	}
 	s := newState(t)
 	var p page
@@ -118,9 +120,9 @@ func (Ledger) Query(t table.Reader, published index.Position, data []byte) []byt
 			p.add(&waypoint{ad})
 		})
 	default:
-		return nil
+		return nil, fmt.Errorf("the ledger knows no query of kind %d", q.Kind)
 	}
-	return encode(&p)
+	return encode(&p), nil
 }
 
 type notice struct{ Publisher peer.ID }

@@ -21,16 +21,13 @@ type Quota struct {
 	Ads uint64
 }
 
-// DefaultQuota holds unless the operator sets another. It must not stop the
+// DefaultQuota goes into the rules that this program proposes. It must not stop the
 // largest honest provider for many years. Take one with a quarter of a network:
 // 30 billion entries in 10 million contexts, and each week 10 billion more hashes,
 // mostly repeats, in 100,000 advertisements. It
 // reaches none of these in 18 years. Honest second hashes never crowd, except for
 // one popular block in many contexts: ten times the 26,000 seen in public fit.
 var DefaultQuota = Quota{Hashes: 10_000_000_000_000, Contexts: 200_000_000, Crowding: 260_000, Ads: 100_000_000}
-
-// maxExtendedBytes bounds all the extended providers of a provider's contexts, since /providers lists them.
-const maxExtendedBytes = 4 << 20
 
 func (q *Quota) code(c *coder) {
 	number(c, &q.Hashes)
@@ -46,15 +43,14 @@ func (q Quota) or(other Quota) Quota {
 	}
 }
 
-func (x *tx) quota(provider peer.ID) Quota { return x.policy(provider).quota(x.global) }
+func (s *state) quotaUnder(provider peer.ID, g globals) Quota {
+	return s.policy(provider).Quota.or(g.Quota).or(s.rules().Quota)
+}
 
-const (
-	// regions is how finely crowding is measured: by a key's first byte.
-	regions = 256
-	// spreadWindow is the total at which the counts per region are halved, so
-	// that a long honest past buys no more than 2 × spreadWindow / regions entries.
-	spreadWindow = 1 << 26
-)
+func (x *tx) quota(provider peer.ID) Quota { return x.quotaUnder(provider, x.global) }
+
+// regions is how finely crowding is measured: by a key's first byte.
+const regions = 256
 
 // usage is what a provider's quota bounds.
 type usage struct {
@@ -82,7 +78,7 @@ func (u *usage) release(c *contextRecord) {
 }
 
 // spread counts a run's entries.
-func (u *usage) spread(run index.Run) {
+func (u *usage) spread(run index.Run, window uint64) {
 	if len(u.Spread) != regions {
 		u.Spread = make([]uint32, regions)
 	}
@@ -95,7 +91,7 @@ func (u *usage) spread(run index.Run) {
 		fullest = max(fullest, uint64(n))
 	}
 	u.Crowding = fullest - min(fullest, 2*total/regions)
-	if total > spreadWindow {
+	if total > window {
 		for i := range u.Spread {
 			u.Spread[i] /= 2
 		}
@@ -104,7 +100,7 @@ func (u *usage) spread(run index.Run) {
 
 // check refuses whatever has grown since before and is past its limit. A
 // provider that is over its quota can still remove, and update what it has.
-func (u *usage) check(before usage, q Quota) *Refusal {
+func (u *usage) check(before usage, q Quota, r *rules) *Refusal {
 	for _, limit := range [...]struct {
 		before, now, most uint64
 		name              string
@@ -112,7 +108,7 @@ func (u *usage) check(before usage, q Quota) *Refusal {
 		{before.Hashes, u.Hashes, q.Hashes, "hashes"},
 		{before.Contexts, u.Contexts, q.Contexts, "contexts"},
 		{before.Crowding, u.Crowding, q.Crowding, "entries crowded into one part of the key space"},
-		{before.ExtendedBytes, u.ExtendedBytes, maxExtendedBytes, "bytes of contextual extended providers"},
+		{before.ExtendedBytes, u.ExtendedBytes, r.ExtendedBytes, "bytes of contextual extended providers"},
 	} {
 		if limit.now > limit.before && limit.now > limit.most {
 			return refuse(OverLimit, "the provider would pass its quota of %d %s", limit.most, limit.name)

@@ -17,6 +17,7 @@ import (
 // CIDs and peer IDs state their own length, so none is a prefix of another.
 const (
 	globalsSpace   = 'g' // globals
+	rulesSpace     = 'r' // rules
 	policySpace    = 'o' // provider: Policy
 	rightSpace     = 's' // publisher, provider: nothing; mirrors Policy.Publishers
 	contactSpace   = 't' // publisher: Contact
@@ -50,6 +51,7 @@ func ordered[T codec.Unsigned](v T) string {
 // returns again, so a step sees its own changes before they are written.
 type state struct {
 	t         table.Reader
+	inForce   *rules
 	policies  map[peer.ID]*Policy
 	chains    map[peer.ID]*Chain
 	providers map[peer.ID]*provider
@@ -57,7 +59,7 @@ type state struct {
 }
 
 func newState(t table.Reader) *state {
-	return &state{t, map[peer.ID]*Policy{}, map[peer.ID]*Chain{}, map[peer.ID]*provider{}, map[string]*contextRecord{}}
+	return &state{t, nil, map[peer.ID]*Policy{}, map[peer.ID]*Chain{}, map[peer.ID]*provider{}, map[string]*contextRecord{}}
 }
 
 // load fills v from the table, or leaves it alone and returns false.

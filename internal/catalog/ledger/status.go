@@ -161,7 +161,7 @@ func (s *state) providerStatus(id peer.ID, published index.Position) *ProviderSt
 		ID: id, Addrs: p.Addrs, Extended: p.Extended, Hidden: p.Hidden,
 		LastAd: acknowledged.Ad, LastAdTime: acknowledged.Time,
 		Lag:    progress.Lag + committed.Count - acknowledged.Count,
-		Hashes: p.Hashes, Contexts: p.Contexts, Quota: s.policy(id).quota(s.globals()),
+		Hashes: p.Hashes, Contexts: p.Contexts, Quota: s.quotaUnder(id, s.globals()),
 		Publisher: p.Publisher, Progress: progress,
 	}
 	if p.ExtendedBytes > 0 {

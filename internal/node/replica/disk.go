@@ -216,6 +216,9 @@ func (d *disk) troubleText() string {
 			return fmt.Sprintf("%s: %v", q, err)
 		}
 	}
+	if d.mismatch != nil {
+		return d.mismatch.Error()
+	}
 	if d.records != nil {
 		return "copying records from another node"
 	}

@@ -16,7 +16,8 @@ import (
 const (
 	logQueue loop.Queue = "write-ahead log"
 	// logRecordVersion is the first byte of a record in the write-ahead log. The node's name and an encoded Feed follow.
-	logRecordVersion = 1
+	// In version 1 the feed lacks its two digests.
+	logRecordVersion = 2
 
 	// A fetch that gets no reply goes to the next member, after a wait that
 	// doubles between these bounds, since the reply may only be large.
@@ -31,6 +32,10 @@ const (
 type following struct {
 	// durable is how far the store and the write-ahead log reach together. It is what the node reports.
 	durable replication.Mark
+	// digest is that of the last feed. If none is left in the write-ahead log, all that the node holds is published.
+	digest replication.Digest
+	// mismatch is set while the last member asked has had other outcomes than this node was fed.
+	mismatch error
 	// pending is what lies between the store's position and durable.
 	pending []slice
 	// logged is what the write-ahead log holds, oldest first, one item a segment.
@@ -72,6 +77,13 @@ func (r *Replica) dutiesAhead() duties {
 	return ahead
 }
 
+// aimAt takes a position that a leader has told the node to reach, with the digest of the outcomes there.
+func (r *Replica) aimAt(target index.Position, digest replication.Digest) {
+	if target >= r.target {
+		r.target, r.targetDigest = target, digest
+	}
+}
+
 // fetch asks for the log up to the round's target. Following round by round
 // makes one fetch, one sync and one write to the store serve many steps.
 func (r *Replica) fetch() {
@@ -89,7 +101,7 @@ func (r *Replica) fetch() {
 	d.refetchAt = now + min(minFetchTimeout<<min(d.unanswered/len(r.contact.members), 8), maxFetchTimeout)
 	d.unanswered++
 	r.send(r.contact.members[r.contact.feeder%len(r.contact.members)], loop.Bulk,
-		replication.Fetch{Cluster: r.cluster, After: d.durable, Until: r.target, Slots: r.dutiesAhead().wanted})
+		replication.Fetch{Cluster: r.cluster, After: d.durable, Until: r.target, Slots: r.dutiesAhead().wanted, UntilDigest: r.targetDigest})
 }
 
 func (r *Replica) onFeed(feed replication.Feed) {
@@ -97,7 +109,14 @@ func (r *Replica) onFeed(feed replication.Feed) {
 	if feed.Cluster != r.cluster || feed.After != d.durable.Position || d.appending || d.records != nil {
 		return
 	}
-	d.appending, d.unanswered, d.trimmed, d.refetchAt = true, 0, 0, 0
+	if d.digest.Differs(feed.AfterDigest) {
+		if d.mismatch == nil {
+			d.mismatch = fmt.Errorf("its outcomes through position %d differ from the catalog's; start it with an empty folder", feed.After)
+			r.cfg.Log.Error("this node cannot follow the log", "error", d.mismatch)
+		}
+		return
+	}
+	d.appending, d.unanswered, d.trimmed, d.refetchAt, d.mismatch = true, 0, 0, 0, nil
 	var at wal.Location
 	var kept slice
 	r.job(logQueue, func(view store.View) (err error) {
@@ -161,13 +180,18 @@ func (r *Replica) withoutRepeats(view store.View, changes []index.Change) ([]ind
 // decodeSlice reads a record that the named node wrote.
 func decodeSlice(record []byte, name string) (slice, error) {
 	r := codec.NewReader(record)
-	if r.Uint64() != logRecordVersion {
-		return slice{}, fmt.Errorf("a record of the write-ahead log is not of version %d", logRecordVersion)
+	version := r.Uint64()
+	if version == 0 || version > logRecordVersion {
+		return slice{}, fmt.Errorf("a record of the write-ahead log has version %d, and this program reads up to %d", version, logRecordVersion)
 	}
 	if owner := r.Text(); owner != name {
 		return slice{}, errForeign(owner)
 	}
-	m, err := replication.Decode(r.Rest())
+	payload := r.Rest()
+	if version == 1 {
+		payload = append(payload, 0, 0)
+	}
+	m, err := replication.Decode(payload)
 	feed, isFeed := m.(replication.Feed)
 	if !isFeed {
 		return slice{}, fmt.Errorf("a record of the write-ahead log is not a slice: %w", err)
@@ -193,7 +217,7 @@ func (d *disk) replay(at wal.Location, record []byte) error {
 
 func (d *disk) extend(s slice, at wal.Location) {
 	d.pending = append(d.pending, s)
-	d.durable = s.Through
+	d.durable, d.digest = s.Through, s.ThroughDigest
 	d.noteLogged(at, s.Through.Position)
 }
 

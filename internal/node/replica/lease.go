@@ -110,7 +110,7 @@ func (r *Replica) report(request replication.LeaseRequest) {
 	}
 	m := replication.Report{
 		Node: r.cfg.Node, Cluster: r.cluster, Incarnation: r.lease.incarnation, Serial: r.lease.serial,
-		LeaseRequest: request, Sent: now, Durable: d.durable, Leased: now < r.lease.until, Paced: now < d.pacedUntil,
+		LeaseRequest: request, Sent: now, Durable: d.durable, Digest: d.digest, Leased: now < r.lease.until, Paced: now < d.pacedUntil,
 		Entries: uint64(stats.Entries), DiskBytes: uint64(stats.DiskBytes), Trouble: d.troubleText(),
 	}
 	if ahead.Map != nil {
@@ -159,7 +159,8 @@ func (r *Replica) onNotice(from loop.Addr, m replication.Notice) {
 		return
 	}
 	r.cluster, r.contact.contradicted, r.contact.heardUntil = m.Cluster, false, now+replication.Lease
-	r.published, r.target = max(r.published, m.Published), max(r.target, m.Target)
+	r.published = max(r.published, m.Published)
+	r.aimAt(m.Target, m.TargetDigest)
 	if m.LeaseDecision == replication.Granted {
 		r.lease.until = max(r.lease.until, m.Sent+replication.Lease)
 	} else if m.LeaseDecision == replication.Lagging && now < r.lease.until {

@@ -65,7 +65,8 @@ func (r *Replica) onReadIndexReply(m replication.ReadIndexReply) {
 	if m.ID != s.request.ID || m.Cluster != r.cluster || r.contact.contradicted {
 		return
 	}
-	r.published, r.target = max(r.published, m.Published), max(r.target, m.Published)
+	r.published = max(r.published, m.Published)
+	r.aimAt(m.Published, m.Digest)
 	for _, w := range s.asked {
 		w.published = m.Published
 		s.told = append(s.told, w)

@@ -57,6 +57,7 @@ type Replica struct {
 	cluster replication.ClusterID
 	// published and target are the furthest that any leader has told of.
 	published, target index.Position
+	targetDigest      replication.Digest
 	// disk is nil while a damaged or outdated one is being replaced.
 	disk *disk
 

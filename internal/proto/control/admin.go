@@ -16,6 +16,8 @@ type Status struct {
 	// Committed is the position of the newest change, and Published of the newest acknowledged one.
 	Committed index.Position `json:"committed"`
 	Published index.Position `json:"published"`
+	// Rules is the version in force of the rules that decide outcomes, or 0 before the log has named any.
+	Rules uint64 `json:"rules"`
 	// Stalled says why nothing is being acknowledged, or is empty.
 	Stalled string `json:"stalled,omitempty"`
 	// Closed is set while lookups are refused, because the index is being rebuilt after a restore.

@@ -70,17 +70,28 @@ type Roster struct {
 	Stalled string
 }
 
+// Rules are a version of the Ledger's logic, and the limits that go with it.
+type Rules struct {
+	Version uint64
+	// Limits is for the Ledger to read.
+	Limits []byte
+}
+
 // A Ledger gives steps and queries their meaning. Every member runs it, off the
 // loop, and must reach the same state from the same log. It keeps all its state
 // in the table, under table.LedgerSpace. Query runs at the same time as Apply.
 type Ledger interface {
 	// Check returns an error if t is in a format that Apply and Query cannot read.
 	Check(t table.Reader) error
+	// Rules returns the newest rules that this program can follow.
+	Rules() Rules
+	// Adopt makes later steps follow rules from the log, whose version is at most that of Rules.
+	Adopt(t table.Writer, rules Rules) error
 	// Apply carries out a step that a holder of the given role sent. A malformed or
 	// outdated step changes nothing, and says so in its reply.
 	Apply(t table.Writer, sealing Sealing, at index.Position, by auth.Role, step Step) Outcome
-	// Query reads t, in which steps past published are committed but not yet acknowledged.
-	Query(t table.Reader, published index.Position, query []byte) (reply []byte)
+	// Query reads t, in which steps past published are committed but not yet acknowledged. It fails for a malformed query.
+	Query(t table.Reader, published index.Position, query []byte) (reply []byte, err error)
 }
 
 // An Outcome is what a step did.

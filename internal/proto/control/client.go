@@ -36,6 +36,8 @@ type Client struct {
 	heardAt time.Duration
 	lastID  uint64
 	calls   []*call // by rising ID
+	// garbled is why the last message could not be read, or nil. Calls that fail meanwhile name it.
+	garbled error
 }
 
 type call struct {
@@ -179,7 +181,7 @@ func (c *Client) failWhere(lost func(*call) bool) {
 		if !lost(pending) {
 			return false
 		}
-		pending.done(nil, ErrUnavailable) // a call that it makes is posted, so c.calls stays put
+		pending.done(nil, cmp.Or(c.garbled, ErrUnavailable)) // a call that it makes is posted, so c.calls stays put
 		return true
 	})
 }
@@ -199,10 +201,15 @@ func (c *Client) follow(leader loop.Addr) {
 
 // Receive handles a message of loop.CatalogProtocol, on the loop.
 func (c *Client) Receive(m loop.Message) {
-	reply, err := ParseFrame(m.Payload)
-	if err != nil || m.Role != auth.Catalog {
+	if m.Role != auth.Catalog {
 		return
 	}
+	reply, err := ParseFrame(m.Payload)
+	if err != nil {
+		c.garbled = fmt.Errorf("%w: a reply from %s: %w", ErrUnavailable, m.From, err)
+		return
+	}
+	c.garbled = nil
 	if reply.Kind == NotLeader {
 		if hint := loop.Addr(reply.Body); hint != "" && !slices.Contains(c.members, hint) {
 			c.members = append(c.members, hint)

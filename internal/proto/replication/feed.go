@@ -15,15 +15,17 @@ type Fetch struct {
 	Until   index.Position
 	// Slots are those that the node wants by the shard map in force at After.
 	Slots index.Spans
+	// UntilDigest is the leader's. A member whose own differs does not reply.
+	UntilDigest Digest
 }
 
 func (m Fetch) append(dst []byte) []byte {
 	dst = m.After.Append(codec.AppendUint(append(dst, kindFetch), m.Cluster))
-	return m.Slots.Append(codec.AppendUint(dst, m.Until))
+	return codec.AppendUint(m.Slots.Append(codec.AppendUint(dst, m.Until)), m.UntilDigest)
 }
 
 func readFetch(r *codec.Reader) Message {
-	return Fetch{codec.Uint[ClusterID](r), ReadMark(r), codec.Uint[index.Position](r), index.ReadSpans(r)}
+	return Fetch{codec.Uint[ClusterID](r), ReadMark(r), codec.Uint[index.Position](r), index.ReadSpans(r), codec.Uint[Digest](r)}
 }
 
 // A Feed is every change past After and up to Through, with only the entries in
@@ -33,6 +35,8 @@ type Feed struct {
 	After   index.Position
 	Through Mark
 	Changes []index.Change
+	// AfterDigest and ThroughDigest are the member's, at the two ends.
+	AfterDigest, ThroughDigest Digest
 }
 
 func (m Feed) append(dst []byte) []byte {
@@ -41,11 +45,15 @@ func (m Feed) append(dst []byte) []byte {
 		size += m.Changes[i].Size()
 	}
 	dst = codec.AppendUint(codec.AppendUint(append(slices.Grow(dst, size), kindFeed), m.Cluster), m.After)
-	return codec.AppendList(m.Through.Append(dst), m.Changes, index.Change.Append)
+	dst = codec.AppendList(m.Through.Append(dst), m.Changes, index.Change.Append)
+	return codec.AppendUint(codec.AppendUint(dst, m.AfterDigest), m.ThroughDigest)
 }
 
 func readFeed(r *codec.Reader) Message {
-	return Feed{codec.Uint[ClusterID](r), codec.Uint[index.Position](r), ReadMark(r), codec.List(r, index.ReadChange)}
+	return Feed{
+		codec.Uint[ClusterID](r), codec.Uint[index.Position](r), ReadMark(r), codec.List(r, index.ReadChange),
+		codec.Uint[Digest](r), codec.Uint[Digest](r),
+	}
 }
 
 // Trimmed says that the log no longer reaches back to After. The node has to copy from the nodes in Map.

@@ -47,6 +47,8 @@ type Report struct {
 	Trouble            string
 	// Fronts is the digest of the list of fronts that the node has.
 	Fronts FrontsDigest
+	// Digest is that of the outcomes through Durable.
+	Digest Digest
 }
 
 func (m Report) append(dst []byte) []byte { return m.appendFields(append(dst, kindReport)) }
@@ -58,14 +60,14 @@ func (m Report) appendFields(dst []byte) []byte {
 	dst = codec.AppendBool(codec.AppendBool(dst, m.Leased), m.Paced)
 	dst = codec.AppendBool(codec.AppendBool(codec.AppendUint(dst, m.MapVersion), m.HoldsOwned), m.HoldsAll)
 	dst = codec.AppendBytes(codec.AppendUint(codec.AppendUint(dst, m.Entries), m.DiskBytes), m.Trouble)
-	return codec.AppendUint(dst, m.Fronts)
+	return codec.AppendUint(codec.AppendUint(dst, m.Fronts), m.Digest)
 }
 
 func readReport(r *codec.Reader) Message {
 	return Report{
 		index.ReadNode(r), codec.Uint[ClusterID](r), codec.Uint[Incarnation](r), r.Uint64(),
 		codec.Uint[LeaseRequest](r), time.Duration(r.Uint64()), ReadMark(r), r.Bool(), r.Bool(),
-		r.Uint64(), r.Bool(), r.Bool(), r.Uint64(), r.Uint64(), r.Text(), codec.Uint[FrontsDigest](r),
+		r.Uint64(), r.Bool(), r.Bool(), r.Uint64(), r.Uint64(), r.Text(), codec.Uint[FrontsDigest](r), codec.Uint[Digest](r),
 	}
 }
 
@@ -93,7 +95,8 @@ type Notice struct {
 	LeaseDecision LeaseDecision
 	Published     index.Position
 	// Target is the position that the leader means to publish next.
-	Target index.Position
+	Target       index.Position
+	TargetDigest Digest
 	// Members is set only in a reply.
 	Members []loop.Addr
 }
@@ -101,14 +104,14 @@ type Notice struct {
 func (m Notice) append(dst []byte) []byte {
 	dst = codec.AppendUint(codec.AppendUint(append(dst, kindNotice), m.Cluster), m.Incarnation)
 	dst = codec.AppendUint(codec.AppendUint(dst, uint64(m.Sent)), m.LeaseDecision)
-	dst = codec.AppendUint(codec.AppendUint(dst, m.Published), m.Target)
+	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, m.Published), m.Target), m.TargetDigest)
 	return codec.AppendList(dst, m.Members, func(a loop.Addr, dst []byte) []byte { return codec.AppendBytes(dst, a) })
 }
 
 func readNotice(r *codec.Reader) Message {
 	return Notice{
 		codec.Uint[ClusterID](r), codec.Uint[Incarnation](r), time.Duration(r.Uint64()), codec.Uint[LeaseDecision](r),
-		codec.Uint[index.Position](r), codec.Uint[index.Position](r),
+		codec.Uint[index.Position](r), codec.Uint[index.Position](r), codec.Uint[Digest](r),
 		codec.List(r, func(r *codec.Reader) loop.Addr { return loop.Addr(r.Text()) }),
 	}
 }
@@ -136,12 +139,14 @@ type ReadIndexReply struct {
 	ID        uint64
 	Cluster   ClusterID
 	Published index.Position
+	Digest    Digest
 }
 
 func (m ReadIndexReply) append(dst []byte) []byte {
-	return codec.AppendUint(codec.AppendUint(codec.AppendUint(append(dst, kindReadIndexReply), m.ID), m.Cluster), m.Published)
+	dst = codec.AppendUint(codec.AppendUint(append(dst, kindReadIndexReply), m.ID), m.Cluster)
+	return codec.AppendUint(codec.AppendUint(dst, m.Published), m.Digest)
 }
 
 func readReadIndexReply(r *codec.Reader) Message {
-	return ReadIndexReply{r.Uint64(), codec.Uint[ClusterID](r), codec.Uint[index.Position](r)}
+	return ReadIndexReply{r.Uint64(), codec.Uint[ClusterID](r), codec.Uint[index.Position](r), codec.Uint[Digest](r)}
 }

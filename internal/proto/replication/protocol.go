@@ -43,6 +43,12 @@ func (m Mark) Append(dst []byte) []byte {
 // ReadMark decodes a Mark.
 func ReadMark(r *codec.Reader) Mark { return Mark{codec.Uint[index.Position](r), codec.Uint[Epoch](r)} }
 
+// A Digest is a running hash of the outcomes of all steps up to some position, or 0 if that is not known.
+type Digest uint64
+
+// Differs reports whether two digests of one position are both known, and show different outcomes.
+func (d Digest) Differs(other Digest) bool { return d != 0 && other != 0 && d != other }
+
 // A Message is one of this package's message types.
 type Message interface {
 	// append encodes the message's kind and then its fields.

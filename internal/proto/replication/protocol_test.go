@@ -26,16 +26,16 @@ var (
 		RemovedProviders: []index.ProviderNumber{1},
 		Map:              someMap,
 	}
-	someFeed = Feed{1, 2, Mark{300, 4}, []index.Change{someChange}}
+	someFeed = Feed{1, 2, Mark{300, 4}, []index.Change{someChange}, 5, 6}
 
 	// samples holds one message of each kind, with every field set.
 	samples = []Message{
-		Report{someNode, 1, 2, 3, RequestLease, -4, Mark{5, 6}, true, true, 7, true, true, 8, 9, "full", 10},
-		Notice{1, 2, 3, Lagging, 4, 5, []loop.Addr{"a:1", "b:2"}},
+		Report{someNode, 1, 2, 3, RequestLease, -4, Mark{5, 6}, true, true, 7, true, true, 8, 9, "full", 10, 11},
+		Notice{1, 2, 3, Lagging, 4, 5, 6, []loop.Addr{"a:1", "b:2"}},
 		Redirect{"a:1"},
 		ReadIndexRequest{1},
-		ReadIndexReply{1, 2, 3},
-		Fetch{1, Mark{2, 3}, 4, index.Spans{{First: 1, Last: 2}, {First: 9, Last: 9}}},
+		ReadIndexReply{1, 2, 3, 4},
+		Fetch{1, Mark{2, 3}, 4, index.Spans{{First: 1, Last: 2}, {First: 9, Last: 9}}, 5},
 		someFeed,
 		Trimmed{1, 2, 3, someMap},
 		RecordsRequest{Request{1, 2, 3}, 4, 5},
@@ -72,7 +72,7 @@ func TestEveryMessageSurvivesAndNoPartOfOnePasses(t *testing.T) {
 // Nodes store feeds in their write-ahead log, so these bytes must stay readable.
 func TestFeedEncodingIsStable(t *testing.T) {
 	const stored = "02060102ac020401ac020102010170010502016101630105010d3031323334353637383961627601040101010307636f6d70616374020101016e017a03683a310a687474703a2f2f683a320401016e017a03683a310a687474703a2f2f683a3202000901040affff030400"
-	if got := hex.EncodeToString(Encode(someFeed)); got != stored {
+	if got := hex.EncodeToString(Encode(someFeed)); got != stored+"0506" { // release 92966d8 stored no digests
 		t.Fatalf("a feed now encodes as %s", got)
 	}
 }

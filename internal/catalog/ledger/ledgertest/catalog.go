@@ -44,7 +44,7 @@ func New(t interface{ Cleanup(func()) }, format index.Format) *Catalog {
 	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), DisableWAL: true, Logger: quiet{pebble.DefaultLogger}})
 	must(err)
 	t.Cleanup(func() { must(db.Close()) })
-	return &Catalog{
+	c := &Catalog{
 		Sealing:   control.Sealing{Format: format, Secret: [32]byte{1}},
 		table:     memTable{db: db},
 		workers:   map[string]control.Worker{},
@@ -52,6 +52,8 @@ func New(t interface{ Cleanup(func()) }, format index.Format) *Catalog {
 		contexts:  map[index.Generation]index.Context{},
 		entries:   map[index.Key]map[index.Generation][]byte{},
 	}
+	must(ledger.New().Adopt(&c.table, ledger.New().Rules()))
+	return c
 }
 
 // Sealer returns the cluster's.
@@ -95,7 +97,8 @@ func (c Conn) Commit(step control.Step, done func(control.Receipt, error)) {
 func (c Conn) Query(query []byte, done func(control.Answer, error)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	done(control.Answer{Published: c.published, Reply: ledger.New().Query(&c.table, c.published, query)}, nil)
+	reply, err := ledger.New().Query(&c.table, c.published, query)
+	done(control.Answer{Published: c.published, Reply: reply}, err)
 }
 
 // Join is control.Client's.
