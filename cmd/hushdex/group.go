@@ -12,9 +12,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/placement"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/tools/status"
 )
 
 func init() {
@@ -23,6 +25,10 @@ func init() {
 	wait := group.PersistentFlags().Bool("wait", false, "return only once the data has moved")
 	administer := func(cmd *cobra.Command, order control.Order) error {
 		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *control.Client) error {
+			before, err := ledger.Promise(client.Status)(ctx)
+			if err != nil {
+				return err
+			}
 			begun, err := ledger.Promise(func(done func(string, error)) { client.Administer(order, done) })(ctx)
 			if err != nil {
 				return err
@@ -31,7 +37,15 @@ func init() {
 			if !*wait {
 				return nil
 			}
-			return awaitMove(ctx, client, cmd.OutOrStdout())
+			after, err := awaitMove(ctx, client, cmd.ErrOrStderr())
+			if err != nil {
+				return err
+			}
+			if !fulfils(before.Map, after, order) {
+				return errors.New("the move was cancelled; `hushdex status` shows each group's share")
+			}
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), "done")
+			return err
 		})
 	}
 
@@ -67,24 +81,56 @@ func init() {
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return administer(cmd, control.Order{ReplaceNode: args[0]})
 		},
+	}, &cobra.Command{
+		Use:   "cancel",
+		Short: "End every move; shards stay with their present owners, and groups that own none become spares",
+		Args:  cobra.NoArgs,
+		RunE:  func(cmd *cobra.Command, _ []string) error { return administer(cmd, control.Order{CancelMoves: true}) },
+	}, &cobra.Command{
+		Use:   "balance",
+		Short: "Give every group an equal share again, after a move was cancelled half way",
+		Args:  cobra.NoArgs,
+		RunE:  func(cmd *cobra.Command, _ []string) error { return administer(cmd, control.Order{Balance: true}) },
 	})
 	root.AddCommand(group)
 }
 
-// awaitMove returns once no shard is moving and every node that is up has its shards. It rides out elections.
-func awaitMove(ctx context.Context, client *control.Client, out io.Writer) error {
+// fulfils reports whether a move that has ended did what was ordered.
+func fulfils(before, after *index.Map, order control.Order) bool {
+	uneven, _ := placement.Balance(after) // fails only during a move
+	switch {
+	case before == nil:
+		return true
+	case order.AddGroups != 0:
+		return uneven == nil && len(after.Groups) >= len(before.Groups)+order.AddGroups
+	case order.DrainGroup != 0:
+		return !after.Owns(order.DrainGroup)
+	}
+	return uneven == nil || !order.Balance
+}
+
+// awaitMove returns the shard map once no shard is moving and every node that
+// is up has its shards. It rides out elections, and says what holds up the move.
+func awaitMove(ctx context.Context, client *control.Client, out io.Writer) (*index.Map, error) {
 	copying := func(n control.NodeStatus) bool { return n.Group != 0 && n.Up && !n.Complete }
 	poll := time.NewTicker(500 * time.Millisecond)
 	defer poll.Stop()
+	var told []string
 	for {
-		status, err := ledger.Promise(client.Status)(ctx)
-		if err == nil && !status.Moving && !slices.ContainsFunc(status.Nodes, copying) {
-			fmt.Fprintln(out, "done")
-			return nil
+		cluster, err := ledger.Promise(client.Status)(ctx)
+		if err == nil && !cluster.Moving && !slices.ContainsFunc(cluster.Nodes, copying) {
+			return cluster.Map, nil
 		}
+		obstacles := status.MoveObstacles(cluster)
+		for _, obstacle := range obstacles {
+			if !slices.Contains(told, obstacle) {
+				fmt.Fprintln(out, asText(obstacle))
+			}
+		}
+		told = obstacles
 		select {
 		case <-ctx.Done():
-			return errors.New("stopped waiting; the move goes on")
+			return nil, errors.New("stopped waiting; the move goes on until `hushdex group cancel`")
 		case <-poll.C:
 		}
 	}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -76,7 +77,7 @@ func (l *leader) answerReport(s *session, decision replication.LeaseDecision) {
 
 // vouchesFor reports whether s shows that this log has lost nothing that was published, as
 // it would have if every member had been rolled back. Each publication was on every leased
-// node and on a majority of every group, so one of either would contradict such a log.
+// node and on a majority of every group that owned slots, so one of either would contradict such a log.
 func (l *leader) vouchesFor(s *session) bool {
 	if s.contradicted || l.shards == nil {
 		return false
@@ -88,7 +89,7 @@ func (l *leader) vouchesFor(s *session) bool {
 			agreeing++
 		}
 	}
-	return s.Leased || agreeing >= group.Majority()
+	return s.Leased || agreeing >= group.Majority() && cmp.Or(l.mapAt(l.state.Published), l.shards).Owns(group.ID)
 }
 
 // answering reports whether this leader may grant leases and give out the published position.
@@ -122,7 +123,7 @@ func (l *leader) lagging(s *session) bool {
 			serving++
 		}
 	}
-	return len(group.Nodes) == 0 || serving >= group.Majority()
+	return serving >= group.Majority() || !l.targetMap.Owns(group.ID)
 }
 
 func (l *leader) notice(s *session) replication.Notice {

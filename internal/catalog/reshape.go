@@ -146,8 +146,8 @@ func (l *leader) planReplacement(g index.Group, name string, spares []index.Node
 			complete++
 		}
 	}
-	if complete < needed {
-		return nil, "", fmt.Errorf("too few other nodes of group %d are up and complete", g.ID)
+	if complete < needed && l.shards.Owns(g.ID) {
+		return nil, "", fmt.Errorf("too few other nodes of group %d are up and complete; `hushdex status` says what to do", g.ID)
 	}
 	spare, err := placement.Substitute(g, name, spares)
 	if err != nil {
@@ -167,6 +167,10 @@ func (l *leader) onOrder(from caller, order control.Order) {
 		return
 	}
 	next, why, err := l.plan(order)
+	if err == nil && next == nil {
+		l.confirm(func() { l.replyJSON(from, why) })
+		return
+	}
 	if err == nil && !l.remap(next, why) {
 		err = errRemapping
 	}
@@ -188,6 +192,7 @@ func (l *leader) replyWhenApplied(from caller, at index.Position, effect string)
 	}})
 }
 
+// plan returns no map if the order is already fulfilled.
 func (l *leader) plan(order control.Order) (next *index.Map, why string, err error) {
 	switch {
 	case l.shards == nil:
@@ -205,6 +210,13 @@ func (l *leader) plan(order control.Order) (next *index.Map, why string, err err
 	case order.AddGroups != 0:
 		next, err = placement.Grow(l.shards, l.spares(), order.AddGroups)
 		return next, fmt.Sprintf("growing to %d groups", len(l.shards.Groups)+order.AddGroups), err
+	case order.CancelMoves && !placement.Moving(l.shards):
+		return nil, "no shard is moving", nil
+	case order.CancelMoves:
+		return placement.Cancel(l.shards), "cancelled the move; shards that had already passed stay where they are", nil
+	case order.Balance:
+		next, err = placement.Balance(l.shards)
+		return next, "giving every group an equal share", err
 	case order.DrainGroup != 0:
 		next, err = placement.Drain(l.shards, order.DrainGroup)
 		return next, fmt.Sprintf("draining group %d", order.DrainGroup), err

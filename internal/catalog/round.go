@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"fmt"
-	"slices"
 	"sort"
 	"time"
 
@@ -133,7 +132,7 @@ func (l *leader) reachedTarget(s *session) bool {
 // obstacle returns why the target cannot be published yet, or nil. The reason is built only when asked for.
 func (l *leader) obstacle() func() string {
 	for _, group := range l.targetMap.Groups {
-		if !l.groupHasTarget(group) {
+		if !l.groupHasTarget(group) && l.targetMap.Owns(group.ID) {
 			return func() string { return l.describeGroup(group) }
 		}
 	}
@@ -197,8 +196,7 @@ func dissolvedGroups(before, after *index.Map) (dissolved []index.Group) {
 		return nil
 	}
 	for _, group := range before.Groups {
-		owns := func(s index.Shard) bool { return s.Owner == group.ID }
-		if slices.ContainsFunc(before.Shards, owns) && !slices.ContainsFunc(after.Shards, owns) {
+		if before.Owns(group.ID) && !after.Owns(group.ID) {
 			dissolved = append(dissolved, group)
 		}
 	}

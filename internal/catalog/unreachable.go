@@ -40,7 +40,7 @@ func (c *Catalog) noteUnreachable(name string) {
 	c.unreachable.nodes[name] = s
 }
 
-// claimLeadIfUnreachable asks for the lead if a majority of some group cannot reach the leader.
+// claimLeadIfUnreachable asks for the lead if a majority of a group that owns slots cannot reach the leader.
 func (c *Catalog) claimLeadIfUnreachable() {
 	now := c.env.Now()
 	if leader := c.member.Leader(); leader != c.unreachable.leader {
@@ -57,7 +57,7 @@ func (c *Catalog) claimLeadIfUnreachable() {
 				count++
 			}
 		}
-		if count >= group.Majority() {
+		if count >= group.Majority() && c.shards.Owns(group.ID) {
 			c.cfg.Log.Warn("asking for the lead, since nodes cannot reach the leader", "group", group.ID)
 			c.unreachable.restUntil = now + claimRest
 			c.member.Claim()

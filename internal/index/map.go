@@ -7,7 +7,7 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/codec"
 )
 
-// A GroupID numbers a group, from 1. Numbers are not reused.
+// A GroupID numbers a group, from 1.
 type GroupID uint32
 
 // A Node is one read-side process.
@@ -77,7 +77,12 @@ func (m *Map) GroupOf(name string) GroupID {
 	return 0
 }
 
-// Duties returns the slots that a group owns, and those that it owns or is heir to.
+// Owns reports whether a group owns any slot. A new one owns none until it has copied its share.
+func (m *Map) Owns(id GroupID) bool {
+	return slices.ContainsFunc(m.Shards, func(s Shard) bool { return s.Owner == id })
+}
+
+// Duties returns the slots that a group owns, and those that it owns or is the move target of.
 func (m *Map) Duties(id GroupID) (owned, wanted Spans) {
 	if id == 0 {
 		return nil, nil

@@ -39,6 +39,8 @@ type cluster struct {
 	acknowledged map[*provider]int
 	// status is what the operator last saw.
 	status control.Status
+	// orders are those that the operator gives next.
+	orders []control.Order
 	// calm stops the providers and the operator.
 	calm bool
 	// forgetful holds the last process of each role to lose data, and when it was last seen without it.
@@ -61,7 +63,7 @@ type shape struct {
 	Retention              int64
 	// Rivals makes every worker follow every chain, which the ledger must fence.
 	Rivals bool
-	// Reshaping has the operator add, drain and mend groups.
+	// Reshaping has the operator add, drain and mend groups, and cancel moves.
 	Reshaping bool
 	// Policing has the operator deny, admit and reset providers.
 	Policing bool
@@ -125,6 +127,12 @@ func (c *cluster) add(role auth.Role, count int, boot func(n int, self loop.Addr
 		added = append(added, c.w.Add(addr, role, boot(n, addr)))
 	}
 	return added
+}
+
+// addNode adds node number n, from 0, without starting it.
+func (c *cluster) addNode(n int) *world.Process {
+	addr := loop.Addr(fmt.Sprint(auth.Node, n+1))
+	return c.w.Add(addr, auth.Node, c.bootNode(n, addr))
 }
 
 // A member notes what it knows to be published before that can be lost in a crash.

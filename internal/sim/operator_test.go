@@ -32,9 +32,15 @@ func (w *worker) inspect(status control.Status, err error) {
 	c.status = status
 	if c.shape.Reshaping && !c.calm && status.Map != nil && c.w.Chance(0.25) {
 		group := world.Pick(c.w, status.Map.Groups)
-		order := world.Pick(c.w, []control.Order{{AddGroups: 1}, {DrainGroup: group.ID}, {ReplaceNode: world.Pick(c.w, group.Nodes).Name}})
+		order := world.Pick(c.w, []control.Order{
+			{AddGroups: 1}, {DrainGroup: group.ID}, {ReplaceNode: world.Pick(c.w, group.Nodes).Name}, {CancelMoves: status.Moving, Balance: !status.Moving},
+		})
+		c.orders = append(c.orders, order)
+	}
+	for _, order := range c.orders {
 		w.client.Administer(order, func(effect string, err error) { w.log.Info("ordered", "effect", effect, "error", err) })
 	}
+	c.orders = nil
 }
 
 // police hides the first provider for a while now and then, and resets the second.

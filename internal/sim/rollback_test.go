@@ -36,27 +36,36 @@ func TestNodeRefusesTheDiskOfAnother(t *testing.T) {
 func TestNoNodeAnswersForACatalogRolledBackWhole(t *testing.T) {
 	world.ForSeeds(t, 4, func(t *testing.T, w *world.World) {
 		c := readyCluster(t, w)
-		behind := world.Pick(w, c.nodes)
-		behind.Crash(false)
-		w.Run(time.Second)
-		var images []world.Image
-		for _, p := range c.members {
-			images = append(images, p.Disk.Image())
-		}
-		w.Run(15 * time.Second)
-		c.awaitAcknowledged()
-		// Nobody may write to the rolled-back log, since the checker knows only one history.
-		for _, p := range append(slices.Concat(c.workers, c.members), c.operator) {
-			p.Crash(false)
-		}
-		for i, p := range c.members {
-			p.Disk.Restore(images[i])
-			p.Start()
-		}
-		behind.Start()
-		w.Run(15 * time.Second)
+		c.rollBackCatalogBehind([]*world.Process{world.Pick(w, c.nodes)})
 		if i := slices.IndexFunc(c.nodes, func(p *world.Process) bool { return ready(p) == nil }); i >= 0 {
 			t.Fatalf("%s is ready", c.nodes[i].Addr)
 		}
 	})
+}
+
+// rollBackCatalogBehind lets the cluster go on without some nodes, and then rolls every member back to about where those stand.
+func (c *cluster) rollBackCatalogBehind(behind []*world.Process) {
+	w := c.w
+	for _, p := range behind {
+		p.Crash(false)
+	}
+	w.Run(time.Second)
+	var images []world.Image
+	for _, p := range c.members {
+		images = append(images, p.Disk.Image())
+	}
+	w.Run(15 * time.Second)
+	c.awaitAcknowledged()
+	// Nobody may write to the rolled-back log, since the checker knows only one history.
+	for _, p := range append(slices.Concat(c.workers, c.members), c.operator) {
+		p.Crash(false)
+	}
+	for i, p := range c.members {
+		p.Disk.Restore(images[i])
+		p.Start()
+	}
+	for _, p := range behind {
+		p.Start()
+	}
+	w.Run(15 * time.Second)
 }

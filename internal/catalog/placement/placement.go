@@ -15,7 +15,7 @@ import (
 const GroupSize = 3
 
 // ErrMoving refuses a move while another is under way.
-var ErrMoving = errors.New("shards are still moving; wait until `hushdex status` shows that they are done")
+var ErrMoving = errors.New("shards are still moving; wait until `hushdex status` shows that they are done, or run `hushdex group cancel`")
 
 // First returns a cluster's first map, with as many groups as the nodes make.
 func First(format index.Format, nodes []index.Node) (*index.Map, error) {
@@ -60,7 +60,7 @@ func formGroups(nodes []index.Node, count int, firstID index.GroupID) ([]index.G
 	return groups, nil
 }
 
-// Moving reports whether any shard has an heir.
+// Moving reports whether any shard has a move target.
 func Moving(m *index.Map) bool {
 	return slices.ContainsFunc(m.Shards, func(s index.Shard) bool { return s.MoveTarget != 0 })
 }
@@ -78,7 +78,7 @@ func WithKeys(m *index.Map, keys index.OHTTPKeys) *index.Map {
 	return next
 }
 
-// Grow adds count groups of spares, and makes them heirs to an equal share of the slots.
+// Grow adds count groups of spares, and makes them the move targets of an equal share of the slots.
 func Grow(m *index.Map, spares []index.Node, count int) (*index.Map, error) {
 	if Moving(m) {
 		return nil, ErrMoving
@@ -93,7 +93,7 @@ func Grow(m *index.Map, spares []index.Node, count int) (*index.Map, error) {
 	return next, nil
 }
 
-// Drain makes the other groups heirs to a group's slots.
+// Drain makes the other groups the move targets of a group's slots. A group that owns none just leaves.
 func Drain(m *index.Map, id index.GroupID) (*index.Map, error) {
 	staying := slices.DeleteFunc(slices.Clone(m.Groups), func(g index.Group) bool { return g.ID == id })
 	switch {
@@ -101,6 +101,8 @@ func Drain(m *index.Map, id index.GroupID) (*index.Map, error) {
 		return nil, fmt.Errorf("there is no group %d", id)
 	case len(staying) == 0:
 		return nil, errors.New("the last group cannot be drained")
+	case !m.Owns(id):
+		return cancelMoves(m, func(target index.GroupID) bool { return target == id }), nil
 	case Moving(m):
 		return nil, ErrMoving
 	}
@@ -109,7 +111,30 @@ func Drain(m *index.Map, id index.GroupID) (*index.Map, error) {
 	return next, nil
 }
 
-// balance names heirs so that the given groups end with equal shares and any other with none. It moves no more than that takes.
+// Balance evens out the shares that a cancelled move has left. It returns nil if they are even.
+func Balance(m *index.Map) (*index.Map, error) {
+	if Moving(m) {
+		return nil, ErrMoving
+	}
+	next := successor(m)
+	next.Shards = balance(m.Shards, m.Groups)
+	if !Moving(next) {
+		return nil, nil
+	}
+	return next, nil
+}
+
+// Cancel ends every move: each shard stays with its present owner, and groups
+// that own nothing are dissolved. It returns nil if no shard is moving.
+func Cancel(m *index.Map) *index.Map {
+	return cancelMoves(m, func(index.GroupID) bool { return true })
+}
+
+func cancelMoves(m *index.Map, to func(index.GroupID) bool) *index.Map {
+	return endMoves(m, func(s index.Shard) (index.GroupID, bool) { return s.Owner, to(s.MoveTarget) })
+}
+
+// balance names move targets so that the given groups end with equal shares and any other with none. It moves no more than that takes.
 func balance(shards []index.Shard, groups []index.Group) []index.Shard {
 	excess := map[index.GroupID]int{}
 	for _, s := range shards {
@@ -119,15 +144,15 @@ func balance(shards []index.Shard, groups []index.Group) []index.Shard {
 		excess[g.ID] -= (i+1)*index.Slots/len(groups) - i*index.Slots/len(groups)
 	}
 	var balanced []index.Shard
-	heirs := groups
+	targets := groups
 	for _, rest := range shards {
 		left := rest.Len()
 		for left > 0 && excess[rest.Owner] > 0 {
-			for excess[heirs[0].ID] >= 0 {
-				heirs = heirs[1:]
+			for excess[targets[0].ID] >= 0 {
+				targets = targets[1:]
 			}
-			n := min(left, excess[rest.Owner], -excess[heirs[0].ID])
-			moved := index.Shard{Span: index.Span{First: rest.First, Last: rest.First + index.Slot(n-1)}, Owner: rest.Owner, MoveTarget: heirs[0].ID}
+			n := min(left, excess[rest.Owner], -excess[targets[0].ID])
+			moved := index.Shard{Span: index.Span{First: rest.First, Last: rest.First + index.Slot(n-1)}, Owner: rest.Owner, MoveTarget: targets[0].ID}
 			balanced = append(balanced, moved)
 			excess[moved.Owner], excess[moved.MoveTarget] = excess[moved.Owner]-n, excess[moved.MoveTarget]+n
 			rest.First, left = moved.Last+1, left-n
@@ -139,15 +164,22 @@ func balance(shards []index.Shard, groups []index.Group) []index.Shard {
 	return balanced
 }
 
-// HandOver gives each shard whose heir is ready to that heir, and dissolves the groups
-// that are left with nothing. It returns nil if no heir is ready.
+// HandOver gives each shard whose move target is ready to that group. It returns nil if none is ready.
 func HandOver(m *index.Map, ready func(index.Group) bool) *index.Map {
+	return endMoves(m, func(s index.Shard) (index.GroupID, bool) { return s.MoveTarget, ready(m.Group(s.MoveTarget)) })
+}
+
+// endMoves asks decide whether each move ends, and with which owner. It dissolves
+// the groups that are left with nothing, and returns nil if no move ends.
+func endMoves(m *index.Map, decide func(index.Shard) (owner index.GroupID, ends bool)) *index.Map {
 	next := successor(m)
 	next.Shards = nil
 	needed, changed := map[index.GroupID]bool{}, false
 	for _, s := range m.Shards {
-		if s.MoveTarget != 0 && ready(m.Group(s.MoveTarget)) {
-			s.Owner, s.MoveTarget, changed = s.MoveTarget, 0, true
+		if s.MoveTarget != 0 {
+			if owner, ends := decide(s); ends {
+				s.Owner, s.MoveTarget, changed = owner, 0, true
+			}
 		}
 		needed[s.Owner], needed[s.MoveTarget] = true, true
 		if n := len(next.Shards); n > 0 && next.Shards[n-1].Owner == s.Owner && next.Shards[n-1].MoveTarget == s.MoveTarget {

@@ -3,6 +3,7 @@ package placement
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -76,6 +77,9 @@ func TestGrowingAndDrainingKeepSharesEvenAndMoveLittle(t *testing.T) {
 			}
 			if _, err := Grow(next, nodesFrom(0, 3), 1); !errors.Is(err, ErrMoving) {
 				t.Fatalf("a second move during the first gave %v", err)
+			}
+			if back := Cancel(next); !slices.Equal(back.Shards, m.Shards) || len(back.Groups) != len(m.Groups) {
+				t.Fatalf("cancelling gave %+v, want %+v", back, m)
 			}
 			for m = next; Moving(m); {
 				lucky := rapid.SampledFrom(m.Shards).Draw(t, "shard").MoveTarget

@@ -24,7 +24,7 @@ type Status struct {
 	Closed bool `json:"closed,omitempty"`
 	// Map is nil until enough nodes have shown up.
 	Map *index.Map `json:"map"`
-	// Moving is set until the map is published and no shard has an heir.
+	// Moving is set until the map is published and no shard has a move target.
 	Moving  bool          `json:"moving"`
 	Nodes   []NodeStatus  `json:"nodes"`
 	Fronts  []FrontStatus `json:"fronts"`
@@ -72,6 +72,10 @@ type Order struct {
 	AddGroups int `json:"add_groups,omitempty"`
 	// DrainGroup moves a group's shards to the others. Its nodes then become spares.
 	DrainGroup index.GroupID `json:"drain_group,omitempty"`
+	// CancelMoves leaves every shard with its present owner. It can be repeated.
+	CancelMoves bool `json:"cancel_moves,omitempty"`
+	// Balance moves shards until every group has an equal share.
+	Balance bool `json:"balance,omitempty"`
 	// ReplaceNode gives the named node's place to a spare.
 	ReplaceNode string `json:"replace_node,omitempty"`
 	// RotateKey adds an Oblivious HTTP key, which is offered to readers once the nodes have it.

@@ -76,6 +76,7 @@ func problems(s control.Status) []string {
 	if s.Stalled != "" {
 		add("nothing is being acknowledged: %s", s.Stalled)
 	}
+	found = append(found, MoveObstacles(s)...)
 	for _, clash := range s.Clashes {
 		add("%s", clash)
 	}

@@ -1,0 +1,147 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/catalog/placement"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/sim/world"
+)
+
+// clusterWithSpares returns a serving cluster that is reshaped only by the test.
+func clusterWithSpares(t *testing.T, w *world.World, nodes, spares int) *cluster {
+	s := randomShape(w)
+	s.Nodes, s.Spares, s.Reshaping = nodes, 0, false
+	c := newCluster(t, w, s)
+	c.await("the first answer", func() bool { return c.status.Map != nil && c.allReady() })
+	for n := nodes; n < nodes+spares; n++ {
+		c.nodes = append(c.nodes, c.addNode(n))
+		c.nodes[n].Start()
+	}
+	c.await("the spares", func() bool { return len(c.status.Nodes) == len(c.nodes) && c.allReady() })
+	return c
+}
+
+// give has the operator give an order, and waits until its status shows a later map.
+func (c *cluster) give(order control.Order) {
+	c.Helper()
+	version := c.status.Map.Version
+	c.orders = append(c.orders, order)
+	c.await("the order to take effect", func() bool { return c.status.Map.Version > version })
+}
+
+func (c *cluster) nodesOf(group index.GroupID) []*world.Process {
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(p *world.Process) bool { return c.status.Map.GroupOf(string(p.Addr)) != group })
+}
+
+// lose ends nodes for good.
+func (c *cluster) lose(nodes ...*world.Process) {
+	for _, p := range slices.Clone(nodes) {
+		p.Crash(false)
+		c.nodes = slices.DeleteFunc(c.nodes, func(other *world.Process) bool { return other == p })
+	}
+}
+
+// awaitProgress waits until an advertisement that does not exist yet is published.
+func (c *cluster) awaitProgress() {
+	c.Helper()
+	p := c.providers[2]
+	known := len(p.chain)
+	c.await("a new advertisement to be published", func() bool {
+		return len(p.chain) > known && c.history.includes(c.published(), p, p.chain[known])
+	})
+}
+
+// stalledMove adds a group of the three spares, which cannot reach the nodes that they must copy from.
+func stalledMove(t *testing.T, w *world.World) (c *cluster, owners, targets []*world.Process) {
+	c = clusterWithSpares(t, w, world.Pick(w, []int{3, 6}), 3)
+	targets = c.nodesOf(0)
+	owners = slices.Clone(c.nodes[:c.shape.Nodes])
+	w.Split(targets, owners)
+	c.give(control.Order{AddGroups: 1})
+	w.Run(w.Upto(3 * time.Second))
+	return c, owners, targets
+}
+
+func TestALostMoveTargetHoldsUpNobodyAndCanBeGivenUp(t *testing.T) {
+	world.ForSeeds(t, 4, func(t *testing.T, w *world.World) {
+		c, _, targets := stalledMove(t, w)
+		groups := c.status.Map.Groups
+		c.lose(targets...)
+		c.awaitProgress()
+		leader := c.members[slices.Index(c.catalog, c.status.Leader)]
+		leader.Crash(false)
+		leader.Start()
+		c.awaitProgress()
+		c.give(world.Pick(w, []control.Order{{CancelMoves: true}, {DrainGroup: groups[len(groups)-1].ID}}))
+		c.awaitRecovery()
+		if len(c.status.Map.Groups) != len(groups)-1 {
+			t.Fatalf("the map is %+v", c.status.Map)
+		}
+	})
+}
+
+func TestALostMoveTargetIsReplacedBySpares(t *testing.T) {
+	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
+		c, _, targets := stalledMove(t, w)
+		groups, first := len(c.status.Map.Groups), len(c.nodes)
+		c.lose(targets...)
+		for n := range 3 {
+			spare := c.addNode(first + n)
+			c.nodes = append(c.nodes, spare)
+			spare.Start()
+		}
+		c.await("the move to end", func() bool { return !c.status.Moving })
+		c.awaitRecovery()
+		if len(c.status.Map.Groups) != groups {
+			t.Fatalf("the map is %+v", c.status.Map)
+		}
+	})
+}
+
+func TestADrainIsCancelledHalfWayAndEvenedOut(t *testing.T) {
+	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
+		c := clusterWithSpares(t, w, 9, 0)
+		mend := w.Split(c.nodesOf(1), c.nodesOf(3))
+		c.give(control.Order{DrainGroup: 1})
+		c.await("one part to pass", func() bool { return c.status.Map.Shards[0].Owner == 2 })
+		c.give(control.Order{CancelMoves: true})
+		c.await("the move to end", func() bool { return !c.status.Moving })
+		mend()
+		c.give(control.Order{Balance: true})
+		c.awaitRecovery()
+		if next, err := placement.Balance(c.status.Map); next != nil || err != nil || len(c.status.Map.Groups) != 3 {
+			t.Fatalf("the map is %+v", c.status.Map)
+		}
+	})
+}
+
+func TestAGroupThatLosesTwoNodesIsMendedUnderANewLeader(t *testing.T) {
+	world.ForSeeds(t, 3, func(t *testing.T, w *world.World) {
+		c := clusterWithSpares(t, w, 3, 3)
+		c.lose(c.nodesOf(1)[:2]...)
+		for _, p := range c.members {
+			p.Crash(false)
+		}
+		w.Run(10 * time.Second) // every lease runs out
+		for _, p := range c.members {
+			p.Start()
+		}
+		c.awaitProgress()
+		c.awaitRecovery()
+	})
+}
+
+// Publications do not wait for a group that owns nothing, so it cannot know what a catalog has lost.
+func TestAMoveTargetDoesNotVouchForACatalogRolledBackWhole(t *testing.T) {
+	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
+		c, owners, targets := stalledMove(t, w)
+		c.rollBackCatalogBehind(append(targets, owners[0]))
+		if ready(owners[0]) == nil {
+			t.Fatalf("%s is ready", owners[0].Addr)
+		}
+	})
+}

@@ -1,0 +1,113 @@
+package test
+
+import (
+	"encoding/json"
+	"fmt"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/tools/local"
+	"github.com/hushdex/hushdex/internal/tools/local/localtest"
+	"github.com/hushdex/hushdex/internal/tools/status"
+)
+
+// awaitStatus waits until `hushdex status` ends with code and prints something that matches want.
+func awaitStatus(t *testing.T, c *local.Cluster, code int, want string) (o outcome) {
+	t.Helper()
+	localtest.Eventually(t, func() error {
+		o = hushdex(t, "status", "--dir", c.Dir)
+		if o.code != code || !regexp.MustCompile(want).MatchString(o.stdout) {
+			return fmt.Errorf("want status %d and %q, got %+v", code, want, o)
+		}
+		return nil
+	})
+	return o
+}
+
+func reportOf(t *testing.T, c *local.Cluster) (report status.Report) {
+	t.Helper()
+	check(json.Unmarshal([]byte(hushdex(t, "status", "--dir", c.Dir, "--json").stdout), &report))
+	return report
+}
+
+// addSpares starts nodes, and waits until they are the cluster's only spares.
+func addSpares(t *testing.T, c *local.Cluster, n int) []*local.Process {
+	t.Helper()
+	spares := must(c.AddNodes(n))
+	localtest.Eventually(t, func() error {
+		if o := hushdex(t, "status", "--dir", c.Dir); len(regexp.MustCompile(`  spare  `).FindAllString(o.stdout, -1)) != n {
+			return fmt.Errorf("%+v", o)
+		}
+		return nil
+	})
+	return spares
+}
+
+func TestAMoveWhoseNewNodesAreLostHoldsUpNothingAndIsCancelled(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 3})
+	owners, p := c.Role(auth.Node), newProvider(t, "", c.URLs(auth.Ingest)[0])
+	r, before, after := readerOf(t, c), p.hashes(100), p.hashes(100)
+	p.add("before", "m", before)
+	p.publish()
+	spares := addSpares(t, c, 3)
+
+	// With the owners frozen, the new group cannot finish before it is lost.
+	for _, node := range owners {
+		node.Freeze()
+	}
+	adding := startDaemon(t, localtest.Binary(t), "group", "add", "--wait", "--dir", c.Dir)
+	adding.await("growing to 2 groups")
+	destroy(spares...)
+	for _, node := range owners {
+		node.Thaw()
+	}
+	p.add("after", "m", after)
+	p.publish()
+	r.expect(after, p.record("after", "m"))
+	awaitStatus(t, c, 1, "the move to group 2 waits .*hushdex group cancel")
+
+	succeed(t, "group", "cancel", "--wait", "--dir", c.Dir)
+	adding.await("the move was cancelled")
+	awaitStatus(t, c, 0, "Healthy")
+	if again := succeed(t, "group", "cancel", "--dir", c.Dir); !strings.Contains(again, "no shard is moving") {
+		t.Errorf("cancelling again: %s", again)
+	}
+
+	t.Log("the cluster can still grow")
+	startAll(t, spares...)
+	localtest.Eventually(t, func() error {
+		if o := hushdex(t, "group", "add", "--wait", "--dir", c.Dir); o.code != 0 {
+			return fmt.Errorf("%+v", o)
+		}
+		return nil
+	})
+	succeed(t, "group", "balance", "--wait", "--dir", c.Dir)
+	if report := reportOf(t, c); len(report.Map.Groups) != 2 || report.Moving {
+		t.Errorf("the map is %+v", report.Map)
+	}
+	r.expect(before, p.record("before", "m"))
+	r.expect(after, p.record("after", "m"))
+}
+
+func TestAGroupThatLosesTwoNodesIsMendedAsStatusSays(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 3})
+	lost, p := c.Role(auth.Node)[:2], newProvider(t, "", c.URLs(auth.Ingest)[0])
+	hashes := p.hashes(100)
+	p.add("c", "m1", hashes)
+	p.publish()
+	spares := addSpares(t, c, 3)
+	destroy(lost...)
+	p.add("c", "m2", nil)
+	p.announce()
+	awaitStatus(t, c, 1, "nothing is being acknowledged: waiting for a majority of group 1")
+	for _, node := range lost {
+		succeed(t, "group", "replace", node.Name, "--dir", c.Dir)
+	}
+	p.await(p.head, "acknowledged")
+	newReader(t, []string{spares[0].URL}).expect(hashes, p.record("c", "m2"))
+	awaitStatus(t, c, 0, "Healthy")
+}
