@@ -2,6 +2,8 @@ module github.com/hushdex/hushdex
 
 go 1.26.6
 
+ignore ./js
+
 require (
 	github.com/cockroachdb/pebble/v2 v2.1.7
 	github.com/gofrs/flock v0.13.2

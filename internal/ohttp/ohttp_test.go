@@ -3,7 +3,9 @@ package ohttp
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"net/http"
+	"os"
 	"reflect"
 	"strings"
 	"testing"
@@ -182,5 +184,13 @@ func BenchmarkSeal(b *testing.B) {
 		if _, _, err := key.Seal(someLookup); err != nil {
 			b.Fatal(err)
 		}
+	}
+}
+
+// The TypeScript client's tests check the same line, so that an index cannot tell the two clients apart.
+func TestThePublishedRequest(t *testing.T) {
+	want := fmt.Sprintf("\nbinary request  %x\n", pad(someLookup.append(nil), 0, paddedRequest))
+	if !strings.Contains(string(must(os.ReadFile("../../docs/test-vectors.md"))), want) {
+		t.Errorf("the page lacks%s", want)
 	}
 }

@@ -1,0 +1,92 @@
+import { hasCode } from './errors.js'
+
+const maxTries = 4
+/** After this long, another try starts beside one that is silent. It allows for a mobile network. */
+const hedgeAfterMs = 1000
+
+/** Settles as `work` does, or rejects as soon as the signal is aborted. */
+export function abortable<T>(work: Promise<T>, signal: AbortSignal): Promise<T> {
+  return new Promise((resolve, reject) => {
+    const abort = (): void => {
+      reject(signal.reason as Error)
+    }
+    if (signal.aborted) abort()
+    signal.addEventListener('abort', abort)
+    void work.then(resolve, reject).finally(() => {
+      signal.removeEventListener('abort', abort)
+    })
+  })
+}
+
+/** Returns the first success of a few tries. Only a failure that another server might not share leads to another. */
+export function withRetries<T>(attempt: (tries: number) => Promise<T>, signal: AbortSignal): Promise<T> {
+  let hedge: ReturnType<typeof setTimeout> | undefined
+  let settled = false
+  const first = new Promise<T>((resolve, reject) => {
+    let started = 0
+    let failed = 0
+    const start = (): void => {
+      clearTimeout(hedge)
+      if (settled || started === maxTries) return
+      hedge = setTimeout(start, hedgeAfterMs)
+      attempt(started++).then(resolve, (error: unknown) => {
+        failed++
+        if (failed < maxTries && hasCode(error, 'unavailable', 'stale-pin')) start()
+        else reject(error instanceof Error ? error : new Error(String(error)))
+      })
+    }
+    start()
+  })
+  return abortable(first, signal).finally(() => {
+    settled = true
+    clearTimeout(hedge)
+  })
+}
+
+/** Keeps a fetched value until it expires, by `performance.now()`. Callers that find none share one fetch. */
+export class Cached<T> {
+  #value: Promise<T> | undefined
+  #expires = 0
+
+  constructor(private readonly fetch: () => Promise<{ value: T; expires: number }>) {}
+
+  get(): Promise<T> {
+    if (this.#value === undefined || performance.now() >= this.#expires) {
+      this.#expires = Infinity
+      this.#value = this.fetch().then(
+        ({ value, expires }) => {
+          this.#expires = expires
+          return value
+        },
+        (error: unknown) => {
+          this.#expires = 0
+          throw error
+        },
+      )
+    }
+    return this.#value
+  }
+}
+
+/** Runs a bounded number of jobs at once, in the order given. */
+export class Limiter {
+  readonly #waiting = new Set<() => void>()
+
+  constructor(private free: number) {}
+
+  async run<T>(job: () => Promise<T>): Promise<T> {
+    if (this.free > 0) this.free--
+    else await new Promise<void>((resolve) => this.#waiting.add(resolve))
+    try {
+      return await job()
+    } finally {
+      const [next] = this.#waiting
+      if (next === undefined) {
+        this.free++
+      } else {
+        this.#waiting.delete(next)
+        next()
+      }
+    }
+  }
+}

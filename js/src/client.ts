@@ -1,0 +1,187 @@
+import { Cached, Limiter, abortable, withRetries } from './async.js'
+import { type Bytes, malformed } from './codec.js'
+import { type Content, multihashOf } from './content.js'
+import { HushdexError, hasCode, statusError } from './errors.js'
+import { type Fetch, type Reply, request } from './http.js'
+import { type ProviderRecord, keyOf, open } from './open.js'
+import { type Pin, parsePin } from './pin.js'
+import { type Bucket, decodeResponse, encodeRequest, keyBits, layoutPath, lookupPath, lookupType, maxResponseSize } from './protocol.js'
+import { fetchPin, relayed } from './relay.js'
+
+export interface Options {
+  /** One or more find URLs of the index. With a relay they are not needed, and are never contacted. */
+  index?: string | readonly string[]
+  /** The URL of an Oblivious HTTP relay, which hides from the index who asks. */
+  relay?: string
+  /** The index's key and prefix length, as `hushdex status` prints them. Without it, the relay or the index chooses them. */
+  pin?: string
+  /** About how many stored hashes a lookup hides among, up to 4,096. The default is 16. */
+  candidates?: number
+  /** The longest prefix, whatever size the index claims. The default is 32. */
+  maxPrefixBits?: number
+  /** Send the whole key, which hides the content only from an index that does not know its hash. */
+  exact?: boolean
+  /** Ask for every context of a provider, instead of its newest. */
+  allContexts?: boolean
+  /** Milliseconds for a lookup, retries included. The default is 5,000. */
+  timeout?: number
+  /** Carries the requests, in place of the global `fetch`. */
+  fetch?: Fetch
+}
+
+/** A pin's prefix length is for buckets of this size too. */
+const defaultCandidates = 16
+const maxLayoutSize = 8 * 2 ** 20
+/** Further lookups wait their turn, and their time starts then. */
+const maxUnderWay = 64
+
+function checkURL(text: string): string {
+  if (!URL.canParse(text) || !/^https?:\/\/[^#]+$/i.test(text)) throw new TypeError(`${JSON.stringify(text)} must look like https://host[:port][/path]`)
+  return text
+}
+
+function checkRange(name: string, value: number, max: number): number {
+  if (!Number.isInteger(value) || value < 1 || value > max) throw new RangeError(`${name} must be a whole number from 1 to ${max}`)
+  return value
+}
+
+/** Looks up content. Use one for a whole page or process. */
+export class Hushdex {
+  readonly #urls: string[]
+  readonly #relay: string | undefined
+  readonly #pin: Pin | undefined
+  readonly #candidates: number
+  readonly #maxPrefixBits: number
+  readonly #exact: boolean
+  readonly #allContexts: boolean
+  readonly #timeout: number
+  readonly #fetch: Fetch
+
+  readonly #limiter = new Limiter(maxUnderWay)
+  readonly #underWay = new Set<AbortController>()
+  #closed = false
+  /** The place in `#urls` of the one that answered last. */
+  #preferred = 0
+  /** The index's size, if an answer has corrected the layout's. */
+  #keys: number | undefined
+  readonly #layoutKeys = new Cached(async () => ({ value: await this.#timed((signal) => this.#fetchKeys(signal)), expires: Infinity }))
+  readonly #relayPin: Cached<Pin> | undefined
+
+  /** Checks the options, and makes no request yet. */
+  constructor(options: Options) {
+    this.#urls = [options.index ?? []].flat().map((url) => checkURL(url).replace(/\/+$/, ''))
+    const relay = options.relay === undefined ? undefined : checkURL(options.relay)
+    if (relay === undefined && this.#urls.length === 0) throw new TypeError('give a relay, or a find URL as index')
+    this.#relay = relay
+    this.#pin = options.pin === undefined ? undefined : parsePin(options.pin)
+    this.#candidates = checkRange('candidates', options.candidates ?? defaultCandidates, 4096)
+    this.#maxPrefixBits = checkRange('maxPrefixBits', options.maxPrefixBits ?? 32, keyBits)
+    this.#timeout = checkRange('timeout', options.timeout ?? 5000, 2 ** 31 - 1)
+    this.#exact = options.exact ?? false
+    this.#allContexts = options.allContexts ?? false
+    this.#fetch = options.fetch ?? ((url, init) => fetch(url, init))
+    this.#preferred = Math.floor(Math.random() * this.#urls.length)
+    if (relay !== undefined) {
+      this.#relayPin = new Cached(() => this.#timed((signal) => withRetries(() => fetchPin(this.#fetch, relay, signal), signal)))
+    }
+  }
+
+  /**
+   * Returns every record for some content. No records means that nobody has it.
+   * A lookup that cannot give them all throws a `HushdexError`, or the reason of an aborted signal.
+   */
+  async find(content: Content, { signal }: { signal?: AbortSignal | undefined } = {}): Promise<ProviderRecord[]> {
+    const multihash = multihashOf(content)
+    const key = await keyOf(multihash)
+    // Requests get the key only as a prefix, and end before anything is opened.
+    const encode = (bits: number): Bytes => encodeRequest(key, bits, this.#allContexts)
+    const bucket = this.#limiter.run(() => {
+      signal?.throwIfAborted()
+      return this.#timed((deadline) => this.#lookUp(encode, deadline))
+    })
+    return open(multihash, key, await (signal === undefined ? bucket : abortable(bucket, signal)))
+  }
+
+  /** Ends the lookups under way, and all later ones, with `closed`. */
+  close(): void {
+    this.#closed = true
+    for (const work of this.#underWay) work.abort(new HushdexError('closed'))
+  }
+
+  /** Runs work until it ends, the timeout passes or the client is closed, and then aborts what is left of it. */
+  async #timed<T>(work: (signal: AbortSignal) => Promise<T>): Promise<T> {
+    if (this.#closed) throw new HushdexError('closed')
+    const controller = new AbortController()
+    const timer = setTimeout(() => {
+      controller.abort(new HushdexError('unavailable', 'no answer in time'))
+    }, this.#timeout)
+    this.#underWay.add(controller)
+    try {
+      return await abortable(work(controller.signal), controller.signal)
+    } finally {
+      clearTimeout(timer)
+      this.#underWay.delete(controller)
+      controller.abort()
+    }
+  }
+
+  async #lookUp(encode: (bits: number) => Bytes, signal: AbortSignal): Promise<Bucket> {
+    const pin = this.#pin ?? (await this.#relayPin?.get())
+    const bits = await this.#prefixBits(pin)
+    try {
+      return await this.#ask(pin, encode(bits), signal)
+    } catch (error) {
+      if (hasCode(error, 'stale-pin') && this.#pin === undefined) throw new HushdexError('unavailable', "the relay's copy of its key is out of date")
+      // The index may have grown since the prefix was cut, as the refusal itself has just said.
+      const longer = hasCode(error, 'too-large') ? await this.#prefixBits(pin) : bits
+      if (longer <= bits) throw error
+      return this.#ask(pin, encode(longer), signal)
+    }
+  }
+
+  /** Returns the prefix length whose buckets come closest to the wanted size. With a pin, no answer changes it. */
+  async #prefixBits(pin: Pin | undefined): Promise<number> {
+    if (this.#exact) return keyBits
+    const keys = pin === undefined ? (this.#keys ??= await this.#layoutKeys.get()) : defaultCandidates * 2 ** pin.prefixBits
+    return Math.min(Math.round(Math.log2(Math.max(keys / this.#candidates, 1))), this.#maxPrefixBits)
+  }
+
+  #ask(pin: Pin | undefined, lookup: Bytes, signal: AbortSignal): Promise<Bucket> {
+    const relay = this.#relay
+    if (relay !== undefined && pin !== undefined) {
+      return withRetries(async () => this.#bucketOf(relay, await relayed(this.#fetch, relay, pin, lookup, signal)), signal)
+    }
+    const init = { method: 'POST', body: lookup, signal }
+    return this.#anyURL(async (url) => this.#bucketOf(url, await request(this.#fetch, url + lookupPath, init, maxResponseSize)), signal)
+  }
+
+  #anyURL<T>(attempt: (url: string) => Promise<T>, signal: AbortSignal): Promise<T> {
+    const first = this.#preferred
+    return withRetries(async (tries) => {
+      const place = (first + tries) % this.#urls.length
+      const result = await attempt(this.#urls[place] ?? '')
+      this.#preferred = place
+      return result
+    }, signal)
+  }
+
+  #bucketOf(url: string, reply: Reply): Bucket {
+    // An index that refuses says so in its status too, but still sends a frame.
+    if (reply.type !== lookupType) throw statusError(url, reply.status)
+    const { keys, outcome } = decodeResponse(reply.body)
+    // Nodes' estimates differ a little. Following each would ask for one hash with two prefix lengths.
+    if (this.#keys !== undefined && keys > 0 && (keys / 3 > this.#keys / 2 || keys / 2 < this.#keys / 3)) this.#keys = keys
+    if (outcome instanceof HushdexError) throw outcome
+    return outcome
+  }
+
+  #fetchKeys(signal: AbortSignal): Promise<number> {
+    return this.#anyURL(async (url) => {
+      const reply = await request(this.#fetch, url + layoutPath, { signal }, maxLayoutSize)
+      if (reply.status !== 200) throw statusError(url, reply.status)
+      const layout = (await new Response(reply.body).json().catch(() => null)) as { keys?: unknown } | null
+      if (typeof layout?.keys !== 'number') throw malformed(`is ${url} a find URL? It has no layout`)
+      return layout.keys
+    }, signal)
+  }
+}

@@ -1,0 +1,55 @@
+import { type Multiaddr, multiaddr } from '@multiformats/multiaddr'
+import { base58btc } from 'multiformats/bases/base58'
+import { CID } from 'multiformats/cid'
+import * as Digest from 'multiformats/hashes/digest'
+import { Hushdex, type Options } from './client.js'
+
+/** All of one peer's records, as Helia takes them. */
+export interface HeliaProvider {
+  id: CID
+  multiaddrs: Multiaddr[]
+  protocols: string[]
+  router: string
+  fallback: boolean
+}
+
+/** The part of Helia's `Router` that an index can serve. */
+export interface HeliaRouter {
+  name: string
+  findProviders(cid: CID, options?: { signal?: AbortSignal }): AsyncIterable<HeliaProvider>
+}
+
+const name = 'hushdex'
+const libp2pKeyCodec = 0x72
+
+/** Returns no multiaddr for an address that Helia could not dial anyway. Only IPNI software knows `/httpath`. */
+function parseAddr(addr: string): Multiaddr[] {
+  try {
+    return [multiaddr(addr.replaceAll('/httpath/', '/http-path/'))]
+  } catch {
+    return []
+  }
+}
+
+/** Returns a Helia router that finds providers in a Hushdex index. Any other router beside it still gets plaintext CIDs. */
+export function hushdexRouter(index: Hushdex | Options): HeliaRouter {
+  const client = index instanceof Hushdex ? index : new Hushdex(index)
+  return {
+    name,
+    async *findProviders(cid, options) {
+      const peers = new Map<string, { addrs: Set<string>; protocols: Set<string> }>()
+      for (const record of await client.find(cid, { signal: options?.signal })) {
+        const peer = peers.get(record.provider) ?? { addrs: new Set(), protocols: new Set() }
+        for (const addr of record.addrs) peer.addrs.add(addr)
+        for (const protocol of record.protocols) peer.protocols.add(protocol)
+        peers.set(record.provider, peer)
+      }
+      for (const [id, { addrs, protocols }] of peers) {
+        yield {
+          id: CID.createV1(libp2pKeyCodec, Digest.decode(base58btc.baseDecode(id))),
+          multiaddrs: [...addrs].flatMap(parseAddr), protocols: [...protocols], router: name, fallback: false,
+        }
+      }
+    },
+  }
+}

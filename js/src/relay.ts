@@ -1,0 +1,73 @@
+// Oblivious HTTP (RFC 9458). Before sealing, a request is the same as the Go client's, byte for byte.
+import { BHttpDecoder } from 'bhttp-ts'
+import { AEAD_AES_128_GCM, CipherSuite, KDF_HKDF_SHA256, KEM_DHKEM_X25519_HKDF_SHA256 } from 'hpke'
+import { KeyConfig, OHTTPClient } from 'ohttp-ts'
+import { type Bytes, ascii, concat, padded } from './codec.js'
+import { HushdexError, statusError } from './errors.js'
+import { type Fetch, type Reply, read, request } from './http.js'
+import { type Pin, parseBits } from './pin.js'
+import { lookupPath, maxResponseSize } from './protocol.js'
+
+const paddedRequestSize = 128
+const maxKeysSize = 16 * 1024
+/** Bounds how long a relay can make a reader keep a pin. */
+const maxPinSeconds = 3600
+const keyProblem = 'https://iana.org/assignments/http-problem-types#ohttp-key'
+
+function suite(): CipherSuite {
+  return new CipherSuite(KEM_DHKEM_X25519_HKDF_SHA256, KDF_HKDF_SHA256, AEAD_AES_128_GCM)
+}
+
+/** Encodes a lookup as Binary HTTP with no fields. Every length is under 64, and so takes one byte. */
+function binaryRequest(lookup: Bytes): Bytes {
+  const control = ['POST', 'https', 'hushdex.invalid', lookupPath].map((text) => concat([text.length], ascii(text)))
+  return padded(concat([0], ...control, [0, lookup.length], lookup), paddedRequestSize)
+}
+
+/** Sends a lookup through a relay, and returns the reply that was sealed. */
+export async function relayed(fetch: Fetch, relay: string, pin: Pin, lookup: Bytes, signal: AbortSignal): Promise<Reply> {
+  // The identifiers are those of X25519, and of HKDF-SHA256 with AES-128-GCM.
+  const key = KeyConfig.parse(concat([pin.keyId, 0, 0x20], pin.publicKey, [0, 4, 0, 1, 0, 1]))
+  const { encapsulatedRequest, context } = await new OHTTPClient(suite(), key, { maxMessageSize: maxResponseSize })
+    .encapsulate(binaryRequest(lookup))
+    .catch((cause: unknown) => {
+      throw new HushdexError('bad-answer', "the index's key is unusable", { cause })
+    })
+  const init = { method: 'POST', headers: { 'Content-Type': 'message/ohttp-req' }, body: encapsulatedRequest, signal }
+  const outer = await request(fetch, relay, init, maxResponseSize)
+  if (outer.status !== 200) {
+    throw isKeyProblem(outer.body) ? new HushdexError('stale-pin') : statusError(relay, outer.status)
+  }
+  if (outer.type !== 'message/ohttp-res') throw new HushdexError('unavailable', `${relay} is not an Oblivious HTTP relay`)
+  try {
+    return await read(new BHttpDecoder().decodeResponse(await context.decryptResponse(outer.body)), maxResponseSize)
+  } catch (cause) {
+    throw new HushdexError('bad-answer', 'the sealed response does not open', { cause })
+  }
+}
+
+function isKeyProblem(body: Bytes): boolean {
+  try {
+    return (JSON.parse(new TextDecoder().decode(body)) as { type?: unknown }).type === keyProblem
+  } catch {
+    return false
+  }
+}
+
+/** Asks a relay for the pin that it gives all its readers, and returns when to ask again. */
+export async function fetchPin(fetch: Fetch, relay: string, signal: AbortSignal): Promise<{ value: Pin; expires: number }> {
+  const asked = performance.now()
+  const reply = await request(fetch, relay, { headers: { Accept: 'application/ohttp-keys' }, signal }, maxKeysSize)
+  if (reply.status === 429 || reply.status >= 500) throw statusError(relay, reply.status)
+  const prefixBits = parseBits(reply.headers.get('Hushdex-Prefix-Bits'))
+  if (reply.status !== 200 || reply.type !== 'application/ohttp-keys' || prefixBits === undefined) {
+    throw new HushdexError('unavailable', `${relay} does not pass on the index's key, so give a pin`)
+  }
+  const seconds = Math.min(Number(/^max-age=(\d+)$/.exec(reply.headers.get('Cache-Control') ?? '')?.[1] ?? 0), maxPinSeconds)
+  try {
+    const { keyId, publicKey } = KeyConfig.select(suite(), KeyConfig.parseMultiple(reply.body))
+    return { value: { prefixBits, keyId, publicKey: new Uint8Array(publicKey) }, expires: asked + 1000 * seconds }
+  } catch (cause) {
+    throw new HushdexError('bad-answer', 'no usable key', { cause })
+  }
+}

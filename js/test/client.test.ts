@@ -1,0 +1,122 @@
+import assert from 'node:assert/strict'
+import { test } from 'node:test'
+import type { Router } from 'helia'
+import { Hushdex, HushdexError, type Options } from 'hushdex'
+import { hushdexRouter } from 'hushdex/helia'
+import { base58btc } from 'multiformats/bases/base58'
+import { CID } from 'multiformats/cid'
+import * as Digest from 'multiformats/hashes/digest'
+import { type Respond, compact, faults, frame, frames, hex, toHex, vector } from './fixtures.js'
+
+const multihash = hex(compact('multihash'))
+const cid = CID.createV1(0x55, Digest.decode(multihash))
+const honest: Respond = () => frames(compact('response'))
+const pin = `hdx1.10.${'A'.repeat(44)}`
+
+/** Returns a client of an index of 50 million keys, and the lookups that it sends. */
+function client(respond: Respond, options: Options = {}): { index: Hushdex; sent: string[] } {
+  const sent: string[] = []
+  const fetch = async (url: string, init: RequestInit): Promise<Response> => {
+    if (url.endsWith('/layout')) return Response.json({ keys: 50_000_000 })
+    sent.push(toHex(init.body as Uint8Array))
+    return respond(init)
+  }
+  return { index: new Hushdex({ index: 'http://index.invalid', fetch, ...options }), sent }
+}
+
+for (const format of ['`compact`', '`ipni`']) {
+  test(`the published vectors of ${format}`, async () => {
+    const { index, sent } = client(() => frames(vector(format, 'response')))
+    const provider = base58btc.baseEncode(hex(vector(format, 'provider ID')))
+    assert.deepEqual(await index.find(hex(vector(format, 'multihash'))), [{
+      provider, addrs: ['/dns4/a.example/tcp/4001'], contextId: new TextEncoder().encode('context'), metadata: hex('8012'),
+      protocols: ['transport-bitswap'], advertiser: provider, extended: false, moreContexts: false,
+    }])
+    assert.deepEqual(sent, [vector(format, 'request')])
+  })
+
+  test(`no changed byte in ${format} gives a wrong record`, async () => {
+    const response = hex(vector(format, 'response'))
+    const [truth] = await client(() => frames(toHex(response))).index.find(multihash)
+    for (let i = 0; i < response.length; i++) {
+      const changed = toHex(response.map((byte, at) => (at === i ? byte ^ 1 : byte)))
+      const outcome = await client(() => frames(changed)).index.find(multihash).catch((error: unknown) => error)
+      if (outcome instanceof HushdexError) continue
+      assert.ok(Array.isArray(outcome), `byte ${i}: ${String(outcome)}`)
+      for (const record of outcome as object[]) assert.deepEqual({ ...record, moreContexts: false }, truth)
+    }
+  })
+}
+
+test('content in any form', async () => {
+  const v0 = CID.createV0(Digest.create(0x12, cid.multihash.digest))
+  const forms = [cid, cid.multihash, cid.bytes, v0.toString(), cid.toString(base58btc), toHex(multihash), `ipfs://${cid.toString()}/a?b`, `/ipfs/${v0.toString()}`]
+  for (const content of forms) assert.equal((await client(honest).index.find(content)).length, 1)
+  for (const bad of ['', 'bafy', cid.toString().slice(0, -2), multihash.subarray(1)]) {
+    await assert.rejects(client(honest).index.find(bad), TypeError)
+  }
+})
+
+test("another key's entry means that nobody has the content", async () => {
+  assert.deepEqual(await client(honest).index.find(hex('0000')), [])
+})
+
+for (const [name, [respond, code]] of Object.entries(faults)) {
+  test(`${name} is never an empty answer`, async () => {
+    const { index, sent } = client(respond)
+    await assert.rejects(index.find(cid), { code })
+    assert.equal(sent.length, code === 'unavailable' ? 4 : 1)
+  })
+}
+
+test('a silent index, an aborted lookup and a closed client', async () => {
+  const silent: Respond = () => new Promise(() => undefined)
+  await assert.rejects(client(silent, { timeout: 20 }).index.find(cid), { code: 'unavailable' })
+  const { index } = client(silent)
+  await assert.rejects(index.find(cid, { signal: AbortSignal.timeout(5) }), { name: 'TimeoutError' })
+  const lookups = Array.from({ length: 200 }, () => assert.rejects(index.find(cid), { code: 'closed' }))
+  setTimeout(index.close.bind(index), 20)
+  await Promise.all(lookups)
+})
+
+test('one find URL that works is enough', async () => {
+  const fetch = (url: string): Promise<Response> => {
+    if (url.includes('down')) return Promise.reject(new TypeError('fetch failed'))
+    return url.includes('frozen') ? new Promise(() => undefined) : Promise.resolve(honest({}))
+  }
+  const index = new Hushdex({ index: ['http://down.invalid', 'http://frozen.invalid', 'http://up.invalid/'], pin, fetch })
+  assert.equal((await index.find(cid)).length, 1)
+})
+
+test('the options choose the prefix', async () => {
+  const key = compact('second hash').slice(0, 24)
+  const requests: [Options, string][] = [
+    [{ exact: true }, `010160${key}`], [{ allContexts: true }, '01019627ca04'], [{ maxPrefixBits: 9 }, '0101092780'],
+    [{ candidates: 4096 }, '01010e27c8'], [{ pin }, '01010a27c0'], [{ pin, candidates: 64 }, '01010827'],
+  ]
+  for (const [options, request] of requests) {
+    const { index, sent } = client(honest, options)
+    await index.find(cid)
+    assert.deepEqual(sent, [request])
+  }
+  for (const bad of [{ index: [] }, { index: 'find.example' }, { relay: 'ftp://a' }, { pin: 'hdx1.10.A' }, { candidates: 0 }, { maxPrefixBits: 97 }]) {
+    assert.throws(() => client(honest, bad))
+  }
+})
+
+test('an index that has grown gets a longer prefix, unless that is pinned', async () => {
+  const grown: Respond = (init) => ((init.body as Uint8Array)[2] === 31 ? honest(init) : frames(frame('000300', '808080808001'), 422))
+  assert.equal((await client(grown).index.find(cid)).length, 1)
+  await assert.rejects(client(grown, { pin }).index.find(cid), { code: 'too-large' })
+})
+
+test('the Helia router gives each peer once, and passes errors on', async () => {
+  const providers = async (respond: Respond): Promise<string[]> => {
+    const router = hushdexRouter(client(respond).index) satisfies Router
+    const found = []
+    for await (const { id, multiaddrs, protocols } of router.findProviders(cid)) found.push([toHex(id.multihash.bytes), ...multiaddrs, ...protocols].join(' '))
+    return found
+  }
+  assert.deepEqual(await providers(honest), [`${compact('provider ID')} /dns4/a.example/tcp/4001 transport-bitswap`])
+  await assert.rejects(providers(() => frames(frame('000100'), 429)), { code: 'overloaded' })
+})

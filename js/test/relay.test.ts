@@ -1,0 +1,69 @@
+import assert from 'node:assert/strict'
+import { test } from 'node:test'
+import { BHttpEncoder } from 'bhttp-ts'
+import { AEAD_AES_128_GCM, CipherSuite, KDF_HKDF_SHA256, KEM_DHKEM_X25519_HKDF_SHA256 } from 'hpke'
+import { Hushdex, type Options } from 'hushdex'
+import { KeyConfig, OHTTPServer } from 'ohttp-ts'
+import { type Respond, compact, faults, frame, frames, hex, toHex, vector } from './fixtures.js'
+
+const relay = 'http://relay.invalid/path'
+const multihash = hex(compact('multihash'))
+const key = await KeyConfig.generate(new CipherSuite(KEM_DHKEM_X25519_HKDF_SHA256, KDF_HKDF_SHA256, AEAD_AES_128_GCM), 7)
+const pinOf = (id: number): string => `hdx1.22.${Buffer.from([id, ...key.publicKey]).toString('base64url')}`
+const keyProblem = { type: 'https://iana.org/assignments/http-problem-types#ohttp-key' }
+
+/** Returns a client of a relay with a gateway behind it, the requests that this opened, and how often it gave its key. */
+function client(respond: Respond, options: Options = { pin: pinOf(7) }): { index: Hushdex; opened: string[]; keysGiven: () => number } {
+  const opened: string[] = []
+  let keysGiven = 0
+  const fetch = async (url: string, init: RequestInit): Promise<Response> => {
+    assert.deepEqual([url, init.credentials, init.redirect, init.cache], [relay, 'omit', 'error', 'no-store'])
+    if (init.method !== 'POST') {
+      keysGiven++
+      const headers = { 'Content-Type': 'application/ohttp-keys', 'Hushdex-Prefix-Bits': '22', 'Cache-Control': 'max-age=60' }
+      return new Response(KeyConfig.serializeMultiple([key]), { headers })
+    }
+    const sealed = init.body as Uint8Array
+    if (sealed[0] !== key.keyId) return Response.json(keyProblem, { status: 400 })
+    const { request, context } = await new OHTTPServer([key]).decapsulate(sealed)
+    opened.push(toHex(request))
+    const response = await context.encryptResponse(await new BHttpEncoder().encodeResponse(await respond(init)))
+    return frames(toHex(response), 200, 'message/ohttp-res')
+  }
+  return { index: new Hushdex({ index: 'http://index.invalid', relay, fetch, ...options }), opened, keysGiven: () => keysGiven }
+}
+
+test('a request is the published one, whatever sizes the index claims', async () => {
+  const sizes = ['01', '808080808001', '00']
+  for (const options of [{ pin: pinOf(7) }, {}]) {
+    let asked = 0
+    const { index, opened, keysGiven } = client(() => frames(asked < 3 ? frame('000000', sizes[asked++]) : compact('response')), options)
+    for (const records of [0, 0, 0, 1]) assert.equal((await index.find(multihash)).length, records)
+    assert.deepEqual(new Set(opened), new Set([vector('Through a relay', 'binary request')]))
+    assert.equal(keysGiven(), 'pin' in options ? 0 : 1)
+  }
+})
+
+for (const [name, [respond, code]] of Object.entries(faults)) {
+  test(`${name} through a relay is never an empty answer`, async () => {
+    const { index, opened } = client(respond)
+    await assert.rejects(index.find(multihash), { code })
+    assert.equal(new Set(opened).size, 1)
+  })
+}
+
+test('a stale pin is never replaced', async () => {
+  const { index, keysGiven } = client(() => frames(compact('response')), { pin: pinOf(8) })
+  await assert.rejects(index.find(multihash), { code: 'stale-pin' })
+  assert.equal(keysGiven(), 0)
+})
+
+test('a relay cannot answer for the index', async () => {
+  const answers: [() => Response, string][] = [
+    [() => frames(frame('000000')), 'unavailable'], [() => frames('00'.repeat(64), 200, 'message/ohttp-res'), 'bad-answer'], [() => frames('', 429), 'overloaded'],
+  ]
+  for (const [answer, code] of answers) {
+    await assert.rejects(new Hushdex({ relay, pin: pinOf(7), fetch: () => Promise.resolve(answer()) }).find(multihash), { code })
+  }
+  await assert.rejects(new Hushdex({ relay, fetch: () => Promise.resolve(frames('', 405)) }).find(multihash), /give a pin/)
+})
