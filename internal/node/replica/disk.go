@@ -41,6 +41,9 @@ type disk struct {
 	// view is the store after the last write, and note is what was saved with it.
 	view store.View
 	note note
+	// openedAt is the store's position when it was opened.
+	openedAt index.Position
+	marks    knownMarks
 	// hiding is set if any provider in view may be hidden, which spares lookups the check.
 	hiding bool
 	// alarmed is set while a lookup's report of damage is on its way to the loop.
@@ -88,6 +91,7 @@ func openDisk(cfg Config) (_ *disk, err error) {
 		return nil, errUnfinishedCopy
 	}
 	d.durable, d.flushed, d.hiding = d.note.Mark, d.position(), anyHidden(d.view.Providers())
+	d.openedAt = d.position()
 	d.log, err = wal.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, dataDir, "log"), logSegmentSize, d.replay)
 	if err != nil {
 		return nil, err
@@ -131,6 +135,7 @@ func (r *Replica) adopt(d *disk) {
 		r.cluster = d.pending[0].Cluster
 	}
 	d.changedAt = r.env.Now()
+	r.estimator.update(d.view, d.note.Held)
 	r.show()
 	r.maintain(d)
 	r.scrub(d)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -25,6 +26,7 @@ type snapshot struct {
 	duties
 	// pending covers everything from the view's position to the newest that was reported.
 	pending []*pendingChanges
+	records recordsVersion
 	// hiding is set if any provider is hidden.
 	hiding bool
 	// sparse is set if over an eighth of the group's slots are still to be copied.
@@ -39,6 +41,7 @@ func (r *Replica) show() {
 	next := snapshot{leasedUntil: r.lease.until, heardUntil: r.contact.heardUntil, contradicted: r.contact.contradicted}
 	if d := r.disk; d != nil {
 		next.disk, next.view, next.duties, next.hiding = d, d.view, d.note.duties, d.hiding
+		next.records = d.recordsVersion()
 		next.sparse = 8*next.owned.Without(next.Held).Len() > next.owned.Len()
 		for _, s := range d.pending {
 			if len(s.Changes) > 0 {
@@ -130,13 +133,32 @@ func (v *Reading) Sparse() bool { return v.at.sparse }
 // Map returns the shard map at the reading's position, or nil.
 func (v *Reading) Map() *index.Map { return v.at.Map }
 
-// Find puts the visible entries in r into buf.Matches, as store.View.Scan does.
-// It returns ErrNotHeld, ErrInDoubt, or an error of this node's disk.
+// Find is Scan with a limit in keys, and reads every match's context record.
 func (v *Reading) Find(r index.Range, maxKeys int, buf *store.Buffer) (more bool, err error) {
+	_, err = v.Scan(r, min(maxKeys, 1<<20)<<8, buf)
+	if err != nil {
+		return false, err
+	}
+	for i := range buf.Matches {
+		if i == 0 || buf.Matches[i].Key != buf.Matches[i-1].Key {
+			maxKeys--
+		}
+		if maxKeys < 0 {
+			buf.Matches, more = buf.Matches[:i], true
+			break
+		}
+	}
+	_, err = v.Records().Read(buf.Matches, func(*store.Match) bool { return true }, math.MaxInt, buf)
+	return more, err
+}
+
+// Scan puts the visible entries in r into buf.Matches, as store.View.Scan does. Hidden ones count toward the limit.
+// It returns ErrNotHeld, ErrInDoubt, or an error of this node's disk.
+func (v *Reading) Scan(r index.Range, limit int, buf *store.Buffer) (more bool, err error) {
 	if !v.at.Held.Covers(r.Span()) {
 		return false, ErrNotHeld
 	}
-	more, err = v.at.view.Scan(r, maxKeys, buf)
+	more, err = v.at.view.Scan(r, limit, buf)
 	if err != nil {
 		return false, v.failed(err)
 	}
@@ -146,7 +168,7 @@ func (v *Reading) Find(r index.Range, maxKeys int, buf *store.Buffer) (more bool
 		}
 	}
 	if v.at.hiding {
-		buf.Matches = slices.DeleteFunc(buf.Matches, func(m store.Match) bool { return v.hidden(m.Provider) })
+		buf.Matches = slices.DeleteFunc(buf.Matches, func(m store.Match) bool { return m.Hidden })
 	}
 	return more, nil
 }

@@ -65,6 +65,7 @@ type Replica struct {
 	lease     lease
 	readIndex readIndexQueue
 	pacer     pacer
+	estimator keyEstimator
 	front     frontRole
 	fronts    knownFronts
 
@@ -87,6 +88,7 @@ func Open(env loop.Env, cfg Config) (*Replica, error) {
 	r.contact.members = slices.Clone(cfg.Catalog)
 	r.contact.feeder = env.Rand().IntN(len(cfg.Catalog))
 	r.lease.incarnation = replication.Incarnation(env.Rand().Uint64())
+	r.estimator.seed = uint64(r.lease.incarnation)
 	d, err := openDisk(cfg)
 	if errors.As(err, new(*store.CorruptError)) || errors.Is(err, errUnfinishedCopy) {
 		cfg.Log.Warn("starting again with an empty store", "reason", err)

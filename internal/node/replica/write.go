@@ -68,7 +68,13 @@ func (r *Replica) apply(u store.Update, next note, done func()) {
 			}
 		}
 		u.State = next.state()
-		return d.store.Apply(u)
+		if err := d.store.Apply(u); err != nil {
+			return err
+		}
+		applied := d.store.View()
+		defer applied.Release()
+		r.estimator.update(applied, next.Held)
+		return nil
 	}, func(err error) {
 		now := r.env.Now()
 		d.busy = false

@@ -1,90 +1,155 @@
-// Package scan turns a query into its answer, from one reading of a replica.
+// Package scan computes answers. On a node it turns a query into a bucket, from one reading of a
+// replica. On a front it joins a bucket that names records with the front's own copy of them.
 package scan
 
 import (
-	"iter"
-	"slices"
+	"errors"
 
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/node/replica"
 	"github.com/hushdex/hushdex/internal/node/store"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
-// A Reading is a replica.Reading. Tests put in one that fails on demand.
-type Reading interface {
-	Find(r index.Range, maxKeys int, buf *store.Buffer) (more bool, err error)
-	Provider(index.ProviderNumber) []byte
-}
+var (
+	// ErrOverBudget means that the query needs more work than it was allowed. A larger budget may answer it.
+	ErrOverBudget = errors.New("the query needs more than its budget")
+	// ErrTooLarge means that the answer would not fit in a frame.
+	ErrTooLarge = errors.New("the answer is too large")
+)
 
-// A Scanner is the reusable memory of one pass over a reading.
+const (
+	// BytesPerEntry is the exchange rate in a budget: sending this much of an answer costs as much as reading an entry.
+	BytesPerEntry = 256
+	// MaxBudget allows as many entries as a frame could hold. At this budget, what is too much is ErrTooLarge.
+	MaxBudget = 1 << 20
+)
+
+// A Scanner is reusable memory for computing answers, one at a time. The zero value is ready.
+// Once it has grown to the size of its answers, it does not allocate.
 type Scanner struct {
-	// Entries holds the last answer, until the next call or the reading's release.
-	Entries []lookup.Entry
-	buf     store.Buffer
+	buf    store.Buffer
+	writer lookup.BucketWriter
+	// more says of each match whether older contexts of its provider were cut. It is empty if none were.
+	more    []bool
+	tallies map[index.ProviderNumber]tally
+	entries []lookup.Entry
+	cost    int
+	naming  naming
 }
 
-// Find leaves the answer to q in Entries. Its errors are the reading's.
-func (s *Scanner) Find(v Reading, r index.Range, all bool) (lookup.Status, error) {
-	s.Entries = s.Entries[:0]
-	more, err := v.Find(r, lookup.MaxCandidates+1, &s.buf)
-	if err != nil || more {
-		return lookup.TooLarge, err
+// Append appends the bucket that answers q, in which the records that held covers are named.
+//
+// The budget bounds both the entries read and the bucket's size divided by BytesPerEntry. On an error dst is
+// unchanged. The errors are ErrOverBudget, ErrTooLarge, and those of replica.Reading.Scan.
+func (s *Scanner) Append(dst []byte, v *replica.Reading, q lookup.Query, held *lookup.Held, budget int) ([]byte, error) {
+	budget = min(budget, MaxBudget)
+	more, err := v.Scan(q.Range(), budget, &s.buf)
+	s.cost = len(s.buf.Matches)
+	if err != nil {
+		return dst, err
 	}
-	for matches := range byKey(s.buf.Matches) {
-		if len(matches) > lookup.MaxContexts && !all {
-			s.addNewest(v, matches)
+	if more || s.cost > budget {
+		s.cost = max(s.cost, budget)
+		return dst, exceeded(budget == MaxBudget)
+	}
+	s.more = s.more[:0]
+	if !q.All && len(s.buf.Matches) > lookup.MaxContexts {
+		s.cut()
+	}
+	s.naming.reset(v.Records(), held)
+	s.writer.Begin(dst, int(q.Bits))
+	err = s.write(v.Records(), sizeWithin(budget))
+	s.cost = max(s.cost, s.writer.Len()/BytesPerEntry)
+	if whole := s.writer.End(); err == nil {
+		dst = whole
+	}
+	return dst, err
+}
+
+// Cost returns how much of a budget the last call used, also if it failed.
+func (s *Scanner) Cost() int { return s.cost }
+
+func sizeWithin(budget int) int {
+	return min(min(budget, MaxBudget)*BytesPerEntry, lookup.MaxBucketSize)
+}
+
+func exceeded(atLimit bool) error {
+	if atLimit {
+		return ErrTooLarge
+	}
+	return ErrOverBudget
+}
+
+// write adds the matches to the bucket, and reads only the records that it does not name.
+func (s *Scanner) write(records *replica.Records, maxSize int) error {
+	matches, n := s.buf.Matches, &s.naming
+	read := false
+	for i := range matches {
+		m := &matches[i]
+		context, provider, more := n.context(m), n.provider(m), len(s.more) > 0 && s.more[i]
+		if context && provider && !more {
+			s.writer.AddNamed(&m.Key, m.Generation, m.Value)
 			continue
 		}
-		for i := range matches {
-			s.add(v, &matches[i], false)
-		}
-	}
-	return lookup.OK, nil
-}
-
-// Read returns how many entries the last Find read, which is what it cost.
-func (s *Scanner) Read() int { return len(s.buf.Matches) }
-
-// byKey yields the matches of each key.
-func byKey(matches []store.Match) iter.Seq[[]store.Match] {
-	return func(yield func([]store.Match) bool) {
-		for len(matches) > 0 {
-			n := 1
-			for n < len(matches) && matches[n].Key == matches[0].Key {
-				n++
+		if !context && !read {
+			read = true
+			if err := s.readWhole(records, matches[i:], maxSize); err != nil {
+				return err
 			}
-			if !yield(matches[:n]) {
-				return
-			}
-			matches = matches[n:]
 		}
+		e := lookup.Entry{Key: m.Key, Value: m.Value, Context: m.Context, Generation: m.Generation, ProviderNumber: m.Provider, More: more}
+		if !provider {
+			e.Provider = sealedProvider(records, m.Provider)
+		}
+		s.writer.Add(&e)
+		if s.writer.Len() > maxSize {
+			break
+		}
+	}
+	if s.writer.Len() > maxSize {
+		return exceeded(maxSize == lookup.MaxBucketSize)
+	}
+	return nil
+}
+
+// readWhole reads the context records that are not named, unless they come to more than maxSize.
+func (s *Scanner) readWhole(records *replica.Records, matches []store.Match, maxSize int) error {
+	size, err := records.Read(matches, s.naming.wholeContext, maxSize, &s.buf)
+	s.cost = max(s.cost, size/BytesPerEntry)
+	if err == nil && size > maxSize {
+		return exceeded(maxSize == lookup.MaxBucketSize)
+	}
+	return err
+}
+
+func sealedProvider(records *replica.Records, n index.ProviderNumber) []byte {
+	p, _ := records.Provider(n)
+	return p.Sealed
+}
+
+// A naming decides which records an asker already has.
+type naming struct {
+	held lookup.Held // zero unless the records can be compared with it
+	// wholeContext is a method value, which is made once because making it allocates.
+	wholeContext func(*store.Match) bool
+}
+
+func (n *naming) reset(records *replica.Records, held *lookup.Held) {
+	if n.wholeContext == nil {
+		n.wholeContext = func(m *store.Match) bool { return !n.context(m) }
+	}
+	if records.Knows(held.Mark) {
+		n.held = *held
+	} else {
+		n.held = lookup.Held{}
 	}
 }
 
-func (s *Scanner) add(v Reading, m *store.Match, more bool) {
-	s.Entries = append(s.Entries, lookup.Entry{
-		Key: m.Key, Value: m.Value, Context: m.Context, Provider: v.Provider(m.Provider), More: more,
-	})
+func (n *naming) context(m *store.Match) bool {
+	return m.ContextChanged <= n.held.Mark.Position && n.held.HasContext(m.Generation)
 }
 
-// addNewest adds one key's matches, which are oldest first, up to lookup.MaxContexts for each provider.
-func (s *Scanner) addNewest(v Reading, matches []store.Match) {
-	type tally struct{ total, seen int }
-	tallies := map[index.ProviderNumber]*tally{}
-	for i := range matches {
-		t := tallies[matches[i].Provider]
-		if t == nil {
-			t = new(tally)
-			tallies[matches[i].Provider] = t
-		}
-		t.total++
-	}
-	s.Entries = slices.Grow(s.Entries, min(len(matches), len(tallies)*lookup.MaxContexts))
-	for i := range matches {
-		t := tallies[matches[i].Provider]
-		t.seen++
-		if t.total-t.seen < lookup.MaxContexts {
-			s.add(v, &matches[i], t.total > lookup.MaxContexts)
-		}
-	}
+func (n *naming) provider(m *store.Match) bool {
+	return m.ProviderChanged <= n.held.Mark.Position && m.Provider <= n.held.Providers
 }

@@ -196,7 +196,7 @@ func (r *rig) scan(next mix, n, batch int) (err error) {
 		v := r.View()
 		v.Prefetch(ranges)
 		for i := 0; i < batch && err == nil; i++ {
-			_, err = v.Scan(ranges[i], 1024, &buf)
+			_, err = v.Scan(ranges[i], 2048, &buf)
 		}
 		v.Release()
 	}

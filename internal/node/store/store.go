@@ -24,7 +24,7 @@ type Update struct {
 	// Drop forgets the entries in these slots, readable or not.
 	Drop index.Spans
 	// Changes should be deduped: a twin never shows, but takes space until it is
-	// merged away. Their Map and Position are not the store's concern.
+	// merged away. Their Map is not the store's concern.
 	// A context whose provider has no record, and a run whose generation has
 	// none, are ignored. The store copies what it keeps.
 	Changes []index.Change
@@ -71,9 +71,19 @@ type Store interface {
 type View interface {
 	State() State
 	// Scan replaces buf.Matches with the entries in r whose generation is live, by
-	// key and then generation. It stops early, at the end of a key, once it has
-	// maxKeys distinct keys, and then reports whether r may hold more.
-	Scan(r index.Range, maxKeys int, buf *Buffer) (more bool, err error)
+	// key and then generation. It reads no record, and so leaves Context nil. It stops early, at
+	// the end of a key, once it has limit matches, and then reports whether r may hold more.
+	Scan(r index.Range, limit int, buf *Buffer) (more bool, err error)
+	// Describe sets what Scan tells of each match's records, given its Generation.
+	// It reports whether all those generations are live.
+	Describe(matches []Match) (allLive bool)
+	// ReadContexts sets Context in the matches that wanted picks, whose generations must be live.
+	// It returns about the size of the distinct records, and stops once that is past limit.
+	// The records last until buf's next ReadContexts.
+	ReadContexts(matches []Match, wanted func(*Match) bool, limit int, buf *Buffer) (size int, err error)
+	// Changed lists in order the contexts that were replaced or removed, and the providers that were written
+	// or removed, past a position. A store remembers a bounded number of changes, and none from before it was opened.
+	Changed(since index.Position) (contexts []index.Generation, providers []index.ProviderNumber, known bool)
 	// Export returns about size bytes of the live entries from a cursor to the end of a slot.
 	Export(from index.Cursor, last index.Slot, size int) (index.Page, error)
 	// Prefetch hints that these ranges are about to be scanned. It lets the waits
@@ -91,21 +101,28 @@ type View interface {
 	Provider(n index.ProviderNumber) (p index.Provider, found bool)
 	// Providers returns every provider's record, in order.
 	Providers() []index.Provider
+	// LastProvider returns a number that no provider with a record is past.
+	LastProvider() index.ProviderNumber
 	// Retain returns the view with one more Release owed.
 	Retain() View
 	Release()
 }
 
-// A Match is an entry joined with its context's record.
+// A Match is an entry joined with what is known of its records.
 type Match struct {
 	Key        index.Key
 	Provider   index.ProviderNumber
 	Generation index.Generation
-	Value      []byte
-	Context    []byte // the context's sealed record
+	// ContextChanged and ProviderChanged are the positions at which the two
+	// records were last written, or 0 if that was before the store was opened.
+	ContextChanged, ProviderChanged index.Position
+	Class                           index.Class
+	Hidden                          bool
+	Value                           []byte
+	Context                         []byte // the context's sealed record, if it has been read
 }
 
-// A Buffer is reusable memory for scans. Matches are valid until its next use or the view's Release.
+// A Buffer is reusable memory for scans. Matches are valid until its next Scan or the view's Release.
 type Buffer struct {
 	Matches []Match
 	// Scratch and Work are the store's to use.

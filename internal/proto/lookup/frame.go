@@ -53,10 +53,14 @@ func (s Status) Retryable() bool { return s == Overloaded || s == Unavailable }
 
 // An Entry is a key with all that its content hash opens.
 type Entry struct {
-	Key      index.Key
-	Value    []byte // of index.MaxValueSize at most
-	Context  []byte // sealed record
-	Provider []byte // sealed record
+	Key   index.Key
+	Value []byte // of index.MaxValueSize at most
+	// Context and Provider are the sealed records. In protocol 2 either may be nil, which means that it is named.
+	Context, Provider []byte
+	// Generation names the context's record. That record then names the provider's.
+	Generation index.Generation
+	// ProviderNumber names the provider's record, if the context's is whole.
+	ProviderNumber index.ProviderNumber
 	// More says that older contexts of this provider were left out for this key.
 	More bool
 }
@@ -77,7 +81,40 @@ type Header struct {
 	Keys uint64
 }
 
-// A Builder makes frames, in which a record that many entries share is sent once.
+// append starts a frame, whose length is still to be set.
+func (h Header) append(dst []byte, p Protocol) []byte {
+	dst = append(binary.BigEndian.AppendUint32(dst, 0), byte(p))
+	return codec.AppendUint(codec.AppendUint(codec.AppendBytes(dst, h.Format), h.MapVersion), h.Keys)
+}
+
+// readHeader reads the start of a whole frame.
+func readHeader(r *codec.Reader, p Protocol) Header {
+	if size := r.Fixed(lengthSize); size == nil || int(binary.BigEndian.Uint32(size)) != r.Len() || r.Uint64() != uint64(p) {
+		r.Fail()
+	}
+	var h Header
+	switch name := r.Bytes(); string(name) { // the usual names cost no allocation
+	case string(index.Compact):
+		h.Format = index.Compact
+	case string(index.IPNI):
+		h.Format = index.IPNI
+	default:
+		h.Format = index.Format(name)
+	}
+	h.MapVersion, h.Keys = r.Uint64(), r.Uint64()
+	return h
+}
+
+// readOutcome reads the start of an answer.
+func readOutcome(r *codec.Reader) (id int, status Status) {
+	place, status := codec.Uint[uint32](r), codec.Uint[Status](r)
+	if place > math.MaxInt32 || status > TooLarge {
+		r.Fail()
+	}
+	return int(place), status
+}
+
+// A Builder makes frames of protocol 1, in which a record that many entries share is sent once.
 type Builder struct {
 	answers []byte
 	recordSet
@@ -104,7 +141,7 @@ func (b *Builder) Add(a Answer) bool {
 		}
 		dst = append(dst, e.Value...)
 		// Refusals always fit: room is kept for a request full of them.
-		if len(dst)+len(b.records) > MaxFrameSize-headerRoom-8*MaxQueries {
+		if len(dst)+len(b.records) > MaxBucketSize {
 			b.records = b.records[:records]
 			return false
 		}
@@ -116,10 +153,9 @@ func (b *Builder) Add(a Answer) bool {
 // AppendFrame appends a frame of the answers added, and empties the builder.
 func (b *Builder) AppendFrame(dst []byte, h Header) []byte {
 	start := len(dst)
-	dst = append(binary.BigEndian.AppendUint32(slices.Grow(dst, headerRoom+b.Len()), 0), Version)
-	dst = codec.AppendUint(codec.AppendUint(codec.AppendBytes(dst, h.Format), h.MapVersion), h.Keys)
+	dst = h.append(slices.Grow(dst, headerRoom+b.Len()), Protocol1)
 	dst = append(codec.AppendBytes(dst, b.records), b.answers...)
-	binary.BigEndian.PutUint32(dst[start:], uint32(len(dst)-start-lengthSize))
+	EndFrame(dst[start:])
 	b.Reset()
 	return dst
 }
@@ -144,7 +180,7 @@ func ReadFrame(stream io.Reader, buf *bytes.Buffer) error {
 	return err
 }
 
-// A Parser reads the answers of a frame. What it returns aliases the frame.
+// A Parser reads the answers of a frame of protocol 1. What it returns aliases the frame.
 type Parser struct {
 	Header
 	r       codec.Reader
@@ -155,10 +191,7 @@ type Parser struct {
 // Reset starts on a frame and reads its header.
 func (p *Parser) Reset(frame []byte) {
 	p.r = *codec.NewReader(frame)
-	if size := p.r.Fixed(lengthSize); size == nil || int(binary.BigEndian.Uint32(size)) != p.r.Len() || p.r.Uint64() != Version {
-		p.r.Fail()
-	}
-	p.Header = Header{index.Format(p.r.Text()), p.r.Uint64(), p.r.Uint64()}
+	p.Header = readHeader(&p.r, Protocol1)
 	p.records = p.r.Bytes()
 }
 
@@ -168,8 +201,9 @@ func (p *Parser) Next() (Answer, bool) {
 	if r.Len() == 0 {
 		return Answer{}, false
 	}
-	id, status, n := codec.Uint[uint32](r), codec.Uint[Status](r), r.Count()
-	if id > math.MaxInt32 || status > TooLarge || status != OK && n > 0 {
+	id, status := readOutcome(r)
+	n := r.Count()
+	if status != OK && n > 0 {
 		r.Fail()
 	}
 	p.entries = slices.Grow(p.entries[:0], min(n, r.Len()/valueAt))
@@ -188,7 +222,7 @@ func (p *Parser) Next() (Answer, bool) {
 			r.Fail()
 		}
 	}
-	return Answer{int(id), status, p.entries}, r.Err() == nil
+	return Answer{id, status, p.entries}, r.Err() == nil
 }
 
 // Err reports whether the frame, as far as it was read, is malformed.

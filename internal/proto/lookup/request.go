@@ -6,13 +6,21 @@ package lookup
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/codec"
 )
 
-// Version is the first byte of a request and of a frame's body.
-const Version = 1
+// A Protocol is the first byte of a request, and of the body of each frame that answers it.
+type Protocol uint8
+
+const (
+	// Protocol1 answers with whole records.
+	Protocol1 Protocol = 1
+	// Protocol2 lets a request say which records its sender holds, and names those.
+	Protocol2 Protocol = 2
+)
 
 // The protocol's place under a find URL.
 const (
@@ -26,7 +34,7 @@ const (
 	// MaxQueries bounds a request.
 	MaxQueries = 1024
 	// MaxRequestSize is the size of the largest request.
-	MaxRequestSize = 3 + MaxQueries*(1+index.KeySize)
+	MaxRequestSize = 3 + maxHeldSize + MaxQueries*(1+index.KeySize)
 	// MaxCandidates bounds the distinct keys of one answer.
 	MaxCandidates = 1 << 14
 	// MaxContexts is how many contexts of one provider a key's answer carries unless all are asked for.
@@ -48,42 +56,78 @@ type Query struct {
 // Range returns the keys that q asks for.
 func (q Query) Range() index.Range { return index.Bucket(q.Key, int(q.Bits)) }
 
-// AppendRequest encodes a request. The answer to queries[i] has the ID i.
-func AppendRequest(dst []byte, queries []Query) []byte {
-	return codec.AppendList(append(dst, Version), queries, func(q Query, dst []byte) []byte {
-		head, prefix := q.Bits, q.Range().First
-		if q.All {
-			head |= allFlag
-		}
-		return append(append(dst, head), prefix[:(q.Bits+7)/8]...)
-	})
+// A Request is the body of a POST. The answer to Queries[i] has the ID i.
+type Request struct {
+	Protocol Protocol
+	// Held is zero in protocol 1.
+	Held    Held
+	Queries []Query
 }
 
-var errVersion = errors.New("unknown protocol version")
+// Append encodes r.
+func (r *Request) Append(dst []byte) []byte {
+	dst = append(dst, byte(r.Protocol))
+	if r.Protocol == Protocol2 {
+		dst = r.Held.Append(dst)
+	}
+	return codec.AppendList(dst, r.Queries, Query.Append)
+}
 
-// ParseRequest decodes a request.
-func ParseRequest(request []byte) ([]Query, error) {
-	r := codec.NewReader(request)
-	if r.Uint64() != Version {
-		return nil, errVersion
+// Append encodes q.
+func (q Query) Append(dst []byte) []byte {
+	head, prefix := q.Bits, q.Range().First
+	if q.All {
+		head |= allFlag
 	}
-	n := r.Count()
+	return append(append(dst, head), prefix[:(q.Bits+7)/8]...)
+}
+
+var errVersion = errors.New("unknown protocol version: this server speaks 1 and 2")
+
+// Parse replaces r with a decoded request, and reuses the memory of r.Queries.
+func (r *Request) Parse(request []byte) error {
+	in := codec.NewReader(request)
+	*r = Request{Protocol: codec.Uint[Protocol](in), Queries: r.Queries[:0]}
+	if r.Protocol == Protocol2 {
+		r.Held = ReadHeld(in)
+	} else if r.Protocol != Protocol1 {
+		return errVersion
+	}
+	n := in.Count()
 	if n > MaxQueries {
-		return nil, fmt.Errorf("%d lookups in one request, and the limit is %d", n, MaxQueries)
+		return fmt.Errorf("%d lookups in one request, and the limit is %d", n, MaxQueries)
 	}
-	queries := make([]Query, 0, n)
+	r.Queries = slices.Grow(r.Queries, n)
 	for range n {
-		head := r.Fixed(1)
+		head := in.Fixed(1)
 		if head == nil || head[0]&^allFlag > index.KeyBits {
-			return nil, codec.ErrMalformed
+			return codec.ErrMalformed
 		}
 		q := Query{Bits: head[0] &^ allFlag, All: head[0]&allFlag != 0}
-		copy(q.Key[:], r.Fixed(int(q.Bits+7)/8))
+		prefix := in.Fixed(int(q.Bits+7) / 8)
+		copy(q.Key[:], prefix)
 		// A client that leaves bits set past its prefix leaks them, and should hear of it.
-		if q.Key != q.Range().First {
-			return nil, errors.New("bits are set past the end of a prefix")
+		if spare := q.Bits % 8; spare != 0 && q.Key[q.Bits/8]<<spare != 0 {
+			return errors.New("bits are set past the end of a prefix")
 		}
-		queries = append(queries, q)
+		r.Queries = append(r.Queries, q)
 	}
-	return queries, r.Close()
+	return in.Close()
+}
+
+// AppendRequest encodes a request of protocol 1.
+func AppendRequest(dst []byte, queries []Query) []byte {
+	return (&Request{Protocol: Protocol1, Queries: queries}).Append(dst)
+}
+
+// ParseRequest decodes a request of protocol 1.
+func ParseRequest(request []byte) ([]Query, error) {
+	var r Request
+	if err := r.Parse(request); err != nil {
+		return nil, err
+	}
+	if r.Protocol != Protocol1 {
+		return nil, errVersion
+	}
+	return r.Queries, nil
 }

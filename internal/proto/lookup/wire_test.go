@@ -21,7 +21,7 @@ func TestRequestHoldsOnlyThePrefix(t *testing.T) {
 			t.Errorf("%d bits: %x gave %v, %v", bits, request, got, err)
 		}
 	}
-	if n := len(AppendRequest(nil, slices.Repeat([]Query{{Bits: index.KeyBits}}, MaxQueries))); n != MaxRequestSize {
+	if n := len(AppendRequest(nil, slices.Repeat([]Query{{Bits: index.KeyBits}}, MaxQueries))); n != MaxRequestSize-maxHeldSize {
 		t.Errorf("the largest request takes %d bytes", n)
 	}
 }
@@ -47,7 +47,10 @@ func build(b *Builder, h Header, answers []Answer) []byte {
 func sample(round int) []Answer {
 	answers := []Answer{{ID: 1000, Status: Unavailable}, {ID: 7}}
 	for i := range 20 {
-		e := Entry{index.Key{byte(i)}, []byte("value"), fmt.Append(nil, i%(round+1), " record"), bytes.Repeat([]byte{byte(round)}, 200), i == 3}
+		e := Entry{
+			Key: index.Key{byte(i)}, Value: []byte("value"), More: i == 3,
+			Context: fmt.Append(nil, i%(round+1), " record"), Provider: bytes.Repeat([]byte{byte(round)}, 200),
+		}
 		answers = append(answers, Answer{ID: i, Entries: []Entry{e, e}})
 	}
 	return answers

@@ -70,12 +70,17 @@ type applier struct {
 	snapshot
 	edit   *edit
 	staged [treeCount]batch
+	// position is that of the change being applied.
+	position index.Position
 }
 
 func (a *applier) change(c *index.Change) error {
+	a.position = c.Position
 	for _, p := range c.Providers {
 		p.Sealed = slices.Clone(p.Sealed)
-		a.providers.set(a.edit, p.Number, p)
+		a.providers.set(a.edit, p.Number, providerRecord{p, a.position})
+		a.providerHistory.add(a.position, p.Number)
+		a.lastProvider = max(a.lastProvider, p.Number)
 	}
 	for i := range c.Contexts {
 		if err := a.put(&c.Contexts[i]); err != nil {
@@ -102,17 +107,19 @@ func (a *applier) change(c *index.Change) error {
 }
 
 func (a *applier) put(c *index.Context) error {
-	if c.Generation == 0 || c.Generation > maxGeneration || len(c.Alias) > math.MaxUint16 {
-		return fmt.Errorf("generation %d is not from 1 to 2^56-1, or has an alias of over 65,535 bytes", c.Generation)
+	if c.Generation == 0 || c.Generation > maxGeneration || len(c.Alias) > math.MaxUint8 {
+		return fmt.Errorf("generation %d is not from 1 to 2^56-1, or has an alias of over 255 bytes", c.Generation)
 	}
 	if a.providers.get(c.Provider) == nil {
 		return nil
 	}
-	if len(c.Alias) > 0 && a.contexts.get(c.Generation) == nil {
+	if a.contexts.get(c.Generation) != nil {
+		a.contextHistory.add(a.position, c.Generation)
+	} else if len(c.Alias) > 0 {
 		a.trees[aliasTree].mem.stage(&a.staged[aliasTree], index.Run{Generation: c.Generation, Data: aliasKey(c.Alias)})
 	}
 	var l locator
-	a.records, l = appendRecord(a.records, c)
+	a.records, l = appendRecord(a.records, c, a.position)
 	a.contexts.set(a.edit, c.Generation, l)
 	a.touched = append(a.touched, c.Generation)
 	return nil
@@ -122,6 +129,7 @@ func (a *applier) remove(generations []index.Generation) {
 	for _, g := range generations {
 		if a.contexts.delete(a.edit, g) {
 			a.touched = append(a.touched, g)
+			a.contextHistory.add(a.position, g)
 			a.removals++
 		}
 	}
@@ -132,6 +140,7 @@ func (a *applier) removeProvider(n index.ProviderNumber) {
 	if !a.providers.delete(a.edit, n) {
 		return
 	}
+	a.providerHistory.add(a.position, n)
 	var owned []index.Generation
 	for g, l := range a.contexts.from(0) {
 		if l.provider == n {
@@ -190,8 +199,8 @@ func (s *fileStore) saveRecords(from *snapshot, l *layout) error {
 		return err
 	}
 	e := new(edit)
-	for _, record := range written {
-		record.place = place
+	for i, record := range written {
+		record.place, record.changed = place, fresh[i].changed
 		l.contexts.set(e, record.generation, record.locator)
 	}
 	return nil

@@ -20,7 +20,9 @@ import (
 var update = flag.Bool("update", false, "rewrite the golden file, which is right only with a new format version")
 
 // sample writes a store that uses every field of the format.
-func sample(t *testing.T) (vfs.FS, storetest.Model) {
+func sample(t *testing.T) (vfs.FS, storetest.Model) { return sampleWith(t, index.MaxClasses) }
+
+func sampleWith(t *testing.T, class index.Class) (vfs.FS, storetest.Model) {
 	fs := vfs.NewMem()
 	s := storetest.Opener(Open).Open(t, fs)
 	first := store.Update{Changes: []index.Change{{
@@ -28,7 +30,7 @@ func sample(t *testing.T) (vfs.FS, storetest.Model) {
 		Contexts: []index.Context{
 			{Generation: 1, Provider: 7, Alias: []byte("alias 1"), Sealed: []byte("one")},
 			{Generation: 2, Provider: 7, Sealed: []byte("two")},
-			{Generation: 300, Provider: 7, Sealed: []byte("three hundred")},
+			{Generation: 300, Provider: 7, Class: class, Sealed: []byte("three hundred")},
 		},
 		Runs: []index.Run{
 			storetest.MakeRun(1, 2, []index.Key{{0x12, 0x34, 1}, {0x12, 0x34, 2}, {0xf0}}),
@@ -60,8 +62,18 @@ func TestGoldenBytes(t *testing.T) {
 	if got.String() != string(want) {
 		t.Errorf("the format changed without a new version:\n%s", &got)
 	}
+	opensAs(t, golden, model)
+}
 
-	fs = vfs.NewMem()
+func TestFormat1OpensWhole(t *testing.T) {
+	_, model := sampleWith(t, index.Unclassed)
+	opensAs(t, "testdata/format1.txt", model)
+}
+
+func opensAs(t *testing.T, golden string, model storetest.Model) {
+	want, err := os.ReadFile(golden)
+	must(t, err)
+	fs := vfs.NewMem()
 	must(t, fs.MkdirAll(storetest.Dir, 0o700))
 	for line := range strings.Lines(string(want)) {
 		fields := strings.Fields(line)

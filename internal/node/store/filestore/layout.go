@@ -26,10 +26,20 @@ const (
 // A summary is what a state keeps in memory about everything but its entries.
 type summary struct {
 	state     store.State
-	providers radix[index.ProviderNumber, index.Provider]
+	providers radix[index.ProviderNumber, providerRecord]
 	contexts  contextTable
 	// removals counts the generations removed since Open.
 	removals uint64
+	// lastProvider is at or past the number of every provider.
+	lastProvider    index.ProviderNumber
+	contextHistory  history[index.Generation]
+	providerHistory history[index.ProviderNumber]
+}
+
+type providerRecord struct {
+	index.Provider
+	// changed is as in a locator.
+	changed index.Position
 }
 
 // A layout is a durable state: what the manifest describes. It never changes once saved.
@@ -65,8 +75,8 @@ const (
 	manifestName  = "MANIFEST"
 	manifestDraft = "MANIFEST.new"
 	magic         = "hushdex store\n"
-	// formatVersion covers the manifest and every file that it names.
-	formatVersion = 1
+	// formatVersion covers the manifest and every file that it names. Version 1 is version 2 with every class 0.
+	formatVersion = 2
 )
 
 var errManifest = &store.CorruptError{File: manifestName}
@@ -141,8 +151,8 @@ func decodeManifest(b []byte) (*manifest, error) {
 		return nil, errManifest
 	}
 	r := codec.NewReader(b[checksumSize+len(magic):])
-	if version := r.Uint64(); version != formatVersion {
-		return nil, fmt.Errorf("the store has format %d, and this program reads only format %d", version, formatVersion)
+	if version := r.Uint64(); version < 1 || version > formatVersion {
+		return nil, fmt.Errorf("the store has format %d, and this program reads formats 1 to %d", version, formatVersion)
 	}
 	m := &manifest{lastNumber: codec.Uint[fileNumber](r), state: store.State{Position: codec.Uint[index.Position](r), Note: r.Bytes()}}
 	m.providers = codec.List(r, index.ReadProvider)
@@ -204,9 +214,10 @@ func (s *fileStore) load(m *manifest) (_ *layout, err error) {
 			err = errors.Join(err, closeAll(opened))
 		}
 	}()
-	l.state = m.state
+	l.state, l.contextHistory.complete = m.state, m.state.Position
 	for _, p := range m.providers {
-		l.providers.set(e, p.Number, p)
+		l.providers.set(e, p.Number, providerRecord{Provider: p})
+		l.lastProvider = p.Number
 	}
 	for i, infos := range m.parts {
 		var parts []part

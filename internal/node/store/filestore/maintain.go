@@ -140,7 +140,8 @@ func (s *fileStore) mergeRecords(from *layout, places []uint16) error {
 		e := new(edit)
 		for i, record := range written {
 			record.place = place
-			if at := table.get(record.generation); at != nil && *at == list[i].locator {
+			if at := table.get(record.generation); at != nil && at.place == list[i].place && at.offset == list[i].offset {
+				record.changed = at.changed
 				table.set(e, record.generation, record.locator)
 			} else {
 				stale = append(stale, record)

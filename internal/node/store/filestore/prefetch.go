@@ -104,28 +104,16 @@ func (s *segment) prefetch(ranges []keyRange) (sum uint64) {
 	return sum
 }
 
-// manyContexts is the number from which their records no longer stay in the processor's cache.
-const manyContexts = 10_000
-
-// prefetchRecords starts to fetch the records of up to a window of rows.
+// prefetchRecords starts to fetch up to a window of records.
 //
 //go:noinline
-func (v *view) prefetchRecords(rows []row) (sum byte) {
-	var generations [window]index.Generation
-	var locators [window]*locator
-	rows = rows[:min(len(rows), window)]
-	for i := range rows {
-		generations[i] = rows[i].generation()
-	}
-	v.contexts.getAll(generations[:len(rows)], locators[:])
+func (v *view) prefetchRecords(locators []*locator) (sum byte) {
 	var found [window]locator
-	for i, l := range locators[:len(rows)] {
-		if l != nil {
-			found[i] = *l
-		}
+	for i, l := range locators {
+		found[i] = *l
 	}
 	var records [window][]byte
-	for i := range rows {
+	for i := range locators {
 		if l := &found[i]; l.place != unsaved {
 			if f := v.disk.records[l.place].recordFile; f.memory != nil {
 				records[i] = l.in(f.memory)
@@ -136,7 +124,7 @@ func (v *view) prefetchRecords(rows []row) (sum byte) {
 	}
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() { _ = recover() }()
-	for _, record := range records[:len(rows)] {
+	for _, record := range records[:len(locators)] {
 		if n := len(record); n > 0 {
 			sum += record[0] + record[n/3] + record[2*n/3] + record[n-1]
 		}

@@ -10,11 +10,14 @@ import (
 )
 
 // A locator finds a context's record, which is: checksum | alias | sealed bytes.
-// These 16 bytes are all that a context costs in memory.
+// These 24 bytes are all that a context costs in memory.
 type locator struct {
+	// changed is the position at which the record was last written, or 0 if that was before the store was opened.
+	changed      index.Position
 	provider     index.ProviderNumber
 	offset, size uint32
-	aliasSize    uint16
+	aliasSize    uint8
+	class        index.Class
 	// place indexes a layout's record files; unsaved means the view's own records.
 	place uint16
 }
@@ -30,12 +33,12 @@ type listing struct {
 	locator
 }
 
-func appendRecord(dst []byte, c *index.Context) ([]byte, locator) {
+func appendRecord(dst []byte, c *index.Context, at index.Position) ([]byte, locator) {
 	start := len(dst)
 	dst, _ = extend(dst, checksumSize)
 	dst = append(append(dst, c.Alias...), c.Sealed...)
 	seal(uint64(c.Generation), dst[start:])
-	return dst, locator{c.Provider, uint32(start), uint32(len(dst) - start), uint16(len(c.Alias)), unsaved}
+	return dst, locator{at, c.Provider, uint32(start), uint32(len(dst) - start), uint8(len(c.Alias)), c.Class, unsaved}
 }
 
 func (l *locator) in(records []byte) []byte   { return records[l.offset:][:l.size:l.size] }
@@ -59,15 +62,19 @@ type recordPart struct {
 	deadBytes uint32
 }
 
+// classShift puts a context's class above its provider's 32 bits, where format 1 has zeros.
+const classShift = 32
+
 func decodeRecordIndex(b []byte, body uint32, place uint16) ([]listing, error) {
 	r := codec.NewReader(b)
 	var g index.Generation
 	var end uint64
 	list := codec.List(r, func(r *codec.Reader) listing {
 		g += codec.Uint[index.Generation](r)
-		l := locator{codec.Uint[index.ProviderNumber](r), uint32(end), codec.Uint[uint32](r), codec.Uint[uint16](r), place}
+		owner := r.Uint64()
+		l := locator{0, index.ProviderNumber(owner), uint32(end), codec.Uint[uint32](r), codec.Uint[uint8](r), index.Class(owner >> classShift), place}
 		end += uint64(l.size)
-		if l.size < checksumSize+uint32(l.aliasSize) {
+		if l.size < checksumSize+uint32(l.aliasSize) || owner>>classShift > index.MaxClasses {
 			r.Fail()
 		}
 		return listing{g, l}
@@ -137,7 +144,7 @@ func (d *folder) writeRecords(list []listing, record func(*locator) []byte, cach
 	}()
 	b, previous := codec.AppendCount(nil, len(list)), index.Generation(0)
 	for _, l := range list {
-		b = codec.AppendUint(codec.AppendUint(b, l.generation-previous), l.provider)
+		b = codec.AppendUint(codec.AppendUint(b, l.generation-previous), uint64(l.class)<<classShift|uint64(l.provider))
 		b, previous = codec.AppendUint(codec.AppendUint(b, l.size), l.aliasSize), l.generation
 		w.pending = append(w.pending, record(&l.locator)...)
 		if err := w.spill(hugePage); err != nil {

@@ -102,9 +102,16 @@ type batch struct {
 	starts  []int // of the sequences not yet merged
 	spare   []row
 	extents []extent
+	// keepData makes the values of earlier rows outlast a reset.
+	keepData bool
 }
 
-func (b *batch) reset() { b.rows, b.data, b.starts = b.rows[:0], b.data[:0], b.starts[:0] }
+func (b *batch) reset() {
+	b.rows, b.starts = b.rows[:0], b.starts[:0]
+	if !b.keepData {
+		b.data = b.data[:0]
+	}
+}
 
 // endSequence notes that the rows from start on are in order. Sequences of like
 // size merge at once, which keeps the whole sort at n log k.

@@ -154,7 +154,7 @@ func TestCrowdsCostOnlyThemselves(t *testing.T) {
 		next, _ := hot.Next()
 		for _, k := range append(inSlot[:500:500], next, index.Key{0x80, 0, 0, 6, 255}) {
 			_, err := v.Scan(index.Exact(k), 1, &buf)
-			if read := len(buf.Work.(*batch).data); err != nil || read > 3*blockBytes {
+			if read := len(buf.Work.(*work).data); err != nil || read > 3*blockBytes {
 				t.Fatalf("a neighbour of the crowd read %d bytes, error %v", read, err)
 			}
 		}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -63,15 +62,17 @@ func (s *summary) State() store.State { return s.state }
 
 func (s *summary) Provider(n index.ProviderNumber) (index.Provider, bool) {
 	if p := s.providers.get(n); p != nil {
-		return *p, true
+		return p.Provider, true
 	}
 	return index.Provider{}, false
 }
 
+func (s *summary) LastProvider() index.ProviderNumber { return s.lastProvider }
+
 func (s *summary) Providers() []index.Provider {
 	list := make([]index.Provider, 0, s.providers.len)
 	for _, p := range s.providers.from(0) {
-		list = append(list, *p)
+		list = append(list, p.Provider)
 	}
 	return list
 }
@@ -100,53 +101,7 @@ func (v *view) context(g index.Generation, l *locator) (index.Context, error) {
 	if err != nil {
 		return index.Context{}, err
 	}
-	return index.Context{Generation: g, Provider: l.provider, Alias: l.alias(record), Sealed: l.sealed(record)}, nil
-}
-
-func (v *view) Scan(r index.Range, maxKeys int, buf *store.Buffer) (more bool, err error) {
-	b, ok := buf.Work.(*batch)
-	if !ok {
-		b = new(batch)
-		buf.Work = b
-	}
-	buf.Matches, buf.Scratch = buf.Matches[:0], buf.Scratch[:0]
-	keys, previous := 0, key{}
-	// A key has two entries on average; the least budget takes any usual bucket at once.
-	budget := max(min(maxKeys, chunkBytes/64)*64, 8<<10)
-	err = v.trees[entryTree].walk(b, keyRange{keyOf(r.First[:]), keyOf(r.Last[:])}, budget, func() (bool, error) {
-		for i := range b.rows {
-			if i%window == 0 && v.contexts.len >= manyContexts {
-				v.prefetchRecords(b.rows[i:])
-			}
-			found := &b.rows[i]
-			l := v.contexts.get(found.generation())
-			if l == nil || (i > 0 && found.twin(&b.rows[i-1])) {
-				continue
-			}
-			if keys == 0 || found.key() != previous {
-				more = keys >= maxKeys
-				if more {
-					return false, nil
-				}
-				keys, previous = keys+1, found.key()
-			}
-			record, err := v.record(found.generation(), l, &buf.Scratch)
-			if err != nil {
-				return false, err
-			}
-			var value []byte
-			buf.Scratch, value = extend(buf.Scratch, int(found.size()))
-			copyValue(value, found.value(b.data))
-			var added []store.Match
-			buf.Matches, added = extend(buf.Matches, 1)
-			m := &added[0]
-			previous.put(&m.Key)
-			m.Provider, m.Generation = l.provider, found.generation()
-			m.Value, m.Context = slices.Clip(value), l.sealed(record)
-		}
-		return true, nil
-	})
-	return more, err
+	return index.Context{Generation: g, Provider: l.provider, Class: l.class, Alias: l.alias(record), Sealed: l.sealed(record)}, nil
 }
 
 func aliasKey(alias []byte) []byte {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"reflect"
 	"slices"
 
@@ -66,7 +67,8 @@ func (m Model) Matches(r index.Range) (list []store.Match) {
 	for e, value := range m.entries {
 		if r.Contains(e.key) {
 			c := m.contexts[e.generation]
-			list = append(list, store.Match{Key: e.key, Provider: c.Provider, Generation: e.generation, Value: value, Context: c.Sealed})
+			list = append(list, store.Match{Key: e.key, Provider: c.Provider, Generation: e.generation, Class: c.Class,
+				Hidden: m.providers[c.Provider].Hidden, Value: value, Context: c.Sealed})
 		}
 	}
 	slices.SortFunc(list, func(a, b store.Match) int {
@@ -86,35 +88,33 @@ func (m Model) dedup(run index.Run) index.Run {
 }
 
 func sameMatch(a, b store.Match) bool {
-	return a.Key == b.Key && a.Generation == b.Generation && a.Provider == b.Provider &&
+	return a.Key == b.Key && a.Generation == b.Generation && a.Provider == b.Provider && a.Class == b.Class && a.Hidden == b.Hidden &&
 		bytes.Equal(a.Value, b.Value) && bytes.Equal(a.Context, b.Context)
 }
 
 func sameContext(a, b index.Context) bool { return bytes.Equal(a.Append(nil), b.Append(nil)) }
 
 // CheckScan pages through r and compares what it finds with the model.
-func (m Model) CheckScan(v store.View, r index.Range, maxKeys int) error {
+func (m Model) CheckScan(v store.View, r index.Range, limit int) error {
 	var buf store.Buffer
 	for want := m.Matches(r); ; {
-		more, err := v.Scan(r, maxKeys, &buf)
+		more, err := v.Scan(r, limit, &buf)
+		if err == nil {
+			_, err = v.ReadContexts(buf.Matches, func(*store.Match) bool { return true }, math.MaxInt, &buf)
+		}
 		if err != nil {
 			return err
 		}
-		n, keys := 0, 0
-		for ; n < len(want); n++ {
-			if n == 0 || want[n].Key != want[n-1].Key {
-				if keys == maxKeys {
-					break
-				}
-				keys++
-			}
+		n := min(limit, len(want))
+		for n < len(want) && want[n].Key == want[n-1].Key {
+			n++
 		}
 		if !slices.EqualFunc(buf.Matches, want[:n], sameMatch) {
 			return fmt.Errorf("scan of %x: got %d matches, which differ from the %d wanted", r, len(buf.Matches), n)
 		}
 		want = want[n:]
-		if (!more && len(want) > 0) || (more && keys < maxKeys) {
-			return fmt.Errorf("scan of %x: more is %v after %d keys, with %d matches to go", r, more, keys, len(want))
+		if (!more && len(want) > 0) || (more && n < limit) {
+			return fmt.Errorf("scan of %x: more is %v after %d matches, with %d to go", r, more, n, len(want))
 		}
 		if !more || buf.Matches[n-1].Key == r.Last {
 			return nil

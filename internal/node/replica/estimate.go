@@ -1,0 +1,96 @@
+package replica
+
+import (
+	"encoding/binary"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/node/store"
+)
+
+const (
+	// The median of 7 samples of 128 keys or more is usually within 4% of the
+	// truth, and ignores a spot that someone has aimed hashes at.
+	estimateSamples = 7
+	sampleKeys      = 128
+	// A sample reads more entries, between these bounds, until it has its keys.
+	minSampleEntries = 384
+	maxSampleEntries = 6 << 10
+	// maxHiddenRatio keeps the estimate up while nearly all that is stored is hidden.
+	// Prefixes would otherwise get so short that a lookup had to pass millions of entries.
+	maxHiddenRatio = 64
+)
+
+// A keyEstimator estimates the index's distinct visible keys, from which readers size their
+// prefixes. Keys are uniform, so the density at a few spots gives the total.
+type keyEstimator struct {
+	keys atomic.Uint64
+	// seed picks the spots. They stay the same, so they stay cached and the estimate does not flicker.
+	seed uint64
+}
+
+// KeyEstimate returns about how many distinct keys the whole index shows, as of the node's
+// last write to its store. It is 0 if the node holds no shard. Any goroutine may call it.
+func (r *Replica) KeyEstimate() uint64 { return r.estimator.keys.Load() }
+
+// update takes about 100 µs. Only the store's one writer calls it.
+func (e *keyEstimator) update(view store.View, held index.Spans) {
+	if len(held) == 0 {
+		e.keys.Store(0)
+		return
+	}
+	buf := sampleBuffers.Get().(*store.Buffer)
+	defer sampleBuffers.Put(buf)
+	random := rand.New(rand.NewPCG(e.seed, 0))
+	var estimates []float64
+	for range estimateSamples {
+		r := held[random.IntN(len(held))].Range()
+		binary.BigEndian.PutUint64(r.First[:], r.First.Head()+random.Uint64N((r.Last.Head()-r.First.Head())/2))
+		// Damage is for lookups and the scrub to report. The other samples will do.
+		if estimate, err := sample(view, r, buf); err == nil {
+			estimates = append(estimates, estimate)
+		}
+	}
+	if len(estimates) > 0 {
+		slices.Sort(estimates)
+		e.keys.Store(uint64(min(estimates[len(estimates)/2], 1<<62)) + 1)
+	}
+}
+
+var sampleBuffers = sync.Pool{New: func() any { return new(store.Buffer) }}
+
+// sample scales the keys at the start of r to the whole index.
+func sample(view store.View, r index.Range, buf *store.Buffer) (float64, error) {
+	for limit := minSampleEntries; ; limit *= 4 {
+		more, err := view.Scan(r, limit, buf)
+		if err != nil {
+			return 0, err
+		}
+		visible, stored, last := countKeys(buf.Matches)
+		if !more {
+			last = r.Last
+		} else if visible < sampleKeys && limit < maxSampleEntries {
+			continue
+		}
+		share := math.Ldexp(float64(last.Head()-r.First.Head())+1, -64)
+		return max(float64(visible), float64(stored)/maxHiddenRatio) / share, nil
+	}
+}
+
+func countKeys(matches []store.Match) (visible, stored int, last index.Key) {
+	counted := false
+	for i := range matches {
+		m := &matches[i]
+		if i == 0 || m.Key != last {
+			stored, last, counted = stored+1, m.Key, false
+		}
+		if !m.Hidden && !counted {
+			visible, counted = visible+1, true
+		}
+	}
+	return visible, stored, last
+}

@@ -1,0 +1,105 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
+	"github.com/hushdex/hushdex/internal/proto/replication"
+)
+
+// A recordsVersion says which version of the records a snapshot's view has, and which others it can be compared with.
+type recordsVersion struct {
+	// mark is zero if the records are partly copied, or the epoch of their position is not known.
+	mark    lookup.Mark
+	cluster replication.ClusterID
+	marks   knownMarks
+	// oldest is the position from which the store has seen every change.
+	oldest index.Position
+	newest index.Generation
+}
+
+// recordsVersion notes how far d's log has come, and describes its view.
+func (d *disk) recordsVersion() recordsVersion {
+	d.marks = d.marks.with(d.note.Mark).with(d.durable)
+	if !d.note.exact() {
+		return recordsVersion{}
+	}
+	v := recordsVersion{cluster: d.note.Cluster, marks: d.marks, oldest: max(d.openedAt, d.note.ExactFrom), newest: d.note.Newest}
+	if epoch := d.marks.epochAt(d.position()); epoch != 0 {
+		v.mark = lookup.Mark{Cluster: uint64(v.cluster), Epoch: uint64(epoch), Position: d.position()}
+	}
+	return v
+}
+
+// Records is one published version of a node's records. It needs no lease, so it may be old, and is
+// no ground for an answer. It is safe for concurrent use, and what it returns is valid until Release.
+type Records Reading
+
+// Records pins the newest version that the node has, or returns nil if it has no store. Any goroutine may call it.
+func (r *Replica) Records() *Records { return (*Records)(r.reading()) }
+
+// Records returns the reading's version of the records. It lasts as long as the reading, and is not released by itself.
+func (v *Reading) Records() *Records { return (*Records)(v) }
+
+// Release ends the pin.
+func (v *Records) Release() { (*Reading)(v).Release() }
+
+// Position returns the position of this version.
+func (v *Records) Position() index.Position { return v.at.view.State().Position }
+
+// Held says what this version holds: every record. It is zero while the node cannot name its version.
+func (v *Records) Held() lookup.Held {
+	version := &v.at.records
+	if version.mark == (lookup.Mark{}) {
+		return lookup.Held{}
+	}
+	held := lookup.Held{Mark: version.mark, Providers: v.at.view.LastProvider()}
+	held.Contexts[0] = lookup.Generations{End: version.newest + 1}
+	return held
+}
+
+// Knows reports whether m lies on the node's log, and the node has seen every change since. It may lie among the pending changes.
+func (v *Records) Knows(m lookup.Mark) bool {
+	version := &v.at.records
+	return m.Cluster == uint64(version.cluster) && m.Position >= version.oldest &&
+		version.marks.includes(replication.Mark{Position: m.Position, Epoch: replication.Epoch(m.Epoch)})
+}
+
+// Pending reports whether a change that the node has past this version touches one of an entry's records.
+func (v *Records) Pending(g index.Generation, p index.ProviderNumber) bool {
+	return slices.ContainsFunc(v.at.pending, func(pc *pendingChanges) bool { return pc.touchRecords(g, p) })
+}
+
+// Describe is store.View.Describe.
+func (v *Records) Describe(matches []store.Match) (allLive bool) { return v.at.view.Describe(matches) }
+
+// Read is store.View.ReadContexts.
+func (v *Records) Read(matches []store.Match, wanted func(*store.Match) bool, limit int, buf *store.Buffer) (size int, err error) {
+	size, err = v.at.view.ReadContexts(matches, wanted, limit, buf)
+	return size, v.check(err)
+}
+
+// Contexts is store.View.Contexts.
+func (v *Records) Contexts(after index.Generation, limit int) ([]index.Context, error) {
+	list, err := v.at.view.Contexts(after, limit)
+	return list, v.check(err)
+}
+
+// Changed is store.View.Changed.
+func (v *Records) Changed(since index.Position) (contexts []index.Generation, providers []index.ProviderNumber, known bool) {
+	return v.at.view.Changed(since)
+}
+
+// Provider is store.View.Provider.
+func (v *Records) Provider(n index.ProviderNumber) (p index.Provider, found bool) {
+	return v.at.view.Provider(n)
+}
+
+func (v *Records) check(err error) error {
+	if err != nil {
+		return (*Reading)(v).failed(err)
+	}
+	return nil
+}

@@ -1,0 +1,141 @@
+package filestore
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/node/store"
+)
+
+// work is a store.Buffer's Work.
+type work struct {
+	batch
+	// records holds what a long list of matches has read, since thousands of them may share one large record.
+	records map[index.Generation][]byte
+}
+
+func workOf(buf *store.Buffer) *work {
+	w, ok := buf.Work.(*work)
+	if !ok {
+		w = &work{batch{keepData: true}, map[index.Generation][]byte{}}
+		buf.Work = w
+	}
+	return w
+}
+
+func (v *view) Scan(r index.Range, limit int, buf *store.Buffer) (more bool, err error) {
+	b := &workOf(buf).batch
+	buf.Matches, b.data = buf.Matches[:0], b.data[:0]
+	// The least budget takes any usual bucket at once.
+	budget := max(min(limit, chunkBytes/32)*32, 8<<10)
+	err = v.trees[entryTree].walk(b, keyRange{keyOf(r.First[:]), keyOf(r.Last[:])}, budget, func() (bool, error) {
+		more = v.match(b, limit, buf)
+		return !more, nil
+	})
+	return more, err
+}
+
+// match adds b's live rows to buf.Matches, and reports whether the limit made it leave some out.
+func (v *view) match(b *batch, limit int, buf *store.Buffer) (more bool) {
+	for start := 0; start < len(b.rows); start += window {
+		rows := b.rows[start:min(start+window, len(b.rows))]
+		var generations [window]index.Generation
+		var locators [window]*locator
+		for i := range rows {
+			generations[i] = rows[i].generation()
+		}
+		v.contexts.getAll(generations[:len(rows)], locators[:])
+		n := len(buf.Matches)
+		matches, _ := extend(buf.Matches, len(rows))
+		for i := range rows {
+			found := &rows[i]
+			if locators[i] == nil || (start+i > 0 && found.twin(&b.rows[start+i-1])) {
+				continue
+			}
+			if n >= limit && (n == 0 || found.key() != keyOf(matches[n-1].Key[:])) {
+				buf.Matches = matches[:n]
+				return true
+			}
+			m := &matches[n]
+			found.key().put(&m.Key)
+			m.Generation, m.Value, m.Context = generations[i], found.value(b.data), nil
+			v.describe(m, locators[i])
+			n++
+		}
+		buf.Matches = matches[:n]
+	}
+	return false
+}
+
+func (v *view) describe(m *store.Match, l *locator) {
+	p := v.providers.get(l.provider)
+	m.Provider, m.Class, m.ContextChanged = l.provider, l.class, l.changed
+	m.Hidden, m.ProviderChanged = p.Hidden, p.changed
+}
+
+func (v *view) Describe(matches []store.Match) (allLive bool) {
+	for some := range slices.Chunk(matches, window) {
+		var generations [window]index.Generation
+		var locators [window]*locator
+		for i := range some {
+			generations[i] = some[i].Generation
+		}
+		v.contexts.getAll(generations[:len(some)], locators[:])
+		for i := range some {
+			if locators[i] == nil {
+				return false
+			}
+			v.describe(&some[i], locators[i])
+		}
+	}
+	return true
+}
+
+func (v *view) ReadContexts(matches []store.Match, wanted func(*store.Match) bool, limit int, buf *store.Buffer) (size int, err error) {
+	buf.Scratch = buf.Scratch[:0]
+	var read map[index.Generation][]byte
+	if len(matches) > 2*window {
+		read = workOf(buf).records
+		defer clear(read)
+	}
+	for some := range slices.Chunk(matches, window) {
+		var picked [window]*store.Match
+		var generations [window]index.Generation
+		var locators [window]*locator
+		n := 0
+		for i := range some {
+			if m := &some[i]; !wanted(m) {
+				continue
+			} else if record, found := read[m.Generation]; found {
+				m.Context = record
+			} else {
+				picked[n], generations[n] = m, m.Generation
+				n++
+			}
+		}
+		if n == 0 {
+			continue
+		}
+		v.contexts.getAll(generations[:n], locators[:])
+		if i := slices.Index(locators[:n], nil); i >= 0 {
+			return size, fmt.Errorf("generation %d is not live", generations[i])
+		}
+		v.prefetchRecords(locators[:n])
+		for i, l := range locators[:n] {
+			record, err := v.record(generations[i], l, &buf.Scratch)
+			if err != nil {
+				return size, err
+			}
+			picked[i].Context = l.sealed(record)
+			size += len(picked[i].Context)
+			if size > limit {
+				return size, nil
+			}
+			if read != nil {
+				read[generations[i]] = picked[i].Context
+			}
+		}
+	}
+	return size, nil
+}

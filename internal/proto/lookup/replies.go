@@ -1,0 +1,54 @@
+package lookup
+
+import (
+	"encoding/binary"
+
+	"github.com/hushdex/hushdex/internal/platform/codec"
+)
+
+// A Reply settles one query in protocol 2. Only an OK reply has a bucket.
+type Reply struct {
+	ID     int
+	Status Status
+	Bucket Bucket
+}
+
+// BeginFrame appends the start of a frame of protocol 2. Replies are appended to it, and EndFrame completes it.
+func BeginFrame(dst []byte, h Header) []byte { return h.append(dst, Protocol2) }
+
+// Append adds r to a frame. The caller keeps the frame within MaxFrameSize, which any one reply fits.
+func (r Reply) Append(frame []byte) []byte {
+	return codec.AppendBytes(append(codec.AppendCount(frame, r.ID), byte(r.Status)), r.Bucket)
+}
+
+// EndFrame completes a frame, given its bytes from the first that BeginFrame appended.
+func EndFrame(frame []byte) { binary.BigEndian.PutUint32(frame, uint32(len(frame)-lengthSize)) }
+
+// Replies reads a frame of protocol 2. What it returns aliases the frame.
+type Replies struct {
+	Header
+	r codec.Reader
+}
+
+// Reset starts on a frame and reads its header.
+func (p *Replies) Reset(frame []byte) {
+	p.r = *codec.NewReader(frame)
+	p.Header = readHeader(&p.r, Protocol2)
+}
+
+// Next returns the next reply without looking into its bucket, or false at the end or on an error.
+func (p *Replies) Next() (Reply, bool) {
+	r := &p.r
+	if r.Len() == 0 {
+		return Reply{}, false
+	}
+	id, status := readOutcome(r)
+	bucket := r.Bytes()
+	if status != OK && len(bucket) > 0 {
+		r.Fail()
+	}
+	return Reply{id, status, bucket}, r.Err() == nil
+}
+
+// Err reports whether the frame, as far as it was read, is malformed.
+func (p *Replies) Err() error { return p.r.Err() }
