@@ -30,15 +30,22 @@ name, value, unit and wrong to standard output.`,
 	flags := group.PersistentFlags()
 	flags.BoolVar(&o.Quick, "quick", false, "use little data and short runs, to finish in under two minutes")
 	flags.Uint64Var(&o.Seed, "seed", 1, "the workload's seed")
-	flags.Uint64Var(&o.Hashes, "hashes", 0, "distinct hashes in the index (default 50 million; with --quick, 250,000 a server core)")
-	flags.IntVar(&o.Ads, "ads", 0, "advertisements in replay's chain (default 100,000; with --quick, 20,000), or in contexts (5 million; 100,000)")
+	flags.Uint64Var(&o.Hashes, "hashes", 0, "distinct hashes in the index (default 2^26; with --quick, 2^21); a power of two gives 16 candidates")
+	flags.IntVar(&o.Contexts, "contexts", 0, "contexts that hold them (default a million; with --quick, 40,000)")
+	flags.IntVar(&o.Ads, "ads", 0, "advertisements in replay's chain (default 100,000; with --quick, 20,000)")
 	flags.Func("format", "`name` of the cluster's format (default "+string(index.DefaultFormat)+"; ipni for lookup-ipni)", func(name string) (err error) {
 		o.Format, err = index.ParseFormat(name)
 		return err
 	})
 	flags.IntVar(&o.Candidates, "candidates", 0, "how many hashes a prefix lookup hides among (default: the client's)")
-	flags.IntVar(&o.Clients, "clients", 0, "how many clients share the lookups (default 4)")
-	flags.IntVar(&o.Nodes, "nodes", 0, "nodes in the cluster (default 3; 12 for hot-key and lookup-forwarded)")
+	flags.IntVar(&o.Gateways, "clients", 0, "how many gateways there are (default 32)")
+	flags.IntVar(&o.Apps, "apps", 0, "how many apps there are (default 10,000)")
+	appShare := flags.Float64("app-share", 0, "`share` of the lookups that come from apps (default: the benchmark's)")
+	fronts := flags.Int("fronts", 0, "fronts in the cluster; 0 for a build that has none (default: the benchmark's)")
+	flags.BoolVar(&o.Plain, "plain", false, "serve readers without TLS")
+	flags.Var(&o.ServerCores, "server-cores", "the servers' cores, such as 0-5, instead of --cores")
+	flags.Var(&o.ReaderCores, "reader-cores", "the cores of the providers and readers (default: the rest)")
+	flags.IntVar(&o.Nodes, "nodes", 0, "nodes in the cluster (default 3; 12 for hot-key and lookup-apps)")
 	flags.IntVar(&o.Cores, "cores", 0, "cores for all servers together, at most half of those allowed (default 6)")
 	flags.Float64Var(&o.Rate, "rate", 0, "lookups a second to take as the held rate, instead of searching for it")
 	flags.BoolVar(&o.Idle, "idle", false, "ingest nothing while lookups run")
@@ -60,6 +67,12 @@ name, value, unit and wrong to standard output.`,
 			Args:  cobra.NoArgs,
 			RunE: func(cmd *cobra.Command, _ []string) error {
 				o.Log = slog.Default()
+				if flags.Changed("app-share") {
+					o.AppShare = appShare
+				}
+				if flags.Changed("fronts") {
+					o.Fronts = fronts
+				}
 				report, err := b.Run(cmd.Context(), o)
 				if report == nil {
 					return err

@@ -41,7 +41,7 @@ needs: each draws its own hashes, and --start lines up their seconds.
 	flags.StringVar((*string)(&f.reader.Protocol), "protocol", string(load.Prefix), "prefix, exact or ipni")
 	flags.StringVar(&f.reader.Providers, "providers", "", "for protocol ipni: `URL` that serves /providers")
 	flags.IntVar(&f.reader.Candidates, "candidates", 0, "how many hashes a prefix lookup hides among (default: the client's)")
-	flags.IntVar(&f.reader.Clients, "clients", 1, "how many clients share the lookups")
+	flags.IntVar(&f.reader.Gateways, "clients", 1, "how many clients share the lookups")
 	flags.Float64Var(&f.plan.Rate, "rate", 1000, "lookups a second")
 	flags.DurationVar(&f.plan.Duration, "duration", time.Minute, "how long to offer them")
 	flags.Int64Var(&f.start, "start", 0, "Unix `time` at which to begin; until then lookups run uncounted, to connect")

@@ -37,7 +37,7 @@ up hashes from every advertisement. It fails on any wrong answer.`,
 			return err
 		}
 		defer publishers.Close()
-		how := load.ReaderOptions{Protocol: load.Protocol(*protocol), Find: cluster.Find, Providers: slices.Concat(flags.options.Status, cluster.Ingest)[0]}
+		how := load.ReaderOptions{Protocol: load.Protocol(*protocol), Find: cluster.Find, Gateways: 4, Providers: slices.Concat(flags.options.Status, cluster.Ingest)[0]}
 		reader, err := load.NewReader(how)
 		if err != nil {
 			return err

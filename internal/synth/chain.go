@@ -18,7 +18,8 @@ type chain struct {
 	building sync.Mutex // held throughout build
 
 	mu     sync.RWMutex
-	cids   []cid.Cid // by Seq
+	first  int // the Seq of cids[0]
+	cids   []cid.Cid
 	ads    map[cid.Cid][]byte
 	chunks map[cid.Cid]chunk
 }
@@ -27,20 +28,37 @@ func newChain(w *World, p *Provider) *chain {
 	return &chain{world: w, provider: p, ads: map[cid.Cid][]byte{}, chunks: map[cid.Cid]chunk{}}
 }
 
+// startAt forgets all blocks, and goes on from advertisement seq, which has that CID.
+// An index that has applied it never asks for them.
+func (c *chain) startAt(seq int, id cid.Cid) {
+	c.building.Lock()
+	defer c.building.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.first, c.cids, c.ads, c.chunks = seq, []cid.Cid{id}, map[cid.Cid][]byte{}, map[cid.Cid]chunk{}
+}
+
+// unforgotten returns the advertisements up to last that cid may be asked for.
+func (c *chain) unforgotten(last *Ad) Script {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.provider.Chain[min(c.first, last.Seq+1) : last.Seq+1]
+}
+
 // cid returns the CID of advertisement seq, after building the chain that far.
 func (c *chain) cid(seq int) cid.Cid {
 	c.mu.RLock()
-	cids := c.cids
+	cids, i := c.cids, seq-c.first
 	c.mu.RUnlock()
-	if seq < len(cids) {
-		return cids[seq]
+	if i < len(cids) {
+		return cids[i]
 	}
 	c.building.Lock()
 	defer c.building.Unlock()
-	for len(c.cids) <= seq {
-		c.build(c.provider.Chain[len(c.cids)])
+	for c.first+len(c.cids) <= seq {
+		c.build(c.provider.Chain[c.first+len(c.cids)])
 	}
-	return c.cids[seq]
+	return c.cids[seq-c.first]
 }
 
 func (c *chain) build(ad *Ad) {
@@ -53,7 +71,7 @@ func (c *chain) build(ad *Ad) {
 		c.mu.Unlock()
 	}
 	if ad.Seq > 0 {
-		previous = c.cids[ad.Seq-1]
+		previous = c.cids[len(c.cids)-1]
 	}
 	block := ad.encode(previous, entries)
 	id := c.provider.cidOf(block)

@@ -10,10 +10,7 @@ import (
 	"sort"
 	"time"
 
-	"github.com/ipfs/go-cid"
 	"github.com/ipni/go-libipni/announce/message"
-	"github.com/ipni/go-libipni/find/model"
-	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -70,43 +67,6 @@ func (s *Publishers) countIndexed(ctx context.Context, p *publisher, first, n in
 		return 0
 	}
 	return 1 + sort.Search(n-1, func(i int) bool { return missing(i + 1) })
-}
-
-// Resume releases what the index has acknowledged of these chains in an earlier run.
-// Call it before anything is played.
-func (s *Publishers) Resume(ctx context.Context) error {
-	var listed []model.ProviderInfo
-	if err := s.ask(ctx, s.options.Providers, new(int), http.MethodGet, "/providers", nil, &listed); err != nil {
-		return err
-	}
-	lasts := map[string]cid.Cid{}
-	for _, info := range listed {
-		lasts[string(info.AddrInfo.ID)] = info.LastAdvertisement
-	}
-	var group errgroup.Group
-	for _, p := range s.publishers {
-		if p != nil && lasts[string(p.provider.ID)].Defined() {
-			group.Go(func() error { return s.resume(ctx, p, lasts[string(p.provider.ID)]) })
-		}
-	}
-	return group.Wait()
-}
-
-func (s *Publishers) resume(ctx context.Context, p *publisher, last cid.Cid) error {
-	for _, ad := range p.provider.Chain {
-		if ctx.Err() != nil {
-			return context.Cause(ctx)
-		}
-		if s.CID(ad) == last {
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			p.acknowledged = ad.Seq + 1
-			s.progress.RaiseCeiling(p.provider, ad.Done())
-			s.progress.RaiseFloor(p.provider, ad.Done())
-			return nil
-		}
-	}
-	return fmt.Errorf("the index has more of %s's chain than this workload: use a longer stream or another seed", p.provider.ID)
 }
 
 // ask tries each of urls once until one succeeds. It starts at number via, and leaves

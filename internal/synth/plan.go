@@ -14,6 +14,11 @@ const (
 	whales = 2
 	// crowdedHashes is how many hashes, from 0, are in a large share of all contexts.
 	crowdedHashes = 32
+	// With Config.Contexts, the contexts of full size hold one hash in fullSizeShare: so few that
+	// a bucket's entries rarely share a record, and enough for minutes of repeats.
+	fullSizeShare = 8
+	// Only the newest changeable contexts are removed or revised, which keeps planning linear.
+	changeable = 1 << 15
 )
 
 // A planner writes the standard scripts.
@@ -23,6 +28,8 @@ type planner struct {
 	// minted is how many distinct hashes there are, and entries how many entries.
 	minted, entries, whaleEntries uint64
 	turn                          int
+	// largest bounds the size of the next contexts, and crowding is the share of them that hold hash 0.
+	largest, crowding float64
 	// live is the contexts that may be removed or shrink. Those of Base then pass to
 	// repeated, where they keep their sizes, so that the stream is the same at any length.
 	live, repeated []*Context
@@ -33,13 +40,20 @@ func (w *World) planStandard() {
 		w.addProvider("standard", n)
 	}
 	p := planner{World: w, rng: rand.New(rand.NewPCG(w.derive("plan"), 0))}
-	for p.minted < w.Config.Hashes {
-		size := min(p.drawSize(), 2*(w.Config.Hashes-p.minted))
-		w.Base = append(w.Base, p.fill(w.addContext(p.drawProvider(size)), nil, size, w.Config.Hashes))
-		w.Base = append(w.Base, p.maybeChange(size, w.Config.Hashes)...)
+	var small []*Context
+	if hashes, contexts := w.Config.Hashes, w.Config.Contexts; contexts == 0 {
+		// Below 50 million hashes the sizes shrink with the world, which still gives every provider an advertisement.
+		p.crowding = 0.25
+		p.planBase(hashes, float64(hashes/50))
+	} else {
+		p.crowding = 0.005
+		inSmall := hashes - hashes/fullSizeShare
+		p.planBase(inSmall, largestFor(2*float64(inSmall)/float64(contexts)))
+		small, p.live = p.live, nil
+		p.planBase(hashes, float64(hashes/fullSizeShare))
 	}
 	if w.Config.Again {
-		for _, c := range p.live {
+		for _, c := range slices.Concat(small, p.live) {
 			w.Again = append(w.Again, c.resend(p.rng.Uint64(), Range{}))
 		}
 	}
@@ -51,21 +65,39 @@ func (w *World) planStandard() {
 	}
 }
 
-// drawSize is log-uniform. Below 50 million hashes the sizes shrink with the world,
-// which keeps about 700 advertisements: enough for every provider to have one.
-func (p *planner) drawSize() uint64 {
-	largest := p.largest()
-	smallest := max(largest/1000, 2)
-	return uint64(smallest * math.Pow(largest/smallest, p.rng.Float64()))
+// planBase adds contexts of up to largest entries until there are that many hashes.
+func (p *planner) planBase(hashes uint64, largest float64) {
+	p.largest = min(max(largest, 8), largestAd)
+	for p.minted < hashes {
+		size := min(p.drawSize(), 2*(hashes-p.minted))
+		p.Base = append(p.Base, p.fill(p.addContext(p.drawProvider(size)), nil, size, hashes))
+		p.Base = append(p.Base, p.maybeChange(size, hashes)...)
+	}
 }
 
-func (p *planner) largest() float64 { return min(max(float64(p.Config.Hashes/50), 8), largestAd) }
+func smallestFor(largest float64) float64 { return max(largest/1000, 2) }
+
+// largestFor returns the bound under which drawSize has the given mean.
+func largestFor(mean float64) float64 {
+	largest := 8 * mean
+	for range 20 {
+		smallest := smallestFor(largest)
+		largest = max(smallest+mean*math.Log(largest/smallest), 8)
+	}
+	return largest
+}
+
+// drawSize is log-uniform.
+func (p *planner) drawSize() uint64 {
+	smallest := smallestFor(p.largest)
+	return uint64(smallest * math.Pow(p.largest/smallest, p.rng.Float64()))
+}
 
 // drawProvider gives the whales large advertisements while they are short of their
 // half, and the others the rest in turn.
 func (p *planner) drawProvider(size uint64) *Provider {
 	others := p.Config.Providers - whales
-	if others <= 0 || 2*p.whaleEntries+size <= p.entries && float64(size) > p.largest()/4 {
+	if others <= 0 || 2*p.whaleEntries+size <= p.entries && float64(size) > p.largest/4 {
 		p.whaleEntries += size
 		return p.Providers[p.rng.IntN(min(whales, p.Config.Providers))]
 	}
@@ -82,14 +114,14 @@ func (p *planner) mint(n, limit uint64) Range {
 
 // fill starts a generation of c with kept and about size more hashes. It keeps two
 // entries per hash by borrowing from the oldest quarter of the hashes, so that the
-// others have one entry each. Hash i < crowdedHashes is in one context of 4(i+1).
+// others have one entry each. Hash i < crowdedHashes is in 1/(i+1) as many contexts as hash 0.
 func (p *planner) fill(c *Context, kept Entries, size, limit uint64) *Ad {
 	entries := kept
 	if pool := p.minted / 4; pool > crowdedHashes && len(kept) == 0 {
 		lacking := max(int64(2*p.minted+size)-int64(p.entries), 0) / 2
 		n := min(uint64(lacking), size-1, pool-crowdedHashes)
 		first := crowdedHashes + p.rng.Uint64N(pool-crowdedHashes-n+1)
-		crowded := min(0.25/p.rng.Float64(), crowdedHashes)
+		crowded := min(p.crowding/p.rng.Float64(), crowdedHashes)
 		entries = entries.with(Range{0, Hash(crowded)}, Range{Hash(first), Hash(first + n)})
 		size -= n
 	}
@@ -103,9 +135,14 @@ func (p *planner) fill(c *Context, kept Entries, size, limit uint64) *Ad {
 // with the repeats or as a context of their own.
 func (p *planner) repeat() Script {
 	c := p.repeated[p.rng.IntN(len(p.repeated))]
-	size := uint64(float64(c.last().Generation.Entries.Len())/9 + p.rng.Float64())
+	repeats := c.last().Generation.Entries.Len()
+	size := uint64(float64(repeats)/9 + p.rng.Float64())
+	mixed := size < 2 || p.rng.IntN(2) == 0
+	if p.Config.Contexts > 0 { // keep every advertisement within the range of sizes
+		mixed = (mixed || float64(size) < smallestFor(p.largest)) && repeats+size <= largestAd
+	}
 	var ads Script
-	if size < 2 || p.rng.IntN(2) == 0 {
+	if mixed {
 		ads = Script{c.resend(p.rng.Uint64(), p.mint(size, math.MaxUint64))}
 		p.entries += size
 	} else {
@@ -120,7 +157,7 @@ func (p *planner) maybeChange(size, limit uint64) Script {
 	if len(p.live) == 0 {
 		return nil
 	}
-	i := p.rng.IntN(len(p.live))
+	i := max(len(p.live)-changeable, 0) + p.rng.IntN(min(len(p.live), changeable))
 	c, kind := p.live[i], p.rng.IntN(100)
 	if kind < 6 && len(p.repeated) > 0 {
 		c = p.repeated[p.rng.IntN(len(p.repeated))]
@@ -174,7 +211,6 @@ func (w *World) planSpecial() {
 	w.Fresh = w.planSeries("fresh", 1, c.Fresh, freshHashes, 10_000, 10_000, false)
 	w.Crowd = w.planSeries("crowd", 4, c.Crowd, Crowded, 1, 0, false)
 	w.Hanging = w.planSeries("hanging", c.Hanging, c.Hanging, hangingHashes, 1, 1, false)
-	w.Contexts = w.planSeries("contexts", 64, c.Contexts, contextsHashes, 4, 2, false)
 	for _, ad := range w.Hanging {
 		ad.Provider.hangs = true
 	}

@@ -56,6 +56,24 @@ func (s *Publishers) Stats() Stats {
 	return s.stats
 }
 
+// Overdue returns how many hashes of the standard providers wait for their acknowledgement
+// although a stream of that rate has given them their share of its time, and grace on top.
+func (s *Publishers) Overdue(rate float64, grace time.Duration) (hashes uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, p := range s.publishers[:s.progress.world.Config.Providers] {
+		if p == nil {
+			continue
+		}
+		for i, released := range p.pending {
+			if n := p.provider.Chain[p.acknowledged+i].Entries.Len(); (time.Since(released) - grace).Seconds() > float64(n)/rate {
+				hashes += n
+			}
+		}
+	}
+	return hashes
+}
+
 // Released returns the advertisements of script that have been released.
 func (s *Publishers) Released(script Script) Script {
 	return slices.DeleteFunc(slices.Clone(script), func(ad *Ad) bool { return !s.released(ad) })
@@ -89,7 +107,7 @@ func (s *Publishers) Prepare(ctx context.Context, script Script) error {
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, last := range s.lasts(script) {
 		group.Go(func() error {
-			for _, ad := range last.Provider.Chain[:last.Seq+1] {
+			for _, ad := range s.publishers[last.Provider.Number].unforgotten(last) {
 				if ctx.Err() != nil {
 					return context.Cause(ctx)
 				}
@@ -128,7 +146,7 @@ func (s *Publishers) Load(ctx context.Context, script Script) error {
 // loadChain releases a chain up to last, in pieces so that building overlaps ingestion.
 func (s *Publishers) loadChain(ctx context.Context, last *Ad) error {
 	var piece uint64
-	for _, ad := range last.Provider.Chain[:last.Seq+1] {
+	for _, ad := range s.publishers[last.Provider.Number].unforgotten(last) {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
@@ -185,6 +203,9 @@ func (s *Publishers) Wait(ctx context.Context, script Script) error {
 // release makes ad its chain's head, unless a later one is, and has it announced.
 func (s *Publishers) release(ad *Ad) {
 	p := s.publishers[ad.Provider.Number]
+	if s.released(ad) {
+		return
+	}
 	s.CID(ad)
 	if s.options.Witness != nil {
 		s.options.Witness.Released(ad)

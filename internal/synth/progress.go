@@ -143,3 +143,17 @@ func (g *Progress) Entries() (n uint64) {
 	}
 	return n
 }
+
+// Contexts returns how many live contexts an index holds once it has applied all
+// that has been released.
+func (g *Progress) Contexts() (n int) {
+	for _, p := range g.world.Providers {
+		ceiling := g.Ceiling(p)
+		for _, ad := range p.Chain[:ceiling/2] {
+			if ad.Generation == ad && ad.Ends() > ceiling {
+				n++
+			}
+		}
+	}
+	return n
+}

@@ -21,14 +21,20 @@ const (
 	StandardProviders = 420
 	// StandardRate is the hashes a second of the standard stream.
 	StandardRate = 80_000
+	// StandardContexts is how many contexts the standard workload has, whatever its size.
+	StandardContexts = 1_000_000
 )
 
-// A Config fixes a World. Worlds that differ in Seed, Hashes, Providers or Again
+// A Config fixes a World. Worlds that differ in Seed, Hashes, Contexts, Providers or Again
 // share no provider and no hash. The other fields only make scripts longer.
 type Config struct {
 	Seed uint64 `json:"seed"`
 	// Hashes is the number of distinct hashes in Base.
 	Hashes uint64 `json:"hashes"`
+	// Contexts is about how many live contexts Base has. They are as small as that takes, but
+	// for those that Stream repeats, which are of full size. 0 gives all contexts the same
+	// range of sizes, and so at least about 750 of them.
+	Contexts int `json:"contexts,omitempty"`
 	// Providers is how many share Base, Again and Stream. 0 means StandardProviders.
 	Providers int `json:"providers,omitempty"`
 	// Again asks for the script of that name.
@@ -37,12 +43,11 @@ type Config struct {
 	Stream uint64 `json:"stream,omitempty"`
 	Huge   uint64 `json:"huge,omitempty"`
 	// These are the lengths of those scripts, in advertisements that add hashes.
-	Replay   int `json:"replay,omitempty"`
-	Churn    int `json:"churn,omitempty"`
-	Fresh    int `json:"fresh,omitempty"`
-	Crowd    int `json:"crowd,omitempty"`
-	Hanging  int `json:"hanging,omitempty"`
-	Contexts int `json:"contexts,omitempty"`
+	Replay  int `json:"replay,omitempty"`
+	Churn   int `json:"churn,omitempty"`
+	Fresh   int `json:"fresh,omitempty"`
+	Crowd   int `json:"crowd,omitempty"`
+	Hanging int `json:"hanging,omitempty"`
 }
 
 // A World is providers and their whole chains. It never changes after New.
@@ -64,7 +69,6 @@ type World struct {
 	Fresh       Script // advertisements of 10,000 hashes, to play one at a time
 	Crowd       Script // puts the hash Crowded in one context after another
 	Hanging     Script // one advertisement each from publishers that never answer
-	Contexts    Script // contexts of four hashes, each of which is in two
 
 	salt uint64
 }
@@ -169,8 +173,6 @@ const (
 	Crowded
 	// Absent and all later hashes are never advertised.
 	Absent
-
-	contextsHashes = freshHashes + 1<<47
 )
 
 // A Range is the hashes from First up to, but not including, End.
@@ -244,6 +246,9 @@ func New(c Config) *World {
 	c.Providers = cmp.Or(c.Providers, StandardProviders)
 	w := &World{Config: c, salt: c.Seed}
 	w.salt = w.derive(fmt.Sprint("world ", c.Again), c.Hashes, uint64(c.Providers))
+	if c.Contexts > 0 {
+		w.salt = w.derive("contexts", uint64(c.Contexts))
+	}
 	w.planStandard()
 	w.planSpecial()
 	return w

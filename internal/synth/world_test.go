@@ -70,6 +70,39 @@ func TestStandardShape(t *testing.T) {
 	}
 }
 
+func TestManyContextsKeepTheStreamAtFullSize(t *testing.T) {
+	const hashes, contexts = 1 << 26, 100_000
+	w := New(Config{Seed: 1, Hashes: hashes, Contexts: contexts, Stream: 500_000_000})
+	g := NewProgress(w)
+	var byWhales, crowd float64
+	for _, ad := range w.Base {
+		g.RaiseCeiling(ad.Provider, ad.Done())
+		if ad.Provider.Number < whales {
+			byWhales += float64(ad.Entries.Len())
+		}
+		if len(ad.New) > 0 && ad.New[0].First == 0 {
+			crowd++
+		}
+	}
+	near(t, "live contexts over those asked for", float64(g.Contexts())/contexts, 1.02, 0.02)
+	near(t, "entries per hash", float64(g.Entries())/hashes, 2, 0.05)
+	near(t, "the whales' share", byWhales/float64(w.Base.Hashes()), 0.5, 0.05)
+	near(t, "the share of contexts with hash 0", crowd/contexts, 0.005, 0.001)
+	var added, large float64
+	for _, ad := range w.Stream {
+		added += float64(ad.New.Len())
+		n := ad.Entries.Len()
+		if n > largestAd || n > 0 && n < largestAd/1000 && ad.Context.Versions[0] == ad {
+			t.Fatalf("the stream has an advertisement of %d hashes", n)
+		}
+		if n > largestAd/2 {
+			large += float64(n)
+		}
+	}
+	near(t, "the stream's share of repeats", 1-added/float64(w.Stream.Hashes()), 0.9, 0.03)
+	near(t, "its share in advertisements of over half a million", large/float64(w.Stream.Hashes()), 0.5, 0.25)
+}
+
 func TestALongStreamKeepsItsSizes(t *testing.T) {
 	stream := New(Config{Seed: 2, Hashes: 1_000_000, Stream: 300_000_000}).Stream
 	const n = 5000

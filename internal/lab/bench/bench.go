@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/lab/host"
 	"github.com/hushdex/hushdex/internal/lab/load"
 )
 
@@ -21,36 +22,39 @@ type Benchmark struct {
 
 	format index.Format // if not the product's default
 	nodes  int          // if not one group
-	hashes uint64       // if not the standard size
+	fronts int
 	reads  load.Protocol
-	// oneAddress leaves the clients only the first node.
-	oneAddress bool
-	run        func(context.Context, *rig) (float64, error)
+	apps   float64 // their share of the lookups
+	run    func(context.Context, *rig) (float64, error)
 }
 
-const perCore = "lookups held a second per core"
+const (
+	perCore = "lookups held a second per core"
+	// mixed is the apps' share of the lookups beside an event.
+	mixed = 0.2
+)
 
 // All lists the benchmarks.
 var All = []Benchmark{
-	{Name: "lookup", Unit: perCore, About: "the client's default lookups, during ingestion", run: lookup},
+	{Name: "lookup", Unit: perCore, About: "32 gateways, during ingestion", run: lookup},
+	{Name: "lookup-apps", Unit: perCore, About: "10,000 apps and 12 nodes behind fronts, during ingestion", nodes: 12, fronts: 2, apps: 1, run: lookup},
+	{Name: "stream", Unit: "server cores", About: "the standard ingestion alone", run: stream},
 	{Name: "lookup-exact", Unit: perCore, About: "exact lookups, during ingestion", reads: load.Exact, run: lookup},
 	{Name: "lookup-ipni", Unit: perCore, About: "the stock IPNI requests, during ingestion", format: index.IPNI, reads: load.IPNI, run: lookup},
-	{Name: "lookup-forwarded", Unit: perCore, About: "lookup, with clients that reach only one of 12 nodes", nodes: 12, oneAddress: true, run: lookup},
-	{Name: "lookup-cold", Unit: "disk reads per lookup", About: "lookup, with a page cache of a quarter of the data", run: lookupCold},
+	{Name: "lookup-cold", Unit: "disk reads per lookup", About: "lookup, with a page cache of a quarter of the data", apps: mixed, run: lookupCold},
 	{Name: "size", Unit: "bytes per entry", About: "everything on a node's disk, settled", run: size},
 	{Name: "ingest", Unit: "CPU seconds per million hashes", About: "new hashes, from announce until the cluster has settled", run: ingest},
 	{Name: "repeats", Unit: "percent", About: "peak growth of the nodes' disks when everything is sent again, reshuffled", run: repeats},
 	{Name: "repeats-cold", Unit: "percent", About: "repeats, with a page cache of a quarter of the data; with --rate, beside lookups at half of it", run: repeatsCold},
-	{Name: "remove", Unit: "seconds", About: "removing one huge context, at half the held rate", run: remove},
-	{Name: "replay", Unit: "seconds", About: "one long chain whose worker is killed half way, at half the held rate", run: replay},
-	{Name: "hot-key", Unit: "share of the standard rate", About: "the rate held when half of all lookups ask for one key", nodes: 12, run: hotKey},
-	{Name: "fresh", Unit: "p99 seconds", About: "announce to acknowledgement of 10,000 hashes, at half the held rate", run: fresh},
-	{Name: "failover", Unit: "ms", About: "worst one-second p99 while a node is killed and another frozen, at half the held rate", run: failover},
+	{Name: "remove", Unit: "seconds", About: "removing one huge context, at half the held rate", apps: mixed, run: remove},
+	{Name: "replay", Unit: "seconds", About: "one long chain whose worker is killed half way, at half the held rate", apps: mixed, run: replay},
+	{Name: "hot-key", Unit: "share of the standard rate", About: "the rate held when half of all lookups ask for one key", nodes: 12, apps: mixed, run: hotKey},
+	{Name: "fresh", Unit: "p99 seconds", About: "announce to acknowledgement of 10,000 hashes, at half the held rate", apps: mixed, run: fresh},
+	{Name: "failover", Unit: "ms", About: "worst one-second p99 while a node is killed and another frozen, at half the held rate", apps: mixed, run: failover},
 	{Name: "overload", Unit: "share of the held rate", About: "timely answers when three times the held rate is offered", run: overload},
-	{Name: "crowded", Unit: "ms", About: "p99 of other lookups while a hash in 26,000 contexts is asked for, at half the held rate", run: crowded},
-	{Name: "contexts", Unit: "MiB", About: "the most memory that any process holds with 5 million contexts, and the rate then held", hashes: 1_000_000, run: contexts},
+	{Name: "crowded", Unit: "ms", About: "p99 of other lookups while a hash in 26,000 contexts is asked for, at half the held rate", apps: mixed, run: crowded},
 	{Name: "start-up", Unit: "seconds", About: "until a loaded cluster serves again after every process is killed", run: startUp},
-	{Name: "catch-up", Unit: "seconds", About: "until a node that lost its disk serves again, at half the held rate", run: catchUp},
+	{Name: "catch-up", Unit: "seconds", About: "until a node that lost its disk serves again, at half the held rate", apps: mixed, run: catchUp},
 	{Name: "scale", Unit: "p99 seconds", About: "announce to acknowledgement with many --nodes, the leader's load, and the loss of a zone", nodes: 100, run: scale},
 }
 
@@ -61,15 +65,23 @@ type Options struct {
 	Seed  uint64
 	// Hashes is how many distinct hashes the index holds.
 	Hashes uint64
-	// Ads is the length of replay's chain, and the number of contexts in the benchmark of that name.
+	// Contexts is how many contexts hold them.
+	Contexts int
+	// Ads is the length of a chain that a benchmark times.
 	Ads        int
 	Format     index.Format
 	Candidates int
-	// Clients is how many clients share the lookups.
-	Clients int
-	Nodes   int
-	// Cores is how many cores all the servers share.
-	Cores int
+	// Gateways and Apps are how many of each there are.
+	Gateways, Apps int
+	Nodes          int
+	// Fronts and AppShare are pointers, since 0 is a choice for each.
+	Fronts   *int
+	AppShare *float64
+	// Plain leaves out TLS.
+	Plain bool
+	// Cores is how many cores all the servers share, unless ServerCores names them.
+	Cores                    int
+	ServerCores, ReaderCores host.Cores
 	// Rate stands in for the search for the held rate.
 	Rate float64
 	// Idle leaves out the stream of advertisements that runs beside lookups.
@@ -86,8 +98,7 @@ type Options struct {
 	Log   *slog.Logger
 
 	// oneThread runs each node as on a machine with one core.
-	oneThread  bool
-	oneAddress bool
+	oneThread bool
 }
 
 // Other is an IPNI index on this machine that someone else started.
@@ -108,13 +119,13 @@ func (r Report) Wrong() uint64 { n, _ := r["wrong"].(uint64); return n }
 func (b Benchmark) Run(ctx context.Context, o Options) (Report, error) {
 	o.Format = cmp.Or(o.Format, b.format, index.DefaultFormat)
 	o.Nodes = cmp.Or(o.Nodes, b.nodes, copies)
-	o.Hashes, o.oneAddress = cmp.Or(o.Hashes, b.hashes), b.oneAddress
+	o.Fronts, o.AppShare = cmp.Or(o.Fronts, &b.fronts), cmp.Or(o.AppShare, &b.apps)
 	r, err := newRig(o, cmp.Or(b.reads, load.Prefix))
 	if err != nil {
 		return nil, err
 	}
 	value, err := b.run(ctx, r)
-	if err = errors.Join(err, r.close()); err != nil {
+	if err = errors.Join(err, r.close(ctx)); err != nil {
 		err = fmt.Errorf("%s: %w", b.Name, err)
 		if r.wrong.Load() == 0 {
 			return nil, err
@@ -135,6 +146,14 @@ func round(x float64) float64 {
 	scale := math.Pow10(max(3-int(math.Floor(math.Log10(math.Abs(x)))), 0))
 	return math.Round(x*scale) / scale
 }
+
+// lasting returns the length of run that the options give, or else that of the benchmark.
+func (r *rig) lasting(full, quick time.Duration) time.Duration {
+	return cmp.Or(r.Duration, sized(r, full, quick))
+}
+
+// length returns the usual length of a run that counts.
+func (r *rig) length() time.Duration { return r.lasting(30*time.Second, 10*time.Second) }
 
 // sized returns full, or quick if the benchmark is to be quick.
 func sized[T any](r *rig, full, quick T) T {

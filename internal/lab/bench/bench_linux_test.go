@@ -17,7 +17,7 @@ func TestMain(m *testing.M) { localtest.Main(m) }
 // One small cluster is loaded, refuses to be measured loading again, and is then reopened and read.
 func TestBenchmarksShareAFolder(t *testing.T) {
 	o := Options{
-		Quick: true, Hashes: 5000, Format: index.IPNI, Rate: 100, Duration: time.Second, Idle: true,
+		Quick: true, Hashes: 5000, Contexts: 500, Plain: true, Format: index.IPNI, Rate: 100, Duration: time.Second, Idle: true,
 		Dir: t.TempDir(), Binary: localtest.Binary(t), Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	}
 	run := func(name string) (Report, error) {

@@ -30,7 +30,7 @@ func remove(ctx context.Context, r *rig) (seconds float64, err error) {
 		return 0, err
 	}
 	huge := r.world.Huge
-	if err := errors.Join(r.prepareUnseen(ctx, huge), r.load(ctx, huge), r.settle(ctx)); err != nil {
+	if err := errors.Join(r.prepareUnseen(ctx, huge), r.load(ctx, huge), r.settle(ctx, r.calm())); err != nil {
 		return 0, err
 	}
 	with, err := host.DiskSpace(r.index.dirs...)
@@ -40,11 +40,11 @@ func remove(ctx context.Context, r *rig) (seconds float64, err error) {
 	r.report["removed_entries"] = huge.Hashes()
 	patience := sized(r, 10*time.Minute, 20*time.Second)
 	_, err = r.atHalfRate(ctx, patience+time.Minute, nearRecent, func(ctx context.Context) error {
-		before, err := r.index.read()
+		before, err := r.read()
 		if err != nil {
 			return err
 		}
-		entries := r.entries() - huge.Hashes()
+		entries := r.chains.Progress().Entries() - huge.Hashes()
 		r.chains.Announce(r.world.HugeRemoval)
 		if err := errors.Join(r.chains.Wait(ctx, r.world.HugeRemoval), r.checkEverywhere(ctx, huge)); err != nil {
 			return err
@@ -58,7 +58,7 @@ func remove(ctx context.Context, r *rig) (seconds float64, err error) {
 			if err := errors.Join(err, sleep(ctx, time.Second)); err != nil {
 				return err
 			}
-			back = (float64(before.disk-disk) + perEntry*(float64(r.entries())-float64(entries))) / float64(with-without)
+			back = (float64(before.disk-disk) + perEntry*(float64(r.chains.Progress().Entries())-float64(entries))) / float64(with-without)
 		}
 		r.note("space_back_share", back)
 		r.note("space_watched_seconds", time.Since(before.at).Seconds())
@@ -74,7 +74,7 @@ func (r *rig) checkEverywhere(ctx context.Context, script synth.Script) error {
 	var first error
 	var asked sync.WaitGroup
 	for _, url := range r.index.find {
-		reader, err := r.newReader([]string{url})
+		reader, err := r.oneGateway([]string{url})
 		if err != nil {
 			return err
 		}
@@ -196,7 +196,7 @@ func startUp(ctx context.Context, r *rig) (float64, error) {
 		return 0, err
 	}
 	// A stretch of the stream leaves a log to replay, as a real crash would.
-	if _, err := r.run(ctx, load.Plan{Rate: 1000, Duration: r.Duration}, nearRecent, nil); err != nil {
+	if _, err := r.run(ctx, load.Plan{Rate: 1000, Duration: r.length()}, nearRecent, nil); err != nil {
 		return 0, err
 	}
 	began := time.Now()

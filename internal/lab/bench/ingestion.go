@@ -20,15 +20,26 @@ func size(ctx context.Context, r *rig) (float64, error) {
 
 func (r *rig) bytesPerEntry() (float64, error) {
 	disk, err := host.DiskSpace(r.index.dirs...)
-	r.report["entries"], r.report["bytes_per_copy"] = r.entries(), disk/int64(r.index.copies)
-	return float64(disk) / float64(r.index.copies) / float64(r.entries()), err
+	r.report["entries"], r.report["bytes_per_copy"] = r.chains.Progress().Entries(), disk/int64(r.index.copies)
+	return float64(disk) / float64(r.index.copies) / float64(r.chains.Progress().Entries()), err
 }
 
 // sample checks that what was measured is a working index.
 func (r *rig) sample(ctx context.Context) error {
-	result := r.lookUp(ctx, load.Plan{Rate: 2000, Duration: 3 * time.Second}, synth.MixOptions{Recent: 0.1})
+	reader, err := r.oneGateway(r.index.find)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	result := r.lookUp(ctx, reader, load.Plan{Rate: 2000, Duration: 3 * time.Second}, synth.MixOptions{Recent: 0.1})
 	r.report["checked"] = result.Total.Offered - result.Total.Unanswered()
 	return errors.Join(result.FirstWrong, result.FirstRefusal, result.FirstFailure)
+}
+
+func (r *rig) oneGateway(find []string) (load.Reader, error) {
+	o := r.readerOptions(0)
+	o.Find, o.Gateways = find, 1
+	return load.NewReader(o)
 }
 
 // prepareUnseen builds a script's blocks, so that the providers' work is not timed.
@@ -46,9 +57,9 @@ func (r *rig) ingestAll(ctx context.Context, script synth.Script) (reading, erro
 		return reading{}, err
 	}
 	hashes := float64(script.Hashes())
-	used, err := r.index.measure(func() error {
+	used, err := r.measure(func() error {
 		defer r.profile(ctx, sized(r, 10*time.Second, 3*time.Second))()
-		loading, err := r.index.measure(func() error { return r.load(ctx, script) })
+		loading, err := r.measure(func() error { return r.load(ctx, script) })
 		if err != nil {
 			return err
 		}
@@ -59,7 +70,7 @@ func (r *rig) ingestAll(ctx context.Context, script synth.Script) (reading, erro
 		if err != nil {
 			return err
 		}
-		return r.settle(ctx)
+		return r.settle(ctx, r.calm())
 	})
 	r.report["advertised"], r.report["cpu_seconds_per_million"] = script.Hashes(), used.cpuByRole(hashes/1e6)
 	r.note("bytes_written_per_hash", float64(used.total().Written)/hashes)

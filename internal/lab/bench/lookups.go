@@ -21,15 +21,36 @@ func lookup(ctx context.Context, r *rig) (float64, error) {
 		return 0, err
 	}
 	t, err := r.best(ctx, synth.MixOptions{}, r.firstRate())
-	if err != nil || t.held() != nil {
+	if err != nil {
+		return 0, err
+	}
+	if err := r.countCandidates(ctx); err != nil || t.held() != nil {
 		return 0, err
 	}
 	return t.Rate / float64(len(r.servers)), nil
 }
 
+// countCandidates reports the mean size of the buckets that default lookups get.
+func (r *rig) countCandidates(ctx context.Context) error {
+	if r.reads != load.Prefix {
+		return nil
+	}
+	apps, err := load.NewApps(r.index.find, 8, r.Candidates)
+	if err != nil {
+		return err
+	}
+	defer apps.Close()
+	if err := apps.Ready(ctx); err != nil {
+		return err
+	}
+	result := r.lookUp(ctx, apps, load.Plan{Rate: 1000, Duration: time.Second}, synth.MixOptions{})
+	r.note("candidates", apps.Candidates())
+	return result.FirstWrong
+}
+
 // best reports a run at the highest held rate, or at the rate that the options give.
 func (r *rig) best(ctx context.Context, mix synth.MixOptions, from float64) (t *trial, err error) {
-	plan := load.Plan{Rate: r.Rate, Duration: r.Duration}
+	plan := load.Plan{Rate: r.Rate, Duration: r.length()}
 	if plan.Rate == 0 {
 		t, err = r.highest(ctx, mix, from)
 		if err != nil {
@@ -49,7 +70,6 @@ func (r *rig) best(ctx context.Context, mix synth.MixOptions, from float64) (t *
 		t = cmp.Or(t, again)
 	}
 	r.note("rate", t.Rate)
-	r.note("server_cpu_us_per_lookup", float64(t.used.total().CPU.Microseconds())/float64(t.Total.Offered))
 	return t, r.describe(t)
 }
 
@@ -98,7 +118,9 @@ func (r *rig) coldRuns(ctx context.Context, data int64) (float64, error) {
 		} else if cached > data/5 {
 			break
 		}
-		r.lookUp(ctx, load.Plan{Rate: r.firstRate() / 4, Duration: 2 * time.Second}, synth.MixOptions{})
+		if _, err := r.run(ctx, load.Plan{Rate: r.firstRate() / 4, Duration: 2 * time.Second}, synth.MixOptions{}, nil); err != nil {
+			return 0, err
+		}
 	}
 	best, err := r.best(ctx, synth.MixOptions{}, r.firstRate()/4)
 	if err != nil {
@@ -111,12 +133,15 @@ func (r *rig) coldRuns(ctx context.Context, data int64) (float64, error) {
 		return 0, err
 	}
 	r.note("cached_share", float64(cached)/float64(data))
-	perLookup, err := r.countReads(ctx, "", load.Plan{Rate: best.Rate, Duration: r.Duration})
+	perLookup, err := r.countReads(ctx, "", load.Plan{Rate: best.Rate, Duration: r.length()})
 	if err != nil {
 		return 0, err
 	}
 	r.Idle = true
-	_, err = r.countReads(ctx, "idle_", load.Plan{Rate: best.Rate, Duration: r.Duration / 3})
+	if err := r.endStream(ctx); err != nil {
+		return 0, err
+	}
+	_, err = r.countReads(ctx, "idle_", load.Plan{Rate: best.Rate, Duration: r.length() / 3})
 	return perLookup, err
 }
 
@@ -167,8 +192,8 @@ func overload(ctx context.Context, r *rig) (float64, error) {
 	if err != nil {
 		return 0, err
 	}
-	wait := r.profile(ctx, r.Duration)
-	t, err := r.run(ctx, load.Plan{Rate: 3 * rate, Duration: r.Duration}, synth.MixOptions{}, nil)
+	wait := r.profile(ctx, r.length())
+	t, err := r.run(ctx, load.Plan{Rate: 3 * rate, Duration: r.length()}, synth.MixOptions{}, nil)
 	wait()
 	if err != nil {
 		return 0, err
@@ -188,8 +213,8 @@ func crowded(ctx context.Context, r *rig) (float64, error) {
 		return 0, err
 	}
 	var crowd *load.Result
-	t, err := r.atHalfRate(ctx, r.Duration+time.Minute, synth.MixOptions{}, func(ctx context.Context) error {
-		crowd = r.lookUp(ctx, load.Plan{Rate: perSecond, Duration: r.Duration}, synth.MixOptions{OneKey: 1, Key: synth.Crowded})
+	t, err := r.atHalfRate(ctx, r.length()+time.Minute, synth.MixOptions{}, func(ctx context.Context) error {
+		crowd = r.lookUp(ctx, r.reader, load.Plan{Rate: perSecond, Duration: r.length()}, synth.MixOptions{OneKey: 1, Key: synth.Crowded})
 		return crowd.FirstWrong
 	})
 	if err != nil {

@@ -27,7 +27,7 @@ func (r *rig) profile(ctx context.Context, d time.Duration) (wait func()) {
 	if r.Profiles == "" {
 		return taking.Wait
 	}
-	d = min(d, 10*time.Second)
+	d = min(d, 30*time.Second)
 	for name, addr := range r.index.profiles {
 		save(name, func(w io.Writer) error {
 			return fetch(ctx, w, fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%.0f", addr, d.Seconds()))

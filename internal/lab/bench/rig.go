@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -21,9 +20,11 @@ import (
 const (
 	copies      = 3
 	serverCores = 6
-	fullHashes  = 50_000_000
-	// quickHashes is per server core, so that loading takes as long on a small machine.
-	quickHashes = 250_000
+	// Powers of two give buckets of 16 candidates.
+	fullHashes, quickHashes = 1 << 26, 1 << 21
+	quickContexts           = 40_000
+	// streamHashes lasts for seven hours.
+	streamHashes = 2_000_000_000
 	// stalled is how long an index may acknowledge nothing before a benchmark gives up.
 	stalled = 3 * time.Minute
 )
@@ -31,15 +32,19 @@ const (
 // A rig is an index under test, with its providers and a checked reader. One goroutine at a time writes its report.
 type rig struct {
 	Options
-	reads              load.Protocol
-	servers, generator host.Cores
+	reads                       load.Protocol
+	allowed, servers, generator host.Cores
 
 	// These are set by start.
-	index   *subject
-	world   *synth.World
-	chains  *synth.Publishers
-	checker *check.Checker
-	reader  load.Reader
+	index    *subject
+	world    *synth.World
+	chains   *synth.Publishers
+	checker  *check.Checker
+	restored bool        // from the folder's bookmarks, which may then be written again
+	reader   load.Reader // made by connect
+
+	stopStream  func() // set while the stream plays
+	streamEnded atomic.Bool
 
 	runs   atomic.Uint32 // of lookups, each with a random stream of its own
 	wrong  atomic.Uint64
@@ -56,16 +61,24 @@ func newRig(o Options, reads load.Protocol) (*rig, error) {
 	if o.Cores > 0 && o.Cores < len(allowed) {
 		r.servers, r.generator = allowed[:o.Cores], allowed[o.Cores:] // more than half, if that is asked for
 	}
-	r.Hashes = cmp.Or(o.Hashes, sized(r, fullHashes, quickHashes*uint64(len(r.servers))))
-	r.Duration = cmp.Or(o.Duration, sized(r, 30*time.Second, 10*time.Second))
+	if len(o.ServerCores) > 0 {
+		r.servers, r.generator = o.ServerCores, allowed.Without(o.ServerCores)
+	}
+	if len(o.ReaderCores) > 0 {
+		r.generator = o.ReaderCores
+	}
+	r.allowed = allowed
+	r.Hashes = cmp.Or(o.Hashes, sized[uint64](r, fullHashes, quickHashes))
+	r.Contexts = cmp.Or(o.Contexts, sized(r, synth.StandardContexts, quickContexts))
 	r.report = Report{
 		"quick": o.Quick, "idle": o.Idle, "seed": o.Seed, "hashes": r.Hashes,
 		"server_cores": len(r.servers), "generator_cores": len(r.generator),
 	}
 	if len(o.Other.Find) > 0 {
-		r.reads = load.IPNI
+		r.reads, r.AppShare = load.IPNI, new(0.0)
 	} else {
 		r.report["format"], r.report["nodes"] = o.Format, o.Nodes
+		r.report["fronts"], r.report["tls"] = *o.Fronts, !o.Plain
 	}
 	return r, nil
 }
@@ -73,9 +86,6 @@ func newRig(o Options, reads load.Protocol) (*rig, error) {
 // start starts the index, and providers that have the standard scripts and those that c
 // asks for. It releases only what the index has acknowledged in an earlier run.
 func (r *rig) start(ctx context.Context, c synth.Config) (err error) {
-	if _, err := os.Stat(r.spoiledFile()); r.Dir != "" && err == nil {
-		return fmt.Errorf("an earlier run in %s ended with advertisements under way, so no answer could be checked: start from an empty folder", r.Dir)
-	}
 	if len(r.Other.Find) > 0 {
 		r.index, err = adopt(r.Other, r.servers)
 	} else {
@@ -89,34 +99,54 @@ func (r *rig) start(ctx context.Context, c synth.Config) (err error) {
 	}
 	runtime.GOMAXPROCS(len(r.generator))
 
-	// The stream lasts for 20 minutes or more, unless the world is so small that planning
-	// it would take millions of tiny advertisements.
-	c.Seed, c.Hashes, c.Stream = r.Seed, r.Hashes, max(20*r.Hashes, min(200*r.Hashes, 100_000_000))
+	// In a tiny world, planning a stream of full length would take millions of advertisements.
+	c.Seed, c.Hashes, c.Contexts, c.Stream = r.Seed, r.Hashes, r.Contexts, min(streamHashes, 1000*r.Hashes)
 	r.world = synth.New(c)
 	r.chains, err = synth.Start(r.world, synth.Options{Ingest: r.index.ingest, Providers: []string{r.index.providers}})
 	if err != nil {
 		return err
 	}
 	r.checker = check.New(r.chains.Progress(), check.Options{Lenient: r.reads == load.IPNI})
-	find := r.index.find
-	if r.oneAddress {
-		find = find[:1]
+	if r.Dir == "" {
+		return r.chains.Resume(ctx)
 	}
-	r.reader, err = r.newReader(find)
+	err = r.watched(ctx, func(ctx context.Context) error { return r.chains.Restore(ctx, r.bookmarks()) })
+	r.restored = err == nil
+	return err
+}
+
+func (r *rig) bookmarks() string { return filepath.Join(r.Dir, "chains.json") }
+
+// save notes how far the chains have come, so that a later run in the folder need not sign them again.
+func (r *rig) save() error {
+	if !r.restored {
+		return nil
+	}
+	return r.chains.Save(r.bookmarks())
+}
+
+func (r *rig) readerOptions(appShare float64) load.ReaderOptions {
+	return load.ReaderOptions{
+		Protocol: r.reads, Find: r.index.find, Providers: r.index.providers, Candidates: r.Candidates,
+		Gateways: r.Gateways, Apps: r.Apps, AppShare: appShare,
+	}
+}
+
+// connect makes the readers, unless there are some, and waits until they are ready.
+func (r *rig) connect(ctx context.Context) (err error) {
+	if r.reader != nil {
+		return nil
+	}
+	r.reader, err = load.NewReader(r.readerOptions(*r.AppShare))
 	if err != nil {
 		return err
 	}
-	return r.chains.Resume(ctx)
-}
-
-// spoiledFile marks a folder whose index may apply advertisements that a later run would not know of.
-func (r *rig) spoiledFile() string { return filepath.Join(r.Dir, "unacknowledged") }
-
-func (r *rig) newReader(find []string) (load.Reader, error) {
-	return load.NewReader(load.ReaderOptions{
-		Protocol: r.reads, Find: find, Providers: r.index.providers, Candidates: r.Candidates, Clients: r.Clients,
-		OnlyGivenURLs: r.oneAddress,
-	})
+	ctx, cancel := context.WithTimeout(ctx, stalled)
+	defer cancel()
+	used, err := r.measure(func() error { return r.reader.Ready(ctx) })
+	r.Log.Info("the readers are ready", "after", used.elapsed.Round(time.Millisecond), "mib", used.generator.Transferred>>20)
+	r.report["app_share"], r.report["connecting_mib"] = *r.AppShare, used.generator.Transferred>>20
+	return err
 }
 
 // startLoaded is start, followed by loading the base data and letting the index settle.
@@ -124,11 +154,17 @@ func (r *rig) startLoaded(ctx context.Context, c synth.Config) error {
 	if err := r.start(ctx, c); err != nil {
 		return err
 	}
+	if len(r.chains.Released(r.world.Base)) == len(r.world.Base) {
+		return r.settle(ctx, 2)
+	}
 	if err := r.load(ctx, r.world.Base); err != nil {
 		return err
 	}
-	return r.settle(ctx)
+	return errors.Join(r.save(), r.settle(ctx, r.calm()))
 }
+
+// calm is how many quiet seconds show that the work left by a load has ended.
+func (r *rig) calm() int { return sized(r, 10, 3) }
 
 // load has the index ingest a script as fast as it can.
 func (r *rig) load(ctx context.Context, script synth.Script) error {
@@ -174,15 +210,15 @@ func during(ctx context.Context, period time.Duration, tick func() error, work f
 
 // settle waits until the index's background work has ended: its files have kept their
 // size, and it has written under 1 MiB a second, for some seconds in a row.
-func (r *rig) settle(ctx context.Context) error {
+func (r *rig) settle(ctx context.Context, seconds int) error {
 	var last reading
 	began := time.Now()
-	for quiet := 0; quiet < sized(r, 10, 3); {
+	for quiet := 0; quiet < seconds; {
 		if time.Since(began) > sized(r, 5*time.Minute, 20*time.Second) {
 			r.report["settled"] = false
 			break
 		}
-		now, err := r.index.read()
+		now, err := r.read()
 		if err != nil {
 			return err
 		}
@@ -199,38 +235,26 @@ func (r *rig) settle(ctx context.Context) error {
 	return nil
 }
 
-// entries returns how many entries the index must hold, once what has been released is acknowledged.
-func (r *rig) entries() (n uint64) {
-	progress := r.chains.Progress()
-	for _, p := range r.world.Providers {
-		released := p.Chain[:progress.Ceiling(p)/2]
-		for _, ad := range released {
-			if g := ad.Generation; g != nil && (g.Removal == nil || g.Removal.Seq >= len(released)) {
-				n += ad.New.Len()
-			}
-		}
-	}
-	return n
-}
-
-func (r *rig) close() (err error) {
+func (r *rig) close(ctx context.Context) (err error) {
 	if r.reader != nil {
 		r.reader.Close()
+	}
+	if r.chains != nil {
 		if tally := r.checker.Tally(); len(tally.Wrong)+len(tally.Tolerated) > 0 {
 			r.report["faults"] = tally
 		}
-	}
-	if r.chains != nil {
-		err = r.chains.Close()
-		if stats := r.chains.Stats(); r.Dir != "" && stats.Acknowledged < stats.Offered {
-			err = errors.Join(err, os.WriteFile(r.spoiledFile(), nil, 0o600))
-		}
+		r.report["contexts"] = r.chains.Progress().Contexts()
+		// What is still under way after this is in the bookmarks, and the next run sees to it.
+		ending, cancel := context.WithTimeout(ctx, 5*time.Second)
+		_ = r.endStream(ending)
+		cancel()
+		err = errors.Join(r.chains.Close(), r.save())
 	}
 	if r.index != nil {
 		err = errors.Join(err, r.index.close())
 	}
 	runtime.SetDefaultGOMAXPROCS()
-	return errors.Join(err, slices.Concat(r.servers, r.generator).Pin(os.Getpid()))
+	return errors.Join(err, r.allowed.Pin(os.Getpid()))
 }
 
 func sleep(ctx context.Context, d time.Duration) error {

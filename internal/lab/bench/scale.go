@@ -18,13 +18,15 @@ import (
 
 // The data and the lookups are the same at every size of cluster, so that only the cost of its size varies.
 const (
-	scaleHashes = 1_000_000
-	scaleRate   = 5000
+	scaleHashes   = 1_000_000
+	scaleContexts = 1000
+	scaleRate     = 5000
 )
 
 // scale measures what it costs to keep many nodes in step, and then kills a zone.
 func scale(ctx context.Context, r *rig) (seconds float64, err error) {
 	r.Hashes, r.report["hashes"], r.oneThread = scaleHashes, scaleHashes, true
+	r.Contexts = scaleContexts
 	if err := r.start(ctx, synth.Config{}); err != nil {
 		return 0, err
 	}
@@ -35,7 +37,7 @@ func scale(ctx context.Context, r *rig) (seconds float64, err error) {
 	if _, err := r.run(ctx, load.Plan{Rate: scaleRate, Duration: 5 * time.Second}, synth.MixOptions{}, nil); err != nil {
 		return 0, err
 	}
-	plan, processes := load.Plan{Rate: scaleRate, Duration: r.Duration}, r.index.cluster.Processes
+	plan, processes := load.Plan{Rate: scaleRate, Duration: r.length()}, r.index.cluster.Processes
 	before, err := scrapeAll(ctx, processes)
 	if err != nil {
 		return 0, err

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,8 +9,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
-	"strings"
-	"time"
 
 	"github.com/hushdex/hushdex/internal/lab/host"
 	"github.com/hushdex/hushdex/internal/platform/auth"
@@ -66,19 +65,18 @@ func startCluster(ctx context.Context, o Options, cores host.Cores) (_ *subject,
 		}
 	}
 	if o.Profiles != "" {
-		s.ports, err = local.ReservePorts(2*o.Nodes + 10)
+		s.ports, err = local.ReservePorts(2*(o.Nodes+*o.Fronts) + 10)
 		if err != nil {
 			return nil, err
 		}
 	}
 	o.Log.Info("starting a cluster", "binary", o.Binary, "dir", o.Dir, "cores", cores)
-	list := strings.ReplaceAll(strings.Trim(fmt.Sprint([]int(cores)), "[]"), " ", ",")
 	ctx, cancel := context.WithTimeout(ctx, stalled)
 	defer cancel()
 	s.cluster, err = local.Start(ctx, local.Options{
-		Binary: o.Binary, Dir: o.Dir, Nodes: o.Nodes, Format: o.Format, Log: o.Log,
+		Binary: o.Binary, Dir: o.Dir, Nodes: o.Nodes, Fronts: cmp.Or(*o.Fronts, local.NoFronts), TLS: !o.Plain, Format: o.Format, Log: o.Log,
 		Prepare: func(p *local.Process) {
-			p.Argv = append([]string{"taskset", "-c", list}, p.Argv...)
+			p.Argv = append([]string{"taskset", "-c", cores.String()}, p.Argv...)
 			if o.oneThread && p.Role == auth.Node {
 				p.Env = append(p.Env, "GOMAXPROCS=1")
 			}
@@ -91,7 +89,13 @@ func startCluster(ctx context.Context, o Options, cores host.Cores) (_ *subject,
 	if err != nil {
 		return nil, err
 	}
-	s.find, s.ingest = s.cluster.URLs(auth.Node), s.cluster.URLs(auth.Ingest)
+	if !o.Plain {
+		// This way the gateways keep the client's own transport. Go reads it once, so a process can trust one cluster.
+		if err := os.Setenv("SSL_CERT_FILE", s.cluster.CertificateFile()); err != nil {
+			return nil, err
+		}
+	}
+	s.find, s.ingest = s.cluster.PublicURLs(), s.cluster.URLs(auth.Ingest)
 	s.providers = s.ingest[0]
 	for _, node := range s.cluster.Role(auth.Node) {
 		s.dirs = append(s.dirs, node.Dir)
@@ -139,85 +143,4 @@ func (s *subject) processes() map[int]auth.Role {
 		}
 	}
 	return roles
-}
-
-// A reading is what an index has used, up to one moment or between two.
-type reading struct {
-	at        time.Time
-	elapsed   time.Duration
-	usage     map[int]host.Usage // by process
-	roles     map[int]auth.Role
-	generator host.Usage
-	disk      int64 // that all copies of the entries take, at the later moment
-}
-
-func (s *subject) read() (r reading, err error) {
-	r = reading{at: time.Now(), usage: map[int]host.Usage{}, roles: s.processes()}
-	for pid := range r.roles {
-		r.usage[pid], err = host.Used(pid)
-		if err != nil {
-			return r, err
-		}
-	}
-	r.generator, err = host.Used(os.Getpid())
-	if err != nil {
-		return r, err
-	}
-	r.disk, err = host.DiskSpace(s.dirs...)
-	return r, err
-}
-
-// since leaves out what was used by processes that have ended meanwhile.
-func (r reading) since(earlier reading) reading {
-	used := map[int]host.Usage{}
-	for pid, u := range r.usage {
-		used[pid] = u.Since(earlier.usage[pid])
-	}
-	r.usage, r.generator, r.elapsed = used, r.generator.Since(earlier.generator), r.at.Sub(earlier.at)
-	return r
-}
-
-func (r reading) total() (total host.Usage) {
-	for _, u := range r.usage {
-		total = total.Add(u)
-	}
-	return total
-}
-
-// cpuByRole returns each role's CPU seconds, divided by per.
-func (r reading) cpuByRole(per float64) map[auth.Role]float64 {
-	byRole := map[auth.Role]float64{}
-	for pid, u := range r.usage {
-		byRole[r.roles[pid]] += u.CPU.Seconds() / per
-	}
-	for role, cpu := range byRole {
-		byRole[role] = round(cpu)
-	}
-	return byRole
-}
-
-// measure returns what the index uses while work runs.
-func (s *subject) measure(work func() error) (reading, error) {
-	before, err := s.read()
-	if err != nil {
-		return reading{}, err
-	}
-	if err := work(); err != nil {
-		return reading{}, err
-	}
-	after, err := s.read()
-	return after.since(before), err
-}
-
-// memory returns the most that one process of each role holds, in MiB.
-func (s *subject) memory() (map[auth.Role]int64, error) {
-	most := map[auth.Role]int64{}
-	for pid, role := range s.processes() {
-		n, err := host.Memory(pid)
-		if err != nil {
-			return nil, err
-		}
-		most[role] = max(most[role], n>>20)
-	}
-	return most, nil
 }

@@ -79,7 +79,7 @@ func (t *trial) ingest(script synth.Script) {
 // overload's flood is checked, but too large to record.
 func overload(t *trial) {
 	nodes := t.cluster.Role(node)
-	reader, err := load.NewReader(load.ReaderOptions{Protocol: load.Prefix, Find: t.cluster.URLs(node)})
+	reader, err := load.NewReader(load.ReaderOptions{Protocol: load.Prefix, Find: t.cluster.URLs(node), Gateways: 4})
 	t.must(err)
 	if err != nil {
 		return

@@ -203,7 +203,7 @@ func (r *rig) watch(nodes []*local.Process) error {
 
 // connect returns a reader whose lookups are recorded and checked.
 func (r *rig) connect(name string, urls ...string) (load.Find, error) {
-	reader, err := load.NewReader(load.ReaderOptions{Protocol: load.Prefix, Find: urls, Clients: 1, OnlyGivenURLs: len(urls) == 1})
+	reader, err := load.NewReader(load.ReaderOptions{Protocol: load.Prefix, Find: urls, Gateways: 1, OnlyGivenURLs: len(urls) == 1})
 	if err != nil {
 		return nil, err
 	}

@@ -16,16 +16,18 @@ import (
 type Usage struct {
 	CPU           time.Duration // user and system
 	Read, Written int64         // bytes from and to storage
+	// Transferred counts the bytes of all reads and writes, those of sockets too.
+	Transferred int64
 }
 
 // Add returns the sum of two usages.
 func (u Usage) Add(v Usage) Usage {
-	return Usage{u.CPU + v.CPU, u.Read + v.Read, u.Written + v.Written}
+	return Usage{u.CPU + v.CPU, u.Read + v.Read, u.Written + v.Written, u.Transferred + v.Transferred}
 }
 
 // Since returns what was used after an earlier reading.
 func (u Usage) Since(v Usage) Usage {
-	return Usage{u.CPU - v.CPU, u.Read - v.Read, u.Written - v.Written}
+	return Usage{u.CPU - v.CPU, u.Read - v.Read, u.Written - v.Written, u.Transferred - v.Transferred}
 }
 
 // Used returns the usage of a process.
@@ -39,7 +41,7 @@ func Used(pid int) (Usage, error) {
 	if err := errors.Join(statErr, ioErr); err != nil {
 		return Usage{}, fmt.Errorf("read the usage of process %d: %w", pid, err)
 	}
-	return Usage{time.Duration(stat.CPUTime() * float64(time.Second)), int64(io.ReadBytes), int64(io.WriteBytes)}, nil
+	return Usage{time.Duration(stat.CPUTime() * float64(time.Second)), int64(io.ReadBytes), int64(io.WriteBytes), int64(io.RChar + io.WChar)}, nil
 }
 
 // Memory returns the bytes that a process holds, without the page cache.

@@ -2,6 +2,7 @@ package load
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -74,6 +75,8 @@ func newIPNIReader(find []string, providers string) (*ipniReader, error) {
 	}
 	return r, nil
 }
+
+func (*ipniReader) Ready(context.Context) error { return nil }
 
 func (r *ipniReader) Find(hash []byte, done func(check.Answer, error)) {
 	r.queue <- ipniLookup{bytes.Clone(hash), time.Now().Add(timeout), done}
@@ -162,9 +165,9 @@ type endpoint struct {
 }
 
 func newEndpoint(base string) (*endpoint, error) {
-	u, err := url.Parse(base)
-	if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
-		return nil, fmt.Errorf("%q is not an HTTP URL", base)
+	u, err := parseURL(base)
+	if err != nil {
+		return nil, err
 	}
 	tls := u.Scheme == "https"
 	return &endpoint{u, &fasthttp.HostClient{

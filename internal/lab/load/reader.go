@@ -2,9 +2,11 @@ package load
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/url"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -16,6 +18,8 @@ import (
 
 // A Reader makes complete lookups.
 type Reader interface {
+	// Ready returns once the reader is as one that has been running for a while.
+	Ready(context.Context) error
 	// Find starts a lookup and calls done once, on any goroutine. It keeps no part of hash.
 	// An error wraps ErrRefused or ErrWrong, or is any other failure.
 	Find(hash []byte, done func(check.Answer, error))
@@ -36,9 +40,9 @@ const (
 	IPNI Protocol = "ipni"
 )
 
-// DefaultClients is how many Hushdex clients share the lookups. Each has its own
-// connections and batches, as separate gateways would.
-const DefaultClients = 4
+// StandardGateways is how many gateways the standard workload has. Each is a
+// Hushdex client with state and connections of its own.
+const StandardGateways = 32
 
 // ReaderOptions say whom a Reader asks, and how.
 type ReaderOptions struct {
@@ -46,16 +50,25 @@ type ReaderOptions struct {
 	Find     []string
 	// Providers is the URL that serves /providers, for protocol IPNI.
 	Providers string
-	// Candidates and Clients, if zero, are the client's default and DefaultClients.
-	Candidates, Clients int
+	// Candidates and Gateways, if zero, are the client's default and StandardGateways.
+	Candidates, Gateways int
+	// AppShare of the lookups come from Apps apps, or StandardApps, instead of gateways.
+	AppShare float64
+	Apps     int
 	// OnlyGivenURLs is the client's option of that name.
 	OnlyGivenURLs bool
 }
 
-// NewReader returns a reader. It makes no request yet.
+// NewReader returns a reader, which may start to connect.
 func NewReader(o ReaderOptions) (Reader, error) {
 	if len(o.Find) == 0 {
 		return nil, errors.New("a reader needs a find URL")
+	}
+	if !(o.AppShare >= 0 && o.AppShare <= 1) || o.Apps < 0 || o.Gateways < 0 {
+		return nil, errors.New("the apps' share must be from 0 to 1, and no number of readers negative")
+	}
+	if o.AppShare > 0 {
+		return newMixedReader(o)
 	}
 	switch o.Protocol {
 	case IPNI:
@@ -66,7 +79,7 @@ func NewReader(o ReaderOptions) (Reader, error) {
 		return r, nil
 	case Prefix, Exact:
 		var r nativeReader
-		for range max(cmp.Or(o.Clients, DefaultClients), 1) {
+		for range cmp.Or(o.Gateways, StandardGateways) {
 			c, err := client.New(o.Find, client.Options{Exact: o.Protocol == Exact, Candidates: o.Candidates, OnlyGivenURLs: o.OnlyGivenURLs})
 			if err != nil {
 				r.Close()
@@ -79,8 +92,62 @@ func NewReader(o ReaderOptions) (Reader, error) {
 	return nil, fmt.Errorf("unknown protocol %q: use %s, %s or %s", o.Protocol, Prefix, Exact, IPNI)
 }
 
+func parseURL(raw string) (*url.URL, error) {
+	u, err := url.Parse(raw)
+	if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+		return nil, fmt.Errorf("%q is not an HTTP URL", raw)
+	}
+	return u, nil
+}
+
+// Mixed is gateways and apps together.
+type Mixed struct {
+	Gateways, Apps Reader
+	AppShare       float64
+}
+
+func newMixedReader(o ReaderOptions) (Reader, error) {
+	if o.Protocol != Prefix {
+		return nil, fmt.Errorf("apps look up only by protocol %s", Prefix)
+	}
+	apps, err := NewApps(o.Find, cmp.Or(o.Apps, StandardApps), o.Candidates)
+	if err != nil {
+		return nil, err
+	}
+	share := o.AppShare
+	if share == 1 {
+		return apps, nil
+	}
+	o.AppShare = 0
+	gateways, err := NewReader(o)
+	if err != nil {
+		apps.Close()
+		return nil, err
+	}
+	return &Mixed{gateways, apps, share}, nil
+}
+
+func (m *Mixed) Ready(ctx context.Context) error {
+	return errors.Join(m.Gateways.Ready(ctx), m.Apps.Ready(ctx))
+}
+
+func (m *Mixed) Find(hash []byte, done func(check.Answer, error)) {
+	if rand.Float64() < m.AppShare {
+		m.Apps.Find(hash, done)
+	} else {
+		m.Gateways.Find(hash, done)
+	}
+}
+
+func (m *Mixed) Close() {
+	m.Gateways.Close()
+	m.Apps.Close()
+}
+
 // A nativeReader gives each lookup to one of its clients, at random.
 type nativeReader []*client.Client
+
+func (nativeReader) Ready(context.Context) error { return nil }
 
 func (r nativeReader) Find(hash []byte, done func(check.Answer, error)) {
 	r[rand.IntN(len(r))].FindAsync(hash, func(records []client.Record, err error) {

@@ -1,0 +1,110 @@
+package bench
+
+import (
+	"errors"
+	"os"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/lab/host"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+)
+
+// A reading is what an index has used, up to one moment or between two.
+type reading struct {
+	at        time.Time
+	elapsed   time.Duration
+	usage     map[int]host.Usage // by process
+	roles     map[int]auth.Role
+	generator host.Usage
+	// These are of all that runs on each set of cores.
+	serverLoad, generatorLoad host.Load
+	disk                      int64 // that all copies of the entries take, at the later moment
+}
+
+func (r *rig) read() (now reading, err error) {
+	now = reading{at: time.Now(), usage: map[int]host.Usage{}, roles: r.index.processes()}
+	for pid := range now.roles {
+		now.usage[pid], err = host.Used(pid)
+		if err != nil {
+			return now, err
+		}
+	}
+	var errs [4]error
+	now.generator, errs[0] = host.Used(os.Getpid())
+	now.generator.Transferred -= r.chains.Traffic() // which leaves the readers'
+	now.serverLoad, errs[1] = r.servers.Load()
+	now.generatorLoad, errs[2] = r.generator.Load()
+	now.disk, errs[3] = host.DiskSpace(r.index.dirs...)
+	return now, errors.Join(errs[:]...)
+}
+
+// since leaves out what was used by processes that have ended meanwhile.
+func (r reading) since(earlier reading) reading {
+	used := map[int]host.Usage{}
+	for pid, u := range r.usage {
+		used[pid] = u.Since(earlier.usage[pid])
+	}
+	r.usage, r.generator, r.elapsed = used, r.generator.Since(earlier.generator), r.at.Sub(earlier.at)
+	r.serverLoad, r.generatorLoad = r.serverLoad.Since(earlier.serverLoad), r.generatorLoad.Since(earlier.generatorLoad)
+	return r
+}
+
+func (r reading) total() (total host.Usage) {
+	for _, u := range r.usage {
+		total = total.Add(u)
+	}
+	return total
+}
+
+// cores returns how many cores that much time kept busy.
+func (r reading) cores(d time.Duration) float64 { return round(d.Seconds() / r.elapsed.Seconds()) }
+
+// stolen returns how many of the servers' and the generator's cores the machine's host took away.
+func (r reading) stolen() float64 { return r.cores(r.serverLoad.Stolen + r.generatorLoad.Stolen) }
+
+// cpuByRole returns each role's CPU seconds, divided by per.
+func (r reading) cpuByRole(per float64) map[auth.Role]float64 {
+	byRole := map[auth.Role]float64{}
+	for pid, u := range r.usage {
+		byRole[r.roles[pid]] += u.CPU.Seconds() / per
+	}
+	for role, cpu := range byRole {
+		byRole[role] = round(cpu)
+	}
+	return byRole
+}
+
+// measure returns what the index uses while work runs.
+func (r *rig) measure(work func() error) (reading, error) {
+	before, err := r.read()
+	if err != nil {
+		return reading{}, err
+	}
+	if err := work(); err != nil {
+		return reading{}, err
+	}
+	after, err := r.read()
+	return after.since(before), err
+}
+
+// memory returns the most that one process of each role holds, in MiB.
+func (s *subject) memory() (map[auth.Role]int64, error) {
+	most := map[auth.Role]int64{}
+	for pid, role := range s.processes() {
+		n, err := host.Memory(pid)
+		if err != nil {
+			return nil, err
+		}
+		most[role] = max(most[role], n>>20)
+	}
+	return most, nil
+}
+
+// describeUse adds to the report what the servers and the generator used, and what else took their cores.
+func (r *rig) describeUse(used reading) (err error) {
+	r.report["cores_used"], r.report["generator_cores_used"] = used.cpuByRole(used.elapsed.Seconds()), used.cores(used.generator.CPU)
+	r.report["stolen_cores"] = map[string]float64{"servers": used.cores(used.serverLoad.Stolen), "generator": used.cores(used.generatorLoad.Stolen)}
+	r.report["server_cores_busy"] = used.cores(used.serverLoad.Busy)
+	r.report["memory_mib"], err = r.index.memory()
+	return err
+}

@@ -1,0 +1,32 @@
+package host
+
+import (
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+// A Load is how some cores have spent their time, all processes and the kernel together.
+type Load struct {
+	Busy time.Duration
+	// Stolen is how long they had work while the machine's host ran something else.
+	Stolen time.Duration
+}
+
+// Since returns what was spent after an earlier reading.
+func (l Load) Since(earlier Load) Load { return Load{l.Busy - earlier.Busy, l.Stolen - earlier.Stolen} }
+
+// Load returns how the cores have spent their time since the machine started.
+func (c Cores) Load() (load Load, err error) {
+	fs, err := procfs.NewDefaultFS()
+	if err != nil {
+		return load, err
+	}
+	stat, err := fs.Stat()
+	for _, core := range c {
+		t := stat.CPU[int64(core)]
+		load.Busy += time.Duration((t.User + t.Nice + t.System + t.IRQ + t.SoftIRQ) * float64(time.Second))
+		load.Stolen += time.Duration(t.Steal * float64(time.Second))
+	}
+	return load, err
+}
