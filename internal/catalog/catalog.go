@@ -1,7 +1,7 @@
 // Package catalog orders every change to the index, feeds it to the nodes, and
 // decides when it is published.
 //
-// What must survive is in the replicated log. Who holds a lease, and how far each
+// What must survive is in the replicated log. When each lease ends, and how far each
 // node has come, is known only to the present leader, which starts by assuming the worst.
 package catalog
 
@@ -61,15 +61,17 @@ type Config struct {
 
 // A Catalog is one member: a state machine on a loop.Env. Its methods run on the loop unless they say otherwise.
 type Catalog struct {
-	env     loop.Env
-	cfg     Config
-	metrics *metrics
-	member  *raftlog.Member
+	env       loop.Env
+	cfg       Config
+	metrics   *metrics
+	member    *raftlog.Member
+	startedAt time.Duration
 
-	// state and the maps are as of committed, which is ahead of the table.
+	// state, the maps and holders are as of committed, which is ahead of the table.
 	state      state
 	shards     *index.Map
 	superseded []supersededMap // oldest first
+	holders    holders
 	// restoredKeys are those of the cluster that a restore replaced. They go into the first shard map.
 	restoredKeys index.OHTTPKeys
 	// committed and applied are the newest records that state and the table reflect.
@@ -106,7 +108,7 @@ type deferred struct {
 func Open(env loop.Env, cfg Config) (*Catalog, error) {
 	cfg.Retention = cmp.Or(cfg.Retention, DefaultRetention)
 	cfg.ReplaceAfter = cmp.Or(cfg.ReplaceAfter, DefaultReplaceAfter)
-	c := &Catalog{env: env, cfg: cfg, metrics: newMetrics(cfg.Metrics), rules: cfg.Ledger.Rules()}
+	c := &Catalog{env: env, cfg: cfg, startedAt: env.Now(), metrics: newMetrics(cfg.Metrics), rules: cfg.Ledger.Rules()}
 	c.readiness.set("starting")
 	member, err := raftlog.Open(env, raftlog.Config{
 		Self: cfg.Self, Peers: cfg.Members, Gone: cfg.Gone, FS: cfg.FS, Dir: cfg.Dir, Log: cfg.Log,

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"encoding/binary"
+	"maps"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
@@ -28,6 +29,7 @@ type leader struct {
 	vouched bool
 
 	rounds
+	enrolling
 	admission
 	agreement
 	frontRoster
@@ -46,9 +48,10 @@ func newLeader(c *Catalog) *leader {
 	l.proposed, l.target, l.targetDigest = c.state.Published, c.state.Published, c.state.Digest
 	l.agreement = agreement{peers: map[loop.Addr]*peerOutcomes{}, agreed: c.state.Published, agreedAt: l.since}
 	l.chargeInherited()
+	l.unheard, l.inheritedUntil = maps.Clone(c.holders), l.since+leaseWait
 	if !l.founder {
-		// Earlier leaders granted leases that this one knows nothing of, to any incarnation of any node.
-		l.publishFrom = l.since + leaseWait
+		// If every member has just started, from a backup or an older disk, the log may lack some holders.
+		l.publishFrom = c.startedAt + leaseWait
 	}
 	c.cfg.Log.Info("leading the catalog", "position", c.committed)
 	c.env.Post(l.start)
@@ -85,8 +88,11 @@ func (l *leader) confirm(f func()) {
 }
 
 func (l *leader) onCommit(record any) {
-	if _, published := record.(publication); published {
+	switch record := record.(type) {
+	case publication:
 		l.onPublished()
+	case enrolment:
+		l.onEnrolment(record)
 	}
 	l.review()
 }
@@ -102,6 +108,7 @@ func (l *leader) onReadIndexRequest(from loop.Addr, q replication.ReadIndexReque
 
 func (l *leader) tick() {
 	l.forgetSessions()
+	l.proposeEnrolment()
 	l.listFronts()
 	l.proposeRules()
 	l.reshape()

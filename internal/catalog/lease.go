@@ -27,6 +27,7 @@ type session struct {
 	// leasedUntil is how long publication must wait for this session.
 	leasedUntil  time.Duration
 	contradicted bool
+	prepareTiming
 }
 
 // up reports whether s is a node that follows this log and has reported lately.
@@ -41,6 +42,10 @@ func (l *leader) onReport(from loop.Addr, report replication.Report) {
 	if s == nil {
 		s = &session{}
 		l.sessions, l.byIncarnation[report.Incarnation] = append(l.sessions, s), s
+		if _, inherited := l.unheard[report.Incarnation]; inherited {
+			s.leasedUntil = l.inheritedUntil
+			delete(l.unheard, report.Incarnation)
+		}
 	} else if report.Serial <= s.Serial {
 		return
 	}
@@ -48,6 +53,7 @@ func (l *leader) onReport(from loop.Addr, report replication.Report) {
 	// Nodes get only what is committed, and the current leader has all of that. A deposed leader
 	// may see a false contradiction, but never tells the node, since it cannot confirm its lead.
 	s.contradicted = l.state.contradicts(report.Cluster, report.Durable) || l.diverged(s)
+	s.noteAnswer(report.Prepare, s.heardAt)
 	l.latest[report.Node.Name] = s
 	l.vouched = l.vouched || l.vouchesFor(s)
 
@@ -63,13 +69,15 @@ func (l *leader) onReport(from loop.Addr, report replication.Report) {
 
 // answerReport replies to a session's newest report, once the lead is confirmed.
 func (l *leader) answerReport(s *session, decision replication.LeaseDecision) {
-	from, incarnation, sent := s.from, s.Incarnation, s.Sent
+	from, serial, sent, incarnation := s.from, s.Serial, s.Sent, s.Incarnation
 	l.confirm(func() {
 		notice := l.notice(s)
-		notice.Incarnation, notice.Sent, notice.LeaseDecision, notice.Members = incarnation, sent, decision, l.member.Status().Members
+		notice.Authoritative = l.answering()
 		if decision == replication.Contradicted {
-			notice.Published, notice.Target = 0, 0
+			notice = replication.Notice{Cluster: l.state.Cluster}
 		}
+		notice.Incarnation, notice.Serial, notice.Sent = incarnation, serial, sent
+		notice.LeaseDecision, notice.Members = decision, l.member.Status().Members
 		l.tell(from, notice)
 		l.tellFronts(s)
 	})
@@ -106,20 +114,27 @@ func (l *leader) decideLease(s *session) replication.LeaseDecision {
 	case l.lagging(s):
 		return replication.Lagging
 	}
-	s.leasedUntil = l.env.Now() + leaseWait
+	s.leasedUntil = s.heardAt + leaseWait
+	if !l.enrolled(s) {
+		l.enrolmentDue = true
+		return replication.Enrolling
+	}
 	return replication.Granted
 }
 
 // lagging reports whether s has kept the round waiting, while a majority of its group is there and answering.
 // A paced node is waited for: left behind, it would have no lease for as long as the flood lasts.
 func (l *leader) lagging(s *session) bool {
-	if s.Paced || !l.open() || s.Durable.Position >= l.target || l.env.Now()-l.openedAt < lagLimit {
+	now := l.env.Now()
+	unlogged := !s.Paced && s.Durable.Position < l.target && now-l.openedAt >= lagLimit
+	unprepared := s.asked != 0 && now-s.awaitedSince >= lagLimit
+	if !l.open() || !unlogged && !unprepared {
 		return false
 	}
 	group := l.targetMap.Group(l.targetMap.GroupOf(s.Node.Name))
 	serving := 0
 	for _, node := range group.Nodes {
-		if other := l.latest[node.Name]; l.reachedTarget(other) && other.HoldsOwned && l.up(other) && l.leased(other) {
+		if other := l.latest[node.Name]; other != s && l.reachedTarget(other) && other.HoldsOwned && l.up(other) && l.leased(other) {
 			serving++
 		}
 	}
@@ -127,7 +142,14 @@ func (l *leader) lagging(s *session) bool {
 }
 
 func (l *leader) notice(s *session) replication.Notice {
-	return replication.Notice{Cluster: l.state.Cluster, Incarnation: s.Incarnation, Published: l.state.Published, Target: l.target, TargetDigest: l.targetDigest}
+	notice := replication.Notice{
+		Cluster: l.state.Cluster, Incarnation: s.Incarnation,
+		Published: l.state.Published, Target: l.target, TargetDigest: l.targetDigest, Prepared: l.preparedFor(s.Node.Name),
+	}
+	if l.prepare.asks(s.Node.Name) {
+		notice.Prepare = l.prepare.id
+	}
+	return notice
 }
 
 // broadcast tells every node and front the published position and the target.

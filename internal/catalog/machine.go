@@ -66,6 +66,7 @@ func (m machine) Load(t table.Reader, applied uint64) {
 		return
 	}
 	m.committed, m.checkpoints = index.Position(applied), loadCheckpoints(t, &m.state)
+	m.holders = loadHolders(t)
 	m.feeder.forget(m.committed)
 	m.applied = m.committed
 }
@@ -88,6 +89,9 @@ func (m machine) Commit(e raftlog.Entry) {
 	}
 	if m.state.advance(m.committed, record) {
 		m.commitMaps(record)
+	}
+	if e, isEnrolment := record.(enrolment); isEnrolment {
+		e.commit(m.holders)
 	}
 	if err := m.checkRules(); err != nil {
 		m.env.Halt(err)
@@ -122,6 +126,8 @@ func (m machine) Apply(e raftlog.Entry, t table.Writer) (done func()) {
 	var result control.Outcome
 	var runs []index.Run
 	switch record := record.(type) {
+	case enrolment:
+		record.apply(t)
 	case remap:
 		result.Change.Map = record.Map
 	case control.Rules:

@@ -6,7 +6,7 @@ import (
 )
 
 type metrics struct {
-	stepBytes, busy, fed                                                                 prometheus.Counter
+	stepBytes, busy, fed, withdrawn                                                      prometheus.Counter
 	leading, published, oldest, logBytes, unpublished, held, nodesDown, fronts, roundAge prometheus.Gauge
 	dropped                                                                              prometheus.Counter
 	rules, mismatch                                                                      prometheus.Gauge
@@ -32,6 +32,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		dropped:         counter("dropped_messages_total", "Messages that were malformed or not for the catalog. The log has one a second."),
 		rules:           gauge("rules_version", "The version in force of the rules that decide outcomes."),
 		mismatch:        gauge("outcome_mismatch", "1 while this member knows that some member or node has had other outcomes than the rest."),
+		withdrawn:       counter("prepares_withdrawn_total", "Times that a node failed to prepare for a publication in time, so that the others' doubt was ended."),
 		leading:         gauge("leading", "1 if this member leads."),
 		published:       gauge("published_position", "The newest acknowledged position."),
 		oldest:          gauge("log_first", "The oldest position from which a node can follow the log."),

@@ -22,6 +22,7 @@ const (
 	kindPublication
 	kindOpening
 	kindRules
+	kindEnrolment
 )
 
 // A founding gives a cluster its identity. Only the first one counts.
@@ -121,6 +122,8 @@ func decodeRecord(data []byte) (record any, err error) {
 		record = control.Rules{Version: r.Uint64(), Limits: r.Bytes()}
 	case kindOpening:
 		record = opening{}
+	case kindEnrolment:
+		record = readEnrolment(r)
 	default:
 		return nil, errors.New("a log record is of a kind that this program does not know")
 	}

@@ -22,8 +22,8 @@ const (
 	stallAfter = 2 * time.Second
 )
 
-// rounds is the state of publishing. A round names a target, waits until the
-// nodes have it, and proposes its publication.
+// rounds is the state of publishing. A round names a target, waits until the nodes
+// have it on disk, has them prepare for it, and proposes its publication.
 type rounds struct {
 	// proposed is the newest position whose publication is in the log, committed or not.
 	// A round is open while target is past it.
@@ -36,7 +36,10 @@ type rounds struct {
 	openedAt  time.Duration
 	// cutShort is set if the last round left committed steps for the next, which then need not wait.
 	cutShort bool
-	// publishFrom is when the leases of earlier leaders have surely run out.
+	// prepare is zero until the nodes have the target. withdrawals counts those of this round that timed out.
+	prepare     prepare
+	withdrawals int
+	// publishFrom is when the leases granted before this member started have surely run out.
 	publishFrom time.Duration
 	// reviewAt is when the next review is set to run, if one is.
 	reviewAt  time.Duration
@@ -65,13 +68,16 @@ func (l *leader) reviewIn(wait time.Duration) {
 }
 
 func (l *leader) advanceRounds() {
+	if l.enrolmentDue {
+		l.proposeEnrolment()
+	}
 	l.compareOutcomes()
 	if l.mismatch() != "" {
 		return
 	}
-	if l.open() && l.obstacle() == nil {
+	if l.open() && l.advancePrepare() {
 		if _, ok := l.propose(publication{l.target, l.oldestNeeded(), l.targetDigest}.encode()); ok {
-			l.proposed = l.target
+			l.proposed, l.prepare = l.target, prepare{}
 			l.metrics.roundTime.Observe((l.env.Now() - l.openedAt).Seconds())
 		}
 	}
@@ -84,7 +90,7 @@ func (l *leader) advanceRounds() {
 		return
 	}
 	l.target, l.targetMap, l.openedAt = l.nextTarget(), l.shards, l.env.Now()
-	l.publishedMap = l.mapAt(l.proposed)
+	l.publishedMap, l.prepare, l.withdrawals = l.mapAt(l.proposed), prepare{}, 0
 	l.dissolved = dissolvedGroups(l.publishedMap, l.targetMap)
 	l.targetDigest, l.cutShort = l.checkpoints.digestAt(l.target), l.target < l.agreed
 	l.broadcast()
@@ -125,11 +131,12 @@ func (l *leader) abandonRound() bool {
 	return l.shards != l.targetMap && l.env.Now()-l.openedAt >= stallAfter
 }
 
+// reachedTarget reports whether s has the target on disk and, if it has been asked to, has prepared for it.
 func (l *leader) reachedTarget(s *session) bool {
-	return s != nil && !s.contradicted && s.Durable.Position >= l.target
+	return s != nil && !s.contradicted && s.Durable.Position >= l.target && (s.Prepare == l.prepare.id || !l.prepare.asks(s.Node.Name))
 }
 
-// obstacle returns why the target cannot be published yet, or nil. The reason is built only when asked for.
+// obstacle returns why the round cannot take its next step, or nil. The reason is built only when asked for.
 func (l *leader) obstacle() func() string {
 	for _, group := range l.targetMap.Groups {
 		if !l.groupHasTarget(group) && l.targetMap.Owns(group.ID) {
@@ -149,9 +156,12 @@ func (l *leader) obstacle() func() string {
 				return fmt.Sprintf("waiting for the catalog's leader to apply what node %q holds", s.Node.Name)
 			}
 		}
-		if s.Durable.Position < l.target && l.leased(s) {
+		if l.leased(s) && !l.reachedTarget(s) {
 			return func() string { return fmt.Sprintf("waiting for node %q, or for its lease to run out", s.Node.Name) }
 		}
+	}
+	if name := l.unheardHolder(); name != "" {
+		return func() string { return fmt.Sprintf("waiting for node %q, or for its lease to run out", name) }
 	}
 	if l.env.Now() < l.publishFrom {
 		return func() string { return "a new catalog leader is waiting for old leases to run out" }

@@ -62,6 +62,7 @@ func (s *state) advance(at index.Position, record any) bool {
 		s.Rules = record.Version
 	case opening:
 		s.Closed = false
+	case enrolment:
 	default:
 		return false
 	}

@@ -28,22 +28,30 @@ func wrongAnswer(name, file, rule, broken string) shortcut {
 var shortcuts = []shortcut{
 	wrongAnswer("answer without asking when in doubt", "node/replica/reading.go",
 		"if d.touchAnswer(r, buf.Matches) {", "if false && d.touchAnswer(r, buf.Matches) {"),
-	wrongAnswer("doubt only what differs at the two ends", "node/replica/reading.go",
-		"next.pending = append(next.pending, s.touched)", `
+	wrongAnswer("doubt only what differs at the two ends", "node/replica/prepare.go",
+		"touched = append(touched, s.touched)", `
 		var net []index.Change
 		for _, c := range s.Changes {
-			c.Runs = slices.DeleteFunc(slices.Clone(c.Runs), func(run index.Run) bool {
-				return slices.ContainsFunc(d.pending, func(s slice) bool {
-					return slices.ContainsFunc(s.Changes, func(c index.Change) bool { return slices.Contains(c.Removed, run.Generation) })
-				})
-			})
+			runs := c.Runs
+			c.Runs = nil
+			for _, run := range runs {
+				removed := false
+				for _, later := range s.Changes {
+					for _, g := range later.Removed {
+						removed = removed || g == run.Generation
+					}
+				}
+				if !removed {
+					c.Runs = append(c.Runs, run)
+				}
+			}
 			net = append(net, c)
 		}
-		next.pending = append(next.pending, newPendingChanges(net))`),
+		touched = append(touched, newPendingChanges(net))`),
 	wrongAnswer("answer without a lease", "node/replica/reading.go",
-		"if r.env.Now() >= reading.at.leasedUntil {", "if reading.at.leasedUntil == 0 {"),
+		"reading.unbounded = now >= reading.at.leasedUntil", "reading.unbounded = reading.at.leasedUntil == 0"),
 	wrongAnswer("stop waiting for a node before its lease ends", "catalog/lease.go",
-		"s.leasedUntil = l.env.Now() + leaseWait", "s.leasedUntil = l.env.Now() + leaseWait*3/4"),
+		"s.leasedUntil = s.heardAt + leaseWait", "s.leasedUntil = s.heardAt + leaseWait*3/4"),
 	wrongAnswer("lease on what a node reported before it restarted", "catalog/lease.go",
 		"s.Report, s.from, s.heardAt = report, from, l.env.Now()", `
 		if old := l.latest[report.Node.Name]; old != nil && old.Durable.Position > report.Durable.Position {
@@ -53,7 +61,7 @@ var shortcuts = []shortcut{
 	wrongAnswer("lease without regard to a proposed publication", "catalog/lease.go",
 		"s.Durable.Position < l.proposed", "s.Durable.Position < l.state.Published"),
 	wrongAnswer("publish as a new leader before old leases end", "catalog/leader.go",
-		"l.publishFrom = l.since + leaseWait", "l.publishFrom = l.since"),
+		"maps.Clone(c.holders), l.since+leaseWait", "maps.Clone(c.holders), l.since"),
 
 	{"vote after a restart without a survey", "catalog/raftlog/survey.go", "return answered == n-1 ||", "return true ||",
 		"../catalog/raftlog", "RandomFaults", "unlike the one committed|both led|was confirmed at"},

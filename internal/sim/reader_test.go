@@ -44,7 +44,7 @@ func (c *cluster) look(node *replica.Replica, l lookup) {
 	switch {
 	case err == nil:
 		c.tally.atOnce++
-	case (errors.Is(err, replica.ErrInDoubt) || errors.Is(err, replica.ErrUnavailable)) && c.w.Chance(0.05):
+	case (errors.Is(err, replica.ErrInDoubt) || errors.Is(err, replica.ErrUnavailable)) && c.w.Chance(0.2):
 		node.ReadIndex(func(reading *replica.Reading, err error) {
 			if err == nil && c.answer(reading, l) == nil {
 				c.tally.afterReadIndex++

@@ -185,6 +185,7 @@ func (r *Replica) repair(d *disk, err error) {
 func (r *Replica) startAgain(reason error) {
 	r.cfg.Log.Warn("starting again with an empty store", "reason", reason)
 	r.release()
+	r.prepared.known = false
 	old := r.disk
 	r.disk = nil
 	r.show()

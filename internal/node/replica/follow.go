@@ -67,11 +67,11 @@ type loggedSegment struct {
 }
 
 // dutiesAhead returns the node's duties at the durable position.
-func (r *Replica) dutiesAhead() duties {
-	ahead := r.disk.note.duties
-	for _, s := range r.disk.pending {
+func (d *disk) dutiesAhead() duties {
+	ahead := d.note.duties
+	for _, s := range d.pending {
 		if n := len(s.Changes); n > 0 {
-			ahead = ahead.after(&s.Changes[n-1], r.cfg.Node.Name)
+			ahead = ahead.after(&s.Changes[n-1], d.note.Name)
 		}
 	}
 	return ahead
@@ -101,7 +101,7 @@ func (r *Replica) fetch() {
 	d.refetchAt = now + min(minFetchTimeout<<min(d.unanswered/len(r.contact.members), 8), maxFetchTimeout)
 	d.unanswered++
 	r.send(r.contact.members[r.contact.feeder%len(r.contact.members)], loop.Bulk,
-		replication.Fetch{Cluster: r.cluster, After: d.durable, Until: r.target, Slots: r.dutiesAhead().wanted, UntilDigest: r.targetDigest})
+		replication.Fetch{Cluster: r.cluster, After: d.durable, Until: r.target, Slots: d.dutiesAhead().wanted, UntilDigest: r.targetDigest})
 }
 
 func (r *Replica) onFeed(feed replication.Feed) {
@@ -153,7 +153,7 @@ func (r *Replica) onLogged(s slice, at wal.Location) {
 	}
 	d.appending = false
 	d.extend(s, at)
-	r.show() // lookups must know of the doubt before the catalog knows of the position
+	r.show()
 	if s.endsRound {
 		r.report(replication.RequestNothing)
 	}
@@ -216,7 +216,9 @@ func (d *disk) replay(at wal.Location, record []byte) error {
 }
 
 func (d *disk) extend(s slice, at wal.Location) {
+	before := d.dutiesAhead()
 	d.pending = append(d.pending, s)
+	s.touched.remapped = !before.same(d.dutiesAhead())
 	d.durable, d.digest = s.Through, s.ThroughDigest
 	d.noteLogged(at, s.Through.Position)
 }

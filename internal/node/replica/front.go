@@ -25,9 +25,7 @@ type frontRole struct {
 	goalUntil time.Duration
 	// caughtUp is the disk that has done so.
 	caughtUp atomic.Pointer[disk]
-	// nodeHeardUntil is one lease past the last reply to a probe.
-	nodeHeardUntil atomic.Int64
-	stopping       bool
+	stopping bool
 }
 
 // knownFronts is the last list that any leader sent.
@@ -61,6 +59,9 @@ func (r *Replica) onFrontList(m replication.FrontList) {
 // sendReport sends the leader a node's report, or a front's.
 func (r *Replica) sendReport(m replication.Report) {
 	m.Fronts = r.fronts.digest
+	if r.contact.leader == "" && len(r.disk.note.owned) == 0 {
+		r.probeNode()
+	}
 	if !r.cfg.Front {
 		r.sendToLeader(m)
 		return
@@ -76,9 +77,6 @@ func (r *Replica) sendReport(m replication.Report) {
 		state = replication.FrontServing
 	}
 	r.sendToLeader(replication.FrontReport{Report: m, State: state})
-	if r.contact.leader == "" {
-		r.probeNode()
-	}
 }
 
 // leave takes a front off the list. It goes on following the log, for the requests that it still has.
@@ -91,7 +89,7 @@ func (r *Replica) leave() {
 // falls behind only gets more records from the nodes, and its answers are as right as before.
 func (r *Replica) noteCaughtUp() {
 	f, d, now := &r.front, r.disk, r.env.Now()
-	if !r.cfg.Front || f.caughtUp.Load() == d || now >= r.contact.heardUntil {
+	if !r.cfg.Front || f.caughtUp.Load() == d || !r.inTouch(r.contact.heardUntil) {
 		return
 	}
 	if now >= f.goalUntil {
@@ -103,26 +101,31 @@ func (r *Replica) noteCaughtUp() {
 	}
 }
 
-// probeNode finds out whether it is the catalog that is away, or this front that is cut off.
+// probeNode finds out whether it is the catalog that is away, or this process that is cut off.
 func (r *Replica) probeNode() {
 	if m := r.disk.note.Map; m != nil {
 		nodes := m.Groups[r.env.Rand().IntN(len(m.Groups))].Nodes
-		r.send(loop.Addr(nodes[r.env.Rand().IntN(len(nodes))].Mesh), loop.Control, replication.FrontProbe{Cluster: r.cluster})
+		r.send(loop.Addr(nodes[r.env.Rand().IntN(len(nodes))].Mesh), loop.Control, replication.ReadyProbe{Cluster: r.cluster})
 	}
 }
 
-func (r *Replica) onFrontProbe(from loop.Addr, m replication.FrontProbe) {
+func (r *Replica) onReadyProbe(from loop.Addr, m replication.ReadyProbe) {
 	switch {
 	case m.Cluster != r.cluster:
 	case m.Reply:
-		r.front.nodeHeardUntil.Store(int64(r.env.Now() + replication.Lease))
-	case r.Ready() == nil:
-		r.send(from, loop.Control, replication.FrontProbe{Cluster: r.cluster, Reply: true})
+		r.nodeHeardUntil.Store(int64(r.env.Now() + replication.Lease))
+	case len(r.disk.note.owned) > 0 && r.Ready() == nil:
+		r.send(from, loop.Control, replication.ReadyProbe{Cluster: r.cluster, Reply: true})
 	}
 }
 
+// inTouch reports whether the catalog or a node that is ready has been heard lately. Any goroutine may call it.
+func (r *Replica) inTouch(catalogHeardUntil time.Duration) bool {
+	return r.env.Now() < max(catalogHeardUntil, time.Duration(r.nodeHeardUntil.Load()))
+}
+
 func (r *Replica) frontReady(at snapshot) error {
-	if r.env.Now() >= max(at.heardUntil, time.Duration(r.front.nodeHeardUntil.Load())) {
+	if !r.inTouch(at.heardUntil) {
 		return errors.New("this front reaches neither the catalog nor a node that is ready")
 	}
 	if at.disk == nil || at.disk != r.front.caughtUp.Load() {

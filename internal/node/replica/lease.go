@@ -9,7 +9,6 @@ import (
 )
 
 const (
-	renewPeriod = 500 * time.Millisecond
 	// A node whose last renewal got no reply asks every member, this often.
 	searchPeriod = 300 * time.Millisecond
 	// keepAlivePeriod is shorter than the mesh keeps an unused connection.
@@ -24,9 +23,11 @@ type contact struct {
 	// feeder picks the member to fetch from. It starts at random, to spread the nodes over the members.
 	feeder int
 	// heardUntil is one lease past the last reply.
-	heardUntil   time.Duration
-	contradicted bool
-	keepAliveAt  time.Duration
+	heardUntil time.Duration
+	// answeredUntil is catalogSilence past the last reply of a leader that gives out the published position.
+	answeredUntil time.Duration
+	contradicted  bool
+	keepAliveAt   time.Duration
 }
 
 // lease is a node's right to answer without asking the catalog.
@@ -34,6 +35,8 @@ type lease struct {
 	incarnation replication.Incarnation
 	serial      uint64
 	until       time.Duration
+	// enrollingUntil stands in for until while the leader cannot grant a lease yet. Each lookup then needs a read index.
+	enrollingUntil time.Duration
 	// renewAt is when to ask next. awaiting is set from asking until a reply.
 	renewAt  time.Duration
 	awaiting bool
@@ -53,7 +56,7 @@ func (r *Replica) Resign() {
 
 // release hands back the lease. Grants still on their way name the old incarnation, and so are void.
 func (r *Replica) release() {
-	r.lease.until = 0
+	r.lease.until, r.lease.enrollingUntil, r.peers.usableUntil = 0, 0, 0
 	r.show()
 	r.report(replication.RequestRelease)
 	r.lease.incarnation = replication.Incarnation(r.env.Rand().Uint64())
@@ -97,20 +100,21 @@ func (r *Replica) report(request replication.LeaseRequest) {
 		request = replication.RequestLease
 	}
 	if (request == replication.RequestNotice || request == replication.RequestLease) && (!r.lease.awaiting || now >= r.lease.renewAt) {
-		r.lease.awaiting, r.lease.renewAt = true, now+renewPeriod
+		r.lease.awaiting, r.lease.renewAt = true, now+replication.RenewPeriod
 		if r.contact.leader == "" {
 			r.lease.renewAt = now + searchPeriod
 		}
 	}
 	r.lease.serial++
-	ahead, stats := r.dutiesAhead(), d.store.Stats()
+	ahead, stats := d.dutiesAhead(), d.store.Stats()
 	safe := ahead.Held.Without(d.damaged)
 	if d.copiedUnflushed {
 		safe = safe.Within(d.heldBeforeCopy)
 	}
 	m := replication.Report{
 		Node: r.cfg.Node, Cluster: r.cluster, Incarnation: r.lease.incarnation, Serial: r.lease.serial,
-		LeaseRequest: request, Sent: now, Durable: d.durable, Digest: d.digest, Leased: now < r.lease.until, Paced: now < d.pacedUntil,
+		LeaseRequest: request, Sent: now, Durable: d.durable, Digest: d.digest, Prepare: r.prepared.id,
+		Leased: now < r.lease.until, Paced: now < d.pacedUntil,
 		Entries: uint64(stats.Entries), DiskBytes: uint64(stats.DiskBytes), Trouble: d.troubleText(),
 	}
 	if ahead.Map != nil {
@@ -146,7 +150,7 @@ func (r *Replica) onNotice(from loop.Addr, m replication.Notice) {
 	now := r.env.Now()
 	if len(m.Members) > 0 {
 		if r.contact.leader == "" {
-			r.lease.renewAt = now + renewPeriod
+			r.lease.renewAt = now + replication.RenewPeriod
 		}
 		r.contact.members, r.contact.leader, r.lease.awaiting = m.Members, from, false
 	}
@@ -154,18 +158,28 @@ func (r *Replica) onNotice(from loop.Addr, m replication.Notice) {
 		if !r.contact.contradicted {
 			r.cfg.Log.Error("the catalog's log contradicts this node's; check --catalog, or empty --dir to join it anyway")
 		}
-		r.contact.contradicted = true
+		r.contact.contradicted, r.prepared.known, r.peers.usableUntil = true, false, 0
 		r.show()
 		return
 	}
 	r.cluster, r.contact.contradicted, r.contact.heardUntil = m.Cluster, false, now+replication.Lease
 	r.published = max(r.published, m.Published)
 	r.aimAt(m.Target, m.TargetDigest)
-	if m.LeaseDecision == replication.Granted {
-		r.lease.until = max(r.lease.until, m.Sent+replication.Lease)
-	} else if m.LeaseDecision == replication.Lagging && now < r.lease.until {
+	if m.Authoritative {
+		r.contact.answeredUntil = now + catalogSilence
+	}
+	request, tell := r.notePrepare(m)
+	switch {
+	case m.LeaseDecision == replication.Granted:
+		r.lease.until, r.lease.enrollingUntil = max(r.lease.until, m.Sent+replication.Lease), 0
+	case m.LeaseDecision == replication.Enrolling:
+		r.lease.enrollingUntil = m.Sent + replication.Lease
+	case m.LeaseDecision == replication.Lagging && now < r.lease.until:
 		r.cfg.Log.Warn("handing back the lease, so as not to hold up ingestion", "trouble", r.disk.troubleText())
 		r.release()
 	}
-	r.show()
+	r.show() // lookups must know of the doubt before the catalog knows of the prepare
+	if tell {
+		r.report(request)
+	}
 }

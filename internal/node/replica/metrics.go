@@ -6,7 +6,7 @@ import (
 )
 
 type metrics struct {
-	repeats, readIndexRequests, corruptions, scrubbed, copied                    prometheus.Counter
+	repeats, readIndexRequests, boundRequests, corruptions, scrubbed, copied     prometheus.Counter
 	leased, group, position, behind, missing, entries, contexts, bytes, troubled prometheus.Gauge
 }
 
@@ -21,10 +21,11 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 	return &metrics{
 		repeats:           counter("repeats_total", "Entries dropped on arrival because the store had their twin."),
 		readIndexRequests: counter("questions_total", "Read index requests sent to the catalog for lookups in doubt."),
+		boundRequests:     counter("peer_bounds_total", "Times that the node asked its peers how far publication can have come, because the catalog was away."),
 		corruptions:       counter("corruptions_total", "Checksum failures that started a repair."),
 		scrubbed:          counter("scrubbed_bytes_total", "Bytes verified by the background scrub."),
 		copied:            counter("copied_bytes_total", "Bytes copied from other nodes."),
-		leased:            gauge("leased", "1 if the node may answer lookups."),
+		leased:            gauge("leased", "1 if the node may answer lookups without asking the catalog or its peers."),
 		group:             gauge("group", "The node's group, or 0 for a spare."),
 		position:          gauge("position", "The log position of the node's store."),
 		behind:            gauge("positions_behind", "Published log records that the node has not stored."),

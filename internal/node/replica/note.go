@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/store"
@@ -57,6 +58,15 @@ func (d duties) after(c *index.Change, name string) duties {
 		d.Held = d.wanted
 	}
 	return d
+}
+
+// same reports whether two maps give the node the same slots and the same peers.
+func (d duties) same(other duties) bool {
+	if d.Map == nil || other.Map == nil {
+		return d.Map == other.Map
+	}
+	return slices.Equal(d.owned, other.owned) && slices.Equal(d.wanted, other.wanted) &&
+		slices.Equal(d.Map.Group(d.Group).Nodes, other.Map.Group(other.Group).Nodes)
 }
 
 func (d duties) missing() index.Spans { return d.wanted.Without(d.Held) }

@@ -18,7 +18,8 @@ type pendingChanges struct {
 	generations []index.Generation
 	providers   []index.ProviderNumber
 	aliases     map[string]bool
-	// remapped puts everything in doubt: past a new shard map, the node may not get all entries of the slots that it holds.
+	// remapped puts everything in doubt: past a shard map that changes the node's group or its
+	// slots, the node may not get all entries of those that it holds, and its peers may be others.
 	remapped bool
 }
 
@@ -38,7 +39,6 @@ func newPendingChanges(changes []index.Change) *pendingChanges {
 		}
 		pc.generations = append(pc.generations, c.Removed...)
 		pc.providers = append(pc.providers, c.RemovedProviders...)
-		pc.remapped = pc.remapped || c.Map != nil
 	}
 	pc.added = newHeadSet(runs)
 	slices.Sort(pc.generations)

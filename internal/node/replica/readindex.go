@@ -33,9 +33,10 @@ type waiter struct {
 	published index.Position
 }
 
-// ReadIndex gives done a reading in which nothing is in doubt, at a position that
-// was the published one at some instant after the call, or ErrUnavailable. It
-// needs no lease. Any goroutine may call it. done runs on the loop.
+// ReadIndex gives done a reading that never returns ErrInDoubt, or ErrUnavailable. Its answers are
+// true of a position that was the published one at some instant after the call. While the catalog
+// is away, the reading returns ErrUnavailable for those that only the catalog could decide.
+// It needs no lease. Any goroutine may call it. done runs on the loop.
 func (r *Replica) ReadIndex(done func(*Reading, error)) {
 	admitted := r.readIndex.count.Add(1) <= maxReadIndexWaiters
 	r.env.Post(func() {
@@ -44,9 +45,29 @@ func (r *Replica) ReadIndex(done func(*Reading, error)) {
 			r.finish(w, nil)
 			return
 		}
-		r.readIndex.unasked = append(r.readIndex.unasked, w)
-		r.ask()
+		r.dispatch(w)
 	})
+}
+
+// dispatch picks the quickest way to a reading for w.
+func (r *Replica) dispatch(w waiter) {
+	s, leased := &r.readIndex, r.env.Now() < r.lease.until
+	switch {
+	case leased && r.published >= r.prepared.position: // only the store is behind
+		w.published = r.published
+		if !r.serveStored(w) {
+			s.told = append(s.told, w)
+		}
+	case !r.catalogAway():
+		s.unasked = append(s.unasked, w)
+		r.ask()
+	case leased:
+		reading := r.reading()
+		reading.doubt = ErrUnavailable
+		r.finish(w, reading)
+	default:
+		r.awaitBound(w)
+	}
 }
 
 func (r *Replica) ask() {
@@ -67,6 +88,7 @@ func (r *Replica) onReadIndexReply(m replication.ReadIndexReply) {
 	}
 	r.published = max(r.published, m.Published)
 	r.aimAt(m.Published, m.Digest)
+	r.contact.answeredUntil = r.env.Now() + catalogSilence
 	for _, w := range s.asked {
 		w.published = m.Published
 		s.told = append(s.told, w)
@@ -76,18 +98,18 @@ func (r *Replica) onReadIndexReply(m replication.ReadIndexReply) {
 	r.ask()
 }
 
-// serveTold serves the waiters whose position the store has reached. If it has
-// gone further, that position too was published while they waited.
-func (r *Replica) serveTold() {
-	r.readIndex.told = slices.DeleteFunc(r.readIndex.told, func(w waiter) bool {
-		if w.published > r.disk.position() {
-			return false
-		}
-		reading := r.reading()
-		reading.at.pending = nil
-		r.finish(w, reading)
-		return true
-	})
+func (r *Replica) serveTold() { r.readIndex.told = slices.DeleteFunc(r.readIndex.told, r.serveStored) }
+
+// serveStored serves w if the store has reached its position. If the store has
+// gone further, that position too was published while w waited.
+func (r *Replica) serveStored(w waiter) bool {
+	if w.published > r.disk.position() {
+		return false
+	}
+	reading := r.reading()
+	reading.at.doubted = nil
+	r.finish(w, reading)
+	return true
 }
 
 func (r *Replica) tickReadIndex() {
@@ -96,6 +118,13 @@ func (r *Replica) tickReadIndex() {
 		for len(*waiters) > 0 && (*waiters)[0].deadline <= now {
 			r.finish((*waiters)[0], nil)
 			*waiters = (*waiters)[1:]
+		}
+	}
+	if r.catalogAway() {
+		waiting := slices.Concat(s.asked, s.unasked)
+		s.asked, s.unasked = nil, nil
+		for _, w := range waiting {
+			r.dispatch(w)
 		}
 	}
 	if len(s.asked) > 0 && (r.contact.leader == "" || now-s.askedAt >= repeatAfter) {

@@ -24,30 +24,30 @@ type snapshot struct {
 	disk *disk // only to name where damage was found
 	view store.View
 	duties
-	// pending covers everything from the view's position to the newest that was reported.
-	pending []*pendingChanges
-	records recordsVersion
+	// pending covers everything on disk past the view's position, and doubted the part that may be published.
+	pending, doubted []*pendingChanges
+	records          recordsVersion
 	// hiding is set if any provider is hidden.
 	hiding bool
 	// sparse is set if over an eighth of the group's slots are still to be copied.
 	sparse bool
 
-	leasedUntil, heardUntil time.Duration
-	contradicted            bool
+	// Past leasedUntil and until askableUntil, the node can answer after asking the leader or its peers.
+	leasedUntil, askableUntil, heardUntil time.Duration
+	contradicted                          bool
 }
 
 // show lets lookups see the node's present state. Before a view is released, show must have replaced it.
 func (r *Replica) show() {
-	next := snapshot{leasedUntil: r.lease.until, heardUntil: r.contact.heardUntil, contradicted: r.contact.contradicted}
+	next := snapshot{
+		leasedUntil: r.lease.until, askableUntil: max(r.lease.enrollingUntil, r.peers.usableUntil),
+		heardUntil: r.contact.heardUntil, contradicted: r.contact.contradicted,
+	}
 	if d := r.disk; d != nil {
 		next.disk, next.view, next.duties, next.hiding = d, d.view, d.note.duties, d.hiding
 		next.records = d.recordsVersion()
 		next.sparse = 8*next.owned.Without(next.Held).Len() > next.owned.Len()
-		for _, s := range d.pending {
-			if len(s.Changes) > 0 {
-				next.pending = append(next.pending, s.touched)
-			}
-		}
+		next.pending, next.doubted = d.touchedThrough(d.durable.Position), d.touchedThrough(r.prepared.position)
 	}
 	r.mu.Lock()
 	r.shown = next
@@ -60,16 +60,23 @@ func (r *Replica) show() {
 type Reading struct {
 	replica *Replica
 	at      snapshot
+	// unbounded is set if nothing limits how far publication has come, so that every answer is in doubt.
+	unbounded bool
+	// doubt is the error for an answer in doubt.
+	doubt error
 }
 
-// Begin returns a reading under the node's lease. Any goroutine may call it.
+// Begin returns a reading under the node's lease. Without one, if ReadIndex is likely
+// to succeed, it returns a reading in which everything is in doubt. Any goroutine may call it.
 func (r *Replica) Begin() (*Reading, error) {
 	// The clock is read second: if the lease holds now, it held when the view was taken.
 	reading := r.reading()
 	if reading == nil {
 		return nil, ErrUnavailable
 	}
-	if r.env.Now() >= reading.at.leasedUntil {
+	now := r.env.Now()
+	reading.unbounded = now >= reading.at.leasedUntil
+	if reading.unbounded && now >= reading.at.askableUntil {
 		reading.Release()
 		return nil, ErrUnavailable
 	}
@@ -83,7 +90,7 @@ func (r *Replica) reading() *Reading {
 		return nil
 	}
 	r.readers.Add(1)
-	reading := &Reading{r, r.shown}
+	reading := &Reading{replica: r, at: r.shown, doubt: ErrInDoubt}
 	reading.at.view = r.shown.view.Retain()
 	return reading
 }
@@ -106,13 +113,15 @@ func (r *Replica) Ready() error {
 		return errors.New("the catalog's log contradicts this node's")
 	case r.cfg.Front:
 		return r.frontReady(at)
-	case now >= at.heardUntil:
-		return ErrUnavailable
+	case len(at.owned) == 0 && !r.inTouch(at.heardUntil):
+		return errors.New("this node reaches neither the catalog nor a node that is ready")
+	case len(at.owned) > 0 && now >= max(at.heardUntil, at.askableUntil):
+		return errors.New("this node is out of touch with the catalog, and cannot answer without it: that needs all three nodes of its group, none restarted since and none ahead of this one")
 	case at.Map == nil:
 		return errors.New("this node has no shard map yet")
 	case !at.Held.Includes(at.owned):
 		return errors.New("this node is copying its shards")
-	case len(at.owned) > 0 && now >= at.leasedUntil:
+	case len(at.owned) > 0 && now >= max(at.leasedUntil, at.askableUntil):
 		return errors.New("this node is catching up")
 	}
 	return nil
@@ -153,18 +162,21 @@ func (v *Reading) Find(r index.Range, maxKeys int, buf *store.Buffer) (more bool
 }
 
 // Scan puts the visible entries in r into buf.Matches, as store.View.Scan does. Hidden ones count toward the limit.
-// It returns ErrNotHeld, ErrInDoubt, or an error of this node's disk.
+// It returns ErrNotHeld, ErrInDoubt, ErrUnavailable, or an error of this node's disk.
 func (v *Reading) Scan(r index.Range, limit int, buf *store.Buffer) (more bool, err error) {
 	if !v.at.Held.Covers(r.Span()) {
 		return false, ErrNotHeld
+	}
+	if v.unbounded {
+		return false, ErrInDoubt
 	}
 	more, err = v.at.view.Scan(r, limit, buf)
 	if err != nil {
 		return false, v.failed(err)
 	}
-	for _, d := range v.at.pending {
+	for _, d := range v.at.doubted {
 		if d.touchAnswer(r, buf.Matches) {
-			return false, ErrInDoubt
+			return false, v.doubt
 		}
 	}
 	if v.at.hiding {
@@ -187,13 +199,16 @@ func (v *Reading) Alias(alias []byte) (c index.Context, found bool, err error) {
 	if len(v.at.Held) == 0 { // the records may be only partly copied
 		return c, false, ErrNotHeld
 	}
+	if v.unbounded {
+		return c, false, ErrInDoubt
+	}
 	c, found, err = v.at.view.Alias(alias)
 	if err != nil {
 		return c, false, v.failed(err)
 	}
-	for _, d := range v.at.pending {
+	for _, d := range v.at.doubted {
 		if d.aliases[string(alias)] || found && d.touchRecords(c.Generation, c.Provider) {
-			return c, false, ErrInDoubt
+			return c, false, v.doubt
 		}
 	}
 	return c, found && !v.hidden(c.Provider), nil

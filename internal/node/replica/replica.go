@@ -4,7 +4,7 @@
 //
 // A slice of the log goes first to the node's write-ahead log, and is reported.
 // It enters the store only once it is published. So the store needs no versions,
-// and what is reported but not yet stored serves only to tell which answers are in doubt.
+// and what is prepared but not yet stored serves only to tell which answers are in doubt.
 package replica
 
 import (
@@ -63,7 +63,9 @@ type Replica struct {
 
 	contact   contact
 	lease     lease
+	prepared  prepared
 	readIndex readIndexQueue
+	peers     peerBound
 	pacer     pacer
 	estimator keyEstimator
 	front     frontRole
@@ -74,6 +76,8 @@ type Replica struct {
 	shown snapshot
 	// readers counts unreleased readings.
 	readers atomic.Int64
+	// nodeHeardUntil is one lease past the last reply to a probe.
+	nodeHeardUntil atomic.Int64
 }
 
 // Open loads a node's data and starts to follow the catalog.
@@ -161,8 +165,12 @@ func (r *Replica) receiveFromNode(from loop.Addr, m replication.Message) {
 		r.onEntriesPage(m)
 	case replication.Decline:
 		r.onDecline(m)
-	case replication.FrontProbe:
-		r.onFrontProbe(from, m)
+	case replication.BoundRequest:
+		r.onBoundRequest(from, m)
+	case replication.BoundReply:
+		r.onBoundReply(m)
+	case replication.ReadyProbe:
+		r.onReadyProbe(from, m)
 	}
 }
 
@@ -173,6 +181,7 @@ func (r *Replica) tick() {
 		r.metrics.observe(r)
 	}
 	r.tickReadIndex()
+	r.tickPeers()
 	r.env.After(r.untilTick(), r.tick)
 }
 
@@ -180,7 +189,7 @@ func (r *Replica) tick() {
 // Waking a process costs more than all that a tick does.
 func (r *Replica) untilTick() time.Duration {
 	d := r.disk
-	if d == nil || d.durable.Position < r.target || r.readIndex.count.Load() > 0 || r.contact.leader == "" || d.troubleText() != "" {
+	if d == nil || d.durable.Position < r.target || r.readIndex.count.Load() > 0 || r.contact.leader == "" || r.catalogAway() || d.troubleText() != "" {
 		return tickPeriod
 	}
 	return max(r.lease.renewAt-r.env.Now(), tickPeriod)

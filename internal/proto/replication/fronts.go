@@ -60,15 +60,15 @@ func readFrontList(r *codec.Reader) Message {
 	return FrontList{codec.Uint[ClusterID](r), codec.List(r, index.ReadNode)}
 }
 
-// A FrontProbe comes from a front that does not hear from the catalog. A node of
-// its cluster that is ready sends it back with Reply set.
-type FrontProbe struct {
+// A ReadyProbe comes from a front or a spare that does not hear from the catalog. A node of
+// its cluster that answers for its shards sends it back with Reply set.
+type ReadyProbe struct {
 	Cluster ClusterID
 	Reply   bool
 }
 
-func (m FrontProbe) append(dst []byte) []byte {
-	return codec.AppendBool(codec.AppendUint(append(dst, kindFrontProbe), m.Cluster), m.Reply)
+func (m ReadyProbe) append(dst []byte) []byte {
+	return codec.AppendBool(codec.AppendUint(append(dst, kindReadyProbe), m.Cluster), m.Reply)
 }
 
-func readFrontProbe(r *codec.Reader) Message { return FrontProbe{codec.Uint[ClusterID](r), r.Bool()} }
+func readReadyProbe(r *codec.Reader) Message { return ReadyProbe{codec.Uint[ClusterID](r), r.Bool()} }

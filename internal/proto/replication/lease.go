@@ -22,6 +22,9 @@ const (
 	RequestRelease
 )
 
+// A PrepareID names one request of a leader's that the nodes prepare for a publication. It is random.
+type PrepareID uint64
+
 // A Report tells the leader what a node has on disk.
 type Report struct {
 	Node        index.Node
@@ -33,6 +36,8 @@ type Report struct {
 	// Sent is the node's clock. A grant echoes it.
 	Sent    time.Duration
 	Durable Mark
+	// Prepare is the last that the node has heard of. Its lookups doubt all that this would publish.
+	Prepare PrepareID
 	// Leased is set if the node has a lease now, so that nothing past Durable is published.
 	Leased bool
 	// Paced is set while the node holds back a flood of repeats for its merges, and they are getting on.
@@ -57,7 +62,7 @@ func (m Report) appendFields(dst []byte) []byte {
 	dst = m.Node.Append(dst)
 	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, m.Cluster), m.Incarnation), m.Serial)
 	dst = m.Durable.Append(codec.AppendUint(codec.AppendUint(dst, m.LeaseRequest), uint64(m.Sent)))
-	dst = codec.AppendBool(codec.AppendBool(dst, m.Leased), m.Paced)
+	dst = codec.AppendBool(codec.AppendBool(codec.AppendUint(dst, m.Prepare), m.Leased), m.Paced)
 	dst = codec.AppendBool(codec.AppendBool(codec.AppendUint(dst, m.MapVersion), m.HoldsOwned), m.HoldsAll)
 	dst = codec.AppendBytes(codec.AppendUint(codec.AppendUint(dst, m.Entries), m.DiskBytes), m.Trouble)
 	return codec.AppendUint(codec.AppendUint(dst, m.Fronts), m.Digest)
@@ -66,7 +71,7 @@ func (m Report) appendFields(dst []byte) []byte {
 func readReport(r *codec.Reader) Message {
 	return Report{
 		index.ReadNode(r), codec.Uint[ClusterID](r), codec.Uint[Incarnation](r), r.Uint64(),
-		codec.Uint[LeaseRequest](r), time.Duration(r.Uint64()), ReadMark(r), r.Bool(), r.Bool(),
+		codec.Uint[LeaseRequest](r), time.Duration(r.Uint64()), ReadMark(r), codec.Uint[PrepareID](r), r.Bool(), r.Bool(),
 		r.Uint64(), r.Bool(), r.Bool(), r.Uint64(), r.Uint64(), r.Text(), codec.Uint[FrontsDigest](r), codec.Uint[Digest](r),
 	}
 }
@@ -79,39 +84,51 @@ const (
 	NoDecision LeaseDecision = iota
 	// Granted lets the node answer until Lease after Sent.
 	Granted
+	// Enrolling says that a grant waits for a write to the catalog's log. Meanwhile the node can ask for read indexes.
+	Enrolling
 	// Lagging asks the node to hand back its lease, because it alone holds up publication.
 	Lagging
 	// Contradicted says that the node has followed another log. The notice's positions are left out.
 	Contradicted
 )
 
-// A Notice tells a node how far to follow the log. The leader sends one when a
-// round opens or is published, and in reply to a report that asks for one.
+// A Notice tells a node how far to follow the log. The leader sends one when a round opens,
+// is prepared or is published, and in reply to a report that asks for one.
 type Notice struct {
 	Cluster ClusterID
-	// Incarnation and Sent echo the report that LeaseDecision answers.
+	// Incarnation, Serial and Sent echo the report that LeaseDecision answers.
 	Incarnation   Incarnation
+	Serial        uint64
 	Sent          time.Duration
 	LeaseDecision LeaseDecision
 	Published     index.Position
 	// Target is the position that the leader means to publish next.
 	Target       index.Position
 	TargetDigest Digest
+	// Prepared is the newest position that this leader may publish on the word of any process
+	// of the node's name. Prepare, unless 0, asks the node to doubt everything up to there.
+	Prepared index.Position
+	Prepare  PrepareID
+	// Authoritative is set in the reply of a leader that is confirmed, vouched for and open.
+	// What the node told any leader before that report can publish nothing past Prepared.
+	Authoritative bool
 	// Members is set only in a reply.
 	Members []loop.Addr
 }
 
 func (m Notice) append(dst []byte) []byte {
-	dst = codec.AppendUint(codec.AppendUint(append(dst, kindNotice), m.Cluster), m.Incarnation)
+	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(append(dst, kindNotice), m.Cluster), m.Incarnation), m.Serial)
 	dst = codec.AppendUint(codec.AppendUint(dst, uint64(m.Sent)), m.LeaseDecision)
 	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, m.Published), m.Target), m.TargetDigest)
+	dst = codec.AppendBool(codec.AppendUint(codec.AppendUint(dst, m.Prepared), m.Prepare), m.Authoritative)
 	return codec.AppendList(dst, m.Members, func(a loop.Addr, dst []byte) []byte { return codec.AppendBytes(dst, a) })
 }
 
 func readNotice(r *codec.Reader) Message {
 	return Notice{
-		codec.Uint[ClusterID](r), codec.Uint[Incarnation](r), time.Duration(r.Uint64()), codec.Uint[LeaseDecision](r),
+		codec.Uint[ClusterID](r), codec.Uint[Incarnation](r), r.Uint64(), time.Duration(r.Uint64()), codec.Uint[LeaseDecision](r),
 		codec.Uint[index.Position](r), codec.Uint[index.Position](r), codec.Uint[Digest](r),
+		codec.Uint[index.Position](r), codec.Uint[PrepareID](r), r.Bool(),
 		codec.List(r, func(r *codec.Reader) loop.Addr { return loop.Addr(r.Text()) }),
 	}
 }

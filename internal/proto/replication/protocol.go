@@ -10,9 +10,13 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/loop"
 )
 
-// Lease is how long a grant lets a node answer, counted from when the node
-// asked. It outlasts two elections in a row plus the time between renewals.
-const Lease = 4 * time.Second
+const (
+	// Lease is how long a grant lets a node answer, counted from when the node asked. It outlasts
+	// an election plus the time between renewals. A node that dies holds up acknowledgements this long.
+	Lease = 2500 * time.Millisecond
+	// RenewPeriod is how often a node asks for a notice.
+	RenewPeriod = 500 * time.Millisecond
+)
 
 // A ClusterID tells one catalog's log from any other. A new node has 0.
 type ClusterID uint64
@@ -71,7 +75,9 @@ const (
 	kindDecline
 	kindFrontReport
 	kindFrontList
-	kindFrontProbe
+	kindReadyProbe
+	kindBoundRequest
+	kindBoundReply
 )
 
 var decoders = [...]func(*codec.Reader) Message{
@@ -90,7 +96,9 @@ var decoders = [...]func(*codec.Reader) Message{
 	kindDecline:          readDecline,
 	kindFrontReport:      readFrontReport,
 	kindFrontList:        readFrontList,
-	kindFrontProbe:       readFrontProbe,
+	kindReadyProbe:       readReadyProbe,
+	kindBoundRequest:     readBoundRequest,
+	kindBoundReply:       readBoundReply,
 }
 
 // Encode returns the payload that carries m.

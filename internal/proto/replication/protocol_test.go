@@ -30,8 +30,8 @@ var (
 
 	// samples holds one message of each kind, with every field set.
 	samples = []Message{
-		Report{someNode, 1, 2, 3, RequestLease, -4, Mark{5, 6}, true, true, 7, true, true, 8, 9, "full", 10, 11},
-		Notice{1, 2, 3, Lagging, 4, 5, 6, []loop.Addr{"a:1", "b:2"}},
+		Report{someNode, 1, 2, 3, RequestLease, -4, Mark{5, 6}, 11, true, true, 7, true, true, 8, 9, "full", 10, 12},
+		Notice{1, 2, 6, 3, Lagging, 4, 5, 9, 7, 8, true, []loop.Addr{"a:1", "b:2"}},
 		Redirect{"a:1"},
 		ReadIndexRequest{1},
 		ReadIndexReply{1, 2, 3, 4},
@@ -45,7 +45,9 @@ var (
 		Decline{1},
 		FrontReport{Report{Node: someNode, Serial: 1}, FrontServing},
 		FrontList{1, []index.Node{someNode}},
-		FrontProbe{1, true},
+		ReadyProbe{1, true},
+		BoundRequest{1, 2, []string{"a", "b"}},
+		BoundReply{1, "a", 3, 2, 4, 5},
 	}
 )
 

@@ -1,0 +1,145 @@
+package catalog
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/proto/replication"
+)
+
+const (
+	// A node is slow if its last prepare took twice the median and slowMargin more.
+	slowMargin = 10 * time.Millisecond
+	// A node is overdue once it has missed a renewal.
+	overdueAfter = replication.RenewPeriod * 3 / 2
+	// A round's first prepare is withdrawn after minPrepareTimeout, and each further one gets four times as
+	// long. The last bound outlasts a lease, so that a round ends even if some dead node always holds one.
+	minPrepareTimeout = 100 * time.Millisecond
+	maxPrepareTimeout = leaseWait + replication.RenewPeriod
+	// Past impatientAfter, a round no longer waits for nodes that have just become overdue before it asks the rest.
+	impatientAfter = 2 * leaseWait
+)
+
+// A prepare is the second phase of a round. Having the target on disk commits a node to nothing.
+// Once all have it, the leader asks them to prepare for its publication: to doubt the answers that it
+// changes. So lookups are in doubt for two round trips, however long the disks and the dead took.
+//
+// Nodes that are slow or overdue are asked first, and the rest only when those are no obstacle.
+type prepare struct {
+	id replication.PrepareID
+	// first holds the names of the nodes that were asked ahead of the rest.
+	first map[string]bool
+	// everyone is set once all nodes have been asked, which is withdrawn at withdrawAt.
+	everyone   bool
+	withdrawAt time.Duration
+}
+
+// asks reports whether any incarnation of the named node may have heard of p.
+func (p *prepare) asks(name string) bool { return p.everyone || p.first[name] }
+
+// prepareTiming is how promptly a session prepares.
+type prepareTiming struct {
+	// asked is the last prepare that it was sent, at askedAt, or 0 once it has answered that.
+	asked   replication.PrepareID
+	askedAt time.Duration
+	// awaitedSince is the first askedAt since its last answer.
+	awaitedSince time.Duration
+	// took is how long its last answer took.
+	took time.Duration
+}
+
+func (t *prepareTiming) noteAsked(id replication.PrepareID, now time.Duration) {
+	if t.asked == 0 {
+		t.awaitedSince = now
+	}
+	t.asked, t.askedAt = id, now
+}
+
+func (t *prepareTiming) noteAnswer(id replication.PrepareID, now time.Duration) {
+	if id != 0 && id == t.asked {
+		t.asked, t.took = 0, now-t.askedAt
+	}
+}
+
+// preparedFor returns the newest position that may come to be published on what the named node has said so far.
+func (l *leader) preparedFor(name string) index.Position {
+	if l.prepare.asks(name) {
+		return l.target
+	}
+	return l.proposed
+}
+
+// advancePrepare takes the open round as far as the nodes allow, and reports whether its target can be published.
+func (l *leader) advancePrepare() bool {
+	p := &l.prepare
+	if l.obstacle() != nil {
+		if p.everyone && l.env.Now() >= p.withdrawAt {
+			l.withdrawPrepare()
+		}
+		return false
+	}
+	if p.everyone {
+		return true
+	}
+	median := l.medianPrepareTime()
+	if p.id == 0 || l.env.Now()-l.openedAt < impatientAfter {
+		l.askSlowNodes(median)
+		if l.obstacle() != nil {
+			return false
+		}
+	}
+	timeout := (minPrepareTimeout + 4*median) << (2 * min(l.withdrawals, 3))
+	p.everyone, p.withdrawAt = true, l.env.Now()+min(timeout, maxPrepareTimeout+4*median)
+	for _, s := range l.sessions {
+		if !p.first[s.Node.Name] {
+			l.askToPrepare(s)
+		}
+	}
+	return false
+}
+
+func (l *leader) askSlowNodes(median time.Duration) {
+	p := &l.prepare
+	if p.id == 0 {
+		*p = prepare{id: replication.PrepareID(l.env.Rand().Uint64() | 1), first: map[string]bool{}}
+	}
+	for _, s := range l.sessions {
+		if s.asked != 0 || s.took > 2*median+slowMargin || l.env.Now()-s.heardAt >= overdueAfter {
+			p.first[s.Node.Name] = true
+		}
+	}
+	for _, s := range l.sessions {
+		if p.first[s.Node.Name] && s.Prepare != p.id && s.asked != p.id {
+			l.askToPrepare(s)
+		}
+	}
+}
+
+func (l *leader) askToPrepare(s *session) {
+	s.noteAsked(l.prepare.id, l.env.Now())
+	if l.up(s) {
+		l.tell(s.from, l.notice(s))
+	}
+}
+
+// withdrawPrepare ends the doubt of the nodes that have prepared, while others keep the round waiting.
+func (l *leader) withdrawPrepare() {
+	l.prepare = prepare{}
+	l.withdrawals++
+	l.metrics.withdrawn.Inc()
+	l.broadcast()
+	l.review()
+}
+
+func (l *leader) medianPrepareTime() time.Duration {
+	times := make([]time.Duration, len(l.sessions))
+	for i, s := range l.sessions {
+		times[i] = s.took
+	}
+	if len(times) == 0 {
+		return 0
+	}
+	slices.Sort(times)
+	return times[(len(times)-1)/2]
+}
