@@ -1,15 +1,26 @@
 package test
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/hushdex/hushdex/client"
 	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/tools/local"
 	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 )
@@ -84,4 +95,147 @@ func TestOneAddressBehindALoadBalancer(t *testing.T) {
 	nodes[0].Freeze()
 	defer nodes[0].Thaw()
 	find("frozen")
+}
+
+// A balancerSite is what a shipped configuration leaves to the operator.
+type balancerSite struct {
+	dir, listen string
+	servers     []string // URLs
+}
+
+// fill returns a file of deploy/ with the site's addresses and folder in place of the examples.
+func (s balancerSite) fill(name string) string {
+	text := regexp.MustCompile(`(?m)^.*10\.0\.2\.2:.*\n`).ReplaceAllString(readFile("deploy/"+name), "")
+	text = regexp.MustCompile(`(?m)^.*10\.0\.2\.1:.*\n`).ReplaceAllStringFunc(text, func(line string) (lines string) {
+		for i, server := range s.servers {
+			lines += strings.NewReplacer("10.0.2.1:7400", strings.TrimPrefix(server, "http://"), "first", fmt.Sprint("server", i)).Replace(line)
+		}
+		return lines
+	})
+	return strings.NewReplacer("listen 443", "listen "+s.listen, "bind :443", "bind "+s.listen, "/etc/hushdex", s.dir).Replace(text)
+}
+
+func (s balancerSite) write(name, text string) string {
+	path := filepath.Join(s.dir, name)
+	check(os.WriteFile(path, []byte(text), 0o600))
+	return path
+}
+
+// shippedBalancers gives the arguments that run each program at a site.
+var shippedBalancers = map[string]func(balancerSite) []string{
+	"nginx": func(s balancerSite) []string {
+		var folders string
+		for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
+			folders += kind + "_temp_path temp;"
+		}
+		main := "daemon off; pid pid; events {} http { access_log off; " + folders + "\n" + s.fill("nginx.conf") + "}"
+		return []string{"-p", s.dir, "-e", "stderr", "-c", s.write("nginx.conf", main)}
+	},
+	"haproxy": func(s balancerSite) []string {
+		s.write("find.pem", string(must(os.ReadFile(s.dir+"/find.crt")))+string(must(os.ReadFile(s.dir+"/find.key"))))
+		return []string{"-db", "-n", "1000", "-f", s.write("haproxy.cfg", s.fill("haproxy.cfg"))}
+	},
+}
+
+// A strictTransport fails the test for each request that fails, which a client would hide by trying again.
+// It lets a 429 pass, which a busy machine causes and a restart does not.
+type strictTransport struct {
+	*http.Transport
+	fail func(error)
+}
+
+func (s strictTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := s.Transport.RoundTrip(request)
+	if err != nil && request.Context().Err() == nil {
+		s.fail(err)
+	} else if err == nil && response.StatusCode != http.StatusOK && response.StatusCode != http.StatusTooManyRequests {
+		s.fail(errors.New(response.Status))
+	}
+	return response, err
+}
+
+// The test is not parallel, so that no lookup fails for want of a core.
+func TestARollingRestartBehindTheShippedBalancersFailsNoLookup(t *testing.T) {
+	for program := range shippedBalancers {
+		if _, err := exec.LookPath(program); err != nil {
+			t.Skip(err)
+		}
+	}
+	c := localtest.Start(t, local.Options{Fronts: 2})
+	p := newProvider(t, "", c.URLs(auth.Ingest)[0])
+	hashes := p.hashes(200)
+	p.add("c", "m", hashes)
+	p.publish()
+	want := p.record("c", "m")
+
+	load, stop := context.WithCancel(t.Context())
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer stop()
+	answered, port := map[string]*atomic.Int64{}, reservePorts(t)
+	for program, arguments := range shippedBalancers {
+		for _, role := range []auth.Role{auth.Node, local.Front} {
+			port++
+			name, s := fmt.Sprintf("%s before %ss", program, role), balancerSite{t.TempDir(), loopback(port), c.URLs(role)}
+			trust := must(local.WriteCertificate(s.dir+"/find.crt", s.dir+"/find.key"))
+			startDaemon(t, append([]string{program}, arguments(s)...)...)
+			web := &http.Client{Transport: &http.Transport{TLSClientConfig: trust}}
+			localtest.Eventually(t, func() error {
+				_, err := getJSONWith[any](web, "https://"+s.listen+lookup.LayoutPath)
+				return err
+			})
+			if r := must(getWith(web, "https://"+s.listen+"/metrics")); r.StatusCode != http.StatusNotFound {
+				t.Errorf("%s: /metrics gives %s", name, r.Status)
+			}
+			fail := func(err error) {
+				t.Errorf("%s: %v", name, err)
+				stop()
+			}
+			count := new(atomic.Int64)
+			answered[name] = count
+			for reader := range 4 {
+				transport := &http.Transport{TLSClientConfig: trust.Clone(), ForceAttemptHTTP2: reader%2 == 0}
+				app := must(client.New([]string{"https://" + s.listen}, client.Options{Transport: strictTransport{transport, fail}}))
+				readers.Go(func() {
+					defer app.Close()
+					for i := reader; load.Err() == nil; i++ {
+						records, err := app.Find(t.Context(), hashes[i%len(hashes)])
+						if err != nil {
+							fail(err)
+						} else if r := records; len(r) != 1 || describe(r[0].Provider, r[0].ContextID, r[0].Metadata, r[0].Addrs) != want {
+							fail(fmt.Errorf("got %v", records))
+						}
+						count.Add(1)
+					}
+				})
+			}
+		}
+	}
+	awaitLoad := func() {
+		for name, count := range answered {
+			goal := count.Load() + 50
+			localtest.Eventually(t, func() error {
+				if count.Load() < goal && load.Err() == nil {
+					return fmt.Errorf("%s has stopped answering", name)
+				}
+				return nil
+			})
+		}
+	}
+
+	// Each is stopped the moment that the last is ready, sooner than any balancer can notice.
+	for _, server := range slices.Concat(c.Role(auth.Node), c.Role(local.Front)) {
+		server.Stop()
+		awaitLoad()
+		startAll(t, server)
+	}
+	t.Log("and a front that comes back with an empty disk")
+	front := c.Role(local.Front)[0]
+	front.Stop()
+	check(os.RemoveAll(front.Dir))
+	startAll(t, front)
+	awaitLoad()
+	for name, count := range answered {
+		t.Logf("%s: %d lookups", name, count.Load())
+	}
 }
