@@ -19,9 +19,8 @@ var bell = sync.OnceValues(func() (r, w *os.File) {
 func yield() {
 	if runtime.GOMAXPROCS(0) == 1 {
 		r, w := bell()
-		var b [1]byte
-		go w.Write(b[:]) //nolint:errcheck // a pipe that is open takes a byte
-		_, _ = r.Read(b[:])
+		go w.Write([]byte{0}) //nolint:errcheck // a pipe that is open takes a byte
+		_, _ = r.Read(make([]byte, 1))
 	}
 	runtime.Gosched()
 }
