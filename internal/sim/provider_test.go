@@ -164,11 +164,11 @@ func (s source) travel() error {
 	return nil
 }
 
-func (source) Offer([]string)                       {}
-func (source) Addrs() []string                      { return nil }
-func (source) OtherHeads(context.Context) []cid.Cid { return nil }
+func (source) Offer([]string)                                {}
+func (source) Addrs() []string                               { return nil }
+func (source) OtherHeads(context.Context, cid.Cid) []cid.Cid { return nil }
 
-func (s source) Head(context.Context) (cid.Cid, error) {
+func (s source) Head(context.Context, cid.Cid) (cid.Cid, error) {
 	head := s.head()
 	if err := s.travel(); err != nil {
 		return cid.Undef, err
@@ -185,7 +185,7 @@ func (s source) Advertisement(_ context.Context, id cid.Cid) (chain.Link, error)
 	return link, s.travel()
 }
 
-func (s source) Entries(root cid.Cid) chain.ReadEntries {
+func (s source) Entries(root cid.Cid, _ fetch.Effort) chain.ReadEntries {
 	return func(_ context.Context, at fetch.Cursor) (piece fetch.Piece, err error) {
 		n := len(at)
 		if s.w.Chance(0.02) {

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
 	"github.com/ipfs/go-cid"
@@ -9,30 +10,21 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/platform/codec"
-	"github.com/hushdex/hushdex/internal/seal"
 )
 
-// batchesAhead is how many segments are put to the ledger before their turn. Its answer waits
-// for the steps sent before the question, which takes longer than fetching a segment's entries.
+// batchesAhead is how many batches are put to the ledger before their turn. Its answer waits
+// for the steps sent before the question, which takes longer than fetching a batch's entries.
 const batchesAhead = 3
 
 // A job is one advertisement on its way into steps.
 type job struct {
 	op      ledger.Op
 	context contextKey
-	read    ReadEntries
-	sealer  *seal.EntrySealer
 	// The next piece to use is the one at cursor, less its first used hashes.
 	cursor fetch.Cursor
 	used   int
-
-	// fetched is nil until a fetch is started. The fields below it are the fetch's until it returns.
-	fetched func()
-	piece   fetch.Piece
-	err     error
-	// confirmed is whether the publisher served another block between two refusals of this one.
-	confirmed bool
-	retried   bool
+	// download is nil until the job comes into the window.
+	download *download
 }
 
 func (j *job) fetches() bool { return j.op.Action == ledger.Apply && j.op.Ad.Entries.Defined() }
@@ -45,15 +37,18 @@ func resumeAt(cursor fetch.Cursor, used int) []byte {
 type applier struct {
 	*round
 	draft *step
-	// window is how many fetches may be under way.
-	window int
-	// withdrawing is set once the publisher has shown that it drops the entries of what it removes.
-	withdrawing bool
-	// planned holds the contexts that this segment and those before it touch, newest first.
+	// fetching ends when the applier does, and with it the downloads.
+	fetching context.Context
+	budget   budget
+	// window is how many advertisements may be downloaded at once. adSize is the mean of the last few, sealed.
+	window, adSize int
+	// givingUp is set once entries have failed for failureGrace and been given up. Later ones that may be are given up at once.
+	givingUp bool
+	// planned holds the contexts that this batch and those before it touch, newest first.
 	// They cover for steps that the ledger has yet to see, and it checks the guess.
-	planned [1 + batchesAhead]map[contextKey]outlook
+	planned [1 + batchesAhead]map[contextKey]forecast
 
-	// jobs are what is left of the present segment, and later are the segments after it.
+	// jobs are what is left of the present batch, and later are the segments after it.
 	jobs  []*job
 	later []segment
 	// ahead holds the first few of later.
@@ -62,8 +57,8 @@ type applier struct {
 	kept map[contextKey]bool
 }
 
-// An outlook is what a context will have once the steps planned so far are committed.
-type outlook struct {
+// An forecast is what a context will have once the steps planned so far are committed.
+type forecast struct {
 	// removed means that the links that the ledger knows of will be gone.
 	removed bool
 	links   []cid.Cid
@@ -74,36 +69,44 @@ func (r *round) apply() error {
 	if r.backlog.ads == 0 {
 		return nil
 	}
-	a := &applier{round: r, draft: r.newStep(), window: 2, later: r.backlog.segments}
+	fetching, stopFetching := context.WithCancel(r.ctx)
+	a := &applier{
+		round: r, draft: r.newStep(), later: r.backlog.segments,
+		fetching: fetching, budget: budget{turns: r.Turns, pieceSize: usualPiece}, window: firstWindow,
+	}
 	r.progress.Lag = r.backlog.ads
-	if r.stuck != nil {
-		r.progress.Lag += r.stuck.found.ads
+	if r.unfinished != nil {
+		r.progress.Lag += r.unfinished.found.ads
 	}
 	a.loadAhead()
 	defer func() {
+		stopFetching()
+		for _, j := range a.jobs {
+			a.abandon(j)
+		}
 		for _, b := range a.ahead {
 			b.loaded()
 		}
 	}()
 	for len(a.later) > 0 {
-		if err := a.applySegment(); isHitch(err) && len(a.draft.Ops) > 0 {
+		if err := a.applyBatch(); isBlocking(err) && len(a.draft.Ops) > 0 {
 			return cmp.Or(a.flush(), err)
 		} else if err != nil {
 			return err
 		}
-		a.draft.segments++
 	}
-	if r.stuck == nil {
+	if r.unfinished == nil {
 		r.reachHead()
 		a.draft.AtHead, r.settled = true, true
 	}
 	return a.flush()
 }
 
-// A batch is a segment that is being put to the ledger.
+// A batch is a segment, or several short ones, that is being put to the ledger.
 type batch struct {
-	ads     ledger.Ads
-	readErr error
+	segments int
+	ads      ledger.Ads
+	readErr  error
 	// The fields below are a task's until loaded returns.
 	loaded   func()
 	verdicts []ledger.Verdict
@@ -111,23 +114,35 @@ type batch struct {
 }
 
 func (a *applier) loadAhead() {
-	for _, s := range a.later[len(a.ahead):min(len(a.later), batchesAhead)] {
+	rest := a.later
+	for _, b := range a.ahead {
+		rest = rest[b.segments:]
+	}
+	for len(a.ahead) < batchesAhead && len(rest) > 0 {
 		b := &batch{}
-		b.ads, b.readErr = a.backlog.read(s)
+		for size := 0; len(rest) > 0 && b.readErr == nil; rest = rest[1:] {
+			size += int(rest[0].ads.size)
+			if b.segments > 0 && (len(b.ads)+int(rest[0].count) > segmentAds || size > segmentBytes) {
+				break
+			}
+			var ads ledger.Ads
+			ads, b.readErr = a.backlog.read(rest[0])
+			b.ads, b.segments = append(b.ads, ads...), b.segments+1
+		}
 		b.loaded = a.Runtime.Start(func() { b.verdicts, b.askErr = a.Ledger.Verdicts(a.ctx, a.Publisher, a.Open, b.ads) })
 		a.ahead = append(a.ahead, b)
 	}
 }
 
-func (a *applier) applySegment() error {
+func (a *applier) applyBatch() error {
 	present := a.ahead[0]
 	present.loaded()
 	if present.readErr != nil {
-		return a.spoilt(present.readErr)
+		return a.discardBacklog(present.readErr)
 	} else if present.askErr != nil {
 		return present.askErr
 	}
-	a.later, a.ahead, a.kept = a.later[1:], slices.Delete(a.ahead, 0, 1), nil
+	a.later, a.ahead, a.kept = a.later[present.segments:], slices.Delete(a.ahead, 0, 1), nil
 	a.loadAhead()
 	for a.plan(present.ads, present.verdicts); len(a.jobs) > 0; a.jobs = a.jobs[1:] {
 		if a.jobs[0].op.Ad.CID == a.barrier && len(a.draft.Ops) > 0 {
@@ -140,21 +155,22 @@ func (a *applier) applySegment() error {
 		}
 		a.jobs[0] = nil
 	}
+	a.draft.segments += present.segments
 	return nil
 }
 
-// spoilt gives up a backlog that cannot be read. The next round walks again.
-func (a *applier) spoilt(err error) error {
-	failed := a.land(0)
+// discardBacklog gives up a backlog that cannot be read. The next round walks again.
+func (a *applier) discardBacklog(err error) error {
+	failed := a.awaitSteps(0)
 	a.backlog.clear()
 	a.draft = a.newStep()
-	return cmp.Or(failed, hitchAt(cid.Undef, "%w", err))
+	return cmp.Or(failed, blockedAt(cid.Undef, "%w", err))
 }
 
 // plan makes a job of each advertisement that an earlier round has not committed.
 func (a *applier) plan(ads ledger.Ads, verdicts []ledger.Verdict) {
 	copy(a.planned[1:], a.planned[:])
-	a.planned[0] = map[contextKey]outlook{}
+	a.planned[0] = map[contextKey]forecast{}
 	for i, ad := range ads {
 		if verdicts[i].Done {
 			a.progress.Lag--
@@ -165,10 +181,10 @@ func (a *applier) plan(ads ledger.Ads, verdicts []ledger.Verdict) {
 		if j.op.Action == ledger.Reject || j.op.Action == ledger.Pass || !ad.Remove && !ad.Entries.Defined() {
 			continue
 		}
-		o := a.outlook(j.context)
+		o := a.forecast(j.context)
 		switch {
 		case ad.Remove:
-			a.planned[0][j.context] = outlook{removed: true}
+			a.planned[0][j.context] = forecast{removed: true}
 			continue
 		case ad.CID == a.chain.Partial.Ad:
 			r := codec.NewReader(a.chain.Partial.Resume)
@@ -184,11 +200,11 @@ func (a *applier) plan(ads ledger.Ads, verdicts []ledger.Verdict) {
 	}
 }
 
-func (a *applier) outlook(context contextKey) outlook {
+func (a *applier) forecast(context contextKey) forecast {
 	for _, touched := range a.planned {
 		if o, ok := touched[context]; ok {
 			return o
 		}
 	}
-	return outlook{}
+	return forecast{}
 }

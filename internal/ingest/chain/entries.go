@@ -10,141 +10,142 @@ import (
 	"github.com/ipfs/go-cid"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
-const (
-	// Entries are fetched ahead of their use: at most this many pieces, and about this many bytes.
-	fetchesAhead = 16
-	bytesAhead   = 2 << 20
-	// refusalPatience is how long a publisher must keep refusing entries before they count as withdrawn.
-	refusalPatience = 2 * time.Second
-)
+// failureGrace is how long an advertisement's entries must have been failing before they are given up.
+const failureGrace = 2 * time.Second
+
+// open prepares to read j's entries.
+func (a *applier) open(j *job) error {
+	sealer, err := a.Sealer.Entries(j.op.Ad.Provider, j.op.Ad.ContextID)
+	if err != nil {
+		return blockedAt(j.op.Ad.CID, "sealing advertisement %s: %w", j.op.Ad.CID, err)
+	}
+	effort := fetch.Retry
+	if a.givingUp || a.failureHasLasted() {
+		// A publisher that has dropped one removed context's entries has often dropped thousands.
+		if removed, err := a.removedLater(j); err == nil && removed { // failed meets the error again
+			effort = fetch.Once
+		}
+	}
+	j.download = &download{read: a.Source.Entries(j.op.Ad.Entries, effort), sealer: sealer}
+	return nil
+}
 
 // ingest adds all of one advertisement to steps.
 func (a *applier) ingest(j *job) error {
 	if !j.fetches() {
-		return a.add(j, nil, nil)
+		return a.add(j, index.Run{}, nil)
 	}
-	for {
-		piece, err := a.await(j)
+	for size := 0; ; {
+		p, err := a.await(j)
 		if err := cmp.Or(err, a.ctx.Err()); err != nil {
 			return err
 		}
-		if j.err != nil {
-			return a.failed(j, j.err)
+		if p.err != nil {
+			a.consume(j)
+			return a.failed(j, p.err)
 		}
-		at, used := j.cursor, min(j.used, len(piece.Hashes))
-		var resume []byte
-		if len(piece.Next) > 0 {
-			j.cursor, j.used, resume = piece.Next, 0, resumeAt(piece.Next, 0)
-			a.fetch(j)
+		if err := a.addPiece(j, p); err != nil {
+			return err
 		}
-		for hashes := piece.Hashes[used:]; ; {
-			n, err := a.room(j, hashes)
-			if err != nil {
-				return hitchAt(j.op.Ad.CID, "sealing advertisement %s: %w", j.op.Ad.CID, err)
+		size += p.charge
+		a.consume(j)
+		if !p.continues() {
+			if a.failing == j.op.Ad.CID {
+				a.failing = cid.Undef
 			}
-			if n == len(hashes) {
-				if err := a.add(j, hashes, resume); err != nil || resume == nil {
-					return err
-				}
-				break
-			}
-			used += n
-			if err := a.add(j, hashes[:n], resumeAt(at, used)); err != nil {
-				return err
-			}
-			hashes = hashes[n:]
+			a.window, a.adSize = min(2*a.window, maxWindow), (3*cmp.Or(a.adSize, size)+size)/4
+			return nil
 		}
 	}
 }
 
-// await returns j's next piece, or leaves the reason in j.err. It keeps the fetches for the jobs after j going.
-func (a *applier) await(j *job) (fetch.Piece, error) {
-	if err := a.turn.prepare(a.ctx); err != nil {
-		return fetch.Piece{}, err
-	}
-	if j.fetched == nil {
-		a.fetch(j)
-	}
-	for _, next := range a.jobs[1:min(len(a.jobs), 4*a.window)] {
-		if len(a.fetches) < a.window && next.fetched == nil && next.fetches() {
-			a.fetch(next)
+// addPiece adds what is left of p to as many steps as it needs.
+func (a *applier) addPiece(j *job, p *piece) error {
+	all := p.entries()
+	for from := min(j.used, all.Len()); ; {
+		to := min(from+max((stepBytes-a.draft.size)/all.Stride(), 0)+1, all.Len())
+		part := index.Run{ValueSize: all.ValueSize, Data: all.Data[from*all.Stride() : to*all.Stride()]}
+		var resume []byte
+		if to < all.Len() {
+			resume = resumeAt(p.at, to)
+		} else if p.continues() {
+			resume = resumeAt(p.next, 0)
 		}
+		if err := a.add(j, part, resume); err != nil || to == all.Len() {
+			return err
+		}
+		from = to
 	}
-	if !a.turn.soon(j.fetched) {
+}
+
+// await returns j's next piece once it is done. It keeps the fetches for the jobs after j going.
+func (a *applier) await(j *job) (*piece, error) {
+	if err := a.turn.prepare(a.ctx); err != nil {
+		return nil, err
+	}
+	if err := a.prefetch(); err != nil {
+		return nil, err
+	}
+	p := j.download.first
+	if !a.turn.soon(p) {
 		// Neither other chains nor this one's earlier advertisements should wait for it.
 		a.turn.give()
 		if len(a.draft.Ops) > 0 {
 			if err := a.flush(); err != nil {
-				return fetch.Piece{}, err
+				return nil, err
 			}
 		}
 	}
-	j.fetched()
-	a.fetches = slices.DeleteFunc(a.fetches, func(other *job) bool { return other == j })
-	piece, size := j.piece, 1
-	j.piece = fetch.Piece{}
-	for _, h := range piece.Hashes {
-		size += 2 * len(h) // it took about as much again to fetch
-	}
-	a.window = max(min(2*a.window, fetchesAhead, bytesAhead/size), 2)
-	return piece, a.turn.take(a.ctx)
+	p.wait()
+	return p, a.turn.take(a.ctx)
 }
 
-func (a *applier) fetch(j *job) {
-	if j.read == nil {
-		j.read = a.Source.Entries(j.op.Ad.Entries)
+// noteFailure records that ad, or its entries, could not be fetched.
+func (r *round) noteFailure(ad cid.Cid) {
+	if r.failing != ad {
+		r.failing, r.failingSince = ad, r.Runtime.Now()
 	}
-	ad := j.op.Ad.CID
-	confirm := a.withdrawing || ad == a.refused && a.Runtime.Now().Sub(a.refusedSince) >= refusalPatience
-	a.fetches = append(a.fetches, j)
-	j.fetched = a.Runtime.Start(func() {
-		j.piece, j.err = j.read(a.ctx, j.cursor)
-		if confirm && errors.Is(j.err, fetch.ErrRefused) {
-			if _, err := a.Source.Advertisement(a.ctx, ad); err == nil {
-				j.piece, j.err = j.read(a.ctx, j.cursor)
-				j.confirmed = errors.Is(j.err, fetch.ErrRefused)
-			}
-		}
-	})
+}
+
+// failureHasLasted reports whether the last noted failure was failureGrace old when this round began.
+func (r *round) failureHasLasted() bool {
+	return r.failing.Defined() && r.began.Sub(r.failingSince) >= failureGrace
 }
 
 // failed decides what becomes of an advertisement whose next piece could not be read.
 func (a *applier) failed(j *job, err error) error {
 	ad := j.op.Ad.CID
-	hopeless := errors.Is(err, fetch.ErrMalformed) || errors.Is(err, fetch.ErrLimit)
-	refused := errors.Is(err, fetch.ErrRefused)
 	switch {
-	case hopeless && !j.op.Continues:
-		a.unplan(j)
-		j.op = ledger.Op{Action: ledger.Reject, Ad: ledger.Ad{CID: ad, Invalid: reason(fmt.Errorf("entries: %w", err))}}
-		return a.add(j, nil, nil)
-	case refused && j.confirmed:
-		if removed, err := a.removedLater(j); err != nil {
-			return a.spoilt(err)
+	case (errors.Is(err, fetch.ErrMalformed) || errors.Is(err, fetch.ErrLimit)) && !j.op.Continues:
+		return a.giveUp(j, ledger.Op{Action: ledger.Reject, Ad: ledger.Ad{CID: ad, Invalid: reason(fmt.Errorf("entries: %w", err))}})
+	case a.givingUp || a.failing == ad && a.failureHasLasted():
+		removed, unreadable := a.removedLater(j)
+		if unreadable != nil {
+			return a.discardBacklog(unreadable)
 		} else if removed {
-			a.unplan(j)
-			a.withdrawing = true
-			j.op = ledger.Op{Action: ledger.Supersede, Ad: j.op.Ad, Reason: "its entries are refused, and a later advertisement removes its context"}
-			return a.add(j, nil, nil)
+			a.givingUp = true
+			why := fmt.Errorf("a later advertisement removes its context, and its entries cannot be had: %w", err)
+			return a.giveUp(j, ledger.Op{Action: ledger.Supersede, Ad: j.op.Ad, Reason: reason(why)})
 		}
-	case refused && a.withdrawing && !j.retried:
-		j.fetched, j.retried = nil, true // it was fetched ahead, without being confirmed
-		return a.ingest(j)
 	}
-	if !refused {
-		a.refused = cid.Undef
-	} else if a.refused != ad {
-		a.refused, a.refusedSince = ad, a.Runtime.Now()
-	}
-	return hitchAt(ad, "fetching the entries of advertisement %s: %w", ad, err)
+	a.noteFailure(ad)
+	return blockedAt(ad, "fetching the entries of advertisement %s: %w", ad, err)
+}
+
+// giveUp finishes j with op, in place of its entries.
+func (a *applier) giveUp(j *job, op ledger.Op) error {
+	a.unplan(j)
+	j.op, a.failing = op, cid.Undef
+	return a.add(j, index.Run{}, nil)
 }
 
 // unplan withdraws the guess that j's entries will be there for later jobs to reuse.
 func (a *applier) unplan(j *job) {
-	a.planned[0][j.context] = outlook{removed: true}
+	a.planned[0][j.context] = forecast{removed: true}
 	for _, next := range a.jobs[1:] {
 		if next.context == j.context && next.op.Action == ledger.Reuse {
 			next.op.Action = ledger.Apply
@@ -154,7 +155,7 @@ func (a *applier) unplan(j *job) {
 
 // removedLater reports whether a sound advertisement after j removes its context.
 func (a *applier) removedLater(j *job) (bool, error) {
-	for _, next := range a.jobs[1:] {
+	for _, next := range a.jobs[slices.Index(a.jobs, j)+1:] {
 		if next.context == j.context && next.op.Action == ledger.Apply && next.op.Ad.Remove {
 			return true, nil
 		}

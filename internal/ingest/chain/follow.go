@@ -22,18 +22,19 @@ import (
 	"github.com/hushdex/hushdex/internal/seal"
 )
 
-// A Source is one publisher. Its errors wrap those of package publisher.
+// A Source is one publisher. Its errors wrap those of package fetch.
 // Tasks call it at the same time.
 type Source interface {
 	// Offer adds addresses to try, and Addrs returns all, the one in use first.
 	Offer(addrs []string)
 	Addrs() []string
 	// Head returns the head that the publisher signed, or cid.Undef if its chain is empty.
-	Head(ctx context.Context) (cid.Cid, error)
+	// announced is the head last announced, if any was.
+	Head(ctx context.Context, announced cid.Cid) (cid.Cid, error)
 	// OtherHeads returns the signed heads at the addresses that are not in use.
-	OtherHeads(ctx context.Context) []cid.Cid
+	OtherHeads(ctx context.Context, announced cid.Cid) []cid.Cid
 	Advertisement(ctx context.Context, id cid.Cid) (Link, error)
-	Entries(root cid.Cid) ReadEntries
+	Entries(root cid.Cid, effort fetch.Effort) ReadEntries
 }
 
 // A Link is an advertisement that has been fetched but not yet verified.
@@ -104,18 +105,20 @@ type Follower struct {
 
 	// backlog is what walks have found and steps have not yet committed.
 	backlog backlog
-	// stuck is a walk that a failed fetch has interrupted.
-	stuck *walk
+	// unfinished is a walk that is under way, or that a failed fetch has interrupted.
+	unfinished *walk
 	// declined holds heads that other addresses served, and that led off the chain.
 	declined []cid.Cid
 	// barrier is an advertisement that must start a step, because the ledger refused it in the middle of one.
 	barrier cid.Cid
-	// refused is the advertisement whose entries the publisher has been refusing since refusedSince.
-	refused      cid.Cid
-	refusedSince time.Time
-
-	// failingSince is when the present run of failed rounds began.
+	// failing is the advertisement that, or whose entries, could not be fetched since failingSince.
+	failing      cid.Cid
 	failingSince time.Time
+
+	// retryingSince is when rounds last got anywhere, if they have fallen short since.
+	retryingSince time.Time
+	// announces is the Contact.Position that the last round saw.
+	announces index.Position
 	// asked is when the head was last asked for, and silence is what the ledger has yet to be told of.
 	asked   time.Time
 	silence time.Duration
@@ -127,10 +130,10 @@ func New(cfg Config) *Follower { return &Follower{Config: cfg, turn: turn{turns:
 // Close deletes the follower's spools.
 func (f *Follower) Close() {
 	f.backlog.clear()
-	f.dropStuck()
+	f.dropWalk()
 }
 
-// firstRetry is the least wait after a failure. Later ones are a quarter of the time spent failing.
+// firstRetry is the least wait after a failure. Later ones are a quarter of the time since the chain last advanced.
 const firstRetry = 200 * time.Millisecond
 
 // Round brings the chain up to its present head, or as far as it can go. It
@@ -138,21 +141,21 @@ const firstRetry = 200 * time.Millisecond
 // No task is left running.
 func (f *Follower) Round(ctx context.Context) (again time.Duration, err error) {
 	ctx, cancel := context.WithCancel(ctx)
-	r := &round{Follower: f, ctx: ctx, cancel: cancel}
+	r := &round{Follower: f, ctx: ctx, cancel: cancel, began: f.Runtime.Now()}
 	err = r.run()
 	r.end()
 	now := f.Runtime.Now()
-	if err == nil || r.committedOps {
-		f.failingSince = time.Time{}
+	complete := err == nil && !r.awaitsAnnounced
+	if r.advanced || f.retryingSince.IsZero() {
+		f.retryingSince = now
 	}
 	switch {
-	case err == nil:
+	case complete:
+		f.retryingSince = time.Time{}
 		// Sessions are random, which keeps publishers from being polled all at once.
 		return f.Timing.Poll - f.Timing.Poll/1024*time.Duration(f.Session%256), nil
 	case errors.Is(err, errReplan):
 		return 0, err
-	case f.failingSince.IsZero():
-		f.failingSince = now
 	}
-	return min(max(now.Sub(f.failingSince)/4, firstRetry), f.Timing.Poll), err
+	return min(max(now.Sub(f.retryingSince)/4, firstRetry), f.Timing.Poll), err
 }

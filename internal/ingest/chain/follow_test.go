@@ -310,7 +310,9 @@ func TestRefusedEntries(t *testing.T) {
 		want    ledger.State
 	}{
 		{"withdrawn", fetch.ErrRefused, ledger.Ad{ContextID: []byte("a"), Remove: true}, ledger.Superseded},
-		{"time-out", fetch.ErrUnreachable, ledger.Ad{ContextID: []byte("a"), Remove: true}, ledger.Waiting},
+		{"time-out", fetch.ErrUnreachable, ledger.Ad{ContextID: []byte("a"), Remove: true}, ledger.Superseded},
+		{"other bytes", fetch.ErrCorrupt, ledger.Ad{ContextID: []byte("a"), Remove: true}, ledger.Superseded},
+		{"no removal", fetch.ErrMissing, ledger.Ad{}, ledger.Waiting},
 		{"other context", fetch.ErrRefused, ledger.Ad{ContextID: []byte("b"), Remove: true}, ledger.Waiting},
 		{"forged removal", fetch.ErrRefused, ledger.Ad{ContextID: []byte("a"), Remove: true, Signer: "thief"}, ledger.Waiting},
 		{"undecodable", fetch.ErrMalformed, ledger.Ad{}, ledger.Rejected},
@@ -592,4 +594,65 @@ func TestNewChainReplacesAWalkThatCannotEnd(t *testing.T) {
 	p.add("c", "m", 3)
 	p.sync()
 	w.wantFound(3, "c=m@")
+}
+
+func TestPassingFailureSupersedesNothing(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	ad := p.add("a", "m", 1)
+	p.remove("a")
+	w.failing[w.ads[ad].Entries] = fetch.ErrUnreachable
+	if p.announce() != nil || p.round() == nil || p.round() == nil {
+		t.Fatal("want the announce to succeed and the rounds to fall short")
+	}
+	clear(w.failing)
+	p.sync()
+	w.wantState(ledger.Acknowledged, ad, p.head)
+}
+
+func TestBackOffStaysShortWhileAWalkAdvances(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	for n := range 2000 {
+		p.add(strconv.Itoa(n), "m", n)
+	}
+	requests, began := 0, w.now
+	w.fault = func() error {
+		requests++
+		if requests%50 == 0 && requests <= 2000 {
+			return fetch.ErrUnreachable
+		}
+		return nil
+	}
+	_ = p.announce()
+	for range 40 {
+		_ = p.round()
+	}
+	if waited := w.now.Sub(began); waited != 40*firstRetry {
+		t.Fatalf("40 failures cost %v", waited)
+	}
+	p.sync()
+	w.wantState(ledger.Acknowledged, p.head)
+}
+
+func TestHeadThatComesAfterItsAnnounceIsFollowedPromptly(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	old := p.add("a", "m", 1)
+	p.sync()
+	removal := p.remove("a")
+	_ = p.announce()
+	p.head = old
+	for end := w.now.Add(4 * time.Second); w.now.Before(end); {
+		before := w.now
+		if err := p.round(); err != nil || w.now.Sub(before) > time.Second {
+			t.Fatalf("the next look is after %v: %v", w.now.Sub(before), err)
+		}
+	}
+	p.head = removal
+	before := w.now
+	if err := p.round(); err != nil || w.now.Sub(before) < DefaultTiming.Poll/2 {
+		t.Fatalf("the next look is after %v: %v", w.now.Sub(before), err)
+	}
+	w.wantFound(1)
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/ipfs/go-cid"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
-	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
 // stretchesAhead is how many stretches are fetched at the same time, where waypoints say how they start.
@@ -32,8 +31,8 @@ type stretch struct {
 }
 
 // A reader fetches a walk's stretches. Each advertisement names the next to
-// fetch, so a first walk goes one round trip at a time, and verifies each
-// while it waits for the next. It leaves waypoints in the ledger, and a walk that
+// fetch, so a first walk goes one round trip at a time, while tasks verify
+// what it has. It leaves waypoints in the ledger, and a walk that
 // follows a crash fetches from several at once. They are only guesses: a
 // stretch is used when the chain itself leads to its start.
 type reader struct {
@@ -108,12 +107,8 @@ func (rd *reader) read(from cid.Cid) (_ *stretch, err error) {
 func (rd *reader) fetch(s *stretch, from cid.Cid, n int) *stretch {
 	s.previous = from
 	for size := 0; len(s.links) < n && size < segmentBytes && !rd.known(s.previous); {
-		ctx := rd.ctx
-		if s.long && !s.marked {
-			ctx = fetch.Hurry(ctx, s.verify)
-		}
 		var link Link
-		link, s.fetchErr = rd.Source.Advertisement(ctx, s.previous)
+		link, s.fetchErr = rd.Source.Advertisement(rd.ctx, s.previous)
 		if s.fetchErr != nil {
 			break
 		}
@@ -125,15 +120,10 @@ func (rd *reader) fetch(s *stretch, from cid.Cid, n int) *stretch {
 	return s
 }
 
-// verify catches ads up with links.
-func (s *stretch) verify() {
-	for _, link := range s.links[len(s.ads):] {
+func (rd *reader) check(s *stretch) {
+	for _, link := range s.links {
 		s.ads = append(s.ads, link.Verify())
 	}
-}
-
-func (rd *reader) check(s *stretch) {
-	s.verify()
 	s.links = nil
 	if len(s.ads) > 0 {
 		s.verdicts, s.checkErr = rd.Ledger.Verdicts(rd.ctx, rd.Publisher, rd.Open, s.ads)

@@ -14,22 +14,22 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 )
 
-// A hitch is why a chain waits. Unlike a failure of the catalog, it is put on the record.
-type hitch struct {
+// A blockingError is why a chain waits. Unlike a failure of the catalog, it is put on the record.
+type blockingError struct {
 	// ad is the advertisement that the operator could skip, if there is one.
 	ad  cid.Cid
 	err error
 }
 
-func (h *hitch) Error() string { return h.err.Error() }
-func (h *hitch) Unwrap() error { return h.err }
+func (h *blockingError) Error() string { return h.err.Error() }
+func (h *blockingError) Unwrap() error { return h.err }
 
-func hitchAt(ad cid.Cid, format string, args ...any) error {
-	return &hitch{ad, fmt.Errorf(format, args...)}
+func blockedAt(ad cid.Cid, format string, args ...any) error {
+	return &blockingError{ad, fmt.Errorf(format, args...)}
 }
 
-func isHitch(err error) bool {
-	_, ok := errors.AsType[*hitch](err)
+func isBlocking(err error) bool {
+	_, ok := errors.AsType[*blockingError](err)
 	return ok
 }
 
@@ -38,16 +38,20 @@ type round struct {
 	*Follower
 	ctx    context.Context
 	cancel context.CancelFunc
+	began  time.Time
 	// chain is as the ledger had it when the round began. The head is asked for
 	// only afterwards, so the compare-and-swap also fences a head that has grown stale.
 	chain ledger.Publisher
+	// head is what the address in use served.
+	head cid.Cid
 	// token and progress are as they will be once all steps sent are committed.
 	token    ledger.Token
 	progress ledger.Progress
-	flights  []*flight
-	// fetches are started and not yet consumed.
-	fetches      []*job
-	committedOps bool
+	pending  []*pendingStep
+	// advanced is whether the round has found or committed advertisements, or is the first since an announce.
+	advanced bool
+	// awaitsAnnounced is whether the publisher has yet to serve the head last announced.
+	awaitsAnnounced bool
 	// settled is whether the last step sent said all that there is to say.
 	settled bool
 }
@@ -61,22 +65,26 @@ func (r *round) run() (err error) {
 		return ErrForgotten
 	}
 	r.token, r.progress = r.chain.Token, r.chain.Progress
+	r.advanced, r.announces = r.announces != r.chain.Contact.Position, r.chain.Contact.Position
 	if r.token.Session == r.Session && r.token.Step > r.basisSteps {
 		r.basis, r.basisSteps = r.token, r.token.Step
 	} else if r.token != r.basis {
 		// Another worker may have left this branch, the policy may be new, or the catalog may have lost steps.
 		r.Close()
 		r.declined, r.basis, r.basisSteps = nil, r.token, r.steps
-		r.inherit()
+		r.recoverBacklog()
 	}
 
 	err = r.catchUp()
-	if err == nil || isHitch(err) {
-		if failed := r.land(0); failed != nil {
+	if err == nil || isBlocking(err) {
+		if failed := r.awaitSteps(0); failed != nil {
 			err = failed
 		}
 	}
-	h, waits := errors.AsType[*hitch](err)
+	if err == nil {
+		err = r.checkFollowed()
+	}
+	h, waits := errors.AsType[*blockingError](err)
 	switch {
 	case err != nil && !waits, r.ctx.Err() != nil:
 		return cmp.Or(r.ctx.Err(), err)
@@ -94,10 +102,7 @@ func (r *round) run() (err error) {
 // end stops the round's tasks. A step that was sent may still commit, and the next round then starts over.
 func (r *round) end() {
 	r.cancel()
-	for _, j := range r.fetches {
-		j.fetched()
-	}
-	for _, f := range r.flights {
+	for _, f := range r.pending {
 		f.sent()
 	}
 	r.turn.give()
@@ -106,25 +111,46 @@ func (r *round) end() {
 
 func (r *round) catchUp() error {
 	if r.chain.Barred != "" {
-		return hitchAt(cid.Undef, "%s", r.chain.Barred)
+		return blockedAt(cid.Undef, "%s", r.chain.Barred)
 	}
 	r.Source.Offer(r.chain.Addrs)
 	r.Source.Offer(r.chain.Contact.Candidates)
-	head, err := r.Source.Head(r.ctx)
+	head, err := r.Source.Head(r.ctx, r.announced())
+	r.head = head
 	r.heard(head.Defined())
 	if err != nil {
-		return hitchAt(cid.Undef, "fetching the head: %w", err)
+		return blockedAt(cid.Undef, "fetching the head: %w", err)
 	}
 	if !r.progress.Blocked.Defined() {
 		r.resume()
 	}
 	err = r.discover(head)
-	if err != nil && !isHitch(err) {
+	if err != nil && !isBlocking(err) {
 		return err
 	}
 	if failed := r.apply(); failed != nil {
 		return failed
 	}
+	return err
+}
+
+// announced returns the head last announced, or cid.Undef.
+func (r *round) announced() cid.Cid {
+	if len(r.chain.Contact.Announced) == 0 {
+		return cid.Undef
+	}
+	return r.chain.Contact.Announced[0]
+}
+
+// checkFollowed finds out whether the chain, now at its head, holds what was last announced.
+// An announce can come before the head that it names, or before a cache lets go of the old one.
+func (r *round) checkFollowed() error {
+	announced := r.announced()
+	if !announced.Defined() || announced == r.head {
+		return nil
+	}
+	verdicts, err := r.Ledger.Verdicts(r.ctx, r.Publisher, r.Open, ledger.Ads{{CID: announced}})
+	r.awaitsAnnounced = err == nil && !verdicts[0].Done
 	return err
 }
 
@@ -161,7 +187,7 @@ func reason(err error) string {
 	return strings.ToValidUTF8(text[:min(len(text), maxReason)], "?")
 }
 
-func (r *round) wait(h *hitch) {
+func (r *round) wait(h *blockingError) {
 	p := &r.progress
 	if p.Waiting == "" || p.Blocked != h.ad {
 		p.WaitingSince = r.Runtime.Now()
@@ -191,8 +217,8 @@ func (r *round) report(atHead bool) error {
 		p.Served == old.Served && p.Presence == old.Presence && p.Silence == old.Silence {
 		return nil
 	}
-	if err := r.launch(&step{Advance: ledger.Advance{AtHead: atHead, Forget: forget}}); err != nil {
+	if err := r.send(&step{Advance: ledger.Advance{AtHead: atHead, Forget: forget}}); err != nil {
 		return err
 	}
-	return r.land(0)
+	return r.awaitSteps(0)
 }

@@ -23,6 +23,14 @@ func makeRun(tb testing.TB, format index.Format, n, distinct int) (seal.EntrySea
 	return sealer, hashes
 }
 
+func unsorted(sealer seal.EntrySealer, pieces ...[]multihash.Multihash) unsortedRun {
+	run := unsortedRun{valueSize: sealer.ValueSize()}
+	for _, hashes := range pieces {
+		run.parts = append(run.parts, sealAll(sealer, hashes).Data)
+	}
+	return run
+}
+
 func TestRunIsSortedWithoutTwins(t *testing.T) {
 	sealer, hashes := makeRun(t, index.Compact, 5000, 3000)
 	var want [][]byte
@@ -30,12 +38,8 @@ func TestRunIsSortedWithoutTwins(t *testing.T) {
 		want = append(want, sealer.Append(nil, seal.ContentHash(h)))
 	}
 	slices.SortFunc(want, bytes.Compare)
-	var p plaintext
-	run, other := p.newRun(sealer), p.newRun(sealer)
-	p.add(run, hashes[:1000])
-	p.add(other, []multihash.Multihash{hash("other")})
-	p.add(run, hashes[1000:])
-	if runs := p.seal(); runs[other].Len() != 1 || !bytes.Equal(runs[run].Data, slices.Concat(want...)) {
+	runs := sortRuns([]unsortedRun{unsorted(sealer, hashes[:1000], hashes[1000:]), unsorted(sealer, []multihash.Multihash{hash("other")})})
+	if runs[1].Len() != 1 || !bytes.Equal(runs[0].Data, slices.Concat(want...)) {
 		t.Fatal("the run is not its distinct entries in order")
 	}
 }
@@ -45,10 +49,8 @@ func BenchmarkSealRun(b *testing.B) {
 	for _, format := range []index.Format{index.IPNI, index.Compact} {
 		b.Run(string(format), func(b *testing.B) {
 			sealer, hashes := makeRun(b, format, n, n)
-			var p plaintext
 			for b.Loop() {
-				p.add(p.newRun(sealer), hashes)
-				p.seal()
+				sortRuns([]unsortedRun{unsorted(sealer, hashes)})
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*n), "ns/hash")
 		})

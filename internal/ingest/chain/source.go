@@ -27,6 +27,9 @@ func (Goroutines) Start(task func()) (wait func()) {
 	return done.Wait
 }
 
+// maxRecordedAddrs bounds the addresses that go with each step. Those that have delivered come first.
+const maxRecordedAddrs = 12
+
 // Remote is the Source for a real publisher.
 type Remote struct{ *fetch.Client }
 
@@ -40,10 +43,15 @@ func (r Remote) Offer(addrs []string) {
 }
 
 // Addrs implements Source.
-func (r Remote) Addrs() []string { return Texts(r.Client.Addrs()) }
+func (r Remote) Addrs() []string {
+	addrs := r.Client.Addrs()
+	return Texts(addrs[:min(len(addrs), maxRecordedAddrs)])
+}
 
 // Entries implements Source.
-func (r Remote) Entries(root cid.Cid) ReadEntries { return r.Client.Entries(root).Read }
+func (r Remote) Entries(root cid.Cid, effort fetch.Effort) ReadEntries {
+	return r.Client.Entries(root, effort).Read
+}
 
 // Advertisement implements Source.
 func (r Remote) Advertisement(ctx context.Context, id cid.Cid) (Link, error) {

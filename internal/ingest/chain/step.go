@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/multiformats/go-multihash"
-
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/index"
 )
@@ -19,18 +17,17 @@ const (
 	stepOps = 512
 	// stepAge keeps a slow publisher's first advertisements from waiting for a step to fill.
 	stepAge = 250 * time.Millisecond
-	// stepsInFlight is how many steps of one chain are sealed and committed at the same time.
+	// stepsInFlight is how many steps of one chain are sorted and committed at the same time.
 	stepsInFlight = 4
 )
 
 // errReplan means that the ledger refused a step for one of its ops, and will take those before it.
 var errReplan = errors.New("a step must be cut differently")
 
-// A step is an Advance whose entries are not yet sealed.
+// A step is an Advance whose entries are not yet sorted.
 type step struct {
 	ledger.Advance
-	// plain is nil while the step has no hashes.
-	plain *plaintext
+	runs []unsortedRun
 	// runOf holds the run of each context's live generation, counted from 1.
 	runOf map[contextKey]uint32
 	size  int
@@ -44,32 +41,8 @@ func (r *round) newStep() *step {
 	return &step{runOf: map[contextKey]uint32{}, begun: r.Runtime.Now()}
 }
 
-// room returns how many of hashes fit in the draft, which is at least one if there are any.
-func (a *applier) room(j *job, hashes []multihash.Multihash) (int, error) {
-	if j.sealer == nil {
-		sealer, err := a.Sealer.Entries(j.op.Ad.Provider, j.op.Ad.ContextID)
-		if err != nil {
-			return 0, err
-		}
-		j.sealer = &sealer
-	}
-	size := a.draft.size
-	for i, h := range hashes {
-		if size >= stepBytes && i > 0 {
-			return i, nil
-		}
-		size += j.cost(h)
-	}
-	return len(hashes), nil
-}
-
-// cost is the bytes that a hash takes in a step, before or after it is sealed.
-func (j *job) cost(h multihash.Multihash) int {
-	return max(index.KeySize+int(j.sealer.ValueSize()), len(h))
-}
-
 // add puts an advertisement in the draft or, if resume is set, a piece of one.
-func (a *applier) add(j *job, hashes []multihash.Multihash, resume []byte) error {
+func (a *applier) add(j *job, entries index.Run, resume []byte) error {
 	s := a.draft
 	if n := len(s.Ops); n == 0 || s.Ops[n-1].Ad.CID != j.op.Ad.CID || s.Ops[n-1].Action != j.op.Action {
 		s.Ops = append(s.Ops, j.op)
@@ -80,18 +53,14 @@ func (a *applier) add(j *job, hashes []multihash.Multihash, resume []byte) error
 	if op.Action == ledger.Apply && op.Ad.Remove {
 		delete(s.runOf, j.context)
 	}
-	if len(hashes) > 0 {
-		if s.plain == nil {
-			s.plain = plaintexts.Get().(*plaintext)
-		}
+	if len(entries.Data) > 0 {
 		if s.runOf[j.context] == 0 {
-			s.runOf[j.context] = uint32(s.plain.newRun(*j.sealer) + 1)
+			s.runs = append(s.runs, unsortedRun{valueSize: entries.ValueSize})
+			s.runOf[j.context] = uint32(len(s.runs))
 		}
-		op.Run, op.Hashes = s.runOf[j.context], op.Hashes+uint64(len(hashes))
-		s.plain.add(int(op.Run-1), hashes)
-		for _, h := range hashes {
-			s.size += j.cost(h)
-		}
+		op.Run, op.Hashes = s.runOf[j.context], op.Hashes+uint64(entries.Len())
+		run := &s.runs[op.Run-1]
+		run.parts, s.size = append(run.parts, entries.Data), s.size+len(entries.Data)
 	}
 	if resume == nil {
 		s.ads++
@@ -110,9 +79,9 @@ func (a *applier) flush() error {
 		a.resume()
 		a.turn.busy = true
 	}
-	err := a.launch(s)
+	err := a.send(s)
 	if err == nil && a.turn.wanted() {
-		err = a.land(0)
+		err = a.awaitSteps(0)
 		a.turn.give()
 		if err == nil && !s.AtHead {
 			err = a.turn.take(a.ctx)
@@ -122,17 +91,17 @@ func (a *applier) flush() error {
 	return err
 }
 
-// A flight is a step that is being sealed or committed.
-type flight struct {
+// A pendingStep is a step that is being sorted or committed.
+type pendingStep struct {
 	*step
 	// committed is set once sent returns.
 	sent      func()
 	committed func(context.Context) (index.Position, error)
 }
 
-// launch seals and commits s in the background, after the steps before it.
-func (r *round) launch(s *step) error {
-	if err := r.land(stepsInFlight - 1); err != nil {
+// send sorts and commits s in the background, after the steps before it.
+func (r *round) send(s *step) error {
+	if err := r.awaitSteps(stepsInFlight - 1); err != nil {
 		return err
 	}
 	r.steps++
@@ -143,36 +112,32 @@ func (r *round) launch(s *step) error {
 	s.Progress.Addrs = r.Source.Addrs()
 	r.token = s.To
 
-	f, earlier, now := &flight{step: s}, func() {}, r.Runtime.Now()
-	if n := len(r.flights); n > 0 {
-		earlier = r.flights[n-1].sent
+	f, earlier, now := &pendingStep{step: s}, func() {}, r.Runtime.Now()
+	if n := len(r.pending); n > 0 {
+		earlier = r.pending[n-1].sent
 	}
 	f.sent = r.Runtime.Start(func() {
-		var runs []index.Run
-		if s.plain != nil {
-			runs = s.plain.seal()
-			plaintexts.Put(s.plain)
-			s.plain = nil
-		}
+		runs := sortRuns(s.runs)
+		s.runs = nil
 		earlier()
 		f.committed = r.Ledger.Send(now, &s.Advance, runs...)
 	})
-	r.flights = append(r.flights, f)
+	r.pending = append(r.pending, f)
 	return nil
 }
 
-// land waits until no more than keep steps are in flight.
-func (r *round) land(keep int) error {
-	for len(r.flights) > keep {
-		f := r.flights[0]
+// awaitSteps waits until no more than keep steps are in flight.
+func (r *round) awaitSteps(keep int) error {
+	for len(r.pending) > keep {
+		f := r.pending[0]
 		f.sent()
-		r.flights = r.flights[1:]
+		r.pending = r.pending[1:]
 		if _, err := f.committed(r.ctx); err != nil {
 			return r.aborted(f.step, err)
 		}
 		r.backlog.drop(f.segments)
 		r.basis, r.basisSteps = f.To, f.To.Step
-		r.committedOps = r.committedOps || len(f.Ops) > 0
+		r.advanced = r.advanced || len(f.Ops) > 0
 		if r.Committed != nil {
 			r.Committed(&f.Advance)
 		}
@@ -182,10 +147,10 @@ func (r *round) land(keep int) error {
 
 // aborted deals with a step that failed. Those after it fail too, unless its fate is unknown.
 func (r *round) aborted(s *step, err error) error {
-	for _, f := range r.flights {
+	for _, f := range r.pending {
 		f.sent()
 	}
-	r.flights = nil
+	r.pending = nil
 	refusal, ok := errors.AsType[*ledger.Refusal](err)
 	if !ok || len(s.Ops) == 0 {
 		return err
@@ -203,5 +168,5 @@ func (r *round) aborted(s *step, err error) error {
 	r.token, r.progress = s.From, r.chain.Progress
 	r.progress.Head, r.progress.Forked, r.progress.Lag = s.Progress.Head, s.Progress.Forked, s.Progress.Lag+s.ads
 	r.progress.Presence, r.progress.Silence = ledger.Present, 0
-	return hitchAt(s.Ops[0].Ad.CID, "advertisement %s: %w", s.Ops[0].Ad.CID, err)
+	return blockedAt(s.Ops[0].Ad.CID, "advertisement %s: %w", s.Ops[0].Ad.CID, err)
 }

@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// patience is how long a chain keeps its turn while its publisher sends nothing usable.
-const patience = 200 * time.Millisecond
+// slowFetch is how long a chain keeps its turn while its publisher sends nothing usable.
+const slowFetch = 200 * time.Millisecond
 
 // Turns bounds how many chains read, seal and commit entries at the same time,
 // and so the memory that they take. Chains get turns in the order they ask,
@@ -18,6 +18,8 @@ const patience = 200 * time.Millisecond
 type Turns struct {
 	common, reserved chan struct{}
 	waiting          atomic.Int64
+	// lent is how much of SharedPrefetch is in use.
+	lent atomic.Int64
 }
 
 // NewTurns returns Turns for n chains at a time.
@@ -30,6 +32,15 @@ func (t *Turns) Load() (taken, waiting int) {
 	return len(t.common) + len(t.reserved), int(t.waiting.Load())
 }
 
+// Prefetched returns how much of SharedPrefetch is in use.
+func (t *Turns) Prefetched() int { return int(t.lent.Load()) }
+
+// canLend reports whether a chain may fetch n more bytes ahead. While chains
+// wait for turns, no publisher is the bottleneck, so that would gain nothing.
+func (t *Turns) canLend(n int) bool {
+	return t != nil && t.waiting.Load() == 0 && t.Prefetched()+n <= SharedPrefetch
+}
+
 // A turn is one follower's claim on Turns. With no Turns it does nothing.
 type turn struct {
 	turns *Turns
@@ -37,7 +48,7 @@ type turn struct {
 	held chan struct{}
 	// busy is whether this round has sent a step with advertisements.
 	busy bool
-	// slow is whether the last fetch outlasted patience.
+	// slow is whether the last fetch outlasted slowFetch.
 	slow bool
 }
 
@@ -70,14 +81,15 @@ func (t *turn) prepare(ctx context.Context) error {
 	return t.take(ctx)
 }
 
-// soon waits for a fetch, and reports false if that takes longer than patience.
-func (t *turn) soon(fetched func()) bool {
-	if t.turns == nil {
+// soon waits for a fetch, and reports false if that takes longer than slowFetch.
+func (t *turn) soon(p *piece) bool {
+	if t.turns == nil || p.done.Load() {
+		t.slow = false
 		return true
 	}
 	done := make(chan struct{})
-	go func() { fetched(); close(done) }()
-	timer := time.NewTimer(patience)
+	go func() { p.wait(); close(done) }()
+	timer := time.NewTimer(slowFetch)
 	defer timer.Stop()
 	select {
 	case <-done:

@@ -17,9 +17,9 @@ const (
 	// checksInFlight is how many full segments may be verified while the walk goes on.
 	checksInFlight = 3
 	// A walk is given up for a newer head once it has made no progress in more than walkRetries
-	// tries, and in walkPatience for each advertisement found: about what doing it again would take.
-	walkRetries  = 4
-	walkPatience = 5 * time.Millisecond
+	// tries, and in walkTimePerAd for each advertisement found: about what doing it again would take.
+	walkRetries   = 4
+	walkTimePerAd = 5 * time.Millisecond
 	// maxDeclined bounds Follower.declined, well above the addresses that could serve such heads.
 	maxDeclined = 4 * ledger.MaxCandidates
 )
@@ -33,50 +33,50 @@ type walk struct {
 	over bool
 	// forks is whether it has ended on this same chain, and not where the chain had got to.
 	forks bool
-	// retries counts the tries since stuckSince, when it last made progress.
-	retries    int
-	stuckSince time.Time
+	// retries counts the tries since stalledSince, when it last made progress.
+	retries      int
+	stalledSince time.Time
 	// overtaken holds the providers of which it has passed an applied advertisement.
 	overtaken map[peer.ID]bool
 }
 
-func (f *Follower) dropStuck() {
-	if f.stuck != nil {
-		f.stuck.found.clear()
-		f.stuck = nil
+func (f *Follower) dropWalk() {
+	if f.unfinished != nil {
+		f.unfinished.found.clear()
+		f.unfinished = nil
 	}
 }
 
 // discover adds to the backlog what head leads to.
 func (r *round) discover(head cid.Cid) error {
-	if w := r.stuck; w != nil {
+	if w := r.unfinished; w != nil {
 		same, before := w.found.head == head, w.found.ads
 		_, err := r.finish(w, true)
 		w.retries++
 		if w.found.ads != before || w.retries == 1 {
-			w.retries, w.stuckSince = 1, r.Runtime.Now()
+			w.retries, w.stalledSince = 1, r.Runtime.Now()
 		}
 		// The chain may just have grown, or what the walk needs may be gone for good.
-		hopeless := w.retries > walkRetries && r.Runtime.Now().Sub(w.stuckSince) >= time.Duration(w.found.ads)*walkPatience
-		if same || err != nil && (!isHitch(err) || !hopeless) {
+		hopeless := w.retries > walkRetries && r.Runtime.Now().Sub(w.stalledSince) >= time.Duration(w.found.ads)*walkTimePerAd
+		if same || err != nil && (!isBlocking(err) || !hopeless) {
 			return err
 		}
-		r.dropStuck()
+		r.dropWalk()
 	}
 	if news, err := r.explore(head, true); news || err != nil {
 		return err
 	}
 	// Anyone can announce an address and replay a signed head there. So while the
 	// address in use answers, another can only add to its chain, never replace it.
-	for _, other := range r.Source.OtherHeads(r.ctx) {
+	for _, other := range r.Source.OtherHeads(r.ctx, r.announced()) {
 		if slices.Contains(r.declined, other) {
 			continue
 		}
 		news, err := r.explore(other, false)
-		if news || err != nil && !isHitch(err) {
+		if news || err != nil && !isBlocking(err) {
 			return err
 		}
-		r.dropStuck()
+		r.dropWalk()
 		if err == nil {
 			r.declined = append(r.declined[max(len(r.declined)-maxDeclined, 0):], other)
 		}
@@ -93,16 +93,16 @@ func (r *round) explore(head cid.Cid, mayFork bool) (news bool, err error) {
 	if r.known(head) {
 		return false, nil
 	}
-	r.stuck = &walk{found: backlog{head: head, spool: r.newSpool()}, next: head, overtaken: map[peer.ID]bool{}}
-	return r.finish(r.stuck, mayFork)
+	r.unfinished = &walk{found: backlog{head: head, spool: r.newSpool()}, next: head, overtaken: map[peer.ID]bool{}}
+	return r.finish(r.unfinished, mayFork)
 }
 
-// finish takes the stuck walk to its end, and makes the backlog lead to its head.
+// finish takes the unfinished walk to its end, and makes the backlog lead to its head.
 func (r *round) finish(w *walk, mayFork bool) (news bool, err error) {
 	if err := r.walk(w); err != nil {
 		return false, err
 	}
-	defer r.dropStuck()
+	defer r.dropWalk()
 	extends := w.next.Defined() && w.next == r.backlog.head
 	forks := w.forks && !extends && r.chain.Cursor.Defined() && w.next != r.chain.Cursor
 	if w.found.ads == 0 || !mayFork && (forks || !extends && r.backlog.ads > 0) {
@@ -118,10 +118,10 @@ func (r *round) finish(w *walk, mayFork bool) (news bool, err error) {
 		r.backlog, w.found = w.found, r.backlog
 	} else if err := r.backlog.extend(&w.found); err != nil {
 		r.backlog.clear()
-		return false, hitchAt(cid.Undef, "%w", err)
+		return false, blockedAt(cid.Undef, "%w", err)
 	}
 	if long {
-		r.bequeath()
+		r.writeManifest()
 	}
 	return true, nil
 }
@@ -156,7 +156,7 @@ func (r *round) walk(w *walk) error {
 			if w.over {
 				return nil
 			}
-			return hitchAt(next, "fetching advertisement %s: %w", next, s.fetchErr)
+			return blockedAt(next, "fetching advertisement %s: %w", next, s.fetchErr)
 		}
 	}
 }
@@ -192,13 +192,14 @@ func (r *round) settle(w *walk, c *stretch) error {
 	if len(ads) > 0 {
 		slices.Reverse(ads)
 		if err := w.found.add(ads, removals); err != nil {
-			return hitchAt(w.next, "%w", err)
+			return blockedAt(w.next, "%w", err)
 		}
+		r.advanced = true
 	}
 	w.next, w.over, w.forks = next, over, forks
 	r.progress.Lag = max(r.progress.Lag, r.backlog.ads+w.found.ads)
 	if len(queue.Queued) == 0 || len(ads) == 1 && slices.Contains(r.chain.Contact.Announced, ads[0].CID) {
 		return nil // an earlier walk or an announce has marked them
 	}
-	return r.launch(queue)
+	return r.send(queue)
 }

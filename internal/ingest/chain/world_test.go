@@ -239,21 +239,21 @@ func (s *source) chain() ledger.Publisher {
 func (*source) Offer([]string)  {}
 func (*source) Addrs() []string { return nil }
 
-func (s *source) Head(context.Context) (cid.Cid, error) {
+func (s *source) Head(context.Context, cid.Cid) (cid.Cid, error) {
 	if s.down {
 		return cid.Undef, fetch.ErrUnreachable
 	}
 	return s.head, nil
 }
 
-func (s *source) OtherHeads(context.Context) []cid.Cid { return s.otherHeads }
+func (s *source) OtherHeads(context.Context, cid.Cid) []cid.Cid { return s.otherHeads }
 
 func (s *source) Advertisement(_ context.Context, id cid.Cid) (Link, error) {
 	b := s.ads[id]
 	return Link{Previous: b.previous, Size: b.Size(), Verify: func() ledger.Ad { return b.Ad }}, s.serve(id)
 }
 
-func (s *source) Entries(root cid.Cid) ReadEntries {
+func (s *source) Entries(root cid.Cid, _ fetch.Effort) ReadEntries {
 	return func(_ context.Context, at fetch.Cursor) (piece fetch.Piece, err error) {
 		n, id := 0, root
 		if len(at) > 0 {

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -27,6 +28,8 @@ type Advertisement struct {
 	Remove    bool
 	Entries   cid.Cid   // cid.Undef if there are none, and in a removal
 	Extended  *Extended // nil if the advertisement leaves them as they are
+	// Dropped says why an address was left out, if any was.
+	Dropped error
 	// Signer is set by Verify. It need not be the provider.
 	Signer peer.ID
 
@@ -94,7 +97,7 @@ func salvagePrevious(id cid.Cid, block []byte) (cid.Cid, error) {
 
 func (ad *Advertisement) readFields() error {
 	s := &ad.signed
-	main, err := readProvider(s.Provider, s.Addresses, s.Metadata)
+	main, err := ad.readProvider(s.Provider, s.Addresses, s.Metadata)
 	if err != nil {
 		return err
 	}
@@ -117,17 +120,17 @@ func (ad *Advertisement) readFields() error {
 		s.ExtendedProvider = nil
 		return nil
 	}
-	ad.Extended, err = readExtended(s.ExtendedProvider)
+	ad.Extended, err = ad.readExtended(s.ExtendedProvider)
 	return err
 }
 
-func readExtended(x *schema.ExtendedProvider) (*Extended, error) {
+func (ad *Advertisement) readExtended(x *schema.ExtendedProvider) (*Extended, error) {
 	if len(x.Providers) > MaxExtendedProviders {
 		return nil, fmt.Errorf("%w: an advertisement may list %d extended providers", ErrLimit, MaxExtendedProviders)
 	}
 	extended := &Extended{Override: x.Override}
 	for i, p := range x.Providers {
-		provider, err := readProvider(p.ID, p.Addresses, p.Metadata)
+		provider, err := ad.readProvider(p.ID, p.Addresses, p.Metadata)
 		if err != nil {
 			return nil, fmt.Errorf("extended provider %d: %w", i+1, err)
 		}
@@ -136,9 +139,8 @@ func readExtended(x *schema.ExtendedProvider) (*Extended, error) {
 	return extended, nil
 }
 
-// readProvider drops addresses that do not parse, as long as one does: a
-// transport newer than this program is no reason to lose the content.
-func readProvider(id string, addrs []string, metadata []byte) (p ExtendedProvider, err error) {
+// readProvider drops the addresses that readers could not use. They are no reason to lose the content, or to keep it after its removal.
+func (ad *Advertisement) readProvider(id string, addrs []string, metadata []byte) (p ExtendedProvider, err error) {
 	p.ID, err = decodePeer(id)
 	if err != nil {
 		return p, fmt.Errorf("the provider %w", err)
@@ -147,19 +149,17 @@ func readProvider(id string, addrs []string, metadata []byte) (p ExtendedProvide
 	if len(metadata) > schema.MaxMetadataLen {
 		return p, fmt.Errorf("%w: metadata may have %d bytes", ErrLimit, schema.MaxMetadataLen)
 	}
-	if len(addrs) > MaxAddresses {
-		return p, fmt.Errorf("%w: a provider may list %d addresses", ErrLimit, MaxAddresses)
-	}
 	for _, text := range addrs {
-		if len(text) > MaxAddressSize {
-			return p, fmt.Errorf("%w: an address may have %d bytes", ErrLimit, MaxAddressSize)
-		}
-		if addr, err := multiaddr.NewMultiaddr(text); err == nil {
+		addr, err := parseAddr(text)
+		switch {
+		case err != nil:
+			ad.Dropped = cmp.Or(ad.Dropped, err)
+		case len(p.Addrs) == MaxAddresses:
+			ad.Dropped = cmp.Or(ad.Dropped, fmt.Errorf("%w: a provider may list %d addresses", ErrLimit, MaxAddresses))
+			return p, nil
+		default:
 			p.Addrs = append(p.Addrs, addr)
 		}
-	}
-	if len(addrs) > 0 && len(p.Addrs) == 0 {
-		return p, fmt.Errorf("the address %.80q is not a multiaddr", addrs[0])
 	}
 	return p, nil
 }

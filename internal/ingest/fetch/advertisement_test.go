@@ -24,8 +24,6 @@ func TestInvalidAdvertisementStillShowsItsPredecessor(t *testing.T) {
 		"metadata may have 1024":   func(ad *schema.Advertisement) { ad.Metadata = make([]byte, 1025) },
 		"entries without metadata": func(ad *schema.Advertisement) { ad.Metadata = nil },
 		"not a peer ID":            func(ad *schema.Advertisement) { ad.Provider = strings.Repeat("Q", 100_000) },
-		"not a multiaddr":          func(ad *schema.Advertisement) { ad.Addresses = []string{"<script>"} },
-		"may list 128 addresses":   func(ad *schema.Advertisement) { ad.Addresses = slices.Repeat(ad.Addresses, 129) },
 		"bad signature":            func(ad *schema.Advertisement) { ad.IsRm = true },
 	} {
 		for _, codec := range codecs {
@@ -39,6 +37,34 @@ func TestInvalidAdvertisementStillShowsItsPredecessor(t *testing.T) {
 				t.Errorf("%s: got %v, previous %v", reason, err, ad.Previous)
 			}
 		}
+	}
+}
+
+func TestUnusableAddressIsDroppedAndTheAdvertisementKept(t *testing.T) {
+	const good = "/ip4/192.168.1.2/tcp/4001"
+	for _, bad := range []string{
+		"", "/", "<script>", "store.example:4001", "/dns4/" + strings.Repeat("a", MaxAddressSize),
+		"/ip4/0.0.0.0/tcp/4001", "/ip6/::/tcp/4001", "/ip6/::ffff:0.0.0.0/tcp/1", "/dns/0.0.0.0/tcp/1", "/ip4/224.0.0.1/udp/1",
+		"/ip4/255.255.255.255/udp/1", "/dns4/a.example/tcp/0",
+	} {
+		for want, addrs := range [][]string{{bad}, {bad, good}} {
+			c := newChain(cid.DagJSON)
+			draft := c.draft()
+			draft.Addresses = addrs
+			draft.ExtendedProvider = &schema.ExtendedProvider{Providers: []schema.Provider{{ID: c.id.String(), Addresses: addrs}}}
+			check(draft.SignWithExtendedProviders(c.key, nil))
+			ad := c.decode(draft)
+			if err := ad.Verify(); err != nil || ad.Dropped == nil || len(ad.Addrs) != want || len(ad.Extended.Providers[0].Addrs) != want {
+				t.Errorf("%.40q: got %v, %v", addrs, ad.Addrs, err)
+			}
+		}
+	}
+	c := newChain(cid.DagJSON)
+	draft := c.draft()
+	draft.Addresses = slices.Repeat(draft.Addresses, MaxAddresses+1)
+	check(draft.Sign(c.key))
+	if ad := c.decode(draft); ad.Verify() != nil || len(ad.Addrs) != MaxAddresses || ad.Dropped == nil {
+		t.Errorf("too many addresses: got %d, %v", len(ad.Addrs), ad.Verify())
 	}
 }
 

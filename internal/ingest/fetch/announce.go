@@ -51,12 +51,12 @@ func newAnnounce(msg message.Message, publisher peer.ID) (Announce, error) {
 	if !msg.Cid.Defined() {
 		return Announce{}, errors.New("the announce has no CID")
 	}
-	all, err := msg.GetAddrs()
-	if err != nil {
-		return Announce{}, failure(errors.New("the announce has a bad address"), err)
-	}
 	var addrs []multiaddr.Multiaddr
-	for _, full := range all {
+	for _, raw := range msg.Addrs {
+		full, err := multiaddr.NewMultiaddrBytes(raw)
+		if err != nil {
+			continue // its other addresses, or those known already, may do
+		}
 		addr, id := peer.SplitAddr(full)
 		if publisher == "" {
 			publisher = id

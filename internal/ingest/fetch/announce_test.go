@@ -54,6 +54,24 @@ func TestAnnouncesFromTheStockSender(t *testing.T) {
 	}
 }
 
+func TestUnusableAddressesDoNotCrowdOutAGoodOne(t *testing.T) {
+	const good = "/dns4/a.example/tcp/1"
+	suffix := "/p2p/" + newIdentity(1).id.String()
+	for _, form := range []string{
+		"/ip4/10.0.0.%d/tcp/80/http", "/ip6/fe80::%d/tcp/1", "/ip4/0.0.0.0/tcp/%d/http", "/dns4/a.example/udp/%d/quic-v1/webtransport",
+	} {
+		var addrs []string
+		for i := range 2 * maxOffered {
+			addrs = append(addrs, fmt.Sprintf(form, i+1)+suffix)
+		}
+		msg := announceOf(linkFor(false), append(addrs, good+suffix)...)
+		msg.Addrs = slices.Insert(msg.Addrs, 0, []byte{4, 1}) // a truncated address
+		if a, err := DecodeAnnounce("", cborOf(msg)); err != nil || a.Addrs[0].String() != good {
+			t.Errorf("%s: got %v, %v", form, a.Addrs, err)
+		}
+	}
+}
+
 func TestBadAnnouncesAreRefused(t *testing.T) {
 	head, addr := linkFor(false), "/dns4/a.example/https"
 	for reason, body := range map[string][]byte{
@@ -127,7 +145,7 @@ func FuzzAnnounce(f *testing.F) {
 				t.Fatalf("accepted %+v", a)
 			}
 			for _, addr := range a.Addrs {
-				_, _ = newCandidate(addr).url()
+				_, _ = new(Network).webRoute(addr)
 			}
 		}
 	})

@@ -158,7 +158,7 @@ func localNetwork(t testing.TB) *Network {
 
 func wantHead(t *testing.T, client *Client, want cid.Cid) {
 	t.Helper()
-	if got, err := client.Head(t.Context()); err != nil || got != want {
+	if got, err := client.Head(t.Context(), cid.Undef); err != nil || got != want {
 		t.Fatalf("head is %v, %v; want %v", got, err, want)
 	}
 }

@@ -2,7 +2,6 @@ package fetch
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,7 +17,7 @@ import (
 )
 
 // A Client fetches from one publisher. It asks its first address, and the
-// others only when that fails. It is safe for concurrent use, and never retries.
+// others only when that fails. It is safe for concurrent use.
 type Client struct {
 	network *Network
 	id      peer.ID
@@ -56,7 +55,7 @@ func (c *Client) Offer(addrs ...multiaddr.Multiaddr) {
 			}
 			list = slices.Delete(list, drop, drop+1)
 		}
-		list = append(list, newCandidate(addr))
+		list = append(list, c.network.newCandidate(addr))
 	}
 	c.candidates = list
 }
@@ -118,10 +117,11 @@ func fetch[T any](ctx context.Context, c *Client, search bool, f fetcher[T]) (va
 	return value, err
 }
 
-// Head returns the newest advertisement, as signed by the publisher's own key,
-// or cid.Undef if the chain is empty.
-func (c *Client) Head(ctx context.Context) (cid.Cid, error) {
-	id, err := fetch(ctx, c, true, c.fetchHead)
+// Head returns the newest advertisement, as signed by the publisher's own key, or
+// cid.Undef if the chain is empty. announced is the head last announced, if any was.
+// It is only a reason to look past a cache that serves another.
+func (c *Client) Head(ctx context.Context, announced cid.Cid) (cid.Cid, error) {
+	id, err := fetch(ctx, c, true, c.headFetcher(announced, Retry))
 	if errors.Is(err, errEmptyChain) {
 		return cid.Undef, nil
 	}
@@ -132,14 +132,14 @@ func (c *Client) Head(ctx context.Context) (cid.Cid, error) {
 // It is for when Head has nothing new: the publisher may have moved, and left
 // a stale copy behind. It returns at once if there is only one address, and
 // within a fifth of the time-out otherwise.
-func (c *Client) OtherHeads(ctx context.Context) []cid.Cid {
+func (c *Client) OtherHeads(ctx context.Context, announced cid.Cid) []cid.Cid {
 	ctx, cancel := context.WithTimeout(ctx, c.network.timeout/5)
 	defer cancel()
 	candidates := c.snapshot()
 	heads := make([]cid.Cid, len(candidates))
 	var wg sync.WaitGroup
 	for i := 1; i < len(candidates); i++ {
-		wg.Go(func() { heads[i], _ = fetchFrom(ctx, c, candidates[i], true, c.fetchHead) })
+		wg.Go(func() { heads[i], _ = fetchFrom(ctx, c, candidates[i], true, c.headFetcher(announced, Once)) })
 	}
 	wg.Wait()
 	var distinct []cid.Cid
@@ -155,27 +155,29 @@ func (c *Client) OtherHeads(ctx context.Context) []cid.Cid {
 // must neither prove an address nor stop the search for a head.
 var errEmptyChain = errors.New("the chain is empty")
 
-type taggedHead struct {
-	etag string
-	id   cid.Cid
+func (c *Client) headFetcher(announced cid.Cid, effort Effort) fetcher[cid.Cid] {
+	return func(ctx context.Context, from *candidate, client *http.Client, base string) (cid.Cid, error) {
+		r := request{client: client, url: base + "/head", limit: maxHeadSize, effort: effort}
+		id, err := c.getHead(ctx, from, r)
+		if !announced.Defined() || id == announced || errors.Is(err, ErrUnreachable) {
+			return id, err
+		}
+		r.effort = Once
+		if fresh, failed := c.getHead(ctx, from, r.uncached()); failed == nil { // some servers take no query
+			return fresh, nil
+		}
+		return id, err
+	}
 }
 
-func (c *Client) fetchHead(ctx context.Context, from *candidate, client *http.Client, base string) (cid.Cid, error) {
-	last := cmp.Or(from.head.Load(), &taggedHead{})
-	resp, err := c.network.get(ctx, client, base+"/head", request{limit: maxHeadSize, etag: last.etag})
-	switch {
-	case err != nil:
-		return cid.Undef, err
-	case resp.status == http.StatusNoContent:
+func (c *Client) getHead(ctx context.Context, from *candidate, r request) (cid.Cid, error) {
+	body, err := from.get(ctx, r)
+	if status, ok := errors.AsType[*statusError](err); ok && status.code == http.StatusNoContent {
 		return cid.Undef, errEmptyChain
-	case resp.status == http.StatusNotModified && last.etag != "":
-		return last.id, nil
+	} else if err != nil {
+		return cid.Undef, err
 	}
-	id, err := verifyHead(resp.body, c.id)
-	if err == nil {
-		from.head.Store(&taggedHead{resp.etag, id})
-	}
-	return id, err
+	return verifyHead(body, c.id)
 }
 
 func verifyHead(body []byte, publisher peer.ID) (cid.Cid, error) {
@@ -212,11 +214,28 @@ func (c *Client) block(ctx context.Context, link cid.Cid, r request) ([]byte, er
 	}
 	return fetch(ctx, c, false, func(ctx context.Context, from *candidate, client *http.Client, base string) ([]byte, error) {
 		r := r
-		r.patience = &from.patience
-		resp, err := c.network.get(ctx, client, base+"/"+link.String(), r)
-		if err != nil {
-			return nil, err
+		r.client, r.url, r.block = client, base+"/"+link.String(), true
+		block, err := getBlock(ctx, from, link, r)
+		if r.effort == Once || !from.proven() || !mayBeCached(err) {
+			return block, err
 		}
-		return resp.body, checkBlock(link, resp.body)
+		if block, failed := getBlock(ctx, from, link, r.uncached()); !mayBeCached(failed) {
+			return block, failed
+		}
+		return nil, err
 	})
+}
+
+func getBlock(ctx context.Context, from *candidate, link cid.Cid, r request) ([]byte, error) {
+	block, err := from.get(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	return block, checkBlock(link, block)
+}
+
+// mayBeCached reports whether err could be a cache's memory of a block that was not yet, or not all, in place.
+func mayBeCached(err error) bool {
+	status, ok := errors.AsType[*statusError](err)
+	return errors.Is(err, ErrCorrupt) || ok && status.code < http.StatusInternalServerError && errors.Is(err, ErrRefused)
 }

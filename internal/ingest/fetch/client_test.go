@@ -42,6 +42,15 @@ func TestEveryAddressFormReachesTheChain(t *testing.T) {
 	first, second := c.extend(), c.extend()
 	secure := httptest.NewTLSServer(c.at(adPath))
 	defer secure.Close()
+	// It speaks only HTTP/2, and only to those who ask for it by name.
+	modern := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.ProtoMajor == 2 && r.TLS.ServerName == "example.com" && strings.HasPrefix(r.Host, "example.com:") {
+			c.at(adPath)(w, r)
+		}
+	}))
+	modern.EnableHTTP2 = true
+	modern.StartTLS()
+	defer modern.Close()
 	rewrite := func(addr multiaddr.Multiaddr, from, to string) multiaddr.Multiaddr {
 		return multiaddr.StringCast(strings.Replace(addr.String(), from, to, 1))
 	}
@@ -54,6 +63,7 @@ func TestEveryAddressFormReachesTheChain(t *testing.T) {
 		"dns":         rewrite(listen(t, c.at(adPath)), "/ip4/127.0.0.1", "/dns4/localhost"),
 		"https":       addrOf(secure),
 		"tls/http":    rewrite(addrOf(secure), "/https", "/tls/http"),
+		"sni, HTTP/2": rewrite(addrOf(modern), "/https", "/tls/sni/example.com/http"),
 		"http-path":   rewrite(listen(t, c.at("/a/b"+adPath)), "/http", "/http/http-path/a%2Fb"),
 		"httpath":     rewrite(listen(t, c.at("/a/b"+adPath)), "/http", "/http/httpath/a%2Fb"),
 		"legacy":      listen(t, c.at("")),
@@ -66,7 +76,8 @@ func TestEveryAddressFormReachesTheChain(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := localNetwork(t)
-			n.web.Transport.(*transport).roots = secure.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs
+			n.roots = secure.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs
+			n.web = n.httpClient(n.dialer.DialContext)
 			wantHead(t, n.Client(c.id, addr), second)
 			// A new client finds the path from a block too, and from many at once.
 			client := n.Client(c.id, addr)
@@ -88,7 +99,7 @@ func TestHeadMustBeSignedByThePublisher(t *testing.T) {
 	wantHead(t, c.serve(t), cid.Undef)
 	signed := c.extend()
 	stranger := localNetwork(t).Client(newIdentity(2).id, listen(t, c.at(adPath)))
-	if _, err := stranger.Head(t.Context()); !errors.Is(err, ErrCorrupt) {
+	if _, err := stranger.Head(t.Context(), cid.Undef); !errors.Is(err, ErrCorrupt) {
 		t.Errorf("another publisher's head: %v", err)
 	}
 	forged := string(c.signedHead())
@@ -99,32 +110,71 @@ func TestHeadMustBeSignedByThePublisher(t *testing.T) {
 }
 
 func gzipped(w http.ResponseWriter, body []byte) {
-	w.Header().Set("Content-Encoding", "gzip")
+	w.Header().Set("Content-Encoding", "GZIP")
 	z := gzip.NewWriter(w)
 	_, _ = z.Write(body)
 	_ = z.Close()
 }
 
-func TestHeadUsesGzipAndETag(t *testing.T) {
+func TestNewHeadWithTheSameETagIsSeen(t *testing.T) {
 	c := newChain(cid.DagJSON)
-	var bodies atomic.Int32
 	client := localNetwork(t).Client(c.id, listen(t, func(w http.ResponseWriter, r *http.Request) {
-		etag := `"` + c.head.String() + `"`
-		w.Header().Set("ETag", etag)
-		if r.Header.Get("If-None-Match") == etag {
+		w.Header().Set("ETag", `"same"`)
+		if r.Header.Get("If-None-Match") == `"same"` {
 			w.WriteHeader(http.StatusNotModified)
 		} else if r.Header.Get("Accept-Encoding") == "gzip" {
-			bodies.Add(1)
 			gzipped(w, c.signedHead())
 		}
 	}))
 	for range 2 {
 		wantHead(t, client, c.extend())
-		wantHead(t, client, c.head)
 	}
-	if bodies.Load() != 2 {
-		t.Errorf("two heads took %d bodies", bodies.Load())
+}
+
+// cached keeps every answer for ever, by URL.
+func cached(h http.HandlerFunc) http.HandlerFunc {
+	var answers sync.Map
+	return func(w http.ResponseWriter, r *http.Request) {
+		fresh := httptest.NewRecorder()
+		h(fresh, r)
+		kept, _ := answers.LoadOrStore(r.RequestURI, fresh)
+		w.WriteHeader(kept.(*httptest.ResponseRecorder).Code)
+		_, _ = w.Write(kept.(*httptest.ResponseRecorder).Body.Bytes())
 	}
+}
+
+func TestCacheHidesNeitherAnAnnouncedHeadNorALateBlock(t *testing.T) {
+	c := newChain(cid.DagJSON)
+	client := localNetwork(t).Client(c.id, listen(t, cached(c.at(adPath))))
+	wantHead(t, client, cid.Undef)
+	for range 2 {
+		if head := c.extend(); must(client.Head(t.Context(), head)) != head {
+			t.Fatal("got the cache's head")
+		}
+	}
+	block := c.get(c.head)
+	delete(c.store.Bag, c.head.KeyString())
+	_, err := client.Advertisement(t.Context(), c.head)
+	wantKind(t, err, ErrMissing)
+	c.putBytes(block)
+	must(client.Advertisement(t.Context(), c.head))
+}
+
+func TestServerThatTakesNoQueryStillServesItsHead(t *testing.T) {
+	c := newChain(cid.DagJSON)
+	c.extend()
+	client := localNetwork(t).Client(c.id, listen(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.RawQuery != "" {
+			w.WriteHeader(http.StatusForbidden)
+			return
+		}
+		c.at(adPath)(w, r)
+	}))
+	if must(client.Head(t.Context(), linkFor(false))) != c.head {
+		t.Fatal("got another head")
+	}
+	_, err := client.Advertisement(t.Context(), linkFor(false))
+	wantKind(t, err, ErrMissing)
 }
 
 func status(code int) http.HandlerFunc {
@@ -135,7 +185,7 @@ func hang(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }
 
 func wantKind(t *testing.T, err, want error) {
 	t.Helper()
-	for _, kind := range []error{ErrUnreachable, ErrRefused, ErrCorrupt, ErrMalformed, ErrLimit} {
+	for _, kind := range []error{ErrUnreachable, ErrRefused, ErrMissing, ErrCorrupt, ErrMalformed, ErrLimit} {
 		if errors.Is(err, kind) != errors.Is(want, kind) {
 			t.Fatalf("got %v; want only %v", err, want)
 		}
@@ -154,21 +204,25 @@ func TestFailuresAreToldApart(t *testing.T) {
 		want    error
 		handler http.HandlerFunc
 	}{
-		"404":         {ErrRefused, status(404)},
-		"410":         {ErrRefused, status(410)},
-		"500":         {ErrRefused, status(500)},
-		"429":         {ErrUnreachable, status(429)},
-		"504":         {ErrUnreachable, status(504)},
-		"silent":      {ErrUnreachable, hang},
-		"stalled":     {ErrUnreachable, func(w http.ResponseWriter, r *http.Request) { half(w); hang(w, r) }},
-		"cut short":   {ErrUnreachable, func(w http.ResponseWriter, _ *http.Request) { half(w) }},
-		"loop":        {ErrUnreachable, func(w http.ResponseWriter, r *http.Request) { http.Redirect(w, r, "/again", http.StatusFound) }},
-		"long header": {ErrUnreachable, func(w http.ResponseWriter, _ *http.Request) { w.Header().Set("X", strings.Repeat("x", maxHeaderSize)) }},
-		"408":         {ErrUnreachable, status(408)},
-		"wrong":       {ErrCorrupt, func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "{}") }},
-		"endless":     {ErrLimit, func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(make([]byte, 2*MaxNodeSize)) }},
-		"huge":        {ErrLimit, func(w http.ResponseWriter, _ *http.Request) { w.Header().Set("Content-Length", "99999999999") }},
-		"gzip bomb":   {ErrLimit, func(w http.ResponseWriter, _ *http.Request) { gzipped(w, make([]byte, MaxNodeSize+1)) }},
+		"404":       {ErrMissing, status(404)},
+		"410":       {ErrMissing, status(410)},
+		"204":       {ErrMissing, status(204)},
+		"503":       {ErrUnreachable, status(503)},
+		"500":       {ErrRefused, status(500)},
+		"429":       {ErrUnreachable, status(429)},
+		"504":       {ErrUnreachable, status(504)},
+		"silent":    {ErrUnreachable, hang},
+		"stalled":   {ErrUnreachable, func(w http.ResponseWriter, r *http.Request) { half(w); hang(w, r) }},
+		"cut short": {ErrUnreachable, func(w http.ResponseWriter, _ *http.Request) { half(w) }},
+		"loop":      {ErrUnreachable, func(w http.ResponseWriter, r *http.Request) { http.Redirect(w, r, "/again", http.StatusFound) }},
+		"long header": {ErrUnreachable, func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("X", strings.Repeat("x", 2*maxHeaderSize))
+		}},
+		"408":       {ErrUnreachable, status(408)},
+		"wrong":     {ErrCorrupt, func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "{}") }},
+		"endless":   {ErrLimit, func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(make([]byte, 2*MaxNodeSize)) }},
+		"huge":      {ErrLimit, func(w http.ResponseWriter, _ *http.Request) { w.Header().Set("Content-Length", "99999999999") }},
+		"gzip bomb": {ErrLimit, func(w http.ResponseWriter, _ *http.Request) { gzipped(w, make([]byte, MaxNodeSize+1)) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			opts := Options{AllowPrivate: true}
@@ -181,31 +235,6 @@ func TestFailuresAreToldApart(t *testing.T) {
 			wantKind(t, err, tc.want)
 		})
 	}
-}
-
-func TestAPublisherThatIsSlowToStartABlockGetsLonger(t *testing.T) {
-	const timeout = 50 * time.Millisecond
-	c := newChain(cid.DagJSON)
-	id := c.extend()
-	n := NewNetwork(Options{AllowPrivate: true, Timeout: timeout})
-	defer n.Close()
-	client := n.Client(c.id, listen(t, func(w http.ResponseWriter, r *http.Request) {
-		select { // longer than a whole request may take at first
-		case <-time.After((timeoutsPerRequest + 1) * timeout):
-			c.at(adPath)(w, r)
-		case <-r.Context().Done():
-		}
-	}))
-	_, err := client.Advertisement(t.Context(), id)
-	wantKind(t, err, ErrUnreachable)
-	for try := 0; err != nil && try < 3; try++ {
-		_, err = client.Advertisement(t.Context(), id)
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	_, err = client.Head(t.Context())
-	wantKind(t, err, ErrUnreachable)
 }
 
 func TestConnectionsAreReusedAndReplaced(t *testing.T) {
@@ -223,7 +252,7 @@ func TestConnectionsAreReusedAndReplaced(t *testing.T) {
 	for round := int32(1); round <= 3; round++ {
 		wantHead(t, client, c.head)
 		_, err := client.Advertisement(t.Context(), linkFor(false))
-		wantKind(t, err, ErrRefused)
+		wantKind(t, err, ErrMissing)
 		must(client.Advertisement(t.Context(), c.head))
 		if opened.Load() != round {
 			t.Fatalf("round %d ended with %d connections opened", round, opened.Load())
@@ -236,7 +265,7 @@ func TestUnknownCertificateIsRefused(t *testing.T) {
 	c := newChain(cid.DagJSON)
 	server := httptest.NewTLSServer(c.at(adPath))
 	defer server.Close()
-	if _, err := localNetwork(t).Client(c.id, addrOf(server)).Head(t.Context()); !errors.Is(err, ErrUnreachable) || !strings.Contains(err.Error(), "certificate") {
+	if _, err := localNetwork(t).Client(c.id, addrOf(server)).Head(t.Context(), cid.Undef); !errors.Is(err, ErrUnreachable) || !strings.Contains(err.Error(), "certificate") {
 		t.Fatal(err)
 	}
 }
@@ -259,7 +288,7 @@ func TestOnlyStrongLinksAreFollowed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newChain(tc.codec)
 			c.prefix.MhType, c.prefix.MhLength = tc.hash, tc.size
-			_, err := c.serve(t).Entries(c.putBytes([]byte(`{"Entries":[]}`))).Read(t.Context(), nil)
+			_, err := c.serve(t).Entries(c.putBytes([]byte(`{"Entries":[]}`)), Retry).Read(t.Context(), nil)
 			wantKind(t, err, tc.want)
 		})
 	}
@@ -308,7 +337,7 @@ func TestPublisherThatLeftAStaleCopyIsFound(t *testing.T) {
 	client := stale.serve(t)
 	client.Offer(listen(t, status(404)), listen(t, moved.at(adPath)))
 	wantHead(t, client, stale.head)
-	if got := client.OtherHeads(t.Context()); !slices.Equal(got, []cid.Cid{moved.head}) {
+	if got := client.OtherHeads(t.Context(), cid.Undef); !slices.Equal(got, []cid.Cid{moved.head}) {
 		t.Fatalf("other heads are %v", got)
 	}
 	must(client.Advertisement(t.Context(), moved.head))

@@ -60,12 +60,15 @@ type Piece struct {
 type EntryReader struct {
 	client *Client
 	root   cid.Cid
+	effort Effort
 	// trail holds the HAMT node last visited at each depth, which saves fetching it again.
 	trail [maxNesting]branch
 }
 
 // Entries returns a reader of the entries under root.
-func (c *Client) Entries(root cid.Cid) *EntryReader { return &EntryReader{client: c, root: root} }
+func (c *Client) Entries(root cid.Cid, effort Effort) *EntryReader {
+	return &EntryReader{client: c, root: root, effort: effort}
+}
 
 // Read returns the piece at a cursor. A root and a cursor always give the same piece.
 func (r *EntryReader) Read(ctx context.Context, at Cursor) (piece Piece, err error) {
@@ -89,7 +92,7 @@ func (r *EntryReader) Read(ctx context.Context, at Cursor) (piece Piece, err err
 }
 
 func (r *EntryReader) readChunk(ctx context.Context, p place) (Piece, error) {
-	block, err := r.client.block(ctx, p.chunk, request{schema: "EntryChunk", limit: MaxChunkSize})
+	block, err := r.client.block(ctx, p.chunk, request{schema: "EntryChunk", limit: MaxChunkSize, effort: r.effort})
 	if err != nil {
 		return Piece{}, err
 	}

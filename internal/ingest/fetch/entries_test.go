@@ -35,11 +35,11 @@ func TestEntriesResumeFromEveryCursor(t *testing.T) {
 		for layout, root := range map[string]cid.Cid{"chunks": c.chunks(all, 100), "hamt": c.hamt(all)} {
 			t.Run(name+" "+layout, func(t *testing.T) {
 				client := c.serve(t)
-				reader := client.Entries(root)
+				reader := client.Entries(root, Retry)
 				var got []multihash.Multihash
 				pieces := 0
 				for at := Cursor(nil); pieces == 0 || len(at) > 0; pieces++ {
-					piece, resumed := must(reader.Read(t.Context(), at)), must(client.Entries(root).Read(t.Context(), at))
+					piece, resumed := must(reader.Read(t.Context(), at)), must(client.Entries(root, Retry).Read(t.Context(), at))
 					if !sameHashes(piece.Hashes, resumed.Hashes) || !bytes.Equal(piece.Next, resumed.Next) {
 						t.Fatalf("piece %d differs in a new reader", pieces)
 					}
@@ -74,7 +74,7 @@ func TestEntriesPastALimit(t *testing.T) {
 		"blocks": {chunk, place{blocks: MaxEntryBlocks, chunk: chunk}.cursor()},
 	} {
 		t.Run(name, func(t *testing.T) {
-			_, err := c.serve(t).Entries(tc.root).Read(t.Context(), tc.at)
+			_, err := c.serve(t).Entries(tc.root, Retry).Read(t.Context(), tc.at)
 			wantKind(t, err, ErrLimit)
 		})
 	}
@@ -88,7 +88,7 @@ func FuzzHAMT(f *testing.F) {
 	}
 	client := localNetwork(f).Client(newIdentity(1).id)
 	f.Fuzz(func(t *testing.T, cbor bool, root, cursor []byte) {
-		reader := client.Entries(linkFor(cbor))
+		reader := client.Entries(linkFor(cbor), Retry)
 		_, _ = reader.startHAMT(t.Context(), root)
 		if piece, err := reader.Read(t.Context(), cursor); err == nil && len(piece.Next) > 0 {
 			must(readCursor(piece.Next))

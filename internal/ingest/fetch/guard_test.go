@@ -67,7 +67,7 @@ func TestLoopbackIsRefusedByDefault(t *testing.T) {
 	for _, machine := range []string{"/ip4/127.0.0.1", "/dns4/localhost"} {
 		for protocol, reason := range map[string]string{"/http": "--allow-private", "/https": "--allow-private", "": "gater", "/ws": "gater"} {
 			addr := multiaddr.StringCast(machine + "/tcp/" + port + protocol)
-			if _, err := n.Client(newIdentity(1).id, addr).Head(t.Context()); !errors.Is(err, ErrUnreachable) || !strings.Contains(err.Error(), reason) {
+			if _, err := n.Client(newIdentity(1).id, addr).Head(t.Context(), cid.Undef); !errors.Is(err, ErrUnreachable) || !strings.Contains(err.Error(), reason) {
 				t.Errorf("%s: %v", addr, err)
 			}
 		}
@@ -83,7 +83,7 @@ func TestTheEnvironmentsProxyIsNotUsed(t *testing.T) {
 		dialed = append(dialed, address)
 		return nil, net.ErrClosed
 	})
-	_, _ = n.Client(newIdentity(1).id, multiaddr.StringCast("/dns4/publisher.example/http")).Head(t.Context())
+	_, _ = n.Client(newIdentity(1).id, multiaddr.StringCast("/dns4/publisher.example/http")).Head(t.Context(), cid.Undef)
 	if !slices.Equal(dialed, []string{"publisher.example:80"}) || gorilla.DefaultDialer.Proxy != nil {
 		t.Errorf("dialed %v", dialed)
 	}
@@ -110,6 +110,6 @@ func TestRedirectIsGuarded(t *testing.T) {
 	public := httptest.NewServer(c.at(adPath))
 	defer public.Close()
 	wantHead(t, redirectTo(public), c.head)
-	_, err := redirectTo(target).Head(t.Context())
+	_, err := redirectTo(target).Head(t.Context(), cid.Undef)
 	wantKind(t, err, ErrUnreachable)
 }

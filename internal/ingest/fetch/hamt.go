@@ -60,7 +60,7 @@ func (r *EntryReader) visit(ctx context.Context, path []uint32) (keys []multihas
 	}
 	for depth, link := 0, r.root; ; depth++ {
 		if depth == len(path) || r.trail[depth].link != link {
-			block, err := r.client.block(ctx, link, request{limit: MaxNodeSize})
+			block, err := r.client.block(ctx, link, request{limit: MaxNodeSize, effort: r.effort})
 			if err != nil {
 				return nil, err
 			}

@@ -1,12 +1,11 @@
 package fetch
 
 import (
-	"bytes"
 	"cmp"
-	"compress/gzip"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"net/netip"
@@ -19,10 +18,11 @@ import (
 
 const (
 	defaultTimeout = 10 * time.Second
-	// A whole request may take this many time-outs: the usual chunk then needs 19 kB/s.
-	timeoutsPerRequest = 6
-	maxRedirects       = 4
-	userAgent          = "hushdex"
+	maxRedirects   = 4
+	maxHeaderSize  = 64 << 10
+	maxIdleConns   = 1024
+	idleTimeout    = time.Minute
+	userAgent      = "hushdex"
 )
 
 // Options configure a Network. The zero value is safe.
@@ -38,17 +38,23 @@ type Network struct {
 	timeout time.Duration
 	guard   guard
 	dialer  net.Dialer
+	roots   *x509.CertPool // nil means the system's
 	web     *http.Client
 	streams *http.Client // HTTP over libp2p, where a URL's host is a peer ID
 
-	mu     sync.Mutex
-	host   host.Host // nil until it is needed
-	closed bool
+	// open ends at Close, and with it the detached requests.
+	open     context.Context
+	stop     context.CancelFunc
+	detached sync.WaitGroup
+
+	mu   sync.Mutex
+	host host.Host // nil until it is needed
 }
 
 // NewNetwork returns a Network, which must be closed.
 func NewNetwork(opts Options) *Network {
 	n := &Network{timeout: cmp.Or(opts.Timeout, defaultTimeout), guard: publicOnly}
+	n.open, n.stop = context.WithCancel(context.Background())
 	if opts.AllowPrivate {
 		n.guard = anywhere
 	}
@@ -64,21 +70,44 @@ func NewNetwork(opts Options) *Network {
 	return n
 }
 
-// Close drops the connections.
+// Close drops the connections. No Client may be in use.
 func (n *Network) Close() {
+	n.stop()
+	n.detached.Wait()
 	n.web.CloseIdleConnections()
 	n.streams.CloseIdleConnections()
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.closed = true
 	if n.host != nil {
 		_ = n.host.Close() // nothing is left to be done about a failure
 	}
 }
 
-func (n *Network) httpClient(dial func(ctx context.Context, network, address string) (net.Conn, error)) *http.Client {
+type dialFunc func(ctx context.Context, network, address string) (net.Conn, error)
+
+// A dialError is a failure to connect, as opposed to a connection that was lost.
+type dialError struct{ error }
+
+// httpClient uses no proxy, which would hide addresses from the guard.
+func (n *Network) httpClient(dial dialFunc) *http.Client {
 	return &http.Client{
-		Transport: &transport{dial: dial, timeout: n.timeout, idle: map[origin][]*conn{}},
+		Transport: &http.Transport{
+			DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+				conn, err := dial(ctx, network, address)
+				if err != nil {
+					return nil, dialError{err}
+				}
+				return conn, nil
+			},
+			TLSClientConfig:        &tls.Config{RootCAs: n.roots},
+			TLSHandshakeTimeout:    n.timeout,
+			ForceAttemptHTTP2:      true,
+			HTTP2:                  &http.HTTP2Config{SendPingTimeout: n.timeout, PingTimeout: n.timeout},
+			MaxIdleConns:           maxIdleConns,
+			MaxIdleConnsPerHost:    maxConcurrent,
+			IdleConnTimeout:        idleTimeout,
+			MaxResponseHeaderBytes: maxHeaderSize,
+		},
 		CheckRedirect: func(_ *http.Request, via []*http.Request) error {
 			if len(via) > maxRedirects {
 				return fmt.Errorf("more than %d redirects", maxRedirects)
@@ -88,84 +117,12 @@ func (n *Network) httpClient(dial func(ctx context.Context, network, address str
 	}
 }
 
-// A request is what goes with a URL.
-type request struct {
-	schema string // the hint that tells a publisher where to look, or empty
-	limit  int
-	etag   string
-	// patience is nil for a request that never gets longer than the time-out.
-	patience *patience
-}
-
-// A response has status 200, 204 or 304.
-type response struct {
-	status int
-	etag   string
-	body   []byte
-}
-
-func (n *Network) get(ctx context.Context, client *http.Client, url string, r request) (response, error) {
-	patience := cmp.Or(r.patience, new(patience))
-	extra := patience.extra.Load()
-	wait := time.Duration(extra) * n.timeout
-	ctx, cancel := context.WithTimeout(context.WithValue(ctx, extraWaitKey{}, wait), timeoutsPerRequest*n.timeout+wait)
-	defer cancel()
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return response{}, failure(ErrUnreachable, err)
-	}
-	req.Header = http.Header{"Accept-Encoding": {"gzip"}, "User-Agent": {userAgent}}
-	if r.schema != "" {
-		req.Header.Set("Ipni-Cid-Schema-Type", r.schema)
-	}
-	if r.etag != "" {
-		req.Header.Set("If-None-Match", r.etag)
-	}
-	resp, err := client.Do(req)
-	if err != nil {
-		patience.note(extra, err)
-		return response{}, failure(ErrUnreachable, err)
-	}
-	defer resp.Body.Close()
-
-	kind := ErrRefused
-	switch resp.StatusCode {
-	case http.StatusOK, http.StatusNoContent, http.StatusNotModified:
-		body, err := readBody(resp, r.limit)
-		return response{resp.StatusCode, resp.Header.Get("ETag"), body}, err
-	case http.StatusTooManyRequests, http.StatusBadGateway, http.StatusGatewayTimeout:
-		kind = ErrUnreachable // a rate limit, or a proxy's word for a time-out or a lost connection
-	}
-	_, _ = io.CopyN(io.Discard, resp.Body, 4096) // so that the connection can be used again
-	return response{}, fmt.Errorf("%w: status %d from %.300s", kind, resp.StatusCode, url)
-}
-
-func readBody(resp *http.Response, limit int) ([]byte, error) {
-	body, err := readAtMost(resp.Body, resp.ContentLength, limit, ErrUnreachable)
-	if err != nil || len(body) == 0 || resp.Header.Get("Content-Encoding") != "gzip" {
-		return body, err
-	}
-	inflated, err := gzip.NewReader(bytes.NewReader(body))
-	if err != nil {
-		return nil, failure(ErrCorrupt, err)
-	}
-	return readAtMost(inflated, -1, limit, ErrCorrupt)
-}
-
-// readAtMost reads all of r, whose claimed size is -1 if unknown. If r fails, the error is of the given kind.
-func readAtMost(r io.Reader, size int64, limit int, kind error) (data []byte, err error) {
-	switch {
-	case size < 0:
-		data, err = io.ReadAll(io.LimitReader(r, int64(limit)+1))
-	case size <= int64(limit):
-		data = make([]byte, size)
-		_, err = io.ReadFull(r, data)
-	}
-	if size > int64(limit) || len(data) > limit {
-		return nil, fmt.Errorf("%w: this block may have %d bytes", ErrLimit, limit)
-	}
-	if err != nil {
-		return nil, failure(kind, err)
-	}
-	return data, nil
+// pinnedClient returns a client that reaches the server called name at host, and any other as usual.
+func (n *Network) pinnedClient(name, host string) *http.Client {
+	return n.httpClient(func(ctx context.Context, network, address string) (net.Conn, error) {
+		if asked, port, err := net.SplitHostPort(address); err == nil && asked == name {
+			address = net.JoinHostPort(host, port)
+		}
+		return n.dialer.DialContext(ctx, network, address)
+	})
 }

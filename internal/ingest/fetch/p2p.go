@@ -43,7 +43,7 @@ func newHost(g gater) (host.Host, error) {
 func (n *Network) streamHost() (h host.Host, err error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.closed {
+	if n.open.Err() != nil {
 		return nil, net.ErrClosed
 	}
 	if n.host == nil {

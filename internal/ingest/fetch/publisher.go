@@ -8,13 +8,15 @@ import (
 	"fmt"
 )
 
-// Every error from a Client wraps exactly one of these.
+// Every error from a Client wraps exactly one of these, apart from ErrMissing.
 var (
 	// ErrUnreachable reports a time-out, a lost connection, an address that may
-	// not be dialed, or a rate limit. It says nothing about the block.
+	// not be dialed, overload or a rate limit. It says nothing about the block.
 	ErrUnreachable = errors.New("publisher unreachable")
 	// ErrRefused reports that the publisher answered and did not give the block.
 	ErrRefused = errors.New("refused by the publisher")
+	// ErrMissing is the ErrRefused by which a publisher says that it does not have the block.
+	ErrMissing = fmt.Errorf("%w, which does not have it", ErrRefused)
 	// ErrCorrupt reports a block that does not match its CID, or a head that the
 	// publisher did not sign. Asking again may help.
 	ErrCorrupt = errors.New("bad answer from the publisher")
@@ -25,7 +27,7 @@ var (
 	ErrLimit = errors.New("past a limit")
 )
 
-// Limits on what a publisher sends. Sizes hold before and after decompression.
+// Limits on what a publisher sends. Sizes are after decompression.
 const (
 	// MaxAnnounceSize is what other indexers accept.
 	MaxAnnounceSize = 1 << 20

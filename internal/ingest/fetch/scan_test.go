@@ -162,7 +162,7 @@ func BenchmarkChunk(b *testing.B) {
 		c := newChain(codec)
 		link := c.chunks(hashes(n), n)
 		block := c.get(link)
-		reader := c.serve(b).Entries(link)
+		reader := c.serve(b).Entries(link, Retry)
 		for step, run := range map[string]func(){
 			"library": func() { must(schema.BytesToEntryChunk(link, block)) },
 			"decode":  func() { must(decodeChunk(link, block)) },

@@ -5,6 +5,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/ingest/chain"
 )
 
 type metrics struct {
@@ -48,6 +49,8 @@ func newMetrics(w *Worker) *metrics {
 	gauge("turns_limit", "Chains that may read and seal entries at once.", func() int { return turns })
 	gauge("turns_taken", "Chains that are reading and sealing entries.", func() int { n, _ := w.turns.Load(); return n })
 	gauge("turns_wanted", "Chains that wait for a turn.", func() int { _, n := w.turns.Load(); return n })
+	gauge("prefetch_limit_bytes", "Memory that chains may share for entries fetched ahead of their turn.", func() int { return chain.SharedPrefetch })
+	gauge("prefetch_bytes", "How much of that is in use.", w.turns.Prefetched)
 
 	ads := counters("advertisements_total", "Advertisements committed, by outcome.", "outcome")
 	return &metrics{

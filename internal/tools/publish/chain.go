@@ -226,7 +226,7 @@ func (c *Chain) putAdvertisement(ad *schema.Advertisement) (cid.Cid, error) {
 	if err != nil {
 		return cid.Undef, err
 	}
-	return link, seen.Verify()
+	return link, errors.Join(seen.Verify(), seen.Dropped)
 }
 
 func (c *Chain) put(value interface{ ToNode() (ipld.Node, error) }, codec uint64, encode ipld.Encoder) (cid.Cid, []byte, error) {

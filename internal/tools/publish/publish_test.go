@@ -68,7 +68,7 @@ func TestChainSurvivesReopeningAndServesEveryHash(t *testing.T) {
 	const n = 2*chunkHashes + 1
 	dir, ctx := t.TempDir(), t.Context()
 	client := fetcher(t, open(dir))
-	if head := must(client.Head(ctx)); head.Defined() {
+	if head := must(client.Head(ctx, cid.Undef)); head.Defined() {
 		t.Fatalf("an empty chain has head %s", head)
 	}
 	added := must(open(dir).Append(ctx, adding(n)))
@@ -78,11 +78,11 @@ func TestChainSurvivesReopeningAndServesEveryHash(t *testing.T) {
 	if held != "[128 18] true <nil>" || stranger != "[] false <nil>" || knowledge("context") != "[] true <nil>" {
 		t.Error("the chain is wrong about which contexts it holds")
 	}
-	last := must(client.Advertisement(ctx, must(client.Head(ctx))))
+	last := must(client.Advertisement(ctx, must(client.Head(ctx, cid.Undef))))
 	if last.CID != removed.Ads[0] || !last.Remove || last.Previous != added.Ads[0] || last.Verify() != nil {
 		t.Fatalf("the head is %+v", last)
 	}
-	entries, got := client.Entries(must(client.Advertisement(ctx, added.Ads[0])).Entries), map[string]bool{}
+	entries, got := client.Entries(must(client.Advertisement(ctx, added.Ads[0])).Entries, fetch.Retry), map[string]bool{}
 	for at, more := fetch.Cursor(nil), true; more; more = len(at) > 0 {
 		piece := must(entries.Read(ctx, at))
 		for _, hash := range piece.Hashes {
@@ -107,7 +107,7 @@ func TestRunsAtOnceMakeOneChain(t *testing.T) {
 	}
 	wg.Wait()
 	client, length := fetcher(t, open(dir)), 0
-	for id := must(client.Head(t.Context())); id.Defined(); id = must(client.Advertisement(t.Context(), id)).Previous {
+	for id := must(client.Head(t.Context(), cid.Undef)); id.Defined(); id = must(client.Advertisement(t.Context(), id)).Previous {
 		length++
 	}
 	if length != runs {

@@ -12,11 +12,11 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/codec"
 )
 
-// A long walk ends its spool with an inventory, so that a worker which crashes and
-// starts again need not walk again. The file's last bytes are the inventory's extent.
+// A long walk ends its spool with a manifest, so that a worker which crashes and
+// starts again need not walk again. The file's last bytes are the manifest's extent.
 const (
-	inventoryVersion = 1
-	extentSize       = 16
+	manifestVersion = 1
+	extentSize      = 16
 )
 
 func (e extent) append(dst []byte) []byte {
@@ -35,26 +35,26 @@ func (s *spool) readExtent(r *codec.Reader) (e extent) {
 	return e
 }
 
-// inventoryHeader holds what a backlog depends on besides the chain's own steps.
-func (r *round) inventoryHeader() []byte {
-	return codec.AppendBytes(codec.AppendBool([]byte{inventoryVersion}, r.Open), r.progress.Head.KeyString())
+// manifestHeader holds what a backlog depends on besides the chain's own steps.
+func (r *round) manifestHeader() []byte {
+	return codec.AppendBytes(codec.AppendBool([]byte{manifestVersion}, r.Open), r.progress.Head.KeyString())
 }
 
-// bequeath writes the backlog's inventory. If that fails, only an heir's time is lost.
-func (r *round) bequeath() {
+// writeManifest writes the backlog's manifest. If that fails, the next process only has to walk again.
+func (r *round) writeManifest() {
 	s := r.backlog.spool
-	inventory := codec.AppendList(codec.AppendBytes(nil, r.inventoryHeader()), r.backlog.segments, func(s segment, dst []byte) []byte {
+	manifest := codec.AppendList(codec.AppendBytes(nil, r.manifestHeader()), r.backlog.segments, func(s segment, dst []byte) []byte {
 		return s.removals.append(s.ads.append(codec.AppendUint(dst, s.count)))
 	})
-	if e, err := s.put(inventory); err == nil {
+	if e, err := s.put(manifest); err == nil {
 		s.tail = e.append(s.tail)
 		_ = s.flush()
 	}
 }
 
-// inherit takes over the backlog of the follower that made the chain's last step, if
+// recoverBacklog takes over the backlog of the follower that made the chain's last step, if
 // that left one. Nothing else has moved the chain since, so it is what a walk would find.
-func (r *round) inherit() {
+func (r *round) recoverBacklog() {
 	if r.chain.Lag <= segmentAds {
 		return
 	}
@@ -66,7 +66,7 @@ func (r *round) inherit() {
 		}
 		r.backlog = backlog{head: r.progress.Head, spool: r.newSpool()}
 		if r.copyBacklog(r.FS.PathJoin(r.Leftovers, name)) == nil && r.backlog.ads > 0 {
-			r.bequeath()
+			r.writeManifest()
 			return
 		}
 		r.backlog.clear()
@@ -80,7 +80,7 @@ func (r *round) copyBacklog(name string) error {
 		return err
 	}
 	defer file.Close()
-	left, err := readInventory(file, r.inventoryHeader())
+	left, err := readManifest(file, r.manifestHeader())
 	if err != nil {
 		return err
 	}
@@ -105,8 +105,8 @@ func (r *round) copyBacklog(name string) error {
 	return nil
 }
 
-// readInventory returns the backlog in a spool's file, which must have been bequeathed under this header.
-func readInventory(file vfs.File, header []byte) (*backlog, error) {
+// readManifest returns the backlog in a spool's file, which must have a manifest with this header.
+func readManifest(file vfs.File, header []byte) (*backlog, error) {
 	info, err := file.Stat()
 	if err != nil {
 		return nil, err
@@ -118,13 +118,13 @@ func readInventory(file vfs.File, header []byte) (*backlog, error) {
 	r := codec.NewReader(last)
 	e := s.readExtent(r)
 	if r.Close() != nil || e.offset+int64(e.size)+extentSize != s.onDisk {
-		return nil, errors.New("the spool has no inventory")
+		return nil, errors.New("the spool has no manifest")
 	}
-	inventory, err := s.get(e)
+	manifest, err := s.get(e)
 	if err != nil {
 		return nil, err
 	}
-	r = codec.NewReader(inventory)
+	r = codec.NewReader(manifest)
 	if !slices.Equal(r.Bytes(), header) {
 		return nil, errors.New("the spool is of another version, policy or head")
 	}

@@ -109,11 +109,11 @@ func TestSpoolOfAnAbandonedBranchIsNotInherited(t *testing.T) {
 func FuzzInventory(f *testing.F) {
 	header := []byte("header")
 	f.Add([]byte("\x06header\x01\x01" + string(extent{size: 4}.append(extent{size: 4}.append(nil)))))
-	f.Fuzz(func(t *testing.T, inventory []byte) {
+	f.Fuzz(func(t *testing.T, manifest []byte) {
 		s := &spool{}
-		e, _ := s.put(inventory[:min(len(inventory), spoolMemory)])
-		for _, data := range [][]byte{inventory, e.append(s.tail)} {
-			left, err := readInventory(writeFile(vfs.NewMem(), "spool", data), header)
+		e, _ := s.put(manifest[:min(len(manifest), spoolMemory)])
+		for _, data := range [][]byte{manifest, e.append(s.tail)} {
+			left, err := readManifest(writeFile(vfs.NewMem(), "spool", data), header)
 			for i := 0; err == nil && i < len(left.segments); i++ {
 				if _, err := left.read(left.segments[i]); err != nil {
 					t.Log(err)

@@ -1,0 +1,92 @@
+package chain
+
+import (
+	"context"
+	"strconv"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ipfs/go-cid"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
+)
+
+const roundTrip = 20 * time.Millisecond
+
+// A farSource takes a round trip for each request.
+type farSource struct {
+	*source
+	turns *Turns
+	// mostLent is the most of SharedPrefetch that was seen in use.
+	seen     sync.Mutex
+	mostLent int
+}
+
+func (s *farSource) Advertisement(ctx context.Context, id cid.Cid) (Link, error) {
+	time.Sleep(roundTrip)
+	return s.source.Advertisement(ctx, id)
+}
+
+func (s *farSource) Entries(root cid.Cid, effort fetch.Effort) ReadEntries {
+	read := s.source.Entries(root, effort)
+	return func(ctx context.Context, at fetch.Cursor) (fetch.Piece, error) {
+		time.Sleep(roundTrip)
+		s.seen.Lock()
+		s.mostLent = max(s.mostLent, s.turns.Prefetched())
+		s.seen.Unlock()
+		return read(ctx, at)
+	}
+}
+
+// Time here is simulated, so only waiting counts.
+func TestFarChainCostsAboutARoundTripForEachAdvertisement(t *testing.T) {
+	for name, test := range map[string]struct {
+		ads, chunks, chunkSize int
+		// lentAlready stands for other chains. most is in round trips for each advertisement.
+		lentAlready int
+		most        float64
+	}{
+		"one chunk":      {600, 1, 10, 0, 1.06},
+		"many chunks":    {200, 20, 10, 0, 2},
+		"a tight budget": {40, 8, 512, SharedPrefetch, 5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			p := w.publisher("p")
+			var ads []cid.Cid
+			for n := range test.ads {
+				var chunks [][]int
+				for c := range test.chunks {
+					chunks = append(chunks, count((n*test.chunks+c)*test.chunkSize, test.chunkSize))
+				}
+				ads = append(ads, p.publish(ledger.Ad{ContextID: []byte(strconv.Itoa(n)), Metadata: []byte("m"), Entries: w.link(chunks...)}))
+			}
+			synctest.Test(t, func(t *testing.T) {
+				far, cfg := &farSource{source: p, turns: NewTurns(4)}, p.follower.Config
+				far.turns.lent.Store(int64(test.lentAlready))
+				cfg.Source, cfg.Runtime, cfg.Turns = far, Goroutines{}, far.turns
+				p.follower = New(cfg)
+				began := time.Now()
+				p.sync()
+				if trips := float64(time.Since(began)/roundTrip) / float64(test.ads); trips > test.most {
+					t.Errorf("each advertisement took %.2f round trips", trips)
+				}
+				if over := far.mostLent - SharedPrefetch; over > currentPieces*fetchOverhead*usualPiece || far.turns.Prefetched() != test.lentAlready {
+					t.Errorf("the budget was passed by %d bytes, and %d stay lent", over, far.turns.Prefetched())
+				}
+			})
+			w.wantState(ledger.Acknowledged, ads...)
+			for id, n := range w.fetched {
+				if n != 1 {
+					t.Fatalf("%s was fetched %d times", id, n)
+				}
+			}
+			for n := range test.ads * test.chunks {
+				w.wantFound(n*test.chunkSize, strconv.Itoa(n/test.chunks)+"=m@")
+			}
+		})
+	}
+}

@@ -1,0 +1,136 @@
+package fetch
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"iter"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/ipni/go-libipni/maurl"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/multiformats/go-multiaddr"
+)
+
+const (
+	// maxCandidates bounds a client's addresses, and so the requests that one fetch can start.
+	// It leaves room, after any one announce, for addresses known before it.
+	maxCandidates = maxOffered + 8
+	// adPath is both the usual path of a chain and the name of its protocol.
+	adPath = "/ipni/v1/ad"
+)
+
+// A candidate is one address at which a publisher may be.
+type candidate struct {
+	network *Network
+	addr    multiaddr.Multiaddr
+	// web works out how to reach an HTTP address, once.
+	web func() (route, error)
+	// base is the URL of the chain, set once the address has given a verified answer.
+	base atomic.Pointer[string]
+
+	pacer pacer
+	// slowest is about the longest that a recent answer took to start, in nanoseconds.
+	slowest  atomic.Int64
+	detached detachedRequests
+}
+
+// A route is how to reach an address.
+type route struct {
+	client *http.Client
+	root   *url.URL
+}
+
+func (n *Network) newCandidate(addr multiaddr.Multiaddr) *candidate {
+	return &candidate{network: n, addr: addr, web: sync.OnceValues(func() (route, error) { return n.webRoute(addr) })}
+}
+
+func (n *Network) webRoute(addr multiaddr.Multiaddr) (route, error) {
+	root, err := maurl.ToURL(addr)
+	if err != nil {
+		return route{}, err
+	}
+	name, err := addr.ValueForProtocol(multiaddr.P_SNI)
+	if errors.Is(err, multiaddr.ErrProtocolNotFound) {
+		return route{n.web, root}, nil
+	}
+	client, port := n.pinnedClient(name, root.Hostname()), root.Port()
+	root.Host = name
+	if port != "" {
+		root.Host = net.JoinHostPort(name, port)
+	}
+	return route{client, root}, err
+}
+
+func (a *candidate) route(publisher peer.ID) (route, error) {
+	if isHTTP(a.addr) {
+		return a.web()
+	}
+	// In this form a peer ID survives the case folding of host names.
+	return route{a.network.streams, &url.URL{Scheme: "http", Host: peer.ToCid(publisher).String()}}, a.network.learn(publisher, a.addr)
+}
+
+func (a *candidate) proven() bool { return a.base.Load() != nil }
+
+// A fetcher gets one resource from under base, and verifies it.
+type fetcher[T any] func(ctx context.Context, from *candidate, client *http.Client, base string) (T, error)
+
+// fetchFrom runs f at one address. Until it knows where the address keeps the
+// chain, or if search is set, it follows a refusal by trying the other places.
+func fetchFrom[T any](ctx context.Context, c *Client, a *candidate, search bool, f fetcher[T]) (value T, err error) {
+	to, err := a.route(c.id)
+	if err != nil {
+		return value, failure(ErrUnreachable, err)
+	}
+	known := a.base.Load()
+	if known != nil {
+		value, err = f(ctx, a, to.client, *known)
+		if err == nil || !search || errors.Is(err, ErrUnreachable) {
+			return value, err
+		}
+	}
+	for base := range a.bases(ctx, to) {
+		if known != nil && base == *known {
+			continue
+		}
+		got, failed := f(ctx, a, to.client, base)
+		if failed == nil {
+			a.base.Store(&base)
+			return got, nil
+		}
+		if errors.Is(failed, ErrUnreachable) {
+			return value, failed
+		}
+		if err == nil || errors.Is(err, ErrRefused) && !errors.Is(failed, ErrRefused) {
+			err = failed // the first refusal, unless some place gave more than a refusal
+		}
+	}
+	return value, err
+}
+
+// bases yields the URLs under which a server may keep its chain: the usual one,
+// the one that it declares as a libp2p HTTP server, and that of older publishers.
+func (a *candidate) bases(ctx context.Context, to route) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		if !yield(to.root.JoinPath(adPath).String()) {
+			return
+		}
+		host := url.URL{Scheme: to.root.Scheme, Host: to.root.Host}
+		for _, path := range []string{"/.well-known/libp2p/protocols", "/.well-known/libp2p"} {
+			var declared map[string]struct{ Path string }
+			body, err := a.get(ctx, request{client: to.client, url: host.String() + path, limit: maxHeadSize, effort: Once})
+			if err == nil && json.Unmarshal(body, &declared) == nil && declared[adPath].Path != "" {
+				if !yield(strings.TrimSuffix(host.JoinPath(declared[adPath].Path).String(), "/")) {
+					return
+				}
+				break
+			}
+		}
+		yield(strings.TrimSuffix(to.root.String(), "/"))
+	}
+}

@@ -1,0 +1,99 @@
+package fetch
+
+import (
+	"cmp"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"github.com/multiformats/go-multiaddr"
+)
+
+// maxOffered is how many addresses of one announce are used. A libp2p host with a few interfaces lists about 20.
+const maxOffered = 32
+
+func has(addr multiaddr.Multiaddr, protocols ...int) bool {
+	return slices.ContainsFunc(addr, func(c multiaddr.Component) bool { return slices.Contains(protocols, c.Code()) })
+}
+
+func isHTTP(addr multiaddr.Multiaddr) bool { return has(addr, multiaddr.P_HTTP, multiaddr.P_HTTPS) }
+
+// ipOf returns the IP address in c, if it holds one.
+func ipOf(c multiaddr.Component) (netip.Addr, bool) {
+	if c.Code() != multiaddr.P_IP4 && c.Code() != multiaddr.P_IP6 {
+		return netip.Addr{}, false
+	}
+	ip, ok := netip.AddrFromSlice(c.RawValue())
+	return ip.Unmap(), ok
+}
+
+var broadcast = netip.AddrFrom4([4]byte{255, 255, 255, 255})
+
+// undialable reports whether addr leads nowhere from any machine, as one to listen on does. A private one may suit some reader.
+func undialable(addr multiaddr.Multiaddr) bool {
+	return slices.ContainsFunc(addr, func(c multiaddr.Component) bool {
+		if ip, ok := ipOf(c); ok {
+			return ip.IsUnspecified() || ip.IsMulticast() || ip == broadcast
+		}
+		switch c.Code() {
+		case multiaddr.P_TCP, multiaddr.P_UDP:
+			return c.Value() == "0"
+		case multiaddr.P_DNS, multiaddr.P_DNS4, multiaddr.P_DNS6:
+			ip, err := netip.ParseAddr(c.Value())
+			return err == nil && ip.IsUnspecified()
+		}
+		return false
+	})
+}
+
+// parseAddr returns an address that is fit to give to readers.
+func parseAddr(text string) (multiaddr.Multiaddr, error) {
+	if len(text) > MaxAddressSize {
+		return nil, fmt.Errorf("%w: an address may have %d bytes", ErrLimit, MaxAddressSize)
+	}
+	addr, err := multiaddr.NewMultiaddr(text)
+	if err != nil || len(addr) == 0 {
+		return nil, fmt.Errorf("the address %.80q is not a multiaddr", text)
+	}
+	if undialable(addr) {
+		return nil, fmt.Errorf("nobody can dial the address %.80q", text)
+	}
+	return addr, nil
+}
+
+// rank is lower for a publisher's address that is more likely to work.
+func rank(addr multiaddr.Multiaddr) (r int) {
+	if undialable(addr) || has(addr, multiaddr.P_CIRCUIT, multiaddr.P_WEBTRANSPORT, multiaddr.P_WEBRTC, multiaddr.P_WEBRTC_DIRECT, multiaddr.P_UNIX) {
+		return 4
+	}
+	if ip, ok := ipOf(addr[0]); ok && publicOnly(netip.AddrPortFrom(ip, 0)) != nil {
+		r = 2
+	}
+	if !isHTTP(addr) {
+		r++
+	}
+	return r
+}
+
+// shortlist returns the addresses most worth trying: public before private, and plain HTTP
+// before libp2p. Those that cannot work stay if there is room, so that the status can say why.
+func shortlist(addrs []multiaddr.Multiaddr) []multiaddr.Multiaddr {
+	type ranked struct {
+		addr multiaddr.Multiaddr
+		rank int
+	}
+	var all []ranked
+	for _, addr := range addrs {
+		if len(addr) > 0 && len(addr.Bytes()) <= MaxAddressSize {
+			all = append(all, ranked{addr, rank(addr)})
+		}
+	}
+	slices.SortStableFunc(all, func(a, b ranked) int { return cmp.Compare(a.rank, b.rank) })
+	var list []multiaddr.Multiaddr
+	for _, r := range all {
+		if len(list) < maxOffered && !slices.ContainsFunc(list, r.addr.Equal) {
+			list = append(list, r.addr)
+		}
+	}
+	return list
+}

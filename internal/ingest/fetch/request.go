@@ -1,0 +1,152 @@
+package fetch
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+)
+
+const (
+	// timeoutsPerBody is how many time-outs a body may take. The usual chunk then needs 22 kB/s.
+	timeoutsPerBody = 5
+	// maxRetryAfter keeps a mistaken header from silencing a publisher for days.
+	maxRetryAfter = time.Hour
+)
+
+// A request is one GET.
+type request struct {
+	client *http.Client
+	url    string
+	// schema is the hint that tells a publisher where to look, or empty.
+	schema string
+	// limit bounds the body, once it is decompressed.
+	limit int
+	// block is set for a block, whose answer may be waited for long.
+	block  bool
+	effort Effort
+}
+
+// uncached returns r with a URL that no cache has seen. Caches in front of a
+// server, such as nginx's and most CDNs, ignore a client's Cache-Control.
+func (r request) uncached() request {
+	r.url += "?fresh=" + rand.Text()
+	return r
+}
+
+// A statusError is an answer other than 200.
+type statusError struct {
+	code int
+	url  string
+	// retryAfter is 0 if the answer names no time.
+	retryAfter time.Duration
+}
+
+func (e *statusError) Error() string {
+	return fmt.Sprintf("%v: status %d from %.300s", e.Unwrap(), e.code, e.url)
+}
+
+func (e *statusError) Unwrap() error {
+	switch e.code {
+	case http.StatusNotFound, http.StatusGone, http.StatusNoContent: // the last is Curio's
+		return ErrMissing
+	case http.StatusRequestTimeout, http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
+		return ErrUnreachable
+	}
+	if e.retryAfter > 0 {
+		return ErrUnreachable
+	}
+	return ErrRefused
+}
+
+func (e *statusError) rateLimited() bool {
+	return e.code == http.StatusTooManyRequests || e.retryAfter > 0 && !errors.Is(e, ErrMissing)
+}
+
+// retryAfter reads the header of that name, which holds seconds or a date by the server's clock.
+func retryAfter(h http.Header) time.Duration {
+	text := h.Get("Retry-After")
+	if seconds, err := strconv.ParseUint(text, 10, 64); err == nil {
+		return time.Duration(min(seconds, uint64(maxRetryAfter/time.Second))) * time.Second
+	}
+	until, err := http.ParseTime(text)
+	if err != nil {
+		return 0
+	}
+	now, err := http.ParseTime(h.Get("Date"))
+	if err != nil {
+		now = time.Now()
+	}
+	return min(max(until.Sub(now), 0), maxRetryAfter)
+}
+
+var (
+	errNoAnswer = fmt.Errorf("%w: no answer", ErrUnreachable)
+	errLost     = fmt.Errorf("%w: the request failed", ErrUnreachable)
+)
+
+func noAnswer(r request, wait time.Duration) error {
+	return fmt.Errorf("%w in %v from %.300s", errNoAnswer, wait, r.url)
+}
+
+// send makes one request, whose answer must start within wait. It calls started when it has.
+func (n *Network) send(ctx context.Context, r request, wait time.Duration, started func()) ([]byte, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(wait, func() { cancel(errNoAnswer) })
+	defer timer.Stop()
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, r.url, nil)
+	if err != nil {
+		return nil, failure(ErrUnreachable, err)
+	}
+	req.Header = http.Header{"User-Agent": {userAgent}}
+	if r.schema != "" {
+		req.Header.Set("Ipni-Cid-Schema-Type", r.schema)
+	}
+	if !r.block {
+		// No If-None-Match goes with it: a head is small, and a tag such as nginx's,
+		// made of a time in seconds and a size, is the same for two heads in one second.
+		req.Header.Set("Cache-Control", "no-cache")
+	}
+	resp, err := r.client.Do(req)
+	_, undialed := errors.AsType[dialError](err)
+	switch {
+	case err == nil:
+	case errors.Is(context.Cause(ctx), errNoAnswer):
+		return nil, noAnswer(r, wait)
+	case undialed:
+		return nil, failure(ErrUnreachable, err)
+	default:
+		return nil, failure(errLost, err)
+	}
+	defer resp.Body.Close()
+	timer.Reset(timeoutsPerBody * n.timeout)
+	started()
+
+	if resp.StatusCode != http.StatusOK {
+		_, _ = io.CopyN(io.Discard, resp.Body, 4096) // so that the connection can be used again
+		return nil, &statusError{resp.StatusCode, r.url, retryAfter(resp.Header)}
+	}
+	return readBody(resp, r.limit)
+}
+
+func readBody(resp *http.Response, limit int) (data []byte, err error) {
+	switch size := resp.ContentLength; {
+	case size < 0:
+		data, err = io.ReadAll(io.LimitReader(resp.Body, int64(limit)+1))
+	case size <= int64(limit):
+		data = make([]byte, size)
+		_, err = io.ReadFull(resp.Body, data)
+	}
+	if resp.ContentLength > int64(limit) || len(data) > limit {
+		return nil, fmt.Errorf("%w: this block may have %d bytes", ErrLimit, limit)
+	}
+	if err != nil {
+		return nil, failure(errLost, fmt.Errorf("reading %s: %w", resp.Request.URL, err))
+	}
+	return data, nil
+}

@@ -1,0 +1,201 @@
+package fetch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+)
+
+// An Effort is how hard a block is asked for.
+type Effort uint8
+
+const (
+	// Retry asks again after a failure that may pass, for a few seconds.
+	Retry Effort = iota
+	// Once asks once, and waits only as long as the address usually needs.
+	Once
+)
+
+const (
+	// retryErrors and retryRateLimits are how long a request is tried again after its first failure.
+	// Past that the caller hears of it, and can put it on the record and try other addresses.
+	retryErrors     = 2 * time.Second
+	retryRateLimits = 10 * time.Second
+	// detachedTimeouts makes the longest wait for a block 270 s. storetheindex has
+	// needed 180 s for a provider that builds all entries when the first chunk is asked for.
+	detachedTimeouts = 27
+	// maxDetached bounds the requests to one address that go on with no caller.
+	maxDetached = 4
+)
+
+// get returns the body of a 200 from a.
+func (a *candidate) get(ctx context.Context, r request) ([]byte, error) {
+	n, place, proven := a.network, a.pacer.ticket(), a.proven()
+	longest := min(retryRateLimits, n.timeout)
+	// A request that hangs is most often just lost, so the first gets little time.
+	wait := n.timeout
+	if proven && !a.detached.has(r.url) {
+		wait = min(max(4*time.Duration(a.slowest.Load()), n.timeout/10), n.timeout)
+	}
+	var firstFailure time.Time
+	for {
+		given, err := a.pacer.acquire(ctx, place, longest)
+		if err != nil {
+			return nil, err
+		}
+		body, err := a.try(ctx, r, wait, proven)
+		status, _ := errors.AsType[*statusError](err)
+		status = cmp.Or(status, &statusError{})
+		limited, silent := status.rateLimited(), errors.Is(err, errNoAnswer)
+		// An address that has never delivered may not be a publisher's at all.
+		passing := limited || status.code != 0 && errors.Is(err, ErrUnreachable) ||
+			proven && (silent || errors.Is(err, errLost) || status.code >= http.StatusInternalServerError)
+		if !passing || ctx.Err() != nil || r.effort == Once && !limited {
+			a.pacer.release()
+			return body, err
+		}
+		a.pacer.backOff(given, status.retryAfter)
+
+		if firstFailure.IsZero() {
+			firstFailure = time.Now()
+		}
+		budget := min(retryErrors, n.timeout)
+		if limited {
+			budget = longest
+		}
+		switch {
+		case r.effort == Once, silent && wait == n.timeout:
+			return nil, err
+		case silent:
+			wait = n.timeout
+		case status.retryAfter > longest:
+			return nil, fmt.Errorf("%w, which asks for a pause of %v", err, status.retryAfter)
+		case time.Since(firstFailure) > budget:
+			return nil, err
+		}
+	}
+}
+
+// try sends r once.
+func (a *candidate) try(ctx context.Context, r request, wait time.Duration, proven bool) ([]byte, error) {
+	if r.block && proven && wait == a.network.timeout {
+		return a.tryDetached(ctx, r)
+	}
+	return a.send(ctx, r, wait, func() {})
+}
+
+// send is Network.send, and learns how long the address needs. One slow answer is forgotten over some dozens.
+func (a *candidate) send(ctx context.Context, r request, wait time.Duration, started func()) ([]byte, error) {
+	began := time.Now()
+	return a.network.send(ctx, r, wait, func() {
+		slowest := a.slowest.Load()
+		a.slowest.Store(max(slowest-slowest/32, int64(time.Since(began))))
+		started()
+	})
+}
+
+// A detachedRequest goes on when its caller gives up, for the next caller to take over.
+// So a publisher that needs minutes for a block gets them, while the chain's status
+// says what it waits for, and a new head can still withdraw the block.
+type detachedRequest struct {
+	cancel context.CancelFunc
+	// started is closed when the answer starts or the request fails. The fields below are set once done is closed.
+	started, done chan struct{}
+	body          []byte
+	err           error
+}
+
+// detachedRequests are those to one address that have no caller, by URL.
+type detachedRequests struct {
+	mu    sync.Mutex
+	byURL map[string]*detachedRequest
+}
+
+func (d *detachedRequests) has(url string) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.byURL[url] != nil
+}
+
+// take removes and returns the request for url, or nil. If only is set, it takes no other.
+func (d *detachedRequests) take(url string, only *detachedRequest) *detachedRequest {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	r := d.byURL[url]
+	if only != nil && r != only {
+		return nil
+	}
+	delete(d.byURL, url)
+	return r
+}
+
+// keep holds r for the next caller, or ends it if there is no room.
+func (d *detachedRequests) keep(url string, r *detachedRequest) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.byURL == nil {
+		d.byURL = map[string]*detachedRequest{}
+	}
+	if len(d.byURL) < maxDetached && d.byURL[url] == nil {
+		d.byURL[url] = r
+	} else {
+		r.cancel()
+	}
+}
+
+func (a *candidate) detach(r request) *detachedRequest {
+	n := a.network
+	// What nobody has come back for by twice the longest wait is dropped.
+	ctx, cancel := context.WithTimeout(n.open, 2*detachedTimeouts*n.timeout)
+	d := &detachedRequest{cancel: cancel, started: make(chan struct{}), done: make(chan struct{})}
+	started := sync.OnceFunc(func() { close(d.started) })
+	n.detached.Go(func() {
+		d.body, d.err = a.send(ctx, r, detachedTimeouts*n.timeout, started)
+		started()
+		close(d.done)
+		if d.err == nil {
+			<-ctx.Done()
+		}
+		a.detached.take(r.url, d)
+	})
+	return d
+}
+
+func (a *candidate) tryDetached(ctx context.Context, r request) ([]byte, error) {
+	d := a.detached.take(r.url, nil)
+	adopted := d != nil
+	if !adopted {
+		d = a.detach(r)
+	}
+	wait := a.network.timeout
+	if r.effort == Once {
+		wait /= 10
+	}
+	select {
+	case <-d.started:
+		select {
+		case <-d.done:
+			d.cancel()
+			return d.body, d.err
+		case <-ctx.Done():
+		}
+	case <-time.After(wait):
+		if r.effort == Retry {
+			a.detached.keep(r.url, d)
+		} else {
+			d.cancel()
+		}
+		return nil, noAnswer(r, wait)
+	case <-ctx.Done():
+	}
+	if adopted {
+		a.detached.keep(r.url, d)
+	} else {
+		d.cancel()
+	}
+	return nil, failure(ErrUnreachable, ctx.Err())
+}

@@ -1,0 +1,182 @@
+package fetch
+
+import (
+	"net/http"
+	"path"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ipfs/go-cid"
+)
+
+// provenClient returns a client that has had c's head. Requests for blocks go to blocks.
+func provenClient(t *testing.T, c *chain, timeout time.Duration, blocks http.HandlerFunc) *Client {
+	n := NewNetwork(Options{AllowPrivate: true, Timeout: timeout})
+	client := n.Client(c.id, listen(t, func(w http.ResponseWriter, r *http.Request) {
+		if path.Base(r.URL.Path) == "head" {
+			c.at(adPath)(w, r)
+		} else {
+			blocks(w, r)
+		}
+	}))
+	t.Cleanup(n.Close) // before the server closes, which waits for its requests
+	for {
+		if _, err := client.Head(t.Context(), cid.Undef); err == nil { // a short time-out may be missed
+			return client
+		}
+	}
+}
+
+func TestPassingFailuresAreRetried(t *testing.T) {
+	c := newChain(cid.DagJSON)
+	c.extend()
+	for name, fault := range map[string]http.HandlerFunc{
+		"404": status(404), "429": status(429), "500": status(500), "503": status(503), "504": status(504), "silence": hang,
+		"reset":       func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
+		"other bytes": func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte("<html>")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var requests atomic.Int32
+			client := provenClient(t, c, 0, func(w http.ResponseWriter, r *http.Request) {
+				if requests.Add(1)%10 == 0 {
+					fault(w, r)
+				} else {
+					c.at(adPath)(w, r)
+				}
+			})
+			for range 20 {
+				if _, err := client.Advertisement(t.Context(), c.head); err != nil {
+					t.Fatal(err)
+				}
+			}
+		})
+	}
+}
+
+func TestPublisherThatTakesFewRequestsAtOnceGetsThrough(t *testing.T) {
+	c := newChain(cid.DagJSON)
+	c.extend()
+	var active, refused atomic.Int32
+	client := provenClient(t, c, 0, func(w http.ResponseWriter, r *http.Request) {
+		if active.Add(1) > 2 {
+			active.Add(-1)
+			refused.Add(1)
+			w.WriteHeader(http.StatusTooManyRequests)
+			return
+		}
+		time.Sleep(2 * time.Millisecond)
+		active.Add(-1)
+		c.at(adPath)(w, r)
+	})
+	const each = 10
+	var wg sync.WaitGroup
+	for range maxConcurrent {
+		wg.Go(func() {
+			for range each {
+				if _, err := client.Advertisement(t.Context(), c.head); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	wg.Wait()
+	if refused.Load() > 3*each*maxConcurrent {
+		t.Errorf("%d requests were refused for %d blocks", refused.Load(), each*maxConcurrent)
+	}
+}
+
+func TestRetryAfterIsObeyed(t *testing.T) {
+	c := newChain(cid.DagJSON)
+	c.extend()
+	var arrivals []time.Time
+	pauses := []string{"1", "", time.Now().Add(30 * time.Minute).UTC().Format(http.TimeFormat)}
+	client := provenClient(t, c, 0, func(w http.ResponseWriter, r *http.Request) {
+		pause := pauses[len(arrivals)]
+		arrivals = append(arrivals, time.Now())
+		if pause == "" {
+			c.at(adPath)(w, r)
+			return
+		}
+		w.Header().Set("Retry-After", pause)
+		w.WriteHeader(http.StatusServiceUnavailable)
+	})
+	must(client.Advertisement(t.Context(), c.head))
+	if gap := arrivals[1].Sub(arrivals[0]); gap < time.Second {
+		t.Errorf("asked again after %v", gap)
+	}
+	for _, want := range []string{"asks for a pause", "no request before"} {
+		_, err := client.Advertisement(t.Context(), c.head)
+		wantKind(t, err, ErrUnreachable)
+		if !strings.Contains(err.Error(), want) || len(arrivals) != 3 {
+			t.Errorf("after %d requests: %v", len(arrivals), err)
+		}
+	}
+}
+
+func TestSlowBlockIsWaitedForAcrossCalls(t *testing.T) {
+	c := newChain(cid.DagJSON)
+	c.extend()
+	var requests atomic.Int32
+	built := make(chan struct{})
+	client := provenClient(t, c, 300*time.Millisecond, func(w http.ResponseWriter, r *http.Request) {
+		requests.Add(1)
+		select {
+		case <-built:
+			c.at(adPath)(w, r)
+		case <-r.Context().Done():
+		}
+	})
+	for range 3 {
+		_, err := client.Advertisement(t.Context(), c.head)
+		wantKind(t, err, ErrUnreachable)
+	}
+	close(built)
+	must(client.Advertisement(t.Context(), c.head))
+	if requests.Load() > 2 {
+		t.Errorf("the block was asked for %d times", requests.Load())
+	}
+}
+
+func TestPacerFindsARateLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const interval, each = 20 * time.Millisecond, 30
+		var p pacer
+		var mu sync.Mutex
+		var next time.Time
+		var wg sync.WaitGroup
+		began, refused := time.Now(), 0
+		served := func() bool {
+			time.Sleep(time.Millisecond)
+			mu.Lock()
+			defer mu.Unlock()
+			if time.Now().Before(next) {
+				refused++
+				return false
+			}
+			next = time.Now().Add(interval)
+			return true
+		}
+		for range maxConcurrent {
+			wg.Go(func() {
+				for range each {
+					place := p.ticket()
+					for given := must(p.acquire(t.Context(), place, time.Minute)); !served(); given = must(p.acquire(t.Context(), place, time.Minute)) {
+						p.backOff(given, 0)
+					}
+					p.release()
+				}
+			})
+		}
+		wg.Wait()
+		const blocks = each * maxConcurrent
+		t.Logf("%v and %.1f refusals for each block", time.Since(began)/blocks, float64(refused)/blocks)
+		if took := time.Since(began); took > 2*blocks*interval || refused > 4*blocks {
+			t.Fatalf("%d blocks took %v and %d refusals", blocks, took, refused)
+		}
+	})
+}
