@@ -87,7 +87,8 @@ func (o *ingestOptions) run(ctx context.Context) error {
 	})
 	p.Handle(loop.CatalogProtocol, catalog.Receive)
 	p.HandleDirect(loop.WorkerProtocol, w.Receive)
-	return p.Serve(ctx, process.Service{Handler: w.Handler(), Ready: w.Ready, Work: func(ctx context.Context) error {
+	handler := process.RefuseLookups("an ingest URL", w.Handler())
+	return p.Serve(ctx, process.Service{Handler: handler, Ready: w.Ready, Work: func(ctx context.Context) error {
 		group, ctx := errgroup.WithContext(ctx)
 		group.Go(func() error { return w.Run(ctx) })
 		if len(gossipPeers) > 0 {

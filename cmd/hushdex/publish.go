@@ -109,7 +109,7 @@ func (f *publishFlags) run(cmd *cobra.Command, args []string) error {
 	progress := publish.NewProgress(cmd.ErrOrStderr(), added.Chunks)
 	ctx, cancel := context.WithCancelCause(cmd.Context())
 	defer cancel(nil)
-	server := process.NewHTTPServer(chain.Handler(progress.Sent), slog.Default())
+	server := process.NewHTTPServer(process.RefuseLookups("a publisher's URL", chain.Handler(progress.Sent)), slog.Default())
 	go func() { cancel(server.Serve(listener)) }()
 	defer server.Close()
 

@@ -46,7 +46,7 @@ func (a *applier) ingest(j *job) error {
 		}
 		if p.err != nil {
 			a.consume(j)
-			return a.failed(j, p.err)
+			return a.failed(j, p)
 		}
 		if err := a.addPiece(j, p); err != nil {
 			return err
@@ -54,12 +54,18 @@ func (a *applier) ingest(j *job) error {
 		size += p.charge
 		a.consume(j)
 		if !p.continues() {
-			if a.failing == j.op.Ad.CID {
-				a.failing = cid.Undef
-			}
-			a.window, a.adSize = min(2*a.window, maxWindow), (3*cmp.Or(a.adSize, size)+size)/4
+			a.adSize = (3*cmp.Or(a.adSize, size) + size) / 4
+			a.finished(j)
 			return nil
 		}
+	}
+}
+
+// finished notes that j's entries are dealt with.
+func (a *applier) finished(j *job) {
+	a.window = min(2*a.window, maxWindow)
+	if a.failing == j.op.Ad.CID {
+		a.failing = cid.Undef
 	}
 }
 
@@ -104,10 +110,10 @@ func (a *applier) await(j *job) (*piece, error) {
 	return p, a.turn.take(a.ctx)
 }
 
-// noteFailure records that ad, or its entries, could not be fetched.
-func (r *round) noteFailure(ad cid.Cid) {
+// noteFailure records that ad, or its entries, could not be fetched when asked for.
+func (r *round) noteFailure(ad cid.Cid, asked time.Time) {
 	if r.failing != ad {
-		r.failing, r.failingSince = ad, r.Runtime.Now()
+		r.failing, r.failingSince = ad, asked
 	}
 }
 
@@ -117,8 +123,8 @@ func (r *round) failureHasLasted() bool {
 }
 
 // failed decides what becomes of an advertisement whose next piece could not be read.
-func (a *applier) failed(j *job, err error) error {
-	ad := j.op.Ad.CID
+func (a *applier) failed(j *job, p *piece) error {
+	ad, err := j.op.Ad.CID, p.err
 	switch {
 	case (errors.Is(err, fetch.ErrMalformed) || errors.Is(err, fetch.ErrLimit)) && !j.op.Continues:
 		return a.giveUp(j, ledger.Op{Action: ledger.Reject, Ad: ledger.Ad{CID: ad, Invalid: reason(fmt.Errorf("entries: %w", err))}})
@@ -132,14 +138,15 @@ func (a *applier) failed(j *job, err error) error {
 			return a.giveUp(j, ledger.Op{Action: ledger.Supersede, Ad: j.op.Ad, Reason: reason(why)})
 		}
 	}
-	a.noteFailure(ad)
+	a.noteFailure(ad, p.asked)
 	return blockedAt(ad, "fetching the entries of advertisement %s: %w", ad, err)
 }
 
 // giveUp finishes j with op, in place of its entries.
 func (a *applier) giveUp(j *job, op ledger.Op) error {
 	a.unplan(j)
-	j.op, a.failing = op, cid.Undef
+	a.finished(j)
+	j.op = op
 	return a.add(j, index.Run{}, nil)
 }
 

@@ -3,6 +3,7 @@ package chain
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/multiformats/go-multihash"
 
@@ -31,8 +32,9 @@ const (
 
 // A piece is one chunk of an advertisement's entries, fetched and sealed by a task.
 type piece struct {
-	at   fetch.Cursor
-	wait func()
+	at    fetch.Cursor
+	asked time.Time
+	wait  func()
 	// The fields below are the task's until done is set or wait returns.
 	done atomic.Bool
 	// entries returns them sealed, in the publisher's order.
@@ -106,7 +108,7 @@ func (a *applier) startPiece(d *download, at fetch.Cursor) *piece {
 		return nil
 	}
 	d.pieces.Add(1)
-	p := &piece{at: at}
+	p := &piece{at: at, asked: a.Runtime.Now()}
 	p.wait = a.Runtime.Start(func() {
 		defer p.done.Store(true)
 		got, err := d.read(a.fetching, at)

@@ -54,11 +54,16 @@ func (a *candidate) get(ctx context.Context, r request) ([]byte, error) {
 		// An address that has never delivered may not be a publisher's at all.
 		passing := limited || status.code != 0 && errors.Is(err, ErrUnreachable) ||
 			proven && (silent || errors.Is(err, errLost) || status.code >= http.StatusInternalServerError)
-		if !passing || ctx.Err() != nil || r.effort == Once && !limited {
+		passing = passing && ctx.Err() == nil
+		// Silence is no reason to slow down: the wait for it has done that.
+		if limited || passing && !silent && r.effort == Retry {
+			a.pacer.backOff(given, status.retryAfter)
+		} else {
 			a.pacer.release()
+		}
+		if !passing {
 			return body, err
 		}
-		a.pacer.backOff(given, status.retryAfter)
 
 		if firstFailure.IsZero() {
 			firstFailure = time.Now()

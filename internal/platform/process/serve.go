@@ -66,7 +66,7 @@ func (p *Process) Serve(ctx context.Context, s Service) error {
 		public := s.NewServer(p.routes(ctx, s))
 		tasks.Go(func() error { return ServeHTTP(public, p.public) })
 		if p.profiles != nil {
-			profiles := NewHTTPServer(profileRoutes(), p.Log)
+			profiles := NewHTTPServer(RefuseLookups("a URL for profiles", profileRoutes()), p.Log)
 			context.AfterFunc(working, func() { profiles.Close() })
 			tasks.Go(func() error { return ServeHTTP(profiles, p.profiles) })
 		}
@@ -116,7 +116,7 @@ func ServeHTTP(server Server, listener net.Listener) error {
 func (p *Process) routes(ctx context.Context, s Service) http.Handler {
 	metrics := promhttp.HandlerFor(p.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 4})
 	if s.Handler == nil {
-		s.Handler = http.NotFoundHandler()
+		s.Handler = RefuseLookups("a URL for operators", http.NotFoundHandler())
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {

@@ -72,7 +72,7 @@ func Serve(ctx context.Context, listener net.Listener, gather func(context.Conte
 	p := &page{gather: gather, wanted: make(chan struct{}), shown: make(chan struct{})}
 	mux := http.NewServeMux()
 	mux.Handle("GET /{$}", p)
-	server := process.NewHTTPServer(mux, slog.Default())
+	server := process.NewHTTPServer(process.RefuseLookups("the status page", mux), slog.Default())
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return process.ServeHTTP(server, listener) })
 	tasks.Go(func() error {
