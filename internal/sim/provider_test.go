@@ -40,6 +40,8 @@ type provider struct {
 	place   map[cid.Cid]int
 	entries map[cid.Cid][][]int // pieces, of indexes into contents
 	links   []cid.Cid
+	// failed holds the pieces that have been lost on their way once.
+	failed map[string]bool
 
 	addr     string
 	contexts map[string]*holding
@@ -63,7 +65,7 @@ type holding struct {
 func newProvider(n int) *provider {
 	return &provider{
 		id: peer.ID(hashOf(fmt.Sprint("provider ", n))), place: map[cid.Cid]int{}, entries: map[cid.Cid][][]int{},
-		contexts: map[string]*holding{}, stages: []string{""},
+		contexts: map[string]*holding{}, stages: []string{""}, failed: map[string]bool{},
 	}
 }
 
@@ -191,7 +193,9 @@ func (s source) Entries(root cid.Cid, _ fetch.Effort) chain.ReadEntries {
 		if s.w.Chance(0.02) {
 			s.tasks.sleep(300 * time.Millisecond) // long enough for the step to end in the middle of the entries
 		}
-		if err := s.travel(); err != nil {
+		// Entries that kept failing could be superseded, which the model of a provider does not allow for.
+		if err, at := s.travel(), fmt.Sprint(root, n); err != nil && !s.failed[at] {
+			s.failed[at] = true
 			return piece, err
 		}
 		for _, content := range s.entries[root][n] {

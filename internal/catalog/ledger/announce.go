@@ -14,7 +14,7 @@ const (
 	// MaxPublishers bounds the publishers that an open index follows beyond its allow list.
 	MaxPublishers = 10_000
 	// MaxCandidates bounds the announced addresses kept for one publisher.
-	MaxCandidates = 8
+	MaxCandidates = 32
 	// MaxNameSize bounds a CID or a peer ID that comes unsigned. They usually have under 40 bytes.
 	MaxNameSize = 256
 )

@@ -51,21 +51,16 @@ func (a *applier) ingest(j *job) error {
 		if err := a.addPiece(j, p); err != nil {
 			return err
 		}
+		if a.failing == j.op.Ad.CID {
+			a.failing = cid.Undef
+		}
 		size += p.charge
 		a.consume(j)
 		if !p.continues() {
 			a.adSize = (3*cmp.Or(a.adSize, size) + size) / 4
-			a.finished(j)
+			a.window = min(2*a.window, maxWindow)
 			return nil
 		}
-	}
-}
-
-// finished notes that j's entries are dealt with.
-func (a *applier) finished(j *job) {
-	a.window = min(2*a.window, maxWindow)
-	if a.failing == j.op.Ad.CID {
-		a.failing = cid.Undef
 	}
 }
 
@@ -145,8 +140,7 @@ func (a *applier) failed(j *job, p *piece) error {
 // giveUp finishes j with op, in place of its entries.
 func (a *applier) giveUp(j *job, op ledger.Op) error {
 	a.unplan(j)
-	a.finished(j)
-	j.op = op
+	j.op, a.failing, a.window = op, cid.Undef, min(2*a.window, maxWindow)
 	return a.add(j, index.Run{}, nil)
 }
 

@@ -569,7 +569,7 @@ func TestGrowingChainWithFlakyPublisher(t *testing.T) {
 		p.publish(ledger.Ad{})
 	}
 	requests := 0
-	w.fault = func() error {
+	w.fault = func(cid.Cid) error {
 		requests++
 		if requests%60 == 0 {
 			return fetch.ErrRefused
@@ -617,7 +617,7 @@ func TestBackOffStaysShortWhileAWalkAdvances(t *testing.T) {
 		p.add(strconv.Itoa(n), "m", n)
 	}
 	requests, began := 0, w.now
-	w.fault = func() error {
+	w.fault = func(cid.Cid) error {
 		requests++
 		if requests%50 == 0 && requests <= 2000 {
 			return fetch.ErrUnreachable

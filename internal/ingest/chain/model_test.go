@@ -160,9 +160,12 @@ func TestChainsMatchModel(t *testing.T) {
 			}
 			return receipt, err
 		}
-		w.fault = func() error {
+		// Entries fail in passing, which must never supersede them. Advertisements may fail again and again.
+		failed := map[cid.Cid]bool{}
+		w.fault = func(id cid.Cid) error {
 			w.now = w.now.Add(time.Duration(random.IntN(2)) * stepAge) // cuts steps at random places
-			if faulty && random.IntN(12) == 0 {
+			if faulty && random.IntN(12) == 0 && !failed[id] {
+				failed[id] = !w.ads[id].CID.Defined()
 				return fetch.ErrUnreachable
 			}
 			return nil

@@ -50,7 +50,7 @@ type world struct {
 	failing map[cid.Cid]error
 	fetched map[cid.Cid]int
 	// fault, if set, may fail any request.
-	fault func() error
+	fault func(block cid.Cid) error
 }
 
 type block struct {
@@ -78,7 +78,7 @@ func (w *world) serve(id cid.Cid) error {
 	defer w.mu.Unlock()
 	w.fetched[id]++
 	if w.fault != nil && w.failing[id] == nil {
-		return w.fault()
+		return w.fault(id)
 	}
 	return w.failing[id]
 }
