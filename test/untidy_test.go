@@ -19,11 +19,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ipfs/go-cid"
 	"github.com/ipld/go-ipld-prime"
 	"github.com/ipni/go-libipni/announce"
 	"github.com/ipni/go-libipni/maurl"
 	"github.com/multiformats/go-multiaddr"
 
+	"github.com/hushdex/hushdex/internal/ingest/worker"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/tools/local"
 	"github.com/hushdex/hushdex/internal/tools/local/localtest"
@@ -42,6 +44,8 @@ func TestUntidyChains(t *testing.T) {
 		"many addresses":      manyAddresses,
 		"flaky publisher":     flakyPublisher,
 		"unreadable entries":  unreadableEntries,
+		"standing order":      standingOrder,
+		"rejected chain":      rejectedChain,
 		"nginx":               behindNginx,
 		"lookups misdirected": lookupsMisdirected,
 	} {
@@ -161,6 +165,56 @@ func unreadableEntries(t *testing.T, r *reader, c *local.Cluster) {
 			p.await(last, "superseded")
 			r.expect(kept, p.record("kept", "m"))
 		}()
+	}
+}
+
+func standingOrder(t *testing.T, r *reader, c *local.Cluster) {
+	p := newProvider(t, "", c.URLs(auth.Ingest)[0])
+	var skipped []cid.Cid
+	hashes := p.hashes(1)
+	p.add("unreachable", "m", hashes)
+	skipped = append(skipped, p.add("pruned", "m", hashes))
+	p.blocks.Delete(linkTo(p.head))
+	for i := range 50 {
+		link := p.entries(p.hashes(1))
+		p.blocks.Delete(link)
+		skipped = append(skipped, p.extend(p.draft(strconv.Itoa(i), "m", link, false)))
+	}
+	p.add("kept", "m", hashes)
+	p.announce()
+	if reason := p.await(p.head, "waiting").Reason; !strings.Contains(reason, "`hushdex provider skip-missing "+p.id.String()+"`") {
+		t.Errorf("the reason does not name the order: %s", reason)
+	}
+	if out := hushdex(t, "provider", "skip-missing", "--dir", c.Dir); out.code == 0 || !strings.Contains(out.stderr, "--all") {
+		t.Errorf("an order for nobody: %+v", out)
+	}
+	if out := hushdex(t, "provider", "skip-missing", "--dir", c.Dir, p.id.String()); out.code != 0 {
+		t.Fatalf("%+v", out)
+	}
+	p.await(p.head, "acknowledged")
+	for _, ad := range skipped {
+		p.await(ad, "skipped")
+	}
+	r.expect(hashes, p.record("kept", "m"))
+}
+
+func rejectedChain(t *testing.T, _ *reader, c *local.Cluster) {
+	p := newProvider(t, "", c.URLs(auth.Ingest)[0])
+	for range 3 {
+		p.add("a", "", p.hashes(1))
+	}
+	p.announce()
+	localtest.Eventually(t, func() error {
+		status, err := getJSON[worker.ChainStatus](p.ingest + "/sync/status/" + p.id.String())
+		if err == nil && (status.State != "rejected" || status.Rejected != 3 || !strings.Contains(status.Reason, "without metadata")) {
+			return fmt.Errorf("the chain is %+v", status)
+		}
+		return err
+	})
+	for _, args := range [][]string{{"list"}, {"status", p.id.String()}} {
+		if out := hushdex(t, append([]string{"provider", "--dir", c.Dir}, args...)...); !strings.Contains(out.stdout, "without metadata") {
+			t.Errorf("provider %s does not say why: %+v", args[0], out)
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -42,6 +43,14 @@ func init() {
 		func(ctx context.Context, c ledger.Client, _ io.Writer, ids []peer.ID) error {
 			return order(ctx, c, ledger.Order{Verb: ledger.Reset, Peer: ids[0]})
 		})
+
+	var all, off bool
+	skipMissing := add("skip-missing {ID... | --all}", "Give a standing order to skip whatever a publisher says that it does not have", cobra.ArbitraryArgs,
+		func(ctx context.Context, c ledger.Client, _ io.Writer, ids []peer.ID) error {
+			return setOnMissing(ctx, c, ids, all, off)
+		}).Flags()
+	skipMissing.BoolVar(&all, "all", false, "for all providers that have no order of their own")
+	skipMissing.BoolVar(&off, "off", false, "wait at what is missing, as without an order")
 
 	var quota ledger.Quota
 	flags := add("quota [PROVIDER]", "Replace one provider's quota, or the default; a limit left out takes its default", cobra.MaximumNArgs(1),
@@ -89,4 +98,23 @@ func publisherRight(verb ledger.Verb) providerAction {
 	return func(ctx context.Context, c ledger.Client, _ io.Writer, ids []peer.ID) error {
 		return order(ctx, c, ledger.Order{Verb: verb, Peer: ids[0], Publisher: ids[1]})
 	}
+}
+
+func setOnMissing(ctx context.Context, c ledger.Client, ids []peer.ID, all, off bool) error {
+	if all == (len(ids) > 0) {
+		return errors.New("give either peer IDs or --all")
+	} else if all {
+		ids = []peer.ID{""}
+	}
+	o := ledger.Order{Verb: ledger.SetOnMissing, OnMissing: ledger.MissingIsSkipped}
+	if off {
+		o.OnMissing = ledger.MissingWaits
+	}
+	for _, id := range ids {
+		o.Peer = id
+		if _, err := c.Send(time.Now(), &o)(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
 }

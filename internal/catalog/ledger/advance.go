@@ -25,13 +25,15 @@ const (
 	Reject
 	// Pass goes past an advertisement that is applied already.
 	Pass
+	// SkipMissing gives up an advertisement that, or whose entries, the publisher does not have. It takes a standing order.
+	SkipMissing
 )
 
 // An Op is one advertisement, or one piece of a large one.
 type Op struct {
 	Action Action
 	Ad     Ad
-	// Reason says why, for Supersede.
+	// Reason says why, for Supersede and SkipMissing.
 	Reason string
 	// Run is 1 more than the index of the run that holds the op's entries, or 0.
 	// Ops of one generation share a run.
@@ -147,7 +149,7 @@ func (a *Advance) apply(x *tx) *Refusal {
 
 func (a *Advance) applyOp(x *tx, op *Op) *Refusal {
 	ch, ad := x.chain(a.Publisher), &op.Ad
-	if !ad.CID.Defined() || op.Action > Pass {
+	if !ad.CID.Defined() || op.Action > SkipMissing {
 		return refuse(Invalid, "an op needs an advertisement and an action")
 	}
 	if most := x.quota(a.Publisher).Ads; ch.Ads >= most {
@@ -159,6 +161,10 @@ func (a *Advance) applyOp(x *tx, op *Op) *Refusal {
 	case done != (op.Action == Pass):
 		return refuse(Outdated, "advertisement %s was applied or reset meanwhile", ad.CID)
 	case done:
+	case op.Action == SkipMissing && !x.skipsMissing(a.Publisher, ad.Provider):
+		return refuse(Outdated, "the order to skip advertisement %s was withdrawn meanwhile", ad.CID)
+	case op.Action == SkipMissing:
+		x.mark(ad.CID, a.Publisher, mark{Kind: markSkipped, Reason: "skipped by the operator's standing order: " + op.Reason})
 	case (reason != "") != (op.Action == Reject):
 		return refuse(Outdated, "the policy for advertisement %s changed meanwhile", ad.CID)
 	case op.Action == Reject && ad.Invalid != "":
@@ -183,6 +189,9 @@ func (a *Advance) applyOp(x *tx, op *Op) *Refusal {
 		}
 		x.set(key(appliedSpace, ad.CID.KeyString()), &applied{a.Publisher, ad.Provider, p.Number, x.at, x.now, op.Reason})
 		x.delete(markKey(ad.CID, a.Publisher))
+	}
+	if op.Action == Reject && x.rules().Version > firstVersion {
+		ch.Rejections = Rejections{Count: ch.Rejections.Count + 1, Last: ad.CID, Provider: ad.Provider, Reason: reason, Time: x.now}
 	}
 	ch.Cursor, ch.Partial = ad.CID, Partial{}
 	ch.Ads++

@@ -56,6 +56,8 @@ type Progress struct {
 	Presence Presence
 	// Silence is for how long workers have asked in vain for a head, by their monotonic clocks.
 	Silence time.Duration
+	// Unfollowed says why a head that was served or announced has had no effect, or is empty.
+	Unfollowed string
 }
 
 func (p *Progress) code(c *coder) {
@@ -69,6 +71,9 @@ func (p *Progress) code(c *coder) {
 	number(c, &p.Served)
 	number(c, &p.Presence)
 	c.duration(&p.Silence)
+	if c.has(3) {
+		text(c, &p.Unfollowed)
+	}
 }
 
 // A Partial is an advertisement of which only the first pieces are committed.
@@ -90,6 +95,24 @@ func (p *Partial) code(c *coder) {
 	number(c, &p.Generation)
 }
 
+// Rejections counts a chain's rejected advertisements since it was last rewound, and describes the last.
+type Rejections struct {
+	Count uint64
+	Last  cid.Cid
+	// Provider is empty if the advertisement was invalid.
+	Provider peer.ID
+	Reason   string
+	Time     time.Time
+}
+
+func (r *Rejections) code(c *coder) {
+	number(c, &r.Count)
+	c.cid(&r.Last)
+	text(c, &r.Provider)
+	text(c, &r.Reason)
+	c.time(&r.Time)
+}
+
 // A Chain is how far one publisher's advertisements have been ingested.
 type Chain struct {
 	Token Token
@@ -107,7 +130,8 @@ type Chain struct {
 	Rewound bool
 	// Gaps is set once the policy has rejected an advertisement of this chain.
 	// From then on, what the chain applies says nothing about what came before.
-	Gaps bool
+	Gaps       bool
+	Rejections Rejections
 }
 
 func (ch *Chain) code(c *coder) {
@@ -120,6 +144,9 @@ func (ch *Chain) code(c *coder) {
 	number(c, &ch.Epoch)
 	c.flag(&ch.Rewound)
 	c.flag(&ch.Gaps)
+	if c.has(3) {
+		ch.Rejections.code(c)
+	}
 }
 
 // resumable reports whether the generation that took p's pieces still lives.
@@ -139,6 +166,7 @@ func (x *tx) fence(publisher peer.ID) {
 func (x *tx) rewind(publisher peer.ID) {
 	ch := x.editChain(publisher)
 	ch.Cursor, ch.Partial, ch.Ads, ch.Rewound = cid.Undef, Partial{}, 0, true
+	ch.Rejections = Rejections{}
 	ch.Epoch++
 }
 

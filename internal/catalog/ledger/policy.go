@@ -31,12 +31,16 @@ type Policy struct {
 	// Publishers may publish and sign for the provider, as it may itself.
 	Publishers []peer.ID
 	Quota      Quota
+	OnMissing  OnMissing
 }
 
 func (p *Policy) code(c *coder) {
 	number(c, &p.Standing)
 	list(c, &p.Publishers, text)
 	p.Quota.code(c)
+	if c.has(3) {
+		number(c, &p.OnMissing)
+	}
 }
 
 // bars returns why the peer with this policy is not ingested, or "".
@@ -78,6 +82,8 @@ const (
 	Skip
 	// Reset drops all that Peer has advertised, and ingests it again from its publishers' heads.
 	Reset
+	// SetOnMissing sets the standing order for Peer or, with no Peer, for all.
+	SetOnMissing
 )
 
 // An Order is the operator's. Each Verb reads only the fields that it names.
@@ -88,6 +94,7 @@ type Order struct {
 	Publisher peer.ID
 	Quota     Quota
 	Ad        cid.Cid
+	OnMissing OnMissing
 }
 
 func (*Order) kind() uint8 { return orderKind }
@@ -99,6 +106,9 @@ func (o *Order) code(c *coder) {
 	text(c, &o.Publisher)
 	o.Quota.code(c)
 	c.cid(&o.Ad)
+	if c.has(3) {
+		number(c, &o.OnMissing)
+	}
 }
 
 func (o *Order) apply(x *tx) *Refusal {
@@ -106,6 +116,8 @@ func (o *Order) apply(x *tx) *Refusal {
 	case o.Verb == SetQuota && o.Peer == "":
 		x.global.Quota = o.Quota
 		return nil
+	case o.Verb == SetOnMissing:
+		return x.setOnMissing(o.Peer, o.OnMissing)
 	case o.Peer == "":
 		return refuse(Invalid, "the order names no peer")
 	case o.Verb == Skip:

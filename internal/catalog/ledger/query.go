@@ -23,6 +23,7 @@ const (
 	policiesQuery
 	waypointsQuery
 	contextsQuery
+	missingQuery
 )
 
 // A query holds the arguments of every kind of query.
@@ -114,6 +115,10 @@ func (Ledger) Query(t table.Reader, published index.Position, data []byte) ([]by
 		p.fill(s, key(policySpace), q.After, func(id string) { p.add(&Rule{peer.ID(id), *s.policy(peer.ID(id))}) })
 	case contextsQuery:
 		p.listContexts(s, q.Peer, q.After)
+	case missingQuery:
+		for _, ad := range q.Ads {
+			p.add(new(yesOrNo(s.skipsMissing(q.Peer, ad.Provider))))
+		}
 	case waypointsQuery:
 		p.fill(s, key(waypointSpace, string(q.Peer)), q.After, func(rest string) {
 			ad, _ := cid.Cast([]byte(rest[orderedSize:]))

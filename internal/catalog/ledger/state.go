@@ -153,6 +153,7 @@ type globals struct {
 	LastProvider   index.ProviderNumber
 	Contacts       uint64
 	Quota          Quota
+	OnMissing      OnMissing
 }
 
 func (g *globals) code(c *coder) {
@@ -160,6 +161,9 @@ func (g *globals) code(c *coder) {
 	number(c, &g.LastProvider)
 	number(c, &g.Contacts)
 	g.Quota.code(c)
+	if c.has(3) {
+		number(c, &g.OnMissing)
+	}
 }
 
 func (s *state) globals() (g globals) {

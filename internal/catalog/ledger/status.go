@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -80,7 +82,7 @@ func (s *state) adStatus(ad cid.Cid, published index.Position) *AdStatus {
 		mustDecode(value, &m)
 		status := m.status(ad, s.chain(peer.ID(publisher)))
 		final := m.Kind == markInvalid && status.State == Rejected
-		if final || slices.Index(promise, status.State) > slices.Index(promise, best.State) {
+		if final || seen == 0 || slices.Index(promise, status.State) > slices.Index(promise, best.State) {
 			best, status.Publisher = status, peer.ID(publisher)
 		}
 		seen++
@@ -92,6 +94,8 @@ func (s *state) adStatus(ad cid.Cid, published index.Position) *AdStatus {
 func (m *mark) status(ad cid.Cid, ch *Chain) *AdStatus {
 	status := &AdStatus{State: Queued, Reason: m.Reason, Since: m.Time, Distance: m.Distance, Lag: ch.Lag}
 	switch {
+	case !m.holds(ch) && m.Kind == markAnnounced:
+		status.State, status.Reason = Unknown, cmp.Or(ch.Unfollowed, "it was announced, but is not under its publisher's signed head")
 	case !m.holds(ch):
 		status.State = Unknown
 	case m.Kind == markRejected, m.Kind == markInvalid:
@@ -135,6 +139,8 @@ type ProviderStatus struct {
 	// Publisher served its last advertisement, and Progress is that of its chain.
 	Publisher peer.ID
 	Progress  Progress
+	// Problem is that of its chain, unless it is the rejection of another provider's advertisement.
+	Problem Problem
 }
 
 func (p *ProviderStatus) code(c *coder) {
@@ -151,11 +157,13 @@ func (p *ProviderStatus) code(c *coder) {
 	p.Quota.code(c)
 	text(c, &p.Publisher)
 	p.Progress.code(c)
+	p.Problem.code(c)
 }
 
 func (s *state) providerStatus(id peer.ID, published index.Position) *ProviderStatus {
 	p := s.provider(id)
-	progress := s.chain(p.Publisher).Progress
+	ch := s.chain(p.Publisher)
+	progress := ch.Progress
 	acknowledged, committed := p.milestoneAt(published), p.milestoneAt(^index.Position(0))
 	status := &ProviderStatus{
 		ID: id, Addrs: p.Addrs, Extended: p.Extended, Hidden: p.Hidden,
@@ -163,6 +171,9 @@ func (s *state) providerStatus(id peer.ID, published index.Position) *ProviderSt
 		Lag:    progress.Lag + committed.Count - acknowledged.Count,
 		Hashes: p.Hashes, Contexts: p.Contexts, Quota: s.quotaUnder(id, s.globals()),
 		Publisher: p.Publisher, Progress: progress,
+	}
+	if problem := ch.Problem(); problem.State != Rejected || ch.Rejections.Provider == "" || ch.Rejections.Provider == id {
+		status.Problem = problem
 	}
 	if p.ExtendedBytes > 0 {
 		s.scan(key(extensionSpace, ordered(p.Number)), "", func(contextID string, _ []byte) bool {
@@ -177,16 +188,47 @@ func (s *state) providerStatus(id peer.ID, published index.Position) *ProviderSt
 // State returns that of the provider's newest advertisements.
 func (p *ProviderStatus) State() State {
 	switch {
-	case p.Progress.Waiting != "":
+	case p.Problem.State == Waiting:
 		return Waiting
 	case p.Lag > 0:
 		return InProgress
 	}
-	return Acknowledged
+	return cmp.Or(p.Problem.State, Acknowledged)
 }
 
-// Idle is the state of a chain that has committed all that it knows of.
-const Idle State = "idle"
+const (
+	// Idle is the state of a chain that has committed all that it knows of.
+	Idle State = "idle"
+	// Unfollowed is that of a chain whose publisher has served or announced a head that has had no effect.
+	Unfollowed State = "unfollowed"
+)
+
+// A Problem is why the newest of a chain does not show in lookups. It is zero if there is none.
+type Problem struct {
+	// State is Waiting, Unfollowed or Rejected.
+	State  State
+	Reason string
+	Since  time.Time
+}
+
+func (p *Problem) code(c *coder) {
+	text(c, &p.State)
+	text(c, &p.Reason)
+	c.time(&p.Since)
+}
+
+// Problem returns the chain's, if it has one.
+func (ch *Chain) Problem() Problem {
+	switch r := ch.Rejections; {
+	case ch.Waiting != "":
+		return Problem{Waiting, ch.Waiting, ch.WaitingSince}
+	case ch.Unfollowed != "":
+		return Problem{State: Unfollowed, Reason: ch.Unfollowed}
+	case r.Count > 0 && r.Last == ch.Cursor:
+		return Problem{Rejected, fmt.Sprintf("its newest advertisement, %s, was rejected: %s", r.Last, r.Reason), r.Time}
+	}
+	return Problem{}
+}
 
 // State returns that of the publisher's chain.
 func (p *Publisher) State() State {
@@ -198,5 +240,5 @@ func (p *Publisher) State() State {
 	case p.Served < p.Contact.Position:
 		return Queued
 	}
-	return Idle
+	return cmp.Or(p.Problem().State, Idle)
 }

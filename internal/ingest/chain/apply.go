@@ -3,6 +3,7 @@ package chain
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/ipfs/go-cid"
@@ -150,6 +151,13 @@ func (a *applier) applyBatch() error {
 				return err
 			}
 		}
+		if a.jobs[0].op.Action == ledger.SkipMissing {
+			if skips, err := a.skipsMissing(""); err != nil {
+				return err
+			} else if !skips {
+				return a.discardBacklog(errors.New("the order to skip a missing advertisement was withdrawn"))
+			}
+		}
 		if err := a.ingest(a.jobs[0]); err != nil {
 			return err
 		}
@@ -159,7 +167,7 @@ func (a *applier) applyBatch() error {
 	return nil
 }
 
-// discardBacklog gives up a backlog that cannot be read. The next round walks again.
+// discardBacklog gives up a backlog that cannot be used. The next round walks again.
 func (a *applier) discardBacklog(err error) error {
 	failed := a.awaitSteps(0)
 	a.backlog.clear()
@@ -178,6 +186,10 @@ func (a *applier) plan(ads ledger.Ads, verdicts []ledger.Verdict) {
 		}
 		j := &job{op: ledger.Op{Action: verdicts[i].Action, Ad: ad}, context: keyOf(&ad)}
 		a.jobs = append(a.jobs, j)
+		if isMissing(&ad) && j.op.Action != ledger.Pass {
+			j.op.Action, j.op.Reason = ledger.SkipMissing, "the publisher does not have it, and nothing leads to the advertisements before it"
+			continue
+		}
 		if j.op.Action == ledger.Reject || j.op.Action == ledger.Pass || !ad.Remove && !ad.Entries.Defined() {
 			continue
 		}

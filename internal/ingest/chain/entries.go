@@ -5,17 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
-
-	"github.com/ipfs/go-cid"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
-
-// failureGrace is how long an advertisement's entries must have been failing before they are given up.
-const failureGrace = 2 * time.Second
 
 // open prepares to read j's entries.
 func (a *applier) open(j *job) error {
@@ -23,14 +17,18 @@ func (a *applier) open(j *job) error {
 	if err != nil {
 		return blockedAt(j.op.Ad.CID, "sealing advertisement %s: %w", j.op.Ad.CID, err)
 	}
-	effort := fetch.Retry
-	if a.givingUp || a.failureHasLasted() {
-		// A publisher that has dropped one removed context's entries has often dropped thousands.
+	d, effort := &download{ad: j.op.Ad.CID, sealer: sealer}, fetch.Retry
+	if a.givingUp || a.lasted(a.failedEntries) {
+		// A publisher that has dropped one context's entries has often dropped thousands.
 		if removed, err := a.removedLater(j); err == nil && removed { // failed meets the error again
 			effort = fetch.Once
+		} else if skips, err := a.skipsMissing(j.op.Ad.Provider); err == nil {
+			d.confirms = skips
+		} else {
+			return err
 		}
 	}
-	j.download = &download{read: a.Source.Entries(j.op.Ad.Entries, effort), sealer: sealer}
+	d.read, j.download = a.Source.Entries(j.op.Ad.Entries, effort), d
 	return nil
 }
 
@@ -51,9 +49,7 @@ func (a *applier) ingest(j *job) error {
 		if err := a.addPiece(j, p); err != nil {
 			return err
 		}
-		if a.failing == j.op.Ad.CID {
-			a.failing = cid.Undef
-		}
+		a.failedEntries.clear(j.op.Ad.CID)
 		size += p.charge
 		a.consume(j)
 		if !p.continues() {
@@ -105,25 +101,13 @@ func (a *applier) await(j *job) (*piece, error) {
 	return p, a.turn.take(a.ctx)
 }
 
-// noteFailure records that ad, or its entries, could not be fetched when asked for.
-func (r *round) noteFailure(ad cid.Cid, asked time.Time) {
-	if r.failing != ad {
-		r.failing, r.failingSince = ad, asked
-	}
-}
-
-// failureHasLasted reports whether the last noted failure was failureGrace old when this round began.
-func (r *round) failureHasLasted() bool {
-	return r.failing.Defined() && r.began.Sub(r.failingSince) >= failureGrace
-}
-
 // failed decides what becomes of an advertisement whose next piece could not be read.
 func (a *applier) failed(j *job, p *piece) error {
 	ad, err := j.op.Ad.CID, p.err
 	switch {
 	case (errors.Is(err, fetch.ErrMalformed) || errors.Is(err, fetch.ErrLimit)) && !j.op.Continues:
 		return a.giveUp(j, ledger.Op{Action: ledger.Reject, Ad: ledger.Ad{CID: ad, Invalid: reason(fmt.Errorf("entries: %w", err))}})
-	case a.givingUp || a.failing == ad && a.failureHasLasted():
+	case a.givingUp || a.failedEntries.ad == ad && a.lasted(a.failedEntries):
 		removed, unreadable := a.removedLater(j)
 		if unreadable != nil {
 			return a.discardBacklog(unreadable)
@@ -131,16 +115,20 @@ func (a *applier) failed(j *job, p *piece) error {
 			a.givingUp = true
 			why := fmt.Errorf("a later advertisement removes its context, and its entries cannot be had: %w", err)
 			return a.giveUp(j, ledger.Op{Action: ledger.Supersede, Ad: j.op.Ad, Reason: reason(why)})
+		} else if p.missing {
+			a.givingUp = true
+			return a.giveUp(j, ledger.Op{Action: ledger.SkipMissing, Ad: j.op.Ad, Reason: reason(fmt.Errorf("entries: %w", err))})
 		}
 	}
-	a.noteFailure(ad, p.asked)
-	return blockedAt(ad, "fetching the entries of advertisement %s: %w", ad, err)
+	a.failedEntries.note(ad, p.asked)
+	return blockedAt(ad, "fetching the entries of advertisement %s: %w", ad, a.withCure(err, j.op.Ad.Provider))
 }
 
 // giveUp finishes j with op, in place of its entries.
 func (a *applier) giveUp(j *job, op ledger.Op) error {
 	a.unplan(j)
-	j.op, a.failing, a.window = op, cid.Undef, min(2*a.window, maxWindow)
+	a.failedEntries.clear(j.op.Ad.CID)
+	j.op, a.window = op, min(2*a.window, maxWindow)
 	return a.add(j, index.Run{}, nil)
 }
 

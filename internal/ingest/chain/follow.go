@@ -111,9 +111,8 @@ type Follower struct {
 	declined []cid.Cid
 	// barrier is an advertisement that must start a step, because the ledger refused it in the middle of one.
 	barrier cid.Cid
-	// failing is the advertisement that, or whose entries, could not be fetched since failingSince.
-	failing      cid.Cid
-	failingSince time.Time
+	// failedEntries and missingAd are where the backlog and the walk last failed.
+	failedEntries, missingAd failure
 
 	// retryingSince is when rounds last got anywhere, if they have fallen short since.
 	retryingSince time.Time
@@ -141,7 +140,7 @@ const firstRetry = 200 * time.Millisecond
 // No task is left running.
 func (f *Follower) Round(ctx context.Context) (again time.Duration, err error) {
 	ctx, cancel := context.WithCancel(ctx)
-	r := &round{Follower: f, ctx: ctx, cancel: cancel, began: f.Runtime.Now()}
+	r := &round{Follower: f, ctx: ctx, cancel: cancel, began: f.Runtime.Now(), skips: map[peer.ID]bool{}}
 	err = r.run()
 	r.end()
 	now := f.Runtime.Now()

@@ -215,7 +215,11 @@ func TestChainsMatchModel(t *testing.T) {
 				}
 				w.wantState(want, ad)
 			}
-			if p := h.chain(); p.State() != ledger.Idle || !p.Forked.IsZero() {
+			state := ledger.Idle
+			if w.ads[h.head].Invalid != "" {
+				state = ledger.Rejected
+			}
+			if p := h.chain(); p.State() != state || !p.Forked.IsZero() {
 				t.Fatalf("the chain ends as %+v", p)
 			}
 		}

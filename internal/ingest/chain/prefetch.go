@@ -1,10 +1,12 @@
 package chain
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/ipfs/go-cid"
 	"github.com/multiformats/go-multihash"
 
 	"github.com/hushdex/hushdex/internal/index"
@@ -41,6 +43,8 @@ type piece struct {
 	entries func() index.Run
 	next    fetch.Cursor
 	err     error
+	// missing is whether the publisher said twice that it does not have the piece, and served another block in between.
+	missing bool
 	// following is the piece at next, if it has been started.
 	following *piece
 	// charge is what the piece counts for in the budget.
@@ -93,8 +97,11 @@ func (b *budget) add(n int) {
 // A download is the reading of one advertisement's entries. A piece's task starts the
 // next piece while the budget has room. If it has none, the applier does so later.
 type download struct {
+	ad     cid.Cid
 	read   ReadEntries
 	sealer seal.EntrySealer
+	// confirms is whether a missing piece could be skipped, and so is worth confirming.
+	confirms bool
 	// first is the piece to use next, and last is the newest that the applier has seen. Both are nil if none is started.
 	first, last *piece
 	current     atomic.Bool
@@ -112,6 +119,10 @@ func (a *applier) startPiece(d *download, at fetch.Cursor) *piece {
 	p.wait = a.Runtime.Start(func() {
 		defer p.done.Store(true)
 		got, err := d.read(a.fetching, at)
+		if d.confirms && errors.Is(err, fetch.ErrMissing) && a.servesBlocks(a.fetching, d.ad) {
+			got, err = d.read(a.fetching, at)
+			p.missing = errors.Is(err, fetch.ErrMissing)
+		}
 		p.next, p.err = got.Next, err
 		p.charge = len(got.Hashes) * (index.KeySize + int(d.sealer.ValueSize()))
 		a.budget.settle(charge, p.charge)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 )
@@ -52,6 +53,10 @@ type round struct {
 	advanced bool
 	// awaitsAnnounced is whether the publisher has yet to serve the head last announced.
 	awaitsAnnounced bool
+	// unfollowed says why the head that was served has had no effect, or is empty.
+	unfollowed string
+	// skips holds the standing orders that this round has asked for, by provider.
+	skips map[peer.ID]bool
 	// settled is whether the last step sent said all that there is to say.
 	settled bool
 }
@@ -134,26 +139,6 @@ func (r *round) catchUp() error {
 	return err
 }
 
-// announced returns the head last announced, or cid.Undef.
-func (r *round) announced() cid.Cid {
-	if len(r.chain.Contact.Announced) == 0 {
-		return cid.Undef
-	}
-	return r.chain.Contact.Announced[0]
-}
-
-// checkFollowed finds out whether the chain, now at its head, holds what was last announced.
-// An announce can come before the head that it names, or before a cache lets go of the old one.
-func (r *round) checkFollowed() error {
-	announced := r.announced()
-	if !announced.Defined() || announced == r.head {
-		return nil
-	}
-	verdicts, err := r.Ledger.Verdicts(r.ctx, r.Publisher, r.Open, ledger.Ads{{CID: announced}})
-	r.awaitsAnnounced = err == nil && !verdicts[0].Done
-	return err
-}
-
 // unheardFor is how long a publisher that has never served a head is polled.
 const unheardFor = 24 * time.Hour
 
@@ -180,7 +165,7 @@ func (r *round) heard(answered bool) {
 }
 
 // maxReason bounds text that may quote a publisher.
-const maxReason = 400
+const maxReason = 800
 
 func reason(err error) string {
 	text := err.Error()
@@ -213,7 +198,7 @@ func (r *round) report(atHead bool) error {
 	p, old := r.progress, r.chain.Progress
 	forget := p.Presence == ledger.Gone || p.Presence == ledger.Unheard && p.Silence >= min(unheardFor, r.Timing.Delete)
 	if !forget && r.token == r.chain.Token && slices.Equal(r.Source.Addrs(), old.Addrs) &&
-		p.Waiting == old.Waiting && p.Blocked == old.Blocked && p.Lag == old.Lag &&
+		p.Waiting == old.Waiting && p.Blocked == old.Blocked && p.Lag == old.Lag && p.Unfollowed == old.Unfollowed &&
 		p.Served == old.Served && p.Presence == old.Presence && p.Silence == old.Silence {
 		return nil
 	}

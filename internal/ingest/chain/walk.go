@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -99,12 +100,15 @@ func (r *round) explore(head cid.Cid, mayFork bool) (news bool, err error) {
 
 // finish takes the unfinished walk to its end, and makes the backlog lead to its head.
 func (r *round) finish(w *walk, mayFork bool) (news bool, err error) {
-	if err := r.walk(w); err != nil {
+	if err := r.walk(w, mayFork); err != nil {
 		return false, err
 	}
 	defer r.dropWalk()
 	extends := w.next.Defined() && w.next == r.backlog.head
 	forks := w.forks && !extends && r.chain.Cursor.Defined() && w.next != r.chain.Cursor
+	if w.found.ads == 0 && mayFork && forks {
+		r.unfollowed = fmt.Sprintf("the signed head %s is an old one, which is not applied again; the chain is at %s", w.found.head, r.chain.Cursor)
+	}
 	if w.found.ads == 0 || !mayFork && (forks || !extends && r.backlog.ads > 0) {
 		return false, nil
 	}
@@ -126,8 +130,8 @@ func (r *round) finish(w *walk, mayFork bool) (news bool, err error) {
 	return true, nil
 }
 
-// walk fetches until w is over.
-func (r *round) walk(w *walk) error {
+// walk fetches until w is over. Only the head of the address in use may lead past a missing advertisement.
+func (r *round) walk(w *walk, inUse bool) error {
 	rd := r.newReader()
 	defer rd.close()
 	var unsettled []*stretch
@@ -153,8 +157,14 @@ func (r *round) walk(w *walk) error {
 				return err
 			}
 			w.over, w.forks = verdicts[0].Done, verdicts[0].Own
-			if w.over {
-				return nil
+			if !w.over && inUse {
+				err = r.skipMissing(w, s.fetchErr)
+			}
+			if err != nil || w.over {
+				return err
+			}
+			if w.found.ads > 0 {
+				s.fetchErr = r.withCure(s.fetchErr, "")
 			}
 			return blockedAt(next, "fetching advertisement %s: %w", next, s.fetchErr)
 		}

@@ -164,6 +164,9 @@ func (w *Worker) getAd(r *http.Request) (any, error) {
 		return nil, fail(http.StatusBadRequest, "a CID may have %d bytes", ledger.MaxNameSize)
 	}
 	status, err := w.adStatus(r.Context(), ad)
+	if codec := ad.Type(); status.State == ledger.Unknown && codec != cid.DagJSON && codec != cid.DagCBOR {
+		return nil, fail(http.StatusBadRequest, "not an advertisement's CID, which is DAG-JSON or DAG-CBOR; to look up content, use `hushdex find`")
+	}
 	if status.State == ledger.Queued || status.State == ledger.InProgress {
 		status.Reason = w.roster.Load().Stalled
 	}

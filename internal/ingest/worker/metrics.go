@@ -59,11 +59,12 @@ func newMetrics(w *Worker) *metrics {
 		failedRounds: counter("failed_rounds_total", "Attempts to reach a chain's head that fell short."),
 		announces:    counters("announces_total", "Announces over HTTP, by the status of the answer.", "code"),
 		ads: map[ledger.Action]prometheus.Counter{
-			ledger.Apply:     ads.WithLabelValues("applied"),
-			ledger.Reuse:     ads.WithLabelValues("reused"),
-			ledger.Supersede: ads.WithLabelValues("superseded"),
-			ledger.Reject:    ads.WithLabelValues("rejected"),
-			ledger.Pass:      ads.WithLabelValues("passed"),
+			ledger.Apply:       ads.WithLabelValues("applied"),
+			ledger.Reuse:       ads.WithLabelValues("reused"),
+			ledger.Supersede:   ads.WithLabelValues("superseded"),
+			ledger.Reject:      ads.WithLabelValues("rejected"),
+			ledger.SkipMissing: ads.WithLabelValues("skipped"),
+			ledger.Pass:        ads.WithLabelValues("passed"),
 		},
 	}
 }

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/ipfs/go-cid"
@@ -12,27 +13,43 @@ import (
 	"github.com/hushdex/hushdex/internal/seal"
 )
 
-// An AdStatus is the answer to /sync/status/ad/{cid}. Ad and Indexed are IPNI's.
+// An AdStatus is the answer to /sync/status/ad/{cid}. Ad, Indexed and the two times are IPNI's.
 type AdStatus struct {
-	Ad        string
-	Indexed   bool
-	State     ledger.State
-	Reason    string    `json:",omitempty"`
-	Since     time.Time `json:",omitzero"`
-	Publisher peer.ID   `json:",omitempty"`
-	Provider  peer.ID   `json:",omitempty"`
-	Distance  uint64    `json:",omitempty"`
-	Lag       uint64    `json:",omitempty"`
+	Ad      string
+	Indexed bool
+	// SkippedTime is set in every final state but acknowledged. Curio waits for one of the two.
+	IndexedTime time.Time `json:",omitzero"`
+	SkippedTime time.Time `json:",omitzero"`
+	State       ledger.State
+	Reason      string    `json:",omitempty"`
+	Since       time.Time `json:",omitzero"`
+	Publisher   peer.ID   `json:",omitempty"`
+	Provider    peer.ID   `json:",omitempty"`
+	Distance    uint64    `json:",omitempty"`
+	Lag         uint64    `json:",omitempty"`
 }
 
 func describeAd(ad cid.Cid, s ledger.AdStatus) AdStatus {
-	return AdStatus{ad.String(), s.State == ledger.Acknowledged, s.State, s.Reason, s.Since, s.Publisher, s.Provider, s.Distance, s.Lag}
+	status := AdStatus{
+		Ad: ad.String(), State: s.State, Reason: s.Reason, Since: s.Since,
+		Publisher: s.Publisher, Provider: s.Provider, Distance: s.Distance, Lag: s.Lag,
+	}
+	switch s.State {
+	case ledger.Acknowledged:
+		status.Indexed, status.IndexedTime = true, s.Since
+	case ledger.Rejected, ledger.Skipped, ledger.Superseded:
+		status.SkippedTime = s.Since
+	case ledger.Unknown:
+		status.Reason = cmp.Or(s.Reason, "no announce or chain has named this advertisement; for a CID of content, use `hushdex find`")
+	default:
+	}
+	return status
 }
 
 // A ProviderStatus is the answer to /providers/{id}: IPNI's, and a little more.
 type ProviderStatus struct {
 	model.ProviderInfo
-	// State is that of the chain's newest advertisements: waiting, in-progress or acknowledged.
+	// State is that of the chain's newest advertisements: waiting, in-progress, unfollowed, rejected or acknowledged.
 	State    ledger.State
 	Head     cid.Cid
 	Forked   time.Time `json:",omitzero"`
@@ -48,8 +65,8 @@ func describeProvider(p ledger.ProviderStatus) ProviderStatus {
 		Lag:                   int(p.Lag),
 		Publisher:             new(addrInfo(p.Publisher, p.Progress.Addrs[:min(len(p.Progress.Addrs), 1)])),
 		Inactive:              p.Hidden,
-		LastError:             p.Progress.Waiting,
-		LastErrorTime:         timeText(p.Progress.WaitingSince),
+		LastError:             p.Problem.Reason,
+		LastErrorTime:         timeText(p.Problem.Since),
 	}
 	if len(p.Extended)+len(p.Contextual) > 0 {
 		all := &model.ExtendedProviders{}
@@ -75,7 +92,7 @@ func describeExtended(list []seal.Extended) (providers []peer.AddrInfo, metadata
 // A ChainStatus is the answer to /sync/status/{publisher}.
 type ChainStatus struct {
 	Publisher peer.ID
-	// State is waiting, queued or in-progress, or else idle.
+	// State is waiting, queued or in-progress, or else unfollowed, rejected or idle.
 	State  ledger.State
 	Reason string    `json:",omitempty"`
 	Since  time.Time `json:",omitzero"`
@@ -85,10 +102,19 @@ type ChainStatus struct {
 	Head      cid.Cid
 	Lag       uint64
 	Forked    time.Time `json:",omitzero"`
+	// Rejected counts the chain's rejected advertisements.
+	Rejected           uint64  `json:",omitempty"`
+	LastRejected       cid.Cid `json:",omitzero"`
+	LastRejectedReason string  `json:",omitempty"`
 }
 
 func describeChain(p ledger.Publisher) ChainStatus {
-	return ChainStatus{p.ID, p.State(), p.Waiting, p.WaitingSince, p.Blocked, p.Cursor, p.Head, p.Lag, p.Forked}
+	problem := p.Problem()
+	return ChainStatus{
+		Publisher: p.ID, State: p.State(), Reason: problem.Reason, Since: problem.Since,
+		Blocked: p.Blocked, Committed: p.Cursor, Head: p.Head, Lag: p.Lag, Forked: p.Forked,
+		Rejected: p.Rejections.Count, LastRejected: p.Rejections.Last, LastRejectedReason: p.Rejections.Reason,
+	}
 }
 
 func describeAll[T, U any](items []T, describe func(T) U) []U {

@@ -109,8 +109,12 @@ func (w *runningWorker) await(ad cid.Cid, want ledger.State) (status worker.AdSt
 	w.t.Helper()
 	localtest.Eventually(w.t, func() error {
 		_, body := w.request(http.MethodGet, "/sync/status/ad/"+ad.String(), "")
+		status = worker.AdStatus{}
 		if json.Unmarshal([]byte(body), &status) != nil || status.State != want || status.Indexed != (want == ledger.Acknowledged) {
 			return fmt.Errorf("want %s, got %s", want, body)
+		}
+		if status.IndexedTime.IsZero() == status.Indexed || status.SkippedTime.IsZero() == (want == ledger.Rejected || want == ledger.Skipped) {
+			return fmt.Errorf("the times are wrong in %s", body)
 		}
 		return nil
 	})
@@ -392,7 +396,9 @@ func TestBadRequests(t *testing.T) {
 		{http.MethodGet, "/sync/status", "", 204, ""},
 		{http.MethodGet, "/sync/status/" + stranger, "", 204, ""},
 		{http.MethodGet, "/sync/status/ad/x", "", 400, "CID"},
-		{http.MethodGet, "/sync/status/ad/" + schema.NoEntries.String(), "", 200, `"Indexed":false,"State":"unknown"`},
+		{http.MethodGet, "/sync/status/ad/" + cid.NewCidV1(cid.DagJSON, hash(0)).String(), "", 200, `"Indexed":false,"State":"unknown"`},
+		{http.MethodGet, "/sync/status/ad/" + cid.NewCidV1(cid.Raw, hash(0)).String(), "", 400, "hushdex find"},
+		{http.MethodGet, "/sync/status/ad/" + cid.NewCidV0(hash(0)).String(), "", 400, "hushdex find"},
 		{http.MethodPut, "/ingest/announce", "x", 400, ""},
 		{http.MethodPut, "/announce", strings.Repeat("x", fetch.MaxAnnounceSize+1), 400, "limit"},
 		{http.MethodGet, "/announce", "", 405, ""},

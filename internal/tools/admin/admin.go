@@ -63,6 +63,14 @@ func (v *view) summary() (state string, lag uint64, progress ledger.Progress) {
 	return "not announced", 0, progress
 }
 
+// problem is that of the provider if there is one, and otherwise that of the publisher.
+func (v *view) problem() ledger.Problem {
+	if v.provider.ID != "" {
+		return v.provider.Problem
+	}
+	return v.publisher.Problem()
+}
+
 // A Summary tells in brief of a provider, a publisher, or a peer that the policy names.
 type Summary struct {
 	ID     peer.ID `json:"id"`
@@ -90,7 +98,7 @@ func Summaries(ctx context.Context, c ledger.Client) ([]Summary, error) {
 		state, lag, progress := v.summary()
 		summaries = append(summaries, Summary{
 			ID: id, Policy: v.policy.Standing.String(), State: state, Lag: lag, Contexts: v.provider.Contexts, Hashes: v.provider.Hashes,
-			Addrs: v.provider.Addrs, LastError: progress.Waiting, Forked: progress.Forked,
+			Addrs: v.provider.Addrs, LastError: v.problem().Reason, Forked: progress.Forked,
 		})
 	}
 	return summaries, nil
@@ -146,6 +154,15 @@ func Show(ctx context.Context, c ledger.Client, out io.Writer, ids []peer.ID) er
 	}
 	if progress.Waiting != "" {
 		fmt.Fprintf(w, "Waiting\tsince %s: %q\n", progress.WaitingSince.Format(time.RFC3339), progress.Waiting)
+	}
+	if progress.Unfollowed != "" {
+		fmt.Fprintf(w, "Not followed\t%q\n", progress.Unfollowed)
+	}
+	if r := v.publisher.Rejections; r.Count > 0 {
+		fmt.Fprintf(w, "Rejected\t%d advertisements, the last %s: %q\n", r.Count, r.Last, r.Reason)
+	}
+	if v.policy.OnMissing != ledger.MissingUnset {
+		fmt.Fprintf(w, "When a block is missing\t%s\n", v.policy.OnMissing)
 	}
 	return w.Flush()
 }

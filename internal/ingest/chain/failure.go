@@ -1,0 +1,97 @@
+package chain
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
+)
+
+// failureGrace is how long a block must have been failing before it is given up.
+const failureGrace = 2 * time.Second
+
+// A failure is a block of one advertisement that could not be fetched, and when it was first asked for.
+type failure struct {
+	ad    cid.Cid
+	since time.Time
+}
+
+func (f *failure) note(ad cid.Cid, asked time.Time) {
+	if f.ad != ad {
+		*f = failure{ad, asked}
+	}
+}
+
+func (f *failure) clear(ad cid.Cid) {
+	if f.ad == ad {
+		*f = failure{}
+	}
+}
+
+// lasted reports whether f was failureGrace old when this round began.
+func (r *round) lasted(f failure) bool { return f.ad.Defined() && r.began.Sub(f.since) >= failureGrace }
+
+// skipsMissing reports whether the operator has ordered to skip what is missing of provider.
+func (r *round) skipsMissing(provider peer.ID) (bool, error) {
+	if skips, ok := r.skips[provider]; ok {
+		return skips, nil
+	}
+	skips, err := r.Ledger.SkipsMissing(r.ctx, r.Publisher, provider)
+	if err == nil {
+		r.skips[provider] = skips
+	}
+	return skips, err
+}
+
+// servesBlocks tells a block that is missing from a server that answers 404 to everything, as a misrouted proxy does.
+// The block is to be asked for again afterwards.
+func (r *round) servesBlocks(ctx context.Context, known cid.Cid) bool {
+	_, err := r.Source.Advertisement(ctx, known)
+	return err == nil
+}
+
+// withCure adds to the reason for a wait the standing order that would end it.
+func (r *round) withCure(err error, provider peer.ID) error {
+	if !errors.Is(err, fetch.ErrMissing) {
+		return err
+	}
+	if skips, failed := r.skipsMissing(provider); failed != nil || skips {
+		return err
+	}
+	if provider == "" {
+		provider = r.Publisher
+	}
+	return fmt.Errorf("%w; if the publisher means that it is to be skipped, as Boost and Curio do, the operator can run `hushdex provider skip-missing %s`", err, provider)
+}
+
+// A missing advertisement stands in the backlog with nothing but its CID.
+func isMissing(ad *ledger.Ad) bool { return ad.Provider == "" && ad.Invalid == "" }
+
+// skipMissing ends a walk at an advertisement that the publisher does not have, if the operator has
+// ordered so. Nothing leads to those before it. The head is never skipped: the rest of the chain may be there.
+func (r *round) skipMissing(w *walk, cause error) error {
+	if !errors.Is(cause, fetch.ErrMissing) {
+		r.missingAd.clear(w.next)
+		return nil
+	}
+	r.missingAd.note(w.next, r.Runtime.Now())
+	if w.found.ads == 0 || !r.lasted(r.missingAd) {
+		return nil
+	}
+	if skips, err := r.skipsMissing(""); err != nil || !skips || !r.servesBlocks(r.ctx, w.found.head) {
+		return err
+	}
+	if _, again := r.Source.Advertisement(r.ctx, w.next); errors.Is(again, fetch.ErrMissing) {
+		if err := w.found.add(ledger.Ads{{CID: w.next}}, nil); err != nil {
+			return blockedAt(w.next, "%w", err)
+		}
+		w.next, w.over, w.forks = r.backlog.head, true, false
+	}
+	return nil
+}

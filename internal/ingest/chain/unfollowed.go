@@ -1,0 +1,49 @@
+package chain
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/ipfs/go-cid"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+)
+
+// announced returns the head last announced, or cid.Undef.
+func (r *round) announced() cid.Cid {
+	if len(r.chain.Contact.Announced) == 0 {
+		return cid.Undef
+	}
+	return r.chain.Contact.Announced[0]
+}
+
+// checkFollowed puts on the record why a head that was served or announced has had no effect.
+// It is for a chain that has committed all that it found.
+func (r *round) checkFollowed() error {
+	announced := r.announced()
+	// Anyone can announce anything, so an announce stops counting once the chain has moved on without it.
+	counts := r.chain.Served < r.chain.Contact.Position || r.chain.Unfollowed != "" && r.progress.Head == r.chain.Head
+	if counts && announced.Defined() && announced != r.head {
+		verdicts, err := r.Ledger.Verdicts(r.ctx, r.Publisher, r.Open, ledger.Ads{{CID: announced}})
+		if err != nil {
+			return err
+		}
+		// An announce can come before the head that it names, or before a cache lets go of the old one.
+		r.awaitsAnnounced = !verdicts[0].Done
+	}
+	switch {
+	case !r.awaitsAnnounced:
+	case slices.Contains(r.declined, announced):
+		r.unfollowed = fmt.Sprintf("the announced head %s is served only at another address, and does not extend the chain; "+
+			"it is followed once the address in use stops answering, or serves it too", announced)
+	case r.unfollowed != "":
+	case !r.head.Defined():
+		r.unfollowed = fmt.Sprintf("%s was announced, but the publisher says that its chain is empty", announced)
+	default:
+		r.unfollowed = fmt.Sprintf("%s was announced, but is not under the signed head %s", announced, r.head)
+	}
+	if r.progress.Unfollowed != r.unfollowed {
+		r.progress.Unfollowed, r.settled = r.unfollowed, false
+	}
+	return nil
+}
