@@ -3,7 +3,11 @@ groups:
   - name: hushdex
     rules:
       - alert: HushdexLookupsUnavailable
-        expr: sum(rate(hushdex_lookups_total{result="unavailable"}[2m])) / sum(rate(hushdex_lookups_total[2m])) > 0.001
+        # Dead nodes count no refusals, so the catalog's view and the absence of all nodes count too.
+        expr: >
+          sum(rate(hushdex_lookups_total{result="unavailable"}[2m])) / sum(rate(hushdex_lookups_total[2m])) > 0.001
+          or max(hushdex_catalog_groups_down) > 0
+          or absent(hushdex_node_position)
         for: 2m
         labels: {severity: page}
         annotations: {summary: "Lookups are refused because no replica can answer"}
@@ -22,6 +26,11 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations: {summary: "The catalog has no leader, so nodes lose their leases"}
+      - alert: HushdexMemberWaiting
+        expr: hushdex_catalog_awaited_members > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} cannot vote until it hears from another member. If that one is lost for good, it needs --gone."}
       - alert: HushdexAcknowledgementsStalled
         expr: max(hushdex_catalog_round_age_seconds) > 60
         for: 1m
@@ -42,6 +51,11 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} runs but has no lease"}
+      - alert: HushdexNodeSlow
+        expr: max(hushdex_catalog_nodes_slow) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "A node is much slower than the rest to store each round. hushdex status names it."}
       - alert: HushdexDiskFilling
         expr: hushdex_disk_free_bytes / hushdex_disk_size_bytes < 0.2
         for: 15m

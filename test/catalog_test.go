@@ -141,6 +141,20 @@ func TestDeadMemberIsReplacedAtANewAddress(t *testing.T) {
 	t.Log("a member that restarts meanwhile needs the operator's word")
 	destroy(dead)
 	restarted.Kill()
+	check(restarted.Start())
+	cure := "--gone " + dead.Mesh
+	awaitStatus(t, c, 2, "(?s)"+cure+".*node-3.*"+p.id.String())
+	page := startDaemon(t, localtest.Binary(t), "status", "--dir", c.Dir, "--listen", "127.0.0.1:0").await(`http://\S+/`)
+	shown := string(must(get(page)).body)
+	for place, text := range map[string]string{"/ready": string(must(get(restarted.URL + "/ready")).body), "the log": restarted.LogTail(), "the page": shown} {
+		if !strings.Contains(text, cure) {
+			t.Errorf("%s does not say %s:\n%s", place, cure, text)
+		}
+	}
+	if !strings.Contains(shown, "node-3") || !strings.Contains(shown, p.id.String()) || metric(restarted.URL, "hushdex_catalog_awaited_members") != 1 {
+		t.Errorf("the page lacks a table, or the metric is not set:\n%s", shown)
+	}
+	restarted.Kill()
 	restarted.Argv = append(restarted.Argv, "--gone", dead.Mesh)
 	startAll(t, restarted)
 

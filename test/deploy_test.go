@@ -3,6 +3,8 @@ package test
 import (
 	"encoding/json"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -54,5 +56,16 @@ func TestEveryAlertSaysWhatToDo(t *testing.T) {
 	}
 	if rows := strings.Count(operations, "| `Hushdex"); rows != len(alerts) || rows == 0 {
 		t.Errorf("docs/operations.md has %d rows for %d alerts", rows, len(alerts))
+	}
+}
+
+func TestAlertsFireWhenTheyShould(t *testing.T) {
+	t.Parallel()
+	promtool, err := exec.LookPath("promtool")
+	if err != nil {
+		t.Skip("needs promtool on PATH")
+	}
+	if o := run(t, promtool, "test", "rules", must(filepath.Abs("testdata/alerts_test.yml"))); o.code != 0 {
+		t.Errorf("%s%s", o.stdout, o.stderr)
 	}
 }

@@ -115,3 +115,29 @@ func TestStatus(t *testing.T) {
 		}
 	})
 }
+
+// Healthy is the go-ahead to restart the next process.
+func TestStatusIsNeverHealthyJustAfterADeath(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 3})
+	awaitStatus(t, c, 0, "Healthy")
+	for _, p := range append(c.Role(auth.Catalog), c.Role(auth.Node)[0]) {
+		p.Kill()
+		if o := hushdex(t, "status", "--dir", c.Dir); o.code == 0 || !regexp.MustCompile(`(`+p.Name+`|`+p.Mesh+`) is down`).MatchString(o.stdout) {
+			t.Fatalf("just after %s died: %+v", p.Name, o)
+		}
+		check(p.Start())
+		awaitStatus(t, c, 0, "Healthy")
+	}
+}
+
+func TestStatusNamesANodeOfAnotherCluster(t *testing.T) {
+	t.Parallel()
+	ours, theirs := localtest.Start(t, local.Options{Nodes: 3}), localtest.Start(t, local.Options{Nodes: 3})
+	stranger, node := theirs.Role(auth.Node)[0], ours.Role(auth.Node)[0]
+	stranger.Stop()
+	node.Stop()
+	node.Argv = append(node.Argv, "--dir", stranger.Dir)
+	check(node.Start())
+	awaitStatus(t, ours, 1, "node node-1: its data comes from another log.*empty folder")
+}

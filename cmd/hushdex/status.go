@@ -20,7 +20,7 @@ func init() {
 		Long: `Show the catalog, the groups and nodes, and each provider's lag and last error.
 
 Exits with 0 if the cluster is healthy, 1 if it has a problem, and 2 if the
-catalog does not answer. A provider that waits is not the cluster's problem.`,
+catalog does not answer or has no leader. A provider that waits is not the cluster's problem.`,
 		Example: `  hushdex status --dir demo
   hushdex status --catalog a:7421,b:7421,c:7421 --credentials /etc/hushdex --listen 127.0.0.1:7430`,
 		Args: cobra.NoArgs,
@@ -49,10 +49,15 @@ catalog does not answer. A provider that waits is not the cluster's problem.`,
 			} else {
 				err = report.WriteText(out)
 			}
-			if err == nil && len(report.Problems) > 0 {
+			switch {
+			case err != nil:
+				return err
+			case report.Leader == "":
+				return fmt.Errorf("%w: it has no leader", control.ErrUnavailable)
+			case len(report.Problems) > 0:
 				return exitCode(1)
 			}
-			return err
+			return nil
 		})
 	}
 	root.AddCommand(cmd)

@@ -60,13 +60,20 @@ func (c *Catalog) receiveCall(m loop.Message) {
 		return
 	}
 	from := caller{m.From, m.Role, request.ID}
-	if !c.leading() {
-		c.reply(from, control.NotLeader, []byte(c.member.Leader()))
-		return
-	}
 	var worker control.Worker
 	var order control.Order
 	switch {
+	case request.Kind == control.ProbeMember:
+		c.replyJSON(from, c.probe())
+	case request.Kind == control.LocalQuery && c.queries < maxQueries:
+		c.queries++
+		c.runQuery(from, request.Body)
+	case request.Kind == control.LocalQuery:
+		c.reply(from, control.Unavailable, nil)
+	case !c.leading():
+		c.reply(from, control.NotLeader, []byte(c.member.Leader()))
+	case request.Kind == control.RollCall:
+		c.lead.rollCall(from, c.env.Now())
 	case request.Kind == control.Ping:
 		c.reply(from, control.Done, nil)
 	case request.Kind == control.Commit:

@@ -38,6 +38,8 @@ type leader struct {
 	// reshapeAt is when to look next for changes that the map needs.
 	reshapeAt time.Duration
 	workers   []joinedWorker
+	// usualRound is how long a sound node takes to store a round.
+	usualRound time.Duration
 }
 
 func newLeader(c *Catalog) *leader {
@@ -112,6 +114,7 @@ func (l *leader) tick() {
 	l.listFronts()
 	l.proposeRules()
 	l.reshape()
+	l.findSlowNodes()
 	l.expireSteps()
 	l.review()
 }

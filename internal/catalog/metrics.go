@@ -10,6 +10,7 @@ type metrics struct {
 	leading, published, oldest, logBytes, unpublished, held, nodesDown, fronts, roundAge prometheus.Gauge
 	dropped                                                                              prometheus.Counter
 	rules, mismatch                                                                      prometheus.Gauge
+	awaited, groupsDown, nodesSlow                                                       prometheus.Gauge
 	roundTime, acknowledgeTime                                                           prometheus.Histogram
 }
 
@@ -40,6 +41,9 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		unpublished:     gauge("unpublished_bytes", "Steps in the log and not yet acknowledged. The limit is 64 MiB. Leader only."),
 		held:            gauge("held_bytes", "Steps waiting for room in the log. The limit is 128 MiB. Leader only."),
 		nodesDown:       gauge("nodes_down", "Nodes in groups that are silent. Leader only."),
+		nodesSlow:       gauge("nodes_slow", "Nodes that take much longer than the rest to store each round. Leader only."),
+		groupsDown:      gauge("groups_down", "Groups that own shards and have no node that is up and complete. Leader only."),
+		awaited:         gauge("awaited_members", "Members that this one must hear from before it can vote."),
 		fronts:          gauge("fronts", "Fronts that are serving. Leader only."),
 		roundAge:        gauge("round_age_seconds", "How long the open round has waited for nodes. Leader only."),
 		roundTime:       seconds("round_seconds", "From naming a round's target until the nodes have it."),
@@ -57,14 +61,23 @@ func (m *metrics) observe(c *Catalog) {
 	}
 	m.oldest.Set(float64(c.state.Oldest))
 	m.logBytes.Set(float64(c.member.BytesSince(uint64(c.state.Oldest))))
-	var leading, unpublished, held, down, fronts, roundAge float64
+	var leading, unpublished, held, down, groupsDown, slow, fronts, roundAge float64
 	if l := c.lead; l != nil {
 		leading, unpublished, held = 1, float64(l.unpublished), float64(l.held)
 		for _, g := range l.groups() {
+			complete := false
 			for _, node := range g.Nodes {
-				if l.silence(node.Name) >= silentAfter {
+				if s := l.latest[node.Name]; l.up(s) {
+					complete = complete || s.HoldsOwned
+					if s.times.slow != 0 {
+						slow++
+					}
+				} else if l.silence(node.Name) >= silentAfter {
 					down++
 				}
+			}
+			if !complete && l.shards.Owns(g.ID) {
+				groupsDown++
 			}
 		}
 		if l.frontList != nil {
@@ -78,6 +91,8 @@ func (m *metrics) observe(c *Catalog) {
 	m.unpublished.Set(unpublished)
 	m.held.Set(held)
 	m.nodesDown.Set(down)
+	m.nodesSlow.Set(slow)
+	m.groupsDown.Set(groupsDown)
 	m.fronts.Set(fronts)
 	m.roundAge.Set(roundAge)
 }

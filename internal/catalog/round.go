@@ -231,13 +231,13 @@ func (l *leader) stalled() string {
 		return reason
 	}
 	if l.shards == nil {
-		return fmt.Sprintf("waiting for the first %d nodes; %d have shown up", l.cfg.Nodes, len(l.spares()))
+		return fmt.Sprintf("waiting for the first %d nodes; %d have shown up: start the rest, or restart the members with a lower --nodes", l.cfg.Nodes, len(l.spares()))
 	}
 	if trouble := l.member.Status().Trouble; trouble != "" {
-		return "the catalog's leader cannot write: " + trouble
+		return "the catalog's leader cannot write, so free or mend the members' disks: " + trouble
 	}
 	if !l.vouched && l.env.Now()-l.since >= stallAfter {
-		return "waiting for a majority of some group to agree with the catalog's log; until then no node answers"
+		return "waiting for a majority of some group to agree with the catalog's log; until then no node answers: start the nodes that are down, or replace them"
 	}
 	if l.open() && l.env.Now()-l.openedAt >= stallAfter {
 		if reason := l.obstacle(); reason != nil {

@@ -1,27 +1,53 @@
 package catalog
 
 import (
-	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
+	"time"
 
 	"github.com/hushdex/hushdex/internal/catalog/placement"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
-func (l *leader) status() control.Status {
+// localStatus returns what any member knows from its log.
+func (c *Catalog) localStatus() control.Status {
 	status := control.Status{
-		Leader: l.cfg.Self, LeaderURL: l.cfg.URL, Format: l.state.Sealing.Format,
-		Committed: l.state.Head, Published: l.state.Published, Stalled: l.stalled(), Closed: l.state.Closed, Rules: l.state.Rules,
-		Map: l.shards, Moving: l.shards != nil && (placement.Moving(l.shards) || l.state.MapAt > l.state.Published),
-		Fronts: l.frontStatuses(), Workers: l.liveWorkers(), Clashes: l.clashes(),
+		Format: c.state.Sealing.Format, Committed: c.state.Head, Published: c.state.Published, Closed: c.state.Closed, Rules: c.state.Rules,
+		Map: c.shards, Moving: c.shards != nil && (placement.Moving(c.shards) || c.state.MapAt > c.state.Published),
 	}
-	consensus := l.member.Status()
+	consensus := c.member.Status()
 	for _, member := range consensus.Members {
 		status.Members = append(status.Members, control.MemberStatus{Addr: member, Up: !slices.Contains(consensus.Silent, member)})
 	}
+	return status
+}
+
+func (c *Catalog) probe() control.Probe {
+	return control.Probe{Status: c.localStatus(), Leads: c.leading(), URL: c.cfg.URL, Trouble: c.unready(c.member.Status())}
+}
+
+// rollCall sends the status once every process has either reported since the
+// request or counts as down, so that one that had died before is never shown as up.
+func (l *leader) rollCall(from caller, asked time.Duration) {
+	now := l.env.Now()
+	switch {
+	case !l.current():
+		l.reply(from, control.NotLeader, []byte(l.member.Leader()))
+	case slices.ContainsFunc(l.followers(), func(s *session) bool { return l.up(s) && s.heardAt < asked }),
+		slices.ContainsFunc(l.workers, func(w joinedWorker) bool { return now-w.heardAt < workerTimeout && w.heardAt < asked }),
+		now-l.since < workerJoinWindow:
+		l.env.After(tickPeriod/2, func() { l.rollCall(from, asked) })
+	default:
+		l.listFronts()
+		l.replyJSON(from, l.status())
+	}
+}
+
+func (l *leader) status() control.Status {
+	status := l.localStatus()
+	status.Leader, status.LeaderURL, status.Stalled = l.cfg.Self, l.cfg.URL, l.stalled()
+	status.Fronts, status.Workers, status.Clashes = l.frontStatuses(), l.liveWorkers(), l.clashes()
 	for _, g := range l.groups() {
 		for _, node := range g.Nodes {
 			status.Nodes = append(status.Nodes, l.nodeStatus(node, g.ID))
@@ -29,6 +55,11 @@ func (l *leader) status() control.Status {
 	}
 	for _, node := range l.spares() {
 		status.Nodes = append(status.Nodes, l.nodeStatus(node, 0))
+	}
+	for _, s := range l.sessions { // a node that cannot even be a spare
+		if s.contradicted && l.latest[s.Node.Name] == s && (l.shards == nil || l.shards.GroupOf(s.Node.Name) == 0) {
+			status.Nodes = append(status.Nodes, l.nodeStatus(s.Node, 0))
+		}
 	}
 	return status
 }
@@ -38,13 +69,18 @@ func (l *leader) nodeStatus(node index.Node, group index.GroupID) control.NodeSt
 	if s := l.latest[node.Name]; s != nil {
 		status.Up, status.Leased, status.Complete = l.up(s), l.leased(s), s.HoldsOwned
 		status.Position, status.Entries, status.DiskBytes, status.Trouble = s.Durable.Position, s.Entries, s.DiskBytes, s.trouble()
+		status.Foreign = s.contradicted && status.Silent < silentAfter
+		if status.Trouble == "" && s.times.slow != 0 {
+			status.Trouble = l.describeSlow(s)
+		}
 	}
 	return status
 }
 
 func (s *session) trouble() string {
 	if s.contradicted {
-		return "its data comes from another log than the catalog's"
+		return "its data comes from another log than the catalog's: check its --catalog, or start it with an empty folder. " +
+			"If that is so of every node, the catalog has lost data, and needs `hushdex catalog restore --reindex`"
 	}
 	return s.Trouble
 }
@@ -70,34 +106,4 @@ func (l *leader) clashes() (clashes []string) {
 		}
 	}
 	return clashes
-}
-
-// readiness is why a member cannot do its job, or empty.
-type readiness struct{ reason atomic.Pointer[string] }
-
-func (r *readiness) set(reason string) { r.reason.Store(&reason) }
-
-// Ready returns nil if the member knows a leader, has caught up, and can write. Any goroutine may call it.
-func (c *Catalog) Ready() error {
-	if reason := *c.readiness.reason.Load(); reason != "" {
-		return errors.New(reason)
-	}
-	return nil
-}
-
-// observe updates the readiness and the gauges.
-func (c *Catalog) observe() {
-	switch status := c.member.Status(); {
-	case status.Trouble != "":
-		c.readiness.set(status.Trouble)
-	case c.mismatched && c.lead == nil:
-		c.readiness.set(c.mismatch())
-	case status.Abstaining:
-		c.readiness.set("this member is catching up")
-	case status.Leader == "" || c.state.Cluster == 0:
-		c.readiness.set("the catalog has no leader")
-	default:
-		c.readiness.set("")
-	}
-	c.metrics.observe(c)
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -143,5 +144,25 @@ func TestAMoveTargetDoesNotVouchForACatalogRolledBackWhole(t *testing.T) {
 		if ready(owners[0]) == nil {
 			t.Fatalf("%s is ready", owners[0].Addr)
 		}
+	})
+}
+
+func TestASlowNodeIsNamedAndNoOther(t *testing.T) {
+	world.ForSeeds(t, 3, func(t *testing.T, w *world.World) {
+		c := clusterWithSpares(t, w, world.Pick(w, []int{3, 6}), 0)
+		slow := world.Pick(w, c.nodes)
+		named := func() (found bool) {
+			for _, n := range c.status.Nodes {
+				if n.Trouble != "" && n.Name != string(slow.Addr) {
+					t.Fatalf("%s is blamed: %s", n.Name, n.Trouble)
+				}
+				found = found || strings.Contains(n.Trouble, "to store each round")
+			}
+			return found
+		}
+		slow.Slowness = 800 * time.Millisecond // each job takes up to this, and so 0.4 s on average
+		c.await("the slow node to be named", named)
+		slow.Slowness = 0
+		c.await("the node to be cleared", func() bool { return !named() })
 	})
 }

@@ -276,6 +276,10 @@ type Status struct {
 	Commit     uint64 `json:"commit"`
 	Applied    uint64 `json:"applied"`
 	LogBytes   int64  `json:"logBytes"`
+	// Awaited lists the members whose silence keeps this one from ending its survey.
+	// MayGoOnWithout is set if naming them in Config.Gone would end it, and the member has a log.
+	Awaited        []loop.Addr `json:"awaited,omitempty"`
+	MayGoOnWithout bool        `json:"mayGoOnWithout,omitempty"`
 	// Trouble says what keeps the member from doing its part, or is empty.
 	Trouble string `json:"trouble,omitempty"`
 }
@@ -287,6 +291,8 @@ func (m *Member) Status() Status {
 		Abstaining: m.incarnation.abstaining, Term: m.term, First: m.First(), Commit: m.log.commit,
 		Applied: m.applier.applied.index, LogBytes: m.log.file.Size(), Trouble: m.trouble(),
 	}
+	s.Awaited = m.awaited()
+	s.MayGoOnWithout = len(s.Awaited) > 0 && !m.incarnation.blank && len(s.Members)-len(s.Awaited) >= m.members.quorum()
 	if m.leader == raft.None || m.leader == m.id {
 		for p := range m.others() {
 			if !m.alive(p) {

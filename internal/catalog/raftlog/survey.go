@@ -122,6 +122,19 @@ func (m *Member) surveyEnough() bool {
 	return answered == n-1 || sound > n-m.members.quorum() || answered+gone == n-1 && n-gone >= m.members.quorum()
 }
 
+// awaited returns the members that have not answered the survey, once it has lasted longer than it does by itself.
+func (m *Member) awaited() (silent []loop.Addr) {
+	if m.node != nil || m.age() < time.Second || m.couldSurvey() && m.age() < promiseGone+time.Second {
+		return nil
+	}
+	for p := range m.others() {
+		if p.answer == nil {
+			silent = append(silent, p.addr)
+		}
+	}
+	return silent
+}
+
 // couldSurvey reports whether enough members are answering for a new incarnation to begin.
 func (m *Member) couldSurvey() bool {
 	answering := 0

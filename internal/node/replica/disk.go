@@ -219,7 +219,7 @@ func (r *Replica) replaceDisk(old *disk) {
 func (d *disk) troubleText() string {
 	for _, q := range [...]loop.Queue{logQueue, storeQueue, importQueue, maintainQueue, scrubQueue} {
 		if err := d.trouble[q]; err != nil {
-			return fmt.Sprintf("%s: %v", q, err)
+			return fmt.Sprintf("%s: %v; free space on its disk, or replace the node", q, err)
 		}
 	}
 	if d.mismatch != nil {

@@ -38,6 +38,19 @@ type MemberStatus struct {
 	Addr loop.Addr `json:"addr"`
 	// Up is set if the leader has heard from the member lately.
 	Up bool `json:"up"`
+	// URL and Trouble come from a Probe.
+	URL     string `json:"url,omitempty"`
+	Trouble string `json:"trouble,omitempty"`
+}
+
+// A Probe is what one member says of itself.
+type Probe struct {
+	// Status has only what the member's log says, which may be out of date.
+	Status
+	Leads bool
+	URL   string
+	// Trouble says why the member is not ready, or is empty.
+	Trouble string
 }
 
 // NodeStatus describes one node.
@@ -54,6 +67,8 @@ type NodeStatus struct {
 	Entries   uint64         `json:"entries"`
 	DiskBytes uint64         `json:"disk_bytes"`
 	Trouble   string         `json:"trouble,omitempty"`
+	// Foreign is set if the node runs, but is not up because its data contradicts the catalog's log.
+	Foreign bool `json:"foreign,omitempty"`
 }
 
 // FrontStatus describes a front that has reported lately.

@@ -15,15 +15,17 @@ import (
 const (
 	// MaxHold is how long the catalog keeps a step waiting for room before it answers ErrBusy.
 	MaxHold = 5 * time.Second
-	// callPatience covers MaxHold and an election.
-	callPatience = MaxHold + 3*time.Second
+	// callTimeout covers MaxHold and an election.
+	callTimeout = MaxHold + 3*time.Second
 
 	clientTick = 100 * time.Millisecond
-	// A leader that has been silent for pingAfter is pinged, and after doubtAfter every member is.
-	pingAfter  = 200 * time.Millisecond
-	doubtAfter = 600 * time.Millisecond
+	// A leader that has been silent for pingAfter is pinged, and after searchAfter every member is.
+	pingAfter   = 200 * time.Millisecond
+	searchAfter = 600 * time.Millisecond
 	// resendAfter is when a request that is safe to repeat counts as lost.
 	resendAfter = time.Second
+	// probeTimeout is how long a member has to answer a probe.
+	probeTimeout = 2 * time.Second
 )
 
 // A Client calls the catalog's leader, wherever that is. Any goroutine may make
@@ -42,6 +44,8 @@ type Client struct {
 
 type call struct {
 	Frame
+	// to is the member that it is for, or empty for the leader.
+	to       loop.Addr
 	done     func(body []byte, err error)
 	deadline time.Duration
 	sent     bool
@@ -55,7 +59,7 @@ func (c *call) repeatable() bool { return c.Kind != Commit && c.Kind != Administ
 func NewClient(env loop.Env, members []loop.Addr) *Client {
 	c := &Client{env: env, members: slices.Clone(members)}
 	env.Post(func() {
-		// A reply meant for an earlier life of this process must match no call.
+		// A reply meant for an earlier incarnation of this process must match no call.
 		c.lastID = env.Rand().Uint64() >> 8
 		loop.Every(env, clientTick, c.tick)
 	})
@@ -74,14 +78,21 @@ func (c *Client) Commit(step Step, done func(Receipt, error)) {
 }
 
 // Query asks the Ledger.
-func (c *Client) Query(query []byte, done func(Answer, error)) {
-	c.call(Query, query, func(body []byte, err error) {
+func (c *Client) Query(query []byte, done func(Answer, error)) { c.call(Query, query, asAnswer(done)) }
+
+// LocalQuery asks one member's Ledger, leader or not. The answer may be out of date.
+func (c *Client) LocalQuery(member loop.Addr, query []byte, done func(Answer, error)) {
+	c.start(&call{Frame: Frame{Kind: LocalQuery, Body: query}, to: member, done: asAnswer(done)}, callTimeout)
+}
+
+func asAnswer(done func(Answer, error)) func([]byte, error) {
+	return func(body []byte, err error) {
 		var answer Answer
 		if err == nil {
 			answer.Published, answer.Reply, err = readPositioned(body)
 		}
 		done(answer, err)
-	})
+	}
 }
 
 // Join keeps w on the roster for the next few seconds. The zero Worker only reads
@@ -90,6 +101,19 @@ func (c *Client) Join(w Worker, done func(Roster, error)) { callJSON(c, Join, w,
 
 // Status describes the cluster.
 func (c *Client) Status(done func(Status, error)) { callJSON(c, Inspect, struct{}{}, done) }
+
+// RollCall is Status, but shows no process as up that had died before the call. It may take two seconds.
+func (c *Client) RollCall(done func(Status, error)) { callJSON(c, RollCall, struct{}{}, done) }
+
+// Probe asks one member about itself.
+func (c *Client) Probe(member loop.Addr, done func(Probe, error)) {
+	c.start(&call{Frame: Frame{Kind: ProbeMember}, to: member, done: asJSON(done)}, probeTimeout)
+}
+
+// Members gives every address at which the client has been told of a member.
+func (c *Client) Members(done func([]loop.Addr, error)) {
+	c.env.Post(func() { done(slices.Clone(c.members), nil) })
+}
 
 // Administer carries out an order, and tells what it has set going. It needs the admin credential.
 func (c *Client) Administer(order Order, done func(string, error)) {
@@ -114,25 +138,33 @@ func callJSON[Reply any](c *Client, kind Kind, request any, done func(Reply, err
 	if err != nil {
 		panic(err) // this package's request types always encode
 	}
-	c.call(kind, body, func(body []byte, err error) {
+	c.call(kind, body, asJSON(done))
+}
+
+func asJSON[Reply any](done func(Reply, error)) func([]byte, error) {
+	return func(body []byte, err error) {
 		var reply Reply
 		if err == nil {
 			err = json.Unmarshal(body, &reply)
 		}
 		done(reply, err)
-	})
+	}
 }
 
 func (c *Client) call(kind Kind, body []byte, done func([]byte, error)) {
+	c.start(&call{Frame: Frame{Kind: kind, Body: body}, done: done}, callTimeout)
+}
+
+func (c *Client) start(pending *call, timeout time.Duration) {
 	c.env.Post(func() {
 		now := c.env.Now()
 		if len(c.calls) == 0 { // silence counts only while a reply is owed
 			c.heardAt = now
 		}
 		c.lastID++
-		pending := &call{Frame: Frame{kind, c.lastID, body}, done: done, deadline: now + callPatience}
+		pending.ID, pending.deadline = c.lastID, now+timeout
 		c.calls = append(c.calls, pending)
-		if c.leader != "" {
+		if c.leader != "" || pending.to != "" {
 			c.send(pending)
 		} else if len(c.calls) == 1 {
 			c.ping(c.members...)
@@ -146,7 +178,7 @@ func (c *Client) send(pending *call) {
 		lane = loop.Bulk
 	}
 	pending.sent, pending.sentAt = true, c.env.Now()
-	c.env.Send(c.leader, lane, pending.Payload())
+	c.env.Send(cmp.Or(pending.to, c.leader), lane, pending.Payload())
 	if !pending.repeatable() {
 		pending.Body = nil
 	}
@@ -161,9 +193,14 @@ func (c *Client) ping(members ...loop.Addr) {
 func (c *Client) tick() {
 	now := c.env.Now()
 	c.failWhere(func(pending *call) bool { return now >= pending.deadline })
+	for _, pending := range c.calls {
+		if pending.to != "" && now-pending.sentAt >= resendAfter {
+			c.send(pending)
+		}
+	}
 	switch silence := now - c.heardAt; {
 	case len(c.calls) == 0:
-	case c.leader == "" || silence >= doubtAfter:
+	case c.leader == "" || silence >= searchAfter:
 		c.ping(c.members...)
 	case silence >= pingAfter:
 		c.ping(c.leader)
@@ -219,7 +256,7 @@ func (c *Client) Receive(m loop.Message) {
 		}
 		return
 	}
-	if reply.ID == 0 && m.From != c.leader && (c.leader == "" || c.env.Now()-c.heardAt >= doubtAfter) {
+	if reply.ID == 0 && m.From != c.leader && (c.leader == "" || c.env.Now()-c.heardAt >= searchAfter) {
 		c.follow(m.From)
 	}
 	if m.From == c.leader {

@@ -18,6 +18,10 @@ const (
 	Inspect
 	Administer
 	Backup
+	RollCall
+	// Any member answers ProbeMember and LocalQuery.
+	ProbeMember
+	LocalQuery
 
 	Done
 	// NotLeader carries the leader's address, if known. The request had no effect.

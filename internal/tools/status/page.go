@@ -2,8 +2,6 @@ package status
 
 import (
 	"context"
-	_ "embed"
-	"html/template"
 	"log/slog"
 	"math"
 	"net"
@@ -27,23 +25,6 @@ const (
 	// maxScrapes bounds the processes that are read at once.
 	maxScrapes = 64
 )
-
-//go:embed page.html
-var pageSource string
-
-var pageTemplate = template.Must(template.New("").Parse(pageSource))
-
-// A view is all that the page shows. It does not change once stored.
-type view struct {
-	At       time.Time
-	Summary  string
-	Problems []string
-	// Unread counts the processes that are missing from the charts.
-	Unread int
-	Span   time.Duration
-	Charts []chart
-	Tables []table
-}
 
 // A page watches a cluster, from the first time that somebody looks.
 type page struct {
@@ -72,6 +53,7 @@ func Serve(ctx context.Context, listener net.Listener, gather func(context.Conte
 	p := &page{gather: gather, wanted: make(chan struct{}), shown: make(chan struct{})}
 	mux := http.NewServeMux()
 	mux.Handle("GET /{$}", p)
+	mux.Handle("GET /{table}", p)
 	server := process.NewHTTPServer(process.RefuseLookups("the status page", mux), slog.Default())
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return process.ServeHTTP(server, listener) })
@@ -91,13 +73,10 @@ func (p *page) watch(ctx context.Context) {
 	var samples []sample
 	var before map[string]reading
 	for {
-		v := &view{At: time.Now()}
 		report, err := p.gather(ctx)
+		v := newView(report, err, p.current.Load())
 		var after map[string]reading
-		if err != nil {
-			v.Problems = []string{err.Error()}
-		} else {
-			v.Summary, v.Problems, v.Tables = report.summary(), report.Problems, report.tables()
+		if err == nil {
 			after, v.Unread = readAll(ctx, report)
 		}
 		s := between(before, after)
@@ -119,9 +98,12 @@ func (p *page) watch(ctx context.Context) {
 	}
 }
 
-// readAll reads the leader, the workers, the fronts and the nodes that are up. It also counts those that do not answer.
+// readAll reads the leader, the workers, the fronts and the nodes that may be up. It also counts those that do not answer.
 func readAll(ctx context.Context, r Report) (map[string]reading, int) {
-	urls := []string{r.LeaderURL}
+	var urls []string
+	if r.Leader != "" {
+		urls = append(urls, r.LeaderURL)
+	}
 	for _, w := range r.Workers {
 		urls = append(urls, w.URL)
 	}
@@ -129,7 +111,7 @@ func readAll(ctx context.Context, r Report) (map[string]reading, int) {
 		urls = append(urls, f.URL)
 	}
 	for _, n := range r.Nodes {
-		if n.Up {
+		if n.Up || r.Leader == "" {
 			urls = append(urls, n.URL)
 		}
 	}
@@ -163,8 +145,13 @@ func (p *page) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case <-r.Context().Done():
 		return
 	}
+	shown, found := p.current.Load().show(r.PathValue("table"), r.URL.Query())
+	if !found {
+		http.NotFound(w, r)
+		return
+	}
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")
 	w.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'")
 	w.Header().Set("Cache-Control", "no-store")
-	_ = pageTemplate.Execute(w, p.current.Load()) // fails only if the browser has gone
+	_ = pageTemplate.Execute(w, shown) // fails only if the browser has gone
 }

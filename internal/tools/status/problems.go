@@ -7,6 +7,133 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
+// maxAlike is how many problems of one kind are spelt out. A zone that is down has hundreds.
+const maxAlike = 3
+
+// A problemList holds problems, each of which says what ends it.
+type problemList []string
+
+func (l *problemList) add(format string, args ...any) { *l = append(*l, fmt.Sprintf(format, args...)) }
+
+// addAlike adds the first few of some problems, and a count of the others, which rest describes.
+func (l *problemList) addAlike(alike problemList, rest string) {
+	if len(alike) > maxAlike+1 {
+		alike = append(alike[:maxAlike], fmt.Sprintf("%d more %s", len(alike)-maxAlike, rest))
+	}
+	*l = append(*l, alike...)
+}
+
+// problems lists what needs the operator, worst first. While it is empty, any one process can be restarted.
+func problems(s control.Status) []string {
+	found := problemList{}
+	if s.Leader == "" {
+		found.add("the catalog has no leader, so nothing is acknowledged and the state of the nodes is unknown")
+		found.addMembers(s)
+		return found
+	}
+	found.addGroups(s)
+	if s.Closed {
+		found.add("lookups are refused while the index is being filled; `hushdex catalog open` ends that once every chain is in")
+	}
+	if s.Stalled != "" {
+		found.add("nothing is being acknowledged: %s", s.Stalled)
+	}
+	found.addAlike(MoveObstacles(s), "moves wait for their groups")
+	found.addAlike(s.Clashes, "names are in use twice")
+	if len(s.Workers) == 0 {
+		found.add("no worker is running, so nothing is ingested: start one")
+	}
+	found.addMembers(s)
+	found.addNodes(s)
+	for _, f := range s.Fronts {
+		if f.Trouble != "" {
+			found.add("front %s: %s", f.Name, f.Trouble)
+		}
+	}
+	return found
+}
+
+func (l *problemList) addMembers(s control.Status) {
+	for _, m := range s.Members {
+		if !m.Up {
+			l.add("catalog member %s is down: start it, with an empty folder if its disk is lost, or run `hushdex catalog replace %[1]s NEW`", m.Addr)
+		} else if m.Trouble != "" {
+			l.add("catalog member %s: %s", m.Addr, m.Trouble)
+		}
+	}
+}
+
+// groupCounts counts the nodes of one group.
+type groupCounts struct{ up, complete, serving int }
+
+func countGroups(s control.Status) map[index.GroupID]groupCounts {
+	groups := map[index.GroupID]groupCounts{}
+	for _, n := range s.Nodes {
+		if !n.Up {
+			continue
+		}
+		g := groups[n.Group]
+		g.up++
+		if n.Complete {
+			g.complete++
+		}
+		if n.Leased {
+			g.serving++
+		}
+		groups[n.Group] = g
+	}
+	return groups
+}
+
+func (l *problemList) addGroups(s control.Status) {
+	if s.Map == nil {
+		return
+	}
+	var lost, refusing, short problemList
+	counts := countGroups(s)
+	for _, g := range s.Map.Groups {
+		switch count := counts[g.ID]; {
+		case !s.Map.Owns(g.ID):
+		case count.complete == 0:
+			lost.add("no node of group %d is serving with all its shards, so its lookups are refused: start one with the folder that it had. "+
+				"If all three are lost, take a backup and run `hushdex catalog restore --reindex`", g.ID)
+		case count.serving == 0 && !s.Closed:
+			refusing.add("no node of group %d is serving, so its lookups may be refused until one has caught up", g.ID)
+		case count.up < g.Majority():
+			short.add("group %d has one node up, and needs two to acknowledge: start another, or run `hushdex group replace NODE`", g.ID)
+		}
+	}
+	l.addAlike(lost, "groups have no complete node")
+	l.addAlike(refusing, "groups have no node that is serving")
+	l.addAlike(short, "groups have one node up")
+}
+
+func (l *problemList) addNodes(s control.Status) {
+	var troubled, down, behind problemList
+	downIn := map[string]bool{}
+	for _, n := range s.Nodes {
+		switch {
+		case (n.Up || n.Foreign) && n.Trouble != "":
+			troubled.add("node %s: %s", n.Name, n.Trouble)
+		case n.Group == 0:
+		case !n.Up:
+			downIn[n.Zone] = true
+			down.add("node %s is down: start it, or give its place to a spare with `hushdex group replace %[1]s`", n.Name)
+		case (!n.Leased || !n.Complete) && !s.Closed && s.Map.Owns(n.Group):
+			behind.add("node %s is catching up; if that lasts, its /ready says why", n.Name)
+		}
+	}
+	l.addAlike(troubled, "nodes are copying or in trouble")
+	where := ""
+	for zone := range downIn {
+		if len(downIn) == 1 && zone != "" {
+			where = ", all in zone " + zone
+		}
+	}
+	l.addAlike(down, "nodes are down"+where)
+	l.addAlike(behind, "nodes are catching up")
+}
+
 // MoveObstacles says what keeps a move from ending, and what the operator can do about it.
 func MoveObstacles(s control.Status) (obstacles []string) {
 	if s.Map == nil {
@@ -16,14 +143,9 @@ func MoveObstacles(s control.Status) (obstacles []string) {
 	for _, shard := range s.Map.Shards {
 		targets[shard.MoveTarget] = true
 	}
-	up := map[index.GroupID]int{}
-	for _, n := range s.Nodes {
-		if n.Up {
-			up[n.Group]++
-		}
-	}
+	counts := countGroups(s)
 	for _, g := range s.Map.Groups {
-		if targets[g.ID] && up[g.ID] < g.Majority() {
+		if targets[g.ID] && counts[g.ID].up < g.Majority() {
 			obstacles = append(obstacles, fmt.Sprintf("the move to group %d waits for a majority of its nodes: start them, "+
 				"give their places to spares with `hushdex group replace NODE`, or give up with `hushdex group cancel`", g.ID))
 		}

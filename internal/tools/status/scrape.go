@@ -34,7 +34,7 @@ type histogram map[float64]float64
 // A reading is one process's counters.
 type reading struct {
 	at                   time.Time
-	started              float64 // tells one life of the process from the next
+	started              float64 // tells one incarnation of the process from the next
 	lookups, hashes      float64
 	latency, acknowledge histogram
 }

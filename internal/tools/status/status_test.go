@@ -2,6 +2,7 @@ package status
 
 import (
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -11,7 +12,7 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
-func TestASampleCountsOnlyGrowthWithinOneLife(t *testing.T) {
+func TestASampleCountsOnlyGrowthWithinOneIncarnation(t *testing.T) {
 	then, now, inf := time.Unix(0, 0), time.Unix(2, 0), math.Inf(1)
 	s := between(map[string]reading{
 		"a":         {at: then, lookups: 1000, latency: histogram{0.01: 0, 0.02: 0, inf: 1000}},
@@ -45,22 +46,22 @@ func TestAChartLeavesGapsAndSurvivesZero(t *testing.T) {
 func TestProblems(t *testing.T) {
 	a, b := index.Node{Name: "a"}, index.Node{Name: "b"}
 	got := problems(control.Status{
-		Members: []control.MemberStatus{{Addr: "m:1", Up: true}, {Addr: "m:2"}},
+		Leader: "m:1", Members: []control.MemberStatus{{Addr: "m:1", Up: true}, {Addr: "m:2"}},
 		Map: &index.Map{
 			Groups: []index.Group{{ID: 1, Nodes: []index.Node{a}}, {ID: 2, Nodes: []index.Node{b}}},
 			Shards: []index.Shard{{Span: index.Span{Last: 9}, Owner: 1}, {Span: index.Span{First: 10, Last: index.Slots - 1}, Owner: 2}},
 		},
 		Nodes: []control.NodeStatus{
-			{Node: a, Group: 1, Up: true, Leased: true, Trouble: "disk full"},
+			{Node: a, Group: 1, Up: true, Leased: true, Complete: true, Trouble: "disk full"},
 			{Node: b, Group: 2, Leased: true},
 			{Node: index.Node{Name: "a spare that has left"}},
 		},
 	})
 	want := []string{
-		"no node of group 2 is serving, so its lookups are refused", "no worker is running, so nothing is ingested",
-		"catalog member m:2 is down", "node a: disk full", "node b is down",
+		"no node of group 2 is serving.*--reindex", "no worker is running.*start one",
+		"catalog member m:2 is down.*catalog replace m:2", "node a: disk full", "node b is down.*group replace b",
 	}
-	if !slices.Equal(got, want) {
+	if !slices.EqualFunc(got, want, func(problem, pattern string) bool { return regexp.MustCompile(pattern).MatchString(problem) }) {
 		t.Errorf("the problems are %q", got)
 	}
 }

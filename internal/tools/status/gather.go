@@ -1,0 +1,149 @@
+package status
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/tools/admin"
+)
+
+// electionTimeout is how long to wait for a leader when no member says that it leads.
+const electionTimeout = 4 * time.Second
+
+// Gather asks the catalog for a Report. Without a leader it reports what the
+// other members know, and leaves Leader empty. It fails if no member answers.
+func Gather(ctx context.Context, catalog *control.Client) (Report, error) {
+	known, err := ledger.Promise(catalog.Members)(ctx)
+	if err != nil {
+		return Report{}, err
+	}
+	members := probes{}
+	members.ask(ctx, catalog, known)
+	asking := ctx
+	if !members.anyLeads() {
+		var cancel context.CancelFunc
+		asking, cancel = context.WithTimeout(ctx, electionTimeout)
+		defer cancel()
+	}
+	cluster, err := ledger.Promise(catalog.RollCall)(asking)
+	queries := ledger.Blocking(catalog)
+	if err != nil {
+		newest := members.newest()
+		if newest == "" || ctx.Err() != nil {
+			return Report{}, cmp.Or(ctx.Err(), withoutDeadline(err))
+		}
+		cluster, queries = leaderless(members[newest].Status), ledger.Blocking(memberQueries{catalog, newest})
+	}
+	members.describe(ctx, catalog, &cluster)
+
+	providers, err := admin.Summaries(ctx, ledger.Client{Catalog: queries})
+	report := newReport(cluster, providers)
+	if err != nil {
+		report.Problems = append(report.Problems, "the providers cannot be listed: "+err.Error())
+	}
+	report.Pin, err = Pin(ctx, cluster)
+	if err != nil {
+		report.NoPin = err.Error()
+	}
+	return report, nil
+}
+
+func withoutDeadline(err error) error {
+	if errors.Is(err, context.DeadlineExceeded) {
+		return control.ErrUnavailable
+	}
+	return err
+}
+
+// probes holds each member's answer, or nil if it gave none.
+type probes map[loop.Addr]*control.Probe
+
+// ask probes the members that were not asked yet, all at once.
+func (p probes) ask(ctx context.Context, catalog *control.Client, members []loop.Addr) {
+	members = slices.DeleteFunc(slices.Clone(members), func(addr loop.Addr) bool { _, asked := p[addr]; return asked })
+	answers := make([]*control.Probe, len(members))
+	var asking sync.WaitGroup
+	for i, addr := range members {
+		asking.Go(func() {
+			if probe, err := ledger.Promise(func(done func(control.Probe, error)) { catalog.Probe(addr, done) })(ctx); err == nil {
+				answers[i] = &probe
+			}
+		})
+	}
+	asking.Wait()
+	for i, addr := range members {
+		p[addr] = answers[i]
+	}
+}
+
+func (p probes) anyLeads() bool {
+	for _, probe := range p {
+		if probe != nil && probe.Leads {
+			return true
+		}
+	}
+	return false
+}
+
+// newest returns the member that has come furthest in the log, or "" if none answered.
+func (p probes) newest() (newest loop.Addr) {
+	for addr, probe := range p {
+		if probe != nil && (newest == "" || probe.Committed > p[newest].Committed) {
+			newest = addr
+		}
+	}
+	return newest
+}
+
+// describe adds what each member says of itself. A leader takes seconds to notice a
+// member's death, and does not know whether one that has restarted can vote yet.
+func (p probes) describe(ctx context.Context, catalog *control.Client, cluster *control.Status) {
+	var addrs []loop.Addr
+	for _, m := range cluster.Members {
+		addrs = append(addrs, m.Addr)
+		if probe := p[m.Addr]; probe != nil && probe.Trouble != "" && cluster.Leader != "" {
+			delete(p, m.Addr) // it may have answered before the election
+		}
+	}
+	p.ask(ctx, catalog, addrs)
+	for i := range cluster.Members {
+		m := &cluster.Members[i]
+		probe := p[m.Addr]
+		if probe != nil {
+			m.URL, m.Trouble = probe.URL, probe.Trouble
+		}
+		if probe != nil && !m.Up && cluster.Leader != "" {
+			m.Trouble = cmp.Or(m.Trouble, "the leader does not hear from it: check the network between them")
+		}
+		m.Up = probe != nil
+	}
+}
+
+// leaderless lists the nodes of a member's shard map. Only a leader knows how they are.
+func leaderless(cluster control.Status) control.Status {
+	if cluster.Map != nil {
+		for _, g := range cluster.Map.Groups {
+			for _, node := range g.Nodes {
+				cluster.Nodes = append(cluster.Nodes, control.NodeStatus{Node: node, Group: g.ID})
+			}
+		}
+	}
+	return cluster
+}
+
+// memberQueries puts the ledger's queries to one member.
+type memberQueries struct {
+	*control.Client
+	member loop.Addr
+}
+
+func (m memberQueries) Query(query []byte, done func(control.Answer, error)) {
+	m.LocalQuery(m.member, query, done)
+}

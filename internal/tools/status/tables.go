@@ -1,0 +1,130 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/proto/control"
+)
+
+// A table is what the text and the page both show.
+type table struct {
+	// Name is its path on the page.
+	Name, Title string
+	Columns     []string
+	Rows        []row
+}
+
+type row struct {
+	Troubled bool
+	// State is also one of the cells. Rows are counted by it.
+	State string
+	Cells []string
+}
+
+const (
+	// maxCell bounds a cell, in runes: a provider's addresses may take 64 KiB.
+	maxCell    = 240
+	maxProblem = 1000
+)
+
+func (t *table) add(troubled bool, state string, values ...any) {
+	r := row{Troubled: troubled, State: state}
+	for _, v := range values {
+		r.Cells = append(r.Cells, cmp.Or(printable(fmt.Sprint(v), maxCell), "-"))
+	}
+	t.Rows = append(t.Rows, r)
+}
+
+// printable escapes whatever could move a terminal's cursor or reorder a line.
+func printable(text string, limit int) string {
+	if runes := []rune(text); len(runes) > limit {
+		text = string(runes[:limit]) + "…"
+	}
+	quoted := strconv.Quote(text)
+	return strings.ReplaceAll(quoted[1:len(quoted)-1], `\"`, `"`)
+}
+
+func (r Report) tables() []table { return []table{r.processTable(), r.nodeTable(), r.providerTable()} }
+
+func (r Report) processTable() table {
+	t := table{Name: "processes", Title: "Catalog, workers and fronts", Columns: []string{"Role", "Name", "State", "URL"}}
+	for _, m := range r.Members {
+		state := "following"
+		switch {
+		case !m.Up:
+			state = "down"
+		case m.Addr == r.Leader:
+			state = "leading"
+		case m.Trouble != "":
+			state = "not ready"
+		}
+		t.add(!m.Up || m.Trouble != "", state, "catalog", m.Addr, state, m.URL)
+	}
+	for _, w := range r.Workers {
+		t.add(false, "ingesting", "ingest", w.Name, "ingesting", w.URL)
+	}
+	for _, f := range r.Fronts {
+		t.add(f.Trouble != "", f.State, "front", f.Name, f.State, f.URL)
+	}
+	return t
+}
+
+func (r Report) nodeTable() table {
+	t := table{Name: "nodes", Title: "Nodes", Columns: []string{"Group", "Share", "Node", "Zone", "State", "Position", "Entries", "Disk", "URL"}}
+	for _, n := range r.Nodes {
+		group, share := "", ""
+		if n.Group != 0 {
+			group, share = fmt.Sprint(n.Group), r.share(n.Group)
+		}
+		if r.Leader == "" {
+			t.add(false, "unknown", group, share, n.Name, n.Zone, "unknown", "", "", "", n.URL)
+			continue
+		}
+		state, detail := nodeState(n), ""
+		if state == "down" {
+			detail = " for " + n.Silent.Round(time.Second).String()
+		}
+		t.add(!n.Up || n.Trouble != "", state, group, share, n.Name, n.Zone, state+detail, n.Position, n.Entries,
+			fmt.Sprintf("%.1f MiB", float64(n.DiskBytes)/(1<<20)), n.URL)
+	}
+	return t
+}
+
+func (r Report) providerTable() table {
+	t := table{Name: "providers", Title: "Providers", Columns: []string{"Provider", "State", "Lag", "Contexts", "Hashes", "Addresses", "Last error"}}
+	for _, p := range r.Providers {
+		t.add(p.LastError != "", p.State, p.ID, p.State, p.Lag, p.Contexts, p.Hashes, strings.Join(p.Addrs, " "), p.LastError)
+	}
+	return t
+}
+
+// share says how much of the key space a group owns, and how much it is copying.
+func (r Report) share(id index.GroupID) string {
+	percent := func(s index.Spans) float64 { return 100 * float64(s.Len()) / index.Slots }
+	owned, wanted := r.Map.Duties(id)
+	if gain := percent(wanted) - percent(owned); gain > 0 {
+		return fmt.Sprintf("%.3g%% + %.3g%%", percent(owned), gain)
+	}
+	return fmt.Sprintf("%.3g%%", percent(owned))
+}
+
+func nodeState(n control.NodeStatus) string {
+	switch {
+	case n.Foreign:
+		return "refused"
+	case !n.Up:
+		return "down"
+	case n.Group == 0:
+		return "spare"
+	case !n.Complete:
+		return "copying"
+	case !n.Leased:
+		return "catching up"
+	}
+	return "serving"
+}
