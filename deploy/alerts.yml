@@ -55,7 +55,7 @@ groups:
         expr: max(hushdex_catalog_nodes_slow) > 0
         for: 5m
         labels: {severity: ticket}
-        annotations: {summary: "A node is much slower than the rest to store each round. hushdex status names it."}
+        annotations: {summary: "A node is much slower than the rest to write to its disk. hushdex status names it."}
       - alert: HushdexDiskFilling
         expr: hushdex_disk_free_bytes / hushdex_disk_size_bytes < 0.2
         for: 15m

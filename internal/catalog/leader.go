@@ -38,8 +38,8 @@ type leader struct {
 	// reshapeAt is when to look next for changes that the map needs.
 	reshapeAt time.Duration
 	workers   []joinedWorker
-	// usualRound is how long a sound node takes to store a round.
-	usualRound time.Duration
+	// usualWriteTime is how long a sound node takes to write a round.
+	usualWriteTime time.Duration
 }
 
 func newLeader(c *Catalog) *leader {

@@ -28,7 +28,7 @@ type session struct {
 	leasedUntil  time.Duration
 	contradicted bool
 	prepareTiming
-	times roundTimes
+	slowDisk bool
 }
 
 // up reports whether s is a node that follows this log and has reported lately.
@@ -56,7 +56,6 @@ func (l *leader) onReport(from loop.Addr, report replication.Report) {
 	s.contradicted = l.state.contradicts(report.Cluster, report.Durable) || l.diverged(s)
 	s.noteAnswer(report.Prepare, s.heardAt)
 	l.latest[report.Node.Name] = s
-	l.stopTiming(s)
 	l.vouched = l.vouched || l.vouchesFor(s)
 
 	switch report.LeaseRequest {
@@ -158,7 +157,6 @@ func (l *leader) notice(s *session) replication.Notice {
 func (l *leader) broadcast() {
 	for _, s := range l.followers() {
 		if l.up(s) {
-			l.startTiming(s)
 			l.tell(s.from, l.notice(s))
 		}
 	}

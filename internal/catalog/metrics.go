@@ -41,7 +41,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		unpublished:     gauge("unpublished_bytes", "Steps in the log and not yet acknowledged. The limit is 64 MiB. Leader only."),
 		held:            gauge("held_bytes", "Steps waiting for room in the log. The limit is 128 MiB. Leader only."),
 		nodesDown:       gauge("nodes_down", "Nodes in groups that are silent. Leader only."),
-		nodesSlow:       gauge("nodes_slow", "Nodes that take much longer than the rest to store each round. Leader only."),
+		nodesSlow:       gauge("nodes_slow", "Nodes that take much longer than the rest to write a round to disk. Leader only."),
 		groupsDown:      gauge("groups_down", "Groups that own shards and have no node that is up and complete. Leader only."),
 		awaited:         gauge("awaited_members", "Members that this one must hear from before it can vote."),
 		fronts:          gauge("fronts", "Fronts that are serving. Leader only."),
@@ -69,7 +69,7 @@ func (m *metrics) observe(c *Catalog) {
 			for _, node := range g.Nodes {
 				if s := l.latest[node.Name]; l.up(s) {
 					complete = complete || s.HoldsOwned
-					if s.times.slow != 0 {
+					if s.slowDisk {
 						slow++
 					}
 				} else if l.silence(node.Name) >= silentAfter {

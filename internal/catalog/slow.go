@@ -4,78 +4,39 @@ import (
 	"fmt"
 	"slices"
 	"time"
-
-	"github.com/hushdex/hushdex/internal/index"
 )
 
+// A node is slow if it takes slowWriteFactor times what is usual to write a round, and
+// slowWriteMargin more. A burst makes every node take longer, and so names none.
 const (
-	// A node is slow if three quarters of its last rounds took twice what is usual,
-	// and slowWriteMargin more. A flush or a burst delays only some rounds, or all nodes.
+	slowWriteFactor = 3
 	slowWriteMargin = 100 * time.Millisecond
-	// timedRounds are kept for each node, of which minTimedRounds are enough to judge it.
-	timedRounds    = 7
-	minTimedRounds = 3
-	// timingsLast is how long the timings of an idle cluster still describe it.
-	timingsLast = 5 * time.Minute
 )
 
-// roundTimes are how long one node took, from being told a target until it reported it.
-type roundTimes struct {
-	// awaited is the target being timed, or 0.
-	awaited index.Position
-	toldAt  time.Duration
-	recent  []time.Duration
-	// slow is the node's time if the last look found it slow, or 0.
-	slow time.Duration
-}
-
-func (t *roundTimes) quartile(n int) time.Duration {
-	return slices.Sorted(slices.Values(t.recent))[len(t.recent)*n/4]
-}
-
-// startTiming notes that s is being told the target.
-func (l *leader) startTiming(s *session) {
-	if t := &s.times; t.awaited == 0 && s.Durable.Position < l.target {
-		t.awaited, t.toldAt = l.target, l.env.Now()
-	}
-}
-
-// stopTiming follows a report of s.
-func (l *leader) stopTiming(s *session) {
-	if t := &s.times; t.awaited != 0 && s.Durable.Position >= t.awaited {
-		t.awaited, t.recent = 0, append(t.recent[max(0, len(t.recent)+1-timedRounds):], l.env.Now()-t.toldAt)
-	}
-}
-
-// findSlowNodes compares one of each node's best recent rounds with the median round of a node
-// that is faster than most. That node is sound even if two of three are slow.
+// findSlowNodes compares each node with one that is faster than most, and so is sound
+// even if two of three are slow. Spares write no entries, and hold up nobody.
 func (l *leader) findSlowNodes() {
-	timed := func(s *session) bool {
-		return l.up(s) && len(s.times.recent) >= minTimedRounds && l.env.Now()-s.times.toldAt < timingsLast
-	}
-	var medians []time.Duration
+	timed := func(s *session) bool { return l.up(s) && s.WriteTime > 0 && s.Entries > 0 }
+	var times []time.Duration
 	for _, s := range l.sessions {
 		if timed(s) {
-			medians = append(medians, s.times.quartile(2))
+			times = append(times, s.WriteTime)
 		}
 	}
-	if len(medians) > 0 {
-		slices.Sort(medians)
-		l.usualRound = medians[len(medians)/4]
+	if len(times) > 0 {
+		slices.Sort(times)
+		l.usualWriteTime = times[len(times)/4]
 	}
 	for _, s := range l.sessions {
-		was := s.times.slow
-		s.times.slow = 0
-		if timed(s) && s.times.quartile(1) > 2*l.usualRound+slowWriteMargin {
-			s.times.slow = s.times.quartile(2)
-		}
-		if was == 0 && s.times.slow != 0 {
+		was := s.slowDisk
+		s.slowDisk = timed(s) && s.WriteTime > slowWriteFactor*l.usualWriteTime+slowWriteMargin
+		if s.slowDisk && !was {
 			l.cfg.Log.Warn("a node is slow", "node", s.Node.Name, "trouble", l.describeSlow(s))
 		}
 	}
 }
 
 func (l *leader) describeSlow(s *session) string {
-	return fmt.Sprintf("it takes %v to store each round where others take %v, which can delay every acknowledgement: "+
-		"check its disk's syncs and its link to the catalog, or replace it", s.times.slow.Round(time.Millisecond), l.usualRound.Round(time.Millisecond))
+	return fmt.Sprintf("its disk is slow: it takes %v to write and sync a round where others take %v, which can delay acknowledgements. "+
+		"Mend the disk, or replace the node", s.WriteTime.Round(time.Millisecond), l.usualWriteTime.Round(100*time.Microsecond))
 }

@@ -69,8 +69,9 @@ func (l *leader) nodeStatus(node index.Node, group index.GroupID) control.NodeSt
 	if s := l.latest[node.Name]; s != nil {
 		status.Up, status.Leased, status.Complete = l.up(s), l.leased(s), s.HoldsOwned
 		status.Position, status.Entries, status.DiskBytes, status.Trouble = s.Durable.Position, s.Entries, s.DiskBytes, s.trouble()
+		status.WriteTime = s.WriteTime
 		status.Foreign = s.contradicted && status.Silent < silentAfter
-		if status.Trouble == "" && s.times.slow != 0 {
+		if status.Trouble == "" && s.slowDisk {
 			status.Trouble = l.describeSlow(s)
 		}
 	}

@@ -156,7 +156,7 @@ func TestASlowNodeIsNamedAndNoOther(t *testing.T) {
 				if n.Trouble != "" && n.Name != string(slow.Addr) {
 					t.Fatalf("%s is blamed: %s", n.Name, n.Trouble)
 				}
-				found = found || strings.Contains(n.Trouble, "to store each round")
+				found = found || strings.Contains(n.Trouble, "its disk is slow")
 			}
 			return found
 		}

@@ -41,7 +41,8 @@ type following struct {
 	// logged is what the write-ahead log holds, oldest first, one item a segment.
 	logged []loggedSegment
 
-	appending bool
+	appending  bool
+	writeTimes writeTimes
 	// refetchAt is when the next fetch may be sent. unanswered counts those sent since the last reply.
 	refetchAt  time.Duration
 	unanswered int
@@ -119,6 +120,7 @@ func (r *Replica) onFeed(feed replication.Feed) {
 	d.appending, d.unanswered, d.trimmed, d.refetchAt, d.mismatch = true, 0, 0, 0, nil
 	var at wal.Location
 	var kept slice
+	began := r.env.Now()
 	r.job(logQueue, func(view store.View) (err error) {
 		feed.Changes, err = r.withoutRepeats(view, feed.Changes)
 		if err != nil {
@@ -139,6 +141,7 @@ func (r *Replica) onFeed(feed replication.Feed) {
 			d.appending, d.refetchAt = false, r.env.Now()+diskRetry
 			return
 		}
+		d.writeTimes.add(began, r.env.Now())
 		r.onLogged(kept, at)
 	})
 }

@@ -115,7 +115,7 @@ func (r *Replica) report(request replication.LeaseRequest) {
 		Node: r.cfg.Node, Cluster: r.cluster, Incarnation: r.lease.incarnation, Serial: r.lease.serial,
 		LeaseRequest: request, Sent: now, Durable: d.durable, Digest: d.digest, Prepare: r.prepared.id,
 		Leased: now < r.lease.until, Paced: now < d.pacedUntil,
-		Entries: uint64(stats.Entries), DiskBytes: uint64(stats.DiskBytes), Trouble: d.troubleText(),
+		Entries: uint64(stats.Entries), DiskBytes: uint64(stats.DiskBytes), Trouble: d.troubleText(), WriteTime: d.writeTimes.median(now),
 	}
 	if ahead.Map != nil {
 		m.MapVersion, m.HoldsOwned, m.HoldsAll = ahead.Map.Version, safe.Includes(ahead.owned), safe.Includes(ahead.wanted)

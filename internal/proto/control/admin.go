@@ -67,6 +67,8 @@ type NodeStatus struct {
 	Entries   uint64         `json:"entries"`
 	DiskBytes uint64         `json:"disk_bytes"`
 	Trouble   string         `json:"trouble,omitempty"`
+	// WriteTime is how long the node usually takes to write and sync a round, or 0 if it is idle.
+	WriteTime time.Duration `json:"write_ns"`
 	// Foreign is set if the node runs, but is not up because its data contradicts the catalog's log.
 	Foreign bool `json:"foreign,omitempty"`
 }

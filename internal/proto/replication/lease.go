@@ -54,6 +54,8 @@ type Report struct {
 	Fronts FrontsDigest
 	// Digest is that of the outcomes through Durable.
 	Digest Digest
+	// WriteTime is how long the node usually takes to write a round to its log, or 0 if it cannot say.
+	WriteTime time.Duration
 }
 
 func (m Report) append(dst []byte) []byte { return m.appendFields(append(dst, kindReport)) }
@@ -65,14 +67,14 @@ func (m Report) appendFields(dst []byte) []byte {
 	dst = codec.AppendBool(codec.AppendBool(codec.AppendUint(dst, m.Prepare), m.Leased), m.Paced)
 	dst = codec.AppendBool(codec.AppendBool(codec.AppendUint(dst, m.MapVersion), m.HoldsOwned), m.HoldsAll)
 	dst = codec.AppendBytes(codec.AppendUint(codec.AppendUint(dst, m.Entries), m.DiskBytes), m.Trouble)
-	return codec.AppendUint(codec.AppendUint(dst, m.Fronts), m.Digest)
+	return codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, m.Fronts), m.Digest), uint64(m.WriteTime))
 }
 
 func readReport(r *codec.Reader) Message {
 	return Report{
 		index.ReadNode(r), codec.Uint[ClusterID](r), codec.Uint[Incarnation](r), r.Uint64(),
 		codec.Uint[LeaseRequest](r), time.Duration(r.Uint64()), ReadMark(r), codec.Uint[PrepareID](r), r.Bool(), r.Bool(),
-		r.Uint64(), r.Bool(), r.Bool(), r.Uint64(), r.Uint64(), r.Text(), codec.Uint[FrontsDigest](r), codec.Uint[Digest](r),
+		r.Uint64(), r.Bool(), r.Bool(), r.Uint64(), r.Uint64(), r.Text(), codec.Uint[FrontsDigest](r), codec.Uint[Digest](r), time.Duration(r.Uint64()),
 	}
 }
 

@@ -33,7 +33,7 @@ func problems(s control.Status) []string {
 	}
 	found.addGroups(s)
 	if s.Closed {
-		found.add("lookups are refused while the index is being filled; `hushdex catalog open` ends that once every chain is in")
+		found.add("lookups are refused while the index is rebuilt after a restore; `hushdex catalog open` ends that once every chain is back")
 	}
 	if s.Stalled != "" {
 		found.add("nothing is being acknowledged: %s", s.Stalled)
