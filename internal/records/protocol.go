@@ -6,6 +6,7 @@ package records
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/codec"
@@ -86,6 +87,11 @@ func (u *update) append(dst []byte) []byte {
 	if u.status != updated {
 		return dst
 	}
+	size := 0
+	for i := range u.contexts {
+		size += recordOverhead + len(u.contexts[i].Sealed)
+	}
+	dst = slices.Grow(dst, size)
 	dst = codec.AppendBool(codec.AppendUint(codec.AppendUint(u.mark.Append(dst), u.lastProvider), u.end), u.complete)
 	dst = codec.AppendList(dst, u.providers, func(p index.Provider, dst []byte) []byte {
 		return codec.AppendBytes(codec.AppendUint(dst, p.Number), p.Sealed)

@@ -46,9 +46,10 @@ type cluster struct {
 	// forgetful holds the last process of each role to lose data, and when it was last seen without it.
 	forgetful map[auth.Role]lapse
 	// floods holds the nodes whose merges are behind a flood of repeats, and how those merges end.
-	floods map[loop.Addr]error
-	tally  tally
-	buffer store.Buffer
+	floods  map[loop.Addr]error
+	tally   tally
+	buffer  store.Buffer
+	holders *holders
 }
 
 type lapse struct {
@@ -106,6 +107,7 @@ func newCluster(t *testing.T, w *world.World, s shape) *cluster {
 		p.Start()
 	}
 	c.keepReading()
+	c.holders = c.startHolders()
 	return c
 }
 

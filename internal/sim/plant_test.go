@@ -62,6 +62,12 @@ var shortcuts = []shortcut{
 		"s.Durable.Position < l.proposed", "s.Durable.Position < l.state.Published"),
 	wrongAnswer("publish as a new leader before old leases end", "catalog/leader.go",
 		"maps.Clone(c.holders), l.since+leaseWait", "maps.Clone(c.holders), l.since"),
+	wrongAnswer("name a context that has changed", "node/scan/scan.go", "m.ContextChanged <= n.held.Mark.Position && ", ""),
+	wrongAnswer("name a provider that has changed", "node/scan/scan.go", "m.ProviderChanged <= n.held.Mark.Position && ", ""),
+	wrongAnswer("name records for a holder from before a restart", "node/replica/records.go", " && m.Position >= version.oldest", ""),
+	wrongAnswer("leave changed contexts out of the feed", "records/serve.go", "if !held.HasContext(g) || room < 0 {", "if true {"),
+	{"name records for a holder from another cluster", "node/scan/scan.go", "if records.Knows(held.Mark) {", "if true {",
+		".", "NameRecords", "WRONG ANSWER"},
 
 	{"vote after a restart without a survey", "catalog/raftlog/survey.go", "return answered == n-1 ||", "return true ||",
 		"../catalog/raftlog", "RandomFaults", "unlike the one committed|both led|was confirmed at"},

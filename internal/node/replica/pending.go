@@ -17,7 +17,9 @@ type pendingChanges struct {
 	// generations and providers have had their record replaced or removed. Both are sorted.
 	generations []index.Generation
 	providers   []index.ProviderNumber
-	aliases     map[string]bool
+	// maybeGenerations and maybeProviders spare most entries a search of those lists.
+	maybeGenerations, maybeProviders residues
+	aliases                          map[string]bool
 	// remapped puts everything in doubt: past a shard map that changes the node's group or its
 	// slots, the node may not get all entries of those that it holds, and its peers may be others.
 	remapped bool
@@ -43,6 +45,12 @@ func newPendingChanges(changes []index.Change) *pendingChanges {
 	pc.added = newHeadSet(runs)
 	slices.Sort(pc.generations)
 	slices.Sort(pc.providers)
+	for _, g := range pc.generations {
+		pc.maybeGenerations.add(uint64(g))
+	}
+	for _, p := range pc.providers {
+		pc.maybeProviders.add(uint64(p))
+	}
 	return pc
 }
 
@@ -55,7 +63,8 @@ func (pc *pendingChanges) touchAnswer(r index.Range, matches []store.Match) bool
 		return false
 	}
 	for i := range matches {
-		if pc.touchRecords(matches[i].Generation, matches[i].Provider) {
+		g, p := matches[i].Generation, matches[i].Provider
+		if (pc.maybeGenerations.has(uint64(g)) || pc.maybeProviders.has(uint64(p))) && pc.touchRecords(g, p) {
 			return true
 		}
 	}
@@ -67,6 +76,12 @@ func (pc *pendingChanges) touchRecords(g index.Generation, p index.ProviderNumbe
 	_, provider := slices.BinarySearch(pc.providers, p)
 	return context || provider
 }
+
+// residues is a set of numbers modulo 1,024.
+type residues [16]uint64
+
+func (s *residues) add(n uint64)      { s[n/64%16] |= 1 << (n % 64) }
+func (s *residues) has(n uint64) bool { return s[n/64%16]>>(n%64)&1 != 0 }
 
 // A headSet holds the first 64 bits of some keys, dealt into equal cells. Keys are uniform,
 // so that takes the place of sorting them, and a lookup reads one short cell.

@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
@@ -180,9 +179,24 @@ func (v *Reading) Scan(r index.Range, limit int, buf *store.Buffer) (more bool, 
 		}
 	}
 	if v.at.hiding {
-		buf.Matches = slices.DeleteFunc(buf.Matches, func(m store.Match) bool { return m.Hidden })
+		buf.Matches = withoutHidden(buf.Matches)
 	}
 	return more, nil
+}
+
+// withoutHidden is slices.DeleteFunc, which would copy each match to test it.
+func withoutHidden(matches []store.Match) []store.Match {
+	kept := 0
+	for i := range matches {
+		if matches[i].Hidden {
+			continue
+		}
+		if kept != i {
+			matches[kept] = matches[i]
+		}
+		kept++
+	}
+	return matches[:kept]
 }
 
 // Prefetch hints that these ranges are about to be passed to Find.

@@ -97,6 +97,11 @@ func (v *Records) Provider(n index.ProviderNumber) (p index.Provider, found bool
 	return v.at.view.Provider(n)
 }
 
+// ProviderChanged is store.View.ProviderChanged.
+func (v *Records) ProviderChanged(n index.ProviderNumber) index.Position {
+	return v.at.view.ProviderChanged(n)
+}
+
 func (v *Records) check(err error) error {
 	if err != nil {
 		return (*Reading)(v).failed(err)

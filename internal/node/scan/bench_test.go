@@ -99,7 +99,9 @@ func (r *rig) serve() {
 		}
 		r.catalog.Publish(r.round())
 	}
-	r.catalog.Commit(r.round())
+	pending := r.round()
+	pending.Providers = nil // which would put one lookup in 25 in doubt, and make the mean look better
+	r.catalog.Commit(pending)
 }
 
 // query draws buckets evenly, which leaves the processor's caches colder than real traffic does.
@@ -142,7 +144,6 @@ func BenchmarkAnswers(b *testing.B) {
 			answers, size := 0, 0
 			r.lookups(b, b.N, batch, held, func(_ lookup.Query, bucket lookup.Bucket) { answers, size = answers+1, size+len(bucket) })
 			b.ReportMetric(float64(size)/float64(max(answers, 1)), "B/answer")
-			b.ReportMetric(100-100*float64(answers)/float64(max(b.N, batch)), "%doubt")
 		}
 	}
 	b.Run("warm-up", node(32, &lookup.Held{}))

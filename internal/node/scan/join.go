@@ -2,6 +2,7 @@ package scan
 
 import (
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/hushdex/hushdex/internal/node/replica"
@@ -66,8 +67,9 @@ func (s *Scanner) join(own *replica.Records, bucket lookup.Bucket, held *lookup.
 	}
 	n := &s.naming
 	n.reset(own, held)
-	if n.held.Mark.Position > own.Position() {
-		markPending(own, named)
+	ahead := n.held.Mark.Position > own.Position()
+	for i := 0; ahead && i < len(named); i++ {
+		markPending(own, &named[i])
 	}
 	if err := s.readWhole(own, named, sizeWithin(budget)); err != nil {
 		return err
@@ -77,6 +79,12 @@ func (s *Scanner) join(own *replica.Records, bucket lookup.Bucket, held *lookup.
 		if e.Context == nil {
 			e.Context, e.ProviderNumber, providerHeld = named[0].Context, named[0].Provider, n.provider(&named[0])
 			named = named[1:]
+		} else if e.Provider == nil {
+			m := store.Match{Provider: e.ProviderNumber, ProviderChanged: own.ProviderChanged(e.ProviderNumber)}
+			if ahead {
+				markPending(own, &m)
+			}
+			providerHeld = n.provider(&m)
 		}
 		if e.Provider == nil && !providerHeld {
 			e.Provider = sealedProvider(own, e.ProviderNumber)
@@ -89,15 +97,11 @@ func (s *Scanner) join(own *replica.Records, bucket lookup.Bucket, held *lookup.
 }
 
 // markPending treats the records that change past own's version as changed at the end of time.
-func markPending(own *replica.Records, matches []store.Match) {
-	const never = 1<<64 - 1
-	for i := range matches {
-		m := &matches[i]
-		if own.Pending(m.Generation, 0) {
-			m.ContextChanged = never
-		}
-		if own.Pending(0, m.Provider) {
-			m.ProviderChanged = never
-		}
+func markPending(own *replica.Records, m *store.Match) {
+	if own.Pending(m.Generation, 0) {
+		m.ContextChanged = math.MaxUint64
+	}
+	if own.Pending(0, m.Provider) {
+		m.ProviderChanged = math.MaxUint64
 	}
 }

@@ -101,6 +101,8 @@ type View interface {
 	Provider(n index.ProviderNumber) (p index.Provider, found bool)
 	// Providers returns every provider's record, in order.
 	Providers() []index.Provider
+	// ProviderChanged returns what a Match tells by that name.
+	ProviderChanged(n index.ProviderNumber) index.Position
 	// LastProvider returns a number that no provider with a record is past.
 	LastProvider() index.ProviderNumber
 	// Retain returns the view with one more Release owed.

@@ -180,6 +180,7 @@ func (n *Node) notify() {
 	n.deliver(replication.Notice{
 		Cluster: n.catalog.Cluster, Incarnation: n.last.Incarnation, Sent: n.last.Sent, LeaseDecision: replication.Granted,
 		Published: n.published(), Target: index.Position(len(n.catalog.log)), Members: []loop.Addr{address},
+		Serial: n.last.Serial, Prepared: index.Position(len(n.catalog.log)), Authoritative: true,
 	})
 }
 

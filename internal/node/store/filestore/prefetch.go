@@ -107,14 +107,10 @@ func (s *segment) prefetch(ranges []keyRange) (sum uint64) {
 // prefetchRecords starts to fetch up to a window of records.
 //
 //go:noinline
-func (v *view) prefetchRecords(locators []*locator) (sum byte) {
-	var found [window]locator
-	for i, l := range locators {
-		found[i] = *l
-	}
+func (v *view) prefetchRecords(locators []locator) (sum byte) {
 	var records [window][]byte
 	for i := range locators {
-		if l := &found[i]; l.place != unsaved {
+		if l := &locators[i]; l.place != unsaved {
 			if f := v.disk.records[l.place].recordFile; f.memory != nil {
 				records[i] = l.in(f.memory)
 			} else if f.useMapping(l.offset) {

@@ -49,35 +49,41 @@ func (t *radix[K, V]) get(k K) *V {
 	}
 }
 
-// getAll is get for up to a window of keys. It descends a level at a time, so
-// that their misses in the processor's cache overlap. Values must start as nil.
-func (t *radix[K, V]) getAll(keys []K, values []*V) {
+// getAll copies the values of up to a window of keys, and returns a bit for each key that has none. It
+// descends a level at a time, in loops that do little else, so that their misses in the processor's cache overlap.
+func (t *radix[K, V]) getAll(keys []K, values *[window]V) (missing uint64) {
+	if t.root == nil {
+		return 1<<len(keys) - 1
+	}
+	// A key that is missing goes on down the first place of each node, which every node has.
 	var nodes [window]*radixNode[V]
-	var next [window]**radixNode[V]
+	var places [window]uint8
 	for i, k := range keys {
-		if uint64(k)>>t.shift>>radixBits == 0 {
-			nodes[i] = t.root
+		nodes[i] = t.root
+		if uint64(k)>>t.shift>>radixBits != 0 {
+			missing |= 1 << i
 		}
 	}
-	for shift := int(t.shift); shift >= 0; shift -= radixBits {
+	for shift := t.shift; ; shift -= radixBits {
+		for i, k := range keys {
+			n := nodes[i%window]
+			bit, at := n.place(uint64(k), shift)
+			if n.present&bit == 0 {
+				missing, at = missing|1<<(i%window), 0
+			}
+			places[i%window] = uint8(at)
+		}
+		if shift == 0 {
+			break
+		}
 		for i, n := range nodes[:len(keys)] {
-			next[i] = nil
-			if n == nil {
-				continue
-			}
-			if bit, at := n.place(uint64(keys[i]), uint(shift)); n.present&bit != 0 && shift == 0 {
-				values[i] = &n.values[at]
-			} else if n.present&bit != 0 {
-				next[i] = &n.children[at]
-			}
-		}
-		for i, child := range next[:len(keys)] {
-			nodes[i] = nil
-			if child != nil {
-				nodes[i] = *child
-			}
+			nodes[i] = n.children[places[i]]
 		}
 	}
+	for i, n := range nodes[:len(keys)] {
+		values[i] = n.values[places[i]]
+	}
+	return missing
 }
 
 func (n *radixNode[V]) ownedBy(e *edit) *radixNode[V] {

@@ -1,7 +1,7 @@
 package filestore
 
 import (
-	"fmt"
+	"errors"
 	"slices"
 
 	"github.com/hushdex/hushdex/internal/index"
@@ -41,16 +41,16 @@ func (v *view) match(b *batch, limit int, buf *store.Buffer) (more bool) {
 	for start := 0; start < len(b.rows); start += window {
 		rows := b.rows[start:min(start+window, len(b.rows))]
 		var generations [window]index.Generation
-		var locators [window]*locator
+		var locators [window]locator
 		for i := range rows {
 			generations[i] = rows[i].generation()
 		}
-		v.contexts.getAll(generations[:len(rows)], locators[:])
+		dead := v.contexts.getAll(generations[:len(rows)], &locators)
 		n := len(buf.Matches)
 		matches, _ := extend(buf.Matches, len(rows))
 		for i := range rows {
 			found := &rows[i]
-			if locators[i] == nil || (start+i > 0 && found.twin(&b.rows[start+i-1])) {
+			if dead>>i&1 != 0 || (start+i > 0 && found.twin(&b.rows[start+i-1])) {
 				continue
 			}
 			if n >= limit && (n == 0 || found.key() != keyOf(matches[n-1].Key[:])) {
@@ -60,7 +60,7 @@ func (v *view) match(b *batch, limit int, buf *store.Buffer) (more bool) {
 			m := &matches[n]
 			found.key().put(&m.Key)
 			m.Generation, m.Value, m.Context = generations[i], found.value(b.data), nil
-			v.describe(m, locators[i])
+			v.describe(m, &locators[i])
 			n++
 		}
 		buf.Matches = matches[:n]
@@ -77,16 +77,15 @@ func (v *view) describe(m *store.Match, l *locator) {
 func (v *view) Describe(matches []store.Match) (allLive bool) {
 	for some := range slices.Chunk(matches, window) {
 		var generations [window]index.Generation
-		var locators [window]*locator
+		var locators [window]locator
 		for i := range some {
 			generations[i] = some[i].Generation
 		}
-		v.contexts.getAll(generations[:len(some)], locators[:])
+		if v.contexts.getAll(generations[:len(some)], &locators) != 0 {
+			return false
+		}
 		for i := range some {
-			if locators[i] == nil {
-				return false
-			}
-			v.describe(&some[i], locators[i])
+			v.describe(&some[i], &locators[i])
 		}
 	}
 	return true
@@ -102,7 +101,7 @@ func (v *view) ReadContexts(matches []store.Match, wanted func(*store.Match) boo
 	for some := range slices.Chunk(matches, window) {
 		var picked [window]*store.Match
 		var generations [window]index.Generation
-		var locators [window]*locator
+		var locators [window]locator
 		n := 0
 		for i := range some {
 			if m := &some[i]; !wanted(m) {
@@ -117,12 +116,12 @@ func (v *view) ReadContexts(matches []store.Match, wanted func(*store.Match) boo
 		if n == 0 {
 			continue
 		}
-		v.contexts.getAll(generations[:n], locators[:])
-		if i := slices.Index(locators[:n], nil); i >= 0 {
-			return size, fmt.Errorf("generation %d is not live", generations[i])
+		if v.contexts.getAll(generations[:n], &locators) != 0 {
+			return size, errors.New("a generation whose record is wanted is not live")
 		}
 		v.prefetchRecords(locators[:n])
-		for i, l := range locators[:n] {
+		for i := range n {
+			l := &locators[i]
 			record, err := v.record(generations[i], l, &buf.Scratch)
 			if err != nil {
 				return size, err

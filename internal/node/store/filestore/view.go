@@ -67,6 +67,13 @@ func (s *summary) Provider(n index.ProviderNumber) (index.Provider, bool) {
 	return index.Provider{}, false
 }
 
+func (s *summary) ProviderChanged(n index.ProviderNumber) index.Position {
+	if p := s.providers.get(n); p != nil {
+		return p.changed
+	}
+	return 0
+}
+
 func (s *summary) LastProvider() index.ProviderNumber { return s.lastProvider }
 
 func (s *summary) Providers() []index.Provider {
@@ -96,8 +103,8 @@ func (v *view) record(g index.Generation, l *locator, scratch *[]byte) (record [
 	return record[:l.size:l.size], nil
 }
 
-func (v *view) context(g index.Generation, l *locator) (index.Context, error) {
-	record, err := v.record(g, l, new([]byte))
+func (v *view) context(g index.Generation, l *locator, scratch *[]byte) (index.Context, error) {
+	record, err := v.record(g, l, scratch)
 	if err != nil {
 		return index.Context{}, err
 	}
@@ -128,7 +135,7 @@ func (v *view) Alias(alias []byte) (index.Context, bool, error) {
 	}
 	for _, found := range b.rows {
 		if l := v.contexts.get(found.generation()); l != nil {
-			if c, err := v.context(found.generation(), l); err != nil || bytes.Equal(c.Alias, alias) {
+			if c, err := v.context(found.generation(), l, new([]byte)); err != nil || bytes.Equal(c.Alias, alias) {
 				return c, err == nil, err
 			}
 		}
@@ -137,11 +144,13 @@ func (v *view) Alias(alias []byte) (index.Context, bool, error) {
 }
 
 func (v *view) Contexts(after index.Generation, limit int) (list []index.Context, err error) {
+	var scratch []byte
+	list = make([]index.Context, 0, min(limit, v.contexts.len))
 	for g, l := range v.contexts.from(min(after, maxGeneration) + 1) {
 		if len(list) >= limit {
 			break
 		}
-		c, err := v.context(g, l)
+		c, err := v.context(g, l, &scratch)
 		if err != nil {
 			return nil, err
 		}

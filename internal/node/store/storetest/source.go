@@ -126,6 +126,7 @@ func (s *Source) change(m Model) (c index.Change) {
 	for _, i := range s.Perm(aliases * 3 / 2)[:s.IntN(4)] {
 		s.generation += 1 + index.Generation(s.IntN(1+s.IntN(2)*s.IntN(2)*s.IntN(3000)))
 		record := index.Context{Generation: s.generation, Provider: pick(s, m.providers, s.provider), Sealed: s.bytes(s.IntN(150))}
+		record.Class = index.Class(i % (index.MaxClasses + 1))
 		if _, known := m.providers[record.Provider]; known && i < aliases {
 			record.Alias = alias(i)
 			if old, held := m.holder(record.Alias); held {
@@ -135,7 +136,7 @@ func (s *Source) change(m Model) (c index.Change) {
 		c.Contexts = append(c.Contexts, record)
 	}
 	if record, live := m.contexts[pick(s, m.contexts, s.generation)]; live && s.IntN(2) == 0 && !slices.Contains(replaced, record.Generation) {
-		record.Sealed = s.bytes(s.IntN(150))
+		record.Sealed, record.Class = s.bytes(s.IntN(150)), index.Class(s.IntN(index.MaxClasses+1))
 		c.Contexts = append(c.Contexts, record)
 	}
 	for range s.IntN(4) {
