@@ -21,6 +21,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -31,6 +32,7 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
+	"github.com/hushdex/hushdex/internal/records"
 	"github.com/hushdex/hushdex/internal/route"
 )
 
@@ -41,6 +43,9 @@ const (
 	DefaultMaxPrefixBits = 32
 	DefaultTimeout       = 5 * time.Second
 )
+
+// GatewayRecordsBytes is the Options.RecordsBytes of `hushdex gateway`. It has room for about 1.8 million contexts.
+const GatewayRecordsBytes = 256 << 20
 
 // MaxCandidates bounds Options.Candidates.
 const MaxCandidates = 4096
@@ -72,6 +77,10 @@ type Options struct {
 	Exact bool
 	// AllContexts asks for every context of a provider, instead of its newest 64.
 	AllContexts bool
+	// RecordsBytes, if not 0, is how much memory the client may fill with a copy of the index's sealed records, which it
+	// downloads and follows in the background. Answers are then a tenth of the size. It is worth it from some
+	// hundred thousand lookups on. It does nothing with a relay, where the copy's version would mark the reader.
+	RecordsBytes int
 	// OnlyGivenURLs keeps the client from the other nodes that the index names.
 	// It does so anyway if the given URLs are not nodes', as with a load balancer.
 	OnlyGivenURLs bool
@@ -86,26 +95,31 @@ type Client struct {
 	options Options
 	given   []*target
 	opener  opener
-	pin     *ohttp.Pin // or nil
-	relay   *relay     // or nil
+	pin     *ohttp.Pin    // or nil
+	relay   *relay        // or nil
+	records *records.Copy // or nil
+	// largeOpeners has a place for each large answer that may be opened at once.
+	largeOpeners chan struct{}
 
-	// router has no table until the index has described itself. keys and mapVersion are set before it.
-	router           *route.Router[lookup.Query]
-	keys, mapVersion atomic.Uint64
+	// router has no table until the index has described itself. keys is set before it.
+	router *route.Router[lookup.Query]
+	keys   atomic.Uint64
 
-	mu        sync.Mutex
-	parked    []*call // waiting for the first layout
-	fetching  bool
-	fetchedAt time.Time
+	mu         sync.Mutex
+	parked     []*call // waiting for the first layout
+	fetching   bool
+	fetchedAt  time.Time
+	mapVersion uint64
 
-	life    context.Context
-	end     context.CancelFunc
-	pending atomic.Int64  // lookups
-	drained chan struct{} // gets a value when the last lookup of a closed client ends
-	ownPool *http.Transport
+	life      context.Context
+	end       context.CancelFunc
+	pending   atomic.Int64  // lookups
+	drained   chan struct{} // gets a value when the last lookup of a closed client ends
+	ownPool   *http.Transport
+	following sync.WaitGroup
 }
 
-// New returns a client for the index at one or more find URLs. It makes no request yet.
+// New returns a client for the index at one or more find URLs. It makes no request yet, unless it is to keep records.
 func New(urls []string, o Options) (*Client, error) {
 	switch {
 	case len(urls) == 0 && o.Relay == "":
@@ -114,13 +128,15 @@ func New(urls []string, o Options) (*Client, error) {
 		return nil, fmt.Errorf("the number of candidates must be from 1 to %d", MaxCandidates)
 	case o.MaxPrefixBits < 0 || o.MaxPrefixBits > index.KeyBits:
 		return nil, fmt.Errorf("the longest prefix must be from 1 to %d bits", index.KeyBits)
+	case o.RecordsBytes < 0:
+		return nil, errors.New("the size of the copy of the records must not be negative")
 	case o.Timeout < 0:
 		return nil, errors.New("the timeout must be positive")
 	}
 	o.Candidates = cmp.Or(o.Candidates, DefaultCandidates)
 	o.MaxPrefixBits = cmp.Or(o.MaxPrefixBits, DefaultMaxPrefixBits)
 	o.Timeout = cmp.Or(o.Timeout, DefaultTimeout)
-	c := &Client{options: o, drained: make(chan struct{}, 1)}
+	c := &Client{options: o, drained: make(chan struct{}, 1), largeOpeners: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))}
 	c.router = route.New(route.Config[lookup.Query]{Send: c.send})
 	if o.Transport == nil {
 		// HTTP/1.1 costs both ends less than HTTP/2, and a large answer holds up no other request.
@@ -158,12 +174,25 @@ func New(urls []string, o Options) (*Client, error) {
 		c.given = append(c.given, c.router.NewTarget(strings.TrimRight(raw, "/")))
 	}
 	c.life, c.end = context.WithCancel(context.Background())
+	if o.RecordsBytes > 0 && c.relay == nil {
+		c.records = records.NewCopy(o.RecordsBytes)
+		c.following.Go(c.followRecords)
+	}
 	return c, nil
 }
 
 // Find returns every record for a multihash, which for a CID is its Hash().
 // No records and no error means that nobody has the content.
 func (c *Client) Find(ctx context.Context, hash multihash.Multihash) ([]Record, error) {
+	return c.find(ctx, hash, c.options.AllContexts)
+}
+
+// FindAllContexts is Find as if Options.AllContexts were set.
+func (c *Client) FindAllContexts(ctx context.Context, hash multihash.Multihash) ([]Record, error) {
+	return c.find(ctx, hash, true)
+}
+
+func (c *Client) find(ctx context.Context, hash multihash.Multihash, all bool) ([]Record, error) {
 	type result struct {
 		records []Record
 		err     error
@@ -172,7 +201,7 @@ func (c *Client) Find(ctx context.Context, hash multihash.Multihash) ([]Record, 
 		return nil, err
 	}
 	done := make(chan result, 1)
-	c.FindAsync(hash, func(records []Record, err error) { done <- result{records, err} })
+	c.begin(newLookup(c, hash, all, func(records []Record, err error) { done <- result{records, err} }))
 	select {
 	case r := <-done:
 		return r.records, r.err
@@ -185,7 +214,10 @@ func (c *Client) Find(ctx context.Context, hash multihash.Multihash) ([]Record, 
 // calls done exactly once, on any goroutine and perhaps before it returns. Other
 // lookups wait while done runs. The caller may reuse hash at once.
 func (c *Client) FindAsync(hash multihash.Multihash, done func([]Record, error)) {
-	l := newLookup(c, hash, done)
+	c.begin(newLookup(c, hash, c.options.AllContexts, done))
+}
+
+func (c *Client) begin(l *call) {
 	switch pending := c.pending.Add(1); {
 	case c.life.Err() != nil:
 		l.finish(nil, ErrClosed)
@@ -207,6 +239,7 @@ func (c *Client) Close() {
 	}
 	c.signalDrained() // for another Close
 	c.router.Wait()
+	c.following.Wait()
 	if c.ownPool != nil {
 		c.ownPool.CloseIdleConnections()
 	}

@@ -23,6 +23,8 @@ const (
 	maxLayoutSize = 8 << 20
 	// refreshEvery is the least time between two fetches of a layout that is merely old.
 	refreshEvery = time.Second
+	// maxLayoutAge is how soon a client learns of fronts that have come and gone, which change no map.
+	maxLayoutAge = 30 * time.Second
 	// askNextAfter is how long one URL has to give the layout before the next is asked too.
 	askNextAfter = 25 * time.Millisecond
 	// askAgainAfter is the same wait once every URL has been asked.
@@ -90,12 +92,10 @@ func (c *Client) learn(h lookup.Header, from string) {
 	if keys := c.keys.Load(); h.Keys > 0 && (h.Keys/3 > keys/2 || h.Keys/2 < keys/3) {
 		c.keys.Store(h.Keys)
 	}
-	if h.MapVersion > c.mapVersion.Load() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		if time.Since(c.fetchedAt) > refreshEvery {
-			c.refresh([]string{from})
-		}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if age := time.Since(c.fetchedAt); age > maxLayoutAge || age > refreshEvery && h.MapVersion > c.mapVersion {
+		c.refresh([]string{from})
 	}
 }
 
@@ -112,7 +112,7 @@ func (c *Client) refresh(sources []string) {
 			if c.router.Table() == nil {
 				c.keys.Store(layout.Keys)
 			}
-			c.mapVersion.Store(layout.MapVersion)
+			c.mapVersion = layout.MapVersion
 			c.router.SetTable(c.newTable(layout))
 		}
 		parked := c.parked
@@ -167,7 +167,7 @@ func (c *Client) firstLayout(sources []string) (lookup.Layout, error) {
 }
 
 func (c *Client) fetchLayout(ctx context.Context, url string) (layout lookup.Layout, err error) {
-	response, err := c.roundTrip(ctx, http.MethodGet, url, lookup.LayoutPath, nil)
+	response, err := c.roundTrip(ctx, http.MethodGet, url, lookup.LayoutPath, lookup.ContentType, nil)
 	if err != nil {
 		return layout, err
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"fmt"
 	"math"
 	"time"
 
@@ -21,14 +22,15 @@ type call struct {
 	key      index.Key
 	done     func([]Record, error)
 	deadline time.Time
+	all      bool
 	room     [34]byte // holds the usual hash
 
 	first   route.Call[lookup.Query]
 	resized bool
 }
 
-func newLookup(c *Client, hash []byte, done func([]Record, error)) *call {
-	l := &call{client: c, done: done, deadline: time.Now().Add(c.options.Timeout)}
+func newLookup(c *Client, hash []byte, all bool, done func([]Record, error)) *call {
+	l := &call{client: c, done: done, all: all, deadline: time.Now().Add(c.options.Timeout)}
 	l.hash = append(l.room[:0], hash...)
 	l.key = l.hash.Second().Key()
 	return l
@@ -54,7 +56,7 @@ func (c *Client) prefixBitsFor(keys float64) uint8 {
 }
 
 func (l *call) query(bits uint8) lookup.Query {
-	return lookup.Query{Key: index.Bucket(l.key, int(bits)).First, Bits: bits, All: l.client.options.AllContexts}
+	return lookup.Query{Key: index.Bucket(l.key, int(bits)).First, Bits: bits, All: l.all}
 }
 
 func (l *call) start() { l.send(&l.first) }
@@ -67,19 +69,25 @@ func (l *call) send(routed *route.Call[lookup.Query]) {
 	c.router.Start(routed)
 }
 
-// answer takes an answer that no other replica would better. An entry that does not open
-// is final: a retry would tell a server that damages one candidate which one was wanted.
-func (l *call) answer(format index.Format, a lookup.Answer) {
-	switch {
-	case a.Status == lookup.OK:
-		l.finish(l.client.opener.open(format, l.hash, l.key, a.Entries))
-	case !l.resized && l.client.prefixBits() > l.first.Query.Bits:
-		// The index has grown since the prefix was cut, as the refusal itself has just said.
-		l.resized = true
-		l.send(new(route.Call[lookup.Query]))
-	default:
-		l.finish(nil, ErrTooLarge)
+// open ends the lookup with its bucket. An entry that does not open is final:
+// a retry would tell a server that damages one candidate which one was wanted.
+func (l *call) open(found *candidates, room *[]lookup.Entry) {
+	entries, err := found.of(l.key, room)
+	if err != nil {
+		l.finish(nil, fmt.Errorf("%w: %w", ErrBadAnswer, err))
+		return
 	}
+	l.finish(l.client.opener.open(found.format, l.hash, l.key, entries))
+}
+
+// tooLarge asks again if the index has grown since the prefix was cut, as the refusal itself has just said.
+func (l *call) tooLarge() {
+	if l.resized || l.client.prefixBits() <= l.first.Query.Bits {
+		l.finish(nil, ErrTooLarge)
+		return
+	}
+	l.resized = true
+	l.send(new(route.Call[lookup.Query]))
 }
 
 // Fail implements route.Caller.

@@ -5,6 +5,7 @@ import (
 	"crypto/subtle"
 	"encoding/binary"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync/atomic"
 
@@ -49,6 +50,8 @@ type opened struct {
 const (
 	// maxRemembered bounds the cost of one remembered context, and so the opener's memory.
 	maxRemembered = 8 << 10
+	// yieldEvery lets other lookups go on while a key with thousands of entries is opened on one core.
+	yieldEvery = 128
 	// maxOpened bounds the cost of one answer. Entries share records, so a small answer can open to a vast one.
 	maxOpened = 256 << 20
 )
@@ -75,6 +78,9 @@ func (o *opener) open(format index.Format, h seal.ContentHash, key index.Key, en
 		found, err := o.records(secret, e)
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrBadAnswer, err)
+		}
+		if i%yieldEvery == yieldEvery-1 {
+			runtime.Gosched()
 		}
 		spent += cost(e, found)
 		if spent > maxOpened {

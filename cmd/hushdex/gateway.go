@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"net"
 
 	"github.com/spf13/cobra"
@@ -12,8 +13,9 @@ import (
 
 func init() {
 	var (
-		index  indexFlags
-		listen string
+		index      indexFlags
+		listen     string
+		recordsMiB int
 	)
 	cmd := &cobra.Command{
 		Use:   "gateway --index URL",
@@ -28,17 +30,15 @@ It serves /routing/v1/providers/{cid}, /cid/{cid} and /multihash/{hash}.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			process.SurviveHangup()
+			if recordsMiB < 0 || recordsMiB > 1<<20 {
+				return fmt.Errorf("--records-mib %d: want 0 to %d", recordsMiB, 1<<20)
+			}
+			index.options.RecordsBytes = recordsMiB << 20
 			providers, err := client.New(index.urls, index.options)
 			if err != nil {
 				return err
 			}
 			defer providers.Close()
-			index.options.AllContexts = true
-			contexts, err := client.New(index.urls, index.options)
-			if err != nil {
-				return err
-			}
-			defer contexts.Close()
 
 			listener, err := net.Listen("tcp", listen)
 			if err != nil {
@@ -48,10 +48,11 @@ It serves /routing/v1/providers/{cid}, /cid/{cid} and /multihash/{hash}.`,
 			if !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
 				cmd.PrintErrln("Requests from other machines carry their CIDs over the network in the clear.")
 			}
-			return gateway.Gateway{Providers: providers.Find, Contexts: contexts.Find}.Serve(cmd.Context(), listener)
+			return gateway.Gateway{Providers: providers.Find, Contexts: providers.FindAllContexts}.Serve(cmd.Context(), listener)
 		},
 	}
 	index.add(cmd)
 	cmd.Flags().StringVar(&listen, "listen", "127.0.0.1:7390", "`HOST:PORT` to serve on")
+	cmd.Flags().IntVar(&recordsMiB, "records-mib", client.GatewayRecordsBytes>>20, "`MiB` of memory for a copy of the index's sealed records, which makes answers a tenth of the size; 0 keeps none")
 	root.AddCommand(cmd)
 }

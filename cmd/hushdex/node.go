@@ -3,12 +3,16 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
+	"net/netip"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"github.com/hushdex/hushdex/internal/front"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica"
 	"github.com/hushdex/hushdex/internal/node/serve"
@@ -32,15 +36,23 @@ shard map has that name, even with an empty --dir, and otherwise as a spare.`,
 }
 
 // addNodeCommand adds a command that runs a node or a front.
-func addNodeCommand(command *cobra.Command, front bool) {
+func addNodeCommand(command *cobra.Command, isFront bool) {
 	command.Args = cobra.NoArgs
 	common := process.AddFlags(command.Flags(), auth.Node)
 	zone := command.Flags().String("zone", "", "the failure zone of this machine; a group takes its nodes from different zones")
-	command.RunE = func(cmd *cobra.Command, _ []string) error { return runNode(cmd.Context(), common, *zone, front) }
+	proxies := command.Flags().StringSlice("trusted-proxy", nil,
+		"address or `CIDR` of a load balancer whose X-Forwarded-For says who a reader is, so that each gets a share of its own")
+	command.RunE = func(cmd *cobra.Command, _ []string) error {
+		return runNode(cmd.Context(), common, *zone, isFront, *proxies)
+	}
 	root.AddCommand(command)
 }
 
-func runNode(ctx context.Context, common *process.Flags, zone string, front bool) error {
+func runNode(ctx context.Context, common *process.Flags, zone string, isFront bool, proxies []string) error {
+	trusted, err := parseNetworks(proxies)
+	if err != nil {
+		return fmt.Errorf("--trusted-proxy: %w", err)
+	}
 	p, err := common.Start()
 	if err != nil {
 		return err
@@ -48,12 +60,18 @@ func runNode(ctx context.Context, common *process.Flags, zone string, front bool
 	defer p.Close()
 	shards, err := replica.Open(p.Loop, replica.Config{
 		Node:  index.Node{Name: p.Name, Zone: zone, Mesh: string(p.Mesh), URL: p.URL},
-		Front: front, Catalog: p.Catalog, FS: vfs.Default, Dir: p.Dir, OpenStore: filestore.Open, Log: p.Log, Metrics: p.Metrics,
+		Front: isFront, Catalog: p.Catalog, FS: vfs.Default, Dir: p.Dir, OpenStore: filestore.Open, Log: p.Log, Metrics: p.Metrics,
 	})
 	if err != nil {
 		return err
 	}
-	server := serve.New(serve.Config{Name: p.Name, Replica: shards, Network: p.Loop, Metrics: p.Metrics, Log: p.Log})
+	local := serve.New(serve.Config{Replica: serve.ReplicaOf(shards), Network: p.Loop, Metrics: p.Metrics, Log: p.Log})
+	server := front.New(front.Config{
+		Name: p.Name, URL: p.URL, Replica: shards, Local: local, Network: p.Loop, TrustedProxies: trusted, Metrics: p.Metrics, Log: p.Log,
+	})
+	if p.TLS != nil {
+		front.ConfigureTLS(p.TLS)
+	}
 	p.Handle(loop.FollowProtocol, shards.Receive)
 	p.HandleDirect(loop.ForwardProtocol, server.Receive)
 	public := func(operator http.Handler) process.Server { return server.NewHTTPServer(operator) }
@@ -63,5 +81,21 @@ func runNode(ctx context.Context, common *process.Flags, zone string, front bool
 		time.Sleep(resignGrace)
 	}})
 	server.Close()
+	local.Close()
 	return errors.Join(err, shards.Close())
+}
+
+// parseNetworks takes CIDR prefixes and single addresses.
+func parseNetworks(texts []string) (networks []netip.Prefix, err error) {
+	for _, text := range texts {
+		if address, err := netip.ParseAddr(text); err == nil {
+			text = fmt.Sprintf("%s/%d", address, address.BitLen())
+		}
+		network, err := netip.ParsePrefix(strings.TrimSpace(text))
+		if err != nil {
+			return nil, fmt.Errorf("%q is neither an address nor a network such as 10.0.0.0/24", text)
+		}
+		networks = append(networks, network)
+	}
+	return networks, nil
 }

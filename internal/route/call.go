@@ -25,6 +25,8 @@ type Call[Q comparable] struct {
 	Slot     index.Slot
 	Deadline time.Time
 	Caller   Caller
+	// QueueLimit, if set, refuses the lookup as overloaded rather than add it to a standing queue that is longer.
+	QueueLimit time.Duration
 
 	finished atomic.Bool
 
@@ -63,6 +65,8 @@ func (r *Router[Q]) try(c *Call[Q], within reach) (sent bool, whyNot error) {
 		return false, ErrOverloaded
 	case to == nil || r.believesSilence(c) && to.down.Load():
 		return false, ErrRefused
+	case c.QueueLimit > 0 && c.tries == 0 && to.standingQueue() > c.QueueLimit:
+		return false, ErrOverloaded
 	}
 	c.tried[c.tries] = to
 	c.open |= 1 << c.tries

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/hushdex/hushdex/internal/index"
 )
 
 var (
@@ -176,5 +178,12 @@ func (r *Router[Q]) takeActive(targets []*Target[Q]) []*Target[Q] {
 func (r *Router[Q]) overlapped(now time.Duration) {
 	if !r.paced.Load() && int64(now) >= r.pacingRestsUntil.Load() {
 		r.paced.Store(true)
+	}
+}
+
+// Probe sends a request without lookups to the target that a lookup for slot would go to, unless it had one lately.
+func (r *Router[Q]) Probe(slot index.Slot) {
+	if t, _ := r.Table().pick(slot, nil, soundReplica); t != nil {
+		t.probe()
 	}
 }

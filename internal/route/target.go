@@ -22,6 +22,12 @@ const (
 	// With manyRequests under way, a target gets another only if it has spoken since its last.
 	manyRequests = 1024
 
+	// A queue stands once every request has waited queuedAfter more than the quickest ever did, for standsAfter.
+	// With under longQueue lookups at the target, the wait is not of their making, and refusing them would not help.
+	queuedAfter = 5 * time.Millisecond
+	standsAfter = 200 * time.Millisecond
+	longQueue   = 128
+
 	// A target that is passed over is probed each probeEvery, or each probeSilentEvery if it has not spoken since the last.
 	probeEvery       = 100 * time.Millisecond
 	probeSilentEvery = 500 * time.Millisecond
@@ -43,6 +49,8 @@ type Target[Q comparable] struct {
 	throttle throttle
 	// usual is a moving average of the nanoseconds to a first word. Changing it needs mu.
 	usual atomic.Int64
+	// standing is the wait in the target's standing queue, or 0.
+	standing atomic.Int64
 	// probeAt is the earliest time for the next probe. Changing it needs mu.
 	probeAt atomic.Int64
 
@@ -54,11 +62,13 @@ type Target[Q comparable] struct {
 	// unheard counts the requests sent since the target last spoke, and awaited is when the first of them was.
 	unheard           int
 	awaited, launched time.Duration
+	// quickest is the least time to a first word, and unqueued is when one last came about as quickly.
+	quickest, unqueued time.Duration
 }
 
 // NewTarget returns a target for this router's tables.
 func (r *Router[Q]) NewTarget(addr string) *Target[Q] {
-	return &Target[Q]{Addr: addr, router: r, launched: -time.Hour}
+	return &Target[Q]{Addr: addr, router: r, launched: -time.Hour, quickest: time.Hour}
 }
 
 // Load returns how many lookups are queued for the target or await its answer.
@@ -193,10 +203,31 @@ func (t *Target[Q]) hear(r *Request[Q], well bool) {
 	if !r.heard {
 		r.heard = true
 		// A thaw ends requests that are seconds old. Each may raise the average only so far.
-		t.usual.Add(int64(min(time.Since(r.sentAt), r.hedgeAfter)-t.Delay()) / 8)
+		t.measure(min(time.Since(r.sentAt), r.hedgeAfter), now)
 		t.probeAt.Store(min(t.probeAt.Load(), int64(now+probeEvery)))
 	}
 	t.flush(now)
+}
+
+// measure takes the time to a first word. It needs mu.
+func (t *Target[Q]) measure(took, now time.Duration) {
+	t.usual.Add(int64(took-t.Delay()) / 8)
+	t.quickest = min(t.quickest, took)
+	if took-t.quickest < queuedAfter || t.Load() < longQueue {
+		t.unqueued = now
+	}
+	if now-t.unqueued < standsAfter {
+		t.standing.Store(0)
+	} else {
+		t.standing.Store(int64(t.Delay() - t.quickest))
+	}
+}
+
+func (t *Target[Q]) standingQueue() time.Duration {
+	if t.Load() < longQueue {
+		return 0
+	}
+	return time.Duration(t.standing.Load())
 }
 
 func (t *Target[Q]) end(r *Request[Q]) {

@@ -2,222 +2,163 @@ package serve
 
 import (
 	"errors"
-	"iter"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica"
-	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/node/scan"
+	"github.com/hushdex/hushdex/internal/proto/forward"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
-// A scanner is the reusable memory of one pass over a reading.
-type scanner struct {
-	buf     store.Buffer
+const (
+	// LargeAt is the budget, in entries, past which a lookup is large. It then costs as much as 60 usual ones.
+	LargeAt = 2048
+	// stride is how many lookups are prefetched together, and answered between two looks at the clock.
+	stride = 32
+)
+
+// A Batch is lookups of one asker, which arrived before any of them is read. Only its replies'
+// statuses say what became of them: lookup.Unavailable if this replica cannot answer, and perhaps forward.Large.
+type Batch struct {
+	Queries []forward.Query
+	Held    *lookup.Held
+	Arrived time.Time
+	// Limit is how long the asker's lookups may wait while the server sheds load.
+	Limit time.Duration
+	Sink  Sink
+}
+
+// A Sink takes replies, whose IDs are places in Batch.Queries. Their buckets are only lent.
+type Sink interface {
+	// Now takes a reply during Read, and returns false if it has no room for another.
+	Now(lookup.Reply) bool
+	// Later takes replies that had to wait, on another goroutine and perhaps after Read has returned.
+	// It must not block. More is set if further calls follow at once.
+	Later(r lookup.Reply, more bool)
+}
+
+// A reader is the reusable memory of one pass over a reading.
+type reader struct {
+	scanner scan.Scanner
+	writer  lookup.BucketWriter
+	bucket  []byte
 	ranges  [stride]index.Range
-	entries []lookup.Entry
 }
 
-var scanners = sync.Pool{New: func() any { return new(scanner) }}
+var readers = sync.Pool{New: func() any { return new(reader) }}
 
-// stride is how many lookups are prefetched together, and answered between two looks at the clock.
-const stride = 32
-
-// misses are the lookups that a reading could not answer.
-type misses struct {
-	doubts, elsewhere []int
-	answered          int
-}
-
-func (m *misses) answer(x *exchange, a lookup.Answer, err error) {
-	switch {
-	case err == nil:
-		x.answer(a)
-		m.answered++
-	case errors.Is(err, replica.ErrInDoubt):
-		m.doubts = append(m.doubts, a.ID)
-	default:
-		m.elsewhere = append(m.elsewhere, a.ID)
-	}
-}
-
-// doubtful reports whether the rest of a request should wait for the catalog unread. While
-// a large provider's record is changing, nearly every bucket is in doubt, and would be read twice.
-func (m *misses) doubtful() bool { return len(m.doubts) >= 2 && 4*len(m.doubts) >= m.answered }
-
-// pursue takes lookups in doubt to the catalog, and other misses to peers.
-func (s *Server) pursue(x *exchange, m misses) {
-	s.metrics.read.Add(float64(m.answered))
-	if len(m.doubts) > 0 {
-		s.settle(len(m.doubts), func(v reading, err error) {
-			if ids := slices.DeleteFunc(m.doubts, func(id int) bool { return !x.awaits(id) }); err == nil {
-				s.read(x, ids, v, false)
-			} else {
-				s.relay(x, ids)
-			}
-		})
-	}
-	if len(m.elsewhere) > 0 {
-		s.relay(x, m.elsewhere)
-	}
-}
-
-// read answers lookups from v and releases it. The first reading of a request may shed or put off some.
-func (s *Server) read(x *exchange, ids []int, v reading, first bool) {
-	scan := scanners.Get().(*scanner)
-	var missed misses
-	for i, id := range ids {
-		// A slow disk makes a queue inside one request.
-		if first && i > 0 && i%stride == 0 && s.gate.late(x.arrived, time.Now()) {
-			x.refuse(ids[i:], lookup.Overloaded)
-			break
-		}
-		if i%stride == 0 && !missed.doubtful() {
-			next := ids[i:min(i+stride, len(ids))]
-			for j, id := range next {
-				scan.ranges[j] = x.lookups[id].Range
-			}
-			v.Prefetch(scan.ranges[:len(next)])
-		}
-		if l := &x.lookups[id]; first && s.crowded(l) {
-			s.queueCrowded(x, id)
-		} else if missed.doubtful() {
-			missed.doubts = append(missed.doubts, id)
-		} else {
-			status, err := s.find(scan, v, l)
-			missed.answer(x, lookup.Answer{ID: id, Status: status, Entries: scan.entries}, err)
-		}
-	}
-	if first {
-		v.Answered(len(ids), time.Since(x.arrived))
-	}
-	v.Release()
-	scanners.Put(scan)
-	s.pursue(x, missed)
-}
-
-// glance lends use the answer to a reader's lone lookup, if that is small, is admitted and is here. Then
-// it needs no exchange, which would cost more than the scan. Otherwise it returns false, and the caller must ask.
-func (s *Server) glance(l *query, arrived time.Time, use func([]lookup.Entry)) bool {
-	if s.crowded(l) {
-		return false
-	}
-	v, err := s.source.begin()
+// Read answers b.Queries from the one at from, up to the one before to or until the sink is full, and returns where
+// it stopped. behind says that other replicas would serve the asker better.
+func (s *Server) Read(b *Batch, from, to int) (next int, behind bool) {
+	v, err := s.replica.Begin()
 	if err != nil {
-		return false
+		for id := from; id < to; id++ {
+			b.Sink.Now(lookup.Reply{ID: id, Status: lookup.Unavailable})
+		}
+		return to, true
 	}
 	defer v.Release()
-	scan := scanners.Get().(*scanner)
-	defer scanners.Put(scan)
-	if l.sheddable() && (s.open.Load() >= maxOpen || !s.gate.admit(1, arrived, time.Now())) {
-		return false
-	}
-	if status, err := s.find(scan, v, l); err != nil || status != lookup.OK || len(scan.entries) >= crowdedAt {
-		return false
-	}
-	use(scan.entries)
-	s.metrics.read.Inc()
-	s.metrics.results[lookup.OK].Inc()
-	s.metrics.seconds.Observe(time.Since(arrived).Seconds())
-	return true
-}
-
-// settle gets a reading that is never in doubt for some lookups, and passes it to then, which may block.
-func (s *Server) settle(lookups int, then func(reading, error)) {
-	s.metrics.asked.Add(float64(lookups))
-	asked := time.Now()
-	s.source.settle(func(v reading, err error) {
-		s.metrics.settling.Observe(time.Since(asked).Seconds())
-		if !s.spawn(func() { then(v, err) }) && err == nil {
-			v.Release()
+	r := readers.Get().(*reader)
+	defer readers.Put(r)
+	var inDoubt []int
+	answered, late := 0, false
+	next = from
+	for room := true; room && next < to; next++ {
+		if (next-from)%stride == 0 && !late && to-from > 1 {
+			// A slow disk makes a queue inside one batch.
+			late = next > from && time.Since(b.Arrived) > 2*b.Limit && s.Gate.Shedding(time.Now())
+			r.prefetch(v, b.Queries[next:min(next+stride, to)])
 		}
-	})
-}
-
-// find leaves a lookup's entries in scan.entries.
-func (s *Server) find(scan *scanner, v reading, l *query) (lookup.Status, error) {
-	scan.entries = scan.entries[:0]
-	switch {
-	case l.kind == byAlias:
-		c, found, err := v.Alias(l.alias)
-		if found {
-			scan.entries = append(scan.entries, lookup.Entry{Context: c.Sealed})
+		q, reply, doubt := &b.Queries[next], lookup.Reply{Status: lookup.Overloaded}, false
+		if !late || !q.Sheddable() {
+			reply, doubt = r.answer(v, q, b.Held, LargeAt)
 		}
-		return lookup.OK, err
-	case l.kind == sample:
-		_, err := v.Find(l.Range, sampleKeys, &scan.buf)
-		for matches := range byKey(scan.buf.Matches) {
-			scan.entries = append(scan.entries, lookup.Entry{Key: matches[0].Key})
-		}
-		return lookup.OK, err
-	case s.census.expectedKeys(l.Range) > 2*lookup.MaxCandidates:
-		return lookup.TooLarge, nil
-	}
-	more, err := v.Find(l.Range, lookup.MaxCandidates+1, &scan.buf)
-	if err != nil || more {
-		return lookup.TooLarge, err
-	}
-	var crowded []index.Key
-	for matches := range byKey(scan.buf.Matches) {
-		if len(matches) >= crowdedAt {
-			crowded = append(crowded, matches[0].Key)
-		}
-		if len(matches) > lookup.MaxContexts && l.kind == newestContexts {
-			scan.addNewest(v, matches)
+		if doubt {
+			inDoubt = append(inDoubt, next)
 			continue
 		}
-		for i := range matches {
-			scan.add(v, &matches[i], false)
+		if reply.Status == lookup.OK {
+			answered++
 		}
+		reply.ID = next
+		room = b.Sink.Now(reply)
 	}
-	if len(crowded) > 0 || s.crowd.meets(l.Range) {
-		s.crowd.note(l.Range, crowded)
+	s.read.Add(float64(answered))
+	v.Answered(next-from, time.Since(b.Arrived))
+	if len(inDoubt) > 0 {
+		s.readAgain(b, inDoubt)
 	}
-	return lookup.OK, nil
+	return next, v.Sparse()
 }
 
-// byKey yields the matches of each key.
-func byKey(matches []store.Match) iter.Seq[[]store.Match] {
-	return func(yield func([]store.Match) bool) {
-		for len(matches) > 0 {
-			n := 1
-			for n < len(matches) && matches[n].Key == matches[0].Key {
-				n++
+// readAgain answers lookups in doubt once the published position is known.
+func (s *Server) readAgain(b *Batch, ids []int) {
+	s.readIndex(len(ids), func(v Reading) {
+		r := readers.Get().(*reader)
+		defer readers.Put(r)
+		for i, id := range ids {
+			reply := lookup.Reply{Status: lookup.Unavailable}
+			if v != nil {
+				reply, _ = r.answer(v, &b.Queries[id], b.Held, LargeAt)
 			}
-			if !yield(matches[:n]) {
-				return
+			if reply.Status == lookup.OK {
+				s.read.Inc()
 			}
-			matches = matches[n:]
+			reply.ID = id
+			b.Sink.Later(reply, i+1 < len(ids))
 		}
-	}
-}
-
-func (scan *scanner) add(v reading, m *store.Match, more bool) {
-	scan.entries = append(scan.entries, lookup.Entry{
-		Key: m.Key, Value: m.Value, Context: m.Context, Provider: v.Provider(m.Provider), More: more,
 	})
 }
 
-// addNewest adds one key's matches, which are oldest first, up to lookup.MaxContexts for each provider.
-func (scan *scanner) addNewest(v reading, matches []store.Match) {
-	type tally struct{ total, seen int }
-	tallies := map[index.ProviderNumber]*tally{}
-	for i := range matches {
-		t := tallies[matches[i].Provider]
-		if t == nil {
-			t = new(tally)
-			tallies[matches[i].Provider] = t
+// readIndex lends then a reading in which nothing is in doubt, or nil if there is none. Unless it is nil, then may block.
+func (s *Server) readIndex(lookups int, then func(Reading)) {
+	s.asked.Add(float64(lookups))
+	asked := time.Now()
+	s.replica.ReadIndex(func(v Reading, err error) {
+		s.askingSeconds.Observe(time.Since(asked).Seconds())
+		if err != nil {
+			then(nil)
+		} else if !s.spawn(func() { defer v.Release(); then(v) }) {
+			v.Release()
+			then(nil)
 		}
-		t.total++
+	})
+}
+
+func (r *reader) prefetch(v Reading, queries []forward.Query) {
+	for i := range queries {
+		r.ranges[i] = queries[i].Range()
 	}
-	scan.entries = slices.Grow(scan.entries, min(len(matches), len(tallies)*lookup.MaxContexts))
-	for i := range matches {
-		t := tallies[matches[i].Provider]
-		t.seen++
-		if t.total-t.seen < lookup.MaxContexts {
-			scan.add(v, &matches[i], t.total > lookup.MaxContexts)
-		}
+	v.Prefetch(r.ranges[:len(queries)])
+}
+
+// answer takes a budget as scan.Scanner.Append does. The reply's bucket lasts until the next call.
+func (r *reader) answer(v Reading, q *forward.Query, held *lookup.Held, budget int) (reply lookup.Reply, inDoubt bool) {
+	var err error
+	if q.ByAlias {
+		r.bucket, err = r.appendAlias(r.bucket[:0], v, q.Alias)
+	} else {
+		r.bucket, err = v.Append(r.bucket[:0], &r.scanner, q.Query, held, budget)
 	}
+	switch {
+	case err == nil:
+		return lookup.Reply{Bucket: r.bucket}, false
+	case errors.Is(err, scan.ErrOverBudget):
+		return lookup.Reply{Status: forward.Large}, false
+	case errors.Is(err, scan.ErrTooLarge):
+		return lookup.Reply{Status: lookup.TooLarge}, false
+	}
+	return lookup.Reply{Status: lookup.Unavailable}, errors.Is(err, replica.ErrInDoubt)
+}
+
+func (r *reader) appendAlias(dst []byte, v Reading, alias forward.Alias) ([]byte, error) {
+	c, found, err := v.Alias(alias[:])
+	if found {
+		r.writer.Begin(dst, 0)
+		r.writer.Add(&lookup.Entry{Context: c.Sealed, Provider: []byte{}})
+		dst = r.writer.End()
+	}
+	return dst, err
 }

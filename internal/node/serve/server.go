@@ -1,90 +1,109 @@
-// Package serve answers lookups on a node: from its replica when the reading
-// rule allows, and otherwise from the node's peers. It never sees plaintext.
+// Package serve answers lookups from a node's own replica, for the node's front
+// and for other processes. It never forwards one, and never sees plaintext.
 package serve
 
 import (
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica"
-	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/node/scan"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
-// Config is what a Server needs of its node.
-type Config struct {
-	// Name is the node's name in the shard map.
-	Name    string
-	Replica *replica.Replica
-	Network loop.Network
-	Metrics prometheus.Registerer
-	Log     *slog.Logger
+// A Replica is the part of a replica.Replica that lookups use. Tests put in one that fails on demand.
+type Replica interface {
+	Begin() (Reading, error)
+	ReadIndex(done func(Reading, error))
+	KeyEstimate() uint64
 }
 
-// A source is the part of a replica that lookups use. Tests put in one that fails on demand.
-type source interface {
-	begin() (reading, error)
-	settle(done func(reading, error))
-	Map() *index.Map
-}
-
-// A reading is a replica.Reading.
-type reading interface {
-	Find(r index.Range, maxKeys int, buf *store.Buffer) (more bool, err error)
+// A Reading is a replica.Reading.
+type Reading interface {
+	// Append is s.Append on this reading.
+	Append(dst []byte, s *scan.Scanner, q lookup.Query, held *lookup.Held, budget int) ([]byte, error)
 	Prefetch([]index.Range)
-	Provider(index.ProviderNumber) []byte
 	Alias(alias []byte) (c index.Context, found bool, err error)
 	Sparse() bool
 	Answered(lookups int, took time.Duration)
 	Release()
 }
 
-type replicaSource struct{ *replica.Replica }
+// ReplicaOf returns r as a Replica.
+func ReplicaOf(r *replica.Replica) Replica { return realReplica{r} }
 
-func (r replicaSource) begin() (reading, error) { return r.Begin() }
+type realReplica struct{ *replica.Replica }
 
-func (r replicaSource) settle(done func(reading, error)) {
-	r.ReadIndex(func(v *replica.Reading, err error) { done(v, err) })
+func (r realReplica) Begin() (Reading, error) {
+	v, err := r.Replica.Begin()
+	return realReading{v}, err
 }
 
-// A Server is the lookup side of one node.
-type Server struct {
-	name      string
-	source    source
-	log       *slog.Logger
-	metrics   *metrics
-	forwarder *forwarder
-	gate      gate
-	lastMap   atomic.Pointer[index.Map]
-	crowd     crowd
-	census    census
+func (r realReplica) ReadIndex(done func(Reading, error)) {
+	r.Replica.ReadIndex(func(v *replica.Reading, err error) { done(realReading{v}, err) })
+}
 
-	// open counts the lookups under way, and held the bytes of large answers that are not yet sent.
-	open, held atomic.Int64
+type realReading struct{ *replica.Reading }
+
+func (v realReading) Append(dst []byte, s *scan.Scanner, q lookup.Query, held *lookup.Held, budget int) ([]byte, error) {
+	return s.Append(dst, v.Reading, q, held, budget)
+}
+
+// Config is what a Server needs of its node.
+type Config struct {
+	Replica Replica
+	Network loop.Network
+	Metrics prometheus.Registerer
+	Log     *slog.Logger
+}
+
+// A Server is the lookup side of one replica.
+type Server struct {
+	// Gate is for all the lookups that this process works on.
+	Gate admission.Gate
+
+	replica Replica
+	network loop.Network
+	log     *slog.Logger
+	large   largeQueue
+
+	read, asked, queued prometheus.Counter
+	askingSeconds       prometheus.Histogram
 
 	mu     sync.Mutex
 	closed bool
 	tasks  sync.WaitGroup
 }
 
-// New returns a Server. It handles a find URL, and must be given the node's loop.ForwardProtocol messages.
-func New(c Config) *Server { return newServer(c, replicaSource{c.Replica}) }
+// Seconds are the buckets of the histograms of lookups' times.
+var Seconds = []float64{.00025, .001, .0025, .005, .01, .02, .04, .1, .25, 1, 3}
 
-func newServer(c Config, source source) *Server {
-	s := &Server{name: c.Name, source: source, log: c.Log}
-	s.metrics = newMetrics(c.Metrics, s)
-	s.forwarder = newForwarder(s, c.Network)
-	return s
+// New returns a Server. It must be given the node's requests of loop.ForwardProtocol.
+func New(c Config) *Server {
+	factory := promauto.With(c.Metrics)
+	counter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	return &Server{
+		replica: c.Replica, network: c.Network, log: c.Log,
+		read:   counter("hushdex_lookups_read_total", "Lookups answered from this node's replica, for readers and peers."),
+		asked:  counter("hushdex_lookups_asked_total", "Lookups that had to ask the catalog. Divide by hushdex_lookups_read_total for their share."),
+		queued: counter("hushdex_lookups_crowded_total", "Lookups put in the queue for those that read thousands of entries."),
+		askingSeconds: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "hushdex_lookup_asking_seconds", Buckets: Seconds,
+			Help: "Time that lookups in doubt waited for the catalog's word, and for the store to reach it.",
+		}),
+	}
 }
 
-// Close waits for the work that requests left behind. After it, and after the
-// last HTTP request, the server holds no reading of the replica.
+// Close waits for the work that requests left behind. Afterwards the server holds no reading of the replica.
 func (s *Server) Close() {
 	s.mu.Lock()
 	s.closed = true
@@ -100,21 +119,4 @@ func (s *Server) spawn(f func()) bool {
 		s.tasks.Go(f)
 	}
 	return !s.closed
-}
-
-// shardMap returns the last map seen, or nil. A replica that starts again with an empty
-// store forgets its map, while answers read before that still need their format.
-func (s *Server) shardMap() *index.Map {
-	if m := s.source.Map(); m != nil && m != s.lastMap.Load() {
-		s.lastMap.Store(m)
-	}
-	return s.lastMap.Load()
-}
-
-func (s *Server) header() lookup.Header {
-	m := s.shardMap()
-	if m == nil {
-		return lookup.Header{}
-	}
-	return lookup.Header{Format: m.Format, MapVersion: m.Version, Keys: s.census.keys.Load()}
 }

@@ -1,11 +1,14 @@
-package serve
+package front
 
 import (
+	"bufio"
 	"encoding/base64"
 	"encoding/hex"
 	"fmt"
 	"io"
 	"net/http"
+	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 
@@ -74,8 +77,8 @@ func TestStockEndpointsReturnEveryContextOrAnError(t *testing.T) {
 	if lines := strings.Count(string(body), "\n"); lines != len(c.matches) {
 		t.Errorf("%d of %d entries", lines, len(c.matches))
 	}
-	node.held.Add(maxHeld + 1) // as if slow readers held all the room for large answers
-	defer node.held.Add(-maxHeld - 1)
+	node.connections.held.Add(maxHeld + 1) // as if slow readers held all the room for large answers
+	defer node.connections.held.Add(-maxHeld - 1)
 	node.wantGet(hashPath, "", 429, "overloaded")
 	node.wantGet("/encrypted/multihash/"+base58.Encode(absentHash), "", 404, "")
 }
@@ -99,21 +102,25 @@ func TestPlaintextIsRefusedAndNotLogged(t *testing.T) {
 func TestOverloadShedsOnlyFirstRequests(t *testing.T) {
 	c := newTestCluster(t, index.IPNI)
 	node := c.nodes[0]
-	node.open.Add(maxOpen)
-	defer node.open.Add(-maxOpen)
+	node.forwarder.open.Add(maxForwarded + 1)
+	defer node.forwarder.open.Add(-maxForwarded - 1)
 	node.wantGet(hashPath, "", 429, "overloaded")
 	node.wantGet(storedRecord, "", 200, `{"EncryptedMetadata":"`+b64("metadata")+"\"}\n")
 	if r := node.post(low); r.StatusCode != http.StatusTooManyRequests || r.Header.Get("Retry-After") == "" || node.lookUp(low)[0].Status != lookup.Overloaded {
 		t.Errorf("got %s", r.Status)
 	}
-	c.nodes[3].wantTruth(low) // by way of node 0's peers
+	c.nodes[3].wantTruth(low)
 }
 
 func TestBadNativeRequests(t *testing.T) {
-	c := newTestCluster(t, index.Compact)
+	testBadNativeRequests(t, newTestCluster(t, index.Compact))
+	testBadNativeRequests(t, newSecureCluster(t, index.Compact))
+}
+
+func testBadNativeRequests(t *testing.T, c *testCluster) {
 	url := c.nodes[0].url + lookup.LookupPath
 	for body, code := range map[string]int{
-		"": 400, "\x02\x00": 400, "\x01\x01\x04\xff": 400, "\x01\x00": 200, strings.Repeat("\x01", lookup.MaxRequestSize+1): 413,
+		"": 400, "\x03\x00": 400, "\x01\x01\x04\xff": 400, "\x01\x00": 200, strings.Repeat("\x01", lookup.MaxRequestSize+1): 413,
 		string(lookup.AppendRequest(nil, make([]lookup.Query, lookup.MaxQueries+1))): 400,
 	} {
 		if r := c.do(http.MethodPost, url, "", []byte(body)); r.StatusCode != code {
@@ -133,4 +140,62 @@ func FuzzParseSecondHash(f *testing.F) {
 			t.Errorf("accepted %x", h)
 		}
 	})
+}
+
+func TestHTTP2GetsTheSameAnswers(t *testing.T) {
+	c := newSecureCluster(t, index.IPNI)
+	queries := c.fill(5000)
+	c.crowdOut(26000)
+	if r := c.nodes[0].post(high); r.ProtoMajor != 2 {
+		t.Errorf("got %s", r.Proto)
+	}
+	c.nodes[0].wantTruth(slices.Repeat(queries, 10)...)
+	c.nodes[3].wantTruth(low)
+	c.nodes[0].wantGet("/encrypted/multihash/"+base58.Encode(absentHash), "", 404, "")
+}
+
+func TestWhoARequestIsFrom(t *testing.T) {
+	s := &Server{trustedProxies: []netip.Prefix{netip.MustParsePrefix("10.0.0.0/24")}}
+	for _, c := range []struct{ peer, forwardedFor, want string }{
+		{"192.0.2.1", "198.51.100.7", "192.0.2.1"},
+		{"10.0.0.1", "", "10.0.0.1"},
+		{"10.0.0.1", "198.51.100.7", "198.51.100.7"},
+		{"10.0.0.1", "203.0.113.9, 198.51.100.7", "198.51.100.7"},
+		{"10.0.0.1", "203.0.113.9,2001:db8::1, 10.0.0.2", "2001:db8::1"},
+		{"10.0.0.1", "unknown", "10.0.0.1"},
+	} {
+		got := s.reader(&connection{address: netip.MustParseAddr(c.peer)}, func() string { return c.forwardedFor })
+		if got.Address.String() != c.want || (got.Connection != nil) != (c.want == c.peer) {
+			t.Errorf("%+v: got %+v", c, got)
+		}
+	}
+}
+
+func TestAStoppingServerDropsNoRequest(t *testing.T) {
+	c := newTestCluster(t, index.Compact)
+	node := c.nodes[0]
+	conn := node.dial()
+	in := bufio.NewReader(conn)
+	ask := func() (closes bool) {
+		t.Helper()
+		sendRequest(conn, low)
+		r, err := http.ReadResponse(in, nil)
+		if err != nil || r.StatusCode != http.StatusOK {
+			t.Fatal(r, err)
+		}
+		defer r.Body.Close()
+		return r.Close
+	}
+	if ask() {
+		t.Error("the connection was not kept")
+	}
+	stopped := make(chan error)
+	go func() { stopped <- node.public.Shutdown(t.Context()) }()
+	c.eventually("the server is stopping", node.public.stopping.Load)
+	if !ask() {
+		t.Error("the reader was not told to leave")
+	}
+	if err := <-stopped; err != nil {
+		t.Error(err)
+	}
 }

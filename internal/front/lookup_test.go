@@ -1,26 +1,31 @@
-package serve
+package front
 
 import (
-	"encoding/json"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/node/serve"
 	"github.com/hushdex/hushdex/internal/node/store"
-	"github.com/hushdex/hushdex/internal/platform/codec"
 	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/proto/forward"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
+	"github.com/hushdex/hushdex/internal/route"
 )
 
 var (
 	low        = lookup.Query{Key: index.Key{0x00}, Bits: 8}
 	high       = lookup.Query{Key: index.Key{0xf0}, Bits: 8}
 	everything = lookup.Query{}
+	// certain is never in doubt.
+	certain = lookup.Query{Key: index.Key{0x10}, Bits: 8}
 )
 
 func TestAnyNodeAnswersAnyLookupThroughFaults(t *testing.T) {
@@ -43,21 +48,37 @@ func TestAnyNodeAnswersAnyLookupThroughFaults(t *testing.T) {
 	}
 }
 
-func TestARequestFullOfDoubtIsNotReadTwice(t *testing.T) {
-	c := newTestCluster(t, index.Compact)
-	c.fill(500)
-	var scans atomic.Int64
-	count := func(r index.Range) {
-		if r == low.Range() {
-			scans.Add(1)
+func TestLookupsInDoubtHoldUpNoOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newQuietCluster(t, index.Compact)
+		c.fill(500)
+		for _, n := range c.nodes[:3] {
+			n.inDoubt.Store(true)
+			n.readIndexTakes.Store(int64(800 * time.Millisecond))
 		}
-	}
-	c.nodes[0].beforeFind.Store(&count)
-	c.nodes[0].inDoubt.Store(true)
-	c.nodes[0].wantTruth(slices.Repeat([]lookup.Query{low}, 100)...)
-	if n := scans.Load(); n > 102 {
-		t.Errorf("%d scans for 100 lookups", n)
-	}
+		queries := append(slices.Repeat([]lookup.Query{low}, 10), certain, high)
+		for _, n := range []*testNode{c.nodes[0], c.nodes[3]} {
+			began, times := time.Now(), make([]time.Duration, len(queries))
+			x := n.newExchange(asker{conn: new(connection), arrived: began}, len(queries), lookup.Held{}, &visitor{visit: func(a lookup.Answer) {
+				if a.Status != lookup.OK {
+					t.Errorf("got %v", a.Status)
+				}
+				times[a.ID] = time.Since(began)
+			}})
+			for i, q := range queries {
+				x.batch.Queries[i].Query = q
+			}
+			x.advance()
+			if x.answered != 2 || time.Since(began) > 2*linger {
+				t.Errorf("node %s had %d answers after %v", n.name, x.answered, time.Since(began))
+			}
+			for !x.done() {
+				x.advance()
+			}
+			x.close()
+		}
+		time.Sleep(time.Minute)
+	})
 }
 
 func TestAnswersKeepTheirFormatWhenTheReplicaForgetsItsMap(t *testing.T) {
@@ -110,7 +131,7 @@ func TestLostGroupIsRefusedAndResumes(t *testing.T) {
 func TestSlowPeerIsNotTakenForDown(t *testing.T) {
 	c := newTestCluster(t, index.Compact)
 	c.fill(500)
-	stall := func(index.Range) { time.Sleep(downAfter + 2*probeEvery) }
+	stall := func(index.Range) { time.Sleep(route.DownAfter + 200*time.Millisecond) }
 	for _, n := range c.nodes[3:] {
 		n.beforeFind.Store(&stall)
 	}
@@ -122,28 +143,28 @@ func TestLookupsOfManyReadersShareMessages(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newQuietCluster(t, index.Compact)
 		c.add(match(low.Key, 1, 1))
-		front, readers := c.nodes[3], 2*maxBatch+11
+		front, readers := c.nodes[3], 2*route.MaxBatch+11
 		slow := func(index.Range) { time.Sleep(time.Microsecond) }
 		for _, n := range c.nodes {
 			n.beforeFind.Store(&slow)
 		}
-		ask := func(l query) {
-			if a := front.ask(fromReader, []query{l}, time.Now())[0]; a.Status != lookup.OK || len(a.Entries) != 1 {
+		ask := func() {
+			if a := front.ask(low)[0]; a.Status != lookup.OK || len(a.Entries) != 1 {
 				t.Errorf("%v with %d entries", a.Status, len(a.Entries))
 			}
 		}
 		began := time.Now()
-		ask(query{Range: low.Range()})
-		if time.Since(began) >= hold {
+		ask()
+		if time.Since(began) >= time.Millisecond {
 			t.Errorf("a lone lookup waited %v", time.Since(began))
 		}
 		var group sync.WaitGroup
 		for range readers {
-			group.Go(func() { ask(query{Range: low.Range()}) })
+			group.Go(ask)
 		}
 		group.Wait()
-		// The lone one; the first of the many; two full batches; the rest.
-		if got := front.requests.Load(); got != 5 {
+		// The lone one. Then each replica of the three gets the first of its share, and the rest in one or two.
+		if got := front.requests.Load(); got > 8 {
 			t.Errorf("%d lookups took %d replies", readers+1, got)
 		}
 	})
@@ -152,48 +173,56 @@ func TestLookupsOfManyReadersShareMessages(t *testing.T) {
 func TestBusyGroupIsNotAskedEverythingTwice(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newQuietCluster(t, index.Compact)
-		front, lookups := c.nodes[3], slices.Repeat([]query{{Range: low.Range()}}, 4*lookup.SecondTryBurst)
-		for _, n := range c.nodes[:3] {
-			n.open.Add(maxOpen)
-			defer n.open.Add(-maxOpen)
+		var asked atomic.Int64
+		c.intercept = func(from, _ *testNode, payload []byte) bool {
+			request, _ := forward.ParseRequest(payload)
+			asked.Add(int64(len(request.Queries)))
+			reply := forward.ReplyHead{Serial: request.Serial}.Append(nil)
+			for id := range request.Queries {
+				reply = lookup.Reply{ID: id, Status: lookup.Overloaded}.Append(reply)
+			}
+			go from.Receive(loop.Message{Payload: reply})
+			return true
 		}
-		for _, a := range front.ask(fromReader, lookups, time.Now()) {
+		queries := distinct(4*route.SecondTryBurst, 16)
+		for _, a := range c.nodes[3].ask(queries...) {
 			if a.Status != lookup.Overloaded {
 				t.Fatalf("got %v", a.Status)
 			}
 		}
 		// Without a budget, each of the three replicas would be asked for everything.
-		if got, most := front.requests.Load(), (len(lookups)+2*lookup.SecondTryBurst)/maxBatch; got > int64(most) {
-			t.Errorf("%d requests, want at most %d", got, most)
+		if got, most := asked.Load(), len(queries)+2*route.SecondTryBurst; got > int64(most) {
+			t.Errorf("asked %d times, want at most %d", got, most)
 		}
 	})
 }
 
 func TestLongQueueAtPeersIsShedAndAShortOneIsNot(t *testing.T) {
-	for perRequest, wantShed := range map[int]bool{1: false, maxBatch: true} {
+	for perRequest, wantShed := range map[int]bool{1: false, route.MaxBatch: true} {
 		synctest.Test(t, func(t *testing.T) {
 			c := newQuietCluster(t, index.Compact)
-			// However large a batch is, it takes three times what makes a request late.
-			slow := func(r index.Range) {
-				if r != low.Range() {
-					time.Sleep(3 * shedAfter)
+			for _, n := range c.nodes[:3] {
+				c.nodes[3].ask(lookup.Query{Key: index.Key{0, 64 * (n.name[0] - '0')}, Bits: 16})
+			}
+			// However large a batch is, it now takes three times what makes a request late.
+			c.intercept = func(from, to *testNode, payload []byte) bool {
+				if forward.IsReply(payload) {
+					time.AfterFunc(3*admission.ShedAfter, func() { to.Receive(loop.Message{From: loop.Addr(from.name), Payload: payload}) })
 				}
+				return forward.IsReply(payload)
 			}
-			for _, n := range c.nodes {
-				n.beforeFind.Store(&slow)
-			}
-			lookups := append(slices.Repeat([]query{{Range: low.Range()}}, perRequest-1), query{Range: index.Exact(low.Key)})
 			var shed atomic.Bool
 			var group sync.WaitGroup
-			for range 200 {
-				time.Sleep(hold)
+			for range 300 {
+				time.Sleep(2 * time.Millisecond)
 				group.Go(func() {
-					if c.nodes[3].ask(fromReader, lookups, time.Now())[0].Status == lookup.Overloaded {
+					if c.nodes[3].ask(distinct(perRequest, 16)...)[0].Status == lookup.Overloaded {
 						shed.Store(true)
 					}
 				})
 			}
 			group.Wait()
+			time.Sleep(time.Minute)
 			if shed.Load() != wantShed {
 				t.Errorf("%d lookups a request: shed is %v", perRequest, shed.Load())
 			}
@@ -201,17 +230,35 @@ func TestLongQueueAtPeersIsShedAndAShortOneIsNot(t *testing.T) {
 	}
 }
 
+func TestAMalformedReplyIsNamedAndAnotherReplicaAsked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newQuietCluster(t, index.Compact)
+		c.add(match(low.Key, 1, 1))
+		c.intercept = func(from, to *testNode, payload []byte) bool {
+			if from == c.nodes[0] {
+				go to.Receive(loop.Message{Payload: payload[:len(payload)-1]})
+			}
+			return from == c.nodes[0]
+		}
+		a := c.nodes[3].ask(low)[0]
+		synctest.Wait()
+		if a.Status != lookup.OK || len(a.Entries) != 1 || !strings.Contains(c.log.String(), "malformed") {
+			t.Errorf("got %v with %d entries, and logged %q", a.Status, len(a.Entries), c.log.String())
+		}
+	})
+}
+
 func TestForwardingDoesNotLoop(t *testing.T) {
 	c := newTestCluster(t, index.Compact)
 	for _, n := range c.nodes {
 		n.noLease.Store(true)
 	}
-	if a := c.nodes[0].ask(fromReader, []query{{Range: high.Range()}}, time.Now())[0]; a.Status != lookup.Unavailable {
+	if a := c.nodes[0].ask(high)[0]; a.Status != lookup.Unavailable {
 		t.Errorf("got %v", a.Status)
 	}
 	for _, n := range c.nodes[3:] {
-		if got := n.requests.Load(); got != 1 {
-			t.Errorf("node %s got %d messages", n.name, got)
+		if got := n.forwardedTo.Load(); got != 1 {
+			t.Errorf("node %s got %d lookups", n.name, got)
 		}
 	}
 }
@@ -225,23 +272,55 @@ func (c *testCluster) crowdOut(contexts index.Generation) {
 	c.add(matches...)
 }
 
-func TestNewestContextsOfEveryProvider(t *testing.T) {
-	for _, contexts := range []int{lookup.MaxContexts, lookup.MaxContexts + 1, 26000} {
+func TestAKeyOfAnySizeIsAnsweredByAnyNode(t *testing.T) {
+	for _, contexts := range []int{serve.LargeAt - 1, serve.LargeAt, 26000} {
 		c := newTestCluster(t, index.Compact)
+		c.keys.Store(1)
 		c.crowdOut(index.Generation(contexts))
-		want := slices.Concat(c.matches[:1], c.matches[1+contexts-lookup.MaxContexts:])
 		c.nodes[1].inDoubt.Store(true)
-		for _, n := range []*testNode{c.nodes[0], c.nodes[0], c.nodes[1], c.nodes[3]} {
-			entries := n.lookUp(low)[0].Entries
-			if !slices.EqualFunc(entries, want, isMatch) || entries[0].More || entries[1].More != (contexts > lookup.MaxContexts) {
-				t.Errorf("%d contexts gave %d entries", contexts, len(entries))
-			}
-			n.wantTruth(lookup.Query{Bits: 8, All: true}, high, lookup.Query{Bits: 96, All: true})
+		c.nodes[2].noLease.Store(true)
+		for _, n := range c.nodes[:4] {
+			n.wantTruth(low, lookup.Query{Bits: 8, All: true}, high, lookup.Query{Bits: 96, All: true}, everything)
 		}
 	}
 }
 
-func TestCrowdedKeyDoesNotHoldUpItsRequest(t *testing.T) {
+func TestWideLookupsGetAQuarterOfACoreAndDefaultOnesGoFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newQuietCluster(t, index.Compact)
+		c.fill(40_000)
+		c.crowdOut(26000)
+		const takes = 10 * time.Millisecond
+		var scans atomic.Int64
+		slow := func(index.Range) { scans.Add(1); time.Sleep(takes) }
+		node := c.nodes[0]
+		node.beforeLarge.Store(&slow)
+		began := time.Now()
+		var greedy sync.WaitGroup
+		for _, q := range distinct(16, 5) {
+			greedy.Go(func() {
+				for time.Since(began) < 2*time.Second {
+					node.ask(q)
+				}
+			})
+		}
+		time.Sleep(time.Second)
+		if n := scans.Load(); n < 20 || n > 26 {
+			t.Errorf("%d scans of 10 ms in a second", n)
+		}
+		for range 10 {
+			asked := time.Now()
+			if a := node.ask(low)[0]; a.Status != lookup.OK || time.Since(asked) > 2*takes {
+				t.Errorf("a default lookup got %v after %v", a.Status, time.Since(asked))
+			}
+			time.Sleep(77 * time.Millisecond)
+		}
+		greedy.Wait()
+		time.Sleep(time.Minute)
+	})
+}
+
+func TestLargeKeyDoesNotHoldUpItsRequest(t *testing.T) {
 	c := newTestCluster(t, index.Compact)
 	c.crowdOut(26000)
 	node := c.nodes[0]
@@ -253,79 +332,19 @@ func TestCrowdedKeyDoesNotHoldUpItsRequest(t *testing.T) {
 			<-release
 		}
 	}
-	node.beforeFind.Store(&stall)
+	node.beforeLarge.Store(&stall)
 	body := node.post(low, lookup.Query{Key: index.Key{1}, Bits: 8}).Body
 	first, _, _ := c.frame(body)
 	close(release)
 	second, _, _ := c.frame(body)
-	if len(first) != 1 || first[0].ID != 1 || len(second) != 1 || len(second[0].Entries) != lookup.MaxContexts+1 {
+	if len(first) != 1 || first[0].ID != 1 || len(second) != 1 || len(second[0].Entries) != len(c.matches) {
 		t.Errorf("frames of %d and %d answers", len(first), len(second))
 	}
 }
 
-func TestCensusAndOversizedBuckets(t *testing.T) {
-	c := newTestCluster(t, index.Compact)
-	near := func(estimate uint64) bool { return estimate > 70_000 && estimate < 140_000 }
-	c.nodes[0].awaitCensus(time.Now())
-	c.fill(100_000)
-	c.eventually("a refusal states the new size", func() bool {
-		answers, header, _ := c.frame(c.nodes[0].post(everything).Body)
-		if answers[0].Status != lookup.TooLarge {
-			t.Fatalf("got %v", answers[0].Status)
-		}
-		return near(header.Keys)
-	})
-
-	c.nodes[1].noLease.Store(true)
-	var layout lookup.Layout
-	if err := json.NewDecoder(c.do(http.MethodGet, c.nodes[1].url+lookup.LayoutPath, "", nil).Body).Decode(&layout); err != nil {
-		t.Fatal(err)
-	}
-	if layout.Check() != nil || !near(layout.Keys) || layout.Groups[1][0] != c.nodes[3].url {
-		t.Errorf("layout %+v", layout)
-	}
-}
-
-func TestGateShedsOnlyAStandingQueue(t *testing.T) {
-	var g gate
-	now := time.Now()
-	// offer sends a request each millisecond, and returns how many were refused.
-	offer := func(n int, waited func(i int) time.Duration) (refused int) {
-		for i := range n {
-			now = now.Add(time.Millisecond)
-			if !g.admit(1, now.Add(-waited(i)), now) {
-				refused++
-			}
-		}
-		return refused
-	}
-	drains := func(i int) time.Duration { return time.Duration(100-i) * time.Millisecond }
-	for range 10 {
-		now = now.Add(time.Second)
-		if n := offer(80, drains); n > 0 {
-			t.Fatalf("%d refusals after a pause", n)
-		}
-	}
-	now = now.Add(time.Second)
-	if n := offer(1000, func(int) time.Duration { return 30 * time.Millisecond }); n != 800 {
-		t.Errorf("%d refused when every request is late, want the 800 that follow the first 200 ms", n)
-	}
-	now = now.Add(time.Second)
-	if n := offer(1000, func(i int) time.Duration { return time.Duration(i%4) * 30 * time.Millisecond }); n != 600 {
-		t.Errorf("%d refused under a standing queue, want the 600 late ones that follow the first 200 ms", n)
-	}
-	if n := offer(1000, func(i int) time.Duration { return time.Duration(i%2) * 30 * time.Millisecond }); n != 500 {
-		t.Errorf("%d refused while shedding, want the 500 late ones", n)
-	}
-	offer(300, func(int) time.Duration { return 0 })
-	if n := offer(100, drains); n > 0 {
-		t.Errorf("%d refusals after the overload ended", n)
-	}
-}
-
 func FuzzReceive(f *testing.F) {
-	f.Add(codec.AppendList(appendHead(1, requestMessage), []query{{Range: low.Range()}, {kind: byAlias}}, query.append)[1:])
-	f.Add(new(lookup.Builder).AppendFrame(codec.AppendBytes(appendHead(1, replyMessage), "3"), lookup.Header{})[1:])
+	f.Add((&forward.Request{Queries: []forward.Query{{Query: low}, {ByAlias: true}}}).Encode()[1:])
+	f.Add(lookup.Reply{Bucket: []byte("bucket")}.Append(forward.ReplyHead{}.Append(nil))[1:])
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		c := newQuietCluster(t, index.IPNI)
 		c.nodes[0].Receive(loop.Message{From: "1", Payload: append([]byte{loop.ForwardProtocol}, payload...)})

@@ -1,4 +1,4 @@
-package serve
+package front
 
 import (
 	"sync"
@@ -7,6 +7,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
+	"github.com/hushdex/hushdex/internal/route"
 )
 
 func TestAPeerThatIsAskedOftenIsStillProbed(t *testing.T) {
@@ -16,11 +17,11 @@ func TestAPeerThatIsAskedOftenIsStillProbed(t *testing.T) {
 	c.nodes[3].beforeFind.Store(&wait)
 	c.nodes[4].cutOff.Store(true)
 	c.nodes[5].cutOff.Store(true)
-	upper := index.Bucket(index.Key{0x80}, 16)
+	upper := lookup.Query{Key: index.Key{0x80}, Bits: 16}
 	var asking sync.WaitGroup
-	for began := time.Now(); time.Since(began) < 2*downAfter; time.Sleep(probeEvery / 4) {
+	for began := time.Now(); time.Since(began) < 2*route.DownAfter; time.Sleep(25 * time.Millisecond) {
 		asking.Go(func() {
-			if a := c.nodes[0].ask(fromSelf, []query{{Range: upper}}, time.Now())[0]; a.Status != lookup.OK {
+			if a := c.nodes[0].ask(upper)[0]; a.Status != lookup.OK {
 				t.Errorf("a lookup that waited at a live peer got %v", a.Status)
 			}
 		})

@@ -1,4 +1,5 @@
-package serve
+// Package admission decides whose lookups to refuse when a server cannot keep up.
+package admission
 
 import (
 	"sync"
@@ -6,9 +7,9 @@ import (
 )
 
 const (
-	// shedAfter is the longest that a request may have waited while the node is
+	// ShedAfter is the longest that a usual request may have waited while the server is
 	// shedding. The rest of 40 ms is for the work, the network and the reader.
-	shedAfter = 10 * time.Millisecond
+	ShedAfter = 10 * time.Millisecond
 	// Shedding starts after lateWindows windows in a row in which most lookups had waited longer than that.
 	window      = 50 * time.Millisecond
 	lateWindows = 4
@@ -16,10 +17,10 @@ const (
 	calm = 200 * time.Millisecond
 )
 
-// A gate sheds load by how long requests have waited, which needs no guess at
+// A Gate sheds load by how long requests have waited, which needs no guess at
 // the machine's capacity. A pause or a burst makes a queue that drains, and is
 // served late rather than refused. Only overload makes one that stands.
-type gate struct {
+type Gate struct {
 	mu        sync.Mutex
 	windowEnd time.Time
 	// balance is the window's late lookups less its timely ones. The scheduler
@@ -29,8 +30,9 @@ type gate struct {
 	shedUntil time.Time
 }
 
-// admit reports whether to work on a request that has waited since arrived.
-func (g *gate) admit(lookups int, arrived, now time.Time) bool {
+// Admit reports whether to work on lookups that have waited so long. While the gate
+// sheds, it refuses them if that is past their limit, which Shares gives for a reader.
+func (g *Gate) Admit(lookups int, waited, limit time.Duration, now time.Time) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if over := now.Sub(g.windowEnd); over >= 0 {
@@ -40,23 +42,20 @@ func (g *gate) admit(lookups int, arrived, now time.Time) bool {
 		}
 		g.windowEnd, g.balance = now.Add(window), 0
 	}
-	if now.Sub(arrived) <= shedAfter {
+	if waited <= ShedAfter {
 		g.balance -= lookups
-		return true
+	} else {
+		g.balance += lookups
 	}
-	g.balance += lookups
-	if g.run < lateWindows && now.After(g.shedUntil) {
+	if waited <= limit || g.run < lateWindows && now.After(g.shedUntil) {
 		return true
 	}
 	g.shedUntil = now.Add(calm)
 	return false
 }
 
-// late reports whether to drop the rest of a request that was admitted.
-func (g *gate) late(arrived, now time.Time) bool {
-	if now.Sub(arrived) <= 2*shedAfter {
-		return false
-	}
+// Shedding reports whether the gate has refused anything lately.
+func (g *Gate) Shedding(now time.Time) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return !now.After(g.shedUntil)

@@ -1,8 +1,9 @@
-package serve
+package front
 
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,9 +23,12 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/index/envelope"
 	"github.com/hushdex/hushdex/internal/node/replica"
+	"github.com/hushdex/hushdex/internal/node/scan"
+	"github.com/hushdex/hushdex/internal/node/serve"
 	"github.com/hushdex/hushdex/internal/node/store"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/proto/forward"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
@@ -31,9 +36,14 @@ import (
 type testCluster struct {
 	*testing.T
 	shards *index.Map
+	built  atomic.Bool // until then no node has the map
 	nodes  []*testNode
 	log    bytes.Buffer
+	client *http.Client
+	// intercept, if set, returns true for the messages that it takes.
+	intercept func(from, to *testNode, payload []byte) bool
 
+	keys    atomic.Int64
 	mu      sync.Mutex
 	matches []store.Match // sorted; replaced, never changed
 }
@@ -41,30 +51,55 @@ type testCluster struct {
 type testNode struct {
 	*Server
 	cluster *testCluster
+	public  *HTTPServer
 	url     string
 	owned   index.Span
 
-	noMap, noLease, inDoubt, cutOff atomic.Bool
-	readings, requests              atomic.Int64
-	// beforeFind, if set, runs inside each Find.
-	beforeFind atomic.Pointer[func(index.Range)]
+	noMap, noLease, inDoubt, cutOff, noEstimate atomic.Bool
+	// fronts makes this a front.
+	fronts                                          []index.Node
+	readings, requests, forwardedTo, readIndexTakes atomic.Int64
+	// beforeFind, if set, runs inside each scan, and beforeLarge inside each that has the largest budget.
+	beforeFind, beforeLarge atomic.Pointer[func(index.Range)]
 }
 
 // newTestCluster returns a cluster whose nodes serve HTTP.
 func newTestCluster(t *testing.T, format index.Format) *testCluster {
-	c := newQuietCluster(t, format)
+	return newClusterWith(t, format, nil)
+}
+
+// newSecureCluster returns a cluster that is reached by HTTP/2.
+func newSecureCluster(t *testing.T, format index.Format) *testCluster {
+	donor := httptest.NewUnstartedServer(nil)
+	donor.EnableHTTP2 = true
+	donor.StartTLS()
+	donor.Close()
+	secure := &tls.Config{Certificates: donor.TLS.Certificates}
+	ConfigureTLS(secure)
+	c := newClusterWith(t, format, secure)
+	c.client = donor.Client()
+	return c
+}
+
+func newClusterWith(t *testing.T, format index.Format, secure *tls.Config) *testCluster {
+	c := buildCluster(t, format)
+	defer c.built.Store(true)
+	c.client = &http.Client{Transport: new(http.Transport)}
 	for i, n := range c.nodes {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
 			t.Fatal(err)
 		}
 		n.url = "http://" + listener.Addr().String()
+		if secure != nil {
+			listener, n.url = tls.NewListener(listener, secure), "https://"+listener.Addr().String()
+		}
 		c.shards.Groups[i/3].Nodes[i%3].URL = n.url
-		public := n.NewHTTPServer(http.NotFoundHandler())
-		go public.Serve(listener) //nolint:errcheck // a failure shows as refused connections
+		n.public = n.NewHTTPServer(http.NotFoundHandler())
+		go n.public.Serve(listener) //nolint:errcheck // a failure shows as refused connections
 		t.Cleanup(func() {
-			http.DefaultClient.CloseIdleConnections()
-			if err := public.Shutdown(context.Background()); err != nil {
+			c.client.CloseIdleConnections()
+			if err := n.public.Shutdown(context.Background()); err != nil {
 				t.Error(err)
 			}
 		})
@@ -72,7 +107,14 @@ func newTestCluster(t *testing.T, format index.Format) *testCluster {
 	return c
 }
 
+// newQuietCluster returns a cluster without HTTP.
 func newQuietCluster(t *testing.T, format index.Format) *testCluster {
+	c := buildCluster(t, format)
+	c.built.Store(true)
+	return c
+}
+
+func buildCluster(t *testing.T, format index.Format) *testCluster {
 	halves := []index.Span{{First: 0, Last: 0x7fff}, {First: 0x8000, Last: 0xffff}}
 	c := &testCluster{T: t, shards: &index.Map{Version: 1, Format: format}}
 	log := slog.New(slog.NewTextHandler(&c.log, &slog.HandlerOptions{Level: slog.LevelDebug}))
@@ -81,8 +123,7 @@ func newQuietCluster(t *testing.T, format index.Format) *testCluster {
 		for range 3 {
 			name := fmt.Sprint(len(c.nodes))
 			n := &testNode{cluster: c, owned: half}
-			n.Server = newServer(Config{Name: name, Network: n, Metrics: prometheus.NewRegistry(), Log: log}, n)
-			t.Cleanup(n.stop)
+			n.start(name, n, log)
 			c.nodes, group.Nodes = append(c.nodes, n), append(group.Nodes, index.Node{Name: name, Mesh: name})
 		}
 		c.shards.Groups, c.shards.Shards = append(c.shards.Groups, group), append(c.shards.Shards, index.Shard{Span: half, Owner: group.ID})
@@ -90,33 +131,66 @@ func newQuietCluster(t *testing.T, format index.Format) *testCluster {
 	return c
 }
 
+func (n *testNode) start(name string, network loop.Network, log *slog.Logger) {
+	metrics := prometheus.NewRegistry()
+	local := serve.New(serve.Config{Replica: n, Network: network, Metrics: metrics, Log: log})
+	n.Server = New(Config{Name: name, Replica: n, Local: local, Network: network, Metrics: metrics, Log: log})
+	n.cluster.Cleanup(n.stop)
+}
+
 func (n *testNode) stop() {
 	n.Close()
-	if readings, open, held := n.readings.Load(), n.open.Load(), n.held.Load(); readings != 0 || open != 0 || held != 0 {
+	n.local.Close()
+	if readings, open, held := n.readings.Load(), n.open.Load()+n.forwarder.open.Load(), n.connections.held.Load(); readings != 0 || open != 0 || held != 0 {
 		n.cluster.Errorf("node %s leaked %d readings, %d lookups and %d bytes", n.name, readings, open, held)
 	}
-	n.cluster.eventually("no lookup counts as forwarded", func() bool { return n.forwarder.open.Load() == 0 })
+	if n.greedyTurns.free != greedyAtOnce || n.defaultTurns.free != largeAtOnce {
+		n.cluster.Errorf("node %s leaked a turn", n.name)
+	}
 }
 
 func (n *testNode) Send(to loop.Addr, _ loop.Lane, payload []byte) {
 	if peer := n.cluster.nodes[to[0]-'0']; !n.cutOff.Load() && !peer.cutOff.Load() {
+		if c := n.cluster; c.intercept != nil && c.intercept(n, peer, payload) {
+			return
+		}
+		if request, err := forward.ParseRequest(payload); err == nil {
+			peer.forwardedTo.Add(int64(len(request.Queries)))
+		}
 		peer.requests.Add(1)
 		go peer.Receive(loop.Message{From: loop.Addr(n.name), Role: auth.Node, Payload: payload})
 	}
 }
 
 func (n *testNode) Map() *index.Map {
-	if n.noMap.Load() {
+	if n.noMap.Load() || !n.cluster.built.Load() {
 		return nil
 	}
 	return n.cluster.shards
 }
 
-func (n *testNode) begin() (reading, error) { return n.reading(n.inDoubt.Load()) }
+func (n *testNode) Records() *replica.Records { return nil }
+func (n *testNode) IsFront() bool             { return n.fronts != nil }
+func (n *testNode) Fronts() []index.Node      { return n.fronts }
 
-func (n *testNode) settle(done func(reading, error)) { done(n.reading(false)) }
+func (n *testNode) KeyEstimate() uint64 {
+	if n.noEstimate.Load() {
+		return 0
+	}
+	return uint64(n.cluster.keys.Load()) + 1
+}
 
-func (n *testNode) reading(inDoubt bool) (reading, error) {
+func (n *testNode) Begin() (serve.Reading, error) { return n.reading(n.inDoubt.Load()) }
+
+func (n *testNode) ReadIndex(done func(serve.Reading, error)) {
+	if wait := n.readIndexTakes.Load(); wait > 0 {
+		time.AfterFunc(time.Duration(wait), func() { done(n.reading(false)) })
+	} else {
+		done(n.reading(false))
+	}
+}
+
+func (n *testNode) reading(inDoubt bool) (serve.Reading, error) {
 	if n.noLease.Load() {
 		return nil, replica.ErrUnavailable
 	}
@@ -132,25 +206,29 @@ type testReading struct {
 	inDoubt bool
 }
 
-func (v testReading) Find(r index.Range, maxKeys int, buf *store.Buffer) (bool, error) {
+func (v testReading) Append(dst []byte, _ *scan.Scanner, q lookup.Query, _ *lookup.Held, budget int) ([]byte, error) {
+	r := q.Range()
 	if f := v.node.beforeFind.Load(); f != nil {
 		(*f)(r)
 	}
-	if !(index.Spans{v.node.owned}).Covers(r.Span()) {
-		return false, replica.ErrNotHeld
+	if f := v.node.beforeLarge.Load(); f != nil && budget == scan.MaxBudget {
+		(*f)(r)
 	}
-	if v.inDoubt {
-		return false, replica.ErrInDoubt
+	matches := within(v.matches, r)
+	switch {
+	case !(index.Spans{v.node.owned}).Covers(r.Span()):
+		return dst, replica.ErrNotHeld
+	case v.inDoubt && r != certain.Range():
+		return dst, replica.ErrInDoubt
+	case len(matches) > budget:
+		return dst, scan.ErrOverBudget
 	}
-	buf.Matches = buf.Matches[:0]
-	for matches := range byKey(within(v.matches, r)) {
-		maxKeys--
-		if maxKeys < 0 {
-			return true, nil
-		}
-		buf.Matches = append(buf.Matches, matches...)
+	var w lookup.BucketWriter
+	w.Begin(dst, int(q.Bits))
+	for _, m := range matches {
+		w.Add(&lookup.Entry{Key: m.Key, Value: m.Value, Context: m.Context, Provider: v.Provider(m.Provider)})
 	}
-	return false, nil
+	return w.End(), nil
 }
 
 func within(matches []store.Match, r index.Range) []store.Match {
@@ -202,6 +280,7 @@ func (c *testCluster) fill(n int) (queries []lookup.Query) {
 		}
 	}
 	c.add(matches...)
+	c.keys.Add(int64(n))
 	return queries
 }
 
@@ -209,7 +288,7 @@ func (c *testCluster) fill(n int) (queries []lookup.Query) {
 func (c *testCluster) do(method, url, accept string, body []byte) http.Response {
 	request, _ := http.NewRequest(method, url, bytes.NewReader(body))
 	request.Header.Set("Accept", accept)
-	response, err := http.DefaultClient.Do(request)
+	response, err := c.client.Do(request)
 	if err != nil {
 		c.Fatal(err)
 	}
@@ -267,6 +346,25 @@ func (n *testNode) wantTruth(queries ...lookup.Query) {
 func isMatch(e lookup.Entry, m store.Match) bool {
 	return e.Key == m.Key && bytes.Equal(e.Value, m.Value) && bytes.Equal(e.Context, m.Context) &&
 		bytes.Equal(e.Provider, testReading{}.Provider(m.Provider))
+}
+
+// ask makes a request without HTTP, on a connection that has had small answers.
+func (n *testNode) ask(queries ...lookup.Query) []lookup.Answer {
+	conn := new(connection)
+	conn.answerSize.Store(100)
+	answers := make([]lookup.Answer, len(queries))
+	x := n.newExchange(asker{conn: conn, arrived: time.Now()}, len(queries), lookup.Held{}, &visitor{visit: func(a lookup.Answer) {
+		a.Entries = slices.Clone(a.Entries)
+		answers[a.ID] = a
+	}})
+	defer x.close()
+	for i, q := range queries {
+		x.batch.Queries[i].Query = q
+	}
+	for !x.done() {
+		x.advance()
+	}
+	return answers
 }
 
 func (c *testCluster) eventually(what string, holds func() bool) {

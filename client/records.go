@@ -1,0 +1,57 @@
+package client
+
+import (
+	"context"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/records"
+)
+
+// recordsTimeout lets a page of records cross a slow link.
+const recordsTimeout = 30 * time.Second
+
+// followRecords keeps the client's copy of the records up to date until it is closed. It keeps to
+// one URL for as long as that serves it. A failure only means that more records come whole.
+func (c *Client) followRecords() {
+	at := rand.IntN(1 << 20)
+	c.records.Follow(c.life, func(ctx context.Context, request []byte) ([]byte, error) {
+		ctx, cancel := context.WithTimeout(ctx, recordsTimeout)
+		defer cancel()
+		url := c.recordsSource(at)
+		response, err := c.roundTrip(ctx, http.MethodPost, url, records.Path, records.ContentType, request)
+		if err != nil {
+			return nil, err
+		}
+		defer response.Body.Close()
+		if response.StatusCode != http.StatusOK {
+			return nil, statusError(url, response.StatusCode)
+		}
+		return io.ReadAll(io.LimitReader(response.Body, records.MaxResponseSize))
+	}, func(error) { at++ })
+}
+
+// recordsSource returns one of the URLs that lookups may go to.
+func (c *Client) recordsSource(at int) string {
+	sources := c.given
+	if table := c.router.Table(); table != nil && len(table.Forwarders) > 0 {
+		sources = table.Forwarders
+	}
+	return sources[at%len(sources)].Addr
+}
+
+// RecordsHeld returns the size of the client's copy of the index's records, and whether it has them all. See Options.RecordsBytes.
+func (c *Client) RecordsHeld() (bytes int, complete bool) {
+	v := c.held()
+	return v.Size(), v.Complete()
+}
+
+// held returns the present version of the copy, or nil.
+func (c *Client) held() *records.Version {
+	if c.records == nil {
+		return nil
+	}
+	return c.records.Current()
+}

@@ -1,0 +1,88 @@
+package admission
+
+import (
+	"hash/maphash"
+	"math"
+	"net/netip"
+	"sync"
+	"time"
+)
+
+// A Cost is work done for a reader, in about microseconds of a core.
+type Cost float64
+
+// RequestCost is the cost of any request, also of one that is refused.
+const RequestCost Cost = 15
+
+// AnswerCost returns the cost of answering some lookups with so many entries and bytes in all.
+func AnswerCost(lookups, entries, bytes int) Cost {
+	return Cost(2*lookups) + Cost(entries)/16 + Cost(bytes)/1024
+}
+
+const (
+	// memory is the time in which a reader's past work fades to a third. It spans several of an app's lookups.
+	memory = time.Second
+	// The limit of a reader's wait stays within these. A queue that no reader may wait in would leave the cores idle.
+	minLimit, maxLimit = 2 * time.Millisecond, 500 * time.Millisecond
+)
+
+// An Account is the recent work done for one connection, one address or everyone. The zero value has had none.
+type Account struct {
+	work Cost
+	// weighted is the same work, each piece multiplied by the work of the account below that it was for.
+	// So weighted/work is how busy those accounts are, as seen by an average piece of work.
+	weighted Cost
+	at       time.Time
+}
+
+func (a *Account) add(cost, below Cost, now time.Time) {
+	if since := now.Sub(a.at); since > 0 {
+		fade := Cost(math.Exp(-float64(since) / float64(memory)))
+		a.work, a.weighted, a.at = a.work*fade, a.weighted*fade, now
+	}
+	a.work += cost
+	a.weighted += cost * below
+}
+
+// A Reader is who a request is from.
+type Reader struct {
+	Address netip.Addr
+	// Connection is nil behind a proxy, whose connections are shared.
+	Connection *Account
+}
+
+// Shares ranks readers by their recent work: addresses against each other, and the connections of
+// one address against each other. In overload the busiest are refused first, which evens the shares out.
+type Shares struct {
+	mu   sync.Mutex
+	seed maphash.Seed
+	all  Account
+	// addresses is indexed by a hash, so it holds no address and cannot grow. Two that collide share an account.
+	addresses [1 << 16]Account
+}
+
+// NewShares returns shares in which nobody has had any work.
+func NewShares() *Shares { return &Shares{seed: maphash.MakeSeed()} }
+
+// Charge counts work for a reader, which must be more than none, and returns how long the reader's
+// requests may wait in overload: ShedAfter if it is as busy as the readers of most work, and longer if less so.
+func (s *Shares) Charge(r Reader, cost Cost, now time.Time) (limit time.Duration) {
+	network := r.Address.As16()
+	if r.Address.Unmap().Is6() { // one machine can have a whole /64
+		clear(network[8:])
+	}
+	address := &s.addresses[maphash.Comparable(s.seed, network)%uint64(len(s.addresses))]
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	busy := Cost(1)
+	if c := r.Connection; c != nil {
+		c.add(cost, 0, now)
+		address.add(cost, c.work, now)
+		busy = c.work * address.work / address.weighted
+	} else {
+		address.add(cost, address.work+cost, now)
+	}
+	s.all.add(cost, address.work, now)
+	busy *= address.work * s.all.work / s.all.weighted
+	return time.Duration(min(max(Cost(ShedAfter)/(busy*busy), Cost(minLimit)), Cost(maxLimit)))
+}

@@ -1,0 +1,209 @@
+package front
+
+import (
+	"cmp"
+	"crypto/tls"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/admission"
+)
+
+const (
+	// maxConnections bounds readers' connections. An idle one takes about 15 kB.
+	maxConnections = 1 << 15
+	// maxHeld bounds the memory of all answers that are not yet sent. From three quarters of it, the
+	// connections that have kept the server waiting longest are closed, until half of it is free.
+	maxHeld = 128 << 20
+	// A connection that has kept the server waiting for less than minStall is not closed for that.
+	minStall = 20 * time.Millisecond
+	// stallOverhead is what a request takes besides its answer while the server waits for its reader.
+	stallOverhead = 48 << 10
+)
+
+// A connection is what the server knows of one reader's connection.
+type connection struct {
+	net.Conn
+	// socket is the connection under any TLS.
+	socket  net.Conn
+	options socketOptions
+	address netip.Addr
+	account admission.Account
+
+	// requests counts those under way, and used is when the last one ended, in Unix nanoseconds.
+	requests, used atomic.Int64
+	// answerSize is the recent size of one answer.
+	answerSize atomic.Int64
+
+	mu sync.Mutex
+	// stalled is the memory of the requests that wait for the reader, and stalledSince is when that was last none.
+	stalled      int64
+	stalledSince time.Time
+}
+
+func newConnection(c net.Conn) *connection {
+	conn := &connection{Conn: c, socket: c}
+	if secure, ok := c.(*tls.Conn); ok {
+		conn.socket = secure.NetConn()
+	}
+	conn.options = openSocketOptions(conn.socket)
+	if remote, ok := c.RemoteAddr().(*net.TCPAddr); ok {
+		conn.address = remote.AddrPort().Addr().Unmap()
+	}
+	conn.used.Store(time.Now().UnixNano())
+	return conn
+}
+
+// noteAnswer moves answerSize toward one answer's size. Of two changes at once, one is enough.
+func (c *connection) noteAnswer(size int) {
+	usual := cmp.Or(c.answerSize.Load(), usualAnswer)
+	c.answerSize.Store(max(usual+(int64(size)-usual)/16, 1))
+}
+
+// stall adds to the memory that waits for the reader, or takes from it.
+func (c *connection) stall(bytes int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.stalled == 0 {
+		c.stalledSince = time.Now()
+	}
+	c.stalled += bytes
+}
+
+// abort closes the connection at once, and frees what the kernel still holds for it.
+func (c *connection) abort() {
+	if tcp, ok := c.socket.(*net.TCPConn); ok {
+		_ = tcp.SetLinger(0) // fails only if it is closed already
+	}
+	c.socket.Close()
+}
+
+// connections keeps readers' connections, and the memory that they hold, within bounds.
+// It makes room by closing those that take the most, so that they cannot shut others out.
+type connections struct {
+	held    atomic.Int64
+	evicted func()
+
+	mu      sync.Mutex
+	open    map[net.Conn]*connection // by socket
+	scanned time.Time                // when memory was last looked for
+}
+
+func (cs *connections) add(c *connection) {
+	cs.mu.Lock()
+	cs.open[c.socket] = c
+	full := len(cs.open) > maxConnections
+	cs.mu.Unlock()
+	if full {
+		cs.closeIdlest()
+	}
+}
+
+func (cs *connections) remove(socket net.Conn) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	delete(cs.open, socket)
+}
+
+func (cs *connections) find(socket net.Conn) *connection {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	return cs.open[socket]
+}
+
+func (cs *connections) count() int {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	return len(cs.open)
+}
+
+// closeIf closes the connections that are chosen, and returns how many others there are.
+func (cs *connections) closeIf(chosen func(*connection) bool) int {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	for socket, c := range cs.open {
+		if chosen(c) {
+			socket.Close()
+			delete(cs.open, socket)
+		}
+	}
+	return len(cs.open)
+}
+
+// closeIdlest closes a hundredth of the connections: those unused for longest, from the addresses that have the most.
+func (cs *connections) closeIdlest() {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	type candidate struct {
+		*connection
+		used int64
+	}
+	counts, all := map[netip.Addr]int{}, make([]candidate, 0, len(cs.open))
+	for _, c := range cs.open {
+		counts[c.address]++
+		all = append(all, candidate{c, c.used.Load()})
+	}
+	slices.SortFunc(all, func(a, b candidate) int {
+		return cmp.Or(counts[b.address]-counts[a.address], cmp.Compare(a.used, b.used))
+	})
+	for _, c := range all[:(len(all)+99)/100] {
+		cs.evict(c.connection)
+	}
+}
+
+// evict needs mu.
+func (cs *connections) evict(c *connection) {
+	c.abort()
+	delete(cs.open, c.socket)
+	cs.evicted()
+}
+
+// hold counts memory against maxHeld, or gives it back.
+func (cs *connections) hold(bytes int64) {
+	if cs.held.Add(bytes) > maxHeld*3/4 && bytes > 0 && cs.mu.TryLock() {
+		defer cs.mu.Unlock()
+		cs.closeStalled(time.Now())
+	}
+}
+
+func (cs *connections) full() bool { return cs.held.Load() > maxHeld }
+
+// closeStalled needs mu.
+func (cs *connections) closeStalled(now time.Time) {
+	if now.Sub(cs.scanned) < minStall {
+		return
+	}
+	cs.scanned = now
+	type candidate struct {
+		*connection
+		bytes int64
+		since time.Time
+	}
+	var stalled []candidate
+	for _, c := range cs.open {
+		c.mu.Lock()
+		if c.stalled > 0 && now.Sub(c.stalledSince) >= minStall {
+			stalled = append(stalled, candidate{c, c.stalled, c.stalledSince})
+		}
+		c.mu.Unlock()
+	}
+	slices.SortFunc(stalled, func(a, b candidate) int { return a.since.Compare(b.since) })
+	for excess := cs.held.Load() - maxHeld/2; excess > 0 && len(stalled) > 0; stalled = stalled[1:] {
+		excess -= stalled[0].bytes
+		cs.evict(stalled[0].connection)
+	}
+}
+
+// await runs f, which waits for c's reader to send or take some bytes.
+func (cs *connections) await(c *connection, bytes int, f func() error) error {
+	size := int64(bytes) + stallOverhead
+	c.stall(size)
+	cs.hold(size)
+	defer cs.hold(-size)
+	defer c.stall(-size)
+	return f()
+}

@@ -1,0 +1,100 @@
+package front
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
+)
+
+// dial returns a connection with a small buffer, which is closed when the test ends.
+func (n *testNode) dial() net.Conn {
+	conn, err := net.Dial("tcp", strings.TrimPrefix(n.url, "http://"))
+	if err == nil {
+		err = conn.(*net.TCPConn).SetReadBuffer(4096)
+	}
+	if err != nil {
+		n.cluster.Fatal(err)
+	}
+	n.cluster.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+func sendRequest(conn net.Conn, queries ...lookup.Query) {
+	body := lookup.AppendRequest(nil, queries)
+	fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n%s", lookup.LookupPath, len(body), body)
+}
+
+// distinct returns n queries for buckets of 2^-bits of the keys, from the first on and round again.
+func distinct(n int, bits uint8) (queries []lookup.Query) {
+	for i := range n {
+		slot := i << (16 - bits)
+		queries = append(queries, lookup.Query{Key: index.Key{byte(slot >> 8), byte(slot)}, Bits: bits})
+	}
+	return queries
+}
+
+func TestReadersThatNeverReadCostLittleAndShutNobodyOut(t *testing.T) {
+	const readers = 400
+	c := newTestCluster(t, index.Compact)
+	c.fill(100_000) // a bucket of 10 bits is 7 kB
+	var scans atomic.Int64
+	count := func(index.Range) { scans.Add(1) }
+	for _, n := range c.nodes {
+		n.beforeFind.Store(&count)
+	}
+	node, queries := c.nodes[0], distinct(lookup.MaxQueries, 10)
+	for i := range readers {
+		if i%2 == 0 { // so that half begin with keys that must be forwarded
+			slices.Reverse(queries)
+		}
+		sendRequest(node.dial(), queries...)
+		c.eventually("the reader is the one that keeps its request waiting", func() bool {
+			node.connections.mu.Lock()
+			defer node.connections.mu.Unlock()
+			stalled := 0
+			for _, conn := range node.connections.open {
+				conn.mu.Lock()
+				stalled += int(min(conn.stalled, 1))
+				conn.mu.Unlock()
+			}
+			return stalled+int(testutil.ToFloat64(node.metrics.evicted)) > i
+		})
+		if held := node.connections.held.Load(); held > maxHeld {
+			t.Fatalf("%d readers hold %d bytes", i+1, held)
+		}
+	}
+	if n := scans.Load() / readers; n > lookup.MaxQueries/6 {
+		t.Errorf("each reader cost %d scans", n)
+	}
+	if testutil.ToFloat64(node.metrics.evicted) == 0 {
+		t.Error("no reader was dropped")
+	}
+	node.wantTruth(low, high, lookup.Query{Bits: 5})
+}
+
+func TestTheAddressWithMostConnectionsLosesItsIdlest(t *testing.T) {
+	cs := connections{open: map[net.Conn]*connection{}, evicted: func() {}}
+	var all []*connection
+	for i := range maxConnections + 1 {
+		socket, _ := net.Pipe()
+		c := newConnection(socket)
+		c.used.Store(int64(i))
+		c.address = netip.AddrFrom4([4]byte{10, 0, 0, byte(min(i/200, 50))})
+		cs.add(c)
+		all = append(all, c)
+	}
+	for i, c := range all {
+		if kept, want := cs.find(c.socket) != nil, i < 10_000 || i >= 10_000+328; kept != want {
+			t.Fatalf("connection %d: kept is %v", i, kept)
+		}
+	}
+}

@@ -1,0 +1,330 @@
+package front
+
+import (
+	"bytes"
+	"cmp"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/admission"
+	"github.com/hushdex/hushdex/internal/node/serve"
+	"github.com/hushdex/hushdex/internal/proto/forward"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
+)
+
+const (
+	// answerTimeout outlasts a catalog election, and ends before a client's default timeout.
+	answerTimeout = 3 * time.Second
+	// linger is how long finished answers wait for the rest of their request: about the longest that a router holds a lookup.
+	linger = 6 * time.Millisecond
+	// fullFrame is the size at which a frame takes no more answers.
+	fullFrame = 256 << 10
+	// usualAnswer is the size assumed of an answer on a new connection, and usualKeys the keys in one.
+	usualAnswer = 8 << 10
+	usualKeys   = 32
+	// maxForwarded bounds the lookups that wait for nodes. Those that wait for their own readers count as memory instead.
+	maxForwarded = 1 << 17
+)
+
+// An asker is who a request is from.
+type asker struct {
+	admission.Reader
+	conn *connection
+	// arrived is when the kernel got the request.
+	arrived time.Time
+}
+
+// An exchange is the lookups of one request on their way to being answered. It does work only
+// while its consumer asks for a frame, and about one frame's worth. So a reader that does not
+// read costs nothing more, here or at the nodes. All but post belongs to the consumer's goroutine.
+type exchange struct {
+	server *Server
+	asker  asker
+	// inner is set if the lookups are parts of another exchange's lookup.
+	inner bool
+	place *placement
+	batch serve.Batch
+	held  lookup.Held
+	out   output
+
+	// The queries before started have been set going. Of those, waiting await a result.
+	started, waiting int
+	// large holds the lookups that must be asked again, which go last and one at a time.
+	large        []int
+	largeWaiting bool
+	counts       [lookup.TooLarge + 1]int
+	answered     int
+	// behind is set if this replica had no lease, or was still copying its shards.
+	behind bool
+	// uncharged is the work since the reader was last charged.
+	uncharged admission.Cost
+
+	mu     sync.Mutex
+	inbox  []result
+	closed bool
+	wake   chan struct{}
+
+	// These save a lone lookup two allocations.
+	oneQuery  [1]forward.Query
+	oneResult [1]result
+}
+
+// A result is a reply that has come from another goroutine.
+type result struct {
+	lookup.Reply
+	// local is set if the bucket is this replica's, made for the reader. Otherwise it was made for records, which may be nil.
+	local   bool
+	records *pin
+	// large is set for the exchange's one large lookup. It may hold a turn until its answer is in a frame.
+	large bool
+	turn  *turns
+}
+
+func (r *result) release() {
+	r.records.release()
+	if r.turn != nil {
+		r.turn.release()
+	}
+}
+
+// newExchange returns an exchange with room for n queries, which the caller fills in. It must be closed.
+func (s *Server) newExchange(from asker, n int, held lookup.Held, out output) *exchange {
+	x := &exchange{server: s, asker: from, place: s.place(), held: held, out: out, wake: make(chan struct{}, 1)}
+	queries := x.oneQuery[:min(n, 1)]
+	if n > 1 {
+		queries = make([]forward.Query, n)
+	}
+	x.batch, x.inbox = serve.Batch{Queries: queries, Held: &x.held, Arrived: from.arrived, Sink: x}, x.oneResult[:0]
+	s.open.Add(int64(n))
+	return x
+}
+
+func (x *exchange) done() bool { return x.answered == len(x.batch.Queries) }
+
+// advance puts answers into the output until it has all, is full, or should not wait for more.
+func (x *exchange) advance() {
+	var lingering <-chan time.Time
+	for had := x.answered; ; {
+		x.takeResults()
+		if x.done() && (x.started > 0 || x.place == nil || !x.place.grouped) || x.out.full() {
+			return
+		}
+		switch {
+		case x.startMore():
+			continue
+		case x.answered == had && x.waiting == 0:
+			// Only large lookups are left, and no frame is on its way. So a slow reader never keeps a turn.
+			x.startLarge()
+		case x.waiting == 0:
+			return
+		case x.answered > had && lingering == nil:
+			lingering = time.After(linger)
+		}
+		x.out.idle()
+		select {
+		case <-x.wake:
+		case <-lingering:
+			return
+		}
+	}
+}
+
+// startMore sets some more lookups going if there is room, and reports whether it did.
+func (x *exchange) startMore() bool {
+	s, queries, keys := x.server, x.batch.Queries, x.server.keys()
+	if len(queries) == 0 { // a probe, which learns whether this replica is behind
+		_, x.behind = s.local.Read(&x.batch, 0, 0)
+		x.started = 1
+		return true
+	}
+	window := x.window()
+	if x.started == len(queries) || x.waiting > window/2 {
+		return false
+	}
+	from, to := x.started, x.started
+	for room := window - x.waiting; room > 0 && to < len(queries); to++ {
+		room -= int(min(queries[to].ExpectedKeys(keys)/usualKeys, uint64(window))) + 1
+	}
+	switch {
+	case x.place == nil:
+		x.refuseRest(lookup.Unavailable)
+	case !x.admit(to - from):
+		x.refuseRest(lookup.Overloaded)
+	default:
+		x.started = x.start(from, to, keys)
+	}
+	return true
+}
+
+// window returns how many usual lookups may be under way: about a frame of answers like the connection's last.
+func (x *exchange) window() int {
+	size := cmp.Or(x.asker.conn.answerSize.Load(), usualAnswer)
+	return int(min(max(fullFrame/size, 1), forward.MaxQueries))
+}
+
+// admit charges the reader for the work so far, and reports whether it may have more.
+func (x *exchange) admit(lookups int) bool {
+	s, since := x.server, x.asker.arrived
+	if x.started > 0 { // a long request lets others go first, and so learns how many wait
+		since = time.Now()
+		runtime.Gosched()
+		x.batch.Arrived = since
+	}
+	now := time.Now()
+	x.batch.Limit = s.shares.Charge(x.asker.Reader, x.uncharged+admission.RequestCost, now)
+	x.uncharged = 0
+	if !x.batch.Queries[x.started].Sheddable() {
+		return true
+	}
+	return s.forwarder.open.Load() <= maxForwarded && s.local.Gate.Admit(lookups, now.Sub(since), x.batch.Limit, now)
+}
+
+func (x *exchange) refuseRest(why lookup.Status) {
+	for ; x.started < len(x.batch.Queries); x.started++ {
+		x.settle(result{Reply: lookup.Reply{ID: x.started, Status: why}})
+	}
+}
+
+// start sets the queries from one place going, up to another or until the output is full, and returns where it stopped.
+func (x *exchange) start(from, to int, keys uint64) int {
+	for from < to && !x.out.full() {
+		// The replica takes a run of queries at once.
+		end := from
+		for end < to && x.place.grouped && x.batch.Queries[end].ExpectedKeys(keys) <= serve.LargeAt/2 {
+			end++
+		}
+		if end > from {
+			next, behind := x.server.local.Read(&x.batch, from, end)
+			x.waiting += next - from
+			from, x.behind = next, behind
+			continue
+		}
+		switch expected := x.batch.Queries[from].ExpectedKeys(keys); {
+		case expected > lookup.MaxCandidates*5/4: // with a margin for the estimate's error
+			x.settle(result{Reply: lookup.Reply{ID: from, Status: lookup.TooLarge}})
+		case expected > serve.LargeAt/2:
+			x.large = append(x.large, from)
+		default:
+			x.waiting++
+			x.forward(from, false, nil)
+		}
+		from++
+	}
+	return from
+}
+
+// Now implements serve.Sink.
+func (x *exchange) Now(r lookup.Reply) bool {
+	x.take(result{Reply: r, local: true})
+	return !x.out.full()
+}
+
+// Later implements serve.Sink.
+func (x *exchange) Later(r lookup.Reply, _ bool) {
+	r.Bucket = bytes.Clone(r.Bucket)
+	x.post(result{Reply: r, local: true})
+}
+
+// post hands the consumer a result. Any goroutine may call it.
+func (x *exchange) post(r result) {
+	x.mu.Lock()
+	closed := x.closed
+	if !closed {
+		x.inbox = append(x.inbox, r)
+	}
+	x.mu.Unlock()
+	if closed {
+		r.release()
+		return
+	}
+	select {
+	case x.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (x *exchange) takeResults() {
+	for !x.out.full() {
+		x.mu.Lock()
+		if len(x.inbox) == 0 {
+			x.mu.Unlock()
+			return
+		}
+		last := len(x.inbox) - 1
+		r := x.inbox[last]
+		x.inbox[last], x.inbox = result{}, x.inbox[:last]
+		x.mu.Unlock()
+		x.take(r)
+	}
+}
+
+// take deals with the result of a lookup that was waiting.
+func (x *exchange) take(r result) {
+	if r.local && r.Status == lookup.Unavailable {
+		x.forward(r.ID, r.large, r.turn)
+		return
+	}
+	if r.large {
+		x.largeWaiting = false
+	} else {
+		x.waiting--
+	}
+	x.settle(r)
+	r.release()
+}
+
+// settle puts a result into the output, unless it turns out to be large and has had no turn.
+func (x *exchange) settle(r result) {
+	if r.Status == lookup.OK && r.large && x.server.connections.full() {
+		r.Reply = lookup.Reply{ID: r.ID, Status: lookup.Overloaded}
+	}
+	before := x.out.size()
+	status, entries := x.out.add(x, &r)
+	size := x.out.size() - before
+	x.uncharged += admission.AnswerCost(1, entries, size)
+	if status == forward.Large {
+		x.uncharged += admission.AnswerCost(0, serve.LargeAt, 0)
+		x.large = append(x.large, r.ID)
+		return
+	}
+	x.counts[status]++
+	x.answered++
+	if status == lookup.OK && len(x.batch.Queries) > 1 {
+		x.asker.conn.noteAnswer(size)
+	}
+}
+
+// refusal returns the status that every lookup got, if that is not OK.
+func (x *exchange) refusal() lookup.Status {
+	for status, n := range x.counts {
+		if n == len(x.batch.Queries) {
+			return lookup.Status(status)
+		}
+	}
+	return lookup.OK
+}
+
+func (x *exchange) close() {
+	x.mu.Lock()
+	x.closed = true
+	x.mu.Unlock()
+	for _, r := range x.inbox {
+		r.release()
+	}
+	x.out.close()
+	s, now := x.server, time.Now()
+	s.open.Add(-int64(len(x.batch.Queries)))
+	if x.uncharged > 0 {
+		s.shares.Charge(x.asker.Reader, x.uncharged, now)
+	}
+	if x.inner || len(x.batch.Queries) == 0 {
+		return
+	}
+	for status, n := range x.counts {
+		if n > 0 {
+			s.metrics.results[status].Add(float64(n))
+		}
+	}
+	s.metrics.seconds.Observe(now.Sub(x.asker.arrived).Seconds())
+}

@@ -1,0 +1,241 @@
+package front
+
+import (
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/node/replica"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/proto/forward"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
+	"github.com/hushdex/hushdex/internal/route"
+)
+
+type (
+	nodeRequest = route.Request[forward.Query]
+	nodeTarget  = route.Target[forward.Query]
+)
+
+var errBadReply = errors.New("an answer that was not asked for")
+
+// A forwarder carries the requests of two routers to nodes. Large lookups have a router and
+// a lane of their own, so that they neither hold up the others nor make a node seem slow.
+type forwarder struct {
+	server       *Server
+	usual, large *route.Router[forward.Query]
+	// routed is the map that the routers' tables were made from.
+	routed atomic.Pointer[index.Map]
+	// open counts the lookups that the routers have.
+	open atomic.Int64
+	// keys is the estimate in the latest reply that had one.
+	keys atomic.Uint64
+
+	mu      sync.Mutex
+	closed  bool
+	serial  uint64
+	flights map[uint64]*flight
+}
+
+// A flight is a request that has been sent.
+type flight struct {
+	timer *time.Timer
+	// records is the version that the request said it holds.
+	records *pin
+
+	mu      sync.Mutex
+	request *nodeRequest // nil once ended
+}
+
+// A pin keeps a version of the records until all answers that name them are complete.
+type pin struct {
+	*replica.Records
+	refs atomic.Int32
+}
+
+// release does nothing to a nil pin.
+func (p *pin) release() {
+	if p != nil && p.refs.Add(-1) == 0 {
+		p.Release()
+	}
+}
+
+func newForwarder(s *Server) *forwarder {
+	// The random start keeps a reply meant for this process's last incarnation from matching a request of this one.
+	f := &forwarder{server: s, serial: rand.Uint64(), flights: map[uint64]*flight{}}
+	router := func(large bool) *route.Router[forward.Query] {
+		return route.New(route.Config[forward.Query]{
+			Send: func(r *nodeRequest) { f.send(r, large) }, TrustSilence: true, Hedged: s.metrics.hedged.Inc,
+		})
+	}
+	f.usual, f.large = router(false), router(true)
+	return f
+}
+
+// follow makes the routers' tables from m, unless they are from it already.
+func (f *forwarder) follow(m *index.Map) {
+	if f.routed.Load() == m {
+		return
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.routed.Load() == m {
+		return
+	}
+	shards := lookup.NewLayout(m, 0).Shards
+	for _, router := range [...]*route.Router[forward.Query]{f.usual, f.large} {
+		known := map[string]*nodeTarget{}
+		if old := router.Table(); old != nil {
+			for _, group := range old.Groups {
+				for _, t := range group {
+					known[t.Addr] = t
+				}
+			}
+		}
+		table := &route.Table[forward.Query]{Shards: shards, Groups: make([][]*nodeTarget, len(m.Groups))}
+		for i, group := range m.Groups {
+			for _, n := range group.Nodes {
+				if known[n.Mesh] == nil {
+					known[n.Mesh] = router.NewTarget(n.Mesh)
+				}
+				if n.Name != f.server.name {
+					table.Groups[i] = append(table.Groups[i], known[n.Mesh])
+				}
+			}
+		}
+		router.SetTable(table)
+	}
+	f.routed.Store(m)
+}
+
+func (f *forwarder) send(r *nodeRequest, large bool) {
+	message := forward.Request{Large: large, Queries: r.Queries}
+	sent := &flight{request: r}
+	f.mu.Lock()
+	if f.closed {
+		f.mu.Unlock()
+		go r.End(route.ErrRefused)
+		return
+	}
+	if records := f.server.replica.Records(); records != nil {
+		sent.records, message.Held = &pin{Records: records}, records.Held()
+		sent.records.refs.Store(1)
+	}
+	f.serial++
+	serial := f.serial
+	f.flights[serial], message.Serial = sent, serial
+	sent.timer = time.AfterFunc(answerTimeout, func() { f.abandon(serial, sent) })
+	f.mu.Unlock()
+	lane := loop.Control
+	if large {
+		lane = loop.Bulk
+	}
+	f.server.network.Send(loop.Addr(r.To.Addr), lane, message.Encode())
+}
+
+// receive takes one of a node's replies.
+func (f *forwarder) receive(payload []byte) error {
+	p := forward.ParseReply(payload)
+	f.mu.Lock()
+	sent := f.flights[p.Serial]
+	f.mu.Unlock()
+	if p.Err() != nil || sent == nil {
+		return p.Err()
+	}
+	if p.Keys > 0 && !p.Behind {
+		f.keys.Store(p.Keys)
+	}
+	sent.mu.Lock()
+	defer sent.mu.Unlock()
+	if sent.request == nil {
+		return nil
+	}
+	sent.request.Heard(!p.Behind)
+	err := sent.deliver(p)
+	if err != nil || sent.request.Done() {
+		f.end(p.Serial, sent)
+	}
+	return err
+}
+
+// deliver needs mu.
+func (sent *flight) deliver(p forward.ReplyParser) error {
+	r := sent.request
+	for a, ok := p.Next(); ok; a, ok = p.Next() {
+		switch {
+		case !r.Awaits(a.ID):
+			return errBadReply
+		case a.Status == lookup.Overloaded:
+			r.Refused(a.ID, route.ErrOverloaded)
+		case a.Status == lookup.Unavailable:
+			r.Refused(a.ID, route.ErrRefused)
+		default:
+			for caller := range r.Answered(a.ID) {
+				if sent.records != nil {
+					sent.records.refs.Add(1)
+				}
+				caller.(*forwarded).answer(a, sent.records)
+			}
+		}
+	}
+	return p.Err()
+}
+
+func (f *forwarder) abandon(serial uint64, sent *flight) {
+	sent.mu.Lock()
+	defer sent.mu.Unlock()
+	if sent.request != nil {
+		f.end(serial, sent)
+	}
+}
+
+// end needs sent.mu.
+func (f *forwarder) end(serial uint64, sent *flight) {
+	f.mu.Lock()
+	delete(f.flights, serial)
+	sent.timer.Stop()
+	f.mu.Unlock()
+	sent.request.End(route.ErrRefused)
+	sent.request = nil
+	sent.records.release()
+}
+
+// close refuses all that is under way, and all that comes later.
+func (f *forwarder) close() {
+	f.mu.Lock()
+	flights := f.flights
+	f.closed, f.flights = true, nil
+	f.mu.Unlock()
+	for serial, sent := range flights {
+		f.abandon(serial, sent)
+	}
+	f.usual.Wait()
+	f.large.Wait()
+}
+
+// A forwarded is one of an exchange's lookups, while a router has it.
+type forwarded struct {
+	route.Call[forward.Query]
+	exchange *exchange
+	id       int
+	large    bool
+	turn     *turns
+}
+
+func (l *forwarded) answer(a lookup.Reply, records *pin) {
+	a.ID = l.id
+	l.exchange.server.forwarder.open.Add(-1)
+	l.exchange.post(result{Reply: a, records: records, large: l.large, turn: l.turn})
+}
+
+// Fail implements route.Caller.
+func (l *forwarded) Fail(err error) {
+	a := lookup.Reply{Status: lookup.Unavailable}
+	if errors.Is(err, route.ErrOverloaded) {
+		a.Status = lookup.Overloaded
+	}
+	l.answer(a, nil)
+}

@@ -1,0 +1,143 @@
+package front
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/valyala/fasthttp"
+)
+
+const (
+	readTimeout  = 10 * time.Second
+	writeTimeout = 30 * time.Second
+	idleTimeout  = 2 * time.Minute
+	maxHeader    = 8 << 10
+
+	// A stopping server closes a connection with its next answer, or once it has been unused for quietAfter.
+	// Closing one that is in use between two requests would drop the request that is on its way.
+	quietAfter = time.Second
+)
+
+// ConfigureTLS adapts a find URL's TLS settings.
+func ConfigureTLS(c *tls.Config) {
+	c.NextProtos = []string{http2Name, "http/1.1"}
+	// Small first records would each take a system call, and an answer is of no use until it is whole.
+	c.DynamicRecordSizingDisabled = true
+}
+
+// An HTTPServer serves a find URL: HTTP/1.1 with fasthttp, which costs a third
+// of what net/http does, and HTTP/2, which fasthttp lacks, with net/http.
+type HTTPServer struct {
+	server   *Server
+	operator http.Handler
+	http1    fasthttp.Server
+	http2    http.Server
+	handoff  handoff
+
+	stopping atomic.Bool
+	life     context.Context
+	end      context.CancelFunc
+	serving  sync.WaitGroup
+}
+
+// NewHTTPServer returns the server of the find URL. It leaves /health, /ready and /metrics to operator.
+func (s *Server) NewHTTPServer(operator http.Handler) *HTTPServer {
+	h := &HTTPServer{server: s, operator: operator}
+	h.life, h.end = context.WithCancel(context.Background())
+	h.handoff = handoff{conns: make(chan net.Conn), closed: h.life.Done()}
+	h.configureHTTP1()
+	h.configureHTTP2()
+	h.serving.Add(1) // for Serve
+	return h
+}
+
+// Serve answers on a listener until Shutdown or Close. It must be called once.
+func (h *HTTPServer) Serve(l net.Listener) error {
+	defer h.serving.Done()
+	defer context.AfterFunc(h.life, func() { l.Close() })()
+	h.serving.Go(func() { _ = h.http2.Serve(&h.handoff) }) // it ends only when h does
+	for {
+		c, err := l.Accept()
+		switch {
+		case err == nil:
+			h.serving.Go(func() { h.serve(c) })
+		case errors.Is(err, net.ErrClosed):
+			return nil
+		default: // out of file descriptors
+			h.server.connections.closeIdlest()
+			time.Sleep(10 * time.Millisecond)
+		}
+	}
+}
+
+func (h *HTTPServer) serve(c net.Conn) {
+	conn, connections := newConnection(c), &h.server.connections
+	connections.add(conn)
+	if secure, ok := c.(*tls.Conn); ok {
+		ctx, cancel := context.WithTimeout(context.Background(), readTimeout)
+		err := secure.HandshakeContext(ctx)
+		cancel()
+		if err != nil || secure.ConnectionState().NegotiatedProtocol == http2Name {
+			if err != nil || !h.handoff.pass(c) {
+				c.Close()
+				connections.remove(conn.socket)
+			}
+			return
+		}
+	}
+	_ = h.http1.ServeConn(conn) // an error is the reader's, and its text can quote a request
+	connections.remove(conn.socket)
+}
+
+// Shutdown closes the listener, and waits for readers to finish and leave until ctx ends.
+func (h *HTTPServer) Shutdown(ctx context.Context) error {
+	h.stopping.Store(true)
+	h.end()
+	var http2 sync.WaitGroup
+	http2.Go(func() { _ = h.http2.Shutdown(ctx) }) // the loop below sees the same connections
+	defer http2.Wait()
+	quiet := func(c *connection) bool {
+		return c.requests.Load() == 0 && time.Since(time.Unix(0, c.used.Load())) > quietAfter
+	}
+	for h.server.connections.closeIf(quiet) > 0 {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(10 * time.Millisecond):
+		}
+	}
+	return h.Close()
+}
+
+// Close closes the listener and every connection, and waits for their requests to end.
+func (h *HTTPServer) Close() error {
+	h.end()
+	err := h.http2.Close()
+	ended := make(chan struct{})
+	go func() { h.serving.Wait(); close(ended) }()
+	for { // a connection may have been accepted just before the listener closed
+		h.server.connections.closeIf(func(*connection) bool { return true })
+		select {
+		case <-ended:
+			return err
+		case <-time.After(10 * time.Millisecond):
+		}
+	}
+}
+
+// begin notes that a request on c has been read, and returns who it is from.
+func (h *HTTPServer) begin(c *connection, forwardedFor func() string) asker {
+	c.requests.Add(1)
+	return asker{Reader: h.server.reader(c, forwardedFor), conn: c, arrived: time.Now().Add(-c.options.waited())}
+}
+
+func (c *connection) endRequest() {
+	c.used.Store(time.Now().UnixNano())
+	c.requests.Add(-1)
+}

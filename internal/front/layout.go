@@ -1,0 +1,74 @@
+package front
+
+import (
+	"context"
+	"encoding/json"
+	"hash/maphash"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
+)
+
+const (
+	// estimateEvery is how often a process without shards asks a node for the size of the index.
+	estimateEvery = 100 * time.Millisecond
+	// frontsPerSpan is how many fronts a layout offers for each slot.
+	frontsPerSpan = 3
+)
+
+// keys estimates the index's distinct keys, from which readers size their prefixes. It is 0 while unknown.
+func (s *Server) keys() uint64 {
+	if own := s.replica.KeyEstimate(); own > 0 {
+		return own
+	}
+	return s.forwarder.keys.Load()
+}
+
+// followEstimate keeps the estimate fresh in a process that cannot make its own, so that no reader waits
+// for one. It keeps to one group: when many nodes are in trouble at once, they must not all connect to each other.
+func (s *Server) followEstimate(life context.Context) {
+	ticker := time.NewTicker(estimateEvery)
+	defer ticker.Stop()
+	slot := index.Slot(maphash.String(maphash.MakeSeed(), s.name))
+	for {
+		select {
+		case <-life.Done():
+			return
+		case <-ticker.C:
+		}
+		if s.place() != nil && s.replica.KeyEstimate() == 0 {
+			s.forwarder.usual.Probe(slot)
+		}
+	}
+}
+
+func (s *Server) layout() response {
+	p := s.place()
+	if p == nil {
+		return refusal(lookup.Unavailable)
+	}
+	layout := lookup.NewLayout(p.Map, s.keys())
+	if s.replica.IsFront() {
+		layout.Groups, layout.Shards = frontSpans(s.replica.Fronts(), s.url)
+	}
+	body, _ := json.Marshal(layout) // it holds only numbers and strings
+	return response{contentType: jsonType, body: body}
+}
+
+// frontSpans gives each front an equal span of slots, which it shares with the next two. Readers
+// that keep to it send a node's lookups through few fronts, however many there are.
+func frontSpans(fronts []index.Node, ownURL string) (groups [][]string, shards []lookup.Shard) {
+	if len(fronts) == 0 {
+		fronts = []index.Node{{URL: ownURL}}
+	}
+	for i := range fronts {
+		var urls []string
+		for j := range min(frontsPerSpan, len(fronts)) {
+			urls = append(urls, fronts[(i+j)%len(fronts)].URL)
+		}
+		groups = append(groups, urls)
+		shards = append(shards, lookup.Shard{Last: index.Slot((i+1)*index.Slots/len(fronts) - 1), Group: i})
+	}
+	return groups, shards
+}

@@ -1,0 +1,105 @@
+package front
+
+import (
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
+)
+
+// A deafNetwork delivers nothing, and notes the addresses.
+type deafNetwork struct{ addressed sync.Map }
+
+func (n *deafNetwork) Send(to loop.Addr, _ loop.Lane, _ []byte) { n.addressed.Store(to, true) }
+
+func TestTheEstimateIsAskedOfOneGroupHoweverThatFares(t *testing.T) {
+	const groups, width = 256, index.Slots / 256
+	shards := &index.Map{Version: 1, Format: index.Compact}
+	for g := range groups {
+		id, name := index.GroupID(g+1), fmt.Sprint(g)
+		shards.Groups = append(shards.Groups, index.Group{ID: id, Nodes: []index.Node{{Name: name, Mesh: name}}})
+		span := index.Span{First: index.Slot(g * width), Last: index.Slot((g+1)*width - 1)}
+		shards.Shards = append(shards.Shards, index.Shard{Span: span, Owner: id})
+	}
+	synctest.Test(t, func(t *testing.T) { testEstimateInTrouble(t, shards) })
+}
+
+func testEstimateInTrouble(t *testing.T, shards *index.Map) {
+	network, node := new(deafNetwork), &testNode{cluster: &testCluster{T: t, shards: shards}}
+	node.cluster.built.Store(true)
+	node.noLease.Store(true)
+	node.noEstimate.Store(true)
+	node.start("spare", network, slog.New(slog.DiscardHandler))
+	time.Sleep(time.Minute)
+	var asked []any
+	for to := range network.addressed.Range {
+		asked = append(asked, to)
+	}
+	if len(asked) != 1 {
+		t.Errorf("asked %v", asked)
+	}
+}
+
+func (n *testNode) layout() (layout lookup.Layout) {
+	if err := json.NewDecoder(n.cluster.do(http.MethodGet, n.url+lookup.LayoutPath, "", nil).Body).Decode(&layout); err != nil || layout.Check() != nil {
+		n.cluster.Fatal(layout, err)
+	}
+	return layout
+}
+
+func TestEstimatesAndOversizedBuckets(t *testing.T) {
+	c := newTestCluster(t, index.Compact)
+	c.fill(100_000)
+	if answers, header, _ := c.frame(c.nodes[0].post(everything).Body); answers[0].Status != lookup.TooLarge || header.Keys != 100_001 {
+		t.Errorf("got %v, from an index of %d keys", answers[0].Status, header.Keys)
+	}
+	c.nodes[1].noLease.Store(true)
+	c.nodes[1].noEstimate.Store(true)
+	c.eventually("a node without an estimate has another's", func() bool { return c.nodes[1].layout().Keys == 100_001 })
+	if layout := c.nodes[1].layout(); layout.Groups[1][0] != c.nodes[3].url {
+		t.Errorf("layout %+v", layout)
+	}
+}
+
+func TestEachNodeHearsFromOneFront(t *testing.T) {
+	for _, n := range []int{1, 2, 3, 7, 16} {
+		var fronts []index.Node
+		for i := range n {
+			fronts = append(fronts, index.Node{URL: fmt.Sprint("front ", i)})
+		}
+		var layout lookup.Layout
+		layout.Groups, layout.Shards = frontSpans(fronts, "")
+		if err := layout.Check(); err != nil {
+			t.Fatal(n, err)
+		}
+		const groups = 64
+		type node struct{ group, replica int }
+		pairs, slots, shard := map[[2]any]bool{}, map[string]int{}, 0
+		for slot := range index.Slots {
+			if slot > int(layout.Shards[shard].Last) {
+				shard++
+			}
+			urls := layout.Groups[layout.Shards[shard].Group]
+			front := urls[lookup.Preferred(index.Slot(slot), len(urls))]
+			pairs[[2]any{front, node{slot * groups / index.Slots, lookup.Preferred(index.Slot(slot), 3)}}] = true
+			slots[front]++
+		}
+		// A group that lies across the end of a span hears from more.
+		if n != 2 && len(pairs) > 3*(groups+n) {
+			t.Errorf("%d fronts and %d nodes make %d pairs", n, 3*groups, len(pairs))
+		}
+		for _, f := range fronts {
+			if share := float64(slots[f.URL]*n) / index.Slots; share < .95 || share > 1.05 {
+				t.Errorf("of %d fronts, one has %.2f of an even share", n, share)
+			}
+		}
+	}
+}

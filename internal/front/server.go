@@ -1,0 +1,134 @@
+// Package front faces readers. It ends their connections, charges each for its work, gets the answers
+// from this process's replica or from nodes, and fills in the records that the reader lacks. Every node
+// has one, and `hushdex front` runs one without shards. It never sees plaintext.
+package front
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"github.com/hushdex/hushdex/internal/admission"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/node/replica"
+	"github.com/hushdex/hushdex/internal/node/serve"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/proto/forward"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
+)
+
+// A Replica is the part of a replica.Replica that a front uses, besides the lookups of a serve.Server.
+type Replica interface {
+	Map() *index.Map
+	Records() *replica.Records
+	KeyEstimate() uint64
+	IsFront() bool
+	Fronts() []index.Node
+}
+
+// Config is what a Server needs of its process.
+type Config struct {
+	// Name is the process's name, and URL its find URL.
+	Name, URL string
+	Replica   Replica
+	// Local answers from Replica.
+	Local   *serve.Server
+	Network loop.Network
+	// TrustedProxies may say in X-Forwarded-For whose request they pass on.
+	TrustedProxies []netip.Prefix
+	Metrics        prometheus.Registerer
+	Log            *slog.Logger
+}
+
+// A Server answers readers.
+type Server struct {
+	name, url      string
+	replica        Replica
+	local          *serve.Server
+	network        loop.Network
+	trustedProxies []netip.Prefix
+	log            *slog.Logger
+	warnings       rate.Sometimes
+	metrics        *metrics
+
+	forwarder   *forwarder
+	shares      *admission.Shares
+	connections connections
+	// Large lookups take turns, by whether they are greedy.
+	greedyTurns, defaultTurns turns
+	recordsTurns              turns
+	placement                 atomic.Pointer[placement]
+	// open counts the lookups under way.
+	open atomic.Int64
+
+	stop  context.CancelFunc
+	tasks sync.WaitGroup
+}
+
+// New returns a Server. It must be given the process's loop.ForwardProtocol messages.
+func New(c Config) *Server {
+	s := &Server{
+		name: c.Name, url: c.URL, replica: c.Replica, local: c.Local, network: c.Network, trustedProxies: c.TrustedProxies, log: c.Log,
+		warnings: rate.Sometimes{First: 5, Interval: 10 * time.Second},
+		shares:   admission.NewShares(), greedyTurns: turns{free: greedyAtOnce}, defaultTurns: turns{free: largeAtOnce}, recordsTurns: turns{free: 1},
+	}
+	s.metrics = newMetrics(c.Metrics, s)
+	s.connections.open, s.connections.evicted = map[net.Conn]*connection{}, s.metrics.evicted.Inc
+	s.forwarder = newForwarder(s)
+	var life context.Context
+	life, s.stop = context.WithCancel(context.Background())
+	s.tasks.Go(func() { s.followEstimate(life) })
+	return s
+}
+
+// Receive takes a loop.ForwardProtocol message. It does not wait for a disk or a peer.
+func (s *Server) Receive(m loop.Message) {
+	if !forward.IsReply(m.Payload) {
+		s.local.Receive(m)
+	} else if err := s.forwarder.receive(m.Payload); err != nil {
+		s.log.Warn("a node's reply to forwarded lookups is malformed", "error", err)
+	}
+}
+
+// Close refuses the lookups that wait for nodes. Once the last HTTP request has ended too, nothing holds the replica's records.
+func (s *Server) Close() {
+	s.stop()
+	s.forwarder.close()
+	s.tasks.Wait()
+}
+
+// A placement is a shard map, with this process's place in it.
+type placement struct {
+	*index.Map
+	// grouped is false for a spare or a front.
+	grouped bool
+}
+
+// place returns the last map seen, or nil. A replica that starts again with an empty
+// store forgets its map, while answers read before that still need their format.
+func (s *Server) place() *placement {
+	last := s.placement.Load()
+	m := s.replica.Map()
+	if m == nil || last != nil && m == last.Map {
+		return last
+	}
+	s.forwarder.follow(m)
+	next := &placement{m, !s.replica.IsFront() && m.GroupOf(s.name) != 0}
+	s.placement.Store(next)
+	return next
+}
+
+func (s *Server) header() lookup.Header {
+	p := s.placement.Load()
+	if p == nil {
+		return lookup.Header{}
+	}
+	return lookup.Header{Format: p.Format, MapVersion: p.Version, Keys: s.keys()}
+}

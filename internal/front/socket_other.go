@@ -1,0 +1,14 @@
+//go:build !linux
+
+package front
+
+import (
+	"net"
+	"time"
+)
+
+type socketOptions struct{}
+
+func openSocketOptions(net.Conn) socketOptions { return socketOptions{} }
+
+func (socketOptions) waited() time.Duration { return 0 }
