@@ -13,12 +13,14 @@ const (
 	slowMargin = 10 * time.Millisecond
 	// A node is overdue once it has missed a renewal.
 	overdueAfter = replication.RenewPeriod * 3 / 2
-	// A round's first prepare is withdrawn after minPrepareTimeout, and each further one gets four times as
-	// long. The last bound outlasts a lease, so that a round ends even if some dead node always holds one.
+	// A round's first prepare is withdrawn after minPrepareTimeout, and each further one
+	// gets four times as long. The upper bound outlasts a lease.
 	minPrepareTimeout = 100 * time.Millisecond
 	maxPrepareTimeout = leaseWait + replication.RenewPeriod
-	// Past impatientAfter, a round no longer waits for nodes that have just become overdue before it asks the rest.
-	impatientAfter = 2 * leaseWait
+	// If nodes die so often that some dead one always has a lease, a round can end only if the others
+	// prepare before they die, and stay in doubt. Rounds hurry in this way once one has taken hurryAfter,
+	// and until one is quick again.
+	hurryAfter = 2 * leaseWait
 )
 
 // A prepare is the second phase of a round. Having the target on disk commits a node to nothing.
@@ -72,7 +74,8 @@ func (l *leader) preparedFor(name string) index.Position {
 
 // advancePrepare takes the open round as far as the nodes allow, and reports whether its target can be published.
 func (l *leader) advancePrepare() bool {
-	p := &l.prepare
+	p, age := &l.prepare, l.env.Now()-l.openedAt
+	l.hurried = l.hurried || age >= hurryAfter
 	if l.obstacle() != nil {
 		if p.everyone && l.env.Now() >= p.withdrawAt {
 			l.withdrawPrepare()
@@ -80,17 +83,19 @@ func (l *leader) advancePrepare() bool {
 		return false
 	}
 	if p.everyone {
+		l.hurried = l.hurried && age >= overdueAfter
 		return true
 	}
 	median := l.medianPrepareTime()
-	if p.id == 0 || l.env.Now()-l.openedAt < impatientAfter {
-		l.askSlowNodes(median)
-		if l.obstacle() != nil {
-			return false
-		}
+	l.askSlowNodes(median)
+	if l.obstacle() != nil {
+		return false
 	}
-	timeout := (minPrepareTimeout + 4*median) << (2 * min(l.withdrawals, 3))
-	p.everyone, p.withdrawAt = true, l.env.Now()+min(timeout, maxPrepareTimeout+4*median)
+	timeout := maxPrepareTimeout + 4*median
+	if !l.hurried {
+		timeout = min(timeout, (minPrepareTimeout+4*median)<<(2*min(l.withdrawals, 3)))
+	}
+	p.everyone, p.withdrawAt = true, l.env.Now()+timeout
 	for _, s := range l.sessions {
 		if !p.first[s.Node.Name] {
 			l.askToPrepare(s)
@@ -99,13 +104,21 @@ func (l *leader) advancePrepare() bool {
 	return false
 }
 
+func (l *leader) overdue(s *session) bool { return l.env.Now()-s.heardAt >= overdueAfter }
+
+// awaits reports whether the round's next step has to wait for s, or for its lease to run out.
+func (l *leader) awaits(s *session) bool {
+	passedOver := l.hurried && !l.prepare.everyone && l.overdue(s)
+	return l.leased(s) && !l.reachedTarget(s) && !passedOver
+}
+
 func (l *leader) askSlowNodes(median time.Duration) {
 	p := &l.prepare
 	if p.id == 0 {
 		*p = prepare{id: replication.PrepareID(l.env.Rand().Uint64() | 1), first: map[string]bool{}}
 	}
 	for _, s := range l.sessions {
-		if s.asked != 0 || s.took > 2*median+slowMargin || l.env.Now()-s.heardAt >= overdueAfter {
+		if s.asked != 0 || s.took > 2*median+slowMargin || l.overdue(s) {
 			p.first[s.Node.Name] = true
 		}
 	}

@@ -3,6 +3,7 @@ package catalog
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/catalog/placement"
@@ -122,7 +123,7 @@ func (l *leader) replaceSilent() {
 	spares := l.spares()
 	for _, g := range l.groups() {
 		for _, node := range g.Nodes {
-			if l.silence(node.Name) < l.cfg.ReplaceAfter {
+			if l.silence(node.Name) < l.cfg.ReplaceAfter || l.mayRunElsewhere(g) {
 				continue
 			}
 			if next, why, err := l.planReplacement(g, node.Name, spares); err == nil {
@@ -131,6 +132,16 @@ func (l *leader) replaceSilent() {
 			}
 		}
 	}
+}
+
+// mayRunElsewhere reports whether all that is up of g is one node, at another address than the published one. Its first
+// process may be cut off with the other two, and the three would go on answering without knowing that they were replaced.
+func (l *leader) mayRunElsewhere(g index.Group) bool {
+	up := slices.DeleteFunc(slices.Clone(g.Nodes), func(n index.Node) bool { return !l.up(l.latest[n.Name]) })
+	published := l.mapAt(l.state.Published)
+	return len(up) == 1 && published != nil && slices.ContainsFunc(published.Group(g.ID).Nodes, func(n index.Node) bool {
+		return n.Name == up[0].Name && n.Mesh != l.latest[n.Name].Node.Mesh
+	})
 }
 
 // planReplacement gives a node's place to a spare. A node that leaves deletes its

@@ -39,6 +39,8 @@ type rounds struct {
 	// prepare is zero until the nodes have the target. withdrawals counts those of this round that timed out.
 	prepare     prepare
 	withdrawals int
+	// hurried is set while rounds do not wait for overdue nodes before they put the others in doubt.
+	hurried bool
 	// publishFrom is when the leases granted before this member started have surely run out.
 	publishFrom time.Duration
 	// reviewAt is when the next review is set to run, if one is.
@@ -156,7 +158,7 @@ func (l *leader) obstacle() func() string {
 				return fmt.Sprintf("waiting for the catalog's leader to apply what node %q holds", s.Node.Name)
 			}
 		}
-		if l.leased(s) && !l.reachedTarget(s) {
+		if l.awaits(s) {
 			return func() string { return fmt.Sprintf("waiting for node %q, or for its lease to run out", s.Node.Name) }
 		}
 	}

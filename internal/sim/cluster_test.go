@@ -31,7 +31,9 @@ type cluster struct {
 	providers               []*provider
 	members, nodes, workers []*world.Process
 	operator                *world.Process
-	catalog                 []loop.Addr
+	// twins are second processes under the names of nodes.
+	twins   []*world.Process
+	catalog []loop.Addr
 
 	// seen is the newest position that any member has known to be published.
 	seen index.Position
@@ -41,6 +43,8 @@ type cluster struct {
 	status control.Status
 	// orders are those that the operator gives next.
 	orders []control.Order
+	// closed is set while no node may answer, since the index is being restored.
+	closed bool
 	// calm stops the providers and the operator.
 	calm bool
 	// forgetful holds the last process of each role to lose data, and when it was last seen without it.
@@ -66,6 +70,8 @@ type shape struct {
 	Rivals bool
 	// Reshaping has the operator add, drain and mend groups, and cancel moves.
 	Reshaping bool
+	// Twin runs a node twice for as long as the faults last.
+	Twin bool
 	// Policing has the operator deny, admit and reset providers.
 	Policing bool
 	// Pace is the longest gap between a provider's advertisements.
@@ -85,6 +91,7 @@ func randomShape(w *world.World) shape {
 	if s.Reshaping {
 		s.Spares = world.Pick(w, []int{1, 3, 4})
 	}
+	s.Twin = !s.Reshaping && w.Chance(0.3)
 	return s
 }
 
@@ -137,6 +144,16 @@ func (c *cluster) addNode(n int) *world.Process {
 	return c.w.Add(addr, auth.Node, c.bootNode(n, addr))
 }
 
+// startTwin starts a second process under the name of node number n, at an address of its own.
+func (c *cluster) startTwin(n int, disk world.Image) *world.Process {
+	addr := loop.Addr(fmt.Sprint(auth.Node, n+1, "-twin"))
+	twin := c.w.Add(addr, auth.Node, c.bootNode(n, addr))
+	twin.Disk.Restore(disk)
+	twin.Start()
+	c.twins = append(c.twins, twin)
+	return twin
+}
+
 // A member notes what it knows to be published before that can be lost in a crash.
 type member struct {
 	*catalog.Catalog
@@ -168,7 +185,7 @@ func (n node) Drain(func()) { n.Resign() }
 func (c *cluster) bootNode(n int, self loop.Addr) world.Boot {
 	return func(env loop.Env, fs vfs.FS, log *slog.Logger) (world.Program, error) {
 		opened, err := replica.Open(env, replica.Config{
-			Node:    index.Node{Name: string(self), Mesh: string(self), Zone: fmt.Sprint("zone", n%3)},
+			Node:    index.Node{Name: fmt.Sprint(auth.Node, n+1), Mesh: string(self), Zone: fmt.Sprint("zone", n%3)},
 			Catalog: c.catalog, FS: fs, Dir: "node", OpenStore: c.openStore(self), Log: log,
 		})
 		return node{opened}, err
@@ -208,7 +225,7 @@ func (c *cluster) mayForget(p *world.Process) bool {
 
 func (c *cluster) chaos() *world.Chaos {
 	return &world.Chaos{
-		World: c.w, Processes: c.servers(), MayForget: c.mayForget,
+		World: c.w, Processes: slices.Concat(c.servers(), c.twins), Core: c.members, MayForget: c.mayForget,
 		Forgot: func(p *world.Process) { c.forgetful[p.Role] = lapse{p, c.w.Now()} },
 		Favourite: func() *world.Process {
 			return c.members[max(slices.Index(c.catalog, c.status.Leader), 0)]

@@ -25,6 +25,11 @@ func wrongAnswer(name, file, rule, broken string) shortcut {
 	return shortcut{name, file, rule, broken, ".", "RandomFaults", "WRONG ANSWER"}
 }
 
+// wrongInOutage is caught by the test of that name in outage_test.go.
+func wrongInOutage(name, file, rule, broken, test string) shortcut {
+	return shortcut{name, file, rule, broken, ".", "WithoutTheCatalog" + test, "WRONG ANSWER"}
+}
+
 var shortcuts = []shortcut{
 	wrongAnswer("answer without asking when in doubt", "node/replica/reading.go",
 		"if d.touchAnswer(r, buf.Matches) {", "if false && d.touchAnswer(r, buf.Matches) {"),
@@ -62,6 +67,34 @@ var shortcuts = []shortcut{
 		"s.Durable.Position < l.proposed", "s.Durable.Position < l.state.Published"),
 	wrongAnswer("publish as a new leader before old leases end", "catalog/leader.go",
 		"maps.Clone(c.holders), l.since+leaseWait", "maps.Clone(c.holders), l.since"),
+	wrongAnswer("publish before the nodes have prepared", "catalog/round.go",
+		"(s.Prepare == l.prepare.id || !l.prepare.asks(s.Node.Name))", "true"),
+	wrongAnswer("end a doubt on a reply that is older than the prepare", "node/replica/prepare.go",
+		"m.Authoritative && m.Serial > p.serial", "m.Authoritative"),
+	wrongAnswer("lease to a process that the log does not name", "catalog/holders.go",
+		"if l.leased(s) && !l.enrolled(s) {\n\t\t\te.Added = append(e.Added, holder{s.Incarnation, s.Node.Name})",
+		"if l.leased(s) && !l.enrolled(s) {\n\t\t\tl.holders[s.Incarnation] = s.Node.Name"),
+
+	wrongInOutage("ask one peer", "node/replica/peers.go",
+		"p.askedAt, p.bound = r.env.Now(), 0", "p.askedAt, p.bound, p.awaited = r.env.Now(), 0, p.awaited[:1]", "ANodeThatRunsTwice"),
+	wrongInOutage("go by the peer that is less far", "node/replica/peers.go",
+		"max(p.bound, m.Prepared, m.Published)", "min(m.Prepared-1, p.bound-1)+1", "ANodeThatRunsTwice"),
+	wrongInOutage("take part without a leader's word", "node/replica/peers.go",
+		"return r.prepared.known && ", "return ", "ARestartedNodeSpeaks"),
+	wrongInOutage("take part from the published position", "catalog/prepare.go",
+		"return l.proposed", "return l.state.Published", "ARestartedNodeStands"),
+	wrongInOutage("serve later lookups with a reply", "node/replica/peers.go",
+		"asked := p.asked\n", "asked := append(p.asked, p.unasked...)\np.unasked = nil\n", "AReplyServes"),
+	wrongInOutage("answer in doubt without the catalog", "node/replica/peers.go",
+		"= touched, ErrUnavailable", "= nil, ErrUnavailable", "OnlyLookupsInDoubt"),
+	wrongInOutage("dissolve a group behind its back", "catalog/round.go",
+		"if !l.groupKnowsTarget(group) {", "if false {", "ADrainedGroup"),
+	wrongInOutage("let a group that owns nothing bound the log", "node/replica/peers.go",
+		"if len(d.note.owned) == 0 {", "if len(d.note.wanted) == 0 {", "AMoveTarget"),
+	wrongInOutage("take part on the word of a closed catalog", "catalog/lease.go",
+		"notice.Authoritative = l.answering()", "notice.Authoritative = l.vouched", "ARestore"),
+	wrongInOutage("replace a group on a twin's word", "catalog/reshape.go",
+		" || l.mayRunElsewhere(g) {", " {", "AWholeGroup"),
 	wrongAnswer("name a context that has changed", "node/scan/scan.go", "m.ContextChanged <= n.held.Mark.Position && ", ""),
 	wrongAnswer("name a provider that has changed", "node/scan/scan.go", "m.ProviderChanged <= n.held.Mark.Position && ", ""),
 	wrongAnswer("name records for a holder from before a restart", "node/replica/records.go", " && m.Position >= version.oldest", ""),

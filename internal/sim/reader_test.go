@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
@@ -23,7 +24,7 @@ type lookup struct {
 // keepReading sends lookups to all nodes. One that is frozen gets them too, as if only its loop were held up.
 func (c *cluster) keepReading() {
 	c.w.After(c.w.Upto(10*time.Millisecond), func() {
-		p, ranges := world.Pick(c.w, c.nodes), make([]index.Range, 4)
+		p, ranges := world.Pick(c.w, slices.Concat(c.nodes, c.twins)), make([]index.Range, 4)
 		for i := range ranges {
 			ranges[i] = index.Bucket(world.Pick(c.w, keys), world.Pick(c.w, []int{index.KeyBits, index.KeyBits, 4}))
 		}
@@ -60,6 +61,9 @@ func (c *cluster) answer(reading *replica.Reading, l lookup) error {
 	defer reading.Release()
 	if _, err := reading.Find(l.keys, math.MaxInt32, &c.buffer); err != nil {
 		return err
+	}
+	if c.closed {
+		c.Fatalf("WRONG ANSWER at %v: %s answered for an index that is not open", c.w.Now(), l.node.Addr)
 	}
 	if rows := rowsOf(c.buffer.Matches, reading.Provider); !c.history.allows(l.keys, rows, l.since, c.published()) {
 		c.Fatalf("WRONG ANSWER at %v: %s gave %d entries, which is not the truth at any position from %d to %d\nshape: %+v",

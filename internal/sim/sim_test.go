@@ -11,8 +11,15 @@ import (
 func runChaos(t *testing.T, w *world.World) {
 	c := newCluster(t, w, randomShape(w))
 	c.await("the first answer", func() bool { return c.tally.atOnce > 0 })
+	if c.shape.Twin {
+		n := w.Rand.IntN(len(c.nodes))
+		c.startTwin(n, world.Pick(w, []world.Image{{}, c.nodes[n].Disk.Image()}))
+	}
 	chaos := c.chaos()
 	chaos.Run(25*time.Second, t.Failed)
+	for _, twin := range c.twins {
+		twin.Crash(false)
+	}
 	c.awaitRecovery()
 	t.Logf("%+v, lookups %+v, %d states, faults %v", c.shape, c.tally, len(c.history.states), chaos.Dealt)
 }

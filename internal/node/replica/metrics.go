@@ -6,8 +6,8 @@ import (
 )
 
 type metrics struct {
-	repeats, readIndexRequests, boundRequests, corruptions, scrubbed, copied     prometheus.Counter
-	leased, group, position, behind, missing, entries, contexts, bytes, troubled prometheus.Gauge
+	repeats, readIndexRequests, boundRequests, corruptions, scrubbed, copied                prometheus.Counter
+	leased, fromPeers, group, position, behind, missing, entries, contexts, bytes, troubled prometheus.Gauge
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {
@@ -26,6 +26,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		scrubbed:          counter("scrubbed_bytes_total", "Bytes verified by the background scrub."),
 		copied:            counter("copied_bytes_total", "Bytes copied from other nodes."),
 		leased:            gauge("leased", "1 if the node may answer lookups without asking the catalog or its peers."),
+		fromPeers:         gauge("reading_from_peers", "1 if the node has no lease and answers by asking its peers, because the catalog is away."),
 		group:             gauge("group", "The node's group, or 0 for a spare."),
 		position:          gauge("position", "The log position of the node's store."),
 		behind:            gauge("positions_behind", "Published log records that the node has not stored."),
@@ -41,6 +42,7 @@ func (m *metrics) observe(r *Replica) {
 	d := r.disk
 	stats := d.store.Stats()
 	m.leased.Set(oneIf(r.env.Now() < r.lease.until))
+	m.fromPeers.Set(oneIf(r.env.Now() >= r.lease.until && r.env.Now() < r.peers.usableUntil))
 	m.group.Set(float64(d.note.Group))
 	m.position.Set(float64(d.position()))
 	m.behind.Set(float64(max(r.published, d.position()) - d.position()))

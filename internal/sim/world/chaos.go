@@ -12,6 +12,8 @@ import (
 type Chaos struct {
 	World     *World
 	Processes []*Process
+	// Core, if not empty, is those of them that the rest depend on, such as a catalog.
+	Core []*Process
 	// MayForget reports whether p may lose data now: whether all that lost some
 	// before, and that hold the same, have got it back.
 	MayForget func(p *Process) bool
@@ -39,6 +41,27 @@ type fault struct {
 var wideFaults = []fault{
 	{"power cut of all", (*Chaos).stopAll},
 	{"partition", func(c *Chaos, p *Process) func() { return c.World.Split(c.halves(p)) }},
+	{"core cut off", func(c *Chaos, p *Process) func() {
+		// Some processes lose the core first, so that it goes on without them for a while.
+		_, early := c.halves(p)
+		early = slices.DeleteFunc(early, func(q *Process) bool { return slices.Contains(c.Core, q) })
+		mends := []func(){c.World.Split(c.Core, early)}
+		c.World.After(c.World.Upto(5*time.Second), func() {
+			if mends != nil {
+				mends = append(mends, c.World.Split(c.Core, c.Processes))
+			}
+		})
+		return func() {
+			c.open++
+			c.World.After(4*time.Second, func() { // long enough for leases to end
+				c.open--
+				for _, mend := range mends {
+					mend()
+				}
+				mends = nil
+			})
+		}
+	}},
 	{"storm", (*Chaos).storm},
 }
 

@@ -32,6 +32,7 @@ type World struct {
 	count     uint64
 	processes map[loop.Addr]*Process
 	cut       map[link]int
+	delays    map[link]time.Duration
 	arrivals  map[route]time.Duration
 	trace     hash.Hash64 // of every message so far, with its time and route
 }
@@ -61,7 +62,7 @@ type route struct {
 func New(seed uint64) *World {
 	return &World{
 		seed: seed, Rand: rand.New(rand.NewPCG(seed, 0)), Weather: Calm, trace: fnv.New64a(),
-		processes: map[loop.Addr]*Process{}, cut: map[link]int{}, arrivals: map[route]time.Duration{},
+		processes: map[loop.Addr]*Process{}, cut: map[link]int{}, delays: map[link]time.Duration{}, arrivals: map[route]time.Duration{},
 	}
 }
 
@@ -128,6 +129,15 @@ func (w *World) Split(a, b []*Process) (mend func()) {
 	return func() { there(); back() }
 }
 
+// Delay adds d to all that the processes in from send to those in to.
+func (w *World) Delay(from, to []*Process, d time.Duration) {
+	for _, a := range from {
+		for _, b := range to {
+			w.delays[link{a.Addr, b.Addr}] = d
+		}
+	}
+}
+
 // Close stops every process.
 func (w *World) Close() {
 	for _, p := range w.processes {
@@ -142,7 +152,7 @@ func (w *World) send(from *Process, to loop.Addr, lane loop.Lane, payload []byte
 	if target == nil || w.cut[r.link] > 0 || len(payload) > loop.MaxMessageSize || w.Chance(w.Weather.Loss) {
 		return
 	}
-	at := max(w.arrivals[r], w.now+w.Upto(w.Weather.Delay))
+	at := max(w.arrivals[r], w.now+w.delays[r.link]+w.Upto(w.Weather.Delay))
 	if w.Chance(w.Weather.Straggle) {
 		at += w.Upto(w.Weather.StraggleDelay)
 	} else {

@@ -1,0 +1,440 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hushdex/hushdex/internal/catalog"
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/raftlog"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/node/replica"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/proto/replication"
+	"github.com/hushdex/hushdex/internal/sim/world"
+)
+
+// These tests take the catalog away from some nodes or all. Readers check every answer throughout.
+
+const pastLease = replication.Lease + time.Second
+
+// ask looks up a key as the read path does, and returns how that ended and how long it took.
+func (c *cluster) ask(p *world.Process, key index.Key) (took time.Duration, err error) {
+	n, l, began := p.Program().(node), lookup{p, index.Exact(key), c.published()}, c.w.Now()
+	reading, err := n.Begin()
+	if err == nil {
+		err = c.answer(reading, l)
+	}
+	if !errors.Is(err, replica.ErrInDoubt) {
+		return 0, err
+	}
+	ended := false
+	n.ReadIndex(func(reading *replica.Reading, failure error) {
+		err, ended = failure, true
+		if err == nil {
+			err = c.answer(reading, l)
+		}
+	})
+	if !c.w.RunUntil(time.Minute, func() bool { return ended }) || errors.Is(err, replica.ErrInDoubt) {
+		c.Fatalf("at %v: a lookup on %s ended %v, with %v", c.w.Now(), p.Addr, ended, err)
+	}
+	return c.w.Now() - began, err
+}
+
+// refusedBy returns the keys of a node's shards that it refuses. Whether it answers or refuses, it must be quick.
+func (c *cluster) refusedBy(p *world.Process) (refused []index.Key) {
+	c.Helper()
+	m := p.Program().(node).Map()
+	for _, key := range keys {
+		if m.Overlapping(index.Exact(key).Span())[0].Owner != m.GroupOf(string(p.Addr)) {
+			continue
+		}
+		took, err := c.ask(p, key)
+		if took > 20*time.Millisecond {
+			c.Fatalf("at %v: a lookup on %s ended after %v, with %v", c.w.Now(), p.Addr, took, err)
+		}
+		if err != nil {
+			refused = append(refused, key)
+		}
+	}
+	return refused
+}
+
+func (c *cluster) expectAnswering(nodes ...*world.Process) {
+	c.Helper()
+	for _, p := range nodes {
+		if refused := c.refusedBy(p); len(refused) > 0 || ready(p) != nil {
+			c.Fatalf("at %v: %s refuses %d keys, and its readiness is: %v", c.w.Now(), p.Addr, len(refused), ready(p))
+		}
+	}
+}
+
+func (c *cluster) expectRefusing(nodes ...*world.Process) {
+	c.Helper()
+	for _, p := range nodes {
+		if _, err := p.Program().(node).Begin(); err == nil || ready(p) == nil {
+			c.Fatalf("at %v: %s begins a reading with %v, and its readiness is: %v", c.w.Now(), p.Addr, err, ready(p))
+		}
+	}
+}
+
+func crash(processes ...*world.Process) {
+	for _, p := range processes {
+		p.Crash(false)
+	}
+}
+
+func start(processes ...*world.Process) {
+	for _, p := range processes {
+		p.Start()
+	}
+}
+
+// quietCluster returns one in which everything is published and stored, and only the test advertises.
+func quietCluster(t *testing.T, w *world.World, nodes, spares int) *cluster {
+	s := randomShape(w)
+	s.Nodes, s.Spares, s.Reshaping, s.Policing, s.Rivals, s.Sluggish = nodes, 0, false, false, false, 3*time.Millisecond
+	c := newCluster(t, w, s)
+	c.await("the first answer", func() bool { return c.status.Map != nil && c.allReady() })
+	w.Run(3 * time.Second)
+	for n := nodes; n < nodes+spares; n++ {
+		c.nodes = append(c.nodes, c.addNode(n))
+		c.nodes[n].Start()
+	}
+	c.awaitRecovery()
+	w.Run(time.Second)
+	return c
+}
+
+// change has a provider advertise until some answer will differ.
+func (c *cluster) change() {
+	p := c.providers[0]
+	for before := p.stages[len(p.stages)-1]; p.stages[len(p.stages)-1] == before; {
+		p.advertise(c.w)
+	}
+}
+
+// publishChanges has answers change all over the index.
+func (c *cluster) publishChanges() {
+	c.Helper()
+	for range 6 {
+		c.change()
+	}
+	c.awaitAcknowledged()
+}
+
+func (c *cluster) leader() *world.Process { return c.members[slices.Index(c.catalog, c.status.Leader)] }
+
+func TestLookupsOutlastTheCatalog(t *testing.T) {
+	world.ForSeeds(t, 3, func(t *testing.T, w *world.World) {
+		c := quietCluster(t, w, 6, 1)
+		crash(c.members...)
+		for end := w.Now() + 20*time.Second; w.Now() < end; w.Run(w.Upto(300 * time.Millisecond)) {
+			c.expectAnswering(c.nodes...)
+		}
+		start(c.members...)
+		for end := w.Now() + 5*time.Second; w.Now() < end; w.Run(w.Upto(100 * time.Millisecond)) {
+			c.expectAnswering(c.nodes...)
+		}
+		c.publishChanges()
+	})
+}
+
+// awaitDoubt waits until a node has prepared for a change.
+func (c *cluster) awaitDoubt(p *world.Process) {
+	c.Helper()
+	inDoubt := func() bool {
+		reading, err := p.Program().(node).Begin()
+		if err != nil {
+			return false
+		}
+		defer reading.Release()
+		_, err = reading.Find(index.Everything.Range(), len(keys), &c.buffer)
+		return errors.Is(err, replica.ErrInDoubt)
+	}
+	if !c.w.RunUntil(recoveryTimeout, inDoubt) {
+		c.Fatalf("%s was never in doubt", p.Addr)
+	}
+}
+
+func TestWithoutTheCatalogOnlyLookupsInDoubtAreRefused(t *testing.T) {
+	world.ForSeeds(t, 6, func(t *testing.T, w *world.World) {
+		c := quietCluster(t, w, 3, 0)
+		c.change()
+		c.awaitDoubt(c.nodes[0])
+		w.Cut(c.members, c.nodes) // the leader still hears that they have prepared, and may publish
+		w.Run(pastLease)
+		changed := c.history.changedSince(c.nodes[0].Program().(node).position())
+		for _, p := range c.nodes {
+			refused := c.refusedBy(p)
+			if len(refused) == 0 || slices.ContainsFunc(refused, func(k index.Key) bool { return !changed[k] }) || ready(p) != nil {
+				t.Fatalf("%s refuses %d keys of which %d have changed, and its readiness is: %v", p.Addr, len(refused), len(changed), ready(p))
+			}
+		}
+	})
+}
+
+func (n node) position() index.Position {
+	records := n.Records()
+	defer records.Release()
+	return records.Position()
+}
+
+// changedSince returns the keys whose answers differ between any two positions from at on.
+func (h *history) changedSince(at index.Position) map[index.Key]bool {
+	changed, states := map[index.Key]bool{}, h.between(at, h.newest)
+	for _, a := range states {
+		for _, b := range states {
+			for _, r := range a.rows {
+				if !slices.Contains(b.rows, r) {
+					changed[r.key] = true
+				}
+			}
+		}
+	}
+	return changed
+}
+
+func TestWithoutTheCatalogAGroupNeedsAllItsNodes(t *testing.T) {
+	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
+		c := quietCluster(t, w, 6, 0)
+		group, others := c.nodesOf(1), c.nodesOf(2)
+		crash(c.members...)
+		w.Run(pastLease)
+		thaw := group[0].Freeze()
+		w.Run(1500 * time.Millisecond)
+		c.expectRefusing(group[1:]...)
+		c.expectAnswering(others...)
+		thaw()
+		w.Run(300 * time.Millisecond)
+		c.expectAnswering(group...)
+	})
+}
+
+func TestWithoutTheCatalogANodeThatIsBehindLeavesItToItsPeers(t *testing.T) {
+	world.ForSeeds(t, 3, func(t *testing.T, w *world.World) {
+		c := quietCluster(t, w, 3, 0)
+		w.Split(c.nodes[:1], c.members)
+		c.publishChanges()
+		w.Run(time.Second)
+		crash(c.members...)
+		w.Run(pastLease)
+		c.expectRefusing(c.nodes[0])
+		c.expectAnswering(c.nodes[1:]...)
+	})
+}
+
+func TestWithoutTheCatalogARestartedNodeSpeaksForNobody(t *testing.T) {
+	world.ForSeeds(t, 3, func(t *testing.T, w *world.World) {
+		c := quietCluster(t, w, 3, 0)
+		peers, old := c.nodes[1:], c.nodes[1].Disk.Image()
+		mend := w.Split(c.nodes[:1], c.servers())
+		c.publishChanges()
+		crash(slices.Concat(c.members, peers)...)
+		mend()
+		peers[0].Disk.Restore(old)
+		start(peers...)
+		w.Run(pastLease)
+		c.expectRefusing(c.nodes...)
+	})
+}
+
+// The earlier processes' word is still on its way into the log when the new ones hear from the leader.
+func TestWithoutTheCatalogARestartedNodeStandsByItsLastPrepare(t *testing.T) {
+	world.ForSeeds(t, 4, func(t *testing.T, w *world.World) {
+		c := quietCluster(t, w, 3, 0)
+		peers := c.nodes[1:]
+		w.Split(c.nodes[:1], c.members)
+		w.Run(pastLease)
+		c.change()
+		c.awaitDoubt(peers[0])
+		for _, p := range c.members {
+			p.Disk.Full = true
+		}
+		w.Run(100 * time.Millisecond)
+		crash(peers...)
+		start(peers...)
+		w.Run(200 * time.Millisecond)
+		w.Split(peers, c.members)
+		for _, p := range c.members {
+			p.Disk.Full = false
+		}
+		w.Run(2 * pastLease)
+	})
+}
+
+// The node follows the log through a member that does not lead, and its peers' replies are slow.
+func TestWithoutTheCatalogAReplyServesOnlyEarlierLookups(t *testing.T) {
+	world.ForSeeds(t, 3, func(t *testing.T, w *world.World) {
+		c := quietCluster(t, w, 3, 0)
+		w.Split(c.nodes[:1], []*world.Process{c.leader()})
+		w.Delay(c.nodes[1:], c.nodes[:1], 400*time.Millisecond)
+		w.Run(pastLease)
+		for range 8 {
+			c.change()
+			w.Run(3 * time.Second)
+			if _, err := c.ask(c.nodes[0], keys[0]); err != nil {
+				t.Fatalf("at %v: %v", w.Now(), err)
+			}
+		}
+	})
+}
+
+// A node and the first process of its peer are cut off together, and the second process makes a majority with the third node.
+func TestWithoutTheCatalogANodeThatRunsTwiceHidesNothing(t *testing.T) {
+	world.ForSeeds(t, 6, func(t *testing.T, w *world.World) {
+		c := quietCluster(t, w, 3, 0)
+		order := w.Rand.Perm(3)
+		cutOff := []*world.Process{c.nodes[order[0]], c.nodes[order[1]]}
+		w.Split(cutOff, c.members)
+		twin := c.startTwin(order[1], cutOff[1].Disk.Image())
+		if w.Chance(0.5) {
+			w.Split(cutOff, []*world.Process{twin, c.nodes[order[2]]})
+		}
+		c.publishChanges()
+		w.Run(pastLease)
+		c.expectRefusing(cutOff...)
+	})
+}
+
+func TestWithoutTheCatalogReplacedNodesHideNothing(t *testing.T) {
+	world.ForSeeds(t, 3, func(t *testing.T, w *world.World) {
+		c := quietCluster(t, w, 3, 3)
+		cutOff, version := c.nodesOf(1)[:2], c.status.Map.Version
+		w.Split(cutOff, c.members)
+		c.await("both to be replaced", func() bool { return c.status.Map.Version >= version+2 && !c.status.Moving })
+		c.publishChanges()
+		group := c.nodesOf(1)
+		c.await("the new nodes to be ready", func() bool {
+			return !slices.ContainsFunc(group, func(p *world.Process) bool { return ready(p) != nil })
+		})
+		w.Run(time.Second)
+		crash(c.members...)
+		w.Run(pastLease)
+		c.expectRefusing(cutOff...)
+		c.expectAnswering(group...)
+	})
+}
+
+// To the catalog, this looks like two lost nodes and one that has moved.
+func TestWithoutTheCatalogAWholeGroupIsNotReplacedOnATwinsWord(t *testing.T) {
+	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
+		c := quietCluster(t, w, 3, 3)
+		group := c.nodesOf(1)
+		w.Split(group, c.members)
+		c.startTwin(0, c.nodes[0].Disk.Image())
+		for range 10 {
+			c.change()
+			w.Run(2 * time.Second)
+		}
+		c.expectAnswering(group...)
+	})
+}
+
+func TestWithoutTheCatalogADrainedGroupHoldsUpItsOwnEnd(t *testing.T) {
+	world.ForSeeds(t, 4, func(t *testing.T, w *world.World) {
+		c := quietCluster(t, w, 6, 0)
+		drained, staying := c.nodesOf(1), c.nodesOf(2)
+		mendCopy := w.Split(drained, staying)
+		c.give(control.Order{DrainGroup: 1})
+		w.Run(time.Second)
+		mend := w.Split(drained, c.members)
+		mendCopy()
+		c.await("the group to leave the map", func() bool { return len(c.status.Map.Groups) == 1 })
+		if w.Chance(0.5) {
+			crash(c.leader())
+			start(c.members...)
+		}
+		for range 10 {
+			c.change()
+			w.Run(time.Second)
+		}
+		c.expectAnswering(drained...)
+		if w.Chance(0.5) {
+			mend()
+		} else { // they are lost, and the operator does what the status says
+			c.lose(drained...)
+			for _, p := range drained[:2] {
+				c.startTwin(int(p.Addr[len(auth.Node)]-'1'), world.Image{})
+			}
+		}
+		c.awaitAcknowledged()
+	})
+}
+
+// A group that owns nothing is not waited for, so it can bound nothing.
+func TestWithoutTheCatalogAMoveTargetDoesNotAnswer(t *testing.T) {
+	world.ForSeeds(t, 3, func(t *testing.T, w *world.World) {
+		c := quietCluster(t, w, 3, 3)
+		owners, targets := c.nodesOf(1), c.nodesOf(0)
+		mendCopy := w.Split(owners, targets)
+		c.give(control.Order{AddGroups: 1})
+		w.Run(time.Second)
+		w.Split(targets, c.members)
+		mendCopy()
+		w.Run(2 * pastLease)
+		c.publishChanges()
+		w.Run(time.Second)
+		for _, p := range targets {
+			if _, err := p.Program().(node).Begin(); err == nil {
+				t.Fatalf("%s begins a reading", p.Addr)
+			}
+		}
+	})
+}
+
+// backup returns the catalog's table.
+func (c *cluster) backup() []byte {
+	operator, done := c.operator.Program().(*worker), false
+	var backup bytes.Buffer
+	operator.Start(func() {
+		err := raftlog.WriteBackup(&backup, func(first []byte) (pairs, next []byte, err error) {
+			page, err := promise(operator.tasks, func(done func(control.BackupPage, error)) { operator.client.Backup(1, first, done) })(context.Background())
+			return page.Pairs, page.Next, err
+		})
+		done = err == nil
+	})
+	c.await("the backup", func() bool { return done })
+	return backup.Bytes()
+}
+
+func TestWithoutTheCatalogARestoreThatIsNotOpenStaysClosed(t *testing.T) {
+	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
+		old := quietCluster(t, w, 3, 0)
+		backup := old.backup()
+		crash(append(old.servers(), old.operator)...)
+
+		c := newCluster(t, w, old.shape)
+		c.providers, c.history.providers, c.calm, c.closed = old.providers, old.providers, true, true
+		crash(append(c.servers(), c.operator)...)
+		restorer := w.Add("restorer", auth.Admin, func(_ loop.Env, fs vfs.FS, _ *slog.Logger) (world.Program, error) {
+			return nil, errors.Join(catalog.Restore(fs, "catalog", bytes.NewReader(backup), ledger.ForgetIngested), context.Canceled)
+		})
+		restorer.Start()
+		for _, p := range c.servers() {
+			p.Disk.Restore(world.Image{})
+		}
+		c.members[0].Disk.Restore(restorer.Disk.Image())
+		start(append(c.servers(), c.operator)...)
+		c.awaitAcknowledged()
+
+		mend := w.Split(c.nodes, c.members)
+		w.Run(2 * pastLease)
+		c.expectRefusing(c.nodes...)
+		mend()
+		c.closed, c.orders = false, []control.Order{{Open: true}}
+		c.awaitRecovery()
+		crash(c.members...)
+		w.Run(pastLease)
+		c.expectAnswering(c.nodes...)
+	})
+}
