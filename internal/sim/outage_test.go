@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -149,19 +150,27 @@ func TestLookupsOutlastTheCatalog(t *testing.T) {
 	})
 }
 
+// inDoubt reports whether a node has a reading in which some answer is in doubt.
+func (c *cluster) inDoubt(p *world.Process) bool {
+	n, running := p.Program().(node)
+	if !running {
+		return false
+	}
+	reading, err := n.Begin()
+	if err != nil {
+		return false
+	}
+	defer reading.Release()
+	return slices.ContainsFunc(reading.Held(), func(s index.Span) bool {
+		_, err := reading.Scan(s.Range(), math.MaxInt32, &c.buffer)
+		return errors.Is(err, replica.ErrInDoubt)
+	})
+}
+
 // awaitDoubt waits until a node has prepared for a change.
 func (c *cluster) awaitDoubt(p *world.Process) {
 	c.Helper()
-	inDoubt := func() bool {
-		reading, err := p.Program().(node).Begin()
-		if err != nil {
-			return false
-		}
-		defer reading.Release()
-		_, err = reading.Find(index.Everything.Range(), len(keys), &c.buffer)
-		return errors.Is(err, replica.ErrInDoubt)
-	}
-	if !c.w.RunUntil(recoveryTimeout, inDoubt) {
+	if !c.w.RunUntil(recoveryTimeout, func() bool { return c.inDoubt(p) }) {
 		c.Fatalf("%s was never in doubt", p.Addr)
 	}
 }
@@ -236,6 +245,7 @@ func TestWithoutTheCatalogANodeThatIsBehindLeavesItToItsPeers(t *testing.T) {
 func TestWithoutTheCatalogARestartedNodeSpeaksForNobody(t *testing.T) {
 	world.ForSeeds(t, 3, func(t *testing.T, w *world.World) {
 		c := quietCluster(t, w, 3, 0)
+		w.Run(5 * time.Second) // the stores are flushed
 		peers, old := c.nodes[1:], c.nodes[1].Disk.Image()
 		mend := w.Split(c.nodes[:1], c.servers())
 		c.publishChanges()

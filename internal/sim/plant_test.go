@@ -63,8 +63,8 @@ var shortcuts = []shortcut{
 			report.Durable = old.Durable
 		}
 		s.Report, s.from, s.heardAt = report, from, l.env.Now()`),
-	wrongAnswer("lease without regard to a proposed publication", "catalog/lease.go",
-		"s.Durable.Position < l.proposed", "s.Durable.Position < l.state.Published"),
+	{"lease without regard to a proposed publication", "catalog/lease.go",
+		"s.Durable.Position < l.proposed", "s.Durable.Position < l.state.Published", ".", "NoLeaseBehind", "WRONG ANSWER"},
 	wrongAnswer("publish as a new leader before old leases end", "catalog/leader.go",
 		"maps.Clone(c.holders), l.since+leaseWait", "maps.Clone(c.holders), l.since"),
 	wrongAnswer("publish before the nodes have prepared", "catalog/round.go",

@@ -1,0 +1,133 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/sim/world"
+)
+
+// A cost is what some faults did to a steady stream of advertisements.
+type cost struct {
+	// median and worst are times from advertising to publication.
+	median, worst time.Duration
+	// doubt is the share of the time that the typical node had any answer in doubt.
+	doubt float64
+}
+
+// costOf advertises twice a second for a minute, and deals a fault every period.
+func (c *cluster) costOf(period time.Duration, fault func()) cost {
+	w, p := c.w, c.providers[2]
+	began, next := w.Now(), len(p.chain)
+	var advertisedAt, waits []time.Duration
+	samples, doubts := 0, make([]int, len(c.nodes))
+	for faultAt, adAt := began, began; w.Now() < began+time.Minute || len(advertisedAt) > 0; w.Run(time.Millisecond) {
+		if w.Now() >= began+2*time.Minute {
+			c.Fatalf("%d advertisements are still not published: %s", len(advertisedAt), c.status.Stalled)
+		}
+		if w.Now() >= faultAt {
+			fault()
+			faultAt += period
+		}
+		if w.Now() >= adAt && w.Now() < began+time.Minute {
+			p.advertise(w)
+			advertisedAt, adAt = append(advertisedAt, w.Now()), w.Now()+w.Upto(time.Second)
+		}
+		for len(advertisedAt) > 0 && c.history.includes(c.published(), p, p.chain[next]) {
+			waits, advertisedAt, next = append(waits, w.Now()-advertisedAt[0]), advertisedAt[1:], next+1
+		}
+		samples++
+		for i, n := range c.nodes {
+			if c.inDoubt(n) {
+				doubts[i]++
+			}
+		}
+	}
+	slices.Sort(waits)
+	slices.Sort(doubts)
+	result := cost{waits[len(waits)/2], waits[len(waits)-1], float64(doubts[len(doubts)/2]) / float64(samples)}
+	c.Logf("%+v", result)
+	return result
+}
+
+func (c *cluster) restartAfter(p *world.Process, down time.Duration) {
+	p.Crash(false)
+	c.w.After(down, p.Start)
+}
+
+func TestWhatFaultsCost(t *testing.T) {
+	const once = time.Hour
+	for _, test := range []struct {
+		name   string
+		period time.Duration
+		fault  func(c *cluster)
+		limit  cost
+	}{
+		{"nothing", once, func(*cluster) {}, cost{200 * time.Millisecond, 500 * time.Millisecond, 0.04}},
+		{"a node is killed every 3 s", 3 * time.Second,
+			func(c *cluster) { c.restartAfter(world.Pick(c.w, c.nodes), time.Second) },
+			cost{2 * time.Second, 7 * time.Second, 0.04}},
+		{"some dead node always has a lease", 2 * time.Second,
+			func(c *cluster) { c.restartAfter(world.Pick(c.w, c.nodes), time.Second) },
+			cost{15 * time.Second, 30 * time.Second, 0.5}},
+		{"the leader is killed every 4 s", 4 * time.Second,
+			func(c *cluster) { c.restartAfter(c.leader(), time.Second) },
+			cost{time.Second, 5 * time.Second, 0.06}},
+		{"a node is 45 ms away", once,
+			func(c *cluster) { c.w.Delay(c.nodes[:1], c.members, 45*time.Millisecond) },
+			cost{500 * time.Millisecond, time.Second, 0.04}},
+		{"a node's disk takes 400 ms", once,
+			func(c *cluster) { c.nodes[0].Slowness = 400 * time.Millisecond },
+			cost{time.Second, 2 * time.Second, 0.04}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			world.ForSeeds(t, 1, func(t *testing.T, w *world.World) {
+				c := quietCluster(t, w, 6, 0)
+				got := c.costOf(test.period, func() { test.fault(c) })
+				if got.median > test.limit.median || got.worst > test.limit.worst || got.doubt > test.limit.doubt {
+					t.Fatalf("that costs %+v, past %+v", got, test.limit)
+				}
+			})
+		})
+	}
+}
+
+// The members' disks hold a publication back, while a node that lacks it asks for a lease.
+func TestNoLeaseBehindAProposedPublication(t *testing.T) {
+	world.ForSeeds(t, 3, func(t *testing.T, w *world.World) {
+		c := quietCluster(t, w, 3, 0)
+		fill := func(full bool) {
+			for _, p := range c.members {
+				p.Disk.Full = full
+			}
+		}
+		behind := c.nodes[0]
+		behind.Disk.Full = true
+		mend := w.Split(c.nodes[:1], c.members)
+		c.change()
+		w.Run(time.Second)
+		fill(true)
+		crash(c.nodes[1]) // its enrolment keeps the other from leaving the holders
+		start(c.nodes[1])
+		w.Run(pastLease)
+		mend()
+		w.Run(time.Second)
+		fill(false)
+		w.Run(pastLease)
+		c.expectRefusing(behind)
+	})
+}
+
+func TestLookupsGoOnWhileNoLeaseCanBeEnrolled(t *testing.T) {
+	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
+		c := quietCluster(t, w, 3, 0)
+		for _, p := range c.members {
+			p.Disk.Full = true
+		}
+		crash(c.nodes...)
+		start(c.nodes...)
+		w.Run(2 * pastLease)
+		c.expectAnswering(c.nodes...)
+	})
+}
