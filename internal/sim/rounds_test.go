@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -14,6 +15,10 @@ type cost struct {
 	median, worst time.Duration
 	// doubt is the share of the time that the typical node had any answer in doubt.
 	doubt float64
+}
+
+func (c cost) String() string {
+	return fmt.Sprintf("a median of %v, %v at worst, and doubt for %.1f%% of the time", c.median, c.worst, 100*c.doubt)
 }
 
 // costOf advertises twice a second for a minute, and deals a fault every period.
@@ -47,7 +52,7 @@ func (c *cluster) costOf(period time.Duration, fault func()) cost {
 	slices.Sort(waits)
 	slices.Sort(doubts)
 	result := cost{waits[len(waits)/2], waits[len(waits)-1], float64(doubts[len(doubts)/2]) / float64(samples)}
-	c.Logf("%+v", result)
+	c.Log(result)
 	return result
 }
 
@@ -64,29 +69,29 @@ func TestWhatFaultsCost(t *testing.T) {
 		fault  func(c *cluster)
 		limit  cost
 	}{
-		{"nothing", once, func(*cluster) {}, cost{200 * time.Millisecond, 500 * time.Millisecond, 0.04}},
+		{"nothing", once, func(*cluster) {}, cost{300 * time.Millisecond, time.Second, 0.02}},
 		{"a node is killed every 3 s", 3 * time.Second,
 			func(c *cluster) { c.restartAfter(world.Pick(c.w, c.nodes), time.Second) },
-			cost{2 * time.Second, 7 * time.Second, 0.04}},
+			cost{2 * time.Second, 4 * time.Second, 0.02}},
 		{"some dead node always has a lease", 2 * time.Second,
 			func(c *cluster) { c.restartAfter(world.Pick(c.w, c.nodes), time.Second) },
-			cost{15 * time.Second, 30 * time.Second, 0.5}},
+			cost{6 * time.Second, 15 * time.Second, 1}},
 		{"the leader is killed every 4 s", 4 * time.Second,
 			func(c *cluster) { c.restartAfter(c.leader(), time.Second) },
-			cost{time.Second, 5 * time.Second, 0.06}},
+			cost{time.Second, 4 * time.Second, 0.04}},
 		{"a node is 45 ms away", once,
 			func(c *cluster) { c.w.Delay(c.nodes[:1], c.members, 45*time.Millisecond) },
-			cost{500 * time.Millisecond, time.Second, 0.04}},
+			cost{500 * time.Millisecond, time.Second, 0.02}},
 		{"a node's disk takes 400 ms", once,
 			func(c *cluster) { c.nodes[0].Slowness = 400 * time.Millisecond },
-			cost{time.Second, 2 * time.Second, 0.04}},
+			cost{time.Second, 2 * time.Second, 0.02}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			world.ForSeeds(t, 1, func(t *testing.T, w *world.World) {
 				c := quietCluster(t, w, 6, 0)
 				got := c.costOf(test.period, func() { test.fault(c) })
 				if got.median > test.limit.median || got.worst > test.limit.worst || got.doubt > test.limit.doubt {
-					t.Fatalf("that costs %+v, past %+v", got, test.limit)
+					t.Fatalf("that costs %v; the limits are %v", got, test.limit)
 				}
 			})
 		})

@@ -75,11 +75,14 @@ var outages = []Scenario{
 		t.hold(pastLease)
 		t.await("lookups are answered", t.answering(t.anyNode))
 	}},
-	{Name: "no-majority", About: "kill two of the catalog's members: once leases end, every lookup gets a 503", run: func(t *trial) {
-		members := t.cluster.Role(catalog)
+	{Name: "no-majority", About: "kill two of the catalog's members: lookups go on, until a group loses a node too", run: func(t *trial) {
+		members, group := t.cluster.Role(catalog), t.groupOfAny()
 		t.kill(without(members, pick(t, members))...)
 		t.hold(pastLease)
-		t.expectRefusals(pick(t, t.cluster.Role(node)), false)
+		t.await("every node is ready", group[0].WaitReady, group[1].WaitReady, group[2].WaitReady)
+		t.kill(group[0])
+		t.hold(pastLease)
+		t.expectRefusals(group[1], len(t.cluster.Role(node)) > len(group))
 	}},
 }
 
