@@ -61,6 +61,7 @@ func init() {
 	flags.Uint64Var(&quota.Contexts, "contexts", 0, fmt.Sprintf("live contexts (at first %d)", ledger.DefaultQuota.Contexts))
 	flags.Uint64Var(&quota.Crowding, "crowding", 0, fmt.Sprintf("entries in one 256th of the key space, past twice the even share (at first %d)", ledger.DefaultQuota.Crowding))
 	flags.Uint64Var(&quota.Ads, "advertisements", 0, fmt.Sprintf("advertisements in its own chain (at first %d)", ledger.DefaultQuota.Ads))
+	parent.AddCommand(importCommand(cluster))
 	root.AddCommand(parent)
 }
 

@@ -84,6 +84,8 @@ const (
 	Reset
 	// SetOnMissing sets the standing order for Peer or, with no Peer, for all.
 	SetOnMissing
+	// Follow announces Ad at Addrs for publisher Peer, which the policy must admit.
+	Follow
 )
 
 // An Order is the operator's. Each Verb reads only the fields that it names.
@@ -95,6 +97,7 @@ type Order struct {
 	Quota     Quota
 	Ad        cid.Cid
 	OnMissing OnMissing
+	Addrs     []string
 }
 
 func (*Order) kind() uint8 { return orderKind }
@@ -108,6 +111,7 @@ func (o *Order) code(c *coder) {
 	c.cid(&o.Ad)
 	if c.has(3) {
 		number(c, &o.OnMissing)
+		list(c, &o.Addrs, text)
 	}
 }
 
@@ -120,6 +124,8 @@ func (o *Order) apply(x *tx) *Refusal {
 		return x.setOnMissing(o.Peer, o.OnMissing)
 	case o.Peer == "":
 		return refuse(Invalid, "the order names no peer")
+	case o.Verb == Follow:
+		return (&Announce{Publisher: o.Peer, Ad: o.Ad, Addrs: o.Addrs}).apply(x)
 	case o.Verb == Skip:
 		return x.skip(o.Peer, o.Ad)
 	case o.Verb == Reset && x.provider(o.Peer).Number == 0:

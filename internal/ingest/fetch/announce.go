@@ -68,5 +68,5 @@ func newAnnounce(msg message.Message, publisher peer.ID) (Announce, error) {
 	if publisher == "" {
 		return Announce{}, errors.New("the announce needs an address that ends in /p2p/<publisher ID>")
 	}
-	return Announce{publisher, msg.Cid, shortlist(addrs)}, nil
+	return Announce{publisher, msg.Cid, Shortlist(addrs)}, nil
 }

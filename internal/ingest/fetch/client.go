@@ -44,7 +44,7 @@ func (c *Client) Offer(addrs ...multiaddr.Multiaddr) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	list := slices.Clone(c.candidates)
-	for _, addr := range shortlist(addrs) {
+	for _, addr := range Shortlist(addrs) {
 		if slices.ContainsFunc(list, func(a *candidate) bool { return a.addr.Equal(addr) }) {
 			continue
 		}

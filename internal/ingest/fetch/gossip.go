@@ -64,7 +64,7 @@ func (n *Network) Gossip(ctx context.Context, log *slog.Logger, peers []peer.Add
 			continue
 		}
 		if len(announce.Addrs) == 0 {
-			announce.Addrs = shortlist(h.Peerstore().Addrs(announce.Publisher))
+			announce.Addrs = Shortlist(h.Peerstore().Addrs(announce.Publisher))
 		}
 		deliver(announce)
 	}

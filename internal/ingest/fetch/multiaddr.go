@@ -75,9 +75,9 @@ func rank(addr multiaddr.Multiaddr) (r int) {
 	return r
 }
 
-// shortlist returns the addresses most worth trying: public before private, and plain HTTP
+// Shortlist returns the addresses most worth trying: public before private, and plain HTTP
 // before libp2p. Those that cannot work stay if there is room, so that the status can say why.
-func shortlist(addrs []multiaddr.Multiaddr) []multiaddr.Multiaddr {
+func Shortlist(addrs []multiaddr.Multiaddr) []multiaddr.Multiaddr {
 	type ranked struct {
 		addr multiaddr.Multiaddr
 		rank int

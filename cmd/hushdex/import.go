@@ -1,0 +1,147 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/platform/process"
+	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/tools/importer"
+)
+
+const importPollPeriod = time.Second
+
+type importFlags struct {
+	dryRun, inactive bool
+	enough           float64
+	stuckAfter       time.Duration
+}
+
+func importCommand(cluster *process.AdminFlags) *cobra.Command {
+	var f importFlags
+	cmd := &cobra.Command{
+		Use:   "import URL",
+		Short: "Allow another IPNI indexer's providers, ingest their chains, and say when the index can take readers",
+		Long: `Allow another IPNI indexer's providers and their publishers, and ingest their chains.
+
+Only the list comes from that indexer. The content comes from the publishers.
+The list decides who may publish for whom, so look at it first with --dry-run.
+
+The exit status is 0 once enough providers have caught up with that indexer,
+1 if the rest are stuck, and 2 on an error. Ingestion goes on if the command is
+stopped, and it can be run again at any time.`,
+		Example: "  hushdex provider import https://indexer.example --dir demo",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			source, err := parseHTTPURL("URL", args[0])
+			if err != nil {
+				return err
+			}
+			if f.enough <= 0 || f.enough > 100 {
+				return errors.New("--enough is a percentage above 0")
+			}
+			return withCatalog(cmd.Context(), cluster, func(ctx context.Context, catalog *control.Client) error {
+				list, err := importer.List(ctx, source)
+				if err != nil {
+					return err
+				}
+				return f.run(ctx, cmd, catalog, list)
+			})
+		},
+	}
+	flags := cmd.Flags()
+	flags.BoolVar(&f.dryRun, "dry-run", false, "only print who would be allowed")
+	flags.BoolVar(&f.inactive, "inactive", false, "also take the providers that the other indexer leaves out of its answers")
+	flags.Float64Var(&f.enough, "enough", 100, "`percent` of the providers that must have caught up")
+	flags.DurationVar(&f.stuckAfter, "stuck-after", 2*time.Minute, "stop once all providers that are left have waited for this long")
+	return cmd
+}
+
+func (f *importFlags) run(ctx context.Context, cmd *cobra.Command, catalog *control.Client, list []importer.Provider) error {
+	out, c := cmd.OutOrStdout(), ledger.Client{Catalog: ledger.Blocking(catalog)}
+	printNotes := func(label string, notes []importer.Note) {
+		for _, note := range notes {
+			fmt.Fprintf(out, "%s %s: %s\n", label, note.Provider, asText(note.Text))
+		}
+	}
+	plan, err := importer.NewPlan(ctx, c, list, f.inactive)
+	if err != nil {
+		return err
+	}
+	printNotes("Left out", plan.LeftOut)
+	for _, p := range plan.Providers {
+		if f.dryRun {
+			fmt.Fprintf(out, "Would allow %s, published by %s at %s\n", p.ID, p.Publisher, asText(fmt.Sprint(p.Addrs)))
+		} else if p.Publisher != p.ID {
+			fmt.Fprintf(out, "Allowing %s to publish for %s\n", p.Publisher, p.ID)
+		}
+	}
+	if len(plan.Providers) == 0 {
+		return errors.New("no provider is left to import")
+	} else if f.dryRun {
+		return nil
+	}
+	if err := plan.Start(ctx, c); err != nil {
+		return fmt.Errorf("%w; run the import again to finish it", err)
+	}
+	fmt.Fprintf(out, "Allowed %d of %d providers, and started their chains\n", len(plan.Providers), len(list))
+
+	progress, err := f.await(ctx, cmd, catalog, plan)
+	if err != nil {
+		return err
+	}
+	printNotes("Incomplete", progress.Gaps)
+	printNotes("Waiting", progress.Stuck)
+	missing := progress.Total() - progress.Done
+	switch {
+	case !f.isEnough(progress):
+		fmt.Fprintf(out, "Not ready for readers: lookups would miss content of %d of %d providers. "+
+			"Their chains are still tried. Mend or deny them, or lower --enough, and run the import again.\n", missing, progress.Total())
+		return exitCode(1)
+	case missing > 0:
+		fmt.Fprintf(out, "Ready for readers, by --enough: lookups still miss content of %d of %d providers.\n", missing, progress.Total())
+	default:
+		fmt.Fprintf(out, "Ready for readers: all %d providers have caught up with the other indexer.\n", progress.Total())
+	}
+	fmt.Fprintln(out, "Ask providers to announce here too. Until they do, their changes come with each poll.")
+	return nil
+}
+
+func (f *importFlags) isEnough(p importer.Progress) bool {
+	return 100*float64(p.Done) >= f.enough*float64(p.Total())
+}
+
+// await prints each change of progress until enough providers are done or the rest are stuck. It rides out elections.
+func (f *importFlags) await(ctx context.Context, cmd *cobra.Command, catalog *control.Client, plan importer.Plan) (importer.Progress, error) {
+	shown, movedAt := "", time.Now()
+	for {
+		progress, err := plan.Progress(ctx, ledger.Client{Catalog: ledger.Blocking(catalog)})
+		line := progress.String()
+		if errors.Is(err, control.ErrUnavailable) {
+			line = err.Error()
+		} else if err != nil {
+			return progress, err
+		} else if cluster, _ := ledger.Promise(catalog.Status)(ctx); cluster.Stalled != "" { // the next query reports a failure
+			line += "; nothing is being acknowledged: " + asText(cluster.Stalled)
+		} else if cluster.Leader != "" && len(cluster.Workers) == 0 {
+			line += "; no worker is running"
+		}
+		if line != shown {
+			shown, movedAt = line, time.Now()
+			cmd.PrintErrln(line)
+		}
+		if err == nil && (f.isEnough(progress) || progress.Working == 0 && time.Since(movedAt) >= f.stuckAfter) {
+			return progress, nil
+		}
+		select {
+		case <-ctx.Done():
+			return progress, errors.New("stopped watching; the import goes on, and running it again shows how far it is")
+		case <-time.After(importPollPeriod):
+		}
+	}
+}
