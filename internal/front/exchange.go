@@ -3,12 +3,12 @@ package front
 import (
 	"bytes"
 	"cmp"
-	"runtime"
 	"sync"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/node/serve"
+	"github.com/hushdex/hushdex/internal/platform/yield"
 	"github.com/hushdex/hushdex/internal/proto/forward"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
@@ -168,7 +168,7 @@ func (x *exchange) admit(lookups int) bool {
 	s, since := x.server, x.asker.arrived
 	if x.started > 0 { // a long request lets others go first, and so learns how many wait
 		since = time.Now()
-		runtime.Gosched()
+		yield.ToNetwork()
 		x.batch.Arrived = since
 	}
 	now := time.Now()

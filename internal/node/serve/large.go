@@ -1,12 +1,12 @@
 package serve
 
 import (
-	"runtime"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/node/scan"
+	"github.com/hushdex/hushdex/internal/platform/yield"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
@@ -152,7 +152,7 @@ func (s *Server) answerLarge(jobs []largeJob, v Reading) {
 		j.Sink.Later(reply, false)
 		if reply.Status == lookup.OK {
 			s.read.Inc()
-			runtime.Gosched() // on a node with one core, too, the others go first
+			yield.ToNetwork()
 		}
 	}
 }

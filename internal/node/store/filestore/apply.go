@@ -8,6 +8,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/platform/yield"
 )
 
 // The inflow averages over inflowWindow Applies, about 16 s, and counts each as at
@@ -254,7 +255,7 @@ func (s *fileStore) writeEntries(t *tree, live *contextTable, expected forecast)
 	var b batch
 	sieve := sieve{contexts: live}
 	err := t.walk(&b, rangeOf(expected.span), min(chunkBytes, s.piece), func() (bool, error) {
-		yield()
+		yield.ToNetwork()
 		return true, w.write(sieve.keep(b.rows), b.data)
 	})
 	if err == nil && w.entries == 0 {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/platform/yield"
 )
 
 func (v *view) Dedup(run index.Run) (index.Run, error) {
@@ -26,7 +27,7 @@ func (v *view) Dedup(run index.Run) (index.Run, error) {
 			break
 		}
 		if at%(8*window) == 7*window {
-			yield()
+			yield.ToNetwork()
 		}
 		if err := s.search(&v.trees[entryTree], s.suspects[at:min(at+window, len(s.suspects))]); err != nil {
 			return run, err

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/platform/yield"
 )
 
 // A page is its version and then blocks, whose checksums have seed 0.
@@ -23,7 +24,7 @@ func (v *view) Export(from index.Cursor, last index.Slot, size int) (index.Page,
 	var b batch
 	keys := keyRange{start.key(), rangeOf(index.Span{Last: last}).last}
 	err := v.trees[entryTree].walk(&b, keys, chunkBytes/2, func() (bool, error) {
-		yield()
+		yield.ToNetwork()
 		rows := live.keep(b.rows)
 		for len(rows) > 0 && !start.less(&rows[0]) {
 			rows = rows[1:]
@@ -63,7 +64,7 @@ func (s *fileStore) Import(span index.Span, pages [][]byte) (_ store.Parcel, err
 	var b batch
 	previous := rowAt(index.Cursor{Key: span.Range().First})
 	for _, page := range pages {
-		yield()
+		yield.ToNetwork()
 		if !b.decodePage(page) {
 			return nil, errBadPage
 		}

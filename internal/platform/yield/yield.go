@@ -1,4 +1,5 @@
-package filestore
+// Package yield lets long work make way for lookups.
+package yield
 
 import (
 	"os"
@@ -8,15 +9,15 @@ import (
 
 // bell is a pipe that the process keeps for good.
 var bell = sync.OnceValues(func() (r, w *os.File) {
-	r, w, _ = os.Pipe() // without one, the calls below fail at once, and yield is runtime.Gosched
+	r, w, _ = os.Pipe() // without one, the calls below fail at once, and ToNetwork is runtime.Gosched
 	return r, w
 })
 
-// yield lets lookups go first. Long work calls it every few hundred microseconds.
+// ToNetwork lets requests that have arrived go first. Long work calls it every few hundred microseconds.
 //
 // With one processor, runtime.Gosched does not do that: Go looks at the network only when no
 // goroutine can run, or else every 10 ms. So the caller waits for a byte, which it takes that look to see.
-func yield() {
+func ToNetwork() {
 	if runtime.GOMAXPROCS(0) == 1 {
 		r, w := bell()
 		go w.Write([]byte{0}) //nolint:errcheck // a pipe that is open takes a byte
