@@ -32,7 +32,8 @@ func wrongInOutage(name, file, rule, broken, test string) shortcut {
 
 var shortcuts = []shortcut{
 	wrongAnswer("answer without asking when in doubt", "node/replica/reading.go",
-		"if d.touchAnswer(r, buf.Matches) {", "if false && d.touchAnswer(r, buf.Matches) {"),
+		"if d.touchAnswer(r, buf.Matches) ||", "if"),
+	wrongAnswer("not doubt a hidden provider that is being allowed", "node/replica/reading.go", " || d.touchProviders(buf.Hidden)", ""),
 	wrongAnswer("doubt only what differs at the two ends", "node/replica/prepare.go",
 		"touched = append(touched, s.touched)", `
 		var net []index.Change

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -44,8 +43,6 @@ type disk struct {
 	// openedAt is the store's position when it was opened.
 	openedAt index.Position
 	marks    knownMarks
-	// hiding is set if any provider in view may be hidden, which spares lookups the check.
-	hiding bool
 	// alarmed is set while a lookup's report of damage is on its way to the loop.
 	alarmed atomic.Bool
 
@@ -90,7 +87,7 @@ func openDisk(cfg Config) (_ *disk, err error) {
 	if d.note.CopyingRecords {
 		return nil, errUnfinishedCopy
 	}
-	d.durable, d.flushed, d.hiding = d.note.Mark, d.position(), anyHidden(d.view.Providers())
+	d.durable, d.flushed = d.note.Mark, d.position()
 	d.openedAt = d.position()
 	d.log, err = wal.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, dataDir, "log"), logSegmentSize, d.replay)
 	if err != nil {
@@ -232,10 +229,6 @@ func (d *disk) troubleText() string {
 		return fmt.Sprintf("copying %d of %d slots from other nodes", missing.Len(), d.note.wanted.Len())
 	}
 	return ""
-}
-
-func anyHidden(providers []index.Provider) bool {
-	return slices.ContainsFunc(providers, func(p index.Provider) bool { return p.Hidden })
 }
 
 // position returns how far the store has come. That position is published.

@@ -13,16 +13,14 @@ import (
 )
 
 const (
-	// The median of 7 samples of 128 keys or more is usually within 4% of the
+	// The median of 7 samples of about 200 keys is usually within 4% of the
 	// truth, and ignores a spot that someone has aimed hashes at.
-	estimateSamples = 7
-	sampleKeys      = 128
-	// A sample reads more entries, between these bounds, until it has its keys.
-	minSampleEntries = 384
-	maxSampleEntries = 6 << 10
-	// maxHiddenRatio keeps the estimate up while nearly all that is stored is hidden.
+	estimateSamples  = 7
+	sampleEntries    = 384
+	maxSampleSkipped = 4 << 10
+	// maxSkippedPerKey keeps the estimate up while nearly all that is stored is hidden or dead.
 	// Prefixes would otherwise get so short that a lookup had to pass millions of entries.
-	maxHiddenRatio = 64
+	maxSkippedPerKey = 64
 )
 
 // A keyEstimator estimates the index's distinct visible keys, from which readers size their
@@ -65,32 +63,15 @@ var sampleBuffers = sync.Pool{New: func() any { return new(store.Buffer) }}
 
 // sample scales the keys at the start of r to the whole index.
 func sample(view store.View, r index.Range, buf *store.Buffer) (float64, error) {
-	for limit := minSampleEntries; ; limit *= 4 {
-		more, err := view.Scan(r, limit, buf)
-		if err != nil {
-			return 0, err
-		}
-		visible, stored, last := countKeys(buf.Matches)
-		if !more {
-			last = r.Last
-		} else if visible < sampleKeys && limit < maxSampleEntries {
-			continue
-		}
-		share := math.Ldexp(float64(last.Head()-r.First.Head())+1, -64)
-		return max(float64(visible), float64(stored)/maxHiddenRatio) / share, nil
+	if _, err := view.Scan(r, store.Limit{Matches: sampleEntries, Skipped: maxSampleSkipped}, buf); err != nil {
+		return 0, err
 	}
-}
-
-func countKeys(matches []store.Match) (visible, stored int, last index.Key) {
-	counted := false
-	for i := range matches {
-		m := &matches[i]
-		if i == 0 || m.Key != last {
-			stored, last, counted = stored+1, m.Key, false
-		}
-		if !m.Hidden && !counted {
-			visible, counted = visible+1, true
+	keys := 0
+	for i := range buf.Matches {
+		if i == 0 || buf.Matches[i].Key != buf.Matches[i-1].Key {
+			keys++
 		}
 	}
-	return visible, stored, last
+	share := math.Ldexp(float64(buf.Through.Head()-r.First.Head())+1, -64)
+	return max(float64(keys), float64(buf.Skipped)/maxSkippedPerKey) / share, nil
 }

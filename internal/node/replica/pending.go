@@ -71,6 +71,10 @@ func (pc *pendingChanges) touchAnswer(r index.Range, matches []store.Match) bool
 	return false
 }
 
+func (pc *pendingChanges) touchProviders(list []index.ProviderNumber) bool {
+	return slices.ContainsFunc(list, func(p index.ProviderNumber) bool { return pc.touchRecords(0, p) })
+}
+
 func (pc *pendingChanges) touchRecords(g index.Generation, p index.ProviderNumber) bool {
 	_, context := slices.BinarySearch(pc.generations, g)
 	_, provider := slices.BinarySearch(pc.providers, p)

@@ -26,8 +26,6 @@ type snapshot struct {
 	// pending covers everything on disk past the view's position, and doubted the part that may be published.
 	pending, doubted []*pendingChanges
 	records          recordsVersion
-	// hiding is set if any provider is hidden.
-	hiding bool
 	// sparse is set if over an eighth of the group's slots are still to be copied.
 	sparse bool
 
@@ -43,7 +41,7 @@ func (r *Replica) show() {
 		heardUntil: r.contact.heardUntil, contradicted: r.contact.contradicted,
 	}
 	if d := r.disk; d != nil {
-		next.disk, next.view, next.duties, next.hiding = d, d.view, d.note.duties, d.hiding
+		next.disk, next.view, next.duties = d, d.view, d.note.duties
 		next.records = d.recordsVersion()
 		next.sparse = 8*next.owned.Without(next.Held).Len() > next.owned.Len()
 		next.pending, next.doubted = d.touchedThrough(d.durable.Position), d.touchedThrough(r.prepared.position)
@@ -143,7 +141,7 @@ func (v *Reading) Map() *index.Map { return v.at.Map }
 
 // Find is Scan with a limit in keys, and reads every match's context record.
 func (v *Reading) Find(r index.Range, maxKeys int, buf *store.Buffer) (more bool, err error) {
-	_, err = v.Scan(r, min(maxKeys, 1<<20)<<8, buf)
+	_, err = v.Scan(r, store.Limit{Matches: min(maxKeys, 1<<20) << 8, Skipped: math.MaxInt}, buf)
 	if err != nil {
 		return false, err
 	}
@@ -160,9 +158,9 @@ func (v *Reading) Find(r index.Range, maxKeys int, buf *store.Buffer) (more bool
 	return more, err
 }
 
-// Scan puts the visible entries in r into buf.Matches, as store.View.Scan does. Hidden ones count toward the limit.
+// Scan puts the visible entries in r into buf.Matches, as store.View.Scan does.
 // It returns ErrNotHeld, ErrInDoubt, ErrUnavailable, or an error of this node's disk.
-func (v *Reading) Scan(r index.Range, limit int, buf *store.Buffer) (more bool, err error) {
+func (v *Reading) Scan(r index.Range, limit store.Limit, buf *store.Buffer) (more bool, err error) {
 	if !v.at.Held.Covers(r.Span()) {
 		return false, ErrNotHeld
 	}
@@ -174,29 +172,11 @@ func (v *Reading) Scan(r index.Range, limit int, buf *store.Buffer) (more bool, 
 		return false, v.failed(err)
 	}
 	for _, d := range v.at.doubted {
-		if d.touchAnswer(r, buf.Matches) {
+		if d.touchAnswer(r, buf.Matches) || d.touchProviders(buf.Hidden) {
 			return false, v.doubt
 		}
 	}
-	if v.at.hiding {
-		buf.Matches = withoutHidden(buf.Matches)
-	}
 	return more, nil
-}
-
-// withoutHidden is slices.DeleteFunc, which would copy each match to test it.
-func withoutHidden(matches []store.Match) []store.Match {
-	kept := 0
-	for i := range matches {
-		if matches[i].Hidden {
-			continue
-		}
-		if kept != i {
-			matches[kept] = matches[i]
-		}
-		kept++
-	}
-	return matches[:kept]
 }
 
 // Prefetch hints that these ranges are about to be passed to Find.

@@ -89,7 +89,6 @@ func (r *Replica) apply(u store.Update, next note, done func()) {
 		d.unflushed++
 		for i := range u.Changes {
 			d.unflushed += u.Changes[i].Size()
-			d.hiding = d.hiding || anyHidden(u.Changes[i].Providers)
 		}
 		d.note = next
 		r.takeView(done)

@@ -1,22 +1,54 @@
 package scan
 
 import (
-	"slices"
-
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/store"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
-// A tally is what an answer keeps of one provider's contexts for one key.
+// A tally is what the cut has seen of one provider's contexts for one key, from the newest back.
 type tally struct {
-	seen    int
-	classes uint32 // a bit for each class that is kept
-	cut     bool
+	contexts, size int
+	classes        uint32 // a bit for each
+	cut            bool
 }
 
-// cut leaves out, for each key and provider, the contexts that are neither among
-// the newest lookup.MaxContexts nor the newest of their class. It fills s.more.
+type tallies struct {
+	places map[index.ProviderNumber]int
+	list   []tally
+}
+
+func (t *tallies) reset() {
+	if t.places == nil {
+		t.places = map[index.ProviderNumber]int{}
+	}
+	clear(t.places)
+	t.list = t.list[:0]
+}
+
+func (t *tallies) of(n index.ProviderNumber) *tally {
+	place, found := t.places[n]
+	if !found {
+		place = len(t.list)
+		t.places[n], t.list = place, append(t.list, tally{})
+	}
+	return &t.list[place]
+}
+
+// mayNeedCut is false for matches that would be within the limits even if they all had one key and provider.
+func mayNeedCut(matches []store.Match) bool {
+	if len(matches) > lookup.MaxContexts {
+		return true
+	}
+	size := 0
+	for i := range matches {
+		size += int(matches[i].ContextSize)
+	}
+	return size > lookup.MaxContextsSize
+}
+
+// cut leaves out, for each key and provider, the contexts that are past the limits
+// and have a newer one of their class. It fills s.more. Naming has no part in it.
 func (s *Scanner) cut() {
 	all, kept := s.buf.Matches, s.buf.Matches[:0]
 	for len(all) > 0 {
@@ -24,12 +56,13 @@ func (s *Scanner) cut() {
 		for n < len(all) && all[n].Key == all[0].Key {
 			n++
 		}
-		matches, crowded := all[:n], n > lookup.MaxContexts
-		if crowded {
+		matches := all[:n]
+		tallied := n > 1 && mayNeedCut(matches)
+		if tallied {
 			matches = s.cutKey(matches)
 		}
 		for i := range matches {
-			s.more = append(s.more, crowded && s.tallies[matches[i].Provider].cut)
+			s.more = append(s.more, tallied && s.tallies.of(matches[i].Provider).cut)
 		}
 		kept, all = append(kept, matches...), all[n:]
 	}
@@ -38,23 +71,20 @@ func (s *Scanner) cut() {
 
 // cutKey takes one key's matches, which are oldest first, and returns those that stay, in the same memory.
 func (s *Scanner) cutKey(matches []store.Match) []store.Match {
-	if s.tallies == nil {
-		s.tallies = map[index.ProviderNumber]tally{}
-	}
-	clear(s.tallies)
+	s.tallies.reset()
 	first := len(matches)
-	for i := range slices.Backward(matches) {
+	for i := len(matches) - 1; i >= 0; i-- {
 		m := &matches[i]
-		t, class := s.tallies[m.Provider], uint32(1)<<m.Class
-		t.seen++
-		if t.seen <= lookup.MaxContexts || m.Class == index.Unclassed || t.classes&class == 0 {
+		t, class := s.tallies.of(m.Provider), uint32(1)<<m.Class
+		t.contexts, t.size = t.contexts+1, t.size+int(m.ContextSize)
+		within := t.contexts <= lookup.MaxContexts && t.size <= lookup.MaxContextsSize
+		if within || m.Class == index.Unclassed || t.classes&class == 0 {
 			first--
 			matches[first] = *m
 		} else {
 			t.cut = true
 		}
 		t.classes |= class
-		s.tallies[m.Provider] = t
 	}
 	return matches[first:]
 }

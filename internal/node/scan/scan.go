@@ -4,6 +4,7 @@ package scan
 
 import (
 	"errors"
+	"math"
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica"
@@ -32,7 +33,7 @@ type Scanner struct {
 	writer lookup.BucketWriter
 	// more says of each match whether older contexts of its provider were cut. It is empty if none were.
 	more    []bool
-	tallies map[index.ProviderNumber]tally
+	tallies tallies
 	entries []lookup.Entry
 	cost    int
 	naming  naming
@@ -44,17 +45,20 @@ type Scanner struct {
 // unchanged. The errors are ErrOverBudget, ErrTooLarge, and those of replica.Reading.Scan.
 func (s *Scanner) Append(dst []byte, v *replica.Reading, q lookup.Query, held *lookup.Held, budget int) ([]byte, error) {
 	budget = min(budget, MaxBudget)
-	more, err := v.Scan(q.Range(), budget, &s.buf)
-	s.cost = len(s.buf.Matches)
+	limit := store.Limit{Matches: budget, Skipped: budget}
+	if budget == MaxBudget { // so that denying a provider cures any bucket that it has crowded
+		limit.Skipped = math.MaxInt
+	}
+	more, err := v.Scan(q.Range(), limit, &s.buf)
+	s.cost = len(s.buf.Matches) + s.buf.Skipped
 	if err != nil {
 		return dst, err
 	}
-	if more || s.cost > budget {
-		s.cost = max(s.cost, budget)
+	if more || len(s.buf.Matches) > budget {
 		return dst, exceeded(budget == MaxBudget)
 	}
 	s.more = s.more[:0]
-	if !q.All && len(s.buf.Matches) > lookup.MaxContexts {
+	if !q.All && mayNeedCut(s.buf.Matches) {
 		s.cut()
 	}
 	s.naming.reset(v.Records(), held)

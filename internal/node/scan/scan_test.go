@@ -234,6 +234,49 @@ func TestTheCutKeepsEveryProviderAndClass(t *testing.T) {
 	}
 }
 
+// Such records are more than ingestion now admits, and an earlier release stored them.
+func TestLargeRecordsOfSomeProvidersLeaveRoomForOthers(t *testing.T) {
+	c := replicatest.New(t, index.Compact)
+	changes := []index.Change{provider(9, ""), context(1, 9, 1, "honest", hot)}
+	for p := index.ProviderNumber(1); p <= 8; p++ {
+		changes = append(changes, provider(p, ""))
+		for i := range index.Generation(64) {
+			changes = append(changes, context(64*index.Generation(p)+i, p, 1, string(make([]byte, 63_000)), hot))
+		}
+	}
+	c.Publish(changes...)
+	n := c.Start(replicatest.Owner)
+	entries := answer(t, n, lookup.Query{Key: hot, Bits: index.KeyBits}, lookup.Held{})
+	if len(entries) != 9 || !bytes.HasSuffix(entries[0].Context, []byte("honest")) || entries[0].More || !entries[1].More {
+		t.Errorf("%d entries", len(entries))
+	}
+	if _, err := ask(t, n, lookup.Query{All: true}, lookup.Held{}, scan.MaxBudget); !errors.Is(err, scan.ErrTooLarge) {
+		t.Errorf("all contexts, which take 32 MB: %v", err)
+	}
+}
+
+func TestDenyingCuresABucketTooLargeToServe(t *testing.T) {
+	crowd := randomKeys(1, scan.MaxBudget+1)
+	for i := range crowd {
+		copy(crowd[i][4:], crowd[i][:8])
+		copy(crowd[i][:], hot[:4])
+	}
+	c := replicatest.New(t, index.Compact)
+	n := c.Start(replicatest.Owner)
+	c.Publish(provider(1, ""), context(1, 1, 1, "", crowd...), provider(2, ""), context(2, 2, 1, "honest", hot))
+	q := lookup.Query{Key: hot, Bits: 22}
+	if _, err := ask(t, n, q, lookup.Held{}, scan.MaxBudget); !errors.Is(err, scan.ErrTooLarge) {
+		t.Errorf("before the deny: %v", err)
+	}
+	c.Publish(deny(1))
+	if got := answer(t, n, q, lookup.Held{}); len(got) != 1 || got[0].Key != hot {
+		t.Errorf("%d entries after the deny", len(got))
+	}
+	if _, err := ask(t, n, q, lookup.Held{}, 2048); !errors.Is(err, scan.ErrOverBudget) {
+		t.Errorf("hidden entries cost nothing of a small budget: %v", err)
+	}
+}
+
 func TestUnclassedContextsAreNeverCut(t *testing.T) {
 	c := replicatest.New(t, index.Compact)
 	n := c.Start(replicatest.Owner)
@@ -299,7 +342,7 @@ func TestTheEstimateCountsWhatReadersCanSee(t *testing.T) {
 	n = c.StartOn(replicatest.Owner, fs, "node")
 	check("after a restart", 20_000)
 	c.Publish(deny(1))
-	check("with everything hidden", 200_000/64)
+	check("with everything hidden", 220_000/64)
 	c.Publish(provider(1, ""), index.Change{RemovedProviders: []index.ProviderNumber{2}})
 	check("after an expiry", 20_000)
 	if got := c.Start("spare").KeyEstimate(); got != 0 {

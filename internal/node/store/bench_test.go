@@ -196,7 +196,7 @@ func (r *rig) scan(next mix, n, batch int) (err error) {
 		v := r.View()
 		v.Prefetch(ranges)
 		for i := 0; i < batch && err == nil; i++ {
-			_, err = v.Scan(ranges[i], 2048, &buf)
+			_, err = v.Scan(ranges[i], store.Limit{Matches: 2048, Skipped: 2048}, &buf)
 		}
 		v.Release()
 	}

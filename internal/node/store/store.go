@@ -70,10 +70,10 @@ type Store interface {
 // valid until Release and must not be modified.
 type View interface {
 	State() State
-	// Scan replaces buf.Matches with the entries in r whose generation is live, by
-	// key and then generation. It reads no record, and so leaves Context nil. It stops early, at
-	// the end of a key, once it has limit matches, and then reports whether r may hold more.
-	Scan(r index.Range, limit int, buf *Buffer) (more bool, err error)
+	// Scan replaces buf.Matches with the entries in r whose generation is live and whose provider is
+	// not hidden, by key and then generation. It reads no record, and so leaves Context nil. It stops
+	// early, at the end of a key, once it has reached the limit, and then reports whether r may hold more.
+	Scan(r index.Range, limit Limit, buf *Buffer) (more bool, err error)
 	// Describe sets what Scan tells of each match's records, given its Generation.
 	// It reports whether all those generations are live.
 	Describe(matches []Match) (allLive bool)
@@ -119,14 +119,26 @@ type Match struct {
 	// records were last written, or 0 if that was before the store was opened.
 	ContextChanged, ProviderChanged index.Position
 	Class                           index.Class
-	Hidden                          bool
+	ContextSize                     uint32 // of the sealed record
 	Value                           []byte
 	Context                         []byte // the context's sealed record, if it has been read
+}
+
+// A Limit bounds a scan.
+type Limit struct {
+	Matches int
+	// Skipped bounds, roughly, the entries that are passed because they are hidden, dead or twins.
+	Skipped int
 }
 
 // A Buffer is reusable memory for scans. Matches are valid until its next Scan or the view's Release.
 type Buffer struct {
 	Matches []Match
+	// Skipped counts the entries that the scan passed, and Hidden lists the hidden providers among them.
+	Skipped int
+	Hidden  []index.ProviderNumber
+	// Through is the last key that the scan covered.
+	Through index.Key
 	// Scratch and Work are the store's to use.
 	Scratch []byte
 	Work    any

@@ -64,7 +64,7 @@ func (w *BucketWriter) AddNamed(key *index.Key, g index.Generation, value []byte
 	w.dst = append(binary.AppendUvarint(w.dst, uint64(g)<<1), value...)
 }
 
-// Add adds any entry. Entries are added in key order.
+// Add adds any entry. Entries are added in key order, and their records must not change before End.
 func (w *BucketWriter) Add(e *Entry) {
 	if e.Context == nil && e.Provider == nil && !e.More {
 		w.AddNamed(&e.Key, e.Generation, e.Value)
@@ -85,10 +85,10 @@ func (w *BucketWriter) Add(e *Entry) {
 		flags |= flagMore
 	}
 	if e.Context != nil {
-		dst, flags = codec.AppendUint(dst, w.place(e.Context)), flags|flagWholeContext
+		dst, flags = codec.AppendUint(dst, w.place(contextRecord, e.Context)), flags|flagWholeContext
 	}
 	if e.Provider != nil {
-		dst, flags = codec.AppendUint(dst, w.place(e.Provider)), flags|flagWholeProvider
+		dst, flags = codec.AppendUint(dst, w.place(providerRecord, e.Provider)), flags|flagWholeProvider
 	}
 	if len(e.Value) != w.valueSize {
 		dst, flags = append(dst, byte(len(e.Value))), flags|flagValueSize
@@ -123,6 +123,7 @@ func setLength(dst []byte, from int) []byte {
 func (w *BucketWriter) End() []byte {
 	dst := w.dst
 	w.dst = nil
+	w.forget()
 	if w.group == 0 {
 		return dst
 	}

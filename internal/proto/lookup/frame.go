@@ -40,7 +40,7 @@ const (
 	Overloaded
 	// Unavailable means that no replica could vouch for an answer.
 	Unavailable
-	// TooLarge means that the answer would exceed MaxCandidates or a frame.
+	// TooLarge means that the answer would not fit in a frame, or that its prefix is meant for over MaxCandidates keys.
 	TooLarge
 )
 
@@ -125,6 +125,7 @@ func (b *Builder) Len() int { return len(b.answers) + len(b.records) }
 
 // Add copies an answer into the frame. If the frame would be too large it adds nothing and returns false.
 func (b *Builder) Add(a Answer) bool {
+	defer b.forget()
 	records := len(b.records)
 	dst := codec.AppendCount(append(codec.AppendCount(b.answers, a.ID), byte(a.Status)), len(a.Entries))
 	for i := range a.Entries {
@@ -133,8 +134,8 @@ func (b *Builder) Add(a Answer) bool {
 		dst = slices.Grow(dst, valueAt+len(e.Value))[:at+valueAt]
 		head := (*[valueAt]byte)(dst[at:])
 		*(*index.Key)(head[:]) = e.Key
-		binary.BigEndian.PutUint32(head[contextAt:], b.place(e.Context))
-		binary.BigEndian.PutUint32(head[providerAt:], b.place(e.Provider))
+		binary.BigEndian.PutUint32(head[contextAt:], b.place(contextRecord, e.Context))
+		binary.BigEndian.PutUint32(head[providerAt:], b.place(providerRecord, e.Provider))
 		head[moreAt], head[valueSizeAt] = 0, uint8(len(e.Value))
 		if e.More {
 			head[moreAt] = 1

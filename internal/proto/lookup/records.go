@@ -14,6 +14,10 @@ type recordSet struct {
 	// records, which may have been cut since, and what it misses only costs bytes.
 	table, spare []placement
 	placed       int // in table
+	// last is the record of each kind that was placed last, and lastAt its offset. Thousands of entries of one answer may share it,
+	// and it is then known by its address. Callers call forget when the memory of their records may be reused.
+	last   [2][]byte
+	lastAt [2]uint32
 }
 
 // A placement is free while its end is 0.
@@ -26,8 +30,23 @@ const (
 	maxProbes = 8
 )
 
+// The two kinds of record.
+const (
+	contextRecord = iota
+	providerRecord
+)
+
 // place returns the offset of a record, after adding it if need be.
-func (s *recordSet) place(record []byte) uint32 {
+func (s *recordSet) place(kind int, record []byte) uint32 {
+	if last := s.last[kind]; len(record) == 0 || len(last) != len(record) || &last[0] != &record[0] {
+		s.last[kind], s.lastAt[kind] = record, s.find(record)
+	}
+	return s.lastAt[kind]
+}
+
+func (s *recordSet) forget() { s.last = [2][]byte{} }
+
+func (s *recordSet) find(record []byte) uint32 {
 	if 2*s.placed >= len(s.table) {
 		s.grow()
 	}

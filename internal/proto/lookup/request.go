@@ -35,10 +35,12 @@ const (
 	MaxQueries = 1024
 	// MaxRequestSize is the size of the largest request.
 	MaxRequestSize = 3 + maxHeldSize + MaxQueries*(1+index.KeySize)
-	// MaxCandidates bounds the distinct keys of one answer.
+	// MaxCandidates is how many keys a prefix may be meant to cover. A bucket that happens to hold more is still served.
 	MaxCandidates = 1 << 14
-	// MaxContexts is how many contexts of one provider a key's answer carries unless all are asked for.
-	MaxContexts = 64
+	// Unless all are asked for, a key's answer carries the newest contexts of each provider, up to MaxContexts
+	// and while their records come to MaxContextsSize at most. Past those it carries the newest of each class.
+	MaxContexts     = 64
+	MaxContextsSize = 32 << 10
 )
 
 // allFlag shares a byte with the prefix length, which is at most 96.

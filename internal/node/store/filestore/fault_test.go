@@ -288,7 +288,7 @@ func TestDamageToAMappedFile(t *testing.T) {
 			run, failed := u.Changes[0].Runs[0], 0
 			for i := range run.Len() {
 				r := index.Exact(run.Key(i))
-				_, err := v.Scan(r, 1, &buf)
+				_, err := v.Scan(r, store.Limit{Matches: 1, Skipped: 2048}, &buf)
 				if corrupt, ok := errors.AsType[*store.CorruptError](err); ok && corrupt.Entries.Covers(r.Span()) && corrupt.Entries.Len() <= test.mostSlots {
 					failed++
 				} else if err != nil || len(buf.Matches) != 1 || !slices.Equal(buf.Matches[0].Value, run.Value(i)) {
@@ -320,7 +320,7 @@ func TestOneErrorNamesAllTheDamageInAFile(t *testing.T) {
 	var lost index.Spans
 	for run, i := u.Changes[0].Runs[0], 0; i < run.Len(); i++ {
 		r := index.Exact(run.Key(i))
-		_, err := v.Scan(r, 1, &buf)
+		_, err := v.Scan(r, store.Limit{Matches: 1, Skipped: 2048}, &buf)
 		if corrupt, ok := errors.AsType[*store.CorruptError](err); ok && lost == nil {
 			lost = corrupt.Entries
 		}

@@ -24,21 +24,35 @@ func workOf(buf *store.Buffer) *work {
 	return w
 }
 
-func (v *view) Scan(r index.Range, limit int, buf *store.Buffer) (more bool, err error) {
+func (v *view) Scan(r index.Range, limit store.Limit, buf *store.Buffer) (more bool, err error) {
 	b := &workOf(buf).batch
-	buf.Matches, b.data = buf.Matches[:0], b.data[:0]
+	buf.Matches, buf.Skipped, buf.Hidden, b.data = buf.Matches[:0], 0, buf.Hidden[:0], b.data[:0]
 	// The least budget takes any usual bucket at once.
-	budget := max(min(limit, chunkBytes/32)*32, 8<<10)
-	err = v.trees[entryTree].walk(b, keyRange{keyOf(r.First[:]), keyOf(r.Last[:])}, budget, func() (bool, error) {
-		more = v.match(b, limit, buf)
-		return !more, nil
-	})
-	return more, err
+	budget := max(min(limit.Matches, chunkBytes/32)*32, 8<<10)
+	for rest := (keyRange{keyOf(r.First[:]), keyOf(r.Last[:])}); ; {
+		matches, data := len(buf.Matches), len(b.data)
+		last, err := v.trees[entryTree].gather(b, rest, budget)
+		if err != nil {
+			return false, err
+		}
+		if v.match(b, limit.Matches, buf) {
+			buf.Through = buf.Matches[len(buf.Matches)-1].Key
+			return true, nil
+		}
+		if len(buf.Matches) == matches { // what is skipped takes no memory, however much it is
+			b.data = b.data[:data]
+		}
+		if last == rest.last || buf.Skipped > limit.Skipped {
+			last.put(&buf.Through)
+			return last != rest.last, nil
+		}
+		rest.first = last.next()
+	}
 }
 
-// match adds b's live rows to buf.Matches, and reports whether the limit made it leave some out.
+// match adds b's visible rows to buf.Matches, and reports whether the limit made it leave some out.
 func (v *view) match(b *batch, limit int, buf *store.Buffer) (more bool) {
-	for start := 0; start < len(b.rows); start += window {
+	for start := 0; start < len(b.rows) && !more; start += window {
 		rows := b.rows[start:min(start+window, len(b.rows))]
 		var generations [window]index.Generation
 		var locators [window]locator
@@ -49,29 +63,36 @@ func (v *view) match(b *batch, limit int, buf *store.Buffer) (more bool) {
 		n := len(buf.Matches)
 		matches, _ := extend(buf.Matches, len(rows))
 		for i := range rows {
-			found := &rows[i]
+			found, m := &rows[i], &matches[n]
 			if dead>>i&1 != 0 || (start+i > 0 && found.twin(&b.rows[start+i-1])) {
+				buf.Skipped++
 				continue
 			}
-			if n >= limit && (n == 0 || found.key() != keyOf(matches[n-1].Key[:])) {
-				buf.Matches = matches[:n]
-				return true
+			if hidden := v.describe(m, &locators[i]); hidden {
+				buf.Skipped++
+				if !slices.Contains(buf.Hidden, m.Provider) {
+					buf.Hidden = append(buf.Hidden, m.Provider)
+				}
+				continue
 			}
-			m := &matches[n]
+			more = n >= max(limit, 1) && found.key() != keyOf(matches[n-1].Key[:])
+			if more {
+				break
+			}
 			found.key().put(&m.Key)
 			m.Generation, m.Value, m.Context = generations[i], found.value(b.data), nil
-			v.describe(m, &locators[i])
 			n++
 		}
 		buf.Matches = matches[:n]
 	}
-	return false
+	return more
 }
 
-func (v *view) describe(m *store.Match, l *locator) {
+func (v *view) describe(m *store.Match, l *locator) (hidden bool) {
 	p := v.providers.get(l.provider)
-	m.Provider, m.Class, m.ContextChanged = l.provider, l.class, l.changed
-	m.Hidden, m.ProviderChanged = p.Hidden, p.changed
+	m.Provider, m.Class, m.ContextSize = l.provider, l.class, l.size-checksumSize-uint32(l.aliasSize)
+	m.ContextChanged, m.ProviderChanged = l.changed, p.changed
+	return p.Hidden
 }
 
 func (v *view) Describe(matches []store.Match) (allLive bool) {

@@ -82,7 +82,7 @@ func TestCostsOfASettledStore(t *testing.T) {
 	keys, i := randomKeys(1<<20, 1000), 0
 	disk.reads.Store(0)
 	allocations := testing.AllocsPerRun(len(keys)-1, func() {
-		if _, err := v.Scan(index.Bucket(keys[i], 14), 1000, &buf); err != nil || len(buf.Matches) == 0 {
+		if _, err := v.Scan(index.Bucket(keys[i], 14), store.Limit{Matches: 1000, Skipped: 2048}, &buf); err != nil || len(buf.Matches) == 0 {
 			t.Fatalf("%d matches, error %v", len(buf.Matches), err)
 		}
 		i++
@@ -148,12 +148,12 @@ func TestCrowdsCostOnlyThemselves(t *testing.T) {
 		must(t, step())
 		v := s.View()
 		var buf store.Buffer
-		if _, err := v.Scan(index.Exact(hot), 1, &buf); err != nil || len(buf.Matches) != 26_000 {
+		if _, err := v.Scan(index.Exact(hot), store.Limit{Matches: 1, Skipped: 2048}, &buf); err != nil || len(buf.Matches) != 26_000 {
 			t.Fatalf("%d matches, error %v", len(buf.Matches), err)
 		}
 		next, _ := hot.Next()
 		for _, k := range append(inSlot[:500:500], next, index.Key{0x80, 0, 0, 6, 255}) {
-			_, err := v.Scan(index.Exact(k), 1, &buf)
+			_, err := v.Scan(index.Exact(k), store.Limit{Matches: 1, Skipped: 2048}, &buf)
 			if read := len(buf.Work.(*work).data); err != nil || read > 3*blockBytes {
 				t.Fatalf("a neighbour of the crowd read %d bytes, error %v", read, err)
 			}

@@ -62,13 +62,13 @@ func (m Model) live(g index.Generation) bool {
 	return ok
 }
 
-// Matches returns what a complete scan of r finds.
+// Matches returns the entries in r, hidden ones too.
 func (m Model) Matches(r index.Range) (list []store.Match) {
 	for e, value := range m.entries {
 		if r.Contains(e.key) {
 			c := m.contexts[e.generation]
 			list = append(list, store.Match{Key: e.key, Provider: c.Provider, Generation: e.generation, Class: c.Class,
-				Hidden: m.providers[c.Provider].Hidden, Value: value, Context: c.Sealed})
+				ContextSize: uint32(len(c.Sealed)), Value: value, Context: c.Sealed})
 		}
 	}
 	slices.SortFunc(list, func(a, b store.Match) int {
@@ -88,7 +88,7 @@ func (m Model) dedup(run index.Run) index.Run {
 }
 
 func sameMatch(a, b store.Match) bool {
-	return a.Key == b.Key && a.Generation == b.Generation && a.Provider == b.Provider && a.Class == b.Class && a.Hidden == b.Hidden &&
+	return a.Key == b.Key && a.Generation == b.Generation && a.Provider == b.Provider && a.Class == b.Class && a.ContextSize == b.ContextSize &&
 		bytes.Equal(a.Value, b.Value) && bytes.Equal(a.Context, b.Context)
 }
 
@@ -97,29 +97,33 @@ func sameContext(a, b index.Context) bool { return bytes.Equal(a.Append(nil), b.
 // CheckScan pages through r and compares what it finds with the model.
 func (m Model) CheckScan(v store.View, r index.Range, limit int) error {
 	var buf store.Buffer
-	for want := m.Matches(r); ; {
-		more, err := v.Scan(r, limit, &buf)
+	for rest := m.Matches(r); ; {
+		more, err := v.Scan(r, store.Limit{Matches: limit, Skipped: limit}, &buf)
 		if err == nil {
 			_, err = v.ReadContexts(buf.Matches, func(*store.Match) bool { return true }, math.MaxInt, &buf)
 		}
 		if err != nil {
 			return err
 		}
-		n := min(limit, len(want))
-		for n < len(want) && want[n].Key == want[n-1].Key {
-			n++
+		var want []store.Match
+		for ; len(rest) > 0 && rest[0].Key.Compare(buf.Through) <= 0; rest = rest[1:] {
+			if !m.providers[rest[0].Provider].Hidden {
+				want = append(want, rest[0])
+			} else if !slices.Contains(buf.Hidden, rest[0].Provider) {
+				return fmt.Errorf("scan of %x: hidden provider %d is not listed", r, rest[0].Provider)
+			}
 		}
-		if !slices.EqualFunc(buf.Matches, want[:n], sameMatch) {
-			return fmt.Errorf("scan of %x: got %d matches, which differ from the %d wanted", r, len(buf.Matches), n)
+		if !slices.EqualFunc(buf.Matches, want, sameMatch) {
+			return fmt.Errorf("scan of %x: got %d matches, which differ from the %d wanted", r, len(buf.Matches), len(want))
 		}
-		want = want[n:]
-		if (!more && len(want) > 0) || (more && n < limit) {
-			return fmt.Errorf("scan of %x: more is %v after %d matches, with %d to go", r, more, n, len(want))
+		early, late := len(want) < limit && buf.Skipped <= limit, len(want) > limit && want[limit-1].Key != want[len(want)-1].Key
+		if more == (buf.Through == r.Last) || more && early || late {
+			return fmt.Errorf("scan of %x: more is %v after %d matches, with a limit of %d", r, more, len(want), limit)
 		}
-		if !more || buf.Matches[n-1].Key == r.Last {
+		if !more {
 			return nil
 		}
-		r.First, _ = buf.Matches[n-1].Key.Next()
+		r.First, _ = buf.Through.Next()
 	}
 }
 
