@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -162,7 +161,7 @@ func (c *cluster) inDoubt(p *world.Process) bool {
 	}
 	defer reading.Release()
 	return slices.ContainsFunc(reading.Held(), func(s index.Span) bool {
-		_, err := reading.Scan(s.Range(), math.MaxInt32, &c.buffer)
+		_, err := reading.Scan(s.Range(), noLimit, &c.buffer)
 		return errors.Is(err, replica.ErrInDoubt)
 	})
 }

@@ -8,8 +8,11 @@ import (
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica"
+	"github.com/hushdex/hushdex/internal/node/store"
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
+
+var noLimit = store.Limit{Matches: math.MaxInt, Skipped: math.MaxInt}
 
 // A tally counts how lookups ended.
 type tally struct{ atOnce, afterReadIndex, refused int }
@@ -59,13 +62,21 @@ func (c *cluster) look(node *replica.Replica, l lookup) {
 // answer reads, checks the result against the reading rule, and releases the reading.
 func (c *cluster) answer(reading *replica.Reading, l lookup) error {
 	defer reading.Release()
-	if _, err := reading.Find(l.keys, math.MaxInt32, &c.buffer); err != nil {
+	_, err := reading.Scan(l.keys, noLimit, &c.buffer)
+	if err == nil {
+		_, err = reading.Records().Read(c.buffer.Matches, func(*store.Match) bool { return true }, math.MaxInt, &c.buffer)
+	}
+	if err != nil {
 		return err
 	}
 	if c.closed {
 		c.Fatalf("WRONG ANSWER at %v: %s answered for an index that is not open", c.w.Now(), l.node.Addr)
 	}
-	if rows := rowsOf(c.buffer.Matches, reading.Provider); !c.history.allows(l.keys, rows, l.since, c.published()) {
+	provider := func(n index.ProviderNumber) []byte {
+		p, _ := reading.Records().Provider(n)
+		return p.Sealed
+	}
+	if rows := rowsOf(c.buffer.Matches, provider); !c.history.allows(l.keys, rows, l.since, c.published()) {
 		c.Fatalf("WRONG ANSWER at %v: %s gave %d entries, which is not the truth at any position from %d to %d\nshape: %+v",
 			c.w.Now(), l.node.Addr, len(rows), l.since, c.published(), c.shape)
 	}

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"errors"
-	"math"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
@@ -139,25 +138,6 @@ func (v *Reading) Sparse() bool { return v.at.sparse }
 // Map returns the shard map at the reading's position, or nil.
 func (v *Reading) Map() *index.Map { return v.at.Map }
 
-// Find is Scan with a limit in keys, and reads every match's context record.
-func (v *Reading) Find(r index.Range, maxKeys int, buf *store.Buffer) (more bool, err error) {
-	_, err = v.Scan(r, store.Limit{Matches: min(maxKeys, 1<<20) << 8, Skipped: math.MaxInt}, buf)
-	if err != nil {
-		return false, err
-	}
-	for i := range buf.Matches {
-		if i == 0 || buf.Matches[i].Key != buf.Matches[i-1].Key {
-			maxKeys--
-		}
-		if maxKeys < 0 {
-			buf.Matches, more = buf.Matches[:i], true
-			break
-		}
-	}
-	_, err = v.Records().Read(buf.Matches, func(*store.Match) bool { return true }, math.MaxInt, buf)
-	return more, err
-}
-
 // Scan puts the visible entries in r into buf.Matches, as store.View.Scan does.
 // It returns ErrNotHeld, ErrInDoubt, ErrUnavailable, or an error of this node's disk.
 func (v *Reading) Scan(r index.Range, limit store.Limit, buf *store.Buffer) (more bool, err error) {
@@ -179,16 +159,10 @@ func (v *Reading) Scan(r index.Range, limit store.Limit, buf *store.Buffer) (mor
 	return more, nil
 }
 
-// Prefetch hints that these ranges are about to be passed to Find.
+// Prefetch hints that these ranges are about to be passed to Scan.
 func (v *Reading) Prefetch(ranges []index.Range) { v.at.view.Prefetch(ranges) }
 
-// Provider returns the sealed record of a provider that Find has just named.
-func (v *Reading) Provider(n index.ProviderNumber) []byte {
-	p, _ := v.at.view.Provider(n)
-	return p.Sealed
-}
-
-// Alias returns the visible context that has this alias. It fails as Find does.
+// Alias returns the visible context that has this alias. It fails as Scan does.
 func (v *Reading) Alias(alias []byte) (c index.Context, found bool, err error) {
 	if len(v.at.Held) == 0 { // the records may be only partly copied
 		return c, false, ErrNotHeld
