@@ -161,7 +161,11 @@ func TestARollingRestartBehindTheShippedBalancersFailsNoLookup(t *testing.T) {
 			t.Skip(err)
 		}
 	}
-	c := localtest.Start(t, local.Options{Fronts: 2})
+	c := localtest.Start(t, local.Options{Fronts: 2, Prepare: func(p *local.Process) {
+		if p.Role == auth.Node || p.Role == local.Front {
+			p.Argv = append(p.Argv, "--trusted-proxy", "127.0.0.1/32")
+		}
+	}})
 	p := newProvider(t, "", c.URLs(auth.Ingest)[0])
 	hashes := p.hashes(200)
 	p.add("c", "m", hashes)

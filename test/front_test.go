@@ -14,6 +14,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/tools/local"
 	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 )
@@ -86,6 +87,32 @@ func TestFrontsAnswerAndComeAndGo(t *testing.T) {
 		if o := run(t, argv...); o.code == 0 || !strings.Contains(o.stderr, "it belongs to "+string(owner.Role)) {
 			t.Errorf("%q: %+v", argv, o)
 		}
+	}
+}
+
+func TestAFrontsLayoutNamesTheFrontsThatServeAndNoNode(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Fronts: 2})
+	fronts := c.Role(local.Front)
+	awaitLayout := func(want ...string) {
+		t.Helper()
+		localtest.Eventually(t, func() error {
+			layout, err := getJSON[lookup.Layout](fronts[0].URL + lookup.LayoutPath)
+			named := slices.Compact(slices.Sorted(slices.Values(slices.Concat(layout.Groups...))))
+			if slices.ContainsFunc(named, func(url string) bool { return slices.Contains(c.URLs(auth.Node), url) }) {
+				t.Fatalf("the layout names a node: %q", named)
+			}
+			if err == nil && !slices.Equal(named, want) {
+				return fmt.Errorf("the layout names %q, want %q", named, want)
+			}
+			return err
+		})
+	}
+	for _, end := range []func(){fronts[1].Stop, fronts[1].Kill} {
+		awaitLayout(c.URLs(local.Front)...)
+		end()
+		awaitLayout(fronts[0].URL)
+		startAll(t, fronts[1])
 	}
 }
 
