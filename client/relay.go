@@ -57,12 +57,9 @@ func (l *call) viaRelay() {
 	c := l.client
 	ctx, cancel := context.WithDeadline(c.life, l.deadline)
 	defer cancel()
-	pin, err := c.relay.currentPin(ctx)
-	if err != nil {
-		l.Fail(err)
-		return
-	}
-	b, err := c.relay.ask(ctx, pin.Key, l.query(c.prefixBitsFor(pinnedKeys(pin))))
+	b, err := c.relay.withPin(ctx, func(pin ohttp.Pin) (bucket, error) {
+		return c.relay.ask(ctx, pin.Key, l.query(c.prefixBitsFor(pinnedKeys(pin))))
+	})
 	if err != nil {
 		l.Fail(err)
 		return
@@ -70,15 +67,30 @@ func (l *call) viaRelay() {
 	l.finish(c.opener.open(b.format, l.hash, l.key, b.entries))
 }
 
-func (r *relay) currentPin(ctx context.Context) (ohttp.Pin, error) {
+// withPin calls ask with the reader's pin, or else with the relay's. That one may have just gone out
+// of date, and then withPin waits for the next, which the relay's other readers get at the same time.
+func (r *relay) withPin(ctx context.Context, ask func(ohttp.Pin) (bucket, error)) (bucket, error) {
 	if r.pin != nil {
-		return *r.pin, nil
+		return ask(*r.pin)
 	}
-	pin, _, err := r.offered.Get(ctx)
+	pin, expires, err := r.offered.Get(ctx)
 	if err != nil {
-		return pin, fmt.Errorf("%w: no pin was given, and the relay did not pass on the index's key: %w", ErrUnavailable, err)
+		return bucket{}, fmt.Errorf("%w: no pin was given, and the relay did not pass on the index's key: %w", ErrUnavailable, err)
 	}
-	return pin, nil
+	b, err := ask(pin)
+	if errors.Is(err, ErrStalePin) || errors.Is(err, errTooLargeToRelay) {
+		select {
+		case <-time.After(time.Until(expires) + time.Second): // the relay rounds its copy's life down
+			if next, _, failure := r.offered.Get(ctx); failure == nil && next != pin {
+				b, err = ask(next)
+			}
+		case <-ctx.Done():
+		}
+	}
+	if errors.Is(err, ErrStalePin) {
+		err = fmt.Errorf("%w: it does not have the key that the relay passed on", ErrUnavailable)
+	}
+	return b, err
 }
 
 // ask returns the first bucket that a few tries bring. It tries again after a
@@ -130,7 +142,7 @@ func (r *relay) try(ctx context.Context, key ohttp.KeyConfig, q lookup.Query) (b
 		return bucket{}, ErrOverloaded
 	case refused:
 		return bucket{}, fmt.Errorf("%w: the relay %s answered %w", ErrUnavailable, r.url, err)
-	case errors.Is(err, ohttp.ErrKey) && r.pin != nil:
+	case errors.Is(err, ohttp.ErrKey):
 		return bucket{}, ErrStalePin
 	case errors.Is(err, ohttp.ErrForged), errors.Is(err, ohttp.ErrMalformed):
 		return bucket{}, fmt.Errorf("%w: %w", ErrBadAnswer, err)

@@ -132,7 +132,7 @@ func TestAServerThatTellsEachReaderSomethingElseTagsNobody(t *testing.T) {
 		}
 		pins := 1
 		if o.Pin == "" {
-			pins += int(time.Since(begun) / (10 * time.Second)) // all readers change together, as the relay's expires
+			pins += int(time.Since(begun) / (2 * time.Second)) // all readers change together, as the relay's expires
 		}
 		if requests := g.distinct(); len(requests) > pins {
 			t.Errorf("%s, one bucket was asked for in %d ways:\n%q", name, len(requests), requests)

@@ -96,7 +96,12 @@ func (ts *taps) insert(p *local.Process, flag string, relay func(in, out net.Con
 	listener, hidden := must(net.Listen("tcp", *value)), loopback(ts.next)
 	*value = hidden
 	ts.next++
-	ts.t.Cleanup(func() { listener.Close() })
+	serveTap(ts.t, listener, hidden, relay)
+}
+
+// serveTap joins each connection to a new one to the hidden address, until the test ends.
+func serveTap(t *testing.T, listener net.Listener, hidden string, relay func(in, out net.Conn)) {
+	t.Cleanup(func() { listener.Close() })
 	go func() {
 		for {
 			in, err := listener.Accept()

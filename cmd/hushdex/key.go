@@ -46,7 +46,7 @@ func init() {
 		Short: "Drop every key but the newest, after which older pins fail",
 		Long: `Drop every key but the newest, after which older pins fail.
 
-Wait until readers have the new pin. Those that take it from a relay need 10 seconds.`,
+Wait until readers have the new pin. Those that take it from a relay follow by themselves.`,
 		Args: cobra.NoArgs,
 		RunE: run(control.Order{RetireKeys: true}),
 	})

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/netip"
+	"strconv"
 	"strings"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/hushdex/hushdex/internal/node/replica"
 	"github.com/hushdex/hushdex/internal/node/serve"
 	"github.com/hushdex/hushdex/internal/node/store/filestore"
+	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/platform/process"
@@ -42,22 +44,32 @@ func addNodeCommand(command *cobra.Command, isFront bool) {
 	zone := command.Flags().String("zone", "", "the failure zone of this machine; a group takes its nodes from different zones")
 	proxies := command.Flags().StringSlice("trusted-proxy", nil,
 		"address or `CIDR` of a load balancer whose X-Forwarded-For says who a reader is, so that each gets a share of its own")
+	relays := command.Flags().StringSlice("relay-share", nil,
+		"`CIDR=N`: in overload, let the relay at this address or network have as much work as N other readers")
 	command.RunE = func(cmd *cobra.Command, _ []string) error {
-		return runNode(cmd.Context(), common, *zone, isFront, *proxies)
+		return runNode(cmd.Context(), common, *zone, isFront, *proxies, *relays)
 	}
 	root.AddCommand(command)
 }
 
-func runNode(ctx context.Context, common *process.Flags, zone string, isFront bool, proxies []string) error {
+func runNode(ctx context.Context, common *process.Flags, zone string, isFront bool, proxies, relays []string) error {
 	trusted, err := parseNetworks(proxies)
 	if err != nil {
 		return fmt.Errorf("--trusted-proxy: %w", err)
+	}
+	relayShares, err := parseRelayShares(relays)
+	if err != nil {
+		return fmt.Errorf("--relay-share: %w", err)
 	}
 	p, err := common.Start()
 	if err != nil {
 		return err
 	}
 	defer p.Close()
+	ohttpSecret, err := p.Credential.Secret(ohttp.SecretPurpose)
+	if err != nil {
+		return err
+	}
 	shards, err := replica.Open(p.Loop, replica.Config{
 		Node:  index.Node{Name: p.Name, Zone: zone, Mesh: string(p.Mesh), URL: p.URL},
 		Front: isFront, Catalog: p.Catalog, FS: vfs.Default, Dir: p.Dir, OpenStore: filestore.Open, Log: p.Log, Metrics: p.Metrics,
@@ -68,6 +80,7 @@ func runNode(ctx context.Context, common *process.Flags, zone string, isFront bo
 	local := serve.New(serve.Config{Replica: serve.ReplicaOf(shards), Network: p.Loop, Metrics: p.Metrics, Log: p.Log})
 	server := front.New(front.Config{
 		Name: p.Name, URL: p.URL, Replica: shards, Local: local, Network: p.Loop, TrustedProxies: trusted, Metrics: p.Metrics, Log: p.Log,
+		RelayShares: relayShares, OHTTPSecret: ohttpSecret,
 	})
 	if p.TLS != nil {
 		front.ConfigureTLS(p.TLS)
@@ -98,4 +111,20 @@ func parseNetworks(texts []string) (networks []netip.Prefix, err error) {
 		networks = append(networks, network)
 	}
 	return networks, nil
+}
+
+func parseRelayShares(texts []string) (shares []front.RelayShare, err error) {
+	for _, text := range texts {
+		network, count, _ := strings.Cut(text, "=")
+		networks, err := parseNetworks([]string{network})
+		if err != nil {
+			return nil, err
+		}
+		readers, err := strconv.Atoi(count)
+		if err != nil || readers < 1 {
+			return nil, fmt.Errorf("%q must end in a number of readers, as in 203.0.113.0/28=1000", text)
+		}
+		shares = append(shares, front.RelayShare{Network: networks[0], Readers: readers})
+	}
+	return shares, nil
 }

@@ -109,6 +109,19 @@ func TestTheBusiestReadersAreRefusedFirst(t *testing.T) {
 	}
 }
 
+func TestARelayGetsTheShareThatItIsGiven(t *testing.T) {
+	for _, weight := range []int{1, 10, 30} {
+		others := newCrowd(10, func(i int) string { return netip.AddrFrom4([4]byte{10, 0, 0, byte(i)}).String() }, 60, 2)
+		// Refusals are charged too, so all ask for the same multiple of their share.
+		relay := &crowd{readers: []Reader{{Address: netip.MustParseAddr("192.0.2.1"), Weight: weight}}, cost: 60, offered: 0.2 * float64(weight)}
+		compete(others, relay)
+		got, want := float64(relay.served)/float64(relay.served+others.served), float64(weight)/float64(weight+10)
+		if got < 0.8*want || got > 1.2*want {
+			t.Errorf("with the share of %d beside 10 readers, it got %.2f of the core, want %.2f", weight, got, want)
+		}
+	}
+}
+
 func TestEqualReadersShareAnOverloadedCore(t *testing.T) {
 	c := newCrowd(2000, func(int) string { return "192.0.2.1" }, 30, 2)
 	compete(c)

@@ -49,6 +49,8 @@ type Reader struct {
 	Address netip.Addr
 	// Connection is nil behind a proxy, whose connections are shared.
 	Connection *Account
+	// Weight is how many readers' shares one without a Connection has, if more than one.
+	Weight int
 }
 
 // Shares ranks readers by their recent work: addresses against each other, and the connections of
@@ -80,7 +82,8 @@ func (s *Shares) Charge(r Reader, cost Cost, now time.Time) (limit time.Duration
 		address.add(cost, c.work, now)
 		busy = c.work * address.work / address.weighted
 	} else {
-		address.add(cost, address.work+cost, now)
+		own := cost / Cost(max(r.Weight, 1))
+		address.add(own, address.work+own, now)
 	}
 	s.all.add(cost, address.work, now)
 	busy *= address.work * s.all.work / s.all.weighted

@@ -105,6 +105,10 @@ func (x *exchange) startLarge() {
 	x.large, x.largeWaiting = x.large[1:], true
 	q, turn := x.batch.Queries[id], &s.defaultTurns
 	if q.Greedy(s.keys()) {
+		if x.asker.sealed {
+			x.post(result{Reply: lookup.Reply{ID: id, Status: lookup.TooLarge}, large: true})
+			return
+		}
 		turn = &s.greedyTurns
 	}
 	if !x.place.within(q.Query) { // its parts take turns of their own

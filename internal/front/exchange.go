@@ -33,6 +33,8 @@ type asker struct {
 	conn *connection
 	// arrived is when the kernel got the request.
 	arrived time.Time
+	// sealed is set inside Oblivious HTTP.
+	sealed bool
 }
 
 // An exchange is the lookups of one request on their way to being answered. It does work only

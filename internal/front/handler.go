@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/hushdex/hushdex/internal/admission"
+	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/records"
 )
@@ -36,7 +37,9 @@ type response struct {
 	code        int
 	contentType string
 	behind      bool
-	body        []byte
+	// prefixBits comes with the Oblivious HTTP key.
+	prefixBits string
+	body       []byte
 	// buffer, if set, takes the body's memory back.
 	buffer *[]byte
 	// rest, if set, has more frames.
@@ -78,6 +81,10 @@ func (r *response) headers(set func(name, value string)) {
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
 		set("Retry-After", "1")
 		set("Access-Control-Expose-Headers", "Retry-After")
+	}
+	if r.prefixBits != "" {
+		set(ohttp.PrefixBitsHeader, r.prefixBits)
+		set("Access-Control-Expose-Headers", ohttp.PrefixBitsHeader)
 	}
 	if r.behind {
 		set(lookup.BehindHeader, "1")
@@ -133,6 +140,8 @@ func (s *Server) respond(r *request) response {
 		return response{code: http.StatusNoContent}
 	case path == lookup.LookupPath && r.method == http.MethodPost:
 		return s.native(r)
+	case path == ohttp.GatewayPath:
+		return s.oblivious(r)
 	case path == records.Path && r.method == http.MethodPost:
 		return s.records(r)
 	case strings.HasPrefix(path, "/multihash"), strings.HasPrefix(path, "/cid/"), strings.HasPrefix(path, "/routing/v1/providers/"):
@@ -167,6 +176,10 @@ func (s *Server) native(r *request) response {
 	if err := parsed.Parse(r.body); err != nil {
 		parsedRequests.Put(parsed)
 		return failure(http.StatusBadRequest, "Bad lookup request: "+err.Error()+".")
+	}
+	if r.sealed && (len(parsed.Queries) != 1 || parsed.Protocol != lookup.Protocol1) {
+		parsedRequests.Put(parsed)
+		return failure(http.StatusBadRequest, "A sealed request holds one lookup, in protocol 1.")
 	}
 	x := &nativeExchange{frames: frameOutput{protocol: parsed.Protocol}}
 	x.exchange = s.newExchange(r.asker, len(parsed.Queries), parsed.Held, &x.frames)

@@ -134,7 +134,7 @@ func (h *HTTPServer) Close() error {
 // begin notes that a request on c has been read, and returns who it is from.
 func (h *HTTPServer) begin(c *connection, forwardedFor func() string) asker {
 	c.requests.Add(1)
-	return asker{Reader: h.server.reader(c, forwardedFor), conn: c, arrived: time.Now().Add(-c.options.waited())}
+	return asker{Reader: h.server.shareOf(h.server.reader(c, forwardedFor)), conn: c, arrived: time.Now().Add(-c.options.waited())}
 }
 
 func (c *connection) endRequest() {

@@ -11,6 +11,7 @@ import (
 type metrics struct {
 	results                    [lookup.TooLarge + 1]prometheus.Counter
 	forwarded, hedged, evicted prometheus.Counter
+	opened, unopened           prometheus.Counter
 	seconds                    prometheus.Histogram
 }
 
@@ -36,6 +37,10 @@ func newMetrics(r prometheus.Registerer, s *Server) *metrics {
 	for status := range m.results {
 		m.results[status] = results.WithLabelValues(lookup.Status(status).String())
 	}
+	sealed := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "hushdex_sealed_requests_total", Help: "Oblivious HTTP requests. One does not open if its key is retired, or it is damaged.",
+	}, []string{"result"})
+	m.opened, m.unopened = sealed.WithLabelValues("opened"), sealed.WithLabelValues("unopened")
 	gauge("hushdex_lookups_open", "Lookups under way. While 131,072 of them wait for nodes, new ones are refused.", s.open.Load)
 	gauge("hushdex_lookups_held_bytes", "Memory of answers that wait for their readers. From 96 MiB the slowest readers are dropped.", s.connections.held.Load)
 	gauge("hushdex_reader_connections", "Readers' connections. Past 32,768, idle ones of the address with the most are closed.",

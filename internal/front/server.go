@@ -43,8 +43,11 @@ type Config struct {
 	Network loop.Network
 	// TrustedProxies may say in X-Forwarded-For whose request they pass on.
 	TrustedProxies []netip.Prefix
-	Metrics        prometheus.Registerer
-	Log            *slog.Logger
+	RelayShares    []RelayShare
+	// OHTTPSecret is the same on every node and front.
+	OHTTPSecret [32]byte
+	Metrics     prometheus.Registerer
+	Log         *slog.Logger
 }
 
 // A Server answers readers.
@@ -54,6 +57,8 @@ type Server struct {
 	local          *serve.Server
 	network        loop.Network
 	trustedProxies []netip.Prefix
+	relayShares    []RelayShare
+	ohttpSecret    [32]byte
 	log            *slog.Logger
 	warnings       rate.Sometimes
 	metrics        *metrics
@@ -65,6 +70,7 @@ type Server struct {
 	greedyTurns, defaultTurns turns
 	recordsTurns              turns
 	placement                 atomic.Pointer[placement]
+	lastKeyring               atomic.Pointer[mapKeyring]
 	// open counts the lookups under way.
 	open atomic.Int64
 
@@ -76,6 +82,7 @@ type Server struct {
 func New(c Config) *Server {
 	s := &Server{
 		name: c.Name, url: c.URL, replica: c.Replica, local: c.Local, network: c.Network, trustedProxies: c.TrustedProxies, log: c.Log,
+		relayShares: c.RelayShares, ohttpSecret: c.OHTTPSecret,
 		warnings: rate.Sometimes{First: 5, Interval: 10 * time.Second},
 		shares:   admission.NewShares(), greedyTurns: turns{free: greedyAtOnce}, defaultTurns: turns{free: largeAtOnce}, recordsTurns: turns{free: 1},
 	}

@@ -12,6 +12,9 @@ import (
 // ErrKey reports a request that none of the gateway's keys opens. Its answer is KeyProblem, and cannot be sealed.
 var ErrKey = errors.New("the request is not sealed to a key that the index has")
 
+// SecretPurpose derives a keyring's secret from the node credential. Changing it would void every pin.
+const SecretPurpose = "hushdex ohttp"
+
 // A Keyring is a gateway's private keys. It is never changed once made.
 type Keyring struct {
 	// Offered is the key that new readers are given.

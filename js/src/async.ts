@@ -18,6 +18,10 @@ export function abortable<T>(work: Promise<T>, signal: AbortSignal): Promise<T> 
   })
 }
 
+export function sleep(ms: number, signal: AbortSignal): Promise<void> {
+  return abortable(new Promise((resolve) => setTimeout(resolve, ms)), signal)
+}
+
 /** Returns the first success of a few tries. Only a failure that another server might not share leads to another. */
 export function withRetries<T>(attempt: (tries: number) => Promise<T>, signal: AbortSignal): Promise<T> {
   let hedge: ReturnType<typeof setTimeout> | undefined
@@ -46,20 +50,20 @@ export function withRetries<T>(attempt: (tries: number) => Promise<T>, signal: A
 /** Keeps a fetched value until it expires, by `performance.now()`. Callers that find none share one fetch. */
 export class Cached<T> {
   #value: Promise<T> | undefined
-  #expires = 0
+  expires = 0
 
   constructor(private readonly fetch: () => Promise<{ value: T; expires: number }>) {}
 
   get(): Promise<T> {
-    if (this.#value === undefined || performance.now() >= this.#expires) {
-      this.#expires = Infinity
+    if (this.#value === undefined || performance.now() >= this.expires) {
+      this.expires = Infinity
       this.#value = this.fetch().then(
         ({ value, expires }) => {
-          this.#expires = expires
+          this.expires = expires
           return value
         },
         (error: unknown) => {
-          this.#expires = 0
+          this.expires = 0
           throw error
         },
       )

@@ -6,7 +6,7 @@ import { type Fetch, type Reply, request } from './http.js'
 import { type ProviderRecord, keyOf, open } from './open.js'
 import { type Pin, parsePin } from './pin.js'
 import { type Bucket, decodeResponse, encodeRequest, keyBits, layoutPath, lookupPath, lookupType, maxResponseSize } from './protocol.js'
-import { fetchPin, relayed } from './relay.js'
+import { fetchPin, relayed, withRelayPin } from './relay.js'
 
 export interface Options {
   /** One or more find URLs of the index. With a relay they are not needed, and are never contacted. */
@@ -126,16 +126,17 @@ export class Hushdex {
   }
 
   async #lookUp(encode: (bits: number) => Bytes, signal: AbortSignal): Promise<Bucket> {
-    const pin = this.#pin ?? (await this.#relayPin?.get())
-    const bits = await this.#prefixBits(pin)
+    if (this.#pin === undefined && this.#relayPin !== undefined) {
+      return withRelayPin(this.#relayPin, async (pin) => this.#ask(pin, encode(await this.#prefixBits(pin)), signal), signal)
+    }
+    const bits = await this.#prefixBits(this.#pin)
     try {
-      return await this.#ask(pin, encode(bits), signal)
+      return await this.#ask(this.#pin, encode(bits), signal)
     } catch (error) {
-      if (hasCode(error, 'stale-pin') && this.#pin === undefined) throw new HushdexError('unavailable', "the relay's copy of its key is out of date")
       // The index may have grown since the prefix was cut, as the refusal itself has just said.
-      const longer = hasCode(error, 'too-large') ? await this.#prefixBits(pin) : bits
+      const longer = hasCode(error, 'too-large') ? await this.#prefixBits(this.#pin) : bits
       if (longer <= bits) throw error
-      return this.#ask(pin, encode(longer), signal)
+      return this.#ask(this.#pin, encode(longer), signal)
     }
   }
 

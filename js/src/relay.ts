@@ -1,9 +1,11 @@
 // Oblivious HTTP (RFC 9458). Before sealing, a request is the same as the Go client's, byte for byte.
 import { BHttpDecoder } from 'bhttp-ts'
 import { AEAD_AES_128_GCM, CipherSuite, KDF_HKDF_SHA256, KEM_DHKEM_X25519_HKDF_SHA256 } from 'hpke'
+import { equals } from 'multiformats/bytes'
 import { KeyConfig, OHTTPClient } from 'ohttp-ts'
+import { type Cached, sleep } from './async.js'
 import { type Bytes, ascii, concat, padded } from './codec.js'
-import { HushdexError, statusError } from './errors.js'
+import { HushdexError, hasCode, statusError } from './errors.js'
 import { type Fetch, type Reply, read, request } from './http.js'
 import { type Pin, parseBits } from './pin.js'
 import { lookupPath, maxResponseSize } from './protocol.js'
@@ -12,6 +14,7 @@ const paddedRequestSize = 128
 const maxKeysSize = 16 * 1024
 /** Bounds how long a relay can make a reader keep a pin. */
 const maxPinSeconds = 3600
+const maxPinWaitMs = 2000
 const keyProblem = 'https://iana.org/assignments/http-problem-types#ohttp-key'
 
 function suite(): CipherSuite {
@@ -70,4 +73,24 @@ export async function fetchPin(fetch: Fetch, relay: string, signal: AbortSignal)
   } catch (cause) {
     throw new HushdexError('bad-answer', 'no usable key', { cause })
   }
+}
+
+/**
+ * Asks with the relay's pin. That may have just gone out of date, and then this
+ * waits for the next, which the relay's other readers get at the same time.
+ */
+export async function withRelayPin<T>(pins: Cached<Pin>, ask: (pin: Pin) => Promise<T>, signal: AbortSignal): Promise<T> {
+  const pin = await pins.get()
+  const expires = pins.expires
+  return ask(pin)
+    .catch(async (error: unknown) => {
+      if (!hasCode(error, 'stale-pin', 'too-large')) throw error
+      await sleep(Math.min(expires - performance.now(), maxPinWaitMs) + 1000, signal) // the relay rounds its copy's life down
+      const next = await pins.get()
+      if (next.prefixBits === pin.prefixBits && equals(next.publicKey, pin.publicKey)) throw error
+      return ask(next)
+    })
+    .catch((error: unknown) => {
+      throw hasCode(error, 'stale-pin') ? new HushdexError('unavailable', 'it does not have the key that the relay passed on') : error
+    })
 }

@@ -8,20 +8,21 @@ import { type Respond, compact, faults, frame, frames, hex, toHex, vector } from
 
 const relay = 'http://relay.invalid/path'
 const multihash = hex(compact('multihash'))
-const key = await KeyConfig.generate(new CipherSuite(KEM_DHKEM_X25519_HKDF_SHA256, KDF_HKDF_SHA256, AEAD_AES_128_GCM), 7)
+const suite = new CipherSuite(KEM_DHKEM_X25519_HKDF_SHA256, KDF_HKDF_SHA256, AEAD_AES_128_GCM)
+const key = await KeyConfig.generate(suite, 7)
 const pinOf = (id: number): string => `hdx1.22.${Buffer.from([id, ...key.publicKey]).toString('base64url')}`
 const keyProblem = { type: 'https://iana.org/assignments/http-problem-types#ohttp-key' }
 
 /** Returns a client of a relay with a gateway behind it, the requests that this opened, and how often it gave its key. */
-function client(respond: Respond, options: Options = { pin: pinOf(7) }): { index: Hushdex; opened: string[]; keysGiven: () => number } {
+function client(respond: Respond, options: Options = { pin: pinOf(7) }, firstKeyId = 7): { index: Hushdex; opened: string[]; keysGiven: () => number } {
   const opened: string[] = []
   let keysGiven = 0
   const fetch = async (url: string, init: RequestInit): Promise<Response> => {
     assert.deepEqual([url, init.credentials, init.redirect, init.cache], [relay, 'omit', 'error', 'no-store'])
     if (init.method !== 'POST') {
-      keysGiven++
-      const headers = { 'Content-Type': 'application/ohttp-keys', 'Hushdex-Prefix-Bits': '22', 'Cache-Control': 'max-age=60' }
-      return new Response(KeyConfig.serializeMultiple([key]), { headers })
+      const offered = keysGiven++ === 0 && firstKeyId !== key.keyId ? await KeyConfig.generate(suite, firstKeyId) : key
+      const headers = { 'Content-Type': 'application/ohttp-keys', 'Hushdex-Prefix-Bits': '22', 'Cache-Control': `max-age=${offered === key ? 60 : 0}` }
+      return new Response(KeyConfig.serializeMultiple([offered]), { headers })
     }
     const sealed = init.body as Uint8Array
     if (sealed[0] !== key.keyId) return Response.json(keyProblem, { status: 400 })
@@ -56,6 +57,12 @@ test('a stale pin is never replaced', async () => {
   const { index, keysGiven } = client(() => frames(compact('response')), { pin: pinOf(8) })
   await assert.rejects(index.find(multihash), { code: 'stale-pin' })
   assert.equal(keysGiven(), 0)
+})
+
+test("a lookup outlasts a relay's pin that is out of date", async () => {
+  const { index, keysGiven } = client(() => frames(compact('response')), {}, 8)
+  assert.equal((await index.find(multihash)).length, 1)
+  assert.equal(keysGiven(), 2)
 })
 
 test('a relay cannot answer for the index', async () => {

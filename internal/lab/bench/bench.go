@@ -23,6 +23,7 @@ type Benchmark struct {
 	format index.Format // if not the product's default
 	nodes  int          // if not one group
 	fronts int
+	hashes uint64 // at full size, if not the usual
 	reads  load.Protocol
 	apps   float64 // their share of the lookups
 	run    func(context.Context, *rig) (float64, error)
@@ -55,6 +56,7 @@ var All = []Benchmark{
 	{Name: "crowded", Unit: "ms", About: "p99 of other lookups while a hash in 26,000 contexts is asked for, at half the held rate", apps: mixed, run: crowded},
 	{Name: "start-up", Unit: "seconds", About: "until a loaded cluster serves again after every process is killed", run: startUp},
 	{Name: "catch-up", Unit: "seconds", About: "until a node that lost its disk serves again, at half the held rate", apps: mixed, run: catchUp},
+	{Name: "privacy", Unit: "points above a blind guess", About: "how often a curious operator or relay names a lookup", hashes: 1 << 24, run: privacy},
 	{Name: "scale", Unit: "p99 seconds", About: "announce to acknowledgement with many --nodes, the leader's load, and the loss of a zone", nodes: 100, run: scale},
 }
 
@@ -120,6 +122,9 @@ func (b Benchmark) Run(ctx context.Context, o Options) (Report, error) {
 	o.Format = cmp.Or(o.Format, b.format, index.DefaultFormat)
 	o.Nodes = cmp.Or(o.Nodes, b.nodes, copies)
 	o.Fronts, o.AppShare = cmp.Or(o.Fronts, &b.fronts), cmp.Or(o.AppShare, &b.apps)
+	if !o.Quick {
+		o.Hashes = cmp.Or(o.Hashes, b.hashes)
+	}
 	r, err := newRig(o, cmp.Or(b.reads, load.Prefix))
 	if err != nil {
 		return nil, err

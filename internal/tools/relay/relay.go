@@ -26,7 +26,8 @@ import (
 const (
 	// pinLifetime is how long all readers get the same pin. Their copies expire with
 	// the relay's, so an index that changes its key all the time still tags nobody.
-	pinLifetime = 10 * time.Second
+	// A lookup that an old pin failed can wait for the next within its default timeout.
+	pinLifetime = 3 * time.Second
 	// requestTimeout bounds a request, from its last byte to the last byte of its response.
 	requestTimeout = 15 * time.Second
 	// dialTimeout leaves a lookup the time to try another find URL.

@@ -1,0 +1,51 @@
+package bench
+
+import (
+	"context"
+	"errors"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/lab/curious"
+	"github.com/hushdex/hushdex/internal/ohttp"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/platform/mesh"
+	"github.com/hushdex/hushdex/internal/synth"
+	"github.com/hushdex/hushdex/internal/tools/relay"
+)
+
+// privacy returns by how many points the better of the operator and the relay beats a blind guess at single lookups.
+func privacy(ctx context.Context, r *rig) (float64, error) {
+	if len(r.Other.Find) > 0 {
+		return 0, errors.New("it needs a cluster of its own")
+	}
+	if err := r.startLoaded(ctx, synth.Config{}); err != nil {
+		return 0, err
+	}
+	if len(r.chains.Released(r.world.Stream)) > 0 {
+		return 0, errors.New("the cluster in --dir has ingested more than its base")
+	}
+	credential, err := mesh.LoadCredential(r.index.cluster.Credentials(), auth.Node)
+	if err != nil {
+		return 0, err
+	}
+	secret, err := credential.Secret(ohttp.SecretPurpose)
+	if err != nil {
+		return 0, err
+	}
+	keys, err := ohttp.NewKeyring(secret, index.OHTTPKeys{})
+	if err != nil {
+		return 0, err
+	}
+	transport := relay.NewTransport()
+	transport.TLSClientConfig = r.index.cluster.TLSConfig()
+	defer transport.CloseIdleConnections()
+	result, err := curious.Run(ctx, curious.Options{
+		Progress: r.chains.Progress(), Find: r.index.find, Transport: transport, Keys: keys, Sessions: sized(r, 20_000, 5000), Log: r.Log,
+	})
+	if err != nil {
+		return 0, err
+	}
+	r.report["privacy"] = result
+	singles := result.ByLength[0]
+	return max(singles.Operator, singles.Relay) - singles.Blind, nil
+}
