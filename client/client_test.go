@@ -186,6 +186,7 @@ func TestTrafficIsTheSameForAWholeBucket(t *testing.T) {
 		"honest":             touchHashZero(func(*lookup.Entry) {}),
 		"damages one":        touchHashZero(func(e *lookup.Entry) { e.Value = make([]byte, 16) }),
 		"says one has more":  touchHashZero(func(e *lookup.Entry) { e.More = true }),
+		"names one not held": touchHashZero(func(e *lookup.Entry) { e.Generation = 99 }),
 		"bucket is too full": refuse(lookup.TooLarge),
 	}
 	for name, fault := range faults {
@@ -193,22 +194,45 @@ func TestTrafficIsTheSameForAWholeBucket(t *testing.T) {
 	}
 	x := newFakeIndex(t)
 	for name, respond := range servers {
-		x.fail(respond, 0, 1, 2)
-		var traffic [][]seenRequest
-		for _, i := range wanted {
-			synctest.Test(t, func(t *testing.T) {
-				c, _ := New(x.urls[:1], Options{Transport: inMemory{x}})
-				defer c.Close()
-				if _, err := c.Find(t.Context(), hash(i)); name == "damages one" && errors.Is(err, ErrBadAnswer) != (i == 0) {
-					t.Errorf("hash %d: %v", i, err)
-				}
-				time.Sleep(time.Minute)
-			})
-			traffic = append(traffic, x.take())
+		for _, recordsBytes := range []int{0, 700, 1 << 20} { // none, some and all
+			x.fail(respond, 0, 1, 2)
+			spoilt := name == "damages one" || name == "names one not held" && recordsBytes > 0
+			var traffic [][]seenRequest
+			for _, i := range wanted {
+				synctest.Test(t, func(t *testing.T) {
+					c, _ := New(x.urls[:1], Options{Transport: inMemory{x}, RecordsBytes: recordsBytes})
+					defer c.Close()
+					time.Sleep(time.Second / 3)
+					if size, complete := c.RecordsHeld(); (size > 0) != (recordsBytes > 0) || complete != (recordsBytes > 700) {
+						t.Errorf("with room for %d bytes it holds %d, and complete is %v", recordsBytes, size, complete)
+					}
+					if _, err := c.Find(t.Context(), hash(i)); spoilt && errors.Is(err, ErrBadAnswer) != (i == 0) {
+						t.Errorf("hash %d: %v", i, err)
+					}
+					time.Sleep(time.Minute)
+				})
+				traffic = append(traffic, x.take())
+			}
+			if len(traffic[0]) == 0 || !reflect.DeepEqual(traffic[0], traffic[1]) || !reflect.DeepEqual(traffic[0], traffic[2]) {
+				t.Errorf("%s: the traffic differs: %v", name, traffic)
+			}
 		}
-		if len(traffic[0]) == 0 || !reflect.DeepEqual(traffic[0], traffic[1]) || !reflect.DeepEqual(traffic[0], traffic[2]) {
-			t.Errorf("%s: the traffic differs: %v", name, traffic)
-		}
+	}
+}
+
+func TestAnyShareOfTheRecordsGivesTheSameAnswers(t *testing.T) {
+	x := newFakeIndex(t)
+	for _, options := range []Options{{RecordsBytes: 1}, {RecordsBytes: 700}, {RecordsBytes: 1 << 20}, {RecordsBytes: 1 << 20, Candidates: 2048}, {Candidates: 2048}} {
+		synctest.Test(t, func(t *testing.T) {
+			options.Transport = inMemory{x}
+			c, _ := New(x.urls[:1], options)
+			defer c.Close()
+			synctest.Wait()
+			for i := stored - 50; i < stored+10; i++ {
+				c.FindAsync(hash(i), func(records []Record, err error) { x.check(i, records, err) })
+			}
+			time.Sleep(time.Second)
+		})
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
+	"github.com/hushdex/hushdex/internal/records"
 	"github.com/hushdex/hushdex/internal/seal"
 )
 
@@ -40,7 +41,9 @@ func entry(format index.Format, i int, p seal.Provider, c seal.Context) lookup.E
 
 var allEntries = sync.OnceValue(func() (entries []lookup.Entry) {
 	for i := range stored {
-		entries = append(entries, entry(index.Compact, i, provider, seal.Context{ID: fmt.Append(nil, i%10), Metadata: []byte{0x80, 0x12}}))
+		e := entry(index.Compact, i, provider, seal.Context{ID: fmt.Append(nil, i%10), Metadata: []byte{0x80, 0x12}})
+		e.Generation = index.Generation(i%10 + 1)
+		entries = append(entries, e)
 	}
 	slices.SortFunc(entries, func(a, b lookup.Entry) int { return a.Key.Compare(b.Key) })
 	return entries
@@ -98,10 +101,14 @@ func startFakeIndex() (x *fakeIndex, stop func()) {
 
 func (x *fakeIndex) serve(w http.ResponseWriter, r *http.Request, node int) {
 	body, _ := io.ReadAll(r.Body)
-	queries, _ := lookup.ParseRequest(body)
+	var request lookup.Request
+	if r.URL.Path == lookup.LookupPath && request.Parse(body) != nil {
+		x.Errorf("malformed request %x", body)
+	}
+	queries := request.Queries
 	x.mu.Lock()
 	layout, respond := x.layout, x.respond
-	if len(queries) > 0 {
+	if len(queries) > 0 || r.URL.Path == records.Path {
 		x.seen = append(x.seen, seenRequest{node, fmt.Sprint(r.URL, r.Header, string(body)), queries})
 	}
 	x.mu.Unlock()
@@ -109,7 +116,18 @@ func (x *fakeIndex) serve(w http.ResponseWriter, r *http.Request, node int) {
 		_ = json.NewEncoder(w).Encode(layout) // the client may have taken another node's
 		return
 	}
+	if r.URL.Path == records.Path {
+		update, err := records.Respond(nil, fakeRecords{}, body)
+		if err != nil {
+			x.Error(err)
+		}
+		w.Write(update)
+		return
+	}
 	w.Header().Set("Content-Type", lookup.ContentType)
+	if request.Protocol == lookup.Protocol2 {
+		w = namingWriter{w, request.Held}
+	}
 	respond(w, r, node, queries)
 }
 
@@ -134,14 +152,67 @@ func refused(queries []lookup.Query, why lookup.Status) (answers []lookup.Answer
 }
 
 func (x *fakeIndex) send(w io.Writer, answers []lookup.Answer) {
+	x.mu.Lock()
+	header := lookup.Header{Format: index.Compact, MapVersion: x.layout.MapVersion, Keys: x.layout.Keys}
+	x.mu.Unlock()
+	if naming, ok := w.(namingWriter); ok {
+		w.Write(naming.frame(header, answers)) //nolint:errcheck // the client may have gone
+		return
+	}
 	var b lookup.Builder
 	for _, a := range answers {
 		b.Add(a)
 	}
-	x.mu.Lock()
-	header := lookup.Header{Format: index.Compact, MapVersion: x.layout.MapVersion, Keys: x.layout.Keys}
-	x.mu.Unlock()
 	_, _ = w.Write(b.AppendFrame(nil, header)) // the client may have gone
+}
+
+// A namingWriter takes the response to a request of protocol 2.
+type namingWriter struct {
+	http.ResponseWriter
+	held lookup.Held
+}
+
+// frame names the records of every entry whose generation is held, or is one that the index never had.
+func (w namingWriter) frame(h lookup.Header, answers []lookup.Answer) []byte {
+	frame := lookup.BeginFrame(nil, h)
+	for _, a := range answers {
+		var bucket lookup.BucketWriter
+		bucket.Begin(nil, 0)
+		for _, e := range a.Entries {
+			if w.held.HasContext(e.Generation) || e.Generation > 10 {
+				e.Context, e.Provider = nil, nil
+			}
+			bucket.Add(&e)
+		}
+		frame = lookup.Reply{ID: a.ID, Status: a.Status, Bucket: bucket.End()}.Append(frame)
+	}
+	lookup.EndFrame(frame)
+	return frame
+}
+
+// fakeRecords are a fake index's ten contexts and one provider, which never change.
+type fakeRecords struct{}
+
+func (fakeRecords) Held() lookup.Held {
+	return lookup.Held{Mark: lookup.Mark{Cluster: 1, Epoch: 1, Position: 1}, Providers: 1, Contexts: [lookup.MaxRanges]lookup.Generations{{End: 11}}}
+}
+
+func (fakeRecords) Knows(lookup.Mark) bool { return true }
+
+func (fakeRecords) Changed(index.Position) ([]index.Generation, []index.ProviderNumber, bool) {
+	return nil, nil, true
+}
+
+func (fakeRecords) Contexts(after index.Generation, _ int) (contexts []index.Context, _ error) {
+	for g := after + 1; g <= 10; g++ {
+		e := allEntries()[slices.IndexFunc(allEntries(), func(e lookup.Entry) bool { return e.Generation == g })]
+		contexts = append(contexts, index.Context{Generation: g, Provider: 1, Sealed: e.Context})
+	}
+	return contexts, nil
+}
+
+func (fakeRecords) Provider(n index.ProviderNumber) (index.Provider, bool) {
+	return index.Provider{Number: 1, Sealed: allEntries()[0].Provider}, n == 1
 }
 
 // change runs f while no request reads the index's settings.

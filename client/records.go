@@ -14,13 +14,13 @@ import (
 const recordsTimeout = 30 * time.Second
 
 // followRecords keeps the client's copy of the records up to date until it is closed. It keeps to
-// one URL for as long as that serves it. A failure only means that more records come whole.
+// one given URL for as long as that serves it. A failure only means that more records come whole.
 func (c *Client) followRecords() {
-	at := rand.IntN(1 << 20)
+	at := rand.IntN(len(c.given))
 	c.records.Follow(c.life, func(ctx context.Context, request []byte) ([]byte, error) {
 		ctx, cancel := context.WithTimeout(ctx, recordsTimeout)
 		defer cancel()
-		url := c.recordsSource(at)
+		url := c.given[at%len(c.given)].Addr
 		response, err := c.roundTrip(ctx, http.MethodPost, url, records.Path, records.ContentType, request)
 		if err != nil {
 			return nil, err
@@ -31,15 +31,6 @@ func (c *Client) followRecords() {
 		}
 		return io.ReadAll(io.LimitReader(response.Body, records.MaxResponseSize))
 	}, func(error) { at++ })
-}
-
-// recordsSource returns one of the URLs that lookups may go to.
-func (c *Client) recordsSource(at int) string {
-	sources := c.given
-	if table := c.router.Table(); table != nil && len(table.Forwarders) > 0 {
-		sources = table.Forwarders
-	}
-	return sources[at%len(sources)].Addr
 }
 
 // RecordsHeld returns the size of the client's copy of the index's records, and whether it has them all. See Options.RecordsBytes.
