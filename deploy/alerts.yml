@@ -25,7 +25,7 @@ groups:
         expr: absent(hushdex_catalog_leading == 1)
         for: 30s
         labels: {severity: page}
-        annotations: {summary: "The catalog has no leader, so nodes lose their leases"}
+        annotations: {summary: "The catalog has no leader, so nothing is acknowledged"}
       - alert: HushdexMemberWaiting
         expr: hushdex_catalog_awaited_members > 0
         for: 1m
@@ -47,7 +47,7 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} does not answer"}
       - alert: HushdexNodeNotServing
-        expr: hushdex_node_leased == 0 and hushdex_node_group > 0 and hushdex_node_missing_slots == 0
+        expr: hushdex_node_leased == 0 and hushdex_node_reading_from_peers == 0 and hushdex_node_group > 0 and hushdex_node_missing_slots == 0
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} runs but has no lease"}

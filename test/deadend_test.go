@@ -3,6 +3,7 @@ package test
 import (
 	"encoding/json"
 	"fmt"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -109,5 +110,51 @@ func TestAGroupThatLosesTwoNodesIsMendedAsStatusSays(t *testing.T) {
 	}
 	p.await(p.head, "acknowledged")
 	newReader(t, []string{spares[0].URL}).expect(hashes, p.record("c", "m2"))
+	awaitStatus(t, c, 0, "Healthy")
+}
+
+func TestAnIndexThatLosesAWholeGroupIsRebuiltAsStatusSays(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 3})
+	members, nodes, p := c.Role(auth.Catalog), c.Role(auth.Node), newProvider(t, "", c.URLs(auth.Ingest)[0])
+	hashes := p.hashes(100)
+	p.add("c", "m", hashes)
+	p.publish()
+	destroy(nodes...)
+	awaitStatus(t, c, 1, "no node of group 1 is serving.*--reindex")
+	localtest.Eventually(t, func() error {
+		if down := metric(reportOf(t, c).LeaderURL, "hushdex_catalog_groups_down"); down != 1 {
+			return fmt.Errorf("%v groups count as down", down)
+		}
+		return nil
+	})
+
+	backup := filepath.Join(t.TempDir(), "catalog.backup")
+	succeed(t, "catalog", "backup", backup, "--dir", c.Dir)
+	destroy(members...)
+	succeed(t, "catalog", "restore", backup, "--dir", members[0].Dir, "--reindex")
+	startAll(t, members...)
+	awaitStatus(t, c, 1, "waiting for the first 3 nodes; 0 have shown up: start the rest")
+	for _, node := range nodes {
+		check(node.Start())
+	}
+	p.await(p.head, "acknowledged")
+	succeed(t, "catalog", "open", "--dir", c.Dir)
+	readerOf(t, c).expect(hashes, p.record("c", "m"))
+}
+
+func TestACatalogThatLosesItsMajorityIsMendedAsStatusSays(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 3, Members: 5})
+	lost, p := c.Role(auth.Catalog)[:3], newProvider(t, "", c.URLs(auth.Ingest)[0])
+	hashes := p.hashes(100)
+	p.add("c", "m1", hashes)
+	p.publish()
+	destroy(lost...)
+	awaitStatus(t, c, 2, "hears nothing from .*"+lost[2].Mesh+".*empty folder at the same address")
+	startAll(t, lost...)
+	p.add("c", "m2", nil)
+	p.publish()
+	readerOf(t, c).expect(hashes, p.record("c", "m2"))
 	awaitStatus(t, c, 0, "Healthy")
 }

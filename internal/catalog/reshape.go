@@ -111,6 +111,19 @@ func (l *leader) readyToOwn(g index.Group) bool {
 	return ready >= g.Majority()
 }
 
+// takingOver returns the groups whose first shards have passed to them in a map that is not published. That cannot
+// be undone, since the old owners follow those shards no further. But they still hold them, for new nodes to copy.
+func (l *leader) takingOver() (groups []index.GroupID) {
+	if published := l.mapAt(l.state.Published); published != nil && published != l.shards {
+		for _, g := range l.shards.Groups {
+			if l.shards.Owns(g.ID) && !published.Owns(g.ID) {
+				groups = append(groups, g.ID)
+			}
+		}
+	}
+	return groups
+}
+
 // silence returns how long this leader has not heard from a node.
 func (l *leader) silence(name string) time.Duration {
 	if s := l.latest[name]; s != nil {
@@ -221,6 +234,8 @@ func (l *leader) plan(order control.Order) (next *index.Map, why string, err err
 	case order.AddGroups != 0:
 		next, err = placement.Grow(l.shards, l.spares(), order.AddGroups)
 		return next, fmt.Sprintf("growing to %d groups", len(l.shards.Groups)+order.AddGroups), err
+	case order.CancelMoves && !placement.Moving(l.shards) && len(l.takingOver()) > 0:
+		return nil, "", fmt.Errorf("the shards have already passed to group %d; if its nodes are lost, start two with their names and empty folders", l.takingOver()[0])
 	case order.CancelMoves && !placement.Moving(l.shards):
 		return nil, "no shard is moving", nil
 	case order.CancelMoves:

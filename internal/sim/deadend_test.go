@@ -166,3 +166,30 @@ func TestASlowNodeIsNamedAndNoOther(t *testing.T) {
 		c.await("the node to be cleared", func() bool { return !named() })
 	})
 }
+
+func TestANewGroupThatIsLostAsItTakesOverIsStartedAgainEmpty(t *testing.T) {
+	world.ForSeeds(t, 3, func(t *testing.T, w *world.World) {
+		c := clusterWithSpares(t, w, 3, 3)
+		owners, targets := c.nodesOf(1), c.nodesOf(0)
+		mendCopy := w.Split(targets, owners)
+		c.give(control.Order{AddGroups: 1})
+		w.Run(2 * time.Second)
+		mend := w.Split(owners[:2], c.members) // so that the hand-over cannot be published
+		w.Run(time.Second)
+		mendCopy()
+		c.await("the hand-over", func() bool { return slices.Contains(c.status.TakingOver, 2) })
+		for _, p := range targets {
+			p.Crash(false)
+			p.Disk.Restore(world.Image{})
+		}
+		w.Run(5 * time.Second)
+		mend()
+		w.Run(5 * time.Second)
+		for _, p := range targets[:2] {
+			p.Start()
+		}
+		c.awaitProgress()
+		targets[2].Start()
+		c.awaitRecovery()
+	})
+}

@@ -2,6 +2,7 @@ package status
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/control"
@@ -93,7 +94,7 @@ func (l *problemList) addGroups(s control.Status) {
 	counts := countGroups(s)
 	for _, g := range s.Map.Groups {
 		switch count := counts[g.ID]; {
-		case !s.Map.Owns(g.ID):
+		case !s.Map.Owns(g.ID), slices.Contains(s.TakingOver, g.ID): // its lookups go to the old owners
 		case count.complete == 0:
 			lost.add("no node of group %d is serving with all its shards, so its lookups are refused: start one with the folder that it had. "+
 				"If all three are lost, take a backup and run `hushdex catalog restore --reindex`", g.ID)
@@ -116,6 +117,8 @@ func (l *problemList) addNodes(s control.Status) {
 		case (n.Up || n.Foreign) && n.Trouble != "":
 			troubled.add("node %s: %s", n.Name, n.Trouble)
 		case n.Group == 0:
+		case !n.Up && slices.Contains(s.TakingOver, n.Group):
+			down.add("node %s is down: start it", n.Name)
 		case !n.Up:
 			downIn[n.Zone] = true
 			down.add("node %s is down: start it, or give its place to a spare with `hushdex group replace %[1]s`", n.Name)
@@ -145,7 +148,12 @@ func MoveObstacles(s control.Status) (obstacles []string) {
 	}
 	counts := countGroups(s)
 	for _, g := range s.Map.Groups {
-		if targets[g.ID] && counts[g.ID].up < g.Majority() {
+		switch {
+		case counts[g.ID].up >= g.Majority():
+		case slices.Contains(s.TakingOver, g.ID):
+			obstacles = append(obstacles, fmt.Sprintf("the move to group %d is past cancelling, and waits for a majority of its nodes: start two, "+
+				"with their names and empty folders if they are lost", g.ID))
+		case targets[g.ID]:
 			obstacles = append(obstacles, fmt.Sprintf("the move to group %d waits for a majority of its nodes: start them, "+
 				"give their places to spares with `hushdex group replace NODE`, or give up with `hushdex group cancel`", g.ID))
 		}
