@@ -32,7 +32,7 @@ name, value, unit and wrong to standard output.`,
 	flags.Uint64Var(&o.Seed, "seed", 1, "the workload's seed")
 	flags.Uint64Var(&o.Hashes, "hashes", 0, "distinct hashes in the index (default 2^26; with --quick, 2^21); a power of two gives 16 candidates")
 	flags.IntVar(&o.Contexts, "contexts", 0, "contexts that hold them (default a million; with --quick, 40,000)")
-	flags.IntVar(&o.Ads, "ads", 0, "advertisements in replay's chain (default 100,000; with --quick, 20,000)")
+	flags.IntVar(&o.Ads, "ads", 0, "advertisements in the chain of replay (default 100,000; with --quick, 20,000) or far-chain (5,000; 1,000)")
 	flags.Func("format", "`name` of the cluster's format (default "+string(index.DefaultFormat)+"; ipni for lookup-ipni)", func(name string) (err error) {
 		o.Format, err = index.ParseFormat(name)
 		return err
@@ -48,6 +48,7 @@ name, value, unit and wrong to standard output.`,
 	flags.IntVar(&o.Nodes, "nodes", 0, "nodes in the cluster (default 3; 12 for hot-key and lookup-apps)")
 	flags.IntVar(&o.Cores, "cores", 0, "cores for all servers together, at most half of those allowed (default 6)")
 	flags.Float64Var(&o.Rate, "rate", 0, "lookups a second to take as the held rate, instead of searching for it")
+	flags.Float64Var(&o.AppRate, "app-rate", 0, "the same for the apps of overload")
 	flags.BoolVar(&o.Idle, "idle", false, "ingest nothing while lookups run")
 	flags.DurationVar(&o.Duration, "duration", 0, "length of a run that counts (default 30s; with --quick, 10s)")
 	flags.StringVar(&o.Dir, "dir", "", "keep the cluster in this `folder`; a later run with the same size, seed, format and nodes skips the loading")

@@ -56,6 +56,7 @@ func addProviderFlags(set *pflag.FlagSet) *providerFlags {
 	f := new(providerFlags)
 	set.Uint64Var(&f.config.Seed, "seed", 1, "what the whole workload follows from")
 	set.Uint64Var(&f.config.Hashes, "hashes", 1_000_000, "distinct hashes in the base load")
+	set.IntVar(&f.config.Contexts, "contexts", 0, "contexts that hold them; the standard workload has 1000000 (default: as few as full-size advertisements give)")
 	set.IntVar(&f.config.Providers, "providers", synth.StandardProviders, "providers that share them")
 	set.Float64Var(&f.rate, "ingest-rate", synth.StandardRate, "hashes a second in the stream after the base load")
 	set.DurationVar(&f.duration, "duration", 30*time.Second, "how long to play the stream")
@@ -68,8 +69,8 @@ func addProviderFlags(set *pflag.FlagSet) *providerFlags {
 
 // start plans the workload and serves it.
 func (f *providerFlags) start(cluster *clusterFlags) (*synth.Publishers, error) {
-	if f.config.Hashes == 0 || f.config.Providers < 1 || f.rate < 0 || f.duration <= 0 {
-		return nil, errors.New("--hashes, --providers and --duration must be positive, and --ingest-rate not negative")
+	if f.config.Hashes == 0 || f.config.Providers < 1 || f.config.Contexts < 0 || f.rate < 0 || f.duration <= 0 {
+		return nil, errors.New("--hashes, --providers and --duration must be positive, and --contexts and --ingest-rate not negative")
 	}
 	if err := cluster.resolve(); err != nil {
 		return nil, err

@@ -3,8 +3,13 @@ package main
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
+	"fmt"
+	"log/slog"
 	"math/rand/v2"
+	"os"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,6 +25,8 @@ type loadFlags struct {
 	plan       load.Plan
 	mix        synth.MixOptions
 	start      int64
+	part       synth.Part
+	record     string
 }
 
 func init() {
@@ -29,9 +36,10 @@ func init() {
 		Short: "Offer checked lookups at a fixed rate",
 		Long: `Offer the standard mix of lookups at a fixed rate, and check every answer against the
 chains that "hushdex-lab providers" serves. Run it on as many machines as the rate
-needs: each draws its own hashes, and --start lines up their seconds.
+needs, with the same flags but for --part: each draws its own hashes, and --start
+lines up their seconds.
 
-"held" judges the lookups alone. The providers report how much was acknowledged.`,
+"held" judges this machine's lookups alone. "hushdex-lab sum" judges all together.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
 	}
@@ -41,7 +49,12 @@ needs: each draws its own hashes, and --start lines up their seconds.
 	flags.StringVar((*string)(&f.reader.Protocol), "protocol", string(load.Prefix), "prefix, exact or ipni")
 	flags.StringVar(&f.reader.Providers, "providers", "", "for protocol ipni: `URL` that serves /providers")
 	flags.IntVar(&f.reader.Candidates, "candidates", 0, "how many hashes a prefix lookup hides among (default: the client's)")
-	flags.IntVar(&f.reader.Gateways, "clients", 1, "how many clients share the lookups")
+	flags.IntVar(&f.reader.Gateways, "clients", 1, "how many gateways share the lookups; the standard workload has 32")
+	flags.Float64Var(&f.reader.AppShare, "app-share", 0, "`share` of the lookups that come from apps instead")
+	flags.IntVar(&f.reader.Apps, "apps", load.StandardApps, "how many apps there are")
+	flags.StringVar(&f.reader.Relay, "relay", "", "`URL` of a relay for the apps to go through")
+	flags.Var(&f.part, "part", "take only this share of --rate, --clients and --apps")
+	flags.StringVar(&f.record, "record", "", "write each second's counts to this `file`, for 'hushdex-lab sum'")
 	flags.Float64Var(&f.plan.Rate, "rate", 1000, "lookups a second")
 	flags.DurationVar(&f.plan.Duration, "duration", time.Minute, "how long to offer them")
 	flags.Int64Var(&f.start, "start", 0, "Unix `time` at which to begin; until then lookups run uncounted, to connect")
@@ -54,6 +67,9 @@ func (f *loadFlags) run(cmd *cobra.Command) error {
 	if !(f.plan.Rate >= 1 && f.plan.Duration > 0 && f.plan.Duration <= time.Hour) {
 		return errors.New("--rate must be at least 1, and --duration positive and at most an hour")
 	}
+	if err := f.takePart(); err != nil {
+		return err
+	}
 	ctx, stop := context.WithCancel(cmd.Context())
 	defer stop()
 	follower, err := synth.Follow(ctx, f.publishers)
@@ -65,7 +81,13 @@ func (f *loadFlags) run(cmd *cobra.Command) error {
 		return err
 	}
 	defer reader.Close()
-	followed := make(chan error)
+	connecting, cancel := context.WithTimeout(ctx, 10*time.Minute)
+	defer cancel()
+	if err := reader.Ready(connecting); err != nil {
+		return err
+	}
+	slog.Info("the readers are ready")
+	followed := make(chan error, 1)
 	go func() {
 		err := follower.Run(ctx)
 		stop()
@@ -79,15 +101,62 @@ func (f *loadFlags) run(cmd *cobra.Command) error {
 	})
 	f.mix.Key = load.LastingHash(progress.World())
 	source := load.Checked(reader, checker, progress, f.mix, rand.Uint32())
-	load.Run(ctx, load.Plan{Rate: f.plan.Rate, Duration: min(max(time.Until(time.Unix(f.start, 0)), time.Second), time.Hour)}, source)
+	if f.start != 0 && time.Until(time.Unix(f.start, 0)) < 0 {
+		return fmt.Errorf("--start passed %v before the readers were ready", time.Since(time.Unix(f.start, 0)).Round(time.Second))
+	}
+	// The run that counts does not wait for this one's last lookups, so it starts on time.
+	begin := time.Now().Add(time.Second)
+	if f.start != 0 {
+		begin = time.Unix(f.start, 0)
+	}
+	var warming sync.WaitGroup
+	warming.Go(func() {
+		load.Run(ctx, load.Plan{Rate: f.plan.Rate, Duration: min(time.Until(begin), time.Hour)}, source)
+	})
+	select {
+	case <-time.After(time.Until(begin)):
+	case <-ctx.Done():
+	}
 	result := load.Run(ctx, f.plan, source)
+	warming.Wait()
 	stop()
 
-	faults, why := checker.Tally(), result.Held(1)
+	faults := checker.Tally()
 	wrong := max(faults.Total(), uint64(result.Total.Wrong))
+	report := judge("load", result, 1)
+	report["wrong"], report["faults"] = wrong, faults
+	return errors.Join(<-followed, f.save(result), result.FirstWrong, finish(cmd, report, wrong))
+}
+
+// takePart cuts the rate and the readers down to this machine's share.
+func (f *loadFlags) takePart() error {
+	i, n := f.part.Index, max(f.part.Count, 1)
+	if f.reader.AppShare < 1 && f.reader.Gateways < n || f.reader.AppShare > 0 && f.reader.Apps < n {
+		return fmt.Errorf("--clients and --apps must be at least %d, so that every part has one", n)
+	}
+	share := func(all int) int { return all*(i+1)/n - all*i/n }
+	f.plan.Rate, f.reader.Gateways, f.reader.Apps = f.plan.Rate/float64(n), share(f.reader.Gateways), share(f.reader.Apps)
+	return nil
+}
+
+func (f *loadFlags) save(result *load.Result) error {
+	if f.record == "" {
+		return nil
+	}
+	data, err := json.Marshal(result.Record())
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(f.record, data, 0o600)
+}
+
+// judge reports a run of lookups, during which that share of the stream was acknowledged.
+func judge(name string, result *load.Result, acknowledged float64) map[string]any {
+	why := result.Held(acknowledged)
 	report := map[string]any{
-		"name": "load", "value": load.Milliseconds(load.WorstP99(result.Windows)), "unit": "worst 10-second p99 in ms",
-		"wrong": wrong, "faults": faults, "held": why == nil, "start": result.Start.Unix(), "lookups": result,
+		"name": name, "value": load.Milliseconds(load.WorstP99(result.Windows)), "unit": "worst 10-second p99 in ms",
+		"worst_second_p99_ms": load.Milliseconds(load.WorstP99(result.Seconds)),
+		"wrong":               result.Total.Wrong, "held": why == nil, "start": result.Start.Unix(), "lookups": result,
 	}
 	if why != nil {
 		report["not_held"] = why.Error()
@@ -95,5 +164,5 @@ func (f *loadFlags) run(cmd *cobra.Command) error {
 	if first := cmp.Or(result.FirstFailure, result.FirstRefusal); first != nil {
 		report["first_unanswered"] = first.Error()
 	}
-	return errors.Join(<-followed, result.FirstWrong, finish(cmd, report, wrong))
+	return report
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"time"
 
@@ -23,8 +24,9 @@ follow through the URL that is logged at the start.`,
 	cmd.Flags().Var(&flags.options.Part, "part", "run only this share of the providers; give every part the same workload flags")
 	cmd.Flags().Uint64Var(&flags.config.Huge, "huge", 0, "hashes in the one context of the scripts huge and huge-removal")
 	cmd.Flags().IntVar(&flags.config.Replay, "replay", 0, "ten-hash advertisements in the script replay")
+	bookmarks := cmd.Flags().String("bookmarks", "", "`file` that keeps how far the chains have come, which spares a later run signing them again")
 	stay := cmd.Flags().Bool("stay", false, "after the result, serve readers and 'hushdex-lab play' until interrupted")
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		ctx := cmd.Context()
 		publishers, err := flags.start(cluster)
 		if err != nil {
@@ -32,9 +34,15 @@ follow through the URL that is logged at the start.`,
 		}
 		defer publishers.Close()
 		slog.Info("serving", "url", publishers.URL())
-		base, err := loadBase(ctx, publishers)
+		base, err := loadBase(ctx, publishers, *bookmarks)
 		if err != nil {
 			return err
+		}
+		if *bookmarks != "" {
+			defer func() { err = errors.Join(err, publishers.Save(*bookmarks)) }()
+			if err := publishers.Save(*bookmarks); err != nil {
+				return err
+			}
 		}
 		stream, err := publishers.PlayStream(ctx, flags.rate, flags.duration)
 		if err != nil {
@@ -51,8 +59,8 @@ follow through the URL that is logged at the start.`,
 	root.AddCommand(cmd)
 }
 
-func loadBase(ctx context.Context, publishers *synth.Publishers) (synth.Ingestion, error) {
-	if err := publishers.Resume(ctx); err != nil {
+func loadBase(ctx context.Context, publishers *synth.Publishers, bookmarks string) (synth.Ingestion, error) {
+	if err := publishers.Restore(ctx, bookmarks); err != nil {
 		return synth.Ingestion{}, err
 	}
 	sofar, done := publishers.Measure(), make(chan error)

@@ -43,7 +43,7 @@ up hashes from every advertisement. It fails on any wrong answer.`,
 			return err
 		}
 		defer reader.Close()
-		base, err := loadBase(ctx, publishers)
+		base, err := loadBase(ctx, publishers, "")
 		if err != nil {
 			return err
 		}

@@ -18,6 +18,9 @@ import (
 // chunkSize is how many hashes real providers put in a chunk.
 const chunkSize = 16384
 
+// httpMetadata names the protocol transport-ipfs-gateway-http.
+var httpMetadata = []byte{0xa0, 0x12, 0}
+
 // codec returns the codec of all of p's blocks.
 func (p *Provider) codec() uint64 {
 	if p.Number%2 == 0 {
@@ -45,7 +48,10 @@ func (a *Ad) encode(previous, entries cid.Cid) []byte {
 	if entries.Defined() {
 		ad.Entries = cidlink.Link{Cid: entries}
 	}
-	if err := ad.Sign(p.key); err != nil {
+	if a.extended != nil {
+		ad.ExtendedProvider = &schema.ExtendedProvider{Providers: []schema.Provider{{ID: ad.Provider, Addresses: a.extended, Metadata: httpMetadata}}}
+	}
+	if err := ad.SignWithExtendedProviders(p.key, nil); err != nil {
 		panic(err)
 	}
 	encoder := dagjson.Encode

@@ -27,6 +27,8 @@ type Ingestion struct {
 	P50          int64   `json:"acknowledge_p50_ms"`
 	P99          int64   `json:"acknowledge_p99_ms"`
 	Longest      int64   `json:"acknowledge_max_ms"`
+	// Overdue counts the hashes of a stream that should have been acknowledged by its end, and were not.
+	Overdue uint64 `json:"overdue"`
 }
 
 // Measure returns a function that says what has been ingested since.
@@ -36,7 +38,7 @@ func (s *Publishers) Measure() func() Ingestion {
 		since, seconds := s.Stats().Since(before), time.Since(began).Seconds()
 		return Ingestion{
 			began.Unix(), seconds, since.Offered, since.Acknowledged, uint64(float64(since.Acknowledged) / seconds),
-			since.Delay(0.5).Milliseconds(), since.Delay(0.99).Milliseconds(), since.Delay(1).Milliseconds(),
+			since.Delay(0.5).Milliseconds(), since.Delay(0.99).Milliseconds(), since.Delay(1).Milliseconds(), 0,
 		}
 	}
 }
@@ -52,6 +54,7 @@ func (s *Publishers) PlayStream(ctx context.Context, rate float64, duration time
 	}
 	<-playing.Done()
 	result := sofar()
+	result.Overdue = s.Overdue(rate)
 	settling, stop := context.WithTimeout(ctx, settleTimeout)
 	defer stop()
 	return result, s.Wait(settling, s.Released(stream))

@@ -192,50 +192,6 @@ func (p *planner) maybeChange(size, limit uint64) Script {
 	return Script{removal, p.fill(c, Entries{kept}, size/2, limit)}
 }
 
-func (w *World) planSpecial() {
-	c := w.Config
-	if c.Huge > 0 {
-		huge := w.addContext(w.addProvider("huge", 0))
-		for first, end := hugeHashes, hugeHashes+Hash(c.Huge); first < end; first += largestAd {
-			entries := Entries{{first, min(first+largestAd, end)}}
-			if first == hugeHashes {
-				w.Huge = Script{huge.start(entries, 0)}
-			} else {
-				w.Huge = append(w.Huge, huge.extend(&Ad{Entries: entries, New: entries}))
-			}
-		}
-		w.HugeRemoval = Script{huge.remove()}
-	}
-	w.Replay = w.planSeries("replay", 1, c.Replay, replayHashes, 10, 10, false)
-	w.Churn = w.planSeries("churn", 1, c.Churn, churnHashes, 1, 1, true)
-	w.Fresh = w.planSeries("fresh", 1, c.Fresh, freshHashes, 10_000, 10_000, false)
-	w.Crowd = w.planSeries("crowd", 4, c.Crowd, Crowded, 1, 0, false)
-	w.Hanging = w.planSeries("hanging", c.Hanging, c.Hanging, hangingHashes, 1, 1, false)
-	for _, ad := range w.Hanging {
-		ad.Provider.hangs = true
-	}
-}
-
-// planSeries has some new providers take turns to fill count contexts, each with
-// size hashes that begin stride after those of the one before.
-func (w *World) planSeries(role string, providers, count int, first, size, stride Hash, remove bool) (s Script) {
-	for i := range count {
-		var p *Provider
-		if i < providers {
-			p = w.addProvider(role, i)
-		} else {
-			p = s[i%providers].Provider
-		}
-		c := w.addContext(p)
-		s = append(s, c.start(Entries{{first, first + size}}, 0))
-		first += stride
-		if remove {
-			s = append(s, c.remove())
-		}
-	}
-	return s
-}
-
 // addContext makes a context whose ID looks like a CID. Each provider's first ID is
 // the same, since IDs need only be distinct within a provider.
 func (w *World) addContext(p *Provider) *Context {

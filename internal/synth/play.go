@@ -10,6 +10,10 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
+// ackGrace is how long past its share of the stream an advertisement is not yet overdue.
+// It is released whole at the start of that share, which is up to 12.5 s long.
+const ackGrace = 2 * time.Second
+
 // loadWindow is how many providers Load keeps waiting at once: enough to keep every
 // worker busy, and few enough that polling their status costs the index little.
 const loadWindow = 32
@@ -57,8 +61,8 @@ func (s *Publishers) Stats() Stats {
 }
 
 // Overdue returns how many hashes of the standard providers wait for their acknowledgement
-// although a stream of that rate has given them their share of its time, and grace on top.
-func (s *Publishers) Overdue(rate float64, grace time.Duration) (hashes uint64) {
+// although a stream of that rate has given them their share of its time.
+func (s *Publishers) Overdue(rate float64) (hashes uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, p := range s.publishers[:s.progress.world.Config.Providers] {
@@ -66,7 +70,7 @@ func (s *Publishers) Overdue(rate float64, grace time.Duration) (hashes uint64) 
 			continue
 		}
 		for i, released := range p.pending {
-			if n := p.provider.Chain[p.acknowledged+i].Entries.Len(); (time.Since(released) - grace).Seconds() > float64(n)/rate {
+			if n := p.provider.Chain[p.acknowledged+i].Entries.Len(); (time.Since(released) - ackGrace).Seconds() > float64(n)/rate {
 				hashes += n
 			}
 		}

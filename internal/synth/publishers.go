@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ipfs/go-cid"
@@ -84,9 +85,10 @@ type Publishers struct {
 // A publisher is one provider's side of ingestion.
 type publisher struct {
 	*chain
-	addr multiaddr.Multiaddr
-	wake chan struct{} // signalled at each release
-	via  int           // which URL follow asks first
+	addr     multiaddr.Multiaddr
+	wake     chan struct{} // signalled at each release
+	via      int           // which URL follow asks first
+	requests atomic.Int64  // if it is far
 	// pending holds when each advertisement was released that is not yet
 	// acknowledged. Publishers.mu covers both fields.
 	pending      []time.Time
@@ -138,7 +140,7 @@ func Start(w *World, o Options) (*Publishers, error) {
 	mux.HandleFunc("GET /{provider}/ipni/v1/ad/{block}", s.serveBlock)
 	mux.HandleFunc("POST "+exchangePath, s.serveExchange)
 	mux.HandleFunc("POST "+cuePath, s.serveCue)
-	s.server = &http.Server{Handler: mux, ReadHeaderTimeout: requestTimeout}
+	s.server = &http.Server{Handler: mux, ConnContext: trackUse, ReadHeaderTimeout: requestTimeout}
 	s.running.Go(func() {
 		if err := s.server.Serve(traffic); !errors.Is(err, http.ErrServerClosed) {
 			slog.Error("publishers stopped serving", "error", err)
@@ -187,6 +189,9 @@ func (s *Publishers) serveBlock(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	p := s.publishers[n]
+	if p.provider.far && !p.travel(w, r) {
+		return
+	}
 	send := func(block []byte) {
 		w.Header().Set("Content-Type", "application/octet-stream")
 		w.Header().Set("Content-Length", strconv.Itoa(len(block)))

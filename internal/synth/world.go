@@ -42,11 +42,19 @@ type Config struct {
 	// Stream and Huge are the lengths of those scripts, in hashes.
 	Stream uint64 `json:"stream,omitempty"`
 	Huge   uint64 `json:"huge,omitempty"`
+	// HugeMoves asks for the script HugeMove.
+	HugeMoves bool `json:"huge_moves,omitempty"`
+	// Bulky asks for that script, with about so many bytes of addresses in each context's record.
+	Bulky int `json:"bulky,omitempty"`
+	// Take gives the scripts from Huge on, but for Crowd, other providers and hashes.
+	// An index that has had them can then have them again.
+	Take uint16 `json:"take,omitempty"`
 	// These are the lengths of those scripts, in advertisements that add hashes.
 	Replay  int `json:"replay,omitempty"`
 	Churn   int `json:"churn,omitempty"`
 	Fresh   int `json:"fresh,omitempty"`
 	Crowd   int `json:"crowd,omitempty"`
+	Far     int `json:"far,omitempty"`
 	Hanging int `json:"hanging,omitempty"`
 }
 
@@ -62,13 +70,17 @@ type World struct {
 	Base, Again, Stream Script
 
 	// The other scripts have providers and hashes of their own.
-	Huge        Script // fills one context
-	HugeRemoval Script // removes it
-	Replay      Script // one chain of ten-hash advertisements
-	Churn       Script // one chain that adds one hash and removes it, over and over
-	Fresh       Script // advertisements of 10,000 hashes, to play one at a time
-	Crowd       Script // puts the hash Crowded in one context after another
-	Hanging     Script // one advertisement each from publishers that never answer
+	Huge         Script // fills one context
+	HugeMove     Script // changes its provider's addresses
+	HugeRemoval  Script // removes it
+	Replay       Script // one chain of ten-hash advertisements
+	Churn        Script // one chain that adds one hash and removes it, over and over
+	Fresh        Script // advertisements of 10,000 hashes, to play one at a time
+	Crowd        Script // puts the hash Crowded in one context after another
+	Far          Script // like Replay, from a publisher that is FarRoundTrip away and fails now and then
+	Bulky        Script // contexts with large records
+	BulkyRemoval Script // removes them
+	Hanging      Script // one advertisement each from publishers that never answer
 
 	salt uint64
 }
@@ -109,8 +121,8 @@ type Provider struct {
 	// Addresses holds each list that the provider gives, oldest first.
 	Addresses []Addresses
 
-	key   crypto.PrivKey
-	hangs bool
+	key        crypto.PrivKey
+	hangs, far bool
 }
 
 // Addresses is one version of a provider's addresses.
@@ -144,8 +156,9 @@ type Ad struct {
 	// Removal is set on a Generation that ends, to the advertisement that ends it.
 	Removal *Ad
 
-	addresses int    // in Provider.Addresses
-	shuffle   uint64 // decides the order of Entries
+	extended  []string // more addresses, as a list of extended providers that has only the provider itself
+	addresses int      // in Provider.Addresses
+	shuffle   uint64   // decides the order of Entries
 }
 
 // Removes reports whether a removes its context.
@@ -173,6 +186,9 @@ const (
 	Crowded
 	// Absent and all later hashes are never advertised.
 	Absent
+
+	farHashes   = replayHashes + 1<<47
+	bulkyHashes = freshHashes + 1<<47
 )
 
 // A Range is the hashes from First up to, but not including, End.

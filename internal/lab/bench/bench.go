@@ -39,6 +39,7 @@ const (
 var All = []Benchmark{
 	{Name: "lookup", Unit: perCore, About: "32 gateways, during ingestion", run: lookup},
 	{Name: "lookup-apps", Unit: perCore, About: "10,000 apps and 12 nodes behind fronts, during ingestion", nodes: 12, fronts: 2, apps: 1, run: lookup},
+	{Name: "lookup-relayed", Unit: perCore, About: "lookup-apps through a relay, whose cores do not count", nodes: 12, fronts: 2, apps: 1, run: lookupRelayed},
 	{Name: "stream", Unit: "server cores", About: "the standard ingestion alone", run: stream},
 	{Name: "lookup-exact", Unit: perCore, About: "exact lookups, during ingestion", reads: load.Exact, run: lookup},
 	{Name: "lookup-ipni", Unit: perCore, About: "the stock IPNI requests, during ingestion", format: index.IPNI, reads: load.IPNI, run: lookup},
@@ -49,10 +50,13 @@ var All = []Benchmark{
 	{Name: "repeats-cold", Unit: "percent", About: "repeats, with a page cache of a quarter of the data; with --rate, beside lookups at half of it", run: repeatsCold},
 	{Name: "remove", Unit: "seconds", About: "removing one huge context, at half the held rate", apps: mixed, run: remove},
 	{Name: "replay", Unit: "seconds", About: "one long chain whose worker is killed half way, at half the held rate", apps: mixed, run: replay},
-	{Name: "hot-key", Unit: "share of the standard rate", About: "the rate held when half of all lookups ask for one key", nodes: 12, apps: mixed, run: hotKey},
+	{Name: "far-chain", Unit: "round trips per advertisement", About: "one long chain from a publisher that is 20 ms away and fails now and then", apps: mixed, run: farChain},
+	{Name: "hot-key", Unit: "share of the standard rate", About: "the rate held when half of all lookups ask for one key", nodes: 12, fronts: 2, apps: mixed, run: hotKey},
 	{Name: "fresh", Unit: "p99 seconds", About: "announce to acknowledgement of 10,000 hashes, at half the held rate", apps: mixed, run: fresh},
-	{Name: "failover", Unit: "ms", About: "worst one-second p99 while a node is killed and another frozen, at half the held rate", apps: mixed, run: failover},
-	{Name: "overload", Unit: "share of the held rate", About: "timely answers when three times the held rate is offered", run: overload},
+	{Name: "failover", Unit: "ms", About: "worst one-second p99 while nodes are killed, frozen and slow, and a front and leaders are killed", fronts: 2, apps: mixed, run: failover},
+	{Name: "no-catalog", Unit: "percent", About: "lookups not answered in time while every catalog member is down", apps: mixed, run: noCatalog},
+	{Name: "neighbours", Unit: "ms", About: "p99 beside ill-behaved readers and the largest records, at half the held rate", apps: mixed, run: neighbours},
+	{Name: "overload", Unit: "share of the held rate", About: "gateways' timely answers at three times their held rate, and apps' at twice theirs", run: overload},
 	{Name: "crowded", Unit: "ms", About: "p99 of other lookups while a hash in 26,000 contexts is asked for, at half the held rate", apps: mixed, run: crowded},
 	{Name: "start-up", Unit: "seconds", About: "until a loaded cluster serves again after every process is killed", run: startUp},
 	{Name: "catch-up", Unit: "seconds", About: "until a node that lost its disk serves again, at half the held rate", apps: mixed, run: catchUp},
@@ -86,6 +90,8 @@ type Options struct {
 	ServerCores, ReaderCores host.Cores
 	// Rate stands in for the search for the held rate.
 	Rate float64
+	// AppRate does the same for the apps of overload.
+	AppRate float64
 	// Idle leaves out the stream of advertisements that runs beside lookups.
 	Idle bool
 	// Duration is the length of a run that counts.
@@ -143,6 +149,14 @@ func (b Benchmark) Run(ctx context.Context, o Options) (Report, error) {
 
 // note adds a figure to the report, to four digits.
 func (r *rig) note(name string, value float64) { r.report[name] = round(value) }
+
+// section has work write to a part of the report of its own.
+func (r *rig) section(name string, work func() error) error {
+	whole := r.report
+	r.report = Report{}
+	defer func() { whole[name], r.report = r.report, whole }()
+	return work()
+}
 
 func round(x float64) float64 {
 	if x == 0 || math.IsInf(x, 0) || math.IsNaN(x) {

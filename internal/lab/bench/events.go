@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"os"
 	"sync"
@@ -140,12 +139,43 @@ func replay(ctx context.Context, r *rig) (seconds float64, err error) {
 	return seconds, r.checkEverywhere(ctx, chain)
 }
 
+// farChain times a chain from its announce until all of it is acknowledged.
+func farChain(ctx context.Context, r *rig) (float64, error) {
+	if err := r.startLoaded(ctx, synth.Config{Far: cmp.Or(r.Ads, sized(r, 5000, 1000))}); err != nil {
+		return 0, err
+	}
+	chain := r.world.Far
+	if err := r.prepareUnseen(ctx, chain); err != nil {
+		return 0, err
+	}
+	var took time.Duration
+	walk := time.Duration(len(chain)) * synth.FarRoundTrip
+	_, err := r.atHalfRate(ctx, 10*walk+time.Minute, nearRecent, func(ctx context.Context) error {
+		began := time.Now()
+		r.chains.Announce(chain)
+		err := r.chains.Wait(ctx, chain)
+		took = time.Since(began)
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	r.report["advertisements"] = len(chain)
+	r.note("seconds", took.Seconds())
+	return float64(took) / float64(walk), r.checkEverywhere(ctx, chain)
+}
+
 // restart ends processes, starts them again and waits until they are ready.
 func restart(ctx context.Context, processes []*local.Process, end func(*local.Process)) error {
-	var errs []error
 	for _, p := range processes {
 		end(p)
 	}
+	return revive(ctx, processes)
+}
+
+// revive starts processes that have ended, and waits until they are ready.
+func revive(ctx context.Context, processes []*local.Process) error {
+	var errs []error
 	for _, p := range processes {
 		errs = append(errs, p.Start())
 	}
@@ -155,44 +185,16 @@ func restart(ctx context.Context, processes []*local.Process, end func(*local.Pr
 	return errors.Join(errs...)
 }
 
-// failover keeps each node away for longer than a lease, so that the catalog drops it and takes it back.
-func failover(ctx context.Context, r *rig) (float64, error) {
-	if err := r.startOwn(ctx); err != nil {
-		return 0, err
-	}
-	nodes, away := r.index.cluster.Role(auth.Node), sized(r, 15*time.Second, 8*time.Second)
-	t, err := r.atHalfRate(ctx, 5*time.Minute, nearRecent, func(ctx context.Context) error {
-		began := time.Now()
-		err := restart(ctx, nodes[:1], func(p *local.Process) {
-			p.Kill()
-			_ = sleep(ctx, away) // if ctx has ended, so does the wait for readiness
-		})
-		if err := cmp.Or(err, sleep(ctx, away/3)); err != nil {
-			return fmt.Errorf("bring back the killed node: %w", err)
-		}
-		r.note("frozen_after_seconds", time.Since(began).Seconds())
-		nodes[1].Freeze()
-		err = sleep(ctx, away)
-		nodes[1].Thaw()
-		return cmp.Or(err, nodes[1].WaitReady(ctx), sleep(ctx, away/3))
-	})
-	if err != nil {
-		return 0, err
-	}
-	r.report["unanswered"] = t.Total.Unanswered()
-	return load.Milliseconds(load.WorstP99(t.Seconds)), nil
-}
-
 // startOwn is startLoaded for the benchmarks that end processes.
-func (r *rig) startOwn(ctx context.Context) error {
+func (r *rig) startOwn(ctx context.Context, c synth.Config) error {
 	if len(r.Other.Find) > 0 {
 		return errors.New("this benchmark ends processes, so it runs only on a cluster of its own")
 	}
-	return r.startLoaded(ctx, synth.Config{})
+	return r.startLoaded(ctx, c)
 }
 
 func startUp(ctx context.Context, r *rig) (float64, error) {
-	if err := r.startOwn(ctx); err != nil {
+	if err := r.startOwn(ctx, synth.Config{}); err != nil {
 		return 0, err
 	}
 	// A stretch of the stream leaves a log to replay, as a real crash would.
@@ -209,7 +211,7 @@ func startUp(ctx context.Context, r *rig) (float64, error) {
 }
 
 func catchUp(ctx context.Context, r *rig) (seconds float64, err error) {
-	if err := r.startOwn(ctx); err != nil {
+	if err := r.startOwn(ctx, synth.Config{}); err != nil {
 		return 0, err
 	}
 	node := r.index.cluster.Role(auth.Node)[0]

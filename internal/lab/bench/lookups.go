@@ -24,10 +24,15 @@ func lookup(ctx context.Context, r *rig) (float64, error) {
 	if err != nil {
 		return 0, err
 	}
-	if err := r.countCandidates(ctx); err != nil || t.held() != nil {
-		return 0, err
+	return r.perCore(t), r.countCandidates(ctx)
+}
+
+// perCore returns a trial's rate for each server core, or 0 if it was not held.
+func (r *rig) perCore(t *trial) float64 {
+	if t.held() != nil {
+		return 0
 	}
-	return t.Rate / float64(len(r.servers)), nil
+	return t.Rate / float64(len(r.servers))
 }
 
 // countCandidates reports the mean size of the buckets that default lookups get.
@@ -35,7 +40,7 @@ func (r *rig) countCandidates(ctx context.Context) error {
 	if r.reads != load.Prefix {
 		return nil
 	}
-	apps, err := load.NewApps(r.index.find, 8, r.Candidates)
+	apps, err := load.NewApps(load.ReaderOptions{Find: r.index.find, Apps: 8, Candidates: r.Candidates})
 	if err != nil {
 		return err
 	}
@@ -57,7 +62,7 @@ func (r *rig) best(ctx context.Context, mix synth.MixOptions, from float64) (t *
 			return nil, err
 		}
 		plan.Rate = t.Rate
-	} else if _, err := r.run(ctx, load.Plan{Rate: plan.Rate, Duration: 2 * time.Second}, mix, nil); err != nil { // to connect
+	} else if err := r.warm(ctx, plan.Rate); err != nil {
 		return nil, err
 	}
 	if t == nil || r.Profiles != "" {
@@ -118,7 +123,7 @@ func (r *rig) coldRuns(ctx context.Context, data int64) (float64, error) {
 		} else if cached > data/5 {
 			break
 		}
-		if _, err := r.run(ctx, load.Plan{Rate: r.firstRate() / 4, Duration: 2 * time.Second}, synth.MixOptions{}, nil); err != nil {
+		if err := r.warm(ctx, r.firstRate()/4); err != nil {
 			return 0, err
 		}
 	}
@@ -126,7 +131,7 @@ func (r *rig) coldRuns(ctx context.Context, data int64) (float64, error) {
 	if err != nil {
 		return 0, err
 	}
-	r.note("held_per_core", best.Rate/float64(len(r.servers)))
+	r.note("held_per_core", r.perCore(best))
 
 	cached, err := host.Cached(r.index.dirs...)
 	if err != nil {
@@ -182,44 +187,4 @@ func hotKey(ctx context.Context, r *rig) (float64, error) {
 	}
 	r.note("busiest_node_cpu_share", float64(busiest)/float64(all))
 	return t.Rate / standard, nil
-}
-
-func overload(ctx context.Context, r *rig) (float64, error) {
-	if err := r.startLoaded(ctx, synth.Config{}); err != nil {
-		return 0, err
-	}
-	rate, err := r.heldRate(ctx)
-	if err != nil {
-		return 0, err
-	}
-	wait := r.profile(ctx, r.length())
-	t, err := r.run(ctx, load.Plan{Rate: 3 * rate, Duration: r.length()}, synth.MixOptions{}, nil)
-	wait()
-	if err != nil {
-		return 0, err
-	}
-	r.note("refused_share_of_the_rest", float64(t.Total.Refused)/float64(t.Total.Offered-t.Total.Timely))
-	r.report["generator_kept_up"] = t.KeptUp() == nil
-	return float64(t.Total.Timely) / t.Elapsed.Seconds() / rate, r.describe(t)
-}
-
-// crowded asks for the crowded hash through the same clients as everything else.
-func crowded(ctx context.Context, r *rig) (float64, error) {
-	const contexts, perSecond = 26_000, 50
-	if err := r.startLoaded(ctx, synth.Config{Crowd: contexts}); err != nil {
-		return 0, err
-	}
-	if err := r.load(ctx, r.world.Crowd); err != nil {
-		return 0, err
-	}
-	var crowd *load.Result
-	t, err := r.atHalfRate(ctx, r.length()+time.Minute, synth.MixOptions{}, func(ctx context.Context) error {
-		crowd = r.lookUp(ctx, r.reader, load.Plan{Rate: perSecond, Duration: r.length()}, synth.MixOptions{OneKey: 1, Key: synth.Crowded})
-		return crowd.FirstWrong
-	})
-	if err != nil {
-		return 0, err
-	}
-	r.report["crowded_lookups"] = crowd
-	return load.Milliseconds(load.WorstP99(t.Windows)), nil
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -42,6 +43,9 @@ type rig struct {
 	checker  *check.Checker
 	restored bool        // from the folder's bookmarks, which may then be written again
 	reader   load.Reader // made by connect
+
+	relay  string           // for the next readers
+	excuse func(error) bool // see load.Plan
 
 	stopStream  func() // set while the stream plays
 	streamEnded atomic.Bool
@@ -101,6 +105,10 @@ func (r *rig) start(ctx context.Context, c synth.Config) (err error) {
 
 	// In a tiny world, planning a stream of full length would take millions of advertisements.
 	c.Seed, c.Hashes, c.Contexts, c.Stream = r.Seed, r.Hashes, r.Contexts, min(streamHashes, 1000*r.Hashes)
+	c.Take, err = r.nextTake()
+	if err != nil {
+		return err
+	}
 	r.world = synth.New(c)
 	r.chains, err = synth.Start(r.world, synth.Options{Ingest: r.index.ingest, Providers: []string{r.index.providers}})
 	if err != nil {
@@ -113,6 +121,23 @@ func (r *rig) start(ctx context.Context, c synth.Config) (err error) {
 	err = r.watched(ctx, func(ctx context.Context) error { return r.chains.Restore(ctx, r.bookmarks()) })
 	r.restored = err == nil
 	return err
+}
+
+// nextTake counts the runs in the folder, so that each has events of its own to play.
+func (r *rig) nextTake() (uint16, error) {
+	if r.Dir == "" {
+		return 0, nil
+	}
+	if err := os.MkdirAll(r.Dir, 0o700); err != nil {
+		return 0, err
+	}
+	tally, err := os.OpenFile(filepath.Join(r.Dir, "runs"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return 0, err
+	}
+	_, writeErr := tally.WriteString("\n")
+	runs, seekErr := tally.Seek(0, io.SeekCurrent)
+	return uint16(runs - 1), errors.Join(writeErr, seekErr, tally.Close())
 }
 
 func (r *rig) bookmarks() string { return filepath.Join(r.Dir, "chains.json") }
@@ -128,7 +153,7 @@ func (r *rig) save() error {
 func (r *rig) readerOptions(appShare float64) load.ReaderOptions {
 	return load.ReaderOptions{
 		Protocol: r.reads, Find: r.index.find, Providers: r.index.providers, Candidates: r.Candidates,
-		Gateways: r.Gateways, Apps: r.Apps, AppShare: appShare,
+		Gateways: r.Gateways, Apps: r.Apps, AppShare: appShare, Relay: r.relay,
 	}
 }
 
@@ -147,6 +172,13 @@ func (r *rig) connect(ctx context.Context) (err error) {
 	r.Log.Info("the readers are ready", "after", used.elapsed.Round(time.Millisecond), "mib", used.generator.Transferred>>20)
 	r.report["app_share"], r.report["connecting_mib"] = *r.AppShare, used.generator.Transferred>>20
 	return err
+}
+
+func (r *rig) disconnect() {
+	if r.reader != nil {
+		r.reader.Close()
+		r.reader = nil
+	}
 }
 
 // startLoaded is start, followed by loading the base data and letting the index settle.
@@ -236,9 +268,7 @@ func (r *rig) settle(ctx context.Context, seconds int) error {
 }
 
 func (r *rig) close(ctx context.Context) (err error) {
-	if r.reader != nil {
-		r.reader.Close()
-	}
+	r.disconnect()
 	if r.chains != nil {
 		if tally := r.checker.Tally(); len(tally.Wrong)+len(tally.Tolerated) > 0 {
 			r.report["faults"] = tally

@@ -10,10 +10,6 @@ import (
 	"github.com/hushdex/hushdex/internal/synth"
 )
 
-// ackGrace is how long past its share of the stream an advertisement still counts as acknowledged.
-// It is released whole at the start of that share, which is up to 12.5 s long.
-const ackGrace = 2 * time.Second
-
 // playStream has the standard stream play from now on, unless the options leave it out. It goes on
 // between runs, since each start would release an advertisement early and so raise the rate.
 func (r *rig) playStream() {
@@ -37,7 +33,7 @@ func (r *rig) endStream(ctx context.Context) error {
 }
 
 // overdue returns how many of the stream's hashes should be acknowledged by now, and are not.
-func (r *rig) overdue() uint64 { return r.chains.Overdue(synth.StandardRate, ackGrace) }
+func (r *rig) overdue() uint64 { return r.chains.Overdue(synth.StandardRate) }
 
 // catchUp waits until nothing is overdue, so that a run does not pay for the one before.
 func (r *rig) catchUp(ctx context.Context) error {

@@ -30,7 +30,9 @@ type subject struct {
 
 	// These are for our own.
 	cluster  *local.Cluster
+	binary   string
 	scratch  string
+	undo     []func() // run once the cluster has stopped
 	ports    *local.Ports
 	profiles map[string]string // the address of each process's profiles, by name
 }
@@ -70,6 +72,7 @@ func startCluster(ctx context.Context, o Options, cores host.Cores) (_ *subject,
 			return nil, err
 		}
 	}
+	s.binary = o.Binary
 	o.Log.Info("starting a cluster", "binary", o.Binary, "dir", o.Dir, "cores", cores)
 	ctx, cancel := context.WithTimeout(ctx, stalled)
 	defer cancel()
@@ -123,10 +126,25 @@ func (s *subject) close() error {
 	if s.cluster != nil {
 		s.cluster.Close()
 	}
+	for _, undo := range s.undo {
+		undo()
+	}
 	if s.ports != nil {
 		s.ports.Release()
 	}
 	return os.RemoveAll(s.scratch)
+}
+
+// intact returns an error if a process of the cluster has ended.
+func (s *subject) intact() error {
+	if s.cluster != nil {
+		for _, p := range s.cluster.Processes {
+			if p.PID() == 0 {
+				return fmt.Errorf("%s has ended:\n%s", p.Name, p.LogTail())
+			}
+		}
+	}
+	return nil
 }
 
 // processes returns the role of each running process, by its ID.

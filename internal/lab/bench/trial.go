@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -61,8 +62,17 @@ func (r *rig) run(ctx context.Context, plan load.Plan, mix synth.MixOptions, eve
 	return t, t.FirstWrong
 }
 
+const warmUp = 2 * time.Second
+
+// warm makes a short run that does not count, in which the gateways open their connections.
+func (r *rig) warm(ctx context.Context, rate float64) error {
+	_, err := r.run(ctx, load.Plan{Rate: rate, Duration: warmUp}, synth.MixOptions{}, nil)
+	return err
+}
+
 // lookUp offers a plan of checked lookups.
 func (r *rig) lookUp(ctx context.Context, reader load.Reader, plan load.Plan, mix synth.MixOptions) *load.Result {
+	plan.Excuse = r.excuse
 	result := load.Run(ctx, plan, load.Checked(reader, r.checker, r.chains.Progress(), mix, r.runs.Add(1)))
 	r.wrong.Add(uint64(result.Total.Wrong))
 	return result
@@ -121,6 +131,9 @@ func (r *rig) atHalfRate(ctx context.Context, limit time.Duration, mix synth.Mix
 	if err != nil {
 		return nil, err
 	}
+	if err := r.warm(ctx, rate/2); err != nil {
+		return nil, err
+	}
 	t, err := r.run(ctx, load.Plan{Rate: rate / 2, Duration: limit}, mix, func(ctx context.Context) error {
 		if err := sleep(ctx, 2*time.Second); err != nil {
 			return err
@@ -149,6 +162,9 @@ func (r *rig) describe(t *trial) error {
 	r.report["lookups"], r.report["held"] = t.Result, t.held() == nil
 	if why := t.held(); why != nil {
 		r.report["not_held"] = why.Error()
+	}
+	if first := cmp.Or(t.FirstFailure, t.FirstRefusal); first != nil {
+		r.report["first_unanswered"] = first.Error()
 	}
 	r.report["stream_offered"], r.report["stream_overdue"] = t.offered, t.overdue
 	r.report["bytes_per_lookup"] = t.perLookup(float64(t.used.generator.Transferred))

@@ -4,12 +4,9 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"crypto/tls"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"net"
 	"net/http"
 	"net/url"
@@ -22,6 +19,7 @@ import (
 	"github.com/hushdex/hushdex/client"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/lab/check"
+	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/seal"
 	"github.com/hushdex/hushdex/internal/synth"
@@ -43,6 +41,9 @@ var ErrDisconnected = errors.New("the connection broke")
 // lookup a request by protocol 1, and holds neither a shard map nor records. They take turns.
 type Apps struct {
 	urls       []*url.URL
+	find       string // describes the index
+	relayed    bool
+	key        ohttp.KeyConfig // set by Ready if relayed
 	candidates int
 	// keys is the index's estimate of its size. The apps share it, to spare the index 10,000 requests for its layout.
 	keys atomic.Uint64
@@ -69,20 +70,22 @@ type appLookup struct {
 
 // NewApps connects count apps in the background. They spread evenly over the URLs, as the
 // addresses behind one name would spread them, and move to the next when theirs is gone.
-func NewApps(urls []string, count, candidates int) (*Apps, error) {
+// With a relay, each lookup is sealed on its own and all connections go there.
+func NewApps(o ReaderOptions) (*Apps, error) {
 	a := &Apps{
-		candidates: cmp.Or(candidates, client.DefaultCandidates), count: count,
+		find: o.Find[0], relayed: o.Relay != "", candidates: cmp.Or(o.Candidates, client.DefaultCandidates), count: cmp.Or(o.Apps, StandardApps),
 		queue: make(chan appLookup, maxInFlight), dialing: make(chan struct{}, dialers),
 	}
-	for _, raw := range urls {
-		u, err := parseURL(raw)
-		if err != nil {
-			return nil, err
-		}
-		a.urls = append(a.urls, u)
+	if a.relayed {
+		o.Find = []string{o.Relay}
 	}
+	urls, err := parseURLs(o.Find)
+	if err != nil {
+		return nil, err
+	}
+	a.urls = urls
 	a.life, a.end = context.WithCancel(context.Background())
-	for i := range count {
+	for i := range a.count {
 		a.running.Go((&app{Apps: a, turn: i}).run)
 	}
 	return a, nil
@@ -97,26 +100,16 @@ func (a *Apps) Ready(ctx context.Context) error {
 		case <-time.After(20 * time.Millisecond):
 		}
 	}
-	layout, err := FetchLayout(ctx, a.urls[0].String())
+	if a.relayed {
+		pin, _, err := ohttp.FetchPin(ctx, http.DefaultTransport, a.find+ohttp.GatewayPath)
+		if err != nil {
+			return err
+		}
+		a.key = pin.Key
+	}
+	layout, err := FetchLayout(ctx, a.find)
 	a.keys.Store(layout.Keys)
 	return err
-}
-
-// FetchLayout returns the layout that a find URL serves.
-func FetchLayout(ctx context.Context, find string) (layout lookup.Layout, err error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, find+lookup.LayoutPath, nil)
-	if err != nil {
-		return layout, err
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return layout, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return layout, fmt.Errorf("GET %s: %s", request.URL, response.Status)
-	}
-	return layout, json.NewDecoder(response.Body).Decode(&layout)
 }
 
 // Find gives the lookup to the app that has been idle longest. If all are busy, it waits for one.
@@ -157,7 +150,7 @@ func (p *app) run() {
 		}
 		p.connected.Add(1)
 		for l := range p.queue {
-			l.done(p.find(l))
+			l.done(p.lookUp(l))
 			if p.conn == nil {
 				break
 			}
@@ -171,11 +164,14 @@ func (p *app) connect() (err error) {
 	p.dialing <- struct{}{}
 	defer func() { <-p.dialing }()
 	u := p.urls[p.turn%len(p.urls)]
-	p.conn, err = Dial(p.life, u)
+	p.conn, err = dial(p.life, u)
 	if err != nil {
 		return err
 	}
-	p.in, p.head, p.used = bufio.NewReaderSize(p.conn, 1024), RequestHead(u), time.Now()
+	p.in, p.head, p.used = bufio.NewReaderSize(p.conn, 1024), requestHead(u, lookup.LookupPath, lookup.ContentType), time.Now()
+	if p.relayed {
+		p.head = requestHead(u, "", ohttp.RequestType)
+	}
 	return nil
 }
 
@@ -186,76 +182,74 @@ func (p *app) disconnect() {
 	}
 }
 
-// Dial opens a connection for HTTP/1.1 to a URL's host.
-func Dial(ctx context.Context, u *url.URL) (net.Conn, error) {
-	dialer := &net.Dialer{Timeout: timeout}
-	if u.Scheme == "https" {
-		return (&tls.Dialer{NetDialer: dialer}).DialContext(ctx, "tcp", fasthttp.AddMissingPort(u.Host, true))
-	}
-	return dialer.DialContext(ctx, "tcp", fasthttp.AddMissingPort(u.Host, false))
-}
-
-// RequestHead returns the start of every lookup's request to a find URL, for AppendRequest.
-func RequestHead(find *url.URL) []byte {
-	return fmt.Appendf(nil, "POST %s HTTP/1.1\r\nHost: %s\r\nContent-Type: %s\r\nContent-Length: ",
-		find.Path+lookup.LookupPath, find.Host, lookup.ContentType)
-}
-
-// AppendRequest appends a whole HTTP request.
-func AppendRequest(dst, head []byte, queries ...lookup.Query) []byte {
-	body := lookup.AppendRequest(make([]byte, 0, 16), queries)
-	dst = fasthttp.AppendUint(append(dst, head...), len(body))
-	return append(append(dst, "\r\n\r\n"...), body...)
-}
-
-// PrefixBits returns the length of prefix that the protocol advises for an index of that many keys.
-func PrefixBits(keys uint64, candidates int) uint8 {
-	return uint8(min(math.Round(math.Log2(max(float64(keys)/float64(candidates), 1))), client.DefaultMaxPrefixBits))
-}
-
 // An exchange is the reusable memory of one request. Few are in use at a time, so they stay in the CPU's caches.
 type exchange struct {
-	request  []byte
-	response fasthttp.Response
-	parser   lookup.Parser
+	query, request []byte
+	response       fasthttp.Response
+	parser         lookup.Parser
 }
 
 var exchanges = sync.Pool{New: func() any { return new(exchange) }}
 
-func (p *app) find(l appLookup) (check.Answer, error) {
-	now := time.Now()
-	if now.After(l.deadline) {
+func (p *app) lookUp(l appLookup) (check.Answer, error) {
+	if time.Now().After(l.deadline) {
 		return check.Answer{}, errors.New("every app was busy for too long")
 	}
 	x := exchanges.Get().(*exchange)
 	defer exchanges.Put(x)
 	hash := seal.ContentHash(l.hash[:])
 	key := hash.Second().Key()
-	query := lookup.Query{Key: key, Bits: PrefixBits(p.keys.Load(), p.candidates)}
-	idle := now.Sub(p.used)
-	err := p.roundTrip(x, query, l.deadline)
-	if errors.Is(err, ErrDisconnected) && idle > stale && p.connect() == nil {
-		err = p.roundTrip(x, query, l.deadline)
+	x.query = lookup.AppendRequest(x.query[:0], []lookup.Query{{Key: key, Bits: prefixBits(p.keys.Load(), p.candidates)}})
+	ask := p.ask
+	if p.relayed {
+		ask = p.askRelay
 	}
-	p.used = now
+	response, err := ask(x, x.query, l.deadline)
 	if err != nil {
 		return check.Answer{}, err
 	}
-	entries, err := p.bucket(x)
+	entries, err := p.bucket(&x.parser, response)
 	if err != nil {
 		return check.Answer{}, err
 	}
 	return open(x.parser.Format, hash, key, entries)
 }
 
-func (p *app) roundTrip(x *exchange, query lookup.Query, deadline time.Time) error {
-	x.request = AppendRequest(x.request[:0], p.head, query)
+func (p *app) askRelay(x *exchange, query []byte, deadline time.Time) (ohttp.Response, error) {
+	sealed, opener, err := p.key.Seal(ohttp.Request{Method: http.MethodPost, Path: lookup.LookupPath, Body: query})
+	if err != nil {
+		return ohttp.Response{}, err
+	}
+	outer, err := p.ask(x, sealed, deadline)
+	if err != nil || outer.ContentType != ohttp.ResponseType {
+		return outer, err
+	}
+	inner, err := opener.OpenResponse(outer.Body)
+	if err != nil {
+		return inner, fmt.Errorf("%w: %w", ErrWrong, err)
+	}
+	return inner, nil
+}
+
+// ask posts a body. The response lasts until x is used again.
+func (p *app) ask(x *exchange, body []byte, deadline time.Time) (ohttp.Response, error) {
+	x.request = appendRequest(x.request[:0], p.head, body)
+	idle := time.Since(p.used)
+	err := p.roundTrip(x, deadline)
+	if errors.Is(err, ErrDisconnected) && idle > stale && p.connect() == nil {
+		err = p.roundTrip(x, deadline)
+	}
+	p.used = time.Now()
+	return ohttp.Response{Status: x.response.StatusCode(), ContentType: string(x.response.Header.ContentType()), Body: x.response.Body()}, err
+}
+
+func (p *app) roundTrip(x *exchange, deadline time.Time) error {
 	err := p.conn.SetDeadline(deadline)
 	if err == nil {
 		_, err = p.conn.Write(x.request)
 	}
 	if err == nil {
-		err = x.response.ReadLimitBody(p.in, lookup.MaxFrameSize+4)
+		err = x.response.ReadLimitBody(p.in, 2*lookup.MaxFrameSize)
 	}
 	if err != nil || x.response.ConnectionClose() {
 		p.disconnect()
@@ -273,19 +267,19 @@ var appRefusals = map[lookup.Status]error{
 }
 
 // bucket returns the entries of a response's one answer.
-func (a *Apps) bucket(x *exchange) ([]lookup.Entry, error) {
-	if status := x.response.StatusCode(); string(x.response.Header.ContentType()) != lookup.ContentType {
+func (a *Apps) bucket(parser *lookup.Parser, response ohttp.Response) ([]lookup.Entry, error) {
+	if status := response.Status; response.ContentType != lookup.ContentType {
 		if status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable {
 			return nil, fmt.Errorf("%w: status %d", ErrRefused, status)
 		}
-		return nil, fmt.Errorf("status %d: %.200q", status, x.response.Body())
+		return nil, fmt.Errorf("status %d: %.200q", status, response.Body)
 	}
-	x.parser.Reset(x.response.Body())
-	answer, ok := x.parser.Next()
+	parser.Reset(response.Body)
+	answer, ok := parser.Next()
 	if !ok || answer.ID != 0 {
 		return nil, fmt.Errorf("%w: the response is not one frame with the answer", ErrWrong)
 	}
-	if keys := x.parser.Keys; keys != 0 && keys != a.keys.Load() {
+	if keys := parser.Keys; keys != 0 && keys != a.keys.Load() {
 		a.keys.Store(keys)
 	}
 	if answer.Status != lookup.OK {

@@ -36,6 +36,8 @@ type Plan struct {
 	Duration time.Duration
 	// GiveUp ends the run as soon as a window has had too many slow lookups to hold.
 	GiveUp bool
+	// Excuse, if set, picks failures that are not to count as lookups at all.
+	Excuse func(error) bool
 }
 
 const (
@@ -58,7 +60,7 @@ func Run(ctx context.Context, plan Plan, source Source) *Result {
 	ballast()
 	lanes := make([]*lane, runtime.GOMAXPROCS(0))
 	for i := range lanes {
-		lanes[i] = &lane{lookup: source(), seconds: make([]tally, (plan.Duration+time.Second-1)/time.Second)}
+		lanes[i] = &lane{lookup: source(), excuse: plan.Excuse, seconds: make([]tally, (plan.Duration+time.Second-1)/time.Second)}
 		lanes[i].room.Store(int64(maxInFlight / len(lanes)))
 	}
 	start := time.Now()
@@ -88,7 +90,7 @@ func lost(plan Plan, lanes []*lane) bool {
 		var bad float64
 		for _, l := range lanes {
 			for s := first; s < min(first+windowSeconds, len(l.seconds)); s++ {
-				for o := timely + 1; o < outcomes; o++ {
+				for o := timely + 1; o < excused; o++ {
 					bad += float64(l.seconds[s].outcomes[o].Load())
 				}
 			}
@@ -104,6 +106,7 @@ func lost(plan Plan, lanes []*lane) bool {
 // lock or cache line is shared by all cores.
 type lane struct {
 	lookup   Lookup
+	excuse   func(error) bool
 	start    time.Time
 	room     atomic.Int64 // how many more may be in flight
 	inFlight sync.WaitGroup
@@ -146,6 +149,9 @@ func (l *lane) send(due, now time.Duration) {
 	l.inFlight.Add(1)
 	l.lookup(l.start.Add(due), func(err error) {
 		o := classify(err)
+		if o == failed && l.excuse != nil && l.excuse(err) {
+			o = excused
+		}
 		t.record(o, time.Since(l.start)-due)
 		if err != nil {
 			l.notes.add(o, err)

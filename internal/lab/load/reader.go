@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net/url"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -55,6 +54,8 @@ type ReaderOptions struct {
 	// AppShare of the lookups come from Apps apps, or StandardApps, instead of gateways.
 	AppShare float64
 	Apps     int
+	// Relay, if set, is the URL of the Oblivious HTTP relay that the apps go through.
+	Relay string
 	// OnlyGivenURLs is the client's option of that name.
 	OnlyGivenURLs bool
 }
@@ -92,25 +93,17 @@ func NewReader(o ReaderOptions) (Reader, error) {
 	return nil, fmt.Errorf("unknown protocol %q: use %s, %s or %s", o.Protocol, Prefix, Exact, IPNI)
 }
 
-func parseURL(raw string) (*url.URL, error) {
-	u, err := url.Parse(raw)
-	if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
-		return nil, fmt.Errorf("%q is not an HTTP URL", raw)
-	}
-	return u, nil
-}
-
-// Mixed is gateways and apps together.
-type Mixed struct {
-	Gateways, Apps Reader
-	AppShare       float64
+// A mixedReader is gateways and apps together.
+type mixedReader struct {
+	gateways, apps Reader
+	appShare       float64
 }
 
 func newMixedReader(o ReaderOptions) (Reader, error) {
 	if o.Protocol != Prefix {
 		return nil, fmt.Errorf("apps look up only by protocol %s", Prefix)
 	}
-	apps, err := NewApps(o.Find, cmp.Or(o.Apps, StandardApps), o.Candidates)
+	apps, err := NewApps(o)
 	if err != nil {
 		return nil, err
 	}
@@ -124,24 +117,24 @@ func newMixedReader(o ReaderOptions) (Reader, error) {
 		apps.Close()
 		return nil, err
 	}
-	return &Mixed{gateways, apps, share}, nil
+	return &mixedReader{gateways, apps, share}, nil
 }
 
-func (m *Mixed) Ready(ctx context.Context) error {
-	return errors.Join(m.Gateways.Ready(ctx), m.Apps.Ready(ctx))
+func (m *mixedReader) Ready(ctx context.Context) error {
+	return errors.Join(m.gateways.Ready(ctx), m.apps.Ready(ctx))
 }
 
-func (m *Mixed) Find(hash []byte, done func(check.Answer, error)) {
-	if rand.Float64() < m.AppShare {
-		m.Apps.Find(hash, done)
+func (m *mixedReader) Find(hash []byte, done func(check.Answer, error)) {
+	if rand.Float64() < m.appShare {
+		m.apps.Find(hash, done)
 	} else {
-		m.Gateways.Find(hash, done)
+		m.gateways.Find(hash, done)
 	}
 }
 
-func (m *Mixed) Close() {
-	m.Gateways.Close()
-	m.Apps.Close()
+func (m *mixedReader) Close() {
+	m.gateways.Close()
+	m.apps.Close()
 }
 
 // A nativeReader gives each lookup to one of its clients, at random.

@@ -30,12 +30,13 @@ type Window struct {
 	Wrong   int64
 	Unsent  int64 // never sent: too many were in flight, or the generator was a second behind
 	Late    int64 // sent, but only once Limit had passed
+	Excused int64 // not among the offered
 
 	latencies [buckets]int64
 }
 
 func (w *Window) add(t *tally) {
-	for o, count := range [outcomes]*int64{
+	for o, count := range [excused]*int64{
 		timely: &w.Timely, slow: &w.Slow, refused: &w.Refused, failed: &w.Failed, wrong: &w.Wrong, unsent: &w.Unsent,
 	} {
 		n := int64(t.outcomes[o].Load())
@@ -43,8 +44,24 @@ func (w *Window) add(t *tally) {
 		w.Offered += n
 	}
 	w.Late += int64(t.late.Load())
+	w.Excused += int64(t.outcomes[excused].Load())
 	for b := range t.latencies {
 		w.latencies[b] += int64(t.latencies[b].Load())
+	}
+}
+
+func (w *Window) merge(v *Window) {
+	w.Offered += v.Offered
+	w.Timely += v.Timely
+	w.Slow += v.Slow
+	w.Refused += v.Refused
+	w.Failed += v.Failed
+	w.Wrong += v.Wrong
+	w.Unsent += v.Unsent
+	w.Late += v.Late
+	w.Excused += v.Excused
+	for b, n := range v.latencies {
+		w.latencies[b] += n
 	}
 }
 
@@ -93,23 +110,30 @@ func collect(plan Plan, start time.Time, lanes []*lane) *Result {
 	}
 	seconds := int((r.Elapsed + time.Second - 1) / time.Second)
 	r.Seconds = make([]Window, seconds)
-	r.Windows = make([]Window, (seconds+windowSeconds-1)/windowSeconds)
 	for _, l := range lanes {
 		for s := range seconds {
-			r.Total.add(&l.seconds[s])
 			r.Seconds[s].add(&l.seconds[s])
-		}
-		for w := range r.Windows {
-			end := min((w+1)*windowSeconds, seconds)
-			for s := max(end-windowSeconds, 0); s < end; s++ {
-				r.Windows[w].add(&l.seconds[s])
-			}
 		}
 		r.FirstWrong = cmp.Or(r.FirstWrong, l.notes[wrong].first)
 		r.FirstRefusal = cmp.Or(r.FirstRefusal, l.notes[refused].first)
 		r.FirstFailure = cmp.Or(r.FirstFailure, l.notes[failed].first)
 	}
+	r.addUp()
 	return r
+}
+
+// addUp makes Total and Windows from Seconds.
+func (r *Result) addUp() {
+	r.Windows = make([]Window, (len(r.Seconds)+windowSeconds-1)/windowSeconds)
+	for s := range r.Seconds {
+		r.Total.merge(&r.Seconds[s])
+	}
+	for w := range r.Windows {
+		end := min((w+1)*windowSeconds, len(r.Seconds))
+		for s := max(end-windowSeconds, 0); s < end; s++ {
+			r.Windows[w].merge(&r.Seconds[s])
+		}
+	}
 }
 
 // WorstP99 returns the highest 99th percentile among windows.

@@ -18,6 +18,7 @@ const (
 	failed
 	wrong
 	unsent
+	excused // see Plan.Excuse
 	outcomes
 )
 
@@ -64,7 +65,7 @@ func (t *tally) record(o outcome, latency time.Duration) {
 		o = slow
 	}
 	t.outcomes[o].Add(1)
-	if o != refused && o != failed {
+	if o != refused && o != failed && o != excused {
 		t.latencies[bucketOf(latency)].Add(1)
 	}
 }

@@ -229,6 +229,12 @@ func (c *Cluster) Catalog() []string {
 	return addrs
 }
 
+// Companion describes a process that is not of the cluster but serves /ready like one, such as a relay.
+// Starting and stopping it is up to the caller.
+func (c *Cluster) Companion(name, url string, argv []string) *Process {
+	return &Process{Name: name, Log: c.path("logs", name+".log"), URL: url, Argv: argv, log: c.options.Log, probes: newProbes(c.TLSConfig())}
+}
+
 // SpareAddr returns the loopback address of spare port 0 or 1.
 func (c *Cluster) SpareAddr(i int) string {
 	return loopback(c.settings.BasePort + c.settings.ports() - sparePorts + i)

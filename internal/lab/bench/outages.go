@@ -1,0 +1,187 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/lab/load"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/synth"
+	"github.com/hushdex/hushdex/internal/tools/local"
+)
+
+// failover does one harm after another. Each lasts for longer than a lease, so that the
+// catalog drops the process and takes it back.
+func failover(ctx context.Context, r *rig) (float64, error) {
+	if err := r.startOwn(ctx, synth.Config{}); err != nil {
+		return 0, err
+	}
+	nodes, fronts := r.index.cluster.Role(auth.Node), r.index.cluster.Role(local.Front)
+	away, rest := sized(r, 15*time.Second, 6*time.Second), sized(r, 5*time.Second, time.Second)
+	var line *delayLine
+	type phase struct {
+		name string
+		harm func(context.Context) error
+	}
+	phases := []phase{
+		{"node_killed", func(ctx context.Context) (err error) {
+			nodes[0].Kill()
+			line, err = interpose(nodes[0])
+			if err != nil {
+				return err
+			}
+			r.index.undo = append(r.index.undo, line.close)
+			return cmp.Or(sleep(ctx, away), revive(ctx, nodes[:1]))
+		}},
+		{"node_frozen", func(ctx context.Context) error {
+			nodes[1].Freeze()
+			err := sleep(ctx, away)
+			nodes[1].Thaw()
+			return cmp.Or(err, nodes[1].WaitReady(ctx))
+		}},
+		{"node_slow", func(ctx context.Context) error {
+			line.delay.Store(int64(45 * time.Millisecond))
+			defer line.delay.Store(0)
+			return sleep(ctx, away)
+		}},
+	}
+	// Each connection to the front that is killed may cost one lookup, and no other may fail.
+	var excusable atomic.Int64
+	r.excuse = func(err error) bool { return errors.Is(err, load.ErrDisconnected) && excusable.Add(-1) >= 0 }
+	if len(fronts) > 1 {
+		phases = append(phases, phase{"front_killed", func(ctx context.Context) error {
+			excusable.Store(int64((cmp.Or(r.Apps, load.StandardApps) + len(fronts) - 1) / len(fronts)))
+			fronts[0].Kill()
+			return cmp.Or(sleep(ctx, away), revive(ctx, fronts[:1]))
+		}})
+	}
+	phases = append(phases, phase{"leader_killed", r.killLeaders})
+
+	starts := make([]time.Time, len(phases)+1)
+	t, err := r.atHalfRate(ctx, 10*time.Minute, nearRecent, func(ctx context.Context) error {
+		for i, p := range phases {
+			r.Log.Info("harming", "phase", p.name)
+			starts[i] = time.Now()
+			if err := cmp.Or(p.harm(ctx), sleep(ctx, rest)); err != nil {
+				return fmt.Errorf("%s: %w", p.name, err)
+			}
+		}
+		starts[len(phases)] = time.Now()
+		return nil
+	})
+	if err != nil {
+		return 0, err
+	}
+	second := func(at time.Time) int { return min(int(at.Sub(t.Start)/time.Second), len(t.Seconds)) }
+	byPhase := map[string]float64{}
+	for i, p := range phases {
+		byPhase[p.name] = load.Milliseconds(load.WorstP99(t.Seconds[second(starts[i]):second(starts[i+1])]))
+	}
+	r.report["worst_p99_ms"], r.report["unanswered"], r.report["lost_with_the_front"] = byPhase, t.Total.Unanswered(), t.Total.Excused
+	return load.Milliseconds(load.WorstP99(t.Seconds)), nil
+}
+
+// killLeaders kills whichever member leads every 4 s, and starts it again at once.
+func (r *rig) killLeaders(ctx context.Context) error {
+	kills := sized(r, 15, 4)
+	r.report["leaders_killed"] = kills
+	for range kills {
+		leader, err := r.leader(ctx)
+		if err != nil {
+			return err
+		}
+		next := time.Now().Add(4 * time.Second)
+		leader.Kill()
+		if err := cmp.Or(leader.Start(), sleep(ctx, time.Until(next))); err != nil {
+			return err
+		}
+	}
+	return r.index.cluster.WaitReady(ctx)
+}
+
+// leader waits until a member of the catalog leads.
+func (r *rig) leader(ctx context.Context) (*local.Process, error) {
+	for {
+		for _, member := range r.index.cluster.Role(auth.Catalog) {
+			// A member that is still starting does not answer.
+			if s, err := scrapeAll(ctx, []*local.Process{member}); err == nil && s[0].values["hushdex_catalog_leading"] == 1 {
+				return member, nil
+			}
+		}
+		if err := sleep(ctx, 20*time.Millisecond); err != nil {
+			return nil, fmt.Errorf("wait for a leader: %w", err)
+		}
+	}
+}
+
+// noCatalog takes the catalog away three times: during a round that adds a context of a
+// million hashes, one that changes its provider's address, and one that removes it.
+func noCatalog(ctx context.Context, r *rig) (percent float64, err error) {
+	if err := r.startOwn(ctx, synth.Config{Huge: min(r.Hashes/64, 1_000_000), HugeMoves: true}); err != nil {
+		return 0, err
+	}
+	rate, err := r.heldRate(ctx)
+	if err != nil {
+		return 0, err
+	}
+	w := r.world
+	r.report["changed_hashes"] = w.Huge.Hashes()
+	for i, round := range []struct {
+		name   string
+		script synth.Script
+	}{{"additions", w.Huge}, {"change_of_address", w.HugeMove}, {"removal", w.HugeRemoval}} {
+		missed, err := r.withoutCatalog(ctx, round.name, round.script, rate/2)
+		if err != nil {
+			return 0, fmt.Errorf("%s: %w", round.name, err)
+		}
+		if i == 0 {
+			percent = missed
+		}
+	}
+	return percent, nil
+}
+
+// withoutCatalog kills every member while nodes hold a change that is not published, and returns the
+// percent of lookups that are then not answered in time. A frozen node keeps the round open until then.
+func (r *rig) withoutCatalog(ctx context.Context, name string, change synth.Script, rate float64) (float64, error) {
+	if err := r.warm(ctx, rate); err != nil {
+		return 0, err
+	}
+	// The stream's rounds would be held open in place of this one.
+	if err := errors.Join(r.endStream(ctx), r.chains.Prepare(ctx, change)); err != nil {
+		return 0, err
+	}
+	members, straggler := r.index.cluster.Role(auth.Catalog), r.index.cluster.Role(auth.Node)[0]
+	straggler.Freeze()
+	r.chains.Announce(change)
+	err := sleep(ctx, time.Second)
+	var killing sync.WaitGroup
+	for _, member := range members {
+		killing.Go(member.Kill)
+	}
+	killing.Wait()
+	straggler.Thaw()
+	if err != nil {
+		return 0, err
+	}
+
+	outage := r.lookUp(ctx, r.reader, load.Plan{Rate: rate, Duration: r.lasting(time.Minute, 12*time.Second)}, synth.MixOptions{})
+	changed := r.world.Huge[0].Entries[0]
+	touched := r.lookUp(ctx, r.reader, load.Plan{Rate: 200, Duration: time.Second / 2},
+		synth.MixOptions{OneKey: 1, Key: changed.First, Spread: uint64(changed.End - changed.First)})
+	missed := 100 * (1 - float64(outage.Total.Timely)/float64(outage.Total.Offered))
+	r.report[name] = map[string]any{
+		"percent": round(missed), "lookups": outage,
+		// If none of these is refused, the nodes had nothing in doubt and the kill missed the round.
+		"changed_hashes_refused_percent": round(100 * float64(touched.Total.Unanswered()) / float64(touched.Total.Offered)),
+	}
+	r.Log.Info("ran without the catalog", "during", name, "missed_percent", round(missed))
+	return missed, cmp.Or(outage.FirstWrong, touched.FirstWrong, r.watched(ctx, func(ctx context.Context) error {
+		return cmp.Or(revive(ctx, members), r.index.cluster.WaitReady(ctx), r.chains.Wait(ctx, change))
+	}))
+}

@@ -1,0 +1,98 @@
+package load
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"net/http"
+	"net/url"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/hushdex/hushdex/client"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
+	"github.com/hushdex/hushdex/internal/seal"
+)
+
+// FetchLayout returns the layout that a find URL serves.
+func FetchLayout(ctx context.Context, find string) (layout lookup.Layout, err error) {
+	body, err := fetch(ctx, http.MethodGet, find+lookup.LayoutPath, nil)
+	if err != nil {
+		return layout, err
+	}
+	return layout, json.Unmarshal(body, &layout)
+}
+
+// AnswerSize returns how many bytes the answer to an exact lookup takes.
+func AnswerSize(ctx context.Context, find string, hash seal.ContentHash) (int, error) {
+	query := lookup.Query{Key: hash.Second().Key(), Bits: index.KeyBits}
+	body, err := fetch(ctx, http.MethodPost, find+lookup.LookupPath, lookup.AppendRequest(nil, []lookup.Query{query}))
+	return len(body), err
+}
+
+func fetch(ctx context.Context, method, url string, body []byte) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s %s: %s", method, url, response.Status)
+	}
+	return io.ReadAll(response.Body)
+}
+
+func parseURL(raw string) (*url.URL, error) {
+	u, err := url.Parse(raw)
+	if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+		return nil, fmt.Errorf("%q is not an HTTP URL", raw)
+	}
+	return u, nil
+}
+
+func parseURLs(raw []string) (urls []*url.URL, err error) {
+	urls = make([]*url.URL, len(raw))
+	for i := range raw {
+		urls[i], err = parseURL(raw[i])
+		if err != nil {
+			return nil, err
+		}
+	}
+	return urls, nil
+}
+
+// dial opens a connection for HTTP/1.1 to a URL's host.
+func dial(ctx context.Context, u *url.URL) (net.Conn, error) {
+	dialer := &net.Dialer{Timeout: timeout}
+	if u.Scheme == "https" {
+		return (&tls.Dialer{NetDialer: dialer}).DialContext(ctx, "tcp", fasthttp.AddMissingPort(u.Host, true))
+	}
+	return dialer.DialContext(ctx, "tcp", fasthttp.AddMissingPort(u.Host, false))
+}
+
+// requestHead returns the start of every POST to a path under a URL, for appendRequest.
+func requestHead(u *url.URL, path, contentType string) []byte {
+	return fmt.Appendf(nil, "POST %s HTTP/1.1\r\nHost: %s\r\nContent-Type: %s\r\nContent-Length: ", cmp.Or(u.Path+path, "/"), u.Host, contentType)
+}
+
+// appendRequest appends a whole HTTP request.
+func appendRequest(dst, head, body []byte) []byte {
+	dst = fasthttp.AppendUint(append(dst, head...), len(body))
+	return append(append(dst, "\r\n\r\n"...), body...)
+}
+
+// prefixBits returns the length of prefix that the protocol advises for an index of that many keys.
+func prefixBits(keys uint64, candidates int) uint8 {
+	return uint8(min(math.Round(math.Log2(max(float64(keys)/float64(candidates), 1))), client.DefaultMaxPrefixBits))
+}

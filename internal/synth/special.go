@@ -1,0 +1,99 @@
+package synth
+
+import (
+	"fmt"
+	"strings"
+)
+
+const (
+	// Bulky has bulkyProviders providers with bulkyContexts contexts each: as many as one answer carries.
+	bulkyProviders, bulkyContexts = 8, 64
+	bulkyAddressSize              = 250
+)
+
+func (w *World) planSpecial() {
+	c := w.Config
+	if c.Huge > 0 {
+		w.planHuge()
+	}
+	w.Replay = w.planSeries(w.role("replay"), 1, c.Replay, w.own(replayHashes), 10, 10, false)
+	w.Churn = w.planSeries(w.role("churn"), 1, c.Churn, w.own(churnHashes), 1, 1, true)
+	w.Fresh = w.planSeries(w.role("fresh"), 1, c.Fresh, w.own(freshHashes), 10_000, 10_000, false)
+	w.Crowd = w.planSeries("crowd", 4, c.Crowd, Crowded, 1, 0, false)
+	w.Hanging = w.planSeries(w.role("hanging"), c.Hanging, c.Hanging, w.own(hangingHashes), 1, 1, false)
+	for _, ad := range w.Hanging {
+		ad.Provider.hangs = true
+	}
+	w.Far = w.planSeries(w.role("far"), 1, c.Far, w.own(farHashes), 10, 10, false)
+	for _, ad := range w.Far {
+		ad.Provider.far = true
+	}
+	if c.Bulky > 0 {
+		w.planBulky()
+	}
+}
+
+// role and own give a script the providers and the hashes of this Config.Take.
+func (w *World) role(name string) string {
+	if w.Config.Take == 0 {
+		return name
+	}
+	return fmt.Sprint(name, w.Config.Take)
+}
+
+func (w *World) own(first Hash) Hash { return first + Hash(w.Config.Take)<<31 }
+
+func (w *World) planHuge() {
+	huge, start := w.addContext(w.addProvider(w.role("huge"), 0)), w.own(hugeHashes)
+	for first, end := start, start+Hash(w.Config.Huge); first < end; first += largestAd {
+		entries := Entries{{first, min(first+largestAd, end)}}
+		if first == start {
+			w.Huge = Script{huge.start(entries, 0)}
+		} else {
+			w.Huge = append(w.Huge, huge.extend(&Ad{Entries: entries, New: entries}))
+		}
+	}
+	if w.Config.HugeMoves {
+		huge.Provider.addAddresses()
+		w.HugeMove = Script{huge.Provider.publish(&Ad{})}
+	}
+	w.HugeRemoval = Script{huge.remove()}
+}
+
+// planBulky puts one of the script's hashes in the average bucket, and one hash in all of its contexts.
+func (w *World) planBulky() {
+	const contexts = bulkyProviders * bulkyContexts
+	shared := w.own(bulkyHashes)
+	size := Hash(max(w.Config.Hashes/16/contexts, 1))
+	w.Bulky = w.planSeries(w.role("bulky"), bulkyProviders, contexts, shared+1, size, size, false)
+	addrs := make([]string, w.Config.Bulky/bulkyAddressSize)
+	for i := range addrs {
+		addr := fmt.Sprintf("/dns4/n%d.example/tcp/443/https/http-path/", i)
+		addrs[i] = addr + strings.Repeat("x", bulkyAddressSize-len(addr))
+	}
+	for _, ad := range w.Bulky {
+		ad.Entries = ad.Entries.with(Range{shared, shared + 1})
+		ad.New, ad.extended = ad.Entries, addrs
+		w.BulkyRemoval = append(w.BulkyRemoval, ad.Context.remove())
+	}
+}
+
+// planSeries has some new providers take turns to fill count contexts, each with
+// size hashes that begin stride after those of the one before.
+func (w *World) planSeries(role string, providers, count int, first, size, stride Hash, remove bool) (s Script) {
+	for i := range count {
+		var p *Provider
+		if i < providers {
+			p = w.addProvider(role, i)
+		} else {
+			p = s[i%providers].Provider
+		}
+		c := w.addContext(p)
+		s = append(s, c.start(Entries{{first, first + size}}, 0))
+		first += stride
+		if remove {
+			s = append(s, c.remove())
+		}
+	}
+	return s
+}
