@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -14,6 +15,7 @@ import (
 	"github.com/hushdex/hushdex/internal/lab/check"
 	"github.com/hushdex/hushdex/internal/lab/fault"
 	"github.com/hushdex/hushdex/internal/synth"
+	"github.com/hushdex/hushdex/internal/tools/local"
 )
 
 func init() {
@@ -30,33 +32,39 @@ wrong answer or late recovery, and then keeps the logs, the data and the history
 	set.StringVar(&o.Dir, "dir", "", "new `folder` to keep the cluster and its history in (default a temporary one)")
 	set.Uint64Var(&o.Seed, "seed", 1, "what the workload, the order and the victims follow from")
 	set.IntVar(&o.Nodes, "nodes", 6, "nodes to start with")
+	set.IntVar(&o.Members, "members", local.DefaultMembers, "members of the catalog: 3 or 5")
+	set.IntVar(&o.Fronts, "fronts", 0, "fronts for the readers to go through: none, or 2 or more")
+	set.BoolVar(&o.Records, "records", false, "have the readers hold a copy of the records, as gateways do")
 	set.Uint64Var(&o.Hashes, "hashes", 1_000_000, "distinct hashes in the base load")
 	set.Float64Var(&o.IngestRate, "ingest-rate", synth.StandardRate, "hashes a second in the stream")
 	set.Float64Var(&o.LookupRate, "rate", 2000, "lookups a second")
 	format := set.String("format", string(index.DefaultFormat), "the cluster's format")
-	count := set.Int("count", len(fault.Scenarios()), "how many scenarios to draw, if none is named")
+	count := set.Int("count", 0, "how many scenarios to draw, if none is named (default all)")
 	list := set.Bool("list", false, "list the scenarios")
 	cmd.RunE = func(cmd *cobra.Command, names []string) (err error) {
 		if *list {
 			table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
-			for _, s := range fault.Scenarios() {
+			for _, s := range o.Scenarios() {
 				fmt.Fprintf(table, "%s\t%s\n", s.Name, s.About)
 			}
 			return table.Flush()
 		}
-		if o.Hashes == 0 || o.IngestRate <= 0 || o.LookupRate <= 0 || *count <= 0 {
+		if o.Hashes == 0 || o.IngestRate <= 0 || o.LookupRate <= 0 || *count < 0 {
 			return errors.New("--hashes, --ingest-rate, --rate and --count must be positive")
+		}
+		if o.Fronts < 0 || o.Fronts == 1 {
+			return errors.New("--fronts must be 0, or at least 2 so that one can fail")
 		}
 		o.Format, err = index.ParseFormat(*format)
 		if err != nil {
 			return err
 		}
-		o.Schedule, err = fault.Named(names...)
+		o.Schedule, err = o.Named(names...)
 		if err != nil {
 			return err
 		}
 		if len(names) == 0 {
-			o.Schedule = fault.Draw(o.Seed, *count)
+			o.Schedule = o.Draw(cmp.Or(*count, len(o.Scenarios())))
 		}
 		return runFaults(cmd, o)
 	}

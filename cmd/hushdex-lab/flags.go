@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/hushdex/hushdex/client"
 	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/synth"
 )
@@ -42,6 +43,10 @@ func (f *clusterFlags) resolve() error {
 		return fmt.Errorf("no cluster is running in %s: %w", f.dir, err)
 	}
 	return json.Unmarshal(data, f)
+}
+
+func addRecordsFlag(set *pflag.FlagSet, mib *int) {
+	set.IntVar(mib, "records-mib", client.GatewayRecordsBytes>>20, "`MiB` for each gateway's copy of the records; 0 keeps none")
 }
 
 // providerFlags describe a workload, and where its providers listen.

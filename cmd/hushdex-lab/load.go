@@ -26,6 +26,7 @@ type loadFlags struct {
 	mix        synth.MixOptions
 	start      int64
 	part       synth.Part
+	recordsMiB int
 	record     string
 }
 
@@ -53,6 +54,7 @@ lines up their seconds.
 	flags.Float64Var(&f.reader.AppShare, "app-share", 0, "`share` of the lookups that come from apps instead")
 	flags.IntVar(&f.reader.Apps, "apps", load.StandardApps, "how many apps there are")
 	flags.StringVar(&f.reader.Relay, "relay", "", "`URL` of a relay for the apps to go through")
+	addRecordsFlag(flags, &f.recordsMiB)
 	flags.Var(&f.part, "part", "take only this share of --rate, --clients and --apps")
 	flags.StringVar(&f.record, "record", "", "write each second's counts to this `file`, for 'hushdex-lab sum'")
 	flags.Float64Var(&f.plan.Rate, "rate", 1000, "lookups a second")
@@ -76,6 +78,7 @@ func (f *loadFlags) run(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
+	f.reader.RecordsBytes = f.recordsMiB << 20
 	reader, err := load.NewReader(f.reader)
 	if err != nil {
 		return err

@@ -89,6 +89,7 @@ type publisher struct {
 	wake     chan struct{} // signalled at each release
 	via      int           // which URL follow asks first
 	requests atomic.Int64  // if it is far
+	withheld sync.RWMutex  // locked while blocks are not to be served
 	// pending holds when each advertisement was released that is not yet
 	// acknowledged. Publishers.mu covers both fields.
 	pending      []time.Time
@@ -174,6 +175,13 @@ func (s *Publishers) URL() string { return s.url.String() }
 // CID returns the CID of an advertisement of this part, building its chain that far.
 func (s *Publishers) CID(ad *Ad) cid.Cid { return s.publishers[ad.Provider.Number].cid(ad.Seq) }
 
+// Withhold makes requests for a provider's blocks wait until serve is called.
+func (s *Publishers) Withhold(p *Provider) (serve func()) {
+	withheld := &s.publishers[p.Number].withheld
+	withheld.Lock()
+	return withheld.Unlock
+}
+
 // head returns the last advertisement that p has released, or nil.
 func (s *Publishers) head(p *publisher) *Ad {
 	if n := s.progress.Ceiling(p.provider) / 2; n > 0 {
@@ -201,6 +209,8 @@ func (s *Publishers) serveBlock(w http.ResponseWriter, r *http.Request) {
 	case p.provider.hangs:
 		<-r.Context().Done()
 	case name != "head":
+		p.withheld.RLock()
+		defer p.withheld.RUnlock()
 		if id, err := cid.Decode(name); err != nil || !p.withBlock(id, send) {
 			http.NotFound(w, r)
 		}

@@ -8,7 +8,7 @@ import (
 const (
 	// Bulky has bulkyProviders providers with bulkyContexts contexts each: as many as one answer carries.
 	bulkyProviders, bulkyContexts = 8, 64
-	bulkyAddressSize              = 250
+	bulkyAddressSize              = 500
 )
 
 func (w *World) planSpecial() {

@@ -83,6 +83,8 @@ type Options struct {
 	// Fronts and AppShare are pointers, since 0 is a choice for each.
 	Fronts   *int
 	AppShare *float64
+	// RecordsMiB is each gateway's room for a copy of the records. 0 is none.
+	RecordsMiB int
 	// Plain leaves out TLS.
 	Plain bool
 	// Cores is how many cores all the servers share, unless ServerCores names them.

@@ -38,7 +38,7 @@ func (r *rig) sample(ctx context.Context) error {
 
 func (r *rig) oneGateway(find []string) (load.Reader, error) {
 	o := r.readerOptions(0)
-	o.Find, o.Gateways = find, 1
+	o.Find, o.Gateways, o.RecordsBytes = find, 1, 0
 	return load.NewReader(o)
 }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -77,6 +76,7 @@ func failover(ctx context.Context, r *rig) (float64, error) {
 	if err != nil {
 		return 0, err
 	}
+	delete(r.report, "bytes_per_lookup") // which has the proxy's too
 	second := func(at time.Time) int { return min(int(at.Sub(t.Start)/time.Second), len(t.Seconds)) }
 	byPhase := map[string]float64{}
 	for i, p := range phases {
@@ -146,8 +146,7 @@ func noCatalog(ctx context.Context, r *rig) (percent float64, err error) {
 	return percent, nil
 }
 
-// withoutCatalog kills every member while nodes hold a change that is not published, and returns the
-// percent of lookups that are then not answered in time. A frozen node keeps the round open until then.
+// withoutCatalog returns the percent of lookups that are not answered in time once the catalog has died during a change.
 func (r *rig) withoutCatalog(ctx context.Context, name string, change synth.Script, rate float64) (float64, error) {
 	if err := r.warm(ctx, rate); err != nil {
 		return 0, err
@@ -156,20 +155,9 @@ func (r *rig) withoutCatalog(ctx context.Context, name string, change synth.Scri
 	if err := errors.Join(r.endStream(ctx), r.chains.Prepare(ctx, change)); err != nil {
 		return 0, err
 	}
-	members, straggler := r.index.cluster.Role(auth.Catalog), r.index.cluster.Role(auth.Node)[0]
-	straggler.Freeze()
-	r.chains.Announce(change)
-	err := sleep(ctx, time.Second)
-	var killing sync.WaitGroup
-	for _, member := range members {
-		killing.Go(member.Kill)
-	}
-	killing.Wait()
-	straggler.Thaw()
-	if err != nil {
+	if err := r.killCatalogDuring(ctx, change); err != nil {
 		return 0, err
 	}
-
 	outage := r.lookUp(ctx, r.reader, load.Plan{Rate: rate, Duration: r.lasting(time.Minute, 12*time.Second)}, synth.MixOptions{})
 	changed := r.world.Huge[0].Entries[0]
 	touched := r.lookUp(ctx, r.reader, load.Plan{Rate: 200, Duration: time.Second / 2},
@@ -182,6 +170,31 @@ func (r *rig) withoutCatalog(ctx context.Context, name string, change synth.Scri
 	}
 	r.Log.Info("ran without the catalog", "during", name, "missed_percent", round(missed))
 	return missed, cmp.Or(outage.FirstWrong, touched.FirstWrong, r.watched(ctx, func(ctx context.Context) error {
-		return cmp.Or(revive(ctx, members), r.index.cluster.WaitReady(ctx), r.chains.Wait(ctx, change))
+		return cmp.Or(revive(ctx, r.index.cluster.Role(auth.Catalog)), r.index.cluster.WaitReady(ctx), r.chains.Wait(ctx, change))
 	}))
+}
+
+// killCatalogDuring kills every member at the worst moment: the nodes have a change and expect its
+// publication, and cannot tell whether it came. That usually lasts a few milliseconds. Here a frozen
+// node holds the round until the followers are dead, so the leader proposes what cannot commit.
+func (r *rig) killCatalogDuring(ctx context.Context, change synth.Script) error {
+	leader, err := r.leader(ctx)
+	if err != nil {
+		return err
+	}
+	straggler := r.index.cluster.Role(auth.Node)[0]
+	serve := r.chains.Withhold(change[0].Provider) // until the rounds of the announce itself are over
+	r.chains.Announce(change)
+	err = sleep(ctx, time.Second)
+	straggler.Freeze()
+	serve()
+	err = cmp.Or(err, sleep(ctx, 500*time.Millisecond))
+	for _, member := range r.index.cluster.Role(auth.Catalog) {
+		if member != leader {
+			member.Kill()
+		}
+	}
+	straggler.Thaw()
+	defer leader.Kill()
+	return cmp.Or(err, sleep(ctx, 500*time.Millisecond))
 }

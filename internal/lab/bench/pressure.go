@@ -14,7 +14,7 @@ import (
 )
 
 // bulkySize leaves room in the largest advertisement for its other fields.
-const bulkySize = min(ledger.MaxAdSize*15/16, 128*250)
+const bulkySize = ledger.MaxAdSize * 15 / 16
 
 var illBehaved = load.Neighbours{Stalling: 1000, Deaf: 1000, Greedy: 16}
 
@@ -53,6 +53,7 @@ func neighbours(ctx context.Context, r *rig) (float64, error) {
 	if err != nil {
 		return 0, err
 	}
+	delete(r.report, "bytes_per_lookup") // which has the neighbours' too
 	r.report["peak_memory_mib"], r.report["unanswered"] = peak, t.Total.Unanswered()
 	if err := r.index.intact(); err != nil {
 		return 0, err

@@ -153,7 +153,7 @@ func (r *rig) save() error {
 func (r *rig) readerOptions(appShare float64) load.ReaderOptions {
 	return load.ReaderOptions{
 		Protocol: r.reads, Find: r.index.find, Providers: r.index.providers, Candidates: r.Candidates,
-		Gateways: r.Gateways, Apps: r.Apps, AppShare: appShare, Relay: r.relay,
+		Gateways: r.Gateways, Apps: r.Apps, AppShare: appShare, Relay: r.relay, RecordsBytes: r.RecordsMiB << 20,
 	}
 }
 

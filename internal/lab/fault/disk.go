@@ -87,19 +87,24 @@ func rollBack(t *trial, p *local.Process) {
 	restore()
 }
 
-// rollBackQuorum leaves one member as the only holder of what was acknowledged last,
-// and keeps it away. The other two are a majority, and must not act as one.
+// rollBackQuorum leaves a minority as the only holders of what was acknowledged last,
+// and keeps them away. The others are a majority, and must not act as one.
 func rollBackQuorum(t *trial) {
 	leader := t.leader()
 	others := without(t.cluster.Role(catalog), leader)
-	t.kill(others[0])
+	lagging, holders := others[:len(others)/2], others[len(others)/2:]
+	t.kill(lagging...)
 	restore := t.snapshot(leader, leader)
 	leader.Thaw()
 	t.endure()
-	t.freeze(others[1])
+	for _, p := range holders {
+		t.freeze(p)
+	}
 	restore()
 	t.restart(leader)
-	t.restart(others[0])
+	for _, p := range lagging {
+		t.restart(p)
+	}
 	t.hold(2 * pastLease)
 }
 

@@ -83,11 +83,11 @@ func (n *network) interpose(p *local.Process) error {
 	context.AfterFunc(n.life, func() { listener.Close() })
 	n.running.Go(func() {
 		for {
-			front, err := listener.Accept()
+			outer, err := listener.Accept()
 			if err != nil {
 				return
 			}
-			n.running.Go(func() { n.carry(front, p, behind) })
+			n.running.Go(func() { n.carry(outer, p, behind) })
 		}
 	})
 	return nil
@@ -101,22 +101,22 @@ func (n *network) cut(cuts func(flow) bool) {
 	n.cuts, n.changed = cuts, make(chan struct{})
 }
 
-func (n *network) carry(front net.Conn, p *local.Process, behind string) {
-	defer front.Close()
+func (n *network) carry(outer net.Conn, p *local.Process, behind string) {
+	defer outer.Close()
 	back, err := net.Dial("tcp", behind)
 	if err != nil {
 		return
 	}
 	ctx, hangUp := context.WithCancel(n.life)
-	context.AfterFunc(ctx, func() { front.Close(); back.Close() })
+	context.AfterFunc(ctx, func() { outer.Close(); back.Close() })
 	// Finding the dialler is slow, so it waits for the first cut.
-	dialler := sync.OnceValue(func() *local.Process { return n.owner(front.RemoteAddr(), front.LocalAddr()) })
+	dialler := sync.OnceValue(func() *local.Process { return n.owner(outer.RemoteAddr(), outer.LocalAddr()) })
 	n.running.Go(func() {
 		defer hangUp()
-		n.pump(ctx, back, front, func() flow { return flow{dialler(), p, dialler()} })
+		n.pump(ctx, back, outer, func() flow { return flow{dialler(), p, dialler()} })
 	})
 	defer hangUp()
-	n.pump(ctx, front, back, func() flow { return flow{p, dialler(), dialler()} })
+	n.pump(ctx, outer, back, func() flow { return flow{p, dialler(), dialler()} })
 }
 
 // pump copies until src ends, and waits whenever the flow is cut.

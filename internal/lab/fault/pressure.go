@@ -79,7 +79,7 @@ func (t *trial) ingest(script synth.Script) {
 // overload's flood is checked, but too large to record.
 func overload(t *trial) {
 	nodes := t.cluster.Role(node)
-	reader, err := load.NewReader(load.ReaderOptions{Protocol: load.Prefix, Find: t.cluster.URLs(node), Gateways: 4})
+	reader, err := t.newReader(t.cluster.PublicURLs(), 4)
 	t.must(err)
 	if err != nil {
 		return
@@ -108,7 +108,7 @@ func overload(t *trial) {
 	if flood.FirstFailure != nil {
 		t.fail(fmt.Errorf("a lookup was neither answered nor refused: %w", flood.FirstFailure))
 	}
-	for _, p := range nodes {
+	for _, p := range t.servers() {
 		used, err := t.metric(t.ctx, p, heapBytes)
 		t.must(err)
 		if used > memoryLimit {

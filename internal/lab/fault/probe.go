@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	catalog, ingest, node = auth.Catalog, auth.Ingest, auth.Node
+	catalog, ingest, node, front = auth.Catalog, auth.Ingest, auth.Node, local.Front
 
 	logFirst    = "hushdex_catalog_log_first"
 	storeBytes  = "hushdex_node_disk_bytes"

@@ -11,12 +11,6 @@ import (
 // minorityFaults are those that the cluster must serve through.
 func minorityFaults() []Scenario {
 	anyone := []victim{aNode, aWorker, aFollower, theLeader}
-	survive := func(harm func(*trial, *local.Process)) func(*trial, *local.Process) {
-		return func(t *trial, p *local.Process) {
-			harm(t, p)
-			t.endure()
-		}
-	}
 	cut := func(how string, cuts func(flow, *local.Process) bool) func(*trial, *local.Process) {
 		return func(t *trial, p *local.Process) {
 			t.note("cut %s %s", how, p.Name)
@@ -54,6 +48,31 @@ func minorityFaults() []Scenario {
 			{Name: "flap", About: "kill, freeze and cut off processes at random, without waiting for recovery", run: flap},
 		},
 	)
+}
+
+// frontFaults need a second front to turn to.
+func frontFaults() []Scenario {
+	return slices.Concat(
+		against("kill", "kill %s", survive(func(t *trial, p *local.Process) { t.kill(p) }), aFront),
+		against("freeze", "freeze %s", survive((*trial).freeze), aFront),
+		against("isolate", "cut off %s from the cluster, but not from readers", survive(func(t *trial, p *local.Process) { t.split(p) }), aFront),
+		against("lag", "delay all that %s is sent by up to 200 ms", lag, aFront),
+		against("wipe", "kill %s, and start it with an empty disk", wipe, aFront),
+		against("roll-back", "kill %s, and start it with an earlier copy of its disk", rollBack, aFront),
+	)
+}
+
+var twoMembers = Scenario{Name: "kill-two-members", About: "kill the leader and another of five members", run: func(t *trial) {
+	t.kill(t.leader(), aFollower.choose(t))
+	t.endure()
+}}
+
+// survive requires service while a harm lasts.
+func survive(harm func(*trial, *local.Process)) func(*trial, *local.Process) {
+	return func(t *trial, p *local.Process) {
+		harm(t, p)
+		t.endure()
+	}
 }
 
 // outages are the faults that may stop service, though only with explicit errors.

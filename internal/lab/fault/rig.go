@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hushdex/hushdex/client"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/lab/check"
 	"github.com/hushdex/hushdex/internal/lab/load"
@@ -40,9 +41,13 @@ type Options struct {
 	// Binary is the hushdex program. Dir must not hold a cluster yet.
 	Binary, Dir string
 	// Seed fixes the workload and each scenario's victims.
-	Seed   uint64
-	Nodes  int
-	Format index.Format
+	Seed  uint64
+	Nodes int
+	// Members is the catalog's size, if not the default. With Fronts, the reader that knows every node knows every front instead.
+	Members, Fronts int
+	// Records has every reader hold a copy of the records, as a gateway does.
+	Records bool
+	Format  index.Format
 	// Hashes is the size of the base load. The rates are per second.
 	Hashes                 uint64
 	IngestRate, LookupRate float64
@@ -75,7 +80,7 @@ type rig struct {
 	anyNode load.Find
 
 	mu sync.Mutex
-	// through has a reader for each node that knows only that node.
+	// through has a reader for each node and front that knows only that one.
 	through map[*local.Process]load.Find
 	// undo is run backwards at the end.
 	undo []func()
@@ -129,7 +134,7 @@ func (r *rig) start(ctx context.Context) (err error) {
 	starting, cancel := context.WithTimeout(ctx, Bound)
 	defer cancel()
 	r.cluster, err = local.Start(starting, local.Options{
-		Binary: r.Binary, Dir: r.Dir, Nodes: r.Nodes, Format: r.Format,
+		Binary: r.Binary, Dir: r.Dir, Nodes: r.Nodes, Members: r.Members, Fronts: r.Fronts, Format: r.Format,
 		Prepare: func(p *local.Process) {
 			if err := r.network.interpose(p); err != nil {
 				r.Log.Error("cannot put a proxy before a process", "name", p.Name, "error", err)
@@ -155,11 +160,11 @@ func (r *rig) start(ctx context.Context) (err error) {
 	}
 	r.undo = append(r.undo, func() { r.publishers.Close() })
 	r.checker = check.New(r.publishers.Progress(), check.Options{})
-	r.anyNode, err = r.connect("any", r.cluster.URLs(node)...)
+	r.anyNode, err = r.connect("any", r.cluster.PublicURLs()...)
 	if err != nil {
 		return err
 	}
-	if err := r.watch(r.cluster.Role(node)); err != nil {
+	if err := r.watch(r.servers()); err != nil {
 		return err
 	}
 	r.Log.Info("loading", "hashes", r.Hashes, "dir", r.Dir)
@@ -201,9 +206,22 @@ func (r *rig) watch(nodes []*local.Process) error {
 	return nil
 }
 
+// servers returns the processes that answer lookups.
+func (r *rig) servers() []*local.Process {
+	return slices.Concat(r.cluster.Role(node), r.cluster.Role(front))
+}
+
+func (r *rig) newReader(urls []string, gateways int) (load.Reader, error) {
+	o := load.ReaderOptions{Protocol: load.Prefix, Find: urls, Gateways: gateways, OnlyGivenURLs: len(urls) == 1}
+	if r.Records {
+		o.RecordsBytes = client.GatewayRecordsBytes
+	}
+	return load.NewReader(o)
+}
+
 // connect returns a reader whose lookups are recorded and checked.
 func (r *rig) connect(name string, urls ...string) (load.Find, error) {
-	reader, err := load.NewReader(load.ReaderOptions{Protocol: load.Prefix, Find: urls, Gateways: 1, OnlyGivenURLs: len(urls) == 1})
+	reader, err := r.newReader(urls, 1)
 	if err != nil {
 		return nil, err
 	}

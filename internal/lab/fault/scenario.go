@@ -22,19 +22,26 @@ type Scenario struct {
 	needs func(*synth.Config)
 }
 
-// Scenarios returns every scenario.
-func Scenarios() []Scenario {
-	return slices.Concat(minorityFaults(), outages, diskFaults(), pressures, changes)
+// Scenarios returns every scenario that the cluster has the processes for.
+func (o Options) Scenarios() []Scenario {
+	all := slices.Concat(minorityFaults(), outages, diskFaults(), pressures, changes)
+	if o.Fronts > 0 {
+		all = append(all, frontFaults()...)
+	}
+	if o.Members > local.DefaultMembers {
+		all = append(all, twoMembers)
+	}
+	return all
 }
 
 // Named returns the scenarios with the given names, in that order.
-func Named(names ...string) ([]Scenario, error) {
-	all := Scenarios()
+func (o Options) Named(names ...string) ([]Scenario, error) {
+	all := o.Scenarios()
 	var schedule []Scenario
 	for _, name := range names {
 		i := slices.IndexFunc(all, func(s Scenario) bool { return s.Name == name })
 		if i < 0 {
-			return nil, fmt.Errorf("there is no scenario %q", name)
+			return nil, fmt.Errorf("there is no scenario %q for this cluster", name)
 		}
 		schedule = append(schedule, all[i])
 	}
@@ -42,10 +49,10 @@ func Named(names ...string) ([]Scenario, error) {
 }
 
 // Draw returns n scenarios in an order that the seed fixes. None comes twice before all have come once.
-func Draw(seed uint64, n int) (schedule []Scenario) {
-	rng := rand.New(rand.NewPCG(seed, 0))
+func (o Options) Draw(n int) (schedule []Scenario) {
+	rng := rand.New(rand.NewPCG(o.Seed, 0))
 	for len(schedule) < n {
-		all := Scenarios()
+		all := o.Scenarios()
 		rng.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
 		schedule = append(schedule, all...)
 	}
@@ -61,6 +68,7 @@ type victim struct {
 var (
 	aNode     = victim{"node", "a node", func(t *trial) *local.Process { return pick(t, t.groupOfAny()) }}
 	aWorker   = victim{"worker", "a worker", func(t *trial) *local.Process { return pick(t, t.cluster.Role(ingest)) }}
+	aFront    = victim{"front", "a front", func(t *trial) *local.Process { return pick(t, t.cluster.Role(front)) }}
 	theLeader = victim{"leader", "the catalog's leader", (*trial).leader}
 	aFollower = victim{"follower", "a member that does not lead", func(t *trial) *local.Process {
 		return pick(t, without(t.cluster.Role(catalog), t.leader()))

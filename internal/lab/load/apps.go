@@ -4,9 +4,11 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/url"
@@ -68,7 +70,7 @@ type appLookup struct {
 	done     func(check.Answer, error)
 }
 
-// NewApps connects count apps in the background. They spread evenly over the URLs, as the
+// NewApps returns apps that are not yet connected. They spread evenly over the URLs, as the
 // addresses behind one name would spread them, and move to the next when theirs is gone.
 // With a relay, each lookup is sealed on its own and all connections go there.
 func NewApps(o ReaderOptions) (*Apps, error) {
@@ -85,21 +87,16 @@ func NewApps(o ReaderOptions) (*Apps, error) {
 	}
 	a.urls = urls
 	a.life, a.end = context.WithCancel(context.Background())
-	for i := range a.count {
-		a.running.Go((&app{Apps: a, turn: i}).run)
-	}
 	return a, nil
 }
 
-// Ready waits until every app is connected, and learns the index's size.
+// Ready learns the index's size and key, connects every app and waits for that. Call it once.
 func (a *Apps) Ready(ctx context.Context) error {
-	for a.connected.Load() < int64(a.count) {
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("%d of %d apps are connected: %w", a.connected.Load(), a.count, *cmp.Or(a.lastErr.Load(), new(ctx.Err())))
-		case <-time.After(20 * time.Millisecond):
-		}
+	layout, err := FetchLayout(ctx, a.find)
+	if err != nil {
+		return err
 	}
+	a.keys.Store(layout.Keys)
 	if a.relayed {
 		pin, _, err := ohttp.FetchPin(ctx, http.DefaultTransport, a.find+ohttp.GatewayPath)
 		if err != nil {
@@ -107,9 +104,17 @@ func (a *Apps) Ready(ctx context.Context) error {
 		}
 		a.key = pin.Key
 	}
-	layout, err := FetchLayout(ctx, a.find)
-	a.keys.Store(layout.Keys)
-	return err
+	for i := range a.count {
+		a.running.Go((&app{Apps: a, turn: i}).run)
+	}
+	for a.connected.Load() < int64(a.count) {
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%d of %d apps are connected: %w", a.connected.Load(), a.count, *cmp.Or(a.lastErr.Load(), new(ctx.Err())))
+		case <-time.After(20 * time.Millisecond):
+		}
+	}
+	return nil
 }
 
 // Find gives the lookup to the app that has been idle longest. If all are busy, it waits for one.
@@ -142,7 +147,7 @@ type app struct {
 
 func (p *app) run() {
 	for p.life.Err() == nil {
-		if err := p.connect(); err != nil {
+		if err := p.arrive(); err != nil {
 			p.lastErr.Store(&err)
 			p.turn++
 			time.Sleep(100 * time.Millisecond)
@@ -158,6 +163,19 @@ func (p *app) run() {
 		p.connected.Add(-1)
 	}
 	p.disconnect()
+}
+
+// arrive connects and makes a first lookup, which does not count. Servers soon close a connection that never had one.
+func (p *app) arrive() error {
+	if err := p.connect(); err != nil {
+		return err
+	}
+	l := appLookup{deadline: time.Now().Add(timeout)}
+	binary.BigEndian.PutUint64(l.hash[:], rand.Uint64())
+	if _, err := p.lookUp(l); p.conn == nil {
+		return cmp.Or(err, ErrDisconnected)
+	}
+	return nil
 }
 
 func (p *app) connect() (err error) {

@@ -54,6 +54,8 @@ type ReaderOptions struct {
 	// AppShare of the lookups come from Apps apps, or StandardApps, instead of gateways.
 	AppShare float64
 	Apps     int
+	// RecordsBytes is the client's option of that name, for each gateway.
+	RecordsBytes int
 	// Relay, if set, is the URL of the Oblivious HTTP relay that the apps go through.
 	Relay string
 	// OnlyGivenURLs is the client's option of that name.
@@ -79,14 +81,16 @@ func NewReader(o ReaderOptions) (Reader, error) {
 		}
 		return r, nil
 	case Prefix, Exact:
-		var r nativeReader
+		r := nativeReader{holding: o.RecordsBytes > 0}
 		for range cmp.Or(o.Gateways, StandardGateways) {
-			c, err := client.New(o.Find, client.Options{Exact: o.Protocol == Exact, Candidates: o.Candidates, OnlyGivenURLs: o.OnlyGivenURLs})
+			c, err := client.New(o.Find, client.Options{
+				Exact: o.Protocol == Exact, Candidates: o.Candidates, OnlyGivenURLs: o.OnlyGivenURLs, RecordsBytes: o.RecordsBytes,
+			})
 			if err != nil {
 				r.Close()
 				return nil, err
 			}
-			r = append(r, c)
+			r.clients = append(r.clients, c)
 		}
 		return r, nil
 	}
@@ -138,12 +142,40 @@ func (m *mixedReader) Close() {
 }
 
 // A nativeReader gives each lookup to one of its clients, at random.
-type nativeReader []*client.Client
+type nativeReader struct {
+	clients []*client.Client
+	holding bool // records
+}
 
-func (nativeReader) Ready(context.Context) error { return nil }
+// copyStalled is how long the copies of the records may stay as they are before Ready takes them for
+// finished. They never get complete if the index has more than fits, or is too old to hand them out.
+const copyStalled = 5 * time.Second
+
+// Ready waits for the clients' copies of the records.
+func (r nativeReader) Ready(ctx context.Context) error {
+	for most, grew := 0, time.Now(); r.holding && time.Since(grew) < copyStalled; {
+		total, complete := 0, true
+		for _, c := range r.clients {
+			bytes, whole := c.RecordsHeld()
+			total, complete = total+bytes, complete && whole
+		}
+		if complete {
+			break
+		}
+		if total > most+most/1000 { // more than the stream adds
+			most, grew = total, time.Now()
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("wait for the gateways' copies of the records: %w", context.Cause(ctx))
+		case <-time.After(50 * time.Millisecond):
+		}
+	}
+	return nil
+}
 
 func (r nativeReader) Find(hash []byte, done func(check.Answer, error)) {
-	r[rand.IntN(len(r))].FindAsync(hash, func(records []client.Record, err error) {
+	r.clients[rand.IntN(len(r.clients))].FindAsync(hash, func(records []client.Record, err error) {
 		switch {
 		case errors.Is(err, client.ErrOverloaded), errors.Is(err, client.ErrUnavailable):
 			err = refusal{err}
@@ -161,7 +193,7 @@ func (r nativeReader) Find(hash []byte, done func(check.Answer, error)) {
 }
 
 func (r nativeReader) Close() {
-	for _, c := range r {
+	for _, c := range r.clients {
 		c.Close()
 	}
 }
