@@ -28,6 +28,7 @@ func (w *World) planSpecial() {
 	for _, ad := range w.Far {
 		ad.Provider.far = true
 	}
+	w.Burst = w.planSeries(w.role("burst"), 1, int(min(c.Burst, 1)), w.own(burstHashes), Hash(c.Burst), 0, false)
 	if c.Bulky > 0 {
 		w.planBulky()
 	}

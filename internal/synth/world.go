@@ -42,6 +42,8 @@ type Config struct {
 	// Stream and Huge are the lengths of those scripts, in hashes.
 	Stream uint64 `json:"stream,omitempty"`
 	Huge   uint64 `json:"huge,omitempty"`
+	// Burst is the length of that script, in hashes.
+	Burst uint64 `json:"burst,omitempty"`
 	// HugeMoves asks for the script HugeMove.
 	HugeMoves bool `json:"huge_moves,omitempty"`
 	// Bulky asks for that script, with about so many bytes of addresses in each context's record.
@@ -78,6 +80,7 @@ type World struct {
 	Fresh        Script // advertisements of 10,000 hashes, to play one at a time
 	Crowd        Script // puts the hash Crowded in one context after another
 	Far          Script // like Replay, from a publisher that is FarRoundTrip away and fails now and then
+	Burst        Script // one advertisement
 	Bulky        Script // contexts with large records
 	BulkyRemoval Script // removes them
 	Hanging      Script // one advertisement each from publishers that never answer
@@ -188,6 +191,7 @@ const (
 	Absent
 
 	farHashes   = replayHashes + 1<<47
+	burstHashes = churnHashes + 1<<47
 	bulkyHashes = freshHashes + 1<<47
 )
 

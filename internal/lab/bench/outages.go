@@ -119,35 +119,35 @@ func (r *rig) leader(ctx context.Context) (*local.Process, error) {
 	}
 }
 
-// noCatalog takes the catalog away three times: during a round that adds a context of a
-// million hashes, one that changes its provider's address, and one that removes it.
-func noCatalog(ctx context.Context, r *rig) (percent float64, err error) {
-	if err := r.startOwn(ctx, synth.Config{Huge: min(r.Hashes/64, 1_000_000), HugeMoves: true}); err != nil {
+// noCatalog takes the catalog away three times: during the largest advertisement of new hashes,
+// a change of address of a provider with a 64th of all hashes, and the removal of those.
+func noCatalog(ctx context.Context, r *rig) (float64, error) {
+	// A round holds about a 2,048th of the full index. A quick one is so small that a round would touch a quarter of its buckets.
+	c := synth.Config{Burst: sized(r, 1_000_000, max(r.Hashes/2048, 1)), Huge: max(r.Hashes/64, 1), HugeMoves: true}
+	if err := r.startOwn(ctx, c); err != nil {
+		return 0, err
+	}
+	w := r.world
+	if err := r.load(ctx, w.Huge); err != nil {
 		return 0, err
 	}
 	rate, err := r.heldRate(ctx)
 	if err != nil {
 		return 0, err
 	}
-	w := r.world
-	r.report["changed_hashes"] = w.Huge.Hashes()
-	for i, round := range []struct {
-		name   string
-		script synth.Script
-	}{{"additions", w.Huge}, {"change_of_address", w.HugeMove}, {"removal", w.HugeRemoval}} {
-		missed, err := r.withoutCatalog(ctx, round.name, round.script, rate/2)
-		if err != nil {
-			return 0, fmt.Errorf("%s: %w", round.name, err)
-		}
-		if i == 0 {
-			percent = missed
-		}
+	percent, err := r.withoutCatalog(ctx, "additions", w.Burst, w.Burst, rate/2)
+	if err == nil {
+		_, err = r.withoutCatalog(ctx, "change_of_address", w.HugeMove, w.Huge, rate/2)
 	}
-	return percent, nil
+	if err == nil {
+		_, err = r.withoutCatalog(ctx, "removal", w.HugeRemoval, w.Huge, rate/2)
+	}
+	return percent, err
 }
 
-// withoutCatalog returns the percent of lookups that are not answered in time once the catalog has died during a change.
-func (r *rig) withoutCatalog(ctx context.Context, name string, change synth.Script, rate float64) (float64, error) {
+// withoutCatalog returns the percent of lookups that are not answered in time once the catalog has
+// died during a change, which bears on the hashes of touches.
+func (r *rig) withoutCatalog(ctx context.Context, name string, change, touches synth.Script, rate float64) (float64, error) {
 	if err := r.warm(ctx, rate); err != nil {
 		return 0, err
 	}
@@ -159,12 +159,12 @@ func (r *rig) withoutCatalog(ctx context.Context, name string, change synth.Scri
 		return 0, err
 	}
 	outage := r.lookUp(ctx, r.reader, load.Plan{Rate: rate, Duration: r.lasting(time.Minute, 12*time.Second)}, synth.MixOptions{})
-	changed := r.world.Huge[0].Entries[0]
+	changed := touches[0].Entries[0]
 	touched := r.lookUp(ctx, r.reader, load.Plan{Rate: 200, Duration: time.Second / 2},
 		synth.MixOptions{OneKey: 1, Key: changed.First, Spread: uint64(changed.End - changed.First)})
 	missed := 100 * (1 - float64(outage.Total.Timely)/float64(outage.Total.Offered))
 	r.report[name] = map[string]any{
-		"percent": round(missed), "lookups": outage,
+		"percent": round(missed), "lookups": outage, "changed_hashes": touches.Hashes(),
 		// If none of these is refused, the nodes had nothing in doubt and the kill missed the round.
 		"changed_hashes_refused_percent": round(100 * float64(touched.Total.Unanswered()) / float64(touched.Total.Offered)),
 	}

@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
@@ -62,6 +63,43 @@ func TestHeld(t *testing.T) {
 				t.Errorf("Held = %v, want %q", err, c.reason)
 			}
 		})
+	}
+}
+
+// Each of two machines holds its rate alone or does not, and only the sum says what readers as a whole got.
+func TestSumJudgesAllReadersTogether(t *testing.T) {
+	fast := simulate(t, Plan{Rate: 3000, Duration: 20 * time.Second}, stall(0, 0))
+	slow := simulate(t, Plan{Rate: 1000, Duration: 20 * time.Second}, stall(15*time.Second, 200*time.Millisecond))
+	stored := func(r *Result) (record Record) {
+		data, err := json.Marshal(r.Record())
+		if err := errors.Join(err, json.Unmarshal(data, &record)); err != nil {
+			t.Fatal(err)
+		}
+		return record
+	}
+	if alone, err := Sum([]Record{stored(slow)}); err != nil || alone.Held(1) == nil || alone.Total != slow.Total {
+		t.Errorf("a run changed by being stored: %v", err)
+	}
+	sum, err := Sum([]Record{stored(fast), stored(slow)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if sum.Rate != 4000 || sum.Total.Offered != 80_000 || sum.Seconds[15].Slow != slow.Total.Slow || sum.Held(1) != nil || WorstP99(sum.Seconds) < 150*time.Millisecond {
+		t.Errorf("%d lookups, %d slow in second 15, worst p99 %v, held: %v", sum.Total.Offered, sum.Seconds[15].Slow, WorstP99(sum.Seconds), sum.Held(1))
+	}
+	later := stored(fast)
+	later.Start++
+	if _, err := Sum([]Record{stored(slow), later}); err == nil {
+		t.Error("runs of different seconds were added up")
+	}
+}
+
+func TestOnlyFailuresAreExcused(t *testing.T) {
+	errs := []error{nil, ErrDisconnected, ErrRefused, ErrWrong}
+	r := simulate(t, Plan{Rate: 400, Duration: time.Second, Excuse: func(error) bool { return true }},
+		func(n int64, _ time.Duration) error { return errs[n%4] })
+	if got := r.Total; got.Offered != 300 || got.Excused != 100 || got.Refused != 100 || got.Wrong != 100 {
+		t.Errorf("%d offered, %d excused, %d refused, %d wrong", got.Offered, got.Excused, got.Refused, got.Wrong)
 	}
 }
 
