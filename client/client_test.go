@@ -152,8 +152,34 @@ func TestPrefixFollowsAGrowingIndex(t *testing.T) {
 		}
 	}, 0, 1, 2)
 	x.wantTruth(x.client(0, Options{}), 1)
-	if _, err := x.client(0, Options{MaxPrefixBits: 7}).Find(t.Context(), hash(1)); !errors.Is(err, ErrTooLarge) {
-		t.Errorf("past the cap: %v", err)
+	x.take()
+	x.wantTruth(x.client(0, Options{MaxPrefixBits: 7}), 1)
+	halves := map[byte]bool{}
+	for _, r := range x.take() {
+		if q := r.queries[0]; q.Bits > 7 {
+			halves[q.Key[0]] = true
+		}
+	}
+	if !halves[key(1)[0]] || !halves[key(1)[0]^1] {
+		t.Errorf("past the cap, it asked for %v and not for both halves", halves)
+	}
+}
+
+// inParts refuses every prefix of under 10 bits, as if a provider had crowded each bucket.
+func inParts(x *fakeIndex, w http.ResponseWriter, _ *http.Request, q []lookup.Query) {
+	if len(q) > 0 && q[0].Bits < 10 {
+		x.send(w, refused(q, lookup.TooLarge))
+	} else {
+		x.send(w, honest(q))
+	}
+}
+
+func TestACrowdedBucketComesInParts(t *testing.T) {
+	x := newFakeIndex(t)
+	x.fail(inParts, 0, 1, 2)
+	c := x.client(0, Options{})
+	for _, i := range []int{0, 1, 2, 3, 4, 5, stored} {
+		x.wantTruth(c, i)
 	}
 }
 
@@ -183,11 +209,12 @@ func TestTrafficIsTheSameForAWholeBucket(t *testing.T) {
 		})
 	}
 	servers := map[string]responder{
-		"honest":             touchHashZero(func(*lookup.Entry) {}),
-		"damages one":        touchHashZero(func(e *lookup.Entry) { e.Value = make([]byte, 16) }),
-		"says one has more":  touchHashZero(func(e *lookup.Entry) { e.More = true }),
-		"names one not held": touchHashZero(func(e *lookup.Entry) { e.Generation = 99 }),
-		"bucket is too full": refuse(lookup.TooLarge),
+		"honest":                touchHashZero(func(*lookup.Entry) {}),
+		"damages one":           touchHashZero(func(e *lookup.Entry) { e.Value = make([]byte, 16) }),
+		"says one has more":     touchHashZero(func(e *lookup.Entry) { e.More = true }),
+		"names one not held":    touchHashZero(func(e *lookup.Entry) { e.Generation = 99 }),
+		"bucket is too full":    refuse(lookup.TooLarge),
+		"bucket comes in parts": inParts,
 	}
 	for name, fault := range faults {
 		servers[name] = fault.respond

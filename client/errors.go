@@ -17,7 +17,7 @@ var (
 	ErrUnavailable = route.ErrUnavailable
 	// ErrTooLarge means that the answer is past the protocol's limits. Ask for
 	// fewer candidates, allow a longer prefix, or leave AllContexts off.
-	ErrTooLarge = fmt.Errorf("the answer would exceed %d candidates or %d MiB", lookup.MaxCandidates, lookup.MaxFrameSize>>20)
+	ErrTooLarge = fmt.Errorf("the answer would exceed %d MiB, or is meant for over %d candidates", lookup.MaxFrameSize>>20, lookup.MaxCandidates)
 	// ErrBadAnswer means that the server's answer is malformed, or holds an entry for this hash that does not open.
 	ErrBadAnswer = errors.New("the index gave a damaged or forged answer")
 	// ErrStalePin means that the index has retired the key in Options.Pin, or never had it.

@@ -26,7 +26,10 @@ type call struct {
 	room     [34]byte // holds the usual hash
 
 	first   route.Call[lookup.Query]
+	asked   lookup.Query
 	resized bool
+	// split is set if this call is for one part of another's bucket.
+	split *split
 }
 
 func newLookup(c *Client, hash []byte, all bool, done func([]Record, error)) *call {
@@ -59,12 +62,11 @@ func (l *call) query(bits uint8) lookup.Query {
 	return lookup.Query{Key: index.Bucket(l.key, int(bits)).First, Bits: bits, All: l.all}
 }
 
-func (l *call) start() { l.send(&l.first) }
+func (l *call) start() { l.send(&l.first, l.query(l.client.prefixBits())) }
 
-// send asks for the bucket that suits the index's present size.
-func (l *call) send(routed *route.Call[lookup.Query]) {
+func (l *call) send(routed *route.Call[lookup.Query], q lookup.Query) {
 	c := l.client
-	routed.Query = l.query(c.prefixBits())
+	routed.Query, l.asked = q, q
 	routed.Slot, routed.Deadline, routed.Caller = routed.Query.Key.Slot(), l.deadline, l
 	c.router.Start(routed)
 }
@@ -72,6 +74,9 @@ func (l *call) send(routed *route.Call[lookup.Query]) {
 // open ends the lookup with its bucket. An entry that does not open is final:
 // a retry would tell a server that damages one candidate which one was wanted.
 func (l *call) open(found *candidates, room *[]lookup.Entry) {
+	if l.split != nil {
+		l.split.askNext()
+	}
 	entries, err := found.of(l.key, room)
 	if err != nil {
 		l.finish(nil, fmt.Errorf("%w: %w", ErrBadAnswer, err))
@@ -81,13 +86,14 @@ func (l *call) open(found *candidates, room *[]lookup.Entry) {
 }
 
 // tooLarge asks again if the index has grown since the prefix was cut, as the refusal itself has just said.
+// Otherwise the bucket itself is crowded.
 func (l *call) tooLarge() {
-	if l.resized || l.client.prefixBits() <= l.first.Query.Bits {
+	if bits := l.client.prefixBits(); !l.resized && bits > l.asked.Bits {
+		l.resized = true
+		l.send(new(route.Call[lookup.Query]), l.query(bits))
+	} else if !l.halve() {
 		l.finish(nil, ErrTooLarge)
-		return
 	}
-	l.resized = true
-	l.send(new(route.Call[lookup.Query]))
 }
 
 // Fail implements route.Caller.

@@ -37,9 +37,10 @@ const (
 	MaxRequestSize = 3 + maxHeldSize + MaxQueries*(1+index.KeySize)
 	// MaxCandidates is how many keys a prefix may be meant to cover. A bucket that happens to hold more is still served.
 	MaxCandidates = 1 << 14
-	// Unless all are asked for, a key's answer carries the newest contexts of each provider, up to MaxContexts
-	// and while their records come to MaxContextsSize at most. Past those it carries the newest of each class.
-	MaxContexts     = 64
+	// MaxContexts bounds the newest contexts of one provider that a key's answer carries unless
+	// all are asked for. Past them it carries only the newest of each class.
+	MaxContexts = 64
+	// MaxContextsSize bounds the records of those newest contexts.
 	MaxContextsSize = 32 << 10
 )
 
