@@ -58,11 +58,11 @@ type transfer struct {
 	readAt index.Position
 	size   int
 
-	// pages, of pagesSize bytes, are those that are in no parcel yet.
+	// pages, of pagesSize bytes, are those that are not imported yet.
 	pages     [][]byte
 	pagesSize int
 	importing bool
-	parcels   []store.Parcel
+	imports   []store.Import
 }
 
 func (t *transfer) written() bool { return t.fetched && len(t.pages) == 0 }
@@ -160,9 +160,9 @@ func (c *entriesCopy) declined(l *lane) {
 func (r *Replica) importTransfer(t *transfer) {
 	d, span, pages := r.disk, t.span, t.pages
 	t.importing = true
-	var parcel store.Parcel
+	var imported store.Import
 	r.job(importQueue, func(store.View) (err error) {
-		parcel, err = d.store.Import(span, pages)
+		imported, err = d.store.Import(span, pages)
 		return err
 	}, func(err error) {
 		t.importing = false
@@ -171,14 +171,14 @@ func (r *Replica) importTransfer(t *transfer) {
 			for i := range d.lanes {
 				d.lanes[i].askAt = max(d.lanes[i].askAt, r.env.Now()+diskRetry)
 			}
-		} else if parcel != nil {
-			t.parcels = append(t.parcels, parcel)
+		} else if imported != nil {
+			t.imports = append(t.imports, imported)
 		}
 		t.pages, t.pagesSize = nil, 0
 	})
 }
 
-// abandon stops a transfer. Its parcels still go to the store, which alone can dispose of them.
+// abandon stops a transfer. Its imports still go to the store, which alone can dispose of them.
 func (c *entriesCopy) abandon(t *transfer) {
 	t.fetched, t.abandoned = true, true
 	if !t.importing {
@@ -218,14 +218,14 @@ func (r *Replica) storeTransfers() {
 		if !d.storable(t) {
 			continue
 		}
-		taken, u.Parcels = append(taken, t), append(u.Parcels, t.parcels...)
+		taken, u.Imports = append(taken, t), append(u.Imports, t.imports...)
 		if t.abandoned {
 			u.Drop = u.Drop.With(index.Spans{t.span}.Without(next.wanted)...)
 		} else {
 			next.Held = next.Held.With(t.span)
 		}
-		// Should the write fail, the parcels are gone, and the slots are to be copied again.
-		t.parcels, t.abandoned = nil, true
+		// Should the write fail, the imports are gone, and the slots are to be copied again.
+		t.imports, t.abandoned = nil, true
 	}
 	d.storeAt = r.env.Now() + storeEvery
 	if !d.copiedUnflushed {

@@ -16,11 +16,11 @@ type State struct {
 	Note []byte
 }
 
-// An Update is applied atomically: first Parcels, then Drop, then Changes in order.
+// An Update is applied atomically: first Imports, then Drop, then Changes in order.
 type Update struct {
-	// Parcels are used up, also by an Apply that fails. The store must have
+	// Imports are used up, also by an Apply that fails. The store must have
 	// heard of every generation in them. Their entries may have twins.
-	Parcels []Parcel
+	Imports []Import
 	// Drop forgets the entries in these slots, readable or not.
 	Drop index.Spans
 	// Changes should be deduped: a twin never shows, but takes space until it is
@@ -31,9 +31,9 @@ type Update struct {
 	State   State
 }
 
-// A Parcel is entries that Import has put on disk, and that are not yet part of the
+// An Import is entries that Store.Import has put on disk, and that are not yet part of the
 // store. Only that store understands it. If it is never applied, the next Open deletes it.
-type Parcel any
+type Import any
 
 // A Store is one node's entries and records. Apply and Flush are called by one
 // goroutine, Import, Maintain and Scrub by one each, and the rest by any. A store
@@ -45,9 +45,9 @@ type Store interface {
 	// Apply makes u visible to later views. An error, such as a full disk,
 	// leaves the store as it was, and the call can be repeated.
 	Apply(u Update) error
-	// Import makes a parcel of the data of consecutive pages, whose entries lie
+	// Import makes an import of the data of consecutive pages, whose entries lie
 	// in span. It returns nil if they hold none.
-	Import(span index.Span, pages [][]byte) (Parcel, error)
+	Import(span index.Span, pages [][]byte) (Import, error)
 	// Flush makes every Apply so far durable.
 	Flush() error
 	// View returns the state after the last Apply. It is cheap and never waits for a disk.

@@ -18,7 +18,7 @@ const (
 	inflowCap    = 4 * loadingInflow
 )
 
-// Apply touches no disk, unless it adds parcels or drops slots, which is made durable at once.
+// Apply touches no disk, unless it adds imports or drops slots, which is made durable at once.
 func (s *fileStore) Apply(u store.Update) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
@@ -49,11 +49,11 @@ func (s *fileStore) Apply(u store.Update) error {
 	a.trees[entryTree].mem.add(&a.staged[entryTree], s.rules().segmentRatio, s.quickMerge)
 	a.trees[aliasTree].mem.add(&a.staged[aliasTree], s.rules().segmentRatio, math.MaxInt)
 	a.state, a.dirty = store.State{Position: u.State.Position, Note: slices.Clone(u.State.Note)}, true
-	if len(u.Parcels) > 0 {
+	if len(u.Imports) > 0 {
 		a.filters = filters{} // which have not seen these entries
 	}
-	if len(u.Parcels)+len(u.Drop) > 0 {
-		l, err := s.reshelve(u)
+	if len(u.Imports)+len(u.Drop) > 0 {
+		l, err := s.withImportsAndDrop(u)
 		if err != nil {
 			return err
 		}
@@ -186,7 +186,7 @@ func (s *fileStore) saveRecords(from *snapshot, l *layout) error {
 			fresh = append(fresh, listing{g, *now})
 		}
 	}
-	l.bury(dead)
+	l.markDead(dead)
 	if len(fresh) == 0 {
 		return nil
 	}
@@ -210,31 +210,31 @@ func (s *fileStore) saveRecords(from *snapshot, l *layout) error {
 // saveTree cuts the memtable into files of about a piece. A sweep frees a file only
 // once it has passed all of it, so larger ones would hold their space twice for longer.
 func (s *fileStore) saveTree(from *snapshot, l *layout, i int) (err error) {
-	t := &tree{newShelf(nil), from.trees[i].mem}
+	t := &tree{newFileSet(nil), from.trees[i].mem}
 	if t.mem.rows == 0 {
 		return nil
 	}
-	parts, whole := slices.Clone(l.shelves[i].parts), t.mem.span()
+	parts, whole := slices.Clone(l.fileSets[i].parts), t.mem.span()
 	entrySize := index.KeySize + len(t.mem.values)/t.mem.rows
 	n := min(1+t.mem.rows*entrySize/s.piece, whole.Len())
 	for j := 0; j < n && err == nil; j++ {
 		span := index.Span{First: whole.First + index.Slot(j*whole.Len()/n), Last: whole.First + index.Slot((j+1)*whole.Len()/n-1)}
 		var written []part
-		written, err = s.writeEntries(t, &l.contexts, forecast{span, float64(t.mem.count(span) * entrySize), l.shelves[i].depth(span) > 0, s.rules().writeUnit})
+		written, err = s.writeEntries(t, &l.contexts, forecast{span, float64(t.mem.count(span) * entrySize), l.fileSets[i].depth(span) > 0, s.rules().writeUnit})
 		parts = append(parts, written...)
 	}
-	l.shelves[i] = newShelf(parts)
+	l.fileSets[i] = newFileSet(parts)
 	return err
 }
 
-// A sieve picks out the rows that count.
-type sieve struct {
+// A liveFilter picks out the rows that count.
+type liveFilter struct {
 	contexts *contextTable
 	known    [512]index.Generation // of live ones, by their last bits
 }
 
 // keep returns the sorted rows that are live, one of each twin, in the same memory.
-func (s *sieve) keep(rows []row) []row {
+func (s *liveFilter) keep(rows []row) []row {
 	kept := rows[:0]
 	for _, r := range rows {
 		g := r.generation()
@@ -253,10 +253,10 @@ func (s *sieve) keep(rows []row) []row {
 func (s *fileStore) writeEntries(t *tree, live *contextTable, expected forecast) ([]part, error) {
 	w := s.createEntries(expected)
 	var b batch
-	sieve := sieve{contexts: live}
+	liveFilter := liveFilter{contexts: live}
 	err := t.walk(&b, rangeOf(expected.span), min(chunkBytes, s.piece), func() (bool, error) {
 		yield.ToNetwork()
-		return true, w.write(sieve.keep(b.rows), b.data)
+		return true, w.write(liveFilter.keep(b.rows), b.data)
 	})
 	if err == nil && w.entries == 0 {
 		return nil, nil

@@ -31,11 +31,13 @@ func checksum(seed uint64, b []byte) uint32 {
 	return crc32.Update(uint32(seed*golden>>32), castagnoli, b)
 }
 
-// seal writes the checksum of the rest of b into its start.
-func seal(seed uint64, b []byte) { binary.BigEndian.PutUint32(b, checksum(seed, b[checksumSize:])) }
+// putChecksum writes the checksum of the rest of b into its start.
+func putChecksum(seed uint64, b []byte) {
+	binary.BigEndian.PutUint32(b, checksum(seed, b[checksumSize:]))
+}
 
-// sound reports whether b is as seal left it.
-func sound(seed uint64, b []byte) bool {
+// checksumMatches reports whether b is as putChecksum left it.
+func checksumMatches(seed uint64, b []byte) bool {
 	return len(b) >= checksumSize && binary.BigEndian.Uint32(b) == checksum(seed, b[checksumSize:])
 }
 
@@ -76,7 +78,7 @@ func appendBlock(dst []byte, seed uint64, rows []row, data []byte) []byte {
 		at += width + mixed
 		at += copyValue(b[at:], r.value(data))
 	}
-	seal(seed, b[:length])
+	putChecksum(seed, b[:length])
 	return dst[:len(dst)-index.KeySize]
 }
 
@@ -89,7 +91,7 @@ func (b *batch) decodeBlock(start int, seed uint64, r keyRange) int {
 	}
 	length := int(binary.BigEndian.Uint16(block[checksumSize:]))
 	prefix, width, mixed := int(block[6]>>4), int(block[6]>>1&7), int(block[6]&1)
-	if length < blockHeader+index.KeySize || length > len(block) || prefix > index.KeySize || !sound(seed, block[:length]) {
+	if length < blockHeader+index.KeySize || length > len(block) || prefix > index.KeySize || !checksumMatches(seed, block[:length]) {
 		return 0
 	}
 	block = block[:length]

@@ -38,14 +38,14 @@ func (v *view) Dedup(run index.Run) (index.Run, error) {
 
 // A probeBudget bounds the disk reads that go to confirming repeats. Each costs over
 // 20 µs and competes with lookups, while a twin that is stored costs 2 µs until a merge
-// drops it. So a flood of repeats that misses the page cache is let through, on credit.
+// drops it. So a flood of repeats that misses the page cache is let through, and adds to a backlog of merging.
 type probeBudget struct {
 	cache *cacheGauge
 	spent atomic.Int64
 	// passed counts the entries let through since the last Apply.
 	passed atomic.Int64
-	// unsaved is the bytes let through since the last flush, and debt the bytes of merging that all of them still call for.
-	unsaved, debt atomic.Int64
+	// unsaved is the bytes let through since the last flush, and backlog the bytes of merging that all of them still call for.
+	unsaved, backlog atomic.Int64
 }
 
 const (
@@ -60,12 +60,12 @@ const (
 	unsavedShare = 256
 )
 
-// Pressure allows a piece of twins on credit, so that a steady stream never waits for one merge.
+// Pressure tolerates a backlog for one piece of twins, so that a steady stream never waits for one merge.
 func (s *fileStore) Pressure() store.Pressure {
 	unsaved, piece := s.probing.unsaved.Load(), int64(s.piece)
 	return store.Pressure{
 		Flush: unsaved > piece && unsaved > s.Stats().DiskBytes/unsavedShare,
-		Wait:  s.probing.debt.Load() > piece*twinCost,
+		Wait:  s.probing.backlog.Load() > piece*twinCost,
 	}
 }
 
@@ -76,7 +76,7 @@ func (b *probeBudget) allows(probes, entrySize int) bool {
 	if b.spent.Load()+int64(probes) > probeBurst {
 		b.passed.Add(int64(probes))
 		b.unsaved.Add(int64(probes * entrySize))
-		b.debt.Add(int64(probes*entrySize) * twinCost)
+		b.backlog.Add(int64(probes*entrySize) * twinCost)
 		return false
 	}
 	b.spent.Add(int64(probes))

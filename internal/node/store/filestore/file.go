@@ -63,25 +63,25 @@ func (f *file) explain(err error, lost index.Spans) error {
 // its processor from all other goroutines. So mappings are used only while a sample
 // of reads finds every page in memory. The choice never changes a result.
 type cacheGauge struct {
-	// doubt is how many more samples must find their page before mappings are used.
-	doubt atomic.Int32
+	// hitsNeeded is how many more samples must find their page before mappings are used.
+	hitsNeeded atomic.Int32
 }
 
 const (
 	// sampleEvery makes the sample's system call cost a read about 3 ns.
 	sampleEvery = 256
-	// doubtAfterMiss stops the use of mappings from about 1% of misses, where
+	// hitsAfterMiss stops the use of mappings from about 1% of misses, where
 	// waiting 50 µs for each costs as much as a system call for every read.
-	doubtAfterMiss = 100
+	hitsAfterMiss = 100
 )
 
-func (g *cacheGauge) warm() bool { return g.doubt.Load() <= 0 }
+func (g *cacheGauge) warm() bool { return g.hitsNeeded.Load() <= 0 }
 
 func (g *cacheGauge) note(resident bool) {
 	if !resident {
-		g.doubt.Store(doubtAfterMiss)
+		g.hitsNeeded.Store(hitsAfterMiss)
 	} else if !g.warm() {
-		g.doubt.Add(-1)
+		g.hitsNeeded.Add(-1)
 	}
 }
 

@@ -90,7 +90,7 @@ func TestLaterFormatIsRefusedNotRepaired(t *testing.T) {
 	path := fs.PathJoin(storetest.Dir, manifestName)
 	b := readFile(t, fs, path)
 	b[checksumSize+len(magic)]++
-	seal(0, b)
+	putChecksum(0, b)
 	writeFile(t, fs, path, b)
 	_, err := Open(fs, storetest.Dir, discard)
 	if _, corrupt := errors.AsType[*store.CorruptError](err); err == nil || corrupt {
@@ -98,17 +98,17 @@ func TestLaterFormatIsRefusedNotRepaired(t *testing.T) {
 	}
 }
 
-// sealed lets fuzzed bytes past the checksum.
-func sealed(b []byte) []byte {
+// withChecksum lets fuzzed bytes past the checksum.
+func withChecksum(b []byte) []byte {
 	b = slices.Concat(make([]byte, checksumSize), b)
-	seal(0, b)
+	putChecksum(0, b)
 	return b
 }
 
 func FuzzBlock(f *testing.F) {
 	f.Add(appendBlock(nil, 0, []row{{1, 2, 0, 3<<8 | 1}, {4, 5, 0, 6<<8 | 2}}, []byte("ab"))[checksumSize:])
 	f.Fuzz(func(t *testing.T, input []byte) {
-		b, everything := batch{data: sealed(input)}, rangeOf(index.Everything)
+		b, everything := batch{data: withChecksum(input)}, rangeOf(index.Everything)
 		b.decodeBlock(0, 0, everything)
 		for _, r := range b.rows {
 			if int(r.at)+int(r.size()) > len(b.data) {
@@ -142,7 +142,7 @@ func FuzzManifest(f *testing.F) {
 	m.parts[entryTree] = []partInfo{{fileInfo{2, 3, 4, 5}, index.Spans{index.Everything}, 6}}
 	f.Add(m.encode()[checksumSize:])
 	f.Fuzz(func(t *testing.T, input []byte) {
-		if m, err := decodeManifest(sealed(input)); err == nil {
+		if m, err := decodeManifest(withChecksum(input)); err == nil {
 			again, err := decodeManifest(m.encode())
 			must(t, err)
 			if !slices.Equal(again.encode(), m.encode()) {

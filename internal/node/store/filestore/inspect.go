@@ -39,7 +39,7 @@ func Inspect(fs vfs.FS, dir string, out io.Writer) error {
 		fmt.Fprintf(&table, "%v\t%s\t%d\t%d\t%.0f%%\t%s\t%s\n", f.number, holds, f.size, count, 100*dead, slots, state)
 	}
 	for i, holds := range [treeCount]string{"entries", "aliases"} {
-		for _, p := range l.shelves[i].parts {
+		for _, p := range l.fileSets[i].parts {
 			var err error
 			for finished := false; !finished; {
 				_, finished, err = s.scrubPart(p)

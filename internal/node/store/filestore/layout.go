@@ -45,20 +45,20 @@ type providerRecord struct {
 // A layout is a durable state: what the manifest describes. It never changes once saved.
 type layout struct {
 	summary
-	shelves [treeCount]*shelf
-	records []recordPart // by place
+	fileSets [treeCount]*fileSet
+	records  []recordPart // by place
 }
 
 func emptyLayout() *layout {
-	return &layout{shelves: [treeCount]*shelf{newShelf(nil), newShelf(nil)}, records: make([]recordPart, 1)}
+	return &layout{fileSets: [treeCount]*fileSet{newFileSet(nil), newFileSet(nil)}, records: make([]recordPart, 1)}
 }
 
 func (l *layout) clone() *layout {
-	return &layout{l.summary, l.shelves, slices.Clone(l.records)}
+	return &layout{l.summary, l.fileSets, slices.Clone(l.records)}
 }
 
 func (l *layout) files() (files []*file) {
-	for _, s := range l.shelves {
+	for _, s := range l.fileSets {
 		for _, p := range s.parts {
 			files = append(files, &p.file)
 		}
@@ -103,7 +103,7 @@ type recordInfo struct {
 
 func (l *layout) manifest(last fileNumber) *manifest {
 	m := &manifest{lastNumber: last, state: l.state, providers: l.Providers()}
-	for i, s := range l.shelves {
+	for i, s := range l.fileSets {
 		for _, p := range s.parts {
 			m.parts[i] = append(m.parts[i], partInfo{p.fileInfo, p.live, p.count})
 		}
@@ -142,12 +142,12 @@ func (m *manifest) encode() []byte {
 			return b
 		})
 	})
-	seal(0, b)
+	putChecksum(0, b)
 	return b
 }
 
 func decodeManifest(b []byte) (*manifest, error) {
-	if !sound(0, b) || !bytes.HasPrefix(b[checksumSize:], []byte(magic)) {
+	if !checksumMatches(0, b) || !bytes.HasPrefix(b[checksumSize:], []byte(magic)) {
 		return nil, errManifest
 	}
 	r := codec.NewReader(b[checksumSize+len(magic):])
@@ -187,9 +187,9 @@ func (d *folder) readManifest() (*manifest, error) {
 	return decodeManifest(b)
 }
 
-// writeManifest replaces the manifest. If it fails and reports doubt, a crash may
+// writeManifest replaces the manifest. If it fails and reports ambiguous, a crash may
 // leave either the old one or the new.
-func (d *folder) writeManifest(l *layout) (doubt bool, err error) {
+func (d *folder) writeManifest(l *layout) (ambiguous bool, err error) {
 	f, err := d.fs.Create(d.path(manifestDraft), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return false, err
@@ -231,7 +231,7 @@ func (s *fileStore) load(m *manifest) (_ *layout, err error) {
 				return nil, f.explain(errDamaged, nil)
 			}
 		}
-		l.shelves[i] = newShelf(parts)
+		l.fileSets[i] = newFileSet(parts)
 	}
 	for _, info := range m.records {
 		f, list, err := s.openRecords(info.fileInfo, unsaved, &s.recordCache)

@@ -18,32 +18,32 @@ func (s *fileStore) rules() policy {
 	// Twins that are under a fifth of the new entries come to little over 1% of the store anyway.
 	if twins > 1+fresh/4 {
 		rules.ratio = min(max(floodMerging/float64(fresh+twins), serving.ratio), floodRatio)
-		rules.clutter = 1 / (4 * rules.ratio)
+		rules.superseded = 1 / (4 * rules.ratio)
 	}
 	return rules
 }
 
 func (s *fileStore) Maintain(idle bool) (more bool, err error) {
-	rules, debt := s.rules(), s.probing.debt.Load()
+	rules, backlog := s.rules(), s.probing.backlog.Load()
 	if idle {
 		rules = resting
 		s.inflow.Store(0)
 	}
-	if debt > 0 {
-		rules = repaying
+	if backlog > 0 {
+		rules = droppingTwins
 	}
-	s.tidy(rules.segmentRatio)
+	s.mergeMemtable(rules.segmentRatio)
 	more, err = s.maintain(rules)
-	if debt > 0 && !more && err == nil {
-		s.probing.debt.Add(-debt) // the files hold too few twins to merge for
+	if backlog > 0 && !more && err == nil {
+		s.probing.backlog.Add(-backlog) // the files hold too few twins to merge for
 	}
-	return more, errors.Join(err, s.reap())
+	return more, errors.Join(err, s.closeRetired())
 }
 
 func (s *fileStore) maintain(rules policy) (worked bool, err error) {
 	v := s.view()
 	defer v.Release()
-	for _, p := range v.disk.shelves[entryTree].parts {
+	for _, p := range v.disk.fileSets[entryTree].parts {
 		if p.lost { // the repair should not wait for a lookup or the scrub
 			return false, p.explain(errDamaged, p.live)
 		}
@@ -54,7 +54,7 @@ func (s *fileStore) maintain(rules policy) (worked bool, err error) {
 	// Aliases are few, so they go first: a long sweep of entries would starve them.
 	for _, tree := range [...]int{aliasTree, entryTree} {
 		planner := &s.planners[tree]
-		survey := planner.survey(v.disk, v.disk.shelves[tree], rules, s.piece)
+		survey := planner.survey(v.disk, v.disk.fileSets[tree], rules, s.piece)
 		if planner.removalPending(v, survey) {
 			return true, s.Flush()
 		}
@@ -73,8 +73,8 @@ func (s *fileStore) merge(from *layout, i int, j job, survey *survey) error {
 		spans, bytes = spans.With(p.live...), bytes+p.liveWeight()*(1-survey.dead[p.number])
 	}
 	hull := index.Span{First: spans[0].First, Last: spans[len(spans)-1].Last}
-	inputs := newShelf(slices.Clone(j))
-	written, err := s.writeEntries(&tree{shelf: inputs}, &from.contexts, forecast{hull, bytes, survey.depth(hull) > inputs.depth(hull), survey.writeUnit})
+	inputs := newFileSet(slices.Clone(j))
+	written, err := s.writeEntries(&tree{fileSet: inputs}, &from.contexts, forecast{hull, bytes, survey.depth(hull) > inputs.depth(hull), survey.writeUnit})
 	if err != nil {
 		return err
 	}
@@ -82,7 +82,7 @@ func (s *fileStore) merge(from *layout, i int, j job, survey *survey) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	next, l := s.current.snapshot, s.current.disk.clone()
-	now := job(l.shelves[i].parts)
+	now := job(l.fileSets[i].parts)
 	if slices.ContainsFunc(j, func(p part) bool { return len(p.live.Without(now.spansOf(p.entryFile))) > 0 }) {
 		// A drop came between, and the new file would undo it.
 		for _, p := range written {
@@ -90,15 +90,15 @@ func (s *fileStore) merge(from *layout, i int, j job, survey *survey) error {
 		}
 		return nil
 	}
-	parts := l.shelves[i].without(j.spansOf)
+	parts := l.fileSets[i].without(j.spansOf)
 	for _, p := range written {
 		p.live = p.live.Within(spans)
 		parts = append(parts, p)
 	}
-	l.shelves[i] = newShelf(parts)
+	l.fileSets[i] = newFileSet(parts)
 	next.rebase(l)
-	if err = s.commit(next); err == nil && s.probing.debt.Load() > 0 {
-		s.probing.debt.Add(-int64(bytes))
+	if err = s.commit(next); err == nil && s.probing.backlog.Load() > 0 {
+		s.probing.backlog.Add(-int64(bytes))
 	}
 	return err
 }
@@ -149,7 +149,7 @@ func (s *fileStore) mergeRecords(from *layout, places []uint16) error {
 		}
 		return stale
 	}
-	l.bury(move(&l.contexts))
+	l.markDead(move(&l.contexts))
 	if len(next.touched) == 0 {
 		next.contexts = l.contexts
 	} else {

@@ -78,7 +78,7 @@ func (m *memtable) stage(b *batch, run index.Run) {
 }
 
 // add takes the staged rows, and their memory. Lookups in doubt wait for it, so
-// it merges only segments that come to at most limit rows, and leaves the rest to tidy.
+// it merges only segments that come to at most limit rows, and leaves the rest to mergeMemtable.
 func (m *memtable) add(b *batch, ratio, limit int) {
 	if len(b.rows) == 0 {
 		return
@@ -117,8 +117,8 @@ func mergeSegments(rows []row, segments []*segment) *segment {
 	return newSegment(rows)
 }
 
-// tidy does the merging of segments that add has left, since a lookup reads each one.
-func (s *fileStore) tidy(ratio int) {
+// mergeMemtable does the merging of segments that add has left, since a lookup reads each one.
+func (s *fileStore) mergeMemtable(ratio int) {
 	v := s.view()
 	v.Release() // segments need no files
 	all := v.trees[entryTree].mem.segments

@@ -13,8 +13,8 @@ type policy struct {
 	// ratio: a file is merged with the lighter ones in its slots once they weigh
 	// 1/ratio of it. An entry is rewritten about ratio times in each tier.
 	ratio float64
-	// waste is the share of dead bytes that is worth reclaiming, and clutter that of bytes already merged away.
-	waste, clutter float64
+	// waste is the share of dead bytes that is worth reclaiming, and superseded that of bytes already merged away.
+	waste, superseded float64
 	// smallFiles is how many small files are worth joining.
 	smallFiles int
 	// segmentRatio is ratio for the segments in memory, each of which a lookup reads.
@@ -24,12 +24,12 @@ type policy struct {
 
 var (
 	// loading suits tens of thousands of entries a second, when writing is the cost that matters.
-	loading = policy{ratio: 1.1, waste: 1. / 8, clutter: 1. / 8, smallFiles: 4, segmentRatio: 1, writeUnit: smallWrite}
+	loading = policy{ratio: 1.1, waste: 1. / 8, superseded: 1. / 8, smallFiles: 4, segmentRatio: 1, writeUnit: smallWrite}
 	// serving keeps all but the heaviest file of a slot light enough to stay cached.
-	serving = policy{ratio: 16, waste: 1. / 16, clutter: 1. / 16, smallFiles: 4, segmentRatio: 8, writeUnit: hugePage}
-	resting = policy{ratio: 64, waste: 1. / 64, clutter: 1. / 64, smallFiles: 2, writeUnit: hugePage}
-	// repaying is for while twins call for merging. Their debt sets the pace, so nearly any slot is due.
-	repaying = policy{ratio: floodRatio, waste: 1. / 16, clutter: 1. / 64, smallFiles: 4, segmentRatio: 8, writeUnit: hugePage}
+	serving = policy{ratio: 16, waste: 1. / 16, superseded: 1. / 16, smallFiles: 4, segmentRatio: 8, writeUnit: hugePage}
+	resting = policy{ratio: 64, waste: 1. / 64, superseded: 1. / 64, smallFiles: 2, writeUnit: hugePage}
+	// droppingTwins is for while twins call for merging. Their backlog sets the pace, so nearly any slot is due.
+	droppingTwins = policy{ratio: floodRatio, waste: 1. / 16, superseded: 1. / 64, smallFiles: 4, segmentRatio: 8, writeUnit: hugePage}
 )
 
 const (
@@ -91,23 +91,23 @@ type planner struct {
 	turn     int
 }
 
-// A survey is a planner's look at one shelf.
+// A survey is a planner's look at one tree's files.
 type survey struct {
 	policy
-	*shelf
+	*fileSet
 	dead map[fileNumber]float64
-	// cluttered is set if files that are partly merged away hold too much space.
-	cluttered bool
-	piece     float64
+	// tooMuchSuperseded is set if files that are partly merged away hold too much space.
+	tooMuchSuperseded bool
+	piece             float64
 }
 
 func supersededShare(p *part) float64 { return 1 - float64(p.count)/float64(max(p.entries, 1)) }
 
-func (pl *planner) survey(l *layout, shelf *shelf, rules policy, piece int) *survey {
-	s := &survey{policy: rules, shelf: shelf, dead: make(map[fileNumber]float64, len(shelf.parts))}
+func (pl *planner) survey(l *layout, fileSet *fileSet, rules policy, piece int) *survey {
+	s := &survey{policy: rules, fileSet: fileSet, dead: make(map[fileNumber]float64, len(fileSet.parts))}
 	var total, superseded float64
-	for i := range shelf.parts {
-		p := &shelf.parts[i]
+	for i := range fileSet.parts {
+		p := &fileSet.parts[i]
 		dead, known := pl.dead[p.number]
 		if !known || pl.removals != l.removals {
 			dead = deadShare(p.entryFile, &l.contexts)
@@ -116,7 +116,7 @@ func (pl *planner) survey(l *layout, shelf *shelf, rules policy, piece int) *sur
 		total, superseded = total+float64(p.size), superseded+float64(p.size)*supersededShare(p)
 	}
 	pl.dead, pl.removals = s.dead, l.removals
-	s.cluttered, s.piece = superseded > total*rules.clutter, min(max(float64(piece), total/maxFiles), maxPiece/2)
+	s.tooMuchSuperseded, s.piece = superseded > total*rules.superseded, min(max(float64(piece), total/maxFiles), maxPiece/2)
 	return s
 }
 
@@ -193,7 +193,7 @@ func (s *survey) due(parts []*part, span index.Span, sweeping bool) []*part {
 	var due []*part
 	lighter := 0.0
 	for i, p := range slices.Backward(parts) {
-		wasteful := s.dead[p.number] >= s.waste || (s.cluttered && supersededShare(p) > s.clutter)
+		wasteful := s.dead[p.number] >= s.waste || (s.tooMuchSuperseded && supersededShare(p) > s.superseded)
 		if wasteful || (i < len(parts)-1 && lighter*ratio >= weight(p)) {
 			due = parts[i:]
 		}

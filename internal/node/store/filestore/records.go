@@ -37,7 +37,7 @@ func appendRecord(dst []byte, c *index.Context, at index.Position) ([]byte, loca
 	start := len(dst)
 	dst, _ = extend(dst, checksumSize)
 	dst = append(append(dst, c.Alias...), c.Sealed...)
-	seal(uint64(c.Generation), dst[start:])
+	putChecksum(uint64(c.Generation), dst[start:])
 	return dst, locator{at, c.Provider, uint32(start), uint32(len(dst) - start), uint8(len(c.Alias)), c.Class, unsaved}
 }
 
@@ -106,7 +106,7 @@ func (f *recordFile) readBody(list []listing) ([]byte, error) {
 		return nil, f.explain(err, nil)
 	}
 	for _, l := range list {
-		if !sound(uint64(l.generation), l.in(body)) {
+		if !checksumMatches(uint64(l.generation), l.in(body)) {
 			return nil, f.explain(errDamaged, nil)
 		}
 	}
@@ -183,8 +183,8 @@ func (l *layout) admit(f *recordFile, live []listing, budget int) (place uint16,
 	return uint16(free), nil
 }
 
-// bury notes that records in l's files are dead, and frees the place of a file that has no others.
-func (l *layout) bury(dead []listing) {
+// markDead notes that records in l's files are dead, and frees the place of a file that has no others.
+func (l *layout) markDead(dead []listing) {
 	changed := map[uint16]bool{}
 	for _, d := range dead {
 		p := &l.records[d.place]

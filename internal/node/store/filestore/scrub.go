@@ -37,9 +37,9 @@ func (s *fileStore) Scrub() (bytes int64, err error) {
 			c.done = f.number
 		}
 	}()
-	for i, shelf := range v.disk.shelves {
-		if j := slices.IndexFunc(shelf.parts, func(p part) bool { return &p.file == f }); j >= 0 {
-			bytes, finished, err = s.scrubPart(shelf.parts[j])
+	for i, fileSet := range v.disk.fileSets {
+		if j := slices.IndexFunc(fileSet.parts, func(p part) bool { return &p.file == f }); j >= 0 {
+			bytes, finished, err = s.scrubPart(fileSet.parts[j])
 			return bytes, aboutTree(i, err)
 		}
 	}
@@ -79,7 +79,7 @@ func (s *fileStore) scrubPart(p part) (bytes int64, finished bool, err error) {
 			return 0, true, p.explain(err, p.live)
 		}
 	}
-	t, end := tree{shelf: newShelf([]part{p})}, rangeOf(index.Everything).last
+	t, end := tree{fileSet: newFileSet([]part{p})}, rangeOf(index.Everything).last
 	for bytes < int64(min(scrubBytes, s.piece)) {
 		last, err := t.gather(&c.batch, keyRange{c.at, end}, chunkBytes)
 		bytes, c.at = bytes+int64(len(c.batch.data)), last.next()

@@ -170,7 +170,7 @@ func (s *fileStore) publish(next snapshot) {
 // whatever happens. The caller holds s.writing.
 func (s *fileStore) commit(next snapshot) error {
 	before, after := s.current.disk.files(), next.disk.files()
-	if doubt, err := s.writeManifest(next.disk); doubt && err != nil {
+	if ambiguous, err := s.writeManifest(next.disk); ambiguous && err != nil {
 		return errors.Join(err, closeAll(except(after, before)))
 	} else if err != nil {
 		s.discard(except(after, before)...)
@@ -194,8 +194,8 @@ func except(files, others []*file) []*file {
 	return slices.DeleteFunc(slices.Clone(files), func(f *file) bool { return skip[f] })
 }
 
-// reap closes the retired files that no view can read, which frees their space.
-func (s *fileStore) reap() error {
+// closeRetired closes the retired files that no view can read, which frees their space.
+func (s *fileStore) closeRetired() error {
 	s.writing.Lock()
 	unused := s.retired
 	seen := map[*layout]bool{s.current.disk: true}

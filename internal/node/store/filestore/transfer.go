@@ -20,7 +20,7 @@ var errBadPage = errors.New("a page of entries is malformed, or of another versi
 
 func (v *view) Export(from index.Cursor, last index.Slot, size int) (index.Page, error) {
 	page := index.Page{Data: append(make([]byte, 0, size+pageRows*(index.KeySize+index.MaxValueSize)), pageVersion), Next: from, Done: true}
-	live, start := sieve{contexts: &v.contexts}, rowAt(from)
+	live, start := liveFilter{contexts: &v.contexts}, rowAt(from)
 	var b batch
 	keys := keyRange{start.key(), rangeOf(index.Span{Last: last}).last}
 	err := v.trees[entryTree].walk(&b, keys, chunkBytes/2, func() (bool, error) {
@@ -50,7 +50,7 @@ func rowAt(c index.Cursor) row {
 	return row{head: k.head, tail: k.tail, tag: uint64(min(c.Generation, maxGeneration))<<8 | 0xff}
 }
 
-func (s *fileStore) Import(span index.Span, pages [][]byte) (_ store.Parcel, err error) {
+func (s *fileStore) Import(span index.Span, pages [][]byte) (_ store.Import, err error) {
 	size := 0
 	for _, page := range pages {
 		size += len(page)
@@ -85,7 +85,7 @@ func (s *fileStore) Import(span index.Span, pages [][]byte) (_ store.Parcel, err
 	if err != nil {
 		return nil, err
 	}
-	// Holding no descriptor, a parcel that is never applied needs no owner.
+	// Holding no descriptor, an import that is never applied needs no owner.
 	return partInfo{f.fileInfo, index.Spans{w.span}, f.entries}, f.close()
 }
 
@@ -105,20 +105,20 @@ func (b *batch) decodePage(page []byte) bool {
 	return true
 }
 
-// reshelve returns the present layout with u's parcels, and without the slots that u drops.
-func (s *fileStore) reshelve(u store.Update) (*layout, error) {
+// withImportsAndDrop returns the present layout with u's imports, and without the slots that u drops.
+func (s *fileStore) withImportsAndDrop(u store.Update) (*layout, error) {
 	l := s.current.disk.clone()
-	parts := slices.Clone(l.shelves[entryTree].parts)
+	parts := slices.Clone(l.fileSets[entryTree].parts)
 	var opened []*file
-	for _, parcel := range u.Parcels {
-		info := parcel.(partInfo)
+	for _, imported := range u.Imports {
+		info := imported.(partInfo)
 		f, err := s.openEntries(info.fileInfo, &s.entryCache)
 		if err != nil {
 			return nil, errors.Join(err, closeAll(opened))
 		}
 		opened, parts = append(opened, &f.file), append(parts, part{f, info.live, info.count})
 	}
-	l.shelves[entryTree] = newShelf((&shelf{parts: parts}).without(func(*entryFile) index.Spans { return u.Drop }))
+	l.fileSets[entryTree] = newFileSet((&fileSet{parts: parts}).without(func(*entryFile) index.Spans { return u.Drop }))
 	s.discard(except(opened, l.files())...)
 	return l, nil
 }

@@ -32,8 +32,8 @@ func TestImportedEntriesAreDedupedAgainstAndDropped(t *testing.T) {
 	u, fs := uniform(1, 1000), vfs.NewMem()
 	s, pages := openTiny(t, fs), exported(t, u)
 	must(t, s.Apply(uniform(1, 10))) // starts a filter, which does not see the import
-	parcel, err := s.Import(index.Everything, pages)
-	must(t, errors.Join(err, s.Apply(store.Update{Parcels: []store.Parcel{parcel}, State: u.State})))
+	imported, err := s.Import(index.Everything, pages)
+	must(t, errors.Join(err, s.Apply(store.Update{Imports: []store.Import{imported}, State: u.State})))
 	must(t, check(s, storetest.Model{}.After(u)))
 	v := s.View()
 	rest, err := v.Dedup(u.Changes[0].Runs[0])
@@ -42,8 +42,8 @@ func TestImportedEntriesAreDedupedAgainstAndDropped(t *testing.T) {
 		t.Errorf("%d repeats were not seen: %v", rest.Len(), err)
 	}
 
-	parcel, err = s.Import(index.Everything, pages)
-	must(t, errors.Join(err, s.Apply(store.Update{Parcels: []store.Parcel{parcel}, Drop: index.Spans{index.Everything}})))
+	imported, err = s.Import(index.Everything, pages)
+	must(t, errors.Join(err, s.Apply(store.Update{Imports: []store.Import{imported}, Drop: index.Spans{index.Everything}})))
 	if files := storeFiles(t, fs); len(files) != 2 {
 		t.Errorf("want only the manifest and the records, got %v", files)
 	}
@@ -78,8 +78,8 @@ func FuzzImport(f *testing.F) {
 	f.Add(appendBlock(nil, 0, []row{{1, 2, 0, 1<<8 | 1}, {4, 5, 0, 1<<8 | 2}}, []byte("ab"))[checksumSize:])
 	f.Fuzz(func(t *testing.T, block []byte) {
 		s := openTiny(t, vfs.NewMem())
-		if parcel, _ := s.Import(index.Everything, [][]byte{append([]byte{pageVersion}, sealed(block)...)}); parcel != nil {
-			must(t, errors.Join(s.Apply(store.Update{Parcels: []store.Parcel{parcel}}), scrubRound(s)))
+		if imported, _ := s.Import(index.Everything, [][]byte{append([]byte{pageVersion}, withChecksum(block)...)}); imported != nil {
+			must(t, errors.Join(s.Apply(store.Update{Imports: []store.Import{imported}}), scrubRound(s)))
 		}
 		must(t, s.Close())
 	})

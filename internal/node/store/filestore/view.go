@@ -29,7 +29,7 @@ type snapshot struct {
 func (s *snapshot) rebase(l *layout) {
 	s.disk = l
 	for i := range s.trees {
-		s.trees[i].shelf = l.shelves[i]
+		s.trees[i].fileSet = l.fileSets[i]
 	}
 }
 
@@ -94,7 +94,7 @@ func (v *view) record(g index.Generation, l *locator, scratch *[]byte) (record [
 		return l.in(f.memory), nil
 	}
 	*scratch, record = extend(*scratch, int(l.size))
-	if err = f.read(record, l.offset); err == nil && !sound(uint64(g), record) {
+	if err = f.read(record, l.offset); err == nil && !checksumMatches(uint64(g), record) {
 		err = errDamaged
 	}
 	if err != nil {

@@ -110,10 +110,10 @@ func (m *machine) copy(t *rapid.T) {
 		pages = append(pages, page.Data)
 	}
 	Must(t, m.store.Apply(store.Update{Drop: index.Spans{span}, State: model.State}))
-	parcel, err := m.store.Import(span, pages)
+	imported, err := m.store.Import(span, pages)
 	Must(t, err)
-	if parcel != nil {
-		Must(t, m.store.Apply(store.Update{Parcels: []store.Parcel{parcel}, State: model.State}))
+	if imported != nil {
+		Must(t, m.store.Apply(store.Update{Imports: []store.Import{imported}, State: model.State}))
 	}
 	m.flush(t)
 }

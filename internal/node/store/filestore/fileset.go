@@ -68,17 +68,17 @@ type stripe struct {
 	parts []*part // about from the densest down
 }
 
-// A shelf is a set of parts, and never changes. Entries have no versions and
+// A fileSet is a set of parts, and never changes. Entries have no versions and
 // removals leave no tombstones, so no file takes precedence over another: any can
 // be merged with any, a few slots at a time.
-type shelf struct {
+type fileSet struct {
 	parts   []part
 	stripes []stripe     // in order, covering every slot
 	firsts  []index.Slot // of the stripes, packed for searching
 }
 
-func newShelf(parts []part) *shelf {
-	s := &shelf{parts: parts, firsts: []index.Slot{0}}
+func newFileSet(parts []part) *fileSet {
+	s := &fileSet{parts: parts, firsts: []index.Slot{0}}
 	slices.SortFunc(parts, func(a, b part) int {
 		return cmp.Or(cmp.Compare(b.count*uint64(a.live.Len()), a.count*uint64(b.live.Len())), cmp.Compare(a.number, b.number))
 	})
@@ -103,7 +103,7 @@ func newShelf(parts []part) *shelf {
 }
 
 // stripeOf searches without branches, which random keys would mispredict.
-func (s *shelf) stripeOf(slot index.Slot) int {
+func (s *fileSet) stripeOf(slot index.Slot) int {
 	at := 0
 	for n := len(s.firsts); n > 1; n -= n / 2 {
 		at += n / 2 &^ ((int(slot) - int(s.firsts[at+n/2])) >> 31)
@@ -112,12 +112,12 @@ func (s *shelf) stripeOf(slot index.Slot) int {
 }
 
 // depth returns how many parts cover the middle of a span.
-func (s *shelf) depth(span index.Span) int {
+func (s *fileSet) depth(span index.Span) int {
 	return len(s.stripes[s.stripeOf(span.First+(span.Last-span.First)/2)].parts)
 }
 
 // without returns the parts, each less the slots that cut names for it.
-func (s *shelf) without(cut func(*entryFile) index.Spans) (parts []part) {
+func (s *fileSet) without(cut func(*entryFile) index.Spans) (parts []part) {
 	for _, p := range s.parts {
 		if rest, left := p.without(cut(p.entryFile)); left {
 			parts = append(parts, rest)
@@ -128,7 +128,7 @@ func (s *shelf) without(cut func(*entryFile) index.Spans) (parts []part) {
 
 // A tree is entries in files and in memory.
 type tree struct {
-	*shelf
+	*fileSet
 	mem memtable
 }
 
