@@ -53,7 +53,7 @@ func TestCatalogIsRestoredFromABackup(t *testing.T) {
 	members, r := c.Role(auth.Catalog), readerOf(t, c)
 	p, denied := newProvider(t, "", c.URLs(auth.Ingest)[0]), newProvider(t, "denied", "")
 	before, after := p.hashes(100), p.hashes(100)
-	succeed(t, "provider", "deny", denied.id.String(), "--dir", c.Dir)
+	succeed(t, "provider", "deny", "--unseen", denied.id.String(), "--dir", c.Dir)
 	p.add("films", "m1", before)
 	p.publish()
 

@@ -19,13 +19,29 @@ import (
 // A providerAction is one subcommand of `hushdex provider`. Its arguments are all peer IDs.
 type providerAction func(ctx context.Context, c ledger.Client, out io.Writer, ids []peer.ID) error
 
+// An operatorAction is one that changes what lookups return.
+type operatorAction func(ctx context.Context, o admin.Operator, ids []peer.ID) error
+
 func init() {
 	parent := newParent("provider", "See and decide which providers are ingested")
 	cluster := process.AddAdminFlags(parent.PersistentFlags())
 	add := func(use, short string, args cobra.PositionalArgs, action providerAction) *cobra.Command {
 		cmd := &cobra.Command{Use: use, Short: short, Args: args, RunE: func(cmd *cobra.Command, args []string) error {
-			return runProviderAction(cmd, cluster, args, action)
+			return withPeers(cmd, cluster, args, func(ctx context.Context, catalog *control.Client, ids []peer.ID) error {
+				return action(ctx, ledger.Client{Catalog: ledger.Blocking(catalog)}, cmd.OutOrStdout(), ids)
+			})
 		}}
+		parent.AddCommand(cmd)
+		return cmd
+	}
+	addAwaited := func(use, short string, args cobra.PositionalArgs, action operatorAction) *cobra.Command {
+		cmd := &cobra.Command{Use: use, Short: short, Args: args}
+		wait := cmd.Flags().Duration("wait", 30*time.Second, "how long to wait until lookups show the change")
+		cmd.RunE = func(cmd *cobra.Command, args []string) error {
+			return withPeers(cmd, cluster, args, func(ctx context.Context, catalog *control.Client, ids []peer.ID) error {
+				return action(ctx, admin.Operator{Catalog: catalog, Wait: *wait}, ids)
+			})
+		}
 		parent.AddCommand(cmd)
 		return cmd
 	}
@@ -33,16 +49,22 @@ func init() {
 
 	add("list", "List providers and publishers, with their lag and what they wait for", cobra.NoArgs, admin.List)
 	add("status ID", "Show all that is known of one provider or publisher", one, admin.Show)
-	add("allow ID...", "Put providers on the allow list", some, standing(ledger.Allowed))
-	add("deny ID...", "Stop ingesting providers, and leave them out of answers", some, standing(ledger.Denied))
-	add("unlist ID...", "Undo allow or deny", some, standing(ledger.Unlisted))
+	var unseen, forget bool
+	standing := func(s ledger.Standing) operatorAction {
+		return func(ctx context.Context, o admin.Operator, ids []peer.ID) error {
+			return o.SetStanding(ctx, ids, s, unseen)
+		}
+	}
+	addAwaited("allow ID...", "Put providers on the allow list", some, standing(ledger.Allowed))
+	addAwaited("deny ID...", "Stop ingesting providers, and leave them out of answers", some, standing(ledger.Denied)).
+		Flags().BoolVar(&unseen, "unseen", false, "accept IDs that the index has never heard of")
+	addAwaited("unlist ID...", "Undo allow or deny", some, standing(ledger.Unlisted))
 	add("allow-publisher PROVIDER PUBLISHER", "Let a publisher publish and sign for a provider", two, publisherRight(ledger.AllowPublisher))
 	add("revoke-publisher PROVIDER PUBLISHER", "Undo allow-publisher; what was ingested stays", two, publisherRight(ledger.RevokePublisher))
 	add("skip PUBLISHER", "Give up the advertisement that a chain is waiting at", one, admin.Skip)
-	add("reset PROVIDER", "Drop all that a provider has advertised, and ingest its present chain again", one,
-		func(ctx context.Context, c ledger.Client, _ io.Writer, ids []peer.ID) error {
-			return order(ctx, c, ledger.Order{Verb: ledger.Reset, Peer: ids[0]})
-		})
+	addAwaited("reset PROVIDER", "Drop all that a provider has advertised, and ingest its present chain again", one,
+		func(ctx context.Context, o admin.Operator, ids []peer.ID) error { return o.Reset(ctx, ids[0], forget) }).
+		Flags().BoolVar(&forget, "forget", false, "follow any head, even an older one that brings back removed content")
 
 	var all, off bool
 	skipMissing := add("skip-missing {ID... | --all}", "Give a standing order to skip whatever a publisher says that it does not have", cobra.ArbitraryArgs,
@@ -65,7 +87,7 @@ func init() {
 	root.AddCommand(parent)
 }
 
-func runProviderAction(cmd *cobra.Command, cluster *process.AdminFlags, args []string, action providerAction) error {
+func withPeers(cmd *cobra.Command, cluster *process.AdminFlags, args []string, run func(context.Context, *control.Client, []peer.ID) error) error {
 	ids := make([]peer.ID, len(args))
 	for i, arg := range args {
 		var err error
@@ -74,25 +96,12 @@ func runProviderAction(cmd *cobra.Command, cluster *process.AdminFlags, args []s
 			return fmt.Errorf("%q is not a peer ID: %w", arg, err)
 		}
 	}
-	return withCatalog(cmd.Context(), cluster, func(ctx context.Context, catalog *control.Client) error {
-		return action(ctx, ledger.Client{Catalog: ledger.Blocking(catalog)}, cmd.OutOrStdout(), ids)
-	})
+	return withCatalog(cmd.Context(), cluster, func(ctx context.Context, catalog *control.Client) error { return run(ctx, catalog, ids) })
 }
 
 func order(ctx context.Context, c ledger.Client, o ledger.Order) error {
 	_, err := c.Send(time.Now(), &o)(ctx)
 	return err
-}
-
-func standing(s ledger.Standing) providerAction {
-	return func(ctx context.Context, c ledger.Client, _ io.Writer, ids []peer.ID) error {
-		for _, id := range ids {
-			if err := order(ctx, c, ledger.Order{Verb: ledger.SetStanding, Peer: id, Standing: s}); err != nil {
-				return fmt.Errorf("%s: %w", id, err)
-			}
-		}
-		return nil
-	}
 }
 
 func publisherRight(verb ledger.Verb) providerAction {

@@ -32,6 +32,7 @@ type leader struct {
 	enrolling
 	admission
 	agreement
+	upkeep
 	frontRoster
 	// remapAt is the position of the last shard map proposed. No other is proposed until it is committed.
 	remapAt index.Position
@@ -115,6 +116,7 @@ func (l *leader) tick() {
 	l.proposeRules()
 	l.reshape()
 	l.findSlowNodes()
+	l.keepUp()
 	l.expireSteps()
 	l.review()
 }

@@ -31,6 +31,8 @@ type history struct {
 	model   storetest.Model
 	records map[index.ProviderNumber]index.Provider
 	owners  map[index.ProviderNumber]peer.ID
+	// resetAt is the furthest stage at which each provider was reset.
+	resetAt map[peer.ID]int
 	changes map[index.Position][]byte
 	opened  map[row]opened
 	newest  index.Position
@@ -75,7 +77,7 @@ func newHistory(t *testing.T, ledger control.Ledger, providers []*provider) *his
 	return &history{
 		Ledger: ledger, t: t, providers: providers, states: []state{{}},
 		records: map[index.ProviderNumber]index.Provider{}, owners: map[index.ProviderNumber]peer.ID{},
-		changes: map[index.Position][]byte{}, opened: map[row]opened{},
+		changes: map[index.Position][]byte{}, opened: map[row]opened{}, resetAt: map[peer.ID]int{},
 	}
 }
 
@@ -110,7 +112,8 @@ func (h *history) extend(format index.Format, at index.Position, change index.Ch
 	next := state{position: at, listings: map[peer.ID]string{}, stages: map[peer.ID]int{}}
 	maps.Copy(next.stages, h.states[len(h.states)-1].stages)
 	for _, n := range change.RemovedProviders {
-		next.stages[h.owners[n]] = 0
+		id := h.owners[n]
+		next.stages[id], h.resetAt[id] = 0, max(h.resetAt[id], next.stages[id])
 	}
 	matches := h.model.Matches(index.Everything.Range())
 	lines := map[peer.ID][]string{}
@@ -133,6 +136,14 @@ func (h *history) extend(format index.Format, at index.Position, change index.Ch
 	for _, p := range h.providers {
 		from, got := next.stages[p.id], listing(lines[p.id])
 		ahead := slices.Index(p.stages[from:], got)
+		if p.reset {
+			ahead = -1
+			for stage := from; stage < len(p.stages) && ahead < 0; stage++ {
+				if p.fitsRereading(stage, h.resetAt[p.id], lines[p.id]) {
+					ahead = stage - from
+				}
+			}
+		}
 		if ahead < 0 {
 			h.t.Fatalf("at %d, provider %s is at no stage of its chain from %d on: %s", at, p.id, from, got)
 		}

@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -48,6 +49,8 @@ type provider struct {
 	// stages holds a listing for every point at which the chain can be cut: after
 	// an advertisement, or after one of its entries.
 	stages []string
+	// holdings has the live contexts of each stage.
+	holdings []map[string]*holding
 	// reset is set once the operator has asked for the chain to be ingested again.
 	reset bool
 }
@@ -60,12 +63,15 @@ type advertisement struct {
 type holding struct {
 	metadata string
 	contents map[int]bool
+	// versions is all the metadata that it has had. removedAt is the first stage without it, or 0.
+	versions  []string
+	removedAt int
 }
 
 func newProvider(n int) *provider {
 	return &provider{
 		id: peer.ID(hashOf(fmt.Sprint("provider ", n))), place: map[cid.Cid]int{}, entries: map[cid.Cid][][]int{},
-		contexts: map[string]*holding{}, stages: []string{""}, failed: map[string]bool{},
+		contexts: map[string]*holding{}, stages: []string{""}, holdings: []map[string]*holding{nil}, failed: map[string]bool{},
 	}
 }
 
@@ -86,7 +92,7 @@ func (p *provider) endStage() {
 			lines = append(lines, line(content, id, h.metadata, p.addr))
 		}
 	}
-	p.stages = append(p.stages, listing(lines))
+	p.stages, p.holdings = append(p.stages, listing(lines)), append(p.holdings, maps.Clone(p.contexts))
 }
 
 func (p *provider) head() cid.Cid {
@@ -107,6 +113,9 @@ func (p *provider) advertise(w *world.World) {
 		Provider: p.id, Signer: p.id, Addrs: []string{p.addr}, ContextID: []byte(id), Remove: w.Chance(0.35),
 	}
 	if ad.Remove {
+		if h := p.contexts[id]; h != nil {
+			h.removedAt = len(p.stages)
+		}
 		delete(p.contexts, id)
 		p.endStage()
 	} else {
@@ -124,6 +133,7 @@ func (p *provider) add(w *world.World, ad *ledger.Ad) {
 	}
 	if fresh || w.Chance(0.3) {
 		h.metadata = fmt.Sprint("metadata ", len(p.chain))
+		h.versions = append(h.versions, h.metadata)
 	}
 	ad.Metadata = []byte(h.metadata)
 	if !fresh && w.Chance(0.15) {

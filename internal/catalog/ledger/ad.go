@@ -10,7 +10,7 @@ import (
 	"github.com/hushdex/hushdex/internal/seal"
 )
 
-// MaxAdSize bounds an advertisement's fields. Addresses and extended providers go into every answer that names the provider.
+// MaxAdSize bounds an advertisement's fields in a step. The rules bound what is kept of them.
 const MaxAdSize = 64 << 10
 
 // An Ad is an advertisement whose signatures were verified. Whether those who
@@ -32,6 +32,8 @@ type Ad struct {
 	Extension Extension
 	// ExtendedSigners[i] signed for Extension.Providers[i].
 	ExtendedSigners []peer.ID
+	// Previous is undefined at the start of a chain.
+	Previous cid.Cid
 }
 
 // An Extension is a set of extended providers.
@@ -45,7 +47,7 @@ func (e *Extension) code(c *coder) {
 	c.flag(&e.Override)
 }
 
-// size is what e counts toward rules.ExtendedBytes.
+// size is what e counts toward RuleSet.ExtendedBytes.
 func (e *Extension) size() uint64 {
 	if len(e.Providers) == 0 {
 		return 0
@@ -66,6 +68,9 @@ func (a *Ad) code(c *coder) {
 	c.flag(&a.Extends)
 	a.Extension.code(c)
 	list(c, &a.ExtendedSigners, text)
+	if c.has(3) {
+		c.cid(&a.Previous)
+	}
 }
 
 // Size returns the length of a's encoding.
@@ -89,9 +94,9 @@ func DecodeAds(data []byte) (ads Ads, err error) {
 // publisher, or "". An advertisement's own signature leaves out its context ID,
 // so only the head's signature makes it whole.
 func (s *state) judge(publisher peer.ID, ad *Ad, open bool) string {
-	switch {
-	case ad.Invalid != "":
-		return ad.Invalid
+	switch flaw := s.flaw(ad); {
+	case flaw != "":
+		return flaw
 	case !s.speaksFor(publisher, ad.Provider):
 		return fmt.Sprintf("publisher %s is not allowed to publish for provider %s", publisher, ad.Provider)
 	case !s.speaksFor(ad.Signer, ad.Provider):

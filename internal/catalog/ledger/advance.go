@@ -130,11 +130,11 @@ func (a *Advance) apply(x *tx) *Refusal {
 		x.markOpen(ch.Blocked, a.Publisher, mark{Kind: markQueued, Distance: max(ch.Lag, 1) - 1})
 	}
 	if a.AtHead {
-		x.scan(key(waypointSpace, string(a.Publisher)), "", func(string, []byte) bool {
-			x.deleteAll(key(waypointSpace, string(a.Publisher))) // only if needed: range deletions slow reads
-			return false
-		})
-		ch.Drained, ch.Rewound = x.at, ch.Rewound && !ch.Cursor.Defined()
+		x.dropWaypoints(a.Publisher)
+		ch.Drained = x.at
+		if ch.Cursor.Defined() && !ch.Former.Defined() {
+			ch.Rewound, ch.Rereading = false, false
+		}
 	}
 	if ch.Presence != was {
 		for _, id := range x.spokenFor(a.Publisher) {
@@ -147,6 +147,13 @@ func (a *Advance) apply(x *tx) *Refusal {
 	return nil
 }
 
+func (x *tx) dropWaypoints(publisher peer.ID) {
+	x.scan(key(waypointSpace, string(publisher)), "", func(string, []byte) bool {
+		x.deleteAll(key(waypointSpace, string(publisher))) // only if needed: range deletions slow reads
+		return false
+	})
+}
+
 func (a *Advance) applyOp(x *tx, op *Op) *Refusal {
 	ch, ad := x.chain(a.Publisher), &op.Ad
 	if !ad.CID.Defined() || op.Action > SkipMissing {
@@ -155,7 +162,9 @@ func (a *Advance) applyOp(x *tx, op *Op) *Refusal {
 	if most := x.quota(a.Publisher).Ads; ch.Ads >= most {
 		return refuse(OverLimit, "the publisher would pass its quota of %d advertisements", most)
 	}
-	_, done := x.applied(ad.CID)
+	row, hasRow := x.row(ad.CID)
+	done := hasRow && !x.void(&row)
+	x.checkFormer(a.Publisher, ad, hasRow)
 	reason := x.judge(a.Publisher, ad, a.Open)
 	switch {
 	case done != (op.Action == Pass):
@@ -167,11 +176,13 @@ func (a *Advance) applyOp(x *tx, op *Op) *Refusal {
 		x.mark(ad.CID, a.Publisher, mark{Kind: markSkipped, Reason: "skipped by the operator's standing order: " + op.Reason})
 	case (reason != "") != (op.Action == Reject):
 		return refuse(Outdated, "the policy for advertisement %s changed meanwhile", ad.CID)
-	case op.Action == Reject && ad.Invalid != "":
+	case op.Action == Reject && x.flaw(ad) != "":
 		x.mark(ad.CID, a.Publisher, mark{Kind: markInvalid, Reason: reason})
 	case op.Action == Reject:
 		ch.Gaps = true
 		x.mark(ad.CID, a.Publisher, mark{Kind: markRejected, Reason: reason})
+	case op.Action != Supersede && x.withdrawn(&row):
+		return refuse(Outdated, "the context of advertisement %s was removed meanwhile", ad.CID)
 	case op.Continues && (ch.Partial.Ad != ad.CID || !x.resumable(ch.Partial)):
 		return refuse(Outdated, "the first pieces of advertisement %s were removed meanwhile", ad.CID)
 	default:
@@ -187,8 +198,7 @@ func (a *Advance) applyOp(x *tx, op *Op) *Refusal {
 		if refusal := p.note(ad.CID, x.at, x.now, a.Published, x.rules().History); refusal != nil {
 			return refusal
 		}
-		x.set(key(appliedSpace, ad.CID.KeyString()), &applied{a.Publisher, ad.Provider, p.Number, x.at, x.now, op.Reason})
-		x.delete(markKey(ad.CID, a.Publisher))
+		x.recordApplied(a.Publisher, p, op, &row)
 	}
 	if op.Action == Reject && x.rules().Version > firstVersion {
 		ch.Rejections = Rejections{Count: ch.Rejections.Count + 1, Last: ad.CID, Provider: ad.Provider, Reason: reason, Time: x.now}
@@ -206,12 +216,16 @@ func (x *tx) effect(publisher peer.ID, op *Op) (*provider, *Refusal) {
 		x.global.LastProvider++
 		p.Number = x.global.LastProvider
 	}
+	if x.rules().Version > firstVersion {
+		x.noteRetraction(publisher, p, ad)
+	}
 	p.Publisher, p.Hidden = publisher, false
 	if len(ad.Addrs) > 0 {
-		p.Addrs = ad.Addrs
+		p.Addrs = fitAddrs(ad.Addrs, x.rules().Addrs)
 	}
 	if ad.Extends && len(ad.ContextID) == 0 {
-		p.Extended = ad.Extension.Providers
+		extension, _ := x.rules().fitExtension(ad)
+		p.Extended = extension.Providers
 	}
 	if op.Action == Supersede {
 		return p, nil

@@ -68,7 +68,11 @@ func (a *Announce) apply(x *tx) *Refusal {
 			return refuse(OverLimit, "this index follows its limit of %d publishers, and takes more only from its allow list", rules.Publishers)
 		}
 		x.global.Contacts++
-		x.editChain(a.Publisher).Progress = Progress{}
+		ch := x.editChain(a.Publisher)
+		ch.Progress = Progress{}
+		if rules.Version > firstVersion && ch.Epoch == 0 && !ch.Cursor.Defined() {
+			ch.Epoch = uint64(x.at) // voids any mark that is left of a chain which was dropped
+		}
 	}
 	contact.Candidates, _ = newestFirst(a.Addrs, contact.Candidates, rules.Candidates)
 	var dropped []cid.Cid
@@ -117,5 +121,6 @@ func (x *tx) forget(publisher peer.ID) {
 		x.delete(key(noticeSpace, ordered(x.at), string(publisher))) // if this same step fenced it
 		x.delete(key(contactSpace, string(publisher)))
 		x.global.Contacts--
+		x.noteRows(1)
 	}
 }

@@ -132,6 +132,10 @@ type Chain struct {
 	// From then on, what the chain applies says nothing about what came before.
 	Gaps       bool
 	Rejections Rejections
+	// Rereading is set from when content was dropped until the head is reached again. What
+	// the chain goes on to remove must be left out meanwhile, or it would show once more.
+	Rereading bool
+	history
 }
 
 func (ch *Chain) code(c *coder) {
@@ -146,6 +150,8 @@ func (ch *Chain) code(c *coder) {
 	c.flag(&ch.Gaps)
 	if c.has(3) {
 		ch.Rejections.code(c)
+		c.flag(&ch.Rereading)
+		ch.history.code(c)
 	}
 }
 
@@ -168,25 +174,6 @@ func (x *tx) rewind(publisher peer.ID) {
 	ch.Cursor, ch.Partial, ch.Ads, ch.Rewound = cid.Undef, Partial{}, 0, true
 	ch.Rejections = Rejections{}
 	ch.Epoch++
-}
-
-// An applied records that an advertisement has had its effect, through whichever publisher.
-type applied struct {
-	Publisher  peer.ID
-	Provider   peer.ID
-	Number     index.ProviderNumber
-	Position   index.Position
-	Time       time.Time
-	Superseded string // why its entries were left out, or empty
-}
-
-func (a *applied) code(c *coder) {
-	text(c, &a.Publisher)
-	text(c, &a.Provider)
-	number(c, &a.Number)
-	number(c, &a.Position)
-	c.time(&a.Time)
-	text(c, &a.Superseded)
 }
 
 type markKind uint8
@@ -237,6 +224,7 @@ func (m *mark) holds(ch *Chain) bool {
 func (x *tx) mark(ad cid.Cid, publisher peer.ID, m mark) {
 	m.Epoch, m.Position, m.Time = x.chain(publisher).Epoch, x.at, x.now
 	x.set(markKey(ad, publisher), &m)
+	x.noteRows(1)
 }
 
 // markOpen marks ad, unless the chain has nothing left to do for it.

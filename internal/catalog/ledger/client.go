@@ -173,6 +173,12 @@ func (c Client) Providers(ctx context.Context) ([]ProviderStatus, error) {
 	return ask[ProviderStatus](ctx, c, &query{Kind: providersQuery})
 }
 
+// Shown returns the position through which lookups show the whole effect of every step.
+func (c Client) Shown(ctx context.Context) (index.Position, error) {
+	s, err := askOne[shown](ctx, c, &query{Kind: shownQuery})
+	return s.Through, err
+}
+
 // Rules returns every policy that the operator has set.
 func (c Client) Rules(ctx context.Context) ([]Rule, error) {
 	return ask[Rule](ctx, c, &query{Kind: policiesQuery})

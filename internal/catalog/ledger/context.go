@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/index"
 )
@@ -18,12 +19,19 @@ type description struct {
 	Generation index.Generation
 	Metadata   []byte
 	Extension  Extension
+	Class      index.Class
+	// Withheld are the extended providers that nodes were not sent, because they are denied.
+	Withheld []peer.ID
 }
 
 func (d *description) code(c *coder) {
 	number(c, &d.Generation)
 	c.bytes(&d.Metadata)
 	d.Extension.code(c)
+	if c.has(3) {
+		number(c, &d.Class)
+		list(c, &d.Withheld, text)
+	}
 }
 
 type contextRecord struct {
@@ -64,13 +72,15 @@ func (x *tx) changeContext(p *provider, op *Op) *Refusal {
 			x.deleteAll(linkKey(p.Number, c.Generation, cid.Undef))
 		}
 		p.release(c)
+		p.Classes.leave(c.Class)
 		*c = contextRecord{}
 		return nil
 	}
-	before := p.usage
+	before, inherited := p.usage, c.Generation != 0 && c.Class == index.Unclassed
 	if ad.Extends && len(ad.ContextID) > 0 {
-		p.ExtendedBytes += ad.Extension.size() - c.Extension.size()
-		c.Extension = ad.Extension
+		extension, _ := x.rules().fitExtension(ad)
+		p.ExtendedBytes += extension.size() - c.Extension.size()
+		c.Extension = extension
 		if len(c.Extension.Providers) == 0 {
 			c.Extension = Extension{}
 		}
@@ -82,6 +92,9 @@ func (x *tx) changeContext(p *provider, op *Op) *Refusal {
 	}
 	if c.Generation != 0 && len(ad.Metadata) > 0 {
 		c.Metadata = ad.Metadata
+	}
+	if c.Generation != 0 && x.rules().Version > firstVersion && !x.classify(p, c) && !inherited {
+		return refuse(OverLimit, "the provider's contexts would pass the limit of %d different sets of protocols and extended providers", x.rules().Classes)
 	}
 	return p.check(before, x.quota(ad.Provider), x.rules())
 }
@@ -116,6 +129,9 @@ func (x *tx) addEntries(p *provider, c *contextRecord, op *Op) *Refusal {
 	case x.generations[i] == 0:
 		x.owners[i], x.generations[i] = c, c.Generation
 		p.spread(x.runs[i], x.rules().SpreadWindow)
+		if r := x.rules(); p.Recent.clustered(x.runs[i], r) {
+			return refuse(OverLimit, "its hashes were chosen to crowd a bucket: %d second hashes lie over %d times closer together than the rest", r.ClusterKeys, r.ClusterDensity)
+		}
 	case x.generations[i] != c.Generation:
 		return refuse(Invalid, "advertisement %s shares a run with another generation", ad.CID)
 	}

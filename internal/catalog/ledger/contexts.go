@@ -26,14 +26,12 @@ func (s *ContextStatus) code(c *coder) {
 // listContexts adds a provider's contexts in order of ID, from the first that is not before from.
 func (p *page) listContexts(s *state, provider peer.ID, from string) {
 	owner := s.provider(provider).Number
-	add := func(id string) bool {
+	s.scanFrom(key(contextSpace, ordered(owner)), from, func(id string, _ []byte) bool {
 		if c := s.context(owner, []byte(id)); c.Generation != 0 {
 			p.add(&ContextStatus{[]byte(id), c.Metadata, c.Hashes})
 		}
 		return len(p.Items) < ContextsPerPage
-	}
-	add(from)
-	s.scan(key(contextSpace, ordered(owner)), from, func(id string, _ []byte) bool { return id == from || add(id) })
+	})
 }
 
 // Contexts returns up to ContextsPerPage of a provider's contexts in order of ID, from the first that is not before from.

@@ -24,7 +24,7 @@ type Ledger struct{}
 func New() Ledger { return Ledger{} }
 
 // Check implements control.Ledger. Every step that changes the table also writes the
-// globals, so they have the version of the last program that did.
+// globals, so they have the encoding of the last program that did.
 func (Ledger) Check(t table.Reader) error {
 	if row, _ := t.Get(key(globalsSpace)); len(row) > 0 && !readable(row) {
 		return fmt.Errorf("the catalog's ledger has version %d, and this program reads up to %d: use the release that wrote it", row[0], newestEncoding)
@@ -78,7 +78,11 @@ const (
 	announceKind uint8 = 1 + iota
 	advanceKind
 	orderKind
+	upkeepKind
 )
+
+// senders holds the role that each kind of command needs.
+var senders = [...]auth.Role{announceKind: auth.Ingest, advanceKind: auth.Ingest, orderKind: auth.Admin, upkeepKind: auth.Catalog}
 
 // A stamped is a Command as it stands in the log.
 type stamped struct {
@@ -102,6 +106,8 @@ func (s *stamped) code(c *coder) {
 			s.Command = new(Advance)
 		case orderKind:
 			s.Command = new(Order)
+		case upkeepKind:
+			s.Command = new(upkeep)
 		default:
 			c.in.Fail()
 			return
@@ -116,11 +122,7 @@ func (Ledger) Apply(t table.Writer, sealing control.Sealing, at index.Position, 
 	if err := decode(step.Command, &s); err != nil {
 		return control.Outcome{Reply: encode(refuse(Invalid, "command: %v", err))}
 	}
-	needed := auth.Ingest
-	if s.Command.kind() == orderKind {
-		needed = auth.Admin
-	}
-	if by != needed {
+	if needed := senders[s.Command.kind()]; by != needed {
 		return control.Outcome{Reply: encode(refuse(Forbidden, "this takes a credential of role %s", needed))}
 	}
 	x := newTx(t, seal.New(sealing.Format, sealing.Secret), at, s.Time, step.Runs)

@@ -98,6 +98,8 @@ type Order struct {
 	Ad        cid.Cid
 	OnMissing OnMissing
 	Addrs     []string
+	// Forget makes a Reset accept any head, even one from before a removal.
+	Forget bool
 }
 
 func (*Order) kind() uint8 { return orderKind }
@@ -112,6 +114,7 @@ func (o *Order) code(c *coder) {
 	if c.has(3) {
 		number(c, &o.OnMissing)
 		list(c, &o.Addrs, text)
+		c.flag(&o.Forget)
 	}
 }
 
@@ -128,6 +131,8 @@ func (o *Order) apply(x *tx) *Refusal {
 		return (&Announce{Publisher: o.Peer, Ad: o.Ad, Addrs: o.Addrs}).apply(x)
 	case o.Verb == Skip:
 		return x.skip(o.Peer, o.Ad)
+	case o.Verb == Reset && o.Forget:
+		return x.forgetHistory(o.Peer)
 	case o.Verb == Reset && x.provider(o.Peer).Number == 0:
 		return refuse(Invalid, "nothing is stored for provider %s", o.Peer)
 	case o.Verb == Reset:
@@ -141,7 +146,7 @@ func (o *Order) changePolicy(x *tx) *Refusal {
 	policy, concerned := x.policy(o.Peer), x.speakers(o.Peer)
 	right := key(rightSpace, string(o.Publisher), string(o.Peer))
 	listed := slices.Index(policy.Publishers, o.Publisher)
-	before, widened := encode(policy), false
+	before, widened, denied := encode(policy), false, policy.Standing == Denied
 	switch {
 	case o.Verb == SetQuota:
 		policy.Quota = o.Quota
@@ -174,7 +179,14 @@ func (o *Order) changePolicy(x *tx) *Refusal {
 		}
 		x.fence(publisher)
 	}
+	if o.Verb == AllowPublisher {
+		x.shareFormer(o.Peer)
+	}
 	x.review(o.Peer)
+	if denied != (policy.Standing == Denied) && x.rules().Version > firstVersion {
+		x.global.Refresh.restart(x.at) // others may list it as an extended provider
+		x.refresh()
+	}
 	return nil
 }
 

@@ -18,6 +18,8 @@ type listing struct {
 	Hidden   bool
 	Addrs    []string
 	Extended []seal.Extended
+	// Withheld are the extended providers that nodes were not sent, because they are denied.
+	Withheld []peer.ID
 }
 
 func (l *listing) code(c *coder) {
@@ -25,6 +27,9 @@ func (l *listing) code(c *coder) {
 	c.flag(&l.Hidden)
 	list(c, &l.Addrs, text)
 	list(c, &l.Extended, (*coder).extended)
+	if c.has(3) {
+		list(c, &l.Withheld, text)
+	}
 }
 
 type provider struct {
@@ -37,6 +42,12 @@ type provider struct {
 	// Clock is the time of the last milestone. It outlives a reset, because
 	// go-libipni's reader keeps its copy of a provider until it sees a later time.
 	Clock time.Time
+	// HiddenAt is the position at which Hidden last changed.
+	HiddenAt index.Position
+	// Handover was the newest generation when Publisher last changed.
+	Handover index.Generation
+	Classes  classes
+	Recent   recentKeys
 }
 
 func (p *provider) code(c *coder) {
@@ -45,6 +56,12 @@ func (p *provider) code(c *coder) {
 	p.usage.code(c)
 	list(c, &p.History, record)
 	c.time(&p.Clock)
+	if c.has(3) {
+		number(c, &p.HiddenAt)
+		number(c, &p.Handover)
+		list(c, (*[]class)(&p.Classes), record)
+		list(c, (*[]uint64)(&p.Recent), number)
+	}
 }
 
 // A milestone becomes a provider's last advertisement once its position is published.
@@ -116,10 +133,14 @@ func (x *tx) erase(id peer.ID) {
 		for _, space := range []byte{contextSpace, extensionSpace, linkSpace} {
 			x.deleteAll(key(space, ordered(p.Number)))
 		}
+		x.noteRows(p.milestoneAt(x.at).Count)
 		*x.editProvider(id) = provider{Clock: p.Clock}
 	}
 	for _, publisher := range x.speakers(id) {
 		x.rewind(publisher)
 		x.fence(publisher)
+	}
+	if x.rules().Version > firstVersion {
+		x.rereadChains(id)
 	}
 }

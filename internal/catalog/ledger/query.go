@@ -22,6 +22,7 @@ const (
 	providersQuery
 	policiesQuery
 	waypointsQuery
+	shownQuery
 	contextsQuery
 	missingQuery
 )
@@ -44,7 +45,7 @@ func (q *query) code(c *coder) {
 	text(c, &q.After)
 }
 
-// pageBytes is the size at which a page ends. One provider adds at most rules.ExtendedBytes and a little more.
+// pageBytes is the size at which a page ends. One provider adds at most RuleSet.ExtendedBytes and a little more.
 const pageBytes = 1 << 20
 
 // A page is the reply to every query.
@@ -119,6 +120,8 @@ func (Ledger) Query(t table.Reader, published index.Position, data []byte) ([]by
 		for _, ad := range q.Ads {
 			p.add(new(yesOrNo(s.skipsMissing(q.Peer, ad.Provider))))
 		}
+	case shownQuery:
+		p.add(s.shown(published))
 	case waypointsQuery:
 		p.fill(s, key(waypointSpace, string(q.Peer)), q.After, func(rest string) {
 			ad, _ := cid.Cast([]byte(rest[orderedSize:]))
@@ -157,6 +160,8 @@ type Publisher struct {
 	// Contact has Position 0 if the publisher is unknown or forgotten.
 	Contact Contact
 	Chain
+	// CursorAge is for a walk that ends at the chain's Cursor.
+	CursorAge Age
 }
 
 func (p *Publisher) code(c *coder) {
@@ -164,11 +169,15 @@ func (p *Publisher) code(c *coder) {
 	text(c, &p.Barred)
 	p.Contact.code(c)
 	p.Chain.code(c)
+	number(c, &p.CursorAge)
 }
 
 func (s *state) publisher(id peer.ID, open bool) *Publisher {
 	p := &Publisher{ID: id, Barred: s.barred(id, open), Chain: *s.chain(id)}
 	p.Contact, _ = s.contact(id)
+	if p.Cursor.Defined() {
+		p.CursorAge = s.verdict(id, &Ad{CID: p.Cursor}, open).Age
+	}
 	if !s.resumable(p.Partial) {
 		p.Partial = Partial{}
 	}
@@ -181,33 +190,49 @@ type Verdict struct {
 	Done bool
 	// Own means that it is Done because this same chain went past it.
 	Own bool
-	// Action is Apply, Reuse, Reject or Pass, unless Done.
+	// Action counts only if the advertisement is not Done.
 	Action Action
+	Age    Age
 }
 
 func (v *Verdict) code(c *coder) {
 	c.flag(&v.Done)
 	c.flag(&v.Own)
 	number(c, &v.Action)
+	number(c, &v.Age)
 }
 
 func (s *state) verdict(publisher peer.ID, ad *Ad, open bool) *Verdict {
 	ch := s.chain(publisher)
-	if ad.CID == ch.Cursor || s.settled(ad.CID, publisher) {
-		return &Verdict{Done: true, Own: true}
-	}
-	if a, ok := s.applied(ad.CID); ok {
+	row, found := s.row(ad.CID)
+	v := &Verdict{Age: s.age(publisher, ad.CID, row, found)}
+	switch {
+	case ad.CID == ch.Cursor || s.settled(ad.CID, publisher):
+		v.Done, v.Own = true, true
+	case found && !s.void(&row):
 		// A publisher that speaks for only some providers of a chain must not be
 		// able to end other walks, by applying its own advertisement first.
-		own := a.Publisher == publisher
-		done := !ch.Rewound && (own || !s.chain(a.Publisher).Gaps)
-		return &Verdict{Done: done, Own: done && own, Action: Pass}
-	}
-	switch {
+		own := row.Publisher == publisher
+		v.Done = !ch.Rewound && (own || !s.chain(row.Publisher).Gaps)
+		v.Own, v.Action = v.Done && own, Pass
 	case s.judge(publisher, ad, open) != "":
-		return &Verdict{Action: Reject}
+		v.Action = Reject
+	case s.withdrawn(&row):
+		v.Action = Supersede
 	case ad.Entries.Defined() && s.ingested(ad):
-		return &Verdict{Action: Reuse}
+		v.Action = Reuse
 	}
-	return &Verdict{Action: Apply}
+	return v
+}
+
+// A shown is the position through which lookups show the whole effect of every step.
+type shown struct{ Through index.Position }
+
+func (s *shown) code(c *coder) { number(c, &s.Through) }
+
+func (s *state) shown(published index.Position) *shown {
+	if r := s.globals().Refresh; r.Pending || r.ChangedAt > published {
+		return &shown{min(published, r.Since-1)}
+	}
+	return &shown{published}
 }

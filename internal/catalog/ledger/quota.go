@@ -100,7 +100,7 @@ func (u *usage) spread(run index.Run, window uint64) {
 
 // check refuses whatever has grown since before and is past its limit. A
 // provider that is over its quota can still remove, and update what it has.
-func (u *usage) check(before usage, q Quota, r *rules) *Refusal {
+func (u *usage) check(before usage, q Quota, r *RuleSet) *Refusal {
 	for _, limit := range [...]struct {
 		before, now, most uint64
 		name              string

@@ -3,28 +3,37 @@ package ledger
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/seal"
 )
 
 // ForgetIngested makes a restored table ingest every chain again from its start.
-// It keeps what cannot be fetched: the operator's policy and skips, and who the
-// publishers are and where they were reached.
+// It keeps what cannot be fetched: the operator's policy and skips, who the
+// publishers are and where they were reached, and what tells their old heads from new ones.
 func ForgetIngested(t table.Writer) error {
 	if err := New().Check(t); err != nil {
 		return err
 	}
-	s := newState(t)
-	s.scan(key(chainSpace), "", func(publisher string, value []byte) bool {
-		var old Chain
-		mustDecode(value, &old)
-		t.Set(key(chainSpace, publisher), encode(&Chain{Epoch: old.Epoch, Progress: Progress{Addrs: old.Addrs}}))
+	leaveFirstRules(t)
+	x := newTx(t, seal.Sealer{}, 0, time.Time{}, nil)
+	x.scan(key(chainSpace), "", func(publisher string, _ []byte) bool {
+		ch := x.editChain(peer.ID(publisher))
+		*ch = Chain{Epoch: ch.Epoch, Progress: Progress{Addrs: ch.Addrs}, history: ch.history}
+		if len(ch.Addrs) > 0 || ch.Sequence > 0 || ch.Retracts {
+			ch.reread() // what it removed after the backup is not known
+		}
 		return true
 	})
-	s.scan(key(markSpace), "", func(rest string, value []byte) bool {
+	x.scan(key(policySpace), "", func(provider string, _ []byte) bool {
+		x.shareFormer(peer.ID(provider))
+		return true
+	})
+	x.scan(key(markSpace), "", func(rest string, value []byte) bool {
 		var m mark
 		mustDecode(value, &m)
 		if m.Kind != markSkipped {
@@ -32,9 +41,11 @@ func ForgetIngested(t table.Writer) error {
 		}
 		return true
 	})
-	for _, space := range []byte{appliedSpace, providerSpace, contextSpace, extensionSpace, linkSpace} {
+	for _, space := range []byte{providerSpace, contextSpace, extensionSpace, linkSpace} {
 		t.DeleteRange(key(space), table.PrefixEnd(key(space)))
 	}
+	x.global.Sweep = sweep{DueAt: 1}
+	x.commit(t)
 	return nil
 }
 

@@ -2,8 +2,10 @@ package ledger
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/hushdex/hushdex/internal/catalog/table"
+	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
@@ -14,12 +16,12 @@ const (
 	// firstVersion is in force until the log names another. Only its unapplied steps still run under it.
 	firstVersion = 1
 	// newestVersion is the newest that this program can follow. Raise it with any
-	// change to newestRules or to an outcome, unless no release has it yet.
+	// change to NewestRules or to an outcome, unless no release has it yet.
 	newestVersion = 2
 )
 
-// rules are the version of the ledger's logic, and every limit that decides an outcome.
-type rules struct {
+// A RuleSet is the version of the ledger's logic, and every limit that decides an outcome.
+type RuleSet struct {
 	Version uint64
 	// Quota holds unless the operator sets another.
 	Quota Quota
@@ -37,38 +39,61 @@ type rules struct {
 	// SpreadWindow is the total at which a provider's counts per region are halved, so
 	// that a long honest past buys no more than 2 × SpreadWindow / regions entries.
 	SpreadWindow uint64
+
+	// Addrs bounds the bytes of a provider's own addresses.
+	Addrs uint64
+	// ProviderExtension and ContextExtension bound the bytes of one set of extended providers.
+	ProviderExtension, ContextExtension uint64
+	// Classes bounds those of a provider's live contexts.
+	Classes uint64
+	// ClusterKeys of a provider's keys may not lie ClusterDensity times closer together than the rest.
+	ClusterKeys, ClusterDensity uint64
+
+	// RecentAds is how many of a chain's last advertisements keep their rows, whatever became of their content.
+	RecentAds uint64
+	// SweepShare starts a sweep when the rows that have changed are over one in so many of those kept.
+	SweepShare uint64
+	// UpkeepRows and UpkeepBytes bound what one step of upkeep reads, and what it sends to nodes.
+	UpkeepRows, UpkeepBytes uint64
 }
 
 // firstRules are those of release 92966d8, which wrote none to its log. They never change.
-var firstRules = rules{
+var firstRules = RuleSet{
 	Version:    firstVersion,
 	Quota:      Quota{Hashes: 10_000_000_000_000, Contexts: 200_000_000, Crowding: 260_000, Ads: 100_000_000},
 	Publishers: 10_000, Candidates: 8, Announced: 16, NameSize: 256,
 	History: 1024, ExtendedBytes: 4 << 20, SpreadWindow: 1 << 26,
+	Addrs: math.MaxUint64, ProviderExtension: math.MaxUint64, ContextExtension: math.MaxUint64,
 }
 
-// newestRules are what this program proposes when it leads. They decide nothing until they are in the log.
-func newestRules() rules {
-	return rules{
+// NewestRules are what this program proposes when it leads. They decide nothing until they are in the log.
+func NewestRules() RuleSet {
+	return RuleSet{
 		Version:    newestVersion,
 		Quota:      DefaultQuota,
 		Publishers: MaxPublishers, Candidates: MaxCandidates, Announced: 16, NameSize: MaxNameSize,
 		History: 1024, ExtendedBytes: 4 << 20, SpreadWindow: 1 << 26,
+		Addrs: 4 << 10, ProviderExtension: 4 << 10, ContextExtension: 2 << 10, Classes: index.MaxClasses,
+		// Honest keys do this less than once in 10^21 tries.
+		ClusterKeys: 16, ClusterDensity: 64,
+		RecentAds: 10_000, SweepShare: 8, UpkeepRows: 4096, UpkeepBytes: 1 << 20,
 	}
 }
 
-func (r *rules) code(c *coder) {
+func (r *RuleSet) code(c *coder) {
 	number(c, &r.Version)
 	r.Quota.code(c)
 	for _, limit := range []*uint64{
 		&r.Publishers, &r.Candidates, &r.Announced, &r.NameSize, &r.History, &r.ExtendedBytes, &r.SpreadWindow,
+		&r.Addrs, &r.ProviderExtension, &r.ContextExtension, &r.Classes, &r.ClusterKeys, &r.ClusterDensity,
+		&r.RecentAds, &r.SweepShare, &r.UpkeepRows, &r.UpkeepBytes,
 	} {
 		number(c, limit)
 	}
 }
 
 // rules returns those in force.
-func (s *state) rules() *rules {
+func (s *state) rules() *RuleSet {
 	if s.inForce == nil {
 		s.inForce = new(firstRules)
 		s.load(key(rulesSpace), s.inForce)
@@ -77,18 +102,44 @@ func (s *state) rules() *rules {
 }
 
 // Rules implements control.Ledger.
-func (Ledger) Rules() control.Rules {
-	return control.Rules{Version: newestVersion, Limits: encode(new(newestRules()))}
-}
+func (Ledger) Rules() control.Rules { return NewestRules().Encode() }
+
+// Encode returns r as it stands in the log.
+func (r RuleSet) Encode() control.Rules { return control.Rules{Version: r.Version, Limits: encode(&r)} }
 
 // Adopt implements control.Ledger.
 func (Ledger) Adopt(t table.Writer, next control.Rules) error {
-	var r rules
+	var r RuleSet
 	if err := decode(next.Limits, &r); err != nil {
 		return fmt.Errorf("the limits of version %d of the rules: %w", next.Version, err)
 	}
-	s := newState(t)
+	leaveFirstRules(t)
 	t.Set(key(rulesSpace), next.Limits)
-	t.Set(key(globalsSpace), encode(new(s.globals())))
 	return nil
+}
+
+// leaveFirstRules gives a table that is under the first rules what the later ones need, or starts the passes that do.
+func leaveFirstRules(t table.Writer) {
+	s := newState(t)
+	if s.rules().Version > firstVersion {
+		return
+	}
+	s.scan(key(chainSpace), "", func(publisher string, value []byte) bool {
+		var ch Chain
+		mustDecode(value, &ch)
+		if ch.Cursor.Defined() || ch.Rewound {
+			// Whether it has removed anything is not known.
+			ch.Tip, ch.Retracts, ch.Rereading = ch.Cursor, true, ch.Rereading || ch.Rewound
+			t.Set(key(chainSpace, publisher), encode(&ch))
+		}
+		return true
+	})
+	g := s.globals()
+	if g.LastProvider > 0 {
+		g.Refresh = refresh{Pending: true, Classing: true, Since: 1}
+	}
+	if g.Contacts > 0 || g.LastProvider > 0 {
+		g.Sweep.DueAt = 1
+	}
+	t.Set(key(globalsSpace), encode(&g))
 }

@@ -29,6 +29,7 @@ const (
 	providerSpace  = 'p' // provider: provider
 	contextSpace   = 'x' // provider number, context ID: contextRecord
 	extensionSpace = 'y' // provider number, context ID: nothing; the context has an Extension
+	withdrawnSpace = 'h' // provider, generation: nothing
 	linkSpace      = 'e' // provider number, generation, entries link: nothing; past inlineLinks
 )
 
@@ -51,7 +52,7 @@ func ordered[T codec.Unsigned](v T) string {
 // returns again, so a step sees its own changes before they are written.
 type state struct {
 	t         table.Reader
-	inForce   *rules
+	inForce   *RuleSet
 	policies  map[peer.ID]*Policy
 	chains    map[peer.ID]*Chain
 	providers map[peer.ID]*provider
@@ -81,11 +82,15 @@ func mustDecode(stored []byte, v coded) {
 // scan visits, in order, the keys that start with prefix and go on with more than after.
 // Visit gets the rest of the key, and may keep its arguments.
 func (s *state) scan(prefix []byte, after string, visit func(rest string, value []byte) bool) {
-	first := prefix
 	if after != "" {
-		first = append(append(bytes.Clone(prefix), after...), 0)
+		after += "\x00"
 	}
-	s.t.Scan(first, table.PrefixEnd(prefix), func(k, value []byte) bool {
+	s.scanFrom(prefix, after, visit)
+}
+
+// scanFrom is scan for the keys that go on with from, or more.
+func (s *state) scanFrom(prefix []byte, from string, visit func(rest string, value []byte) bool) {
+	s.t.Scan(append(bytes.Clone(prefix), from...), table.PrefixEnd(prefix), func(k, value []byte) bool {
 		return visit(string(k[len(prefix):]), bytes.Clone(value))
 	})
 }
@@ -118,8 +123,8 @@ func (s *state) contact(publisher peer.ID) (contact Contact, found bool) {
 
 // applied returns the record of an advertisement that has had its effect. A provider's reset undoes that.
 func (s *state) applied(ad cid.Cid) (a applied, ok bool) {
-	ok = s.load(key(appliedSpace, ad.KeyString()), &a) && s.provider(a.Provider).Number == a.Number
-	return a, ok
+	a, ok = s.row(ad)
+	return a, ok && !s.void(&a)
 }
 
 func markKey(ad cid.Cid, publisher peer.ID) []byte {
@@ -154,6 +159,8 @@ type globals struct {
 	Contacts       uint64
 	Quota          Quota
 	OnMissing      OnMissing
+	Refresh        refresh
+	Sweep          sweep
 }
 
 func (g *globals) code(c *coder) {
@@ -163,6 +170,8 @@ func (g *globals) code(c *coder) {
 	g.Quota.code(c)
 	if c.has(3) {
 		number(c, &g.OnMissing)
+		g.Refresh.code(c)
+		g.Sweep.code(c)
 	}
 }
 

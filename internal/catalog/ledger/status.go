@@ -127,8 +127,10 @@ type ProviderStatus struct {
 	Addrs      []string
 	Extended   []seal.Extended
 	Contextual []ContextExtension
-	// Hidden providers are denied, or their publishers have fallen silent.
+	// Hidden providers are out of every answer, because they are denied or their publishers have fallen silent.
 	Hidden bool
+	// Changing is set from when the provider is to be hidden or shown again until lookups show that.
+	Changing bool
 	// LastAd is the newest that is acknowledged, if any is. LastAdTime strictly increases with it.
 	LastAd     cid.Cid
 	LastAdTime time.Time
@@ -149,6 +151,7 @@ func (p *ProviderStatus) code(c *coder) {
 	list(c, &p.Extended, (*coder).extended)
 	list(c, &p.Contextual, record)
 	c.flag(&p.Hidden)
+	c.flag(&p.Changing)
 	c.cid(&p.LastAd)
 	c.time(&p.LastAdTime)
 	number(c, &p.Lag)
@@ -165,8 +168,9 @@ func (s *state) providerStatus(id peer.ID, published index.Position) *ProviderSt
 	ch := s.chain(p.Publisher)
 	progress := ch.Progress
 	acknowledged, committed := p.milestoneAt(published), p.milestoneAt(^index.Position(0))
+	changing := p.HiddenAt > s.shown(published).Through
 	status := &ProviderStatus{
-		ID: id, Addrs: p.Addrs, Extended: p.Extended, Hidden: p.Hidden,
+		ID: id, Addrs: p.Addrs, Extended: without(p.Extended, p.Withheld), Hidden: p.Hidden && !changing, Changing: changing,
 		LastAd: acknowledged.Ad, LastAdTime: acknowledged.Time,
 		Lag:    progress.Lag + committed.Count - acknowledged.Count,
 		Hashes: p.Hashes, Contexts: p.Contexts, Quota: s.quotaUnder(id, s.globals()),
@@ -178,7 +182,8 @@ func (s *state) providerStatus(id peer.ID, published index.Position) *ProviderSt
 	if p.ExtendedBytes > 0 {
 		s.scan(key(extensionSpace, ordered(p.Number)), "", func(contextID string, _ []byte) bool {
 			id := []byte(contextID)
-			status.Contextual = append(status.Contextual, ContextExtension{id, s.context(p.Number, id).Extension})
+			c := s.context(p.Number, id)
+			status.Contextual = append(status.Contextual, ContextExtension{id, Extension{without(c.Extension.Providers, c.Withheld), c.Extension.Override}})
 			return true
 		})
 	}
@@ -188,6 +193,8 @@ func (s *state) providerStatus(id peer.ID, published index.Position) *ProviderSt
 // State returns that of the provider's newest advertisements.
 func (p *ProviderStatus) State() State {
 	switch {
+	case p.Changing:
+		return InProgress
 	case p.Problem.State == Waiting:
 		return Waiting
 	case p.Lag > 0:

@@ -121,18 +121,23 @@ func (x *tx) commit(t table.Writer) control.Outcome {
 
 func (x *tx) commitProvider(id peer.ID, change *index.Change) {
 	old, p := x.oldProviders[id], x.provider(id)
+	p.Withheld = x.denied(p.Extended)
+	if p.Hidden != old.Hidden && x.rules().Version > firstVersion {
+		p.HiddenAt = x.at
+	}
 	x.set(key(providerSpace, string(id)), p)
 	if old.Number != 0 && old.Number != p.Number {
 		change.RemovedProviders = append(change.RemovedProviders, old.Number)
 	}
 	if p.Number != 0 && !bytes.Equal(encode(&old.listing), encode(&p.listing)) {
-		sealed := x.sealer.Provider(seal.Provider{ID: id, Addrs: p.Addrs, Extended: p.Extended})
+		sealed := x.sealer.Provider(seal.Provider{ID: id, Addrs: p.Addrs, Extended: without(p.Extended, p.Withheld)})
 		change.Providers = append(change.Providers, index.Provider{Number: p.Number, Hidden: p.Hidden, Sealed: sealed})
 	}
 }
 
 func (x *tx) commitContext(name string, change *index.Change) {
 	old, c := x.oldContexts[name], x.contexts[name]
+	c.Withheld = x.denied(c.Extension.Providers)
 	extended := len(c.Extension.Providers) > 0
 	if c.Generation != 0 || extended {
 		x.set(key(contextSpace, name), c)
@@ -148,10 +153,11 @@ func (x *tx) commitContext(name string, change *index.Change) {
 		change.Removed = append(change.Removed, old.Generation)
 	}
 	if c.Generation != 0 && !bytes.Equal(encode(&old.description), encode(&c.description)) {
-		plain := seal.Context{ID: old.id, Metadata: c.Metadata, Extended: c.Extension.Providers, Override: c.Extension.Override}
+		plain := seal.Context{ID: old.id, Metadata: c.Metadata, Extended: without(c.Extension.Providers, c.Withheld), Override: c.Extension.Override}
 		change.Contexts = append(change.Contexts, index.Context{
 			Generation: c.Generation,
 			Provider:   x.provider(old.provider).Number,
+			Class:      c.Class,
 			Alias:      x.sealer.Alias(old.provider, old.id),
 			Sealed:     x.sealer.Context(old.provider, plain),
 		})

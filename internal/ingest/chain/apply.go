@@ -56,6 +56,8 @@ type applier struct {
 	ahead []*batch
 	// kept holds the contexts of jobs that no later segment removes. It is nil until needed.
 	kept map[contextKey]bool
+	// retractions is nil unless the chain is being read again.
+	retractions retractions
 }
 
 // An forecast is what a context will have once the steps planned so far are committed.
@@ -145,6 +147,11 @@ func (a *applier) applyBatch() error {
 	}
 	a.later, a.ahead, a.kept = a.later[present.segments:], slices.Delete(a.ahead, 0, 1), nil
 	a.loadAhead()
+	if a.chain.Rereading {
+		if err := a.leaveOutRetracted(present); err != nil {
+			return a.discardBacklog(err)
+		}
+	}
 	for a.plan(present.ads, present.verdicts); len(a.jobs) > 0; a.jobs = a.jobs[1:] {
 		if a.jobs[0].op.Ad.CID == a.barrier && len(a.draft.Ops) > 0 {
 			if err := a.flush(); err != nil {
@@ -179,8 +186,10 @@ func (a *applier) discardBacklog(err error) error {
 func (a *applier) plan(ads ledger.Ads, verdicts []ledger.Verdict) {
 	copy(a.planned[1:], a.planned[:])
 	a.planned[0] = map[contextKey]forecast{}
+	// The ledger may have forgotten some of what the chain has gone past.
+	passed := slices.IndexFunc(ads, func(ad ledger.Ad) bool { return ad.CID == a.chain.Cursor })
 	for i, ad := range ads {
-		if verdicts[i].Done {
+		if verdicts[i].Done || i < passed {
 			a.progress.Lag--
 			continue
 		}
@@ -188,6 +197,10 @@ func (a *applier) plan(ads ledger.Ads, verdicts []ledger.Verdict) {
 		a.jobs = append(a.jobs, j)
 		if isMissing(&ad) && j.op.Action != ledger.Pass {
 			j.op.Action, j.op.Reason = ledger.SkipMissing, "the publisher does not have it, and nothing leads to the advertisements before it"
+			continue
+		}
+		if j.op.Action == ledger.Supersede {
+			j.op.Reason = "its context was removed, and the chain has since been read again"
 			continue
 		}
 		if j.op.Action == ledger.Reject || j.op.Action == ledger.Pass || !ad.Remove && !ad.Entries.Defined() {

@@ -109,6 +109,8 @@ type Follower struct {
 	unfinished *walk
 	// declined holds heads that other addresses served, and that led off the chain.
 	declined []cid.Cid
+	// oldHead is the last head that was given up with errOldHead.
+	oldHead cid.Cid
 	// barrier is an advertisement that must start a step, because the ledger refused it in the middle of one.
 	barrier cid.Cid
 	// failedEntries and missingAd are where the backlog and the walk last failed.

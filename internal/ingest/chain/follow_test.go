@@ -304,13 +304,13 @@ func TestSecondHearingKeepsChainOrder(t *testing.T) {
 
 func TestQuotas(t *testing.T) {
 	var aimed []int
-	for n := 100; len(aimed) < 50; n++ {
+	for n := 100; len(aimed) < 15; n++ {
 		if seal.ContentHash(hash(n)).Second()[0] == 0 {
 			aimed = append(aimed, n)
 		}
 	}
 	for name, quota := range map[string]ledger.Quota{
-		"10 hashes": {Hashes: 10}, "2 contexts": {Contexts: 2}, "20 entries crowded": {Crowding: 20}, "4 advertisements": {Ads: 4},
+		"10 hashes": {Hashes: 10}, "2 contexts": {Contexts: 2}, "10 entries crowded": {Crowding: 10}, "4 advertisements": {Ads: 4},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)

@@ -122,7 +122,9 @@ func (rd *reader) fetch(s *stretch, from cid.Cid, n int) *stretch {
 
 func (rd *reader) check(s *stretch) {
 	for _, link := range s.links {
-		s.ads = append(s.ads, link.Verify())
+		ad := link.Verify()
+		ad.Previous = link.Previous
+		s.ads = append(s.ads, ad)
 	}
 	s.links = nil
 	if len(s.ads) > 0 {

@@ -76,7 +76,7 @@ func (r *round) run() (err error) {
 	} else if r.token != r.basis {
 		// Another worker may have left this branch, the policy may be new, or the catalog may have lost steps.
 		r.Close()
-		r.declined, r.basis, r.basisSteps = nil, r.token, r.steps
+		r.declined, r.oldHead, r.basis, r.basisSteps = nil, cid.Undef, r.token, r.steps
 		r.recoverBacklog()
 	}
 

@@ -104,7 +104,7 @@ func keyOf(ad *ledger.Ad) contextKey {
 type segment struct {
 	count uint64
 	ads   extent
-	// removals holds the key of each context that a sound one of them removes.
+	// removals holds the key of each context that a sound one of them removes, and of each set of extended providers that one replaces.
 	removals extent
 }
 

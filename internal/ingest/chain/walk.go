@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -39,6 +40,8 @@ type walk struct {
 	stalledSince time.Time
 	// overtaken holds the providers of which it has passed an applied advertisement.
 	overtaken map[peer.ID]bool
+	// age is that of the first advertisement met that the ledger remembers.
+	age ledger.Age
 }
 
 func (f *Follower) dropWalk() {
@@ -59,17 +62,21 @@ func (r *round) discover(head cid.Cid) error {
 		}
 		// The chain may just have grown, or what the walk needs may be gone for good.
 		hopeless := w.retries > walkRetries && r.Runtime.Now().Sub(w.stalledSince) >= time.Duration(w.found.ads)*walkTimePerAd
-		if same || err != nil && (!isBlocking(err) || !hopeless) {
+		if !errors.Is(err, errOldHead) && (same || err != nil && (!isBlocking(err) || !hopeless)) {
 			return err
 		}
 		r.dropWalk()
 	}
-	if news, err := r.explore(head, true); news || err != nil {
-		return err
+	news, unfollowed := r.explore(head, true)
+	if news || unfollowed != nil && !errors.Is(unfollowed, errOldHead) {
+		return unfollowed
 	}
 	// Anyone can announce an address and replay a signed head there. So while the
 	// address in use answers, another can only add to its chain, never replace it.
 	for _, other := range r.Source.OtherHeads(r.ctx, r.announced()) {
+		if other.Defined() && r.known(other) {
+			unfollowed = nil
+		}
 		if slices.Contains(r.declined, other) {
 			continue
 		}
@@ -78,11 +85,11 @@ func (r *round) discover(head cid.Cid) error {
 			return err
 		}
 		r.dropWalk()
-		if err == nil {
+		if err == nil || errors.Is(err, errOldHead) {
 			r.declined = append(r.declined[max(len(r.declined)-maxDeclined, 0):], other)
 		}
 	}
-	return nil
+	return unfollowed
 }
 
 // known reports whether a walk can end at id without asking the ledger.
@@ -93,6 +100,9 @@ func (r *round) known(id cid.Cid) bool {
 func (r *round) explore(head cid.Cid, mayFork bool) (news bool, err error) {
 	if r.known(head) {
 		return false, nil
+	}
+	if head == r.oldHead {
+		return false, declineOld(head)
 	}
 	r.unfinished = &walk{found: backlog{head: head, spool: r.newSpool()}, next: head, overtaken: map[peer.ID]bool{}}
 	return r.finish(r.unfinished, mayFork)
@@ -108,6 +118,13 @@ func (r *round) finish(w *walk, mayFork bool) (news bool, err error) {
 	forks := w.forks && !extends && r.chain.Cursor.Defined() && w.next != r.chain.Cursor
 	if w.found.ads == 0 && mayFork && forks {
 		r.unfollowed = fmt.Sprintf("the signed head %s is an old one, which is not applied again; the chain is at %s", w.found.head, r.chain.Cursor)
+	}
+	if w.next.Defined() && w.next == r.chain.Cursor {
+		w.meet(r.chain.CursorAge)
+	}
+	if w.age == ledger.Old && w.found.ads > 0 && !extends {
+		r.oldHead, r.progress.Lag = w.found.head, r.backlog.ads
+		return false, declineOld(w.found.head)
 	}
 	if w.found.ads == 0 || !mayFork && (forks || !extends && r.backlog.ads > 0) {
 		return false, nil
@@ -157,6 +174,7 @@ func (r *round) walk(w *walk, inUse bool) error {
 				return err
 			}
 			w.over, w.forks = verdicts[0].Done, verdicts[0].Own
+			w.meet(verdicts[0].Age)
 			if !w.over && inUse {
 				err = r.skipMissing(w, s.fetchErr)
 			}
@@ -181,6 +199,9 @@ func (r *round) settle(w *walk, c *stretch) error {
 	if i := slices.IndexFunc(c.verdicts, func(v ledger.Verdict) bool { return v.Done }); i >= 0 {
 		ads, next, over, forks = ads[:i], ads[i].CID, true, c.verdicts[i].Own
 	}
+	for _, v := range c.verdicts[:min(len(ads)+1, len(c.verdicts))] {
+		w.meet(v.Age)
+	}
 	queue := &step{Advance: ledger.Advance{Distance: w.found.ads, Waypoint: c.long}}
 	var removals []contextKey
 	for i := range ads {
@@ -188,9 +209,11 @@ func (r *round) settle(w *walk, c *stretch) error {
 		case action == ledger.Pass:
 			w.overtaken[ad.Provider] = true
 		case action != ledger.Reject && w.overtaken[ad.Provider]:
-			*ad = ledger.Ad{CID: ad.CID, Invalid: "a later advertisement of its provider was applied first"}
-		case action != ledger.Reject && ad.Remove:
-			removals = append(removals, keyOf(ad))
+			*ad = ledger.Ad{CID: ad.CID, Invalid: ledger.Overtaken}
+		case action != ledger.Reject:
+			if key, retracts := retractedBy(ad); retracts {
+				removals = append(removals, key)
+			}
 		}
 		if ads[i].CID == r.progress.Blocked {
 			r.resume()

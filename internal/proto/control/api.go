@@ -90,6 +90,9 @@ type Ledger interface {
 	// Apply carries out a step that a holder of the given role sent. A malformed or
 	// outdated step changes nothing, and says so in its reply.
 	Apply(t table.Writer, sealing Sealing, at index.Position, by auth.Role, step Step) Outcome
+	// Upkeep returns the command of a step that the catalog's leader should send for the ledger's own sake, or
+	// nil. Settled has been published for long enough that the status of what came before it is no longer awaited.
+	Upkeep(t table.Reader, settled index.Position) (command []byte)
 	// Query reads t, in which steps past published are committed but not yet acknowledged. It fails for a malformed query.
 	Query(t table.Reader, published index.Position, query []byte) (reply []byte, err error)
 }

@@ -52,8 +52,49 @@ func New(t interface{ Cleanup(func()) }, format index.Format) *Catalog {
 		contexts:  map[index.Generation]index.Context{},
 		entries:   map[index.Key]map[index.Generation][]byte{},
 	}
-	must(ledger.New().Adopt(&c.table, ledger.New().Rules()))
+	c.Adopt(ledger.NewestRules())
 	return c
+}
+
+// Adopt puts rules in force.
+func (c *Catalog) Adopt(rules ledger.RuleSet) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	must(ledger.New().Adopt(&c.table, rules.Encode()))
+}
+
+// KeepUp sends the step of upkeep that the ledger asks for, as if all were long published. It reports whether there was one.
+func (c *Catalog) KeepUp() bool {
+	c.mu.Lock()
+	command := ledger.New().Upkeep(&c.table, c.published)
+	c.mu.Unlock()
+	if command != nil {
+		ensure(len(Conn{c, auth.Catalog}.apply(control.Step{Command: command}).Reply) == 0, "upkeep is never refused")
+	}
+	return command != nil
+}
+
+// Rows finishes all upkeep, and returns how many rows the ledger then has.
+func (c *Catalog) Rows() (rows int) {
+	for more := true; more; {
+		more = c.KeepUp()
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.table.Scan(nil, nil, func(_, _ []byte) bool {
+		rows++
+		return true
+	})
+	return rows
+}
+
+// Reindex does what a restore with --reindex does, to the table and to the nodes.
+func (c *Catalog) Reindex() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	must(ledger.ForgetIngested(&c.table))
+	clear(c.providers)
+	clear(c.contexts)
 }
 
 // Sealer returns the cluster's.
@@ -153,7 +194,7 @@ func (c *Catalog) follow(change index.Change) {
 	for _, context := range change.Contexts {
 		old, live := c.contexts[context.Generation]
 		ensure(live || context.Generation > c.lastGeneration, "a removed generation never returns")
-		ensure(!slices.Equal(old.Sealed, context.Sealed), "an unchanged context makes no change")
+		ensure(old.Class != context.Class || !slices.Equal(old.Sealed, context.Sealed), "an unchanged context makes no change")
 		ensure(c.providers[context.Provider].Number != 0, "a context has a provider")
 		c.contexts[context.Generation], c.lastGeneration = context, max(c.lastGeneration, context.Generation)
 	}
@@ -180,6 +221,7 @@ func (c *Catalog) follow(change index.Change) {
 type Record struct {
 	Provider seal.Provider
 	Context  seal.Context
+	Class    index.Class
 }
 
 // Find does what a reader would, on all that is committed. Records are in the order of their generations.
@@ -194,7 +236,7 @@ func (c *Catalog) Find(hash []byte) (records []Record) {
 		}
 		secret, err := seal.OpenValue(nil, c.Sealing.Format, hash, values[generation], context.Sealed)
 		must(err)
-		var r Record
+		r := Record{Class: context.Class}
 		var providerSecret seal.ProviderSecret
 		r.Context, providerSecret, err = secret.Open(context.Sealed)
 		must(err)

@@ -1,0 +1,254 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/index"
+)
+
+// Anyone can replay a signed head, and an old one leads to content without its later removal. While
+// the ledger has a row for each applied advertisement, such a head is simply known. Rows are dropped
+// once their content is gone, and all of a provider's are void after a reset. So the ledger also keeps
+// the first row of each stretch of a chain. A walk from an old head must come to one, and is given up there.
+
+// An applied records that an advertisement has had its effect, through whichever publisher.
+type applied struct {
+	Publisher  peer.ID
+	Provider   peer.ID
+	Number     index.ProviderNumber
+	Position   index.Position
+	Time       time.Time
+	Superseded string // why its entries were left out, or empty
+
+	// Sequence is the chain's. It is 0 in a row that release 92966d8 wrote, which lacks the fields below and is never dropped.
+	Sequence uint64
+	// First is set unless the advertisement follows the one that the same chain applied last.
+	First bool
+	// Generation is the life of the context that it was for, or 0.
+	ContextID  []byte
+	Generation index.Generation
+}
+
+func (a *applied) code(c *coder) {
+	text(c, &a.Publisher)
+	text(c, &a.Provider)
+	number(c, &a.Number)
+	number(c, &a.Position)
+	c.time(&a.Time)
+	text(c, &a.Superseded)
+	if c.has(3) {
+		number(c, &a.Sequence)
+		c.flag(&a.First)
+		c.bytes(&a.ContextID)
+		number(c, &a.Generation)
+	}
+}
+
+// history is what a chain knows of its own past. It outlasts rewinds, resets and restores.
+type history struct {
+	// Sequence counts the advertisements that the chain has applied, and Tip is the last of them, unless another chain has gone on from it.
+	Sequence uint64
+	Tip      cid.Cid
+	// Horizon is the highest Sequence of a row that was dropped.
+	Horizon uint64
+	// Retracts is set once the chain has taken something back, so that an older head would show more than the newest.
+	Retracts bool
+	// Restarted is the first Sequence since a provider's content was last dropped while Retracts was set, or 0.
+	Restarted uint64
+	// Former is the Tip of that time, until the chain has passed it again or has been replaced.
+	Former cid.Cid
+}
+
+func (h *history) code(c *coder) {
+	number(c, &h.Sequence)
+	c.cid(&h.Tip)
+	number(c, &h.Horizon)
+	c.flag(&h.Retracts)
+	number(c, &h.Restarted)
+	c.cid(&h.Former)
+}
+
+// Overtaken is why an advertisement without a row is rejected, if a later one of its provider has one. It may just be forgotten.
+const Overtaken = "a later advertisement of its provider was applied first"
+
+// An Age says what a walk may conclude from meeting an advertisement.
+type Age uint8
+
+const (
+	// Unseen advertisements have no row. They are new, or forgotten.
+	Unseen Age = iota
+	// Recent advertisements are followed by none that is forgotten.
+	Recent
+	// Old advertisements may be followed by forgotten ones. A walk that meets one before any that is Recent may come from an old head.
+	Old
+	// Latest is the one that the chain had reached before it was made to start again. A walk that meets it misses none of the chain's removals.
+	Latest
+)
+
+// row returns an advertisement's row, even if a reset has voided it.
+func (s *state) row(ad cid.Cid) (a applied, found bool) {
+	found = s.load(key(appliedSpace, ad.KeyString()), &a)
+	return a, found
+}
+
+func (s *state) void(a *applied) bool { return s.provider(a.Provider).Number != a.Number }
+
+// age returns that of ad for a walk of publisher's chain.
+func (s *state) age(publisher peer.ID, ad cid.Cid, row applied, found bool) Age {
+	own, m := s.chain(publisher), mark{}
+	switch {
+	case ad == own.Former:
+		return Latest
+	case !found && ad == own.Cursor && !s.settled(ad, publisher):
+		return Old // the chain passed it for another publisher, and has been left far behind
+	case !found && ad != own.Cursor && s.load(markKey(ad, publisher), &m) && m.Reason == Overtaken:
+		return Old
+	case !found:
+		return Unseen
+	}
+	ch := s.chain(row.Publisher)
+	switch {
+	case ad == ch.Former, ad == ch.Cursor && ch == own && !ch.Former.Defined():
+		return Recent
+	case ch.Former.Defined(), s.void(&row) && row.Sequence < ch.Restarted, ch.Horizon > 0 && row.Sequence <= ch.Horizon:
+		return Old
+	}
+	return Recent
+}
+
+func (ch *Chain) retracts() bool { return ch.Retracts || ch.Horizon > 0 || !ch.Forked.IsZero() }
+
+// reread guards a chain that is to be read from its start against showing what it has taken back.
+func (ch *Chain) reread() {
+	ch.Former, ch.Tip, ch.Restarted = cmp.Or(ch.Former, ch.Tip), cid.Undef, ch.Sequence+1
+	ch.Retracts, ch.Rereading = true, true
+}
+
+// rereadChains prepares the chains of a provider whose content has been dropped. If none has
+// taken anything back, every head is harmless, and they are read as if for the first time.
+func (x *tx) rereadChains(id peer.ID) {
+	retracts := slices.ContainsFunc(x.speakers(id), func(publisher peer.ID) bool { return x.chain(publisher).retracts() })
+	for _, publisher := range x.speakers(id) {
+		if retracts {
+			x.editChain(publisher).reread()
+		} else {
+			x.editChain(publisher).Tip = cid.Undef
+		}
+	}
+	x.shareFormer(id)
+}
+
+// shareFormer guards those of a provider's publishers that have yet to start, since they may serve the chain that another is reading again.
+func (x *tx) shareFormer(id peer.ID) {
+	speakers := x.speakers(id)
+	i := slices.IndexFunc(speakers, func(publisher peer.ID) bool { return x.chain(publisher).Former.Defined() })
+	if i < 0 {
+		return
+	}
+	for _, publisher := range speakers {
+		if ch := x.editChain(publisher); !ch.Cursor.Defined() && !ch.Former.Defined() && !ch.Tip.Defined() {
+			ch.Former = x.chain(speakers[i]).Former
+			ch.reread()
+		}
+	}
+}
+
+// forgetHistory resets a provider, and drops what keeps its chains from going back to an older head.
+func (x *tx) forgetHistory(id peer.ID) *Refusal {
+	if !slices.ContainsFunc(x.speakers(id), x.followed) && x.provider(id).Number == 0 {
+		return refuse(Invalid, "nothing is stored for provider %s, and none of its publishers is followed", id)
+	}
+	x.erase(id)
+	x.deleteAll(key(withdrawnSpace, string(id)))
+	for _, publisher := range x.speakers(id) {
+		ch := x.chain(publisher)
+		ch.history, ch.Forked = history{Sequence: ch.Sequence}, time.Time{}
+	}
+	return nil
+}
+
+// checkFormer ends the wait for a chain's former tip if ad is that tip, or if ad has no row and shows that a new chain has taken the old one's place.
+func (x *tx) checkFormer(publisher peer.ID, ad *Ad, hasRow bool) {
+	ch := x.chain(publisher)
+	if ad.CID == ch.Former || ch.Former.Defined() && !hasRow && (!ad.Previous.Defined() && ch.Ads > 0 || !x.queued(ch.Former, publisher)) {
+		ch.Former = cid.Undef
+	}
+}
+
+// queued reports whether publisher's chain has ad yet to come.
+func (s *state) queued(ad cid.Cid, publisher peer.ID) bool {
+	var m mark
+	return s.load(markKey(ad, publisher), &m) && m.Kind <= markQueued && m.holds(s.chain(publisher))
+}
+
+// recordApplied writes the row of an advertisement that has had its whole effect, in place of old, which is void or zero.
+func (x *tx) recordApplied(publisher peer.ID, p *provider, op *Op, old *applied) {
+	ad, ch := &op.Ad, x.chain(publisher)
+	row := applied{Publisher: publisher, Provider: ad.Provider, Number: p.Number, Position: x.at, Time: x.now, Superseded: op.Reason}
+	if x.rules().Version > firstVersion {
+		row.First = ch.Sequence == 0 || !ad.Previous.Defined() || ad.Previous != ch.Tip
+		ch.Sequence, ch.Tip = ch.Sequence+1, ad.CID
+		row.Sequence = ch.Sequence
+		x.tellOtherChains(publisher, ad)
+		if op.Action != Supersede {
+			row.Generation = x.context(p.Number, ad.ContextID).Generation
+		} else if x.withdrawn(old) {
+			row.Generation = old.Generation
+		}
+		if row.Generation != 0 {
+			row.ContextID = ad.ContextID
+		}
+		x.noteRows(1)
+	}
+	x.set(key(appliedSpace, ad.CID.KeyString()), &row)
+	x.delete(markKey(ad.CID, publisher))
+}
+
+// tellOtherChains updates the provider's other publishers, which may serve the same advertisements, once ad is applied.
+func (x *tx) tellOtherChains(publisher peer.ID, ad *Ad) {
+	for _, speaker := range x.speakers(ad.Provider) {
+		other := x.chain(speaker)
+		if other.Former == ad.CID {
+			x.editChain(speaker).Former = cid.Undef
+		}
+		if speaker != publisher && ad.Previous.Defined() && (other.Tip == ad.Previous || other.Cursor == ad.Previous) {
+			x.editChain(speaker).Tip = cid.Undef
+		}
+	}
+}
+
+// noteRetraction keeps what a later reading of the provider's chains must know of ad. It comes before ad's effect.
+func (x *tx) noteRetraction(publisher peer.ID, p *provider, ad *Ad) {
+	if p.Publisher != "" && p.Publisher != publisher {
+		p.Handover = x.global.LastGeneration
+	}
+	if !ad.Remove && !ad.Extends {
+		return
+	}
+	c := x.context(p.Number, ad.ContextID)
+	if ad.Remove || len(c.Extension.Providers) > 0 || len(ad.ContextID) == 0 && len(p.Extended) > 0 {
+		x.chain(publisher).Retracts = true
+	}
+	if ad.Remove && c.Generation != 0 && c.Generation <= p.Handover {
+		x.set(withdrawnKey(ad.Provider, c.Generation))
+	}
+}
+
+func withdrawnKey(provider peer.ID, generation index.Generation) []byte {
+	return key(withdrawnSpace, string(provider), ordered(generation))
+}
+
+// withdrawn reports whether a row's context was removed, perhaps by another publisher than the one that
+// filled it. Reading the chains again would not put the two in order, so the row stays, and its entries stay out.
+func (s *state) withdrawn(row *applied) bool {
+	if row.Generation == 0 {
+		return false
+	}
+	_, found := s.t.Get(withdrawnKey(row.Provider, row.Generation))
+	return found
+}

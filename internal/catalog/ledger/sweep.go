@@ -1,0 +1,152 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/index"
+)
+
+// A sweep is a pass that drops the rows which can no longer matter. It is due once
+// enough has changed since the last, so its cost for each advertisement is constant.
+type sweep struct {
+	// Changed counts the rows written or voided since the last pass began, and Kept those that the pass left.
+	Changed, Kept uint64
+	// DueAt is when Changed became large enough, or 0.
+	DueAt index.Position
+	// While the pass runs, it goes on at key From of the space that Stage counts from 1.
+	Stage uint8
+	From  string
+}
+
+func (s *sweep) code(c *coder) {
+	number(c, &s.Changed)
+	number(c, &s.Kept)
+	number(c, &s.DueAt)
+	number(c, &s.Stage)
+	text(c, &s.From)
+}
+
+func (s *sweep) due(settled index.Position) bool {
+	return s.Stage > 0 || s.DueAt != 0 && s.DueAt <= settled
+}
+
+// noteRows counts rows that a sweep may come to drop.
+func (x *tx) noteRows(n uint64) {
+	if x.rules().Version == firstVersion {
+		return
+	}
+	s := &x.global.Sweep
+	s.Changed += n
+	if s.DueAt == 0 && s.Changed > s.Kept/x.rules().SweepShare {
+		s.DueAt = x.at
+	}
+}
+
+// sweptSpaces has marks before chains, since a mark is read against its chain.
+var sweptSpaces = [...]byte{appliedSpace, markSpace, chainSpace}
+
+// sweep takes the pass a step further, within one space.
+func (x *tx) sweep(settled index.Position) {
+	s, left := &x.global.Sweep, x.newAllowance()
+	if s.Stage == 0 {
+		*s = sweep{Stage: 1}
+	}
+	space, finished := sweptSpaces[s.Stage-1], true
+	x.scanFrom(key(space), s.From, func(rest string, value []byte) bool {
+		s.From, finished = rest, left.takeRow()
+		if !finished {
+			return false
+		}
+		var dropped bool
+		switch space {
+		case appliedSpace:
+			dropped = x.sweepApplied(rest, value, settled)
+		case markSpace:
+			dropped = x.sweepMark(rest, value)
+		case chainSpace:
+			dropped = x.dropChain(peer.ID(rest))
+		}
+		if !dropped {
+			s.Kept++
+		}
+		return true
+	})
+	if finished {
+		s.Stage, s.From = (s.Stage+1)%uint8(len(sweptSpaces)+1), ""
+	}
+}
+
+func (x *tx) sweepApplied(ad string, value []byte, settled index.Position) (dropped bool) {
+	var row applied
+	mustDecode(value, &row)
+	ch, p := x.chain(row.Publisher), x.provider(row.Provider)
+	switch {
+	case row.Sequence == 0 || ad == ch.Former.KeyString() || ad == ch.Cursor.KeyString() || x.withdrawn(&row):
+		return false
+	case x.void(&row):
+		if row.First && ch.Retracts {
+			return false
+		}
+	case row.First || row.Position > settled || row.Sequence+x.rules().RecentAds > ch.Sequence:
+		return false
+	case slices.ContainsFunc(p.History, func(m milestone) bool { return m.Ad.KeyString() == ad }):
+		return false // on a chain of several providers, this shows that all of this one's earlier advertisements were applied
+	case row.Generation != 0 && x.context(p.Number, row.ContextID).Generation == row.Generation:
+		return false
+	default:
+		x.editChain(row.Publisher).Horizon = max(ch.Horizon, row.Sequence)
+		for _, other := range x.speakers(row.Provider) {
+			// Its worker may hold the advertisement from an earlier walk, and would now take it for new.
+			if ch := x.chain(other); other != row.Publisher && ch.Lag > 0 && ch.Token != (Token{Step: uint64(x.at)}) {
+				x.fence(other)
+			}
+		}
+	}
+	x.delete(key(appliedSpace, ad))
+	return true
+}
+
+func (x *tx) sweepMark(rest string, value []byte) (dropped bool) {
+	var m mark
+	mustDecode(value, &m)
+	size, ad, err := cid.CidFromBytes([]byte(rest))
+	if err != nil {
+		panic("the ledger holds a mark whose key is not a CID: " + err.Error())
+	}
+	publisher := peer.ID(rest[size:])
+	if ch := x.chain(publisher); m.holds(ch) && (x.followed(publisher) || ad == ch.Cursor || m.Kind >= markRejected && !x.disposable(publisher)) {
+		return false
+	}
+	x.delete(key(markSpace, rest))
+	return true
+}
+
+func (s *state) followed(publisher peer.ID) bool {
+	_, found := s.contact(publisher)
+	return found
+}
+
+// disposable reports whether nothing of a chain would matter if its publisher came back.
+func (s *state) disposable(publisher peer.ID) bool {
+	stored := func(id peer.ID) bool { return s.provider(id).Number != 0 }
+	return !s.chain(publisher).Retracts && !slices.ContainsFunc(s.spokenFor(publisher), stored)
+}
+
+// dropChain drops all that is left of a publisher that is no longer followed, if that is disposable.
+func (x *tx) dropChain(publisher peer.ID) (dropped bool) {
+	if x.followed(publisher) {
+		return false
+	}
+	x.dropWaypoints(publisher)
+	if !x.disposable(publisher) {
+		return false
+	}
+	x.delete(key(chainSpace, string(publisher)))
+	if x.chain(publisher).Presence == Gone {
+		x.delete(key(providerSpace, string(publisher)))
+	}
+	return true
+}

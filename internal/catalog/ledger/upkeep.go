@@ -1,0 +1,145 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/catalog/table"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/seal"
+)
+
+// An upkeep is a step of the catalog's leader. It does a bounded part of work that is too large for one step.
+type upkeep struct {
+	// Settled is a position that has been published for long enough that those who waited for it have seen it.
+	Settled index.Position
+}
+
+func (*upkeep) kind() uint8 { return upkeepKind }
+
+func (u *upkeep) code(c *coder) { number(c, &u.Settled) }
+
+func (u *upkeep) apply(x *tx) *Refusal {
+	if x.global.Refresh.Pending {
+		x.refresh()
+	} else if x.global.Sweep.due(u.Settled) {
+		x.sweep(u.Settled)
+	}
+	return nil
+}
+
+// Upkeep implements control.Ledger.
+func (Ledger) Upkeep(t table.Reader, settled index.Position) []byte {
+	if g := newState(t).globals(); !g.Refresh.Pending && !g.Sweep.due(settled) {
+		return nil
+	}
+	return encode(&stamped{Command: &upkeep{settled}})
+}
+
+// A refresh is a pass over the records that nodes keep. It sends again those that lack
+// a class, and those whose extended providers have since been denied or allowed.
+type refresh struct {
+	Pending bool
+	// Classing makes the pass visit every context, and not only those with extended providers.
+	Classing bool
+	// Provider and Context are where the pass goes on.
+	Provider peer.ID
+	Context  string
+	// Since is the position of the first step whose effect the pass completes. ChangedAt is that of the last in which it changed a record.
+	Since, ChangedAt index.Position
+}
+
+func (r *refresh) code(c *coder) {
+	c.flag(&r.Pending)
+	c.flag(&r.Classing)
+	text(c, &r.Provider)
+	text(c, &r.Context)
+	number(c, &r.Since)
+	number(c, &r.ChangedAt)
+}
+
+func (r *refresh) restart(at index.Position) {
+	if !r.Pending {
+		r.Since = at
+	}
+	r.Pending, r.Provider, r.Context = true, "", ""
+}
+
+// An allowance is how much one step of upkeep may still read and send.
+type allowance struct{ rows, bytes int }
+
+func (x *tx) newAllowance() *allowance {
+	return &allowance{int(x.rules().UpkeepRows), int(x.rules().UpkeepBytes)}
+}
+
+// takeRow reports whether another row may be read.
+func (a *allowance) takeRow() bool {
+	a.rows--
+	return a.rows >= 0 && a.bytes > 0
+}
+
+// refresh takes the pass a step further.
+func (x *tx) refresh() {
+	r, left, finished := &x.global.Refresh, x.newAllowance(), true
+	x.scanFrom(key(providerSpace), string(r.Provider), func(id string, _ []byte) bool {
+		if peer.ID(id) != r.Provider {
+			r.Provider, r.Context = peer.ID(id), ""
+		}
+		finished = left.takeRow() && x.refreshProvider(r, left)
+		return finished
+	})
+	if finished {
+		*r = refresh{Since: r.Since, ChangedAt: r.ChangedAt}
+	}
+}
+
+func (x *tx) refreshProvider(r *refresh, left *allowance) (finished bool) {
+	p := x.provider(r.Provider)
+	if p.Number == 0 {
+		return true
+	}
+	if !slices.Equal(p.Withheld, x.denied(p.Extended)) {
+		x.editProvider(r.Provider)
+		r.ChangedAt, left.bytes = x.at, left.bytes-len(encode(&p.listing))
+	}
+	space := byte(extensionSpace)
+	if r.Classing {
+		space = contextSpace
+	}
+	finished = true
+	x.scanFrom(key(space, ordered(p.Number)), r.Context, func(id string, _ []byte) bool {
+		r.Context, finished = id, left.takeRow()
+		if !finished {
+			return false
+		}
+		c := x.context(p.Number, []byte(id))
+		if c.Generation != 0 && (r.Classing && c.Class == index.Unclassed || !slices.Equal(c.Withheld, x.denied(c.Extension.Providers))) {
+			// A provider that already has too many classes keeps the rest of its contexts unclassed, and so in every answer.
+			x.classify(x.editProvider(r.Provider), x.editContext(r.Provider, []byte(id)))
+			r.ChangedAt, left.bytes = x.at, left.bytes-len(encode(&c.description))
+		}
+		return true
+	})
+	return finished
+}
+
+// denied returns those of some extended providers that the operator has denied.
+func (s *state) denied(extended []seal.Extended) (ids []peer.ID) {
+	if s.rules().Version == firstVersion {
+		return nil
+	}
+	for _, e := range extended {
+		if s.policy(e.ID).Standing == Denied {
+			ids = append(ids, e.ID)
+		}
+	}
+	return ids
+}
+
+func without(extended []seal.Extended, withheld []peer.ID) []seal.Extended {
+	if len(withheld) == 0 {
+		return extended
+	}
+	return slices.DeleteFunc(slices.Clone(extended), func(e seal.Extended) bool { return slices.Contains(withheld, e.ID) })
+}

@@ -1,0 +1,50 @@
+package catalog
+
+import (
+	"time"
+
+	"github.com/hushdex/hushdex/internal/catalog/table"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/proto/control"
+)
+
+const (
+	upkeepQueue loop.Queue = "upkeep"
+	// settleTime is how long a position must have been published before the ledger may forget what happened there.
+	settleTime = time.Minute
+)
+
+// upkeep is the state of proposing the ledger's own steps. One is unpublished at a time, so they go at the nodes' pace.
+type upkeep struct {
+	askingLedger bool
+	// upkeepAt is the position of the last such step.
+	upkeepAt index.Position
+	// settled was published at least settleTime ago. settling was at settlingSince, and takes its place next.
+	settled, settling index.Position
+	settlingSince     time.Duration
+}
+
+// keepUp proposes the step that the ledger asks for, if any.
+func (l *leader) keepUp() {
+	if now := l.env.Now(); l.settling == 0 || now-l.settlingSince >= settleTime {
+		l.settled, l.settling, l.settlingSince = l.settling, l.state.Published, now
+	}
+	if l.askingLedger || l.shards == nil || l.state.Rules == 0 || l.upkeepAt > l.state.Published {
+		return
+	}
+	l.askingLedger = true
+	settled := l.settled
+	var command []byte
+	var err error
+	l.env.Work(upkeepQueue, func() {
+		err = l.member.View(func(t table.Reader, _ uint64) { command = l.cfg.Ledger.Upkeep(t, settled) })
+	}, func() {
+		l.askingLedger = false
+		// A table that cannot be read makes this member hand over, and the log says why.
+		if err == nil && command != nil && l.current() {
+			l.upkeepAt, _ = l.propose(encodeStep(l.epoch, auth.Catalog, control.Step{Command: command}.Append(nil)))
+		}
+	})
+}

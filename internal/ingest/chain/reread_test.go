@@ -1,0 +1,305 @@
+package chain
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"pgregory.net/rapid"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
+	"github.com/hushdex/hushdex/internal/seal"
+)
+
+// forgetful makes the ledger drop rows after a few advertisements, and a few at a time.
+func (w *world) forgetful(recent uint64) {
+	rules := ledger.NewestRules()
+	rules.RecentAds, rules.UpkeepRows, rules.SweepShare = recent, 7, 1<<40
+	w.Adopt(rules)
+}
+
+// expire keeps a publisher silent until its providers are deleted, and then lets it answer again.
+func (s *source) expire() {
+	s.t.Helper()
+	s.down, s.follower.Timing = true, Timing{Poll: DefaultTiming.Poll, Hide: DefaultTiming.Poll, Delete: 2 * DefaultTiming.Poll}
+	for tries := 0; s.chain().Contact.Position != 0; tries++ {
+		if _ = s.round(); tries > 1000 {
+			s.t.Fatal("the publisher is still followed")
+		}
+	}
+	s.down = false
+	s.restart()
+}
+
+// rereadings are the ways in which a chain comes to be read again.
+var rereadings = map[string]func(*source){
+	"reset":   func(s *source) { s.order(ledger.Order{Verb: ledger.Reset, Peer: s.id}) },
+	"expiry":  (*source).expire,
+	"reindex": func(s *source) { s.Reindex(); s.restart() },
+}
+
+func TestRemovedContentStaysOutWhileAChainIsReadAgain(t *testing.T) {
+	for name, reread := range rereadings {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			p := w.publisher("p")
+			for n := range 600 {
+				p.add(fmt.Sprint(n), "m", n)
+			}
+			p.remove("0")
+			p.remove("1")
+			p.add("1", "again", 1000)
+			p.sync()
+
+			w.failing[w.link([]int{550})] = fetch.ErrRefused
+			reread(p)
+			if p.try() == nil {
+				t.Fatal("the chain does not wait")
+			}
+			w.wantFound(0)
+			w.wantFound(1)
+			w.wantFound(549, "549=m@")
+
+			clear(w.failing)
+			p.restart()
+			p.sync()
+			w.wantFound(0)
+			w.wantFound(1)
+			w.wantFound(599, "599=m@")
+			w.wantFound(1000, "1=again@")
+			if ch := p.chain(); ch.Rereading || ch.State() != ledger.Idle {
+				t.Fatalf("the chain ends as %+v", ch)
+			}
+		})
+	}
+}
+
+func TestOldHeadIsNotFollowedAfterContentWasDropped(t *testing.T) {
+	for name, reread := range rereadings {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			p := w.publisher("p")
+			p.add("a", "m", 1)
+			old := p.add("b", "m", 2)
+			newest := p.remove("a")
+			p.sync()
+			reread(p)
+			w.Rows()
+
+			p.head = old
+			wantText(t, fmt.Sprint(p.try()), "reset --forget")
+			w.wantFound(1)
+
+			p.otherHeads = []cid.Cid{newest}
+			p.sync()
+			w.wantFound(1)
+			w.wantFound(2, "b=m@")
+
+			p.otherHeads = nil
+			w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id, Forget: true})
+			p.sync()
+			w.wantFound(1, "a=m@")
+		})
+	}
+}
+
+func TestNewChainIsFollowedAfterContentWasDropped(t *testing.T) {
+	for name, reread := range rereadings {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			p := w.publisher("p")
+			p.add("a", "m", 1)
+			p.remove("a")
+			p.sync()
+			reread(p)
+			p.head = cid.Undef
+			for n := range 3 {
+				p.add("a", "new", n)
+				p.sync()
+				w.wantFound(n, "a=new@")
+			}
+		})
+	}
+}
+
+func TestContentThatAnotherPublisherRemovedStaysOut(t *testing.T) {
+	w := newWorld(t)
+	p, other := w.publisher("p"), w.publisher("other")
+	w.order(ledger.Order{Verb: ledger.AllowPublisher, Peer: p.id, Publisher: other.id})
+	p.add("a", "m", 1)
+	p.add("b", "m", 2)
+	p.sync()
+	other.publish(ledger.Ad{Provider: p.id, ContextID: []byte("a"), Remove: true})
+	other.sync()
+	for range 2 {
+		w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id})
+		w.Rows()
+		other.sync()
+		p.sync()
+		w.wantFound(1)
+		w.wantFound(2, "b=m@")
+	}
+}
+
+func TestClearedExtendedProvidersStayOut(t *testing.T) {
+	for _, context := range []string{"", "a"} {
+		w := newWorld(t)
+		p, gone := w.publisher("p"), peerID("gone")
+		p.add("a", "m", 1)
+		p.publish(ledger.Ad{
+			ContextID: []byte(context), Extends: true,
+			Extension: ledger.Extension{Providers: []seal.Extended{{ID: gone}}}, ExtendedSigners: []peer.ID{gone},
+		})
+		p.add("b", "m", 2)
+		p.publish(ledger.Ad{ContextID: []byte(context), Extends: true})
+		p.sync()
+		w.failing[w.link([]int{2})] = fetch.ErrRefused
+		w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id})
+		_ = p.try()
+		if r := w.Find(hash(1)); len(r) != 1 || len(r[0].Provider.Extended)+len(r[0].Context.Extended) > 0 {
+			t.Fatalf("context %q: found %+v", context, r)
+		}
+	}
+}
+
+func TestRowsDoNotOutgrowWhatIsStored(t *testing.T) {
+	const recent, slack = 20, 10
+	w := newWorld(t)
+	w.forgetful(recent)
+	empty := w.Rows()
+	wantRows := func(when string, most int) {
+		t.Helper()
+		if rows := w.Rows() - empty; rows > most {
+			t.Fatalf("%s, the ledger has %d rows, want at most %d", when, rows, most)
+		}
+	}
+	p := w.publisher("p")
+	kept := p.add("kept", "m", 0)
+	var old cid.Cid
+	for n := range 500 {
+		if ad := p.add("brief", "m", 1); n == 100 {
+			old = ad
+		}
+		p.remove("brief")
+	}
+	p.sync()
+	wantRows("after removals", recent+slack)
+	w.wantState(ledger.Acknowledged, kept, p.head)
+
+	newest := p.head
+	p.head = old
+	wantText(t, fmt.Sprint(p.try()), "is not followed")
+	w.wantFound(1)
+	p.head = newest
+	p.sync()
+	wantRows("after a replay", recent+slack)
+
+	w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id})
+	wantRows("after a reset", slack)
+	p.sync()
+	p.expire()
+	wantRows("after expiry", slack/2)
+
+	empty = w.Rows()
+	for n := range 50 {
+		stranger := w.publisher(fmt.Sprint("stranger ", n))
+		stranger.add("a", "m", 1)
+		stranger.down = n%2 == 0 // these are only announced
+		_ = stranger.try()
+		stranger.expire()
+	}
+	wantRows("after strangers have come and gone", 0)
+}
+
+// TestRemovedContentNeverReturns mixes all ways of reading a chain again with old
+// heads, lost entries, mirrors, changes of policy, and a ledger that forgets quickly.
+func TestRemovedContentNeverReturns(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		w := newWorld(t)
+		w.forgetful(uint64(rapid.IntRange(1, 4).Draw(t, "recent")))
+		p, mirror := w.publisher("p"), w.publisher("mirror")
+		mirrored := rapid.Bool().Draw(t, "mirrored")
+		if mirrored {
+			w.order(ledger.Order{Verb: ledger.AllowPublisher, Peer: p.id, Publisher: mirror.id})
+		}
+		// Each addition brings a hash of its own. live lists them by context, and removedBy by removal.
+		ads, live, removedBy, gone := []cid.Cid{p.add("first", "m", 0)}, map[string][]int{"first": {0}}, map[cid.Cid][]int{}, []int{}
+		p.sync()
+		check := func(*rapid.T) {
+			for _, removal := range ads {
+				if hashes := removedBy[removal]; len(hashes) > 0 && w.status(removal).State == ledger.Acknowledged {
+					gone, removedBy[removal] = append(gone, hashes...), nil
+				}
+			}
+			for _, n := range gone {
+				w.wantFound(n)
+			}
+		}
+		serve := func(t *rapid.T, s *source) {
+			s.head = ads[len(ads)-1]
+			if rapid.Bool().Draw(t, "old") {
+				s.head = ads[rapid.IntRange(0, len(ads)-1).Draw(t, "head")]
+			}
+			_ = s.announce() // it may be denied
+			_ = s.round()
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"": check,
+			"publish": func(t *rapid.T) {
+				p.head = ads[len(ads)-1]
+				for range rapid.IntRange(1, 6).Draw(t, "count") {
+					id := rapid.SampledFrom([]string{"a", "b", "c"}).Draw(t, "context")
+					if rapid.Bool().Draw(t, "remove") {
+						removedBy[p.remove(id)], live[id] = live[id], nil
+					} else {
+						p.add(id, "m", len(ads))
+						live[id] = append(live[id], len(ads))
+					}
+					ads = append(ads, p.head)
+				}
+			},
+			"serve": func(t *rapid.T) { serve(t, p) },
+			"mirror": func(t *rapid.T) {
+				if mirrored {
+					serve(t, mirror)
+				}
+			},
+			"lose entries": func(t *rapid.T) {
+				clear(w.failing)
+				w.failing[name([][]int{{rapid.IntRange(0, len(ads)).Draw(t, "lost")}})] = fetch.ErrRefused
+			},
+			"restart": func(*rapid.T) { p.restart() },
+			"upkeep": func(t *rapid.T) {
+				for range rapid.IntRange(1, 20).Draw(t, "steps") {
+					w.KeepUp()
+				}
+			},
+			"deny and allow": func(*rapid.T) {
+				w.order(ledger.Order{Verb: ledger.SetStanding, Peer: p.id, Standing: ledger.Denied})
+				w.order(ledger.Order{Verb: ledger.SetStanding, Peer: p.id, Standing: ledger.Allowed})
+			},
+			"reread": func(t *rapid.T) {
+				if w.provider(p.id).ID != "" {
+					rereadings[rapid.SampledFrom(slices.Sorted(maps.Keys(rereadings))).Draw(t, "how")](p)
+					mirror.restart()
+				}
+			},
+		})
+		clear(w.failing)
+		p.head = ads[len(ads)-1]
+		p.sync()
+		for id, hashes := range live {
+			for _, n := range hashes {
+				w.wantFound(n, id+"=m@")
+			}
+		}
+		for _, hashes := range removedBy {
+			gone = append(gone, hashes...)
+		}
+		check(t)
+	})
+}

@@ -1,0 +1,101 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/seal"
+)
+
+const pollPeriod = 50 * time.Millisecond
+
+// An Operator gives orders that change what lookups return. An order has succeeded only once lookups show it.
+type Operator struct {
+	Catalog *control.Client
+	// Wait bounds the time from the last order until lookups show it.
+	Wait time.Duration
+}
+
+func (o Operator) ledger() ledger.Client { return ledger.Client{Catalog: ledger.Blocking(o.Catalog)} }
+
+// SetStanding puts peers on a list, or takes them off. Unless unseen is set, it denies none if the index has never heard of one.
+func (o Operator) SetStanding(ctx context.Context, ids []peer.ID, standing ledger.Standing, unseen bool) error {
+	all, err := views(ctx, o.ledger())
+	if err != nil {
+		return err
+	}
+	// Allowing a provider that was not denied changes no answer, and must work while nothing is published.
+	changesAnswers := standing == ledger.Denied
+	for _, id := range ids {
+		if standing == ledger.Denied && !unseen && !known(all, id) {
+			return fmt.Errorf("%s is no provider or publisher that this index has seen, so nothing was denied. "+
+				"A content CID can look like a peer ID, and content cannot be denied. To deny a provider before it announces, add --unseen", id)
+		}
+		v := all[id]
+		changesAnswers = changesAnswers || v != nil && (v.policy.Standing == ledger.Denied || v.provider.Changing)
+	}
+	var last index.Position
+	for _, id := range ids {
+		last, err = o.ledger().Send(time.Now(), &ledger.Order{Verb: ledger.SetStanding, Peer: id, Standing: standing})(ctx)
+		if err != nil {
+			return fmt.Errorf("%s: %w", id, err)
+		}
+	}
+	if !changesAnswers {
+		return nil
+	}
+	return o.awaitShown(ctx, last)
+}
+
+// known reports whether id is a provider, a publisher, an extended provider, or named by the policy.
+func known(all map[peer.ID]*view, id peer.ID) bool {
+	names := func(list []seal.Extended) bool {
+		return slices.ContainsFunc(list, func(e seal.Extended) bool { return e.ID == id })
+	}
+	for other, v := range all {
+		if other == id || slices.Contains(v.policy.Publishers, id) || names(v.provider.Extended) ||
+			slices.ContainsFunc(v.provider.Contextual, func(c ledger.ContextExtension) bool { return names(c.Providers) }) {
+			return true
+		}
+	}
+	return false
+}
+
+// Reset drops a provider's content. With forget, its chains may then go back to any head.
+func (o Operator) Reset(ctx context.Context, id peer.ID, forget bool) error {
+	at, err := o.ledger().Send(time.Now(), &ledger.Order{Verb: ledger.Reset, Peer: id, Forget: forget})(ctx)
+	if err != nil {
+		return err
+	}
+	return o.awaitShown(ctx, at)
+}
+
+func (o Operator) awaitShown(ctx context.Context, at index.Position) error {
+	for deadline := time.Now().Add(o.Wait); time.Now().Before(deadline); {
+		shown, err := o.ledger().Shown(ctx)
+		if err != nil && !errors.Is(err, control.ErrUnavailable) || shown >= at {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(pollPeriod):
+		}
+	}
+	status, err := ledger.Promise(o.Catalog.Status)(ctx)
+	why := status.Stalled
+	if err != nil {
+		why = err.Error()
+	} else if why == "" {
+		why = "nodes are still being sent the records"
+	}
+	return fmt.Errorf("the order is recorded and will take effect, but after %v lookups do not show it yet: %s", o.Wait, why)
+}
