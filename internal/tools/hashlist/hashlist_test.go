@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/iotest"
 
 	"github.com/ipfs/go-cid"
 	"github.com/multiformats/go-multibase"
@@ -142,6 +143,19 @@ func TestReadNamesTheRowThatItCannotUse(t *testing.T) {
 		if _, err := Read(strings.NewReader(fill(text))); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%.80q gave %v, want %q", text, err, want)
 		}
+	}
+}
+
+func TestLinesAreTheSameHoweverTheyArrive(t *testing.T) {
+	var got []Line
+	for line, err := range lines(iotest.OneByteReader(strings.NewReader("a\r\nb\rc\n\r\nd\r"))) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		got = append(got, line)
+	}
+	if want := []Line{{1, "a"}, {2, "b"}, {3, "c"}, {4, ""}, {5, "d"}}; !slices.Equal(got, want) {
+		t.Errorf("got %+v", got)
 	}
 }
 

@@ -22,7 +22,7 @@ func lines(r io.Reader) iter.Seq2[Line, error] {
 	return func(yield func(Line, error) bool) {
 		scanner := bufio.NewScanner(r)
 		scanner.Buffer(nil, maxLine)
-		scanner.Split(splitLines)
+		scanner.Split(lineSplitter())
 		number := 1
 		for ; scanner.Scan(); number++ {
 			line := Line{number, scanner.Text()}
@@ -65,10 +65,21 @@ func restOfCell(scanner *bufio.Scanner) (string, error) {
 	return "", errors.Join(errors.New("a quotation mark is never closed"), scanner.Err())
 }
 
-// splitLines is bufio.ScanLines for which a lone carriage return also ends a line.
-func splitLines(data []byte, atEOF bool) (int, []byte, error) {
-	if i := bytes.IndexAny(data, "\r\n"); i >= 0 && i+1 < len(data) && data[i] == '\r' && data[i+1] != '\n' {
-		return i + 1, data[:i], nil
+// lineSplitter is bufio.ScanLines for which a lone carriage return also ends a line.
+// It remembers how far it has searched, so that a long line takes linear time.
+func lineSplitter() bufio.SplitFunc {
+	searched := 0
+	return func(data []byte, atEOF bool) (int, []byte, error) {
+		i := bytes.IndexAny(data[searched:], "\r\n")
+		end := searched + i
+		if !atEOF && (i < 0 || end == len(data)-1 && data[end] == '\r') {
+			searched = max(len(data)-1, 0)
+			return 0, nil, nil
+		}
+		searched = 0
+		if i >= 0 && data[end] == '\r' && !bytes.HasPrefix(data[end:], []byte("\r\n")) {
+			return end + 1, data[:end], nil
+		}
+		return bufio.ScanLines(data, atEOF)
 	}
-	return bufio.ScanLines(data, atEOF)
 }
