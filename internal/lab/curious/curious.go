@@ -8,9 +8,11 @@ package curious
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"math"
 	"net/http"
+	"slices"
 
 	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/synth"
@@ -77,6 +79,14 @@ func Run(ctx context.Context, o Options) (Result, error) {
 	sizes, err := measureBuckets(ctx, o, pin)
 	if err != nil {
 		return Result{}, err
+	}
+	// A relay whose table is wrong would guess badly, and that would pass for privacy.
+	for _, s := range slices.Concat(sessions...) {
+		for _, x := range s.exchanges {
+			if want := sizes[x.bucket].unpadded; x.unpadded != want {
+				return Result{}, fmt.Errorf("bucket %d took %d bytes for a reader, and %d for the relay", x.bucket, x.unpadded, want)
+			}
+		}
 	}
 	o.Log.Info("guessing")
 	return t.play(sessions, sizes), nil

@@ -30,6 +30,13 @@ const (
 
 type responseSizes struct{ padded, unpadded int }
 
+// unpaddedSize leaves out the estimate of the index's size, whose length may differ between nodes.
+func unpaddedSize(response ohttp.Response) int {
+	var p lookup.Parser
+	p.Reset(response.Body)
+	return len(response.Body) - len(binary.AppendUvarint(nil, p.Keys))
+}
+
 // An exchange is one lookup as it passed between the relay and the index.
 type exchange struct {
 	responseSizes
@@ -94,7 +101,7 @@ func (r *recorder) read(header http.Header, sealed, sealedResponse []byte) (exch
 	q := parsed.Queries[0]
 	clear(request.Body[len(request.Body)-int(q.Bits+7)/8:]) // the prefix, in message
 	response, err := secret.OpenResponse(sealedResponse)
-	return exchange{responseSizes{len(sealedResponse), len(response.Body)}, bucketOf(q.Key, q.Bits), fmt.Sprint(header, sealed[0], string(message))}, err
+	return exchange{responseSizes{len(sealedResponse), unpaddedSize(response)}, bucketOf(q.Key, q.Bits), fmt.Sprint(header, sealed[0], string(message))}, err
 }
 
 // record plays each session with a client of its own, through a relay, and fills in its exchanges.
@@ -203,6 +210,6 @@ func measureBucket(ctx context.Context, transport http.RoundTripper, findURL str
 	if status, refused := errors.AsType[ohttp.StatusError](err); refused {
 		return sizes, fmt.Errorf("%w: bucket %d: %w", client.ErrUnavailable, b, status)
 	}
-	sizes.unpadded = len(response.Body)
+	sizes.unpadded = unpaddedSize(response)
 	return sizes, err
 }
