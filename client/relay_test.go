@@ -189,3 +189,20 @@ func TestAPinFixesThePrefixWithoutARelay(t *testing.T) {
 		}
 	}
 }
+
+func TestARefusalAsTooLargeChangesNoPinnedRequest(t *testing.T) {
+	g := newFakeGateway(t)
+	g.fail(refuse(lookup.TooLarge), 0, 1, 2)
+	g.change(func() { g.layout.Keys = 1 << 40 })
+	o := Options{Pin: g.pin(1, 8).String()}
+	for _, c := range []*Client{g.client(0, o), g.reader(o)} {
+		if _, err := c.Find(t.Context(), hash(1)); !errors.Is(err, ErrTooLarge) {
+			t.Errorf("got %v", err)
+		}
+		for _, request := range g.take() {
+			if bits := request.queries[0].Bits; bits != 8 {
+				t.Errorf("a prefix of %d bits", bits)
+			}
+		}
+	}
+}

@@ -25,12 +25,13 @@ type split struct {
 }
 
 // halve goes on with the two halves of what l asked for, and reports whether that is allowed.
+// A pin forbids it: no answer may change the length of a pinned reader's prefix.
 func (l *call) halve() bool {
 	q, s := l.asked, l.split
 	if s == nil {
 		s = &split{whole: l}
 	}
-	if l.all || q.Bits == index.KeyBits || q.Bits >= s.whole.asked.Bits+maxSplits {
+	if l.all || l.client.pin != nil || q.Bits == index.KeyBits || q.Bits >= s.whole.asked.Bits+maxSplits {
 		return false
 	}
 	lower := lookup.Query{Key: q.Key, Bits: q.Bits + 1}

@@ -28,6 +28,10 @@ The first plan was a cache of a minute in the relay, and another in each reader.
 
 The relay can still put in a key of its own. Only a pin stops that.
 
+## Crowded buckets
+
+A direct reader fetches a bucket that is too large in halves, so that no provider can fail another's lookups by grinding keys into it. That conflicts with a pin, since a refusal would then change the prefix length. Asking for both halves gives no bit away, but it lets the index choose which lookups become up to 31 requests on a relay's one share, and ends the simple claim that a pinned reader's requests follow from the pin and the bucket alone. We kept the claim. Such a reader gets an explicit error for that bucket.
+
 ## Smaller choices
 
 - **Our own Binary HTTP.** The Go library that we could get puts a user agent inside the request. Encoding ours takes five lines, and the TypeScript client does the same by hand, so that the index cannot tell the two apart. One test vector holds both to it.

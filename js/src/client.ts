@@ -1,11 +1,13 @@
 import { Cached, Limiter, abortable, withRetries } from './async.js'
-import { type Bytes, malformed } from './codec.js'
+import { malformed } from './codec.js'
 import { type Content, multihashOf } from './content.js'
 import { HushdexError, hasCode, statusError } from './errors.js'
 import { type Fetch, type Reply, request } from './http.js'
 import { type ProviderRecord, keyOf, open } from './open.js'
 import { type Pin, parsePin } from './pin.js'
-import { type Bucket, decodeResponse, encodeRequest, keyBits, layoutPath, lookupPath, lookupType, maxResponseSize } from './protocol.js'
+import {
+  type Bucket, type Query, decodeResponse, encodeRequest, halves, keyBits, layoutPath, lookupPath, lookupType, maxResponseSize, queryFor,
+} from './protocol.js'
 import { fetchPin, relayed, withRelayPin } from './relay.js'
 
 export interface Options {
@@ -34,6 +36,8 @@ const defaultCandidates = 16
 const maxLayoutSize = 8 * 2 ** 20
 /** Further lookups wait their turn, and their time starts then. */
 const maxUnderWay = 64
+/** Lets a bucket that some provider has crowded come in 16 parts. */
+const maxSplits = 4
 
 function checkURL(text: string): string {
   if (!URL.canParse(text) || !/^https?:\/\/[^#]+$/i.test(text)) throw new TypeError(`${JSON.stringify(text)} must look like https://host[:port][/path]`)
@@ -94,10 +98,10 @@ export class Hushdex {
     const multihash = multihashOf(content)
     const key = await keyOf(multihash)
     // Requests get the key only as a prefix, and end before anything is opened.
-    const encode = (bits: number): Bytes => encodeRequest(key, bits, this.#allContexts)
+    const query = (bits: number): Query => queryFor(key, bits, this.#allContexts)
     const bucket = this.#limiter.run(() => {
       signal?.throwIfAborted()
-      return this.#timed((deadline) => this.#lookUp(encode, deadline))
+      return this.#timed((deadline) => this.#lookUp(query, deadline))
     })
     return open(multihash, key, await (signal === undefined ? bucket : abortable(bucket, signal)))
   }
@@ -125,29 +129,45 @@ export class Hushdex {
     }
   }
 
-  async #lookUp(encode: (bits: number) => Bytes, signal: AbortSignal): Promise<Bucket> {
-    if (this.#pin === undefined && this.#relayPin !== undefined) {
-      return withRelayPin(this.#relayPin, async (pin) => this.#ask(pin, encode(await this.#prefixBits(pin)), signal), signal)
-    }
-    const bits = await this.#prefixBits(this.#pin)
+  async #lookUp(query: (bits: number) => Query, signal: AbortSignal): Promise<Bucket> {
+    const askPinned = async (pin: Pin): Promise<Bucket> => this.#ask(pin, query(await this.#prefixBits(pin)), signal)
+    if (this.#pin !== undefined) return askPinned(this.#pin)
+    if (this.#relayPin !== undefined) return withRelayPin(this.#relayPin, askPinned, signal)
+    const bits = await this.#prefixBits()
     try {
-      return await this.#ask(this.#pin, encode(bits), signal)
+      return await this.#ask(undefined, query(bits), signal)
     } catch (error) {
-      // The index may have grown since the prefix was cut, as the refusal itself has just said.
-      const longer = hasCode(error, 'too-large') ? await this.#prefixBits(this.#pin) : bits
-      if (longer <= bits) throw error
-      return this.#ask(this.#pin, encode(longer), signal)
+      if (!hasCode(error, 'too-large')) throw error
+      // Either the index has grown since the prefix was cut, as the refusal itself has just said, or the bucket is crowded.
+      const longer = await this.#prefixBits()
+      return longer > bits ? this.#askOrSplit(query(longer), maxSplits, signal) : this.#split(query(bits), maxSplits, signal)
     }
   }
 
+  #askOrSplit(query: Query, splits: number, signal: AbortSignal): Promise<Bucket> {
+    return this.#ask(undefined, query, signal).catch((error: unknown) => {
+      if (!hasCode(error, 'too-large')) throw error
+      return this.#split(query, splits, signal)
+    })
+  }
+
+  /** Asks for both halves of a bucket and fails if either does, so that nothing shows which has the key. */
+  async #split(query: Query, splits: number, signal: AbortSignal): Promise<Bucket> {
+    if (splits === 0 || query.allContexts || query.bits === keyBits) throw new HushdexError('too-large')
+    const parts: Bucket[] = []
+    for (const half of halves(query)) parts.push(await this.#askOrSplit(half, splits - 1, signal))
+    return parts.reduce((lower, upper) => ({ format: lower.format, entries: lower.entries.concat(upper.entries) }))
+  }
+
   /** Returns the prefix length whose buckets come closest to the wanted size. With a pin, no answer changes it. */
-  async #prefixBits(pin: Pin | undefined): Promise<number> {
+  async #prefixBits(pin?: Pin): Promise<number> {
     if (this.#exact) return keyBits
     const keys = pin === undefined ? (this.#keys ??= await this.#layoutKeys.get()) : defaultCandidates * 2 ** pin.prefixBits
     return Math.min(Math.round(Math.log2(Math.max(keys / this.#candidates, 1))), this.#maxPrefixBits)
   }
 
-  #ask(pin: Pin | undefined, lookup: Bytes, signal: AbortSignal): Promise<Bucket> {
+  #ask(pin: Pin | undefined, query: Query, signal: AbortSignal): Promise<Bucket> {
+    const lookup = encodeRequest(query)
     const relay = this.#relay
     if (relay !== undefined && pin !== undefined) {
       return withRetries(async () => this.#bucketOf(relay, await relayed(this.#fetch, relay, pin, lookup, signal)), signal)
@@ -169,7 +189,9 @@ export class Hushdex {
   #bucketOf(url: string, reply: Reply): Bucket {
     // An index that refuses says so in its status too, but still sends a frame.
     if (reply.type !== lookupType) throw statusError(url, reply.status)
-    const { keys, outcome } = decodeResponse(reply.body)
+    const [answer] = decodeResponse(reply.body, 1)
+    if (answer === undefined) throw new HushdexError('unavailable', 'the response ended early')
+    const { keys, outcome } = answer
     // Nodes' estimates differ a little. Following each would ask for one hash with two prefix lengths.
     if (this.#keys !== undefined && keys > 0 && (keys / 3 > this.#keys / 2 || keys / 2 < this.#keys / 3)) this.#keys = keys
     if (outcome instanceof HushdexError) throw outcome

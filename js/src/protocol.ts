@@ -1,4 +1,4 @@
-import { type Bytes, Reader, concat, malformed } from './codec.js'
+import { type Bytes, Reader, concat, malformed, padded } from './codec.js'
 import { type ErrorCode, HushdexError } from './errors.js'
 
 export const lookupPath = '/hushdex/v1/lookup'
@@ -34,47 +34,70 @@ export interface Answer {
   outcome: Bucket | HushdexError
 }
 
-/** Encodes a request for the one bucket that holds a key. Nothing of the key past `bits` is in it. */
-export function encodeRequest(key: Bytes, bits: number, allContexts: boolean): Bytes {
-  const prefix = key.slice(0, Math.ceil(bits / 8)).map((byte, i) => byte & (0xff00 >> Math.min(bits - 8 * i, 8)))
-  return concat([version, 1, allContexts ? bits | allContextsFlag : bits], prefix)
+/** Asks for every entry whose key starts with a prefix. */
+export interface Query {
+  /** In whole bytes, with the spare bits zero. */
+  prefix: Bytes
+  bits: number
+  allContexts: boolean
 }
 
-/** Decodes the response to a request of one query. */
-export function decodeResponse(body: Bytes): Answer {
+export function queryFor(key: Bytes, bits: number, allContexts: boolean): Query {
+  const prefix = key.slice(0, Math.ceil(bits / 8)).map((byte, i) => byte & (0xff00 >> Math.min(bits - 8 * i, 8)))
+  return { prefix, bits, allContexts }
+}
+
+/** Returns the lower and the upper half of a query's bucket. */
+export function halves({ prefix, bits, allContexts }: Query): Query[] {
+  const lower = padded(prefix, (bits >> 3) + 1)
+  const upper = lower.map((byte, i) => (i === bits >> 3 ? byte | (0x80 >> bits % 8) : byte))
+  return [lower, upper].map((half) => ({ prefix: half, bits: bits + 1, allContexts }))
+}
+
+/** Encodes a request of fewer than 128 queries. */
+export function encodeRequest(...queries: Query[]): Bytes {
+  return concat([version, queries.length], ...queries.map((q) => concat([q.allContexts ? q.bits | allContextsFlag : q.bits], q.prefix)))
+}
+
+/** Returns the answers in a response, at their queries' places. A query that got none has none. */
+export function decodeResponse(body: Bytes, queries: number): (Answer | undefined)[] {
+  const answers = new Array<Answer | undefined>(queries).fill(undefined)
   const frames = new Reader(body)
-  while (frames.left >= 4) {
+  while (frames.left >= 4 && answers.includes(undefined)) {
     const size = frames.bigEndian(4)
     if (size > frames.left) break
-    const answer = decodeFrame(new Reader(frames.fixed(size)))
-    if (answer !== undefined) return answer
+    decodeFrame(new Reader(frames.fixed(size)), answers)
   }
-  throw new HushdexError('unavailable', 'the response ended early')
+  return answers
 }
 
-function decodeFrame(frame: Reader): Answer | undefined {
+function decodeFrame(frame: Reader, answers: (Answer | undefined)[]): void {
   if (frame.uint() !== version) throw malformed('a frame of an unknown version')
   const format = frame.text()
   frame.uint() // the map's version: this client keeps to the URLs that it was given
   const keys = frame.uint()
   const records = frame.bytes()
-  if (frame.left === 0) return undefined
-
   const record = (): Bytes => {
     const at = new Reader(records.subarray(frame.bigEndian(4)))
     return at.fixed(at.bigEndian(4))
   }
-  if (frame.uint() !== 0) throw malformed('an answer that was not asked for')
-  const status = frame.byte()
-  const entries = frame.list(() => ({
-    key: frame.fixed(keyBits / 8), context: record(), provider: record(), more: frame.byte() !== 0, value: frame.fixed(frame.byte()),
-  }))
-  frame.end()
+  while (frame.left > 0) {
+    const place = frame.uint()
+    if (place >= answers.length || answers[place] !== undefined) throw malformed('an answer that was not asked for')
+    const status = frame.byte()
+    const entries = frame.list(() => ({
+      key: frame.fixed(keyBits / 8), context: record(), provider: record(), more: frame.byte() !== 0, value: frame.fixed(frame.byte()),
+    }))
+    answers[place] = { keys, outcome: outcomeOf(status, format, entries) }
+  }
+}
+
+function outcomeOf(status: number, format: string, entries: Entry[]): Bucket | HushdexError {
   if (status === 0) {
     if (format !== 'compact' && format !== 'ipni') throw malformed('an unknown format')
-    return { keys, outcome: { format, entries } }
+    return { format, entries }
   }
   const refusal = refusals[status - 1]
   if (refusal === undefined || entries.length > 0) throw malformed()
-  return { keys, outcome: new HushdexError(refusal) }
+  return new HushdexError(refusal)
 }

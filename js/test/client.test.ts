@@ -6,7 +6,9 @@ import { hushdexRouter } from 'hushdex/helia'
 import { base58btc } from 'multiformats/bases/base58'
 import { CID } from 'multiformats/cid'
 import * as Digest from 'multiformats/hashes/digest'
-import { type Respond, compact, faults, frame, frames, hex, toHex, vector } from './fixtures.js'
+import { keyOf, open } from '../dist/open.js'
+import { decodeResponse, encodeRequest, queryFor } from '../dist/protocol.js'
+import { type Respond, compact, faults, frame, frames, hex, toHex, vector, vectors } from './fixtures.js'
 
 const multihash = hex(compact('multihash'))
 const cid = CID.createV1(0x55, Digest.decode(multihash))
@@ -57,15 +59,47 @@ test('content in any form', async () => {
   }
 })
 
-test("another key's entry means that nobody has the content", async () => {
-  assert.deepEqual(await client(honest).index.find(hex('0000')), [])
+const absent = hex(vector('A miss', 'multihash'))
+
+test('the published misses and error', async () => {
+  for (const [heading, options] of [['A miss', {}], ['A miss among candidates', { pin: pin.replace('.10.', '.0.') }]] as const) {
+    const { index, sent } = client(() => frames(vector(heading, 'response')), options)
+    assert.deepEqual(await index.find(absent), [])
+    assert.deepEqual(sent, [vector(heading, 'request')])
+  }
+  await assert.rejects(client(() => frames(vector('An error', 'response'), 503)).index.find(absent), { code: 'unavailable' })
+})
+
+test('the published frames', async () => {
+  const [helloKey, absentKey] = await Promise.all([keyOf(multihash), keyOf(absent)])
+  const request = encodeRequest(queryFor(helloKey, 22, false), queryFor(absentKey, 22, false), queryFor(absentKey, 96, false))
+  assert.equal(toHex(request), vector('Several frames', 'request'))
+  const outcomes = []
+  for (const answer of decodeResponse(hex(vector('Several frames', 'response')), 3)) {
+    assert.ok(answer)
+    outcomes.push(answer.outcome instanceof HushdexError ? answer.outcome.code : (await open(multihash, helloKey, answer.outcome)).length)
+  }
+  assert.deepEqual(outcomes, [1, 0, 'overloaded'])
+})
+
+test('the published extended providers', async () => {
+  const records = await client(() => frames(vector('Extended providers', 'response'))).index.find(cid)
+  const results = records.map((r) => [toHex(base58btc.baseDecode(r.provider)), ...r.addrs, toHex(r.metadata)].join(' '))
+  assert.deepEqual(results, vectors('Extended providers', 'result'))
+})
+
+test('a crowded bucket comes in parts, all of them and in order', async () => {
+  const parts: Record<string, string> = { '01011727ca04': frame('000000'), '01011827ca06': frame('000000'), '01011827ca07': compact('response') }
+  const { index, sent } = client((init) => frames(parts[toHex(init.body as Uint8Array)] ?? frame('000300')))
+  assert.equal((await index.find(cid)).length, 1)
+  assert.deepEqual(sent, ['01011627ca04', '01011727ca04', '01011727ca06', '01011827ca06', '01011827ca07'])
 })
 
 for (const [name, [respond, code]] of Object.entries(faults)) {
   test(`${name} is never an empty answer`, async () => {
     const { index, sent } = client(respond)
     await assert.rejects(index.find(cid), { code })
-    assert.equal(sent.length, code === 'unavailable' ? 4 : 1)
+    assert.equal(sent.length, { unavailable: 4, 'too-large': 5 }[code] ?? 1)
   })
 }
 

@@ -12,9 +12,14 @@ export function toHex(bytes: Uint8Array): string {
 
 const page = readFileSync(new URL('../../docs/test-vectors.md', import.meta.url), 'utf8')
 
-/** Returns a line of the first block under a heading of the published test vectors, in hex. */
+/** Returns the values of the lines with a name, under a heading of the published test vectors. */
+export function vectors(heading: string, name: string): string[] {
+  const section = page.split('\n## ').find((text) => text.startsWith(`${heading}\n`)) ?? ''
+  return [...section.matchAll(new RegExp(`^${name} +(.+)$`, 'gm'))].map(([, value = '']) => value)
+}
+
 export function vector(heading: string, name: string): string {
-  const value = new RegExp(`^#+ ${heading}\\n[^]*?^${name} +(\\S+)$`, 'm').exec(page)?.[1]
+  const [value] = vectors(heading, name)
   if (value === undefined) throw new Error(`no vector ${name} under ${heading}`)
   return value
 }
