@@ -12,10 +12,11 @@ import (
 )
 
 var (
-	someFounding = founding{7, control.Sealing{Format: index.IPNI, Secret: [32]byte{1, 31: 2}}}
-	someStep     = control.Step{Source: "s", Command: []byte("c"), Runs: []index.Run{{ValueSize: 1, Data: []byte("0123456789abv")}}}
-	someRules    = control.Rules{Version: 2, Limits: []byte("l")}
-	someMap      = &index.Map{
+	someFounding  = founding{7, control.Sealing{Format: index.IPNI, Secret: [32]byte{1, 31: 2}}}
+	someStep      = control.Step{Source: "s", Command: []byte("c"), Runs: []index.Run{{ValueSize: 1, Data: []byte("0123456789abv")}}}
+	someRules     = control.Rules{Version: 2, Limits: []byte("l")}
+	someEnrolment = enrolment{[]holder{{7, "n"}}, []replication.Incarnation{8, 9}}
+	someMap       = &index.Map{
 		Version: 1, Format: index.IPNI,
 		Groups: []index.Group{{ID: 1, Nodes: []index.Node{{Name: "n"}}}},
 		Shards: []index.Shard{{Span: index.Everything, Owner: 1}},
@@ -35,6 +36,7 @@ var storedRecords = []struct {
 	{publication{300, 2, 5}, publication{300, 2, 5}.encode(), "0103ac020205"},
 	{someRules, encodeRules(someRules), "010502016c"},
 	{opening{}, recordOf(kindOpening), "0104"},
+	{someEnrolment, someEnrolment.encode(), "01060107016e020809"},
 }
 
 func TestRecordsKeepTheirEncoding(t *testing.T) {

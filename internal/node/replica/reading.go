@@ -110,7 +110,7 @@ func (r *Replica) Ready() error {
 	case r.cfg.Front:
 		return r.frontReady(at)
 	case len(at.owned) == 0 && !r.inTouch(at.heardUntil):
-		return errors.New("this node reaches neither the catalog nor a node that is ready")
+		return errors.New("this node is out of touch with the catalog, and reaches no node that is ready")
 	case len(at.owned) > 0 && now >= max(at.heardUntil, at.askableUntil):
 		return errors.New("this node is out of touch with the catalog, and cannot answer without it: that needs all three nodes of its group, none restarted since and none ahead of this one")
 	case at.Map == nil:

@@ -1,0 +1,118 @@
+package catalog
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/catalog/placement"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/sim/world"
+)
+
+func anyInDoubt(nodes []*fakeNode) func() bool {
+	return func() bool { return slices.ContainsFunc(nodes, (*fakeNode).inDoubt) }
+}
+
+func TestARoundIsPreparedBeforeItIsPublished(t *testing.T) {
+	s := newStage(t)
+	published := s.commit()
+	for _, n := range s.nodes {
+		s.within(soon, "a node is in doubt", n.inDoubt)
+	}
+	if published() {
+		t.Fatal("the step was published first")
+	}
+	s.within(soon, "the step is published", published)
+}
+
+func TestNobodyIsInDoubtWhileARoundWaitsForADisk(t *testing.T) {
+	s := newStage(t)
+	s.nodes[0].stuck = true
+	published := s.commit()
+	s.notWithin(time.Second, "a node is in doubt", anyInDoubt(s.nodes))
+	s.nodes[0].stuck = false
+	s.within(soon, "the step is published", published)
+}
+
+func TestAPrepareThatANodeDoesNotAnswerIsWithdrawn(t *testing.T) {
+	s := newStage(t)
+	others := anyInDoubt(s.nodes[1:])
+	s.nodes[0].unprepared = true
+	published := s.commit()
+	s.within(soon, "the others are in doubt", others)
+	s.within(soon, "their doubt has ended", func() bool { return !others() })
+	s.notWithin(time.Second, "they are in doubt again, or the step is published", func() bool { return others() || published() })
+	s.nodes[0].unprepared = false
+	s.within(soon, "the step is published", published)
+}
+
+func TestASlowNodeIsAskedToPrepareFirst(t *testing.T) {
+	s := newStage(t)
+	const delay = 45 * time.Millisecond
+	s.w.Delay([]*world.Process{s.nodes[0].Process}, s.members, delay)
+	s.within(2*soon, "the step that shows it to be slow is published", s.commit())
+	s.w.Run(soon)
+	published := s.commit()
+	s.within(soon, "the others are in doubt", anyInDoubt(s.nodes[1:]))
+	s.within(delay/2, "the step is published", published)
+}
+
+func TestAGroupWithoutAMajorityStopsRoundsAndIsNamed(t *testing.T) {
+	for name, harm := range map[string]func(*fakeNode){
+		"down":       func(n *fakeNode) { n.Crash(false) },
+		"incomplete": func(n *fakeNode) { n.report.HoldsOwned = false },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t)
+			harm(s.nodes[0])
+			harm(s.nodes[1])
+			s.w.Run(soon)
+			published := s.commit()
+			s.notWithin(3*leaseWait, "it is published or in doubt", func() bool { return published() || s.nodes[2].inDoubt() })
+			if _, l := s.leader(); !strings.Contains(l.stalled(), "group 1") {
+				t.Fatalf("the leader says %q", l.stalled())
+			}
+		})
+	}
+}
+
+// remap commits a map, and returns its position.
+func (s *stage) remap(next func(*index.Map) *index.Map) index.Position {
+	_, l := s.leader()
+	l.remap(next(l.shards), "the test says so")
+	s.w.Run(soon)
+	return l.state.MapAt
+}
+
+func TestEmptyNodesCountOnlyInTheRoundThatSeatsThem(t *testing.T) {
+	s := newStage(t)
+	s.nodes[0].Crash(false)
+	s.nodes[1].Crash(false)
+	s.startNode("d").report.HoldsOwned = false
+	s.w.Run(leaseWait)
+	at := s.remap(func(m *index.Map) *index.Map { return placement.Seat(m, map[string]index.Node{"a": {Name: "d"}}) })
+	if _, l := s.leader(); l.state.Published < at {
+		t.Fatalf("the map is not published: %s", l.stalled())
+	}
+	s.notWithin(leaseWait, "a later step is published", s.commit())
+}
+
+func TestAGroupMustLearnThatItHasLostItsSlots(t *testing.T) {
+	s := newStage(t)
+	old, successor := s.nodes, index.Group{ID: 2}
+	for _, name := range []string{"d", "e", "f"} {
+		successor.Nodes = append(successor.Nodes, s.startNode(name).report.Node)
+	}
+	thaw := old[0].Freeze()
+	old[1].Freeze()
+	s.remap(func(m *index.Map) *index.Map {
+		return &index.Map{Version: m.Version + 1, Format: m.Format, Groups: []index.Group{successor}, Shards: []index.Shard{{Span: index.Everything, Owner: 2}}}
+	})
+	s.replaceLeader() // which finds the published map in its table
+	published := s.commit()
+	s.notWithin(3*leaseWait, "the step is published", published)
+	thaw()
+	s.within(2*soon, "the step is published", published)
+}
