@@ -162,7 +162,7 @@ func read(reading *Reading, err error, key index.Key) outcome {
 	}
 	defer reading.Release()
 	var buf store.Buffer
-	_, err = reading.Scan(index.Exact(key), 10, &buf)
+	_, err = reading.Scan(index.Exact(key), store.Limit{Matches: 10, Skipped: 10}, &buf)
 	return outcome{err == nil && len(buf.Matches) > 0, err}
 }
 
