@@ -118,8 +118,9 @@ func restoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "restore FILE --dir DIR",
 		Short: "Make a member's folder from a backup, when the whole catalog is lost",
-		Long: `Make one member's folder from a backup. Stop every member first, and start the
-others with empty folders.
+		Long: `Make one member's folder from a backup. Stop every member, node and front first:
+nodes that are left running go on answering without their catalog. Start the
+other members with empty folders.
 
 The nodes keep their data, if nothing has been ingested since the backup. Nodes
 that have moved on refuse the restored catalog. Then restore with --reindex, and
