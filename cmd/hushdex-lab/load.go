@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,7 +23,8 @@ import (
 type loadFlags struct {
 	publishers []string
 	reader     load.ReaderOptions
-	plan       load.Plan
+	rates      []float64
+	duration   time.Duration
 	mix        synth.MixOptions
 	start      int64
 	part       synth.Part
@@ -57,8 +59,8 @@ lines up their seconds.
 	addRecordsFlag(flags, &f.recordsMiB)
 	flags.Var(&f.part, "part", "take only this share of --rate, --clients and --apps")
 	flags.StringVar(&f.record, "record", "", "write each second's counts to this `file`, for 'hushdex-lab sum'")
-	flags.Float64Var(&f.plan.Rate, "rate", 1000, "lookups a second")
-	flags.DurationVar(&f.plan.Duration, "duration", time.Minute, "how long to offer them")
+	flags.Float64SliceVar(&f.rates, "rate", []float64{1000}, "lookups a `second`; several are offered in turn, and each gets a result and a record FILE.N")
+	flags.DurationVar(&f.duration, "duration", time.Minute, "how long to offer them")
 	flags.Int64Var(&f.start, "start", 0, "Unix `time` at which to begin; until then lookups run uncounted, to connect")
 	flags.Float64Var(&f.mix.OneKey, "one-key", 0, "`share` of lookups that ask for one hash")
 	flags.Float64Var(&f.mix.Recent, "recent", 0, "`share` of lookups that ask for hashes of the latest advertisements")
@@ -66,7 +68,7 @@ lines up their seconds.
 }
 
 func (f *loadFlags) run(cmd *cobra.Command) error {
-	if !(f.plan.Rate >= 1 && f.plan.Duration > 0 && f.plan.Duration <= time.Hour) {
+	if len(f.rates) == 0 || !(slices.Min(f.rates) >= 1 && f.duration > 0 && f.duration <= time.Hour) {
 		return errors.New("--rate must be at least 1, and --duration positive and at most an hour")
 	}
 	if err := f.takePart(); err != nil {
@@ -107,28 +109,35 @@ func (f *loadFlags) run(cmd *cobra.Command) error {
 	if f.start != 0 && time.Until(time.Unix(f.start, 0)) < 0 {
 		return fmt.Errorf("--start passed %v before the readers were ready", time.Since(time.Unix(f.start, 0)).Round(time.Second))
 	}
-	// The run that counts does not wait for this one's last lookups, so it starts on time.
 	begin := time.Now().Add(time.Second)
 	if f.start != 0 {
 		begin = time.Unix(f.start, 0)
 	}
-	var warming sync.WaitGroup
-	warming.Go(func() {
-		load.Run(ctx, load.Plan{Rate: f.plan.Rate, Duration: min(time.Until(begin), time.Hour)}, source)
+	// No run waits for the last lookups of the one before it, so each starts on time.
+	var runs sync.WaitGroup
+	runs.Go(func() {
+		load.Run(ctx, load.Plan{Rate: f.rates[0], Duration: min(time.Until(begin), time.Hour)}, source)
 	})
-	select {
-	case <-time.After(time.Until(begin)):
-	case <-ctx.Done():
+	results := make([]*load.Result, len(f.rates))
+	for i, rate := range f.rates {
+		select {
+		case <-time.After(time.Until(begin.Add(time.Duration(i) * f.duration))):
+		case <-ctx.Done():
+		}
+		runs.Go(func() { results[i] = load.Run(ctx, load.Plan{Rate: rate, Duration: f.duration}, source) })
 	}
-	result := load.Run(ctx, f.plan, source)
-	warming.Wait()
+	runs.Wait()
 	stop()
 
+	err = <-followed
 	faults := checker.Tally()
-	wrong := max(faults.Total(), uint64(result.Total.Wrong))
-	report := judge("load", result, 1)
-	report["wrong"], report["faults"] = wrong, faults
-	return errors.Join(<-followed, f.save(result), result.FirstWrong, finish(cmd, report, wrong))
+	for i, result := range results {
+		wrong := max(faults.Total(), uint64(result.Total.Wrong))
+		report := judge("load", result, 1)
+		report["wrong"], report["faults"] = wrong, faults
+		err = errors.Join(err, f.save(i, result), result.FirstWrong, finish(cmd, report, wrong))
+	}
+	return err
 }
 
 // takePart cuts the rate and the readers down to this machine's share.
@@ -138,11 +147,14 @@ func (f *loadFlags) takePart() error {
 		return fmt.Errorf("--clients and --apps must be at least %d, so that every part has one", n)
 	}
 	share := func(all int) int { return all*(i+1)/n - all*i/n }
-	f.plan.Rate, f.reader.Gateways, f.reader.Apps = f.plan.Rate/float64(n), share(f.reader.Gateways), share(f.reader.Apps)
+	for step := range f.rates {
+		f.rates[step] /= float64(n)
+	}
+	f.reader.Gateways, f.reader.Apps = share(f.reader.Gateways), share(f.reader.Apps)
 	return nil
 }
 
-func (f *loadFlags) save(result *load.Result) error {
+func (f *loadFlags) save(step int, result *load.Result) error {
 	if f.record == "" {
 		return nil
 	}
@@ -150,7 +162,11 @@ func (f *loadFlags) save(result *load.Result) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(f.record, data, 0o600)
+	path := f.record
+	if len(f.rates) > 1 {
+		path = fmt.Sprintf("%s.%d", path, step+1)
+	}
+	return os.WriteFile(path, data, 0o600)
 }
 
 // judge reports a run of lookups, during which that share of the stream was acknowledged.
