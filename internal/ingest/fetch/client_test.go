@@ -261,6 +261,38 @@ func TestConnectionsAreReusedAndReplaced(t *testing.T) {
 	}
 }
 
+func TestPublishersOnOneHostKeepTheirConnections(t *testing.T) {
+	const publishers, waves = 8, 5
+	c := newChain(cid.DagJSON)
+	c.extend()
+	var together sync.WaitGroup
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		together.Done()
+		together.Wait()
+		c.at(adPath)(w, r)
+	}))
+	var opened atomic.Int32
+	server.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context { opened.Add(1); return ctx }
+	server.Start()
+	defer server.Close()
+	n := NewNetwork(Options{AllowPrivate: true, Timeout: time.Hour})
+	defer n.Close()
+	for range waves {
+		together.Add(publishers * maxConcurrent)
+		var wg sync.WaitGroup
+		for range publishers {
+			client := n.Client(c.id, addrOf(server))
+			for range maxConcurrent {
+				wg.Go(func() { must(client.Advertisement(t.Context(), c.head)) })
+			}
+		}
+		wg.Wait()
+	}
+	if opened.Load() > 2*publishers*maxConcurrent {
+		t.Errorf("%d requests at once opened %d connections", publishers*maxConcurrent, opened.Load())
+	}
+}
+
 func TestUnknownCertificateIsRefused(t *testing.T) {
 	c := newChain(cid.DagJSON)
 	server := httptest.NewTLSServer(c.at(adPath))

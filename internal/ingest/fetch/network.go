@@ -20,9 +20,11 @@ const (
 	defaultTimeout = 10 * time.Second
 	maxRedirects   = 4
 	maxHeaderSize  = 64 << 10
-	maxIdleConns   = 1024
 	idleTimeout    = time.Minute
 	userAgent      = "hushdex"
+	// maxIdleConns is also the limit for one host, which may serve hundreds of publishers.
+	// With less than the requests under way, connections churn until the ports run out.
+	maxIdleConns = 8192
 )
 
 // Options configure a Network. The zero value is safe.
@@ -104,7 +106,7 @@ func (n *Network) httpClient(dial dialFunc) *http.Client {
 			ForceAttemptHTTP2:      true,
 			HTTP2:                  &http.HTTP2Config{SendPingTimeout: n.timeout, PingTimeout: n.timeout},
 			MaxIdleConns:           maxIdleConns,
-			MaxIdleConnsPerHost:    maxConcurrent,
+			MaxIdleConnsPerHost:    maxIdleConns,
 			IdleConnTimeout:        idleTimeout,
 			MaxResponseHeaderBytes: maxHeaderSize,
 		},
