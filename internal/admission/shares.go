@@ -53,6 +53,16 @@ type Reader struct {
 	Weight int
 }
 
+// Network returns the address that a counts as. One machine can have a whole IPv6 /64.
+func Network(a netip.Addr) netip.Addr {
+	if !a.Unmap().Is6() {
+		return a
+	}
+	bytes := a.As16()
+	clear(bytes[8:])
+	return netip.AddrFrom16(bytes)
+}
+
 // Shares ranks readers by their recent work: addresses against each other, and the connections of
 // one address against each other. In overload the busiest are refused first, which evens the shares out.
 type Shares struct {
@@ -69,11 +79,7 @@ func NewShares() *Shares { return &Shares{seed: maphash.MakeSeed()} }
 // Charge counts work for a reader, which must be more than none, and returns how long the reader's
 // requests may wait in overload: ShedAfter if it is as busy as the readers of most work, and longer if less so.
 func (s *Shares) Charge(r Reader, cost Cost, now time.Time) (limit time.Duration) {
-	network := r.Address.As16()
-	if r.Address.Unmap().Is6() { // one machine can have a whole /64
-		clear(network[8:])
-	}
-	address := &s.addresses[maphash.Comparable(s.seed, network)%uint64(len(s.addresses))]
+	address := &s.addresses[maphash.Comparable(s.seed, Network(r.Address).As16())%uint64(len(s.addresses))]
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	busy := Cost(1)

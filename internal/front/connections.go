@@ -33,6 +33,7 @@ type connection struct {
 	options socketOptions
 	address netip.Addr
 	account admission.Account
+	opened  time.Time
 
 	// requests counts those under way, and used is when the last one ended, in Unix nanoseconds.
 	requests, used atomic.Int64
@@ -40,13 +41,13 @@ type connection struct {
 	answerSize atomic.Int64
 
 	mu sync.Mutex
-	// stalled is the memory of the requests that wait for the reader, and stalledSince is when that was last none.
-	stalled      int64
-	stalledSince time.Time
+	// stalled is the memory of the requests that wait, and stalledSince is the sum, over its bytes, of the
+	// milliseconds from opened to when each began to. A busy HTTP/2 connection always has some, but none for long.
+	stalled, stalledSince int64
 }
 
 func newConnection(c net.Conn) *connection {
-	conn := &connection{Conn: c, socket: c}
+	conn := &connection{Conn: c, socket: c, opened: time.Now()}
 	if secure, ok := c.(*tls.Conn); ok {
 		conn.socket = secure.NetConn()
 	}
@@ -64,14 +65,22 @@ func (c *connection) noteAnswer(size int) {
 	c.answerSize.Store(max(usual+(int64(size)-usual)/16, 1))
 }
 
-// stall adds to the memory that waits for the reader, or takes from it.
-func (c *connection) stall(bytes int64) {
+// stall adds to the memory that has waited since some time, or takes from it.
+func (c *connection) stall(bytes int64, since time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.stalled += bytes
+	c.stalledSince += bytes * since.Sub(c.opened).Milliseconds()
+}
+
+// stalls returns the memory that waits, and how long it has on average.
+func (c *connection) stalls(now time.Time) (bytes int64, waited time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.stalled == 0 {
-		c.stalledSince = time.Now()
+		return 0, 0
 	}
-	c.stalled += bytes
+	return c.stalled, now.Sub(c.opened) - time.Duration(c.stalledSince/c.stalled)*time.Millisecond
 }
 
 // abort closes the connection at once, and frees what the kernel still holds for it.
@@ -85,6 +94,7 @@ func (c *connection) abort() {
 // connections keeps readers' connections, and the memory that they hold, within bounds.
 // It makes room by closing those that take the most, so that they cannot shut others out.
 type connections struct {
+	limit   int
 	held    atomic.Int64
 	evicted func()
 
@@ -93,10 +103,13 @@ type connections struct {
 	scanned time.Time                // when memory was last looked for
 }
 
+// connectionLimit leaves a quarter of the process's file descriptors to its store and its peers.
+func connectionLimit() int { return int(min(descriptorLimit()/4*3, maxConnections)) }
+
 func (cs *connections) add(c *connection) {
 	cs.mu.Lock()
 	cs.open[c.socket] = c
-	full := len(cs.open) > maxConnections
+	full := len(cs.open) > cs.limit
 	cs.mu.Unlock()
 	if full {
 		cs.closeIdlest()
@@ -140,15 +153,17 @@ func (cs *connections) closeIdlest() {
 	defer cs.mu.Unlock()
 	type candidate struct {
 		*connection
-		used int64
+		network netip.Addr
+		used    int64
 	}
 	counts, all := map[netip.Addr]int{}, make([]candidate, 0, len(cs.open))
 	for _, c := range cs.open {
-		counts[c.address]++
-		all = append(all, candidate{c, c.used.Load()})
+		network := admission.Network(c.address)
+		counts[network]++
+		all = append(all, candidate{c, network, c.used.Load()})
 	}
 	slices.SortFunc(all, func(a, b candidate) int {
-		return cmp.Or(counts[b.address]-counts[a.address], cmp.Compare(a.used, b.used))
+		return cmp.Or(counts[b.network]-counts[a.network], cmp.Compare(a.used, b.used))
 	})
 	for _, c := range all[:(len(all)+99)/100] {
 		cs.evict(c.connection)
@@ -180,18 +195,16 @@ func (cs *connections) closeStalled(now time.Time) {
 	cs.scanned = now
 	type candidate struct {
 		*connection
-		bytes int64
-		since time.Time
+		bytes  int64
+		waited time.Duration
 	}
 	var stalled []candidate
 	for _, c := range cs.open {
-		c.mu.Lock()
-		if c.stalled > 0 && now.Sub(c.stalledSince) >= minStall {
-			stalled = append(stalled, candidate{c, c.stalled, c.stalledSince})
+		if bytes, waited := c.stalls(now); waited >= minStall {
+			stalled = append(stalled, candidate{c, bytes, waited})
 		}
-		c.mu.Unlock()
 	}
-	slices.SortFunc(stalled, func(a, b candidate) int { return a.since.Compare(b.since) })
+	slices.SortFunc(stalled, func(a, b candidate) int { return cmp.Compare(b.waited, a.waited) })
 	for excess := cs.held.Load() - maxHeld/2; excess > 0 && len(stalled) > 0; stalled = stalled[1:] {
 		excess -= stalled[0].bytes
 		cs.evict(stalled[0].connection)
@@ -200,10 +213,10 @@ func (cs *connections) closeStalled(now time.Time) {
 
 // await runs f, which waits for c's reader to send or take some bytes.
 func (cs *connections) await(c *connection, bytes int, f func() error) error {
-	size := int64(bytes) + stallOverhead
-	c.stall(size)
+	size, since := int64(bytes)+stallOverhead, time.Now()
+	c.stall(size, since)
 	cs.hold(size)
 	defer cs.hold(-size)
-	defer c.stall(-size)
+	defer c.stall(-size, since)
 	return f()
 }

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
@@ -62,9 +64,8 @@ func TestReadersThatNeverReadCostLittleAndShutNobodyOut(t *testing.T) {
 			defer node.connections.mu.Unlock()
 			stalled := 0
 			for _, conn := range node.connections.open {
-				conn.mu.Lock()
-				stalled += int(min(conn.stalled, 1))
-				conn.mu.Unlock()
+				bytes, _ := conn.stalls(time.Now())
+				stalled += int(min(bytes, 1))
 			}
 			return stalled+int(testutil.ToFloat64(node.metrics.evicted)) > i
 		})
@@ -82,13 +83,16 @@ func TestReadersThatNeverReadCostLittleAndShutNobodyOut(t *testing.T) {
 }
 
 func TestTheAddressWithMostConnectionsLosesItsIdlest(t *testing.T) {
-	cs := connections{open: map[net.Conn]*connection{}, evicted: func() {}}
+	cs := connections{limit: maxConnections, open: map[net.Conn]*connection{}, evicted: func() {}}
 	var all []*connection
 	for i := range maxConnections + 1 {
 		socket, _ := net.Pipe()
 		c := newConnection(socket)
 		c.used.Store(int64(i))
-		c.address = netip.AddrFrom4([4]byte{10, 0, 0, byte(min(i/200, 50))})
+		c.address = netip.AddrFrom4([4]byte{10, 0, 0, byte(i / 200)})
+		if i >= 10_000 {
+			c.address = netip.AddrFrom16([16]byte{0x20, 1, 0x0d, 0xb8, 14: byte(i >> 8), 15: byte(i)})
+		}
 		cs.add(c)
 		all = append(all, c)
 	}
@@ -97,4 +101,31 @@ func TestTheAddressWithMostConnectionsLosesItsIdlest(t *testing.T) {
 			t.Fatalf("connection %d: kept is %v", i, kept)
 		}
 	}
+}
+
+func TestAConnectionThatIsAlwaysBusyIsNotTakenForStalled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cs := connections{limit: maxConnections, open: map[net.Conn]*connection{}, evicted: func() {}}
+		open := func() *connection {
+			socket, _ := net.Pipe()
+			c := newConnection(socket)
+			cs.add(c)
+			return c
+		}
+		wait := func(c *connection, bytes int, d time.Duration) {
+			_ = cs.await(c, bytes, func() error { time.Sleep(d); return nil })
+		}
+		busy, stalled := open(), open()
+		for i := range 1000 { // its streams overlap
+			go wait(busy, 0, 3*time.Millisecond)
+			if i == 500 {
+				go wait(stalled, maxHeld, time.Second)
+			}
+			time.Sleep(time.Millisecond)
+		}
+		if cs.find(busy.socket) == nil || cs.find(stalled.socket) != nil {
+			t.Error("the wrong connection was closed")
+		}
+		time.Sleep(time.Minute)
+	})
 }

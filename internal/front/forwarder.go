@@ -28,7 +28,7 @@ type forwarder struct {
 	server       *Server
 	usual, large *route.Router[forward.Query]
 	// routed is the map that the routers' tables were made from.
-	routed atomic.Pointer[index.Map]
+	routed *index.Map
 	// open counts the lookups that the routers have.
 	open atomic.Int64
 	// keys is the estimate in the latest reply that had one.
@@ -75,14 +75,9 @@ func newForwarder(s *Server) *forwarder {
 	return f
 }
 
-// follow makes the routers' tables from m, unless they are from it already.
+// follow makes the routers' tables from m, unless they are from it already. It needs the server's placing.
 func (f *forwarder) follow(m *index.Map) {
-	if f.routed.Load() == m {
-		return
-	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.routed.Load() == m {
+	if f.routed == m {
 		return
 	}
 	shards := lookup.NewLayout(m, 0).Shards
@@ -108,7 +103,7 @@ func (f *forwarder) follow(m *index.Map) {
 		}
 		router.SetTable(table)
 	}
-	f.routed.Store(m)
+	f.routed = m
 }
 
 func (f *forwarder) send(r *nodeRequest, large bool) {

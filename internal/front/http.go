@@ -41,16 +41,18 @@ type HTTPServer struct {
 	handoff  handoff
 
 	stopping atomic.Bool
-	life     context.Context
-	end      context.CancelFunc
-	serving  sync.WaitGroup
+	// life ends when the listener is to close. The handoff outlasts it, for handshakes that are under way.
+	life            context.Context
+	end, endHandoff context.CancelFunc
+	serving         sync.WaitGroup
 }
 
 // NewHTTPServer returns the server of the find URL. It leaves /health, /ready and /metrics to operator.
 func (s *Server) NewHTTPServer(operator http.Handler) *HTTPServer {
 	h := &HTTPServer{server: s, operator: operator}
 	h.life, h.end = context.WithCancel(context.Background())
-	h.handoff = handoff{conns: make(chan net.Conn), closed: h.life.Done()}
+	handingOff, endHandoff := context.WithCancel(context.Background())
+	h.handoff, h.endHandoff = handoff{conns: make(chan net.Conn), closed: handingOff.Done()}, endHandoff
 	h.configureHTTP1()
 	h.configureHTTP2()
 	h.serving.Add(1) // for Serve
@@ -66,7 +68,9 @@ func (h *HTTPServer) Serve(l net.Listener) error {
 		c, err := l.Accept()
 		switch {
 		case err == nil:
-			h.serving.Go(func() { h.serve(c) })
+			conn := newConnection(c)
+			h.server.connections.add(conn) // before the next is accepted, or a flood would outrun the limit
+			h.serving.Go(func() { h.serve(conn) })
 		case errors.Is(err, net.ErrClosed):
 			return nil
 		default: // out of file descriptors
@@ -76,9 +80,8 @@ func (h *HTTPServer) Serve(l net.Listener) error {
 	}
 }
 
-func (h *HTTPServer) serve(c net.Conn) {
-	conn, connections := newConnection(c), &h.server.connections
-	connections.add(conn)
+func (h *HTTPServer) serve(conn *connection) {
+	c, connections := conn.Conn, &h.server.connections
 	if secure, ok := c.(*tls.Conn); ok {
 		ctx, cancel := context.WithTimeout(context.Background(), readTimeout)
 		err := secure.HandshakeContext(ctx)
@@ -99,9 +102,7 @@ func (h *HTTPServer) serve(c net.Conn) {
 func (h *HTTPServer) Shutdown(ctx context.Context) error {
 	h.stopping.Store(true)
 	h.end()
-	var http2 sync.WaitGroup
-	http2.Go(func() { _ = h.http2.Shutdown(ctx) }) // the loop below sees the same connections
-	defer http2.Wait()
+	h.serving.Go(func() { _ = h.http2.Shutdown(ctx) }) // the loop below sees the same connections
 	quiet := func(c *connection) bool {
 		return c.requests.Load() == 0 && time.Since(time.Unix(0, c.used.Load())) > quietAfter
 	}
@@ -118,6 +119,7 @@ func (h *HTTPServer) Shutdown(ctx context.Context) error {
 // Close closes the listener and every connection, and waits for their requests to end.
 func (h *HTTPServer) Close() error {
 	h.end()
+	h.endHandoff()
 	err := h.http2.Close()
 	ended := make(chan struct{})
 	go func() { h.serving.Wait(); close(ended) }()

@@ -69,6 +69,9 @@ func (h *HTTPServer) handleHTTP2(w http.ResponseWriter, in *http.Request) {
 	}
 	defer out.close()
 	out.headers(w.Header().Set)
+	if h.stopping.Load() { // a connection that came too late for the first GOAWAY gets one now
+		w.Header().Set("Connection", "close")
+	}
 	if out.contentType != "" {
 		w.Header().Set("Content-Type", out.contentType)
 	}

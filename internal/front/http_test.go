@@ -2,10 +2,12 @@ package front
 
 import (
 	"bufio"
+	"context"
 	"encoding/base64"
 	"encoding/hex"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/netip"
 	"slices"
@@ -195,6 +197,28 @@ func TestAStoppingServerDropsNoRequest(t *testing.T) {
 	if !ask() {
 		t.Error("the reader was not told to leave")
 	}
+	if err := <-stopped; err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAStoppingServerServesAnHTTP2ConnectionThatItHadAccepted(t *testing.T) {
+	c := newSecureCluster(t, index.Compact)
+	node := c.nodes[0]
+	node.wantTruth(low)
+	c.eventually("the first connection is gone", func() bool {
+		c.client.CloseIdleConnections()
+		return node.connections.count() == 0
+	})
+	stopped := make(chan error)
+	c.client.Transport.(*http.Transport).DialContext = func(_ context.Context, network, addr string) (net.Conn, error) {
+		conn, err := net.Dial(network, addr)
+		c.eventually("it is accepted", func() bool { return node.connections.count() == 1 })
+		go func() { stopped <- node.public.Shutdown(t.Context()) }()
+		<-node.public.life.Done()
+		return conn, err
+	}
+	node.wantTruth(low)
 	if err := <-stopped; err != nil {
 		t.Error(err)
 	}

@@ -43,7 +43,7 @@ func newMetrics(r prometheus.Registerer, s *Server) *metrics {
 	m.opened, m.unopened = sealed.WithLabelValues("opened"), sealed.WithLabelValues("unopened")
 	gauge("hushdex_lookups_open", "Lookups under way. While 131,072 of them wait for nodes, new ones are refused.", s.open.Load)
 	gauge("hushdex_lookups_held_bytes", "Memory of answers that wait for their readers. From 96 MiB the slowest readers are dropped.", s.connections.held.Load)
-	gauge("hushdex_reader_connections", "Readers' connections. Past 32,768, idle ones of the address with the most are closed.",
+	gauge("hushdex_reader_connections", "Readers' connections. Past 32,768, or three quarters of the limit on open files, idle ones of the address with the most are closed.",
 		func() int64 { return int64(s.connections.count()) })
 	gauge("hushdex_keys_estimate", "Distinct hashes in the whole index, as this process tells readers.", func() int64 { return int64(s.keys()) })
 	return m

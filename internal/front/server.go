@@ -71,6 +71,8 @@ type Server struct {
 	recordsTurns              turns
 	placement                 atomic.Pointer[placement]
 	lastKeyring               atomic.Pointer[mapKeyring]
+	// placing keeps the routers' tables and the placement from following two maps in opposite orders.
+	placing sync.Mutex
 	// open counts the lookups under way.
 	open atomic.Int64
 
@@ -87,7 +89,7 @@ func New(c Config) *Server {
 		shares:   admission.NewShares(), greedyTurns: turns{free: greedyAtOnce}, defaultTurns: turns{free: largeAtOnce}, recordsTurns: turns{free: 1},
 	}
 	s.metrics = newMetrics(c.Metrics, s)
-	s.connections.open, s.connections.evicted = map[net.Conn]*connection{}, s.metrics.evicted.Inc
+	s.connections = connections{limit: connectionLimit(), open: map[net.Conn]*connection{}, evicted: s.metrics.evicted.Inc}
 	s.forwarder = newForwarder(s)
 	var life context.Context
 	life, s.stop = context.WithCancel(context.Background())
@@ -121,10 +123,14 @@ type placement struct {
 // place returns the last map seen, or nil. A replica that starts again with an empty
 // store forgets its map, while answers read before that still need their format.
 func (s *Server) place() *placement {
-	last := s.placement.Load()
-	m := s.replica.Map()
-	if m == nil || last != nil && m == last.Map {
+	if last := s.placement.Load(); last != nil && last.Map == s.replica.Map() {
 		return last
+	}
+	s.placing.Lock()
+	defer s.placing.Unlock()
+	m := s.replica.Map()
+	if m == nil {
+		return s.placement.Load()
 	}
 	s.forwarder.follow(m)
 	next := &placement{m, !s.replica.IsFront() && m.GroupOf(s.name) != 0}

@@ -40,3 +40,10 @@ func (s socketOptions) waited() (d time.Duration) {
 	})
 	return d
 }
+
+// descriptorLimit returns how many files and sockets the process may have open.
+func descriptorLimit() uint64 {
+	var limit unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // fails only for a bad argument
+	return limit.Cur
+}
