@@ -43,7 +43,6 @@ name, value, unit and wrong to standard output.`,
 	appShare := flags.Float64("app-share", 0, "`share` of the lookups that come from apps (default: the benchmark's)")
 	fronts := flags.Int("fronts", 0, "fronts in the cluster; 0 for a build that has none (default: the benchmark's)")
 	addRecordsFlag(flags, &o.RecordsMiB)
-	flags.BoolVar(&o.Balancer, "balancer", false, "with --fronts 0: have HAProxy end TLS and route apps by the shard map")
 	flags.BoolVar(&o.Plain, "plain", false, "serve readers without TLS")
 	flags.Var(&o.ServerCores, "server-cores", "the servers' cores, such as 0-5, instead of --cores")
 	flags.Var(&o.ReaderCores, "reader-cores", "the cores of the providers and readers (default: the rest)")

@@ -87,8 +87,6 @@ type Options struct {
 	RecordsMiB int
 	// Plain leaves out TLS.
 	Plain bool
-	// Balancer puts HAProxy before the nodes, routing by the shard map. It goes with no fronts.
-	Balancer bool
 	// Cores is how many cores all the servers share, unless ServerCores names them.
 	Cores                    int
 	ServerCores, ReaderCores host.Cores

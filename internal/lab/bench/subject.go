@@ -31,7 +31,6 @@ type subject struct {
 	// These are for our own.
 	cluster  *local.Cluster
 	binary   string
-	balancer *balancer
 	scratch  string
 	undo     []func() // run once the cluster has stopped
 	ports    *local.Ports
@@ -78,7 +77,7 @@ func startCluster(ctx context.Context, o Options, cores host.Cores) (_ *subject,
 	ctx, cancel := context.WithTimeout(ctx, stalled)
 	defer cancel()
 	s.cluster, err = local.Start(ctx, local.Options{
-		Binary: o.Binary, Dir: o.Dir, Nodes: o.Nodes, Fronts: cmp.Or(*o.Fronts, local.NoFronts), TLS: !o.Plain && !o.Balancer, Format: o.Format, Log: o.Log,
+		Binary: o.Binary, Dir: o.Dir, Nodes: o.Nodes, Fronts: cmp.Or(*o.Fronts, local.NoFronts), TLS: !o.Plain, Format: o.Format, Log: o.Log,
 		Prepare: func(p *local.Process) {
 			p.Argv = append([]string{"taskset", "-c", cores.String()}, p.Argv...)
 			if o.oneThread && p.Role == auth.Node {
@@ -93,7 +92,7 @@ func startCluster(ctx context.Context, o Options, cores host.Cores) (_ *subject,
 	if err != nil {
 		return nil, err
 	}
-	if !o.Plain && !o.Balancer {
+	if !o.Plain {
 		// This way the gateways keep the client's own transport. Go reads it once, so a process can trust one cluster.
 		if err := os.Setenv("SSL_CERT_FILE", s.cluster.CertificateFile()); err != nil {
 			return nil, err
@@ -103,9 +102,6 @@ func startCluster(ctx context.Context, o Options, cores host.Cores) (_ *subject,
 	s.providers = s.ingest[0]
 	for _, node := range s.cluster.Role(auth.Node) {
 		s.dirs = append(s.dirs, node.Dir)
-	}
-	if o.Balancer {
-		return s, s.startBalancer(ctx, cores)
 	}
 	return s, nil
 }
@@ -127,9 +123,6 @@ func ProductBinary(ctx context.Context, dir string) (string, error) {
 }
 
 func (s *subject) close() error {
-	if s.balancer != nil {
-		s.balancer.stop()
-	}
 	if s.cluster != nil {
 		s.cluster.Close()
 	}
@@ -159,9 +152,6 @@ func (s *subject) processes() map[int]auth.Role {
 	roles := map[int]auth.Role{}
 	for _, pid := range s.pids {
 		roles[pid] = other
-	}
-	if s.balancer != nil {
-		roles[s.balancer.Process.Pid] = balancerRole
 	}
 	if s.cluster != nil {
 		for _, p := range s.cluster.Processes {

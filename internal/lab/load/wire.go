@@ -86,15 +86,9 @@ func requestHead(u *url.URL, path, contentType string) []byte {
 	return fmt.Appendf(nil, "POST %s HTTP/1.1\r\nHost: %s\r\nContent-Type: %s\r\nContent-Length: ", cmp.Or(u.Path+path, "/"), u.Host, contentType)
 }
 
-// FirstByteHeader carries the first byte of a lone lookup's prefix, for a balancer to route by.
-const FirstByteHeader = "Hushdex-First-Byte"
-
 // appendRequest appends a whole HTTP request.
 func appendRequest(dst, head, body []byte) []byte {
 	dst = fasthttp.AppendUint(append(dst, head...), len(body))
-	if len(body) > 3 { // after the version, the count and the prefix's length
-		dst = fasthttp.AppendUint(append(dst, "\r\n"+FirstByteHeader+": "...), int(body[3]))
-	}
 	return append(append(dst, "\r\n\r\n"...), body...)
 }
 
