@@ -136,3 +136,17 @@ func TestLookupsGoOnWhileNoLeaseCanBeEnrolled(t *testing.T) {
 		c.expectAnswering(c.nodes...)
 	})
 }
+
+// With a node of each group gone, the peers cannot stand in for the catalog, so the leases must outlast the election.
+func TestTheLossOfTheLeadersZoneLeavesEveryShardAnswered(t *testing.T) {
+	world.ForSeeds(t, 4, func(t *testing.T, w *world.World) {
+		c := servingCluster(t, w)
+		w.Run(3*time.Second + w.Upto(time.Second))
+		crash(c.leader())
+		for _, group := range c.status.Map.Groups {
+			crash(c.nodesOf(group.ID)[0])
+		}
+		c.awaitProgress()
+		w.Run(pastLease)
+	})
+}
