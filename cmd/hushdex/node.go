@@ -82,12 +82,9 @@ func runNode(ctx context.Context, common *process.Flags, zone string, isFront bo
 		Name: p.Name, URL: p.URL, Replica: shards, Local: local, Network: p.Loop, TrustedProxies: trusted, Metrics: p.Metrics, Log: p.Log,
 		RelayShares: relayShares, OHTTPSecret: ohttpSecret,
 	})
-	if p.TLS != nil {
-		front.ConfigureTLS(p.TLS)
-	}
 	p.Handle(loop.FollowProtocol, shards.Receive)
 	p.HandleDirect(loop.ForwardProtocol, server.Receive)
-	public := func(operator http.Handler) process.Server { return server.NewHTTPServer(operator) }
+	public := func(operator http.Handler) process.Server { return server.NewHTTPServer(operator, p.TLS) }
 	err = p.Serve(ctx, process.Service{NewServer: public, Ready: shards.Ready, Drain: func(ctx context.Context) {
 		p.Loop.Post(shards.Resign)
 		awaitUnlisted(ctx, shards)

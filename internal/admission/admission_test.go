@@ -77,7 +77,7 @@ func compete(crowds ...*crowd) {
 				free = at
 			}
 			r, waited, served := c.readers[random.IntN(len(c.readers))], free.Sub(at), 0
-			if gate.Admit(1, waited, shares.Charge(r, 1, free), free) {
+			if gate.Admit(1, waited, shares.Charge(r, 1, free).Limit, free) {
 				shares.Charge(r, c.cost, free)
 				free, served = free.Add(time.Duration(c.cost)*time.Microsecond), 1
 			}

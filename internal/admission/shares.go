@@ -14,6 +14,9 @@ type Cost float64
 // RequestCost is the cost of any request, also of one that is refused.
 const RequestCost Cost = 15
 
+// BodyCost returns the cost of reading a request's body, and of refusing the lookups in it.
+func BodyCost(bytes int) Cost { return Cost(bytes) / 32 }
+
 // AnswerCost returns the cost of answering some lookups with so many entries and bytes in all.
 func AnswerCost(lookups, entries, bytes int) Cost {
 	return Cost(2*lookups) + Cost(entries)/16 + Cost(bytes)/1024
@@ -24,6 +27,8 @@ const (
 	memory = time.Second
 	// The limit of a reader's wait stays within these. A queue that no reader may wait in would leave the cores idle.
 	minLimit, maxLimit = 2 * time.Millisecond, 500 * time.Millisecond
+	// heavyWork is a fiftieth of a core, or the most that an address can put before others' requests at one go.
+	heavyWork Cost = 20_000
 )
 
 // An Account is the recent work done for one connection, one address or everyone. The zero value has had none.
@@ -76,9 +81,16 @@ type Shares struct {
 // NewShares returns shares in which nobody has had any work.
 func NewShares() *Shares { return &Shares{seed: maphash.MakeSeed()} }
 
-// Charge counts work for a reader, which must be more than none, and returns how long the reader's
-// requests may wait in overload: ShedAfter if it is as busy as the readers of most work, and longer if less so.
-func (s *Shares) Charge(r Reader, cost Cost, now time.Time) (limit time.Duration) {
+// A Rank is how busy a reader is.
+type Rank struct {
+	// Limit is how long its requests may wait in overload: ShedAfter if it is as busy as the readers of most work, and longer if less so.
+	Limit time.Duration
+	// heavy is its address's account, if that has lately had so much work that a Pacer should order its requests.
+	heavy *Account
+}
+
+// Charge counts work for a reader, which must be more than none.
+func (s *Shares) Charge(r Reader, cost Cost, now time.Time) Rank {
 	address := &s.addresses[maphash.Comparable(s.seed, Network(r.Address).As16())%uint64(len(s.addresses))]
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -93,5 +105,9 @@ func (s *Shares) Charge(r Reader, cost Cost, now time.Time) (limit time.Duration
 	}
 	s.all.add(cost, address.work, now)
 	busy *= address.work * s.all.work / s.all.weighted
-	return time.Duration(min(max(Cost(ShedAfter)/(busy*busy), Cost(minLimit)), Cost(maxLimit)))
+	rank := Rank{Limit: time.Duration(min(max(Cost(ShedAfter)/(busy*busy), Cost(minLimit)), Cost(maxLimit)))}
+	if address.work > heavyWork {
+		rank.heavy = address
+	}
+	return rank
 }

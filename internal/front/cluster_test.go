@@ -75,7 +75,6 @@ func newSecureCluster(t *testing.T, format index.Format) *testCluster {
 	donor.StartTLS()
 	donor.Close()
 	secure := &tls.Config{Certificates: donor.TLS.Certificates}
-	ConfigureTLS(secure)
 	c := newClusterWith(t, format, secure)
 	c.client = donor.Client()
 	return c
@@ -92,10 +91,10 @@ func newClusterWith(t *testing.T, format index.Format, secure *tls.Config) *test
 		}
 		n.url = "http://" + listener.Addr().String()
 		if secure != nil {
-			listener, n.url = tls.NewListener(listener, secure), "https://"+listener.Addr().String()
+			n.url = "https://" + listener.Addr().String()
 		}
 		c.shards.Groups[i/3].Nodes[i%3].URL = n.url
-		n.public = n.NewHTTPServer(http.NotFoundHandler())
+		n.public = n.NewHTTPServer(http.NotFoundHandler(), secure)
 		go n.public.Serve(listener) //nolint:errcheck // a failure shows as refused connections
 		t.Cleanup(func() {
 			c.client.CloseIdleConnections()

@@ -2,7 +2,6 @@ package front
 
 import (
 	"cmp"
-	"crypto/tls"
 	"net"
 	"net/netip"
 	"slices"
@@ -34,6 +33,8 @@ type connection struct {
 	address netip.Addr
 	account admission.Account
 	opened  time.Time
+	// gone is closed by abort.
+	gone chan struct{}
 
 	// requests counts those under way, and used is when the last one ended, in Unix nanoseconds.
 	requests, used atomic.Int64
@@ -47,16 +48,17 @@ type connection struct {
 }
 
 func newConnection(c net.Conn) *connection {
-	conn := &connection{Conn: c, socket: c, opened: time.Now()}
-	if secure, ok := c.(*tls.Conn); ok {
-		conn.socket = secure.NetConn()
-	}
+	conn := &connection{Conn: c, socket: c, opened: time.Now(), gone: make(chan struct{})}
 	conn.options = openSocketOptions(conn.socket)
 	if remote, ok := c.RemoteAddr().(*net.TCPAddr); ok {
 		conn.address = remote.AddrPort().Addr().Unmap()
 	}
 	conn.used.Store(time.Now().UnixNano())
 	return conn
+}
+
+func (c *connection) reader() admission.Reader {
+	return admission.Reader{Address: c.address, Connection: &c.account}
 }
 
 // noteAnswer moves answerSize toward one answer's size. Of two changes at once, one is enough.
@@ -83,12 +85,22 @@ func (c *connection) stalls(now time.Time) (bytes int64, waited time.Duration) {
 	return c.stalled, now.Sub(c.opened) - time.Duration(c.stalledSince/c.stalled)*time.Millisecond
 }
 
-// abort closes the connection at once, and frees what the kernel still holds for it.
+// abort closes the connection at once, and frees what the kernel still holds for it. It may be called once.
 func (c *connection) abort() {
+	close(c.gone)
 	if tcp, ok := c.socket.(*net.TCPConn); ok {
 		_ = tcp.SetLinger(0) // fails only if it is closed already
 	}
 	c.socket.Close()
+}
+
+func (c *connection) aborted() bool {
+	select {
+	case <-c.gone:
+		return true
+	default:
+		return false
+	}
 }
 
 // connections keeps readers' connections, and the memory that they hold, within bounds.
@@ -120,12 +132,6 @@ func (cs *connections) remove(socket net.Conn) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	delete(cs.open, socket)
-}
-
-func (cs *connections) find(socket net.Conn) *connection {
-	cs.mu.Lock()
-	defer cs.mu.Unlock()
-	return cs.open[socket]
 }
 
 func (cs *connections) count() int {
@@ -199,13 +205,16 @@ func (cs *connections) closeStalled(now time.Time) {
 		waited time.Duration
 	}
 	var stalled []candidate
+	excess := int64(-maxHeld / 2) // held still counts connections that were closed a moment ago
 	for _, c := range cs.open {
-		if bytes, waited := c.stalls(now); waited >= minStall {
+		bytes, waited := c.stalls(now)
+		excess += bytes
+		if waited >= minStall {
 			stalled = append(stalled, candidate{c, bytes, waited})
 		}
 	}
 	slices.SortFunc(stalled, func(a, b candidate) int { return cmp.Compare(b.waited, a.waited) })
-	for excess := cs.held.Load() - maxHeld/2; excess > 0 && len(stalled) > 0; stalled = stalled[1:] {
+	for ; excess > 0 && len(stalled) > 0; stalled = stalled[1:] {
 		excess -= stalled[0].bytes
 		cs.evict(stalled[0].connection)
 	}
@@ -219,4 +228,20 @@ func (cs *connections) await(c *connection, bytes int, f func() error) error {
 	defer cs.hold(-size)
 	defer c.stall(-size, since)
 	return f()
+}
+
+// awaitTurn waits until ready is closed or c is aborted. The bound on connections does not keep streams few, so they count as memory.
+func (cs *connections) awaitTurn(c *connection, ready <-chan struct{}) {
+	wait := func() error {
+		select {
+		case <-ready:
+		case <-c.gone:
+		}
+		return nil
+	}
+	if c.requests.Load() > 1 {
+		_ = cs.await(c, 0, wait)
+	} else {
+		_ = wait()
+	}
 }

@@ -2,7 +2,9 @@ package front
 
 import (
 	"fmt"
+	"io"
 	"net"
+	"net/http"
 	"net/netip"
 	"slices"
 	"strings"
@@ -13,6 +15,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
+	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
@@ -73,7 +76,8 @@ func TestReadersThatNeverReadCostLittleAndShutNobodyOut(t *testing.T) {
 			t.Fatalf("%d readers hold %d bytes", i+1, held)
 		}
 	}
-	if n := scans.Load() / readers; n > lookup.MaxQueries/6 {
+	hedges := int64(testutil.ToFloat64(node.metrics.hedged)) // which come from a busy machine, and not from the readers
+	if n := (scans.Load() - hedges) / readers; n > lookup.MaxQueries/6 {
 		t.Errorf("each reader cost %d scans", n)
 	}
 	if testutil.ToFloat64(node.metrics.evicted) == 0 {
@@ -97,7 +101,7 @@ func TestTheAddressWithMostConnectionsLosesItsIdlest(t *testing.T) {
 		all = append(all, c)
 	}
 	for i, c := range all {
-		if kept, want := cs.find(c.socket) != nil, i < 10_000 || i >= 10_000+328; kept != want {
+		if kept, want := !c.aborted(), i < 10_000 || i >= 10_000+328; kept != want {
 			t.Fatalf("connection %d: kept is %v", i, kept)
 		}
 	}
@@ -123,9 +127,66 @@ func TestAConnectionThatIsAlwaysBusyIsNotTakenForStalled(t *testing.T) {
 			}
 			time.Sleep(time.Millisecond)
 		}
-		if cs.find(busy.socket) == nil || cs.find(stalled.socket) != nil {
+		if busy.aborted() || !stalled.aborted() {
 			t.Error("the wrong connection was closed")
 		}
 		time.Sleep(time.Minute)
+	})
+}
+
+func TestAnyKindOfRequestMakesItsReaderWaitForOthers(t *testing.T) {
+	batch := lookup.AppendRequest(nil, distinct(lookup.MaxQueries, 16))
+	for name, r := range map[string]request{
+		"batches":     {method: http.MethodPost, path: lookup.LookupPath, body: batch},
+		"lone":        {method: http.MethodPost, path: lookup.LookupPath, body: lookup.AppendRequest(nil, []lookup.Query{low})},
+		"bad lookups": {method: http.MethodPost, path: lookup.LookupPath},
+		"layouts":     {method: http.MethodGet, path: lookup.LayoutPath},
+		"preflights":  {method: http.MethodOptions},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			node := newQuietCluster(t, index.Compact).nodes[0]
+			othersDone := make(chan struct{})
+			node.pacer.Yield = func() { <-othersDone }
+			var answered atomic.Int64
+			ask := func(address string) {
+				r := r
+				r.asker = asker{Reader: admission.Reader{Address: netip.MustParseAddr(address)}, conn: new(connection), arrived: time.Now()}
+				response := node.respond(&r)
+				response.close()
+				answered.Add(1)
+			}
+			const flood = 3000
+			for range flood {
+				go ask("192.0.2.1")
+			}
+			synctest.Wait()
+			before := answered.Load()
+			ask("192.0.2.2")
+			if before > flood/2 {
+				t.Errorf("%s: %d of %d went first", name, before, flood)
+			}
+			close(othersDone)
+			time.Sleep(time.Minute)
+			if answered.Load() != flood+1 {
+				t.Errorf("%s: %d were answered in the end", name, answered.Load())
+			}
+		})
+	}
+}
+
+func TestWhatAReaderSendsUnderTLSIsPaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := newQuietCluster(t, index.Compact).nodes[0]
+		node.pacer.Yield = func() { time.Sleep(time.Millisecond) }
+		near, far := net.Pipe()
+		go func() {
+			defer far.Close()
+			_, _ = far.Write(make([]byte, 1<<20))
+		}()
+		began := time.Now()
+		n, err := io.Copy(io.Discard, &pacedSocket{Conn: near, server: node.Server, conn: newConnection(near), paced: true})
+		if n != 1<<20 || err != nil || time.Since(began) < 100*time.Millisecond {
+			t.Errorf("read %d bytes in %v: %v", n, time.Since(began), err)
+		}
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/serve"
 	"github.com/hushdex/hushdex/internal/proto/forward"
@@ -115,9 +114,8 @@ func (x *exchange) startLarge() {
 		x.forward(id, true, nil)
 		return
 	}
-	limit := s.shares.Charge(x.asker.Reader, x.uncharged+admission.RequestCost, time.Now())
-	x.uncharged = 0
-	turn.take(limit, func(granted bool) {
+	x.pace(0)
+	turn.take(x.batch.Limit, func(granted bool) {
 		switch {
 		case !granted:
 			x.post(result{Reply: lookup.Reply{ID: id, Status: lookup.Overloaded}, large: true})

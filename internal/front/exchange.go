@@ -33,6 +33,8 @@ type asker struct {
 	conn *connection
 	// arrived is when the kernel got the request.
 	arrived time.Time
+	// limit is the reader's, as of then.
+	limit time.Duration
 	// sealed is set inside Oblivious HTTP.
 	sealed bool
 }
@@ -59,7 +61,7 @@ type exchange struct {
 	answered     int
 	// behind is set if this replica had no lease, or was still copying its shards.
 	behind bool
-	// uncharged is the work since the reader was last charged.
+	// uncharged is the work since the reader was last charged, less what it was charged ahead.
 	uncharged admission.Cost
 
 	mu     sync.Mutex
@@ -97,7 +99,7 @@ func (s *Server) newExchange(from asker, n int, held lookup.Held, out output) *e
 	if n > 1 {
 		queries = make([]forward.Query, n)
 	}
-	x.batch, x.inbox = serve.Batch{Queries: queries, Held: &x.held, Arrived: from.arrived, Sink: x}, x.oneResult[:0]
+	x.batch, x.inbox = serve.Batch{Queries: queries, Held: &x.held, Arrived: from.arrived, Limit: from.limit, Sink: x}, x.oneResult[:0]
 	s.open.Add(int64(n))
 	return x
 }
@@ -144,14 +146,14 @@ func (x *exchange) startMore() bool {
 	if x.started == len(queries) || x.waiting > window/2 {
 		return false
 	}
-	from, to := x.started, x.started
-	for room := window - x.waiting; room > 0 && to < len(queries); to++ {
-		room -= int(min(queries[to].ExpectedKeys(keys)/usualKeys, uint64(window))) + 1
+	from, to, weight := x.started, x.started, 0
+	for ; weight < window-x.waiting && to < len(queries); to++ {
+		weight += int(min(queries[to].ExpectedKeys(keys)/usualKeys, uint64(window))) + 1
 	}
 	switch {
 	case x.place == nil:
 		x.refuseRest(lookup.Unavailable)
-	case !x.admit(to - from):
+	case !x.admit(to-from, weight):
 		x.refuseRest(lookup.Overloaded)
 	default:
 		x.started = x.start(from, to, keys)
@@ -161,25 +163,38 @@ func (x *exchange) startMore() bool {
 
 // window returns how many usual lookups may be under way: about a frame of answers like the connection's last.
 func (x *exchange) window() int {
-	size := cmp.Or(x.asker.conn.answerSize.Load(), usualAnswer)
-	return int(min(max(fullFrame/size, 1), forward.MaxQueries))
+	return min(max(fullFrame/x.answerSize(), 1), forward.MaxQueries)
 }
 
-// admit charges the reader for the work so far, and reports whether it may have more.
-func (x *exchange) admit(lookups int) bool {
-	s, since := x.server, x.asker.arrived
-	if x.started > 0 { // a long request lets others go first, and so learns how many wait
-		since = time.Now()
+func (x *exchange) answerSize() int { return int(cmp.Or(x.asker.conn.answerSize.Load(), usualAnswer)) }
+
+// admit reports whether the reader may have some more lookups, which weigh as much as so many usual ones.
+// It charges for them ahead, or a reader could set any amount of work going before it counted as busy.
+func (x *exchange) admit(lookups, weight int) bool {
+	s, lone := x.server, weight == 1 && x.started == 0 // a lone lookup has been paced with its request
+	if x.started > 0 {                                 // a long request lets others go first, and so learns how many wait
+		x.batch.Arrived = time.Now()
 		yield.ToNetwork()
-		x.batch.Arrived = since
+	}
+	work := admission.AnswerCost(lookups, weight*usualKeys, weight*x.answerSize())
+	if !lone {
+		x.pace(work)
 	}
 	now := time.Now()
-	x.batch.Limit = s.shares.Charge(x.asker.Reader, x.uncharged+admission.RequestCost, now)
-	x.uncharged = 0
-	if !x.batch.Queries[x.started].Sheddable() {
-		return true
+	admitted := !x.batch.Queries[x.started].Sheddable() ||
+		!x.asker.conn.aborted() && s.forwarder.open.Load() <= maxForwarded && s.local.Gate.Admit(lookups, now.Sub(x.batch.Arrived), x.batch.Limit, now)
+	if admitted && !lone {
+		s.shares.Charge(x.asker.Reader, work, now)
+		x.uncharged -= work
 	}
-	return s.forwarder.open.Load() <= maxForwarded && s.local.Gate.Admit(lookups, now.Sub(since), x.batch.Limit, now)
+	return admitted
+}
+
+// pace charges the reader for the work so far, and waits until more may begin.
+func (x *exchange) pace(next admission.Cost) {
+	done := max(x.uncharged, 0)
+	x.uncharged -= done
+	x.batch.Limit = x.server.pace(&x.asker, done+admission.RequestCost, next)
 }
 
 func (x *exchange) refuseRest(why lookup.Status) {

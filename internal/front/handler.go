@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/ohttp"
@@ -134,7 +135,22 @@ func isOperatorPath(path string) bool {
 	return path == "/health" || path == "/ready" || path == "/metrics"
 }
 
+// pace charges a reader for work that is done, and waits until more work may begin. It returns the reader's limit.
+func (s *Server) pace(from *asker, done, next admission.Cost) time.Duration {
+	now := time.Now()
+	rank := s.shares.Charge(from.Reader, done, now)
+	if ready := s.pacer.Enter(rank, next, now); ready != nil {
+		s.connections.awaitTurn(from.conn, ready)
+	}
+	return rank.Limit
+}
+
 func (s *Server) respond(r *request) response {
+	cost := admission.RequestCost + admission.BodyCost(len(r.body))
+	r.limit = s.pace(&r.asker, cost, cost)
+	if r.conn.aborted() {
+		return refusal(lookup.Overloaded)
+	}
 	switch path := r.path; {
 	case r.method == http.MethodOptions:
 		return response{code: http.StatusNoContent}
@@ -201,7 +217,7 @@ func (s *Server) native(r *request) response {
 
 // reader returns who a request on c is from. forwardedFor returns its X-Forwarded-For fields, joined by commas.
 func (s *Server) reader(c *connection, forwardedFor func() string) admission.Reader {
-	reader := admission.Reader{Address: c.address, Connection: &c.account}
+	reader := c.reader()
 	if !s.trusts(c.address) {
 		return reader
 	}

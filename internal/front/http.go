@@ -24,18 +24,12 @@ const (
 	quietAfter = time.Second
 )
 
-// ConfigureTLS adapts a find URL's TLS settings.
-func ConfigureTLS(c *tls.Config) {
-	c.NextProtos = []string{http2Name, "http/1.1"}
-	// Small first records would each take a system call, and an answer is of no use until it is whole.
-	c.DynamicRecordSizingDisabled = true
-}
-
 // An HTTPServer serves a find URL: HTTP/1.1 with fasthttp, which costs a third
 // of what net/http does, and HTTP/2, which fasthttp lacks, with net/http.
 type HTTPServer struct {
 	server   *Server
 	operator http.Handler
+	secure   *tls.Config // or nil
 	http1    fasthttp.Server
 	http2    http.Server
 	handoff  handoff
@@ -47,9 +41,14 @@ type HTTPServer struct {
 	serving         sync.WaitGroup
 }
 
-// NewHTTPServer returns the server of the find URL. It leaves /health, /ready and /metrics to operator.
-func (s *Server) NewHTTPServer(operator http.Handler) *HTTPServer {
-	h := &HTTPServer{server: s, operator: operator}
+// NewHTTPServer returns the server of the find URL. It leaves /health, /ready and /metrics to operator, and speaks TLS unless secure is nil.
+func (s *Server) NewHTTPServer(operator http.Handler, secure *tls.Config) *HTTPServer {
+	h := &HTTPServer{server: s, operator: operator, secure: secure.Clone()}
+	if secure != nil {
+		h.secure.NextProtos = []string{http2Name, "http/1.1"}
+		// Small first records would each take a system call, and an answer is of no use until it is whole.
+		h.secure.DynamicRecordSizingDisabled = true
+	}
 	h.life, h.end = context.WithCancel(context.Background())
 	handingOff, endHandoff := context.WithCancel(context.Background())
 	h.handoff, h.endHandoff = handoff{conns: make(chan net.Conn), closed: handingOff.Done()}, endHandoff
@@ -81,21 +80,23 @@ func (h *HTTPServer) Serve(l net.Listener) error {
 }
 
 func (h *HTTPServer) serve(conn *connection) {
-	c, connections := conn.Conn, &h.server.connections
-	if secure, ok := c.(*tls.Conn); ok {
+	if h.secure != nil {
+		socket := &pacedSocket{Conn: conn.socket, server: h.server, conn: conn, paced: !h.server.trusts(conn.address)}
+		secure := tls.Server(socket, h.secure)
 		ctx, cancel := context.WithTimeout(context.Background(), readTimeout)
 		err := secure.HandshakeContext(ctx)
 		cancel()
 		if err != nil || secure.ConnectionState().NegotiatedProtocol == http2Name {
-			if err != nil || !h.handoff.pass(c) {
-				c.Close()
-				connections.remove(conn.socket)
+			if err != nil || !h.handoff.pass(secure) {
+				secure.Close()
+				h.server.connections.remove(conn.socket)
 			}
 			return
 		}
+		conn.Conn, socket.paced = secure, false // HTTP/1.1 has one request at a time, and that is paced
 	}
 	_ = h.http1.ServeConn(conn) // an error is the reader's, and its text can quote a request
-	connections.remove(conn.socket)
+	h.server.connections.remove(conn.socket)
 }
 
 // Shutdown closes the listener, and waits for readers to finish and leave until ctx ends.

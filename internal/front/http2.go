@@ -12,10 +12,35 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
-const http2Name = "h2"
+const (
+	http2Name  = "h2"
+	maxStreams = 128
+)
+
+// A pacedSocket charges and paces a reader for what it sends under TLS. A handshake, or a
+// hundred streams, takes the libraries much work before any request reaches the server.
+type pacedSocket struct {
+	net.Conn
+	server *Server
+	conn   *connection
+	paced  bool
+}
+
+func (p *pacedSocket) Read(b []byte) (int, error) {
+	n, err := p.Conn.Read(b)
+	if n > 0 && p.paced {
+		cost := min(admission.Cost(n)/2, 2*maxStreams*admission.RequestCost)
+		p.server.pace(&asker{Reader: p.server.shareOf(p.conn.reader()), conn: p.conn}, cost, cost)
+	}
+	return n, err
+}
+
+// connectionOf takes one that was handed to the HTTP/2 server.
+func connectionOf(c net.Conn) *connection { return c.(*tls.Conn).NetConn().(*pacedSocket).conn }
 
 type connectionKey struct{}
 
@@ -28,17 +53,17 @@ func (h *HTTPServer) configureHTTP2() {
 		IdleTimeout:    idleTimeout,
 		MaxHeaderBytes: maxHeader,
 		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams: 128, MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerConnection: 64 << 10, MaxReceiveBufferPerStream: 64 << 10,
+			MaxConcurrentStreams: maxStreams, MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerConnection: 64 << 10, MaxReceiveBufferPerStream: 64 << 10,
 			WriteByteTimeout: writeTimeout,
 		},
 		// Its messages name readers' addresses.
 		ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelError),
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
-			return context.WithValue(ctx, connectionKey{}, connections.find(c.(*tls.Conn).NetConn()))
+			return context.WithValue(ctx, connectionKey{}, connectionOf(c))
 		},
 		ConnState: func(c net.Conn, state http.ConnState) {
 			if state == http.StateClosed {
-				connections.remove(c.(*tls.Conn).NetConn())
+				connections.remove(connectionOf(c).socket)
 			}
 		},
 	}
@@ -46,8 +71,8 @@ func (h *HTTPServer) configureHTTP2() {
 
 func (h *HTTPServer) handleHTTP2(w http.ResponseWriter, in *http.Request) {
 	s := h.server
-	conn, _ := in.Context().Value(connectionKey{}).(*connection)
-	if conn == nil { // it was evicted
+	conn := in.Context().Value(connectionKey{}).(*connection)
+	if conn.aborted() {
 		panic(http.ErrAbortHandler)
 	}
 	if isOperatorPath(in.URL.Path) {

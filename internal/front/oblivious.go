@@ -80,7 +80,7 @@ func (s *Server) sealed(r *request, keys *ohttp.Keyring) response {
 		return failure(http.StatusRequestEntityTooLarge, fmt.Sprintf("A sealed request may take %d bytes.", ohttp.MaxRequestSize))
 	}
 	now := time.Now()
-	if !s.local.Gate.Admit(1, now.Sub(r.arrived), s.shares.Charge(r.Reader, admission.RequestCost, now), now) {
+	if !s.local.Gate.Admit(1, now.Sub(r.arrived), r.limit, now) {
 		s.metrics.results[lookup.Overloaded].Inc()
 		return refusal(lookup.Overloaded)
 	}

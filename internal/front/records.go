@@ -17,7 +17,7 @@ const pageRest = 2
 // records answers a reader that downloads the records or follows their changes.
 func (s *Server) records(r *request) response {
 	granted := make(chan bool, 1)
-	s.recordsTurns.take(s.shares.Charge(r.Reader, admission.RequestCost, time.Now()), func(ok bool) { granted <- ok })
+	s.recordsTurns.take(r.limit, func(ok bool) { granted <- ok })
 	if !<-granted {
 		return refusal(lookup.Overloaded)
 	}

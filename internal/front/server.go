@@ -20,6 +20,7 @@ import (
 	"github.com/hushdex/hushdex/internal/node/replica"
 	"github.com/hushdex/hushdex/internal/node/serve"
 	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/platform/yield"
 	"github.com/hushdex/hushdex/internal/proto/forward"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
@@ -65,6 +66,7 @@ type Server struct {
 
 	forwarder   *forwarder
 	shares      *admission.Shares
+	pacer       admission.Pacer
 	connections connections
 	// Large lookups take turns, by whether they are greedy.
 	greedyTurns, defaultTurns turns
@@ -86,7 +88,8 @@ func New(c Config) *Server {
 		name: c.Name, url: c.URL, replica: c.Replica, local: c.Local, network: c.Network, trustedProxies: c.TrustedProxies, log: c.Log,
 		relayShares: c.RelayShares, ohttpSecret: c.OHTTPSecret,
 		warnings: rate.Sometimes{First: 5, Interval: 10 * time.Second},
-		shares:   admission.NewShares(), greedyTurns: turns{free: greedyAtOnce}, defaultTurns: turns{free: largeAtOnce}, recordsTurns: turns{free: 1},
+		shares:   admission.NewShares(), pacer: admission.Pacer{Yield: yield.ToNetwork},
+		greedyTurns: turns{free: greedyAtOnce}, defaultTurns: turns{free: largeAtOnce}, recordsTurns: turns{free: 1},
 	}
 	s.metrics = newMetrics(c.Metrics, s)
 	s.connections = connections{limit: connectionLimit(), open: map[net.Conn]*connection{}, evicted: s.metrics.evicted.Inc}

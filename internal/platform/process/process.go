@@ -100,7 +100,7 @@ type Process struct {
 	// Mesh and URL are where others reach this process.
 	Mesh loop.Addr
 	URL  string
-	// TLS is nil unless the public listener serves HTTPS. Set its NextProtos before Serve.
+	// TLS is nil unless the public listener serves HTTPS.
 	TLS *tls.Config
 
 	certificate             *Certificate
@@ -163,7 +163,6 @@ func (p *Process) listen(f *Flags) (err error) {
 			return err
 		}
 		scheme, p.TLS = "https://", p.certificate.TLSConfig()
-		p.public = tls.NewListener(p.public, p.TLS)
 	}
 
 	meshAddr := f.advertise

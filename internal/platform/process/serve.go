@@ -2,6 +2,7 @@ package process
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -28,7 +29,8 @@ type Server interface {
 type Service struct {
 	// Handler answers on the public listener, except for /health, /ready and /metrics.
 	Handler http.Handler
-	// NewServer makes the public server in place of NewHTTPServer. It must pass those three paths to the handler given.
+	// NewServer makes the public server in place of NewHTTPServer. It must pass those three paths to the handler given,
+	// and speak TLS itself if the process has any.
 	NewServer func(http.Handler) Server
 	// Ready says why the process cannot do its job now, or returns nil. Any goroutine may call it.
 	Ready func() error
@@ -62,6 +64,9 @@ func (p *Process) Serve(ctx context.Context, s Service) error {
 		}
 		if s.NewServer == nil {
 			s.NewServer = func(h http.Handler) Server { return NewHTTPServer(h, p.Log) }
+			if p.TLS != nil {
+				p.public = tls.NewListener(p.public, p.TLS)
+			}
 		}
 		public := s.NewServer(p.routes(ctx, s))
 		tasks.Go(func() error { return ServeHTTP(public, p.public) })
