@@ -18,11 +18,15 @@ const (
 	answerTimeout = 3 * time.Second
 	// linger is how long finished answers wait for the rest of their request: about the longest that a router holds a lookup.
 	linger = 6 * time.Millisecond
+	// overdueAfter is how long lookups keep the rest of their request from starting. They may be waiting for the catalog, or a frozen group.
+	overdueAfter = 2 * linger
 	// fullFrame is the size at which a frame takes no more answers.
 	fullFrame = 256 << 10
 	// usualAnswer is the size assumed of an answer on a new connection, and usualKeys the keys in one.
 	usualAnswer = 8 << 10
 	usualKeys   = 32
+	// querySize is the memory of a forward.Query.
+	querySize = 48
 	// maxForwarded bounds the lookups that wait for nodes. Those that wait for their own readers count as memory instead.
 	maxForwarded = 1 << 17
 )
@@ -52,8 +56,10 @@ type exchange struct {
 	held  lookup.Held
 	out   output
 
-	// The queries before started have been set going. Of those, waiting await a result.
-	started, waiting int
+	// The queries before started have been set going. Of those, waiting await a result, and of those, overdue have for long.
+	started, waiting, overdue int
+	// admitted is when the last of them started.
+	admitted time.Time
 	// large holds the lookups that must be asked again, which go last and one at a time.
 	large        []int
 	largeWaiting bool
@@ -104,6 +110,11 @@ func (s *Server) newExchange(from asker, n int, held lookup.Held, out output) *e
 	return x
 }
 
+// memory estimates what the exchange takes between two frames, with the answers that arrive meanwhile.
+func (x *exchange) memory() int {
+	return len(x.batch.Queries)*querySize + max(x.waiting*x.answerSize(), fullFrame/2)
+}
+
 func (x *exchange) done() bool { return x.answered == len(x.batch.Queries) }
 
 // advance puts answers into the output until it has all, is full, or should not wait for more.
@@ -125,9 +136,15 @@ func (x *exchange) advance() {
 		case x.answered > had && lingering == nil:
 			lingering = time.After(linger)
 		}
+		var overdue <-chan time.Time
+		if x.started < len(x.batch.Queries) {
+			overdue = time.After(time.Until(x.admitted.Add(overdueAfter)))
+		}
 		x.out.idle()
 		select {
 		case <-x.wake:
+		case <-overdue:
+			x.overdue = x.waiting
 		case <-lingering:
 			return
 		}
@@ -142,12 +159,13 @@ func (x *exchange) startMore() bool {
 		x.started = 1
 		return true
 	}
-	window := x.window()
-	if x.started == len(queries) || x.waiting > window/2 {
+	x.overdue = min(x.overdue, x.waiting)
+	window, busy := max(x.window(), 2*x.overdue), x.waiting-x.overdue
+	if x.started == len(queries) || busy > window/2 {
 		return false
 	}
 	from, to, weight := x.started, x.started, 0
-	for ; weight < window-x.waiting && to < len(queries); to++ {
+	for ; weight < window-busy && to < len(queries); to++ {
 		weight += int(min(queries[to].ExpectedKeys(keys)/usualKeys, uint64(window))) + 1
 	}
 	switch {
@@ -181,6 +199,7 @@ func (x *exchange) admit(lookups, weight int) bool {
 		x.pace(work)
 	}
 	now := time.Now()
+	x.admitted = now
 	admitted := !x.batch.Queries[x.started].Sheddable() ||
 		!x.asker.conn.aborted() && s.forwarder.open.Load() <= maxForwarded && s.local.Gate.Admit(lookups, now.Sub(x.batch.Arrived), x.batch.Limit, now)
 	if admitted && !lone {
@@ -307,7 +326,7 @@ func (x *exchange) settle(r result) {
 	}
 	x.counts[status]++
 	x.answered++
-	if status == lookup.OK && len(x.batch.Queries) > 1 {
+	if status == lookup.OK && !r.large && len(x.batch.Queries) > 1 {
 		x.asker.conn.noteAnswer(size)
 	}
 }

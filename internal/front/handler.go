@@ -99,8 +99,8 @@ func (r *response) headers(set func(name, value string)) {
 func (s *Server) send(r *response, c *connection, w io.Writer, flush func() error) (total int64, err error) {
 	for {
 		size := cap(r.body)
-		if r.rest != nil { // for the answers that arrive meanwhile
-			size += fullFrame / 2
+		if r.rest != nil {
+			size += r.rest.memory()
 		}
 		err = s.connections.await(c, size, func() error {
 			n, err := w.Write(r.body)

@@ -81,6 +81,35 @@ func TestLookupsInDoubtHoldUpNoOthers(t *testing.T) {
 	})
 }
 
+func TestHundredsOfLookupsThatWaitHoldUpNoOthers(t *testing.T) {
+	for name, harm := range map[string]func(*testNode){
+		"in doubt": func(n *testNode) { n.inDoubt.Store(true); n.readIndexTakes.Store(int64(800 * time.Millisecond)) },
+		"frozen":   func(n *testNode) { n.cutOff.Store(true) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newQuietCluster(t, index.Compact)
+			c.fill(500)
+			for _, n := range c.nodes[:3] {
+				harm(n)
+			}
+			queries, began := append(distinct(route.MaxBatch-1, 16), high), time.Now()
+			x := c.nodes[3].newExchange(asker{conn: new(connection), arrived: began}, len(queries), lookup.Held{}, &visitor{visit: func(a lookup.Answer) {
+				if took := time.Since(began); a.ID == len(queries)-1 && (a.Status != lookup.OK || took > 30*time.Millisecond) {
+					t.Errorf("%s: the other group's lookup got %v after %v", name, a.Status, took)
+				}
+			}})
+			for i, q := range queries {
+				x.batch.Queries[i].Query = q
+			}
+			for !x.done() {
+				x.advance()
+			}
+			x.close()
+			time.Sleep(time.Minute)
+		})
+	}
+}
+
 func TestAnswersKeepTheirFormatWhenTheReplicaForgetsItsMap(t *testing.T) {
 	c := newTestCluster(t, index.Compact)
 	node := c.nodes[0]
@@ -340,6 +369,12 @@ func TestLargeKeyDoesNotHoldUpItsRequest(t *testing.T) {
 	if len(first) != 1 || first[0].ID != 1 || len(second) != 1 || len(second[0].Entries) != len(c.matches) {
 		t.Errorf("frames of %d and %d answers", len(first), len(second))
 	}
+	node.connections.closeIf(func(conn *connection) bool {
+		if size := conn.answerSize.Load(); size > usualAnswer {
+			t.Errorf("the next request would be taken for one with answers of %d bytes, and be slowed to match", size)
+		}
+		return false
+	})
 }
 
 func FuzzReceive(f *testing.F) {
