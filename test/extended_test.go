@@ -11,8 +11,8 @@ import (
 	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 )
 
-// extendWith advertises an extended provider, for one context or, without a context ID, for all.
-func (p *provider) extendWith(contextID string, override bool, extra *provider, metadata string) {
+// extension returns the next advertisement, which names an extended provider for one context or, without a context ID, for all.
+func (p *provider) extension(contextID string, override bool, extra *provider, metadata string) schema.Advertisement {
 	ad := p.draft(contextID, "", schema.NoEntries, false)
 	ad.ExtendedProvider = &schema.ExtendedProvider{Override: override, Providers: []schema.Provider{
 		{ID: p.id.String(), Addresses: p.addrs},
@@ -20,7 +20,11 @@ func (p *provider) extendWith(contextID string, override bool, extra *provider, 
 	}}
 	keys := map[string]crypto.PrivKey{p.id.String(): p.key, extra.id.String(): extra.key}
 	check(ad.SignWithExtendedProviders(p.key, func(id string) (crypto.PrivKey, error) { return keys[id], nil }))
-	p.extend(ad)
+	return ad
+}
+
+func (p *provider) extendWith(contextID string, override bool, extra *provider, metadata string) {
+	p.extend(p.extension(contextID, override, extra, metadata))
 	p.publish()
 }
 

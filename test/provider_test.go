@@ -51,7 +51,11 @@ type provider struct {
 
 // newProvider returns a provider whose key and content follow from its name and the test's.
 func newProvider(t *testing.T, name, ingest string) *provider {
-	p := &provider{t: t, random: rand.NewChaCha8(sha256.Sum256([]byte(t.Name() + name))), ingest: ingest, web: http.DefaultClient}
+	return seededProvider(t, t.Name()+name, ingest)
+}
+
+func seededProvider(t *testing.T, seed, ingest string) *provider {
+	p := &provider{t: t, random: rand.NewChaCha8(sha256.Sum256([]byte(seed))), ingest: ingest, web: http.DefaultClient}
 	key, _, err := crypto.GenerateEd25519Key(p.random)
 	check(err)
 	p.key, p.id, p.addrs = key, must(peer.IDFromPrivateKey(key)), p.newAddrs()

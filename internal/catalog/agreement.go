@@ -83,7 +83,7 @@ type peerOutcomes struct {
 	// unchecked is the oldest checkpoint that the leader has yet to apply. Keeping
 	// it lets a leader that is always behind its followers still compare some.
 	unchecked checkpoint
-	// matched is the newest position at which the digests were equal. mismatched is one at which they differ, or 0.
+	// matched is the newest position at which the digests were equal. mismatched is the first at which they differ, or 0.
 	matched, mismatched index.Position
 }
 
@@ -94,6 +94,9 @@ func (l *leader) onMemberReport(report memberReport) {
 		l.peers[report.from] = p
 	}
 	moved := report.newest != p.newest
+	if report.newest.at < p.mismatched {
+		p.mismatched = 0 // it has started again, and is judged afresh
+	}
 	p.memberReport, p.heardAt = report, l.env.Now()
 	if p.unchecked.at == 0 {
 		p.unchecked = report.newest
@@ -107,11 +110,14 @@ func (l *leader) onMemberReport(report memberReport) {
 // compare checks what a member has reported against the leader's own outcomes.
 func (p *peerOutcomes) compare(own checkpoints) {
 	for _, theirs := range [...]checkpoint{p.unchecked, p.newest} {
-		if own.contradict(theirs) {
+		if own.contradict(theirs) && p.mismatched == 0 {
 			p.mismatched = theirs.at
 		} else if theirs.at <= own.newest().at && own.digestAt(theirs.at) == theirs.digest {
-			p.matched, p.mismatched = max(p.matched, theirs.at), 0
+			p.matched = max(p.matched, theirs.at)
 		}
+	}
+	if p.matched >= p.mismatched { // it has since copied another's table
+		p.mismatched = 0
 	}
 	if p.unchecked.at <= own.newest().at {
 		p.unchecked = checkpoint{}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -27,6 +28,8 @@ type cluster struct {
 	w       *world.World
 	shape   shape
 	history *history
+	// ledgers holds those that members run in place of history.
+	ledgers map[loop.Addr]control.Ledger
 
 	providers               []*provider
 	members, nodes, workers []*world.Process
@@ -102,7 +105,7 @@ func newCluster(t *testing.T, w *world.World, s shape) *cluster {
 		c.providers = append(c.providers, newProvider(n))
 		c.repeat(s.Pace, func() { c.providers[n].advertise(w) })
 	}
-	c.history = newHistory(t, ledger.New(), c.providers)
+	c.history, c.ledgers = newHistory(t, ledger.New(), c.providers), map[loop.Addr]control.Ledger{}
 	c.members = c.add(auth.Catalog, s.Members, c.bootMember)
 	for _, p := range c.members {
 		c.catalog, p.Healthy = append(c.catalog, p.Addr), s.Sluggish
@@ -170,7 +173,7 @@ func (m member) Close() error {
 func (c *cluster) bootMember(_ int, self loop.Addr) world.Boot {
 	return func(env loop.Env, fs vfs.FS, log *slog.Logger) (world.Program, error) {
 		opened, err := catalog.Open(env, catalog.Config{
-			Self: self, Members: c.catalog, FS: fs, Dir: "catalog", Ledger: c.history, Log: log,
+			Self: self, Members: c.catalog, FS: fs, Dir: "catalog", Ledger: cmp.Or[control.Ledger](c.ledgers[self], c.history), Log: log,
 			Format: c.shape.Format, Nodes: c.shape.Nodes, Retention: c.shape.Retention, ReplaceAfter: 6 * time.Second,
 		})
 		return member{opened, c}, err

@@ -244,7 +244,9 @@ func TestRemovedContentNeverReturns(t *testing.T) {
 			if rapid.Bool().Draw(t, "old") {
 				s.head = ads[rapid.IntRange(0, len(ads)-1).Draw(t, "head")]
 			}
-			_ = s.announce() // it may be denied
+			if rapid.Bool().Draw(t, "announced") {
+				_ = s.announce()
+			}
 			_ = s.round()
 		}
 		t.Repeat(map[string]func(*rapid.T){

@@ -231,7 +231,9 @@ func (r *round) settle(w *walk, c *stretch) error {
 	}
 	w.next, w.over, w.forks = next, over, forks
 	r.progress.Lag = max(r.progress.Lag, r.backlog.ads+w.found.ads)
-	if len(queue.Queued) == 0 || len(ads) == 1 && slices.Contains(r.chain.Contact.Announced, ads[0].CID) {
+	// On a chain that is read again, the mark of an announce may have been used up.
+	announced := len(ads) == 1 && slices.Contains(r.chain.Contact.Announced, ads[0].CID) && !r.chain.Rewound && !r.chain.Rereading
+	if len(queue.Queued) == 0 || announced {
 		return nil // an earlier walk or an announce has marked them
 	}
 	return r.send(queue)

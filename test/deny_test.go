@@ -1,0 +1,104 @@
+package test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/ipfs/go-cid"
+	"github.com/ipld/go-ipld-prime"
+
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/tools/local"
+	"github.com/hushdex/hushdex/internal/tools/local/localtest"
+)
+
+func TestDenySucceedsOnlyOnceLookupsShowIt(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{})
+	ingest, r := c.URLs(auth.Ingest)[0], readerOf(t, c)
+	p, host := newProvider(t, "", ingest), newProvider(t, "host", ingest)
+	hashes, hosted := p.hashes(50), host.hashes(5)
+	p.add("c", "m", hashes)
+	p.publish()
+	host.add("c", "m", hosted)
+	host.extendWith("", false, p, "all")
+	host.extendWith("c", false, p, "one")
+	state := func() string {
+		return strings.Fields(succeed(t, "provider", "status", p.id.String(), "--dir", c.Dir))[1]
+	}
+
+	for _, id := range []string{hashes[0].B58String(), newProvider(t, "stranger", "").id.String()} {
+		if o := hushdex(t, "provider", "deny", p.id.String(), id, "--dir", c.Dir); o.code == 0 || !strings.Contains(o.stderr, "nothing was denied") {
+			t.Fatalf("denying %s: %+v", id, o)
+		}
+	}
+	r.expect(hashes, p.record("c", "m"))
+
+	var down []*local.Process
+	for _, node := range reportOf(t, c).Map.Groups[0].Nodes[:2] {
+		for _, process := range c.Role(auth.Node) {
+			if process.Name == node.Name {
+				process.Kill()
+				down = append(down, process)
+			}
+		}
+	}
+	for _, verb := range []string{"deny", "deny", "reset"} {
+		id := map[string]*provider{"deny": p, "reset": host}[verb].id.String()
+		if o := hushdex(t, "provider", verb, id, "--wait", "1s", "--dir", c.Dir); o.code == 0 || !strings.Contains(o.stderr, "lookups do not show it yet") {
+			t.Fatalf("%s with a group down: %+v", verb, o)
+		}
+	}
+	if got := state(); got != "in-progress" {
+		t.Fatalf("the provider is %s while lookups return it", got)
+	}
+
+	startAll(t, down...)
+	host.publish()
+	succeed(t, "provider", "deny", p.id.String(), "--dir", c.Dir)
+	r.expect(hashes)
+	r.expect(hosted, host.record("c", "m"))
+	if got := state(); got != "hidden" {
+		t.Fatalf("the provider is %s", got)
+	}
+	succeed(t, "provider", "allow", p.id.String(), "--dir", c.Dir)
+	r.expect(hashes, p.record("c", "m"))
+	r.expect(hosted, host.record("c", "m"), p.record("c", "all"), p.record("c", "one"))
+}
+
+func TestResetDoesNotBringRemovedContentBack(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 3})
+	p, r := newProvider(t, "", c.URLs(auth.Ingest)[0]), readerOf(t, c)
+	hashes := p.hashes(600)
+	var ads []cid.Cid
+	for n := range hashes {
+		ads = append(ads, p.add(fmt.Sprint(n), "m", hashes[n:n+1]))
+	}
+	newest := p.remove("0")
+	p.publish()
+
+	lost := p.entries(hashes[550:551])
+	p.faults.Store(lost, func() error { return ipld.ErrNotExists{} })
+	succeed(t, "provider", "reset", p.id.String(), "--dir", c.Dir)
+	p.await(ads[549], "acknowledged")
+	p.await(newest, "waiting")
+	r.expect(hashes[:1])
+	r.expect(hashes[549:550], p.record("549", "m"))
+
+	t.Log("nor does a head from before the removal")
+	p.faults.Delete(lost)
+	p.publish()
+	p.head = ads[10]
+	p.publisher.SetRoot(p.head)
+	succeed(t, "provider", "reset", p.id.String(), "--dir", c.Dir)
+	if status := p.await(p.head, "waiting"); !strings.Contains(status.Reason, "reset --forget") {
+		t.Fatalf("%+v", status)
+	}
+	r.expect(hashes[:1])
+
+	succeed(t, "provider", "reset", p.id.String(), "--forget", "--dir", c.Dir)
+	p.await(p.head, "acknowledged")
+	r.expect(hashes[:1], p.record("0", "m"))
+}

@@ -1,0 +1,175 @@
+package test
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ipfs/go-cid"
+	"github.com/ipni/go-libipni/metadata"
+	"github.com/multiformats/go-multihash"
+
+	"github.com/hushdex/hushdex/client"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/seal"
+	"github.com/hushdex/hushdex/internal/tools/local"
+	"github.com/hushdex/hushdex/internal/tools/local/localtest"
+)
+
+func encodeMetadata(protocol metadata.Protocol) string {
+	m := metadata.Default.New(protocol)
+	return string(must(m.MarshalBinary()))
+}
+
+var (
+	httpMetadata      = encodeMetadata(metadata.IpfsGatewayHttp{})
+	graphsyncMetadata = encodeMetadata(&metadata.GraphsyncFilecoinV1{PieceCID: cid.MustParse("bafkqaaa")})
+)
+
+// privateMetadata names protocol n of multicodec's private range.
+func privateMetadata(n int) string {
+	return string(append(binary.AppendUvarint(nil, 0x300000+uint64(n)), 0))
+}
+
+// longAddrs returns n addresses of nearly 1 kB each.
+func longAddrs(n int) (addrs []string) {
+	for i := range n {
+		addrs = append(addrs, fmt.Sprintf("/dns4/store.example/tcp/%d/http/http-path/%s", 1000+i, strings.Repeat("x", 940)))
+	}
+	return addrs
+}
+
+// clustered returns hashes whose second hashes all start with so many zero bits.
+func (p *provider) clustered(n, bits int) (hashes []multihash.Multihash) {
+	for len(hashes) < n {
+		hash := p.hashes(1)[0]
+		if second := seal.ContentHash(hash).Second(); binary.BigEndian.Uint32(second[:])>>(32-bits) == 0 {
+			hashes = append(hashes, hash)
+		}
+	}
+	return hashes
+}
+
+func offers(records []client.Record, p *provider, metadata string) bool {
+	return slices.ContainsFunc(records, func(r client.Record) bool { return r.Provider == p.id && string(r.Metadata) == metadata })
+}
+
+func (r *reader) find(hash multihash.Multihash) (records []client.Record) {
+	r.t.Helper()
+	localtest.Eventually(r.t, func() (err error) {
+		records, err = r.clients[0].Find(r.t.Context(), hash)
+		return err
+	})
+	return records
+}
+
+// TestOneProviderCannotSpoilAnothersLookups takes each limit from both sides: what ingestion admits, a default lookup serves.
+func TestOneProviderCannotSpoilAnothersLookups(t *testing.T) {
+	inEachFormat(t, func(t *testing.T, c *local.Cluster) {
+		for name, story := range map[string]func(*testing.T, *reader, *local.Cluster){
+			"oldest protocol": oldestProtocol, "too many classes": tooManyClasses, "largest records": largestRecords, "crowded bucket": crowdedBucket,
+		} {
+			t.Run(name, func(t *testing.T) { story(t, readerOf(t, c), c) })
+		}
+	})
+}
+
+func oldestProtocol(t *testing.T, r *reader, c *local.Cluster) {
+	const contexts = 200
+	var providers []*provider
+	hash := newProvider(t, "", "").hashes(1)
+	for n, place := range []int{0, contexts / 2, contexts - 1} {
+		p := newProvider(t, fmt.Sprint(n), c.URLs(auth.Ingest)[0])
+		for i := range contexts {
+			p.add(fmt.Sprint(i), map[bool]string{true: httpMetadata, false: graphsyncMetadata}[i == place], hash)
+		}
+		p.publish()
+		providers = append(providers, p)
+	}
+	extra := newProvider(t, "extra", "")
+	providers[0].extendWith("1", false, extra, httpMetadata)
+	records := r.find(hash[0])
+	for _, p := range providers {
+		if !offers(records, p, httpMetadata) || !offers(records, p, graphsyncMetadata) {
+			t.Errorf("provider %s lacks a protocol", p.id)
+		}
+	}
+	if !offers(records, extra, httpMetadata) || len(records) > contexts+10 {
+		t.Errorf("the extended provider is missing, or the answer was not cut: %d records", len(records))
+	}
+}
+
+func tooManyClasses(t *testing.T, r *reader, c *local.Cluster) {
+	p := newProvider(t, "", c.URLs(auth.Ingest)[0])
+	hash := p.hashes(1)
+	var want []string
+	for n := range index.MaxClasses {
+		p.add(fmt.Sprint(n), privateMetadata(n), hash)
+		want = append(want, p.record(fmt.Sprint(n), privateMetadata(n)))
+	}
+	last := p.head
+	p.add("one more", httpMetadata, hash)
+	p.announce()
+	p.await(last, "acknowledged")
+	if status := p.await(p.head, "waiting"); !strings.Contains(status.Reason, "limit of 16 different sets of protocols") {
+		t.Fatalf("%+v", status)
+	}
+	r.expect(hash, want...)
+}
+
+func largestRecords(t *testing.T, r *reader, c *local.Cluster) {
+	ingest := c.URLs(auth.Ingest)[0]
+	honest, extra := newProvider(t, "honest", ingest), newProvider(t, "extra", "")
+	hash := honest.hashes(1)
+	honest.add("c", "m", hash)
+	honest.publish()
+	extra.addrs = longAddrs(60)
+	var others []*provider
+	for n := range 8 {
+		p := newProvider(t, fmt.Sprint(n), ingest)
+		for i := range 64 {
+			id := fmt.Sprint(i)
+			p.add(id, privateMetadata(i%(index.MaxClasses-1))+strings.Repeat("\x80\x12", 500), hash)
+			p.extend(p.extension(id, false, extra, "x"))
+			if i == 0 {
+				p.addrs = append(p.addrs, longAddrs(2)...)
+			}
+		}
+		p.announce()
+		others = append(others, p)
+	}
+	for _, p := range others {
+		p.await(p.head, "acknowledged")
+	}
+	records := r.find(hash[0])
+	if !offers(records, honest, "m") || !offers(records, extra, "x") {
+		t.Fatalf("a provider is missing from %d records", len(records))
+	}
+	for _, record := range records {
+		if size := len(strings.Join(record.Addrs, "")); size > 4<<10 || size == 0 {
+			t.Fatalf("a record has %d bytes of addresses", size)
+		}
+	}
+}
+
+func crowdedBucket(t *testing.T, r *reader, c *local.Cluster) {
+	ingest := c.URLs(auth.Ingest)[0]
+	honest, atOnce, piecemeal := newProvider(t, "honest", ingest), newProvider(t, "at once", ingest), newProvider(t, "piecemeal", ingest)
+	neighbour := honest.clustered(1, 8)
+	honest.add("c", "m", neighbour)
+	honest.publish()
+	atOnce.add("c", "m", atOnce.clustered(16_400, 8))
+	for n := range 20 {
+		piecemeal.add(fmt.Sprint(n), "m", piecemeal.clustered(3, 8))
+	}
+	for _, p := range []*provider{atOnce, piecemeal} {
+		p.announce()
+		if status := p.await(p.head, "waiting"); !strings.Contains(status.Reason, "crowd a bucket") {
+			t.Fatalf("%+v", status)
+		}
+	}
+	r.expect(neighbour, honest.record("c", "m"))
+}
