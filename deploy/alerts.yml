@@ -36,6 +36,10 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "Nothing has been acknowledged for over a minute"}
+      - alert: HushdexOutcomesDiffer
+        expr: max(hushdex_catalog_outcome_mismatch) == 1
+        labels: {severity: page}
+        annotations: {summary: "A catalog member or node has had other outcomes than the rest, so nothing is published"}
       - alert: HushdexNoWorker
         expr: absent(hushdex_ingest_chains)
         for: 5m

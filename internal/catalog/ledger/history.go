@@ -59,7 +59,8 @@ type history struct {
 	// Retracts is set once the chain has taken something back, so that an older head would show more than the newest.
 	Retracts bool
 	// Restarted is the first Sequence since a provider's content was last dropped while Retracts was set, or 0.
-	Restarted uint64
+	// Harmless is the same from before it was set: void rows below it say nothing of removals.
+	Restarted, Harmless uint64
 	// Former is the Tip of that time, until the chain has passed it again or has been replaced.
 	Former cid.Cid
 }
@@ -70,6 +71,7 @@ func (h *history) code(c *coder) {
 	number(c, &h.Horizon)
 	c.flag(&h.Retracts)
 	number(c, &h.Restarted)
+	number(c, &h.Harmless)
 	c.cid(&h.Former)
 }
 
@@ -113,9 +115,9 @@ func (s *state) age(publisher peer.ID, ad cid.Cid, row applied, found bool) Age 
 	}
 	ch := s.chain(row.Publisher)
 	switch {
-	case ad == ch.Former, ad == ch.Cursor && ch == own && !ch.Former.Defined():
+	case ad == ch.Former, ad == ch.Tip && !ch.Former.Defined():
 		return Recent
-	case ch.Former.Defined(), s.void(&row) && row.Sequence < ch.Restarted, ch.Horizon > 0 && row.Sequence <= ch.Horizon:
+	case ch.Former.Defined(), s.void(&row) && ch.Harmless <= row.Sequence && row.Sequence < ch.Restarted, ch.Horizon > 0 && row.Sequence <= ch.Horizon:
 		return Old
 	}
 	return Recent
@@ -134,10 +136,10 @@ func (ch *Chain) reread() {
 func (x *tx) rereadChains(id peer.ID) {
 	retracts := slices.ContainsFunc(x.speakers(id), func(publisher peer.ID) bool { return x.chain(publisher).retracts() })
 	for _, publisher := range x.speakers(id) {
-		if retracts {
-			x.editChain(publisher).reread()
+		if ch := x.editChain(publisher); retracts {
+			ch.reread()
 		} else {
-			x.editChain(publisher).Tip = cid.Undef
+			ch.Tip, ch.Harmless = cid.Undef, ch.Sequence+1
 		}
 	}
 	x.shareFormer(id)
@@ -175,7 +177,11 @@ func (x *tx) forgetHistory(id peer.ID) *Refusal {
 // checkFormer ends the wait for a chain's former tip if ad is that tip, or if ad has no row and shows that a new chain has taken the old one's place.
 func (x *tx) checkFormer(publisher peer.ID, ad *Ad, hasRow bool) {
 	ch := x.chain(publisher)
-	if ad.CID == ch.Former || ch.Former.Defined() && !hasRow && (!ad.Previous.Defined() && ch.Ads > 0 || !x.queued(ch.Former, publisher)) {
+	startsChain := !ad.Previous.Defined() && ad.Provider != "" // an invalid one may lack all its fields
+	switch {
+	case ad.CID == ch.Former:
+		ch.Former, ch.Tip = cid.Undef, ad.CID // also if it is another provider's, and is only passed
+	case ch.Former.Defined() && !hasRow && (startsChain && ch.Ads > 0 || !x.queued(ch.Former, publisher)):
 		ch.Former = cid.Undef
 	}
 }

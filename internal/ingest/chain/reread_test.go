@@ -22,6 +22,12 @@ func (w *world) forgetful(recent uint64) {
 	w.Adopt(rules)
 }
 
+// sweep lets the ledger drop what it can, and returns how many rows are left.
+func (w *world) sweep() int {
+	rows, _ := w.Size()
+	return rows
+}
+
 // expire keeps a publisher silent until its providers are deleted, and then lets it answer again.
 func (s *source) expire() {
 	s.t.Helper()
@@ -88,7 +94,7 @@ func TestOldHeadIsNotFollowedAfterContentWasDropped(t *testing.T) {
 			newest := p.remove("a")
 			p.sync()
 			reread(p)
-			w.Rows()
+			w.sweep()
 
 			p.head = old
 			wantText(t, fmt.Sprint(p.try()), "reset --forget")
@@ -137,7 +143,7 @@ func TestContentThatAnotherPublisherRemovedStaysOut(t *testing.T) {
 	other.sync()
 	for range 2 {
 		w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id})
-		w.Rows()
+		w.sweep()
 		other.sync()
 		p.sync()
 		w.wantFound(1)
@@ -170,10 +176,10 @@ func TestRowsDoNotOutgrowWhatIsStored(t *testing.T) {
 	const recent, slack = 20, 10
 	w := newWorld(t)
 	w.forgetful(recent)
-	empty := w.Rows()
+	empty := w.sweep()
 	wantRows := func(when string, most int) {
 		t.Helper()
-		if rows := w.Rows() - empty; rows > most {
+		if rows := w.sweep() - empty; rows > most {
 			t.Fatalf("%s, the ledger has %d rows, want at most %d", when, rows, most)
 		}
 	}
@@ -204,7 +210,7 @@ func TestRowsDoNotOutgrowWhatIsStored(t *testing.T) {
 	p.expire()
 	wantRows("after expiry", slack/2)
 
-	empty = w.Rows()
+	empty = w.sweep()
 	for n := range 50 {
 		stranger := w.publisher(fmt.Sprint("stranger ", n))
 		stranger.add("a", "m", 1)

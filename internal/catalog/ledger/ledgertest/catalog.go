@@ -74,18 +74,18 @@ func (c *Catalog) KeepUp() bool {
 	return command != nil
 }
 
-// Rows finishes all upkeep, and returns how many rows the ledger then has.
-func (c *Catalog) Rows() (rows int) {
+// Size finishes all upkeep, and returns what the table then holds.
+func (c *Catalog) Size() (rows, bytes int) {
 	for more := true; more; {
 		more = c.KeepUp()
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.table.Scan(nil, nil, func(_, _ []byte) bool {
-		rows++
+	c.table.Scan(nil, nil, func(key, value []byte) bool {
+		rows, bytes = rows+1, bytes+len(key)+len(value)
 		return true
 	})
-	return rows
+	return rows, bytes
 }
 
 // Reindex does what a restore with --reindex does, to the table and to the nodes.

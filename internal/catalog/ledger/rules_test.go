@@ -1,0 +1,210 @@
+package ledger_test
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+	"pgregory.net/rapid"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/seal"
+)
+
+// A cluster that has a version of the rules never takes other limits under the same number.
+func TestLimitsChangeOnlyWithTheVersion(t *testing.T) {
+	const want = "030280c0caf384a3028084af5fa0ef0f80c2d72f904e2010800280088080800280808020802080208010101040904e088020808040"
+	if got := hex.EncodeToString(ledger.New().Rules().Limits); got != want {
+		t.Fatalf("the rules are now %s: if a release has their version, raise it", got)
+	}
+}
+
+func TestLimitsComeFromTheLog(t *testing.T) {
+	c, rules := ledgertest.New(t, index.Compact), ledger.NewestRules()
+	rules.Quota.Contexts = 1
+	c.Adopt(rules)
+	if err := send(c, auth.Ingest, advance(0, add(1, "a"), add(2, "b"))); !strings.Contains(fmt.Sprint(err), "quota of 1 contexts") {
+		t.Fatalf("got %v", err)
+	}
+}
+
+// A chain sends a provider's advertisements one to a step.
+type chain struct {
+	*ledgertest.Catalog
+	steps uint64
+}
+
+func (c *chain) apply(ad ledger.Ad, hashes ...[]byte) error {
+	ad.CID, ad.Previous, ad.Provider, ad.Signer = name(c.steps+1), name(c.steps), provider, provider
+	for _, e := range ad.Extension.Providers {
+		ad.Extends, ad.ExtendedSigners = true, append(ad.ExtendedSigners, e.ID)
+	}
+	step, runs := advance(c.steps, ledger.Op{Ad: ad}), []index.Run(nil)
+	if len(hashes) > 0 {
+		sealer, _ := c.Sealer().Entries(provider, ad.ContextID)
+		var entries []string
+		for _, hash := range hashes {
+			entries = append(entries, string(sealer.Append(nil, hash)))
+		}
+		slices.Sort(entries)
+		runs = append(runs, index.Run{ValueSize: sealer.ValueSize(), Data: []byte(strings.Join(entries, ""))})
+		step.Ops[0].Ad.Entries, step.Ops[0].Run = name(fmt.Sprint("entries ", c.steps)), 1
+	}
+	step.Sealing, step.Published = ledger.Fingerprint(c.Sealer()), index.Position(c.steps)
+	_, err := c.Client(auth.Ingest).Send(time.Unix(1.8e9, 0), step, runs...)(context.Background())
+	if err == nil {
+		c.steps++
+	}
+	return err
+}
+
+const (
+	bitswap = "\x80\x12"
+	gateway = "\xa0\x12\x00"
+)
+
+// graphsync has a DAG-CBOR text after its code.
+func graphsync(deal string) string { return "\x90\x12" + string(rune(0x60+len(deal))) + deal }
+
+func TestContextsShareAClassExactlyIfTheyOfferTheSame(t *testing.T) {
+	offers := map[string][]string{
+		"bitswap": {bitswap}, "graphsync": {graphsync("a"), graphsync("bb")}, "both": {bitswap + gateway, gateway + bitswap},
+		"noise": {"noise", "other noise"}, "private": {"\x80\x80\xc0\x01\x01a", "\x80\x80\xc0\x01\x01b"},
+	}
+	offerOf := map[string]string{}
+	for offer, metadata := range offers {
+		for _, m := range metadata {
+			offerOf[m] = offer
+		}
+	}
+	metadata, hash := rapid.SampledFrom(slices.Sorted(maps.Keys(offerOf))), name("content").Hash()
+	rapid.Check(t, func(t *rapid.T) {
+		c := &chain{Catalog: ledgertest.New(t, index.Compact)}
+		for range 60 {
+			ad := ledger.Ad{ContextID: []byte{byte(rapid.IntRange(0, 7).Draw(t, "context"))}, Metadata: []byte(metadata.Draw(t, "metadata"))}
+			hashes := [][]byte{hash}
+			switch rapid.IntRange(0, 4).Draw(t, "kind") {
+			case 0:
+				ad.Remove, hashes = true, nil
+			case 1:
+				hashes = nil
+			case 2:
+				e := seal.Extended{ID: stranger, Addrs: []string{rapid.StringN(1, 1, -1).Draw(t, "address")}, Metadata: []byte(metadata.Draw(t, "its metadata"))}
+				ad.Extension = ledger.Extension{Providers: []seal.Extended{e}, Override: rapid.Bool().Draw(t, "override")}
+			}
+			if err := c.apply(ad, hashes...); err != nil {
+				t.Fatal(err) // eight contexts never need more than the limit, so classes must be reused
+			}
+			describe := func(r ledgertest.Record) string {
+				text := fmt.Sprint(offerOf[string(r.Context.Metadata)], r.Context.Override)
+				for _, e := range r.Context.Extended {
+					text += offerOf[string(e.Metadata)]
+				}
+				return text
+			}
+			records := c.Find(hash)
+			for _, a := range records {
+				for _, b := range records {
+					if a.Class == index.Unclassed || (a.Class == b.Class) != (describe(a) == describe(b)) {
+						t.Fatalf("%s has class %d, and %s has class %d", describe(a), a.Class, describe(b), b.Class)
+					}
+				}
+			}
+		}
+	})
+}
+
+func TestExtendedProvidersThatCannotFitAreRejected(t *testing.T) {
+	c := ledgertest.New(t, index.Compact)
+	ad := add(1, "a").Ad
+	for n := range 60 {
+		id := peer.ID(name(n).Hash())
+		ad.Extension.Providers = append(ad.Extension.Providers, seal.Extended{ID: id, Addrs: []string{"/ip4/192.0.2.1/tcp/1"}})
+		ad.Extends, ad.ExtendedSigners = true, append(ad.ExtendedSigners, id)
+	}
+	if err := send(c, auth.Ingest, advance(0, ledger.Op{Ad: ad})); err == nil {
+		t.Fatal("it was applied")
+	}
+	if err := send(c, auth.Ingest, advance(0, ledger.Op{Ad: ad, Action: ledger.Reject})); err != nil {
+		t.Fatal(err)
+	}
+	if status, err := c.Client(auth.Ingest).Ad(t.Context(), ad.CID); err != nil || !strings.Contains(status.Reason, "limit of 2048 bytes") {
+		t.Fatalf("%+v, %v", status, err)
+	}
+}
+
+func TestDenialReachesExtendedProvidersInSeveralSteps(t *testing.T) {
+	c, rules, hash := &chain{Catalog: ledgertest.New(t, index.Compact)}, ledger.NewestRules(), name("content").Hash()
+	rules.UpkeepRows = 5
+	c.Adopt(rules)
+	for n := range 20 {
+		extension := ledger.Extension{Providers: []seal.Extended{{ID: stranger}}}
+		if err := c.apply(ledger.Ad{ContextID: fmt.Append(nil, n), Metadata: []byte(bitswap), Extension: extension}, hash); err != nil {
+			t.Fatal(err)
+		}
+	}
+	admin := c.Client(auth.Admin)
+	at, err := admin.Send(time.Time{}, &ledger.Order{Verb: ledger.SetStanding, Peer: stranger, Standing: ledger.Denied})(t.Context())
+	for more := true; more; more = c.KeepUp() {
+		listed := slices.ContainsFunc(c.Find(hash), func(r ledgertest.Record) bool { return len(r.Context.Extended) > 0 })
+		if shown, queryErr := admin.Shown(t.Context()); err != nil || queryErr != nil || listed == (shown >= at) {
+			t.Fatalf("the order at %d shows through %d, and the provider is listed: %v (%v, %v)", at, shown, listed, err, queryErr)
+		}
+	}
+}
+
+func randomHashes(random *rand.Rand, n int) (hashes [][]byte) {
+	for range n {
+		hashes = append(hashes, name(random.Uint64()).Hash())
+	}
+	return hashes
+}
+
+func TestHonestHashesAreNoCluster(t *testing.T) {
+	c, random, popular := &chain{Catalog: ledgertest.New(t, index.Compact)}, rand.New(rand.NewPCG(1, 2)), name("popular").Hash()
+	for n := range 2000 {
+		if err := c.apply(ledger.Ad{ContextID: fmt.Append(nil, n), Metadata: []byte(bitswap)}, append(randomHashes(random, n%70), popular)...); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+// BenchmarkTableGrowth gives the bytes of keys and values that an advertisement leaves in the table, before compression.
+func BenchmarkTableGrowth(b *testing.B) {
+	id := func(n int) []byte { return name(n).Bytes() }
+	metadata := []byte(graphsync("a deal") + strings.Repeat(bitswap, 34)) // 77 bytes, as with a piece's CID
+	for label, ad := range map[string]func(n int) ledger.Ad{
+		"new context":  func(n int) ledger.Ad { return ledger.Ad{ContextID: id(n), Metadata: metadata} },
+		"same context": func(int) ledger.Ad { return ledger.Ad{ContextID: id(0), Metadata: metadata} },
+		"removed":      func(n int) ledger.Ad { return ledger.Ad{ContextID: id(n / 2), Metadata: metadata, Remove: n%2 == 1} },
+	} {
+		b.Run(label, func(b *testing.B) {
+			const ads = 20_000
+			c, before := &chain{Catalog: ledgertest.New(b, index.Compact)}, 0
+			for n := range 2 * ads {
+				if n == ads {
+					_, before = c.Size()
+				}
+				hashes := [][]byte{name(n).Hash()}
+				if ad(n).Remove {
+					hashes = nil
+				}
+				if err := c.apply(ad(n), hashes...); err != nil {
+					b.Fatal(err)
+				}
+			}
+			_, after := c.Size()
+			b.ReportMetric(float64(after-before)/ads, "bytes/ad")
+		})
+	}
+}
