@@ -36,7 +36,7 @@ With a majority in agreement it would be safe to go on without the odd member. W
 
 ## What the simulation found
 
-The first version cleared a member's mismatch whenever any of its checkpoints matched, and an empty slot for a checkpoint matched trivially. Under load, publication flickered on while status named the mismatch: 16 of 50 runs failed. No answer was wrong, since the other checks held.
+The first version cleared a member's mismatch whenever any of its checkpoints matched, and an empty slot for a checkpoint matched trivially. Under load, publication flickered on while status named the mismatch: 17 of 50 runs failed. No answer was wrong, since the other checks held.
 
 ## The upgrade test
 

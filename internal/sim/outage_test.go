@@ -424,6 +424,9 @@ func TestWithoutTheCatalogARestoreThatIsNotOpenStaysClosed(t *testing.T) {
 
 		c := newCluster(t, w, old.shape)
 		c.providers, c.history.providers, c.calm, c.closed = old.providers, old.providers, true, true
+		for _, p := range c.providers { // their chains are read again, without what they had removed
+			p.reset, c.history.resetAt[p.id] = true, old.history.states[len(old.history.states)-1].stages[p.id]
+		}
 		crash(append(c.servers(), c.operator)...)
 		restorer := w.Add("restorer", auth.Admin, func(_ loop.Env, fs vfs.FS, _ *slog.Logger) (world.Program, error) {
 			return nil, errors.Join(catalog.Restore(fs, "catalog", bytes.NewReader(backup), ledger.ForgetIngested), context.Canceled)
