@@ -193,3 +193,55 @@ func TestANewGroupThatIsLostAsItTakesOverIsStartedAgainEmpty(t *testing.T) {
 		c.awaitRecovery()
 	})
 }
+
+// trimmedCluster returns one group, whose catalog can no longer feed an empty node.
+func trimmedCluster(t *testing.T, w *world.World) *cluster {
+	s := randomShape(w)
+	s.Nodes, s.Spares, s.Reshaping, s.Retention = 3, 0, false, 16<<10
+	c := newCluster(t, w, s)
+	w.Run(15 * time.Second)
+	crash(c.members...) // they forget the changes that they keep in memory
+	start(c.members...)
+	c.awaitProgress()
+	return c
+}
+
+// moveNode stops a node, and starts it with the same name and disk at another address.
+func (c *cluster) moveNode(n int) {
+	old := c.nodes[n]
+	old.Crash(false)
+	c.nodes[n] = c.startTwin(n, old.Disk.Image())
+	c.twins = nil
+}
+
+func TestACopyOfRecordsFollowsItsSourcesToNewAddresses(t *testing.T) {
+	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
+		c := trimmedCluster(t, w)
+		spare := c.addNode(3)
+		w.Split([]*world.Process{spare}, c.nodes)
+		c.nodes = append(c.nodes, spare)
+		spare.Start()
+		c.await("the spare to start copying", func() bool {
+			return len(c.status.Nodes) == 4 && strings.Contains(c.status.Nodes[3].Trouble, "copying records")
+		})
+		for n := range 3 {
+			c.moveNode(n)
+		}
+		c.await("the spare to be ready", func() bool { return ready(spare) == nil })
+	})
+}
+
+// The new address cannot be published until the others have copied from it.
+func TestEmptyNodesCopyFromTheLastOneAtItsNewAddress(t *testing.T) {
+	world.ForSeeds(t, 3, func(t *testing.T, w *world.World) {
+		c := trimmedCluster(t, w)
+		c.moveNode(0)
+		for _, p := range c.nodes[1:] {
+			p.Crash(false)
+			p.Disk.Restore(world.Image{})
+			p.Start()
+		}
+		w.Run(pastLease)
+		c.awaitProgress()
+	})
+}

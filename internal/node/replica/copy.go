@@ -39,7 +39,9 @@ type recordsCopy struct {
 	pageRequests
 	next    replication.RecordsRequest
 	sources []index.Node
-	page    *replication.RecordsPage
+	// refreshAt is when a source that fails next makes the node ask for the newest shard map.
+	refreshAt time.Duration
+	page      *replication.RecordsPage
 }
 
 // pageRequests is the state of asking for one page after another.
@@ -54,7 +56,11 @@ type pageRequests struct {
 
 func (r *Replica) onTrimmed(m replication.Trimmed) {
 	d := r.disk
-	if m.Cluster != r.cluster || m.After != d.durable.Position || d.appending || d.records != nil {
+	if m.Cluster == r.cluster && d.records != nil {
+		d.records.sources = r.recordSources(m.Map)
+		return
+	}
+	if m.Cluster != r.cluster || m.After != d.durable.Position || d.appending {
 		return
 	}
 	// A member that was rebuilt has a shorter log than the rest, so all get their turn first.
@@ -66,11 +72,23 @@ func (r *Replica) onTrimmed(m replication.Trimmed) {
 	d.trimmed = 0
 	r.cfg.Log.Info("the catalog's log no longer reaches this node; copying from another", "position", m.After)
 	d.records = &recordsCopy{next: replication.RecordsRequest{Request: replication.Request{Cluster: r.cluster, AtLeast: m.Oldest}}}
-	// Every node has every record. The node's own group goes first, to spread the work.
-	d.records.sources = slices.Clone(m.Map.Group(m.Map.GroupOf(r.cfg.Node.Name)).Nodes)
-	for _, g := range m.Map.Groups {
-		d.records.sources = append(d.records.sources, g.Nodes...)
+	d.records.sources = r.recordSources(m.Map)
+}
+
+// recordSources lists every node, since each has every record. The node's own group goes first, to spread the work.
+func (r *Replica) recordSources(m *index.Map) []index.Node {
+	sources := slices.Clone(m.Group(m.GroupOf(r.cfg.Node.Name)).Nodes)
+	for _, g := range m.Groups {
+		sources = append(sources, g.Nodes...)
 	}
+	return sources
+}
+
+// refreshSources asks for the log from its start. That is trimmed, so the reply brings the newest shard map.
+func (r *Replica) refreshSources(c *recordsCopy) {
+	c.refreshAt = r.env.Now() + pageTimeout
+	r.contact.feeder++
+	r.send(r.feeder(), loop.Bulk, replication.Fetch{Cluster: r.cluster, Until: r.target})
 }
 
 // requestPages asks for the pages that are due.
@@ -78,6 +96,9 @@ func (r *Replica) requestPages() {
 	if c := r.disk.records; c == nil {
 		r.copyEntries()
 	} else if c.page == nil && r.env.Now() >= c.askAt {
+		if c.request != 0 && r.env.Now() >= c.refreshAt {
+			r.refreshSources(c)
+		}
 		r.askSource(&c.pageRequests, c.sources, &c.next.Request, &c.next)
 	}
 }

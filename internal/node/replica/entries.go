@@ -84,10 +84,22 @@ func (r *Replica) copyEntries() {
 			}
 		}
 		if t := l.transfer; t != nil && t.pagesSize < maxTransferMemory && now >= l.askAt {
-			owner := d.note.Map.Overlapping(t.span)[0].Owner
-			r.askSource(&l.pageRequests, d.note.Map.Group(owner).Nodes, &t.next.Request, &t.next)
+			r.askSource(&l.pageRequests, d.entrySources(t.span), &t.next.Request, &t.next)
 		}
 	}
+}
+
+// entrySources returns the owners of some slots, at the newest addresses that the node knows
+// of. The publication of a new address may be waiting for this very copy.
+func (d *disk) entrySources(span index.Span) []index.Node {
+	owner := d.note.Map.Overlapping(span)[0].Owner
+	sources := slices.Clone(d.note.Map.Group(owner).Nodes)
+	for _, newest := range d.dutiesAhead().Map.Group(owner).Nodes {
+		if i := slices.IndexFunc(sources, func(n index.Node) bool { return n.Name == newest.Name }); i >= 0 {
+			sources[i] = newest
+		}
+	}
+	return sources
 }
 
 // nextTransfer claims some missing slots of one shard, or returns nil.

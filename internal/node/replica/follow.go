@@ -101,8 +101,12 @@ func (r *Replica) fetch() {
 	}
 	d.refetchAt = now + min(minFetchTimeout<<min(d.unanswered/len(r.contact.members), 8), maxFetchTimeout)
 	d.unanswered++
-	r.send(r.contact.members[r.contact.feeder%len(r.contact.members)], loop.Bulk,
+	r.send(r.feeder(), loop.Bulk,
 		replication.Fetch{Cluster: r.cluster, After: d.durable, Until: r.target, Slots: d.dutiesAhead().wanted, UntilDigest: r.targetDigest})
+}
+
+func (r *Replica) feeder() loop.Addr {
+	return r.contact.members[r.contact.feeder%len(r.contact.members)]
 }
 
 func (r *Replica) onFeed(feed replication.Feed) {
