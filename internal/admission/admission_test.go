@@ -10,11 +10,11 @@ import (
 func TestGateShedsOnlyAStandingQueue(t *testing.T) {
 	var g Gate
 	now := time.Now()
-	// offer sends a request each millisecond, and returns how many were refused.
+	// offer sends a request of 16 lookups each millisecond, and returns how many were refused.
 	offer := func(n int, waited func(i int) time.Duration) (refused int) {
 		for i := range n {
 			now = now.Add(time.Millisecond)
-			if !g.Admit(1, waited(i), ShedAfter, now) {
+			if !g.Admit(16, waited(i), ShedAfter, now) {
 				refused++
 			}
 		}
@@ -41,6 +41,25 @@ func TestGateShedsOnlyAStandingQueue(t *testing.T) {
 	offer(300, func(int) time.Duration { return 0 })
 	if n := offer(100, drains); n > 0 {
 		t.Errorf("%d refusals after the overload ended", n)
+	}
+}
+
+func TestGateServesAFewLateLookups(t *testing.T) {
+	var g Gate
+	now := time.Now()
+	// On a machine that others keep busy, 500 lookups a second each wait 200 ms.
+	for range 5000 {
+		now = now.Add(2 * time.Millisecond)
+		if !g.Admit(1, 200*time.Millisecond, ShedAfter, now) {
+			t.Fatal("a lookup was refused although the queue is short and does not grow")
+		}
+	}
+	// A disk that serves half of them makes a queue that grows, and shedding starts within two seconds.
+	for waited := time.Duration(0); g.Admit(1, waited, ShedAfter, now); waited += time.Millisecond {
+		now = now.Add(2 * time.Millisecond)
+		if waited > time.Second {
+			t.Fatal("nothing was refused in overload at a low rate")
+		}
 	}
 }
 

@@ -13,6 +13,9 @@ const (
 	// Shedding starts after lateWindows windows in a row in which most lookups had waited longer than that.
 	window      = 50 * time.Millisecond
 	lateWindows = 4
+	// A window counts only if at least minQueue lookups were waiting on average. Fewer are late because the
+	// process is not being run, and refusing them would free next to nothing. True overload soon has more.
+	minQueue = 256
 	// It stops once nothing has been refused for calm.
 	calm = 200 * time.Millisecond
 )
@@ -25,7 +28,9 @@ type Gate struct {
 	windowEnd time.Time
 	// balance is the window's late lookups less its timely ones. The scheduler
 	// is not fair, so even in overload a few requests do not wait.
-	balance   int
+	balance int
+	// waits adds up the window's. Divided by its length, that is the mean length of the queue (Little's law).
+	waits     time.Duration
 	run       int // late windows in a row
 	shedUntil time.Time
 }
@@ -37,11 +42,12 @@ func (g *Gate) Admit(lookups int, waited, limit time.Duration, now time.Time) bo
 	defer g.mu.Unlock()
 	if over := now.Sub(g.windowEnd); over >= 0 {
 		g.run++
-		if g.balance <= 0 || over > window {
+		if g.balance <= 0 || g.waits < minQueue*window || over > window {
 			g.run = 0
 		}
-		g.windowEnd, g.balance = now.Add(window), 0
+		g.windowEnd, g.balance, g.waits = now.Add(window), 0, 0
 	}
+	g.waits += time.Duration(lookups) * waited
 	if waited <= ShedAfter {
 		g.balance -= lookups
 	} else {

@@ -93,6 +93,18 @@ func (n *network) interpose(p *local.Process) error {
 	return nil
 }
 
+// pids returns the processes that are running.
+func (n *network) pids() (pids []int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, p := range n.processes {
+		if pid := p.PID(); pid != 0 {
+			pids = append(pids, pid)
+		}
+	}
+	return pids
+}
+
 // cut stops the flows that cuts picks, in place of any earlier cut. Nil heals.
 func (n *network) cut(cuts func(flow) bool) {
 	n.mu.Lock()

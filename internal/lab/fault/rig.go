@@ -67,6 +67,7 @@ type Report struct {
 // A rig is a cluster with its providers and readers.
 type rig struct {
 	Options
+	clock      clock
 	cluster    *local.Cluster
 	network    *network
 	world      *synth.World
@@ -90,7 +91,7 @@ type rig struct {
 func Run(ctx context.Context, o Options) (report Report, err error) {
 	report = Report{Name: "faults", Seed: o.Seed}
 	config := synth.Config{Seed: o.Seed, Hashes: o.Hashes}
-	config.Stream = uint64(o.IngestRate * (longestTrial + Bound*time.Duration(len(o.Schedule))).Seconds())
+	config.Stream = uint64(o.IngestRate * (maxStretch*longestTrial + Bound*time.Duration(len(o.Schedule))).Seconds())
 	for _, s := range o.Schedule {
 		if s.needs != nil {
 			s.needs(&config)
@@ -131,7 +132,12 @@ func (r *rig) start(ctx context.Context) (err error) {
 		return err
 	}
 	r.undo = append(r.undo, r.network.close)
-	starting, cancel := context.WithTimeout(ctx, Bound)
+	r.clock.began = time.Now()
+	timing, stopClock := context.WithCancel(ctx)
+	var timer sync.WaitGroup
+	timer.Go(func() { r.clock.run(timing, r.network.pids, r.Log) })
+	r.undo = append(r.undo, timer.Wait, stopClock)
+	starting, cancel := r.clock.withTimeout(ctx, Bound, context.DeadlineExceeded)
 	defer cancel()
 	r.cluster, err = local.Start(starting, local.Options{
 		Binary: r.Binary, Dir: r.Dir, Nodes: r.Nodes, Members: r.Members, Fronts: r.Fronts, Format: r.Format,
@@ -168,7 +174,7 @@ func (r *rig) start(ctx context.Context) (err error) {
 		return err
 	}
 	r.Log.Info("loading", "hashes", r.Hashes, "dir", r.Dir)
-	loading, cancel := context.WithTimeout(ctx, 2*Bound+time.Duration(r.Hashes)*50*time.Microsecond)
+	loading, cancel := r.clock.withTimeout(ctx, 2*Bound+time.Duration(r.Hashes)*50*time.Microsecond, context.DeadlineExceeded)
 	defer cancel()
 	if err := r.publishers.Load(loading, r.world.Base); err != nil {
 		return err

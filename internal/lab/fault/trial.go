@@ -45,7 +45,9 @@ type Outcome struct {
 	// Recovery runs from the end of the fault until every process is ready, every
 	// node answers and ingestion has caught up.
 	Recovery float64 `json:"recovery_s"`
-	Error    string  `json:"error,omitempty"`
+	// Starved is the time that did not count toward limits, since other programs had the cores. All other times are real.
+	Starved float64 `json:"starved_s,omitempty"`
+	Error   string  `json:"error,omitempty"`
 }
 
 // A trial is one run of a scenario. Its first failure ends ctx, after which every
@@ -70,9 +72,9 @@ func (r *rig) newTrial(ctx context.Context, rng *rand.Rand) *trial {
 }
 
 func (r *rig) try(ctx context.Context, s Scenario, rng *rand.Rand) (Outcome, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, longestTrial, fmt.Errorf("not over after %v", longestTrial))
+	ctx, cancel := r.clock.withTimeout(ctx, longestTrial, fmt.Errorf("not over after %v", longestTrial))
 	defer cancel()
-	t := r.newTrial(ctx, rng)
+	t, lostBefore := r.newTrial(ctx, rng), r.clock.lost.Load()
 	t.note("scenario %s", s.Name)
 	before, earlier := r.publishers.Stats(), len(r.publishers.Released(r.world.Stream))
 
@@ -94,7 +96,7 @@ func (r *rig) try(ctx context.Context, s Scenario, rng *rand.Rand) (Outcome, err
 	o := Outcome{
 		Name: s.Name, Seconds: seconds(time.Since(t.began)), Wrong: t.wrong.Load(),
 		Lookups: lookups.Total.Offered, Refused: lookups.Total.Refused,
-		Recovery:   seconds(recovery),
+		Recovery: seconds(recovery), Starved: seconds(time.Duration(r.clock.lost.Load() - lostBefore)),
 		LongestAck: seconds(r.publishers.Stats().Since(before).Delay(1)),
 	}
 	if worst := load.WorstP99(lookups.Seconds); worst != load.Never {
@@ -122,7 +124,7 @@ func seconds(d time.Duration) float64 { return float64(d.Milliseconds()/10) / 10
 // offer looks up the mix until ctx ends.
 func (t *trial) offer(ctx context.Context, rate float64, find load.Find) *load.Result {
 	find = t.strict(find)
-	return load.Run(ctx, load.Plan{Rate: rate, Duration: longestTrial}, func() load.Lookup {
+	return load.Run(ctx, load.Plan{Rate: rate, Duration: maxStretch * longestTrial}, func() load.Lookup {
 		mix := synth.NewMix(t.publishers.Progress(), rand.Uint64(), synth.MixOptions{Recent: recentShare})
 		return func(due time.Time, done func(error)) { find(mix.Next(due.Sub(t.began)), done) }
 	})
@@ -180,15 +182,15 @@ func (t *trial) await(what string, conditions ...func(context.Context) error) ti
 
 // within tries each condition in turn until it is met, all within Bound.
 func (t *trial) within(what string, conditions ...func(context.Context) error) {
-	deadline := time.Now().Add(Bound)
+	deadline := t.clock.now() + Bound
 	// The last try has a moment longer, so that its error gives the reason and not the time-out.
-	ctx, cancel := context.WithDeadline(t.ctx, deadline.Add(time.Second))
+	ctx, cancel := t.clock.withTimeout(t.ctx, Bound+time.Second, context.DeadlineExceeded)
 	defer cancel()
 	for _, met := range conditions {
 		for err := met(ctx); err != nil && t.ctx.Err() == nil; err = met(ctx) {
 			t.expectNoCrash()
 			t.hold(20 * time.Millisecond)
-			if time.Now().After(deadline) {
+			if t.clock.now() > deadline {
 				t.fail(fmt.Errorf("waited %v until %s: %w", Bound, what, err))
 			}
 		}

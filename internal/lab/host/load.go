@@ -30,3 +30,20 @@ func (c Cores) Load() (load Load, err error) {
 	}
 	return load, err
 }
+
+// UsedByOthers returns the time that the cores have been stolen, or have spent on anything but the
+// given processes and their ended children. Only its growth means anything.
+func (c Cores) UsedByOthers(pids []int) (time.Duration, error) {
+	const tick = 10 * time.Millisecond // Linux's USER_HZ
+	load, err := c.Load()
+	others := load.Busy + load.Stolen
+	for _, pid := range pids {
+		// One that has just ended is counted with its parent.
+		if p, err := procfs.NewProc(pid); err == nil {
+			if s, err := p.Stat(); err == nil {
+				others -= tick * (time.Duration(s.UTime+s.STime) + time.Duration(s.CUTime+s.CSTime))
+			}
+		}
+	}
+	return others, err
+}

@@ -1,0 +1,74 @@
+package fault
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/lab/host"
+)
+
+const (
+	// enoughCores is the smallest machine on which the scenarios must keep their limits.
+	enoughCores = 2
+	// maxStretch is how many times slower than real time a clock may run.
+	maxStretch = 10
+	clockTick  = 500 * time.Millisecond
+)
+
+// A clock times the scenarios' limits. It keeps real time unless other programs leave the lab and its
+// cluster less than enoughCores, and then slows in proportion. Draining a backlog and walking a chain
+// are work, so no limit on them can hold for a cluster that is not run. The cluster's own use of the
+// cores never slows the clock.
+type clock struct {
+	began time.Time
+	lost  atomic.Int64 // a time.Duration
+}
+
+// now returns the time since the clock started. It may step back by up to clockTick.
+func (c *clock) now() time.Duration { return time.Since(c.began) - time.Duration(c.lost.Load()) }
+
+// pace returns how fast a clock runs while other programs keep so many of the cores busy.
+func pace(cores int, others float64) float64 {
+	// The kernel's work for the cluster looks like another program's, and is below this.
+	if others < float64(cores)/4 {
+		return 1
+	}
+	return min(max((float64(cores)-others)/float64(min(cores, enoughCores)), 1.0/maxStretch), 1)
+}
+
+// run watches the cores until ctx ends. ours returns the processes that the lab has started.
+func (c *clock) run(ctx context.Context, ours func() []int, log *slog.Logger) {
+	cores, err := host.AllowedCores()
+	var last time.Duration
+	for lastAt := (time.Time{}); err == nil && ctx.Err() == nil; time.Sleep(clockTick) {
+		var others time.Duration
+		others, err = cores.UsedByOthers(append(ours(), os.Getpid()))
+		at := time.Now()
+		if span := at.Sub(lastAt); err == nil && !lastAt.IsZero() {
+			c.lost.Add(int64(float64(span) * (1 - pace(len(cores), float64(others-last)/float64(span)))))
+		}
+		last, lastAt = others, at
+	}
+	if err != nil {
+		log.Warn("cannot tell what other programs take, so limits are in real time from now on", "error", err)
+	}
+}
+
+// withTimeout is context.WithTimeoutCause by this clock.
+func (c *clock) withTimeout(ctx context.Context, d time.Duration, cause error) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	deadline := c.now() + d
+	go func() {
+		for left := d; left > 0 && ctx.Err() == nil; left = deadline - c.now() {
+			select {
+			case <-time.After(left):
+			case <-ctx.Done():
+			}
+		}
+		cancel(cause)
+	}()
+	return ctx, func() { cancel(nil) }
+}
