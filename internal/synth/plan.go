@@ -195,12 +195,13 @@ func (p *planner) maybeChange(size, limit uint64) Script {
 // addContext makes a context whose ID looks like a CID. Each provider's first ID is
 // the same, since IDs need only be distinct within a provider.
 func (w *World) addContext(p *Provider) *Context {
-	c := &Context{Provider: p, Number: len(p.Contexts)}
+	c := &w.slabs.contexts.keep(Context{Provider: p, Number: len(p.Contexts)})[0]
 	seed := w.derive("context")
 	if c.Number > 0 {
 		seed = w.derive(string(p.ID), uint64(c.Number))
 	}
-	c.ID = appendNoise([]byte{0x01, 0x55, 0x12, 32}, seed, 4)
+	c.ID = w.slabs.bytes.keep(appendNoise([]byte{0x01, 0x55, 0x12, 32}, seed, 4)...)
+	c.Versions = w.slabs.versions.keep(nil)[:0]
 	p.Contexts = append(p.Contexts, c)
 	return c
 }
@@ -214,7 +215,9 @@ func (p *Provider) publish(ad *Ad) *Ad {
 func (c *Context) last() *Ad { return c.Versions[len(c.Versions)-1] }
 
 func (c *Context) start(entries Entries, shuffle uint64) *Ad {
-	ad := &Ad{Entries: entries, New: entries, shuffle: shuffle}
+	slabs := c.Provider.slabs
+	entries = slabs.ranges.keep(entries...)
+	ad := &slabs.ads.keep(Ad{Entries: entries, New: entries, shuffle: shuffle})[0]
 	ad.Generation = ad
 	return c.revise(ad)
 }
@@ -224,7 +227,7 @@ func (c *Context) start(entries Entries, shuffle uint64) *Ad {
 func (c *Context) revise(ad *Ad) *Ad {
 	id := []byte(c.Provider.ID)
 	seed := mix(binary.LittleEndian.Uint64(id[len(id)-8:]) + uint64(len(c.Provider.Chain)))
-	ad.Context, ad.Metadata = c, appendNoise([]byte{0x80, 0x12, 0x80, 0x80, 0xc0, 0x01, 8}, seed, 1)
+	ad.Context, ad.Metadata = c, c.Provider.slabs.bytes.keep(appendNoise([]byte{0x80, 0x12, 0x80, 0x80, 0xc0, 0x01, 8}, seed, 1)...)
 	c.Versions = append(c.Versions, ad)
 	return c.Provider.publish(ad)
 }

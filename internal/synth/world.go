@@ -85,7 +85,8 @@ type World struct {
 	BulkyRemoval Script // removes them
 	Hanging      Script // one advertisement each from publishers that never answer
 
-	salt uint64
+	salt  uint64
+	slabs slabs
 }
 
 // A Script is advertisements in the order of their release.
@@ -126,6 +127,7 @@ type Provider struct {
 
 	key        crypto.PrivKey
 	hangs, far bool
+	slabs      *slabs // the world's
 }
 
 // Addresses is one version of a provider's addresses.
@@ -133,6 +135,9 @@ type Addresses struct {
 	Since int // the Seq of the first advertisement that gives them
 	Addrs []string
 }
+
+// ContextIDSize is the length of every context ID.
+const ContextIDSize = 36
 
 // A Context is one context ID of one provider, through all its generations.
 type Context struct {
@@ -277,7 +282,7 @@ func New(c Config) *World {
 // addProvider makes a provider whose identity follows from its role and its number in that role.
 func (w *World) addProvider(role string, n int) *Provider {
 	private := ed25519.NewKeyFromSeed(appendNoise(nil, w.derive(role, uint64(n)), ed25519.SeedSize/8))
-	p := &Provider{Number: len(w.Providers), key: must(crypto.UnmarshalEd25519PrivateKey(private))}
+	p := &Provider{Number: len(w.Providers), slabs: &w.slabs, key: must(crypto.UnmarshalEd25519PrivateKey(private))}
 	p.ID = must(peer.IDFromPrivateKey(p.key))
 	p.addAddresses()
 	w.Providers = append(w.Providers, p)

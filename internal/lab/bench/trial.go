@@ -91,8 +91,8 @@ func (r *rig) highest(ctx context.Context, mix synth.MixOptions, from float64) (
 			return false, err
 		}
 		tried = append(tried, t.summary())
-		if t.held() != nil {
-			return false, nil
+		if t.held() != nil { // let servers stop shedding and clients stop throttling
+			return false, r.warm(ctx, plan.Rate/4)
 		}
 		last = t
 		return true, nil

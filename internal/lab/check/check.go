@@ -10,7 +10,6 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
-	"slices"
 	"sync"
 
 	"github.com/libp2p/go-libp2p/core/peer"
@@ -109,7 +108,7 @@ type claim struct {
 
 func (c *Checker) judge(began synth.Moment, h synth.Hash, answer Answer) (faults []Fault) {
 	claims := make([]claim, 0, 8)
-	for adders := c.adders[c.stretch(h)]; len(adders) > 0; {
+	for adders := c.appendAdders(make([]*synth.Ad, 0, 8), h); len(adders) > 0; {
 		n := 1
 		for n < len(adders) && adders[n].Context == adders[0].Context {
 			n++
@@ -118,12 +117,7 @@ func (c *Checker) judge(began synth.Moment, h synth.Hash, answer Answer) (faults
 	}
 	for i := range answer.Records {
 		record := &answer.Records[i]
-		at, found := 0, false
-		if context := c.providers[record.Provider][string(record.ContextID)]; context != nil {
-			at, found = slices.BinarySearchFunc(claims, context, func(c claim, context *synth.Context) int {
-				return compareContexts(c.adders[0].Context, context)
-			})
-		}
+		at, found := c.claimOf(claims, record)
 		if found && claims[at].record == nil {
 			claims[at].record = record
 			continue

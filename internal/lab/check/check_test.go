@@ -281,7 +281,7 @@ func BenchmarkCheck(b *testing.B) {
 	hashes, answers := make([]synth.Hash, 1<<14), make([]Answer, 1<<14)
 	for i := range hashes {
 		hashes[i] = mix.Next(0)
-		for _, ad := range c.adders[c.stretch(hashes[i])] {
+		for _, ad := range c.appendAdders(nil, hashes[i]) {
 			if p, versions := ad.Provider, ad.Context.Versions; ad.Ends() == synth.Never {
 				record := Record{p.ID, ad.Context.ID, bytes.Clone(versions[len(versions)-1].Metadata), p.Addresses[len(p.Addresses)-1].Addrs}
 				answers[i].Records = append(answers[i].Records, record)

@@ -12,44 +12,92 @@ import (
 // A model finds the advertisements that ever add a hash. It cuts the hashes into
 // stretches at the ends of every advertised range, so that within a stretch all
 // hashes have the same history.
+//
+// Its large tables hold no pointers, so the garbage collector skips them.
 type model struct {
 	starts []synth.Hash // of the stretches, rising from 0
-	// adders lists for each stretch the advertisements whose New covers it, by
-	// provider, then context, then place in the chain.
-	adders    [][]*synth.Ad
-	providers map[peer.ID]map[string]*synth.Context
+	// ads is the advertisements that add hashes, by provider, then context, then place in the chain.
+	ads []*synth.Ad
+	// adders[firsts[i]:firsts[i+1]] are the places in ads of those whose New covers stretch i, rising.
+	firsts, adders []int32
+	providers      map[peer.ID]knownProvider
+}
+
+type knownProvider struct {
+	number   int
+	contexts map[[synth.ContextIDSize]byte]int32 // to their numbers
 }
 
 func newModel(w *synth.World) model {
-	m := model{starts: []synth.Hash{0}, providers: map[peer.ID]map[string]*synth.Context{}}
-	var ads []*synth.Ad
+	m := model{starts: []synth.Hash{0}, providers: map[peer.ID]knownProvider{}}
 	for _, p := range w.Providers {
-		contexts := make(map[string]*synth.Context, len(p.Contexts))
+		contexts := make(map[[synth.ContextIDSize]byte]int32, len(p.Contexts))
 		for _, c := range p.Contexts {
-			contexts[string(c.ID)] = c
+			contexts[[synth.ContextIDSize]byte(c.ID)] = int32(c.Number)
 		}
-		m.providers[p.ID] = contexts
+		m.providers[p.ID] = knownProvider{p.Number, contexts}
+		first := len(m.ads)
 		for _, ad := range p.Chain {
 			for _, r := range ad.New {
 				m.starts = append(m.starts, r.First, r.End)
 			}
 			if len(ad.New) > 0 {
-				ads = append(ads, ad)
+				m.ads = append(m.ads, ad)
 			}
 		}
+		slices.SortFunc(m.ads[first:], func(a, b *synth.Ad) int { return cmp.Or(a.Context.Number-b.Context.Number, a.Seq-b.Seq) })
 	}
 	slices.Sort(m.starts)
 	m.starts = slices.Compact(m.starts)
-	slices.SortStableFunc(ads, func(a, b *synth.Ad) int { return compareContexts(a.Context, b.Context) })
-	m.adders = make([][]*synth.Ad, len(m.starts))
-	for _, ad := range ads {
+
+	m.firsts = make([]int32, len(m.starts)+1)
+	m.eachCover(func(stretch, _ int) { m.firsts[stretch+1]++ })
+	for i := range m.starts {
+		m.firsts[i+1] += m.firsts[i]
+	}
+	m.adders = make([]int32, m.firsts[len(m.starts)])
+	next := slices.Clone(m.firsts)
+	m.eachCover(func(stretch, ad int) {
+		m.adders[next[stretch]] = int32(ad)
+		next[stretch]++
+	})
+	return m
+}
+
+// eachCover visits every stretch that each of ads covers.
+func (m *model) eachCover(visit func(stretch, ad int)) {
+	for at, ad := range m.ads {
 		for _, r := range ad.New {
 			for i := m.stretch(r.First); m.starts[i] < r.End; i++ {
-				m.adders[i] = append(m.adders[i], ad)
+				visit(i, at)
 			}
 		}
 	}
-	return m
+}
+
+// appendAdders appends the advertisements that ever add h, in the order of ads.
+func (m *model) appendAdders(dst []*synth.Ad, h synth.Hash) []*synth.Ad {
+	i := m.stretch(h)
+	for _, at := range m.adders[m.firsts[i]:m.firsts[i+1]] {
+		dst = append(dst, m.ads[at])
+	}
+	return dst
+}
+
+// claimOf returns the place among claims of the context that a record names.
+func (m *model) claimOf(claims []claim, record *Record) (at int, found bool) {
+	if len(record.ContextID) != synth.ContextIDSize {
+		return 0, false
+	}
+	p := m.providers[record.Provider]
+	number, known := p.contexts[[synth.ContextIDSize]byte(record.ContextID)]
+	if !known {
+		return 0, false
+	}
+	return slices.BinarySearchFunc(claims, int(number), func(c claim, number int) int {
+		context := c.adders[0].Context
+		return cmp.Or(context.Provider.Number-p.number, context.Number-number)
+	})
 }
 
 func (m *model) stretch(h synth.Hash) int {
@@ -58,8 +106,4 @@ func (m *model) stretch(h synth.Hash) int {
 		i--
 	}
 	return i
-}
-
-func compareContexts(a, b *synth.Context) int {
-	return cmp.Or(a.Provider.Number-b.Provider.Number, a.Number-b.Number)
 }

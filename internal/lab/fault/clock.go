@@ -3,6 +3,8 @@ package fault
 import (
 	"context"
 	"log/slog"
+	"math"
+	"math/rand/v2"
 	"os"
 	"sync/atomic"
 	"time"
@@ -18,13 +20,15 @@ const (
 	clockTick  = 500 * time.Millisecond
 )
 
-// A clock times the scenarios' limits. It keeps real time unless other programs leave the lab and its
+// A clock times the scenarios' limits and their load. It keeps real time unless other programs leave the lab and its
 // cluster less than enoughCores, and then slows in proportion. Draining a backlog and walking a chain
-// are work, so no limit on them can hold for a cluster that is not run. The cluster's own use of the
-// cores never slows the clock.
+// are work, so no limit on them can hold for a cluster that is not run, and a backlog never drains while
+// more is offered than the cores can do. The cluster's own use of the cores never slows the clock.
 type clock struct {
 	began time.Time
 	lost  atomic.Int64 // a time.Duration
+	// lag is 1 less the pace of the last tick, as the bits of a float64.
+	lag atomic.Uint64
 }
 
 // now returns the time since the clock started. It may step back by up to clockTick.
@@ -48,12 +52,28 @@ func (c *clock) run(ctx context.Context, ours func() []int, log *slog.Logger) {
 		others, err = cores.UsedByOthers(append(ours(), os.Getpid()))
 		at := time.Now()
 		if span := at.Sub(lastAt); err == nil && !lastAt.IsZero() {
-			c.lost.Add(int64(float64(span) * (1 - pace(len(cores), float64(others-last)/float64(span)))))
+			lag := 1 - pace(len(cores), float64(others-last)/float64(span))
+			c.lost.Add(int64(float64(span) * lag))
+			c.lag.Store(math.Float64bits(lag))
 		}
 		last, lastAt = others, at
 	}
+	c.lag.Store(0)
 	if err != nil {
 		log.Warn("cannot tell what other programs take, so limits are in real time from now on", "error", err)
+	}
+}
+
+// skips says whether to leave out one piece of a load that is paced in real time.
+func (c *clock) skips() bool { return rand.Float64() < math.Float64frombits(c.lag.Load()) }
+
+// waitUntil returns at a time of this clock, or when ctx ends.
+func (c *clock) waitUntil(ctx context.Context, at time.Duration) {
+	for left := at - c.now(); left > 0 && ctx.Err() == nil; left = at - c.now() {
+		select {
+		case <-time.After(left):
+		case <-ctx.Done():
+		}
 	}
 }
 
@@ -62,12 +82,7 @@ func (c *clock) withTimeout(ctx context.Context, d time.Duration, cause error) (
 	ctx, cancel := context.WithCancelCause(ctx)
 	deadline := c.now() + d
 	go func() {
-		for left := d; left > 0 && ctx.Err() == nil; left = deadline - c.now() {
-			select {
-			case <-time.After(left):
-			case <-ctx.Done():
-			}
-		}
+		c.waitUntil(ctx, deadline)
 		cancel(cause)
 	}()
 	return ctx, func() { cancel(nil) }

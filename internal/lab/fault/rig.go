@@ -91,7 +91,7 @@ type rig struct {
 func Run(ctx context.Context, o Options) (report Report, err error) {
 	report = Report{Name: "faults", Seed: o.Seed}
 	config := synth.Config{Seed: o.Seed, Hashes: o.Hashes}
-	config.Stream = uint64(o.IngestRate * (maxStretch*longestTrial + Bound*time.Duration(len(o.Schedule))).Seconds())
+	config.Stream = uint64(o.IngestRate * (longestTrial + Bound*time.Duration(len(o.Schedule))).Seconds())
 	for _, s := range o.Schedule {
 		if s.needs != nil {
 			s.needs(&config)
@@ -192,10 +192,23 @@ func (r *rig) start(ctx context.Context) (err error) {
 
 	playing, stop := context.WithCancel(ctx)
 	var player sync.WaitGroup
-	// A stream that ran out would fail the next wait for an acknowledgement.
-	player.Go(func() { _ = r.publishers.Play(playing, r.world.Stream, r.IngestRate) })
+	player.Go(func() { r.playStream(playing) })
 	r.undo = append(r.undo, player.Wait, stop)
 	return nil
+}
+
+// playStream plays the stream by the rig's clock. If it ran out, the next wait for an acknowledgement would fail.
+func (r *rig) playStream(ctx context.Context) {
+	due := r.clock.now()
+	for _, ad := range r.world.Stream {
+		r.publishers.CID(ad)
+		r.clock.waitUntil(ctx, due)
+		if ctx.Err() != nil {
+			return
+		}
+		r.publishers.Announce(synth.Script{ad})
+		due += time.Duration(float64(ad.Entries.Len()) / r.IngestRate * float64(time.Second))
+	}
 }
 
 // watch gives each of nodes a reader of its own.

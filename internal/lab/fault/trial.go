@@ -121,12 +121,21 @@ func (r *rig) try(ctx context.Context, s Scenario, rng *rand.Rand) (Outcome, err
 
 func seconds(d time.Duration) float64 { return float64(d.Milliseconds()/10) / 100 }
 
+var errSkipped = errors.New("not sent, since the clock runs slow")
+
 // offer looks up the mix until ctx ends.
 func (t *trial) offer(ctx context.Context, rate float64, find load.Find) *load.Result {
 	find = t.strict(find)
-	return load.Run(ctx, load.Plan{Rate: rate, Duration: maxStretch * longestTrial}, func() load.Lookup {
+	plan := load.Plan{Rate: rate, Duration: maxStretch * longestTrial, Excuse: func(err error) bool { return errors.Is(err, errSkipped) }}
+	return load.Run(ctx, plan, func() load.Lookup {
 		mix := synth.NewMix(t.publishers.Progress(), rand.Uint64(), synth.MixOptions{Recent: recentShare})
-		return func(due time.Time, done func(error)) { find(mix.Next(due.Sub(t.began)), done) }
+		return func(due time.Time, done func(error)) {
+			if t.clock.skips() {
+				done(errSkipped)
+				return
+			}
+			find(mix.Next(due.Sub(t.began)), done)
+		}
 	})
 }
 
