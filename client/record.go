@@ -5,13 +5,13 @@ import (
 	"crypto/subtle"
 	"encoding/binary"
 	"fmt"
-	"runtime"
 	"slices"
 	"sync/atomic"
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/yield"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/seal"
 )
@@ -50,8 +50,8 @@ type opened struct {
 const (
 	// maxRemembered bounds the cost of one remembered context, and so the opener's memory.
 	maxRemembered = 8 << 10
-	// yieldEvery lets other lookups go on while a key with thousands of entries is opened on one core.
-	yieldEvery = 128
+	// openWeight is how many entries take as long to copy as one does to open.
+	openWeight = 8
 	// maxOpened bounds the cost of one answer. Entries share records, so a small answer can open to a vast one.
 	maxOpened = 256 << 20
 )
@@ -64,6 +64,7 @@ func cost(e *lookup.Entry, records []Record) int {
 // open returns the records of the entries that have h's key, and leaves the other candidates sealed.
 func (o *opener) open(format index.Format, h seal.ContentHash, key index.Key, entries []lookup.Entry) ([]Record, error) {
 	var records []Record
+	var done yield.Counter
 	secret, spent := seal.ContextSecret(nil), 0
 	for i := range entries {
 		e := &entries[i]
@@ -79,9 +80,7 @@ func (o *opener) open(format index.Format, h seal.ContentHash, key index.Key, en
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrBadAnswer, err)
 		}
-		if i%yieldEvery == yieldEvery-1 {
-			runtime.Gosched()
-		}
+		done.Add(openWeight)
 		spent += cost(e, found)
 		if spent > maxOpened {
 			return nil, ErrTooLarge

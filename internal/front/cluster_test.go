@@ -43,6 +43,8 @@ type testCluster struct {
 	// intercept, if set, returns true for the messages that it takes.
 	intercept func(from, to *testNode, payload []byte) bool
 
+	largestControl atomic.Int64
+
 	keys    atomic.Int64
 	mu      sync.Mutex
 	matches []store.Match // sorted; replaced, never changed
@@ -148,7 +150,10 @@ func (n *testNode) stop() {
 	}
 }
 
-func (n *testNode) Send(to loop.Addr, _ loop.Lane, payload []byte) {
+func (n *testNode) Send(to loop.Addr, lane loop.Lane, payload []byte) {
+	if size := int64(len(payload)); lane == loop.Control && size > n.cluster.largestControl.Load() {
+		n.cluster.largestControl.Store(size)
+	}
 	if peer := n.cluster.nodes[to[0]-'0']; !n.cutOff.Load() && !peer.cutOff.Load() {
 		if c := n.cluster; c.intercept != nil && c.intercept(n, peer, payload) {
 			return

@@ -2,6 +2,7 @@ package front
 
 import (
 	"net/http"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -384,4 +385,26 @@ func FuzzReceive(f *testing.F) {
 		c := newQuietCluster(t, index.IPNI)
 		c.nodes[0].Receive(loop.Message{From: "1", Payload: append([]byte{loop.ForwardProtocol}, payload...)})
 	})
+}
+
+func TestALargeAnswerLetsOthersRunWhileItIsPutTogether(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	entries := slices.Repeat([]lookup.Entry{{Context: []byte("context"), Provider: []byte("provider")}}, 3*serve.LargeAt)
+	var ran atomic.Bool
+	var b lookup.Builder
+	go ran.Store(true)
+	if !b.Add(lookup.Answer{Entries: entries}) || !ran.Load() {
+		t.Error("it kept the core")
+	}
+}
+
+func TestLargeAnswersTravelApart(t *testing.T) {
+	c := newQuietCluster(t, index.Compact)
+	c.crowdOut(26000)
+	if a := c.nodes[3].ask(low)[0]; len(a.Entries) != len(c.matches) {
+		t.Fatalf("got %v", a.Status)
+	}
+	if size := c.largestControl.Load(); size > 1000 {
+		t.Errorf("a message of %d bytes went in the lane of the small ones", size)
+	}
 }

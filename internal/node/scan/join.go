@@ -7,6 +7,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/node/replica"
 	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/platform/yield"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
@@ -29,7 +30,9 @@ func (s *Scanner) Join(dst []byte, own *replica.Records, q lookup.Query, bucket 
 	}
 	maxSize := sizeWithin(budget)
 	s.writer.Begin(dst, int(q.Bits))
+	var done yield.Counter
 	for i := 0; i < len(s.entries) && s.writer.Len() <= maxSize; i++ {
+		done.Add(1)
 		s.writer.Add(&s.entries[i])
 	}
 	size, whole := s.writer.Len(), s.writer.End()

@@ -9,6 +9,7 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica"
 	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/platform/yield"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
@@ -89,7 +90,9 @@ func exceeded(atLimit bool) error {
 func (s *Scanner) write(records *replica.Records, maxSize int) error {
 	matches, n := s.buf.Matches, &s.naming
 	read := false
+	var done yield.Counter
 	for i := range matches {
+		done.Add(1)
 		m := &matches[i]
 		context, provider, more := n.context(m), n.provider(m), len(s.more) > 0 && s.more[i]
 		if context && provider && !more {

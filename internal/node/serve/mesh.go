@@ -31,11 +31,12 @@ func (s *Server) Receive(m loop.Message) {
 
 // reply sends what can be answered at once, even if that is nothing: it tells the asker that this replica lives.
 func (s *Server) reply(to loop.Addr, request *forward.Request, arrived time.Time) {
-	out := &replier{server: s, to: to, head: forward.ReplyHead{Serial: request.Serial, Keys: s.replica.KeyEstimate()}}
+	out := &replier{server: s, to: to, lane: loop.Control, head: forward.ReplyHead{Serial: request.Serial, Keys: s.replica.KeyEstimate()}}
 	out.batch = Batch{Queries: request.Queries, Held: &request.Held, Arrived: arrived, Limit: peerLimit, Sink: out}
 	b, now, behind := &out.batch, time.Now(), false
 	switch {
 	case request.Large && len(b.Queries) > 0:
+		out.lane = loop.Bulk
 		for id := range b.Queries {
 			s.ReadLarge(b, id)
 		}
@@ -60,6 +61,7 @@ func (s *Server) reply(to loop.Addr, request *forward.Request, arrived time.Time
 type replier struct {
 	server *Server
 	to     loop.Addr
+	lane   loop.Lane
 	batch  Batch
 
 	mu      sync.Mutex
@@ -93,7 +95,7 @@ func (r *replier) send() {
 	if r.answers != nil {
 		answers = *r.answers
 	}
-	r.server.network.Send(r.to, loop.Control, bytes.Join([][]byte{head, answers}, nil))
+	r.server.network.Send(r.to, r.lane, bytes.Join([][]byte{head, answers}, nil))
 	if r.answers != nil && cap(answers) <= 2*fullReply {
 		*r.answers = answers[:0]
 		answerBuffers.Put(r.answers)

@@ -25,3 +25,18 @@ func ToNetwork() {
 	}
 	runtime.Gosched()
 }
+
+// stride is about half a millisecond of work on entries, and more than any usual answer has.
+const stride = 2048
+
+// A Counter makes a loop over an answer's entries call ToNetwork now and then. The zero value is ready.
+type Counter struct{ entries int }
+
+// Add counts entries that have been worked on.
+func (c *Counter) Add(entries int) {
+	c.entries += entries
+	if c.entries > stride {
+		c.entries = 0
+		ToNetwork()
+	}
+}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/codec"
+	"github.com/hushdex/hushdex/internal/platform/yield"
 )
 
 // MaxFrameSize bounds a frame's body. It leaves room to wrap a frame in a message between nodes.
@@ -128,7 +129,9 @@ func (b *Builder) Add(a Answer) bool {
 	defer b.forget()
 	records := len(b.records)
 	dst := codec.AppendCount(append(codec.AppendCount(b.answers, a.ID), byte(a.Status)), len(a.Entries))
+	var done yield.Counter
 	for i := range a.Entries {
+		done.Add(1)
 		e := &a.Entries[i]
 		at := len(dst)
 		dst = slices.Grow(dst, valueAt+len(e.Value))[:at+valueAt]

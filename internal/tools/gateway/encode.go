@@ -10,6 +10,7 @@ import (
 	"github.com/multiformats/go-multihash"
 
 	"github.com/hushdex/hushdex/client"
+	"github.com/hushdex/hushdex/internal/platform/yield"
 )
 
 // appendPeers appends a Delegated Routing answer. It holds every provider,
@@ -47,7 +48,9 @@ func appendResult(dst []byte, r client.Record) []byte {
 }
 
 func appendLines[T any](dst []byte, items []T, appendItem func([]byte, T) []byte) []byte {
+	var done yield.Counter
 	for _, item := range items {
+		done.Add(1)
 		dst = append(appendItem(dst, item), '\n')
 	}
 	return dst
@@ -55,7 +58,9 @@ func appendLines[T any](dst []byte, items []T, appendItem func([]byte, T) []byte
 
 func appendArray[T any](dst []byte, items []T, appendItem func([]byte, T) []byte) []byte {
 	dst = append(dst, '[')
+	var done yield.Counter
 	for i, item := range items {
+		done.Add(1)
 		if i > 0 {
 			dst = append(dst, ',')
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/platform/yield"
 )
 
 // work is a store.Buffer's Work.
@@ -29,6 +30,7 @@ func (v *view) Scan(r index.Range, limit store.Limit, buf *store.Buffer) (more b
 	buf.Matches, buf.Skipped, buf.Hidden, b.data = buf.Matches[:0], 0, buf.Hidden[:0], b.data[:0]
 	// The least budget takes any usual bucket at once.
 	budget := max(min(limit.Matches, chunkBytes/32)*32, 8<<10)
+	var done yield.Counter
 	for rest := (keyRange{keyOf(r.First[:]), keyOf(r.Last[:])}); ; {
 		matches, data := len(buf.Matches), len(b.data)
 		last, err := v.trees[entryTree].gather(b, rest, budget)
@@ -47,6 +49,7 @@ func (v *view) Scan(r index.Range, limit store.Limit, buf *store.Buffer) (more b
 			return last != rest.last, nil
 		}
 		rest.first = last.next()
+		done.Add(len(b.rows))
 	}
 }
 
@@ -119,7 +122,9 @@ func (v *view) ReadContexts(matches []store.Match, wanted func(*store.Match) boo
 		read = workOf(buf).records
 		defer clear(read)
 	}
+	var done yield.Counter
 	for some := range slices.Chunk(matches, window) {
+		done.Add(len(some))
 		var picked [window]*store.Match
 		var generations [window]index.Generation
 		var locators [window]locator
