@@ -20,6 +20,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/index/envelope"
 	"github.com/hushdex/hushdex/internal/node/replica"
@@ -354,10 +355,14 @@ func isMatch(e lookup.Entry, m store.Match) bool {
 
 // ask makes a request without HTTP, on a connection that has had small answers.
 func (n *testNode) ask(queries ...lookup.Query) []lookup.Answer {
+	return n.askAs(admission.Reader{}, queries...)
+}
+
+func (n *testNode) askAs(reader admission.Reader, queries ...lookup.Query) []lookup.Answer {
 	conn := new(connection)
 	conn.answerSize.Store(100)
 	answers := make([]lookup.Answer, len(queries))
-	x := n.newExchange(asker{conn: conn, arrived: time.Now()}, len(queries), lookup.Held{}, &visitor{visit: func(a lookup.Answer) {
+	x := n.newExchange(asker{Reader: reader, conn: conn, arrived: time.Now()}, len(queries), lookup.Held{}, &visitor{visit: func(a lookup.Answer) {
 		a.Entries = slices.Clone(a.Entries)
 		answers[a.ID] = a
 	}})

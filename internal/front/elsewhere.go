@@ -11,7 +11,7 @@ import (
 )
 
 // forward sends a lookup to the group that owns it, or in parts to several. Any goroutine may call it for a large one.
-func (x *exchange) forward(id int, large bool, turn *turns) {
+func (x *exchange) forward(id int, large bool, turn *turn) {
 	s, q := x.server, x.batch.Queries[id]
 	if !x.place.within(q.Query) {
 		s.tasks.Go(func() { x.post(result{Reply: x.gather(id), large: large, turn: turn}) })
@@ -102,22 +102,22 @@ func (x *exchange) startLarge() {
 	}
 	s, id := x.server, x.large[0]
 	x.large, x.largeWaiting = x.large[1:], true
-	q, turn := x.batch.Queries[id], &s.defaultTurns
+	q, queue := x.batch.Queries[id], &s.defaultTurns
 	if q.Greedy(s.keys()) {
 		if x.asker.sealed {
 			x.post(result{Reply: lookup.Reply{ID: id, Status: lookup.TooLarge}, large: true})
 			return
 		}
-		turn = &s.greedyTurns
+		queue = &s.greedyTurns
 	}
 	if !x.place.within(q.Query) { // its parts take turns of their own
 		x.forward(id, true, nil)
 		return
 	}
 	x.pace(0)
-	turn.take(x.batch.Limit, func(granted bool) {
+	queue.take(x.asker.Address, x.batch.Limit, func(turn *turn) {
 		switch {
-		case !granted:
+		case turn == nil:
 			x.post(result{Reply: lookup.Reply{ID: id, Status: lookup.Overloaded}, large: true})
 		case x.place.owns(s.name, q.Key.Slot()):
 			s.local.ReadLarge(&serve.Batch{Queries: x.batch.Queries, Held: &x.held, Arrived: time.Now(), Sink: largeSink{x, turn}}, id)
@@ -134,7 +134,7 @@ func (p *placement) owns(name string, slot index.Slot) bool {
 // A largeSink takes this replica's reply to a large lookup.
 type largeSink struct {
 	*exchange
-	turn *turns
+	turn *turn
 }
 
 func (l largeSink) Later(r lookup.Reply, _ bool) {

@@ -88,7 +88,7 @@ type result struct {
 	records *pin
 	// large is set for the exchange's one large lookup. It may hold a turn until its answer is in a frame.
 	large bool
-	turn  *turns
+	turn  *turn
 }
 
 func (r *result) release() {

@@ -217,7 +217,7 @@ type forwarded struct {
 	exchange *exchange
 	id       int
 	large    bool
-	turn     *turns
+	turn     *turn
 }
 
 func (l *forwarded) answer(a lookup.Reply, records *pin) {

@@ -2,6 +2,7 @@ package front
 
 import (
 	"net/http"
+	"net/netip"
 	"runtime"
 	"slices"
 	"strings"
@@ -346,6 +347,29 @@ func TestWideLookupsGetAQuarterOfACoreAndDefaultOnesGoFirst(t *testing.T) {
 			time.Sleep(77 * time.Millisecond)
 		}
 		greedy.Wait()
+		time.Sleep(time.Minute)
+	})
+}
+
+func TestOneReaderOfACrowdedKeyLeavesRoomForOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newQuietCluster(t, index.Compact)
+		c.crowdOut(serve.LargeAt)
+		const takes = 30 * time.Millisecond
+		slow := func(index.Range) { time.Sleep(takes) }
+		node := c.nodes[0]
+		node.beforeLarge.Store(&slow)
+		var flood sync.WaitGroup
+		for bits := range uint8(80) { // no two of which share a scan
+			flood.Go(func() { node.ask(lookup.Query{Key: low.Key, Bits: 16 + bits}) })
+		}
+		time.Sleep(takes)
+		asked := time.Now()
+		a := node.askAs(admission.Reader{Address: netip.MustParseAddr("192.0.2.1")}, low)[0]
+		if a.Status != lookup.OK || time.Since(asked) > 5*takes {
+			t.Errorf("another reader got %v after %v", a.Status, time.Since(asked))
+		}
+		flood.Wait()
 		time.Sleep(time.Minute)
 	})
 }

@@ -16,13 +16,14 @@ const pageRest = 2
 
 // records answers a reader that downloads the records or follows their changes.
 func (s *Server) records(r *request) response {
-	granted := make(chan bool, 1)
-	s.recordsTurns.take(r.limit, func(ok bool) { granted <- ok })
-	if !<-granted {
+	granted := make(chan *turn, 1)
+	s.recordsTurns.take(r.Address, r.limit, func(t *turn) { granted <- t })
+	turn := <-granted
+	if turn == nil {
 		return refusal(lookup.Overloaded)
 	}
 	began := time.Now()
-	defer func() { time.AfterFunc(pageRest*time.Since(began), s.recordsTurns.release) }()
+	defer func() { time.AfterFunc(pageRest*time.Since(began), turn.release) }()
 	if s.connections.full() {
 		return refusal(lookup.Overloaded)
 	}

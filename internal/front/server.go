@@ -89,7 +89,7 @@ func New(c Config) *Server {
 		relayShares: c.RelayShares, ohttpSecret: c.OHTTPSecret,
 		warnings: rate.Sometimes{First: 5, Interval: 10 * time.Second},
 		shares:   admission.NewShares(), pacer: admission.Pacer{Yield: yield.ToNetwork},
-		greedyTurns: turns{free: greedyAtOnce}, defaultTurns: turns{free: largeAtOnce}, recordsTurns: turns{free: 1},
+		greedyTurns: newTurns(greedyAtOnce, greedyAtOnce), defaultTurns: newTurns(largeAtOnce, largeEach), recordsTurns: newTurns(1, 1),
 	}
 	s.metrics = newMetrics(c.Metrics, s)
 	s.connections = connections{limit: connectionLimit(), open: map[net.Conn]*connection{}, evicted: s.metrics.evicted.Inc}

@@ -1,9 +1,12 @@
 package front
 
 import (
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/hushdex/hushdex/internal/admission"
 )
 
 const (
@@ -11,35 +14,50 @@ const (
 	// asked for much, and default ones that met a key with thousands of entries.
 	greedyAtOnce = 2
 	largeAtOnce  = 64
+	// largeEach keeps one address, which can ask for a crowded key in many ways, from taking the places and the cores.
+	largeEach = 3
 	// maxTurnWait is how long a large lookup waits for its turn before it is refused.
 	maxTurnWait = time.Second
 )
 
 // turns lets a few at a time go on. Of those that wait, the least busy reader's goes first.
 type turns struct {
+	// each is the most that one address may have at once.
+	each int
+
 	mu      sync.Mutex
 	free    int
+	taken   map[netip.Addr]int
 	waiting []*waiter
 }
 
+func newTurns(all, each int) turns { return turns{each: each, free: all, taken: map[netip.Addr]int{}} }
+
+// A turn must be released once.
+type turn struct {
+	of      *turns
+	network netip.Addr
+}
+
 type waiter struct {
+	turn
 	// limit is the reader's limit from admission.Shares, which is longer for a less busy reader.
 	limit time.Duration
-	then  func(granted bool)
+	then  func(*turn)
 	timer *time.Timer
 }
 
-// take calls then once, on any goroutine. If it was granted a turn, release must follow.
-func (t *turns) take(limit time.Duration, then func(granted bool)) {
+// take calls then once, on any goroutine, with a turn or else with nil.
+func (t *turns) take(address netip.Addr, limit time.Duration, then func(*turn)) {
+	w := &waiter{turn: turn{t, admission.Network(address)}, limit: limit, then: then}
 	t.mu.Lock()
-	if t.free > 0 {
-		t.free--
+	if t.free > 0 && t.allows(w) {
+		t.grant(w)
 		t.mu.Unlock()
-		then(true)
+		then(&w.turn)
 		return
 	}
 	defer t.mu.Unlock()
-	w := &waiter{limit: limit, then: then}
 	w.timer = time.AfterFunc(maxTurnWait, func() {
 		t.mu.Lock()
 		at := slices.Index(t.waiting, w)
@@ -48,7 +66,7 @@ func (t *turns) take(limit time.Duration, then func(granted bool)) {
 		}
 		t.mu.Unlock()
 		if at >= 0 {
-			then(false)
+			then(nil)
 		}
 	})
 	at, _ := slices.BinarySearchFunc(t.waiting, limit, func(other *waiter, limit time.Duration) int {
@@ -60,15 +78,28 @@ func (t *turns) take(limit time.Duration, then func(granted bool)) {
 	t.waiting = slices.Insert(t.waiting, at, w)
 }
 
-func (t *turns) release() {
+// allows and grant need mu.
+func (t *turns) allows(w *waiter) bool { return t.taken[w.network] < t.each }
+
+func (t *turns) grant(w *waiter) {
+	t.free--
+	t.taken[w.network]++
+}
+
+func (held *turn) release() {
+	t := held.of
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if len(t.waiting) == 0 {
-		t.free++
-		return
+	t.free++
+	t.taken[held.network]--
+	if t.taken[held.network] == 0 {
+		delete(t.taken, held.network)
 	}
-	w := t.waiting[0]
-	t.waiting = slices.Delete(t.waiting, 0, 1)
-	w.timer.Stop()
-	go w.then(true)
+	if at := slices.IndexFunc(t.waiting, t.allows); at >= 0 {
+		w := t.waiting[at]
+		t.waiting = slices.Delete(t.waiting, at, at+1)
+		w.timer.Stop()
+		t.grant(w)
+		go w.then(&w.turn)
+	}
 }
