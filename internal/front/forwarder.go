@@ -28,7 +28,8 @@ type forwarder struct {
 	server       *Server
 	usual, large *route.Router[forward.Query]
 	// routed is the map that the routers' tables were made from.
-	routed *index.Map
+	routed   *index.Map
+	baseline baseline
 	// open counts the lookups that the routers have.
 	open atomic.Int64
 	// keys is the estimate in the latest reply that had one.
@@ -43,7 +44,7 @@ type forwarder struct {
 // A flight is a request that has been sent.
 type flight struct {
 	timer *time.Timer
-	// records is the version that the request said it holds.
+	// records completes the answers. It is nil if the front has none.
 	records *pin
 
 	mu      sync.Mutex
@@ -53,7 +54,9 @@ type flight struct {
 // A pin keeps a version of the records until all answers that name them are complete.
 type pin struct {
 	*replica.Records
-	refs atomic.Int32
+	// asked is what the request said that the front holds.
+	asked lookup.Held
+	refs  atomic.Int32
 }
 
 // release does nothing to a nil pin.
@@ -116,7 +119,8 @@ func (f *forwarder) send(r *nodeRequest, large bool) {
 		return
 	}
 	if records := f.server.replica.Records(); records != nil {
-		sent.records, message.Held = &pin{Records: records}, records.Held()
+		message.Held = f.baseline.held(records)
+		sent.records = &pin{Records: records, asked: message.Held}
 		sent.records.refs.Store(1)
 	}
 	f.serial++

@@ -1,21 +1,14 @@
 package front
 
 import (
-	"context"
 	"encoding/json"
-	"hash/maphash"
-	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
-const (
-	// estimateEvery is how often a process without shards asks a node for the size of the index.
-	estimateEvery = 100 * time.Millisecond
-	// frontsPerSpan is how many fronts a layout offers for each slot.
-	frontsPerSpan = 3
-)
+// frontsPerSpan is how many fronts a layout offers for each slot.
+const frontsPerSpan = 3
 
 // keys estimates the index's distinct keys, from which readers size their prefixes. It is 0 while unknown.
 func (s *Server) keys() uint64 {
@@ -23,24 +16,6 @@ func (s *Server) keys() uint64 {
 		return own
 	}
 	return s.forwarder.keys.Load()
-}
-
-// followEstimate keeps the estimate fresh in a process that cannot make its own, so that no reader waits
-// for one. It keeps to one group: when many nodes are in trouble at once, they must not all connect to each other.
-func (s *Server) followEstimate(life context.Context) {
-	ticker := time.NewTicker(estimateEvery)
-	defer ticker.Stop()
-	slot := index.Slot(maphash.String(maphash.MakeSeed(), s.name))
-	for {
-		select {
-		case <-life.Done():
-			return
-		case <-ticker.C:
-		}
-		if s.place() != nil && s.replica.KeyEstimate() == 0 {
-			s.forwarder.usual.Probe(slot)
-		}
-	}
 }
 
 func (s *Server) layout() response {

@@ -139,7 +139,7 @@ func (o *frameOutput) add(x *exchange, r *result) (lookup.Status, int) {
 
 func (o *frameOutput) addReply(x *exchange, r *result) (_ lookup.Status, entries int) {
 	reply := r.Reply
-	if reply.Status == lookup.OK && r.records != nil {
+	if reply.Status == lookup.OK && r.records != nil && !r.records.serves(&x.held) {
 		var err error
 		budget := o.begin(r)
 		o.bucket, err = o.scanner.Join(o.bucket[:0], r.records.Records, x.batch.Queries[r.ID].Query, r.Bucket, &x.held, budget)

@@ -6,6 +6,7 @@ package front
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"sync"
@@ -96,8 +97,32 @@ func New(c Config) *Server {
 	s.forwarder = newForwarder(s)
 	var life context.Context
 	life, s.stop = context.WithCancel(context.Background())
-	s.tasks.Go(func() { s.followEstimate(life) })
+	s.tasks.Go(func() { s.upkeep(life) })
 	return s
+}
+
+const upkeepEvery = 100 * time.Millisecond
+
+// upkeep moves the baseline on, and keeps the key estimate fresh in a process that cannot make its own, so that no reader
+// waits for one. It asks one group only: when many nodes are in trouble at once, they must not all connect to each other.
+func (s *Server) upkeep(life context.Context) {
+	ticker := time.NewTicker(upkeepEvery)
+	defer ticker.Stop()
+	slot := index.Slot(rand.IntN(index.Slots))
+	for {
+		select {
+		case <-life.Done():
+			return
+		case <-ticker.C:
+		}
+		if own := s.replica.Records(); own != nil {
+			s.forwarder.baseline.advance(own.Held())
+			own.Release()
+		}
+		if s.place() != nil && s.replica.KeyEstimate() == 0 {
+			s.forwarder.usual.Probe(slot)
+		}
+	}
 }
 
 // Receive takes a loop.ForwardProtocol message. It does not wait for a disk or a peer.

@@ -103,17 +103,20 @@ func (g *testGroup) offer(t *testing.T, n int, gap time.Duration, want error) []
 
 func TestWhenLookupsGather(t *testing.T) {
 	for name, c := range map[string]struct {
-		delay, gap, longestHold time.Duration
-		leastPerRequest         int64
+		quickest, delay, gap, longestHold time.Duration
+		leastPerRequest                   int64
 	}{
-		"one at a time":        {ms, 2 * ms, 0, 1},
-		"a target seldom used": {80 * ms, 200 * ms, 0, 1},
-		"busy":                 {ms / 4, ms / 10, minPace, 19},
-		"busy, and slower":     {ms + ms/4, ms / 10, 4 * ms, 35},
-		"busy, and far":        {8 * ms, ms / 10, maxPace + tick, 50},
+		"one at a time":        {ms, ms, 2 * ms, 0, 1},
+		"a target seldom used": {80 * ms, 80 * ms, 200 * ms, 0, 1},
+		"busy":                 {ms / 4, ms / 4, ms / 10, minPace, 19},
+		"busy, and far":        {8 * ms, 8 * ms, ms / 10, minPace + tick, 19},
+		"busy, and queueing":   {ms / 4, 4 * ms, ms / 10, 5 * ms, 35},
+		"busy, and far behind": {ms / 4, 9 * ms, ms / 10, maxPace + tick, 70},
 	} {
-		withGroup(t, c.delay, func(t *testing.T, g *testGroup) {
+		withGroup(t, c.quickest, func(t *testing.T, g *testGroup) {
 			g.Table().Groups[0] = g.Table().Groups[0][:1]
+			g.offer(t, 1, 0, nil)
+			g.setDelay(c.delay, 0)
 			g.offer(t, 2000, c.gap, nil)
 			g.replicas[0].requests.Store(0)
 			times := g.offer(t, 2000, c.gap, nil)

@@ -9,9 +9,8 @@ import (
 
 const (
 	// A message and its reply cost as much as ten lookups. So while lookups come fast, a target gets a request
-	// every paceDelays times its usual delay, within bounds. A target that messages slow down thereby gets fewer.
-	paceDelays       = 3
-	minPace, maxPace = 2 * time.Millisecond, 6 * time.Millisecond
+	// as often as requests usually wait there, within bounds. One that messages slow down thereby gets fewer, and one that is merely far does not.
+	minPace, maxPace = 2 * time.Millisecond, 8 * time.Millisecond
 	// Each request sent since the target last spoke doubles the wait for the next, up to this
 	// many times. A stall then takes a few connections, not one for every request.
 	maxDoublings = 9
@@ -148,7 +147,7 @@ func (t *Target[Q]) flush(now time.Duration) {
 func (t *Target[Q]) due(r *Request[Q]) time.Duration {
 	due := r.begun
 	if !r.full() && !r.urgent && t.router.paced.Load() {
-		due = t.launched + min(max(paceDelays*t.Delay(), minPace), maxPace)
+		due = t.launched + min(max(t.Delay()-t.quickest, minPace), maxPace)
 	}
 	if len(t.underWay) >= fewRequests || t.unheard > 0 && !r.full() {
 		due = max(due, t.launched+minPace<<min(max(t.unheard-1, 0), maxDoublings))

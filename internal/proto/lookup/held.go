@@ -2,6 +2,7 @@ package lookup
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/codec"
@@ -59,6 +60,20 @@ func (h *Held) HasContext(g index.Generation) bool {
 		}
 	}
 	return false
+}
+
+// Includes reports whether h has every record that other has, at the same position or a later one.
+// Whether their marks lie on one log is for the caller to know.
+func (h *Held) Includes(other *Held) bool {
+	if h.Mark.Position < other.Mark.Position || h.Providers < other.Providers {
+		return false
+	}
+	for _, wanted := range other.Ranges() {
+		if !slices.ContainsFunc(h.Ranges(), func(r Generations) bool { return r.First <= wanted.First && wanted.End <= r.End }) {
+			return false
+		}
+	}
+	return true
 }
 
 // Ranges returns the ranges of Contexts that are in use.
