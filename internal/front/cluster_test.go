@@ -35,7 +35,7 @@ import (
 
 // A testCluster is real servers over fake replicas. Nodes 0-2 own the lower half of the keys, and 3-5 the upper.
 type testCluster struct {
-	*testing.T
+	testing.TB
 	shards *index.Map
 	built  atomic.Bool // until then no node has the map
 	nodes  []*testNode
@@ -67,12 +67,12 @@ type testNode struct {
 }
 
 // newTestCluster returns a cluster whose nodes serve HTTP.
-func newTestCluster(t *testing.T, format index.Format) *testCluster {
+func newTestCluster(t testing.TB, format index.Format) *testCluster {
 	return newClusterWith(t, format, nil)
 }
 
 // newSecureCluster returns a cluster that is reached by HTTP/2.
-func newSecureCluster(t *testing.T, format index.Format) *testCluster {
+func newSecureCluster(t testing.TB, format index.Format) *testCluster {
 	donor := httptest.NewUnstartedServer(nil)
 	donor.EnableHTTP2 = true
 	donor.StartTLS()
@@ -83,7 +83,7 @@ func newSecureCluster(t *testing.T, format index.Format) *testCluster {
 	return c
 }
 
-func newClusterWith(t *testing.T, format index.Format, secure *tls.Config) *testCluster {
+func newClusterWith(t testing.TB, format index.Format, secure *tls.Config) *testCluster {
 	c := buildCluster(t, format)
 	defer c.built.Store(true)
 	c.client = &http.Client{Transport: new(http.Transport)}
@@ -110,15 +110,15 @@ func newClusterWith(t *testing.T, format index.Format, secure *tls.Config) *test
 }
 
 // newQuietCluster returns a cluster without HTTP.
-func newQuietCluster(t *testing.T, format index.Format) *testCluster {
+func newQuietCluster(t testing.TB, format index.Format) *testCluster {
 	c := buildCluster(t, format)
 	c.built.Store(true)
 	return c
 }
 
-func buildCluster(t *testing.T, format index.Format) *testCluster {
+func buildCluster(t testing.TB, format index.Format) *testCluster {
 	halves := []index.Span{{First: 0, Last: 0x7fff}, {First: 0x8000, Last: 0xffff}}
-	c := &testCluster{T: t, shards: &index.Map{Version: 1, Format: format}}
+	c := &testCluster{TB: t, shards: &index.Map{Version: 1, Format: format}}
 	log := slog.New(slog.NewTextHandler(&c.log, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	for g, half := range halves {
 		group := index.Group{ID: index.GroupID(g + 1)}

@@ -33,7 +33,7 @@ func (n *testNode) dial() net.Conn {
 	return conn
 }
 
-func sendRequest(conn net.Conn, queries ...lookup.Query) {
+func sendRequest(conn io.Writer, queries ...lookup.Query) {
 	body := lookup.AppendRequest(nil, queries)
 	fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n%s", lookup.LookupPath, len(body), body)
 }
@@ -50,7 +50,7 @@ func distinct(n int, bits uint8) (queries []lookup.Query) {
 func TestReadersThatNeverReadCostLittleAndShutNobodyOut(t *testing.T) {
 	const readers = 400
 	c := newTestCluster(t, index.Compact)
-	c.fill(100_000) // a bucket of 10 bits is 7 kB
+	c.fill(100_000) // a bucket of 10 bits is 3 kB, so a frame holds 85
 	var scans atomic.Int64
 	count := func(index.Range) { scans.Add(1) }
 	for _, n := range c.nodes {
@@ -77,7 +77,7 @@ func TestReadersThatNeverReadCostLittleAndShutNobodyOut(t *testing.T) {
 		}
 	}
 	hedges := int64(testutil.ToFloat64(node.metrics.hedged)) // which come from a busy machine, and not from the readers
-	if n := (scans.Load() - hedges) / readers; n > lookup.MaxQueries/6 {
+	if n := (scans.Load() - hedges) / readers; n > 3*85 {    // one frame that the kernel takes, one that waits, and one asked for
 		t.Errorf("each reader cost %d scans", n)
 	}
 	if testutil.ToFloat64(node.metrics.evicted) == 0 {

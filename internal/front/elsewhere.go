@@ -19,7 +19,8 @@ func (x *exchange) forward(id int, large bool, turn *turn) {
 	}
 	s.metrics.forwarded.Inc()
 	s.forwarder.open.Add(1)
-	l := &forwarded{exchange: x, id: id, large: large, turn: turn}
+	l := x.newForwarded(large)
+	l.exchange, l.id, l.large, l.turn = x, id, large, turn
 	l.Query, l.Slot, l.Deadline, l.Caller = q, q.Key.Slot(), time.Now().Add(answerTimeout), l
 	if large {
 		s.forwarder.large.Start(&l.Call)
@@ -29,6 +30,19 @@ func (x *exchange) forward(id int, large bool, turn *turn) {
 		l.QueueLimit = x.batch.Limit
 	}
 	s.forwarder.usual.Start(&l.Call)
+}
+
+func (x *exchange) newForwarded(large bool) *forwarded {
+	const atOnce = 32
+	if large {
+		return new(forwarded)
+	}
+	if len(x.unused) == 0 {
+		x.unused = make([]forwarded, atOnce)
+	}
+	l := &x.unused[0]
+	x.unused = x.unused[1:]
+	return l
 }
 
 // within reports whether one shard holds all that q asks for.
@@ -101,7 +115,7 @@ func (x *exchange) startLarge() {
 		return
 	}
 	s, id := x.server, x.large[0]
-	x.large, x.largeWaiting = x.large[1:], true
+	x.large, x.largeWaiting, x.shared = x.large[1:], true, true
 	q, queue := x.batch.Queries[id], &s.defaultTurns
 	if q.Greedy(s.keys()) {
 		if x.asker.sealed {

@@ -3,6 +3,7 @@ package front
 import (
 	"bytes"
 	"cmp"
+	"slices"
 	"sync"
 	"time"
 
@@ -70,14 +71,23 @@ type exchange struct {
 	// uncharged is the work since the reader was last charged, less what it was charged ahead.
 	uncharged admission.Cost
 
+	// shared is set once a queue for large lookups has seen the batch, which it may keep for a while.
+	shared bool
+	*reusable
+}
+
+// reusable is the part of an exchange that the next one takes over. With it, a usual request allocates nothing.
+// While the collector runs, each of thousands of connections would otherwise stop to help it on its first allocation.
+type reusable struct {
 	mu     sync.Mutex
 	inbox  []result
 	closed bool
 	wake   chan struct{}
 
-	// These save a lone lookup two allocations.
-	oneQuery  [1]forward.Query
-	oneResult [1]result
+	queries []forward.Query
+	// unused are made many at a time, since a router may keep one for a while after its answer.
+	unused []forwarded
+	frames frameOutput
 }
 
 // A result is a reply that has come from another goroutine.
@@ -98,14 +108,20 @@ func (r *result) release() {
 	}
 }
 
-// newExchange returns an exchange with room for n queries, which the caller fills in. It must be closed.
+// newExchange returns an exchange with room for n queries, which the caller fills in.
+// If out is nil, the answers go into its frames. It must be closed.
 func (s *Server) newExchange(from asker, n int, held lookup.Held, out output) *exchange {
-	x := &exchange{server: s, asker: from, place: s.place(), held: held, out: out, wake: make(chan struct{}, 1)}
-	queries := x.oneQuery[:min(n, 1)]
-	if n > 1 {
-		queries = make([]forward.Query, n)
+	x, ok := s.exchanges.Get().(*exchange)
+	if !ok {
+		x = &exchange{reusable: &reusable{wake: make(chan struct{}, 1)}}
 	}
-	x.batch, x.inbox = serve.Batch{Queries: queries, Held: &x.held, Arrived: from.arrived, Limit: from.limit, Sink: x}, x.oneResult[:0]
+	*x = exchange{server: s, asker: from, place: s.place(), held: held, out: out, reusable: x.reusable}
+	if out == nil {
+		x.out = &x.frames
+	}
+	x.queries = slices.Grow(x.queries[:0], n)[:n]
+	clear(x.queries)
+	x.batch = serve.Batch{Queries: x.queries, Held: &x.held, Arrived: from.arrived, Limit: from.limit, Sink: x}
 	s.open.Add(int64(n))
 	return x
 }
@@ -264,18 +280,19 @@ func (x *exchange) Later(r lookup.Reply, _ bool) {
 
 // post hands the consumer a result. Any goroutine may call it.
 func (x *exchange) post(r result) {
-	x.mu.Lock()
-	closed := x.closed
+	box := x.reusable // x may be another request's as soon as r is in it
+	box.mu.Lock()
+	closed := box.closed
 	if !closed {
-		x.inbox = append(x.inbox, r)
+		box.inbox = append(box.inbox, r)
 	}
-	x.mu.Unlock()
+	box.mu.Unlock()
 	if closed {
 		r.release()
 		return
 	}
 	select {
-	case x.wake <- struct{}{}:
+	case box.wake <- struct{}{}:
 	default:
 	}
 }
@@ -316,7 +333,7 @@ func (x *exchange) settle(r result) {
 		r.Reply = lookup.Reply{ID: r.ID, Status: lookup.Overloaded}
 	}
 	before := x.out.size()
-	status, entries := x.out.add(x, &r)
+	status, entries := x.out.add(x, r)
 	size := x.out.size() - before
 	x.uncharged += admission.AnswerCost(1, entries, size)
 	if status == forward.Large {
@@ -342,11 +359,15 @@ func (x *exchange) refusal() lookup.Status {
 }
 
 func (x *exchange) close() {
-	x.mu.Lock()
-	x.closed = true
-	x.mu.Unlock()
-	for _, r := range x.inbox {
-		r.release()
+	if x.done() && !x.shared {
+		defer x.server.exchanges.Put(x)
+	} else {
+		x.mu.Lock()
+		x.closed = true
+		x.mu.Unlock()
+		for _, r := range x.inbox {
+			r.release()
+		}
 	}
 	x.out.close()
 	s, now := x.server, time.Now()

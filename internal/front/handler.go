@@ -44,7 +44,7 @@ type response struct {
 	// buffer, if set, takes the body's memory back.
 	buffer *[]byte
 	// rest, if set, has more frames.
-	rest *nativeExchange
+	rest *exchange
 }
 
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -173,14 +173,8 @@ func (s *Server) respond(r *request) response {
 	}
 }
 
-// A nativeExchange is an exchange whose answers go into frames.
-type nativeExchange struct {
-	*exchange
-	frames frameOutput
-}
-
 // next waits for a frame, and appends it to dst.
-func (x *nativeExchange) next(dst []byte) []byte {
+func (x *exchange) next(dst []byte) []byte {
 	x.advance()
 	return x.frames.appendFrame(dst, x.server.header())
 }
@@ -197,8 +191,8 @@ func (s *Server) native(r *request) response {
 		parsedRequests.Put(parsed)
 		return failure(http.StatusBadRequest, "A sealed request holds one lookup, in protocol 1.")
 	}
-	x := &nativeExchange{frames: frameOutput{protocol: parsed.Protocol}}
-	x.exchange = s.newExchange(r.asker, len(parsed.Queries), parsed.Held, &x.frames)
+	x := s.newExchange(r.asker, len(parsed.Queries), parsed.Held, nil)
+	x.frames.protocol = parsed.Protocol
 	for i, q := range parsed.Queries {
 		x.batch.Queries[i].Query = q
 	}

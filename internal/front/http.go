@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"sync"
@@ -11,6 +12,8 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+
+	"github.com/hushdex/hushdex/internal/admission"
 )
 
 const (
@@ -34,7 +37,9 @@ type HTTPServer struct {
 	http2    http.Server
 	handoff  handoff
 
-	stopping atomic.Bool
+	// waitsLong is set if a recent request was found to have waited.
+	waitsLong atomic.Bool
+	stopping  atomic.Bool
 	// life ends when the listener is to close. The handoff outlasts it, for handshakes that are under way.
 	life            context.Context
 	end, endHandoff context.CancelFunc
@@ -137,7 +142,20 @@ func (h *HTTPServer) Close() error {
 // begin notes that a request on c has been read, and returns who it is from.
 func (h *HTTPServer) begin(c *connection, forwardedFor func() string) asker {
 	c.requests.Add(1)
-	return asker{Reader: h.server.shareOf(h.server.reader(c, forwardedFor)), conn: c, arrived: time.Now().Add(-c.options.waited())}
+	return asker{Reader: h.server.shareOf(h.server.reader(c, forwardedFor)), conn: c, arrived: time.Now().Add(-h.waited(c))}
+}
+
+// waited returns how long the kernel kept the request that was just read from c. Asking
+// costs a system call, so while requests hardly wait, only one in eight is asked about.
+func (h *HTTPServer) waited(c *connection) time.Duration {
+	if !h.waitsLong.Load() && rand.Uint32()%8 != 0 {
+		return 0
+	}
+	d := c.options.waited()
+	if long := d > admission.ShedAfter/2; long != h.waitsLong.Load() && (long || rand.Uint32()%8 == 0) {
+		h.waitsLong.Store(long)
+	}
+	return d
 }
 
 func (c *connection) endRequest() {

@@ -61,7 +61,10 @@ func setHeaders(c *fasthttp.RequestCtx, r *response) {
 
 func (h *HTTPServer) handleHTTP1(c *fasthttp.RequestCtx, operator fasthttp.RequestHandler) {
 	conn := c.Conn().(*connection)
-	r := request{method: string(c.Method()), path: lookup.LookupPath, body: c.PostBody()}
+	r := request{method: http.MethodPost, path: lookup.LookupPath, body: c.PostBody()} // the usual ones cost no allocation
+	if !c.IsPost() {
+		r.method = string(c.Method())
+	}
 	if path := c.Path(); string(path) != lookup.LookupPath {
 		r.path, r.accept = string(path), string(c.Request.Header.Peek("Accept"))
 	}

@@ -33,7 +33,7 @@ func TestTheEstimateIsAskedOfOneGroupHoweverThatFares(t *testing.T) {
 }
 
 func testEstimateInTrouble(t *testing.T, shards *index.Map) {
-	network, node := new(deafNetwork), &testNode{cluster: &testCluster{T: t, shards: shards}}
+	network, node := new(deafNetwork), &testNode{cluster: &testCluster{TB: t, shards: shards}}
 	node.cluster.built.Store(true)
 	node.noLease.Store(true)
 	node.noEstimate.Store(true)

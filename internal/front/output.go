@@ -14,7 +14,7 @@ import (
 type output interface {
 	// add completes a result with the records that the reader lacks, and returns the status that it
 	// ends up with and its number of entries, if they were counted. If that is forward.Large it added nothing.
-	add(x *exchange, r *result) (status lookup.Status, entries int)
+	add(x *exchange, r result) (status lookup.Status, entries int)
 	// size returns the bytes added since the last frame.
 	size() int
 	full() bool
@@ -38,7 +38,7 @@ var joiners = sync.Pool{New: func() any { return new(joiner) }}
 type scratch struct{ *joiner }
 
 // begin returns the budget for r.
-func (s *scratch) begin(r *result) (budget int) {
+func (s *scratch) begin(r result) (budget int) {
 	if s.joiner == nil {
 		s.joiner = joiners.Get().(*joiner)
 	}
@@ -58,7 +58,7 @@ func (s *scratch) idle() {
 }
 
 // whole returns r as an answer with every record whole. It lasts until the next call.
-func (s *scratch) whole(x *exchange, r *result) lookup.Answer {
+func (s *scratch) whole(x *exchange, r result) lookup.Answer {
 	a := lookup.Answer{ID: r.ID, Status: r.Status}
 	if r.Status != lookup.OK {
 		return a
@@ -94,7 +94,7 @@ type visitor struct {
 	bytes int
 }
 
-func (v *visitor) add(x *exchange, r *result) (lookup.Status, int) {
+func (v *visitor) add(x *exchange, r result) (lookup.Status, int) {
 	a := v.whole(x, r)
 	if a.Status != forward.Large {
 		v.bytes += len(r.Bucket)
@@ -122,7 +122,7 @@ type pendingAnswers struct {
 
 var pendings = sync.Pool{New: func() any { return new(pendingAnswers) }}
 
-func (o *frameOutput) add(x *exchange, r *result) (lookup.Status, int) {
+func (o *frameOutput) add(x *exchange, r result) (lookup.Status, int) {
 	if o.pending == nil {
 		o.pending = pendings.Get().(*pendingAnswers)
 	}
@@ -137,7 +137,7 @@ func (o *frameOutput) add(x *exchange, r *result) (lookup.Status, int) {
 	return a.Status, len(a.Entries)
 }
 
-func (o *frameOutput) addReply(x *exchange, r *result) (_ lookup.Status, entries int) {
+func (o *frameOutput) addReply(x *exchange, r result) (_ lookup.Status, entries int) {
 	reply := r.Reply
 	if reply.Status == lookup.OK && r.records != nil && !r.records.serves(&x.held) {
 		var err error

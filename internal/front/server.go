@@ -75,7 +75,8 @@ type Server struct {
 	placement                 atomic.Pointer[placement]
 	lastKeyring               atomic.Pointer[mapKeyring]
 	// placing keeps the routers' tables and the placement from following two maps in opposite orders.
-	placing sync.Mutex
+	placing   sync.Mutex
+	exchanges sync.Pool
 	// open counts the lookups under way.
 	open atomic.Int64
 

@@ -31,10 +31,10 @@ const (
 	// tick is the step of a router's clock. One ticker serves every hold and hedge, and stops while nothing is under way.
 	tick = time.Millisecond
 
-	// A tick in which lookups are held and none arrives counts idleWeight against pacing, and
-	// any other counts one for it. At maxIdleScore pacing stops for pacingRest.
-	idleWeight   = 3
-	maxIdleScore = 12
+	// A run of ticks in which lookups are held and none arrives counts idleWeight against pacing,
+	// and each tick in which some do counts one for it. At maxIdleScore pacing stops for pacingRest.
+	idleWeight   = 4
+	maxIdleScore = 20
 	pacingRest   = time.Second
 )
 
@@ -122,7 +122,7 @@ func (r *Router[Q]) run(last time.Time) {
 	defer ticker.Stop()
 	var targets []*Target[Q]
 	var late []lateRequest[Q]
-	idleScore, started := 0, r.budget.started.Load()
+	idleScore, wasIdle, started := 0, false, r.budget.started.Load()
 	for range ticker.C {
 		elapsed := time.Since(last)
 		last = last.Add(elapsed)
@@ -146,11 +146,12 @@ func (r *Router[Q]) run(last time.Time) {
 		// Callers that each wait for their answer send nothing during a hold, and only lose by it.
 		before := started
 		started = r.budget.started.Load()
-		if holding && started == before {
+		if holding && started == before && !wasIdle {
 			idleScore += idleWeight
-		} else if holding {
+		} else if holding && started != before {
 			idleScore = max(idleScore-1, 0)
 		}
+		wasIdle = started == before
 		if idleScore >= maxIdleScore {
 			idleScore = 0
 			r.pacingRestsUntil.Store(int64(now + pacingRest))

@@ -108,9 +108,9 @@ func TestWhenLookupsGather(t *testing.T) {
 	}{
 		"one at a time":        {ms, ms, 2 * ms, 0, 1},
 		"a target seldom used": {80 * ms, 80 * ms, 200 * ms, 0, 1},
-		"busy":                 {ms / 4, ms / 4, ms / 10, minPace, 19},
-		"busy, and far":        {8 * ms, 8 * ms, ms / 10, minPace + tick, 19},
-		"busy, and queueing":   {ms / 4, 4 * ms, ms / 10, 5 * ms, 35},
+		"busy":                 {ms / 4, ms / 4, ms / 10, minPace, 38},
+		"busy, and far":        {8 * ms, 8 * ms, ms / 10, minPace + tick, 38},
+		"busy, and queueing":   {ms / 4, 6 * ms, ms / 10, 7 * ms, 55},
 		"busy, and far behind": {ms / 4, 9 * ms, ms / 10, maxPace + tick, 70},
 	} {
 		withGroup(t, c.quickest, func(t *testing.T, g *testGroup) {

@@ -10,9 +10,10 @@ import (
 const (
 	// A message and its reply cost as much as ten lookups. So while lookups come fast, a target gets a request
 	// as often as requests usually wait there, within bounds. One that messages slow down thereby gets fewer, and one that is merely far does not.
-	minPace, maxPace = 2 * time.Millisecond, 8 * time.Millisecond
-	// Each request sent since the target last spoke doubles the wait for the next, up to this
-	// many times. A stall then takes a few connections, not one for every request.
+	minPace, maxPace = 4 * time.Millisecond, 8 * time.Millisecond
+	// While a target has not spoken since its last request, lookups gather for silentHold. Each further request doubles
+	// that, up to maxDoublings times. A stall then takes a few connections, not one for every request.
+	silentHold   = 2 * time.Millisecond
 	maxDoublings = 9
 
 	// maxRequests bounds the requests under way to one target. Among the first fewRequests, a full one never waits.
@@ -150,7 +151,7 @@ func (t *Target[Q]) due(r *Request[Q]) time.Duration {
 		due = t.launched + min(max(t.Delay()-t.quickest, minPace), maxPace)
 	}
 	if len(t.underWay) >= fewRequests || t.unheard > 0 && !r.full() {
-		due = max(due, t.launched+minPace<<min(max(t.unheard-1, 0), maxDoublings))
+		due = max(due, t.launched+silentHold<<min(max(t.unheard-1, 0), maxDoublings))
 	}
 	return due
 }
