@@ -27,6 +27,8 @@ type leader struct {
 
 	// vouched is set once nodes have shown that the log holds all that was ever published.
 	vouched bool
+	// lookups and slowLookups sum the nodes' reports, for workers to pace themselves by.
+	lookups, slowLookups uint64
 
 	rounds
 	enrolling

@@ -50,6 +50,7 @@ func (l *leader) onReport(from loop.Addr, report replication.Report) {
 	} else if report.Serial <= s.Serial {
 		return
 	}
+	l.lookups, l.slowLookups = l.lookups+report.Lookups, l.slowLookups+report.SlowLookups
 	s.Report, s.from, s.heardAt = report, from, l.env.Now()
 	// Nodes get only what is committed, and the current leader has all of that. A deposed leader
 	// may see a false contradiction, but never tells the node, since it cannot confirm its lead.

@@ -75,7 +75,7 @@ func (r *round) apply() error {
 	fetching, stopFetching := context.WithCancel(r.ctx)
 	a := &applier{
 		round: r, draft: r.newStep(), later: r.backlog.segments,
-		fetching: fetching, budget: budget{turns: r.Turns, pieceSize: usualPiece}, window: firstWindow,
+		fetching: fetching, budget: budget{turns: r.Turns, throttle: r.Throttle, pieceSize: usualPiece}, window: firstWindow,
 	}
 	r.progress.Lag = r.backlog.ads
 	if r.unfinished != nil {

@@ -64,7 +64,7 @@ func (a *applier) ingest(j *job) error {
 func (a *applier) addPiece(j *job, p *piece) error {
 	all := p.entries()
 	for from := min(j.used, all.Len()); ; {
-		to := min(from+max((stepBytes-a.draft.size)/all.Stride(), 0)+1, all.Len())
+		to := min(from+a.draft.room(all.Stride()), all.Len())
 		part := index.Run{ValueSize: all.ValueSize, Data: all.Data[from*all.Stride() : to*all.Stride()]}
 		var resume []byte
 		if to < all.Len() {

@@ -83,8 +83,9 @@ type Config struct {
 	// Dir is a folder on FS for spools. Leftovers holds those of a process that crashed, and is only read.
 	FS             vfs.FS
 	Dir, Leftovers string
-	// Turns, if set, is shared by all followers of a process.
-	Turns *Turns
+	// Turns and Throttle, if set, are shared by all followers of a process.
+	Turns    *Turns
+	Throttle *Throttle
 	// Committed, if set, hears of each step that the ledger has taken.
 	Committed func(*ledger.Advance)
 }

@@ -53,11 +53,17 @@ type piece struct {
 
 // A budget counts the bytes of one chain's pieces.
 type budget struct {
-	turns *Turns // may be nil
-	mu    sync.Mutex
-	held  int
+	turns    *Turns // may be nil
+	throttle *Throttle
+	mu       sync.Mutex
+	held     int
 	// pieceSize is about the largest of the recent pieces.
 	pieceSize int
+}
+
+// most is the bytes worth holding. Sealing far ahead of a throttled chain would be the very burst that is to be avoided.
+func (b *budget) most() int {
+	return max(SharedPrefetch/maxRate*b.throttle.Rate(), ownPrefetch)
 }
 
 // reserve charges for a piece that is about to be fetched. It fails if there is no room, unless forced.
@@ -65,7 +71,7 @@ func (b *budget) reserve(force bool) (charge int, ok bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	charge = fetchOverhead * b.pieceSize
-	if !force && b.held+charge > ownPrefetch && !b.turns.canLend(charge) {
+	if !force && b.held+charge > ownPrefetch && (b.held+charge > b.most() || !b.turns.canLend(charge)) {
 		return 0, false
 	}
 	b.add(charge)
@@ -151,7 +157,7 @@ func sealAll(sealer seal.EntrySealer, hashes []multihash.Multihash) index.Run {
 // prefetch starts what the window and the budget allow, nearest first. The current job always gets a piece.
 func (a *applier) prefetch() error {
 	// Many large advertisements would each get a little of the budget, and none would be ready in time.
-	window := min(a.window, 1+SharedPrefetch/max(a.adSize, 1))
+	window := min(a.window, 1+a.budget.most()/max(a.adSize, 1))
 	for i, j := range a.jobs {
 		if !j.fetches() {
 			continue

@@ -31,14 +31,21 @@ type step struct {
 	// runOf holds the run of each context's live generation, counted from 1.
 	runOf map[contextKey]uint32
 	size  int
-	begun time.Time
+	// The step ends once its work reaches mostWork.
+	work, mostWork Work
+	begun          time.Time
 	// segments is how many of the backlog's the step finishes, and ads how many advertisements.
 	segments int
 	ads      uint64
 }
 
 func (r *round) newStep() *step {
-	return &step{runOf: map[contextKey]uint32{}, begun: r.Runtime.Now()}
+	return &step{runOf: map[contextKey]uint32{}, begun: r.Runtime.Now(), mostWork: r.Throttle.stepWork()}
+}
+
+// room returns how many more entries of a size end the step.
+func (s *step) room(stride int) int {
+	return max(min((stepBytes-s.size)/stride+1, int(s.mostWork-s.work)), 1)
 }
 
 // add puts an advertisement in the draft or, if resume is set, a piece of one.
@@ -46,7 +53,7 @@ func (a *applier) add(j *job, entries index.Run, resume []byte) error {
 	s := a.draft
 	if n := len(s.Ops); n == 0 || s.Ops[n-1].Ad.CID != j.op.Ad.CID || s.Ops[n-1].Action != j.op.Action {
 		s.Ops = append(s.Ops, j.op)
-		s.size += j.op.Ad.Size()
+		s.size, s.work = s.size+j.op.Ad.Size(), s.work+adWork
 	}
 	op := &s.Ops[len(s.Ops)-1]
 	op.Resume, j.op.Continues = resume, true
@@ -59,6 +66,7 @@ func (a *applier) add(j *job, entries index.Run, resume []byte) error {
 			s.runOf[j.context] = uint32(len(s.runs))
 		}
 		op.Run, op.Hashes = s.runOf[j.context], op.Hashes+uint64(entries.Len())
+		s.work += Work(entries.Len())
 		run := &s.runs[op.Run-1]
 		run.parts, s.size = append(run.parts, entries.Data), s.size+len(entries.Data)
 	}
@@ -66,7 +74,7 @@ func (a *applier) add(j *job, entries index.Run, resume []byte) error {
 		s.ads++
 		a.progress.Lag--
 	}
-	if s.size >= stepBytes || len(s.Ops) >= stepOps || a.Runtime.Now().Sub(s.begun) >= stepAge {
+	if s.size >= stepBytes || s.work >= s.mostWork || len(s.Ops) >= stepOps || a.Runtime.Now().Sub(s.begun) >= stepAge {
 		return a.flush()
 	}
 	return nil
@@ -77,9 +85,9 @@ func (a *applier) flush() error {
 	s := a.draft
 	if len(s.Ops) > 0 {
 		a.resume()
-		a.turn.busy = true
 	}
 	err := a.send(s)
+	a.turn.busy = a.turn.busy || len(s.Ops) > 0
 	if err == nil && a.turn.wanted() {
 		err = a.awaitSteps(0)
 		a.turn.give()
@@ -102,6 +110,10 @@ type pendingStep struct {
 // send sorts and commits s in the background, after the steps before it.
 func (r *round) send(s *step) error {
 	if err := r.awaitSteps(stepsInFlight - 1); err != nil {
+		return err
+	}
+	// A new advertisement's first step does not queue behind chains with a backlog.
+	if err := r.Throttle.wait(r.ctx, s.work, !r.turn.busy && !s.Waypoint); err != nil {
 		return err
 	}
 	r.steps++

@@ -65,9 +65,10 @@ type Config struct {
 // A Worker follows the chains that fall to it among the workers on the roster.
 type Worker struct {
 	Config
-	ledger  ledger.Client
-	turns   *chain.Turns
-	metrics *metrics
+	ledger   ledger.Client
+	turns    *chain.Turns
+	throttle *chain.Throttle
+	metrics  *metrics
 	// roster is the last one received, and joinErr is why the last heartbeat failed, if it did.
 	roster  atomic.Pointer[control.Roster]
 	joinErr atomic.Pointer[error]
@@ -97,6 +98,7 @@ func New(cfg Config) *Worker {
 		Config:    cfg,
 		ledger:    ledger.Client{Catalog: ledger.Blocking(cfg.Catalog)},
 		turns:     chain.NewTurns(turns),
+		throttle:  chain.NewThrottle(),
 		nudged:    make(chan struct{}, 1),
 		inquiries: make(chan inquiry, maxQueries),
 		chains:    map[peer.ID]*followed{},
@@ -186,7 +188,9 @@ func (w *Worker) beat(ctx context.Context) {
 	for {
 		roster, err := ledger.Promise(func(done func(control.Roster, error)) { w.Catalog.Join(w.Self, done) })(ctx)
 		if was := w.joinErr.Swap(&err); err == nil {
-			w.roster.Store(&roster)
+			if last := w.roster.Swap(&roster); last.Workers != nil && roster.Lookups >= last.Lookups && roster.SlowLookups >= last.SlowLookups {
+				w.throttle.Observe(roster.Lookups-last.Lookups, roster.SlowLookups-last.SlowLookups)
+			}
 			signal(w.nudged)
 		} else if *was == nil && ctx.Err() == nil {
 			w.Log.Warn("cannot reach the catalog", "error", err)
@@ -246,7 +250,7 @@ func (w *Worker) follow(ctx context.Context, sealing control.Sealing, id peer.ID
 		Sealer: seal.New(sealing.Format, sealing.Secret), Ledger: w.ledger,
 		Source: chain.Remote{Client: w.Publishers.Client(id)}, Runtime: chain.Goroutines{},
 		Published: func() index.Position { return w.roster.Load().Published },
-		FS:        w.FS, Dir: w.Dir, Leftovers: w.leftovers(), Turns: w.turns,
+		FS:        w.FS, Dir: w.Dir, Leftovers: w.leftovers(), Turns: w.turns, Throttle: w.throttle,
 		Committed: func(step *ledger.Advance) { w.committed(c, step) },
 	})
 	defer f.Close()

@@ -10,6 +10,8 @@ const (
 	// the 10 ms after which a client hedges. More than one in slowShare is too many.
 	slowLookup = 5 * time.Millisecond
 	slowShare  = 100
+	// slowForIngestion is the time from which a lookup counts toward slowing ingestion.
+	slowForIngestion = 10 * time.Millisecond
 
 	// The gap between pages is from next to nothing up to that of 32 MiB a second. A
 	// node that is overloaded anyway still helps its group back to three copies.
@@ -26,12 +28,20 @@ type pacer struct {
 	gap, nextAt time.Duration
 }
 
+// A lookupTally counts the lookups that the leader has yet to be told of.
+type lookupTally struct{ lookups, slow atomic.Uint64 }
+
 // Answered tells the node how long some lookups took since they arrived.
 func (v *Reading) Answered(lookups int, took time.Duration) {
 	p := &v.replica.pacer
 	p.lookups.Add(int64(lookups))
 	if took > slowLookup {
 		p.slow.Add(int64(lookups))
+	}
+	u := &v.replica.unreported
+	u.lookups.Add(uint64(lookups))
+	if took > slowForIngestion {
+		u.slow.Add(uint64(lookups))
 	}
 }
 

@@ -61,15 +61,16 @@ type Replica struct {
 	// disk is nil while a damaged or outdated one is being replaced.
 	disk *disk
 
-	contact   contact
-	lease     lease
-	prepared  prepared
-	readIndex readIndexQueue
-	peers     peerBound
-	pacer     pacer
-	estimator keyEstimator
-	front     frontRole
-	fronts    knownFronts
+	contact    contact
+	lease      lease
+	prepared   prepared
+	readIndex  readIndexQueue
+	peers      peerBound
+	pacer      pacer
+	unreported lookupTally
+	estimator  keyEstimator
+	front      frontRole
+	fronts     knownFronts
 
 	// mu covers shown, which is what lookups see.
 	mu    sync.RWMutex

@@ -86,7 +86,7 @@ func (s *Server) Read(b *Batch, from, to int) (next int, behind bool) {
 		room = b.Sink.Now(reply)
 	}
 	s.read.Add(float64(answered))
-	v.Answered(next-from, time.Since(b.Arrived))
+	v.Answered(next-from-len(inDoubt), time.Since(b.Arrived))
 	if len(inDoubt) > 0 {
 		s.readAgain(b, inDoubt)
 	}
@@ -95,6 +95,7 @@ func (s *Server) Read(b *Batch, from, to int) (next int, behind bool) {
 
 // readAgain answers lookups in doubt once the published position is known.
 func (s *Server) readAgain(b *Batch, ids []int) {
+	arrived := b.Arrived // b may be reused once its last reply is out
 	s.readIndex(len(ids), func(v Reading) {
 		r := readers.Get().(*reader)
 		defer readers.Put(r)
@@ -108,6 +109,9 @@ func (s *Server) readAgain(b *Batch, ids []int) {
 			}
 			reply.ID = id
 			b.Sink.Later(reply, i+1 < len(ids))
+		}
+		if v != nil {
+			v.Answered(len(ids), time.Since(arrived))
 		}
 	})
 }

@@ -68,6 +68,8 @@ type Roster struct {
 	Workers []Worker
 	// Stalled says why nothing is being acknowledged, or is empty.
 	Stalled string
+	// Lookups counts those that nodes have told this leader of, and SlowLookups those that ingestion should yield to.
+	Lookups, SlowLookups uint64
 }
 
 // Rules are a version of the Ledger's logic, and the limits that go with it.

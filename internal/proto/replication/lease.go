@@ -56,6 +56,8 @@ type Report struct {
 	Digest Digest
 	// WriteTime is how long the node usually takes to write a round to its log, or 0 if it cannot say.
 	WriteTime time.Duration
+	// Lookups were answered since the last report, and SlowLookups of them took long enough to worry readers.
+	Lookups, SlowLookups uint64
 }
 
 func (m Report) append(dst []byte) []byte { return m.appendFields(append(dst, kindReport)) }
@@ -67,7 +69,8 @@ func (m Report) appendFields(dst []byte) []byte {
 	dst = codec.AppendBool(codec.AppendBool(codec.AppendUint(dst, m.Prepare), m.Leased), m.Paced)
 	dst = codec.AppendBool(codec.AppendBool(codec.AppendUint(dst, m.MapVersion), m.HoldsOwned), m.HoldsAll)
 	dst = codec.AppendBytes(codec.AppendUint(codec.AppendUint(dst, m.Entries), m.DiskBytes), m.Trouble)
-	return codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, m.Fronts), m.Digest), uint64(m.WriteTime))
+	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, m.Fronts), m.Digest), uint64(m.WriteTime))
+	return codec.AppendUint(codec.AppendUint(dst, m.Lookups), m.SlowLookups)
 }
 
 func readReport(r *codec.Reader) Message {
@@ -75,6 +78,7 @@ func readReport(r *codec.Reader) Message {
 		index.ReadNode(r), codec.Uint[ClusterID](r), codec.Uint[Incarnation](r), r.Uint64(),
 		codec.Uint[LeaseRequest](r), time.Duration(r.Uint64()), ReadMark(r), codec.Uint[PrepareID](r), r.Bool(), r.Bool(),
 		r.Uint64(), r.Bool(), r.Bool(), r.Uint64(), r.Uint64(), r.Text(), codec.Uint[FrontsDigest](r), codec.Uint[Digest](r), time.Duration(r.Uint64()),
+		r.Uint64(), r.Uint64(),
 	}
 }
 

@@ -1,0 +1,105 @@
+package chain
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// Work is what ingesting something costs the cluster, in hashes.
+type Work int
+
+const (
+	// adWork is the cost of finding an advertisement, and again that of applying it: about 160 µs, against 3.5 for a hash.
+	adWork Work = 50
+	// MinRate is the Work a second that a worker may always do. It is half as much again as the largest expected burst, which may all be one worker's.
+	MinRate = 120_000
+	// maxRate is more than a worker can do, and stands for no limit.
+	maxRate = 8_000_000
+	// Lookups suffer when more than one in slowShare is slow, and at least fewestSlow are.
+	slowShare  = 100
+	fewestSlow = 10
+	// The limit halves when lookups suffer. Otherwise it grows by these shares a second, if it holds work back and if it does not.
+	growthInUse, growthIdle = 0.25, 0.02
+	// stepsPerSecond is how finely limited work is cut, since it is a step's burst that lookups feel. The catalog publishes as often.
+	stepsPerSecond = 8
+	// maxDebt bounds how long steps that do not wait can make others wait.
+	maxDebt = 2 * time.Second
+)
+
+// A Throttle makes a worker's chains yield to lookups, by limiting the Work that they send.
+// That slows the worker, the catalog and the nodes alike. A nil Throttle limits nothing.
+type Throttle struct {
+	mu   sync.Mutex
+	rate float64
+	// due is when the work sent so far is paid for.
+	due time.Time
+	// sent and waited tell of the time since observed.
+	observed time.Time
+	sent     Work
+	waited   bool
+	// peak is about the highest recent rate of work.
+	peak float64
+}
+
+// NewThrottle returns a Throttle that has no limit yet.
+func NewThrottle() *Throttle { return &Throttle{rate: maxRate, observed: time.Now()} }
+
+// Observe takes how many lookups the cluster has answered since the last call, and how many of them were slow.
+// It is to be called a few times a second.
+func (t *Throttle) Observe(lookups, slow uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now := time.Now()
+	seconds := max(now.Sub(t.observed).Seconds(), 0.001)
+	t.peak = max(float64(t.sent)/seconds, t.peak*max(1-seconds, 0)) // reports come a little after the work that they tell of
+	switch {
+	case slow >= fewestSlow && slow*slowShare > lookups:
+		t.rate = min(t.rate, t.peak) / 2
+	case lookups == 0:
+		t.rate *= 1 + seconds
+	case t.waited || t.due.After(now):
+		t.rate *= 1 + growthInUse*seconds
+	default:
+		t.rate *= 1 + growthIdle*seconds
+	}
+	t.rate = min(max(t.rate, MinRate), maxRate)
+	t.observed, t.sent, t.waited = now, 0, false
+}
+
+// Rate returns the present limit on Work a second.
+func (t *Throttle) Rate() int {
+	if t == nil {
+		return maxRate
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return int(t.rate)
+}
+
+// stepWork is the Work at which a step ends.
+func (t *Throttle) stepWork() Work { return Work(t.Rate() / stepsPerSecond) }
+
+// wait returns when a step may be sent. An urgent one may at once, and those after it wait the longer.
+func (t *Throttle) wait(ctx context.Context, work Work, urgent bool) error {
+	if t == nil || work == 0 {
+		return nil
+	}
+	t.mu.Lock()
+	now := time.Now()
+	debt := max(t.due.Sub(now), 0)
+	if !urgent || debt < maxDebt {
+		t.due = now.Add(debt + time.Duration(float64(work)/t.rate*float64(time.Second)))
+	}
+	t.sent, t.waited = t.sent+work, t.waited || debt > 0
+	t.mu.Unlock()
+	if urgent || debt == 0 {
+		return nil
+	}
+	select {
+	case <-time.After(debt):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
