@@ -16,8 +16,10 @@ const (
 	MinRate = 120_000
 	// maxRate is more than a worker can do, and stands for no limit.
 	maxRate = 8_000_000
-	// Lookups suffer when more than one in slowShare is slow, and at least fewestSlow are.
-	slowShare  = 100
+	// Lookups suffer once the slow ones beyond slowShare add up to tolerance's worth of all, and to fewestSlow.
+	// So one short stall, which may have any cause, costs ingestion nothing.
+	slowShare  = 0.01
+	tolerance  = 30 * time.Millisecond
 	fewestSlow = 10
 	// The limit halves when lookups suffer. Otherwise it grows by these shares a second, if it holds work back and if it does not.
 	growthInUse, growthIdle = 0.25, 0.02
@@ -40,6 +42,8 @@ type Throttle struct {
 	waited   bool
 	// peak is about the highest recent rate of work.
 	peak float64
+	// excess counts the slow lookups beyond slowShare, since the limit last fell.
+	excess float64
 }
 
 // NewThrottle returns a Throttle that has no limit yet.
@@ -53,11 +57,12 @@ func (t *Throttle) Observe(lookups, slow uint64) {
 	now := time.Now()
 	seconds := max(now.Sub(t.observed).Seconds(), 0.001)
 	t.peak = max(float64(t.sent)/seconds, t.peak*max(1-seconds, 0)) // reports come a little after the work that they tell of
+	t.excess = max(t.excess+float64(slow)-slowShare*float64(lookups), 0)
 	switch {
-	case slow >= fewestSlow && slow*slowShare > lookups:
-		t.rate = min(t.rate, t.peak) / 2
 	case lookups == 0:
-		t.rate *= 1 + seconds
+		t.rate, t.excess = t.rate*(1+seconds), 0
+	case slow > 0 && t.excess >= max(float64(lookups)/seconds*tolerance.Seconds(), fewestSlow):
+		t.rate, t.excess = min(t.rate, t.peak)/2, 0
 	case t.waited || t.due.After(now):
 		t.rate *= 1 + growthInUse*seconds
 	default:
