@@ -202,7 +202,7 @@ func (r *round) settle(w *walk, c *stretch) error {
 	for _, v := range c.verdicts[:min(len(ads)+1, len(c.verdicts))] {
 		w.meet(v.Age)
 	}
-	queue := &step{Advance: ledger.Advance{Distance: w.found.ads, Waypoint: c.long}, work: adWork * Work(len(ads))}
+	queue := &step{Advance: ledger.Advance{Distance: w.found.ads, Waypoint: c.long}, work: walkWork * Work(len(ads))}
 	var removals []contextKey
 	for i := range ads {
 		switch ad, action := &ads[i], c.verdicts[i].Action; {

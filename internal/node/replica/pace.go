@@ -11,7 +11,7 @@ const (
 	slowLookup = 5 * time.Millisecond
 	slowShare  = 100
 	// slowForIngestion is the time from which a lookup counts toward slowing ingestion.
-	slowForIngestion = 20 * time.Millisecond
+	slowForIngestion = 30 * time.Millisecond
 
 	// The gap between pages is from next to nothing up to that of 32 MiB a second. A
 	// node that is overloaded anyway still helps its group back to three copies.
