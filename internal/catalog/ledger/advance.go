@@ -76,7 +76,20 @@ type Advance struct {
 	// AtHead says that nothing is left to do after this step.
 	AtHead bool
 	// Forget stops the publisher from being polled until it is announced again.
-	Forget bool
+	Forget  bool
+	Filters []Filter
+}
+
+// A Filter says that the worker has left out of a run what its context had at stamp Relies, if that is not zero.
+// The context is stamped with the step's token.
+type Filter struct {
+	Run    uint32
+	Relies Token
+}
+
+func (f *Filter) code(c *coder) {
+	number(c, &f.Run)
+	f.Relies.code(c)
 }
 
 // Fingerprint differs between sealers whose entries would not open with each other's records.
@@ -102,12 +115,16 @@ func (a *Advance) code(c *coder) {
 	a.Progress.code(c)
 	c.flag(&a.AtHead)
 	c.flag(&a.Forget)
+	if c.has(3) {
+		list(c, &a.Filters, record)
+	}
 }
 
 func (a *Advance) apply(x *tx) *Refusal {
 	if a.Sealing != Fingerprint(x.sealer) {
 		return refuse(Outdated, "the step was sealed for another cluster, or for this one before it was restored")
 	}
+	x.advance = a
 	ch := x.editChain(a.Publisher)
 	if ch.Token != a.From {
 		return refuse(Outdated, "the chain has been moved by another worker or by the operator")

@@ -193,6 +193,8 @@ type Verdict struct {
 	// Action counts only if the advertisement is not Done.
 	Action Action
 	Age    Age
+	// Stamp is that of the advertisement's context.
+	Stamp Token
 }
 
 func (v *Verdict) code(c *coder) {
@@ -200,6 +202,7 @@ func (v *Verdict) code(c *coder) {
 	c.flag(&v.Own)
 	number(c, &v.Action)
 	number(c, &v.Age)
+	v.Stamp.code(c)
 }
 
 func (s *state) verdict(publisher peer.ID, ad *Ad, open bool) *Verdict {
@@ -221,6 +224,9 @@ func (s *state) verdict(publisher peer.ID, ad *Ad, open bool) *Verdict {
 		v.Action = Supersede
 	case ad.Entries.Defined() && s.ingested(ad):
 		v.Action = Reuse
+	}
+	if !v.Done && (ad.Entries.Defined() || ad.Remove) {
+		v.Stamp = s.context(s.provider(ad.Provider).Number, ad.ContextID).Stamp
 	}
 	return v
 }

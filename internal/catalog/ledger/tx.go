@@ -24,7 +24,8 @@ type tx struct {
 	now    time.Time
 	global globals
 
-	runs []index.Run
+	advance *Advance
+	runs    []index.Run
 	// owners[i] is the context that runs[i] is for, and generations[i] was then its generation.
 	owners      []*contextRecord
 	generations []index.Generation

@@ -21,6 +21,7 @@ const batchesAhead = 3
 type job struct {
 	op      ledger.Op
 	context contextKey
+	stamp   ledger.Token
 	// The next piece to use is the one at cursor, less its first used hashes.
 	cursor fetch.Cursor
 	used   int
@@ -193,7 +194,7 @@ func (a *applier) plan(ads ledger.Ads, verdicts []ledger.Verdict) {
 			a.progress.Lag--
 			continue
 		}
-		j := &job{op: ledger.Op{Action: verdicts[i].Action, Ad: ad}, context: keyOf(&ad)}
+		j := &job{op: ledger.Op{Action: verdicts[i].Action, Ad: ad}, context: keyOf(&ad), stamp: verdicts[i].Stamp}
 		a.jobs = append(a.jobs, j)
 		if isMissing(&ad) && j.op.Action != ledger.Pass {
 			j.op.Action, j.op.Reason = ledger.SkipMissing, "the publisher does not have it, and nothing leads to the advertisements before it"

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/index"
 )
 
@@ -12,6 +13,11 @@ import (
 type unsortedRun struct {
 	valueSize uint8
 	parts     [][]byte
+	entries   int
+	// stamp is what the context will have before this step. continues is whether the run starts in the middle of an advertisement.
+	context             contextKey
+	stamp               ledger.Token
+	continues, filtered bool
 }
 
 // A sorter is the room to sort in.

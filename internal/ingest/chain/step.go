@@ -28,6 +28,8 @@ var errReplan = errors.New("a step must be cut differently")
 type step struct {
 	ledger.Advance
 	runs []unsortedRun
+	// removed holds the contexts with a stamp that the step removes.
+	removed []contextKey
 	// runOf holds the run of each context's live generation, counted from 1.
 	runOf map[contextKey]uint32
 	size  int
@@ -57,17 +59,25 @@ func (a *applier) add(j *job, entries index.Run, resume []byte) error {
 	}
 	op := &s.Ops[len(s.Ops)-1]
 	op.Resume, j.op.Continues = resume, true
+	stamp, changed := a.stamps[j.context]
+	if !changed {
+		stamp = j.stamp
+	}
 	if op.Action == ledger.Apply && op.Ad.Remove {
 		delete(s.runOf, j.context)
+		if stamp != (ledger.Token{}) {
+			s.removed, a.stamps[j.context] = append(s.removed, j.context), ledger.Token{}
+		}
 	}
 	if len(entries.Data) > 0 {
 		if s.runOf[j.context] == 0 {
-			s.runs = append(s.runs, unsortedRun{valueSize: entries.ValueSize})
+			s.runs = append(s.runs, unsortedRun{valueSize: entries.ValueSize, context: j.context, stamp: stamp, continues: op.Continues})
 			s.runOf[j.context] = uint32(len(s.runs))
 		}
 		op.Run, op.Hashes = s.runOf[j.context], op.Hashes+uint64(entries.Len())
 		s.work += Work(entries.Len())
 		run := &s.runs[op.Run-1]
+		run.entries += entries.Len()
 		run.parts, s.size = append(run.parts, entries.Data), s.size+len(entries.Data)
 	}
 	if resume == nil {
@@ -123,6 +133,7 @@ func (r *round) send(s *step) error {
 	s.Progress = r.progress
 	s.Progress.Addrs = r.Source.Addrs()
 	r.token = s.To
+	r.planFilters(s)
 
 	f, earlier, now := &pendingStep{step: s}, func() {}, r.Runtime.Now()
 	if n := len(r.pending); n > 0 {
@@ -130,8 +141,9 @@ func (r *round) send(s *step) error {
 	}
 	f.sent = r.Runtime.Start(func() {
 		runs := sortRuns(s.runs)
-		s.runs = nil
 		earlier()
+		r.filter(s, runs)
+		s.runs = nil
 		f.committed = r.Ledger.Send(now, &s.Advance, runs...)
 	})
 	r.pending = append(r.pending, f)

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -124,6 +125,14 @@ func signal(c chan<- struct{}) {
 
 // leftovers is the folder to which Run moves the spools of the last process.
 func (w *Worker) leftovers() string { return w.Dir + ".old" }
+
+// repeats returns the folder for filtering repeats, or "". It is an experiment.
+func (w *Worker) repeats() string {
+	if os.Getenv("HUSHDEX_FILTER_REPEATS") == "" || w.FS.MkdirAll(w.Dir+".keys", 0o700) != nil {
+		return ""
+	}
+	return w.Dir + ".keys"
+}
 
 // Run follows chains until ctx ends.
 func (w *Worker) Run(ctx context.Context) error {
@@ -250,7 +259,7 @@ func (w *Worker) follow(ctx context.Context, sealing control.Sealing, id peer.ID
 		Sealer: seal.New(sealing.Format, sealing.Secret), Ledger: w.ledger,
 		Source: chain.Remote{Client: w.Publishers.Client(id)}, Runtime: chain.Goroutines{},
 		Published: func() index.Position { return w.roster.Load().Published },
-		FS:        w.FS, Dir: w.Dir, Leftovers: w.leftovers(), Turns: w.turns, Throttle: w.throttle,
+		FS:        w.FS, Dir: w.Dir, Leftovers: w.leftovers(), Turns: w.turns, Throttle: w.throttle, Repeats: w.repeats(),
 		Committed: func(step *ledger.Advance) { w.committed(c, step) },
 	})
 	defer f.Close()
