@@ -40,7 +40,7 @@ func init() {
 		Use:   "ingest",
 		Short: "Run a worker, which takes announces and ingests providers' chains",
 		Long: `Run a worker. Workers share the publishers among themselves, and each takes any
-announce and gives any status. A worker's folder holds only a spool.`,
+announce and gives any status. Nothing in a worker's folder needs a backup.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return o.run(cmd.Context()) },
 	}
@@ -82,7 +82,7 @@ func (o *ingestOptions) run(ctx context.Context) error {
 		Self:    control.Worker{Name: p.Name, Mesh: p.Mesh, URL: p.URL},
 		Catalog: catalog, Mesh: p.Loop, Publishers: network,
 		Open: o.open, Timing: o.timing,
-		FS: vfs.Default, Dir: filepath.Join(p.Dir, "spool"),
+		FS: vfs.Default, Dir: filepath.Join(p.Dir, "spool"), KeysDir: filepath.Join(p.Dir, "keys"),
 		Log: p.Log, Metrics: p.Metrics,
 	})
 	p.Handle(loop.CatalogProtocol, catalog.Receive)

@@ -3,6 +3,7 @@ package ledger
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
@@ -76,20 +77,23 @@ type Advance struct {
 	// AtHead says that nothing is left to do after this step.
 	AtHead bool
 	// Forget stops the publisher from being polled until it is announced again.
-	Forget  bool
+	Forget bool
+	// Filters name each run at most once.
 	Filters []Filter
 }
 
 // A Filter says that the worker has left out of a run what its context had at stamp Relies, if that is not zero.
-// The context is stamped with the step's token.
 type Filter struct {
 	Run    uint32
 	Relies Token
+	// Stamps makes the step's token the context's stamp.
+	Stamps bool
 }
 
 func (f *Filter) code(c *coder) {
 	number(c, &f.Run)
 	f.Relies.code(c)
+	c.flag(&f.Stamps)
 }
 
 // Fingerprint differs between sealers whose entries would not open with each other's records.
@@ -124,7 +128,6 @@ func (a *Advance) apply(x *tx) *Refusal {
 	if a.Sealing != Fingerprint(x.sealer) {
 		return refuse(Outdated, "the step was sealed for another cluster, or for this one before it was restored")
 	}
-	x.advance = a
 	ch := x.editChain(a.Publisher)
 	if ch.Token != a.From {
 		return refuse(Outdated, "the chain has been moved by another worker or by the operator")
@@ -203,7 +206,11 @@ func (a *Advance) applyOp(x *tx, op *Op) *Refusal {
 	case op.Continues && (ch.Partial.Ad != ad.CID || !x.resumable(ch.Partial)):
 		return refuse(Outdated, "the first pieces of advertisement %s were removed meanwhile", ad.CID)
 	default:
+		firstOfRun := op.Run > 0 && int(op.Run) <= len(x.owners) && x.owners[op.Run-1] == nil
 		p, refusal := x.effect(a.Publisher, op)
+		if refusal == nil && firstOfRun {
+			refusal = a.checkFilter(x, op)
+		}
 		if refusal != nil {
 			return refusal
 		}
@@ -222,6 +229,19 @@ func (a *Advance) applyOp(x *tx, op *Op) *Refusal {
 	}
 	ch.Cursor, ch.Partial = ad.CID, Partial{}
 	ch.Ads++
+	return nil
+}
+
+// checkFilter is for the first op of a run, once that has its context.
+func (a *Advance) checkFilter(x *tx, op *Op) *Refusal {
+	i, c := slices.IndexFunc(a.Filters, func(f Filter) bool { return f.Run == op.Run }), x.owners[op.Run-1]
+	switch {
+	case i < 0 || c == nil:
+	case a.Filters[i].Relies != Token{} && a.Filters[i].Relies != c.Stamp:
+		return refuse(Outdated, "the context of advertisement %s has changed since its repeats were dropped", op.Ad.CID)
+	case a.Filters[i].Stamps:
+		c.Stamp = a.To
+	}
 	return nil
 }
 

@@ -39,7 +39,7 @@ type contextRecord struct {
 	Hashes uint64
 	// Links are the first entries links that this generation has ingested whole.
 	Links []cid.Cid
-	// Stamp is the token of the last step with a Filter for this generation.
+	// Stamp is the token of the last step whose Filter stamped this generation.
 	Stamp Token
 }
 
@@ -133,12 +133,6 @@ func (x *tx) addEntries(p *provider, c *contextRecord, op *Op) *Refusal {
 		return refuse(Invalid, "advertisement %s names a run that the step lacks", ad.CID)
 	case x.generations[i] == 0:
 		x.owners[i], x.generations[i] = c, c.Generation
-		if n := slices.IndexFunc(x.advance.Filters, func(f Filter) bool { return f.Run == op.Run }); n >= 0 {
-			if relies := x.advance.Filters[n].Relies; relies != (Token{}) && relies != c.Stamp {
-				return refuse(Outdated, "the context of advertisement %s has changed since its repeats were dropped", ad.CID)
-			}
-			c.Stamp = x.advance.To
-		}
 		p.spread(x.runs[i], x.rules().SpreadWindow)
 		if r := x.rules(); p.Recent.clustered(x.runs[i], r) {
 			return refuse(OverLimit, "its hashes were chosen to crowd a bucket: %d second hashes lie over %d times closer together than the rest", r.ClusterKeys, r.ClusterDensity)

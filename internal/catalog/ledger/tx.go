@@ -24,8 +24,7 @@ type tx struct {
 	now    time.Time
 	global globals
 
-	advance *Advance
-	runs    []index.Run
+	runs []index.Run
 	// owners[i] is the context that runs[i] is for, and generations[i] was then its generation.
 	owners      []*contextRecord
 	generations []index.Generation

@@ -21,7 +21,8 @@ const batchesAhead = 3
 type job struct {
 	op      ledger.Op
 	context contextKey
-	stamp   ledger.Token
+	// stamp is the context's, by the verdict.
+	stamp ledger.Token
 	// The next piece to use is the one at cursor, less its first used hashes.
 	cursor fetch.Cursor
 	used   int

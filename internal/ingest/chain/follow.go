@@ -83,11 +83,10 @@ type Config struct {
 	// Dir is a folder on FS for spools. Leftovers holds those of a process that crashed, and is only read.
 	FS             vfs.FS
 	Dir, Leftovers string
-	// Repeats, if set, is a folder on FS for the keys by which repeats are dropped.
-	Repeats string
-	// Turns and Throttle, if set, are shared by all followers of a process.
+	// Turns, Throttle and Keys, if set, are shared by all followers of a process.
 	Turns    *Turns
 	Throttle *Throttle
+	Keys     *KeyFiles
 	// Committed, if set, hears of each step that the ledger has taken.
 	Committed func(*ledger.Advance)
 }
@@ -145,7 +144,7 @@ const firstRetry = 200 * time.Millisecond
 // No task is left running.
 func (f *Follower) Round(ctx context.Context) (again time.Duration, err error) {
 	ctx, cancel := context.WithCancel(ctx)
-	r := &round{Follower: f, ctx: ctx, cancel: cancel, began: f.Runtime.Now(), skips: map[peer.ID]bool{}, stamps: map[contextKey]ledger.Token{}}
+	r := &round{Follower: f, ctx: ctx, cancel: cancel, began: f.Runtime.Now(), skips: map[peer.ID]bool{}, repeats: repeatFilter{files: f.Keys}}
 	err = r.run()
 	r.end()
 	now := f.Runtime.Now()

@@ -121,10 +121,6 @@ func (h *history) check(t *rapid.T) {
 func TestChainsMatchModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		w := newWorld(t)
-		fewestRemembered, w.repeats = 1, "keys"
-		if err := w.fs.MkdirAll(w.repeats, 0o700); err != nil {
-			t.Fatal(err)
-		}
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 		var chains []*history
 		for _, name := range []string{"p", "q"} {

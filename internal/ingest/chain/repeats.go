@@ -2,8 +2,12 @@ package chain
 
 import (
 	"encoding/binary"
-	"encoding/hex"
+	"errors"
+	"fmt"
 	"hash/crc32"
+	"io"
+	"math/bits"
+	"slices"
 	"sort"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,34 +16,122 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 )
 
-// A worker can drop repeats before they reach the log. It keeps a file of keys for each large
-// context, with a record for each step. The record names that step's token and the one before, and the ledger
-// stamps the context with the same token, if the context still has the one before. A removal
-// clears the stamp. So the records up to the context's stamp are exactly entries that it has,
-// whatever crashed, was restored, or came through another publisher. Files are never synced.
+// A worker drops repeats before they reach the log. It keeps a file of keys for each large
+// context, with a record for each step that added to it. A record names that step's token and the
+// token of the record before. The ledger stamps the context with the same token, and takes a
+// filtered run only if the context has the stamp that the worker relied on. A removal clears the stamp.
+//
+// So the records that lead to a context's stamp hold only keys that it has, whatever has crashed,
+// been restored or come through another publisher. Whatever the files lack, nodes drop as before.
 const (
-	// mostRemembered bounds the keys of one context that are loaded.
-	mostRemembered = 4 << 20
+	// fewestKeys is the least that is worth opening a file for, or adding a record.
+	fewestKeys = 256
+	// A run is filtered if the file is at most readRatio times its keys. Reading a key costs about 6 ns, and
+	// sending a repeat 2,000. Files stop growing at half of that, so that runs as large can still use them.
+	readRatio = 128
 	// A record's header holds two tokens, the size of its keys, and a checksum of all that.
-	recordHeader = 40
+	headerSize = 40
+	// stampsKept is more than the advertisements between a verdict and the step that uses it.
+	stampsKept = 8192
 )
 
-// fewestRemembered is the run from which a context gets a file. Tests lower it.
-var fewestRemembered = 256
-
-// A repeatFilter is one follower's. Only one step uses it at a time.
+// A repeatFilter filters the steps of one round, one after another.
 type repeatFilter struct {
-	fs  vfs.FS
-	dir string
-	// known holds keys that context had at the stamp of each step since they were loaded, the last of which is stamp.
-	context contextKey
-	stamp   ledger.Token
-	known   index.Run
-	end     int64
+	files *KeyFiles
+	// newer and older hold the contexts that recent steps have filtered or removed. For these a verdict's stamp may be out of date.
+	newer, older map[contextKey]keyFile
 }
 
-func (f *repeatFilter) name(context contextKey) string {
-	return f.fs.PathJoin(f.dir, hex.EncodeToString(context[:]))
+// A keyFile is how far a context's file is true.
+type keyFile struct {
+	stamp ledger.Token
+	// The records up to end lead to stamp. Those up to before, which lead to beforeStamp, are from before the current advertisement.
+	before, end int64
+	beforeStamp ledger.Token
+}
+
+func (f *repeatFilter) recall(context contextKey) (k keyFile, found bool) {
+	k, found = f.newer[context]
+	if !found {
+		k, found = f.older[context]
+	}
+	return k, found
+}
+
+func (f *repeatFilter) remember(context contextKey, k keyFile) {
+	if f.newer == nil || len(f.newer) == stampsKept {
+		f.newer, f.older = map[contextKey]keyFile{}, f.newer
+	}
+	f.newer[context] = k
+}
+
+// A removal is a context that a step removes, with the stamp that its verdict gave.
+type removal struct {
+	context contextKey
+	stamp   ledger.Token
+}
+
+// filter drops the repeats from s's sorted runs, and says so in s.
+func (f *repeatFilter) filter(s *step, runs []index.Run) {
+	if f.files == nil {
+		return
+	}
+	for _, r := range s.removals {
+		if _, found := f.recall(r.context); found || r.stamp != (ledger.Token{}) {
+			f.remember(r.context, keyFile{})
+			f.files.remove(r.context)
+		}
+	}
+	for i := range runs {
+		u, before := &s.runs[i], runs[i].Len()
+		if before < fewestKeys || int(s.runOf[u.context]) != i+1 { // or the step goes on to remove it
+			continue
+		}
+		filter, err := f.filterRun(u, &runs[i], s.To)
+		f.files.note(before-runs[i].Len(), err)
+		if filter != (ledger.Filter{}) {
+			filter.Run = uint32(i + 1)
+			s.Filters = append(s.Filters, filter)
+		}
+	}
+}
+
+// filterRun returns what the ledger must be told of run, also if it fails.
+func (f *repeatFilter) filterRun(u *unsortedRun, run *index.Run, to ledger.Token) (filter ledger.Filter, err error) {
+	k, found := f.recall(u.context)
+	if !found {
+		k.stamp = u.stamp
+	}
+	if !found || !u.continues {
+		k.beforeStamp, k.before = k.stamp, k.end
+	}
+	most := readRatio * int64(run.Len()) * index.KeySize
+	if k.beforeStamp != (ledger.Token{}) {
+		k.before, err = f.dropKnown(u.context, run, k.beforeStamp, most)
+		switch {
+		case errors.Is(err, errTooLarge):
+			return filter, nil
+		case err != nil:
+			k = keyFile{}
+		case k.beforeStamp == k.stamp:
+			k.end = k.before
+		}
+		filter.Relies = k.stamp
+	}
+	if errors.Is(err, errOtherStamp) {
+		err = nil
+	}
+	if run.Len() >= fewestKeys && k.end <= most/2 && !f.files.full.Load() {
+		record := encodeRecord(k.stamp, to, *run)
+		if failed := f.files.write(u.context, record, k.end); failed != nil {
+			err = failed
+		} else {
+			filter = ledger.Filter{Relies: k.stamp, Stamps: true}
+			k.stamp, k.end = to, k.end+int64(len(record))
+		}
+	}
+	f.remember(u.context, k)
+	return filter, err
 }
 
 func appendToken(dst []byte, t ledger.Token) []byte {
@@ -51,90 +143,119 @@ func readToken(b []byte) ledger.Token {
 }
 
 func checksum(header, keys []byte) uint32 {
-	return crc32.Update(crc32.ChecksumIEEE(header[:recordHeader-4]), crc32.IEEETable, keys)
+	return crc32.Update(crc32.ChecksumIEEE(header[:headerSize-4]), crc32.IEEETable, keys)
 }
 
-// load reads the records up to stamp. If the file does not lead there, it leaves f empty, with no stamp.
-func (f *repeatFilter) load(file vfs.File, stamp ledger.Token) {
-	f.stamp, f.known, f.end = ledger.Token{}, index.Run{}, 0
-	var keys []byte
+func encodeRecord(previous, stamp ledger.Token, run index.Run) []byte {
+	size := run.Len() * index.KeySize
+	record := appendToken(appendToken(make([]byte, 0, headerSize+size), previous), stamp)
+	record = binary.BigEndian.AppendUint32(record, uint32(size))[:headerSize]
+	for entry := range slices.Chunk(run.Data, run.Stride()) {
+		record = append(record, entry[:index.KeySize]...)
+	}
+	binary.BigEndian.PutUint32(record[headerSize-4:], checksum(record, record[headerSize:]))
+	return record
+}
+
+var (
+	errTooLarge = errors.New("the file is not worth reading")
+	// errOtherStamp is ordinary: files are never synced, are deleted for room, and do not follow a chain to another worker.
+	errOtherStamp = errors.New("the file does not lead to the context's stamp")
+)
+
+// readRecords gives visit the keys of each record up to the one with stamp, and returns where that ends.
+func readRecords(file vfs.File, stamp ledger.Token, visit func(keys []byte)) (end int64, err error) {
 	var last ledger.Token
-	var at int64
-	for header := make([]byte, recordHeader); last != stamp; last = readToken(header[16:]) {
-		if _, err := file.ReadAt(header, at); err != nil || readToken(header) != last {
-			return
+	var keys []byte
+	read := func(into []byte) error {
+		if n, err := file.ReadAt(into, end); n < len(into) && errors.Is(err, io.EOF) {
+			return errOtherStamp
+		} else if n < len(into) {
+			return fmt.Errorf("reading keys: %w", err)
+		}
+		end += int64(len(into))
+		return nil
+	}
+	for header := make([]byte, headerSize); last != stamp; last = readToken(header[16:]) {
+		if err := read(header); err != nil {
+			return 0, err
 		}
 		size := int(binary.BigEndian.Uint32(header[32:]))
-		if size > 2*stepBytes {
-			return
+		if readToken(header) != last || size > stepBytes || size%index.KeySize != 0 {
+			return 0, errOtherStamp
 		}
-		keys = append(keys, make([]byte, size)...)
-		record := keys[len(keys)-size:]
-		if _, err := file.ReadAt(record, at+recordHeader); err != nil && size > 0 || checksum(header, record) != binary.BigEndian.Uint32(header[36:]) {
-			return
+		keys = slices.Grow(keys[:0], size)[:size]
+		if err := read(keys); err != nil {
+			return 0, err
 		}
-		at += recordHeader + int64(size)
+		if checksum(header, keys) != binary.BigEndian.Uint32(header[headerSize-4:]) {
+			return 0, errOtherStamp
+		}
+		visit(keys)
 	}
-	f.stamp, f.end, f.known = stamp, at, sortRuns([]unsortedRun{{parts: [][]byte{keys}}})[0]
+	return end, nil
 }
 
-// apply drops from run what its context had at stamp, and records the rest under to. It returns the stamp that it relied on.
-func (f *repeatFilter) apply(context contextKey, run *index.Run, stamp, to ledger.Token, reload bool) (relied ledger.Token) {
-	file, err := f.fs.OpenReadWrite(f.name(context), vfs.WriteCategoryUnspecified)
+// dropKnown leaves out of run what its context had at stamp. If it fails, run is as it was.
+func (f *repeatFilter) dropKnown(context contextKey, run *index.Run, stamp ledger.Token, most int64) (end int64, err error) {
+	file, err := f.files.open(context, most)
 	if err != nil {
-		return ledger.Token{}
+		return 0, err
 	}
 	defer file.Close()
-	if reload || f.context != context || f.stamp != stamp {
-		f.context = context
-		f.load(file, stamp)
+	m := newMatcher(*run)
+	end, err = readRecords(file, stamp, m.mark)
+	if err == nil {
+		run.Data = m.unmarked()
 	}
-	record := append(appendToken(appendToken(nil, f.stamp), to), make([]byte, 8)...)
-	kept, known, n := run.Data[:0], 0, f.known.Len()
-	for i := range run.Len() {
-		entry := run.Entry(i)
-		key := index.Key(entry)
-		reached := func(j int) bool { return index.Key(f.known.Entry(known+j)).Compare(key) >= 0 }
-		span := 1
-		for known+span < n && !reached(span) {
-			span *= 4
-		}
-		known += sort.Search(min(span, n-known), reached)
-		if known == n || index.Key(f.known.Entry(known)) != key {
-			record, kept = append(record, key[:]...), append(kept, entry...)
-		}
-	}
-	run.Data = kept
-	if f.end > mostRemembered*index.KeySize {
-		record = record[:recordHeader]
-	}
-	binary.BigEndian.PutUint32(record[32:], uint32(len(record)-recordHeader))
-	binary.BigEndian.PutUint32(record[36:], checksum(record, record[recordHeader:]))
-	_, _ = file.WriteAt(record, f.end) // if it fails, the next load starts afresh
-	relied, f.stamp, f.end = f.stamp, to, f.end+int64(len(record))
-	return relied
+	return end, err
 }
 
-// planFilters chooses the runs of s to filter, and notes the stamps that their contexts will have.
-func (r *round) planFilters(s *step) {
-	for context, n := range s.runOf {
-		run := &s.runs[n-1]
-		run.filtered = r.Repeats != "" && (run.entries >= fewestRemembered || run.stamp != ledger.Token{})
-		if run.filtered {
-			r.stamps[context] = s.To
+// A matcher finds keys in a sorted run, by their first bits.
+type matcher struct {
+	run   index.Run
+	shift int
+	// The entries whose first bits are b start at starts[b].
+	starts []uint32
+	marked []bool
+}
+
+func newMatcher(run index.Run) *matcher {
+	width := bits.Len(uint(run.Len())) + 1
+	m := &matcher{run, 64 - width, make([]uint32, 1<<width+1), make([]bool, run.Len())}
+	for entry := range slices.Chunk(run.Data, run.Stride()) {
+		m.starts[index.Key(entry).Head()>>m.shift+1]++
+	}
+	for b := 1; b < len(m.starts); b++ {
+		m.starts[b] += m.starts[b-1]
+	}
+	return m
+}
+
+func (m *matcher) mark(keys []byte) {
+	for ; len(keys) > 0; keys = keys[index.KeySize:] {
+		b := binary.BigEndian.Uint64(keys) >> m.shift
+		from, to := int(m.starts[b]), int(m.starts[b+1])
+		if from == to {
+			continue
+		}
+		key := index.Key(keys)
+		if to-from > 1 {
+			from += sort.Search(to-from-1, func(i int) bool { return index.Key(m.run.Entry(from+i)).Compare(key) >= 0 })
+		}
+		if index.Key(m.run.Entry(from)) == key {
+			m.marked[from] = true
 		}
 	}
 }
 
-func (r *round) filter(s *step, runs []index.Run) {
-	r.repeats.fs, r.repeats.dir = r.FS, r.Repeats
-	for _, context := range s.removed {
-		_ = r.FS.Remove(r.repeats.name(context)) // most have no file
-	}
-	for i, run := range s.runs {
-		if run.filtered {
-			relied := r.repeats.apply(run.context, &runs[i], run.stamp, s.To, !run.continues)
-			s.Filters = append(s.Filters, ledger.Filter{Run: uint32(i + 1), Relies: relied})
+// unmarked returns the other entries, in the run's own memory.
+func (m *matcher) unmarked() []byte {
+	kept := m.run.Data[:0]
+	for i, marked := range m.marked {
+		if !marked {
+			kept = append(kept, m.run.Entry(i)...)
 		}
 	}
+	return kept
 }

@@ -57,8 +57,7 @@ type round struct {
 	unfollowed string
 	// skips holds the standing orders that this round has asked for, by provider.
 	skips map[peer.ID]bool
-	// stamps holds those that this round's steps change.
-	stamps  map[contextKey]ledger.Token
+	// repeats belongs to the task of the oldest step that is not yet sent.
 	repeats repeatFilter
 	// settled is whether the last step sent said all that there is to say.
 	settled bool

@@ -13,11 +13,10 @@ import (
 type unsortedRun struct {
 	valueSize uint8
 	parts     [][]byte
-	entries   int
-	// stamp is what the context will have before this step. continues is whether the run starts in the middle of an advertisement.
-	context             contextKey
-	stamp               ledger.Token
-	continues, filtered bool
+	// stamp is what the context had by the verdict on the run's first advertisement. continues is whether the run starts in the middle of that.
+	context   contextKey
+	stamp     ledger.Token
+	continues bool
 }
 
 // A sorter is the room to sort in.

@@ -27,9 +27,8 @@ var errReplan = errors.New("a step must be cut differently")
 // A step is an Advance whose entries are not yet sorted.
 type step struct {
 	ledger.Advance
-	runs []unsortedRun
-	// removed holds the contexts with a stamp that the step removes.
-	removed []contextKey
+	runs     []unsortedRun
+	removals []removal
 	// runOf holds the run of each context's live generation, counted from 1.
 	runOf map[contextKey]uint32
 	size  int
@@ -59,25 +58,18 @@ func (a *applier) add(j *job, entries index.Run, resume []byte) error {
 	}
 	op := &s.Ops[len(s.Ops)-1]
 	op.Resume, j.op.Continues = resume, true
-	stamp, changed := a.stamps[j.context]
-	if !changed {
-		stamp = j.stamp
-	}
 	if op.Action == ledger.Apply && op.Ad.Remove {
 		delete(s.runOf, j.context)
-		if stamp != (ledger.Token{}) {
-			s.removed, a.stamps[j.context] = append(s.removed, j.context), ledger.Token{}
-		}
+		s.removals = append(s.removals, removal{j.context, j.stamp})
 	}
 	if len(entries.Data) > 0 {
 		if s.runOf[j.context] == 0 {
-			s.runs = append(s.runs, unsortedRun{valueSize: entries.ValueSize, context: j.context, stamp: stamp, continues: op.Continues})
+			s.runs = append(s.runs, unsortedRun{valueSize: entries.ValueSize, context: j.context, stamp: j.stamp, continues: op.Continues})
 			s.runOf[j.context] = uint32(len(s.runs))
 		}
 		op.Run, op.Hashes = s.runOf[j.context], op.Hashes+uint64(entries.Len())
 		s.work += Work(entries.Len())
 		run := &s.runs[op.Run-1]
-		run.entries += entries.Len()
 		run.parts, s.size = append(run.parts, entries.Data), s.size+len(entries.Data)
 	}
 	if resume == nil {
@@ -117,7 +109,7 @@ type pendingStep struct {
 	committed func(context.Context) (index.Position, error)
 }
 
-// send sorts and commits s in the background, after the steps before it.
+// send sorts, filters and commits s in the background, after the steps before it.
 func (r *round) send(s *step) error {
 	if err := r.awaitSteps(stepsInFlight - 1); err != nil {
 		return err
@@ -133,7 +125,6 @@ func (r *round) send(s *step) error {
 	s.Progress = r.progress
 	s.Progress.Addrs = r.Source.Addrs()
 	r.token = s.To
-	r.planFilters(s)
 
 	f, earlier, now := &pendingStep{step: s}, func() {}, r.Runtime.Now()
 	if n := len(r.pending); n > 0 {
@@ -142,7 +133,7 @@ func (r *round) send(s *step) error {
 	f.sent = r.Runtime.Start(func() {
 		runs := sortRuns(s.runs)
 		earlier()
-		r.filter(s, runs)
+		r.repeats.filter(s, runs)
 		s.runs = nil
 		f.committed = r.Ledger.Send(now, &s.Advance, runs...)
 	})

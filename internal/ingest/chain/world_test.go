@@ -42,7 +42,7 @@ type world struct {
 	now      time.Time
 	sessions uint64
 	open     bool
-	repeats  string
+	keys     *KeyFiles
 
 	mu      sync.Mutex
 	ads     map[cid.Cid]block
@@ -167,7 +167,7 @@ func (s *source) restart() {
 	s.follower = New(Config{
 		Publisher: s.id, Session: s.sessions, Open: s.open, Timing: DefaultTiming,
 		Sealer: s.Sealer(), Ledger: s.Client(auth.Ingest), Source: s, Runtime: s.world,
-		Published: func() index.Position { return 0 }, FS: s.fs, Repeats: s.repeats,
+		Published: func() index.Position { return 0 }, FS: s.fs, Keys: s.keys,
 	})
 }
 

@@ -9,9 +9,9 @@ import (
 )
 
 type metrics struct {
-	steps, hashes, failedRounds prometheus.Counter
-	ads                         map[ledger.Action]prometheus.Counter
-	announces                   *prometheus.CounterVec
+	steps, hashes, repeats, failedRounds prometheus.Counter
+	ads                                  map[ledger.Action]prometheus.Counter
+	announces                            *prometheus.CounterVec
 }
 
 func newMetrics(w *Worker) *metrics {
@@ -57,6 +57,7 @@ func newMetrics(w *Worker) *metrics {
 	return &metrics{
 		steps:        counter("steps_total", "Steps committed."),
 		hashes:       counter("hashes_total", "Hashes committed, repeats included."),
+		repeats:      counter("repeats_dropped_total", "Hashes that the worker knew their context to have, and did not send on."),
 		failedRounds: counter("failed_rounds_total", "Attempts to reach a chain's head that fell short."),
 		announces:    counters("announces_total", "Announces over HTTP, by the status of the answer.", "code"),
 		ads: map[ledger.Action]prometheus.Counter{

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -56,11 +55,11 @@ type Config struct {
 	// Open admits providers that are not on the allow list.
 	Open   bool
 	Timing chain.Timing
-	// Dir is a folder on FS that the worker empties and then spools to.
-	FS      vfs.FS
-	Dir     string
-	Log     *slog.Logger
-	Metrics prometheus.Registerer
+	// Dir is a folder on FS that the worker empties and then spools to. KeysDir is one that it keeps, to drop repeats by.
+	FS           vfs.FS
+	Dir, KeysDir string
+	Log          *slog.Logger
+	Metrics      prometheus.Registerer
 }
 
 // A Worker follows the chains that fall to it among the workers on the roster.
@@ -69,6 +68,7 @@ type Worker struct {
 	ledger   ledger.Client
 	turns    *chain.Turns
 	throttle *chain.Throttle
+	keys     *chain.KeyFiles
 	metrics  *metrics
 	// roster is the last one received, and joinErr is why the last heartbeat failed, if it did.
 	roster  atomic.Pointer[control.Roster]
@@ -106,7 +106,7 @@ func New(cfg Config) *Worker {
 	}
 	w.roster.Store(&control.Roster{})
 	w.joinErr.Store(new(errors.New("the catalog has not answered yet")))
-	w.metrics = newMetrics(w)
+	w.metrics, w.keys = newMetrics(w), w.newKeyFiles()
 	return w
 }
 
@@ -126,14 +126,6 @@ func signal(c chan<- struct{}) {
 // leftovers is the folder to which Run moves the spools of the last process.
 func (w *Worker) leftovers() string { return w.Dir + ".old" }
 
-// repeats returns the folder for filtering repeats, or "". It is an experiment.
-func (w *Worker) repeats() string {
-	if os.Getenv("HUSHDEX_FILTER_REPEATS") == "" || w.FS.MkdirAll(w.Dir+".keys", 0o700) != nil {
-		return ""
-	}
-	return w.Dir + ".keys"
-}
-
 // Run follows chains until ctx ends.
 func (w *Worker) Run(ctx context.Context) error {
 	err := errors.Join(w.FS.RemoveAll(w.leftovers()), w.FS.MkdirAll(w.Dir, 0o700),
@@ -141,7 +133,11 @@ func (w *Worker) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("clearing the spool: %w", err)
 	}
+	if err := w.FS.MkdirAll(w.KeysDir, 0o700); err != nil {
+		return err
+	}
 	defer w.running.Wait()
+	w.running.Go(func() { w.trimKeys(ctx) })
 	w.running.Go(func() {
 		select {
 		case <-ctx.Done():
@@ -259,7 +255,7 @@ func (w *Worker) follow(ctx context.Context, sealing control.Sealing, id peer.ID
 		Sealer: seal.New(sealing.Format, sealing.Secret), Ledger: w.ledger,
 		Source: chain.Remote{Client: w.Publishers.Client(id)}, Runtime: chain.Goroutines{},
 		Published: func() index.Position { return w.roster.Load().Published },
-		FS:        w.FS, Dir: w.Dir, Leftovers: w.leftovers(), Turns: w.turns, Throttle: w.throttle, Repeats: w.repeats(),
+		FS:        w.FS, Dir: w.Dir, Leftovers: w.leftovers(), Turns: w.turns, Throttle: w.throttle, Keys: w.keys,
 		Committed: func(step *ledger.Advance) { w.committed(c, step) },
 	})
 	defer f.Close()

@@ -77,7 +77,7 @@ func startWorker(t *testing.T, c *ledgertest.Catalog, name string, edit ...func(
 		Self: control.Worker{Name: name, Mesh: loop.Addr(name)}, Catalog: ledgertest.Conn{Catalog: c, Role: auth.Ingest}, Mesh: silentMesh{},
 		Publishers: fetch.NewNetwork(fetch.Options{AllowPrivate: true, Timeout: time.Hour}),
 		Open:       true, Timing: chain.DefaultTiming,
-		FS: vfs.NewMem(), Dir: "spool", Log: slog.New(slog.DiscardHandler), Metrics: metrics,
+		FS: vfs.NewMem(), Dir: "spool", KeysDir: "keys", Log: slog.New(slog.DiscardHandler), Metrics: metrics,
 	}
 	for _, f := range edit {
 		f(&cfg)

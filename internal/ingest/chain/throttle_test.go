@@ -1,0 +1,80 @@
+package chain
+
+import (
+	"strconv"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+)
+
+// throttled runs work as fast as th lets it, up to capacity, and returns the Work a second of the last quarter of the time.
+// slow says what share of 10,000 lookups a second is slow, given the time and the rate of work.
+func throttled(t *testing.T, th *Throttle, length time.Duration, slow func(at time.Duration, rate float64) float64) float64 {
+	const capacity, beat = 2_000_000, 250 * time.Millisecond
+	began := time.Now()
+	var late, recent Work
+	for observed := began; time.Since(began) < length; {
+		work := min(th.stepWork(), 75_000)
+		if err := th.wait(t.Context(), work, false); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Duration(work) * time.Second / capacity)
+		recent += work
+		if time.Since(began) > length*3/4 {
+			late += work
+		}
+		if seconds := time.Since(observed).Seconds(); seconds >= beat.Seconds() {
+			th.Observe(uint64(10_000*seconds), uint64(10_000*seconds*slow(time.Since(began), float64(recent)/seconds)))
+			observed, recent = time.Now(), 0
+		}
+	}
+	return float64(late) / (length / 4).Seconds()
+}
+
+func TestThrottleYieldsToLookupsDownToAFloor(t *testing.T) {
+	slowIf := func(slow bool, share float64) float64 { return map[bool]float64{true: share}[slow] }
+	for name, test := range map[string]struct {
+		slow        func(at time.Duration, rate float64) float64
+		least, most float64
+	}{
+		"healthy":     {func(time.Duration, float64) float64 { return 0.005 }, 1_900_000, 2_100_000},
+		"one stall":   {func(at time.Duration, _ float64) float64 { return slowIf(at/(300*time.Millisecond) == 160, 0.1) }, 1_900_000, 2_100_000},
+		"a limit":     {func(_ time.Duration, rate float64) float64 { return slowIf(rate > 600_000, 0.2) }, 300_000, 600_000},
+		"always slow": {func(time.Duration, float64) float64 { return 1 }, 0.95 * MinRate, 1.05 * MinRate},
+		"recovered":   {func(at time.Duration, _ float64) float64 { return slowIf(at < 20*time.Second, 1) }, 1_900_000, 2_100_000},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			if got := throttled(t, NewThrottle(), time.Minute, test.slow); got < test.least || got > test.most {
+				t.Errorf("%s: %.0f a second", name, got)
+			}
+		})
+	}
+}
+
+func TestThrottledChainGoesOnAndLetsANewAdvertisementPass(t *testing.T) {
+	w := newWorld(t)
+	long, fresh := w.publisher("long"), w.publisher("fresh")
+	const ads = 4000
+	for n := range ads {
+		long.add(strconv.Itoa(n), "m", n)
+	}
+	fresh.add("a", "m", -1)
+	synctest.Test(t, func(t *testing.T) {
+		th := NewThrottle()
+		th.rate, long.follower.Throttle, fresh.follower.Throttle = MinRate, th, th
+		began := time.Now()
+		long.sync()
+		took, want := time.Since(began).Seconds(), float64(ads*(walkWork+adWork+1))/MinRate
+		if took < 0.8*want || took > want {
+			t.Errorf("the long chain took %.2f s, want about %.2f", took, want)
+		}
+		began = time.Now()
+		fresh.sync()
+		if waited := time.Since(began); waited > 0 {
+			t.Errorf("the new advertisement waited %v", waited)
+		}
+	})
+	w.wantState(ledger.Acknowledged, long.head, fresh.head)
+}
