@@ -40,7 +40,7 @@ const (
 type Progress struct {
 	// Addrs have served the publisher's head. The first is in use.
 	Addrs []string
-	// Head is the newest signed head that led to something new.
+	// Head is the last signed head that was followed, or that another chain had applied.
 	Head cid.Cid
 	// Lag counts the advertisements found and not yet committed.
 	Lag uint64

@@ -231,7 +231,7 @@ func (ch *Chain) Problem() Problem {
 		return Problem{Waiting, ch.Waiting, ch.WaitingSince}
 	case ch.Unfollowed != "":
 		return Problem{State: Unfollowed, Reason: ch.Unfollowed}
-	case r.Count > 0 && r.Last == ch.Cursor:
+	case r.Count > 0 && r.Last == ch.Cursor && r.Last == ch.Head:
 		return Problem{Rejected, fmt.Sprintf("its newest advertisement, %s, was rejected: %s", r.Last, r.Reason), r.Time}
 	}
 	return Problem{}

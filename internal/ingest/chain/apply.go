@@ -62,7 +62,7 @@ type applier struct {
 	retractions retractions
 }
 
-// An forecast is what a context will have once the steps planned so far are committed.
+// A forecast is what a context will have once the steps planned so far are committed.
 type forecast struct {
 	// removed means that the links that the ledger knows of will be gone.
 	removed bool

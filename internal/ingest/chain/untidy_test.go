@@ -304,3 +304,17 @@ func TestChainStatusSaysWhatHappened(t *testing.T) {
 		want(ledger.Idle, "")
 	}
 }
+
+func TestRejectionIsNoProblemOnceAnotherPublisherHasGonePastIt(t *testing.T) {
+	w := newWorld(t)
+	p, mirror := w.publisher("p"), w.publisher("mirror")
+	w.order(ledger.Order{Verb: ledger.AllowPublisher, Peer: p.id, Publisher: mirror.id})
+	p.publish(ledger.Ad{Invalid: "bad signature"})
+	p.sync()
+	mirror.head = p.add("a", "m", 1)
+	mirror.sync()
+	p.sync()
+	if chain := p.chain(); chain.State() != ledger.Idle {
+		t.Fatalf("the chain is %s", chain.State())
+	}
+}
