@@ -30,6 +30,8 @@ The cost is that a real fork from over 10,000 advertisements back can look like 
 
 `BenchmarkTableGrowth` gives 0.8 bytes for each advertisement of a chain that adds and removes, against 219 to 337 for one whose content stays.
 
+The first sweep ran at the pace of publication, 4,096 rows a step. A minute after a load of a million contexts it took 0.15 of a core on each member, nearly half of what the whole stream may use. Nothing waits for a sweep, so it now reads 1,024 rows twice a second.
+
 ## What the property test found
 
 We had reasoned the scheme through and thought it sound. `TestRemovedContentNeverReturns` keeps only one to four recent rows and mixes resets, expiry, restores, mirrors and old heads. It passed its default hundred runs, and then failed in nine different ways within a few thousand. Most involved a second publisher of the same chain:
@@ -41,7 +43,7 @@ We had reasoned the scheme through and thought it sound. `TestRemovedContentNeve
 - A rewind with an old head moves the cursor backwards, so "the walk ended at the cursor" proves nothing.
 - Several were the opposite fault, a true head refused for good. One came from a rejected advertisement that has no link to its predecessor, and so looked like the start of a new chain.
 
-After the last fix, 45,000 runs of 50 steps passed. It has no chain of several providers.
+After the last fix, 45,000 runs of 50 steps passed. Chains of several providers have only a scripted test.
 
 ## What is left
 

@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,6 +19,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/raftlog"
 	"github.com/hushdex/hushdex/internal/catalog/table"
+	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/platform/wal"
@@ -146,6 +148,25 @@ chain is ingested again. Lookups are refused until "hushdex catalog open".`,
 	return cmd
 }
 
+// awaitOpen says that the index is open once every shard has a node that may answer.
+func awaitOpen(ctx context.Context, client *control.Client, out io.Writer) error {
+	const timeout = 30 * time.Second
+	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		status, err := ledger.Promise(client.Status)(ctx)
+		if err != nil {
+			return err
+		}
+		unserved := func(s index.Shard) bool {
+			return !slices.ContainsFunc(status.Nodes, func(n control.NodeStatus) bool { return n.Group == s.Owner && n.Leased && n.Complete })
+		}
+		if status.Map != nil && !slices.ContainsFunc(status.Map.Shards, unserved) {
+			_, err = fmt.Fprintln(out, "the index is open for lookups")
+			return err
+		}
+	}
+	return fmt.Errorf("the order is recorded, but after %v some group still does not answer; `hushdex status` says why", timeout)
+}
+
 func openCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "open",
@@ -169,7 +190,10 @@ func openCommand() *cobra.Command {
 				case err != nil:
 					return err
 				case status.Published >= through:
-					return insist(ctx, client, control.Order{Open: true}, cmd.OutOrStdout())
+					if err := insist(ctx, client, control.Order{Open: true}, io.Discard); err != nil {
+						return err
+					}
+					return awaitOpen(ctx, client, cmd.OutOrStdout())
 				case status.Stalled != "":
 					return fmt.Errorf("the chains are back, but not yet acknowledged: %s", status.Stalled)
 				}

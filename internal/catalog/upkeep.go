@@ -14,6 +14,8 @@ const (
 	upkeepQueue loop.Queue = "upkeep"
 	// settleTime is how long a position must have been published before the ledger may forget what happened there.
 	settleTime = time.Minute
+	// upkeepGap separates steps that are not urgent, which keeps them to about a hundredth of a core.
+	upkeepGap = 500 * time.Millisecond
 )
 
 // upkeep is the state of proposing the ledger's own steps. One is unpublished at a time, so they go at the nodes' pace.
@@ -21,6 +23,8 @@ type upkeep struct {
 	askingLedger bool
 	// upkeepAt is the position of the last such step.
 	upkeepAt index.Position
+	// restUntil is when the next that is not urgent may follow.
+	restUntil time.Duration
 	// settled was published at least settleTime ago. settling was at settlingSince, and takes its place next.
 	settled, settling index.Position
 	settlingSince     time.Duration
@@ -37,13 +41,15 @@ func (l *leader) keepUp() {
 	l.askingLedger = true
 	settled := l.settled
 	var command []byte
+	var urgent bool
 	var err error
 	l.env.Work(upkeepQueue, func() {
-		err = l.member.View(func(t table.Reader, _ uint64) { command = l.cfg.Ledger.Upkeep(t, settled) })
+		err = l.member.View(func(t table.Reader, _ uint64) { command, urgent = l.cfg.Ledger.Upkeep(t, settled) })
 	}, func() {
 		l.askingLedger = false
 		// A table that cannot be read makes this member hand over, and the log says why.
-		if err == nil && command != nil && l.current() {
+		if err == nil && command != nil && l.current() && (urgent || l.env.Now() >= l.restUntil) {
+			l.restUntil = l.env.Now() + upkeepGap
 			l.upkeepAt, _ = l.propose(encodeStep(l.epoch, auth.Catalog, control.Step{Command: command}.Append(nil)))
 		}
 	})

@@ -52,7 +52,7 @@ func (c *cluster) awaitStall(naming string) {
 
 func steadyCluster(t *testing.T, w *world.World) *cluster {
 	s := randomShape(w)
-	s.Spares, s.Reshaping, s.Policing = 0, false, false
+	s.Spares, s.Reshaping, s.Policing, s.Pace = 0, false, false, 300*time.Millisecond
 	c := newCluster(t, w, s)
 	c.await("an acknowledgement", func() bool { return c.allReady() && c.acknowledged[c.providers[0]] > 0 && c.status.Map != nil })
 	return c
@@ -127,20 +127,51 @@ func TestAMemberWithOtherOutcomesStopsPublicationAndIsNamed(t *testing.T) {
 // A switchable lets a test change a running member's ledger.
 type switchable struct{ control.Ledger }
 
+// A refusing ledger is a program with a bug: it refuses every step past a position.
+type refusing struct {
+	ledger.Ledger
+	past index.Position
+}
+
+func (l refusing) Apply(t table.Writer, sealing control.Sealing, at index.Position, by auth.Role, step control.Step) control.Outcome {
+	if at > l.past {
+		return control.Outcome{Reply: []byte("refused")}
+	}
+	return l.Ledger.Apply(t, sealing, at, by, step)
+}
+
+// stopBeforeAnyFlush cuts the power of the members, so that they apply their whole log again. It
+// stops the workers too, since the checker knows one history, and nobody may write to another.
+func (c *cluster) stopBeforeAnyFlush() {
+	if c.w.Now() >= 5*time.Second {
+		c.Fatal("the members may have flushed their tables, and would then have nothing to replay")
+	}
+	for _, p := range slices.Concat(c.members, c.workers) {
+		p.Crash(true)
+	}
+}
+
+// What differs was fed to a node and never published, so only the node knows.
+func TestANodeThatWasFedOtherOutcomesIsNamed(t *testing.T) {
+	world.ForSeeds(t, 3, func(t *testing.T, w *world.World) {
+		c := steadyCluster(t, w)
+		crash(c.nodes[1:]...)
+		w.Run(time.Second + c.shape.Pace)
+		published := c.published()
+		c.stopBeforeAnyFlush()
+		for _, p := range c.members {
+			c.restartWith(p, refusing{past: published})
+		}
+		start(c.nodes[1:]...)
+		c.awaitStall("holds other outcomes")
+	})
+}
+
 // The members agree with each other here, and only the log's record of what was published can show that they are wrong.
 func TestMembersThatAllReplayTheLogDifferentlyPublishNothing(t *testing.T) {
 	world.ForSeeds(t, 3, func(t *testing.T, w *world.World) {
 		c := steadyCluster(t, w)
-		for _, p := range c.members {
-			p.Crash(true)
-		}
-		if w.Now() >= 5*time.Second {
-			t.Fatal("the members may have flushed their tables, and would then have nothing to replay")
-		}
-		// The checker knows one history, so nobody writes to the other.
-		for _, p := range c.workers {
-			p.Crash(false)
-		}
+		c.stopBeforeAnyFlush()
 		for _, p := range c.members {
 			c.restartWith(p, lossy{})
 		}

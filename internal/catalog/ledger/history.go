@@ -174,16 +174,24 @@ func (x *tx) forgetHistory(id peer.ID) *Refusal {
 	return nil
 }
 
-// checkFormer ends the wait for a chain's former tip if ad is that tip, or if ad has no row and shows that a new chain has taken the old one's place.
+// checkFormer ends the wait for a chain's former tip if ad is that tip, or shows that a new chain has taken the old one's place.
 func (x *tx) checkFormer(publisher peer.ID, ad *Ad, hasRow bool) {
-	ch := x.chain(publisher)
-	startsChain := !ad.Previous.Defined() && ad.Provider != "" // an invalid one may lack all its fields
-	switch {
+	switch ch := x.chain(publisher); {
 	case ad.CID == ch.Former:
 		ch.Former, ch.Tip = cid.Undef, ad.CID // also if it is another provider's, and is only passed
-	case ch.Former.Defined() && !hasRow && (startsChain && ch.Ads > 0 || !x.queued(ch.Former, publisher)):
+	case ch.Former.Defined() && !hasRow && !x.leadsToFormer(publisher, ad):
 		ch.Former = cid.Undef
 	}
+}
+
+// leadsToFormer reports whether the chain's former tip is still to come after ad, which has no row.
+func (s *state) leadsToFormer(publisher peer.ID, ad *Ad) bool {
+	ch := s.chain(publisher)
+	if !ad.Previous.Defined() && ad.Provider != "" { // an invalid one may lack all its fields
+		return ch.Ads == 0 && s.queued(ch.Former, publisher)
+	}
+	_, toBePassed := s.applied(ch.Former)
+	return toBePassed || s.queued(ch.Former, publisher)
 }
 
 // queued reports whether publisher's chain has ad yet to come.

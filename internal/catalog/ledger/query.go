@@ -95,9 +95,9 @@ func (Ledger) Query(t table.Reader, published index.Position, data []byte) ([]by
 	}
 	switch q.Kind {
 	case publisherQuery:
-		p.add(s.publisher(q.Peer, q.Open))
+		p.add(s.publisher(q.Peer, q.Open, published))
 	case publishersQuery:
-		p.fill(s, key(contactSpace), q.After, func(id string) { p.add(s.publisher(peer.ID(id), true)) })
+		p.fill(s, key(contactSpace), q.After, func(id string) { p.add(s.publisher(peer.ID(id), true, published)) })
 	case noticesQuery:
 		p.fill(s, key(noticeSpace), q.After, func(rest string) { p.add(&notice{peer.ID(rest[orderedSize:])}) })
 	case verdictsQuery:
@@ -162,6 +162,8 @@ type Publisher struct {
 	Chain
 	// CursorAge is for a walk that ends at the chain's Cursor.
 	CursorAge Age
+	// Unpublished is set until lookups show the step with which the chain reached its head.
+	Unpublished bool
 }
 
 func (p *Publisher) code(c *coder) {
@@ -170,11 +172,13 @@ func (p *Publisher) code(c *coder) {
 	p.Contact.code(c)
 	p.Chain.code(c)
 	number(c, &p.CursorAge)
+	c.flag(&p.Unpublished)
 }
 
-func (s *state) publisher(id peer.ID, open bool) *Publisher {
+func (s *state) publisher(id peer.ID, open bool, published index.Position) *Publisher {
 	p := &Publisher{ID: id, Barred: s.barred(id, open), Chain: *s.chain(id)}
 	p.Contact, _ = s.contact(id)
+	p.Unpublished = p.Drained > published
 	if p.Cursor.Defined() {
 		p.CursorAge = s.verdict(id, &Ad{CID: p.Cursor}, open).Age
 	}

@@ -53,8 +53,10 @@ type RuleSet struct {
 	RecentAds uint64
 	// SweepShare starts a sweep when the rows that have changed are over one in so many of those kept.
 	SweepShare uint64
-	// UpkeepRows and UpkeepBytes bound what one step of upkeep reads, and what it sends to nodes.
-	UpkeepRows, UpkeepBytes uint64
+	// SweepRows bounds what one step of a sweep reads.
+	SweepRows uint64
+	// RefreshRows and RefreshBytes bound what one step of a refresh reads, and what it sends to nodes.
+	RefreshRows, RefreshBytes uint64
 }
 
 // firstRules are those of release 92966d8, which wrote none to its log. They never change.
@@ -76,7 +78,7 @@ func NewestRules() RuleSet {
 		Addrs: 4 << 10, ProviderExtension: 4 << 10, ContextExtension: 2 << 10, Classes: index.MaxClasses,
 		// Honest keys do this less than once in 10^21 tries.
 		ClusterKeys: 16, ClusterDensity: 64,
-		RecentAds: 10_000, SweepShare: 8, UpkeepRows: 4096, UpkeepBytes: 1 << 20,
+		RecentAds: 10_000, SweepShare: 8, SweepRows: 1024, RefreshRows: 4096, RefreshBytes: 1 << 20,
 	}
 }
 
@@ -86,7 +88,7 @@ func (r *RuleSet) code(c *coder) {
 	for _, limit := range []*uint64{
 		&r.Publishers, &r.Candidates, &r.Announced, &r.NameSize, &r.History, &r.ExtendedBytes, &r.SpreadWindow,
 		&r.Addrs, &r.ProviderExtension, &r.ContextExtension, &r.Classes, &r.ClusterKeys, &r.ClusterDensity,
-		&r.RecentAds, &r.SweepShare, &r.UpkeepRows, &r.UpkeepBytes,
+		&r.RecentAds, &r.SweepShare, &r.SweepRows, &r.RefreshRows, &r.RefreshBytes,
 	} {
 		number(c, limit)
 	}

@@ -23,7 +23,7 @@ import (
 
 // A cluster that has a version of the rules never takes other limits under the same number.
 func TestLimitsChangeOnlyWithTheVersion(t *testing.T) {
-	const want = "030280c0caf384a3028084af5fa0ef0f80c2d72f904e2010800280088080800280808020802080208010101040904e088020808040"
+	const want = "030280c0caf384a3028084af5fa0ef0f80c2d72f904e2010800280088080800280808020802080208010101040904e0880088020808040"
 	if got := hex.EncodeToString(ledger.New().Rules().Limits); got != want {
 		t.Fatalf("the rules are now %s: if a release has their version, raise it", got)
 	}
@@ -145,7 +145,7 @@ func TestExtendedProvidersThatCannotFitAreRejected(t *testing.T) {
 
 func TestDenialReachesExtendedProvidersInSeveralSteps(t *testing.T) {
 	c, rules, hash := &chain{Catalog: ledgertest.New(t, index.Compact)}, ledger.NewestRules(), name("content").Hash()
-	rules.UpkeepRows = 5
+	rules.RefreshRows = 5
 	c.Adopt(rules)
 	for n := range 20 {
 		extension := ledger.Extension{Providers: []seal.Extended{{ID: stranger}}}

@@ -204,7 +204,7 @@ func (p *ProviderStatus) State() State {
 }
 
 const (
-	// Idle is the state of a chain that has committed all that it knows of.
+	// Idle is the state of a chain of which lookups show all that it knows of.
 	Idle State = "idle"
 	// Unfollowed is that of a chain whose publisher has served or announced a head that has had no effect.
 	Unfollowed State = "unfollowed"
@@ -246,6 +246,8 @@ func (p *Publisher) State() State {
 		return InProgress
 	case p.Served < p.Contact.Position:
 		return Queued
+	case p.Unpublished:
+		return InProgress
 	}
 	return cmp.Or(p.Problem().State, Idle)
 }

@@ -50,16 +50,17 @@ var sweptSpaces = [...]byte{appliedSpace, markSpace, chainSpace}
 
 // sweep takes the pass a step further, within one space.
 func (x *tx) sweep(settled index.Position) {
-	s, left := &x.global.Sweep, x.newAllowance()
+	s, left := &x.global.Sweep, x.rules().SweepRows
 	if s.Stage == 0 {
 		*s = sweep{Stage: 1}
 	}
 	space, finished := sweptSpaces[s.Stage-1], true
 	x.scanFrom(key(space), s.From, func(rest string, value []byte) bool {
-		s.From, finished = rest, left.takeRow()
+		s.From, finished = rest, left > 0
 		if !finished {
 			return false
 		}
+		left--
 		var dropped bool
 		switch space {
 		case appliedSpace:
@@ -82,31 +83,38 @@ func (x *tx) sweep(settled index.Position) {
 func (x *tx) sweepApplied(ad string, value []byte, settled index.Position) (dropped bool) {
 	var row applied
 	mustDecode(value, &row)
-	ch, p := x.chain(row.Publisher), x.provider(row.Provider)
-	switch {
-	case row.Sequence == 0 || ad == ch.Former.KeyString() || ad == ch.Cursor.KeyString() || x.withdrawn(&row):
+	if x.needed(ad, &row, settled) {
 		return false
-	case x.void(&row):
-		if row.First && ch.Retracts {
-			return false
-		}
-	case row.First || row.Position > settled || row.Sequence+x.rules().RecentAds > ch.Sequence:
-		return false
-	case slices.ContainsFunc(p.History, func(m milestone) bool { return m.Ad.KeyString() == ad }):
-		return false // on a chain of several providers, this shows that all of this one's earlier advertisements were applied
-	case row.Generation != 0 && x.context(p.Number, row.ContextID).Generation == row.Generation:
-		return false
-	default:
-		x.editChain(row.Publisher).Horizon = max(ch.Horizon, row.Sequence)
-		for _, other := range x.speakers(row.Provider) {
-			// Its worker may hold the advertisement from an earlier walk, and would now take it for new.
-			if ch := x.chain(other); other != row.Publisher && ch.Lag > 0 && ch.Token != (Token{Step: uint64(x.at)}) {
-				x.fence(other)
-			}
-		}
 	}
 	x.delete(key(appliedSpace, ad))
+	if x.void(&row) {
+		return true
+	}
+	ch := x.editChain(row.Publisher)
+	ch.Horizon = max(ch.Horizon, row.Sequence)
+	for _, other := range x.speakers(row.Provider) {
+		// Its worker may hold the advertisement from an earlier walk, and would now take it for new.
+		if ch := x.chain(other); other != row.Publisher && ch.Lag > 0 && ch.Token != (Token{Step: uint64(x.at)}) {
+			x.fence(other)
+		}
+	}
 	return true
+}
+
+// needed reports whether an advertisement's row must stay. The cases that need no further read come first.
+func (s *state) needed(ad string, row *applied, settled index.Position) bool {
+	ch, p := s.chain(row.Publisher), s.provider(row.Provider)
+	switch {
+	case row.Sequence == 0 || ad == ch.Former.KeyString() || ad == ch.Cursor.KeyString():
+		return true
+	case s.void(row):
+		return row.First && ch.Retracts || s.withdrawn(row)
+	case row.First || row.Position > settled || row.Sequence+s.rules().RecentAds > ch.Sequence:
+		return true
+	case slices.ContainsFunc(p.History, func(m milestone) bool { return m.Ad.KeyString() == ad }):
+		return true // on a chain of several providers, this shows that all of this one's earlier advertisements were applied
+	}
+	return row.Generation != 0 && (s.context(p.Number, row.ContextID).Generation == row.Generation || s.withdrawn(row))
 }
 
 func (x *tx) sweepMark(rest string, value []byte) (dropped bool) {

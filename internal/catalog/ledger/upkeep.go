@@ -30,11 +30,12 @@ func (u *upkeep) apply(x *tx) *Refusal {
 }
 
 // Upkeep implements control.Ledger.
-func (Ledger) Upkeep(t table.Reader, settled index.Position) []byte {
-	if g := newState(t).globals(); !g.Refresh.Pending && !g.Sweep.due(settled) {
-		return nil
+func (Ledger) Upkeep(t table.Reader, settled index.Position) (command []byte, urgent bool) {
+	g := newState(t).globals()
+	if !g.Refresh.Pending && !g.Sweep.due(settled) {
+		return nil, false
 	}
-	return encode(&stamped{Command: &upkeep{settled}})
+	return encode(&stamped{Command: &upkeep{settled}}), g.Refresh.Pending
 }
 
 // A refresh is a pass over the records that nodes keep. It sends again those that lack
@@ -66,12 +67,8 @@ func (r *refresh) restart(at index.Position) {
 	r.Pending, r.Provider, r.Context = true, "", ""
 }
 
-// An allowance is how much one step of upkeep may still read and send.
+// An allowance is how much one step of a refresh may still read and send.
 type allowance struct{ rows, bytes int }
-
-func (x *tx) newAllowance() *allowance {
-	return &allowance{int(x.rules().UpkeepRows), int(x.rules().UpkeepBytes)}
-}
 
 // takeRow reports whether another row may be read.
 func (a *allowance) takeRow() bool {
@@ -81,7 +78,7 @@ func (a *allowance) takeRow() bool {
 
 // refresh takes the pass a step further.
 func (x *tx) refresh() {
-	r, left, finished := &x.global.Refresh, x.newAllowance(), true
+	r, left, finished := &x.global.Refresh, &allowance{int(x.rules().RefreshRows), int(x.rules().RefreshBytes)}, true
 	x.scanFrom(key(providerSpace), string(r.Provider), func(id string, _ []byte) bool {
 		if peer.ID(id) != r.Provider {
 			r.Provider, r.Context = peer.ID(id), ""

@@ -18,7 +18,7 @@ import (
 // forgetful makes the ledger drop rows after a few advertisements, and a few at a time.
 func (w *world) forgetful(recent uint64) {
 	rules := ledger.NewestRules()
-	rules.RecentAds, rules.UpkeepRows, rules.SweepShare = recent, 7, 1<<40
+	rules.RecentAds, rules.SweepRows, rules.SweepShare = recent, 7, 1<<40
 	w.Adopt(rules)
 }
 
@@ -148,6 +148,65 @@ func TestContentThatAnotherPublisherRemovedStaysOut(t *testing.T) {
 		p.sync()
 		w.wantFound(1)
 		w.wantFound(2, "b=m@")
+	}
+}
+
+func TestResetOfOneProviderLeavesTheOthersOfItsChain(t *testing.T) {
+	w := newWorld(t)
+	w.forgetful(2)
+	shared, p, q := w.publisher("shared"), peerID("p"), peerID("q")
+	publish := func(provider peer.ID, ad ledger.Ad) {
+		ad.Provider = provider
+		shared.publish(ad)
+	}
+	for n, id := range []peer.ID{p, q} {
+		w.order(ledger.Order{Verb: ledger.AllowPublisher, Peer: id, Publisher: shared.id})
+		publish(id, shared.adding("kept", "m", n))
+	}
+	var heads []cid.Cid
+	for range 5 {
+		for _, id := range []peer.ID{p, q} {
+			publish(id, shared.adding("brief", "m", 2))
+			heads = append(heads, shared.head)
+			publish(id, ledger.Ad{ContextID: []byte("brief"), Remove: true})
+		}
+	}
+	shared.sync()
+	replayAll := func() {
+		newest := shared.head
+		w.sweep()
+		for _, shared.head = range heads {
+			_ = shared.try()
+			w.wantFound(2)
+		}
+		shared.head = newest
+	}
+	for n, id := range []peer.ID{p, p, q} {
+		w.sweep()
+		w.order(ledger.Order{Verb: ledger.Reset, Peer: id})
+		replayAll()
+		shared.sync()
+		replayAll()
+		publish(q, shared.adding("new", "m", 10+n))
+		shared.sync()
+		w.wantFound(0, "kept=m@")
+		w.wantFound(1, "kept=m@")
+		w.wantFound(2)
+		w.wantFound(10+n, "new=m@")
+	}
+}
+
+func TestChainIsIdleOnlyOnceItIsPublished(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	w.Hold(true)
+	p.add("a", "m", 1)
+	p.sync()
+	for _, want := range []ledger.State{ledger.InProgress, ledger.Idle} {
+		if ch := p.chain(); ch.State() != want {
+			t.Fatalf("the chain is %s, want %s", ch.State(), want)
+		}
+		w.Hold(false)
 	}
 }
 

@@ -94,7 +94,8 @@ type Ledger interface {
 	Apply(t table.Writer, sealing Sealing, at index.Position, by auth.Role, step Step) Outcome
 	// Upkeep returns the command of a step that the catalog's leader should send for the ledger's own sake, or
 	// nil. Settled has been published for long enough that the status of what came before it is no longer awaited.
-	Upkeep(t table.Reader, settled index.Position) (command []byte)
+	// Urgent steps change what lookups return. The others can take their time.
+	Upkeep(t table.Reader, settled index.Position) (command []byte, urgent bool)
 	// Query reads t, in which steps past published are committed but not yet acknowledged. It fails for a malformed query.
 	Query(t table.Reader, published index.Position, query []byte) (reply []byte, err error)
 }

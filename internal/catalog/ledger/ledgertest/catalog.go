@@ -66,7 +66,7 @@ func (c *Catalog) Adopt(rules ledger.RuleSet) {
 // KeepUp sends the step of upkeep that the ledger asks for, as if all were long published. It reports whether there was one.
 func (c *Catalog) KeepUp() bool {
 	c.mu.Lock()
-	command := ledger.New().Upkeep(&c.table, c.published)
+	command, _ := ledger.New().Upkeep(&c.table, c.published)
 	c.mu.Unlock()
 	if command != nil {
 		ensure(len(Conn{c, auth.Catalog}.apply(control.Step{Command: command}).Reply) == 0, "upkeep is never refused")
