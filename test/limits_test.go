@@ -71,6 +71,7 @@ func TestOneProviderCannotSpoilAnothersLookups(t *testing.T) {
 	inEachFormat(t, func(t *testing.T, c *local.Cluster) {
 		for name, story := range map[string]func(*testing.T, *reader, *local.Cluster){
 			"oldest protocol": oldestProtocol, "too many classes": tooManyClasses, "largest records": largestRecords, "crowded bucket": crowdedBucket,
+			"largest provider denied": largestDenied,
 		} {
 			t.Run(name, func(t *testing.T) { story(t, readerOf(t, c), c) })
 		}
@@ -95,6 +96,12 @@ func oldestProtocol(t *testing.T, r *reader, c *local.Cluster) {
 	for _, p := range providers {
 		if !offers(records, p, httpMetadata) || !offers(records, p, graphsyncMetadata) {
 			t.Errorf("provider %s lacks a protocol", p.id)
+		}
+	}
+	filtered := must(get(startGateway(t, c) + "/routing/v1/providers/" + cid.NewCidV1(cid.Raw, hash[0]).String() + "?filter-protocols=transport-ipfs-gateway-http"))
+	for _, p := range append(providers, extra) {
+		if !strings.Contains(string(filtered.body), p.id.String()) {
+			t.Errorf("with a filter, the gateway leaves out %s: %s", p.id, filtered.body)
 		}
 	}
 	if !offers(records, extra, httpMetadata) || len(records) > contexts+10 {
@@ -153,6 +160,18 @@ func largestRecords(t *testing.T, r *reader, c *local.Cluster) {
 			t.Fatalf("a record has %d bytes of addresses", size)
 		}
 	}
+}
+
+func largestDenied(t *testing.T, _ *reader, c *local.Cluster) {
+	ingest := c.URLs(auth.Ingest)[0]
+	large, small := newProvider(t, "large", ingest), newProvider(t, "small", ingest)
+	hashes := small.hashes(20)
+	large.add("c", "m", large.hashes(40_000))
+	small.add("c", "m", hashes)
+	large.publish()
+	small.publish()
+	succeed(t, "provider", "deny", large.id.String(), "--dir", c.Dir)
+	readerOf(t, c).expect(hashes, small.record("c", "m")) // new readers, whose prefixes follow the new estimate
 }
 
 func crowdedBucket(t *testing.T, r *reader, c *local.Cluster) {
