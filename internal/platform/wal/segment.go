@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -52,7 +53,10 @@ func (s *segment) write(w *bufio.Writer, records [][]byte) ([]Location, error) {
 		frame := binary.LittleEndian.AppendUint32(make([]byte, 0, frameSize), uint32(len(data)))
 		// A bufio.Writer keeps its first error for Flush.
 		_, _ = w.Write(binary.LittleEndian.AppendUint32(frame, checksum(at, data)))
-		_, _ = w.Write(data)
+		// A vfs.File may change what it is given, so no piece is large enough to bypass the buffer.
+		for piece := range slices.Chunk(data, w.Size()) {
+			_, _ = w.Write(piece)
+		}
 		locations[i], end = at, at.end()
 	}
 	if err := w.Flush(); err != nil {

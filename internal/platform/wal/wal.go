@@ -50,7 +50,7 @@ type Log struct {
 // may keep it. It cuts the log off before the first torn or damaged record.
 // A segment is closed once it has passed segmentSize.
 func Open(fs vfs.FS, dir string, segmentSize int64, replay func(Location, []byte) error) (*Log, error) {
-	l := &Log{fs: fs, dir: dir, segmentSize: segmentSize, next: 1, buffer: bufio.NewWriterSize(nil, 32<<10)}
+	l := &Log{fs: fs, dir: dir, segmentSize: segmentSize, next: 1, buffer: bufio.NewWriterSize(nil, 256<<10)}
 	if err := l.load(replay); err != nil {
 		return nil, errors.Join(fmt.Errorf("open log %s: %w", dir, err), l.Close())
 	}

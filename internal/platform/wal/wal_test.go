@@ -128,3 +128,16 @@ func FuzzDamage(f *testing.F) {
 		}
 	})
 }
+
+// Under the race detector, Pebble's file system in memory scrambles whatever it is given to write.
+func TestAppendLeavesALargeRecordAsItWas(t *testing.T) {
+	l, _ := open(t, vfs.NewMem())
+	record := bytes.Repeat([]byte{1}, 1<<20)
+	at, err := l.Append(record)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if stored, err := l.Read(at[0]); err != nil || !bytes.Equal(stored, record) || bytes.Count(record, []byte{1}) != len(record) {
+		t.Errorf("the record or its copy has changed: %v", err)
+	}
+}
