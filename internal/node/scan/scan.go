@@ -46,9 +46,9 @@ type Scanner struct {
 // unchanged. The errors are ErrOverBudget, ErrTooLarge, and those of replica.Reading.Scan.
 func (s *Scanner) Append(dst []byte, v *replica.Reading, q lookup.Query, held *lookup.Held, budget int) ([]byte, error) {
 	budget = min(budget, MaxBudget)
-	limit := store.Limit{Matches: budget, Skipped: budget}
+	limit := store.Limit{Matches: budget, Skipped: budget, AllOrNothing: true}
 	if budget == MaxBudget { // so that denying a provider cures any bucket that it has crowded
-		limit.Skipped = math.MaxInt
+		limit = store.Limit{Matches: budget, Skipped: math.MaxInt}
 	}
 	more, err := v.Scan(q.Range(), limit, &s.buf)
 	s.cost = len(s.buf.Matches) + s.buf.Skipped

@@ -8,6 +8,7 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica"
 	"github.com/hushdex/hushdex/internal/node/scan"
+	"github.com/hushdex/hushdex/internal/platform/yield"
 	"github.com/hushdex/hushdex/internal/proto/forward"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
@@ -63,6 +64,7 @@ func (s *Server) Read(b *Batch, from, to int) (next int, behind bool) {
 	r := readers.Get().(*reader)
 	defer readers.Put(r)
 	var inDoubt []int
+	var done yield.Counter
 	answered, late := 0, false
 	next = from
 	for room := true; room && next < to; next++ {
@@ -74,6 +76,9 @@ func (s *Server) Read(b *Batch, from, to int) (next int, behind bool) {
 		q, reply, doubt := &b.Queries[next], lookup.Reply{Status: lookup.Overloaded}, false
 		if !late || !q.Sheddable() {
 			reply, doubt = r.answer(v, q, b.Held, LargeAt)
+			if cost := r.scanner.Cost(); cost > LargeAt/8 { // a batch of these would keep the core from leases too
+				done.Add(cost)
+			}
 		}
 		if doubt {
 			inDoubt = append(inDoubt, next)

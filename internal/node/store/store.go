@@ -129,6 +129,9 @@ type Limit struct {
 	Matches int
 	// Skipped bounds, roughly, the entries that are passed because they are hidden, dead or twins.
 	Skipped int
+	// AllOrNothing lets a scan that will not reach the end of its range give up at once, even inside a key.
+	// It then reports that there is more, and what it leaves in the buffer means nothing.
+	AllOrNothing bool
 }
 
 // A Buffer is reusable memory for scans. Matches are valid until its next Scan or the view's Release.

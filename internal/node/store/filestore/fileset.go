@@ -2,6 +2,7 @@ package filestore
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/hushdex/hushdex/internal/index"
@@ -20,6 +21,11 @@ func (p *part) liveWeight() (bytes float64) {
 		bytes += p.weight(s)
 	}
 	return bytes
+}
+
+// rowsIn estimates the rows in some of the file's blocks.
+func (p *part) rowsIn(e extent) int {
+	return int(float64(e.size()) * float64(p.count) / max(p.liveWeight(), 1))
 }
 
 // without returns p less some slots, and false if no entry is left.
@@ -132,6 +138,8 @@ type tree struct {
 	mem memtable
 }
 
+var errTooMany = errors.New("more rows than were asked for")
+
 // gather fills b with the sorted rows, dead ones too, from the start of r to the
 // key that it returns. It takes about budget bytes from each source, but never part of a key.
 func (t *tree) gather(b *batch, r keyRange, budget int) (last key, err error) {
@@ -150,6 +158,9 @@ func (t *tree) gather(b *batch, r keyRange, budget int) (last key, err error) {
 	}
 	for i, p := range stripe.parts {
 		if start := len(b.rows); b.extents[i].size() > 0 {
+			if b.most > 0 && b.extents[i].size() > 2*blockBytes && start+p.rowsIn(b.extents[i]) > b.most {
+				return last, errTooMany
+			}
 			if err := p.load(b, b.extents[i], r); err != nil {
 				return last, err
 			}
@@ -164,6 +175,9 @@ func (t *tree) gather(b *batch, r keyRange, budget int) (last key, err error) {
 		for _, found := range s.from(r.first) {
 			if r.last.less(found.key()) {
 				break
+			}
+			if b.most > 0 && len(b.rows) > b.most {
+				return last, errTooMany
 			}
 			value := found.value(t.mem.values)
 			found.at = uint32(len(b.data))

@@ -104,6 +104,8 @@ type batch struct {
 	extents []extent
 	// keepData makes the values of earlier rows outlast a reset.
 	keepData bool
+	// most, unless it is 0, makes gather fail with errTooMany rather than read about that many rows.
+	most int
 }
 
 func (b *batch) reset() {

@@ -28,12 +28,19 @@ func workOf(buf *store.Buffer) *work {
 func (v *view) Scan(r index.Range, limit store.Limit, buf *store.Buffer) (more bool, err error) {
 	b := &workOf(buf).batch
 	buf.Matches, buf.Skipped, buf.Hidden, b.data = buf.Matches[:0], 0, buf.Hidden[:0], b.data[:0]
+	b.most = 0
+	if limit.AllOrNothing {
+		b.most = limit.Matches + limit.Skipped
+	}
 	// The least budget takes any usual bucket at once.
 	budget := max(min(limit.Matches, chunkBytes/32)*32, 8<<10)
 	var done yield.Counter
 	for rest := (keyRange{keyOf(r.First[:]), keyOf(r.Last[:])}); ; {
 		matches, data := len(buf.Matches), len(b.data)
 		last, err := v.trees[entryTree].gather(b, rest, budget)
+		if errors.Is(err, errTooMany) {
+			return true, nil
+		}
 		if err != nil {
 			return false, err
 		}

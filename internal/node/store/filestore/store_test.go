@@ -151,10 +151,17 @@ func TestCrowdsCostOnlyThemselves(t *testing.T) {
 		if _, err := v.Scan(index.Exact(hot), store.Limit{Matches: 1, Skipped: 2048}, &buf); err != nil || len(buf.Matches) != 26_000 {
 			t.Fatalf("%d matches, error %v", len(buf.Matches), err)
 		}
+		usual := store.Limit{Matches: 2048, Skipped: 2048, AllOrNothing: true}
+		for _, r := range []index.Range{index.Exact(hot), index.Bucket(hot, 28)} {
+			more, err := v.Scan(r, usual, &buf)
+			if read := len(buf.Work.(*work).rows); !more || err != nil || read > 5000 {
+				t.Fatalf("finding that the crowd is too large read %d rows, error %v", read, err)
+			}
+		}
 		next, _ := hot.Next()
 		for _, k := range append(inSlot[:500:500], next, index.Key{0x80, 0, 0, 6, 255}) {
-			_, err := v.Scan(index.Exact(k), store.Limit{Matches: 1, Skipped: 2048}, &buf)
-			if read := len(buf.Work.(*work).data); err != nil || read > 3*blockBytes {
+			more, err := v.Scan(index.Exact(k), usual, &buf)
+			if read := len(buf.Work.(*work).data); more || err != nil || read > 3*blockBytes {
 				t.Fatalf("a neighbour of the crowd read %d bytes, error %v", read, err)
 			}
 		}
