@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -24,14 +25,15 @@ func (r *rig) bytesPerEntry() (float64, error) {
 	return float64(disk) / float64(r.index.copies) / float64(r.chains.Progress().Entries()), err
 }
 
-// sample checks that what was measured is a working index.
+// sample checks that what was measured is a working index. It asks no faster than a rate that was given.
 func (r *rig) sample(ctx context.Context) error {
 	reader, err := r.oneGateway(r.index.find)
 	if err != nil {
 		return err
 	}
 	defer reader.Close()
-	result := r.lookUp(ctx, reader, load.Plan{Rate: 2000, Duration: 3 * time.Second}, synth.MixOptions{Recent: 0.1})
+	const usual = 2000
+	result := r.lookUp(ctx, reader, load.Plan{Rate: min(cmp.Or(r.Rate, usual), usual), Duration: 3 * time.Second}, synth.MixOptions{Recent: 0.1})
 	r.report["checked"] = result.Total.Offered - result.Total.Unanswered()
 	return errors.Join(result.FirstWrong, result.FirstRefusal, result.FirstFailure)
 }
