@@ -15,8 +15,8 @@ const (
 	catalogSilence = 2 * time.Second
 	// peerSilence is how long after its last bound a node keeps lookups waiting for its peers.
 	peerSilence = time.Second
-	// minBoundGap makes lookups share requests where a round trip is shorter.
-	minBoundGap = time.Millisecond
+	// minBoundGap makes lookups share requests where a round trip is shorter. At 1 ms, they took a fifth of a core on each node.
+	minBoundGap = 4 * time.Millisecond
 )
 
 // peerBound is the state of reading without the catalog. Nothing is published unless a majority of
