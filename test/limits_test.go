@@ -42,8 +42,8 @@ func longAddrs(n int) (addrs []string) {
 	return addrs
 }
 
-// clustered returns hashes whose second hashes all start with so many zero bits.
-func (p *provider) clustered(n, bits int) (hashes []multihash.Multihash) {
+// crowding returns hashes whose second hashes all start with so many zero bits.
+func (p *provider) crowding(n, bits int) (hashes []multihash.Multihash) {
 	for len(hashes) < n {
 		hash := p.hashes(1)[0]
 		if second := seal.ContentHash(hash).Second(); binary.BigEndian.Uint32(second[:])>>(32-bits) == 0 {
@@ -177,12 +177,12 @@ func largestDenied(t *testing.T, _ *reader, c *local.Cluster) {
 func crowdedBucket(t *testing.T, r *reader, c *local.Cluster) {
 	ingest := c.URLs(auth.Ingest)[0]
 	honest, atOnce, piecemeal := newProvider(t, "honest", ingest), newProvider(t, "at once", ingest), newProvider(t, "piecemeal", ingest)
-	neighbour := honest.clustered(1, 8)
+	neighbour := honest.crowding(1, 8)
 	honest.add("c", "m", neighbour)
 	honest.publish()
-	atOnce.add("c", "m", atOnce.clustered(16_400, 8))
+	atOnce.add("c", "m", atOnce.crowding(16_400, 8))
 	for n := range 20 {
-		piecemeal.add(fmt.Sprint(n), "m", piecemeal.clustered(3, 8))
+		piecemeal.add(fmt.Sprint(n), "m", piecemeal.crowding(3, 8))
 	}
 	for _, p := range []*provider{atOnce, piecemeal} {
 		p.announce()

@@ -36,8 +36,8 @@ type past struct {
 	// shared is in many of plain's contexts, of which only the oldest offers HTTP.
 	shared, kept, removed []multihash.Multihash
 	// late was committed and never published. Today's limits would refuse it.
-	late, clustered []multihash.Multihash
-	extended        *provider
+	late, crowded []multihash.Multihash
+	extended      *provider
 }
 
 const sharedContexts = 70
@@ -46,7 +46,7 @@ func newPast(t *testing.T, format index.Format) *past {
 	named := func(name string) *provider { return seededProvider(t, fmt.Sprint("92966d8 ", format, " ", name), "") }
 	h := &past{format: format, plain: named("plain"), denied: named("denied"), wide: named("wide"), extended: named("extended")}
 	h.shared, h.kept, h.removed, h.late = h.plain.hashes(1), h.plain.hashes(100), h.plain.hashes(100), h.wide.hashes(1)
-	h.clustered, h.extended.addrs = h.wide.clustered(40, 8), longAddrs(8)
+	h.crowded, h.extended.addrs = h.wide.crowding(40, 8), longAddrs(8)
 	h.plain.add("http", httpMetadata, h.shared)
 	for n := range sharedContexts {
 		h.plain.add(fmt.Sprint("deal ", n), graphsyncMetadata, h.shared)
@@ -58,7 +58,7 @@ func newPast(t *testing.T, format index.Format) *past {
 	for n := range 2 * index.MaxClasses {
 		h.wide.add(fmt.Sprint("late ", n), privateMetadata(n), h.late)
 	}
-	h.wide.add("clustered", "m", h.clustered)
+	h.wide.add("clustered", "m", h.crowded)
 	h.wide.extend(h.wide.extension("clustered", false, h.extended, "x"))
 	return h
 }
@@ -95,7 +95,8 @@ func archivePath(format index.Format) string {
 	return filepath.Join("testdata", "92966d8", string(format)+".zip")
 }
 
-// write runs the release, and kills it with unpublished steps in its log, which no member's table has on disk. Only the first node has been fed any.
+// write runs the release, and kills it with unpublished steps in its log, which no
+// member's table has on disk. Only the first node has been fed any.
 func (h *past) write(t *testing.T) {
 	format := h.format
 	options := local.Options{Binary: *firstRelease, Dir: t.TempDir(), Nodes: 3, Format: format, BasePort: storedBasePort}
@@ -245,7 +246,7 @@ func upgradeFolder(t *testing.T, h *past, dir string) {
 	}
 	r := readerOf(t, c)
 	r.expect(h.late, late...)
-	r.expect(h.clustered, h.wide.record("clustered", "m"), h.extended.record("clustered", "x"))
+	r.expect(h.crowded, h.wide.record("clustered", "m"), h.extended.record("clustered", "x"))
 	h.goOn(t, c)
 }
 

@@ -134,8 +134,8 @@ func (x *tx) addEntries(p *provider, c *contextRecord, op *Op) *Refusal {
 	case x.generations[i] == 0:
 		x.owners[i], x.generations[i] = c, c.Generation
 		p.spread(x.runs[i], x.rules().SpreadWindow)
-		if r := x.rules(); p.Recent.clustered(x.runs[i], r) {
-			return refuse(OverLimit, "its hashes were chosen to crowd a bucket: %d second hashes lie over %d times closer together than the rest", r.ClusterKeys, r.ClusterDensity)
+		if r := x.rules(); p.Recent.crowdedBy(x.runs[i], r) {
+			return refuse(OverLimit, "its hashes were chosen to crowd a bucket: %d second hashes lie over %d times closer together than the rest", r.DenseKeys, r.DenseFactor)
 		}
 	case x.generations[i] != c.Generation:
 		return refuse(Invalid, "advertisement %s shares a run with another generation", ad.CID)

@@ -88,7 +88,8 @@ const (
 	Recent
 	// Old advertisements may be followed by forgotten ones. A walk that meets one before any that is Recent may come from an old head.
 	Old
-	// Latest is the one that the chain had reached before it was made to start again. A walk that meets it misses none of the chain's removals.
+	// Latest is the one that the chain had reached before it was made to start again.
+	// A walk that meets it misses none of the chain's removals.
 	Latest
 )
 

@@ -173,7 +173,7 @@ func (o *Order) changePolicy(x *tx) *Refusal {
 	}
 	x.set(key(policySpace, string(o.Peer)), policy)
 	for _, publisher := range concerned {
-		// What the old policy rejected gets a second hearing.
+		// What the old policy rejected is judged again.
 		if widened && x.chain(publisher).Gaps {
 			x.rewind(publisher)
 		}

@@ -81,7 +81,7 @@ func (m *milestone) code(c *coder) {
 }
 
 // note records that ad was applied at a position.
-func (p *provider) note(ad cid.Cid, at index.Position, now time.Time, published index.Position, maxHistory uint64) *Refusal {
+func (p *provider) note(ad cid.Cid, at index.Position, now time.Time, published index.Position, limit uint64) *Refusal {
 	p.Clock = p.Clock.Add(time.Microsecond)
 	if now.After(p.Clock) {
 		p.Clock = now
@@ -92,8 +92,8 @@ func (p *provider) note(ad cid.Cid, at index.Position, now time.Time, published 
 	last := p.milestoneAt(at)
 	if last.Position == at {
 		p.History = p.History[:len(p.History)-1]
-	} else if uint64(len(p.History)) >= maxHistory {
-		return refuse(Outdated, "the provider is at its limit of %d unacknowledged steps", maxHistory)
+	} else if uint64(len(p.History)) >= limit {
+		return refuse(Outdated, "the provider is at its limit of %d unacknowledged steps", limit)
 	}
 	p.History = append(p.History, milestone{at, ad, p.Clock, last.Count + 1})
 	return nil

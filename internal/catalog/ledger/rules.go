@@ -46,8 +46,8 @@ type RuleSet struct {
 	ProviderExtension, ContextExtension uint64
 	// Classes bounds those of a provider's live contexts.
 	Classes uint64
-	// ClusterKeys of a provider's keys may not lie ClusterDensity times closer together than the rest.
-	ClusterKeys, ClusterDensity uint64
+	// DenseKeys of a provider's keys may not lie DenseFactor times closer together than the rest.
+	DenseKeys, DenseFactor uint64
 
 	// RecentAds is how many of a chain's last advertisements keep their rows, whatever became of their content.
 	RecentAds uint64
@@ -77,7 +77,7 @@ func NewestRules() RuleSet {
 		History: 1024, ExtendedBytes: 4 << 20, SpreadWindow: 1 << 26,
 		Addrs: 4 << 10, ProviderExtension: 4 << 10, ContextExtension: 2 << 10, Classes: index.MaxClasses,
 		// Honest keys do this less than once in 10^21 tries.
-		ClusterKeys: 16, ClusterDensity: 64,
+		DenseKeys: 16, DenseFactor: 64,
 		RecentAds: 10_000, SweepShare: 8, SweepRows: 1024, RefreshRows: 4096, RefreshBytes: 1 << 20,
 	}
 }
@@ -87,7 +87,7 @@ func (r *RuleSet) code(c *coder) {
 	r.Quota.code(c)
 	for _, limit := range []*uint64{
 		&r.Publishers, &r.Candidates, &r.Announced, &r.NameSize, &r.History, &r.ExtendedBytes, &r.SpreadWindow,
-		&r.Addrs, &r.ProviderExtension, &r.ContextExtension, &r.Classes, &r.ClusterKeys, &r.ClusterDensity,
+		&r.Addrs, &r.ProviderExtension, &r.ContextExtension, &r.Classes, &r.DenseKeys, &r.DenseFactor,
 		&r.RecentAds, &r.SweepShare, &r.SweepRows, &r.RefreshRows, &r.RefreshBytes,
 	} {
 		number(c, limit)

@@ -170,7 +170,7 @@ func randomHashes(random *rand.Rand, n int) (hashes [][]byte) {
 	return hashes
 }
 
-func TestHonestHashesAreNoCluster(t *testing.T) {
+func TestHonestHashesAreNotDense(t *testing.T) {
 	c, random, popular := &chain{Catalog: ledgertest.New(t, index.Compact)}, rand.New(rand.NewPCG(1, 2)), name("popular").Hash()
 	for n := range 2000 {
 		if err := c.apply(ledger.Ad{ContextID: fmt.Append(nil, n), Metadata: []byte(bitswap)}, append(randomHashes(random, n%70), popular)...); err != nil {

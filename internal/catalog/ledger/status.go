@@ -35,8 +35,8 @@ const (
 	Acknowledged State = "acknowledged"
 )
 
-// promise orders the states of marks. When publishers differ, the status is the most promising.
-var promise = []State{Unknown, Rejected, Skipped, Waiting, Queued, InProgress}
+// byProgress orders the states of marks. When publishers differ, the status is the furthest along.
+var byProgress = []State{Unknown, Rejected, Skipped, Waiting, Queued, InProgress}
 
 // maxMarks bounds how many publishers' marks one status looks at.
 const maxMarks = 256
@@ -82,7 +82,7 @@ func (s *state) adStatus(ad cid.Cid, published index.Position) *AdStatus {
 		mustDecode(value, &m)
 		status := m.status(ad, s.chain(peer.ID(publisher)))
 		final := m.Kind == markInvalid && status.State == Rejected
-		if final || seen == 0 || slices.Index(promise, status.State) > slices.Index(promise, best.State) {
+		if final || seen == 0 || slices.Index(byProgress, status.State) > slices.Index(byProgress, best.State) {
 			best, status.Publisher = status, peer.ID(publisher)
 		}
 		seen++

@@ -9,10 +9,10 @@ import (
 )
 
 // Keys are hashes, so only a provider that has searched for them has many close together.
-// A lookup reads all the keys of its bucket, and such a cluster would burden every reader of it.
+// A lookup reads all the keys of its bucket, and such keys would burden every reader of it.
 
 // recentKeys holds the leading bits of a provider's last few distinct keys, oldest
-// first. With them, a cluster also shows if it comes in many small advertisements.
+// first. With them, close keys also show if they come in many small advertisements.
 type recentKeys []uint64
 
 // leadingBits is how much of a key places it. Honest keys rarely share so many, and no bucket is narrower.
@@ -22,9 +22,9 @@ func leading(run index.Run, i int) uint64 {
 	return binary.BigEndian.Uint64(run.Entry(i)) >> (64 - leadingBits)
 }
 
-// clustered reports whether run holds a cluster, or completes one with the keys before it.
-func (recent *recentKeys) clustered(run index.Run, r *RuleSet) bool {
-	size := int(r.ClusterKeys)
+// crowdedBy reports whether run has keys that lie too close together, alone or with the keys before it.
+func (recent *recentKeys) crowdedBy(run index.Run, r *RuleSet) bool {
+	size := int(r.DenseKeys)
 	if size == 0 {
 		return false
 	}
@@ -41,13 +41,13 @@ func (recent *recentKeys) clustered(run index.Run, r *RuleSet) bool {
 	return dense(len(sorted), func(i int) uint64 { return sorted[i] }, r)
 }
 
-// dense reports whether r.ClusterKeys in a row, of n rising keys, lie r.ClusterDensity times closer than they would on average.
+// dense reports whether r.DenseKeys in a row, of n rising keys, lie r.DenseFactor times closer than they would on average.
 func dense(n int, key func(int) uint64, r *RuleSet) bool {
-	size := int(r.ClusterKeys)
+	size := int(r.DenseKeys)
 	if n < size {
 		return false
 	}
-	least := math.MaxUint64 >> (64 - leadingBits) / uint64(n) * r.ClusterKeys / r.ClusterDensity
+	least := math.MaxUint64 >> (64 - leadingBits) / uint64(n) * r.DenseKeys / r.DenseFactor
 	for last := size - 1; last < n; last += size / 2 {
 		if key(last)-key(last-size+1) < least {
 			return true
