@@ -33,7 +33,7 @@ const chunkSize = 40
 
 // A provider builds a chain with go-libipni, and serves and announces it with that library's own code.
 type provider struct {
-	t      *testing.T
+	t      testing.TB
 	random *rand.ChaCha8
 	key    crypto.PrivKey
 	id     peer.ID
@@ -50,11 +50,11 @@ type provider struct {
 }
 
 // newProvider returns a provider whose key and content follow from its name and the test's.
-func newProvider(t *testing.T, name, ingest string) *provider {
+func newProvider(t testing.TB, name, ingest string) *provider {
 	return seededProvider(t, t.Name()+name, ingest)
 }
 
-func seededProvider(t *testing.T, seed, ingest string) *provider {
+func seededProvider(t testing.TB, seed, ingest string) *provider {
 	p := &provider{t: t, random: rand.NewChaCha8(sha256.Sum256([]byte(seed))), ingest: ingest, web: http.DefaultClient}
 	key, _, err := crypto.GenerateEd25519Key(p.random)
 	check(err)
