@@ -36,6 +36,9 @@ var (
 	windows = []int{10, 100, 1000}
 )
 
+// maxUnpadded bounds the costliest guesses: without padding no two sessions look alike, so each is worked out anew.
+const maxUnpadded = 1000
+
 // A Result holds percentages of sessions whose first hash was named.
 type Result struct {
 	Candidates float64   `json:"candidates"`
@@ -56,7 +59,7 @@ type Figures struct {
 	Operator float64 `json:"operator"`
 	// Relay sees the sizes of each reader's responses, and has asked for every bucket to learn its size.
 	Relay float64 `json:"relay"`
-	// Unpadded is what the relay would get without padding.
+	// Unpadded is what the relay would get without padding, in the first maxUnpadded sessions.
 	Unpadded float64 `json:"relay_unpadded"`
 	// Linked sees each reader's prefixes: an operator whose readers use no relay, or whose relay colludes.
 	Linked float64 `json:"linked"`
@@ -102,8 +105,8 @@ func (t *table) play(sessions [][]*session, sizes []responseSizes) Result {
 
 	result := Result{Candidates: math.Round(10*float64(t.stored)/float64(len(sizes))) / 10, ByTiming: map[int]float64{}}
 	for _, group := range sessions {
-		by := func(o *observer, sees func(exchange) int) float64 {
-			return percent(group, func(s *session) bool { return o.guess(s.seen(sees)) == s.hashes[0] })
+		by := func(o *observer, limit int, sees func(exchange) int) float64 {
+			return percent(group[:min(len(group), limit)], func(s *session) bool { return o.guess(s.seen(sees)) == s.hashes[0] })
 		}
 		alike := map[string][]*session{}
 		for _, s := range group {
@@ -117,9 +120,9 @@ func (t *table) play(sessions [][]*session, sizes []responseSizes) Result {
 			Lookups: len(group[0].hashes), Sessions: len(group),
 			Blind:    percent(group, func(s *session) bool { return blind == s.hashes[0] }),
 			Operator: percent(group, func(s *session) bool { return likeliest[s.exchanges[0].fingerprint] == s.hashes[0] }),
-			Relay:    by(padded, func(x exchange) int { return x.padded }),
-			Unpadded: by(unpadded, func(x exchange) int { return x.unpadded }),
-			Linked:   by(prefixes, func(x exchange) int { return int(x.bucket) }),
+			Relay:    by(padded, len(group), func(x exchange) int { return x.padded }),
+			Unpadded: by(unpadded, maxUnpadded, func(x exchange) int { return x.unpadded }),
+			Linked:   by(prefixes, len(group), func(x exchange) int { return int(x.bucket) }),
 		})
 	}
 	singles := sessions[0]

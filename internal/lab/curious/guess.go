@@ -1,6 +1,7 @@
 package curious
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -13,6 +14,7 @@ import (
 // or its size. It makes the best guess that there is, by Bayes' rule.
 type observer struct {
 	*table
+	sees func(bucket) int
 	// hashes holds the stored hashes that give each number.
 	hashes  map[int][]synth.Hash
 	guesses map[string]synth.Hash
@@ -24,7 +26,7 @@ type observer struct {
 
 func (t *table) observer(sees func(bucket) int) *observer {
 	o := &observer{
-		table: t, hashes: map[int][]synth.Hash{}, guesses: map[string]synth.Hash{},
+		table: t, sees: sees, hashes: map[int][]synth.Hash{}, guesses: map[string]synth.Hash{},
 		likelihood: make([]float64, len(t.contexts)), matches: make([]uint32, len(t.contexts)),
 	}
 	for h, b := range t.buckets {
@@ -59,18 +61,15 @@ func (o *observer) weigh(candidates []synth.Hash, later map[int]int) synth.Hash 
 			}
 		}
 	}
-	for _, number := range slices.Sorted(maps.Keys(later)) {
-		for _, h := range o.hashes[number] {
-			for _, c := range o.contextsOf(h) {
-				if o.likelihood[c] > 0 {
-					o.matches[c]++
-				}
-			}
-		}
+	// The rarest numbers come first, since they rule out the most contexts.
+	rarity := func(a, b int) int { return cmp.Or(cmp.Compare(len(o.hashes[a]), len(o.hashes[b])), cmp.Compare(a, b)) }
+	for _, number := range slices.SortedFunc(maps.Keys(later), rarity) {
+		o.countMatches(contexts, number)
 		for _, c := range contexts {
 			o.likelihood[c] *= math.Pow(float64(o.matches[c])/float64(o.entries[c].Len()), float64(later[number]))
 			o.matches[c] = 0
 		}
+		contexts = slices.DeleteFunc(contexts, func(c uint32) bool { return o.likelihood[c] == 0 })
 	}
 	best, bestWeight := synth.Absent, 0.0
 	for _, h := range candidates {
@@ -87,6 +86,31 @@ func (o *observer) weigh(candidates []synth.Hash, later map[int]int) synth.Hash 
 		o.likelihood[c] = 0
 	}
 	return best
+}
+
+// countMatches counts the hashes that give a number in each of the contexts, from whichever side is shorter.
+func (o *observer) countMatches(contexts []uint32, number int) {
+	inContexts := uint64(0)
+	for _, c := range contexts {
+		inContexts += o.entries[c].Len()
+	}
+	if inContexts > uint64(len(o.hashes[number])) {
+		for _, h := range o.hashes[number] {
+			for _, c := range o.contextsOf(h) {
+				if o.likelihood[c] > 0 {
+					o.matches[c]++
+				}
+			}
+		}
+		return
+	}
+	for _, c := range contexts {
+		for h := range each(o.entries[c]) {
+			if o.sees(o.buckets[h]) == number {
+				o.matches[c]++
+			}
+		}
+	}
 }
 
 // likeliestAmong is for an observer of prefixes that cannot tell a crowd's readers apart.

@@ -2,6 +2,7 @@ package curious
 
 import (
 	"encoding/binary"
+	"iter"
 	"math/rand/v2"
 
 	"github.com/hushdex/hushdex/internal/index"
@@ -83,9 +84,19 @@ func newTable(progress *synth.Progress, bits uint8) *table {
 
 func (t *table) eachEntry(visit func(h synth.Hash, context uint32)) {
 	for context, entries := range t.entries {
+		for h := range each(entries) {
+			visit(h, uint32(context))
+		}
+	}
+}
+
+func each(entries synth.Entries) iter.Seq[synth.Hash] {
+	return func(yield func(synth.Hash) bool) {
 		for _, r := range entries {
 			for h := r.First; h < r.End; h++ {
-				visit(h, uint32(context))
+				if !yield(h) {
+					return
+				}
 			}
 		}
 	}
