@@ -40,7 +40,7 @@ func newFakeGateway(t *testing.T) *fakeGateway {
 	g.keys, _ = ohttp.NewKeyring([32]byte{}, listed)
 	gateway := httptest.NewServer(g)
 	t.Cleanup(gateway.Close)
-	handler, err := relayserver.New([]string{gateway.URL}, relayserver.NewTransport(), nil)
+	handler, err := relayserver.New([]string{gateway.URL}, relayserver.NewTransport(nil), nil)
 	if err != nil {
 		t.Fatal(err)
 	}

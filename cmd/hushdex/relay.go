@@ -40,7 +40,7 @@ run by someone other than the index's operator. It needs no credential or disk.`
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		process.SurviveHangup()
 		metrics := prometheus.NewRegistry()
-		r, err := relay.New(*urls, relay.NewTransport(), metrics)
+		r, err := relay.New(*urls, relay.NewTransport(nil), metrics)
 		if err != nil {
 			return err
 		}

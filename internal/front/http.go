@@ -86,7 +86,8 @@ func (h *HTTPServer) Serve(l net.Listener) error {
 
 func (h *HTTPServer) serve(conn *connection) {
 	if h.secure != nil {
-		socket := &pacedSocket{Conn: conn.socket, server: h.server, conn: conn, paced: !h.server.trusts(conn.address)}
+		gathering := &gatheringSocket{Conn: conn.socket}
+		socket := &pacedSocket{Conn: gathering, server: h.server, conn: conn, paced: !h.server.trusts(conn.address)}
 		secure := tls.Server(socket, h.secure)
 		ctx, cancel := context.WithTimeout(context.Background(), readTimeout)
 		err := secure.HandshakeContext(ctx)
@@ -98,7 +99,7 @@ func (h *HTTPServer) serve(conn *connection) {
 			}
 			return
 		}
-		conn.Conn, socket.paced = secure, false // HTTP/1.1 has one request at a time, and that is paced
+		conn.Conn, socket.paced = gatheringConn{secure, gathering}, false // HTTP/1.1 has one request at a time, and that is paced
 	}
 	_ = h.http1.ServeConn(conn) // an error is the reader's, and its text can quote a request
 	h.server.connections.remove(conn.socket)

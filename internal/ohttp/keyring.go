@@ -33,7 +33,7 @@ type privateKey struct {
 func NewKeyring(secret [32]byte, listed index.OHTTPKeys) (*Keyring, error) {
 	k := &Keyring{}
 	for _, key := range listed.Accepted() {
-		private, err := kem.DeriveKeyPair(slices.Concat(secret[:], []byte{key.ID}, key.Salt[:]))
+		private, err := deriveKey(slices.Concat(secret[:], []byte{key.ID}, key.Salt[:]))
 		if err != nil {
 			return nil, err
 		}

@@ -36,8 +36,7 @@ func privacy(ctx context.Context, r *rig) (float64, error) {
 	if err != nil {
 		return 0, err
 	}
-	transport := relay.NewTransport()
-	transport.TLSClientConfig = r.index.cluster.TLSConfig()
+	transport := relay.NewTransport(r.index.cluster.TLSConfig())
 	defer transport.CloseIdleConnections()
 	result, err := curious.Run(ctx, curious.Options{
 		Progress: r.chains.Progress(), Find: r.index.find, Transport: transport, Keys: keys, Sessions: sized(r, 20_000, 5000), Log: r.Log,

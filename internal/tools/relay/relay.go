@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -30,8 +29,6 @@ const (
 	pinLifetime = 3 * time.Second
 	// requestTimeout bounds a request, from its last byte to the last byte of its response.
 	requestTimeout = 15 * time.Second
-	// dialTimeout leaves a lookup the time to try another find URL.
-	dialTimeout = time.Second
 )
 
 // A Relay is an http.Handler that answers on every path.
@@ -41,15 +38,6 @@ type Relay struct {
 	pins      ohttp.PinCache
 	admission admission
 	responses *prometheus.CounterVec
-}
-
-// NewTransport returns a pool of connections to an index, which all readers share.
-func NewTransport() *http.Transport {
-	return &http.Transport{
-		Proxy: http.ProxyFromEnvironment, DialContext: (&net.Dialer{Timeout: dialTimeout}).DialContext,
-		ForceAttemptHTTP2: true, DisableCompression: true, MaxResponseHeaderBytes: 16 << 10,
-		MaxIdleConnsPerHost: crowded, IdleConnTimeout: time.Minute, ReadBufferSize: bufferSize,
-	}
 }
 
 // New returns a relay to the index at the given find URLs.

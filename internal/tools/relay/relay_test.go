@@ -28,7 +28,7 @@ func start(t *testing.T, index http.HandlerFunc) string {
 	t.Cleanup(gateway.Close)
 	dead := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
 	t.Cleanup(dead.Close)
-	relay := httptest.NewServer(must(New([]string{dead.URL, gateway.URL}, NewTransport(), nil)))
+	relay := httptest.NewServer(must(New([]string{dead.URL, gateway.URL}, NewTransport(nil), nil)))
 	t.Cleanup(relay.Close)
 	return relay.URL
 }

@@ -1,0 +1,45 @@
+package relay
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+)
+
+const (
+	// dialTimeout leaves a lookup the time to try another find URL.
+	dialTimeout = time.Second
+	// handshakesAtOnce is for each host. A slow index leaves every connection busy, and
+	// a handshake for each request that then arrives would make it slower still.
+	handshakesAtOnce = 4
+)
+
+// NewTransport returns a pool of connections to an index, which all readers share. It
+// speaks HTTP/1.1, which costs a front less than HTTP/2. A nil config trusts the system's roots.
+func NewTransport(config *tls.Config) *http.Transport {
+	plain := &net.Dialer{Timeout: dialTimeout}
+	secure := tls.Dialer{NetDialer: plain, Config: config}
+	var turns sync.Map // a channel for each address
+	return &http.Transport{
+		Proxy: http.ProxyFromEnvironment, TLSClientConfig: config, DialContext: plain.DialContext,
+		// A request that waits here takes any connection that comes free meanwhile.
+		DialTLSContext: func(ctx context.Context, network, addr string) (net.Conn, error) {
+			ctx, cancel := context.WithTimeout(ctx, 2*dialTimeout)
+			defer cancel()
+			held, _ := turns.LoadOrStore(addr, make(chan struct{}, handshakesAtOnce))
+			turn := held.(chan struct{})
+			select {
+			case turn <- struct{}{}:
+				defer func() { <-turn }()
+				return secure.DialContext(ctx, network, addr)
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			}
+		},
+		DisableCompression: true, MaxResponseHeaderBytes: 16 << 10,
+		MaxIdleConnsPerHost: crowded, IdleConnTimeout: time.Minute, ReadBufferSize: bufferSize,
+	}
+}
