@@ -110,12 +110,7 @@ func compete(crowds ...*crowd) {
 func TestTheBusiestReadersAreRefusedFirst(t *testing.T) {
 	apart := func(i int) string { return netip.AddrFrom4([4]byte{10, 0, byte(i >> 8), byte(i)}).String() }
 	nat := func(int) string { return "192.0.2.1" }
-	reconnecting := newCrowd(100_000, nat, 500, 3)
-	for i := range reconnecting.readers {
-		reconnecting.readers[i].New = true
-	}
 	for name, c := range map[string]struct{ modest, greedy *crowd }{
-		"a neighbour that reconnects":    {newCrowd(10, nat, 30, .5), reconnecting},
 		"one greedy connection":          {newCrowd(1000, apart, 30, .5), newCrowd(1, nat, 500, 3)},
 		"many connections of an address": {newCrowd(100, apart, 30, .5), newCrowd(5000, nat, 30, 3)},
 		"all behind one address":         {newCrowd(1000, nat, 30, .5), newCrowd(128, nat, 500, 3)},

@@ -54,8 +54,6 @@ type Reader struct {
 	Address netip.Addr
 	// Connection is nil behind a proxy, whose connections are shared.
 	Connection *Account
-	// New is set until the connection has had an answer. An address's new connections count as one, or reconnecting would clear a reader's account.
-	New bool
 	// Weight is how many readers' shares one without a Connection has, if more than one.
 	Weight int
 }
@@ -77,7 +75,7 @@ type Shares struct {
 	seed maphash.Seed
 	all  Account
 	// addresses is indexed by a hash, so it holds no address and cannot grow. Two that collide share an account.
-	addresses [1 << 16]struct{ all, newConnections Account }
+	addresses [1 << 16]Account
 }
 
 // NewShares returns shares in which nobody has had any work.
@@ -93,11 +91,7 @@ type Rank struct {
 
 // Charge counts work for a reader, which must be more than none.
 func (s *Shares) Charge(r Reader, cost Cost, now time.Time) Rank {
-	accounts := &s.addresses[maphash.Comparable(s.seed, Network(r.Address).As16())%uint64(len(s.addresses))]
-	address := &accounts.all
-	if r.New {
-		r.Connection = &accounts.newConnections
-	}
+	address := &s.addresses[maphash.Comparable(s.seed, Network(r.Address).As16())%uint64(len(s.addresses))]
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	busy := Cost(1)

@@ -38,8 +38,6 @@ type connection struct {
 
 	// requests counts those under way, and used is when the last one ended, in Unix nanoseconds.
 	requests, used atomic.Int64
-	// answered is set once one has ended.
-	answered atomic.Bool
 	// answerSize is the recent size of one answer.
 	answerSize atomic.Int64
 
@@ -60,7 +58,7 @@ func newConnection(c net.Conn) *connection {
 }
 
 func (c *connection) reader() admission.Reader {
-	return admission.Reader{Address: c.address, Connection: &c.account, New: !c.answered.Load()}
+	return admission.Reader{Address: c.address, Connection: &c.account}
 }
 
 // noteAnswer moves answerSize toward one answer's size. Of two changes at once, one is enough.

@@ -207,7 +207,7 @@ func (x *exchange) answerSize() int { return int(cmp.Or(x.asker.conn.answerSize.
 func (x *exchange) admit(lookups, weight int) bool {
 	s, lone := x.server, weight == 1 && x.started == 0 // a lone lookup has been paced with its request
 	if x.started > 0 {                                 // a long request lets others go first, and so learns how many wait
-		x.batch.Arrived, x.asker.New = time.Now(), false
+		x.batch.Arrived = time.Now()
 		yield.ToNetwork()
 	}
 	work := admission.AnswerCost(lookups, weight*usualKeys, weight*x.answerSize())

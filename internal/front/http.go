@@ -161,6 +161,5 @@ func (h *HTTPServer) waited(c *connection) time.Duration {
 
 func (c *connection) endRequest() {
 	c.used.Store(time.Now().UnixNano())
-	c.answered.Store(true)
 	c.requests.Add(-1)
 }
