@@ -34,32 +34,56 @@ type Record struct {
 	MoreContexts bool
 }
 
-// An opener opens entries. It remembers opened records, because most answers
-// name the same few large contexts and opening one takes microseconds. Only identical
-// sealed bytes and secret make a hit, so a remembered record is never stale.
+// An opener opens entries. It remembers opened records, because opening one takes microseconds,
+// and most answers name the same few providers and popular contexts.
 type opener struct {
-	recent [1 << 13]atomic.Pointer[opened]
+	contexts  memo[openedContext]
+	providers memo[seal.Provider]
 }
 
-type opened struct {
-	context, provider []byte // sealed
-	secret            seal.ContextSecret
-	records           []Record
+type openedContext struct {
+	seal.Context
+	providerSecret seal.ProviderSecret
+}
+
+// A memo remembers what some sealed records opened to. Only identical
+// sealed bytes and secret make a hit, so what it returns is never stale.
+type memo[T any] [1 << 13]atomic.Pointer[remembered[T]]
+
+type remembered[T any] struct {
+	sealed, secret []byte
+	value          T
+}
+
+func (m *memo[T]) open(sealed, secret []byte, open func() (T, error)) (*T, error) {
+	var tagEnd [2]byte
+	copy(tagEnd[:], sealed[max(len(sealed)-2, 0):])
+	place := &m[int(binary.LittleEndian.Uint16(tagEnd[:]))%len(m)]
+	if known := place.Load(); known != nil && bytes.Equal(known.sealed, sealed) && subtle.ConstantTimeCompare(known.secret, secret) == 1 {
+		return &known.value, nil
+	}
+	value, err := open()
+	if err != nil {
+		return nil, err
+	}
+	both := slices.Concat(sealed, secret)
+	fresh := &remembered[T]{both[:len(sealed)], both[len(sealed):], value}
+	if len(sealed) <= maxRemembered {
+		place.Store(fresh)
+	}
+	return &fresh.value, nil
 }
 
 const (
-	// maxRemembered bounds the cost of one remembered context, and so the opener's memory.
-	maxRemembered = 8 << 10
+	// maxRemembered bounds the sealed size of one remembered record, and so the opener's memory.
+	maxRemembered = 2 << 10
+	// recordSize is about what a Record takes besides what it shares with others.
+	recordSize = 128
 	// openWeight is how many entries take as long to copy as one does to open.
 	openWeight = 8
 	// maxOpened bounds the cost of one answer. Entries share records, so a small answer can open to a vast one.
 	maxOpened = 256 << 20
 )
-
-// cost estimates the bytes that an entry takes once it is open.
-func cost(e *lookup.Entry, records []Record) int {
-	return len(e.Context) + len(e.Provider) + 128*len(records)
-}
 
 // open returns the records of the entries that have h's key, and leaves the other candidates sealed.
 func (o *opener) open(format index.Format, h seal.ContentHash, key index.Key, entries []lookup.Entry) ([]Record, error) {
@@ -76,49 +100,35 @@ func (o *opener) open(format index.Format, h seal.ContentHash, key index.Key, en
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrBadAnswer, err)
 		}
-		found, err := o.records(secret, e)
+		before := len(records)
+		records, err = o.appendRecords(records, secret, e)
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrBadAnswer, err)
 		}
 		done.Add(openWeight)
-		spent += cost(e, found)
+		spent += len(e.Context) + len(e.Provider) + recordSize*(len(records)-before)
 		if spent > maxOpened {
 			return nil, ErrTooLarge
 		}
-		for _, r := range found {
-			r.MoreContexts = e.More
-			records = append(records, r)
-		}
 	}
 	return records, nil
 }
 
-// records takes an entry whose context is long enough to hold a nonce.
-func (o *opener) records(secret seal.ContextSecret, e *lookup.Entry) ([]Record, error) {
-	slot := &o.recent[int(binary.LittleEndian.Uint16(e.Context[len(e.Context)-2:]))%len(o.recent)]
-	if known := slot.Load(); known != nil && bytes.Equal(known.context, e.Context) &&
-		bytes.Equal(known.provider, e.Provider) && subtle.ConstantTimeCompare(known.secret, secret) == 1 {
-		return known.records, nil
-	}
-	c, providerSecret, err := secret.Open(e.Context)
+// appendRecords appends an entry's own record and then those of its extended providers, as IPNI defines them.
+func (o *opener) appendRecords(records []Record, secret seal.ContextSecret, entry *lookup.Entry) ([]Record, error) {
+	c, err := o.contexts.open(entry.Context, secret, func() (openedContext, error) {
+		c, providerSecret, err := secret.Open(entry.Context)
+		return openedContext{c, providerSecret}, err
+	})
 	if err != nil {
 		return nil, err
 	}
-	p, err := providerSecret.Open(e.Provider)
+	p, err := o.providers.open(entry.Provider, c.providerSecret, func() (seal.Provider, error) { return c.providerSecret.Open(entry.Provider) })
 	if err != nil {
 		return nil, err
 	}
-	records := expand(p, c)
-	if cost(e, records) <= maxRemembered {
-		slot.Store(&opened{bytes.Clone(e.Context), bytes.Clone(e.Provider), slices.Clone(secret), records})
-	}
-	return records, nil
-}
-
-// expand returns a context's own record and then those of its extended providers, as IPNI defines them.
-func expand(p seal.Provider, c seal.Context) []Record {
-	own := Record{Provider: p.ID, Addrs: p.Addrs, ContextID: c.ID, Metadata: c.Metadata, Advertiser: p.ID}
-	records := []Record{own}
+	own := Record{Provider: p.ID, Addrs: p.Addrs, ContextID: c.ID, Metadata: c.Metadata, Advertiser: p.ID, MoreContexts: entry.More}
+	records = append(records, own)
 	extended := c.Extended
 	if !c.Override {
 		extended = slices.Concat(extended, p.Extended)
@@ -134,5 +144,5 @@ func expand(p seal.Provider, c seal.Context) []Record {
 			records = append(records, r)
 		}
 	}
-	return records
+	return records, nil
 }
