@@ -131,7 +131,7 @@ func (r *Replica) onDecline(m replication.Decline) {
 func (r *Replica) received(a *pageRequests, size int) {
 	r.metrics.copied.Add(float64(size))
 	now := r.env.Now()
-	wait := r.pacer.turn(now)
+	wait := r.pacing.pages.turn(&r.pacing.times, now)
 	a.request, a.askAt = 0, now+wait
 	if wait > 0 {
 		r.env.After(wait, r.advance)

@@ -17,26 +17,34 @@ const (
 	// node that is overloaded anyway still helps its group back to three copies.
 	minGap = 100 * time.Microsecond
 	maxGap = 16 * time.Millisecond
+
+	// maxRestFactor is the floor: a piece of background work is followed by at most this many times its length in rest.
+	maxRestFactor = 8
+	// maxRoundRest keeps ingestion above about 100,000 entries a second for each group, however much
+	// lookups suffer, and keeps a round far from the 2 s after which the node would count as lagging.
+	maxRoundRest = 250 * time.Millisecond
 )
 
-// A pacer spaces the pages that a node gives and takes, by what its lookups suffer. That
-// needs no guess at whether the processor, the disk or the network is the scarce thing.
-type pacer struct {
-	// These count lookups since the last turn.
-	lookups, slow atomic.Int64
-
-	gap, nextAt time.Duration
+// pacing makes background work yield to lookups, by what they suffer. That needs
+// no guess at whether the processor, the disk or the network is the scarce thing.
+type pacing struct {
+	times          lookupTimes
+	pages          pagePacer
+	rounds, merges restPacer
 }
 
 // A lookupTally counts the lookups that the leader has yet to be told of.
 type lookupTally struct{ lookups, slow atomic.Uint64 }
 
+// lookupTimes counts all the lookups answered, and the slow ones among them.
+type lookupTimes struct{ all, slow atomic.Int64 }
+
 // Answered tells the node how long some lookups took since they arrived.
 func (v *Reading) Answered(lookups int, took time.Duration) {
-	p := &v.replica.pacer
-	p.lookups.Add(int64(lookups))
+	t := &v.replica.pacing.times
+	t.all.Add(int64(lookups))
 	if took > slowLookup {
-		p.slow.Add(int64(lookups))
+		t.slow.Add(int64(lookups))
 	}
 	u := &v.replica.unreported
 	u.lookups.Add(uint64(lookups))
@@ -45,9 +53,41 @@ func (v *Reading) Answered(lookups int, took time.Duration) {
 	}
 }
 
+// A watch is the counts as one pacer last saw them.
+type watch struct{ all, slow int64 }
+
+// suffered reports whether too many lookups were slow since the last call.
+func (w *watch) suffered(t *lookupTimes) bool {
+	last := *w
+	*w = watch{t.all.Load(), t.slow.Load()}
+	return (w.slow-last.slow)*slowShare > w.all-last.all
+}
+
+// A restPacer puts rests between pieces of work. It backs off within three pieces, and recovers over about twenty.
+type restPacer struct {
+	watch
+	factor float64
+}
+
+// rest returns how long to wait after a piece that took so long.
+func (p *restPacer) rest(t *lookupTimes, took time.Duration) time.Duration {
+	if p.suffered(t) {
+		p.factor = min(2*p.factor+2, maxRestFactor)
+	} else {
+		p.factor = max(p.factor*0.9-0.1, 0)
+	}
+	return time.Duration(p.factor * float64(took))
+}
+
+// A pagePacer spaces the pages that a node gives and takes.
+type pagePacer struct {
+	watch
+	gap, nextAt time.Duration
+}
+
 // turn returns how long the next page has to wait.
-func (p *pacer) turn(now time.Duration) time.Duration {
-	if p.slow.Swap(0)*slowShare > p.lookups.Swap(0) {
+func (p *pagePacer) turn(t *lookupTimes, now time.Duration) time.Duration {
+	if p.suffered(t) {
 		p.gap = min(2*p.gap+time.Millisecond, maxGap)
 	} else {
 		p.gap -= p.gap / 8

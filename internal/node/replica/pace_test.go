@@ -12,7 +12,7 @@ func TestPagesAreSpacedByWhatLookupsSuffer(t *testing.T) {
 		for range 100 {
 			v.Answered(slow, 2*slowLookup)
 			v.Answered(1000-slow, slowLookup)
-			gap = v.replica.pacer.turn(now)
+			gap = v.replica.pacing.pages.turn(&v.replica.pacing.times, now)
 			now += gap
 		}
 		return gap
@@ -23,6 +23,28 @@ func TestPagesAreSpacedByWhatLookupsSuffer(t *testing.T) {
 	}{{0, minGap}, {20, maxGap}, {1000, maxGap}, {5, minGap}} {
 		if got := gapWith(step.slow); got != step.want {
 			t.Errorf("with %d slow lookups in 1,000 the gap is %v, want %v", step.slow, got, step.want)
+		}
+	}
+}
+
+func TestRestsGrowWhileLookupsSufferAndHaveAFloor(t *testing.T) {
+	const piece = 10 * time.Millisecond
+	v := Reading{replica: new(Replica)}
+	p := &v.replica.pacing
+	restAfter := func(pieces, slow int) (rest time.Duration) {
+		for range pieces {
+			v.Answered(slow, 2*slowLookup)
+			v.Answered(1000-slow, slowLookup)
+			rest = p.rounds.rest(&p.times, piece)
+		}
+		return rest
+	}
+	for _, step := range []struct {
+		pieces, slow int
+		want         time.Duration
+	}{{10, 5, 0}, {3, 20, maxRestFactor * piece}, {100, 1000, maxRestFactor * piece}, {25, 0, 0}} {
+		if got := restAfter(step.pieces, step.slow); got != step.want {
+			t.Errorf("after %d pieces with %d slow lookups in 1,000 the rest is %v, want %v", step.pieces, step.slow, got, step.want)
 		}
 	}
 }

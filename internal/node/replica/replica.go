@@ -66,7 +66,7 @@ type Replica struct {
 	prepared   prepared
 	readIndex  readIndexQueue
 	peers      peerBound
-	pacer      pacer
+	pacing     pacing
 	unreported lookupTally
 	estimator  keyEstimator
 	front      frontRole

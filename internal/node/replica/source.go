@@ -36,7 +36,7 @@ func (r *Replica) servePage(to loop.Addr, req replication.Request, read func(sto
 		r.send(to, loop.Bulk, page)
 		return err
 	}
-	r.env.After(r.pacer.turn(r.env.Now()), func() {
+	r.env.After(r.pacing.pages.turn(&r.pacing.times, r.env.Now()), func() {
 		if r.disk == d {
 			r.job(sourceQueue, serve, func(error) { d.serving-- })
 		}

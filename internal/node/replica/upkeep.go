@@ -17,6 +17,9 @@ const (
 	// quietAfter is how long after its last write a store counts as idle.
 	quietAfter = 3 * time.Second
 
+	// hurryAfter outlasts the gap that follows an advertisement of a million hashes, at 80,000 a second.
+	hurryAfter = 15 * time.Second
+
 	// maintainPoll is the wait when no merge is due.
 	maintainPoll = time.Second
 	// pacedFor spans the gap between merges. A node whose merges fail or hang for longer is merely slow.
@@ -45,13 +48,14 @@ func (d *disk) flushDue(now time.Duration) bool {
 	return d.unflushed > 0 && (d.unflushed >= flushSize || d.quiet(now) || now-d.dirtyAt >= flushAge || d.store.Pressure().Flush)
 }
 
-// maintain merges for as long as d is in use, resting as long as it works unless fetching waits for it.
+// maintain merges for as long as d is in use. Merges that fetching waits for get no rest. Those of a
+// bulk load or of a store that nothing is written to get half of the time unless lookups suffer, and others a ninth.
 func (r *Replica) maintain(d *disk) {
 	if r.disk != d {
 		return
 	}
 	start, more := r.env.Now(), false
-	idle, awaited := d.quiet(start), d.store.Pressure().Wait
+	idle, pressure := d.quiet(start), d.store.Pressure()
 	r.job(maintainQueue, func(store.View) (err error) {
 		more, err = d.store.Maintain(idle)
 		return err
@@ -60,10 +64,14 @@ func (r *Replica) maintain(d *disk) {
 			r.takeView(func() {})
 		}
 		rest := maintainPoll
-		if awaited && err == nil {
+		if pressure.Wait && err == nil {
 			rest, d.pacedUntil = 0, r.env.Now()+pacedFor
 		} else if more && err == nil {
-			rest = r.env.Now() - start
+			took := r.env.Now() - start
+			rest = max(r.pacing.merges.rest(&r.pacing.times, took), took)
+			if !pressure.Merge && r.env.Now()-d.changedAt < hurryAfter {
+				rest = maxRestFactor * took
+			}
 		}
 		r.env.After(rest, func() { r.maintain(d) })
 	})

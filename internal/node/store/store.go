@@ -60,7 +60,7 @@ type Store interface {
 	// which is 0 at the end of each pass.
 	Scrub() (bytes int64, err error)
 	Stats() Stats
-	// Pressure tells what the twins that Dedup let through call for. It is cheap.
+	// Pressure tells what a bulk load, or the twins that Dedup let through, call for. It is cheap.
 	Pressure() Pressure
 	// Close releases the store without flushing it. All views must have been released.
 	Close() error
@@ -147,10 +147,12 @@ type Buffer struct {
 	Work    any
 }
 
-// Pressure is what a store's caller must do to keep a flood of repeats from filling the disk.
+// Pressure is what a store's caller must do to keep a flood from filling the disk.
 type Pressure struct {
 	// Flush asks for one soon: merges drop only the twins that are in files.
 	Flush bool
+	// Merge asks that merging keep up, since twins or a bulk load are coming in. Other merges only tidy, and can wait.
+	Merge bool
 	// Wait asks that nothing more be deduped. Calls of Maintain that succeed end it.
 	Wait bool
 }

@@ -65,6 +65,7 @@ func (s *fileStore) Pressure() store.Pressure {
 	unsaved, piece := s.probing.unsaved.Load(), int64(s.piece)
 	return store.Pressure{
 		Flush: unsaved > piece && unsaved > s.Stats().DiskBytes/unsavedShare,
+		Merge: s.probing.backlog.Load() > 0 || s.inflow.Load() >= loadingInflow,
 		Wait:  s.probing.backlog.Load() > piece*twinCost,
 	}
 }
