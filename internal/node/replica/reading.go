@@ -138,7 +138,7 @@ func (v *Reading) Sparse() bool { return v.at.sparse }
 // Map returns the shard map at the reading's position, or nil.
 func (v *Reading) Map() *index.Map { return v.at.Map }
 
-// Scan puts the visible entries in r into buf.Matches, as store.View.Scan does.
+// Scan puts the visible entries in r into buf.Matches, as store.View.Scan does. Any filter in buf must be from Records.Filter.
 // It returns ErrNotHeld, ErrInDoubt, ErrUnavailable, or an error of this node's disk.
 func (v *Reading) Scan(r index.Range, limit store.Limit, buf *store.Buffer) (more bool, err error) {
 	if !v.at.Held.Covers(r.Span()) {

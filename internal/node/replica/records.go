@@ -72,8 +72,38 @@ func (v *Records) Pending(g index.Generation, p index.ProviderNumber) bool {
 	return slices.ContainsFunc(v.at.pending, func(pc *pendingChanges) bool { return pc.touchRecords(g, p) })
 }
 
+// Filter makes f pass only entries whose records are both in held, and are the same at its mark,
+// at this version and through every pending change. The node must know that mark, unless held is zero.
+func (v *Records) Filter(f *store.Filter, held *lookup.Held) {
+	last := v.at.view.LastProvider()
+	if len(held.Ranges()) == 0 || last-min(held.Providers, last) > store.MaxStopped {
+		f.Reset(0, 0)
+		return
+	}
+	f.Reset(held.Contexts[0].First, held.Contexts[0].End)
+	for n := last; n > held.Providers; n-- {
+		f.StopProvider(n)
+	}
+	for _, pc := range v.at.pending {
+		stored, _ := slices.BinarySearch(pc.generations, v.at.records.newest+1)
+		if stored+len(pc.providers) > store.MaxStopped {
+			f.Reset(0, 0)
+			return
+		}
+		for _, g := range pc.generations[:stored] {
+			f.StopGeneration(g)
+		}
+		for _, n := range pc.providers {
+			f.StopProvider(n)
+		}
+	}
+	v.at.view.StopChanged(f, held.Mark.Position)
+}
+
 // Describe is store.View.Describe.
-func (v *Records) Describe(matches []store.Match) (allLive bool) { return v.at.view.Describe(matches) }
+func (v *Records) Describe(matches []store.Match, f *store.Filter) (allLive bool) {
+	return v.at.view.Describe(matches, f)
+}
 
 // Read is store.View.ReadContexts.
 func (v *Records) Read(matches []store.Match, wanted func(*store.Match) bool, limit int, buf *store.Buffer) (size int, err error) {

@@ -2,6 +2,7 @@ package scan
 
 import (
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/node/replica"
 	"github.com/hushdex/hushdex/internal/node/store"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
@@ -40,16 +41,20 @@ func mayNeedCut(matches []store.Match) bool {
 	if len(matches) > lookup.MaxContexts {
 		return true
 	}
-	size := 0
 	for i := range matches {
-		size += int(matches[i].ContextSize)
+		if matches[i].ContextSize > store.SmallRecord {
+			return true
+		}
 	}
-	return size > lookup.MaxContextsSize
+	return false
 }
+
+// So many small records are within the limit of size.
+const _ uint = lookup.MaxContextsSize - lookup.MaxContexts*store.SmallRecord
 
 // cut leaves out, for each key and provider, the contexts that are past the limits
 // and have a newer one of their class. It fills s.more. Naming has no part in it.
-func (s *Scanner) cut() {
+func (s *Scanner) cut(records *replica.Records) {
 	all, kept := s.buf.Matches, s.buf.Matches[:0]
 	for len(all) > 0 {
 		n := 1
@@ -59,6 +64,7 @@ func (s *Scanner) cut() {
 		matches := all[:n]
 		tallied := n > 1 && mayNeedCut(matches)
 		if tallied {
+			records.Describe(matches, nil) // for those that passed the filter
 			matches = s.cutKey(matches)
 		}
 		for i := range matches {

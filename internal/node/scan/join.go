@@ -65,14 +65,16 @@ func (s *Scanner) join(own *replica.Records, bucket lookup.Bucket, held *lookup.
 		}
 	}
 	s.buf.Matches = named
-	if !own.Describe(named) {
-		return ErrMissingRecord
-	}
 	n := &s.naming
 	n.reset(own, held)
+	if !own.Describe(named, &n.filter) {
+		return ErrMissingRecord
+	}
 	ahead := n.held.Mark.Position > own.Position()
 	for i := 0; ahead && i < len(named); i++ {
-		markPending(own, &named[i])
+		if named[i].Provider != 0 { // else it has passed the filter
+			markPending(own, &named[i])
+		}
 	}
 	if err := s.readWhole(own, named, sizeWithin(budget)); err != nil {
 		return err

@@ -50,6 +50,8 @@ func (s *Scanner) Append(dst []byte, v *replica.Reading, q lookup.Query, held *l
 	if budget == MaxBudget { // so that denying a provider cures any bucket that it has crowded
 		limit = store.Limit{Matches: budget, Skipped: math.MaxInt}
 	}
+	s.naming.reset(v.Records(), held)
+	s.buf.Filter = &s.naming.filter
 	more, err := v.Scan(q.Range(), limit, &s.buf)
 	s.cost = len(s.buf.Matches) + s.buf.Skipped
 	if err != nil {
@@ -60,9 +62,8 @@ func (s *Scanner) Append(dst []byte, v *replica.Reading, q lookup.Query, held *l
 	}
 	s.more = s.more[:0]
 	if !q.All && mayNeedCut(s.buf.Matches) {
-		s.cut()
+		s.cut(v.Records())
 	}
-	s.naming.reset(v.Records(), held)
 	s.writer.Begin(dst, int(q.Bits))
 	err = s.write(v.Records(), sizeWithin(budget))
 	s.cost = max(s.cost, s.writer.Len()/BytesPerEntry)
@@ -138,6 +139,11 @@ func sealedProvider(records *replica.Records, n index.ProviderNumber) []byte {
 // A naming decides which records an asker already has.
 type naming struct {
 	held lookup.Held // zero unless the records can be compared with it
+	// filter passes most entries whose records are both named.
+	filter store.Filter
+	// records and asked are what the rest was made from. A batch of queries shares them.
+	records *replica.Records
+	asked   lookup.Held
 	// wholeContext is a method value, which is made once because making it allocates.
 	wholeContext func(*store.Match) bool
 }
@@ -146,11 +152,14 @@ func (n *naming) reset(records *replica.Records, held *lookup.Held) {
 	if n.wholeContext == nil {
 		n.wholeContext = func(m *store.Match) bool { return !n.context(m) }
 	}
+	if n.records == records && n.asked == *held {
+		return
+	}
+	n.records, n.asked, n.held = records, *held, lookup.Held{}
 	if records.Knows(held.Mark) {
 		n.held = *held
-	} else {
-		n.held = lookup.Held{}
 	}
+	records.Filter(&n.filter, &n.held)
 }
 
 func (n *naming) context(m *store.Match) bool {

@@ -229,6 +229,11 @@ func TestTheCutKeepsEveryProviderAndClass(t *testing.T) {
 	if http, lone := count(entries, "http"), count(entries, "lone"); http != 6 || lone != 2 || len(entries) != 6*lookup.MaxContexts+5+2 {
 		t.Errorf("%d entries, of which %d offer HTTP and %d are the small provider's", len(entries), http, lone)
 	}
+	if named := answer(t, n, everything, heldBy(n)); !slices.EqualFunc(named, entries, func(a, b lookup.Entry) bool {
+		return a.Context == nil && bytes.Equal(a.Value, b.Value) && a.More == b.More
+	}) {
+		t.Errorf("a holder of the records gets %d entries, which are not the same", len(named))
+	}
 	if all := answer(t, n, lookup.Query{All: true}, lookup.Held{}); len(all) != 6*each+2 {
 		t.Errorf("all contexts are %d", len(all))
 	}

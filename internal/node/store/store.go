@@ -75,8 +75,10 @@ type View interface {
 	// early, at the end of a key, once it has reached the limit, and then reports whether r may hold more.
 	Scan(r index.Range, limit Limit, buf *Buffer) (more bool, err error)
 	// Describe sets what Scan tells of each match's records, given its Generation.
-	// It reports whether all those generations are live.
-	Describe(matches []Match) (allLive bool)
+	// It reports whether all those generations are live. The filter, which may be nil, is as in a Buffer.
+	Describe(matches []Match, f *Filter) (allLive bool)
+	// StopChanged keeps f from passing the entries of hidden providers, and those with a record that was replaced past a position.
+	StopChanged(f *Filter, since index.Position)
 	// ReadContexts sets Context in the matches that wanted picks, whose generations must be live.
 	// It returns about the size of the distinct records, and stops once that is past limit.
 	// The records last until buf's next ReadContexts.
@@ -136,6 +138,9 @@ type Limit struct {
 
 // A Buffer is reusable memory for scans. Matches are valid until its next Scan or the view's Release.
 type Buffer struct {
+	// Filter may be set by the caller, and must have been through StopChanged. A match that passes it has
+	// only its Key, Generation and Value, and all else zero, which spares the scan a look at its locator.
+	Filter  *Filter
 	Matches []Match
 	// Skipped counts the entries that the scan passed, and Hidden lists the hidden providers among them.
 	Skipped int

@@ -81,6 +81,7 @@ func (a *applier) change(c *index.Change) error {
 		p.Sealed = slices.Clone(p.Sealed)
 		a.providers.set(a.edit, p.Number, providerRecord{p, a.position})
 		a.providerHistory.add(a.position, p.Number)
+		a.setHidden(p.Number, p.Hidden)
 		a.lastProvider = max(a.lastProvider, p.Number)
 	}
 	for i := range c.Contexts {
@@ -122,6 +123,7 @@ func (a *applier) put(c *index.Context) error {
 	var l locator
 	a.records, l = appendRecord(a.records, c, a.position)
 	a.contexts.set(a.edit, c.Generation, l)
+	a.tags.set(a.edit, c.Generation, l.tag())
 	a.touched = append(a.touched, c.Generation)
 	return nil
 }
@@ -131,6 +133,7 @@ func (a *applier) remove(generations []index.Generation) {
 		if a.contexts.delete(a.edit, g) {
 			a.touched = append(a.touched, g)
 			a.contextHistory.add(a.position, g)
+			a.tags.set(a.edit, g, 0)
 			a.removals++
 		}
 	}
@@ -142,6 +145,7 @@ func (a *applier) removeProvider(n index.ProviderNumber) {
 		return
 	}
 	a.providerHistory.add(a.position, n)
+	a.setHidden(n, false)
 	var owned []index.Generation
 	for g, l := range a.contexts.from(0) {
 		if l.provider == n {

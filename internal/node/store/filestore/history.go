@@ -30,16 +30,24 @@ func (h *history[N]) add(at index.Position, n N) {
 	h.changes = append(h.changes, recordChange[N]{at, n})
 }
 
+func (h *history[N]) past(p index.Position) []recordChange[N] {
+	return h.changes[sort.Search(len(h.changes), func(i int) bool { return h.changes[i].position > p }):]
+}
+
 func (h *history[N]) since(p index.Position) (list []N) {
-	for _, c := range h.changes[sort.Search(len(h.changes), func(i int) bool { return h.changes[i].position > p }):] {
+	for _, c := range h.past(p) {
 		list = append(list, c.number)
 	}
 	slices.Sort(list)
 	return slices.Compact(list)
 }
 
+func (s *summary) remembers(since index.Position) bool {
+	return since >= max(s.contextHistory.complete, s.providerHistory.complete)
+}
+
 func (s *summary) Changed(since index.Position) (contexts []index.Generation, providers []index.ProviderNumber, known bool) {
-	if since < max(s.contextHistory.complete, s.providerHistory.complete) {
+	if !s.remembers(since) {
 		return nil, nil, false
 	}
 	return s.contextHistory.since(since), s.providerHistory.since(since), true

@@ -28,6 +28,8 @@ type summary struct {
 	state     store.State
 	providers radix[index.ProviderNumber, providerRecord]
 	contexts  contextTable
+	tags      tagTable
+	hidden    []index.ProviderNumber // in order
 	// removals counts the generations removed since Open.
 	removals uint64
 	// lastProvider is at or past the number of every provider.
@@ -218,6 +220,7 @@ func (s *fileStore) load(m *manifest) (_ *layout, err error) {
 	for _, p := range m.providers {
 		l.providers.set(e, p.Number, providerRecord{Provider: p})
 		l.lastProvider = p.Number
+		l.setHidden(p.Number, p.Hidden)
 	}
 	for i, infos := range m.parts {
 		var parts []part
@@ -248,6 +251,7 @@ func (s *fileStore) load(m *manifest) (_ *layout, err error) {
 		for _, record := range list {
 			record.place, p.deadBytes = place, p.deadBytes-record.size
 			l.contexts.set(e, record.generation, record.locator)
+			l.tags.set(e, record.generation, record.tag())
 		}
 		l.records[place] = p
 	}

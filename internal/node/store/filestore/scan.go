@@ -69,7 +69,7 @@ func (v *view) match(b *batch, limit int, buf *store.Buffer) (more bool) {
 		for i := range rows {
 			generations[i] = rows[i].generation()
 		}
-		dead := v.contexts.getAll(generations[:len(rows)], &locators)
+		passed, dead := v.locate(generations[:len(rows)], buf.Filter, &locators)
 		n := len(buf.Matches)
 		matches, _ := extend(buf.Matches, len(rows))
 		for i := range rows {
@@ -78,7 +78,9 @@ func (v *view) match(b *batch, limit int, buf *store.Buffer) (more bool) {
 				buf.Skipped++
 				continue
 			}
-			if hidden := v.describe(m, &locators[i]); hidden {
+			if passed>>i&1 != 0 {
+				undescribe(m)
+			} else if hidden := v.describe(m, &locators[i]); hidden {
 				buf.Skipped++
 				if !slices.Contains(buf.Hidden, m.Provider) {
 					buf.Hidden = append(buf.Hidden, m.Provider)
@@ -98,25 +100,64 @@ func (v *view) match(b *batch, limit int, buf *store.Buffer) (more bool) {
 	return more
 }
 
+// locate returns a bit for each of up to a window of generations that passes f,
+// and one for each that is dead. It sets the locators of the others.
+func (v *view) locate(generations []index.Generation, f *store.Filter, locators *[window]locator) (passed, dead uint64) {
+	if f == nil || f.End == 0 {
+		return 0, v.contexts.getAll(generations, locators)
+	}
+	var tags [window]store.Tag
+	for i, g := range generations { // in a loop of their own, the misses overlap
+		tags[i%window] = v.tags.get(g)
+	}
+	var rest [window]index.Generation
+	var places [window]uint8
+	n := 0
+	for i, g := range generations {
+		if !f.Passes(g, tags[i%window]) {
+			rest[n], places[n] = g, uint8(i)
+			n++
+		}
+	}
+	passed = 1<<len(generations) - 1
+	if n == 0 {
+		return passed, 0
+	}
+	missing := v.contexts.getAll(rest[:n], locators)
+	for j, i := range slices.Backward(places[:n]) { // backward, since each moves to a later place
+		locators[i], passed, dead = locators[j], passed&^(1<<i), dead|(missing>>j&1)<<i
+	}
+	return passed, dead
+}
+
+func undescribe(m *store.Match) {
+	m.Provider, m.Class, m.ContextSize, m.ContextChanged, m.ProviderChanged = 0, 0, 0, 0, 0
+}
+
 func (v *view) describe(m *store.Match, l *locator) (hidden bool) {
 	p := v.providers.get(l.provider)
-	m.Provider, m.Class, m.ContextSize = l.provider, l.class, l.size-checksumSize-uint32(l.aliasSize)
+	m.Provider, m.Class, m.ContextSize = l.provider, l.class, l.sealedSize()
 	m.ContextChanged, m.ProviderChanged = l.changed, p.changed
 	return p.Hidden
 }
 
-func (v *view) Describe(matches []store.Match) (allLive bool) {
+func (v *view) Describe(matches []store.Match, f *store.Filter) (allLive bool) {
 	for some := range slices.Chunk(matches, window) {
 		var generations [window]index.Generation
 		var locators [window]locator
 		for i := range some {
 			generations[i] = some[i].Generation
 		}
-		if v.contexts.getAll(generations[:len(some)], &locators) != 0 {
+		passed, dead := v.locate(generations[:len(some)], f, &locators)
+		if dead != 0 {
 			return false
 		}
 		for i := range some {
-			v.describe(&some[i], &locators[i])
+			if passed>>i&1 != 0 {
+				undescribe(&some[i])
+			} else {
+				v.describe(&some[i], &locators[i])
+			}
 		}
 	}
 	return true
