@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// enoughCores is the smallest machine on which the scenarios must keep their limits.
-	enoughCores = 2
+	// enoughCores is twice what the default load takes on twelve nodes, so a backlog drains as fast as it grew.
+	enoughCores = 4
 	// maxStretch is how many times slower than real time a clock may run.
 	maxStretch = 10
 	clockTick  = 500 * time.Millisecond

@@ -14,8 +14,8 @@ func TestOnlyAStarvedClusterGetsMoreTime(t *testing.T) {
 		others, want float64
 	}{
 		{2, 0, 1}, {2, 0.4, 1}, {1, 0.2, 1}, // a machine of its own, however busy
-		{32, 30, 1}, {8, 5, 1}, // a shared one with two cores to spare
-		{8, 7, 0.5}, {2, 1.5, 0.25}, {1, 0.5, 0.5},
+		{32, 28, 1}, {8, 3, 1}, // a shared one with four cores to spare
+		{8, 6, 0.5}, {2, 1.5, 0.25}, {1, 0.5, 0.5},
 		{8, 8, 1.0 / maxStretch},
 	} {
 		if got := pace(c.cores, c.others); got != c.want {
