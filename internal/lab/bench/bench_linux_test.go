@@ -17,7 +17,7 @@ func TestMain(m *testing.M) { localtest.Main(m) }
 // One small cluster is loaded, refuses to be measured loading again, and is then reopened and read.
 func TestBenchmarksShareAFolder(t *testing.T) {
 	o := Options{
-		Quick: true, Hashes: 5000, Contexts: 500, Plain: true, Format: index.IPNI, Rate: 100, Duration: time.Second, Idle: true,
+		Quick: true, Hashes: 5000, Contexts: 500, Plain: true, Format: index.IPNI, Rate: 100, Gateways: 2, Apps: 10, RecordsMiB: 1, Nodes: 3, Ads: 60, Duration: time.Second, Idle: true,
 		Dir: t.TempDir(), Binary: localtest.Binary(t), Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	}
 	run := func(name string) (Report, error) {
@@ -43,5 +43,19 @@ func TestBenchmarksShareAFolder(t *testing.T) {
 	}
 	if got := report["lookups"].(*load.Result).Total; got.Timely+got.Slow != 100 || report["faults"] != nil {
 		t.Errorf("want 100 right answers: %v", report)
+	}
+
+	// A chain cannot be walked faster than one round trip for each advertisement.
+	report, err = run("far-chain")
+	if value, _ := report["value"].(float64); err != nil || value < 1 || report["faults"] != nil {
+		t.Errorf("want at least a round trip an advertisement, and no fault: %v, %v", report, err)
+	}
+
+	report, err = run("lookup-relayed")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := report["lookups"].(*load.Result).Total; got.Timely+got.Slow != 100 || report["faults"] != nil {
+		t.Errorf("want 100 right answers through the relay: %v", report)
 	}
 }

@@ -40,3 +40,18 @@ func TestShortSchedule(t *testing.T) {
 		t.Fatalf("the history must hold right answers and refusals: %+v, %v", review, err)
 	}
 }
+
+func TestThroughFrontsWithRecordsAndFiveMembers(t *testing.T) {
+	o := Options{
+		Binary: localtest.Binary(t), Dir: t.TempDir(), Seed: 1, Nodes: 3, Members: 5, Fronts: 2, Records: true, Format: index.DefaultFormat,
+		Hashes: 20_000, IngestRate: 500, LookupRate: 200, Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
+	}
+	var err error
+	o.Schedule, err = o.Named("isolate-front", "kill-two-members", "wipe-front")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if report, err := Run(t.Context(), o); err != nil || len(report.Scenarios) != len(o.Schedule) {
+		t.Fatalf("%+v: %v", report, err)
+	}
+}
