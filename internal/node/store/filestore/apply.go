@@ -198,7 +198,7 @@ func (s *fileStore) saveRecords(from *snapshot, l *layout) error {
 	if err != nil {
 		return err
 	}
-	place, err := l.admit(f, written, s.recordMemory)
+	place, err := l.admit(f)
 	if err != nil {
 		s.discard(&f.file)
 		return err

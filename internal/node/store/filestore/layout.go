@@ -244,7 +244,7 @@ func (s *fileStore) load(m *manifest) (_ *layout, err error) {
 		opened = append(opened, &f.file)
 		p := recordPart{f, info.dead, f.body}
 		list = p.living(list)
-		place, err := l.admit(f, list, s.recordMemory)
+		place, err := l.admit(f)
 		if err != nil {
 			return nil, err
 		}

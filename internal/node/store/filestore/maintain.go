@@ -48,6 +48,9 @@ func (s *fileStore) maintain(rules policy) (worked bool, err error) {
 			return false, p.explain(errDamaged, p.live)
 		}
 	}
+	if worked, err := s.cacheRecords(v.disk); worked || err != nil {
+		return worked, err
+	}
 	if places := planRecords(v.disk, rules, s.piece); places != nil {
 		return true, s.mergeRecords(v.disk, places)
 	}
@@ -130,7 +133,7 @@ func (s *fileStore) mergeRecords(from *layout, places []uint16) error {
 		}
 		l.records[place] = recordPart{}
 	}
-	place, err := l.admit(f, written, s.recordMemory)
+	place, err := l.admit(f)
 	if err != nil {
 		s.discard(&f.file)
 		return err

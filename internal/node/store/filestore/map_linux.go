@@ -29,3 +29,11 @@ func resident(mapped []byte, offset uint32) bool {
 	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(page)), 1, uintptr(unsafe.Pointer(&state)))
 	return errno == 0 && state&1 == 1
 }
+
+// useHugePages asks for the memory of b to be mapped in large pages, which spares random reads most of their page walks.
+func useHugePages(b []byte) {
+	skip := int(-uintptr(unsafe.Pointer(unsafe.SliceData(b))) % hugePage)
+	if size := (len(b) - skip) / hugePage * hugePage; size > 0 {
+		_ = unix.Madvise(b[skip:skip+size], unix.MADV_COLLAPSE) // only a hint, which kernels before 6.1 refuse
+	}
+}

@@ -7,3 +7,5 @@ package filestore
 func mapFile(uintptr, int) ([]byte, error) { return nil, nil }
 func unmap([]byte) error                   { return nil }
 func resident([]byte, uint32) bool         { return false }
+
+func useHugePages([]byte) {}

@@ -1,6 +1,7 @@
 package filestore
 
 import (
+	"math"
 	"runtime/debug"
 	"slices"
 
@@ -104,18 +105,28 @@ func (s *segment) prefetch(ranges []keyRange) (sum uint64) {
 	return sum
 }
 
-// prefetchRecords starts to fetch up to a window of records.
+// prefetchRecords starts to fetch up to a window of records, and counts those that are not kept in memory.
 //
 //go:noinline
 func (v *view) prefetchRecords(locators []locator) (sum byte) {
 	var records [window][]byte
 	for i := range locators {
-		if l := &locators[i]; l.place != unsaved {
-			if f := v.disk.records[l.place].recordFile; f.memory != nil {
-				records[i] = l.in(f.memory)
-			} else if f.useMapping(l.offset) {
-				records[i] = l.in(f.mapped)
-			}
+		l := &locators[i]
+		if l.place == unsaved {
+			continue
+		}
+		f := v.disk.records[l.place].recordFile
+		if body := f.cached(); body != nil {
+			records[i] = l.in(body)
+			continue
+		}
+		if f.reads.Load() < math.MaxUint16 { // enough to be cached; more would only make cores contend
+			f.reads.Add(1)
+		}
+		if f.useMapping(l.offset) {
+			records[i] = l.in(f.mapped)
+		} else {
+			_ = f.handle.Prefetch(int64(l.offset), int64(l.size))
 		}
 	}
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))

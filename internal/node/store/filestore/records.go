@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/codec"
@@ -51,7 +52,9 @@ func (l *locator) sealed(record []byte) []byte {
 type recordFile struct {
 	file
 	// memory is the verified body, if it is kept. Then lookups neither copy nor verify its records.
-	memory []byte
+	memory atomic.Pointer[[]byte]
+	// reads counts the records that lookups have read while it was not.
+	reads atomic.Int64
 }
 
 // A recordPart is a record file and what is known of its records' fate.
@@ -158,19 +161,8 @@ func (d *folder) writeRecords(list []listing, record func(*locator) []byte, cach
 	return d.openRecords(info, unsaved, cache)
 }
 
-// admit gives a new file a place in l, and keeps its live records in memory if they fit the budget.
-func (l *layout) admit(f *recordFile, live []listing, budget int) (place uint16, err error) {
-	for _, p := range l.records {
-		if p.recordFile != nil {
-			budget -= len(p.memory)
-		}
-	}
-	if int(f.body) <= budget {
-		f.memory, err = f.readBody(live)
-		if err != nil {
-			return 0, err
-		}
-	}
+// admit gives a new file a place in l.
+func (l *layout) admit(f *recordFile) (place uint16, err error) {
 	free := 1 + slices.IndexFunc(l.records[1:], func(p recordPart) bool { return p.recordFile == nil })
 	if free == unsaved {
 		free = len(l.records)

@@ -30,13 +30,17 @@ type sizes struct {
 	unsavedLimit int
 	// recordMemory is how much of the record files is kept in memory.
 	recordMemory int
+	// cacheAfterReads is how many of a file's records lookups must have read before it is.
+	cacheAfterReads int
 	// filterWords is the size of a filter, in words of 8 bytes.
 	filterWords int
 	// quickMerge is the most rows that an Apply merges in memory: about a millisecond.
 	quickMerge int
 }
 
-var defaultSizes = sizes{piece: 8 << 20, unsavedLimit: 192 << 20, recordMemory: 32 << 20, filterWords: 1 << 20, quickMerge: 32 << 10}
+var defaultSizes = sizes{
+	piece: 8 << 20, unsavedLimit: 192 << 20, recordMemory: 160 << 20, cacheAfterReads: 256, filterWords: 1 << 20, quickMerge: 32 << 10,
+}
 
 type fileStore struct {
 	folder

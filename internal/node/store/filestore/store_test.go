@@ -314,3 +314,24 @@ func TestPressureBoundsAColdFloodOfRepeats(t *testing.T) {
 		t.Errorf("%d repeats were let through, and grew the store from %d to %d bytes", passed, settled, peak)
 	}
 }
+
+func TestRecordsAreCachedOnlyOnceLookupsReadThem(t *testing.T) {
+	s, _ := metered(t, defaultSizes)
+	u := uniform(1, 1000)
+	must(t, s.Apply(u))
+	model, key := storetest.Model{}.After(u), u.Changes[0].Runs[0].Key(0)
+	cachedAfter := func(lookups int) bool {
+		storetest.Settle(t, s)
+		v := s.View()
+		defer v.Release()
+		for range lookups {
+			must(t, model.CheckScan(v, index.Exact(key), 1))
+		}
+		storetest.Settle(t, s)
+		must(t, model.Check(v))
+		return v.(*view).disk.records[1].cached() != nil
+	}
+	if cachedAfter(1) || !cachedAfter(defaultSizes.cacheAfterReads) {
+		t.Error("the file is cached too soon, or not at all")
+	}
+}

@@ -90,8 +90,8 @@ func (v *view) record(g index.Generation, l *locator, scratch *[]byte) (record [
 		return l.in(v.records), nil
 	}
 	f := v.disk.records[l.place].recordFile
-	if f.memory != nil {
-		return l.in(f.memory), nil
+	if body := f.cached(); body != nil {
+		return l.in(body), nil
 	}
 	*scratch, record = extend(*scratch, int(l.size))
 	if err = f.read(record, l.offset); err == nil && !checksumMatches(uint64(g), record) {
