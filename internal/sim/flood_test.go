@@ -62,35 +62,3 @@ func TestAFloodedNodeIsWaitedForWhileItsMergesWork(t *testing.T) {
 		c.awaitRecovery()
 	})
 }
-
-func TestIngestionYieldsToSlowLookupsAndNeverStalls(t *testing.T) {
-	world.ForSeeds(t, 3, func(t *testing.T, w *world.World) {
-		s := randomShape(w)
-		s.Reshaping, s.Policing, s.Sluggish = false, false, time.Millisecond
-		c := newCluster(t, w, s)
-		c.await("the first answer", func() bool { return c.status.Map != nil && c.allReady() })
-		w.Run(5 * time.Second)
-		c.repeat(20*time.Millisecond, func() { c.providers[0].advertise(w) })
-		slow := c.nodes[0]
-		slow.Healthy = 30 * time.Millisecond
-		publications := func(lookupTime time.Duration) (n int) {
-			for end := w.Now() + 5*time.Second; w.Now() < end; {
-				before := c.published()
-				w.Run(10 * time.Millisecond)
-				reading, err := slow.Program().(node).Begin()
-				if err != nil {
-					t.Fatalf("at %v the node has lost its lease: %v", w.Now(), err)
-				}
-				reading.Answered(100, lookupTime)
-				reading.Release()
-				if c.published() > before {
-					n++
-				}
-			}
-			return n
-		}
-		if free, yielding := publications(time.Millisecond), publications(time.Second); yielding >= free || yielding < 5 {
-			t.Errorf("%d publications in 5 s while lookups are quick, and %d while they are slow", free, yielding)
-		}
-	})
-}

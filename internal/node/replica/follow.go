@@ -46,8 +46,6 @@ type following struct {
 	// refetchAt is when the next fetch may be sent. unanswered counts those sent since the last reply.
 	refetchAt  time.Duration
 	unanswered int
-	// roundWork is the time that the slices of this round have taken so far. The next round waits for restUntil.
-	roundWork, restUntil time.Duration
 	// trimmed counts the Trimmed replies since the last feed.
 	trimmed int
 	// pacedUntil is pacedFor past the last merge that fetching had to wait for.
@@ -96,9 +94,6 @@ func (r *Replica) fetch() {
 		return
 	}
 	if d.store.Pressure().Wait { // rounds slow to the pace of the merges; each merge that ends calls fetch again
-		return
-	}
-	if now < d.restUntil && d.durable.Position >= r.published { // a node that is behind cannot answer, so it does not rest
 		return
 	}
 	if d.unanswered > 0 {
@@ -151,7 +146,6 @@ func (r *Replica) onFeed(feed replication.Feed) {
 			return
 		}
 		d.writeTimes.add(began, r.env.Now())
-		d.roundWork += r.env.Now() - began
 		r.onLogged(kept, at)
 	})
 }
@@ -169,19 +163,6 @@ func (r *Replica) onLogged(s slice, at wal.Location) {
 	r.show()
 	if s.endsRound {
 		r.report(replication.RequestNothing)
-		r.restAfterRound()
-	}
-}
-
-// restAfterRound puts off the next round while lookups suffer. Publication waits for
-// every node with a lease, so this also slows the catalog, the workers and any replay.
-func (r *Replica) restAfterRound() {
-	d := r.disk
-	rest := min(r.pacing.rounds.rest(&r.pacing.times, d.roundWork), maxRoundRest)
-	d.roundWork, d.restUntil = 0, r.env.Now()+rest
-	if rest > 0 {
-		r.metrics.rested.Add(rest.Seconds())
-		r.env.After(rest, r.advance)
 	}
 }
 

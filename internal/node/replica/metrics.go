@@ -6,7 +6,7 @@ import (
 )
 
 type metrics struct {
-	repeats, readIndexRequests, boundRequests, corruptions, scrubbed, copied, rested        prometheus.Counter
+	repeats, readIndexRequests, boundRequests, corruptions, scrubbed, copied                prometheus.Counter
 	leased, fromPeers, group, position, behind, missing, entries, contexts, bytes, troubled prometheus.Gauge
 }
 
@@ -25,7 +25,6 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		corruptions:       counter("corruptions_total", "Checksum failures that started a repair."),
 		scrubbed:          counter("scrubbed_bytes_total", "Bytes verified by the background scrub."),
 		copied:            counter("copied_bytes_total", "Bytes copied from other nodes."),
-		rested:            counter("yielded_seconds_total", "Time for which the node put off the next round of ingestion, because lookups were slow."),
 		leased:            gauge("leased", "1 if the node may answer lookups without asking the catalog or its peers."),
 		fromPeers:         gauge("reading_from_peers", "1 if the node has no lease and answers by asking its peers, because the catalog is away."),
 		group:             gauge("group", "The node's group, or 0 for a spare."),

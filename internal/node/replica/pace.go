@@ -18,19 +18,16 @@ const (
 	minGap = 100 * time.Microsecond
 	maxGap = 16 * time.Millisecond
 
-	// maxRestFactor is the floor: a piece of background work is followed by at most this many times its length in rest.
+	// maxRestFactor is the floor: a merge is followed by at most this many times its length in rest.
 	maxRestFactor = 8
-	// maxRoundRest keeps ingestion above about 100,000 entries a second for each group, however much
-	// lookups suffer, and keeps a round far from the 2 s after which the node would count as lagging.
-	maxRoundRest = 250 * time.Millisecond
 )
 
 // pacing makes background work yield to lookups, by what they suffer. That needs
 // no guess at whether the processor, the disk or the network is the scarce thing.
 type pacing struct {
-	times          lookupTimes
-	pages          pagePacer
-	rounds, merges restPacer
+	times  lookupTimes
+	pages  pagePacer
+	merges restPacer
 }
 
 // A lookupTally counts the lookups that the leader has yet to be told of.

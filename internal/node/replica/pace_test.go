@@ -35,7 +35,7 @@ func TestRestsGrowWhileLookupsSufferAndHaveAFloor(t *testing.T) {
 		for range pieces {
 			v.Answered(slow, 2*slowLookup)
 			v.Answered(1000-slow, slowLookup)
-			rest = p.rounds.rest(&p.times, piece)
+			rest = p.merges.rest(&p.times, piece)
 		}
 		return rest
 	}
