@@ -22,6 +22,9 @@ const (
 	relayTries = 4
 	// relayHedgeAfter allows for two hops, one of them on a mobile network.
 	relayHedgeAfter = time.Second
+	// A relay keeps its pin longer than a reader does: by the second that it rounds off, and the request's time.
+	pinOverlap   = 2 * time.Second
+	pinPollEvery = 250 * time.Millisecond
 )
 
 // A relay takes the router's place. Each lookup is a request of its own, since a batch would
@@ -79,18 +82,30 @@ func (r *relay) withPin(ctx context.Context, ask func(ohttp.Pin) (bucket, error)
 	}
 	b, err := ask(pin)
 	if errors.Is(err, ErrStalePin) || errors.Is(err, errTooLargeToRelay) {
-		select {
-		case <-time.After(time.Until(expires) + time.Second): // the relay rounds its copy's life down
-			if next, _, failure := r.offered.Get(ctx); failure == nil && next != pin {
-				b, err = ask(next)
-			}
-		case <-ctx.Done():
+		if next := r.nextPin(ctx, pin, expires); next != pin {
+			b, err = ask(next)
 		}
 	}
 	if errors.Is(err, ErrStalePin) {
 		err = fmt.Errorf("%w: it does not have the key that the relay passed on", ErrUnavailable)
 	}
 	return b, err
+}
+
+// nextPin returns another pin if the relay has one soon after the old one expires, or else the old one.
+func (r *relay) nextPin(ctx context.Context, old ohttp.Pin, expires time.Time) ohttp.Pin {
+	for end := expires.Add(pinOverlap); time.Now().Before(end); {
+		select {
+		case <-time.After(pinPollEvery):
+		case <-ctx.Done():
+			return old
+		}
+		// If the relay fails now, the lookup's own error says more.
+		if pin, _, err := r.offered.Get(ctx); err == nil && pin != old {
+			return pin
+		}
+	}
+	return old
 }
 
 // ask returns the first bucket that a few tries bring. It tries again after a

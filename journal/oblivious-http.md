@@ -24,7 +24,7 @@ A restore with `--reindex` deleted the map with the rest of the catalog's rows. 
 
 `find --relay URL` should work with nothing else. Fetching the key from the index would show it the reader's address and let it hand out a key for each. So the relay serves the key.
 
-The first plan was a cache of a minute in the relay, and another in each reader. That still tags: readers that fetched in different minutes hold different keys at the same time. Refreshing the relay's copy when the index refuses a key is worse, since the index then decides when. The fix was to pass on the copy's remaining life as `max-age`, rounded down, so all readers' copies expire with the relay's. The key in use then depends on the time alone, and the lifetime can be short. At 10 s, a lookup could fail for that long after a retired key or a large load into a small index. At 3 s, such a lookup can wait for the next pin within its timeout, and it does.
+The first plan was a cache of a minute in the relay, and another in each reader. That still tags: readers that fetched in different minutes hold different keys at the same time. Refreshing the relay's copy when the index refuses a key is worse, since the index then decides when. The fix was to pass on the copy's remaining life as `max-age`, rounded down, so all readers' copies expire with the relay's. The key in use then depends on the time alone, and the lifetime can be short. At 10 s, a lookup could fail for that long after a retired key or a large load into a small index. At 3 s, such a lookup can wait for the next pin within its timeout, and it does. Our first wait, until the reader's copy expired and one second more, failed under the race detector: the reader counts from before it asked and the relay from a little later, so the reader came back just too early. Taking an unchanged pin with time left as proof that the relay had fetched again failed for the same reason. The reader now polls until 2 s past its copy's end.
 
 The relay can still put in a key of its own. Only a pin stops that.
 

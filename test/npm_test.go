@@ -5,6 +5,7 @@
 package test
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"encoding/hex"
@@ -14,6 +15,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -27,8 +29,10 @@ import (
 	"github.com/ipld/go-ipld-prime/storage/memstore"
 
 	"github.com/hushdex/hushdex/client"
+	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/platform/mesh"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/tools/local"
 	"github.com/hushdex/hushdex/internal/tools/local/localtest"
@@ -213,4 +217,32 @@ func TestNpmOhttpTsAsksTheIndex(t *testing.T) {
 		must(fmt.Sscan(inFolder(t, jsFolder, "node", "build/stock.js", gateway, relay, hex.EncodeToString(request)), &status, &contentType, &inHex))
 		return status, contentType, must(hex.DecodeString(inHex))
 	})
+}
+
+// before returns a URL that leads to the same server as another, and captures all that passes.
+func (c *capture) before(t *testing.T, server string) string {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	serveTap(t, listener, must(url.Parse(server)).Host, func(in, out net.Conn) {
+		go c.relay(out, in)
+		c.relay(in, out)
+	})
+	return "http://" + listener.Addr().String()
+}
+
+// openRequests returns the sealed requests in a capture as the cluster's operator reads them.
+func (c *capture) openRequests(cluster *local.Cluster) (opened [][]byte) {
+	secret := must(must(mesh.LoadCredential(cluster.Credentials(), auth.Node)).Secret(ohttp.SecretPurpose))
+	keys := must(ohttp.NewKeyring(secret, index.OHTTPKeys{}))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, stream := range c.streams {
+		requests := bufio.NewReader(bytes.NewReader(stream))
+		for r, err := http.ReadRequest(requests); err == nil; r, err = http.ReadRequest(requests) {
+			if sealed := must(io.ReadAll(r.Body)); r.Method == http.MethodPost {
+				message, _, err := keys.Open(sealed)
+				opened = append(opened, must(message, err))
+			}
+		}
+	}
+	return opened
 }

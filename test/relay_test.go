@@ -1,14 +1,12 @@
 package test
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -23,10 +21,8 @@ import (
 	openpcc "github.com/openpcc/ohttp"
 
 	"github.com/hushdex/hushdex/client"
-	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/platform/auth"
-	"github.com/hushdex/hushdex/internal/platform/mesh"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/tools/local"
 	"github.com/hushdex/hushdex/internal/tools/local/localtest"
@@ -81,34 +77,6 @@ func (c *capture) add(stream []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.streams = append(c.streams, stream)
-}
-
-// before returns a URL that leads to the same server as another, and captures all that passes.
-func (c *capture) before(t *testing.T, server string) string {
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
-	serveTap(t, listener, must(url.Parse(server)).Host, func(in, out net.Conn) {
-		go c.relay(out, in)
-		c.relay(in, out)
-	})
-	return "http://" + listener.Addr().String()
-}
-
-// openRequests returns the sealed requests in a capture as the cluster's operator reads them.
-func (c *capture) openRequests(cluster *local.Cluster) (opened [][]byte) {
-	secret := must(must(mesh.LoadCredential(cluster.Credentials(), auth.Node)).Secret(ohttp.SecretPurpose))
-	keys := must(ohttp.NewKeyring(secret, index.OHTTPKeys{}))
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, stream := range c.streams {
-		requests := bufio.NewReader(bytes.NewReader(stream))
-		for r, err := http.ReadRequest(requests); err == nil; r, err = http.ReadRequest(requests) {
-			if sealed := must(io.ReadAll(r.Body)); r.Method == http.MethodPost {
-				message, _, err := keys.Open(sealed)
-				opened = append(opened, must(message, err))
-			}
-		}
-	}
-	return opened
 }
 
 func TestLookupsThroughARelay(t *testing.T) {

@@ -28,14 +28,6 @@ const (
 	ProblemType  = "application/problem+json"
 )
 
-// CORS holds the fields that let any page read a relay's or a gateway's response, and Preflight those that let it post.
-var (
-	CORS      = [][2]string{{"Access-Control-Allow-Origin", "*"}, {"Access-Control-Expose-Headers", PrefixBitsHeader + ", Retry-After"}}
-	Preflight = [][2]string{
-		{"Access-Control-Allow-Methods", "GET, POST"}, {"Access-Control-Allow-Headers", "Content-Type"}, {"Access-Control-Max-Age", "86400"},
-	}
-)
-
 // KeyProblem is the body of a gateway's 400 for a key that it does not have (RFC 9458, 5.3).
 const KeyProblem = `{"type":"` + KeyProblemType + `","title":"The index does not have this key."}`
 

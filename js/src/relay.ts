@@ -15,6 +15,9 @@ const maxKeysSize = 16 * 1024
 /** Bounds how long a relay can make a reader keep a pin. */
 const maxPinSeconds = 3600
 const maxPinWaitMs = 2000
+/** A relay keeps its pin longer than a reader does: by the second that it rounds off, and the request's time. */
+const pinOverlapMs = 2000
+const pinPollMs = 250
 const keyProblem = 'https://iana.org/assignments/http-problem-types#ohttp-key'
 
 function suite(): CipherSuite {
@@ -85,12 +88,21 @@ export async function withRelayPin<T>(pins: Cached<Pin>, ask: (pin: Pin) => Prom
   return ask(pin)
     .catch(async (error: unknown) => {
       if (!hasCode(error, 'stale-pin', 'too-large')) throw error
-      await sleep(Math.min(expires - performance.now(), maxPinWaitMs) + 1000, signal) // the relay rounds its copy's life down
-      const next = await pins.get()
-      if (next.prefixBits === pin.prefixBits && equals(next.publicKey, pin.publicKey)) throw error
+      const next = await nextPin(pins, pin, expires, signal)
+      if (next === undefined) throw error
       return ask(next)
     })
     .catch((error: unknown) => {
       throw hasCode(error, 'stale-pin') ? new HushdexError('unavailable', 'it does not have the key that the relay passed on') : error
     })
+}
+
+/** Returns another pin if the relay has one soon after the old one expires. */
+async function nextPin(pins: Cached<Pin>, old: Pin, expires: number, signal: AbortSignal): Promise<Pin | undefined> {
+  for (const end = Math.min(expires, performance.now() + maxPinWaitMs) + pinOverlapMs; performance.now() < end; ) {
+    await sleep(pinPollMs, signal)
+    const pin = await pins.get()
+    if (pin.prefixBits !== old.prefixBits || !equals(pin.publicKey, old.publicKey)) return pin
+  }
+  return undefined
 }

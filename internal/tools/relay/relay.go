@@ -61,18 +61,16 @@ func New(urls []string, transport http.RoundTripper, metrics prometheus.Register
 }
 
 func (r *Relay) ServeHTTP(w http.ResponseWriter, request *http.Request) {
-	for _, field := range ohttp.CORS {
-		w.Header().Set(field[0], field[1])
-	}
+	w.Header().Set("Access-Control-Allow-Origin", "*")
+	w.Header().Set("Access-Control-Expose-Headers", ohttp.PrefixBitsHeader+", Retry-After")
 	switch request.Method {
 	case http.MethodPost:
 		r.responses.WithLabelValues(strconv.Itoa(r.forward(w, request))).Inc()
 	case http.MethodGet, http.MethodHead:
 		r.servePin(w, request)
 	case http.MethodOptions:
-		for _, field := range ohttp.Preflight {
-			w.Header().Set(field[0], field[1])
-		}
+		w.Header().Set("Access-Control-Allow-Headers", "Content-Type")
+		w.Header().Set("Access-Control-Max-Age", "86400")
 		w.WriteHeader(http.StatusNoContent)
 	default:
 		w.Header().Set("Allow", "GET, HEAD, POST, OPTIONS")
