@@ -132,6 +132,31 @@ func findPatiently(t *testing.T, c *client.Client, hash multihash.Multihash) (re
 	return records
 }
 
+func TestARelayWithTLSOnBothSidesAndAShare(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 3, TLS: true, Prepare: func(p *local.Process) {
+		if p.Role == auth.Node {
+			p.Argv = append(p.Argv, "--relay-share", "127.0.0.0/8=100")
+		}
+	}})
+	p := newProvider(t, "", c.URLs(auth.Ingest)[0])
+	hashes := p.hashes(50)
+	p.add("c", "m", hashes)
+	p.publish()
+	relay := startDaemon(t, "env", "SSL_CERT_FILE="+c.CertificateFile(), localtest.Binary(t), "relay", "--listen", "127.0.0.1:0",
+		"--index", strings.Join(c.PublicURLs(), ","), "--tls-cert", c.CertificateFile(), "--tls-key", c.KeyFile())
+	r := &reader{t: t}
+	for _, http2 := range []bool{false, true} {
+		transport := &http.Transport{TLSClientConfig: c.TLSConfig(), ForceAttemptHTTP2: http2}
+		defer transport.CloseIdleConnections()
+		r.add(nil, client.Options{Relay: strings.TrimSpace(relay.await(`https://\S+\n`)), Transport: transport})
+	}
+	r.expect(hashes, p.record("c", "m"))
+	if o := hushdex(t, "front", "--relay-share", "127.0.0.1"); o.code != 2 || !strings.Contains(o.stderr, "number of readers") {
+		t.Errorf("a share without its number: %+v", o)
+	}
+}
+
 func TestAReaderWithNoPinFollowsTheIndex(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, local.Options{Nodes: 3})
