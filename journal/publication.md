@@ -24,7 +24,7 @@ The merge had one price that we did not see at first. A node starts to copy a sh
 
 The model that we started from has one report slot for each node and no network. With messages in flight it is not enough: a node reports 100, restarts from an older disk at 50, gets a lease, and then its old report arrives and lets the leader publish 100. A frozen process whose replacement has the same name does the same harm. So each run of a node, and each handing back of a lease, draws a random incarnation, and the leader waits for every incarnation that holds a lease.
 
-For the same reason a new leader cannot shorten its wait by hearing from every node: it cannot know that it has heard from every incarnation. Each election therefore delays acknowledgements by 4.4 s. Lookups are not delayed. Writing leases to the log would remove the wait, but then a full disk would stop lookups.
+For the same reason a new leader cannot shorten its wait by hearing from every node: it cannot know that it has heard from every incarnation. Each election therefore delays acknowledgements by 4.4 s. Lookups are not delayed. Writing leases to the log would remove the wait, but then a full disk would stop lookups. ([Later](prepare.md) we found a way to have both.)
 
 ## Rounds
 
