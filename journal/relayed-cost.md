@@ -28,3 +28,5 @@ All runs here are `--quick --idle --rate 2000 --nodes 3 --fronts 1 --apps 1000`,
 ## What is left
 
 System calls are 21% of the front's profile, X25519 19%, the lookup itself 15%, and HKDF and its allocations, mostly inside `crypto/hpke`, about 8%. We saw nothing else worth its code.
+
+A search in this one-core set-up, at a load of 160, held 1,126 a second for 10 s, and 2,828 for 2 s. Nine processes share that core, so it says little about the target, which needs the full run on a quiet machine.
