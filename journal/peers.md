@@ -31,7 +31,7 @@ Three nodes on two shared cores, 5,000 lookups a second, the members frozen. Thr
 
 With the catalog p99 was 3 ms. We kept 4 ms, since a node may have a single core.
 
-`bench no-catalog --quick` kills the members between a prepare and its publication. At 5,000 lookups a second it refused 0.65 and 0.72% during additions, all of them in doubt, and 22% during the removal or change of address of a provider with a 64th of all hashes. Two runs missed the target of 1% through single slow seconds, with 1.7% and, at twice the rate, 3.1%. The machine's load average was over 100 then, and runs with the catalog up had such seconds too.
+`bench no-catalog --quick` kills the members between a prepare and its publication. At 5,000 lookups a second it refused 0.65 and 0.72% during additions, all of them in doubt, and 22% during the removal or change of address of a provider with a 64th of all hashes. Three runs missed the target of 1% through single slow seconds: 1.7% at that rate, and 2.5 and 3.1% at twice it. The machine's load average was 50 to 190 then, and runs with the catalog up had such seconds too.
 
 ## Not built
 
