@@ -14,11 +14,21 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
+// resumeTries lets an index that has only just started, on a busy machine, miss a few timeouts.
+const resumeTries = 6
+
 // Resume releases what the index has acknowledged of these chains in an earlier run.
 // Call it before anything is played.
 func (s *Publishers) Resume(ctx context.Context) error {
 	var listed []model.ProviderInfo
-	if err := s.ask(ctx, s.options.Providers, new(int), http.MethodGet, "/providers", nil, &listed); err != nil {
+	var err error
+	for range resumeTries {
+		err = s.ask(ctx, s.options.Providers, new(int), http.MethodGet, "/providers", nil, &listed)
+		if !os.IsTimeout(err) || ctx.Err() != nil {
+			break
+		}
+	}
+	if err != nil {
 		return err
 	}
 	lasts := map[string]cid.Cid{}
