@@ -50,6 +50,7 @@ name, value, unit and wrong to standard output.`,
 	flags.IntVar(&o.Cores, "cores", 0, "cores for all servers together, at most half of those allowed (default 6)")
 	flags.Float64Var(&o.Rate, "rate", 0, "lookups a second to take as the held rate, instead of searching for it")
 	flags.Float64Var(&o.AppRate, "app-rate", 0, "the same for the apps of overload")
+	flags.Float64Var(&o.Near, "near", 0, "lookups a second at which the search begins, without its short probes")
 	flags.BoolVar(&o.Idle, "idle", false, "ingest nothing while lookups run")
 	flags.DurationVar(&o.Duration, "duration", 0, "length of a run that counts (default 30s; with --quick, 10s)")
 	flags.StringVar(&o.Dir, "dir", "", "keep the cluster in this `folder`; a later run with the same size, seed, format and nodes skips the loading")

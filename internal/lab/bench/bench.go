@@ -94,6 +94,8 @@ type Options struct {
 	Rate float64
 	// AppRate does the same for the apps of overload.
 	AppRate float64
+	// Near is where each search begins, without short probes.
+	Near float64
 	// Idle leaves out the stream of advertisements that runs beside lookups.
 	Idle bool
 	// Duration is the length of a run that counts.

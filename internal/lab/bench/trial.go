@@ -81,7 +81,7 @@ func (r *rig) lookUp(ctx context.Context, reader load.Reader, plan load.Plan, mi
 // highest returns a run of full length at the highest rate that is held.
 func (r *rig) highest(ctx context.Context, mix synth.MixOptions, from float64) (last *trial, err error) {
 	search := load.Search{
-		From: from, Probe: sized(r, 5*time.Second, 2*time.Second), Confirm: r.length(),
+		From: cmp.Or(r.Near, from), Near: r.Near > 0, Probe: sized(r, 5*time.Second, 2*time.Second), Confirm: r.length(),
 		Precision: sized(r, 0.06, 0.12), Climb: !r.Quick,
 	}
 	var tried []any

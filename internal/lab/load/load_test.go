@@ -195,6 +195,21 @@ func TestSearchReturnsOnlyAConfirmedRate(t *testing.T) {
 	}
 }
 
+func TestSearchFromNearbyNeedsNoProbes(t *testing.T) {
+	s := Search{From: 10_000, Probe: time.Second, Confirm: time.Minute, Precision: 0.05, Climb: true, Near: true}
+	for _, limit := range []float64{2000, 9500, 10_500, 80_000} {
+		got, err := s.Highest(t.Context(), func(_ context.Context, p Plan) (bool, error) {
+			if p.Duration == s.Probe {
+				t.Errorf("probed %.0f", p.Rate)
+			}
+			return p.Rate <= limit, nil
+		})
+		if err != nil || got > limit || got*(1+s.Precision) < limit {
+			t.Errorf("limit %.0f: found %.0f, %v", limit, got, err)
+		}
+	}
+}
+
 // BenchmarkDriver reports what the driver alone costs and delays at two million lookups a second.
 func BenchmarkDriver(b *testing.B) {
 	for b.Loop() {

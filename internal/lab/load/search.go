@@ -22,6 +22,8 @@ type Search struct {
 	// Climb goes on with runs of full length until the edge is found with those too. Otherwise
 	// the first that holds is the result, and one unlucky probe can make that too low.
 	Climb bool
+	// Near says that From is close to the edge, so that no probes are needed.
+	Near bool
 }
 
 // probePrecision is about how far short runs at one rate disagree.
@@ -39,9 +41,13 @@ func (s Search) Highest(ctx context.Context, try Trial) (float64, error) {
 	if _, err := try(ctx, Plan{Rate: s.From / 2, Duration: s.Probe / 2}); err != nil {
 		return 0, err
 	}
-	rate, err := edge(probe, s.From, 2, max(s.Precision, probePrecision), true)
-	if err != nil {
-		return 0, err
+	rate := s.From
+	if !s.Near {
+		var err error
+		rate, err = edge(probe, rate, 2, max(s.Precision, probePrecision), true)
+		if err != nil {
+			return 0, err
+		}
 	}
 	if !s.Climb {
 		return edge(confirm, rate, 1+s.Precision, 0, false)
