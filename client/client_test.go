@@ -183,6 +183,24 @@ func TestACrowdedBucketComesInParts(t *testing.T) {
 	}
 }
 
+func TestACrowdedSpotIsReachedAtAnyDepthThatSixteenPartsAllow(t *testing.T) {
+	x := newFakeIndex(t)
+	for _, depth := range []uint8{5, 15, 16} {
+		x.fail(func(x *fakeIndex, w http.ResponseWriter, _ *http.Request, q []lookup.Query) {
+			if len(q) > 0 && q[0].Bits < 8+depth && q[0].Key == index.Bucket(key(1), int(q[0].Bits)).First {
+				x.send(w, refused(q, lookup.TooLarge))
+			} else {
+				x.send(w, honest(q))
+			}
+		}, 0, 1, 2)
+		if c := x.client(0, Options{}); depth <= 15 {
+			x.wantTruth(c, 1)
+		} else if _, err := c.Find(t.Context(), hash(1)); !errors.Is(err, ErrTooLarge) {
+			t.Fatalf("got %v", err)
+		}
+	}
+}
+
 // inMemory reaches a fake index without sockets, so that a test can run on a simulated clock.
 type inMemory struct{ *fakeIndex }
 

@@ -7,8 +7,9 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
-// maxSplits lets a bucket that some provider has crowded come in 16 parts.
-const maxSplits = 4
+// maxSplits lets a bucket that some provider has crowded come in 16 parts. Depth has no limit
+// of its own, or a provider would need only keys that share a few more bits than the bucket.
+const maxSplits = 15
 
 // A split fetches a bucket that is too large for one answer, part after part. It asks for every part, in key
 // order, and fails if any does, so that neither its traffic nor its outcome shows which part has the key.
@@ -20,6 +21,7 @@ type split struct {
 	// todo holds the parts not yet asked for, the next one last. open counts those asked for and not finished.
 	todo    []lookup.Query
 	open    int
+	splits  int
 	records []Record
 	err     error
 }
@@ -31,15 +33,22 @@ func (l *call) halve() bool {
 	if s == nil {
 		s = &split{whole: l}
 	}
-	if l.all || l.client.pin != nil || q.Bits == index.KeyBits || q.Bits >= s.whole.asked.Bits+maxSplits {
+	if l.all || l.client.pin != nil || q.Bits == index.KeyBits {
 		return false
 	}
 	lower := lookup.Query{Key: q.Key, Bits: q.Bits + 1}
 	upper := lower
 	upper.Key[q.Bits/8] |= 0x80 >> (q.Bits % 8)
 	s.mu.Lock()
-	s.todo = append(s.todo, upper, lower)
+	s.splits++
+	allowed := s.splits <= maxSplits
+	if allowed {
+		s.todo = append(s.todo, upper, lower)
+	}
 	s.mu.Unlock()
+	if !allowed {
+		return false
+	}
 	s.askNext()
 	if l != s.whole {
 		l.finish(nil, nil)

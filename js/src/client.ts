@@ -37,7 +37,7 @@ const maxLayoutSize = 8 * 2 ** 20
 /** Further lookups wait their turn, and their time starts then. */
 const maxUnderWay = 64
 /** Lets a bucket that some provider has crowded come in 16 parts. */
-const maxSplits = 4
+const maxSplits = 15
 
 function checkURL(text: string): string {
   if (!URL.canParse(text) || !/^https?:\/\/[^#]+$/i.test(text)) throw new TypeError(`${JSON.stringify(text)} must look like https://host[:port][/path]`)
@@ -140,11 +140,12 @@ export class Hushdex {
       if (!hasCode(error, 'too-large')) throw error
       // Either the index has grown since the prefix was cut, as the refusal itself has just said, or the bucket is crowded.
       const longer = await this.#prefixBits()
-      return longer > bits ? this.#askOrSplit(query(longer), maxSplits, signal) : this.#split(query(bits), maxSplits, signal)
+      const splits = { left: maxSplits }
+      return longer > bits ? this.#askOrSplit(query(longer), splits, signal) : this.#split(query(bits), splits, signal)
     }
   }
 
-  #askOrSplit(query: Query, splits: number, signal: AbortSignal): Promise<Bucket> {
+  #askOrSplit(query: Query, splits: { left: number }, signal: AbortSignal): Promise<Bucket> {
     return this.#ask(undefined, query, signal).catch((error: unknown) => {
       if (!hasCode(error, 'too-large')) throw error
       return this.#split(query, splits, signal)
@@ -152,10 +153,11 @@ export class Hushdex {
   }
 
   /** Asks for both halves of a bucket and fails if either does, so that nothing shows which has the key. */
-  async #split(query: Query, splits: number, signal: AbortSignal): Promise<Bucket> {
-    if (splits === 0 || query.allContexts || query.bits === keyBits) throw new HushdexError('too-large')
+  async #split(query: Query, splits: { left: number }, signal: AbortSignal): Promise<Bucket> {
+    if (splits.left === 0 || query.allContexts || query.bits === keyBits) throw new HushdexError('too-large')
+    splits.left--
     const parts: Bucket[] = []
-    for (const half of halves(query)) parts.push(await this.#askOrSplit(half, splits - 1, signal))
+    for (const half of halves(query)) parts.push(await this.#askOrSplit(half, splits, signal))
     return parts.reduce((lower, upper) => ({ format: lower.format, entries: lower.entries.concat(upper.entries) }))
   }
 

@@ -99,7 +99,7 @@ for (const [name, [respond, code]] of Object.entries(faults)) {
   test(`${name} is never an empty answer`, async () => {
     const { index, sent } = client(respond)
     await assert.rejects(index.find(cid), { code })
-    assert.equal(sent.length, { unavailable: 4, 'too-large': 5 }[code] ?? 1)
+    assert.equal(sent.length, { unavailable: 4, 'too-large': 16 }[code] ?? 1)
   })
 }
 
