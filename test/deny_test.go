@@ -2,11 +2,14 @@ package test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/ipfs/go-cid"
 	"github.com/ipld/go-ipld-prime"
+	"github.com/ipni/go-libipni/find/model"
+	"github.com/ipni/go-libipni/pcache"
 
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/tools/local"
@@ -65,6 +68,27 @@ func TestDenySucceedsOnlyOnceLookupsShowIt(t *testing.T) {
 	succeed(t, "provider", "allow", p.id.String(), "--dir", c.Dir)
 	r.expect(hashes, p.record("c", "m"))
 	r.expect(hosted, host.record("c", "m"), p.record("c", "all"), p.record("c", "one"))
+}
+
+// go-libipni's reader expands extended providers from its own copy of /providers, which it replaces only with a later one.
+func TestDenyReachesAStockReadersCopyOfExtendedProviders(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 3})
+	ingest := c.URLs(auth.Ingest)[0]
+	cache := must(pcache.New(pcache.WithSourceURL(ingest)))
+	for _, contextID := range []string{"", "c"} {
+		host, extra := newProvider(t, "host"+contextID, ingest), newProvider(t, "extra"+contextID, ingest)
+		host.add("c", "m", host.hashes(1))
+		host.extendWith(contextID, false, extra, "x")
+		for _, verb := range []string{"allow", "deny", "allow"} {
+			succeed(t, "provider", verb, extra.id.String(), "--dir", c.Dir)
+			check(cache.Refresh(t.Context()))
+			results := must(cache.GetResults(t.Context(), host.id, []byte("c"), []byte("m")))
+			if listed := slices.ContainsFunc(results, func(r model.ProviderResult) bool { return r.Provider.ID == extra.id }); listed != (verb == "allow") {
+				t.Fatalf("context %q, after %s: listed is %v", contextID, verb, listed)
+			}
+		}
+	}
 }
 
 func TestResetDoesNotBringRemovedContentBack(t *testing.T) {

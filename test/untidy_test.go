@@ -22,6 +22,7 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/ipld/go-ipld-prime"
 	"github.com/ipni/go-libipni/announce"
+	"github.com/ipni/go-libipni/ingest/schema"
 	"github.com/ipni/go-libipni/maurl"
 	"github.com/multiformats/go-multiaddr"
 
@@ -41,6 +42,7 @@ func TestUntidyChains(t *testing.T) {
 	}})
 	for name, story := range map[string]func(*testing.T, *reader, *local.Cluster){
 		"bad addresses":       badAddresses,
+		"surplus fields":      surplusFields,
 		"many addresses":      manyAddresses,
 		"flaky publisher":     flakyPublisher,
 		"unreadable entries":  unreadableEntries,
@@ -93,6 +95,22 @@ func badAddresses(t *testing.T, r *reader, c *local.Cluster) {
 	p.addrs = good
 	r.expect(first)
 	r.expect(second, p.record("second", "m"))
+}
+
+func surplusFields(t *testing.T, r *reader, c *local.Cluster) {
+	p, extra := newProvider(t, "", c.URLs(auth.Ingest)[0]), newProvider(t, "extra", "")
+	first, second, third := p.hashes(5), p.hashes(5), p.hashes(5)
+	p.add("first", "m", first)
+	p.add("second", "m", second)
+	p.extend(p.draft("second", strings.Repeat("m", 2000), schema.NoEntries, true))
+	p.addrs, extra.addrs = append(p.addrs, longAddrs(100)...), append(extra.addrs, longAddrs(100)...)
+	p.remove("first")
+	p.add("third", "m", third)
+	p.extendWith("third", false, extra, "x")
+	r.expect(append(first, second...))
+	if records := r.find(third[0]); !offers(records, p, "m") || !offers(records, extra, "x") {
+		t.Fatalf("found %v", records)
+	}
 }
 
 func manyAddresses(t *testing.T, r *reader, c *local.Cluster) {

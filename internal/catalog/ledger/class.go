@@ -16,7 +16,12 @@ import (
 // of its metadata: its protocols, and its extended providers with theirs.
 type offer uint64
 
-func offerOf(d *description) offer {
+func offerOf(d *description, protocols func(metadata []byte) []multicodec.Code) offer {
+	appendProtocols := func(dst, metadata []byte) []byte {
+		codes := protocols(metadata)
+		slices.Sort(codes)
+		return codec.AppendUints(dst, slices.Compact(codes))
+	}
 	extended := make([]string, len(d.Extension.Providers))
 	for i, e := range d.Extension.Providers {
 		// Empty metadata stands for the context's.
@@ -31,18 +36,24 @@ func offerOf(d *description) offer {
 	return offer(binary.BigEndian.Uint64(sum[:]))
 }
 
-// transports are the protocols that count even in metadata that cannot be read to its end.
-// Any other code there is taken for noise, or opaque metadata would use up a provider's classes.
+// shownProtocols returns all that readers show of metadata. In opaque metadata, they are noise.
+func shownProtocols(metadata []byte) []multicodec.Code {
+	codes, _ := seal.Protocols(metadata)
+	return codes
+}
+
 var transports = []multicodec.Code{
 	multicodec.Http, multicodec.TransportBitswap, multicodec.TransportGraphsyncFilecoinv1,
 	multicodec.TransportIpfsGatewayHttp, multicodec.TransportFilecoinPieceHttp,
 }
 
-func appendProtocols(dst, metadata []byte) []byte {
+// certainProtocols returns the known transports in metadata and, if it can be read to its end, the codes of the private range.
+func certainProtocols(metadata []byte) []multicodec.Code {
 	codes, whole := seal.Protocols(metadata)
-	codes = slices.DeleteFunc(codes, func(code multicodec.Code) bool { return !whole && !slices.Contains(transports, code) })
-	slices.Sort(codes)
-	return codec.AppendUints(dst, slices.Compact(codes))
+	return slices.DeleteFunc(codes, func(code multicodec.Code) bool {
+		private := multicodec.ReservedStart <= code && code <= multicodec.ReservedEnd
+		return !slices.Contains(transports, code) && (!whole || !private)
+	})
 }
 
 // classes holds class n of a provider at index n-1. One without contexts is free.
@@ -58,16 +69,23 @@ func (cl *class) code(c *coder) {
 	number(c, &cl.Contexts)
 }
 
-// join counts a context in the class of an offer. It returns index.Unclassed if that would be one class too many.
+func (cs classes) live() (n uint64) {
+	for _, cl := range cs {
+		n += min(cl.Contexts, 1)
+	}
+	return n
+}
+
+// join counts a context in the class of an offer. It returns index.Unclassed if that would be a new class beyond limit.
 func (cs *classes) join(o offer, limit uint64) index.Class {
 	i := slices.IndexFunc(*cs, func(cl class) bool { return cl.Contexts > 0 && cl.Offer == o })
+	if i < 0 && cs.live() >= limit {
+		return index.Unclassed
+	}
 	if i < 0 {
 		i = slices.IndexFunc(*cs, func(cl class) bool { return cl.Contexts == 0 })
 	}
 	if i < 0 {
-		if uint64(len(*cs)) >= limit {
-			return index.Unclassed
-		}
 		i, *cs = len(*cs), append(*cs, class{})
 	}
 	(*cs)[i] = class{o, (*cs)[i].Contexts + 1}
@@ -81,11 +99,16 @@ func (cs classes) leave(n index.Class) {
 }
 
 // classify puts a live context in the class of what it now offers, and reports whether the provider has room for that.
+// Codes that may be noise get only half of the classes, or opaque metadata would use them up and stop the chain.
 func (x *tx) classify(p *provider, c *contextRecord) bool {
-	o := offerOf(&c.description)
-	if c.Class == index.Unclassed || p.Classes[c.Class-1].Offer != o {
-		p.Classes.leave(c.Class)
-		c.Class = p.Classes.join(o, x.rules().Classes)
+	shown := offerOf(&c.description, shownProtocols)
+	if c.Class != index.Unclassed && p.Classes[c.Class-1].Offer == shown {
+		return true
+	}
+	p.Classes.leave(c.Class)
+	c.Class = p.Classes.join(shown, x.rules().Classes/2)
+	if c.Class == index.Unclassed {
+		c.Class = p.Classes.join(offerOf(&c.description, certainProtocols), x.rules().Classes)
 	}
 	return c.Class != index.Unclassed
 }

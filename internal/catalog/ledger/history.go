@@ -249,8 +249,24 @@ func (x *tx) noteRetraction(publisher peer.ID, p *provider, ad *Ad) {
 	if ad.Remove || len(c.Extension.Providers) > 0 || len(ad.ContextID) == 0 && len(p.Extended) > 0 {
 		x.chain(publisher).Retracts = true
 	}
-	if ad.Remove && c.Generation != 0 && c.Generation <= p.Handover {
-		x.set(withdrawnKey(ad.Provider, c.Generation))
+	if ad.Remove && c.Generation != 0 {
+		x.set(withdrawnKey(ad.Provider, c.Generation), &withdrawal{Own: c.Generation > p.Handover, Time: x.now})
+	}
+}
+
+// A withdrawal records that a generation was removed.
+type withdrawal struct {
+	// Own is whether the chain that removed it had also filled it. Only then is Time stored.
+	Own  bool
+	Time time.Time
+}
+
+func (w *withdrawal) code(c *coder) {
+	if c.in != nil {
+		w.Own = c.in.Len() > 0
+	}
+	if w.Own {
+		c.time(&w.Time)
 	}
 }
 
@@ -258,12 +274,22 @@ func withdrawnKey(provider peer.ID, generation index.Generation) []byte {
 	return key(withdrawnSpace, string(provider), ordered(generation))
 }
 
-// withdrawn reports whether a row's context was removed, perhaps by another publisher than the one that
-// filled it. Reading the chains again would not put the two in order, so the row stays, and its entries stay out.
+// withdrawn reports whether a row's context is known to have been removed. Its entries then stay out when its chain is read again.
 func (s *state) withdrawn(row *applied) bool {
 	if row.Generation == 0 {
 		return false
 	}
 	_, found := s.t.Get(withdrawnKey(row.Provider, row.Generation))
 	return found
+}
+
+// withdrawnElsewhere reports whether a row's context was removed where reading its chain
+// again may not lead: by another publisher, or on a branch that the chain has since left.
+func (s *state) withdrawnElsewhere(row *applied) bool {
+	var w withdrawal
+	if row.Generation == 0 || !s.load(withdrawnKey(row.Provider, row.Generation), &w) {
+		return false
+	}
+	forked := s.chain(row.Publisher).Forked
+	return !w.Own || !forked.IsZero() && !w.Time.After(forked)
 }

@@ -82,10 +82,7 @@ func (m *milestone) code(c *coder) {
 
 // note records that ad was applied at a position.
 func (p *provider) note(ad cid.Cid, at index.Position, now time.Time, published index.Position, limit uint64) *Refusal {
-	p.Clock = p.Clock.Add(time.Microsecond)
-	if now.After(p.Clock) {
-		p.Clock = now
-	}
+	p.tick(now)
 	for len(p.History) > 1 && p.History[1].Position <= published {
 		p.History = p.History[1:]
 	}
@@ -97,6 +94,21 @@ func (p *provider) note(ad cid.Cid, at index.Position, now time.Time, published 
 	}
 	p.History = append(p.History, milestone{at, ad, p.Clock, last.Count + 1})
 	return nil
+}
+
+func (p *provider) tick(now time.Time) {
+	p.Clock = p.Clock.Add(time.Microsecond)
+	if now.After(p.Clock) {
+		p.Clock = now
+	}
+}
+
+// touch gives the last advertisement a later time from a position on, so that go-libipni's reader replaces its copy of the provider.
+func (p *provider) touch(at index.Position, now time.Time) {
+	if last := p.milestoneAt(at); last.Position != at && last.Ad.Defined() {
+		p.tick(now)
+		p.History = append(p.History, milestone{at, last.Ad, p.Clock, last.Count})
+	}
 }
 
 // milestoneAt returns the newest milestone at or before a position, or the zero one.

@@ -23,7 +23,7 @@ func ForgetIngested(t table.Writer) error {
 	x := newTx(t, seal.Sealer{}, 0, time.Time{}, nil)
 	x.scan(key(chainSpace), "", func(publisher string, _ []byte) bool {
 		ch := x.editChain(peer.ID(publisher))
-		*ch = Chain{Epoch: ch.Epoch, Progress: Progress{Addrs: ch.Addrs}, history: ch.history}
+		*ch = Chain{Epoch: ch.Epoch, Progress: Progress{Addrs: ch.Addrs, Forked: ch.Forked}, history: ch.history}
 		if len(ch.Addrs) > 0 || ch.Sequence > 0 || ch.Retracts {
 			ch.reread() // what it removed after the backup is not known
 		}

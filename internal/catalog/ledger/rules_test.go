@@ -79,7 +79,8 @@ func graphsync(deal string) string { return "\x90\x12" + string(rune(0x60+len(de
 func TestContextsShareAClassExactlyIfTheyOfferTheSame(t *testing.T) {
 	offers := map[string][]string{
 		"bitswap": {bitswap}, "graphsync": {graphsync("a"), graphsync("bb")}, "both": {bitswap + gateway, gateway + bitswap},
-		"noise": {"noise", "other noise"}, "private": {"\x80\x80\xc0\x01\x01a", "\x80\x80\xc0\x01\x01b"},
+		"noise": {"noise", "no length"}, "unframed": {"\x81\x80\xc0\x01", "\x81\x80\xc0\x01\xa1\x61k\x01"},
+		"private": {"\x80\x80\xc0\x01\x01a", "\x80\x80\xc0\x01\x01b"},
 	}
 	offerOf := map[string]string{}
 	for offer, metadata := range offers {
@@ -122,6 +123,25 @@ func TestContextsShareAClassExactlyIfTheyOfferTheSame(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestOpaqueMetadataLeavesClassesForProtocols(t *testing.T) {
+	c, random, hash := &chain{Catalog: ledgertest.New(t, index.Compact)}, rand.NewChaCha8([32]byte{}), name("content").Hash()
+	for n := range 5000 {
+		metadata := make([]byte, 2+n%30)
+		_, _ = random.Read(metadata)
+		if err := c.apply(ledger.Ad{ContextID: fmt.Append(nil, n), Metadata: metadata}, name(n).Hash()); err != nil {
+			t.Fatalf("context %d: %v", n, err)
+		}
+	}
+	for _, metadata := range []string{bitswap, gateway, graphsync("a")} {
+		if err := c.apply(ledger.Ad{ContextID: []byte(metadata), Metadata: []byte(metadata)}, hash); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if r := c.Find(hash); r[0].Class == r[1].Class || r[1].Class == r[2].Class || r[0].Class == r[2].Class {
+		t.Fatalf("protocols share a class: %+v", r)
+	}
 }
 
 func TestExtendedProvidersThatCannotFitAreRejected(t *testing.T) {

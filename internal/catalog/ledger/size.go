@@ -22,21 +22,42 @@ func fitAddrs(addrs []string, limit uint64) []string {
 	return addrs
 }
 
-// fitExtension returns ad's extension, with as many of each provider's addresses as the
-// limit allows. It reports whether that is within the limit, with at least one address each.
-func (r *RuleSet) fitExtension(ad *Ad) (_ Extension, fits bool) {
-	limit := r.extensionLimit(ad)
-	fitted := ad.Extension
-	for share := limit; fitted.size() > limit; share = share * 7 / 8 {
-		if share == 0 {
-			return fitted, false
-		}
-		fitted.Providers = slices.Clone(fitted.Providers)
-		for i, e := range fitted.Providers {
-			fitted.Providers[i] = seal.Extended{ID: e.ID, Addrs: fitAddrs(e.Addrs, share), Metadata: e.Metadata}
-		}
+// within returns e with at most share bytes of each provider's addresses, or else with one.
+func (e Extension) within(share uint64) Extension {
+	e.Providers = slices.Clone(e.Providers)
+	for i, p := range e.Providers {
+		e.Providers[i] = seal.Extended{ID: p.ID, Addrs: fitAddrs(p.Addrs, share), Metadata: p.Metadata}
 	}
-	return fitted, true
+	return e
+}
+
+// fit returns e with as many of each provider's addresses as limit
+// allows. It reports whether that is within limit, with at least one address each.
+func (e Extension) fit(limit uint64) (_ Extension, fits bool) {
+	if e.size() <= limit {
+		return e, true
+	}
+	if least := e.within(0); least.size() > limit {
+		return least, false
+	}
+	for share := limit; e.size() > limit; share = share * 7 / 8 {
+		e = e.within(share)
+	}
+	return e, true
+}
+
+func (r *RuleSet) fitExtension(ad *Ad) (_ Extension, fits bool) {
+	return ad.Extension.fit(r.extensionLimit(ad))
+}
+
+// Fit drops surplus addresses if a is past MaxAdSize, and reports whether it is then within it. The rules keep fewer still.
+func (a *Ad) Fit() bool {
+	if a.Size() <= MaxAdSize {
+		return true
+	}
+	a.Addrs = fitAddrs(a.Addrs, MaxAdSize/4)
+	a.Extension, _ = a.Extension.fit(MaxAdSize / 2)
+	return a.Size() <= MaxAdSize
 }
 
 func (r *RuleSet) extensionLimit(ad *Ad) uint64 {

@@ -87,6 +87,9 @@ func (x *tx) sweepApplied(ad string, value []byte, settled index.Position) (drop
 		return false
 	}
 	x.delete(key(appliedSpace, ad))
+	if x.withdrawn(&row) {
+		x.delete(withdrawnKey(row.Provider, row.Generation))
+	}
 	if x.void(&row) {
 		return true
 	}
@@ -108,13 +111,13 @@ func (s *state) needed(ad string, row *applied, settled index.Position) bool {
 	case row.Sequence == 0 || ad == ch.Former.KeyString() || ad == ch.Cursor.KeyString():
 		return true
 	case s.void(row):
-		return row.First && ch.Retracts || s.withdrawn(row)
+		return row.First && ch.Retracts || s.withdrawnElsewhere(row)
 	case row.First || row.Position > settled || row.Sequence+s.rules().RecentAds > ch.Sequence:
 		return true
 	case slices.ContainsFunc(p.History, func(m milestone) bool { return m.Ad.KeyString() == ad }):
 		return true // on a chain of several providers, this shows that all of this one's earlier advertisements were applied
 	}
-	return row.Generation != 0 && (s.context(p.Number, row.ContextID).Generation == row.Generation || s.withdrawn(row))
+	return row.Generation != 0 && (s.context(p.Number, row.ContextID).Generation == row.Generation || s.withdrawnElsewhere(row))
 }
 
 func (x *tx) sweepMark(rest string, value []byte) (dropped bool) {

@@ -97,7 +97,7 @@ func (x *tx) refreshProvider(r *refresh, left *allowance) (finished bool) {
 		return true
 	}
 	if !slices.Equal(p.Withheld, x.denied(p.Extended)) {
-		x.editProvider(r.Provider)
+		x.editProvider(r.Provider).touch(x.at, x.now)
 		r.ChangedAt, left.bytes = x.at, left.bytes-len(encode(&p.listing))
 	}
 	space := byte(extensionSpace)
@@ -111,7 +111,11 @@ func (x *tx) refreshProvider(r *refresh, left *allowance) (finished bool) {
 			return false
 		}
 		c := x.context(p.Number, []byte(id))
-		if c.Generation != 0 && (r.Classing && c.Class == index.Unclassed || !slices.Equal(c.Withheld, x.denied(c.Extension.Providers))) {
+		relisted := c.Generation != 0 && !slices.Equal(c.Withheld, x.denied(c.Extension.Providers))
+		if relisted {
+			x.editProvider(r.Provider).touch(x.at, x.now)
+		}
+		if relisted || c.Generation != 0 && r.Classing && c.Class == index.Unclassed {
 			// A provider that already has too many classes keeps the rest of its contexts unclassed, and so in every answer.
 			x.classify(x.editProvider(r.Provider), x.editContext(r.Provider, []byte(id)))
 			r.ChangedAt, left.bytes = x.at, left.bytes-len(encode(&c.description))

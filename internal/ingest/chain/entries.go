@@ -34,6 +34,14 @@ func (a *applier) open(j *job) error {
 
 // ingest adds all of one advertisement to steps.
 func (a *applier) ingest(j *job) error {
+	if j.op.Ad.CID == a.overLimit && j.op.Action == ledger.Apply && !j.op.Ad.Remove {
+		if removed, err := a.removedLater(j); err != nil {
+			return a.discardBacklog(err)
+		} else if removed {
+			a.abandon(j)
+			return a.giveUp(j, ledger.Op{Action: ledger.Supersede, Ad: j.op.Ad, Reason: "it would pass a limit, and a later advertisement removes its context"})
+		}
+	}
 	if !j.fetches() {
 		return a.add(j, index.Run{}, nil)
 	}

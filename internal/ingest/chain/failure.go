@@ -87,6 +87,10 @@ func (r *round) skipMissing(w *walk, cause error) error {
 	if skips, err := r.skipsMissing(""); err != nil || !skips || !r.servesBlocks(r.ctx, w.found.head) {
 		return err
 	}
+	if forgets := r.chain.Horizon > 0 || r.chain.Restarted > 0; forgets && w.age != ledger.Recent && w.age != ledger.Latest {
+		return blockedAt(w.next, "fetching advertisement %s: %w; the standing order does not skip it, since head %s cannot be told from an old one "+
+			"that would bring back removed content; if it is new, run `hushdex provider skip %s`", w.next, cause, w.found.head, r.Publisher)
+	}
 	if _, again := r.Source.Advertisement(r.ctx, w.next); errors.Is(again, fetch.ErrMissing) {
 		if err := w.found.add(ledger.Ads{{CID: w.next}}, nil); err != nil {
 			return blockedAt(w.next, "%w", err)

@@ -115,6 +115,8 @@ type Follower struct {
 	oldHead cid.Cid
 	// barrier is an advertisement that must start a step, because the ledger refused it in the middle of one.
 	barrier cid.Cid
+	// overLimit is the last advertisement that the ledger refused for passing a limit.
+	overLimit cid.Cid
 	// failedEntries and missingAd are where the backlog and the walk last failed.
 	failedEntries, missingAd failure
 

@@ -245,9 +245,13 @@ func TestOldHeadsAndForks(t *testing.T) {
 	w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id})
 	w.wantFound(4)
 	p.sync()
-	w.wantFound(1, "a=m@")
+	w.wantFound(1)
 	w.wantFound(2)
 	w.wantFound(4, "c=m@")
+
+	w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id, Forget: true})
+	p.sync()
+	w.wantFound(1, "a=m@")
 }
 
 func TestSharedPublisher(t *testing.T) {
@@ -331,6 +335,25 @@ func TestQuotas(t *testing.T) {
 			w.wantState(ledger.Acknowledged, over, behind)
 		})
 	}
+}
+
+func TestRemovingAContextEndsTheWaitAtItsLimit(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	w.order(ledger.Order{Verb: ledger.SetQuota, Quota: ledger.Quota{Contexts: 2}})
+	p.add("a", "m", 1)
+	p.add("b", "m", 2)
+	over := []cid.Cid{p.add("c", "m", 3), p.add("c", "m", 3), p.add("d", "m", 4)}
+	p.remove("a")
+	_ = p.try()
+	w.wantState(ledger.Waiting, over...)
+	p.remove("c")
+	p.remove("d")
+	p.sync()
+	w.wantState(ledger.Superseded, over...)
+	w.wantFound(1)
+	w.wantFound(2, "b=m@")
+	w.wantFound(3)
 }
 
 func TestAllowListAndDeny(t *testing.T) {

@@ -132,6 +132,88 @@ func TestNewChainIsFollowedAfterContentWasDropped(t *testing.T) {
 	}
 }
 
+func TestRemovalOutlastsItsAdvertisement(t *testing.T) {
+	for loss, lose := range map[string]func(p *source, beforeRemoval cid.Cid, signer peer.ID){
+		"fork": func(p *source, beforeRemoval cid.Cid, _ peer.ID) {
+			p.head = beforeRemoval
+			for n := range 20 { // so that the ledger could forget the first
+				p.add("later", "m", 10+n)
+			}
+			p.sync()
+			p.sweep()
+		},
+		"revoked signer": func(p *source, _ cid.Cid, signer peer.ID) {
+			p.order(ledger.Order{Verb: ledger.RevokePublisher, Peer: p.id, Publisher: signer})
+		},
+	} {
+		for name, reread := range rereadings {
+			if loss == "revoked signer" && name == "expiry" {
+				continue // the rows go with the expired content
+			}
+			t.Run(loss+" "+name, func(t *testing.T) {
+				w := newWorld(t)
+				w.forgetful(10)
+				p, signer := w.publisher("p"), peerID("signer")
+				w.order(ledger.Order{Verb: ledger.AllowPublisher, Peer: p.id, Publisher: signer})
+				p.add("kept", "m", 0)
+				p.add("a", "m", 1)
+				last := p.add("a", "m", 2)
+				p.publish(ledger.Ad{ContextID: []byte("a"), Remove: true, Signer: signer})
+				p.sync()
+				lose(p, last, signer)
+				for range 2 {
+					reread(p)
+					p.add("a", "again", 3)
+					p.sync()
+					w.wantFound(0, "kept=m@")
+					w.wantFound(1)
+					w.wantFound(2)
+					w.wantFound(3, "a=again@")
+				}
+			})
+		}
+	}
+}
+
+func TestStandingOrderLetsNoForgottenHeadThrough(t *testing.T) {
+	for name, forget := range map[string]func(*source){"swept": func(*source) {}, "reset": rereadings["reset"], "expiry": rereadings["expiry"]} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.forgetful(2)
+			w.order(ledger.Order{Verb: ledger.SetOnMissing, OnMissing: ledger.MissingIsSkipped})
+			p := w.publisher("p")
+			p.add("kept", "m", 0)
+			withheld, old := p.add("a", "m", 1), p.add("a", "m", 2)
+			p.remove("a")
+			for n := range 5 {
+				p.add("later", "m", 10+n)
+			}
+			p.sync()
+			forget(p)
+			w.sweep()
+
+			newest := p.head
+			p.head, w.failing[withheld] = old, fetch.ErrMissing
+			wantText(t, fmt.Sprint(p.try()), "hushdex provider skip ")
+			w.wantFound(2)
+
+			p.head = newest
+			p.sync()
+			w.wantFound(2)
+			w.wantFound(14, "later=m@")
+
+			t.Log("a real gap takes the operator's word")
+			gap := p.add("b", "m", 3)
+			p.add("c", "m", 4)
+			w.failing[gap] = fetch.ErrMissing
+			_ = p.try()
+			w.order(ledger.Order{Verb: ledger.Skip, Peer: p.id, Ad: gap})
+			p.sync()
+			w.wantFound(4, "c=m@")
+		})
+	}
+}
+
 func TestContentThatAnotherPublisherRemovedStaysOut(t *testing.T) {
 	w := newWorld(t)
 	p, other := w.publisher("p"), w.publisher("other")
@@ -252,7 +334,8 @@ func TestRowsDoNotOutgrowWhatIsStored(t *testing.T) {
 		p.remove("brief")
 	}
 	p.sync()
-	wantRows("after removals", recent+slack)
+	const withdrawals = recent / 2
+	wantRows("after removals", recent+withdrawals+slack)
 	w.wantState(ledger.Acknowledged, kept, p.head)
 
 	newest := p.head
@@ -261,7 +344,7 @@ func TestRowsDoNotOutgrowWhatIsStored(t *testing.T) {
 	w.wantFound(1)
 	p.head = newest
 	p.sync()
-	wantRows("after a replay", recent+slack)
+	wantRows("after a replay", recent+withdrawals+slack)
 
 	w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id})
 	wantRows("after a reset", slack)

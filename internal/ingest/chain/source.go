@@ -83,7 +83,7 @@ func verify(from *fetch.Advertisement) (ledger.Ad, error) {
 			ad.ExtendedSigners = append(ad.ExtendedSigners, p.Signer)
 		}
 	}
-	if ad.Size() > ledger.MaxAdSize {
+	if !ad.Fit() {
 		return ad, fmt.Errorf("its fields are past the limit of %d KiB", ledger.MaxAdSize>>10)
 	}
 	return ad, nil

@@ -180,7 +180,7 @@ func (r *round) aborted(s *step, err error) error {
 	if refusal.Cause != ledger.OverLimit {
 		return err
 	}
-	r.token, r.progress = s.From, r.chain.Progress
+	r.token, r.progress, r.overLimit = s.From, r.chain.Progress, s.Ops[0].Ad.CID
 	r.progress.Head, r.progress.Forked, r.progress.Lag = s.Progress.Head, s.Progress.Forked, s.Progress.Lag+s.ads
 	r.progress.Presence, r.progress.Silence = ledger.Present, 0
 	return blockedAt(s.Ops[0].Ad.CID, "advertisement %s: %w", s.Ops[0].Ad.CID, err)

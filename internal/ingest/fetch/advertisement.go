@@ -97,11 +97,15 @@ func salvagePrevious(id cid.Cid, block []byte) (cid.Cid, error) {
 
 func (ad *Advertisement) readFields() error {
 	s := &ad.signed
-	main, err := ad.readProvider(s.Provider, s.Addresses, s.Metadata)
+	metadata := s.Metadata
+	if s.IsRm {
+		metadata = nil // it has no effect, so it must not keep the content in place
+	}
+	main, err := ad.readProvider(s.Provider, s.Addresses, metadata)
 	if err != nil {
 		return err
 	}
-	ad.Provider, ad.Addrs, ad.Metadata, ad.ContextID, ad.Remove = main.ID, main.Addrs, s.Metadata, s.ContextID, s.IsRm
+	ad.Provider, ad.Addrs, ad.Metadata, ad.ContextID, ad.Remove = main.ID, main.Addrs, metadata, s.ContextID, s.IsRm
 	if len(s.ContextID) > schema.MaxContextIDLen {
 		return fmt.Errorf("%w: a context ID may have %d bytes", ErrLimit, schema.MaxContextIDLen)
 	}
