@@ -61,7 +61,7 @@ var shortcuts = []shortcut{
 	wrongAnswer("lease on what a node reported before it restarted", "catalog/lease.go",
 		"s.Report, s.from, s.heardAt = report, from, l.env.Now()", `
 		if old := l.latest[report.Node.Name]; old != nil && old.Durable.Position > report.Durable.Position {
-			report.Durable = old.Durable
+			report.Durable, report.Digest = old.Durable, old.Digest
 		}
 		s.Report, s.from, s.heardAt = report, from, l.env.Now()`),
 	{"lease without regard to a proposed publication", "catalog/lease.go",
