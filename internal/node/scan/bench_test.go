@@ -20,7 +20,7 @@ import (
 
 var (
 	keyCount     = flag.Int("keys", 1<<20, "distinct keys to load, a power of two; each has two entries on average")
-	contextCount = flag.Int("contexts", 1<<16, "contexts to spread them over, a power of two")
+	contextCount = flag.Int("contexts", 1<<16, "contexts to spread them over")
 )
 
 const providerCount = 420

@@ -177,6 +177,23 @@ func TestAFrontDecidesAgainForEachReader(t *testing.T) {
 	}
 }
 
+// After a rollback a node can name a record that the reader, and the front's log, have in a later version.
+func TestAFrontNamesNothingThatItsOwnLogHasChanged(t *testing.T) {
+	c := threeContexts(t)
+	n, front := c.Start(replicatest.Owner), c.Start("front")
+	bucket, err := ask(t, n, everything, heldBy(front), scan.MaxBudget)
+	must(t, err)
+	front.Lag()
+	c.Publish(context(2, 1, 1, "changed"), provider(2, "moved"))
+	own, ahead := front.Records(), heldBy(n)
+	defer own.Release()
+	joined, err := new(scan.Scanner).Join(nil, own, everything, bucket, &ahead, scan.MaxBudget)
+	must(t, err)
+	if entries, err := lookup.Bucket(joined).AppendEntries(nil); err != nil || shape(entries) != "cp Cp cP" || entries[1].ProviderNumber != 1 {
+		t.Errorf("named what has changed: %s, %v", shape(entries), err)
+	}
+}
+
 func sameContent(a, b lookup.Entry) bool {
 	a.Generation, a.ProviderNumber, b.Generation, b.ProviderNumber = 0, 0, 0, 0
 	return reflect.DeepEqual(a, b)
