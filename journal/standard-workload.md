@@ -24,7 +24,8 @@ Worlds without `--contexts` are unchanged bit for bit, because the fault scenari
 - **Bookmarks.** Finding the index's place in a chain meant signing the chain again, now a million signatures. A folder keeps each chain's last CID, and a run starts from there.
 - **Bytes are read from `/proc/self/io`,** less what the providers sent and received. So the gateways keep the client's own transport, and background traffic cannot be missed.
 - **An app makes a lookup when it connects.** Our first apps connected and waited. The server closes a connection after 10 s without a first request, and 12% of a slow run's lookups failed for that.
-- **`no-catalog` had to aim.** Freezing a node to hold a round open, and then killing the members, gave no refusal at all: nodes doubt nothing until they have prepared. That would have been a perfect score for a missed moment. The followers now die while the node is frozen, so the leader prepares and proposes what cannot commit. All lookups of the changed hashes were then refused, and the result reports that share.
+- **`no-catalog` had to aim.** Freezing a node to hold a round open, and then killing the members, gave no refusal at all: nodes doubt nothing until they have prepared. That would have been a perfect score for a missed moment. The followers now die while the node is frozen, so the leader prepares and proposes what cannot commit. All lookups of the changed hashes were then refused, and the result reports that share. At full size fixed pauses still missed the moment twice in three, and gave 0.1%. So the benchmark waits for the round, and tries again with another provider if nothing was refused.
+- **The lab's own garbage collector.** At 600,000 lookups a second the lab used 14 of its 26 cores and still sent 4% of them over 40 ms late. Its heap had 10.4 million objects for the workload and the checker, which took 1.36 s of CPU to mark. In slabs and tables without pointers they are 278,000 and take 0.16 s. Afterwards, at 1,050,000 a second (half of them refused), 4% were late, on a host that stole 0.6 cores. We did not repeat the run at 600,000, so marking is the likely cause and not a proven one.
 
 ## Where 92966d8 stands
 

@@ -51,11 +51,11 @@ func TestRestoreSendsWhatWasUnderWay(t *testing.T) {
 
 func TestEachTakeHasEventsOfItsOwn(t *testing.T) {
 	c := small
-	c.Huge, c.Replay, c.Far, c.Burst, c.Bulky = 5, 2, 2, 5, 1000
+	c.Huge, c.Replay, c.Far, c.Outage, c.Bulky = 5, 2, 2, 5, 1000
 	providers, hashes := map[string]bool{}, map[Hash]bool{}
 	for c.Take = range 2 {
 		w := New(c)
-		for _, script := range []Script{w.Huge, w.Replay, w.Far, w.Burst, w.Bulky} {
+		for _, script := range []Script{w.Huge, w.Replay, w.Far, w.Outages[0].Held, w.Outages[1].Burst, w.Bulky} {
 			id, h := string(script[0].Provider.ID), script[0].Entries.At(0)
 			if providers[id] || hashes[h] {
 				t.Errorf("take %d uses a provider or hash %d again", c.Take, h)

@@ -8,6 +8,7 @@ import (
 const (
 	// Bulky has bulkyProviders providers with bulkyContexts contexts each: as many as one answer carries.
 	bulkyProviders, bulkyContexts = 8, 64
+	outages                       = 4
 	bulkyAddressSize              = 500
 )
 
@@ -28,7 +29,9 @@ func (w *World) planSpecial() {
 	for _, ad := range w.Far {
 		ad.Provider.far = true
 	}
-	w.Burst = w.planSeries(w.role("burst"), 1, int(min(c.Burst, 1)), w.own(burstHashes), Hash(c.Burst), 0, false)
+	if c.Outage > 0 {
+		w.planOutages()
+	}
 	if c.Bulky > 0 {
 		w.planBulky()
 	}
@@ -54,11 +57,22 @@ func (w *World) planHuge() {
 			w.Huge = append(w.Huge, huge.extend(&Ad{Entries: entries, New: entries}))
 		}
 	}
-	if w.Config.HugeMoves {
-		huge.Provider.addAddresses()
-		w.HugeMove = Script{huge.Provider.publish(&Ad{})}
-	}
 	w.HugeRemoval = Script{huge.remove()}
+}
+
+func (w *World) planOutages() {
+	next := w.own(outageHashes)
+	add := func(p *Provider, n uint64) *Ad {
+		next += Hash(n)
+		return w.addContext(p).start(Entries{{next - Hash(n), next}}, 0)
+	}
+	for i := range outages {
+		p := w.addProvider(w.role("outage"), i)
+		held := add(p, max(w.Config.Hashes/64, 1))
+		p.addAddresses()
+		move, removal := p.publish(&Ad{}), held.Context.remove()
+		w.Outages = append(w.Outages, Outage{Script{held}, Script{move}, Script{removal}, Script{add(p, w.Config.Outage)}})
+	}
 }
 
 // planBulky puts one of the script's hashes in the average bucket, and one hash in all of its contexts.

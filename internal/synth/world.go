@@ -42,10 +42,8 @@ type Config struct {
 	// Stream and Huge are the lengths of those scripts, in hashes.
 	Stream uint64 `json:"stream,omitempty"`
 	Huge   uint64 `json:"huge,omitempty"`
-	// Burst is the length of that script, in hashes.
-	Burst uint64 `json:"burst,omitempty"`
-	// HugeMoves asks for the script HugeMove.
-	HugeMoves bool `json:"huge_moves,omitempty"`
+	// Outage asks for Outages, each with a burst of so many hashes.
+	Outage uint64 `json:"outage,omitempty"`
 	// Bulky asks for that script, with about so many bytes of addresses in each context's record.
 	Bulky int `json:"bulky,omitempty"`
 	// Take gives the scripts from Huge on, but for Crowd, other providers and hashes.
@@ -73,20 +71,29 @@ type World struct {
 
 	// The other scripts have providers and hashes of their own.
 	Huge         Script // fills one context
-	HugeMove     Script // changes its provider's addresses
 	HugeRemoval  Script // removes it
 	Replay       Script // one chain of ten-hash advertisements
 	Churn        Script // one chain that adds one hash and removes it, over and over
 	Fresh        Script // advertisements of 10,000 hashes, to play one at a time
 	Crowd        Script // puts the hash Crowded in one context after another
 	Far          Script // like Replay, from a publisher that is FarRoundTrip away and fails now and then
-	Burst        Script // one advertisement
 	Bulky        Script // contexts with large records
 	BulkyRemoval Script // removes them
 	Hanging      Script // one advertisement each from publishers that never answer
 
+	// Outages has a few providers with the same chain, since a change can be played only once.
+	Outages []Outage
+
 	salt  uint64
 	slabs slabs
+}
+
+// An Outage is one provider's changes, in this order, to make while an index loses its catalog.
+type Outage struct {
+	Held    Script // a 64th as many hashes as Base
+	Move    Script // changes the provider's addresses
+	Removal Script // of Held
+	Burst   Script // one advertisement of new hashes, in another context
 }
 
 // A Script is advertisements in the order of their release.
@@ -195,9 +202,9 @@ const (
 	// Absent and all later hashes are never advertised.
 	Absent
 
-	farHashes   = replayHashes + 1<<47
-	burstHashes = churnHashes + 1<<47
-	bulkyHashes = freshHashes + 1<<47
+	farHashes    = replayHashes + 1<<47
+	outageHashes = churnHashes + 1<<47
+	bulkyHashes  = freshHashes + 1<<47
 )
 
 // A Range is the hashes from First up to, but not including, End.
