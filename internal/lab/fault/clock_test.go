@@ -18,8 +18,11 @@ func TestOnlyAStarvedClusterGetsMoreTime(t *testing.T) {
 		{8, 6, 0.5}, {2, 1.5, 0.25}, {1, 0.5, 0.5},
 		{8, 8, 1.0 / maxStretch},
 	} {
-		if got := pace(c.cores, c.others); got != c.want {
+		if got := pace(c.cores, float64(c.cores), c.others); got != c.want {
 			t.Errorf("with %g of %d cores taken, the clock runs at %g, want %g", c.others, c.cores, got, c.want)
+		}
+		if got := pace(c.cores, float64(c.cores-1), min(c.others, float64(c.cores-1))); got != 1 {
+			t.Errorf("with one of %d cores idle, the clock runs at %g", c.cores, got)
 		}
 	}
 }

@@ -31,12 +31,13 @@ func (c Cores) Load() (load Load, err error) {
 	return load, err
 }
 
-// UsedByOthers returns the time that the cores have been stolen, or have spent on anything but the
-// given processes and their ended children. Only its growth means anything.
-func (c Cores) UsedByOthers(pids []int) (time.Duration, error) {
+// Used returns the time that the cores have been busy or stolen: in all, and less that of the
+// given processes and their ended children. Only their growth means anything.
+func (c Cores) Used(pids []int) (all, others time.Duration, err error) {
 	const tick = 10 * time.Millisecond // Linux's USER_HZ
 	load, err := c.Load()
-	others := load.Busy + load.Stolen
+	all = load.Busy + load.Stolen
+	others = all
 	for _, pid := range pids {
 		// One that has just ended is counted with its parent.
 		if p, err := procfs.NewProc(pid); err == nil {
@@ -45,5 +46,5 @@ func (c Cores) UsedByOthers(pids []int) (time.Duration, error) {
 			}
 		}
 	}
-	return others, err
+	return all, others, err
 }
