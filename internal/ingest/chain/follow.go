@@ -151,7 +151,10 @@ func (f *Follower) Round(ctx context.Context) (again time.Duration, err error) {
 	r.end()
 	now := f.Runtime.Now()
 	complete := err == nil && !r.awaitsAnnounced
-	if r.advanced || f.retryingSince.IsZero() {
+	// A walk is lost if another worker moves the chain meanwhile. Two that did not back off could outdate each other for ever.
+	refusal, refused := errors.AsType[*ledger.Refusal](err)
+	outdated := refused && refusal.Cause == ledger.Outdated
+	if r.applied || r.advanced && !outdated || f.retryingSince.IsZero() {
 		f.retryingSince = now
 	}
 	switch {

@@ -522,3 +522,36 @@ func TestStepsThatTheCatalogLostAreSentAgain(t *testing.T) {
 	p.sync()
 	w.wantState(ledger.Acknowledged, ads...)
 }
+
+func TestAFollowerThatKeepsBeingOutdatedBacksOff(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	first := p.add("a", "m", 1)
+	p.add("b", "m", 2)
+	w.fault = func(id cid.Cid) error {
+		if id != first {
+			return nil
+		}
+		client := p.follower.Ledger
+		chain, err := client.Publisher(t.Context(), p.id, true)
+		if err == nil { // a rival takes the chain
+			rival := ledger.Advance{Publisher: p.id, From: chain.Token, To: ledger.Token{Session: 7, Step: chain.Token.Step + 1}, Open: true}
+			rival.Sealing = ledger.Fingerprint(p.follower.Sealer)
+			_, err = client.Send(w.now, &rival)(t.Context())
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		return nil
+	}
+	_ = p.announce()
+	began := w.now
+	for range 20 {
+		if refusal, _ := errors.AsType[*ledger.Refusal](p.round()); refusal == nil || refusal.Cause != ledger.Outdated {
+			t.Fatalf("a round ended with %v", refusal)
+		}
+	}
+	if waited := w.now.Sub(began); waited < 2*20*firstRetry {
+		t.Fatalf("20 lost walks cost only %v", waited)
+	}
+}

@@ -49,8 +49,9 @@ type round struct {
 	token    ledger.Token
 	progress ledger.Progress
 	pending  []*pendingStep
-	// advanced is whether the round has found or committed advertisements, or is the first since an announce.
-	advanced bool
+	// advanced is whether the round has found advertisements, or is the first since an announce.
+	// applied is whether it has committed any.
+	advanced, applied bool
 	// awaitsAnnounced is whether the publisher has yet to serve the head last announced.
 	awaitsAnnounced bool
 	// unfollowed says why the head that was served has had no effect, or is empty.

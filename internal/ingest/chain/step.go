@@ -152,7 +152,7 @@ func (r *round) awaitSteps(keep int) error {
 		}
 		r.backlog.drop(f.segments)
 		r.basis, r.basisSteps = f.To, f.To.Step
-		r.advanced = r.advanced || len(f.Ops) > 0
+		r.applied = r.applied || len(f.Ops) > 0
 		if r.Committed != nil {
 			r.Committed(&f.Advance)
 		}
