@@ -115,7 +115,7 @@ func (a *applier) failed(j *job, p *piece) error {
 	switch {
 	case (errors.Is(err, fetch.ErrMalformed) || errors.Is(err, fetch.ErrLimit)) && !j.op.Continues:
 		return a.giveUp(j, ledger.Op{Action: ledger.Reject, Ad: ledger.Ad{CID: ad, Invalid: reason(fmt.Errorf("entries: %w", err))}})
-	case a.givingUp || a.failedEntries.ad == ad && a.lasted(a.failedEntries):
+	case a.givingUp || a.failedEntries.is(ad, p.at) && a.lasted(a.failedEntries):
 		removed, unreadable := a.removedLater(j)
 		if unreadable != nil {
 			return a.discardBacklog(unreadable)
@@ -128,7 +128,7 @@ func (a *applier) failed(j *job, p *piece) error {
 			return a.giveUp(j, ledger.Op{Action: ledger.SkipMissing, Ad: j.op.Ad, Reason: reason(fmt.Errorf("entries: %w", err))})
 		}
 	}
-	a.failedEntries.note(ad, p.asked)
+	a.failedEntries.note(ad, p.at, p.asked)
 	return blockedAt(ad, "fetching the entries of advertisement %s: %w", ad, a.withCure(err, j.op.Ad.Provider))
 }
 

@@ -18,13 +18,17 @@ const failureGrace = 2 * time.Second
 
 // A failure is a block of one advertisement that could not be fetched, and when it was first asked for.
 type failure struct {
-	ad    cid.Cid
+	ad cid.Cid
+	// at is the cursor into its entries, if the block is one of those.
+	at    string
 	since time.Time
 }
 
-func (f *failure) note(ad cid.Cid, asked time.Time) {
-	if f.ad != ad {
-		*f = failure{ad, asked}
+func (f *failure) is(ad cid.Cid, at fetch.Cursor) bool { return f.ad == ad && f.at == string(at) }
+
+func (f *failure) note(ad cid.Cid, at fetch.Cursor, asked time.Time) {
+	if !f.is(ad, at) {
+		*f = failure{ad, string(at), asked}
 	}
 }
 
@@ -80,7 +84,7 @@ func (r *round) skipMissing(w *walk, cause error) error {
 		r.missingAd.clear(w.next)
 		return nil
 	}
-	r.missingAd.note(w.next, r.Runtime.Now())
+	r.missingAd.note(w.next, nil, r.Runtime.Now())
 	if w.found.ads == 0 || !r.lasted(r.missingAd) {
 		return nil
 	}

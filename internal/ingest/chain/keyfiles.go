@@ -14,7 +14,7 @@ import (
 
 const (
 	// Keys give way once less than a quarter of the disk is free, and less than mostReserved.
-	mostReserved = 4 * MaxSpoolSize
+	mostReserved = 2 * MaxSpoolSize
 	// keysKept is how long the file of a context that gets no new entries stays. A reset, an expiry or
 	// a chain's move to another worker leaves files that nothing else would delete.
 	keysKept = 90 * 24 * time.Hour
@@ -83,6 +83,9 @@ func (k *KeyFiles) Shortfall() (uint64, error) {
 	k.full.Store(usage.AvailBytes < reserved)
 	return reserved - min(usage.AvailBytes, reserved), nil
 }
+
+// Full reports whether the last Shortfall was more than 0.
+func (k *KeyFiles) Full() bool { return k.full.Load() }
 
 // Trim deletes the files that have not grown for keysKept, and others from the oldest on until that makes room bytes.
 func (k *KeyFiles) Trim(now time.Time, room uint64) error {

@@ -318,3 +318,20 @@ func TestRejectionIsNoProblemOnceAnotherPublisherHasGonePastIt(t *testing.T) {
 		t.Fatalf("the chain is %s", chain.State())
 	}
 }
+
+func TestFailuresOfTwoPiecesAreNotOneThatLasts(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	root := w.link([]int{1}, []int{2})
+	ad := p.publish(ledger.Ad{ContextID: []byte("a"), Metadata: []byte("m"), Entries: root})
+	p.remove("a")
+	w.failing[root] = fetch.ErrUnreachable
+	_, _ = p.announce(), p.round()
+	first := p.follower
+	p.restart()
+	w.failing = map[cid.Cid]error{name(root, byte(1)): fetch.ErrUnreachable}
+	_ = p.round()
+	p.follower, w.now = first, w.now.Add(time.Minute)
+	_ = p.round()
+	w.wantState(ledger.Waiting, ad)
+}

@@ -31,7 +31,11 @@ func (w *Worker) newKeyFiles() *chain.KeyFiles {
 func (w *Worker) trimKeys(ctx context.Context) {
 	var trimmed time.Time
 	for {
+		wasFull := w.keys.Full()
 		room, err := w.keys.Shortfall()
+		if room > 0 && !wasFull {
+			w.Log.Warn("the disk is too full for more keys, so more repeats go to the nodes", "dir", w.KeysDir, "bytes_short", room)
+		}
 		if room > 0 {
 			room += extraRoom
 		}

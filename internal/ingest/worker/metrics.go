@@ -50,6 +50,12 @@ func newMetrics(w *Worker) *metrics {
 	gauge("turns_taken", "Chains that are reading and sealing entries.", func() int { n, _ := w.turns.Load(); return n })
 	gauge("turns_wanted", "Chains that wait for a turn.", func() int { _, n := w.turns.Load(); return n })
 	gauge("rate_limit", "Hashes a second that the worker may send while it yields to lookups. An advertisement counts as 65.", w.throttle.Rate)
+	gauge("keys_disk_full", "1 while the disk has no room for more of the keys by which repeats are dropped.", func() int {
+		if w.keys.Full() {
+			return 1
+		}
+		return 0
+	})
 	gauge("prefetch_limit_bytes", "Memory that chains may share for entries fetched ahead of their turn.", func() int { return chain.SharedPrefetch })
 	gauge("prefetch_bytes", "How much of that is in use.", w.turns.Prefetched)
 

@@ -106,7 +106,8 @@ func New(cfg Config) *Worker {
 	}
 	w.roster.Store(&control.Roster{})
 	w.joinErr.Store(new(errors.New("the catalog has not answered yet")))
-	w.metrics, w.keys = newMetrics(w), w.newKeyFiles()
+	w.keys = w.newKeyFiles()
+	w.metrics = newMetrics(w)
 	return w
 }
 
