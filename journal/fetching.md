@@ -1,5 +1,7 @@
 # Fetching from publishers
 
+Our own transport has since been removed, and any failure that lasts can now supersede entries: see [untidy publishers](untidy-publishers.md).
+
 ## A walk is one round trip after another
 
 **Problem.** Each advertisement names the one before it, so a chain of 100,000 takes 100,000 requests in a row, and the

@@ -1,5 +1,7 @@
 # Repeats: where to drop them
 
+**Since superseded:** an exact version of the filter at the worker is [now kept](repeats-at-the-worker.md).
+
 Nine in ten ingested hashes are entries that the index already has, reshuffled into new chunks. Dropping them
 must be exact, so a filter can clear a new entry but never confirm a repeat: that takes the stored key.
 
