@@ -44,5 +44,5 @@ Files need no sync for the same reason: a record past the stamp is ignored, and 
 
 ## Why streaming
 
-The first version loaded and sorted a context's keys, up to about 220 MB for a context of four million, in each of 16 turns. The second indexes the step, and reads the file past it, a record at a time.
+The first version loaded and sorted a context's keys, by arithmetic about 220 MB for a context of four million, in each of 16 turns. The second indexes the step, and reads the file past it, a record at a time.
 That reads a context once for each step, so it gives up when the file is over 128 times the run, and a file stops at about five million keys. A larger context is filtered in part.

@@ -26,7 +26,7 @@ I expected 10 ms to be a safe early warning. It kept ingestion at its floor, bec
 A walk is charged less than it costs, since p99 was 5 to 23 ms in most seconds of an unlimited walk, and 23 to 55 while applying.
 
 At full length and 20,000 lookups a second, no run held the rate or met 60 s: 83, 104 and 111 s with the limit, and 87 and 135 without. The walk alone took 38 to 91 s, and as long without the limit as with it.
-Each of its round trips wakes several threads, on cores that eight servers and the generator share. On idle cores the whole replay takes 21 s. Two cores are too few to judge a target that is set for six.
+Each of its round trips wakes several threads, on cores that eight servers keep busy. On idle cores the whole replay takes 21 s. Two cores are too few to judge a target that is set for six.
 
 ## Where the time goes
 
