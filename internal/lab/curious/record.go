@@ -65,6 +65,9 @@ type recorder struct {
 }
 
 func (r *recorder) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.Method != http.MethodPost { // the relay's own probe
+		return r.Transport.RoundTrip(request)
+	}
 	sealed, err := peek(&request.Body)
 	if err != nil {
 		return nil, err

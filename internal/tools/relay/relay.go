@@ -8,11 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net/http"
-	"net/url"
 	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -33,7 +30,7 @@ const (
 
 // A Relay is an http.Handler that answers on every path.
 type Relay struct {
-	gateways  []string
+	gateways  []*gateway
 	transport http.RoundTripper
 	pins      ohttp.PinCache
 	admission admission
@@ -47,11 +44,11 @@ func New(urls []string, transport http.RoundTripper, metrics prometheus.Register
 	}
 	r := &Relay{transport: transport}
 	for _, raw := range urls {
-		u, err := url.Parse(raw)
-		if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" || strings.ContainsAny(raw, "?#") {
-			return nil, fmt.Errorf("find URL %q must look like https://host[:port][/path]", raw)
+		g, err := newGateway(raw)
+		if err != nil {
+			return nil, err
 		}
-		r.gateways = append(r.gateways, strings.TrimSuffix(strings.TrimRight(raw, "/"), ohttp.GatewayPath)+ohttp.GatewayPath)
+		r.gateways = append(r.gateways, g)
 	}
 	r.pins.Fetch = r.fetchPin
 	r.responses = promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{
@@ -110,27 +107,17 @@ func (r *Relay) forward(w http.ResponseWriter, request *http.Request) (status in
 	defer cancel()
 	_ = http.NewResponseController(w).SetWriteDeadline(deadline) // it fails only on a connection that is closed
 	var response *http.Response
-	err = r.anyGateway(func(gateway string) (err error) {
-		response, err = ohttp.Post(ctx, r.transport, gateway, sealed) //nolint:bodyclose // closed below
-		return err
-	})
+	for _, g := range r.gatewayOrder() {
+		response, err = ohttp.Post(ctx, r.transport, g.url, sealed) //nolint:bodyclose // closed below
+		if err == nil {
+			break
+		}
+	}
 	if err != nil {
 		return refuse(w, http.StatusBadGateway, "the relay cannot reach the index")
 	}
 	defer response.Body.Close()
 	return r.passBack(w, response)
-}
-
-// anyGateway calls try for each gateway, from a random one on, until one call succeeds.
-func (r *Relay) anyGateway(try func(gateway string) error) (err error) {
-	first := rand.IntN(len(r.gateways))
-	for i := range r.gateways {
-		err = try(r.gateways[(first+i)%len(r.gateways)])
-		if err == nil {
-			break
-		}
-	}
-	return err
 }
 
 // bufferSize holds a response of the usual size, with its header.
@@ -171,10 +158,19 @@ func (r *Relay) passBack(w http.ResponseWriter, response *http.Response) (status
 }
 
 func (r *Relay) fetchPin(ctx context.Context) (pin ohttp.Pin, lifetime time.Duration, err error) {
-	err = r.anyGateway(func(gateway string) (err error) {
-		pin, _, err = ohttp.FetchPin(ctx, r.transport, gateway)
-		return err
-	})
+	order := r.gatewayOrder()
+	for i, g := range order {
+		patience := probeTimeout // since all readers without a pin wait for this
+		if i == len(order)-1 {
+			patience = requestTimeout
+		}
+		try, cancel := context.WithTimeout(ctx, patience)
+		pin, _, err = ohttp.FetchPin(try, r.transport, g.url)
+		cancel()
+		if err == nil {
+			break
+		}
+	}
 	return pin, pinLifetime, err
 }
 

@@ -24,7 +24,10 @@ func must[T any](v T, err error) T {
 
 // start returns the URL of a relay that knows one dead find URL and one that index serves.
 func start(t *testing.T, index http.HandlerFunc) string {
-	gateway := httptest.NewServer(index)
+	routes := http.NewServeMux()
+	routes.Handle("/", index)
+	routes.HandleFunc("GET /ready", func(http.ResponseWriter, *http.Request) {})
+	gateway := httptest.NewServer(routes)
 	t.Cleanup(gateway.Close)
 	dead := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
 	t.Cleanup(dead.Close)

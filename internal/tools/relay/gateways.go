@@ -1,0 +1,98 @@
+package relay
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/ohttp"
+)
+
+const (
+	// While requests come, each gateway is asked every probeEvery whether it is ready. The two
+	// together are under a second, so a client's second try does not go where its first is stuck.
+	probeEvery  = 250 * time.Millisecond
+	silentAfter = 500 * time.Millisecond
+	// probeTimeout allows for a new connection.
+	probeTimeout = 2 * dialTimeout
+)
+
+// A gateway is one find URL. The relay cannot read a refusal, and sending a request twice would
+// add to an overload. So it learns of a gateway that is frozen or cut off by asking /ready.
+type gateway struct {
+	url, readyURL string
+
+	mu       sync.Mutex
+	probedAt time.Time
+	probing  bool
+	unready  bool
+}
+
+func newGateway(raw string) (*gateway, error) {
+	u, err := url.Parse(raw)
+	if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" || strings.ContainsAny(raw, "?#") {
+		return nil, fmt.Errorf("find URL %q must look like https://host[:port][/path]", raw)
+	}
+	base := strings.TrimSuffix(strings.TrimRight(raw, "/"), ohttp.GatewayPath)
+	return &gateway{url: base + ohttp.GatewayPath, readyURL: base + "/ready"}, nil
+}
+
+// gatewayOrder returns the gateways in random order, the sound ones first.
+func (r *Relay) gatewayOrder() []*gateway {
+	if len(r.gateways) == 1 {
+		return r.gateways
+	}
+	order, sound := slices.Clone(r.gateways), 0
+	rand.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
+	for i, g := range order {
+		if g.sound(r.transport) {
+			order[sound], order[i] = g, order[sound]
+			sound++
+		}
+	}
+	return order
+}
+
+// sound reports what the probes have shown, and starts the next if it is due.
+func (g *gateway) sound(transport http.RoundTripper) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	age := time.Since(g.probedAt)
+	if g.probing {
+		return !g.unready && age < silentAfter
+	}
+	if age >= probeEvery {
+		g.probing, g.probedAt = true, time.Now()
+		go func() {
+			ready := g.probe(transport)
+			g.mu.Lock()
+			defer g.mu.Unlock()
+			g.probing, g.unready = false, !ready
+		}()
+	}
+	return !g.unready
+}
+
+// probe takes any status under 500 for ready, since a proxy may hide that path.
+func (g *gateway) probe(transport http.RoundTripper) (ready bool) {
+	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, g.readyURL, nil)
+	if err != nil {
+		return false
+	}
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	_, err = io.Copy(io.Discard, io.LimitReader(response.Body, bufferSize)) // so that the connection is kept
+	return err == nil && response.StatusCode < http.StatusInternalServerError
+}
