@@ -195,6 +195,28 @@ func TestNoProcessOutlivesAKilledUp(t *testing.T) {
 	}
 }
 
+func TestAFolderThatIsReindexedCanBeOpened(t *testing.T) {
+	t.Parallel()
+	dir, backup := t.TempDir(), filepath.Join(t.TempDir(), "backup")
+	argv := []string{localtest.Binary(t), "up", "--dir", dir, "--nodes", "3", "--base-port", strconv.Itoa(reservePorts(t))}
+	up := startDaemon(t, argv...)
+	awaitClusterFile(t, dir)
+	succeed(t, "catalog", "backup", backup, "--dir", dir)
+	check(up.stop(syscall.SIGTERM))
+	emptyFolders(dir, "catalog")
+	emptyFolders(dir, "node")
+	succeed(t, "catalog", "restore", backup, "--dir", filepath.Join(dir, "catalog-1"), "--reindex")
+
+	startDaemon(t, argv...)
+	localtest.Eventually(t, func() error {
+		if o := hushdex(t, "catalog", "open", "--dir", dir); o.code != 0 {
+			return errors.New(o.stderr)
+		}
+		return nil
+	})
+	awaitClusterFile(t, dir)
+}
+
 func TestUpRefusesWhatCannotWork(t *testing.T) {
 	t.Parallel()
 	for _, args := range [][]string{{"--nodes", "0"}, {"--nodes", "2"}, {"--format", "other"}, {"--base-port", "65530"}} {

@@ -153,7 +153,7 @@ func (h *past) write(t *testing.T) {
 	check(json.Unmarshal(must(os.ReadFile(filepath.Join(c.Dir, "up.json"))), &settings))
 	settings["base_port"] = 0
 	check(os.WriteFile(filepath.Join(c.Dir, "up.json"), must(json.Marshal(settings)), 0o600))
-	for _, name := range []string{"credentials", "logs", "cluster.json"} {
+	for _, name := range []string{"credentials", "logs", "cluster.json", "members.json"} {
 		check(os.RemoveAll(filepath.Join(c.Dir, name)))
 	}
 	check(os.MkdirAll(filepath.Dir(archivePath(format)), 0o755))

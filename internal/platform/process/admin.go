@@ -15,8 +15,11 @@ import (
 
 // What an operator's command reads in a folder made by `hushdex up`.
 const (
-	// ClusterFile is a JSON object whose field "catalog" lists the members' mesh addresses.
+	// ClusterFile is there while the cluster serves.
 	ClusterFile = "cluster.json"
+	// MembersFile is a JSON list of the members' mesh addresses. It is there while they
+	// run, since a cluster that does not serve yet may be waiting for its operator.
+	MembersFile = "members.json"
 	// CredentialsFolder holds every role's credential.
 	CredentialsFolder = "credentials"
 )
@@ -41,15 +44,14 @@ func AddAdminFlags(set *pflag.FlagSet) *AdminFlags {
 func (f AdminFlags) Connect() (*Endpoint, error) {
 	switch {
 	case f.Dir != "" && f.Credentials == "" && len(f.Catalog) == 0:
-		data, err := os.ReadFile(filepath.Join(f.Dir, ClusterFile))
+		data, err := os.ReadFile(filepath.Join(f.Dir, MembersFile))
 		if err != nil {
 			return nil, fmt.Errorf("no cluster is running in %s: %w", f.Dir, err)
 		}
-		var cluster struct{ Catalog []string }
-		if err := json.Unmarshal(data, &cluster); err != nil || len(cluster.Catalog) == 0 {
-			return nil, fmt.Errorf("%s is damaged: `hushdex up` writes it again", filepath.Join(f.Dir, ClusterFile))
+		if err := json.Unmarshal(data, &f.Catalog); err != nil || len(f.Catalog) == 0 {
+			return nil, fmt.Errorf("%s is damaged: `hushdex up` writes it again", filepath.Join(f.Dir, MembersFile))
 		}
-		f.Catalog, f.Credentials = cluster.Catalog, filepath.Join(f.Dir, CredentialsFolder)
+		f.Credentials = filepath.Join(f.Dir, CredentialsFolder)
 	case f.Dir != "" || f.Credentials == "" || len(f.Catalog) == 0:
 		return nil, errors.New("name the cluster with either --dir, or --catalog and --credentials")
 	}

@@ -128,6 +128,9 @@ func (c *Cluster) start(ctx context.Context) error {
 	if err := c.grow(); err != nil {
 		return err
 	}
+	if err := writeJSON(c.path(process.MembersFile), c.Catalog()); err != nil {
+		return err
+	}
 	if err := c.WaitReady(ctx); err != nil {
 		return err
 	}
@@ -313,6 +316,7 @@ func (c *Cluster) AddNodes(n int) ([]*Process, error) {
 // Close stops every process: the catalog last, so that nodes can hand back their leases.
 func (c *Cluster) Close() {
 	_ = os.Remove(c.path(process.ClusterFile)) // the next Start reports one that will not go
+	_ = os.Remove(c.path(process.MembersFile)) // the next Start replaces it
 	for _, role := range []auth.Role{auth.Ingest, Front, auth.Node, auth.Catalog} {
 		var stopping sync.WaitGroup
 		for _, p := range c.Role(role) {
