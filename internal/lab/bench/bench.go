@@ -26,23 +26,26 @@ type Benchmark struct {
 	hashes uint64 // at full size, if not the usual
 	reads  load.Protocol
 	apps   float64 // their share of the lookups
-	run    func(context.Context, *rig) (float64, error)
+	// quick is the length of its runs under Options.Quick, if it has time for more than 3 s.
+	quick time.Duration
+	run   func(context.Context, *rig) (float64, error)
 }
 
 const (
 	perCore = "lookups held a second per core"
 	// mixed is the apps' share of the lookups beside an event.
-	mixed = 0.2
+	mixed  = 0.2
+	window = 10 * time.Second
 )
 
 // All lists the benchmarks.
 var All = []Benchmark{
-	{Name: "lookup", Unit: perCore, About: "32 gateways, during ingestion", run: lookup},
-	{Name: "lookup-apps", Unit: perCore, About: "10,000 apps and 12 nodes behind fronts, during ingestion", nodes: 12, fronts: 2, apps: 1, run: lookup},
+	{Name: "lookup", Unit: perCore, About: "32 gateways, during ingestion", quick: window, run: lookup},
+	{Name: "lookup-apps", Unit: perCore, About: "10,000 apps and 12 nodes behind fronts, during ingestion", nodes: 12, fronts: 2, apps: 1, quick: window, run: lookup},
 	{Name: "lookup-relayed", Unit: perCore, About: "lookup-apps through a relay, whose cores do not count", nodes: 12, fronts: 2, apps: 1, run: lookupRelayed},
 	{Name: "stream", Unit: "server cores", About: "the standard ingestion alone", run: stream},
-	{Name: "lookup-exact", Unit: perCore, About: "exact lookups, during ingestion", reads: load.Exact, run: lookup},
-	{Name: "lookup-ipni", Unit: perCore, About: "the stock IPNI requests, during ingestion", format: index.IPNI, reads: load.IPNI, run: lookup},
+	{Name: "lookup-exact", Unit: perCore, About: "exact lookups, during ingestion", reads: load.Exact, quick: window, run: lookup},
+	{Name: "lookup-ipni", Unit: perCore, About: "the stock IPNI requests, during ingestion", format: index.IPNI, reads: load.IPNI, quick: window, run: lookup},
 	{Name: "lookup-cold", Unit: "disk reads per lookup", About: "lookup, with a page cache of a quarter of the data", apps: mixed, run: lookupCold},
 	{Name: "size", Unit: "bytes per entry", About: "everything on a node's disk, settled", run: size},
 	{Name: "ingest", Unit: "CPU seconds per million hashes", About: "new hashes, from announce until the cluster has settled", run: ingest},
@@ -57,11 +60,11 @@ var All = []Benchmark{
 	{Name: "no-catalog", Unit: "percent", About: "lookups not answered in time while every catalog member is down", apps: mixed, run: noCatalog},
 	{Name: "neighbours", Unit: "ms", About: "p99 beside ill-behaved readers and the largest records, at half the held rate", apps: mixed, run: neighbours},
 	{Name: "overload", Unit: "share of the held rate", About: "gateways' timely answers at three times their held rate, and apps' at twice theirs", run: overload},
-	{Name: "crowded", Unit: "ms", About: "p99 of other lookups while a hash in 26,000 contexts is asked for, at half the held rate", apps: mixed, run: crowded},
+	{Name: "crowded", Unit: "ms", About: "p99 of other lookups while a hash in 26,000 contexts is asked for, at half the held rate", apps: mixed, quick: window, run: crowded},
 	{Name: "start-up", Unit: "seconds", About: "until a loaded cluster serves again after every process is killed", run: startUp},
 	{Name: "catch-up", Unit: "seconds", About: "until a node that lost its disk serves again, at half the held rate", apps: mixed, run: catchUp},
 	{Name: "privacy", Unit: "points above a blind guess", About: "how often a curious operator or relay names a lookup", hashes: 1 << 24, run: privacy},
-	{Name: "scale", Unit: "p99 seconds", About: "announce to acknowledgement with many --nodes, the leader's load, and the loss of a zone", nodes: 100, run: scale},
+	{Name: "scale", Unit: "p99 seconds", About: "announce to acknowledgement with many --nodes, the leader's load, and the loss of a zone", nodes: 100, quick: window, run: scale},
 }
 
 // Options change a benchmark. Each zero value stands for the benchmark's own choice.
@@ -139,6 +142,7 @@ func (b Benchmark) Run(ctx context.Context, o Options) (Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.quickLength = cmp.Or(b.quick, 3*time.Second)
 	value, err := b.run(ctx, r)
 	if err = errors.Join(err, r.close(ctx)); err != nil {
 		err = fmt.Errorf("%s: %w", b.Name, err)
@@ -176,7 +180,7 @@ func (r *rig) lasting(full, quick time.Duration) time.Duration {
 }
 
 // length returns the usual length of a run that counts.
-func (r *rig) length() time.Duration { return r.lasting(30*time.Second, 10*time.Second) }
+func (r *rig) length() time.Duration { return r.lasting(30*time.Second, r.quickLength) }
 
 // sized returns full, or quick if the benchmark is to be quick.
 func sized[T any](r *rig, full, quick T) T {

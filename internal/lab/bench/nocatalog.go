@@ -76,7 +76,7 @@ func (r *rig) withoutCatalog(ctx context.Context, name string, change, touches s
 		}
 		probed <- touched
 	}()
-	outage := r.lookUp(running, r.reader, load.Plan{Rate: rate, Duration: r.lasting(time.Minute, 12*time.Second)}, synth.MixOptions{})
+	outage := r.lookUp(running, r.reader, load.Plan{Rate: rate, Duration: r.lasting(time.Minute, 6*time.Second)}, synth.MixOptions{})
 	touched := <-probed
 	if err := cmp.Or(outage.FirstWrong, touched.FirstWrong, r.watched(ctx, func(ctx context.Context) error {
 		return cmp.Or(revive(ctx, r.index.cluster.Role(auth.Catalog)), r.index.cluster.WaitReady(ctx), r.chains.Wait(ctx, change))

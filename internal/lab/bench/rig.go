@@ -33,6 +33,7 @@ const (
 // A rig is an index under test, with its providers and a checked reader. One goroutine at a time writes its report.
 type rig struct {
 	Options
+	quickLength                 time.Duration
 	reads                       load.Protocol
 	allowed, servers, generator host.Cores
 
@@ -72,8 +73,12 @@ func newRig(o Options, reads load.Protocol) (*rig, error) {
 		r.generator = o.ReaderCores
 	}
 	r.allowed = allowed
-	r.Hashes = cmp.Or(o.Hashes, sized[uint64](r, fullHashes, quickHashes))
-	r.Contexts = cmp.Or(o.Contexts, sized(r, synth.StandardContexts, quickContexts))
+	shrink := 1 // so that a quick load is as quick on a small machine
+	if len(r.servers) < 3 {
+		shrink = 4
+	}
+	r.Hashes = cmp.Or(o.Hashes, sized(r, fullHashes, quickHashes/uint64(shrink)))
+	r.Contexts = cmp.Or(o.Contexts, sized(r, synth.StandardContexts, quickContexts/shrink))
 	r.report = Report{
 		"quick": o.Quick, "idle": o.Idle, "seed": o.Seed, "hashes": r.Hashes,
 		"server_cores": len(r.servers), "generator_cores": len(r.generator),
@@ -246,7 +251,7 @@ func (r *rig) settle(ctx context.Context, seconds int) error {
 	var last reading
 	began := time.Now()
 	for quiet := 0; quiet < seconds; {
-		if time.Since(began) > sized(r, 5*time.Minute, 20*time.Second) {
+		if time.Since(began) > sized(r, 5*time.Minute, 8*time.Second) {
 			r.report["settled"] = false
 			break
 		}

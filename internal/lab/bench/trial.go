@@ -92,7 +92,8 @@ func (r *rig) highest(ctx context.Context, mix synth.MixOptions, from float64) (
 		}
 		tried = append(tried, t.summary())
 		if t.held() != nil { // let servers stop shedding and clients stop throttling
-			return false, r.warm(ctx, plan.Rate/4)
+			_, err := r.run(ctx, load.Plan{Rate: plan.Rate / 4, Duration: sized(r, warmUp, warmUp/4)}, mix, nil)
+			return false, err
 		}
 		last = t
 		return true, nil
