@@ -22,4 +22,4 @@ Counting only visible keys has a trap of its own. If nearly everything is hidden
 
 ## What is left
 
-A provider that fills one bucket with more than 16 frames of records, or one key with over a million contexts, still fails that bucket until it is denied. Readers that hold the records need about 30 bytes for each such entry and are not affected by the first. A reader behind a relay cannot halve, since that would link its requests.
+A provider that fills one bucket with more than 16 frames of records, or one key with over a million contexts, still fails that bucket until it is denied. Readers that hold the records need about 30 bytes for each such entry and are not affected by the first. A reader behind a relay cannot halve, since that would link its requests. [A later check](wrong-answers-check.md#still-open-a-bucket-crowded-through-many-contexts) measured this, and lifted the limit on depth.

@@ -47,4 +47,4 @@ After the last fix, 45,000 runs of 50 steps passed. Chains of several providers 
 
 ## What is left
 
-Rows of live contexts stay, since providers poll their status. Under a standing order to skip missing advertisements, a replayed head can end its walk at a withheld one before it meets a kept row.
+Rows of live contexts stay, since providers poll their status. Under a standing order to skip missing advertisements, a replayed head can end its walk at a withheld one before it meets a kept row. [A later check](wrong-answers-check.md) closed that, and found that a fork could lose a removal.
