@@ -28,6 +28,8 @@ A walk is charged less than it costs, since p99 was 5 to 23 ms in most seconds o
 At full length and 20,000 lookups a second, no run held the rate or met 60 s: 83, 104 and 111 s with the limit, and 87 and 135 without. The walk alone took 38 to 91 s, and as long without the limit as with it.
 Each of its round trips wakes several threads, on cores that eight servers keep busy. On idle cores the whole replay takes 21 s. Two cores are too few to judge a target that is set for six.
 
+The fault scenario `churn`, with 200,000 advertisements on four cores, ran once each way. With the limit it took 123 s, and p99 was 47 ms at worst and 31 in the worst window. Without, it took 147 s, at 115 and 63 ms.
+
 ## Where the time goes
 
 100,000 advertisements, no kill, hardly any lookups, three server cores: the walk took 15.2 s and applying 6.2 s. Of the first 18 s:
