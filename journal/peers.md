@@ -31,8 +31,10 @@ Three nodes on two shared cores, 5,000 lookups a second, the members frozen. Thr
 
 With the catalog p99 was 3 ms. We kept 4 ms, since a node may have a single core.
 
-`bench no-catalog --quick` kills the members between a prepare and its publication. At 5,000 lookups a second it refused 0.65 and 0.72% during additions, all of them in doubt, and 22% during the removal or change of address of a provider with a 64th of all hashes. Three runs missed the target of 1% through single slow seconds: 1.7% at that rate, and 2.5 and 3.1% at twice it. The machine's load average was 50 to 190 then, and runs with the catalog up had such seconds too.
+`bench no-catalog --quick` kills the members between a prepare and its publication. At 5,000 lookups a second it refused 0.65 and 0.72% during additions, all of them in doubt, and 22% during the removal or change of address of a provider with a 64th of all hashes. Three runs missed the target of 1% through single slow seconds: 1.7% at that rate, and 2.5 and 3.1% at twice it. The machine's load average was 50 to 190 then, and runs with the catalog up had such seconds too. Two more runs, with the 4 ms gap, gave 1.24 and 0.98%, of which 0.72 points were refusals.
 
 ## Not built
+
+A step is atomic, so the least that can be in doubt is one step. At 2 MiB that is 75,000 new entries, which by arithmetic touch 1.8% of the buckets of a 64-million-hash index, and next to none of the real one. Steps of 1 MiB would halve that. In `bench ingest --quick`, in turn, they took 3.89, 3.50 and 3.84 CPU seconds a million hashes, against 3.49, 3.82 and 3.23. We left the size as it is.
 
 A group whose node dies or restarts during the outage stops. Two nodes would do if no name could ever run twice, and a restarted one could take part if disks were never rolled back. We promise neither.
