@@ -56,12 +56,12 @@ func TestRestartedFollowerGoesOnFromItsSpool(t *testing.T) {
 		// walks is how often an advertisement that was not yet applied is fetched in all.
 		walks int
 	}{
-		"nothing":         {func(*source, []cid.Cid) {}, 1},
-		"a longer chain":  {func(p *source, _ []cid.Cid) { p.add("more", "m", n) }, 1},
+		"nothing":              {func(*source, []cid.Cid) {}, 1},
+		"a longer chain":       {func(p *source, _ []cid.Cid) { p.add("more", "m", n) }, 1},
 		"an earlier successor": {func(p *source, ads []cid.Cid) { p.restart(); p.stopAt(ads[2*stop]) }, 1},
-		"an order":        {func(p *source, _ []cid.Cid) { p.order(ledger.Order{Verb: ledger.Reset, Peer: p.id}) }, 2},
-		"a flipped bit":   {damage(func(b []byte) []byte { b[100] ^= 1; return b }), 2},
-		"a torn end":      {damage(func(b []byte) []byte { return b[:len(b)-1] }), 2},
+		"an order":             {func(p *source, _ []cid.Cid) { p.order(ledger.Order{Verb: ledger.Reset, Peer: p.id}) }, 2},
+		"a flipped bit":        {damage(func(b []byte) []byte { b[100] ^= 1; return b }), 2},
+		"a torn end":           {damage(func(b []byte) []byte { return b[:len(b)-1] }), 2},
 		"another worker": {func(p *source, ads []cid.Cid) {
 			p.restart()
 			p.follower.FS = vfs.NewMem()
