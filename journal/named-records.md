@@ -42,6 +42,19 @@ Protocol 1 shares records across a frame. In protocol 2 they are shared within o
 
 Half of the first version was one line, the first read of a locator. The table's descent already overlapped its misses, but returned pointers, and the loop that followed them did too much for the processor to run ahead. The second column also has a bit filter before the search of pending changes, which had been 8%.
 
+## One byte for each generation
+
+On a quiet machine the table of locators was still 2.3 µs of a node's 10. It is 24 MB, and only says, for nearly every entry, that nothing has happened. A bit for each generation would say that it is live, but not whether its provider is hidden or has moved, and some provider usually has. So each generation has a byte that stands for its provider, and each batch builds a small filter of the generations and providers that have changed. Only entries that the filter stops need a locator: 2.1% in the benchmark.
+
+Separate runs could not tell the two apart on a busy machine, where one build ranged from 3.9 to 6.4 µs. Switching every 4,096 lookups inside one process could:
+
+| Microseconds, three runs | Locators | Tags |
+|---|---|---|
+| In batches of 32 | 4.5, 4.6, 4.1 | 3.7, 3.7, 3.4 |
+| Alone | 5.1, 5.4, 5.4 | 4.2, 4.4, 4.5 |
+
+We had expected 2 µs and got 0.8. The megabyte of tags does not stay in the second-level cache while buckets stream through it, and still costs 0.5 µs. The few locators cost nearly as much again, as their misses no longer overlap with many others.
+
 ## What the tests found
 
 A front sent the provider's record whole whenever the context's was, because it had no match to take the provider's position from. It cost only bytes.

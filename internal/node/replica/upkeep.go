@@ -49,7 +49,7 @@ func (d *disk) flushDue(now time.Duration) bool {
 }
 
 // maintain merges for as long as d is in use. Merges that fetching waits for get no rest. Those of a
-// bulk load or of a store that nothing is written to get half of the time unless lookups suffer, and others a ninth.
+// bulk load or of a store that nothing is added to get half of the time unless lookups suffer, and others a ninth.
 func (r *Replica) maintain(d *disk) {
 	if r.disk != d {
 		return
@@ -69,7 +69,7 @@ func (r *Replica) maintain(d *disk) {
 		} else if more && err == nil {
 			took := r.env.Now() - start
 			rest = max(r.pacing.merges.rest(&r.pacing.times, took), took)
-			if !pressure.Merge && r.env.Now()-d.changedAt < hurryAfter {
+			if !pressure.Merge && r.env.Now()-d.grewAt < hurryAfter {
 				rest = maxRestFactor * took
 			}
 		}

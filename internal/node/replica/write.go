@@ -29,6 +29,8 @@ type writing struct {
 	dirtyAt   time.Duration
 	// changedAt is when the store was last written to.
 	changedAt time.Duration
+	// grewAt is when it last got a change that was not empty.
+	grewAt time.Duration
 }
 
 // write starts the most urgent write to the store, if there is one.
@@ -83,6 +85,9 @@ func (r *Replica) apply(u store.Update, next note, done func()) {
 			return
 		}
 		d.changedAt = now
+		if len(u.Changes) > 0 {
+			d.grewAt = now
+		}
 		if d.unflushed == 0 {
 			d.dirtyAt = now
 		}

@@ -5,6 +5,8 @@ import (
 	"flag"
 	"math/bits"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -135,9 +137,22 @@ func (r *rig) lookups(t testing.TB, n, batch int, held *lookup.Held, use func(lo
 	}
 }
 
+// awaitMerges returns once a node's store has not been written to for 5 s.
+func awaitMerges(b *testing.B, dir string) {
+	for {
+		time.Sleep(5 * time.Second)
+		info, err := os.Stat(filepath.Join(dir, "data", "store"))
+		must(b, err)
+		if time.Since(info.ModTime()) > 5*time.Second {
+			return
+		}
+	}
+}
+
 func BenchmarkAnswers(b *testing.B) {
-	r := newRig(b, *keyCount, *contextCount, vfs.Default, b.TempDir())
-	time.Sleep(4*time.Second + time.Duration(*keyCount)*time.Microsecond) // for the merges of a store at rest
+	dir := b.TempDir()
+	r := newRig(b, *keyCount, *contextCount, vfs.Default, dir)
+	awaitMerges(b, dir)
 	r.serve()
 	node := func(batch int, held *lookup.Held) func(*testing.B) {
 		return func(b *testing.B) {

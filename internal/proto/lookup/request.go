@@ -122,15 +122,3 @@ func (r *Request) Parse(request []byte) error {
 func AppendRequest(dst []byte, queries []Query) []byte {
 	return (&Request{Protocol: Protocol1, Queries: queries}).Append(dst)
 }
-
-// ParseRequest decodes a request of protocol 1.
-func ParseRequest(request []byte) ([]Query, error) {
-	var r Request
-	if err := r.Parse(request); err != nil {
-		return nil, err
-	}
-	if r.Protocol != Protocol1 {
-		return nil, errVersion
-	}
-	return r.Queries, nil
-}

@@ -17,13 +17,19 @@ func TestRequestHoldsOnlyThePrefix(t *testing.T) {
 		q := Query{Key: ones, Bits: bits, All: bits%2 == 0}
 		request := AppendRequest(nil, []Query{q})
 		q.Key = q.Range().First
-		if got, err := ParseRequest(request); err != nil || !slices.Equal(got, []Query{q}) || !bytes.Equal(request, AppendRequest(nil, got)) {
+		if got, err := queriesOf(request); err != nil || !slices.Equal(got, []Query{q}) || !bytes.Equal(request, AppendRequest(nil, got)) {
 			t.Errorf("%d bits: %x gave %v, %v", bits, request, got, err)
 		}
 	}
 	if n := len(AppendRequest(nil, slices.Repeat([]Query{{Bits: index.KeyBits}}, MaxQueries))); n != MaxRequestSize-maxHeldSize {
 		t.Errorf("the largest request takes %d bytes", n)
 	}
+}
+
+func queriesOf(request []byte) ([]Query, error) {
+	var r Request
+	err := r.Parse(request)
+	return r.Queries, err
 }
 
 func parse(frame []byte) (h Header, answers []Answer, err error) {
@@ -104,8 +110,8 @@ func TestBuildingDoesNotAllocate(t *testing.T) {
 func FuzzRequest(f *testing.F) {
 	f.Add(AppendRequest(nil, []Query{{Bits: 22}, {Bits: 96, All: true}}))
 	f.Fuzz(func(t *testing.T, request []byte) {
-		if queries, err := ParseRequest(request); err == nil {
-			if again, err := ParseRequest(AppendRequest(nil, queries)); err != nil || !slices.Equal(again, queries) {
+		if queries, err := queriesOf(request); err == nil {
+			if again, err := queriesOf(AppendRequest(nil, queries)); err != nil || !slices.Equal(again, queries) {
 				t.Errorf("%v became %v, %v", queries, again, err)
 			}
 		}
