@@ -76,20 +76,31 @@ func (w *World) planOutages() {
 }
 
 // planBulky puts one of the script's hashes in the average bucket, and one hash in all of its contexts.
+// Addresses fill every list that a record has. An index keeps as many of them as it allows.
 func (w *World) planBulky() {
 	const contexts = bulkyProviders * bulkyContexts
 	shared := w.own(bulkyHashes)
 	size := Hash(max(w.Config.Hashes/16/contexts, 1))
-	w.Bulky = w.planSeries(w.role("bulky"), bulkyProviders, contexts, shared+1, size, size, false)
-	addrs := make([]string, w.Config.Bulky/bulkyAddressSize)
+	addrs := make([]string, w.Config.Bulky/2/bulkyAddressSize)
 	for i := range addrs {
 		addr := fmt.Sprintf("/dns4/n%d.example/tcp/443/https/http-path/", i)
 		addrs[i] = addr + strings.Repeat("x", bulkyAddressSize-len(addr))
 	}
-	for _, ad := range w.Bulky {
-		ad.Entries = ad.Entries.with(Range{shared, shared + 1})
-		ad.New, ad.extended = ad.Entries, addrs
-		w.BulkyRemoval = append(w.BulkyRemoval, ad.Context.remove())
+	// As in revise, with the longest payload that fits IPNI's 1,024 bytes.
+	metadata := append([]byte{0x80, 0x12, 0x80, 0x80, 0xc0, 0x01, 0xf8, 0x07}, make([]byte, 1016)...)
+	next := shared + 1
+	for i := range bulkyProviders {
+		p := w.addProvider(w.role("bulky"), i)
+		p.Addresses[0].Addrs = addrs
+		p.publish(&Ad{extended: addrs})
+		for range bulkyContexts {
+			ad := w.addContext(p).start(Entries{{shared, shared + 1}, {next, next + size}}, 0)
+			ad.Metadata, ad.extended = metadata, addrs
+			w.Bulky, next = append(w.Bulky, ad), next+size
+		}
+		for _, c := range p.Contexts {
+			w.BulkyRemoval = append(w.BulkyRemoval, c.remove())
+		}
 	}
 }
 

@@ -44,7 +44,7 @@ type Config struct {
 	Huge   uint64 `json:"huge,omitempty"`
 	// Outage asks for Outages, each with a burst of so many hashes.
 	Outage uint64 `json:"outage,omitempty"`
-	// Bulky asks for that script, with about so many bytes of addresses in each context's record.
+	// Bulky asks for that script, with about so many bytes of addresses in each advertisement.
 	Bulky int `json:"bulky,omitempty"`
 	// Take gives the scripts from Huge on, but for Crowd, other providers and hashes.
 	// An index that has had them can then have them again.

@@ -16,6 +16,9 @@ import (
 // bulkySize leaves room in the largest advertisement for its other fields.
 const bulkySize = ledger.MaxAdSize * 15 / 16
 
+// leastBulky is less than any index keeps of those, and twenty times a usual entry with its records.
+const leastBulky = 6 << 10
+
 var illBehaved = load.Neighbours{Stalling: 1000, Deaf: 1000, Greedy: 16}
 
 // neighbours finds the held rate before the providers of large records come, and removes them at the end.
@@ -63,9 +66,9 @@ func neighbours(ctx context.Context, r *rig) (float64, error) {
 
 // checkBulky makes sure that the index took the large records, since it also acknowledges what it rejects.
 func (r *rig) checkBulky(ctx context.Context) error {
-	size, err := load.AnswerSize(ctx, r.index.find[0], r.world.Multihash(r.world.Bulky[0].Entries.At(0)))
-	if err == nil && size < bulkySize/2 {
-		err = fmt.Errorf("a hash whose record should take %d bytes has an answer of %d", bulkySize, size)
+	size, err := load.AnswerSize(ctx, r.index.find[0], r.world.Multihash(r.world.Bulky[0].Entries.At(1)))
+	if err == nil && size < leastBulky {
+		err = fmt.Errorf("a hash with the largest records has an answer of only %d bytes", size)
 	}
 	r.report["large_record_bytes"] = size
 	return err

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/prometheus/procfs"
 )
@@ -27,6 +28,10 @@ func NewCage(pids []int) (*Cage, error) {
 		return nil, fmt.Errorf("cap the page cache, which takes root and cgroup v1: %w", err)
 	}
 	c := &Cage{group, pids}
+	// A process that outgrows the limit then waits for the next CapCache, and is not killed.
+	if err := set(group, "memory.oom_control", 1); err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
 	for _, pid := range pids {
 		if err := join(group, pid); err != nil {
 			return nil, errors.Join(err, c.Close())
@@ -70,11 +75,25 @@ func (c *Cage) CapCache(bytes int64) error {
 	if _, err := fmt.Sscan(rest, &held); err != nil {
 		return fmt.Errorf("read the cage's memory: %w", err)
 	}
-	return set(c.group, "memory.limit_in_bytes", held+bytes)
+	// The kernel's own memory for them, such as page tables, counts against the limit too.
+	kernel, err := os.ReadFile(filepath.Join(c.group, "memory.kmem.usage_in_bytes"))
+	if err != nil {
+		return err
+	}
+	overhead, err := strconv.ParseInt(strings.TrimSpace(string(kernel)), 10, 64)
+	if err != nil {
+		return fmt.Errorf("read the cage's kernel memory: %w", err)
+	}
+	err = set(c.group, "memory.limit_in_bytes", held+overhead+bytes)
+	if errors.Is(err, syscall.EBUSY) {
+		return nil // they have grown meanwhile, which the next call allows for
+	}
+	return err
 }
 
 // Close lets the processes out and removes the cage.
 func (c *Cage) Close() error {
+	_ = set(c.group, "memory.limit_in_bytes", -1) // wakes any that waits; if that fails, so does Remove
 	for _, pid := range c.pids {
 		_ = join(filepath.Dir(c.group), pid) // it may have ended; if it is stuck, Remove fails
 	}
