@@ -27,7 +27,7 @@ dbdea41 also had a node put off its next fetch while lookups suffered, for up to
 | Without | 61,431 | 39,861 | 7,262 |
 | With | 5,220 | 25,601 | 82,011 |
 
-Each run met another part of the stream, and that decided the result. So this shows nothing either way. The workers meanwhile got a throttle that also cuts steps smaller, which a node cannot do, and we kept only that.
+Each run met another part of the stream, and the machine was busy. So this shows nothing either way. The workers meanwhile got a throttle that also cuts steps smaller, which a node cannot do, and we kept only that.
 
 ## Records and a cold page cache
 
@@ -41,6 +41,6 @@ Disk requests for each lookup, on two server cores of a very busy machine:
 | The same, with the workers' filter of repeats | 5,000 | 0.93 | 0.88, at a p99 of 573 ms |
 | Records in memory, two runs | 5,000 | 0.72 and 0.71 | 2.32 and 2.36, at a p99 of 38 and 27 ms |
 
-Another run of the second row is left out, since three quarters of its data stayed cached. The count is of the whole disk, which other work shared, but the processes' own counts of pages were higher in every run.
+Another run of the second row is left out, since three quarters of its data stayed cached. The count is of the whole disk, which other work shared, so it may be too high: beside the 5.29, the processes themselves counted 3.47 pages.
 
 We did not find why ingestion added nothing in the second row. That build still rested between rounds, and the budget of probes is refilled by the round. In the third row ingestion added 8,000 reads a second, which is within that budget of 4,000 for each node. It does not grow with lookups, so at the target's 90,000 a second it would add 0.1. We could not run that rate.
