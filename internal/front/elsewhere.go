@@ -26,10 +26,6 @@ func (x *exchange) forward(id int, large bool, turn *turn) {
 		s.forwarder.large.Start(&l.Call)
 		return
 	}
-	if !x.inner && len(x.batch.Queries) == 1 && s.forwarder.prefersAnother(l.Slot) {
-		s.forwarder.via.Start(&l.Call)
-		return
-	}
 	if q.Sheddable() {
 		l.QueueLimit = x.batch.Limit
 	}

@@ -3,7 +3,6 @@ package front
 import (
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,9 +25,8 @@ var errBadReply = errors.New("an answer that was not asked for")
 // A forwarder carries the requests of two routers to nodes. Large lookups have a router and
 // a lane of their own, so that they neither hold up the others nor make a node seem slow.
 type forwarder struct {
-	server            *Server
-	usual, large, via *route.Router[forward.Query]
-	fronts            []index.Node
+	server       *Server
+	usual, large *route.Router[forward.Query]
 	// routed is the map that the routers' tables were made from.
 	routed   *index.Map
 	baseline baseline
@@ -77,7 +75,6 @@ func newForwarder(s *Server) *forwarder {
 		})
 	}
 	f.usual, f.large = router(false), router(true)
-	f.via = router(false)
 	return f
 }
 
@@ -123,9 +120,6 @@ func (f *forwarder) send(r *nodeRequest, large bool) {
 	}
 	if records := f.server.replica.Records(); records != nil {
 		message.Held = f.baseline.held(records)
-		if len(r.Queries) > 0 && slices.ContainsFunc(f.server.replica.Fronts(), func(n index.Node) bool { return n.Mesh == r.To.Addr }) {
-			message.Held = records.Held() // which is newer than the other front's baseline
-		}
 		sent.records = &pin{Records: records, asked: message.Held}
 		sent.records.refs.Store(1)
 	}
@@ -219,7 +213,6 @@ func (f *forwarder) close() {
 	}
 	f.usual.Wait()
 	f.large.Wait()
-	f.via.Wait()
 }
 
 // A forwarded is one of an exchange's lookups, while a router has it.

@@ -120,9 +120,6 @@ func (s *Server) upkeep(life context.Context) {
 			s.forwarder.baseline.advance(own.Held())
 			own.Release()
 		}
-		if viaPreferred && s.replica.IsFront() {
-			s.forwarder.followFronts(s.replica.Fronts())
-		}
 		if s.place() != nil && s.replica.KeyEstimate() == 0 {
 			s.forwarder.usual.Probe(slot)
 		}
@@ -131,9 +128,7 @@ func (s *Server) upkeep(life context.Context) {
 
 // Receive takes a loop.ForwardProtocol message. It does not wait for a disk or a peer.
 func (s *Server) Receive(m loop.Message) {
-	if arrived := time.Now(); !forward.IsReply(m.Payload) && s.replica.IsFront() {
-		go s.answerFront(m, arrived)
-	} else if !forward.IsReply(m.Payload) {
+	if !forward.IsReply(m.Payload) {
 		s.local.Receive(m)
 	} else if err := s.forwarder.receive(m.Payload); err != nil {
 		s.log.Warn("a node's reply to forwarded lookups is malformed", "error", err)
