@@ -186,10 +186,13 @@ func (a *applier) extend(j *job) bool {
 		d.last = d.first
 		return d.first != nil
 	}
-	for d.last.done.Load() && d.last.following != nil {
+	// A piece may finish, and start its follower, at any moment. So each is asked only once whether it is done.
+	done := d.last.done.Load()
+	for done && d.last.following != nil {
 		d.last = d.last.following
+		done = d.last.done.Load()
 	}
-	if !d.last.done.Load() || !d.last.continues() {
+	if !done || !d.last.continues() {
 		return true
 	}
 	d.last.following = a.startPiece(d, d.last.next)
