@@ -28,9 +28,9 @@ A message costs both ends as much as ten lookups on loopback, and far more betwe
 |---|---|---|
 | Three times the target's delay, from 2 to 6 ms | p50 13.3 ms, p99 22 | |
 | As long as requests queue there (delay less the quickest ever), from 2 to 8 ms | p50 9.7 ms, p99 19 | 11.6 µs at 150,000 on 3 cores, about 4 of them for requests |
-| The same, from 4 to 8 ms (kept) | | PACE4 |
+| The same, from 4 to 8 ms (kept) | | 10.9 µs at the same rate, which was then held |
 
-Each is one run. The second row also has [buckets passed on unread](fronts.md), which saves CPU and little time.
+Each is one run, and the last two are of different builds. The second row also has [buckets passed on unread](fronts.md), which saves CPU and little time.
 
 The first rule takes distance for congestion. Between machines 2 ms apart it sat at its upper bound at any load, on both hops. The second holds longer only where holding helps, but with a floor of 2 ms it let 32 gateways send a node 16,000 requests a second.
 
