@@ -40,3 +40,5 @@ We guessed wrong twice. Slowing only the limits cannot help while more is offere
 ## Through fronts, with records and five members
 
 All 69 scenarios passed in one run with `--fronts 2 --records --members 5`, at a quarter of the stream and half the lookups, on 3 cores. `roll-back-quorum` now splits the other members in half, which for three is what it did before.
+
+A second run, with the full load on 5 cores, passed 68. `freeze-front` came just after `kill-front`, and 91% of lookups timed out for a minute although the other front was well. From the code and the record, the client had fetched its layout while front 2 was dead, so only front 1 was a replica. Front 2 stayed suspect, because the router probed only replicas, and with front 1 frozen no answer came to prompt a new layout. The router now probes any forwarder that it would have used. `TestAForwarderThatOnceFailedIsTriedAgain` has that order of events, and fails without the change.

@@ -194,3 +194,24 @@ func TestSilenceProvesNothingWhileNobodyAsks(t *testing.T) {
 		g.offer(t, 1, 0, nil)
 	})
 }
+
+// A layout fetched while one front was dead names only the other. Then the first returns and the other freezes.
+func TestAForwarderThatOnceFailedIsTriedAgain(t *testing.T) {
+	for _, groups := range []int{1, 2} {
+		withGroup(t, ms, func(t *testing.T, g *testGroup) {
+			table := g.Table()
+			both := table.Groups[0][:2]
+			g.config.TrustSilence = false // as in the client
+			g.setDelay(frozen, 0)
+			g.offer(t, 1000, ms, nil)
+			table.Groups, table.Forwarders = slices.Repeat([][]*Target[int]{both[1:]}, groups), both
+			g.offer(t, 10000, ms, nil)
+			g.setDelay(ms, 0)
+			g.offer(t, 10, ms, nil)
+			g.setDelay(frozen, 1)
+			if times := g.offer(t, 1000, ms, nil); times[999] > time.Second {
+				t.Errorf("with %d groups, the slowest lookup took %v", groups, times[999])
+			}
+		})
+	}
+}

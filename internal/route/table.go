@@ -42,7 +42,11 @@ func (t *Table[Q]) neighbours(slot index.Slot) []*Target[Q] {
 	if len(t.Groups) == 1 || len(t.Forwarders) == 0 {
 		return t.Forwarders
 	}
-	return t.Groups[(t.group(slot)+1)%len(t.Groups)]
+	next := t.Groups[(t.group(slot)+1)%len(t.Groups)]
+	if slices.Equal(next, t.replicas(slot)) { // as when a layout names only one front
+		return t.Forwarders
+	}
+	return next
 }
 
 // tolerance returns how much slower than another replica the preferred one may be, from 1 to 5 ms.
@@ -119,8 +123,12 @@ func outsider[Q comparable](nodes, replicas, tried []*Target[Q]) *Target[Q] {
 	}
 	first := rand.IntN(len(nodes))
 	for i := range nodes {
-		if n := nodes[(first+i)%len(nodes)]; n.sound() && !slices.Contains(replicas, n) {
+		switch n := nodes[(first+i)%len(nodes)]; {
+		case slices.Contains(replicas, n):
+		case n.sound():
 			return n
+		default:
+			n.probe() // it may be no slot's replica, and then nothing else would see it recover
 		}
 	}
 	return nil
