@@ -131,3 +131,52 @@ Each change that moved or loosened an assertion was read again.
 | d144a15 | The gate's standing queue has one timely request in four | The old test was incomplete, not wrong. The new case is exact, and fails if a timely request resets the gate. The case in which every request is late had been dropped, and is back beside it. |
 | 8b21f2f, 919a91c, bfdd79f, bd0b3ed, 26235bb, d69c52a | Renamed or split helpers, a more exact message, smaller simulated rounds, new tests | Nothing was loosened. |
 | 8a712fd to 745f9ff | The simulation's small build paces copies by a gap and a haul size, not a rate. The test of `index.Union` went with that function. The expiry test was rewritten. | No fault scenario changed. The expiry test checks hiding, deletion and the return on real processes, with a provider that must stay. |
+| db337ba, 39c081f | `TestReadersThatNeverReadCostLittleAndShutNobodyOut` leaves out hedges, and allows 255 scans a reader instead of 170 | It still catches the loss of flow control. A reader costs 172 scans, two frames, and under 4 hedges. Planted: no window 325, no limit on a frame 562, neither 971, frames of twice the size 326, four times the window 273. All five fail. Twice the window gives 234 and passes, where the old bound would have failed, so "one frame ahead at most" is held only to a factor of two. |
+
+## The check of 86befc5
+
+Fronts, relays, answers that name records, rounds in two phases, shorter leases, reading without the catalog and the workers' filter were all new. A model that wrote none of them wrote another harness, also not committed, on the Go client, HTTP and the commands.
+
+| | |
+|---|---|
+| Cluster | `hushdex up` with six nodes, three fronts and three or five members, in either format, with a relay and a gateway |
+| Providers | One that never changes, and five with about 30 advertisements a second in all: adds, the same link again, reshuffled repeats with a few new hashes, removals, returns, metadata, addresses and shared hashes. Most repeats of three of them are large enough for the filter. |
+| Readers | 15, and two stock ones in `ipni`: through all fronts with no, some or all records, exact keys, the relay, the gateway, and each front and node alone. Seven lookups in ten aim at the newest advertisements. An acknowledgement, or an answer that shows something new, at once sends other readers after the same and the advertisement before. |
+| Checked | As in the first harness, but while it runs. At the end up to 40 hashes of every set ever advertised are looked up, and the files are searched for plaintext. |
+| Faults | 46 scenarios. Each role killed, frozen, emptied and rolled back. The catalog away for a minute with a round in doubt, and with a node that is behind, rolled back, drained or doubled. A leader killed while a node with its lease is frozen. Catalog and nodes rolled back together, or reindexed, beneath running workers and readers that hold records. Deny, allow and reset. |
+
+Five errors were planted in the product, and each was caught in one scenario: ignoring doubt (6 violations), a new leader that ignores old leases (20), ignoring the peers' bound (3,027), naming a record that has changed (346), and filtering repeats across a removal (7).
+
+| Commit | Run | Scenarios | Advertisements | Answers or lookups | Wrong |
+|---|---|---|---|---|---|
+| 26c8a7c | Harness, `compact`, three members | 39 | 21,514 | 646,098 | 0 |
+| 26c8a7c | Lab with fronts and records: `compact` with three members, `ipni` with five | 119 | | 866,173 | 0 |
+| The relay's fix | Harness, `ipni`, five members | 11 | 9,141 | 144,244 | 0 |
+| 1a79b44 | Harness, `compact`, five and three members | 15 | 16,864 | 602,052 | 0 |
+| 1a79b44 | Lab at its defaults, and its heavy scenarios through fronts | 39 | | 1,612,377 | 0 |
+| **86befc5** | Harness: `ipni` with five members, `compact` with three | 47 | 26,773 | 665,922 | 0 |
+| **86befc5** | Lab with fronts and records, all but `churn`: half in `compact` with five members, half in `ipni` with three | 61 | | 457,710 | 0 |
+
+The lab through fronts had 300,000 hashes, a quarter of its usual stream and half of its lookups, since up to four clusters shared three cores. No plaintext was found outside the catalog. With a round in doubt for a minute, default lookups, which mostly chased that round, were refused up to 17% of the time.
+
+**A frozen front stopped a relay.** With one of three frozen for 20 s, 131 of 391 relayed lookups failed, and no other reader of all three lost one. The relay chose a front at random and turned to another only on an error. Its one fetch of the pin, which every reader without a pin waits for, hung for 5 s a third of the time. A front with an empty disk failed one lookup in 200 in the same way. A freeze of 4 s had shown nothing, because a lookup has 5. The fault was guessed from the code.
+
+| Option | |
+|---|---|
+| Send a late request to a second front | Doubles the load in an overload, and cannot see a front that is cut off from its nodes, whose refusal is sealed. Not built. |
+| Judge fronts by their responses | Has the same blind spot. Not built. |
+| **Ask each for `/ready` while requests come** | Chosen. None of 603 lookups failed. `TestALostFrontIsPassedOverUntilItReturns`, `TestAFrozenFrontDoesNotHoldUpThePin` |
+
+**Not fixed: one lookup for all contexts was refused as too large,** on 86befc5, in the first second after every node had restarted, in an index rebuilt 20 s before. A node renews its estimate of the keys with each write to its store, also while it replays into an empty one. We take it that the client sized its prefix from such an estimate; we did not reproduce it. Hiding the estimate until the node has caught up would leave a large index with none at a cold start, which is worse, so it needs more thought.
+
+Three runs missed a limit on time.
+
+| Run | What happened |
+|---|---|
+| `grow`, 26c8a7c | 44 lookups timed out. We were running four clusters and a linter on three cores, and the lab's own history has gaps of up to 2 s. With the same build and the cores to itself it refused none, as it did on 1a79b44 and 86befc5. |
+| The harness's reindex | In the same minutes, its chains were not back in 60 s. With shorter chains and less beside it, it was over in about 21 s, twice. |
+| `churn` through fronts with records, 1a79b44, four cores | **It was not over in its 6 minutes,** with no refusal or wrong answer. We suspected the workers' throttle. But in a run on three cores, which we stopped, the walk made 700 to 1,900 advertisements a second with no limit in force and the cores nine tenths busy, and about 500 just after the limit had cut in. So 200,000 round trips to a lab that is busy with its readers can take most of that time. At 60,000 advertisements it passed. |
+
+An acknowledgement that seemed to take 50 s with a frozen worker was the harness's fault: it sent half of its announces and polls to that worker.
+
+Not covered: the harness makes no partitions, which only the lab had, and the lab has no relay. No index had over a few million entries.
