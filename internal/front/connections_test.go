@@ -47,10 +47,28 @@ func distinct(n int, bits uint8) (queries []lookup.Query) {
 	return queries
 }
 
+// waitsFor reports whether the node waits for a reader to take an answer.
+func (n *testNode) waitsFor(reader net.Conn) bool {
+	n.connections.mu.Lock()
+	defer n.connections.mu.Unlock()
+	for _, conn := range n.connections.open {
+		if conn.RemoteAddr().String() == reader.LocalAddr().String() {
+			bytes, _ := conn.stalls(time.Now())
+			return bytes > 0
+		}
+	}
+	return false
+}
+
 func TestReadersThatNeverReadCostLittleAndShutNobodyOut(t *testing.T) {
 	const readers = 400
 	c := newTestCluster(t, index.Compact)
-	c.fill(100_000) // a bucket of 10 bits is 3 kB, so a frame holds 85
+	// A bucket of 10 bits is 3 kB, so a frame holds 85. Few large entries are quick
+	// to scan, so the memory fills long before the first reader times out.
+	c.fill(11_500)
+	for i := range c.matches {
+		c.matches[i].Value = make([]byte, 250)
+	}
 	var scans atomic.Int64
 	count := func(index.Range) { scans.Add(1) }
 	for _, n := range c.nodes {
@@ -61,17 +79,9 @@ func TestReadersThatNeverReadCostLittleAndShutNobodyOut(t *testing.T) {
 		if i%2 == 0 { // so that half begin with keys that must be forwarded
 			slices.Reverse(queries)
 		}
-		sendRequest(node.dial(), queries...)
-		c.eventually("the reader is the one that keeps its request waiting", func() bool {
-			node.connections.mu.Lock()
-			defer node.connections.mu.Unlock()
-			stalled := 0
-			for _, conn := range node.connections.open {
-				bytes, _ := conn.stalls(time.Now())
-				stalled += int(min(bytes, 1))
-			}
-			return stalled+int(testutil.ToFloat64(node.metrics.evicted)) > i
-		})
+		reader := node.dial()
+		sendRequest(reader, queries...)
+		c.eventually("the reader is the one that keeps its request waiting", func() bool { return node.waitsFor(reader) })
 		if held := node.connections.held.Load(); held > maxHeld {
 			t.Fatalf("%d readers hold %d bytes", i+1, held)
 		}

@@ -55,8 +55,8 @@ var changes = []Scenario{
 		p := pick(t, t.nodesOf(group))
 		t.kill(p)
 		t.await("a spare has taken over", t.statusMeets(func(s control.Status) bool { return s.Map.GroupOf(p.Name) == 0 }), t.settled)
-		for _, heir := range without(t.nodesOf(t.status().Map.Group(group.ID)), t.nodesOf(group)...) {
-			t.expectWhole(heir)
+		for _, node := range without(t.nodesOf(t.status().Map.Group(group.ID)), t.nodesOf(group)...) {
+			t.expectWhole(node)
 		}
 	}},
 }

@@ -1,0 +1,63 @@
+# Real readers on separate machines
+
+[Scale](../docs/scale.md) has the results and the machines. These are all the runs, in order. Each was made once, every answer was checked, and none was wrong.
+
+## Twelve nodes
+
+67 million hashes on 12 one-core nodes, behind two fronts of 4 cores, with 32 gateways or 10,000 apps and the stream, for 15 s a step.
+
+| Build | Readers | Held | Not held |
+|---|---|---|---|
+| 454fa1d | Gateways | 200,000 a second, p99 22 ms | 400,000, p99 123 ms |
+| With [buckets passed on unread](fronts.md) and a shorter pace | Gateways | 300,000, p99 30 ms | 400,000, p99 61 ms |
+| The same | Apps | 20,000, p99 22 to 35 ms | 40,000, p99 121 ms |
+
+At 92966d8, 36 such machines had held 8,000 apps' lookups a second. The fronts' machines were the limit here, and half of their CPU went to the kernel and the tunnels.
+
+**The load stalled for a minute at a time,** which no run on one machine had shown. Workers kept 32 idle connections for a host, all 420 providers were on one host, and the rest were closed and used up the ports. On loopback the kernel reuses those. 1381b14 keeps the connections.
+
+## Loading two billion hashes
+
+4.24 billion advertised hashes in 1,571 s, against 31 minutes before, now with a million contexts and a third worker. The first nine minutes ran at 3.8 million a second. Then two chains of 85,000 advertisements were left. The slower had spent most of that time walking back, one round trip at a time, and then went at 1.0 to 1.2 million a second with its worker, the leader and the nodes mostly idle. We suspect the 16 MiB that one chain may have unpublished, and did not try more.
+
+The workers' filter of repeats was off in all these runs: their disks had too little free space by its rule of the time.
+
+## 250,000 lookups a second
+
+| Run | Fronts | p50 | p99 | Over 40 ms | Refused |
+|---|---|---|---|---|---|
+| While still loading a million hashes a second, 2 × 15 s | 12 × 4 cores | 17, 18 ms | 84, 106 ms | 6% | 2,863 |
+| With the stream, 2 × 20 s | 12 × 4 | 17 ms | 55, 58 ms | 3% | 2 |
+| The 130 s before the first fault | 12 × 4 | | 48 to 59 ms in a usual second | 4.3% | 0 |
+| The 100 s before the first fault, with one node copying | 10 × 8 | | 44 to 51 ms in a usual second | 2.8% | 0 |
+
+The first two have a spike at the start of each step, which we put down to our own script starting Python on every one-core node.
+
+**We guessed that the fronts were the limit,** because from outside the small ones were 97% busy. Larger ones took them off the list of busiest machines and gained about 5 ms. What is left, as far as we can tell, is the sum of many waits:
+
+- **Lookups share few messages.** A gateway has 600 lookups a second for each front, and a front 70 apps' lookups a second for each node. A node got about 900 messages a second for 3,500 lookups. Its process took a third of its core, and the kernel and tunnel nearly as much again.
+- **Holds grow with jitter.** The pace follows a target's delay over its quickest, and these machines are uneven, so both hops probably sit near 8 ms. The median rises from 8 ms at 60,000 a second to 16 at 180,000 with nothing refused, which fits that. We did not try a lower bound.
+- **Disks.** A third of a node's own CPU is reading entries that are not cached.
+
+| Steps of 20 s, 10 × 8 cores | 60,000 | 100,000 | 140,000 | 180,000 | 220,000 | Gateways only: 250,000 | 400,000 |
+|---|---|---|---|---|---|---|---|
+| p50, ms | 8.4 | 12.0 | 14.1 | 16.4 | 17.9 | 15.1 | 17.9 |
+| p99, ms | 19 | 26 | 28 | 39 | 46 | 28 | 44 |
+
+92966d8 had a p99 of 25 to 30 ms here, with 16 clients that went straight to the nodes, few contexts and no added distance. Its bursts of 1,000 to 4,000 refusals every minute or two are gone: none came in the 230 s that had no fault.
+
+## Faults
+
+| | 92966d8, with its easier readers | Now |
+|---|---|---|
+| A node loses power | 8,917 refused | 0 |
+| A zone is cut off | 1.8% refused | 0.03% in 30 s. With small fronts and a node already dead, 0.5% in 20 s. |
+| No catalog for a minute | Everything refused | 0.005% refused |
+
+**Without the catalog, lookups go on but are slow:** 72% took over 40 ms, where one machine shows under 1%. Each batch waits for a question to both peers, across zones, and those messages land on nodes that were three quarters busy already.
+
+One run lost a node by our mistake: its replacement started before the old process had freed its port. So the catalog then went away with a node dead, and that group refused everything for the minute, as [the design](peers.md) says it must. At 1,000 machines some node is usually dead, so this will be the usual case.
+
+## Not run
+
+Ten minutes without a fault, the removal of 50 million entries, the replay, a share through a relay, 249 machines, and 1,000. The last two wait for 250,000 a second to hold on 72.
