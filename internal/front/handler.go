@@ -173,10 +173,20 @@ func (s *Server) respond(r *request) response {
 	}
 }
 
+// header leaves out the estimate of a replica that is behind. One that is still replaying its log
+// has a small part of its keys, and would talk readers into prefixes that are far too short.
+func (x *exchange) header() lookup.Header {
+	h := x.server.header()
+	if x.behind {
+		h.Keys = x.server.forwarder.keys.Load()
+	}
+	return h
+}
+
 // next waits for a frame, and appends it to dst.
 func (x *exchange) next(dst []byte) []byte {
 	x.advance()
-	return x.frames.appendFrame(dst, x.server.header())
+	return x.frames.appendFrame(dst, x.header())
 }
 
 var parsedRequests = sync.Pool{New: func() any { return new(lookup.Request) }}
@@ -200,7 +210,7 @@ func (s *Server) native(r *request) response {
 
 	x.advance()
 	out := response{code: refusals[x.refusal()].code, contentType: lookup.ContentType, behind: x.behind, buffer: buffers.Get().(*[]byte)}
-	out.body = x.frames.appendFrame(*out.buffer, s.header())
+	out.body = x.frames.appendFrame(*out.buffer, x.header())
 	if x.done() {
 		x.close()
 	} else {

@@ -103,3 +103,17 @@ func TestEachNodeHearsFromOneFront(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplicaThatIsBehindGivesItsPeersEstimateOrNone(t *testing.T) {
+	c := newTestCluster(t, index.Compact)
+	c.fill(1000)
+	for _, n := range c.nodes[:3] {
+		n.noLease.Store(true)
+	}
+	if _, header, _ := c.frame(c.nodes[0].post(low).Body); header.Keys != 0 {
+		t.Errorf("with its whole group behind, it said %d keys", header.Keys)
+	}
+	if _, header, _ := c.frame(c.nodes[0].post(high).Body); header.Keys != 1001 {
+		t.Errorf("after a peer's answer, it said %d keys", header.Keys)
+	}
+}
