@@ -156,6 +156,7 @@ Five errors were planted in the product, and each was caught in one scenario: ig
 | 1a79b44 | Lab at its defaults, and its heavy scenarios through fronts | 39 | | 1,612,377 | 0 |
 | **86befc5** | Harness: `ipni` with five members, `compact` with three | 47 | 26,773 | 665,922 | 0 |
 | **86befc5** | Lab with fronts and records, all but `churn`: half in `compact` with five members, half in `ipni` with three | 61 | | 457,710 | 0 |
+| 03ffa7a | Harness, after two more fixes, in both formats | 14 | 9,195 | 338,872 | 0 |
 
 The lab through fronts had 300,000 hashes, a quarter of its usual stream and half of its lookups, since up to four clusters shared three cores. No plaintext was found outside the catalog. With a round in doubt for a minute, default lookups, which mostly chased that round, were refused up to 17% of the time.
 
