@@ -132,6 +132,8 @@ Each change that moved or loosened an assertion was read again.
 | 8b21f2f, 919a91c, bfdd79f, bd0b3ed, 26235bb, d69c52a | Renamed or split helpers, a more exact message, smaller simulated rounds, new tests | Nothing was loosened. |
 | 8a712fd to 745f9ff | The simulation's small build paces copies by a gap and a haul size, not a rate. The test of `index.Union` went with that function. The expiry test was rewritten. | No fault scenario changed. The expiry test checks hiding, deletion and the return on real processes, with a provider that must stay. |
 | db337ba, 39c081f | `TestReadersThatNeverReadCostLittleAndShutNobodyOut` leaves out hedges, and allows 255 scans a reader instead of 170 | It still catches the loss of flow control. A reader costs 172 scans, two frames, and under 4 hedges. Planted: no window 325, no limit on a frame 562, neither 971, frames of twice the size 326, four times the window 273. All five fail. Twice the window gives 234 and passes, where the old bound would have failed, so "one frame ahead at most" is held only to a factor of two. |
+| b7e9722 | The same test has fewer, larger entries, and waits for each connection by itself | As strict. A reader costs 181 scans. Four of those plants fail again, at 296 to 1,369, and twice the window passes again, at 240. |
+| 4299a99 | In `TestChainsMatchModel` and the simulation, a piece of entries fails once at most | Read, not run with plants. No assertion changed, but the faults are lighter. The reason is sound, since a lasting failure may supersede and the models do not allow for that. But only a context that is removed later can be superseded, and the limit covers all. So a piece that fails again and again beside crashes and rival workers is no longer tried. |
 
 ## The check of 86befc5
 
