@@ -69,3 +69,7 @@ These are behind the tables of docs/client.md and docs/gateway.md. Cells are a n
 | 256 | 273, 297, 252 | 719, 698, 652 |
 
 The gateway answered 34,824, 24,835 and 23,163 lookups a second, and with `--exact` 15,168, 18,027 and 18,128. Exact lookups [used to be the faster](gateway.md), at 53,000 to 59,000. We did not find out whether that is the busy machine or a regression.
+
+## A second look at the gateway
+
+`go test ./test -bench Gateway` once for each commit, on four cores beside other work: 92966d8 gave 45,600 lookups a second and 35,400 with `--exact`, and 3ad3941 gave 27,200 and 33,800. So the fall with `--exact` did not repeat, and the default may have become dearer. Neither run was quiet enough to say.
