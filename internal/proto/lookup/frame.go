@@ -49,9 +49,6 @@ func (s Status) String() string {
 	return [...]string{"ok", "overloaded", "unavailable", "too_large"}[s]
 }
 
-// Retryable reports whether another replica might answer what this one refused.
-func (s Status) Retryable() bool { return s == Overloaded || s == Unavailable }
-
 // An Entry is a key with all that its content hash opens.
 type Entry struct {
 	Key   index.Key
