@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
@@ -167,17 +166,9 @@ func (c *Client) firstLayout(sources []string) (lookup.Layout, error) {
 }
 
 func (c *Client) fetchLayout(ctx context.Context, url string) (layout lookup.Layout, err error) {
-	response, err := c.roundTrip(ctx, http.MethodGet, url, lookup.LayoutPath, lookup.ContentType, nil)
+	body, err := c.fetch(ctx, http.MethodGet, url, lookup.LayoutPath, lookup.ContentType, nil, maxLayoutSize)
 	if err != nil {
 		return layout, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return layout, statusError(url, response.StatusCode)
-	}
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxLayoutSize))
-	if err != nil {
-		return layout, unreachable(url, err)
 	}
 	if err = json.Unmarshal(body, &layout); err == nil {
 		err = layout.Check()

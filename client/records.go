@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"io"
 	"math/rand/v2"
 	"net/http"
 	"time"
@@ -21,15 +20,7 @@ func (c *Client) followRecords() {
 		ctx, cancel := context.WithTimeout(ctx, recordsTimeout)
 		defer cancel()
 		url := c.given[at%len(c.given)].Addr
-		response, err := c.roundTrip(ctx, http.MethodPost, url, records.Path, records.ContentType, request)
-		if err != nil {
-			return nil, err
-		}
-		defer response.Body.Close()
-		if response.StatusCode != http.StatusOK {
-			return nil, statusError(url, response.StatusCode)
-		}
-		return io.ReadAll(io.LimitReader(response.Body, records.MaxResponseSize))
+		return c.fetch(ctx, http.MethodPost, url, records.Path, records.ContentType, request, records.MaxResponseSize)
 	}, func(error) { at++ })
 }
 

@@ -169,8 +169,7 @@ type candidates struct {
 }
 
 func (c *candidates) large() bool {
-	const namedEntrySize = 24
-	return len(c.entries) >= largeAnswer || len(c.bucket) >= largeAnswer*namedEntrySize
+	return len(c.entries) >= largeAnswer || len(c.bucket) >= largeAnswer*lookup.NamedEntrySize
 }
 
 // of returns entries with whole records, among which are all those of key. It may use room for them.
@@ -183,6 +182,23 @@ func (c *candidates) of(key index.Key, room *[]lookup.Entry) (_ []lookup.Entry, 
 		err = c.held.Resolve(*room)
 	}
 	return *room, err
+}
+
+// fetch returns the body of a 200, cut at limit.
+func (c *Client) fetch(ctx context.Context, method, url, path, contentType string, request []byte, limit int64) ([]byte, error) {
+	response, err := c.roundTrip(ctx, method, url, path, contentType, request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, statusError(url, response.StatusCode)
+	}
+	body, err := io.ReadAll(io.LimitReader(response.Body, limit))
+	if err != nil {
+		return nil, unreachable(url, err)
+	}
+	return body, nil
 }
 
 // roundTrip follows no redirect.

@@ -154,11 +154,8 @@ func (o *frameOutput) addReply(x *exchange, r result) (_ lookup.Status, entries 
 	if reply.Status != forward.Large {
 		o.pending.replies = reply.Append(o.pending.replies)
 	}
-	return reply.Status, max(entries, len(reply.Bucket)/namedEntrySize)
+	return reply.Status, max(entries, len(reply.Bucket)/lookup.NamedEntrySize)
 }
-
-// namedEntrySize is about the least that an entry takes in a bucket.
-const namedEntrySize = 24
 
 func (o *frameOutput) size() int {
 	if o.pending == nil {

@@ -33,7 +33,7 @@ func (s *Server) records(r *request) response {
 	}
 	defer own.Release()
 	body, err := records.Respond(nil, own, r.body)
-	s.shares.Charge(r.Reader, admission.RequestCost+admission.AnswerCost(0, len(body)/namedEntrySize, len(body)), time.Now())
+	s.shares.Charge(r.Reader, admission.RequestCost+admission.AnswerCost(0, len(body)/lookup.NamedEntrySize, len(body)), time.Now())
 	switch {
 	case errors.Is(err, records.ErrBadRequest):
 		return failure(http.StatusBadRequest, "This is a "+err.Error()+".")

@@ -29,6 +29,9 @@ const (
 	flagsEnd
 )
 
+// NamedEntrySize is about the least that an entry takes in a bucket.
+const NamedEntrySize = 24
+
 // MaxBucketSize leaves room in a frame for its header and a request full of refusals.
 const MaxBucketSize = MaxFrameSize - headerRoom - 8*MaxQueries
 
