@@ -316,6 +316,34 @@ func TestAKeyOfAnySizeIsAnsweredByAnyNode(t *testing.T) {
 	}
 }
 
+func TestAnIdleNodeRefusesNoLargeLookupHoweverSlowItsScans(t *testing.T) {
+	all := lookup.Query{Bits: 96, All: true}
+	for _, takes := range []time.Duration{400 * time.Millisecond, time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newQuietCluster(t, index.Compact)
+			c.crowdOut(serve.LargeAt)
+			slow := func(index.Range) { time.Sleep(takes) }
+			node := c.nodes[0]
+			node.beforeLarge.Store(&slow)
+			ask := func(q lookup.Query, within time.Duration) {
+				asked := time.Now()
+				if a := node.ask(q)[0]; a.Status != lookup.OK || time.Since(asked) > within {
+					t.Errorf("with scans of %v, %+v got %v after %v", takes, q, a.Status, time.Since(asked))
+				}
+			}
+			for _, q := range []lookup.Query{low, low, all, all} {
+				ask(q, takes+time.Second)
+			}
+			var both sync.WaitGroup
+			both.Go(func() { ask(low, takes) })
+			time.Sleep(takes / 4)
+			ask(all, 2*takes+time.Second) // it is next in line
+			both.Wait()
+			time.Sleep(time.Minute)
+		})
+	}
+}
+
 func TestWideLookupsGetAQuarterOfACoreAndDefaultOnesGoFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newQuietCluster(t, index.Compact)

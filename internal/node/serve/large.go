@@ -11,12 +11,14 @@ import (
 )
 
 const (
-	// maxLargeWait is how long a large lookup waits for its turn before it is refused.
+	// maxLargeWait is how long a large lookup waits behind others before it is refused.
 	maxLargeWait = time.Second
 	maxLargeJobs = 1024
 	// restFactor is how long the queue rests after a scan before it starts a greedy one or the same
 	// again, as a multiple of the scan's time. Such lookups thus get a quarter of one core at most.
 	restFactor = 3
+	// maxRest bounds a rest, since a scan's time includes any pause of the process or the disk.
+	maxRest = maxLargeWait / 2
 )
 
 // A largeQueue keeps lookups that read thousands of entries out of the way of all others. One goroutine answers them,
@@ -34,7 +36,13 @@ type largeJob struct {
 	id int
 	// greedy is set if the lookup is large by its asker's choice.
 	greedy bool
+	// passed is set if others have left the queue while the job was in it.
+	passed bool
 }
+
+// late reports whether the job should be refused. One that was next in
+// line when it came is not: the machine is slow, and has no queue to shorten.
+func (j largeJob) late() bool { return j.passed && time.Since(j.Arrived) > maxLargeWait }
 
 func (j largeJob) same(other largeJob) bool {
 	return j.Queries[j.id] == other.Queries[other.id] && *j.Held == *other.Held
@@ -42,7 +50,7 @@ func (j largeJob) same(other largeJob) bool {
 
 // ReadLarge queues one of b's queries, whose reply goes to b.Sink.Later.
 func (s *Server) ReadLarge(b *Batch, id int) {
-	if !s.enqueue(largeJob{b, id, b.Queries[id].Greedy(s.replica.KeyEstimate())}) {
+	if !s.enqueue(largeJob{Batch: b, id: id, greedy: b.Queries[id].Greedy(s.replica.KeyEstimate())}) {
 		b.Sink.Later(lookup.Reply{ID: id, Status: lookup.Overloaded}, false)
 	}
 }
@@ -85,7 +93,7 @@ func (s *Server) serveLarge() {
 			continue
 		}
 		jobs = slices.DeleteFunc(jobs, func(j largeJob) bool {
-			late := time.Since(j.Arrived) > maxLargeWait
+			late := j.late()
 			if late {
 				j.Sink.Later(lookup.Reply{ID: j.id, Status: lookup.Overloaded}, false)
 			}
@@ -101,7 +109,7 @@ func (s *Server) serveLarge() {
 		} else {
 			s.answerLarge(jobs, nil)
 		}
-		if until := time.Now().Add(restFactor * time.Since(began)); until.After(restUntil) {
+		if until := time.Now().Add(min(restFactor*time.Since(began), maxRest)); until.After(restUntil) {
 			restUntil = until
 		}
 		last = jobs[0]
@@ -129,6 +137,9 @@ func (q *largeQueue) take(last largeJob, resting bool) (same []largeJob, working
 		same = append(same, j)
 		return true
 	})
+	for i := range q.jobs {
+		q.jobs[i].passed = true
+	}
 	return same, true
 }
 
