@@ -9,7 +9,6 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -19,6 +18,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/valyala/fasthttp"
 
 	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/index"
@@ -29,6 +29,7 @@ import (
 	"github.com/hushdex/hushdex/internal/node/store"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/platform/memnet"
 	"github.com/hushdex/hushdex/internal/proto/forward"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
@@ -36,11 +37,12 @@ import (
 // A testCluster is real servers over fake replicas. Nodes 0-2 own the lower half of the keys, and 3-5 the upper.
 type testCluster struct {
 	testing.TB
-	shards *index.Map
-	built  atomic.Bool // until then no node has the map
-	nodes  []*testNode
-	log    bytes.Buffer
-	client *http.Client
+	shards  *index.Map
+	built   atomic.Bool // until then no node has the map
+	nodes   []*testNode
+	log     bytes.Buffer
+	client  *http.Client
+	network *memnet.Network
 	// intercept, if set, returns true for the messages that it takes.
 	intercept func(from, to *testNode, payload []byte) bool
 
@@ -66,32 +68,38 @@ type testNode struct {
 	beforeFind, beforeLarge atomic.Pointer[func(index.Range)]
 }
 
-// newTestCluster returns a cluster whose nodes serve HTTP.
+func TestMain(m *testing.M) {
+	new(fasthttp.ResponseHeader).Header() // starts a goroutine that never ends, which must not be one of a simulated clock
+	m.Run()
+}
+
+// newTestCluster returns a cluster whose nodes serve HTTP in memory. Like every
+// test cluster, it needs testing/synctest: a slow machine would pass its timeouts.
 func newTestCluster(t testing.TB, format index.Format) *testCluster {
 	return newClusterWith(t, format, nil)
 }
 
 // newSecureCluster returns a cluster that is reached by HTTP/2.
 func newSecureCluster(t testing.TB, format index.Format) *testCluster {
-	donor := httptest.NewUnstartedServer(nil)
+	donor := &httptest.Server{Listener: memnet.New(t).Listen(), Config: new(http.Server)}
 	donor.EnableHTTP2 = true
 	donor.StartTLS()
 	donor.Close()
 	secure := &tls.Config{Certificates: donor.TLS.Certificates}
 	c := newClusterWith(t, format, secure)
 	c.client = donor.Client()
+	transport := c.client.Transport.(*http.Transport)
+	transport.DialContext, transport.TLSClientConfig.ServerName = c.network.Dial, "example.com"
 	return c
 }
 
 func newClusterWith(t testing.TB, format index.Format, secure *tls.Config) *testCluster {
 	c := buildCluster(t, format)
 	defer c.built.Store(true)
-	c.client = &http.Client{Transport: new(http.Transport)}
+	c.network = memnet.New(t)
+	c.client = &http.Client{Transport: c.network.Transport()}
 	for i, n := range c.nodes {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
+		listener := c.network.Listen()
 		n.url = "http://" + listener.Addr().String()
 		if secure != nil {
 			n.url = "https://" + listener.Addr().String()

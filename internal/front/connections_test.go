@@ -20,12 +20,9 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
-// dial returns a connection with a small buffer, which is closed when the test ends.
+// dial returns a connection that is closed when the test ends.
 func (n *testNode) dial() net.Conn {
-	conn, err := net.Dial("tcp", strings.TrimPrefix(n.url, "http://"))
-	if err == nil {
-		err = conn.(*net.TCPConn).SetReadBuffer(4096)
-	}
+	conn, err := n.cluster.network.Dial(n.cluster.Context(), "tcp", strings.TrimPrefix(n.url, "http://"))
 	if err != nil {
 		n.cluster.Fatal(err)
 	}
@@ -61,39 +58,39 @@ func (n *testNode) waitsFor(reader net.Conn) bool {
 }
 
 func TestReadersThatNeverReadCostLittleAndShutNobodyOut(t *testing.T) {
-	const readers = 400
-	c := newTestCluster(t, index.Compact)
-	// A bucket of 10 bits is 3 kB, so a frame holds 85. Few large entries are quick
-	// to scan, so the memory fills long before the first reader times out.
-	c.fill(11_500)
-	for i := range c.matches {
-		c.matches[i].Value = make([]byte, 250)
-	}
-	var scans atomic.Int64
-	count := func(index.Range) { scans.Add(1) }
-	for _, n := range c.nodes {
-		n.beforeFind.Store(&count)
-	}
-	node, queries := c.nodes[0], distinct(lookup.MaxQueries, 10)
-	for i := range readers {
-		if i%2 == 0 { // so that half begin with keys that must be forwarded
-			slices.Reverse(queries)
+	synctest.Test(t, func(t *testing.T) {
+		const readers = 400
+		c := newTestCluster(t, index.Compact)
+		// A bucket of 10 bits is 3 kB, so a frame holds 85.
+		c.fill(11_500)
+		for i := range c.matches {
+			c.matches[i].Value = make([]byte, 250)
 		}
-		reader := node.dial()
-		sendRequest(reader, queries...)
-		c.eventually("the reader is the one that keeps its request waiting", func() bool { return node.waitsFor(reader) })
-		if held := node.connections.held.Load(); held > maxHeld {
-			t.Fatalf("%d readers hold %d bytes", i+1, held)
+		var scans atomic.Int64
+		count := func(index.Range) { scans.Add(1) }
+		for _, n := range c.nodes {
+			n.beforeFind.Store(&count)
 		}
-	}
-	hedges := int64(testutil.ToFloat64(node.metrics.hedged)) // which come from a busy machine, and not from the readers
-	if n := (scans.Load() - hedges) / readers; n > 3*85 {    // one frame that the kernel takes, one that waits, and one asked for
-		t.Errorf("each reader cost %d scans", n)
-	}
-	if testutil.ToFloat64(node.metrics.evicted) == 0 {
-		t.Error("no reader was dropped")
-	}
-	node.wantTruth(low, high, lookup.Query{Bits: 5})
+		node, queries := c.nodes[0], distinct(lookup.MaxQueries, 10)
+		for i := range readers {
+			if i%2 == 0 { // so that half begin with keys that must be forwarded
+				slices.Reverse(queries)
+			}
+			reader := node.dial()
+			sendRequest(reader, queries...)
+			c.eventually("the reader is the one that keeps its request waiting", func() bool { return node.waitsFor(reader) })
+			if held := node.connections.held.Load(); held > maxHeld {
+				t.Fatalf("%d readers hold %d bytes", i+1, held)
+			}
+		}
+		if n := scans.Load() / readers; n > 3*85 { // one frame that the network takes, one that waits, and one asked for
+			t.Errorf("each reader cost %d scans", n)
+		}
+		if testutil.ToFloat64(node.metrics.evicted) == 0 {
+			t.Error("no reader was dropped")
+		}
+		node.wantTruth(low, high, lookup.Query{Bits: 5})
+	})
 }
 
 func TestTheAddressWithMostConnectionsLosesItsIdlest(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/ipfs/go-cid"
 	"github.com/mr-tron/base58"
@@ -45,78 +46,90 @@ func (n *testNode) wantGet(path, accept string, code int, text string) {
 func b64(text string) string { return base64.StdEncoding.EncodeToString([]byte(text)) }
 
 func TestStockEndpoints(t *testing.T) {
-	c := newTestCluster(t, index.IPNI)
-	c.crowdOut(1)
-	first, second := b64("twelve bytesvalue 0"), b64("twelve bytesvalue 1")
-	asJSON := fmt.Sprintf(`{"EncryptedMultihashResults":[{"Multihash":%q,"EncryptedValueKeys":[%q,%q]}]}`+"\n", b64(string(storedHash)), first, second)
-	asLines := fmt.Sprintf("{\"EncryptedValueKey\":%q}\n{\"EncryptedValueKey\":%q}\n", first, second)
-	c.nodes[3].noLease.Store(true)
-	for _, n := range []*testNode{c.nodes[0], c.nodes[3]} {
-		n.wantGet(hashPath, "", 200, asJSON)
-		n.wantGet("/encrypted/multihash/"+hex.EncodeToString(storedHash), "text/html, */*;q=0.8", 200, asJSON)
-		n.wantGet("/encrypted/cid/"+cid.NewCidV1(cid.Raw, storedHash).String(), ndjsonType, 200, asLines)
-		n.wantGet(storedRecord, jsonType, 200, `{"EncryptedMetadata":"`+b64("metadata")+"\"}\n")
-		n.wantGet("/encrypted/multihash/"+base58.Encode(absentHash), "", 404, "")
-		n.wantGet("/metadata/"+base58.Encode(absentHash[2:]), "", 404, "")
-	}
-	node := c.nodes[0]
-	node.wantGet(hashPath, "text/html", 400, "Accept")
-	for _, path := range []string{"/encrypted/multihash/", "/encrypted/cid/x", "/metadata/", "/metadata/0", "/providers", "/other"} {
-		node.wantGet(path, "", 400, "")
-	}
-	for _, n := range c.nodes {
-		n.noLease.Store(true)
-	}
-	node.wantGet(hashPath, "", 503, "")
-	node.wantGet(storedRecord, "", 503, "")
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, index.IPNI)
+		c.crowdOut(1)
+		first, second := b64("twelve bytesvalue 0"), b64("twelve bytesvalue 1")
+		asJSON := fmt.Sprintf(`{"EncryptedMultihashResults":[{"Multihash":%q,"EncryptedValueKeys":[%q,%q]}]}`+"\n", b64(string(storedHash)), first, second)
+		asLines := fmt.Sprintf("{\"EncryptedValueKey\":%q}\n{\"EncryptedValueKey\":%q}\n", first, second)
+		c.nodes[3].noLease.Store(true)
+		for _, n := range []*testNode{c.nodes[0], c.nodes[3]} {
+			n.wantGet(hashPath, "", 200, asJSON)
+			n.wantGet("/encrypted/multihash/"+hex.EncodeToString(storedHash), "text/html, */*;q=0.8", 200, asJSON)
+			n.wantGet("/encrypted/cid/"+cid.NewCidV1(cid.Raw, storedHash).String(), ndjsonType, 200, asLines)
+			n.wantGet(storedRecord, jsonType, 200, `{"EncryptedMetadata":"`+b64("metadata")+"\"}\n")
+			n.wantGet("/encrypted/multihash/"+base58.Encode(absentHash), "", 404, "")
+			n.wantGet("/metadata/"+base58.Encode(absentHash[2:]), "", 404, "")
+		}
+		node := c.nodes[0]
+		node.wantGet(hashPath, "text/html", 400, "Accept")
+		for _, path := range []string{"/encrypted/multihash/", "/encrypted/cid/x", "/metadata/", "/metadata/0", "/providers", "/other"} {
+			node.wantGet(path, "", 400, "")
+		}
+		for _, n := range c.nodes {
+			n.noLease.Store(true)
+		}
+		node.wantGet(hashPath, "", 503, "")
+		node.wantGet(storedRecord, "", 503, "")
+	})
 }
 
 func TestStockEndpointsReturnEveryContextOrAnError(t *testing.T) {
-	c := newTestCluster(t, index.IPNI)
-	c.crowdOut(26000)
-	node := c.nodes[0]
-	body, _ := io.ReadAll(c.do(http.MethodGet, node.url+hashPath, ndjsonType, nil).Body)
-	if lines := strings.Count(string(body), "\n"); lines != len(c.matches) {
-		t.Errorf("%d of %d entries", lines, len(c.matches))
-	}
-	node.connections.held.Add(maxHeld + 1) // as if slow readers held all the room for large answers
-	defer node.connections.held.Add(-maxHeld - 1)
-	node.wantGet(hashPath, "", 429, "overloaded")
-	node.wantGet("/encrypted/multihash/"+base58.Encode(absentHash), "", 404, "")
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, index.IPNI)
+		c.crowdOut(26000)
+		node := c.nodes[0]
+		body, _ := io.ReadAll(c.do(http.MethodGet, node.url+hashPath, ndjsonType, nil).Body)
+		if lines := strings.Count(string(body), "\n"); lines != len(c.matches) {
+			t.Errorf("%d of %d entries", lines, len(c.matches))
+		}
+		node.connections.held.Add(maxHeld + 1) // as if slow readers held all the room for large answers
+		defer node.connections.held.Add(-maxHeld - 1)
+		node.wantGet(hashPath, "", 429, "overloaded")
+		node.wantGet("/encrypted/multihash/"+base58.Encode(absentHash), "", 404, "")
+	})
 }
 
 func TestStockEndpointsNeedFormatIPNI(t *testing.T) {
-	node := newTestCluster(t, index.Compact).nodes[0]
-	node.wantGet(hashPath, "", 501, "--format ipni")
-	node.wantGet(storedRecord, "", 501, "--format ipni")
+	synctest.Test(t, func(t *testing.T) {
+		node := newTestCluster(t, index.Compact).nodes[0]
+		node.wantGet(hashPath, "", 501, "--format ipni")
+		node.wantGet(storedRecord, "", 501, "--format ipni")
+	})
 }
 
 func TestPlaintextIsRefusedAndNotLogged(t *testing.T) {
-	c := newTestCluster(t, index.IPNI)
-	for _, path := range []string{"/cid/", "/multihash/", "/routing/v1/providers/", "/encrypted/multihash/", "/encrypted/cid/"} {
-		c.nodes[0].wantGet(path+base58.Encode(plainHash), "", 400, "hushdex gateway")
-	}
-	if c.log.Len() > 0 {
-		t.Errorf("logged %q", c.log.String())
-	}
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, index.IPNI)
+		for _, path := range []string{"/cid/", "/multihash/", "/routing/v1/providers/", "/encrypted/multihash/", "/encrypted/cid/"} {
+			c.nodes[0].wantGet(path+base58.Encode(plainHash), "", 400, "hushdex gateway")
+		}
+		if c.log.Len() > 0 {
+			t.Errorf("logged %q", c.log.String())
+		}
+	})
 }
 
 func TestOverloadShedsOnlyFirstRequests(t *testing.T) {
-	c := newTestCluster(t, index.IPNI)
-	node := c.nodes[0]
-	node.forwarder.open.Add(maxForwarded + 1)
-	defer node.forwarder.open.Add(-maxForwarded - 1)
-	node.wantGet(hashPath, "", 429, "overloaded")
-	node.wantGet(storedRecord, "", 200, `{"EncryptedMetadata":"`+b64("metadata")+"\"}\n")
-	if r := node.post(low); r.StatusCode != http.StatusTooManyRequests || r.Header.Get("Retry-After") == "" || node.lookUp(low)[0].Status != lookup.Overloaded {
-		t.Errorf("got %s", r.Status)
-	}
-	c.nodes[3].wantTruth(low)
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, index.IPNI)
+		node := c.nodes[0]
+		node.forwarder.open.Add(maxForwarded + 1)
+		defer node.forwarder.open.Add(-maxForwarded - 1)
+		node.wantGet(hashPath, "", 429, "overloaded")
+		node.wantGet(storedRecord, "", 200, `{"EncryptedMetadata":"`+b64("metadata")+"\"}\n")
+		if r := node.post(low); r.StatusCode != http.StatusTooManyRequests || r.Header.Get("Retry-After") == "" || node.lookUp(low)[0].Status != lookup.Overloaded {
+			t.Errorf("got %s", r.Status)
+		}
+		c.nodes[3].wantTruth(low)
+	})
 }
 
 func TestBadNativeRequests(t *testing.T) {
-	testBadNativeRequests(t, newTestCluster(t, index.Compact))
-	testBadNativeRequests(t, newSecureCluster(t, index.Compact))
+	synctest.Test(t, func(t *testing.T) {
+		testBadNativeRequests(t, newTestCluster(t, index.Compact))
+		testBadNativeRequests(t, newSecureCluster(t, index.Compact))
+	})
 }
 
 func testBadNativeRequests(t *testing.T, c *testCluster) {
@@ -145,15 +158,17 @@ func FuzzParseSecondHash(f *testing.F) {
 }
 
 func TestHTTP2GetsTheSameAnswers(t *testing.T) {
-	c := newSecureCluster(t, index.IPNI)
-	queries := c.fill(5000)
-	c.crowdOut(26000)
-	if r := c.nodes[0].post(high); r.ProtoMajor != 2 {
-		t.Errorf("got %s", r.Proto)
-	}
-	c.nodes[0].wantTruth(slices.Repeat(queries, 10)...)
-	c.nodes[3].wantTruth(low)
-	c.nodes[0].wantGet("/encrypted/multihash/"+base58.Encode(absentHash), "", 404, "")
+	synctest.Test(t, func(t *testing.T) {
+		c := newSecureCluster(t, index.IPNI)
+		queries := c.fill(5000)
+		c.crowdOut(26000)
+		if r := c.nodes[0].post(high); r.ProtoMajor != 2 {
+			t.Errorf("got %s", r.Proto)
+		}
+		c.nodes[0].wantTruth(slices.Repeat(queries, 10)...)
+		c.nodes[3].wantTruth(low)
+		c.nodes[0].wantGet("/encrypted/multihash/"+base58.Encode(absentHash), "", 404, "")
+	})
 }
 
 func TestWhoARequestIsFrom(t *testing.T) {
@@ -174,52 +189,56 @@ func TestWhoARequestIsFrom(t *testing.T) {
 }
 
 func TestAStoppingServerDropsNoRequest(t *testing.T) {
-	c := newTestCluster(t, index.Compact)
-	node := c.nodes[0]
-	conn := node.dial()
-	in := bufio.NewReader(conn)
-	ask := func() (closes bool) {
-		t.Helper()
-		sendRequest(conn, low)
-		r, err := http.ReadResponse(in, nil)
-		if err != nil || r.StatusCode != http.StatusOK {
-			t.Fatal(r, err)
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, index.Compact)
+		node := c.nodes[0]
+		conn := node.dial()
+		in := bufio.NewReader(conn)
+		ask := func() (closes bool) {
+			t.Helper()
+			sendRequest(conn, low)
+			r, err := http.ReadResponse(in, nil)
+			if err != nil || r.StatusCode != http.StatusOK {
+				t.Fatal(r, err)
+			}
+			defer r.Body.Close()
+			return r.Close
 		}
-		defer r.Body.Close()
-		return r.Close
-	}
-	if ask() {
-		t.Error("the connection was not kept")
-	}
-	stopped := make(chan error)
-	go func() { stopped <- node.public.Shutdown(t.Context()) }()
-	c.eventually("the server is stopping", node.public.stopping.Load)
-	if !ask() {
-		t.Error("the reader was not told to leave")
-	}
-	if err := <-stopped; err != nil {
-		t.Error(err)
-	}
+		if ask() {
+			t.Error("the connection was not kept")
+		}
+		stopped := make(chan error)
+		go func() { stopped <- node.public.Shutdown(t.Context()) }()
+		c.eventually("the server is stopping", node.public.stopping.Load)
+		if !ask() {
+			t.Error("the reader was not told to leave")
+		}
+		if err := <-stopped; err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 func TestAStoppingServerServesAnHTTP2ConnectionThatItHadAccepted(t *testing.T) {
-	c := newSecureCluster(t, index.Compact)
-	node := c.nodes[0]
-	node.wantTruth(low)
-	c.eventually("the first connection is gone", func() bool {
-		c.client.CloseIdleConnections()
-		return node.connections.count() == 0
+	synctest.Test(t, func(t *testing.T) {
+		c := newSecureCluster(t, index.Compact)
+		node := c.nodes[0]
+		node.wantTruth(low)
+		c.eventually("the first connection is gone", func() bool {
+			c.client.CloseIdleConnections()
+			return node.connections.count() == 0
+		})
+		stopped := make(chan error)
+		c.client.Transport.(*http.Transport).DialContext = func(ctx context.Context, network, addr string) (net.Conn, error) {
+			conn, err := c.network.Dial(ctx, network, addr)
+			c.eventually("it is accepted", func() bool { return node.connections.count() == 1 })
+			go func() { stopped <- node.public.Shutdown(t.Context()) }()
+			<-node.public.life.Done()
+			return conn, err
+		}
+		node.wantTruth(low)
+		if err := <-stopped; err != nil {
+			t.Error(err)
+		}
 	})
-	stopped := make(chan error)
-	c.client.Transport.(*http.Transport).DialContext = func(_ context.Context, network, addr string) (net.Conn, error) {
-		conn, err := net.Dial(network, addr)
-		c.eventually("it is accepted", func() bool { return node.connections.count() == 1 })
-		go func() { stopped <- node.public.Shutdown(t.Context()) }()
-		<-node.public.life.Done()
-		return conn, err
-	}
-	node.wantTruth(low)
-	if err := <-stopped; err != nil {
-		t.Error(err)
-	}
 }

@@ -56,17 +56,19 @@ func (n *testNode) layout() (layout lookup.Layout) {
 }
 
 func TestEstimatesAndOversizedBuckets(t *testing.T) {
-	c := newTestCluster(t, index.Compact)
-	c.fill(100_000)
-	if answers, header, _ := c.frame(c.nodes[0].post(everything).Body); answers[0].Status != lookup.TooLarge || header.Keys != 100_001 {
-		t.Errorf("got %v, from an index of %d keys", answers[0].Status, header.Keys)
-	}
-	c.nodes[1].noLease.Store(true)
-	c.nodes[1].noEstimate.Store(true)
-	c.eventually("a node without an estimate has another's", func() bool { return c.nodes[1].layout().Keys == 100_001 })
-	if layout := c.nodes[1].layout(); layout.Groups[1][0] != c.nodes[3].url {
-		t.Errorf("layout %+v", layout)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, index.Compact)
+		c.fill(100_000)
+		if answers, header, _ := c.frame(c.nodes[0].post(everything).Body); answers[0].Status != lookup.TooLarge || header.Keys != 100_001 {
+			t.Errorf("got %v, from an index of %d keys", answers[0].Status, header.Keys)
+		}
+		c.nodes[1].noLease.Store(true)
+		c.nodes[1].noEstimate.Store(true)
+		c.eventually("a node without an estimate has another's", func() bool { return c.nodes[1].layout().Keys == 100_001 })
+		if layout := c.nodes[1].layout(); layout.Groups[1][0] != c.nodes[3].url {
+			t.Errorf("layout %+v", layout)
+		}
+	})
 }
 
 func TestEachNodeHearsFromOneFront(t *testing.T) {
@@ -105,15 +107,17 @@ func TestEachNodeHearsFromOneFront(t *testing.T) {
 }
 
 func TestAReplicaThatIsBehindGivesItsPeersEstimateOrNone(t *testing.T) {
-	c := newTestCluster(t, index.Compact)
-	c.fill(1000)
-	for _, n := range c.nodes[:3] {
-		n.noLease.Store(true)
-	}
-	if _, header, _ := c.frame(c.nodes[0].post(low).Body); header.Keys != 0 {
-		t.Errorf("with its whole group behind, it said %d keys", header.Keys)
-	}
-	if _, header, _ := c.frame(c.nodes[0].post(high).Body); header.Keys != 1001 {
-		t.Errorf("after a peer's answer, it said %d keys", header.Keys)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, index.Compact)
+		c.fill(1000)
+		for _, n := range c.nodes[:3] {
+			n.noLease.Store(true)
+		}
+		if _, header, _ := c.frame(c.nodes[0].post(low).Body); header.Keys != 0 {
+			t.Errorf("with its whole group behind, it said %d keys", header.Keys)
+		}
+		if _, header, _ := c.frame(c.nodes[0].post(high).Body); header.Keys != 1001 {
+			t.Errorf("after a peer's answer, it said %d keys", header.Keys)
+		}
+	})
 }

@@ -39,13 +39,15 @@ func TestAnyNodeAnswersAnyLookupThroughFaults(t *testing.T) {
 		"a wrong map":      func(n []*testNode) { n[0].owned = index.Span{}; n[4].owned = n[1].owned },
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newTestCluster(t, index.Compact)
-			queries := c.fill(500)
-			fault(c.nodes)
-			for range 3 {
-				c.nodes[0].wantTruth(queries...)
-				c.nodes[1].wantTruth(queries...)
-			}
+			synctest.Test(t, func(t *testing.T) {
+				c := newTestCluster(t, index.Compact)
+				queries := c.fill(500)
+				fault(c.nodes)
+				for range 3 {
+					c.nodes[0].wantTruth(queries...)
+					c.nodes[1].wantTruth(queries...)
+				}
+			})
 		})
 	}
 }
@@ -113,60 +115,68 @@ func TestHundredsOfLookupsThatWaitHoldUpNoOthers(t *testing.T) {
 }
 
 func TestAnswersKeepTheirFormatWhenTheReplicaForgetsItsMap(t *testing.T) {
-	c := newTestCluster(t, index.Compact)
-	node := c.nodes[0]
-	node.noMap.Store(true)
-	if a := node.lookUp(low)[0]; a.Status != lookup.Unavailable {
-		t.Errorf("before any map: %v", a.Status)
-	}
-	node.noMap.Store(false)
-	forget := func(index.Range) { node.noMap.Store(true) }
-	node.beforeFind.Store(&forget)
-	node.lookUp(low)
-	for _, q := range []lookup.Query{low, high} {
-		if answers, header, _ := c.frame(node.post(q).Body); answers[0].Status != lookup.OK || header.Format != index.Compact {
-			t.Errorf("got %v in format %q", answers[0].Status, header.Format)
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, index.Compact)
+		node := c.nodes[0]
+		node.noMap.Store(true)
+		if a := node.lookUp(low)[0]; a.Status != lookup.Unavailable {
+			t.Errorf("before any map: %v", a.Status)
 		}
-	}
+		node.noMap.Store(false)
+		forget := func(index.Range) { node.noMap.Store(true) }
+		node.beforeFind.Store(&forget)
+		node.lookUp(low)
+		for _, q := range []lookup.Query{low, high} {
+			if answers, header, _ := c.frame(node.post(q).Body); answers[0].Status != lookup.OK || header.Format != index.Compact {
+				t.Errorf("got %v in format %q", answers[0].Status, header.Format)
+			}
+		}
+	})
 }
 
 func TestReplicaWithoutALeaseSaysSo(t *testing.T) {
-	c := newTestCluster(t, index.Compact)
-	c.nodes[0].noLease.Store(true)
-	for i, n := range c.nodes[:2] {
-		if behind := n.post().Header.Get(lookup.BehindHeader) != ""; behind != (i == 0) {
-			t.Errorf("node %d: behind is %v", i, behind)
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, index.Compact)
+		c.nodes[0].noLease.Store(true)
+		for i, n := range c.nodes[:2] {
+			if behind := n.post().Header.Get(lookup.BehindHeader) != ""; behind != (i == 0) {
+				t.Errorf("node %d: behind is %v", i, behind)
+			}
 		}
-	}
+	})
 }
 
 func TestLostGroupIsRefusedAndResumes(t *testing.T) {
-	c := newTestCluster(t, index.Compact)
-	c.fill(5000)
-	node := c.nodes[0]
-	for _, n := range c.nodes[3:] {
-		n.cutOff.Store(true)
-	}
-	answers := node.lookUp(low, high, lookup.Query{})
-	if answers[0].Status != lookup.OK || answers[1].Status != lookup.Unavailable || answers[2].Status != lookup.Unavailable {
-		t.Errorf("got %v, %v, and %v for a bucket that is half lost", answers[0].Status, answers[1].Status, answers[2].Status)
-	}
-	if r := node.post(high); r.StatusCode != http.StatusServiceUnavailable || r.Header.Get("Retry-After") == "" {
-		t.Errorf("got %s with %v", r.Status, r.Header)
-	}
-	c.nodes[4].cutOff.Store(false)
-	c.eventually("the group answers", func() bool { return node.lookUp(high)[0].Status == lookup.OK })
-	node.wantTruth(high, everything)
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, index.Compact)
+		c.fill(5000)
+		node := c.nodes[0]
+		for _, n := range c.nodes[3:] {
+			n.cutOff.Store(true)
+		}
+		answers := node.lookUp(low, high, lookup.Query{})
+		if answers[0].Status != lookup.OK || answers[1].Status != lookup.Unavailable || answers[2].Status != lookup.Unavailable {
+			t.Errorf("got %v, %v, and %v for a bucket that is half lost", answers[0].Status, answers[1].Status, answers[2].Status)
+		}
+		if r := node.post(high); r.StatusCode != http.StatusServiceUnavailable || r.Header.Get("Retry-After") == "" {
+			t.Errorf("got %s with %v", r.Status, r.Header)
+		}
+		c.nodes[4].cutOff.Store(false)
+		c.eventually("the group answers", func() bool { return node.lookUp(high)[0].Status == lookup.OK })
+		node.wantTruth(high, everything)
+	})
 }
 
 func TestSlowPeerIsNotTakenForDown(t *testing.T) {
-	c := newTestCluster(t, index.Compact)
-	c.fill(500)
-	stall := func(index.Range) { time.Sleep(route.DownAfter + 200*time.Millisecond) }
-	for _, n := range c.nodes[3:] {
-		n.beforeFind.Store(&stall)
-	}
-	c.nodes[0].wantTruth(high)
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, index.Compact)
+		c.fill(500)
+		stall := func(index.Range) { time.Sleep(route.DownAfter + 200*time.Millisecond) }
+		for _, n := range c.nodes[3:] {
+			n.beforeFind.Store(&stall)
+		}
+		c.nodes[0].wantTruth(high)
+	})
 }
 
 // The clock stands still here unless everything waits, so a message's timing follows from the rules alone.
@@ -280,18 +290,20 @@ func TestAMalformedReplyIsNamedAndAnotherReplicaAsked(t *testing.T) {
 }
 
 func TestForwardingDoesNotLoop(t *testing.T) {
-	c := newTestCluster(t, index.Compact)
-	for _, n := range c.nodes {
-		n.noLease.Store(true)
-	}
-	if a := c.nodes[0].ask(high)[0]; a.Status != lookup.Unavailable {
-		t.Errorf("got %v", a.Status)
-	}
-	for _, n := range c.nodes[3:] {
-		if got := n.forwardedTo.Load(); got != 1 {
-			t.Errorf("node %s got %d lookups", n.name, got)
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, index.Compact)
+		for _, n := range c.nodes {
+			n.noLease.Store(true)
 		}
-	}
+		if a := c.nodes[0].ask(high)[0]; a.Status != lookup.Unavailable {
+			t.Errorf("got %v", a.Status)
+		}
+		for _, n := range c.nodes[3:] {
+			if got := n.forwardedTo.Load(); got != 1 {
+				t.Errorf("node %s got %d lookups", n.name, got)
+			}
+		}
+	})
 }
 
 // crowdOut gives low's key many contexts of provider 1, and one older context of provider 2.
@@ -304,16 +316,18 @@ func (c *testCluster) crowdOut(contexts index.Generation) {
 }
 
 func TestAKeyOfAnySizeIsAnsweredByAnyNode(t *testing.T) {
-	for _, contexts := range []int{serve.LargeAt - 1, serve.LargeAt, 26000} {
-		c := newTestCluster(t, index.Compact)
-		c.keys.Store(1)
-		c.crowdOut(index.Generation(contexts))
-		c.nodes[1].inDoubt.Store(true)
-		c.nodes[2].noLease.Store(true)
-		for _, n := range c.nodes[:4] {
-			n.wantTruth(low, lookup.Query{Bits: 8, All: true}, high, lookup.Query{Bits: 96, All: true}, everything)
+	synctest.Test(t, func(t *testing.T) {
+		for _, contexts := range []int{serve.LargeAt - 1, serve.LargeAt, 26000} {
+			c := newTestCluster(t, index.Compact)
+			c.keys.Store(1)
+			c.crowdOut(index.Generation(contexts))
+			c.nodes[1].inDoubt.Store(true)
+			c.nodes[2].noLease.Store(true)
+			for _, n := range c.nodes[:4] {
+				n.wantTruth(low, lookup.Query{Bits: 8, All: true}, high, lookup.Query{Bits: 96, All: true}, everything)
+			}
 		}
-	}
+	})
 }
 
 func TestAnIdleNodeRefusesNoLargeLookupHoweverSlowItsScans(t *testing.T) {
@@ -403,30 +417,32 @@ func TestOneReaderOfACrowdedKeyLeavesRoomForOthers(t *testing.T) {
 }
 
 func TestLargeKeyDoesNotHoldUpItsRequest(t *testing.T) {
-	c := newTestCluster(t, index.Compact)
-	c.crowdOut(26000)
-	node := c.nodes[0]
-	node.lookUp(low)
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, index.Compact)
+		c.crowdOut(26000)
+		node := c.nodes[0]
+		node.lookUp(low)
 
-	release := make(chan struct{})
-	stall := func(r index.Range) {
-		if r == low.Range() {
-			<-release
+		release := make(chan struct{})
+		stall := func(r index.Range) {
+			if r == low.Range() {
+				<-release
+			}
 		}
-	}
-	node.beforeLarge.Store(&stall)
-	body := node.post(low, lookup.Query{Key: index.Key{1}, Bits: 8}).Body
-	first, _, _ := c.frame(body)
-	close(release)
-	second, _, _ := c.frame(body)
-	if len(first) != 1 || first[0].ID != 1 || len(second) != 1 || len(second[0].Entries) != len(c.matches) {
-		t.Errorf("frames of %d and %d answers", len(first), len(second))
-	}
-	node.connections.closeIf(func(conn *connection) bool {
-		if size := conn.answerSize.Load(); size > usualAnswer {
-			t.Errorf("the next request would be taken for one with answers of %d bytes, and be slowed to match", size)
+		node.beforeLarge.Store(&stall)
+		body := node.post(low, lookup.Query{Key: index.Key{1}, Bits: 8}).Body
+		first, _, _ := c.frame(body)
+		close(release)
+		second, _, _ := c.frame(body)
+		if len(first) != 1 || first[0].ID != 1 || len(second) != 1 || len(second[0].Entries) != len(c.matches) {
+			t.Errorf("frames of %d and %d answers", len(first), len(second))
 		}
-		return false
+		node.connections.closeIf(func(conn *connection) bool {
+			if size := conn.answerSize.Load(); size > usualAnswer {
+				t.Errorf("the next request would be taken for one with answers of %d bytes, and be slowed to match", size)
+			}
+			return false
+		})
 	})
 }
 
@@ -451,12 +467,14 @@ func TestALargeAnswerLetsOthersRunWhileItIsPutTogether(t *testing.T) {
 }
 
 func TestLargeAnswersTravelApart(t *testing.T) {
-	c := newQuietCluster(t, index.Compact)
-	c.crowdOut(26000)
-	if a := c.nodes[3].ask(low)[0]; len(a.Entries) != len(c.matches) {
-		t.Fatalf("got %v", a.Status)
-	}
-	if size := c.largestControl.Load(); size > 1000 {
-		t.Errorf("a message of %d bytes went in the lane of the small ones", size)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		c := newQuietCluster(t, index.Compact)
+		c.crowdOut(26000)
+		if a := c.nodes[3].ask(low)[0]; len(a.Entries) != len(c.matches) {
+			t.Fatalf("got %v", a.Status)
+		}
+		if size := c.largestControl.Load(); size > 1000 {
+			t.Errorf("a message of %d bytes went in the lane of the small ones", size)
+		}
+	})
 }
