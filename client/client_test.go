@@ -201,6 +201,55 @@ func TestACrowdedSpotIsReachedAtAnyDepthThatSixteenPartsAllow(t *testing.T) {
 	}
 }
 
+// withholding withholds hash 0 from every prefix of under so many bits.
+func withholding(bits uint8) responder {
+	return func(x *fakeIndex, w http.ResponseWriter, _ *http.Request, q []lookup.Query) {
+		answers := honest(q)
+		for id, a := range answers {
+			if i := slices.IndexFunc(a.Entries, func(e lookup.Entry) bool { return e.Key == key(0) }); i >= 0 && q[id].Bits < bits {
+				a.Entries[i] = lookup.Withheld(key(0))
+			}
+		}
+		x.send(w, answers)
+	}
+}
+
+func TestAWithheldKeyFailsNoOtherLookup(t *testing.T) {
+	neighbour, absent := 1, stored
+	for key(neighbour)[0] != key(0)[0] {
+		neighbour++
+	}
+	for key(absent)[0] != key(0)[0] {
+		absent++
+	}
+	failingParts := func(x *fakeIndex, w http.ResponseWriter, r *http.Request, q []lookup.Query) {
+		if len(q) > 0 && q[0].Bits > 8 {
+			x.send(w, refused(q, lookup.Overloaded))
+		} else {
+			withholding(9)(x, w, r, q)
+		}
+	}
+	for name, test := range map[string]struct {
+		respond responder
+		want    error
+	}{
+		"found in a part":    {withholding(11), nil},
+		"withheld from all":  {withholding(index.KeyBits), ErrTooLarge},
+		"the parts all fail": {failingParts, ErrOverloaded},
+	} {
+		x := newFakeIndex(t)
+		x.fail(test.respond, 0, 1, 2)
+		c := x.client(0, Options{Timeout: time.Minute})
+		x.wantTruth(c, neighbour)
+		x.wantTruth(c, absent)
+		if records, err := c.Find(t.Context(), hash(0)); test.want == nil {
+			x.check(0, records, err)
+		} else if !errors.Is(err, test.want) {
+			t.Errorf("%s: the withheld key gave %v, %v", name, records, err)
+		}
+	}
+}
+
 // inMemory reaches a fake index without sockets, so that a test can run on a simulated clock.
 type inMemory struct{ *fakeIndex }
 
@@ -233,6 +282,7 @@ func TestTrafficIsTheSameForAWholeBucket(t *testing.T) {
 		"names one not held":    touchHashZero(func(e *lookup.Entry) { e.Generation = 99 }),
 		"bucket is too full":    refuse(lookup.TooLarge),
 		"bucket comes in parts": inParts,
+		"withholds one":         withholding(11),
 	}
 	for name, fault := range faults {
 		servers[name] = fault.respond

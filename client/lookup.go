@@ -74,15 +74,21 @@ func (l *call) send(routed *route.Call[lookup.Query], q lookup.Query) {
 // open ends the lookup with its bucket. An entry that does not open is final:
 // a retry would tell a server that damages one candidate which one was wanted.
 func (l *call) open(found *candidates, room *[]lookup.Entry) {
+	if found.withholds() && l.halve(func() ([]Record, error) { return l.records(found, room) }) {
+		return
+	}
 	if l.split != nil {
 		l.split.askNext()
 	}
+	l.finish(l.records(found, room))
+}
+
+func (l *call) records(found *candidates, room *[]lookup.Entry) ([]Record, error) {
 	entries, err := found.of(l.key, room)
 	if err != nil {
-		l.finish(nil, fmt.Errorf("%w: %w", ErrBadAnswer, err))
-		return
+		return nil, fmt.Errorf("%w: %w", ErrBadAnswer, err)
 	}
-	l.finish(l.client.opener.open(found.format, l.hash, l.key, entries))
+	return l.client.opener.open(found.format, l.hash, l.key, entries)
 }
 
 // tooLarge asks again if the index has grown since the prefix was cut, as the refusal itself has just said.
@@ -91,7 +97,7 @@ func (l *call) tooLarge() {
 	if bits := l.client.prefixBits(); !l.resized && bits > l.asked.Bits {
 		l.resized = true
 		l.send(new(route.Call[lookup.Query]), l.query(bits))
-	} else if !l.halve() {
+	} else if !l.halve(nil) {
 		l.finish(nil, ErrTooLarge)
 	}
 }

@@ -95,6 +95,9 @@ func (o *opener) open(format index.Format, h seal.ContentHash, key index.Key, en
 		if e.Key != key {
 			continue
 		}
+		if e.IsWithheld() {
+			return nil, errWithheld
+		}
 		var err error
 		secret, err = seal.OpenValue(secret[:0], format, h, e.Value, e.Context)
 		if err != nil {

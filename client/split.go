@@ -1,6 +1,8 @@
 package client
 
 import (
+	"cmp"
+	"errors"
 	"sync"
 
 	"github.com/hushdex/hushdex/internal/index"
@@ -12,8 +14,8 @@ import (
 const maxSplits = 15
 
 // A split fetches a bucket that is too large for one answer, part after part. It asks for every part, in key
-// order, and fails if any does, so that neither its traffic nor its outcome shows which part has the key.
-// So Options.MaxPrefixBits need not bound its parts.
+// order, and waits for them all, so that neither its traffic nor its timing shows which part has the key.
+// So Options.MaxPrefixBits need not bound its parts. It fails if any part does, unless the first answer had the key's entries.
 type split struct {
 	whole *call
 
@@ -24,11 +26,14 @@ type split struct {
 	splits  int
 	records []Record
 	err     error
+	// answered is set if the first answer withheld only other keys. Records are then from that.
+	answered bool
 }
 
 // halve goes on with the two halves of what l asked for, and reports whether that is allowed.
 // A pin forbids it: no answer may change the length of a pinned reader's prefix.
-func (l *call) halve() bool {
+// If l got an answer that withholds some keys, answer opens that.
+func (l *call) halve(answer func() ([]Record, error)) bool {
 	q, s := l.asked, l.split
 	if s == nil {
 		s = &split{whole: l}
@@ -45,6 +50,10 @@ func (l *call) halve() bool {
 	if allowed {
 		s.todo = append(s.todo, upper, lower)
 	}
+	first := allowed && l == s.whole && answer != nil
+	if first {
+		s.open++
+	}
 	s.mu.Unlock()
 	if !allowed {
 		return false
@@ -52,8 +61,22 @@ func (l *call) halve() bool {
 	s.askNext()
 	if l != s.whole {
 		l.finish(nil, nil)
+	} else if first {
+		s.addFirst(answer())
 	}
 	return true
+}
+
+// addFirst takes what the answer for the whole bucket opened to.
+func (s *split) addFirst(records []Record, err error) {
+	if errors.Is(err, errWithheld) {
+		s.add(nil, nil)
+		return
+	}
+	s.mu.Lock()
+	s.records, s.err, s.answered = records, err, true
+	s.mu.Unlock()
+	s.add(nil, nil)
 }
 
 // askNext comes before a part is opened, which takes longer if the key is in it.
@@ -75,9 +98,9 @@ func (s *split) askNext() {
 
 func (s *split) add(records []Record, err error) {
 	s.mu.Lock()
-	s.records, s.open = append(s.records, records...), s.open-1
-	if s.err == nil {
-		s.err = err
+	s.open--
+	if !s.answered {
+		s.records, s.err = append(s.records, records...), cmp.Or(s.err, err)
 	}
 	last := s.open == 0
 	s.mu.Unlock()

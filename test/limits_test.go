@@ -192,3 +192,53 @@ func crowdedBucket(t *testing.T, r *reader, c *local.Cluster) {
 	}
 	r.expect(neighbour, honest.record("c", "m"))
 }
+
+// TestAPaddedBucketIsServedOnEveryRouteAndItsProviderNamed hides one aimed hash among random ones in each context, which ingestion cannot see.
+func TestAPaddedBucketIsServedOnEveryRouteAndItsProviderNamed(t *testing.T) {
+	const aimedHashes, contexts, bits = 50, 1400, 14
+	c := localtest.Start(t, local.Options{})
+	ingest := c.URLs(auth.Ingest)[0]
+	honest, padder := newProvider(t, "honest", ingest), newProvider(t, "padder", ingest)
+	neighbour, aimed := honest.crowding(1, bits), padder.crowding(aimedHashes, bits)
+	honest.add("c", "m", neighbour)
+	honest.publish()
+	metadata := strings.Repeat("\x80\x12", 500)
+	for n := range contexts {
+		padder.add(fmt.Sprint(n), metadata, append(padder.hashes(31), aimed[n%aimedHashes]))
+	}
+	padder.publish()
+
+	nodes, pin := c.URLs(auth.Node), pinOf(t, c)
+	for name, options := range map[string]client.Options{
+		"default": {}, "records held": {RecordsBytes: 64 << 20}, "pinned": {Pin: pin}, "relayed": {Relay: startRelay(t, nodes...), Pin: pin},
+	} {
+		t.Run(name, func(t *testing.T) {
+			urls := nodes
+			if options.Relay != "" {
+				urls = nil
+			}
+			r := &reader{t: t}
+			r.add(urls, options)
+			r.expect(neighbour, honest.record("c", "m"))
+			newest := func(r client.Record) bool { return string(r.ContextID) == fmt.Sprint(contexts-aimedHashes) }
+			if records := r.find(aimed[0]); !slices.ContainsFunc(records, newest) {
+				t.Errorf("the padder's newest context is not among %d", len(records))
+			}
+		})
+	}
+	named := func(want bool) {
+		t.Helper()
+		localtest.Eventually(t, func() error {
+			readerOf(t, c).expect(neighbour, honest.record("c", "m")) // a node learns of it from a lookup
+			o := hushdex(t, "status", "--dir", c.Dir)
+			if !strings.Contains(o.stdout, "Pin: ") || strings.Contains(o.stdout, "provider "+padder.id.String()+" crowds a bucket") != want ||
+				strings.Contains(o.stdout, honest.id.String()+" crowds") {
+				return fmt.Errorf("%+v", o)
+			}
+			return nil
+		})
+	}
+	named(true)
+	succeed(t, "provider", "deny", padder.id.String(), "--dir", c.Dir)
+	named(false)
+}

@@ -111,7 +111,7 @@ func (n *fakeNode) Receive(m loop.Message) {
 	if !n.unprepared && notice.Prepare != 0 {
 		n.report.Prepare = notice.Prepare
 	}
-	if n.report != before {
+	if n.report.Durable != before.Durable || n.report.Prepare != before.Prepare {
 		n.send(replication.RequestNothing)
 	}
 }

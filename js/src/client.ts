@@ -6,7 +6,8 @@ import { type Fetch, type Reply, request } from './http.js'
 import { type ProviderRecord, keyOf, open } from './open.js'
 import { type Pin, parsePin } from './pin.js'
 import {
-  type Bucket, type Query, decodeResponse, encodeRequest, halves, keyBits, layoutPath, lookupPath, lookupType, maxResponseSize, queryFor,
+  type Bucket, type Query, decodeResponse, encodeRequest, halves, isWithheld, keyBits, layoutPath, lookupPath, lookupType, maxResponseSize,
+  queryFor,
 } from './protocol.js'
 import { fetchPin, relayed, withRelayPin } from './relay.js'
 
@@ -134,22 +135,27 @@ export class Hushdex {
     if (this.#pin !== undefined) return askPinned(this.#pin)
     if (this.#relayPin !== undefined) return withRelayPin(this.#relayPin, askPinned, signal)
     const bits = await this.#prefixBits()
+    const splits = { left: maxSplits }
     try {
-      return await this.#ask(undefined, query(bits), signal)
+      return await this.#complete(query(bits), await this.#ask(undefined, query(bits), signal), splits, signal)
     } catch (error) {
       if (!hasCode(error, 'too-large')) throw error
       // Either the index has grown since the prefix was cut, as the refusal itself has just said, or the bucket is crowded.
       const longer = await this.#prefixBits()
-      const splits = { left: maxSplits }
       return longer > bits ? this.#askOrSplit(query(longer), splits, signal) : this.#split(query(bits), splits, signal)
     }
   }
 
   #askOrSplit(query: Query, splits: { left: number }, signal: AbortSignal): Promise<Bucket> {
-    return this.#ask(undefined, query, signal).catch((error: unknown) => {
+    return this.#ask(undefined, query, signal).then((bucket) => this.#complete(query, bucket, splits, signal), (error: unknown) => {
       if (!hasCode(error, 'too-large')) throw error
       return this.#split(query, splits, signal)
     })
+  }
+
+  /** Asks for a bucket in parts if any of its keys is withheld. If that fails, the bucket still answers for the other keys. */
+  async #complete(query: Query, bucket: Bucket, splits: { left: number }, signal: AbortSignal): Promise<Bucket> {
+    return bucket.entries.some(isWithheld) ? this.#split(query, splits, signal).catch(() => bucket) : bucket
   }
 
   /** Asks for both halves of a bucket and fails if either does, so that nothing shows which has the key. */

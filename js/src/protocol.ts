@@ -23,6 +23,9 @@ export interface Entry {
   value: Bytes
 }
 
+/** Reports whether an entry stands for all those of its key, which did not fit in the answer. */
+export const isWithheld = (entry: Entry): boolean => entry.value.length === 0 && entry.context.length === 0
+
 export interface Bucket {
   format: Format
   entries: Entry[]

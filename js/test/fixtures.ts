@@ -31,8 +31,8 @@ export function frames(body: string, status = 200, type = lookupType): Response 
 }
 
 /** Returns a frame with no records, from an index of `keys` keys, which is a varint. All are in hex. */
-export function frame(answers: string, keys = '00'): string {
-  const body = `0107${Buffer.from('compact').toString('hex')}01${keys}00${answers}`
+export function frame(answers: string, keys = '00', records = '00'): string {
+  const body = `0107${Buffer.from('compact').toString('hex')}01${keys}${records}${answers}`
   return (body.length / 2).toString(16).padStart(8, '0') + body
 }
 

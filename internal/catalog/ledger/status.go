@@ -124,6 +124,7 @@ func (e *ContextExtension) code(c *coder) {
 // A ProviderStatus describes a provider from its first committed step on, which is before any entry of it shows.
 type ProviderStatus struct {
 	ID         peer.ID
+	Number     index.ProviderNumber
 	Addrs      []string
 	Extended   []seal.Extended
 	Contextual []ContextExtension
@@ -147,6 +148,7 @@ type ProviderStatus struct {
 
 func (p *ProviderStatus) code(c *coder) {
 	text(c, &p.ID)
+	number(c, &p.Number)
 	list(c, &p.Addrs, text)
 	list(c, &p.Extended, (*coder).extended)
 	list(c, &p.Contextual, record)
@@ -170,7 +172,7 @@ func (s *state) providerStatus(id peer.ID, published index.Position) *ProviderSt
 	acknowledged, committed := p.milestoneAt(published), p.milestoneAt(^index.Position(0))
 	changing := p.HiddenAt > s.shown(published).Through
 	status := &ProviderStatus{
-		ID: id, Addrs: p.Addrs, Extended: without(p.Extended, p.Withheld), Hidden: p.Hidden && !changing, Changing: changing,
+		ID: id, Number: p.Number, Addrs: p.Addrs, Extended: without(p.Extended, p.Withheld), Hidden: p.Hidden && !changing, Changing: changing,
 		LastAd: acknowledged.Ad, LastAdTime: acknowledged.Time,
 		Lag:    progress.Lag + committed.Count - acknowledged.Count,
 		Hashes: p.Hashes, Contexts: p.Contexts, Quota: s.quotaUnder(id, s.globals()),

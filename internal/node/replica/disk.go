@@ -48,6 +48,9 @@ type disk struct {
 
 	// jobs counts work in flight that uses the store or the log.
 	jobs int
+	// admitted is set once a leader has found the log up to date. replayTo is what was published when the node last had no lease.
+	admitted bool
+	replayTo index.Position
 	// trouble is the last failure of each queue's work, until that work succeeds.
 	trouble map[loop.Queue]error
 

@@ -32,8 +32,19 @@ type keyEstimator struct {
 }
 
 // KeyEstimate returns about how many distinct keys the whole index shows, as of the node's
-// last write to its store. It is 0 if the node holds no shard. Any goroutine may call it.
-func (r *Replica) KeyEstimate() uint64 { return r.estimator.keys.Load() }
+// last write to its store. It is 0 if the node holds no shard, or may still be replaying
+// the log and so have only a small part of its keys. Any goroutine may call it.
+func (r *Replica) KeyEstimate() uint64 {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if !r.shown.replayed {
+		return 0
+	}
+	return r.estimator.keys.Load()
+}
+
+// KeyEstimate returns about how many distinct keys the whole index has at the reading's position.
+func (v *Reading) KeyEstimate() uint64 { return v.replica.estimator.keys.Load() }
 
 // update takes about 100 µs. Only the store's one writer calls it.
 func (e *keyEstimator) update(view store.View, held index.Spans) {

@@ -118,6 +118,7 @@ func (r *Replica) report(request replication.LeaseRequest) {
 		Entries: uint64(stats.Entries), DiskBytes: uint64(stats.DiskBytes), Trouble: d.troubleText(), WriteTime: d.writeTimes.median(now),
 	}
 	m.Lookups, m.SlowLookups = r.unreported.lookups.Swap(0), r.unreported.slow.Swap(0)
+	m.Crowding = r.crowdingProviders()
 	if ahead.Map != nil {
 		m.MapVersion, m.HoldsOwned, m.HoldsAll = ahead.Map.Version, safe.Includes(ahead.owned), safe.Includes(ahead.wanted)
 	}
@@ -168,6 +169,12 @@ func (r *Replica) onNotice(from loop.Addr, m replication.Notice) {
 	r.aimAt(m.Target, m.TargetDigest)
 	if m.Authoritative {
 		r.contact.answeredUntil = now + catalogSilence
+	}
+	if m.LeaseDecision == replication.Granted || m.LeaseDecision == replication.Enrolling {
+		r.disk.admitted = true
+	}
+	if now >= r.lease.until {
+		r.disk.replayTo = r.published
 	}
 	request, tell := r.notePrepare(m)
 	switch {

@@ -27,6 +27,8 @@ type snapshot struct {
 	records          recordsVersion
 	// sparse is set if over an eighth of the group's slots are still to be copied.
 	sparse bool
+	// replayed is set if the view is known to have caught up with what the node had missed.
+	replayed bool
 
 	// Past leasedUntil and until askableUntil, the node can answer after asking the leader or its peers.
 	leasedUntil, askableUntil, heardUntil time.Duration
@@ -42,6 +44,7 @@ func (r *Replica) show() {
 	if d := r.disk; d != nil {
 		next.disk, next.view, next.duties = d, d.view, d.note.duties
 		next.records = d.recordsVersion()
+		next.replayed = d.admitted && d.position() >= d.replayTo
 		next.sparse = 8*next.owned.Without(next.Held).Len() > next.owned.Len()
 		next.pending, next.doubted = d.touchedThrough(d.durable.Position), d.touchedThrough(r.prepared.position)
 	}

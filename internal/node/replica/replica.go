@@ -69,6 +69,7 @@ type Replica struct {
 	pacing     pacing
 	unreported lookupTally
 	estimator  keyEstimator
+	crowding   crowding
 	front      frontRole
 	fronts     knownFronts
 

@@ -53,19 +53,16 @@ func mayNeedCut(matches []store.Match) bool {
 const _ uint = lookup.MaxContextsSize - lookup.MaxContexts*store.SmallRecord
 
 // cut leaves out, for each key and provider, the contexts that are past the limits
-// and have a newer one of their class. It fills s.more. Naming has no part in it.
+// and have a newer one of their class. It appends to s.more. Naming has no part in it.
 func (s *Scanner) cut(records *replica.Records) {
 	all, kept := s.buf.Matches, s.buf.Matches[:0]
 	for len(all) > 0 {
-		n := 1
-		for n < len(all) && all[n].Key == all[0].Key {
-			n++
-		}
+		n := firstKeyLen(all)
 		matches := all[:n]
 		tallied := n > 1 && mayNeedCut(matches)
 		if tallied {
 			records.Describe(matches, nil) // for those that passed the filter
-			matches = s.cutKey(matches)
+			matches = s.cutKey(matches, nil)
 		}
 		for i := range matches {
 			s.more = append(s.more, tallied && s.tallies.of(matches[i].Provider).cut)
@@ -75,15 +72,25 @@ func (s *Scanner) cut(records *replica.Records) {
 	s.buf.Matches = kept
 }
 
+// firstKeyLen counts the matches that have the first one's key.
+func firstKeyLen(matches []store.Match) int {
+	n := 1
+	for n < len(matches) && matches[n].Key == matches[0].Key {
+		n++
+	}
+	return n
+}
+
 // cutKey takes one key's matches, which are oldest first, and returns those that stay, in the same memory.
-func (s *Scanner) cutKey(matches []store.Match) []store.Match {
+// The providers that crowds picks, unless it is nil, keep only the newest of each class.
+func (s *Scanner) cutKey(matches []store.Match, crowds func(index.ProviderNumber) bool) []store.Match {
 	s.tallies.reset()
 	first := len(matches)
 	for i := len(matches) - 1; i >= 0; i-- {
 		m := &matches[i]
 		t, class := s.tallies.of(m.Provider), uint32(1)<<m.Class
 		t.contexts, t.size = t.contexts+1, t.size+int(m.ContextSize)
-		within := t.contexts <= lookup.MaxContexts && t.size <= lookup.MaxContextsSize
+		within := t.contexts <= lookup.MaxContexts && t.size <= lookup.MaxContextsSize && (crowds == nil || !crowds(m.Provider))
 		if within || m.Class == index.Unclassed || t.classes&class == 0 {
 			first--
 			matches[first] = *m

@@ -3,8 +3,10 @@
 package scan
 
 import (
+	"bytes"
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica"
@@ -46,31 +48,55 @@ type Scanner struct {
 // unchanged. The errors are ErrOverBudget, ErrTooLarge, and those of replica.Reading.Scan.
 func (s *Scanner) Append(dst []byte, v *replica.Reading, q lookup.Query, held *lookup.Held, budget int) ([]byte, error) {
 	budget = min(budget, MaxBudget)
-	limit := store.Limit{Matches: budget, Skipped: budget, AllOrNothing: true}
-	if budget == MaxBudget { // so that denying a provider cures any bucket that it has crowded
-		limit = store.Limit{Matches: budget, Skipped: math.MaxInt}
-	}
 	s.naming.reset(v.Records(), held)
 	s.buf.Filter = &s.naming.filter
-	more, err := v.Scan(q.Range(), limit, &s.buf)
-	s.cost = len(s.buf.Matches) + s.buf.Skipped
-	if err != nil {
+	if err := s.collect(v, q, budget); err != nil {
 		return dst, err
 	}
-	if more || len(s.buf.Matches) > budget {
-		return dst, exceeded(budget == MaxBudget)
-	}
-	s.more = s.more[:0]
-	if !q.All && mayNeedCut(s.buf.Matches) {
-		s.cut(v.Records())
-	}
 	s.writer.Begin(dst, int(q.Bits))
-	err = s.write(v.Records(), sizeWithin(budget))
+	err := s.write(v.Records(), sizeWithin(budget))
 	s.cost = max(s.cost, s.writer.Len()/BytesPerEntry)
 	if whole := s.writer.End(); err == nil {
 		dst = whole
 	}
 	return dst, err
+}
+
+// collect puts the matches that the answer is to have in s.buf, and fills s.more.
+func (s *Scanner) collect(v *replica.Reading, q lookup.Query, budget int) error {
+	limit := store.Limit{Matches: budget, Skipped: budget, AllOrNothing: true}
+	if budget == MaxBudget { // so that denying a provider cures any bucket that it has crowded
+		limit = store.Limit{Matches: budget, Skipped: math.MaxInt}
+	}
+	// At the largest budget a default lookup goes on, a page at a time, for as long as what is left after cutting fits.
+	paged := budget == MaxBudget && !q.All
+	var earlier []store.Match
+	s.cost, s.more = 0, s.more[:0]
+	for rest := q.Range(); ; rest.First, _ = s.buf.Through.Next() {
+		more, err := v.Scan(rest, limit, &s.buf)
+		s.cost += len(s.buf.Matches) + s.buf.Skipped
+		if err != nil {
+			return err
+		}
+		if !paged && (more || len(s.buf.Matches) > budget) {
+			return exceeded(budget == MaxBudget)
+		}
+		if !q.All && (earlier != nil || mayNeedCut(s.buf.Matches)) {
+			s.cut(v.Records())
+			s.buf.Matches = slices.Insert(s.buf.Matches, 0, earlier...)
+			s.holdToShares(v, shareOf(v.KeyEstimate()>>q.Bits))
+		}
+		if n := len(s.buf.Matches); n > budget || more && n == budget {
+			return ErrTooLarge
+		}
+		if !more {
+			return nil
+		}
+		earlier = slices.Clone(s.buf.Matches)
+		for i := range earlier { // the next page takes their memory
+			earlier[i].Value = bytes.Clone(earlier[i].Value)
+		}
+	}
 }
 
 // Cost returns how much of a budget the last call used, also if it failed.
@@ -95,6 +121,10 @@ func (s *Scanner) write(records *replica.Records, maxSize int) error {
 	for i := range matches {
 		done.Add(1)
 		m := &matches[i]
+		if withheld(m) {
+			s.writer.Add(new(lookup.Withheld(m.Key)))
+			continue
+		}
 		context, provider, more := n.context(m), n.provider(m), len(s.more) > 0 && s.more[i]
 		if context && provider && !more {
 			s.writer.AddNamed(&m.Key, m.Generation, m.Value)
@@ -150,7 +180,7 @@ type naming struct {
 
 func (n *naming) reset(records *replica.Records, held *lookup.Held) {
 	if n.wholeContext == nil {
-		n.wholeContext = func(m *store.Match) bool { return !n.context(m) }
+		n.wholeContext = func(m *store.Match) bool { return !withheld(m) && !n.context(m) }
 	}
 	if n.records == records && n.asked == *held {
 		return

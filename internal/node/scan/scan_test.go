@@ -278,11 +278,7 @@ func TestLargeRecordsOfSomeProvidersLeaveRoomForOthers(t *testing.T) {
 }
 
 func TestDenyingCuresABucketTooLargeToServe(t *testing.T) {
-	crowd := randomKeys(1, scan.MaxBudget+1)
-	for i := range crowd {
-		copy(crowd[i][4:], crowd[i][:8])
-		copy(crowd[i][:], hot[:4])
-	}
+	crowd := crowdOf(scan.MaxBudget + 1)
 	c := replicatest.New(t, index.Compact)
 	n := c.Start(replicatest.Owner)
 	c.Publish(provider(1, ""), context(1, 1, 1, "", crowd...), provider(2, ""), context(2, 2, 1, "honest", hot))
@@ -321,11 +317,7 @@ func TestUnclassedContextsAreNeverCut(t *testing.T) {
 }
 
 func TestACrowdedBucketIsAnsweredAndDenyingShrinksIt(t *testing.T) {
-	crowd := randomKeys(1, 100_000)
-	for i := range crowd {
-		copy(crowd[i][4:], crowd[i][:8])
-		copy(crowd[i][:], hot[:4])
-	}
+	crowd := crowdOf(100_000)
 	c := replicatest.New(t, index.Compact)
 	n := c.Start(replicatest.Owner)
 	c.Publish(provider(1, string(make([]byte, 8<<10))), context(1, 1, 1, string(make([]byte, 5<<10)), crowd...), provider(2, ""), context(2, 2, 1, "honest", hot))

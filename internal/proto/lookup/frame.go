@@ -63,6 +63,14 @@ type Entry struct {
 	More bool
 }
 
+// Withheld returns the entry that stands for all those of a key, when they do not fit in the answer. It opens for nobody.
+func Withheld(key index.Key) Entry { return Entry{Key: key, Context: []byte{}, Provider: []byte{}} }
+
+// IsWithheld reports whether e is what Withheld returns.
+func (e *Entry) IsWithheld() bool {
+	return len(e.Value) == 0 && e.Context != nil && len(e.Context) == 0
+}
+
 // An Answer settles one query. Only an OK answer has entries.
 type Answer struct {
 	ID      int

@@ -58,6 +58,8 @@ type Report struct {
 	WriteTime time.Duration
 	// Lookups were answered since the last report, and SlowLookups of them took long enough to worry readers.
 	Lookups, SlowLookups uint64
+	// Crowding lists the providers that lookups have lately found past their share of a bucket.
+	Crowding []index.ProviderNumber
 }
 
 func (m Report) append(dst []byte) []byte { return m.appendFields(append(dst, kindReport)) }
@@ -70,7 +72,7 @@ func (m Report) appendFields(dst []byte) []byte {
 	dst = codec.AppendBool(codec.AppendBool(codec.AppendUint(dst, m.MapVersion), m.HoldsOwned), m.HoldsAll)
 	dst = codec.AppendBytes(codec.AppendUint(codec.AppendUint(dst, m.Entries), m.DiskBytes), m.Trouble)
 	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, m.Fronts), m.Digest), uint64(m.WriteTime))
-	return codec.AppendUint(codec.AppendUint(dst, m.Lookups), m.SlowLookups)
+	return codec.AppendUints(codec.AppendUint(codec.AppendUint(dst, m.Lookups), m.SlowLookups), m.Crowding)
 }
 
 func readReport(r *codec.Reader) Message {
@@ -78,7 +80,7 @@ func readReport(r *codec.Reader) Message {
 		index.ReadNode(r), codec.Uint[ClusterID](r), codec.Uint[Incarnation](r), r.Uint64(),
 		codec.Uint[LeaseRequest](r), time.Duration(r.Uint64()), ReadMark(r), codec.Uint[PrepareID](r), r.Bool(), r.Bool(),
 		r.Uint64(), r.Bool(), r.Bool(), r.Uint64(), r.Uint64(), r.Text(), codec.Uint[FrontsDigest](r), codec.Uint[Digest](r), time.Duration(r.Uint64()),
-		r.Uint64(), r.Uint64(),
+		r.Uint64(), r.Uint64(), codec.List(r, codec.Uint[index.ProviderNumber]),
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/index"
 )
 
 // A view is one peer, as a provider, as a publisher, and in the policy. Any part may be zero.
@@ -73,9 +74,11 @@ func (v *view) problem() ledger.Problem {
 
 // A Summary tells in brief of a provider, a publisher, or a peer that the policy names.
 type Summary struct {
-	ID     peer.ID `json:"id"`
-	Policy string  `json:"policy"`
-	State  string  `json:"state"`
+	ID peer.ID `json:"id"`
+	// Number is what nodes know a provider by, or 0.
+	Number index.ProviderNumber `json:"number,omitempty"`
+	Policy string               `json:"policy"`
+	State  string               `json:"state"`
 	// Lag counts the advertisements that are known and not yet acknowledged.
 	Lag      uint64 `json:"lag"`
 	Contexts uint64 `json:"contexts"`
@@ -97,7 +100,7 @@ func Summaries(ctx context.Context, c ledger.Client) ([]Summary, error) {
 		v := all[id]
 		state, lag, progress := v.summary()
 		summaries = append(summaries, Summary{
-			ID: id, Policy: v.policy.Standing.String(), State: state, Lag: lag, Contexts: v.provider.Contexts, Hashes: v.provider.Hashes,
+			ID: id, Number: v.provider.Number, Policy: v.policy.Standing.String(), State: state, Lag: lag, Contexts: v.provider.Contexts, Hashes: v.provider.Hashes,
 			Addrs: v.provider.Addrs, LastError: v.problem().Reason, Forked: progress.Forked,
 		})
 	}

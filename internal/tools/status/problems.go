@@ -6,6 +6,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/tools/admin"
 )
 
 // maxAlike is how many problems of one kind are spelt out. A zone that is down has hundreds.
@@ -135,6 +136,22 @@ func (l *problemList) addNodes(s control.Status) {
 	}
 	l.addAlike(down, "nodes are down"+where)
 	l.addAlike(behind, "nodes are catching up")
+}
+
+// crowding names the providers that some node has found past their share of a bucket.
+func crowding(s control.Status, providers []admin.Summary) (found problemList) {
+	reported := map[index.ProviderNumber]bool{}
+	for _, n := range s.Nodes {
+		for _, number := range n.Crowding {
+			reported[number] = reported[number] || n.Up
+		}
+	}
+	for _, p := range providers {
+		if reported[p.Number] && p.State != "hidden" {
+			found.add("provider %s crowds a bucket, which slows its readers: `hushdex provider deny %[1]s` ends that", p.ID)
+		}
+	}
+	return found
 }
 
 // MoveObstacles says what keeps a move from ending, and what the operator can do about it.

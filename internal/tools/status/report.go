@@ -30,7 +30,7 @@ func newReport(cluster control.Status, providers []admin.Summary) Report {
 	slices.SortStableFunc(providers, func(a, b admin.Summary) int {
 		return cmp.Or(cmp.Compare(min(len(b.LastError), 1), min(len(a.LastError), 1)), cmp.Compare(b.Lag, a.Lag))
 	})
-	return Report{Status: cluster, Problems: problems(cluster), Providers: providers}
+	return Report{Status: cluster, Problems: append(problems(cluster), crowding(cluster, providers)...), Providers: providers}
 }
 
 func (r Report) summary() string {

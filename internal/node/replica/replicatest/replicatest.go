@@ -156,6 +156,13 @@ func (n *Node) Lag() {
 	n.shown = n.catalog.published
 }
 
+// Crowding returns the providers that the node last reported as past their share of a bucket.
+func (n *Node) Crowding() []index.ProviderNumber {
+	n.catalog.mu.Lock()
+	defer n.catalog.mu.Unlock()
+	return n.last.Crowding
+}
+
 func (n *Node) published() index.Position {
 	if n.shown != 0 {
 		return n.shown

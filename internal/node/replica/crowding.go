@@ -1,0 +1,48 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/index"
+)
+
+const (
+	// crowdingLasts is how long a provider is reported after a lookup found it past its share of a bucket.
+	crowdingLasts = time.Hour
+	// maxCrowding bounds the providers in a report.
+	maxCrowding = 16
+)
+
+// crowding holds when each provider was last found past its share of a bucket.
+type crowding struct {
+	mu    sync.Mutex
+	found map[index.ProviderNumber]time.Duration
+}
+
+// NoteCrowding has the node tell the operator that a provider is past its share of some bucket.
+func (v *Reading) NoteCrowding(n index.ProviderNumber) {
+	c := &v.replica.crowding
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.found == nil {
+		c.found = map[index.ProviderNumber]time.Duration{}
+	}
+	if _, known := c.found[n]; known || len(c.found) < maxCrowding {
+		c.found[n] = v.replica.env.Now()
+	}
+}
+
+// crowdingProviders forgets those that no answer shows any more, and returns the rest in order.
+func (r *Replica) crowdingProviders() []index.ProviderNumber {
+	c := &r.crowding
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.found, func(n index.ProviderNumber, at time.Duration) bool {
+		p, stored := r.disk.view.Provider(n)
+		return !stored || p.Hidden || r.env.Now()-at > crowdingLasts
+	})
+	return slices.Sorted(maps.Keys(c.found))
+}
