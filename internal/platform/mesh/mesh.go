@@ -67,6 +67,8 @@ type Mesh struct {
 	warnings   rate.Sometimes
 	metrics    metrics
 	failure    atomic.Pointer[error]
+	// dialContext is replaced by tests.
+	dialContext func(ctx context.Context, network, addr string) (net.Conn, error)
 
 	ctx context.Context
 	end context.CancelFunc
@@ -87,12 +89,13 @@ type route struct {
 // goroutine. While handle blocks, that connection is not read. Payloads are never empty.
 func New(credential *Credential, handle func(loop.Message), log *slog.Logger, reg prometheus.Registerer) *Mesh {
 	m := &Mesh{
-		credential: credential,
-		handle:     handle,
-		log:        log,
-		warnings:   rate.Sometimes{First: 5, Interval: 10 * time.Second},
-		metrics:    newMetrics(reg),
-		links:      map[route]*link{},
+		credential:  credential,
+		handle:      handle,
+		log:         log,
+		warnings:    rate.Sometimes{First: 5, Interval: 10 * time.Second},
+		metrics:     newMetrics(reg),
+		links:       map[route]*link{},
+		dialContext: new(net.Dialer).DialContext,
 	}
 	m.ctx, m.end = context.WithCancel(context.Background())
 	return m
@@ -187,7 +190,7 @@ func (m *Mesh) dial(l *link) {
 func (m *Mesh) connect(addr loop.Addr) (*tls.Conn, error) {
 	ctx, cancel := context.WithTimeout(m.ctx, connectTimeout)
 	defer cancel()
-	raw, err := new(net.Dialer).DialContext(ctx, "tcp", string(addr))
+	raw, err := m.dialContext(ctx, "tcp", string(addr))
 	if err != nil {
 		return nil, err
 	}
