@@ -85,84 +85,91 @@ func (x *fakeIndex) fail(respond responder, nodes ...int) {
 func TestFailuresAreNeverEmptyAnswers(t *testing.T) {
 	for name, fault := range faults {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			x := newFakeIndex(t)
-			x.fail(fault.respond, 0, 1, 2)
-			if records, err := x.client(0, Options{Timeout: 2 * time.Second}).Find(t.Context(), hash(1)); !errors.Is(err, fault.want) {
-				t.Errorf("all nodes fail: %v, %v", records, err)
-			}
-			x.fail(fault.respond, 0, 2)
-			c := x.client(0, Options{})
-			for i := stored - 10; i < stored+10; i++ {
-				x.wantTruth(c, i)
-			}
+			synctest.Test(t, func(t *testing.T) {
+				x := newFakeIndex(t)
+				x.fail(fault.respond, 0, 1, 2)
+				if records, err := x.client(0, Options{Timeout: 2 * time.Second}).Find(t.Context(), hash(1)); !errors.Is(err, fault.want) {
+					t.Errorf("all nodes fail: %v, %v", records, err)
+				}
+				x.fail(fault.respond, 0, 2)
+				c := x.client(0, Options{})
+				for i := stored - 10; i < stored+10; i++ {
+					x.wantTruth(c, i)
+				}
+			})
 		})
 	}
 }
 
 func TestConcurrentLookupsShareRequests(t *testing.T) {
-	x := newFakeIndex(t)
-	c := x.client(0, Options{})
-	var lookups sync.WaitGroup
-	for i := range 2 * stored {
-		lookups.Add(1)
-		c.FindAsync(hash(i), func(records []Record, err error) {
-			x.check(i, records, err)
-			lookups.Done()
-		})
-	}
-	lookups.Wait()
-	if requests := len(x.take()); requests > stored {
-		t.Errorf("%d requests for %d lookups", requests, 2*stored)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		x := newFakeIndex(t)
+		c := x.client(0, Options{})
+		var lookups sync.WaitGroup
+		for i := range 2 * stored {
+			lookups.Add(1)
+			c.FindAsync(hash(i), func(records []Record, err error) {
+				x.check(i, records, err)
+				lookups.Done()
+			})
+		}
+		lookups.Wait()
+		if requests := len(x.take()); requests > stored {
+			t.Errorf("%d requests for %d lookups", requests, 2*stored)
+		}
+	})
 }
 
 func TestPrefixLength(t *testing.T) {
-	for _, test := range []struct {
-		claimed uint64
-		options Options
-		bits    uint8
-	}{
-		{0, Options{}, 0},
-		{stored, Options{}, 8},
-		{stored, Options{Candidates: 256}, 4},
-		{stored, Options{Exact: true}, 96},
-		{60e9, Options{}, 32},
-		{1<<64 - 1, Options{}, 32},
-		{1<<64 - 1, Options{MaxPrefixBits: 10}, 10},
-	} {
-		x := newFakeIndex(t)
-		x.layout.Keys = test.claimed
-		x.wantTruth(x.client(0, test.options), 1)
-		if bits := x.take()[0].queries[0].Bits; bits != test.bits {
-			t.Errorf("%+v: a prefix of %d bits", test, bits)
+	synctest.Test(t, func(t *testing.T) {
+		for _, test := range []struct {
+			claimed uint64
+			options Options
+			bits    uint8
+		}{
+			{0, Options{}, 0},
+			{stored, Options{}, 8},
+			{stored, Options{Candidates: 256}, 4},
+			{stored, Options{Exact: true}, 96},
+			{60e9, Options{}, 32},
+			{1<<64 - 1, Options{}, 32},
+			{1<<64 - 1, Options{MaxPrefixBits: 10}, 10},
+		} {
+			x := newFakeIndex(t)
+			x.layout.Keys = test.claimed
+			x.wantTruth(x.client(0, test.options), 1)
+			if bits := x.take()[0].queries[0].Bits; bits != test.bits {
+				t.Errorf("%+v: a prefix of %d bits", test, bits)
+			}
 		}
-	}
+	})
 }
 
 func TestPrefixFollowsAGrowingIndex(t *testing.T) {
-	x := newFakeIndex(t)
-	x.layout.Keys = 1
-	x.fail(func(x *fakeIndex, w http.ResponseWriter, _ *http.Request, q []lookup.Query) {
-		x.change(func() { x.layout.Keys = stored })
-		if len(q) > 0 && q[0].Bits < 8 {
-			x.send(w, refused(q, lookup.TooLarge))
-		} else {
-			x.send(w, honest(q))
+	synctest.Test(t, func(t *testing.T) {
+		x := newFakeIndex(t)
+		x.layout.Keys = 1
+		x.fail(func(x *fakeIndex, w http.ResponseWriter, _ *http.Request, q []lookup.Query) {
+			x.change(func() { x.layout.Keys = stored })
+			if len(q) > 0 && q[0].Bits < 8 {
+				x.send(w, refused(q, lookup.TooLarge))
+			} else {
+				x.send(w, honest(q))
+			}
+		}, 0, 1, 2)
+		x.wantTruth(x.client(0, Options{}), 1)
+		x.take()
+		x.wantTruth(x.client(0, Options{MaxPrefixBits: 7}), 1)
+		halves := map[byte]bool{}
+		for _, r := range x.take() {
+			if q := r.queries[0]; q.Bits > 7 {
+				halves[q.Key[0]] = true
+			}
 		}
-	}, 0, 1, 2)
-	x.wantTruth(x.client(0, Options{}), 1)
-	x.take()
-	x.wantTruth(x.client(0, Options{MaxPrefixBits: 7}), 1)
-	halves := map[byte]bool{}
-	for _, r := range x.take() {
-		if q := r.queries[0]; q.Bits > 7 {
-			halves[q.Key[0]] = true
+		if !halves[key(1)[0]] || !halves[key(1)[0]^1] {
+			t.Errorf("past the cap, it asked for %v and not for both halves", halves)
 		}
-	}
-	if !halves[key(1)[0]] || !halves[key(1)[0]^1] {
-		t.Errorf("past the cap, it asked for %v and not for both halves", halves)
-	}
+	})
 }
 
 // inParts refuses every prefix of under 10 bits, as if a provider had crowded each bucket.
@@ -175,30 +182,34 @@ func inParts(x *fakeIndex, w http.ResponseWriter, _ *http.Request, q []lookup.Qu
 }
 
 func TestACrowdedBucketComesInParts(t *testing.T) {
-	x := newFakeIndex(t)
-	x.fail(inParts, 0, 1, 2)
-	c := x.client(0, Options{})
-	for _, i := range []int{0, 1, 2, 3, 4, 5, stored} {
-		x.wantTruth(c, i)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		x := newFakeIndex(t)
+		x.fail(inParts, 0, 1, 2)
+		c := x.client(0, Options{})
+		for _, i := range []int{0, 1, 2, 3, 4, 5, stored} {
+			x.wantTruth(c, i)
+		}
+	})
 }
 
 func TestACrowdedSpotIsReachedAtAnyDepthThatSixteenPartsAllow(t *testing.T) {
-	x := newFakeIndex(t)
-	for _, depth := range []uint8{5, 15, 16} {
-		x.fail(func(x *fakeIndex, w http.ResponseWriter, _ *http.Request, q []lookup.Query) {
-			if len(q) > 0 && q[0].Bits < 8+depth && q[0].Key == index.Bucket(key(1), int(q[0].Bits)).First {
-				x.send(w, refused(q, lookup.TooLarge))
-			} else {
-				x.send(w, honest(q))
+	synctest.Test(t, func(t *testing.T) {
+		x := newFakeIndex(t)
+		for _, depth := range []uint8{5, 15, 16} {
+			x.fail(func(x *fakeIndex, w http.ResponseWriter, _ *http.Request, q []lookup.Query) {
+				if len(q) > 0 && q[0].Bits < 8+depth && q[0].Key == index.Bucket(key(1), int(q[0].Bits)).First {
+					x.send(w, refused(q, lookup.TooLarge))
+				} else {
+					x.send(w, honest(q))
+				}
+			}, 0, 1, 2)
+			if c := x.client(0, Options{}); depth <= 15 {
+				x.wantTruth(c, 1)
+			} else if _, err := c.Find(t.Context(), hash(1)); !errors.Is(err, ErrTooLarge) {
+				t.Fatalf("got %v", err)
 			}
-		}, 0, 1, 2)
-		if c := x.client(0, Options{}); depth <= 15 {
-			x.wantTruth(c, 1)
-		} else if _, err := c.Find(t.Context(), hash(1)); !errors.Is(err, ErrTooLarge) {
-			t.Fatalf("got %v", err)
 		}
-	}
+	})
 }
 
 // withholding withholds hash 0 from every prefix of under so many bits.
@@ -411,34 +422,36 @@ func TestHotKeyIsSharedAndSpread(t *testing.T) {
 }
 
 func TestWhichNodesAreAsked(t *testing.T) {
-	for name, test := range map[string]struct {
-		given   int
-		options Options
-		change  func(*fakeIndex)
-		want    []int
-	}{
-		"a node's URL":    {want: []int{0, 1, 2}},
-		"a load balancer": {given: 3, want: []int{3}},
-		"only given":      {options: Options{OnlyGivenURLs: true}, want: []int{0}},
-		"a path is named": {change: func(x *fakeIndex) { x.layout.Groups = [][]string{{x.urls[0], x.urls[1] + "/admin?"}} }, want: []int{0}},
-	} {
-		x := newFakeIndex(t)
-		if test.change != nil {
-			test.change(x)
+	synctest.Test(t, func(t *testing.T) {
+		for name, test := range map[string]struct {
+			given   int
+			options Options
+			change  func(*fakeIndex)
+			want    []int
+		}{
+			"a node's URL":    {want: []int{0, 1, 2}},
+			"a load balancer": {given: 3, want: []int{3}},
+			"only given":      {options: Options{OnlyGivenURLs: true}, want: []int{0}},
+			"a path is named": {change: func(x *fakeIndex) { x.layout.Groups = [][]string{{x.urls[0], x.urls[1] + "/admin?"}} }, want: []int{0}},
+		} {
+			x := newFakeIndex(t)
+			if test.change != nil {
+				test.change(x)
+			}
+			c := x.client(test.given, test.options)
+			for i := range 40 {
+				x.wantTruth(c, i)
+			}
+			var asked []int
+			for _, r := range x.take() {
+				asked = append(asked, r.node)
+			}
+			slices.Sort(asked)
+			if !slices.Equal(slices.Compact(asked), test.want) {
+				t.Errorf("%s: asked %v", name, asked)
+			}
 		}
-		c := x.client(test.given, test.options)
-		for i := range 40 {
-			x.wantTruth(c, i)
-		}
-		var asked []int
-		for _, r := range x.take() {
-			asked = append(asked, r.node)
-		}
-		slices.Sort(asked)
-		if !slices.Equal(slices.Compact(asked), test.want) {
-			t.Errorf("%s: asked %v", name, asked)
-		}
-	}
+	})
 }
 
 func TestNewMapIsFollowed(t *testing.T) {
@@ -460,18 +473,20 @@ func TestNewMapIsFollowed(t *testing.T) {
 }
 
 func TestCloseAndCancel(t *testing.T) {
-	x := newFakeIndex(t)
-	x.fail(faults["frozen"].respond, 0, 1, 2)
-	c := x.client(0, Options{Timeout: time.Hour})
-	var closed error
-	c.FindAsync(hash(1), func(_ []Record, err error) { closed = err })
-	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
-	defer cancel()
-	_, canceled := c.Find(ctx, hash(1))
-	c.Close()
-	if _, late := c.Find(t.Context(), hash(1)); !errors.Is(canceled, context.DeadlineExceeded) || !errors.Is(closed, ErrClosed) || !errors.Is(late, ErrClosed) {
-		t.Errorf("got %v, %v and %v", canceled, closed, late)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		x := newFakeIndex(t)
+		x.fail(faults["frozen"].respond, 0, 1, 2)
+		c := x.client(0, Options{Timeout: time.Hour})
+		var closed error
+		c.FindAsync(hash(1), func(_ []Record, err error) { closed = err })
+		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+		defer cancel()
+		_, canceled := c.Find(ctx, hash(1))
+		c.Close()
+		if _, late := c.Find(t.Context(), hash(1)); !errors.Is(canceled, context.DeadlineExceeded) || !errors.Is(closed, ErrClosed) || !errors.Is(late, ErrClosed) {
+			t.Errorf("got %v, %v and %v", canceled, closed, late)
+		}
+	})
 }
 
 func TestOpenerFollowsRecordsAndExtendedProviders(t *testing.T) {

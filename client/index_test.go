@@ -15,6 +15,7 @@ import (
 	"github.com/multiformats/go-multihash"
 
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/memnet"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/records"
 	"github.com/hushdex/hushdex/internal/seal"
@@ -52,7 +53,8 @@ var allEntries = sync.OnceValue(func() (entries []lookup.Entry) {
 // A fakeIndex is one group of three nodes, and a fourth that is not in its layout.
 type fakeIndex struct {
 	*testing.T
-	urls []string
+	network *memnet.Network
+	urls    []string
 
 	mu     sync.Mutex
 	layout lookup.Layout
@@ -67,36 +69,37 @@ type seenRequest struct {
 	queries []lookup.Query
 }
 
+// newFakeIndex returns an index on a network in memory. Its clients need testing/synctest: a slow machine would make them hedge and time out.
 func newFakeIndex(t *testing.T) *fakeIndex {
-	x, stop := startFakeIndex()
-	x.T = t
-	t.Cleanup(stop)
+	x := &fakeIndex{T: t, network: memnet.New(t)}
+	x.start(x.network.Serve)
 	return x
 }
 
 // StartExampleIndex returns the URL of an index for the examples to ask.
 func StartExampleIndex() (url string, stop func()) {
-	x, stop := startFakeIndex()
-	return x.urls[0], stop
-}
-
-func startFakeIndex() (x *fakeIndex, stop func()) {
-	allEntries() // or the first answer would take as long as sealing them all
-	x = new(fakeIndex)
+	x := new(fakeIndex)
 	var servers []*httptest.Server
-	x.respond = func(w http.ResponseWriter, _ *http.Request, _ int, queries []lookup.Query) {
-		x.send(w, honest(queries))
-	}
-	for node := range 4 {
-		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { x.serve(w, r, node) }))
-		servers, x.urls = append(servers, server), append(x.urls, server.URL)
-	}
-	x.layout = lookup.Layout{Keys: stored, MapVersion: 1, Groups: [][]string{x.urls[:3]}, Shards: []lookup.Shard{{Last: index.Slots - 1}}}
-	return x, func() {
+	x.start(func(h http.Handler) string {
+		servers = append(servers, httptest.NewServer(h))
+		return servers[len(servers)-1].URL
+	})
+	return x.urls[0], func() {
 		for _, server := range servers {
 			server.Close()
 		}
 	}
+}
+
+func (x *fakeIndex) start(serve func(http.Handler) (url string)) {
+	allEntries() // or the first answer would take as long as sealing them all
+	x.respond = func(w http.ResponseWriter, _ *http.Request, _ int, queries []lookup.Query) {
+		x.send(w, honest(queries))
+	}
+	for node := range 4 {
+		x.urls = append(x.urls, serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { x.serve(w, r, node) })))
+	}
+	x.layout = lookup.Layout{Keys: stored, MapVersion: 1, Groups: [][]string{x.urls[:3]}, Shards: []lookup.Shard{{Last: index.Slots - 1}}}
 }
 
 func (x *fakeIndex) serve(w http.ResponseWriter, r *http.Request, node int) {
@@ -230,6 +233,9 @@ func (x *fakeIndex) take() (seen []seenRequest) {
 
 // client returns a client that was given one node's URL.
 func (x *fakeIndex) client(node int, options Options) *Client {
+	if options.Transport == nil {
+		options.Transport = x.network.Transport()
+	}
 	c, err := New(x.urls[node:node+1], options)
 	if err != nil {
 		x.Fatal(err)

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
@@ -38,15 +39,12 @@ func newFakeGateway(t *testing.T) *fakeGateway {
 		listed.Keys = append(listed.Keys, index.OHTTPKey{ID: id})
 	}
 	g.keys, _ = ohttp.NewKeyring([32]byte{}, listed)
-	gateway := httptest.NewServer(g)
-	t.Cleanup(gateway.Close)
-	handler, err := relayserver.New([]string{gateway.URL}, relayserver.NewTransport(nil), nil)
+	g.url = g.network.Serve(g)
+	handler, err := relayserver.New([]string{g.url}, g.network.Transport(), nil)
 	if err != nil {
 		t.Fatal(err)
 	}
-	relay := httptest.NewServer(handler)
-	t.Cleanup(relay.Close)
-	g.url, g.relay = gateway.URL, relay.URL
+	g.relay = g.network.Serve(handler)
 	return g
 }
 
@@ -94,18 +92,19 @@ func (g *fakeGateway) distinct() []string {
 // onlyTo fails the test if a request goes anywhere but to one URL.
 type onlyTo struct {
 	*testing.T
-	url string
+	url  string
+	next http.RoundTripper
 }
 
 func (o onlyTo) RoundTrip(r *http.Request) (*http.Response, error) {
 	if r.URL.String() != o.url {
 		o.Errorf("a reader contacted %s", r.URL)
 	}
-	return http.DefaultTransport.RoundTrip(r)
+	return o.next.RoundTrip(r)
 }
 
 func (g *fakeGateway) reader(o Options) *Client {
-	o.Relay, o.Transport = g.relay, onlyTo{g.T, g.relay}
+	o.Relay, o.Transport = g.relay, onlyTo{g.T, g.relay, g.network.Transport()}
 	return g.client(0, o)
 }
 
@@ -120,89 +119,93 @@ func sharingABucket() (hashes []int) {
 }
 
 func TestAServerThatTellsEachReaderSomethingElseTagsNobody(t *testing.T) {
-	g := newFakeGateway(t)
-	hashes := sharingABucket()
-	for name, o := range map[string]Options{"pinned": {Pin: g.pin(3, 8).String()}, "with the relay's pin": {}} {
-		begun := time.Now()
-		for range 5 {
-			c := g.reader(o)
-			for _, i := range hashes {
-				g.wantTruth(c, i)
+	synctest.Test(t, func(t *testing.T) {
+		g := newFakeGateway(t)
+		hashes := sharingABucket()
+		for name, o := range map[string]Options{"pinned": {Pin: g.pin(3, 8).String()}, "with the relay's pin": {}} {
+			for range 5 {
+				c := g.reader(o)
+				for _, i := range hashes {
+					g.wantTruth(c, i)
+				}
+			}
+			if requests := g.distinct(); len(requests) != 1 {
+				t.Errorf("%s, one bucket was asked for in %d ways:\n%q", name, len(requests), requests)
 			}
 		}
-		pins := 1
-		if o.Pin == "" {
-			pins += int(time.Since(begun) / (2 * time.Second)) // all readers change together, as the relay's expires
-		}
-		if requests := g.distinct(); len(requests) > pins {
-			t.Errorf("%s, one bucket was asked for in %d ways:\n%q", name, len(requests), requests)
-		}
-	}
+	})
 }
 
 func TestFaultsThroughARelay(t *testing.T) {
 	for name, fault := range faults {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			g := newFakeGateway(t)
-			g.change(func() {
-				g.respond = func(w http.ResponseWriter, r *http.Request, _ int, q []lookup.Query) {
-					fault.respond(g.fakeIndex, w, r, q)
+			synctest.Test(t, func(t *testing.T) {
+				g := newFakeGateway(t)
+				g.change(func() {
+					g.respond = func(w http.ResponseWriter, r *http.Request, _ int, q []lookup.Query) {
+						fault.respond(g.fakeIndex, w, r, q)
+					}
+				})
+				o := Options{Pin: g.pin(3, 8).String()}
+				if errors.Is(fault.want, ErrUnavailable) {
+					o.Timeout = 2 * time.Second
+				}
+				if records, err := g.reader(o).Find(t.Context(), hash(1)); records != nil || !errors.Is(err, fault.want) {
+					t.Errorf("got %v, %v, want %v", records, err, fault.want)
+				}
+				if requests := g.distinct(); len(requests) > 1 {
+					t.Errorf("the retries differ: %q", requests)
 				}
 			})
-			o := Options{Pin: g.pin(3, 8).String()}
-			if errors.Is(fault.want, ErrUnavailable) {
-				o.Timeout = 2 * time.Second
-			}
-			if records, err := g.reader(o).Find(t.Context(), hash(1)); records != nil || !errors.Is(err, fault.want) {
-				t.Errorf("got %v, %v, want %v", records, err, fault.want)
-			}
-			if requests := g.distinct(); len(requests) > 1 {
-				t.Errorf("the retries differ: %q", requests)
-			}
 		})
 	}
 }
 
 func TestAStalePinIsNeverReplaced(t *testing.T) {
-	g := newFakeGateway(t)
-	if _, err := g.reader(Options{Pin: g.pin(200, 8).String()}).Find(t.Context(), hash(1)); !errors.Is(err, ErrStalePin) {
-		t.Errorf("got %v", err)
-	}
-	if requests := g.distinct(); len(requests) > 0 {
-		t.Errorf("another key was used: %q", requests)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		g := newFakeGateway(t)
+		if _, err := g.reader(Options{Pin: g.pin(200, 8).String()}).Find(t.Context(), hash(1)); !errors.Is(err, ErrStalePin) {
+			t.Errorf("got %v", err)
+		}
+		if requests := g.distinct(); len(requests) > 0 {
+			t.Errorf("another key was used: %q", requests)
+		}
+	})
 }
 
 func TestAPinFixesThePrefixWithoutARelay(t *testing.T) {
-	g := newFakeGateway(t)
-	for candidates, want := range map[int]uint8{0: 8, 64: 6, 1: 12} {
-		c := g.client(0, Options{Pin: g.pin(1, 8).String(), Candidates: candidates})
-		for _, claimed := range []uint64{1 << 40, 1, 1 << 20} {
-			g.change(func() { g.layout.Keys = claimed })
-			g.wantTruth(c, 1)
-		}
-		for _, request := range g.take() {
-			if bits := request.queries[0].Bits; bits != want {
-				t.Errorf("for %d candidates, a prefix of %d bits, want %d", candidates, bits, want)
+	synctest.Test(t, func(t *testing.T) {
+		g := newFakeGateway(t)
+		for candidates, want := range map[int]uint8{0: 8, 64: 6, 1: 12} {
+			c := g.client(0, Options{Pin: g.pin(1, 8).String(), Candidates: candidates})
+			for _, claimed := range []uint64{1 << 40, 1, 1 << 20} {
+				g.change(func() { g.layout.Keys = claimed })
+				g.wantTruth(c, 1)
+			}
+			for _, request := range g.take() {
+				if bits := request.queries[0].Bits; bits != want {
+					t.Errorf("for %d candidates, a prefix of %d bits, want %d", candidates, bits, want)
+				}
 			}
 		}
-	}
+	})
 }
 
 func TestARefusalAsTooLargeChangesNoPinnedRequest(t *testing.T) {
-	g := newFakeGateway(t)
-	g.fail(refuse(lookup.TooLarge), 0, 1, 2)
-	g.change(func() { g.layout.Keys = 1 << 40 })
-	o := Options{Pin: g.pin(1, 8).String()}
-	for _, c := range []*Client{g.client(0, o), g.reader(o)} {
-		if _, err := c.Find(t.Context(), hash(1)); !errors.Is(err, ErrTooLarge) {
-			t.Errorf("got %v", err)
-		}
-		for _, request := range g.take() {
-			if bits := request.queries[0].Bits; bits != 8 {
-				t.Errorf("a prefix of %d bits", bits)
+	synctest.Test(t, func(t *testing.T) {
+		g := newFakeGateway(t)
+		g.fail(refuse(lookup.TooLarge), 0, 1, 2)
+		g.change(func() { g.layout.Keys = 1 << 40 })
+		o := Options{Pin: g.pin(1, 8).String()}
+		for _, c := range []*Client{g.client(0, o), g.reader(o)} {
+			if _, err := c.Find(t.Context(), hash(1)); !errors.Is(err, ErrTooLarge) {
+				t.Errorf("got %v", err)
+			}
+			for _, request := range g.take() {
+				if bits := request.queries[0].Bits; bits != 8 {
+					t.Errorf("a prefix of %d bits", bits)
+				}
 			}
 		}
-	}
+	})
 }

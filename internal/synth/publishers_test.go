@@ -59,7 +59,7 @@ func (x *stockIndex) sync(r *http.Request) error {
 	links := cidlink.DefaultLinkSystem()
 	links.SetReadStorage(&x.blocks)
 	links.SetWriteStorage(&x.blocks)
-	client := ipnisync.NewSync(links, nil, ipnisync.ClientHTTPTimeout(time.Second))
+	client := ipnisync.NewSync(links, nil, ipnisync.ClientHTTPTimeout(time.Minute))
 	defer client.Close()
 	publisher := must(peer.AddrInfosFromP2pAddrs(must(announce.GetAddrs())...))[0]
 	syncer := must(client.NewSyncer(publisher))

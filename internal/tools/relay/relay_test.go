@@ -6,13 +6,14 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/ohttp"
+	"github.com/hushdex/hushdex/internal/platform/memnet"
 )
 
 func must[T any](v T, err error) T {
@@ -22,99 +23,105 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// start returns the URL of a relay that knows one dead find URL and one that index serves.
-func start(t *testing.T, index http.HandlerFunc) string {
+// start returns the URL of a relay that knows one dead find URL and one that index serves, and a client that reaches it. It needs testing/synctest.
+func start(t *testing.T, index http.HandlerFunc) (url string, reader *http.Client) {
 	routes := http.NewServeMux()
 	routes.Handle("/", index)
 	routes.HandleFunc("GET /ready", func(http.ResponseWriter, *http.Request) {})
-	gateway := httptest.NewServer(routes)
-	t.Cleanup(gateway.Close)
-	dead := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
-	t.Cleanup(dead.Close)
-	relay := httptest.NewServer(must(New([]string{dead.URL, gateway.URL}, NewTransport(nil), nil)))
-	t.Cleanup(relay.Close)
-	return relay.URL
+	network, transport := memnet.New(t), NewTransport(nil)
+	transport.Proxy, transport.DialContext = nil, network.Dial
+	dead := network.Serve(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	return network.Serve(must(New([]string{dead, network.Serve(routes)}, transport, nil))), &http.Client{Transport: network.Transport()}
 }
 
 func TestOnlySealedBytesPassEitherWay(t *testing.T) {
-	url := start(t, func(w http.ResponseWriter, r *http.Request) {
-		seen := fmt.Sprint(r.URL, r.Header, string(must(io.ReadAll(r.Body))))
-		if want := ohttp.GatewayPath + " map[Content-Length:[6] Content-Type:[message/ohttp-req]]sealed"; seen != want {
-			t.Errorf("the index saw %s", seen)
+	synctest.Test(t, func(t *testing.T) {
+		url, reader := start(t, func(w http.ResponseWriter, r *http.Request) {
+			seen := fmt.Sprint(r.URL, r.Header, string(must(io.ReadAll(r.Body))))
+			if want := ohttp.GatewayPath + " map[Content-Length:[6] Content-Type:[message/ohttp-req]]sealed"; seen != want {
+				t.Errorf("the index saw %s", seen)
+			}
+			w.Header().Set("Content-Type", ohttp.ResponseType+"; tag=secret")
+			w.Header().Set("Set-Cookie", "secret")
+			w.Header().Set("Alt-Svc", "secret")
+			fmt.Fprint(w, "answer")
+		})
+		for range 10 {
+			request := must(http.NewRequest(http.MethodPost, url+"/path?query", strings.NewReader("sealed")))
+			request.Header = http.Header{"Content-Type": {ohttp.RequestType + "; a=b"}, "Cookie": {"c"}, "X-Forwarded-For": {"d"}}
+			response, err := reader.Do(request)
+			if err != nil {
+				t.Fatal(err)
+			}
+			body := must(io.ReadAll(response.Body))
+			response.Body.Close()
+			if string(body) != "answer" || strings.Contains(fmt.Sprint(response.Header), "secret") {
+				t.Fatalf("the reader got %v %q", response.Header, body)
+			}
 		}
-		w.Header().Set("Content-Type", ohttp.ResponseType+"; tag=secret")
-		w.Header().Set("Set-Cookie", "secret")
-		w.Header().Set("Alt-Svc", "secret")
-		fmt.Fprint(w, "answer")
 	})
-	for range 10 {
-		request := must(http.NewRequest(http.MethodPost, url+"/path?query", strings.NewReader("sealed")))
-		request.Header = http.Header{"Content-Type": {ohttp.RequestType + "; a=b"}, "Cookie": {"c"}, "X-Forwarded-For": {"d"}}
-		response, err := http.DefaultClient.Do(request)
-		if err != nil {
-			t.Fatal(err)
-		}
-		body := must(io.ReadAll(response.Body))
-		response.Body.Close()
-		if string(body) != "answer" || strings.Contains(fmt.Sprint(response.Header), "secret") {
-			t.Fatalf("the reader got %v %q", response.Header, body)
-		}
-	}
 }
 
 func TestErrorsOfTheIndex(t *testing.T) {
-	key := ohttp.KeyConfig{Public: [32]byte{9}}
-	for status, want := range map[int]error{
-		200: ohttp.StatusError(502), 307: ohttp.StatusError(502), 404: ohttp.StatusError(502),
-		400: ohttp.ErrKey, 429: ohttp.StatusError(429), 503: ohttp.StatusError(503),
-	} {
-		url := start(t, func(w http.ResponseWriter, _ *http.Request) {
-			w.Header().Set("Location", "/elsewhere")
-			w.WriteHeader(status)
-			if status == http.StatusBadRequest {
-				fmt.Fprint(w, ohttp.KeyProblem)
+	synctest.Test(t, func(t *testing.T) {
+		key := ohttp.KeyConfig{Public: [32]byte{9}}
+		for status, want := range map[int]error{
+			200: ohttp.StatusError(502), 307: ohttp.StatusError(502), 404: ohttp.StatusError(502),
+			400: ohttp.ErrKey, 429: ohttp.StatusError(429), 503: ohttp.StatusError(503),
+		} {
+			url, reader := start(t, func(w http.ResponseWriter, _ *http.Request) {
+				w.Header().Set("Location", "/elsewhere")
+				w.WriteHeader(status)
+				if status == http.StatusBadRequest {
+					fmt.Fprint(w, ohttp.KeyProblem)
+				}
+			})
+			if _, err := ohttp.RoundTrip(t.Context(), reader.Transport, url, key, ohttp.Request{}); !errors.Is(err, want) {
+				t.Errorf("%d from the index gives %v, want %v", status, err, want)
 			}
-		})
-		if _, err := ohttp.RoundTrip(t.Context(), http.DefaultTransport, url, key, ohttp.Request{}); !errors.Is(err, want) {
-			t.Errorf("%d from the index gives %v, want %v", status, err, want)
 		}
-	}
+	})
 }
 
 func TestBadRequestsStopAtTheRelay(t *testing.T) {
-	url := start(t, func(http.ResponseWriter, *http.Request) { t.Error("a bad request reached the index") })
-	for contentType, want := range map[string]int{"text/plain": 415, ohttp.RequestType: 413} {
-		response, err := http.Post(url, contentType, bytes.NewReader(make([]byte, ohttp.MaxRequestSize+1)))
-		if err != nil {
-			t.Fatal(err)
+	synctest.Test(t, func(t *testing.T) {
+		url, reader := start(t, func(http.ResponseWriter, *http.Request) { t.Error("a bad request reached the index") })
+		for contentType, want := range map[string]int{"text/plain": 415, ohttp.RequestType: 413} {
+			response, err := reader.Post(url, contentType, bytes.NewReader(make([]byte, ohttp.MaxRequestSize+1)))
+			if err != nil {
+				t.Fatal(err)
+			}
+			response.Body.Close()
+			if response.StatusCode != want {
+				t.Errorf("%s: %s", contentType, response.Status)
+			}
 		}
-		response.Body.Close()
-		if response.StatusCode != want {
-			t.Errorf("%s: %s", contentType, response.Status)
-		}
-	}
+	})
 }
 
 func TestReadersShareOnePinAndItsExpiry(t *testing.T) {
-	var asked atomic.Int32
-	url := start(t, func(w http.ResponseWriter, _ *http.Request) {
-		n := asked.Add(1)
-		w.Header().Set("Content-Type", ohttp.KeysType)
-		w.Header().Set("Cache-Control", "max-age=60000")
-		w.Header().Set(ohttp.PrefixBitsHeader, fmt.Sprint(n))
-		w.Write(ohttp.KeyConfig{ID: uint8(n)}.Keys())
-	})
-	begun, pins := time.Now(), map[ohttp.Pin]bool{}
-	for range 20 {
-		pin, lifetime, err := ohttp.FetchPin(t.Context(), http.DefaultTransport, url)
-		if err != nil || lifetime >= pinLifetime {
-			t.Fatalf("a pin for %s: %v", lifetime, err)
+	synctest.Test(t, func(t *testing.T) {
+		var asked atomic.Int32
+		url, reader := start(t, func(w http.ResponseWriter, _ *http.Request) {
+			n := asked.Add(1)
+			w.Header().Set("Content-Type", ohttp.KeysType)
+			w.Header().Set("Cache-Control", "max-age=60000")
+			w.Header().Set(ohttp.PrefixBitsHeader, fmt.Sprint(n))
+			w.Write(ohttp.KeyConfig{ID: uint8(n)}.Keys())
+		})
+		expires, pins := time.Now().Add(pinLifetime), map[ohttp.Pin]bool{}
+		for range 20 {
+			pin, lifetime, err := ohttp.FetchPin(t.Context(), reader.Transport, url)
+			if err != nil || lifetime > time.Until(expires) {
+				t.Fatalf("a pin for %s: %v", lifetime, err)
+			}
+			pins[pin] = true
+			time.Sleep(pinLifetime / 20)
 		}
-		pins[pin] = true
-	}
-	if len(pins) > 1+int(time.Since(begun)/pinLifetime) {
-		t.Fatalf("readers got %d pins", len(pins))
-	}
+		if len(pins) != 1 {
+			t.Fatalf("readers got %d pins", len(pins))
+		}
+	})
 }
 
 func TestOneReaderCannotTakeTheRelay(t *testing.T) {
