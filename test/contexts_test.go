@@ -120,7 +120,7 @@ func TestPublishSaysWhatItDoesWithAMistake(t *testing.T) {
 		if o.code != step.code || !regexp.MustCompile(step.says).MatchString(o.stderr) {
 			t.Fatalf("%q: %+v", step.args, o)
 		}
-		if o := hushdex(t, "find", "--index", c.URLs(auth.Node)[0], exampleCID); o.code == 2 || (o.code == 0) != step.found {
+		if o := hushdexFind(t, "--index", c.URLs(auth.Node)[0], exampleCID); o.code == 2 || (o.code == 0) != step.found {
 			t.Fatalf("after %q: %+v", step.args, o)
 		}
 	}

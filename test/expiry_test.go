@@ -82,7 +82,7 @@ func TestASilentProviderExpires(t *testing.T) {
 			expectOwn := func(exit int, want ...string) {
 				t.Helper()
 				r.expect(own, want...)
-				if o := hushdex(t, "find", "--index", c.URLs(auth.Node)[0], own[0].B58String()); o.code != exit {
+				if o := hushdexFind(t, "--index", c.URLs(auth.Node)[0], own[0].B58String()); o.code != exit {
 					t.Fatalf("want exit status %d: %+v", exit, o)
 				}
 			}

@@ -124,7 +124,7 @@ func TestFrontsServeTLS(t *testing.T) {
 	p.add("c", "m", hashes)
 	p.publish()
 	url := c.PublicURLs()[0]
-	o := run(t, "env", "SSL_CERT_FILE="+c.CertificateFile(), localtest.Binary(t), "find", "--index", url, cidOf(hashes[0]))
+	o := answerOf(t, "env", "SSL_CERT_FILE="+c.CertificateFile(), localtest.Binary(t), "find", "--index", url, cidOf(hashes[0]))
 	if o.code != 0 || !strings.HasPrefix(url, "https://") {
 		t.Errorf("through %s: %+v", url, o)
 	}

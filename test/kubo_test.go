@@ -1,6 +1,7 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -88,9 +89,16 @@ func TestKuboDownloadsAFileThatItFoundThroughHushdex(t *testing.T) {
 	if got := seeker.ipfs("cat", root); got != string(content) {
 		t.Fatalf("the download has %d bytes, and differs", len(got))
 	}
-	if found := seeker.ipfs("routing", "findprovs", root); strings.TrimSpace(found) != id {
-		t.Fatalf("the providers are %q, want %s", found, id)
-	}
+	localtest.Eventually(t, func() error { // Kubo shows a refusal as no provider
+		found := strings.TrimSpace(seeker.ipfs("routing", "findprovs", root))
+		if found == "" {
+			return errors.New("no provider is found")
+		}
+		if found != id {
+			t.Fatalf("the providers are %q, want %s", found, id)
+		}
+		return nil
+	})
 	publishWith(t, c, dir, append(key, "--remove")...)
 	if found := seeker.ipfs("routing", "findprovs", root); found != "" {
 		t.Fatalf("after the removal, the providers are %q", found)

@@ -98,7 +98,7 @@ func oldestProtocol(t *testing.T, r *reader, c *local.Cluster) {
 			t.Errorf("provider %s lacks a protocol", p.id)
 		}
 	}
-	filtered := must(get(startGateway(t, c) + "/routing/v1/providers/" + cid.NewCidV1(cid.Raw, hash[0]).String() + "?filter-protocols=transport-ipfs-gateway-http"))
+	filtered := getAnswer(t, startGateway(t, c)+"/routing/v1/providers/"+cid.NewCidV1(cid.Raw, hash[0]).String()+"?filter-protocols=transport-ipfs-gateway-http")
 	for _, p := range append(providers, extra) {
 		if !strings.Contains(string(filtered.body), p.id.String()) {
 			t.Errorf("with a filter, the gateway leaves out %s: %s", p.id, filtered.body)

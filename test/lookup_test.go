@@ -90,7 +90,7 @@ func TestStockIPNISoftware(t *testing.T) {
 		}
 		return err
 	})
-	lines := must(get(encryptedURL(nodes[0], hashes[0]), "Accept", "application/x-ndjson"))
+	lines := getAnswer(t, encryptedURL(nodes[0], hashes[0]), "Accept", "application/x-ndjson")
 	for line := range bytes.Lines(lines.body) {
 		var key struct{ EncryptedValueKey []byte }
 		check(json.Unmarshal(line, &key))
@@ -123,11 +123,11 @@ func TestFoundAbsentAndUnavailableStayApart(t *testing.T) {
 			return hushdex(t, append([]string{"find", "--index", nodes[0].URL}, args...)...)
 		}
 		for _, option := range []string{"--exact", "--json"} {
-			if o := find(option, cidOf(hashes[0])); o.code != 0 || !strings.Contains(o.stdout, p.id.String()) || !strings.Contains(o.stdout, p.addrs[0]) {
+			if o := hushdexFind(t, "--index", nodes[0].URL, option, cidOf(hashes[0])); o.code != 0 || !strings.Contains(o.stdout, p.id.String()) || !strings.Contains(o.stdout, p.addrs[0]) {
 				t.Errorf("find %s: %+v", option, o)
 			}
 		}
-		if o := find(cidOf(absent)); o.code != 1 {
+		if o := hushdexFind(t, "--index", nodes[0].URL, cidOf(absent)); o.code != 1 {
 			t.Errorf("find what nobody has: %+v", o)
 		}
 		if o := find("not-a-cid"); o.code != 2 || o.stderr == "" {

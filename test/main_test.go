@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os/exec"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/multiformats/go-multihash"
@@ -72,6 +73,25 @@ func hushdex(t *testing.T, args ...string) outcome {
 	return run(t, append([]string{localtest.Binary(t)}, args...)...)
 }
 
+// answerOf runs a command that makes a lookup. It waits out refusals, which a busy machine may cause.
+func answerOf(t *testing.T, argv ...string) (o outcome) {
+	t.Helper()
+	localtest.Eventually(t, func() error {
+		o = run(t, argv...)
+		if strings.Contains(o.stderr, client.ErrUnavailable.Error()) || strings.Contains(o.stderr, client.ErrOverloaded.Error()) {
+			return fmt.Errorf("%q: %+v", argv, o)
+		}
+		return nil
+	})
+	return o
+}
+
+// hushdexFind returns the first outcome of `hushdex find` that is no refusal.
+func hushdexFind(t *testing.T, args ...string) outcome {
+	t.Helper()
+	return answerOf(t, append([]string{localtest.Binary(t), "find"}, args...)...)
+}
+
 type response struct {
 	*http.Response
 	body []byte
@@ -94,6 +114,19 @@ func getWith(web *http.Client, url string, headers ...string) (response, error) 
 	defer r.Body.Close()
 	body, err := io.ReadAll(r.Body)
 	return response{r, body}, err
+}
+
+// getAnswer returns the first response that does not say to try again, as a busy machine's may.
+func getAnswer(t *testing.T, url string, headers ...string) (r response) {
+	t.Helper()
+	localtest.Eventually(t, func() error {
+		r = must(get(url, headers...))
+		if r.Header.Get("Retry-After") != "" {
+			return fmt.Errorf("%s: %s", r.Status, r.body)
+		}
+		return nil
+	})
+	return r
 }
 
 func getJSON[T any](url string) (T, error) { return getJSONWith[T](http.DefaultClient, url) }
@@ -138,22 +171,26 @@ func describe(provider fmt.Stringer, contextID, metadata []byte, addrs []string)
 	return fmt.Sprintf("%s context=%q metadata=%q %s", provider, contextID, metadata, addrs)
 }
 
-// expect fails the test unless the first answer for each hash is exactly the
-// records described. It waits out refusals, which a busy machine may cause.
+// findPatiently waits out refusals, which a busy machine may cause.
+func findPatiently(t *testing.T, c *client.Client, hash multihash.Multihash) (records []client.Record) {
+	t.Helper()
+	localtest.Eventually(t, func() (err error) {
+		records, err = c.Find(t.Context(), hash)
+		if err != nil && !errors.Is(err, client.ErrUnavailable) && !errors.Is(err, client.ErrOverloaded) {
+			t.Fatalf("hash %s: %v", hash, err)
+		}
+		return err
+	})
+	return records
+}
+
+// expect fails the test unless the first answer for each hash is exactly the records described.
 func (r *reader) expect(hashes []multihash.Multihash, want ...string) {
 	r.t.Helper()
 	slices.Sort(want)
 	for i, hash := range hashes {
-		var records []client.Record
-		localtest.Eventually(r.t, func() (err error) {
-			records, err = r.clients[i%len(r.clients)].Find(r.t.Context(), hash)
-			if err != nil && !errors.Is(err, client.ErrUnavailable) && !errors.Is(err, client.ErrOverloaded) {
-				r.t.Fatalf("hash %d: %v", i, err)
-			}
-			return err
-		})
 		var got []string
-		for _, record := range records {
+		for _, record := range findPatiently(r.t, r.clients[i%len(r.clients)], hash) {
 			got = append(got, describe(record.Provider, record.ContextID, record.Metadata, record.Addrs))
 		}
 		slices.Sort(got)

@@ -47,7 +47,7 @@ func TestAChangeRepeatedFromALostFolderIsApplied(t *testing.T) {
 			exit   int
 		}{{exampleCID, 0}, {"--remove", 1}} {
 			publishWith(t, c, t.TempDir(), "--key", filepath.Join(keys, "key"), "--context", "c", step.change)
-			if o := hushdex(t, "find", "--index", c.URLs(auth.Node)[0], exampleCID); o.code != step.exit {
+			if o := hushdexFind(t, "--index", c.URLs(auth.Node)[0], exampleCID); o.code != step.exit {
 				t.Fatalf("after publishing %s: %+v", step.change, o)
 			}
 		}

@@ -84,7 +84,7 @@ func testSameResults(t *testing.T, app string, c *local.Cluster) {
 		var want strings.Builder
 		for _, hash := range hashes {
 			argv = append(argv, hash.B58String())
-			check(json.NewEncoder(&want).Encode(asInJS(must(index.Find(t.Context(), hash)))))
+			check(json.NewEncoder(&want).Encode(asInJS(findPatiently(t, index, hash))))
 		}
 		if got := inFolder(t, app, argv...); got != want.String() || !strings.Contains(got, `"extended":true`) {
 			t.Errorf("with %v, Node found\n%s\nand Go\n%s", options, got, &want)

@@ -131,7 +131,7 @@ func TestLaterRunsKeepTheProtocolAndCanMoveTheProvider(t *testing.T) {
 	publishWith(t, c, dir, "--context", "c", exampleCID)
 	publishWith(t, c, dir, "--addr", moved)
 	want := fmt.Sprintf(`"ID":%q,"Addrs":[%q],"Protocols":["transport-ipfs-gateway-http"]`, id, moved)
-	if got := must(get(gateway + "/routing/v1/providers/" + exampleCID)); !strings.Contains(string(got.body), want) {
+	if got := getAnswer(t, gateway+"/routing/v1/providers/"+exampleCID); !strings.Contains(string(got.body), want) {
 		t.Errorf("got %s, want %s", got.body, want)
 	}
 }

@@ -31,13 +31,7 @@ import (
 // askGateway returns a gateway's records for a hash, sorted. It waits out refusals, which a busy machine may cause.
 func askGateway(t *testing.T, gateway string, hash multihash.Multihash) (records []string) {
 	t.Helper()
-	var r response
-	localtest.Eventually(t, func() error {
-		if r = must(get(gateway + "/multihash/" + hash.B58String())); r.Header.Get("Retry-After") != "" {
-			return fmt.Errorf("%s: %s", r.Status, r.body)
-		}
-		return nil
-	})
+	r := getAnswer(t, gateway+"/multihash/"+hash.B58String())
 	if r.StatusCode == http.StatusNotFound {
 		return nil
 	}

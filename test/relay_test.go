@@ -105,31 +105,18 @@ func TestLookupsThroughARelay(t *testing.T) {
 	content := cid.NewCidV1(cid.Raw, hashes[1]).String()
 	flags := []string{"--index", untouched.URL, "--relay", ways[0].Relay}
 	provider := findPatiently(t, direct, hashes[1])[0].Provider.String()
-	if o := hushdex(t, append([]string{"find", content, "--pin", pin}, flags...)...); o.code != 0 || !strings.Contains(o.stdout, provider) {
+	if o := hushdexFind(t, append([]string{content, "--pin", pin}, flags...)...); o.code != 0 || !strings.Contains(o.stdout, provider) {
 		t.Errorf("%+v", o)
 	}
 	gateway := startDaemon(t, append([]string{localtest.Binary(t), "gateway", "--listen", "127.0.0.1:0"}, flags...)...)
 	for _, path := range []string{"/routing/v1/providers/", "/cid/"} {
-		if r := must(get(strings.TrimSpace(gateway.await(`http://\S+\n`)) + path + content)); !bytes.Contains(r.body, []byte(provider)) {
+		if r := getAnswer(t, strings.TrimSpace(gateway.await(`http://\S+\n`))+path+content); !bytes.Contains(r.body, []byte(provider)) {
 			t.Errorf("%s: %s %s", path, r.Status, r.body)
 		}
 	}
 	if o := hushdex(t, "find", content, "--index", untouched.URL, "--relay", ways[1].Relay); o.code != 2 || !strings.Contains(o.stderr, "no pin was given") {
 		t.Errorf("with neither a pin nor a relay that passes the key on: %+v", o)
 	}
-}
-
-// findPatiently waits out refusals, which a busy machine may cause.
-func findPatiently(t *testing.T, c *client.Client, hash multihash.Multihash) (records []client.Record) {
-	t.Helper()
-	localtest.Eventually(t, func() (err error) {
-		records, err = c.Find(t.Context(), hash)
-		if err != nil && !errors.Is(err, client.ErrUnavailable) && !errors.Is(err, client.ErrOverloaded) {
-			t.Fatal(err)
-		}
-		return err
-	})
-	return records
 }
 
 func TestARelayWithTLSOnBothSidesAndAShare(t *testing.T) {

@@ -3,7 +3,6 @@ package test
 import (
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -238,8 +237,7 @@ func rejectedChain(t *testing.T, _ *reader, c *local.Cluster) {
 
 // startNginx runs one server block with these directives in dir, and returns its URL.
 func startNginx(t *testing.T, dir, httpLevel, location string) string {
-	probe := must(net.Listen("tcp", "127.0.0.1:0"))
-	addr := probe.Addr().String()
+	addr := loopback(reservePorts(t))
 	config := fmt.Sprintf(`daemon off; master_process off; pid nginx.pid; error_log stderr crit; events {}
 http { access_log off; client_body_temp_path t1; proxy_temp_path t2; fastcgi_temp_path t3; uwsgi_temp_path t4; scgi_temp_path t5;
 %s server { listen %s; location / { %s } } }`, httpLevel, addr, location)
@@ -249,7 +247,6 @@ http { access_log off; client_body_temp_path t1; proxy_temp_path t2; fastcgi_tem
 	check(os.WriteFile(filepath.Join(dir, "nginx.conf"), []byte(config), 0o600))
 	cmd := exec.Command("nginx", "-p", dir, "-c", "nginx.conf", "-e", "stderr")
 	cmd.Stderr = t.Output()
-	probe.Close()
 	check(cmd.Start())
 	t.Cleanup(func() { _ = cmd.Process.Signal(syscall.SIGKILL); _ = cmd.Wait() })
 	localtest.Eventually(t, func() error { _, err := get("http://" + addr); return err })

@@ -112,7 +112,7 @@ func awaitReady(t *testing.T, url string) {
 func pasteDemoLine(t *testing.T, up *daemon) string {
 	t.Helper()
 	line := up.await(`.*hushdex find .*\n`)
-	o := run(t, "sh", "-c", line)
+	o := answerOf(t, "sh", "-c", line)
 	if o.code != 0 || !strings.Contains(o.stdout, "12D3Koo") {
 		t.Fatalf("%s: %+v", line, o)
 	}
