@@ -9,6 +9,7 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica"
 	"github.com/hushdex/hushdex/internal/node/scan"
+	"github.com/hushdex/hushdex/internal/node/serve"
 	wire "github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/records"
 	"github.com/hushdex/hushdex/internal/sim/world"
@@ -139,7 +140,10 @@ func (h *holders) answer(reading *replica.Reading, l *heldLookup) error {
 	if l.own != nil {
 		held = l.own.Held()
 	}
-	bucket, err := h.scanner.Append(nil, reading, l.query, &held, scan.MaxBudget)
+	bucket, err := h.scanner.Append(nil, reading, l.query, &held, serve.LargeAt)
+	if errors.Is(err, scan.ErrOverBudget) {
+		bucket, err = h.scanner.Append(nil, reading, l.query, &held, scan.MaxBudget)
+	}
 	if err != nil {
 		return err
 	}

@@ -49,6 +49,9 @@ func mayNeedCut(matches []store.Match) bool {
 	return false
 }
 
+// A scan passes no key that the cut would shorten.
+const _ uint = lookup.MaxContexts - store.MaxPassedPerKey
+
 // So many small records are within the limit of size.
 const _ uint = lookup.MaxContextsSize - lookup.MaxContexts*store.SmallRecord
 

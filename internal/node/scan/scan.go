@@ -74,7 +74,7 @@ func (s *Scanner) collect(v *replica.Reading, q lookup.Query, budget int) error 
 	s.cost, s.more = 0, s.more[:0]
 	for rest := q.Range(); ; rest.First, _ = s.buf.Through.Next() {
 		more, err := v.Scan(rest, limit, &s.buf)
-		s.cost += len(s.buf.Matches) + s.buf.Skipped
+		s.cost += len(s.buf.Matches) + len(s.buf.Passed.List) + s.buf.Skipped
 		if err != nil {
 			return err
 		}
@@ -116,6 +116,7 @@ func exceeded(atLimit bool) error {
 // write adds the matches to the bucket, and reads only the records that it does not name.
 func (s *Scanner) write(records *replica.Records, maxSize int) error {
 	matches, n := s.buf.Matches, &s.naming
+	s.writer.AddAllNamed(&s.buf.Passed)
 	read := false
 	var done yield.Counter
 	for i := range matches {

@@ -136,12 +136,18 @@ type Limit struct {
 	AllOrNothing bool
 }
 
+// MaxPassedPerKey bounds the entries of one key in Buffer.Passed.
+const MaxPassedPerKey = 64
+
 // A Buffer is reusable memory for scans. Matches are valid until its next Scan or the view's Release.
 type Buffer struct {
 	// Filter may be set by the caller, and must have been through StopChanged. A match that passes it has
 	// only its Key, Generation and Value, and all else zero, which spares the scan a look at its locator.
 	Filter  *Filter
 	Matches []Match
+	// Passed may take the place of Matches in a scan that is AllOrNothing, if all live entries pass the filter and
+	// no key has over MaxPassedPerKey. That is the usual answer to an asker who holds the records.
+	Passed index.Rows
 	// Skipped counts the entries that the scan passed, and Hidden lists the hidden providers among them.
 	Skipped int
 	Hidden  []index.ProviderNumber

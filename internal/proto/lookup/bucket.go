@@ -60,11 +60,59 @@ func (w *BucketWriter) AddNamed(key *index.Key, g index.Generation, value []byte
 	if w.group == 0 || *key != w.key {
 		w.open(key, len(value))
 	}
-	if len(value) != w.valueSize {
-		w.dst = append(append(binary.AppendUvarint(w.dst, uint64(g)<<1|1), flagValueSize, byte(len(value))), value...)
+	w.dst = appendNamed(w.dst, g, value, w.valueSize)
+}
+
+func appendNamed(dst []byte, g index.Generation, value []byte, usualSize int) []byte {
+	if len(value) != usualSize {
+		return append(append(binary.AppendUvarint(dst, uint64(g)<<1|1), flagValueSize, byte(len(value))), value...)
+	}
+	return append(binary.AppendUvarint(dst, uint64(g)<<1), value...)
+}
+
+const (
+	// namedRoom is more than a named entry and its key take besides the value.
+	namedRoom = 32
+	// compactValueSize is that of format compact. Such a value is copied without a call.
+	compactValueSize = 16
+)
+
+// AddAllNamed is AddNamed for each of some rows, which are the whole bucket.
+func (w *BucketWriter) AddAllNamed(rows *index.Rows) {
+	list, data := rows.List, rows.Data
+	if len(list) == 0 {
 		return
 	}
-	w.dst = append(binary.AppendUvarint(w.dst, uint64(g)<<1), value...)
+	head, tail := list[0].Head, list[0].Tail
+	binary.BigEndian.PutUint64(w.key[:], head)
+	binary.BigEndian.PutUint32(w.key[8:], tail)
+	w.open(&w.key, int(list[0].ValueSize))
+	out, at, group := slices.Grow(w.dst, len(list)*namedRoom+len(data)), len(w.dst), w.group
+	out = out[:cap(out)]
+	skip, keyRest := uint(8*w.shared), index.KeySize-w.shared
+	for i := range list {
+		r := &list[i]
+		if r.Head != head || r.Tail != tail {
+			head, tail = r.Head, r.Tail
+			at = len(setLength(out[:at], group))
+			// The rest of the key is written as whole words, and the entry over their excess.
+			key, low := (*[index.KeySize]byte)(out[at:]), uint64(tail)<<32
+			binary.BigEndian.PutUint64(key[:], head<<skip|low>>(64-skip)|low<<(skip-64))
+			binary.BigEndian.PutUint32(key[8:], tail<<skip)
+			at += keyRest + 1
+			group = at
+		}
+		value := data[r.ValueAt:][:r.ValueSize]
+		if len(value) != compactValueSize || w.valueSize != compactValueSize {
+			at = len(appendNamed(out[:at], r.Generation, value, w.valueSize))
+			continue
+		}
+		at += binary.PutUvarint(out[at:], uint64(r.Generation)<<1)
+		words := [compactValueSize]byte(value)
+		*(*[compactValueSize]byte)(out[at:]) = words
+		at += compactValueSize
+	}
+	w.dst, w.group = out[:at], group
 }
 
 // Add adds any entry. Entries are added in key order, and their records must not change before End.
@@ -113,13 +161,16 @@ func (w *BucketWriter) open(key *index.Key, valueSize int) {
 
 // setLength writes the length of dst[from:] into the one byte before it, and makes room if it needs more.
 func setLength(dst []byte, from int) []byte {
-	size := len(dst) - from
-	if size < 0x80 {
-		dst[from-1] = byte(size)
-		return dst
+	if len(dst)-from >= 0x80 {
+		return setLongLength(dst, from)
 	}
+	dst[from-1] = byte(len(dst) - from)
+	return dst
+}
+
+func setLongLength(dst []byte, from int) []byte {
 	var room [binary.MaxVarintLen64]byte
-	return slices.Replace(dst, from-1, from, codec.AppendCount(room[:0], size)...)
+	return slices.Replace(dst, from-1, from, codec.AppendCount(room[:0], len(dst)-from)...)
 }
 
 // End returns dst with the bucket.

@@ -41,6 +41,7 @@ func (s *fileStore) Apply(u store.Update) error {
 			return err
 		}
 	}
+	a.tags.hide(a.edit, a.hidden)
 	// Twins are no bulk load: merged as one, they would double the store.
 	twins := s.probing.refill()
 	fresh := max(entries-twins, 0)
@@ -133,7 +134,7 @@ func (a *applier) remove(generations []index.Generation) {
 		if a.contexts.delete(a.edit, g) {
 			a.touched = append(a.touched, g)
 			a.contextHistory.add(a.position, g)
-			a.tags.set(a.edit, g, 0)
+			a.tags.set(a.edit, g, store.NoTag)
 			a.removals++
 		}
 	}

@@ -110,6 +110,10 @@ func (b *batch) decodeBlock(start int, seed uint64, r keyRange) int {
 		for at+stride < length && binary.BigEndian.Uint64(block[at-prefix:])&headMask|common.head < r.first.head {
 			at += stride
 		}
+		if prefix < 8 && r.first.tail == 0 && r.last.tail == math.MaxUint32 {
+			b.decodeUniform(start+at-prefix, (length-at)/stride, blockShape{stride, width, size, common.head, headMask}, r)
+			return length
+		}
 	}
 	for at+fixed <= length {
 		k := keyOf(block[at-prefix:])
@@ -133,4 +137,28 @@ func (b *batch) decodeBlock(start int, seed uint64, r keyRange) int {
 	}
 	b.rows = rows
 	return length
+}
+
+// A blockShape describes a block whose values have one size, and whose common prefix is shorter than a key's head.
+type blockShape struct {
+	stride, width        int
+	size                 uint64
+	commonHead, headMask uint64
+}
+
+// decodeUniform is decodeBlock's loop for the usual case, in which heads alone tell what lies in r.
+// It reads up to count entries, of which the first's whole key would start at b.data[at].
+func (b *batch) decodeUniform(at, count int, u blockShape, r keyRange) {
+	rows, added := extend(b.rows, count)
+	data, n, generationMask, span := b.data, 0, uint64(1)<<(8*u.width)-1, r.last.head-r.first.head
+	for ; n < len(added); n, at = n+1, at+u.stride {
+		k := (*[index.KeySize]byte)(data[at : at+index.KeySize])
+		head, valueAt := binary.BigEndian.Uint64(k[:])&u.headMask|u.commonHead, at+index.KeySize+u.width
+		if head-r.first.head > span {
+			break
+		}
+		generation := binary.BigEndian.Uint64(data[valueAt-8:valueAt]) & generationMask
+		added[n] = row{head, binary.BigEndian.Uint32(k[8:]), uint32(valueAt), generation<<8 | u.size}
+	}
+	b.rows = rows[:len(b.rows)+n]
 }

@@ -222,6 +222,7 @@ func (s *fileStore) load(m *manifest) (_ *layout, err error) {
 		l.lastProvider = p.Number
 		l.setHidden(p.Number, p.Hidden)
 	}
+	l.tags.hide(e, l.hidden)
 	for i, infos := range m.parts {
 		var parts []part
 		for _, info := range infos {

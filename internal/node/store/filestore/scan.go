@@ -28,14 +28,15 @@ func workOf(buf *store.Buffer) *work {
 func (v *view) Scan(r index.Range, limit store.Limit, buf *store.Buffer) (more bool, err error) {
 	b := &workOf(buf).batch
 	buf.Matches, buf.Skipped, buf.Hidden, b.data = buf.Matches[:0], 0, buf.Hidden[:0], b.data[:0]
-	b.most = 0
+	buf.Passed.List, b.most = buf.Passed.List[:0], 0
 	if limit.AllOrNothing {
 		b.most = limit.Matches + limit.Skipped
 	}
 	// The least budget takes any usual bucket at once.
 	budget := max(min(limit.Matches, chunkBytes/32)*32, 8<<10)
 	var done yield.Counter
-	for rest := (keyRange{keyOf(r.First[:]), keyOf(r.Last[:])}); ; {
+	whole, mayPass := keyRange{keyOf(r.First[:]), keyOf(r.Last[:])}, limit.AllOrNothing && buf.Filter != nil && buf.Filter.End != 0
+	for rest := whole; ; {
 		matches, data := len(buf.Matches), len(b.data)
 		last, err := v.trees[entryTree].gather(b, rest, budget)
 		if errors.Is(err, errTooMany) {
@@ -43,6 +44,10 @@ func (v *view) Scan(r index.Range, limit store.Limit, buf *store.Buffer) (more b
 		}
 		if err != nil {
 			return false, err
+		}
+		if mayPass && whole == (keyRange{rest.first, last}) && len(b.rows) <= min(limit.Matches, maxPassed) && v.passAll(b, buf) {
+			buf.Through = r.Last
+			return false, nil
 		}
 		if v.match(b, limit.Matches, buf) {
 			buf.Through = buf.Matches[len(buf.Matches)-1].Key
@@ -69,12 +74,12 @@ func (v *view) match(b *batch, limit int, buf *store.Buffer) (more bool) {
 		for i := range rows {
 			generations[i] = rows[i].generation()
 		}
-		passed, dead := v.locate(generations[:len(rows)], buf.Filter, &locators)
+		passed, gone := v.locate(generations[:len(rows)], buf.Filter, &locators)
 		n := len(buf.Matches)
 		matches, _ := extend(buf.Matches, len(rows))
 		for i := range rows {
 			found, m := &rows[i], &matches[n]
-			if dead>>i&1 != 0 || (start+i > 0 && found.twin(&b.rows[start+i-1])) {
+			if gone>>i&1 != 0 || (start+i > 0 && found.twin(&b.rows[start+i-1])) {
 				buf.Skipped++
 				continue
 			}
@@ -102,7 +107,7 @@ func (v *view) match(b *batch, limit int, buf *store.Buffer) (more bool) {
 
 // locate returns a bit for each of up to a window of generations that passes f,
 // and one for each that is dead. It sets the locators of the others.
-func (v *view) locate(generations []index.Generation, f *store.Filter, locators *[window]locator) (passed, dead uint64) {
+func (v *view) locate(generations []index.Generation, f *store.Filter, locators *[window]locator) (passed, gone uint64) {
 	if f == nil || f.End == 0 {
 		return 0, v.contexts.getAll(generations, locators)
 	}
@@ -114,20 +119,24 @@ func (v *view) locate(generations []index.Generation, f *store.Filter, locators 
 	var places [window]uint8
 	n := 0
 	for i, g := range generations {
-		if !f.Passes(g, tags[i%window]) {
+		switch tag := tags[i%window]; {
+		case f.Passes(g, tag):
+			passed |= 1 << i
+		case dead(g, tag):
+			gone |= 1 << i
+		default:
 			rest[n], places[n] = g, uint8(i)
 			n++
 		}
 	}
-	passed = 1<<len(generations) - 1
 	if n == 0 {
-		return passed, 0
+		return passed, gone
 	}
 	missing := v.contexts.getAll(rest[:n], locators)
 	for j, i := range slices.Backward(places[:n]) { // backward, since each moves to a later place
-		locators[i], passed, dead = locators[j], passed&^(1<<i), dead|(missing>>j&1)<<i
+		locators[i], gone = locators[j], gone|(missing>>j&1)<<i
 	}
-	return passed, dead
+	return passed, gone
 }
 
 func undescribe(m *store.Match) {
@@ -148,8 +157,8 @@ func (v *view) Describe(matches []store.Match, f *store.Filter) (allLive bool) {
 		for i := range some {
 			generations[i] = some[i].Generation
 		}
-		passed, dead := v.locate(generations[:len(some)], f, &locators)
-		if dead != 0 {
+		passed, gone := v.locate(generations[:len(some)], f, &locators)
+		if gone != 0 {
 			return false
 		}
 		for i := range some {

@@ -7,67 +7,65 @@ import (
 	"github.com/hushdex/hushdex/internal/node/store"
 )
 
-const (
-	tagsPerPage = 4096
-	// maxTagPages covers 2^30 generations. Later ones have tag 0, and so only take longer.
-	maxTagPages = 1 << 18
-)
+// maxTagged bounds the generations that have a tag. Later ones only take longer.
+const maxTagged = 1 << 30
 
-// A tagTable holds each generation's store.Tag. Like a radix, a copy is a snapshot. A locator
-// costs a miss in the processor's cache, and with a million contexts those were half of a lookup.
+// A tagTable spares most entries a look at their locator, which misses the processor's cache. A copy is a snapshot.
 type tagTable struct {
-	pages []*tagPage // nil where all are 0
-	owner *edit
+	tags byteTable
+	// usual has a bit for each generation that isUsual. A million
+	// bits stay in the second-level cache, and a million tags do not.
+	usual byteTable
+	// hidden has the tags of hidden providers.
+	hidden store.TagSet
 }
 
-type tagPage struct {
-	tags  [tagsPerPage]store.Tag
-	used  int
-	owner *edit
-}
+func (t *tagTable) get(g index.Generation) store.Tag { return store.Tag(t.tags.get(uint64(g))) }
 
-func (t *tagTable) get(g index.Generation) store.Tag {
-	if i := uint64(g / tagsPerPage); i < uint64(len(t.pages)) && t.pages[i] != nil {
-		return t.pages[i].tags[g%tagsPerPage]
-	}
-	return 0
+// dead reports whether g, which has this tag, is known not to be live.
+func dead(g index.Generation, tag store.Tag) bool { return tag == store.NoTag && g < maxTagged }
+
+// isUsual returns 1 if g is live, its record is small and its provider is not hidden. It errs only by returning 0.
+func (t *tagTable) isUsual(g index.Generation) uint8 {
+	return t.usual.get(uint64(g/8)) >> (g % 8) & 1
 }
 
 func (t *tagTable) set(e *edit, g index.Generation, tag store.Tag) {
-	old := t.get(g)
-	if old == tag || g/tagsPerPage >= maxTagPages {
+	if g >= maxTagged {
 		return
 	}
-	i := int(g / tagsPerPage)
-	if t.owner != e {
-		t.pages, t.owner = slices.Clone(t.pages), e
+	t.tags.set(e, uint64(g), byte(tag))
+	bits := t.usual.get(uint64(g/8)) &^ (1 << (g % 8))
+	if tag != store.NoTag && tag != store.LargeTag && !t.hidden.Has(tag) {
+		bits |= 1 << (g % 8)
 	}
-	if i >= len(t.pages) {
-		t.pages = append(t.pages, make([]*tagPage, i+1-len(t.pages))...)
+	t.usual.set(e, uint64(g/8), bits)
+}
+
+// hide replaces the hidden providers.
+func (t *tagTable) hide(e *edit, providers []index.ProviderNumber) {
+	before := t.hidden
+	t.hidden = store.TagSet{}
+	for _, n := range providers {
+		t.hidden.Add(store.TagOf(n))
 	}
-	page := t.pages[i]
-	if page == nil {
-		page = &tagPage{owner: e}
-	} else if page.owner != e {
-		page = &tagPage{page.tags, page.used, e}
+	if t.hidden == before {
+		return
 	}
-	page.tags[g%tagsPerPage] = tag
-	if old == 0 {
-		page.used++
-	} else if tag == 0 {
-		page.used--
+	for i, page := range t.tags.pages {
+		for at := 0; page != nil && at < bytesPerPage; at++ {
+			if tag := store.Tag(page.bytes[at]); before.Has(tag) != t.hidden.Has(tag) {
+				t.set(e, index.Generation(i*bytesPerPage+at), tag)
+			}
+		}
 	}
-	if page.used == 0 {
-		page = nil
-	}
-	t.pages[i] = page
 }
 
 func (l *locator) sealedSize() uint32 { return l.size - checksumSize - uint32(l.aliasSize) }
 
 func (l *locator) tag() store.Tag {
 	if l.sealedSize() > store.SmallRecord {
-		return 0
+		return store.LargeTag
 	}
 	return store.TagOf(l.provider)
 }

@@ -1,0 +1,52 @@
+package filestore
+
+import (
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/node/store"
+)
+
+// maxPassed bounds the rows that a scan tries to return as Buffer.Passed. It is eight usual buckets.
+const maxPassed = 256
+
+// passAll puts b's live rows into buf.Passed, unless one of them needs its locator or a key has too many.
+func (v *view) passAll(b *batch, buf *store.Buffer) (done bool) {
+	rows, f := b.rows, buf.Filter
+	for i := store.MaxPassedPerKey; i < len(rows); i++ {
+		if rows[i].key() == rows[i-store.MaxPassedPerKey].key() {
+			return false
+		}
+	}
+	// The bits say nothing of providers that have changed, so while the filter stops one, every row needs its tag.
+	var usual [maxPassed]uint8
+	if f.Providers == v.tags.hidden {
+		for i := range rows { // in a loop of their own, the misses overlap
+			usual[i%maxPassed] = v.tags.isUsual(rows[i].generation())
+		}
+	} else {
+		for i := range rows {
+			usual[i%maxPassed] = uint8(v.tags.get(rows[i].generation()))
+		}
+		for i, tag := range usual[:len(rows)] {
+			if !f.Passes(rows[i].generation(), store.Tag(tag)) {
+				usual[i] = 0
+			}
+		}
+	}
+	list, _ := extend(buf.Passed.List[:0], len(rows))
+	n, previous := 0, row{}
+	for i, r := range rows {
+		g := r.generation()
+		twin := (r.head^previous.head)|(r.tag^previous.tag) == 0 && r.tail == previous.tail
+		previous = r
+		if usual[i%maxPassed] == 0 || !f.Allows(g) || twin {
+			if !twin && !dead(g, v.tags.get(g)) {
+				return false
+			}
+			continue
+		}
+		list[n] = index.Row{Head: r.head, Tail: r.tail, ValueAt: r.at, Generation: g, ValueSize: r.size()}
+		n++
+	}
+	buf.Passed, buf.Skipped = index.Rows{List: list[:n], Data: b.data}, len(rows)-n
+	return true
+}
