@@ -35,7 +35,7 @@ func (s *fileStore) Apply(u store.Update) error {
 	if entries > s.filterWords>>10 { // a store that only ever gets a few entries is spared the memory
 		a.filters.renew(&a.trees[entryTree], s.filterWords)
 	}
-	a.staged[entryTree].rows = make([]row, 0, entries)
+	a.staged[entryTree] = make([]row, 0, entries)
 	for i := range u.Changes {
 		if err := a.change(&u.Changes[i]); err != nil {
 			return err
@@ -47,8 +47,8 @@ func (s *fileStore) Apply(u store.Update) error {
 	fresh := max(entries-twins, 0)
 	s.recentTwins.Add(int64(twins) - s.recentTwins.Load()/inflowWindow)
 	s.inflow.Add((int64(min(fresh, inflowCap)) - s.inflow.Load()) / inflowWindow)
-	a.trees[entryTree].mem.add(&a.staged[entryTree], s.rules().segmentRatio, s.quickMerge)
-	a.trees[aliasTree].mem.add(&a.staged[aliasTree], s.rules().segmentRatio, math.MaxInt)
+	a.trees[entryTree].mem.add(a.staged[entryTree], s.rules().segmentRatio, s.quickMerge)
+	a.trees[aliasTree].mem.add(a.staged[aliasTree], s.rules().segmentRatio, math.MaxInt)
 	a.state, a.dirty = store.State{Position: u.State.Position, Note: slices.Clone(u.State.Note)}, true
 	if len(u.Imports) > 0 {
 		a.filters = filters{} // which have not seen these entries
@@ -71,7 +71,7 @@ func (s *fileStore) Apply(u store.Update) error {
 type applier struct {
 	snapshot
 	edit   *edit
-	staged [treeCount]batch
+	staged [treeCount][]row
 	// position is that of the change being applied.
 	position index.Position
 }
@@ -97,7 +97,7 @@ func (a *applier) change(c *index.Change) error {
 		if !run.Sorted() {
 			return fmt.Errorf("the entries of generation %d are out of order", run.Generation)
 		}
-		a.trees[entryTree].mem.stage(&a.staged[entryTree], run)
+		a.staged[entryTree] = a.trees[entryTree].mem.stage(a.staged[entryTree], run)
 		if f := a.filters.of(run.Generation); f != nil {
 			f.add(run)
 		}
@@ -119,7 +119,7 @@ func (a *applier) put(c *index.Context) error {
 	if a.contexts.get(c.Generation) != nil {
 		a.contextHistory.add(a.position, c.Generation)
 	} else if len(c.Alias) > 0 {
-		a.trees[aliasTree].mem.stage(&a.staged[aliasTree], index.Run{Generation: c.Generation, Data: aliasKey(c.Alias)})
+		a.staged[aliasTree] = a.trees[aliasTree].mem.stage(a.staged[aliasTree], index.Run{Generation: c.Generation, Data: aliasKey(c.Alias)})
 	}
 	var l locator
 	a.records, l = appendRecord(a.records, c, a.position)

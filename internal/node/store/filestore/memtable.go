@@ -61,12 +61,11 @@ type memtable struct {
 
 func (m *memtable) bytes() int { return len(m.values) + m.rows*rowSize }
 
-// stage copies a run's values, and adds its rows to those that the next add will take.
-func (m *memtable) stage(b *batch, run index.Run) {
-	start, size := len(b.rows), int(run.ValueSize)
+// stage copies a run's values, and appends its rows to those that the next add will take.
+func (m *memtable) stage(staged []row, run index.Run) []row {
+	size := int(run.ValueSize)
 	tag, at := uint64(run.Generation)<<8|uint64(size), len(m.values)
-	var rows []row
-	b.rows, rows = extend(b.rows, run.Len())
+	staged, rows := extend(staged, run.Len())
 	m.values, _ = extend(m.values, len(rows)*size)
 	for i := range rows {
 		entry := run.Entry(i)
@@ -74,19 +73,18 @@ func (m *memtable) stage(b *batch, run index.Run) {
 		rows[i] = row{k.head, k.tail, uint32(at), tag}
 		at += copyValue(m.values[at:], entry[index.KeySize:])
 	}
-	b.endSequence(start)
+	return staged
 }
 
 // add takes the staged rows, and their memory. Lookups in doubt wait for it, so
 // it merges only segments that come to at most limit rows, and leaves the rest to mergeMemtable.
-func (m *memtable) add(b *batch, ratio, limit int) {
-	if len(b.rows) == 0 {
+func (m *memtable) add(staged []row, ratio, limit int) {
+	if len(staged) == 0 {
 		return
 	}
-	b.sort()
-	m.rows += len(b.rows)
-	keep := outweighing(m.segments, len(b.rows), ratio, limit)
-	m.segments = append(m.segments[:keep:keep], mergeSegments(b.rows, m.segments[keep:]))
+	m.rows += len(staged)
+	keep := outweighing(m.segments, len(staged), ratio, limit)
+	m.segments = append(m.segments[:keep:keep], mergeSegments(sortRows(staged), m.segments[keep:]))
 }
 
 // outweighing returns how many segments stay when so many rows follow them and take in
@@ -149,7 +147,7 @@ func (m *memtable) drop(spans index.Spans) {
 		rows := slices.DeleteFunc(slices.Clone(s.rows), func(r row) bool {
 			return spans.Covers(index.Span{First: r.key().slot(), Last: r.key().slot()})
 		})
-		m.add(&batch{rows: rows}, 1, math.MaxInt)
+		m.add(rows, 1, math.MaxInt)
 	}
 }
 
