@@ -53,6 +53,9 @@ func (v *Reading) Answered(lookups int, took time.Duration) {
 // A watch is the counts as one pacer last saw them.
 type watch struct{ all, slow int64 }
 
+// asked reports whether any lookup has come since the last call of suffered.
+func (w *watch) asked(t *lookupTimes) bool { return t.all.Load() != w.all }
+
 // suffered reports whether too many lookups were slow since the last call.
 func (w *watch) suffered(t *lookupTimes) bool {
 	last := *w

@@ -14,7 +14,7 @@ const (
 	// flushSize and flushAge bound the write-ahead log, and so the time to restart.
 	flushSize = 32 << 20
 	flushAge  = time.Minute
-	// quietAfter is how long after its last write a store counts as idle.
+	// quietAfter is how long after its last change a store counts as idle.
 	quietAfter = 3 * time.Second
 
 	// hurryAfter outlasts the gap that follows an advertisement of a million hashes, at 80,000 a second.
@@ -45,17 +45,20 @@ func (d *disk) flushOverdue(now time.Duration) bool {
 }
 
 func (d *disk) flushDue(now time.Duration) bool {
-	return d.unflushed > 0 && (d.unflushed >= flushSize || d.quiet(now) || now-d.dirtyAt >= flushAge || d.store.Pressure().Flush)
+	changed := d.changedAt >= d.dirtyAt
+	return d.unflushed > 0 && (d.unflushed >= flushSize || changed && d.quiet(now) || now-d.dirtyAt >= flushAge || d.store.Pressure().Flush)
 }
 
-// maintain merges for as long as d is in use. Merges that fetching waits for get no rest. Those of a
-// bulk load or of a store that nothing is added to get half of the time unless lookups suffer, and others a ninth.
+// maintain merges for as long as d is in use. Merges that fetching waits for get no rest, nor do those of a
+// node with nothing else to do. Those of a bulk load or of a store that nothing is added to
+// get half of the time unless lookups suffer, and others a ninth.
 func (r *Replica) maintain(d *disk) {
 	if r.disk != d {
 		return
 	}
 	start, more := r.env.Now(), false
 	idle, pressure := d.quiet(start), d.store.Pressure()
+	unused := idle && !r.pacing.merges.asked(&r.pacing.times)
 	r.job(maintainQueue, func(store.View) (err error) {
 		more, err = d.store.Maintain(idle)
 		return err
@@ -69,7 +72,9 @@ func (r *Replica) maintain(d *disk) {
 		} else if more && err == nil {
 			took := r.env.Now() - start
 			rest = max(r.pacing.merges.rest(&r.pacing.times, took), took)
-			if !pressure.Merge && r.env.Now()-d.grewAt < hurryAfter {
+			if unused {
+				rest = 0
+			} else if !pressure.Merge && r.env.Now()-d.grewAt < hurryAfter {
 				rest = maxRestFactor * took
 			}
 		}

@@ -27,10 +27,8 @@ type writing struct {
 	// unflushed is the size of the writes since the last flush, of which the first was at dirtyAt.
 	unflushed int
 	dirtyAt   time.Duration
-	// changedAt is when the store was last written to.
-	changedAt time.Duration
-	// grewAt is when it last got a change that was not empty.
-	grewAt time.Duration
+	// changedAt is when the store last got more than a new position, and grewAt when that came from the log.
+	changedAt, grewAt time.Duration
 }
 
 // write starts the most urgent write to the store, if there is one.
@@ -84,7 +82,9 @@ func (r *Replica) apply(u store.Update, next note, done func()) {
 			d.retryAt = now + diskRetry
 			return
 		}
-		d.changedAt = now
+		if len(u.Changes)+len(u.Imports)+len(u.Drop) > 0 {
+			d.changedAt = now
+		}
 		if len(u.Changes) > 0 {
 			d.grewAt = now
 		}
