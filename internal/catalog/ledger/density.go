@@ -37,7 +37,8 @@ func (recent *recentKeys) crowdedBy(run index.Run, r *RuleSet) bool {
 		}
 	}
 	*recent = (*recent)[max(len(*recent)-4*size, 0):]
-	sorted := slices.Sorted(slices.Values(*recent))
+	sorted := slices.Clone(*recent)
+	slices.Sort(sorted)
 	return dense(len(sorted), func(i int) uint64 { return sorted[i] }, r)
 }
 

@@ -103,13 +103,13 @@ func (s *state) void(a *applied) bool { return s.provider(a.Provider).Number != 
 
 // age returns that of ad for a walk of publisher's chain.
 func (s *state) age(publisher peer.ID, ad cid.Cid, row applied, found bool) Age {
-	own, m := s.chain(publisher), mark{}
+	own := s.chain(publisher)
 	switch {
 	case ad == own.Former:
 		return Latest
 	case !found && ad == own.Cursor && !s.settled(ad, publisher):
 		return Old // the chain passed it for another publisher, and has been left far behind
-	case !found && ad != own.Cursor && s.load(markKey(ad, publisher), &m) && m.Reason == Overtaken:
+	case !found && ad != own.Cursor && s.overtaken(ad, publisher):
 		return Old
 	case !found:
 		return Unseen
@@ -122,6 +122,11 @@ func (s *state) age(publisher peer.ID, ad cid.Cid, row applied, found bool) Age 
 		return Old
 	}
 	return Recent
+}
+
+func (s *state) overtaken(ad cid.Cid, publisher peer.ID) bool {
+	m, _ := s.markOf(ad, publisher)
+	return m.Reason == Overtaken
 }
 
 func (ch *Chain) retracts() bool { return ch.Retracts || ch.Horizon > 0 || !ch.Forked.IsZero() }
@@ -197,8 +202,8 @@ func (s *state) leadsToFormer(publisher peer.ID, ad *Ad) bool {
 
 // queued reports whether publisher's chain has ad yet to come.
 func (s *state) queued(ad cid.Cid, publisher peer.ID) bool {
-	var m mark
-	return s.load(markKey(ad, publisher), &m) && m.Kind <= markQueued && m.holds(s.chain(publisher))
+	m, found := s.markOf(ad, publisher)
+	return found && m.Kind <= markQueued && m.holds(s.chain(publisher))
 }
 
 // recordApplied writes the row of an advertisement that has had its whole effect, in place of old, which is void or zero.

@@ -57,10 +57,19 @@ type state struct {
 	chains    map[peer.ID]*Chain
 	providers map[peer.ID]*provider
 	contexts  map[string]*contextRecord
+	// lastMark is the one read last, since a verdict asks about it twice.
+	lastMark markRow
+}
+
+type markRow struct {
+	ad        cid.Cid
+	publisher peer.ID
+	mark      mark
+	found     bool
 }
 
 func newState(t table.Reader) *state {
-	return &state{t, nil, map[peer.ID]*Policy{}, map[peer.ID]*Chain{}, map[peer.ID]*provider{}, map[string]*contextRecord{}}
+	return &state{t, nil, map[peer.ID]*Policy{}, map[peer.ID]*Chain{}, map[peer.ID]*provider{}, map[string]*contextRecord{}, markRow{}}
 }
 
 // load fills v from the table, or leaves it alone and returns false.
@@ -131,10 +140,19 @@ func markKey(ad cid.Cid, publisher peer.ID) []byte {
 	return key(markSpace, ad.KeyString(), string(publisher))
 }
 
+func (s *state) markOf(ad cid.Cid, publisher peer.ID) (m mark, found bool) {
+	last := &s.lastMark
+	if last.ad != ad || last.publisher != publisher {
+		*last = markRow{ad: ad, publisher: publisher}
+		last.found = s.load(markKey(ad, publisher), &last.mark)
+	}
+	return last.mark, last.found
+}
+
 // settled reports whether publisher's chain has gone past ad without applying it.
 func (s *state) settled(ad cid.Cid, publisher peer.ID) bool {
-	var m mark
-	return s.load(markKey(ad, publisher), &m) && m.Kind >= markRejected && m.holds(s.chain(publisher))
+	m, found := s.markOf(ad, publisher)
+	return found && m.Kind >= markRejected && m.holds(s.chain(publisher))
 }
 
 // spokenFor returns the providers that publisher may publish for, itself included.

@@ -12,8 +12,10 @@ const (
 	flushQueue  loop.Queue = "consensus-flush"
 	// applyBytes bounds one write to the table, and one read of the log for it.
 	applyBytes = 8 << 20
-	// flushSeconds is how much of the log a restart applies again, at most.
-	flushSeconds = 5
+	// The table is flushed every flushSeconds while that frees half a segment of the log, and otherwise every slowFlushSeconds.
+	// That bounds what a restart applies again. Keys are random, so even a small flush makes Pebble rewrite a whole level.
+	flushSeconds     = 5
+	slowFlushSeconds = 60
 )
 
 // An applier hands committed entries to the machine. The table may be ahead of
@@ -145,7 +147,12 @@ func (m *Member) apply() {
 // flushTable makes the table durable now and then, so that the log can be trimmed.
 func (m *Member) flushTable() {
 	a := &m.applier
-	if a.flushing || a.flushed == a.applied.index || m.ticks%(flushSeconds*secondTicks) != 0 {
+	period := slowFlushSeconds
+	// A log that is behind the table, after a repair, can start again only from what is flushed.
+	if m.log.bytesSince(a.flushed) >= m.cfg.SegmentSize/2 || a.applied.index > m.log.commit {
+		period = flushSeconds
+	}
+	if a.flushing || a.flushed == a.applied.index || m.ticks%(period*secondTicks) != 0 {
 		return
 	}
 	index, loads := a.applied.index, a.loads

@@ -25,17 +25,22 @@ var (
 // so that the machine never acts on a table with a hole in it.
 type reader struct {
 	from pebble.Reader
-	// point serves every Get, and is nil until the first.
-	point *pebble.Iterator
+	// points serve Get, one for each kind of row, so that each stays in the files where its rows are.
+	points map[rowKind]*pebble.Iterator
 }
+
+// A rowKind is the start of a key.
+type rowKind [2]byte
 
 // pointOptions let a key that is absent, as most are, be ruled out by the last level's filter. Pebble's own Get does not use it.
 var pointOptions = pebble.IterOptions{UseL6Filters: true}
 
 func (r *reader) close() {
-	if r.point != nil {
-		must(r.point.Close())
+	var err error
+	for _, it := range r.points {
+		err = errors.Join(err, it.Close())
 	}
+	must(err)
 }
 
 type tableFailure struct{ err error }
@@ -61,19 +66,29 @@ func attempt(f func()) (err error) {
 	return nil
 }
 
-func (r *reader) Get(key []byte) ([]byte, bool) {
-	if r.point == nil {
-		it, err := r.from.NewIter(&pointOptions)
-		must(err)
-		r.point = it
-	} else {
-		r.point.SetOptions(&pointOptions) // shows it what has been written to a batch since
+func (r *reader) pointIterator(key []byte) *pebble.Iterator {
+	var kind rowKind
+	copy(kind[:], key)
+	if it := r.points[kind]; it != nil {
+		it.SetOptions(&pointOptions) // shows it what has been written to a batch since
+		return it
 	}
-	if !r.point.SeekPrefixGE(key) { // a key is its own prefix
-		must(r.point.Error())
+	it, err := r.from.NewIter(&pointOptions)
+	must(err)
+	if r.points == nil {
+		r.points = map[rowKind]*pebble.Iterator{}
+	}
+	r.points[kind] = it
+	return it
+}
+
+func (r *reader) Get(key []byte) ([]byte, bool) {
+	it := r.pointIterator(key)
+	if !it.SeekPrefixGE(key) { // a key is its own prefix
+		must(it.Error())
 		return nil, false
 	}
-	value, err := r.point.ValueAndErr()
+	value, err := it.ValueAndErr()
 	must(err)
 	return bytes.Clone(value), true
 }
