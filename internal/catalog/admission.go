@@ -14,9 +14,10 @@ const (
 	// maxUnpublished bounds the steps that are in the log but not acknowledged, and with them
 	// the memory of members and nodes. It rides out a dead node's lease during a burst.
 	maxUnpublished = 64 << 20
-	// maxShare is the part of that which one source may take.
-	maxShare = maxUnpublished / 4
-	// sharePerGroup lowers it in a small cluster, where a small advertisement would wait over a second behind a large one.
+	// shareOfFree is how many times the room that is still free one source may hold. So a lone source
+	// gets three quarters of maxUnpublished, which sets its pace, and a few always leave room for another.
+	shareOfFree = 3
+	// sharePerGroup lowers that in a small cluster, where a small advertisement would wait over a second behind a large one.
 	sharePerGroup = 4 * roundSizePerGroup
 	// maxHeld bounds the steps that wait for room.
 	maxHeld = 128 << 20
@@ -100,7 +101,7 @@ func (l *leader) onStep(from caller, body []byte) {
 			room += smallStepReserve
 		}
 		s.held = append(s.held, heldStep{caller: from, record: encodeStep(l.epoch, from.role, body), size: size, room: room, receivedAt: l.env.Now()})
-		l.held += size
+		l.held, l.commandBytes = l.held+size, l.commandBytes+len(step.Command)
 		l.admit()
 	}
 }
@@ -116,7 +117,7 @@ func (l *leader) admit() {
 	for passed := 0; passed < len(l.turns) && l.shards != nil && l.state.Rules > 0; {
 		s := l.turns[0]
 		l.turns = l.turns[1:]
-		if s.unpublished >= min(maxShare, sharePerGroup*len(l.shards.Groups)) || l.unpublished >= s.held[0].room {
+		if s.unpublished >= min(shareOfFree*(s.held[0].room-l.unpublished), sharePerGroup*len(l.shards.Groups)) {
 			l.turns, passed = append(l.turns, s), passed+1
 			continue
 		}

@@ -18,6 +18,8 @@ const (
 	reviewGapPerNode = 10 * time.Microsecond
 	// roundSizePerGroup is the bytes of steps that end a round: half a second of a full burst.
 	roundSizePerGroup = 1 << 20
+	// bulkLoad is the unpublished bytes from which rounds are no longer cut to that size.
+	bulkLoad = maxUnpublished / 4
 	// stallAfter is how long a round may last before operators are told what it waits for.
 	stallAfter = 2 * time.Second
 )
@@ -102,7 +104,7 @@ func (l *leader) advanceRounds() {
 // in doubt wait while a node stores a round, so what piled up in a stall goes in parts.
 // A bulk load goes in whole, unless a node is paced: its merges can drop only twins that are published.
 func (l *leader) nextTarget() index.Position {
-	if l.backlogged() && l.unpublished >= maxShare && !l.anyPaced() || l.state.MapAt > l.proposed {
+	if l.backlogged() && l.unpublished >= bulkLoad && !l.anyPaced() || l.state.MapAt > l.proposed {
 		return l.agreed
 	}
 	room := roundSizePerGroup * len(l.shards.Groups)

@@ -14,8 +14,11 @@ const (
 	upkeepQueue loop.Queue = "upkeep"
 	// settleTime is how long a position must have been published before the ledger may forget what happened there.
 	settleTime = time.Minute
-	// upkeepGap separates steps that are not urgent, which keeps them to about a hundredth of a core.
-	upkeepGap = 500 * time.Millisecond
+	// upkeepGap separates steps that are not urgent, which keeps them under a hundredth of a core. After busyCommands
+	// bytes of other commands, about a hundred advertisements, busyUpkeepGap is enough, so that upkeep keeps up with them.
+	upkeepGap     = 4 * time.Second
+	busyUpkeepGap = 500 * time.Millisecond
+	busyCommands  = 32 << 10
 )
 
 // upkeep is the state of proposing the ledger's own steps. One is unpublished at a time, so they go at the nodes' pace.
@@ -23,11 +26,17 @@ type upkeep struct {
 	askingLedger bool
 	// upkeepAt is the position of the last such step.
 	upkeepAt index.Position
-	// restUntil is when the next that is not urgent may follow.
-	restUntil time.Duration
+	// upkeepTime is when it was proposed, and commandBytes the size of the commands received since.
+	upkeepTime   time.Duration
+	commandBytes int
 	// settled was published at least settleTime ago. settling was at settlingSince, and takes its place next.
 	settled, settling index.Position
 	settlingSince     time.Duration
+}
+
+func (l *leader) rested() bool {
+	rest := l.env.Now() - l.upkeepTime
+	return rest >= upkeepGap || rest >= busyUpkeepGap && l.commandBytes >= busyCommands
 }
 
 // keepUp proposes the step that the ledger asks for, if any.
@@ -48,8 +57,8 @@ func (l *leader) keepUp() {
 	}, func() {
 		l.askingLedger = false
 		// A table that cannot be read makes this member hand over, and the log says why.
-		if err == nil && command != nil && l.current() && (urgent || l.env.Now() >= l.restUntil) {
-			l.restUntil = l.env.Now() + upkeepGap
+		if err == nil && command != nil && l.current() && (urgent || l.rested()) {
+			l.upkeepTime, l.commandBytes = l.env.Now(), 0
 			l.upkeepAt, _ = l.propose(encodeStep(l.epoch, auth.Catalog, control.Step{Command: command}.Append(nil)))
 		}
 	})
