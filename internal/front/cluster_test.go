@@ -260,6 +260,7 @@ func (v testReading) Alias(alias []byte) (index.Context, bool, error) {
 func (v testReading) Prefetch([]index.Range) {}
 
 func (v testReading) Sparse() bool { return false }
+func (v testReading) Cold() bool   { return false }
 
 func (v testReading) Answered(int, time.Duration) {}
 

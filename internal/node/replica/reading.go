@@ -165,6 +165,9 @@ func (v *Reading) Scan(r index.Range, limit store.Limit, buf *store.Buffer) (mor
 // Prefetch hints that these ranges are about to be passed to Scan.
 func (v *Reading) Prefetch(ranges []index.Range) { v.at.view.Prefetch(ranges) }
 
+// Cold is store.View.Cold.
+func (v *Reading) Cold() bool { return v.at.view.Cold() }
+
 // Alias returns the visible context that has this alias. It fails as Scan does.
 func (v *Reading) Alias(alias []byte) (c index.Context, found bool, err error) {
 	if len(v.at.Held) == 0 { // the records may be only partly copied

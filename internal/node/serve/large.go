@@ -61,7 +61,7 @@ func (s *Server) enqueue(j largeJob) bool {
 	defer q.mu.Unlock()
 	if !q.working {
 		q.wake = make(chan struct{}, 1)
-		q.working = s.spawn(s.serveLarge)
+		q.working = s.workers.spawn(s.serveLarge)
 	}
 	if !q.working || len(q.jobs) >= maxLargeJobs || j.greedy && len(q.jobs) >= maxLargeJobs/2 {
 		return false

@@ -14,11 +14,13 @@ import (
 const (
 	// fullReply is the size at which a reply takes no more answers.
 	fullReply = 256 << 10
+	// maxInline is how many lookups are answered on the goroutine that received them. Waking another thread costs as much as these.
+	maxInline = 16
 	// peerLimit lets a peer's lookups wait longer than a reader's, so that a front, which can tell readers apart, sheds first.
 	peerLimit = 2 * admission.ShedAfter
 )
 
-// Receive takes a request of loop.ForwardProtocol. It does not wait for a disk or a peer.
+// Receive takes a request of loop.ForwardProtocol. It does not wait for a peer, nor for a disk that lookups have lately had to wait for.
 func (s *Server) Receive(m loop.Message) {
 	arrived := time.Now()
 	request, err := forward.ParseRequest(m.Payload)
@@ -26,7 +28,11 @@ func (s *Server) Receive(m loop.Message) {
 		s.log.Warn("dropped a forwarded request", "error", err)
 		return
 	}
-	s.spawn(func() { s.reply(m.From, request, arrived) })
+	if len(request.Queries) <= maxInline && s.warm.Load() {
+		s.workers.run(func() { s.reply(m.From, request, arrived) })
+	} else {
+		s.workers.spawn(func() { s.reply(m.From, request, arrived) })
+	}
 }
 
 // reply sends what can be answered at once, even if that is nothing: it tells the asker that this replica lives.

@@ -61,6 +61,9 @@ func (s *Server) Read(b *Batch, from, to int) (next int, behind bool) {
 		return to, true
 	}
 	defer v.Release()
+	if warm := !v.Cold(); warm != s.warm.Load() {
+		s.warm.Store(warm)
+	}
 	r := readers.Get().(*reader)
 	defer readers.Put(r)
 	var inDoubt []int
@@ -129,7 +132,7 @@ func (s *Server) readIndex(lookups int, then func(Reading)) {
 		s.askingSeconds.Observe(time.Since(asked).Seconds())
 		if err != nil {
 			then(nil)
-		} else if !s.spawn(func() { defer v.Release(); then(v) }) {
+		} else if !s.workers.spawn(func() { defer v.Release(); then(v) }) {
 			v.Release()
 			then(nil)
 		}

@@ -4,7 +4,7 @@ package serve
 
 import (
 	"log/slog"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -32,6 +32,7 @@ type Reading interface {
 	Prefetch([]index.Range)
 	Alias(alias []byte) (c index.Context, found bool, err error)
 	Sparse() bool
+	Cold() bool
 	Answered(lookups int, took time.Duration)
 	Release()
 }
@@ -73,13 +74,12 @@ type Server struct {
 	network loop.Network
 	log     *slog.Logger
 	large   largeQueue
+	workers workers
+	// warm is set if the last reading had no need of the disk.
+	warm atomic.Bool
 
 	read, asked, queued prometheus.Counter
 	askingSeconds       prometheus.Histogram
-
-	mu     sync.Mutex
-	closed bool
-	tasks  sync.WaitGroup
 }
 
 // Seconds are the buckets of the histograms of lookups' times.
@@ -92,7 +92,7 @@ func New(c Config) *Server {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	return &Server{
-		replica: c.Replica, network: c.Network, log: c.Log,
+		replica: c.Replica, network: c.Network, log: c.Log, workers: workers{handoff: make(chan func())},
 		read:   counter("hushdex_lookups_read_total", "Lookups answered from this node's replica, for readers and peers."),
 		asked:  counter("hushdex_lookups_asked_total", "Lookups that had to ask the catalog. Divide by hushdex_lookups_read_total for their share."),
 		queued: counter("hushdex_lookups_crowded_total", "Lookups put in the queue for those that read thousands of entries."),
@@ -104,19 +104,4 @@ func New(c Config) *Server {
 }
 
 // Close waits for the work that requests left behind. Afterwards the server holds no reading of the replica.
-func (s *Server) Close() {
-	s.mu.Lock()
-	s.closed = true
-	s.mu.Unlock()
-	s.tasks.Wait()
-}
-
-// spawn runs f on a goroutine of its own, or returns false if the server is closed.
-func (s *Server) spawn(f func()) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !s.closed {
-		s.tasks.Go(f)
-	}
-	return !s.closed
-}
+func (s *Server) Close() { s.workers.close() }

@@ -91,6 +91,8 @@ type View interface {
 	// Prefetch hints that these ranges are about to be scanned. It lets the waits
 	// for memory or the disk overlap, for up to some hundred ranges at a time.
 	Prefetch(ranges []index.Range)
+	// Cold reports whether scans have lately had to wait for the disk.
+	Cold() bool
 	// Dedup returns run without the entries whose twin is stored. It leaves run's memory alone.
 	// Only when a flood of repeats would need too many disk reads does it leave twins in.
 	Dedup(run index.Run) (index.Run, error)

@@ -4,6 +4,7 @@ import (
 	"math"
 	"runtime/debug"
 	"slices"
+	"sync"
 
 	"github.com/hushdex/hushdex/internal/index"
 )
@@ -20,15 +21,23 @@ const (
 	cacheLine     = 64
 )
 
+// A prefetchRoom is too large for a stack, which would have to grow for it.
+type prefetchRoom struct {
+	keys   [window]keyRange
+	probes [3 * window]probe
+}
+
+var prefetchRooms = sync.Pool{New: func() any { return new(prefetchRoom) }}
+
 func (v *view) Prefetch(ranges []index.Range) {
 	if len(ranges) < 2 {
 		return
 	}
 	t := &v.trees[entryTree]
-	var rangeRoom [window]keyRange
-	var probeRoom [3 * window]probe
+	room := prefetchRooms.Get().(*prefetchRoom)
+	defer prefetchRooms.Put(room)
 	for some := range slices.Chunk(ranges, window) {
-		keys, probes := rangeRoom[:0], probeRoom[:0]
+		keys, probes := room.keys[:0], room.probes[:0]
 		for i := range some {
 			r := keyRange{keyOf(some[i].First[:]), keyOf(some[i].Last[:])}
 			keys = append(keys, r)
@@ -39,6 +48,7 @@ func (v *view) Prefetch(ranges []index.Range) {
 			}
 		}
 		prefetch(probes)
+		clear(probes) // or they would keep old files' directories in memory
 		for _, s := range t.mem.segments {
 			s.prefetch(keys)
 		}
