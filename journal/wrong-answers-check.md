@@ -34,11 +34,13 @@ Most were found by reading the code for each place where a removal can be lost, 
 | A chain that waited at a limit could not be freed by its provider, so its later removals waited too. | Removing the context supersedes the advertisement. |
 | After a restore with `--reindex`, `hushdex up` waited for `catalog open`, whose `--dir` waited for `up`. | The members' addresses are written when they start. |
 
-The first was a choice. A test expected a reset to give exactly the present chain, removed content included. But nobody orders an expiry, and the operator has `reset --forget` for that wish. Keeping every mark for ever would be exact, and would undo [the bound on rows](forgetting.md). So a context that is over 10,000 advertisements old by the time of the fork can still return.
+The first was a choice. A test expected a reset to give exactly the present chain, removed content included. But nobody orders an expiry, and the operator has `reset --forget` for that wish. Keeping every mark for ever would be exact, and would undo [the bound on rows](forgetting.md). So a context that was over 10,000 advertisements old by the time of the fork could still return, until [a later change](forks.md).
 
 For the second we looked for a way to tell a replayed head from a real gap, and found none: both are a signed head with nothing known behind it. A real gap in a long-lived chain now costs one `provider skip`.
 
 ## Still open: a bucket crowded through many contexts
+
+Both faults here have since been fixed: see [shares of a bucket](bucket-shares.md) and [addresses in classes](address-classes.md).
 
 One provider put 1,100 keys that share 15 bits into 31,000 contexts of 1 kB, one key to a context among 31 random ones. Every limit admitted it.
 

@@ -71,7 +71,7 @@ func TestOneProviderCannotSpoilAnothersLookups(t *testing.T) {
 	inEachFormat(t, func(t *testing.T, c *local.Cluster) {
 		for name, story := range map[string]func(*testing.T, *reader, *local.Cluster){
 			"oldest protocol": oldestProtocol, "too many classes": tooManyClasses, "largest records": largestRecords, "crowded bucket": crowdedBucket,
-			"largest provider denied": largestDenied,
+			"largest provider denied": largestDenied, "oldest address": oldestAddress,
 		} {
 			t.Run(name, func(t *testing.T) { story(t, readerOf(t, c), c) })
 		}
@@ -106,6 +106,30 @@ func oldestProtocol(t *testing.T, r *reader, c *local.Cluster) {
 	}
 	if !offers(records, extra, httpMetadata) || len(records) > contexts+10 {
 		t.Errorf("the extended provider is missing, or the answer was not cut: %d records", len(records))
+	}
+}
+
+func oldestAddress(t *testing.T, _ *reader, c *local.Cluster) {
+	const quic = "/dns4/old.example/udp/4001/quic-v1"
+	p, extra := newProvider(t, "", c.URLs(auth.Ingest)[0]), newProvider(t, "extra", "")
+	hash := p.hashes(1)
+	for i := range 100 {
+		extra.addrs = extra.newAddrs()
+		if i == 10 {
+			extra.addrs = []string{quic}
+		}
+		p.add(fmt.Sprint(i), httpMetadata, hash)
+		p.extend(p.extension(fmt.Sprint(i), false, extra, httpMetadata))
+	}
+	p.publish()
+	url := startGateway(t, c) + "/routing/v1/providers/" + cid.NewCidV1(cid.Raw, hash[0]).String() + "?filter-addrs=quic-v1"
+	var found struct{ Providers []struct{ Addrs []string } }
+	localtest.Eventually(t, func() (err error) {
+		found, err = getJSON[struct{ Providers []struct{ Addrs []string } }](url)
+		return err
+	})
+	if len(found.Providers) != 1 || !slices.Equal(found.Providers[0].Addrs, []string{quic}) {
+		t.Errorf("with a filter, the gateway gives %+v", found)
 	}
 }
 

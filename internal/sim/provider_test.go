@@ -18,9 +18,12 @@ import (
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
 
+// keptContext is never removed, so its entries can never be superseded.
+const keptContext = "kept"
+
 // Few hashes and context IDs, so that providers and advertisements keep meeting in them.
 var (
-	contextIDs = []string{"a", "b", "c"}
+	contextIDs = []string{"a", "b", "c", keptContext}
 	contents   = func() (hashes []multihash.Multihash) {
 		for i := range 24 {
 			hashes = append(hashes, hashOf(fmt.Sprint("content ", i)))
@@ -41,7 +44,7 @@ type provider struct {
 	place   map[cid.Cid]int
 	entries map[cid.Cid][][]int // pieces, of indexes into contents
 	links   []cid.Cid
-	// failed holds the pieces that have been lost on their way once.
+	// failed holds the pieces that have been lost on their way.
 	failed map[string]bool
 
 	addr     string
@@ -106,11 +109,11 @@ func (p *provider) head() cid.Cid {
 func (p *provider) advertise(w *world.World) {
 	n, id := len(p.chain), world.Pick(w, contextIDs)
 	if n == 0 || w.Chance(0.05) {
-		p.addr = fmt.Sprint("/ip4/192.0.2.1/tcp/", n)
+		p.addr = fmt.Sprint("/ip4/192.0.2.1/tcp/", n+1)
 	}
 	ad := ledger.Ad{
 		CID:      cid.NewCidV1(cid.DagCBOR, hashOf(fmt.Sprint(p.id, n))),
-		Provider: p.id, Signer: p.id, Addrs: []string{p.addr}, ContextID: []byte(id), Remove: w.Chance(0.35),
+		Provider: p.id, Signer: p.id, Addrs: []string{p.addr}, ContextID: []byte(id), Remove: id != keptContext && w.Chance(0.35),
 	}
 	if ad.Remove {
 		if h := p.contexts[id]; h != nil {
@@ -161,6 +164,19 @@ func (p *provider) link(w *world.World) cid.Cid {
 	return link
 }
 
+// removes reports whether a context that got these entries is removed further on in the chain.
+func (p *provider) removes(entries cid.Cid) bool {
+	filled := map[string]bool{}
+	for _, ad := range p.chain {
+		id := string(ad.ContextID)
+		if ad.Remove && filled[id] {
+			return true
+		}
+		filled[id] = filled[id] || ad.Entries == entries
+	}
+	return false
+}
+
 // A source is a provider as one worker reaches it, through the world's weather.
 type source struct {
 	*provider
@@ -203,8 +219,8 @@ func (s source) Entries(root cid.Cid, _ fetch.Effort) chain.ReadEntries {
 		if s.w.Chance(0.02) {
 			s.tasks.sleep(300 * time.Millisecond) // long enough for the step to end in the middle of the entries
 		}
-		// Entries that kept failing could be superseded, which the model of a provider does not allow for.
-		if err, at := s.travel(), fmt.Sprint(root, n); err != nil && !s.failed[at] {
+		// Entries that the chain goes on to remove fail just once: a lasting failure would supersede them, and a passing one must not.
+		if err, at := s.travel(), fmt.Sprint(root, n); err != nil && (!s.failed[at] || !s.removes(root)) {
 			s.failed[at] = true
 			return piece, err
 		}

@@ -132,6 +132,9 @@ func (a *Advance) apply(x *tx) *Refusal {
 	if ch.Token != a.From {
 		return refuse(Outdated, "the chain has been moved by another worker or by the operator")
 	}
+	if !a.Progress.Forked.Equal(ch.Forked) {
+		ch.noteBranch()
+	}
 	for i, ad := range a.Queued {
 		x.mark(ad, a.Publisher, mark{Kind: markQueued, Distance: a.Distance + uint64(i)})
 		if i == 0 && a.Waypoint {
@@ -182,8 +185,11 @@ func (a *Advance) applyOp(x *tx, op *Op) *Refusal {
 	if most := x.quota(a.Publisher).Ads; ch.Ads >= most {
 		return refuse(OverLimit, "the publisher would pass its quota of %d advertisements", most)
 	}
-	row, hasRow := x.row(ad.CID)
+	row, hasRow := x.rowOf(ad)
 	done := hasRow && !x.void(&row)
+	if ch.Cursor.Defined() && ad.Provider != "" && ad.Previous != ch.Cursor { // an invalid one may lack all its fields
+		ch.noteBranch()
+	}
 	x.checkFormer(a.Publisher, ad, hasRow)
 	reason := x.judge(a.Publisher, ad, a.Open)
 	switch {
@@ -257,8 +263,12 @@ func (x *tx) effect(publisher peer.ID, op *Op) (*provider, *Refusal) {
 		x.noteRetraction(publisher, p, ad)
 	}
 	p.Publisher, p.Hidden = publisher, false
-	if len(ad.Addrs) > 0 {
-		p.Addrs = fitAddrs(ad.Addrs, x.rules().Addrs)
+	addrs := ad.Addrs
+	if !slices.Equal(addrs, p.Addrs) { // they rarely change, and parsing them takes microseconds
+		addrs = x.rules().dialable(addrs)
+	}
+	if len(addrs) > 0 {
+		p.Addrs = fitAddrs(addrs, x.rules().Addrs)
 	}
 	if ad.Extends && len(ad.ContextID) == 0 {
 		extension, _ := x.rules().fitExtension(ad)

@@ -198,6 +198,8 @@ type mark struct {
 	Reason   string
 	// Distance counts the advertisements between this one and the head that led to it.
 	Distance uint64
+	// Sequence was the chain's.
+	Sequence uint64
 }
 
 func (m *mark) code(c *coder) {
@@ -207,6 +209,9 @@ func (m *mark) code(c *coder) {
 	c.time(&m.Time)
 	text(c, &m.Reason)
 	number(c, &m.Distance)
+	if c.has(4) {
+		number(c, &m.Sequence)
+	}
 }
 
 // holds reports whether m is still true of its chain.
@@ -222,7 +227,8 @@ func (m *mark) holds(ch *Chain) bool {
 }
 
 func (x *tx) mark(ad cid.Cid, publisher peer.ID, m mark) {
-	m.Epoch, m.Position, m.Time = x.chain(publisher).Epoch, x.at, x.now
+	ch := x.chain(publisher)
+	m.Epoch, m.Sequence, m.Position, m.Time = ch.Epoch, ch.Sequence, x.at, x.now
 	x.set(markKey(ad, publisher), &m)
 	x.noteRows(1)
 }

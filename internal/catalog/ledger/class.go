@@ -4,19 +4,21 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+	"strings"
 
 	"github.com/multiformats/go-multicodec"
 
+	"github.com/hushdex/hushdex/internal/address"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/codec"
 	"github.com/hushdex/hushdex/internal/seal"
 )
 
 // An offer is a hash of what a context adds to an answer, apart from its ID and the details
-// of its metadata: its protocols, and its extended providers with theirs.
+// of its metadata: its protocols, and its extended providers with theirs and their addresses.
 type offer uint64
 
-func offerOf(d *description, protocols func(metadata []byte) []multicodec.Code) offer {
+func offerOf(d *description, protocols func(metadata []byte) []multicodec.Code, describe func(addr string) string) offer {
 	appendProtocols := func(dst, metadata []byte) []byte {
 		codes := protocols(metadata)
 		slices.Sort(codes)
@@ -25,7 +27,13 @@ func offerOf(d *description, protocols func(metadata []byte) []multicodec.Code) 
 	extended := make([]string, len(d.Extension.Providers))
 	for i, e := range d.Extension.Providers {
 		// Empty metadata stands for the context's.
-		extended[i] = string(appendProtocols(codec.AppendBool(codec.AppendBytes(nil, e.ID), len(e.Metadata) == 0), e.Metadata))
+		one := appendProtocols(codec.AppendBool(codec.AppendBytes(nil, e.ID), len(e.Metadata) == 0), e.Metadata)
+		addrs := make([]string, len(e.Addrs))
+		for j, addr := range e.Addrs {
+			addrs[j] = describe(addr)
+		}
+		slices.Sort(addrs)
+		extended[i] = string(codec.AppendList(one, slices.Compact(addrs), func(addr string, dst []byte) []byte { return codec.AppendBytes(dst, addr) }))
 	}
 	slices.Sort(extended)
 	message := codec.AppendBool(appendProtocols(nil, d.Metadata), d.Extension.Override)
@@ -35,6 +43,11 @@ func offerOf(d *description, protocols func(metadata []byte) []multicodec.Code) 
 	sum := sha256.Sum256(message)
 	return offer(binary.BigEndian.Uint64(sum[:]))
 }
+
+func wholeAddress(addr string) string { return addr }
+
+// kindOfAddress is what a reader's filter can tell of an address.
+func kindOfAddress(addr string) string { return strings.Join(address.Protocols(addr), "/") }
 
 // shownProtocols returns all that readers show of metadata. In opaque metadata, they are noise.
 func shownProtocols(metadata []byte) []multicodec.Code {
@@ -99,16 +112,20 @@ func (cs classes) leave(n index.Class) {
 }
 
 // classify puts a live context in the class of what it now offers, and reports whether the provider has room for that.
-// Codes that may be noise get only half of the classes, or opaque metadata would use them up and stop the chain.
+// Whole addresses count only in a quarter of the classes, and codes that may be noise in half.
+// Otherwise addresses that keep changing, or opaque metadata, would use them up and stop the chain.
 func (x *tx) classify(p *provider, c *contextRecord) bool {
-	shown := offerOf(&c.description, shownProtocols)
-	if c.Class != index.Unclassed && p.Classes[c.Class-1].Offer == shown {
+	whole := offerOf(&c.description, shownProtocols, wholeAddress)
+	if c.Class != index.Unclassed && p.Classes[c.Class-1].Offer == whole {
 		return true
 	}
 	p.Classes.leave(c.Class)
-	c.Class = p.Classes.join(shown, x.rules().Classes/2)
+	c.Class = p.Classes.join(whole, x.rules().Classes/4)
 	if c.Class == index.Unclassed {
-		c.Class = p.Classes.join(offerOf(&c.description, certainProtocols), x.rules().Classes)
+		c.Class = p.Classes.join(offerOf(&c.description, shownProtocols, kindOfAddress), x.rules().Classes/2)
+	}
+	if c.Class == index.Unclassed {
+		c.Class = p.Classes.join(offerOf(&c.description, certainProtocols, kindOfAddress), x.rules().Classes)
 	}
 	return c.Class != index.Unclassed
 }

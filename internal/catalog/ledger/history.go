@@ -54,8 +54,10 @@ type history struct {
 	// Sequence counts the advertisements that the chain has applied, and Tip is the last of them, unless another chain has gone on from it.
 	Sequence uint64
 	Tip      cid.Cid
-	// Horizon is the highest Sequence of a row that was dropped.
+	// Horizon is the highest Sequence that a fork may not start from: that of a row which was dropped, or the last before a removal that no withdrawal records.
 	Horizon uint64
+	// Branched is the Sequence when the chain last went on from somewhere other than where it was.
+	Branched uint64
 	// Retracts is set once the chain has taken something back, so that an older head would show more than the newest.
 	Retracts bool
 	// Restarted is the first Sequence since a provider's content was last dropped while Retracts was set, or 0.
@@ -73,6 +75,9 @@ func (h *history) code(c *coder) {
 	number(c, &h.Restarted)
 	number(c, &h.Harmless)
 	c.cid(&h.Former)
+	if c.has(4) {
+		number(c, &h.Branched)
+	}
 }
 
 // Overtaken is why an advertisement without a row is rejected, if a later one of its provider has one. It may just be forgotten.
@@ -109,7 +114,7 @@ func (s *state) age(publisher peer.ID, ad cid.Cid, row applied, found bool) Age 
 		return Latest
 	case !found && ad == own.Cursor && !s.settled(ad, publisher):
 		return Old // the chain passed it for another publisher, and has been left far behind
-	case !found && ad != own.Cursor && s.overtaken(ad, publisher):
+	case !found && ad != own.Cursor && s.passedLongAgo(ad, publisher):
 		return Old
 	case !found:
 		return Unseen
@@ -124,9 +129,11 @@ func (s *state) age(publisher peer.ID, ad cid.Cid, row applied, found bool) Age 
 	return Recent
 }
 
-func (s *state) overtaken(ad cid.Cid, publisher peer.ID) bool {
+// passedLongAgo reports whether publisher's chain went past ad without applying it, and a fork may no longer start there.
+func (s *state) passedLongAgo(ad cid.Cid, publisher peer.ID) bool {
 	m, _ := s.markOf(ad, publisher)
-	return m.Reason == Overtaken
+	ch := s.chain(publisher)
+	return m.Reason == Overtaken || s.settled(ad, publisher) && ch.Horizon > 0 && m.Sequence <= ch.Horizon && m.Sequence < ch.Sequence
 }
 
 func (ch *Chain) retracts() bool { return ch.Retracts || ch.Horizon > 0 || !ch.Forked.IsZero() }
@@ -215,9 +222,8 @@ func (x *tx) recordApplied(publisher peer.ID, p *provider, op *Op, old *applied)
 		ch.Sequence, ch.Tip = ch.Sequence+1, ad.CID
 		row.Sequence = ch.Sequence
 		x.tellOtherChains(publisher, ad)
-		if op.Action != Supersede {
-			row.Generation = x.context(p.Number, ad.ContextID).Generation
-		} else if x.withdrawn(old) {
+		row.Generation = x.context(p.Number, ad.ContextID).Generation
+		if x.withdrawn(old) {
 			row.Generation = old.Generation
 		}
 		if row.Generation != 0 {
@@ -240,61 +246,4 @@ func (x *tx) tellOtherChains(publisher peer.ID, ad *Ad) {
 			x.editChain(speaker).Tip = cid.Undef
 		}
 	}
-}
-
-// noteRetraction keeps what a later reading of the provider's chains must know of ad. It comes before ad's effect.
-func (x *tx) noteRetraction(publisher peer.ID, p *provider, ad *Ad) {
-	if p.Publisher != "" && p.Publisher != publisher {
-		p.Handover = x.global.LastGeneration
-	}
-	if !ad.Remove && !ad.Extends {
-		return
-	}
-	c := x.context(p.Number, ad.ContextID)
-	if ad.Remove || len(c.Extension.Providers) > 0 || len(ad.ContextID) == 0 && len(p.Extended) > 0 {
-		x.chain(publisher).Retracts = true
-	}
-	if ad.Remove && c.Generation != 0 {
-		x.set(withdrawnKey(ad.Provider, c.Generation), &withdrawal{Own: c.Generation > p.Handover, Time: x.now})
-	}
-}
-
-// A withdrawal records that a generation was removed.
-type withdrawal struct {
-	// Own is whether the chain that removed it had also filled it. Only then is Time stored.
-	Own  bool
-	Time time.Time
-}
-
-func (w *withdrawal) code(c *coder) {
-	if c.in != nil {
-		w.Own = c.in.Len() > 0
-	}
-	if w.Own {
-		c.time(&w.Time)
-	}
-}
-
-func withdrawnKey(provider peer.ID, generation index.Generation) []byte {
-	return key(withdrawnSpace, string(provider), ordered(generation))
-}
-
-// withdrawn reports whether a row's context is known to have been removed. Its entries then stay out when its chain is read again.
-func (s *state) withdrawn(row *applied) bool {
-	if row.Generation == 0 {
-		return false
-	}
-	_, found := s.t.Get(withdrawnKey(row.Provider, row.Generation))
-	return found
-}
-
-// withdrawnElsewhere reports whether a row's context was removed where reading its chain
-// again may not lead: by another publisher, or on a branch that the chain has since left.
-func (s *state) withdrawnElsewhere(row *applied) bool {
-	var w withdrawal
-	if row.Generation == 0 || !s.load(withdrawnKey(row.Provider, row.Generation), &w) {
-		return false
-	}
-	forked := s.chain(row.Publisher).Forked
-	return !w.Own || !forked.IsZero() && !w.Time.After(forked)
 }

@@ -176,6 +176,7 @@ func (o *Order) changePolicy(x *tx) *Refusal {
 		// What the old policy rejected is judged again.
 		if widened && x.chain(publisher).Gaps {
 			x.rewind(publisher)
+			x.chain(publisher).noteBranch() // without its cursor, a fork would go unnoticed
 		}
 		x.fence(publisher)
 	}

@@ -34,8 +34,8 @@ func (l *listing) code(c *coder) {
 
 type provider struct {
 	listing
-	// Publisher served the last advertisement.
-	Publisher peer.ID
+	// Publisher served the last advertisement, and Signer signed it.
+	Publisher, Signer peer.ID
 	usage
 	// History holds the last advertisement of each recent step, oldest first.
 	History []milestone
@@ -44,7 +44,7 @@ type provider struct {
 	Clock time.Time
 	// HiddenAt is the position at which Hidden last changed.
 	HiddenAt index.Position
-	// Handover was the newest generation when Publisher last changed.
+	// Handover was the newest generation when Publisher or Signer last changed.
 	Handover index.Generation
 	Classes  classes
 	Recent   recentKeys
@@ -61,6 +61,9 @@ func (p *provider) code(c *coder) {
 		number(c, &p.Handover)
 		list(c, (*[]class)(&p.Classes), record)
 		list(c, (*[]uint64)(&p.Recent), number)
+	}
+	if c.has(4) {
+		text(c, &p.Signer)
 	}
 }
 

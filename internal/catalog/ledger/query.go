@@ -211,7 +211,7 @@ func (v *Verdict) code(c *coder) {
 
 func (s *state) verdict(publisher peer.ID, ad *Ad, open bool) *Verdict {
 	ch := s.chain(publisher)
-	row, found := s.row(ad.CID)
+	row, found := s.rowOf(ad)
 	v := &Verdict{Age: s.age(publisher, ad.CID, row, found)}
 	switch {
 	case ad.CID == ch.Cursor || s.settled(ad.CID, publisher):

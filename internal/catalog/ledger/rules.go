@@ -137,6 +137,7 @@ func leaveFirstRules(t table.Writer) {
 		return true
 	})
 	g := s.globals()
+	g.Inherited = g.LastGeneration
 	if g.LastProvider > 0 {
 		g.Refresh = refresh{Pending: true, Classing: true, Since: 1}
 	}

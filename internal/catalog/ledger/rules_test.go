@@ -23,7 +23,7 @@ import (
 
 // A cluster that has a version of the rules never takes other limits under the same number.
 func TestLimitsChangeOnlyWithTheVersion(t *testing.T) {
-	const want = "030280c0caf384a3028084af5fa0ef0f80c2d72f904e2010800280088080800280808020802080208010101040904e0880088020808040"
+	const want = "040280c0caf384a3028084af5fa0ef0f80c2d72f904e2010800280088080800280808020802080208010101040904e0880088020808040"
 	if got := hex.EncodeToString(ledger.New().Rules().Limits); got != want {
 		t.Fatalf("the rules are now %s: if a release has their version, raise it", got)
 	}
@@ -88,6 +88,7 @@ func TestContextsShareAClassExactlyIfTheyOfferTheSame(t *testing.T) {
 			offerOf[m] = offer
 		}
 	}
+	addrs := []string{"/dns4/a.example/tcp/1", "/dns4/b.example/tcp/1", "/dns4/a.example/udp/1"}
 	metadata, hash := rapid.SampledFrom(slices.Sorted(maps.Keys(offerOf))), name("content").Hash()
 	rapid.Check(t, func(t *rapid.T) {
 		c := &chain{Catalog: ledgertest.New(t, index.Compact)}
@@ -100,7 +101,7 @@ func TestContextsShareAClassExactlyIfTheyOfferTheSame(t *testing.T) {
 			case 1:
 				hashes = nil
 			case 2:
-				e := seal.Extended{ID: stranger, Addrs: []string{rapid.StringN(1, 1, -1).Draw(t, "address")}, Metadata: []byte(metadata.Draw(t, "its metadata"))}
+				e := seal.Extended{ID: stranger, Addrs: []string{rapid.SampledFrom(addrs).Draw(t, "address")}, Metadata: []byte(metadata.Draw(t, "its metadata"))}
 				ad.Extension = ledger.Extension{Providers: []seal.Extended{e}, Override: rapid.Bool().Draw(t, "override")}
 			}
 			if err := c.apply(ad, hashes...); err != nil {
@@ -109,20 +110,97 @@ func TestContextsShareAClassExactlyIfTheyOfferTheSame(t *testing.T) {
 			describe := func(r ledgertest.Record) string {
 				text := fmt.Sprint(offerOf[string(r.Context.Metadata)], r.Context.Override)
 				for _, e := range r.Context.Extended {
-					text += offerOf[string(e.Metadata)]
+					text += offerOf[string(e.Metadata)] + strings.Split(e.Addrs[0], "/")[3]
 				}
 				return text
 			}
 			records := c.Find(hash)
 			for _, a := range records {
 				for _, b := range records {
-					if a.Class == index.Unclassed || (a.Class == b.Class) != (describe(a) == describe(b)) {
+					// While there is room, extended providers' addresses of one kind count too.
+					same, mayDiffer := describe(a) == describe(b), len(a.Context.Extended) > 0
+					if a.Class == index.Unclassed || a.Class == b.Class && !same || a.Class != b.Class && same && !mayDiffer {
 						t.Fatalf("%s has class %d, and %s has class %d", describe(a), a.Class, describe(b), b.Class)
 					}
 				}
 			}
 		}
 	})
+}
+
+func TestAnExtendedProvidersAddressesCountTowardAClass(t *testing.T) {
+	const quic, tcp = "/dns4/a.example/udp/1/quic-v1", "/dns4/a.example/tcp/%d"
+	for label, test := range map[string]struct {
+		// rare is the address of one context, at a place among 100 that have so many ports in all.
+		rare         string
+		place, ports int
+	}{
+		"another host":                       {"/dns4/b.example/tcp/1", 0, 1},
+		"another transport":                  {quic, 0, 1},
+		"another transport among many ports": {quic, 20, 100},
+	} {
+		c, hash := &chain{Catalog: ledgertest.New(t, index.Compact)}, name("content").Hash()
+		for n := range 100 {
+			addr := fmt.Sprintf(tcp, 1+n%test.ports)
+			if n == test.place {
+				addr = test.rare
+			}
+			extension := ledger.Extension{Providers: []seal.Extended{{ID: stranger, Addrs: []string{addr}}}}
+			if err := c.apply(ledger.Ad{ContextID: fmt.Append(nil, n), Metadata: []byte(bitswap), Extension: extension}, hash); err != nil {
+				t.Fatal(label, err)
+			}
+		}
+		records, classes := c.Find(hash), map[index.Class]int{}
+		for _, r := range records {
+			classes[r.Class]++
+		}
+		if sharing := classes[records[test.place].Class]; sharing != 1 || len(classes) > 6 {
+			t.Errorf("%s: its class has %d contexts, and there are %d classes", label, sharing, len(classes))
+		}
+	}
+}
+
+func TestAddressesThatNobodyCanDialGoWithTheFirstRules(t *testing.T) {
+	const good = "/dns4/a.example/tcp/1"
+	c, hash := &chain{Catalog: ledgertest.NewUnderFirstRules(t, index.Compact)}, name("content").Hash()
+	addrs := []string{"/ip4/0.0.0.0/tcp/1", good, "/ip6/::/tcp/1"}
+	extension := ledger.Extension{Providers: []seal.Extended{{ID: stranger, Addrs: addrs}}}
+	advertise := func(context string, hashes ...[]byte) {
+		t.Helper()
+		if err := c.apply(ledger.Ad{ContextID: []byte(context), Metadata: []byte(bitswap), Addrs: addrs, Extension: extension}, hashes...); err != nil {
+			t.Fatal(err)
+		}
+	}
+	expect := func(when string, want ...string) ledger.ProviderStatus {
+		t.Helper()
+		status, err := c.Client(auth.Ingest).Provider(t.Context(), provider)
+		if err != nil {
+			t.Fatal(err)
+		}
+		r := c.Find(hash)[0]
+		lists := [][]string{r.Provider.Addrs, r.Provider.Extended[0].Addrs, r.Context.Extended[0].Addrs, status.Addrs, status.Extended[0].Addrs}
+		for _, e := range status.Contextual {
+			lists = append(lists, e.Providers[0].Addrs)
+		}
+		for i, got := range lists {
+			if !slices.Equal(got, want) {
+				t.Errorf("%s, list %d is %q", when, i, got)
+			}
+		}
+		return status
+	}
+	advertise("")
+	advertise("a", hash)
+	advertise("without entries")
+	before := expect("under the first rules", addrs...)
+	c.Adopt(ledger.NewestRules())
+	c.Size()
+	if after := expect("after the upgrade", good); !after.LastAdTime.After(before.LastAdTime) {
+		t.Error("go-libipni's reader would keep its copy of the provider")
+	}
+	advertise("")
+	advertise("a")
+	expect("after advertisements from an old spool", good)
 }
 
 func TestOpaqueMetadataLeavesClassesForProtocols(t *testing.T) {

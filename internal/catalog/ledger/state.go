@@ -29,7 +29,7 @@ const (
 	providerSpace  = 'p' // provider: provider
 	contextSpace   = 'x' // provider number, context ID: contextRecord
 	extensionSpace = 'y' // provider number, context ID: nothing; the context has an Extension
-	withdrawnSpace = 'h' // provider, generation: nothing
+	withdrawnSpace = 'h' // provider, generation: withdrawal; provider, 0, context ID: inheritedGeneration
 	linkSpace      = 'e' // provider number, generation, entries link: nothing; past inlineLinks
 )
 
@@ -179,6 +179,8 @@ type globals struct {
 	OnMissing      OnMissing
 	Refresh        refresh
 	Sweep          sweep
+	// Inherited is the last generation that was begun under the first rules.
+	Inherited index.Generation
 }
 
 func (g *globals) code(c *coder) {
@@ -190,6 +192,9 @@ func (g *globals) code(c *coder) {
 		number(c, &g.OnMissing)
 		g.Refresh.code(c)
 		g.Sweep.code(c)
+	}
+	if c.has(4) {
+		number(c, &g.Inherited)
 	}
 }
 

@@ -87,7 +87,8 @@ func (x *tx) sweepApplied(ad string, value []byte, settled index.Position) (drop
 		return false
 	}
 	x.delete(key(appliedSpace, ad))
-	if x.withdrawn(&row) {
+	w, withdrawn := x.withdrawal(&row)
+	if withdrawn {
 		x.delete(withdrawnKey(row.Provider, row.Generation))
 	}
 	if x.void(&row) {
@@ -95,6 +96,9 @@ func (x *tx) sweepApplied(ad string, value []byte, settled index.Position) (drop
 	}
 	ch := x.editChain(row.Publisher)
 	ch.Horizon = max(ch.Horizon, row.Sequence)
+	if withdrawn {
+		ch.Horizon = max(ch.Horizon, w.Sequence-1)
+	}
 	for _, other := range x.speakers(row.Provider) {
 		// Its worker may hold the advertisement from an earlier walk, and would now take it for new.
 		if ch := x.chain(other); other != row.Publisher && ch.Lag > 0 && ch.Token != (Token{Step: uint64(x.at)}) {
@@ -117,7 +121,7 @@ func (s *state) needed(ad string, row *applied, settled index.Position) bool {
 	case slices.ContainsFunc(p.History, func(m milestone) bool { return m.Ad.KeyString() == ad }):
 		return true // on a chain of several providers, this shows that all of this one's earlier advertisements were applied
 	}
-	return row.Generation != 0 && (s.context(p.Number, row.ContextID).Generation == row.Generation || s.withdrawnElsewhere(row))
+	return row.Generation != 0 && (s.context(p.Number, row.ContextID).Generation == row.Generation || s.withdrawnLately(row) || s.withdrawnElsewhere(row))
 }
 
 func (x *tx) sweepMark(rest string, value []byte) (dropped bool) {

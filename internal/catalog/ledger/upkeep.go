@@ -38,8 +38,8 @@ func (Ledger) Upkeep(t table.Reader, settled index.Position) (command []byte, ur
 	return encode(&stamped{Command: &upkeep{settled}}), g.Refresh.Pending
 }
 
-// A refresh is a pass over the records that nodes keep. It sends again those that lack
-// a class, and those whose extended providers have since been denied or allowed.
+// A refresh is a pass over the records that nodes keep. It sends again those that lack a class or
+// have an address that nobody can dial, and those whose extended providers have since been denied or allowed.
 type refresh struct {
 	Pending bool
 	// Classing makes the pass visit every context, and not only those with extended providers.
@@ -96,7 +96,7 @@ func (x *tx) refreshProvider(r *refresh, left *allowance) (finished bool) {
 	if p.Number == 0 {
 		return true
 	}
-	if !slices.Equal(p.Withheld, x.denied(p.Extended)) {
+	if r.Classing && x.dropUndialable(r.Provider) || !slices.Equal(p.Withheld, x.denied(p.Extended)) {
 		x.editProvider(r.Provider).touch(x.at, x.now)
 		r.ChangedAt, left.bytes = x.at, left.bytes-len(encode(&p.listing))
 	}
@@ -111,8 +111,9 @@ func (x *tx) refreshProvider(r *refresh, left *allowance) (finished bool) {
 			return false
 		}
 		c := x.context(p.Number, []byte(id))
-		relisted := c.Generation != 0 && !slices.Equal(c.Withheld, x.denied(c.Extension.Providers))
-		if relisted {
+		trimmed := r.Classing && x.dropUndialableOf(r.Provider, []byte(id))
+		relisted := c.Generation != 0 && (trimmed || !slices.Equal(c.Withheld, x.denied(c.Extension.Providers)))
+		if relisted || trimmed {
 			x.editProvider(r.Provider).touch(x.at, x.now)
 		}
 		if relisted || c.Generation != 0 && r.Classing && c.Class == index.Unclassed {
@@ -123,6 +124,31 @@ func (x *tx) refreshProvider(r *refresh, left *allowance) (finished bool) {
 		return true
 	})
 	return finished
+}
+
+// dropUndialable drops the addresses that nobody can dial from a provider's record, and reports whether it had any.
+func (x *tx) dropUndialable(id peer.ID) bool {
+	p := x.provider(id)
+	addrs := x.rules().dialable(p.Addrs)
+	extended, dropped := x.rules().dialableExtended(p.Extended)
+	if !dropped && len(addrs) == len(p.Addrs) {
+		return false
+	}
+	p = x.editProvider(id)
+	p.Addrs, p.Extended = addrs, extended
+	return true
+}
+
+// dropUndialableOf does the same for one of a provider's contexts.
+func (x *tx) dropUndialableOf(id peer.ID, contextID []byte) bool {
+	extended, dropped := x.rules().dialableExtended(x.context(x.provider(id).Number, contextID).Extension.Providers)
+	if dropped {
+		p, c := x.editProvider(id), x.editContext(id, contextID)
+		p.ExtendedBytes -= c.Extension.size()
+		c.Extension.Providers = extended
+		p.ExtendedBytes += c.Extension.size()
+	}
+	return dropped
 }
 
 // denied returns those of some extended providers that the operator has denied.

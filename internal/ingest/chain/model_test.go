@@ -17,7 +17,11 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
-const modelHashes = 8
+const (
+	modelHashes = 8
+	// keptContext is never removed, so its entries can never be superseded.
+	keptContext = "kept"
+)
 
 // A model is one provider after some advertisements.
 type model struct {
@@ -65,16 +69,18 @@ type history struct {
 	last   model
 	// seen is the earliest state that fits all that was observed so far.
 	seen int
+	// supersedes is set if entries may fail until they are superseded. Until the end, only the contexts that are never removed are then compared.
+	supersedes bool
 }
 
 func (h *history) extend(t *rapid.T) {
-	ad := ledger.Ad{ContextID: []byte(rapid.SampledFrom([]string{"", "a", "b"}).Draw(t, "context"))}
+	ad := ledger.Ad{ContextID: []byte(rapid.SampledFrom([]string{"", "a", "b", keptContext}).Draw(t, "context"))}
 	ad.Addrs = rapid.SliceOfN(rapid.SampledFrom([]string{"x", "y"}), 0, 1).Draw(t, "addrs")
 	chunks := [][]int{nil}
 	switch kind := rapid.IntRange(0, 9).Draw(t, "kind"); kind {
 	case 0:
 	case 1, 2:
-		ad.Remove = true
+		ad.Remove = string(ad.ContextID) != keptContext
 	default:
 		ad.Metadata = []byte(rapid.SampledFrom([]string{"m", "n"}).Draw(t, "metadata"))
 		if kind > 3 {
@@ -90,6 +96,35 @@ func (h *history) extend(t *rapid.T) {
 		h.states = append(h.states, h.last.answers())
 	}
 	h.ads, h.whole = append(h.ads, h.publish(ad)), append(h.whole, len(h.states)-1)
+}
+
+// removedFrom reports whether a context is removed by advertisement i or a later one.
+func (h *history) removedFrom(i int, context string) bool {
+	return slices.ContainsFunc(h.ads[i:], func(id cid.Cid) bool {
+		return h.world.ads[id].Remove && string(h.world.ads[id].ContextID) == context
+	})
+}
+
+func (h *history) compared(answers []string) []string {
+	if !h.supersedes {
+		return answers
+	}
+	return slices.DeleteFunc(slices.Clone(answers), func(answer string) bool {
+		return h.removedFrom(0, answer[strings.Index(answer, ":")+1:strings.Index(answer, "=")])
+	})
+}
+
+// removes reports whether a block holds entries of a context that the chain goes on to remove.
+func (h *history) removes(block cid.Cid) bool {
+	for i, id := range h.ads {
+		ad := h.world.ads[id]
+		for n := range h.entries[ad.Entries] {
+			if (block == ad.Entries || block == name(ad.Entries, byte(n))) && h.removedFrom(i, string(ad.ContextID)) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // check fails unless the index shows a state no earlier than the last one seen, with all that it has acknowledged.
@@ -108,7 +143,7 @@ func (h *history) check(t *rapid.T) {
 			h.seen = h.whole[i]
 		}
 	}
-	ahead := slices.IndexFunc(h.states[h.seen:], func(state []string) bool { return slices.Equal(state, got) })
+	ahead := slices.IndexFunc(h.states[h.seen:], func(state []string) bool { return slices.Equal(h.compared(state), h.compared(got)) })
 	if ahead < 0 {
 		t.Fatalf("the index shows %q, which is none of %q", got, h.states[h.seen:])
 	}
@@ -122,9 +157,10 @@ func TestChainsMatchModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		w := newWorld(t)
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+		supersedes := rapid.Bool().Draw(t, "supersedes")
 		var chains []*history
 		for _, name := range []string{"p", "q"} {
-			h := &history{source: w.publisher(name), states: [][]string{nil}, last: model{"", map[string]string{}, map[string][]int{}}}
+			h := &history{source: w.publisher(name), supersedes: supersedes, states: [][]string{nil}, last: model{"", map[string]string{}, map[string][]int{}}}
 			h.extend(t)
 			h.sync()
 			h.mirror = w.publisher(name + "'s mirror")
@@ -160,15 +196,21 @@ func TestChainsMatchModel(t *testing.T) {
 			}
 			return receipt, err
 		}
-		// Entries fail in passing, which must never supersede them. Advertisements may fail again and again.
-		failed := map[cid.Cid]bool{}
+		// A block may fail again and again, for rounds on end. In half of the runs, entries that
+		// a later advertisement removes fail just once, which must never supersede them.
+		failed, failuresLeft := map[cid.Cid]bool{}, map[cid.Cid]int{}
 		w.fault = func(id cid.Cid) error {
 			w.now = w.now.Add(time.Duration(random.IntN(2)) * stepAge) // cuts steps at random places
-			if faulty && random.IntN(12) == 0 && !failed[id] {
-				failed[id] = !w.ads[id].CID.Defined()
-				return fetch.ErrUnreachable
+			if failuresLeft[id] == 0 && random.IntN(12) == 0 {
+				failuresLeft[id] = 1 + random.IntN(2)*random.IntN(12)
 			}
-			return nil
+			spared := !supersedes && failed[id] && slices.ContainsFunc(chains, func(h *history) bool { return h.removes(id) })
+			if !faulty || failuresLeft[id] == 0 || spared {
+				return nil
+			}
+			failed[id] = true
+			failuresLeft[id]--
+			return fetch.ErrUnreachable
 		}
 		pick := func(t *rapid.T) *history { return chains[rapid.IntRange(0, 1).Draw(t, "chain")] }
 		t.Repeat(map[string]func(*rapid.T){
@@ -206,12 +248,14 @@ func TestChainsMatchModel(t *testing.T) {
 		faulty, rival = false, nil
 		for _, h := range chains {
 			h.sync()
-			h.seen = len(h.states) - 1
+			h.seen, h.supersedes = len(h.states)-1, false
 			h.check(t)
-			for _, ad := range h.ads {
+			for i, ad := range h.ads {
 				want := ledger.Acknowledged
 				if w.ads[ad].Invalid != "" {
 					want = ledger.Rejected
+				} else if supersedes && h.removedFrom(i+1, string(w.ads[ad].ContextID)) && w.status(ad).State == ledger.Superseded {
+					want = ledger.Superseded
 				}
 				w.wantState(want, ad)
 			}

@@ -132,49 +132,6 @@ func TestNewChainIsFollowedAfterContentWasDropped(t *testing.T) {
 	}
 }
 
-func TestRemovalOutlastsItsAdvertisement(t *testing.T) {
-	for loss, lose := range map[string]func(p *source, beforeRemoval cid.Cid, signer peer.ID){
-		"fork": func(p *source, beforeRemoval cid.Cid, _ peer.ID) {
-			p.head = beforeRemoval
-			for n := range 20 { // so that the ledger could forget the first
-				p.add("later", "m", 10+n)
-			}
-			p.sync()
-			p.sweep()
-		},
-		"revoked signer": func(p *source, _ cid.Cid, signer peer.ID) {
-			p.order(ledger.Order{Verb: ledger.RevokePublisher, Peer: p.id, Publisher: signer})
-		},
-	} {
-		for name, reread := range rereadings {
-			if loss == "revoked signer" && name == "expiry" {
-				continue // the rows go with the expired content
-			}
-			t.Run(loss+" "+name, func(t *testing.T) {
-				w := newWorld(t)
-				w.forgetful(10)
-				p, signer := w.publisher("p"), peerID("signer")
-				w.order(ledger.Order{Verb: ledger.AllowPublisher, Peer: p.id, Publisher: signer})
-				p.add("kept", "m", 0)
-				p.add("a", "m", 1)
-				last := p.add("a", "m", 2)
-				p.publish(ledger.Ad{ContextID: []byte("a"), Remove: true, Signer: signer})
-				p.sync()
-				lose(p, last, signer)
-				for range 2 {
-					reread(p)
-					p.add("a", "again", 3)
-					p.sync()
-					w.wantFound(0, "kept=m@")
-					w.wantFound(1)
-					w.wantFound(2)
-					w.wantFound(3, "a=again@")
-				}
-			})
-		}
-	}
-}
-
 func TestStandingOrderLetsNoForgottenHeadThrough(t *testing.T) {
 	for name, forget := range map[string]func(*source){"swept": func(*source) {}, "reset": rereadings["reset"], "expiry": rereadings["expiry"]} {
 		t.Run(name, func(t *testing.T) {

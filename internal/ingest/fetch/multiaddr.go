@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/multiformats/go-multiaddr"
+
+	"github.com/hushdex/hushdex/internal/address"
 )
 
 // maxOffered is how many addresses of one announce are used. A libp2p host with a few interfaces lists about 20.
@@ -18,34 +20,6 @@ func has(addr multiaddr.Multiaddr, protocols ...int) bool {
 
 func isHTTP(addr multiaddr.Multiaddr) bool { return has(addr, multiaddr.P_HTTP, multiaddr.P_HTTPS) }
 
-// ipOf returns the IP address in c, if it holds one.
-func ipOf(c multiaddr.Component) (netip.Addr, bool) {
-	if c.Code() != multiaddr.P_IP4 && c.Code() != multiaddr.P_IP6 {
-		return netip.Addr{}, false
-	}
-	ip, ok := netip.AddrFromSlice(c.RawValue())
-	return ip.Unmap(), ok
-}
-
-var broadcast = netip.AddrFrom4([4]byte{255, 255, 255, 255})
-
-// undialable reports whether addr leads nowhere from any machine, as one to listen on does. A private one may suit some reader.
-func undialable(addr multiaddr.Multiaddr) bool {
-	return slices.ContainsFunc(addr, func(c multiaddr.Component) bool {
-		if ip, ok := ipOf(c); ok {
-			return ip.IsUnspecified() || ip.IsMulticast() || ip == broadcast
-		}
-		switch c.Code() {
-		case multiaddr.P_TCP, multiaddr.P_UDP:
-			return c.Value() == "0"
-		case multiaddr.P_DNS, multiaddr.P_DNS4, multiaddr.P_DNS6:
-			ip, err := netip.ParseAddr(c.Value())
-			return err == nil && ip.IsUnspecified()
-		}
-		return false
-	})
-}
-
 // parseAddr returns an address that is fit to give to readers.
 func parseAddr(text string) (multiaddr.Multiaddr, error) {
 	if len(text) > MaxAddressSize {
@@ -55,7 +29,7 @@ func parseAddr(text string) (multiaddr.Multiaddr, error) {
 	if err != nil || len(addr) == 0 {
 		return nil, fmt.Errorf("the address %.80q is not a multiaddr", text)
 	}
-	if undialable(addr) {
+	if address.Undialable(addr) {
 		return nil, fmt.Errorf("nobody can dial the address %.80q", text)
 	}
 	return addr, nil
@@ -63,10 +37,10 @@ func parseAddr(text string) (multiaddr.Multiaddr, error) {
 
 // rank is lower for a publisher's address that is more likely to work.
 func rank(addr multiaddr.Multiaddr) (r int) {
-	if undialable(addr) || has(addr, multiaddr.P_CIRCUIT, multiaddr.P_WEBTRANSPORT, multiaddr.P_WEBRTC, multiaddr.P_WEBRTC_DIRECT, multiaddr.P_UNIX) {
+	if address.Undialable(addr) || has(addr, multiaddr.P_CIRCUIT, multiaddr.P_WEBTRANSPORT, multiaddr.P_WEBRTC, multiaddr.P_WEBRTC_DIRECT, multiaddr.P_UNIX) {
 		return 4
 	}
-	if ip, ok := ipOf(addr[0]); ok && publicOnly(netip.AddrPortFrom(ip, 0)) != nil {
+	if ip, ok := address.IP(addr[0]); ok && publicOnly(netip.AddrPortFrom(ip, 0)) != nil {
 		r = 2
 	}
 	if !isHTTP(addr) {

@@ -8,6 +8,7 @@ import (
 	"github.com/multiformats/go-multiaddr"
 
 	"github.com/hushdex/hushdex/client"
+	"github.com/hushdex/hushdex/internal/address"
 )
 
 // A peerRecord is all of one provider's records, as Delegated Routing shows them.
@@ -74,11 +75,11 @@ func matches(filter string, names []string) bool {
 // admits reports whether addr has none of the protocols that a filter negates,
 // and one of the others if there are any.
 func admits(filter, addr string) bool {
-	parsed, _ := multiaddr.NewMultiaddr(addr) // one that does not parse has no protocols
+	protocols := address.Protocols(addr)
 	wanted, found := false, false
 	for term := range strings.SplitSeq(filter, ",") {
 		name, negated := strings.CutPrefix(term, "!")
-		has := slices.ContainsFunc(parsed, func(c multiaddr.Component) bool { return c.Protocol().Name == name })
+		has := slices.Contains(protocols, name)
 		if negated && has {
 			return false
 		}

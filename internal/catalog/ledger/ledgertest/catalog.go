@@ -41,10 +41,17 @@ type Catalog struct {
 
 // New returns an empty Catalog, which is closed when the test ends.
 func New(t interface{ Cleanup(func()) }, format index.Format) *Catalog {
+	c := NewUnderFirstRules(t, format)
+	c.Adopt(ledger.NewestRules())
+	return c
+}
+
+// NewUnderFirstRules is New for a catalog that gives steps the outcomes of release 92966d8, until Adopt.
+func NewUnderFirstRules(t interface{ Cleanup(func()) }, format index.Format) *Catalog {
 	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), DisableWAL: true, Logger: quiet{pebble.DefaultLogger}})
 	must(err)
 	t.Cleanup(func() { must(db.Close()) })
-	c := &Catalog{
+	return &Catalog{
 		Sealing:   control.Sealing{Format: format, Secret: [32]byte{1}},
 		table:     memTable{db: db},
 		workers:   map[string]control.Worker{},
@@ -52,8 +59,6 @@ func New(t interface{ Cleanup(func()) }, format index.Format) *Catalog {
 		contexts:  map[index.Generation]index.Context{},
 		entries:   map[index.Key]map[index.Generation][]byte{},
 	}
-	c.Adopt(ledger.NewestRules())
-	return c
 }
 
 // Adopt puts rules in force.
