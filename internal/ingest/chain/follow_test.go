@@ -96,6 +96,7 @@ func TestKnownLinkIsNotFetched(t *testing.T) {
 }
 
 func TestLargeAdvertisementResumesAfterCrash(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	p := w.publisher("p")
 	const chunk = 40_000 // more than a step holds
@@ -126,6 +127,7 @@ func TestLargeAdvertisementResumesAfterCrash(t *testing.T) {
 }
 
 func TestLongChainSpoolsAndResumesItsWalk(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	p := w.publisher("p")
 	p.follower.Runtime, p.follower.Turns = Goroutines{}, NewTurns(1)
@@ -152,6 +154,7 @@ func TestLongChainSpoolsAndResumesItsWalk(t *testing.T) {
 }
 
 func TestDamagedSpoolIsWalkedAgain(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	p := w.publisher("p")
 	first := p.add("0", "m", 0)
@@ -456,6 +459,7 @@ func TestExtendedProviders(t *testing.T) {
 }
 
 func TestWalkAfterCrashUsesWaypoints(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	p := w.publisher("p")
 	var ads []cid.Cid
@@ -498,6 +502,7 @@ func TestWalkAfterCrashUsesWaypoints(t *testing.T) {
 }
 
 func TestStepsThatTheCatalogLostAreSentAgain(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	p := w.publisher("p")
 	var ads []cid.Cid

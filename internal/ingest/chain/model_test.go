@@ -154,6 +154,7 @@ func (h *history) check(t *rapid.T) {
 // links through lost, repeated and late steps, failed fetches, crashes, second
 // publishers with old heads, and followers that do not know that they have been replaced.
 func TestChainsMatchModel(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		w := newWorld(t)
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))

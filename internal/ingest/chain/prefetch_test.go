@@ -43,6 +43,7 @@ func (s *farSource) Entries(root cid.Cid, effort fetch.Effort) ReadEntries {
 
 // Time here is simulated, so only waiting counts.
 func TestFarChainCostsAboutARoundTripForEachAdvertisement(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		ads, chunks, chunkSize int
 		// lentAlready stands for other chains. most is in round trips for each advertisement.

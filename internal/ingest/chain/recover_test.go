@@ -47,6 +47,7 @@ func writeFile(fs vfs.FS, name string, data []byte) vfs.File {
 }
 
 func TestRestartedFollowerGoesOnFromItsSpool(t *testing.T) {
+	t.Parallel()
 	const n, stop = 1200, 300
 	damage := func(edit func([]byte) []byte) func(*source, []cid.Cid) {
 		return func(p *source, _ []cid.Cid) { writeFile(p.fs, p.follower.backlog.spool.name, edit(p.spooled())) }
@@ -69,6 +70,7 @@ func TestRestartedFollowerGoesOnFromItsSpool(t *testing.T) {
 		}, 3},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			p, ads := halfApplied(t, n, stop)
 			test.meanwhile(p, ads)
 			p.restart()
@@ -85,6 +87,7 @@ func TestRestartedFollowerGoesOnFromItsSpool(t *testing.T) {
 }
 
 func TestSpoolOfAnAbandonedBranchIsNotInherited(t *testing.T) {
+	t.Parallel()
 	p, ads := halfApplied(t, 1000, 300)
 	name, abandoned := p.follower.backlog.spool.name, p.spooled()
 	p.head = ads[299]

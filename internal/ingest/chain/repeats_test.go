@@ -88,6 +88,7 @@ func TestFilteredStepIsRefusedOnceItsContextHasChanged(t *testing.T) {
 
 // TestFilterLosesNothing runs overlapping advertisements through lost steps, resets, restarts, and files that are damaged or from the past.
 func TestFilterLosesNothing(t *testing.T) {
+	t.Parallel()
 	const blocks = 4
 	dropped := 0
 	rapid.Check(t, func(t *rapid.T) {

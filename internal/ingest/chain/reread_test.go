@@ -49,6 +49,7 @@ var rereadings = map[string]func(*source){
 }
 
 func TestRemovedContentStaysOutWhileAChainIsReadAgain(t *testing.T) {
+	t.Parallel()
 	for name, reread := range rereadings {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
@@ -323,6 +324,7 @@ func TestRowsDoNotOutgrowWhatIsStored(t *testing.T) {
 // TestRemovedContentNeverReturns mixes all ways of reading a chain again with old
 // heads, lost entries, mirrors, changes of policy, and a ledger that forgets quickly.
 func TestRemovedContentNeverReturns(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		w := newWorld(t)
 		w.forgetful(uint64(rapid.IntRange(1, 4).Draw(t, "recent")))

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"github.com/hushdex/hushdex/internal/platform/race"
 )
 
 var (
@@ -19,6 +21,9 @@ var (
 // ForSeeds runs test in a fresh world for each of the seeds 1 to quick, in
 // parallel, or for those that the flags -seed and -seeds choose.
 func ForSeeds(t *testing.T, quick uint64, test func(t *testing.T, w *World)) {
+	if race.Enabled { // a world runs one goroutine at a time, so more seeds show the detector nothing new
+		quick = min(quick, 3)
+	}
 	count, alone := quick, *firstSeed > 0 && *seedCount == 0
 	if *seedCount > 0 || alone {
 		count = max(*seedCount, 1)

@@ -124,6 +124,7 @@ func survive(t *testing.T, s store.Store, model storetest.Model) (noticed bool) 
 }
 
 func TestDamageIsNeverServed(t *testing.T) {
+	t.Parallel()
 	pristine := vfs.NewCrashableMem()
 	s := openTiny(t, pristine)
 	model := fill(t, s)

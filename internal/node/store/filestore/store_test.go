@@ -182,6 +182,7 @@ func TestTwinsNeverShow(t *testing.T) {
 }
 
 func TestColdFloodOfRepeatsIsLeftToMerges(t *testing.T) {
+	t.Parallel()
 	const contexts, each = 20, 5000
 	s, disk := metered(t, sizes{piece: 256 << 10, unsavedLimit: 1 << 20, filterWords: 64})
 	var model storetest.Model

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/platform/race"
 	"github.com/hushdex/hushdex/internal/tools/local"
 )
 
@@ -25,7 +26,7 @@ const command = "github.com/hushdex/hushdex/cmd/hushdex"
 var (
 	binaries string // set by Main
 	build    = sync.OnceValue(func() error {
-		if output, err := exec.Command("go", "build", "-race="+strconv.FormatBool(Race), "-o", binaries, command).CombinedOutput(); err != nil {
+		if output, err := exec.Command("go", "build", "-race="+strconv.FormatBool(race.Enabled), "-o", binaries, command).CombinedOutput(); err != nil {
 			return fmt.Errorf("build hushdex: %w\n%s", err, output)
 		}
 		// `go test` reuses a result unless a file that the test itself opened has changed.
