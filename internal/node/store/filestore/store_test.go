@@ -21,8 +21,8 @@ var tiny = sizes{piece: 4 << 10, unsavedLimit: 32 << 10, recordMemory: 500, filt
 
 func TestConformance(t *testing.T) {
 	t.Parallel()
-	t.Run("default", func(t *testing.T) { storetest.Run(t, Open) })
-	t.Run("tiny", func(t *testing.T) { storetest.Run(t, tiny.open) })
+	t.Run("default", func(t *testing.T) { t.Parallel(); storetest.Run(t, Open) })
+	t.Run("tiny", func(t *testing.T) { t.Parallel(); storetest.Run(t, tiny.open) })
 }
 
 func randomKeys(seed uint64, n int) []index.Key {
