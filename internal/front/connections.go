@@ -7,9 +7,11 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/admission"
+	"github.com/hushdex/hushdex/internal/platform/poll"
 )
 
 const (
@@ -28,8 +30,10 @@ const (
 type connection struct {
 	net.Conn
 	// socket is the connection under any TLS.
-	socket  net.Conn
-	options socketOptions
+	socket poll.Socket
+	// unread is what has been read of the next request, by whoever served the connection before.
+	unread []byte
+	parking
 	address netip.Addr
 	account admission.Account
 	opened  time.Time
@@ -48,13 +52,24 @@ type connection struct {
 }
 
 func newConnection(c net.Conn) *connection {
-	conn := &connection{Conn: c, socket: c, opened: time.Now(), gone: make(chan struct{})}
-	conn.options = openSocketOptions(conn.socket)
+	conn := &connection{opened: time.Now(), gone: make(chan struct{})}
+	conn.Conn = &conn.socket
+	conn.socket.Wrap(c)
+	conn.socket.Control(limitUnsent)
 	if remote, ok := c.RemoteAddr().(*net.TCPAddr); ok {
 		conn.address = remote.AddrPort().Addr().Unmap()
 	}
 	conn.used.Store(time.Now().UnixNano())
 	return conn
+}
+
+func (c *connection) Read(p []byte) (int, error) {
+	if len(c.unread) == 0 {
+		return c.Conn.Read(p)
+	}
+	n := copy(p, c.unread)
+	c.unread = c.unread[n:]
+	return n, nil
 }
 
 func (c *connection) reader() admission.Reader {
@@ -88,9 +103,9 @@ func (c *connection) stalls(now time.Time) (bytes int64, waited time.Duration) {
 // abort closes the connection at once, and frees what the kernel still holds for it. It may be called once.
 func (c *connection) abort() {
 	close(c.gone)
-	if tcp, ok := c.socket.(*net.TCPConn); ok {
-		_ = tcp.SetLinger(0) // fails only if it is closed already
-	}
+	c.socket.Control(func(fd int) {
+		_ = syscall.SetsockoptLinger(fd, syscall.SOL_SOCKET, syscall.SO_LINGER, &syscall.Linger{Onoff: 1})
+	})
 	c.socket.Close()
 }
 
@@ -111,8 +126,8 @@ type connections struct {
 	evicted func()
 
 	mu      sync.Mutex
-	open    map[net.Conn]*connection // by socket
-	scanned time.Time                // when memory was last looked for
+	open    map[*connection]struct{}
+	scanned time.Time // when memory was last looked for
 }
 
 // connectionLimit leaves a quarter of the process's file descriptors to its store and its peers.
@@ -120,7 +135,7 @@ func connectionLimit() int { return int(min(descriptorLimit()/4*3, maxConnection
 
 func (cs *connections) add(c *connection) {
 	cs.mu.Lock()
-	cs.open[c.socket] = c
+	cs.open[c] = struct{}{}
 	full := len(cs.open) > cs.limit
 	cs.mu.Unlock()
 	if full {
@@ -128,10 +143,10 @@ func (cs *connections) add(c *connection) {
 	}
 }
 
-func (cs *connections) remove(socket net.Conn) {
+func (cs *connections) remove(c *connection) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	delete(cs.open, socket)
+	delete(cs.open, c)
 }
 
 func (cs *connections) count() int {
@@ -144,10 +159,10 @@ func (cs *connections) count() int {
 func (cs *connections) closeIf(chosen func(*connection) bool) int {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	for socket, c := range cs.open {
+	for c := range cs.open {
 		if chosen(c) {
-			socket.Close()
-			delete(cs.open, socket)
+			c.socket.Close()
+			delete(cs.open, c)
 		}
 	}
 	return len(cs.open)
@@ -163,7 +178,7 @@ func (cs *connections) closeIdlest() {
 		used    int64
 	}
 	counts, all := map[netip.Addr]int{}, make([]candidate, 0, len(cs.open))
-	for _, c := range cs.open {
+	for c := range cs.open {
 		network := admission.Network(c.address)
 		counts[network]++
 		all = append(all, candidate{c, network, c.used.Load()})
@@ -179,7 +194,7 @@ func (cs *connections) closeIdlest() {
 // evict needs mu.
 func (cs *connections) evict(c *connection) {
 	c.abort()
-	delete(cs.open, c.socket)
+	delete(cs.open, c)
 	cs.evicted()
 }
 
@@ -206,7 +221,7 @@ func (cs *connections) closeStalled(now time.Time) {
 	}
 	var stalled []candidate
 	excess := int64(-maxHeld / 2) // held still counts connections that were closed a moment ago
-	for _, c := range cs.open {
+	for c := range cs.open {
 		bytes, waited := c.stalls(now)
 		excess += bytes
 		if waited >= minStall {

@@ -48,7 +48,7 @@ func distinct(n int, bits uint8) (queries []lookup.Query) {
 func (n *testNode) waitsFor(reader net.Conn) bool {
 	n.connections.mu.Lock()
 	defer n.connections.mu.Unlock()
-	for _, conn := range n.connections.open {
+	for conn := range n.connections.open {
 		if conn.RemoteAddr().String() == reader.LocalAddr().String() {
 			bytes, _ := conn.stalls(time.Now())
 			return bytes > 0
@@ -94,7 +94,7 @@ func TestReadersThatNeverReadCostLittleAndShutNobodyOut(t *testing.T) {
 }
 
 func TestTheAddressWithMostConnectionsLosesItsIdlest(t *testing.T) {
-	cs := connections{limit: maxConnections, open: map[net.Conn]*connection{}, evicted: func() {}}
+	cs := connections{limit: maxConnections, open: map[*connection]struct{}{}, evicted: func() {}}
 	var all []*connection
 	for i := range maxConnections + 1 {
 		socket, _ := net.Pipe()
@@ -116,7 +116,7 @@ func TestTheAddressWithMostConnectionsLosesItsIdlest(t *testing.T) {
 
 func TestAConnectionThatIsAlwaysBusyIsNotTakenForStalled(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cs := connections{limit: maxConnections, open: map[net.Conn]*connection{}, evicted: func() {}}
+		cs := connections{limit: maxConnections, open: map[*connection]struct{}{}, evicted: func() {}}
 		open := func() *connection {
 			socket, _ := net.Pipe()
 			c := newConnection(socket)

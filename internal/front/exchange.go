@@ -52,6 +52,8 @@ type exchange struct {
 	asker  asker
 	// inner is set if the lookups are parts of another exchange's lookup.
 	inner bool
+	// lone is set if it is one lookup of the usual size.
+	lone  bool
 	place *placement
 	batch serve.Batch
 	held  lookup.Held
@@ -83,12 +85,17 @@ type reusable struct {
 	inbox  []result
 	closed bool
 	wake   chan struct{}
+	// waker, if set, is told of the next result in place of wake.
+	waker waker
 
 	queries []forward.Query
 	// unused are made many at a time, since a router may keep one for a while after its answer.
 	unused []forwarded
 	frames frameOutput
 }
+
+// A waker is a consumer that has no goroutine of its own.
+type waker interface{ wake() }
 
 // A result is a reply that has come from another goroutine.
 type result struct {
@@ -167,6 +174,28 @@ func (x *exchange) advance() {
 	}
 }
 
+// poll does all for a lone lookup that needs no wait. If it then awaits a result, it returns true, and w is woken once that has come.
+// Otherwise the lookup is done, or has turned out large and needs advance.
+func (x *exchange) poll(w waker) (awaits bool) {
+	if x.started == 0 {
+		x.startMore()
+	}
+	for x.waiting > 0 {
+		x.mu.Lock()
+		awaits = len(x.inbox) == 0
+		if awaits {
+			x.waker = w
+		}
+		x.mu.Unlock()
+		if awaits {
+			x.out.idle()
+			return true
+		}
+		x.takeResults()
+	}
+	return false
+}
+
 // startMore sets some more lookups going if there is room, and reports whether it did.
 func (x *exchange) startMore() bool {
 	s, queries, keys := x.server, x.batch.Queries, x.server.keys()
@@ -205,8 +234,8 @@ func (x *exchange) answerSize() int { return int(cmp.Or(x.asker.conn.answerSize.
 // admit reports whether the reader may have some more lookups, which weigh as much as so many usual ones.
 // It charges for them ahead, or a reader could set any amount of work going before it counted as busy.
 func (x *exchange) admit(lookups, weight int) bool {
-	s, lone := x.server, weight == 1 && x.started == 0 // a lone lookup has been paced with its request
-	if x.started > 0 {                                 // a long request lets others go first, and so learns how many wait
+	s, lone := x.server, x.lone || weight == 1 && x.started == 0 // a lone lookup has been paced with its request
+	if x.started > 0 {                                           // a long request lets others go first, and so learns how many wait
 		x.batch.Arrived = time.Now()
 		yield.ToNetwork()
 	}
@@ -282,13 +311,18 @@ func (x *exchange) Later(r lookup.Reply, _ bool) {
 func (x *exchange) post(r result) {
 	box := x.reusable // x may be another request's as soon as r is in it
 	box.mu.Lock()
-	closed := box.closed
+	closed, waker := box.closed, box.waker
+	box.waker = nil
 	if !closed {
 		box.inbox = append(box.inbox, r)
 	}
 	box.mu.Unlock()
 	if closed {
 		r.release()
+		return
+	}
+	if waker != nil {
+		waker.wake()
 		return
 	}
 	select {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/ohttp"
+	"github.com/hushdex/hushdex/internal/proto/forward"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/records"
 )
@@ -38,6 +39,8 @@ type response struct {
 	code        int
 	contentType string
 	behind      bool
+	// lone is set if the request was one lookup of the usual size.
+	lone bool
 	// prefixBits comes with the Oblivious HTTP key.
 	prefixBits string
 	body       []byte
@@ -201,15 +204,29 @@ func (s *Server) native(r *request) response {
 		parsedRequests.Put(parsed)
 		return failure(http.StatusBadRequest, "A sealed request holds one lookup, in protocol 1.")
 	}
-	x := s.newExchange(r.asker, len(parsed.Queries), parsed.Held, nil)
-	x.frames.protocol = parsed.Protocol
-	for i, q := range parsed.Queries {
+	x := s.nativeExchange(r.asker, parsed)
+	parsedRequests.Put(parsed)
+	return x.respond()
+}
+
+// isLone reports whether a request is one lookup of the usual size, whose work counts as part of the request's.
+func (s *Server) isLone(r *lookup.Request) bool {
+	return len(r.Queries) == 1 && (&forward.Query{Query: r.Queries[0]}).ExpectedKeys(s.keys()) < usualKeys
+}
+
+func (s *Server) nativeExchange(from asker, r *lookup.Request) *exchange {
+	x := s.newExchange(from, len(r.Queries), r.Held, nil)
+	x.frames.protocol, x.lone = r.Protocol, s.isLone(r)
+	for i, q := range r.Queries {
 		x.batch.Queries[i].Query = q
 	}
-	parsedRequests.Put(parsed)
+	return x
+}
 
+// respond waits for the first frame. The response takes over the exchange.
+func (x *exchange) respond() response {
 	x.advance()
-	out := response{code: refusals[x.refusal()].code, contentType: lookup.ContentType, behind: x.behind, buffer: buffers.Get().(*[]byte)}
+	out := response{code: refusals[x.refusal()].code, contentType: lookup.ContentType, behind: x.behind, lone: x.lone, buffer: buffers.Get().(*[]byte)}
 	out.body = x.frames.appendFrame(*out.buffer, x.header())
 	if x.done() {
 		x.close()

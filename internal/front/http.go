@@ -27,8 +27,8 @@ const (
 	quietAfter = time.Second
 )
 
-// An HTTPServer serves a find URL: HTTP/1.1 with fasthttp, which costs a third
-// of what net/http does, and HTTP/2, which fasthttp lacks, with net/http.
+// An HTTPServer serves a find URL: HTTP/1.1 with fasthttp, which costs a third of what net/http does,
+// and HTTP/2, which fasthttp lacks, with net/http. A connection that brings lone lookups moves to an eventLoop.
 type HTTPServer struct {
 	server   *Server
 	operator http.Handler
@@ -36,6 +36,7 @@ type HTTPServer struct {
 	http1    fasthttp.Server
 	http2    http.Server
 	handoff  handoff
+	loops    eventLoops
 
 	// waitsLong is set if a recent request was found to have waited.
 	waitsLong atomic.Bool
@@ -86,7 +87,7 @@ func (h *HTTPServer) Serve(l net.Listener) error {
 
 func (h *HTTPServer) serve(conn *connection) {
 	if h.secure != nil {
-		gathering := &gatheringSocket{Conn: conn.socket}
+		gathering := &gatheringSocket{Conn: &conn.socket}
 		socket := &pacedSocket{Conn: gathering, server: h.server, conn: conn, paced: !h.server.trusts(conn.address)}
 		secure := tls.Server(socket, h.secure)
 		ctx, cancel := context.WithTimeout(context.Background(), readTimeout)
@@ -95,14 +96,13 @@ func (h *HTTPServer) serve(conn *connection) {
 		if err != nil || secure.ConnectionState().NegotiatedProtocol == http2Name {
 			if err != nil || !h.handoff.pass(secure) {
 				secure.Close()
-				h.server.connections.remove(conn.socket)
+				h.server.connections.remove(conn)
 			}
 			return
 		}
 		conn.Conn, socket.paced = gatheringConn{secure, gathering}, false // HTTP/1.1 has one request at a time, and that is paced
 	}
-	_ = h.http1.ServeConn(conn) // an error is the reader's, and its text can quote a request
-	h.server.connections.remove(conn.socket)
+	h.serveHTTP1(conn)
 }
 
 // Shutdown closes the listener, and waits for readers to finish and leave until ctx ends.
@@ -134,6 +134,7 @@ func (h *HTTPServer) Close() error {
 		h.server.connections.closeIf(func(*connection) bool { return true })
 		select {
 		case <-ended:
+			h.loops.stop()
 			return err
 		case <-time.After(10 * time.Millisecond):
 		}
@@ -152,7 +153,8 @@ func (h *HTTPServer) waited(c *connection) time.Duration {
 	if !h.waitsLong.Load() && rand.Uint32()%8 != 0 {
 		return 0
 	}
-	d := c.options.waited()
+	var d time.Duration
+	c.socket.Control(func(fd int) { d = kernelWait(fd) })
 	if long := d > admission.ShedAfter/2; long != h.waitsLong.Load() && (long || rand.Uint32()%8 == 0) {
 		h.waitsLong.Store(long)
 	}

@@ -31,6 +31,7 @@ func (h *HTTPServer) configureHTTP1() {
 		WriteBufferSize:              32 << 10, // a frame of a few buckets leaves in one message, also as a chunk or under TLS
 		MaxRequestBodySize:           lookup.MaxRequestSize,
 		ReduceMemoryUsage:            true, // an idle connection holds no buffer, and a busy one gets one that is in the processor's cache
+		KeepHijackedConns:            true,
 		DisablePreParseMultipartForm: true,
 		NoDefaultServerHeader:        true,
 		NoDefaultContentType:         true,
@@ -49,18 +50,47 @@ func handleUnreadable(c *fasthttp.RequestCtx, err error) {
 	} else if errors.Is(err, fasthttp.ErrBodyTooLarge) {
 		r = bodyTooLarge
 	}
-	setHeaders(c, &r)
+	setHeaders(&c.Response.Header, &r)
 	c.SetBody(r.body)
 }
 
-func setHeaders(c *fasthttp.RequestCtx, r *response) {
-	c.SetStatusCode(cmp.Or(r.code, http.StatusOK))
-	c.SetContentType(r.contentType)
-	r.headers(c.Response.Header.Add)
+func setHeaders(h *fasthttp.ResponseHeader, r *response) {
+	h.SetStatusCode(cmp.Or(r.code, http.StatusOK))
+	h.SetContentType(r.contentType)
+	r.headers(h.Add)
+}
+
+// An http1Conn is a connection for as long as fasthttp has it.
+type http1Conn struct {
+	*connection
+	closed bool
+	// hijacked gets the connection with the bytes that fasthttp has buffered, unless fasthttp closes it after all.
+	hijacked chan net.Conn
+}
+
+func (c *http1Conn) Close() error {
+	c.closed = true
+	return c.connection.Close()
+}
+
+// serveHTTP1 serves a connection until it ends or is parked.
+func (h *HTTPServer) serveHTTP1(conn *connection) {
+	for {
+		c := &http1Conn{connection: conn}
+		_ = h.http1.ServeConn(c) // an error is the reader's, and its text can quote a request
+		if c.closed {
+			h.server.connections.remove(conn)
+			return
+		}
+		if h.park(conn, <-c.hijacked) {
+			return
+		}
+	}
 }
 
 func (h *HTTPServer) handleHTTP1(c *fasthttp.RequestCtx, operator fasthttp.RequestHandler) {
-	conn := c.Conn().(*connection)
+	served := c.Conn().(*http1Conn)
+	conn := served.connection
 	r := request{method: http.MethodPost, path: lookup.LookupPath, body: c.PostBody()} // the usual ones cost no allocation
 	if !c.IsPost() {
 		r.method = string(c.Method())
@@ -75,12 +105,16 @@ func (h *HTTPServer) handleHTTP1(c *fasthttp.RequestCtx, operator fasthttp.Reque
 	} else {
 		body := bodies.Get().(*http1Body)
 		*body = http1Body{h.server, conn, h.server.respond(&r)}
-		setHeaders(c, &body.response)
+		setHeaders(&c.Response.Header, &body.response)
 		size := len(body.body)
 		if body.rest != nil {
 			size = -1
 		}
 		c.SetBodyStream(body, size)
+		if body.lone && h.parks(conn) && isPlainLookup(&c.Request.Header) {
+			served.hijacked = make(chan net.Conn, 1)
+			c.Hijack(func(rest net.Conn) { served.hijacked <- rest })
+		}
 	}
 	if h.stopping.Load() {
 		c.SetConnectionClose()

@@ -63,7 +63,7 @@ func (h *HTTPServer) configureHTTP2() {
 		},
 		ConnState: func(c net.Conn, state http.ConnState) {
 			if state == http.StateClosed {
-				connections.remove(connectionOf(c).socket)
+				connections.remove(connectionOf(c))
 			}
 		},
 	}

@@ -7,7 +7,6 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -79,6 +78,8 @@ type Server struct {
 	exchanges sync.Pool
 	// open counts the lookups under way.
 	open atomic.Int64
+	// cold is set while lookups in this process's replica may wait for the disk.
+	cold atomic.Bool
 
 	stop  context.CancelFunc
 	tasks sync.WaitGroup
@@ -94,7 +95,7 @@ func New(c Config) *Server {
 		greedyTurns: newTurns(greedyAtOnce, greedyAtOnce), defaultTurns: newTurns(largeAtOnce, largeEach), recordsTurns: newTurns(1, 1),
 	}
 	s.metrics = newMetrics(c.Metrics, s)
-	s.connections = connections{limit: connectionLimit(), open: map[net.Conn]*connection{}, evicted: s.metrics.evicted.Inc}
+	s.connections = connections{limit: connectionLimit(), open: map[*connection]struct{}{}, evicted: s.metrics.evicted.Inc}
 	s.forwarder = newForwarder(s)
 	var life context.Context
 	life, s.stop = context.WithCancel(context.Background())
@@ -102,7 +103,11 @@ func New(c Config) *Server {
 	return s
 }
 
-const upkeepEvery = 100 * time.Millisecond
+const (
+	upkeepEvery = 100 * time.Millisecond
+	// coldFor keeps a store that is nearly all in memory from moving every connection to and fro.
+	coldFor = 10 * time.Second
+)
 
 // upkeep moves the baseline on, and keeps the key estimate fresh in a process that cannot make its own, so that no reader
 // waits for one. It asks one group only: when many nodes are in trouble at once, they must not all connect to each other.
@@ -110,6 +115,7 @@ func (s *Server) upkeep(life context.Context) {
 	ticker := time.NewTicker(upkeepEvery)
 	defer ticker.Stop()
 	slot := index.Slot(rand.IntN(index.Slots))
+	var coldUntil time.Time
 	for {
 		select {
 		case <-life.Done():
@@ -118,8 +124,12 @@ func (s *Server) upkeep(life context.Context) {
 		}
 		if own := s.replica.Records(); own != nil {
 			s.forwarder.baseline.advance(own.Held())
+			if own.Cold() {
+				coldUntil = time.Now().Add(coldFor)
+			}
 			own.Release()
 		}
+		s.cold.Store(time.Now().Before(coldUntil))
 		if s.place() != nil && s.replica.KeyEstimate() == 0 {
 			s.forwarder.usual.Probe(slot)
 		}

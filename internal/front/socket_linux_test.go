@@ -25,10 +25,10 @@ func TestTheKernelTakesLessThanAFrameForAReaderThatDoesNotRead(t *testing.T) {
 	}
 	defer socket.Close()
 	taken := 0
-	newConnection(socket).options.control(func(fd uintptr) {
+	newConnection(socket).socket.Control(func(fd int) {
 		for err == nil {
 			var n int
-			n, err = unix.Write(int(fd), make([]byte, 4096))
+			n, err = unix.Write(fd, make([]byte, 4096))
 			taken += max(n, 0)
 		}
 	})

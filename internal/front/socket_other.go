@@ -2,16 +2,11 @@
 
 package front
 
-import (
-	"net"
-	"time"
-)
+import "time"
 
-type socketOptions struct{}
+func limitUnsent(int) {}
 
-func openSocketOptions(net.Conn) socketOptions { return socketOptions{} }
-
-func (socketOptions) waited() time.Duration { return 0 }
+func kernelWait(int) time.Duration { return 0 }
 
 // descriptorLimit is what macOS allows a process by default.
 func descriptorLimit() uint64 { return 10240 }

@@ -100,6 +100,9 @@ func (v *Records) Filter(f *store.Filter, held *lookup.Held) {
 	v.at.view.StopChanged(f, held.Mark.Position)
 }
 
+// Cold is store.View.Cold.
+func (v *Records) Cold() bool { return v.at.view.Cold() }
+
 // Describe is store.View.Describe.
 func (v *Records) Describe(matches []store.Match, f *store.Filter) (allLive bool) {
 	return v.at.view.Describe(matches, f)
