@@ -121,8 +121,10 @@ func (c *connection) aborted() bool {
 // connections keeps readers' connections, and the memory that they hold, within bounds.
 // It makes room by closing those that take the most, so that they cannot shut others out.
 type connections struct {
-	limit   int
-	held    atomic.Int64
+	limit int
+	held  atomic.Int64
+	// parked counts those that event loops have.
+	parked  atomic.Int64
 	evicted func()
 
 	mu      sync.Mutex

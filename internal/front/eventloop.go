@@ -154,7 +154,7 @@ func (l *eventLoop) collect() (n int) {
 func (l *eventLoop) begin(c *connection) {
 	s, resumed := l.server.server, len(c.unread) > 0
 	in, drained := l.read(c)
-	if drained && l.server.parks(c) {
+	if drained && l.server.parks(c, c.next.arrived) {
 		request, partial := l.codec.parse(in)
 		if request != nil && s.isLone(request) {
 			c.state, c.exchange = answering, s.nativeExchange(c.next, request)

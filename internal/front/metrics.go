@@ -45,6 +45,7 @@ func newMetrics(r prometheus.Registerer, s *Server) *metrics {
 	gauge("hushdex_lookups_held_bytes", "Memory of answers that wait for their readers. From 96 MiB the slowest readers are dropped.", s.connections.held.Load)
 	gauge("hushdex_reader_connections", "Readers' connections. Past 32,768, or three quarters of the limit on open files, idle ones of the address with the most are closed.",
 		func() int64 { return int64(s.connections.count()) })
+	gauge("hushdex_reader_connections_parked", "Readers' connections that bring lone lookups, and are served by event loops.", s.connections.parked.Load)
 	gauge("hushdex_keys_estimate", "Distinct hashes in the whole index, as this process tells readers.", func() int64 { return int64(s.keys()) })
 	return m
 }

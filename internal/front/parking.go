@@ -53,8 +53,8 @@ func (ls *eventLoops) stop() {
 
 // parks reports whether a loop may serve c. It must not wait for the disk, and it
 // ranks a request before reading it, when a proxy has yet to say whose it is.
-func (h *HTTPServer) parks(c *connection) bool {
-	return !c.unparkable && !h.stopping.Load() && !h.server.cold.Load() && !h.server.trusts(c.address)
+func (h *HTTPServer) parks(c *connection, now time.Time) bool {
+	return !c.unparkable && !h.stopping.Load() && now.UnixNano() > h.server.coldUntil.Load() && !h.server.trusts(c.address)
 }
 
 // park moves a connection from fasthttp to a loop, unless its next request has begun. rest reads what fasthttp had buffered.
@@ -78,6 +78,7 @@ func (h *HTTPServer) park(c *connection, rest net.Conn) (parked bool) {
 		return false
 	}
 	h.serving.Add(1)
+	h.server.connections.parked.Add(1)
 	c.state = arriving
 	c.wake()
 	return true
@@ -89,6 +90,7 @@ var readBuffers = sync.Pool{New: func() any { return new([maxHeader]byte) }}
 // sends what the loop could not, then the answer of x if there is one, and then serves it as before.
 func (h *HTTPServer) unpark(c *connection, x *exchange, expired bool) {
 	c.socket.Unpark()
+	h.server.connections.parked.Add(-1)
 	go func() {
 		defer h.serving.Done()
 		if expired || h.finish(c, x) != nil || c.awaitRequest() != nil {

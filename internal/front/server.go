@@ -78,8 +78,8 @@ type Server struct {
 	exchanges sync.Pool
 	// open counts the lookups under way.
 	open atomic.Int64
-	// cold is set while lookups in this process's replica may wait for the disk.
-	cold atomic.Bool
+	// Lookups in this process's replica may wait for the disk until coldUntil, in Unix nanoseconds.
+	coldUntil atomic.Int64
 
 	stop  context.CancelFunc
 	tasks sync.WaitGroup
@@ -115,7 +115,6 @@ func (s *Server) upkeep(life context.Context) {
 	ticker := time.NewTicker(upkeepEvery)
 	defer ticker.Stop()
 	slot := index.Slot(rand.IntN(index.Slots))
-	var coldUntil time.Time
 	for {
 		select {
 		case <-life.Done():
@@ -125,11 +124,10 @@ func (s *Server) upkeep(life context.Context) {
 		if own := s.replica.Records(); own != nil {
 			s.forwarder.baseline.advance(own.Held())
 			if own.Cold() {
-				coldUntil = time.Now().Add(coldFor)
+				s.coldUntil.Store(time.Now().Add(coldFor).UnixNano())
 			}
 			own.Release()
 		}
-		s.cold.Store(time.Now().Before(coldUntil))
 		if s.place() != nil && s.replica.KeyEstimate() == 0 {
 			s.forwarder.usual.Probe(slot)
 		}

@@ -152,9 +152,11 @@ func (s *Socket) control(f func(fd int)) {
 func (s *Socket) LocalAddr() net.Addr  { return s.local }
 func (s *Socket) RemoteAddr() net.Addr { return s.remote }
 
-func (s *Socket) SetDeadline(t time.Time) error      { return s.setDeadline(stream.SetDeadline, t) }
-func (s *Socket) SetReadDeadline(t time.Time) error  { return s.setDeadline(stream.SetReadDeadline, t) }
-func (s *Socket) SetWriteDeadline(t time.Time) error { return s.setDeadline(stream.SetWriteDeadline, t) }
+func (s *Socket) SetDeadline(t time.Time) error     { return s.setDeadline(stream.SetDeadline, t) }
+func (s *Socket) SetReadDeadline(t time.Time) error { return s.setDeadline(stream.SetReadDeadline, t) }
+func (s *Socket) SetWriteDeadline(t time.Time) error {
+	return s.setDeadline(stream.SetWriteDeadline, t)
+}
 
 func (s *Socket) setDeadline(set func(stream, time.Time) error, t time.Time) error {
 	if s.stream == nil {
