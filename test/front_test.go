@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/hushdex/hushdex/client"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
@@ -88,6 +89,29 @@ func TestFrontsAnswerAndComeAndGo(t *testing.T) {
 			t.Errorf("%q: %+v", argv, o)
 		}
 	}
+}
+
+func TestManyFrontsPassLookupsOnWhileRecordsChange(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 3, Fronts: 5})
+	awaitFronts(t, c.Dir, "front-1", "front-2", "front-3", "front-4", "front-5")
+	p := newProvider(t, "", c.URLs(auth.Ingest)[0])
+	hashes, url := p.hashes(60), c.URLs(local.Front)[0]
+	r := newReader(t, []string{url})
+	r.add([]string{url}, client.Options{OnlyGivenURLs: true, RecordsBytes: 1 << 20})
+	p.add("c", "m", hashes)
+	version := 0
+	localtest.Eventually(t, func() error {
+		version++
+		metadata := strconv.Itoa(version)
+		p.add("c", metadata, nil)
+		p.publish()
+		r.expect(hashes, p.record("c", metadata))
+		if passed := metric(url, "hushdex_lookups_passed_total"); passed < 200 {
+			return fmt.Errorf("%v lookups were passed on", passed)
+		}
+		return nil
+	})
 }
 
 func TestAFrontsLayoutNamesTheFrontsThatServeAndNoNode(t *testing.T) {

@@ -15,20 +15,22 @@ const baselineTicks = 25
 // A record that a node names has not changed from then to the answer, so it is the same in every version between.
 // The front's own version is one of those, and so is nearly every gateway's. Such a gateway gets the node's bucket unread.
 type baseline struct {
-	oldest atomic.Pointer[lookup.Held]
-	recent []*lookup.Held // only for advance
+	// forFronts is half as old as forNodes. It then lies between another front's forNodes and its present, unless one of the two lags.
+	forNodes, forFronts atomic.Pointer[lookup.Held]
+	recent              []*lookup.Held // only for advance
 }
 
 // advance takes the front's present version once a tick.
 func (b *baseline) advance(present lookup.Held) {
 	b.recent = append(b.recent[max(len(b.recent)-baselineTicks, 0):], &present)
-	b.oldest.Store(b.recent[0])
+	b.forNodes.Store(b.recent[0])
+	b.forFronts.Store(b.recent[len(b.recent)/2])
 }
 
-// held returns what to ask with while own is pinned.
-func (b *baseline) held(own *replica.Records) lookup.Held {
+// heldAs returns what to ask with while own is pinned: old, which may be nil, if own follows from it.
+func heldAs(old *lookup.Held, own *replica.Records) lookup.Held {
 	present := own.Held()
-	if old := b.oldest.Load(); old != nil && present.Includes(old) && own.Knows(old.Mark) {
+	if old != nil && present.Includes(old) && own.Knows(old.Mark) {
 		return *old
 	}
 	return present

@@ -163,7 +163,7 @@ func (n *testNode) Send(to loop.Addr, lane loop.Lane, payload []byte) {
 	if size := int64(len(payload)); lane == loop.Control && size > n.cluster.largestControl.Load() {
 		n.cluster.largestControl.Store(size)
 	}
-	if peer := n.cluster.nodes[to[0]-'0']; !n.cutOff.Load() && !peer.cutOff.Load() {
+	if peer := n.cluster.named(to); !n.cutOff.Load() && !peer.cutOff.Load() {
 		if c := n.cluster; c.intercept != nil && c.intercept(n, peer, payload) {
 			return
 		}
@@ -351,9 +351,14 @@ func (n *testNode) lookUp(queries ...lookup.Query) (all []lookup.Answer) {
 func (n *testNode) wantTruth(queries ...lookup.Query) {
 	n.cluster.Helper()
 	for i, a := range n.lookUp(queries...) {
-		if a.Status != lookup.OK || !slices.EqualFunc(a.Entries, within(n.cluster.matches, queries[i].Range()), isMatch) {
-			n.cluster.Fatalf("node %s, prefix of %d bits: %v with %d entries", n.name, queries[i].Bits, a.Status, len(a.Entries))
-		}
+		n.wantAnswer(queries[i], a)
+	}
+}
+
+func (n *testNode) wantAnswer(q lookup.Query, a lookup.Answer) {
+	n.cluster.Helper()
+	if a.Status != lookup.OK || !slices.EqualFunc(a.Entries, within(n.cluster.matches, q.Range()), isMatch) {
+		n.cluster.Fatalf("node %s, prefix of %d bits: %v with %d entries", n.name, q.Bits, a.Status, len(a.Entries))
 	}
 }
 
@@ -391,4 +396,8 @@ func (c *testCluster) eventually(what string, holds func() bool) {
 			c.Fatal("timed out waiting until ", what)
 		}
 	}
+}
+
+func (c *testCluster) named(name loop.Addr) *testNode {
+	return c.nodes[slices.IndexFunc(c.nodes, func(n *testNode) bool { return n.name == string(name) })]
 }

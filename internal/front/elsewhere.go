@@ -29,6 +29,10 @@ func (x *exchange) forward(id int, large bool, turn *turn) {
 	if q.Sheddable() {
 		l.QueueLimit = x.batch.Limit
 	}
+	if s.forwarder.passes(l.Slot) {
+		s.forwarder.pass(l)
+		return
+	}
 	s.forwarder.usual.Start(&l.Call)
 }
 

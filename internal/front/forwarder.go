@@ -3,6 +3,7 @@ package front
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,15 +19,19 @@ import (
 type (
 	nodeRequest = route.Request[forward.Query]
 	nodeTarget  = route.Target[forward.Query]
+	nodeRouter  = route.Router[forward.Query]
 )
 
 var errBadReply = errors.New("an answer that was not asked for")
 
-// A forwarder carries the requests of two routers to nodes. Large lookups have a router and
-// a lane of their own, so that they neither hold up the others nor make a node seem slow.
+// A forwarder carries routers' requests over the mesh. Large lookups have a router and a lane
+// of their own, so that they neither hold up the others nor make a node seem slow.
 type forwarder struct {
 	server       *Server
-	usual, large *route.Router[forward.Query]
+	usual, large *nodeRouter
+	// fronts routes to other fronts, by a table made from listed. A node's has none.
+	fronts *nodeRouter
+	listed []index.Node
 	// routed is the map that the routers' tables were made from.
 	routed   *index.Map
 	baseline baseline
@@ -40,6 +45,15 @@ type forwarder struct {
 	serial  uint64
 	flights map[uint64]*flight
 }
+
+// A destination is what a router's requests are for.
+type destination uint8
+
+const (
+	toNode destination = iota
+	toLargeQueue
+	toFront
+)
 
 // A flight is a request that has been sent.
 type flight struct {
@@ -69,13 +83,33 @@ func (p *pin) release() {
 func newForwarder(s *Server) *forwarder {
 	// The random start keeps a reply meant for this process's last incarnation from matching a request of this one.
 	f := &forwarder{server: s, serial: rand.Uint64(), flights: map[uint64]*flight{}}
-	router := func(large bool) *route.Router[forward.Query] {
+	router := func(to destination, pace time.Duration) *nodeRouter {
 		return route.New(route.Config[forward.Query]{
-			Send: func(r *nodeRequest) { f.send(r, large) }, TrustSilence: true, Hedged: s.metrics.hedged.Inc,
+			Send: func(r *nodeRequest) { f.send(r, to) }, TrustSilence: true, Hedged: s.metrics.hedged.Inc, Pace: pace,
 		})
 	}
-	f.usual, f.large = router(false), router(true)
+	f.usual, f.large, f.fronts = router(toNode, 0), router(toLargeQueue, 0), router(toFront, passingPace)
 	return f
+}
+
+// targets keeps what a router knows of each address from one table to the next.
+type targets map[string]*nodeTarget
+
+func targetsOf(router *nodeRouter) targets {
+	known := targets{}
+	if old := router.Table(); old != nil {
+		for _, t := range slices.Concat(old.Groups...) {
+			known[t.Addr] = t
+		}
+	}
+	return known
+}
+
+func (known targets) get(router *nodeRouter, addr string) *nodeTarget {
+	if known[addr] == nil {
+		known[addr] = router.NewTarget(addr)
+	}
+	return known[addr]
 }
 
 // follow makes the routers' tables from m, unless they are from it already. It needs the server's placing.
@@ -84,23 +118,13 @@ func (f *forwarder) follow(m *index.Map) {
 		return
 	}
 	shards := lookup.NewLayout(m, 0).Shards
-	for _, router := range [...]*route.Router[forward.Query]{f.usual, f.large} {
-		known := map[string]*nodeTarget{}
-		if old := router.Table(); old != nil {
-			for _, group := range old.Groups {
-				for _, t := range group {
-					known[t.Addr] = t
-				}
-			}
-		}
+	for _, router := range [...]*nodeRouter{f.usual, f.large} {
+		known := targetsOf(router)
 		table := &route.Table[forward.Query]{Shards: shards, Groups: make([][]*nodeTarget, len(m.Groups))}
 		for i, group := range m.Groups {
 			for _, n := range group.Nodes {
-				if known[n.Mesh] == nil {
-					known[n.Mesh] = router.NewTarget(n.Mesh)
-				}
 				if n.Name != f.server.name {
-					table.Groups[i] = append(table.Groups[i], known[n.Mesh])
+					table.Groups[i] = append(table.Groups[i], known.get(router, n.Mesh))
 				}
 			}
 		}
@@ -109,7 +133,8 @@ func (f *forwarder) follow(m *index.Map) {
 	f.routed = m
 }
 
-func (f *forwarder) send(r *nodeRequest, large bool) {
+func (f *forwarder) send(r *nodeRequest, to destination) {
+	large := to == toLargeQueue
 	message := forward.Request{Large: large, Queries: r.Queries}
 	sent := &flight{request: r}
 	f.mu.Lock()
@@ -119,7 +144,11 @@ func (f *forwarder) send(r *nodeRequest, large bool) {
 		return
 	}
 	if records := f.server.replica.Records(); records != nil {
-		message.Held = f.baseline.held(records)
+		old := f.baseline.forNodes.Load()
+		if to == toFront {
+			old = f.baseline.forFronts.Load()
+		}
+		message.Held = heldAs(old, records)
 		sent.records = &pin{Records: records, asked: message.Held}
 		sent.records.refs.Store(1)
 	}
@@ -176,7 +205,7 @@ func (sent *flight) deliver(p forward.ReplyParser) error {
 				if sent.records != nil {
 					sent.records.refs.Add(1)
 				}
-				caller.(*forwarded).answer(a, sent.records)
+				caller.(answerer).answer(a, sent.records)
 			}
 		}
 	}
@@ -211,8 +240,14 @@ func (f *forwarder) close() {
 	for serial, sent := range flights {
 		f.abandon(serial, sent)
 	}
+	f.fronts.Wait()
 	f.usual.Wait()
 	f.large.Wait()
+}
+
+// An answerer is a route.Caller that takes a reply, whose bucket is part of a message, and must release its records.
+type answerer interface {
+	answer(lookup.Reply, *pin)
 }
 
 // A forwarded is one of an exchange's lookups, while a router has it.
@@ -231,10 +266,11 @@ func (l *forwarded) answer(a lookup.Reply, records *pin) {
 }
 
 // Fail implements route.Caller.
-func (l *forwarded) Fail(err error) {
-	a := lookup.Reply{Status: lookup.Unavailable}
+func (l *forwarded) Fail(err error) { l.answer(failedReply(err), nil) }
+
+func failedReply(err error) lookup.Reply {
 	if errors.Is(err, route.ErrOverloaded) {
-		a.Status = lookup.Overloaded
+		return lookup.Reply{Status: lookup.Overloaded}
 	}
-	l.answer(a, nil)
+	return lookup.Reply{Status: lookup.Unavailable}
 }

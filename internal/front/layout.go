@@ -25,25 +25,37 @@ func (s *Server) layout() response {
 	}
 	layout := lookup.NewLayout(p.Map, s.keys())
 	if s.replica.IsFront() {
-		layout.Groups, layout.Shards = frontSpans(s.replica.Fronts(), s.url)
+		fronts := s.replica.Fronts()
+		if len(fronts) == 0 {
+			fronts = []index.Node{{URL: s.url}}
+		}
+		layout.Groups, layout.Shards = frontLayout(fronts)
 	}
 	body, _ := json.Marshal(layout) // it holds only numbers and strings
 	return response{contentType: jsonType, body: body}
 }
 
-// frontSpans gives each front an equal span of slots, which it shares with the next two. Readers
-// that keep to it send a node's lookups through few fronts, however many there are.
-func frontSpans(fronts []index.Node, ownURL string) (groups [][]string, shards []lookup.Shard) {
-	if len(fronts) == 0 {
-		fronts = []index.Node{{URL: ownURL}}
-	}
-	for i := range fronts {
-		var urls []string
-		for j := range min(frontsPerSpan, len(fronts)) {
-			urls = append(urls, fronts[(i+j)%len(fronts)].URL)
+func frontLayout(fronts []index.Node) (groups [][]string, shards []lookup.Shard) {
+	spans, shards := frontSpans(fronts)
+	groups = make([][]string, len(spans))
+	for i, span := range spans {
+		for _, n := range span {
+			groups[i] = append(groups[i], n.URL)
 		}
-		groups = append(groups, urls)
-		shards = append(shards, lookup.Shard{Last: index.Slot((i+1)*index.Slots/len(fronts) - 1), Group: i})
 	}
 	return groups, shards
+}
+
+// frontSpans gives each front an equal span of slots, which it shares with the next two. Readers
+// that keep to it send a node's lookups through few fronts, however many there are.
+func frontSpans(fronts []index.Node) (spans [][]index.Node, shards []lookup.Shard) {
+	for i := range fronts {
+		var span []index.Node
+		for j := range min(frontsPerSpan, len(fronts)) {
+			span = append(span, fronts[(i+j)%len(fronts)])
+		}
+		spans = append(spans, span)
+		shards = append(shards, lookup.Shard{Last: index.Slot((i+1)*index.Slots/len(fronts) - 1), Group: i})
+	}
+	return spans, shards
 }

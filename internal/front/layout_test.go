@@ -78,7 +78,7 @@ func TestEachNodeHearsFromOneFront(t *testing.T) {
 			fronts = append(fronts, index.Node{URL: fmt.Sprint("front ", i)})
 		}
 		var layout lookup.Layout
-		layout.Groups, layout.Shards = frontSpans(fronts, "")
+		layout.Groups, layout.Shards = frontLayout(fronts)
 		if err := layout.Check(); err != nil {
 			t.Fatal(n, err)
 		}

@@ -11,6 +11,7 @@ import (
 type metrics struct {
 	results                    [lookup.TooLarge + 1]prometheus.Counter
 	forwarded, hedged, evicted prometheus.Counter
+	passed                     prometheus.Counter
 	opened, unopened           prometheus.Counter
 	seconds                    prometheus.Histogram
 }
@@ -25,6 +26,7 @@ func newMetrics(r prometheus.Registerer, s *Server) *metrics {
 	}
 	m := &metrics{
 		forwarded: counter("hushdex_lookups_forwarded_total", "Lookups passed on to nodes."),
+		passed:    counter("hushdex_lookups_passed_total", "Forwarded lookups whose answers came through another front."),
 		hedged:    counter("hushdex_lookups_hedged_total", "Forwarded lookups sent again because a node was late."),
 		evicted:   counter("hushdex_reader_connections_evicted_total", "Readers' connections closed to keep within the bounds on connections and memory."),
 		seconds: factory.NewHistogram(prometheus.HistogramOpts{

@@ -128,6 +128,9 @@ func (s *Server) upkeep(life context.Context) {
 			}
 			own.Release()
 		}
+		if s.replica.IsFront() {
+			s.forwarder.followFronts(s.replica.Fronts())
+		}
 		if s.place() != nil && s.replica.KeyEstimate() == 0 {
 			s.forwarder.usual.Probe(slot)
 		}
@@ -136,10 +139,17 @@ func (s *Server) upkeep(life context.Context) {
 
 // Receive takes a loop.ForwardProtocol message. It does not wait for a disk or a peer.
 func (s *Server) Receive(m loop.Message) {
-	if !forward.IsReply(m.Payload) {
+	var err error
+	switch {
+	case forward.IsReply(m.Payload):
+		err = s.forwarder.receive(m.Payload)
+	case s.replica.IsFront():
+		err = s.takePassed(m)
+	default:
 		s.local.Receive(m)
-	} else if err := s.forwarder.receive(m.Payload); err != nil {
-		s.log.Warn("a node's reply to forwarded lookups is malformed", "error", err)
+	}
+	if err != nil {
+		s.log.Warn("a message about forwarded lookups is malformed", "error", err)
 	}
 }
 

@@ -119,7 +119,7 @@ func (r *Router[Q]) fail(c *Call[Q], from *Target[Q], err error) {
 	}
 	if errors.Is(err, ErrRefused) {
 		c.refusals++
-		if !slices.Contains(r.Table().replicas(c.Slot), from) {
+		if !slices.Contains(r.Table().Replicas(c.Slot), from) {
 			c.refusals++
 		}
 	}

@@ -6,6 +6,7 @@
 package route
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -31,6 +32,10 @@ const (
 	// tick is the step of a router's clock. One ticker serves every hold and hedge, and stops while nothing is under way.
 	tick = time.Millisecond
 
+	// A message and its reply cost as much as ten lookups. So while lookups come fast, targets get requests as often as
+	// requests usually wait there, within bounds. Those that messages slow down thereby get fewer, and those that are merely far do not.
+	minPace, maxPace = 4 * time.Millisecond, 8 * time.Millisecond
+
 	// A run of ticks in which lookups are held and none arrives counts idleWeight against pacing,
 	// and each tick in which some do counts one for it. At maxIdleScore pacing stops for pacingRest.
 	idleWeight   = 4
@@ -48,6 +53,8 @@ type Config[Q comparable] struct {
 	TrustSilence bool
 	// Hedged, if set, is called for each lookup that is sent again because its target is late.
 	Hedged func()
+	// Pace, if set, is the time between a busy target's requests. Otherwise that follows how long they queue.
+	Pace time.Duration
 }
 
 // A Router sends lookups to the targets of a Table. It is safe for concurrent use.
@@ -64,6 +71,8 @@ type Router[Q comparable] struct {
 	// It is not set again before pacingRestsUntil.
 	paced            atomic.Bool
 	pacingRestsUntil atomic.Int64
+	// queueing is a moving average of the nanoseconds by which first words are later than their target's quickest.
+	queueing atomic.Int64
 
 	mu      sync.Mutex // taken after any target's
 	active  []*Target[Q]
@@ -173,6 +182,13 @@ func (r *Router[Q]) takeActive(targets []*Target[Q]) []*Target[Q] {
 		r.ticking.Store(false)
 	}
 	return targets
+}
+
+// nextBeat returns the first time after t at which held lookups leave. All targets' leave
+// together, so that the answers to one reader's batch come back together.
+func (r *Router[Q]) nextBeat(t time.Duration) time.Duration {
+	pace := cmp.Or(r.config.Pace, min(max(time.Duration(r.queueing.Load()).Round(tick), minPace), maxPace))
+	return (t + pace).Truncate(pace)
 }
 
 // overlapped notes that a lookup came for a target that had yet to answer another.

@@ -34,7 +34,8 @@ func (t *Table[Q]) group(slot index.Slot) int {
 	return t.Shards[sort.Search(len(t.Shards), func(i int) bool { return t.Shards[i].Last >= slot })].Group
 }
 
-func (t *Table[Q]) replicas(slot index.Slot) []*Target[Q] { return t.Groups[t.group(slot)] }
+// Replicas returns the targets of a slot's own group.
+func (t *Table[Q]) Replicas(slot index.Slot) []*Target[Q] { return t.Groups[t.group(slot)] }
 
 // neighbours returns the targets that forward for a slot's group: the next group, if there is one.
 // If any did, a cluster in which many are slow would connect each to every other, and be slower still.
@@ -43,7 +44,7 @@ func (t *Table[Q]) neighbours(slot index.Slot) []*Target[Q] {
 		return t.Forwarders
 	}
 	next := t.Groups[(t.group(slot)+1)%len(t.Groups)]
-	if slices.Equal(next, t.replicas(slot)) { // as when a layout names only one front
+	if slices.Equal(next, t.Replicas(slot)) { // as when a layout names only one front
 		return t.Forwarders
 	}
 	return next
@@ -57,7 +58,7 @@ func tolerance(slot index.Slot) time.Duration {
 
 // pick returns the best target for a slot, or nil, and whether a replica was left out for being throttled.
 func (t *Table[Q]) pick(slot index.Slot, tried []*Target[Q], within reach) (best *Target[Q], full bool) {
-	replicas := t.replicas(slot)
+	replicas := t.Replicas(slot)
 	if len(replicas) == 0 {
 		return nil, false
 	}
@@ -91,7 +92,7 @@ func (t *Table[Q]) pick(slot index.Slot, tried []*Target[Q], within reach) (best
 
 // fallback chooses among the rest once no sound replica is left. suspect is the best untried replica, or nil.
 func (t *Table[Q]) fallback(slot index.Slot, tried []*Target[Q], within reach, suspect *Target[Q]) *Target[Q] {
-	replicas := t.replicas(slot)
+	replicas := t.Replicas(slot)
 	switch {
 	case t.Balanced && suspect == nil:
 		again := replicas[(lookup.Preferred(slot, len(replicas))+len(tried))%len(replicas)]

@@ -8,9 +8,6 @@ import (
 )
 
 const (
-	// A message and its reply cost as much as ten lookups. So while lookups come fast, a target gets a request
-	// as often as requests usually wait there, within bounds. One that messages slow down thereby gets fewer, and one that is merely far does not.
-	minPace, maxPace = 4 * time.Millisecond, 8 * time.Millisecond
 	// While a target has not spoken since its last request, lookups gather for silentHold. Each further request doubles
 	// that, up to maxDoublings times. A stall then takes a few connections, not one for every request.
 	silentHold   = 2 * time.Millisecond
@@ -148,7 +145,7 @@ func (t *Target[Q]) flush(now time.Duration) {
 func (t *Target[Q]) due(r *Request[Q]) time.Duration {
 	due := r.begun
 	if !r.full() && !r.urgent && t.router.paced.Load() {
-		due = t.launched + min(max(t.Delay()-t.quickest, minPace), maxPace)
+		due = t.router.nextBeat(t.launched)
 	}
 	if len(t.underWay) >= fewRequests || t.unheard > 0 && !r.full() {
 		due = max(due, t.launched+silentHold<<min(max(t.unheard-1, 0), maxDoublings))
@@ -213,6 +210,7 @@ func (t *Target[Q]) hear(r *Request[Q], well bool) {
 func (t *Target[Q]) measure(took, now time.Duration) {
 	t.usual.Add(int64(took-t.Delay()) / 8)
 	t.quickest = min(t.quickest, took)
+	t.router.queueing.Add((int64(took-t.quickest) - t.router.queueing.Load()) / 64)
 	if took-t.quickest < queuedAfter || t.Load() < longQueue {
 		t.unqueued = now
 	}
