@@ -2,11 +2,8 @@ package client
 
 import (
 	"bytes"
-	"crypto/subtle"
-	"encoding/binary"
 	"fmt"
 	"slices"
-	"sync/atomic"
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
@@ -46,37 +43,7 @@ type openedContext struct {
 	providerSecret seal.ProviderSecret
 }
 
-// A memo remembers what some sealed records opened to. Only identical
-// sealed bytes and secret make a hit, so what it returns is never stale.
-type memo[T any] [1 << 13]atomic.Pointer[remembered[T]]
-
-type remembered[T any] struct {
-	sealed, secret []byte
-	value          T
-}
-
-func (m *memo[T]) open(sealed, secret []byte, open func() (T, error)) (*T, error) {
-	var tagEnd [2]byte
-	copy(tagEnd[:], sealed[max(len(sealed)-2, 0):])
-	place := &m[int(binary.LittleEndian.Uint16(tagEnd[:]))%len(m)]
-	if known := place.Load(); known != nil && bytes.Equal(known.sealed, sealed) && subtle.ConstantTimeCompare(known.secret, secret) == 1 {
-		return &known.value, nil
-	}
-	value, err := open()
-	if err != nil {
-		return nil, err
-	}
-	both := slices.Concat(sealed, secret)
-	fresh := &remembered[T]{both[:len(sealed)], both[len(sealed):], value}
-	if len(sealed) <= maxRemembered {
-		place.Store(fresh)
-	}
-	return &fresh.value, nil
-}
-
 const (
-	// maxRemembered bounds the sealed size of one remembered record, and so the opener's memory.
-	maxRemembered = 2 << 10
 	// recordSize is about what a Record takes besides what it shares with others.
 	recordSize = 128
 	// openWeight is how many entries take as long to copy as one does to open.

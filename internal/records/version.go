@@ -92,11 +92,21 @@ func (v *Version) context(g index.Generation) index.Context {
 	if v == nil || len(v.chunks) == 0 {
 		return index.Context{}
 	}
-	c := &v.chunks[v.chunkOf(g)]
-	// Generations are mostly consecutive, so the first guess spares most of a search's cache misses.
-	i := int(min(g-c.index[0].generation, index.Generation(len(c.index)-1)))
-	if c.index[i].generation != g {
-		i = sort.Search(i, func(i int) bool { return c.index[i].generation >= g })
+	at := v.chunkOf(g)
+	c, first, end := &v.chunks[at], v.firsts[at], v.held.Contexts[0].End
+	if at+1 < len(v.firsts) {
+		end = v.firsts[at+1]
+	}
+	if g < first || g >= end {
+		return index.Context{}
+	}
+	// Removals thin the generations about evenly, so a guess is a few places off, where a search would miss the cache at each step.
+	i := min(int(float64(g-first)/float64(end-first)*float64(len(c.index))), len(c.index)-1)
+	for i > 0 && c.index[i].generation > g {
+		i--
+	}
+	for i < len(c.index)-1 && c.index[i].generation < g {
+		i++
 	}
 	if c.index[i].generation != g {
 		return index.Context{}
