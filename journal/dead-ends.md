@@ -20,3 +20,14 @@ One moment cannot be cancelled: the hand-over is in the log but not published. T
 The list is in docs/operations.md. One wait has only a costly cure: with all three disks of an owning group lost, the whole index is rebuilt. Rebuilding one group's slots would still read every chain, since a provider's hashes fall in all slots, but could keep the other groups serving. It was not built.
 
 A false alarm while testing: a scenario seemed to hang with nothing stalled. The simulation's watcher confirms advertisements more slowly than providers make them, so "acknowledged" lagged for ever. The scenarios now look at the published index.
+
+## Cancelling a hand-over after all
+
+We had thought that this needed nodes to skip a map. It needs only one more map. The hand-over now names the former owner, which goes on following the shard as a move target would. Once that is published, the leader proposes a map that releases it. Until then `group cancel` hands the shard back, and nodes pass through both maps as through any others. The replica did not change.
+
+We first tried to say this with the fields that a shard had, by making the former owner the move target. After publication a new leader could not tell that from a move back. Keeping it in the node instead, by fetching a lost shard until the loss is published, would have needed the store to hold slots that its own map denies it.
+
+Two things came with it:
+
+- Handing back dissolves the new group. If it is the *former* owner that is lost, that would throw away the only copies, so the order is refused until a majority of it is up and complete.
+- There are now more maps, and an order that arrived while one was being committed was refused with "try again". It now waits for that map.

@@ -38,3 +38,40 @@ With the catalog p99 was 3 ms. We kept 4 ms, since a node may have a single core
 A step is atomic, so the least that can be in doubt is one step. At 2 MiB that is 75,000 new entries, which by arithmetic touch 1.8% of the buckets of a 64-million-hash index, and next to none of the real one. Steps of 1 MiB would halve that. In `bench ingest --quick`, in turn, they took 3.89, 3.50 and 3.84 CPU seconds a million hashes, against 3.49, 3.82 and 3.23. We left the size as it is.
 
 A group whose node dies or restarts during the outage stops. Two nodes would do if no name could ever run twice, and a restarted one could take part if disks were never rolled back. We promise neither.
+
+## Peer leases in place of a question for each batch
+
+On 72 one-core machines, 72% of lookups took over 40 ms while the catalog was away. Each batch waited for a question to both peers, so a node handled up to 2,000 more messages a second (250 questions, each to two peers, with replies, and as many from them) where a message costs 100 to 300 µs. A slow peer slowed its whole group.
+
+| Option | Verdict |
+|---|---|
+| Ask less often, every 10 to 20 ms | Not built. It trades messages for waiting, and a slow peer still stops all three. |
+| Peers send their positions unasked | Unsound. A message that was sent before a lookup arrived says nothing about the time of the lookup. |
+| A peer undertakes that its word will count for nothing more during the next second | Built |
+
+The first design had no clock, and we had counted that as a merit. But the leases already assume that clocks agree in rate, so it bought nothing that the promises could use. A lookup now costs no message and no wait, and a node sends about seven requests a second.
+
+Three things had to be decided:
+
+- **Where the undertaking bites.** A node could put off its answer to a prepare. But the round waits for every leased node, so each restart would stop acknowledgements. Instead the node prepares as usual and marks its report, and the leader only leaves it out of majorities.
+- **Restarts.** A process does not know what its predecessor granted, so it marks its reports for its first 1.1 s. That is why a peer lease is 1 s and not the 2.5 s of the catalog's.
+- **Who grants.** If any request were granted, one node that is cut off from the catalog would stop publication for ever. So only a node that misses the catalog too grants. We removed the old questions altogether, so a node that alone cannot reach the leader now refuses, and its two peers answer. Before, it could answer by asking them.
+
+## Two of three
+
+At 1,000 machines some node is usually dead, and its group refused everything without the catalog. Two nodes cannot simply go on: the third may be alive on the catalog's side, and make a majority with a second process of one of their names, or have both replaced by spares.
+
+| Option | Verdict |
+|---|---|
+| The two agree between themselves that the third is gone | Unsound. The catalog does not know. |
+| The leader infers it from the lease holders in the log, with no new record | Not built. It would have to assume a pair wherever one might exist, so after a power cut a group with one machine missing would never acknowledge again. |
+| The log marks the *third* node as out, and it counts again once one of the other two names has heard | Unsound by reasoning: a second process of one name can do the hearing. |
+| The log names the two *processes*, and every publication needs one of them | Built |
+
+The last is one more condition on a round, and needs no rule about the third node or about replacement. Its price is in how a pair ends when both processes are gone, since the catalog cannot tell dead from cut off. It takes a new process under both names, or under one with the other replaced. So one sequence that used to mend itself now waits: a node is down, both others stop, and only one of them returns along with the first. Lookups go on then, and status names the cure. We did not keep a standing pair in healthy groups, which would have covered a third of the deaths *during* an outage, because that sequence would then be any power cut with one machine missing.
+
+A node that dies during the outage, or in the 3 to 4 s before it, still stops its group.
+
+**Checks.** A Promela model has peer leases, a pair, restarts, one name that runs twice, and in place of that the replacement of two names. With two steps it did not finish in 200 s. With one it has 39 million states and no error, and each of seven shortcuts fails: no condition on rounds, counting a node that grants, no wait after a restart, ending a pair on one new process, telling of a pair before it is committed, joining a pair after leaving it, and taking any process of the partner's name.
+
+The simulation then found what the model lacked, at seed 16 of a scripted run. As a partition healed, the first process of a name reported just before its partner did. For that moment the name seemed to be at its usual address, so the partner was replaced, and the second process's word ended the pair. A name now counts as having a new process only while the paired one is silent, and any second address stops automatic replacement, whichever process reported last.

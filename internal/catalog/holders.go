@@ -23,6 +23,14 @@ type holder struct {
 	Name        string
 }
 
+func (h holder) append(dst []byte) []byte {
+	return codec.AppendBytes(codec.AppendUint(dst, h.Incarnation), h.Name)
+}
+
+func readHolder(r *codec.Reader) holder {
+	return holder{codec.Uint[replication.Incarnation](r), r.Text()}
+}
+
 // An enrolment is a record that changes the holders.
 type enrolment struct {
 	Added   []holder
@@ -30,17 +38,11 @@ type enrolment struct {
 }
 
 func (e enrolment) encode() []byte {
-	dst := codec.AppendList(recordOf(kindEnrolment), e.Added, func(h holder, dst []byte) []byte {
-		return codec.AppendBytes(codec.AppendUint(dst, h.Incarnation), h.Name)
-	})
-	return codec.AppendUints(dst, e.Removed)
+	return codec.AppendUints(codec.AppendList(recordOf(kindEnrolment), e.Added, holder.append), e.Removed)
 }
 
 func readEnrolment(r *codec.Reader) enrolment {
-	return enrolment{
-		codec.List(r, func(r *codec.Reader) holder { return holder{codec.Uint[replication.Incarnation](r), r.Text()} }),
-		codec.List(r, codec.Uint[replication.Incarnation]),
-	}
+	return enrolment{codec.List(r, readHolder), codec.List(r, codec.Uint[replication.Incarnation])}
 }
 
 var holderSpace = []byte{table.CatalogSpace, 'h'}

@@ -32,6 +32,7 @@ type leader struct {
 
 	rounds
 	enrolling
+	pairing
 	admission
 	agreement
 	upkeep
@@ -114,6 +115,7 @@ func (l *leader) onReadIndexRequest(from loop.Addr, q replication.ReadIndexReque
 func (l *leader) tick() {
 	l.forgetSessions()
 	l.proposeEnrolment()
+	l.proposePairs()
 	l.listFronts()
 	l.proposeRules()
 	l.reshape()

@@ -75,6 +75,7 @@ func (l *leader) answerReport(s *session, decision replication.LeaseDecision) {
 	l.confirm(func() {
 		notice := l.notice(s)
 		notice.Authoritative = l.answering()
+		notice.Pair = l.pairNotice(s)
 		if decision == replication.Contradicted {
 			notice = replication.Notice{Cluster: l.state.Cluster}
 		}
@@ -136,7 +137,7 @@ func (l *leader) lagging(s *session) bool {
 	group := l.targetMap.Group(l.targetMap.GroupOf(s.Node.Name))
 	serving := 0
 	for _, node := range group.Nodes {
-		if other := l.latest[node.Name]; other != s && l.reachedTarget(other) && other.HoldsOwned && l.up(other) && l.leased(other) {
+		if other := l.latest[node.Name]; other != s && l.counts(other) && other.HoldsOwned && l.up(other) && l.leased(other) {
 			serving++
 		}
 	}

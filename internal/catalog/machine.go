@@ -61,7 +61,7 @@ func readState(t table.Reader) (state, error) {
 func (m machine) Load(t table.Reader, applied uint64) {
 	var err error
 	m.state, err = readState(t)
-	if err = cmp.Or(err, m.checkRules(), m.loadMaps(t), m.cfg.Ledger.Check(t)); err != nil {
+	if err = cmp.Or(err, m.checkRules(), m.loadMaps(t), m.loadPairs(t), m.cfg.Ledger.Check(t)); err != nil {
 		m.env.Halt(err)
 		return
 	}
@@ -90,8 +90,11 @@ func (m machine) Commit(e raftlog.Entry) {
 	if m.state.advance(m.committed, record) {
 		m.commitMaps(record)
 	}
-	if e, isEnrolment := record.(enrolment); isEnrolment {
-		e.commit(m.holders)
+	switch record := record.(type) {
+	case enrolment:
+		record.commit(m.holders)
+	case pairs:
+		m.pairs = record
 	}
 	if err := m.checkRules(); err != nil {
 		m.env.Halt(err)
@@ -128,6 +131,8 @@ func (m machine) Apply(e raftlog.Entry, t table.Writer) (done func()) {
 	switch record := record.(type) {
 	case enrolment:
 		record.apply(t)
+	case pairs:
+		t.Set(pairsKey, record.append(nil))
 	case remap:
 		result.Change.Map = record.Map
 	case control.Rules:

@@ -23,6 +23,7 @@ const (
 	kindOpening
 	kindRules
 	kindEnrolment
+	kindPairs
 )
 
 // A founding gives a cluster its identity. Only the first one counts.
@@ -124,6 +125,8 @@ func decodeRecord(data []byte) (record any, err error) {
 		record = opening{}
 	case kindEnrolment:
 		record = readEnrolment(r)
+	case kindPairs:
+		record = readPairs(r)
 	default:
 		return nil, errors.New("a log record is of a kind that this program does not know")
 	}

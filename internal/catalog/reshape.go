@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/catalog/placement"
@@ -12,8 +13,6 @@ import (
 )
 
 const reshapePeriod = 300 * time.Millisecond
-
-var errRemapping = errors.New("the shard map is just changing; try again")
 
 // reshape proposes the change that the shard map needs without being told, if any.
 func (l *leader) reshape() {
@@ -30,6 +29,8 @@ func (l *leader) reshape() {
 		}
 	} else if moved := l.movedNodes(); len(moved) > 0 {
 		l.remap(placement.Seat(l.shards, moved), "nodes have new addresses")
+	} else if next := l.released(); next != nil {
+		l.remap(next, "former owners may delete the shards that have passed")
 	} else if next := placement.HandOver(l.shards, l.readyToOwn); next != nil {
 		l.remap(next, "shards passed to their move targets")
 	} else if l.shards.OHTTP.Staged && l.state.MapAt <= l.state.Published {
@@ -111,8 +112,7 @@ func (l *leader) readyToOwn(g index.Group) bool {
 	return ready >= g.Majority()
 }
 
-// takingOver returns the groups whose first shards have passed to them in a map that is not published. That cannot
-// be undone, since the old owners follow those shards no further. But they still hold them, for new nodes to copy.
+// takingOver returns the groups whose first shards have passed to them in a map that is not published.
 func (l *leader) takingOver() (groups []index.GroupID) {
 	if published := l.mapAt(l.state.Published); published != nil && published != l.shards {
 		for _, g := range l.shards.Groups {
@@ -122,6 +122,38 @@ func (l *leader) takingOver() (groups []index.GroupID) {
 		}
 	}
 	return groups
+}
+
+// released returns the map that ends the hand-overs, once they are published.
+func (l *leader) released() *index.Map {
+	if l.state.MapAt > l.state.Published {
+		return nil
+	}
+	return placement.Release(l.shards)
+}
+
+// planCancel ends the moves, and takes back the hand-overs that are not published.
+func (l *leader) planCancel() (next *index.Map, why string, err error) {
+	published := l.mapAt(l.proposed)
+	next = placement.Cancel(l.shards, func(s index.Shard) bool {
+		if published == nil || published.Overlapping(s.Span)[0].Owner == s.Owner {
+			return false
+		}
+		former, complete := l.shards.Group(s.FormerOwner), 0
+		for _, node := range former.Nodes {
+			if other := l.latest[node.Name]; l.up(other) && other.HoldsAll {
+				complete++
+			}
+		}
+		if complete < former.Majority() {
+			err = fmt.Errorf("shards would go back to group %d, and too few of its nodes are up and complete: start them first", former.ID)
+		}
+		return true
+	})
+	if next == nil {
+		return nil, "no shard is moving", nil
+	}
+	return next, "cancelled the move; shards that readers already get from their new group stay there", err
 }
 
 // silence returns how long this leader has not heard from a node.
@@ -147,13 +179,16 @@ func (l *leader) replaceSilent() {
 	}
 }
 
-// mayRunElsewhere reports whether all that is up of g is one node, at another address than the published one. Its first
-// process may be cut off with the other two, and the three would go on answering without knowing that they were replaced.
+// mayRunElsewhere reports whether a node of g that is at another address than the published one is all that is up, or is one of a pair.
+// Its first process may be cut off with the silent nodes, and they would go on answering without knowing that they were replaced.
 func (l *leader) mayRunElsewhere(g index.Group) bool {
 	up := slices.DeleteFunc(slices.Clone(g.Nodes), func(n index.Node) bool { return !l.up(l.latest[n.Name]) })
 	published := l.mapAt(l.state.Published)
-	return len(up) == 1 && published != nil && slices.ContainsFunc(published.Group(g.ID).Nodes, func(n index.Node) bool {
-		return n.Name == up[0].Name && n.Mesh != l.latest[n.Name].Node.Mesh
+	return published != nil && slices.ContainsFunc(published.Group(g.ID).Nodes, func(n index.Node) bool {
+		_, place := l.pairs.find(n.Name)
+		return (place >= 0 || len(up) == 1) && slices.ContainsFunc(l.sessions, func(s *session) bool {
+			return s.Node.Name == n.Name && s.Node.Mesh != n.Mesh && l.up(s)
+		})
 	})
 }
 
@@ -190,26 +225,33 @@ func (l *leader) onOrder(from caller, order control.Order) {
 		l.onOpen(from)
 		return
 	}
-	next, why, err := l.plan(order)
-	if err == nil && next == nil {
-		l.confirm(func() { l.replyJSON(from, why) })
+	if l.remapAt > l.committed { // the order is planned from the map that is on its way
+		l.onceApplied(from, l.remapAt, func() { l.onOrder(from, order) })
 		return
 	}
-	if err == nil && !l.remap(next, why) {
-		err = errRemapping
-	}
-	if err != nil {
+	switch next, why, err := l.plan(order); {
+	case err != nil:
 		l.refuse(from, err.Error())
-		return
+	case next == nil:
+		l.confirm(func() { l.replyJSON(from, why) })
+	case l.remap(next, why):
+		l.replyWhenApplied(from, l.remapAt, why)
+	default:
+		l.refuse(from, "the catalog cannot take a record just now; try again")
 	}
-	l.replyWhenApplied(from, l.remapAt, why)
 }
 
 // replyWhenApplied tells an operator the effect of the record just proposed, if this member still leads once it is applied.
 func (l *leader) replyWhenApplied(from caller, at index.Position, effect string) {
-	l.afterApply = append(l.afterApply, deferred{at, func() {
+	l.onceApplied(from, at, func() { l.replyJSON(from, effect) })
+}
+
+// onceApplied runs then when a proposed record is applied, or tells the caller that this member no longer leads.
+func (l *leader) onceApplied(from caller, at index.Position, then func()) {
+	i := sort.Search(len(l.afterApply), func(i int) bool { return l.afterApply[i].until > at })
+	l.afterApply = slices.Insert(l.afterApply, i, deferred{at, func() {
 		if l.current() {
-			l.replyJSON(from, effect)
+			then()
 		} else {
 			l.reply(from, control.Unavailable, nil)
 		}
@@ -221,8 +263,6 @@ func (l *leader) plan(order control.Order) (next *index.Map, why string, err err
 	switch {
 	case l.shards == nil:
 		return nil, "", errors.New(l.stalled())
-	case l.remapAt > l.committed:
-		return nil, "", errRemapping
 	case order.RotateKey:
 		var salt [16]byte
 		l.fillRandom(salt[:])
@@ -234,12 +274,8 @@ func (l *leader) plan(order control.Order) (next *index.Map, why string, err err
 	case order.AddGroups != 0:
 		next, err = placement.Grow(l.shards, l.spares(), order.AddGroups)
 		return next, fmt.Sprintf("growing to %d groups", len(l.shards.Groups)+order.AddGroups), err
-	case order.CancelMoves && !placement.Moving(l.shards) && len(l.takingOver()) > 0:
-		return nil, "", fmt.Errorf("the shards have already passed to group %d; if its nodes are lost, start two with their names and empty folders", l.takingOver()[0])
-	case order.CancelMoves && !placement.Moving(l.shards):
-		return nil, "no shard is moving", nil
 	case order.CancelMoves:
-		return placement.Cancel(l.shards), "cancelled the move; shards that had already passed stay where they are", nil
+		return l.planCancel()
 	case order.Balance:
 		next, err = placement.Balance(l.shards)
 		return next, "giving every group an equal share", err

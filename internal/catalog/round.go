@@ -140,6 +140,9 @@ func (l *leader) reachedTarget(s *session) bool {
 	return s != nil && !s.contradicted && s.Durable.Position >= l.target && (s.Prepare == l.prepare.id || !l.prepare.asks(s.Node.Name))
 }
 
+// counts reports whether s has reached the target, and no peer lease keeps the round from counting on its word.
+func (l *leader) counts(s *session) bool { return l.reachedTarget(s) && !s.Granting }
+
 // obstacle returns why the round cannot take its next step, or nil. The reason is built only when asked for.
 func (l *leader) obstacle() func() string {
 	for _, group := range l.targetMap.Groups {
@@ -152,6 +155,11 @@ func (l *leader) obstacle() func() string {
 			return func() string {
 				return l.describeGroup(group) + "; the group has been drained, and must learn of that: if its nodes are lost, start two with their names and empty folders"
 			}
+		}
+	}
+	for _, p := range l.pairs {
+		if !l.pairHasTarget(p) {
+			return p.describe
 		}
 	}
 	for _, s := range l.sessions {
@@ -178,7 +186,7 @@ func (l *leader) groupHasTarget(group index.Group) bool {
 	complete, joining := 0, 0
 	for _, node := range group.Nodes {
 		switch s := l.latest[node.Name]; {
-		case !l.reachedTarget(s):
+		case !l.counts(s):
 		case s.HoldsOwned:
 			complete++
 		case l.publishedMap == nil || l.publishedMap.GroupOf(node.Name) != group.ID:
@@ -197,7 +205,7 @@ func (l *leader) groupHasTarget(group index.Group) bool {
 func (l *leader) groupKnowsTarget(group index.Group) bool {
 	reached := 0
 	for _, node := range group.Nodes {
-		if l.reachedTarget(l.latest[node.Name]) {
+		if l.counts(l.latest[node.Name]) {
 			reached++
 		}
 	}
@@ -224,6 +232,8 @@ func (l *leader) describeGroup(group index.Group) string {
 			text += fmt.Sprintf("; node %q is down", node.Name)
 		} else if s.Trouble != "" {
 			text += fmt.Sprintf("; node %q: %s", node.Name, s.Trouble)
+		} else if s.Granting {
+			text += fmt.Sprintf("; node %q has just started, or does not hear the leader's replies", node.Name)
 		}
 	}
 	return text

@@ -35,6 +35,8 @@ type Shard struct {
 	Owner GroupID `json:"owner"`
 	// MoveTarget is the group that is copying the shard to take it over, or 0.
 	MoveTarget GroupID `json:"heir,omitempty"`
+	// FormerOwner goes on following the shard until its hand-over is published, so that it can take it back. Otherwise it is 0.
+	FormerOwner GroupID `json:"former_owner,omitempty"`
 }
 
 // A Map says which nodes hold which keys. It is never changed once shared.
@@ -82,7 +84,7 @@ func (m *Map) Owns(id GroupID) bool {
 	return slices.ContainsFunc(m.Shards, func(s Shard) bool { return s.Owner == id })
 }
 
-// Duties returns the slots that a group owns, and those that it owns or is the move target of.
+// Duties returns the slots that a group owns, and those that it must hold: also as their move target or former owner.
 func (m *Map) Duties(id GroupID) (owned, wanted Spans) {
 	if id == 0 {
 		return nil, nil
@@ -90,7 +92,7 @@ func (m *Map) Duties(id GroupID) (owned, wanted Spans) {
 	for _, s := range m.Shards {
 		if s.Owner == id {
 			owned = append(owned, s.Span)
-		} else if s.MoveTarget == id {
+		} else if s.MoveTarget == id || s.FormerOwner == id {
 			wanted = append(wanted, s.Span)
 		}
 	}
@@ -121,7 +123,7 @@ func (m *Map) Append(dst []byte) []byte {
 		return codec.AppendList(codec.AppendUint(dst, g.ID), g.Nodes, Node.Append)
 	})
 	return codec.AppendList(dst, m.Shards, func(s Shard, dst []byte) []byte {
-		return codec.AppendUint(codec.AppendUint(s.Append(dst), s.Owner), s.MoveTarget)
+		return codec.AppendUint(codec.AppendUint(s.Append(dst), s.Owner), uint64(s.FormerOwner)<<32|uint64(s.MoveTarget))
 	})
 }
 
@@ -140,7 +142,8 @@ func ReadMap(r *codec.Reader) *Map {
 			return Group{codec.Uint[GroupID](r), codec.List(r, ReadNode)}
 		}),
 		Shards: codec.List(r, func(r *codec.Reader) Shard {
-			return Shard{ReadSpan(r), codec.Uint[GroupID](r), codec.Uint[GroupID](r)}
+			span, owner, others := ReadSpan(r), codec.Uint[GroupID](r), r.Uint64()
+			return Shard{Span: span, Owner: owner, MoveTarget: GroupID(others), FormerOwner: GroupID(others >> 32)}
 		}),
 	}
 	if !m.Valid() {

@@ -108,7 +108,7 @@ func TestADrainIsCancelledHalfWayAndEvenedOut(t *testing.T) {
 		c := clusterWithSpares(t, w, 9, 0)
 		mend := w.Split(c.nodesOf(1), c.nodesOf(3))
 		c.give(control.Order{DrainGroup: 1})
-		c.await("one part to pass", func() bool { return c.status.Map.Shards[0].Owner == 2 })
+		c.await("one part to pass", func() bool { return c.status.Map.Shards[0].Owner == 2 && c.status.Map.Shards[0].FormerOwner == 0 })
 		c.give(control.Order{CancelMoves: true})
 		c.await("the move to end", func() bool { return !c.status.Moving })
 		mend()
@@ -167,30 +167,66 @@ func TestASlowNodeIsNamedAndNoOther(t *testing.T) {
 	})
 }
 
+// lostHandOver returns once a new group has been lost, with its hand-over in the log and not published.
+func lostHandOver(t *testing.T, w *world.World) (c *cluster, targets []*world.Process) {
+	c = clusterWithSpares(t, w, 3, 3)
+	owners, targets := c.nodesOf(1), c.nodesOf(0)
+	mendCopy := w.Split(targets, owners)
+	c.give(control.Order{AddGroups: 1})
+	w.Run(2 * time.Second)
+	mend := w.Split(owners[:2], c.members) // so that the hand-over cannot be published
+	w.Run(time.Second)
+	mendCopy()
+	c.await("the hand-over", func() bool { return slices.Contains(c.status.TakingOver, 2) })
+	for _, p := range targets {
+		p.Crash(false)
+		p.Disk.Restore(world.Image{})
+	}
+	w.Run(5 * time.Second)
+	mend()
+	w.Run(5 * time.Second)
+	return c, targets
+}
+
 func TestANewGroupThatIsLostAsItTakesOverIsStartedAgainEmpty(t *testing.T) {
 	world.ForSeeds(t, 3, func(t *testing.T, w *world.World) {
-		c := clusterWithSpares(t, w, 3, 3)
-		owners, targets := c.nodesOf(1), c.nodesOf(0)
-		mendCopy := w.Split(targets, owners)
-		c.give(control.Order{AddGroups: 1})
-		w.Run(2 * time.Second)
-		mend := w.Split(owners[:2], c.members) // so that the hand-over cannot be published
-		w.Run(time.Second)
-		mendCopy()
-		c.await("the hand-over", func() bool { return slices.Contains(c.status.TakingOver, 2) })
-		for _, p := range targets {
-			p.Crash(false)
-			p.Disk.Restore(world.Image{})
-		}
-		w.Run(5 * time.Second)
-		mend()
-		w.Run(5 * time.Second)
-		for _, p := range targets[:2] {
-			p.Start()
-		}
+		c, targets := lostHandOver(t, w)
+		start(targets[:2]...)
 		c.awaitProgress()
 		targets[2].Start()
 		c.awaitRecovery()
+	})
+}
+
+func TestAHandOverThatIsNotPublishedIsCancelled(t *testing.T) {
+	world.ForSeeds(t, 4, func(t *testing.T, w *world.World) {
+		c, targets := lostHandOver(t, w)
+		c.lose(targets...)
+		if w.Chance(0.5) {
+			crash(c.servers()...)
+			start(c.servers()...)
+			w.Run(2 * pastLease)
+		}
+		c.give(control.Order{CancelMoves: true})
+		c.awaitProgress()
+		c.awaitRecovery()
+		if len(c.status.Map.Groups) != 1 {
+			t.Fatalf("the map is %+v", c.status.Map)
+		}
+	})
+}
+
+func TestAHandOverIsNotTakenBackByAGroupThatIsDown(t *testing.T) {
+	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
+		c, _ := lostHandOver(t, w)
+		crash(c.nodesOf(1)[:2]...)
+		w.Run(pastLease)
+		version := c.status.Map.Version
+		c.orders = append(c.orders, control.Order{CancelMoves: true})
+		w.Run(5 * time.Second)
+		if c.status.Map.Version != version {
+			t.Fatalf("the map is %+v", c.status.Map)
+		}
 	})
 }
 

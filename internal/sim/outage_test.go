@@ -281,19 +281,27 @@ func TestWithoutTheCatalogARestartedNodeStandsByItsLastPrepare(t *testing.T) {
 	})
 }
 
-// The node follows the log through a member that does not lead, and its peers' replies are slow.
-func TestWithoutTheCatalogAReplyServesOnlyEarlierLookups(t *testing.T) {
+// The catalog returns for two nodes only, while the third still holds their leases.
+func TestWithoutTheCatalogPublicationWaitsOutPeerLeases(t *testing.T) {
 	world.ForSeeds(t, 3, func(t *testing.T, w *world.World) {
 		c := quietCluster(t, w, 3, 0)
-		w.Split(c.nodes[:1], []*world.Process{c.leader()})
-		w.Delay(c.nodes[1:], c.nodes[:1], 400*time.Millisecond)
-		w.Run(pastLease)
-		for range 8 {
+		peers := c.nodes[1:]
+		w.Delay(peers, c.nodes[:1], 500*time.Millisecond)
+		for round := range 6 {
+			mendOne, mendPeers := w.Split(c.nodes[:1], c.members), w.Split(peers, c.members)
 			c.change()
-			w.Run(3 * time.Second)
-			if _, err := c.ask(c.nodes[0], keys[0]); err != nil {
-				t.Fatalf("at %v: %v", w.Now(), err)
+			w.Run(pastLease)
+			c.expectAnswering(c.nodes...)
+			if round%2 == 1 {
+				crash(peers...)
+				start(peers...)
 			}
+			mendPeers()
+			c.awaitAcknowledged()
+			w.Run(time.Second)
+			c.expectRefusing(c.nodes[0])
+			mendOne()
+			c.awaitRecovery()
 		}
 	})
 }
@@ -358,7 +366,7 @@ func TestWithoutTheCatalogADrainedGroupHoldsUpItsOwnEnd(t *testing.T) {
 		w.Run(time.Second)
 		mend := w.Split(drained, c.members)
 		mendCopy()
-		c.await("the group to leave the map", func() bool { return len(c.status.Map.Groups) == 1 })
+		c.await("the hand-over", func() bool { return !c.status.Map.Owns(1) })
 		if w.Chance(0.5) {
 			crash(c.leader())
 			start(c.members...)

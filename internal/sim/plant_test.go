@@ -25,7 +25,7 @@ func wrongAnswer(name, file, rule, broken string) shortcut {
 	return shortcut{name, file, rule, broken, ".", "RandomFaults", "WRONG ANSWER"}
 }
 
-// wrongInOutage is caught by the test of that name in outage_test.go.
+// wrongInOutage is caught by the test of that name in outage_test.go or pair_test.go.
 func wrongInOutage(name, file, rule, broken, test string) shortcut {
 	return shortcut{name, file, rule, broken, ".", "WithoutTheCatalog" + test, "WRONG ANSWER"}
 }
@@ -77,17 +77,26 @@ var shortcuts = []shortcut{
 		"if l.leased(s) && !l.enrolled(s) {\n\t\t\tl.holders[s.Incarnation] = s.Node.Name"),
 
 	wrongInOutage("ask one peer", "node/replica/peers.go",
-		"p.askedAt, p.bound = r.env.Now(), 0", "p.askedAt, p.bound, p.awaited = r.env.Now(), 0, p.awaited[:1]", "ANodeThatRunsTwice"),
+		"for _, name := range needed {", "for _, name := range needed[:1] {", ""),
 	wrongInOutage("go by the peer that is less far", "node/replica/peers.go",
-		"max(p.bound, m.Prepared, m.Published)", "min(m.Prepared-1, p.bound-1)+1", "ANodeThatRunsTwice"),
+		"max(bound, grant.Prepared), min", "min(bound, grant.Prepared), min", ""),
 	wrongInOutage("take part without a leader's word", "node/replica/peers.go",
 		"return r.prepared.known && ", "return ", "ARestartedNodeSpeaks"),
 	wrongInOutage("take part from the published position", "catalog/prepare.go",
 		"return l.proposed", "return l.state.Published", "ARestartedNodeStands"),
-	wrongInOutage("serve later lookups with a reply", "node/replica/peers.go",
-		"asked := p.asked\n", "asked := append(p.asked, p.unasked...)\np.unasked = nil\n", "AReplyServes"),
-	wrongInOutage("answer in doubt without the catalog", "node/replica/peers.go",
-		"= touched, ErrUnavailable", "= nil, ErrUnavailable", "OnlyLookupsInDoubt"),
+	wrongInOutage("count a peer lease from its grant", "node/replica/peers.go",
+		"r.peers.held[m.Name] = m", "m.Request.Sent = r.env.Now()\nr.peers.held[m.Name] = m", "PublicationWaits"),
+	wrongInOutage("publish on the word of a node that grants", "catalog/round.go",
+		"l.reachedTarget(s) && !s.Granting", "l.reachedTarget(s)", "PublicationWaits"),
+	wrongInOutage("forget a predecessor's grants", "node/replica/replica.go", "r.waitOutEarlierGrants()", "", "PublicationWaits"),
+	wrongInOutage("answer in doubt without the catalog", "node/replica/readindex.go",
+		"reading.doubt = ErrUnavailable", "reading.at.doubted = nil", "OnlyLookupsInDoubt"),
+	wrongInOutage("publish behind a pair's back", "catalog/round.go", "if !l.pairHasTarget(p) {", "if false {", "APairIsNot"),
+	wrongInOutage("end a pair on a twin's word", "catalog/pairs.go", " && succeeded+replaced == len(p.Holders)", "", "APairIsNot"),
+	wrongInOutage("end a pair by replacing both", "catalog/pairs.go", "succeeded > 0 && ", "", "APairIsNot"),
+	wrongInOutage("replace one of a pair on a twin's word", "catalog/reshape.go", "place >= 0 ||", "place > 1 ||", "APairIsNot"),
+	wrongInOutage("pair with a node that has left", "node/replica/peers.go",
+		" && p.held[p.pair.Partner].Pair.At == p.pair.At", "", "APairNeeds"),
 	wrongInOutage("dissolve a group behind its back", "catalog/round.go",
 		"if !l.groupKnowsTarget(group) {", "if false {", "ADrainedGroup"),
 	wrongInOutage("let a group that owns nothing bound the log", "node/replica/peers.go",

@@ -60,9 +60,9 @@ func formGroups(nodes []index.Node, count int, firstID index.GroupID) ([]index.G
 	return groups, nil
 }
 
-// Moving reports whether any shard has a move target.
+// Moving reports whether any shard has a move target or a former owner.
 func Moving(m *index.Map) bool {
-	return slices.ContainsFunc(m.Shards, func(s index.Shard) bool { return s.MoveTarget != 0 })
+	return slices.ContainsFunc(m.Shards, func(s index.Shard) bool { return s.MoveTarget != 0 || s.FormerOwner != 0 })
 }
 
 func successor(m *index.Map) *index.Map {
@@ -102,7 +102,11 @@ func Drain(m *index.Map, id index.GroupID) (*index.Map, error) {
 	case len(staying) == 0:
 		return nil, errors.New("the last group cannot be drained")
 	case !m.Owns(id):
-		return cancelMoves(m, func(target index.GroupID) bool { return target == id }), nil
+		return reassign(m, func(s *index.Shard) {
+			if s.MoveTarget == id {
+				s.MoveTarget = 0
+			}
+		}), nil
 	case Moving(m):
 		return nil, ErrMoving
 	}
@@ -124,14 +128,15 @@ func Balance(m *index.Map) (*index.Map, error) {
 	return next, nil
 }
 
-// Cancel ends every move: each shard stays with its present owner, and groups
-// that own nothing are dissolved. It returns nil if no shard is moving.
-func Cancel(m *index.Map) *index.Map {
-	return cancelMoves(m, func(index.GroupID) bool { return true })
-}
-
-func cancelMoves(m *index.Map, to func(index.GroupID) bool) *index.Map {
-	return endMoves(m, func(s index.Shard) (index.GroupID, bool) { return s.Owner, to(s.MoveTarget) })
+// Cancel ends every move. A shard that has been handed over returns to its former owner if goesBack says so, and any
+// other stays with its present one. Groups that own nothing are dissolved. It returns nil if that changes nothing.
+func Cancel(m *index.Map, goesBack func(index.Shard) bool) *index.Map {
+	return reassign(m, func(s *index.Shard) {
+		if s.FormerOwner != 0 && goesBack(*s) {
+			s.Owner, s.FormerOwner = s.FormerOwner, 0
+		}
+		s.MoveTarget = 0
+	})
 }
 
 // balance names move targets so that the given groups end with equal shares and any other with none. It moves no more than that takes.
@@ -166,23 +171,33 @@ func balance(shards []index.Shard, groups []index.Group) []index.Shard {
 
 // HandOver gives each shard whose move target is ready to that group. It returns nil if none is ready.
 func HandOver(m *index.Map, ready func(index.Group) bool) *index.Map {
-	return endMoves(m, func(s index.Shard) (index.GroupID, bool) { return s.MoveTarget, ready(m.Group(s.MoveTarget)) })
+	return reassign(m, func(s *index.Shard) {
+		if s.MoveTarget != 0 && ready(m.Group(s.MoveTarget)) {
+			s.Owner, s.MoveTarget, s.FormerOwner = s.MoveTarget, 0, s.Owner
+		}
+	})
 }
 
-// endMoves asks decide whether each move ends, and with which owner. It dissolves
-// the groups that are left with nothing, and returns nil if no move ends.
-func endMoves(m *index.Map, decide func(index.Shard) (owner index.GroupID, ends bool)) *index.Map {
+// Release lets former owners delete what they have handed over. It returns nil if there are none.
+func Release(m *index.Map) *index.Map {
+	return reassign(m, func(s *index.Shard) { s.FormerOwner = 0 })
+}
+
+// reassign lets change alter each shard's groups. It joins neighbours that end up alike,
+// dissolves the groups that are left with nothing, and returns nil if no shard changes.
+func reassign(m *index.Map, change func(*index.Shard)) *index.Map {
 	next := successor(m)
 	next.Shards = nil
 	needed, changed := map[index.GroupID]bool{}, false
-	for _, s := range m.Shards {
-		if s.MoveTarget != 0 {
-			if owner, ends := decide(s); ends {
-				s.Owner, s.MoveTarget, changed = owner, 0, true
-			}
+	groupsOf := func(s index.Shard) [3]index.GroupID { return [...]index.GroupID{s.Owner, s.MoveTarget, s.FormerOwner} }
+	for _, before := range m.Shards {
+		s := before
+		change(&s)
+		changed = changed || s != before
+		for _, id := range groupsOf(s) {
+			needed[id] = true
 		}
-		needed[s.Owner], needed[s.MoveTarget] = true, true
-		if n := len(next.Shards); n > 0 && next.Shards[n-1].Owner == s.Owner && next.Shards[n-1].MoveTarget == s.MoveTarget {
+		if n := len(next.Shards); n > 0 && groupsOf(next.Shards[n-1]) == groupsOf(s) {
 			next.Shards[n-1].Last = s.Last
 		} else {
 			next.Shards = append(next.Shards, s)

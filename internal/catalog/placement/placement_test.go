@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -78,15 +79,15 @@ func TestGrowingAndDrainingKeepSharesEvenAndMoveLittle(t *testing.T) {
 			if _, err := Grow(next, nodesFrom(0, 3), 1); !errors.Is(err, ErrMoving) {
 				t.Fatalf("a second move during the first gave %v", err)
 			}
-			if back := Cancel(next); !slices.Equal(back.Shards, m.Shards) || len(back.Groups) != len(m.Groups) {
-				t.Fatalf("cancelling gave %+v, want %+v", back, m)
+			for _, late := range []*index.Map{next, HandOver(next, func(index.Group) bool { return true })} {
+				if back := Cancel(late, func(index.Shard) bool { return true }); !slices.Equal(back.Shards, m.Shards) || len(back.Groups) != len(m.Groups) {
+					t.Fatalf("cancelling gave %+v, want %+v", back, m)
+				}
 			}
 			for m = next; Moving(m); {
 				lucky := rapid.SampledFrom(m.Shards).Draw(t, "shard").MoveTarget
 				next = HandOver(m, func(g index.Group) bool { return lucky == 0 || g.ID == lucky })
-				if next != nil {
-					m = next
-				}
+				m = cmp.Or(next, Release(m), m)
 			}
 			checkEven(t, m, groups)
 		}

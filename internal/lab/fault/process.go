@@ -103,6 +103,15 @@ var outages = []Scenario{
 		t.hold(pastLease)
 		t.expectRefusals(group[1], len(t.cluster.Role(node)) > len(group))
 	}},
+	{Name: "node-then-catalog", About: "kill a node, and later every member", run: func(t *trial) {
+		group := t.groupOfAny()
+		t.kill(group[0])
+		t.await("the other two are a pair", t.metricPasses(group[1], paired, 0), t.metricPasses(group[2], paired, 0))
+		t.kill(t.cluster.Role(catalog)...)
+		t.hold(pastLease)
+		t.await("both are ready", group[1].WaitReady, group[2].WaitReady)
+		t.hold(pastLease)
+	}},
 }
 
 // lag keeps p in the cluster, but behind: a node learns of each publication after readers may have.

@@ -56,7 +56,8 @@ func (r *Replica) Resign() {
 
 // release hands back the lease. Grants still on their way name the old incarnation, and so are void.
 func (r *Replica) release() {
-	r.lease.until, r.lease.enrollingUntil, r.peers.usableUntil = 0, 0, 0
+	r.lease.until, r.lease.enrollingUntil, r.peers.pair = 0, 0, replication.Pair{}
+	clear(r.peers.held)
 	r.show()
 	r.report(replication.RequestRelease)
 	r.lease.incarnation = replication.Incarnation(r.env.Rand().Uint64())
@@ -114,7 +115,7 @@ func (r *Replica) report(request replication.LeaseRequest) {
 	m := replication.Report{
 		Node: r.cfg.Node, Cluster: r.cluster, Incarnation: r.lease.incarnation, Serial: r.lease.serial,
 		LeaseRequest: request, Sent: now, Durable: d.durable, Digest: d.digest, Prepare: r.prepared.id,
-		Leased: now < r.lease.until, Paced: now < d.pacedUntil,
+		Leased: now < r.lease.until, Paced: now < d.pacedUntil, Granting: now < r.peers.grantedUntil, LeftPairs: r.peers.leftPairs,
 		Entries: uint64(stats.Entries), DiskBytes: uint64(stats.DiskBytes), Trouble: d.troubleText(), WriteTime: d.writeTimes.median(now),
 	}
 	m.Lookups, m.SlowLookups = r.unreported.lookups.Swap(0), r.unreported.slow.Swap(0)
@@ -160,7 +161,7 @@ func (r *Replica) onNotice(from loop.Addr, m replication.Notice) {
 		if !r.contact.contradicted {
 			r.cfg.Log.Error("the catalog's log contradicts this node's; check --catalog, or empty --dir to join it anyway")
 		}
-		r.contact.contradicted, r.prepared.known, r.peers.usableUntil = true, false, 0
+		r.contact.contradicted, r.prepared.known = true, false
 		r.show()
 		return
 	}
@@ -177,6 +178,7 @@ func (r *Replica) onNotice(from loop.Addr, m replication.Notice) {
 		r.disk.replayTo = r.published
 	}
 	request, tell := r.notePrepare(m)
+	r.peers.notePair(m)
 	switch {
 	case m.LeaseDecision == replication.Granted:
 		r.lease.until, r.lease.enrollingUntil = max(r.lease.until, m.Sent+replication.Lease), 0

@@ -6,8 +6,8 @@ import (
 )
 
 type metrics struct {
-	repeats, readIndexRequests, boundRequests, corruptions, scrubbed, copied                prometheus.Counter
-	leased, fromPeers, group, position, behind, missing, entries, contexts, bytes, troubled prometheus.Gauge
+	repeats, readIndexRequests, peerRequests, corruptions, scrubbed, copied                         prometheus.Counter
+	leased, fromPeers, paired, group, position, behind, missing, entries, contexts, bytes, troubled prometheus.Gauge
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {
@@ -21,12 +21,13 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 	return &metrics{
 		repeats:           counter("repeats_total", "Entries dropped on arrival because the store had their twin."),
 		readIndexRequests: counter("questions_total", "Read index requests sent to the catalog for lookups in doubt."),
-		boundRequests:     counter("peer_bounds_total", "Times that the node asked its peers how far publication can have come, because the catalog was away."),
+		peerRequests:      counter("peer_lease_requests_total", "Requests for a peer lease, sent because the catalog was away."),
 		corruptions:       counter("corruptions_total", "Checksum failures that started a repair."),
 		scrubbed:          counter("scrubbed_bytes_total", "Bytes verified by the background scrub."),
 		copied:            counter("copied_bytes_total", "Bytes copied from other nodes."),
-		leased:            gauge("leased", "1 if the node may answer lookups without asking the catalog or its peers."),
-		fromPeers:         gauge("reading_from_peers", "1 if the node has no lease and answers by asking its peers, because the catalog is away."),
+		leased:            gauge("leased", "1 if the node has a lease from the catalog."),
+		fromPeers:         gauge("reading_from_peers", "1 if the node answers under its peers' leases, because the catalog is away."),
+		paired:            gauge("paired", "1 if the node would need only one peer without the catalog, since the third node of its group is down."),
 		group:             gauge("group", "The node's group, or 0 for a spare."),
 		position:          gauge("position", "The log position of the node's store."),
 		behind:            gauge("positions_behind", "Published log records that the node has not stored."),
@@ -43,6 +44,7 @@ func (m *metrics) observe(r *Replica) {
 	stats := d.store.Stats()
 	m.leased.Set(oneIf(r.env.Now() < r.lease.until))
 	m.fromPeers.Set(oneIf(r.env.Now() >= r.lease.until && r.env.Now() < r.peers.usableUntil))
+	m.paired.Set(oneIf(r.peers.pair.At != 0))
 	m.group.Set(float64(d.note.Group))
 	m.position.Set(float64(d.position()))
 	m.behind.Set(float64(max(r.published, d.position()) - d.position()))

@@ -13,30 +13,32 @@ const (
 	// catalogSilence is how long after its last word the catalog counts as away. It outlasts
 	// an election, and ends before the lease does, so that the peers have been heard by then.
 	catalogSilence = 2 * time.Second
-	// peerSilence is how long after its last bound a node keeps lookups waiting for its peers.
-	peerSilence = time.Second
-	// minBoundGap makes lookups share requests where a round trip is shorter. At 1 ms, they took a fifth of a core on each node.
-	minBoundGap = 4 * time.Millisecond
+	// grantLead is how long before that a node grants peer leases, since the asker's last word may be a renewal older.
+	grantLead = replication.RenewPeriod * 3 / 2
+	// peerLeaseWait is when a peer lease has surely run out, on a clock that runs up to a tenth faster than the holder's.
+	peerLeaseWait = replication.PeerLease + replication.PeerLease/10
+	// peerRenewAfter is the age at which a peer lease is renewed, at each tick until that succeeds.
+	peerRenewAfter = replication.PeerLease / 4
 )
 
-// peerBound is the state of reading without the catalog. Nothing is published unless a majority of
-// each group has prepared for it, so a group can bound the published position by itself, with no clock.
+// peerLeases is the state of reading without the catalog. Nothing is published unless a majority of each group
+// has prepared for it, so a node can bound the published position if its peers undertake to prepare no further.
 //
-// One peer would make a majority, but it may have been replaced while it was only cut off. So all are asked.
-type peerBound struct {
-	// A reply serves only the lookups that were waiting when its request was first sent.
-	unasked, asked []waiter
-
-	request replication.BoundRequest
-	askedAt time.Duration
-	// awaited are the peers that have not replied to request, and bound is the furthest of those that have.
-	awaited []index.Node
-	bound   index.Position
-	// pausing is set while the next request waits for minBoundGap.
-	pausing bool
-
-	// usableUntil is peerSilence past the last bound that the node could read by.
+// One peer would make a majority, but it may have been replaced while it was only cut off.
+// So a node needs a lease from both, unless the catalog has paired it with one.
+type peerLeases struct {
+	// held has the newest grant of each peer, by name.
+	held map[string]replication.PeerGrant
+	// Until usableUntil, those keep the published position at or before bound.
 	usableUntil time.Duration
+	bound       index.Position
+
+	// grantedUntil is when the leases of this process, and of any that it succeeds, have run out.
+	grantedUntil time.Duration
+
+	pair replication.Pair
+	// leftPairs is the newest pair that this process will never be in again.
+	leftPairs index.Position
 }
 
 func (r *Replica) catalogAway() bool { return r.env.Now() >= r.contact.answeredUntil }
@@ -63,118 +65,92 @@ func (r *Replica) takesPart() bool {
 	return r.prepared.known && r.disk != nil && len(r.disk.members()) > 0
 }
 
-// awaitBound serves w once the peers have bounded the published position.
-func (r *Replica) awaitBound(w waiter) {
-	if !r.takesPart() || r.env.Now() >= r.peers.usableUntil {
-		r.finish(w, nil)
-		return
-	}
-	r.peers.unasked = append(r.peers.unasked, w)
-	r.askPeersSoon()
-}
-
-func (r *Replica) askPeersSoon() {
-	p := &r.peers
-	if len(p.unasked) == 0 || len(p.awaited) > 0 || p.pausing {
-		return
-	}
-	wait := p.askedAt + minBoundGap - r.env.Now()
-	if wait <= 0 {
-		r.askPeers()
-		return
-	}
-	p.pausing = true
-	r.env.After(wait, func() {
-		p.pausing = false
-		r.askPeersSoon()
-	})
-}
-
-func (r *Replica) askPeers() {
-	if !r.takesPart() {
-		return
-	}
-	p, members := &r.peers, r.disk.members()
-	p.asked, p.unasked = append(p.asked, p.unasked...), nil
-	p.request = replication.BoundRequest{ID: r.env.Rand().Uint64(), Cluster: r.cluster, Members: namesOf(members)}
-	p.awaited = slices.DeleteFunc(slices.Clone(members), func(n index.Node) bool { return n.Name == r.cfg.Node.Name })
-	p.askedAt, p.bound = r.env.Now(), 0
-	r.metrics.boundRequests.Inc()
-	r.sendBoundRequest()
-}
-
-func (r *Replica) sendBoundRequest() {
-	for _, peer := range r.peers.awaited {
-		r.send(loop.Addr(peer.Mesh), loop.Control, r.peers.request)
-	}
-}
-
 // agreesOn reports whether the node takes part in the group that a request names.
-func (r *Replica) agreesOn(m replication.BoundRequest) bool {
+func (r *Replica) agreesOn(m replication.PeerRequest) bool {
 	return r.takesPart() && m.Cluster == r.cluster && slices.Equal(m.Members, namesOf(r.disk.members()))
 }
 
-func (r *Replica) onBoundRequest(from loop.Addr, m replication.BoundRequest) {
-	if r.agreesOn(m) {
-		r.send(from, loop.Control, replication.BoundReply{
-			ID: m.ID, Name: r.cfg.Node.Name, Prepared: r.prepared.position, Published: r.published, Target: r.target, TargetDigest: r.targetDigest,
-		})
+// waitOutEarlierGrants keeps a new process's word from counting while a peer may hold its predecessor's lease.
+func (r *Replica) waitOutEarlierGrants() {
+	r.peers.grantedUntil = r.env.Now() + peerLeaseWait
+	r.env.After(peerLeaseWait, func() { r.report(replication.RequestNothing) })
+}
+
+// notePair takes a leader's word on the node's pair. Only an authoritative notice also says how far the node must doubt.
+func (p *peerLeases) notePair(m replication.Notice) {
+	if m.Pair.Partner == "" {
+		p.leftPairs = max(p.leftPairs, m.Pair.At)
+	} else if m.Authoritative && m.Pair.At > p.pair.At {
+		p.pair = m.Pair
+	}
+	if p.pair.At <= p.leftPairs {
+		p.pair = replication.Pair{}
 	}
 }
 
-func (r *Replica) onBoundReply(m replication.BoundReply) {
-	p := &r.peers
-	i := slices.IndexFunc(p.awaited, func(n index.Node) bool { return n.Name == m.Name })
-	if m.ID != p.request.ID || i < 0 || !r.agreesOn(p.request) {
+// tickPeers renews the peer leases while the catalog is away. Their cost does not depend on the lookups.
+func (r *Replica) tickPeers() {
+	if !r.catalogAway() || r.lease.resigned || !r.takesPart() {
 		return
 	}
-	p.awaited, p.bound = slices.Delete(p.awaited, i, i+1), max(p.bound, m.Prepared, m.Published)
+	members, now := r.disk.members(), r.env.Now()
+	request := replication.PeerRequest{Cluster: r.cluster, Incarnation: r.lease.incarnation, Sent: now, Members: namesOf(members)}
+	for _, peer := range members {
+		grant, held := r.peers.held[peer.Name]
+		if peer.Name != r.cfg.Node.Name && (!held || now-grant.Request.Sent >= peerRenewAfter) {
+			r.metrics.peerRequests.Inc()
+			r.send(loop.Addr(peer.Mesh), loop.Control, request)
+		}
+	}
+}
+
+// onPeerRequest grants a lease only if this node misses the catalog too. Otherwise one that is cut off could stop publication.
+func (r *Replica) onPeerRequest(from loop.Addr, m replication.PeerRequest) {
+	now := r.env.Now()
+	if !r.agreesOn(m) || now+grantLead < r.contact.answeredUntil {
+		return
+	}
+	r.peers.grantedUntil = now + peerLeaseWait
+	r.send(from, loop.Control, replication.PeerGrant{
+		Request: m, Name: r.cfg.Node.Name, Prepared: r.prepared.position, Pair: r.peers.pair,
+		Published: r.published, Target: r.target, TargetDigest: r.targetDigest,
+	})
+}
+
+func (r *Replica) onPeerGrant(m replication.PeerGrant) {
+	old, held := r.peers.held[m.Name]
+	if m.Request.Incarnation != r.lease.incarnation || !r.agreesOn(m.Request) || held && old.Request.Sent > m.Request.Sent {
+		return
+	}
+	r.peers.held[m.Name] = m
 	r.published = max(r.published, m.Published)
 	r.aimAt(m.Target, m.TargetDigest) // a member that has no majority can still feed a node that is behind
-	if len(p.awaited) == 0 {
-		r.serveBounded(max(p.bound, r.prepared.position))
-		r.askPeersSoon()
-	}
-}
-
-// serveBounded serves the lookups that were waiting while nothing past bound was published.
-func (r *Replica) serveBounded(bound index.Position) {
-	p, d := &r.peers, r.disk
-	touched := d.touchedThrough(bound)
-	usable := d.durable.Position >= bound && !slices.ContainsFunc(touched, func(c *pendingChanges) bool { return c.remapped })
-	p.usableUntil = 0
-	if usable {
-		p.usableUntil = r.env.Now() + peerSilence
-	}
 	r.show()
-	asked := p.asked
-	p.asked = nil
-	for _, w := range asked {
-		var reading *Reading
-		if usable {
-			reading = r.reading()
-			reading.at.doubted, reading.doubt = touched, ErrUnavailable
-		}
-		r.finish(w, reading)
-	}
 }
 
-// tickPeers keeps asking while the catalog is away, lookups or not, so that Begin and Ready know whether the peers are there.
-func (r *Replica) tickPeers() {
-	p, now := &r.peers, r.env.Now()
-	if now >= p.usableUntil {
-		for _, w := range slices.Concat(p.asked, p.unasked) {
-			r.finish(w, nil)
+// peerBound returns the furthest that publication can come while the peer leases last, and
+// when the first of them ends. It returns zeros if the node cannot answer by them.
+func (r *Replica) peerBound() (bound index.Position, until time.Duration) {
+	p, d := &r.peers, r.disk
+	if len(p.held) == 0 || !r.takesPart() {
+		return 0, 0
+	}
+	needed := slices.DeleteFunc(namesOf(d.members()), func(name string) bool { return name == r.cfg.Node.Name })
+	if p.pair.At != 0 && p.held[p.pair.Partner].Pair.At == p.pair.At {
+		needed = []string{p.pair.Partner}
+	}
+	now := r.env.Now()
+	bound, until = max(r.prepared.position, r.published), now+replication.PeerLease
+	for _, name := range needed {
+		grant := p.held[name]
+		if !r.agreesOn(grant.Request) {
+			return 0, 0
 		}
-		p.asked, p.unasked = nil, nil
+		bound, until = max(bound, grant.Prepared), min(until, grant.Request.Sent+replication.PeerLease)
 	}
-	switch wanted := r.catalogAway() && !r.lease.resigned || len(p.asked)+len(p.unasked) > 0; {
-	case !wanted:
-		p.awaited = nil
-	case now-p.askedAt < tickPeriod/2:
-	case len(p.awaited) > 0 && now-p.askedAt < peerSilence:
-		r.sendBoundRequest()
-	default:
-		r.askPeers()
+	remapped := slices.ContainsFunc(d.touchedThrough(bound), func(c *pendingChanges) bool { return c.remapped })
+	if until <= now || d.durable.Position < bound || remapped {
+		return 0, 0
 	}
+	return bound, until
 }

@@ -8,76 +8,134 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
-// bound answers the newest request that a peer has heard.
-func (sp *speaker) bound(prepared index.Position) {
+// grant answers the newest request that a peer has heard.
+func (sp *speaker) grant(prepared index.Position, pair replication.Pair) {
 	name := "b"
 	if sp == sp.s.c {
 		name = "c"
 	}
-	request, _ := last[replication.BoundRequest](sp)
-	sp.send(replication.BoundReply{ID: request.ID, Name: name, Prepared: prepared})
-	sp.s.w.Run(5 * time.Millisecond)
+	request, _ := last[replication.PeerRequest](sp)
+	sp.say(replication.PeerGrant{Request: request, Name: name, Prepared: prepared, Pair: pair})
 }
 
-// outageStage returns once the lease has ended, and both peers have just replied.
+var unpaired = replication.Pair{}
+
+// outageStage returns once the lease has ended, and the node has asked its peers.
 func outageStage(t *testing.T) *stage {
 	s := newStage(t)
 	s.w.Run(replication.Lease)
-	s.b.bound(2)
-	s.c.bound(2)
-	s.expectReady(true)
-	s.expect(s.atOnce(stableKey), inDoubt)
+	s.expectReady(false)
 	return s
 }
 
-func TestALookupWithoutALeaseWaitsForBothPeers(t *testing.T) {
+func TestWithoutALeaseANodeNeedsBothPeers(t *testing.T) {
 	s := outageStage(t)
-	lookup := s.asking(changingKey)
-	s.b.bound(2)
-	s.b.bound(2)
-	s.expect(lookup, waiting)
-	s.c.bound(2)
-	s.expect(lookup, absent)
+	s.b.grant(2, unpaired)
+	s.b.grant(2, unpaired)
+	s.expect(s.atOnce(stableKey), refused)
+	s.c.grant(2, unpaired)
+	s.expect(s.atOnce(stableKey), found)
+	s.expect(s.atOnce(changingKey), absent)
+	s.expectReady(true)
 }
 
-func TestABoundServesOnlyTheLookupsThatWaitedForIt(t *testing.T) {
+func TestAPeerLeaseCountsFromItsRequest(t *testing.T) {
 	s := outageStage(t)
-	early, late := s.asking(stableKey), s.asking(stableKey)
-	s.b.bound(2)
-	s.c.bound(2)
-	s.expect(early, found)
-	s.expect(late, waiting)
+	request, _ := last[replication.PeerRequest](s.b)
+	s.w.Run(replication.PeerLease / 2)
+	s.b.say(replication.PeerGrant{Request: request, Name: "b", Prepared: 2})
+	s.c.grant(2, unpaired)
+	s.expect(s.atOnce(stableKey), found)
+	s.w.Run(replication.PeerLease / 2)
+	s.expect(s.atOnce(stableKey), refused)
+	s.expectReady(false)
 }
 
-func TestWhatOnePeerHasPreparedIsRefusedAndTheRestAnswered(t *testing.T) {
-	for key, want := range map[index.Key]outcome{stableKey: found, changingKey: refused} {
-		s := outageStage(t)
-		lookup := s.asking(key)
-		s.b.bound(3)
-		s.c.bound(2)
-		s.expect(lookup, want)
-		s.expectReady(true)
+func TestAGrantToAnotherIncarnationIsVoid(t *testing.T) {
+	s := outageStage(t)
+	request, _ := last[replication.PeerRequest](s.b)
+	request.Incarnation++
+	s.b.say(replication.PeerGrant{Request: request, Name: "b", Prepared: 2})
+	s.c.grant(2, unpaired)
+	s.expect(s.atOnce(stableKey), refused)
+}
+
+func TestLookupsWithoutTheCatalogCostNoMessages(t *testing.T) {
+	s := outageStage(t)
+	before, began := len(s.b.heard), s.w.Now()
+	for s.w.Now() < began+10*time.Second {
+		s.b.grant(2, unpaired)
+		s.c.grant(2, unpaired)
+		for range 10 {
+			s.expect(s.atOnce(stableKey), found)
+		}
+	}
+	if asked := len(s.b.heard) - before; asked > 40 {
+		t.Fatalf("a peer was asked %d times in 10 s", asked)
 	}
 }
 
-func TestANodeBehindAPeerRefusesAtOnce(t *testing.T) {
+func TestWhatOnePeerHasPreparedIsRefusedAndTheRestAnswered(t *testing.T) {
 	s := outageStage(t)
-	lookup := s.asking(stableKey)
-	s.b.bound(2)
-	s.c.bound(4)
-	s.expect(lookup, refused)
+	s.b.grant(3, unpaired)
+	s.c.grant(2, unpaired)
+	s.expect(s.atOnce(stableKey), found)
+	s.expect(s.atOnce(changingKey), inDoubt)
+	s.expect(s.asking(changingKey), refused)
+	s.expectReady(true)
+}
+
+func TestANodeBehindAPeerRefuses(t *testing.T) {
+	s := outageStage(t)
+	s.b.grant(2, unpaired)
+	s.c.grant(4, unpaired)
 	s.expect(s.atOnce(stableKey), refused)
 	s.expectReady(false)
 }
 
-func TestANodeWithASilentPeerSoonRefusesAtOnce(t *testing.T) {
-	s := outageStage(t)
-	lookup := s.asking(stableKey)
-	s.b.bound(2)
-	s.w.Run(peerSilence + tickPeriod)
-	s.expect(lookup, refused)
-	s.expect(s.atOnce(stableKey), refused)
-	s.expectReady(false)
+func TestAPairNeedsOnlyEachOther(t *testing.T) {
+	withB, withA := replication.Pair{At: 5, Partner: "b"}, replication.Pair{At: 5, Partner: "a"}
+	for name, test := range map[string]struct {
+		told    []replication.Pair
+		granted replication.Pair
+		want    outcome
+	}{
+		"both are in it":         {[]replication.Pair{withB}, withA, found},
+		"the node was not told":  {nil, withA, refused},
+		"the peer was not told":  {[]replication.Pair{withB}, unpaired, refused},
+		"the peer is in another": {[]replication.Pair{withB}, replication.Pair{At: 4, Partner: "a"}, refused},
+		"the node has left":      {[]replication.Pair{withB, {At: 5}}, withA, refused},
+		"a late notice":          {[]replication.Pair{{At: 5}, withB}, withA, refused},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t)
+			for _, pair := range test.told {
+				s.reply(s.report(), replication.Notice{Published: 2, Prepared: 2, Pair: pair})
+			}
+			s.w.Run(replication.Lease)
+			s.b.grant(2, test.granted)
+			s.expect(s.atOnce(stableKey), test.want)
+		})
+	}
+}
+
+func TestANodeSaysThatAPeerMayHoldItsLease(t *testing.T) {
+	s := newStage(t)
+	expect := func(want bool) {
+		t.Helper()
+		s.broadcast(replication.Notice{Prepared: 3, Prepare: s.report().Prepare + 1})
+		if s.report().Granting != want {
+			t.Fatalf("at %v the node reports %+v", s.w.Now(), s.report())
+		}
+	}
+	expect(true) // for the process before it
+	s.w.Run(catalogSilence)
+	expect(false)
+	s.b.say(replication.PeerRequest{Cluster: cluster, Members: []string{"a", "b", "c"}})
+	s.w.Run(replication.PeerLease)
+	expect(true)
+	s.w.Run(replication.PeerLease / 10)
+	expect(false)
 }
 
 func TestALookupInDoubtStopsWaitingForACatalogThatIsAway(t *testing.T) {
@@ -93,7 +151,7 @@ func TestALookupInDoubtStopsWaitingForACatalogThatIsAway(t *testing.T) {
 }
 
 func TestANodeSpeaksForItsNameOnlyWhileItTakesPart(t *testing.T) {
-	agreeing := replication.BoundRequest{Cluster: cluster, Members: []string{"a", "b", "c"}}
+	agreeing := replication.PeerRequest{Cluster: cluster, Members: []string{"a", "b", "c"}}
 	restart := func(s *stage) {
 		s.broadcast(replication.Notice{Published: 3, Prepared: 3})
 		s.w.Run(2 * quietAfter) // the store is flushed
@@ -103,14 +161,14 @@ func TestANodeSpeaksForItsNameOnlyWhileItTakesPart(t *testing.T) {
 	}
 	for name, test := range map[string]struct {
 		before  func(*stage)
-		request replication.BoundRequest
+		request replication.PeerRequest
 		// want is what the reply says is prepared, or 0 for no reply.
 		want index.Position
 	}{
 		"as it was":       {func(*stage) {}, agreeing, 2},
 		"prepared":        {func(s *stage) { s.broadcast(replication.Notice{Prepared: 3, Prepare: 11}) }, agreeing, 3},
-		"other members":   {func(*stage) {}, replication.BoundRequest{Cluster: cluster, Members: []string{"a", "b", "d"}}, 0},
-		"another cluster": {func(*stage) {}, replication.BoundRequest{Cluster: cluster + 1, Members: agreeing.Members}, 0},
+		"other members":   {func(*stage) {}, replication.PeerRequest{Cluster: cluster, Members: []string{"a", "b", "d"}}, 0},
+		"another cluster": {func(*stage) {}, replication.PeerRequest{Cluster: cluster + 1, Members: agreeing.Members}, 0},
 		"contradicted":    {func(s *stage) { s.reply(s.report(), replication.Notice{LeaseDecision: replication.Contradicted}) }, agreeing, 0},
 		"restarted":       {restart, agreeing, 0},
 		"restarted, and sent a broadcast": {func(s *stage) {
@@ -125,10 +183,19 @@ func TestANodeSpeaksForItsNameOnlyWhileItTakesPart(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newStage(t)
 			test.before(s)
+			s.w.Run(catalogSilence)
 			s.b.say(test.request)
-			if reply, replied := last[replication.BoundReply](s.b); reply.Prepared != test.want || replied != (test.want > 0) {
+			if reply, replied := last[replication.PeerGrant](s.b); reply.Prepared != test.want || replied != (test.want > 0) {
 				t.Fatalf("the node replied %v, with %+v", replied, reply)
 			}
 		})
+	}
+}
+
+func TestANodeThatHearsTheLeaderGrantsNoPeerLease(t *testing.T) {
+	s := newStage(t)
+	s.b.say(replication.PeerRequest{Cluster: cluster, Members: []string{"a", "b", "c"}})
+	if grant, granted := last[replication.PeerGrant](s.b); granted {
+		t.Fatalf("the node granted %+v", grant)
 	}
 }

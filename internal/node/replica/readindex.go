@@ -51,9 +51,9 @@ func (r *Replica) ReadIndex(done func(*Reading, error)) {
 
 // dispatch picks the quickest way to a reading for w.
 func (r *Replica) dispatch(w waiter) {
-	s, leased := &r.readIndex, r.env.Now() < r.lease.until
+	s, leased := &r.readIndex, r.env.Now() < r.leasedUntil()
 	switch {
-	case leased && r.published >= r.prepared.position: // only the store is behind
+	case leased && r.published >= r.bound(): // only the store is behind
 		w.published = r.published
 		if !r.serveStored(w) {
 			s.told = append(s.told, w)
@@ -66,7 +66,7 @@ func (r *Replica) dispatch(w waiter) {
 		reading.doubt = ErrUnavailable
 		r.finish(w, reading)
 	default:
-		r.awaitBound(w)
+		r.finish(w, nil)
 	}
 }
 

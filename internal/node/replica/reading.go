@@ -30,15 +30,16 @@ type snapshot struct {
 	// replayed is set if the view is known to have caught up with what the node had missed.
 	replayed bool
 
-	// Past leasedUntil and until askableUntil, the node can answer after asking the leader or its peers.
+	// leasedUntil counts peer leases too. Past it and until askableUntil, the node can answer after asking the leader.
 	leasedUntil, askableUntil, heardUntil time.Duration
 	contradicted                          bool
 }
 
 // show lets lookups see the node's present state. Before a view is released, show must have replaced it.
 func (r *Replica) show() {
+	r.peers.bound, r.peers.usableUntil = r.peerBound()
 	next := snapshot{
-		leasedUntil: r.lease.until, askableUntil: max(r.lease.enrollingUntil, r.peers.usableUntil),
+		leasedUntil: r.leasedUntil(), askableUntil: r.lease.enrollingUntil,
 		heardUntil: r.contact.heardUntil, contradicted: r.contact.contradicted,
 	}
 	if d := r.disk; d != nil {
@@ -46,12 +47,17 @@ func (r *Replica) show() {
 		next.records = d.recordsVersion()
 		next.replayed = d.admitted && d.position() >= d.replayTo
 		next.sparse = 8*next.owned.Without(next.Held).Len() > next.owned.Len()
-		next.pending, next.doubted = d.touchedThrough(d.durable.Position), d.touchedThrough(r.prepared.position)
+		next.pending, next.doubted = d.touchedThrough(d.durable.Position), d.touchedThrough(r.bound())
 	}
 	r.mu.Lock()
 	r.shown = next
 	r.mu.Unlock()
 }
+
+func (r *Replica) leasedUntil() time.Duration { return max(r.lease.until, r.peers.usableUntil) }
+
+// bound returns the furthest that publication can have come, until leasedUntil.
+func (r *Replica) bound() index.Position { return max(r.prepared.position, r.peers.bound) }
 
 // A Reading answers lookups that arrived before it began. Each answer is the
 // whole truth at the published position of some instant since then. A reading is
@@ -114,8 +120,8 @@ func (r *Replica) Ready() error {
 		return r.frontReady(at)
 	case len(at.owned) == 0 && !r.inTouch(at.heardUntil):
 		return errors.New("this node is out of touch with the catalog, and reaches no node that is ready")
-	case len(at.owned) > 0 && now >= max(at.heardUntil, at.askableUntil):
-		return errors.New("this node is out of touch with the catalog, and cannot answer without it: that needs all three nodes of its group, none restarted since and none ahead of this one")
+	case len(at.owned) > 0 && now >= max(at.heardUntil, at.leasedUntil):
+		return errors.New("this node is out of touch with the catalog, and cannot answer without it: that needs every node of its group that was up when the catalog was last heard, none restarted since and none ahead of this one")
 	case at.Map == nil:
 		return errors.New("this node has no shard map yet")
 	case !at.Held.Includes(at.owned):

@@ -65,7 +65,7 @@ type Replica struct {
 	lease      lease
 	prepared   prepared
 	readIndex  readIndexQueue
-	peers      peerBound
+	peers      peerLeases
 	pacing     pacing
 	unreported lookupTally
 	estimator  keyEstimator
@@ -95,6 +95,7 @@ func Open(env loop.Env, cfg Config) (*Replica, error) {
 	r.contact.feeder = env.Rand().IntN(len(cfg.Catalog))
 	r.lease.incarnation = replication.Incarnation(env.Rand().Uint64())
 	r.estimator.seed = uint64(r.lease.incarnation)
+	r.peers.held = map[string]replication.PeerGrant{}
 	d, err := openDisk(cfg)
 	if errors.As(err, new(*store.CorruptError)) || errors.Is(err, errUnfinishedCopy) {
 		cfg.Log.Warn("starting again with an empty store", "reason", err)
@@ -103,6 +104,7 @@ func Open(env loop.Env, cfg Config) (*Replica, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the node's data: %w", err)
 	}
+	r.waitOutEarlierGrants()
 	r.adopt(d)
 	env.Post(r.tick)
 	return r, nil
@@ -167,10 +169,10 @@ func (r *Replica) receiveFromNode(from loop.Addr, m replication.Message) {
 		r.onEntriesPage(m)
 	case replication.Decline:
 		r.onDecline(m)
-	case replication.BoundRequest:
-		r.onBoundRequest(from, m)
-	case replication.BoundReply:
-		r.onBoundReply(m)
+	case replication.PeerRequest:
+		r.onPeerRequest(from, m)
+	case replication.PeerGrant:
+		r.onPeerGrant(m)
 	case replication.ReadyProbe:
 		r.onReadyProbe(from, m)
 	}

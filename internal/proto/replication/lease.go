@@ -58,6 +58,10 @@ type Report struct {
 	WriteTime time.Duration
 	// Lookups were answered since the last report, and SlowLookups of them took long enough to worry readers.
 	Lookups, SlowLookups uint64
+	// Granting is set while a peer may hold a lease from this process or its predecessor. Its word then counts for no majority.
+	Granting bool
+	// LeftPairs is the newest Pair that the process will never be in again.
+	LeftPairs index.Position
 	// Crowding lists the providers that lookups have lately found past their share of a bucket.
 	Crowding []index.ProviderNumber
 }
@@ -72,7 +76,8 @@ func (m Report) appendFields(dst []byte) []byte {
 	dst = codec.AppendBool(codec.AppendBool(codec.AppendUint(dst, m.MapVersion), m.HoldsOwned), m.HoldsAll)
 	dst = codec.AppendBytes(codec.AppendUint(codec.AppendUint(dst, m.Entries), m.DiskBytes), m.Trouble)
 	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, m.Fronts), m.Digest), uint64(m.WriteTime))
-	return codec.AppendUints(codec.AppendUint(codec.AppendUint(dst, m.Lookups), m.SlowLookups), m.Crowding)
+	dst = codec.AppendUint(codec.AppendUint(dst, m.Lookups), m.SlowLookups)
+	return codec.AppendUints(codec.AppendUint(codec.AppendBool(dst, m.Granting), m.LeftPairs), m.Crowding)
 }
 
 func readReport(r *codec.Reader) Message {
@@ -80,7 +85,7 @@ func readReport(r *codec.Reader) Message {
 		index.ReadNode(r), codec.Uint[ClusterID](r), codec.Uint[Incarnation](r), r.Uint64(),
 		codec.Uint[LeaseRequest](r), time.Duration(r.Uint64()), ReadMark(r), codec.Uint[PrepareID](r), r.Bool(), r.Bool(),
 		r.Uint64(), r.Bool(), r.Bool(), r.Uint64(), r.Uint64(), r.Text(), codec.Uint[FrontsDigest](r), codec.Uint[Digest](r), time.Duration(r.Uint64()),
-		r.Uint64(), r.Uint64(), codec.List(r, codec.Uint[index.ProviderNumber]),
+		r.Uint64(), r.Uint64(), r.Bool(), codec.Uint[index.Position](r), codec.List(r, codec.Uint[index.ProviderNumber]),
 	}
 }
 
@@ -120,7 +125,8 @@ type Notice struct {
 	// Authoritative is set in the reply of a leader that is confirmed, vouched for and open.
 	// What the node told any leader before that report can publish nothing past Prepared.
 	Authoritative bool
-	// Members is set only in a reply.
+	// Pair and Members are set only in a reply.
+	Pair    Pair
 	Members []loop.Addr
 }
 
@@ -129,14 +135,14 @@ func (m Notice) append(dst []byte) []byte {
 	dst = codec.AppendUint(codec.AppendUint(dst, uint64(m.Sent)), m.LeaseDecision)
 	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, m.Published), m.Target), m.TargetDigest)
 	dst = codec.AppendBool(codec.AppendUint(codec.AppendUint(dst, m.Prepared), m.Prepare), m.Authoritative)
-	return codec.AppendList(dst, m.Members, func(a loop.Addr, dst []byte) []byte { return codec.AppendBytes(dst, a) })
+	return codec.AppendList(m.Pair.append(dst), m.Members, func(a loop.Addr, dst []byte) []byte { return codec.AppendBytes(dst, a) })
 }
 
 func readNotice(r *codec.Reader) Message {
 	return Notice{
 		codec.Uint[ClusterID](r), codec.Uint[Incarnation](r), r.Uint64(), time.Duration(r.Uint64()), codec.Uint[LeaseDecision](r),
 		codec.Uint[index.Position](r), codec.Uint[index.Position](r), codec.Uint[Digest](r),
-		codec.Uint[index.Position](r), codec.Uint[PrepareID](r), r.Bool(),
+		codec.Uint[index.Position](r), codec.Uint[PrepareID](r), r.Bool(), readPair(r),
 		codec.List(r, func(r *codec.Reader) loop.Addr { return loop.Addr(r.Text()) }),
 	}
 }

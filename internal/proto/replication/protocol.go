@@ -76,8 +76,8 @@ const (
 	kindFrontReport
 	kindFrontList
 	kindReadyProbe
-	kindBoundRequest
-	kindBoundReply
+	kindPeerRequest
+	kindPeerGrant
 )
 
 var decoders = [...]func(*codec.Reader) Message{
@@ -97,8 +97,8 @@ var decoders = [...]func(*codec.Reader) Message{
 	kindFrontReport:      readFrontReport,
 	kindFrontList:        readFrontList,
 	kindReadyProbe:       readReadyProbe,
-	kindBoundRequest:     readBoundRequest,
-	kindBoundReply:       readBoundReply,
+	kindPeerRequest:      readPeerRequest,
+	kindPeerGrant:        readPeerGrant,
 }
 
 // Encode returns the payload that carries m.

@@ -30,8 +30,8 @@ var (
 
 	// samples holds one message of each kind, with every field set.
 	samples = []Message{
-		Report{someNode, 1, 2, 3, RequestLease, -4, Mark{5, 6}, 11, true, true, 7, true, true, 8, 9, "full", 10, 12, 13, 14, 15, []index.ProviderNumber{16}},
-		Notice{1, 2, 6, 3, Lagging, 4, 5, 9, 7, 8, true, []loop.Addr{"a:1", "b:2"}},
+		Report{someNode, 1, 2, 3, RequestLease, -4, Mark{5, 6}, 11, true, true, 7, true, true, 8, 9, "full", 10, 12, 13, 14, 15, true, 17, []index.ProviderNumber{16}},
+		Notice{1, 2, 6, 3, Lagging, 4, 5, 9, 7, 8, true, Pair{10, "b"}, []loop.Addr{"a:1", "b:2"}},
 		Redirect{"a:1"},
 		ReadIndexRequest{1},
 		ReadIndexReply{1, 2, 3, 4},
@@ -46,10 +46,18 @@ var (
 		FrontReport{Report{Node: someNode, Serial: 1}, FrontServing},
 		FrontList{1, []index.Node{someNode}},
 		ReadyProbe{1, true},
-		BoundRequest{1, 2, []string{"a", "b"}},
-		BoundReply{1, "a", 3, 2, 4, 5},
+		PeerRequest{1, 2, -3, []string{"a", "b"}},
+		PeerGrant{PeerRequest{1, 2, 3, []string{"a"}}, "a", 3, Pair{6, "b"}, 2, 4, 5},
 	}
 )
+
+func TestAFormerOwnerSurvivesEncoding(t *testing.T) {
+	m := *someMap
+	m.Shards = []index.Shard{{Span: index.Everything, Owner: 4, FormerOwner: 1}}
+	if got, err := Decode(Encode(Trimmed{Map: &m})); err != nil || !reflect.DeepEqual(got, Trimmed{Map: &m}) {
+		t.Fatalf("got %+v, %v", got, err)
+	}
+}
 
 func TestEveryMessageSurvivesAndNoPartOfOnePasses(t *testing.T) {
 	if len(samples) != len(decoders) {

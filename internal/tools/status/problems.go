@@ -168,8 +168,8 @@ func MoveObstacles(s control.Status) (obstacles []string) {
 		switch {
 		case counts[g.ID].up >= g.Majority():
 		case slices.Contains(s.TakingOver, g.ID):
-			obstacles = append(obstacles, fmt.Sprintf("the move to group %d is past cancelling, and waits for a majority of its nodes: start two, "+
-				"with their names and empty folders if they are lost", g.ID))
+			obstacles = append(obstacles, fmt.Sprintf("group %d is taking its shards over, which waits for a majority of its nodes: "+
+				"start them, or give up with `hushdex group cancel`", g.ID))
 		case targets[g.ID]:
 			obstacles = append(obstacles, fmt.Sprintf("the move to group %d waits for a majority of its nodes: start them, "+
 				"give their places to spares with `hushdex group replace NODE`, or give up with `hushdex group cancel`", g.ID))

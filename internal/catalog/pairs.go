@@ -1,0 +1,175 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/hushdex/hushdex/internal/catalog/table"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/codec"
+	"github.com/hushdex/hushdex/internal/proto/replication"
+)
+
+// A pair is the two processes that are left of a group whose third node is down. While the log holds it, nothing is
+// published unless one of these very processes has prepared. So they can answer without the catalog and without the third.
+type pair struct {
+	At      index.Position
+	Group   index.GroupID
+	Holders [2]holder
+}
+
+// pairs is a record, which replaces all the pairs, and the row that keeps them.
+type pairs []pair
+
+var pairsKey = []byte{table.CatalogSpace, 'q'}
+
+func (ps pairs) append(dst []byte) []byte {
+	return codec.AppendList(dst, ps, func(p pair, dst []byte) []byte {
+		return p.Holders[1].append(p.Holders[0].append(codec.AppendUint(codec.AppendUint(dst, p.At), p.Group)))
+	})
+}
+
+func readPairs(r *codec.Reader) pairs {
+	return codec.List(r, func(r *codec.Reader) pair {
+		return pair{codec.Uint[index.Position](r), codec.Uint[index.GroupID](r), [2]holder{readHolder(r), readHolder(r)}}
+	})
+}
+
+func (c *Catalog) loadPairs(t table.Reader) error {
+	c.pairs = nil
+	row, found := t.Get(pairsKey)
+	if !found {
+		return nil
+	}
+	r := codec.NewReader(row)
+	c.pairs = readPairs(r)
+	return r.Close()
+}
+
+// find returns the pair that has a node's name, and that name's place in it or -1.
+func (ps pairs) find(name string) (pair, int) {
+	for _, p := range ps {
+		for i := range p.Holders {
+			if p.Holders[i].Name == name {
+				return p, i
+			}
+		}
+	}
+	return pair{}, -1
+}
+
+func (ps pairs) inGroup(id index.GroupID) bool {
+	return slices.ContainsFunc(ps, func(p pair) bool { return p.Group == id })
+}
+
+// pairing is a leader's part in keeping the pairs.
+type pairing struct {
+	// pairsAt is the position of the last pairs proposed. No others are proposed until they are committed.
+	pairsAt index.Position
+	// unwanted holds the pairs whose processes are asked to leave.
+	unwanted map[pair]bool
+}
+
+// pairNotice returns what s is to be told of its name's pair. Any other process of that name is told to leave.
+func (l *leader) pairNotice(s *session) replication.Pair {
+	p, i := l.pairs.find(s.Node.Name)
+	if i < 0 || l.unwanted[p] || p.Holders[i].Incarnation != s.Incarnation {
+		return replication.Pair{At: p.At}
+	}
+	return replication.Pair{At: p.At, Partner: p.Holders[1-i].Name}
+}
+
+// proposePairs drops the pairs that have ended, and pairs what is left of each group that has lost a node.
+func (l *leader) proposePairs() {
+	if l.pairsAt > l.committed || l.shards == nil {
+		return
+	}
+	// A group that is being drained gets none, so that it cannot hold up anybody once it is gone.
+	staying := map[index.GroupID]bool{}
+	for _, s := range l.shards.Shards {
+		staying[s.Owner] = staying[s.Owner] || s.MoveTarget == 0
+	}
+	next := slices.DeleteFunc(slices.Clone(l.pairs), l.ended)
+	l.unwanted = map[pair]bool{}
+	for _, p := range next {
+		l.unwanted[p] = !staying[p.Group] || !l.needed(p)
+	}
+	for _, g := range l.shards.Groups {
+		if p, due := l.pairFor(g); due && staying[g.ID] {
+			next = append(next, p)
+		}
+	}
+	if slices.Equal(next, l.pairs) {
+		return
+	}
+	if at, ok := l.propose(next.append(recordOf(kindPairs))); ok {
+		l.pairsAt = at
+	}
+}
+
+// pairFor returns a new pair for g, if one of its nodes is down and the other two are serving.
+func (l *leader) pairFor(g index.Group) (p pair, due bool) {
+	var serving []holder
+	down := 0
+	for _, node := range g.Nodes {
+		if s := l.latest[node.Name]; l.leased(s) && !l.overdue(s) && s.HoldsOwned {
+			serving = append(serving, holder{s.Incarnation, node.Name})
+		} else if l.silence(node.Name) >= silentAfter {
+			down++
+		}
+	}
+	if down != 1 || len(serving) != 2 || l.state.MapAt > l.state.Published || l.pairs.inGroup(g.ID) {
+		return pair{}, false
+	}
+	inAnother := slices.ContainsFunc(serving, func(h holder) bool {
+		_, i := l.pairs.find(h.Name)
+		return i >= 0
+	})
+	return pair{l.committed, g.ID, [2]holder(serving)}, !inAnother
+}
+
+// needed reports whether p's processes are still its group's, and the third node is not back with all its data.
+func (l *leader) needed(p pair) bool {
+	for _, h := range p.Holders {
+		succeeded := l.up(l.latest[h.Name]) && !l.up(l.byIncarnation[h.Incarnation])
+		if succeeded || !l.inGroup(h.Name, p.Group) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(l.shards.Group(p.Group).Nodes, func(n index.Node) bool {
+		s := l.latest[n.Name]
+		return n.Name != p.Holders[0].Name && n.Name != p.Holders[1].Name && l.leased(s) && l.up(s) && s.HoldsOwned
+	})
+}
+
+func (l *leader) inGroup(name string, id index.GroupID) bool {
+	return slices.ContainsFunc(l.shards.Group(id).Nodes, func(n index.Node) bool { return n.Name == name })
+}
+
+// ended reports whether p can answer no longer: one of its processes has left it, or both are taken to be dead.
+// They are if each name has a new process, or if one has and the other has lost its place in the group.
+func (l *leader) ended(p pair) bool {
+	left := func(s *session) bool { return s != nil && !s.Granting && s.LeftPairs >= p.At }
+	succeeded, replaced := 0, 0
+	for _, h := range p.Holders {
+		switch s := l.byIncarnation[h.Incarnation]; {
+		case left(s), s != nil && !s.Granting && s.LeaseRequest == replication.RequestRelease:
+			return true
+		case l.up(s):
+		case left(l.latest[h.Name]):
+			succeeded++
+		case !l.inGroup(h.Name, p.Group):
+			replaced++
+		}
+	}
+	return succeeded > 0 && succeeded+replaced == len(p.Holders)
+}
+
+func (l *leader) pairHasTarget(p pair) bool {
+	return l.counts(l.byIncarnation[p.Holders[0].Incarnation]) || l.counts(l.byIncarnation[p.Holders[1].Incarnation])
+}
+
+func (p pair) describe() string {
+	return fmt.Sprintf("waiting for node %q or %q, which were all that was left of group %d and may still be answering together: "+
+		"if both have stopped, start both, or start one and replace the other; an empty folder will do", p.Holders[0].Name, p.Holders[1].Name, p.Group)
+}
