@@ -120,7 +120,9 @@ func TestAPairThatIsLostHoldsUpNobodyOnceItsCureIsFollowed(t *testing.T) {
 		crash(pair...)
 		start(down, pair[0])
 		c.change()
-		c.await("the status to name the cure", func() bool { return strings.Contains(c.status.Stalled, "start both, or start one and replace the other") })
+		c.await("the status to name the cure", func() bool {
+			return strings.Contains(c.status.Stalled, "start both, or start one and replace the other")
+		})
 		if w.Chance(0.5) {
 			pair[1].Disk.Restore(world.Image{})
 			start(pair[1])
