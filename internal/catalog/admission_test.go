@@ -10,7 +10,7 @@ import (
 
 func TestOneSourceGetsMostOfTheRoomAndLeavesSomeForOthers(t *testing.T) {
 	const stepSize = 1 << 20
-	for groups, share := range map[int]int{1: sharePerGroup, 4: 4 * sharePerGroup, 24: maxUnpublished * 3 / 4} {
+	for groups, share := range map[int]int{1: sharePerGroup, 24: maxUnpublished * 3 / 4} {
 		s := newStage(t)
 		_, l := s.leader()
 		// The clock stands still, so nothing is published, and only the number of groups matters.

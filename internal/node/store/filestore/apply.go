@@ -18,8 +18,24 @@ const (
 	inflowCap    = 4 * loadingInflow
 )
 
-// Apply touches no disk, unless it adds imports or drops slots, which is made durable at once.
+// mustSave reports whether u has to be made durable at once.
+func (s *fileStore) mustSave(u store.Update) bool {
+	v := s.view()
+	defer v.Release()
+	unsaved := v.trees[entryTree].mem.bytes() + len(v.records) + 8*len(v.touched)
+	for i := range u.Changes {
+		unsaved += u.Changes[i].Size()
+	}
+	return len(u.Imports)+len(u.Drop) > 0 || unsaved > s.unsavedLimit
+}
+
+// Apply waits for no disk, unless it adds imports, drops slots or would hold too much in memory.
 func (s *fileStore) Apply(u store.Update) error {
+	mustSave := s.mustSave(u)
+	if mustSave {
+		s.saving.Lock()
+		defer s.saving.Unlock()
+	}
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	a := applier{snapshot: s.current.snapshot, edit: new(edit)}
@@ -60,7 +76,7 @@ func (s *fileStore) Apply(u store.Update) error {
 		}
 		a.rebase(l)
 	}
-	if a.disk != s.current.disk || a.trees[entryTree].mem.bytes()+len(a.records)+8*len(a.touched) > s.unsavedLimit {
+	if mustSave {
 		return s.save(&a.snapshot)
 	}
 	s.publish(a.snapshot)
@@ -157,6 +173,8 @@ func (a *applier) removeProvider(n index.ProviderNumber) {
 }
 
 func (s *fileStore) Flush() error {
+	s.saving.Lock()
+	defer s.saving.Unlock()
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	if !s.current.dirty {
@@ -165,7 +183,7 @@ func (s *fileStore) Flush() error {
 	return s.save(&s.current.snapshot)
 }
 
-// save writes what a snapshot holds in memory, and commits it. The caller holds s.writing.
+// save writes what a snapshot holds in memory, and commits it. The caller holds s.saving and s.writing.
 func (s *fileStore) save(from *snapshot) error {
 	l := from.disk.clone()
 	l.summary = from.summary
@@ -178,7 +196,11 @@ func (s *fileStore) save(from *snapshot) error {
 	s.probing.unsaved.Store(0)
 	// The next memtable is likely to be as large, and growing it would copy it five times over.
 	next.trees[entryTree].mem.values = make([]byte, 0, len(from.trees[entryTree].mem.values)*5/4)
-	return s.commit(next)
+	if err := s.persist(l); err != nil {
+		return err
+	}
+	s.install(next)
+	return nil
 }
 
 func (s *fileStore) saveRecords(from *snapshot, l *layout) error {

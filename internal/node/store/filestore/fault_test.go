@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -220,9 +221,11 @@ func TestFailedWritesCanBeRetried(t *testing.T) {
 	}
 }
 
-// A merge works without the lock, so anything can be applied before it commits.
+// A merge works without a lock, so anything can be applied before it commits. Whatever
+// needs no disk can also be applied while it writes the manifest, and so never waits for a sync.
 func TestChangesDuringAMerge(t *testing.T) {
 	t.Parallel()
+	besideManifest := 0
 	for seed := range uint64(25) {
 		mem, source := vfs.NewMem(), storetest.NewSource(seed)
 		var s store.Store
@@ -237,10 +240,18 @@ func TestChangesDuringAMerge(t *testing.T) {
 		}
 		merging := false
 		s = openTiny(t, errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if merging && op.Kind == errorfs.OpCreate && s.(*fileStore).writing.TryLock() {
-				s.(*fileStore).writing.Unlock()
+			switch {
+			case !merging:
+			case op.Kind == errorfs.OpCreate && free(&s.(*fileStore).saving):
 				merging = false
 				apply()
+				merging = true
+			case op.Kind == errorfs.OpRename && free(&s.(*fileStore).writing):
+				if u := source.Update(model); !s.(*fileStore).mustSave(u) {
+					model = model.After(u)
+					must(t, s.Apply(u))
+					besideManifest++
+				}
 			}
 			return nil
 		})))
@@ -261,6 +272,17 @@ func TestChangesDuringAMerge(t *testing.T) {
 		s = openTiny(t, mem)
 		must(t, errors.Join(check(s, model), s.Close()))
 	}
+	if besideManifest == 0 {
+		t.Error("nothing could be applied while a merge wrote the manifest")
+	}
+}
+
+func free(mu *sync.Mutex) bool {
+	locked := mu.TryLock()
+	if locked {
+		mu.Unlock()
+	}
+	return locked
 }
 
 // On a real disk files are mapped, and reading past a truncation raises a signal.

@@ -82,9 +82,9 @@ func (s *fileStore) merge(from *layout, i int, j job, survey *survey) error {
 		return err
 	}
 
-	s.writing.Lock()
-	defer s.writing.Unlock()
-	next, l := s.current.snapshot, s.current.disk.clone()
+	s.saving.Lock()
+	defer s.saving.Unlock()
+	l := s.layout().clone()
 	now := job(l.fileSets[i].parts)
 	if slices.ContainsFunc(j, func(p part) bool { return len(p.live.Without(now.spansOf(p.entryFile))) > 0 }) {
 		// A drop came between, and the new file would undo it.
@@ -99,11 +99,19 @@ func (s *fileStore) merge(from *layout, i int, j job, survey *survey) error {
 		parts = append(parts, p)
 	}
 	l.fileSets[i] = newFileSet(parts)
+	if err := s.persist(l); err != nil {
+		return err
+	}
+
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	next := s.current.snapshot
 	next.rebase(l)
-	if err = s.commit(next); err == nil && s.probing.backlog.Load() > 0 {
+	s.install(next)
+	if s.probing.backlog.Load() > 0 {
 		s.probing.backlog.Add(-int64(bytes))
 	}
-	return err
+	return nil
 }
 
 // mergeRecords rewrites the live records of some files as one.
@@ -123,9 +131,9 @@ func (s *fileStore) mergeRecords(from *layout, places []uint16) error {
 		return err
 	}
 
-	s.writing.Lock()
-	defer s.writing.Unlock()
-	next, l := s.current.snapshot, s.current.disk.clone()
+	s.saving.Lock()
+	defer s.saving.Unlock()
+	l := s.layout().clone()
 	for _, place := range places {
 		if l.records[place].recordFile != from.records[place].recordFile {
 			s.discard(&f.file) // all of an input died meanwhile
@@ -153,14 +161,22 @@ func (s *fileStore) mergeRecords(from *layout, places []uint16) error {
 		return stale
 	}
 	l.markDead(move(&l.contexts))
+	if l.records[place].recordFile == nil {
+		s.discard(&f.file)
+	}
+	if err := s.persist(l); err != nil {
+		return err
+	}
+
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	next := s.current.snapshot
 	if len(next.touched) == 0 {
 		next.contexts = l.contexts
 	} else {
 		move(&next.contexts)
 	}
-	if l.records[place].recordFile == nil {
-		s.discard(&f.file)
-	}
 	next.rebase(l)
-	return s.commit(next)
+	s.install(next)
+	return nil
 }

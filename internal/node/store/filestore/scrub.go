@@ -57,9 +57,9 @@ func (s *fileStore) checkName(f *file) error {
 	if err == nil {
 		return nil
 	}
-	s.writing.Lock()
-	defer s.writing.Unlock()
-	if !slices.Contains(s.current.disk.files(), f) {
+	s.saving.Lock()
+	defer s.saving.Unlock()
+	if !slices.Contains(s.layout().files(), f) {
 		return nil // merged away since the scrub took its view
 	}
 	return classify(err)
@@ -92,12 +92,12 @@ func (s *fileStore) scrubPart(p part) (bytes int64, finished bool, err error) {
 
 // scrubManifest rewrites a damaged manifest, all of which is in memory.
 func (s *fileStore) scrubManifest() error {
-	s.writing.Lock()
-	defer s.writing.Unlock()
+	s.saving.Lock()
+	defer s.saving.Unlock()
 	_, err := s.readManifest()
 	if errors.Is(err, errManifest) {
 		s.log.Warn("rewriting the store's damaged manifest")
-		_, err = s.writeManifest(s.current.disk)
+		_, err = s.writeManifest(s.layout())
 	}
 	return err
 }

@@ -50,6 +50,9 @@ type fileStore struct {
 	entryCache, recordCache cacheGauge
 	probing                 probeBudget
 
+	// saving is held to replace the layout, and is taken before writing. A merge waits for the
+	// disk under it alone, so that an Apply, which lookups in doubt wait for, can go on meanwhile.
+	saving sync.Mutex
 	// writing is held to replace current, and guards the fields up to mu.
 	writing sync.Mutex
 	// superseded holds earlier views that may be in use, and retired the deleted files that they may read.
@@ -170,11 +173,18 @@ func (s *fileStore) publish(next snapshot) {
 	s.superseded = slices.DeleteFunc(s.superseded, func(v *view) bool { return v.refs.Load() == 0 })
 }
 
-// commit saves next's layout and publishes it. It owns the layout's new files,
-// whatever happens. The caller holds s.writing.
-func (s *fileStore) commit(next snapshot) error {
-	before, after := s.current.disk.files(), next.disk.files()
-	if ambiguous, err := s.writeManifest(next.disk); ambiguous && err != nil {
+// layout returns the present one, which stays so while the caller holds s.saving.
+func (s *fileStore) layout() *layout {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.current.disk
+}
+
+// persist makes l durable, and deletes the files that it no longer has. It owns l's new files,
+// whatever happens. The caller holds s.saving, and goes on to install l.
+func (s *fileStore) persist(l *layout) error {
+	before, after := s.layout().files(), l.files()
+	if ambiguous, err := s.writeManifest(l); ambiguous && err != nil {
 		return errors.Join(err, closeAll(except(after, before)))
 	} else if err != nil {
 		s.discard(except(after, before)...)
@@ -182,11 +192,17 @@ func (s *fileStore) commit(next snapshot) error {
 	}
 	for _, f := range except(before, after) {
 		s.remove(f.number.String())
+	}
+	return nil
+}
+
+// install publishes a snapshot whose layout has just been persisted. The caller holds s.saving and s.writing.
+func (s *fileStore) install(next snapshot) {
+	for _, f := range except(s.current.disk.files(), next.disk.files()) {
 		s.retired = append(s.retired, f)
 		s.pinned.Add(int64(f.size))
 	}
 	s.publish(next)
-	return nil
 }
 
 // except returns the files that are not among the others.
