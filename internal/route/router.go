@@ -73,6 +73,8 @@ type Router[Q comparable] struct {
 	pacingRestsUntil atomic.Int64
 	// queueing is a moving average of the nanoseconds by which first words are later than their target's quickest.
 	queueing atomic.Int64
+	// beat is when held lookups last left.
+	beat atomic.Int64
 
 	mu      sync.Mutex // taken after any target's
 	active  []*Target[Q]
@@ -111,7 +113,7 @@ func (r *Router[Q]) now() time.Duration {
 // startTicking needs mu.
 func (r *Router[Q]) startTicking() {
 	if !r.ticking.Load() {
-		r.clock.Add(int64(time.Since(r.stopped)))
+		r.keepBeat(time.Duration(r.clock.Add(int64(time.Since(r.stopped)))))
 		r.ticking.Store(true)
 		r.ticker = make(chan struct{})
 		go r.run(time.Now())
@@ -136,6 +138,7 @@ func (r *Router[Q]) run(last time.Time) {
 		elapsed := time.Since(last)
 		last = last.Add(elapsed)
 		now := time.Duration(r.clock.Add(int64(min(elapsed, 2*tick))))
+		r.keepBeat(now)
 		targets = r.takeActive(targets)
 		if len(targets) == 0 {
 			return
@@ -184,11 +187,16 @@ func (r *Router[Q]) takeActive(targets []*Target[Q]) []*Target[Q] {
 	return targets
 }
 
-// nextBeat returns the first time after t at which held lookups leave. All targets' leave
-// together, so that the answers to one reader's batch come back together.
-func (r *Router[Q]) nextBeat(t time.Duration) time.Duration {
-	pace := cmp.Or(r.config.Pace, min(max(time.Duration(r.queueing.Load()).Round(tick), minPace), maxPace))
-	return (t + pace).Truncate(pace)
+// nextBeat returns when held lookups leave. All targets' leave together,
+// so that the answers to one reader's batch come back together.
+func (r *Router[Q]) nextBeat() time.Duration {
+	return time.Duration(r.beat.Load()) + cmp.Or(r.config.Pace, min(max(time.Duration(r.queueing.Load()), minPace), maxPace))
+}
+
+func (r *Router[Q]) keepBeat(now time.Duration) {
+	if now+tick/2 >= r.nextBeat() {
+		r.beat.Store(int64(now))
+	}
 }
 
 // overlapped notes that a lookup came for a target that had yet to answer another.

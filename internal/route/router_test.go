@@ -108,10 +108,10 @@ func TestWhenLookupsGather(t *testing.T) {
 	}{
 		"one at a time":        {ms, ms, 2 * ms, 0, 1},
 		"a target seldom used": {80 * ms, 80 * ms, 200 * ms, 0, 1},
-		"busy":                 {ms / 4, ms / 4, ms / 10, minPace, 38},
-		"busy, and far":        {8 * ms, 8 * ms, ms / 10, minPace + tick, 38},
-		"busy, and queueing":   {ms / 4, 6 * ms, ms / 10, 7 * ms, 55},
-		"busy, and far behind": {ms / 4, 9 * ms, ms / 10, maxPace + tick, 70},
+		"busy":                 {ms / 4, ms / 4, ms / 10, minPace, 36},
+		"busy, and far":        {8 * ms, 8 * ms, ms / 10, minPace + tick, 36},
+		"busy, and queueing":   {ms / 4, 6 * ms, ms / 10, 7 * ms, 51},
+		"busy, and far behind": {ms / 4, 9 * ms, ms / 10, maxPace + tick, 66},
 	} {
 		withGroup(t, c.quickest, func(t *testing.T, g *testGroup) {
 			g.Table().Groups[0] = g.Table().Groups[0][:1]
@@ -126,6 +126,32 @@ func TestWhenLookupsGather(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestBusyTargetsGetTheirRequestsTogether(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, began := new(testGroup), time.Now()
+		var mu sync.Mutex
+		sentAt := map[time.Duration]int{}
+		g.Router = New(Config[int]{Send: func(r *Request[int]) {
+			mu.Lock()
+			defer mu.Unlock()
+			sentAt[time.Since(began)]++
+			g.send(r)
+		}})
+		g.SetTable(&Table[int]{
+			Shards: []lookup.Shard{{Last: index.Slots - 1}}, Groups: [][]*Target[int]{{g.NewTarget("0"), g.NewTarget("1"), g.NewTarget("2")}},
+		})
+		g.setDelay(ms, 0, 1, 2)
+		for i := range 1000 {
+			g.Start(&Call[int]{Query: i, Slot: index.Slot(i / 7 * 64), Deadline: began.Add(time.Minute), Caller: make(result, 1)})
+			time.Sleep(ms / 7)
+		}
+		g.Wait()
+		if beats := int(1000 * ms / 7 / minPace); len(sentAt) > beats+5 {
+			t.Errorf("requests left at %d times, in %d beats", len(sentAt), beats)
+		}
+	})
 }
 
 func TestCallersThatWaitForTheirAnswersAreNotPaced(t *testing.T) {

@@ -141,11 +141,11 @@ func (t *Target[Q]) flush(now time.Duration) {
 	}
 }
 
-// due returns when r stops gathering lookups. The pace counts from the last request, so a lone lookup never waits. It needs mu.
+// due returns when r stops gathering lookups. A target may have one request for each beat, so a lone lookup never waits. It needs mu.
 func (t *Target[Q]) due(r *Request[Q]) time.Duration {
 	due := r.begun
-	if !r.full() && !r.urgent && t.router.paced.Load() {
-		due = t.router.nextBeat(t.launched)
+	if !r.full() && !r.urgent && t.router.paced.Load() && int64(t.launched) >= t.router.beat.Load() {
+		due = t.router.nextBeat()
 	}
 	if len(t.underWay) >= fewRequests || t.unheard > 0 && !r.full() {
 		due = max(due, t.launched+silentHold<<min(max(t.unheard-1, 0), maxDoublings))
@@ -210,7 +210,7 @@ func (t *Target[Q]) hear(r *Request[Q], well bool) {
 func (t *Target[Q]) measure(took, now time.Duration) {
 	t.usual.Add(int64(took-t.Delay()) / 8)
 	t.quickest = min(t.quickest, took)
-	t.router.queueing.Add((int64(took-t.quickest) - t.router.queueing.Load()) / 64)
+	t.router.queueing.Add((int64(took-t.quickest) - t.router.queueing.Load()) / 8)
 	if took-t.quickest < queuedAfter || t.Load() < longQueue {
 		t.unqueued = now
 	}
