@@ -59,6 +59,10 @@ const (
 	maxIdlePerHost = 32
 )
 
+// maxPerHost also counts dials, which go on after their request has found another connection or ended.
+// Without it a slow host is sent hundreds of handshakes, and they slow it further.
+const maxPerHost = 64
+
 // Options adjusts a Client. The zero value gives the defaults.
 type Options struct {
 	// Relay is the URL of an Oblivious HTTP relay, which hides from the index who asks.
@@ -142,12 +146,12 @@ func New(urls []string, o Options) (*Client, error) {
 		// HTTP/1.1 costs both ends less than HTTP/2, and a large answer holds up no other request.
 		c.ownPool = &http.Transport{
 			Proxy: http.ProxyFromEnvironment, DisableCompression: true, Protocols: new(http.Protocols),
-			MaxIdleConns: maxIdle, MaxIdleConnsPerHost: maxIdlePerHost, IdleConnTimeout: time.Minute,
+			MaxIdleConns: maxIdle, MaxIdleConnsPerHost: maxIdlePerHost, MaxConnsPerHost: maxPerHost, IdleConnTimeout: time.Minute,
 		}
 		c.ownPool.Protocols.SetHTTP1(true)
 		if o.Relay != "" { // where every lookup is a request
 			c.ownPool.Protocols.SetHTTP2(true)
-			c.ownPool.MaxIdleConnsPerHost = maxRelayed
+			c.ownPool.MaxIdleConnsPerHost, c.ownPool.MaxConnsPerHost = maxRelayed, maxRelayed
 		}
 		c.options.Transport = c.ownPool
 	}
