@@ -50,12 +50,11 @@ type Apps struct {
 	// keys is the index's estimate of its size. The apps share it, to spare the index 10,000 requests for its layout.
 	keys atomic.Uint64
 
-	queue   chan appLookup
+	pool    appPool
 	dialing chan struct{}
 	life    context.Context
 	end     context.CancelFunc
 	count   int
-	running sync.WaitGroup
 	// connected counts the apps that have a connection, and lastErr says why one has none.
 	connected atomic.Int64
 	lastErr   atomic.Pointer[error]
@@ -76,7 +75,7 @@ type appLookup struct {
 func NewApps(o ReaderOptions) (*Apps, error) {
 	a := &Apps{
 		find: o.Find[0], relayed: o.Relay != "", candidates: cmp.Or(o.Candidates, client.DefaultCandidates), count: cmp.Or(o.Apps, StandardApps),
-		queue: make(chan appLookup, maxInFlight), dialing: make(chan struct{}, dialers),
+		pool: appPool{jobs: make(chan appJob)}, dialing: make(chan struct{}, dialers),
 	}
 	if a.relayed {
 		o.Find = []string{o.Relay}
@@ -105,7 +104,7 @@ func (a *Apps) Ready(ctx context.Context) error {
 		a.key = pin.Key
 	}
 	for i := range a.count {
-		a.running.Go((&app{Apps: a, turn: i}).run)
+		a.pool.running.Go(func() { a.pool.join(&app{Apps: a, turn: i}) })
 	}
 	for a.connected.Load() < int64(a.count) {
 		select {
@@ -119,7 +118,7 @@ func (a *Apps) Ready(ctx context.Context) error {
 
 // Find gives the lookup to the app that has been idle longest. If all are busy, it waits for one.
 func (a *Apps) Find(hash []byte, done func(check.Answer, error)) {
-	a.queue <- appLookup{[synth.MultihashSize]byte(hash), time.Now().Add(timeout), done}
+	a.pool.start(appLookup{[synth.MultihashSize]byte(hash), time.Now().Add(timeout), done})
 }
 
 // Candidates returns the mean number of distinct keys in the answers so far.
@@ -128,14 +127,10 @@ func (a *Apps) Candidates() float64 { return float64(a.found.Load()) / float64(a
 // Close drops the connections.
 func (a *Apps) Close() {
 	a.end()
-	close(a.queue)
-	a.running.Wait()
-	for l := range a.queue {
-		l.done(check.Answer{}, net.ErrClosed)
-	}
+	a.pool.close()
 }
 
-// An app is one connection, and the goroutine that uses it.
+// An app is one connection, which one goroutine at a time uses.
 type app struct {
 	*Apps
 	turn int // picks the URL
@@ -143,26 +138,29 @@ type app struct {
 	in   *bufio.Reader
 	head []byte // of every request, up to the body's length
 	used time.Time
+	// counted is set while it is among the connected.
+	counted bool
 }
 
-func (p *app) run() {
-	for p.life.Err() == nil {
-		if err := p.arrive(); err != nil {
-			p.lastErr.Store(&err)
-			p.turn++
-			time.Sleep(100 * time.Millisecond)
-			continue
-		}
-		p.connected.Add(1)
-		for l := range p.queue {
-			l.done(p.lookUp(l))
-			if p.conn == nil {
-				break
-			}
-		}
+// stayConnected tries one address after another if the app has no connection. It returns false once the apps are closed.
+func (p *app) stayConnected() bool {
+	if p.conn != nil {
+		return true
+	}
+	if p.counted {
 		p.connected.Add(-1)
 	}
-	p.disconnect()
+	for p.counted = false; p.life.Err() == nil; p.turn++ {
+		err := p.arrive()
+		if err == nil {
+			p.counted = true
+			p.connected.Add(1)
+			return true
+		}
+		p.lastErr.Store(&err)
+		time.Sleep(100 * time.Millisecond)
+	}
+	return false
 }
 
 // arrive connects and makes a first lookup, which does not count. Servers soon close a connection that never had one.
