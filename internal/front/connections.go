@@ -2,6 +2,7 @@ package front
 
 import (
 	"cmp"
+	"crypto/tls"
 	"net"
 	"net/netip"
 	"slices"
@@ -30,15 +31,17 @@ const (
 type connection struct {
 	net.Conn
 	// socket is the connection under any TLS.
-	socket poll.Socket
+	socket   poll.Socket
+	underTLS tlsSocket
 	// unread is what has been read of the next request, by whoever served the connection before.
 	unread []byte
 	parking
 	address netip.Addr
 	account admission.Account
 	opened  time.Time
-	// gone is closed by abort.
-	gone chan struct{}
+	// abort sets dropped and closes gone. The first is cheaper to ask.
+	dropped atomic.Bool
+	gone    chan struct{}
 
 	// requests counts those under way, and used is when the last one ended, in Unix nanoseconds.
 	requests, used atomic.Int64
@@ -72,6 +75,13 @@ func (c *connection) Read(p []byte) (int, error) {
 	return n, nil
 }
 
+func (c *connection) Write(p []byte) (int, error) {
+	if secure, ok := c.Conn.(*tls.Conn); ok && len(p) > maxRecord {
+		return c.underTLS.writeGathered(secure, p)
+	}
+	return c.Conn.Write(p)
+}
+
 func (c *connection) reader() admission.Reader {
 	return admission.Reader{Address: c.address, Connection: &c.account}
 }
@@ -102,6 +112,7 @@ func (c *connection) stalls(now time.Time) (bytes int64, waited time.Duration) {
 
 // abort closes the connection at once, and frees what the kernel still holds for it. It may be called once.
 func (c *connection) abort() {
+	c.dropped.Store(true)
 	close(c.gone)
 	c.socket.Control(func(fd int) {
 		_ = syscall.SetsockoptLinger(fd, syscall.SOL_SOCKET, syscall.SO_LINGER, &syscall.Linger{Onoff: 1})
@@ -109,14 +120,7 @@ func (c *connection) abort() {
 	c.socket.Close()
 }
 
-func (c *connection) aborted() bool {
-	select {
-	case <-c.gone:
-		return true
-	default:
-		return false
-	}
-}
+func (c *connection) aborted() bool { return c.dropped.Load() }
 
 // connections keeps readers' connections, and the memory that they hold, within bounds.
 // It makes room by closing those that take the most, so that they cannot shut others out.

@@ -191,7 +191,7 @@ func TestWhatAReaderSendsUnderTLSIsPaced(t *testing.T) {
 			_, _ = far.Write(make([]byte, 1<<20))
 		}()
 		began := time.Now()
-		n, err := io.Copy(io.Discard, &pacedSocket{Conn: near, server: node.Server, conn: newConnection(near), paced: true})
+		n, err := io.Copy(io.Discard, node.socketUnderTLS(newConnection(near)))
 		if n != 1<<20 || err != nil || time.Since(began) < 100*time.Millisecond {
 			t.Errorf("read %d bytes in %v: %v", n, time.Since(began), err)
 		}

@@ -87,9 +87,7 @@ func (h *HTTPServer) Serve(l net.Listener) error {
 
 func (h *HTTPServer) serve(conn *connection) {
 	if h.secure != nil {
-		gathering := &gatheringSocket{Conn: &conn.socket}
-		socket := &pacedSocket{Conn: gathering, server: h.server, conn: conn, paced: !h.server.trusts(conn.address)}
-		secure := tls.Server(socket, h.secure)
+		secure := tls.Server(h.server.socketUnderTLS(conn), h.secure)
 		ctx, cancel := context.WithTimeout(context.Background(), readTimeout)
 		err := secure.HandshakeContext(ctx)
 		cancel()
@@ -100,7 +98,7 @@ func (h *HTTPServer) serve(conn *connection) {
 			}
 			return
 		}
-		conn.Conn, socket.paced = gatheringConn{secure, gathering}, false // HTTP/1.1 has one request at a time, and that is paced
+		conn.Conn, conn.underTLS.pacer = secure, nil // HTTP/1.1 has one request at a time, and that is paced
 	}
 	h.serveHTTP1(conn)
 }

@@ -12,7 +12,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
@@ -21,26 +20,8 @@ const (
 	maxStreams = 128
 )
 
-// A pacedSocket charges and paces a reader for what it sends under TLS. A handshake, or a
-// hundred streams, takes the libraries much work before any request reaches the server.
-type pacedSocket struct {
-	net.Conn
-	server *Server
-	conn   *connection
-	paced  bool
-}
-
-func (p *pacedSocket) Read(b []byte) (int, error) {
-	n, err := p.Conn.Read(b)
-	if n > 0 && p.paced {
-		cost := min(admission.Cost(n)/2, 2*maxStreams*admission.RequestCost)
-		p.server.pace(&asker{Reader: p.server.shareOf(p.conn.reader()), conn: p.conn}, cost, cost)
-	}
-	return n, err
-}
-
 // connectionOf takes one that was handed to the HTTP/2 server.
-func connectionOf(c net.Conn) *connection { return c.(*tls.Conn).NetConn().(*pacedSocket).conn }
+func connectionOf(c net.Conn) *connection { return c.(*tls.Conn).NetConn().(*tlsSocket).conn }
 
 type connectionKey struct{}
 
