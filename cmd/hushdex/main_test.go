@@ -9,7 +9,7 @@ import (
 func TestAMistypedSubcommandFails(t *testing.T) {
 	root.SetOut(io.Discard)
 	for _, parent := range root.Commands() {
-		if !parent.HasSubCommands() {
+		if !parent.HasSubCommands() || parent.Name() == "completion" { // which cobra adds at the first run
 			continue
 		}
 		root.SetArgs([]string{parent.Name(), "dney"})
