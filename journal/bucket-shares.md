@@ -30,6 +30,20 @@ We withhold only past 30 MiB. A lower threshold would spare a neighbour on a slo
 
 A scan also stopped at 2^20 entries, before any cut. About 60 million random entries are enough to hide that many from the crowding quota. A default lookup now reads on, and cuts each page.
 
+## Measured
+
+One run each, with three nodes and a front on two busy cores. The provider had 31,500 contexts of 1 kB, and its aimed keys shared 16 bits. Times are of two lookups of an honest neighbour, and all were right.
+
+| Reader | 1,100 keys, one class | 2,100 keys, 15 classes | The provider's own key, in the second case |
+|---|---|---|---|
+| Default, through nodes | 37, 76 ms | 1,578, 917 ms | Found |
+| Default, through the front | 73, 28 | 547, 204 | Found |
+| Holding the records | 29, 32 | 83, 109 | Found |
+| Pinned | 23, 46 | 37, 107 | Withheld |
+| Relayed | 48, 48 | 32, 90 | Withheld |
+
+Status named the provider in both.
+
 ## What is left
 
 - The crowding provider's own hashes are an explicit error for pinned and relayed readers once the bucket passes 30 MiB after the cut. An exact lookup finds them.

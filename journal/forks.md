@@ -25,7 +25,12 @@ We found the first four by reading the code, and the last two with `TestRemovedC
 | A rejected advertisement has no row, so a fork from one had no age | Its mark holds its place in the chain. |
 | `allow-publisher` rewinds a chain, which then had no cursor to fork from | A rewind counts as a fork. |
 
-After the last fix 4,000 runs of 40 steps passed.
+After that 4,000 runs of 40 steps passed. We then gave the test a mirror, and it failed at its second run.
+
+| Fault | Fix |
+|---|---|
+| A mirror went on waiting for the chain's former tip if that had been rejected on the second reading. A later walk met it, and took an old head for new. This needed no fork. | Passing the tip ends every publisher's wait. |
+| A mirror can be on another branch, or take over a removed context's rows, and its chain knew nothing of the other's forks | A provider with two active publishers keeps its marks for good. |
 
 A removal that 92966d8 itself applied left no record. If its chain forks from before it and is then reset, the content returns, as it did in that release.
 

@@ -192,8 +192,20 @@ func (x *tx) checkFormer(publisher peer.ID, ad *Ad, hasRow bool) {
 	switch ch := x.chain(publisher); {
 	case ad.CID == ch.Former:
 		ch.Former, ch.Tip = cid.Undef, ad.CID // also if it is another provider's, and is only passed
+		x.tellFormerPassed(publisher, ad.CID)
 	case ch.Former.Defined() && !hasRow && !x.leadsToFormer(publisher, ad):
 		ch.Former = cid.Undef
+	}
+}
+
+// tellFormerPassed ends the wait of the other publishers that share a former tip. It may have been rejected this time, and so have no row.
+func (x *tx) tellFormerPassed(publisher peer.ID, former cid.Cid) {
+	for _, provider := range x.spokenFor(publisher) {
+		for _, speaker := range x.speakers(provider) {
+			if x.chain(speaker).Former == former {
+				x.editChain(speaker).Former = cid.Undef
+			}
+		}
 	}
 }
 

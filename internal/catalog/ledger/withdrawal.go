@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/index"
@@ -55,9 +57,6 @@ func (ch *Chain) noteBranch() { ch.Branched = ch.Sequence }
 
 // noteRetraction keeps what a later reading of the provider's chains must know of ad. It comes before ad's effect.
 func (x *tx) noteRetraction(publisher peer.ID, p *provider, ad *Ad) {
-	if p.Publisher != "" && p.Publisher != publisher {
-		x.editChain(p.Publisher).noteBranch()
-	}
 	if p.Publisher != "" && (p.Publisher != publisher || p.Signer != ad.Signer) {
 		p.Handover = x.global.LastGeneration
 	}
@@ -100,10 +99,16 @@ func (s *state) withdrawn(row *applied) bool {
 }
 
 // withdrawnElsewhere reports whether a row's context was removed where reading its chain again may
-// not lead: by another publisher or signer, or on a branch that the chain has since left.
+// not lead: by another publisher or signer, on a branch that the chain has since left, or beside another publisher's chain.
 func (s *state) withdrawnElsewhere(row *applied) bool {
 	w, found := s.withdrawal(row)
-	return found && (!w.Own || w.Sequence <= s.chain(row.Publisher).Branched)
+	if !found || !w.Own || w.Sequence <= s.chain(row.Publisher).Branched {
+		return found
+	}
+	return slices.ContainsFunc(s.speakers(row.Provider), func(other peer.ID) bool {
+		ch := s.chain(other)
+		return other != row.Publisher && (ch.Sequence > 0 || ch.Cursor.Defined())
+	})
 }
 
 // withdrawnLately reports whether the removal of a row's context is among its chain's recent advertisements.

@@ -134,12 +134,16 @@ func TestAForkNeverBringsBackAContextHoweverOld(t *testing.T) {
 }
 
 // TestRemovedContentNeverReturnsAcrossForks lets a chain fork from anywhere, and go back to any
-// branch, between readings by a ledger that forgets quickly. A second signer's right comes and goes.
+// branch, between readings by a ledger that forgets quickly. A second signer's right comes and goes, and a mirror serves any head.
 func TestRemovedContentNeverReturnsAcrossForks(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		w := newWorld(t)
 		w.forgetful(uint64(rapid.IntRange(1, 6).Draw(t, "recent")))
 		p, signer := w.publisher("p"), peerID("signer")
+		mirror, mirrored := w.publisher("mirror"), rapid.Bool().Draw(t, "mirrored")
+		if mirrored {
+			w.order(ledger.Order{Verb: ledger.AllowPublisher, Peer: p.id, Publisher: mirror.id})
+		}
 		// Each addition brings a hash of its own, which is its place in ads.
 		ads, gone := []cid.Cid{p.add("first", "m", 0)}, map[int]bool{}
 		p.sync()
@@ -173,7 +177,13 @@ func TestRemovedContentNeverReturnsAcrossForks(t *testing.T) {
 				p.head = ads[len(ads)-1-rapid.IntRange(0, len(ads)-1).Draw(t, "back")]
 				publish(t)
 			},
-			"serve":  func(*rapid.T) { _ = p.try() },
+			"serve": func(*rapid.T) { _ = p.try() },
+			"mirror": func(t *rapid.T) {
+				if mirrored {
+					mirror.head = ads[len(ads)-1-rapid.IntRange(0, len(ads)-1).Draw(t, "back")]
+					_ = mirror.try()
+				}
+			},
 			"upkeep": func(*rapid.T) { w.sweep() },
 			"signer": func(t *rapid.T) {
 				verb := rapid.SampledFrom([]ledger.Verb{ledger.AllowPublisher, ledger.RevokePublisher}).Draw(t, "verb")
@@ -182,6 +192,7 @@ func TestRemovedContentNeverReturnsAcrossForks(t *testing.T) {
 			"reread": func(t *rapid.T) {
 				if w.provider(p.id).ID != "" {
 					rereadings[rapid.SampledFrom(slices.Sorted(maps.Keys(rereadings))).Draw(t, "how")](p)
+					mirror.restart()
 				}
 			},
 		})
