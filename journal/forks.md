@@ -31,6 +31,7 @@ After that 4,000 runs of 40 steps passed. We then gave the test a mirror, and it
 |---|---|
 | A mirror went on waiting for the chain's former tip if that had been rejected on the second reading. A later walk met it, and took an old head for new. This needed no fork. | Passing the tip ends every publisher's wait. |
 | A mirror can be on another branch, or take over a removed context's rows, and its chain knew nothing of the other's forks | A provider with two active publishers keeps its marks for good. |
+| After 2,438 runs: a mirror forked from a rejected advertisement, and only the other chain knew how old that was | The age comes from every publisher of the provider. |
 
 A removal that 92966d8 itself applied left no record. If its chain forks from before it and is then reset, the content returns, as it did in that release.
 

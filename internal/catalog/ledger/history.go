@@ -114,7 +114,7 @@ func (s *state) age(publisher peer.ID, ad cid.Cid, row applied, found bool) Age 
 		return Latest
 	case !found && ad == own.Cursor && !s.settled(ad, publisher):
 		return Old // the chain passed it for another publisher, and has been left far behind
-	case !found && ad != own.Cursor && s.passedLongAgo(ad, publisher):
+	case !found && s.passedLongAgo(ad, publisher):
 		return Old
 	case !found:
 		return Unseen
@@ -131,9 +131,14 @@ func (s *state) age(publisher peer.ID, ad cid.Cid, row applied, found bool) Age 
 
 // passedLongAgo reports whether publisher's chain went past ad without applying it, and a fork may no longer start there.
 func (s *state) passedLongAgo(ad cid.Cid, publisher peer.ID) bool {
-	m, _ := s.markOf(ad, publisher)
-	ch := s.chain(publisher)
-	return m.Reason == Overtaken || s.settled(ad, publisher) && ch.Horizon > 0 && m.Sequence <= ch.Horizon && m.Sequence < ch.Sequence
+	if m, _ := s.markOf(ad, publisher); m.Reason == Overtaken && ad != s.chain(publisher).Cursor {
+		return true
+	}
+	return s.settled(ad, publisher) && slices.ContainsFunc(s.sharingWith(publisher), func(other peer.ID) bool {
+		m, _ := s.markOf(ad, other)
+		ch := s.chain(other)
+		return s.settled(ad, other) && ad != ch.Cursor && ch.Horizon > 0 && m.Sequence <= ch.Horizon && m.Sequence < ch.Sequence
+	})
 }
 
 func (ch *Chain) retracts() bool { return ch.Retracts || ch.Horizon > 0 || !ch.Forked.IsZero() }
@@ -200,11 +205,9 @@ func (x *tx) checkFormer(publisher peer.ID, ad *Ad, hasRow bool) {
 
 // tellFormerPassed ends the wait of the other publishers that share a former tip. It may have been rejected this time, and so have no row.
 func (x *tx) tellFormerPassed(publisher peer.ID, former cid.Cid) {
-	for _, provider := range x.spokenFor(publisher) {
-		for _, speaker := range x.speakers(provider) {
-			if x.chain(speaker).Former == former {
-				x.editChain(speaker).Former = cid.Undef
-			}
+	for _, other := range x.sharingWith(publisher) {
+		if x.chain(other).Former == former {
+			x.editChain(other).Former = cid.Undef
 		}
 	}
 }

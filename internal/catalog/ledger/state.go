@@ -170,6 +170,14 @@ func (s *state) speakers(provider peer.ID) []peer.ID {
 	return append([]peer.ID{provider}, s.policy(provider).Publishers...)
 }
 
+// sharingWith returns the publishers that have a provider in common with publisher, itself included. Some may repeat.
+func (s *state) sharingWith(publisher peer.ID) (publishers []peer.ID) {
+	for _, provider := range s.spokenFor(publisher) {
+		publishers = append(publishers, s.speakers(provider)...)
+	}
+	return publishers
+}
+
 // globals is the one record that belongs to no peer.
 type globals struct {
 	LastGeneration index.Generation

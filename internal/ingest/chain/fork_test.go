@@ -198,3 +198,27 @@ func TestRemovedContentNeverReturnsAcrossForks(t *testing.T) {
 		})
 	})
 }
+
+func TestAMirrorDoesNotForkFromARejectionLongPast(t *testing.T) {
+	w := newWorld(t)
+	w.forgetful(2)
+	p, mirror := w.publisher("p"), w.publisher("mirror")
+	w.order(ledger.Order{Verb: ledger.AllowPublisher, Peer: p.id, Publisher: mirror.id})
+	p.add("kept", "m", 0)
+	p.add("a", "m", 1)
+	rejected := p.publish(ledger.Ad{ContextID: []byte("a"), Remove: true, Signer: peerID("stranger")})
+	p.remove("a")
+	for n := range 5 {
+		p.add("later", "m", 10+n)
+	}
+	p.sync()
+	w.sweep()
+	mirror.head = p.head
+	mirror.sync()
+
+	mirror.head = rejected
+	fork := mirror.adding("fork", "m", 2)
+	fork.Provider = p.id
+	mirror.publish(fork)
+	wantText(t, fmt.Sprint(mirror.try()), "reset --forget")
+}
