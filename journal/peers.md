@@ -75,3 +75,19 @@ A node that dies during the outage, or in the 3 to 4 s before it, still stops it
 **Checks.** A Promela model has peer leases, a pair, restarts, one name that runs twice, and in place of that the replacement of two names. With two steps it did not finish in 200 s. With one it has 39 million states and no error, and each of seven shortcuts fails: no condition on rounds, counting a node that grants, no wait after a restart, ending a pair on one new process, telling of a pair before it is committed, joining a pair after leaving it, and taking any process of the partner's name.
 
 The simulation then found what the model lacked, at seed 16 of a scripted run. As a partition healed, the first process of a name reported just before its partner did. For that moment the name seemed to be at its usual address, so the partner was replaced, and the second process's word ended the pair. A name now counts as having a new process only while the paired one is silent, and any second address stops automatic replacement, whichever process reported last.
+
+## Less in doubt
+
+At full size `no-catalog` gave 3.63%, with 172,000 new keys in doubt. We had blamed the size of a step, but one step is 75,000. The leader went on preparing further rounds while the first publication could not commit, until the chain's whole share of the log was in doubt. A round is now prepared only once the one before is published. Fetching it still overlaps.
+
+That leaves one step, or 1.8%.
+
+| Option | Verdict |
+|---|---|
+| Steps of 1 MiB everywhere | Not built. It gives 0.9% at this size only, and costs every bulk load about 7%. |
+| Withhold only the keys in doubt, and answer the rest of the bucket | Not built, although the protocol can already withhold a key. It would refuse next to nothing during additions, and under 2% in place of 22% during the removal. But the error says "try again", and an application that does so tells an honest node which candidate it wanted. A refusal must be the same for the whole bucket. |
+| While there are readers, a step and a round add at most an 8,192nd of the index | Built. It costs nothing in a first load, or at the real size, where a step is a far smaller share already. |
+
+With 2^25 hashes and 10,000 lookups a second, 770 of 200,000 were refused: 0.39%, where the arithmetic gives 0.39.
+
+A removal or a change of address cannot be cut up, since it is one record. With a 64th of all hashes it touches 22% of buckets of 16 keys, and that is what is refused.

@@ -49,8 +49,8 @@ type source struct {
 
 type heldStep struct {
 	caller
-	record []byte
-	size   int
+	record        []byte
+	size, entries int
 	// room is how much may be unpublished when the step goes in.
 	room       int
 	receivedAt time.Duration
@@ -58,10 +58,10 @@ type heldStep struct {
 }
 
 type charge struct {
-	source     *source
-	at         index.Position
-	size       int
-	receivedAt time.Duration
+	source                 *source
+	at                     index.Position
+	size, entries          int
+	receivedAt, admittedAt time.Duration
 }
 
 // chargeInherited accounts for what earlier leaders left unpublished.
@@ -69,7 +69,7 @@ func (l *leader) chargeInherited() {
 	l.sources = map[string]*source{}
 	if l.state.Head > l.state.Published {
 		l.unpublished = int(l.member.BytesSince(uint64(l.state.Published)))
-		l.charges = []charge{{&source{unpublished: l.unpublished}, l.state.Head, l.unpublished, l.since}}
+		l.charges = []charge{{source: &source{unpublished: l.unpublished}, at: l.state.Head, size: l.unpublished, receivedAt: l.since}}
 	}
 }
 
@@ -100,7 +100,11 @@ func (l *leader) onStep(from caller, body []byte) {
 		if size == minCharge {
 			room += smallStepReserve
 		}
-		s.held = append(s.held, heldStep{caller: from, record: encodeStep(l.epoch, from.role, body), size: size, room: room, receivedAt: l.env.Now()})
+		held := heldStep{caller: from, record: encodeStep(l.epoch, from.role, body), size: size, room: room, receivedAt: l.env.Now()}
+		for _, run := range step.Runs {
+			held.entries += run.Len()
+		}
+		s.held = append(s.held, held)
 		l.held, l.commandBytes = l.held+size, l.commandBytes+len(step.Command)
 		l.admit()
 	}
@@ -135,7 +139,7 @@ func (l *leader) admit() {
 		}
 		step.record = nil
 		l.awaiting = append(l.awaiting, step)
-		l.charges = append(l.charges, charge{s, step.at, step.size, step.receivedAt})
+		l.charges = append(l.charges, charge{s, step.at, step.size, step.entries, step.receivedAt, l.env.Now()})
 		l.unpublished, s.unpublished = l.unpublished+step.size, s.unpublished+step.size
 		l.metrics.stepBytes.Add(float64(step.size))
 	}

@@ -139,7 +139,7 @@ func (c *Catalog) runQuery(from caller, query []byte) {
 
 func (l *leader) onJoin(from caller, worker control.Worker) {
 	roster := control.Roster{Sealing: control.Sealing{Format: l.state.Sealing.Format}, Published: l.state.Published, Stalled: l.stalled()}
-	roster.Lookups, roster.SlowLookups = l.lookups, l.slowLookups
+	roster.Lookups, roster.SlowLookups, roster.StepEntries = l.lookups, l.slowLookups, l.roundEntries
 	if from.role == auth.Ingest {
 		roster.Sealing = l.state.Sealing
 	}

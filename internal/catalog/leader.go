@@ -31,6 +31,7 @@ type leader struct {
 	lookups, slowLookups uint64
 
 	rounds
+	roundSizing
 	enrolling
 	pairing
 	admission
@@ -119,6 +120,7 @@ func (l *leader) tick() {
 	l.listFronts()
 	l.proposeRules()
 	l.reshape()
+	l.sizeRounds()
 	l.findSlowNodes()
 	l.keepUp()
 	l.expireSteps()

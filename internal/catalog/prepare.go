@@ -86,6 +86,9 @@ func (l *leader) advancePrepare() bool {
 		l.hurried = l.hurried && age >= overdueAfter
 		return true
 	}
+	if l.proposed > l.state.Published { // or doubt would pile up, round after round, while the log cannot commit
+		return false
+	}
 	median := l.medianPrepareTime()
 	l.askSlowNodes(median)
 	if l.obstacle() != nil {

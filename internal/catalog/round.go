@@ -16,10 +16,6 @@ const (
 	roundGapPerNode = 500 * time.Microsecond
 	// reviewGapPerNode gathers reports, so that a round looks through the nodes a few times and not once for each.
 	reviewGapPerNode = 10 * time.Microsecond
-	// roundSizePerGroup is the bytes of steps that end a round: half a second of a full burst.
-	roundSizePerGroup = 1 << 20
-	// bulkLoad is the unpublished bytes from which rounds are no longer cut to that size.
-	bulkLoad = maxUnpublished / 4
 	// stallAfter is how long a round may last before operators are told what it waits for.
 	stallAfter = 2 * time.Second
 )
@@ -98,35 +94,6 @@ func (l *leader) advanceRounds() {
 	l.dissolved = dissolvedGroups(l.publishedMap, l.targetMap)
 	l.targetDigest, l.cutShort = l.checkpoints.digestAt(l.target), l.target < l.agreed
 	l.broadcast()
-}
-
-// nextTarget returns the newest change that the members agree on, unless that would make a large round. Lookups
-// in doubt wait while a node stores a round, so what piled up in a stall goes in parts.
-// A bulk load goes in whole, unless a node is paced: its merges can drop only twins that are published.
-func (l *leader) nextTarget() index.Position {
-	if l.backlogged() && l.unpublished >= bulkLoad && !l.anyPaced() || l.state.MapAt > l.proposed {
-		return l.agreed
-	}
-	room := roundSizePerGroup * len(l.shards.Groups)
-	for _, c := range l.charges {
-		if c.at <= l.target {
-			continue
-		}
-		room -= c.size
-		if room <= 0 {
-			return min(c.at, l.agreed)
-		}
-	}
-	return l.agreed
-}
-
-func (l *leader) anyPaced() bool {
-	for _, s := range l.sessions {
-		if s.Paced && l.up(s) {
-			return true
-		}
-	}
-	return false
 }
 
 // abandonRound reports whether the open round should move on to a newer shard map,

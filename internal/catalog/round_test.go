@@ -116,3 +116,49 @@ func TestAGroupMustLearnThatItHasLostItsSlots(t *testing.T) {
 	thaw()
 	s.within(2*soon, "the step is published", published)
 }
+
+func TestDoubtDoesNotPileUpWhileAPublicationCannotCommit(t *testing.T) {
+	s := newStage(t)
+	_, l := s.leader()
+	s.nodes[0].stuck = true
+	s.commit()
+	s.w.Run(soon)
+	first, published := l.target, s.commit()
+	s.w.Run(soon)
+	s.fillDisks(true)
+	s.nodes[0].stuck = false
+	s.within(soon, "the first publication is proposed", func() bool { return l.proposed == first })
+	s.notWithin(2*soon, "a node doubts the second step", func() bool { return s.nodes[1].notice.Prepared > first })
+	s.fillDisks(false)
+	s.within(5*time.Second, "the second step is published", published)
+}
+
+func TestRoundsAreASmallShareOfAnIndexThatHasReaders(t *testing.T) {
+	const step = 10_000
+	for name, test := range map[string]struct {
+		lookups, entries uint64
+		waited           time.Duration
+		want             index.Position
+	}{
+		"no readers":                {0, 0, 0, 8},
+		"a step that is too large":  {servingRate, 0, 0, 1},
+		"room for three steps":      {servingRate, 3 * step * indexPerRound, 0, 3},
+		"steps that have been late": {servingRate, 0, lateAfter, 8},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t)
+			for _, n := range s.nodes {
+				n.report.Lookups, n.report.Entries = test.lookups, test.entries
+			}
+			s.w.Run(2 * time.Second)
+			_, l := s.leader()
+			for range 8 {
+				l.agreed++
+				l.charges = append(l.charges, charge{at: l.agreed, size: minCharge, entries: step, admittedAt: l.env.Now() - test.waited})
+			}
+			if got := l.nextTarget() - l.target; got != test.want {
+				t.Fatalf("the round has %d steps, want %d", got, test.want)
+			}
+		})
+	}
+}

@@ -1,11 +1,16 @@
 package sim
 
 import (
+	"cmp"
+	"errors"
+	"flag"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/node/replica"
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
 
@@ -17,6 +22,8 @@ type cost struct {
 	doubt float64
 }
 
+var costNodes = flag.Int("nodes", 0, "measure TestWhatFaultsCost with this many nodes; its limits are for six")
+
 func (c cost) String() string {
 	return fmt.Sprintf("a median of %v, %v at worst, and doubt for %.1f%% of the time", c.median, c.worst, 100*c.doubt)
 }
@@ -26,7 +33,11 @@ func (c *cluster) costOf(period time.Duration, fault func()) cost {
 	w, p := c.w, c.providers[2]
 	began, next := w.Now(), len(p.chain)
 	var advertisedAt, waits []time.Duration
-	samples, doubts := 0, make([]int, len(c.nodes))
+	owners := c.ownersOfKeys()
+	watched := slices.DeleteFunc(slices.Clone(c.nodes), func(n *world.Process) bool {
+		return !slices.ContainsFunc(owners, func(group []*world.Process) bool { return slices.Contains(group, n) })
+	})
+	samples, doubts, asking := 0, make([]int, len(watched)), 0
 	for faultAt, adAt := began, began; w.Now() < began+time.Minute || len(advertisedAt) > 0; w.Run(time.Millisecond) {
 		if w.Now() >= began+2*time.Minute {
 			c.Fatalf("%d advertisements are still not published: %s", len(advertisedAt), c.status.Stalled)
@@ -43,17 +54,37 @@ func (c *cluster) costOf(period time.Duration, fault func()) cost {
 			waits, advertisedAt, next = append(waits, w.Now()-advertisedAt[0]), advertisedAt[1:], next+1
 		}
 		samples++
-		for i, n := range c.nodes {
+		for i, n := range watched {
 			if c.inDoubt(n) {
 				doubts[i]++
 			}
+		}
+		if i := samples % len(keys); c.mustAsk(owners[i][samples/len(keys)%len(owners[i])], keys[i]) {
+			asking++
 		}
 	}
 	slices.Sort(waits)
 	slices.Sort(doubts)
 	result := cost{waits[len(waits)/2], waits[len(waits)-1], float64(doubts[len(doubts)/2]) / float64(samples)}
-	c.Log(result)
+	// With so few keys, each round changes far more of them than in a real index.
+	c.Logf("%v; %.2f%% of lookups had to ask", result, 100*float64(asking)/float64(samples))
 	return result
+}
+
+func (c *cluster) ownersOfKeys() (owners [][]*world.Process) {
+	for _, key := range keys {
+		owners = append(owners, c.nodesOf(c.status.Map.Overlapping(index.Exact(key).Span())[0].Owner))
+	}
+	return owners
+}
+
+func (c *cluster) mustAsk(p *world.Process, key index.Key) bool {
+	n, running := p.Program().(node)
+	if !running {
+		return false
+	}
+	reading, err := n.Begin()
+	return err == nil && errors.Is(c.answer(reading, lookup{p, index.Exact(key), c.published()}), replica.ErrInDoubt)
 }
 
 func (c *cluster) restartAfter(p *world.Process, down time.Duration) {
@@ -88,9 +119,10 @@ func TestWhatFaultsCost(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			world.ForSeeds(t, 1, func(t *testing.T, w *world.World) {
-				c := quietCluster(t, w, 6, 0)
+				c := quietCluster(t, w, cmp.Or(*costNodes, 6), 0)
 				got := c.costOf(test.period, func() { test.fault(c) })
-				if got.median > test.limit.median || got.worst > test.limit.worst || got.doubt > test.limit.doubt {
+				within := got.median <= test.limit.median && got.worst <= test.limit.worst && got.doubt <= test.limit.doubt
+				if !within && *costNodes == 0 {
 					t.Fatalf("that costs %v; the limits are %v", got, test.limit)
 				}
 			})

@@ -1,8 +1,10 @@
 package chain
 
 import (
+	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -46,6 +48,8 @@ type Throttle struct {
 	peak float64
 	// excess counts the slow lookups beyond slowShare, since the limit last fell.
 	excess float64
+	// stepLimit is the catalog's limit on one step, or 0.
+	stepLimit atomic.Int64
 }
 
 // NewThrottle returns a Throttle that has no limit yet.
@@ -85,7 +89,16 @@ func (t *Throttle) Rate() int {
 }
 
 // stepWork is the Work at which a step ends.
-func (t *Throttle) stepWork() Work { return Work(t.Rate() / stepsPerSecond) }
+func (t *Throttle) stepWork() Work {
+	most := Work(t.Rate() / stepsPerSecond)
+	if t == nil {
+		return most
+	}
+	return min(most, cmp.Or(Work(t.stepLimit.Load()), most))
+}
+
+// LimitSteps ends later steps at so much Work, whatever the rate. 0 lifts the limit.
+func (t *Throttle) LimitSteps(most Work) { t.stepLimit.Store(int64(most)) }
 
 // wait returns when a step may be sent. An urgent one may at once, and those after it wait the longer.
 func (t *Throttle) wait(ctx context.Context, work Work, urgent bool) error {

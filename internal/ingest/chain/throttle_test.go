@@ -78,3 +78,14 @@ func TestThrottledChainGoesOnAndLetsANewAdvertisementPass(t *testing.T) {
 	})
 	w.wantState(ledger.Acknowledged, long.head, fresh.head)
 }
+
+func TestTheCatalogLimitsSteps(t *testing.T) {
+	th := NewThrottle()
+	unlimited := th.stepWork()
+	for limit, want := range map[Work]Work{9000: 9000, 0: unlimited, 2 * unlimited: unlimited} {
+		th.LimitSteps(limit)
+		if got := th.stepWork(); got != want {
+			t.Errorf("with a limit of %d, a step ends at %d", limit, got)
+		}
+	}
+}

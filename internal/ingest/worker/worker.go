@@ -197,6 +197,7 @@ func (w *Worker) beat(ctx context.Context) {
 			if last := w.roster.Swap(&roster); last.Workers != nil && roster.Lookups >= last.Lookups && roster.SlowLookups >= last.SlowLookups {
 				w.throttle.Observe(roster.Lookups-last.Lookups, roster.SlowLookups-last.SlowLookups)
 			}
+			w.throttle.LimitSteps(chain.Work(roster.StepEntries))
 			signal(w.nudged)
 		} else if *was == nil && ctx.Err() == nil {
 			w.Log.Warn("cannot reach the catalog", "error", err)

@@ -70,6 +70,8 @@ type Roster struct {
 	Stalled string
 	// Lookups counts those that nodes have told this leader of, and SlowLookups those that ingestion should yield to.
 	Lookups, SlowLookups uint64
+	// StepEntries, unless 0, is the most that one step should add, so that it puts few lookups in doubt.
+	StepEntries int
 }
 
 // Rules are a version of the Ledger's logic, and the limits that go with it.
