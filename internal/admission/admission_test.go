@@ -128,6 +128,18 @@ func TestTheBusiestReadersAreRefusedFirst(t *testing.T) {
 	}
 }
 
+func TestAReaderGainsNothingByReconnecting(t *testing.T) {
+	nat := func(int) string { return "192.0.2.1" }
+	gateway, reconnecting := newCrowd(4, nat, 500, .5), newCrowd(100_000, nat, 1000, 2)
+	for i := range reconnecting.readers {
+		reconnecting.readers[i].New = true
+	}
+	compete(gateway, reconnecting)
+	if gateway.served != gateway.asked || gateway.longestWait > 25*time.Millisecond {
+		t.Errorf("the gateway got %d of %d, and waited up to %v", gateway.served, gateway.asked, gateway.longestWait)
+	}
+}
+
 func TestARelayGetsTheShareThatItIsGiven(t *testing.T) {
 	for _, weight := range []int{1, 10, 30} {
 		others := newCrowd(10, func(i int) string { return netip.AddrFrom4([4]byte{10, 0, 0, byte(i)}).String() }, 60, 2)

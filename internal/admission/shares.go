@@ -25,6 +25,8 @@ func AnswerCost(lookups, entries, bytes int) Cost {
 const (
 	// memory is the time in which a reader's past work fades to a third. It spans several of an app's lookups.
 	memory = time.Second
+	// NewFor is how long a connection takes to have an account that says how busy it is.
+	NewFor = 2 * memory
 	// The limit of a reader's wait stays within these. A queue that no reader may wait in would leave the cores idle.
 	minLimit, maxLimit = 2 * time.Millisecond, 500 * time.Millisecond
 	// heavyWork is a fiftieth of a core, or the most that an address can put before others' requests at one go.
@@ -54,6 +56,8 @@ type Reader struct {
 	Address netip.Addr
 	// Connection is nil behind a proxy, whose connections are shared.
 	Connection *Account
+	// New is set if the connection is younger than NewFor.
+	New bool
 	// Weight is how many readers' shares one without a Connection has, if more than one.
 	Weight int
 }
@@ -75,7 +79,13 @@ type Shares struct {
 	seed maphash.Seed
 	all  Account
 	// addresses is indexed by a hash, so it holds no address and cannot grow. Two that collide share an account.
-	addresses [1 << 16]Account
+	addresses [1 << 16]address
+}
+
+type address struct {
+	Account
+	// newcomers stands for all of the address's new connections. Otherwise a reader could leave its account behind by reconnecting.
+	newcomers Account
 }
 
 // NewShares returns shares in which nobody has had any work.
@@ -97,6 +107,10 @@ func (s *Shares) Charge(r Reader, cost Cost, now time.Time) Rank {
 	busy := Cost(1)
 	if c := r.Connection; c != nil {
 		c.add(cost, 0, now)
+		if r.New {
+			c = &address.newcomers
+			c.add(cost, 0, now)
+		}
 		address.add(cost, c.work, now)
 		busy = c.work * address.work / address.weighted
 	} else {
@@ -107,7 +121,7 @@ func (s *Shares) Charge(r Reader, cost Cost, now time.Time) Rank {
 	busy *= address.work * s.all.work / s.all.weighted
 	rank := Rank{Limit: time.Duration(min(max(Cost(ShedAfter)/(busy*busy), Cost(minLimit)), Cost(maxLimit)))}
 	if address.work > heavyWork {
-		rank.heavy = address
+		rank.heavy = &address.Account
 	}
 	return rank
 }

@@ -25,6 +25,10 @@ const (
 	minStall = 20 * time.Millisecond
 	// stallOverhead is what a request takes besides its answer while the server waits for its reader.
 	stallOverhead = 48 << 10
+	// A connection gets small frames until it has taken provenAfter bytes, which is more than the buffers of a
+	// reader that does not read. Such readers then take little enough memory to be left waiting. Once closed, they would come back.
+	smallFrame  = 32 << 10
+	provenAfter = 1 << 20
 )
 
 // A connection is what the server knows of one reader's connection.
@@ -47,6 +51,8 @@ type connection struct {
 	requests, used atomic.Int64
 	// answerSize is the recent size of one answer.
 	answerSize atomic.Int64
+	// sent counts the bytes of answers that the kernel has taken.
+	sent atomic.Int64
 
 	mu sync.Mutex
 	// stalled is the memory of the requests that wait, and stalledSince is the sum, over its bytes, of the
@@ -82,8 +88,16 @@ func (c *connection) Write(p []byte) (int, error) {
 	return c.Conn.Write(p)
 }
 
-func (c *connection) reader() admission.Reader {
-	return admission.Reader{Address: c.address, Connection: &c.account}
+func (c *connection) reader(now time.Time) admission.Reader {
+	return admission.Reader{Address: c.address, Connection: &c.account, New: now.Sub(c.opened) < admission.NewFor}
+}
+
+// frameSize returns the size at which a frame for c takes no more answers.
+func (c *connection) frameSize() int {
+	if c.sent.Load() < provenAfter {
+		return smallFrame
+	}
+	return fullFrame
 }
 
 // noteAnswer moves answerSize toward one answer's size. Of two changes at once, one is enough.

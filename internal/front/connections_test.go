@@ -59,7 +59,7 @@ func (n *testNode) waitsFor(reader net.Conn) bool {
 
 func TestReadersThatNeverReadCostLittleAndShutNobodyOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const readers = 400
+		const readers = 700
 		c := newTestCluster(t, index.Compact)
 		// A bucket of 10 bits is 3 kB, so a frame holds 85.
 		c.fill(11_500)

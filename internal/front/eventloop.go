@@ -140,7 +140,7 @@ func (l *eventLoop) collect() (n int) {
 			l.release(c)
 		default:
 			c.requests.Add(1)
-			reader := s.shareOf(c.reader())
+			reader := s.shareOf(c.reader(now))
 			rank := s.shares.Charge(reader, admission.RequestCost, now)
 			c.state, c.next = queued, asker{Reader: reader, conn: c, arrived: now, limit: rank.Limit}
 			l.queue.Push(rank, admission.RequestCost+c.work, now, c)

@@ -124,7 +124,7 @@ func (s *Server) newExchange(from asker, n int, held lookup.Held, out output) *e
 	}
 	*x = exchange{server: s, asker: from, place: s.place(), held: held, out: out, reusable: x.reusable}
 	if out == nil {
-		x.out = &x.frames
+		x.out, x.frames.limit = &x.frames, from.conn.frameSize()
 	}
 	x.queries = slices.Grow(x.queries[:0], n)[:n]
 	clear(x.queries)
@@ -135,7 +135,7 @@ func (s *Server) newExchange(from asker, n int, held lookup.Held, out output) *e
 
 // memory estimates what the exchange takes between two frames, with the answers that arrive meanwhile.
 func (x *exchange) memory() int {
-	return len(x.batch.Queries)*querySize + max(x.waiting*x.answerSize(), fullFrame/2)
+	return len(x.batch.Queries)*querySize + max(x.waiting*x.answerSize(), x.frames.limit/2)
 }
 
 func (x *exchange) done() bool { return x.answered == len(x.batch.Queries) }

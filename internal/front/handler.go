@@ -50,7 +50,17 @@ type response struct {
 	rest *exchange
 }
 
-var buffers = sync.Pool{New: func() any { return new([]byte) }}
+// Bodies have their memory from one of two pools, so that a small one that waits for its reader does not hold a large buffer.
+var smallBuffers, largeBuffers = sync.Pool{New: newBuffer}, sync.Pool{New: newBuffer}
+
+func newBuffer() any { return new([]byte) }
+
+func buffersFor(size int) *sync.Pool {
+	if size <= 2*smallFrame {
+		return &smallBuffers
+	}
+	return &largeBuffers
+}
 
 // failure returns an error response. Its text must never quote the request.
 func failure(code int, text string) response {
@@ -108,6 +118,7 @@ func (s *Server) send(r *response, c *connection, w io.Writer, flush func() erro
 		err = s.connections.await(c, size, func() error {
 			n, err := w.Write(r.body)
 			total += int64(n)
+			c.sent.Add(int64(n))
 			if err != nil {
 				return err
 			}
@@ -129,7 +140,7 @@ func (r *response) close() {
 	}
 	if r.buffer != nil && cap(r.body) <= 2*fullFrame {
 		*r.buffer = r.body[:0]
-		buffers.Put(r.buffer)
+		buffersFor(cap(r.body)).Put(r.buffer)
 	}
 	*r = response{}
 }
@@ -188,6 +199,7 @@ func (x *exchange) header() lookup.Header {
 
 // next waits for a frame, and appends it to dst.
 func (x *exchange) next(dst []byte) []byte {
+	x.frames.limit = x.asker.conn.frameSize()
 	x.advance()
 	return x.frames.appendFrame(dst, x.header())
 }
@@ -226,7 +238,7 @@ func (s *Server) nativeExchange(from asker, r *lookup.Request) *exchange {
 // respond waits for the first frame. The response takes over the exchange.
 func (x *exchange) respond() response {
 	x.advance()
-	out := response{code: refusals[x.refusal()].code, contentType: lookup.ContentType, behind: x.behind, lone: x.lone, buffer: buffers.Get().(*[]byte)}
+	out := response{code: refusals[x.refusal()].code, contentType: lookup.ContentType, behind: x.behind, lone: x.lone, buffer: buffersFor(x.frames.size()).Get().(*[]byte)}
 	out.body = x.frames.appendFrame(*out.buffer, x.header())
 	if x.done() {
 		x.close()
@@ -238,7 +250,7 @@ func (x *exchange) respond() response {
 
 // reader returns who a request on c is from. forwardedFor returns its X-Forwarded-For fields, joined by commas.
 func (s *Server) reader(c *connection, forwardedFor func() string) admission.Reader {
-	reader := c.reader()
+	reader := c.reader(time.Now())
 	if !s.trusts(c.address) {
 		return reader
 	}

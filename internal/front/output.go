@@ -111,6 +111,8 @@ func (v *visitor) close()     { v.idle() }
 type frameOutput struct {
 	scratch
 	protocol lookup.Protocol
+	// limit is the size at which a frame is full.
+	limit int
 	// pending is nil while no answer waits for a frame.
 	pending *pendingAnswers
 }
@@ -164,7 +166,7 @@ func (o *frameOutput) size() int {
 	return o.pending.builder.Len() + len(o.pending.replies)
 }
 
-func (o *frameOutput) full() bool { return o.size() >= fullFrame }
+func (o *frameOutput) full() bool { return o.size() >= o.limit }
 
 // appendFrame appends a frame of the answers added since the last.
 func (o *frameOutput) appendFrame(dst []byte, h lookup.Header) []byte {

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"crypto/tls"
 	"sync"
+	"time"
 
 	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/platform/poll"
@@ -38,7 +39,7 @@ func (t *tlsSocket) Read(b []byte) (int, error) {
 	n, err := t.Socket.Read(b)
 	if s := t.pacer; n > 0 && s != nil {
 		cost := min(admission.Cost(n)/2, 2*maxStreams*admission.RequestCost)
-		s.pace(&asker{Reader: s.shareOf(t.conn.reader()), conn: t.conn}, cost, cost)
+		s.pace(&asker{Reader: s.shareOf(t.conn.reader(time.Now())), conn: t.conn}, cost, cost)
 	}
 	return n, err
 }
