@@ -61,7 +61,7 @@ func TestReadersThatNeverReadCostLittleAndShutNobodyOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const readers = 700
 		c := newTestCluster(t, index.Compact)
-		// A bucket of 10 bits is 3 kB, so a frame holds 85.
+		// A bucket of 10 bits is 3 kB, so a full frame holds 85.
 		c.fill(11_500)
 		for i := range c.matches {
 			c.matches[i].Value = make([]byte, 250)
@@ -83,7 +83,7 @@ func TestReadersThatNeverReadCostLittleAndShutNobodyOut(t *testing.T) {
 				t.Fatalf("%d readers hold %d bytes", i+1, held)
 			}
 		}
-		if n := scans.Load() / readers; n > 3*85 { // one frame that the network takes, one that waits, and one asked for
+		if n := scans.Load() / readers; n > 2*85 { // the small frames that the network takes, and a full one that is asked for
 			t.Errorf("each reader cost %d scans", n)
 		}
 		if testutil.ToFloat64(node.metrics.evicted) == 0 {

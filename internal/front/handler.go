@@ -50,17 +50,10 @@ type response struct {
 	rest *exchange
 }
 
-// Bodies have their memory from one of two pools, so that a small one that waits for its reader does not hold a large buffer.
-var smallBuffers, largeBuffers = sync.Pool{New: newBuffer}, sync.Pool{New: newBuffer}
+// buffers has two sizes, so that a small body that waits for its reader does not hold a large buffer.
+var buffers sizedPool[[]byte]
 
-func newBuffer() any { return new([]byte) }
-
-func buffersFor(size int) *sync.Pool {
-	if size <= 2*smallFrame {
-		return &smallBuffers
-	}
-	return &largeBuffers
-}
+const smallBuffer = 2 * smallFrame
 
 // failure returns an error response. Its text must never quote the request.
 func failure(code int, text string) response {
@@ -140,7 +133,7 @@ func (r *response) close() {
 	}
 	if r.buffer != nil && cap(r.body) <= 2*fullFrame {
 		*r.buffer = r.body[:0]
-		buffersFor(cap(r.body)).Put(r.buffer)
+		buffers.put(r.buffer, cap(r.body) > smallBuffer)
 	}
 	*r = response{}
 }
@@ -238,7 +231,7 @@ func (s *Server) nativeExchange(from asker, r *lookup.Request) *exchange {
 // respond waits for the first frame. The response takes over the exchange.
 func (x *exchange) respond() response {
 	x.advance()
-	out := response{code: refusals[x.refusal()].code, contentType: lookup.ContentType, behind: x.behind, lone: x.lone, buffer: buffersFor(x.frames.size()).Get().(*[]byte)}
+	out := response{code: refusals[x.refusal()].code, contentType: lookup.ContentType, behind: x.behind, lone: x.lone, buffer: buffers.get(x.frames.size() > smallBuffer)}
 	out.body = x.frames.appendFrame(*out.buffer, x.header())
 	if x.done() {
 		x.close()

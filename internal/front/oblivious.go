@@ -101,7 +101,7 @@ func (s *Server) sealed(r *request, keys *ohttp.Keyring) response {
 	if inner.code == http.StatusTooManyRequests || inner.code == http.StatusServiceUnavailable {
 		plain.RetryAfter = "1"
 	}
-	out := response{contentType: ohttp.ResponseType, buffer: buffersFor(len(inner.body)).Get().(*[]byte)}
+	out := response{contentType: ohttp.ResponseType, buffer: buffers.get(len(inner.body) > smallBuffer)}
 	out.body = exchange.AppendResponse(*out.buffer, plain)
 	return out
 }

@@ -28,31 +28,51 @@ type joiner struct {
 	scanner scan.Scanner
 	entries []lookup.Entry
 	bucket  []byte
-	// grown is set once it has had a large answer, and is then not kept.
+	// grown is set if it is for large answers.
 	grown bool
 }
 
-var joiners = sync.Pool{New: func() any { return new(joiner) }}
+var joiners sizedPool[joiner]
+
+// A sizedPool keeps memory that large answers have grown apart from the rest, or all of it would grow in turn.
+type sizedPool[T any] struct{ small, large sync.Pool }
+
+func (p *sizedPool[T]) of(large bool) *sync.Pool {
+	if large {
+		return &p.large
+	}
+	return &p.small
+}
+
+func (p *sizedPool[T]) get(large bool) *T {
+	if v, ok := p.of(large).Get().(*T); ok {
+		return v
+	}
+	return new(T)
+}
+
+func (p *sizedPool[T]) put(v *T, large bool) { p.of(large).Put(v) }
 
 // scratch lends an output a joiner while it works.
 type scratch struct{ *joiner }
 
 // begin returns the budget for r.
 func (s *scratch) begin(r result) (budget int) {
-	if s.joiner == nil {
-		s.joiner = joiners.Get().(*joiner)
+	if s.joiner == nil || s.grown != r.large {
+		s.idle()
+		s.joiner = joiners.get(r.large)
+		s.grown = r.large
 	}
 	if r.large {
-		s.grown = true
 		return scan.MaxBudget
 	}
 	return serve.LargeAt
 }
 
 func (s *scratch) idle() {
-	if s.joiner != nil && !s.grown {
+	if s.joiner != nil {
 		clear(s.entries) // or they would keep a node's message alive
-		joiners.Put(s.joiner)
+		joiners.put(s.joiner, s.grown)
 	}
 	s.joiner = nil
 }
@@ -120,13 +140,15 @@ type frameOutput struct {
 type pendingAnswers struct {
 	builder lookup.Builder // protocol 1
 	replies []byte         // protocol 2
+	grown   bool
 }
 
-var pendings = sync.Pool{New: func() any { return new(pendingAnswers) }}
+var pendings sizedPool[pendingAnswers]
 
 func (o *frameOutput) add(x *exchange, r result) (lookup.Status, int) {
 	if o.pending == nil {
-		o.pending = pendings.Get().(*pendingAnswers)
+		o.pending = pendings.get(r.large)
+		o.pending.grown = r.large
 	}
 	if o.protocol == lookup.Protocol2 {
 		return o.addReply(x, r)
@@ -171,7 +193,7 @@ func (o *frameOutput) full() bool { return o.size() >= o.limit }
 // appendFrame appends a frame of the answers added since the last.
 func (o *frameOutput) appendFrame(dst []byte, h lookup.Header) []byte {
 	if o.pending == nil {
-		o.pending = pendings.Get().(*pendingAnswers)
+		o.pending = pendings.get(false)
 	}
 	defer o.release(o.size())
 	if o.protocol == lookup.Protocol1 {
@@ -188,10 +210,10 @@ func (o *frameOutput) close() { o.release(o.size()) }
 // release gives back all memory, in which so many bytes of answers were pending.
 func (o *frameOutput) release(size int) {
 	o.idle()
-	if p := o.pending; p != nil && size <= 2*fullFrame {
+	if p := o.pending; p != nil {
 		p.builder.Reset()
 		p.replies = p.replies[:0]
-		pendings.Put(p)
+		pendings.put(p, p.grown || size > 2*fullFrame)
 	}
 	o.pending = nil
 }

@@ -141,7 +141,7 @@ func (s *Server) stockAnswer(r *request, q forward.Query, contentType string, en
 			return
 		}
 		readable := true
-		out = response{contentType: contentType, buffer: buffersFor(0).Get().(*[]byte)}
+		out = response{contentType: contentType, buffer: buffers.get(false)}
 		out.body = encode(*out.buffer, func(yield func([]byte, envelope.Context) bool) {
 			for _, e := range a.Entries {
 				outside, err := envelope.Parse(e.Context)
