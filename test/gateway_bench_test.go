@@ -24,7 +24,7 @@ import (
 // BenchmarkGateway asks a gateway that has one core, as Kubo would, over 256
 // connections. Half the lookups find nothing, and the rest two providers.
 func BenchmarkGateway(b *testing.B) {
-	const providers, share, connections = 40, 5000, 256
+	const providers, share = 40, 5000
 	c := localtest.Start(b, local.Options{Nodes: 3})
 	cids := make([]string, 2*providers*share)
 	for i := range cids {
@@ -45,41 +45,69 @@ func BenchmarkGateway(b *testing.B) {
 	check(others.Pin(os.Getpid()))
 
 	for _, exact := range []string{"--exact=false", "--exact=true"} {
-		cmd := exec.Command(localtest.Binary(b), "gateway", "--index", strings.Join(c.URLs(auth.Node), ","), "--listen", "127.0.0.1:0", exact)
-		cmd.Env = append(os.Environ(), "GOMAXPROCS=1")
-		output := bufio.NewReader(must(cmd.StderrPipe()))
-		check(cmd.Start())
-		b.Cleanup(func() { _, _ = cmd.Process.Kill(), cmd.Wait() })
-		url := strings.Fields(must(output.ReadString('\n')))[2] + "/routing/v1/providers/"
-		check(own.Pin(cmd.Process.Pid))
-		web := &fasthttp.Client{}
+		g := startTimedGateway(b, own, "--index", strings.Join(c.URLs(auth.Node), ","), exact)
 		b.Run(exact[2:], func(b *testing.B) {
-			before := must(host.Used(cmd.Process.Pid))
-			var sent, wrong atomic.Int64
-			var wg sync.WaitGroup
-			for seed := range uint64(connections) {
-				wg.Go(func() {
-					var req fasthttp.Request
-					var resp fasthttp.Response
-					req.Header.Set("Accept", "application/x-ndjson,application/json")
-					for random := rand.New(rand.NewPCG(seed, 0)); sent.Add(1) <= int64(b.N); {
-						i, want := random.IntN(len(cids)), 0
-						if i < len(held) {
-							want = 2
-						}
-						req.SetRequestURI(url + cids[i] + "?filter-protocols=transport-bitswap,unknown")
-						if web.Do(&req, &resp) != nil || resp.StatusCode() != fasthttp.StatusOK || bytes.Count(resp.Body(), []byte("\n")) != want {
-							wrong.Add(1)
-						}
-					}
-				})
-			}
-			wg.Wait()
-			if wrong.Load() > 0 {
-				b.Fatalf("%d of %d lookups were refused or wrong", wrong.Load(), b.N)
-			}
-			b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "lookups/s")
-			b.ReportMetric(must(host.Used(cmd.Process.Pid)).Since(before).CPU.Seconds()*1e6/float64(b.N), "cpu-µs/op")
+			g.time(b, func(random *rand.Rand) (path string, lines int) {
+				i := random.IntN(len(cids))
+				if i < len(held) {
+					lines = 2
+				}
+				return kuboPath(cids[i]), lines
+			})
 		})
 	}
+}
+
+func kuboPath(cid string) string {
+	return "/routing/v1/providers/" + cid + "?filter-protocols=transport-bitswap,unknown"
+}
+
+// A timedGateway is a `hushdex gateway` with one core of its own.
+type timedGateway struct {
+	url string
+	pid int
+	web fasthttp.Client
+}
+
+func startTimedGateway(b *testing.B, core host.Cores, flags ...string) *timedGateway {
+	cmd := exec.Command(localtest.Binary(b), append([]string{"gateway", "--listen", "127.0.0.1:0"}, flags...)...)
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=1")
+	output := bufio.NewReader(must(cmd.StderrPipe()))
+	check(cmd.Start())
+	b.Cleanup(func() { _, _ = cmd.Process.Kill(), cmd.Wait() })
+	g := &timedGateway{url: strings.Fields(must(output.ReadString('\n')))[2], pid: cmd.Process.Pid}
+	check(core.Pin(g.pid))
+	return g
+}
+
+// time makes b.N of the lookups that draw picks, over 256 connections, and checks how many lines each answer has.
+func (g *timedGateway) time(b *testing.B, draw func(*rand.Rand) (path string, lines int)) {
+	before := must(host.Used(g.pid))
+	var sent, wrong atomic.Int64
+	var wg sync.WaitGroup
+	for seed := range uint64(256) {
+		wg.Go(func() {
+			var req fasthttp.Request
+			var resp fasthttp.Response
+			req.Header.Set("Accept", "application/x-ndjson,application/json")
+			for random := rand.New(rand.NewPCG(seed, uint64(b.N))); sent.Add(1) <= int64(b.N); {
+				path, lines := draw(random)
+				req.SetRequestURI(g.url + path)
+				if err := g.web.Do(&req, &resp); err != nil || resp.StatusCode() != fasthttp.StatusOK || bytes.Count(resp.Body(), []byte("\n")) != lines {
+					if wrong.Add(1) == 1 {
+						b.Errorf("error %v, status %d: %.200s", err, resp.StatusCode(), resp.Body())
+					}
+				}
+			}
+		})
+	}
+	wg.Wait()
+	if wrong.Load() > 0 {
+		b.Fatalf("%d of %d lookups were refused or wrong", wrong.Load(), b.N)
+	}
+	used := must(host.Used(g.pid)).Since(before)
+	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "lookups/s")
+	b.ReportMetric(used.CPU.Seconds()*1e6/float64(b.N), "cpu-µs/op")
+	b.ReportMetric(float64(used.Transferred)/float64(b.N), "socket-B/op")
+	b.ReportMetric(float64(must(host.Memory(g.pid))>>20), "MiB")
 }
