@@ -18,6 +18,9 @@ const (
 	walkWork Work = 15
 	// MinRate is the Work a second that a worker may always do. It is half as much again as the largest expected burst, which may all be one worker's.
 	MinRate = 120_000
+	// startRate is where the limit stands after a pause, while lookups are being answered. A large advertisement
+	// would otherwise take every core for half a second, and be over before any report of slow lookups came.
+	startRate = 2 * MinRate
 	// maxRate is more than a worker can do, and stands for no limit.
 	maxRate = 8_000_000
 	// Lookups suffer once the slow ones beyond slowShare add up to tolerance's worth of all, and to fewestSlow.
@@ -73,6 +76,9 @@ func (t *Throttle) Observe(lookups, slow uint64) {
 		t.rate *= 1 + growthInUse*seconds
 	default:
 		t.rate *= 1 + growthIdle*seconds
+	}
+	if lookups > 0 {
+		t.rate = min(t.rate, max(2*t.peak, startRate))
 	}
 	t.rate = min(max(t.rate, MinRate), maxRate)
 	t.observed, t.sent, t.waited = now, 0, false

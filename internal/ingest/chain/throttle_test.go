@@ -53,6 +53,31 @@ func TestThrottleYieldsToLookupsDownToAFloor(t *testing.T) {
 	}
 }
 
+func TestABurstStartsSlowlyOnlyBesideLookups(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		healthy := func(time.Duration, float64) float64 { return 0 }
+		th := NewThrottle()
+		throttled(t, th, 10*time.Second, healthy)
+		pause := func(lookups uint64) {
+			for range 40 {
+				time.Sleep(250 * time.Millisecond)
+				th.Observe(lookups, 0)
+			}
+		}
+		pause(0)
+		if th.Rate() != maxRate {
+			t.Errorf("without lookups the limit is %d", th.Rate())
+		}
+		pause(1000)
+		if got := throttled(t, th, time.Second, healthy); got < MinRate || got > 2*startRate {
+			t.Errorf("after a pause a burst starts at %.0f a second", got)
+		}
+		if got := throttled(t, th, 12*time.Second, healthy); got < 1_900_000 {
+			t.Errorf("a backlog still goes at %.0f a second", got)
+		}
+	})
+}
+
 func TestThrottledChainGoesOnAndLetsANewAdvertisementPass(t *testing.T) {
 	w := newWorld(t)
 	long, fresh := w.publisher("long"), w.publisher("fresh")
