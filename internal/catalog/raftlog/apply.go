@@ -1,6 +1,8 @@
 package raftlog
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3"
 
 	"github.com/hushdex/hushdex/internal/platform/loop"
@@ -16,6 +18,8 @@ const (
 	// That bounds what a restart applies again. Keys are random, so even a small flush makes Pebble rewrite a whole level.
 	flushSeconds     = 5
 	slowFlushSeconds = 60
+	// busyFor is how long after the last such flush compactions go at full speed.
+	busyFor = 3 * flushSeconds * time.Second
 )
 
 // An applier hands committed entries to the machine. The table may be ahead of
@@ -32,6 +36,7 @@ type applier struct {
 	loads   int        // counts calls of Load, which make all earlier work void
 
 	replaying, applying, flushing bool
+	busyUntil                     time.Duration
 }
 
 // load starts the machine afresh from the table.
@@ -150,8 +155,9 @@ func (m *Member) flushTable() {
 	period := slowFlushSeconds
 	// A log that is behind the table, after a repair, can start again only from what is flushed.
 	if m.log.bytesSince(a.flushed) >= m.cfg.SegmentSize/2 || a.applied.index > m.log.commit {
-		period = flushSeconds
+		period, a.busyUntil = flushSeconds, m.env.Now()+busyFor
 	}
+	m.tables.pace.hurried.Store(m.env.Now() < a.busyUntil || m.copying != nil)
 	if a.flushing || a.flushed == a.applied.index || m.ticks%(period*secondTicks) != 0 {
 		return
 	}

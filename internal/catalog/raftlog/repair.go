@@ -14,8 +14,8 @@ import (
 
 const (
 	scrubQueue loop.Queue = "consensus-scrub"
-	// scrubBytes of the log and as much of the table are read each second: 84 GiB a day.
-	scrubBytes = 1 << 20
+	// scrubBytes of the log and as much of the table are read each second: 21 GiB a day.
+	scrubBytes = 256 << 10
 	// scrubRest separates passes, so that a small catalog is mostly left alone.
 	scrubRest = 20 * time.Second
 )

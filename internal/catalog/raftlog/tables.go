@@ -57,6 +57,7 @@ func (g *tableDB) close() (err error) {
 type tables struct {
 	cfg  Config
 	disk *spaceWaitingFS
+	pace *pacingFS // under disk
 	// incoming is used by one goroutine at a time: that of applyQueue.
 	incoming *tableDB
 
@@ -65,7 +66,8 @@ type tables struct {
 }
 
 func newTables(cfg Config) *tables {
-	t := &tables{cfg: cfg, disk: &spaceWaitingFS{FS: cfg.FS, log: cfg.Log}}
+	pace := newPacingFS(cfg.FS)
+	t := &tables{cfg: cfg, disk: &spaceWaitingFS{FS: pace, log: cfg.Log}, pace: pace}
 	t.current.Store(&tableDB{})
 	return t
 }
@@ -139,7 +141,8 @@ func (t *tables) open(number uint64) (g *tableDB, err error) {
 		CacheSize: 128 << 20, MemTableSize: 32 << 20, MemTableStopWritesThreshold: 4,
 		Logger: libraryLog{t.cfg.Log},
 		EventListener: &pebble.EventListener{
-			DataCorruption: func(info pebble.DataCorruptionInfo) { _ = g.check(info.Details) },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = g.check(info.Details) },
+			WriteStallBegin: func(pebble.WriteStallBeginInfo) { t.pace.hurried.Store(true) },
 			// Pebble retries a failed compaction at once, and would fill the log.
 			BackgroundError: func(err error) {
 				if g.damage.Load() == nil {
@@ -249,6 +252,7 @@ func (t *tables) flush() (durable bool) {
 
 func (t *tables) close() error {
 	t.disk.closed.Store(true)
+	t.pace.hurried.Store(true)
 	closed := &tableDB{}
 	_ = closed.check(errClosed)
 	t.mu.Lock()

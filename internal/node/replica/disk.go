@@ -134,7 +134,7 @@ func (r *Replica) adopt(d *disk) {
 	} else if len(d.pending) > 0 {
 		r.cluster = d.pending[0].Cluster
 	}
-	d.changedAt = r.env.Now()
+	d.changedAt, d.quietAfter = r.env.Now(), quietAfter+time.Duration(r.env.Rand().Int64N(int64(quietSpread)))
 	r.estimator.update(d.view, d.note.Held)
 	r.show()
 	r.maintain(d)

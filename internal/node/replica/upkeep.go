@@ -14,8 +14,10 @@ const (
 	// flushSize and flushAge bound the write-ahead log, and so the time to restart.
 	flushSize = 32 << 20
 	flushAge  = time.Minute
-	// quietAfter is how long after its last change a store counts as idle.
-	quietAfter = 3 * time.Second
+	// A store counts as idle from quietAfter past its last change, plus a share of quietSpread that
+	// each node draws. The replicas of a shard then do not all flush and merge at the same moment.
+	quietAfter  = 2 * time.Second
+	quietSpread = 2 * time.Second
 
 	// hurryAfter outlasts the gap that follows an advertisement of a million hashes, at 80,000 a second.
 	hurryAfter = 15 * time.Second
@@ -25,8 +27,9 @@ const (
 	// pacedFor spans the gap between merges. A node whose merges fail or hang for longer is merely slow.
 	pacedFor = 3 * time.Second
 
-	// scrubRate, in bytes a second, covers a 5 GB node in 20 minutes.
-	scrubRate = 4 << 20
+	// scrubRate, in bytes a second, covers a 5 GB node in 80 minutes. The first quickScrubSize of a pass go faster.
+	scrubRate                      = 1 << 20
+	quickScrubRate, quickScrubSize = 4 << 20, 64 << 20
 	// minScrubPause follows a small file, and scrubRest a whole pass, lest a small store be read over and over.
 	minScrubPause = 100 * time.Millisecond
 	scrubRest     = 5 * time.Second
@@ -35,7 +38,7 @@ const (
 // quiet reports whether ingestion has stopped. A node that waits for a publication is not
 // quiet: a burst comes next, and lookups in doubt would wait behind any flush begun now.
 func (d *disk) quiet(now time.Duration) bool {
-	return len(d.pending) == 0 && now-d.changedAt >= quietAfter
+	return len(d.pending) == 0 && now-d.changedAt >= d.quietAfter
 }
 
 // flushOverdue reports whether a flush should no longer wait for a gap between rounds.
@@ -93,9 +96,12 @@ func (r *Replica) scrub(d *disk) {
 		return err
 	}, func(err error) {
 		r.metrics.scrubbed.Add(float64(size))
-		rest := max(timeToMove(size, scrubRate), minScrubPause)
+		d.scrubbed += size
+		rest := max(timeToMove(size, quickScrubRate), minScrubPause)
 		if size == 0 && err == nil {
-			rest = scrubRest
+			rest, d.scrubbed = scrubRest, 0
+		} else if d.scrubbed > quickScrubSize {
+			rest = timeToMove(size, scrubRate)
 		}
 		r.env.After(rest, func() { r.scrub(d) })
 	})

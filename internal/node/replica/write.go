@@ -29,6 +29,9 @@ type writing struct {
 	dirtyAt   time.Duration
 	// changedAt is when the store last got more than a new position, and grewAt when that came from the log.
 	changedAt, grewAt time.Duration
+	quietAfter        time.Duration
+	// scrubbed is the bytes that the scrub's present pass has verified.
+	scrubbed int64
 }
 
 // write starts the most urgent write to the store, if there is one.
