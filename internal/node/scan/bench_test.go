@@ -164,6 +164,8 @@ func BenchmarkAnswers(b *testing.B) {
 	b.Run("warm-up", node(32, &lookup.Held{}))
 	time.Sleep(5 * time.Second) // for the records that it has read to be cached
 	b.Run("named", node(32, &r.held))
+	latest := heldBy(r.Node)
+	b.Run("named-latest", node(32, &latest))
 	b.Run("named-lone", node(1, &r.held))
 	b.Run("whole", node(32, &lookup.Held{}))
 

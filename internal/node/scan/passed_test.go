@@ -62,6 +62,8 @@ func TestTheBudgetDoesNotChangeAnAnswer(t *testing.T) {
 		{"after a hidden provider's new context", context(1<<23, 3, 1, "", keys[:120]...)},
 		{"after an allow", provider(3, "")},
 		{"after another deny", deny(2)},
+		{"with four bytes of generation", context(1<<27-1, 1, 1, "", keys[:120]...)},
+		{"with five", context(1<<27, 1, 1, "", keys[:120]...)},
 		{"past the tags", context(1<<40, 1, 1, "", keys[:120]...)},
 	} {
 		before := heldBy(n)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/hushdex/hushdex/internal/index"
@@ -89,30 +90,42 @@ func (w *BucketWriter) AddAllNamed(rows *index.Rows) {
 	w.open(&w.key, int(list[0].ValueSize))
 	out, at, group := slices.Grow(w.dst, len(list)*namedRoom+len(data)), len(w.dst), w.group
 	out = out[:cap(out)]
-	skip, keyRest := uint(8*w.shared), index.KeySize-w.shared
+	keyRest, tailAt := index.KeySize-w.shared, max(8-w.shared, 0)
+	headSkip, tailSkip := uint(8*w.shared)&63, uint(8*max(w.shared-8, 0))&31
 	for i := range list {
+		// Whether a key is new cannot be predicted. So every row writes its key and its group's length, and only a new key keeps its place.
 		r := &list[i]
-		if r.Head != head || r.Tail != tail {
-			head, tail = r.Head, r.Tail
+		differs := (r.Head ^ head) | uint64(r.Tail^tail)
+		isNew := int((differs | -differs) >> 63)
+		head, tail, out[group-1] = r.Head, r.Tail, byte(at-group)
+		if at-group >= 0x80 && isNew == 1 {
 			at = len(setLength(out[:at], group))
-			// The rest of the key is written as whole words, and the entry over their excess.
-			key, low := (*[index.KeySize]byte)(out[at:]), uint64(tail)<<32
-			binary.BigEndian.PutUint64(key[:], head<<skip|low>>(64-skip)|low<<(skip-64))
-			binary.BigEndian.PutUint32(key[8:], tail<<skip)
-			at += keyRest + 1
-			group = at
 		}
+		key := (*[index.KeySize]byte)(out[at:])
+		binary.BigEndian.PutUint64(key[:], head<<headSkip)
+		binary.BigEndian.PutUint32(key[tailAt:], tail<<tailSkip)
+		at += (keyRest + 1) & -isNew
+		group += (at - group) & -isNew
+
 		value := data[r.ValueAt:][:r.ValueSize]
-		if len(value) != compactValueSize || w.valueSize != compactValueSize {
+		if len(value) != compactValueSize || w.valueSize != compactValueSize || r.Generation >= 1<<27 {
 			at = len(appendNamed(out[:at], r.Generation, value, w.valueSize))
 			continue
 		}
-		at += binary.PutUvarint(out[at:], uint64(r.Generation)<<1)
+		number, size := shortUvarint(uint32(r.Generation) << 1)
+		entry := (*[4 + compactValueSize]byte)(out[at:])
+		binary.LittleEndian.PutUint32(entry[:], number)
 		words := [compactValueSize]byte(value)
-		*(*[compactValueSize]byte)(out[at:]) = words
-		at += compactValueSize
+		*(*[compactValueSize]byte)(entry[size:]) = words
+		at += size + compactValueSize
 	}
 	w.dst, w.group = out[:at], group
+}
+
+// shortUvarint returns the varint of a number under 2^28, in little-endian order. It has no branch to mispredict.
+func shortUvarint(n uint32) (varint uint32, size int) {
+	size = int(uint(bits.Len32(n|1)+6) / 7)
+	return n&0x7f | n<<1&0x7f00 | n<<2&0x7f0000 | n<<3&0x7f000000 | 0x808080>>(uint(32-8*size)&31), size
 }
 
 // Add adds any entry. Entries are added in key order, and their records must not change before End.
@@ -161,16 +174,13 @@ func (w *BucketWriter) open(key *index.Key, valueSize int) {
 
 // setLength writes the length of dst[from:] into the one byte before it, and makes room if it needs more.
 func setLength(dst []byte, from int) []byte {
-	if len(dst)-from >= 0x80 {
-		return setLongLength(dst, from)
+	size := len(dst) - from
+	if size < 0x80 {
+		dst[from-1] = byte(size)
+		return dst
 	}
-	dst[from-1] = byte(len(dst) - from)
-	return dst
-}
-
-func setLongLength(dst []byte, from int) []byte {
 	var room [binary.MaxVarintLen64]byte
-	return slices.Replace(dst, from-1, from, codec.AppendCount(room[:0], len(dst)-from)...)
+	return slices.Replace(dst, from-1, from, codec.AppendCount(room[:0], size)...)
 }
 
 // End returns dst with the bucket.

@@ -2,6 +2,8 @@ package lookup
 
 import (
 	"bytes"
+	"encoding/binary"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
@@ -114,4 +116,37 @@ func FuzzBucket(f *testing.F) {
 			t.Errorf("%v became %v, %v", entries, again, err)
 		}
 	})
+}
+
+func TestRowsGiveTheSameBucketAsEntries(t *testing.T) {
+	random := rand.New(rand.NewPCG(7, 8))
+	for round := range 2000 {
+		bits, usual := random.IntN(index.KeyBits+1), []int{16, 16, 0, 255}[round%4]
+		var one, all BucketWriter
+		one.Begin([]byte("before"), bits)
+		all.Begin([]byte("before"), bits)
+		var rows index.Rows
+		var key index.Key
+		for range random.IntN(100) {
+			if at := bits/8 + random.IntN(2+round%40*4); at < index.KeySize {
+				key[at]++
+			}
+			size := usual
+			if random.IntN(20) == 0 {
+				size = random.IntN(256)
+			}
+			g, at := index.Generation(random.Uint64()>>(8+random.IntN(56))), len(rows.Data)
+			for range size {
+				rows.Data = append(rows.Data, byte(random.Uint32()))
+			}
+			one.AddNamed(&key, g, rows.Data[at:])
+			rows.List = append(rows.List, index.Row{
+				Head: key.Head(), Tail: binary.BigEndian.Uint32(key[8:]), ValueAt: uint32(at), Generation: g, ValueSize: uint8(size),
+			})
+		}
+		all.AddAllNamed(&rows)
+		if got, want := all.End(), one.End(); !bytes.Equal(got, want) {
+			t.Fatalf("round %d: got %x, want %x", round, got, want)
+		}
+	}
 }

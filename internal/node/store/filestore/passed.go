@@ -33,10 +33,11 @@ func (v *view) passAll(b *batch, buf *store.Buffer) (done bool) {
 		}
 	}
 	list, _ := extend(buf.Passed.List[:0], len(rows))
-	n, previous := 0, row{}
-	for i, r := range rows {
+	n, previous := 0, &row{}
+	for i := range rows {
+		r := &rows[i]
 		g := r.generation()
-		twin := (r.head^previous.head)|(r.tag^previous.tag) == 0 && r.tail == previous.tail
+		twin := r.tag == previous.tag && r.key() == previous.key() // the tag first, since keys often repeat
 		previous = r
 		if usual[i%maxPassed] == 0 || !f.Allows(g) || twin {
 			if !twin && !dead(g, v.tags.get(g)) {
@@ -44,7 +45,9 @@ func (v *view) passAll(b *batch, buf *store.Buffer) (done bool) {
 			}
 			continue
 		}
-		list[n] = index.Row{Head: r.head, Tail: r.tail, ValueAt: r.at, Generation: g, ValueSize: r.size()}
+		// A literal would be built on the stack and copied, and the copy would wait for those stores.
+		passed := &list[n]
+		passed.Head, passed.Tail, passed.ValueAt, passed.Generation, passed.ValueSize = r.head, r.tail, r.at, g, r.size()
 		n++
 	}
 	buf.Passed, buf.Skipped = index.Rows{List: list[:n], Data: b.data}, len(rows)-n

@@ -12,7 +12,8 @@ import (
 // A lookup spends most of its time waiting: for memory, once in a directory and once
 // in a block, or for the disk. Asking for the bytes of many lookups before using
 // any makes those waits overlap. Go has no prefetch instruction, but the processor
-// overlaps plain loads if they come in a loop that does little else.
+// overlaps plain loads if they come in a loop that does little else. It looks a few hundred
+// instructions ahead, so addresses are worked out in one loop and loaded in another.
 const (
 	// window is how many lookups are prefetched together.
 	window = 64
@@ -23,8 +24,9 @@ const (
 
 // A prefetchRoom is too large for a stack, which would have to grow for it.
 type prefetchRoom struct {
-	keys   [window]keyRange
-	probes [3 * window]probe
+	keys    [window]keyRange
+	stripes [window]int
+	probes  [3 * window]probe
 }
 
 var prefetchRooms = sync.Pool{New: func() any { return new(prefetchRoom) }}
@@ -39,11 +41,15 @@ func (v *view) Prefetch(ranges []index.Range) {
 	for some := range slices.Chunk(ranges, window) {
 		keys, probes := room.keys[:0], room.probes[:0]
 		for i := range some {
-			r := keyRange{keyOf(some[i].First[:]), keyOf(some[i].Last[:])}
-			keys = append(keys, r)
-			for _, p := range t.stripes[t.stripeOf(r.first.slot())].parts {
-				if !p.lost && len(probes) < cap(probes) {
-					probes = append(probes, probe{part: p, keyRange: r})
+			keys = append(keys, keyRange{keyOf(some[i].First[:]), keyOf(some[i].Last[:])})
+			room.stripes[i] = t.stripeOf(keys[i].first.slot())
+		}
+		t.touchParts(room.stripes[:len(some)])
+		for i, stripe := range room.stripes[:len(some)] {
+			for _, p := range t.stripes[stripe].parts {
+				if n := len(probes); n < cap(probes) && !p.lost {
+					probes = probes[:n+1]
+					probes[n].part, probes[n].keyRange = p, keys[i]
 				}
 			}
 		}
@@ -62,32 +68,84 @@ type probe struct {
 	extent
 }
 
-// prefetch finds each probe's extent, and starts to bring it closer. Its result only keeps the loads alive.
+// touch loads what each pointer points at. Like that of the other functions here, its result only keeps the loads alive.
 //
 //go:noinline
-func prefetch(probes []probe) (sum byte) {
+func touch[T uint8 | uint32 | uint64](places []*T) (sum T) {
+	for _, p := range places {
+		sum += *p
+	}
+	return sum
+}
+
+// touchParts loads what describes the parts of some stripes.
+//
+//go:noinline
+func (s *fileSet) touchParts(stripes []int) (sum int) {
+	for _, i := range stripes {
+		for _, p := range s.stripes[i].parts {
+			sum += len(p.mapped) + p.cells + len(p.fences)
+		}
+	}
+	return sum
+}
+
+// prefetch finds each probe's extent, and starts to bring it closer.
+func prefetch(probes []probe) {
+	for some := range slices.Chunk(probes, window) {
+		findExtents(some)
+		prefetchExtents(some)
+	}
+}
+
+// findExtents takes up to a window of probes.
+func findExtents(probes []probe) {
+	var starts [window]*uint32
+	var occupied [window]*uint64
+	light := 0
+	for i := range probes {
+		x := &probes[i].part.entryIndex
+		cell := x.cell(probes[i].first.head)
+		starts[i] = &x.starts[cell]
+		if x.occupied != nil {
+			occupied[light] = &x.occupied[cell]
+			light++
+		}
+	}
+	touch(starts[:len(probes)])
+	touch(occupied[:light])
 	for i := range probes {
 		p := &probes[i]
-		p.extent = p.part.cellsOf(p.keyRange)
+		p.extent = p.part.find(p.keyRange)
 	}
-	for i := range probes {
-		p := &probes[i]
-		p.extent = p.part.narrow(p.extent, p.keyRange)
-	}
-	// The read that follows meets any fault again, and reports it.
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() { _ = recover() }()
+}
+
+// prefetchExtents takes up to a window of probes.
+//
+//go:noinline
+func prefetchExtents(probes []probe) (sum byte) {
+	var firsts [window]*byte
+	var extents [window][]byte
+	n := 0
 	for i := range probes {
 		p := &probes[i]
 		if p.size() == 0 || p.size() > prefetchBytes {
 			continue
 		}
 		if f := &p.part.file; f.useMapping(p.from) {
-			for at := p.from &^ (cacheLine - 1); at < p.to; at += cacheLine {
-				sum += f.mapped[at]
-			}
+			firsts[n], extents[n] = &f.mapped[p.from], f.mapped[p.from&^(cacheLine-1):p.to]
+			n++
 		} else {
 			_ = f.handle.Prefetch(int64(p.from), int64(p.size()))
+		}
+	}
+	// The read that follows meets any fault again, and reports it.
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() { _ = recover() }()
+	touch(firsts[:n]) // which also walk the page tables
+	for _, e := range extents[:n] {
+		for at := cacheLine; at < len(e); at += cacheLine {
+			sum += e[at]
 		}
 	}
 	return sum
