@@ -33,6 +33,8 @@ After that 4,000 runs of 40 steps passed. We then gave the test a mirror, and it
 | A mirror can be on another branch, or take over a removed context's rows, and its chain knew nothing of the other's forks | A provider with two active publishers keeps its marks for good. |
 | After 2,438 runs: a mirror forked from a rejected advertisement, and only the other chain knew how old that was | The age comes from every publisher of the provider. |
 
+After the last fix 1,500 runs of 40 steps passed. The last fault took more runs than that to find, so others may remain.
+
 A removal that 92966d8 itself applied left no record. If its chain forks from before it and is then reset, the content returns, as it did in that release.
 
 ## Lasting failures in the model tests

@@ -229,8 +229,10 @@ func TestAPaddedBucketIsServedOnEveryRouteAndItsProviderNamed(t *testing.T) {
 	metadata := strings.Repeat("\x80\x12", 500)
 	for n := range contexts {
 		padder.add(fmt.Sprint(n), metadata, append(padder.hashes(31), aimed[n%aimedHashes]))
+		if (n+1)%(contexts/10) == 0 { // each wait has its own limit
+			padder.publish()
+		}
 	}
-	padder.publish()
 
 	nodes, pin := c.URLs(auth.Node), pinOf(t, c)
 	for name, options := range map[string]client.Options{
