@@ -52,7 +52,7 @@ name, value, unit and wrong to standard output.`,
 	flags.Float64Var(&o.AppRate, "app-rate", 0, "the same for the apps of overload")
 	flags.Float64Var(&o.Near, "near", 0, "lookups a second at which the search begins, without its short probes")
 	flags.BoolVar(&o.Idle, "idle", false, "ingest nothing while lookups run")
-	flags.DurationVar(&o.Duration, "duration", 0, "length of a run that counts (default 30s; with --quick, 10s or 3s)")
+	flags.DurationVar(&o.Duration, "duration", 0, "length of a run that counts (default 20s; with --quick, 10s or 3s)")
 	flags.StringVar(&o.Dir, "dir", "", "keep the cluster in this `folder`; a later run with the same size, seed, format and nodes skips the loading")
 	flags.StringVar(&o.Binary, "binary", "", "`path` of hushdex (default: the one beside this program, or else built from the current checkout)")
 	flags.StringVar(&o.Profiles, "profiles", "", "write a CPU profile of each server and of the generator to this `folder`")

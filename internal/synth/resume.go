@@ -70,24 +70,36 @@ type bookmark struct {
 	Last         cid.Cid `json:"last"`
 }
 
-// Save writes how far each chain has come, for Restore, and frees the blocks of those
-// that are wholly acknowledged. Nothing may be playing.
-func (s *Publishers) Save(path string) error {
-	marks := map[string]bookmark{}
+// Forget frees the blocks of the chains that are wholly acknowledged. Nothing may be playing.
+func (s *Publishers) Forget() {
 	for _, p := range s.publishers {
 		if p == nil {
 			continue
 		}
-		s.mu.Lock()
-		mark := bookmark{Acknowledged: p.acknowledged, Released: p.acknowledged + len(p.pending)}
-		s.mu.Unlock()
-		if mark.Acknowledged > 0 {
-			mark.Last = p.cid(mark.Acknowledged - 1)
-			if mark.Acknowledged == mark.Released {
-				p.startAt(mark.Acknowledged-1, mark.Last)
-			}
+		if mark := s.bookmark(p); mark.Acknowledged > 0 && mark.Acknowledged == mark.Released {
+			p.startAt(mark.Acknowledged-1, mark.Last)
 		}
-		marks[p.provider.ID.String()] = mark
+	}
+}
+
+func (s *Publishers) bookmark(p *publisher) bookmark {
+	s.mu.Lock()
+	mark := bookmark{Acknowledged: p.acknowledged, Released: p.acknowledged + len(p.pending)}
+	s.mu.Unlock()
+	if mark.Acknowledged > 0 {
+		mark.Last = p.cid(mark.Acknowledged - 1)
+	}
+	return mark
+}
+
+// Save calls Forget, and writes how far each chain has come, for Restore.
+func (s *Publishers) Save(path string) error {
+	s.Forget()
+	marks := map[string]bookmark{}
+	for _, p := range s.publishers {
+		if p != nil {
+			marks[p.provider.ID.String()] = s.bookmark(p)
+		}
 	}
 	if err := os.WriteFile(path+".new", must(json.Marshal(marks)), 0o600); err != nil {
 		return err

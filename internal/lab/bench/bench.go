@@ -180,7 +180,7 @@ func (r *rig) lasting(full, quick time.Duration) time.Duration {
 }
 
 // length returns the usual length of a run that counts.
-func (r *rig) length() time.Duration { return r.lasting(30*time.Second, r.quickLength) }
+func (r *rig) length() time.Duration { return r.lasting(2*window, r.quickLength) }
 
 // sized returns full, or quick if the benchmark is to be quick.
 func sized[T any](r *rig, full, quick T) T {

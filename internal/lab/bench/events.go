@@ -37,7 +37,7 @@ func remove(ctx context.Context, r *rig) (seconds float64, err error) {
 		return 0, err
 	}
 	r.report["removed_entries"] = huge.Hashes()
-	patience := sized(r, 10*time.Minute, 20*time.Second)
+	patience := r.lasting(2*time.Minute, 20*time.Second)
 	_, err = r.atHalfRate(ctx, patience+time.Minute, nearRecent, func(ctx context.Context) error {
 		before, err := r.read()
 		if err != nil {

@@ -4,16 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
+	"fmt"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/lab/host"
 	"github.com/hushdex/hushdex/internal/lab/load"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/synth"
-	"github.com/hushdex/hushdex/internal/tools/local"
 )
 
 func lookup(ctx context.Context, r *rig) (float64, error) {
@@ -57,7 +55,7 @@ func (r *rig) countCandidates(ctx context.Context) error {
 func (r *rig) best(ctx context.Context, mix synth.MixOptions, from float64) (t *trial, err error) {
 	plan := load.Plan{Rate: r.Rate, Duration: r.length()}
 	if plan.Rate == 0 {
-		t, err = r.highest(ctx, mix, from)
+		t, err = r.highest(ctx, mix, from, plan.Duration)
 		if err != nil {
 			return nil, err
 		}
@@ -92,19 +90,12 @@ func (r *rig) cold(ctx context.Context, run func(ctx context.Context, data int64
 	if err != nil {
 		return 0, err
 	}
-	if r.index.cluster != nil { // only ending a process frees the pages that it has mapped
-		if err := restart(ctx, r.index.cluster.Role(auth.Node), (*local.Process).Stop); err != nil {
-			return 0, err
-		}
-	}
-	holders := r.index.processes()
-	maps.DeleteFunc(holders, func(_ int, role auth.Role) bool { return role != auth.Node && role != other })
-	cage, err := host.NewCage(slices.Collect(maps.Keys(holders)))
+	cage, err := host.NewCage()
 	if err != nil {
 		return 0, err
 	}
 	defer func() { err = errors.Join(err, cage.Close()) }()
-	if err := host.Evict(r.index.dirs...); err != nil {
+	if err := r.index.emptyCacheInto(ctx, cage); err != nil {
 		return 0, err
 	}
 	r.note("cache_cap_mib", float64(data/4>>20))
@@ -114,6 +105,9 @@ func (r *rig) cold(ctx context.Context, run func(ctx context.Context, data int64
 	})
 	return value, err
 }
+
+// mostCached is a quarter, and room for what the stream adds and for memory that the nodes have just freed.
+const mostCached = 0.4
 
 func (r *rig) coldRuns(ctx context.Context, data int64) (float64, error) {
 	// Fill the cache as the workload would, or the search would begin with less than its quarter.
@@ -137,7 +131,11 @@ func (r *rig) coldRuns(ctx context.Context, data int64) (float64, error) {
 	if err != nil {
 		return 0, err
 	}
-	r.note("cached_share", float64(cached)/float64(data))
+	share := float64(cached) / float64(data)
+	if share > mostCached {
+		return 0, fmt.Errorf("%.0f%% of the data is in the page cache in spite of the cap", 100*share)
+	}
+	r.note("cached_share", share)
 	perLookup, err := r.countReads(ctx, "", load.Plan{Rate: best.Rate, Duration: r.length()})
 	if err != nil {
 		return 0, err
@@ -170,7 +168,7 @@ func hotKey(ctx context.Context, r *rig) (float64, error) {
 	if err := r.startLoaded(ctx, synth.Config{}); err != nil {
 		return 0, err
 	}
-	standard, err := r.heldRate(ctx)
+	standard, err := r.heldFor(ctx, r.length())
 	if err != nil {
 		return 0, err
 	}

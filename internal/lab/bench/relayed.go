@@ -36,15 +36,21 @@ func lookupRelayed(ctx context.Context, r *rig) (float64, error) {
 	if err != nil {
 		return 0, err
 	}
+	if err := r.warm(ctx, t.Rate/2); err != nil {
+		return 0, err
+	}
 	before, beforeErr := host.Used(relay.PID())
 	relayed, err := r.p99At(ctx, t.Rate/2)
 	after, afterErr := host.Used(relay.PID())
 	if err := errors.Join(beforeErr, err, afterErr); err != nil {
 		return 0, err
 	}
-	r.note("relay_cpu_us_per_lookup", float64(after.Since(before).CPU.Microseconds())/(t.Rate/2*(r.length()+warmUp).Seconds()))
+	r.note("relay_cpu_us_per_lookup", float64(after.Since(before).CPU.Microseconds())/(t.Rate/2*r.length().Seconds()))
 	r.disconnect()
 	r.relay = ""
+	if err := r.warm(ctx, t.Rate/2); err != nil {
+		return 0, err
+	}
 	direct, err := r.p99At(ctx, t.Rate/2)
 	r.note("relayed_p99_ms", relayed)
 	r.note("direct_p99_ms", direct)
@@ -54,9 +60,6 @@ func lookupRelayed(ctx context.Context, r *rig) (float64, error) {
 
 // p99At returns the 99th percentile of a whole run, in ms.
 func (r *rig) p99At(ctx context.Context, rate float64) (float64, error) {
-	if err := r.warm(ctx, rate); err != nil {
-		return 0, err
-	}
 	t, err := r.run(ctx, load.Plan{Rate: rate, Duration: r.length()}, synth.MixOptions{}, nil)
 	if err != nil {
 		return 0, err

@@ -197,6 +197,7 @@ func (r *rig) startLoaded(ctx context.Context, c synth.Config) error {
 	if err := r.load(ctx, r.world.Base); err != nil {
 		return err
 	}
+	r.chains.Forget()
 	return errors.Join(r.save(), r.settle(ctx, r.calm()))
 }
 

@@ -135,6 +135,31 @@ func (s *subject) close() error {
 	return os.RemoveAll(s.scratch)
 }
 
+// emptyCacheInto drops the data from the page cache, and has all that is read from now on count against the cage.
+// A page that a process has mapped cannot be dropped, and a node maps much of its store as it starts.
+// So nodes are stopped first, and caged before they are ready.
+func (s *subject) emptyCacheInto(ctx context.Context, cage *host.Cage) error {
+	if s.cluster == nil {
+		return errors.Join(cage.Add(s.pids...), host.Evict(s.dirs...))
+	}
+	nodes := s.cluster.Role(auth.Node)
+	for _, node := range nodes {
+		node.Stop()
+	}
+	if err := host.Evict(s.dirs...); err != nil {
+		return err
+	}
+	for _, node := range nodes {
+		if err := node.Start(); err != nil {
+			return err
+		}
+		if err := cage.Add(node.PID()); err != nil {
+			return err
+		}
+	}
+	return s.cluster.WaitReady(ctx)
+}
+
 // intact returns an error if a process of the cluster has ended.
 func (s *subject) intact() error {
 	if s.cluster != nil {

@@ -64,10 +64,15 @@ func (r *rig) run(ctx context.Context, plan load.Plan, mix synth.MixOptions, eve
 
 const warmUp = 2 * time.Second
 
-// warm makes a short run that does not count, in which the gateways open their connections.
+// warm makes short runs that do not count, in which the gateways open their connections and the nodes map their files.
+// It begins gently, since cold servers at the full rate would shed load and have the clients throttle.
 func (r *rig) warm(ctx context.Context, rate float64) error {
-	_, err := r.run(ctx, load.Plan{Rate: rate, Duration: warmUp}, synth.MixOptions{}, nil)
-	return err
+	for _, share := range []float64{0.25, 1} {
+		if _, err := r.run(ctx, load.Plan{Rate: share * rate, Duration: sized(r, warmUp, warmUp/2)}, synth.MixOptions{}, nil); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // lookUp offers a plan of checked lookups.
@@ -78,11 +83,14 @@ func (r *rig) lookUp(ctx context.Context, reader load.Reader, plan load.Plan, mi
 	return result
 }
 
-// highest returns a run of full length at the highest rate that is held.
-func (r *rig) highest(ctx context.Context, mix synth.MixOptions, from float64) (last *trial, err error) {
+// highest returns a run of that length at the highest rate that is held.
+func (r *rig) highest(ctx context.Context, mix synth.MixOptions, from float64, length time.Duration) (last *trial, err error) {
 	search := load.Search{
-		From: cmp.Or(r.Near, from), Near: r.Near > 0, Probe: sized(r, 5*time.Second, 2*time.Second), Confirm: r.length(),
+		From: cmp.Or(r.Near, from), Near: r.Near > 0, Probe: sized(r, 5*time.Second, 2*time.Second), Confirm: length,
 		Precision: sized(r, 0.06, 0.12), Climb: !r.Quick,
+	}
+	if err := r.warm(ctx, search.From/2); err != nil {
+		return nil, err
 	}
 	var tried []any
 	_, err = search.Highest(ctx, func(ctx context.Context, plan load.Plan) (bool, error) {
@@ -111,11 +119,16 @@ func (r *rig) firstRate() float64 {
 	return float64(len(r.servers)) / (*r.AppShare/apps + (1-*r.AppShare)/gateways)
 }
 
-// heldRate returns the highest rate that is held, or the one that the options give.
+// heldRate is heldFor one window, which is enough to set the load of an event.
 func (r *rig) heldRate(ctx context.Context) (float64, error) {
+	return r.heldFor(ctx, min(r.length(), window))
+}
+
+// heldFor returns the highest rate that is held for so long, or the one that the options give.
+func (r *rig) heldFor(ctx context.Context, length time.Duration) (float64, error) {
 	rate := r.Rate
 	if rate == 0 {
-		t, err := r.highest(ctx, synth.MixOptions{}, r.firstRate())
+		t, err := r.highest(ctx, synth.MixOptions{}, r.firstRate(), length)
 		if err != nil {
 			return 0, err
 		}

@@ -20,24 +20,29 @@ type Cage struct {
 	pids  []int
 }
 
-// NewCage makes a cage and moves processes into it. Memory that they hold already
-// stays outside, so evict their files afterwards.
-func NewCage(pids []int) (*Cage, error) {
+// NewCage makes an empty cage.
+func NewCage() (*Cage, error) {
 	group, err := makeGroup()
 	if err != nil {
 		return nil, fmt.Errorf("cap the page cache, which takes root and cgroup v1: %w", err)
 	}
-	c := &Cage{group, pids}
+	c := &Cage{group: group}
 	// A process that outgrows the limit then waits for the next CapCache, and is not killed.
 	if err := set(group, "memory.oom_control", 1); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
-	for _, pid := range pids {
-		if err := join(group, pid); err != nil {
-			return nil, errors.Join(err, c.Close())
-		}
-	}
 	return c, nil
+}
+
+// Add moves processes into the cage. What they hold or have read already stays outside.
+func (c *Cage) Add(pids ...int) error {
+	for _, pid := range pids {
+		if err := join(c.group, pid); err != nil {
+			return err
+		}
+		c.pids = append(c.pids, pid)
+	}
+	return nil
 }
 
 func makeGroup() (string, error) {

@@ -37,10 +37,6 @@ const lowestRate = 50
 func (s Search) Highest(ctx context.Context, try Trial) (float64, error) {
 	probe := func(rate float64) (bool, error) { return try(ctx, Plan{Rate: rate, Duration: s.Probe, GiveUp: true}) }
 	confirm := func(rate float64) (bool, error) { return try(ctx, Plan{Rate: rate, Duration: s.Confirm, GiveUp: true}) }
-	// Connections and caches are cold at first, so this run says nothing.
-	if _, err := try(ctx, Plan{Rate: s.From / 2, Duration: s.Probe / 2}); err != nil {
-		return 0, err
-	}
 	rate := s.From
 	if !s.Near {
 		var err error

@@ -259,8 +259,9 @@ func newRig(b *testing.B) *rig {
 // the data. It returns a wrapper that makes work report its disk reads.
 func (r *rig) chill(b *testing.B) func(func(*testing.B)) func(*testing.B) {
 	limit := r.Stats().DiskBytes / 4
-	cage, err := host.NewCage([]int{os.Getpid()})
-	must(b, errors.Join(err, r.Close(), host.Evict(r.dir)))
+	cage, err := host.NewCage()
+	must(b, err)
+	must(b, errors.Join(cage.Add(os.Getpid()), r.Close(), host.Evict(r.dir)))
 	var keeper sync.WaitGroup
 	keeper.Go(func() { // the heap shares the cap, and moves
 		for ; b.Context().Err() == nil; time.Sleep(50 * time.Millisecond) {
