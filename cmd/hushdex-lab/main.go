@@ -8,9 +8,12 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"sync"
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/hushdex/hushdex/internal/lab/host"
 )
 
 // Each command adds itself to root, from its own file.
@@ -35,8 +38,11 @@ func finish(cmd *cobra.Command, result any, wrong uint64) error {
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	var collecting sync.WaitGroup
+	collecting.Go(func() { host.CollectGarbage(ctx) })
 	err := root.ExecuteContext(ctx)
 	stop()
+	collecting.Wait()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "hushdex-lab:", err)
 		os.Exit(1)

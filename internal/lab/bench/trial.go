@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,6 +40,9 @@ func (r *rig) run(ctx context.Context, plan load.Plan, mix synth.MixOptions, eve
 	r.playStream()
 	if err := r.catchUp(ctx); err != nil {
 		return nil, err
+	}
+	if plan.Duration >= window {
+		runtime.GC() // so that the lab's next collection comes as late as it can
 	}
 	t, before := new(trial), r.chains.Released(r.world.Stream).Hashes()
 	var err error

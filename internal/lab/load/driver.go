@@ -48,16 +48,11 @@ const (
 	maxInFlight = 1 << 18
 )
 
-// ballast is never touched. It spaces out collections, since the generator's heap is small and
-// its garbage plentiful. A higher GOGC would also multiply a backlog, which once took 5 GB.
-var ballast = sync.OnceValue(func() []byte { return make([]byte, 256<<20) })
-
 // Run offers the plan and returns once every lookup has ended. If ctx ends first
 // it stops offering, and the result covers what was offered until then.
 func Run(ctx context.Context, plan Plan, source Source) *Result {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	ballast()
 	lanes := make([]*lane, runtime.GOMAXPROCS(0))
 	for i := range lanes {
 		lanes[i] = &lane{lookup: source(), excuse: plan.Excuse, seconds: make([]tally, (plan.Duration+time.Second-1)/time.Second)}
