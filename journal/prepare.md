@@ -50,3 +50,9 @@ One planted shortcut, a lease behind a proposed publication, was no longer caugh
 ## Checks
 
 We extended the Promela model of the reading rule with prepares, withdrawals, holders, elections, and replies that are lost or late. With two replies in flight at once it outgrew 5 GB, so it ran as two models. One has a single reply in flight, and restarts (5.7 million states). The other has two replies and a single step (1.6 million). Neither has an error, and each of six shortcuts fails: no prepare, no inherited holders, no enrolment, a lease behind a proposal, telling a node only the published position, and lowering on any reply.
+
+## At 999 nodes, in the simulation
+
+The first run had a median acknowledgement of 6 s with no fault at all. Every round took 4.5 s. The simulation charges each job of a member up to 3 ms, as if it wrote to a disk, and a member cuts and encodes 333 slices a round. Past 0.4 s each node also asks the next member, which multiplies the work. We lowered the charge to 0.3 ms for large clusters, about what a message costs on the small machines, and rounds took 0.12 s. The multiplying is real, though: a member that needs over 0.4 s for its share of a round makes it worse.
+
+Lookups that asked the leader were then 0.45% with no fault, 0.67% with a node killed every 3 s and 0.74% with the leader killed every 4 s. The leader gathers reports for 10 µs a node before it looks at them, which is 10 ms here, and during a prepare everyone is in doubt meanwhile. It now counts the answers and acts on the last one at once: 0.30, 0.26 and 0.29%.

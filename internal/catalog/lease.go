@@ -55,7 +55,7 @@ func (l *leader) onReport(from loop.Addr, report replication.Report) {
 	// Nodes get only what is committed, and the current leader has all of that. A deposed leader
 	// may see a false contradiction, but never tells the node, since it cannot confirm its lead.
 	s.contradicted = l.state.contradicts(report.Cluster, report.Durable) || l.diverged(s)
-	s.noteAnswer(report.Prepare, s.heardAt)
+	l.noteAnswer(s)
 	l.latest[report.Node.Name] = s
 	l.vouched = l.vouched || l.vouchesFor(s)
 

@@ -35,6 +35,8 @@ type prepare struct {
 	// everyone is set once all nodes have been asked, which is withdrawn at withdrawAt.
 	everyone   bool
 	withdrawAt time.Duration
+	// unanswered counts the sessions that were asked and have yet to answer.
+	unanswered int
 }
 
 // asks reports whether any incarnation of the named node may have heard of p.
@@ -58,9 +60,18 @@ func (t *prepareTiming) noteAsked(id replication.PrepareID, now time.Duration) {
 	t.asked, t.askedAt = id, now
 }
 
-func (t *prepareTiming) noteAnswer(id replication.PrepareID, now time.Duration) {
-	if id != 0 && id == t.asked {
-		t.asked, t.took = 0, now-t.askedAt
+// noteAnswer takes the prepare that s has just reported. Lookups are in doubt meanwhile, so the last answer is acted on at once.
+func (l *leader) noteAnswer(s *session) {
+	if s.Prepare == 0 || s.Prepare != s.asked {
+		return
+	}
+	s.asked, s.took = 0, s.heardAt-s.askedAt
+	if s.Prepare != l.prepare.id {
+		return
+	}
+	l.prepare.unanswered--
+	if l.prepare.unanswered == 0 {
+		l.reviewIn(0)
 	}
 }
 
@@ -135,6 +146,7 @@ func (l *leader) askSlowNodes(median time.Duration) {
 func (l *leader) askToPrepare(s *session) {
 	s.noteAsked(l.prepare.id, l.env.Now())
 	if l.up(s) {
+		l.prepare.unanswered++
 		l.tell(s.from, l.notice(s))
 	}
 }

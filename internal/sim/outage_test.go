@@ -103,6 +103,9 @@ func start(processes ...*world.Process) {
 func quietCluster(t *testing.T, w *world.World, nodes, spares int) *cluster {
 	s := randomShape(w)
 	s.Nodes, s.Spares, s.Reshaping, s.Policing, s.Rivals, s.Sluggish = nodes, 0, false, false, false, 3*time.Millisecond
+	if nodes > 30 { // a member cuts each node's slice in a job, which must not take as long as a write to a disk
+		s.Sluggish = 300 * time.Microsecond
+	}
 	c := newCluster(t, w, s)
 	c.await("the first answer", func() bool { return c.status.Map != nil && c.allReady() })
 	w.Run(3 * time.Second)
