@@ -49,3 +49,12 @@ lookups a second, 50 million entries were gone in 1.06 s and 92% of their space 
 
 While 50 million entries were loaded onto a disk as fast as four cores go, a store sampled every few seconds peaked 13% above its settled size,
 and the node's log at 98 MiB. By that, a disk that ends three quarters full peaks at about 86%.
+
+## A replica that is 45 ms late
+
+The first run at full size with fronts had its worst seconds, 47 to 72 ms, long after the router had left the slow node. Two rules still sent lookups there, and once there nothing hedges them, since 45 ms is usual for that target.
+
+- A replica with 64 more lookups under way than twice another's is passed over. The slow one always has none, so any burst went to it.
+- A replica that is silent for 10 ms is suspect, and a sound one is always preferred. Nodes that share a machine's cores pause together.
+
+Both now give way if the other replica is usually over 10 ms slower. On a simulated clock, with the two quick replicas taking 20 ms for a moment at 20,000 lookups a second, 120 of 2,000 lookups took over 40 ms before, and none after. With 25 ms for longer, at 1,000 a second, the first change alone left 4 to 6 of 100 and both left 0 to 2.

@@ -75,7 +75,7 @@ func (t *Table[Q]) pick(slot index.Slot, tried []*Target[Q], within reach) (best
 		case r.throttle.full(r.Load()):
 			full = true
 		// Leaving the preferred replica costs cache, so it takes a clear difference, such as a hot key makes.
-		case best == nil || best.Load() > 2*r.Load()+MaxBatch/4:
+		case best == nil || best.Load() > 2*r.Load()+MaxBatch/4 && !r.farSlowerThan(best):
 			best = r
 		case best.Delay() > r.Delay()+tolerance(slot):
 			if best.Load() == 0 {
@@ -83,6 +83,9 @@ func (t *Table[Q]) pick(slot index.Slot, tried []*Target[Q], within reach) (best
 			}
 			best = r
 		}
+	}
+	if best != nil && suspect != nil && len(tried) == 0 && suspect.hopeful() && best.farSlowerThan(suspect) {
+		return suspect, full
 	}
 	if best != nil || full {
 		return best, full

@@ -74,3 +74,32 @@ func TestASlowReplicaLosesSlotsByDegrees(t *testing.T) {
 		}
 	}
 }
+
+func TestAPauseOfTheQuickReplicasSendsNothingToAFarOne(t *testing.T) {
+	router := New(Config[int]{})
+	group := unprobed(router)
+	table := &Table[int]{Shards: []lookup.Shard{{Last: index.Slots - 1}}, Groups: [][]*Target[int]{group}}
+	far, quick := group[0], group[1:]
+	far.usual.Store(int64(45 * time.Millisecond))
+	expect := func(what string, tried []*Target[int], want bool) {
+		t.Helper()
+		for slot := range index.Slot(3 * 64) {
+			if picked, _ := table.pick(slot, tried, anyNode); picked == nil || (picked == far) != want {
+				t.Fatalf("%s: slot %d went to replica %d", what, slot, slices.Index(group, picked))
+			}
+		}
+	}
+	set := func(load int64, suspectedFrom time.Duration) {
+		for _, target := range quick {
+			target.load.Store(load)
+			target.suspected.Store(int64(suspectedFrom))
+		}
+	}
+	set(MaxBatch, 0)
+	expect("lookups have piled up", nil, false)
+	set(0, router.now()+time.Hour)
+	expect("both have just fallen silent", nil, false)
+	expect("a hedge", quick[:1], true)
+	set(0, router.now()-time.Hour)
+	expect("both are long gone", nil, true)
+}

@@ -74,6 +74,11 @@ func (t *Target[Q]) Load() int64 { return t.load.Load() }
 // Delay returns how long the target usually takes over its first word.
 func (t *Target[Q]) Delay() time.Duration { return time.Duration(t.usual.Load()) }
 
+// farSlowerThan reports whether a lookup had better wait out a pause of the other target than go to t.
+func (t *Target[Q]) farSlowerThan(other *Target[Q]) bool {
+	return t.Delay() > other.Delay()+usualPause
+}
+
 func (t *Target[Q]) sound() bool { return t.suspected.Load() == 0 }
 
 func (t *Target[Q]) suspect() { t.suspected.CompareAndSwap(0, max(int64(t.router.now()), 1)) }
