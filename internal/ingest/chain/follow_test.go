@@ -506,7 +506,7 @@ func TestStepsThatTheCatalogLostAreSentAgain(t *testing.T) {
 	w := newWorld(t)
 	p := w.publisher("p")
 	var ads []cid.Cid
-	for n := range 6 * stepOps {
+	for n := range 6 * maxStepOps {
 		ads = append(ads, p.add(strconv.Itoa(n), "m", n))
 	}
 	// From the third step with entries on, each gets a receipt and is then lost.

@@ -13,8 +13,8 @@ import (
 const (
 	// stepBytes holds the usual chunk of 16,384 hashes in either format, and leaves control.MaxStepSize room for an op more.
 	stepBytes = 2 << 20
-	// stepOps keeps a step's time in the ledger to a few milliseconds.
-	stepOps = 512
+	// maxStepOps keeps a step's time in the ledger to a few milliseconds.
+	maxStepOps = 512
 	// stepAge keeps a slow publisher's first advertisements from waiting for a step to fill.
 	stepAge = 250 * time.Millisecond
 	// stepsInFlight is how many steps of one chain are sorted and committed at the same time.
@@ -76,7 +76,7 @@ func (a *applier) add(j *job, entries index.Run, resume []byte) error {
 		s.ads++
 		a.progress.Lag--
 	}
-	if s.size >= stepBytes || s.work >= s.mostWork || len(s.Ops) >= stepOps || a.Runtime.Now().Sub(s.begun) >= stepAge {
+	if s.size >= stepBytes || s.work >= s.mostWork || len(s.Ops) >= a.Throttle.stepOps() || a.Runtime.Now().Sub(s.begun) >= stepAge {
 		return a.flush()
 	}
 	return nil

@@ -32,6 +32,8 @@ const (
 	growthInUse, growthIdle = 0.25, 0.02
 	// stepsPerSecond is how finely limited work is cut, since it is a step's burst that lookups feel. The catalog publishes as often.
 	stepsPerSecond = 8
+	// adStepsPerSecond cuts small advertisements finer, since every member of the catalog applies a step at the same moment.
+	adStepsPerSecond = 48
 	// maxDebt bounds how long steps that do not wait can make others wait.
 	maxDebt = 2 * time.Second
 )
@@ -105,6 +107,9 @@ func (t *Throttle) stepWork() Work {
 
 // LimitSteps ends later steps at so much Work, whatever the rate. 0 lifts the limit.
 func (t *Throttle) LimitSteps(most Work) { t.stepLimit.Store(int64(most)) }
+
+// stepOps is the number of advertisements at which a step ends.
+func (t *Throttle) stepOps() int { return min(t.Rate()/int(adWork)/adStepsPerSecond, maxStepOps) }
 
 // wait returns when a step may be sent. An urgent one may at once, and those after it wait the longer.
 func (t *Throttle) wait(ctx context.Context, work Work, urgent bool) error {
