@@ -160,3 +160,12 @@ func TestEqualReadersShareAnOverloadedCore(t *testing.T) {
 		t.Errorf("%.2f were served at twice the capacity, and waited up to %v", share, c.longestWait)
 	}
 }
+
+func TestManySmallReadersAreRefusedRatherThanLateBesideABusyOne(t *testing.T) {
+	apart := func(i int) string { return netip.AddrFrom4([4]byte{10, 0, byte(i >> 8), byte(i)}).String() }
+	apps, gateway := newCrowd(10_000, apart, 30, 2), newCrowd(1, func(int) string { return "192.0.2.1" }, 30, 1)
+	compete(apps, gateway)
+	if share := float64(apps.served) / float64(apps.asked); share < .45 || apps.longestWait > 25*time.Millisecond {
+		t.Errorf("%.2f of the apps were served at twice the capacity, and waited up to %v", share, apps.longestWait)
+	}
+}

@@ -13,10 +13,13 @@ const (
 	// Shedding starts after lateWindows windows in a row in which most lookups had waited longer than that.
 	window      = 50 * time.Millisecond
 	lateWindows = 4
+	// Refusing the busiest readers is not enough if the many others cause the overload. So once most of the lookups
+	// that were admitted have waited past ceiling for a window more than that, no reader's limit is longer.
+	ceiling = 2 * ShedAfter
 	// A window counts only if at least minQueue lookups were waiting on average. Fewer are late because the
 	// process is not being run, and refusing them would free next to nothing. True overload soon has more.
 	minQueue = 256
-	// It stops once nothing has been refused for calm.
+	// Shedding stops once nothing has been refused for calm.
 	calm = 200 * time.Millisecond
 )
 
@@ -26,13 +29,43 @@ const (
 type Gate struct {
 	mu        sync.Mutex
 	windowEnd time.Time
+	// waits adds up the window's. Divided by its length, that is the mean length of the queue (Little's law).
+	waits time.Duration
+	// busiest applies each reader's limit, and everyone applies the ceiling.
+	busiest, everyone shedder
+}
+
+// A shedder is on while the queue stands, and then for as long as it refuses lookups.
+type shedder struct {
 	// balance is the window's late lookups less its timely ones. The scheduler
 	// is not fair, so even in overload a few requests do not wait.
 	balance int
-	// waits adds up the window's. Divided by its length, that is the mean length of the queue (Little's law).
-	waits     time.Duration
-	run       int // late windows in a row
-	shedUntil time.Time
+	run     int // late windows in a row
+	until   time.Time
+}
+
+func (s *shedder) count(lookups int, late bool) {
+	if !late {
+		lookups = -lookups
+	}
+	s.balance += lookups
+}
+
+func (s *shedder) endWindow(queued bool) {
+	s.run++
+	if s.balance <= 0 || !queued {
+		s.run = 0
+	}
+	s.balance = 0
+}
+
+// refuses reports whether to refuse a lookup that is past its limit, given how many late windows turn the shedder on.
+func (s *shedder) refuses(windows int, now time.Time) bool {
+	if s.run < windows && now.After(s.until) {
+		return false
+	}
+	s.until = now.Add(calm)
+	return true
 }
 
 // Admit reports whether to work on lookups that have waited so long. While the gate
@@ -41,28 +74,23 @@ func (g *Gate) Admit(lookups int, waited, limit time.Duration, now time.Time) bo
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if over := now.Sub(g.windowEnd); over >= 0 {
-		g.run++
-		if g.balance <= 0 || g.waits < minQueue*window || over > window {
-			g.run = 0
-		}
-		g.windowEnd, g.balance, g.waits = now.Add(window), 0, 0
+		queued := g.waits >= minQueue*window && over <= window
+		g.busiest.endWindow(queued)
+		g.everyone.endWindow(queued)
+		g.windowEnd, g.waits = now.Add(window), 0
 	}
 	g.waits += time.Duration(lookups) * waited
-	if waited <= ShedAfter {
-		g.balance -= lookups
-	} else {
-		g.balance += lookups
+	g.busiest.count(lookups, waited > ShedAfter)
+	if waited > limit && g.busiest.refuses(lateWindows, now) || waited > ceiling && g.everyone.refuses(lateWindows+1, now) {
+		return false
 	}
-	if waited <= limit || g.run < lateWindows && now.After(g.shedUntil) {
-		return true
-	}
-	g.shedUntil = now.Add(calm)
-	return false
+	g.everyone.count(lookups, waited > ceiling)
+	return true
 }
 
 // Shedding reports whether the gate has refused anything lately.
 func (g *Gate) Shedding(now time.Time) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return !now.After(g.shedUntil)
+	return !now.After(g.busiest.until) || !now.After(g.everyone.until)
 }
