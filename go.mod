@@ -5,6 +5,7 @@ go 1.26.6
 ignore ./js
 
 require (
+	github.com/KimMachineGun/automemlimit v1.0.2
 	github.com/cloudflare/circl v1.6.5
 	github.com/cockroachdb/pebble/v2 v2.1.7
 	github.com/gofrs/flock v0.13.2

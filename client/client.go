@@ -44,7 +44,7 @@ const (
 	DefaultTimeout       = 5 * time.Second
 )
 
-// GatewayRecordsBytes is the Options.RecordsBytes of `hushdex gateway`. It has room for about 1.8 million contexts.
+// GatewayRecordsBytes is the Options.RecordsBytes of `hushdex gateway` with 2 GiB of memory. It has room for about 1.8 million contexts.
 const GatewayRecordsBytes = 256 << 20
 
 // MaxCandidates bounds Options.Candidates.

@@ -3,6 +3,7 @@ package client
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
@@ -84,11 +85,19 @@ func (l *call) open(found *candidates, room *[]lookup.Entry) {
 }
 
 func (l *call) records(found *candidates, room *[]lookup.Entry) ([]Record, error) {
+	if records, shared := found.opened[string(l.hash)]; shared {
+		return slices.Clone(records), nil
+	}
 	entries, err := found.of(l.key, room)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrBadAnswer, err)
 	}
-	return l.client.opener.open(found.format, l.hash, l.key, entries)
+	records, err := l.client.opener.open(found.format, l.hash, l.key, entries)
+	if err == nil && found.opened != nil {
+		clear(found.opened) // one at a time, since each may be vast
+		found.opened[string(l.hash)] = slices.Clone(records)
+	}
+	return records, err
 }
 
 // tooLarge asks again if the index has grown since the prefix was cut, as the refusal itself has just said.

@@ -65,6 +65,9 @@ func (o *opener) open(format index.Format, h seal.ContentHash, key index.Key, en
 		if e.IsWithheld() {
 			return nil, errWithheld
 		}
+		if records == nil {
+			records = make([]Record, 0, sameKey(entries[i:]))
+		}
 		var err error
 		secret, err = seal.OpenValue(secret[:0], format, h, e.Value, e.Context)
 		if err != nil {
@@ -82,6 +85,14 @@ func (o *opener) open(format index.Format, h seal.ContentHash, key index.Key, en
 		}
 	}
 	return records, nil
+}
+
+// sameKey returns how many entries in a row have the first one's key.
+func sameKey(entries []lookup.Entry) (n int) {
+	for n < len(entries) && entries[n].Key == entries[0].Key {
+		n++
+	}
+	return n
 }
 
 // appendRecords appends an entry's own record and then those of its extended providers, as IPNI defines them.

@@ -152,6 +152,9 @@ func (in *receiver) deliver(id int, status lookup.Status, found candidates) erro
 // those are depends on the whole bucket, so the timing of the rest gives nothing away.
 func (c *Client) openLarge(callers []route.Caller, found candidates) {
 	var entries []lookup.Entry
+	if len(callers) > 1 {
+		found.opened = map[string][]Record{}
+	}
 	for _, l := range callers {
 		c.largeOpeners <- struct{}{}
 		l.(*call).open(&found, &entries)
@@ -166,6 +169,8 @@ type candidates struct {
 	entries []lookup.Entry
 	bucket  lookup.Bucket
 	held    *records.Version
+	// opened, unless it is nil, keeps the records of the last hash for others who want the same.
+	opened map[string][]Record
 }
 
 func (c *candidates) large() bool {

@@ -2,14 +2,26 @@ package main
 
 import (
 	"fmt"
+	"math/bits"
 	"net"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/spf13/cobra"
 
 	"github.com/hushdex/hushdex/client"
 	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/tools/gateway"
 )
+
+// maxDefaultRecordsMiB has room for 60 million contexts.
+const maxDefaultRecordsMiB = 8 << 10
+
+// defaultRecordsMiB is about an eighth of the memory, since the collector can double it.
+// The index can see the size of a copy, so it is a power of two, which says little of the machine.
+func defaultRecordsMiB(memory uint64) int {
+	// A machine reports somewhat less than its nominal size, so a seventh is rounded down.
+	return 1 << (bits.Len64(min(max(memory/7>>20, 1), maxDefaultRecordsMiB)) - 1)
+}
 
 func init() {
 	var (
@@ -30,6 +42,13 @@ It serves /routing/v1/providers/{cid}, /cid/{cid} and /multihash/{hash}.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			process.SurviveHangup()
+			if !cmd.Flags().Changed("records-mib") {
+				memory, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
+				if err != nil {
+					return fmt.Errorf("cannot tell how much memory there is, so give --records-mib: %w", err)
+				}
+				recordsMiB = defaultRecordsMiB(memory)
+			}
 			if recordsMiB < 0 || recordsMiB > 1<<20 {
 				return fmt.Errorf("--records-mib %d: want 0 to %d", recordsMiB, 1<<20)
 			}
@@ -53,6 +72,6 @@ It serves /routing/v1/providers/{cid}, /cid/{cid} and /multihash/{hash}.`,
 	}
 	index.add(cmd)
 	cmd.Flags().StringVar(&listen, "listen", "127.0.0.1:7390", "`HOST:PORT` to serve on")
-	cmd.Flags().IntVar(&recordsMiB, "records-mib", client.GatewayRecordsBytes>>20, "`MiB` of memory for a copy of the index's sealed records, which makes answers a tenth of the size; 0 keeps none")
+	cmd.Flags().IntVar(&recordsMiB, "records-mib", 0, "`MiB` of memory for a copy of the index's sealed records, which makes answers a tenth of the size; 0 keeps none (default: about an eighth of the memory)")
 	root.AddCommand(cmd)
 }

@@ -32,9 +32,11 @@ const (
 	// tick is the step of a router's clock. One ticker serves every hold and hedge, and stops while nothing is under way.
 	tick = time.Millisecond
 
-	// A message and its reply cost as much as ten lookups. So while lookups come fast, targets get requests as often as
-	// requests usually wait there, within bounds. Those that messages slow down thereby get fewer, and those that are merely far do not.
+	// A message and its reply cost as much as ten lookups. So while lookups come fast, requests are paceFactor times as far apart
+	// as they usually queue, within bounds. Targets that messages slow down thereby get fewer, and those that are merely far do not.
 	minPace, maxPace = 4 * time.Millisecond, 8 * time.Millisecond
+	// paceFactor reaches maxPace well before a queue is long enough for its target to shed load.
+	paceFactor = 3
 
 	// A run of ticks in which lookups are held and none arrives counts idleWeight against pacing,
 	// and each tick in which some do counts one for it. At maxIdleScore pacing stops for pacingRest.
@@ -71,8 +73,8 @@ type Router[Q comparable] struct {
 	// It is not set again before pacingRestsUntil.
 	paced            atomic.Bool
 	pacingRestsUntil atomic.Int64
-	// queueing is a moving average of the nanoseconds by which first words are later than their target's quickest.
-	queueing atomic.Int64
+	// pace is a moving average of the nanoseconds between beats that each first word has called for.
+	pace atomic.Int64
 	// beat is when held lookups last left.
 	beat atomic.Int64
 
@@ -190,7 +192,12 @@ func (r *Router[Q]) takeActive(targets []*Target[Q]) []*Target[Q] {
 // nextBeat returns when held lookups leave. All targets' leave together,
 // so that the answers to one reader's batch come back together.
 func (r *Router[Q]) nextBeat() time.Duration {
-	return time.Duration(r.beat.Load()) + cmp.Or(r.config.Pace, min(max(time.Duration(r.queueing.Load()), minPace), maxPace))
+	return time.Duration(r.beat.Load()) + cmp.Or(r.config.Pace, min(max(time.Duration(r.pace.Load()), minPace), maxPace))
+}
+
+// queued takes how much later a first word was than its target's quickest. One slow target counts only so much.
+func (r *Router[Q]) queued(d time.Duration) {
+	r.pace.Add((int64(min(paceFactor*d, maxPace+minPace)) - r.pace.Load()) / 8)
 }
 
 func (r *Router[Q]) keepBeat(now time.Duration) {

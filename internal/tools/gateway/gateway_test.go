@@ -150,7 +150,7 @@ func TestFiltersAgreeWithBoxo(t *testing.T) {
 		return iter.ToResultIter(iter.FromSlice(list))
 	}
 	rapid.Check(t, func(t *rapid.T) {
-		p := peerRecord{alice, some(tcpAddr, webAddr, "/ip6/::1/udp/1/quic-v1", "/dns4/tcp/udp/1").Draw(t, "addrs"), some("a", "b").Draw(t, "protocols")}
+		p := peerRecord{alice, some(tcpAddr, webAddr, "/ip6/::1/udp/1/quic-v1", "/dns4/tcp/udp/1").Draw(t, "addrs"), some("a", "b").Draw(t, "protocols"), nil}
 		protocols := strings.Join(some("a", "B", "c", "unknown").Draw(t, "filter-protocols"), ",")
 		addrs := strings.Join(some("tcp", "!tcp", "HTTPS", "!ip6", "udp", "unknown", "other", "!other").Draw(t, "filter-addrs"), ",")
 		want := describePeers(filters.ApplyFiltersToIter(decode([]peerRecord{p}), filters.ParseFilter(addrs), filters.ParseFilter(protocols)))

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 
@@ -15,17 +16,26 @@ import (
 type peerRecord struct {
 	id               peer.ID
 	addrs, protocols []string
+	// metadata is the last that went into protocols. A provider's contexts often share it.
+	metadata []byte
 }
 
 func mergePeers(records []client.Record) []peerRecord {
 	var peers []peerRecord
 	places := map[peer.ID]int{}
 	for _, r := range records {
-		if i, ok := places[r.Provider]; ok {
-			peers[i].addrs, peers[i].protocols = union(peers[i].addrs, r.Addrs), union(peers[i].protocols, r.Protocols())
-		} else {
+		i, known := places[r.Provider]
+		if !known {
 			places[r.Provider] = len(peers)
-			peers = append(peers, peerRecord{r.Provider, r.Addrs, r.Protocols()})
+			peers = append(peers, peerRecord{r.Provider, r.Addrs, r.Protocols(), r.Metadata})
+			continue
+		}
+		p := &peers[i]
+		if !slices.Equal(p.addrs, r.Addrs) {
+			p.addrs = union(p.addrs, r.Addrs)
+		}
+		if !bytes.Equal(p.metadata, r.Metadata) {
+			p.protocols, p.metadata = union(p.protocols, r.Protocols()), r.Metadata
 		}
 	}
 	return peers
