@@ -29,6 +29,7 @@ func (p *provider) extendWith(contextID string, override bool, extra *provider, 
 }
 
 func TestExtendedProviders(t *testing.T) {
+	t.Parallel()
 	inEachFormat(t, func(t *testing.T, c *local.Cluster) {
 		ingest, r := c.URLs(auth.Ingest)[0], readerOf(t, c)
 		p, everywhere, here := newProvider(t, "main", ingest), newProvider(t, "everywhere", ingest), newProvider(t, "here", ingest)

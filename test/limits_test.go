@@ -68,6 +68,7 @@ func (r *reader) find(hash multihash.Multihash) (records []client.Record) {
 
 // TestOneProviderCannotSpoilAnothersLookups takes each limit from both sides: what ingestion admits, a default lookup serves.
 func TestOneProviderCannotSpoilAnothersLookups(t *testing.T) {
+	t.Parallel()
 	inEachFormat(t, func(t *testing.T, c *local.Cluster) {
 		for name, story := range map[string]func(*testing.T, *reader, *local.Cluster){
 			"oldest protocol": oldestProtocol, "too many classes": tooManyClasses, "largest records": largestRecords, "crowded bucket": crowdedBucket,

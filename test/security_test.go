@@ -18,6 +18,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -128,9 +129,9 @@ func TestACredentialAllowsOnlyItsRolesWork(t *testing.T) {
 	})
 
 	forbidden := append(slices.Clone(calls), []byte{loop.ConsensusProtocol, 1}, []byte{loop.WorkerProtocol, 1})
+	var idle sync.WaitGroup // each waits half a minute to be hung up on, and would keep other tests from starting
 	for _, p := range slices.Concat(c.Role(auth.Catalog), c.Role(auth.Ingest)) {
-		t.Run("a node's gets nothing of "+p.Name, func(t *testing.T) {
-			t.Parallel()
+		getsNothing := func(t *testing.T) {
 			localtest.Eventually(t, func() error {
 				if reply, _ := exchange(p.Mesh, credentialOf(c.Credentials(), auth.Node), frames(forbidden...)); len(reply) > 0 {
 					t.Fatalf("it answered %q", reply)
@@ -140,8 +141,10 @@ func TestACredentialAllowsOnlyItsRolesWork(t *testing.T) {
 				}
 				return nil
 			})
-		})
+		}
+		idle.Go(func() { t.Run("a node's gets nothing of "+p.Name, getsNothing) })
 	}
+	idle.Wait()
 
 	t.Run("only a worker's joins with the secret, and only an operator's gives orders", func(t *testing.T) {
 		t.Parallel()
@@ -234,9 +237,16 @@ func TestPublicListenersServeTLS(t *testing.T) {
 		}
 		return nil
 	})
-	if o := find(os.DevNull, "https://"+node); o.code != 2 || !strings.Contains(o.stderr, "certificate") {
-		t.Errorf("with a certificate that is not trusted: %+v", o)
-	}
+	localtest.Eventually(t, func() error { // on a busy machine, it may time out before it sees the certificate
+		o := find(os.DevNull, "https://"+node)
+		if o.code == 2 && strings.Contains(o.stderr, context.DeadlineExceeded.Error()) {
+			return fmt.Errorf("%+v", o)
+		}
+		if o.code != 2 || !strings.Contains(o.stderr, "certificate") {
+			t.Errorf("with a certificate that is not trusted: %+v", o)
+		}
+		return nil
+	})
 	if o := find(cert, "http://"+node); o.code != 2 {
 		t.Errorf("without TLS: %+v", o)
 	}

@@ -4,10 +4,12 @@ package localtest
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -19,7 +21,15 @@ import (
 )
 
 // Timeout is how long a test waits for something that should happen. It allows for a small, busy machine.
-const Timeout = 90 * time.Second
+var Timeout = unlessRace(90*time.Second, 5*time.Minute)
+
+// unlessRace chooses by whether the race detector is on, under which work takes about seven times as long.
+func unlessRace[T any](usual, slowed T) T {
+	if race.Enabled {
+		return slowed
+	}
+	return usual
+}
 
 const command = "github.com/hushdex/hushdex/cmd/hushdex"
 
@@ -51,6 +61,11 @@ func Main(m *testing.M) {
 	// Reports go to files, since tests kill processes and drop their output.
 	reports := filepath.Join(binaries, "race")
 	if err := os.Setenv("GORACE", "atexit_sleep_ms=0 log_path="+reports); err != nil {
+		panic(err)
+	}
+	// A test here runs a dozen processes, which mostly wait unless the detector slows them. The command line overrides this.
+	cores := runtime.GOMAXPROCS(0)
+	if err := flag.Set("test.parallel", strconv.Itoa(unlessRace(max(cores/2, 4), max(cores/4, 2)))); err != nil {
 		panic(err)
 	}
 	code := m.Run()
