@@ -83,12 +83,12 @@ func (p *pin) release() {
 func newForwarder(s *Server) *forwarder {
 	// The random start keeps a reply meant for this process's last incarnation from matching a request of this one.
 	f := &forwarder{server: s, serial: rand.Uint64(), flights: map[uint64]*flight{}}
-	router := func(to destination, pace time.Duration) *nodeRouter {
+	router := func(to destination) *nodeRouter {
 		return route.New(route.Config[forward.Query]{
-			Send: func(r *nodeRequest) { f.send(r, to) }, TrustSilence: true, Hedged: s.metrics.hedged.Inc, Pace: pace,
+			Send: func(r *nodeRequest) { f.send(r, to) }, TrustSilence: true, Hedged: s.metrics.hedged.Inc,
 		})
 	}
-	f.usual, f.large, f.fronts = router(toNode, 0), router(toLargeQueue, 0), router(toFront, passingPace)
+	f.usual, f.large, f.fronts = router(toNode), router(toLargeQueue), router(toFront)
 	return f
 }
 

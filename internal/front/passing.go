@@ -16,9 +16,6 @@ import (
 // A front that is not among a slot's preferred ones passes its lookups to those that are, and they
 // add them to their own batches. A node therefore hears from a few fronts, however many there are.
 
-// passingPace is short, because a passed lookup is held again at the other front.
-const passingPace = 2 * time.Millisecond
-
 // followFronts makes the table of other fronts from the catalog's list, unless it is from that list already.
 // A span that this front serves itself has no targets. Only upkeep calls it.
 func (f *forwarder) followFronts(fronts []index.Node) {

@@ -91,7 +91,7 @@ func TestLookupsGoRoundLostFronts(t *testing.T) {
 			if took := fronts[far].askFor(low); took == 0 || took > within {
 				t.Errorf("with %d fronts lost, the first lookup took %v", lost, took)
 			}
-			if took := fronts[far].askFor(low); took > passingPace+8*time.Millisecond {
+			if took := fronts[far].askFor(low); took > 10*time.Millisecond {
 				t.Errorf("with %d fronts lost, the next took %v", lost, took)
 			}
 		})

@@ -6,7 +6,6 @@
 package route
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -55,8 +54,6 @@ type Config[Q comparable] struct {
 	TrustSilence bool
 	// Hedged, if set, is called for each lookup that is sent again because its target is late.
 	Hedged func()
-	// Pace, if set, is the time between a busy target's requests. Otherwise that follows how long they queue.
-	Pace time.Duration
 }
 
 // A Router sends lookups to the targets of a Table. It is safe for concurrent use.
@@ -192,12 +189,14 @@ func (r *Router[Q]) takeActive(targets []*Target[Q]) []*Target[Q] {
 // nextBeat returns when held lookups leave. All targets' leave together,
 // so that the answers to one reader's batch come back together.
 func (r *Router[Q]) nextBeat() time.Duration {
-	return time.Duration(r.beat.Load()) + cmp.Or(r.config.Pace, min(max(time.Duration(r.pace.Load()), minPace), maxPace))
+	return time.Duration(r.beat.Load()) + min(max(time.Duration(r.pace.Load()), minPace), maxPace)
 }
 
-// queued takes how much later a first word was than its target's quickest. One slow target counts only so much.
-func (r *Router[Q]) queued(d time.Duration) {
-	r.pace.Add((int64(min(paceFactor*d, maxPace+minPace)) - r.pace.Load()) / 8)
+// adjustPace takes the time to a first word, and its target's quickest. A network's delay varies
+// by about as much as it lasts, and that is not taken for a queue. One slow target counts only so much.
+func (r *Router[Q]) adjustPace(took, quickest time.Duration) {
+	queued := took - quickest - min(quickest, minPace)
+	r.pace.Add((int64(min(paceFactor*queued, maxPace+minPace)) - r.pace.Load()) / 8)
 }
 
 func (r *Router[Q]) keepBeat(now time.Duration) {

@@ -106,12 +106,13 @@ func TestWhenLookupsGather(t *testing.T) {
 		quickest, delay, gap, longestHold time.Duration
 		leastPerRequest                   int64
 	}{
-		"one at a time":        {ms, ms, 2 * ms, 0, 1},
-		"a target seldom used": {80 * ms, 80 * ms, 200 * ms, 0, 1},
-		"busy":                 {ms / 4, ms / 4, ms / 10, minPace, 36},
-		"busy, and far":        {8 * ms, 8 * ms, ms / 10, minPace + tick, 36},
-		"busy, and queueing":   {ms / 4, ms/4 + 2*ms, ms / 10, 7 * ms, 51},
-		"busy, and far behind": {ms / 4, 9 * ms, ms / 10, maxPace + tick, 66},
+		"one at a time":              {ms, ms, 2 * ms, 0, 1},
+		"a target seldom used":       {80 * ms, 80 * ms, 200 * ms, 0, 1},
+		"busy":                       {ms / 4, ms / 4, ms / 10, minPace, 36},
+		"busy, and far":              {8 * ms, 8 * ms, ms / 10, minPace + tick, 36},
+		"busy, and queueing":         {ms / 4, ms/2 + 2*ms, ms / 10, 7 * ms, 51},
+		"busy, on an uneven network": {3 * ms, 6 * ms, ms / 10, minPace + tick, 36},
+		"busy, and far behind":       {ms / 4, 9 * ms, ms / 10, maxPace + tick, 66},
 	} {
 		withGroup(t, c.quickest, func(t *testing.T, g *testGroup) {
 			g.Table().Groups[0] = g.Table().Groups[0][:1]

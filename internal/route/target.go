@@ -215,7 +215,7 @@ func (t *Target[Q]) hear(r *Request[Q], well bool) {
 func (t *Target[Q]) measure(took, now time.Duration) {
 	t.usual.Add(int64(took-t.Delay()) / 8)
 	t.quickest = min(t.quickest, took)
-	t.router.queued(took - t.quickest)
+	t.router.adjustPace(took, t.quickest)
 	if took-t.quickest < queuedAfter || t.Load() < longQueue {
 		t.unqueued = now
 	}
