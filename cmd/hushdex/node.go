@@ -61,6 +61,9 @@ func runNode(ctx context.Context, common *process.Flags, zone string, isFront bo
 	if err != nil {
 		return fmt.Errorf("--relay-share: %w", err)
 	}
+	if isFront {
+		process.UseHugePages()
+	}
 	p, err := common.Start()
 	if err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -57,6 +58,8 @@ type Options struct {
 	TLS bool
 	// BasePort, if zero, is the folder's or the start of any free range.
 	BasePort int
+	// Cores is how many the processes share, if not all of this one's.
+	Cores int
 	// Prepare, if set, may change each process's Argv and Env before it first starts.
 	Prepare func(*Process)
 	// Log, if set, hears of processes that end or are slow to get ready.
@@ -137,6 +140,12 @@ func (c *Cluster) start(ctx context.Context) error {
 	return c.describe()
 }
 
+// oversubscribed reports whether nodes should run as on a machine with one core, since each has half of one at most.
+// With a thread for every core, they would spend a fifth of their time waking threads that find nothing to do.
+func (c *Cluster) oversubscribed() bool {
+	return os.Getenv("GOMAXPROCS") == "" && c.settings.Nodes >= 2*cmp.Or(c.options.Cores, runtime.GOMAXPROCS(0))
+}
+
 // grow saves the settings, and starts the processes that they call for and c lacks.
 func (c *Cluster) grow() error {
 	if err := writeJSON(c.path(settingsFile), c.settings); err != nil {
@@ -148,6 +157,9 @@ func (c *Cluster) grow() error {
 	}{{auth.Catalog, c.settings.Members}, {auth.Ingest, workers}, {auth.Node, c.settings.Nodes}, {Front, c.settings.Fronts}} {
 		for number := len(c.Role(wanted.role)); number < wanted.count; number++ {
 			p := c.plan(wanted.role, number)
+			if wanted.role == auth.Node && c.oversubscribed() {
+				p.Env = append(p.Env, "GOMAXPROCS=1")
+			}
 			if c.options.Prepare != nil {
 				c.options.Prepare(p)
 			}
