@@ -262,7 +262,7 @@ func (v testReading) Prefetch([]index.Range) {}
 func (v testReading) Sparse() bool { return false }
 func (v testReading) Cold() bool   { return false }
 
-func (v testReading) Answered(int, time.Duration) {}
+func (v testReading) Answered(int, time.Duration, bool) {}
 
 func (v testReading) Release() { v.node.readings.Add(-1) }
 

@@ -36,16 +36,17 @@ type lookupTally struct{ lookups, slow atomic.Uint64 }
 // lookupTimes counts all the lookups answered, and the slow ones among them.
 type lookupTimes struct{ all, slow atomic.Int64 }
 
-// Answered tells the node how long some lookups took since they arrived.
-func (v *Reading) Answered(lookups int, took time.Duration) {
+// Answered tells the node how long some lookups took since they arrived, and whether others are being refused.
+// Those that are admitted then stay quick however large the overload is, so they all count as slow.
+func (v *Reading) Answered(lookups int, took time.Duration, shedding bool) {
 	t := &v.replica.pacing.times
 	t.all.Add(int64(lookups))
-	if took > slowLookup {
+	if took > slowLookup || shedding {
 		t.slow.Add(int64(lookups))
 	}
 	u := &v.replica.unreported
 	u.lookups.Add(uint64(lookups))
-	if took > slowForIngestion {
+	if took > slowForIngestion || shedding {
 		u.slow.Add(uint64(lookups))
 	}
 }

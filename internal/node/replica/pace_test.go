@@ -10,8 +10,8 @@ func TestPagesAreSpacedByWhatLookupsSuffer(t *testing.T) {
 	// gapWith returns the gap once, for 100 pages, so many of every 1,000 lookups have been slow.
 	gapWith := func(slow int) (gap time.Duration) {
 		for range 100 {
-			v.Answered(slow, 2*slowLookup)
-			v.Answered(1000-slow, slowLookup)
+			v.Answered(slow, 2*slowLookup, false)
+			v.Answered(1000-slow, slowLookup, false)
 			gap = v.replica.pacing.pages.turn(&v.replica.pacing.times, now)
 			now += gap
 		}
@@ -33,8 +33,8 @@ func TestRestsGrowWhileLookupsSufferAndHaveAFloor(t *testing.T) {
 	p := &v.replica.pacing
 	restAfter := func(pieces, slow int) (rest time.Duration) {
 		for range pieces {
-			v.Answered(slow, 2*slowLookup)
-			v.Answered(1000-slow, slowLookup)
+			v.Answered(slow, 2*slowLookup, false)
+			v.Answered(1000-slow, slowLookup, false)
 			rest = p.merges.rest(&p.times, piece)
 		}
 		return rest
@@ -46,5 +46,14 @@ func TestRestsGrowWhileLookupsSufferAndHaveAFloor(t *testing.T) {
 		if got := restAfter(step.pieces, step.slow); got != step.want {
 			t.Errorf("after %d pieces with %d slow lookups in 1,000 the rest is %v, want %v", step.pieces, step.slow, got, step.want)
 		}
+	}
+}
+
+func TestLookupsBesideRefusalsSlowIngestionHoweverQuickTheyAre(t *testing.T) {
+	v := &Reading{replica: &Replica{}}
+	v.Answered(10, slowLookup, false)
+	v.Answered(3, slowLookup, true)
+	if u := &v.replica.unreported; u.lookups.Load() != 13 || u.slow.Load() != 3 {
+		t.Errorf("the leader would hear of %d slow lookups in %d", u.slow.Load(), u.lookups.Load())
 	}
 }

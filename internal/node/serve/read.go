@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica"
 	"github.com/hushdex/hushdex/internal/node/scan"
@@ -94,11 +95,17 @@ func (s *Server) Read(b *Batch, from, to int) (next int, behind bool) {
 		room = b.Sink.Now(reply)
 	}
 	s.read.Add(float64(answered))
-	v.Answered(next-from-len(inDoubt), time.Since(b.Arrived))
+	s.answered(v, next-from-len(inDoubt), b.Arrived)
 	if len(inDoubt) > 0 {
 		s.readAgain(b, inDoubt)
 	}
 	return next, v.Sparse()
+}
+
+// answered tells v of some lookups. Only those that have queued ask the gate, which spares the others its lock.
+func (s *Server) answered(v Reading, lookups int, arrived time.Time) {
+	took := time.Since(arrived)
+	v.Answered(lookups, took, took > admission.ShedAfter/2 && s.Gate.Shedding(arrived.Add(took)))
 }
 
 // readAgain answers lookups in doubt once the published position is known.
@@ -119,7 +126,7 @@ func (s *Server) readAgain(b *Batch, ids []int) {
 			b.Sink.Later(reply, i+1 < len(ids))
 		}
 		if v != nil {
-			v.Answered(len(ids), time.Since(arrived))
+			s.answered(v, len(ids), arrived)
 		}
 	})
 }

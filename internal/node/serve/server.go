@@ -33,7 +33,7 @@ type Reading interface {
 	Alias(alias []byte) (c index.Context, found bool, err error)
 	Sparse() bool
 	Cold() bool
-	Answered(lookups int, took time.Duration)
+	Answered(lookups int, took time.Duration, shedding bool)
 	Release()
 }
 
