@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/lab/host"
 	"github.com/hushdex/hushdex/internal/lab/load"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/synth"
@@ -59,6 +60,11 @@ func (r *rig) withoutCatalog(ctx context.Context, name string, change, touches s
 	if err := errors.Join(r.endStream(ctx), r.chains.Prepare(ctx, change)); err != nil {
 		return 0, err
 	}
+	resume, err := host.PutOffCollection()
+	if err != nil {
+		return 0, err
+	}
+	defer resume()
 	if err := r.killCatalogDuring(ctx, change); err != nil {
 		return 0, err
 	}

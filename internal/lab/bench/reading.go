@@ -16,13 +16,15 @@ type reading struct {
 	usage     map[int]host.Usage // by process
 	roles     map[int]auth.Role
 	generator host.Usage
+	// collections counts those of the generator's garbage.
+	collections uint64
 	// These are of all that runs on each set of cores.
 	serverLoad, generatorLoad host.Load
 	disk                      int64 // that all copies of the entries take, at the later moment
 }
 
 func (r *rig) read() (now reading, err error) {
-	now = reading{at: time.Now(), usage: map[int]host.Usage{}, roles: r.index.processes()}
+	now = reading{at: time.Now(), usage: map[int]host.Usage{}, roles: r.index.processes(), collections: host.Collections()}
 	for pid := range now.roles {
 		now.usage[pid], err = host.Used(pid)
 		if err != nil {
@@ -46,6 +48,7 @@ func (r reading) since(earlier reading) reading {
 	}
 	r.usage, r.generator, r.elapsed = used, r.generator.Since(earlier.generator), r.at.Sub(earlier.at)
 	r.serverLoad, r.generatorLoad = r.serverLoad.Since(earlier.serverLoad), r.generatorLoad.Since(earlier.generatorLoad)
+	r.collections -= earlier.collections
 	return r
 }
 

@@ -6,11 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/hushdex/hushdex/internal/lab/host"
 	"github.com/hushdex/hushdex/internal/lab/load"
 	"github.com/hushdex/hushdex/internal/synth"
 )
@@ -41,11 +41,12 @@ func (r *rig) run(ctx context.Context, plan load.Plan, mix synth.MixOptions, eve
 	if err := r.catchUp(ctx); err != nil {
 		return nil, err
 	}
-	if plan.Duration >= window {
-		runtime.GC() // so that the lab's next collection comes as late as it can
+	resume, err := host.PutOffCollection()
+	if err != nil {
+		return nil, err
 	}
+	defer resume()
 	t, before := new(trial), r.chains.Released(r.world.Stream).Hashes()
-	var err error
 	t.used, err = r.measure(func() error {
 		running, stop := context.WithCancel(ctx)
 		var group errgroup.Group
@@ -188,6 +189,7 @@ func (r *rig) describe(t *trial) error {
 	r.report["bytes_per_lookup"] = t.perLookup(float64(t.used.generator.Transferred))
 	r.report["server_cpu_us_per_lookup"] = t.perLookup(float64(t.used.total().CPU.Microseconds()))
 	r.report["cpu_us_per_lookup"] = t.used.cpuByRole(float64(t.Total.Offered) / 1e6)
+	r.report["generator_collections"] = t.used.collections
 	r.report["generator_cpu_us_per_lookup"] = t.perLookup(float64(t.used.generator.CPU.Microseconds()))
 	return r.describeUse(t.used)
 }
