@@ -31,7 +31,7 @@ Two billion hashes, 200,000 lookups a second from gateways and 50,000 from apps,
 | Ask the node (kept) | 44.0, 42.5 | 30.3, 30.8 | 17.4 ms | 55, 58 ms |
 | Go through the preferred front | 30.6, 29.3 | 31.1, 30.9 | 20.5, 20.0 ms | 58, 68 ms |
 
-**The race was not fair:** the second pair ran without the stream, because the workers had been stopped by mistake. Even with that help it was no quicker. It does spare the nodes, by at most 30%, and it adds a hold, a round trip and a second front that can fail. So a node's messages still grow with the number of fronts, up to one for each app's lookup. The race is worth repeating where nodes, and not fronts, are the limit.
+**The race was not fair:** the second pair ran without the stream, because the workers had been stopped by mistake. Even with that help it was no quicker. It does spare the nodes, by at most 30%, and it adds a hold, a round trip and a second front that can fail. So a node's messages still grow with the number of fronts, up to one for each app's lookup. [A fair race](passing.md) later went the other way.
 
 ## Where an app's lookup goes
 
