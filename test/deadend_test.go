@@ -3,6 +3,7 @@ package test
 import (
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -91,6 +92,48 @@ func TestAMoveWhoseNewNodesAreLostHoldsUpNothingAndIsCancelled(t *testing.T) {
 	}
 	r.expect(before, p.record("before", "m"))
 	r.expect(after, p.record("after", "m"))
+}
+
+func TestAHandOverWhoseNewNodesAreLostIsCancelled(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 3})
+	owners, p := c.Role(auth.Node), newProvider(t, "", c.URLs(auth.Ingest)[0])
+	r, before, after := readerOf(t, c), p.hashes(100), p.hashes(100)
+	spares := addSpares(t, c, 3)
+	each := func(nodes []*local.Process, do func(*local.Process)) {
+		for _, node := range nodes {
+			do(node)
+		}
+	}
+
+	// The new group copies only once two owners are down, so its hand-over cannot be published.
+	each(owners, (*local.Process).Freeze)
+	succeed(t, "group", "add", "--dir", c.Dir)
+	each(spares, (*local.Process).Freeze)
+	each(owners, (*local.Process).Thaw)
+	p.add("before", "m", before)
+	p.publish()
+	r.expect(before, p.record("before", "m"))
+	awaitPage(t, owners[2], "/metrics", http.StatusOK, "hushdex_node_positions_behind 0")
+	each(owners[:2], (*local.Process).Kill)
+	each(spares, (*local.Process).Thaw)
+	localtest.Eventually(t, func() error {
+		if report := reportOf(t, c); len(report.TakingOver) == 0 {
+			return fmt.Errorf("the map is %+v", report.Map)
+		}
+		return nil
+	})
+	destroy(spares...)
+	startAll(t, owners[:2]...)
+	p.add("after", "m", after)
+	p.announce()
+	awaitStatus(t, c, 1, "group 2 is taking its shards over.*hushdex group cancel")
+
+	succeed(t, "group", "cancel", "--wait", "--dir", c.Dir)
+	p.await(p.head, "acknowledged")
+	r.expect(before, p.record("before", "m"))
+	r.expect(after, p.record("after", "m"))
+	awaitStatus(t, c, 0, "Healthy")
 }
 
 func TestAGroupThatLosesTwoNodesIsMendedAsStatusSays(t *testing.T) {

@@ -41,6 +41,9 @@ func TestLookupsOutlastTheCatalog(t *testing.T) {
 	shards := awaitFronts(t, c.Dir, front.Name).Map
 	group := slices.DeleteFunc(c.Role(auth.Node), func(n *local.Process) bool { return shards.GroupOf(n.Name) == 0 })
 
+	for _, node := range group { // on a busy machine, one may have seemed to be down
+		awaitPage(t, node, "/metrics", http.StatusOK, "hushdex_node_paired 0")
+	}
 	for _, member := range members {
 		member.Kill()
 	}
@@ -70,4 +73,36 @@ func TestLookupsOutlastTheCatalog(t *testing.T) {
 	p.add("films", "m3", nil)
 	p.publish()
 	r.expect(kept, p.record("films", "m3"))
+}
+
+func TestAGroupThatHasLostANodeOutlastsTheCatalog(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 3})
+	lost, pair := c.Role(auth.Node)[0], c.Role(auth.Node)[1:]
+	p := newProvider(t, "", c.URLs(auth.Ingest)[0])
+	hashes := p.hashes(100)
+	lost.Kill()
+	p.add("films", "m1", hashes)
+	p.publish()
+	r := newReader(t, []string{pair[0].URL, pair[1].URL})
+	for _, node := range pair { // each has heard that the round is published
+		newReader(t, []string{node.URL}).expect(hashes, p.record("films", "m1"))
+		awaitPage(t, node, "/metrics", http.StatusOK, "hushdex_node_paired 1")
+	}
+
+	for _, member := range c.Role(auth.Catalog) {
+		member.Kill()
+	}
+	for _, node := range pair {
+		awaitPage(t, node, "/metrics", http.StatusOK, "hushdex_node_reading_from_peers 1")
+	}
+	r.expect(hashes, p.record("films", "m1"))
+
+	startAll(t, c.Processes...)
+	p.add("films", "m2", nil)
+	p.publish()
+	r.expect(hashes, p.record("films", "m2"))
+	for _, node := range pair {
+		awaitPage(t, node, "/metrics", http.StatusOK, "hushdex_node_paired 0")
+	}
 }
