@@ -83,7 +83,7 @@ func init() {
 		},
 	}, &cobra.Command{
 		Use:   "cancel",
-		Short: "End every move; shards stay with their present owners, and groups that own none become spares",
+		Short: "End every move; shards stay where readers find them, and groups that own none become spares",
 		Args:  cobra.NoArgs,
 		RunE:  func(cmd *cobra.Command, _ []string) error { return administer(cmd, control.Order{CancelMoves: true}) },
 	}, &cobra.Command{

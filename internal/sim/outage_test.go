@@ -289,7 +289,7 @@ func TestWithoutTheCatalogPublicationWaitsOutPeerLeases(t *testing.T) {
 	world.ForSeeds(t, 3, func(t *testing.T, w *world.World) {
 		c := quietCluster(t, w, 3, 0)
 		peers := c.nodes[1:]
-		w.Delay(peers, c.nodes[:1], 500*time.Millisecond)
+		w.Delay(peers, c.nodes[:1], 700*time.Millisecond)
 		for round := range 6 {
 			mendOne, mendPeers := w.Split(c.nodes[:1], c.members), w.Split(peers, c.members)
 			c.change()
@@ -321,6 +321,9 @@ func TestWithoutTheCatalogANodeThatRunsTwiceHidesNothing(t *testing.T) {
 			w.Split(cutOff, []*world.Process{twin, c.nodes[order[2]]})
 		}
 		c.publishChanges()
+		w.Run(pastLease)
+		c.expectRefusing(cutOff...)
+		crash(c.members...) // now the third node grants leases too
 		w.Run(pastLease)
 		c.expectRefusing(cutOff...)
 	})

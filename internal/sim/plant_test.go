@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 )
@@ -25,9 +26,11 @@ func wrongAnswer(name, file, rule, broken string) shortcut {
 	return shortcut{name, file, rule, broken, ".", "RandomFaults", "WRONG ANSWER"}
 }
 
+const outageTests = "WithoutTheCatalog"
+
 // wrongInOutage is caught by the test of that name in outage_test.go or pair_test.go.
 func wrongInOutage(name, file, rule, broken, test string) shortcut {
-	return shortcut{name, file, rule, broken, ".", "WithoutTheCatalog" + test, "WRONG ANSWER"}
+	return shortcut{name, file, rule, broken, ".", outageTests + test, "WRONG ANSWER"}
 }
 
 var shortcuts = []shortcut{
@@ -77,15 +80,15 @@ var shortcuts = []shortcut{
 		"if l.leased(s) && !l.enrolled(s) {\n\t\t\tl.holders[s.Incarnation] = s.Node.Name"),
 
 	wrongInOutage("ask one peer", "node/replica/peers.go",
-		"for _, name := range needed {", "for _, name := range needed[:1] {", ""),
+		"for _, name := range needed {", "for _, name := range needed[:1] {", "ANodeThatRunsTwice"),
 	wrongInOutage("go by the peer that is less far", "node/replica/peers.go",
-		"max(bound, grant.Prepared), min", "min(bound, grant.Prepared), min", ""),
+		"max(bound, grant.Prepared), min", "min(bound, grant.Prepared), min", "ANodeThatRunsTwice"),
 	wrongInOutage("take part without a leader's word", "node/replica/peers.go",
 		"return r.prepared.known && ", "return ", "ARestartedNodeSpeaks"),
 	wrongInOutage("take part from the published position", "catalog/prepare.go",
 		"return l.proposed", "return l.state.Published", "ARestartedNodeStands"),
 	wrongInOutage("count a peer lease from its grant", "node/replica/peers.go",
-		"r.peers.held[m.Name] = m", "m.Request.Sent = r.env.Now()\nr.peers.held[m.Name] = m", "PublicationWaits"),
+		"old, held := r.peers.held[m.Name]", "old, held := r.peers.held[m.Name]\nm.Request.Sent = r.env.Now()", "PublicationWaits"),
 	wrongInOutage("publish on the word of a node that grants", "catalog/round.go",
 		"l.reachedTarget(s) && !s.Granting", "l.reachedTarget(s)", "PublicationWaits"),
 	wrongInOutage("forget a predecessor's grants", "node/replica/replica.go", "r.waitOutEarlierGrants()", "", "PublicationWaits"),
@@ -130,7 +133,11 @@ func TestShortcutsAreCaught(t *testing.T) {
 			if !*plant {
 				return
 			}
-			output, err := b.test(t, s.pkg, "-run", s.run, "-failfast", "-seeds", "600")
+			seeds := "600"
+			if strings.HasPrefix(s.run, outageTests) { // they are scripted, and leave little to chance
+				seeds = "12"
+			}
+			output, err := b.test(t, s.pkg, "-run", s.run, "-failfast", "-seeds", seeds)
 			found := regexp.MustCompile(`(--- FAIL: \S+).*\n.*(` + s.caught + `).*`).Find(output)
 			if err == nil || found == nil {
 				t.Fatalf("not caught:\n%s", output)
