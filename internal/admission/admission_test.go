@@ -32,13 +32,17 @@ func TestGateShedsOnlyAStandingQueue(t *testing.T) {
 		t.Errorf("%d refused when every request is late, want the 800 that follow the first 200 ms", n)
 	}
 	now = now.Add(time.Second)
+	if n := offer(1000, func(int) time.Duration { return 30 * time.Millisecond }); n != 950 {
+		t.Errorf("%d refused when the overload came back, want the 950 that follow the first 50 ms", n)
+	}
+	now = now.Add(calm + wary)
 	if n := offer(1000, func(i int) time.Duration { return time.Duration(i%4) * 30 * time.Millisecond }); n != 600 {
 		t.Errorf("%d refused under a standing queue, want the 600 late ones that follow the first 200 ms", n)
 	}
 	if n := offer(1000, func(i int) time.Duration { return time.Duration(i%2) * 30 * time.Millisecond }); n != 500 {
 		t.Errorf("%d refused while shedding, want the 500 late ones", n)
 	}
-	offer(300, func(int) time.Duration { return 0 })
+	offer(2300, func(int) time.Duration { return 0 })
 	if n := offer(100, drains); n > 0 {
 		t.Errorf("%d refusals after the overload ended", n)
 	}

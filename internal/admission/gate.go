@@ -21,6 +21,8 @@ const (
 	minQueue = 256
 	// Shedding stops once nothing has been refused for calm.
 	calm = 200 * time.Millisecond
+	// For wary after that, a queue is more likely the same overload than a burst, and one late window is enough.
+	wary = 2 * time.Second
 )
 
 // A Gate sheds load by how long requests have waited, which needs no guess at
@@ -61,6 +63,9 @@ func (s *shedder) endWindow(queued bool) {
 
 // refuses reports whether to refuse a lookup that is past its limit, given how many late windows turn the shedder on.
 func (s *shedder) refuses(windows int, now time.Time) bool {
+	if now.Sub(s.until) < wary {
+		windows -= lateWindows - 1
+	}
 	if s.run < windows && now.After(s.until) {
 		return false
 	}

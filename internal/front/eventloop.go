@@ -31,12 +31,14 @@ type eventLoop struct {
 	server *HTTPServer
 	poller *poll.Poller[*connection]
 	// queue has the connections whose requests are still to be read.
-	queue   admission.Queue[*connection]
-	codec   loneCodec
-	in      [maxHeader]byte
-	out     []byte
-	spare   []*connection
-	stopped atomic.Bool
+	queue admission.Queue[*connection]
+	// collected is when no request was last known to wait in the kernel.
+	collected time.Time
+	codec     loneCodec
+	in        [maxHeader]byte
+	out       []byte
+	spare     []*connection
+	stopped   atomic.Bool
 
 	mu sync.Mutex
 	// woken has the connections that are arriving, or whose lookups have a result.
@@ -50,6 +52,7 @@ type parking struct {
 	// leaving is set if something happened that the loop leaves to a goroutine, once the request under way has its answer.
 	leaving    bool
 	unparkable bool
+	parkedAt   time.Time
 	// next is who the request that is queued is from.
 	next     asker
 	exchange *exchange
@@ -80,7 +83,8 @@ func (c *connection) wake() {
 
 func (l *eventLoop) run() {
 	defer l.poller.Close()
-	sweepAt := time.Now().Add(sweepEvery)
+	l.collected = time.Now()
+	sweepAt := l.collected.Add(sweepEvery)
 	// away is how long other goroutines kept a loop with a backlog from running. It may then take as long itself.
 	var away time.Duration
 	for !l.stopped.Load() {
@@ -104,6 +108,7 @@ func (l *eventLoop) run() {
 			time.Sleep(rest)
 		default:
 			l.poller.Wait(sweepAt)
+			l.collected = time.Now()
 		}
 	}
 }
@@ -130,8 +135,8 @@ func (l *eventLoop) resume() int {
 }
 
 // collect queues the connections that have a request, and returns their number.
-func (l *eventLoop) collect() (n int) {
-	s, now := l.server.server, time.Now()
+func (l *eventLoop) collect() int {
+	ready := l.spare[:0]
 	for c, ended := range l.poller.Ready {
 		switch {
 		case c.state != idle:
@@ -139,15 +144,22 @@ func (l *eventLoop) collect() (n int) {
 		case ended:
 			l.release(c)
 		default:
-			c.requests.Add(1)
-			reader := s.shareOf(c.reader(now))
-			rank := s.shares.Charge(reader, admission.RequestCost, now)
-			c.state, c.next = queued, asker{Reader: reader, conn: c, arrived: now, limit: rank.Limit}
-			l.queue.Push(rank, admission.RequestCost+c.work, now, c)
-			n++
+			c.state, ready = queued, append(ready, c)
 		}
 	}
-	return n
+	// The kernel lists them in order of arrival, and asking it when each came would cost a system call.
+	s, since, now := l.server.server, l.collected, time.Now()
+	for i, c := range ready {
+		arrived := since.Add(now.Sub(since) * time.Duration(i+1) / time.Duration(len(ready)+1))
+		c.requests.Add(1)
+		reader := s.shareOf(c.reader(now))
+		rank := s.shares.Charge(reader, admission.RequestCost, now)
+		c.next = asker{Reader: reader, conn: c, arrived: arrived, limit: rank.Limit}
+		l.queue.Push(rank, admission.RequestCost+c.work, arrived, c)
+	}
+	clear(ready)
+	l.spare, l.collected = ready, now
+	return len(ready)
 }
 
 // begin reads a request, and sets it going if it is a lone lookup.

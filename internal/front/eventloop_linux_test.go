@@ -29,8 +29,11 @@ type loopNode struct {
 	secure bool
 }
 
+// atOnce lets a connection go back to its loop whenever it can. It is negative since a request's arrival is only an estimate.
+const atOnce = -time.Hour
+
 // withLoopNode runs a test with TLS and without.
-func withLoopNode(t *testing.T, test func(*testing.T, loopNode)) {
+func withLoopNode(t *testing.T, parkEvery time.Duration, test func(*testing.T, loopNode)) {
 	for _, secure := range []bool{false, true} {
 		t.Run(fmt.Sprint("tls=", secure), func(t *testing.T) {
 			var config *tls.Config
@@ -45,6 +48,7 @@ func withLoopNode(t *testing.T, test func(*testing.T, loopNode)) {
 			}
 			n := newQuietCluster(t, index.Compact).nodes[0]
 			n.public = n.NewHTTPServer(http.NotFoundHandler(), config)
+			n.public.parkEvery = parkEvery
 			go n.public.Serve(listener) //nolint:errcheck // a failure shows as refused connections
 			t.Cleanup(func() {
 				n.public.Close()
@@ -160,7 +164,7 @@ func (c *testCluster) crowd(key index.Key, entries int) lookup.Query {
 }
 
 func TestAConnectionGetsRightAnswersWhateverItSendsBetweenLoneLookups(t *testing.T) {
-	withLoopNode(t, func(t *testing.T, n loopNode) {
+	withLoopNode(t, atOnce, func(t *testing.T, n loopNode) {
 		c := n.cluster
 		c.fill(4000)
 		// The first two are more than the kernel takes at once, and the others are large.
@@ -210,7 +214,7 @@ func TestAConnectionGetsRightAnswersWhateverItSendsBetweenLoneLookups(t *testing
 }
 
 func TestALoopAnswersInTheSameWordsAsFasthttp(t *testing.T) {
-	withLoopNode(t, func(t *testing.T, n loopNode) {
+	withLoopNode(t, atOnce, func(t *testing.T, n loopNode) {
 		n.cluster.fill(100)
 		request := string(requestOf(plain))
 		header, body, _ := bytes.Cut([]byte(request), []byte("\r\n\r\n"))
@@ -245,7 +249,7 @@ func TestALoopAnswersInTheSameWordsAsFasthttp(t *testing.T) {
 }
 
 func TestALoopWaitsForNoReaderAndNoNode(t *testing.T) {
-	withLoopNode(t, func(t *testing.T, n loopNode) {
+	withLoopNode(t, atOnce, func(t *testing.T, n loopNode) {
 		c := n.cluster
 		c.fill(100)
 		long, forwarded := c.crowd(index.Key{3}, 1900), lookup.Query{Key: index.Key{0xf0}, Bits: 16}
@@ -279,8 +283,21 @@ func TestALoopWaitsForNoReaderAndNoNode(t *testing.T) {
 	})
 }
 
+func TestAConnectionWithBatchesAmongItsLoneLookupsDoesNotKeepMoving(t *testing.T) {
+	withLoopNode(t, time.Hour, func(t *testing.T, n loopNode) {
+		a := n.parkedApp()
+		a.lookUp(plain, plain)
+		for range 10 {
+			a.lookUp(plain)
+			if n.connections.parked.Load() != 0 {
+				t.Fatal("it was parked again")
+			}
+		}
+	})
+}
+
 func TestParkedConnectionsEnd(t *testing.T) {
-	withLoopNode(t, func(t *testing.T, n loopNode) {
+	withLoopNode(t, atOnce, func(t *testing.T, n loopNode) {
 		each := func(f func(*connection)) {
 			n.connections.closeIf(func(c *connection) bool { f(c); return false })
 		}
@@ -305,7 +322,7 @@ func TestParkedConnectionsEnd(t *testing.T) {
 }
 
 func TestAConnectionLeavesItsLoopForAColdStoreOrAStoppingServer(t *testing.T) {
-	withLoopNode(t, func(t *testing.T, n loopNode) {
+	withLoopNode(t, atOnce, func(t *testing.T, n loopNode) {
 		a := n.parkedApp()
 		n.coldUntil.Store(time.Now().Add(time.Hour).UnixNano())
 		a.lookUp(plain)

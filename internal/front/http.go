@@ -30,13 +30,14 @@ const (
 // An HTTPServer serves a find URL: HTTP/1.1 with fasthttp, which costs a third of what net/http does,
 // and HTTP/2, which fasthttp lacks, with net/http. A connection that brings lone lookups moves to an eventLoop.
 type HTTPServer struct {
-	server   *Server
-	operator http.Handler
-	secure   *tls.Config // or nil
-	http1    fasthttp.Server
-	http2    http.Server
-	handoff  handoff
-	loops    eventLoops
+	server    *Server
+	operator  http.Handler
+	secure    *tls.Config // or nil
+	http1     fasthttp.Server
+	http2     http.Server
+	handoff   handoff
+	loops     eventLoops
+	parkEvery time.Duration
 
 	// waitsLong is set if a recent request was found to have waited.
 	waitsLong atomic.Bool
@@ -49,7 +50,7 @@ type HTTPServer struct {
 
 // NewHTTPServer returns the server of the find URL. It leaves /health, /ready and /metrics to operator, and speaks TLS unless secure is nil.
 func (s *Server) NewHTTPServer(operator http.Handler, secure *tls.Config) *HTTPServer {
-	h := &HTTPServer{server: s, operator: operator, secure: secure.Clone()}
+	h := &HTTPServer{server: s, operator: operator, secure: secure.Clone(), parkEvery: parkEvery}
 	if secure != nil {
 		h.secure.NextProtos = []string{http2Name, "http/1.1"}
 		// Small first records would each take a system call, and an answer is of no use until it is whole.

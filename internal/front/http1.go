@@ -111,7 +111,7 @@ func (h *HTTPServer) handleHTTP1(c *fasthttp.RequestCtx, operator fasthttp.Reque
 			size = -1
 		}
 		c.SetBodyStream(body, size)
-		if body.lone && h.parks(conn, r.arrived) && isPlainLookup(&c.Request.Header) {
+		if body.lone && r.arrived.Sub(conn.parkedAt) >= h.parkEvery && h.parks(conn, r.arrived) && isPlainLookup(&c.Request.Header) {
 			served.hijacked = make(chan net.Conn, 1)
 			c.Hijack(func(rest net.Conn) { served.hijacked <- rest })
 		}

@@ -13,6 +13,10 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/poll"
 )
 
+// parkEvery is the least time between two parkings of a connection. Moving there and back
+// costs as much as a lookup, and a gateway that is not busy has lone lookups among its batches.
+const parkEvery = time.Second
+
 // eventLoops are a server's loops, one for each processor. They start when a connection first needs one.
 type eventLoops struct {
 	start   sync.Once
@@ -77,6 +81,7 @@ func (h *HTTPServer) park(c *connection, rest net.Conn) (parked bool) {
 		c.unparkable = true
 		return false
 	}
+	c.parkedAt = time.Now()
 	h.serving.Add(1)
 	h.server.connections.parked.Add(1)
 	c.state = arriving
