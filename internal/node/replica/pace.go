@@ -28,6 +28,17 @@ type pacing struct {
 	times  lookupTimes
 	pages  pagePacer
 	merges restPacer
+	// seen is the count of lookups that unasked last saw, and askedUntil when it will be true if that stays.
+	seen       int64
+	askedUntil time.Duration
+}
+
+// unasked reports whether no lookup has come for a while.
+func (p *pacing) unasked(now time.Duration) bool {
+	if all := p.times.all.Load(); all != p.seen {
+		p.seen, p.askedUntil = all, now+quietAfter
+	}
+	return now >= p.askedUntil
 }
 
 // A lookupTally counts the lookups that the leader has yet to be told of.
@@ -53,9 +64,6 @@ func (v *Reading) Answered(lookups int, took time.Duration, shedding bool) {
 
 // A watch is the counts as one pacer last saw them.
 type watch struct{ all, slow int64 }
-
-// asked reports whether any lookup has come since the last call of suffered.
-func (w *watch) asked(t *lookupTimes) bool { return t.all.Load() != w.all }
 
 // suffered reports whether too many lookups were slow since the last call.
 func (w *watch) suffered(t *lookupTimes) bool {

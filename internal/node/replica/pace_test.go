@@ -57,3 +57,15 @@ func TestLookupsBesideRefusalsSlowIngestionHoweverQuickTheyAre(t *testing.T) {
 		t.Errorf("the leader would hear of %d slow lookups in %d", u.slow.Load(), u.lookups.Load())
 	}
 }
+
+func TestANodeIsUnaskedOnlyAWhileAfterItsLastLookup(t *testing.T) {
+	v := &Reading{replica: &Replica{}}
+	p := &v.replica.pacing
+	if !p.unasked(0) {
+		t.Error("a new node counts as asked")
+	}
+	v.Answered(1, 0, false)
+	if p.unasked(quietAfter) || p.unasked(2*quietAfter-1) || !p.unasked(2*quietAfter) {
+		t.Errorf("a lookup does not count for just %v from when it is seen", quietAfter)
+	}
+}

@@ -14,13 +14,13 @@ const (
 	// flushSize and flushAge bound the write-ahead log, and so the time to restart.
 	flushSize = 32 << 20
 	flushAge  = time.Minute
-	// A store counts as idle from quietAfter past its last change, plus a share of quietSpread that
+	// A store is quiet from quietAfter past its last change, plus a share of quietSpread that
 	// each node draws. The replicas of a shard then do not all flush and merge at the same moment.
 	quietAfter  = 2 * time.Second
 	quietSpread = 2 * time.Second
 
-	// hurryAfter outlasts the gap that follows an advertisement of a million hashes, at 80,000 a second.
-	hurryAfter = 15 * time.Second
+	// idleAfter outlasts the gap that follows an advertisement of a million hashes, at 80,000 a second.
+	idleAfter = 15 * time.Second
 
 	// maintainPoll is the wait when no merge is due.
 	maintainPoll = time.Second
@@ -52,16 +52,16 @@ func (d *disk) flushDue(now time.Duration) bool {
 	return d.unflushed > 0 && (d.unflushed >= flushSize || changed && d.quiet(now) || now-d.dirtyAt >= flushAge || d.store.Pressure().Flush)
 }
 
-// maintain merges for as long as d is in use. Merges that fetching waits for get no rest, nor do those of a
-// node with nothing else to do. Those of a bulk load or of a store that nothing is added to
-// get half of the time unless lookups suffer, and others a ninth.
+// maintain merges for as long as d is in use. Merges that fetching waits for get no rest, nor do those of a node with
+// nothing else to do. Those of a bulk load or of an idle store get half of the time unless lookups suffer, and others a ninth.
 func (r *Replica) maintain(d *disk) {
 	if r.disk != d {
 		return
 	}
-	start, more := r.env.Now(), false
-	idle, pressure := d.quiet(start), d.store.Pressure()
-	unused := idle && !r.pacing.merges.asked(&r.pacing.times)
+	start, more, pressure := r.env.Now(), false, d.store.Pressure()
+	unused := d.quiet(start) && r.pacing.unasked(start)
+	// An idle store is merged four times as often, which lookups should not pay for in a stream's gaps.
+	idle := unused || d.quiet(start) && start-d.grewAt >= idleAfter
 	r.job(maintainQueue, func(store.View) (err error) {
 		more, err = d.store.Maintain(idle)
 		return err
@@ -69,17 +69,18 @@ func (r *Replica) maintain(d *disk) {
 		if !d.busy { // the old view pins the files that a merge replaced
 			r.takeView(func() {})
 		}
-		rest := maintainPoll
-		if pressure.Wait && err == nil {
+		rest, took := maintainPoll, r.env.Now()-start
+		switch {
+		case err != nil:
+		case pressure.Wait:
 			rest, d.pacedUntil = 0, r.env.Now()+pacedFor
-		} else if more && err == nil {
-			took := r.env.Now() - start
+		case !more:
+		case unused:
+			rest = 0
+		case idle || pressure.Merge:
 			rest = max(r.pacing.merges.rest(&r.pacing.times, took), took)
-			if unused {
-				rest = 0
-			} else if !pressure.Merge && r.env.Now()-d.grewAt < hurryAfter {
-				rest = maxRestFactor * took
-			}
+		default:
+			rest = maxRestFactor * took
 		}
 		r.env.After(rest, func() { r.maintain(d) })
 	})
