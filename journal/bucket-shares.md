@@ -47,6 +47,6 @@ Status named the provider in both.
 ## What is left
 
 - The crowding provider's own hashes are an explicit error for pinned and relayed readers once the bucket passes 30 MiB after the cut. An exact lookup finds them.
-- A withheld key takes 22 bytes, so a million aimed keys still fail the bucket. At the 32 bits of a full index that is 2^52 hashes of search.
+- A withheld key takes 22 bytes, so a million aimed keys still fail the bucket. At the 32 bits of a full index that is 2^52 hashes of search. [A later check](wrong-answers-third-check.md) judged that feasible, and ingestion now stops it.
 - Two providers together can do more: one lists the other's keys, so that they are not withheld.
 - A node learns of a crowded bucket from a lookup, so the catalog hears that some reader asked for some bucket which that provider crowds.

@@ -35,7 +35,7 @@ After that 4,000 runs of 40 steps passed. We then gave the test a mirror, and it
 
 After the last fix 1,500 runs of 40 steps passed. The last fault took more runs than that to find, so others may remain.
 
-A removal that 92966d8 itself applied left no record. If its chain forks from before it and is then reset, the content returns, as it did in that release.
+A removal that 92966d8 itself applied left no record. If its chain forked from before it and was then reset, the content returned, as it did in that release. [A later check](wrong-answers-third-check.md) fixed that, and found more.
 
 ## Lasting failures in the model tests
 

@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/hushdex/hushdex/internal/platform/codec"
+	_ "github.com/hushdex/hushdex/internal/platform/seeded"
 )
 
 // Spans are drawn from a few slots at both ends, where they collide and could overflow.

@@ -13,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/hushdex/hushdex/internal/index"
+	_ "github.com/hushdex/hushdex/internal/platform/seeded"
 )
 
 func must[T any](v T, err error) T {

@@ -128,6 +128,7 @@ func (a *Advance) apply(x *tx) *Refusal {
 	if a.Sealing != Fingerprint(x.sealer) {
 		return refuse(Outdated, "the step was sealed for another cluster, or for this one before it was restored")
 	}
+	x.fingerprint = a.Sealing
 	ch := x.editChain(a.Publisher)
 	if ch.Token != a.From {
 		return refuse(Outdated, "the chain has been moved by another worker or by the operator")
@@ -196,6 +197,9 @@ func (a *Advance) applyOp(x *tx, op *Op) *Refusal {
 	case done != (op.Action == Pass):
 		return refuse(Outdated, "advertisement %s was applied or reset meanwhile", ad.CID)
 	case done:
+		if ad.Previous.Defined() && ad.Previous == ch.Tip && row.Publisher != a.Publisher {
+			ch.Tip = cid.Undef
+		}
 	case op.Action == SkipMissing && !x.skipsMissing(a.Publisher, ad.Provider):
 		return refuse(Outdated, "the order to skip advertisement %s was withdrawn meanwhile", ad.CID)
 	case op.Action == SkipMissing:
@@ -234,6 +238,7 @@ func (a *Advance) applyOp(x *tx, op *Op) *Refusal {
 		ch.Rejections = Rejections{Count: ch.Rejections.Count + 1, Last: ad.CID, Provider: ad.Provider, Reason: reason, Time: x.now}
 	}
 	ch.Cursor, ch.Partial = ad.CID, Partial{}
+	ch.Walked = x.rules().Version > firstVersion
 	ch.Ads++
 	return nil
 }

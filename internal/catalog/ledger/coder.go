@@ -14,7 +14,7 @@ import (
 const (
 	// oldestEncoding is that of release 92966d8. Its rows stay in the table until they next change.
 	oldestEncoding = 2
-	newestEncoding = 4
+	newestEncoding = 5
 )
 
 // A coder either writes or reads, so that one method per type lists its fields for both.

@@ -41,6 +41,8 @@ type contextRecord struct {
 	Links []cid.Cid
 	// Stamp is the token of the last step whose Filter stamped this generation.
 	Stamp Token
+	// Samples counts its entries in sampleSpace.
+	Samples uint64
 }
 
 func (r *contextRecord) code(c *coder) {
@@ -49,6 +51,9 @@ func (r *contextRecord) code(c *coder) {
 	list(c, &r.Links, (*coder).cid)
 	if c.has(3) {
 		r.Stamp.code(c)
+	}
+	if c.has(5) {
+		number(c, &r.Samples)
 	}
 }
 
@@ -60,10 +65,13 @@ func linkKey(number index.ProviderNumber, generation index.Generation, link cid.
 // ingested reports whether the live generation of ad's context has all of ad's entries.
 func (s *state) ingested(ad *Ad) bool {
 	number := s.provider(ad.Provider).Number
-	c := s.context(number, ad.ContextID)
-	found := slices.Contains(c.Links, ad.Entries)
+	return s.hasLink(number, s.context(number, ad.ContextID), ad.Entries)
+}
+
+func (s *state) hasLink(number index.ProviderNumber, c *contextRecord, link cid.Cid) bool {
+	found := slices.Contains(c.Links, link)
 	if !found && len(c.Links) == inlineLinks {
-		_, found = s.t.Get(linkKey(number, c.Generation, ad.Entries))
+		_, found = s.t.Get(linkKey(number, c.Generation, link))
 	}
 	return found
 }
@@ -78,6 +86,8 @@ func (x *tx) changeContext(p *provider, op *Op) *Refusal {
 		}
 		p.release(c)
 		p.Classes.leave(c.Class)
+		p.Sampled.Samples -= c.Samples
+		x.noteRows(c.Samples)
 		*c = contextRecord{}
 		return nil
 	}
@@ -137,6 +147,12 @@ func (x *tx) addEntries(p *provider, c *contextRecord, op *Op) *Refusal {
 		if r := x.rules(); p.Recent.crowdedBy(x.runs[i], r) {
 			return refuse(OverLimit, "its hashes were chosen to crowd a bucket: %d second hashes lie over %d times closer together than the rest", r.DenseKeys, r.DenseFactor)
 		}
+		// The step that passes the quota is applied, so that the finding is kept.
+		before := x.oldProviders[ad.Provider].Sampled
+		if refusal := before.check(x.quota(ad.Provider)); refusal != nil {
+			return refusal
+		}
+		x.sample(p, c, ad.ContextID, x.runs[i])
 	case x.generations[i] != c.Generation:
 		return refuse(Invalid, "advertisement %s shares a run with another generation", ad.CID)
 	}

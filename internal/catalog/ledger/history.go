@@ -58,6 +58,8 @@ type history struct {
 	Horizon uint64
 	// Branched is the Sequence when the chain last went on from somewhere other than where it was.
 	Branched uint64
+	// Walked is set once the chain has gone past an advertisement, also one that another had applied.
+	Walked bool
 	// Retracts is set once the chain has taken something back, so that an older head would show more than the newest.
 	Retracts bool
 	// Restarted is the first Sequence since a provider's content was last dropped while Retracts was set, or 0.
@@ -77,6 +79,9 @@ func (h *history) code(c *coder) {
 	c.cid(&h.Former)
 	if c.has(4) {
 		number(c, &h.Branched)
+	}
+	if c.has(5) {
+		c.flag(&h.Walked)
 	}
 }
 
@@ -152,8 +157,8 @@ func (ch *Chain) reread() {
 // rereadChains prepares the chains of a provider whose content has been dropped. If none has
 // taken anything back, every head is harmless, and they are read as if for the first time.
 func (x *tx) rereadChains(id peer.ID) {
-	retracts := slices.ContainsFunc(x.speakers(id), func(publisher peer.ID) bool { return x.chain(publisher).retracts() })
-	for _, publisher := range x.speakers(id) {
+	retracts := slices.ContainsFunc(x.everSpeakers(id), func(publisher peer.ID) bool { return x.chain(publisher).retracts() })
+	for _, publisher := range x.everSpeakers(id) {
 		if ch := x.editChain(publisher); retracts {
 			ch.reread()
 		} else {
@@ -165,7 +170,7 @@ func (x *tx) rereadChains(id peer.ID) {
 
 // shareFormer guards those of a provider's publishers that have yet to start, since they may serve the chain that another is reading again.
 func (x *tx) shareFormer(id peer.ID) {
-	speakers := x.speakers(id)
+	speakers := x.everSpeakers(id)
 	i := slices.IndexFunc(speakers, func(publisher peer.ID) bool { return x.chain(publisher).Former.Defined() })
 	if i < 0 {
 		return
@@ -183,9 +188,10 @@ func (x *tx) forgetHistory(id peer.ID) *Refusal {
 	if !slices.ContainsFunc(x.speakers(id), x.followed) && x.provider(id).Number == 0 {
 		return refuse(Invalid, "nothing is stored for provider %s, and none of its publishers is followed", id)
 	}
+	x.deleteInheritedContexts(id)
 	x.erase(id)
 	x.deleteAll(key(withdrawnSpace, string(id)))
-	for _, publisher := range x.speakers(id) {
+	for _, publisher := range x.everSpeakers(id) {
 		ch := x.chain(publisher)
 		ch.history, ch.Forked = history{Sequence: ch.Sequence}, time.Time{}
 	}
@@ -252,7 +258,7 @@ func (x *tx) recordApplied(publisher peer.ID, p *provider, op *Op, old *applied)
 
 // tellOtherChains updates the provider's other publishers, which may serve the same advertisements, once ad is applied.
 func (x *tx) tellOtherChains(publisher peer.ID, ad *Ad) {
-	for _, speaker := range x.speakers(ad.Provider) {
+	for _, speaker := range x.everSpeakers(ad.Provider) {
 		other := x.chain(speaker)
 		if other.Former == ad.CID {
 			x.editChain(speaker).Former = cid.Undef

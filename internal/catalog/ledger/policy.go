@@ -32,6 +32,8 @@ type Policy struct {
 	Publishers []peer.ID
 	Quota      Quota
 	OnMissing  OnMissing
+	// Revoked were among Publishers once. They may return, so what their chains know of the provider's past is kept true.
+	Revoked []peer.ID
 }
 
 func (p *Policy) code(c *coder) {
@@ -40,6 +42,9 @@ func (p *Policy) code(c *coder) {
 	p.Quota.code(c)
 	if c.has(3) {
 		number(c, &p.OnMissing)
+	}
+	if c.has(5) {
+		list(c, &p.Revoked, text)
 	}
 }
 
@@ -158,12 +163,16 @@ func (o *Order) changePolicy(x *tx) *Refusal {
 		if widened {
 			policy.Publishers = append(policy.Publishers, o.Publisher)
 			concerned = append(concerned, o.Publisher)
+			policy.Revoked = slices.DeleteFunc(policy.Revoked, func(id peer.ID) bool { return id == o.Publisher })
 			x.set(right)
 		}
 	case o.Verb == RevokePublisher:
 		if listed >= 0 {
 			policy.Publishers = slices.Delete(policy.Publishers, listed, listed+1)
 			x.delete(right)
+			if x.rules().Version > firstVersion {
+				policy.Revoked = append(policy.Revoked, o.Publisher)
+			}
 		}
 	default:
 		return refuse(Invalid, "the order is unknown or incomplete")

@@ -48,6 +48,7 @@ type provider struct {
 	Handover index.Generation
 	Classes  classes
 	Recent   recentKeys
+	Sampled  sampleUsage
 }
 
 func (p *provider) code(c *coder) {
@@ -64,6 +65,9 @@ func (p *provider) code(c *coder) {
 	}
 	if c.has(4) {
 		text(c, &p.Signer)
+	}
+	if c.has(5) {
+		p.Sampled.code(c)
 	}
 }
 
@@ -145,13 +149,13 @@ func (x *tx) review(id peer.ID) {
 // erase drops all that a provider has advertised, and lets it be ingested afresh.
 func (x *tx) erase(id peer.ID) {
 	if p := x.provider(id); p.Number != 0 {
-		for _, space := range []byte{contextSpace, extensionSpace, linkSpace} {
-			x.deleteAll(key(space, ordered(p.Number)))
-		}
+		x.dropContexts(id, p.Number)
+		x.deleteAll(key(extensionSpace, ordered(p.Number)))
+		x.deleteAll(key(sampleSpace, ordered(p.Number)))
 		x.noteRows(p.milestoneAt(x.at).Count)
 		*x.editProvider(id) = provider{Clock: p.Clock}
 	}
-	for _, publisher := range x.speakers(id) {
+	for _, publisher := range x.everSpeakers(id) {
 		x.rewind(publisher)
 		x.fence(publisher)
 	}

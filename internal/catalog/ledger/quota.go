@@ -15,7 +15,7 @@ type Quota struct {
 	Hashes   uint64
 	Contexts uint64
 	// Crowding bounds the entries that a provider may put in one 256th of the
-	// key space, beyond twice the even share.
+	// key space, beyond twice the even share. Twice as many stop it if they lie in one bucket.
 	Crowding uint64
 	// Ads bounds the advertisements in the peer's own chain. Each leaves a record, even if it is rejected or removed.
 	Ads uint64

@@ -41,7 +41,13 @@ func ForgetIngested(t table.Writer) error {
 		}
 		return true
 	})
-	for _, space := range []byte{providerSpace, contextSpace, extensionSpace, linkSpace} {
+	x.scan(key(providerSpace), "", func(id string, _ []byte) bool {
+		if number := x.provider(peer.ID(id)).Number; number != 0 {
+			x.dropContexts(peer.ID(id), number)
+		}
+		return true
+	})
+	for _, space := range []byte{providerSpace, extensionSpace, sampleSpace} {
 		t.DeleteRange(key(space), table.PrefixEnd(key(space)))
 	}
 	x.global.Sweep = sweep{DueAt: 1}

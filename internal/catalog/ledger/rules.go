@@ -48,6 +48,8 @@ type RuleSet struct {
 	Classes uint64
 	// DenseKeys of a provider's keys may not lie DenseFactor times closer together than the rest.
 	DenseKeys, DenseFactor uint64
+	// One in 2^SampleBits of a provider's entries is sampled, or none if it is 0.
+	SampleBits uint64
 
 	// RecentAds is how many of a chain's last advertisements keep their rows, whatever became of their content.
 	RecentAds uint64
@@ -78,7 +80,9 @@ func NewestRules() RuleSet {
 		Addrs: 4 << 10, ProviderExtension: 4 << 10, ContextExtension: 2 << 10, Classes: index.MaxClasses,
 		// Honest keys do this less than once in 10^21 tries.
 		DenseKeys: 16, DenseFactor: 64,
-		RecentAds: 10_000, SweepShare: 8, SweepRows: 1024, RefreshRows: 4096, RefreshBytes: 1 << 20,
+		// DenseKeys samples stand for twice the default crowding quota, and half of what a node puts in one answer.
+		SampleBits: 15,
+		RecentAds:  10_000, SweepShare: 8, SweepRows: 1024, RefreshRows: 4096, RefreshBytes: 1 << 20,
 	}
 }
 
@@ -91,6 +95,9 @@ func (r *RuleSet) code(c *coder) {
 		&r.RecentAds, &r.SweepShare, &r.SweepRows, &r.RefreshRows, &r.RefreshBytes,
 	} {
 		number(c, limit)
+	}
+	if c.has(5) {
+		number(c, &r.SampleBits)
 	}
 }
 
@@ -132,12 +139,13 @@ func leaveFirstRules(t table.Writer) {
 		if ch.Cursor.Defined() || ch.Rewound {
 			// Whether it has removed anything is not known.
 			ch.Tip, ch.Retracts, ch.Rereading = ch.Cursor, true, ch.Rereading || ch.Rewound
+			ch.Walked = true
 			t.Set(key(chainSpace, publisher), encode(&ch))
 		}
 		return true
 	})
 	g := s.globals()
-	g.Inherited = g.LastGeneration
+	g.Inherited, g.InheritedProviders = g.LastGeneration, g.LastProvider
 	if g.LastProvider > 0 {
 		g.Refresh = refresh{Pending: true, Classing: true, Since: 1}
 	}

@@ -18,12 +18,13 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
+	_ "github.com/hushdex/hushdex/internal/platform/seeded"
 	"github.com/hushdex/hushdex/internal/seal"
 )
 
 // A cluster that has a version of the rules never takes other limits under the same number.
 func TestLimitsChangeOnlyWithTheVersion(t *testing.T) {
-	const want = "040280c0caf384a3028084af5fa0ef0f80c2d72f904e2010800280088080800280808020802080208010101040904e0880088020808040"
+	const want = "050280c0caf384a3028084af5fa0ef0f80c2d72f904e2010800280088080800280808020802080208010101040904e08800880208080400f"
 	if got := hex.EncodeToString(ledger.New().Rules().Limits); got != want {
 		t.Fatalf("the rules are now %s: if a release has their version, raise it", got)
 	}
@@ -45,23 +46,32 @@ type chain struct {
 }
 
 func (c *chain) apply(ad ledger.Ad, hashes ...[]byte) error {
-	ad.CID, ad.Previous, ad.Provider, ad.Signer = name(c.steps+1), name(c.steps), provider, provider
 	for _, e := range ad.Extension.Providers {
 		ad.Extends, ad.ExtendedSigners = true, append(ad.ExtendedSigners, e.ID)
 	}
-	step, runs := advance(c.steps, ledger.Op{Ad: ad}), []index.Run(nil)
-	if len(hashes) > 0 {
-		sealer, _ := c.Sealer().Entries(provider, ad.ContextID)
-		var entries []string
-		for _, hash := range hashes {
-			entries = append(entries, string(sealer.Append(nil, hash)))
-		}
-		slices.Sort(entries)
-		runs = append(runs, index.Run{ValueSize: sealer.ValueSize(), Data: []byte(strings.Join(entries, ""))})
-		step.Ops[0].Ad.Entries, step.Ops[0].Run = name(fmt.Sprint("entries ", c.steps)), 1
+	if len(hashes) == 0 {
+		return c.commit(ledger.Op{Ad: ad})
 	}
-	step.Sealing, step.Published = ledger.Fingerprint(c.Sealer()), index.Position(c.steps)
-	_, err := c.Client(auth.Ingest).Send(time.Unix(1.8e9, 0), step, runs...)(context.Background())
+	sealer, _ := c.Sealer().Entries(provider, ad.ContextID)
+	var entries []string
+	for _, hash := range hashes {
+		entries = append(entries, string(sealer.Append(nil, hash)))
+	}
+	slices.Sort(entries)
+	ad.Entries = name(fmt.Sprint("entries ", c.steps))
+	return c.commit(ledger.Op{Ad: ad, Run: 1}, index.Run{ValueSize: sealer.ValueSize(), Data: []byte(strings.Join(entries, ""))})
+}
+
+func (c *chain) commit(op ledger.Op, runs ...index.Run) error {
+	op.Ad.CID, op.Ad.Previous, op.Ad.Provider, op.Ad.Signer = name(c.steps+1), name(c.steps), provider, provider
+	worker := c.Client(auth.Ingest)
+	publisher, err := worker.Publisher(context.Background(), provider, true)
+	if err != nil {
+		return err
+	}
+	step := advance(c.steps, op)
+	step.From, step.Sealing, step.Published = publisher.Token, ledger.Fingerprint(c.Sealer()), index.Position(c.steps)
+	_, err = worker.Send(time.Unix(1.8e9, 0), step, runs...)(context.Background())
 	if err == nil {
 		c.steps++
 	}
@@ -92,8 +102,10 @@ func TestContextsShareAClassExactlyIfTheyOfferTheSame(t *testing.T) {
 	metadata, hash := rapid.SampledFrom(slices.Sorted(maps.Keys(offerOf))), name("content").Hash()
 	rapid.Check(t, func(t *rapid.T) {
 		c := &chain{Catalog: ledgertest.New(t, index.Compact)}
+		// Whole addresses count for as long as there is room, which four contexts always leave.
+		contexts := rapid.SampledFrom([]int{4, 8}).Draw(t, "contexts")
 		for range 60 {
-			ad := ledger.Ad{ContextID: []byte{byte(rapid.IntRange(0, 7).Draw(t, "context"))}, Metadata: []byte(metadata.Draw(t, "metadata"))}
+			ad := ledger.Ad{ContextID: []byte{byte(rapid.IntRange(0, contexts-1).Draw(t, "context"))}, Metadata: []byte(metadata.Draw(t, "metadata"))}
 			hashes := [][]byte{hash}
 			switch rapid.IntRange(0, 4).Draw(t, "kind") {
 			case 0:
@@ -101,27 +113,37 @@ func TestContextsShareAClassExactlyIfTheyOfferTheSame(t *testing.T) {
 			case 1:
 				hashes = nil
 			case 2:
-				e := seal.Extended{ID: stranger, Addrs: []string{rapid.SampledFrom(addrs).Draw(t, "address")}, Metadata: []byte(metadata.Draw(t, "its metadata"))}
+				e := seal.Extended{ID: rapid.SampledFrom([]peer.ID{provider, stranger}).Draw(t, "who"), Addrs: []string{rapid.SampledFrom(addrs).Draw(t, "address")}, Metadata: []byte(metadata.Draw(t, "its metadata"))}
 				ad.Extension = ledger.Extension{Providers: []seal.Extended{e}, Override: rapid.Bool().Draw(t, "override")}
 			}
 			if err := c.apply(ad, hashes...); err != nil {
 				t.Fatal(err) // eight contexts never need more than the limit, so classes must be reused
 			}
-			describe := func(r ledgertest.Record) string {
+			describe := func(r ledgertest.Record, whole bool) string {
 				text := fmt.Sprint(offerOf[string(r.Context.Metadata)], r.Context.Override)
 				for _, e := range r.Context.Extended {
-					text += offerOf[string(e.Metadata)] + strings.Split(e.Addrs[0], "/")[3]
+					text += e.ID.String() + offerOf[string(e.Metadata)] + strings.Split(e.Addrs[0], "/")[3]
+					if whole {
+						text += e.Addrs[0]
+					}
 				}
 				return text
 			}
-			records := c.Find(hash)
+			records, classes := c.Find(hash), map[string]map[index.Class]bool{}
 			for _, a := range records {
 				for _, b := range records {
-					// While there is room, extended providers' addresses of one kind count too.
-					same, mayDiffer := describe(a) == describe(b), len(a.Context.Extended) > 0
-					if a.Class == index.Unclassed || a.Class == b.Class && !same || a.Class != b.Class && same && !mayDiffer {
-						t.Fatalf("%s has class %d, and %s has class %d", describe(a), a.Class, describe(b), b.Class)
+					same, together := describe(a, contexts == 4) == describe(b, contexts == 4), a.Class == b.Class
+					if a.Class == index.Unclassed || together && !same || same && !together && (contexts == 4 || len(a.Context.Extended) == 0) {
+						t.Fatalf("%s has class %d, and %s has class %d", describe(a, true), a.Class, describe(b, true), b.Class)
 					}
+				}
+				offer := describe(a, true)
+				if classes[offer] == nil {
+					classes[offer] = map[index.Class]bool{}
+				}
+				classes[offer][a.Class] = true
+				if len(classes[offer]) > 2 {
+					t.Fatalf("%s has more classes than one for its addresses and one for their kind", offer)
 				}
 			}
 		}

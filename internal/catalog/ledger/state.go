@@ -29,8 +29,9 @@ const (
 	providerSpace  = 'p' // provider: provider
 	contextSpace   = 'x' // provider number, context ID: contextRecord
 	extensionSpace = 'y' // provider number, context ID: nothing; the context has an Extension
-	withdrawnSpace = 'h' // provider, generation: withdrawal; provider, 0, context ID: inheritedGeneration
+	withdrawnSpace = 'h' // provider, generation: withdrawal
 	linkSpace      = 'e' // provider number, generation, entries link: nothing; past inlineLinks
+	sampleSpace    = 'k' // provider number, a key's leading bits, generation: sampleRow
 )
 
 func key(space byte, parts ...string) []byte {
@@ -170,10 +171,15 @@ func (s *state) speakers(provider peer.ID) []peer.ID {
 	return append([]peer.ID{provider}, s.policy(provider).Publishers...)
 }
 
+// everSpeakers returns the publishers that may publish for provider, or once could.
+func (s *state) everSpeakers(provider peer.ID) []peer.ID {
+	return append(s.speakers(provider), s.policy(provider).Revoked...)
+}
+
 // sharingWith returns the publishers that have a provider in common with publisher, itself included. Some may repeat.
 func (s *state) sharingWith(publisher peer.ID) (publishers []peer.ID) {
 	for _, provider := range s.spokenFor(publisher) {
-		publishers = append(publishers, s.speakers(provider)...)
+		publishers = append(publishers, s.everSpeakers(provider)...)
 	}
 	return publishers
 }
@@ -187,8 +193,9 @@ type globals struct {
 	OnMissing      OnMissing
 	Refresh        refresh
 	Sweep          sweep
-	// Inherited is the last generation that was begun under the first rules.
-	Inherited index.Generation
+	// Inherited and InheritedProviders are the last generation and provider number that were begun under the first rules.
+	Inherited          index.Generation
+	InheritedProviders index.ProviderNumber
 }
 
 func (g *globals) code(c *coder) {
@@ -203,6 +210,9 @@ func (g *globals) code(c *coder) {
 	}
 	if c.has(4) {
 		number(c, &g.Inherited)
+	}
+	if c.has(5) {
+		number(c, &g.InheritedProviders)
 	}
 }
 

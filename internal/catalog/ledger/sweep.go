@@ -46,7 +46,7 @@ func (x *tx) noteRows(n uint64) {
 }
 
 // sweptSpaces has marks before chains, since a mark is read against its chain.
-var sweptSpaces = [...]byte{appliedSpace, markSpace, chainSpace}
+var sweptSpaces = [...]byte{appliedSpace, markSpace, chainSpace, sampleSpace}
 
 // sweep takes the pass a step further, within one space.
 func (x *tx) sweep(settled index.Position) {
@@ -69,6 +69,8 @@ func (x *tx) sweep(settled index.Position) {
 			dropped = x.sweepMark(rest, value)
 		case chainSpace:
 			dropped = x.dropChain(peer.ID(rest))
+		case sampleSpace:
+			dropped = x.sweepSample(rest, value)
 		}
 		if !dropped {
 			s.Kept++

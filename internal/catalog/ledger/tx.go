@@ -20,9 +20,11 @@ import (
 type tx struct {
 	*state
 	sealer seal.Sealer
-	at     index.Position
-	now    time.Time
-	global globals
+	// fingerprint is the sealer's, in a step with entries.
+	fingerprint uint64
+	at          index.Position
+	now         time.Time
+	global      globals
 
 	runs []index.Run
 	// owners[i] is the context that runs[i] is for, and generations[i] was then its generation.

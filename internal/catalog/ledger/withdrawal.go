@@ -33,25 +33,6 @@ func withdrawnKey(provider peer.ID, generation index.Generation) []byte {
 	return key(withdrawnSpace, string(provider), ordered(generation))
 }
 
-// An inheritedGeneration is that of a removed context which release 92966d8 began, and whose rows do not name it.
-type inheritedGeneration struct{ index.Generation }
-
-func (g *inheritedGeneration) code(c *coder) { number(c, &g.Generation) }
-
-func inheritedKey(provider peer.ID, contextID []byte) []byte {
-	return append(withdrawnKey(provider, 0), contextID...)
-}
-
-// rowOf is row, with the generation filled in if release 92966d8 wrote the row and its context has since been removed.
-func (s *state) rowOf(ad *Ad) (row applied, found bool) {
-	row, found = s.row(ad.CID)
-	var g inheritedGeneration
-	if found && row.Sequence == 0 && !ad.Remove && s.load(inheritedKey(ad.Provider, ad.ContextID), &g) {
-		row.Generation = g.Generation
-	}
-	return row, found
-}
-
 // noteBranch notes that the chain may be leaving the branch that it has applied.
 func (ch *Chain) noteBranch() { ch.Branched = ch.Sequence }
 
@@ -72,7 +53,7 @@ func (x *tx) noteRetraction(publisher peer.ID, p *provider, ad *Ad) {
 		return
 	}
 	if ch.Rereading { // the context's advertisements were left out, so no withdrawal may cover them
-		for _, speaker := range x.speakers(ad.Provider) {
+		for _, speaker := range x.everSpeakers(ad.Provider) {
 			other := x.editChain(speaker)
 			other.Horizon = other.Sequence
 		}
@@ -81,9 +62,6 @@ func (x *tx) noteRetraction(publisher peer.ID, p *provider, ad *Ad) {
 		return
 	}
 	x.set(withdrawnKey(ad.Provider, c.Generation), &withdrawal{Own: c.Generation > max(p.Handover, x.global.Inherited), Sequence: ch.Sequence + 1})
-	if c.Generation <= x.global.Inherited {
-		x.set(inheritedKey(ad.Provider, ad.ContextID), &inheritedGeneration{c.Generation})
-	}
 }
 
 // withdrawal returns the record of the removal of a row's context, if there is one.
@@ -105,10 +83,7 @@ func (s *state) withdrawnElsewhere(row *applied) bool {
 	if !found || !w.Own || w.Sequence <= s.chain(row.Publisher).Branched {
 		return found
 	}
-	return slices.ContainsFunc(s.speakers(row.Provider), func(other peer.ID) bool {
-		ch := s.chain(other)
-		return other != row.Publisher && (ch.Sequence > 0 || ch.Cursor.Defined())
-	})
+	return slices.ContainsFunc(s.everSpeakers(row.Provider), func(other peer.ID) bool { return other != row.Publisher && s.chain(other).Walked })
 }
 
 // withdrawnLately reports whether the removal of a row's context is among its chain's recent advertisements.

@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/hushdex/hushdex/internal/index"
+	_ "github.com/hushdex/hushdex/internal/platform/seeded"
 )
 
 func nodesFrom(first, count int) []index.Node {

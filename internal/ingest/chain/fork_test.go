@@ -13,6 +13,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
 	"github.com/hushdex/hushdex/internal/index"
+	_ "github.com/hushdex/hushdex/internal/platform/seeded"
 )
 
 func TestRemovalOutlastsItsAdvertisement(t *testing.T) {
@@ -133,12 +134,63 @@ func TestAForkNeverBringsBackAContextHoweverOld(t *testing.T) {
 	}
 }
 
+func TestWhatTheFirstReleaseRemovedStaysOutAfterAFork(t *testing.T) {
+	for _, forkFirst := range []bool{false, true} {
+		for how, reread := range rereadings {
+			t.Run(fmt.Sprint(how, " with the fork before the upgrade ", forkFirst), func(t *testing.T) {
+				w := newWorld(t)
+				w.Catalog = ledgertest.NewUnderFirstRules(t, index.IPNI)
+				p := w.publisher("p")
+				for n := range 10 { // more entries links than a context's record holds
+					p.add("kept", "m", 10+n)
+				}
+				p.add("removed", "m", 1)
+				beforeRemovals := p.add("used again", "m", 2)
+				p.remove("removed")
+				p.remove("used again")
+				p.add("used again", "m", 3)
+				p.sync()
+				p.head = beforeRemovals
+				p.add("fork", "m", 4)
+				if forkFirst {
+					p.sync()
+				}
+				w.forgetful(2)
+				p.sync()
+				expect := func(removed ...string) {
+					t.Helper()
+					w.sweep()
+					p.sync()
+					for n := range 10 {
+						w.wantFound(10+n, "kept=m@")
+					}
+					w.wantFound(1, removed...)
+					w.wantFound(4, "fork=m@")
+				}
+				for range 2 {
+					reread(p)
+					expect()
+					w.wantFound(2)
+				}
+				w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id, Forget: true})
+				expect("removed=m@")
+			})
+		}
+	}
+}
+
 // TestRemovedContentNeverReturnsAcrossForks lets a chain fork from anywhere, and go back to any
-// branch, between readings by a ledger that forgets quickly. A second signer's right comes and goes, and a mirror serves any head.
+// branch, between readings by a ledger that forgets quickly. A mirror serves any head, and its right and a second signer's come and go.
+// The story may begin under release 92966d8.
 func TestRemovedContentNeverReturnsAcrossForks(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		w := newWorld(t)
-		w.forgetful(uint64(rapid.IntRange(1, 6).Draw(t, "recent")))
+		recent, upgraded := uint64(rapid.IntRange(1, 6).Draw(t, "recent")), rapid.Bool().Draw(t, "upgraded")
+		if upgraded {
+			w.forgetful(recent)
+		} else {
+			w.Catalog = ledgertest.NewUnderFirstRules(t, index.IPNI)
+		}
 		p, signer := w.publisher("p"), peerID("signer")
 		mirror, mirrored := w.publisher("mirror"), rapid.Bool().Draw(t, "mirrored")
 		if mirrored {
@@ -151,6 +203,8 @@ func TestRemovedContentNeverReturnsAcrossForks(t *testing.T) {
 			for range rapid.IntRange(1, 6).Draw(t, "count") {
 				id := rapid.SampledFrom([]string{"a", "b", "c"}).Draw(t, "context")
 				switch kind := rapid.IntRange(0, 9).Draw(t, "kind"); {
+				case kind == 0:
+					p.add(keptContext, "m", len(ads))
 				case kind < 6:
 					p.add(id, "m", len(ads))
 				case kind < 9:
@@ -170,6 +224,9 @@ func TestRemovedContentNeverReturnsAcrossForks(t *testing.T) {
 						t.Fatalf("hash %d is back", n)
 					}
 					gone[n] = gone[n] || !found && w.status(ad).State == ledger.Acknowledged
+					if string(w.ads[ad].ContextID) == keptContext && (gone[n] || w.status(ad).State == ledger.Superseded) {
+						t.Fatalf("hash %d is lost", n)
+					}
 				}
 			},
 			"publish": publish,
@@ -187,10 +244,17 @@ func TestRemovedContentNeverReturnsAcrossForks(t *testing.T) {
 			"upkeep": func(*rapid.T) { w.sweep() },
 			"signer": func(t *rapid.T) {
 				verb := rapid.SampledFrom([]ledger.Verb{ledger.AllowPublisher, ledger.RevokePublisher}).Draw(t, "verb")
-				w.order(ledger.Order{Verb: verb, Peer: p.id, Publisher: signer})
+				who := signer
+				if mirrored && rapid.Bool().Draw(t, "of the mirror") {
+					who = mirror.id
+				}
+				w.order(ledger.Order{Verb: verb, Peer: p.id, Publisher: who})
 			},
 			"reread": func(t *rapid.T) {
-				if w.provider(p.id).ID != "" {
+				if !upgraded {
+					w.forgetful(recent)
+					upgraded = true
+				} else if w.provider(p.id).ID != "" {
 					rereadings[rapid.SampledFrom(slices.Sorted(maps.Keys(rereadings))).Draw(t, "how")](p)
 					mirror.restart()
 				}

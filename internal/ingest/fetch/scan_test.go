@@ -14,6 +14,8 @@ import (
 	"github.com/ipni/go-libipni/ingest/schema"
 	"github.com/multiformats/go-multihash"
 	"pgregory.net/rapid"
+
+	_ "github.com/hushdex/hushdex/internal/platform/seeded"
 )
 
 // agree fails unless ours and go-libipni both refuse a block or both give the

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/store/storetest"
+	_ "github.com/hushdex/hushdex/internal/platform/seeded"
 )
 
 func TestHeadSetMeetsWhatAListDoes(t *testing.T) {

@@ -132,3 +132,13 @@ func TestPopularKeysAreWithinAProvidersShare(t *testing.T) {
 		t.Errorf("the node reports providers %v", got)
 	}
 }
+
+// Ingestion stops a provider at about half as many keys in one bucket.
+func TestAMillionKeysOfOneProviderLeaveRoomForOthers(t *testing.T) {
+	_, n := crowded(t, 1, func(int) (index.Class, int, []index.Key) { return 1, 0, crowdOf(1_000_000) })
+	entries := answer(t, n, crowdedBucket, lookup.Held{})
+	i := slices.IndexFunc(entries, func(e lookup.Entry) bool { return e.Key == hot })
+	if i < 0 || !bytes.HasSuffix(entries[i].Context, []byte("honest")) || !new(lookup.Builder).Add(lookup.Answer{Entries: entries}) {
+		t.Errorf("the honest entry is at %d of %d, or they do not fit in a frame", i, len(entries))
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/hushdex/hushdex/internal/index"
+	_ "github.com/hushdex/hushdex/internal/platform/seeded"
 )
 
 // drawEntries returns entries in key order whose keys share their first bits, with records whole and named in every mix.

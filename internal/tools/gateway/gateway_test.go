@@ -25,6 +25,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/hushdex/hushdex/client"
+	_ "github.com/hushdex/hushdex/internal/platform/seeded"
 )
 
 func must[T any](v T, err error) T {

@@ -1,0 +1,69 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/seal"
+)
+
+// Release 92966d8 kept no record of a removal, and its rows do not name their contexts. What it has
+// removed shows only in the contexts that are left. So when the content of a provider that it knew is
+// dropped, the ledger keeps those contexts, under the provider's former number, which nothing else reads.
+
+// inheritedGeneration stands for every removed generation that release 92966d8 began under one provider
+// number. Its withdrawal says that the contexts of that number were kept. No real generation comes near it.
+func inheritedGeneration(number index.ProviderNumber) index.Generation {
+	return math.MaxUint64 - index.Generation(number)
+}
+
+// rowOf is row, with the generation filled in if release 92966d8 wrote the row and its context was removed.
+func (s *state) rowOf(ad *Ad) (row applied, found bool) {
+	row, found = s.row(ad.CID)
+	if !found || row.Sequence != 0 || ad.Remove || !s.void(&row) {
+		return row, found
+	}
+	c := s.context(row.Number, ad.ContextID)
+	lives := c.Generation != 0 && c.Generation <= s.globals().Inherited
+	entriesGone := ad.Entries.Defined() && (!lives || !s.hasLink(row.Number, c, ad.Entries))
+	onlyExtends := ad.Extends && len(ad.ContextID) > 0 && !ad.Entries.Defined() && (!lives || len(ad.Metadata) == 0)
+	if entriesGone || onlyExtends && !c.Extension.listsAll(ad.Extension.Providers) {
+		row.Generation = inheritedGeneration(row.Number)
+	}
+	return row, found
+}
+
+func (e Extension) listsAll(providers []seal.Extended) bool {
+	return !slices.ContainsFunc(providers, func(p seal.Extended) bool {
+		return !slices.ContainsFunc(e.Providers, func(listed seal.Extended) bool { return listed.ID == p.ID })
+	})
+}
+
+// dropContexts drops the contexts of a provider whose content is dropped, unless release 92966d8 knew it by that number.
+func (x *tx) dropContexts(id peer.ID, number index.ProviderNumber) {
+	if number <= x.global.InheritedProviders {
+		x.set(withdrawnKey(id, inheritedGeneration(number)), &withdrawal{})
+	} else {
+		x.deleteContexts(number)
+	}
+}
+
+// deleteInheritedContexts deletes those that dropContexts has kept.
+func (x *tx) deleteInheritedContexts(id peer.ID) {
+	x.scanFrom(key(withdrawnSpace, string(id)), ordered(inheritedGeneration(x.global.InheritedProviders)), func(generation string, _ []byte) bool {
+		x.deleteContexts(index.ProviderNumber(math.MaxUint64 - binary.BigEndian.Uint64([]byte(generation))))
+		return true
+	})
+	if number := x.provider(id).Number; number != 0 {
+		x.deleteContexts(number)
+	}
+}
+
+func (x *tx) deleteContexts(number index.ProviderNumber) {
+	x.deleteAll(key(contextSpace, ordered(number)))
+	x.deleteAll(key(linkSpace, ordered(number)))
+}
