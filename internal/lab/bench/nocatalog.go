@@ -20,7 +20,7 @@ var errMissed = errors.New("the catalog did not die in the middle of the round")
 // noCatalog takes the catalog away three times: during a change of address of a provider with a 64th
 // of all hashes, the removal of those, and the largest advertisement of new hashes, which gives the value.
 func noCatalog(ctx context.Context, r *rig) (percent float64, err error) {
-	// A round holds about a 2,048th of the full index. A quick one is so small that a round would touch a quarter of its buckets.
+	// A quick index is so small that even the smallest full round would touch 6% of its buckets, so its burst is smaller than a round.
 	if err := r.startOwn(ctx, synth.Config{Outage: sized(r, 1_000_000, max(r.Hashes/2048, 1))}); err != nil {
 		return 0, err
 	}
