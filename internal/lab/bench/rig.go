@@ -252,7 +252,7 @@ func (r *rig) settle(ctx context.Context, seconds int) error {
 	var last reading
 	began := time.Now()
 	for quiet := 0; quiet < seconds; {
-		if time.Since(began) > sized(r, 5*time.Minute, 8*time.Second) {
+		if time.Since(began) > sized(r, 5*time.Minute, 12*time.Second) {
 			r.report["settled"] = false
 			break
 		}
