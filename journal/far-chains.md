@@ -13,7 +13,7 @@
 | 100 ms, one run | at most 164,000, by arithmetic | 628,000 |
 
 So at 20 ms the cores are the limit. At 100 ms about four advertisements were under way, since the window starts at four and doubles only when one is finished.
-On 72 machines 2 to 6 ms apart, two providers of a billion hashes each went at 1.0 and 1.8 million a second with cores to spare. The 16 MiB that one chain may have unpublished is the suspect there, and was not tested.
+On 72 machines 2 to 6 ms apart, two providers of a billion hashes each went at 1.0 and 1.8 million a second with cores to spare. The 16 MiB that one chain may have unpublished was the suspect there, and [has been raised](slow-load.md#one-large-chain).
 
 `far-chain` took 1.16 round trips an advertisement (116 s, one run, beside lookups and the stream on four cores), against a target of 1.3. The failures alone account for 1.02.
 
