@@ -91,3 +91,5 @@ That leaves one step, or 1.8%.
 With 2^25 hashes and 10,000 lookups a second, 770 of 200,000 were refused: 0.39%, where the arithmetic gives 0.39.
 
 A removal or a change of address cannot be cut up, since it is one record. With a 64th of all hashes it touches 22% of buckets of 16 keys, and that is what is refused.
+
+**The price was too high.** The lab's `source-dies` is exactly the sequence that we had let wait: a node is down, it returns, both others are killed, and one is restarted. It failed, with nothing acknowledged for a minute. We had taken the sequence for rare, but it is any second fault during a repair. A process that has the paired one's address and started on a folder with shards now counts as its restart, and ends the pair. An address alone would not do, since an orchestrator gives a lost machine's DNS name to an empty replacement while the first may still run. So that the address means something, the map does not move a paired name. What is given up is a second process with both the address and a copy of the folder, together with a partition that keeps the pair running and lets the third node return. The model does not have this rule, whose soundness is that assumption.

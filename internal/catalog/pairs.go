@@ -112,7 +112,7 @@ func (l *leader) pairFor(g index.Group) (p pair, due bool) {
 	var serving []holder
 	down := 0
 	for _, node := range g.Nodes {
-		if s := l.latest[node.Name]; l.leased(s) && !l.overdue(s) && s.HoldsOwned {
+		if s := l.latest[node.Name]; l.leased(s) && !l.overdue(s) && s.HoldsOwned && s.Node == node {
 			serving = append(serving, holder{s.Incarnation, node.Name})
 		} else if l.silence(node.Name) >= silentAfter {
 			down++
@@ -146,17 +146,19 @@ func (l *leader) inGroup(name string, id index.GroupID) bool {
 	return slices.ContainsFunc(l.shards.Group(id).Nodes, func(n index.Node) bool { return n.Name == name })
 }
 
-// ended reports whether p can answer no longer: one of its processes has left it, or both are taken to be dead.
-// They are if each name has a new process, or if one has and the other has lost its place in the group.
+// ended reports whether p can answer no longer: one of its processes has left it, or has been restarted in place, with
+// its address and its data. Any other new process may be a second one, so it takes one under each name, or one and the other name replaced.
 func (l *leader) ended(p pair) bool {
 	left := func(s *session) bool { return s != nil && !s.Granting && s.LeftPairs >= p.At }
 	succeeded, replaced := 0, 0
 	for _, h := range p.Holders {
-		switch s := l.byIncarnation[h.Incarnation]; {
+		switch s, next := l.byIncarnation[h.Incarnation], l.latest[h.Name]; {
 		case left(s), s != nil && !s.Granting && s.LeaseRequest == replication.RequestRelease:
 			return true
 		case l.up(s):
-		case left(l.latest[h.Name]):
+		case left(next) && next.Reopened && slices.Contains(l.shards.Group(p.Group).Nodes, next.Node):
+			return true
+		case left(next):
 			succeeded++
 		case !l.inGroup(h.Name, p.Group):
 			replaced++
@@ -171,5 +173,5 @@ func (l *leader) pairHasTarget(p pair) bool {
 
 func (p pair) describe() string {
 	return fmt.Sprintf("waiting for node %q or %q, which were all that was left of group %d and may still be answering together: "+
-		"if both have stopped, start both, or start one and replace the other; an empty folder will do", p.Holders[0].Name, p.Holders[1].Name, p.Group)
+		"if both have stopped, start one with the address and folder that it had. Failing that, start both, or start one and replace the other", p.Holders[0].Name, p.Holders[1].Name, p.Group)
 }

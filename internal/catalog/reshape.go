@@ -80,6 +80,7 @@ func (l *leader) groupsByNode() map[string]index.GroupID {
 
 // movedNodes returns the nodes whose addresses or zone differ from the map's.
 // Two processes that claim one name move nothing, for as long as the known one reports.
+// The map keeps the addresses of a pair until that has ended, so that a restart in place can be told from a second process.
 func (l *leader) movedNodes() map[string]index.Node {
 	reporting := map[index.Node]bool{}
 	for _, s := range l.sessions {
@@ -88,7 +89,8 @@ func (l *leader) movedNodes() map[string]index.Node {
 	moved := map[string]index.Node{}
 	for _, g := range l.groups() {
 		for _, node := range g.Nodes {
-			if s := l.latest[node.Name]; l.up(s) && !reporting[node] {
+			_, place := l.pairs.find(node.Name)
+			if s := l.latest[node.Name]; l.up(s) && !reporting[node] && place < 0 {
 				moved[node.Name] = s.Node
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
 
@@ -113,21 +114,37 @@ func TestAPairEndsOnceTheThirdNodeIsBack(t *testing.T) {
 	})
 }
 
+func TestAPairEndsWhenOneOfItIsRestartedInPlace(t *testing.T) {
+	world.ForSeeds(t, 3, func(t *testing.T, w *world.World) {
+		c, down, numbers := pairedCluster(t, w)
+		crash(c.numbered(numbers)...)
+		start(down, c.nodes[numbers[0]])
+		c.publishChanges()
+	})
+}
+
 func TestAPairThatIsLostHoldsUpNobodyOnceItsCureIsFollowed(t *testing.T) {
 	world.ForSeeds(t, 4, func(t *testing.T, w *world.World) {
 		c, down, numbers := pairedCluster(t, w)
 		pair := c.numbered(numbers)
 		crash(pair...)
-		start(down, pair[0])
+		start(down)
+		if w.Chance(0.5) {
+			c.moveNode(numbers[0])
+		} else {
+			pair[0].Disk.Restore(world.Image{})
+			start(pair[0])
+		}
 		c.change()
 		c.await("the status to name the cure", func() bool {
 			return strings.Contains(c.status.Stalled, "start both, or start one and replace the other")
 		})
 		if w.Chance(0.5) {
-			pair[1].Disk.Restore(world.Image{})
 			start(pair[1])
 		} else {
 			c.startSpares()
+			w.Run(time.Second)
+			c.orders = append(c.orders, control.Order{ReplaceNode: string(pair[1].Addr)})
 		}
 		c.awaitAcknowledged()
 	})

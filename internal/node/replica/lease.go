@@ -118,6 +118,7 @@ func (r *Replica) report(request replication.LeaseRequest) {
 		Leased: now < r.lease.until, Paced: now < d.pacedUntil, Granting: now < r.peers.grantedUntil, LeftPairs: r.peers.leftPairs,
 		Entries: uint64(stats.Entries), DiskBytes: uint64(stats.DiskBytes), Trouble: d.troubleText(), WriteTime: d.writeTimes.median(now),
 	}
+	m.Reopened = r.reopened
 	m.Lookups, m.SlowLookups = r.unreported.lookups.Swap(0), r.unreported.slow.Swap(0)
 	m.Crowding = r.crowdingProviders()
 	if ahead.Map != nil {

@@ -60,6 +60,8 @@ type Replica struct {
 	targetDigest      replication.Digest
 	// disk is nil while a damaged or outdated one is being replaced.
 	disk *disk
+	// reopened is set if the process started on a folder that held shards.
+	reopened bool
 
 	contact    contact
 	lease      lease
@@ -104,6 +106,7 @@ func Open(env loop.Env, cfg Config) (*Replica, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the node's data: %w", err)
 	}
+	r.reopened = len(d.dutiesAhead().Held) > 0
 	r.waitOutEarlierGrants()
 	r.adopt(d)
 	env.Post(r.tick)

@@ -62,6 +62,8 @@ type Report struct {
 	Granting bool
 	// LeftPairs is the newest Pair that the process will never be in again.
 	LeftPairs index.Position
+	// Reopened is set if the process started on a folder that held shards.
+	Reopened bool
 	// Crowding lists the providers that lookups have lately found past their share of a bucket.
 	Crowding []index.ProviderNumber
 }
@@ -77,7 +79,8 @@ func (m Report) appendFields(dst []byte) []byte {
 	dst = codec.AppendBytes(codec.AppendUint(codec.AppendUint(dst, m.Entries), m.DiskBytes), m.Trouble)
 	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, m.Fronts), m.Digest), uint64(m.WriteTime))
 	dst = codec.AppendUint(codec.AppendUint(dst, m.Lookups), m.SlowLookups)
-	return codec.AppendUints(codec.AppendUint(codec.AppendBool(dst, m.Granting), m.LeftPairs), m.Crowding)
+	dst = codec.AppendBool(codec.AppendUint(codec.AppendBool(dst, m.Granting), m.LeftPairs), m.Reopened)
+	return codec.AppendUints(dst, m.Crowding)
 }
 
 func readReport(r *codec.Reader) Message {
@@ -85,7 +88,7 @@ func readReport(r *codec.Reader) Message {
 		index.ReadNode(r), codec.Uint[ClusterID](r), codec.Uint[Incarnation](r), r.Uint64(),
 		codec.Uint[LeaseRequest](r), time.Duration(r.Uint64()), ReadMark(r), codec.Uint[PrepareID](r), r.Bool(), r.Bool(),
 		r.Uint64(), r.Bool(), r.Bool(), r.Uint64(), r.Uint64(), r.Text(), codec.Uint[FrontsDigest](r), codec.Uint[Digest](r), time.Duration(r.Uint64()),
-		r.Uint64(), r.Uint64(), r.Bool(), codec.Uint[index.Position](r), codec.List(r, codec.Uint[index.ProviderNumber]),
+		r.Uint64(), r.Uint64(), r.Bool(), codec.Uint[index.Position](r), r.Bool(), codec.List(r, codec.Uint[index.ProviderNumber]),
 	}
 }
 
