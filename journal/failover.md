@@ -58,3 +58,15 @@ The first run at full size with fronts had its worst seconds, 47 to 72 ms, long 
 - A replica that is silent for 10 ms is suspect, and a sound one is always preferred. Nodes that share a machine's cores pause together.
 
 Both now give way if the other replica is usually over 10 ms slower. On a simulated clock, with the two quick replicas taking 20 ms for a moment at 20,000 lookups a second, 120 of 2,000 lookups took over 40 ms before, and none after. With 25 ms for longer, at 1,000 a second, the first change alone left 4 to 6 of 100 and both left 0 to 2.
+
+## Refusals that last
+
+One overloaded run had refused lookups until its end. We suspected the leases: a starved catalog, nodes that ask their peers for every batch, and more load from that. To repeat it we put every server on one core, with 2,000 apps and 8 gateways.
+
+| Load | Refused |
+|---|---|
+| 8,000 lookups a second and no stream, the core two thirds busy | In 7 seconds of 150, at least 1%. Never for more than 3 s in a row. |
+| 10,000 and the stream, before peer leases | 38% in all, and about two thirds from the front's death to the end |
+| The same with them, two runs | 48 and 60%, and about three quarters from the front's death on |
+
+The guess was wrong. No node handed back a lease, all three had one when we looked during the leaders' deaths, and 2% of lookups asked the leader. The core had no idle time at all. The nodes were getting a seventh of it, and the fronts refused two lookups in three as overloaded before sending them on. Refusing frees little there: a refusal costs a front nearly as much as an answer, and ingestion's floor and the restarts go on regardless. So the queue keeps standing, and once a fault has tipped it, the cluster answers far fewer than it did just before. We found no state that outlives the overload, and changed nothing. The runs are too few to say whether the later build is worse here, and it differs in much else.

@@ -56,3 +56,5 @@ We extended the Promela model of the reading rule with prepares, withdrawals, ho
 The first run had a median acknowledgement of 6 s with no fault at all. Every round took 4.5 s. The simulation charges each job of a member up to 3 ms, as if it wrote to a disk, and a member cuts and encodes 333 slices a round. Past 0.4 s each node also asks the next member, which multiplies the work. We lowered the charge to 0.3 ms for large clusters, about what a message costs on the small machines, and rounds took 0.12 s. The multiplying is real, though: a member that needs over 0.4 s for its share of a round makes it worse.
 
 Lookups that asked the leader were then 0.45% with no fault, 0.67% with a node killed every 3 s and 0.74% with the leader killed every 4 s. The leader gathers reports for 10 µs a node before it looks at them, which is 10 ms here, and during a prepare everyone is in doubt meanwhile. It now counts the answers and acts on the last one at once: 0.30, 0.26 and 0.29%.
+
+On real processes, with nine nodes and five members on four cores, 40,000 hashes and 1,500 lookups a second for 36 s: the median acknowledgement was 0.95 s with a node killed every 3 s, and 0.16 s with the leader killed every 4 s. Lookups that asked were 0.05 and 0.02%, and none was refused.
