@@ -88,7 +88,7 @@ func runNode(ctx context.Context, common *process.Flags, zone string, isFront bo
 	p.Handle(loop.FollowProtocol, shards.Receive)
 	p.HandleDirect(loop.ForwardProtocol, server.Receive)
 	public := func(operator http.Handler) process.Server { return server.NewHTTPServer(operator, p.TLS) }
-	err = p.Serve(ctx, process.Service{NewServer: public, Ready: shards.Ready, Drain: func(ctx context.Context) {
+	err = p.Serve(ctx, process.Service{NewServer: public, Ready: shards.Ready, Work: process.LimitGarbage, Drain: func(ctx context.Context) {
 		p.Loop.Post(shards.Resign)
 		awaitUnlisted(ctx, shards)
 		time.Sleep(resignGrace)

@@ -13,8 +13,8 @@ const (
 	// Shedding starts after lateWindows windows in a row in which most lookups had waited longer than that.
 	window      = 50 * time.Millisecond
 	lateWindows = 4
-	// Refusing the busiest readers is not enough if the many others cause the overload. So once most of the lookups
-	// that were admitted have waited past ceiling for a window more than that, no reader's limit is longer.
+	// Refusing the busiest readers is not enough if the many others cause the overload. So once most
+	// lookups are served within their limits but past ceiling, for as many windows, no reader's limit is longer.
 	ceiling = 2 * ShedAfter
 	// A window counts only if at least minQueue lookups were waiting on average. Fewer are late because the
 	// process is not being run, and refusing them would free next to nothing. True overload soon has more.
@@ -61,10 +61,11 @@ func (s *shedder) endWindow(queued bool) {
 	s.balance = 0
 }
 
-// refuses reports whether to refuse a lookup that is past its limit, given how many late windows turn the shedder on.
-func (s *shedder) refuses(windows int, now time.Time) bool {
+// refuses reports whether to refuse a lookup that is past its limit.
+func (s *shedder) refuses(now time.Time) bool {
+	windows := lateWindows
 	if now.Sub(s.until) < wary {
-		windows -= lateWindows - 1
+		windows = 1
 	}
 	if s.run < windows && now.After(s.until) {
 		return false
@@ -86,10 +87,10 @@ func (g *Gate) Admit(lookups int, waited, limit time.Duration, now time.Time) bo
 	}
 	g.waits += time.Duration(lookups) * waited
 	g.busiest.count(lookups, waited > ShedAfter)
-	if waited > limit && g.busiest.refuses(lateWindows, now) || waited > ceiling && g.everyone.refuses(lateWindows+1, now) {
+	if waited > limit && g.busiest.refuses(now) || waited > ceiling && g.everyone.refuses(now) {
 		return false
 	}
-	g.everyone.count(lookups, waited > ceiling)
+	g.everyone.count(lookups, ceiling < waited && waited <= limit)
 	return true
 }
 
