@@ -53,11 +53,13 @@ type exchange struct {
 	// inner is set if the lookups are parts of another exchange's lookup.
 	inner bool
 	// lone is set if it is one lookup of the usual size.
-	lone  bool
-	place *placement
-	batch serve.Batch
-	held  lookup.Held
-	out   output
+	lone bool
+	// unproven is set if the reader had yet to show that it reads when it asked.
+	unproven bool
+	place    *placement
+	batch    serve.Batch
+	held     lookup.Held
+	out      output
 
 	// The queries before started have been set going. Of those, waiting await a result, and of those, overdue have for long.
 	started, waiting, overdue int
@@ -68,6 +70,8 @@ type exchange struct {
 	largeWaiting bool
 	counts       [lookup.TooLarge + 1]int
 	answered     int
+	// largestBucket is among those so far, before their records were filled in.
+	largestBucket int
 	// behind is set if this replica had no lease, or was still copying its shards.
 	behind bool
 	// uncharged is the work since the reader was last charged, less what it was charged ahead.
@@ -125,6 +129,7 @@ func (s *Server) newExchange(from asker, n int, held lookup.Held, out output) *e
 	*x = exchange{server: s, asker: from, place: s.place(), held: held, out: out, reusable: x.reusable}
 	if out == nil {
 		x.out, x.frames.limit = &x.frames, from.conn.frameSize()
+		x.unproven = x.frames.limit == smallFrame
 	}
 	x.queries = slices.Grow(x.queries[:0], n)[:n]
 	clear(x.queries)
@@ -135,7 +140,11 @@ func (s *Server) newExchange(from asker, n int, held lookup.Held, out output) *e
 
 // memory estimates what the exchange takes between two frames, with the answers that arrive meanwhile.
 func (x *exchange) memory() int {
-	return len(x.batch.Queries)*querySize + max(x.waiting*x.answerSize(), x.frames.limit/2)
+	each := x.answerSize()
+	if x.unproven {
+		each = min(each, x.largestBucket)
+	}
+	return len(x.batch.Queries)*querySize + max(x.waiting*each, x.frames.limit/2)
 }
 
 func (x *exchange) done() bool { return x.answered == len(x.batch.Queries) }
@@ -366,6 +375,7 @@ func (x *exchange) settle(r result) {
 	if r.Status == lookup.OK && r.large && x.server.connections.full() {
 		r.Reply = lookup.Reply{ID: r.ID, Status: lookup.Overloaded}
 	}
+	x.largestBucket = max(x.largestBucket, len(r.Bucket))
 	before := x.out.size()
 	status, entries := x.out.add(x, r)
 	size := x.out.size() - before

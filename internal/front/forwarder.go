@@ -1,6 +1,7 @@
 package front
 
 import (
+	"bytes"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -261,6 +262,9 @@ type forwarded struct {
 
 func (l *forwarded) answer(a lookup.Reply, records *pin) {
 	a.ID = l.id
+	if x := l.exchange; x.unproven && len(x.batch.Queries) > 1 {
+		a.Bucket = bytes.Clone(a.Bucket) // or a reader that does not read would keep the node's whole message
+	}
 	l.exchange.server.forwarder.open.Add(-1)
 	l.exchange.post(result{Reply: a, records: records, large: l.large, turn: l.turn})
 }
