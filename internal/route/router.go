@@ -42,6 +42,10 @@ const (
 	idleWeight   = 4
 	maxIdleScore = 20
 	pacingRest   = time.Second
+	// With manyCallers waiting, the pace only drops to shortPace for that time, which still lets them
+	// make 64,000 lookups a second. With no pace, their many small requests would cost more than the holds.
+	manyCallers = 128
+	shortPace   = 2 * time.Millisecond
 )
 
 // Config is what differs between the users of a Router.
@@ -67,7 +71,7 @@ type Router[Q comparable] struct {
 	clock   atomic.Int64
 	ticking atomic.Bool
 	// paced is set while lookups arrive fast enough to be worth holding for a target that has answered all.
-	// It is not set again before pacingRestsUntil.
+	// Before pacingRestsUntil it is not set again, and if it has stayed set, the pace is short.
 	paced            atomic.Bool
 	pacingRestsUntil atomic.Int64
 	// pace is a moving average of the nanoseconds between beats that each first word has called for.
@@ -133,6 +137,7 @@ func (r *Router[Q]) run(last time.Time) {
 	var targets []*Target[Q]
 	var late []lateRequest[Q]
 	idleScore, wasIdle, started := 0, false, r.budget.started.Load()
+	mostCallers := int64(0)
 	for range ticker.C {
 		elapsed := time.Since(last)
 		last = last.Add(elapsed)
@@ -142,10 +147,10 @@ func (r *Router[Q]) run(last time.Time) {
 		if len(targets) == 0 {
 			return
 		}
-		holding := false
+		holding, callers := false, int64(0)
 		targets = slices.DeleteFunc(targets, func(t *Target[Q]) bool {
 			held, active := t.onTick(now, &late)
-			holding = holding || held
+			holding, callers = holding || held, callers+t.Load()
 			return !active
 		})
 		for _, request := range late {
@@ -163,10 +168,12 @@ func (r *Router[Q]) run(last time.Time) {
 			idleScore = max(idleScore-1, 0)
 		}
 		wasIdle = started == before
-		if idleScore >= maxIdleScore {
-			idleScore = 0
+		mostCallers = max(mostCallers, callers)
+		if int64(now) < r.pacingRestsUntil.Load() {
+			idleScore, mostCallers = 0, 0
+		} else if idleScore >= maxIdleScore {
 			r.pacingRestsUntil.Store(int64(now + pacingRest))
-			r.paced.Store(false)
+			r.paced.Store(mostCallers >= manyCallers)
 		}
 	}
 }
@@ -189,6 +196,9 @@ func (r *Router[Q]) takeActive(targets []*Target[Q]) []*Target[Q] {
 // nextBeat returns when held lookups leave. All targets' leave together,
 // so that the answers to one reader's batch come back together.
 func (r *Router[Q]) nextBeat() time.Duration {
+	if r.clock.Load() < r.pacingRestsUntil.Load() {
+		return time.Duration(r.beat.Load()) + shortPace
+	}
 	return time.Duration(r.beat.Load()) + min(max(time.Duration(r.pace.Load()), minPace), maxPace)
 }
 

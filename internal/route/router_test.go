@@ -177,6 +177,29 @@ func TestCallersThatWaitForTheirAnswersAreNotPaced(t *testing.T) {
 	})
 }
 
+func TestManyCallersThatWaitShareRequests(t *testing.T) {
+	const callers, each = 2 * manyCallers, 300
+	withGroup(t, ms/20, func(t *testing.T, g *testGroup) {
+		g.Table().Groups[0] = g.Table().Groups[0][:1]
+		began := time.Now()
+		var running sync.WaitGroup
+		for i := range callers {
+			running.Go(func() {
+				for range each {
+					time.Sleep(time.Duration(i) * ms / callers) // so that they do not come all at once
+					if _, err := g.find(); err != nil {
+						t.Error(err)
+					}
+				}
+			})
+		}
+		running.Wait()
+		if mean, batch := time.Since(began)/each, callers*each/g.replicas[0].requests.Load(); mean > 3*ms || batch < callers/3 {
+			t.Errorf("a lookup took %v, and a request had %d", mean, batch)
+		}
+	})
+}
+
 func TestASlowReplicaIsLeftAndReturnedTo(t *testing.T) {
 	withGroup(t, ms/2, func(t *testing.T, g *testGroup) {
 		g.offer(t, 1000, ms/2, nil)
