@@ -366,6 +366,10 @@ func (x *exchange) take(r result) {
 	} else {
 		x.waiting--
 	}
+	if r.turn != nil && r.turn.of == &x.server.greedyTurns {
+		defer r.turn.restSince(time.Now(), greedyRest)
+		r.turn = nil
+	}
 	x.settle(r)
 	r.release()
 }

@@ -22,8 +22,7 @@ func (s *Server) records(r *request) response {
 	if turn == nil {
 		return refusal(lookup.Overloaded)
 	}
-	began := time.Now()
-	defer func() { time.AfterFunc(pageRest*time.Since(began), turn.release) }()
+	defer turn.restSince(time.Now(), pageRest)
 	if s.connections.full() {
 		return refusal(lookup.Overloaded)
 	}

@@ -18,6 +18,10 @@ const (
 	largeEach = 3
 	// maxTurnWait is how long a large lookup waits for its turn before it is refused.
 	maxTurnWait = time.Second
+	// greedyRest is how long a greedy lookup's place stays empty afterwards, as a multiple of the time that completing its
+	// answer took. Many nodes can scan for one front, which would otherwise spend a core on each place.
+	greedyRest = 3
+	maxRest    = maxTurnWait / 2
 )
 
 // turns lets a few at a time go on. Of those that wait, the least busy reader's goes first.
@@ -84,6 +88,15 @@ func (t *turns) allows(w *waiter) bool { return t.taken[w.network] < t.each }
 func (t *turns) grant(w *waiter) {
 	t.free--
 	t.taken[w.network]++
+}
+
+// restSince releases the turn after a rest of some multiple of the time since its work began.
+func (held *turn) restSince(began time.Time, multiple time.Duration) {
+	if rest := min(multiple*time.Since(began), maxRest); rest > 0 {
+		time.AfterFunc(rest, held.release)
+	} else {
+		held.release()
+	}
 }
 
 func (held *turn) release() {
