@@ -30,3 +30,21 @@ All runs here are `--quick --idle --rate 2000 --nodes 3 --fronts 1 --apps 1000`,
 System calls are 21% of the front's profile, X25519 19%, the lookup itself 15%, and HKDF and its allocations, mostly inside `crypto/hpke`, about 8%. We saw nothing else worth its code.
 
 A search in this one-core set-up, at a load of 160, held 1,126 a second for 10 s, and 2,828 for 2 s. Nine processes share that core, so it says little about the target, which needs the full run on a quiet machine.
+
+## Where the rest of 1,000 per core went
+
+Six cores at 1,013 per core are 990 µs a lookup, and X25519 is under a tenth of that. With 2^24 hashes on a machine of its own, a later build held 7,800 a second, or 1,300 per core:
+
+| | µs |
+|---|---|
+| Idle cores. The next rate was lost with a p99 of 57 ms, perhaps to the relay's collector, which marks for 60 to 150 ms every ten seconds. | 260 |
+| Nodes. This is ingestion and messages, whose cost hardly depends on the rate: at 39,000 a second they take 43. | 177 |
+| Catalog and workers, likewise | 57 |
+| Front: X25519 | 69 |
+| Front: the rest of opening, in `crypto/hpke` | 33 |
+| Front: sealing the response | 18 |
+| Front: the lookup | 44 |
+| Front: system calls, with a write of 16 kB | 56 |
+| Front: the scheduler, the mesh, TLS and HTTP | 102 |
+
+So the front alone is over the target's 200 µs on this host, and the three rows of cryptography are 120 of them. [Event loops](event-loops.md) gained 1 to 6% here.
