@@ -91,8 +91,8 @@ func (t *turns) grant(w *waiter) {
 }
 
 // restSince releases the turn after a rest of some multiple of the time since its work began.
-func (held *turn) restSince(began time.Time, multiple time.Duration) {
-	if rest := min(multiple*time.Since(began), maxRest); rest > 0 {
+func (held *turn) restSince(began time.Time, multiple int) {
+	if rest := min(time.Duration(multiple)*time.Since(began), maxRest); rest > 0 {
 		time.AfterFunc(rest, held.release)
 	} else {
 		held.release()
