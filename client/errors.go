@@ -31,6 +31,9 @@ var errUnanswered = fmt.Errorf("%w: the response ended early", ErrUnavailable)
 // errTooLargeToRelay is ErrTooLarge, with the lower limits that a relay's readers have.
 var errTooLargeToRelay = fmt.Errorf("%w, or the budget of a relayed lookup: ask for fewer candidates, or get a newer pin if the index has grown", ErrTooLarge)
 
+// errTooLargeForPin is ErrTooLarge for a reader whose prefix does not follow the index's size.
+var errTooLargeForPin = fmt.Errorf("%w: get a newer pin if the index has grown", ErrTooLarge)
+
 // errWithheld is ErrTooLarge for one key of a bucket whose other keys were answered.
 var errWithheld = fmt.Errorf("%w: only a provider that crowds its bucket has this content, and an exact lookup finds it", ErrTooLarge)
 

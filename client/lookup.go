@@ -106,6 +106,8 @@ func (l *call) tooLarge() {
 	if bits := l.client.prefixBits(); !l.resized && bits > l.asked.Bits {
 		l.resized = true
 		l.send(new(route.Call[lookup.Query]), l.query(bits))
+	} else if l.client.pin != nil {
+		l.finish(nil, errTooLargeForPin)
 	} else if !l.halve(nil) {
 		l.finish(nil, ErrTooLarge)
 	}

@@ -30,8 +30,10 @@ func (s *state) rowOf(ad *Ad) (row applied, found bool) {
 	c := s.context(row.Number, ad.ContextID)
 	lives := c.Generation != 0 && c.Generation <= s.globals().Inherited
 	entriesGone := ad.Entries.Defined() && (!lives || !s.hasLink(row.Number, c, ad.Entries))
-	onlyExtends := ad.Extends && len(ad.ContextID) > 0 && !ad.Entries.Defined() && (!lives || len(ad.Metadata) == 0)
-	if entriesGone || onlyExtends && !c.Extension.listsAll(ad.Extension.Providers) {
+	// A live context's extended providers may just have been replaced, on a branch that the chain has left.
+	extensionGone := len(ad.ContextID) > 0 && !ad.Entries.Defined() && !c.Extension.listsAll(ad.Extension.Providers) &&
+		(!lives || len(ad.Metadata) == 0 && len(c.Extension.Providers) == 0)
+	if entriesGone || extensionGone {
 		row.Generation = inheritedGeneration(row.Number)
 	}
 	return row, found

@@ -14,6 +14,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
 	"github.com/hushdex/hushdex/internal/index"
 	_ "github.com/hushdex/hushdex/internal/platform/seeded"
+	"github.com/hushdex/hushdex/internal/seal"
 )
 
 func TestRemovalOutlastsItsAdvertisement(t *testing.T) {
@@ -175,6 +176,42 @@ func TestWhatTheFirstReleaseRemovedStaysOutAfterAFork(t *testing.T) {
 				w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id, Forget: true})
 				expect("removed=m@")
 			})
+		}
+	}
+}
+
+func TestTheFirstReleasesExtendedProvidersAfterAForkAndAReset(t *testing.T) {
+	w := newWorld(t)
+	w.Catalog = ledgertest.NewUnderFirstRules(t, index.IPNI)
+	p := w.publisher("p")
+	extend := func(context string, id peer.ID) {
+		extension := ledger.Extension{Providers: []seal.Extended{{ID: id}}}
+		p.publish(ledger.Ad{ContextID: []byte(context), Extends: true, Extension: extension, ExtendedSigners: []peer.ID{id}})
+	}
+	contexts := []string{"removed", "used again", "replaced"}
+	for n, context := range contexts {
+		p.add(context, "m", n)
+		extend(context, peerID("first"))
+	}
+	forkFrom := p.head
+	p.remove("removed")
+	p.remove("used again")
+	p.add("used again", "m", 5)
+	extend("replaced", peerID("second"))
+	p.sync()
+	w.forgetful(100)
+
+	p.head = forkFrom
+	for n, context := range contexts {
+		p.add(context, "m", 10+n)
+	}
+	p.sync()
+	rereadings["reset"](p)
+	p.sync()
+	for n, context := range contexts {
+		extended := w.Find(hash(10 + n))[0].Context.Extended
+		if listed := len(extended) == 1 && extended[0].ID == peerID("first"); listed != (context == "replaced") {
+			t.Errorf("context %q has the extended providers %v", context, extended)
 		}
 	}
 }
