@@ -34,6 +34,8 @@ On the same folder, with the sweep still running, the lab then settled in 8 s.
 | Later, in turn: 92966d8 | 2.69, 2.87 | 2.86, 2.97 | 2.68, 2.56 | 33.5, 35.3 |
 | 5012fa5 | 2.96, 3.05 | 3.09, 3.14 | 2.40, 2.56 | 34.9, 36.1 |
 
+At twice that size, in turn, 3b2014d took 87.6 and 79.8 s to the last acknowledgement and 92966d8 76.4 and 78.6. With start and settling they took 137 and 132 s, against 138 and 141.
+
 The profile is flat, and the new work is real: classes, history, the test for close hashes, and the workers' files of keys. These paid for most of it:
 
 - A verdict read an advertisement's mark twice.
