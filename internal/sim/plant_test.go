@@ -136,7 +136,8 @@ func TestShortcutsAreCaught(t *testing.T) {
 			if !*plant {
 				return
 			}
-			seeds := "600"
+			// Each change to the product deals the seeds anew, and the rarest shortcuts take hundreds. The search ends at the first.
+			seeds := "3000"
 			if strings.HasPrefix(s.run, outageTests) { // they are scripted, and leave little to chance
 				seeds = "12"
 			}
