@@ -9,11 +9,14 @@ I logged every job that took over 25 ms and every timer that was 20 ms late, bes
 | All three members compacted their table at once, and took a core for 1.5 s. Three runs of five had refusals at that point. | While the log is quiet, compactions write 8 MiB a second. The pause is in the file system that Pebble is given. |
 | A worker took an advertisement of a million hashes as fast as it could, and was done before a report of slow lookups came. | While there are lookups, its limit starts at 240,000 hashes a second after each pause. |
 | The replicas of a shard all flushed and merged 3 s after their last change. | Each draws its own time, from 2 to 4 s. |
-| The gap after a large advertisement counted as idle, so the store was rewritten for every 64th that it grew, not every 16th. Merges were 0.22 of the 0.5 cores in a profile of 12 nodes. | With lookups, a store is idle only after 15 s. |
+| The gap after a large advertisement counted as idle, so the store was rewritten for every 64th that it grew, not every 16th. Merges were 0.22 of the 0.5 cores in a profile of 12 nodes. | A store is idle only after 15 s, unless a load has just ended and there are no lookups. |
 | Scrubs took 0.025 cores in the catalog, and about 0.1 on 12 nodes and 2 fronts. | A quarter of the rate. |
 | From the code, not the log: a merge held the writers' lock through three syncs, so a write, and the lookups in doubt behind it, waited for the disk. | A second lock covers the manifest. |
 
 `stream` went from 0.65 cores to 0.42 with [the catalog's changes](slow-load.md) alone, in single runs of 60 s.
+
+I first exempted every node without lookups from the 15 s. Such a node also merges without rest, so it rewrote itself in each gap: a run of 120 s took 0.90 cores, 0.47 of them in nodes.
+With the exemption only for the end of a load, 2^23 hashes took 0.40 cores against 0.67, one run of 55 s each.
 
 **I could not show each change's gain apart.** With and without the slow start, in turn on copies of one folder, 113,000 and 129,000 lookups were slow against 196,000 and 46,000. The compactions and the lab's own collector drowned it.
 With all of them, and a lab that no longer collects, 12 nodes on three cores held 10,000 lookups a second for 70 s with a worst one-second p99 of 26 ms. Minutes before, with the lab on one core, it had been 106 ms.

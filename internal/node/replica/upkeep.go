@@ -59,9 +59,12 @@ func (r *Replica) maintain(d *disk) {
 		return
 	}
 	start, more, pressure := r.env.Now(), false, d.store.Pressure()
-	unused := d.quiet(start) && r.pacing.unasked(start)
-	// An idle store is merged four times as often, which lookups should not pay for in a stream's gaps.
-	idle := unused || d.quiet(start) && start-d.grewAt >= idleAfter
+	if pressure.Merge {
+		d.loadingAt = start
+	}
+	// An idle store is merged four times as often. So a stream's gaps do not count, and the end of a load does only without lookups.
+	unasked := r.pacing.unasked(start)
+	idle := d.quiet(start) && (start-d.grewAt >= idleAfter || unasked && d.loadingAt > d.grewAt)
 	r.job(maintainQueue, func(store.View) (err error) {
 		more, err = d.store.Maintain(idle)
 		return err
@@ -75,7 +78,7 @@ func (r *Replica) maintain(d *disk) {
 		case pressure.Wait:
 			rest, d.pacedUntil = 0, r.env.Now()+pacedFor
 		case !more:
-		case unused:
+		case idle && unasked:
 			rest = 0
 		case idle || pressure.Merge:
 			rest = max(r.pacing.merges.rest(&r.pacing.times, took), took)

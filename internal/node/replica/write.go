@@ -30,6 +30,8 @@ type writing struct {
 	// changedAt is when the store last got more than a new position, and grewAt when that came from the log.
 	changedAt, grewAt time.Duration
 	quietAfter        time.Duration
+	// loadingAt is when the store was last seen under a bulk load.
+	loadingAt time.Duration
 	// scrubbed is the bytes that the scrub's present pass has verified.
 	scrubbed int64
 }
