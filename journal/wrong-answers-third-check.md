@@ -60,4 +60,4 @@ Release 92966d8 took 15 random rounds of additions, removals, extended providers
 | A pin from an index of a few hundred keys fails once it has 90,000 more | An explicit error, and a stated limit. It now tells a direct reader to get a newer pin, as it told a relayed one. |
 | A lost extended provider | Our own fault, above |
 
-After the last fix, six new stories with 102,000 lookups had no wrong answer, and neither had the three that had failed, given a pin with a longer prefix. We made no member disagree on real processes, and relied on the catalog's tests for that.
+After the last fix, six new stories with 102,000 lookups had no wrong answer, and neither had the three that had failed, given a pin with a longer prefix. We made no member disagree on real processes, and relied on the existing tests for that.
