@@ -42,7 +42,11 @@ func TestGateShedsOnlyAStandingQueue(t *testing.T) {
 	if n := offer(1000, func(i int) time.Duration { return time.Duration(i%2) * 30 * time.Millisecond }); n != 500 {
 		t.Errorf("%d refused while shedding, want the 500 late ones", n)
 	}
-	offer(2300, func(int) time.Duration { return 0 })
+	offer(300, func(int) time.Duration { return 0 })
+	if n := offer(10, drains); n > 0 {
+		t.Errorf("%d refusals in a short burst just after the overload", n)
+	}
+	offer(int(wary/time.Millisecond), func(int) time.Duration { return 0 })
 	if n := offer(100, drains); n > 0 {
 		t.Errorf("%d refusals after the overload ended", n)
 	}

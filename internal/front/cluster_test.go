@@ -24,6 +24,7 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/index/envelope"
 	"github.com/hushdex/hushdex/internal/node/replica"
+	"github.com/hushdex/hushdex/internal/node/replica/replicatest"
 	"github.com/hushdex/hushdex/internal/node/scan"
 	"github.com/hushdex/hushdex/internal/node/serve"
 	"github.com/hushdex/hushdex/internal/node/store"
@@ -66,6 +67,8 @@ type testNode struct {
 	readings, requests, forwardedTo, readIndexTakes atomic.Int64
 	// beforeFind, if set, runs inside each scan, and beforeLarge inside each that has the largest budget.
 	beforeFind, beforeLarge atomic.Pointer[func(index.Range)]
+	// recordsOf, if set, is the replica whose records this one holds.
+	recordsOf atomic.Pointer[replicatest.Node]
 }
 
 func TestMain(m *testing.M) {
@@ -182,9 +185,15 @@ func (n *testNode) Map() *index.Map {
 	return n.cluster.shards
 }
 
-func (n *testNode) Records() *replica.Records { return nil }
-func (n *testNode) IsFront() bool             { return n.fronts != nil }
-func (n *testNode) Fronts() []index.Node      { return n.fronts }
+func (n *testNode) Records() *replica.Records {
+	if keeper := n.recordsOf.Load(); keeper != nil {
+		return keeper.Records()
+	}
+	return nil
+}
+
+func (n *testNode) IsFront() bool        { return n.fronts != nil }
+func (n *testNode) Fronts() []index.Node { return n.fronts }
 
 func (n *testNode) KeyEstimate() uint64 {
 	if n.noEstimate.Load() {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/node/replica/replicatest"
 	"github.com/hushdex/hushdex/internal/node/serve"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/forward"
@@ -121,6 +122,58 @@ func TestAPassedLookupDoesNotWaitForAnotherGroup(t *testing.T) {
 		}
 		if a := <-replies; a.ID != 0 || a.Status != lookup.Unavailable {
 			t.Errorf("then came %+v", a)
+		}
+	})
+}
+
+// The node's bucket names records as the second front holds them, and the first would fill in its own.
+func TestABucketIsPassedBackOnlyToAFrontThatHasItsRecords(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		catalog := replicatest.New(t, index.Compact)
+		keeper := catalog.Start(replicatest.Owner)
+		publish := func(record string) lookup.Held {
+			catalog.Publish(index.Change{
+				Providers: []index.Provider{{Number: 1, Sealed: []byte(record)}},
+				Contexts:  []index.Context{{Generation: 1, Provider: 1, Sealed: []byte(record)}},
+			})
+			own := keeper.Records()
+			defer own.Release()
+			return own.Held()
+		}
+		older, baseline := publish("older"), publish("baseline")
+
+		replies := make(chan lookup.Reply, 1)
+		_, fronts := newClusterBehind(t, 4, func(from, to *testNode, payload []byte) bool {
+			if !from.IsFront() || !to.IsFront() {
+				return false
+			}
+			p := forward.ParseReply(payload)
+			for a, ok := p.Next(); ok; a, ok = p.Next() {
+				replies <- a
+			}
+			return true
+		})
+		fronts[0].recordsOf.Store(keeper)
+		time.Sleep(2 * upkeepEvery)
+		newer := publish("newer")
+		forked := newer
+		forked.Mark.Epoch++
+
+		for name, test := range map[string]struct {
+			held lookup.Held
+			want lookup.Status
+		}{
+			"nothing":          {lookup.Held{}, lookup.Unavailable},
+			"an older version": {older, lookup.Unavailable},
+			"another log's":    {forked, lookup.Unavailable},
+			"the baseline":     {baseline, lookup.OK},
+			"a newer version":  {newer, lookup.OK},
+		} {
+			request := forward.Request{Held: test.held, Queries: []forward.Query{{Query: low}}}
+			fronts[0].Receive(loop.Message{From: loop.Addr(fronts[1].name), Payload: request.Encode()})
+			if a := <-replies; a.Status != test.want {
+				t.Errorf("a front that holds %s got %v", name, a.Status)
+			}
 		}
 	})
 }

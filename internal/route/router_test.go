@@ -108,21 +108,21 @@ func TestWhenLookupsGather(t *testing.T) {
 	}{
 		"one at a time":              {ms, ms, 2 * ms, 0, 1},
 		"a target seldom used":       {80 * ms, 80 * ms, 200 * ms, 0, 1},
-		"busy":                       {ms / 4, ms / 4, ms / 10, minPace, 36},
-		"busy, and far":              {8 * ms, 8 * ms, ms / 10, minPace + tick, 36},
-		"busy, and queueing":         {ms / 4, ms/2 + 2*ms, ms / 10, 7 * ms, 51},
-		"busy, on an uneven network": {3 * ms, 6 * ms, ms / 10, minPace + tick, 36},
-		"busy, and far behind":       {ms / 4, 9 * ms, ms / 10, maxPace + tick, 66},
+		"busy":                       {ms / 4, ms / 4, ms / 10, minPace, 38},
+		"busy, and far":              {8 * ms, 8 * ms, ms / 10, minPace + tick, 38},
+		"busy, and queueing":         {ms / 4, ms/2 + 2*ms, ms / 10, 7 * ms, 55},
+		"busy, on an uneven network": {3 * ms, 6 * ms, ms / 10, minPace + tick, 38},
+		"busy, and far behind":       {ms / 4, 9 * ms, ms / 10, maxPace + tick, 70},
 	} {
 		withGroup(t, c.quickest, func(t *testing.T, g *testGroup) {
 			g.Table().Groups[0] = g.Table().Groups[0][:1]
 			g.offer(t, 1, 0, nil)
 			g.setDelay(c.delay, 0)
 			g.offer(t, 2000, c.gap, nil)
-			g.replicas[0].requests.Store(0)
+			// The first of them find the target idle, and then silent, so requests are counted for the last 1,600.
+			time.AfterFunc(400*c.gap-c.gap/4, func() { g.replicas[0].requests.Store(0) })
 			times := g.offer(t, 2000, c.gap, nil)
-			// The first of them find the target idle, and then silent.
-			if hold, n := times[1900]-c.delay, g.replicas[0].requests.Load(); hold > c.longestHold || 2000/n < c.leastPerRequest {
+			if hold, n := times[1900]-c.delay, g.replicas[0].requests.Load(); hold > c.longestHold || 1600/n < c.leastPerRequest {
 				t.Errorf("%s: held for %v, and made %d requests", name, hold, n)
 			}
 		})

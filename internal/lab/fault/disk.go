@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/synth"
 	"github.com/hushdex/hushdex/internal/tools/local"
@@ -232,14 +233,19 @@ func sourceDies(t *trial) {
 	t.kill(p)
 	reached := t.status().Committed
 	t.endure()
-	t.await("the log has been trimmed", t.metricPasses(t.leader(), logFirst, float64(reached)+100))
-	t.roll(t.cluster.Role(catalog)) // or they would feed p from memory
+	t.trimLogPast(reached)
 	t.restart(p)
 	t.await(p.Name+" has copied a part", t.metricPasses(p, copiedBytes, 1<<20))
 	t.kill(sources...)
 	t.restart(pick(t, sources))
 	t.endure()
 	t.expectWhole(p)
+}
+
+// trimLogPast returns once no member can feed a process that stands at a position. The members need a short retention.
+func (t *trial) trimLogPast(reached index.Position) {
+	t.await("the log has been trimmed", t.metricPasses(t.leader(), logFirst, float64(reached)+100))
+	t.roll(t.cluster.Role(catalog)) // or they would feed it from memory
 }
 
 // smallDisk is a shell script that runs a command with a copy of a folder in memory,

@@ -95,13 +95,13 @@ var outages = []Scenario{
 		t.await("lookups are answered", t.answering(t.anyNode))
 	}},
 	{Name: "no-majority", About: "kill two of the catalog's members: lookups go on, until a group loses a node too", run: func(t *trial) {
-		members, group := t.cluster.Role(catalog), t.groupOfAny()
+		members, group, hasOthers := t.cluster.Role(catalog), t.groupOfAny(), len(t.status().Map.Groups) > 1
 		t.kill(without(members, pick(t, members))...)
 		t.hold(pastLease)
 		t.await("every node is ready", group[0].WaitReady, group[1].WaitReady, group[2].WaitReady)
 		t.kill(group[0])
 		t.hold(pastLease)
-		t.expectRefusals(group[1], len(t.cluster.Role(node)) > len(group))
+		t.expectRefusals(group[1], hasOthers)
 	}},
 	{Name: "node-then-catalog", About: "kill a node, and later every member", run: func(t *trial) {
 		group := t.groupOfAny()

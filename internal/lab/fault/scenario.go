@@ -24,9 +24,9 @@ type Scenario struct {
 
 // Scenarios returns every scenario that the cluster has the processes for.
 func (o Options) Scenarios() []Scenario {
-	all := slices.Concat(minorityFaults(), outages, diskFaults(), pressures, changes)
+	all := slices.Concat(minorityFaults(), outages, partialCuts, diskFaults(), pressures, changes)
 	if o.Fronts > 0 {
-		all = append(all, frontFaults()...)
+		all = slices.Concat(all, frontFaults(), frontCuts)
 	}
 	if o.Members > local.DefaultMembers {
 		all = append(all, twoMembers)
