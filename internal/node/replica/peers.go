@@ -78,9 +78,12 @@ func (r *Replica) waitOutEarlierGrants() {
 
 // notePair takes a leader's word on the node's pair. Only an authoritative notice also says how far the node must doubt.
 func (p *peerLeases) notePair(m replication.Notice) {
-	if m.Pair.Partner == "" {
+	switch {
+	case m.Authoritative && m.Pair.At == 0: // a pair ends when its first process leaves, so the other is never asked to
+		p.leftPairs = max(p.leftPairs, p.pair.At)
+	case m.Pair.Partner == "":
 		p.leftPairs = max(p.leftPairs, m.Pair.At)
-	} else if m.Authoritative && m.Pair.At > p.pair.At {
+	case m.Authoritative && m.Pair.At > p.pair.At:
 		p.pair = m.Pair
 	}
 	if p.pair.At <= p.leftPairs {

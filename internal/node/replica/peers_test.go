@@ -105,6 +105,7 @@ func TestAPairNeedsOnlyEachOther(t *testing.T) {
 		"the peer was not told":  {[]replication.Pair{withB}, unpaired, refused},
 		"the peer is in another": {[]replication.Pair{withB}, replication.Pair{At: 4, Partner: "a"}, refused},
 		"the node has left":      {[]replication.Pair{withB, {At: 5}}, withA, refused},
+		"the pair has ended":     {[]replication.Pair{withB, unpaired}, withA, refused},
 		"a late notice":          {[]replication.Pair{{At: 5}, withB}, withA, refused},
 	} {
 		t.Run(name, func(t *testing.T) {
