@@ -109,7 +109,7 @@ func TestWhenLookupsGather(t *testing.T) {
 		"one at a time":              {ms, ms, 2 * ms, 0, 1},
 		"a target seldom used":       {80 * ms, 80 * ms, 200 * ms, 0, 1},
 		"busy":                       {ms / 4, ms / 4, ms / 10, minPace, 38},
-		"busy, and far":              {8 * ms, 8 * ms, ms / 10, minPace + tick, 38},
+		"busy, and far":              {8*ms + ms/4, 8*ms + ms/4, ms / 10, minPace + tick, 38}, // a reply at the instant of a beat would race with it
 		"busy, and queueing":         {ms / 4, ms/2 + 2*ms, ms / 10, 7 * ms, 55},
 		"busy, on an uneven network": {3 * ms, 6 * ms, ms / 10, minPace + tick, 38},
 		"busy, and far behind":       {ms / 4, 9 * ms, ms / 10, maxPace + tick, 70},
