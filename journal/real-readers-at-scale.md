@@ -1,6 +1,6 @@
 # Real readers on separate machines
 
-[Scale](../docs/scale.md) has the results and the machines. These are all the runs, in order. Each was made once, every answer was checked, and none was wrong.
+[Scale](../docs/scale.md) has the latest results and the machines. These are all the runs, in order. Each was made once, every answer was checked, and none was wrong.
 
 ## Twelve nodes
 
@@ -58,6 +58,43 @@ The first two have a spike at the start of each step, which we put down to our o
 
 One run lost a node by our mistake: its replacement started before the old process had freed its port. So the catalog then went away with a node dead, and that group refused everything for the minute, as [the design](peers.md) says it must. At 1,000 machines some node is usually dead, so this will be the usual case.
 
+## Scaling
+
+With [passing](passing.md), which has the runs at 72 and 249 nodes. One cluster grew from 12 nodes to 72 in 33 s, and to 249 in about a minute.
+
+| 12 nodes, one front | 40,000 | 48,000 | 56,000 | 64,000 | 72,000 |
+|---|---|---|---|---|---|
+| p50, p99 in ms | 14, 24 | 14, 25 | 15, 31 | 17, 33 | 19, 47 |
+
+| With passing | 250,000 | 280,000 | 310,000 | 350,000 | 450,000 | 550,000 | 700,000 |
+|---|---|---|---|---|---|---|---|
+| 72 nodes, 6 fronts | 17, 36 | 19, 100 | 20, 44 | | | | |
+| 249 nodes, 21 fronts | 15, 28 | | | 18, 37 | 19, 46 | 20, 54 | 23, 109 |
+
+The p99s of 100 and more are stalls of the readers, whose collector ran. Nothing was refused at any of these rates.
+
+**We took a quiet two minutes of the load for a stall.** Two chains of 95,000 advertisements were still being walked, at one round trip each.
+
+## Two billion hashes again
+
+The load ran at 3.2 million hashes a second while all chains had work, with the leader's four cores 94% busy. The two long chains then went at 0.6 to 1.8 million each. The slower was waiting for its publisher: a third of the bytes that left that machine were sent twice. Moving its worker onto the publisher's machine gave 0.9 to 1.6 million.
+
+With nine fronts, 112,000 lookups a second held (p99 39 ms), and 187,000 did not (51 and 62). The hosts were taking 4 to 7 cores from the fronts, against about one an hour before. We dropped the two fronts that lost most, and ran the ten minutes on seven.
+
+Ten-second p99s ranged from about 45 to 86 ms. Half of the lookups on one key, which halves the nodes' work, left the p99 at 67. So we put the miss down to the fronts' network and hosts, and not to the nodes' disks.
+
+**We guessed that the pace had become too long,** and raced it in turn on that cluster, at 250,000 a second. Shorter is clearly worse once packets are what is scarce:
+
+| Longest pace of fronts, of gateways | p50, ms | p99, ms |
+|---|---|---|
+| 8 ms, 8 ms (kept) | 31, 29, 29 | 78, 78, 74 |
+| 4, 8 | 37, 35, 35 | 94, 96, 92 |
+| 4, 4 | 39, 37, 38 | 104, 98, 104 |
+
+These ran beside a replay and a relay's lookups, with a node dead.
+
+**We lost a node in the same way as before:** its replacement started before the killed process had freed its port. It stayed dead through the later faults, which made a better test than we had planned. With it dead and the catalog away for a minute, nothing was refused, where the earlier build had refused its whole group. Its group had one node left when the zone went, and we take that for the cause of the bursts of refusals there, ten seconds apart. We did not trace them, nor the 4,021 on the front's return.
+
 ## Not run
 
-Ten minutes without a fault, the removal of 50 million entries, the replay, a share through a relay, 249 machines, and 1,000. The last two wait for 250,000 a second to hold on 72.
+1,000 machines, which wait for 250,000 a second to hold on 72.
