@@ -29,7 +29,9 @@ The front's tests went from 8.8 s to 3.0 s, and three allowances became exact ch
 
 **Eight clusters at once on two cores,** under the detector, failed three end-to-end tests, all by time. Two passed the 90 s that a test waits for anything, and one `find` timed out before it saw the certificate that it was to refuse. The wait is now 5 minutes under the detector and still 90 s without. Tests that took one `find` or one GET for an answer now wait out an explicit refusal, as the rest always did, and still judge the first answer.
 
-**The fault schedule** failed with three other packages on its three cores, because it allows no refusal while one node is cut off. It was not changed. Alone on two cores under the detector it passes, with both cores full and a p99 of 1 to 2.4 s, so there it has little to spare. Tests that start clusters now run after the others, one package for every eight cores, and a package starts only as many clusters as suits the machine.
+**The fault schedule** failed with three other packages on its three cores, because it allows no refusal while one node is cut off. It was not changed. Alone on two cores under the detector it passes, with both cores full and a p99 of 1 to 2.4 s, so there it has little to spare: the package took 419 s once and 845 s another time, against 107 s without the detector. Tests that start clusters now run after the others, one package for every eight cores, and a package starts only as many clusters as suits the machine.
+
+**A lucky seed does not survive a change to the product.** One planted shortcut was first caught at seed 527 of the 600 that were searched, and every commit deals the seeds anew. The search now goes to 3,000, and still ends at the first catch.
 
 ## Time
 
