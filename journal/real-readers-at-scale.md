@@ -93,6 +93,13 @@ Ten-second p99s ranged from about 45 to 86 ms. Half of the lookups on one key, w
 
 These ran beside a replay and a relay's lookups, with a node dead.
 
+**We also suspected our own changes,** since the same rate had a p99 of 36 ms on the small data an hour earlier. So the two builds ran in turn on 12 nodes and two fronts, at 80,000 a second for 20 s each, on a small index. They could not be told apart. Two fronts pass nothing, so this does not cover the pace between fronts.
+
+| | p50, ms | p99, ms | Fronts' processes, cores |
+|---|---|---|---|
+| 0cdd60a | 15.1, 14.8, 13.1 | 42, 35, 30 | 3.2, 3.3, 3.1 |
+| fd735be | 15.1, 14.3, 13.1 | 36, 34, 36 | 3.0, 2.9, 3.0 |
+
 **We lost a node in the same way as before:** its replacement started before the killed process had freed its port. It stayed dead through the later faults, which made a better test than we had planned. With it dead and the catalog away for a minute, nothing was refused, where the earlier build had refused its whole group. Its group had one node left when the zone went, and we take that for the cause of the bursts of refusals there, ten seconds apart. We did not trace them, nor the 4,021 on the front's return.
 
 ## Not run
