@@ -112,6 +112,9 @@ func TestManyFrontsPassLookupsOnWhileRecordsChange(t *testing.T) {
 		}
 		return nil
 	})
+	if taken := metric(url, "go_memstats_sys_bytes"); taken > 1<<30 { // the limit of the lab's scenario overload
+		t.Errorf("a front with next to no load has taken %.0f bytes", taken)
+	}
 }
 
 func TestAFrontsLayoutNamesTheFrontsThatServeAndNoNode(t *testing.T) {
