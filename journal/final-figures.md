@@ -78,4 +78,4 @@ In a trial the checker found an entry missing from the peer after each restart. 
 
 ## Quick runs
 
-All 18 with a target ran with `--quick` and no other flag but a folder, shortly before the lab put off its collections, four at a time on 8 cores each. They took 28 to 104 s, and none gave a wrong answer. On a single core for everything, seven held no rate at all, since the stream alone takes half of it.
+All 18 with a target ran with `--quick` and no other flag but a folder, shortly before the lab put off its collections, four at a time on 8 cores each. They took 28 to 104 s, and none gave a wrong answer. On 899cafe with a single core for everything, seven failed, at least six because they held no rate: the stream alone took half of that core.
