@@ -99,19 +99,24 @@ func TestLookupsGoRoundLostFronts(t *testing.T) {
 	}
 }
 
+// catchFrontsReplies takes the messages between fronts, and sends their answers to replies.
+func catchFrontsReplies(replies chan<- lookup.Reply) func(from, to *testNode, payload []byte) bool {
+	return func(from, to *testNode, payload []byte) bool {
+		if !from.IsFront() || !to.IsFront() {
+			return false
+		}
+		p := forward.ParseReply(payload)
+		for a, ok := p.Next(); ok; a, ok = p.Next() {
+			replies <- a
+		}
+		return true
+	}
+}
+
 func TestAPassedLookupDoesNotWaitForAnotherGroup(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		replies := make(chan lookup.Reply, 2)
-		c, fronts := newClusterBehind(t, 4, func(from, to *testNode, payload []byte) bool {
-			if !from.IsFront() || !to.IsFront() {
-				return false
-			}
-			p := forward.ParseReply(payload)
-			for a, ok := p.Next(); ok; a, ok = p.Next() {
-				replies <- a
-			}
-			return true
-		})
+		c, fronts := newClusterBehind(t, 4, catchFrontsReplies(replies))
 		for _, n := range c.nodes[:3] {
 			n.cutOff.Store(true)
 		}
@@ -143,16 +148,7 @@ func TestABucketIsPassedBackOnlyToAFrontThatHasItsRecords(t *testing.T) {
 		older, baseline := publish("older"), publish("baseline")
 
 		replies := make(chan lookup.Reply, 1)
-		_, fronts := newClusterBehind(t, 4, func(from, to *testNode, payload []byte) bool {
-			if !from.IsFront() || !to.IsFront() {
-				return false
-			}
-			p := forward.ParseReply(payload)
-			for a, ok := p.Next(); ok; a, ok = p.Next() {
-				replies <- a
-			}
-			return true
-		})
+		_, fronts := newClusterBehind(t, 4, catchFrontsReplies(replies))
 		fronts[0].recordsOf.Store(keeper)
 		time.Sleep(2 * upkeepEvery)
 		newer := publish("newer")
