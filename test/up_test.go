@@ -186,7 +186,7 @@ func TestNoProcessOutlivesAKilledUp(t *testing.T) {
 	_ = up.stop(syscall.SIGKILL) // which is its error
 	for _, p := range c.Processes {
 		localtest.Eventually(t, func() error {
-			lock, err := process.Lock(p.Dir)
+			lock, err := process.Lock(t.Context(), p.Dir)
 			if err != nil {
 				return err
 			}

@@ -56,7 +56,7 @@ func init() {
 }
 
 func runCatalog(ctx context.Context, common *process.Flags, cfg catalog.Config) error {
-	p, err := common.Start()
+	p, err := common.Start(ctx)
 	if err != nil {
 		return err
 	}

@@ -59,7 +59,7 @@ It serves /routing/v1/providers/{cid}, /cid/{cid} and /multihash/{hash}.`,
 			}
 			defer providers.Close()
 
-			listener, err := net.Listen("tcp", listen)
+			listener, err := process.Listen(cmd.Context(), listen)
 			if err != nil {
 				return err
 			}

@@ -68,7 +68,7 @@ func (o *ingestOptions) run(ctx context.Context) error {
 		}
 		gossipPeers = append(gossipPeers, *info)
 	}
-	p, err := o.process.Start()
+	p, err := o.process.Start(ctx)
 	if err != nil {
 		return err
 	}

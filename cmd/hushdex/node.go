@@ -64,7 +64,7 @@ func runNode(ctx context.Context, common *process.Flags, zone string, isFront bo
 	if isFront {
 		process.UseHugePages()
 	}
-	p, err := common.Start()
+	p, err := common.Start(ctx)
 	if err != nil {
 		return err
 	}

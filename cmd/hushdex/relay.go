@@ -46,7 +46,7 @@ run by someone other than the index's operator. It needs no credential or disk.`
 		}
 		// The server's own messages would name readers' addresses.
 		server := process.NewHTTPServer(relayRoutes(r, metrics), slog.New(slog.DiscardHandler))
-		listener, err := net.Listen("tcp", *listen)
+		listener, err := process.Listen(cmd.Context(), *listen)
 		if err != nil {
 			return err
 		}

@@ -5,13 +5,11 @@ package process
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"os"
 	"strings"
-	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -109,7 +107,7 @@ type Process struct {
 }
 
 // Start takes the process's folder and ports. Nothing is served until Serve.
-func (f *Flags) Start() (*Process, error) {
+func (f *Flags) Start(ctx context.Context) (*Process, error) {
 	if err := f.check(); err != nil {
 		return nil, err
 	}
@@ -129,11 +127,11 @@ func (f *Flags) Start() (*Process, error) {
 	if err != nil {
 		return nil, err
 	}
-	p.lock, err = Lock(f.dir)
+	p.lock, err = Lock(ctx, f.dir)
 	if err != nil {
 		return nil, err
 	}
-	if err := p.listen(f); err != nil {
+	if err := p.listen(ctx, f); err != nil {
 		p.Close()
 		return nil, err
 	}
@@ -141,17 +139,17 @@ func (f *Flags) Start() (*Process, error) {
 	return p, nil
 }
 
-func (p *Process) listen(f *Flags) (err error) {
-	p.peers, err = net.Listen("tcp", f.mesh)
+func (p *Process) listen(ctx context.Context, f *Flags) (err error) {
+	p.peers, err = Listen(ctx, f.mesh)
 	if err != nil {
 		return fmt.Errorf("--mesh: %w", err)
 	}
-	p.public, err = net.Listen("tcp", f.listen)
+	p.public, err = Listen(ctx, f.listen)
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
 	if f.pprof != "" {
-		p.profiles, err = net.Listen("tcp", f.pprof)
+		p.profiles, err = Listen(ctx, f.pprof)
 		if err != nil {
 			return fmt.Errorf("--pprof: %w", err)
 		}
@@ -194,24 +192,4 @@ func (p *Process) Close() {
 		}
 	}
 	p.lock.Close()
-}
-
-// Lock makes dir if needed, and keeps other processes out of it until the file is closed.
-// It locks the folder itself, so that it works on a full disk and survives clearing the folder.
-func Lock(dir string) (*os.File, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, err
-	}
-	f, err := os.Open(dir)
-	if err != nil {
-		return nil, err
-	}
-	if err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		f.Close()
-		if errors.Is(err, syscall.EWOULDBLOCK) {
-			return nil, fmt.Errorf("%s is in use by another hushdex process", dir)
-		}
-		return nil, fmt.Errorf("lock %s: %w", dir, err)
-	}
-	return f, nil
 }

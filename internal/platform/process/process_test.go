@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/spf13/pflag"
 
@@ -25,7 +27,7 @@ func start(t *testing.T, args ...string) (*Process, error) {
 	if err := errors.Join(mesh.CreateCredentials(credentials), set.Parse(args)); err != nil {
 		t.Fatal(err)
 	}
-	p, err := f.Start()
+	p, err := f.Start(t.Context())
 	if err == nil {
 		t.Cleanup(p.Close)
 	}
@@ -101,13 +103,22 @@ func TestAFailureStopsTheProcessWithoutDraining(t *testing.T) {
 	}
 }
 
-func TestAFolderHasOneProcess(t *testing.T) {
-	first := mustStart(t)
-	if _, err := start(t, "--dir", first.Dir); err == nil || !strings.Contains(err.Error(), "in use") {
-		t.Errorf("a second process: %v", err)
+func TestAFolderOrPortHasOneProcessAndItsSuccessorWaits(t *testing.T) {
+	for flag, taken := range map[string]func(*Process) string{
+		"--dir":    func(p *Process) string { return p.Dir },
+		"--mesh":   func(p *Process) string { return p.peers.Addr().String() },
+		"--listen": func(p *Process) string { return p.public.Addr().String() },
+		"--pprof":  func(p *Process) string { return p.profiles.Addr().String() },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			first := mustStart(t, "--pprof", "127.0.0.1:0")
+			if _, err := start(t, flag, taken(first)); err == nil || !strings.Contains(err.Error(), "in use") {
+				t.Errorf("a second process with the same %s: %v", flag, err)
+			}
+			time.AfterFunc(3*time.Second, first.Close)
+			mustStart(t, flag, taken(first))
+		})
 	}
-	first.Close()
-	mustStart(t, "--dir", first.Dir)
 }
 
 func TestAdvertisedAddresses(t *testing.T) {

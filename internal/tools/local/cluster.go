@@ -93,7 +93,7 @@ func Start(ctx context.Context, o Options) (_ *Cluster, err error) {
 	if err != nil {
 		return nil, err
 	}
-	c.lock, err = process.Lock(o.Dir)
+	c.lock, err = process.Lock(ctx, o.Dir)
 	if err != nil {
 		return nil, err
 	}
@@ -115,7 +115,7 @@ func (c *Cluster) start(ctx context.Context) error {
 		}
 		c.ports, c.settings.BasePort = ports, ports.Base
 	}
-	if err := checkFree(c.settings.BasePort, c.settings.ports()); err != nil {
+	if err := process.TakeOver(ctx, "the ports", func() error { return checkFree(c.settings.BasePort, c.settings.ports()) }); err != nil {
 		return err
 	}
 	if err := errors.Join(os.MkdirAll(c.path("logs"), 0o700), ensureCredentials(c.Dir)); err != nil {
