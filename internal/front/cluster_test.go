@@ -262,7 +262,7 @@ func within(matches []store.Match, r index.Range) []store.Match {
 func (v testReading) Provider(n index.ProviderNumber) []byte { return fmt.Append(nil, "provider ", n) }
 
 // Alias finds generation 1 under an alias of zeros.
-func (v testReading) Alias(alias []byte) (index.Context, bool, error) {
+func (v testReading) Alias(alias []byte, _ *store.Fetch) (index.Context, bool, error) {
 	return index.Context{Sealed: sealedContext(1)}, bytes.Equal(alias, make([]byte, 32)), nil
 }
 

@@ -148,7 +148,7 @@ func (v *Reading) Sparse() bool { return v.at.sparse }
 func (v *Reading) Map() *index.Map { return v.at.Map }
 
 // Scan puts the visible entries in r into buf.Matches, as store.View.Scan does. Any filter in buf must be from Records.Filter.
-// It returns ErrNotHeld, ErrInDoubt, ErrUnavailable, or an error of this node's disk.
+// It returns ErrNotHeld, ErrInDoubt, ErrUnavailable, store.ErrNotFetched, or an error of this node's disk.
 func (v *Reading) Scan(r index.Range, limit store.Limit, buf *store.Buffer) (more bool, err error) {
 	if !v.at.Held.Covers(r.Span()) {
 		return false, ErrNotHeld
@@ -171,18 +171,23 @@ func (v *Reading) Scan(r index.Range, limit store.Limit, buf *store.Buffer) (mor
 // Prefetch hints that these ranges are about to be passed to Scan.
 func (v *Reading) Prefetch(ranges []index.Range) { v.at.view.Prefetch(ranges) }
 
+// Fetch is store.View.Fetch. The reading must not be released before done has had every fetch.
+func (v *Reading) Fetch(fetches []*store.Fetch, done func([]*store.Fetch)) {
+	v.at.view.Fetch(fetches, done)
+}
+
 // Cold is store.View.Cold.
 func (v *Reading) Cold() bool { return v.at.view.Cold() }
 
 // Alias returns the visible context that has this alias. It fails as Scan does.
-func (v *Reading) Alias(alias []byte) (c index.Context, found bool, err error) {
+func (v *Reading) Alias(alias []byte, fetch *store.Fetch) (c index.Context, found bool, err error) {
 	if len(v.at.Held) == 0 { // the records may be only partly copied
 		return c, false, ErrNotHeld
 	}
 	if v.unbounded {
 		return c, false, ErrInDoubt
 	}
-	c, found, err = v.at.view.Alias(alias)
+	c, found, err = v.at.view.Alias(alias, fetch)
 	if err != nil {
 		return c, false, v.failed(err)
 	}
@@ -201,6 +206,9 @@ func (v *Reading) hidden(n index.ProviderNumber) bool {
 
 // failed has the node repair whatever damage err reports.
 func (v *Reading) failed(err error) error {
+	if errors.Is(err, store.ErrNotFetched) {
+		return err
+	}
 	r, d := v.replica, v.at.disk
 	if d.alarmed.CompareAndSwap(false, true) { // one alarm at a time, however many lookups meet the damage
 		r.env.Post(func() {

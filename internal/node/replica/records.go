@@ -100,6 +100,11 @@ func (v *Records) Filter(f *store.Filter, held *lookup.Held) {
 	v.at.view.StopChanged(f, held.Mark.Position)
 }
 
+// Fetch is Reading.Fetch.
+func (v *Records) Fetch(fetches []*store.Fetch, done func([]*store.Fetch)) {
+	v.at.view.Fetch(fetches, done)
+}
+
 // Cold is store.View.Cold.
 func (v *Records) Cold() bool { return v.at.view.Cold() }
 

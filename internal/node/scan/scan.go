@@ -42,6 +42,9 @@ type Scanner struct {
 	naming  naming
 }
 
+// Use makes later calls use a fetch, and so fail with store.ErrNotFetched where they would wait for the disk. With nil they wait.
+func (s *Scanner) Use(fetch *store.Fetch) { s.buf.Fetch = fetch }
+
 // Append appends the bucket that answers q, in which the records that held covers are named.
 //
 // The budget bounds both the entries read and the bucket's size divided by BytesPerEntry. On an error dst is

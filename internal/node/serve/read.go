@@ -173,7 +173,7 @@ func (r *reader) answer(v Reading, q *forward.Query, held *lookup.Held, budget i
 }
 
 func (r *reader) appendAlias(dst []byte, v Reading, alias forward.Alias) ([]byte, error) {
-	c, found, err := v.Alias(alias[:])
+	c, found, err := v.Alias(alias[:], nil)
 	if found {
 		r.writer.Begin(dst, 0)
 		r.writer.Add(&lookup.Entry{Context: c.Sealed, Provider: []byte{}})

@@ -14,6 +14,7 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica"
 	"github.com/hushdex/hushdex/internal/node/scan"
+	"github.com/hushdex/hushdex/internal/node/store"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
@@ -30,7 +31,7 @@ type Reading interface {
 	// Append is s.Append on this reading.
 	Append(dst []byte, s *scan.Scanner, q lookup.Query, held *lookup.Held, budget int) ([]byte, error)
 	Prefetch([]index.Range)
-	Alias(alias []byte) (c index.Context, found bool, err error)
+	Alias(alias []byte, fetch *store.Fetch) (c index.Context, found bool, err error)
 	Sparse() bool
 	Cold() bool
 	Answered(lookups int, took time.Duration, shedding bool)

@@ -91,13 +91,17 @@ type View interface {
 	// Prefetch hints that these ranges are about to be scanned. It lets the waits
 	// for memory or the disk overlap, for up to some hundred ranges at a time.
 	Prefetch(ranges []index.Range)
+	// Fetch starts the reads that the fetches lack, and does not wait. Each fetch is passed to done once, as soon as its own
+	// reads are in, with others of this call that finish with it. Done runs on the store's goroutines, perhaps on several at
+	// once and before Fetch returns. It must not block or keep the slice. The caller holds the view until then.
+	Fetch(fetches []*Fetch, done func([]*Fetch))
 	// Cold reports whether scans have lately had to wait for the disk.
 	Cold() bool
 	// Dedup returns run without the entries whose twin is stored. It leaves run's memory alone.
 	// Only when a flood of repeats would need too many disk reads does it leave twins in.
 	Dedup(run index.Run) (index.Run, error)
-	// Alias returns the live context that has this alias.
-	Alias(alias []byte) (c index.Context, found bool, err error)
+	// Alias returns the live context that has this alias. The fetch, which may be nil, is as in a Buffer.
+	Alias(alias []byte, fetch *Fetch) (c index.Context, found bool, err error)
 	// Contexts returns up to limit live contexts that follow a generation, in order.
 	// It returns fewer only at the end.
 	Contexts(after index.Generation, limit int) ([]index.Context, error)
@@ -145,7 +149,9 @@ const MaxPassedPerKey = 64
 type Buffer struct {
 	// Filter may be set by the caller, and must have been through StopChanged. A match that passes it has
 	// only its Key, Generation and Value, and all else zero, which spares the scan a look at its locator.
-	Filter  *Filter
+	Filter *Filter
+	// Fetch may be set by the caller. Scan and ReadContexts then never wait for the disk, and may fail with ErrNotFetched.
+	Fetch   *Fetch
 	Matches []Match
 	// Passed may take the place of Matches in a scan that is AllOrNothing, if all live entries pass the filter and
 	// no key has over MaxPassedPerKey. That is the usual answer to an asker who holds the records.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/node/store"
 )
 
 // A part is the slots of a file that still count: merges and drops take the others.
@@ -47,13 +48,26 @@ func (p *part) load(b *batch, e extent, r keyRange) error {
 	start := len(b.data)
 	var dst []byte
 	b.data, dst = extend(b.data, e.size())
-	if err := p.read(dst, e.from); err != nil {
+	if err := p.get(dst, e.from, b.fetch); err != nil {
 		return p.explain(err, p.live)
 	}
 	if reached := p.decode(b, start, e, r); reached < e.to {
-		return p.explain(errDamaged, p.live.Within(p.damageAround(reached)))
+		return p.damagedAt(reached, b.fetch)
 	}
 	return nil
+}
+
+// damagedAt returns the error for a bad block. Finding what else is bad reads the whole file, so a fetch has that done for it.
+func (p *part) damagedAt(offset uint32, via *fetch) error {
+	if via == nil {
+		return p.explain(errDamaged, p.live.Within(p.damageAround(offset)))
+	}
+	found, held := via.need(place{&p.file, extent{offset, offset}})
+	if !held {
+		found.survey = p.entryFile
+		return store.ErrNotFetched
+	}
+	return p.explain(errDamaged, p.live.Within(found.lost))
 }
 
 // decode adds the rows in r of an extent that is at b.data[start:]. It returns the offset of the first bad block, or e.to.
@@ -161,11 +175,18 @@ func (t *tree) gather(b *batch, r keyRange, budget int) (last key, err error) {
 			if b.most > 0 && b.extents[i].size() > 2*blockBytes && start+p.rowsIn(b.extents[i]) > b.most {
 				return last, errTooMany
 			}
-			if err := p.load(b, b.extents[i], r); err != nil {
-				return last, err
+			switch failure := p.load(b, b.extents[i], r); {
+			case failure == nil:
+				b.endSequence(start)
+			case errors.Is(failure, store.ErrNotFetched): // the others that are lacking are noted too
+				b.rows, err = b.rows[:start], failure
+			default:
+				return last, failure
 			}
-			b.endSequence(start)
 		}
+	}
+	if err != nil {
+		return last, err
 	}
 	for _, s := range t.mem.segments {
 		if s.bitsIn(&r) == 0 {

@@ -176,7 +176,7 @@ func (s *segment) prefetch(ranges []keyRange) (sum uint64) {
 // prefetchRecords starts to fetch up to a window of records, and counts those that are not kept in memory.
 //
 //go:noinline
-func (v *view) prefetchRecords(locators []locator) (sum byte) {
+func (v *view) prefetchRecords(locators []locator, fromDisk bool) (sum byte) {
 	var records [window][]byte
 	for i := range locators {
 		l := &locators[i]
@@ -193,7 +193,7 @@ func (v *view) prefetchRecords(locators []locator) (sum byte) {
 		}
 		if f.useMapping(l.offset) {
 			records[i] = l.in(f.mapped)
-		} else {
+		} else if fromDisk {
 			_ = f.handle.Prefetch(int64(l.offset), int64(l.size))
 		}
 	}

@@ -28,7 +28,7 @@ func workOf(buf *store.Buffer) *work {
 func (v *view) Scan(r index.Range, limit store.Limit, buf *store.Buffer) (more bool, err error) {
 	b := &workOf(buf).batch
 	buf.Matches, buf.Skipped, buf.Hidden, b.data = buf.Matches[:0], 0, buf.Hidden[:0], b.data[:0]
-	buf.Passed.List, b.most = buf.Passed.List[:0], 0
+	buf.Passed.List, b.most, b.fetch = buf.Passed.List[:0], 0, fetchOf(buf.Fetch)
 	if limit.AllOrNothing {
 		b.most = limit.Matches + limit.Skipped
 	}
@@ -180,6 +180,8 @@ func (v *view) ReadContexts(matches []store.Match, wanted func(*store.Match) boo
 		defer clear(read)
 	}
 	var done yield.Counter
+	var lacking error
+	via := fetchOf(buf.Fetch)
 	for some := range slices.Chunk(matches, window) {
 		done.Add(len(some))
 		var picked [window]*store.Match
@@ -202,22 +204,25 @@ func (v *view) ReadContexts(matches []store.Match, wanted func(*store.Match) boo
 		if v.contexts.getAll(generations[:n], &locators) != 0 {
 			return size, errors.New("a generation whose record is wanted is not live")
 		}
-		v.prefetchRecords(locators[:n])
+		v.prefetchRecords(locators[:n], via == nil)
 		for i := range n {
 			l := &locators[i]
-			record, err := v.record(generations[i], l, &buf.Scratch)
-			if err != nil {
-				return size, err
-			}
-			picked[i].Context = l.sealed(record)
-			size += len(picked[i].Context)
+			size += int(l.sealedSize())
 			if size > limit {
 				return size, nil
+			}
+			switch record, err := v.record(generations[i], l, &buf.Scratch, via); {
+			case err == nil:
+				picked[i].Context = l.sealed(record)
+			case errors.Is(err, store.ErrNotFetched): // the others that are lacking are noted too
+				lacking = err
+			default:
+				return size, err
 			}
 			if read != nil {
 				read[generations[i]] = picked[i].Context
 			}
 		}
 	}
-	return size, nil
+	return size, lacking
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/platform/diskio"
 	"github.com/hushdex/hushdex/internal/platform/wal"
 )
 
@@ -49,6 +50,7 @@ type fileStore struct {
 	lock                    io.Closer
 	entryCache, recordCache cacheGauge
 	probing                 probeBudget
+	threads                 diskio.Threads
 
 	// saving is held to replace the layout, and is taken before writing. A merge waits for the
 	// disk under it alone, so that an Apply, which lookups in doubt wait for, can go on meanwhile.
@@ -92,7 +94,7 @@ func (z sizes) open(fs vfs.FS, dir string, log *slog.Logger) (_ store.Store, err
 		return nil, errors.Join(err, s.lock.Close())
 	}
 	s.probing.cache = &s.entryCache
-	s.current = &view{snapshot: snapshotOf(l), probing: &s.probing}
+	s.current = &view{snapshot: snapshotOf(l), probing: &s.probing, threads: &s.threads}
 	return s, nil
 }
 
@@ -166,7 +168,7 @@ func (s *fileStore) Stats() store.Stats {
 
 // publish makes next the state that views see. The caller holds s.writing.
 func (s *fileStore) publish(next snapshot) {
-	v := &view{snapshot: next, probing: &s.probing}
+	v := &view{snapshot: next, probing: &s.probing, threads: &s.threads}
 	s.mu.Lock()
 	s.superseded, s.current = append(s.superseded, s.current), v
 	s.mu.Unlock()
@@ -233,5 +235,6 @@ func (s *fileStore) closeRetired() error {
 }
 
 func (s *fileStore) Close() error {
+	s.threads.Wait()
 	return errors.Join(closeAll(s.retired), closeAll(s.current.disk.files()), s.lock.Close())
 }

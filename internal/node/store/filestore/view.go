@@ -9,6 +9,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/platform/diskio"
 )
 
 // A snapshot is a layout and what was applied after it.
@@ -42,6 +43,7 @@ func snapshotOf(l *layout) snapshot {
 type view struct {
 	snapshot
 	probing *probeBudget
+	threads *diskio.Threads
 	_       [64]byte // keeps refs, which every reader writes, out of the cache lines that they read
 	refs    atomic.Int64
 }
@@ -87,7 +89,7 @@ func (s *summary) Providers() []index.Provider {
 }
 
 // record returns a verified record. If it has to be read, it is appended to scratch.
-func (v *view) record(g index.Generation, l *locator, scratch *[]byte) (record []byte, err error) {
+func (v *view) record(g index.Generation, l *locator, scratch *[]byte, via *fetch) (record []byte, err error) {
 	if l.place == unsaved {
 		return l.in(v.records), nil
 	}
@@ -96,7 +98,7 @@ func (v *view) record(g index.Generation, l *locator, scratch *[]byte) (record [
 		return l.in(body), nil
 	}
 	*scratch, record = extend(*scratch, int(l.size))
-	if err = f.read(record, l.offset); err == nil && !checksumMatches(uint64(g), record) {
+	if err = f.get(record, l.offset, via); err == nil && !checksumMatches(uint64(g), record) {
 		err = errDamaged
 	}
 	if err != nil {
@@ -105,8 +107,8 @@ func (v *view) record(g index.Generation, l *locator, scratch *[]byte) (record [
 	return record[:l.size:l.size], nil
 }
 
-func (v *view) context(g index.Generation, l *locator, scratch *[]byte) (index.Context, error) {
-	record, err := v.record(g, l, scratch)
+func (v *view) context(g index.Generation, l *locator, scratch *[]byte, via *fetch) (index.Context, error) {
+	record, err := v.record(g, l, scratch, via)
 	if err != nil {
 		return index.Context{}, err
 	}
@@ -128,16 +130,17 @@ func aboutTree(tree int, err error) error {
 
 var aliasBatches = sync.Pool{New: func() any { return new(batch) }}
 
-func (v *view) Alias(alias []byte) (index.Context, bool, error) {
+func (v *view) Alias(alias []byte, fetch *store.Fetch) (index.Context, bool, error) {
 	b := aliasBatches.Get().(*batch)
 	defer aliasBatches.Put(b)
+	b.fetch = fetchOf(fetch)
 	k := keyOf(aliasKey(alias))
 	if _, err := v.trees[aliasTree].gather(b, keyRange{k, k}, 0); err != nil {
 		return index.Context{}, false, aboutTree(aliasTree, err)
 	}
 	for _, found := range b.rows {
 		if l := v.contexts.get(found.generation()); l != nil {
-			if c, err := v.context(found.generation(), l, new([]byte)); err != nil || bytes.Equal(c.Alias, alias) {
+			if c, err := v.context(found.generation(), l, new([]byte), b.fetch); err != nil || bytes.Equal(c.Alias, alias) {
 				return c, err == nil, err
 			}
 		}
@@ -152,7 +155,7 @@ func (v *view) Contexts(after index.Generation, limit int) (list []index.Context
 		if len(list) >= limit {
 			break
 		}
-		c, err := v.context(g, l, &scratch)
+		c, err := v.context(g, l, &scratch, nil)
 		if err != nil {
 			return nil, err
 		}

@@ -94,14 +94,26 @@ func sameMatch(a, b store.Match) bool {
 
 func sameContext(a, b index.Context) bool { return bytes.Equal(a.Append(nil), b.Append(nil)) }
 
-// CheckScan pages through r and compares what it finds with the model.
+// CheckScan pages through r and compares what it finds with the model: first with a fetch, and then waiting for the disk.
 func (m Model) CheckScan(v store.View, r index.Range, limit int) error {
-	var buf store.Buffer
+	var fetch store.Fetch
+	defer fetch.Release()
+	if err := m.checkScan(v, r, limit, store.Buffer{Fetch: &fetch}); err != nil {
+		return err
+	}
+	return m.checkScan(v, r, limit, store.Buffer{})
+}
+
+func (m Model) checkScan(v store.View, r index.Range, limit int, buf store.Buffer) error {
 	for rest := m.Matches(r); ; {
-		more, err := v.Scan(r, store.Limit{Matches: limit, Skipped: limit}, &buf)
-		if err == nil {
-			_, err = v.ReadContexts(buf.Matches, func(*store.Match) bool { return true }, math.MaxInt, &buf)
-		}
+		var more bool
+		err := Fetching(v, buf.Fetch, func() (err error) {
+			more, err = v.Scan(r, store.Limit{Matches: limit, Skipped: limit}, &buf)
+			if err == nil {
+				_, err = v.ReadContexts(buf.Matches, func(*store.Match) bool { return true }, math.MaxInt, &buf)
+			}
+			return err
+		})
 		if err != nil {
 			return err
 		}
@@ -167,7 +179,13 @@ func (m Model) checkContexts(v store.View) error {
 	}
 	for i := range aliases {
 		want, held := m.holder(alias(i))
-		got, found, err := v.Alias(alias(i))
+		var got index.Context
+		var found bool
+		fetch := []*store.Fetch{nil, {}}[i%2]
+		err := Fetching(v, fetch, func() (err error) {
+			got, found, err = v.Alias(alias(i), fetch)
+			return err
+		})
 		if err != nil {
 			return err
 		}

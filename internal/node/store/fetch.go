@@ -1,0 +1,40 @@
+package store
+
+import "errors"
+
+// ErrNotFetched means that a call needs bytes that are only on disk, and has noted them in its Fetch. It reports no damage.
+var ErrNotFetched = errors.New("the answer needs a read from the disk")
+
+// A Fetch lets one lookup use the disk without waiting for it. A call that is given one uses only what is cached
+// or in the Fetch. If that is not enough it fails with ErrNotFetched. The caller then passes the Fetch to View.Fetch,
+// and repeats the call on the same view once the reads are in. That may fail in the same way, as when entries lead
+// to records, but it never asks for the same bytes twice.
+//
+// The zero value is ready. A Fetch must not be copied, nor used between View.Fetch and its done.
+type Fetch struct {
+	// Owner is the caller's.
+	Owner any
+	// Work is the store's.
+	Work FetchWork
+}
+
+// FetchWork is a store's side of a Fetch.
+type FetchWork interface {
+	Lacks() (reads, bytes int)
+	Release()
+}
+
+// Lacks returns what View.Fetch would read, and so add to the memory that f holds.
+func (f *Fetch) Lacks() (reads, bytes int) {
+	if f.Work == nil {
+		return 0, 0
+	}
+	return f.Work.Lacks()
+}
+
+// Release drops what f holds and lacks, which readies it for another lookup. Results never point into a Fetch.
+func (f *Fetch) Release() {
+	if f.Work != nil {
+		f.Work.Release()
+	}
+}
