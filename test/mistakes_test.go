@@ -18,7 +18,7 @@ func TestAWrongAddressIsExplained(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, local.Options{Nodes: 3})
 	find, ingest := c.URLs(auth.Node)[0], c.URLs(auth.Ingest)[0]
-	publishTo := []string{"publish", "--dir", t.TempDir(), "--context", "c", exampleCID, "--ingest"}
+	publishTo := []string{"publish", "--dir", t.TempDir(), "--context", "c", exampleCID, "--share-chain", "--ingest"}
 	notMesh := strings.TrimPrefix(c.URLs(auth.Catalog)[0], "http://")
 	for want, args := range map[string][]string{
 		"check that it is a find URL":   {"find", "--index", ingest, exampleCID},
@@ -61,7 +61,7 @@ func TestStatusNamesProcessesThatShareAName(t *testing.T) {
 		all := c.Role(role)
 		twin := all[len(all)-1]
 		twin.Stop()
-		twin.Argv = append(twin.Argv, "--name", all[0].Name, "--dir", t.TempDir())
+		twin.SetFlags("--name", all[0].Name, "--dir", t.TempDir())
 		if err := twin.Start(); err != nil {
 			t.Fatal(err)
 		}

@@ -97,9 +97,12 @@ func TestPublishedContentIsFoundThroughTheGateway(t *testing.T) {
 	expect(last, provider, "many")
 
 	// A run that cannot reach the index loses nothing, and the next one finishes it.
-	if out := hushdex(t, "publish", "--ingest", "http://"+loopback(reservePorts(t)), "--dir", dir, "--context", "many", "--remove"); out.code != 2 || !strings.Contains(out.stderr, "is saved") {
+	worker := c.Role(auth.Ingest)[0]
+	worker.Stop()
+	if out := hushdex(t, "publish", "--ingest", worker.URL, "--dir", dir, "--context", "many", "--remove"); out.code != 2 || !strings.Contains(out.stderr, "is saved") {
 		t.Fatalf("with no index: %+v", out)
 	}
+	startAll(t, worker)
 	publishWith(t, c, dir)
 	expect(first, provider, "one")
 	expect(last, nil)

@@ -137,7 +137,7 @@ func TestStatusNamesANodeOfAnotherCluster(t *testing.T) {
 	stranger, node := theirs.Role(auth.Node)[0], ours.Role(auth.Node)[0]
 	stranger.Stop()
 	node.Stop()
-	node.Argv = append(node.Argv, "--dir", stranger.Dir)
+	node.SetFlags("--dir", stranger.Dir)
 	check(node.Start())
 	awaitStatus(t, ours, 1, "node node-1: its data comes from another log.*empty folder")
 }

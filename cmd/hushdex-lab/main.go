@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hushdex/hushdex/internal/lab/host"
+	"github.com/hushdex/hushdex/internal/platform/cli"
 )
 
 // Each command adds itself to root, from its own file.
@@ -40,7 +41,7 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	var collecting sync.WaitGroup
 	collecting.Go(func() { host.CollectGarbage(ctx) })
-	err := root.ExecuteContext(ctx)
+	err := cli.Execute(ctx, root, os.Args[1:])
 	stop()
 	collecting.Wait()
 	if err != nil {

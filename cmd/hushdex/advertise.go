@@ -21,13 +21,15 @@ var transferProtocols = map[string]metadata.Protocol{"bitswap": &metadata.Bitswa
 func (f *publishFlags) advertise(cmd *cobra.Command, chain *publish.Chain, index publish.Index, args []string) (added publish.Appended, err error) {
 	head, err := chain.Head()
 	listed := len(args)+len(f.files) > 0
-	adding := listed || f.car != ""
+	adding := listed || len(f.cars) > 0
 	switch {
 	case err != nil:
 		return added, err
 	case f.context == "" && (adding || f.remove || f.replace || !head.Defined()):
 		return added, errors.New("give --context, a name under which to add or remove content")
-	case f.context != "" && (adding == f.remove || listed && f.car != ""):
+	case f.context == "" && cmd.Flags().Changed("protocol"):
+		return added, errors.New("--protocol is set for one context: give --context and some of its content")
+	case f.context != "" && (adding == f.remove || listed && len(f.cars) > 0):
 		return added, errors.New("give one of --car, a list of CIDs and --remove")
 	}
 	for _, addr := range f.addrs {
@@ -53,12 +55,7 @@ func (f *publishFlags) advertise(cmd *cobra.Command, chain *publish.Chain, index
 	if listed {
 		change.Hashes = listedHashes(cmd, args, f.files)
 	} else if adding {
-		file, err := os.Open(f.car)
-		if err != nil {
-			return added, err
-		}
-		defer file.Close()
-		change.Hashes = publish.ReadCAR(file, f.partial)
+		change.Hashes = carHashes(f.cars, f.partial)
 	}
 	added, err = chain.Append(cmd.Context(), change)
 	switch {
@@ -128,6 +125,35 @@ func listedHashes(cmd *cobra.Command, args, files []string) iter.Seq2[multihash.
 		}
 		for _, item := range items {
 			if !yield(item.Hash, nil) {
+				return
+			}
+		}
+	}
+}
+
+// carHashes yields the blocks of each file in turn.
+func carHashes(paths []string, partial bool) iter.Seq2[multihash.Multihash, error] {
+	return func(yield func(multihash.Multihash, error) bool) {
+		read := func(path string) bool {
+			file, err := os.Open(path)
+			if err != nil {
+				yield(nil, err)
+				return false
+			}
+			defer file.Close()
+			for hash, err := range publish.ReadCAR(file, partial) {
+				if err != nil {
+					yield(nil, fmt.Errorf("%s: %w", path, err))
+					return false
+				}
+				if !yield(hash, nil) {
+					return false
+				}
+			}
+			return true
+		}
+		for _, path := range paths {
+			if !read(path) {
 				return
 			}
 		}

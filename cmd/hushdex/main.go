@@ -11,6 +11,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/hushdex/hushdex/internal/platform/cli"
 )
 
 // Each command adds itself to root, from its own file.
@@ -56,7 +58,7 @@ func main() {
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w: see '%s --help'", err, cmd.CommandPath())
 	})
-	err := root.ExecuteContext(ctx)
+	err := cli.Execute(ctx, root, os.Args[1:])
 	if code, ok := errors.AsType[exitCode](err); ok {
 		os.Exit(int(code))
 	}

@@ -22,9 +22,10 @@ import (
 )
 
 type publishFlags struct {
-	ingest, dir, key, context, car, listen, url string
-	files, addrs, protocols                     []string
+	ingest, dir, key, context, listen, url      string
+	cars, files, addrs, protocols               []string
 	remove, replace, partial, serve, list, json bool
+	shareChain                                  bool
 	timeout                                     time.Duration
 }
 
@@ -53,11 +54,12 @@ one "hushdex publish --serve" running for as long as you provide the content.`,
 	flags := cmd.Flags()
 	flags.StringVar(&f.ingest, "ingest", "", "ingest `URL` of the index")
 	flags.StringVar(&f.context, "context", "", "context `ID`: a name of up to 64 bytes for this content")
-	flags.StringVar(&f.car, "car", "", "advertise the blocks of a CAR `FILE`")
+	flags.StringArrayVar(&f.cars, "car", nil, "advertise the blocks of a CAR `FILE`; repeat it for several")
 	flags.StringArrayVarP(&f.files, "file", "f", nil, "advertise a list of CIDs from `FILE`, or from standard input for -")
 	flags.BoolVar(&f.remove, "remove", false, "withdraw all of the context")
 	flags.BoolVar(&f.replace, "replace", false, "withdraw what else the context holds; content that stays is found throughout")
 	flags.BoolVar(&f.partial, "partial", false, "take a CARv1 that lacks blocks of its DAG, which is otherwise refused as cut short")
+	flags.BoolVar(&f.shareChain, "share-chain", false, "agree that this index gets all that --dir has published to others, and they all that it publishes here")
 	flags.BoolVar(&f.list, "list", false, "list the contexts that the index holds for you, or for a peer ID")
 	flags.BoolVar(&f.json, "json", false, "with --list, print one line of JSON for each context")
 	flags.StringArrayVar(&f.addrs, "addr", nil, "`MULTIADDR` at which readers get the content; if given, they replace those of earlier runs")
@@ -70,13 +72,19 @@ one "hushdex publish --serve" running for as long as you provide the content.`,
 	flags.DurationVar(&f.timeout, "timeout", 10*time.Minute, "give up waiting for the acknowledgement after this long")
 	cobra.CheckErr(cmd.MarkFlagRequired("ingest"))
 	cmd.MarkFlagsMutuallyExclusive("replace", "remove")
-	for _, change := range []string{"context", "car", "file", "remove", "replace", "addr", "protocol", "serve"} {
+	for _, change := range []string{"context", "car", "file", "remove", "replace", "addr", "protocol", "serve", "share-chain"} {
 		cmd.MarkFlagsMutuallyExclusive("list", change)
 	}
 	root.AddCommand(cmd)
 }
 
 func (f *publishFlags) run(cmd *cobra.Command, args []string) error {
+	// An unset shell variable must not publish as another provider, from another folder, or under no name.
+	for _, name := range []string{"dir", "key", "context"} {
+		if flag := cmd.Flag(name); flag.Changed && flag.Value.String() == "" {
+			return fmt.Errorf("--%s is empty", name)
+		}
+	}
 	ingest, err := parseHTTPURL("--ingest", f.ingest)
 	if err != nil {
 		return err
@@ -100,8 +108,14 @@ func (f *publishFlags) run(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return err
 	}
-	added, err := f.advertise(cmd, chain, index, args)
-	if err != nil {
+	var added publish.Appended
+	err = chain.Address(cmd.Context(), index, f.shareChain, func() (err error) {
+		added, err = f.advertise(cmd, chain, index, args)
+		return err
+	})
+	if disclosure, ok := errors.AsType[*publish.Disclosure](err); ok {
+		return f.refuseDisclosure(cmd, index, disclosure)
+	} else if err != nil {
 		return err
 	}
 	cmd.PrintErrf("Provider %s, serving its chain at %s\n", chain.ID, addr)
@@ -122,6 +136,9 @@ func (f *publishFlags) run(cmd *cobra.Command, args []string) error {
 	} else if err != nil {
 		return fmt.Errorf("%s\nThe advertisement is saved. To announce it again, run publish without --context and its content", asText(err.Error()))
 	}
+	if err := chain.Confirm(ctx, index); err != nil {
+		cmd.PrintErrln("The folder cannot note that this index has its chain:", err)
+	}
 	if _, err := fmt.Fprintf(cmd.OutOrStdout(), "Acknowledged %s\n", added.Ads[len(added.Ads)-1]); err != nil || !f.serve {
 		return err
 	}
@@ -130,6 +147,27 @@ func (f *publishFlags) run(cmd *cobra.Command, args []string) error {
 		return nil
 	}
 	return context.Cause(ctx)
+}
+
+// refuseDisclosure lists what would go to an index that it was not meant for.
+func (f *publishFlags) refuseDisclosure(cmd *cobra.Command, index publish.Index, d *publish.Disclosure) error {
+	others := cmp.Or(strings.Join(d.Others, " and "), "an index that the folder does not name")
+	cmd.PrintErrf("The chain in %s was published to %s.\nAn index reads a chain from its start, so the one now at %s would also get:\n", f.dir, asText(others), index.URL.Redacted())
+	for _, c := range d.Contexts {
+		if c.Withdrawn {
+			cmd.PrintErrf("  context %q, withdrawn: it would not be listed, but its hashes could be fetched\n", c.ID)
+		} else {
+			cmd.PrintErrf("  context %q\n", c.ID)
+		}
+	}
+	for _, addr := range d.Addrs {
+		cmd.PrintErrf("  address %s\n", asText(addr))
+	}
+	cmd.PrintErrln("And what you publish here, from this run on, would go to the earlier index too.")
+	if d.Unasked != nil {
+		cmd.PrintErrf("This index could not be asked what it has already: %s\n", asText(d.Unasked.Error()))
+	}
+	return errors.New("nothing was published. To keep them apart, give this index a --dir of its own. To let both have everything, add --share-chain")
 }
 
 func parseHTTPURL(flag, text string) (*url.URL, error) {

@@ -46,7 +46,7 @@ func interpose(p *local.Process) (*delayLine, error) {
 		context.AfterFunc(d.life, func() { listener.Close() })
 		d.running.Go(func() { d.accept(listener, moved[i]) })
 	}
-	p.Argv = append(p.Argv, "--listen", moved[0], "--url", p.URL, "--mesh", moved[1], "--advertise", p.Mesh)
+	p.SetFlags("--listen", moved[0], "--url", p.URL, "--mesh", moved[1], "--advertise", p.Mesh)
 	return d, nil
 }
 

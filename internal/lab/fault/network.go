@@ -78,7 +78,7 @@ func (n *network) interpose(p *local.Process) error {
 		return err
 	}
 	behind := fmt.Sprintf("127.0.0.1:%d", n.ports.Base+len(n.processes))
-	p.Argv = append(p.Argv, "--mesh", behind, "--advertise", p.Mesh)
+	p.SetFlags("--mesh", behind, "--advertise", p.Mesh)
 	n.processes = append(n.processes, p)
 	context.AfterFunc(n.life, func() { listener.Close() })
 	n.running.Go(func() {

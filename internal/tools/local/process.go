@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -45,6 +46,17 @@ type Process struct {
 
 	mu   sync.Mutex
 	last *run
+}
+
+// SetFlags gives flags other values, or adds them, for the next Start. It takes pairs of flag and value.
+func (p *Process) SetFlags(pairs ...string) {
+	for pair := range slices.Chunk(pairs, 2) {
+		if i := slices.Index(p.Argv, pair[0]); i >= 0 {
+			p.Argv[i+1] = pair[1]
+		} else {
+			p.Argv = append(p.Argv, pair...)
+		}
+	}
 }
 
 // A run is one start of a process, until it exits.

@@ -38,10 +38,12 @@ const (
 	chunkBytes = 2 << 20
 	// nonceTag starts protobuf field 15, of bytes. An envelope defines fields up to 5.
 	nonceTag = 15<<3 | 2
+	// temporaryPrefix starts the ID of a context that holds content while another is replaced.
+	temporaryPrefix = "replacing-"
 )
 
 // A Chain is one key's advertisements. Its folder holds each block in a file
-// named by its CID, and the newest advertisement's CID in "head". Any number of
+// named by its CID, the newest advertisement's CID in "head", and its audience. Any number of
 // processes may use it at once.
 type Chain struct {
 	ID  peer.ID
@@ -84,23 +86,42 @@ func (c *Chain) Has(block cid.Cid) bool {
 // Metadata returns a context's metadata, or nothing if the chain has not added to
 // it since it last removed it. Known is whether any advertisement names the context.
 func (c *Chain) Metadata(contextID []byte) (metadata []byte, known bool, err error) {
-	id, err := c.Head()
-	for err == nil && id.Defined() {
-		var block []byte
-		block, err = os.ReadFile(filepath.Join(c.dir, id.String()))
-		if err != nil {
-			break
-		}
-		ad, err := fetch.DecodeAdvertisement(id, block)
+	for ad, err := range c.advertisements() {
 		if err != nil {
 			return nil, false, err
 		}
 		if bytes.Equal(ad.ContextID, contextID) {
 			return ad.Metadata, true, nil
 		}
-		id = ad.Previous
 	}
-	return nil, false, err
+	return nil, false, nil
+}
+
+// advertisements yields the chain from its head back. An error is the last thing that it yields.
+func (c *Chain) advertisements() iter.Seq2[*fetch.Advertisement, error] {
+	return func(yield func(*fetch.Advertisement, error) bool) {
+		id, err := c.Head()
+		for err == nil && id.Defined() {
+			var ad *fetch.Advertisement
+			if ad, err = c.advertisement(id); err == nil {
+				if !yield(ad, nil) {
+					return
+				}
+				id = ad.Previous
+			}
+		}
+		if err != nil {
+			yield(nil, err)
+		}
+	}
+}
+
+func (c *Chain) advertisement(id cid.Cid) (*fetch.Advertisement, error) {
+	block, err := os.ReadFile(filepath.Join(c.dir, id.String()))
+	if err != nil {
+		return nil, err
+	}
+	return fetch.DecodeAdvertisement(id, block)
 }
 
 // A Change is what one run says.
@@ -179,7 +200,7 @@ func replacement(add schema.Advertisement) []schema.Advertisement {
 		return ad
 	}
 	temporary := add
-	temporary.ContextID = []byte("replacing-" + rand.Text())
+	temporary.ContextID = []byte(temporaryPrefix + rand.Text())
 	return []schema.Advertisement{temporary, removal(add), add, removal(temporary)}
 }
 
