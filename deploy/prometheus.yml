@@ -1,4 +1,5 @@
 # Scrapes the cluster of docs/operations.md. The alerts and the dashboard expect jobs named hushdex-*.
+# Start nodes and fronts with --metrics-allow and this machine's address.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s

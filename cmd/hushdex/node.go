@@ -46,17 +46,23 @@ func addNodeCommand(command *cobra.Command, isFront bool) {
 		"address or `CIDR` of a load balancer whose X-Forwarded-For says who a reader is, so that each gets a share of its own")
 	relays := command.Flags().StringSlice("relay-share", nil,
 		"`CIDR=N`: in overload, let the relay at this address or network have as much work as N other readers")
+	scrapers := addMetricsAllow(command)
 	command.RunE = func(cmd *cobra.Command, _ []string) error {
-		return runNode(cmd.Context(), common, *zone, isFront, *proxies, *relays)
+		return runNode(cmd.Context(), common, *zone, isFront, *proxies, *relays, *scrapers)
 	}
 	root.AddCommand(command)
 }
 
-func runNode(ctx context.Context, common *process.Flags, zone string, isFront bool, proxies, relays []string) error {
+func runNode(ctx context.Context, common *process.Flags, zone string, isFront bool, proxies, relays, scrapers []string) error {
 	trusted, err := parseNetworks(proxies)
 	if err != nil {
 		return fmt.Errorf("--trusted-proxy: %w", err)
 	}
+	allowed, err := parseNetworks(scrapers)
+	if err != nil {
+		return fmt.Errorf("--metrics-allow: %w", err)
+	}
+	audience := &process.Audience{Allowed: allowed, Proxies: trusted}
 	relayShares, err := parseRelayShares(relays)
 	if err != nil {
 		return fmt.Errorf("--relay-share: %w", err)
@@ -88,7 +94,7 @@ func runNode(ctx context.Context, common *process.Flags, zone string, isFront bo
 	p.Handle(loop.FollowProtocol, shards.Receive)
 	p.HandleDirect(loop.ForwardProtocol, server.Receive)
 	public := func(operator http.Handler) process.Server { return server.NewHTTPServer(operator, p.TLS) }
-	err = p.Serve(ctx, process.Service{NewServer: public, Ready: shards.Ready, Work: process.LimitGarbage, Drain: func(ctx context.Context) {
+	err = p.Serve(ctx, process.Service{NewServer: public, MetricsFor: audience, Ready: shards.Ready, Work: process.LimitGarbage, Drain: func(ctx context.Context) {
 		p.Loop.Post(shards.Resign)
 		awaitUnlisted(ctx, shards)
 		time.Sleep(resignGrace)
@@ -96,6 +102,10 @@ func runNode(ctx context.Context, common *process.Flags, zone string, isFront bo
 	server.Close()
 	local.Close()
 	return errors.Join(err, shards.Close())
+}
+
+func addMetricsAllow(command *cobra.Command) *[]string {
+	return command.Flags().StringSlice("metrics-allow", nil, "address or `CIDR` that may read /metrics besides loopback; whoever does can watch single lookups")
 }
 
 // parseNetworks takes CIDR prefixes and single addresses.

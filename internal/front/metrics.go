@@ -12,7 +12,7 @@ type metrics struct {
 	results                    [lookup.TooLarge + 1]prometheus.Counter
 	forwarded, hedged, evicted prometheus.Counter
 	passed                     prometheus.Counter
-	opened, unopened           prometheus.Counter
+	opened, unopened, replayed prometheus.Counter
 	seconds                    prometheus.Histogram
 }
 
@@ -42,7 +42,7 @@ func newMetrics(r prometheus.Registerer, s *Server) *metrics {
 	sealed := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "hushdex_sealed_requests_total", Help: "Oblivious HTTP requests. One does not open if its key is retired, or it is damaged.",
 	}, []string{"result"})
-	m.opened, m.unopened = sealed.WithLabelValues("opened"), sealed.WithLabelValues("unopened")
+	m.opened, m.unopened, m.replayed = sealed.WithLabelValues("opened"), sealed.WithLabelValues("unopened"), sealed.WithLabelValues("replayed")
 	gauge("hushdex_lookups_open", "Lookups under way. While 131,072 of them wait for nodes, new ones are refused.", s.open.Load)
 	gauge("hushdex_lookups_held_bytes", "Memory of answers that wait for their readers. From 96 MiB the slowest readers are dropped.", s.connections.held.Load)
 	gauge("hushdex_reader_connections", "Readers' connections. Past 32,768, or three quarters of the limit on open files, idle ones of the address with the most are closed.",

@@ -90,6 +90,10 @@ func (s *Server) sealed(r *request, keys *ohttp.Keyring) response {
 		s.metrics.unopened.Inc()
 		return response{code: http.StatusBadRequest, contentType: ohttp.ProblemType, body: []byte(ohttp.KeyProblem)}
 	}
+	if s.replays.Seen(exchange) {
+		s.metrics.replayed.Inc()
+		return failure(http.StatusConflict, "This request has been opened before. Seal every try anew.")
+	}
 	s.metrics.opened.Inc()
 
 	inner := s.unsealed(r.asker, message)

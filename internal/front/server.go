@@ -19,6 +19,7 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica"
 	"github.com/hushdex/hushdex/internal/node/serve"
+	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/platform/yield"
 	"github.com/hushdex/hushdex/internal/proto/forward"
@@ -60,6 +61,7 @@ type Server struct {
 	trustedProxies []netip.Prefix
 	relayShares    []RelayShare
 	ohttpSecret    [32]byte
+	replays        ohttp.Replays
 	log            *slog.Logger
 	warnings       rate.Sometimes
 	metrics        *metrics

@@ -32,6 +32,8 @@ type Service struct {
 	// NewServer makes the public server in place of NewHTTPServer. It must pass those three paths to the handler given,
 	// and speak TLS itself if the process has any.
 	NewServer func(http.Handler) Server
+	// MetricsFor, unless it is nil, is who may read /metrics.
+	MetricsFor *Audience
 	// Ready says why the process cannot do its job now, or returns nil. Any goroutine may call it.
 	Ready func() error
 	// Work runs beside the loop until its context ends. An error stops the process.
@@ -120,6 +122,9 @@ func ServeHTTP(server Server, listener net.Listener) error {
 // routes adds the operator's paths to a service's own. The process is not ready once ctx ends.
 func (p *Process) routes(ctx context.Context, s Service) http.Handler {
 	metrics := promhttp.HandlerFor(p.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 4})
+	if s.MetricsFor != nil {
+		metrics = s.MetricsFor.Guard(metrics)
+	}
 	if s.Handler == nil {
 		s.Handler = RefuseLookups("a URL for operators", http.NotFoundHandler())
 	}

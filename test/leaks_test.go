@@ -1,0 +1,88 @@
+package test
+
+import (
+	"bytes"
+	"crypto/tls"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"testing"
+
+	"github.com/hushdex/hushdex/internal/ohttp"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
+	"github.com/hushdex/hushdex/internal/tools/local"
+	"github.com/hushdex/hushdex/internal/tools/local/localtest"
+)
+
+func TestAFindURLKeepsItsMetricsFromReadersBehindABalancer(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Fronts: 1, TLS: true, Prepare: func(p *local.Process) {
+		if p.Role == auth.Node || p.Role == local.Front {
+			p.Argv = append(p.Argv, "--trusted-proxy", "127.0.0.1", "--metrics-allow", "10.1.0.0/16")
+		}
+	}})
+	for _, findURL := range []string{c.URLs(auth.Node)[0], c.URLs(local.Front)[0]} {
+		for _, http2 := range []bool{false, true} {
+			transport := &http.Transport{TLSClientConfig: c.TLSConfig(), ForceAttemptHTTP2: http2}
+			defer transport.CloseIdleConnections()
+			for reader, want := range map[string]bool{"": true, "10.1.2.3": true, "192.0.2.1": false, "127.0.0.1, 192.0.2.1": false} {
+				for _, path := range []string{"/metrics", "/%6detrics", "/x/../metrics"} {
+					request := must(http.NewRequest(http.MethodGet, findURL+path, nil))
+					if reader != "" {
+						request.Header.Set("X-Forwarded-For", reader)
+					}
+					response, err := transport.RoundTrip(request)
+					check(err)
+					got := bytes.Contains(must(io.ReadAll(response.Body)), []byte("hushdex_lookups_total"))
+					response.Body.Close()
+					if got != want && (got || path == "/metrics") {
+						t.Errorf("%s for %q by %s: %s", request.URL, reader, response.Proto, response.Status)
+					}
+				}
+			}
+		}
+		conn := must(tls.Dial("tcp", must(url.Parse(findURL)).Host, c.TLSConfig()))
+		defer conn.Close()
+		must(io.WriteString(conn, "GET /metrics HTTP/1.0\r\nHost: upstream\r\nConnection: close\r\n\r\n"))
+		if page, _ := io.ReadAll(conn); !strings.Contains(string(page), "403 Forbidden") {
+			t.Errorf("a bare nginx gets %.100q", page)
+		}
+	}
+}
+
+func TestEachProcessAnswersASealedRequestOnce(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Fronts: 1})
+	p := newProvider(t, "", c.URLs(auth.Ingest)[0])
+	p.add("c", "m", p.hashes(10))
+	p.publish()
+	key := must(ohttp.ParsePin(pinOf(t, c))).Key
+	sealed, _, err := key.Seal(ohttp.Request{Method: http.MethodPost, Path: lookup.LookupPath, Body: lookup.AppendRequest(nil, []lookup.Query{{}})})
+	check(err)
+	expect := func(want int) {
+		t.Helper()
+		for _, findURL := range []string{c.URLs(auth.Node)[0], c.URLs(local.Front)[0]} {
+			localtest.Eventually(t, func() error { // overload is refused before a request is opened
+				response, err := ohttp.Post(t.Context(), http.DefaultTransport, findURL+ohttp.GatewayPath, sealed)
+				check(err)
+				response.Body.Close()
+				if response.StatusCode == http.StatusTooManyRequests {
+					return ohttp.StatusError(response.StatusCode)
+				}
+				if response.StatusCode != want {
+					t.Errorf("%s gives %s, want %d", findURL, response.Status, want)
+				}
+				return nil
+			})
+		}
+	}
+	expect(http.StatusOK)
+	expect(http.StatusConflict)
+	succeed(t, "key", "rotate", "--dir", c.Dir) // every process makes a new keyring
+	expect(http.StatusConflict)
+	if n := metric(c.URLs(local.Front)[0], `hushdex_sealed_requests_total{result="replayed"}`); n != 2 {
+		t.Errorf("the front counts %v replays", n)
+	}
+}
