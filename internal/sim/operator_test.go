@@ -52,6 +52,7 @@ func (w *worker) police() {
 		w.log.Info("ordered", "verb", order.Verb, "standing", order.Standing, "error", err)
 	}
 	standing := ledger.Order{Verb: ledger.SetStanding, Peer: c.providers[0].id}
+	c.providers[0].denied = true
 	for !c.calm {
 		if c.w.Chance(0.3) {
 			c.providers[1].reset = true

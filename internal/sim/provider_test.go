@@ -56,6 +56,8 @@ type provider struct {
 	holdings []map[string]*holding
 	// reset is set once the operator has asked for the chain to be ingested again.
 	reset bool
+	// denied is set once the operator may have denied it. Its advertisements are not acknowledged while that holds.
+	denied bool
 }
 
 type advertisement struct {

@@ -108,6 +108,7 @@ func (w *worker) watch(p *provider) {
 			if acknowledged {
 				c.acknowledged[p] = n + 1
 			}
+		case p.denied && (status.State == ledger.Hidden || status.State == ledger.InProgress):
 		case !acknowledged && n < known:
 			c.Fatalf("at %v: advertisement %d of %s was acknowledged, and now is %s", c.w.Now(), n, p.id, status.State)
 		case acknowledged && !c.history.includes(c.published(), p, p.chain[n]):

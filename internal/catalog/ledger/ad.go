@@ -68,7 +68,7 @@ func (a *Ad) code(c *coder) {
 	c.flag(&a.Extends)
 	a.Extension.code(c)
 	list(c, &a.ExtendedSigners, text)
-	if c.has(3) {
+	if c.has(secondEncoding) {
 		c.cid(&a.Previous)
 	}
 }

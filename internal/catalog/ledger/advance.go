@@ -119,7 +119,7 @@ func (a *Advance) code(c *coder) {
 	a.Progress.code(c)
 	c.flag(&a.AtHead)
 	c.flag(&a.Forget)
-	if c.has(3) {
+	if c.has(secondEncoding) {
 		list(c, &a.Filters, record)
 	}
 }
@@ -162,7 +162,7 @@ func (a *Advance) apply(x *tx) *Refusal {
 	}
 	if ch.Presence != was {
 		for _, id := range x.spokenFor(a.Publisher) {
-			x.review(id)
+			x.review(id, true)
 		}
 	}
 	if a.Forget {

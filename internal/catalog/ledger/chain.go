@@ -22,13 +22,13 @@ func (t *Token) code(c *coder) {
 	number(c, &t.Step)
 }
 
-// Presence is whether a publisher still answers.
+// Presence is what a publisher's silence has cost its providers. It costs nothing without the operator's order.
 type Presence uint8
 
 const (
 	// Unheard publishers were announced, but have served no head yet.
 	Unheard Presence = iota
-	// Present publishers have served a head lately.
+	// Present publishers have served a head, and keep their providers in answers.
 	Present
 	// Silent publishers no longer keep their providers in answers.
 	Silent
@@ -54,7 +54,7 @@ type Progress struct {
 	// Served is the Contact.Position up to which announces have been looked into.
 	Served   index.Position
 	Presence Presence
-	// Silence is for how long workers have asked in vain for a head, by their monotonic clocks.
+	// Silence is for how long all workers have asked in vain for a head, by their monotonic clocks. It is 0 while any gets one.
 	Silence time.Duration
 	// Unfollowed says why a head that was served or announced has had no effect, or is empty.
 	Unfollowed string
@@ -71,7 +71,7 @@ func (p *Progress) code(c *coder) {
 	number(c, &p.Served)
 	number(c, &p.Presence)
 	c.duration(&p.Silence)
-	if c.has(3) {
+	if c.has(secondEncoding) {
 		text(c, &p.Unfollowed)
 	}
 }
@@ -148,7 +148,7 @@ func (ch *Chain) code(c *coder) {
 	number(c, &ch.Epoch)
 	c.flag(&ch.Rewound)
 	c.flag(&ch.Gaps)
-	if c.has(3) {
+	if c.has(secondEncoding) {
 		ch.Rejections.code(c)
 		c.flag(&ch.Rereading)
 		ch.history.code(c)
@@ -209,7 +209,7 @@ func (m *mark) code(c *coder) {
 	c.time(&m.Time)
 	text(c, &m.Reason)
 	number(c, &m.Distance)
-	if c.has(4) {
+	if c.has(secondEncoding) {
 		number(c, &m.Sequence)
 	}
 }

@@ -129,14 +129,24 @@ func (c Client) Publishers(ctx context.Context) ([]Publisher, error) {
 // order, since the call that returned bookmark. The empty bookmark gives all.
 func (c Client) Notices(ctx context.Context, bookmark string) (publishers []peer.ID, next string, err error) {
 	q := query{Kind: noticesQuery, After: bookmark}
-	notices, err := ask[notice](ctx, c, &q)
+	publishers, err = askPeers(ctx, c, &q)
 	if err != nil {
 		return nil, bookmark, err
 	}
-	for _, n := range notices {
-		publishers = append(publishers, n.Publisher)
-	}
 	return publishers, q.After, nil
+}
+
+// Silent returns the providers that are stored and not denied, and for which no publisher serves a head any more.
+func (c Client) Silent(ctx context.Context) ([]peer.ID, error) {
+	return askPeers(ctx, c, &query{Kind: silentQuery})
+}
+
+func askPeers(ctx context.Context, c Client, q *query) (ids []peer.ID, err error) {
+	items, err := ask[named](ctx, c, q)
+	for _, item := range items {
+		ids = append(ids, item.ID)
+	}
+	return ids, err
 }
 
 // Verdicts returns one Verdict for each of ads.

@@ -12,9 +12,11 @@ import (
 
 // Every command, query, reply and stored record starts with the version of its encoding.
 const (
-	// oldestEncoding is that of release 92966d8. Its rows stay in the table until they next change.
-	oldestEncoding = 2
-	newestEncoding = 5
+	// firstEncoding is that of release 92966d8, and secondEncoding that of 1f2b03a. No release has those between.
+	// Rows stay in the table as they are until they next change.
+	firstEncoding  = 2
+	secondEncoding = 5
+	newestEncoding = secondEncoding
 )
 
 // A coder either writes or reads, so that one method per type lists its fields for both.
@@ -28,7 +30,7 @@ type coder struct {
 func (c *coder) has(encoding byte) bool { return c.encoding >= encoding }
 
 func readable(data []byte) bool {
-	return len(data) > 0 && data[0] >= oldestEncoding && data[0] <= newestEncoding
+	return len(data) > 0 && (data[0] == firstEncoding || data[0] >= secondEncoding && data[0] <= newestEncoding)
 }
 
 type coded interface{ code(*coder) }
@@ -49,7 +51,7 @@ func encode(parts ...coded) []byte {
 // decode fills v, which then aliases data.
 func decode(data []byte, v coded) error {
 	if !readable(data) {
-		return fmt.Errorf("%w: not one of versions %d to %d of the ledger's format", codec.ErrMalformed, oldestEncoding, newestEncoding)
+		return fmt.Errorf("%w: not a version of the ledger's format that this program reads", codec.ErrMalformed)
 	}
 	c := coder{in: codec.NewReader(data[1:]), encoding: data[0]}
 	v.code(&c)

@@ -28,7 +28,7 @@ func (d *description) code(c *coder) {
 	number(c, &d.Generation)
 	c.bytes(&d.Metadata)
 	d.Extension.code(c)
-	if c.has(3) {
+	if c.has(secondEncoding) {
 		number(c, &d.Class)
 		list(c, &d.Withheld, text)
 	}
@@ -49,10 +49,8 @@ func (r *contextRecord) code(c *coder) {
 	r.description.code(c)
 	number(c, &r.Hashes)
 	list(c, &r.Links, (*coder).cid)
-	if c.has(3) {
+	if c.has(secondEncoding) {
 		r.Stamp.code(c)
-	}
-	if c.has(5) {
 		number(c, &r.Samples)
 	}
 }

@@ -41,7 +41,7 @@ func (a *applied) code(c *coder) {
 	number(c, &a.Position)
 	c.time(&a.Time)
 	text(c, &a.Superseded)
-	if c.has(3) {
+	if c.has(secondEncoding) {
 		number(c, &a.Sequence)
 		c.flag(&a.First)
 		c.bytes(&a.ContextID)
@@ -77,10 +77,8 @@ func (h *history) code(c *coder) {
 	number(c, &h.Restarted)
 	number(c, &h.Harmless)
 	c.cid(&h.Former)
-	if c.has(4) {
+	if c.has(secondEncoding) {
 		number(c, &h.Branched)
-	}
-	if c.has(5) {
 		c.flag(&h.Walked)
 	}
 }
@@ -101,6 +99,9 @@ const (
 	// Latest is the one that the chain had reached before it was made to start again.
 	// A walk that meets it misses none of the chain's removals.
 	Latest
+	// Orphaned advertisements are Old ones whose content release 92966d8 dropped, and that were never read again.
+	// The Latest may lie before them, so it proves nothing to a walk that has met one first.
+	Orphaned
 )
 
 // row returns an advertisement's row, even if a reset has voided it.
@@ -128,6 +129,8 @@ func (s *state) age(publisher peer.ID, ad cid.Cid, row applied, found bool) Age 
 	switch {
 	case ad == ch.Former, ad == ch.Tip && !ch.Former.Defined():
 		return Recent
+	case ch.Restarted > 0 && s.orphaned(&row):
+		return Orphaned
 	case ch.Former.Defined(), s.void(&row) && ch.Harmless <= row.Sequence && row.Sequence < ch.Restarted, ch.Horizon > 0 && row.Sequence <= ch.Horizon:
 		return Old
 	}

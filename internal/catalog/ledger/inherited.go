@@ -5,8 +5,10 @@ import (
 	"math"
 	"slices"
 
+	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
+	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/seal"
 )
@@ -39,6 +41,11 @@ func (s *state) rowOf(ad *Ad) (row applied, found bool) {
 	return row, found
 }
 
+// orphaned reports whether release 92966d8 wrote a row and then voided it, so that its provider's contexts were not kept.
+func (s *state) orphaned(row *applied) bool {
+	return row.Sequence == 0 && s.void(row) && !s.load(withdrawnKey(row.Provider, inheritedGeneration(row.Number)), &withdrawal{})
+}
+
 func (e Extension) listsAll(providers []seal.Extended) bool {
 	return !slices.ContainsFunc(providers, func(p seal.Extended) bool {
 		return !slices.ContainsFunc(e.Providers, func(listed seal.Extended) bool { return listed.ID == p.ID })
@@ -68,4 +75,45 @@ func (x *tx) deleteInheritedContexts(id peer.ID) {
 func (x *tx) deleteContexts(number index.ProviderNumber) {
 	x.deleteAll(key(contextSpace, ordered(number)))
 	x.deleteAll(key(linkSpace, ordered(number)))
+}
+
+// unknownTip is the Former of a chain whose tip was not kept. No advertisement has this CID, so no head leads through it.
+var unknownTip = cid.MustParse("bafkqaaa")
+
+// TipUnknown reports whether the chain's old heads cannot be told from its newest, because release 92966d8 made it start again.
+func (ch *Chain) TipUnknown() bool { return ch.Former == unknownTip }
+
+// guardInheritedChains guards the chains that release 92966d8 made start again, and that have applied nothing since.
+// That release kept neither their tip nor their contexts. It is for a table that has yet to leave the second rules.
+func guardInheritedChains(t table.Writer) {
+	s := newState(t)
+	if s.rules().Version > secondVersion {
+		return
+	}
+	s.scan(key(chainSpace), "", func(id string, _ []byte) bool {
+		publisher := peer.ID(id)
+		ch := s.chain(publisher)
+		if !ch.Retracts || ch.Epoch == 0 || ch.Sequence > 0 || ch.Restarted > 0 {
+			return true
+		}
+		ch.Restarted = 1 // which makes its void rows Orphaned
+		if ch.Rewound && ch.everFollowed() {
+			ch.Former, ch.Tip = s.inheritedTip(publisher), cid.Undef
+		}
+		t.Set(key(chainSpace, id), encode(ch))
+		return true
+	})
+}
+
+func (ch *Chain) everFollowed() bool { return ch.Head.Defined() || ch.Drained > 0 }
+
+// inheritedTip returns the head of a rewound chain if that surely leads through all the removals that were applied, or else unknownTip.
+// It does if the chain had reached it, has one branch, is its providers' only one, and has not been read since its one rewind.
+func (s *state) inheritedTip(publisher peer.ID) cid.Cid {
+	ch := s.chain(publisher)
+	shared := slices.ContainsFunc(s.sharingWith(publisher), func(other peer.ID) bool { return other != publisher && s.chain(other).everFollowed() })
+	if shared || !ch.Head.Defined() || ch.Lag > 0 || !ch.Forked.IsZero() || ch.Epoch > 1 || ch.Cursor.Defined() {
+		return unknownTip
+	}
+	return ch.Head
 }

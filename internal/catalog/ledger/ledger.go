@@ -27,7 +27,7 @@ func New() Ledger { return Ledger{} }
 // globals, so they have the encoding of the last program that did.
 func (Ledger) Check(t table.Reader) error {
 	if row, _ := t.Get(key(globalsSpace)); len(row) > 0 && !readable(row) {
-		return fmt.Errorf("the catalog's ledger has version %d, and this program reads up to %d: use the release that wrote it", row[0], newestEncoding)
+		return fmt.Errorf("the catalog's ledger has version %d, which this program does not read: use the release that wrote it", row[0])
 	}
 	return nil
 }

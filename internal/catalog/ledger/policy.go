@@ -40,10 +40,8 @@ func (p *Policy) code(c *coder) {
 	number(c, &p.Standing)
 	list(c, &p.Publishers, text)
 	p.Quota.code(c)
-	if c.has(3) {
+	if c.has(secondEncoding) {
 		number(c, &p.OnMissing)
-	}
-	if c.has(5) {
 		list(c, &p.Revoked, text)
 	}
 }
@@ -116,7 +114,7 @@ func (o *Order) code(c *coder) {
 	text(c, &o.Publisher)
 	o.Quota.code(c)
 	c.cid(&o.Ad)
-	if c.has(3) {
+	if c.has(secondEncoding) {
 		number(c, &o.OnMissing)
 		list(c, &o.Addrs, text)
 		c.flag(&o.Forget)
@@ -192,7 +190,8 @@ func (o *Order) changePolicy(x *tx) *Refusal {
 	if o.Verb == AllowPublisher {
 		x.shareFormer(o.Peer)
 	}
-	x.review(o.Peer)
+	// A publisher that went long ago may be all that a change of rights leaves, and that is no order to delete.
+	x.review(o.Peer, x.rules().Version <= secondVersion)
 	if denied != (policy.Standing == Denied) && x.rules().Version > firstVersion {
 		x.global.Refresh.restart(x.at) // others may list it as an extended provider
 		x.refresh()

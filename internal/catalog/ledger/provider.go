@@ -27,7 +27,7 @@ func (l *listing) code(c *coder) {
 	c.flag(&l.Hidden)
 	list(c, &l.Addrs, text)
 	list(c, &l.Extended, (*coder).extended)
-	if c.has(3) {
+	if c.has(secondEncoding) {
 		list(c, &l.Withheld, text)
 	}
 }
@@ -57,16 +57,12 @@ func (p *provider) code(c *coder) {
 	p.usage.code(c)
 	list(c, &p.History, record)
 	c.time(&p.Clock)
-	if c.has(3) {
+	if c.has(secondEncoding) {
 		number(c, &p.HiddenAt)
 		number(c, &p.Handover)
 		list(c, (*[]class)(&p.Classes), record)
 		list(c, (*[]uint64)(&p.Recent), number)
-	}
-	if c.has(4) {
 		text(c, &p.Signer)
-	}
-	if c.has(5) {
 		p.Sampled.code(c)
 	}
 }
@@ -128,8 +124,8 @@ func (p *provider) milestoneAt(at index.Position) milestone {
 	return milestone{}
 }
 
-// review hides, shows or deletes a provider, by its policy and the most present of its publishers.
-func (x *tx) review(id peer.ID) {
+// review hides or shows a provider, by its policy and the most present of its publishers. If all are Gone, it deletes it, if it may.
+func (x *tx) review(id peer.ID, mayDelete bool) {
 	if x.provider(id).Number == 0 {
 		return
 	}
@@ -139,11 +135,20 @@ func (x *tx) review(id peer.ID) {
 			best = presence
 		}
 	}
-	if best == Gone {
+	if best == Gone && mayDelete {
 		x.erase(id)
 	} else {
 		x.editProvider(id).Hidden = best == Silent || x.policy(id).Standing == Denied
 	}
+}
+
+// silent reports whether a provider that is stored and not denied has lost all the publishers that it had.
+func (s *state) silent(id peer.ID) bool {
+	if s.provider(id).Number == 0 || s.policy(id).Standing == Denied {
+		return false
+	}
+	heard := slices.DeleteFunc(s.speakers(id), func(publisher peer.ID) bool { return s.chain(publisher).Presence == Unheard })
+	return len(heard) > 0 && !slices.ContainsFunc(heard, func(publisher peer.ID) bool { return s.chain(publisher).Silence == 0 })
 }
 
 // erase drops all that a provider has advertised, and lets it be ingested afresh.

@@ -25,6 +25,7 @@ const (
 	shownQuery
 	contextsQuery
 	missingQuery
+	silentQuery
 )
 
 // A query holds the arguments of every kind of query.
@@ -99,7 +100,7 @@ func (Ledger) Query(t table.Reader, published index.Position, data []byte) ([]by
 	case publishersQuery:
 		p.fill(s, key(contactSpace), q.After, func(id string) { p.add(s.publisher(peer.ID(id), true, published)) })
 	case noticesQuery:
-		p.fill(s, key(noticeSpace), q.After, func(rest string) { p.add(&notice{peer.ID(rest[orderedSize:])}) })
+		p.fill(s, key(noticeSpace), q.After, func(rest string) { p.add(&named{peer.ID(rest[orderedSize:])}) })
 	case verdictsQuery:
 		for i := range q.Ads {
 			p.add(s.verdict(q.Peer, &q.Ads[i], q.Open))
@@ -120,6 +121,12 @@ func (Ledger) Query(t table.Reader, published index.Position, data []byte) ([]by
 		for _, ad := range q.Ads {
 			p.add(new(yesOrNo(s.skipsMissing(q.Peer, ad.Provider))))
 		}
+	case silentQuery:
+		p.fill(s, key(providerSpace), q.After, func(id string) {
+			if s.silent(peer.ID(id)) {
+				p.add(&named{peer.ID(id)})
+			}
+		})
 	case shownQuery:
 		p.add(s.shown(published))
 	case waypointsQuery:
@@ -133,9 +140,9 @@ func (Ledger) Query(t table.Reader, published index.Position, data []byte) ([]by
 	return encode(&p), nil
 }
 
-type notice struct{ Publisher peer.ID }
+type named struct{ ID peer.ID }
 
-func (n *notice) code(c *coder) { text(c, &n.Publisher) }
+func (n *named) code(c *coder) { text(c, &n.ID) }
 
 type waypoint struct{ Ad cid.Cid }
 

@@ -20,6 +20,7 @@ func ForgetIngested(t table.Writer) error {
 		return err
 	}
 	leaveFirstRules(t)
+	guardInheritedChains(t)
 	x := newTx(t, seal.Sealer{}, 0, time.Time{}, nil)
 	x.scan(key(chainSpace), "", func(publisher string, _ []byte) bool {
 		ch := x.editChain(peer.ID(publisher))

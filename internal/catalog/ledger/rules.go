@@ -15,9 +15,11 @@ import (
 const (
 	// firstVersion is in force until the log names another. Only its unapplied steps still run under it.
 	firstVersion = 1
+	// secondVersion is that of release 1f2b03a.
+	secondVersion = 2
 	// newestVersion is the newest that this program can follow. Raise it with any
 	// change to NewestRules or to an outcome, unless no release has it yet.
-	newestVersion = 2
+	newestVersion = 3
 )
 
 // A RuleSet is the version of the ledger's logic, and every limit that decides an outcome.
@@ -96,7 +98,7 @@ func (r *RuleSet) code(c *coder) {
 	} {
 		number(c, limit)
 	}
-	if c.has(5) {
+	if c.has(secondEncoding) {
 		number(c, &r.SampleBits)
 	}
 }
@@ -123,6 +125,9 @@ func (Ledger) Adopt(t table.Writer, next control.Rules) error {
 		return fmt.Errorf("the limits of version %d of the rules: %w", next.Version, err)
 	}
 	leaveFirstRules(t)
+	if r.Version > secondVersion {
+		guardInheritedChains(t)
+	}
 	t.Set(key(rulesSpace), next.Limits)
 	return nil
 }

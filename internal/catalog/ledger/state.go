@@ -203,15 +203,11 @@ func (g *globals) code(c *coder) {
 	number(c, &g.LastProvider)
 	number(c, &g.Contacts)
 	g.Quota.code(c)
-	if c.has(3) {
+	if c.has(secondEncoding) {
 		number(c, &g.OnMissing)
 		g.Refresh.code(c)
 		g.Sweep.code(c)
-	}
-	if c.has(4) {
 		number(c, &g.Inherited)
-	}
-	if c.has(5) {
 		number(c, &g.InheritedProviders)
 	}
 }

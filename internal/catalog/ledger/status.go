@@ -31,6 +31,8 @@ const (
 	InProgress State = "in-progress"
 	// Superseded advertisements were withdrawn by their provider before their entries were read.
 	Superseded State = "superseded"
+	// Hidden advertisements are applied, and their provider is out of every answer.
+	Hidden State = "hidden"
 	// Acknowledged advertisements are durable, and show in every lookup.
 	Acknowledged State = "acknowledged"
 )
@@ -69,10 +71,17 @@ func (a *AdStatus) code(c *coder) {
 func (s *state) adStatus(ad cid.Cid, published index.Position) *AdStatus {
 	if a, ok := s.applied(ad); ok {
 		status := &AdStatus{State: Acknowledged, Publisher: a.Publisher, Provider: a.Provider, Since: a.Time, Lag: s.chain(a.Publisher).Lag}
-		if a.Position > published {
+		switch p := s.provider(a.Provider); {
+		case a.Position > published:
 			status.State = InProgress
-		} else if a.Superseded != "" {
+		case a.Superseded != "":
 			status.State, status.Reason = Superseded, a.Superseded
+		case p.HiddenAt > published:
+			status.State = InProgress
+		case p.Hidden && s.policy(a.Provider).Standing == Denied:
+			status.State, status.Reason = Hidden, "its provider is denied by the operator"
+		case p.Hidden:
+			status.State, status.Reason = Hidden, "the operator hides silent providers, and its provider returns once its publisher serves a head"
 		}
 		return status
 	}
@@ -197,6 +206,8 @@ func (p *ProviderStatus) State() State {
 	switch {
 	case p.Changing:
 		return InProgress
+	case p.Hidden:
+		return Hidden
 	case p.Problem.State == Waiting:
 		return Waiting
 	case p.Lag > 0:

@@ -560,3 +560,32 @@ func TestAFollowerThatKeepsBeingOutdatedBacksOff(t *testing.T) {
 		t.Fatalf("20 lost walks cost only %v", waited)
 	}
 }
+
+func TestAdvertisementIsAcknowledgedOnlyWhileItsProviderShows(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	ad := p.add("a", "m", 1)
+	p.sync()
+	w.order(ledger.Order{Verb: ledger.SetStanding, Peer: p.id, Standing: ledger.Denied})
+	w.wantState(ledger.Hidden, ad)
+	wantText(t, w.status(ad).Reason, "denied")
+
+	w.Hold(true)
+	w.order(ledger.Order{Verb: ledger.SetStanding, Peer: p.id, Standing: ledger.Allowed})
+	w.wantState(ledger.InProgress, ad)
+	w.Hold(false)
+	w.wantState(ledger.Acknowledged, ad)
+}
+
+func TestRevokingAPublisherDeletesNothing(t *testing.T) {
+	w := newWorld(t)
+	p, other := w.publisher("p"), w.publisher("other")
+	w.order(ledger.Order{Verb: ledger.AllowPublisher, Peer: p.id, Publisher: other.id})
+	p.add("a", "m", 1)
+	p.sync()
+	other.publish(ledger.Ad{Provider: p.id, ContextID: []byte("a"), Metadata: []byte("new")})
+	other.sync()
+	p.expire()
+	w.order(ledger.Order{Verb: ledger.RevokePublisher, Peer: p.id, Publisher: other.id})
+	w.wantFound(1, "a=new@")
+}

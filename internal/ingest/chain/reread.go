@@ -15,16 +15,20 @@ import (
 // more what it has long since taken back, and for as long as it waits on the way. So that is left out.
 
 // errOldHead means that a head may lie before advertisements that were applied. Anyone can replay such a head.
-var errOldHead = errors.New("it does not lead through the newest advertisements that were applied, so it could bring back removed content; " +
-	"if the publisher has really gone back, run `hushdex provider reset --forget`")
+var errOldHead = errors.New("it could bring back removed content")
 
-func declineOld(head cid.Cid) error {
-	return blockedAt(cid.Undef, "head %s is not followed: %w", head, errOldHead)
+func (r *round) declineOld(head cid.Cid) error {
+	why, cure := "it does not lead through the newest advertisements that were applied", "if the publisher has really gone back"
+	if r.chain.TipUnknown() {
+		why = "release 92966d8 made this chain start again and kept no record of its removals, and anyone can replay an old head"
+		cure = "if the provider confirms that this is its newest"
+	}
+	return blockedAt(cid.Undef, "head %s is not followed: %s, so %w; %s, run `hushdex provider reset --forget`", head, why, errOldHead, cure)
 }
 
 // meet notes the age of an advertisement that the walk has come to.
 func (w *walk) meet(age ledger.Age) {
-	if w.age == ledger.Unseen || age == ledger.Latest {
+	if w.age == ledger.Unseen || age == ledger.Latest && w.age != ledger.Orphaned {
 		w.age = age
 	}
 }

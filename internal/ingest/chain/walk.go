@@ -102,7 +102,7 @@ func (r *round) explore(head cid.Cid, mayFork bool) (news bool, err error) {
 		return false, nil
 	}
 	if head == r.oldHead {
-		return false, declineOld(head)
+		return false, r.declineOld(head)
 	}
 	r.unfinished = &walk{found: backlog{head: head, spool: r.newSpool()}, next: head, overtaken: map[peer.ID]bool{}}
 	return r.finish(r.unfinished, mayFork)
@@ -122,9 +122,9 @@ func (r *round) finish(w *walk, mayFork bool) (news bool, err error) {
 	if w.next.Defined() && w.next == r.chain.Cursor {
 		w.meet(r.chain.CursorAge)
 	}
-	if w.age == ledger.Old && w.found.ads > 0 && !extends {
+	if (w.age == ledger.Old || w.age == ledger.Orphaned) && w.found.ads > 0 && !extends {
 		r.oldHead, r.progress.Lag = w.found.head, r.backlog.ads
-		return false, declineOld(w.found.head)
+		return false, r.declineOld(w.found.head)
 	}
 	if w.found.ads == 0 || !mayFork && (forks || !extends && r.backlog.ads > 0) {
 		return false, nil

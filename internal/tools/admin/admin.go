@@ -54,8 +54,6 @@ func views(ctx context.Context, c ledger.Client) (map[peer.ID]*view, error) {
 // summary tells of the provider if there is one, and otherwise of the publisher.
 func (v *view) summary() (state string, lag uint64, progress ledger.Progress) {
 	switch {
-	case v.provider.Hidden:
-		return "hidden", v.provider.Lag, v.provider.Progress
 	case v.provider.ID != "":
 		return string(v.provider.State()), v.provider.Lag, v.provider.Progress
 	case v.publisher.ID != "":
