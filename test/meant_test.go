@@ -2,6 +2,7 @@ package test
 
 import (
 	"encoding/binary"
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -16,14 +17,20 @@ import (
 	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 )
 
-// ends runs a command that must end with a status, and with output that matches want.
-func ends(t *testing.T, code int, want string, args ...string) outcome {
-	t.Helper()
-	o := hushdex(t, args...)
+// differs returns an error unless a command ended with a status, and with output that matches want.
+func (o outcome) differs(code int, want string) error {
 	if o.code != code || !regexp.MustCompile("(?s)"+want).MatchString(o.stdout+o.stderr) {
-		t.Fatalf("%q: want status %d and %q, got %+v", args, code, want, o)
+		return fmt.Errorf("want status %d and %q, got %+v", code, want, o)
 	}
-	return o
+	return nil
+}
+
+// ends runs a command that must end in that way.
+func ends(t *testing.T, code int, want string, args ...string) {
+	t.Helper()
+	if err := hushdex(t, args...).differs(code, want); err != nil {
+		t.Fatalf("%q: %v", args, err)
+	}
 }
 
 // oneBlockCAR writes a CARv1 whose only block is text, and returns its path and the block's CID.

@@ -49,6 +49,7 @@ func init() {
 		})
 	}
 
+	var shareZones bool
 	add := &cobra.Command{
 		Use:   "add",
 		Short: "Make groups of spare nodes, and give each an equal share of the shards",
@@ -60,10 +61,22 @@ func init() {
 		if *count < 1 {
 			return errors.New("--count must be 1 or more")
 		}
-		return administer(cmd, control.Order{AddGroups: *count})
+		return administer(cmd, control.Order{AddGroups: *count, ShareZones: shareZones})
 	}
 
-	group.AddCommand(add, &cobra.Command{
+	replace := &cobra.Command{
+		Use:   "replace NODE",
+		Short: "Give a node's place in its group to a spare",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return administer(cmd, control.Order{ReplaceNode: args[0], ShareZones: shareZones})
+		},
+	}
+	for _, cmd := range []*cobra.Command{add, replace} {
+		cmd.Flags().BoolVar(&shareZones, "share-zones", false, "if the spares leave no other way, put two nodes of a group in one zone, whose loss then stops all acknowledgements")
+	}
+
+	group.AddCommand(add, replace, &cobra.Command{
 		Use:   "drain GROUP",
 		Short: "Move a group's shards to the others, after which its nodes are spares",
 		Args:  cobra.ExactArgs(1),
@@ -75,11 +88,15 @@ func init() {
 			return administer(cmd, control.Order{DrainGroup: index.GroupID(id)})
 		},
 	}, &cobra.Command{
-		Use:   "replace NODE",
-		Short: "Give a node's place in its group to a spare",
-		Args:  cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			return administer(cmd, control.Order{ReplaceNode: args[0]})
+		Use:   "mend",
+		Short: "Put every group in three zones, with spares or by trading nodes between groups",
+		Long: `Put every group in three zones, with spares or by trading nodes between groups.
+
+Each step changes one node of a group, which copies its shards while the other two
+serve. The command waits for each step. If it is stopped, run it again.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *control.Client) error { return mendZones(ctx, cmd, client) })
 		},
 	}, &cobra.Command{
 		Use:   "cancel",
@@ -93,6 +110,22 @@ func init() {
 		RunE:  func(cmd *cobra.Command, _ []string) error { return administer(cmd, control.Order{Balance: true}) },
 	})
 	root.AddCommand(group)
+}
+
+// mendZones orders one step after another, until no group shares a zone or the leader refuses.
+func mendZones(ctx context.Context, cmd *cobra.Command, client *control.Client) error {
+	for {
+		shards, err := awaitMove(ctx, client, cmd.ErrOrStderr())
+		if err != nil {
+			return errors.New("stopped waiting; `hushdex group mend` goes on from here")
+		}
+		if err := insist(ctx, client, control.Order{MendZones: true}, cmd.OutOrStdout()); err != nil {
+			return err
+		}
+		if shards != nil && !slices.ContainsFunc(shards.Groups, func(g index.Group) bool { return placement.SharedZone(g) != "" }) {
+			return nil
+		}
+	}
 }
 
 // fulfils reports whether a move that has ended did what was ordered.

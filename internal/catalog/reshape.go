@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"strings"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/catalog/placement"
@@ -21,9 +22,8 @@ func (l *leader) reshape() {
 	}
 	l.reshapeAt = l.env.Now() + reshapePeriod
 	if l.shards == nil {
-		if spares := l.spares(); len(spares) >= l.cfg.Nodes {
-			if first, err := placement.First(l.state.Sealing.Format, spares); err == nil {
-				first.OHTTP = l.restoredKeys
+		if capacity := placement.Capacity(l.spares()); capacity >= l.cfg.Nodes/placement.GroupSize {
+			if first, err := l.planFirst(capacity, placement.ZonesApart); err == nil {
 				l.remap(first, "formed the first groups")
 			}
 		}
@@ -38,6 +38,29 @@ func (l *leader) reshape() {
 	} else {
 		l.replaceSilent()
 	}
+}
+
+// planFirst returns the first map, once as many nodes are up as the cluster waits for.
+func (l *leader) planFirst(count int, zoning placement.Zoning) (*index.Map, error) {
+	spares := l.spares()
+	if len(spares) < l.cfg.Nodes {
+		return nil, errors.New(l.awaitedNodes())
+	}
+	first, err := placement.First(l.state.Sealing.Format, spares, count, zoning)
+	if err == nil {
+		first.OHTTP = l.restoredKeys
+	}
+	return first, err
+}
+
+// awaitedNodes says why there are no groups yet.
+func (l *leader) awaitedNodes() string {
+	spares, wanted := l.spares(), l.cfg.Nodes/placement.GroupSize
+	if capacity := placement.Capacity(spares); len(spares) >= l.cfg.Nodes && capacity < wanted {
+		return fmt.Sprintf("a group needs three zones, so the nodes (%s) make %d of the first %d groups: start nodes in other zones, "+
+			"or form the groups with `hushdex group add --count N`, which may take --share-zones", placement.DescribeZones(spares), capacity, wanted)
+	}
+	return fmt.Sprintf("waiting for the first %d nodes; %d have shown up: start the rest, or restart the members with a lower --nodes", l.cfg.Nodes, len(spares))
 }
 
 func (l *leader) remap(next *index.Map, why string) bool {
@@ -173,7 +196,7 @@ func (l *leader) replaceSilent() {
 			if l.silence(node.Name) < l.cfg.ReplaceAfter || l.mayRunElsewhere(g) {
 				continue
 			}
-			if next, why, err := l.planReplacement(g, node.Name, spares); err == nil {
+			if next, why, err := l.planReplacement(g, node.Name, spares, placement.ZonesApart); err == nil {
 				l.remap(next, why)
 				return
 			}
@@ -196,7 +219,7 @@ func (l *leader) mayRunElsewhere(g index.Group) bool {
 
 // planReplacement gives a node's place to a spare. A node that leaves deletes its
 // shards, so a working one may leave only if the other two are complete.
-func (l *leader) planReplacement(g index.Group, name string, spares []index.Node) (*index.Map, string, error) {
+func (l *leader) planReplacement(g index.Group, name string, spares []index.Node, zoning placement.Zoning) (*index.Map, string, error) {
 	complete, needed := 0, 1
 	for _, node := range g.Nodes {
 		if s := l.latest[node.Name]; !l.up(s) || !s.HoldsOwned {
@@ -210,12 +233,38 @@ func (l *leader) planReplacement(g index.Group, name string, spares []index.Node
 	if complete < needed && l.shards.Owns(g.ID) {
 		return nil, "", fmt.Errorf("too few other nodes of group %d are up and complete; `hushdex status` says what to do", g.ID)
 	}
-	spare, err := placement.Substitute(g, name, spares)
+	spare, err := placement.Substitute(g, name, spares, zoning)
 	if err != nil {
 		return nil, "", err
 	}
-	why := fmt.Sprintf("%s takes the place of %s in group %d", spare.Name, name, g.ID)
-	return placement.Seat(l.shards, map[string]index.Node{name: spare}), why, nil
+	return placement.Seat(l.shards, map[string]index.Node{name: spare}), describeSeating(spare.Name, name, g.ID), nil
+}
+
+// planMend takes one step toward three zones in every group. A node that changes its group copies that
+// group's shards as a spare would, so the step waits until the last has been published and every node has said what it holds by it.
+func (l *leader) planMend() (*index.Map, string, error) {
+	next, err := placement.Mend(l.shards, l.spares(), func(g index.Group) bool {
+		return l.state.MapAt <= l.state.Published && !slices.ContainsFunc(g.Nodes, func(n index.Node) bool {
+			s := l.latest[n.Name]
+			return !l.up(s) || !s.HoldsOwned || s.MapVersion != l.shards.Version
+		})
+	})
+	if next == nil {
+		return nil, "no group has two nodes in one zone", err
+	}
+	var changes []string
+	for i, g := range next.Groups {
+		for place, node := range g.Nodes {
+			if old := l.shards.Groups[i].Nodes[place]; old != node {
+				changes = append(changes, describeSeating(node.Name, old.Name, g.ID))
+			}
+		}
+	}
+	return next, strings.Join(changes, "; "), nil
+}
+
+func describeSeating(node, leaving string, group index.GroupID) string {
+	return fmt.Sprintf("%s takes the place of %s in group %d", node, leaving, group)
 }
 
 func (l *leader) onOrder(from caller, order control.Order) {
@@ -262,7 +311,11 @@ func (l *leader) onceApplied(from caller, at index.Position, then func()) {
 
 // plan returns no map if the order is already fulfilled.
 func (l *leader) plan(order control.Order) (next *index.Map, why string, err error) {
+	zoning := placement.Zoning(order.ShareZones)
 	switch {
+	case l.shards == nil && order.AddGroups != 0:
+		next, err = l.planFirst(order.AddGroups, zoning)
+		return next, "forming the first groups", err
 	case l.shards == nil:
 		return nil, "", errors.New(l.stalled())
 	case order.RotateKey:
@@ -274,10 +327,12 @@ func (l *leader) plan(order control.Order) (next *index.Map, why string, err err
 		keys, err := l.shards.OHTTP.Retire()
 		return placement.WithKeys(l.shards, keys), "retiring the older Oblivious HTTP keys", err
 	case order.AddGroups != 0:
-		next, err = placement.Grow(l.shards, l.spares(), order.AddGroups)
+		next, err = placement.Grow(l.shards, l.spares(), order.AddGroups, zoning)
 		return next, fmt.Sprintf("growing to %d groups", len(l.shards.Groups)+order.AddGroups), err
 	case order.CancelMoves:
 		return l.planCancel()
+	case order.MendZones:
+		return l.planMend()
 	case order.Balance:
 		next, err = placement.Balance(l.shards)
 		return next, "giving every group an equal share", err
@@ -285,7 +340,7 @@ func (l *leader) plan(order control.Order) (next *index.Map, why string, err err
 		next, err = placement.Drain(l.shards, order.DrainGroup)
 		return next, fmt.Sprintf("draining group %d", order.DrainGroup), err
 	case l.shards.GroupOf(order.ReplaceNode) != 0:
-		return l.planReplacement(l.shards.Group(l.shards.GroupOf(order.ReplaceNode)), order.ReplaceNode, l.spares())
+		return l.planReplacement(l.shards.Group(l.shards.GroupOf(order.ReplaceNode)), order.ReplaceNode, l.spares(), zoning)
 	default:
 		return nil, "", fmt.Errorf("no group has a node named %q", order.ReplaceNode)
 	}

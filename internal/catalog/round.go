@@ -212,7 +212,7 @@ func (l *leader) stalled() string {
 		return reason
 	}
 	if l.shards == nil {
-		return fmt.Sprintf("waiting for the first %d nodes; %d have shown up: start the rest, or restart the members with a lower --nodes", l.cfg.Nodes, len(l.spares()))
+		return l.awaitedNodes()
 	}
 	if trouble := l.member.Status().Trouble; trouble != "" {
 		return "the catalog's leader cannot write, so free or mend the members' disks: " + trouble

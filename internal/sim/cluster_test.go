@@ -34,6 +34,8 @@ type cluster struct {
 	providers               []*provider
 	members, nodes, workers []*world.Process
 	operator                *world.Process
+	// zones has a letter for each of the first nodes that is not to be in its usual zone when it next starts.
+	zones string
 	// twins are second processes under the names of nodes.
 	twins   []*world.Process
 	catalog []loop.Addr
@@ -185,10 +187,17 @@ type node struct{ *replica.Replica }
 // Drain leaves the node running, since it must not answer wrongly however long it takes to stop.
 func (n node) Drain(func()) { n.Resign() }
 
+func (c *cluster) zone(n int) string {
+	if n < len(c.zones) {
+		return c.zones[n : n+1]
+	}
+	return fmt.Sprint("zone", n%3)
+}
+
 func (c *cluster) bootNode(n int, self loop.Addr) world.Boot {
 	return func(env loop.Env, fs vfs.FS, log *slog.Logger) (world.Program, error) {
 		opened, err := replica.Open(env, replica.Config{
-			Node:    index.Node{Name: fmt.Sprint(auth.Node, n+1), Mesh: string(self), Zone: fmt.Sprint("zone", n%3)},
+			Node:    index.Node{Name: fmt.Sprint(auth.Node, n+1), Mesh: string(self), Zone: c.zone(n)},
 			Catalog: c.catalog, FS: fs, Dir: "node", OpenStore: c.openStore(self), Log: log,
 		})
 		return node{opened}, err

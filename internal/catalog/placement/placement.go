@@ -3,7 +3,6 @@
 package placement
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -17,9 +16,9 @@ const GroupSize = 3
 // ErrMoving refuses a move while another is under way.
 var ErrMoving = errors.New("shards are still moving; wait until `hushdex status` shows that they are done, or run `hushdex group cancel`")
 
-// First returns a cluster's first map, with as many groups as the nodes make.
-func First(format index.Format, nodes []index.Node) (*index.Map, error) {
-	groups, err := formGroups(nodes, len(nodes)/GroupSize, 1)
+// First returns a cluster's first map, of count groups.
+func First(format index.Format, nodes []index.Node, count int, zoning Zoning) (*index.Map, error) {
+	groups, err := formGroups(nodes, count, 1, zoning)
 	if err != nil {
 		return nil, err
 	}
@@ -29,35 +28,6 @@ func First(format index.Format, nodes []index.Node) (*index.Map, error) {
 		m.Shards = append(m.Shards, index.Shard{Span: span, Owner: g.ID})
 	}
 	return m, nil
-}
-
-// formGroups makes count groups. Each takes a node from each of the three zones that have most
-// left, so a zone holds two replicas of a group only if too few zones have nodes left.
-func formGroups(nodes []index.Node, count int, firstID index.GroupID) ([]index.Group, error) {
-	if count < 1 || count > len(nodes)/GroupSize {
-		return nil, fmt.Errorf("each new group needs %d spare nodes, and %d are up", GroupSize, len(nodes))
-	}
-	nodes = slices.SortedFunc(slices.Values(nodes), func(a, b index.Node) int {
-		return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
-	})
-	var zones [][]index.Node
-	for i, n := range nodes {
-		if i == 0 || n.Zone != nodes[i-1].Zone {
-			zones = append(zones, nil)
-		}
-		zones[len(zones)-1] = append(zones[len(zones)-1], n)
-	}
-	groups := make([]index.Group, count)
-	for i := range groups {
-		slices.SortStableFunc(zones, func(a, b []index.Node) int { return len(b) - len(a) })
-		groups[i].ID = firstID + index.GroupID(i)
-		for z := 0; len(groups[i].Nodes) < GroupSize; z = (z + 1) % len(zones) {
-			if len(zones[z]) > 0 {
-				groups[i].Nodes, zones[z] = append(groups[i].Nodes, zones[z][0]), zones[z][1:]
-			}
-		}
-	}
-	return groups, nil
 }
 
 // Moving reports whether any shard has a move target or a former owner.
@@ -79,11 +49,11 @@ func WithKeys(m *index.Map, keys index.OHTTPKeys) *index.Map {
 }
 
 // Grow adds count groups of spares, and makes them the move targets of an equal share of the slots.
-func Grow(m *index.Map, spares []index.Node, count int) (*index.Map, error) {
+func Grow(m *index.Map, spares []index.Node, count int, zoning Zoning) (*index.Map, error) {
 	if Moving(m) {
 		return nil, ErrMoving
 	}
-	added, err := formGroups(spares, count, m.Groups[len(m.Groups)-1].ID+1)
+	added, err := formGroups(spares, count, m.Groups[len(m.Groups)-1].ID+1, zoning)
 	if err != nil {
 		return nil, err
 	}
@@ -222,20 +192,4 @@ func Seat(m *index.Map, seats map[string]index.Node) *index.Map {
 		}
 	}
 	return next
-}
-
-// Substitute picks the spare to take a node's place in a group: one that does not
-// share a zone with the group's other nodes, unless the node that leaves did too.
-func Substitute(g index.Group, leaving string, spares []index.Node) (index.Node, error) {
-	others := slices.DeleteFunc(slices.Clone(g.Nodes), func(n index.Node) bool { return n.Name == leaving })
-	shares := func(n index.Node) bool {
-		return slices.ContainsFunc(others, func(other index.Node) bool { return other.Zone == n.Zone })
-	}
-	if i := slices.IndexFunc(spares, func(n index.Node) bool { return !shares(n) }); i >= 0 {
-		return spares[i], nil
-	}
-	if len(spares) > 0 && slices.ContainsFunc(g.Nodes, func(n index.Node) bool { return n.Name == leaving && shares(n) }) {
-		return spares[0], nil
-	}
-	return index.Node{}, fmt.Errorf("no spare node is up in a zone that group %d lacks; start one first", g.ID)
 }

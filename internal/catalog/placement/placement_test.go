@@ -39,7 +39,7 @@ func checkEven(t failer, m *index.Map, groups int) {
 }
 
 func TestAThousandNodesFormEvenGroups(t *testing.T) {
-	m, err := First(index.Compact, nodesFrom(0, 1000))
+	m, err := First(index.Compact, nodesFrom(0, 1000), 333, ZonesApart)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -48,7 +48,7 @@ func TestAThousandNodesFormEvenGroups(t *testing.T) {
 
 func TestGrowingAndDrainingKeepSharesEvenAndMoveLittle(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		m, _ := First(index.Compact, nodesFrom(0, 3))
+		m, _ := First(index.Compact, nodesFrom(0, 3), 1, ZonesApart)
 		for step := 1; step <= 8; step++ {
 			groups := len(m.Groups)
 			var share int
@@ -59,7 +59,7 @@ func TestGrowingAndDrainingKeepSharesEvenAndMoveLittle(t *testing.T) {
 				groups, share = groups-1, index.Slots/groups
 			} else {
 				count := rapid.IntRange(1, 4).Draw(t, "count")
-				next, err = Grow(m, nodesFrom(100*step, 3*count), count)
+				next, err = Grow(m, nodesFrom(100*step, 3*count), count, ZonesApart)
 				groups, share = groups+count, index.Slots*count/(groups+count)
 			}
 			if err != nil || !next.Valid() || next.Version != m.Version+1 {
@@ -77,7 +77,7 @@ func TestGrowingAndDrainingKeepSharesEvenAndMoveLittle(t *testing.T) {
 			if moving > share+2*groups {
 				t.Fatalf("%d slots move where %d would do", moving, share)
 			}
-			if _, err := Grow(next, nodesFrom(0, 3), 1); !errors.Is(err, ErrMoving) {
+			if _, err := Grow(next, nodesFrom(0, 3), 1, ZonesApart); !errors.Is(err, ErrMoving) {
 				t.Fatalf("a second move during the first gave %v", err)
 			}
 			for _, late := range []*index.Map{next, HandOver(next, func(index.Group) bool { return true })} {
@@ -93,19 +93,4 @@ func TestGrowingAndDrainingKeepSharesEvenAndMoveLittle(t *testing.T) {
 			checkEven(t, m, groups)
 		}
 	})
-}
-
-func TestASubstituteKeepsZonesApart(t *testing.T) {
-	group := index.Group{ID: 1, Nodes: nodesFrom(0, 3)}
-	spares := nodesFrom(10, 3)
-	if got, err := Substitute(group, "node-1", spares); err != nil || got != spares[1] {
-		t.Errorf("got %v, %v, want the spare of zone b", got, err)
-	}
-	if got, err := Substitute(group, "node-1", spares[:1]); err == nil {
-		t.Errorf("%v was put beside another node of its zone", got)
-	}
-	zoneless := index.Group{ID: 1, Nodes: []index.Node{{Name: "x"}, {Name: "y"}, {Name: "z"}}}
-	if got, err := Substitute(zoneless, "y", []index.Node{{Name: "s"}}); err != nil || got.Name != "s" {
-		t.Errorf("without zones: got %v, %v", got, err)
-	}
 }

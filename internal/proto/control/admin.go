@@ -87,7 +87,7 @@ type FrontStatus struct {
 	Trouble   string         `json:"trouble,omitempty"`
 }
 
-// An Order is an operator's change to the cluster. It sets one field, or both of the last two.
+// An Order is an operator's change to the cluster. It sets one field, or both of the last two, and perhaps ShareZones.
 type Order struct {
 	// AddGroups makes this many groups of spare nodes, and moves an equal share of the shards to each.
 	AddGroups int `json:"add_groups,omitempty"`
@@ -99,6 +99,10 @@ type Order struct {
 	Balance bool `json:"balance,omitempty"`
 	// ReplaceNode gives the named node's place to a spare.
 	ReplaceNode string `json:"replace_node,omitempty"`
+	// ShareZones lets AddGroups or ReplaceNode put two nodes of a group in one zone, if the spares leave no other way.
+	ShareZones bool `json:"share_zones,omitempty"`
+	// MendZones changes at most one node in each group, so that fewer share a zone. It is given until none does.
+	MendZones bool `json:"mend_zones,omitempty"`
 	// RotateKey adds an Oblivious HTTP key, which is offered to readers once the nodes have it.
 	RotateKey bool `json:"rotate_key,omitempty"`
 	// RetireKeys drops every Oblivious HTTP key but the one offered.

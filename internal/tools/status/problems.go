@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/hushdex/hushdex/internal/catalog/placement"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/tools/admin"
@@ -47,6 +48,7 @@ func problems(s control.Status) []string {
 	}
 	found.addMembers(s)
 	found.addNodes(s)
+	found.addSharedZones(s)
 	for _, f := range s.Fronts {
 		if f.Trouble != "" {
 			found.add("front %s: %s", f.Name, f.Trouble)
@@ -108,6 +110,19 @@ func (l *problemList) addGroups(s control.Status) {
 	l.addAlike(lost, "groups have no complete node")
 	l.addAlike(refusing, "groups have no node that is serving")
 	l.addAlike(short, "groups have one node up")
+}
+
+func (l *problemList) addSharedZones(s control.Status) {
+	if s.Map == nil {
+		return
+	}
+	var shared problemList
+	for _, g := range s.Map.Groups {
+		if zone := placement.SharedZone(g); zone != "" {
+			shared.add("group %d has a majority of its nodes in zone %s, whose loss would stop all acknowledgements: run `hushdex group mend`", g.ID, zone)
+		}
+	}
+	l.addAlike(shared, "groups have a majority in one zone")
 }
 
 func (l *problemList) addNodes(s control.Status) {
