@@ -116,12 +116,13 @@ func (o *opener) appendRecords(records []Record, secret seal.ContextSecret, entr
 	}
 	for _, e := range extended {
 		r := own
-		r.Provider, r.Addrs, r.Extended = e.ID, e.Addrs, true
+		r.Provider, r.Addrs, r.Extended = e.ID, e.AddrsUnder(p.ID, p.Addrs), true
 		if len(e.Metadata) > 0 {
 			r.Metadata = e.Metadata
 		}
-		// A list must name the provider itself, which adds nothing unless its metadata differs.
-		if r.Provider != own.Provider || !bytes.Equal(r.Metadata, own.Metadata) {
+		// A list must name the provider itself, which adds nothing unless it has other metadata or a further address.
+		if r.Provider != own.Provider || !bytes.Equal(r.Metadata, own.Metadata) ||
+			slices.ContainsFunc(r.Addrs, func(addr string) bool { return !slices.Contains(own.Addrs, addr) }) {
 			records = append(records, r)
 		}
 	}

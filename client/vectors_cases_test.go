@@ -87,6 +87,17 @@ func TestPublishedCases(t *testing.T) {
 			b.line("response", frame(nil, lookup.Answer{Entries: entries}))
 			b.results(t, hello, entries)
 		},
+		"A provider in its own list": func(b *vectorBlock) {
+			p := p
+			p.Extended = []seal.Extended{
+				{ID: p.ID},
+				{ID: p.ID, Metadata: []byte{0xa0, 0x12, 0}},
+				{ID: p.ID, Addrs: []string{"/dns4/b.example/tcp/443/wss"}},
+			}
+			entries := []lookup.Entry{sealEntry(p, c)}
+			b.line("response", frame(nil, lookup.Answer{Entries: entries}))
+			b.results(t, hello, entries)
+		},
 		"Named records": func(b *vectorBlock) {
 			change := func(g index.Generation, e lookup.Entry) index.Change {
 				return index.Change{

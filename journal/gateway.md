@@ -29,7 +29,7 @@ Routing, which names each provider once, never does.
 
 ## What other software needed
 
-- boxo and go-libipni read 404 as "nobody has it". So an unknown path gets 501, and a mistyped base URL is an error.
+- boxo and go-libipni read 404 as "nobody has it". So an unknown path gets 501, and a mistyped base URL is an error. (Now 400: see [dialable-answers.md](dialable-answers.md).)
 - boxo fails to decode a record with one address that it cannot parse, and only IPNI software knows `/httpath`.
   Delegated Routing answers spell it `/http-path`.
 - The filters are ours, because boxo's need every address parsed for every request. A property test compares the two.

@@ -2,8 +2,10 @@ package test
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -135,6 +137,34 @@ var shippedBalancers = map[string]func(balancerSite) []string{
 		s.write("find.pem", string(must(os.ReadFile(s.dir+"/find.crt")))+string(must(os.ReadFile(s.dir+"/find.key"))))
 		return []string{"-db", "-n", "1000", "-f", s.write("haproxy.cfg", s.fill("haproxy.cfg"))}
 	},
+}
+
+// A client would take a reply to its silence for the answer to its next request.
+func TestTheShippedBalancersDoNotAnswerSilence(t *testing.T) {
+	t.Parallel()
+	hasten := strings.NewReplacer("timeout http-request 10s", "timeout http-request 300ms", "access_log off; client_body", "client_header_timeout 300ms; access_log off; client_body")
+	port := reservePorts(t)
+	for program, arguments := range shippedBalancers {
+		if _, err := exec.LookPath(program); err != nil {
+			t.Skip(err)
+		}
+		s := balancerSite{t.TempDir(), loopback(port + 1), []string{"http://" + loopback(port)}}
+		port += 2
+		trust := must(local.WriteCertificate(s.dir+"/find.crt", s.dir+"/find.key"))
+		argv := arguments(s)
+		config := argv[len(argv)-1]
+		s.write(filepath.Base(config), hasten.Replace(string(must(os.ReadFile(config)))))
+		startDaemon(t, append([]string{program}, argv...)...)
+		var conn *tls.Conn
+		localtest.Eventually(t, func() (err error) {
+			conn, err = tls.Dial("tcp", s.listen, trust)
+			return err
+		})
+		defer conn.Close()
+		if got, _ := io.ReadAll(conn); len(got) > 0 {
+			t.Errorf("%s answers silence with %q", program, got)
+		}
+	}
 }
 
 // A strictTransport fails the test for each request that fails, which a client would hide by trying again.

@@ -1,11 +1,15 @@
 package test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
+	"github.com/ipni/go-libipni/find/model"
 	"github.com/ipni/go-libipni/ingest/schema"
 	"github.com/libp2p/go-libp2p/core/crypto"
 
+	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/tools/local"
 	"github.com/hushdex/hushdex/internal/tools/local/localtest"
@@ -47,6 +51,47 @@ func TestExtendedProviders(t *testing.T) {
 		r.expect(a, p.record("a", "ma"), here.record("a", "context"))
 		r.expect(b, p.record("b", "mb"), everywhere.record("b", "chain"))
 	})
+}
+
+// listItself makes the next advertisement, in which the provider is its own extended provider for one context.
+func (p *provider) listItself(contextID, metadata string, addrs []string) {
+	ad := p.draft(contextID, "", schema.NoEntries, false)
+	ad.ExtendedProvider = &schema.ExtendedProvider{Providers: []schema.Provider{{ID: p.id.String(), Addresses: addrs, Metadata: []byte(metadata)}}}
+	check(ad.SignWithExtendedProviders(p.key, nil))
+	p.extend(ad)
+}
+
+func TestAProviderInItsOwnListLosesNoAddress(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Format: index.IPNI, Nodes: 3})
+	ingest, r := c.URLs(auth.Ingest)[0], readerOf(t, c)
+	p := newProvider(t, "", ingest)
+	omitted, further, repeated, second := p.hashes(4), p.hashes(4), p.hashes(4), p.newAddrs()
+	p.add("omitted", "m", omitted)
+	p.listItself("omitted", "other", nil)
+	p.add("further", "m", further)
+	p.listItself("further", "", second)
+	p.add("repeated", "m", repeated)
+	p.listItself("repeated", "", p.addrs)
+
+	for range 2 { // the second time, the provider has moved
+		p.publish()
+		r.expect(omitted, p.record("omitted", "m"), p.record("omitted", "other"))
+		r.expect(further, p.record("further", "m"), describe(p.id, []byte("further"), []byte("m"), second))
+		r.expect(repeated, p.record("repeated", "m"))
+
+		// IPNI's own reader takes the lists from here.
+		localtest.Eventually(t, func() error {
+			sets := must(getJSON[model.ProviderInfo](ingest + "/providers/" + p.id.String())).ExtendedProviders.Contextual
+			i := slices.IndexFunc(sets, func(s model.ContextualExtendedProviders) bool { return s.ContextID == "omitted" })
+			if i < 0 || fmt.Sprint(sets[i].Providers[0].Addrs) != fmt.Sprint(p.addrs) {
+				return fmt.Errorf("/providers lists %v, want %v", sets, p.addrs)
+			}
+			return nil
+		})
+		p.addrs = p.newAddrs()
+		p.add("", "", nil)
+	}
 }
 
 func TestOneAllowedPublisherForSeveralProviders(t *testing.T) {

@@ -20,6 +20,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -27,6 +28,7 @@ import (
 	"github.com/ipfs/go-unixfsnode/data/builder"
 	cidlink "github.com/ipld/go-ipld-prime/linking/cid"
 	"github.com/ipld/go-ipld-prime/storage/memstore"
+	"github.com/multiformats/go-multihash"
 
 	"github.com/hushdex/hushdex/client"
 	"github.com/hushdex/hushdex/internal/index"
@@ -217,6 +219,34 @@ func TestNpmOhttpTsAsksTheIndex(t *testing.T) {
 		must(fmt.Sscan(inFolder(t, jsFolder, "node", "build/stock.js", gateway, relay, hex.EncodeToString(request)), &status, &contentType, &inHex))
 		return status, contentType, must(hex.DecodeString(inHex))
 	})
+}
+
+// Helia's own code reads the gateway's answers, and those of our router.
+func TestNpmHeliaLosesNoProvider(t *testing.T) {
+	inFolder(t, jsFolder, "npx", "--no-install", "tsc")
+	c := localtest.Start(t, local.Options{Nodes: 3})
+	var hash multihash.Multihash
+	var want []string
+	for i, odd := range []string{
+		"/unix/tmp/ipfs.sock", "/ip4/192.0.2.1/tcp/1/plaintextv2", "/dns4/a.example/https/http-path/%FF", "/dns4/a.example/https/httpath/%FF",
+		"/dns4/a b/tcp/443/https", "/dns4/a.300/tcp/443/https", "/ip6/::ffff:192.0.2.1/tcp/01", "/memory/1", "/ip6zone/x/ip6/fe80::1/tcp/1",
+	} {
+		p, host := newProvider(t, odd, c.URLs(auth.Ingest)[0]), fmt.Sprintf("p%d.example", i)
+		if hash == nil {
+			hash = p.hashes(1)[0]
+		}
+		p.addrs, want = []string{odd, "/dns4/" + host + "/tcp/443/https"}, append(want, "https://"+host)
+		p.add("c", httpMetadata, []multihash.Multihash{hash})
+		p.publish()
+	}
+	gateway := startGateway(t, c)
+	askGateway(t, gateway, hash)
+	script := string(must(os.ReadFile("testdata/helia.mjs")))
+	for _, way := range [][]string{{"gateway", gateway}, {"filtered", gateway}, {"router", c.PublicURLs()[0]}} {
+		if got := inFolder(t, jsFolder, "node", "--input-type=module", "-e", script, way[0], way[1], cidOf(hash)); !slices.Equal(strings.Fields(got), want) {
+			t.Errorf("by %s, Helia would fetch from\n%swant %q", way[0], got, want)
+		}
+	}
 }
 
 // before returns a URL that leads to the same server as another, and captures all that passes.

@@ -26,10 +26,19 @@ type Provider struct {
 
 // An Extended is an extended provider: one more place to get a provider's content.
 type Extended struct {
-	ID    peer.ID
+	ID peer.ID
+	// Addrs may be empty. See AddrsUnder.
 	Addrs []string
 	// Metadata, if empty, is that of the context.
 	Metadata []byte
+}
+
+// AddrsUnder returns e's addresses in a list of the given provider. If e is that provider, it may leave them out, and has the provider's.
+func (e Extended) AddrsUnder(provider peer.ID, addrs []string) []string {
+	if e.ID == provider && len(e.Addrs) == 0 {
+		return addrs
+	}
+	return e.Addrs
 }
 
 func (c Context) append(dst []byte) []byte {

@@ -22,10 +22,15 @@ export interface HeliaRouter {
 const name = 'hushdex'
 const libp2pKeyCodec = 0x72
 
+const hostProtocols = new Set(['dns', 'dns4', 'dns6', 'dnsaddr', 'sni'])
+
 /** Returns no multiaddr for an address that Helia could not dial anyway. Only IPNI software knows `/httpath`. */
-function parseAddr(addr: string): Multiaddr[] {
+function parseAddr(text: string): Multiaddr[] {
   try {
-    return [multiaddr(addr.replaceAll('/httpath/', '/http-path/'))]
+    const addr = multiaddr(text.replaceAll('/httpath/', '/http-path/'))
+    // Helia ends its whole search at an HTTP address that it cannot turn into a URL.
+    for (const { name, value = '' } of addr.getComponents()) if (hostProtocols.has(name)) new URL(`https://${value}:443`)
+    return [addr]
   } catch {
     return []
   }

@@ -107,11 +107,13 @@ async function openEntry(format: Format, multihash: Bytes, entry: Entry): Promis
     provider: id, addrs, contextId, metadata, protocols: protocolsOf(metadata), advertiser: id, extended: false, moreContexts: entry.more,
   }
   const extended = (override ? ofContext : ofContext.concat(ofProvider)).map((other): ProviderRecord => ({
-    ...own, provider: other.id, addrs: other.addrs, extended: true,
+    ...own, provider: other.id, addrs: other.id === id && other.addrs.length === 0 ? addrs : other.addrs, extended: true,
     ...(other.metadata.length > 0 && { metadata: other.metadata, protocols: protocolsOf(other.metadata) }),
   }))
-  // A list must name the provider itself, which adds nothing unless its metadata differs.
-  return [own].concat(extended.filter((record) => record.provider !== id || !equals(record.metadata, metadata)))
+  // A list must name the provider itself, which adds nothing unless it has other metadata or a further address.
+  const adds = (record: ProviderRecord): boolean =>
+    record.provider !== id || !equals(record.metadata, metadata) || record.addrs.some((addr) => !addrs.includes(addr))
+  return [own].concat(extended.filter(adds))
 }
 
 /** Returns the records of the entries that have a multihash's key, and leaves the other candidates sealed. */

@@ -82,11 +82,13 @@ test('the published frames', async () => {
   assert.deepEqual(outcomes, [1, 0, 'overloaded'])
 })
 
-test('the published extended providers', async () => {
-  const records = await client(() => frames(vector('Extended providers', 'response'))).index.find(cid)
-  const results = records.map((r) => [toHex(base58btc.baseDecode(r.provider)), ...r.addrs, toHex(r.metadata)].join(' '))
-  assert.deepEqual(results, vectors('Extended providers', 'result'))
-})
+for (const heading of ['Extended providers', 'A provider in its own list']) {
+  test(`the published case "${heading}"`, async () => {
+    const records = await client(() => frames(vector(heading, 'response'))).index.find(cid)
+    const results = records.map((r) => [toHex(base58btc.baseDecode(r.provider)), ...r.addrs, toHex(r.metadata)].join(' '))
+    assert.deepEqual(results, vectors(heading, 'result'))
+  })
+}
 
 test('a crowded bucket comes in parts, all of them and in order', async () => {
   const parts: Record<string, string> = { '01011727ca04': frame('000000'), '01011827ca06': frame('000000'), '01011827ca07': compact('response') }

@@ -3,6 +3,7 @@ package chain
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -79,7 +80,11 @@ func verify(from *fetch.Advertisement) (ledger.Ad, error) {
 	if from.Extended != nil {
 		ad.Extends, ad.Extension.Override = true, from.Extended.Override
 		for _, p := range from.Extended.Providers {
-			ad.Extension.Providers = append(ad.Extension.Providers, seal.Extended{ID: p.ID, Addrs: Texts(p.Addrs), Metadata: p.Metadata})
+			e := seal.Extended{ID: p.ID, Addrs: Texts(p.Addrs), Metadata: p.Metadata}
+			if e.ID == ad.Provider && len(e.Metadata) == 0 && slices.Equal(e.Addrs, ad.Addrs) {
+				e.Addrs = nil // which means the same, and follows the provider when it moves
+			}
+			ad.Extension.Providers = append(ad.Extension.Providers, e)
 			ad.ExtendedSigners = append(ad.ExtendedSigners, p.Signer)
 		}
 	}

@@ -70,10 +70,10 @@ func describeProvider(p ledger.ProviderStatus) ProviderStatus {
 	}
 	if len(p.Extended)+len(p.Contextual) > 0 {
 		all := &model.ExtendedProviders{}
-		all.Providers, all.Metadatas = describeExtended(p.Extended)
+		all.Providers, all.Metadatas = describeExtended(p.Extended, p.ID, p.Addrs)
 		for _, c := range p.Contextual {
 			set := model.ContextualExtendedProviders{Override: c.Override, ContextID: string(c.ContextID)}
-			set.Providers, set.Metadatas = describeExtended(c.Providers)
+			set.Providers, set.Metadatas = describeExtended(c.Providers, p.ID, p.Addrs)
 			all.Contextual = append(all.Contextual, set)
 		}
 		s.ExtendedProviders = all
@@ -82,9 +82,9 @@ func describeProvider(p ledger.ProviderStatus) ProviderStatus {
 }
 
 // describeExtended returns lists of equal length: go-libipni's reader panics on any other.
-func describeExtended(list []seal.Extended) (providers []peer.AddrInfo, metadata [][]byte) {
+func describeExtended(list []seal.Extended, provider peer.ID, addrs []string) (providers []peer.AddrInfo, metadata [][]byte) {
 	for _, e := range list {
-		providers, metadata = append(providers, addrInfo(e.ID, e.Addrs)), append(metadata, e.Metadata)
+		providers, metadata = append(providers, addrInfo(e.ID, e.AddrsUnder(provider, addrs))), append(metadata, e.Metadata)
 	}
 	return providers, metadata
 }

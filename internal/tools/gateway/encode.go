@@ -3,8 +3,6 @@ package gateway
 import (
 	"encoding/base64"
 	"encoding/json"
-	"hash/maphash"
-	"sync/atomic"
 
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multihash"
@@ -24,7 +22,7 @@ func appendPeers(dst []byte, contentType string, peers []peerRecord) []byte {
 
 func appendPeer(dst []byte, p peerRecord) []byte {
 	dst = appendID(append(dst, `{"Schema":"peer","ID":`...), p.id)
-	dst = appendArray(append(dst, `,"Addrs":`...), p.addrs, appendString)
+	dst = appendArray(append(dst, `,"Addrs":`...), p.addrs, func(dst []byte, a *addr) []byte { return appendString(dst, a.text) })
 	dst = appendArray(append(dst, `,"Protocols":`...), p.protocols, appendString)
 	return append(dst, '}')
 }
@@ -69,26 +67,11 @@ func appendArray[T any](dst []byte, items []T, appendItem func([]byte, T) []byte
 	return append(dst, ']')
 }
 
-type spelledID struct {
-	id   peer.ID
-	text string
-}
-
-// spelled remembers peer IDs in base58, which is slow to compute. An ID has one
-// place, and takes it from any other.
-var (
-	spelled     [8192]atomic.Pointer[spelledID]
-	spelledSeed = maphash.MakeSeed()
-)
+// quotedIDs remembers peer IDs in base58, which is slow to compute.
+var quotedIDs memo[peer.ID, string]
 
 func appendID(dst []byte, id peer.ID) []byte {
-	place := &spelled[maphash.Comparable(spelledSeed, id)%uint64(len(spelled))]
-	s := place.Load()
-	if s == nil || s.id != id {
-		s = &spelledID{id, `"` + id.String() + `"`}
-		place.Store(s)
-	}
-	return append(dst, s.text...)
+	return append(dst, *quotedIDs.get(id, func(id peer.ID) string { return `"` + id.String() + `"` })...)
 }
 
 func appendBytes(dst, b []byte) []byte {

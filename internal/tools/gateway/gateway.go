@@ -9,6 +9,7 @@ import (
 	"errors"
 	"mime"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -55,12 +56,13 @@ type response struct {
 var headers = [][2]string{
 	{"Cache-Control", "no-store"},
 	{"Access-Control-Allow-Origin", "*"},
+	{"Access-Control-Allow-Methods", allowedMethods},
 	{"X-Content-Type-Options", "nosniff"},
 }
 
 // extraHeaders go with a response of the given status.
 var extraHeaders = map[int][][2]string{
-	http.StatusNoContent:          {{"Access-Control-Allow-Methods", allowedMethods}, {"Access-Control-Allow-Headers", "*"}},
+	http.StatusNoContent:          {{"Access-Control-Allow-Headers", "*"}},
 	http.StatusMethodNotAllowed:   {{"Allow", allowedMethods}},
 	http.StatusTooManyRequests:    retryHeaders,
 	http.StatusServiceUnavailable: retryHeaders,
@@ -72,21 +74,34 @@ func text(status int, message string) response {
 	return response{status, textType, []byte(message + "\n")}
 }
 
+// unservedRouting has the directories of Delegated Routing's other endpoints.
+var unservedRouting = []string{"/routing/v1/peers/", "/routing/v1/ipns/", "/routing/v1/dht/closest/peers/"}
+
 // answer builds a successful response's body in buf.
 func (g Gateway) answer(ctx context.Context, r request, buf []byte) response {
 	slash := strings.LastIndexByte(r.path, '/') + 1
 	dir, name := r.path[:slash], r.path[slash:]
 	routing := dir == "/routing/v1/providers/"
+	reads := r.method == http.MethodGet || r.method == http.MethodHead
+	const (
+		served    = "This gateway serves /routing/v1/providers/{cid}, /cid/{cid} and /multihash/{hash}."
+		onlyFinds = "This gateway only finds providers. To advertise content, use hushdex publish."
+	)
+	// Delegated Routing asks for 501 for what it defines and a server lacks, and for 400 for any other path.
+	// Clients read 404 as "nobody has it".
 	switch {
 	case r.method == http.MethodOptions:
 		return response{status: http.StatusNoContent}
-	case r.method != http.MethodGet && r.method != http.MethodHead:
-		return text(http.StatusMethodNotAllowed, "This gateway only finds providers. To advertise content, use hushdex publish.")
+	case !reads && (routing || r.path == "/routing/v1/providers"):
+		return text(http.StatusNotImplemented, onlyFinds)
+	case slices.Contains(unservedRouting, dir):
+		return text(http.StatusNotImplemented, served)
+	case !routing && dir != "/cid/" && dir != "/multihash/" && r.path != "/health":
+		return text(http.StatusBadRequest, served)
+	case !reads:
+		return text(http.StatusMethodNotAllowed, onlyFinds)
 	case r.path == "/health":
 		return text(http.StatusOK, "ok")
-	case !routing && dir != "/cid/" && dir != "/multihash/":
-		// Clients read 404 as "nobody has it", so a wrong path must not get one.
-		return text(http.StatusNotImplemented, "This gateway serves /routing/v1/providers/{cid}, /cid/{cid} and /multihash/{hash}.")
 	}
 	contentType, ok := negotiate(r.accept)
 	if !ok {
@@ -110,12 +125,12 @@ func (g Gateway) answer(ctx context.Context, r request, buf []byte) response {
 	case err != nil:
 		return text(http.StatusBadGateway, err.Error())
 	case routing:
-		peers := filter(mergePeers(records), r.protocols, r.addrs)
+		peers := peersOf(records, r.protocols, r.addrs)
 		return response{http.StatusOK, contentType, appendPeers(buf, contentType, peers)}
 	case len(records) == 0:
 		return text(http.StatusNotFound, "Nobody has this content.")
 	}
-	return response{http.StatusOK, contentType, appendResults(buf, contentType, hash, records)}
+	return response{http.StatusOK, contentType, appendResults(buf, contentType, hash, orderRecords(records))}
 }
 
 func parseHash(dir, name string) (multihash.Multihash, error) {

@@ -10,8 +10,10 @@ import (
 	"net"
 	"net/http"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	routing "github.com/ipfs/boxo/routing/http/client"
 	"github.com/ipfs/boxo/routing/http/filters"
@@ -66,7 +68,10 @@ func holding(_ context.Context, hash multihash.Multihash) ([]client.Record, erro
 }
 
 func start(t *testing.T, g Gateway) (url string) {
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	return startOn(t, g, must(net.Listen("tcp", "127.0.0.1:0")))
+}
+
+func startOn(t *testing.T, g Gateway, listener net.Listener) (url string) {
 	done := make(chan error)
 	go func() { done <- g.Serve(t.Context(), listener) }()
 	t.Cleanup(func() {
@@ -91,7 +96,7 @@ func send(t *testing.T, method, url, accept string) reply {
 		t.Fatal(err)
 	}
 	defer resp.Body.Close()
-	if h := resp.Header; h.Get("Cache-Control") != "no-store" || h.Get("Access-Control-Allow-Origin") != "*" {
+	if h := resp.Header; h.Get("Cache-Control") != "no-store" || h.Get("Access-Control-Allow-Origin") != "*" || h.Get("Access-Control-Allow-Methods") != allowedMethods {
 		t.Errorf("%s %s has headers %v", method, url, h)
 	}
 	return reply{resp.StatusCode, resp.Header, string(must(io.ReadAll(resp.Body)))}
@@ -103,6 +108,7 @@ func describePeers(found iter.ResultIter[types.Record]) (all []string) {
 		p := r.(*types.PeerRecord)
 		all = append(all, fmt.Sprint(p.ID, p.Addrs, p.Protocols))
 	}
+	slices.Sort(all)
 	return all
 }
 
@@ -133,7 +139,7 @@ func TestBoxoGetsEachProviderOnce(t *testing.T) {
 		} {
 			c := must(routing.New(url, routing.WithHTTPClient(accept), routing.WithDisabledLocalFiltering(true),
 				routing.WithProtocolFilter(tc.protocols), routing.WithAddrFilter(tc.addrs)))
-			if got := describePeers(must(c.FindProviders(t.Context(), tc.key))); !reflect.DeepEqual(got, tc.want) {
+			if got := describePeers(must(c.FindProviders(t.Context(), tc.key))); !slices.Equal(got, slices.Sorted(slices.Values(tc.want))) {
 				t.Errorf("%s, %v, %v: got\n%q, want\n%q", accept, tc.protocols, tc.addrs, got, tc.want)
 			}
 		}
@@ -151,11 +157,15 @@ func TestFiltersAgreeWithBoxo(t *testing.T) {
 		return iter.ToResultIter(iter.FromSlice(list))
 	}
 	rapid.Check(t, func(t *rapid.T) {
-		p := peerRecord{alice, some(tcpAddr, webAddr, "/ip6/::1/udp/1/quic-v1", "/dns4/tcp/udp/1").Draw(t, "addrs"), some("a", "b").Draw(t, "protocols"), nil}
-		protocols := strings.Join(some("a", "B", "c", "unknown").Draw(t, "filter-protocols"), ",")
+		records := []client.Record{{
+			Provider: alice,
+			Addrs:    some(tcpAddr, webAddr, "/ip6/::1/udp/1/quic-v1", "/dns4/tcp/udp/1").Draw(t, "addrs"),
+			Metadata: []byte(strings.Join(some(bitswap, trustless).Draw(t, "metadata"), "")),
+		}}
+		protocols := strings.Join(some("transport-bitswap", "Transport-IPFS-Gateway-HTTP", "c", "unknown").Draw(t, "filter-protocols"), ",")
 		addrs := strings.Join(some("tcp", "!tcp", "HTTPS", "!ip6", "udp", "unknown", "other", "!other").Draw(t, "filter-addrs"), ",")
-		want := describePeers(filters.ApplyFiltersToIter(decode([]peerRecord{p}), filters.ParseFilter(addrs), filters.ParseFilter(protocols)))
-		if got := describePeers(decode(filter([]peerRecord{p}, protocols, addrs))); !reflect.DeepEqual(got, want) {
+		want := describePeers(filters.ApplyFiltersToIter(decode(peersOf(records, "", "")), filters.ParseFilter(addrs), filters.ParseFilter(protocols)))
+		if got := describePeers(decode(peersOf(records, protocols, addrs))); !reflect.DeepEqual(got, want) {
 			t.Fatalf("got %q, want %q", got, want)
 		}
 	})
@@ -172,13 +182,17 @@ func TestIPNIClientGetsEveryContext(t *testing.T) {
 	if string(whole.Multihash) != string(content.Hash()) || len(whole.ProviderResults) != len(records) || len(lines) != len(records)+1 {
 		t.Fatalf("got %v and %q", whole, lines)
 	}
-	for i, want := range records {
-		var line model.ProviderResult
-		must(0, json.Unmarshal([]byte(lines[i]), &line))
-		for _, got := range []model.ProviderResult{whole.ProviderResults[i], line} {
-			if fmt.Sprint(got.Provider.ID, got.Provider.Addrs) != fmt.Sprint(want.Provider, want.Addrs) ||
-				!bytes.Equal(got.ContextID, want.ContextID) || !bytes.Equal(got.Metadata, want.Metadata) {
-				t.Errorf("record %d is %v", i, got)
+	streamed := make([]model.ProviderResult, len(records))
+	for i := range streamed {
+		must(0, json.Unmarshal([]byte(lines[i]), &streamed[i]))
+	}
+	for _, results := range [][]model.ProviderResult{whole.ProviderResults, streamed} {
+		for i, want := range records {
+			if !slices.ContainsFunc(results, func(got model.ProviderResult) bool {
+				return fmt.Sprint(got.Provider.ID, got.Provider.Addrs) == fmt.Sprint(want.Provider, want.Addrs) &&
+					bytes.Equal(got.ContextID, want.ContextID) && bytes.Equal(got.Metadata, want.Metadata)
+			}) {
+				t.Errorf("record %d is not in %v", i, results)
 			}
 		}
 	}
@@ -215,7 +229,18 @@ func TestStatusesAndTypes(t *testing.T) {
 		{"GET", found, "application/x-ndjson;q=0.5, application/json", 200, jsonType},
 		{"GET", found, "application/x-ndjson;q=0", 400, textType},
 		{"GET", found, "text/html", 400, textType},
-		{"PUT", "/routing/v1/providers", "", 405, textType},
+		{"PUT", "/routing/v1/providers", "", 501, textType},
+		{"POST", found, "", 501, textType},
+		{"GET", "/routing/v1/ipns/k51", "", 501, textType},
+		{"PUT", "/routing/v1/ipns/k51", "", 501, textType},
+		{"GET", "/routing/v1/dht/closest/peers/" + alice.String(), "", 501, textType},
+		{"GET", "/", "", 400, textType},
+		{"PUT", "/elsewhere", "", 400, textType},
+		{"GET", "/routing/v1/other/" + content.String(), "", 400, textType},
+		{"GET", "/routing/v2/providers/" + content.String(), "", 400, textType},
+		{"GET", found + "/more", "", 400, textType},
+		{"GET", found, strings.Repeat("a", 8<<10), 431, textType},
+		{"POST", "/cid/" + content.String(), "", 405, textType},
 		{"GET", "/routing/v1/providers/nonsense", "", 422, textType},
 		{"GET", "/routing/v1/peers/" + alice.String(), "", 501, textType},
 		{"GET", "/multihash/" + content.Hash().HexString(), "", 200, jsonType},
@@ -233,6 +258,33 @@ func TestStatusesAndTypes(t *testing.T) {
 	}
 	if r := send(t, "OPTIONS", url+found, ""); r.status != 204 || !strings.Contains(r.header.Get("Access-Control-Allow-Methods"), "GET") {
 		t.Errorf("preflight: %v", r)
+	}
+}
+
+// A hasty listener's connections wait a hundredth as long as they are told to for a read.
+type hasty struct{ net.Listener }
+
+type hastyConn struct{ net.Conn }
+
+func (l hasty) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return hastyConn{conn}, err
+}
+
+func (c hastyConn) SetReadDeadline(at time.Time) error {
+	return c.Conn.SetReadDeadline(time.Now().Add(time.Until(at) / 100))
+}
+
+func TestSilenceGetsNoAnswer(t *testing.T) {
+	listener := hasty{must(net.Listen("tcp", "127.0.0.1:0"))}
+	startOn(t, Gateway{}, listener)
+	for _, sent := range []string{"", "GET /hea"} {
+		conn := must(net.Dial("tcp", listener.Addr().String()))
+		defer conn.Close()
+		must(io.WriteString(conn, sent))
+		if got, _ := io.ReadAll(conn); len(got) > 0 {
+			t.Errorf("after %q and silence, the gateway sent %q", sent, got)
+		}
 	}
 }
 

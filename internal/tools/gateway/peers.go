@@ -6,113 +6,82 @@ import (
 	"strings"
 
 	"github.com/libp2p/go-libp2p/core/peer"
-	"github.com/multiformats/go-multiaddr"
 
 	"github.com/hushdex/hushdex/client"
-	"github.com/hushdex/hushdex/internal/address"
 )
 
 // A peerRecord is all of one provider's records, as Delegated Routing shows them.
 type peerRecord struct {
-	id               peer.ID
-	addrs, protocols []string
-	// metadata is the last that went into protocols. A provider's contexts often share it.
-	metadata []byte
+	id        peer.ID
+	addrs     []*addr
+	protocols []string
+	rank      rank
+	// last is the record that was merged last. A provider's contexts often differ only in their IDs.
+	last *client.Record
 }
 
-func mergePeers(records []client.Record) []peerRecord {
+// peersOf merges records by provider, and applies filter-protocols and filter-addrs as IPIP-484 defines them.
+func peersOf(records []client.Record, protocols, addrs string) []peerRecord {
+	protocols, addrs = strings.ToLower(protocols), strings.ToLower(addrs)
 	var peers []peerRecord
 	places := map[peer.ID]int{}
-	for _, r := range records {
-		i, known := places[r.Provider]
+	for i := range records {
+		r := &records[i]
+		place, known := places[r.Provider]
 		if !known {
-			places[r.Provider] = len(peers)
-			peers = append(peers, peerRecord{r.Provider, r.Addrs, r.Protocols(), r.Metadata})
-			continue
+			place, places[r.Provider] = len(peers), len(peers)
+			peers = append(peers, peerRecord{id: r.Provider})
 		}
-		p := &peers[i]
-		if !slices.Equal(p.addrs, r.Addrs) {
-			p.addrs = union(p.addrs, r.Addrs)
-		}
-		if !bytes.Equal(p.metadata, r.Metadata) {
-			p.protocols, p.metadata = union(p.protocols, r.Protocols()), r.Metadata
-		}
+		peers[place].merge(r, protocols)
 	}
-	return peers
-}
-
-// union changes neither list: a record's addresses are shared between lookups.
-func union(a, b []string) []string {
-	a = slices.Clip(a)
-	for _, s := range b {
-		if !slices.Contains(a, s) {
-			a = append(a, s)
-		}
-	}
-	return a
-}
-
-// filter applies filter-protocols and filter-addrs, as IPIP-484 defines them.
-func filter(peers []peerRecord, protocols, addrs string) []peerRecord {
-	protocols, addrs = strings.ToLower(protocols), strings.ToLower(addrs)
 	kept := peers[:0]
 	for _, p := range peers {
-		if protocols != "" && !matches(protocols, p.protocols) {
+		if !matches(protocols, p.protocols) {
 			continue
 		}
-		p.addrs = respell(p.addrs)
 		if addrs != "" && (len(p.addrs) > 0 || !matches(addrs, nil)) {
-			p.addrs = slices.DeleteFunc(slices.Clone(p.addrs), func(a string) bool { return !admits(addrs, a) })
+			p.addrs = slices.DeleteFunc(p.addrs, func(a *addr) bool { return !a.passes(addrs) })
 			if len(p.addrs) == 0 {
 				continue
 			}
 		}
 		kept = append(kept, p)
 	}
+	orderPeers(kept)
 	return kept
 }
 
-// matches reports whether a filter holds one of names, or "unknown" if there are none.
+// merge adds r's protocols, and its addresses if they serve a protocol of the filter.
+// The specification has a provider keep all its protocols' names under any filter.
+func (p *peerRecord) merge(r *client.Record, filter string) {
+	if p.last != nil && bytes.Equal(p.last.Metadata, r.Metadata) && slices.Equal(p.last.Addrs, r.Addrs) {
+		return
+	}
+	p.last = r
+	protocols := r.Protocols()
+	for _, name := range protocols {
+		if !slices.Contains(p.protocols, name) {
+			p.protocols = append(p.protocols, name)
+		}
+	}
+	if !matches(filter, protocols) {
+		return
+	}
+	p.addrs = slices.Grow(p.addrs, len(r.Addrs))
+	for _, advertised := range r.Addrs {
+		a := addrOf(advertised)
+		if a.text != "" && !slices.ContainsFunc(p.addrs, func(b *addr) bool { return a.text == b.text }) {
+			p.addrs = append(p.addrs, a)
+		}
+	}
+}
+
+// matches reports whether a filter is empty or holds one of names, or "unknown" if there are none.
 func matches(filter string, names []string) bool {
 	for term := range strings.SplitSeq(filter, ",") {
 		if slices.Contains(names, term) || term == "unknown" && len(names) == 0 {
 			return true
 		}
 	}
-	return false
-}
-
-// admits reports whether addr has none of the protocols that a filter negates,
-// and one of the others if there are any.
-func admits(filter, addr string) bool {
-	protocols := address.Protocols(addr)
-	wanted, found := false, false
-	for term := range strings.SplitSeq(filter, ",") {
-		name, negated := strings.CutPrefix(term, "!")
-		has := slices.Contains(protocols, name)
-		if negated && has {
-			return false
-		}
-		if !negated {
-			wanted, found = true, found || has
-		}
-	}
-	return found || !wanted
-}
-
-// respell replaces /httpath, which only IPNI software knows. Other clients
-// refuse a whole answer over one address that they cannot parse.
-func respell(addrs []string) []string {
-	old := func(addr string) bool { return strings.Contains(addr, "/httpath/") }
-	if !slices.ContainsFunc(addrs, old) {
-		return addrs
-	}
-	var kept []string
-	for _, addr := range addrs {
-		addr = strings.ReplaceAll(addr, "/httpath/", "/http-path/")
-		if _, err := multiaddr.NewMultiaddr(addr); err == nil {
-			kept = append(kept, addr)
-		}
-	}
-	return kept
+	return filter == ""
 }

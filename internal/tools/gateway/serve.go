@@ -3,9 +3,11 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"log"
 	"net"
+	"net/http"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -18,6 +20,7 @@ const stopTimeout = 5 * time.Second
 func (g Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	server := &fasthttp.Server{
 		Handler:               g.handle,
+		ErrorHandler:          handleUnreadable,
 		Logger:                log.New(io.Discard, "", 0), // its messages can quote a request
 		ReadTimeout:           10 * time.Second,
 		WriteTimeout:          time.Minute,
@@ -42,13 +45,27 @@ func (g Gateway) Serve(ctx context.Context, listener net.Listener) error {
 func (g Gateway) handle(c *fasthttp.RequestCtx) {
 	query := c.QueryArgs()
 	// The client bounds each lookup's time.
-	resp := g.answer(context.Background(), request{
+	respond(c, g.answer(context.Background(), request{
 		method:    string(c.Method()),
 		path:      string(c.Path()),
 		accept:    string(bytes.Join(c.Request.Header.PeekAll("Accept"), []byte(","))),
 		protocols: string(query.Peek("filter-protocols")),
 		addrs:     string(query.Peek("filter-addrs")),
-	}, c.Response.SwapBody(nil)[:0])
+	}, c.Response.SwapBody(nil)[:0]))
+}
+
+func handleUnreadable(c *fasthttp.RequestCtx, err error) {
+	if _, silent := errors.AsType[net.Error](err); silent {
+		// Clients open spare connections, and would take a reply to silence for the answer to their next request.
+		c.Conn().Close()
+	} else if _, long := errors.AsType[*fasthttp.ErrSmallBuffer](err); long {
+		respond(c, text(http.StatusRequestHeaderFieldsTooLarge, "The request's header is too long."))
+	} else {
+		respond(c, text(http.StatusBadRequest, "The request is malformed or too large."))
+	}
+}
+
+func respond(c *fasthttp.RequestCtx, resp response) {
 	for _, list := range [...][][2]string{headers, extraHeaders[resp.status]} {
 		for _, h := range list {
 			c.Response.Header.SetCanonical([]byte(h[0]), []byte(h[1]))

@@ -1,0 +1,125 @@
+package gateway
+
+import (
+	"net/netip"
+	"net/url"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	_ "github.com/ipni/go-libipni/maurl" // registers /httpath
+	"github.com/multiformats/go-multiaddr"
+	manet "github.com/multiformats/go-multiaddr/net"
+)
+
+// A reach says who can dial an address. Lower is better.
+type reach uint8
+
+const (
+	public reach = iota
+	relayed
+	private
+	nowhere
+)
+
+// An addr is what the gateway makes of an advertised multiaddr.
+type addr struct {
+	// text is a spelling that both boxo and Helia parse, or empty if there is none.
+	// Each drops a whole provider over one address that it cannot parse.
+	text      string
+	protocols []string
+	reach     reach
+}
+
+var addrMemo memo[string, addr]
+
+func addrOf(advertised string) *addr { return addrMemo.get(advertised, parseAddr) }
+
+func parseAddr(advertised string) addr {
+	parts, err := multiaddr.NewMultiaddr(advertised)
+	if err != nil || len(parts) == 0 {
+		return addr{reach: nowhere}
+	}
+	a := addr{reach: reachOf(parts)}
+	web := slices.ContainsFunc(parts, func(c multiaddr.Component) bool {
+		return c.Code() == multiaddr.P_HTTP || c.Code() == multiaddr.P_HTTPS
+	})
+	var text strings.Builder
+	for _, c := range parts {
+		name, value, ok := c.Protocol().Name, c.Value(), true
+		switch name {
+		case "unix", "plaintextv2": // JavaScript has another syntax for the one, and lacks the other
+			ok = false
+		case "httpath": // only IPNI software knows this name
+			path, err := url.PathUnescape(value)
+			name = "http-path"
+			value, ok = escapePath(path)
+			ok = ok && err == nil
+		case "http-path":
+			value, ok = escapePath(string(c.RawValue()))
+		case "dns", "dns4", "dns6", "dnsaddr", "sni":
+			ok = !web || fitsURL(value)
+		}
+		if !ok {
+			return addr{reach: nowhere}
+		}
+		a.protocols = append(a.protocols, name)
+		text.WriteString("/" + name)
+		if value != "" {
+			text.WriteString("/" + value)
+		}
+	}
+	a.text = text.String()
+	return a
+}
+
+// escapePath spells a path so that Go and JavaScript read the same. Only Go takes + for a space, or bytes that are not UTF-8.
+func escapePath(path string) (escaped string, ok bool) {
+	return strings.ReplaceAll(url.QueryEscape(path), "+", "%20"), path != "" && utf8.ValidString(path)
+}
+
+// hostName leaves out names that end in a number, which a URL's parser takes for an IP address.
+var hostName = regexp.MustCompile(`^([\pL\pM\pN_-]+\.)*[\pL\pM\pN_-]*[\pL_-][\pL\pM\pN_-]*\.?$`)
+
+// fitsURL reports whether host can stand in a URL. Helia ends its whole search at an HTTP address whose host cannot.
+func fitsURL(host string) bool {
+	ip, err := netip.ParseAddr(host)
+	return err == nil && ip.Is4() || hostName.MatchString(host)
+}
+
+func reachOf(parts multiaddr.Multiaddr) reach {
+	switch parts[0].Code() {
+	case multiaddr.P_DNSADDR:
+	case multiaddr.P_IP4, multiaddr.P_IP6, multiaddr.P_IP6ZONE, multiaddr.P_DNS, multiaddr.P_DNS4, multiaddr.P_DNS6:
+		if len(parts) == 1 || parts[1].Code() == multiaddr.P_P2P { // a host, but no transport
+			return nowhere
+		}
+	default:
+		return nowhere
+	}
+	switch {
+	case manet.IsPrivateAddr(parts):
+		return private
+	case slices.ContainsFunc(parts, func(c multiaddr.Component) bool { return c.Code() == multiaddr.P_CIRCUIT }):
+		return relayed
+	}
+	return public
+}
+
+// passes reports whether a has none of the protocols that a filter negates, and one of the others
+// if there are any. A /dnsaddr names its transports only in DNS, so it may have any of them.
+func (a *addr) passes(filter string) bool {
+	wanted, found := false, slices.Contains(a.protocols, "dnsaddr")
+	for term := range strings.SplitSeq(filter, ",") {
+		name, negated := strings.CutPrefix(term, "!")
+		has := slices.Contains(a.protocols, name)
+		if negated && has {
+			return false
+		}
+		if !negated {
+			wanted, found = true, found || has
+		}
+	}
+	return found || !wanted
+}

@@ -1,0 +1,126 @@
+package gateway
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/client"
+)
+
+// shown returns the addresses and protocols of an answer's only provider, or "omitted".
+func shown(records []client.Record, protocols, addrs string) string {
+	peers := peersOf(records, protocols, addrs)
+	if len(peers) == 0 {
+		return "omitted"
+	}
+	var words []string
+	for _, a := range peers[0].addrs {
+		words = append(words, a.text)
+	}
+	return strings.Join(append(words, peers[0].protocols...), " ")
+}
+
+func TestAddressesAreSpelledForEveryClientOrLeftOut(t *testing.T) {
+	for advertised, want := range map[string]string{
+		"/unix/tmp/ipfs.sock":            "",
+		tcpAddr + "/plaintextv2":         "",
+		"/future/1":                      "",
+		webAddr + "/http-path/%FF":       "",
+		webAddr + "/httpath/%":           "",
+		"/dns4/a b/tcp/443/https":        "",
+		"/dns4/a.300/tcp/443/https":      "",
+		tcpAddr + "/tls/sni/a:b/http":    "",
+		webAddr + "/httpath/a+b%2Fc":     webAddr + "/http-path/a%2Bb%2Fc",
+		webAddr + "/http-path/a+b":       webAddr + "/http-path/a%20b",
+		"/dns4/httpath/tcp/01":           "/dns4/httpath/tcp/1",
+		"/dns4/192.0.2.1/tcp/80/http":    "/dns4/192.0.2.1/tcp/80/http",
+		"/dns/3.bü_cher.xn--p1ai./https": "/dns/3.bü_cher.xn--p1ai./https",
+	} {
+		got := shown([]client.Record{{Addrs: []string{advertised, tcpAddr}}}, "", "")
+		if want = strings.TrimSpace(want + " " + tcpAddr); got != want {
+			t.Errorf("%s: got %s, want %s", advertised, got, want)
+		}
+	}
+	if got := shown([]client.Record{{Addrs: []string{"/unix/a"}}}, "", "tcp,unknown"); got != "" {
+		t.Errorf("a provider that is left without an address is %s", got)
+	}
+}
+
+func TestADNSAddrFailsOnlyAFilterThatNegatesIt(t *testing.T) {
+	inDNS := "/dnsaddr/a.example/p2p/" + alice.String()
+	for filter, want := range map[string]string{
+		"wss,https": inDNS, "tcp": inDNS + " " + tcpAddr, "quic-v1,!ip4": inDNS, "!tcp": inDNS, "!dnsaddr": tcpAddr, "wss,!p2p": "omitted",
+	} {
+		if got := shown([]client.Record{{Addrs: []string{inDNS, tcpAddr}}}, "", filter); got != want {
+			t.Errorf("%s: got %s, want %s", filter, got, want)
+		}
+	}
+}
+
+func TestAProtocolFilterKeepsThatProtocolsAddressesAndAllNames(t *testing.T) {
+	const names = " transport-bitswap transport-ipfs-gateway-http"
+	records := []client.Record{{Addrs: []string{tcpAddr}, Metadata: []byte(bitswap)}, {Addrs: []string{webAddr}, Metadata: []byte(trustless)}}
+	for filters, want := range map[[2]string]string{
+		{"unknown,transport-bitswap"}:                     tcpAddr + names,
+		{"transport-ipfs-gateway-http"}:                   webAddr + names,
+		{"transport-bitswap,transport-ipfs-gateway-http"}: tcpAddr + " " + webAddr + names,
+		{"transport-bitswap", "https"}:                    "omitted",
+		{"unknown"}:                                       "omitted",
+	} {
+		if got := shown(records, filters[0], filters[1]); got != want {
+			t.Errorf("%q: got %s, want %s", filters, got, want)
+		}
+	}
+}
+
+func TestProvidersComeByTheirBestAddressAndThenByChance(t *testing.T) {
+	// A provider's name is its tier, and its number there.
+	var records []client.Record
+	for tier, providers := range [][][]string{
+		{{tcpAddr}, {"/ip4/127.0.0.1/tcp/1", webAddr}, {"/dnsaddr/a.example"}},
+		{{tcpAddr + "/p2p/" + bob.String() + "/p2p-circuit"}},
+		{{"/ip4/192.168.1.1/tcp/1"}, {"/ip6/::1/tcp/1"}, {"/dns4/localhost/tcp/1"}},
+		{nil, {"/unix/a"}, {"/ip4/192.0.2.1"}},
+	} {
+		for i, addrs := range providers {
+			for _, context := range []string{"b", "a"} {
+				records = slices.Insert(records, 0, client.Record{Provider: peer.ID(fmt.Sprint(tier, i)), Addrs: addrs, ContextID: []byte(context)})
+			}
+		}
+	}
+	for name, order := range map[string]func() []peer.ID{
+		"Delegated Routing": func() (ids []peer.ID) {
+			for _, p := range peersOf(records, "", "") {
+				ids = append(ids, p.id)
+			}
+			return ids
+		},
+		"IPNI": func() (ids []peer.ID) {
+			for pair := range slices.Chunk(orderRecords(records), 2) {
+				if pair[0].Provider != pair[1].Provider || string(pair[0].ContextID)+string(pair[1].ContextID) != "ab" {
+					t.Fatalf("a provider's contexts are apart or out of order: %v", pair)
+				}
+				ids = append(ids, pair[0].Provider)
+			}
+			return ids
+		},
+	} {
+		first := map[peer.ID]int{}
+		for range 900 {
+			ids := order()
+			if len(ids) != len(records)/2 || !slices.IsSortedFunc(ids, func(a, b peer.ID) int { return int(a[0]) - int(b[0]) }) {
+				t.Fatalf("%s: the order is %v", name, ids)
+			}
+			first[ids[0]]++
+		}
+		for i := range 3 {
+			if n := first[peer.ID(fmt.Sprint(0, i))]; n < 200 { // seven standard deviations
+				t.Errorf("%s: one of three equals came first %d times in 900", name, n)
+			}
+		}
+	}
+}
