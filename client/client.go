@@ -68,6 +68,8 @@ type Options struct {
 	// Relay is the URL of an Oblivious HTTP relay, which hides from the index who asks.
 	// The client then connects to nothing else, and needs no find URL.
 	Relay string
+	// AllowPlainHTTP allows a relay's URL of plain HTTP that is not on loopback. Whoever sees both of its hops then knows who asked.
+	AllowPlainHTTP bool
 	// Pin is the index's key and prefix length, as `hushdex status` prints them. It keeps the index
 	// from giving this reader a key or a length of its own. Without it, the relay or the index chooses them.
 	Pin string
@@ -151,7 +153,7 @@ func New(urls []string, o Options) (*Client, error) {
 		c.ownPool.Protocols.SetHTTP1(true)
 		if o.Relay != "" { // where every lookup is a request
 			c.ownPool.Protocols.SetHTTP2(true)
-			c.ownPool.MaxIdleConnsPerHost, c.ownPool.MaxConnsPerHost = maxRelayed, maxRelayed
+			c.ownPool.MaxIdleConnsPerHost, c.ownPool.MaxConnsPerHost = maxRelayed, maxRelayed*relayTries
 		}
 		c.options.Transport = c.ownPool
 	}
@@ -164,7 +166,7 @@ func New(urls []string, o Options) (*Client, error) {
 	}
 	if o.Relay != "" {
 		var err error
-		c.relay, err = newRelay(o.Relay, c.options.Transport, c.pin)
+		c.relay, err = newRelay(c.options, c.pin)
 		if err != nil {
 			return nil, err
 		}
@@ -246,6 +248,9 @@ func (c *Client) Close() {
 	c.following.Wait()
 	if c.ownPool != nil {
 		c.ownPool.CloseIdleConnections()
+	}
+	if c.relay != nil {
+		c.relay.pool.CloseIdleConnections()
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"sync"
@@ -20,8 +21,6 @@ const (
 	maxRelayed = 512
 	// relayTries bounds one lookup's requests. Each may reach another front.
 	relayTries = 4
-	// relayHedgeAfter allows for two hops, one of them on a mobile network.
-	relayHedgeAfter = time.Second
 	// A relay keeps its pin longer than a reader does: by the second that it rounds off, and the request's time.
 	pinOverlap   = 2 * time.Second
 	pinPollEvery = 250 * time.Millisecond
@@ -30,21 +29,25 @@ const (
 // A relay takes the router's place. Each lookup is a request of its own, since a batch would
 // tell the index that its lookups are one reader's. Nothing in an answer reaches a later request.
 type relay struct {
-	url       string
-	transport http.RoundTripper
+	url  string
+	pool *ohttp.Pool
 	// pin is nil if the reader gave none, and then offered holds the relay's.
 	pin     *ohttp.Pin
 	offered ohttp.PinCache
 	turns   chan struct{}
 }
 
-func newRelay(raw string, transport http.RoundTripper, pin *ohttp.Pin) (*relay, error) {
+func newRelay(o Options, pin *ohttp.Pin) (*relay, error) {
+	raw := o.Relay
 	if u, err := url.Parse(raw); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 		return nil, fmt.Errorf("relay URL %q must look like https://host[:port][/path]", raw)
 	}
-	r := &relay{url: raw, transport: transport, pin: pin, turns: make(chan struct{}, maxRelayed)}
+	if err := ohttp.CheckHop(raw); err != nil && !o.AllowPlainHTTP {
+		return nil, fmt.Errorf("relay %w: use https, or allow it with --allow-plain-http or Options.AllowPlainHTTP", err)
+	}
+	r := &relay{url: raw, pool: ohttp.NewPool(o.Transport), pin: pin, turns: make(chan struct{}, maxRelayed)}
 	r.offered.Fetch = func(ctx context.Context) (ohttp.Pin, time.Duration, error) {
-		return ohttp.FetchPin(ctx, transport, raw)
+		return ohttp.FetchPin(ctx, r.pool, raw)
 	}
 	return r, nil
 }
@@ -110,6 +113,7 @@ func (r *relay) nextPin(ctx context.Context, old ohttp.Pin, expires time.Time) o
 
 // ask returns the first bucket that a few tries bring. It tries again after a
 // failure that another front might not share, and beside a try that stays silent.
+// A response that is arriving is not silent: a second try would tell the index that its reader is slow.
 func (r *relay) ask(ctx context.Context, key ohttp.KeyConfig, q lookup.Query) (bucket, error) {
 	select {
 	case r.turns <- struct{}{}:
@@ -126,13 +130,15 @@ func (r *relay) ask(ctx context.Context, key ohttp.KeyConfig, q lookup.Query) (b
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan result, relayTries)
+	hedge := time.NewTimer(ohttp.HedgeAfter)
+	defer hedge.Stop()
+	transport := watched{r.pool, hedge}
 	for started, failed := 0, 0; ; {
-		var hedge <-chan time.Time
 		if started < relayTries {
 			started++
-			hedge = time.After(relayHedgeAfter)
+			hedge.Reset(ohttp.HedgeAfter)
 			tries.Go(func() {
-				b, err := r.try(ctx, key, q)
+				b, err := r.try(ctx, transport, key, q)
 				results <- result{b, err}
 			})
 		}
@@ -143,14 +149,39 @@ func (r *relay) ask(ctx context.Context, key ohttp.KeyConfig, q lookup.Query) (b
 			if !passing || failed == relayTries || ctx.Err() != nil {
 				return got.bucket, got.err
 			}
-		case <-hedge:
+		case <-hedge.C:
 		}
 	}
 }
 
-func (r *relay) try(ctx context.Context, key ohttp.KeyConfig, q lookup.Query) (bucket, error) {
+// watched puts off the hedge whenever some of a response arrives.
+type watched struct {
+	next  http.RoundTripper
+	hedge *time.Timer
+}
+
+func (w watched) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := w.next.RoundTrip(request)
+	if err == nil {
+		response.Body = watchedBody{response.Body, w.hedge}
+	}
+	return response, err
+}
+
+type watchedBody struct {
+	io.ReadCloser
+	hedge *time.Timer
+}
+
+func (b watchedBody) Read(p []byte) (int, error) {
+	b.hedge.Reset(ohttp.HedgeAfter)
+	return b.ReadCloser.Read(p)
+}
+
+// try seals the query anew, since no front answers the same bytes twice.
+func (r *relay) try(ctx context.Context, transport http.RoundTripper, key ohttp.KeyConfig, q lookup.Query) (bucket, error) {
 	request := ohttp.Request{Method: http.MethodPost, Path: lookup.LookupPath, Body: lookup.AppendRequest(nil, []lookup.Query{q})}
-	response, err := ohttp.RoundTrip(ctx, r.transport, r.url, key, request)
+	response, err := ohttp.RoundTrip(ctx, transport, r.url, key, request)
 	status, refused := errors.AsType[ohttp.StatusError](err)
 	switch {
 	case refused && status == http.StatusTooManyRequests:

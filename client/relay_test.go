@@ -25,6 +25,7 @@ import (
 type fakeGateway struct {
 	*fakeIndex
 	keys       *ohttp.Keyring
+	replays    ohttp.Replays
 	url, relay string
 	told       atomic.Uint32
 
@@ -68,6 +69,9 @@ func (g *fakeGateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		http.Error(w, ohttp.KeyProblem, http.StatusBadRequest)
 		return
+	}
+	if g.replays.Seen(exchange) {
+		g.Error("a sealed request came twice")
 	}
 	g.openedMu.Lock()
 	g.opened = append(g.opened, fmt.Sprintf("%v %x %d %q", r.Header, sealed[:7], len(sealed), message))

@@ -86,3 +86,34 @@ func TestEachProcessAnswersASealedRequestOnce(t *testing.T) {
 		t.Errorf("the front counts %v replays", n)
 	}
 }
+
+func TestPlainHTTPBeyondLoopbackTakesAFlag(t *testing.T) {
+	t.Parallel()
+	const elsewhere, content = "http://elsewhere.invalid", "bafkreicysg23kiwv34eg2d7qweipxwosdo2py4ldv42nbauguluen5v6am"
+	for _, args := range [][]string{
+		{"find", "--relay", elsewhere, content},
+		{"gateway", "--relay", elsewhere, "--listen", "127.0.0.1:0"},
+		{"relay", "--index", "https://find.invalid," + elsewhere, "--listen", "127.0.0.1:0"},
+		{"relay", "--index", "https://find.invalid", "--listen", ":0"},
+	} {
+		if o := hushdex(t, args...); o.code != 2 || !strings.Contains(o.stderr, "--allow-plain-http") {
+			t.Errorf("%q: %+v", args, o)
+		}
+		if args[0] != "find" { // the others make no request until they get one
+			startDaemon(t, append([]string{localtest.Binary(t), args[0], "--allow-plain-http"}, args[1:]...)...).await("Listening")
+		}
+	}
+}
+
+func TestARelayKeepsItsMetricsFromTheIndex(t *testing.T) {
+	t.Parallel()
+	url := startRelay(t, "https://find.invalid") + "/metrics"
+	request := must(http.NewRequest(http.MethodGet, url, nil))
+	request.Header.Set("X-Forwarded-For", "192.0.2.1")
+	response, err := http.DefaultTransport.RoundTrip(request)
+	check(err)
+	response.Body.Close()
+	if own := must(get(url)); response.StatusCode != http.StatusForbidden || own.StatusCode != http.StatusOK {
+		t.Errorf("%s through a proxy, and %s on loopback", response.Status, own.Status)
+	}
+}

@@ -81,6 +81,7 @@ func (f *indexFlags) add(cmd *cobra.Command) {
 	cmd.MarkFlagsMutuallyExclusive("exact", "max-prefix-bits")
 	flags.DurationVar(&f.options.Timeout, "timeout", client.DefaultTimeout, "give up on a lookup after this long")
 	flags.StringVar(&f.options.Relay, "relay", "", "`URL` of an Oblivious HTTP relay, which hides from the index who asks; the index is then never contacted")
+	flags.BoolVar(&f.options.AllowPlainHTTP, "allow-plain-http", false, "allow a --relay of plain HTTP beyond loopback, although whoever sees both of its hops knows who asked")
 	flags.StringVar(&f.options.Pin, "pin", "", "the index's key and prefix length, as 'hushdex status' prints them, so that neither can be chosen for this reader")
 	cmd.MarkFlagsOneRequired("index", "relay")
 }

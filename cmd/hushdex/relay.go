@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/spf13/cobra"
 
+	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/tools/relay"
 )
@@ -35,6 +36,8 @@ run by someone other than the index's operator. It needs no credential or disk.`
 	listen := flags.String("listen", "127.0.0.1:7380", "`HOST:PORT` to serve on")
 	certFile := flags.String("tls-cert", "", "PEM certificate `file`: serve HTTPS; read again when it changes, and on SIGHUP")
 	keyFile := flags.String("tls-key", "", "PEM key `file` for --tls-cert")
+	allowPlain := flags.Bool("allow-plain-http", false, "allow plain HTTP beyond loopback, on --listen and to --index, although whoever sees both hops knows who asked")
+	scrapers := addMetricsAllow(cmd)
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	cobra.CheckErr(cmd.MarkFlagRequired("index"))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -44,8 +47,17 @@ run by someone other than the index's operator. It needs no credential or disk.`
 		if err != nil {
 			return err
 		}
+		for _, url := range *urls {
+			if err := ohttp.CheckHop(url); err != nil && !*allowPlain {
+				return fmt.Errorf("--index %w: use https, or give --allow-plain-http", err)
+			}
+		}
+		allowed, err := parseNetworks(*scrapers)
+		if err != nil {
+			return fmt.Errorf("--metrics-allow: %w", err)
+		}
 		// The server's own messages would name readers' addresses.
-		server := process.NewHTTPServer(relayRoutes(r, metrics), slog.New(slog.DiscardHandler))
+		server := process.NewHTTPServer(relayRoutes(r, metrics, process.Audience{Allowed: allowed}), slog.New(slog.DiscardHandler))
 		listener, err := process.Listen(cmd.Context(), *listen)
 		if err != nil {
 			return err
@@ -61,6 +73,8 @@ run by someone other than the index's operator. It needs no credential or disk.`
 			server.TLSConfig = certificate.TLSConfig()
 			server.TLSConfig.NextProtos = []string{"h2", "http/1.1"}
 			scheme, listener = "https", tls.NewListener(listener, server.TLSConfig)
+		} else if !listener.Addr().(*net.TCPAddr).IP.IsLoopback() && !*allowPlain {
+			return fmt.Errorf("--listen %s: %w: give --tls-cert and --tls-key, or --allow-plain-http", *listen, ohttp.ErrPlainHTTP)
 		}
 		cmd.PrintErrf("Listening on %s://%s\n", scheme, listener.Addr())
 		return serveUntilDone(cmd.Context(), server, listener)
@@ -68,10 +82,11 @@ run by someone other than the index's operator. It needs no credential or disk.`
 	root.AddCommand(cmd)
 }
 
-func relayRoutes(r *relay.Relay, metrics *prometheus.Registry) http.Handler {
+// relayRoutes guards the metrics, since an index that read them would see when a reader has taken its response.
+func relayRoutes(r *relay.Relay, metrics *prometheus.Registry, audience process.Audience) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", r)
-	mux.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
+	mux.Handle("GET /metrics", audience.Guard(promhttp.HandlerFor(metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 4})))
 	mux.HandleFunc("GET /health", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /ready", func(w http.ResponseWriter, request *http.Request) {
 		if err := r.Ready(request.Context()); err != nil {

@@ -52,14 +52,15 @@ func RoundTrip(ctx context.Context, transport http.RoundTripper, relay string, k
 	return exchange.OpenResponse(body.Bytes())
 }
 
-// Post sends a sealed request to a relay or a gateway.
+// Post sends a sealed request to a relay or a gateway, once at most (RFC 9458, 6.5).
 func Post(ctx context.Context, transport http.RoundTripper, url string, sealed []byte) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(sealed))
 	if err != nil {
 		return nil, err
 	}
-	// A nil field is not sent. The second lets net/http repeat the request if a kept connection turns out to be closed.
-	request.Header = http.Header{"Content-Type": {RequestType}, "User-Agent": nil, "Idempotency-Key": nil}
+	request.GetBody = nil // without which net/http cannot repeat it
+	// A nil field is not sent.
+	request.Header = http.Header{"Content-Type": {RequestType}, "User-Agent": nil}
 	return transport.RoundTrip(request)
 }
 

@@ -55,12 +55,27 @@ func (c *PinCache) refresh() (any, error) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), fetchTimeout)
 	defer cancel()
-	asked := time.Now()
-	pin, lifetime, err := c.Fetch(ctx)
-	if err != nil {
-		return nil, err
+	// The first fetch to end decides. Others start beside one that is silent, since its connection may be dead.
+	type result struct {
+		held *heldPin
+		err  error
 	}
-	held := &heldPin{pin, asked.Add(lifetime)}
-	c.held.Store(held)
-	return held, nil
+	for results := make(chan result, 1); ; {
+		go func() {
+			asked := time.Now()
+			pin, lifetime, err := c.Fetch(ctx)
+			select {
+			case results <- result{&heldPin{pin, asked.Add(lifetime)}, err}:
+			default:
+			}
+		}()
+		select {
+		case got := <-results:
+			if got.err == nil {
+				c.held.Store(got.held)
+			}
+			return got.held, got.err
+		case <-time.After(HedgeAfter):
+		}
+	}
 }

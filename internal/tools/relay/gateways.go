@@ -24,8 +24,8 @@ const (
 	probeTimeout = 2 * dialTimeout
 )
 
-// A gateway is one find URL. The relay cannot read a refusal, and sending a request twice would
-// add to an overload. So it learns of a gateway that is frozen or cut off by asking /ready.
+// A gateway is one find URL. The relay cannot read a refusal, and may not send a request
+// twice. So it learns of a gateway that is frozen or cut off by asking /ready.
 type gateway struct {
 	url, readyURL string
 
@@ -80,6 +80,13 @@ func (g *gateway) sound(transport http.RoundTripper) bool {
 	return !g.unready
 }
 
+// failed keeps the reader's next try away from a gateway, until a probe has found it ready.
+func (g *gateway) failed() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.unready, g.probedAt = true, time.Time{}
+}
+
 // probe takes any status under 500 for ready, since a proxy may hide that path.
 func (g *gateway) probe(transport http.RoundTripper) (ready bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
@@ -93,6 +100,6 @@ func (g *gateway) probe(transport http.RoundTripper) (ready bool) {
 		return false
 	}
 	defer response.Body.Close()
-	_, err = io.Copy(io.Discard, io.LimitReader(response.Body, bufferSize)) // so that the connection is kept
+	_, err = io.Copy(io.Discard, io.LimitReader(response.Body, chunkSize)) // so that the connection is kept
 	return err == nil && response.StatusCode < http.StatusInternalServerError
 }

@@ -9,8 +9,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"strconv"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -24,7 +25,7 @@ const (
 	// the relay's, so an index that changes its key all the time still tags nobody.
 	// A lookup that an old pin failed can wait for the next within its default timeout.
 	pinLifetime = 3 * time.Second
-	// requestTimeout bounds a request, from its last byte to the last byte of its response.
+	// requestTimeout bounds the index's response, and then the reader's taking it.
 	requestTimeout = 15 * time.Second
 )
 
@@ -34,6 +35,7 @@ type Relay struct {
 	transport http.RoundTripper
 	pins      ohttp.PinCache
 	admission admission
+	spool     spool
 	responses *prometheus.CounterVec
 }
 
@@ -42,7 +44,7 @@ func New(urls []string, transport http.RoundTripper, metrics prometheus.Register
 	if len(urls) == 0 {
 		return nil, errors.New("no find URL was given")
 	}
-	r := &Relay{transport: transport}
+	r := &Relay{transport: ohttp.NewPool(transport)}
 	for _, raw := range urls {
 		g, err := newGateway(raw)
 		if err != nil {
@@ -101,33 +103,30 @@ func (r *Relay) forward(w http.ResponseWriter, request *http.Request) (status in
 	}
 	defer r.admission.leave(reader)
 
-	// The index must not see a reader hang up: that would let it learn who waits for a response that it holds back.
-	deadline := time.Now().Add(requestTimeout)
-	ctx, cancel := context.WithDeadline(context.Background(), deadline)
-	defer cancel()
-	_ = http.NewResponseController(w).SetWriteDeadline(deadline) // it fails only on a connection that is closed
-	var response *http.Response
-	for _, g := range r.gatewayOrder() {
-		response, err = ohttp.Post(ctx, r.transport, g.url, sealed) //nolint:bodyclose // closed below
-		if err == nil {
-			break
-		}
+	body := spooled{spool: &r.spool, reader: reader}
+	defer body.close()
+	status = r.fetch(w, sealed, &body)
+	if status == http.StatusOK {
+		w.Header().Set("Content-Type", ohttp.ResponseType)
+		w.Header().Set("Cache-Control", "no-store")
+		w.Header().Set("Content-Length", strconv.Itoa(body.size))
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(requestTimeout)) // it fails only on a connection that is closed
+		body.send(w)
 	}
+	return status
+}
+
+// fetch fills body with the sealed response, or else answers with an error in the
+// relay's own words. No cookie, redirect or text of the index's reaches the reader.
+func (r *Relay) fetch(w http.ResponseWriter, sealed []byte, body *spooled) (status int) {
+	// The index must not see a reader hang up: that would let it learn who waits for a response that it holds back.
+	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+	defer cancel()
+	response, err := r.post(ctx, sealed)
 	if err != nil {
 		return refuse(w, http.StatusBadGateway, "the relay cannot reach the index")
 	}
 	defer response.Body.Close()
-	return r.passBack(w, response)
-}
-
-// bufferSize holds a response of the usual size, with its header.
-const bufferSize = 20 << 10
-
-var buffers = sync.Pool{New: func() any { return new([bufferSize]byte) }}
-
-// passBack copies a sealed response, and puts an error into the relay's own words.
-// No cookie, redirect or text of the index's reaches the reader.
-func (r *Relay) passBack(w http.ResponseWriter, response *http.Response) (status int) {
 	switch status := response.StatusCode; {
 	case status == http.StatusOK && ohttp.IsType(response.Header.Get("Content-Type"), ohttp.ResponseType):
 	case ohttp.IsKeyProblem(response):
@@ -143,18 +142,31 @@ func (r *Relay) passBack(w http.ResponseWriter, response *http.Response) (status
 	default:
 		return refuse(w, http.StatusBadGateway, fmt.Sprintf("the index answered %d without a sealed response", status))
 	}
-	w.Header().Set("Content-Type", ohttp.ResponseType)
-	w.Header().Set("Cache-Control", "no-store")
-	if response.ContentLength >= 0 {
-		w.Header().Set("Content-Length", strconv.FormatInt(response.ContentLength, 10))
-	}
-	buffer := buffers.Get().(*[bufferSize]byte)
-	defer buffers.Put(buffer)
-	// The wrapper hides ReadFrom, which would send the header and the body apart.
-	if _, err := io.CopyBuffer(struct{ io.Writer }{w}, io.LimitReader(response.Body, ohttp.MaxResponseSize), buffer[:]); err != nil {
-		panic(http.ErrAbortHandler) // so that the reader sees a broken response, not a forged one
+	switch err := body.fill(response); {
+	case errors.Is(err, errNoRoom):
+		return refuse(w, http.StatusTooManyRequests, "too many large responses are waiting for their readers")
+	case err != nil:
+		return refuse(w, http.StatusBadGateway, "the index's response was cut short or too long")
 	}
 	return http.StatusOK
+}
+
+// post sends a request once. It turns to another gateway only if it got no
+// connection to the last: after that, a failure does not show that nothing arrived.
+func (r *Relay) post(ctx context.Context, sealed []byte) (response *http.Response, err error) {
+	var connected atomic.Bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
+	for _, g := range r.gatewayOrder() {
+		response, err = ohttp.Post(ctx, r.transport, g.url, sealed)
+		if err == nil {
+			break
+		}
+		g.failed()
+		if connected.Load() || ctx.Err() != nil {
+			break
+		}
+	}
+	return response, err
 }
 
 func (r *Relay) fetchPin(ctx context.Context) (pin ohttp.Pin, lifetime time.Duration, err error) {

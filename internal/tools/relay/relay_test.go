@@ -30,7 +30,7 @@ func start(t *testing.T, index http.HandlerFunc) (url string, reader *http.Clien
 	routes.HandleFunc("GET /ready", func(http.ResponseWriter, *http.Request) {})
 	network, transport := memnet.New(t), NewTransport(nil)
 	transport.Proxy, transport.DialContext = nil, network.Dial
-	dead := network.Serve(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	const dead = "http://127.0.0.1:1" // nothing in the network has that port
 	return network.Serve(must(New([]string{dead, network.Serve(routes)}, transport, nil))), &http.Client{Transport: network.Transport()}
 }
 

@@ -40,6 +40,6 @@ func NewTransport(config *tls.Config) *http.Transport {
 			}
 		},
 		DisableCompression: true, MaxResponseHeaderBytes: 16 << 10,
-		MaxIdleConnsPerHost: crowded, IdleConnTimeout: time.Minute, ReadBufferSize: bufferSize,
+		MaxIdleConnsPerHost: crowded, IdleConnTimeout: time.Minute, ReadBufferSize: chunkSize,
 	}
 }
