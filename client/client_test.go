@@ -159,73 +159,30 @@ func TestPrefixFollowsAGrowingIndex(t *testing.T) {
 		}, 0, 1, 2)
 		x.wantTruth(x.client(0, Options{}), 1)
 		x.take()
-		x.wantTruth(x.client(0, Options{MaxPrefixBits: 7}), 1)
-		halves := map[byte]bool{}
+		if _, err := x.client(0, Options{MaxPrefixBits: 7}).Find(t.Context(), hash(1)); !errors.Is(err, ErrTooLarge) {
+			t.Errorf("with a cap that is too short: %v", err)
+		}
 		for _, r := range x.take() {
-			if q := r.queries[0]; q.Bits > 7 {
-				halves[q.Key[0]] = true
-			}
-		}
-		if !halves[key(1)[0]] || !halves[key(1)[0]^1] {
-			t.Errorf("past the cap, it asked for %v and not for both halves", halves)
-		}
-	})
-}
-
-// inParts refuses every prefix of under 10 bits, as if a provider had crowded each bucket.
-func inParts(x *fakeIndex, w http.ResponseWriter, _ *http.Request, q []lookup.Query) {
-	if len(q) > 0 && q[0].Bits < 10 {
-		x.send(w, refused(q, lookup.TooLarge))
-	} else {
-		x.send(w, honest(q))
-	}
-}
-
-func TestACrowdedBucketComesInParts(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		x := newFakeIndex(t)
-		x.fail(inParts, 0, 1, 2)
-		c := x.client(0, Options{})
-		for _, i := range []int{0, 1, 2, 3, 4, 5, stored} {
-			x.wantTruth(c, i)
-		}
-	})
-}
-
-func TestACrowdedSpotIsReachedAtAnyDepthThatSixteenPartsAllow(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		x := newFakeIndex(t)
-		for _, depth := range []uint8{5, 15, 16} {
-			x.fail(func(x *fakeIndex, w http.ResponseWriter, _ *http.Request, q []lookup.Query) {
-				if len(q) > 0 && q[0].Bits < 8+depth && q[0].Key == index.Bucket(key(1), int(q[0].Bits)).First {
-					x.send(w, refused(q, lookup.TooLarge))
-				} else {
-					x.send(w, honest(q))
-				}
-			}, 0, 1, 2)
-			if c := x.client(0, Options{}); depth <= 15 {
-				x.wantTruth(c, 1)
-			} else if _, err := c.Find(t.Context(), hash(1)); !errors.Is(err, ErrTooLarge) {
-				t.Fatalf("got %v", err)
+			if bits := r.queries[0].Bits; bits > 7 {
+				t.Errorf("past the cap, it asked for %d bits", bits)
 			}
 		}
 	})
 }
 
-// withholding withholds hash 0 from every prefix of under so many bits.
-func withholding(bits uint8) responder {
-	return func(x *fakeIndex, w http.ResponseWriter, _ *http.Request, q []lookup.Query) {
-		answers := honest(q)
-		for id, a := range answers {
-			if i := slices.IndexFunc(a.Entries, func(e lookup.Entry) bool { return e.Key == key(0) }); i >= 0 && q[id].Bits < bits {
-				a.Entries[i] = lookup.Withheld(key(0))
+// marking puts a marker in place of the entries of hash 0.
+func marking(marker func(index.Key) lookup.Entry) responder {
+	return lie(func(answers []lookup.Answer) []lookup.Answer {
+		for _, a := range answers {
+			if i := slices.IndexFunc(a.Entries, func(e lookup.Entry) bool { return e.Key == key(0) }); i >= 0 {
+				a.Entries[i] = marker(key(0))
 			}
 		}
-		x.send(w, answers)
-	}
+		return answers
+	})
 }
 
-func TestAWithheldKeyFailsNoOtherLookup(t *testing.T) {
+func TestAMarkedKeyFailsNoOtherLookup(t *testing.T) {
 	neighbour, absent := 1, stored
 	for key(neighbour)[0] != key(0)[0] {
 		neighbour++
@@ -233,30 +190,14 @@ func TestAWithheldKeyFailsNoOtherLookup(t *testing.T) {
 	for key(absent)[0] != key(0)[0] {
 		absent++
 	}
-	failingParts := func(x *fakeIndex, w http.ResponseWriter, r *http.Request, q []lookup.Query) {
-		if len(q) > 0 && q[0].Bits > 8 {
-			x.send(w, refused(q, lookup.Overloaded))
-		} else {
-			withholding(9)(x, w, r, q)
-		}
-	}
-	for name, test := range map[string]struct {
-		respond responder
-		want    error
-	}{
-		"found in a part":    {withholding(11), nil},
-		"withheld from all":  {withholding(index.KeyBits), ErrTooLarge},
-		"the parts all fail": {failingParts, ErrOverloaded},
-	} {
+	for want, marker := range map[error]func(index.Key) lookup.Entry{ErrTooLarge: lookup.Withheld} {
 		x := newFakeIndex(t)
-		x.fail(test.respond, 0, 1, 2)
+		x.fail(marking(marker), 0, 1, 2)
 		c := x.client(0, Options{Timeout: time.Minute})
 		x.wantTruth(c, neighbour)
 		x.wantTruth(c, absent)
-		if records, err := c.Find(t.Context(), hash(0)); test.want == nil {
-			x.check(0, records, err)
-		} else if !errors.Is(err, test.want) {
-			t.Errorf("%s: the withheld key gave %v, %v", name, records, err)
+		if records, err := c.Find(t.Context(), hash(0)); !errors.Is(err, want) {
+			t.Errorf("got %v, %v, want %v", records, err, want)
 		}
 	}
 }
@@ -287,13 +228,12 @@ func TestTrafficIsTheSameForAWholeBucket(t *testing.T) {
 		})
 	}
 	servers := map[string]responder{
-		"honest":                touchHashZero(func(*lookup.Entry) {}),
-		"damages one":           touchHashZero(func(e *lookup.Entry) { e.Value = make([]byte, 16) }),
-		"says one has more":     touchHashZero(func(e *lookup.Entry) { e.More = true }),
-		"names one not held":    touchHashZero(func(e *lookup.Entry) { e.Generation = 99 }),
-		"bucket is too full":    refuse(lookup.TooLarge),
-		"bucket comes in parts": inParts,
-		"withholds one":         withholding(11),
+		"honest":             touchHashZero(func(*lookup.Entry) {}),
+		"damages one":        touchHashZero(func(e *lookup.Entry) { e.Value = make([]byte, 16) }),
+		"says one has more":  touchHashZero(func(e *lookup.Entry) { e.More = true }),
+		"names one not held": touchHashZero(func(e *lookup.Entry) { e.Generation = 99 }),
+		"bucket is too full": refuse(lookup.TooLarge),
+		"withholds one":      marking(lookup.Withheld),
 	}
 	for name, fault := range faults {
 		servers[name] = fault.respond

@@ -202,6 +202,10 @@ func (fakeRecords) Held() lookup.Held {
 
 func (fakeRecords) Knows(lookup.Mark) bool { return true }
 
+func (fakeRecords) ContextChanged(index.Generation) index.Position { return 0 }
+
+func (fakeRecords) ProviderChanged(index.ProviderNumber) index.Position { return 0 }
+
 func (fakeRecords) Changed(index.Position) ([]index.Generation, []index.ProviderNumber, bool) {
 	return nil, nil, true
 }

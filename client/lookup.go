@@ -29,8 +29,6 @@ type call struct {
 	first   route.Call[lookup.Query]
 	asked   lookup.Query
 	resized bool
-	// split is set if this call is for one part of another's bucket.
-	split *split
 }
 
 func newLookup(c *Client, hash []byte, all bool, done func([]Record, error)) *call {
@@ -75,12 +73,6 @@ func (l *call) send(routed *route.Call[lookup.Query], q lookup.Query) {
 // open ends the lookup with its bucket. An entry that does not open is final:
 // a retry would tell a server that damages one candidate which one was wanted.
 func (l *call) open(found *candidates, room *[]lookup.Entry) {
-	if found.withholds() && l.halve(func() ([]Record, error) { return l.records(found, room) }) {
-		return
-	}
-	if l.split != nil {
-		l.split.askNext()
-	}
 	l.finish(l.records(found, room))
 }
 
@@ -101,14 +93,13 @@ func (l *call) records(found *candidates, room *[]lookup.Entry) ([]Record, error
 }
 
 // tooLarge asks again if the index has grown since the prefix was cut, as the refusal itself has just said.
-// Otherwise the bucket itself is crowded.
 func (l *call) tooLarge() {
 	if bits := l.client.prefixBits(); !l.resized && bits > l.asked.Bits {
 		l.resized = true
 		l.send(new(route.Call[lookup.Query]), l.query(bits))
 	} else if l.client.pin != nil {
 		l.finish(nil, errTooLargeForPin)
-	} else if !l.halve(nil) {
+	} else {
 		l.finish(nil, ErrTooLarge)
 	}
 }

@@ -26,8 +26,8 @@ type Record struct {
 	Advertiser peer.ID
 	// Extended marks a record that comes from a list of extended providers.
 	Extended bool
-	// MoreContexts says that the advertiser has this content under more than 64
-	// contexts, and that only the newest were returned. See Options.AllContexts.
+	// MoreContexts says that older contexts of the advertiser were left out, which
+	// add no protocol and no provider. See Options.AllContexts.
 	MoreContexts bool
 }
 

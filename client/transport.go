@@ -177,16 +177,6 @@ func (c *candidates) large() bool {
 	return len(c.entries) >= largeAnswer || len(c.bucket) >= largeAnswer*lookup.NamedEntrySize
 }
 
-// withholds reports whether any key of the bucket is withheld.
-func (c *candidates) withholds() bool {
-	for i := range c.entries {
-		if c.entries[i].IsWithheld() {
-			return true
-		}
-	}
-	return c.bucket.Withholds()
-}
-
 // of returns entries with whole records, among which are all those of key. It may use room for them.
 func (c *candidates) of(key index.Key, room *[]lookup.Entry) (_ []lookup.Entry, err error) {
 	if c.held == nil {

@@ -2,6 +2,7 @@ package test
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -220,8 +221,8 @@ func crowdedBucket(t *testing.T, r *reader, c *local.Cluster) {
 
 // TestAPaddedBucketIsServedOnEveryRouteAndItsProviderNamed hides one aimed hash among random ones in each context, which ingestion cannot see.
 func TestAPaddedBucketIsServedOnEveryRouteAndItsProviderNamed(t *testing.T) {
-	const aimedHashes, contexts, bits = 50, 1400, 14
-	c := localtest.Start(t, local.Options{})
+	const aimedHashes, contexts, bits = 600, 1200, 12
+	c := localtest.Start(t, local.Options{Format: index.IPNI})
 	ingest := c.URLs(auth.Ingest)[0]
 	honest, padder := newProvider(t, "honest", ingest), newProvider(t, "padder", ingest)
 	neighbour, aimed := honest.crowding(1, bits), padder.crowding(aimedHashes, bits)
@@ -236,8 +237,10 @@ func TestAPaddedBucketIsServedOnEveryRouteAndItsProviderNamed(t *testing.T) {
 	}
 
 	nodes, pin := c.URLs(auth.Node), pinOf(t, c)
+	relay := startRelay(t, nodes...)
 	for name, options := range map[string]client.Options{
-		"default": {}, "records held": {RecordsBytes: 64 << 20}, "pinned": {Pin: pin}, "relayed": {Relay: startRelay(t, nodes...), Pin: pin},
+		"default": {}, "records held": {RecordsBytes: 64 << 20}, "pinned": {Pin: pin}, "relayed": {Relay: relay, Pin: pin},
+		"exact": {Exact: true}, "relayed, all contexts": {Relay: relay, Pin: pin, AllContexts: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			urls := nodes
@@ -247,10 +250,18 @@ func TestAPaddedBucketIsServedOnEveryRouteAndItsProviderNamed(t *testing.T) {
 			r := &reader{t: t}
 			r.add(urls, options)
 			r.expect(neighbour, honest.record("c", "m"))
-			newest := func(r client.Record) bool { return string(r.ContextID) == fmt.Sprint(contexts-aimedHashes) }
-			if records := r.find(aimed[0]); !slices.ContainsFunc(records, newest) {
-				t.Errorf("the padder's newest context is not among %d", len(records))
+			if options.Exact || options.AllContexts {
+				r.expect(aimed[:1], padder.record("0", metadata), padder.record(fmt.Sprint(aimedHashes), metadata))
+				return
 			}
+			localtest.Eventually(t, func() error {
+				if records, err := r.clients[0].Find(t.Context(), aimed[0]); err == nil {
+					t.Fatalf("a hash that crowds its bucket has %d records", len(records))
+				} else if !errors.Is(err, client.ErrTooLarge) {
+					return err
+				}
+				return nil
+			})
 		})
 	}
 	named := func(want bool) {

@@ -122,7 +122,7 @@ func (x *exchange) startLarge() {
 	x.large, x.largeWaiting, x.shared = x.large[1:], true, true
 	q, queue := x.batch.Queries[id], &s.defaultTurns
 	if q.Greedy(s.keys()) {
-		if x.asker.sealed {
+		if x.asker.sealed && q.Wide(s.keys()) {
 			x.post(result{Reply: lookup.Reply{ID: id, Status: lookup.TooLarge}, large: true})
 			return
 		}

@@ -111,7 +111,7 @@ func (s *Server) sealed(r *request, keys *ohttp.Keyring) response {
 }
 
 // unsealed answers the request inside a sealed one, which must be one lookup. All who use a
-// relay draw on its one share, so none may have a batch or choose to make a lookup large.
+// relay draw on its one share, so none may have a batch or a wide prefix.
 func (s *Server) unsealed(from asker, message []byte) response {
 	inner, err := ohttp.ParseRequest(message)
 	switch {

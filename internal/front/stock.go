@@ -95,7 +95,7 @@ func (s *Server) stockEntries(r *request, text, contentType string) response {
 	if h == nil {
 		return failure(http.StatusBadRequest, "This path takes a second hash: a multihash of code 0x56. "+plaintextRefusal)
 	}
-	q := forward.Query{Query: lookup.Query{Key: index.Key(h[2:]), Bits: index.KeyBits, All: true}}
+	q := forward.Query{Query: lookup.Query{Key: index.Key(h[2:]), Bits: index.KeyBits, All: true, Nonces: true}}
 	return s.stockAnswer(r, q, contentType, func(dst []byte, entries iter.Seq2[[]byte, envelope.Context]) []byte {
 		before, between, after := `{"EncryptedValueKey":"`, "\"}\n"+`{"EncryptedValueKey":"`, "\"}\n"
 		if contentType == jsonType {

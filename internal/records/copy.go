@@ -87,5 +87,5 @@ func (c *Copy) Update(response []byte) (more bool, err error) {
 	next := old.after(&u, c.maxSize)
 	c.refusals = 0
 	c.current.Store(next)
-	return !next.complete && next.size > old.Size(), nil
+	return !next.complete && (next.size > old.Size() || len(response) > pageSize), nil
 }

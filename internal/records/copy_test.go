@@ -200,7 +200,7 @@ func TestACopyThatCannotBeContinuedStartsAgain(t *testing.T) {
 			other.grow(1000, 90)
 			return other
 		},
-		"too many changes": func(o *origin) *origin {
+		"one change too large for any update": func(o *origin) *origin {
 			var c index.Change
 			for _, record := range o.contexts {
 				record.Sealed = o.sealed(5000)
@@ -224,6 +224,50 @@ func TestACopyThatCannotBeContinuedStartsAgain(t *testing.T) {
 		}
 		next.finish(c)
 		next.check(c.Current())
+	}
+}
+
+func TestACopyCatchesUpWithManyLargeChangesInParts(t *testing.T) {
+	o, c := newOrigin(t, 20), records.NewCopy(64<<20)
+	o.grow(100_000, 110)
+	o.finish(c)
+	changed := 0
+	for first := index.Generation(1); first <= 8000; first += 500 {
+		o.churn()
+		var step index.Change
+		for g := first - first/2; g < first+500; g += 1 + first/1000 { // some change again and again
+			if record, live := o.contexts[g]; live {
+				record.Sealed = o.sealed(2000)
+				step.Contexts, changed = append(step.Contexts, record), changed+len(record.Sealed)
+			}
+		}
+		o.publish(step)
+	}
+	source := o.node.Records()
+	defer source.Release()
+	fetched, parts := 0, 0
+	for more := true; more; parts++ {
+		response, err := o.fetch(t.Context(), c.Request())
+		must(t, err)
+		more, err = c.Update(response)
+		must(t, err)
+		fetched += len(response)
+		v := c.Current()
+		held := v.Held()
+		for g, want := range o.contexts {
+			e := []lookup.Entry{{Generation: g, Provider: []byte("whole")}}
+			named := held.HasContext(g) && source.ContextChanged(g) <= held.Mark.Position
+			if err := v.Resolve(e); (err == nil) != named || named && !bytes.Equal(e[0].Context, want.Sealed) {
+				t.Fatalf("after part %d: context %d is %q (%v), and whether it is named is %v", parts, g, e[0].Context, err, named)
+			}
+		}
+		if !source.Knows(held.Mark) {
+			t.Fatalf("the node does not know the mark of part %d", parts)
+		}
+	}
+	o.check(c.Current())
+	if parts < 2 || fetched > changed || !c.Current().Complete() {
+		t.Errorf("%d bytes in %d parts, for changes of %d", fetched, parts, changed)
 	}
 }
 

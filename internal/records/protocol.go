@@ -25,12 +25,14 @@ const (
 	MaxRequestSize = 256
 	// MaxResponseSize is more than the largest response takes.
 	MaxResponseSize = maxChangesSize + pageSize + 1<<20
-	// maxChangesSize is about 30,000 contexts. A reader that has missed more starts again.
+	// maxChangesSize is about 30,000 contexts, and more than one step changes. A reader that has missed more gets it in parts.
 	maxChangesSize = 4 << 20
 	// pageSize takes a server a few milliseconds to read.
 	pageSize = 512 << 10
 	// recordOverhead is what a record counts for besides its sealed bytes. It is no less than it takes on the wire.
 	recordOverhead = 16
+	// goneSize is more than each of a long list of records takes on the wire if they are gone.
+	goneSize = 6
 )
 
 type request struct {

@@ -1,8 +1,10 @@
 package records
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
@@ -22,6 +24,9 @@ type Source interface {
 	Changed(since index.Position) (contexts []index.Generation, providers []index.ProviderNumber, known bool)
 	Contexts(after index.Generation, limit int) ([]index.Context, error)
 	Provider(index.ProviderNumber) (p index.Provider, found bool)
+	// These return the position of a record's last change, or 0 if it is gone.
+	ContextChanged(index.Generation) index.Position
+	ProviderChanged(index.ProviderNumber) index.Position
 }
 
 // Respond appends the response to a request, of MaxResponseSize at most. A response stays true for ever,
@@ -45,7 +50,7 @@ func Respond(dst []byte, source Source, body []byte) ([]byte, error) {
 	default:
 		err = u.addChanges(source, &q.held)
 	}
-	if err == nil && u.status == updated {
+	if err == nil && u.status == updated && u.mark == all.Mark {
 		err = u.addPage(source, &all, int(min(q.room, pageSize)))
 	}
 	if err != nil {
@@ -54,34 +59,79 @@ func Respond(dst []byte, source Source, body []byte) ([]byte, error) {
 	return u.append(dst), nil
 }
 
-// addChanges adds the present state of each held record that has changed.
+// A change is one of an update's records, whose bytes are still to be read.
+type change struct {
+	at       index.Position
+	provider *index.Provider
+	context  *index.Context
+}
+
+// addChanges adds the present state of each held record that has changed. If that is too much, it brings the reader only as
+// far as fits, and lists those that changed later as gone. No answer names them for that mark, and the next update has them.
 func (u *update) addChanges(source Source, held *lookup.Held) error {
 	contexts, providers, known := source.Changed(held.Mark.Position)
-	room := maxChangesSize
 	for _, n := range providers {
-		if n <= held.Providers && room >= 0 {
-			p, _ := source.Provider(n)
-			u.providers, room = append(u.providers, index.Provider{Number: n, Sealed: p.Sealed}), room-recordOverhead-len(p.Sealed)
+		if n <= held.Providers {
+			u.providers = append(u.providers, index.Provider{Number: n})
 		}
 	}
 	for _, g := range contexts {
-		if !held.HasContext(g) || room < 0 {
-			continue
+		if held.HasContext(g) {
+			u.contexts = append(u.contexts, index.Context{Generation: g})
 		}
-		next, err := source.Contexts(g-1, 1)
+	}
+	changes := make([]change, 0, len(u.providers)+len(u.contexts))
+	for i := range u.providers {
+		changes = append(changes, change{at: source.ProviderChanged(u.providers[i].Number), provider: &u.providers[i]})
+	}
+	for i := range u.contexts {
+		changes = append(changes, change{at: source.ContextChanged(u.contexts[i].Generation), context: &u.contexts[i]})
+	}
+	slices.SortFunc(changes, func(a, b change) int { return cmp.Compare(a.at, b.at) })
+	room := maxChangesSize - goneSize*len(changes)
+	for i := 0; known && room >= 0 && i < len(changes); i++ {
+		size, err := changes[i].read(source)
 		if err != nil {
 			return err
 		}
-		c := index.Context{Generation: g}
-		if len(next) > 0 && next[0].Generation == g {
-			c = next[0]
+		if room -= size; room < 0 && changes[i].at > held.Mark.Position+1 {
+			u.mark.Position = changes[i].at - 1
+			for ; i >= 0 && changes[i].at > u.mark.Position; i-- {
+				changes[i].unread()
+			}
+			return nil
 		}
-		u.contexts, room = append(u.contexts, c), room-recordOverhead-len(c.Sealed)
 	}
 	if !known || room < 0 {
 		u.status = unknownMark
 	}
 	return nil
+}
+
+// read fills in the record unless it is gone, and returns what that adds to the update.
+func (c change) read(source Source) (size int, err error) {
+	switch {
+	case c.at == 0:
+		return 0, nil
+	case c.provider != nil:
+		p, _ := source.Provider(c.provider.Number)
+		c.provider.Sealed = p.Sealed
+		return recordOverhead + len(p.Sealed), nil
+	}
+	list, err := source.Contexts(c.context.Generation-1, 1)
+	if err != nil {
+		return 0, err
+	}
+	*c.context = list[0]
+	return recordOverhead + len(c.context.Sealed), nil
+}
+
+func (c change) unread() {
+	if c.provider != nil {
+		c.provider.Sealed = nil
+	} else {
+		c.context.Sealed = nil
+	}
 }
 
 // pageStep is how many records are read at a time.

@@ -6,8 +6,7 @@ import { type Fetch, type Reply, request } from './http.js'
 import { type ProviderRecord, keyOf, open } from './open.js'
 import { type Pin, parsePin } from './pin.js'
 import {
-  type Bucket, type Query, decodeResponse, encodeRequest, halves, isWithheld, keyBits, layoutPath, lookupPath, lookupType, maxResponseSize,
-  queryFor,
+  type Bucket, type Query, decodeResponse, encodeRequest, keyBits, layoutPath, lookupPath, lookupType, maxResponseSize, queryFor,
 } from './protocol.js'
 import { fetchPin, relayed, withRelayPin } from './relay.js'
 
@@ -37,8 +36,6 @@ const defaultCandidates = 16
 const maxLayoutSize = 8 * 2 ** 20
 /** Further lookups wait their turn, and their time starts then. */
 const maxUnderWay = 64
-/** Lets a bucket that some provider has crowded come in 16 parts. */
-const maxSplits = 15
 
 function checkURL(text: string): string {
   if (!URL.canParse(text) || !/^https?:\/\/[^#]+$/i.test(text)) throw new TypeError(`${JSON.stringify(text)} must look like https://host[:port][/path]`)
@@ -135,36 +132,14 @@ export class Hushdex {
     if (this.#pin !== undefined) return askPinned(this.#pin)
     if (this.#relayPin !== undefined) return withRelayPin(this.#relayPin, askPinned, signal)
     const bits = await this.#prefixBits()
-    const splits = { left: maxSplits }
     try {
-      return await this.#complete(query(bits), await this.#ask(undefined, query(bits), signal), splits, signal)
+      return await this.#ask(undefined, query(bits), signal)
     } catch (error) {
-      if (!hasCode(error, 'too-large')) throw error
-      // Either the index has grown since the prefix was cut, as the refusal itself has just said, or the bucket is crowded.
-      const longer = await this.#prefixBits()
-      return longer > bits ? this.#askOrSplit(query(longer), splits, signal) : this.#split(query(bits), splits, signal)
+      // The index may have grown since the prefix was cut, as the refusal itself has then just said.
+      const longer = hasCode(error, 'too-large') ? await this.#prefixBits() : bits
+      if (longer <= bits) throw error
+      return this.#ask(undefined, query(longer), signal)
     }
-  }
-
-  #askOrSplit(query: Query, splits: { left: number }, signal: AbortSignal): Promise<Bucket> {
-    return this.#ask(undefined, query, signal).then((bucket) => this.#complete(query, bucket, splits, signal), (error: unknown) => {
-      if (!hasCode(error, 'too-large')) throw error
-      return this.#split(query, splits, signal)
-    })
-  }
-
-  /** Asks for a bucket in parts if any of its keys is withheld. If that fails, the bucket still answers for the other keys. */
-  async #complete(query: Query, bucket: Bucket, splits: { left: number }, signal: AbortSignal): Promise<Bucket> {
-    return bucket.entries.some(isWithheld) ? this.#split(query, splits, signal).catch(() => bucket) : bucket
-  }
-
-  /** Asks for both halves of a bucket and fails if either does, so that nothing shows which has the key. */
-  async #split(query: Query, splits: { left: number }, signal: AbortSignal): Promise<Bucket> {
-    if (splits.left === 0 || query.allContexts || query.bits === keyBits) throw new HushdexError('too-large')
-    splits.left--
-    const parts: Bucket[] = []
-    for (const half of halves(query)) parts.push(await this.#askOrSplit(half, splits, signal))
-    return parts.reduce((lower, upper) => ({ format: lower.format, entries: lower.entries.concat(upper.entries) }))
   }
 
   /** Returns the prefix length whose buckets come closest to the wanted size. With a pin, no answer changes it. */

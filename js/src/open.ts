@@ -4,7 +4,7 @@ import { equals } from 'multiformats/bytes'
 import { type Bytes, Reader, ascii, concat, malformed, padded } from './codec.js'
 import { HushdexError } from './errors.js'
 import { protocolsOf } from './metadata.js'
-import { type Bucket, type Entry, type Format, isWithheld, keyBits } from './protocol.js'
+import { type Bucket, type Entry, type Format, keyBits, markerOf } from './protocol.js'
 
 /** One way to get a piece of content. It holds whatever the provider advertised. Records share their arrays. */
 export interface ProviderRecord {
@@ -121,7 +121,8 @@ export async function open(multihash: Bytes, key: Bytes, { format, entries }: Bu
   const opened: ProviderRecord[][] = []
   let cost = 0
   for (const entry of entries.filter((candidate) => equals(candidate.key, key))) {
-    if (isWithheld(entry)) throw new HushdexError('too-large')
+    const marker = markerOf(entry)
+    if (marker !== undefined) throw new HushdexError(marker)
     const records = await openEntry(format, multihash, entry)
     cost += entry.context.length + entry.provider.length + 128 * records.length
     if (cost > maxOpened) throw new HushdexError('too-large')

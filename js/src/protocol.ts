@@ -1,4 +1,4 @@
-import { type Bytes, Reader, concat, malformed, padded } from './codec.js'
+import { type Bytes, Reader, concat, malformed } from './codec.js'
 import { type ErrorCode, HushdexError } from './errors.js'
 
 export const lookupPath = '/hushdex/v1/lookup'
@@ -23,8 +23,12 @@ export interface Entry {
   value: Bytes
 }
 
-/** Reports whether an entry stands for all those of its key, which did not fit in the answer. */
-export const isWithheld = (entry: Entry): boolean => entry.value.length === 0 && entry.context.length === 0
+const markers: Record<number, ErrorCode> = { 1: 'too-large' }
+
+/** Returns why a key has no entries of its own, if this entry is a marker that stands for them. */
+export function markerOf({ value, context }: Entry): ErrorCode | undefined {
+  return value.length === 0 && context.length === 2 && context[0] === 0 ? markers[context[1] ?? 0] : undefined
+}
 
 export interface Bucket {
   format: Format
@@ -48,13 +52,6 @@ export interface Query {
 export function queryFor(key: Bytes, bits: number, allContexts: boolean): Query {
   const prefix = key.slice(0, Math.ceil(bits / 8)).map((byte, i) => byte & (0xff00 >> Math.min(bits - 8 * i, 8)))
   return { prefix, bits, allContexts }
-}
-
-/** Returns the lower and the upper half of a query's bucket. */
-export function halves({ prefix, bits, allContexts }: Query): Query[] {
-  const lower = padded(prefix, (bits >> 3) + 1)
-  const upper = lower.map((byte, i) => (i === bits >> 3 ? byte | (0x80 >> bits % 8) : byte))
-  return [lower, upper].map((half) => ({ prefix: half, bits: bits + 1, allContexts }))
 }
 
 /** Encodes a request of fewer than 128 queries. */

@@ -90,30 +90,22 @@ for (const heading of ['Extended providers', 'A provider in its own list']) {
   })
 }
 
-test('a crowded bucket comes in parts, all of them and in order', async () => {
-  const parts: Record<string, string> = { '01011727ca04': frame('000000'), '01011827ca06': frame('000000'), '01011827ca07': compact('response') }
-  const { index, sent } = client((init) => frames(parts[toHex(init.body as Uint8Array)] ?? frame('000300')))
-  assert.equal((await index.find(cid)).length, 1)
-  assert.deepEqual(sent, ['01011627ca04', '01011727ca04', '01011727ca06', '01011827ca06', '01011827ca07'])
-})
-
-test('a withheld key fails no other lookup, and is asked for in parts', async () => {
-  const withholding = (key: string): string => frame(`000001${key}${'00'.repeat(10)}`, '00', '0400000000')
-  const own = toHex(await keyOf(multihash))
-  const other = `${own.slice(0, 8)}${'00'.repeat(8)}`
-  const parts: Record<string, string> = { '01011727ca04': frame('000000'), '01011727ca06': compact('response') }
-  const inParts = (first: string): Respond => (init) => frames(parts[toHex(init.body as Uint8Array)] ?? first)
-  const partsRefused = (first: string): Respond => (init) => frames(toHex(init.body as Uint8Array) in parts ? frame('000100') : first)
-  assert.equal((await client(inParts(withholding(own))).index.find(cid)).length, 1)
-  assert.deepEqual(await client(partsRefused(withholding(other))).index.find(cid), [])
-  await assert.rejects(client(partsRefused(withholding(own))).index.find(cid), { code: 'too-large' })
-})
+for (const [code, record] of [['too-large', '0001']] as const) {
+  test(`a key that is marked ${code} fails no other lookup, and causes no other request`, async () => {
+    const marking = (key: string): Respond => () => frames(frame(`000001${key}${'00'.repeat(10)}`, '00', `0600000002${record}`))
+    const own = toHex(await keyOf(multihash))
+    const [marked, beside] = [client(marking(own)), client(marking(`${own.slice(0, 8)}${'00'.repeat(8)}`))]
+    await assert.rejects(marked.index.find(cid), { code })
+    assert.deepEqual(await beside.index.find(cid), [])
+    assert.deepEqual([marked.sent, beside.sent], [['01011627ca04'], ['01011627ca04']])
+  })
+}
 
 for (const [name, [respond, code]] of Object.entries(faults)) {
   test(`${name} is never an empty answer`, async () => {
     const { index, sent } = client(respond)
     await assert.rejects(index.find(cid), { code })
-    assert.equal(sent.length, { unavailable: 4, 'too-large': 16 }[code] ?? 1)
+    assert.equal(sent.length, code === 'unavailable' ? 4 : 1)
   })
 }
 

@@ -26,8 +26,8 @@ type Quota struct {
 // 30 billion entries in 10 million contexts, and each week 10 billion more hashes,
 // mostly repeats, in 100,000 advertisements. It
 // reaches none of these in 18 years. Honest second hashes never crowd, except for
-// one popular block in many contexts: ten times the 26,000 seen in public fit.
-var DefaultQuota = Quota{Hashes: 10_000_000_000_000, Contexts: 200_000_000, Crowding: 260_000, Ads: 100_000_000}
+// one popular block in many contexts: the 26,000 seen in public fit with room to spare.
+var DefaultQuota = Quota{Hashes: 10_000_000_000_000, Contexts: 200_000_000, Crowding: 40_000, Ads: 100_000_000}
 
 func (q *Quota) code(c *coder) {
 	number(c, &q.Hashes)

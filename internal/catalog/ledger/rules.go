@@ -82,8 +82,8 @@ func NewestRules() RuleSet {
 		Addrs: 4 << 10, ProviderExtension: 4 << 10, ContextExtension: 2 << 10, Classes: index.MaxClasses,
 		// Honest keys do this less than once in 10^21 tries.
 		DenseKeys: 16, DenseFactor: 64,
-		// DenseKeys samples stand for twice the default crowding quota, and half of what a node puts in one answer.
-		SampleBits: 15,
+		// Twice the default crowding quota gives 20 samples, just over DenseKeys. A node reads that many entries in 7 ms.
+		SampleBits: 12,
 		RecentAds:  10_000, SweepShare: 8, SweepRows: 1024, RefreshRows: 4096, RefreshBytes: 1 << 20,
 	}
 }

@@ -16,20 +16,20 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/auth"
 )
 
-// A padder hides keys of one bucket among random ones, under rules that are the default ones scaled down by 2^11.
+// A padder hides keys of one bucket among random ones, under rules that are the default ones scaled down by 2^8.
 type padder struct {
 	chain
 	random *rand.Rand
 }
 
 const (
-	paddedQuota = 127
+	paddedQuota = 156
 	aimedPerAd  = 8
 )
 
 func newPadder(t *testing.T) *padder {
 	p, rules := &padder{chain{Catalog: ledgertest.New(t, index.Compact)}, rand.New(rand.NewPCG(1, 2))}, ledger.NewestRules()
-	rules.SampleBits, rules.Quota.Crowding, rules.SpreadWindow = rules.SampleBits-11, paddedQuota, rules.SpreadWindow>>14
+	rules.SampleBits, rules.Quota.Crowding, rules.SpreadWindow = rules.SampleBits-8, paddedQuota, rules.SpreadWindow>>14
 	p.Adopt(rules)
 	return p
 }

@@ -36,3 +36,12 @@ func Parse(sealed []byte) (Context, error) {
 	c := Context{r.Fixed(NonceSize), r.Bytes(), r.Rest()}
 	return c, r.Err()
 }
+
+// AppendHead appends a record that has only the entry nonce of a sealed one. If that does not parse, neither does the result.
+func AppendHead(dst, sealed []byte) []byte {
+	c, err := Parse(sealed)
+	if err != nil {
+		return append(dst, Version)
+	}
+	return append(append(append(dst, Version), c.EntryNonce...), 0)
+}

@@ -17,8 +17,12 @@ import (
 	"github.com/hushdex/hushdex/internal/synth"
 )
 
-// contextCap is how many contexts of one provider a capped answer must carry.
-const contextCap = 64
+const (
+	// contextCap is how many contexts of one provider a capped answer must carry.
+	contextCap = 64
+	// A hash in crowdingContexts may not fit in an answer, and then needs only each provider's newest.
+	crowdingContexts = 2000
+)
 
 // A Record says that a provider holds a hash in one context.
 type Record struct {
@@ -128,6 +132,10 @@ func (c *Checker) judge(began synth.Moment, h synth.Hash, answer Answer) (faults
 		}
 		return []Fault{fault}
 	}
+	fewest := contextCap
+	if len(claims) >= crowdingContexts {
+		fewest = 1
+	}
 	for len(claims) > 0 {
 		provider, n := claims[0].adders[0].Provider, 1
 		for n < len(claims) && claims[n].adders[0].Provider == provider {
@@ -135,7 +143,7 @@ func (c *Checker) judge(began synth.Moment, h synth.Hash, answer Answer) (faults
 		}
 		chain := verdict{provider: provider, floor: c.progress.Floor(provider, began), ceiling: c.progress.Ceiling(provider)}
 		if answer.Capped {
-			excuseOlder(claims[:n])
+			excuseOlder(claims[:n], fewest)
 		}
 		if stage := chain.fit(claims[:n], c.options.Lenient); len(chain.faults) > 0 {
 			faults = append(faults, chain.faults...)
@@ -148,8 +156,8 @@ func (c *Checker) judge(began synth.Moment, h synth.Hash, answer Answer) (faults
 }
 
 // excuseOlder lets one provider's claims leave out the generations that are older
-// than all those listed, if enough are listed.
-func excuseOlder(claims []claim) {
+// than all those listed, if at least so many are listed.
+func excuseOlder(claims []claim, fewest int) {
 	listed, oldest := 0, int(synth.Never)
 	for _, c := range claims {
 		if c.record == nil {
@@ -161,7 +169,7 @@ func excuseOlder(claims []claim) {
 	}
 	for i := range claims {
 		c := &claims[i]
-		for listed >= contextCap && c.record == nil && len(c.adders) > 0 && c.adders[0].Generation.Seq < oldest {
+		for listed >= fewest && c.record == nil && len(c.adders) > 0 && c.adders[0].Generation.Seq < oldest {
 			c.adders = c.adders[1:]
 		}
 	}

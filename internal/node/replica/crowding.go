@@ -10,19 +10,19 @@ import (
 )
 
 const (
-	// crowdingLasts is how long a provider is reported after a lookup found it past its share of a bucket.
+	// crowdingLasts is how long a provider is reported after a lookup found it crowding a bucket.
 	crowdingLasts = time.Hour
 	// maxCrowding bounds the providers in a report.
 	maxCrowding = 16
 )
 
-// crowding holds when each provider was last found past its share of a bucket.
+// crowding holds when each provider was last found crowding a bucket.
 type crowding struct {
 	mu    sync.Mutex
 	found map[index.ProviderNumber]time.Duration
 }
 
-// NoteCrowding has the node tell the operator that a provider is past its share of some bucket.
+// NoteCrowding has the node tell the operator that a provider crowds some bucket.
 func (v *Reading) NoteCrowding(n index.ProviderNumber) {
 	c := &v.replica.crowding
 	c.mu.Lock()

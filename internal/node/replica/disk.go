@@ -45,6 +45,8 @@ type disk struct {
 	marks    knownMarks
 	// alarmed is set while a lookup's report of damage is on its way to the loop.
 	alarmed atomic.Bool
+	memos   memos
+	recent  recentChanges
 
 	// jobs counts work in flight that uses the store or the log.
 	jobs int

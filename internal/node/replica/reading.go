@@ -24,6 +24,7 @@ type snapshot struct {
 	duties
 	// pending covers everything on disk past the view's position, and doubted the part that may be published.
 	pending, doubted []*pendingChanges
+	recent           recentChanges
 	records          recordsVersion
 	// sparse is set if over an eighth of the group's slots are still to be copied.
 	sparse bool
@@ -44,7 +45,7 @@ func (r *Replica) show() {
 	}
 	if d := r.disk; d != nil {
 		next.disk, next.view, next.duties = d, d.view, d.note.duties
-		next.records = d.recordsVersion()
+		next.records, next.recent = d.recordsVersion(), d.recent
 		next.replayed = d.admitted && d.position() >= d.replayTo
 		next.sparse = 8*next.owned.Without(next.Held).Len() > next.owned.Len()
 		next.pending, next.doubted = d.touchedThrough(d.durable.Position), d.touchedThrough(r.bound())

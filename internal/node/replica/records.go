@@ -135,6 +135,13 @@ func (v *Records) Provider(n index.ProviderNumber) (p index.Provider, found bool
 	return v.at.view.Provider(n)
 }
 
+// ContextChanged returns what a store.Match tells by that name, or 0 if the generation is not live.
+func (v *Records) ContextChanged(g index.Generation) index.Position {
+	m := []store.Match{{Generation: g}}
+	v.Describe(m, nil)
+	return m[0].ContextChanged
+}
+
 // ProviderChanged is store.View.ProviderChanged.
 func (v *Records) ProviderChanged(n index.ProviderNumber) index.Position {
 	return v.at.view.ProviderChanged(n)

@@ -131,9 +131,10 @@ func (r *Replica) storePublished() {
 		}
 	}
 	u.Drop = d.note.wanted.Without(next.wanted)
-	remapped := next.Map != d.note.Map
+	remapped, before := next.Map != d.note.Map, d.position()
 	r.apply(u, next, func() {
 		stored := next.Mark.Position
+		d.recent = d.recent.with(before, stored, d.pending)
 		d.pending = slices.DeleteFunc(d.pending, func(s slice) bool { return s.Through.Position <= stored })
 		if len(d.pending) > 0 {
 			d.pending[0].Changes = slices.DeleteFunc(d.pending[0].Changes, func(c index.Change) bool { return c.Position <= stored })

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"unsafe"
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica"
@@ -29,18 +30,50 @@ const (
 	MaxBudget = 1 << 20
 )
 
+// pageSize is how many entries of a long bucket are read at a time. Their memory stays in the processor's cache.
+const pageSize = 2048
+
 // A Scanner is reusable memory for computing answers, one at a time. The zero value is ready.
 // Once it has grown to the size of its answers, it does not allocate.
 type Scanner struct {
 	buf    store.Buffer
 	writer lookup.BucketWriter
-	// more says of each match whether older contexts of its provider were cut. It is empty if none were.
-	more    []bool
-	tallies tallies
+	list   shortlist
+	chosen selection
+	// heads holds the records of an answer with only nonces.
+	heads   []byte
 	entries []lookup.Entry
 	cost    int
 	naming  naming
 }
+
+// A selection is what a default answer has of a bucket that needed cutting.
+type selection struct {
+	matches []store.Match
+	// more says of each match whether older contexts of its provider were left out.
+	more     []bool
+	withheld []index.Key
+	// crowding lists the providers that the operator should hear of.
+	crowding []index.ProviderNumber
+}
+
+func (a *selection) reset() {
+	a.matches, a.more, a.withheld, a.crowding = a.matches[:0], a.more[:0], a.withheld[:0], a.crowding[:0]
+}
+
+// clone returns a copy that shares no memory, and about its size.
+func (a *selection) clone() (_ *selection, size int) {
+	c := &selection{slices.Clone(a.matches), slices.Clone(a.more), slices.Clone(a.withheld), slices.Clone(a.crowding)}
+	for i := range c.matches {
+		m := &c.matches[i]
+		m.Value = bytes.Clone(m.Value)
+		size += int(unsafe.Sizeof(*m)) + len(m.Value)
+	}
+	return c, size + index.KeySize*len(c.withheld) + 1<<10
+}
+
+// whole is the selection of an answer that has all of its bucket, in Scanner.buf.
+var whole selection
 
 // Use makes later calls use a fetch, and so fail with store.ErrNotFetched where they would wait for the disk. With nil they wait.
 func (s *Scanner) Use(fetch *store.Fetch) { s.buf.Fetch = fetch }
@@ -53,53 +86,113 @@ func (s *Scanner) Append(dst []byte, v *replica.Reading, q lookup.Query, held *l
 	budget = min(budget, MaxBudget)
 	s.naming.reset(v.Records(), held)
 	s.buf.Filter = &s.naming.filter
-	if err := s.collect(v, q, budget); err != nil {
+	if q.Nonces {
+		s.buf.Filter = nil
+	}
+	chosen, err := s.collect(v, q, budget)
+	if err != nil {
 		return dst, err
 	}
 	s.writer.Begin(dst, int(q.Bits))
-	err := s.write(v.Records(), sizeWithin(budget))
+	if q.Nonces {
+		err = s.writeNonces(v.Records(), sizeWithin(budget))
+	} else {
+		err = s.write(v.Records(), chosen, sizeWithin(budget))
+	}
 	s.cost = max(s.cost, s.writer.Len()/BytesPerEntry)
-	if whole := s.writer.End(); err == nil {
-		dst = whole
+	if written := s.writer.End(); err == nil {
+		dst = written
 	}
 	return dst, err
 }
 
-// collect puts the matches that the answer is to have in s.buf, and fills s.more.
-func (s *Scanner) collect(v *replica.Reading, q lookup.Query, budget int) error {
+// collect puts the matches that the answer is to have in s.buf, and returns what else there is to say of them.
+func (s *Scanner) collect(v *replica.Reading, q lookup.Query, budget int) (*selection, error) {
+	s.cost = 0
+	expected := v.KeyEstimate() >> q.Bits
 	limit := store.Limit{Matches: budget, Skipped: budget, AllOrNothing: true}
-	if budget == MaxBudget { // so that denying a provider cures any bucket that it has crowded
+	switch {
+	case budget < MaxBudget:
+	case q.All: // so that denying a provider cures any bucket that it has crowded
 		limit = store.Limit{Matches: budget, Skipped: math.MaxInt}
+	default:
+		limit.Matches, limit.Skipped = pageSize, pageSize
 	}
-	// At the largest budget a default lookup goes on, a page at a time, for as long as what is left after cutting fits.
-	paged := budget == MaxBudget && !q.All
-	var earlier []store.Match
-	s.cost, s.more = 0, s.more[:0]
-	for rest := q.Range(); ; rest.First, _ = s.buf.Through.Next() {
-		more, err := v.Scan(rest, limit, &s.buf)
-		s.cost += len(s.buf.Matches) + len(s.buf.Passed.List) + s.buf.Skipped
-		if err != nil {
-			return err
-		}
-		if !paged && (more || len(s.buf.Matches) > budget) {
-			return exceeded(budget == MaxBudget)
-		}
-		if !q.All && (earlier != nil || mayNeedCut(s.buf.Matches)) {
-			s.cut(v.Records())
-			s.buf.Matches = slices.Insert(s.buf.Matches, 0, earlier...)
-			s.holdToShares(v, shareOf(v.KeyEstimate()>>q.Bits))
-		}
-		if n := len(s.buf.Matches); n > budget || more && n == budget {
-			return ErrTooLarge
-		}
-		if !more {
-			return nil
-		}
-		earlier = slices.Clone(s.buf.Matches)
-		for i := range earlier { // the next page takes their memory
-			earlier[i].Value = bytes.Clone(earlier[i].Value)
-		}
+	more, err := s.scan(v, q.Range(), limit)
+	if err != nil {
+		return nil, err
 	}
+	var chosen *selection
+	switch long := more || len(s.buf.Matches) > limit.Matches; {
+	case long && q.All:
+		return nil, exceeded(budget == MaxBudget)
+	case long:
+		if chosen, err = s.chooseFromLong(v, q.Range(), expected, budget); err != nil {
+			return nil, err
+		}
+	case q.All || needsNoCut(s.buf.Matches, usualAim):
+		return &whole, nil
+	default:
+		v.Records().Describe(s.buf.Matches, nil) // for those that passed the filter
+		s.list.reset(expected)
+		s.list.add(s.buf.Matches)
+		chosen = s.choose(v)
+	}
+	for _, n := range chosen.crowding {
+		v.NoteCrowding(n)
+	}
+	size := len(chosen.matches) + len(chosen.withheld)
+	if size > budget {
+		return nil, exceeded(budget == MaxBudget)
+	}
+	s.cost, s.buf.Passed.List = max(s.cost, size), s.buf.Passed.List[:0]
+	s.buf.Matches = append(s.buf.Matches[:0], chosen.matches...)
+	return chosen, nil
+}
+
+func (s *Scanner) scan(v *replica.Reading, keys index.Range, limit store.Limit) (more bool, err error) {
+	more, err = v.Scan(keys, limit, &s.buf)
+	s.cost += len(s.buf.Matches) + len(s.buf.Passed.List) + s.buf.Skipped
+	return more, err
+}
+
+func (s *Scanner) choose(v *replica.Reading) *selection {
+	s.list.fit(v.Records())
+	s.list.choose(&s.chosen)
+	return &s.chosen
+}
+
+// chooseFromLong reads a bucket of over a page, unless nothing has touched it since it was last read.
+func (s *Scanner) chooseFromLong(v *replica.Reading, keys index.Range, expected uint64, budget int) (*selection, error) {
+	if kept, found := v.Recall(keys).(*selection); found {
+		return kept, nil
+	}
+	if budget < MaxBudget {
+		return nil, ErrOverBudget
+	}
+	s.buf.Filter = nil
+	s.list.reset(expected)
+	footprint := v.Footprint(keys)
+	var done yield.Counter
+	for more := true; more; keys.First, _ = s.buf.Through.Next() {
+		var err error
+		if more, err = s.scan(v, keys, store.Limit{Matches: pageSize, Skipped: math.MaxInt}); err != nil {
+			return nil, err
+		}
+		footprint.Add(&s.buf)
+		s.list.add(s.buf.Matches)
+		if len(s.list.keys) > MaxBudget {
+			return nil, ErrTooLarge
+		}
+		done.Add(len(s.buf.Matches))
+	}
+	chosen := s.choose(v)
+	// A bucket that is long only because its prefix is short would gain little, and push the others out.
+	if uint64(s.cost) > 8*expected {
+		kept, size := chosen.clone()
+		v.Remember(footprint, kept, size)
+	}
+	return chosen, nil
 }
 
 // Cost returns how much of a budget the last call used, also if it failed.
@@ -117,19 +210,18 @@ func exceeded(atLimit bool) error {
 }
 
 // write adds the matches to the bucket, and reads only the records that it does not name.
-func (s *Scanner) write(records *replica.Records, maxSize int) error {
-	matches, n := s.buf.Matches, &s.naming
+func (s *Scanner) write(records *replica.Records, chosen *selection, maxSize int) error {
+	matches, n, withheld := s.buf.Matches, &s.naming, chosen.withheld
 	s.writer.AddAllNamed(&s.buf.Passed)
 	read := false
 	var done yield.Counter
 	for i := range matches {
 		done.Add(1)
 		m := &matches[i]
-		if withheld(m) {
-			s.writer.Add(new(lookup.Withheld(m.Key)))
-			continue
+		for ; len(withheld) > 0 && withheld[0].Compare(m.Key) < 0; withheld = withheld[1:] {
+			s.writer.Add(new(lookup.Withheld(withheld[0])))
 		}
-		context, provider, more := n.context(m), n.provider(m), len(s.more) > 0 && s.more[i]
+		context, provider, more := n.context(m), n.provider(m), len(chosen.more) > 0 && chosen.more[i]
 		if context && provider && !more {
 			s.writer.AddNamed(&m.Key, m.Generation, m.Value)
 			continue
@@ -148,6 +240,9 @@ func (s *Scanner) write(records *replica.Records, maxSize int) error {
 		if s.writer.Len() > maxSize {
 			break
 		}
+	}
+	for _, key := range withheld {
+		s.writer.Add(new(lookup.Withheld(key)))
 	}
 	if s.writer.Len() > maxSize {
 		return exceeded(maxSize == lookup.MaxBucketSize)
@@ -184,7 +279,7 @@ type naming struct {
 
 func (n *naming) reset(records *replica.Records, held *lookup.Held) {
 	if n.wholeContext == nil {
-		n.wholeContext = func(m *store.Match) bool { return !withheld(m) && !n.context(m) }
+		n.wholeContext = func(m *store.Match) bool { return !n.context(m) }
 	}
 	if n.records == records && n.asked == *held {
 		return

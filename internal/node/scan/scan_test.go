@@ -287,11 +287,11 @@ func TestDenyingCuresABucketTooLargeToServe(t *testing.T) {
 		t.Errorf("before the deny: %v", err)
 	}
 	c.Publish(deny(1))
-	if got := answer(t, n, q, lookup.Held{}); len(got) != 1 || got[0].Key != hot {
-		t.Errorf("%d entries after the deny", len(got))
-	}
 	if _, err := ask(t, n, q, lookup.Held{}, 2048); !errors.Is(err, scan.ErrOverBudget) {
 		t.Errorf("hidden entries cost nothing of a small budget: %v", err)
+	}
+	if got := answer(t, n, q, lookup.Held{}); len(got) != 1 || got[0].Key != hot {
+		t.Errorf("%d entries after the deny", len(got))
 	}
 }
 

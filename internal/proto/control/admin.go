@@ -71,7 +71,7 @@ type NodeStatus struct {
 	Trouble   string         `json:"trouble,omitempty"`
 	// WriteTime is how long the node usually takes to write and sync a round, or 0 if it is idle.
 	WriteTime time.Duration `json:"write_ns"`
-	// Crowding lists the providers that the node's lookups have lately found past their share of a bucket.
+	// Crowding lists the providers that the node's lookups have lately found crowding a bucket.
 	Crowding []index.ProviderNumber `json:"crowding,omitempty"`
 	// Foreign is set if the node runs, but is not up because its data contradicts the catalog's log.
 	Foreign bool `json:"foreign,omitempty"`

@@ -33,8 +33,11 @@ func (q *Query) ExpectedKeys(keys uint64) uint64 { return keys >> q.Bits }
 // wideAt is how many keys make a prefix wide: far more than a default lookup asks for.
 const wideAt = 256
 
+// Wide reports whether q's prefix is meant for over wideAt keys.
+func (q *Query) Wide(keys uint64) bool { return q.ExpectedKeys(keys) > wideAt }
+
 // Greedy reports whether q, if it is large, is so by its asker's choice.
-func (q *Query) Greedy(keys uint64) bool { return q.All || q.ExpectedKeys(keys) > wideAt }
+func (q *Query) Greedy(keys uint64) bool { return q.All || q.Wide(keys) }
 
 // Sheddable is false for a stock reader's follow-up: that reader would take a refusal for a removal.
 func (q *Query) Sheddable() bool { return !q.ByAlias }
@@ -66,7 +69,7 @@ func (m *Request) Encode() []byte {
 	dst = codec.AppendCount(m.Held.Append(codec.AppendBool(codec.AppendUint(dst, m.Serial), m.Large)), len(m.Queries))
 	for i := range m.Queries {
 		q := &m.Queries[i]
-		dst = codec.AppendBool(codec.AppendBool(append(append(dst, q.Key[:]...), q.Bits), q.All), q.ByAlias)
+		dst = codec.AppendBool(codec.AppendBool(codec.AppendBool(append(append(dst, q.Key[:]...), q.Bits), q.All), q.Nonces), q.ByAlias)
 		if q.ByAlias {
 			dst = append(dst, q.Alias[:]...)
 		}
@@ -86,7 +89,7 @@ func ParseRequest(payload []byte) (*Request, error) {
 	for i := range m.Queries {
 		q := &m.Queries[i]
 		copy(q.Key[:], r.Fixed(index.KeySize))
-		q.Bits, q.All, q.ByAlias = codec.Uint[uint8](r), r.Bool(), r.Bool()
+		q.Bits, q.All, q.Nonces, q.ByAlias = codec.Uint[uint8](r), r.Bool(), r.Bool(), r.Bool()
 		if q.ByAlias {
 			copy(q.Alias[:], r.Fixed(len(q.Alias)))
 		}

@@ -207,17 +207,6 @@ func (w *BucketWriter) End() []byte {
 // AppendEntries appends all the entries. They alias b.
 func (b Bucket) AppendEntries(dst []Entry) ([]Entry, error) { return b.decode(dst, nil) }
 
-// Withholds reports whether any key of b is withheld. Only the entry of such a key has an empty record.
-func (b Bucket) Withholds() bool {
-	for records := codec.NewReader(b).Bytes(); ; {
-		record, found := recordAt(records, 0)
-		if !found || len(record) == 0 {
-			return found
-		}
-		records = records[lengthSize+len(record):]
-	}
-}
-
 // AppendEntriesOf appends the entries of one key, and does not decode the others. They alias b.
 func (b Bucket) AppendEntriesOf(dst []Entry, key index.Key) ([]Entry, error) {
 	return b.decode(dst, &key)

@@ -63,13 +63,17 @@ type Entry struct {
 	More bool
 }
 
-// Withheld returns the entry that stands for all those of a key, when they do not fit in the answer. It opens for nobody.
-func Withheld(key index.Key) Entry { return Entry{Key: key, Context: []byte{}, Provider: []byte{}} }
+// A marker is an entry without a value, which stands for all those of its key. Both its records are one that says
+// why. No sealed record starts with 0, so a client that knows nothing of markers fails that key's lookup, and no other.
+var withheldRecord = []byte{0, 1}
+
+// Withheld returns the marker of a key whose entries do not fit in the answer.
+func Withheld(key index.Key) Entry {
+	return Entry{Key: key, Context: withheldRecord, Provider: withheldRecord}
+}
 
 // IsWithheld reports whether e is what Withheld returns.
-func (e *Entry) IsWithheld() bool {
-	return len(e.Value) == 0 && e.Context != nil && len(e.Context) == 0
-}
+func (e *Entry) IsWithheld() bool { return len(e.Value) == 0 && bytes.Equal(e.Context, withheldRecord) }
 
 // An Answer settles one query. Only an OK answer has entries.
 type Answer struct {

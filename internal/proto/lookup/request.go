@@ -54,6 +54,8 @@ type Query struct {
 	Bits uint8
 	// All lifts the limit of MaxContexts.
 	All bool
+	// Nonces goes with All, and cuts each entry's records down to the nonce that IPNI's own reader gets. Only the mesh carries it.
+	Nonces bool
 }
 
 // Range returns the keys that q asks for.

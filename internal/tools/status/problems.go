@@ -153,7 +153,7 @@ func (l *problemList) addNodes(s control.Status) {
 	l.addAlike(behind, "nodes are catching up")
 }
 
-// crowding names the providers that some node has found past their share of a bucket.
+// crowding names the providers that some node has found crowding a bucket.
 func crowding(s control.Status, providers []admin.Summary) (found problemList) {
 	reported := map[index.ProviderNumber]bool{}
 	for _, n := range s.Nodes {

@@ -156,7 +156,7 @@ func (n *Node) Lag() {
 	n.shown = n.catalog.published
 }
 
-// Crowding returns the providers that the node last reported as past their share of a bucket.
+// Crowding returns the providers that the node last reported as crowding a bucket.
 func (n *Node) Crowding() []index.ProviderNumber {
 	n.catalog.mu.Lock()
 	defer n.catalog.mu.Unlock()
