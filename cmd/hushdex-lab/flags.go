@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/big"
 	"os"
 	"path/filepath"
 	"time"
@@ -45,8 +46,28 @@ func (f *clusterFlags) resolve() error {
 	return json.Unmarshal(data, f)
 }
 
+// A fraction is a flag's value above 0 and at most 1.
+type fraction float64
+
+func (f *fraction) String() string { return fmt.Sprint(float64(*f)) }
+func (*fraction) Type() string     { return "fraction" }
+
+func (f *fraction) Set(text string) error {
+	if ratio, ok := new(big.Rat).SetString(text); ok {
+		if value, _ := ratio.Float64(); value > 0 && value <= 1 {
+			*f = fraction(value)
+			return nil
+		}
+	}
+	return errors.New("want a share above 0 and at most 1, such as 1/7 or 0.25")
+}
+
 func addRecordsFlag(set *pflag.FlagSet, mib *int) {
 	set.IntVar(mib, "records-mib", client.GatewayRecordsBytes>>20, "`MiB` for each gateway's copy of the records; 0 keeps none")
+}
+
+func addPostsFlag(set *pflag.FlagSet, posts *bool) {
+	set.BoolVar(posts, "posts", false, "have the gateways send a request for each batch, as where no stream gets through")
 }
 
 // providerFlags describe a workload, and where its providers listen.

@@ -57,6 +57,8 @@ lines up their seconds.
 	flags.IntVar(&f.reader.Apps, "apps", load.StandardApps, "how many apps there are")
 	flags.StringVar(&f.reader.Relay, "relay", "", "`URL` of a relay for the apps to go through")
 	addRecordsFlag(flags, &f.recordsMiB)
+	addPostsFlag(flags, &f.reader.Posts)
+	flags.BoolVar(&f.reader.Browsers, "browsers", false, "have the apps speak HTTP/2")
 	flags.Var(&f.part, "part", "take only this share of --rate, --clients and --apps")
 	flags.StringVar(&f.record, "record", "", "write each second's counts to this `file`, for 'hushdex-lab sum'")
 	flags.Float64SliceVar(&f.rates, "rate", []float64{1000}, "lookups a `second`; several are offered in turn, and each gets a result and a record FILE.N")

@@ -22,6 +22,8 @@ type MixOptions struct {
 	Spread uint64
 	// Recent is the share drawn by Progress.Recent.
 	Recent float64
+	// Even makes the hot hashes all as popular, without Zipf's law.
+	Even bool
 }
 
 // A Mix draws the hashes to look up. Half were never advertised. Of the others, 40%
@@ -60,6 +62,9 @@ func (m *Mix) Next(elapsed time.Duration) Hash {
 		return Absent + Hash(m.rng.Uint64()>>8)
 	case u < 0.5+hotShare/2 || m.hot == m.ranks.n:
 		rank = uint64(math.Exp(m.rng.Float64()*m.logHot)) - 1
+		if m.options.Even {
+			rank = m.rng.Uint64N(m.hot)
+		}
 	default:
 		rank = m.hot + m.rng.Uint64N(m.ranks.n-m.hot)
 	}

@@ -20,12 +20,15 @@ import (
 type Benchmark struct {
 	Name, Unit, About string
 
-	format index.Format // if not the product's default
-	nodes  int          // if not one group
-	fronts int
-	hashes uint64 // at full size, if not the usual
-	reads  load.Protocol
-	apps   float64 // their share of the lookups
+	format   index.Format // if not the product's default
+	nodes    int          // if not one group
+	fronts   int
+	hashes   uint64 // at full size, if not the usual
+	reads    load.Protocol
+	apps     float64 // their share of the lookups
+	browsers bool
+	cores    int // if not the usual
+	cold     bool
 	// quick is the length of its runs under Options.Quick, if it has time for more than 3 s.
 	quick time.Duration
 	run   func(context.Context, *rig) (float64, error)
@@ -40,29 +43,33 @@ const (
 
 // All lists the benchmarks.
 var All = []Benchmark{
+	{Name: "lookup-cold", Unit: perCore, About: "gateways and apps on nodes that cache a seventh of their data, during ingestion", apps: mixed, cold: true, quick: window, run: lookupCold},
 	{Name: "lookup", Unit: perCore, About: "32 gateways, during ingestion", quick: window, run: lookup},
+	{Name: "lookup-direct", Unit: "µs of CPU a lookup, in node and client", About: "gateways' lookups that travel alone to 48 nodes, cached and then cold", nodes: 48, quick: window / 2, run: lookupDirect},
 	{Name: "lookup-apps", Unit: perCore, About: "10,000 apps and 12 nodes behind fronts, during ingestion", nodes: 12, fronts: 2, apps: 1, quick: window, run: lookup},
+	{Name: "lookup-browsers", Unit: perCore, About: "lookup-apps over HTTP/2", nodes: 12, fronts: 2, apps: 1, browsers: true, quick: window, run: lookup},
 	{Name: "lookup-relayed", Unit: perCore, About: "lookup-apps through a relay, whose cores do not count", nodes: 12, fronts: 2, apps: 1, run: lookupRelayed},
 	{Name: "stream", Unit: "server cores", About: "the standard ingestion alone", run: stream},
 	{Name: "lookup-exact", Unit: perCore, About: "exact lookups, during ingestion", reads: load.Exact, quick: window, run: lookup},
 	{Name: "lookup-ipni", Unit: perCore, About: "the stock IPNI requests, during ingestion", format: index.IPNI, reads: load.IPNI, quick: window, run: lookup},
-	{Name: "lookup-cold", Unit: "disk reads per lookup", About: "lookup, with a page cache of a quarter of the data", apps: mixed, run: lookupCold},
 	{Name: "size", Unit: "bytes per entry", About: "everything on a node's disk, settled", run: size},
 	{Name: "ingest", Unit: "CPU seconds per million hashes", About: "new hashes, from announce until the cluster has settled", run: ingest},
 	{Name: "repeats", Unit: "percent", About: "peak growth of the nodes' disks when everything is sent again, reshuffled", run: repeats},
-	{Name: "repeats-cold", Unit: "percent", About: "repeats, with a page cache of a quarter of the data; with --rate, beside lookups at half of it", run: repeatsCold},
-	{Name: "remove", Unit: "seconds", About: "removing one huge context, at half the held rate", apps: mixed, run: remove},
-	{Name: "replay", Unit: "seconds", About: "one long chain whose worker is killed half way, at half the held rate", apps: mixed, run: replay},
-	{Name: "far-chain", Unit: "round trips per advertisement", About: "one long chain from a publisher that is 20 ms away and fails now and then", apps: mixed, run: farChain},
+	{Name: "repeats-cold", Unit: "percent", About: "repeats, cold; with --rate, beside lookups at half of it", cold: true, run: repeatsCold},
+	{Name: "remove", Unit: "seconds", About: "removing one huge context, at half the held rate", apps: mixed, cold: true, run: remove},
+	{Name: "replay", Unit: "seconds", About: "one long chain whose worker is killed half way, at half the held rate", apps: mixed, cold: true, run: replay},
+	{Name: "far-chain", Unit: "round trips per advertisement", About: "one long chain from a publisher that is 20 ms away and fails now and then", apps: mixed, cold: true, run: farChain},
 	{Name: "hot-key", Unit: "share of the standard rate", About: "the rate held when half of all lookups ask for one key", nodes: 12, fronts: 2, apps: mixed, run: hotKey},
-	{Name: "fresh", Unit: "p99 seconds", About: "announce to acknowledgement of 10,000 hashes, at half the held rate", apps: mixed, run: fresh},
-	{Name: "failover", Unit: "ms", About: "worst one-second p99 while nodes are killed, frozen and slow, and a front and leaders are killed", fronts: 2, apps: mixed, run: failover},
-	{Name: "no-catalog", Unit: "percent", About: "lookups not answered in time while every catalog member is down", apps: mixed, run: noCatalog},
-	{Name: "neighbours", Unit: "ms", About: "p99 beside ill-behaved readers and the largest records, at half the held rate", apps: mixed, run: neighbours},
-	{Name: "overload", Unit: "share of the held rate", About: "gateways' timely answers at three times their held rate, and apps' at twice theirs", run: overload},
-	{Name: "crowded", Unit: "ms", About: "p99 of other lookups while a hash in 26,000 contexts is asked for, at half the held rate", apps: mixed, quick: window, run: crowded},
+	{Name: "fresh", Unit: "p99 seconds", About: "announce to acknowledgement of 10,000 hashes, at half the held rate", apps: mixed, cold: true, run: fresh},
+	{Name: "failover", Unit: "ms", About: "worst one-second p99 while nodes are killed, frozen and slow, and a front, a zone and leaders are lost", fronts: 2, apps: mixed, cold: true, cores: 2 * coldCores, run: failover},
+	{Name: "no-catalog", Unit: "percent", About: "lookups not answered in time while every catalog member is down", apps: mixed, cold: true, run: noCatalog},
+	{Name: "neighbours", Unit: "ms", About: "p99 beside ill-behaved readers and the largest records, at half the held rate", apps: mixed, cold: true, run: neighbours},
+	{Name: "overload", Unit: "share of the held rate", About: "gateways' timely answers at three times their held rate, and apps' at twice and three times theirs", cores: overloadCores, run: overload},
+	{Name: "pause", Unit: "lookups refused", About: "all readers stand still for a second and then send what was due, at half the held rate", apps: mixed, cold: true, run: pause},
+	{Name: "slow-disk", Unit: "ms", About: "worst one-second p99 while a node's disk gives a tenth of the reads that it needs; then all give half", apps: mixed, cold: true, run: slowDisk},
+	{Name: "crowded", Unit: "ms", About: "p99 of other lookups while a hash in 26,000 contexts is asked for, at half the held rate", apps: mixed, quick: window, cold: true, run: crowded},
 	{Name: "start-up", Unit: "seconds", About: "until a loaded cluster serves again after every process is killed", run: startUp},
-	{Name: "catch-up", Unit: "seconds", About: "until a node that lost its disk serves again, at half the held rate", apps: mixed, run: catchUp},
+	{Name: "catch-up", Unit: "seconds", About: "until a node that lost its disk serves again, at half the held rate", apps: mixed, cold: true, run: catchUp},
 	{Name: "privacy", Unit: "points above a blind guess", About: "how often a curious operator or relay names a lookup", hashes: 1 << 24, run: privacy},
 	{Name: "scale", Unit: "p99 seconds", About: "announce to acknowledgement with many --nodes, the leader's load, and the loss of a zone", nodes: 100, quick: window, run: scale},
 }
@@ -95,10 +102,24 @@ type Options struct {
 	ServerCores, ReaderCores host.Cores
 	// Rate stands in for the search for the held rate.
 	Rate float64
-	// AppRate does the same for the apps of overload.
-	AppRate float64
+	// AppRate and BrowserRate do the same for those parts of overload.
+	AppRate, BrowserRate float64
 	// Near is where each search begins, without short probes.
 	Near float64
+	// Cached is the share of its data that a node caches. PageShare is the page cache's part of that, in a build with a cache of its own.
+	Cached, PageShare float64
+	// Even makes the hot hashes all as popular.
+	Even bool
+	// ToNodes sends the gateways to the nodes even if there are fronts.
+	ToNodes bool
+	// Posts is the readers' option of that name.
+	Posts bool
+	// Nginx is the path of deploy/nginx.conf, if readers are to come through that.
+	Nginx string
+	// Only names the parts to run, of a benchmark that has several.
+	Only []string
+	// Apart gives the neighbours addresses of their own.
+	Apart bool
 	// Idle leaves out the stream of advertisements that runs beside lookups.
 	Idle bool
 	// Duration is the length of a run that counts.
@@ -138,11 +159,14 @@ func (b Benchmark) Run(ctx context.Context, o Options) (Report, error) {
 	if !o.Quick {
 		o.Hashes = cmp.Or(o.Hashes, b.hashes)
 	}
-	r, err := newRig(o, cmp.Or(b.reads, load.Prefix))
+	if b.cold {
+		o.Cached, b.cores = cmp.Or(o.Cached, coldShare), cmp.Or(b.cores, coldCores)
+	}
+	o.Cached = cmp.Or(o.Cached, 1)
+	r, err := newRig(o, b)
 	if err != nil {
 		return nil, err
 	}
-	r.quickLength = cmp.Or(b.quick, 3*time.Second)
 	value, err := b.run(ctx, r)
 	if err = errors.Join(err, r.close(ctx)); err != nil {
 		err = fmt.Errorf("%s: %w", b.Name, err)

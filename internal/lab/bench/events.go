@@ -167,10 +167,17 @@ func farChain(ctx context.Context, r *rig) (float64, error) {
 
 // restart ends processes, starts them again and waits until they are ready.
 func restart(ctx context.Context, processes []*local.Process, end func(*local.Process)) error {
-	for _, p := range processes {
-		end(p)
-	}
+	each(processes, end)
 	return revive(ctx, processes)
+}
+
+// each does something to processes at once.
+func each(processes []*local.Process, do func(*local.Process)) {
+	var doing sync.WaitGroup
+	for _, p := range processes {
+		doing.Go(func() { do(p) })
+	}
+	doing.Wait()
 }
 
 // revive starts processes that have ended, and waits until they are ready.

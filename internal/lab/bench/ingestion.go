@@ -104,23 +104,28 @@ func repeats(ctx context.Context, r *rig) (float64, error) {
 }
 
 // repeatsCold runs lookups beside the flood if the options give a rate.
-func repeatsCold(ctx context.Context, r *rig) (float64, error) {
+func repeatsCold(ctx context.Context, r *rig) (growth float64, err error) {
 	if err := r.startLoaded(ctx, synth.Config{Again: true}); err != nil {
 		return 0, err
 	}
-	return r.cold(ctx, func(ctx context.Context, data int64) (growth float64, err error) {
-		flood := func(ctx context.Context) (err error) {
-			growth, err = r.sendAgain(ctx, data)
-			return err
-		}
-		if r.Rate == 0 {
-			err = flood(ctx)
-		} else {
-			r.Idle = true
-			_, err = r.atHalfRate(ctx, time.Hour, synth.MixOptions{}, flood)
-		}
-		return growth, err
-	})
+	r.Idle = true
+	if err := r.goCold(ctx); err != nil {
+		return 0, err
+	}
+	data, err := host.DiskSpace(r.index.dirs...)
+	if err != nil {
+		return 0, err
+	}
+	flood := func(ctx context.Context) (err error) {
+		growth, err = r.sendAgain(ctx, data)
+		return err
+	}
+	if r.Rate == 0 {
+		err = flood(ctx)
+	} else {
+		_, err = r.atHalfRate(ctx, time.Hour, synth.MixOptions{}, flood)
+	}
+	return growth, err
 }
 
 // sendAgain returns the percent by which the disks grow, at the peak, from their size before.

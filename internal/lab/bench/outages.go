@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -23,19 +25,16 @@ func failover(ctx context.Context, r *rig) (float64, error) {
 	nodes, fronts := r.index.cluster.Role(auth.Node), r.index.cluster.Role(local.Front)
 	away, rest := sized(r, 15*time.Second, 6*time.Second), sized(r, 5*time.Second, time.Second)
 	var line *delayLine
-	type phase struct {
-		name string
-		harm func(context.Context) error
+	lengthen := func() (err error) {
+		if line, err = interpose(nodes[0]); err == nil {
+			r.index.undo = append(r.index.undo, line.close)
+		}
+		return err
 	}
 	phases := []phase{
-		{"node_killed", func(ctx context.Context) (err error) {
+		{"node_killed", func(ctx context.Context) error {
 			nodes[0].Kill()
-			line, err = interpose(nodes[0])
-			if err != nil {
-				return err
-			}
-			r.index.undo = append(r.index.undo, line.close)
-			return cmp.Or(sleep(ctx, away), revive(ctx, nodes[:1]))
+			return cmp.Or(lengthen(), sleep(ctx, away), revive(ctx, nodes[:1]))
 		}},
 		{"node_frozen", func(ctx context.Context) error {
 			nodes[1].Freeze()
@@ -44,6 +43,12 @@ func failover(ctx context.Context, r *rig) (float64, error) {
 			return cmp.Or(err, nodes[1].WaitReady(ctx))
 		}},
 		{"node_slow", func(ctx context.Context) error {
+			if line == nil {
+				nodes[0].Stop()
+				if err := cmp.Or(lengthen(), revive(ctx, nodes[:1]), sleep(ctx, rest)); err != nil {
+					return err
+				}
+			}
 			line.delay.Store(int64(45 * time.Millisecond))
 			defer line.delay.Store(0)
 			return sleep(ctx, away)
@@ -56,33 +61,31 @@ func failover(ctx context.Context, r *rig) (float64, error) {
 		phases = append(phases, phase{"front_killed", func(ctx context.Context) error {
 			excusable.Store(int64((cmp.Or(r.Apps, load.StandardApps) + len(fronts) - 1) / len(fronts)))
 			fronts[0].Kill()
-			return cmp.Or(sleep(ctx, away), revive(ctx, fronts[:1]))
+			return cmp.Or(os.RemoveAll(fronts[0].Dir), sleep(ctx, away), revive(ctx, fronts[:1]))
 		}})
 	}
-	phases = append(phases, phase{"leader_killed", r.killLeaders})
+	// The third zone has no front, unless there are more than two. It takes a member of the catalog with it.
+	zone := slices.DeleteFunc(slices.Clone(nodes), func(p *local.Process) bool { return p.Zone != nodes[2].Zone })
+	zone = append(zone, r.index.cluster.Role(auth.Catalog)[2])
+	phases = append(phases, phase{"zone_lost", func(ctx context.Context) error {
+		each(zone, (*local.Process).Kill)
+		return cmp.Or(sleep(ctx, away), revive(ctx, zone))
+	}}, phase{"leader_killed", r.killLeaders})
 
-	starts := make([]time.Time, len(phases)+1)
-	t, err := r.atHalfRate(ctx, 10*time.Minute, nearRecent, func(ctx context.Context) error {
-		for i, p := range phases {
-			r.Log.Info("harming", "phase", p.name)
-			starts[i] = time.Now()
-			if err := cmp.Or(p.harm(ctx), sleep(ctx, rest)); err != nil {
-				return fmt.Errorf("%s: %w", p.name, err)
-			}
-		}
-		starts[len(phases)] = time.Now()
-		return nil
-	})
+	var names []string
+	for _, p := range phases {
+		names = append(names, p.name)
+	}
+	names, err := r.chosen(names...)
+	if err != nil {
+		return 0, err
+	}
+	t, _, err := r.inPhases(ctx, rest, slices.DeleteFunc(phases, func(p phase) bool { return !slices.Contains(names, p.name) }))
 	if err != nil {
 		return 0, err
 	}
 	delete(r.report, "bytes_per_lookup") // which has the proxy's too
-	second := func(at time.Time) int { return min(int(at.Sub(t.Start)/time.Second), len(t.Seconds)) }
-	byPhase := map[string]float64{}
-	for i, p := range phases {
-		byPhase[p.name] = load.Milliseconds(load.WorstP99(t.Seconds[second(starts[i]):second(starts[i+1])]))
-	}
-	r.report["worst_p99_ms"], r.report["unanswered"], r.report["lost_with_the_front"] = byPhase, t.Total.Unanswered(), t.Total.Excused
+	r.report["lost_with_the_front"] = t.Total.Excused
 	return load.Milliseconds(load.WorstP99(t.Seconds)), nil
 }
 

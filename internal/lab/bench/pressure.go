@@ -1,15 +1,14 @@
 package bench
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/lab/load"
-	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/synth"
 )
 
@@ -19,45 +18,45 @@ const bulkySize = ledger.MaxAdSize * 15 / 16
 // leastBulky is less than any index keeps of those, and twenty times a usual entry with its records.
 const leastBulky = 6 << 10
 
-var illBehaved = load.Neighbours{Stalling: 1000, Deaf: 1000, Greedy: 16}
+// crowdContexts is how many contexts hold the crowded hash.
+const crowdContexts = 26_000
 
-// neighbours finds the held rate before the providers of large records come, and removes them at the end.
+// neighbours finds the held rate before the providers of large records and deep buckets come, and removes the first at the end.
 func neighbours(ctx context.Context, r *rig) (float64, error) {
-	if err := r.startLoaded(ctx, synth.Config{Bulky: bulkySize}); err != nil {
-		return 0, err
-	}
-	rate, err := r.heldRate(ctx)
+	habits, err := r.chosen(load.Habits()...)
 	if err != nil {
 		return 0, err
 	}
-	r.Rate = rate
-	if err := errors.Join(r.load(ctx, r.world.Bulky), r.checkBulky(ctx)); err != nil {
+	if err := r.startLoaded(ctx, synth.Config{Bulky: bulkySize, Crowd: crowdContexts}); err != nil {
+		return 0, err
+	}
+	if r.Rate, err = r.heldRate(ctx); err != nil {
+		return 0, err
+	}
+	if err := errors.Join(r.load(ctx, slices.Concat(r.world.Bulky, r.world.Crowd)), r.checkBulky(ctx)); err != nil {
 		return 0, err
 	}
 	layout, err := load.FetchLayout(ctx, r.index.find[0])
 	if err != nil {
 		return 0, err
 	}
-	peak := map[auth.Role]int64{}
-	t, err := r.atHalfRate(ctx, 10*time.Minute, synth.MixOptions{}, func(ctx context.Context) error {
+	ill := load.Neighbours{Habits: habits, Keys: layout.Keys, Deep: r.world.Multihash(synth.Crowded), Apart: r.Apart}
+	var most peak
+	var counts map[string]*load.NeighbourCounts
+	t, err := r.atHalfRate(ctx, 10*time.Minute, synth.MixOptions{}, func(ctx context.Context) (err error) {
 		ctx, cancel := context.WithTimeout(ctx, r.lasting(time.Minute, 20*time.Second))
 		defer cancel()
-		return during(ctx, 100*time.Millisecond, func() error {
-			now, err := r.index.memory()
-			for role, mib := range now {
-				peak[role] = max(peak[role], mib)
-			}
-			return err
-		}, func(ctx context.Context) (err error) {
-			r.report["neighbours"], err = illBehaved.Run(ctx, r.index.find, layout.Keys)
+		most, err = r.peakDuring(ctx, func(ctx context.Context) (err error) {
+			counts, err = ill.Run(ctx, r.index.find)
 			return err
 		})
+		return err
 	})
 	if err != nil {
 		return 0, err
 	}
 	delete(r.report, "bytes_per_lookup") // which has the neighbours' too
-	r.report["peak_memory_mib"], r.report["unanswered"] = peak, t.Total.Unanswered()
+	r.report["neighbours"], r.report["peaks"], r.report["unanswered"] = counts, most, t.Total.Unanswered()
 	if err := r.index.intact(); err != nil {
 		return 0, err
 	}
@@ -74,50 +73,109 @@ func (r *rig) checkBulky(ctx context.Context) error {
 	return err
 }
 
-// overload floods the cluster with gateways alone, and then with apps alone.
-func overload(ctx context.Context, r *rig) (float64, error) {
+// overloadCores is few enough for six cores to offer three times what they hold.
+const overloadCores = 2
+
+// overload floods the cluster with one kind of reader at a time, and returns the first share.
+func overload(ctx context.Context, r *rig) (value float64, err error) {
+	kinds, err := r.chosen("gateways", "apps", "browsers")
+	if err != nil {
+		return 0, err
+	}
 	if err := r.startLoaded(ctx, synth.Config{}); err != nil {
 		return 0, err
 	}
-	gateways, err := r.flood(ctx, "gateways", 0, r.Rate, 3)
-	if err != nil || r.reads != load.Prefix {
-		return gateways, err
+	if r.reads != load.Prefix {
+		kinds = []string{"gateways"}
 	}
-	_, err = r.flood(ctx, "apps", 1, r.AppRate, 2)
-	return gateways, err
+	rates := map[string]float64{"gateways": r.Rate, "apps": r.AppRate, "browsers": r.BrowserRate}
+	var shares []float64
+	for _, kind := range kinds {
+		r.disconnect()
+		r.Rate, r.AppShare, r.browsers = rates[kind], new(1.0), kind == "browsers"
+		multiples := []float64{2, 3}
+		if kind == "gateways" {
+			r.AppShare, multiples = new(0.0), []float64{3}
+		}
+		if err := r.section(kind, func() error {
+			rate, err := r.heldRate(ctx)
+			for i := 0; err == nil && i < len(multiples); i++ {
+				err = r.section(fmt.Sprint("times_", multiples[i]), func() error {
+					share, err := r.flood(ctx, rate, multiples[i])
+					shares = append(shares, share)
+					return err
+				})
+			}
+			return err
+		}); err != nil {
+			return 0, err
+		}
+	}
+	return shares[0], nil
 }
 
-// flood offers a multiple of the rate that one kind of reader holds, and returns their timely answers as a share of that rate.
-func (r *rig) flood(ctx context.Context, name string, appShare, rate, multiple float64) (share float64, err error) {
-	r.disconnect()
-	r.AppShare, r.Rate = &appShare, rate
-	err = r.section(name, func() error {
-		rate, err := r.heldRate(ctx)
-		if err != nil {
-			return err
+// flood offers a multiple of the held rate, and returns the timely answers as a share of that rate.
+func (r *rig) flood(ctx context.Context, held, multiple float64) (float64, error) {
+	const grace = 2 // seconds in which servers may take stock
+	if err := r.warm(ctx, held/2); err != nil {
+		return 0, err
+	}
+	plan := load.Plan{Rate: multiple * held, Duration: r.lasting(2*window, window/2)}
+	defer r.profile(ctx, plan.Duration)()
+	t, err := r.run(ctx, plan, synth.MixOptions{}, nil)
+	if err != nil {
+		return 0, err
+	}
+	share, later := float64(t.Total.Timely)/t.Elapsed.Seconds()/held, load.Together(t.Seconds[min(grace, len(t.Seconds)):])
+	r.note("share", share)
+	r.note("rest_refused_within_100_ms", float64(later.Prompt)/float64(later.Offered-later.Timely))
+	r.report["generator_kept_up"] = t.KeptUp() == nil
+	return share, r.describe(t)
+}
+
+// pause stands still several times, with time to recover from each.
+func pause(ctx context.Context, r *rig) (float64, error) {
+	const first, gap = 2, 8 // seconds
+	if err := r.startLoaded(ctx, synth.Config{}); err != nil {
+		return 0, err
+	}
+	rate, err := r.heldRate(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if err := r.warm(ctx, rate/2); err != nil {
+		return 0, err
+	}
+	plan := load.Plan{Rate: rate / 2, Duration: time.Duration(first+gap*sized(r, 5, 3)) * time.Second}
+	for at := first; at < int(plan.Duration/time.Second); at += gap {
+		plan.Pauses = append(plan.Pauses, at)
+	}
+	defer r.profile(ctx, plan.Duration)()
+	t, err := r.run(ctx, plan, synth.MixOptions{}, nil)
+	if err != nil {
+		return 0, err
+	}
+	var recoveries []int // seconds from the end of each pause until p99 stays under the limit
+	for _, at := range plan.Pauses {
+		after, slow := t.Seconds[at+1:at+gap], 0
+		for i := range after {
+			if after[i].Percentile(99) > load.Limit {
+				slow = i + 1
+			}
 		}
-		if err := r.warm(ctx, rate/2); err != nil {
-			return err
-		}
-		defer r.profile(ctx, r.length())()
-		t, err := r.run(ctx, load.Plan{Rate: multiple * rate, Duration: r.length()}, synth.MixOptions{}, nil)
-		if err != nil {
-			return err
-		}
-		share = float64(t.Total.Timely) / t.Elapsed.Seconds() / rate
-		rest := t.Total.Offered - t.Total.Timely
-		r.note("share", share)
-		r.note("late_share_of_the_rest", float64(rest-t.Total.Refused)/float64(cmp.Or(rest, 1)))
-		r.report["generator_kept_up"] = t.KeptUp() == nil
-		return r.describe(t)
-	})
-	return share, err
+		recoveries = append(recoveries, slow)
+	}
+	r.report["seconds_to_recover"] = recoveries
+	err = r.describe(t)
+	delete(r.report, "held") // which lookups that waited a second cannot be
+	delete(r.report, "not_held")
+	return float64(t.Total.Unanswered()), err
 }
 
 // crowded asks for the crowded hash through the same clients as everything else.
 func crowded(ctx context.Context, r *rig) (float64, error) {
-	const contexts, perSecond = 26_000, 50
-	if err := r.startLoaded(ctx, synth.Config{Crowd: contexts}); err != nil {
+	const perSecond = 50
+	if err := r.startLoaded(ctx, synth.Config{Crowd: crowdContexts}); err != nil {
 		return 0, err
 	}
 	if err := r.load(ctx, r.world.Crowd); err != nil {

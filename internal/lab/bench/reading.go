@@ -3,6 +3,7 @@ package bench
 import (
 	"errors"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/lab/host"
@@ -16,6 +17,7 @@ type reading struct {
 	usage     map[int]host.Usage // by process
 	roles     map[int]auth.Role
 	generator host.Usage
+	reads     []int64 // of the disk by each node, once they are cold
 	// collections counts those of the generator's garbage.
 	collections uint64
 	// These are of all that runs on each set of cores.
@@ -31,12 +33,13 @@ func (r *rig) read() (now reading, err error) {
 			return now, err
 		}
 	}
-	var errs [4]error
+	var errs [5]error
 	now.generator, errs[0] = host.Used(os.Getpid())
 	now.generator.Transferred -= r.chains.Traffic() // which leaves the readers'
 	now.serverLoad, errs[1] = r.servers.Load()
 	now.generatorLoad, errs[2] = r.generator.Load()
 	now.disk, errs[3] = host.DiskSpace(r.index.dirs...)
+	now.reads, errs[4] = r.squeeze.reads()
 	return now, errors.Join(errs[:]...)
 }
 
@@ -49,6 +52,10 @@ func (r reading) since(earlier reading) reading {
 	r.usage, r.generator, r.elapsed = used, r.generator.Since(earlier.generator), r.at.Sub(earlier.at)
 	r.serverLoad, r.generatorLoad = r.serverLoad.Since(earlier.serverLoad), r.generatorLoad.Since(earlier.generatorLoad)
 	r.collections -= earlier.collections
+	r.reads = slices.Clone(r.reads)
+	for i, n := range earlier.reads {
+		r.reads[i] -= n
+	}
 	return r
 }
 
@@ -57,6 +64,13 @@ func (r reading) total() (total host.Usage) {
 		total = total.Add(u)
 	}
 	return total
+}
+
+func (r reading) allReads() (all int64) {
+	for _, n := range r.reads {
+		all += n
+	}
+	return all
 }
 
 // cores returns how many cores that much time kept busy.

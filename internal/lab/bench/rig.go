@@ -9,12 +9,14 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/lab/check"
 	"github.com/hushdex/hushdex/internal/lab/host"
 	"github.com/hushdex/hushdex/internal/lab/load"
+	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/synth"
 )
 
@@ -45,8 +47,11 @@ type rig struct {
 	restored bool        // from the folder's bookmarks, which may then be written again
 	reader   load.Reader // made by connect
 
-	relay  string           // for the next readers
-	excuse func(error) bool // see load.Plan
+	squeeze *squeeze // made by goCold
+
+	browsers bool
+	relay    string           // for the next readers
+	excuse   func(error) bool // see load.Plan
 
 	stopStream  func() // set while the stream plays
 	streamEnded atomic.Bool
@@ -56,13 +61,13 @@ type rig struct {
 	report Report
 }
 
-func newRig(o Options, reads load.Protocol) (*rig, error) {
+func newRig(o Options, b Benchmark) (*rig, error) {
 	allowed, err := host.AllowedCores()
 	if err != nil {
 		return nil, err
 	}
-	r := &rig{Options: o, reads: reads}
-	r.servers, r.generator = allowed.Split(cmp.Or(o.Cores, serverCores))
+	r := &rig{Options: o, reads: cmp.Or(b.reads, load.Prefix), browsers: b.browsers, quickLength: cmp.Or(b.quick, 3*time.Second)}
+	r.servers, r.generator = allowed.Split(cmp.Or(o.Cores, b.cores, serverCores))
 	if o.Cores > 0 && o.Cores < len(allowed) {
 		r.servers, r.generator = allowed[:o.Cores], allowed[o.Cores:] // more than half, if that is asked for
 	}
@@ -74,7 +79,7 @@ func newRig(o Options, reads load.Protocol) (*rig, error) {
 	}
 	r.allowed = allowed
 	shrink := 1 // so that a quick load is as quick on a small machine
-	if len(r.servers) < 3 {
+	if len(allowed) < 6 {
 		shrink = 4
 	}
 	r.Hashes = cmp.Or(o.Hashes, sized(r, fullHashes, quickHashes/uint64(shrink)))
@@ -156,8 +161,13 @@ func (r *rig) save() error {
 }
 
 func (r *rig) readerOptions(appShare float64) load.ReaderOptions {
+	find := r.index.find
+	if r.ToNodes && r.index.cluster != nil {
+		find = r.index.cluster.URLs(auth.Node)
+	}
 	return load.ReaderOptions{
-		Protocol: r.reads, Find: r.index.find, Providers: r.index.providers, Candidates: r.Candidates,
+		Protocol: r.reads, Find: find, AppFind: r.index.find, Browsers: r.browsers, Posts: r.Posts,
+		Providers: r.index.providers, Candidates: r.Candidates,
 		Gateways: r.Gateways, Apps: r.Apps, AppShare: appShare, Relay: r.relay, RecordsBytes: r.RecordsMiB << 20,
 	}
 }
@@ -194,11 +204,12 @@ func (r *rig) startLoaded(ctx context.Context, c synth.Config) error {
 	if len(r.chains.Released(r.world.Base)) == len(r.world.Base) {
 		return r.settle(ctx, 2)
 	}
-	if err := r.load(ctx, r.world.Base); err != nil {
+	// The load is not measured, so it may have the generator's cores too.
+	if err := cmp.Or(r.index.pin(slices.Concat(r.servers, r.generator)), r.load(ctx, r.world.Base)); err != nil {
 		return err
 	}
 	r.chains.Forget()
-	return errors.Join(r.save(), r.settle(ctx, r.calm()))
+	return errors.Join(r.save(), r.settle(ctx, r.calm()), r.index.pin(r.servers))
 }
 
 // calm is how many quiet seconds show that the work left by a load has ended.
@@ -287,7 +298,7 @@ func (r *rig) close(ctx context.Context) (err error) {
 		err = errors.Join(r.chains.Close(), r.save())
 	}
 	if r.index != nil {
-		err = errors.Join(err, r.index.close())
+		err = errors.Join(err, r.squeeze.close(), r.index.close())
 	}
 	runtime.SetDefaultGOMAXPROCS()
 	return errors.Join(err, r.allowed.Pin(os.Getpid()))

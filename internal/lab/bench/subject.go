@@ -29,21 +29,25 @@ type subject struct {
 	pids []int // of another index
 
 	// These are for our own.
-	cluster  *local.Cluster
-	binary   string
-	scratch  string
-	undo     []func() // run once the cluster has stopped
-	ports    *local.Ports
-	profiles map[string]string // the address of each process's profiles, by name
+	cluster   *local.Cluster
+	binary    string
+	balancers []int
+	scratch   string
+	undo      []func() // run once the cluster has stopped
+	ports     *local.Ports
+	profiles  map[string]string // the address of each process's profiles, by name
 }
 
 func adopt(o Other, cores host.Cores) (*subject, error) {
-	for _, pid := range o.PIDs {
-		if err := cores.Pin(pid); err != nil {
-			return nil, err
-		}
+	s := &subject{find: o.Find, ingest: o.Ingest, providers: o.Providers, dirs: o.Dirs, copies: 1, pids: o.PIDs}
+	return s, s.pin(cores)
+}
+
+func (s *subject) pin(cores host.Cores) (err error) {
+	for pid := range s.processes() {
+		err = errors.Join(err, cores.Pin(pid))
 	}
-	return &subject{find: o.Find, ingest: o.Ingest, providers: o.Providers, dirs: o.Dirs, copies: 1, pids: o.PIDs}, nil
+	return err
 }
 
 func startCluster(ctx context.Context, o Options, cores host.Cores) (_ *subject, err error) {
@@ -77,11 +81,14 @@ func startCluster(ctx context.Context, o Options, cores host.Cores) (_ *subject,
 	ctx, cancel := context.WithTimeout(ctx, stalled)
 	defer cancel()
 	s.cluster, err = local.Start(ctx, local.Options{
-		Binary: o.Binary, Dir: o.Dir, Nodes: o.Nodes, Fronts: cmp.Or(*o.Fronts, local.NoFronts), TLS: !o.Plain, Format: o.Format, Cores: len(cores), Log: o.Log,
+		Binary: o.Binary, Dir: o.Dir, Nodes: o.Nodes, Fronts: cmp.Or(*o.Fronts, local.NoFronts), TLS: !o.Plain && o.Nginx == "", Format: o.Format, Cores: len(cores), Log: o.Log,
 		Prepare: func(p *local.Process) {
 			p.Argv = append([]string{"taskset", "-c", cores.String()}, p.Argv...)
 			if o.oneThread && p.Role == auth.Node {
 				p.Env = append(p.Env, "GOMAXPROCS=1")
+			}
+			if o.Nginx != "" && (p.Role == auth.Node || p.Role == local.Front) {
+				p.Argv = append(p.Argv, "--trusted-proxy", "127.0.0.1")
 			}
 			if s.ports != nil {
 				s.profiles[p.Name] = "127.0.0.1:" + strconv.Itoa(s.ports.Base+len(s.profiles))
@@ -92,7 +99,7 @@ func startCluster(ctx context.Context, o Options, cores host.Cores) (_ *subject,
 	if err != nil {
 		return nil, err
 	}
-	if !o.Plain {
+	if !o.Plain || o.Nginx != "" {
 		// This way the gateways keep the client's own transport. Go reads it once, so a process can trust one cluster.
 		if err := os.Setenv("SSL_CERT_FILE", s.cluster.CertificateFile()); err != nil {
 			return nil, err
@@ -102,6 +109,9 @@ func startCluster(ctx context.Context, o Options, cores host.Cores) (_ *subject,
 	s.providers = s.ingest[0]
 	for _, node := range s.cluster.Role(auth.Node) {
 		s.dirs = append(s.dirs, node.Dir)
+	}
+	if o.Nginx != "" {
+		return s, s.balance(ctx, o.Nginx, cores)
 	}
 	return s, nil
 }
@@ -135,31 +145,6 @@ func (s *subject) close() error {
 	return os.RemoveAll(s.scratch)
 }
 
-// emptyCacheInto drops the data from the page cache, and has all that is read from now on count against the cage.
-// A page that a process has mapped cannot be dropped, and a node maps much of its store as it starts.
-// So nodes are stopped first, and caged before they are ready.
-func (s *subject) emptyCacheInto(ctx context.Context, cage *host.Cage) error {
-	if s.cluster == nil {
-		return errors.Join(cage.Add(s.pids...), host.Evict(s.dirs...))
-	}
-	nodes := s.cluster.Role(auth.Node)
-	for _, node := range nodes {
-		node.Stop()
-	}
-	if err := host.Evict(s.dirs...); err != nil {
-		return err
-	}
-	for _, node := range nodes {
-		if err := node.Start(); err != nil {
-			return err
-		}
-		if err := cage.Add(node.PID()); err != nil {
-			return err
-		}
-	}
-	return s.cluster.WaitReady(ctx)
-}
-
 // intact returns an error if a process of the cluster has ended.
 func (s *subject) intact() error {
 	if s.cluster != nil {
@@ -177,6 +162,9 @@ func (s *subject) processes() map[int]auth.Role {
 	roles := map[int]auth.Role{}
 	for _, pid := range s.pids {
 		roles[pid] = other
+	}
+	for _, pid := range s.balancers {
+		roles[pid] = balancer
 	}
 	if s.cluster != nil {
 		for _, p := range s.cluster.Processes {

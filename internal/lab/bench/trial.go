@@ -34,6 +34,9 @@ func (t *trial) perLookup(x float64) float64 { return round(x / float64(t.Total.
 // run offers a plan of lookups while the stream plays. If event is set, it runs beside
 // them and the trial ends when it returns, or fails if the plan ends first.
 func (r *rig) run(ctx context.Context, plan load.Plan, mix synth.MixOptions, event func(context.Context) error) (*trial, error) {
+	if err := r.goCold(ctx); err != nil {
+		return nil, err
+	}
 	if err := r.connect(ctx); err != nil {
 		return nil, err
 	}
@@ -82,7 +85,7 @@ func (r *rig) warm(ctx context.Context, rate float64) error {
 
 // lookUp offers a plan of checked lookups.
 func (r *rig) lookUp(ctx context.Context, reader load.Reader, plan load.Plan, mix synth.MixOptions) *load.Result {
-	plan.Excuse = r.excuse
+	plan.Excuse, mix.Even = r.excuse, r.Even
 	result := load.Run(ctx, plan, load.Checked(reader, r.checker, r.chains.Progress(), mix, r.runs.Add(1)))
 	r.wrong.Add(uint64(result.Total.Wrong))
 	return result
@@ -120,7 +123,13 @@ func (r *rig) firstRate() float64 {
 	if r.reads == load.IPNI {
 		return 1000 * float64(len(r.servers))
 	}
-	const gateways, apps = 40_000, 8000 // a second per core
+	gateways, apps := 40_000.0, 8000.0 // a second per core
+	if r.browsers {
+		apps /= 2
+	}
+	if r.Cached < 1 {
+		gateways, apps = gateways/8, apps/4
+	}
 	return float64(len(r.servers)) / (*r.AppShare/apps + (1-*r.AppShare)/gateways)
 }
 
@@ -191,5 +200,6 @@ func (r *rig) describe(t *trial) error {
 	r.report["cpu_us_per_lookup"] = t.used.cpuByRole(float64(t.Total.Offered) / 1e6)
 	r.report["generator_collections"] = t.used.collections
 	r.report["generator_cpu_us_per_lookup"] = t.perLookup(float64(t.used.generator.CPU.Microseconds()))
-	return r.describeUse(t.used)
+	r.report["disk_bytes_per_lookup"] = t.perLookup(float64(t.used.total().Read))
+	return errors.Join(r.describeUse(t.used), r.describeCold(t))
 }

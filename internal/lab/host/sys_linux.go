@@ -3,11 +3,15 @@ package host
 import (
 	"fmt"
 	"os"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
 
-const errThreadEnded = unix.ESRCH
+const (
+	errThreadEnded = unix.ESRCH
+	direct         = unix.O_DIRECT
+)
 
 // AllowedCores returns the cores that this process may run on.
 func AllowedCores() (Cores, error) {
@@ -38,11 +42,15 @@ func allocated(path string) (int64, error) {
 	return stat.Blocks * 512, err
 }
 
-// device returns the major and minor number of the device that holds path.
-func device(path string) (string, error) {
+// wholeDisk returns the major and minor number of the disk that holds path, even if that is on a partition.
+func wholeDisk(path string) (string, error) {
 	var stat unix.Stat_t
 	err := unix.Stat(path, &stat)
-	return fmt.Sprintf("%d:%d", unix.Major(stat.Dev), unix.Minor(stat.Dev)), err
+	device := fmt.Sprintf("%d:%d", unix.Major(stat.Dev), unix.Minor(stat.Dev))
+	if parent, err := os.ReadFile("/sys/dev/block/" + device + "/../dev"); err == nil {
+		return strings.TrimSpace(string(parent)), nil
+	}
+	return device, err
 }
 
 // evict drops a file from the page cache, but for pages that a process has mapped.

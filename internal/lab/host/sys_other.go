@@ -8,15 +8,18 @@ import (
 	"syscall"
 )
 
-const errThreadEnded = syscall.ESRCH
+const (
+	errThreadEnded = syscall.ESRCH
+	direct         = 0
+)
 
 var errNotLinux = errors.New("benchmarks need Linux")
 
 // AllowedCores returns the cores that this process may run on.
 func AllowedCores() (Cores, error) { return nil, errNotLinux }
 
-func (Cores) pinThread(int) error     { return errNotLinux }
-func allocated(string) (int64, error) { return 0, errNotLinux }
-func device(string) (string, error)   { return "", errNotLinux }
-func evict(*os.File) error            { return errNotLinux }
-func cached(*os.File) (int64, error)  { return 0, errNotLinux }
+func (Cores) pinThread(int) error      { return errNotLinux }
+func allocated(string) (int64, error)  { return 0, errNotLinux }
+func wholeDisk(string) (string, error) { return "", errNotLinux }
+func evict(*os.File) error             { return errNotLinux }
+func cached(*os.File) (int64, error)   { return 0, errNotLinux }

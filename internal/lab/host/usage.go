@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -52,6 +53,23 @@ func Memory(pid int) (int64, error) {
 	}
 	status, err := p.NewStatus()
 	return int64(status.RssAnon), err
+}
+
+// Threads returns how many a process has.
+func Threads(pid int) (int64, error) {
+	threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+	return int64(len(threads)), err
+}
+
+// Children returns the processes that one has started.
+func Children(pid int) (children []int, err error) {
+	all, err := procfs.AllProcs()
+	for _, p := range all {
+		if stat, err := p.Stat(); err == nil && stat.PPID == pid {
+			children = append(children, p.PID)
+		}
+	}
+	return children, err
 }
 
 // DiskSpace returns the bytes of disk that the files under dirs take.

@@ -33,18 +33,20 @@ const (
 	// dialers bounds the handshakes under way. Real apps do not all arrive at once either.
 	dialers = 16
 	// A server may close a connection that has been idle for stale. As in a browser, the lookup then goes on a new one.
-	stale = 20 * time.Second
+	stale       = 20 * time.Second
+	maxResponse = 2 * lookup.MaxFrameSize
 )
 
 // ErrDisconnected marks a lookup whose connection broke.
 var ErrDisconnected = errors.New("the connection broke")
 
-// Apps are many small readers. Each keeps one HTTP/1.1 connection to one address, sends one
+// Apps are many small readers. Each keeps one connection to one address, sends one
 // lookup a request by protocol 1, and holds neither a shard map nor records. They take turns.
 type Apps struct {
 	urls       []*url.URL
 	find       string // describes the index
 	relayed    bool
+	browsers   bool
 	key        ohttp.KeyConfig // set by Ready if relayed
 	candidates int
 	// keys is the index's estimate of its size. The apps share it, to spare the index 10,000 requests for its layout.
@@ -73,8 +75,11 @@ type appLookup struct {
 // addresses behind one name would spread them, and move to the next when theirs is gone.
 // With a relay, each lookup is sealed on its own and all connections go there.
 func NewApps(o ReaderOptions) (*Apps, error) {
+	if len(o.AppFind) > 0 {
+		o.Find = o.AppFind
+	}
 	a := &Apps{
-		find: o.Find[0], relayed: o.Relay != "", candidates: cmp.Or(o.Candidates, client.DefaultCandidates), count: cmp.Or(o.Apps, StandardApps),
+		find: o.Find[0], browsers: o.Browsers, relayed: o.Relay != "", candidates: cmp.Or(o.Candidates, client.DefaultCandidates), count: cmp.Or(o.Apps, StandardApps),
 		pool: appPool{jobs: make(chan appJob)}, dialing: make(chan struct{}, dialers),
 	}
 	if a.relayed {
@@ -133,11 +138,10 @@ func (a *Apps) Close() {
 // An app is one connection, which one goroutine at a time uses.
 type app struct {
 	*Apps
-	turn int // picks the URL
-	conn net.Conn
-	in   *bufio.Reader
-	head []byte // of every request, up to the body's length
-	used time.Time
+	turn   int // picks the URL
+	conn   net.Conn
+	poster poster
+	used   time.Time
 	// counted is set while it is among the connected.
 	counted bool
 }
@@ -180,13 +184,18 @@ func (p *app) connect() (err error) {
 	p.dialing <- struct{}{}
 	defer func() { <-p.dialing }()
 	u := p.urls[p.turn%len(p.urls)]
-	p.conn, err = dial(p.life, u)
+	path, contentType := lookup.LookupPath, lookup.ContentType
+	if p.relayed {
+		path, contentType = "", ohttp.RequestType
+	}
+	p.conn, err = dialer{http2: p.browsers}.dial(p.life, u)
 	if err != nil {
 		return err
 	}
-	p.in, p.head, p.used = bufio.NewReaderSize(p.conn, 1024), requestHead(u, lookup.LookupPath, lookup.ContentType), time.Now()
-	if p.relayed {
-		p.head = requestHead(u, "", ohttp.RequestType)
+	if p.used = time.Now(); p.browsers {
+		p.poster = newHTTP2(p.conn, u, path, contentType)
+	} else {
+		p.poster = &http1{p.conn, bufio.NewReaderSize(p.conn, 1024), requestHead(u, path, contentType)}
 	}
 	return nil
 }
@@ -200,9 +209,9 @@ func (p *app) disconnect() {
 
 // An exchange is the reusable memory of one request. Few are in use at a time, so they stay in the CPU's caches.
 type exchange struct {
-	query, request []byte
-	response       fasthttp.Response
-	parser         lookup.Parser
+	query, request, body []byte
+	response             fasthttp.Response
+	parser               lookup.Parser
 }
 
 var exchanges = sync.Pool{New: func() any { return new(exchange) }}
@@ -249,31 +258,48 @@ func (p *app) askRelay(x *exchange, query []byte, deadline time.Time) (ohttp.Res
 
 // ask posts a body. The response lasts until x is used again.
 func (p *app) ask(x *exchange, body []byte, deadline time.Time) (ohttp.Response, error) {
-	x.request = appendRequest(x.request[:0], p.head, body)
 	idle := time.Since(p.used)
-	err := p.roundTrip(x, deadline)
-	if errors.Is(err, ErrDisconnected) && idle > stale && p.connect() == nil {
-		err = p.roundTrip(x, deadline)
+	response, err := p.roundTrip(x, body, deadline)
+	if (errors.Is(err, errGoneAway) || errors.Is(err, ErrDisconnected) && idle > stale) && p.connect() == nil {
+		response, err = p.roundTrip(x, body, deadline)
 	}
 	p.used = time.Now()
-	return ohttp.Response{Status: x.response.StatusCode(), ContentType: string(x.response.Header.ContentType()), Body: x.response.Body()}, err
+	return response, err
 }
 
-func (p *app) roundTrip(x *exchange, deadline time.Time) error {
-	err := p.conn.SetDeadline(deadline)
-	if err == nil {
-		_, err = p.conn.Write(x.request)
+func (p *app) roundTrip(x *exchange, body []byte, deadline time.Time) (response ohttp.Response, err error) {
+	var last bool
+	if err = p.conn.SetDeadline(deadline); err == nil {
+		response, last, err = p.poster.post(x, body)
 	}
-	if err == nil {
-		err = x.response.ReadLimitBody(p.in, 2*lookup.MaxFrameSize)
-	}
-	if err != nil || x.response.ConnectionClose() {
+	if err != nil || last {
 		p.disconnect()
 	}
 	if _, broke := errors.AsType[*net.OpError](err); time.Now().Before(deadline) && (broke || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)) {
-		return fmt.Errorf("%w: %w", ErrDisconnected, err)
+		err = fmt.Errorf("%w: %w", ErrDisconnected, err)
 	}
-	return err
+	return response, err
+}
+
+// A poster makes one request at a time on its connection.
+type poster interface {
+	// post says with last that the connection takes no more.
+	post(x *exchange, body []byte) (response ohttp.Response, last bool, err error)
+}
+
+type http1 struct {
+	conn net.Conn
+	in   *bufio.Reader
+	head []byte // of every request, up to the body's length
+}
+
+func (h *http1) post(x *exchange, body []byte) (_ ohttp.Response, last bool, err error) {
+	x.request = appendRequest(x.request[:0], h.head, body)
+	if _, err = h.conn.Write(x.request); err == nil {
+		err = x.response.ReadLimitBody(h.in, maxResponse)
+	}
+	r := &x.response
+	return ohttp.Response{Status: r.StatusCode(), ContentType: string(r.Header.ContentType()), Body: r.Body()}, r.ConnectionClose(), err
 }
 
 var appRefusals = map[lookup.Status]error{

@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,11 +39,16 @@ type Plan struct {
 	GiveUp bool
 	// Excuse, if set, picks failures that are not to count as lookups at all.
 	Excuse func(error) bool
+	// Pauses are the seconds in which nothing is sent. What was due in one is sent at its end.
+	Pauses []int
 }
 
 const (
 	// tick is the least that a pacer sleeps. It adds half of itself to the mean latency.
 	tick = 500 * time.Microsecond
+	// laneRate is the lookups a second that one goroutine sends, while there are cores for more. Each lane
+	// wakes a thread at every tick, which on a virtual machine costs more than a few lookups do.
+	laneRate = 4000
 	// maxInFlight bounds the generator's memory. It is Limit's worth of 6 million
 	// lookups a second, so a run that meets it has failed already.
 	maxInFlight = 1 << 18
@@ -53,7 +59,7 @@ const (
 func Run(ctx context.Context, plan Plan, source Source) *Result {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	lanes := make([]*lane, runtime.GOMAXPROCS(0))
+	lanes := make([]*lane, min(int(plan.Rate/laneRate)+1, runtime.GOMAXPROCS(0)))
 	for i := range lanes {
 		lanes[i] = &lane{lookup: source(), excuse: plan.Excuse, seconds: make([]tally, (plan.Duration+time.Second-1)/time.Second)}
 		lanes[i].room.Store(int64(maxInFlight / len(lanes)))
@@ -118,26 +124,30 @@ func (l *lane) run(ctx context.Context, plan Plan, first, stride int) {
 			l.offered = plan.Duration
 			return
 		}
+		at := due
+		if slices.Contains(plan.Pauses, int(due/time.Second)) {
+			at = due.Truncate(time.Second) + time.Second
+		}
 		now := time.Since(l.start)
-		for ; now < due && ctx.Err() == nil; now = time.Since(l.start) {
-			time.Sleep(min(max(due-now, tick), 100*time.Millisecond))
+		for ; now < at && ctx.Err() == nil; now = time.Since(l.start) {
+			time.Sleep(min(max(at-now, tick), 100*time.Millisecond))
 		}
 		if ctx.Err() != nil {
 			l.offered = min(now, plan.Duration)
 			return
 		}
-		l.send(due, now)
+		l.send(due, now-at)
 	}
 }
 
-func (l *lane) send(due, now time.Duration) {
+func (l *lane) send(due, overdue time.Duration) {
 	t := &l.seconds[due/time.Second]
 	// Skipping what is a second overdue keeps a swamped generator's run to its length.
-	if l.room.Load() == 0 || now-due > time.Second {
+	if l.room.Load() == 0 || overdue > time.Second {
 		t.outcomes[unsent].Add(1)
 		return
 	}
-	if now-due >= Limit {
+	if overdue >= Limit {
 		t.late.Add(1)
 	}
 	l.room.Add(-1)

@@ -2,130 +2,230 @@ package load
 
 import (
 	"bufio"
+	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/net/http2"
+
 	"github.com/hushdex/hushdex/internal/proto/lookup"
+	"github.com/hushdex/hushdex/internal/seal"
 )
 
-// Neighbours are ill-behaved readers, by number of connections. Each comes back a moment after it is cut off.
-type Neighbours struct {
-	// Stalling send a part of a request and no more.
-	Stalling int
-	// Deaf send full requests of ordinary queries for as long as they can, and never read.
-	Deaf int
-	// Greedy ask for the widest buckets that are allowed, a full request at a time, and read the answers.
-	Greedy int
+// A habit is one way for a reader to behave badly.
+type habit struct {
+	name string
+	// each is how many connections do so at each URL. One comes back within rest of being cut off.
+	each   int
+	rest   time.Duration
+	http2  bool
+	behave func(*neighbour)
 }
 
-// NeighbourCounts say what the neighbours got.
+var habits = []habit{
+	{name: "stall", each: 333, rest: 2 * time.Second, behave: (*neighbour).stall},
+	{name: "deaf", each: 333, rest: 2 * time.Second, behave: (*neighbour).neverRead},
+	{name: "wide", each: 6, rest: 2 * time.Second, behave: (*neighbour).askWide},
+	{name: "deep", each: 6, rest: 2 * time.Second, behave: (*neighbour).askDeep},
+	{name: "flood", each: 16, rest: 100 * time.Millisecond, behave: (*neighbour).flood},
+	{name: "zero-window", each: 100, rest: 2 * time.Second, http2: true, behave: (*neighbour).grantNothing},
+	{name: "handshakes", each: 16, rest: 10 * time.Millisecond, behave: func(*neighbour) {}},
+}
+
+// Habits names the ways in which Neighbours behave.
+func Habits() (names []string) {
+	for _, h := range habits {
+		names = append(names, h.name)
+	}
+	return names
+}
+
+// floodPaths are what the connections of a flood ask for, in turn.
+var floodPaths = []string{"/health", "/health", "/ready", lookup.LayoutPath, "/metrics", "/no-such-path"}
+
+// Neighbours are ill-behaved readers.
+type Neighbours struct {
+	Habits []string
+	// Keys is the size of the index, and Deep a hash in one of its deepest buckets.
+	Keys uint64
+	Deep seal.ContentHash
+	// Apart gives each habit a loopback address of its own. Otherwise all share that of the other readers.
+	Apart bool
+}
+
+// NeighbourCounts say what the neighbours with one habit got.
 type NeighbourCounts struct {
 	Connections int64 `json:"connections"`
 	Requests    int64 `json:"requests"`
-	Received    int64 `json:"received_mib"`
+	Received    int64 `json:"received_bytes"`
 }
 
-type neighbourhood struct {
-	keys                            uint64
-	connections, requests, received atomic.Int64
+// A neighbour is one connection. Being cut off or turned away is no error to it.
+type neighbour struct {
+	*Neighbours
+	net.Conn
+	number int
+	url    *url.URL
+	counts *NeighbourCounts
 }
 
-// Run keeps the neighbours at the find URLs of an index with that many keys, until ctx ends.
-func (n Neighbours) Run(ctx context.Context, find []string, keys uint64) (NeighbourCounts, error) {
+// Run keeps the neighbours at the find URLs until ctx ends.
+func (n *Neighbours) Run(ctx context.Context, find []string) (map[string]*NeighbourCounts, error) {
 	urls, err := parseURLs(find)
 	if err != nil {
-		return NeighbourCounts{}, err
+		return nil, err
 	}
-	h := &neighbourhood{keys: keys}
+	counts := map[string]*NeighbourCounts{}
 	var running sync.WaitGroup
-	start := func(count int, behave func(net.Conn, []byte)) {
-		for i := range count {
-			running.Go(func() { h.persist(ctx, urls[i%len(urls)], behave) })
+	for i, h := range habits {
+		if !slices.Contains(n.Habits, h.name) {
+			continue
+		}
+		d := dialer{http2: h.http2}
+		if n.Apart {
+			d.from = &net.TCPAddr{IP: net.IPv4(127, 0, 1, byte(1+i))}
+		}
+		counts[h.name] = new(NeighbourCounts)
+		for number := range h.each * len(urls) {
+			b := &neighbour{Neighbours: n, number: number / len(urls), url: urls[number%len(urls)], counts: counts[h.name]}
+			running.Go(func() { b.persist(ctx, d, h) })
 		}
 	}
-	start(n.Stalling, h.stall)
-	start(n.Deaf, h.neverRead)
-	start(n.Greedy, h.askWide)
 	running.Wait()
-	return NeighbourCounts{h.connections.Load(), h.requests.Load(), h.received.Load() >> 20}, nil
+	return counts, nil
 }
 
-// persist behaves in one way on one connection after another. Being cut off or turned away is no error.
-func (h *neighbourhood) persist(ctx context.Context, u *url.URL, behave func(conn net.Conn, head []byte)) {
+// persist behaves in one way on one connection after another.
+func (b *neighbour) persist(ctx context.Context, d dialer, h habit) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(rand.N(2 * time.Second)):
+		case <-time.After(rand.N(h.rest)):
 		}
-		conn, err := dial(ctx, u)
+		conn, err := d.dial(ctx, b.url)
 		if err != nil {
 			continue
 		}
-		h.connections.Add(1)
+		atomic.AddInt64(&b.counts.Connections, 1)
 		hangUp := func() { _ = conn.SetDeadline(time.Now()); conn.Close() }
 		stop := context.AfterFunc(ctx, hangUp)
-		behave(conn, requestHead(u, lookup.LookupPath, lookup.ContentType))
+		b.Conn = conn
+		h.behave(b)
 		stop()
 		hangUp()
 	}
 }
 
+func (b *neighbour) Read(p []byte) (int, error) {
+	n, err := b.Conn.Read(p)
+	atomic.AddInt64(&b.counts.Received, int64(n))
+	return n, err
+}
+
+// send writes so many requests.
+func (b *neighbour) send(data []byte, requests int64) bool {
+	if _, err := b.Write(data); err != nil {
+		return false
+	}
+	atomic.AddInt64(&b.counts.Requests, requests)
+	return true
+}
+
+// drain reads until the server gives up.
+func (b *neighbour) drain() { _, _ = io.Copy(io.Discard, b) }
+
+func (b *neighbour) request(queries ...lookup.Query) []byte {
+	return appendRequest(nil, requestHead(b.url, lookup.LookupPath, lookup.ContentType), lookup.AppendRequest(nil, queries))
+}
+
 // fullRequest returns a request with as many queries as are allowed, for random buckets of about that size.
-func (h *neighbourhood) fullRequest(head []byte, candidates int) []byte {
+func (b *neighbour) fullRequest(candidates int) []byte {
 	queries := make([]lookup.Query, lookup.MaxQueries)
 	for i := range queries {
-		queries[i].Bits = prefixBits(h.keys, candidates)
+		queries[i].Bits = prefixBits(b.Keys, candidates)
 		for j := range queries[i].Key {
 			queries[i].Key[j] = byte(rand.Uint32())
 		}
 	}
-	return appendRequest(nil, head, lookup.AppendRequest(nil, queries))
+	return b.request(queries...)
 }
 
-func (h *neighbourhood) send(conn net.Conn, request []byte) bool {
-	if _, err := conn.Write(request); err != nil {
-		return false
-	}
-	h.requests.Add(1)
-	return true
-}
-
-func (h *neighbourhood) stall(conn net.Conn, head []byte) {
-	request := h.fullRequest(head, 16)
-	if _, err := conn.Write(request[:rand.IntN(len(request))]); err == nil {
-		_, _ = io.Copy(io.Discard, conn) // until the server gives up
+func (b *neighbour) stall() {
+	request := b.fullRequest(16)
+	if b.send(request[:rand.IntN(len(request))], 0) {
+		b.drain()
 	}
 }
 
-func (h *neighbourhood) neverRead(conn net.Conn, head []byte) {
-	for request := h.fullRequest(head, 16); h.send(conn, request); {
+func (b *neighbour) neverRead() {
+	for request := b.fullRequest(16); b.send(request, 1); {
 		time.Sleep(100 * time.Millisecond)
 	}
 }
 
-func (h *neighbourhood) askWide(conn net.Conn, head []byte) {
+func (b *neighbour) askWide() {
 	// A prefix rounds a bucket's size by up to √2.
-	const widest = lookup.MaxCandidates * 2 / 3
-	for in := bufio.NewReader(conn); h.send(conn, h.fullRequest(head, widest)); {
+	b.keepAsking(func() []byte { return b.fullRequest(lookup.MaxCandidates * 2 / 3) })
+}
+
+func (b *neighbour) askDeep() {
+	b.keepAsking(func() []byte {
+		return b.request(lookup.Query{Key: b.Deep.Second().Key(), Bits: prefixBits(b.Keys, 16)})
+	})
+}
+
+func (b *neighbour) keepAsking(request func() []byte) {
+	for in := bufio.NewReader(b); b.send(request(), 1); {
 		response, err := http.ReadResponse(in, nil)
 		if err != nil {
 			return
 		}
-		n, err := io.Copy(io.Discard, response.Body)
-		h.received.Add(n)
+		_, err = io.Copy(io.Discard, response.Body)
 		if response.Body.Close() != nil || err != nil {
 			return
 		}
 		if response.StatusCode != http.StatusOK {
 			time.Sleep(10 * time.Millisecond)
 		}
+	}
+}
+
+// flood sends requests for one path without waiting for their responses, and reads those as they come.
+func (b *neighbour) flood() {
+	const atOnce = 100
+	requests := bytes.Repeat(fmt.Appendf(nil, "GET %s HTTP/1.1\r\nHost: %s\r\n\r\n", floodPaths[b.number%len(floodPaths)], b.url.Host), atOnce)
+	var writing sync.WaitGroup
+	writing.Go(func() {
+		for b.send(requests, atOnce) {
+		}
+	})
+	b.drain()
+	b.Close()
+	writing.Wait()
+}
+
+// grantNothing opens as many HTTP/2 streams as Go's server allows, and lets it send no byte of their responses.
+func (b *neighbour) grantNothing() {
+	const streams = 250
+	var out bytes.Buffer
+	frames := greet(&out, nil, 0)
+	_ = frames.WriteSettingsAck() // a buffer takes every frame
+	block, later := headerBlocks(b.url, http.MethodGet, floodPaths[b.number%len(floodPaths)], nil)
+	for i := range uint32(streams) {
+		_ = frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 2*i + 1, BlockFragment: block, EndHeaders: true, EndStream: true})
+		block = later
+	}
+	if b.send(out.Bytes(), streams) {
+		b.drain()
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -54,10 +55,16 @@ type ReaderOptions struct {
 	// AppShare of the lookups come from Apps apps, or StandardApps, instead of gateways.
 	AppShare float64
 	Apps     int
+	// Browsers makes the apps speak HTTP/2.
+	Browsers bool
+	// AppFind, if set, is where the apps go instead of Find.
+	AppFind []string
 	// RecordsBytes is the client's option of that name, for each gateway.
 	RecordsBytes int
 	// Relay, if set, is the URL of the Oblivious HTTP relay that the apps go through.
 	Relay string
+	// Posts makes the gateways send a request for each batch.
+	Posts bool
 	// OnlyGivenURLs is the client's option of that name.
 	OnlyGivenURLs bool
 }
@@ -83,9 +90,11 @@ func NewReader(o ReaderOptions) (Reader, error) {
 	case Prefix, Exact:
 		r := nativeReader{holding: o.RecordsBytes > 0}
 		for range cmp.Or(o.Gateways, StandardGateways) {
-			c, err := client.New(o.Find, client.Options{
-				Exact: o.Protocol == Exact, Candidates: o.Candidates, OnlyGivenURLs: o.OnlyGivenURLs, RecordsBytes: o.RecordsBytes,
-			})
+			options := client.Options{Exact: o.Protocol == Exact, Candidates: o.Candidates, OnlyGivenURLs: o.OnlyGivenURLs, RecordsBytes: o.RecordsBytes}
+			if o.Posts {
+				options.Transport = postsOnly()
+			}
+			c, err := client.New(o.Find, options)
 			if err != nil {
 				r.Close()
 				return nil, err
@@ -95,6 +104,13 @@ func NewReader(o ReaderOptions) (Reader, error) {
 		return r, nil
 	}
 	return nil, fmt.Errorf("unknown protocol %q: use %s, %s or %s", o.Protocol, Prefix, Exact, IPNI)
+}
+
+// postsOnly returns a pool like the client's own, of a type in which the client cannot look for a way to dial.
+func postsOnly() http.RoundTripper {
+	pool := &http.Transport{DisableCompression: true, Protocols: new(http.Protocols), MaxIdleConnsPerHost: 32, MaxConnsPerHost: 64, IdleConnTimeout: time.Minute}
+	pool.Protocols.SetHTTP1(true)
+	return struct{ http.RoundTripper }{pool}
 }
 
 // A mixedReader is gateways and apps together.

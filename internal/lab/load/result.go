@@ -15,6 +15,9 @@ const (
 	// Never is the latency of a lookup that got no answer.
 	Never = time.Duration(math.MaxInt64)
 
+	// promptLimit is how soon a refusal should come.
+	promptLimit = 100 * time.Millisecond
+
 	windowSeconds   = 10
 	maxUnanswered   = 0.001
 	minAcknowledged = 0.95
@@ -26,6 +29,7 @@ type Window struct {
 	Timely  int64 // correct within Limit
 	Slow    int64 // correct, but later
 	Refused int64 // explicitly
+	Prompt  int64 // of those, within promptLimit
 	Failed  int64 // without an answer or an explicit refusal
 	Wrong   int64
 	Unsent  int64 // never sent: too many were in flight, or the generator was a second behind
@@ -43,6 +47,7 @@ func (w *Window) add(t *tally) {
 		*count += n
 		w.Offered += n
 	}
+	w.Prompt += int64(t.prompt.Load())
 	w.Late += int64(t.late.Load())
 	w.Excused += int64(t.outcomes[excused].Load())
 	for b := range t.latencies {
@@ -55,6 +60,7 @@ func (w *Window) merge(v *Window) {
 	w.Timely += v.Timely
 	w.Slow += v.Slow
 	w.Refused += v.Refused
+	w.Prompt += v.Prompt
 	w.Failed += v.Failed
 	w.Wrong += v.Wrong
 	w.Unsent += v.Unsent
@@ -63,6 +69,15 @@ func (w *Window) merge(v *Window) {
 	for b, n := range v.latencies {
 		w.latencies[b] += n
 	}
+}
+
+// Together returns one window for all of those.
+func Together(windows []Window) *Window {
+	all := new(Window)
+	for i := range windows {
+		all.merge(&windows[i])
+	}
+	return all
 }
 
 // Unanswered returns how many lookups were refused, failed or were never sent.
@@ -125,14 +140,10 @@ func collect(plan Plan, start time.Time, lanes []*lane) *Result {
 // addUp makes Total and Windows from Seconds.
 func (r *Result) addUp() {
 	r.Windows = make([]Window, (len(r.Seconds)+windowSeconds-1)/windowSeconds)
-	for s := range r.Seconds {
-		r.Total.merge(&r.Seconds[s])
-	}
+	r.Total = *Together(r.Seconds)
 	for w := range r.Windows {
 		end := min((w+1)*windowSeconds, len(r.Seconds))
-		for s := max(end-windowSeconds, 0); s < end; s++ {
-			r.Windows[w].merge(&r.Seconds[s])
-		}
+		r.Windows[w] = *Together(r.Seconds[max(end-windowSeconds, 0):end])
 	}
 }
 

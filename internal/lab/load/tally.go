@@ -57,6 +57,7 @@ func bucketEnd(b int) time.Duration {
 type tally struct {
 	outcomes  [outcomes]atomic.Uint32
 	late      atomic.Uint32
+	prompt    atomic.Uint32
 	latencies [buckets]atomic.Uint32 // of those that were answered
 }
 
@@ -65,6 +66,9 @@ func (t *tally) record(o outcome, latency time.Duration) {
 		o = slow
 	}
 	t.outcomes[o].Add(1)
+	if o == refused && latency < promptLimit {
+		t.prompt.Add(1)
+	}
 	if o != refused && o != failed && o != excused {
 		t.latencies[bucketOf(latency)].Add(1)
 	}

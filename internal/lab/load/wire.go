@@ -72,13 +72,27 @@ func parseURLs(raw []string) (urls []*url.URL, err error) {
 	return urls, nil
 }
 
-// dial opens a connection for HTTP/1.1 to a URL's host.
-func dial(ctx context.Context, u *url.URL) (net.Conn, error) {
-	dialer := &net.Dialer{Timeout: timeout}
-	if u.Scheme == "https" {
-		return (&tls.Dialer{NetDialer: dialer}).DialContext(ctx, "tcp", fasthttp.AddMissingPort(u.Host, true))
+// A dialer opens connections for one version of HTTP.
+type dialer struct {
+	http2 bool
+	from  net.Addr // or nil
+}
+
+func (d dialer) dial(ctx context.Context, u *url.URL) (net.Conn, error) {
+	plain := &net.Dialer{Timeout: timeout, LocalAddr: d.from}
+	if u.Scheme != "https" {
+		return plain.DialContext(ctx, "tcp", fasthttp.AddMissingPort(u.Host, false))
 	}
-	return dialer.DialContext(ctx, "tcp", fasthttp.AddMissingPort(u.Host, false))
+	secure := &tls.Dialer{NetDialer: plain}
+	if d.http2 {
+		secure.Config = &tls.Config{NextProtos: []string{"h2"}}
+	}
+	conn, err := secure.DialContext(ctx, "tcp", fasthttp.AddMissingPort(u.Host, true))
+	if err == nil && d.http2 && conn.(*tls.Conn).ConnectionState().NegotiatedProtocol != "h2" {
+		conn.Close()
+		return nil, fmt.Errorf("%s does not speak HTTP/2", u)
+	}
+	return conn, err
 }
 
 // requestHead returns the start of every POST to a path under a URL, for appendRequest.

@@ -14,9 +14,9 @@ import (
 	"time"
 )
 
-// WriteCertificate writes a new self-signed certificate for loopback and its key, and returns
+// WriteCertificate writes a new self-signed certificate for loopback and any other hosts, and its key, and returns
 // a client's configuration that trusts it. The key is P-256, as most on the web are.
-func WriteCertificate(certificateFile, keyFile string) (*tls.Config, error) {
+func WriteCertificate(certificateFile, keyFile string, hosts ...string) (*tls.Config, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return nil, err
@@ -29,6 +29,13 @@ func WriteCertificate(certificateFile, keyFile string) (*tls.Config, error) {
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
 		DNSNames:    []string{"localhost"},
 		IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)},
+	}
+	for _, host := range hosts {
+		if ip := net.ParseIP(host); ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else {
+			template.DNSNames = append(template.DNSNames, host)
+		}
 	}
 	certificateDER, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	if err != nil {
@@ -45,6 +52,12 @@ func WriteCertificate(certificateFile, keyFile string) (*tls.Config, error) {
 		os.WriteFile(certificateFile, certificate, 0o600),
 		os.WriteFile(keyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), 0o600),
 	)
+}
+
+// NewCertificate makes the certificate of CertificateFile, which a companion may need where the cluster has no TLS.
+func (c *Cluster) NewCertificate() (err error) {
+	c.trust, err = WriteCertificate(c.CertificateFile(), c.KeyFile())
+	return err
 }
 
 // CertificateFile returns the path of the certificate of a cluster with Options.TLS. A child

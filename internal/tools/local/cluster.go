@@ -122,11 +122,9 @@ func (c *Cluster) start(ctx context.Context) error {
 		return err
 	}
 	if c.options.TLS {
-		trust, err := WriteCertificate(c.CertificateFile(), c.KeyFile())
-		if err != nil {
+		if err := c.NewCertificate(); err != nil {
 			return err
 		}
-		c.trust = trust
 	}
 	if err := c.grow(); err != nil {
 		return err

@@ -28,6 +28,12 @@ func newProbes(trust *tls.Config) *http.Client {
 	return &http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: trust}}
 }
 
+// HasCacheFlag reports whether a build's nodes take --cache-mib. Those of older builds use only the page cache.
+func HasCacheFlag(ctx context.Context, binary string) bool {
+	help, _ := exec.CommandContext(ctx, binary, "node", "--help").Output() // one that does not run fails as it is started
+	return bytes.Contains(help, []byte("--cache-mib"))
+}
+
 // A Process is one member of a local cluster. Its methods may be called from any goroutine.
 type Process struct {
 	Role auth.Role

@@ -1,0 +1,248 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/hushdex/hushdex/internal/lab/host"
+	"github.com/hushdex/hushdex/internal/lab/load"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/synth"
+	"github.com/hushdex/hushdex/internal/tools/local"
+)
+
+const (
+	// coldShare is how much of its data a real node caches.
+	coldShare = 1.0 / 7
+	// coldCores is as many as one disk feeds.
+	coldCores = 2
+	// A build with a cache of its own still writes its log through the page cache, which gets
+	// pageShare of the budget. With less than leastPages, a heap that grows would wait for the cage.
+	pageShare  = 0.05
+	leastPages = 32 << 20
+	capPeriod  = 10 * time.Millisecond
+)
+
+// A squeeze holds the nodes' caches to a share of their data, and counts their reads.
+type squeeze struct {
+	// These are bytes of all nodes together: on disk, in their own caches and in the page cache.
+	data, own, pages int64
+
+	cage      *host.Cage
+	throttles []*host.Throttle // by node
+	keeping   errgroup.Group
+	stop      context.CancelFunc
+}
+
+// goCold restarts the nodes with empty caches of the size that the options give, unless it has, and fills them as the workload does.
+func (r *rig) goCold(ctx context.Context) error {
+	if r.Cached >= 1 || r.squeeze != nil {
+		return nil
+	}
+	r.squeeze = new(squeeze)
+	if err := r.squeeze.start(ctx, r.index, r.Cached, cmp.Or(r.PageShare, pageShare)); err != nil {
+		return fmt.Errorf("make the nodes cold, which --cached 1 leaves out: %w", err)
+	}
+	s := r.squeeze
+	r.report["data_mib"], r.report["own_cache_mib"], r.report["page_cache_cap_mib"] = s.data>>20, s.own>>20, s.pages>>20
+	rate := cmp.Or(r.Rate, r.Near, r.firstRate()) / 2
+	for began, read := time.Now(), int64(0); read < s.own+s.pages; {
+		if time.Since(began) > sized(r, 3*time.Minute, 12*time.Second) {
+			r.note("cache_filled_share", float64(read)/float64(s.own+s.pages))
+			break
+		}
+		t, err := r.run(ctx, load.Plan{Rate: rate, Duration: sized(r, 10*time.Second, 2*time.Second)}, synth.MixOptions{}, nil)
+		if err != nil {
+			return err
+		}
+		read += t.used.total().Read
+	}
+	return nil
+}
+
+func (s *squeeze) start(ctx context.Context, index *subject, cached, pageShare float64) (err error) {
+	s.data, err = host.DiskSpace(index.dirs...)
+	if err != nil {
+		return err
+	}
+	s.pages = int64(float64(s.data) * cached)
+	s.cage, err = host.NewCage()
+	if err != nil {
+		return err
+	}
+	pids := func() []int { return index.pids }
+	var nodes []*local.Process
+	if index.cluster != nil {
+		nodes = index.cluster.Role(auth.Node)
+		pids = func() (pids []int) {
+			for _, node := range nodes {
+				pids = append(pids, node.PID())
+			}
+			return pids
+		}
+		if local.HasCacheFlag(ctx, index.binary) {
+			mib := max(int64(float64(s.pages)*(1-pageShare))/int64(len(nodes))>>20, 1)
+			s.own = mib << 20 * int64(len(nodes))
+			s.pages = max(s.pages-s.own, leastPages)
+			for _, node := range nodes {
+				node.SetFlags("--cache-mib", strconv.FormatInt(mib, 10))
+			}
+		}
+	}
+	for range pids() {
+		throttle, err := host.NewThrottle(index.dirs[0])
+		if err != nil {
+			return err
+		}
+		s.throttles = append(s.throttles, throttle)
+	}
+
+	// A page that a process has mapped cannot be dropped, and stays outside the cage if it was read there.
+	each(nodes, (*local.Process).Stop)
+	if err := host.Evict(index.dirs...); err != nil {
+		return err
+	}
+	keeping, stop := context.WithCancel(context.Background())
+	s.stop = stop
+	s.keeping.Go(func() error { return s.keep(keeping, pids) })
+	return revive(ctx, nodes)
+}
+
+// keep follows the nodes' memory, and takes in each that is started again.
+func (s *squeeze) keep(ctx context.Context, pids func() []int) error {
+	for known := make([]int, len(s.throttles)); ; {
+		for i, pid := range pids() {
+			if pid != 0 && pid != known[i] {
+				known[i] = pid
+				if err := errors.Join(s.cage.Add(pid), s.throttles[i].Add(pid)); err != nil {
+					return err
+				}
+			}
+		}
+		if err := s.cage.CapCache(s.pages); err != nil || sleep(ctx, capPeriod) != nil {
+			return err
+		}
+	}
+}
+
+// reads returns how many requests each node has made of the disk.
+func (s *squeeze) reads() (reads []int64, err error) {
+	if s == nil {
+		return nil, nil
+	}
+	reads = make([]int64, len(s.throttles))
+	for i, throttle := range s.throttles {
+		if reads[i], err = throttle.Reads(); err != nil {
+			return nil, err
+		}
+	}
+	return reads, nil
+}
+
+func (s *squeeze) close() error {
+	if s == nil || s.cage == nil {
+		return nil
+	}
+	if s.stop != nil {
+		s.stop()
+	}
+	errs := []error{s.keeping.Wait(), s.cage.Close()}
+	for _, throttle := range s.throttles {
+		errs = append(errs, throttle.Close())
+	}
+	return errors.Join(errs...)
+}
+
+// describeCold charges the lookups with every read of the nodes, those of ingestion too. It fails if the cap did not hold.
+func (r *rig) describeCold(t *trial) error {
+	s := r.squeeze
+	if s == nil {
+		return nil
+	}
+	pages, err := host.Cached(r.index.dirs...)
+	if err != nil {
+		return err
+	}
+	// There is room for memory that the nodes have just freed.
+	if pages > s.pages*3/2+leastPages {
+		return fmt.Errorf("%d MiB of the data are in the page cache, which is capped at %d", pages>>20, s.pages>>20)
+	}
+	r.note("cached_share", float64(pages+s.own)/float64(s.data))
+	r.note("disk_reads_per_lookup", t.readsPerLookup())
+	r.note("disk_reads_per_second", float64(t.used.allReads())/t.used.elapsed.Seconds())
+	return nil
+}
+
+func (t *trial) readsPerLookup() float64 {
+	return float64(t.used.allReads()) / float64(t.Total.Offered-t.Total.Unanswered())
+}
+
+func lookupCold(ctx context.Context, r *rig) (float64, error) {
+	value, err := lookup(ctx, r)
+	if err != nil || r.squeeze == nil {
+		return value, err
+	}
+	r.Idle = true
+	if err := r.endStream(ctx); err != nil {
+		return 0, err
+	}
+	rate, _ := r.report["rate"].(float64)
+	t, err := r.run(ctx, load.Plan{Rate: rate, Duration: r.length() / 3}, synth.MixOptions{}, nil)
+	if err != nil {
+		return 0, err
+	}
+	r.note("disk_reads_per_lookup_without_ingestion", t.readsPerLookup())
+	limit, err := host.DiskLimit(r.index.dirs...)
+	r.note("disk_limit_reads_per_second", limit)
+	return value, err
+}
+
+// slowDisk limits each disk by the reads that its node made just before.
+func slowDisk(ctx context.Context, r *rig) (float64, error) {
+	if r.Cached >= 1 {
+		return 0, errors.New("a slow disk is nothing to nodes that cache everything")
+	}
+	if err := r.startOwn(ctx, synth.Config{}); err != nil {
+		return 0, err
+	}
+	length, peaks := r.lasting(2*window, window), map[string]peak{}
+	var usual reading
+	slow := func(name string, nodes int, share float64) phase {
+		return phase{name, func(ctx context.Context) (err error) {
+			for i, throttle := range r.squeeze.throttles[:nodes] {
+				defer func() { err = errors.Join(err, throttle.Limit(host.Unlimited)) }()
+				if err := throttle.Limit(share * float64(usual.reads[i]) / usual.elapsed.Seconds()); err != nil {
+					return err
+				}
+			}
+			peaks[name], err = r.peakDuring(ctx, func(ctx context.Context) error { return sleep(ctx, length) })
+			return err
+		}}
+	}
+	t, seconds, err := r.inPhases(ctx, sized(r, 5*time.Second, 2*time.Second), []phase{
+		{"usual", func(ctx context.Context) (err error) {
+			peaks["usual"], err = r.peakDuring(ctx, func(ctx context.Context) (err error) {
+				usual, err = r.measure(func() error { return sleep(ctx, length/2) })
+				return err
+			})
+			return err
+		}},
+		slow("one_at_a_tenth", 1, 0.1),
+		slow("all_at_half", r.Nodes, 0.5),
+	})
+	if err != nil {
+		return 0, err
+	}
+	// Half of the reads serve half of the lookups, or more if those that need none are told apart.
+	if half, whole := seconds["all_at_half"], int(length/time.Second); whole > 1 && len(half) >= whole {
+		r.note("timely_share_of_what_the_disks_allow", float64(load.Together(half[1:whole]).Timely)/float64(whole-1)/(t.Rate/2))
+	}
+	r.report["peaks"] = peaks
+	return load.Milliseconds(load.WorstP99(seconds["one_at_a_tenth"])), r.index.intact()
+}
