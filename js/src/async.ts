@@ -22,18 +22,24 @@ export function sleep(ms: number, signal: AbortSignal): Promise<void> {
   return abortable(new Promise((resolve) => setTimeout(resolve, ms)), signal)
 }
 
-/** Returns the first success of a few tries. Only a failure that another server might not share leads to another. */
-export function withRetries<T>(attempt: (tries: number) => Promise<T>, signal: AbortSignal): Promise<T> {
+/**
+ * Returns the first success of a few tries. Only silence, or a failure that another server might not share, leads to another.
+ * A try calls `heard` while its response arrives, since a second would tell the index that this reader is slow.
+ */
+export function withRetries<T>(attempt: (tries: number, heard: () => void) => Promise<T>, signal: AbortSignal): Promise<T> {
   let hedge: ReturnType<typeof setTimeout> | undefined
   let settled = false
   const first = new Promise<T>((resolve, reject) => {
     let started = 0
     let failed = 0
-    const start = (): void => {
+    const putOffHedge = (): void => {
       clearTimeout(hedge)
+      if (!settled) hedge = setTimeout(start, hedgeAfterMs)
+    }
+    const start = (): void => {
       if (settled || started === maxTries) return
-      hedge = setTimeout(start, hedgeAfterMs)
-      attempt(started++).then(resolve, (error: unknown) => {
+      putOffHedge()
+      attempt(started++, putOffHedge).then(resolve, (error: unknown) => {
         failed++
         if (failed < maxTries && hasCode(error, 'unavailable', 'stale-pin')) start()
         else reject(error instanceof Error ? error : new Error(String(error)))

@@ -8,13 +8,15 @@ import { type Pin, parsePin } from './pin.js'
 import {
   type Bucket, type Query, decodeResponse, encodeRequest, keyBits, layoutPath, lookupPath, lookupType, maxResponseSize, queryFor,
 } from './protocol.js'
-import { fetchPin, relayed, withRelayPin } from './relay.js'
+import { checkHop, fetchPin, relayed, withRelayPin } from './relay.js'
 
 export interface Options {
   /** One or more find URLs of the index. With a relay they are not needed, and are never contacted. */
   index?: string | readonly string[]
   /** The URL of an Oblivious HTTP relay, which hides from the index who asks. */
   relay?: string
+  /** Allow a relay of plain HTTP that is not on loopback. Whoever sees both of its hops then knows who asked. */
+  allowPlainHttp?: boolean
   /** The index's key and prefix length, as `hushdex status` prints them. Without it, the relay or the index chooses them. */
   pin?: string
   /** About how many stored hashes a lookup hides among, up to 4,096. The default is 16. */
@@ -74,6 +76,7 @@ export class Hushdex {
     this.#urls = [options.index ?? []].flat().map((url) => checkURL(url).replace(/\/+$/, ''))
     const relay = options.relay === undefined ? undefined : checkURL(options.relay)
     if (relay === undefined && this.#urls.length === 0) throw new TypeError('give a relay, or a find URL as index')
+    if (relay !== undefined && options.allowPlainHttp !== true) checkHop(relay)
     this.#relay = relay
     this.#pin = options.pin === undefined ? undefined : parsePin(options.pin)
     this.#candidates = checkRange('candidates', options.candidates ?? defaultCandidates, 4096)
@@ -153,7 +156,7 @@ export class Hushdex {
     const lookup = encodeRequest(query)
     const relay = this.#relay
     if (relay !== undefined && pin !== undefined) {
-      return withRetries(async () => this.#bucketOf(relay, await relayed(this.#fetch, relay, pin, lookup, signal)), signal)
+      return withRetries(async (_, heard) => this.#bucketOf(relay, await relayed(this.#fetch, relay, pin, lookup, signal, heard)), signal)
     }
     const init = { method: 'POST', body: lookup, signal }
     return this.#anyURL(async (url) => this.#bucketOf(url, await request(this.#fetch, url + lookupPath, init, maxResponseSize)), signal)

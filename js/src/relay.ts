@@ -30,8 +30,16 @@ function binaryRequest(lookup: Bytes): Bytes {
   return padded(concat([0], ...control, [0, lookup.length], lookup), paddedRequestSize)
 }
 
-/** Sends a lookup through a relay, and returns the reply that was sealed. */
-export async function relayed(fetch: Fetch, relay: string, pin: Pin, lookup: Bytes, signal: AbortSignal): Promise<Reply> {
+/** Refuses plain HTTP beyond loopback. A relay passes sealed bytes on unchanged, so whoever sees them on both hops knows who asked. */
+export function checkHop(relay: string): void {
+  const { protocol, hostname } = new URL(relay)
+  if (protocol === 'http:' && !/^(localhost|\[::1\]|127(\.\d+){3})$/.test(hostname)) {
+    throw new TypeError(`${relay}: plain HTTP would let an observer match sealed requests across the relay: use https, or set allowPlainHttp`)
+  }
+}
+
+/** Seals a lookup anew, sends it through a relay, and returns the reply that was sealed. */
+export async function relayed(fetch: Fetch, relay: string, pin: Pin, lookup: Bytes, signal: AbortSignal, heard: () => void): Promise<Reply> {
   // The identifiers are those of X25519, and of HKDF-SHA256 with AES-128-GCM.
   const key = KeyConfig.parse(concat([pin.keyId, 0, 0x20], pin.publicKey, [0, 4, 0, 1, 0, 1]))
   const { encapsulatedRequest, context } = await new OHTTPClient(suite(), key, { maxMessageSize: maxResponseSize })
@@ -40,7 +48,7 @@ export async function relayed(fetch: Fetch, relay: string, pin: Pin, lookup: Byt
       throw new HushdexError('bad-answer', "the index's key is unusable", { cause })
     })
   const init = { method: 'POST', headers: { 'Content-Type': 'message/ohttp-req' }, body: encapsulatedRequest, signal }
-  const outer = await request(fetch, relay, init, maxResponseSize)
+  const outer = await request(fetch, relay, init, maxResponseSize, heard)
   if (outer.status !== 200) {
     throw isKeyProblem(outer.body) ? new HushdexError('stale-pin') : statusError(relay, outer.status)
   }

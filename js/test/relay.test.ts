@@ -1,12 +1,13 @@
 import assert from 'node:assert/strict'
 import { test } from 'node:test'
+import { setImmediate } from 'node:timers/promises'
 import { BHttpEncoder } from 'bhttp-ts'
 import { AEAD_AES_128_GCM, CipherSuite, KDF_HKDF_SHA256, KEM_DHKEM_X25519_HKDF_SHA256 } from 'hpke'
 import { Hushdex, type Options } from 'hushdex'
 import { KeyConfig, OHTTPServer } from 'ohttp-ts'
 import { type Respond, compact, faults, frame, frames, hex, toHex, vector } from './fixtures.js'
 
-const relay = 'http://relay.invalid/path'
+const relay = 'https://relay.invalid/path'
 const multihash = hex(compact('multihash'))
 const suite = new CipherSuite(KEM_DHKEM_X25519_HKDF_SHA256, KDF_HKDF_SHA256, AEAD_AES_128_GCM)
 const key = await KeyConfig.generate(suite, 7)
@@ -16,15 +17,18 @@ const keyProblem = { type: 'https://iana.org/assignments/http-problem-types#ohtt
 /** Returns a client of a relay with a gateway behind it, the requests that this opened, and how often it gave its key. */
 function client(respond: Respond, options: Options = { pin: pinOf(7) }, firstKeyId = 7): { index: Hushdex; opened: string[]; keysGiven: () => number } {
   const opened: string[] = []
+  const posted = new Set<string>()
   let keysGiven = 0
   const fetch = async (url: string, init: RequestInit): Promise<Response> => {
-    assert.deepEqual([url, init.credentials, init.redirect, init.cache], [relay, 'omit', 'error', 'no-store'])
+    assert.deepEqual([url, init.credentials, init.redirect, init.cache], [relay, 'omit', 'error', init.method === 'POST' ? 'default' : 'no-store'])
     if (init.method !== 'POST') {
       const offered = keysGiven++ === 0 && firstKeyId !== key.keyId ? await KeyConfig.generate(suite, firstKeyId) : key
       const headers = { 'Content-Type': 'application/ohttp-keys', 'Hushdex-Prefix-Bits': '22', 'Cache-Control': `max-age=${offered === key ? 60 : 0}` }
       return new Response(KeyConfig.serializeMultiple([offered]), { headers })
     }
     const sealed = init.body as Uint8Array
+    assert.ok(!posted.has(toHex(sealed)), 'a sealed request was sent twice')
+    posted.add(toHex(sealed))
     if (sealed[0] !== key.keyId) return Response.json(keyProblem, { status: 400 })
     const { request, context } = await new OHTTPServer([key]).decapsulate(sealed)
     opened.push(toHex(request))
@@ -50,6 +54,7 @@ for (const [name, [respond, code]] of Object.entries(faults)) {
     const { index, opened } = client(respond)
     await assert.rejects(index.find(multihash), { code })
     assert.equal(new Set(opened).size, 1)
+    assert.equal(opened.length, code === 'unavailable' ? 4 : 1)
   })
 }
 
@@ -73,4 +78,30 @@ test('a relay cannot answer for the index', async () => {
     await assert.rejects(new Hushdex({ relay, pin: pinOf(7), fetch: () => Promise.resolve(answer()) }).find(multihash), { code })
   }
   await assert.rejects(new Hushdex({ relay, fetch: () => Promise.resolve(frames('', 405)) }).find(multihash), /give a pin/)
+})
+
+test('a relay of plain HTTP must be on loopback, or be allowed', () => {
+  for (const host of ['relay.example', '10.0.0.1', '127.0.0.1.example', 'localhost.example', 'localhost@relay.example', '[::2]', '0.0.0.0']) {
+    assert.throws(() => new Hushdex({ relay: `HTTP://${host}:1/` }), /plain HTTP/)
+    assert.ok(new Hushdex({ relay: `http://${host}:1/`, allowPlainHttp: true }))
+  }
+  for (const host of ['localhost', '127.0.0.1', '127.8.9.10', '[::1]']) assert.ok(new Hushdex({ relay: `http://${host}:1/` }))
+})
+
+test('a slow reader asks once', async (t) => {
+  t.mock.timers.enable({ apis: ['setTimeout'] })
+  let posts = 0
+  let piecesLeft = 4
+  const pull = async (body: ReadableStreamDefaultController<Uint8Array>): Promise<void> => {
+    await setImmediate()
+    t.mock.timers.tick(900)
+    if (piecesLeft-- > 0) body.enqueue(new Uint8Array(64))
+    else body.close()
+  }
+  const fetch = (): Promise<Response> => {
+    posts++
+    return Promise.resolve(new Response(new ReadableStream({ pull }, { highWaterMark: 0 }), { headers: { 'Content-Type': 'message/ohttp-res' } }))
+  }
+  await assert.rejects(new Hushdex({ relay, pin: pinOf(7), fetch, timeout: 60_000 }).find(multihash), { code: 'bad-answer' })
+  assert.equal(posts, 1)
 })
