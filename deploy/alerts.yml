@@ -79,6 +79,16 @@ groups:
         for: 6h
         labels: {severity: ticket}
         annotations: {summary: "Some providers' chains cannot go on"}
+      - alert: HushdexProviderSilent
+        expr: max by (provider) (hushdex_ingest_provider_silent) == 1
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "No publisher answers for provider {{ $labels.provider }}"}
+      - alert: HushdexWorkerCannotFetch
+        expr: sum(hushdex_ingest_chains_taken_over) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "A worker cannot fetch from publishers that answer the others. hushdex status names it."}
       - alert: HushdexForbiddenMessages
         expr: increase(hushdex_mesh_dropped_messages_total{reason="forbidden"}[10m]) > 0
         labels: {severity: ticket}

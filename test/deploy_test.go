@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"github.com/hushdex/hushdex/internal/platform/auth"
-	"github.com/hushdex/hushdex/internal/tools/local"
 	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 )
 
@@ -18,10 +17,11 @@ func readFile(path string) string { return string(must(os.ReadFile("../" + path)
 
 func TestMonitoringNamesOnlyExportedMetrics(t *testing.T) {
 	t.Parallel()
-	c := localtest.Start(t, local.Options{Nodes: 3})
+	c := localtest.Start(t, withWorkerFlags("--poll", "200ms"))
 	p := newProvider(t, "", c.URLs(auth.Ingest)[0])
 	p.add("c", "m", p.hashes(10))
-	p.publish()
+	p.publishOnce()
+	awaitSilentMetric(t, c.Role(auth.Ingest)[0], p)
 	var exported string
 	for _, process := range c.Processes {
 		exported += string(must(get(process.URL + "/metrics")).body)

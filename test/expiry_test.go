@@ -7,6 +7,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -112,5 +113,105 @@ func TestASilentProviderExpires(t *testing.T) {
 				t.Fatalf("the entries were fetched %d times, want %d", got, test.reads)
 			}
 		})
+	}
+}
+
+// publishOnce has p's head acknowledged, and leaves p silent.
+func (p *provider) publishOnce() {
+	front := p.appear()
+	p.await(p.head, "acknowledged")
+	front.Close()
+}
+
+func withWorkerFlags(flags ...string) local.Options {
+	return local.Options{Nodes: 3, Prepare: func(p *local.Process) {
+		if p.Role == auth.Ingest {
+			p.SetFlags(flags...)
+		}
+	}}
+}
+
+func awaitSilentMetric(t *testing.T, worker *local.Process, p *provider) {
+	t.Helper()
+	localtest.Eventually(t, func() error {
+		if want := fmt.Sprintf("hushdex_ingest_provider_silent{provider=%q} 1", p.id); !strings.Contains(string(must(get(worker.URL+"/metrics")).body), want) {
+			return fmt.Errorf("%s lacks %s", worker.Name, want)
+		}
+		return nil
+	})
+}
+
+// restartWithout restarts workers without a flag, and the values that follow it.
+func restartWithout(t *testing.T, flag string, values int, workers ...*local.Process) {
+	for _, w := range workers {
+		w.Kill()
+		i := slices.Index(w.Argv, flag)
+		w.Argv = slices.Delete(w.Argv, i, i+1+values)
+	}
+	startAll(t, workers...)
+}
+
+func TestSilenceCostsNothingWithoutAnOrder(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, withWorkerFlags("--poll", "200ms", "--hide-after", "500ms"))
+	p, r := newProvider(t, "p", c.URLs(auth.Ingest)[0]), readerOf(t, c)
+	hashes := p.hashes(3)
+	p.add("c", "m", hashes)
+	p.publishOnce()
+	p.await(p.head, "hidden")
+	r.expect(hashes)
+	awaitStatus(t, c, 0, p.id.String()+" is silent, and hidden")
+
+	restartWithout(t, "--hide-after", 1, c.Role(auth.Ingest)...)
+	p.await(p.head, "acknowledged")
+	r.expect(hashes, p.record("c", "m"))
+	awaitStatus(t, c, 0, p.id.String()+" is silent, and its content stays")
+	awaitSilentMetric(t, c.Role(auth.Ingest)[1], p)
+
+	p.appear()
+	localtest.Eventually(t, func() error {
+		if report := reportOf(t, c); len(report.Notices)+len(report.Problems) > 0 {
+			return fmt.Errorf("%q, %q", report.Notices, report.Problems)
+		}
+		return nil
+	})
+}
+
+func TestChainsLeaveAWorkerThatReachesNoPublisher(t *testing.T) {
+	t.Parallel()
+	const hideAfter = 500 * time.Millisecond
+	c := localtest.Start(t, withWorkerFlags("--poll", "200ms", "--hide-after", hideAfter.String()))
+	cutOff, sound := c.Role(auth.Ingest)[0], c.Role(auth.Ingest)[1]
+	var providers []*provider
+	for n := range 8 {
+		providers = append(providers, seededProvider(t, fmt.Sprint("moved ", n), cutOff.URL))
+	}
+	r, shared := readerOf(t, c), providers[0].hashes(1)
+	var want []string
+	advertise := func(context string) {
+		for _, p := range providers {
+			p.add(context, "m", shared)
+			p.appear()
+			want = append(want, p.record(context, "m"))
+		}
+		for _, p := range providers {
+			p.await(p.head, "acknowledged")
+		}
+		r.expect(shared, want...)
+	}
+	advertise("before")
+
+	restartWithout(t, "--allow-private", 0, cutOff) // every publisher is on loopback
+	advertise("meanwhile")
+	awaitStatus(t, c, 1, "worker "+cutOff.Name+" cannot fetch from")
+	r.expect(shared, want...)
+
+	t.Log("alone, its failures are still nobody's silence")
+	sound.Kill()
+	for _, p := range providers {
+		awaitSilentMetric(t, cutOff, p)
+	}
+	for end := time.Now().Add(4 * hideAfter); time.Now().Before(end); time.Sleep(hideAfter / 10) {
+		r.expect(shared, want...)
 	}
 }

@@ -151,7 +151,7 @@ func TestACredentialAllowsOnlyItsRolesWork(t *testing.T) {
 		id := newProvider(t, "", "").id
 		for _, role := range []auth.Role{auth.Ingest, auth.Admin} {
 			asRole(t, c, role, func(ctx context.Context, catalog *control.Client) {
-				roster, err := answered(ctx, func(done func(control.Roster, error)) { catalog.Join(control.Worker{}, done) })
+				roster, err := answered(ctx, func(done func(control.Roster, error)) { catalog.Join(control.Joining{}, done) })
 				if has := roster.Sealing.Secret != [32]byte{}; err != nil || has != (role == auth.Ingest) {
 					t.Errorf("%s has the secret: %v, %v", role, has, err)
 				}

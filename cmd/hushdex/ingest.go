@@ -49,16 +49,16 @@ announce and gives any status. Nothing in a worker's folder needs a backup.`,
 	flags.BoolVar(&o.open, "open", false, "ingest any provider that is not denied, and not only the allow list")
 	flags.BoolVar(&o.network.AllowPrivate, "allow-private", false, "also fetch from loopback, private and link-local addresses")
 	flags.DurationVar(&o.timing.Poll, "poll", chain.DefaultTiming.Poll, "how often to ask a publisher for its head when it announces nothing")
-	flags.DurationVar(&o.timing.Hide, "hide-after", chain.DefaultTiming.Hide, "leave a provider out of answers once its publishers have been silent this long")
-	flags.DurationVar(&o.timing.Delete, "delete-after", chain.DefaultTiming.Delete, "delete a provider once its publishers have been silent this long")
+	flags.DurationVar(&o.timing.Hide, "hide-after", 0, "leave a provider out of answers once no worker has had a head from its publishers for this long (default never)")
+	flags.DurationVar(&o.timing.Delete, "delete-after", 0, "delete a provider once no worker has had a head from its publishers for this long (default never)")
 	flags.StringArrayVar(&o.gossipPeers, "gossip-peer", nil, "`multiaddr`, ending in /p2p/ID, of a peer to take gossipsub announces from (repeatable)")
 	flags.StringVar(&o.gossipTopic, "gossip-topic", fetch.DefaultTopic, "the gossipsub topic of announces")
 	root.AddCommand(cmd)
 }
 
 func (o *ingestOptions) run(ctx context.Context) error {
-	if t := o.timing; t.Poll <= 0 || t.Hide <= 0 || t.Delete < t.Hide {
-		return errors.New("--poll and --hide-after must be positive, and --delete-after no less than --hide-after")
+	if t := o.timing; t.Poll <= 0 || t.Hide < 0 || t.Delete != 0 && t.Delete < t.Hide {
+		return errors.New("--poll must be positive, --hide-after not negative, and --delete-after no less than --hide-after")
 	}
 	var gossipPeers []peer.AddrInfo
 	for _, text := range o.gossipPeers {

@@ -19,7 +19,14 @@ import (
 // memberTimeout is how long after its last report a member's mismatch stops counting.
 const memberTimeout = 2 * time.Second
 
-// A memberReport goes from a follower to the leader, as the only message of loop.CatalogProtocol between members.
+// Between members, the byte after loop.CatalogProtocol says what a message is.
+const (
+	outcomesReport byte = 1 + iota
+	proxiedRequest
+	proxiedReply
+)
+
+// A memberReport goes from a follower to the leader.
 type memberReport struct {
 	from loop.Addr
 	// rules is the newest version that the member can follow.
@@ -28,12 +35,12 @@ type memberReport struct {
 }
 
 func (m memberReport) encode() []byte {
-	dst := codec.AppendUint(codec.AppendBytes([]byte{loop.CatalogProtocol}, m.from), m.rules)
+	dst := codec.AppendUint(codec.AppendBytes([]byte{loop.CatalogProtocol, outcomesReport}, m.from), m.rules)
 	return codec.AppendUint(codec.AppendUint(dst, m.newest.at), m.newest.digest)
 }
 
-func decodeMemberReport(payload []byte) (memberReport, error) {
-	r := codec.NewReader(payload[1:])
+func decodeMemberReport(body []byte) (memberReport, error) {
+	r := codec.NewReader(body)
 	m := memberReport{from: loop.Addr(r.Text()), rules: r.Uint64(), newest: readCheckpoint(r)}
 	return m, r.Close()
 }
@@ -58,7 +65,16 @@ func (c *Catalog) onCheckpoint(p checkpoint) {
 }
 
 func (c *Catalog) receiveFromMember(m loop.Message) {
-	report, err := decodeMemberReport(m.Payload)
+	if len(m.Payload) < 2 || m.Payload[1] < outcomesReport || m.Payload[1] > proxiedReply {
+		c.drop(m, codec.ErrMalformed)
+		return
+	}
+	kind, body := m.Payload[1], m.Payload[2:]
+	if kind != outcomesReport {
+		c.receiveProxied(m, kind, body)
+		return
+	}
+	report, err := decodeMemberReport(body)
 	if err != nil {
 		c.drop(m, err)
 	} else if c.lead != nil {

@@ -3,8 +3,6 @@ package catalog
 import (
 	"cmp"
 	"encoding/json"
-	"slices"
-	"time"
 
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/platform/auth"
@@ -12,12 +10,7 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
-const (
-	maxQueries = 4096
-	// workerTimeout is how long a silent worker keeps its publishers.
-	workerTimeout    = 2 * time.Second
-	workerJoinWindow = 900 * time.Millisecond
-)
+const maxQueries = 4096
 
 // queryQueues are several, so that a long query does not hold up short ones.
 var queryQueues = [...]loop.Queue{"query 1", "query 2", "query 3", "query 4"}
@@ -27,18 +20,17 @@ type caller struct {
 	addr loop.Addr
 	role auth.Role
 	id   uint64
-}
-
-type joinedWorker struct {
-	control.Worker
-	heardAt time.Duration
-	// displaced is another address that joined under this name, last at displacedAt.
-	displaced   loop.Addr
-	displacedAt time.Duration
+	// via is the member that passed the request on, if one did.
+	via loop.Addr
 }
 
 func (c *Catalog) reply(to caller, kind control.Kind, body []byte) {
-	c.env.Send(to.addr, loop.Control, control.Frame{Kind: kind, ID: to.id, Body: body}.Payload())
+	payload := control.Frame{Kind: kind, ID: to.id, Body: body}.Payload()
+	if to.via == "" {
+		c.env.Send(to.addr, loop.Control, payload)
+	} else {
+		c.env.Send(to.via, loop.Control, proxiedFrame{to.addr, to.role, payload}.encode(proxiedReply))
+	}
 }
 
 func (c *Catalog) refuse(to caller, reason string) { c.reply(to, control.Refused, []byte(reason)) }
@@ -53,14 +45,14 @@ func (c *Catalog) replyJSON(to caller, v any) {
 }
 
 // receiveCall handles a request from a worker or an operator.
-func (c *Catalog) receiveCall(m loop.Message) {
+func (c *Catalog) receiveCall(m loop.Message, via loop.Addr) {
 	request, err := control.ParseFrame(m.Payload)
 	if err != nil {
 		c.drop(m, err)
 		return
 	}
-	from := caller{m.From, m.Role, request.ID}
-	var worker control.Worker
+	from := caller{m.From, m.Role, request.ID, via}
+	var worker control.Joining
 	var order control.Order
 	switch {
 	case request.Kind == control.ProbeMember:
@@ -71,7 +63,9 @@ func (c *Catalog) receiveCall(m loop.Message) {
 	case request.Kind == control.LocalQuery:
 		c.reply(from, control.Unavailable, nil)
 	case !c.leading():
-		c.reply(from, control.NotLeader, []byte(c.member.Leader()))
+		if !c.passOn(from, request) {
+			c.reply(from, control.NotLeader, []byte(c.member.Leader()))
+		}
 	case request.Kind == control.RollCall:
 		c.lead.rollCall(from, c.env.Now())
 	case request.Kind == control.Ping:
@@ -135,37 +129,4 @@ func (c *Catalog) runQuery(from caller, query []byte) {
 			c.reply(from, control.Done, answer)
 		}
 	}, func() { c.queries-- })
-}
-
-func (l *leader) onJoin(from caller, worker control.Worker) {
-	roster := control.Roster{Sealing: control.Sealing{Format: l.state.Sealing.Format}, Published: l.state.Published, Stalled: l.stalled()}
-	roster.Lookups, roster.SlowLookups, roster.StepEntries = l.lookups, l.slowLookups, l.roundEntries
-	if from.role == auth.Ingest {
-		roster.Sealing = l.state.Sealing
-	}
-	if from.role == auth.Ingest && worker.Name != "" {
-		i, known := slices.BinarySearchFunc(l.workers, worker.Name, func(w joinedWorker, name string) int { return cmp.Compare(w.Name, name) })
-		if !known {
-			l.workers = slices.Insert(l.workers, i, joinedWorker{})
-		}
-		joined := &l.workers[i]
-		if joined.Mesh != worker.Mesh {
-			joined.displaced, joined.displacedAt = joined.Mesh, joined.heardAt
-		}
-		joined.Worker, joined.heardAt = worker, l.env.Now()
-	}
-	// A new leader first lets every worker show up, so that an election moves no chain.
-	l.env.After(max(l.since+workerJoinWindow-l.env.Now(), 0), func() {
-		roster.Workers = l.liveWorkers()
-		l.replyJSON(from, roster)
-	})
-}
-
-func (l *leader) liveWorkers() []control.Worker {
-	l.workers = slices.DeleteFunc(l.workers, func(w joinedWorker) bool { return l.env.Now()-w.heardAt >= workerTimeout })
-	live := make([]control.Worker, len(l.workers))
-	for i, w := range l.workers {
-		live[i] = w.Worker
-	}
-	return live
 }

@@ -92,6 +92,7 @@ type Catalog struct {
 
 	feeder      feeder
 	unreachable unreachableNodes
+	proxy       proxy
 	// lead is nil unless this member leads.
 	lead *leader
 	// queries counts those being answered.
@@ -110,6 +111,7 @@ func Open(env loop.Env, cfg Config) (*Catalog, error) {
 	cfg.Retention = cmp.Or(cfg.Retention, DefaultRetention)
 	cfg.ReplaceAfter = cmp.Or(cfg.ReplaceAfter, DefaultReplaceAfter)
 	c := &Catalog{env: env, cfg: cfg, startedAt: env.Now(), metrics: newMetrics(cfg.Metrics), rules: cfg.Ledger.Rules()}
+	c.proxy.clients = map[loop.Addr]reportSpan{}
 	c.readiness.set("starting")
 	member, err := raftlog.Open(env, raftlog.Config{
 		Self: cfg.Self, Peers: cfg.Members, Gone: cfg.Gone, FS: cfg.FS, Dir: cfg.Dir, Log: cfg.Log,
@@ -136,7 +138,7 @@ func (c *Catalog) Receive(m loop.Message) {
 	case m.Payload[0] == loop.FollowProtocol && m.Role == auth.Node:
 		c.receiveFromNode(m)
 	case m.Payload[0] == loop.CatalogProtocol && (m.Role == auth.Ingest || m.Role == auth.Admin):
-		c.receiveCall(m)
+		c.receiveCall(m, "")
 	case m.Payload[0] == loop.CatalogProtocol && m.Role == auth.Catalog:
 		c.receiveFromMember(m)
 	default:
@@ -212,6 +214,7 @@ func (c *Catalog) reached(at index.Position) {
 func (c *Catalog) tick() {
 	c.expireFetches()
 	c.claimLeadIfUnreachable()
+	c.expireProxied()
 	if c.lead != nil {
 		c.lead.tick()
 	}

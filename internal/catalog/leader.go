@@ -38,11 +38,11 @@ type leader struct {
 	agreement
 	upkeep
 	frontRoster
+	workerRoster
 	// remapAt is the position of the last shard map proposed. No other is proposed until it is committed.
 	remapAt index.Position
 	// reshapeAt is when to look next for changes that the map needs.
 	reshapeAt time.Duration
-	workers   []joinedWorker
 	// usualWriteTime is how long a sound node takes to write a round.
 	usualWriteTime time.Duration
 }

@@ -81,4 +81,23 @@ func TestLeaderThatNodesCannotReachIsReplaced(t *testing.T) {
 	})
 }
 
+func TestWorkersThatCannotReachTheLeaderGoOnThroughAFollower(t *testing.T) {
+	world.ForSeeds(t, 3, func(t *testing.T, w *world.World) {
+		c := steadyCluster(t, w)
+		leader := c.members[slices.Index(c.catalog, c.status.Leader):][:1]
+		world.Pick(w, []func(){
+			func() { w.Cut(leader, c.workers) },
+			func() { w.Cut(c.workers, leader) },
+			func() { w.Split(leader, c.workers) },
+		})()
+		w.Run(3 * time.Second)
+		before := c.published()
+		w.Run(10 * time.Second)
+		if c.published() == before || c.status.Leader != leader[0].Addr {
+			t.Fatalf("positions %d to %d were published, and the lead went from %s to %s", before, c.published(), leader[0].Addr, c.status.Leader)
+		}
+		c.awaitRecovery()
+	})
+}
+
 func TestSeedReplays(t *testing.T) { world.ForSeeds(t, 2, world.Twice(runChaos)) }

@@ -60,7 +60,7 @@ func (w *worker) Query(ctx context.Context, query []byte) (control.Answer, error
 // enlist announces p, and returns the roster.
 func (w *worker) enlist(ctx context.Context, p *provider) control.Roster {
 	for ; ; w.sleep(200 * time.Millisecond) {
-		roster, err := promise(w.tasks, func(done func(control.Roster, error)) { w.client.Join(control.Worker{}, done) })(ctx)
+		roster, err := promise(w.tasks, func(done func(control.Roster, error)) { w.client.Join(control.Joining{}, done) })(ctx)
 		if err == nil {
 			_, err = ledger.Client{Catalog: w}.Send(w.Now(), &ledger.Announce{Publisher: p.id, Ad: p.head(), Open: true})(ctx)
 		}

@@ -26,3 +26,13 @@ tests:
       - {series: 'hushdex_lookups_total{instance="n",result="found"}', values: 0+100x10}
     alert_rule_test:
       - {alertname: HushdexLookupsUnavailable, eval_time: 9m, exp_alerts: *unavailable}
+  - name: two workers report one silent provider
+    input_series:
+      - {series: 'hushdex_ingest_provider_silent{instance="a",provider="P"}', values: 1x70}
+      - {series: 'hushdex_ingest_provider_silent{instance="b",provider="P"}', values: 1x70}
+    alert_rule_test:
+      - alertname: HushdexProviderSilent
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {severity: ticket, provider: P}
+            exp_annotations: {summary: No publisher answers for provider P}

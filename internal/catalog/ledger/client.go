@@ -136,7 +136,7 @@ func (c Client) Notices(ctx context.Context, bookmark string) (publishers []peer
 	return publishers, q.After, nil
 }
 
-// Silent returns the providers that are stored and not denied, and for which no publisher serves a head any more.
+// Silent returns, in order, the providers that are stored and not denied, and for which no publisher serves a head any more.
 func (c Client) Silent(ctx context.Context) ([]peer.ID, error) {
 	return askPeers(ctx, c, &query{Kind: silentQuery})
 }

@@ -36,6 +36,11 @@ func resumeAt(cursor fetch.Cursor, used int) []byte {
 	return append(codec.AppendCount(nil, used), cursor...)
 }
 
+func readResume(resume []byte) (used int, cursor fetch.Cursor) {
+	r := codec.NewReader(resume)
+	return int(codec.Uint[uint32](r)), r.Rest()
+}
+
 // An applier turns the backlog into steps.
 type applier struct {
 	*round
@@ -214,9 +219,8 @@ func (a *applier) plan(ads ledger.Ads, verdicts []ledger.Verdict) {
 			a.planned[0][j.context] = forecast{removed: true}
 			continue
 		case ad.CID == a.chain.Partial.Ad:
-			r := codec.NewReader(a.chain.Partial.Resume)
 			j.op.Action, j.op.Continues = ledger.Apply, true
-			j.used, j.cursor = int(codec.Uint[uint32](r)), r.Rest()
+			j.used, j.cursor = readResume(a.chain.Partial.Resume)
 		case slices.Contains(o.links, ad.Entries):
 			j.op.Action = ledger.Reuse
 		case o.removed:

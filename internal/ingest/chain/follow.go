@@ -59,12 +59,12 @@ type Runtime interface {
 // Timing says how often publishers are asked for their head, and what their silence costs.
 type Timing struct {
 	Poll time.Duration
-	// Hide and Delete are the silence after which a publisher's providers leave answers, and storage.
+	// Hide and Delete are the silence after which a publisher's providers leave answers, and storage. 0 means never.
 	Hide, Delete time.Duration
 }
 
-// DefaultTiming polls 420 publishers 7 times a second in all, and expires them as other indexers do.
-var DefaultTiming = Timing{Poll: time.Minute, Hide: 7 * 24 * time.Hour, Delete: 14 * 24 * time.Hour}
+// DefaultTiming polls 420 publishers 7 times a second in all, and expires none.
+var DefaultTiming = Timing{Poll: time.Minute}
 
 // A Config is a follower's world.
 type Config struct {
@@ -78,6 +78,8 @@ type Config struct {
 	Ledger  ledger.Client
 	Source  Source
 	Runtime Runtime
+	// Without Workers, no silence is counted.
+	Workers Workers
 	// Published returns any position that is known to be published.
 	Published func() index.Position
 	// Dir is a folder on FS for spools. Leftovers holds those of a process that crashed, and is only read.
@@ -124,9 +126,14 @@ type Follower struct {
 	retryingSince time.Time
 	// announces is the Contact.Position that the last round saw.
 	announces index.Position
-	// asked is when the head was last asked for, and silence is what the ledger has yet to be told of.
-	asked   time.Time
-	silence time.Duration
+	silence   silence
+	// reach is as last reported. failingSince is when fetches began to fail, with no progress since.
+	reach        Reach
+	failingSince time.Time
+	// reported is the chain's progress as last committed or found.
+	reported ledger.Progress
+	// probed is whether any probe has come to a result.
+	probed bool
 }
 
 // New returns a Follower, which must be closed.
@@ -148,6 +155,10 @@ func (f *Follower) Round(ctx context.Context) (again time.Duration, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	r := &round{Follower: f, ctx: ctx, cancel: cancel, began: f.Runtime.Now(), skips: map[peer.ID]bool{}, repeats: repeatFilter{files: f.Keys}}
 	err = r.run()
+	if ctx.Err() == nil && (err == nil || isBlocking(err)) {
+		r.noteReach(err)
+		f.reported = r.progress
+	}
 	r.end()
 	now := f.Runtime.Now()
 	complete := err == nil && !r.awaitsAnnounced
@@ -165,5 +176,29 @@ func (f *Follower) Round(ctx context.Context) (again time.Duration, err error) {
 	case errors.Is(err, errReplan):
 		return 0, err
 	}
-	return min(max(now.Sub(f.retryingSince)/4, firstRetry), f.Timing.Poll), err
+	return f.retryAfter(now), err
+}
+
+func (f *Follower) retryAfter(now time.Time) time.Duration {
+	if f.retryingSince.IsZero() {
+		f.retryingSince = now
+	}
+	return min(max(now.Sub(f.retryingSince)/4, firstRetry), f.Timing.Poll)
+}
+
+// Progress returns the chain's, as last committed or found.
+func (f *Follower) Progress() ledger.Progress { return f.reported }
+
+// Hurry makes the next retries as quick as the first.
+func (f *Follower) Hurry() { f.retryingSince = time.Time{} }
+
+// askHead returns the head that the publisher signed, or cid.Undef.
+func (f *Follower) askHead(ctx context.Context, chain *ledger.Publisher) (cid.Cid, error) {
+	f.Source.Offer(chain.Addrs)
+	f.Source.Offer(chain.Contact.Candidates)
+	head, err := f.Source.Head(ctx, lastAnnounced(chain))
+	if head.Defined() && f.Workers != nil {
+		f.Workers.Heard()
+	}
+	return head, err
 }

@@ -589,3 +589,99 @@ func TestRevokingAPublisherDeletesNothing(t *testing.T) {
 	w.order(ledger.Order{Verb: ledger.RevokePublisher, Peer: p.id, Publisher: other.id})
 	w.wantFound(1, "a=new@")
 }
+
+func TestSilenceCostsOnlyWhatIsOrderedAndConfirmed(t *testing.T) {
+	ordered := Timing{Poll: time.Hour, Hide: 2 * time.Hour, Delete: 4 * time.Hour}
+	for name, test := range map[string]struct {
+		timing Timing
+		blame  Blame
+		named  bool
+	}{
+		"by default":                   {DefaultTiming, BlamePublisher, true},
+		"while another worker may get": {ordered, BlameOpen, false},
+		"with one worker that is deaf": {ordered, BlameEither, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			p := w.publisher("p")
+			ad := p.add("a", "m", 1)
+			p.sync()
+			p.down, p.blame, p.follower.Timing = true, test.blame, test.timing
+			p.follower.Timing.Poll = time.Hour
+			for end := w.now.Add(30 * 24 * time.Hour); w.now.Before(end); {
+				_ = p.round()
+			}
+			w.wantFound(1, "a=m@")
+			w.wantState(ledger.Acknowledged, ad)
+			if silent, err := w.Client(auth.Admin).Silent(t.Context()); err != nil || (len(silent) == 1) != test.named || p.reach != NoHead {
+				t.Fatalf("the silent providers are %v (%v), and the reach is %d", silent, err, p.reach)
+			}
+		})
+	}
+}
+
+func TestHiddenProviderReturnsWithoutTheOrder(t *testing.T) {
+	for _, open := range []bool{true, false} { // if not, the chain is no longer followed
+		w := newWorld(t)
+		p := w.publisher("p")
+		ad := p.add("a", "m", 1)
+		p.sync()
+		p.down, p.follower.Timing.Hide = true, time.Minute
+		for range 100 {
+			_ = p.round()
+		}
+		w.wantFound(1)
+		w.wantState(ledger.Hidden, ad)
+		w.open = open
+		p.restart()
+		_ = p.round()
+		w.wantFound(1, "a=m@")
+		w.wantState(ledger.Acknowledged, ad)
+	}
+}
+
+func TestOnlyPublishersThatNeverHadContentAreGivenUp(t *testing.T) {
+	w := newWorld(t)
+	p, stranger := w.publisher("p"), w.publisher("stranger")
+	p.add("a", "m", 1)
+	p.sync()
+	w.Reindex()
+	stranger.add("a", "m", 2)
+	for _, s := range []*source{p, stranger} {
+		s.restart()
+		s.down, s.follower.Timing.Poll = true, time.Hour
+		err := s.try()
+		for end := w.now.Add(2 * unheardFor); w.now.Before(end) && !errors.Is(err, ErrForgotten); {
+			err = s.round()
+		}
+		if errors.Is(err, ErrForgotten) != (s == stranger) {
+			t.Fatalf("the stranger: %v, and it ends with %v", s == stranger, err)
+		}
+	}
+}
+
+func TestProbeAsksForWhatTheChainWaitsAt(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	entries := w.link([]int{1}, []int{2})
+	p.publish(ledger.Ad{ContextID: []byte("a"), Metadata: []byte("m"), Entries: entries})
+	p.add("b", "m", 3)
+	for _, test := range []struct {
+		failure error
+		want    Reach
+	}{{fetch.ErrRefused, NoBlocks}, {fetch.ErrMissing, Reaches}, {fetch.ErrUnreachable, NoBlocks}} {
+		w.failing[name(entries, byte(1))] = test.failure
+		if _ = p.try(); p.reach != test.want {
+			t.Fatalf("%v: rounds find reach %d", test.failure, p.reach)
+		}
+		other, before := w.publisher("p"), p.chain().Token
+		other.head = p.head
+		if _, _ = other.follower.Probe(t.Context()); other.reach != test.want || p.chain().Token != before {
+			t.Fatalf("%v: a probe finds reach %d, or has moved the chain", test.failure, other.reach)
+		}
+	}
+	clear(w.failing)
+	if _, err := p.follower.Probe(t.Context()); err != nil || p.reach != Reaches {
+		t.Fatalf("once all is served, the reach is %d: %v", p.reach, err)
+	}
+}

@@ -52,6 +52,8 @@ type round struct {
 	// advanced is whether the round has found advertisements, or is the first since an announce.
 	// applied is whether it has committed any.
 	advanced, applied bool
+	// progressed is whether it has committed anything that it fetched.
+	progressed bool
 	// awaitsAnnounced is whether the publisher has yet to serve the head last announced.
 	awaitsAnnounced bool
 	// unfollowed says why the head that was served has had no effect, or is empty.
@@ -118,14 +120,20 @@ func (r *round) end() {
 }
 
 func (r *round) catchUp() error {
+	if err := r.unhide(); err != nil {
+		return err
+	}
 	if r.chain.Barred != "" {
 		return blockedAt(cid.Undef, "%s", r.chain.Barred)
 	}
-	r.Source.Offer(r.chain.Addrs)
-	r.Source.Offer(r.chain.Contact.Candidates)
-	head, err := r.Source.Head(r.ctx, r.announced())
+	blame := r.blame()
+	head, err := r.askHead(r.ctx, &r.chain)
 	r.head = head
-	r.heard(head.Defined())
+	if head.Defined() {
+		r.heard()
+	} else {
+		r.unheard(blame)
+	}
 	if err != nil {
 		return blockedAt(cid.Undef, "fetching the head: %w", err)
 	}
@@ -140,31 +148,6 @@ func (r *round) catchUp() error {
 		return failed
 	}
 	return err
-}
-
-// unheardFor is how long a publisher that has never served a head is polled.
-const unheardFor = 24 * time.Hour
-
-// heard notes whether the publisher has just served a signed head.
-func (r *round) heard(answered bool) {
-	now, p := r.Runtime.Now(), &r.progress
-	if answered {
-		r.silence, p.Silence, p.Presence = 0, 0, ledger.Present
-	} else if !r.asked.IsZero() {
-		// Only time spent asking counts, so neither a paused worker nor a stepped clock expires anyone.
-		r.silence += min(max(now.Sub(r.asked), 0), 2*r.Timing.Poll)
-	}
-	r.asked = now
-	if r.silence >= min(r.Timing.Hide/16, time.Hour) {
-		p.Silence, r.silence = p.Silence+r.silence, 0
-	}
-	switch {
-	case p.Presence == ledger.Unheard:
-	case p.Silence >= r.Timing.Delete:
-		p.Presence = ledger.Gone
-	case p.Silence >= r.Timing.Hide:
-		p.Presence = ledger.Silent
-	}
 }
 
 // maxReason bounds text that may quote a publisher.
@@ -199,7 +182,7 @@ func (r *round) report(atHead bool) error {
 		r.reachHead()
 	}
 	p, old := r.progress, r.chain.Progress
-	forget := p.Presence == ledger.Gone || p.Presence == ledger.Unheard && p.Silence >= min(unheardFor, r.Timing.Delete)
+	forget := p.Presence == ledger.Gone || r.abandons(p.Silence)
 	if !forget && r.token == r.chain.Token && slices.Equal(r.Source.Addrs(), old.Addrs) &&
 		p.Waiting == old.Waiting && p.Blocked == old.Blocked && p.Lag == old.Lag && p.Head == old.Head && p.Unfollowed == old.Unfollowed &&
 		p.Served == old.Served && p.Presence == old.Presence && p.Silence == old.Silence {

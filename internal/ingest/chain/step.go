@@ -151,8 +151,12 @@ func (r *round) awaitSteps(keep int) error {
 			return r.aborted(f.step, err)
 		}
 		r.backlog.drop(f.segments)
-		r.basis, r.basisSteps = f.To, f.To.Step
+		r.basis, r.basisSteps, r.reported = f.To, f.To.Step, f.Progress
 		r.applied = r.applied || len(f.Ops) > 0
+		if len(f.Ops)+len(f.Queued) > 0 {
+			r.progressed = true
+			r.setReach(Reaches)
+		}
 		if r.Committed != nil {
 			r.Committed(&f.Advance)
 		}

@@ -9,18 +9,18 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 )
 
-// announced returns the head last announced, or cid.Undef.
-func (r *round) announced() cid.Cid {
-	if len(r.chain.Contact.Announced) == 0 {
+// lastAnnounced returns the head last announced, or cid.Undef.
+func lastAnnounced(chain *ledger.Publisher) cid.Cid {
+	if len(chain.Contact.Announced) == 0 {
 		return cid.Undef
 	}
-	return r.chain.Contact.Announced[0]
+	return chain.Contact.Announced[0]
 }
 
 // checkFollowed puts on the record why a head that was served or announced has had no effect.
 // It is for a chain that has committed all that it found.
 func (r *round) checkFollowed() error {
-	announced := r.announced()
+	announced := lastAnnounced(&r.chain)
 	// Anyone can announce anything, so an announce stops counting once the chain has moved on without it.
 	counts := r.chain.Served < r.chain.Contact.Position || r.chain.Unfollowed != "" && r.progress.Head == r.chain.Head
 	if counts && announced.Defined() && announced != r.head {

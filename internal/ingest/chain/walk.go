@@ -73,7 +73,7 @@ func (r *round) discover(head cid.Cid) error {
 	}
 	// Anyone can announce an address and replay a signed head there. So while the
 	// address in use answers, another can only add to its chain, never replace it.
-	for _, other := range r.Source.OtherHeads(r.ctx, r.announced()) {
+	for _, other := range r.Source.OtherHeads(r.ctx, lastAnnounced(&r.chain)) {
 		if other.Defined() && r.known(other) {
 			unfollowed = nil
 		}

@@ -152,11 +152,14 @@ type source struct {
 	head       cid.Cid
 	otherHeads []cid.Cid
 	down       bool
-	follower   *Follower
+	// blame is what the other workers say, and reach what they were last told.
+	blame    Blame
+	reach    Reach
+	follower *Follower
 }
 
 func (w *world) publisher(name string) *source {
-	s := &source{world: w, id: peerID(name)}
+	s := &source{world: w, id: peerID(name), blame: BlamePublisher}
 	s.restart()
 	return s
 }
@@ -166,7 +169,7 @@ func (s *source) restart() {
 	s.sessions++
 	s.follower = New(Config{
 		Publisher: s.id, Session: s.sessions, Open: s.open, Timing: DefaultTiming,
-		Sealer: s.Sealer(), Ledger: s.Client(auth.Ingest), Source: s, Runtime: s.world,
+		Sealer: s.Sealer(), Ledger: s.Client(auth.Ingest), Source: s, Runtime: s.world, Workers: s,
 		Published: func() index.Position { return 0 }, FS: s.fs, Keys: s.keys,
 	})
 }
@@ -236,6 +239,10 @@ func (s *source) chain() ledger.Publisher {
 	}
 	return p
 }
+
+func (s *source) Report(reach Reach)    { s.reach = reach }
+func (*source) Heard()                  {}
+func (s *source) Blame(time.Time) Blame { return s.blame }
 
 func (*source) Offer([]string)  {}
 func (*source) Addrs() []string { return nil }

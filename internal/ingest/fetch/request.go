@@ -14,6 +14,8 @@ import (
 const (
 	// timeoutsPerBody is how many time-outs a body may take. The usual chunk then needs 22 kB/s.
 	timeoutsPerBody = 5
+	// progressBytes of a body must come in each time-out, or it counts as hanging.
+	progressBytes = 16 << 10
 	// maxRetryAfter keeps a mistaken header from silencing a publisher for days.
 	maxRetryAfter = time.Hour
 )
@@ -86,15 +88,41 @@ func retryAfter(h http.Header) time.Duration {
 
 var (
 	errNoAnswer = fmt.Errorf("%w: no answer", ErrUnreachable)
-	errLost     = fmt.Errorf("%w: the request failed", ErrUnreachable)
+	// errPending is for a request that goes on without its caller.
+	errPending = fmt.Errorf("%w yet", errNoAnswer)
+	errLost    = fmt.Errorf("%w: the request failed", ErrUnreachable)
+	errTooSlow = fmt.Errorf("%w: no whole answer", ErrUnreachable)
+	errPaused  = fmt.Errorf("%w: it asked for no request", ErrUnreachable)
 )
 
-func noAnswer(r request, wait time.Duration) error {
-	return fmt.Errorf("%w in %v from %.300s", errNoAnswer, wait, r.url)
+// MayCome reports whether err is from a publisher that keeps its caller waiting: by a rate limit, or with an answer that is still awaited.
+func MayCome(err error) bool {
+	status, ok := errors.AsType[*statusError](err)
+	return ok && status.rateLimited() || errors.Is(err, errPending) || errors.Is(err, errPaused)
 }
 
-// send makes one request, whose answer must start within wait. It calls started when it has.
-func (n *Network) send(ctx context.Context, r request, wait time.Duration, started func()) ([]byte, error) {
+func timedOut(kind error, r request, wait time.Duration) error {
+	return fmt.Errorf("%w in %v from %.300s", kind, wait, r.url)
+}
+
+// A progressReader calls progress once for each progressBytes that it reads.
+type progressReader struct {
+	io.ReadCloser
+	progress func()
+	unnoted  int
+}
+
+func (p *progressReader) Read(into []byte) (int, error) {
+	n, err := p.ReadCloser.Read(into)
+	if p.unnoted += n; p.unnoted >= progressBytes {
+		p.unnoted = 0
+		p.progress()
+	}
+	return n, err
+}
+
+// send makes one request, whose answer must start within wait. It calls progress when it has, and as the body goes on.
+func (n *Network) send(ctx context.Context, r request, wait time.Duration, progress func()) ([]byte, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timer := time.AfterFunc(wait, func() { cancel(errNoAnswer) })
@@ -117,21 +145,35 @@ func (n *Network) send(ctx context.Context, r request, wait time.Duration, start
 	switch {
 	case err == nil:
 	case errors.Is(context.Cause(ctx), errNoAnswer):
-		return nil, noAnswer(r, wait)
+		return nil, timedOut(errNoAnswer, r, wait)
 	case undialed:
 		return nil, failure(ErrUnreachable, err)
 	default:
 		return nil, failure(errLost, err)
 	}
 	defer resp.Body.Close()
-	timer.Reset(timeoutsPerBody * n.timeout)
-	started()
+	whole, pause := timeoutsPerBody*n.timeout, max(wait, n.timeout)
+	if !r.block {
+		whole = n.timeout // it is small, and one fetch may try several places
+	}
+	defer time.AfterFunc(whole, func() { cancel(errTooSlow) }).Stop()
+	timer.Reset(pause)
+	progress()
 
 	if resp.StatusCode != http.StatusOK {
+		timer.Reset(n.timeout / 10)
 		_, _ = io.CopyN(io.Discard, resp.Body, 4096) // so that the connection can be used again
 		return nil, &statusError{resp.StatusCode, r.url, retryAfter(resp.Header)}
 	}
-	return readBody(resp, r.limit)
+	resp.Body = &progressReader{ReadCloser: resp.Body, progress: func() { timer.Reset(pause); progress() }}
+	body, err := readBody(resp, r.limit)
+	switch cause := context.Cause(ctx); {
+	case err != nil && errors.Is(cause, errNoAnswer):
+		return nil, fmt.Errorf("%w: it started one, which then hung", timedOut(errNoAnswer, r, pause))
+	case err != nil && errors.Is(cause, errTooSlow):
+		return nil, timedOut(errTooSlow, r, whole)
+	}
+	return body, err
 }
 
 func readBody(resp *http.Response, limit int) (data []byte, err error) {

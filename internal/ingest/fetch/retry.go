@@ -47,6 +47,7 @@ func (a *candidate) get(ctx context.Context, r request) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
+		began := time.Now()
 		body, err := a.try(ctx, r, wait, proven)
 		status, _ := errors.AsType[*statusError](err)
 		status = cmp.Or(status, &statusError{})
@@ -73,7 +74,8 @@ func (a *candidate) get(ctx context.Context, r request) ([]byte, error) {
 			budget = longest
 		}
 		switch {
-		case r.effort == Once, silent && wait == n.timeout:
+		// A try that has used up much time is not followed by another before the caller hears of it.
+		case r.effort == Once, silent && wait == n.timeout, time.Since(began) > n.timeout*3/2:
 			return nil, err
 		case silent:
 			wait = n.timeout
@@ -94,13 +96,13 @@ func (a *candidate) try(ctx context.Context, r request, wait time.Duration, prov
 }
 
 // send is Network.send, and learns how long the address needs. One slow answer is forgotten over some dozens.
-func (a *candidate) send(ctx context.Context, r request, wait time.Duration, started func()) ([]byte, error) {
+func (a *candidate) send(ctx context.Context, r request, wait time.Duration, progress func()) ([]byte, error) {
 	began := time.Now()
-	return a.network.send(ctx, r, wait, func() {
+	started := sync.OnceFunc(func() {
 		slowest := a.slowest.Load()
 		a.slowest.Store(max(slowest-slowest/32, int64(time.Since(began))))
-		started()
 	})
+	return a.network.send(ctx, r, wait, func() { started(); progress() })
 }
 
 // A detachedRequest goes on when its caller gives up, for the next caller to take over.
@@ -108,10 +110,10 @@ func (a *candidate) send(ctx context.Context, r request, wait time.Duration, sta
 // says what it waits for, and a new head can still withdraw the block.
 type detachedRequest struct {
 	cancel context.CancelFunc
-	// started is closed when the answer starts or the request fails. The fields below are set once done is closed.
-	started, done chan struct{}
-	body          []byte
-	err           error
+	// progress holds a token when more of the answer has come. The fields below are set once done is closed.
+	progress, done chan struct{}
+	body           []byte
+	err            error
 }
 
 // detachedRequests are those to one address that have no caller, by URL.
@@ -156,11 +158,14 @@ func (a *candidate) detach(r request) *detachedRequest {
 	n := a.network
 	// What nobody has come back for by twice the longest wait is dropped.
 	ctx, cancel := context.WithTimeout(n.open, 2*detachedTimeouts*n.timeout)
-	d := &detachedRequest{cancel: cancel, started: make(chan struct{}), done: make(chan struct{})}
-	started := sync.OnceFunc(func() { close(d.started) })
+	d := &detachedRequest{cancel: cancel, progress: make(chan struct{}, 1), done: make(chan struct{})}
 	n.detached.Go(func() {
-		d.body, d.err = a.send(ctx, r, detachedTimeouts*n.timeout, started)
-		started()
+		d.body, d.err = a.send(ctx, r, detachedTimeouts*n.timeout, func() {
+			select {
+			case d.progress <- struct{}{}:
+			default:
+			}
+		})
 		close(d.done)
 		if d.err == nil {
 			<-ctx.Done()
@@ -180,22 +185,22 @@ func (a *candidate) tryDetached(ctx context.Context, r request) ([]byte, error) 
 	if r.effort == Once {
 		wait /= 10
 	}
-	select {
-	case <-d.started:
+	for ctx.Err() == nil {
 		select {
+		case <-d.progress:
+			wait = a.network.timeout
 		case <-d.done:
 			d.cancel()
 			return d.body, d.err
+		case <-time.After(wait):
+			if r.effort == Once {
+				d.cancel()
+				return nil, timedOut(errNoAnswer, r, wait)
+			}
+			a.detached.keep(r.url, d)
+			return nil, timedOut(errPending, r, wait)
 		case <-ctx.Done():
 		}
-	case <-time.After(wait):
-		if r.effort == Retry {
-			a.detached.keep(r.url, d)
-		} else {
-			d.cancel()
-		}
-		return nil, noAnswer(r, wait)
-	case <-ctx.Done():
 	}
 	if adopted {
 		a.detached.keep(r.url, d)

@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"net/http"
+	"net/url"
 	"path"
 	"strings"
 	"sync"
@@ -11,6 +12,9 @@ import (
 	"time"
 
 	"github.com/ipfs/go-cid"
+	"github.com/ipni/go-libipni/maurl"
+
+	"github.com/hushdex/hushdex/internal/platform/memnet"
 )
 
 // provenClient returns a client that has had c's head. Requests for blocks go to blocks.
@@ -179,4 +183,85 @@ func TestPacerFindsARateLimit(t *testing.T) {
 			t.Fatalf("%d blocks took %v and %d refusals", blocks, took, refused)
 		}
 	})
+}
+
+func TestAnswerThatHangsIsAnErrorWithinAMinute(t *testing.T) {
+	c := newChain(cid.DagJSON)
+	c.extend()
+	dribble := func(code, size int, gap time.Duration) http.HandlerFunc {
+		return func(w http.ResponseWriter, r *http.Request) {
+			for w.WriteHeader(code); r.Context().Err() == nil; {
+				_, _ = w.Write(make([]byte, size))
+				_ = http.NewResponseController(w).Flush()
+				select {
+				case <-r.Context().Done():
+				case <-time.After(gap):
+				}
+			}
+		}
+	}
+	for name, answer := range map[string]http.HandlerFunc{
+		"headers alone": dribble(200, 0, time.Hour), "half a body": dribble(200, 40<<10, time.Hour), "a trickle": dribble(200, 1, time.Second),
+		"just enough to go on": dribble(200, progressBytes, 9*time.Second), "an error's body": dribble(503, 1, time.Hour),
+	} {
+		for _, what := range []string{"head", "block"} {
+			t.Run(name+"/"+what, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					var hangs atomic.Bool
+					client := bubbledClient(t, c, func(w http.ResponseWriter, r *http.Request) {
+						if hangs.Load() {
+							answer(w, r)
+						} else {
+							c.at(adPath)(w, r)
+						}
+					})
+					hangs.Store(true)
+					began := time.Now()
+					var err error
+					if what == "head" {
+						_, err = client.Head(t.Context(), cid.Undef)
+					} else {
+						_, err = client.Advertisement(t.Context(), c.head)
+					}
+					if took := time.Since(began); err == nil || took >= time.Minute {
+						t.Fatalf("after %v: %v", took, err)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestBodyThatStartsLateIsWaitedForAcrossCalls(t *testing.T) {
+	c := newChain(cid.DagJSON)
+	c.extend()
+	synctest.Test(t, func(t *testing.T) {
+		client := bubbledClient(t, c, func(w http.ResponseWriter, r *http.Request) {
+			if path.Base(r.URL.Path) != "head" {
+				_ = http.NewResponseController(w).Flush()
+				select {
+				case <-r.Context().Done():
+				case <-time.After(40 * time.Second):
+				}
+			}
+			c.at(adPath)(w, r)
+		})
+		for tries := 0; ; tries++ {
+			if _, err := client.Advertisement(t.Context(), c.head); err == nil {
+				return
+			} else if tries == 5 || !MayCome(err) {
+				t.Fatal(err)
+			}
+		}
+	})
+}
+
+// bubbledClient is provenClient for a synctest bubble, with the default time-out. All requests go to handler.
+func bubbledClient(t *testing.T, c *chain, handler http.HandlerFunc) *Client {
+	wires, n := memnet.New(t), NewNetwork(Options{})
+	n.web = n.httpClient(wires.Dial)
+	client := n.Client(c.id, must(maurl.FromURL(must(url.Parse(wires.Serve(handler))))))
+	t.Cleanup(n.Close)
+	must(client.Head(t.Context(), cid.Undef))
+	return client
 }

@@ -1,6 +1,11 @@
 package worker
 
 import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -12,6 +17,7 @@ type metrics struct {
 	steps, hashes, repeats, failedRounds prometheus.Counter
 	ads                                  map[ledger.Action]prometheus.Counter
 	announces                            *prometheus.CounterVec
+	silent                               *prometheus.GaugeVec
 }
 
 func newMetrics(w *Worker) *metrics {
@@ -31,7 +37,7 @@ func newMetrics(w *Worker) *metrics {
 			w.mu.Lock()
 			defer w.mu.Unlock()
 			for _, c := range w.chains {
-				if c != nil {
+				if c != nil && c.ranking.owns(w.Self.Name) {
 					total += of(c)
 				}
 			}
@@ -45,6 +51,9 @@ func newMetrics(w *Worker) *metrics {
 			return 1
 		}
 		return 0
+	})
+	sum("chains_taken_over", "Chains that this worker fetches while another cannot. `hushdex status` names that one.", func(c *followed) int {
+		return min(len(c.standsInFor), 1)
 	})
 	gauge("turns_limit", "Chains that may read and seal entries at once.", func() int { return turns })
 	gauge("turns_taken", "Chains that are reading and sealing entries.", func() int { n, _ := w.turns.Load(); return n })
@@ -66,6 +75,9 @@ func newMetrics(w *Worker) *metrics {
 		repeats:      counter("repeats_dropped_total", "Hashes that the worker knew their context to have, and did not send on."),
 		failedRounds: counter("failed_rounds_total", "Attempts to reach a chain's head that fell short."),
 		announces:    counters("announces_total", "Announces over HTTP, by the status of the answer.", "code"),
+		silent: with.NewGaugeVec(prometheus.GaugeOpts{
+			Name: prefix + "provider_silent", Help: "1 for each provider, of any worker, for which no publisher serves a head any more.",
+		}, []string{"provider"}),
 		ads: map[ledger.Action]prometheus.Counter{
 			ledger.Apply:       ads.WithLabelValues("applied"),
 			ledger.Reuse:       ads.WithLabelValues("reused"),
@@ -85,5 +97,30 @@ func (m *metrics) count(step *ledger.Advance) {
 		if op.Resume == nil {
 			m.ads[op.Action].Inc()
 		}
+	}
+}
+
+// watchSilent keeps the gauge of silent providers up to date. Asking at each scrape would let anyone make the catalog list them.
+func (w *Worker) watchSilent(ctx context.Context) {
+	var shown []peer.ID
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(min(w.Timing.Poll, 15*time.Second)):
+		}
+		silent, err := w.ledger.Silent(ctx)
+		if err != nil {
+			continue // the heartbeat reports a catalog that is down
+		}
+		for _, id := range shown {
+			if _, still := slices.BinarySearch(silent, id); !still {
+				w.metrics.silent.DeleteLabelValues(id.String())
+			}
+		}
+		for _, id := range silent {
+			w.metrics.silent.WithLabelValues(id.String()).Set(1)
+		}
+		shown = silent
 	}
 }

@@ -14,6 +14,11 @@ var partialCuts = []Scenario{
 	{Name: "strand-pair", About: "cut off the two that are left of a group, while the third returns to the catalog", run: strandPair},
 	{Name: "replace-pair", About: "the same, and have spares take their places", run: replacePair},
 	{Name: "cancel-move", About: "cancel a move whose hand-over cannot be published", run: cancelMove},
+	{Name: "strand-workers", About: "cut off the workers from the catalog's leader only", Seamless: true, run: func(t *trial) {
+		t.separate(t.cluster.Role(ingest), []*local.Process{t.leader()})
+		t.endure()
+		t.await("status lists the workers", t.statusMeets(func(s control.Status) bool { return len(s.Workers) == len(t.cluster.Role(ingest)) }))
+	}},
 	{Name: "cut-links", About: "hold back a random third of all flows, and others every few seconds", run: cutLinks},
 }
 

@@ -21,7 +21,7 @@ import (
 
 const (
 	// version names the framing. Peers that share no version fail the handshake.
-	version = "hushdex-mesh/5"
+	version = "hushdex-mesh/6"
 	// serverName is in every certificate, so that a credential works on any host.
 	serverName = "hushdex"
 

@@ -29,6 +29,8 @@ type Status struct {
 	Nodes   []NodeStatus  `json:"nodes"`
 	Fronts  []FrontStatus `json:"fronts"`
 	Workers []Worker      `json:"workers"`
+	// Unfetched counts, for each worker, the chains that another fetches while it cannot.
+	Unfetched map[string]int `json:"unfetched,omitempty"`
 	// TakingOver lists the new groups that own shards in Map, but none yet in the published map.
 	TakingOver []index.GroupID `json:"taking_over,omitempty"`
 	// Clashes describes each name that two running nodes or fronts, or two running workers, share.

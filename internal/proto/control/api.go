@@ -60,12 +60,26 @@ type Worker struct {
 	URL  string    `json:"url"`
 }
 
+// A Joining is a worker's heartbeat.
+type Joining struct {
+	Worker
+	// Failures lists the publishers that it cannot fetch from. It is for the other workers to read.
+	Failures []byte `json:",omitempty"`
+	// FailuresVersion is that of the last Roster that it has had.
+	FailuresVersion uint64
+	// StandsInFor counts, for each other worker, the chains that it fetches and that one cannot.
+	StandsInFor map[string]int `json:",omitempty"`
+}
+
 // A Roster is what a worker needs to take its share of the publishers.
 type Roster struct {
 	Sealing   Sealing
 	Published index.Position
 	// Workers are those heard from lately, by name.
 	Workers []Worker
+	// Failures has each worker's, by name. It is left out if the worker that asks has had this FailuresVersion.
+	Failures        map[string][]byte `json:",omitempty"`
+	FailuresVersion uint64
 	// Stalled says why nothing is being acknowledged, or is empty.
 	Stalled string
 	// Lookups counts those that nodes have told this leader of, and SlowLookups those that ingestion should yield to.

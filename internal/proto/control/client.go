@@ -95,9 +95,9 @@ func asAnswer(done func(Answer, error)) func([]byte, error) {
 	}
 }
 
-// Join keeps w on the roster for the next few seconds. The zero Worker only reads
+// Join keeps a worker on the roster for the next few seconds. The zero Joining only reads
 // the roster. Only a worker's credential gets the sealing secret.
-func (c *Client) Join(w Worker, done func(Roster, error)) { callJSON(c, Join, w, done) }
+func (c *Client) Join(j Joining, done func(Roster, error)) { callJSON(c, Join, j, done) }
 
 // Status describes the cluster.
 func (c *Client) Status(done func(Status, error)) { callJSON(c, Inspect, struct{}{}, done) }
@@ -173,12 +173,8 @@ func (c *Client) start(pending *call, timeout time.Duration) {
 }
 
 func (c *Client) send(pending *call) {
-	lane := loop.Control
-	if pending.Kind == Commit {
-		lane = loop.Bulk
-	}
 	pending.sent, pending.sentAt = true, c.env.Now()
-	c.env.Send(cmp.Or(pending.to, c.leader), lane, pending.Payload())
+	c.env.Send(cmp.Or(pending.to, c.leader), pending.Lane(), pending.Payload())
 	if !pending.repeatable() {
 		pending.Body = nil
 	}

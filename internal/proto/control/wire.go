@@ -39,6 +39,14 @@ type Frame struct {
 	Body []byte
 }
 
+// Lane returns the one that f travels on.
+func (f Frame) Lane() loop.Lane {
+	if f.Kind == Commit {
+		return loop.Bulk
+	}
+	return loop.Control
+}
+
 // Payload encodes f.
 func (f Frame) Payload() []byte {
 	payload := append(make([]byte, 0, len(f.Body)+12), loop.CatalogProtocol, byte(f.Kind))

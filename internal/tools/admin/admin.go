@@ -22,6 +22,7 @@ type view struct {
 	provider  ledger.ProviderStatus
 	publisher ledger.Publisher
 	policy    ledger.Policy
+	silent    bool
 }
 
 func views(ctx context.Context, c ledger.Client) (map[peer.ID]*view, error) {
@@ -43,6 +44,13 @@ func views(ctx context.Context, c ledger.Client) (map[peer.ID]*view, error) {
 	}
 	for _, p := range publishers {
 		of(p.ID).publisher = p
+	}
+	silent, err := c.Silent(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range silent {
+		of(id).silent = true
 	}
 	rules, err := c.Rules(ctx)
 	for _, r := range rules {
@@ -77,6 +85,8 @@ type Summary struct {
 	Number index.ProviderNumber `json:"number,omitempty"`
 	Policy string               `json:"policy"`
 	State  string               `json:"state"`
+	// Silent is set if no publisher serves a head for the provider any more.
+	Silent bool `json:"silent,omitempty"`
 	// Lag counts the advertisements that are known and not yet acknowledged.
 	Lag      uint64 `json:"lag"`
 	Contexts uint64 `json:"contexts"`
@@ -98,7 +108,7 @@ func Summaries(ctx context.Context, c ledger.Client) ([]Summary, error) {
 		v := all[id]
 		state, lag, progress := v.summary()
 		summaries = append(summaries, Summary{
-			ID: id, Number: v.provider.Number, Policy: v.policy.Standing.String(), State: state, Lag: lag, Contexts: v.provider.Contexts, Hashes: v.provider.Hashes,
+			ID: id, Number: v.provider.Number, Policy: v.policy.Standing.String(), State: state, Silent: v.silent, Lag: lag, Contexts: v.provider.Contexts, Hashes: v.provider.Hashes,
 			Addrs: v.provider.Addrs, LastError: v.problem().Reason, Forked: progress.Forked,
 		})
 	}
@@ -119,6 +129,9 @@ func List(ctx context.Context, c ledger.Client, out io.Writer, _ []peer.ID) erro
 			note = fmt.Sprintf("%q", s.LastError)
 		} else if !s.Forked.IsZero() {
 			note = "forked " + s.Forked.Format(time.RFC3339)
+		}
+		if s.Silent {
+			note = "silent " + note
 		}
 		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%d\t%d\t%s\n", s.ID, s.Policy, s.State, s.Lag, s.Contexts, s.Hashes, note)
 	}
@@ -152,6 +165,9 @@ func Show(ctx context.Context, c ledger.Client, out io.Writer, ids []peer.ID) er
 	}
 	if !progress.Forked.IsZero() {
 		fmt.Fprintf(w, "Forked\t%s\n", progress.Forked.Format(time.RFC3339))
+	}
+	if v.silent {
+		fmt.Fprintln(w, "Silent\tno worker gets a head from any of its publishers")
 	}
 	if progress.Waiting != "" {
 		fmt.Fprintf(w, "Waiting\tsince %s: %q\n", progress.WaitingSince.Format(time.RFC3339), progress.Waiting)

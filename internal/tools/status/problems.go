@@ -44,7 +44,12 @@ func problems(s control.Status) []string {
 	found.addAlike(MoveObstacles(s), "moves wait for their groups")
 	found.addAlike(s.Clashes, "names are in use twice")
 	if len(s.Workers) == 0 {
-		found.add("no worker is running, so nothing is ingested: start one")
+		found.add("no worker is running, or none reaches the catalog, so nothing is ingested: start one")
+	}
+	for _, w := range s.Workers {
+		if n := s.Unfetched[w.Name]; n > 0 {
+			found.add("worker %s cannot fetch from %d publishers that answer other workers, which have taken their chains: check its network and its flags", w.Name, n)
+		}
 	}
 	found.addMembers(s)
 	found.addNodes(s)
@@ -167,6 +172,20 @@ func crowding(s control.Status, providers []admin.Summary) (found problemList) {
 		}
 	}
 	return found
+}
+
+// silence names the silent providers. They are not the cluster's problem: every one-shot publisher is one.
+func silence(providers []admin.Summary) (found problemList) {
+	for _, p := range providers {
+		if p.Silent && p.State == "hidden" {
+			found.add("provider %s is silent, and hidden by the workers' --hide-after until its publisher answers", p.ID)
+		} else if p.Silent {
+			found.add("provider %s is silent, and its content stays in answers: `hushdex provider deny %[1]s` hides it", p.ID)
+		}
+	}
+	var few problemList
+	few.addAlike(found, "providers are silent: `hushdex provider list` names all")
+	return few
 }
 
 // MoveObstacles says what keeps a move from ending, and what the operator can do about it.

@@ -19,6 +19,8 @@ type Report struct {
 	control.Status
 	// Problems says what needs the operator, worst first.
 	Problems []string `json:"problems"`
+	// Notices says what the operator may want to act on, although the cluster is healthy.
+	Notices []string `json:"notices,omitempty"`
 	// Providers has those that wait first, then those that lag.
 	Providers []admin.Summary `json:"providers"`
 	// Pin is for readers. If it is empty, NoPin says why.
@@ -30,7 +32,7 @@ func newReport(cluster control.Status, providers []admin.Summary) Report {
 	slices.SortStableFunc(providers, func(a, b admin.Summary) int {
 		return cmp.Or(cmp.Compare(min(len(b.LastError), 1), min(len(a.LastError), 1)), cmp.Compare(b.Lag, a.Lag))
 	})
-	return Report{Status: cluster, Problems: append(problems(cluster), crowding(cluster, providers)...), Providers: providers}
+	return Report{Status: cluster, Problems: append(problems(cluster), crowding(cluster, providers)...), Notices: silence(providers), Providers: providers}
 }
 
 func (r Report) summary() string {
@@ -50,6 +52,9 @@ func (r Report) WriteText(out io.Writer) error {
 	}
 	fmt.Fprintln(w, r.summary())
 	fmt.Fprintln(w, "Pin:", r.pin())
+	for _, notice := range r.Notices {
+		fmt.Fprintln(w, "Notice:", notice)
+	}
 	for _, t := range r.tables() {
 		fmt.Fprintf(w, "\n%s\n", strings.ToUpper(strings.Join(t.Columns, "\t")))
 		for _, row := range t.Rows {

@@ -98,7 +98,11 @@ func (r Report) nodeTable() table {
 func (r Report) providerTable() table {
 	t := table{Name: "providers", Title: "Providers", Columns: []string{"Provider", "State", "Lag", "Contexts", "Hashes", "Addresses", "Last error"}}
 	for _, p := range r.Providers {
-		t.add(p.LastError != "", p.State, p.ID, p.State, p.Lag, p.Contexts, p.Hashes, strings.Join(p.Addrs, " "), p.LastError)
+		state := p.State
+		if p.Silent {
+			state += ", silent"
+		}
+		t.add(p.LastError != "", state, p.ID, state, p.Lag, p.Contexts, p.Hashes, strings.Join(p.Addrs, " "), p.LastError)
 	}
 	return t
 }

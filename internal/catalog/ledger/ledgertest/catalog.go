@@ -29,7 +29,8 @@ type Catalog struct {
 	table                memTable
 	committed, published index.Position
 	held                 bool
-	workers              map[string]control.Worker
+	workers              map[string]control.Joining
+	joins                uint64
 
 	providers map[index.ProviderNumber]index.Provider
 	contexts  map[index.Generation]index.Context
@@ -54,7 +55,7 @@ func NewUnderFirstRules(t interface{ Cleanup(func()) }, format index.Format) *Ca
 	return &Catalog{
 		Sealing:   control.Sealing{Format: format, Secret: [32]byte{1}},
 		table:     memTable{db: db},
-		workers:   map[string]control.Worker{},
+		workers:   map[string]control.Joining{},
 		providers: map[index.ProviderNumber]index.Provider{},
 		contexts:  map[index.Generation]index.Context{},
 		entries:   map[index.Key]map[index.Generation][]byte{},
@@ -148,12 +149,16 @@ func (c Conn) Query(query []byte, done func(control.Answer, error)) {
 }
 
 // Join is control.Client's.
-func (c Conn) Join(w control.Worker, done func(control.Roster, error)) {
+func (c Conn) Join(j control.Joining, done func(control.Roster, error)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.workers[w.Name] = w
-	workers := slices.SortedFunc(maps.Values(c.workers), func(a, b control.Worker) int { return strings.Compare(a.Name, b.Name) })
-	done(control.Roster{Sealing: c.Sealing, Published: c.published, Workers: workers}, nil)
+	c.workers[j.Name] = j
+	c.joins++
+	roster := control.Roster{Sealing: c.Sealing, Published: c.published, Failures: map[string][]byte{}, FailuresVersion: c.joins}
+	for _, name := range slices.Sorted(maps.Keys(c.workers)) {
+		roster.Workers, roster.Failures[name] = append(roster.Workers, c.workers[name].Worker), c.workers[name].Failures
+	}
+	done(roster, nil)
 }
 
 func ensure(ok bool, what string) {

@@ -1,0 +1,95 @@
+package chain
+
+import (
+	"time"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+)
+
+// unheardFor is how long a publisher that has never served a head is polled.
+const unheardFor = 24 * time.Hour
+
+// A Blame says whose fault it is that a worker gets no head.
+type Blame uint8
+
+const (
+	// BlameOpen means that another worker may get one.
+	BlameOpen Blame = iota
+	// BlameEither means that no other worker runs, and that no other publisher has answered this one.
+	BlameEither
+	// BlamePublisher means that every worker fails. If there is only one, another publisher has answered it.
+	BlamePublisher
+)
+
+// silence is a follower's count of the time for which a publisher is to blame.
+type silence struct {
+	// counted is the time up to which it has been counted. It is zero until the first failure.
+	counted time.Time
+	// untold is what the ledger has yet to be told of.
+	untold time.Duration
+}
+
+func (r *round) blame() Blame {
+	if r.Workers == nil || r.silence.counted.IsZero() {
+		return BlameOpen
+	}
+	return r.Workers.Blame(r.silence.counted)
+}
+
+// heard notes that the publisher has served a signed head.
+func (r *round) heard() {
+	r.silence, r.progress.Silence, r.progress.Presence = silence{}, 0, ledger.Present
+	if r.reach == NoHead {
+		r.setReach(Reaches)
+	}
+}
+
+// unheard notes that it has not. Blame is as it stood before the publisher was asked.
+func (r *round) unheard(blame Blame) {
+	now, s, p := r.Runtime.Now(), &r.silence, &r.progress
+	if blame == BlamePublisher {
+		// Only time spent asking counts, so neither a paused worker nor a stepped clock expires anyone.
+		s.untold += min(max(now.Sub(s.counted), 0), 2*r.Timing.Poll)
+	}
+	if blame != BlameEither {
+		s.counted = now
+	}
+	if blame == BlameOpen {
+		return
+	}
+	p.Silence = max(p.Silence, 1) // enough for status to name it
+	// Each report is a step, so it waits an hour unless it has an effect.
+	if total := p.Silence + s.untold; s.untold >= time.Hour || r.Timing.presence(total) != r.Timing.presence(p.Silence) {
+		p.Silence, s.untold = total, 0
+	}
+	if blame == BlamePublisher && p.Presence != ledger.Unheard {
+		p.Presence = r.Timing.presence(p.Silence)
+	}
+}
+
+// presence returns what the operator has ordered for so long a silence.
+func (t Timing) presence(silence time.Duration) ledger.Presence {
+	switch {
+	case t.Delete > 0 && silence >= t.Delete:
+		return ledger.Gone
+	case t.Hide > 0 && silence >= t.Hide:
+		return ledger.Silent
+	}
+	return ledger.Present
+}
+
+// unhide brings back providers that silence has hidden, if no order says so any more.
+func (r *round) unhide() error {
+	if r.progress.Presence != ledger.Silent || r.Timing.presence(r.progress.Silence) != ledger.Present {
+		return nil
+	}
+	r.progress.Presence = ledger.Present
+	r.Source.Offer(r.chain.Addrs) // which the step records
+	return r.send(&step{})
+}
+
+// abandons reports whether a publisher that has served no head since it was announced is given up after a silence.
+// Without an order, that is only one that has never had content: a restore leaves every publisher unheard.
+func (r *round) abandons(silence time.Duration) bool {
+	return r.progress.Presence == ledger.Unheard && (r.Timing.presence(silence) == ledger.Gone || silence >= unheardFor && !r.chain.Walked)
+}

@@ -1,0 +1,146 @@
+package worker
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/ingest/chain"
+	"github.com/hushdex/hushdex/internal/proto/control"
+)
+
+// Workers tell each other, through the roster, which publishers they fail to fetch from. It takes
+// the catalog's way because a worker that reaches no publisher may reach no other worker either.
+
+// A tag stands for a publisher in a list of failures. A record of that list is a tag and a chain.Reach.
+type tag [8]byte
+
+const recordSize = len(tag{}) + 1
+
+func tagOf(publisher peer.ID) tag {
+	sum := sha256.Sum256([]byte(publisher))
+	return tag(sum[:])
+}
+
+// A roster is the catalog's, with each worker's failures decoded.
+type roster struct {
+	control.Roster
+	reach map[string]map[tag]chain.Reach
+}
+
+// next returns the roster that follows r.
+func (r *roster) next(received control.Roster) *roster {
+	next := &roster{received, r.reach}
+	if received.FailuresVersion == r.FailuresVersion {
+		return next
+	}
+	next.reach = map[string]map[tag]chain.Reach{}
+	for name, records := range received.Failures {
+		next.reach[name] = map[tag]chain.Reach{}
+		for ; len(records) >= recordSize; records = records[recordSize:] {
+			next.reach[name][tag(records)] = chain.Reach(records[recordSize-1])
+		}
+	}
+	return next
+}
+
+// A candidate is a worker, as one publisher's chain sees it.
+type candidate struct {
+	control.Worker
+	score uint64
+	reach chain.Reach
+}
+
+func (c candidate) lacksBlocks() bool { return c.reach == chain.NoBlocks }
+
+// A ranking orders the workers for one chain by rendezvous hashing, so a change of workers moves only the chains that it must.
+type ranking []candidate
+
+func (r *roster) rank(publisher peer.ID) ranking {
+	ranked, t := make(ranking, len(r.Workers)), tagOf(publisher)
+	for i, w := range r.Workers {
+		sum := sha256.Sum256(append([]byte(publisher), w.Name...))
+		ranked[i] = candidate{w, binary.BigEndian.Uint64(sum[:]), r.reach[w.Name][t]}
+	}
+	slices.SortStableFunc(ranked, func(a, b candidate) int { return cmp.Compare(b.score, a.score) })
+	return ranked
+}
+
+// place returns the index of a worker, or -1.
+func (r ranking) place(name string) int {
+	return slices.IndexFunc(r, func(c candidate) bool { return c.Name == name })
+}
+
+// owns reports whether a worker is the first of those with the best reach.
+func (r ranking) owns(name string) bool {
+	return len(r) > 0 && slices.MinFunc(r, func(a, b candidate) int { return cmp.Compare(a.reach, b.reach) }).Name == name
+}
+
+// concerns reports whether a worker has the chain, or is trying to get over a failure.
+func (r ranking) concerns(name string) bool {
+	i := r.place(name)
+	return i >= 0 && (r[i].reach != chain.Reaches || r.owns(name))
+}
+
+// failing returns the workers that cannot fetch.
+func (r ranking) failing() (names []string) {
+	for _, c := range r {
+		if c.reach > chain.Yields {
+			names = append(names, c.Name)
+		}
+	}
+	return names
+}
+
+// joining returns this worker's heartbeat.
+func (w *Worker) joining() control.Joining {
+	j := control.Joining{Worker: w.Self, FailuresVersion: w.roster.Load().FailuresVersion, StandsInFor: map[string]int{}}
+	var records [][]byte
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, c := range w.chains {
+		if c == nil {
+			continue
+		}
+		if c.reach != chain.Reaches {
+			records = append(records, slices.Concat(c.tag[:], []byte{byte(c.reach)}))
+		}
+		for _, name := range c.standsInFor {
+			j.StandsInFor[name]++
+		}
+	}
+	slices.SortFunc(records, bytes.Compare)
+	j.Failures = slices.Concat(records...)
+	return j
+}
+
+// peers is the chain.Workers of one chain.
+type peers struct {
+	w *Worker
+	c *followed
+}
+
+func (p peers) Report(reach chain.Reach) {
+	p.w.mu.Lock()
+	defer p.w.mu.Unlock()
+	p.c.reach = reach
+}
+
+func (p peers) Heard() { p.w.heardAt.Store(new(time.Now())) }
+
+func (p peers) Blame(since time.Time) chain.Blame {
+	p.w.mu.Lock()
+	defer p.w.mu.Unlock()
+	switch {
+	case slices.ContainsFunc(p.c.ranking, func(c candidate) bool { return c.reach != chain.NoHead }):
+		return chain.BlameOpen
+	case len(p.c.ranking) > 1 || p.w.heardAt.Load().After(since):
+		return chain.BlamePublisher
+	}
+	return chain.BlameEither
+}

@@ -1,0 +1,191 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+	"golang.org/x/time/rate"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/ingest/chain"
+	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/seal"
+)
+
+const (
+	// roundsPerSecond bounds how often announces can make a worker ask one publisher for its head.
+	roundsPerSecond = 50
+	// blameAfter is how long a publisher must have served this worker before another that fails is named.
+	// One that is up for a moment, as `hushdex publish` is, may be gone when the other asks.
+	blameAfter = 3 * time.Second
+)
+
+// followed is the state of a publisher whose chain this worker has, or has failed to fetch.
+type followed struct {
+	tag  tag
+	stop context.CancelFunc
+	// wake holds a token when the next round should not wait.
+	wake    chan struct{}
+	waiting atomic.Bool
+	lag     atomic.Uint64
+
+	// Worker.mu covers the rest.
+	ranking ranking
+	// interrupt ends the round or probe that is under way.
+	interrupt context.CancelFunc
+	// reach is this worker's. The ranking has it a heartbeat later.
+	reach chain.Reach
+	// standsInFor names the workers that cannot fetch what this one does.
+	standsInFor []string
+}
+
+func (w *Worker) reassign(ctx context.Context, r *roster) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for id := range w.chains {
+		w.assign(ctx, r, id)
+	}
+}
+
+// assign starts or stops following a publisher. It returns the chain if this worker was following it and still is.
+func (w *Worker) assign(ctx context.Context, r *roster, id peer.ID) *followed {
+	c, ranked, self := w.chains[id], r.rank(id), w.Self.Name
+	switch concerned := ranked.concerns(self); {
+	case c != nil && slices.Equal(ranked, c.ranking):
+		return c
+	case c != nil && (concerned || c.reach != chain.Reaches && len(ranked) > 0):
+		if !ranked.owns(self) || !c.ranking.owns(self) {
+			c.interrupt()
+		}
+		if ranked.owns(self) != c.ranking.owns(self) || len(ranked.failing())+len(c.ranking.failing()) > 0 {
+			signal(c.wake)
+		}
+		c.ranking = ranked
+		c.standsInFor = slices.DeleteFunc(c.standsInFor, func(name string) bool { return !slices.Contains(ranked.failing(), name) })
+		return c
+	case concerned:
+		ctx, stop := context.WithCancel(ctx)
+		c = &followed{tag: tagOf(id), stop: stop, wake: make(chan struct{}, 1), ranking: ranked, interrupt: func() {}}
+		w.chains[id] = c
+		w.running.Go(func() { w.follow(ctx, r.Sealing, id, c) })
+	default:
+		if c != nil {
+			c.stop()
+		}
+		w.chains[id] = nil
+	}
+	return nil
+}
+
+func (w *Worker) follow(ctx context.Context, sealing control.Sealing, id peer.ID, c *followed) {
+	defer c.stop()
+	f := chain.New(chain.Config{
+		Publisher: id, Session: rand.Uint64() | 1<<63, Open: w.Open, Timing: w.Timing,
+		Sealer: seal.New(sealing.Format, sealing.Secret), Ledger: w.ledger,
+		Source: chain.Remote{Client: w.Publishers.Client(id)}, Runtime: chain.Goroutines{}, Workers: peers{w, c},
+		Published: func() index.Position { return w.roster.Load().Published },
+		FS:        w.FS, Dir: w.Dir, Leftovers: w.leftovers(), Turns: w.turns, Throttle: w.throttle, Keys: w.keys,
+		Committed: func(step *ledger.Advance) {
+			w.metrics.count(step)
+			w.observe(id, c, step.Progress)
+		},
+	})
+	defer f.Close()
+	var last ranking
+	var served streak
+	for pace := rate.NewLimiter(roundsPerSecond, 4); pace.Wait(ctx) == nil; {
+		turn, interrupt := context.WithCancel(ctx)
+		w.mu.Lock()
+		ranked, reach := c.ranking, c.reach
+		c.interrupt = interrupt
+		w.mu.Unlock()
+		if !slices.Equal(ranked, last) {
+			f.Hurry()
+		}
+		last = ranked
+
+		var again time.Duration
+		var err error
+		// A worker that stands in for another probes first. A step of its own would cost the other its walk, for nothing if the publisher is down.
+		place := ranked.place(w.Self.Name)
+		ingests := ranked.owns(w.Self.Name) && (place == 0 || f.Probed() && ranked[place].reach == reach)
+		if ingests {
+			again, err = f.Round(turn)
+			w.observe(id, c, f.Progress()) // a chain that was taken over may need no step
+		} else {
+			again, err = f.Probe(turn)
+		}
+		// The others may fail at a block that this worker has not asked for either, such as one that was skipped.
+		succeeded := ingests && err == nil && (!slices.ContainsFunc(ranked, candidate.lacksBlocks) || f.CanFetch(turn))
+		again = min(again, w.noteStandIn(c, &served, succeeded))
+		interrupted := turn.Err() != nil
+		interrupt()
+
+		if errors.Is(err, chain.ErrForgotten) && w.drop(id, c) {
+			return
+		}
+		if err != nil && ingests && !interrupted {
+			w.metrics.failedRounds.Inc()
+			w.Log.Debug("a round fell short", "publisher", id, "error", err, "again", again)
+		}
+		select {
+		case <-ctx.Done():
+		case <-c.wake:
+		case <-time.After(again):
+		}
+	}
+}
+
+// A streak is a series of rounds that reached the head while the same other workers failed.
+type streak struct {
+	failing []string
+	since   time.Time
+}
+
+// noteStandIn notes the workers that have gone on failing where this one succeeds. It returns by when to check again.
+func (w *Worker) noteStandIn(c *followed, s *streak, succeeded bool) time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	failing := c.ranking.failing()
+	if !succeeded || c.reach != chain.Reaches || slices.Contains(failing, w.Self.Name) {
+		failing, c.standsInFor = nil, nil
+	}
+	if !slices.Equal(failing, s.failing) {
+		*s = streak{failing, time.Now()}
+	}
+	if left := blameAfter - time.Since(s.since); len(failing) > 0 && left > 0 {
+		return left
+	}
+	c.standsInFor = slices.Clone(failing)
+	return w.Timing.Poll
+}
+
+// drop forgets a publisher, unless it has just been announced again.
+func (w *Worker) drop(id peer.ID, c *followed) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(c.wake) > 0 {
+		return false
+	}
+	if w.chains[id] == c {
+		delete(w.chains, id)
+	}
+	return true
+}
+
+func (w *Worker) observe(id peer.ID, c *followed, progress ledger.Progress) {
+	c.lag.Store(progress.Lag)
+	switch waiting := progress.Waiting != ""; {
+	case c.waiting.Swap(waiting) == waiting:
+	case waiting:
+		w.Log.Warn("a chain waits", "publisher", id, "reason", progress.Waiting)
+	default:
+		w.Log.Info("a chain goes on", "publisher", id)
+	}
+}
