@@ -190,7 +190,7 @@ func TestAMarkedKeyFailsNoOtherLookup(t *testing.T) {
 	for key(absent)[0] != key(0)[0] {
 		absent++
 	}
-	for want, marker := range map[error]func(index.Key) lookup.Entry{ErrTooLarge: lookup.Withheld} {
+	for want, marker := range map[error]func(index.Key) lookup.Entry{ErrTooLarge: lookup.Withheld, ErrDenied: lookup.Denied} {
 		x := newFakeIndex(t)
 		x.fail(marking(marker), 0, 1, 2)
 		c := x.client(0, Options{Timeout: time.Minute})
@@ -234,6 +234,7 @@ func TestTrafficIsTheSameForAWholeBucket(t *testing.T) {
 		"names one not held": touchHashZero(func(e *lookup.Entry) { e.Generation = 99 }),
 		"bucket is too full": refuse(lookup.TooLarge),
 		"withholds one":      marking(lookup.Withheld),
+		"denies one":         marking(lookup.Denied),
 	}
 	for name, fault := range faults {
 		servers[name] = fault.respond

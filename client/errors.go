@@ -18,6 +18,8 @@ var (
 	// ErrTooLarge means that the answer is past the protocol's limits. Ask for
 	// fewer candidates, allow a longer prefix, or leave AllContexts off.
 	ErrTooLarge = fmt.Errorf("the answer would exceed %d MiB, or is meant for over %d candidates", lookup.MaxFrameSize>>20, lookup.MaxCandidates)
+	// ErrDenied means that the index's operator has taken the content down. Asking again, or elsewhere, shows which hash was wanted.
+	ErrDenied = errors.New("the index's operator has denied this content")
 	// ErrBadAnswer means that the server's answer is malformed, or holds an entry for this hash that does not open.
 	ErrBadAnswer = errors.New("the index gave a damaged or forged answer")
 	// ErrStalePin means that the index has retired the key in Options.Pin, or never had it.

@@ -182,7 +182,7 @@ func (w namingWriter) frame(h lookup.Header, answers []lookup.Answer) []byte {
 		var bucket lookup.BucketWriter
 		bucket.Begin(nil, 0)
 		for _, e := range a.Entries {
-			if !e.IsWithheld() && (w.held.HasContext(e.Generation) || e.Generation > 10) {
+			if len(e.Value) > 0 && (w.held.HasContext(e.Generation) || e.Generation > 10) {
 				e.Context, e.Provider = nil, nil
 			}
 			bucket.Add(&e)

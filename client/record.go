@@ -62,6 +62,9 @@ func (o *opener) open(format index.Format, h seal.ContentHash, key index.Key, en
 		if e.Key != key {
 			continue
 		}
+		if e.IsDenied() {
+			return nil, ErrDenied
+		}
 		if e.IsWithheld() {
 			return nil, errWithheld
 		}

@@ -131,7 +131,7 @@ type finding struct {
 	CID     string        `json:"cid"`
 	Records []foundRecord `json:"records,omitzero"`
 	Error   string        `json:"error,omitempty"`
-	// Reason is "overloaded", "unavailable" or "failed".
+	// Reason is "overloaded", "unavailable", "denied" or "failed".
 	Reason string `json:"reason,omitempty"`
 }
 
@@ -151,6 +151,8 @@ func newFinding(text string, records []client.Record, err error) finding {
 		return finding{CID: text, Error: err.Error(), Reason: "overloaded"}
 	case errors.Is(err, client.ErrUnavailable):
 		return finding{CID: text, Error: err.Error(), Reason: "unavailable"}
+	case errors.Is(err, client.ErrDenied):
+		return finding{CID: text, Error: err.Error(), Reason: "denied"}
 	case err != nil:
 		return finding{CID: text, Error: err.Error(), Reason: "failed"}
 	}

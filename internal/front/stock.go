@@ -31,6 +31,7 @@ const (
 
 var (
 	notStored  = failure(http.StatusNotFound, "Nothing is stored under this key.")
+	takenDown  = failure(http.StatusGone, "The index's operator has denied this content.")
 	unreadable = failure(http.StatusInternalServerError, "A stored record has a layout that this version cannot read.")
 )
 
@@ -138,6 +139,9 @@ func (s *Server) stockAnswer(r *request, q forward.Query, contentType string, en
 			return
 		case len(a.Entries) == 0:
 			out = notStored
+			return
+		case a.Entries[0].IsDenied():
+			out = takenDown
 			return
 		}
 		readable := true

@@ -54,7 +54,7 @@ const MaxValueSize = 255
 
 // A Run is entries of one generation in strictly rising key order. Each is a
 // key followed by a sealed value of ValueSize bytes. A key and a generation
-// fix the value, so twins are identical.
+// fix the value, so twins are identical. An entry without a value denies its key.
 type Run struct {
 	Generation Generation
 	ValueSize  uint8

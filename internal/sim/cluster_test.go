@@ -77,7 +77,7 @@ type shape struct {
 	Reshaping bool
 	// Twin runs a node twice for as long as the faults last.
 	Twin bool
-	// Policing has the operator deny, admit and reset providers.
+	// Policing has the operator deny, admit and reset providers, and take content down.
 	Policing bool
 	// Pace is the longest gap between a provider's advertisements.
 	Pace time.Duration

@@ -118,6 +118,10 @@ func (h *history) extend(format index.Format, at index.Position, change index.Ch
 	matches := h.model.Matches(index.Everything.Range())
 	lines := map[peer.ID][]string{}
 	for i, r := range rowsOf(matches, func(n index.ProviderNumber) []byte { return h.records[n].Sealed }) {
+		if r.value == "" { // a denial
+			next.rows = append(next.rows, r)
+			continue
+		}
 		o, known := h.opened[r]
 		if !known {
 			var err error
@@ -185,6 +189,16 @@ func (h *history) allows(r index.Range, rows []row, first, last index.Position) 
 		to := sort.Search(len(s.rows), func(i int) bool { return s.rows[i].key.Compare(r.Last) > 0 })
 		return slices.Equal(s.rows[from:to], rows)
 	})
+}
+
+// denials counts those of a key.
+func (s state) denials(key index.Key) (n int) {
+	for _, r := range s.rows {
+		if r.key == key && r.value == "" {
+			n++
+		}
+	}
+	return n
 }
 
 // includes reports whether the index at a position shows all of an advertisement, or what came after it.

@@ -19,6 +19,7 @@ func (c *cluster) bootOperator(int, loop.Addr) world.Boot {
 		loop.Every(env, time.Second, func() { w.client.Status(w.inspect) })
 		if c.shape.Policing {
 			w.Start(w.police)
+			w.Start(w.takeDown)
 		}
 		return w, nil
 	}
@@ -64,5 +65,20 @@ func (w *worker) police() {
 	// A denial that was held up in the network may land at any time.
 	for standing.Standing = ledger.Allowed; ; w.sleep(5 * time.Second) {
 		give(standing)
+	}
+}
+
+// takeDown denies and allows content. Lookups are checked against the denials as against any other entries.
+func (w *worker) takeDown() {
+	for c := w.c; !c.calm; w.sleep(c.w.Upto(time.Second)) {
+		key, deny := world.Pick(c.w, keys), c.w.Chance(0.3)
+		at, err := ledger.Client{Catalog: w}.Send(w.Now(), &ledger.Takedown{Deny: deny, Content: []ledger.Content{{Key: key}}})(context.Background())
+		w.log.Info("ordered a takedown", "deny", deny, "error", err)
+		if err != nil {
+			continue
+		}
+		if n := c.history.between(at, at)[0].denials(key); n != map[bool]int{true: 1}[deny] {
+			c.Fatalf("after an order at %d with deny %v, its key has %d denials", at, deny, n)
+		}
 	}
 }

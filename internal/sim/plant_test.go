@@ -57,6 +57,7 @@ var shortcuts = []shortcut{
 			net = append(net, c)
 		}
 		touched = append(touched, newPendingChanges(net))`),
+	{"pass a denial on to a holder of the records", "node/scan/denial.go", "return r.ValueSize == 0", "return false", ".", "AnswersThatName", "WRONG ANSWER"},
 	wrongAnswer("answer without a lease", "node/replica/reading.go",
 		"reading.unbounded = now >= reading.at.leasedUntil", "reading.unbounded = reading.at.leasedUntil == 0"),
 	wrongAnswer("stop waiting for a node before its lease ends", "catalog/lease.go",
@@ -115,7 +116,7 @@ var shortcuts = []shortcut{
 	wrongAnswer("name a provider that has changed", "node/scan/scan.go", "m.ProviderChanged <= n.held.Mark.Position && ", ""),
 	wrongAnswer("name records for a holder from before a restart", "node/replica/records.go", " && m.Position >= version.oldest", ""),
 	wrongAnswer("let a hidden provider pass the filter", "node/store/filestore/tags.go", "range s.hidden {", "range s.hidden[:0] {"),
-	wrongAnswer("leave changed contexts out of the feed", "records/serve.go", "if !held.HasContext(g) || room < 0 {", "if true {"),
+	wrongAnswer("leave changed contexts out of the feed", "records/serve.go", "if held.HasContext(g) {", "if false {"),
 	{"name records for a holder from another cluster", "node/scan/scan.go", "if records.Knows(held.Mark) {", "if true {",
 		".", "NameRecords", "WRONG ANSWER"},
 

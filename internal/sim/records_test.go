@@ -26,7 +26,7 @@ type holders struct {
 
 // A holdersTally counts the cases that were checked.
 type holdersTally struct {
-	named, mixed, joined int
+	named, mixed, joined, denied int
 	// ahead counts named answers from a store that had not reached the holder's version,
 	// and overtaken those whose records had changed again before the answer was back.
 	ahead, overtaken int
@@ -182,17 +182,21 @@ func (h *holders) check(l *heldLookup, bucket wire.Bucket, until index.Position,
 	}
 	count(&h.seen.named, true)
 	count(&h.seen.mixed, whole)
+	count(&h.seen.denied, slices.ContainsFunc(entries, func(e wire.Entry) bool { return e.IsDenied() }))
 	count(&h.seen.ahead, ahead)
 	count(&h.seen.overtaken, !h.history.shows(r, entries, h.published(), h.published()))
 }
 
-// shows reports whether entries are, byte for byte, all that r held at some position from first to last.
+// shows reports whether entries are, byte for byte, all that r held at some position from first to last. A denied key has its marker.
 func (h *history) shows(r index.Range, entries []wire.Entry, first, last index.Position) bool {
 	return slices.ContainsFunc(h.between(first, last), func(s state) bool {
 		rest := entries
 		for _, want := range s.rows {
-			if !r.Contains(want.key) {
+			if !r.Contains(want.key) || want.value != "" && s.denials(want.key) > 0 {
 				continue
+			}
+			if marker := wire.Denied(want.key); want.value == "" {
+				want.context, want.provider = string(marker.Context), string(marker.Provider)
 			}
 			if len(rest) == 0 || rest[0].Key != want.key || string(rest[0].Value) != want.value ||
 				string(rest[0].Context) != want.context || string(rest[0].Provider) != want.provider {
@@ -219,7 +223,7 @@ func TestAnswersThatNameRecordsAreTheTruth(t *testing.T) {
 		c.await("the first answer", func() bool { return c.tally.atOnce > 0 })
 		w.Run(30 * time.Second)
 		c.chaos().Run(15*time.Second, t.Failed)
-		if seen := c.holders.seen; min(seen.named, seen.mixed, seen.joined, seen.ahead, seen.overtaken) == 0 {
+		if seen := c.holders.seen; min(seen.named, seen.mixed, seen.joined, seen.denied, seen.ahead, seen.overtaken) == 0 {
 			t.Errorf("some case never came up: %+v", seen)
 		}
 		t.Logf("%+v", c.holders.seen)

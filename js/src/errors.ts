@@ -4,16 +4,18 @@
  * - `overloaded`: refused because of load. Try again in a second.
  * - `unavailable`: no answer that the index could vouch for came in time.
  * - `too-large`: the answer is past the protocol's limits.
+ * - `denied`: the index's operator has taken the content down.
  * - `bad-answer`: the answer is malformed, or an entry for this hash does not open.
  * - `stale-pin`: the index does not have the pin's key.
  * - `closed`: the client was closed.
  */
-export type ErrorCode = 'overloaded' | 'unavailable' | 'too-large' | 'bad-answer' | 'stale-pin' | 'closed'
+export type ErrorCode = 'overloaded' | 'unavailable' | 'too-large' | 'denied' | 'bad-answer' | 'stale-pin' | 'closed'
 
 const meanings: Record<ErrorCode, string> = {
   overloaded: 'the index is overloaded',
   unavailable: 'the index is unavailable',
   'too-large': "the answer is past the protocol's limits",
+  denied: "the index's operator has denied this content",
   'bad-answer': 'the index gave a damaged or forged answer',
   'stale-pin': "the index does not have the pin's key",
   closed: 'the client is closed',

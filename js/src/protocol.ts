@@ -23,7 +23,7 @@ export interface Entry {
   value: Bytes
 }
 
-const markers: Record<number, ErrorCode> = { 1: 'too-large' }
+const markers: Record<number, ErrorCode> = { 1: 'too-large', 2: 'denied' }
 
 /** Returns why a key has no entries of its own, if this entry is a marker that stands for them. */
 export function markerOf({ value, context }: Entry): ErrorCode | undefined {

@@ -90,7 +90,7 @@ for (const heading of ['Extended providers', 'A provider in its own list']) {
   })
 }
 
-for (const [code, record] of [['too-large', '0001']] as const) {
+for (const [code, record] of [['too-large', '0001'], ['denied', '0002']] as const) {
   test(`a key that is marked ${code} fails no other lookup, and causes no other request`, async () => {
     const marking = (key: string): Respond => () => frames(frame(`000001${key}${'00'.repeat(10)}`, '00', `0600000002${record}`))
     const own = toHex(await keyOf(multihash))

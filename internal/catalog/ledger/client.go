@@ -58,12 +58,16 @@ func Promise[T any](call func(done func(T, error))) (wait func(context.Context) 
 }
 
 // A Client sends commands and queries to the ledger.
-type Client struct{ Catalog Catalog }
+type Client struct {
+	Catalog Catalog
+	// Reason is kept with each of the operator's orders.
+	Reason string
+}
 
 // Send commits a command, sent at wall time now, with the runs that it names.
 // Wait returns the step's position, or an error that may be a *Refusal.
 func (c Client) Send(now time.Time, command Command, runs ...index.Run) (wait func(context.Context) (index.Position, error)) {
-	step := control.Step{Source: "operator", Command: encode(&stamped{now, command}), Runs: runs}
+	step := control.Step{Source: "operator", Command: encode(&stamped{now, command, c.Reason}), Runs: runs}
 	switch command := command.(type) {
 	case *Announce:
 		step.Source = "announces"

@@ -16,7 +16,8 @@ const (
 	// Rows stay in the table as they are until they next change.
 	firstEncoding  = 2
 	secondEncoding = 5
-	newestEncoding = secondEncoding
+	thirdEncoding  = 6
+	newestEncoding = thirdEncoding
 )
 
 // A coder either writes or reads, so that one method per type lists its fields for both.

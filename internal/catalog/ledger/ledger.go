@@ -3,7 +3,7 @@
 // every member. Workers and operators reach it through a Client.
 //
 // The ledger is on the ingest side. It holds provider records in plaintext and
-// seals them itself, but never sees a content hash.
+// seals them itself. It sees no content hash but those that the operator denies.
 package ledger
 
 import (
@@ -67,7 +67,7 @@ func refuse(cause Cause, format string, args ...any) *Refusal {
 	return &Refusal{Cause: cause, Reason: fmt.Sprintf(format, args...)}
 }
 
-// A Command is an *Announce, an *Advance or an *Order.
+// A Command is an *Announce, an *Advance, an *Order, a *Takedown or a *Note.
 type Command interface {
 	coded
 	kind() uint8
@@ -79,16 +79,22 @@ const (
 	advanceKind
 	orderKind
 	upkeepKind
+	takedownKind
+	noteKind
 )
 
 // senders holds the role that each kind of command needs.
-var senders = [...]auth.Role{announceKind: auth.Ingest, advanceKind: auth.Ingest, orderKind: auth.Admin, upkeepKind: auth.Catalog}
+var senders = [...]auth.Role{
+	announceKind: auth.Ingest, advanceKind: auth.Ingest, orderKind: auth.Admin, upkeepKind: auth.Catalog, takedownKind: auth.Admin, noteKind: auth.Admin,
+}
 
 // A stamped is a Command as it stands in the log.
 type stamped struct {
 	// Time is the sender's wall clock. It is only ever shown: nothing is decided by it.
 	Time    time.Time
 	Command Command
+	// Reason is the operator's.
+	Reason string
 }
 
 func (s *stamped) code(c *coder) {
@@ -98,6 +104,9 @@ func (s *stamped) code(c *coder) {
 	}
 	number(c, &kind)
 	c.time(&s.Time)
+	if c.has(thirdEncoding) {
+		text(c, &s.Reason)
+	}
 	if c.in != nil {
 		switch kind {
 		case announceKind:
@@ -108,6 +117,10 @@ func (s *stamped) code(c *coder) {
 			s.Command = new(Order)
 		case upkeepKind:
 			s.Command = new(upkeep)
+		case takedownKind:
+			s.Command = new(Takedown)
+		case noteKind:
+			s.Command = new(Note)
 		default:
 			c.in.Fail()
 			return
@@ -126,8 +139,17 @@ func (Ledger) Apply(t table.Writer, sealing control.Sealing, at index.Position, 
 		return control.Outcome{Reply: encode(refuse(Forbidden, "this takes a credential of role %s", needed))}
 	}
 	x := newTx(t, seal.New(sealing.Format, sealing.Secret), at, s.Time, step.Runs)
+	if s.Command.kind() > upkeepKind && x.rules().Version <= secondVersion {
+		return control.Outcome{Reply: encode(refuse(Outdated, "this must wait until every catalog member runs the new release: start a missing member, or remove it"))}
+	}
+	if len(s.Reason) > MaxReason {
+		return control.Outcome{Reply: encode(refuse(Invalid, "a reason may take %d bytes", MaxReason))}
+	}
 	if refusal := s.Command.apply(x); refusal != nil {
 		return control.Outcome{Reply: encode(refusal)}
+	}
+	if order, ok := s.Command.(operatorCommand); ok && x.rules().Version > secondVersion {
+		x.keepOrder(order, s.Reason)
 	}
 	return x.commit(t)
 }

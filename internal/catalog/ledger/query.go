@@ -26,6 +26,9 @@ const (
 	contextsQuery
 	missingQuery
 	silentQuery
+	denialsQuery
+	denialCountQuery
+	pastOrdersQuery
 )
 
 // A query holds the arguments of every kind of query.
@@ -126,6 +129,15 @@ func (Ledger) Query(t table.Reader, published index.Position, data []byte) ([]by
 			if s.silent(peer.ID(id)) {
 				p.add(&named{peer.ID(id)})
 			}
+		})
+	case denialsQuery:
+		p.listDenials(s, q.After)
+	case denialCountQuery:
+		p.add(&count{s.globals().Denials.Count})
+	case pastOrdersQuery:
+		p.fill(s, key(orderSpace), q.After, func(number string) {
+			row, _ := t.Get(key(orderSpace, number))
+			p.Items = append(p.Items, row)
 		})
 	case shownQuery:
 		p.add(s.shown(published))

@@ -52,6 +52,7 @@ func ForgetIngested(t table.Writer) error {
 		t.DeleteRange(key(space), table.PrefixEnd(key(space)))
 	}
 	x.global.Sweep = sweep{DueAt: 1}
+	x.forgetSentDenials()
 	x.commit(t)
 	return nil
 }

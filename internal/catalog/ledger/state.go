@@ -32,6 +32,9 @@ const (
 	withdrawnSpace = 'h' // provider, generation: withdrawal
 	linkSpace      = 'e' // provider number, generation, entries link: nothing; past inlineLinks
 	sampleSpace    = 'k' // provider number, a key's leading bits, generation: sampleRow
+	denialSpace    = 'd' // key: denialRow
+	slotSpace      = 'b' // slot: slotRow
+	orderSpace     = 'l' // number: PastOrder
 )
 
 func key(space byte, parts ...string) []byte {
@@ -196,6 +199,8 @@ type globals struct {
 	// Inherited and InheritedProviders are the last generation and provider number that were begun under the first rules.
 	Inherited          index.Generation
 	InheritedProviders index.ProviderNumber
+	Denials            denials
+	LastOrder          uint64
 }
 
 func (g *globals) code(c *coder) {
@@ -209,6 +214,10 @@ func (g *globals) code(c *coder) {
 		g.Sweep.code(c)
 		number(c, &g.Inherited)
 		number(c, &g.InheritedProviders)
+	}
+	if c.has(thirdEncoding) {
+		g.Denials.code(c)
+		number(c, &g.LastOrder)
 	}
 }
 

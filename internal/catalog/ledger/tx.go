@@ -32,6 +32,8 @@ type tx struct {
 	generations []index.Generation
 
 	writes []func(table.Writer)
+	// change is what the step sends nodes besides the records that it edits.
+	change index.Change
 	// The records that were opened for editing, as they were before. Commit compares them to find the net effect.
 	oldProviders map[peer.ID]provider
 	oldContexts  map[string]oldContext
@@ -98,7 +100,7 @@ func (x *tx) editContext(provider peer.ID, id []byte) *contextRecord {
 
 // commit writes the step, and returns its net effect on the read side.
 func (x *tx) commit(t table.Writer) control.Outcome {
-	var change index.Change
+	change := x.change
 	for _, id := range slices.Sorted(maps.Keys(x.editedChains)) {
 		x.set(key(chainSpace, string(id)), x.chain(id))
 	}

@@ -21,7 +21,9 @@ func (*upkeep) kind() uint8 { return upkeepKind }
 func (u *upkeep) code(c *coder) { number(c, &u.Settled) }
 
 func (u *upkeep) apply(x *tx) *Refusal {
-	if x.global.Refresh.Pending {
+	if x.global.Denials.Unsent {
+		x.refreshDenials()
+	} else if x.global.Refresh.Pending {
 		x.refresh()
 	} else if x.global.Sweep.due(u.Settled) {
 		x.sweep(u.Settled)
@@ -86,7 +88,7 @@ func (x *tx) refresh() {
 		finished = left.takeRow() && x.refreshProvider(r, left)
 		return finished
 	})
-	if finished {
+	if finished && !x.global.Denials.Unsent {
 		*r = refresh{Since: r.Since, ChangedAt: r.ChangedAt}
 	}
 }

@@ -210,7 +210,7 @@ func TestACrowdedBucketHasABoundedAnswer(t *testing.T) {
 }
 
 func sameEntry(a, b lookup.Entry) bool {
-	return a.Key == b.Key && bytes.Equal(a.Value, b.Value) && a.More == b.More && a.IsWithheld() == b.IsWithheld()
+	return a.Key == b.Key && bytes.Equal(a.Value, b.Value) && a.More == b.More && a.IsWithheld() == b.IsWithheld() && a.IsDenied() == b.IsDenied()
 }
 
 func TestAWithheldKeyIsFoundExactlyAndItsProviderReportedUntilDenied(t *testing.T) {

@@ -44,6 +44,8 @@ func pickSize(m *store.Match) int { return entrySize + len(m.Value) + int(m.Cont
 // fitting is the answer that the keys' present forms make.
 type fitting struct {
 	size int
+	// markers counts those of an answer in which all is withheld.
+	markers int
 	// sent holds the contexts whose records size includes.
 	sent  map[index.Generation]struct{}
 	order []rankedKey
@@ -56,7 +58,8 @@ type rankedKey struct{ place, rank, size int }
 
 // fit sets the form of every key. The brief forms come first. If they pass the aim, the keys that only crowding providers
 // have are withheld, and the rest only if a frame cannot hold them. Then the smallest keys get their full form.
-func (l *shortlist) fit(records *replica.Records) {
+func (l *shortlist) fit(records *replica.Records, denied int) {
+	l.markers, l.atMost = len(l.keys)+denied, l.atMost+markerSize*denied
 	for _, n := range l.providers {
 		l.atMost += len(sealedProvider(records, n))
 	}
@@ -93,7 +96,7 @@ func (l *shortlist) withholdAll() {
 		l.sent = map[index.Generation]struct{}{}
 	}
 	clear(l.sent)
-	l.size = markerSize * len(l.keys)
+	l.size = markerSize * l.markers
 	for i := range l.keys {
 		l.keys[i].form = withheld
 	}
@@ -157,9 +160,8 @@ func (l *shortlist) raise(records *replica.Records, k *listedKey, next form, lim
 	return true
 }
 
-// choose replaces a with the keys in their forms. It lasts until the list is reset.
+// choose adds the keys to a in their forms. They last until the list is reset.
 func (l *shortlist) choose(a *selection) {
-	a.reset()
 	for i := range l.keys {
 		k := &l.keys[i]
 		if k.form == withheld {

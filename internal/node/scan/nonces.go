@@ -13,8 +13,9 @@ const noncesAtOnce = 512 << 10
 
 // writeNonces adds the matches with only the start of their contexts' records. The rest is
 // work, which a small budget counts, but it is never sent and so cannot make an answer too large.
-func (s *Scanner) writeNonces(records *replica.Records, maxSize int) error {
+func (s *Scanner) writeNonces(records *replica.Records, chosen *selection, maxSize int) error {
 	s.heads = s.heads[:0]
+	marked := markers{denied: chosen.denied}
 	var done yield.Counter
 	for matches, read := s.buf.Matches, 0; len(matches) > 0; {
 		n, size := 0, 0
@@ -30,6 +31,7 @@ func (s *Scanner) writeNonces(records *replica.Records, maxSize int) error {
 			return err
 		}
 		for _, m := range matches[:n] {
+			marked.writeBefore(&s.writer, &m.Key)
 			start := len(s.heads)
 			s.heads = envelope.AppendHead(s.heads, m.Context)
 			s.writer.Add(&lookup.Entry{Key: m.Key, Value: m.Value, Context: s.heads[start:], Provider: []byte{}})
@@ -40,5 +42,6 @@ func (s *Scanner) writeNonces(records *replica.Records, maxSize int) error {
 		matches = matches[n:]
 		done.Add(n)
 	}
+	marked.writeBefore(&s.writer, nil)
 	return nil
 }

@@ -40,6 +40,7 @@ type Scanner struct {
 	writer lookup.BucketWriter
 	list   shortlist
 	chosen selection
+	denied []index.Key
 	// heads holds the records of an answer with only nonces.
 	heads   []byte
 	entries []lookup.Entry
@@ -47,33 +48,48 @@ type Scanner struct {
 	naming  naming
 }
 
-// A selection is what a default answer has of a bucket that needed cutting.
+// A selection is an answer before it is written.
 type selection struct {
 	matches []store.Match
-	// more says of each match whether older contexts of its provider were left out.
-	more     []bool
-	withheld []index.Key
+	// more says of each match whether older contexts of its provider were left out. It may be empty if none were.
+	more             []bool
+	withheld, denied []index.Key
 	// crowding lists the providers that the operator should hear of.
 	crowding []index.ProviderNumber
 }
 
-func (a *selection) reset() {
-	a.matches, a.more, a.withheld, a.crowding = a.matches[:0], a.more[:0], a.withheld[:0], a.crowding[:0]
+func (a *selection) reset(denied []index.Key) {
+	a.matches, a.more, a.withheld, a.denied, a.crowding = a.matches[:0], a.more[:0], a.withheld[:0], denied, a.crowding[:0]
 }
 
 // clone returns a copy that shares no memory, and about its size.
 func (a *selection) clone() (_ *selection, size int) {
-	c := &selection{slices.Clone(a.matches), slices.Clone(a.more), slices.Clone(a.withheld), slices.Clone(a.crowding)}
+	c := &selection{slices.Clone(a.matches), slices.Clone(a.more), slices.Clone(a.withheld), slices.Clone(a.denied), slices.Clone(a.crowding)}
 	for i := range c.matches {
 		m := &c.matches[i]
 		m.Value = bytes.Clone(m.Value)
 		size += int(unsafe.Sizeof(*m)) + len(m.Value)
 	}
-	return c, size + index.KeySize*len(c.withheld) + 1<<10
+	return c, size + index.KeySize*(len(c.withheld)+len(c.denied)) + 1<<10
 }
 
-// whole is the selection of an answer that has all of its bucket, in Scanner.buf.
-var whole selection
+// markers are the keys of a selection that have a marker and are still to be written.
+type markers struct{ withheld, denied []index.Key }
+
+// writeBefore adds those that come before a key or, if that is nil, all.
+func (ms *markers) writeBefore(w *lookup.BucketWriter, end *index.Key) {
+	for len(ms.withheld)+len(ms.denied) > 0 {
+		keys, marker := &ms.withheld, lookup.Withheld
+		if len(ms.withheld) == 0 || len(ms.denied) > 0 && ms.denied[0].Compare(ms.withheld[0]) < 0 {
+			keys, marker = &ms.denied, lookup.Denied
+		}
+		if end != nil && (*keys)[0].Compare(*end) > 0 {
+			return
+		}
+		w.Add(new(marker((*keys)[0])))
+		*keys = (*keys)[1:]
+	}
+}
 
 // Use makes later calls use a fetch, and so fail with store.ErrNotFetched where they would wait for the disk. With nil they wait.
 func (s *Scanner) Use(fetch *store.Fetch) { s.buf.Fetch = fetch }
@@ -95,7 +111,7 @@ func (s *Scanner) Append(dst []byte, v *replica.Reading, q lookup.Query, held *l
 	}
 	s.writer.Begin(dst, int(q.Bits))
 	if q.Nonces {
-		err = s.writeNonces(v.Records(), sizeWithin(budget))
+		err = s.writeNonces(v.Records(), chosen, sizeWithin(budget))
 	} else {
 		err = s.write(v.Records(), chosen, sizeWithin(budget))
 	}
@@ -108,7 +124,7 @@ func (s *Scanner) Append(dst []byte, v *replica.Reading, q lookup.Query, held *l
 
 // collect puts the matches that the answer is to have in s.buf, and returns what else there is to say of them.
 func (s *Scanner) collect(v *replica.Reading, q lookup.Query, budget int) (*selection, error) {
-	s.cost = 0
+	s.cost, s.denied = 0, s.denied[:0]
 	expected := v.KeyEstimate() >> q.Bits
 	limit := store.Limit{Matches: budget, Skipped: budget, AllOrNothing: true}
 	switch {
@@ -122,8 +138,12 @@ func (s *Scanner) collect(v *replica.Reading, q lookup.Query, budget int) (*sele
 	if err != nil {
 		return nil, err
 	}
+	long := more || len(s.buf.Matches) > limit.Matches
+	if !long {
+		s.mask()
+	}
 	var chosen *selection
-	switch long := more || len(s.buf.Matches) > limit.Matches; {
+	switch {
 	case long && q.All:
 		return nil, exceeded(budget == MaxBudget)
 	case long:
@@ -131,7 +151,8 @@ func (s *Scanner) collect(v *replica.Reading, q lookup.Query, budget int) (*sele
 			return nil, err
 		}
 	case q.All || needsNoCut(s.buf.Matches, usualAim):
-		return &whole, nil
+		s.chosen.reset(s.denied) // and the matches stay where they are
+		return &s.chosen, nil
 	default:
 		v.Records().Describe(s.buf.Matches, nil) // for those that passed the filter
 		s.list.reset(expected)
@@ -141,7 +162,7 @@ func (s *Scanner) collect(v *replica.Reading, q lookup.Query, budget int) (*sele
 	for _, n := range chosen.crowding {
 		v.NoteCrowding(n)
 	}
-	size := len(chosen.matches) + len(chosen.withheld)
+	size := len(chosen.matches) + len(chosen.withheld) + len(chosen.denied)
 	if size > budget {
 		return nil, exceeded(budget == MaxBudget)
 	}
@@ -157,7 +178,8 @@ func (s *Scanner) scan(v *replica.Reading, keys index.Range, limit store.Limit) 
 }
 
 func (s *Scanner) choose(v *replica.Reading) *selection {
-	s.list.fit(v.Records())
+	s.list.fit(v.Records(), len(s.denied))
+	s.chosen.reset(s.denied)
 	s.list.choose(&s.chosen)
 	return &s.chosen
 }
@@ -180,8 +202,9 @@ func (s *Scanner) chooseFromLong(v *replica.Reading, keys index.Range, expected 
 			return nil, err
 		}
 		footprint.Add(&s.buf)
+		s.mask()
 		s.list.add(s.buf.Matches)
-		if len(s.list.keys) > MaxBudget {
+		if len(s.list.keys)+len(s.denied) > MaxBudget {
 			return nil, ErrTooLarge
 		}
 		done.Add(len(s.buf.Matches))
@@ -211,15 +234,15 @@ func exceeded(atLimit bool) error {
 
 // write adds the matches to the bucket, and reads only the records that it does not name.
 func (s *Scanner) write(records *replica.Records, chosen *selection, maxSize int) error {
-	matches, n, withheld := s.buf.Matches, &s.naming, chosen.withheld
+	matches, n, marked := s.buf.Matches, &s.naming, markers{chosen.withheld, chosen.denied}
 	s.writer.AddAllNamed(&s.buf.Passed)
 	read := false
 	var done yield.Counter
 	for i := range matches {
 		done.Add(1)
 		m := &matches[i]
-		for ; len(withheld) > 0 && withheld[0].Compare(m.Key) < 0; withheld = withheld[1:] {
-			s.writer.Add(new(lookup.Withheld(withheld[0])))
+		if len(marked.withheld)+len(marked.denied) > 0 { // which spares the usual entry a call
+			marked.writeBefore(&s.writer, &m.Key)
 		}
 		context, provider, more := n.context(m), n.provider(m), len(chosen.more) > 0 && chosen.more[i]
 		if context && provider && !more {
@@ -241,9 +264,7 @@ func (s *Scanner) write(records *replica.Records, chosen *selection, maxSize int
 			break
 		}
 	}
-	for _, key := range withheld {
-		s.writer.Add(new(lookup.Withheld(key)))
-	}
+	marked.writeBefore(&s.writer, nil)
 	if s.writer.Len() > maxSize {
 		return exceeded(maxSize == lookup.MaxBucketSize)
 	}

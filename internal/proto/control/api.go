@@ -119,7 +119,7 @@ type Ledger interface {
 // An Outcome is what a step did.
 type Outcome struct {
 	Reply []byte
-	// Change is the net effect on records. Its Position, Runs and Map are left unset.
+	// Change is the net effect on records, and any runs that the step itself lacks. Its Position and Map are left unset.
 	Change index.Change
 	// Generations holds the generation of each of the step's runs, or 0 to drop
 	// that run. If it is empty, all are dropped.

@@ -65,7 +65,7 @@ type Entry struct {
 
 // A marker is an entry without a value, which stands for all those of its key. Both its records are one that says
 // why. No sealed record starts with 0, so a client that knows nothing of markers fails that key's lookup, and no other.
-var withheldRecord = []byte{0, 1}
+var withheldRecord, deniedRecord = []byte{0, 1}, []byte{0, 2}
 
 // Withheld returns the marker of a key whose entries do not fit in the answer.
 func Withheld(key index.Key) Entry {
@@ -74,6 +74,12 @@ func Withheld(key index.Key) Entry {
 
 // IsWithheld reports whether e is what Withheld returns.
 func (e *Entry) IsWithheld() bool { return len(e.Value) == 0 && bytes.Equal(e.Context, withheldRecord) }
+
+// Denied returns the marker of a key that the operator has taken down.
+func Denied(key index.Key) Entry { return Entry{Key: key, Context: deniedRecord, Provider: deniedRecord} }
+
+// IsDenied reports whether e is what Denied returns.
+func (e *Entry) IsDenied() bool { return len(e.Value) == 0 && bytes.Equal(e.Context, deniedRecord) }
 
 // An Answer settles one query. Only an OK answer has entries.
 type Answer struct {

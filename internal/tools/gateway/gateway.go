@@ -122,6 +122,8 @@ func (g Gateway) answer(ctx context.Context, r request, buf []byte) response {
 		return text(http.StatusTooManyRequests, err.Error())
 	case errors.Is(err, client.ErrUnavailable):
 		return text(http.StatusServiceUnavailable, err.Error())
+	case errors.Is(err, client.ErrDenied):
+		return text(http.StatusGone, err.Error())
 	case err != nil:
 		return text(http.StatusBadGateway, err.Error())
 	case routing:

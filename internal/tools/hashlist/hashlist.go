@@ -98,10 +98,12 @@ type Line struct {
 
 func (l Line) fail(err error) error { return fmt.Errorf("line %d: %w", l.Number, err) }
 
+func asText(r io.Reader) io.Reader { return transform.NewReader(r, unicode.BOMOverride(transform.Nop)) }
+
 // Read reads a list in JSON or as lines of text. Every row must give a hash:
 // the error names the first that does not.
 func Read(r io.Reader) (List, error) {
-	text := bufio.NewReader(transform.NewReader(r, unicode.BOMOverride(transform.Nop)))
+	text := bufio.NewReader(asText(r))
 	start, err := text.Peek(maxText)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return List{}, err

@@ -18,7 +18,14 @@ const maxLine = 16 << 20
 var openQuote = regexp.MustCompile(`(^|[,;\t])"([^"]|"")*$`)
 
 // lines yields the lines of r, joining those that a quoted cell spans. It stops after the first error.
-func lines(r io.Reader) iter.Seq2[Line, error] {
+func lines(r io.Reader) iter.Seq2[Line, error] { return joinedLines(r, startsLongCell) }
+
+// plainLines is lines for a file that has no cells.
+func plainLines(r io.Reader) iter.Seq2[Line, error] {
+	return joinedLines(r, func(string) bool { return false })
+}
+
+func joinedLines(r io.Reader, startsLongCell func(string) bool) iter.Seq2[Line, error] {
 	return func(yield func(Line, error) bool) {
 		scanner := bufio.NewScanner(r)
 		scanner.Buffer(nil, maxLine)

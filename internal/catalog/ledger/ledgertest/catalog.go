@@ -227,6 +227,21 @@ func (c *Catalog) follow(change index.Change) {
 	}
 }
 
+// Denied returns a key for each live entry without a value, in order.
+func (c *Catalog) Denied() (keys []index.Key) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for key, values := range c.entries {
+		for generation, value := range values {
+			if _, live := c.contexts[generation]; live && len(value) == 0 {
+				keys = append(keys, key)
+			}
+		}
+	}
+	slices.SortFunc(keys, index.Key.Compare)
+	return keys
+}
+
 // A Record is one context that has a hash, opened.
 type Record struct {
 	Provider seal.Provider
