@@ -132,6 +132,8 @@ type Follower struct {
 	failingSince time.Time
 	// reported is the chain's progress as last committed or found.
 	reported ledger.Progress
+	// diskFailed is whether the last round could not use its spool.
+	diskFailed bool
 	// probed is whether any probe has come to a result.
 	probed bool
 }

@@ -17,7 +17,7 @@ const (
 	Reaches Reach = iota
 	// Yields means that it can fetch again, and leaves the chain to the worker that is busy with it.
 	Yields
-	// NoBlocks means that it gets the head, and not what that leads to.
+	// NoBlocks means that it gets the head, and cannot get or spool what that leads to.
 	NoBlocks
 	// NoHead means that it gets no signed head.
 	NoHead
@@ -54,10 +54,11 @@ func unfetched(err error) bool {
 // noteReach judges by a round that has ended with err, which is nil or blocking.
 func (r *round) noteReach(err error) {
 	reach, now := NoBlocks, r.Runtime.Now()
+	r.diskFailed = errors.Is(err, errDisk)
 	switch {
 	case r.chain.Barred == "" && !r.head.Defined():
 		reach = NoHead
-	case !unfetched(err):
+	case !unfetched(err) && !r.diskFailed:
 		r.setReach(Reaches)
 		return
 	}
@@ -92,7 +93,11 @@ func (f *Follower) Probe(ctx context.Context) (again time.Duration, err error) {
 	if ctx.Err() != nil {
 		return 0, ctx.Err()
 	}
-	if reach == Reaches && f.reach != Reaches && chain.Lag > 0 && chain.Waiting == "" {
+	switch {
+	case reach != Reaches || f.reach == Reaches || chain.Lag == 0:
+	case f.diskFailed:
+		reach = NoBlocks // only the whole backlog would show whether there is room for it
+	case chain.Waiting == "":
 		reach = Yields // a move would cost the chain its walk
 	}
 	f.setReach(reach)

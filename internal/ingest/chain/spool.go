@@ -20,6 +20,8 @@ const (
 	MaxSpoolSize = 8 << 30
 )
 
+var errDisk = errors.New("the worker's disk fails")
+
 // A spool holds bytes that can be fetched again. It is never synced.
 type spool struct {
 	fs   vfs.FS
@@ -65,7 +67,7 @@ func (s *spool) flush() (err error) {
 		_, err = s.file.WriteAt(s.tail, s.onDisk)
 	}
 	if err != nil {
-		return fmt.Errorf("writing the spool: %w", err)
+		return fmt.Errorf("%w: writing the spool: %w", errDisk, err)
 	}
 	s.onDisk, s.tail = s.onDisk+int64(len(s.tail)), nil
 	return nil
@@ -77,10 +79,10 @@ func (s *spool) get(e extent) ([]byte, error) {
 	}
 	data := make([]byte, e.size)
 	if _, err := s.file.ReadAt(data, e.offset); err != nil {
-		return nil, fmt.Errorf("reading the spool: %w", err)
+		return nil, fmt.Errorf("%w: reading the spool: %w", errDisk, err)
 	}
 	if crc32.ChecksumIEEE(data) != e.sum {
-		return nil, errors.New("reading the spool: its checksum is wrong")
+		return nil, fmt.Errorf("%w: reading the spool: its checksum is wrong", errDisk)
 	}
 	return data, nil
 }

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/ipfs/go-cid"
 	"github.com/ipld/go-ipld-prime"
 	cidlink "github.com/ipld/go-ipld-prime/linking/cid"
@@ -289,6 +290,45 @@ func TestWorkersSharePublishersAndTakeOver(t *testing.T) {
 		b.await(p.head, ledger.Acknowledged)
 		wantFound(t, c, 100+n, "unannounced=m@/dns4/p.example/tcp/1")
 	}
+}
+
+func TestChainsGoToTheOneWorkerThatCanIngestThem(t *testing.T) {
+	c := ledgertest.New(t, index.Compact)
+	var cured atomic.Bool
+	startWorker(t, c, "deaf", func(cfg *worker.Config) { cfg.Publishers = fetch.NewNetwork(fetch.Options{}) })
+	full := startWorker(t, c, "full", func(cfg *worker.Config) {
+		cfg.Timing.Poll = 300 * time.Millisecond
+		cfg.FS = errorfs.Wrap(cfg.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileWriteAt && !cured.Load() {
+				return errorfs.ErrInjected
+			}
+			return nil
+		}))
+	})
+	sound := startWorker(t, c, "sound")
+	var providers []*provider
+	for n := range 9 {
+		p := newProvider(t, byte(n))
+		for range 40 { // more than a spool keeps in memory
+			ad := p.draft("long")
+			ad.Metadata = make([]byte, 1000)
+			p.publish(ad)
+		}
+		p.publish(p.draft("a", n))
+		must(0, p.announce(full))
+		providers = append(providers, p)
+	}
+	for n, p := range providers {
+		sound.await(p.head, ledger.Acknowledged)
+		wantFound(t, c, n, "a=m@/dns4/p.example/tcp/1")
+	}
+	cured.Store(true)
+	localtest.Eventually(t, func() error {
+		if back, kept := full.gauge("chains"), sound.gauge("chains"); back == 0 || back+kept != len(providers) || sound.gauge("chains_taken_over") == 0 {
+			return fmt.Errorf("%d chains are back, and %d have stayed", back, kept)
+		}
+		return nil
+	})
 }
 
 // The fetches that hang here never time out, so any wait for them fails the test.
