@@ -253,8 +253,13 @@ func TestTrafficIsTheSameForAWholeBucket(t *testing.T) {
 					if size, complete := c.RecordsHeld(); (size > 0) != (recordsBytes > 0) || complete != (recordsBytes > 700) {
 						t.Errorf("with room for %d bytes it holds %d, and complete is %v", recordsBytes, size, complete)
 					}
-					if _, err := c.Find(t.Context(), hash(i)); spoilt && errors.Is(err, ErrBadAnswer) != (i == 0) {
-						t.Errorf("hash %d: %v", i, err)
+					switch records, err := c.Find(t.Context(), hash(i)); {
+					case spoilt && i == 0:
+						if !errors.Is(err, ErrBadAnswer) {
+							t.Errorf("%s: the spoilt hash gave %v", name, err)
+						}
+					case spoilt || name == "honest":
+						x.check(i, records, err)
 					}
 					time.Sleep(time.Minute)
 				})
@@ -597,8 +602,8 @@ func TestWhoseRefusalEndsTheWaitForSilentReplicas(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			c, _ := New(x.urls[:1], Options{Transport: inMemory{x}})
 			defer c.Close()
-			if _, err := c.Find(t.Context(), hash(1)); !errors.Is(err, want) {
-				t.Errorf("node %d refuses: %v", refuser, err)
+			if records, err := c.Find(t.Context(), hash(1)); !errors.Is(err, want) || (len(records) == 1) != (want == nil) {
+				t.Errorf("node %d refuses: %v, %v", refuser, records, err)
 			}
 			time.Sleep(time.Minute)
 		})

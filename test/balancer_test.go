@@ -29,8 +29,8 @@ import (
 
 // A balancer is the plainest kind: it takes the nodes in turn, checks no health and retries nothing.
 type balancer struct {
-	url              string
-	requests, failed atomic.Int64
+	url                       string
+	requests, failed, refused atomic.Int64
 }
 
 func newBalancer(t *testing.T, nodes []string) *balancer {
@@ -38,6 +38,12 @@ func newBalancer(t *testing.T, nodes []string) *balancer {
 	server := httptest.NewServer(&httputil.ReverseProxy{
 		Rewrite: func(r *httputil.ProxyRequest) {
 			r.SetURL(must(url.Parse(nodes[int(b.requests.Add(1)-1)%len(nodes)])))
+		},
+		ModifyResponse: func(r *http.Response) error {
+			if r.StatusCode != http.StatusOK {
+				b.refused.Add(1)
+			}
+			return nil
 		},
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, _ error) {
 			b.failed.Add(1)
@@ -73,6 +79,10 @@ func TestOneAddressBehindALoadBalancer(t *testing.T) {
 		}
 	}
 	expect("m")
+	// A client that tries again would in the end reach a node that has the shard.
+	if refused, all := b.refused.Load(), b.requests.Load(); refused > all/5 {
+		t.Errorf("the nodes refused %d of %d requests", refused, all)
+	}
 
 	t.Log("with one node killed")
 	nodes[0].Kill()

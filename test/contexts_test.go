@@ -8,8 +8,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 
 	"github.com/multiformats/go-multihash"
@@ -43,18 +41,7 @@ func TestContentThatStaysIsFoundThroughoutAReplacement(t *testing.T) {
 
 	finder := must(client.New(c.URLs(auth.Node), client.Options{}))
 	defer finder.Close()
-	var done atomic.Bool
-	var looking sync.WaitGroup
-	defer looking.Wait()
-	defer done.Store(true)
-	looking.Go(func() {
-		for i := 0; !done.Load(); i++ {
-			if records, err := finder.Find(t.Context(), kept[i%len(kept)]); err == nil && len(records) == 0 {
-				t.Error("content that stays was missing")
-				return
-			}
-		}
-	})
+	defer keepFinding(t, func(i int) ([]client.Record, error) { return finder.Find(t.Context(), kept[i%len(kept)]) })()
 	publishWith(t, c, dir, "--context", "site", "--replace", "--file", listFile(t, hashes[10:]))
 
 	reader := readerOf(t, c)

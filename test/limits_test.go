@@ -58,13 +58,9 @@ func offers(records []client.Record, p *provider, metadata string) bool {
 	return slices.ContainsFunc(records, func(r client.Record) bool { return r.Provider == p.id && string(r.Metadata) == metadata })
 }
 
-func (r *reader) find(hash multihash.Multihash) (records []client.Record) {
+func (r *reader) find(hash multihash.Multihash) []client.Record {
 	r.t.Helper()
-	localtest.Eventually(r.t, func() (err error) {
-		records, err = r.clients[0].Find(r.t.Context(), hash)
-		return err
-	})
-	return records
+	return findPatiently(r.t, r.clients[0], hash)
 }
 
 // TestOneProviderCannotSpoilAnothersLookups takes each limit from both sides: what ingestion admits, a default lookup serves.

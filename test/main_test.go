@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -76,7 +75,7 @@ func hushdex(t *testing.T, args ...string) outcome {
 // answerOf runs a command that makes a lookup. It waits out refusals, which a busy machine may cause.
 func answerOf(t *testing.T, argv ...string) (o outcome) {
 	t.Helper()
-	localtest.Eventually(t, func() error {
+	patiently(t, func() error {
 		o = run(t, argv...)
 		if strings.Contains(o.stderr, client.ErrUnavailable.Error()) || strings.Contains(o.stderr, client.ErrOverloaded.Error()) {
 			return fmt.Errorf("%q: %+v", argv, o)
@@ -119,7 +118,7 @@ func getWith(web *http.Client, url string, headers ...string) (response, error) 
 // getAnswer returns the first response that does not say to try again, as a busy machine's may.
 func getAnswer(t *testing.T, url string, headers ...string) (r response) {
 	t.Helper()
-	localtest.Eventually(t, func() error {
+	patiently(t, func() error {
 		r = must(get(url, headers...))
 		if r.Header.Get("Retry-After") != "" {
 			return fmt.Errorf("%s: %s", r.Status, r.body)
@@ -174,9 +173,9 @@ func describe(provider fmt.Stringer, contextID, metadata []byte, addrs []string)
 // findPatiently waits out refusals, which a busy machine may cause.
 func findPatiently(t *testing.T, c *client.Client, hash multihash.Multihash) (records []client.Record) {
 	t.Helper()
-	localtest.Eventually(t, func() (err error) {
+	patiently(t, func() (err error) {
 		records, err = c.Find(t.Context(), hash)
-		if err != nil && !errors.Is(err, client.ErrUnavailable) && !errors.Is(err, client.ErrOverloaded) {
+		if err != nil && !isRefusal(err) {
 			t.Fatalf("hash %s: %v", hash, err)
 		}
 		return err

@@ -2,7 +2,6 @@ package test
 
 import (
 	"bytes"
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,7 +12,6 @@ import (
 	"net/url"
 	"reflect"
 	"strings"
-	"sync"
 	"testing"
 
 	"github.com/ipfs/go-cid"
@@ -223,19 +221,15 @@ func TestTheKeyRotatesWhileServing(t *testing.T) {
 	old := through(first)
 	old.add(nil, client.Options{Relay: startRelay(t, everywhere...)})
 
-	rotating, rotated := context.WithCancel(t.Context())
-	var load sync.WaitGroup
-	load.Go(func() {
-		for i := 0; rotating.Err() == nil; i++ {
-			records, err := old.clients[i%len(old.clients)].Find(t.Context(), hashes[0])
-			if len(records) != 1 && !errors.Is(err, client.ErrOverloaded) {
-				t.Errorf("during the rotation: %v, %v", records, err)
-			}
+	rotated := keepFinding(t, func(i int) ([]client.Record, error) {
+		records, err := old.clients[i%len(old.clients)].Find(t.Context(), hashes[0])
+		if errors.Is(err, client.ErrUnavailable) || len(records) > 1 {
+			t.Errorf("during the rotation: %v, %v", records, err)
 		}
+		return records, err
 	})
 	second := strings.TrimSpace(succeed(t, "key", "rotate", "--dir", c.Dir))
 	rotated()
-	load.Wait()
 	if second == first || second != pinOf(t, c) {
 		t.Fatalf("the pin went from %s to %s", first, second)
 	}

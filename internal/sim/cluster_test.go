@@ -55,10 +55,12 @@ type cluster struct {
 	// forgetful holds the last process of each role to lose data, and when it was last seen without it.
 	forgetful map[auth.Role]lapse
 	// floods holds the nodes whose merges are behind a flood of repeats, and how those merges end.
-	floods  map[loop.Addr]error
-	tally   tally
-	buffer  store.Buffer
-	holders *holders
+	floods map[loop.Addr]error
+	tally  tally
+	// answeredAt is when each node last answered a reader at once.
+	answeredAt map[*world.Process]time.Duration
+	buffer     store.Buffer
+	holders    *holders
 }
 
 type lapse struct {
@@ -118,7 +120,13 @@ func newCluster(t *testing.T, w *world.World, s shape) *cluster {
 	for _, p := range append(c.servers(), c.operator) {
 		p.Start()
 	}
+	c.answeredAt = map[*world.Process]time.Duration{}
 	c.keepReading()
+	t.Cleanup(func() {
+		if c.tally.atOnce == 0 && !t.Failed() {
+			t.Errorf("the readers had no answer to check: %+v", c.tally)
+		}
+	})
 	c.holders = c.startHolders()
 	return c
 }

@@ -48,6 +48,7 @@ func (c *cluster) look(node *replica.Replica, l lookup) {
 	switch {
 	case err == nil:
 		c.tally.atOnce++
+		c.answeredAt[l.node] = c.w.Now()
 	case (errors.Is(err, replica.ErrInDoubt) || errors.Is(err, replica.ErrUnavailable)) && c.w.Chance(0.2):
 		node.ReadIndex(func(reading *replica.Reading, err error) {
 			if err == nil && c.answer(reading, l) == nil {

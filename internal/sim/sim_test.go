@@ -21,6 +21,9 @@ func runChaos(t *testing.T, w *world.World) {
 		twin.Crash(false)
 	}
 	c.awaitRecovery()
+	if c.tally.afterReadIndex == 0 {
+		t.Errorf("no lookup in doubt was answered: %+v", c.tally)
+	}
 	t.Logf("%+v, lookups %+v, %d states, faults %v", c.shape, c.tally, len(c.history.states), chaos.Dealt)
 }
 
@@ -44,10 +47,12 @@ func servingCluster(t *testing.T, w *world.World) *cluster {
 	s.Reshaping = false
 	c := newCluster(t, w, s)
 	c.await("the first answer", func() bool { return c.status.Map != nil && c.allReady() })
+	began := w.Now()
 	c.repeat(20*time.Millisecond, func() {
 		for _, group := range c.status.Map.Groups {
 			if !slices.ContainsFunc(c.nodes, func(p *world.Process) bool {
-				return c.status.Map.GroupOf(string(p.Addr)) == group.ID && p.Awake() && ready(p) == nil
+				return c.status.Map.GroupOf(string(p.Addr)) == group.ID && p.Awake() && ready(p) == nil &&
+					w.Now()-max(began, c.answeredAt[p]) < time.Second
 			}) {
 				t.Fatalf("at %v: no node of group %d answers\nshape: %+v", w.Now(), group.ID, s)
 			}

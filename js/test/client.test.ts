@@ -40,11 +40,16 @@ for (const format of ['`compact`', '`ipni`']) {
   test(`no changed byte in ${format} gives a wrong record`, async () => {
     const response = hex(vector(format, 'response'))
     const [truth] = await client(() => frames(toHex(response))).index.find(multihash)
+    assert.ok(truth)
+    const key = compact('second hash').slice(0, 24)
+    const keyAt = toHex(response).indexOf(key) / 2
     for (let i = 0; i < response.length; i++) {
       const changed = toHex(response.map((byte, at) => (at === i ? byte ^ 1 : byte)))
       const outcome = await client(() => frames(changed)).index.find(multihash).catch((error: unknown) => error)
       if (outcome instanceof HushdexError) continue
       assert.ok(Array.isArray(outcome), `byte ${i}: ${String(outcome)}`)
+      // A changed key makes it another hash's entry. No other change may pass for a miss.
+      assert.equal(outcome.length, i >= keyAt && i < keyAt + key.length / 2 ? 0 : 1, `byte ${i}`)
       for (const record of outcome as object[]) assert.deepEqual({ ...record, moreContexts: false }, truth)
     }
   })
@@ -136,7 +141,7 @@ test('the options choose the prefix', async () => {
   ]
   for (const [options, request] of requests) {
     const { index, sent } = client(honest, options)
-    await index.find(cid)
+    assert.equal((await index.find(cid)).length, 1)
     assert.deepEqual(sent, [request])
   }
   for (const bad of [{ index: [] }, { index: 'find.example' }, { relay: 'ftp://a' }, { pin: 'hdx1.10.A' }, { candidates: 0 }, { maxPrefixBits: 97 }]) {

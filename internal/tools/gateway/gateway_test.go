@@ -164,7 +164,11 @@ func TestFiltersAgreeWithBoxo(t *testing.T) {
 		}}
 		protocols := strings.Join(some("transport-bitswap", "Transport-IPFS-Gateway-HTTP", "c", "unknown").Draw(t, "filter-protocols"), ",")
 		addrs := strings.Join(some("tcp", "!tcp", "HTTPS", "!ip6", "udp", "unknown", "other", "!other").Draw(t, "filter-addrs"), ",")
-		want := describePeers(filters.ApplyFiltersToIter(decode(peersOf(records, "", "")), filters.ParseFilter(addrs), filters.ParseFilter(protocols)))
+		whole := peersOf(records, "", "")
+		if len(whole) != 1 || len(whole[0].addrs) != len(slices.Compact(slices.Sorted(slices.Values(records[0].Addrs)))) {
+			t.Fatalf("without a filter: %v", whole)
+		}
+		want := describePeers(filters.ApplyFiltersToIter(decode(whole), filters.ParseFilter(addrs), filters.ParseFilter(protocols)))
 		if got := describePeers(decode(peersOf(records, protocols, addrs))); !reflect.DeepEqual(got, want) {
 			t.Fatalf("got %q, want %q", got, want)
 		}
