@@ -23,6 +23,7 @@ func init() {
 				if _, err := ledger.Promise(func(done func(string, error)) { catalog.Administer(order, done) })(ctx); err != nil {
 					return err
 				}
+				noteOrders(ctx, cmd, flags, catalog)
 				cluster, err := awaitKeys(ctx, catalog)
 				if err != nil {
 					return err

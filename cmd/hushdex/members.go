@@ -5,24 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"github.com/hushdex/hushdex/internal/catalog"
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
-	"github.com/hushdex/hushdex/internal/catalog/raftlog"
-	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/platform/process"
-	"github.com/hushdex/hushdex/internal/platform/wal"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
@@ -73,79 +65,6 @@ func insist(ctx context.Context, client *control.Client, order control.Order, ou
 			return err
 		}
 	}
-}
-
-func backupCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "backup FILE",
-		Short: "Save the running catalog to a file",
-		Long: `Save one consistent state of the running catalog: the operator's policy, the
-publishers and their chains, the shard map and the sealing secret. It holds no
-entries. Guard it as you do the credentials. FILE is replaced only by a whole backup.`,
-		Args: cobra.ExactArgs(1),
-	}
-	flags := process.AddAdminFlags(cmd.Flags())
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *control.Client) error {
-			id := rand.Uint64()
-			return replaceFile(args[0], func(w io.Writer) error {
-				return raftlog.WriteBackup(w, func(first []byte) (pairs, next []byte, err error) {
-					page, err := ledger.Promise(func(done func(control.BackupPage, error)) { client.Backup(id, first, done) })(ctx)
-					return page.Pairs, page.Next, err
-				})
-			})
-		})
-	}
-	return cmd
-}
-
-// replaceFile puts what write makes in place of name, durably, or leaves name alone.
-func replaceFile(name string, write func(io.Writer) error) error {
-	dir := filepath.Dir(name)
-	draft, err := os.CreateTemp(dir, filepath.Base(name)+".*")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(draft.Name())
-	if err := errors.Join(write(draft), draft.Sync(), draft.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(draft.Name(), name); err != nil {
-		return err
-	}
-	return wal.SyncDir(vfs.Default, dir)
-}
-
-func restoreCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "restore FILE --dir DIR",
-		Short: "Make a member's folder from a backup, when the whole catalog is lost",
-		Long: `Make one member's folder from a backup. Stop every member, node and front first:
-nodes that are left running go on answering without their catalog. Start the
-other members with empty folders.
-
-The nodes keep their data, if nothing has been ingested since the backup. Nodes
-that have moved on refuse the restored catalog. Then restore with --reindex, and
-empty every node's folder: the policy and the publishers are kept, and every
-chain is ingested again. Lookups are refused until "hushdex catalog open".`,
-		Args: cobra.ExactArgs(1),
-	}
-	dir := cmd.Flags().String("dir", "", "the member's `folder`, which must be empty")
-	reindex := cmd.Flags().Bool("reindex", false, "start with empty nodes, and ingest every chain again")
-	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
-	cmd.RunE = func(_ *cobra.Command, args []string) error {
-		backup, err := os.Open(args[0])
-		if err != nil {
-			return err
-		}
-		defer backup.Close()
-		var forget func(table.Writer) error
-		if *reindex {
-			forget = ledger.ForgetIngested
-		}
-		return catalog.Restore(vfs.Default, *dir, backup, forget)
-	}
-	return cmd
 }
 
 // awaitOpen says that the index is open once every shard has a node that may answer.

@@ -16,6 +16,8 @@ import (
 	"github.com/hushdex/hushdex/internal/tools/admin"
 )
 
+const policyAnnotation = "policy"
+
 // A providerAction is one subcommand of `hushdex provider`. Its arguments are all peer IDs.
 type providerAction func(ctx context.Context, c ledger.Client, out io.Writer, ids []peer.ID) error
 
@@ -45,6 +47,11 @@ func init() {
 		parent.AddCommand(cmd)
 		return cmd
 	}
+	// changesPolicy marks a command whose effect a restore would undo.
+	changesPolicy := func(cmd *cobra.Command) *cobra.Command {
+		cmd.Annotations = map[string]string{policyAnnotation: "changes"}
+		return cmd
+	}
 	one, two, some := cobra.ExactArgs(1), cobra.ExactArgs(2), cobra.MinimumNArgs(1)
 
 	add("list", "List providers and publishers, with their lag and what they wait for", cobra.NoArgs, admin.List)
@@ -55,30 +62,30 @@ func init() {
 			return o.SetStanding(ctx, ids, s, unseen)
 		}
 	}
-	addAwaited("allow ID...", "Put providers on the allow list", some, standing(ledger.Allowed))
-	addAwaited("deny ID...", "Stop ingesting providers, and leave them out of answers", some, standing(ledger.Denied)).
+	changesPolicy(addAwaited("allow ID...", "Put providers on the allow list", some, standing(ledger.Allowed)))
+	changesPolicy(addAwaited("deny ID...", "Stop ingesting providers, and leave them out of answers", some, standing(ledger.Denied))).
 		Flags().BoolVar(&unseen, "unseen", false, "accept IDs that the index has never heard of")
-	addAwaited("unlist ID...", "Undo allow or deny", some, standing(ledger.Unlisted))
-	add("allow-publisher PROVIDER PUBLISHER", "Let a publisher publish and sign for a provider", two, publisherRight(ledger.AllowPublisher))
-	add("revoke-publisher PROVIDER PUBLISHER", "Undo allow-publisher; what was ingested stays", two, publisherRight(ledger.RevokePublisher))
+	changesPolicy(addAwaited("unlist ID...", "Undo allow or deny", some, standing(ledger.Unlisted)))
+	changesPolicy(add("allow-publisher PROVIDER PUBLISHER", "Let a publisher publish and sign for a provider", two, publisherRight(ledger.AllowPublisher)))
+	changesPolicy(add("revoke-publisher PROVIDER PUBLISHER", "Undo allow-publisher; what was ingested stays", two, publisherRight(ledger.RevokePublisher)))
 	add("skip PUBLISHER", "Give up the advertisement that a chain is waiting at", one, admin.Skip)
 	addAwaited("reset PROVIDER", "Drop all that a provider has advertised, and ingest its present chain again", one,
 		func(ctx context.Context, o admin.Operator, ids []peer.ID) error { return o.Reset(ctx, ids[0], forget) }).
 		Flags().BoolVar(&forget, "forget", false, "follow any head, even an older one that brings back removed content")
 
 	var all, off bool
-	skipMissing := add("skip-missing {ID... | --all}", "Give a standing order to skip whatever a publisher says that it does not have", cobra.ArbitraryArgs,
+	skipMissing := changesPolicy(add("skip-missing {ID... | --all}", "Give a standing order to skip whatever a publisher says that it does not have", cobra.ArbitraryArgs,
 		func(ctx context.Context, c ledger.Client, _ io.Writer, ids []peer.ID) error {
 			return setOnMissing(ctx, c, ids, all, off)
-		}).Flags()
+		})).Flags()
 	skipMissing.BoolVar(&all, "all", false, "for all providers that have no order of their own")
 	skipMissing.BoolVar(&off, "off", false, "wait at what is missing, as without an order")
 
 	var quota ledger.Quota
-	flags := add("quota [PROVIDER]", "Replace one provider's quota, or the default; a limit left out takes its default", cobra.MaximumNArgs(1),
+	flags := changesPolicy(add("quota [PROVIDER]", "Replace one provider's quota, or the default; a limit left out takes its default", cobra.MaximumNArgs(1),
 		func(ctx context.Context, c ledger.Client, _ io.Writer, ids []peer.ID) error {
 			return order(ctx, c, ledger.Order{Verb: ledger.SetQuota, Peer: append(ids, "")[0], Quota: quota})
-		}).Flags()
+		})).Flags()
 	flags.Uint64Var(&quota.Hashes, "hashes", 0, fmt.Sprintf("hashes sent for live contexts, repeats included (at first %d)", ledger.DefaultQuota.Hashes))
 	flags.Uint64Var(&quota.Contexts, "contexts", 0, fmt.Sprintf("live contexts (at first %d)", ledger.DefaultQuota.Contexts))
 	flags.Uint64Var(&quota.Crowding, "crowding", 0, fmt.Sprintf("entries in one 256th of the key space, past twice the even share (at first %d)", ledger.DefaultQuota.Crowding))
@@ -96,7 +103,13 @@ func withPeers(cmd *cobra.Command, cluster *process.AdminFlags, args []string, r
 			return fmt.Errorf("%q is not a peer ID: %w", arg, err)
 		}
 	}
-	return withCatalog(cmd.Context(), cluster, func(ctx context.Context, catalog *control.Client) error { return run(ctx, catalog, ids) })
+	return withCatalog(cmd.Context(), cluster, func(ctx context.Context, catalog *control.Client) error {
+		err := run(ctx, catalog, ids)
+		if cmd.Annotations[policyAnnotation] != "" && (err == nil || errors.Is(err, admin.ErrRecorded)) {
+			noteOrders(ctx, cmd, cluster, catalog)
+		}
+		return err
+	})
 }
 
 func order(ctx context.Context, c ledger.Client, o ledger.Order) error {

@@ -3,14 +3,9 @@ package catalog
 import (
 	"errors"
 	"fmt"
-	"io"
-	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/hushdex/hushdex/internal/catalog/raftlog"
-	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/platform/codec"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
@@ -67,26 +62,5 @@ func (l *leader) onBackup(from caller, body []byte) {
 			return
 		}
 		l.reply(from, control.Done, append(codec.AppendBytes(nil, next), pairs...))
-	})
-}
-
-// Restore makes a member's folder from a backup. With forget nil, the catalog is
-// exactly as it was, and suits only nodes that have not moved on since. Otherwise
-// it founds a new cluster for empty nodes, and forget must make the ledger start over.
-// That cluster is closed, since it would deny content that was acknowledged.
-func Restore(fs vfs.FS, dir string, backup io.Reader, forget func(table.Writer) error) error {
-	return raftlog.Restore(fs, dir, backup, func(t table.Writer) error {
-		if forget == nil {
-			return nil
-		}
-		space := []byte{table.CatalogSpace}
-		lastMap, hadMap := t.Get(mapKey)
-		lastMap = slices.Clone(lastMap)
-		t.DeleteRange(space, table.PrefixEnd(space))
-		if hadMap {
-			t.Set(mapKey, lastMap) // only for its Oblivious HTTP keys, which readers have pinned
-		}
-		t.Set(stateKey, (&state{Closed: true}).encode())
-		return forget(t)
 	})
 }

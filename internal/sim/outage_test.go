@@ -11,8 +11,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/hushdex/hushdex/internal/catalog"
-	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/raftlog"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica"
@@ -21,6 +19,7 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/proto/replication"
 	"github.com/hushdex/hushdex/internal/sim/world"
+	"github.com/hushdex/hushdex/internal/tools/admin"
 )
 
 // These tests take the catalog away from some nodes or all. Readers check every answer throughout.
@@ -443,7 +442,7 @@ func TestWithoutTheCatalogARestoreThatIsNotOpenStaysClosed(t *testing.T) {
 		}
 		crash(append(c.servers(), c.operator)...)
 		restorer := w.Add("restorer", auth.Admin, func(_ loop.Env, fs vfs.FS, _ *slog.Logger) (world.Program, error) {
-			return nil, errors.Join(catalog.Restore(fs, "catalog", bytes.NewReader(backup), ledger.ForgetIngested), context.Canceled)
+			return nil, errors.Join(admin.Restore(fs, "catalog", bytes.NewReader(backup), true, nil), context.Canceled)
 		})
 		restorer.Start()
 		for _, p := range c.servers() {

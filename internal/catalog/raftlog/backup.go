@@ -9,6 +9,7 @@ import (
 	"hash/fnv"
 	"io"
 	"log/slog"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -39,9 +40,13 @@ var errBadBackup = errors.New("the backup is cut short or damaged")
 
 // WriteBackup writes the pages that a member serves, which read must fetch.
 func WriteBackup(w io.Writer, read func(first []byte) (pairs, next []byte, err error)) error {
+	return writePages(w, backupMagic, read)
+}
+
+func writePages(w io.Writer, magic string, read func(first []byte) (pairs, next []byte, err error)) error {
 	sum := sha256.New()
 	out := io.MultiWriter(w, sum)
-	_, err := io.WriteString(out, backupMagic)
+	_, err := io.WriteString(out, magic)
 	for next, more := []byte(nil), true; more && err == nil; more = next != nil {
 		var pairs []byte
 		pairs, next, err = read(next)
@@ -78,7 +83,7 @@ func Restore(fs vfs.FS, dir string, backup io.Reader, edit func(table.Writer) er
 	}
 	// Equal restores get equal lineages.
 	lineage := fnv.New64a()
-	err = readBackup(io.TeeReader(backup, lineage), func(pairs []byte) error {
+	err = readPages(io.TeeReader(backup, lineage), []string{backupMagic}, func(pairs []byte) error {
 		return update(t.incoming.db, func(w *tableWriter) { w.setPage(pairs) })
 	})
 	if err != nil {
@@ -96,11 +101,12 @@ func Restore(fs vfs.FS, dir string, backup io.Reader, edit func(table.Writer) er
 	return t.install()
 }
 
-func readBackup(backup io.Reader, take func(pairs []byte) error) error {
+// readPages reads a file that starts with one of magics, which are all as long.
+func readPages(backup io.Reader, magics []string, take func(pairs []byte) error) error {
 	sum := sha256.New()
 	in := io.TeeReader(backup, sum)
 	magic := make([]byte, len(backupMagic))
-	if _, err := io.ReadFull(in, magic); err != nil || string(magic) != backupMagic {
+	if _, err := io.ReadFull(in, magic); err != nil || !slices.Contains(magics, string(magic)) {
 		return errors.New("this is no backup of a catalog, or one from a newer program")
 	}
 	for {

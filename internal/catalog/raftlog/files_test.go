@@ -166,7 +166,7 @@ func FuzzDecoders(f *testing.F) {
 		readPage(codec.NewReader(data))
 		_, _ = readRaft(codec.NewReader(data))
 		_ = new(entryLog).replay(new(hardState), wal.Location{Size: len(data)}, data)
-		if readBackup(bytes.NewReader(data), func([]byte) error { return nil }) == nil {
+		if readPages(bytes.NewReader(data), []string{backupMagic}, func([]byte) error { return nil }) == nil {
 			t.Fatal("a backup passed with no checksum")
 		}
 	})

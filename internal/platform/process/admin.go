@@ -1,6 +1,7 @@
 package process
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -56,6 +57,11 @@ func (f AdminFlags) Connect() (*Endpoint, error) {
 		return nil, errors.New("name the cluster with either --dir, or --catalog and --credentials")
 	}
 	return newEndpoint(auth.Admin, f.Credentials, f.Catalog, slog.New(slog.DiscardHandler), nil)
+}
+
+// OrdersFile returns where the operator's commands keep the cluster's present keys and policy: with the admin credential, to be guarded like it.
+func (f AdminFlags) OrdersFile() string {
+	return filepath.Join(cmp.Or(f.Credentials, filepath.Join(f.Dir, CredentialsFolder)), string(auth.Admin), "orders")
 }
 
 // Explain adds to err why a connection last failed, if one has. An operator's command keeps no log to tell of that.

@@ -17,6 +17,9 @@ import (
 
 const pollPeriod = 50 * time.Millisecond
 
+// ErrRecorded starts the error of an order that only the wait has failed for.
+var ErrRecorded = errors.New("the order is recorded and will take effect")
+
 // An Operator gives orders that change what lookups return. An order has succeeded only once lookups show it.
 type Operator struct {
 	Catalog *control.Client
@@ -86,7 +89,7 @@ func (o Operator) awaitShown(ctx context.Context, at index.Position) error {
 		}
 		select {
 		case <-ctx.Done():
-			return ctx.Err()
+			return fmt.Errorf("%w: %w", ErrRecorded, ctx.Err())
 		case <-time.After(pollPeriod):
 		}
 	}
@@ -97,5 +100,5 @@ func (o Operator) awaitShown(ctx context.Context, at index.Position) error {
 	} else if why == "" {
 		why = "nodes are still being sent the records"
 	}
-	return fmt.Errorf("the order is recorded and will take effect, but after %v lookups do not show it yet: %s", o.Wait, why)
+	return fmt.Errorf("%w, but after %v lookups do not show it yet: %s", ErrRecorded, o.Wait, why)
 }

@@ -1,0 +1,102 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"os"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"github.com/hushdex/hushdex/internal/platform/process"
+	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/tools/admin"
+)
+
+// noteOrders follows each change of keys or policy. The change stands even if they cannot be saved.
+func noteOrders(ctx context.Context, cmd *cobra.Command, flags *process.AdminFlags, client *control.Client) {
+	const outdated = "The last backup is now out of date: run `hushdex catalog backup`."
+	if err := admin.SaveOrders(ctx, client, flags.OrdersFile()); err != nil {
+		cmd.PrintErrf("%s Until then a restore would undo this change, since %s could not be written: %v\n", outdated, flags.OrdersFile(), err)
+	} else {
+		cmd.PrintErrf("%s Until then a restore keeps this change with --keep %s\n", outdated, flags.OrdersFile())
+	}
+}
+
+func backupCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "backup FILE",
+		Short: "Save the running catalog to a file",
+		Long: `Save one consistent state of the running catalog: the operator's policy, the
+publishers and their chains, the shard map and the sealing secret. It holds no
+entries. Guard it as you do the credentials. FILE is replaced only by a whole backup.`,
+		Args: cobra.ExactArgs(1),
+	}
+	flags := process.AddAdminFlags(cmd.Flags())
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *control.Client) error {
+			if err := admin.Backup(ctx, client, args[0]); err != nil {
+				return err
+			}
+			if err := admin.SaveOrders(ctx, client, flags.OrdersFile()); err != nil {
+				cmd.PrintErrf("The backup is whole, but %s could not be brought up to date: %v\n", flags.OrdersFile(), err)
+			}
+			return nil
+		})
+	}
+	return cmd
+}
+
+func restoreCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "restore FILE --dir DIR (--keep ORDERS | --accept-rollback)",
+		Short: "Make a member's folder from a backup, when the whole catalog is lost",
+		Long: `Make one member's folder from a backup. Stop every member, node and front first:
+nodes that are left running go on answering without their catalog. Start the
+other members with empty folders.
+
+The nodes keep their data, if nothing has been ingested since the backup. Nodes
+that have moved on refuse the restored catalog. Then restore with --reindex, and
+empty every node's folder: the policy and the publishers are kept, and every
+chain is ingested again. Lookups are refused until "hushdex catalog open".
+
+Keys and policy may have changed since the backup. The commands that change them
+save the present ones in admin/orders, among the credentials that they used.`,
+		Args: cobra.ExactArgs(1),
+	}
+	dir := cmd.Flags().String("dir", "", "the member's `folder`, which must be empty")
+	reindex := cmd.Flags().Bool("reindex", false, "start with empty nodes, and ingest every chain again")
+	keep := cmd.Flags().String("keep", "", "take the keys and the policy from this `file`: admin/orders, or a newer backup")
+	rollback := cmd.Flags().Bool("accept-rollback", false, "take the keys and the policy from the backup, undoing any later change")
+	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
+	cmd.MarkFlagsMutuallyExclusive("keep", "accept-rollback")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		backup, err := os.Open(args[0])
+		if err != nil {
+			return err
+		}
+		defer backup.Close()
+		var orders *admin.Orders
+		switch {
+		case *keep != "":
+			if orders, err = admin.ReadOrders(*keep); err != nil {
+				return err
+			}
+		case !*rollback:
+			return errors.New("nothing was restored. The backup would undo every later change of keys and policy: a retired key would work again, " +
+				"a newer pin would not, and denied providers would return. Keep the present ones with --keep CREDENTIALS/admin/orders, " +
+				"from the machine that gave the last order, or add --accept-rollback")
+		}
+		if err := admin.Restore(vfs.Default, *dir, backup, *reindex, orders); err != nil {
+			return err
+		}
+		source := cmp.Or(*keep, args[0])
+		if info, err := os.Stat(source); err == nil {
+			cmd.PrintErrf("Keys and policy are those of %s, last written at %s. Any later change is undone.\n", source, info.ModTime().Format(time.RFC3339))
+		}
+		return nil
+	}
+	return cmd
+}

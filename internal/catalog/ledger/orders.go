@@ -1,0 +1,62 @@
+package ledger
+
+import (
+	"bytes"
+	"maps"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/catalog/table"
+	"github.com/hushdex/hushdex/internal/seal"
+)
+
+// policySpaces hold the operator's standing orders and nothing else. The orders for all providers are in globals.
+var policySpaces = []byte{policySpace, rightSpace}
+
+// PolicyPrefixes cover the rows that SamePolicy and KeepPolicy read.
+func PolicyPrefixes() [][]byte {
+	prefixes := [][]byte{key(globalsSpace)}
+	for _, space := range policySpaces {
+		prefixes = append(prefixes, key(space))
+	}
+	return prefixes
+}
+
+// policyRows returns a table's rows in policySpaces, and the orders for all as if they were the policy of no peer.
+func policyRows(t table.Reader) table.Rows {
+	s, rows := newState(t), table.Rows{}
+	for _, space := range policySpaces {
+		s.scan(key(space), "", func(rest string, value []byte) bool {
+			rows[string(key(space, rest))] = value
+			return true
+		})
+	}
+	g := s.globals()
+	rows[string(key(policySpace))] = encode(&Policy{Quota: g.Quota, OnMissing: g.OnMissing})
+	return rows
+}
+
+// SamePolicy reports whether two tables that have passed Check hold the same standing orders.
+func SamePolicy(a, b table.Reader) bool {
+	return maps.EqualFunc(policyRows(a), policyRows(b), bytes.Equal)
+}
+
+// KeepPolicy gives a table that has been through ForgetIngested the standing orders of a newer one, which has passed Check.
+func KeepPolicy(t table.Writer, newer table.Reader) {
+	from := newState(newer)
+	for _, space := range policySpaces {
+		t.DeleteRange(key(space), table.PrefixEnd(key(space)))
+		from.scan(key(space), "", func(rest string, value []byte) bool {
+			t.Set(key(space, rest), value)
+			return true
+		})
+	}
+	x, g := newTx(t, seal.Sealer{}, 0, time.Time{}, nil), from.globals()
+	x.global.Quota, x.global.OnMissing = g.Quota, g.OnMissing
+	x.scan(key(policySpace), "", func(provider string, _ []byte) bool {
+		x.shareFormer(peer.ID(provider))
+		return true
+	})
+	x.commit(t)
+}

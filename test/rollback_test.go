@@ -1,0 +1,85 @@
+package test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/hushdex/hushdex/client"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/tools/local"
+	"github.com/hushdex/hushdex/internal/tools/local/localtest"
+)
+
+func TestARestoreKeepsLaterKeysAndPolicyOrNeedsTheOperatorsWord(t *testing.T) {
+	t.Parallel()
+	c, files := localtest.Start(t, local.Options{Nodes: 3}), t.TempDir()
+	good, bad := newProvider(t, "good", c.URLs(auth.Ingest)[0]), newProvider(t, "bad", c.URLs(auth.Ingest)[0])
+	hashes := good.hashes(10)
+	for _, p := range []*provider{good, bad} {
+		p.add("c", "m", hashes)
+		p.publish()
+	}
+	orders, backup, stale := filepath.Join(c.Credentials(), "admin", "orders"), filepath.Join(files, "backup"), filepath.Join(files, "stale")
+	change := func(args ...string) {
+		t.Helper()
+		ends(t, 0, "last backup is now out of date.*--keep "+orders, append(args, "--dir", c.Dir)...)
+	}
+	restores := func(code int, want string, flags ...string) {
+		t.Helper()
+		ends(t, code, want, append([]string{"catalog", "restore", backup, "--dir", c.Role(auth.Catalog)[0].Dir}, flags...)...)
+	}
+	change("provider", "allow", bad.id.String())
+	check(os.WriteFile(stale, must(os.ReadFile(orders)), 0o600))
+	change("provider", "allow-publisher", good.id.String(), bad.id.String())
+	retired := pinOf(t, c)
+	succeed(t, "catalog", "backup", backup, "--dir", c.Dir)
+	succeed(t, "catalog", "restore", backup, "--dir", t.TempDir(), "--keep", orders) // nothing has changed yet
+
+	change("provider", "revoke-publisher", good.id.String(), bad.id.String())
+	ends(t, 2, "takes --reindex", "catalog", "restore", backup, "--dir", t.TempDir(), "--keep", orders)
+	change("key", "rotate")
+	change("key", "retire")
+	change("provider", "unlist", bad.id.String())
+	change("provider", "deny", bad.id.String())
+	change("provider", "skip-missing", good.id.String())
+	change("provider", "quota", "--contexts", "77")
+	published := pinOf(t, c)
+
+	for range 2 { // the second time from the cluster that the first restore has founded
+		destroy(c.Processes...)
+		restores(2, "nothing was restored.*--keep.*--accept-rollback")
+		restores(2, "nothing was restored", "--reindex")
+		restores(2, "--keep is older", "--reindex", "--keep", stale)
+		restores(0, "Keys and policy are those of "+orders, "--reindex", "--keep", orders)
+		for _, p := range c.Processes {
+			check(p.Start())
+		}
+		localtest.Eventually(t, func() error { return hushdex(t, "catalog", "open", "--dir", c.Dir).differs(0, "is open") })
+
+		relay, r := plainRelay(t, c.URLs(auth.Node)[0]), &reader{t: t}
+		r.add(nil, client.Options{Relay: relay, Pin: published})
+		r.expect(hashes, good.record("c", "m"))
+		r.add(nil, client.Options{Relay: relay, Pin: retired})
+		if _, err := r.clients[1].Find(t.Context(), hashes[0]); !errors.Is(err, client.ErrStalePin) {
+			t.Fatalf("the retired key gave %v", err)
+		}
+		ends(t, 0, `Allowed publishers +\[\].*1 of 77.*missing +skip`, "provider", "status", good.id.String(), "--dir", c.Dir)
+		change("provider", "allow", good.id.String())
+	}
+
+	t.Log("a catalog that is started empty by mistake does not cost the file")
+	kept := must(os.ReadFile(orders))
+	destroy(c.Processes...)
+	startAll(t, c.Role(auth.Catalog)...)
+	change("provider", "allow", bad.id.String())
+	ends(t, 2, "another cluster", "catalog", "restore", backup, "--dir", t.TempDir(), "--reindex", "--keep", orders)
+	for _, path := range must(filepath.Glob(orders + ".*")) {
+		if !strings.HasSuffix(path, ".lock") && string(must(os.ReadFile(path))) == string(kept) {
+			return
+		}
+	}
+	t.Error("the lost cluster's keys and policy are gone")
+}
