@@ -3,21 +3,50 @@ package test
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/ipni/go-libipni/find/model"
-	"github.com/ipni/go-libipni/ingest/schema"
 	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/multiformats/go-multihash"
 
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/tools/local"
 	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 )
+
+// startIndexer answers as storetheindex does: it lists every provider, and has no page for one that is inactive or blocked.
+func startIndexer(t *testing.T, list []model.ProviderInfo, blocked ...peer.ID) *httptest.Server {
+	mux := http.NewServeMux()
+	mux.HandleFunc("/providers", func(w http.ResponseWriter, _ *http.Request) { check(json.NewEncoder(w).Encode(list)) })
+	for _, info := range list {
+		if !info.Inactive && !slices.Contains(blocked, info.AddrInfo.ID) {
+			mux.HandleFunc("/providers/"+info.AddrInfo.ID.String(), func(w http.ResponseWriter, _ *http.Request) { check(json.NewEncoder(w).Encode(info)) })
+		}
+	}
+	indexer := httptest.NewServer(mux)
+	t.Cleanup(indexer.Close)
+	return indexer
+}
+
+func listing(p, publisher *provider) model.ProviderInfo {
+	return model.ProviderInfo{
+		AddrInfo: peer.AddrInfo{ID: p.id}, LastAdvertisement: publisher.head,
+		Publisher: &peer.AddrInfo{ID: publisher.id, Addrs: publisher.publisher.Addrs()},
+	}
+}
+
+// addFor appends another provider's advertisement to p's chain.
+func (p *provider) addFor(other, signer *provider, contextID string, hashes []multihash.Multihash) {
+	ad := p.draft(contextID, "m", p.entries(hashes), false)
+	ad.Provider, ad.Addresses = other.id.String(), other.addrs
+	check(ad.Sign(signer.key))
+	p.extend(ad)
+}
 
 func TestAnotherIndexersProvidersAreImported(t *testing.T) {
 	t.Parallel()
@@ -26,10 +55,7 @@ func TestAnotherIndexersProvidersAreImported(t *testing.T) {
 	}})
 	var list []model.ProviderInfo
 	listed := func(p, publisher *provider) *model.ProviderInfo {
-		list = append(list, model.ProviderInfo{
-			AddrInfo: peer.AddrInfo{ID: p.id}, LastAdvertisement: publisher.head,
-			Publisher: &peer.AddrInfo{ID: publisher.id, Addrs: publisher.publisher.Addrs()},
-		})
+		list = append(list, listing(p, publisher))
 		return &list[len(list)-1]
 	}
 	named := func(name string) *provider { return newProvider(t, name, c.URLs(auth.Ingest)[0]) }
@@ -40,9 +66,7 @@ func TestAnotherIndexersProvidersAreImported(t *testing.T) {
 	for _, p := range []*provider{own, denied, inactive, unplaced} {
 		p.add("c", "m", hashes)
 	}
-	ad := schema.Advertisement{Provider: served.id.String(), Addresses: served.addrs, Entries: publisher.entries(hashes), ContextID: []byte("c"), Metadata: []byte("m")}
-	check(ad.Sign(publisher.key))
-	publisher.extend(ad)
+	publisher.addFor(served, publisher, "c", hashes)
 	link := broken.entries(hashes)
 	broken.faults.Store(link, func() error { return errors.New("disk failure") })
 	broken.extend(broken.draft("c", "m", link, false))
@@ -53,22 +77,13 @@ func TestAnotherIndexersProvidersAreImported(t *testing.T) {
 	listed(inactive, inactive).Inactive = true
 	listed(unplaced, unplaced).Publisher = nil
 	listed(named("empty"), named("empty"))
-	indexer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path != "/providers" {
-			http.NotFound(w, r)
-			return
-		}
-		check(json.NewEncoder(w).Encode(list))
-	}))
-	defer indexer.Close()
+	indexer := startIndexer(t, list)
 	succeed(t, "provider", "allow", denied.id.String(), "--dir", c.Dir)
 	succeed(t, "provider", "deny", denied.id.String(), "--dir", c.Dir)
 
 	imports := func(code int, want string, args ...string) {
 		t.Helper()
-		if o := hushdex(t, append([]string{"provider", "import", "--dir", c.Dir}, args...)...); o.code != code || !regexp.MustCompile("(?s)"+want).MatchString(o.stdout+o.stderr) {
-			t.Fatalf("%q: want status %d and %q, got %+v", args, code, want, o)
-		}
+		ends(t, code, want, append([]string{"provider", "import", "--dir", c.Dir, "--earlier", "none"}, args...)...)
 	}
 	imports(2, "status 404", indexer.URL+"/elsewhere")
 	imports(0, "Would allow "+served.id.String()+", published by "+publisher.id.String(), indexer.URL, "--dry-run")
@@ -87,4 +102,75 @@ func TestAnotherIndexersProvidersAreImported(t *testing.T) {
 	unplaced.announce()
 	imports(0, "Ready for readers: all 5 providers", indexer.URL+"/providers")
 	r.expect(hashes, own.record("c", "m"), served.record("c", "m"), broken.record("c", "m"), unplaced.record("c", "m"))
+}
+
+func TestAnImportCarriesBlocksOver(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 3}) // which is open to all
+	named := func(name string) *provider { return newProvider(t, name, c.URLs(auth.Ingest)[0]) }
+	good, blocked, tenant, early, client := named("good"), named("blocked"), named("tenant"), named("early"), named("client")
+	hashes := good.hashes(10)
+	good.addFor(tenant, good, "c", hashes)
+	blocked.addFor(client, blocked, "c", hashes)
+	for _, p := range []*provider{good, blocked, early} {
+		p.add("c", "m", hashes)
+	}
+	early.publish()
+	list := []model.ProviderInfo{listing(good, good), listing(blocked, blocked), listing(tenant, good), listing(early, early), listing(client, blocked)}
+	indexer := startIndexer(t, list, blocked.id, tenant.id, early.id)
+	imports := func(code int, want string, args ...string) {
+		t.Helper()
+		ends(t, code, want, append([]string{"provider", "import", "--dir", c.Dir, "--earlier", "none", "--stuck-after", "1s"}, args...)...)
+	}
+	imports(2, "404 for every provider", startIndexer(t, list[:1], good.id).URL)
+	imports(0, "Would deny "+blocked.id.String(), indexer.URL, "--dry-run")
+	readerOf(t, c).expect(hashes, early.record("c", "m"))
+	imports(1, "Denying "+blocked.id.String()+".*Waiting "+client.id.String()+": the other indexer blocks its publisher.*1 of 2 providers", indexer.URL)
+	readerOf(t, c).expect(hashes, good.record("c", "m"))
+	ends(t, 0, "Policy +denied", "provider", "status", blocked.id.String(), "--dir", c.Dir)
+}
+
+func TestAnImportIsNotReadyWithoutEarlierPublishers(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 3})
+	named := func(name string) *provider { return newProvider(t, name, c.URLs(auth.Ingest)[0]) }
+	moved, service, rekeyed, oldKey, left, unlisted := named("moved"), named("service"), named("rekeyed"), named("old key"), named("left"), named("unlisted")
+	old, gone, recent := moved.hashes(10), moved.hashes(10), moved.hashes(10)
+	service.addFor(moved, service, "old", old)
+	rekeyed.addFor(rekeyed, oldKey, "old", old)
+	unlisted.addFor(left, unlisted, "old", old)
+	unlisted.addFor(left, unlisted, "gone", gone)
+	left.remove("gone")
+	var list []model.ProviderInfo
+	for _, p := range []*provider{moved, service, rekeyed, left} {
+		p.add("recent", "m", recent)
+		list = append(list, listing(p, p))
+	}
+	indexer := startIndexer(t, list)
+	imports := func(code int, want string, earlier ...string) {
+		t.Helper()
+		args := []string{"provider", "import", indexer.URL, "--dir", c.Dir, "--stuck-after", "2s"}
+		for _, text := range earlier {
+			args = append(args, "--earlier", text)
+		}
+		ends(t, code, want, args...)
+	}
+	earlier := []string{
+		fmt.Sprintf("%s=%s/p2p/%s", left.id, unlisted.publisher.Addrs()[0], unlisted.id),
+		fmt.Sprintf("%s=%s", moved.id, service.id), fmt.Sprintf("%s=%s", rekeyed.id, oldKey.id),
+	}
+	imports(1, fmt.Sprintf("Waiting %s: .*publisher %s is not allowed.*Waiting %s: .*signed by %s.*Not ready for readers.* 2 of 4", moved.id, service.id, rekeyed.id, oldKey.id), earlier[0])
+	imports(1, fmt.Sprintf("Waiting %s: [^\n]*provider reset.*Not ready for readers.* 1 of 4", rekeyed.id), earlier...)
+	succeed(t, "provider", "reset", rekeyed.id.String(), "--dir", c.Dir)
+	imports(0, "Ready for readers", earlier...)
+	r := readerOf(t, c)
+	r.expect(old, moved.record("old", "m"), rekeyed.record("old", "m"), left.record("old", "m"))
+	r.expect(gone)
+
+	t.Log("a chain that nothing leads to cannot be ruled out, and must not come after a removal")
+	o := hushdex(t, "provider", "import", indexer.URL, "--dir", c.Dir)
+	if err := o.differs(0, "Caught up with the listed publishers, for 4 of 4.*--earlier none"); err != nil || strings.Contains(o.stdout, "Ready") {
+		t.Errorf("%v: %+v", err, o)
+	}
+	imports(2, "bring back what it removed", fmt.Sprintf("%s=%s", left.id, service.id))
 }

@@ -73,7 +73,7 @@ func TestARestoreKeepsLaterKeysAndPolicyOrNeedsTheOperatorsWord(t *testing.T) {
 	t.Log("a catalog that is started empty by mistake does not cost the file")
 	kept := must(os.ReadFile(orders))
 	destroy(c.Processes...)
-	startAll(t, c.Role(auth.Catalog)...)
+	startAll(t, c.Processes...)
 	change("provider", "allow", bad.id.String())
 	ends(t, 2, "another cluster", "catalog", "restore", backup, "--dir", t.TempDir(), "--reindex", "--keep", orders)
 	for _, path := range must(filepath.Glob(orders + ".*")) {

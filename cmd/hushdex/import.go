@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -11,19 +12,28 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/tools/admin"
 	"github.com/hushdex/hushdex/internal/tools/importer"
 )
 
-const importPollPeriod = time.Second
+const (
+	importPollPeriod = time.Second
+	denialWait       = 30 * time.Second
+	// earlierCaveat is all that can be said of publishers that appear in no listed chain.
+	earlierCaveat = "The other indexer lists only each provider's latest publisher, so content that came by an earlier one is missing here, and nothing shows it. " +
+		"Name those with --earlier PROVIDER=MULTIADDR/p2p/PUBLISHER, or say --earlier none."
+)
 
 type importFlags struct {
+	cluster          *process.AdminFlags
+	earlier          []string
 	dryRun, inactive bool
 	enough           float64
 	stuckAfter       time.Duration
 }
 
 func importCommand(cluster *process.AdminFlags) *cobra.Command {
-	var f importFlags
+	f := importFlags{cluster: cluster}
 	cmd := &cobra.Command{
 		Use:   "import URL",
 		Short: "Allow another IPNI indexer's providers, ingest their chains, and say when the index can take readers",
@@ -31,6 +41,8 @@ func importCommand(cluster *process.AdminFlags) *cobra.Command {
 
 Only the list comes from that indexer. The content comes from the publishers.
 The list decides who may publish for whom, so look at it first with --dry-run.
+Providers that the indexer blocks are denied here. It does not list a provider's
+earlier publishers: name them with --earlier, in the first run.
 
 The exit status is 0 once enough providers have caught up with that indexer,
 1 if the rest are stuck, and 2 on an error. Ingestion goes on if the command is
@@ -57,6 +69,7 @@ stopped, and it can be run again at any time.`,
 	flags := cmd.Flags()
 	flags.BoolVar(&f.dryRun, "dry-run", false, "only print who would be allowed")
 	flags.BoolVar(&f.inactive, "inactive", false, "also take the providers that the other indexer leaves out of its answers")
+	flags.StringArrayVar(&f.earlier, "earlier", nil, "`PROVIDER=PUBLISHER` that once published or signed for it, as a peer ID or a multiaddr that ends in one; repeat it, oldest first, or give \"none\"")
 	flags.Float64Var(&f.enough, "enough", 100, "`percent` of the providers that must have caught up")
 	flags.DurationVar(&f.stuckAfter, "stuck-after", 2*time.Minute, "stop once all providers that are left have waited for this long")
 	return cmd
@@ -73,8 +86,19 @@ func (f *importFlags) run(ctx context.Context, cmd *cobra.Command, catalog *cont
 	if err != nil {
 		return err
 	}
+	if err := f.addEarlier(ctx, c, plan, list); err != nil {
+		return err
+	}
 	printNotes("Left out", plan.LeftOut)
-	for _, p := range plan.Providers {
+	printNotes("Check", plan.Doubts)
+	for _, id := range plan.Denials {
+		if f.dryRun {
+			fmt.Fprintf(out, "Would deny %s: the other indexer blocks it\n", id)
+		} else {
+			fmt.Fprintf(out, "Denying %s: the other indexer blocks it\n", id)
+		}
+	}
+	for _, p := range slices.Concat(plan.Earlier, plan.Providers) {
 		if f.dryRun {
 			fmt.Fprintf(out, "Would allow %s, published by %s at %s\n", p.ID, p.Publisher, asText(fmt.Sprint(p.Addrs)))
 		} else if p.Publisher != p.ID {
@@ -84,9 +108,17 @@ func (f *importFlags) run(ctx context.Context, cmd *cobra.Command, catalog *cont
 	if len(plan.Providers) == 0 {
 		return errors.New("no provider is left to import")
 	} else if f.dryRun {
+		if len(f.earlier) == 0 {
+			fmt.Fprintln(out, earlierCaveat)
+		}
 		return nil
 	}
-	if err := plan.Start(ctx, c); err != nil {
+	err = admin.Operator{Catalog: catalog, Wait: denialWait}.SetStanding(ctx, plan.Denials, ledger.Denied, true)
+	if err == nil {
+		err = plan.Start(ctx, c)
+	}
+	noteOrders(ctx, cmd, f.cluster, catalog)
+	if err != nil {
 		return fmt.Errorf("%w; run the import again to finish it", err)
 	}
 	fmt.Fprintf(out, "Allowed %d of %d providers, and started their chains\n", len(plan.Providers), len(list))
@@ -103,8 +135,12 @@ func (f *importFlags) run(ctx context.Context, cmd *cobra.Command, catalog *cont
 		fmt.Fprintf(out, "Not ready for readers: lookups would miss content of %d of %d providers. "+
 			"Their chains are still tried. Mend or deny them, or lower --enough, and run the import again.\n", missing, progress.Total())
 		return exitCode(1)
+	case len(f.earlier) == 0:
+		fmt.Fprintf(out, "Caught up with the listed publishers, for %d of %d providers. %s\n", progress.Done, progress.Total(), earlierCaveat)
 	case missing > 0:
 		fmt.Fprintf(out, "Ready for readers, by --enough: lookups still miss content of %d of %d providers.\n", missing, progress.Total())
+	case len(progress.Gaps) > 0:
+		fmt.Fprintf(out, "Ready for readers, but for what is named as incomplete: all %d providers have caught up with the other indexer.\n", progress.Total())
 	default:
 		fmt.Fprintf(out, "Ready for readers: all %d providers have caught up with the other indexer.\n", progress.Total())
 	}
@@ -112,15 +148,43 @@ func (f *importFlags) run(ctx context.Context, cmd *cobra.Command, catalog *cont
 	return nil
 }
 
+func (f *importFlags) addEarlier(ctx context.Context, c ledger.Client, plan *importer.Plan, list []importer.Provider) error {
+	if slices.Equal(f.earlier, []string{"none"}) {
+		return nil
+	}
+	for _, text := range f.earlier {
+		earlier, err := importer.ParseEarlier(text)
+		if err == nil {
+			err = plan.AddEarlier(ctx, c, earlier, list)
+		}
+		if err != nil {
+			return fmt.Errorf("--earlier %s: %s", text, asText(err.Error()))
+		}
+	}
+	return nil
+}
+
+// step starts the chains whose turn has come, and returns the progress. Before that can end the import, it is audited.
+func (f *importFlags) step(ctx context.Context, c ledger.Client, plan *importer.Plan) (importer.Progress, error) {
+	if err := plan.Follow(ctx, c); err != nil {
+		return importer.Progress{}, err
+	}
+	progress, err := plan.Progress(ctx, c)
+	if err == nil && (f.isEnough(progress) || progress.Working == 0) {
+		err = plan.Audit(ctx, c, &progress)
+	}
+	return progress, err
+}
+
 func (f *importFlags) isEnough(p importer.Progress) bool {
 	return 100*float64(p.Done) >= f.enough*float64(p.Total())
 }
 
 // await prints each change of progress until enough providers are done or the rest are stuck. It rides out elections.
-func (f *importFlags) await(ctx context.Context, cmd *cobra.Command, catalog *control.Client, plan importer.Plan) (importer.Progress, error) {
+func (f *importFlags) await(ctx context.Context, cmd *cobra.Command, catalog *control.Client, plan *importer.Plan) (importer.Progress, error) {
 	shown, movedAt := "", time.Now()
 	for {
-		progress, err := plan.Progress(ctx, ledger.Client{Catalog: ledger.Blocking(catalog)})
+		progress, err := f.step(ctx, ledger.Client{Catalog: ledger.Blocking(catalog)}, plan)
 		line := progress.String()
 		if errors.Is(err, control.ErrUnavailable) {
 			line = err.Error()
@@ -140,7 +204,7 @@ func (f *importFlags) await(ctx context.Context, cmd *cobra.Command, catalog *co
 		}
 		select {
 		case <-ctx.Done():
-			return progress, errors.New("stopped watching; the import goes on, and running it again shows how far it is")
+			return progress, errors.New("stopped watching; the chains that were started go on, and running the import again finishes it")
 		case <-time.After(importPollPeriod):
 		}
 	}

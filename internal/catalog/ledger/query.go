@@ -29,6 +29,7 @@ const (
 	denialsQuery
 	denialCountQuery
 	pastOrdersQuery
+	refusedQuery
 )
 
 // A query holds the arguments of every kind of query.
@@ -139,6 +140,8 @@ func (Ledger) Query(t table.Reader, published index.Position, data []byte) ([]by
 			row, _ := t.Get(key(orderSpace, number))
 			p.Items = append(p.Items, row)
 		})
+	case refusedQuery:
+		p.listRefused(s, q.After)
 	case shownQuery:
 		p.add(s.shown(published))
 	case waypointsQuery:

@@ -36,7 +36,7 @@ func (o Operator) SetStanding(ctx context.Context, ids []peer.ID, standing ledge
 		return err
 	}
 	// Allowing a provider that was not denied changes no answer, and must work while nothing is published.
-	changesAnswers := standing == ledger.Denied
+	changesAnswers := standing == ledger.Denied && len(ids) > 0
 	for _, id := range ids {
 		if standing == ledger.Denied && !unseen && !known(all, id) {
 			return fmt.Errorf("%s is no provider or publisher that this index has seen, so nothing was denied. "+

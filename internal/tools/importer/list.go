@@ -10,12 +10,14 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multiaddr"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
@@ -24,6 +26,8 @@ const (
 	// maxListSize allows 10,000 providers of 25 kB each.
 	maxListSize = 256 << 20
 	listTimeout = 5 * time.Minute
+	// maxChecks bounds the requests for single providers that are under way, and checkAttempts the tries of each.
+	maxChecks, checkAttempts = 8, 3
 	// maxIDText is above any CID or peer ID. Decoding base58 takes quadratic time.
 	maxIDText = 512
 )
@@ -37,7 +41,11 @@ type Provider struct {
 	LastAd cid.Cid
 	// Inactive providers are left out of the indexer's answers.
 	Inactive bool
+	// Blocked providers are left out too, by its operator's order.
+	Blocked bool
 }
+
+func (p Provider) followable() bool { return p.LastAd.Defined() && len(p.Addrs) > 0 }
 
 // providerInfo is the part of go-libipni's type that an import needs. That type
 // refuses a whole list for one address of an unknown protocol.
@@ -59,12 +67,7 @@ func List(ctx context.Context, base *url.URL) ([]Provider, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, base.String(), nil)
-	if err != nil {
-		return nil, err
-	}
-	request.Header.Set("Accept", "application/json")
-	response, err := http.DefaultClient.Do(request)
+	response, err := get(ctx, base)
 	if err != nil {
 		return nil, err
 	}
@@ -76,7 +79,68 @@ func List(ctx context.Context, base *url.URL) ([]Provider, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", base.Redacted(), err)
 	}
-	return providers, nil
+	return providers, markBlocked(ctx, base, providers)
+}
+
+func get(ctx context.Context, u *url.URL) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, u.String(), nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Accept", "application/json")
+	return http.DefaultClient.Do(request)
+}
+
+// markBlocked asks for each provider by itself. storetheindex lists those that its policy blocks like
+// any other, and shows the block only by a 404 there. It answers so for inactive ones too, blocked or not.
+func markBlocked(ctx context.Context, base *url.URL, providers []Provider) error {
+	asking, ctx := errgroup.WithContext(ctx)
+	asking.SetLimit(maxChecks)
+	for i, p := range providers {
+		if p.Inactive {
+			continue
+		}
+		asking.Go(func() (err error) {
+			u := base.JoinPath(p.ID.String())
+			for attempt := 1; ; attempt++ {
+				if providers[i].Blocked, err = isBlocked(ctx, u, p.ID); err == nil {
+					return nil
+				} else if attempt == checkAttempts || ctx.Err() != nil {
+					return fmt.Errorf("cannot tell whether the indexer blocks a provider: %s: %w", u.Redacted(), err)
+				}
+				time.Sleep(time.Duration(attempt) * time.Second)
+			}
+		})
+	}
+	if err := asking.Wait(); err != nil {
+		return err
+	}
+	blocked, served := func(p Provider) bool { return p.Blocked }, func(p Provider) bool { return !p.Blocked && !p.Inactive }
+	if slices.ContainsFunc(providers, blocked) && !slices.ContainsFunc(providers, served) {
+		return fmt.Errorf("%s/ID answers 404 for every provider, so the indexer blocks them all or does not show whom it blocks", base.Redacted())
+	}
+	return nil
+}
+
+func isBlocked(ctx context.Context, u *url.URL, id peer.ID) (bool, error) {
+	response, err := get(ctx, u)
+	if err != nil {
+		return false, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusNotFound {
+		return true, nil
+	} else if response.StatusCode != http.StatusOK {
+		return false, fmt.Errorf("status %d", response.StatusCode)
+	}
+	var info providerInfo // a proxy may answer 200 to anything
+	if err := json.NewDecoder(io.LimitReader(response.Body, maxListSize)).Decode(&info); err != nil {
+		return false, err
+	}
+	if p, _ := info.provider(); p.ID != id {
+		return false, errors.New("the answer is not about that provider")
+	}
+	return false, nil
 }
 
 func decodeList(r io.Reader) ([]Provider, error) {

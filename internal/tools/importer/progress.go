@@ -20,10 +20,14 @@ type Progress struct {
 	Done, Working int
 	// Stuck are the rest, each with the reason.
 	Stuck []Note
-	// Gaps are providers that are done, but whose chains had advertisements that were rejected.
+	// Gaps are providers that are done, but whose chains had advertisements that no order can make this index take.
 	Gaps []Note
 	// Hashes counts those sent so far, and Lag the advertisements that are found and not yet acknowledged.
 	Hashes, Lag uint64
+
+	done []Provider
+	// rejecting is set if any chain has rejected an advertisement.
+	rejecting bool
 }
 
 // Total counts the providers.
@@ -35,7 +39,7 @@ func (p Progress) String() string {
 }
 
 // Progress asks the ledger how far each provider has come.
-func (p Plan) Progress(ctx context.Context, c ledger.Client) (Progress, error) {
+func (p *Plan) Progress(ctx context.Context, c ledger.Client) (Progress, error) {
 	var lastAds []ledger.AdStatus
 	for providers := range slices.Chunk(p.Providers, adsPerQuery) {
 		ads := make(ledger.Ads, len(providers))
@@ -49,7 +53,7 @@ func (p Plan) Progress(ctx context.Context, c ledger.Client) (Progress, error) {
 		lastAds = append(lastAds, statuses...)
 	}
 	// Chains are read before providers, so that a provider's lag covers all that its chain has committed.
-	publishers, err := c.Publishers(ctx)
+	chains, err := chainsOf(ctx, c)
 	if err != nil {
 		return Progress{}, err
 	}
@@ -57,15 +61,12 @@ func (p Plan) Progress(ctx context.Context, c ledger.Client) (Progress, error) {
 	if err != nil {
 		return Progress{}, err
 	}
-	chains, stored := map[peer.ID]ledger.Publisher{}, map[peer.ID]ledger.ProviderStatus{}
-	for _, publisher := range publishers {
-		chains[publisher.ID] = publisher
-	}
+	stored := map[peer.ID]ledger.ProviderStatus{}
 	for _, provider := range providers {
 		stored[provider.ID] = provider
 	}
 
-	var progress Progress
+	progress := Progress{Stuck: slices.Clone(p.missing)}
 	counted := map[peer.ID]bool{}
 	for i, provider := range p.Providers {
 		chain, status := chains[provider.Publisher], stored[provider.ID]
@@ -73,9 +74,18 @@ func (p Plan) Progress(ctx context.Context, c ledger.Client) (Progress, error) {
 		if !counted[chain.ID] {
 			counted[chain.ID], progress.Lag = true, progress.Lag+chain.Lag
 		}
-		switch done, obstacle := assess(provider, lastAds[i], &chain, &status); {
+		done, obstacle := assess(provider, lastAds[i], &chain, &status)
+		if earlier := p.awaited(provider.ID, provider.Publisher, chains); earlier != "" {
+			done, obstacle = false, awaiting(earlier, chains[earlier])
+		} else if !done && slices.ContainsFunc(p.unfollowed, func(q Provider) bool { return q.Publisher == provider.Publisher }) {
+			obstacle = "its publisher's chain is read after the chain of an earlier publisher"
+		}
+		switch {
 		case done:
-			progress.Done++
+			progress.Done, progress.done = progress.Done+1, append(progress.done, provider)
+			if len(p.Earlier) > 0 && status.ID != "" && status.Publisher != provider.Publisher {
+				progress.Gaps = append(progress.Gaps, Note{provider.ID, fmt.Sprintf("it has the addresses that %s gave, until it advertises again", status.Publisher)})
+			}
 			if r := chain.Rejections; r.Count > 0 {
 				progress.Gaps = append(progress.Gaps, Note{provider.ID, fmt.Sprintf("%d advertisements of its publisher's chain were rejected, the last since: %s", r.Count, r.Reason)})
 			}
@@ -85,7 +95,53 @@ func (p Plan) Progress(ctx context.Context, c ledger.Client) (Progress, error) {
 			progress.Working++
 		}
 	}
+	for _, chain := range chains {
+		progress.rejecting = progress.rejecting || chain.Rejections.Count > 0
+	}
 	return progress, nil
+}
+
+// awaiting returns what stops an earlier publisher's chain, if anything does.
+func awaiting(earlier peer.ID, chain ledger.Publisher) string {
+	if state := chain.State(); state == ledger.InProgress || state == ledger.Queued {
+		return ""
+	}
+	return fmt.Sprintf("the chain of its earlier publisher %s is not in: %s", earlier, cmp.Or(chain.Problem().Reason, "it waits for another in turn"))
+}
+
+// Audit counts as stuck each provider whose last advertisement is in, but for which some chain has sound advertisements
+// that were refused here. The other indexer will have taken those, from an earlier publisher or signer. It costs more than Progress.
+func (p *Plan) Audit(ctx context.Context, c ledger.Client, progress *Progress) error {
+	if !progress.rejecting {
+		return nil
+	}
+	refusals, err := c.Refused(ctx)
+	if err != nil {
+		return err
+	}
+	byProvider, byPublisher := map[peer.ID]ledger.Refused{}, map[peer.ID]ledger.Refused{}
+	for _, r := range refusals {
+		if id := r.Provider(); id != "" {
+			byProvider[id] = r
+		} else {
+			byPublisher[r.Publisher] = r
+		}
+	}
+	for _, earlier := range p.Earlier {
+		byProvider[earlier.ID] = cmp.Or(byProvider[earlier.ID], byPublisher[earlier.Publisher])
+	}
+	for _, provider := range progress.done {
+		if r := cmp.Or(byProvider[provider.ID], byPublisher[provider.Publisher]); r.Publisher != "" {
+			cure := "If that peer did speak for it, name it with --earlier"
+			if r.Reason == ledger.Overtaken {
+				cure = "`hushdex provider reset` reads the chain again in order"
+			}
+			progress.Done--
+			progress.Stuck = append(progress.Stuck, Note{provider.ID, fmt.Sprintf("the chain of %s has advertisements that were refused: %s. %s", r.Publisher, r.Reason, cure)})
+			progress.Gaps = slices.DeleteFunc(progress.Gaps, func(n Note) bool { return n.Provider == provider.ID })
+		}
+	}
+	return nil
 }
 
 // assess returns whether a provider has caught up, or else what stops it, if anything does.
@@ -94,7 +150,7 @@ func assess(p Provider, lastAd ledger.AdStatus, chain *ledger.Publisher, stored 
 	switch {
 	case !p.LastAd.Defined():
 		return true, ""
-	case passed && !stored.Hidden:
+	case passed && !stored.Hidden && !chain.Rewound:
 		return true, ""
 	case chain.ID == "":
 		return false, fmt.Sprintf("no address is known for publisher %s, so it must announce to this index", p.Publisher)

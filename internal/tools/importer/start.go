@@ -3,6 +3,7 @@ package importer
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/peer"
@@ -18,7 +19,20 @@ const maxOrders = 64
 // A Plan says which of a list's providers are imported, and why the others are not.
 type Plan struct {
 	Providers []Provider
-	LeftOut   []Note
+	// Earlier are their earlier publishers, oldest first.
+	Earlier []Provider
+	// Denials are those that the other indexer blocks and the policy here says nothing of. An open index would take them unless they are denied.
+	Denials []peer.ID
+	LeftOut []Note
+	// Doubts are about providers that are taken or left as they are, and that the operator should look at.
+	Doubts []Note
+	// missing are left out although the other indexer answers with them.
+	missing []Note
+
+	policies map[peer.ID]ledger.Policy
+	blocked  map[peer.ID]bool
+	// unfollowed are the chains that have yet to be started.
+	unfollowed []Provider
 }
 
 // A Note says something about one provider. Its text may come from outside.
@@ -27,25 +41,37 @@ type Note struct {
 	Text     string
 }
 
-// NewPlan leaves out whom the operator has denied and, unless inactive is set, whom the other indexer hides.
-func NewPlan(ctx context.Context, c ledger.Client, list []Provider, inactive bool) (Plan, error) {
+// NewPlan leaves out whom the operator has denied, whom the other indexer blocks and, unless inactive is set, whom it hides.
+func NewPlan(ctx context.Context, c ledger.Client, list []Provider, inactive bool) (*Plan, error) {
 	rules, err := c.Rules(ctx)
 	if err != nil {
-		return Plan{}, err
+		return nil, err
 	}
-	denied := map[peer.ID]bool{}
+	plan := &Plan{policies: map[peer.ID]ledger.Policy{}, blocked: map[peer.ID]bool{}}
 	for _, rule := range rules {
-		denied[rule.Peer] = rule.Standing == ledger.Denied
+		plan.policies[rule.Peer] = rule.Policy
 	}
-	var plan Plan
 	for _, p := range list {
-		switch {
-		case denied[p.ID]:
-			plan.LeftOut = append(plan.LeftOut, Note{p.ID, "it is denied here"})
-		case denied[p.Publisher]:
-			plan.LeftOut = append(plan.LeftOut, Note{p.ID, fmt.Sprintf("its publisher %s is denied here", p.Publisher)})
+		plan.blocked[p.ID] = plan.blocked[p.ID] || p.Blocked
+	}
+	for _, p := range list {
+		leaveOut := func(why string) { plan.LeftOut = append(plan.LeftOut, Note{p.ID, why}) }
+		switch standing := plan.policies[p.ID].Standing; {
+		case standing == ledger.Denied:
+			leaveOut("it is denied here")
+		case p.Blocked && standing == ledger.Allowed:
+			plan.Doubts = append(plan.Doubts, Note{p.ID, "the other indexer blocks it, and it is allowed here already; `hushdex provider deny` ends that"})
+		case p.Blocked:
+			plan.Denials = append(plan.Denials, p.ID)
+		case plan.policies[p.Publisher].Standing == ledger.Denied:
+			leaveOut(fmt.Sprintf("its publisher %s is denied here", p.Publisher))
 		case p.Inactive && !inactive:
-			plan.LeftOut = append(plan.LeftOut, Note{p.ID, "the other indexer lists it as inactive; --inactive takes it too"})
+			leaveOut("the other indexer lists it as inactive; --inactive takes it too")
+		case plan.blocked[p.Publisher] && plan.policies[p.Publisher].Standing != ledger.Allowed:
+			plan.missing = append(plan.missing, Note{p.ID, fmt.Sprintf("the other indexer blocks its publisher %s", p.Publisher)})
+		case p.Inactive:
+			plan.Doubts = append(plan.Doubts, Note{p.ID, "it is inactive, and the other indexer does not show whether it is blocked as well"})
+			fallthrough
 		default:
 			plan.Providers = append(plan.Providers, p)
 		}
@@ -53,23 +79,60 @@ func NewPlan(ctx context.Context, c ledger.Client, list []Provider, inactive boo
 	return plan, nil
 }
 
-// Start allows the providers and their publishers, and then has their chains followed. It can be repeated.
-func (p Plan) Start(ctx context.Context, c ledger.Client) error {
-	var rights, follows []ledger.Order
+// Start allows the providers and their publishers, and has the chains followed that need wait for no earlier one. It can be repeated.
+func (p *Plan) Start(ctx context.Context, c ledger.Client) error {
+	var rights []ledger.Order
 	for _, provider := range p.Providers {
 		rights = append(rights, ledger.Order{Verb: ledger.SetStanding, Peer: provider.ID, Standing: ledger.Allowed})
+	}
+	for _, provider := range slices.Concat(p.Earlier, p.Providers) {
 		if provider.Publisher != provider.ID {
 			rights = append(rights, ledger.Order{Verb: ledger.AllowPublisher, Peer: provider.ID, Publisher: provider.Publisher})
 		}
-		if provider.LastAd.Defined() && len(provider.Addrs) > 0 {
-			follows = append(follows, ledger.Order{Verb: ledger.Follow, Peer: provider.Publisher, Ad: provider.LastAd, Addrs: chain.Texts(provider.Addrs)})
+		if provider.followable() {
+			p.unfollowed = append(p.unfollowed, provider)
 		}
 	}
 	// A chain may hold several providers' advertisements, and would reject those of one that is not allowed yet.
 	if err := give(ctx, c, rights); err != nil {
 		return err
 	}
-	return give(ctx, c, follows)
+	return p.Follow(ctx, c)
+}
+
+// Follow starts the chains whose turn has come. One that came later may remove what an earlier one added, so it is read after it.
+func (p *Plan) Follow(ctx context.Context, c ledger.Client) error {
+	if len(p.unfollowed) == 0 {
+		return nil
+	}
+	chains, err := chainsOf(ctx, c)
+	if err != nil {
+		return err
+	}
+	held := map[peer.ID]bool{}
+	for _, provider := range p.unfollowed {
+		held[provider.Publisher] = held[provider.Publisher] || p.awaited(provider.ID, provider.Publisher, chains) != ""
+	}
+	var follows []ledger.Order
+	for _, provider := range p.unfollowed {
+		if !held[provider.Publisher] {
+			follows = append(follows, ledger.Order{Verb: ledger.Follow, Peer: provider.Publisher, Ad: provider.LastAd, Addrs: chain.Texts(provider.Addrs)})
+		}
+	}
+	if err := give(ctx, c, follows); err != nil {
+		return err
+	}
+	p.unfollowed = slices.DeleteFunc(p.unfollowed, func(provider Provider) bool { return !held[provider.Publisher] })
+	return nil
+}
+
+func chainsOf(ctx context.Context, c ledger.Client) (map[peer.ID]ledger.Publisher, error) {
+	publishers, err := c.Publishers(ctx)
+	chains := map[peer.ID]ledger.Publisher{}
+	for _, publisher := range publishers {
+		chains[publisher.ID] = publisher
+	}
+	return chains, err
 }
 
 func give(ctx context.Context, c ledger.Client, orders []ledger.Order) error {
