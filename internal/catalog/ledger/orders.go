@@ -11,8 +11,8 @@ import (
 	"github.com/hushdex/hushdex/internal/seal"
 )
 
-// policySpaces hold the operator's standing orders and nothing else. The orders for all providers are in globals.
-var policySpaces = []byte{policySpace, rightSpace}
+// policySpaces hold the operator's standing orders, and the past orders that denials refer to. The orders for all providers are in globals.
+var policySpaces = []byte{policySpace, rightSpace, denialSpace, orderSpace}
 
 // PolicyPrefixes cover the rows that SamePolicy and KeepPolicy read.
 func PolicyPrefixes() [][]byte {
@@ -54,6 +54,7 @@ func KeepPolicy(t table.Writer, newer table.Reader) {
 	}
 	x, g := newTx(t, seal.Sealer{}, 0, time.Time{}, nil), from.globals()
 	x.global.Quota, x.global.OnMissing = g.Quota, g.OnMissing
+	x.global.Denials.Count, x.global.LastOrder = g.Denials.Count, g.LastOrder
 	x.scan(key(policySpace), "", func(provider string, _ []byte) bool {
 		x.shareFormer(peer.ID(provider))
 		return true
