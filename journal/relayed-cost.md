@@ -48,3 +48,33 @@ Six cores at 1,013 per core are 990 µs a lookup, and X25519 is under a tenth of
 | Front: the scheduler, the mesh, TLS and HTTP | 102 |
 
 So the front alone is over the target's 200 µs on this host, and the three rows of cryptography are 120 of them. [Event loops](event-loops.md) gained 1 to 6% here.
+
+## A second look at the cryptography
+
+On a busy EPYC, three runs each, in µs:
+
+| | | Kept |
+|---|---|---|
+| All that a front does, `BenchmarkGateway` | 67, 47, 60 | |
+| X25519 in CIRCL, and in the standard library | 28, 28, 35 and 43, 45, 53 | CIRCL, as before |
+| Opening with `crypto/hpke` over CIRCL's X25519, and with CIRCL's HPKE | 42, 44, 52 and 52, 40, 53 | The first, as before |
+| Padding and sealing the response | 8, 10, 11 | |
+| All of it with the key schedule written out over `sha256.Sum256` | 50, 43, 48, with 9 allocations for 143 | No |
+| A reader's sealing with `crypto/hpke`, and with CIRCL's HPKE | 126, 100, 124 and 63, 60, 79 | CIRCL |
+
+In the profile X25519 is 63%, AES-GCM over the padding 6%, and nearly all the rest is HKDF and what it allocates. Neither library lets a caller supply or reuse the HMAC. Writing the key schedule ourselves would save about 11 µs, which is 3 to 7% of a relayed lookup, for a private copy of HPKE. So the front's cryptography is as it was, and the target has to come from its HTTP and its system calls.
+
+## The relay's own cost
+
+A stand-in index, TLS on both hops, 1,000 connections of HTTP/1.1 and 1,000 lookups a second. Runs in turn differed by more than any change, and once ranked them backwards. So each pair of builds ran at the same time on one core, three times.
+
+| Change | Before, µs a lookup | After |
+|---|---|---|
+| [Whole responses, and watching kept connections](relay-leaks.md) | 325, 306, 336 | 356, 331, 358 |
+| Full TLS records from the start | 339, 320, 328 | 326, 319, 301 |
+| No handshake for a request that has got another connection meanwhile | 285, 318, 370 | 276, 312, 334 |
+| One `httptrace` hook instead of two, which net/http joins by reflection. That also took 15 MB off the peak memory. | 334, 302, 324 | 299, 286, 288 |
+| All four, against 1f2b03a | 286, 289, 288 | 250, 280, 274 |
+| A sketch with fasthttp towards the index, not kept | 344, 281, 329 | 295, 250, 289 |
+
+The sketch had no proxies, no paced handshakes and no bound on a response, and could not tell whether a request had left. System calls are 42% of what remains, and the two writes of each response are half of those.

@@ -72,6 +72,8 @@ run by someone other than the index's operator. It needs no credential or disk.`
 			go certificate.Watch(cmd.Context())
 			server.TLSConfig = certificate.TLSConfig()
 			server.TLSConfig.NextProtos = []string{"h2", "http/1.1"}
+			// Small first records would each take a system call, and a sealed response is of no use until it is whole.
+			server.TLSConfig.DynamicRecordSizingDisabled = true
 			scheme, listener = "https", tls.NewListener(listener, server.TLSConfig)
 		} else if !listener.Addr().(*net.TCPAddr).IP.IsLoopback() && !*allowPlain {
 			return fmt.Errorf("--listen %s: %w: give --tls-cert and --tls-key, or --allow-plain-http", *listen, ohttp.ErrPlainHTTP)

@@ -67,6 +67,6 @@ func (k *Keyring) Open(sealed []byte) (message []byte, x Exchange, err error) {
 	if err != nil {
 		return nil, Exchange{}, ErrKey
 	}
-	x, err = newExchange(recipient, enc)
-	return message, x, err
+	secret, err := recipient.Export(responseLabel, responseNonceSize)
+	return message, Exchange{secret, [publicSize]byte(enc)}, err
 }

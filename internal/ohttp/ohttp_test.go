@@ -76,6 +76,14 @@ func TestAnyChangedByteIsNoticed(t *testing.T) {
 	}
 }
 
+func TestNothingIsSealedToAKeyThatAnyoneCouldOpen(t *testing.T) {
+	for _, lowOrder := range [][publicSize]byte{{}, {1}, {0: 1, 31: 0x80}} {
+		if _, _, err := (KeyConfig{Public: lowOrder}).Seal(someLookup); err == nil {
+			t.Errorf("sealed to %x", lowOrder)
+		}
+	}
+}
+
 func TestRotation(t *testing.T) {
 	secret := [32]byte{1}
 	first := index.OHTTPKeys{}

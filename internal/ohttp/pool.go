@@ -38,24 +38,40 @@ func NewPool(transport http.RoundTripper) *Pool {
 
 func (p *Pool) RoundTrip(request *http.Request) (*http.Response, error) {
 	g := p.current.Load()
-	var kept atomic.Pointer[httptrace.GotConnInfo]
+	got := new(gotConn)
 	suspect := func() {
-		if conn := kept.Load(); conn != nil {
+		if conn := got.Load(); conn != nil && conn.Reused {
 			secure, _ := conn.Conn.(*tls.Conn)
 			p.renew(g, secure != nil && secure.ConnectionState().NegotiatedProtocol == "h2")
 		}
 	}
 	defer time.AfterFunc(suspectAfter, suspect).Stop()
-	ctx := httptrace.WithClientTrace(request.Context(), &httptrace.ClientTrace{GotConn: func(conn httptrace.GotConnInfo) {
-		if conn.Reused {
-			kept.Store(&conn)
-		}
-	}})
+	trace := &httptrace.ClientTrace{GotConn: func(conn httptrace.GotConnInfo) { got.Store(&conn) }}
+	ctx := httptrace.WithClientTrace(context.WithValue(request.Context(), gotConnKey{}, got), trace)
 	response, err := g.RoundTrip(request.WithContext(ctx))
+	if err != nil && got.Load() == nil {
+		return nil, NotSentError{err}
+	}
 	if err != nil && !errors.Is(ctx.Err(), context.Canceled) {
 		suspect()
 	}
 	return response, err
+}
+
+// A NotSentError is the failure of a request that got no connection. After any other, the request may have arrived.
+type NotSentError struct{ error }
+
+func (e NotSentError) Unwrap() error { return e.error }
+
+type (
+	gotConn    = atomic.Pointer[httptrace.GotConnInfo]
+	gotConnKey struct{}
+)
+
+// Connected tells a dialer whether the pool's request for which it was called has meanwhile got another connection.
+func Connected(ctx context.Context) bool {
+	got, ok := ctx.Value(gotConnKey{}).(*gotConn)
+	return ok && got.Load() != nil
 }
 
 // renew leaves a generation's connections. Those of HTTP/1.1 that are busy prove themselves by

@@ -4,7 +4,6 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hkdf"
-	"crypto/hpke"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
@@ -35,37 +34,23 @@ type Exchange struct {
 	enc [publicSize]byte
 }
 
-// exporter is either end's HPKE context.
-type exporter interface {
-	Export(label string, length int) ([]byte, error)
-}
-
-func newExchange(context exporter, enc []byte) (Exchange, error) {
-	secret, err := context.Export(responseLabel, responseNonceSize)
-	return Exchange{secret, [publicSize]byte(enc)}, err
-}
-
 // Seal seals a request for the key's holder, under a new ephemeral key. Every result has the same size.
 func (c KeyConfig) Seal(r Request) (sealed []byte, x Exchange, err error) {
 	message := r.append(make([]byte, 0, paddedRequest))
 	if len(message) > paddedRequest {
 		return nil, Exchange{}, fmt.Errorf("a request of %d bytes would stand out from those of %d", len(message), paddedRequest)
 	}
-	public, err := kem.NewPublicKey(c.Public[:])
-	if err != nil {
-		return nil, Exchange{}, err
-	}
 	header := c.header()
-	enc, sender, err := hpke.NewSender(public, kdf, aead, append([]byte(requestLabel), header...))
+	enc, sealer, err := setUpSender(c.Public, append([]byte(requestLabel), header...))
 	if err != nil {
 		return nil, Exchange{}, fmt.Errorf("the index's key is unusable: %w", err)
 	}
-	box, err := sender.Seal(nil, pad(message, 0, paddedRequest))
+	box, err := sealer.Seal(pad(message, 0, paddedRequest), nil)
 	if err != nil {
 		return nil, Exchange{}, err
 	}
-	x, err = newExchange(sender, enc)
-	return slices.Concat(header, enc, box), x, err
+	secret := sealer.Export([]byte(responseLabel), responseNonceSize)
+	return slices.Concat(header, enc, box), Exchange{secret, [publicSize]byte(enc)}, nil
 }
 
 // cipher derives a response's key and nonce from its random start (RFC 9458, 4.4).

@@ -9,9 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptrace"
 	"strconv"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -151,18 +149,15 @@ func (r *Relay) fetch(w http.ResponseWriter, sealed []byte, body *spooled) (stat
 	return http.StatusOK
 }
 
-// post sends a request once. It turns to another gateway only if it got no
-// connection to the last: after that, a failure does not show that nothing arrived.
+// post sends a request once. It turns to another gateway only if it got no connection to the last.
 func (r *Relay) post(ctx context.Context, sealed []byte) (response *http.Response, err error) {
-	var connected atomic.Bool
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
 	for _, g := range r.gatewayOrder() {
 		response, err = ohttp.Post(ctx, r.transport, g.url, sealed)
 		if err == nil {
 			break
 		}
 		g.failed()
-		if connected.Load() || ctx.Err() != nil {
+		if _, notSent := errors.AsType[ohttp.NotSentError](err); !notSent || ctx.Err() != nil {
 			break
 		}
 	}

@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"github.com/hushdex/hushdex/internal/ohttp"
 )
 
 const (
@@ -34,6 +36,9 @@ func NewTransport(config *tls.Config) *http.Transport {
 			select {
 			case turn <- struct{}{}:
 				defer func() { <-turn }()
+				if ohttp.Connected(ctx) { // or a stall would leave a handshake to make for every request that it held up
+					return nil, context.Canceled
+				}
 				return secure.DialContext(ctx, network, addr)
 			case <-ctx.Done():
 				return nil, ctx.Err()
