@@ -60,7 +60,7 @@ on any error. An error never means that nobody has the content.`,
 	flags := cmd.Flags()
 	flags.StringArrayVarP(&files, "file", "f", nil, "read a list of CIDs from `FILE`")
 	flags.BoolVar(&asJSON, "json", false, "print one line of JSON for each CID")
-	flags.BoolVar(&index.options.AllContexts, "all", false, "list every context of a provider, not just its newest 64")
+	flags.BoolVar(&index.options.AllContexts, "all", false, "list every context of a provider, not just its newest")
 	root.AddCommand(cmd)
 }
 
@@ -87,7 +87,11 @@ func (f *indexFlags) add(cmd *cobra.Command) {
 }
 
 // readHashes reads everything before the first lookup, so that a bad line costs no half-finished run.
-func readHashes(cmd *cobra.Command, args, files []string) (items []hashlist.Item, err error) {
+func readHashes(cmd *cobra.Command, args, files []string) ([]hashlist.Item, error) {
+	return readItems(cmd, args, files, func(_ string, in io.Reader) (hashlist.List, error) { return hashlist.Read(in) })
+}
+
+func readItems(cmd *cobra.Command, args, files []string, read func(name string, in io.Reader) (hashlist.List, error)) (items []hashlist.Item, err error) {
 	if len(args)+len(files) == 0 {
 		args = []string{"-"}
 	}
@@ -114,7 +118,7 @@ func readHashes(cmd *cobra.Command, args, files []string) (items []hashlist.Item
 			defer file.Close()
 			in = file
 		}
-		list, err := hashlist.Read(in)
+		list, err := read(name, in)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", name, err)
 		}

@@ -34,6 +34,7 @@ func init() {
 				return err
 			}
 			fmt.Fprintln(cmd.OutOrStdout(), begun)
+			addToHistory(ctx, cmd, client)
 			if !*wait {
 				return nil
 			}
@@ -109,18 +110,22 @@ serve. The command waits for each step. If it is stopped, run it again.`,
 		Args:  cobra.NoArgs,
 		RunE:  func(cmd *cobra.Command, _ []string) error { return administer(cmd, control.Order{Balance: true}) },
 	})
+	addReasonFlag(group.Commands()...)
 	root.AddCommand(group)
 }
 
 // mendZones orders one step after another, until no group shares a zone or the leader refuses.
 func mendZones(ctx context.Context, cmd *cobra.Command, client *control.Client) error {
-	for {
+	for first := true; ; first = false {
 		shards, err := awaitMove(ctx, client, cmd.ErrOrStderr())
 		if err != nil {
 			return errors.New("stopped waiting; `hushdex group mend` goes on from here")
 		}
 		if err := insist(ctx, client, control.Order{MendZones: true}, cmd.OutOrStdout()); err != nil {
 			return err
+		}
+		if first {
+			addToHistory(ctx, cmd, client)
 		}
 		if shards != nil && !slices.ContainsFunc(shards.Groups, func(g index.Group) bool { return placement.SharedZone(g) != "" }) {
 			return nil

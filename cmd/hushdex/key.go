@@ -23,6 +23,7 @@ func init() {
 				if _, err := ledger.Promise(func(done func(string, error)) { catalog.Administer(order, done) })(ctx); err != nil {
 					return err
 				}
+				addToHistory(ctx, cmd, catalog)
 				noteOrders(ctx, cmd, flags, catalog)
 				cluster, err := awaitKeys(ctx, catalog)
 				if err != nil {
@@ -51,6 +52,7 @@ Wait until readers have the new pin. Those that take it from a relay follow by t
 		Args: cobra.NoArgs,
 		RunE: run(control.Order{RetireKeys: true}),
 	})
+	addReasonFlag(key.Commands()...)
 	root.AddCommand(key)
 }
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,9 +49,14 @@ func memberCommand(use, short string, count int, help string, order func(addrs [
 			}
 		}
 		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *control.Client) error {
-			return insist(ctx, client, order(addrs), cmd.OutOrStdout())
+			err := insist(ctx, client, order(addrs), cmd.OutOrStdout())
+			if err == nil {
+				addToHistory(ctx, cmd, client)
+			}
+			return err
 		})
 	}
+	addReasonFlag(cmd)
 	return cmd
 }
 
@@ -94,9 +100,10 @@ func openCommand() *cobra.Command {
 	}
 	flags := process.AddAdminFlags(cmd.Flags())
 	force := cmd.Flags().Bool("force", false, "open although some chains are not back, so that their content is not found")
+	addReasonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *control.Client) error {
-			behind, through, err := ledger.Client{Catalog: ledger.Blocking(client)}.Reingested(ctx)
+			behind, through, err := ledgerFor(cmd, client).Reingested(ctx)
 			if err != nil {
 				return err
 			}
@@ -105,13 +112,15 @@ func openCommand() *cobra.Command {
 			}
 			for ; ; time.Sleep(200 * time.Millisecond) {
 				status, err := ledger.Promise(client.Status)(ctx)
-				switch {
+				shown, shownErr := ledgerFor(cmd, client).Shown(ctx) // which is 0 until nodes have every denial
+				switch err := cmp.Or(err, shownErr); {
 				case err != nil:
 					return err
-				case status.Published >= through:
+				case shown >= max(through, 1):
 					if err := insist(ctx, client, control.Order{Open: true}, io.Discard); err != nil {
 						return err
 					}
+					addToHistory(ctx, cmd, client)
 					return awaitOpen(ctx, client, cmd.OutOrStdout())
 				case status.Stalled != "":
 					return fmt.Errorf("the chains are back, but not yet acknowledged: %s", status.Stalled)

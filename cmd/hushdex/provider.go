@@ -30,7 +30,7 @@ func init() {
 	add := func(use, short string, args cobra.PositionalArgs, action providerAction) *cobra.Command {
 		cmd := &cobra.Command{Use: use, Short: short, Args: args, RunE: func(cmd *cobra.Command, args []string) error {
 			return withPeers(cmd, cluster, args, func(ctx context.Context, catalog *control.Client, ids []peer.ID) error {
-				return action(ctx, ledger.Client{Catalog: ledger.Blocking(catalog)}, cmd.OutOrStdout(), ids)
+				return action(ctx, ledgerFor(cmd, catalog), cmd.OutOrStdout(), ids)
 			})
 		}}
 		parent.AddCommand(cmd)
@@ -38,10 +38,10 @@ func init() {
 	}
 	addAwaited := func(use, short string, args cobra.PositionalArgs, action operatorAction) *cobra.Command {
 		cmd := &cobra.Command{Use: use, Short: short, Args: args}
-		wait := cmd.Flags().Duration("wait", 30*time.Second, "how long to wait until lookups show the change")
+		wait := addWaitFlag(cmd)
 		cmd.RunE = func(cmd *cobra.Command, args []string) error {
 			return withPeers(cmd, cluster, args, func(ctx context.Context, catalog *control.Client, ids []peer.ID) error {
-				return action(ctx, admin.Operator{Catalog: catalog, Wait: *wait}, ids)
+				return action(ctx, admin.Operator{Catalog: catalog, Wait: *wait, Reason: reasonOf(cmd)}, ids)
 			})
 		}
 		parent.AddCommand(cmd)
@@ -90,8 +90,17 @@ func init() {
 	flags.Uint64Var(&quota.Contexts, "contexts", 0, fmt.Sprintf("live contexts (at first %d)", ledger.DefaultQuota.Contexts))
 	flags.Uint64Var(&quota.Crowding, "crowding", 0, fmt.Sprintf("entries in one 256th of the key space, past twice the even share (at first %d)", ledger.DefaultQuota.Crowding))
 	flags.Uint64Var(&quota.Ads, "advertisements", 0, fmt.Sprintf("advertisements in its own chain (at first %d)", ledger.DefaultQuota.Ads))
+	for _, cmd := range parent.Commands() {
+		if cmd.Name() != "list" && cmd.Name() != "status" {
+			addReasonFlag(cmd)
+		}
+	}
 	parent.AddCommand(importCommand(cluster))
 	root.AddCommand(parent)
+}
+
+func addWaitFlag(cmd *cobra.Command) *time.Duration {
+	return cmd.Flags().Duration("wait", 30*time.Second, "how long to wait until lookups show the change")
 }
 
 func withPeers(cmd *cobra.Command, cluster *process.AdminFlags, args []string, run func(context.Context, *control.Client, []peer.ID) error) error {

@@ -25,9 +25,13 @@ type Operator struct {
 	Catalog *control.Client
 	// Wait bounds the time from the last order until lookups show it.
 	Wait time.Duration
+	// Reason is kept with each order.
+	Reason string
 }
 
-func (o Operator) ledger() ledger.Client { return ledger.Client{Catalog: ledger.Blocking(o.Catalog)} }
+func (o Operator) ledger() ledger.Client {
+	return ledger.Client{Catalog: ledger.Blocking(o.Catalog), Reason: o.Reason}
+}
 
 // SetStanding puts peers on a list, or takes them off. Unless unseen is set, it denies none if the index has never heard of one.
 func (o Operator) SetStanding(ctx context.Context, ids []peer.ID, standing ledger.Standing, unseen bool) error {
@@ -40,7 +44,7 @@ func (o Operator) SetStanding(ctx context.Context, ids []peer.ID, standing ledge
 	for _, id := range ids {
 		if standing == ledger.Denied && !unseen && !known(all, id) {
 			return fmt.Errorf("%s is no provider or publisher that this index has seen, so nothing was denied. "+
-				"A content CID can look like a peer ID, and content cannot be denied. To deny a provider before it announces, add --unseen", id)
+				"A content CID can look like a peer ID, and is denied with `hushdex content deny`. To deny a provider before it announces, add --unseen", id)
 		}
 		v := all[id]
 		changesAnswers = changesAnswers || v != nil && (v.policy.Standing == ledger.Denied || v.provider.Changing)

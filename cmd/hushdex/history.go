@@ -1,0 +1,88 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/platform/process"
+	"github.com/hushdex/hushdex/internal/proto/control"
+)
+
+// noteTimeout outlasts an election.
+const noteTimeout = 5 * time.Second
+
+func init() {
+	cmd := &cobra.Command{Use: "history", Short: "List every order of an operator, with its time and its reason", Args: cobra.NoArgs}
+	flags := process.AddAdminFlags(cmd.Flags())
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		return withCatalog(cmd.Context(), flags, func(ctx context.Context, catalog *control.Client) error {
+			orders, err := ledgerFor(cmd, catalog).PastOrders(ctx)
+			if err != nil {
+				return err
+			}
+			table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+			fmt.Fprintln(table, "TIME\tREASON\tORDER")
+			for _, o := range orders {
+				fmt.Fprintf(table, "%s\t%s\t%s\n", o.Time.Format(time.RFC3339), cmp.Or(asText(o.Reason), "-"), asText(o.Text))
+			}
+			return table.Flush()
+		})
+	}
+	catalogCommand.AddCommand(cmd)
+}
+
+// A reason is the value of --reason. Its length is checked before any order is given.
+type reason string
+
+func (r *reason) String() string { return string(*r) }
+func (*reason) Type() string     { return "string" }
+
+func (r *reason) Set(text string) error {
+	if len(text) > ledger.MaxReason {
+		return fmt.Errorf("a reason may take %d bytes", ledger.MaxReason)
+	}
+	*r = reason(text)
+	return nil
+}
+
+// addReasonFlag is for each command that gives an order.
+func addReasonFlag(commands ...*cobra.Command) {
+	for _, cmd := range commands {
+		cmd.Flags().Var(new(reason), "reason", "a `text` that 'hushdex catalog history' shows with the order")
+	}
+}
+
+func reasonOf(cmd *cobra.Command) string {
+	if flag := cmd.Flags().Lookup("reason"); flag != nil {
+		return flag.Value.String()
+	}
+	return ""
+}
+
+// ledgerFor returns a client whose orders have the command's reason.
+func ledgerFor(cmd *cobra.Command, catalog *control.Client) ledger.Client {
+	return ledger.Client{Catalog: ledger.Blocking(catalog), Reason: reasonOf(cmd)}
+}
+
+// addToHistory follows an order that the ledger has no part in. The order stands even if this fails.
+func addToHistory(ctx context.Context, cmd *cobra.Command, catalog *control.Client) {
+	words := append(strings.Fields(cmd.CommandPath())[1:], cmd.Flags().Args()...)
+	cmd.Flags().Visit(func(f *pflag.Flag) {
+		if f.Value.Type() == "bool" || f.Value.Type() == "int" { // the others say only where the cluster is
+			words = append(words, "--"+f.Name+"="+f.Value.String())
+		}
+	})
+	ctx, cancel := context.WithTimeout(ctx, noteTimeout)
+	defer cancel()
+	if _, err := ledgerFor(cmd, catalog).Send(time.Now(), &ledger.Note{Text: strings.Join(words, " ")})(ctx); err != nil {
+		cmd.PrintErrf("The order was given, but the catalog's history may lack it: %v\n", err)
+	}
+}
