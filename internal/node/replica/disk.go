@@ -140,6 +140,7 @@ func (r *Replica) adopt(d *disk) {
 	r.estimator.update(d.view, d.note.Held)
 	r.show()
 	r.maintain(d)
+	r.cache(d)
 	r.scrub(d)
 }
 
@@ -219,7 +220,7 @@ func (r *Replica) replaceDisk(old *disk) {
 
 // troubleText tells an operator what keeps the node from being a full replica, if anything.
 func (d *disk) troubleText() string {
-	for _, q := range [...]loop.Queue{logQueue, storeQueue, importQueue, maintainQueue, scrubQueue} {
+	for _, q := range [...]loop.Queue{logQueue, storeQueue, importQueue, maintainQueue, cacheQueue, scrubQueue} {
 		if err := d.trouble[q]; err != nil {
 			return fmt.Sprintf("%s: %v; free space on its disk, or replace the node", q, err)
 		}

@@ -9,6 +9,7 @@ import (
 
 const (
 	maintainQueue loop.Queue = "merge"
+	cacheQueue    loop.Queue = "cache"
 	scrubQueue    loop.Queue = "scrub"
 
 	// flushSize and flushAge bound the write-ahead log, and so the time to restart.
@@ -86,6 +87,24 @@ func (r *Replica) maintain(d *disk) {
 			rest = maxRestFactor * took
 		}
 		r.env.After(rest, func() { r.maintain(d) })
+	})
+}
+
+// cache keeps in memory what lookups need most, for as long as d is in use. Filling it gets half of the time.
+func (r *Replica) cache(d *disk) {
+	if r.disk != d {
+		return
+	}
+	start, more := r.env.Now(), false
+	r.job(cacheQueue, func(store.View) (err error) {
+		more, err = d.store.Cache()
+		return err
+	}, func(error) {
+		rest := maintainPoll
+		if more {
+			rest = r.env.Now() - start
+		}
+		r.env.After(rest, func() { r.cache(d) })
 	})
 }
 

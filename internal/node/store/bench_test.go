@@ -3,17 +3,15 @@
 package store_test
 
 import (
+	"cmp"
 	"encoding/binary"
-	"errors"
 	"flag"
 	"fmt"
 	"log/slog"
 	"math/bits"
 	"math/rand/v2"
-	"os"
 	"runtime"
 	"runtime/debug"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -23,7 +21,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/hushdex/hushdex/internal/index"
-	"github.com/hushdex/hushdex/internal/lab/host"
 	"github.com/hushdex/hushdex/internal/node/store"
 	"github.com/hushdex/hushdex/internal/node/store/filestore"
 	"github.com/hushdex/hushdex/internal/node/store/storetest"
@@ -33,7 +30,8 @@ var (
 	entries   = flag.Int("entries", 1<<20, "entries to load, two for each key")
 	contexts  = flag.Int("contexts", 400, "contexts to spread them over")
 	valueSize = flag.Int("value", 16, "bytes in a sealed value")
-	cold      = flag.Bool("cold", false, "also measure with the page cache capped at a quarter of the data (needs root and cgroup v1)")
+	cached    = flag.Int("cached", 1, "cache one part in `N` of the entries, and all records")
+	keepIn    = flag.String("dir", "", "keep the store in this folder, and load it only if that is new")
 
 	must = storetest.Must
 )
@@ -66,16 +64,16 @@ func runOf(from, end int) index.Run {
 	return storetest.MakeRun(index.Generation(1+from/contextSize()), uint8(*valueSize), keys)
 }
 
-// A bill is what the process has used: CPU time, and bytes of disk traffic.
+// A bill is what the process has used: CPU time, and bytes written.
 type bill struct {
-	cpu           time.Duration
-	read, written int64
+	cpu     time.Duration
+	written int64
 }
 
 func usage() bill {
 	var u syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &u) // cannot fail with these arguments
-	return bill{time.Duration(u.Utime.Nano() + u.Stime.Nano()), u.Inblock * 512, u.Oublock * 512}
+	return bill{time.Duration(u.Utime.Nano() + u.Stime.Nano()), u.Oublock * 512}
 }
 
 // reportCPU reports the process's CPU time from now until its result is called.
@@ -130,6 +128,9 @@ func (r *rig) apply(runs []index.Run) error {
 	for more := true; more && err == nil; {
 		r.peak = max(r.peak, r.Stats().DiskBytes)
 		more, err = r.Maintain(r.eager)
+	}
+	if err == nil {
+		_, err = r.Cache()
 	}
 	return err
 }
@@ -224,7 +225,7 @@ func (r *rig) dedup(b *testing.B) {
 		run := runOf(from, from+min(left, stepSize, contextSize()))
 		left -= run.Len()
 		b.StartTimer()
-		if fresh, err := v.Dedup(run); err != nil || fresh.Len() > 0 {
+		if fresh, err := v.Dedup(run); err != nil || fresh.Len() > 0 && *cached == 1 {
 			b.Fatalf("%d repeats were left, error %v", fresh.Len(), err)
 		}
 	}
@@ -242,44 +243,32 @@ func (r *rig) trickle(b *testing.B) {
 }
 
 func (r *rig) start(b *testing.B) {
+	size := int64(*entries) * int64(*valueSize+13)
+	if *cached == 1 {
+		size *= 2
+	}
 	var err error
-	r.Store, err = filestore.Open(vfs.Default, r.dir, slog.New(slog.DiscardHandler))
+	r.Store, err = filestore.OpenWithCache(size/int64(*cached)+160*int64(*contexts))(vfs.Default, r.dir, slog.New(slog.DiscardHandler))
 	must(b, err)
+}
+
+func (r *rig) fillCache(b *testing.B) {
+	for more := true; more; {
+		var err error
+		more, err = r.Cache()
+		must(b, err)
+	}
 }
 
 func newRig(b *testing.B) *rig {
-	r := &rig{dir: b.TempDir()}
+	r := &rig{dir: cmp.Or(*keepIn, b.TempDir())}
 	r.start(b)
 	b.Cleanup(func() { must(b, r.Close()) })
-	r.load(b)
-	return r
-}
-
-// chill restarts the store with an empty page cache that is capped at a quarter of
-// the data. It returns a wrapper that makes work report its disk reads.
-func (r *rig) chill(b *testing.B) func(func(*testing.B)) func(*testing.B) {
-	limit := r.Stats().DiskBytes / 4
-	cage, err := host.NewCage()
-	must(b, err)
-	must(b, errors.Join(cage.Add(os.Getpid()), r.Close(), host.Evict(r.dir)))
-	var keeper sync.WaitGroup
-	keeper.Go(func() { // the heap shares the cap, and moves
-		for ; b.Context().Err() == nil; time.Sleep(50 * time.Millisecond) {
-			_ = cage.CapCache(limit) // fails while the kernel cannot reclaim fast enough
-		}
-	})
-	b.Cleanup(func() {
-		keeper.Wait()
-		must(b, cage.Close())
-	})
-	r.start(b)
-	return func(work func(*testing.B)) func(*testing.B) {
-		return func(b *testing.B) {
-			before := usage()
-			work(b)
-			b.ReportMetric(float64(usage().read-before.read)/4096/float64(b.N), "pages-read/op")
-		}
+	if r.Stats().Entries == 0 {
+		r.load(b)
 	}
+	r.fillCache(b)
+	return r
 }
 
 // BenchmarkRepeats sends everything again, and compares ways to drop it.
@@ -289,12 +278,8 @@ func BenchmarkRepeats(b *testing.B) {
 			r := newRig(b)
 			size := r.Stats().DiskBytes
 			r.blind, r.eager, r.peak = name != "dedup", name == "blind-eager", size
-			work := r.load
-			if *cold {
-				work = r.chill(b)(work)
-			}
 			b.ResetTimer()
-			work(b)
+			r.load(b)
 			b.ReportMetric(100*float64(r.peak-size)/float64(size), "peak-growth-%")
 		})
 	}
@@ -308,6 +293,7 @@ func BenchmarkStore(b *testing.B) {
 			r.start(b)
 		}
 	})
+	r.fillCache(b)
 	b.Run("warming", r.lookups(bucket, 1, 64))
 	b.Run("lone-exact", r.lookups(exact, 1, 1))
 	b.Run("lone-bucket", r.lookups(bucket, 1, 1))
@@ -318,11 +304,4 @@ func BenchmarkStore(b *testing.B) {
 	r.trickle(b)
 	b.Run("ingesting-exact", r.lookups(exact, 1, 64))
 	b.Run("ingesting-bucket", r.lookups(bucket, 1, 64))
-	if *cold {
-		counted := r.chill(b)
-		must(b, r.scan(bucket, int(r.Stats().DiskBytes/4/4096), 64)) // fills the cache
-		b.Run("cold-bucket", counted(r.lookups(bucket, 1, 64)))
-		b.Run("cold-lone-bucket", counted(r.lookups(bucket, 1, 1)))
-		b.Run("cold-32-lone-buckets", counted(r.lookups(bucket, 32, 1)))
-	}
 }

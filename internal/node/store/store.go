@@ -5,6 +5,7 @@ package store
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
 )
@@ -36,7 +37,7 @@ type Update struct {
 type Import any
 
 // A Store is one node's entries and records. Apply and Flush are called by one
-// goroutine, Import, Maintain and Scrub by one each, and the rest by any. A store
+// goroutine, Import, Maintain, Cache and Scrub by one each, and the rest by any. A store
 // starts no work by itself, and on a file system in memory it is deterministic.
 //
 // After a crash a store opens exactly as some Apply left it, no earlier than the
@@ -56,10 +57,14 @@ type Store interface {
 	// more is due. The caller sets the pace. With idle set, the store also does
 	// work that it would put off while changes keep coming.
 	Maintain(idle bool) (more bool, err error)
+	// Cache brings one more piece of what lookups need most into memory, drops what must make way, and reports whether more is due.
+	Cache() (more bool, err error)
 	// Scrub verifies the next piece of what is on disk, going round for ever, and returns its size,
 	// which is 0 at the end of each pass.
 	Scrub() (bytes int64, err error)
 	Stats() Stats
+	// Activity is cheap, and may be called after Close.
+	Activity() Activity
 	// Pressure tells what a bulk load, or the twins that Dedup let through, call for. It is cheap.
 	Pressure() Pressure
 	// Close releases the store without flushing it. All views must have been released.
@@ -89,7 +94,7 @@ type View interface {
 	// Export returns about size bytes of the live entries from a cursor to the end of a slot.
 	Export(from index.Cursor, last index.Slot, size int) (index.Page, error)
 	// Prefetch hints that these ranges are about to be scanned. It lets the waits
-	// for memory or the disk overlap, for up to some hundred ranges at a time.
+	// for memory overlap, for up to some hundred ranges at a time.
 	Prefetch(ranges []index.Range)
 	// Fetch starts the reads that the fetches lack, and does not wait. Each fetch is passed to done once, as soon as its own
 	// reads are in, with others of this call that finish with it. Done runs on the store's goroutines, perhaps on several at
@@ -98,7 +103,7 @@ type View interface {
 	// Cold reports whether scans have lately had to wait for the disk.
 	Cold() bool
 	// Dedup returns run without the entries whose twin is stored. It leaves run's memory alone.
-	// Only when a flood of repeats would need too many disk reads does it leave twins in.
+	// It may leave in twins that are not in memory, if they are a small part of the run or too many to read.
 	Dedup(run index.Run) (index.Run, error)
 	// Alias returns the live context that has this alias. The fetch, which may be nil, is as in a Buffer.
 	Alias(alias []byte, fetch *Fetch) (c index.Context, found bool, err error)
@@ -170,7 +175,7 @@ type Buffer struct {
 type Pressure struct {
 	// Flush asks for one soon: merges drop only the twins that are in files.
 	Flush bool
-	// Merge asks that merging keep up, since twins or a bulk load are coming in. Other merges only tidy, and can wait.
+	// Merge asks that merging keep up, since twins or a bulk load are coming in, or much has been removed. Other merges only tidy, and can wait.
 	Merge bool
 	// Wait asks that nothing more be deduped. Calls of Maintain that succeed end it.
 	Wait bool
@@ -181,6 +186,23 @@ type Stats struct {
 	Entries   int64 // an estimate, which counts removed entries until they are reclaimed
 	Contexts  int64
 	DiskBytes int64
+}
+
+// Activity describes a store's reads since it was opened, and its memory.
+type Activity struct {
+	// Background is for merges, dedup, copies, scrubs and filling the cache.
+	Lookups, Background DiskReads
+	// Hits counts the reads for lookups that memory answered. It lags by a few lookups.
+	Hits int64
+	// Budget bounds the bytes of the files' directories, of whole files, and of blocks of the others.
+	// Directories alone can exceed it.
+	Budget, Directories, Files, Blocks int64
+}
+
+// DiskReads counts reads, and adds up their sizes and how long each took.
+type DiskReads struct {
+	Reads, Bytes int64
+	Time         time.Duration
 }
 
 // CorruptError reports stored bytes that failed their checksum. Opening a store

@@ -1,4 +1,3 @@
-// Package diskio reads files for callers that must not wait for the disk.
 package diskio
 
 import "sync"
@@ -6,8 +5,8 @@ import "sync"
 // maxThreads bounds the calls that wait for the disk at once. Each holds a thread of the kernel.
 const maxThreads = 32
 
-// Threads runs calls that may wait for the disk, in order, on a bounded number of goroutines. The zero value is ready.
-type Threads struct {
+// threads runs calls that may wait for the disk, in order, on a bounded number of goroutines. The zero value is ready.
+type threads struct {
 	mu      sync.Mutex
 	waiting []func()
 	running int
@@ -15,7 +14,7 @@ type Threads struct {
 }
 
 // Go runs call soon, and does not wait.
-func (t *Threads) Go(call func()) {
+func (t *threads) Go(call func()) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.waiting = append(t.waiting, call)
@@ -25,13 +24,13 @@ func (t *Threads) Go(call func()) {
 	}
 }
 
-func (t *Threads) run() {
+func (t *threads) run() {
 	for call := t.next(); call != nil; call = t.next() {
 		call()
 	}
 }
 
-func (t *Threads) next() (call func()) {
+func (t *threads) next() (call func()) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if len(t.waiting) == 0 {
@@ -44,4 +43,4 @@ func (t *Threads) next() (call func()) {
 }
 
 // Wait returns once every call has.
-func (t *Threads) Wait() { t.all.Wait() }
+func (t *threads) Wait() { t.all.Wait() }

@@ -217,7 +217,7 @@ func (s *fileStore) saveRecords(from *snapshot, l *layout) error {
 	if len(fresh) == 0 {
 		return nil
 	}
-	f, written, err := s.writeRecords(fresh, func(at *locator) []byte { return at.in(from.records) }, &s.recordCache)
+	f, written, err := s.writeRecords(fresh, func(at *locator) []byte { return at.in(from.records) }, true)
 	if err != nil {
 		return err
 	}
@@ -247,7 +247,7 @@ func (s *fileStore) saveTree(from *snapshot, l *layout, i int) (err error) {
 	for j := 0; j < n && err == nil; j++ {
 		span := index.Span{First: whole.First + index.Slot(j*whole.Len()/n), Last: whole.First + index.Slot((j+1)*whole.Len()/n-1)}
 		var written []part
-		written, err = s.writeEntries(t, &l.contexts, forecast{span, float64(t.mem.count(span) * entrySize), l.fileSets[i].depth(span) > 0, s.rules().writeUnit})
+		written, err = s.writeEntries(t, &l.contexts, forecast{span, float64(t.mem.count(span) * entrySize), l.fileSets[i].depth(span) > 0, true})
 		parts = append(parts, written...)
 	}
 	l.fileSets[i] = newFileSet(parts)
@@ -286,11 +286,12 @@ func (s *fileStore) writeEntries(t *tree, live *contextTable, expected forecast)
 		return true, w.write(liveFilter.keep(b.rows), b.data)
 	})
 	if err == nil && w.entries == 0 {
+		w.abandon()
 		return nil, nil
 	}
 	var f *entryFile
 	if err == nil {
-		f, err = w.finish(&s.entryCache)
+		f, err = w.finish()
 	}
 	if err != nil {
 		w.abandon()

@@ -20,9 +20,17 @@ func (f *entryFile) damageAround(offset uint32) index.Spans {
 	if met := f.slotsAt(offset); !f.damage.slots.Covers(met) {
 		bad := []index.Span{met}
 		var b batch
-		for cell := range f.cells {
-			if e := (extent{f.starts[cell], f.starts[cell+1]}); !f.verify(&b, e) {
-				bad = append(bad, f.slotsAt(e.from))
+		for first, end := 0, 0; first < f.cells; first = end {
+			for end = first + 1; end < f.cells && f.starts[end+1]-f.starts[first] <= chunkBytes; {
+				end++
+			}
+			if f.verify(&b, extent{f.starts[first], f.starts[end]}) {
+				continue
+			}
+			for cell := first; cell < end; cell++ {
+				if e := (extent{f.starts[cell], f.starts[cell+1]}); !f.verify(&b, e) {
+					bad = append(bad, f.slotsAt(e.from))
+				}
 			}
 		}
 		f.damage.slots = f.damage.slots.With(bad...)
@@ -34,5 +42,5 @@ func (f *entryFile) damageAround(offset uint32) index.Spans {
 func (f *entryFile) verify(b *batch, e extent) bool {
 	b.rows, b.starts = b.rows[:0], b.starts[:0]
 	b.data, _ = extend(b.data[:0], e.size())
-	return f.read(b.data, e.from) == nil && f.decode(b, 0, e, keyRange{}) == e.to
+	return f.readDisk(b.data, e.from, &f.background) == nil && f.decode(b, 0, e, keyRange{}) == e.to
 }

@@ -1,6 +1,8 @@
 package filestore
 
 import (
+	"errors"
+	"slices"
 	"sync/atomic"
 
 	"github.com/hushdex/hushdex/internal/index"
@@ -12,35 +14,72 @@ func (v *view) Dedup(run index.Run) (index.Run, error) {
 	if v.contexts.get(run.Generation) == nil {
 		return run, nil
 	}
-	s := deduper{run: run}
+	s := deduper{run: run, tree: &v.trees[entryTree]}
+	var suspects []int
 	if f := v.filters.of(run.Generation); f != nil {
-		s.suspects = f.maybe(run)
+		suspects = f.maybe(run)
 	} else {
-		s.suspects = make([]int, run.Len())
-		for i := range s.suspects {
-			s.suspects[i] = i
+		suspects = make([]int, run.Len())
+		for i := range suspects {
+			suspects[i] = i
 		}
 	}
-	for at := 0; at < len(s.suspects); at += window {
-		// The first window is a sample: only a run of repeats may be left to merges.
-		if at == window && s.twins > window/2 && !v.probing.allows(len(s.suspects)-at, run.Stride()) {
-			break
-		}
-		if at%(8*window) == 7*window {
-			yield.ToNetwork()
-		}
-		if err := s.search(&v.trees[entryTree], s.suspects[at:min(at+window, len(s.suspects))]); err != nil {
+	// What memory cannot decide takes the place of suspects that are done with.
+	undecided := suspects[:0]
+	var done yield.Counter
+	for some := range slices.Chunk(suspects, window) {
+		done.Add(4 * len(some))
+		s.searchSegments(some)
+		onDisk, err := s.searchFiles(some, nil)
+		if err != nil {
 			return run, err
 		}
+		for n, i := range some {
+			if onDisk>>n&1 != 0 && !s.isTwin(i) {
+				undecided = append(undecided, i)
+			}
+		}
+	}
+	if err := v.searchDisk(&s, undecided); err != nil {
+		return run, err
 	}
 	return s.rest(), nil
 }
 
-// A probeBudget bounds the disk reads that go to confirming repeats. Each costs over
-// 20 µs and competes with lookups, while a twin that is stored costs 2 µs until a merge
-// drops it. So a flood of repeats that misses the page cache is let through, and adds to a backlog of merging.
+// dedupSample is how many of a run's entries are looked for on disk before it is judged.
+const dedupSample = 16
+
+// searchDisk reads on past a sample only if that is mostly repeats. Workers drop most of those, so a run that
+// gets here is usually new, and a read for each entry would find nothing. Twins that are left in call for merging.
+func (v *view) searchDisk(s *deduper, suspects []int) error {
+	search := func(suspects []int) error {
+		for some := range slices.Chunk(suspects, window) {
+			err := v.together(&s.fetch, func(via *fetch) error {
+				_, err := s.searchFiles(some, via)
+				return err
+			})
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	before := s.twins
+	if err := search(suspects[:min(len(suspects), dedupSample)]); err != nil || len(suspects) <= dedupSample {
+		return err
+	}
+	found, rest := s.twins-before, suspects[dedupSample:]
+	if found > dedupSample/2 && v.store.probing.allows(len(rest)) {
+		return search(rest)
+	}
+	v.store.probing.letThrough(len(rest)*found/dedupSample, s.run.Stride())
+	return nil
+}
+
+// A probeBudget bounds the disk reads that go to confirming repeats. Each costs about
+// 8 µs and competes with lookups, while a twin that is stored costs 2 µs until a merge
+// drops it. So a flood of repeats that is not in memory is let through, and adds to a backlog of merging.
 type probeBudget struct {
-	cache *cacheGauge
 	spent atomic.Int64
 	// passed counts the entries let through since the last Apply.
 	passed atomic.Int64
@@ -65,23 +104,23 @@ func (s *fileStore) Pressure() store.Pressure {
 	unsaved, piece := s.probing.unsaved.Load(), int64(s.piece)
 	return store.Pressure{
 		Flush: unsaved > piece && unsaved > s.Stats().DiskBytes/unsavedShare,
-		Merge: s.probing.backlog.Load() > 0 || s.inflow.Load() >= loadingInflow,
+		Merge: s.probing.backlog.Load() > 0 || s.inflow.Load() >= loadingInflow || s.reclaiming.Load(),
 		Wait:  s.probing.backlog.Load() > piece*twinCost,
 	}
 }
 
-func (b *probeBudget) allows(probes, entrySize int) bool {
-	if b.cache.warm() {
-		return true
-	}
+func (b *probeBudget) allows(probes int) bool {
 	if b.spent.Load()+int64(probes) > probeBurst {
-		b.passed.Add(int64(probes))
-		b.unsaved.Add(int64(probes * entrySize))
-		b.backlog.Add(int64(probes*entrySize) * twinCost)
 		return false
 	}
 	b.spent.Add(int64(probes))
 	return true
+}
+
+func (b *probeBudget) letThrough(twins, entrySize int) {
+	b.passed.Add(int64(twins))
+	b.unsaved.Add(int64(twins * entrySize))
+	b.backlog.Add(int64(twins*entrySize) * twinCost)
 }
 
 // refill is for each Apply. It returns how many entries were let through since the last.
@@ -90,67 +129,90 @@ func (b *probeBudget) refill() int {
 	return int(b.passed.Swap(0))
 }
 
-// A deduper looks for the twins of a run's entries.
+// A deduper looks for the twins of a run's entries. Its methods take up to a window of suspects, which are indexes in the run.
 type deduper struct {
-	run index.Run
-	// suspects are the indexes of the entries that may have one. Those that do are replaced by their complement.
-	suspects []int
-	twins    int
+	run  index.Run
+	tree *tree
+	// twin says which entries have one. It is nil until one does.
+	twin  []bool
+	twins int
 
 	batch  batch
+	fetch  store.Fetch
 	keys   []keyRange
 	probes []probe
-	askers []*int // the suspect of each probe
+	askers []int // the suspect of each probe
 }
 
-func (s *deduper) search(t *tree, suspects []int) error {
+func (s *deduper) isTwin(suspect int) bool { return s.twin != nil && s.twin[suspect] }
+
+// searchFiles searches only resident files unless it has a fetch, and returns a bit for each suspect that others could hold.
+func (s *deduper) searchFiles(suspects []int, via *fetch) (onDisk uint64, err error) {
 	g := s.run.Generation
-	s.keys, s.probes, s.askers = s.keys[:0], s.probes[:0], s.askers[:0]
+	s.probes, s.askers, s.batch.fetch = s.probes[:0], s.askers[:0], via
 	var in *stripe
 	for n, i := range suspects {
 		k := keyOf(s.run.Entry(i))
-		s.keys = append(s.keys, keyRange{k, k})
 		if in == nil || k.slot() > in.Last {
-			in = &t.stripes[t.stripeOf(k.slot())]
+			in = &s.tree.stripes[s.tree.stripeOf(k.slot())]
 		}
 		for _, p := range in.parts {
-			if p.lost {
-				return p.explain(errDamaged, p.live)
-			}
-			if p.oldest <= g && g <= p.newest {
-				s.probes, s.askers = append(s.probes, probe{part: p, keyRange: keyRange{k, k}}), append(s.askers, &suspects[n])
+			switch {
+			case p.lost:
+				return 0, p.explain(errDamaged, p.live)
+			case g < p.oldest || g > p.newest:
+			case via == nil && p.inMemory() == nil:
+				onDisk |= 1 << n
+			default:
+				s.probes, s.askers = append(s.probes, probe{part: p, keyRange: keyRange{k, k}}), append(s.askers, i)
 			}
 		}
 	}
 	prefetch(s.probes)
 	for n, p := range s.probes {
-		if *s.askers[n] >= 0 && p.size() > 0 {
-			s.batch.reset()
-			if err := p.part.load(&s.batch, p.extent, p.keyRange); err != nil {
-				return err
-			}
+		if s.isTwin(s.askers[n]) || p.size() == 0 {
+			continue
+		}
+		s.batch.reset()
+		switch failure := p.part.load(&s.batch, p.extent, p.keyRange); {
+		case failure == nil:
 			s.match(s.askers[n], p.first, s.batch.rows)
+		case errors.Is(failure, store.ErrNotFetched):
+			err = failure
+		default:
+			return 0, failure
 		}
 	}
-	for _, segment := range t.mem.segments {
-		if g < segment.oldest || g > segment.newest {
+	return onDisk, err
+}
+
+func (s *deduper) searchSegments(suspects []int) {
+	s.keys = s.keys[:0]
+	for _, i := range suspects {
+		k := keyOf(s.run.Entry(i))
+		s.keys = append(s.keys, keyRange{k, k})
+	}
+	for _, segment := range s.tree.mem.segments {
+		if g := s.run.Generation; g < segment.oldest || g > segment.newest {
 			continue
 		}
 		segment.prefetch(s.keys)
 		for n, r := range s.keys {
-			if suspects[n] >= 0 && segment.bitsIn(&r) != 0 {
-				s.match(&suspects[n], r.first, segment.from(r.first))
+			if !s.isTwin(suspects[n]) && segment.bitsIn(&r) != 0 {
+				s.match(suspects[n], r.first, segment.from(r.first))
 			}
 		}
 	}
-	return nil
 }
 
 // match looks for a suspect's twin among rows that start at its key or later.
-func (s *deduper) match(suspect *int, k key, rows []row) {
+func (s *deduper) match(suspect int, k key, rows []row) {
 	for ; len(rows) > 0 && rows[0].key() == k; rows = rows[1:] {
 		if rows[0].generation() == s.run.Generation {
-			*suspect = ^*suspect
+			if s.twin == nil {
+				s.twin = make([]bool, s.run.Len())
+			}
+			s.twin[suspect] = true
 			s.twins++
 			return
 		}
@@ -161,14 +223,12 @@ func (s *deduper) rest() index.Run {
 	if s.twins == 0 {
 		return s.run
 	}
-	rest, from := s.run, 0
+	rest := s.run
 	rest.Data = make([]byte, 0, len(s.run.Data)-s.twins*s.run.Stride())
-	for _, i := range s.suspects {
-		if i < 0 {
-			rest.Data = append(rest.Data, s.run.Data[from:^i*s.run.Stride()]...)
-			from = (^i + 1) * s.run.Stride()
+	for i, twin := range s.twin {
+		if !twin {
+			rest.Data = append(rest.Data, s.run.Entry(i)...)
 		}
 	}
-	rest.Data = append(rest.Data, s.run.Data[from:]...)
 	return rest
 }

@@ -149,9 +149,9 @@ type entryFile struct {
 	damage knownDamage
 }
 
-// openEntries opens a file even if it is lost.
-func (d *folder) openEntries(info fileInfo, cache *cacheGauge) (*entryFile, error) {
-	f := &entryFile{file: file{fileInfo: info, cache: cache}}
+// openEntries opens a file even if it is lost. Only its writer can tell what is occupied.
+func (d *folder) openEntries(info fileInfo, occupied []uint64) (*entryFile, error) {
+	f := &entryFile{file: file{fileInfo: info}}
 	b, err := d.open(&f.file)
 	if err == nil {
 		f.entryIndex, err = decodeEntryIndex(b, f.body)
@@ -159,6 +159,11 @@ func (d *folder) openEntries(info fileInfo, cache *cacheGauge) (*entryFile, erro
 	f.lost = errors.Is(err, errDamaged)
 	if err != nil && !f.lost {
 		return nil, errors.Join(err, f.close())
+	}
+	f.starts, f.occupied = adoptDirectory(d.memory, f.starts), adoptDirectory(d.memory, occupied)
+	f.freeIndex = func() {
+		freeDirectory(d.memory, f.starts)
+		freeDirectory(d.memory, f.occupied)
 	}
 	return f, nil
 }
@@ -169,7 +174,6 @@ type entryWriter struct {
 	entryIndex
 	span        index.Span // of the entries so far
 	sampleEvery uint64
-	unit        int
 }
 
 // A forecast describes an entry file before it is written.
@@ -179,12 +183,16 @@ type forecast struct {
 	// light is set if another file holds the bulk of its slots. Then, until the store
 	// closes, its grid says what is occupied, which would take too much memory for all files.
 	light bool
-	unit  int // of writing
+	// resident is set if its entries come from memory, and so should stay there.
+	resident bool
 }
 
 func (d *folder) createEntries(f forecast) *entryWriter {
-	w := &entryWriter{fileWriter: d.create(), sampleEvery: 1, unit: f.unit}
-	w.pending = make([]byte, 0, min(int(f.bytes)*5/4, f.unit+2*chunkBytes))
+	keep := 0
+	if f.resident {
+		keep = int(f.bytes)*5/4 + 2*blockBytes
+	}
+	w := &entryWriter{fileWriter: d.create(keep), sampleEvery: 1}
 	w.grid, w.oldest = newGrid(rangeOf(f.span), int(f.bytes/cellBytes)), maxGeneration
 	if f.light {
 		w.occupied = make([]uint64, w.cells)
@@ -213,7 +221,7 @@ func (w *entryWriter) write(rows []row, data []byte) error {
 		w.pending = appendBlock(w.pending, blockSeed(w.number, w.offset()), rows[:n], data)
 		rows = rows[n:]
 	}
-	return w.spill(w.unit)
+	return w.spill()
 }
 
 // startCells ends the cells before the given one.
@@ -245,19 +253,19 @@ func (w *entryWriter) describe(rows []row) {
 }
 
 // finish opens the file, which must have entries, and so verifies its index.
-func (w *entryWriter) finish(cache *cacheGauge) (*entryFile, error) {
+func (w *entryWriter) finish() (*entryFile, error) {
 	w.startCells(w.cells)
 	info, err := w.fileWriter.finish(w.encode())
 	if err != nil {
 		return nil, err
 	}
-	f, err := w.folder.openEntries(info, cache)
+	f, err := w.folder.openEntries(info, w.occupied)
 	if err != nil {
 		return nil, err
 	}
 	if f.lost {
 		return nil, errors.Join(errors.New("a new store file did not read back"), f.close())
 	}
-	f.occupied = w.occupied
+	w.handOver(&f.file)
 	return f, nil
 }

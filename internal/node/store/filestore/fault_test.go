@@ -285,8 +285,7 @@ func free(mu *sync.Mutex) bool {
 	return locked
 }
 
-// On a real disk files are mapped, and reading past a truncation raises a signal.
-func TestDamageToAMappedFile(t *testing.T) {
+func TestDamageOnARealDisk(t *testing.T) {
 	for name, test := range map[string]struct {
 		damage    func(t *testing.T, path string)
 		mostSlots int
@@ -300,18 +299,20 @@ func TestDamageToAMappedFile(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Chdir(t.TempDir())
-			s := storetest.Opener(Open).Open(t, vfs.Default)
+			s := storetest.Opener(OpenWithCache(0)).Open(t, vfs.Default)
 			defer s.Close()
 			u := uniform(1, 10_000)
 			must(t, errors.Join(s.Apply(u), s.Flush()))
 			v := s.View()
 			defer v.Release()
 			test.damage(t, s.(*fileStore).path(v.(*view).trees[entryTree].parts[0].number.String()))
-			var buf store.Buffer
 			run, failed := u.Changes[0].Runs[0], 0
 			for i := range run.Len() {
-				r := index.Exact(run.Key(i))
-				_, err := v.Scan(r, store.Limit{Matches: 1, Skipped: 2048}, &buf)
+				r, buf := index.Exact(run.Key(i)), store.Buffer{Fetch: []*store.Fetch{nil, {}}[i%2]}
+				err := storetest.Fetching(v, buf.Fetch, func() error {
+					_, err := v.Scan(r, store.Limit{Matches: 1, Skipped: 2048}, &buf)
+					return err
+				})
 				if corrupt, ok := errors.AsType[*store.CorruptError](err); ok && corrupt.Entries.Covers(r.Span()) && corrupt.Entries.Len() <= test.mostSlots {
 					failed++
 				} else if err != nil || len(buf.Matches) != 1 || !slices.Equal(buf.Matches[0].Value, run.Value(i)) {
@@ -327,7 +328,7 @@ func TestDamageToAMappedFile(t *testing.T) {
 
 func TestOneErrorNamesAllTheDamageInAFile(t *testing.T) {
 	fs := vfs.NewMem()
-	s := storetest.Opener(Open).Open(t, fs)
+	s := storetest.Opener(OpenWithCache(0)).Open(t, fs)
 	defer s.Close()
 	u := uniform(1, 10_000)
 	must(t, errors.Join(s.Apply(u), s.Flush()))

@@ -1,10 +1,14 @@
 package filestore
 
 import (
+	"errors"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/platform/diskio"
 )
 
 // A place names bytes of a file.
@@ -13,105 +17,172 @@ type place struct {
 	extent
 }
 
-// A piece is bytes that a lookup needs from the disk.
+// A piece is bytes that a fetch needs from the disk. It is the Owner of its Read.
 type piece struct {
 	place
-	data []byte
-	err  error
-	// survey, if set, is the file whose damage around the place is wanted instead, and lost the result.
+	diskio.Read
+	fetch   *fetch
+	purpose purpose
+	// held is set once the piece is submitted, and so is in by the time that its fetch is used again.
+	held bool
+	// survey, if set, is the file whose damage around the place is wanted instead, and lost is the result.
 	survey *entryFile
 	lost   index.Spans
 }
 
 // A fetch is a store.Fetch's Work.
 type fetch struct {
-	// pieces up to held have been read, and the rest are lacking.
-	pieces []piece
+	owner *store.Fetch
+	// pieces up to held have been submitted, and the rest are lacking.
+	pieces []*piece
 	held   int
-	// places indexes the pieces, once they are too many to search.
-	places  map[place]int
+	// places has the pieces past fewPieces, which are too many to search.
+	places map[place]*piece
+
 	waiting atomic.Int32
+	call    *fetchCall
+}
+
+// A fetchCall is one call of Fetch.
+type fetchCall struct {
+	done  func([]*store.Fetch)
+	began time.Time
 }
 
 const fewPieces = 64
+
+var (
+	pieces    = sync.Pool{New: func() any { return new(piece) }}
+	readLists = sync.Pool{New: func() any { return new([]*diskio.Read) }}
+	doneLists = sync.Pool{New: func() any { return new([]*store.Fetch) }}
+)
 
 func fetchOf(f *store.Fetch) *fetch {
 	if f == nil {
 		return nil
 	}
 	if f.Work == nil {
-		f.Work = new(fetch)
+		f.Work = &fetch{owner: f}
 	}
 	return f.Work.(*fetch)
 }
 
 func (f *fetch) Lacks() (reads, bytes int) {
-	for i := f.held; i < len(f.pieces); i++ {
-		bytes += f.pieces[i].size()
+	for _, p := range f.pieces[f.held:] {
+		bytes += p.File.Transfer(p.Offset, p.Size)
 	}
 	return len(f.pieces) - f.held, bytes
 }
 
 func (f *fetch) Release() {
+	for _, p := range f.pieces {
+		p.Release()
+		*p = piece{}
+		pieces.Put(p)
+	}
 	clear(f.pieces)
-	f.pieces, f.held, f.places = f.pieces[:0], 0, nil
+	f.pieces, f.held, f.places, f.call = f.pieces[:0], 0, nil, nil
 }
 
-// need returns the piece at a place, and whether it has been read. If there is none, it notes that one is lacking.
-func (f *fetch) need(at place) (p *piece, held bool) {
-	i, found := f.places[at]
-	for j := 0; j < min(len(f.pieces), fewPieces) && !found; j++ {
-		i, found = j, f.pieces[j].place == at
+// find returns the piece at a place, or nil. So does a nil fetch.
+func (f *fetch) find(at place) *piece {
+	if f == nil {
+		return nil
 	}
-	if !found {
-		i, f.pieces = len(f.pieces), append(f.pieces, piece{place: at})
-		if i == fewPieces {
-			f.places = map[place]int{}
-		}
-		if i >= fewPieces {
-			f.places[at] = i
+	for _, p := range f.pieces[:min(len(f.pieces), fewPieces)] {
+		if p.place == at {
+			return p
 		}
 	}
-	return &f.pieces[i], i < f.held
+	return f.places[at]
 }
 
-// get fills dst as read does. With a fetch, which may be nil, it does not wait for the disk.
-func (f *file) get(dst []byte, offset uint32, via *fetch) error {
-	if via == nil {
-		return f.read(dst, offset)
+// lack adds a piece that find does not have.
+func (f *fetch) lack(at place) *piece {
+	p := pieces.Get().(*piece)
+	p.place, p.fetch = at, f
+	p.File, p.Offset, p.Size, p.Owner = at.file.handle, int64(at.from), at.size(), p
+	if len(f.pieces) == fewPieces {
+		f.places = map[place]*piece{}
 	}
-	if f.useMapping(offset) {
-		return copyMapped(dst, f.mapped[offset:])
+	if len(f.pieces) >= fewPieces {
+		f.places[at] = p
 	}
-	p, held := via.need(place{f, extent{offset, offset + uint32(len(dst))}})
-	if !held {
-		return store.ErrNotFetched
-	}
-	copy(dst, p.data)
-	return p.err
+	f.pieces = append(f.pieces, p)
+	return p
 }
 
 func (v *view) Fetch(fetches []*store.Fetch, done func([]*store.Fetch)) {
+	call, list := &fetchCall{done, time.Now()}, readLists.Get().(*[]*diskio.Read)
+	reads := *list
 	for _, owner := range fetches {
 		f := fetchOf(owner)
 		lacking := f.pieces[f.held:]
-		f.held = len(f.pieces)
+		f.held, f.call = len(f.pieces), call
 		f.waiting.Store(int32(len(lacking)))
 		if len(lacking) == 0 {
-			v.threads.Go(func() { done([]*store.Fetch{owner}) })
+			v.store.queue.Go(func() { done([]*store.Fetch{owner}) })
 		}
-		for i := range lacking {
-			v.threads.Go(func() {
-				if p := &lacking[i]; p.survey != nil {
-					p.lost = p.survey.damageAround(p.from)
-				} else {
-					p.data = make([]byte, p.size())
-					p.err = p.file.read(p.data, p.from)
-				}
+		for _, p := range lacking {
+			p.held = true
+			if p.survey == nil {
+				reads = append(reads, &p.Read)
+				continue
+			}
+			v.store.queue.Go(func() {
+				p.lost = p.survey.damageAround(p.from)
 				if f.waiting.Add(-1) == 0 {
 					done([]*store.Fetch{owner})
 				}
 			})
 		}
+	}
+	v.store.queue.Submit(reads)
+	clear(reads)
+	*list = reads[:0]
+	readLists.Put(list)
+}
+
+// finishReads takes reads from the queue, and passes on the fetches that they complete.
+func finishReads(reads []*diskio.Read) {
+	now, list := time.Now(), doneLists.Get().(*[]*store.Fetch)
+	var call *fetchCall
+	pass := func() {
+		if len(*list) > 0 {
+			call.done(*list)
+			clear(*list)
+			*list = (*list)[:0]
+		}
+	}
+	for _, r := range reads {
+		p := r.Owner.(*piece)
+		f := p.fetch
+		p.file.meterFor(p.purpose).add(1, p.File.Transfer(p.Offset, p.Size), now.Sub(f.call.began))
+		if p.Err == nil && p.purpose == forLookup {
+			p.file.memory.blocks.Put(p.Data, uint32(p.file.number), p.from)
+		}
+		if f.waiting.Add(-1) > 0 {
+			continue
+		}
+		if f.call != call {
+			pass()
+			call = f.call
+		}
+		*list = append(*list, f.owner)
+	}
+	pass()
+	doneLists.Put(list)
+}
+
+// together repeats a call until it has what it needs, and waits for the disk meanwhile. So the call's reads overlap.
+func (v *view) together(f *store.Fetch, call func(*fetch) error) error {
+	defer f.Release()
+	for {
+		if err := call(fetchOf(f)); !errors.Is(err, store.ErrNotFetched) {
+			return err
+		}
+		done := make(chan struct{})
+		v.Fetch([]*store.Fetch{f}, func([]*store.Fetch) { close(done) })
+		<-done
 	}
 }

@@ -6,8 +6,6 @@ import (
 	"io"
 	"io/fs"
 	"math"
-	"math/rand/v2"
-	"runtime/debug"
 	"sync/atomic"
 	"syscall"
 
@@ -15,6 +13,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/platform/diskio"
 )
 
 // A fileNumber names a file. Numbers are not reused.
@@ -45,9 +44,14 @@ func classify(err error) error {
 // A file is written once and then only read.
 type file struct {
 	fileInfo
-	handle vfs.File // nil if the file is missing
-	mapped []byte   // nil if the file system is not the kernel's
-	cache  *cacheGauge
+	// resident is the body, while all of it is in memory.
+	resident atomic.Pointer[[]byte]
+	*folder
+	handle *diskio.File // nil if the file is missing
+	// freeIndex, unless it is nil, gives back the memory of the index.
+	freeIndex func()
+	// reads counts the sampled lookups' reads, but not in files of entries.
+	reads atomic.Int64
 }
 
 // explain turns errDamaged into the report that these slots are lost, or with none, the store.
@@ -58,71 +62,9 @@ func (f *file) explain(err error, lost index.Spans) error {
 	return err
 }
 
-// A cacheGauge chooses how files are read. A copy from a mapping is much cheaper
-// than a system call, but a thread that waits for the disk in a page fault keeps
-// its processor from all other goroutines. So mappings are used only while a sample
-// of reads finds every page in memory. The choice never changes a result.
-type cacheGauge struct {
-	// hitsNeeded is how many more samples must find their page before mappings are used.
-	hitsNeeded atomic.Int32
-}
-
-const (
-	// sampleEvery makes the sample's system call cost a read about 3 ns.
-	sampleEvery = 256
-	// hitsAfterMiss stops the use of mappings from about 1% of misses, where
-	// waiting 50 µs for each costs as much as a system call for every read.
-	hitsAfterMiss = 100
-)
-
-func (g *cacheGauge) warm() bool { return g.hitsNeeded.Load() <= 0 }
-
-func (g *cacheGauge) note(resident bool) {
-	if !resident {
-		g.hitsNeeded.Store(hitsAfterMiss)
-	} else if !g.warm() {
-		g.hitsNeeded.Add(-1)
-	}
-}
-
-// longRead is the size from which a system call's cost no longer matters.
-const longRead = 16 << 10
-
-// useMapping reports whether to reach the byte at an offset through the mapping.
-func (f *file) useMapping(offset uint32) bool {
-	if f.mapped == nil {
-		return false
-	}
-	if rand.Uint32()%sampleEvery == 0 {
-		f.cache.note(resident(f.mapped, offset))
-	}
-	return f.cache.warm()
-}
-
-// read fills dst. Callers verify and use the copy, which cannot change under them.
-func (f *file) read(dst []byte, offset uint32) error {
-	if len(dst) < longRead && f.useMapping(offset) {
-		return copyMapped(dst, f.mapped[offset:])
-	}
-	_, err := f.handle.ReadAt(dst, int64(offset))
-	return classify(err)
-}
-
-// copyMapped survives the signal that a truncated or unreadable file raises.
-func copyMapped(dst, src []byte) (err error) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		if recover() != nil {
-			err = errDamaged
-		}
-	}()
-	copy(dst, src)
-	return nil
-}
-
 func (f *file) readIndex() ([]byte, error) {
 	b := make([]byte, f.size-f.body)
-	if err := f.read(b, f.body); err != nil {
+	if err := f.readDisk(b, f.body, &f.background); err != nil {
 		return nil, err
 	}
 	if checksum(uint64(f.number), b) != f.indexChecksum {
@@ -132,34 +74,38 @@ func (f *file) readIndex() ([]byte, error) {
 }
 
 func (f *file) close() error {
+	if body := f.resident.Swap(nil); body != nil {
+		f.memory.freeBody(*body)
+	}
+	if f.freeIndex != nil {
+		f.freeIndex()
+		f.freeIndex = nil
+	}
 	if f.handle == nil {
 		return nil
 	}
-	return errors.Join(unmap(f.mapped), f.handle.Close())
+	return f.handle.Close()
 }
 
-// A folder is a store's directory.
+// A folder is a store's directory, and what its files share.
 type folder struct {
+	memory     *memory
 	fs         vfs.FS
 	dir        string
 	lastNumber atomic.Uint64
+	traffic
 }
 
 func (d *folder) path(name string) string { return d.fs.PathJoin(d.dir, name) }
 
 // open opens f and returns its index. The caller closes f, also after an error.
-func (d *folder) open(f *file) ([]byte, error) {
-	// Readahead would fill the cache with pages that nobody asked for.
-	handle, err := d.fs.Open(d.path(f.number.String()), vfs.RandomReadsOption)
+func (d *folder) open(f *file) (b []byte, err error) {
+	f.folder = d
+	f.handle, err = diskio.Open(d.fs, d.path(f.number.String()))
 	if err != nil {
 		return nil, classify(err)
 	}
-	f.handle = handle
-	b, err := f.readIndex()
-	if err == nil && handle.Fd() != vfs.InvalidFd {
-		f.mapped, err = mapFile(handle.Fd(), int(f.size))
-	}
-	return b, err
+	return f.readIndex()
 }
 
 // discard closes and deletes files that no manifest names. What it fails to delete, the next Open does.
@@ -170,63 +116,91 @@ func (d *folder) discard(files ...*file) {
 	}
 }
 
-// Files are written in aligned units. Linux caches a write of hugePage as one page,
-// in which a lookup is spared most of a walk of the page tables. Such pages cost
-// twice as much to fill, so files that will soon be merged away use smallWrite.
-const (
-	hugePage   = 2 << 20
-	smallWrite = 256 << 10
-)
-
 // A fileWriter makes one file. After an error the caller abandons it.
 type fileWriter struct {
 	folder  *folder
 	number  fileNumber
-	handle  vfs.File // nil until the first write, and after finish
+	handle  *diskio.Writer // nil until the first write, and after finish
 	pending []byte
 	written int64
+	// kept, unless it is nil, is a copy of the body so far, with which the file will be resident from the start.
+	kept []byte
 }
 
-func (d *folder) create() fileWriter {
-	return fileWriter{folder: d, number: fileNumber(d.lastNumber.Add(1))}
+// create begins a file. It is to be resident if its body comes to at most keep bytes, and there is room.
+func (d *folder) create(keep int) fileWriter {
+	w := fileWriter{folder: d, number: fileNumber(d.lastNumber.Add(1))}
+	if keep > 0 {
+		w.kept = d.memory.newBody(keep)
+	}
+	return w
 }
 
 func (w *fileWriter) offset() uint32 { return uint32(w.written) + uint32(len(w.pending)) }
 
-// spill writes as many whole units as are pending.
-func (w *fileWriter) spill(unit int) (err error) {
-	n := len(w.pending) / unit * unit
-	if n == 0 {
-		return nil
+// spill writes the part of the body that is pending.
+func (w *fileWriter) spill() error {
+	if len(w.pending) > cap(w.kept)-len(w.kept) {
+		w.dropKept()
+	} else {
+		w.kept = append(w.kept, w.pending...)
 	}
-	w.written += int64(n)
-	if w.written > math.MaxUint32-hugePage {
-		return errors.New("a store file would reach 4 GiB")
+	err := w.append(w.pending)
+	w.pending = w.pending[:0]
+	return err
+}
+
+func (w *fileWriter) append(b []byte) (err error) {
+	w.written += int64(len(b))
+	if w.written > math.MaxUint32-maxPiece/2 {
+		return errors.New("a store file would come near 4 GiB")
 	}
 	if w.handle == nil {
-		w.handle, err = w.folder.fs.Create(w.folder.path(w.number.String()), vfs.WriteCategoryUnspecified)
+		w.handle, err = diskio.Create(w.folder.fs, w.folder.path(w.number.String()))
 		if err != nil {
 			return err
 		}
 	}
-	_, err = w.handle.Write(w.pending[:n])
-	w.pending = w.pending[:copy(w.pending, w.pending[n:])]
-	return err
+	return w.handle.Append(b)
 }
 
 // finish appends the index and syncs the file, but not its name.
 func (w *fileWriter) finish(index []byte) (fileInfo, error) {
 	info := fileInfo{number: w.number, body: w.offset(), indexChecksum: checksum(uint64(w.number), index)}
-	w.pending = append(w.pending, index...)
-	info.size = w.offset()
-	if err := w.spill(1); err != nil {
+	err := w.spill()
+	if err == nil {
+		err = w.append(index)
+	}
+	if err != nil {
 		return info, err
 	}
-	err := errors.Join(w.handle.Sync(), w.handle.Close())
+	info.size = w.offset()
+	err = errors.Join(w.handle.Finish(), w.handle.Close())
 	w.handle = nil
 	return info, err
 }
 
+// handOver gives the body that was kept, if any, to the finished file.
+func (w *fileWriter) handOver(f *file) {
+	if w.kept != nil {
+		f.resident.Store(new(w.folder.memory.trimBody(w.kept)))
+		w.kept = nil
+	}
+}
+
+func (w *fileWriter) dropKept() {
+	if w.kept != nil {
+		w.folder.memory.freeBody(w.kept)
+		w.kept = nil
+	}
+}
+
 func (w *fileWriter) abandon() {
-	w.folder.discard(&file{fileInfo: fileInfo{number: w.number}, handle: w.handle})
+	w.dropKept()
+	if w.handle != nil {
+		_ = w.handle.Close()
+	}
+	if w.written > 0 {
+		_ = w.folder.fs.Remove(w.folder.path(w.number.String()))
+	}
 }

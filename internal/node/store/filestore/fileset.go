@@ -48,7 +48,7 @@ func (p *part) load(b *batch, e extent, r keyRange) error {
 	start := len(b.data)
 	var dst []byte
 	b.data, dst = extend(b.data, e.size())
-	if err := p.get(dst, e.from, b.fetch); err != nil {
+	if err := p.read(dst, e.from, &b.reader); err != nil {
 		return p.explain(err, p.live)
 	}
 	if reached := p.decode(b, start, e, r); reached < e.to {
@@ -62,9 +62,13 @@ func (p *part) damagedAt(offset uint32, via *fetch) error {
 	if via == nil {
 		return p.explain(errDamaged, p.live.Within(p.damageAround(offset)))
 	}
-	found, held := via.need(place{&p.file, extent{offset, offset}})
-	if !held {
+	at := place{&p.file, extent{offset, offset}}
+	found := via.find(at)
+	if found == nil {
+		found = via.lack(at)
 		found.survey = p.entryFile
+	}
+	if !found.held {
 		return store.ErrNotFetched
 	}
 	return p.explain(errDamaged, p.live.Within(found.lost))
@@ -95,6 +99,9 @@ type fileSet struct {
 	parts   []part
 	stripes []stripe     // in order, covering every slot
 	firsts  []index.Slot // of the stripes, packed for searching
+	// weight is the live bytes of all parts, and slots how many have a part.
+	weight float64
+	slots  int
 }
 
 func newFileSet(parts []part) *fileSet {
@@ -117,6 +124,14 @@ func newFileSet(parts []part) *fileSet {
 			for j := s.stripeOf(span.First); j < len(s.stripes) && s.stripes[j].Last <= span.Last; j++ {
 				s.stripes[j].parts = append(s.stripes[j].parts, &parts[i])
 			}
+		}
+		if !parts[i].lost {
+			s.weight += parts[i].liveWeight()
+		}
+	}
+	for _, stripe := range s.stripes {
+		if len(stripe.parts) > 0 {
+			s.slots += stripe.Len()
 		}
 	}
 	return s

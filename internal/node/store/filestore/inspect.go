@@ -18,7 +18,7 @@ func Inspect(fs vfs.FS, dir string, out io.Writer) error {
 	if _, err := fs.Stat(dir); err != nil {
 		return err
 	}
-	s := &fileStore{folder: folder{fs: fs, dir: dir}, sizes: defaultSizes}
+	s := &fileStore{folder: folder{memory: newMemory(0), fs: fs, dir: dir}, sizes: defaultSizes}
 	m, err := s.readManifest()
 	if err != nil {
 		return err
@@ -49,7 +49,7 @@ func Inspect(fs vfs.FS, dir string, out io.Writer) error {
 	}
 	for place, p := range l.records {
 		if p.recordFile != nil {
-			live, _, err := p.readAll(uint16(place))
+			live, _, err := p.readAll(uint16(place), forScrub)
 			line(&p.file, "records", len(live), float64(p.deadBytes)/float64(p.body), "-", err)
 		}
 	}

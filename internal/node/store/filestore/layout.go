@@ -226,7 +226,7 @@ func (s *fileStore) load(m *manifest) (_ *layout, err error) {
 	for i, infos := range m.parts {
 		var parts []part
 		for _, info := range infos {
-			f, err := s.openEntries(info.fileInfo, &s.entryCache)
+			f, err := s.openEntries(info.fileInfo, nil)
 			if err != nil {
 				return nil, err
 			}
@@ -238,7 +238,7 @@ func (s *fileStore) load(m *manifest) (_ *layout, err error) {
 		l.fileSets[i] = newFileSet(parts)
 	}
 	for _, info := range m.records {
-		f, list, err := s.openRecords(info.fileInfo, unsaved, &s.recordCache)
+		f, list, err := s.openRecords(info.fileInfo, unsaved)
 		if err != nil {
 			return nil, err
 		}

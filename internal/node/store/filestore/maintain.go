@@ -15,9 +15,11 @@ func (s *fileStore) rules() policy {
 		return loading
 	}
 	rules := serving
+	// A lookup takes one read only while the light files are resident. They may have half of the memory that is not spoken for.
+	rules.ratio = min(max(2*s.layout().fileSets[entryTree].weight/float64(max(s.lightRoom.Load(), 1)), serving.ratio), resting.ratio)
 	// Twins that are under a fifth of the new entries come to little over 1% of the store anyway.
 	if twins > 1+fresh/4 {
-		rules.ratio = min(max(floodMerging/float64(fresh+twins), serving.ratio), floodRatio)
+		rules.ratio = min(max(floodMerging/float64(fresh+twins), rules.ratio), floodRatio)
 		rules.superseded = 1 / (4 * rules.ratio)
 	}
 	return rules
@@ -48,9 +50,6 @@ func (s *fileStore) maintain(rules policy) (worked bool, err error) {
 			return false, p.explain(errDamaged, p.live)
 		}
 	}
-	if worked, err := s.cacheRecords(v.disk); worked || err != nil {
-		return worked, err
-	}
 	if places := planRecords(v.disk, rules, s.piece); places != nil {
 		return true, s.mergeRecords(v.disk, places)
 	}
@@ -58,6 +57,9 @@ func (s *fileStore) maintain(rules policy) (worked bool, err error) {
 	for _, tree := range [...]int{aliasTree, entryTree} {
 		planner := &s.planners[tree]
 		survey := planner.survey(v.disk, v.disk.fileSets[tree], rules, s.piece)
+		if tree == entryTree {
+			s.reclaiming.Store(survey.muchDead)
+		}
 		if planner.removalPending(v, survey) {
 			return true, s.Flush()
 		}
@@ -72,12 +74,14 @@ func (s *fileStore) maintain(rules policy) (worked bool, err error) {
 func (s *fileStore) merge(from *layout, i int, j job, survey *survey) error {
 	var spans index.Spans
 	var bytes float64
+	resident := true
 	for _, p := range j {
+		resident = resident && p.inMemory() != nil
 		spans, bytes = spans.With(p.live...), bytes+p.liveWeight()*(1-survey.dead[p.number])
 	}
 	hull := index.Span{First: spans[0].First, Last: spans[len(spans)-1].Last}
 	inputs := newFileSet(slices.Clone(j))
-	written, err := s.writeEntries(&tree{fileSet: inputs}, &from.contexts, forecast{hull, bytes, survey.depth(hull) > inputs.depth(hull), survey.writeUnit})
+	written, err := s.writeEntries(&tree{fileSet: inputs}, &from.contexts, forecast{hull, bytes, survey.depth(hull) > inputs.depth(hull), resident})
 	if err != nil {
 		return err
 	}
@@ -118,18 +122,22 @@ func (s *fileStore) merge(from *layout, i int, j job, survey *survey) error {
 func (s *fileStore) mergeRecords(from *layout, places []uint16) error {
 	var list []listing
 	bodies := map[uint16][]byte{}
+	resident, reads := false, int64(0)
 	for _, place := range places {
-		live, body, err := from.records[place].readAll(place)
+		p := &from.records[place]
+		live, body, err := p.readAll(place, forUpkeep)
 		if err != nil {
 			return err
 		}
+		resident, reads = resident || p.inMemory() != nil, reads+p.reads.Load()
 		list, bodies[place] = append(list, live...), body
 	}
 	slices.SortFunc(list, func(a, b listing) int { return cmp.Compare(a.generation, b.generation) })
-	f, written, err := s.writeRecords(list, func(at *locator) []byte { return at.in(bodies[at.place]) }, &s.recordCache)
+	f, written, err := s.writeRecords(list, func(at *locator) []byte { return at.in(bodies[at.place]) }, resident)
 	if err != nil {
 		return err
 	}
+	f.reads.Store(reads)
 
 	s.saving.Lock()
 	defer s.saving.Unlock()

@@ -19,17 +19,16 @@ type policy struct {
 	smallFiles int
 	// segmentRatio is ratio for the segments in memory, each of which a lookup reads.
 	segmentRatio int
-	writeUnit    int
 }
 
 var (
 	// loading suits tens of thousands of entries a second, when writing is the cost that matters.
-	loading = policy{ratio: 1.1, waste: 1. / 8, superseded: 1. / 8, smallFiles: 4, segmentRatio: 1, writeUnit: smallWrite}
+	loading = policy{ratio: 1.1, waste: 1. / 8, superseded: 1. / 8, smallFiles: 4, segmentRatio: 1}
 	// serving keeps all but the heaviest file of a slot light enough to stay cached.
-	serving = policy{ratio: 16, waste: 1. / 16, superseded: 1. / 16, smallFiles: 4, segmentRatio: 8, writeUnit: hugePage}
-	resting = policy{ratio: 64, waste: 1. / 64, superseded: 1. / 64, smallFiles: 2, writeUnit: hugePage}
+	serving = policy{ratio: 16, waste: 1. / 16, superseded: 1. / 16, smallFiles: 4, segmentRatio: 8}
+	resting = policy{ratio: 64, waste: 1. / 64, superseded: 1. / 64, smallFiles: 2}
 	// droppingTwins is for while twins call for merging. Their backlog sets the pace, so nearly any slot is due.
-	droppingTwins = policy{ratio: floodRatio, waste: 1. / 16, superseded: 1. / 64, smallFiles: 4, segmentRatio: 8, writeUnit: hugePage}
+	droppingTwins = policy{ratio: floodRatio, waste: 1. / 16, superseded: 1. / 64, smallFiles: 4, segmentRatio: 8}
 )
 
 const (
@@ -99,23 +98,25 @@ type survey struct {
 	// tooMuchSuperseded is set if files that are partly merged away hold too much space.
 	tooMuchSuperseded bool
 	piece             float64
+	// muchDead is set if more of the whole tree is dead than a serving store should have.
+	muchDead bool
 }
 
 func supersededShare(p *part) float64 { return 1 - float64(p.count)/float64(max(p.entries, 1)) }
 
 func (pl *planner) survey(l *layout, fileSet *fileSet, rules policy, piece int) *survey {
 	s := &survey{policy: rules, fileSet: fileSet, dead: make(map[fileNumber]float64, len(fileSet.parts))}
-	var total, superseded float64
+	var total, superseded, deadBytes float64
 	for i := range fileSet.parts {
 		p := &fileSet.parts[i]
 		dead, known := pl.dead[p.number]
 		if !known || pl.removals != l.removals {
 			dead = deadShare(p.entryFile, &l.contexts)
 		}
-		s.dead[p.number] = dead
+		s.dead[p.number], deadBytes = dead, deadBytes+dead*float64(p.size)*(1-supersededShare(p))
 		total, superseded = total+float64(p.size), superseded+float64(p.size)*supersededShare(p)
 	}
-	pl.dead, pl.removals = s.dead, l.removals
+	pl.dead, pl.removals, s.muchDead = s.dead, l.removals, deadBytes > total*serving.waste
 	s.tooMuchSuperseded, s.piece = superseded > total*rules.superseded, min(max(float64(piece), total/maxFiles), maxPiece/2)
 	return s
 }

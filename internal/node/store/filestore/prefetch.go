@@ -1,16 +1,14 @@
 package filestore
 
 import (
-	"math"
-	"runtime/debug"
 	"slices"
 	"sync"
 
 	"github.com/hushdex/hushdex/internal/index"
 )
 
-// A lookup spends most of its time waiting: for memory, once in a directory and once
-// in a block, or for the disk. Asking for the bytes of many lookups before using
+// A lookup spends most of its time waiting for memory, once in a directory and once
+// in a block. Asking for the bytes of many lookups before using
 // any makes those waits overlap. Go has no prefetch instruction, but the processor
 // overlaps plain loads if they come in a loop that does little else. It looks a few hundred
 // instructions ahead, so addresses are worked out in one loop and loaded in another.
@@ -84,7 +82,7 @@ func touch[T uint8 | uint32 | uint64](places []*T) (sum T) {
 func (s *fileSet) touchParts(stripes []int) (sum int) {
 	for _, i := range stripes {
 		for _, p := range s.stripes[i].parts {
-			sum += len(p.mapped) + p.cells + len(p.fences)
+			sum += int(p.body) + p.cells + len(p.fences)
 		}
 	}
 	return sum
@@ -132,16 +130,11 @@ func prefetchExtents(probes []probe) (sum byte) {
 		if p.size() == 0 || p.size() > prefetchBytes {
 			continue
 		}
-		if f := &p.part.file; f.useMapping(p.from) {
-			firsts[n], extents[n] = &f.mapped[p.from], f.mapped[p.from&^(cacheLine-1):p.to]
+		if body := p.part.inMemory(); body != nil {
+			firsts[n], extents[n] = &body[p.from], body[p.from&^(cacheLine-1):p.to]
 			n++
-		} else {
-			_ = f.handle.Prefetch(int64(p.from), int64(p.size()))
 		}
 	}
-	// The read that follows meets any fault again, and reports it.
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() { _ = recover() }()
 	touch(firsts[:n]) // which also walk the page tables
 	for _, e := range extents[:n] {
 		for at := cacheLine; at < len(e); at += cacheLine {
@@ -173,32 +166,20 @@ func (s *segment) prefetch(ranges []keyRange) (sum uint64) {
 	return sum
 }
 
-// prefetchRecords starts to fetch up to a window of records, and counts those that are not kept in memory.
+// prefetchRecords starts to fetch up to a window of records, if they are in memory.
 //
 //go:noinline
-func (v *view) prefetchRecords(locators []locator, fromDisk bool) (sum byte) {
+func (v *view) prefetchRecords(locators []locator) (sum byte) {
 	var records [window][]byte
 	for i := range locators {
 		l := &locators[i]
 		if l.place == unsaved {
 			continue
 		}
-		f := v.disk.records[l.place].recordFile
-		if body := f.cached(); body != nil {
+		if body := v.disk.records[l.place].inMemory(); body != nil {
 			records[i] = l.in(body)
-			continue
-		}
-		if f.reads.Load() < math.MaxUint16 { // enough to be cached; more would only make cores contend
-			f.reads.Add(1)
-		}
-		if f.useMapping(l.offset) {
-			records[i] = l.in(f.mapped)
-		} else if fromDisk {
-			_ = f.handle.Prefetch(int64(l.offset), int64(l.size))
 		}
 	}
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() { _ = recover() }()
 	for _, record := range records[:len(locators)] {
 		if n := len(record); n > 0 {
 			sum += record[0] + record[n/3] + record[2*n/3] + record[n-1]

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"sync/atomic"
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/codec"
@@ -48,14 +47,8 @@ func (l *locator) sealed(record []byte) []byte {
 	return record[checksumSize+int(l.aliasSize):]
 }
 
-// A recordFile holds records in order of generation.
-type recordFile struct {
-	file
-	// memory is the verified body, if it is kept. Then lookups neither copy nor verify its records.
-	memory atomic.Pointer[[]byte]
-	// reads counts the records that lookups have read while it was not.
-	reads atomic.Int64
-}
+// A recordFile holds records in order of generation. They are verified as it becomes resident, and then lookups neither copy nor verify them.
+type recordFile struct{ file }
 
 // A recordPart is a record file and what is known of its records' fate.
 type recordPart struct {
@@ -89,8 +82,8 @@ func decodeRecordIndex(b []byte, body uint32, place uint16) ([]listing, error) {
 }
 
 // openRecords opens a file and lists its records, dead ones too.
-func (d *folder) openRecords(info fileInfo, place uint16, cache *cacheGauge) (*recordFile, []listing, error) {
-	f := &recordFile{file: file{fileInfo: info, cache: cache}}
+func (d *folder) openRecords(info fileInfo, place uint16) (*recordFile, []listing, error) {
+	f := &recordFile{file: file{fileInfo: info}}
 	var list []listing
 	b, err := d.open(&f.file)
 	if err == nil {
@@ -102,18 +95,44 @@ func (d *folder) openRecords(info fileInfo, place uint16, cache *cacheGauge) (*r
 	return f, list, nil
 }
 
-// readBody reads the whole file, and verifies the listed records.
-func (f *recordFile) readBody(list []listing) ([]byte, error) {
-	body := make([]byte, f.body)
-	if err := f.read(body, 0); err != nil {
-		return nil, f.explain(err, nil)
+// readRecords fills dst from the first of the listed records on, and verifies them.
+func (f *recordFile) readRecords(dst []byte, list []listing) error {
+	err := f.read(dst, list[0].offset, new(reader))
+	if err == nil {
+		err = verifyRecords(list, dst, list[0].offset)
 	}
+	return f.explain(err, nil)
+}
+
+// verifyRecords takes a file's body from an offset on.
+func verifyRecords(list []listing, body []byte, offset uint32) error {
 	for _, l := range list {
+		l.offset -= offset
 		if !checksumMatches(uint64(l.generation), l.in(body)) {
-			return nil, f.explain(errDamaged, nil)
+			return errDamaged
 		}
 	}
-	return body, nil
+	return nil
+}
+
+// list returns the file's records, dead ones too.
+func (f *recordFile) list(place uint16) ([]listing, error) {
+	b, err := f.readIndex()
+	if err != nil {
+		return nil, err
+	}
+	return decodeRecordIndex(b, f.body, place)
+}
+
+// makeResident verifies dead records too, since older views may have them.
+func (f *recordFile) makeResident(place uint16) error {
+	return f.explain(f.file.makeResident(func(body []byte) error {
+		list, err := f.list(place)
+		if err != nil {
+			return err
+		}
+		return verifyRecords(list, body, 0)
+	}), nil)
 }
 
 func (p *recordPart) living(list []listing) []listing {
@@ -124,22 +143,25 @@ func (p *recordPart) living(list []listing) []listing {
 }
 
 // readAll returns the live records, verified.
-func (p *recordPart) readAll(place uint16) (list []listing, body []byte, err error) {
-	b, err := p.readIndex()
+func (p *recordPart) readAll(place uint16, purpose purpose) (list []listing, body []byte, err error) {
+	list, err = p.list(place)
+	list, body = p.living(list), make([]byte, p.body)
 	if err == nil {
-		list, err = decodeRecordIndex(b, p.body, place)
+		err = p.read(body, 0, &reader{purpose: purpose})
 	}
-	if err != nil {
-		return nil, nil, p.explain(err, nil)
+	if err == nil {
+		err = verifyRecords(list, body, 0)
 	}
-	list = p.living(list)
-	body, err = p.readBody(list)
-	return list, body, err
+	return list, body, p.explain(err, nil)
 }
 
 // writeRecords makes a file of records, which are in order, and lists them as it holds them.
-func (d *folder) writeRecords(list []listing, record func(*locator) []byte, cache *cacheGauge) (f *recordFile, written []listing, err error) {
-	w := d.create()
+func (d *folder) writeRecords(list []listing, record func(*locator) []byte, resident bool) (f *recordFile, written []listing, err error) {
+	keep := 0
+	for i := 0; i < len(list) && resident; i++ {
+		keep += int(list[i].size)
+	}
+	w := d.create(keep)
 	defer func() {
 		if err != nil {
 			w.abandon()
@@ -150,7 +172,7 @@ func (d *folder) writeRecords(list []listing, record func(*locator) []byte, cach
 		b = codec.AppendUint(codec.AppendUint(b, l.generation-previous), uint64(l.class)<<classShift|uint64(l.provider))
 		b, previous = codec.AppendUint(codec.AppendUint(b, l.size), l.aliasSize), l.generation
 		w.pending = append(w.pending, record(&l.locator)...)
-		if err := w.spill(hugePage); err != nil {
+		if err := w.spill(); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -158,7 +180,11 @@ func (d *folder) writeRecords(list []listing, record func(*locator) []byte, cach
 	if err != nil {
 		return nil, nil, err
 	}
-	return d.openRecords(info, unsaved, cache)
+	f, written, err = d.openRecords(info, unsaved)
+	if err == nil {
+		w.handOver(&f.file)
+	}
+	return f, written, err
 }
 
 // admit gives a new file a place in l.

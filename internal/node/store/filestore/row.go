@@ -106,8 +106,7 @@ type batch struct {
 	keepData bool
 	// most, unless it is 0, makes gather fail with errTooMany rather than read about that many rows.
 	most int
-	// fetch, unless it is nil, keeps gather from waiting for the disk.
-	fetch *fetch
+	reader
 }
 
 func (b *batch) reset() {

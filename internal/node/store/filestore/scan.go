@@ -14,19 +14,38 @@ type work struct {
 	batch
 	// records holds what a long list of matches has read, since thousands of them may share one large record.
 	records map[index.Generation][]byte
+	// own is for a caller that has no fetch.
+	own store.Fetch
+	// scans and joins count calls, of which some are sampled.
+	scans, joins uint
+}
+
+// sample counts a call, and reports whether it is one of those that tell the store what lookups read.
+func (w *work) sample(calls *uint, t *traffic) bool {
+	*calls++
+	if *calls%sampleEvery != 1 {
+		return false
+	}
+	t.hits.Add(w.hits)
+	w.hits = 0
+	return true
 }
 
 func workOf(buf *store.Buffer) *work {
 	w, ok := buf.Work.(*work)
 	if !ok {
-		w = &work{batch{keepData: true}, map[index.Generation][]byte{}}
+		w = &work{batch: batch{keepData: true, reader: reader{purpose: forLookup}}, records: map[index.Generation][]byte{}}
 		buf.Work = w
 	}
 	return w
 }
 
 func (v *view) Scan(r index.Range, limit store.Limit, buf *store.Buffer) (more bool, err error) {
-	b := &workOf(buf).batch
+	w := workOf(buf)
+	if w.sample(&w.scans, &v.store.traffic) {
+		v.store.scans.Add(1)
+	}
+	b := &w.batch
 	buf.Matches, buf.Skipped, buf.Hidden, b.data = buf.Matches[:0], 0, buf.Hidden[:0], b.data[:0]
 	buf.Passed.List, b.most, b.fetch = buf.Passed.List[:0], 0, fetchOf(buf.Fetch)
 	if limit.AllOrNothing {
@@ -173,15 +192,31 @@ func (v *view) Describe(matches []store.Match, f *store.Filter) (allLive bool) {
 }
 
 func (v *view) ReadContexts(matches []store.Match, wanted func(*store.Match) bool, limit int, buf *store.Buffer) (size int, err error) {
+	w := workOf(buf)
+	sampled := w.sample(&w.joins, &v.store.traffic)
+	read := func(via *fetch) (err error) {
+		w.fetch = via
+		size, err = v.readContexts(matches, wanted, limit, buf, sampled)
+		return err
+	}
+	if buf.Fetch == nil {
+		err = v.together(&w.own, read)
+	} else {
+		err = read(fetchOf(buf.Fetch))
+	}
+	return size, err
+}
+
+func (v *view) readContexts(matches []store.Match, wanted func(*store.Match) bool, limit int, buf *store.Buffer, sampled bool) (size int, err error) {
+	w := workOf(buf)
 	buf.Scratch = buf.Scratch[:0]
 	var read map[index.Generation][]byte
 	if len(matches) > 2*window {
-		read = workOf(buf).records
+		read = w.records
 		defer clear(read)
 	}
 	var done yield.Counter
 	var lacking error
-	via := fetchOf(buf.Fetch)
 	for some := range slices.Chunk(matches, window) {
 		done.Add(len(some))
 		var picked [window]*store.Match
@@ -204,14 +239,17 @@ func (v *view) ReadContexts(matches []store.Match, wanted func(*store.Match) boo
 		if v.contexts.getAll(generations[:n], &locators) != 0 {
 			return size, errors.New("a generation whose record is wanted is not live")
 		}
-		v.prefetchRecords(locators[:n], via == nil)
+		v.prefetchRecords(locators[:n])
 		for i := range n {
 			l := &locators[i]
+			if sampled {
+				v.noteRead(l)
+			}
 			size += int(l.sealedSize())
 			if size > limit {
 				return size, nil
 			}
-			switch record, err := v.record(generations[i], l, &buf.Scratch, via); {
+			switch record, err := v.record(generations[i], l, &buf.Scratch, &w.reader); {
 			case err == nil:
 				picked[i].Context = l.sealed(record)
 			case errors.Is(err, store.ErrNotFetched): // the others that are lacking are noted too

@@ -47,7 +47,7 @@ func (s *fileStore) Scrub() (bytes int64, err error) {
 	if err := s.checkName(f); err != nil {
 		return 0, f.explain(err, nil)
 	}
-	_, _, err = v.disk.records[place].readAll(uint16(place))
+	_, _, err = v.disk.records[place].readAll(uint16(place), forScrub)
 	return int64(f.size), err
 }
 
@@ -79,6 +79,7 @@ func (s *fileStore) scrubPart(p part) (bytes int64, finished bool, err error) {
 			return 0, true, p.explain(err, p.live)
 		}
 	}
+	c.batch.purpose = forScrub
 	t, end := tree{fileSet: newFileSet([]part{p})}, rangeOf(index.Everything).last
 	for bytes < int64(min(scrubBytes, s.piece)) {
 		last, err := t.gather(&c.batch, keyRange{c.at, end}, chunkBytes)

@@ -29,10 +29,8 @@ type sizes struct {
 	piece int
 	// unsavedLimit makes Apply flush, should its caller not.
 	unsavedLimit int
-	// recordMemory is how much of the record files is kept in memory.
-	recordMemory int
-	// cacheAfterReads is how many of a file's records lookups must have read before it is.
-	cacheAfterReads int
+	// cache is the budget of the store's memory.
+	cache int64
 	// filterWords is the size of a filter, in words of 8 bytes.
 	filterWords int
 	// quickMerge is the most rows that an Apply merges in memory: about a millisecond.
@@ -40,17 +38,16 @@ type sizes struct {
 }
 
 var defaultSizes = sizes{
-	piece: 8 << 20, unsavedLimit: 192 << 20, recordMemory: 160 << 20, cacheAfterReads: 256, filterWords: 1 << 20, quickMerge: 32 << 10,
+	piece: 8 << 20, unsavedLimit: 192 << 20, cache: 256 << 20, filterWords: 1 << 20, quickMerge: 32 << 10,
 }
 
 type fileStore struct {
 	folder
 	sizes
-	log                     *slog.Logger
-	lock                    io.Closer
-	entryCache, recordCache cacheGauge
-	probing                 probeBudget
-	threads                 diskio.Threads
+	log     *slog.Logger
+	lock    io.Closer
+	probing probeBudget
+	queue   *diskio.Queue
 
 	// saving is held to replace the layout, and is taken before writing. A merge waits for the
 	// disk under it alone, so that an Apply, which lookups in doubt wait for, can go on meanwhile.
@@ -60,12 +57,17 @@ type fileStore struct {
 	// superseded holds earlier views that may be in use, and retired the deleted files that they may read.
 	superseded []*view
 	retired    []*file
+	evictions  []eviction
 	// pinned is the size of the retired files.
 	pinned atomic.Int64
 	// inflow is a moving mean of the entries in an Apply.
 	inflow atomic.Int64
 	// recentTwins is a moving sum, over inflowWindow Applies, of the repeats that Dedup let through.
 	recentTwins atomic.Int64
+	// lightRoom is the memory that directories and records leave for entries.
+	lightRoom atomic.Int64
+	// reclaiming is set while a large removal's space is still to be won back.
+	reclaiming atomic.Bool
 
 	mu      sync.Mutex // never held across a call to the disk
 	current *view
@@ -80,8 +82,15 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (store.Store, error) {
 	return defaultSizes.open(fs, dir, log)
 }
 
+// OpenWithCache returns an Open whose stores keep up to so many bytes of their files in memory, in place of 256 MiB.
+func OpenWithCache(bytes int64) func(vfs.FS, string, *slog.Logger) (store.Store, error) {
+	z := defaultSizes
+	z.cache = bytes
+	return z.open
+}
+
 func (z sizes) open(fs vfs.FS, dir string, log *slog.Logger) (_ store.Store, err error) {
-	s := &fileStore{folder: folder{fs: fs, dir: dir}, sizes: z, log: log}
+	s := &fileStore{folder: folder{memory: newMemory(z.cache), fs: fs, dir: dir}, sizes: z, log: log, queue: diskio.NewQueue(finishReads, log)}
 	if err := wal.MakeDir(fs, dir); err != nil {
 		return nil, err
 	}
@@ -93,8 +102,8 @@ func (z sizes) open(fs vfs.FS, dir string, log *slog.Logger) (_ store.Store, err
 	if err != nil {
 		return nil, errors.Join(err, s.lock.Close())
 	}
-	s.probing.cache = &s.entryCache
-	s.current = &view{snapshot: snapshotOf(l), probing: &s.probing, threads: &s.threads}
+	s.current = &view{snapshot: snapshotOf(l), store: s}
+	s.planResidency(l) // which sizes the block cache
 	return s, nil
 }
 
@@ -168,7 +177,7 @@ func (s *fileStore) Stats() store.Stats {
 
 // publish makes next the state that views see. The caller holds s.writing.
 func (s *fileStore) publish(next snapshot) {
-	v := &view{snapshot: next, probing: &s.probing, threads: &s.threads}
+	v := &view{snapshot: next, store: s}
 	s.mu.Lock()
 	s.superseded, s.current = append(s.superseded, s.current), v
 	s.mu.Unlock()
@@ -216,7 +225,7 @@ func except(files, others []*file) []*file {
 	return slices.DeleteFunc(slices.Clone(files), func(f *file) bool { return skip[f] })
 }
 
-// closeRetired closes the retired files that no view can read, which frees their space.
+// closeRetired closes the retired files that no view can read, which frees their space, and frees evicted memory likewise.
 func (s *fileStore) closeRetired() error {
 	s.writing.Lock()
 	unused := s.retired
@@ -227,14 +236,23 @@ func (s *fileStore) closeRetired() error {
 		}
 	}
 	s.retired = except(s.retired, unused)
+	evicted := s.endedEvictions()
 	s.writing.Unlock()
+	for _, body := range evicted {
+		s.memory.freeBody(body)
+	}
 	for _, f := range unused {
+		s.memory.blocks.Forget(uint32(f.number))
 		s.pinned.Add(-int64(f.size))
 	}
 	return closeAll(unused)
 }
 
 func (s *fileStore) Close() error {
-	s.threads.Wait()
+	s.queue.Close()
+	s.memory.setUncached(0) // which frees the blocks
+	for _, e := range s.evictions {
+		s.memory.freeBody(e.body)
+	}
 	return errors.Join(closeAll(s.retired), closeAll(s.current.disk.files()), s.lock.Close())
 }

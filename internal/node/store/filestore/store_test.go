@@ -16,8 +16,8 @@ import (
 	"github.com/hushdex/hushdex/internal/node/store/storetest"
 )
 
-// tiny makes a few hundred entries take many files and merges, and keeps few records in memory.
-var tiny = sizes{piece: 4 << 10, unsavedLimit: 32 << 10, recordMemory: 500, filterWords: 40, quickMerge: 50}
+// tiny makes a few hundred entries take many files and merges, and keeps only some of them in memory.
+var tiny = sizes{piece: 4 << 10, unsavedLimit: 32 << 10, cache: 24 << 10, filterWords: 40, quickMerge: 50}
 
 func TestConformance(t *testing.T) {
 	t.Parallel()
@@ -47,11 +47,11 @@ func uniform(g index.Generation, n int) store.Update {
 	return adding(storetest.MakeRun(g, 16, randomKeys(uint64(g), n)))
 }
 
-// A meter counts a store's calls to its disk.
-type meter struct{ reads, writes atomic.Int64 }
+// A diskCalls counts a store's calls to its disk.
+type diskCalls struct{ reads, writes atomic.Int64 }
 
-func metered(t *testing.T, z sizes) (store.Store, *meter) {
-	m := new(meter)
+func metered(t *testing.T, z sizes) (store.Store, *diskCalls) {
+	m := new(diskCalls)
 	s := storetest.Opener(z.open).Open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		switch op.Kind {
 		case errorfs.OpFileReadAt:
@@ -67,7 +67,7 @@ func metered(t *testing.T, z sizes) (store.Store, *meter) {
 
 func TestCostsOfASettledStore(t *testing.T) {
 	const contexts, each = 40, 10_000
-	s, disk := metered(t, sizes{piece: 1 << 20, unsavedLimit: 2 << 20, recordMemory: 1 << 20, filterWords: 1 << 10})
+	s, disk := metered(t, sizes{piece: 1 << 20, unsavedLimit: 2 << 20, filterWords: 1 << 10})
 	for g := range index.Generation(contexts) {
 		must(t, s.Apply(uniform(1<<20+g, each)))
 	}
@@ -191,7 +191,6 @@ func TestColdFloodOfRepeatsIsLeftToMerges(t *testing.T) {
 		must(t, s.Apply(uniform(g+1, each)))
 	}
 	storetest.Settle(t, s)
-	s.(*fileStore).entryCache.note(false) // on this file system no sample says otherwise
 	disk.reads.Store(0)
 	for g := range index.Generation(contexts) {
 		u, v := uniform(g+1, each), s.View()
@@ -227,7 +226,6 @@ func TestColdRepeatsGrowAStoreByUnderTwoPercent(t *testing.T) {
 	t.Parallel()
 	const contexts, each = 300, 1500
 	s := settledStore(t, sizes{piece: 1 << 20, unsavedLimit: 4 << 20, filterWords: 64}, contexts, each)
-	s.(*fileStore).entryCache.note(false)
 	settled, peak := s.Stats().Entries, int64(0)
 	for g := range index.Generation(40) {
 		run, v := uniform(g+1, each).Changes[0].Runs[0], s.View()
@@ -265,8 +263,9 @@ func TestConcurrentUse(t *testing.T) {
 		return models[v.State().Position].Check(v)
 	}
 	maintain := func() error { _, err := s.Maintain(true); return err }
+	cache := func() error { _, err := s.Cache(); return err }
 	scrub := func() error { _, err := s.Scrub(); return err }
-	for _, work := range []func() error{read, read, maintain, scrub} {
+	for _, work := range []func() error{read, read, maintain, cache, scrub} {
 		group.Go(func() (err error) {
 			for err == nil && !done.Load() {
 				err = work()
@@ -294,7 +293,6 @@ func TestPressureBoundsAColdFloodOfRepeats(t *testing.T) {
 	if s.Pressure() != (store.Pressure{}) {
 		t.Fatalf("new entries caused pressure: %+v", s.Pressure())
 	}
-	s.(*fileStore).entryCache.note(false)
 	settled, peak, passed := s.Stats().DiskBytes, int64(0), 0
 	for g := range index.Generation(contexts / 4) {
 		run, v := uniform(g+1, each).Changes[0].Runs[0], s.View()
@@ -313,26 +311,5 @@ func TestPressureBoundsAColdFloodOfRepeats(t *testing.T) {
 	}
 	if passed < contexts*each/8 || peak < settled || peak > settled*109/100 {
 		t.Errorf("%d repeats were let through, and grew the store from %d to %d bytes", passed, settled, peak)
-	}
-}
-
-func TestRecordsAreCachedOnlyOnceLookupsReadThem(t *testing.T) {
-	s, _ := metered(t, defaultSizes)
-	u := uniform(1, 1000)
-	must(t, s.Apply(u))
-	model, key := storetest.Model{}.After(u), u.Changes[0].Runs[0].Key(0)
-	cachedAfter := func(lookups int) bool {
-		storetest.Settle(t, s)
-		v := s.View()
-		defer v.Release()
-		for range lookups {
-			must(t, model.CheckScan(v, index.Exact(key), 1))
-		}
-		storetest.Settle(t, s)
-		must(t, model.Check(v))
-		return v.(*view).disk.records[1].cached() != nil
-	}
-	if cachedAfter(1) || !cachedAfter(defaultSizes.cacheAfterReads) {
-		t.Error("the file is cached too soon, or not at all")
 	}
 }

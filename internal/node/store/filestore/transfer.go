@@ -55,7 +55,7 @@ func (s *fileStore) Import(span index.Span, pages [][]byte) (_ store.Import, err
 	for _, page := range pages {
 		size += len(page)
 	}
-	w := s.createEntries(forecast{span: span, bytes: float64(size), unit: hugePage})
+	w := s.createEntries(forecast{span: span, bytes: float64(size)})
 	defer func() {
 		if err != nil {
 			w.abandon()
@@ -81,7 +81,7 @@ func (s *fileStore) Import(span index.Span, pages [][]byte) (_ store.Import, err
 	if w.entries == 0 {
 		return nil, nil
 	}
-	f, err := w.finish(&s.entryCache)
+	f, err := w.finish()
 	if err != nil {
 		return nil, err
 	}
@@ -112,7 +112,7 @@ func (s *fileStore) withImportsAndDrop(u store.Update) (*layout, error) {
 	var opened []*file
 	for _, imported := range u.Imports {
 		info := imported.(partInfo)
-		f, err := s.openEntries(info.fileInfo, &s.entryCache)
+		f, err := s.openEntries(info.fileInfo, nil)
 		if err != nil {
 			return nil, errors.Join(err, closeAll(opened))
 		}

@@ -2,14 +2,15 @@ package filestore
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/store"
-	"github.com/hushdex/hushdex/internal/platform/diskio"
 )
 
 // A snapshot is a layout and what was applied after it.
@@ -42,10 +43,9 @@ func snapshotOf(l *layout) snapshot {
 
 type view struct {
 	snapshot
-	probing *probeBudget
-	threads *diskio.Threads
-	_       [64]byte // keeps refs, which every reader writes, out of the cache lines that they read
-	refs    atomic.Int64
+	store *fileStore
+	_     [64]byte // keeps refs, which every reader writes, out of the cache lines that they read
+	refs  atomic.Int64
 }
 
 func (v *view) Retain() store.View {
@@ -53,7 +53,7 @@ func (v *view) Retain() store.View {
 	return v
 }
 
-func (v *view) Cold() bool { return !v.probing.cache.warm() }
+func (v *view) Cold() bool { return v.store.memory.uncached.Load() > 0 }
 
 // Release leaves the closing of files to the store's upkeep, so no lookup pays for it.
 func (v *view) Release() {
@@ -89,16 +89,17 @@ func (s *summary) Providers() []index.Provider {
 }
 
 // record returns a verified record. If it has to be read, it is appended to scratch.
-func (v *view) record(g index.Generation, l *locator, scratch *[]byte, via *fetch) (record []byte, err error) {
+func (v *view) record(g index.Generation, l *locator, scratch *[]byte, r *reader) (record []byte, err error) {
 	if l.place == unsaved {
 		return l.in(v.records), nil
 	}
 	f := v.disk.records[l.place].recordFile
-	if body := f.cached(); body != nil {
+	if body := f.inMemory(); body != nil {
+		r.hits++
 		return l.in(body), nil
 	}
 	*scratch, record = extend(*scratch, int(l.size))
-	if err = f.get(record, l.offset, via); err == nil && !checksumMatches(uint64(g), record) {
+	if err = f.read(record, l.offset, r); err == nil && !checksumMatches(uint64(g), record) {
 		err = errDamaged
 	}
 	if err != nil {
@@ -107,12 +108,8 @@ func (v *view) record(g index.Generation, l *locator, scratch *[]byte, via *fetc
 	return record[:l.size:l.size], nil
 }
 
-func (v *view) context(g index.Generation, l *locator, scratch *[]byte, via *fetch) (index.Context, error) {
-	record, err := v.record(g, l, scratch, via)
-	if err != nil {
-		return index.Context{}, err
-	}
-	return index.Context{Generation: g, Provider: l.provider, Class: l.class, Alias: l.alias(record), Sealed: l.sealed(record)}, nil
+func (l *locator) context(g index.Generation, record []byte) index.Context {
+	return index.Context{Generation: g, Provider: l.provider, Class: l.class, Alias: l.alias(record), Sealed: l.sealed(record)}
 }
 
 func aliasKey(alias []byte) []byte {
@@ -133,33 +130,79 @@ var aliasBatches = sync.Pool{New: func() any { return new(batch) }}
 func (v *view) Alias(alias []byte, fetch *store.Fetch) (index.Context, bool, error) {
 	b := aliasBatches.Get().(*batch)
 	defer aliasBatches.Put(b)
-	b.fetch = fetchOf(fetch)
-	k := keyOf(aliasKey(alias))
-	if _, err := v.trees[aliasTree].gather(b, keyRange{k, k}, 0); err != nil {
+	b.reader = reader{purpose: forLookup, fetch: fetchOf(fetch)}
+	k, t := keyOf(aliasKey(alias)), &v.trees[aliasTree]
+	sampled := k.tail%sampleEvery == 0
+	for _, p := range t.stripes[t.stripeOf(k.slot())].parts {
+		if sampled {
+			p.reads.Add(1)
+		}
+	}
+	if _, err := t.gather(b, keyRange{k, k}, 0); err != nil {
 		return index.Context{}, false, aboutTree(aliasTree, err)
 	}
 	for _, found := range b.rows {
-		if l := v.contexts.get(found.generation()); l != nil {
-			if c, err := v.context(found.generation(), l, new([]byte), b.fetch); err != nil || bytes.Equal(c.Alias, alias) {
-				return c, err == nil, err
-			}
+		l := v.contexts.get(found.generation())
+		if l == nil {
+			continue
+		}
+		if sampled {
+			v.noteRead(l)
+		}
+		record, err := v.record(found.generation(), l, new([]byte), &b.reader)
+		if err != nil {
+			return index.Context{}, false, err
+		}
+		if bytes.Equal(l.alias(record), alias) {
+			return l.context(found.generation(), record), true, nil
 		}
 	}
 	return index.Context{}, false, nil
 }
 
-func (v *view) Contexts(after index.Generation, limit int) (list []index.Context, err error) {
-	var scratch []byte
-	list = make([]index.Context, 0, min(limit, v.contexts.len))
+// noteRead counts a sampled lookup's read of a record.
+func (v *view) noteRead(l *locator) {
+	if l.place != unsaved {
+		v.disk.records[l.place].reads.Add(1)
+	}
+}
+
+func (v *view) Contexts(after index.Generation, limit int) ([]index.Context, error) {
+	wanted := make([]listing, 0, min(limit, v.contexts.len))
 	for g, l := range v.contexts.from(min(after, maxGeneration) + 1) {
-		if len(list) >= limit {
+		if len(wanted) >= limit {
 			break
 		}
-		c, err := v.context(g, l, &scratch, nil)
-		if err != nil {
+		wanted = append(wanted, listing{g, *l})
+	}
+	slices.SortStableFunc(wanted, func(a, b listing) int { return cmp.Compare(a.place, b.place) })
+	list := make([]index.Context, 0, len(wanted))
+	for len(wanted) > 0 {
+		n := adjacent(wanted)
+		first, last := wanted[0].locator, wanted[n-1].locator
+		records := make([]byte, last.offset+last.size-first.offset)
+		if first.place == unsaved {
+			copy(records, first.in(v.records))
+		} else if err := v.disk.records[first.place].readRecords(records, wanted[:n]); err != nil {
 			return nil, err
 		}
-		list = append(list, c)
+		for _, l := range wanted[:n] {
+			l.offset -= first.offset
+			list = append(list, l.context(l.generation, l.in(records)))
+		}
+		wanted = wanted[n:]
 	}
+	slices.SortFunc(list, func(a, b index.Context) int { return cmp.Compare(a.Generation, b.Generation) })
 	return list, nil
+}
+
+// adjacent returns how many of the records, from the first on, are near enough in one file to be read at once.
+func adjacent(list []listing) (n int) {
+	const mostSkipped = 4 << 10
+	for n = 1; n < len(list) && list[0].place != unsaved && list[n].place == list[0].place; n++ {
+		if list[n].offset-list[n-1].offset-list[n-1].size > mostSkipped {
+			break
+		}
+	}
+	return n
 }

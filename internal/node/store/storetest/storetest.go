@@ -53,6 +53,11 @@ func Settle(t T, s store.Store) {
 		more, err = s.Maintain(true)
 		Must(t, err)
 	}
+	for more := true; more; {
+		var err error
+		more, err = s.Cache()
+		Must(t, err)
+	}
 }
 
 // Run runs the suite.
@@ -63,7 +68,7 @@ func Run(t *testing.T, open Opener) {
 		defer m.close(t)
 		t.Repeat(map[string]func(*rapid.T){
 			"apply": m.apply, "apply again": m.apply, "apply more": m.apply,
-			"copy": m.copy, "flush": m.flush, "maintain": m.maintain, "scrub": m.scrub, "hold": m.hold, "crash": m.crash, "": m.check,
+			"copy": m.copy, "flush": m.flush, "maintain": m.maintain, "cache": m.cache, "scrub": m.scrub, "hold": m.hold, "crash": m.crash, "": m.check,
 		})
 	}))
 	t.Run("removal", func(t *testing.T) { removal(t, open) })
@@ -131,6 +136,11 @@ func (m *machine) maintain(t *rapid.T) {
 	}
 }
 
+func (m *machine) cache(t *rapid.T) {
+	_, err := m.store.Cache()
+	Must(t, err)
+}
+
 func (m *machine) scrub(t *rapid.T) {
 	_, err := m.store.Scrub()
 	Must(t, err)
@@ -191,8 +201,12 @@ func (m *machine) check(t *rapid.T) {
 	if g := pick(m.source, model.contexts, 0); model.live(g) {
 		run := m.source.run(g)
 		before := slices.Clone(run.Data)
+		reads := m.store.Activity().Background.Reads
 		got, err := v.Dedup(run)
 		Must(t, err)
+		if m.store.Activity().Background.Reads > reads { // then twins may be left, and nothing else may differ
+			got = model.dedup(got)
+		}
 		if !bytes.Equal(got.Append(nil), model.dedup(run).Append(nil)) || !bytes.Equal(run.Data, before) {
 			t.Fatalf("deduped %d entries to %d, want %d", run.Len(), got.Len(), model.dedup(run).Len())
 		}

@@ -1,0 +1,86 @@
+package blockcache
+
+import "unsafe"
+
+const (
+	setBytes = 16 << 10
+	// A count stops at maxCount, and all of a set's are halved once it has counted agePeriod uses.
+	maxCount  = 15
+	agePeriod = 768
+)
+
+// A set is a page of the cache. Its slots grow from the front of its room, and their bytes,
+// in the same order, from the back. Zeroed memory is an empty set.
+type set struct {
+	slotCount, used, counted, _ uint16
+	// counts estimates how often each block was asked for, held or not: it is a count-min sketch, as in TinyLFU.
+	counts [256]uint8
+	room   [setBytes - 264]byte
+}
+
+// A slot names a block.
+type slot struct{ file, offset, size uint32 }
+
+const slotBytes = int(unsafe.Sizeof(slot{}))
+
+func (k slot) hash() uint64 { return mix(uint64(k.file)<<32 | uint64(k.offset)) }
+
+func mix(h uint64) uint64 {
+	h = (h ^ h>>32) * 0x9e3779b97f4a7c15
+	h = (h ^ h>>29) * 0xbf58476d1ce4e5b9
+	return h ^ h>>32
+}
+
+func (s *set) slots() []slot { return unsafe.Slice((*slot)(unsafe.Pointer(&s.room)), s.slotCount) }
+
+func (s *set) free() int { return len(s.room) - int(s.used) - int(s.slotCount)*slotBytes }
+
+// find returns a block's bytes, or nil.
+func (s *set) find(k slot) []byte {
+	at := len(s.room)
+	for _, held := range s.slots() {
+		at -= int(held.size)
+		if held == k {
+			return s.room[at:][:k.size]
+		}
+	}
+	return nil
+}
+
+func (s *set) frequency(hash uint64) uint8 {
+	return min(s.counts[uint8(hash>>56)], s.counts[uint8(hash>>48)])
+}
+
+func (s *set) count(hash uint64) {
+	next := s.frequency(hash) + 1
+	if next > maxCount {
+		return
+	}
+	for _, i := range [...]uint8{uint8(hash >> 56), uint8(hash >> 48)} {
+		s.counts[i] = max(s.counts[i], next)
+	}
+	s.counted++
+	if s.counted == agePeriod {
+		s.counted = 0
+		for i := range s.counts {
+			s.counts[i] /= 2
+		}
+	}
+}
+
+func (s *set) add(k slot, data []byte) {
+	s.slotCount, s.used = s.slotCount+1, s.used+uint16(len(data))
+	s.slots()[s.slotCount-1] = k
+	copy(s.room[len(s.room)-int(s.used):], data)
+}
+
+func (s *set) remove(i int) {
+	slots, first, end := s.slots(), len(s.room)-int(s.used), len(s.room)
+	for _, before := range slots[:i] {
+		end -= int(before.size)
+	}
+	size := int(slots[i].size)
+	copy(s.room[first+size:], s.room[first:end-size])
+	copy(slots[i:], slots[i+1:])
+	s.slotCount, s.used = s.slotCount-1, s.used-uint16(size)
+}

@@ -1,0 +1,90 @@
+package filestore
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/hushdex/hushdex/internal/node/store/blockcache"
+	"github.com/hushdex/hushdex/internal/platform/offheap"
+)
+
+// A memory is one budget for all that a store keeps of its files. Their directories come first, since nothing works
+// without them. Then come the files that are resident, which means held whole, and a cache of blocks has the rest.
+//
+// It holds only bytes of files, which never change, so nothing in it can go out of date. Which entries still count is decided
+// after it, by the lookup's view. It belongs to one store, since another's files have the same numbers and checksum seeds.
+type memory struct {
+	budget int64
+	blocks *blockcache.Cache
+
+	mu                    sync.Mutex // is held to change the rest
+	directories, resident atomic.Int64
+	// uncached is the size of the files that lookups read and that are not resident, as of the last plan.
+	uncached atomic.Int64
+}
+
+// blockShare: while some files are not resident, the others leave 1/blockShare of the budget to blocks,
+// which is what the hottest keys need. New files may borrow half of that until the next plan.
+const blockShare = 8
+
+func newMemory(budget int64) *memory { return &memory{budget: budget, blocks: blockcache.New(budget)} }
+
+func (m *memory) spare() int64 { return m.budget - m.directories.Load() - m.resident.Load() }
+
+// fitBlocks gives the block cache what is spare, up to what it could fill. The caller holds m.mu.
+func (m *memory) fitBlocks() {
+	m.blocks.Resize(min(m.spare(), 4*m.uncached.Load()))
+}
+
+func (m *memory) add(to *atomic.Int64, bytes int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	to.Add(int64(bytes))
+	m.fitBlocks()
+}
+
+func (m *memory) setUncached(bytes int64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.uncached.Store(bytes)
+	m.fitBlocks()
+}
+
+// newBody returns an empty slice with room for a resident file, or nil if the budget has none.
+func (m *memory) newBody(size int) []byte {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if int64(size) > m.spare()-min(m.budget/blockShare/2, m.uncached.Load()) {
+		return nil
+	}
+	m.resident.Add(int64(size))
+	m.fitBlocks()
+	return offheap.Make[byte](size)[:0]
+}
+
+func (m *memory) trimBody(body []byte) []byte {
+	trimmed := offheap.Trim(body)
+	m.add(&m.resident, cap(trimmed)-cap(body))
+	return trimmed
+}
+
+func (m *memory) freeBody(body []byte) {
+	offheap.Free(body)
+	m.add(&m.resident, -cap(body))
+}
+
+// adoptDirectory returns a copy of s that is off the heap and counted.
+func adoptDirectory[T uint32 | uint64](m *memory, s []T) []T {
+	if s == nil {
+		return nil
+	}
+	m.add(&m.directories, offheap.Size(s[:len(s):len(s)]))
+	adopted := offheap.Make[T](len(s))
+	copy(adopted, s)
+	return adopted
+}
+
+func freeDirectory[T uint32 | uint64](m *memory, s []T) {
+	offheap.Free(s)
+	m.add(&m.directories, -offheap.Size(s))
+}

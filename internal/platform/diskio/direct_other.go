@@ -1,0 +1,17 @@
+//go:build !linux
+
+package diskio
+
+import "errors"
+
+// Only on Linux do files bypass the page cache, so none of the rest is called.
+func bypassCache(uintptr) (sector int) { return 1 }
+
+func readDirect(uintptr, []byte, int64) (int, error) { return 0, errors.ErrUnsupported }
+func truncate(uintptr, int64) error                  { return errors.ErrUnsupported }
+
+type ring struct{}
+
+func newRing(*Queue) (*ring, error) { return nil, errors.ErrUnsupported }
+func (*ring) submit([]*Read)        {}
+func (*ring) close()                {}

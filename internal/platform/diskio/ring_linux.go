@@ -1,0 +1,184 @@
+package diskio
+
+import (
+	"os"
+	"sync"
+	"sync/atomic"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// ringSize is the most reads that the kernel has at once. By default it allows 65,536 to a whole machine.
+	ringSize = 512
+	// batchSize is how many reads one system call starts or collects.
+	batchSize = 64
+)
+
+// An iocb and an ioEvent are those of linux/aio_abi.h, on a little-endian machine.
+type (
+	iocb struct {
+		slot           uint64
+		_, readFlags   uint32
+		_              uint32 // the opcode, of which 0 reads, and the priority
+		fd             uint32
+		buffer, length uint64
+		offset         int64
+		_              uint64
+		flags, bell    uint32
+	}
+	ioEvent struct {
+		slot, _   uint64
+		result, _ int64
+	}
+)
+
+// ringBell is IOCB_FLAG_RESFD.
+const ringBell = 1
+
+// A ring is a context of Linux AIO. The kernel tells of finished reads by an eventfd, for which
+// one goroutine waits in Go's poller. So no thread waits for the disk, and none is woken but to work.
+type ring struct {
+	queue   *Queue
+	context uintptr
+	bell    *os.File
+	bellFD  uint32
+	reaper  sync.WaitGroup
+	// mayBlock is set once a file system has refused RWF_NOWAIT, as overlayfs does.
+	// Submitting to it waits if the device's own queue is full.
+	mayBlock atomic.Bool
+
+	mu     sync.Mutex
+	reads  [ringSize]*Read
+	blocks [ringSize]iocb
+	free   []uint64 // slots of those two
+}
+
+func newRing(q *Queue) (*ring, error) {
+	r := &ring{queue: q}
+	fd, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("eventfd", err)
+	}
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, ringSize, uintptr(unsafe.Pointer(&r.context)), 0); errno != 0 {
+		_ = unix.Close(fd)
+		return nil, os.NewSyscallError("io_setup", errno)
+	}
+	r.bell, r.bellFD = os.NewFile(uintptr(fd), "aio"), uint32(fd)
+	for slot := range uint64(ringSize) {
+		r.free = append(r.free, slot)
+	}
+	r.reaper.Go(r.reap)
+	return r, nil
+}
+
+func (r *ring) submit(reads []*Read) {
+	for len(reads) > 0 {
+		var room [batchSize]*iocb
+		blocks := r.claim(room[:0], reads[:min(len(reads), batchSize)])
+		if len(blocks) == 0 {
+			for _, read := range reads {
+				r.queue.readPlainly(read)
+			}
+			return
+		}
+		reads = reads[len(blocks):]
+		r.start(blocks)
+	}
+}
+
+// claim describes to the kernel as many of the reads as there are slots for.
+func (r *ring) claim(blocks []*iocb, reads []*Read) []*iocb {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, read := range reads[:min(len(reads), len(r.free))] {
+		slot := r.free[len(r.free)-1]
+		r.free, r.reads[slot] = r.free[:len(r.free)-1], read
+		start, _, length := read.File.span(read.Offset, read.Size)
+		r.blocks[slot] = iocb{
+			slot: slot, fd: uint32(read.File.fd), offset: start, length: uint64(length), flags: ringBell, bell: r.bellFD,
+			buffer: uint64(uintptr(unsafe.Pointer(&(*read.buffer)[0]))), // which r.reads keeps alive
+		}
+		if !r.mayBlock.Load() {
+			r.blocks[slot].readFlags = unix.RWF_NOWAIT
+		}
+		blocks = append(blocks, &r.blocks[slot])
+	}
+	return blocks
+}
+
+// release frees a slot. The caller holds r.mu.
+func (r *ring) release(slot uint64) *Read {
+	read := r.reads[slot]
+	r.reads[slot], r.free = nil, append(r.free, slot)
+	return read
+}
+
+func (r *ring) start(blocks []*iocb) {
+	for len(blocks) > 0 {
+		var n uintptr
+		var errno unix.Errno
+		if r.mayBlock.Load() {
+			n, _, errno = unix.Syscall(unix.SYS_IO_SUBMIT, r.context, uintptr(len(blocks)), uintptr(unsafe.Pointer(&blocks[0])))
+		} else { // raw, or the runtime would wake its monitor, and that would hand this processor to another thread
+			n, _, errno = unix.RawSyscall(unix.SYS_IO_SUBMIT, r.context, uintptr(len(blocks)), uintptr(unsafe.Pointer(&blocks[0])))
+		}
+		if errno != 0 { // which is about the first alone
+			if errno == unix.EOPNOTSUPP {
+				r.mayBlock.Store(true)
+			}
+			r.mu.Lock()
+			read := r.release(blocks[0].slot)
+			r.mu.Unlock()
+			r.queue.readPlainly(read)
+			n = 1
+		}
+		blocks = blocks[n:]
+	}
+}
+
+// reap never reads the bell: Go's poller is edge-triggered, and hears each ring whatever the count.
+func (r *ring) reap() {
+	var events [batchSize]ioEvent
+	finished := make([]*Read, 0, batchSize)
+	bell, _ := r.bell.SyscallConn()    // fails only for a nil file
+	_ = bell.Read(func(uintptr) bool { // ends when the bell is closed
+		for {
+			var noWait unix.Timespec
+			n, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, r.context, 0, batchSize, uintptr(unsafe.Pointer(&events)), uintptr(unsafe.Pointer(&noWait)), 0)
+			if errno == unix.EINTR {
+				continue
+			} else if errno != 0 {
+				panic(os.NewSyscallError("io_getevents", errno))
+			}
+			if finished = r.collect(finished[:0], events[:n]); len(finished) > 0 {
+				r.queue.done(finished)
+				clear(finished)
+			}
+			if n < batchSize {
+				return false
+			}
+		}
+	})
+}
+
+func (r *ring) collect(finished []*Read, events []ioEvent) []*Read {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, e := range events {
+		read := r.release(e.slot)
+		if _, skip, _ := read.File.span(read.Offset, read.Size); e.result >= int64(skip+read.Size) {
+			finished = append(finished, read)
+		} else {
+			r.queue.readPlainly(read)
+		}
+	}
+	return finished
+}
+
+func (r *ring) close() {
+	_ = r.bell.Close()
+	r.reaper.Wait()
+	_, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, r.context, 0, 0)
+}
