@@ -47,13 +47,14 @@ func addNodeCommand(command *cobra.Command, isFront bool) {
 	relays := command.Flags().StringSlice("relay-share", nil,
 		"`CIDR=N`: in overload, let the relay at this address or network have as much work as N other readers")
 	scrapers := addMetricsAllow(command)
+	cache := addCacheFlag(command, " (default 3/4 of the memory past 2 GiB, and at least 1/4 of all)")
 	command.RunE = func(cmd *cobra.Command, _ []string) error {
-		return runNode(cmd.Context(), common, *zone, isFront, *proxies, *relays, *scrapers)
+		return runNode(cmd.Context(), common, *cache, *zone, isFront, *proxies, *relays, *scrapers)
 	}
 	root.AddCommand(command)
 }
 
-func runNode(ctx context.Context, common *process.Flags, zone string, isFront bool, proxies, relays, scrapers []string) error {
+func runNode(ctx context.Context, common *process.Flags, cache cacheSize, zone string, isFront bool, proxies, relays, scrapers []string) error {
 	trusted, err := parseNetworks(proxies)
 	if err != nil {
 		return fmt.Errorf("--trusted-proxy: %w", err)
@@ -66,6 +67,10 @@ func runNode(ctx context.Context, common *process.Flags, zone string, isFront bo
 	relayShares, err := parseRelayShares(relays)
 	if err != nil {
 		return fmt.Errorf("--relay-share: %w", err)
+	}
+	cache, err = cache.orDefault()
+	if err != nil {
+		return err
 	}
 	if isFront {
 		process.UseHugePages()
@@ -81,7 +86,7 @@ func runNode(ctx context.Context, common *process.Flags, zone string, isFront bo
 	}
 	shards, err := replica.Open(p.Loop, replica.Config{
 		Node:  index.Node{Name: p.Name, Zone: zone, Mesh: string(p.Mesh), URL: p.URL},
-		Front: isFront, Catalog: p.Catalog, FS: vfs.Default, Dir: p.Dir, OpenStore: filestore.Open, Log: p.Log, Metrics: p.Metrics,
+		Front: isFront, Catalog: p.Catalog, FS: vfs.Default, Dir: p.Dir, OpenStore: filestore.OpenWithCache(int64(cache) << 20), Log: p.Log, Metrics: p.Metrics,
 	})
 	if err != nil {
 		return err

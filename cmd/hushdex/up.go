@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -22,6 +23,7 @@ const defaultBasePort = 7500
 func init() {
 	var o local.Options
 	var demo bool
+	var cache *cacheSize
 	cmd := &cobra.Command{
 		Use:   "up --dir DIR",
 		Short: "Start or reopen a whole cluster on this machine",
@@ -35,7 +37,7 @@ cluster on Ctrl-C or SIGTERM. DIR keeps the data, and remembers --members,
 --nodes, --fronts, --format and --base-port. Only --fronts can change later.`,
 		Example: "  hushdex up --dir demo --demo",
 		Args:    cobra.NoArgs,
-		RunE:    func(cmd *cobra.Command, _ []string) error { return up(cmd, o, demo) },
+		RunE:    func(cmd *cobra.Command, _ []string) error { return up(cmd, o, *cache, demo) },
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&o.Dir, "dir", "", "`folder` for the cluster's data, credentials and logs (required)")
@@ -44,12 +46,13 @@ cluster on Ctrl-C or SIGTERM. DIR keeps the data, and remembers --members,
 	flags.IntVar(&o.Fronts, "fronts", 0, "`number` of fronts, which face readers in the nodes' place")
 	flags.StringVar((*string)(&o.Format), "format", "", fmt.Sprintf("`format` of sealed entries: %s or %s (default %s)", index.Compact, index.IPNI, index.DefaultFormat))
 	flags.IntVar(&o.BasePort, "base-port", 0, fmt.Sprintf("first `port` to use; each process takes two (default %d)", defaultBasePort))
+	cache = addCacheFlag(cmd, ", in each node and front (by default they share what one would take)")
 	flags.BoolVar(&demo, "demo", false, "also index synthetic providers, and print a lookup to try")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	root.AddCommand(cmd)
 }
 
-func up(cmd *cobra.Command, o local.Options, demo bool) (err error) {
+func up(cmd *cobra.Command, o local.Options, cache cacheSize, demo bool) (err error) {
 	ctx, out := cmd.Context(), cmd.OutOrStdout()
 	if cmd.Flags().Changed("nodes") && o.Nodes == 0 {
 		return errors.New("--nodes 0: a cluster needs nodes")
@@ -60,6 +63,11 @@ func up(cmd *cobra.Command, o local.Options, demo bool) (err error) {
 	if cmd.Flags().Changed("fronts") && o.Fronts == 0 {
 		o.Fronts = local.NoFronts
 	}
+	shared, err := cache.orDefault()
+	if err != nil {
+		return err
+	}
+	o.CacheMiB = func(processes int) int64 { return int64(cmp.Or(cache, shared/cacheSize(processes), 1)) }
 	o.Binary, err = os.Executable()
 	if err != nil {
 		return err

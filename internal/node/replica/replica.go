@@ -93,6 +93,7 @@ func Open(env loop.Env, cfg Config) (*Replica, error) {
 	}
 	r.cfg = cfg
 	r.metrics = newMetrics(cfg.Metrics)
+	r.exportActivity(cfg.Metrics)
 	r.contact.members = slices.Clone(cfg.Catalog)
 	r.contact.feeder = env.Rand().IntN(len(cfg.Catalog))
 	r.lease.incarnation = replication.Incarnation(env.Rand().Uint64())

@@ -60,6 +60,8 @@ type Options struct {
 	BasePort int
 	// Cores is how many the processes share, if not all of this one's.
 	Cores int
+	// CacheMiB, if set, returns --cache-mib for each of so many nodes and fronts.
+	CacheMiB func(processes int) int64
 	// Prepare, if set, may change each process's Argv and Env before it first starts.
 	Prepare func(*Process)
 	// Log, if set, hears of processes that end or are slow to get ready.
@@ -183,6 +185,9 @@ func (c *Cluster) plan(role auth.Role, number int) *Process {
 	default:
 		p.Zone = zones[number%len(zones)]
 		flags = []string{"--zone", p.Zone}
+		if size := c.options.CacheMiB; size != nil {
+			flags = append(flags, "--cache-mib", strconv.FormatInt(size(c.settings.Nodes+c.settings.Fronts), 10))
+		}
 		if c.options.TLS {
 			scheme, flags = "https://", append(flags, "--tls-cert", c.CertificateFile(), "--tls-key", c.KeyFile())
 		}

@@ -19,9 +19,11 @@ const (
 	// hugeSlab, in sets, is one huge page. Caches of under 16 such go by single sets.
 	hugeSlab = 128
 	maxSlabs = 1024
+	// growthStep takes a few milliseconds.
+	growthStep = 4 << 20
 )
 
-// A Cache is safe for concurrent use, but for Resize, which one goroutine calls at a time. It trusts its
+// A Cache is safe for concurrent use, but for Grow and Shrink, of which one call runs at a time. It trusts its
 // caller's names: a file's number must mean the same bytes for as long as the cache lives.
 type Cache struct {
 	slabShift int
@@ -53,22 +55,35 @@ func New(limit int64) *Cache {
 // Size returns the bytes that the cache may use.
 func (c *Cache) Size() int64 { return int64(c.table.Load().sets) * setBytes }
 
-// Resize makes the cache as large as it can be within size bytes. It loses about the share by which it changes.
-func (c *Cache) Resize(size int64) {
-	old, n := c.table.Load().slabs, int(max(size, 0)/setBytes>>c.slabShift)
-	if n == len(old) {
+// Grow adds a step of memory, unless that would take the cache past size bytes, and reports whether it did.
+// A change of size loses about the share of the blocks by which it changes.
+func (c *Cache) Grow(size int64) (grew bool) {
+	slabs := slices.Clone(c.table.Load().slabs)
+	for added := 0; added < growthStep && len(slabs) < c.slabsIn(size); added += setBytes << c.slabShift {
+		slab := offheap.Make[set](1 << c.slabShift)
+		clear(slab) // or lookups would wait while the kernel finds the pages, for a second in all on a virtual machine
+		slabs, grew = append(slabs, slab), true
+	}
+	if grew {
+		c.table.Store(&table{slabs, uint64(len(slabs)) << c.slabShift})
+	}
+	return grew
+}
+
+func (c *Cache) slabsIn(size int64) int { return int(max(size, 0) / setBytes >> c.slabShift) }
+
+// Shrink frees what the cache has past size bytes.
+func (c *Cache) Shrink(size int64) {
+	old, n := c.table.Load().slabs, c.slabsIn(size)
+	if n >= len(old) {
 		return
 	}
-	slabs := slices.Clone(old[:min(n, len(old))])
-	for len(slabs) < n {
-		slabs = append(slabs, offheap.Make[set](1<<c.slabShift))
-	}
-	c.table.Store(&table{slabs, uint64(n) << c.slabShift})
+	c.table.Store(&table{old[:n], uint64(n) << c.slabShift})
 	for i := range c.locks { // whoever has one may be using the old table
 		c.locks[i].Lock()
 		c.locks[i].Unlock() //nolint:gocritic,staticcheck // the wait is the point
 	}
-	for _, slab := range old[min(n, len(old)):] {
+	for _, slab := range old[n:] {
 		offheap.Free(slab)
 	}
 }

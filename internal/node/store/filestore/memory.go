@@ -19,8 +19,8 @@ type memory struct {
 
 	mu                    sync.Mutex // is held to change the rest
 	directories, resident atomic.Int64
-	// uncached is the size of the files that lookups read and that are not resident, as of the last plan.
-	uncached atomic.Int64
+	// forBlocks is what the last plan left to the block cache. It is 0 if all that lookups read is to be resident.
+	forBlocks atomic.Int64
 }
 
 // blockShare: while some files are not resident, the others leave 1/blockShare of the budget to blocks,
@@ -31,34 +31,38 @@ func newMemory(budget int64) *memory { return &memory{budget: budget, blocks: bl
 
 func (m *memory) spare() int64 { return m.budget - m.directories.Load() - m.resident.Load() }
 
-// fitBlocks gives the block cache what is spare, up to what it could fill. The caller holds m.mu.
-func (m *memory) fitBlocks() {
-	m.blocks.Resize(min(m.spare(), 4*m.uncached.Load()))
+func (m *memory) blockLimit() int64 { return min(m.spare(), m.forBlocks.Load()) }
+
+// growBlocks gives the block cache a step of what is due to it, and reports whether there was any.
+func (m *memory) growBlocks() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.blocks.Grow(m.blockLimit())
 }
 
 func (m *memory) add(to *atomic.Int64, bytes int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	to.Add(int64(bytes))
-	m.fitBlocks()
+	m.blocks.Shrink(m.blockLimit())
 }
 
-func (m *memory) setUncached(bytes int64) {
+func (m *memory) leaveToBlocks(bytes int64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.uncached.Store(bytes)
-	m.fitBlocks()
+	m.forBlocks.Store(bytes)
+	m.blocks.Shrink(m.blockLimit())
 }
 
 // newBody returns an empty slice with room for a resident file, or nil if the budget has none.
 func (m *memory) newBody(size int) []byte {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if int64(size) > m.spare()-min(m.budget/blockShare/2, m.uncached.Load()) {
+	if int64(size) > m.spare()-min(m.budget/blockShare/2, m.forBlocks.Load()) {
 		return nil
 	}
 	m.resident.Add(int64(size))
-	m.fitBlocks()
+	m.blocks.Shrink(m.blockLimit())
 	return offheap.Make[byte](size)[:0]
 }
 

@@ -21,6 +21,8 @@ const (
 	bucketEntries = 32
 	// loyalty keeps files of about equal worth from taking turns.
 	loyalty = 1.5
+	// blockSpread bounds the block cache by what it could hold. Buckets overlap, and sets fill unevenly.
+	blockSpread = 4
 	// loadStep is how much of a file is read between two turns for lookups.
 	loadStep = 256 << 10
 )
@@ -91,7 +93,7 @@ func halve(n *atomic.Int64) { n.Add(-(n.Load() + 1) / 2) }
 func (s *fileStore) planResidency(l *layout) (load []candidate, evict []*file) {
 	list, hot := s.candidates(l)
 	room := s.memory.budget - s.memory.directories.Load()
-	var leftOut, uncached, forRecords int64
+	var leftOut, forRecords int64
 	for _, c := range list {
 		if c.worth > 0 {
 			leftOut += int64(c.body)
@@ -104,7 +106,7 @@ func (s *fileStore) planResidency(l *layout) (load []candidate, evict []*file) {
 		}
 		forBlocks := min(s.memory.budget/blockShare, rest)
 		if c.worth == 0 {
-			forBlocks = 4 * rest
+			forBlocks = blockSpread * rest
 		} else if c.worth < hot {
 			forBlocks = max(forBlocks, rest/2)
 		}
@@ -118,14 +120,11 @@ func (s *fileStore) planResidency(l *layout) (load []candidate, evict []*file) {
 		case resident && !keep:
 			evict = append(evict, c.file)
 		}
-		if c.worth > 0 && !(keep && resident) {
-			uncached += size
-		}
 		if c.worth >= hot && c.reads.Load() > 0 {
 			forRecords += size
 		}
 	}
-	s.memory.setUncached(uncached)
+	s.memory.leaveToBlocks(min(room, blockSpread*leftOut))
 	s.lightRoom.Store(s.memory.budget - s.memory.directories.Load() - forRecords)
 	return load, evict
 }
@@ -144,9 +143,10 @@ func (s *fileStore) Cache() (more bool, err error) {
 	defer v.Release()
 	load, evict := s.planResidency(v.disk)
 	s.evict(evict)
+	more = s.memory.growBlocks()
 	for _, c := range load[:min(len(load), smallShare)] {
 		if err := c.load(); errors.Is(err, errNoRoom) { // until what was evicted is free
-			return false, nil
+			return more, nil
 		} else if err != nil {
 			return false, err
 		}
@@ -154,7 +154,7 @@ func (s *fileStore) Cache() (more bool, err error) {
 			break
 		}
 	}
-	return len(load) > 0, nil
+	return more || len(load) > 0, nil
 }
 
 func (s *fileStore) evict(files []*file) {

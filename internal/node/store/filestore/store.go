@@ -103,7 +103,7 @@ func (z sizes) open(fs vfs.FS, dir string, log *slog.Logger) (_ store.Store, err
 		return nil, errors.Join(err, s.lock.Close())
 	}
 	s.current = &view{snapshot: snapshotOf(l), store: s}
-	s.planResidency(l) // which sizes the block cache
+	s.planResidency(l) // on which the rules of merging depend
 	return s, nil
 }
 
@@ -250,7 +250,7 @@ func (s *fileStore) closeRetired() error {
 
 func (s *fileStore) Close() error {
 	s.queue.Close()
-	s.memory.setUncached(0) // which frees the blocks
+	s.memory.leaveToBlocks(0)
 	for _, e := range s.evictions {
 		s.memory.freeBody(e.body)
 	}

@@ -53,7 +53,7 @@ func (v *view) Retain() store.View {
 	return v
 }
 
-func (v *view) Cold() bool { return v.store.memory.uncached.Load() > 0 }
+func (v *view) Cold() bool { return v.store.memory.forBlocks.Load() > 0 }
 
 // Release leaves the closing of files to the store's upkeep, so no lookup pays for it.
 func (v *view) Release() {
