@@ -86,7 +86,7 @@ func runNode(ctx context.Context, common *process.Flags, cache cacheSize, zone s
 	}
 	shards, err := replica.Open(p.Loop, replica.Config{
 		Node:  index.Node{Name: p.Name, Zone: zone, Mesh: string(p.Mesh), URL: p.URL},
-		Front: isFront, Catalog: p.Catalog, FS: vfs.Default, Dir: p.Dir, OpenStore: filestore.OpenWithCache(int64(cache) << 20), Log: p.Log, Metrics: p.Metrics,
+		Front: isFront, Catalog: p.Catalog, FS: vfs.Default, Dir: p.Dir, OpenStore: filestore.Options{CacheBytes: int64(cache) << 20}.Open, Log: p.Log, Metrics: p.Metrics,
 	})
 	if err != nil {
 		return err

@@ -15,6 +15,7 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica"
 	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/node/store/filestore"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/control"
@@ -54,6 +55,8 @@ type cluster struct {
 	calm bool
 	// forgetful holds the last process of each role to lose data, and when it was last seen without it.
 	forgetful map[auth.Role]lapse
+	// caches, unless it is empty, has the sizes that stores pick from.
+	caches []filestore.Options
 	// floods holds the nodes whose merges are behind a flood of repeats, and how those merges end.
 	floods map[loop.Addr]error
 	tally  tally
@@ -127,6 +130,7 @@ func newCluster(t *testing.T, w *world.World, s shape) *cluster {
 			t.Errorf("the readers had no answer to check: %+v", c.tally)
 		}
 	})
+	c.keepReadingSlowly()
 	c.holders = c.startHolders()
 	return c
 }

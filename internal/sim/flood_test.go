@@ -9,12 +9,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hushdex/hushdex/internal/node/store"
-	"github.com/hushdex/hushdex/internal/node/store/filestore"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
 
-// A floodable store is under pressure when a test says so. One in memory is never cold.
+// A floodable store is under pressure when a test says so.
 type floodable struct {
 	store.Store
 	c    *cluster
@@ -23,7 +22,7 @@ type floodable struct {
 
 func (c *cluster) openStore(node loop.Addr) func(vfs.FS, string, *slog.Logger) (store.Store, error) {
 	return func(fs vfs.FS, dir string, log *slog.Logger) (store.Store, error) {
-		s, err := filestore.Open(fs, dir, log)
+		s, err := c.cache().Open(fs, dir, log)
 		return floodable{s, c, node}, err
 	}
 }

@@ -120,6 +120,21 @@ var shortcuts = []shortcut{
 	{"name records for a holder from another cluster", "node/scan/scan.go", "if records.Knows(held.Mark) {", "if true {",
 		".", "NameRecords", "WRONG ANSWER"},
 
+	wrongAnswer("let the block cache outlive its store", "node/store/blockcache/cache.go", "func (c *Cache) lock(hash uint64) (*set, *sync.Mutex) {", `
+		var forAll set
+		var forAllMu sync.Mutex
+		func (c *Cache) lock(hash uint64) (*set, *sync.Mutex) {
+			forAllMu.Lock()
+			return &forAll, &forAllMu`),
+	wrongAnswer("take what is cached for live", "node/store/filestore/scan.go", "n := len(buf.Matches)\n", `
+		if b.hits > 0 && buf.Filter != nil {
+			passed, gone = passed|gone, 0
+		}
+		n := len(buf.Matches)
+		`),
+	wrongAnswer("close a file under a lookup that waits for the disk", "node/store/filestore/store.go", "len(unused) > 0 && v.refs.Load() > 0", "false"),
+	{"scrub the cache in place of the disk", "node/store/filestore/read.go", " && r.purpose != forScrub", "", ".", "UnderTheCache", "the repair"},
+
 	{"vote after a restart without a survey", "catalog/raftlog/survey.go", "return answered == n-1 ||", "return true ||",
 		"../catalog/raftlog", "RandomFaults", "unlike the one committed|both led|was confirmed at"},
 	{"back a log older than the survey's", "catalog/raftlog/survey.go", "return !last.before(m.incarnation.floor)", "return true",

@@ -63,6 +63,13 @@ func (c *cluster) look(node *replica.Replica, l lookup) {
 // answer reads, checks the result against the reading rule, and releases the reading.
 func (c *cluster) answer(reading *replica.Reading, l lookup) error {
 	defer reading.Release()
+	return c.try(reading, l, nil)
+}
+
+// try reads and checks. The fetch may be nil.
+func (c *cluster) try(reading *replica.Reading, l lookup, fetch *store.Fetch) error {
+	c.buffer.Fetch = fetch
+	defer func() { c.buffer.Fetch = nil }()
 	_, err := reading.Scan(l.keys, noLimit, &c.buffer)
 	if err == nil {
 		_, err = reading.Records().Read(c.buffer.Matches, func(*store.Match) bool { return true }, math.MaxInt, &c.buffer)

@@ -30,7 +30,7 @@ var (
 	entries   = flag.Int("entries", 1<<20, "entries to load, two for each key")
 	contexts  = flag.Int("contexts", 400, "contexts to spread them over")
 	valueSize = flag.Int("value", 16, "bytes in a sealed value")
-	cached    = flag.Int("cached", 1, "cache one part in `N` of the entries, and all records")
+	cached    = flag.Int("cached", 1, "cache one part in `N` of the store")
 	keepIn    = flag.String("dir", "", "keep the store in this folder, and load it only if that is new")
 
 	must = storetest.Must
@@ -248,7 +248,7 @@ func (r *rig) start(b *testing.B) {
 		size *= 2
 	}
 	var err error
-	r.Store, err = filestore.OpenWithCache(size/int64(*cached)+160*int64(*contexts))(vfs.Default, r.dir, slog.New(slog.DiscardHandler))
+	r.Store, err = filestore.Options{CacheBytes: (size + 165*int64(*contexts)) / int64(*cached)}.Open(vfs.Default, r.dir, slog.New(slog.DiscardHandler))
 	must(b, err)
 }
 

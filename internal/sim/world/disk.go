@@ -138,7 +138,7 @@ func (d *Disk) Corrupt() bool {
 	if len(names) == 0 {
 		return false
 	}
-	d.flip(Pick(d.world, names), func(size int) int { return d.world.Rand.IntN(8 * size) })
+	d.Flip(Pick(d.world, names), func(size int) int { return d.world.Rand.IntN(8 * size) })
 	return true
 }
 
@@ -146,12 +146,13 @@ func (d *Disk) Corrupt() bool {
 func (d *Disk) CorruptPebble() {
 	for _, name := range list(d.files, "/") {
 		if d.isPebble(name) && path.Ext(name) == ".sst" {
-			d.flip(name, func(int) int { return 0 })
+			d.Flip(name, func(int) int { return 0 })
 		}
 	}
 }
 
-func (d *Disk) flip(name string, choose func(size int) (bit int)) {
+// Flip inverts one bit of a file.
+func (d *Disk) Flip(name string, choose func(size int) (bit int)) {
 	file, err := d.files.OpenReadWrite(name, vfs.WriteCategoryUnspecified)
 	must(err)
 	if data, _ := d.files.UnsafeGetFileDataBuffer(name); len(data) > 0 {

@@ -52,6 +52,9 @@ func New(limit int64) *Cache {
 	return c
 }
 
+// SizeFor returns the size past which a cache gains nothing for files of so many bytes. Pieces overlap, and sets fill unevenly.
+func SizeFor(bytes int64) int64 { return (bytes + setBytes - 1) / setBytes * 4 * setBytes }
+
 // Size returns the bytes that the cache may use.
 func (c *Cache) Size() int64 { return int64(c.table.Load().sets) * setBytes }
 

@@ -299,7 +299,7 @@ func TestDamageOnARealDisk(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Chdir(t.TempDir())
-			s := storetest.Opener(OpenWithCache(0)).Open(t, vfs.Default)
+			s := storetest.Opener(Options{}.Open).Open(t, vfs.Default)
 			defer s.Close()
 			u := uniform(1, 10_000)
 			must(t, errors.Join(s.Apply(u), s.Flush()))
@@ -328,7 +328,7 @@ func TestDamageOnARealDisk(t *testing.T) {
 
 func TestOneErrorNamesAllTheDamageInAFile(t *testing.T) {
 	fs := vfs.NewMem()
-	s := storetest.Opener(OpenWithCache(0)).Open(t, fs)
+	s := storetest.Opener(Options{}.Open).Open(t, fs)
 	defer s.Close()
 	u := uniform(1, 10_000)
 	must(t, errors.Join(s.Apply(u), s.Flush()))

@@ -25,6 +25,8 @@ type piece struct {
 	purpose purpose
 	// held is set once the piece is submitted, and so is in by the time that its fetch is used again.
 	held bool
+	// used is set once it has been offered to the block cache.
+	used bool
 	// survey, if set, is the file whose damage around the place is wanted instead, and lost is the result.
 	survey *entryFile
 	lost   index.Spans
@@ -158,9 +160,6 @@ func finishReads(reads []*diskio.Read) {
 		p := r.Owner.(*piece)
 		f := p.fetch
 		p.file.meterFor(p.purpose).add(1, p.File.Transfer(p.Offset, p.Size), now.Sub(f.call.began))
-		if p.Err == nil && p.purpose == forLookup {
-			p.file.memory.blocks.Put(p.Data, uint32(p.file.number), p.from)
-		}
 		if f.waiting.Add(-1) > 0 {
 			continue
 		}

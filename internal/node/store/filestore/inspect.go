@@ -18,7 +18,7 @@ func Inspect(fs vfs.FS, dir string, out io.Writer) error {
 	if _, err := fs.Stat(dir); err != nil {
 		return err
 	}
-	s := &fileStore{folder: folder{memory: newMemory(0), fs: fs, dir: dir}, sizes: defaultSizes}
+	s := &fileStore{folder: folder{memory: newMemory(Options{}), fs: fs, dir: dir}, sizes: defaultSizes}
 	m, err := s.readManifest()
 	if err != nil {
 		return err

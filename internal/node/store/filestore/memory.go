@@ -1,6 +1,8 @@
 package filestore
 
 import (
+	"cmp"
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -14,8 +16,9 @@ import (
 // It holds only bytes of files, which never change, so nothing in it can go out of date. Which entries still count is decided
 // after it, by the lookup's view. It belongs to one store, since another's files have the same numbers and checksum seeds.
 type memory struct {
-	budget int64
-	blocks *blockcache.Cache
+	budget  int64
+	largest int
+	blocks  *blockcache.Cache
 
 	mu                    sync.Mutex // is held to change the rest
 	directories, resident atomic.Int64
@@ -27,7 +30,9 @@ type memory struct {
 // which is what the hottest keys need. New files may borrow half of that until the next plan.
 const blockShare = 8
 
-func newMemory(budget int64) *memory { return &memory{budget: budget, blocks: blockcache.New(budget)} }
+func newMemory(o Options) *memory {
+	return &memory{budget: o.CacheBytes, largest: cmp.Or(o.LargestResident, math.MaxInt), blocks: blockcache.New(o.CacheBytes)}
+}
 
 func (m *memory) spare() int64 { return m.budget - m.directories.Load() - m.resident.Load() }
 
@@ -58,7 +63,7 @@ func (m *memory) leaveToBlocks(bytes int64) {
 func (m *memory) newBody(size int) []byte {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if int64(size) > m.spare()-min(m.budget/blockShare/2, m.forBlocks.Load()) {
+	if size > m.largest || int64(size) > m.spare()-min(m.budget/blockShare/2, m.forBlocks.Load()) {
 		return nil
 	}
 	m.resident.Add(int64(size))

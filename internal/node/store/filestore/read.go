@@ -76,6 +76,10 @@ func (f *file) read(dst []byte, offset uint32, r *reader) error {
 			return store.ErrNotFetched
 		}
 		copy(dst, p.Data)
+		if !p.used && p.Err == nil && r.purpose == forLookup { // here, since the order in which reads finish cannot be replayed
+			f.memory.blocks.Put(dst, uint32(f.number), offset)
+		}
+		p.used = true
 		return classify(p.Err)
 	}
 	if r.purpose == forLookup && f.memory.blocks.Get(dst, uint32(f.number), offset) {

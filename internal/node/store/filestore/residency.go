@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/hushdex/hushdex/internal/node/store/blockcache"
 	"github.com/hushdex/hushdex/internal/platform/yield"
 )
 
@@ -21,8 +22,6 @@ const (
 	bucketEntries = 32
 	// loyalty keeps files of about equal worth from taking turns.
 	loyalty = 1.5
-	// blockSpread bounds the block cache by what it could hold. Buckets overlap, and sets fill unevenly.
-	blockSpread = 4
 	// loadStep is how much of a file is read between two turns for lookups.
 	loadStep = 256 << 10
 )
@@ -106,11 +105,11 @@ func (s *fileStore) planResidency(l *layout) (load []candidate, evict []*file) {
 		}
 		forBlocks := min(s.memory.budget/blockShare, rest)
 		if c.worth == 0 {
-			forBlocks = blockSpread * rest
+			forBlocks = blockcache.SizeFor(rest)
 		} else if c.worth < hot {
 			forBlocks = max(forBlocks, rest/2)
 		}
-		keep, resident := size+forBlocks <= room, c.inMemory() != nil
+		keep, resident := size+forBlocks <= room && int(c.body) <= s.memory.largest, c.inMemory() != nil
 		if keep {
 			room, leftOut = room-size, rest
 		}
@@ -124,7 +123,7 @@ func (s *fileStore) planResidency(l *layout) (load []candidate, evict []*file) {
 			forRecords += size
 		}
 	}
-	s.memory.leaveToBlocks(min(room, blockSpread*leftOut))
+	s.memory.leaveToBlocks(min(room, blockcache.SizeFor(leftOut)))
 	s.lightRoom.Store(s.memory.budget - s.memory.directories.Load() - forRecords)
 	return load, evict
 }

@@ -25,12 +25,11 @@ import (
 
 // sizes are the store's dimensions, most in bytes. Tests shrink them, to reach with little data what needs much.
 type sizes struct {
+	Options
 	// piece is what one merge reads, and so the size of most files.
 	piece int
 	// unsavedLimit makes Apply flush, should its caller not.
 	unsavedLimit int
-	// cache is the budget of the store's memory.
-	cache int64
 	// filterWords is the size of a filter, in words of 8 bytes.
 	filterWords int
 	// quickMerge is the most rows that an Apply merges in memory: about a millisecond.
@@ -38,7 +37,7 @@ type sizes struct {
 }
 
 var defaultSizes = sizes{
-	piece: 8 << 20, unsavedLimit: 192 << 20, cache: 256 << 20, filterWords: 1 << 20, quickMerge: 32 << 10,
+	piece: 8 << 20, unsavedLimit: 192 << 20, Options: Options{CacheBytes: 256 << 20}, filterWords: 1 << 20, quickMerge: 32 << 10,
 }
 
 type fileStore struct {
@@ -82,15 +81,23 @@ func Open(fs vfs.FS, dir string, log *slog.Logger) (store.Store, error) {
 	return defaultSizes.open(fs, dir, log)
 }
 
-// OpenWithCache returns an Open whose stores keep up to so many bytes of their files in memory, in place of 256 MiB.
-func OpenWithCache(bytes int64) func(vfs.FS, string, *slog.Logger) (store.Store, error) {
+// Options are what a caller may choose. Open has a cache of 256 MiB.
+type Options struct {
+	// CacheBytes bounds what the store keeps of its files in memory.
+	CacheBytes int64
+	// LargestResident, unless it is 0, keeps larger files from being held whole. It makes a tiny store behave as a large one does.
+	LargestResident int
+}
+
+// Open is the function of that name, with these options.
+func (o Options) Open(fs vfs.FS, dir string, log *slog.Logger) (store.Store, error) {
 	z := defaultSizes
-	z.cache = bytes
-	return z.open
+	z.Options = o
+	return z.open(fs, dir, log)
 }
 
 func (z sizes) open(fs vfs.FS, dir string, log *slog.Logger) (_ store.Store, err error) {
-	s := &fileStore{folder: folder{memory: newMemory(z.cache), fs: fs, dir: dir}, sizes: z, log: log, queue: diskio.NewQueue(finishReads, log)}
+	s := &fileStore{folder: folder{memory: newMemory(z.Options), fs: fs, dir: dir}, sizes: z, log: log, queue: diskio.NewQueue(finishReads, log)}
 	if err := wal.MakeDir(fs, dir); err != nil {
 		return nil, err
 	}
