@@ -41,17 +41,19 @@ func (c *cluster) keepReadingSlowly() {
 }
 
 func (c *cluster) answerSlowly(n node, reading *replica.Reading, l lookup, fetch *store.Fetch) {
-	end := func() {
+	ended := func() bool {
+		if l.node.Program() == world.Program(n) && !c.closed && errors.Is(c.try(reading, l, fetch), store.ErrNotFetched) {
+			return false
+		}
 		fetch.Release()
 		reading.Release()
+		return true
 	}
-	if err := c.try(reading, l, fetch); !errors.Is(err, store.ErrNotFetched) {
-		end()
+	if ended() {
 		return
 	}
 	c.w.After(c.w.Upto(c.w.Millis(1, 100, 1500)), func() {
-		if l.node.Program() != world.Program(n) || c.closed {
-			end()
+		if ended() { // other lookups may have brought its blocks in
 			return
 		}
 		done := make(chan struct{})
@@ -86,6 +88,10 @@ func TestDamageUnderTheCacheIsRepaired(t *testing.T) {
 		if sound() {
 			t.Fatal("nothing was damaged")
 		}
-		c.await("the repair", func() bool { return sound() && c.answersAll(p) })
+		for end := w.Now() + recoveryTimeout; !sound() || !c.answersAll(p); w.Run(pollPeriod) {
+			if w.Now() > end {
+				t.Fatal("the damage is still on disk")
+			}
+		}
 	})
 }

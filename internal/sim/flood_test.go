@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -43,7 +44,8 @@ func (s floodable) Maintain(idle bool) (bool, error) {
 func TestAFloodedNodeIsWaitedForWhileItsMergesWork(t *testing.T) {
 	world.ForSeeds(t, 3, func(t *testing.T, w *world.World) {
 		c := servingCluster(t, w)
-		flooded := c.nodes[0]
+		// Nobody waits for a spare.
+		flooded := c.nodes[slices.IndexFunc(c.nodes, func(p *world.Process) bool { return c.status.Map.GroupOf(string(p.Addr)) != 0 })]
 		flood := func(merges error) (advanced, answering bool) {
 			c.floods = map[loop.Addr]error{flooded.Addr: merges}
 			w.Run(2 * time.Second)

@@ -133,7 +133,7 @@ var shortcuts = []shortcut{
 		n := len(buf.Matches)
 		`),
 	wrongAnswer("close a file under a lookup that waits for the disk", "node/store/filestore/store.go", "len(unused) > 0 && v.refs.Load() > 0", "false"),
-	{"scrub the cache in place of the disk", "node/store/filestore/read.go", " && r.purpose != forScrub", "", ".", "UnderTheCache", "the repair"},
+	{"scrub the cache in place of the disk", "node/store/filestore/read.go", " && r.purpose != forScrub", "", ".", "UnderTheCache", "still on disk"},
 
 	{"vote after a restart without a survey", "catalog/raftlog/survey.go", "return answered == n-1 ||", "return true ||",
 		"../catalog/raftlog", "RandomFaults", "unlike the one committed|both led|was confirmed at"},

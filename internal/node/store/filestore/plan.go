@@ -153,7 +153,7 @@ func (s *survey) joinSmall() (j job) {
 
 // pieceFrom returns about a piece of the merging that is due from a slot on, and its last slot.
 func (s *survey) pieceFrom(slot index.Slot, sweeping bool) (j job, last index.Slot) {
-	room := s.piece
+	room, wasWhole := s.piece, false
 	for _, stripe := range s.stripes[s.stripeOf(slot):] {
 		span := index.Span{First: max(slot, stripe.First), Last: stripe.Last}
 		due := s.due(stripe.parts, span, sweeping || j != nil)
@@ -166,6 +166,12 @@ func (s *survey) pieceFrom(slot index.Slot, sweeping bool) (j job, last index.Sl
 		if due == nil || weight(span.First) > maxPiece || (j == nil && weight(span.Last) == 0) {
 			break
 		}
+		// A file that held the bulk of some slots and a little of others could not be resident, and would cost those a second read.
+		whole := len(due) == len(stripe.parts)
+		if j != nil && whole != wasWhole {
+			break
+		}
+		wasWhole = whole
 		// A stripe usually ends where a file does, so it is taken whole if it nearly fits.
 		if weight(span.Last) > room+s.piece/2 {
 			span.Last = span.First + index.Slot(sort.Search(span.Len()-1, func(i int) bool { return weight(span.First+index.Slot(i+1)) > room }))

@@ -63,8 +63,7 @@ func (s *fileStore) candidates(l *layout) (list []candidate, hot float64) {
 		if !p.lost {
 			perSlot := max(p.liveWeight(), 1) / float64(p.live.Len())
 			lightness := min(weight/float64(entries.slots)/perSlot, bucketEntries)
-			worth := scans / weight * lightness * p.liveWeight() / float64(p.body)
-			list = append(list, candidate{&p.file, worth, func() error { return p.explain(p.makeResident(nil), p.live) }})
+			list = append(list, candidate{&p.file, scans / weight * lightness, func() error { return p.explain(p.makeResident(nil), p.live) }})
 		}
 	}
 	if len(entries.parts) > 0 {

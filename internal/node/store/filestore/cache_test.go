@@ -1,0 +1,185 @@
+package filestore
+
+import (
+	"errors"
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/node/store/storetest"
+)
+
+// A coldStore has 200,000 entries in 5.8 MB, of which a bucket has about 24, and 2,000 records in 270 kB.
+type coldStore struct {
+	store.Store
+	t      *testing.T
+	random *rand.Rand
+	buf    store.Buffer
+	fetch  store.Fetch
+}
+
+const coldContexts, coldEach, coldBits = 2000, 100, 13
+
+func newColdStore(t *testing.T, cache int64) *coldStore {
+	s := storetest.Opener(sizes{Options: Options{CacheBytes: cache}, piece: 256 << 10, unsavedLimit: 8 << 20, filterWords: 64}.open).Open(t, vfs.NewMem())
+	t.Cleanup(func() {
+		must(t, s.Close())
+		if a := s.Activity(); a.Directories+a.Files+a.Blocks != 0 {
+			t.Errorf("a closed store still has memory: %+v", a)
+		}
+	})
+	for g := range index.Generation(coldContexts) {
+		must(t, s.Apply(uniform(g+1, coldEach)))
+	}
+	c := &coldStore{Store: s, t: t, random: rand.New(rand.NewPCG(1, 1))}
+	c.settle()
+	return c
+}
+
+// settle fills the cache twice, since memory that was evicted is free only for the next time.
+func (c *coldStore) settle() {
+	storetest.Settle(c.t, c)
+	storetest.Settle(c.t, c)
+}
+
+// look makes lookups among so many buckets, and returns the disk reads for each. It checks the budget, and that no call waits for the disk.
+func (c *coldStore) look(lookups, buckets int, records bool) float64 {
+	v, before := c.View(), c.Activity()
+	defer v.Release()
+	keys := randomKeys(0, buckets)
+	c.buf.Fetch = &c.fetch
+	for range lookups {
+		r := index.Bucket(keys[c.random.IntN(buckets)], coldBits)
+		must(c.t, storetest.Fetching(v, &c.fetch, func() error {
+			reads := c.Activity().Lookups.Reads
+			_, err := v.Scan(r, store.Limit{Matches: 2048, Skipped: 2048}, &c.buf)
+			if err == nil && records {
+				_, err = v.ReadContexts(c.buf.Matches, func(*store.Match) bool { return true }, math.MaxInt, &c.buf)
+			}
+			if c.Activity().Lookups.Reads != reads {
+				return errors.New("a call with a fetch read the disk")
+			}
+			return err
+		}))
+		c.fetch.Release()
+	}
+	after := c.Activity()
+	if after.Files+after.Blocks > max(after.Budget-after.Directories, 0) {
+		c.t.Fatalf("the cache is over its budget: %+v", after)
+	}
+	return float64(after.Lookups.Reads-before.Lookups.Reads) / float64(lookups)
+}
+
+func TestAStoreThatFitsIsNeverRead(t *testing.T) {
+	c := newColdStore(t, 16<<20)
+	if reads := c.look(500, 10_000, true); reads > 0 || c.Activity().Blocks > 0 || c.Activity().Hits < 500 {
+		t.Errorf("a lookup took %.2f reads: %+v", reads, c.Activity())
+	}
+}
+
+func TestALookupTakesOneReadBesideLightFiles(t *testing.T) {
+	t.Parallel()
+	for _, share := range []int64{7, 20} {
+		c := newColdStore(t, 6<<20/share)
+		for g := range index.Generation(16) { // 8% more
+			must(t, errors.Join(c.Apply(uniform(coldContexts+1+g, 1000)), c.Flush()))
+			for _, upkeep := range []func() (bool, error){func() (bool, error) { return c.Maintain(false) }, c.Cache, c.Cache} {
+				for more, err := true, error(nil); more; must(t, err) {
+					more, err = upkeep()
+				}
+			}
+			if reads := c.look(200, 10_000, false); reads > 1.02 {
+				t.Fatalf("with 1/%d cached, after %d flushes a lookup took %.2f reads: %+v", share, g+1, reads, c.Activity())
+			}
+		}
+	}
+}
+
+func TestRecordsTakeMemoryOnlyIfLookupsReadThem(t *testing.T) {
+	t.Parallel()
+	c := newColdStore(t, 600<<10)
+	c.look(1000, 10_000, false)
+	c.settle()
+	if a := c.Activity(); a.Files > 0 {
+		t.Errorf("records that nobody reads are in memory: %+v", a)
+	}
+	if reads := c.look(16, 10_000, true); reads < 10 {
+		t.Errorf("a lookup took %.2f reads, as if its records were in memory", reads)
+	}
+	c.settle()
+	if reads := c.look(200, 10_000, true); reads > 1.02 {
+		t.Errorf("a lookup took %.2f reads: %+v", reads, c.Activity())
+	}
+}
+
+func TestColdRecordsAreReadTogether(t *testing.T) {
+	c := newColdStore(t, 0)
+	v, rounds := c.View(), 0
+	defer v.Release()
+	c.buf.Fetch = &c.fetch
+	must(t, storetest.Fetching(v, &c.fetch, func() error {
+		rounds++
+		_, err := v.Scan(index.Bucket(index.Key{7}, coldBits-3), store.Limit{Matches: 2048, Skipped: 2048}, &c.buf)
+		if err == nil {
+			_, err = v.ReadContexts(c.buf.Matches, func(*store.Match) bool { return true }, math.MaxInt, &c.buf)
+		}
+		return err
+	}))
+	before := c.Activity().Background.Reads
+	all, err := v.Contexts(0, coldContexts)
+	if reads := c.Activity().Background.Reads - before; rounds != 3 || len(c.buf.Matches) < 2*fewPieces || len(all) != coldContexts || reads > 3 || err != nil {
+		t.Errorf("%d matches took %d tries, and %d records %d reads, error %v", len(c.buf.Matches), rounds, len(all), reads, err)
+	}
+}
+
+func TestUpkeepEvictsNothingHot(t *testing.T) {
+	t.Parallel()
+	c := newColdStore(t, 600<<10)
+	c.look(1000, 100, false)
+	v := c.View()
+	defer v.Release()
+	for range 3 {
+		_, err := v.Export(index.Cursor{}, index.Slots-1, 8<<20)
+		must(t, errors.Join(err, scrubRound(c.Store)))
+		for g := range index.Generation(50) {
+			_, err := v.Dedup(uniform(g+1, coldEach).Changes[0].Runs[0])
+			must(t, err)
+		}
+	}
+	if reads := c.look(500, 100, false); reads > 0 {
+		t.Errorf("a hot lookup took %.2f reads", reads)
+	}
+}
+
+func TestNewEntriesOfAnOldContextCostASample(t *testing.T) {
+	c := newColdStore(t, 0)
+	v, before := c.View(), c.Activity().Background.Reads
+	defer v.Release()
+	run, err := v.Dedup(storetest.MakeRun(5, 16, randomKeys(0, 10_000)))
+	if reads := c.Activity().Background.Reads - before; err != nil || run.Len() != 10_000 || reads > dedupSample || c.Pressure() != (store.Pressure{}) {
+		t.Errorf("%d entries are left after %d reads, with pressure %+v, error %v", run.Len(), reads, c.Pressure(), err)
+	}
+}
+
+func TestAnOldViewKeepsEvictedRecords(t *testing.T) {
+	c := newColdStore(t, 16<<20)
+	v, s := c.View(), c.Store.(*fileStore)
+	defer v.Release()
+	u := adding(storetest.MakeRun(1, 16, nil))
+	u.Changes[0].Contexts[0].Sealed = []byte("the record")
+	must(t, errors.Join(c.Apply(u), c.Flush()))
+	held := c.View()
+	matches := []store.Match{{Generation: 1}}
+	_, err := held.ReadContexts(matches, func(*store.Match) bool { return true }, math.MaxInt, &c.buf)
+	must(t, err)
+	s.memory.budget = 0
+	c.settle()
+	if string(matches[0].Context) != "the record" {
+		t.Errorf("the record has become %q", matches[0].Context)
+	}
+	held.Release()
+}
