@@ -146,17 +146,17 @@ func (r *rig) upkeep(stop *atomic.Bool) (wait func() error) {
 			return nil
 		})
 	}
-	paced := func(work func() (bool, error), factor func() time.Duration) {
+	paced := func(work func() (bool, error), factor func() float64) {
 		repeat(func() (time.Duration, error) {
 			began := time.Now()
 			if more, err := work(); !more {
 				return time.Second, err
 			}
-			return factor() * time.Since(began), nil
+			return time.Duration(factor() * float64(time.Since(began))), nil
 		})
 	}
-	paced(r.Cache, func() time.Duration { return 1 })
-	paced(func() (bool, error) { return r.Maintain(false) }, func() time.Duration {
+	paced(r.Cache, func() float64 { return 1 })
+	paced(func() (bool, error) { return r.Maintain(false) }, func() float64 {
 		if r.Pressure().Merge {
 			return 1
 		}

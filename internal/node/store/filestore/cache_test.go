@@ -88,8 +88,10 @@ func TestALookupTakesOneReadBesideLightFiles(t *testing.T) {
 		for g := range index.Generation(16) { // 8% more
 			must(t, errors.Join(c.Apply(uniform(coldContexts+1+g, 1000)), c.Flush()))
 			for _, upkeep := range []func() (bool, error){func() (bool, error) { return c.Maintain(false) }, c.Cache, c.Cache} {
-				for more, err := true, error(nil); more; must(t, err) {
+				for more := true; more; {
+					var err error
 					more, err = upkeep()
+					must(t, err)
 				}
 			}
 			if reads := c.look(200, 10_000, false); reads > 1.02 {

@@ -20,7 +20,8 @@ func (f *entryFile) damageAround(offset uint32) index.Spans {
 	if met := f.slotsAt(offset); !f.damage.slots.Covers(met) {
 		bad := []index.Span{met}
 		var b batch
-		for first, end := 0, 0; first < f.cells; first = end {
+		var end int
+		for first := 0; first < f.cells; first = end {
 			for end = first + 1; end < f.cells && f.starts[end+1]-f.starts[first] <= chunkBytes; {
 				end++
 			}

@@ -90,7 +90,7 @@ func (f *file) read(dst []byte, offset uint32, r *reader) error {
 		r.fetch.lack(at).purpose = r.purpose
 		return store.ErrNotFetched
 	}
-	err := f.readDisk(dst, offset, f.traffic.meterFor(r.purpose))
+	err := f.readDisk(dst, offset, f.meterFor(r.purpose))
 	if err == nil && r.purpose == forLookup {
 		f.memory.blocks.Put(dst, uint32(f.number), offset)
 	}

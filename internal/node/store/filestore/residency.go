@@ -194,7 +194,7 @@ func (f *file) makeResident(check func(body []byte) error) (err error) {
 	body = body[:f.body]
 	for at := 0; at < len(body) && err == nil; at += loadStep {
 		yield.ToNetwork()
-		err = f.readDisk(body[at:min(at+loadStep, len(body))], uint32(at), &f.traffic.background)
+		err = f.readDisk(body[at:min(at+loadStep, len(body))], uint32(at), &f.background)
 	}
 	if err == nil && check != nil {
 		err = check(body)
