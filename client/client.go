@@ -34,6 +34,7 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/records"
 	"github.com/hushdex/hushdex/internal/route"
+	"github.com/hushdex/hushdex/internal/stream"
 )
 
 // The defaults of Options.
@@ -53,15 +54,14 @@ const MaxCandidates = 4096
 // MaxPending is how many lookups a Client has under way at most. More fail with ErrOverloaded.
 const MaxPending = 1 << 17
 
-// With the router's own limits, these keep a client of 1,000 nodes under 4,000 connections.
+// These bound the connections that carry a request for each batch. A stream takes one more for each node.
 const (
 	maxIdle        = 1536
 	maxIdlePerHost = 32
+	// maxPerHost also counts dials, which go on after their request has found another connection or ended.
+	// Without it a slow host is sent hundreds of handshakes, and they slow it further.
+	maxPerHost = 64
 )
-
-// maxPerHost also counts dials, which go on after their request has found another connection or ended.
-// Without it a slow host is sent hundreds of handshakes, and they slow it further.
-const maxPerHost = 64
 
 // Options adjusts a Client. The zero value gives the defaults.
 type Options struct {
@@ -92,14 +92,15 @@ type Options struct {
 	OnlyGivenURLs bool
 	// Timeout bounds a lookup, retries included.
 	Timeout time.Duration
-	// Transport carries the requests. Set it for a private certificate authority, say.
+	// Transport carries the requests. Set it for a private certificate authority, say. A busy client keeps a WebSocket to each
+	// node, made with the DialContext, Proxy and TLSClientConfig of an *http.Transport. Any other kind gets a request for each batch.
 	Transport http.RoundTripper
 }
 
 // A Client looks up content. It is safe for concurrent use.
 type Client struct {
 	options Options
-	given   []*target
+	given   []string // URLs
 	opener  opener
 	pin     *ohttp.Pin    // or nil
 	relay   *relay        // or nil
@@ -107,15 +108,23 @@ type Client struct {
 	// largeOpeners has a place for each large answer that may be opened at once.
 	largeOpeners chan struct{}
 
-	// router has no table until the index has described itself. keys is set before it.
+	// router has no table until the index has described itself. keys is set before it, and routed after.
 	router *route.Router[lookup.Query]
 	keys   atomic.Uint64
+	routed atomic.Bool
+	// streams carry the router's requests once it has made streamsFrom, which requests counts down.
+	streams  *stream.Pool[lookup.Query, *records.Version]
+	requests atomic.Int64
 
-	mu         sync.Mutex
-	parked     []*call // waiting for the first layout
-	fetching   bool
-	fetchedAt  time.Time
-	mapVersion uint64
+	// layoutDue is when the layout is to be fetched again in Unix nanoseconds, and mapVersion that of the last.
+	layoutDue  atomic.Int64
+	mapVersion atomic.Uint64
+
+	mu       sync.Mutex
+	parked   []*call // waiting for the first layout
+	fetching bool
+	// direct is set once the client follows the layout.
+	direct bool
 
 	life      context.Context
 	end       context.CancelFunc
@@ -143,7 +152,6 @@ func New(urls []string, o Options) (*Client, error) {
 	o.MaxPrefixBits = cmp.Or(o.MaxPrefixBits, DefaultMaxPrefixBits)
 	o.Timeout = cmp.Or(o.Timeout, DefaultTimeout)
 	c := &Client{options: o, drained: make(chan struct{}, 1), largeOpeners: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))}
-	c.router = route.New(route.Config[lookup.Query]{Send: c.send})
 	if o.Transport == nil {
 		// HTTP/1.1 costs both ends less than HTTP/2, and a large answer holds up no other request.
 		c.ownPool = &http.Transport{
@@ -177,8 +185,9 @@ func New(urls []string, o Options) (*Client, error) {
 		if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" || strings.ContainsAny(raw, "?#") {
 			return nil, fmt.Errorf("find URL %q must look like https://host[:port][/path]", raw)
 		}
-		c.given = append(c.given, c.router.NewTarget(strings.TrimRight(raw, "/")))
+		c.given = append(c.given, strings.TrimRight(raw, "/"))
 	}
+	c.connect()
 	c.life, c.end = context.WithCancel(context.Background())
 	if o.RecordsBytes > 0 && c.relay == nil {
 		c.records = records.NewCopy(o.RecordsBytes)
@@ -231,8 +240,8 @@ func (c *Client) begin(l *call) {
 		l.finish(nil, ErrOverloaded)
 	case c.relay != nil:
 		go l.viaRelay()
-	case c.router.Table() != nil || !c.park(l):
-		l.start()
+	case c.routed.Load() || !c.park(l):
+		l.start(l.deadline.Add(-c.options.Timeout))
 	}
 }
 
@@ -240,11 +249,11 @@ func (c *Client) begin(l *call) {
 // and drops the client's connections. A callback must not call it.
 func (c *Client) Close() {
 	c.end()
+	c.streams.Close()
 	for c.pending.Load() > 0 {
 		<-c.drained
 	}
 	c.signalDrained() // for another Close
-	c.router.Wait()
 	c.following.Wait()
 	if c.ownPool != nil {
 		c.ownPool.CloseIdleConnections()

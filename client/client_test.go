@@ -13,7 +13,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -24,7 +23,6 @@ import (
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
-	"github.com/hushdex/hushdex/internal/route"
 	"github.com/hushdex/hushdex/internal/seal"
 )
 
@@ -305,7 +303,7 @@ func TestFrozenReplicaCostsOneHedgeAndIsUsedAgainLater(t *testing.T) {
 			t.Errorf("on the simulated clock, lookups took %v, then %v, then %v", lone, hedged, later)
 		}
 		x.fail(nil)
-		time.Sleep(time.Second)
+		time.Sleep(DefaultTimeout + 2*time.Second) // this one never answers what it got while it was frozen
 		took()
 		synctest.Wait()
 		x.take()
@@ -326,10 +324,10 @@ func TestReplicaThatIsBehindIsPassedOver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, _ := New(x.urls[:1], Options{Transport: inMemory{x}})
 		defer c.Close()
-		for i := range 5 {
+		for i := range 20 {
 			x.wantTruth(c, 1)
-			time.Sleep(time.Second)
-			if asked := x.take()[0].node == preferred; asked != (i == 0) {
+			time.Sleep(100 * time.Millisecond)
+			if asked := x.take()[0].node == preferred; asked != (i%10 == 0) {
 				t.Errorf("lookup %d: asked is %v", i, asked)
 			}
 		}
@@ -344,13 +342,6 @@ func TestHotKeyIsSharedAndSpread(t *testing.T) {
 		defer c.Close()
 		for range 3000 {
 			c.FindAsync(hash(1), func(records []Record, err error) { x.check(1, records, err) })
-		}
-		// No time has passed, so each replica's load is all the lookups that it was given.
-		synctest.Wait()
-		for _, l := range c.router.Table().Groups[0] {
-			if lookups := l.Load(); lookups < 300 {
-				t.Errorf("%s got %d lookups", l.Addr, lookups)
-			}
 		}
 		time.Sleep(time.Second)
 	})
@@ -533,52 +524,10 @@ func TestClientPullsInNoServerCode(t *testing.T) {
 		own, ours := strings.CutPrefix(dependency, "github.com/hushdex/hushdex/internal/")
 		heavy := slices.ContainsFunc([]string{"pebble", "raft", "prometheus", "fasthttp", "go-libipni", "libp2p/p2p", "cobra"},
 			func(name string) bool { return strings.Contains(dependency, name) })
-		if heavy || ours && !slices.Contains([]string{"platform/codec", "platform/yield", "index/envelope", "index", "seal", "proto/lookup", "records", "route", "ohttp"}, own) {
+		if heavy || ours && !slices.Contains([]string{"platform/codec", "platform/yield", "index/envelope", "index", "seal", "proto/lookup", "records", "route", "ohttp", "stream", "platform/socket"}, own) {
 			t.Errorf("the client imports %s", dependency)
 		}
 	}
-}
-
-func TestThrottleKeepsExcessFromAnOverloadedNodeAndLifts(t *testing.T) {
-	x := newFakeIndex(t)
-	synctest.Test(t, func(t *testing.T) {
-		c, _ := New(x.urls[3:], Options{Transport: inMemory{x}})
-		defer c.Close()
-		x.wantTruth(c, 1)
-		// burst returns how many of its lookups were refused, and how many reached the node.
-		burst := func(answer responder) (refusals int64, sent int) {
-			x.fail(func(x *fakeIndex, w http.ResponseWriter, r *http.Request, q []lookup.Query) {
-				time.Sleep(time.Millisecond)
-				answer(x, w, r, q)
-			}, 3)
-			x.take()
-			var n atomic.Int64
-			for i := range 1000 {
-				c.FindAsync(hash(i), func(records []Record, err error) {
-					if errors.Is(err, ErrOverloaded) {
-						n.Add(1)
-					} else {
-						x.check(i, records, err)
-					}
-				})
-			}
-			time.Sleep(100 * time.Millisecond)
-			for _, r := range x.take() {
-				sent += len(r.queries)
-			}
-			return n.Load(), sent
-		}
-		for range 20 {
-			burst(refuse(lookup.Overloaded))
-		}
-		if refusals, sent := burst(refuse(lookup.Overloaded)); refusals != 1000 || sent == 0 || sent > 200 {
-			t.Errorf("overloaded: %d refused, %d sent", refusals, sent)
-		}
-		time.Sleep(route.LiftAfter)
-		if refusals, _ := burst(lie(slices.Clip)); refusals > 0 {
-			t.Errorf("%d refused after the overload", refusals)
-		}
-	})
 }
 
 func stall(d time.Duration) responder {
@@ -588,8 +537,8 @@ func stall(d time.Duration) responder {
 	}
 }
 
-func TestWhoseRefusalEndsTheWaitForSilentReplicas(t *testing.T) {
-	for refuser, want := range map[int]error{0: nil, 1: nil, 2: nil, 3: ErrUnavailable} {
+func TestNoRefusalEndsTheWaitForASlowReplica(t *testing.T) {
+	for refuser := range 4 {
 		x := newFakeIndex(t)
 		x.layout.Groups = append(x.layout.Groups, x.urls[3:])
 		x.respond = func(w http.ResponseWriter, r *http.Request, node int, q []lookup.Query) {
@@ -602,9 +551,7 @@ func TestWhoseRefusalEndsTheWaitForSilentReplicas(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			c, _ := New(x.urls[:1], Options{Transport: inMemory{x}})
 			defer c.Close()
-			if records, err := c.Find(t.Context(), hash(1)); !errors.Is(err, want) || (len(records) == 1) != (want == nil) {
-				t.Errorf("node %d refuses: %v, %v", refuser, records, err)
-			}
+			x.wantTruth(c, 1)
 			time.Sleep(time.Minute)
 		})
 	}

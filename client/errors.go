@@ -7,6 +7,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/route"
+	"github.com/hushdex/hushdex/internal/stream"
 )
 
 // A lookup that fails says nothing about who has the content. Match these with errors.Is.
@@ -21,7 +22,7 @@ var (
 	// ErrDenied means that the index's operator has taken the content down. Asking again, or elsewhere, shows which hash was wanted.
 	ErrDenied = errors.New("the index's operator has denied this content")
 	// ErrBadAnswer means that the server's answer is malformed, or holds an entry for this hash that does not open.
-	ErrBadAnswer = errors.New("the index gave a damaged or forged answer")
+	ErrBadAnswer = stream.ErrMalformed
 	// ErrStalePin means that the index has retired the key in Options.Pin, or never had it.
 	ErrStalePin = errors.New("the index does not have the pin's key: get its present pin")
 	// ErrClosed means that the client was closed.

@@ -21,7 +21,7 @@ func TestLookupsThatShareALargeAnswerEachGetTheirOwnRecords(t *testing.T) {
 			})
 		}
 		lookups.Wait()
-		if requests := len(x.take()); requests > 3 {
+		if requests := len(x.take()); requests > 4 { // the first, two for which there was room, and the rest
 			t.Errorf("%d requests, so few lookups shared an answer", requests)
 		}
 	})

@@ -29,35 +29,45 @@ const (
 	// askAgainAfter is the same wait once every URL has been asked.
 	askAgainAfter  = 250 * time.Millisecond
 	minLayoutTries = 4
+	// minTargets is how many streams a client without a layout keeps, so that it can hedge.
+	minTargets = 3
 )
 
 // newTable follows a layout only if a given URL is one of those that it names, now or
 // earlier, which shows that this reader can reach them and is meant to. It needs mu.
 func (c *Client) newTable(layout lookup.Layout) *route.Table[lookup.Query] {
-	known := map[string]*target{}
-	direct := false
-	if old := c.router.Table(); old != nil {
-		for _, t := range old.Forwarders {
-			known[t.Addr], direct = t, true
-		}
-	}
 	urls := slices.Concat(layout.Groups...)
-	for _, t := range c.given {
-		known[t.Addr], direct = t, direct || slices.Contains(urls, t.Addr)
-	}
-	if !direct || c.options.OnlyGivenURLs || slices.ContainsFunc(urls, c.unfit) {
-		return &route.Table[lookup.Query]{Shards: []lookup.Shard{{Last: index.Slots - 1}}, Groups: [][]*target{c.given}, Balanced: true}
-	}
-	table := &route.Table[lookup.Query]{Shards: layout.Shards, Forwarders: slices.Clone(c.given)}
-	for _, group := range layout.Groups {
-		var replicas []*target
-		for _, u := range group {
-			if known[u] == nil {
-				known[u] = c.router.NewTarget(u)
-			}
-			replicas = append(replicas, known[u])
+	c.direct = c.direct || slices.ContainsFunc(c.given, func(u string) bool { return slices.Contains(urls, u) })
+	old := c.router.Table()
+	if !c.direct || c.options.OnlyGivenURLs || slices.ContainsFunc(urls, c.unfit) {
+		if old != nil && len(old.Forwarders) == 0 {
+			return old
 		}
-		table.Groups, table.Forwarders = append(table.Groups, replicas), append(table.Forwarders, replicas...)
+		// A URL may be a load balancer's, where another stream reaches another server.
+		var targets []*target
+		for i := range max(len(c.given), minTargets) {
+			targets = append(targets, c.streams.NewTarget(c.given[i%len(c.given)]))
+		}
+		return &route.Table[lookup.Query]{Shards: []lookup.Shard{{Last: index.Slots - 1}}, Groups: [][]*target{targets}}
+	}
+	known := map[string]*target{}
+	if old != nil {
+		for _, t := range append(slices.Concat(old.Groups...), old.Forwarders...) {
+			known[t.Addr] = t
+		}
+	}
+	targetsAt := func(urls []string) (targets []*target) {
+		for _, u := range urls {
+			if known[u] == nil {
+				known[u] = c.streams.NewTarget(u)
+			}
+			targets = append(targets, known[u])
+		}
+		return targets
+	}
+	table := &route.Table[lookup.Query]{Shards: layout.Shards, Forwarders: targetsAt(c.given)}
+	for _, group := range layout.Groups {
+		table.Groups = append(table.Groups, targetsAt(group))
 	}
 	return table
 }
@@ -66,7 +76,7 @@ func (c *Client) newTable(layout lookup.Layout) *route.Table[lookup.Query] {
 func (c *Client) unfit(raw string) bool {
 	u, err := url.Parse(raw)
 	return err != nil || raw != u.Scheme+"://"+u.Host ||
-		!slices.ContainsFunc(c.given, func(t *target) bool { return strings.HasPrefix(t.Addr, u.Scheme+":") })
+		!slices.ContainsFunc(c.given, func(given string) bool { return strings.HasPrefix(given, u.Scheme+":") })
 }
 
 // park holds a lookup until there is a layout, or returns false if there is one now.
@@ -77,23 +87,19 @@ func (c *Client) park(l *call) bool {
 		return false
 	}
 	c.parked = append(c.parked, l)
-	var urls []string
-	for _, t := range c.given {
-		urls = append(urls, t.Addr)
-	}
-	c.refresh(urls)
+	c.refresh(c.given)
 	return true
 }
 
 // learn takes what a frame says about the index.
-func (c *Client) learn(h lookup.Header, from string) {
+func (c *Client) learn(h lookup.Header, from string, now time.Time) {
 	// Nodes' estimates differ a little. Following each would ask for one hash with two prefix lengths.
 	if keys := c.keys.Load(); h.Keys > 0 && (h.Keys/3 > keys/2 || h.Keys/2 < keys/3) {
 		c.keys.Store(h.Keys)
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if age := time.Since(c.fetchedAt); age > maxLayoutAge || age > refreshEvery && h.MapVersion > c.mapVersion {
+	if left := time.Duration(c.layoutDue.Load() - now.UnixNano()); left < 0 || left > 2*maxLayoutAge || left < maxLayoutAge-refreshEvery && h.MapVersion > c.mapVersion.Load() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
 		c.refresh([]string{from})
 	}
 }
@@ -111,15 +117,17 @@ func (c *Client) refresh(sources []string) {
 			if c.router.Table() == nil {
 				c.keys.Store(layout.Keys)
 			}
-			c.mapVersion = layout.MapVersion
+			c.mapVersion.Store(layout.MapVersion)
 			c.router.SetTable(c.newTable(layout))
+			c.routed.Store(true)
 		}
 		parked := c.parked
-		c.parked, c.fetching, c.fetchedAt = nil, false, time.Now()
+		c.parked, c.fetching = nil, false
+		c.layoutDue.Store(time.Now().Add(maxLayoutAge).UnixNano())
 		c.mu.Unlock()
 		for _, l := range parked {
 			if err == nil {
-				l.start()
+				l.start(time.Now())
 			} else {
 				l.Fail(err)
 			}

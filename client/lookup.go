@@ -61,13 +61,14 @@ func (l *call) query(bits uint8) lookup.Query {
 	return lookup.Query{Key: index.Bucket(l.key, int(bits)).First, Bits: bits, All: l.all}
 }
 
-func (l *call) start() { l.send(&l.first, l.query(l.client.prefixBits())) }
+func (l *call) start(now time.Time) { l.send(&l.first, l.query(l.client.prefixBits()), now) }
 
-func (l *call) send(routed *route.Call[lookup.Query], q lookup.Query) {
+func (l *call) send(routed *route.Call[lookup.Query], q lookup.Query, now time.Time) {
 	c := l.client
 	routed.Query, l.asked = q, q
 	routed.Slot, routed.Deadline, routed.Caller = routed.Query.Key.Slot(), l.deadline, l
-	c.router.Start(routed)
+	c.router.Start(routed, now)
+	c.router.Flush()
 }
 
 // open ends the lookup with its bucket. An entry that does not open is final:
@@ -96,7 +97,7 @@ func (l *call) records(found *candidates, room *[]lookup.Entry) ([]Record, error
 func (l *call) tooLarge() {
 	if bits := l.client.prefixBits(); !l.resized && bits > l.asked.Bits {
 		l.resized = true
-		l.send(new(route.Call[lookup.Query]), l.query(bits))
+		l.send(new(route.Call[lookup.Query]), l.query(bits), time.Now())
 	} else if l.client.pin != nil {
 		l.finish(nil, errTooLargeForPin)
 	} else {

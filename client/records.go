@@ -19,7 +19,7 @@ func (c *Client) followRecords() {
 	c.records.Follow(c.life, func(ctx context.Context, request []byte) ([]byte, error) {
 		ctx, cancel := context.WithTimeout(ctx, recordsTimeout)
 		defer cancel()
-		url := c.given[at%len(c.given)].Addr
+		url := c.given[at%len(c.given)]
 		return c.fetch(ctx, http.MethodPost, url, records.Path, records.ContentType, request, records.MaxResponseSize)
 	}, func(error) { at++ })
 }

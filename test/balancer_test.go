@@ -37,6 +37,7 @@ func newBalancer(t *testing.T, nodes []string) *balancer {
 	b := new(balancer)
 	server := httptest.NewServer(&httputil.ReverseProxy{
 		Rewrite: func(r *httputil.ProxyRequest) {
+			r.Out.Header.Del("Upgrade") // so that each request is balanced and counted
 			r.SetURL(must(url.Parse(nodes[int(b.requests.Add(1)-1)%len(nodes)])))
 		},
 		ModifyResponse: func(r *http.Response) error {

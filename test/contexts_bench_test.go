@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"net/http"
 	"os"
 	"slices"
 	"testing"
@@ -18,12 +17,14 @@ import (
 	"github.com/multiformats/go-multihash"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/front"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/lab/host"
 	"github.com/hushdex/hushdex/internal/node/replica/replicatest"
 	"github.com/hushdex/hushdex/internal/node/serve"
 	"github.com/hushdex/hushdex/internal/seal"
+	"github.com/hushdex/hushdex/internal/web"
 )
 
 var (
@@ -86,13 +87,15 @@ func startLoneNode(b *testing.B, contexts int) string {
 	n := c.StartOn(replicatest.Owner, vfs.Default, b.TempDir())
 	loadContexts(c, contexts)
 	metrics, log := prometheus.NewRegistry(), slog.New(slog.DiscardHandler)
-	local := serve.New(serve.Config{Replica: serve.ReplicaOf(n.Replica), Metrics: metrics, Log: log})
-	server := front.New(front.Config{Name: replicatest.Owner, URL: url, Replica: n.Replica, Local: local, Metrics: metrics, Log: log})
-	public := server.NewHTTPServer(http.NotFoundHandler(), nil)
+	queue := admission.NewScheduler(metrics)
+	local := serve.New(serve.ReplicaOf(n.Replica), queue, metrics)
+	server := front.New(front.Config{Name: replicatest.Owner, URL: url, Replica: n.Replica, Local: local, Queue: queue, Metrics: metrics, Log: log})
+	public := web.NewServer(server.Web())
 	go public.Serve(listener) //nolint:errcheck // a failure shows as failed lookups
 	b.Cleanup(func() {
 		check(public.Close())
 		server.Close()
+		queue.Close()
 		local.Close()
 	})
 	return url

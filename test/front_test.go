@@ -91,7 +91,7 @@ func TestFrontsAnswerAndComeAndGo(t *testing.T) {
 	}
 }
 
-func TestManyFrontsPassLookupsOnWhileRecordsChange(t *testing.T) {
+func TestManyFrontsAnswerWhileRecordsChange(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, local.Options{Nodes: 3, Fronts: 5})
 	awaitFronts(t, c.Dir, "front-1", "front-2", "front-3", "front-4", "front-5")
@@ -107,8 +107,8 @@ func TestManyFrontsPassLookupsOnWhileRecordsChange(t *testing.T) {
 		p.add("c", metadata, nil)
 		p.publish()
 		r.expect(hashes, p.record("c", metadata))
-		if passed := metric(url, "hushdex_lookups_passed_total"); passed < 200 {
-			return fmt.Errorf("%v lookups were passed on", passed)
+		if forwarded := metric(url, "hushdex_lookups_forwarded_total"); forwarded < 1000 {
+			return fmt.Errorf("%v lookups went to nodes", forwarded)
 		}
 		return nil
 	})

@@ -3,6 +3,7 @@ package test
 import (
 	"bytes"
 	"crypto/tls"
+	"encoding/binary"
 	"io"
 	"net"
 	"net/http"
@@ -19,6 +20,7 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/mesh"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/tools/local"
 	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 )
@@ -49,7 +51,30 @@ func (c *capture) relay(to io.WriteCloser, from io.Reader) {
 func (c *capture) all() []byte {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return bytes.Join(c.streams, nil)
+	var all []byte
+	for _, stream := range c.streams {
+		all = append(append(all, stream...), unmasked(stream)...)
+	}
+	return all
+}
+
+// unmasked returns the messages of a stream that opens a WebSocket. The masks of RFC 6455 would hide anything in them from a scan.
+func unmasked(stream []byte) (messages []byte) {
+	if !bytes.HasPrefix(stream, []byte("GET "+lookup.StreamPath)) {
+		return nil
+	}
+	for _, frames, _ := bytes.Cut(stream, []byte("\r\n\r\n")); len(frames) >= 8; {
+		size, rest := int(frames[1]&0x7f), frames[2:]
+		if size == 126 { // no request is long enough for 127
+			size, rest = int(binary.BigEndian.Uint16(rest)), rest[2:]
+		}
+		payload := rest[4:min(4+size, len(rest))]
+		for i, b := range payload {
+			messages = append(messages, b^rest[i%4])
+		}
+		frames = rest[4+len(payload):]
+	}
+	return messages
 }
 
 // taps stand in front of every mesh listener, and of the nodes' public ones.
@@ -79,7 +104,9 @@ func (ts *taps) prepare(p *local.Process) {
 		if role == auth.Node || p.Role == auth.Node {
 			c = &ts.nodeMesh
 		}
-		callee := tls.Client(out, as[role])
+		same := as[role].Clone()
+		same.NextProtos = []string{caller.ConnectionState().NegotiatedProtocol}
+		callee := tls.Client(out, same)
 		go c.relay(callee, caller)
 		c.relay(caller, callee)
 	})
@@ -192,6 +219,12 @@ func testPrivacy(t *testing.T, format index.Format) {
 		if len(data) < len(hashes)*index.KeySize {
 			t.Errorf("only %d bytes of %s traffic were captured", len(data), name)
 		}
+	}
+	public := ts.nodePublic.all()
+	if !slices.ContainsFunc(hashes[len(hashes)-100:], func(removed multihash.Multihash) bool { // whose key is in no answer
+		return bytes.Contains(public, dhash.SecondMultihash(removed)[2:][:index.KeySize])
+	}) {
+		t.Error("the taps do not see what exact lookups ask for")
 	}
 	if secrets.find(ts.ingestSide.all()) == "" {
 		t.Error("the taps see no provider between workers and the catalog, so they cannot be decrypting")

@@ -63,7 +63,10 @@ func TestAGatewayThatHoldsRecordsSeesEveryChangeAtOnce(t *testing.T) {
 	var turn, lastSize atomic.Int64
 	var behind atomic.Bool
 	proxy := &httputil.ReverseProxy{
-		Rewrite: func(r *httputil.ProxyRequest) { r.SetURL(must(url.Parse(c.URLs(local.Front)[turn.Add(1)%2]))) },
+		Rewrite: func(r *httputil.ProxyRequest) {
+			r.Out.Header.Del("Upgrade") // it could not measure a stream's
+			r.SetURL(must(url.Parse(c.URLs(local.Front)[turn.Add(1)%2])))
+		},
 		ModifyResponse: func(r *http.Response) error {
 			if r.Request.URL.Path == lookup.LookupPath {
 				lastSize.Store(r.ContentLength)

@@ -267,10 +267,16 @@ func TestBadFlagsAreNamed(t *testing.T) {
 		"host:port":           {"--catalog", "nowhere"},
 		"hushdex credentials": {"--credentials", t.TempDir()},
 	} {
-		o := hushdex(t, append([]string{
+		args := []string{
 			"node", "--name", "n", "--dir", "data", "--credentials", credentials, "--catalog", member,
 			"--mesh", "127.0.0.1:0", "--listen", "127.0.0.1:0",
-		}, flags...)...)
+		}
+		if at := slices.Index(args, flags[0]); at >= 0 && want != "twice" {
+			args[at+1] = flags[1]
+		} else {
+			args = append(args, flags...)
+		}
+		o := hushdex(t, args...)
 		if o.code != 2 || !strings.Contains(o.stderr, want) {
 			t.Errorf("%q: %+v", flags, o)
 		}

@@ -19,6 +19,7 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/web"
 )
 
 // workerBallast is allocated and never touched. A worker keeps little and allocates
@@ -88,7 +89,7 @@ func (o *ingestOptions) run(ctx context.Context) error {
 	p.Handle(loop.CatalogProtocol, catalog.Receive)
 	p.HandleDirect(loop.WorkerProtocol, w.Receive)
 	handler := process.RefuseLookups("an ingest URL", w.Handler())
-	return p.Serve(ctx, process.Service{Handler: handler, Ready: w.Ready, Work: func(ctx context.Context) error {
+	return p.Serve(ctx, process.Service{Handler: handler, Public: web.Config{MaxBody: fetch.MaxAnnounceSize + 1}, Ready: w.Ready, Work: func(ctx context.Context) error {
 		group, ctx := errgroup.WithContext(ctx)
 		group.Go(func() error { return w.Run(ctx) })
 		if len(gossipPeers) > 0 {

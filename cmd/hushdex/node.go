@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
+	"net"
 	"net/netip"
 	"strconv"
 	"strings"
@@ -22,6 +22,7 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/platform/process"
+	"github.com/hushdex/hushdex/internal/web"
 )
 
 // resignGrace is how long a stopping node stays up after handing back its lease. Meanwhile
@@ -91,20 +92,21 @@ func runNode(ctx context.Context, common *process.Flags, cache cacheSize, zone s
 	if err != nil {
 		return err
 	}
-	local := serve.New(serve.Config{Replica: serve.ReplicaOf(shards), Network: p.Loop, Metrics: p.Metrics, Log: p.Log})
+	local := serve.New(serve.ReplicaOf(shards), p.Queue, p.Metrics)
 	server := front.New(front.Config{
-		Name: p.Name, URL: p.URL, Replica: shards, Local: local, Network: p.Loop, TrustedProxies: trusted, Metrics: p.Metrics, Log: p.Log,
-		RelayShares: relayShares, OHTTPSecret: ohttpSecret,
+		Name: p.Name, URL: p.URL, Replica: shards, Local: local, Queue: p.Queue, OHTTPSecret: ohttpSecret,
+		Dial: new(net.Dialer).DialContext, TLS: p.Credential.LookupTLS(), Metrics: p.Metrics, Log: p.Log,
 	})
 	p.Handle(loop.FollowProtocol, shards.Receive)
-	p.HandleDirect(loop.ForwardProtocol, server.Receive)
-	public := func(operator http.Handler) process.Server { return server.NewHTTPServer(operator, p.TLS) }
-	err = p.Serve(ctx, process.Service{NewServer: public, MetricsFor: audience, Ready: shards.Ready, Work: process.LimitGarbage, Drain: func(ctx context.Context) {
+	public := server.Web()
+	public.TrustedProxies, public.Shares = trusted, relayShares
+	err = p.Serve(ctx, process.Service{Public: public, MetricsFor: audience, Ready: shards.Ready, Work: process.LimitGarbage, Drain: func(ctx context.Context) {
 		p.Loop.Post(shards.Resign)
 		awaitUnlisted(ctx, shards)
 		time.Sleep(resignGrace)
 	}})
 	server.Close()
+	p.Queue.Close()
 	local.Close()
 	return errors.Join(err, shards.Close())
 }
@@ -128,7 +130,7 @@ func parseNetworks(texts []string) (networks []netip.Prefix, err error) {
 	return networks, nil
 }
 
-func parseRelayShares(texts []string) (shares []front.RelayShare, err error) {
+func parseRelayShares(texts []string) (shares []web.Share, err error) {
 	for _, text := range texts {
 		network, count, _ := strings.Cut(text, "=")
 		networks, err := parseNetworks([]string{network})
@@ -139,7 +141,7 @@ func parseRelayShares(texts []string) (shares []front.RelayShare, err error) {
 		if err != nil || readers < 1 {
 			return nil, fmt.Errorf("%q must end in a number of readers, as in 203.0.113.0/28=1000", text)
 		}
-		shares = append(shares, front.RelayShare{Network: networks[0], Readers: readers})
+		shares = append(shares, web.Share{Network: networks[0], Readers: readers})
 	}
 	return shares, nil
 }

@@ -1,99 +1,303 @@
+// Package admission decides whose work a process does next, and whose it refuses.
+//
+// All work for readers waits in one Queue for a slot of the Resource that it needs. Readers share
+// each resource equally, by cost. A backlog is served, and only one that stands is refused.
+// The Queue is a state machine that is handed the time, and a Scheduler runs it.
 package admission
 
 import (
-	"cmp"
-	"slices"
+	"container/heap"
 	"time"
 )
 
-// A Queue orders waiting work. Addresses that have had little go first. The others get equal
-// amounts of work, and within one of them a request moves forward by its reader's limit.
-// The zero value is empty. It is not safe for concurrent use.
-type Queue[T any] struct {
-	light line[T]
-	// heavy has a line for each heavy address that waits. Few can, since each has had much work.
-	heavy []*line[T]
-	// fair is what the line that was served last had been served before. A new line starts there.
-	fair  Cost
-	spare *line[T]
-}
+const (
+	// Timely is the longest wait that leaves half of 40 ms for the work, the network and the reader.
+	Timely = 20 * time.Millisecond
+	// timelyIfLarge is the same for work that takes tens of milliseconds itself.
+	timelyIfLarge = time.Second
+	// Patience is how long a queue may be late before it counts as standing. At half
+	// of a server's capacity, the backlog of a second's pause takes a second to serve.
+	Patience = 1500 * time.Millisecond
+	// calm is the time without a refusal that ends an overload.
+	calm = 250 * time.Millisecond
+	// majority bounds the count of late readers less timely ones, so that it follows a change within so many requests.
+	majority = 64
+)
 
-type line[T any] struct {
-	address *Account
-	served  Cost
-	// waiting is a binary heap by place. container/heap would allocate for each entry.
-	waiting []waiter[T]
-}
+// A Resource is a kind of slot.
+type Resource uint8
 
-type waiter[T any] struct {
-	value T
-	work  Cost
-	place time.Duration
-}
+const (
+	// CPU is for work of under a millisecond that never blocks.
+	CPU Resource = iota
+	// Disk is for a lookup's reads.
+	Disk
+	// Large is for a default lookup that has met a large bucket. Its work may block.
+	Large
+	// Bulk is the same for what is large by the reader's choice, such as a wide prefix or a page of records.
+	Bulk
+	// Resources is their number.
+	Resources
+)
 
-var origin = time.Now()
+func (r Resource) String() string { return [...]string{"cpu", "disk", "large", "bulk"}[r] }
 
-// Push adds work that arrived at some time.
-func (q *Queue[T]) Push(r Rank, work Cost, arrived time.Time, value T) {
-	w := waiter[T]{value, work, arrived.Sub(origin)}
-	if r.heavy == nil {
-		q.light.push(w)
-		return
+func (r Resource) timely() time.Duration {
+	if r >= Large {
+		return timelyIfLarge
 	}
-	at := slices.IndexFunc(q.heavy, func(l *line[T]) bool { return l.address == r.heavy })
-	if at < 0 {
-		l := q.spare
-		if l == nil {
-			l = new(line[T])
+	return Timely
+}
+
+// A Verdict is what becomes of a job.
+type Verdict uint8
+
+const (
+	// Start lets the job run.
+	Start Verdict = iota
+	// Shed refuses a job that is late in a standing queue.
+	Shed
+	// Expired refuses a job that is past its deadline.
+	Expired
+)
+
+func (v Verdict) String() string { return [...]string{"start", "standing_queue", "deadline"}[v] }
+
+// A Ticket says whose work a job is, and for when.
+type Ticket struct {
+	Reader            *Reader
+	Arrived, Deadline time.Time
+	// Patient work is refused only at its deadline.
+	Patient bool
+}
+
+// A Job is work in a queue. It may be added again once it has left.
+type Job struct {
+	Ticket
+	Task Task
+	// Cost is the time of a core or a slot that the job will probably take.
+	Cost time.Duration
+
+	// A job that is added again counts only once toward its network's lateness, and toward the time spent waiting.
+	counted, taken bool
+	older, newer   *Job
+}
+
+// A share is a reader's or a network's place in the queue for one resource. The shares form a tree, in which
+// siblings are served by start-time fair queueing (Goyal, Vin and Cheng, 1996). Only leaves have jobs.
+type share struct {
+	// start is the virtual time at which it is next served. It grows by cost over weight.
+	start time.Duration
+	// order breaks ties, and place is one more than its index among its parent's waiting.
+	order uint64
+	place int
+	// clock is the start of the child that was served last.
+	clock   time.Duration
+	waiting readerHeap
+
+	oldest, newest *Job
+	// lateSince is zero unless a leaf's oldest job is late, or most leaves below are late without a backlog of their own.
+	lateSince     time.Time
+	lateLeaves    int
+	sheddingUntil time.Time
+}
+
+func (s *share) idle() bool { return s.oldest == nil && len(s.waiting.readers) == 0 }
+
+func (s *share) noteLate(late bool, now time.Time) {
+	if !late {
+		s.lateSince = time.Time{}
+	} else if s.lateSince.IsZero() {
+		s.lateSince = now
+	}
+}
+
+// A Queue holds jobs until their turn. The zero value is empty. It is not safe for concurrent use.
+type Queue struct {
+	root  Reader
+	order uint64
+	lens  [Resources]int
+}
+
+// Len returns how many jobs wait for a resource.
+func (q *Queue) Len(r Resource) int { return q.lens[r] }
+
+func (q *Queue) parent(of *Reader) *Reader {
+	if of.Parent == nil && of != &q.root {
+		return &q.root
+	}
+	return of.Parent
+}
+
+// Add puts a job among its reader's, in the order of arrival.
+func (q *Queue) Add(r Resource, j *Job) {
+	q.lens[r]++
+	s := &j.Reader.shares[r]
+	j.older, j.newer = s.newest, nil
+	if s.oldest != nil && j.Arrived.Before(s.oldest.Arrived) {
+		j.older, j.newer = nil, s.oldest
+	}
+	for j.older != nil && j.older.Arrived.After(j.Arrived) {
+		j.older, j.newer = j.older.older, j.older
+	}
+	*s.after(j.older), *s.before(j.newer) = j, j
+
+	for reader := j.Reader; reader != &q.root && reader.shares[r].place == 0; reader = q.parent(reader) {
+		own, above := &reader.shares[r], &q.parent(reader).shares[r]
+		q.order++
+		own.start, own.order, above.waiting.resource = max(own.start, above.clock), q.order, r
+		heap.Push(&above.waiting, reader)
+	}
+}
+
+// after returns the link to the job that follows j, which is nil for the list's start.
+func (s *share) after(j *Job) **Job {
+	if j == nil {
+		return &s.oldest
+	}
+	return &j.newer
+}
+
+func (s *share) before(j *Job) **Job {
+	if j == nil {
+		return &s.newest
+	}
+	return &j.older
+}
+
+// Next removes the job whose turn it is, or returns nil. Of a reader whose jobs are late that is the newest, which may still be in time.
+func (q *Queue) Next(r Resource, now time.Time) (*Job, Verdict) {
+	if q.lens[r] == 0 {
+		return nil, Start
+	}
+	reader := &q.root
+	for reader.shares[r].oldest == nil {
+		above := &reader.shares[r]
+		reader = above.waiting.readers[0]
+		above.clock = reader.shares[r].start
+	}
+	s := &reader.shares[r]
+	j := s.oldest
+	verdict, late := q.judge(r, j, now)
+	if verdict != Start {
+		q.remove(r, j, 0)
+		return j, verdict
+	}
+	if late && !s.newest.Patient {
+		j = s.newest
+	}
+	q.remove(r, j, j.Cost)
+	return j, Start
+}
+
+// Sweep removes the jobs that are to be refused, without waiting for their turn. It visits every reader that has a job.
+func (q *Queue) Sweep(r Resource, now time.Time, refuse func(*Job, Verdict)) {
+	readers := []*Reader{&q.root}
+	for i := 0; i < len(readers); i++ {
+		readers = append(readers, readers[i].shares[r].waiting.readers...)
+	}
+	for _, reader := range readers {
+		for j := reader.shares[r].oldest; j != nil && (now.Sub(j.Arrived) > r.timely() || now.After(j.Deadline)); j = reader.shares[r].oldest {
+			verdict, _ := q.judge(r, j, now)
+			if verdict == Start {
+				break
+			}
+			q.remove(r, j, 0)
+			refuse(j, verdict)
 		}
-		l.address, l.served = r.heavy, q.fair
-		at, q.heavy, q.spare = len(q.heavy), append(q.heavy, l), nil
 	}
-	w.place -= r.Limit
-	q.heavy[at].push(w)
 }
 
-// Empty reports whether nothing waits.
-func (q *Queue[T]) Empty() bool { return len(q.light.waiting) == 0 && len(q.heavy) == 0 }
-
-// Pop removes the work that is next. The queue must not be empty.
-func (q *Queue[T]) Pop() (T, Cost) {
-	if len(q.light.waiting) > 0 {
-		w := q.light.pop()
-		return w.value, w.work
-	}
-	l := slices.MinFunc(q.heavy, func(a, b *line[T]) int { return cmp.Compare(a.served, b.served) })
-	w := l.pop()
-	q.fair = l.served
-	l.served += w.work
-	if len(l.waiting) == 0 {
-		q.heavy, q.spare = slices.DeleteFunc(q.heavy, func(other *line[T]) bool { return other == l }), l
-	}
-	return w.value, w.work
-}
-
-func (l *line[T]) push(w waiter[T]) {
-	h := append(l.waiting, w)
-	for i := len(h) - 1; i > 0 && h[i].place < h[(i-1)/2].place; i = (i - 1) / 2 {
-		h[i], h[(i-1)/2] = h[(i-1)/2], h[i]
-	}
-	l.waiting = h
-}
-
-func (l *line[T]) pop() waiter[T] {
-	h, last := l.waiting, len(l.waiting)-1
-	first := h[0]
-	h[0] = h[last]
-	clear(h[last:])
-	l.waiting = h[:last]
-	for i, child := 0, 1; child < last; i, child = child, 2*child+1 {
-		if child+1 < last && h[child+1].place < h[child].place {
-			child++
+// judge takes a reader's oldest job. A reader with a standing backlog is refused by itself. A
+// network, or everyone, is refused only while most readers are late although they have no backlog.
+func (q *Queue) judge(r Resource, j *Job, now time.Time) (_ Verdict, late bool) {
+	late = now.Sub(j.Arrived) > r.timely()
+	j.Reader.shares[r].noteLate(late, now)
+	if j.newer == nil && !j.counted && !j.Patient {
+		for above := q.parent(j.Reader); above != nil; above = q.parent(above) {
+			s := &above.shares[r]
+			if late {
+				s.lateLeaves = min(s.lateLeaves+1, majority)
+			} else {
+				s.lateLeaves = max(s.lateLeaves-1, 0)
+			}
+			s.noteLate(s.lateLeaves > 0, now)
 		}
-		if h[i].place <= h[child].place {
-			break
-		}
-		h[i], h[child] = h[child], h[i]
 	}
-	return first
+	j.counted = true
+	if now.After(j.Deadline) {
+		return Expired, late
+	}
+	for reader := j.Reader; late && !j.Patient && reader != nil; reader = q.parent(reader) {
+		if s := &reader.shares[r]; now.Before(s.sheddingUntil) || !s.lateSince.IsZero() && now.Sub(s.lateSince) > Patience {
+			s.sheddingUntil = now.Add(calm)
+			return Shed, late
+		}
+	}
+	return Start, late
+}
+
+// Rest tells the queue that a reader has found nobody waiting for a resource. That ends any lateness, and its debts.
+func (q *Queue) Rest(r Resource, reader *Reader) {
+	for ; reader != &q.root; reader = q.parent(reader) {
+		above := &q.parent(reader).shares[r]
+		above.lateLeaves, above.lateSince, reader.shares[r].start = 0, time.Time{}, above.clock
+	}
+}
+
+func (q *Queue) remove(r Resource, j *Job, cost time.Duration) {
+	q.lens[r]--
+	s := &j.Reader.shares[r]
+	*s.after(j.older), *s.before(j.newer) = j.newer, j.older
+	j.older, j.newer = nil, nil
+	if s.oldest == nil {
+		s.lateSince = time.Time{}
+	}
+	q.Charge(r, j.Reader, cost)
+}
+
+// Charge counts work for a reader beyond its jobs' costs.
+func (q *Queue) Charge(r Resource, reader *Reader, cost time.Duration) {
+	for ; reader != &q.root; reader = q.parent(reader) {
+		s, siblings := &reader.shares[r], &q.parent(reader).shares[r].waiting
+		s.start += cost / time.Duration(max(reader.Weight, 1))
+		switch {
+		case s.place == 0:
+		case s.idle():
+			heap.Remove(siblings, s.place-1)
+		default:
+			heap.Fix(siblings, s.place-1)
+		}
+	}
+}
+
+// A readerHeap has the reader that is next for a resource on top.
+type readerHeap struct {
+	resource Resource
+	readers  []*Reader
+}
+
+func (h *readerHeap) at(i int) *share { return &h.readers[i].shares[h.resource] }
+func (h *readerHeap) Len() int        { return len(h.readers) }
+
+func (h *readerHeap) Less(i, j int) bool {
+	a, b := h.at(i), h.at(j)
+	return a.start < b.start || a.start == b.start && a.order < b.order
+}
+
+func (h *readerHeap) Swap(i, j int) {
+	h.readers[i], h.readers[j] = h.readers[j], h.readers[i]
+	h.at(i).place, h.at(j).place = i+1, j+1
+}
+
+func (h *readerHeap) Push(reader any) {
+	h.readers = append(h.readers, reader.(*Reader))
+	h.at(h.Len() - 1).place = h.Len()
+}
+
+func (h *readerHeap) Pop() any {
+	last := h.Len() - 1
+	h.at(last).place, h.readers[last] = 0, nil
+	h.readers = h.readers[:last]
+	return nil
 }

@@ -15,22 +15,23 @@ const baselineTicks = 25
 // A record that a node names has not changed from then to the answer, so it is the same in every version between.
 // The front's own version is one of those, and so is nearly every gateway's. Such a gateway gets the node's bucket unread.
 type baseline struct {
-	// forFronts is half as old as forNodes. It then lies between another front's forNodes and its present, unless one of the two lags.
-	forNodes, forFronts atomic.Pointer[lookup.Held]
-	recent              []*lookup.Held // only for advance
+	old    atomic.Pointer[lookup.Held]
+	recent []*lookup.Held // only for advance
 }
 
-// advance takes the front's present version once a tick.
-func (b *baseline) advance(present lookup.Held) {
+// advance takes the front's present version once a tick. One from before it had caught up would have nodes send whole records for seconds more.
+func (b *baseline) advance(present lookup.Held, catchingUp bool) {
+	if catchingUp {
+		b.recent = nil
+	}
 	b.recent = append(b.recent[max(len(b.recent)-baselineTicks, 0):], &present)
-	b.forNodes.Store(b.recent[0])
-	b.forFronts.Store(b.recent[len(b.recent)/2])
+	b.old.Store(b.recent[0])
 }
 
-// heldAs returns what to ask with while own is pinned: old, which may be nil, if own follows from it.
-func heldAs(old *lookup.Held, own *replica.Records) lookup.Held {
+// of returns what to ask with while own is pinned: the baseline, if own follows from it.
+func (b *baseline) of(own *replica.Records) lookup.Held {
 	present := own.Held()
-	if old != nil && present.Includes(old) && own.Knows(old.Mark) {
+	if old := b.old.Load(); old != nil && present.Includes(old) && own.Knows(old.Mark) {
 		return *old
 	}
 	return present
@@ -38,5 +39,5 @@ func heldAs(old *lookup.Held, own *replica.Records) lookup.Held {
 
 // serves reports whether a bucket that was asked for under p is right as it is for a reader that has held.
 func (p *pin) serves(held *lookup.Held) bool {
-	return p.asked == lookup.Held{} || held.Includes(&p.asked) && p.Knows(held.Mark)
+	return p.asked == lookup.Held{} || held.Includes(&p.asked) && p.records.Knows(held.Mark)
 }

@@ -9,30 +9,29 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"net/http"
-	"net/http/httptest"
+	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/valyala/fasthttp"
 
 	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/index/envelope"
 	"github.com/hushdex/hushdex/internal/node/replica"
-	"github.com/hushdex/hushdex/internal/node/replica/replicatest"
 	"github.com/hushdex/hushdex/internal/node/scan"
 	"github.com/hushdex/hushdex/internal/node/serve"
 	"github.com/hushdex/hushdex/internal/node/store"
-	"github.com/hushdex/hushdex/internal/platform/auth"
-	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/platform/memnet"
-	"github.com/hushdex/hushdex/internal/proto/forward"
+	"github.com/hushdex/hushdex/internal/platform/socket"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
+	"github.com/hushdex/hushdex/internal/web"
 )
 
 // A testCluster is real servers over fake replicas. Nodes 0-2 own the lower half of the keys, and 3-5 the upper.
@@ -44,10 +43,8 @@ type testCluster struct {
 	log     bytes.Buffer
 	client  *http.Client
 	network *memnet.Network
-	// intercept, if set, returns true for the messages that it takes.
-	intercept func(from, to *testNode, payload []byte) bool
-
-	largestControl atomic.Int64
+	// secure is for either end of the mesh.
+	secure *tls.Config
 
 	keys    atomic.Int64
 	mu      sync.Mutex
@@ -57,137 +54,155 @@ type testCluster struct {
 type testNode struct {
 	*Server
 	cluster *testCluster
-	public  *HTTPServer
+	public  *web.Server
+	mesh    net.Listener
 	url     string
 	owned   index.Span
 
-	noMap, noLease, inDoubt, cutOff, noEstimate atomic.Bool
+	noMap, noLease, inDoubt, cutOff, noEstimate, notReady atomic.Bool
+	// oldMap, if set, is the map that it has.
+	oldMap atomic.Pointer[index.Map]
 	// fronts makes this a front.
-	fronts                                          []index.Node
-	readings, requests, forwardedTo, readIndexTakes atomic.Int64
+	fronts []index.Node
+	// messages counts what it has written on the mesh.
+	readings, messages, scans, readIndexTakes atomic.Int64
+	// cold makes every scan's first try miss, and diskTakes is how long the read then takes.
+	cold      atomic.Bool
+	diskTakes atomic.Int64
+	// serialDisk makes a read wait for those under way, which reads counts.
+	serialDisk bool
+	reads      atomic.Int64
+	// fetched holds the queries that have missed.
+	fetched sync.Map
 	// beforeFind, if set, runs inside each scan, and beforeLarge inside each that has the largest budget.
 	beforeFind, beforeLarge atomic.Pointer[func(index.Range)]
-	// recordsOf, if set, is the replica whose records this one holds.
-	recordsOf atomic.Pointer[replicatest.Node]
-}
-
-func TestMain(m *testing.M) {
-	new(fasthttp.ResponseHeader).Header() // starts a goroutine that never ends, which must not be one of a simulated clock
-	m.Run()
+	// dialed holds the addresses that it has connected to.
+	dialed sync.Map
 }
 
 // newTestCluster returns a cluster whose nodes serve HTTP in memory. Like every
 // test cluster, it needs testing/synctest: a slow machine would pass its timeouts.
 func newTestCluster(t testing.TB, format index.Format) *testCluster {
-	return newClusterWith(t, format, nil)
+	return newClusterWith(t, format, false)
 }
 
 // newSecureCluster returns a cluster that is reached by HTTP/2.
 func newSecureCluster(t testing.TB, format index.Format) *testCluster {
-	donor := &httptest.Server{Listener: memnet.New(t).Listen(), Config: new(http.Server)}
-	donor.EnableHTTP2 = true
-	donor.StartTLS()
-	donor.Close()
-	secure := &tls.Config{Certificates: donor.TLS.Certificates}
-	c := newClusterWith(t, format, secure)
-	c.client = donor.Client()
-	transport := c.client.Transport.(*http.Transport)
-	transport.DialContext, transport.TLSClientConfig.ServerName = c.network.Dial, "example.com"
-	return c
+	return newClusterWith(t, format, true)
 }
 
-func newClusterWith(t testing.TB, format index.Format, secure *tls.Config) *testCluster {
-	c := buildCluster(t, format)
-	defer c.built.Store(true)
-	c.network = memnet.New(t)
-	c.client = &http.Client{Transport: c.network.Transport()}
-	for i, n := range c.nodes {
-		listener := c.network.Listen()
-		n.url = "http://" + listener.Addr().String()
-		if secure != nil {
-			n.url = "https://" + listener.Addr().String()
-		}
-		c.shards.Groups[i/3].Nodes[i%3].URL = n.url
-		n.public = n.NewHTTPServer(http.NotFoundHandler(), secure)
-		go n.public.Serve(listener) //nolint:errcheck // a failure shows as refused connections
-		t.Cleanup(func() {
-			c.client.CloseIdleConnections()
-			if err := n.public.Shutdown(context.Background()); err != nil {
-				t.Error(err)
-			}
-		})
-	}
-	return c
-}
-
-// newQuietCluster returns a cluster without HTTP.
-func newQuietCluster(t testing.TB, format index.Format) *testCluster {
-	c := buildCluster(t, format)
-	c.built.Store(true)
-	return c
-}
-
-func buildCluster(t testing.TB, format index.Format) *testCluster {
+func newClusterWith(t testing.TB, format index.Format, secure bool) *testCluster {
 	halves := []index.Span{{First: 0, Last: 0x7fff}, {First: 0x8000, Last: 0xffff}}
-	c := &testCluster{TB: t, shards: &index.Map{Version: 1, Format: format}}
-	log := slog.New(slog.NewTextHandler(&c.log, &slog.HandlerOptions{Level: slog.LevelDebug}))
+	c := newEmptyCluster(t, format)
+	defer c.built.Store(true)
+	if secure {
+		c.client.Transport = &http.Transport{DialContext: c.network.Dial, TLSClientConfig: c.secure.Clone(), ForceAttemptHTTP2: true}
+	}
 	for g, half := range halves {
 		group := index.Group{ID: index.GroupID(g + 1)}
 		for range 3 {
-			name := fmt.Sprint(len(c.nodes))
-			n := &testNode{cluster: c, owned: half}
-			n.start(name, n, log)
-			c.nodes, group.Nodes = append(c.nodes, n), append(group.Nodes, index.Node{Name: name, Mesh: name})
+			n := c.start(&testNode{owned: half}, secure)
+			group.Nodes = append(group.Nodes, index.Node{Name: n.name, Mesh: n.mesh.Addr().String(), URL: n.url})
 		}
 		c.shards.Groups, c.shards.Shards = append(c.shards.Groups, group), append(c.shards.Shards, index.Shard{Span: half, Owner: group.ID})
 	}
 	return c
 }
 
-func (n *testNode) start(name string, network loop.Network, log *slog.Logger) {
-	metrics := prometheus.NewRegistry()
-	local := serve.New(serve.Config{Replica: n, Network: network, Metrics: metrics, Log: log})
-	n.Server = New(Config{Name: name, Replica: n, Local: local, Network: network, Metrics: metrics, Log: log})
-	n.cluster.Cleanup(n.stop)
+func newEmptyCluster(t testing.TB, format index.Format) *testCluster {
+	c := &testCluster{TB: t, shards: &index.Map{Version: 1, Format: format}, network: memnet.New(t)}
+	c.client, c.secure = &http.Client{Transport: c.network.Transport()}, c.network.TLS()
+	t.Cleanup(func() {
+		c.client.CloseIdleConnections()
+		for _, n := range c.nodes {
+			n.cutOff.Store(false)
+		}
+		for _, n := range c.nodes {
+			n.stop()
+		}
+	})
+	return c
+}
+
+// start makes n a process of the cluster.
+func (c *testCluster) start(n *testNode, secure bool) *testNode {
+	metrics, log := prometheus.NewRegistry(), slog.New(slog.NewTextHandler(&c.log, &slog.HandlerOptions{Level: slog.LevelDebug}))
+	queue, listener := admission.NewScheduler(metrics), c.network.Listen()
+	n.cluster, n.mesh, n.url = c, c.network.Listen(), "http://"+listener.Addr().String()
+	n.Server = New(Config{
+		Name: fmt.Sprint(len(c.nodes)), Replica: n, Local: serve.New(n, queue, metrics), Queue: queue, Dial: n.dialMesh, TLS: c.secure, Metrics: metrics, Log: log,
+	})
+	config := n.Web()
+	config.TrustedProxies = []netip.Prefix{netip.MustParsePrefix("127.0.0.0/32")}
+	if secure {
+		config.TLS, n.url = c.secure, "https://"+listener.Addr().String()
+	}
+	n.public, c.nodes = web.NewServer(config), append(c.nodes, n)
+	go n.public.Serve(listener) //nolint:errcheck // a failure shows as refused connections
+	go func() {
+		for conn, err := n.mesh.Accept(); err == nil; conn, err = n.mesh.Accept() {
+			raw := socket.New(meshConn{conn, n})
+			go n.public.ServePeer(tls.Server(raw, c.secure), raw)
+		}
+	}()
+	return n
 }
 
 func (n *testNode) stop() {
+	n.public.Close()
 	n.Close()
+	n.queue.Close()
 	n.local.Close()
-	if readings, open, held := n.readings.Load(), n.open.Load()+n.forwarder.open.Load(), n.connections.held.Load(); readings != 0 || open != 0 || held != 0 {
-		n.cluster.Errorf("node %s leaked %d readings, %d lookups and %d bytes", n.name, readings, open, held)
-	}
-	if n.greedyTurns.free != greedyAtOnce || n.defaultTurns.free != largeAtOnce {
-		n.cluster.Errorf("node %s leaked a turn", n.name)
+	if readings, open := n.readings.Load(), n.open.Load(); readings != 0 || open != 0 {
+		n.cluster.Errorf("node %s leaked %d readings and %d lookups", n.name, readings, open)
 	}
 }
 
-func (n *testNode) Send(to loop.Addr, lane loop.Lane, payload []byte) {
-	if size := int64(len(payload)); lane == loop.Control && size > n.cluster.largestControl.Load() {
-		n.cluster.largestControl.Store(size)
+func (n *testNode) dialMesh(ctx context.Context, network, addr string) (net.Conn, error) {
+	n.dialed.Store(addr, true)
+	conn, err := n.cluster.network.Dial(ctx, network, addr)
+	return meshConn{conn, n}, err
+}
+
+// A meshConn holds back all that a node sends or gets while it is cut off.
+type meshConn struct {
+	net.Conn
+	node *testNode
+}
+
+func (c meshConn) awaitHealing() {
+	for c.node.cutOff.Load() {
+		time.Sleep(50 * time.Millisecond)
 	}
-	if peer := n.cluster.named(to); !n.cutOff.Load() && !peer.cutOff.Load() {
-		if c := n.cluster; c.intercept != nil && c.intercept(n, peer, payload) {
-			return
-		}
-		if request, err := forward.ParseRequest(payload); err == nil {
-			peer.forwardedTo.Add(int64(len(request.Queries)))
-		}
-		peer.requests.Add(1)
-		go peer.Receive(loop.Message{From: loop.Addr(n.name), Role: auth.Node, Payload: payload})
-	}
+}
+
+func (c meshConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.awaitHealing()
+	return n, err
+}
+
+func (c meshConn) Write(p []byte) (int, error) {
+	c.awaitHealing()
+	c.node.messages.Add(1)
+	return c.Conn.Write(p)
 }
 
 func (n *testNode) Map() *index.Map {
 	if n.noMap.Load() || !n.cluster.built.Load() {
 		return nil
 	}
+	if old := n.oldMap.Load(); old != nil {
+		return old
+	}
 	return n.cluster.shards
 }
 
-func (n *testNode) Records() *replica.Records {
-	if keeper := n.recordsOf.Load(); keeper != nil {
-		return keeper.Records()
+func (n *testNode) Records() *replica.Records { return nil }
+
+func (n *testNode) Ready() error {
+	if n.notReady.Load() {
+		return replica.ErrUnavailable
 	}
 	return nil
 }
@@ -230,6 +245,10 @@ type testReading struct {
 
 func (v testReading) Append(dst []byte, _ *scan.Scanner, q lookup.Query, _ *lookup.Held, budget int) ([]byte, error) {
 	r := q.Range()
+	if budget < scan.MaxBudget && v.node.misses(q) {
+		return dst, store.ErrNotFetched
+	}
+	v.node.scans.Add(1)
 	if f := v.node.beforeFind.Load(); f != nil {
 		(*f)(r)
 	}
@@ -253,6 +272,15 @@ func (v testReading) Append(dst []byte, _ *scan.Scanner, q lookup.Query, _ *look
 	return w.End(), nil
 }
 
+// misses is true of every other try at the same thing, if the node is cold.
+func (n *testNode) misses(what any) bool {
+	if _, fetched := n.fetched.LoadAndDelete(what); fetched || !n.cold.Load() {
+		return false
+	}
+	n.fetched.Store(what, true)
+	return true
+}
+
 func within(matches []store.Match, r index.Range) []store.Match {
 	from, _ := slices.BinarySearchFunc(matches, r.First, func(m store.Match, k index.Key) int { return m.Key.Compare(k) })
 	n, _ := slices.BinarySearchFunc(matches[from:], r.Last, func(m store.Match, k index.Key) int { return 2*m.Key.Compare(k) - 1 })
@@ -263,13 +291,28 @@ func (v testReading) Provider(n index.ProviderNumber) []byte { return fmt.Append
 
 // Alias finds generation 1 under an alias of zeros.
 func (v testReading) Alias(alias []byte, _ *store.Fetch) (index.Context, bool, error) {
+	if v.node.misses(string(alias)) {
+		return index.Context{}, false, store.ErrNotFetched
+	}
 	return index.Context{Sealed: sealedContext(1)}, bytes.Equal(alias, make([]byte, 32)), nil
 }
 
 func (v testReading) Prefetch([]index.Range) {}
 
 func (v testReading) Sparse() bool { return false }
-func (v testReading) Cold() bool   { return false }
+
+func (v testReading) Fetch(fetches []*store.Fetch, done func([]*store.Fetch)) {
+	for _, f := range fetches {
+		takes := time.Duration(v.node.diskTakes.Load())
+		if v.node.serialDisk {
+			takes *= time.Duration(v.node.reads.Add(1))
+		}
+		time.AfterFunc(takes, func() {
+			v.node.reads.Add(-1)
+			done([]*store.Fetch{f})
+		})
+	}
+}
 
 func (v testReading) Answered(int, time.Duration, bool) {}
 
@@ -376,27 +419,44 @@ func isMatch(e lookup.Entry, m store.Match) bool {
 		bytes.Equal(e.Provider, testReading{}.Provider(m.Provider))
 }
 
-// ask makes a request without HTTP, on a connection that has had small answers.
-func (n *testNode) ask(queries ...lookup.Query) []lookup.Answer {
-	return n.askAs(admission.Reader{}, queries...)
+// lookUpAs is lookUp for one query, from a reader at some address.
+func (n *testNode) lookUpAs(address string, q lookup.Query) lookup.Status {
+	request, _ := http.NewRequest(http.MethodPost, n.url+lookup.LookupPath, bytes.NewReader(lookup.AppendRequest(nil, []lookup.Query{q})))
+	request.Header.Set("X-Forwarded-For", address)
+	response, err := n.cluster.client.Do(request)
+	if err != nil {
+		n.cluster.Fatal(err)
+	}
+	defer response.Body.Close()
+	answers, _, _ := n.cluster.frame(response.Body)
+	if answers[0].Status == lookup.OK {
+		n.wantAnswer(q, answers[0])
+	}
+	return answers[0].Status
 }
 
-func (n *testNode) askAs(reader admission.Reader, queries ...lookup.Query) []lookup.Answer {
-	conn := new(connection)
-	conn.answerSize.Store(100)
-	answers := make([]lookup.Answer, len(queries))
-	x := n.newExchange(asker{Reader: reader, conn: conn, arrived: time.Now()}, len(queries), lookup.Held{}, &visitor{visit: func(a lookup.Answer) {
-		a.Entries = slices.Clone(a.Entries)
-		answers[a.ID] = a
-	}})
-	defer x.close()
-	for i, q := range queries {
-		x.batch.Queries[i].Query = q
+// dial returns a connection that is closed when the test ends.
+func (n *testNode) dial() net.Conn {
+	conn, err := n.cluster.network.Dial(n.cluster.Context(), "tcp", strings.TrimPrefix(n.url, "http://"))
+	if err != nil {
+		n.cluster.Fatal(err)
 	}
-	for !x.done() {
-		x.advance()
+	n.cluster.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+func sendRequest(conn io.Writer, queries ...lookup.Query) {
+	body := lookup.AppendRequest(nil, queries)
+	fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n%s", lookup.LookupPath, len(body), body)
+}
+
+// distinct returns n queries for buckets of 2^-bits of the keys, from the first on and round again.
+func distinct(n int, bits uint8) (queries []lookup.Query) {
+	for i := range n {
+		slot := i << (16 - bits)
+		queries = append(queries, lookup.Query{Key: index.Key{byte(slot >> 8), byte(slot)}, Bits: bits})
 	}
-	return answers
+	return queries
 }
 
 func (c *testCluster) eventually(what string, holds func() bool) {
@@ -405,8 +465,4 @@ func (c *testCluster) eventually(what string, holds func() bool) {
 			c.Fatal("timed out waiting until ", what)
 		}
 	}
-}
-
-func (c *testCluster) named(name loop.Addr) *testNode {
-	return c.nodes[slices.IndexFunc(c.nodes, func(n *testNode) bool { return n.name == string(name) })]
 }

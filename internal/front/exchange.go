@@ -2,434 +2,287 @@ package front
 
 import (
 	"bytes"
-	"cmp"
-	"slices"
-	"sync"
+	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/admission"
+	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/serve"
-	"github.com/hushdex/hushdex/internal/platform/yield"
+	"github.com/hushdex/hushdex/internal/node/store"
 	"github.com/hushdex/hushdex/internal/proto/forward"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
+	"github.com/hushdex/hushdex/internal/route"
+	"github.com/hushdex/hushdex/internal/web"
 )
 
 const (
 	// answerTimeout outlasts a catalog election, and ends before a client's default timeout.
 	answerTimeout = 3 * time.Second
-	// linger is how long finished answers wait for the rest of their request: about the longest that a router holds a lookup.
-	linger = 6 * time.Millisecond
-	// overdueAfter is how long lookups keep the rest of their request from starting. They may be waiting for the catalog, or a frozen group.
-	overdueAfter = 2 * linger
-	// fullFrame is the size at which a frame takes no more answers.
-	fullFrame = 256 << 10
-	// usualAnswer is the size assumed of an answer on a new connection, and usualKeys the keys in one.
-	usualAnswer = 8 << 10
-	usualKeys   = 32
-	// querySize is the memory of a forward.Query.
-	querySize = 48
-	// maxForwarded bounds the lookups that wait for nodes. Those that wait for their own readers count as memory instead.
-	maxForwarded = 1 << 17
+	// A key adds about so many bytes to an answer, if its records are named and if they are whole.
+	namedKeySize, wholeKeySize = 64, 512
+	// exchangeSize and querySize are about the memory of a request that waits, and of each of its lookups.
+	exchangeSize, querySize = 640, 48
+	// forwardCost is the time of a core that a lookup takes on its way to a node.
+	forwardCost = time.Microsecond
 )
 
-// An asker is who a request is from.
-type asker struct {
-	admission.Reader
-	conn *connection
-	// arrived is when the kernel got the request.
-	arrived time.Time
-	// limit is the reader's, as of then.
-	limit time.Duration
+// An exchange is the lookups of one request on their way to being answered. As a job in the queue it starts them, a stride
+// at each turn, while its connection's window has room. So a reader that does not read costs nothing more, here or at the nodes.
+type exchange struct {
+	serve.Batch
+	server *Server
+	conn   *web.Conn
+	out    receiver
+	// firstID is what a stream's asker calls the first query.
+	firstID int
+	// mapVersion is that of an asker inside the cluster.
+	mapVersion uint64
+	// choosesReplica is set if the asker has a router of its own.
+	choosesReplica bool
 	// sealed is set inside Oblivious HTTP.
 	sealed bool
+
+	// The fields from job to memory belong to the job. The queries before started have been set going.
+	job     admission.Job
+	place   *placement
+	started int
+	// each is the room that a lookup takes in the window, and memory what the exchange holds until all have started.
+	each, memory int
+
+	unsettled atomic.Int32
+	large     atomic.Pointer[largeLookups]
+	// These spare a lone lookup some allocations.
+	loneQuery [1]forward.Query
+	loneCall  [1]forwarded
 }
 
-// An exchange is the lookups of one request on their way to being answered. It does work only
-// while its consumer asks for a frame, and about one frame's worth. So a reader that does not
-// read costs nothing more, here or at the nodes. All but post belongs to the consumer's goroutine.
-type exchange struct {
-	server *Server
-	asker  asker
-	// inner is set if the lookups are parts of another exchange's lookup.
-	inner bool
-	// lone is set if it is one lookup of the usual size.
-	lone bool
-	// unproven is set if the reader had yet to show that it reads when it asked.
-	unproven bool
-	place    *placement
-	batch    serve.Batch
-	held     lookup.Held
-	out      output
-
-	// The queries before started have been set going. Of those, waiting await a result, and of those, overdue have for long.
-	started, waiting, overdue int
-	// admitted is when the last of them started.
-	admitted time.Time
-	// large holds the lookups that must be asked again, which go last and one at a time.
-	large        []int
-	largeWaiting bool
-	counts       [lookup.TooLarge + 1]int
-	answered     int
-	// largestBucket is among those so far, before their records were filled in.
-	largestBucket int
-	// behind is set if this replica had no lease, or was still copying its shards.
-	behind bool
-	// uncharged is the work since the reader was last charged, less what it was charged ahead.
-	uncharged admission.Cost
-
-	// shared is set once a queue for large lookups has seen the batch, which it may keep for a while.
-	shared bool
-	*reusable
+// A receiver takes an exchange's answers in the form that its reader wants.
+type receiver interface {
+	// begin notes that some lookups have started, and returns how many of the reader's are under way.
+	begin(p *admission.Pass, lookups int, behind bool) (underWay int)
+	// add takes a result that is OK, and completes it with the records that the reader lacks.
+	// If that fails as a scan.Scanner does, it has added nothing.
+	add(p *admission.Pass, sc *serve.Scratch, x *exchange, r *result) error
+	// refuse takes a status that is not OK. Only lookup.Later settles nothing.
+	refuse(p *admission.Pass, x *exchange, r *result)
 }
 
-// reusable is the part of an exchange that the next one takes over. With it, a usual request allocates nothing.
-// While the collector runs, each of thousands of connections would otherwise stop to help it on its first allocation.
-type reusable struct {
-	mu     sync.Mutex
-	inbox  []result
-	closed bool
-	wake   chan struct{}
-	// waker, if set, is told of the next result in place of wake.
-	waker waker
-
-	queries []forward.Query
-	// unused are made many at a time, since a router may keep one for a while after its answer.
-	unused []forwarded
-	frames frameOutput
-}
-
-// A waker is a consumer that has no goroutine of its own.
-type waker interface{ wake() }
-
-// A result is a reply that has come from another goroutine.
+// A result is what has become of one lookup.
 type result struct {
 	lookup.Reply
-	// local is set if the bucket is this replica's, made for the reader. Otherwise it was made for records, which may be nil.
-	local   bool
+	// records is what a node's bucket was made for. If it is nil, the bucket was made for the reader or is whole.
 	records *pin
-	// large is set for the exchange's one large lookup. It may hold a turn until its answer is in a frame.
-	large bool
-	turn  *turn
+	// budget is as in scan.Scanner.Append, and room what the lookup holds of the window.
+	budget, room int
 }
 
-func (r *result) release() {
-	r.records.release()
-	if r.turn != nil {
-		r.turn.release()
+// newExchange returns an exchange with room for n queries. The caller fills them in, sets out and submits it.
+func (s *Server) newExchange(conn *web.Conn, reader *admission.Reader, arrived time.Time, n int) *exchange {
+	x := &exchange{server: s, conn: conn}
+	x.Ticket = admission.Ticket{Reader: reader, Arrived: arrived, Deadline: arrived.Add(answerTimeout)}
+	x.Received, x.Renewed, x.Sink, x.Queries = time.Now(), answerTimeout, x, x.loneQuery[:min(n, 1)]
+	if n > 1 {
+		x.Queries = make([]forward.Query, n)
 	}
-}
-
-// newExchange returns an exchange with room for n queries, which the caller fills in.
-// If out is nil, the answers go into its frames. It must be closed.
-func (s *Server) newExchange(from asker, n int, held lookup.Held, out output) *exchange {
-	x, ok := s.exchanges.Get().(*exchange)
-	if !ok {
-		x = &exchange{reusable: &reusable{wake: make(chan struct{}, 1)}}
-	}
-	*x = exchange{server: s, asker: from, place: s.place(), held: held, out: out, reusable: x.reusable}
-	if out == nil {
-		x.out, x.frames.limit = &x.frames, from.conn.frameSize()
-		x.unproven = x.frames.limit == smallFrame
-	}
-	x.queries = slices.Grow(x.queries[:0], n)[:n]
-	clear(x.queries)
-	x.batch = serve.Batch{Queries: x.queries, Held: &x.held, Arrived: from.arrived, Limit: from.limit, Sink: x}
-	s.open.Add(int64(n))
 	return x
 }
 
-// memory estimates what the exchange takes between two frames, with the answers that arrive meanwhile.
-func (x *exchange) memory() int {
-	each := x.answerSize()
-	if x.unproven {
-		each = min(each, x.largestBucket)
-	}
-	return len(x.batch.Queries)*querySize + max(x.waiting*each, x.frames.limit/2)
-}
-
-func (x *exchange) done() bool { return x.answered == len(x.batch.Queries) }
-
-// advance puts answers into the output until it has all, is full, or should not wait for more.
-func (x *exchange) advance() {
-	var lingering <-chan time.Time
-	for had := x.answered; ; {
-		x.takeResults()
-		if x.done() && (x.started > 0 || x.place == nil || !x.place.grouped) || x.out.full() {
-			return
-		}
-		switch {
-		case x.startMore():
-			continue
-		case x.answered == had && x.waiting == 0:
-			// Only large lookups are left, and no frame is on its way. So a slow reader never keeps a turn.
-			x.startLarge()
-		case x.waiting == 0:
-			return
-		case x.answered > had && lingering == nil:
-			lingering = time.After(linger)
-		}
-		var overdue <-chan time.Time
-		if x.started < len(x.batch.Queries) {
-			overdue = time.After(time.Until(x.admitted.Add(overdueAfter)))
-		}
-		x.out.idle()
-		select {
-		case <-x.wake:
-		case <-overdue:
-			x.overdue = x.waiting
-		case <-lingering:
-			return
-		}
+func (x *exchange) setQueries(r *lookup.Request) {
+	x.Held = r.Held
+	for i, q := range r.Queries {
+		x.Queries[i].Query = q
 	}
 }
 
-// poll does all for a lone lookup that needs no wait. If it then awaits a result, it returns true, and w is woken once that has come.
-// Otherwise the lookup is done, or has turned out large and needs advance.
-func (x *exchange) poll(w waker) (awaits bool) {
-	if x.started == 0 {
-		x.startMore()
+// prepare readies the exchange's job.
+func (x *exchange) prepare() *admission.Job {
+	bits := uint8(index.KeyBits)
+	for i := range x.Queries {
+		bits = min(bits, x.Queries[i].Bits)
 	}
-	for x.waiting > 0 {
-		x.mu.Lock()
-		awaits = len(x.inbox) == 0
-		if awaits {
-			x.waker = w
-		}
-		x.mu.Unlock()
-		if awaits {
-			x.out.idle()
-			return true
-		}
-		x.takeResults()
+	x.each = int(min(x.server.keys()>>bits, serve.LargeAt/2)+1) * x.keySize()
+	x.place, x.job = x.server.place(), admission.Job{Ticket: x.Ticket, Task: x, Cost: web.RequestCost}
+	x.unsettled.Store(int32(len(x.Queries)))
+	x.server.open.Add(int64(len(x.Queries)))
+	if len(x.Queries) > 1 || x.choosesReplica { // the bounds on connections and streams cover other lone lookups
+		x.memory = exchangeSize + len(x.Queries)*querySize
+		x.conn.Hold(x.memory)
 	}
-	return false
+	return &x.job
 }
 
-// startMore sets some more lookups going if there is room, and reports whether it did.
-func (x *exchange) startMore() bool {
-	s, queries, keys := x.server, x.batch.Queries, x.server.keys()
-	if len(queries) == 0 { // a probe, which learns whether this replica is behind
-		_, x.behind = s.local.Read(&x.batch, 0, 0)
-		x.started = 1
-		return true
+func (x *exchange) keySize() int {
+	if x.Held == (lookup.Held{}) {
+		return wholeKeySize
 	}
-	x.overdue = min(x.overdue, x.waiting)
-	window, busy := max(x.window(), 2*x.overdue), x.waiting-x.overdue
-	if x.started == len(queries) || busy > window/2 {
-		return false
+	return namedKeySize
+}
+
+// Run implements admission.Task.
+func (x *exchange) Run(p *admission.Pass) (cost time.Duration) {
+	s, left := x.server, len(x.Queries)-x.started
+	if left == 0 || x.place == nil || x.conn.Closed() {
+		x.refuseRest(p, lookup.Unavailable)
+		return 0
 	}
-	from, to, weight := x.started, x.started, 0
-	for ; weight < window-busy && to < len(queries); to++ {
-		weight += int(min(queries[to].ExpectedKeys(keys)/usualKeys, uint64(window))) + 1
+	n := x.conn.Reserve(x.each, min(left, serve.Stride), x)
+	if n == 0 {
+		return 0
 	}
+	from := x.started
+	busy := x.out.begin(p, n, x.behind(p)) > route.MaxBatch
+	for keys := s.keys(); x.started < from+n && cost < admission.Stint; {
+		cost += x.start(p, from+n, keys, busy)
+	}
+	if unstarted := from + n - x.started; unstarted > 0 {
+		x.out.begin(p, -unstarted, x.behind(p))
+		x.conn.Release(unstarted * x.each)
+	}
+	if x.started < len(x.Queries) {
+		s.queue.Add(admission.CPU, &x.job, nil)
+	} else {
+		x.leaveQueue()
+	}
+	return cost
+}
+
+// Resume implements web.Waiter. The time that a reader takes over its answers is not the queue's.
+func (x *exchange) Resume() {
+	x.job.Ticket = x.TicketAt(time.Now())
+	x.server.queue.Add(admission.CPU, &x.job, nil)
+}
+
+// Refuse implements admission.Task.
+func (x *exchange) Refuse(p *admission.Pass, _ admission.Resource, _ admission.Verdict) {
+	x.refuseRest(p, lookup.Overloaded)
+}
+
+func (x *exchange) refuseRest(p *admission.Pass, why lookup.Status) {
+	x.out.begin(p, len(x.Queries)-x.started, x.behind(p))
+	for r := (result{Reply: lookup.Reply{ID: x.started, Status: why}}); r.ID < len(x.Queries); r.ID++ {
+		x.settle(p, nil, &r)
+	}
+	x.leaveQueue()
+}
+
+func (x *exchange) leaveQueue() {
+	if x.memory > 0 {
+		x.conn.Hold(-x.memory)
+	}
+}
+
+// behind reports whether the reader would be better off with another node or front.
+func (x *exchange) behind(p *admission.Pass) bool {
+	if x.place != nil && x.place.grouped {
+		return x.server.local.Behind(p, &x.Batch)
+	}
+	return x.server.catchingUp.Load()
+}
+
+// start sets the next query going, or a run of them that the replica takes at once.
+func (x *exchange) start(p *admission.Pass, to int, keys uint64, busy bool) (cost time.Duration) {
+	usual := func(id int) bool {
+		q := &x.Queries[id]
+		return !q.Large && q.ExpectedKeys(keys) <= serve.LargeAt/2 && x.place.within(q.Query)
+	}
+	id, end := x.started, x.started
+	for end < to && x.place.grouped && usual(end) {
+		end++
+	}
+	if end > id {
+		x.started, cost = x.server.local.Read(p, &x.Batch, id, end)
+		return cost
+	}
+	x.started++
 	switch {
-	case x.place == nil:
-		x.refuseRest(lookup.Unavailable)
-	case !x.admit(to-from, weight):
-		x.refuseRest(lookup.Overloaded)
+	case x.Queries[id].ExpectedKeys(keys) > lookup.MaxCandidates*5/4: // with a margin for the estimate's error
+		x.take(p, lookup.Reply{ID: id, Status: lookup.TooLarge}, nil)
+	case !usual(id):
+		x.take(p, lookup.Reply{ID: id, Status: lookup.OverBudget}, nil)
+	case x.mayForward(id):
+		x.forward(p, id, busy)
+		return forwardCost + serve.Cost(0, x.each)
 	default:
-		x.started = x.start(from, to, keys)
+		x.take(p, lookup.Reply{ID: id, Status: lookup.Unavailable}, nil)
 	}
-	return true
+	return 0
 }
 
-// window returns how many usual lookups may be under way: about a frame of answers like the connection's last.
-func (x *exchange) window() int {
-	return min(max(fullFrame/x.answerSize(), 1), forward.MaxQueries)
+// mayForward reports whether a lookup that this process cannot answer may go to others. One from inside
+// the cluster may if its asker's map is out of date. Otherwise the asker tries the other replicas itself.
+func (x *exchange) mayForward(id int) bool {
+	return !x.conn.Peer() || x.mapVersion < x.place.Version && !x.place.owns(x.Queries[id].Key.Slot())
 }
 
-func (x *exchange) answerSize() int { return int(cmp.Or(x.asker.conn.answerSize.Load(), usualAnswer)) }
-
-// admit reports whether the reader may have some more lookups, which weigh as much as so many usual ones.
-// It charges for them ahead, or a reader could set any amount of work going before it counted as busy.
-func (x *exchange) admit(lookups, weight int) bool {
-	s, lone := x.server, x.lone || weight == 1 && x.started == 0 // a lone lookup has been paced with its request
-	if x.started > 0 {                                           // a long request lets others go first, and so learns how many wait
-		x.batch.Arrived = time.Now()
-		yield.ToNetwork()
-	}
-	work := admission.AnswerCost(lookups, weight*usualKeys, weight*x.answerSize())
-	if !lone {
-		x.pace(work)
-	}
-	now := time.Now()
-	x.admitted = now
-	admitted := !x.batch.Queries[x.started].Sheddable() ||
-		!x.asker.conn.aborted() && s.forwarder.open.Load() <= maxForwarded && s.local.Gate.Admit(lookups, now.Sub(x.batch.Arrived), x.batch.Limit, now)
-	if admitted && !lone {
-		s.shares.Charge(x.asker.Reader, work, now)
-		x.uncharged -= work
-	}
-	return admitted
-}
-
-// pace charges the reader for the work so far, and waits until more may begin.
-func (x *exchange) pace(next admission.Cost) {
-	done := max(x.uncharged, 0)
-	x.uncharged -= done
-	x.batch.Limit = x.server.pace(&x.asker, done+admission.RequestCost, next)
-}
-
-func (x *exchange) refuseRest(why lookup.Status) {
-	for ; x.started < len(x.batch.Queries); x.started++ {
-		x.settle(result{Reply: lookup.Reply{ID: x.started, Status: why}})
+// Take implements serve.Sink.
+func (x *exchange) Take(p *admission.Pass, r lookup.Reply) {
+	if (r.Status == lookup.Unavailable || r.Status == lookup.Overloaded && !x.choosesReplica) && x.mayForward(r.ID) {
+		x.forward(p, r.ID, false)
+	} else {
+		x.take(p, r, nil)
 	}
 }
 
-// start sets the queries from one place going, up to another or until the output is full, and returns where it stopped.
-func (x *exchange) start(from, to int, keys uint64) int {
-	for from < to && !x.out.full() {
-		// The replica takes a run of queries at once.
-		end := from
-		for end < to && x.place.grouped && x.batch.Queries[end].ExpectedKeys(keys) <= serve.LargeAt/2 {
-			end++
-		}
-		if end > from {
-			next, behind := x.server.local.Read(&x.batch, from, end)
-			x.waiting += next - from
-			from, x.behind = next, behind
-			continue
-		}
-		switch expected := x.batch.Queries[from].ExpectedKeys(keys); {
-		case expected > lookup.MaxCandidates*5/4: // with a margin for the estimate's error
-			x.settle(result{Reply: lookup.Reply{ID: from, Status: lookup.TooLarge}})
-		case expected > serve.LargeAt/2:
-			x.large = append(x.large, from)
-		default:
-			x.waiting++
-			x.forward(from, false, nil)
-		}
-		from++
-	}
-	return from
+// take deals with the reply to a lookup of the usual size.
+func (x *exchange) take(p *admission.Pass, r lookup.Reply, records *pin) {
+	x.settle(p, x.server.local.Scratch(p), &result{Reply: r, records: records, budget: serve.LargeAt, room: x.each})
 }
 
-// Now implements serve.Sink.
-func (x *exchange) Now(r lookup.Reply) bool {
-	x.take(result{Reply: r, local: true})
-	return !x.out.full()
-}
-
-// Later implements serve.Sink.
-func (x *exchange) Later(r lookup.Reply, _ bool) {
-	r.Bucket = bytes.Clone(r.Bucket)
-	x.post(result{Reply: r, local: true})
-}
-
-// post hands the consumer a result. Any goroutine may call it.
-func (x *exchange) post(r result) {
-	box := x.reusable // x may be another request's as soon as r is in it
-	box.mu.Lock()
-	closed, waker := box.closed, box.waker
-	box.waker = nil
-	if !closed {
-		box.inbox = append(box.inbox, r)
+// settle gives the reader a result, unless that turns out to need the disk or to be large. Only one that is OK needs a scratch.
+func (x *exchange) settle(p *admission.Pass, sc *serve.Scratch, r *result) {
+	if r.Status == lookup.OK && x.conn.Closed() {
+		r.Status = lookup.Unavailable
 	}
-	box.mu.Unlock()
-	if closed {
-		r.release()
-		return
-	}
-	if waker != nil {
-		waker.wake()
-		return
-	}
-	select {
-	case box.wake <- struct{}{}:
-	default:
-	}
-}
-
-func (x *exchange) takeResults() {
-	for !x.out.full() {
-		x.mu.Lock()
-		if len(x.inbox) == 0 {
-			x.mu.Unlock()
+	if r.Status == lookup.OK {
+		err := x.out.add(p, sc, x, r)
+		if err == nil {
+			x.count(p)
 			return
 		}
-		last := len(x.inbox) - 1
-		r := x.inbox[last]
-		x.inbox[last], x.inbox = result{}, x.inbox[:last]
-		x.mu.Unlock()
-		x.take(r)
-	}
-}
-
-// take deals with the result of a lookup that was waiting.
-func (x *exchange) take(r result) {
-	if r.local && r.Status == lookup.Unavailable {
-		x.forward(r.ID, r.large, r.turn)
-		return
-	}
-	if r.large {
-		x.largeWaiting = false
-	} else {
-		x.waiting--
-	}
-	if r.turn != nil && r.turn.of == &x.server.greedyTurns {
-		defer r.turn.restSince(time.Now(), greedyRest)
-		r.turn = nil
-	}
-	x.settle(r)
-	r.release()
-}
-
-// settle puts a result into the output, unless it turns out to be large and has had no turn.
-func (x *exchange) settle(r result) {
-	if r.Status == lookup.OK && r.large && x.server.connections.full() {
-		r.Reply = lookup.Reply{ID: r.ID, Status: lookup.Overloaded}
-	}
-	x.largestBucket = max(x.largestBucket, len(r.Bucket))
-	before := x.out.size()
-	status, entries := x.out.add(x, r)
-	size := x.out.size() - before
-	x.uncharged += admission.AnswerCost(1, entries, size)
-	if status == forward.Large {
-		x.uncharged += admission.AnswerCost(0, serve.LargeAt, 0)
-		x.large = append(x.large, r.ID)
-		return
-	}
-	x.counts[status]++
-	x.answered++
-	if status == lookup.OK && !r.large && len(x.batch.Queries) > 1 {
-		x.asker.conn.noteAnswer(size)
-	}
-}
-
-// refusal returns the status that every lookup got, if that is not OK.
-func (x *exchange) refusal() lookup.Status {
-	for status, n := range x.counts {
-		if n == len(x.batch.Queries) {
-			return lookup.Status(status)
+		if errors.Is(err, store.ErrNotFetched) {
+			again := &incomplete{x, *r}
+			again.Bucket = bytes.Clone(r.Bucket)
+			sc.Await(p, x.TicketAt(p.Now), &r.records.Pin, again)
+			return
+		}
+		if r.Status = serve.StatusOf(err); r.Status == lookup.Unavailable {
+			x.server.warn("could not complete a node's answer", err)
 		}
 	}
-	return lookup.OK
+	r.Bucket = nil
+	if r.Status == lookup.OverBudget && x.sealed && x.Queries[r.ID].Wide(x.server.keys()) {
+		r.Status = lookup.TooLarge
+	}
+	if r.Status == lookup.OverBudget && (!x.conn.Peer() || x.Queries[r.ID].Large) {
+		x.conn.Release(r.room)
+		r.Status = lookup.Later
+		defer x.addLarge(r.ID)
+	}
+	if x.out.refuse(p, x, r); r.Status != lookup.Later {
+		x.count(p)
+	}
 }
 
-func (x *exchange) close() {
-	if x.done() && !x.shared {
-		defer x.server.exchanges.Put(x)
-	} else {
-		x.mu.Lock()
-		x.closed = true
-		x.mu.Unlock()
-		for _, r := range x.inbox {
-			r.release()
-		}
-	}
-	x.out.close()
-	s, now := x.server, time.Now()
-	s.open.Add(-int64(len(x.batch.Queries)))
-	if x.uncharged > 0 {
-		s.shares.Charge(x.asker.Reader, x.uncharged, now)
-	}
-	if x.inner || len(x.batch.Queries) == 0 {
+func (x *exchange) count(p *admission.Pass) {
+	if x.unsettled.Add(-1) > 0 {
 		return
 	}
-	for status, n := range x.counts {
-		if n > 0 {
-			s.metrics.results[status].Add(float64(n))
-		}
+	x.server.open.Add(-int64(len(x.Queries)))
+	if !x.conn.Peer() {
+		x.server.metrics.seconds.Observe(p.Now.Sub(x.Arrived).Seconds())
 	}
-	s.metrics.seconds.Observe(now.Sub(x.asker.arrived).Seconds())
+}
+
+// An incomplete result waits for records from the disk.
+type incomplete struct {
+	exchange *exchange
+	result
+}
+
+func (r *incomplete) Retry(p *admission.Pass, sc *serve.Scratch) { r.exchange.settle(p, sc, &r.result) }
+
+func (r *incomplete) Refuse(p *admission.Pass) {
+	r.Status = lookup.Overloaded
+	r.exchange.settle(p, nil, &r.result)
 }

@@ -1,264 +1,241 @@
 package front
 
 import (
+	"bytes"
 	"fmt"
-	"io"
 	"net/http"
-	"net/netip"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
-	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/proto/forward"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/records"
+	"github.com/hushdex/hushdex/internal/route"
+	"github.com/hushdex/hushdex/internal/web"
 )
 
 const (
 	jsonType   = "application/json"
 	ndjsonType = "application/x-ndjson"
-	textType   = "text/plain; charset=utf-8"
 
 	plaintextRefusal = "This index takes no plaintext lookups, and has not kept this one. " +
 		"Use `hushdex find`, the Go client, or `hushdex gateway` on your own machine."
 )
 
-// A request is a reader's HTTP request, by any version of HTTP. It is only lent to respond.
-type request struct {
-	asker
-	method, path, accept string
-	body                 []byte
+// commonFields go with every response.
+var commonFields = []web.Field{{Name: "Access-Control-Allow-Origin", Value: "*"}, {Name: "Cache-Control", Value: "no-store"}}
+
+// newHead takes further fields as names and values in turn.
+func newHead(code int, contentType string, more ...string) *web.Head {
+	fields := slices.Clone(commonFields)
+	if contentType != "" {
+		more = append(more, "Content-Type", contentType)
+	}
+	if retries(code) {
+		more = append(more, "Retry-After", "1", "Access-Control-Expose-Headers", "Retry-After")
+	}
+	for field := range slices.Chunk(more, 2) {
+		fields = append(fields, web.Field{Name: field[0], Value: field[1]})
+	}
+	return web.NewHead(code, fields...)
 }
 
-// A response is the answer to a request. Its body, and then its rest, must be sent with send, or closed.
+func retries(code int) bool {
+	return code == http.StatusTooManyRequests || code == http.StatusServiceUnavailable
+}
+
+// A response is one that is sent whole.
 type response struct {
-	// code is 200 if it is 0.
-	code        int
-	contentType string
-	behind      bool
-	// lone is set if the request was one lookup of the usual size.
-	lone bool
-	// prefixBits comes with the Oblivious HTTP key.
-	prefixBits string
-	body       []byte
-	// buffer, if set, takes the body's memory back.
-	buffer *[]byte
-	// rest, if set, has more frames.
-	rest *exchange
+	head *web.Head
+	body []byte
 }
 
-// buffers has two sizes, so that a small body that waits for its reader does not hold a large buffer.
-var buffers sizedPool[[]byte]
+func (r response) send(to web.Response) { to.Send(r.head, r.body, true) }
 
-const smallBuffer = 2 * smallFrame
+var bodies = sync.Pool{New: func() any { return new([fullFrame]byte) }}
+
+// sendBuilt sends a response whose body may be appended to a reused buffer.
+func sendBuilt(to web.Response, build func(dst []byte) response) {
+	buffer := bodies.Get().(*[fullFrame]byte)
+	build(buffer[:0]).send(to)
+	bodies.Put(buffer)
+}
 
 // failure returns an error response. Its text must never quote the request.
 func failure(code int, text string) response {
-	return response{code: code, contentType: textType, body: []byte(text + "\n")}
+	return response{newHead(code, web.TextType), []byte(text + "\n")}
 }
-
-var refusals = [...]struct {
-	code int
-	text string
-}{
-	lookup.OK:          {http.StatusOK, ""},
-	lookup.Overloaded:  {http.StatusTooManyRequests, "The index is overloaded."},
-	lookup.Unavailable: {http.StatusServiceUnavailable, "No replica can answer now."},
-	lookup.TooLarge:    {http.StatusUnprocessableEntity, fmt.Sprintf("The answer would exceed %d MiB.", lookup.MaxFrameSize>>20)},
-}
-
-func refusal(why lookup.Status) response { return failure(refusals[why].code, refusals[why].text) }
 
 var (
-	bodyTooLarge = failure(http.StatusRequestEntityTooLarge, fmt.Sprintf("A request's body may take %d bytes.", lookup.MaxRequestSize))
-	malformed    = failure(http.StatusBadRequest, "The request is malformed, or its header exceeds 8 KiB.")
+	codes = [...]int{
+		lookup.OK: http.StatusOK, lookup.Overloaded: http.StatusTooManyRequests,
+		lookup.Unavailable: http.StatusServiceUnavailable, lookup.TooLarge: http.StatusUnprocessableEntity,
+	}
+	refusals = [...]response{
+		lookup.Overloaded:  failure(codes[lookup.Overloaded], "The index is overloaded."),
+		lookup.Unavailable: failure(codes[lookup.Unavailable], "No replica can answer now."),
+		lookup.TooLarge:    failure(codes[lookup.TooLarge], fmt.Sprintf("The answer would exceed %d MiB.", lookup.MaxFrameSize>>20)),
+	}
+	preflight = response{head: newHead(http.StatusNoContent, "", "Access-Control-Allow-Headers", "*", "Access-Control-Max-Age", "86400")}
 )
 
-// headers passes set each field of the response's header but its type and length.
-func (r *response) headers(set func(name, value string)) {
-	set("Access-Control-Allow-Origin", "*")
-	set("Cache-Control", "no-store")
-	switch r.code {
-	case http.StatusNoContent:
-		set("Access-Control-Allow-Headers", "*")
-		set("Access-Control-Max-Age", "86400")
-	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
-		set("Retry-After", "1")
-		set("Access-Control-Expose-Headers", "Retry-After")
-	}
-	if r.prefixBits != "" {
-		set(ohttp.PrefixBitsHeader, r.prefixBits)
-		set("Access-Control-Expose-Headers", ohttp.PrefixBitsHeader)
-	}
-	if r.behind {
-		set(lookup.BehindHeader, "1")
-	}
-	if r.rest != nil {
-		set("X-Accel-Buffering", "no") // or nginx holds early answers back for late ones
+// Web returns what a web.Server needs to be the find URL.
+func (s *Server) Web() web.Config {
+	return web.Config{Handler: s.handle, Queue: s.queue, MaxBody: lookup.MaxRequestSize, Fields: commonFields}
+}
+
+func (s *Server) handle(r *web.Request) {
+	post, get := r.Method == http.MethodPost, r.Method == http.MethodGet || r.Method == http.MethodHead
+	switch path := r.Path; {
+	case post && path == lookup.LookupPath:
+		s.native(r)
+	case post && path == ohttp.GatewayPath:
+		s.sealed(r)
+	case post && path == records.Path:
+		s.records(r)
+	case get && (strings.HasPrefix(path, encryptedPath) || strings.HasPrefix(path, metadataPath)):
+		s.stock(r)
+	case !r.Turn(s.costOf(path)):
+	case r.Method == http.MethodGet && path == lookup.StreamPath:
+		s.stream(r)
+	default:
+		s.describe(r, get).send(r.Response)
 	}
 }
 
-// send writes the body, and each further frame once the reader has taken the last.
-func (s *Server) send(r *response, c *connection, w io.Writer, flush func() error) (total int64, err error) {
-	for {
-		size := cap(r.body)
-		if r.rest != nil {
-			size += r.rest.memory()
-		}
-		err = s.connections.await(c, size, func() error {
-			n, err := w.Write(r.body)
-			total += int64(n)
-			c.sent.Add(int64(n))
-			if err != nil {
-				return err
-			}
-			return flush()
-		})
-		if err != nil || r.rest == nil || r.rest.done() {
-			return total, err
-		}
-		if cap(r.body) > 2*fullFrame {
-			r.body = nil
-		}
-		r.body = r.rest.next(r.body[:0])
+// costOf returns the cost of a request that holds no lookup. A layout takes about a microsecond for each node.
+func (s *Server) costOf(path string) time.Duration {
+	if p := s.placement.Load(); p != nil && path == lookup.LayoutPath {
+		return web.RequestCost + time.Duration(3*len(p.Groups)+len(p.Shards))*time.Microsecond
 	}
+	return web.RequestCost
 }
 
-func (r *response) close() {
-	if r.rest != nil {
-		r.rest.close()
-	}
-	if r.buffer != nil && cap(r.body) <= 2*fullFrame {
-		*r.buffer = r.body[:0]
-		buffers.put(r.buffer, cap(r.body) > smallBuffer)
-	}
-	*r = response{}
-}
-
-func isOperatorPath(path string) bool {
-	return path == "/health" || path == "/ready" || path == "/metrics"
-}
-
-// pace charges a reader for work that is done, and waits until more work may begin. It returns the reader's limit.
-func (s *Server) pace(from *asker, done, next admission.Cost) time.Duration {
-	now := time.Now()
-	rank := s.shares.Charge(from.Reader, done, now)
-	if ready := s.pacer.Enter(rank, next, now); ready != nil {
-		s.connections.awaitTurn(from.conn, ready)
-	}
-	return rank.Limit
-}
-
-func (s *Server) respond(r *request) response {
-	cost := admission.RequestCost + admission.BodyCost(len(r.body))
-	r.limit = s.pace(&r.asker, cost, cost)
-	if r.conn.aborted() {
-		return refusal(lookup.Overloaded)
-	}
-	switch path := r.path; {
-	case r.method == http.MethodOptions:
-		return response{code: http.StatusNoContent}
-	case path == lookup.LookupPath && r.method == http.MethodPost:
-		return s.native(r)
+// describe answers the requests that hold no lookup.
+func (s *Server) describe(r *web.Request, get bool) response {
+	switch path := r.Path; {
+	case r.Method == http.MethodOptions:
+		return preflight
+	case path == ohttp.GatewayPath && get:
+		return s.key()
 	case path == ohttp.GatewayPath:
-		return s.oblivious(r)
-	case path == records.Path && r.method == http.MethodPost:
-		return s.records(r)
+		return failure(http.StatusMethodNotAllowed, "POST a sealed request, or GET the key.")
 	case strings.HasPrefix(path, "/multihash"), strings.HasPrefix(path, "/cid/"), strings.HasPrefix(path, "/routing/v1/providers/"):
 		return failure(http.StatusBadRequest, plaintextRefusal)
-	case path == lookup.LookupPath || path == records.Path || r.method != http.MethodGet && r.method != http.MethodHead:
+	case path == lookup.LookupPath || path == records.Path || !get:
 		return failure(http.StatusMethodNotAllowed, "This is a find URL: use POST for "+lookup.LookupPath+" and "+records.Path+", and GET for all else. Announces go to an ingest URL.")
 	case path == lookup.LayoutPath:
 		return s.layout()
 	case strings.HasPrefix(path, "/providers"):
 		return failure(http.StatusBadRequest, "Providers are listed at an ingest URL, not at a find URL.")
-	default:
-		return s.stock(r)
+	}
+	return failure(http.StatusBadRequest, "This is a Hushdex find URL, and it has no such path.")
+}
+
+// reject answers a bad request, in its turn.
+func reject(r *web.Request, why response) {
+	if r.Turn(web.RequestCost) {
+		why.send(r.Response)
 	}
 }
 
-// header leaves out the estimate of a replica that is behind. One that is still replaying its log
-// has a small part of its keys, and would talk readers into prefixes that are far too short.
-func (x *exchange) header() lookup.Header {
-	h := x.server.header()
-	if x.behind {
-		h.Keys = x.server.forwarder.keys.Load()
-	}
-	return h
-}
+func badLookup(err error) string { return "Bad lookup request: " + err.Error() + "." }
 
-// next waits for a frame, and appends it to dst.
-func (x *exchange) next(dst []byte) []byte {
-	x.frames.limit = x.asker.conn.frameSize()
-	x.advance()
-	return x.frames.appendFrame(dst, x.header())
+// A post carries the frames of one POST.
+type post struct {
+	output
+	response web.Response
+	begun    bool
 }
 
 var parsedRequests = sync.Pool{New: func() any { return new(lookup.Request) }}
 
-func (s *Server) native(r *request) response {
+func (s *Server) native(r *web.Request) {
 	parsed := parsedRequests.Get().(*lookup.Request)
-	if err := parsed.Parse(r.body); err != nil {
-		parsedRequests.Put(parsed)
-		return failure(http.StatusBadRequest, "Bad lookup request: "+err.Error()+".")
+	defer parsedRequests.Put(parsed)
+	if err := parsed.Parse(r.Body); err != nil {
+		reject(r, failure(http.StatusBadRequest, badLookup(err)))
+		return
 	}
-	if r.sealed && (len(parsed.Queries) != 1 || parsed.Protocol != lookup.Protocol1) {
-		parsedRequests.Put(parsed)
-		return failure(http.StatusBadRequest, "A sealed request holds one lookup, in protocol 1.")
-	}
-	x := s.nativeExchange(r.asker, parsed)
-	parsedRequests.Put(parsed)
-	return x.respond()
+	x, out := s.newExchange(r.Conn, r.Reader, r.Arrived, len(parsed.Queries)), &post{response: r.Response}
+	out.output = output{server: s, conn: r.Conn, protocol: parsed.Protocol, carrier: out, open: len(parsed.Queries)}
+	x.setQueries(parsed)
+	x.out = &out.output
+	s.queue.Submit(x.prepare())
 }
 
-// isLone reports whether a request is one lookup of the usual size, whose work counts as part of the request's.
-func (s *Server) isLone(r *lookup.Request) bool {
-	return len(r.Queries) == 1 && (&forward.Query{Query: r.Queries[0]}).ExpectedKeys(s.keys()) < usualKeys
+type headKind struct {
+	refusal      lookup.Status
+	behind, last bool
 }
 
-func (s *Server) nativeExchange(from asker, r *lookup.Request) *exchange {
-	x := s.newExchange(from, len(r.Queries), r.Held, nil)
-	x.frames.protocol, x.lone = r.Protocol, s.isLone(r)
-	for i, q := range r.Queries {
-		x.batch.Queries[i].Query = q
-	}
-	return x
-}
+var lookupHeads = map[headKind]*web.Head{}
 
-// respond waits for the first frame. The response takes over the exchange.
-func (x *exchange) respond() response {
-	x.advance()
-	out := response{code: refusals[x.refusal()].code, contentType: lookup.ContentType, behind: x.behind, lone: x.lone, buffer: buffers.get(x.frames.size() > smallBuffer)}
-	out.body = x.frames.appendFrame(*out.buffer, x.header())
-	if x.done() {
-		x.close()
-	} else {
-		out.rest = x
-	}
-	return out
-}
-
-// reader returns who a request on c is from. forwardedFor returns its X-Forwarded-For fields, joined by commas.
-func (s *Server) reader(c *connection, forwardedFor func() string) admission.Reader {
-	reader := c.reader(time.Now())
-	if !s.trusts(c.address) {
-		return reader
-	}
-	// Each proxy appends the address that it was reached from, so only the end of the list can be believed.
-	for hops := forwardedFor(); hops != "" && s.trusts(reader.Address); {
-		cut := strings.LastIndexByte(hops, ',')
-		address, err := netip.ParseAddr(strings.TrimSpace(hops[cut+1:]))
-		if err != nil {
-			break
+func init() {
+	for i := range 4 * len(codes) {
+		kind := headKind{lookup.Status(i / 4), i&1 != 0, i&2 != 0}
+		var more []string
+		if kind.behind {
+			more = append(more, lookup.BehindHeader, "1")
 		}
-		reader, hops = admission.Reader{Address: address.Unmap()}, hops[:max(cut, 0)]
+		if !kind.last {
+			more = append(more, "X-Accel-Buffering", "no") // or nginx holds early answers back for late ones
+		}
+		lookupHeads[kind] = newHead(codes[kind.refusal], lookup.ContentType, more...)
 	}
-	return reader
 }
 
-func (s *Server) trusts(a netip.Addr) bool {
-	return slices.ContainsFunc(s.trustedProxies, func(p netip.Prefix) bool { return p.Contains(a) })
+func (p *post) carry(frame []byte, behind, last bool, refusal lookup.Status) {
+	var head *web.Head
+	if !p.begun {
+		head, p.begun = lookupHeads[headKind{refusal, behind, last}], true
+	}
+	p.response.Send(head, frame, last)
+}
+
+// maxOpen bounds a stream's lookups that have no answer. Our own askers keep to half of it.
+const maxOpen = 2 * route.MaxOpen
+
+type streamCarrier struct{ *web.Stream }
+
+func (c streamCarrier) carry(frame []byte, _, _ bool, _ lookup.Status) { c.Send(frame) }
+
+// stream serves protocol 3 until the connection ends.
+func (s *Server) stream(r *web.Request) {
+	conn, reader := r.Conn, r.Reader
+	in := r.Upgrade(lookup.StreamOverhead + lookup.MaxRequestSize)
+	if in == nil {
+		return
+	}
+	out := &output{server: s, conn: conn, protocol: lookup.Protocol3, carrier: streamCarrier{in}}
+	var message bytes.Buffer
+	var public lookup.Request
+	var inner forward.Request
+	for arrived, ok := in.Receive(&message); ok; arrived, ok = in.Receive(&message) {
+		firstID, request, err := lookup.CutStreamRequest(message.Bytes())
+		if err == nil && conn.Peer() {
+			err = inner.Parse(request)
+		} else if err == nil {
+			err = public.Parse(request)
+		}
+		n := len(public.Queries) + len(inner.Queries)
+		if err == nil && out.expect(n) > maxOpen {
+			err = fmt.Errorf("over %d lookups have no answer yet", maxOpen)
+		}
+		if err != nil {
+			in.Reject(badLookup(err))
+			return
+		}
+		x := s.newExchange(conn, reader, arrived, n)
+		x.out, x.firstID, x.choosesReplica = out, firstID, true
+		if x.setQueries(&public); conn.Peer() {
+			copy(x.Queries, inner.Queries)
+			x.Held, x.mapVersion, x.Deadline, x.Renewed = inner.Held, inner.MapVersion, arrived.Add(inner.TimeLeft), 0
+			x.Patient = slices.ContainsFunc(inner.Queries, func(q forward.Query) bool { return q.ByAlias })
+		}
+		s.queue.Submit(x.prepare())
+	}
 }

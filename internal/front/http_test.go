@@ -1,19 +1,18 @@
 package front
 
 import (
-	"bufio"
-	"context"
 	"encoding/base64"
 	"encoding/hex"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
-	"net/netip"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/ipfs/go-cid"
 	"github.com/mr-tron/base58"
@@ -74,7 +73,7 @@ func TestStockEndpoints(t *testing.T) {
 	})
 }
 
-func TestStockEndpointsReturnEveryContextOrAnError(t *testing.T) {
+func TestStockEndpointsReturnEveryContext(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, index.IPNI)
 		c.crowdOut(26000)
@@ -83,10 +82,6 @@ func TestStockEndpointsReturnEveryContextOrAnError(t *testing.T) {
 		if lines := strings.Count(string(body), "\n"); lines != len(c.matches) {
 			t.Errorf("%d of %d entries", lines, len(c.matches))
 		}
-		node.connections.held.Add(maxHeld + 1) // as if slow readers held all the room for large answers
-		defer node.connections.held.Add(-maxHeld - 1)
-		node.wantGet(hashPath, "", 429, "overloaded")
-		node.wantGet("/encrypted/multihash/"+base58.Encode(absentHash), "", 404, "")
 	})
 }
 
@@ -110,18 +105,42 @@ func TestPlaintextIsRefusedAndNotLogged(t *testing.T) {
 	})
 }
 
-func TestOverloadShedsOnlyFirstRequests(t *testing.T) {
+func TestAnOverloadedDiskRefusesOnlyFirstRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, index.IPNI)
-		node := c.nodes[0]
-		node.forwarder.open.Add(maxForwarded + 1)
-		defer node.forwarder.open.Add(-maxForwarded - 1)
-		node.wantGet(hashPath, "", 429, "overloaded")
-		node.wantGet(storedRecord, "", 200, `{"EncryptedMetadata":"`+b64("metadata")+"\"}\n")
-		if r := node.post(low); r.StatusCode != http.StatusTooManyRequests || r.Header.Get("Retry-After") == "" || node.lookUp(low)[0].Status != lookup.Overloaded {
-			t.Errorf("got %s", r.Status)
+		c.fill(500)
+		for _, n := range c.nodes[:3] {
+			n.cold.Store(true)
+			n.diskTakes.Store(int64(30 * time.Millisecond))
+			n.serialDisk = true
 		}
-		c.nodes[3].wantTruth(low)
+		node := c.nodes[3]
+		var flood sync.WaitGroup
+		var refused atomic.Int64
+		var stockRefused atomic.Bool
+		for i, q := range distinct(1500, 16) {
+			time.Sleep(2 * time.Millisecond)
+			flood.Go(func() {
+				if r := node.post(q); r.StatusCode == http.StatusTooManyRequests && r.Header.Get("Retry-After") != "" {
+					refused.Add(1)
+				} else if r.StatusCode != http.StatusOK && r.StatusCode != http.StatusServiceUnavailable {
+					t.Errorf("got %s with %v", r.Status, r.Header)
+				}
+			})
+			if i > 1000 && i%25 == 0 {
+				flood.Go(func() {
+					stockRefused.CompareAndSwap(false, c.do(http.MethodGet, node.url+hashPath, "", nil).StatusCode == http.StatusTooManyRequests)
+					node.wantGet(storedRecord, "", 200, `{"EncryptedMetadata":"`+b64("metadata")+"\"}\n")
+				})
+			}
+		}
+		node.wantTruth(high)
+		flood.Wait()
+		if refused.Load() < 500 || !stockRefused.Load() {
+			t.Errorf("%d were refused, and of a stock reader's first requests any: %v", refused.Load(), stockRefused.Load())
+		}
+		time.Sleep(time.Second)
+		node.wantTruth(low)
 	})
 }
 
@@ -168,77 +187,5 @@ func TestHTTP2GetsTheSameAnswers(t *testing.T) {
 		c.nodes[0].wantTruth(slices.Repeat(queries, 10)...)
 		c.nodes[3].wantTruth(low)
 		c.nodes[0].wantGet("/encrypted/multihash/"+base58.Encode(absentHash), "", 404, "")
-	})
-}
-
-func TestWhoARequestIsFrom(t *testing.T) {
-	s := &Server{trustedProxies: []netip.Prefix{netip.MustParsePrefix("10.0.0.0/24")}}
-	for _, c := range []struct{ peer, forwardedFor, want string }{
-		{"192.0.2.1", "198.51.100.7", "192.0.2.1"},
-		{"10.0.0.1", "", "10.0.0.1"},
-		{"10.0.0.1", "198.51.100.7", "198.51.100.7"},
-		{"10.0.0.1", "203.0.113.9, 198.51.100.7", "198.51.100.7"},
-		{"10.0.0.1", "203.0.113.9,2001:db8::1, 10.0.0.2", "2001:db8::1"},
-		{"10.0.0.1", "unknown", "10.0.0.1"},
-	} {
-		got := s.reader(&connection{address: netip.MustParseAddr(c.peer)}, func() string { return c.forwardedFor })
-		if got.Address.String() != c.want || (got.Connection != nil) != (c.want == c.peer) {
-			t.Errorf("%+v: got %+v", c, got)
-		}
-	}
-}
-
-func TestAStoppingServerDropsNoRequest(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newTestCluster(t, index.Compact)
-		node := c.nodes[0]
-		conn := node.dial()
-		in := bufio.NewReader(conn)
-		ask := func() (closes bool) {
-			t.Helper()
-			sendRequest(conn, low)
-			r, err := http.ReadResponse(in, nil)
-			if err != nil || r.StatusCode != http.StatusOK {
-				t.Fatal(r, err)
-			}
-			defer r.Body.Close()
-			return r.Close
-		}
-		if ask() {
-			t.Error("the connection was not kept")
-		}
-		stopped := make(chan error)
-		go func() { stopped <- node.public.Shutdown(t.Context()) }()
-		c.eventually("the server is stopping", node.public.stopping.Load)
-		if !ask() {
-			t.Error("the reader was not told to leave")
-		}
-		if err := <-stopped; err != nil {
-			t.Error(err)
-		}
-	})
-}
-
-func TestAStoppingServerServesAnHTTP2ConnectionThatItHadAccepted(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newSecureCluster(t, index.Compact)
-		node := c.nodes[0]
-		node.wantTruth(low)
-		c.eventually("the first connection is gone", func() bool {
-			c.client.CloseIdleConnections()
-			return node.connections.count() == 0
-		})
-		stopped := make(chan error)
-		c.client.Transport.(*http.Transport).DialContext = func(ctx context.Context, network, addr string) (net.Conn, error) {
-			conn, err := c.network.Dial(ctx, network, addr)
-			c.eventually("it is accepted", func() bool { return node.connections.count() == 1 })
-			go func() { stopped <- node.public.Shutdown(t.Context()) }()
-			<-node.public.life.Done()
-			return conn, err
-		}
-		node.wantTruth(low)
-		if err := <-stopped; err != nil {
-			t.Error(err)
-		}
 	})
 }

@@ -2,6 +2,7 @@ package front
 
 import (
 	"encoding/json"
+	"net/http"
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
@@ -21,7 +22,7 @@ func (s *Server) keys() uint64 {
 func (s *Server) layout() response {
 	p := s.place()
 	if p == nil {
-		return refusal(lookup.Unavailable)
+		return refusals[lookup.Unavailable]
 	}
 	layout := lookup.NewLayout(p.Map, s.keys())
 	if s.replica.IsFront() {
@@ -32,30 +33,19 @@ func (s *Server) layout() response {
 		layout.Groups, layout.Shards = frontLayout(fronts)
 	}
 	body, _ := json.Marshal(layout) // it holds only numbers and strings
-	return response{contentType: jsonType, body: body}
+	return response{newHead(http.StatusOK, jsonType), body}
 }
 
+// frontLayout gives each front an equal span of slots, which it shares with the next two. A reader that
+// keeps to it sends a node's lookups through few fronts, so that more of them share a request.
 func frontLayout(fronts []index.Node) (groups [][]string, shards []lookup.Shard) {
-	spans, shards := frontSpans(fronts)
-	groups = make([][]string, len(spans))
-	for i, span := range spans {
-		for _, n := range span {
-			groups[i] = append(groups[i], n.URL)
-		}
-	}
-	return groups, shards
-}
-
-// frontSpans gives each front an equal span of slots, which it shares with the next two. Readers
-// that keep to it send a node's lookups through few fronts, however many there are.
-func frontSpans(fronts []index.Node) (spans [][]index.Node, shards []lookup.Shard) {
 	for i := range fronts {
-		var span []index.Node
+		var urls []string
 		for j := range min(frontsPerSpan, len(fronts)) {
-			span = append(span, fronts[(i+j)%len(fronts)])
+			urls = append(urls, fronts[(i+j)%len(fronts)].URL)
 		}
-		spans = append(spans, span)
+		groups = append(groups, urls)
 		shards = append(shards, lookup.Shard{Last: index.Slot((i+1)*index.Slots/len(fronts) - 1), Group: i})
 	}
-	return spans, shards
+	return groups, shards
 }

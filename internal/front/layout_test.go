@@ -3,49 +3,39 @@ package front
 import (
 	"encoding/json"
 	"fmt"
-	"log/slog"
 	"net/http"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
-	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
-// A deafNetwork delivers nothing, and notes the addresses.
-type deafNetwork struct{ addressed sync.Map }
-
-func (n *deafNetwork) Send(to loop.Addr, _ loop.Lane, _ []byte) { n.addressed.Store(to, true) }
-
 func TestTheEstimateIsAskedOfOneGroupHoweverThatFares(t *testing.T) {
-	const groups, width = 256, index.Slots / 256
-	shards := &index.Map{Version: 1, Format: index.Compact}
-	for g := range groups {
-		id, name := index.GroupID(g+1), fmt.Sprint(g)
-		shards.Groups = append(shards.Groups, index.Group{ID: id, Nodes: []index.Node{{Name: name, Mesh: name}}})
-		span := index.Span{First: index.Slot(g * width), Last: index.Slot((g+1)*width - 1)}
-		shards.Shards = append(shards.Shards, index.Shard{Span: span, Owner: id})
-	}
-	synctest.Test(t, func(t *testing.T) { testEstimateInTrouble(t, shards) })
-}
-
-func testEstimateInTrouble(t *testing.T, shards *index.Map) {
-	network, node := new(deafNetwork), &testNode{cluster: &testCluster{TB: t, shards: shards}}
-	node.cluster.built.Store(true)
-	node.noLease.Store(true)
-	node.noEstimate.Store(true)
-	node.start("spare", network, slog.New(slog.DiscardHandler))
-	time.Sleep(time.Minute)
-	var asked []any
-	for to := range network.addressed.Range {
-		asked = append(asked, to)
-	}
-	if len(asked) != 1 {
-		t.Errorf("asked %v", asked)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		const groups, width = 256, index.Slots / 256
+		c := newEmptyCluster(t, index.Compact)
+		for g := range groups {
+			id, name := index.GroupID(g+1), fmt.Sprint("gone-", g)
+			c.shards.Groups = append(c.shards.Groups, index.Group{ID: id, Nodes: []index.Node{{Name: name, Mesh: name}}})
+			span := index.Span{First: index.Slot(g * width), Last: index.Slot((g+1)*width - 1)}
+			c.shards.Shards = append(c.shards.Shards, index.Shard{Span: span, Owner: id})
+		}
+		c.built.Store(true)
+		spare := new(testNode)
+		spare.noLease.Store(true)
+		spare.noEstimate.Store(true)
+		c.start(spare, false)
+		time.Sleep(time.Minute)
+		var asked []any
+		for to := range spare.dialed.Range {
+			asked = append(asked, to)
+		}
+		if len(asked) != 1 {
+			t.Errorf("asked %v", asked)
+		}
+	})
 }
 
 func (n *testNode) layout() (layout lookup.Layout) {

@@ -2,10 +2,8 @@ package front
 
 import (
 	"net/http"
-	"net/netip"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,8 +14,6 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/serve"
 	"github.com/hushdex/hushdex/internal/node/store"
-	"github.com/hushdex/hushdex/internal/platform/loop"
-	"github.com/hushdex/hushdex/internal/proto/forward"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/route"
 )
@@ -32,9 +28,15 @@ var (
 
 func TestAnyNodeAnswersAnyLookupThroughFaults(t *testing.T) {
 	for name, fault := range map[string]func(nodes []*testNode){
-		"none":             func([]*testNode) {},
-		"no lease":         func(n []*testNode) { n[0].noLease.Store(true); n[3].noLease.Store(true); n[4].noLease.Store(true) },
-		"in doubt":         func(n []*testNode) { n[0].inDoubt.Store(true); n[3].inDoubt.Store(true) },
+		"none":     func([]*testNode) {},
+		"no lease": func(n []*testNode) { n[0].noLease.Store(true); n[3].noLease.Store(true); n[4].noLease.Store(true) },
+		"in doubt": func(n []*testNode) { n[0].inDoubt.Store(true); n[3].inDoubt.Store(true) },
+		"cold": func(n []*testNode) {
+			n[0].cold.Store(true)
+			n[1].inDoubt.Store(true)
+			n[1].cold.Store(true)
+			n[3].cold.Store(true)
+		},
 		"two silent peers": func(n []*testNode) { n[3].cutOff.Store(true); n[5].cutOff.Store(true) },
 		"a wrong map":      func(n []*testNode) { n[0].owned = index.Span{}; n[4].owned = n[1].owned },
 	} {
@@ -54,7 +56,7 @@ func TestAnyNodeAnswersAnyLookupThroughFaults(t *testing.T) {
 
 func TestLookupsInDoubtHoldUpNoOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newQuietCluster(t, index.Compact)
+		c := newTestCluster(t, index.Compact)
 		c.fill(500)
 		for _, n := range c.nodes[:3] {
 			n.inDoubt.Store(true)
@@ -62,24 +64,16 @@ func TestLookupsInDoubtHoldUpNoOthers(t *testing.T) {
 		}
 		queries := append(slices.Repeat([]lookup.Query{low}, 10), certain, high)
 		for _, n := range []*testNode{c.nodes[0], c.nodes[3]} {
-			began, times := time.Now(), make([]time.Duration, len(queries))
-			x := n.newExchange(asker{conn: new(connection), arrived: began}, len(queries), lookup.Held{}, &visitor{visit: func(a lookup.Answer) {
-				if a.Status != lookup.OK {
-					t.Errorf("got %v", a.Status)
-				}
-				times[a.ID] = time.Since(began)
-			}})
-			for i, q := range queries {
-				x.batch.Queries[i].Query = q
+			began := time.Now()
+			body := n.post(queries...).Body
+			first, _, _ := c.frame(body)
+			if len(first) != 2 || time.Since(began) > 2*linger {
+				t.Fatalf("node %s had %d answers after %v", n.name, len(first), time.Since(began))
 			}
-			x.advance()
-			if x.answered != 2 || time.Since(began) > 2*linger {
-				t.Errorf("node %s had %d answers after %v", n.name, x.answered, time.Since(began))
+			rest, _, _ := c.frame(body)
+			for _, a := range append(first, rest...) {
+				n.wantAnswer(queries[a.ID], a)
 			}
-			for !x.done() {
-				x.advance()
-			}
-			x.close()
 		}
 		time.Sleep(time.Minute)
 	})
@@ -91,24 +85,19 @@ func TestHundredsOfLookupsThatWaitHoldUpNoOthers(t *testing.T) {
 		"frozen":   func(n *testNode) { n.cutOff.Store(true) },
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			c := newQuietCluster(t, index.Compact)
+			c := newTestCluster(t, index.Compact)
 			c.fill(500)
+			c.keys.Store(16 << 16) // so that a window is full of the usual number of lookups
 			for _, n := range c.nodes[:3] {
 				harm(n)
 			}
-			queries, began := append(distinct(route.MaxBatch-1, 16), high), time.Now()
-			x := c.nodes[3].newExchange(asker{conn: new(connection), arrived: began}, len(queries), lookup.Held{}, &visitor{visit: func(a lookup.Answer) {
-				if took := time.Since(began); a.ID == len(queries)-1 && (a.Status != lookup.OK || took > 30*time.Millisecond) {
-					t.Errorf("%s: the other group's lookup got %v after %v", name, a.Status, took)
-				}
-			}})
-			for i, q := range queries {
-				x.batch.Queries[i].Query = q
+			other := lookup.Query{Key: high.Key, Bits: 16}
+			queries, began := append(distinct(route.MaxBatch-1, 16), other), time.Now()
+			first, _, _ := c.frame(c.nodes[3].post(queries...).Body)
+			if took := time.Since(began); len(first) != 1 || first[0].ID != len(queries)-1 || took > 60*time.Millisecond {
+				t.Fatalf("%s: %d answers after %v", name, len(first), took)
 			}
-			for !x.done() {
-				x.advance()
-			}
-			x.close()
+			c.nodes[3].wantAnswer(other, first[0])
 			time.Sleep(time.Minute)
 		})
 	}
@@ -163,6 +152,7 @@ func TestLostGroupIsRefusedAndResumes(t *testing.T) {
 		}
 		c.nodes[4].cutOff.Store(false)
 		c.eventually("the group answers", func() bool { return node.lookUp(high)[0].Status == lookup.OK })
+		time.Sleep(time.Second) // large lookups have streams of their own
 		node.wantTruth(high, everything)
 	})
 }
@@ -171,7 +161,7 @@ func TestSlowPeerIsNotTakenForDown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, index.Compact)
 		c.fill(500)
-		stall := func(index.Range) { time.Sleep(route.DownAfter + 200*time.Millisecond) }
+		stall := func(index.Range) { time.Sleep(700 * time.Millisecond) }
 		for _, n := range c.nodes[3:] {
 			n.beforeFind.Store(&stall)
 		}
@@ -182,109 +172,29 @@ func TestSlowPeerIsNotTakenForDown(t *testing.T) {
 // The clock stands still here unless everything waits, so a message's timing follows from the rules alone.
 func TestLookupsOfManyReadersShareMessages(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newQuietCluster(t, index.Compact)
-		c.add(match(low.Key, 1, 1))
-		front, readers := c.nodes[3], 2*route.MaxBatch+11
-		slow := func(index.Range) { time.Sleep(time.Microsecond) }
-		for _, n := range c.nodes {
-			n.beforeFind.Store(&slow)
-		}
-		ask := func() {
-			if a := front.ask(low)[0]; a.Status != lookup.OK || len(a.Entries) != 1 {
-				t.Errorf("%v with %d entries", a.Status, len(a.Entries))
-			}
+		c := newTestCluster(t, index.Compact)
+		c.fill(500)
+		front, queries := c.nodes[3], distinct(2*route.MaxBatch+11, 16)
+		for _, n := range c.nodes[:3] {
+			n.cold.Store(true)
+			n.diskTakes.Store(int64(time.Microsecond))
 		}
 		began := time.Now()
-		ask()
+		for i := range 3 {
+			front.wantTruth(queries[64*i])
+		}
 		if time.Since(began) >= time.Millisecond {
-			t.Errorf("a lone lookup waited %v", time.Since(began))
+			t.Errorf("lone lookups waited %v", time.Since(began))
 		}
-		var group sync.WaitGroup
-		for range readers {
-			group.Go(ask)
+		before := front.messages.Load()
+		var readers sync.WaitGroup
+		for _, q := range queries {
+			readers.Go(func() { front.wantTruth(q) })
 		}
-		group.Wait()
-		// The lone one. Then each replica of the three gets the first of its share, and the rest in one or two.
-		if got := front.requests.Load(); got > 8 {
-			t.Errorf("%d lookups took %d replies", readers+1, got)
-		}
-	})
-}
-
-func TestBusyGroupIsNotAskedEverythingTwice(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newQuietCluster(t, index.Compact)
-		var asked atomic.Int64
-		c.intercept = func(from, _ *testNode, payload []byte) bool {
-			request, _ := forward.ParseRequest(payload)
-			asked.Add(int64(len(request.Queries)))
-			reply := forward.ReplyHead{Serial: request.Serial}.Append(nil)
-			for id := range request.Queries {
-				reply = lookup.Reply{ID: id, Status: lookup.Overloaded}.Append(reply)
-			}
-			go from.Receive(loop.Message{Payload: reply})
-			return true
-		}
-		queries := distinct(4*route.SecondTryBurst, 16)
-		for _, a := range c.nodes[3].ask(queries...) {
-			if a.Status != lookup.Overloaded {
-				t.Fatalf("got %v", a.Status)
-			}
-		}
-		// Without a budget, each of the three replicas would be asked for everything.
-		if got, most := asked.Load(), len(queries)+2*route.SecondTryBurst; got > int64(most) {
-			t.Errorf("asked %d times, want at most %d", got, most)
-		}
-	})
-}
-
-func TestLongQueueAtPeersIsShedAndAShortOneIsNot(t *testing.T) {
-	for perRequest, wantShed := range map[int]bool{1: false, route.MaxBatch: true} {
-		synctest.Test(t, func(t *testing.T) {
-			c := newQuietCluster(t, index.Compact)
-			for _, n := range c.nodes[:3] {
-				c.nodes[3].ask(lookup.Query{Key: index.Key{0, 64 * (n.name[0] - '0')}, Bits: 16})
-			}
-			// However large a batch is, it now takes three times what makes a request late.
-			c.intercept = func(from, to *testNode, payload []byte) bool {
-				if forward.IsReply(payload) {
-					time.AfterFunc(3*admission.ShedAfter, func() { to.Receive(loop.Message{From: loop.Addr(from.name), Payload: payload}) })
-				}
-				return forward.IsReply(payload)
-			}
-			var shed atomic.Bool
-			var group sync.WaitGroup
-			for range 300 {
-				time.Sleep(2 * time.Millisecond)
-				group.Go(func() {
-					if c.nodes[3].ask(distinct(perRequest, 16)...)[0].Status == lookup.Overloaded {
-						shed.Store(true)
-					}
-				})
-			}
-			group.Wait()
-			time.Sleep(time.Minute)
-			if shed.Load() != wantShed {
-				t.Errorf("%d lookups a request: shed is %v", perRequest, shed.Load())
-			}
-		})
-	}
-}
-
-func TestAMalformedReplyIsNamedAndAnotherReplicaAsked(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newQuietCluster(t, index.Compact)
-		c.add(match(low.Key, 1, 1))
-		c.intercept = func(from, to *testNode, payload []byte) bool {
-			if from == c.nodes[0] {
-				go to.Receive(loop.Message{Payload: payload[:len(payload)-1]})
-			}
-			return from == c.nodes[0]
-		}
-		a := c.nodes[3].ask(low)[0]
-		synctest.Wait()
-		if a.Status != lookup.OK || len(a.Entries) != 1 || !strings.Contains(c.log.String(), "malformed") {
-			t.Errorf("got %v with %d entries, and logged %q", a.Status, len(a.Entries), c.log.String())
+		readers.Wait()
+		// Each replica gets as many lone lookups as it has room for, and the rest in one or two requests.
+		if got := front.messages.Load() - before; got > 3*(admission.MaxRoom+2) {
+			t.Errorf("%d lookups took %d requests", len(queries), got)
 		}
 	})
 }
@@ -293,16 +203,68 @@ func TestForwardingDoesNotLoop(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, index.Compact)
 		for _, n := range c.nodes {
-			n.noLease.Store(true)
+			n.owned = index.Span{}
 		}
-		if a := c.nodes[0].ask(high)[0]; a.Status != lookup.Unavailable {
+		if a := c.nodes[0].lookUp(high)[0]; a.Status != lookup.Unavailable {
 			t.Errorf("got %v", a.Status)
 		}
 		for _, n := range c.nodes[3:] {
-			if got := n.forwardedTo.Load(); got != 1 {
+			if got := n.scans.Load(); got != 1 {
 				t.Errorf("node %s got %d lookups", n.name, got)
 			}
 		}
+	})
+}
+
+func TestAFrontWithAnOldMapIsAnsweredByWayOfTheFormerOwner(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, index.Compact)
+		queries := c.fill(500)
+		front := &testNode{fronts: []index.Node{}}
+		front.oldMap.Store(&index.Map{Format: index.Compact, Groups: c.shards.Groups[:1], Shards: []index.Shard{{Span: index.Everything, Owner: 1}}})
+		c.start(front, false).wantTruth(append(queries, low, high)...)
+	})
+}
+
+func TestAFrontSaysThatItIsBehindUntilItIsReady(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, index.Compact)
+		front := &testNode{fronts: []index.Node{}}
+		front.notReady.Store(true)
+		c.start(front, false)
+		for _, ready := range []bool{false, false, true} {
+			if r := front.post(low); r.StatusCode != http.StatusOK || (r.Header.Get(lookup.BehindHeader) == "") != ready {
+				t.Errorf("ready is %v: %s with %v", ready, r.Status, r.Header)
+			}
+			time.Sleep(time.Second)
+			front.notReady.Store(time.Since(time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)) < 2*time.Second)
+			time.Sleep(2 * upkeepEvery)
+		}
+	})
+}
+
+func TestReadersThatNeverReadCostLittleAndShutNobodyOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const readers = 300
+		c := newTestCluster(t, index.Compact)
+		c.fill(11_500) // a bucket of 10 bits is then 3 kB
+		for i := range c.matches {
+			c.matches[i].Value = make([]byte, 250)
+		}
+		node, queries := c.nodes[0], distinct(lookup.MaxQueries, 10)
+		for i := range readers {
+			sendRequest(node.dial(), slices.Concat(queries[i%2*512:], queries[:i%2*512])...)
+		}
+		time.Sleep(time.Second)
+		var scans int64
+		for _, n := range c.nodes {
+			scans += n.scans.Load()
+		}
+		// The network holds 128 KiB for each, and its window is a little more.
+		if scans < readers || scans > 120*readers {
+			t.Errorf("%d scans for each", scans/readers)
+		}
+		node.wantTruth(queries...)
 	})
 }
 
@@ -334,14 +296,14 @@ func TestAnIdleNodeRefusesNoLargeLookupHoweverSlowItsScans(t *testing.T) {
 	all := lookup.Query{Bits: 96, All: true}
 	for _, takes := range []time.Duration{400 * time.Millisecond, time.Minute} {
 		synctest.Test(t, func(t *testing.T) {
-			c := newQuietCluster(t, index.Compact)
+			c := newTestCluster(t, index.Compact)
 			c.crowdOut(serve.LargeAt)
 			slow := func(index.Range) { time.Sleep(takes) }
 			node := c.nodes[0]
 			node.beforeLarge.Store(&slow)
 			ask := func(q lookup.Query, within time.Duration) {
 				asked := time.Now()
-				if a := node.ask(q)[0]; a.Status != lookup.OK || time.Since(asked) > within {
+				if a := node.lookUp(q)[0]; a.Status != lookup.OK || time.Since(asked) > within {
 					t.Errorf("with scans of %v, %+v got %v after %v", takes, q, a.Status, time.Since(asked))
 				}
 			}
@@ -351,68 +313,59 @@ func TestAnIdleNodeRefusesNoLargeLookupHoweverSlowItsScans(t *testing.T) {
 			var both sync.WaitGroup
 			both.Go(func() { ask(low, takes) })
 			time.Sleep(takes / 4)
-			ask(all, 2*takes+time.Second) // it is next in line
+			ask(all, 2*takes+time.Second)
 			both.Wait()
 			time.Sleep(time.Minute)
 		})
 	}
 }
 
-func TestWideLookupsGetAQuarterOfACoreAndDefaultOnesGoFirst(t *testing.T) {
+func TestWideLookupsHoldUpNoDefaultOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newQuietCluster(t, index.Compact)
+		c := newTestCluster(t, index.Compact)
 		c.fill(40_000)
-		c.crowdOut(26000)
-		const takes = 10 * time.Millisecond
-		var scans atomic.Int64
-		slow := func(index.Range) { scans.Add(1); time.Sleep(takes) }
+		c.crowdOut(serve.LargeAt)
+		const takes = 50 * time.Millisecond
+		slow := func(index.Range) { time.Sleep(takes) }
 		node := c.nodes[0]
 		node.beforeLarge.Store(&slow)
-		began := time.Now()
 		var greedy sync.WaitGroup
 		for _, q := range distinct(16, 5) {
 			greedy.Go(func() {
-				for time.Since(began) < 2*time.Second {
-					node.ask(q)
+				for range 4 {
+					node.lookUp(q)
 				}
 			})
 		}
-		time.Sleep(time.Second)
-		if n := scans.Load(); n < 20 || n > 26 {
-			t.Errorf("%d scans of 10 ms in a second", n)
-		}
-		for range 10 {
+		for range 3 {
+			time.Sleep(takes / 3)
 			asked := time.Now()
-			if a := node.ask(low)[0]; a.Status != lookup.OK || time.Since(asked) > 2*takes {
-				t.Errorf("a default lookup got %v after %v", a.Status, time.Since(asked))
+			if node.wantTruth(low); time.Since(asked) > takes {
+				t.Errorf("a default lookup took %v", time.Since(asked))
 			}
-			time.Sleep(77 * time.Millisecond)
 		}
 		greedy.Wait()
-		time.Sleep(time.Minute)
 	})
 }
 
 func TestOneReaderOfACrowdedKeyLeavesRoomForOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newQuietCluster(t, index.Compact)
+		c := newTestCluster(t, index.Compact)
 		c.crowdOut(serve.LargeAt)
-		const takes = 30 * time.Millisecond
+		const takes = 100 * time.Millisecond
 		slow := func(index.Range) { time.Sleep(takes) }
 		node := c.nodes[0]
 		node.beforeLarge.Store(&slow)
 		var flood sync.WaitGroup
-		for bits := range uint8(80) { // no two of which share a scan
-			flood.Go(func() { node.ask(lookup.Query{Key: low.Key, Bits: 16 + bits}) })
+		for range 200 {
+			flood.Go(func() { node.lookUpAs("192.0.2.2", low) })
 		}
-		time.Sleep(takes)
+		time.Sleep(takes / 2)
 		asked := time.Now()
-		a := node.askAs(admission.Reader{Address: netip.MustParseAddr("192.0.2.1")}, low)[0]
-		if a.Status != lookup.OK || time.Since(asked) > 5*takes {
-			t.Errorf("another reader got %v after %v", a.Status, time.Since(asked))
+		if status := node.lookUpAs("192.0.2.1", low); status != lookup.OK || time.Since(asked) > 2*takes {
+			t.Errorf("another reader got %v after %v", status, time.Since(asked))
 		}
 		flood.Wait()
-		time.Sleep(time.Minute)
 	})
 }
 
@@ -437,21 +390,6 @@ func TestLargeKeyDoesNotHoldUpItsRequest(t *testing.T) {
 		if len(first) != 1 || first[0].ID != 1 || len(second) != 1 || len(second[0].Entries) != len(c.matches) {
 			t.Errorf("frames of %d and %d answers", len(first), len(second))
 		}
-		node.connections.closeIf(func(conn *connection) bool {
-			if size := conn.answerSize.Load(); size > usualAnswer {
-				t.Errorf("the next request would be taken for one with answers of %d bytes, and be slowed to match", size)
-			}
-			return false
-		})
-	})
-}
-
-func FuzzReceive(f *testing.F) {
-	f.Add((&forward.Request{Queries: []forward.Query{{Query: low}, {ByAlias: true}}}).Encode()[1:])
-	f.Add(lookup.Reply{Bucket: []byte("bucket")}.Append(forward.ReplyHead{}.Append(nil))[1:])
-	f.Fuzz(func(t *testing.T, payload []byte) {
-		c := newQuietCluster(t, index.IPNI)
-		c.nodes[0].Receive(loop.Message{From: "1", Payload: append([]byte{loop.ForwardProtocol}, payload...)})
 	})
 }
 
@@ -464,17 +402,4 @@ func TestALargeAnswerLetsOthersRunWhileItIsPutTogether(t *testing.T) {
 	if !b.Add(lookup.Answer{Entries: entries}) || !ran.Load() {
 		t.Error("it kept the core")
 	}
-}
-
-func TestLargeAnswersTravelApart(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newQuietCluster(t, index.Compact)
-		c.crowdOut(26000)
-		if a := c.nodes[3].ask(low)[0]; len(a.Entries) != len(c.matches) {
-			t.Fatalf("got %v", a.Status)
-		}
-		if size := c.largestControl.Load(); size > 1000 {
-			t.Errorf("a message of %d bytes went in the lane of the small ones", size)
-		}
-	})
 }

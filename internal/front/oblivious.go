@@ -1,127 +1,134 @@
 package front
 
 import (
-	"cmp"
+	"bytes"
 	"fmt"
 	"net/http"
-	"net/netip"
 	"strconv"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/admission"
-	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
+	"github.com/hushdex/hushdex/internal/web"
 )
 
 // sealingCost is the cost of opening a request and sealing its response, which is mostly one X25519.
-const sealingCost admission.Cost = 45
+const sealingCost = 60 * time.Microsecond
 
-// A RelayShare makes a network count as one reader, with the share of many.
-type RelayShare struct {
-	Network netip.Prefix
-	Readers int
-}
-
-// shareOf returns who a reader counts as.
-func (s *Server) shareOf(reader admission.Reader) admission.Reader {
-	for _, relay := range s.relayShares {
-		if relay.Network.Contains(reader.Address) {
-			return admission.Reader{Address: relay.Network.Masked().Addr(), Weight: relay.Readers}
-		}
-	}
-	return reader
-}
-
-// A mapKeyring is the Oblivious HTTP keys of one shard map.
-type mapKeyring struct {
-	*ohttp.Keyring
-	of *index.Map
-}
+var (
+	sealedHead = newHead(http.StatusOK, ohttp.ResponseType)
+	wrongKey   = response{newHead(http.StatusBadRequest, ohttp.ProblemType), []byte(ohttp.KeyProblem)}
+	replayed   = failure(http.StatusConflict, "This request has been opened before. Seal every try anew.")
+)
 
 // keyring returns nil until there is a shard map.
 func (s *Server) keyring() *ohttp.Keyring {
-	p := s.place()
-	if p == nil {
-		return nil
+	if p := s.place(); p != nil {
+		return p.keyring()
 	}
-	if last := s.lastKeyring.Load(); last != nil && last.of == p.Map {
-		return last.Keyring
-	}
-	keys, err := ohttp.NewKeyring(s.ohttpSecret, p.OHTTP)
-	if err != nil {
-		s.warnings.Do(func() { s.log.Warn("could not derive the Oblivious HTTP keys", "error", err) })
-		return nil
-	}
-	s.lastKeyring.Store(&mapKeyring{keys, p.Map})
-	return keys
+	return nil
 }
 
-// oblivious serves ohttp.GatewayPath.
-func (s *Server) oblivious(r *request) response {
+// key answers a GET of ohttp.GatewayPath.
+func (s *Server) key() response {
 	keys := s.keyring()
-	switch {
-	case keys == nil:
-		return refusal(lookup.Unavailable)
-	case r.method == http.MethodPost:
-		return s.sealed(r, keys)
-	case r.method != http.MethodGet && r.method != http.MethodHead:
-		return failure(http.StatusMethodNotAllowed, "POST a sealed request, or GET the key.")
-	case s.keys() == 0: // a pin made now would have far too short a prefix
-		return refusal(lookup.Unavailable)
+	if keys == nil || s.keys() == 0 { // a pin made now would have far too short a prefix
+		return refusals[lookup.Unavailable]
 	}
-	bits := lookup.PrefixBits(float64(s.keys()), ohttp.PinCandidates)
-	return response{contentType: ohttp.KeysType, body: keys.Offered.Keys(), prefixBits: strconv.Itoa(bits)}
+	bits := strconv.Itoa(lookup.PrefixBits(float64(s.keys()), ohttp.PinCandidates))
+	return response{newHead(http.StatusOK, ohttp.KeysType, ohttp.PrefixBitsHeader, bits, "Access-Control-Expose-Headers", ohttp.PrefixBitsHeader), keys.Offered.Keys()}
 }
 
-// sealed answers a sealed request. Overload is refused before opening it, since that is most of its cost.
-func (s *Server) sealed(r *request, keys *ohttp.Keyring) response {
-	if len(r.body) > ohttp.MaxRequestSize {
-		return failure(http.StatusRequestEntityTooLarge, fmt.Sprintf("A sealed request may take %d bytes.", ohttp.MaxRequestSize))
+// A sealedLookup is a request of Oblivious HTTP. It waits for its turn before it is opened, since that is most of its cost.
+type sealedLookup struct {
+	output
+	job      admission.Job
+	request  []byte
+	response web.Response
+	exchange ohttp.Exchange
+}
+
+func (s *Server) sealed(r *web.Request) {
+	if len(r.Body) > ohttp.MaxRequestSize {
+		reject(r, failure(http.StatusRequestEntityTooLarge, fmt.Sprintf("A sealed request may take %d bytes.", ohttp.MaxRequestSize)))
+		return
 	}
-	now := time.Now()
-	if !s.local.Gate.Admit(1, now.Sub(r.arrived), r.limit, now) {
-		s.metrics.results[lookup.Overloaded].Inc()
-		return refusal(lookup.Overloaded)
+	l := &sealedLookup{request: bytes.Clone(r.Body), response: r.Response}
+	l.output = output{server: s, conn: r.Conn, protocol: lookup.Protocol1, carrier: l, open: 1}
+	l.job = admission.Job{Ticket: admission.Ticket{Reader: r.Reader, Arrived: r.Arrived, Deadline: r.Arrived.Add(answerTimeout)}, Task: l, Cost: sealingCost}
+	r.Conn.Hold(len(l.request))
+	s.queue.Submit(&l.job)
+}
+
+// Refuse implements admission.Task.
+func (l *sealedLookup) Refuse(*admission.Pass, admission.Resource, admission.Verdict) {
+	l.conn.Hold(-len(l.request))
+	l.server.metrics.results[lookup.Overloaded].Inc()
+	refusals[lookup.Overloaded].send(l.response)
+}
+
+// Run implements admission.Task.
+func (l *sealedLookup) Run(p *admission.Pass) time.Duration {
+	l.conn.Hold(-len(l.request))
+	s, keys := l.server, l.server.keyring()
+	if keys == nil {
+		refusals[lookup.Unavailable].send(l.response)
+		return 0
 	}
-	s.shares.Charge(r.Reader, sealingCost, now)
-	message, exchange, err := keys.Open(r.body)
+	message, exchange, err := keys.Open(l.request)
 	if err != nil {
 		s.metrics.unopened.Inc()
-		return response{code: http.StatusBadRequest, contentType: ohttp.ProblemType, body: []byte(ohttp.KeyProblem)}
+		wrongKey.send(l.response)
+		return 0
 	}
 	if s.replays.Seen(exchange) {
 		s.metrics.replayed.Inc()
-		return failure(http.StatusConflict, "This request has been opened before. Seal every try anew.")
+		replayed.send(l.response)
+		return 0
 	}
 	s.metrics.opened.Inc()
-
-	inner := s.unsealed(r.asker, message)
-	defer inner.close()
-	for inner.rest != nil && !inner.rest.done() {
-		inner.body = inner.rest.next(inner.body)
+	l.exchange = exchange
+	var request lookup.Request
+	if code, text := parseSealed(message, &request); code != 0 {
+		l.seal(ohttp.Response{Status: code, ContentType: web.TextType, Body: []byte(text + "\n")})
+		return 0
 	}
-	plain := ohttp.Response{Status: cmp.Or(inner.code, http.StatusOK), ContentType: inner.contentType, Body: inner.body}
-	if inner.code == http.StatusTooManyRequests || inner.code == http.StatusServiceUnavailable {
-		plain.RetryAfter = "1"
-	}
-	out := response{contentType: ohttp.ResponseType, buffer: buffers.get(len(inner.body) > smallBuffer)}
-	out.body = exchange.AppendResponse(*out.buffer, plain)
-	return out
+	x := s.newExchange(l.conn, l.job.Reader, l.job.Arrived, 1)
+	x.setQueries(&request)
+	x.out, x.sealed = &l.output, true
+	return x.prepare().Task.Run(p)
 }
 
-// unsealed answers the request inside a sealed one, which must be one lookup. All who use a
-// relay draw on its one share, so none may have a batch or a wide prefix.
-func (s *Server) unsealed(from asker, message []byte) response {
+// parseSealed returns an HTTP error unless a message is one lookup.
+// All who use a relay draw on its one share, so none may have a batch, or a prefix that makes it large.
+func parseSealed(message []byte, r *lookup.Request) (code int, text string) {
 	inner, err := ohttp.ParseRequest(message)
 	switch {
 	case err != nil:
-		return failure(http.StatusBadRequest, "The sealed request is not Binary HTTP.")
+		return http.StatusBadRequest, "The sealed request is not Binary HTTP."
 	case inner.Path != lookup.LookupPath:
-		return failure(http.StatusNotFound, "Only "+lookup.LookupPath+" takes sealed requests.")
+		return http.StatusNotFound, "Only " + lookup.LookupPath + " takes sealed requests."
 	case inner.Method != http.MethodPost:
-		return failure(http.StatusMethodNotAllowed, "Use POST.")
+		return http.StatusMethodNotAllowed, "Use POST."
 	}
-	from.sealed = true
-	return s.native(&request{asker: from, body: inner.Body})
+	if err := r.Parse(inner.Body); err != nil {
+		return http.StatusBadRequest, badLookup(err)
+	}
+	if len(r.Queries) != 1 || r.Protocol != lookup.Protocol1 {
+		return http.StatusBadRequest, "A sealed request holds one lookup, in protocol 1."
+	}
+	return 0, ""
+}
+
+func (l *sealedLookup) carry(frame []byte, _, _ bool, refusal lookup.Status) {
+	plain := ohttp.Response{Status: codes[refusal], ContentType: lookup.ContentType, Body: frame}
+	if retries(plain.Status) {
+		plain.RetryAfter = "1"
+	}
+	l.seal(plain)
+}
+
+func (l *sealedLookup) seal(plain ohttp.Response) {
+	sendBuilt(l.response, func(dst []byte) response { return response{sealedHead, l.exchange.AppendResponse(dst, plain)} })
 }

@@ -1,219 +1,220 @@
 package front
 
 import (
-	"errors"
 	"sync"
+	"time"
 
+	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/node/scan"
 	"github.com/hushdex/hushdex/internal/node/serve"
-	"github.com/hushdex/hushdex/internal/proto/forward"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
+	"github.com/hushdex/hushdex/internal/web"
 )
 
-// An output is where an exchange's answers go, in the form that the reader wants.
-type output interface {
-	// add completes a result with the records that the reader lacks, and returns the status that it
-	// ends up with and its number of entries, if they were counted. If that is forward.Large it added nothing.
-	add(x *exchange, r result) (status lookup.Status, entries int)
-	// size returns the bytes added since the last frame.
-	size() int
-	full() bool
-	// idle gives back scratch memory before a wait.
-	idle()
-	close()
+const (
+	// linger is the longest that answers wait for others of the same reader that are under way, to share a message with them.
+	linger = 2 * time.Millisecond
+	// fullFrame is the size from which answers wait for nothing.
+	fullFrame = 64 << 10
+)
+
+// A carrier takes an output's frames to its reader.
+type carrier interface {
+	// carry copies a frame. After the last of a POST, refusal is the status that every lookup got, if that is not OK.
+	carry(frame []byte, behind, last bool, refusal lookup.Status)
 }
 
-// A joiner is the scratch memory for completing results.
-type joiner struct {
-	scanner scan.Scanner
-	entries []lookup.Entry
-	bucket  []byte
-	// grown is set if it is for large answers.
-	grown bool
-}
-
-var joiners sizedPool[joiner]
-
-// A sizedPool keeps memory that large answers have grown apart from the rest, or all of it would grow in turn.
-type sizedPool[T any] struct{ small, large sync.Pool }
-
-func (p *sizedPool[T]) of(large bool) *sync.Pool {
-	if large {
-		return &p.large
-	}
-	return &p.small
-}
-
-func (p *sizedPool[T]) get(large bool) *T {
-	if v, ok := p.of(large).Get().(*T); ok {
-		return v
-	}
-	return new(T)
-}
-
-func (p *sizedPool[T]) put(v *T, large bool) { p.of(large).Put(v) }
-
-// scratch lends an output a joiner while it works.
-type scratch struct{ *joiner }
-
-// begin returns the budget for r.
-func (s *scratch) begin(r result) (budget int) {
-	if s.joiner == nil || s.grown != r.large {
-		s.idle()
-		s.joiner = joiners.get(r.large)
-		s.grown = r.large
-	}
-	if r.large {
-		return scan.MaxBudget
-	}
-	return serve.LargeAt
-}
-
-func (s *scratch) idle() {
-	if s.joiner != nil {
-		clear(s.entries) // or they would keep a node's message alive
-		joiners.put(s.joiner, s.grown)
-	}
-	s.joiner = nil
-}
-
-// whole returns r as an answer with every record whole. It lasts until the next call.
-func (s *scratch) whole(x *exchange, r result) lookup.Answer {
-	a := lookup.Answer{ID: r.ID, Status: r.Status}
-	if r.Status != lookup.OK {
-		return a
-	}
-	var err error
-	if budget := s.begin(r); r.records != nil {
-		a.Entries, err = s.scanner.Entries(r.records.Records, r.Bucket, budget)
-	} else {
-		s.entries, err = r.Bucket.AppendEntries(s.entries[:0])
-		a.Entries = s.entries
-	}
-	if err != nil {
-		return lookup.Answer{ID: r.ID, Status: x.server.joinStatus(err)}
-	}
-	return a
-}
-
-func (s *Server) joinStatus(err error) lookup.Status {
-	switch {
-	case errors.Is(err, scan.ErrOverBudget):
-		return forward.Large
-	case errors.Is(err, scan.ErrTooLarge):
-		return lookup.TooLarge
-	}
-	s.warnings.Do(func() { s.log.Warn("could not complete a node's answer", "error", err) })
-	return lookup.Unavailable
-}
-
-// A visitor lends each answer, with whole records, to a function.
-type visitor struct {
-	scratch
-	visit func(lookup.Answer)
-	bytes int
-}
-
-func (v *visitor) add(x *exchange, r result) (lookup.Status, int) {
-	a := v.whole(x, r)
-	if a.Status != forward.Large {
-		v.bytes += len(r.Bucket)
-		v.visit(a)
-	}
-	return a.Status, len(a.Entries)
-}
-
-func (v *visitor) size() int  { return v.bytes }
-func (v *visitor) full() bool { return false }
-func (v *visitor) close()     { v.idle() }
-
-// A frameOutput makes the frames of the native protocol.
-type frameOutput struct {
-	scratch
+// An output makes the frames of one POST, or of all the requests on a stream. They leave at the end of a pass.
+type output struct {
+	server   *Server
+	conn     *web.Conn
 	protocol lookup.Protocol
-	// limit is the size at which a frame is full.
-	limit int
-	// pending is nil while no answer waits for a frame.
+	carrier  carrier
+
+	mu sync.Mutex
+	// Of the lookups that are open, underWay have started.
+	open, underWay int
+	// pending is nil while nothing waits for a frame. Its answers hold room in the window.
 	pending *pendingAnswers
+	room    int
+	behind  bool
+	// due is set while a pass is to finish the output, and lingering while the timer is.
+	due, lingering bool
+	timer          *time.Timer
+	// A POST's status must say whether all its lookups get the same refusal. So until mixed is set, they all got first, and nothing is sent.
+	first          lookup.Status
+	settled, mixed bool
 }
 
 type pendingAnswers struct {
 	builder lookup.Builder // protocol 1
-	replies []byte         // protocol 2
-	grown   bool
+	replies []byte
+	frame   []byte
+	counts  [lookup.OverBudget + 1]int
 }
 
-var pendings sizedPool[pendingAnswers]
+var pendings = sync.Pool{New: func() any { return new(pendingAnswers) }}
 
-func (o *frameOutput) add(x *exchange, r result) (lookup.Status, int) {
-	if o.pending == nil {
-		o.pending = pendings.get(r.large)
-		o.pending.grown = r.large
-	}
-	if o.protocol == lookup.Protocol2 {
-		return o.addReply(x, r)
-	}
-	a := o.whole(x, r)
-	if a.Status != forward.Large && !o.pending.builder.Add(a) {
-		a = lookup.Answer{ID: a.ID, Status: lookup.TooLarge}
-		o.pending.builder.Add(a)
-	}
-	return a.Status, len(a.Entries)
+// expect notes some more lookups, and returns how many are open.
+func (o *output) expect(lookups int) int {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.open += lookups
+	return o.open
 }
 
-func (o *frameOutput) addReply(x *exchange, r result) (_ lookup.Status, entries int) {
-	reply := r.Reply
-	if reply.Status == lookup.OK && r.records != nil && !r.records.serves(&x.held) {
-		var err error
-		budget := o.begin(r)
-		o.bucket, err = o.scanner.Join(o.bucket[:0], r.records.Records, x.batch.Queries[r.ID].Query, r.Bucket, &x.held, budget)
-		reply.Bucket, entries = o.bucket, o.scanner.Cost()
-		if err != nil {
-			reply = lookup.Reply{ID: r.ID, Status: x.server.joinStatus(err)}
+func (o *output) begin(p *admission.Pass, lookups int, behind bool) int {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.underWay, o.behind = o.underWay+lookups, behind
+	if lookups == 0 { // a request without any gets a frame too
+		o.touch(p)
+	}
+	return o.underWay
+}
+
+// whole returns a result's entries with every record whole. They last until the scratch's next use.
+func whole(sc *serve.Scratch, r *result) (_ []lookup.Entry, err error) {
+	if r.records != nil {
+		return sc.Scanner.Entries(r.records.records, r.Bucket, r.budget)
+	}
+	sc.Entries, err = r.Bucket.AppendEntries(sc.Entries[:0])
+	return sc.Entries, err
+}
+
+func (o *output) add(p *admission.Pass, sc *serve.Scratch, x *exchange, r *result) (err error) {
+	var entries []lookup.Entry
+	reply := lookup.Reply{ID: x.firstID + r.ID, Bucket: r.Bucket}
+	if o.protocol == lookup.Protocol1 {
+		entries, err = whole(sc, r)
+	} else if r.records != nil && !r.records.serves(&x.Held) {
+		sc.Bucket, err = sc.Scanner.Join(sc.Bucket[:0], r.records.records, x.Queries[r.ID].Query, r.Bucket, &x.Held, r.budget)
+		reply.Bucket = sc.Bucket
+	}
+	if err != nil {
+		return err
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.size() >= 4*fullFrame || r.budget > serve.LargeAt && o.size() > 0 { // so that any one answer fits
+		o.mixed = true
+		o.send()
+	}
+	o.touch(p)
+	if o.protocol != lookup.Protocol1 {
+		o.pending.replies = reply.Append(o.pending.replies)
+	} else if !o.pending.builder.Add(lookup.Answer{ID: r.ID, Entries: entries}) {
+		return scan.ErrTooLarge
+	}
+	o.count(r)
+	return nil
+}
+
+func (o *output) refuse(p *admission.Pass, x *exchange, r *result) {
+	if r.Status == lookup.Later && o.protocol != lookup.Protocol3 {
+		return
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.touch(p)
+	if o.protocol == lookup.Protocol1 {
+		o.pending.builder.Add(lookup.Answer{ID: r.ID, Status: r.Status})
+	} else {
+		o.pending.replies = lookup.Reply{ID: x.firstID + r.ID, Status: r.Status}.Append(o.pending.replies)
+	}
+	if r.Status != lookup.Later {
+		o.count(r)
+	}
+}
+
+// Finish implements admission.Finisher. A stream's answers linger only while the process is short of CPU.
+func (o *output) Finish(*admission.Pass) {
+	o.mu.Lock()
+	o.due = false
+	waits := o.underWay > 0 && o.size() < fullFrame && (o.protocol != lookup.Protocol3 || o.server.queue.Room() < admission.MaxRoom)
+	if waits && !o.lingering {
+		if o.lingering = true; o.timer == nil {
+			o.timer = time.AfterFunc(linger, o.flush)
+		} else {
+			o.timer.Reset(linger)
 		}
 	}
-	if o.size()+len(reply.Bucket) > lookup.MaxBucketSize {
-		reply = lookup.Reply{ID: r.ID, Status: lookup.TooLarge}
+	o.mu.Unlock()
+	if !waits {
+		o.flush()
 	}
-	if reply.Status != forward.Large {
-		o.pending.replies = reply.Append(o.pending.replies)
-	}
-	return reply.Status, max(entries, len(reply.Bucket)/lookup.NamedEntrySize)
 }
 
-func (o *frameOutput) size() int {
+func (o *output) flush() {
+	o.mu.Lock()
+	if o.lingering {
+		o.lingering = false
+		o.timer.Stop()
+	}
+	if o.pending != nil && (o.mixed || o.open == 0 || o.protocol == lookup.Protocol3) {
+		o.send()
+	}
+	room := o.room
+	o.room = 0
+	o.mu.Unlock()
+	if room > 0 {
+		o.conn.Release(room)
+	}
+}
+
+// The methods from here on need mu.
+
+func (o *output) touch(p *admission.Pass) {
+	if o.pending == nil {
+		o.pending = pendings.Get().(*pendingAnswers)
+	}
+	if !o.due {
+		o.due = true
+		p.Finally(o)
+	}
+}
+
+func (o *output) count(r *result) {
+	o.open, o.underWay, o.room = o.open-1, o.underWay-1, o.room+r.room
+	o.pending.counts[r.Status]++
+	if !o.settled {
+		o.first, o.settled = r.Status, true
+	}
+	o.mixed = o.mixed || r.Status == lookup.OK || r.Status != o.first
+}
+
+func (o *output) size() int {
 	if o.pending == nil {
 		return 0
 	}
 	return o.pending.builder.Len() + len(o.pending.replies)
 }
 
-func (o *frameOutput) full() bool { return o.size() >= o.limit }
-
-// appendFrame appends a frame of the answers added since the last.
-func (o *frameOutput) appendFrame(dst []byte, h lookup.Header) []byte {
-	if o.pending == nil {
-		o.pending = pendings.get(false)
-	}
-	defer o.release(o.size())
+func (o *output) send() {
+	s, p := o.server, o.pending
+	header, frame := s.header(o.behind), p.frame[:0]
 	if o.protocol == lookup.Protocol1 {
-		return o.pending.builder.AppendFrame(dst, h)
+		frame = p.builder.AppendFrame(frame, header)
+	} else {
+		if o.protocol == lookup.Protocol3 {
+			frame = lookup.Grant{Room: uint8(s.queue.Room()), Behind: o.behind}.Append(frame)
+		}
+		start := len(frame)
+		frame = append(lookup.BeginFrame(frame, header), p.replies...)
+		lookup.EndFrame(frame[start:])
 	}
-	start := len(dst)
-	dst = append(lookup.BeginFrame(dst, h), o.pending.replies...)
-	lookup.EndFrame(dst[start:])
-	return dst
-}
-
-func (o *frameOutput) close() { o.release(o.size()) }
-
-// release gives back all memory, in which so many bytes of answers were pending.
-func (o *frameOutput) release(size int) {
-	o.idle()
-	if p := o.pending; p != nil {
-		p.builder.Reset()
-		p.replies = p.replies[:0]
-		pendings.put(p, p.grown || size > 2*fullFrame)
+	refusal := o.first
+	if o.mixed {
+		refusal = lookup.OK
 	}
-	o.pending = nil
+	o.carrier.carry(frame, o.behind, o.open == 0, refusal)
+	for status, counter := range s.metrics.results {
+		if n := p.counts[status]; n > 0 && !o.conn.Peer() {
+			counter.Add(float64(n))
+		}
+	}
+	if o.pending = nil; cap(frame) <= 16*fullFrame { // or every buffer would grow to the largest answer in turn
+		p.frame, p.replies, p.counts = frame, p.replies[:0], [len(p.counts)]int{}
+		pendings.Put(p)
+	}
 }

@@ -1,43 +1,77 @@
 package front
 
 import (
+	"bytes"
 	"errors"
 	"net/http"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/admission"
+	"github.com/hushdex/hushdex/internal/node/serve"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/records"
+	"github.com/hushdex/hushdex/internal/web"
 )
 
-// pageRest is how long the server rests after reading records for a reader, as a multiple of the
-// time that took. All the readers that download at once thus get a third of one core.
-const pageRest = 2
+var recordsHead = newHead(http.StatusOK, records.ContentType)
 
-// records answers a reader that downloads the records or follows their changes.
-func (s *Server) records(r *request) response {
-	granted := make(chan *turn, 1)
-	s.recordsTurns.take(r.Address, r.limit, func(t *turn) { granted <- t })
-	turn := <-granted
-	if turn == nil {
-		return refusal(lookup.Overloaded)
+// A download is a request for a page of the records, or for their changes.
+type download struct {
+	job      admission.Job
+	server   *Server
+	conn     *web.Conn
+	request  []byte
+	response web.Response
+}
+
+func (s *Server) records(r *web.Request) {
+	d := &download{server: s, conn: r.Conn, request: bytes.Clone(r.Body), response: r.Response}
+	d.job = admission.Job{Ticket: admission.Ticket{Reader: r.Reader, Arrived: r.Arrived, Deadline: r.Arrived.Add(answerTimeout)}, Task: d}
+	d.conn.Hold(exchangeSize + len(d.request))
+	s.queue.Add(admission.Bulk, &d.job, nil)
+}
+
+// Run implements admission.Task.
+func (d *download) Run(*admission.Pass) time.Duration {
+	out := d.respond()
+	d.end(out)
+	if len(out.body) < 1<<10 { // a reader that follows the changes, and makes no rest worth its timer
+		return 0
 	}
-	defer turn.restSince(time.Now(), pageRest)
-	if s.connections.full() {
-		return refusal(lookup.Overloaded)
+	return serve.Cost(0, len(out.body))
+}
+
+// Refuse implements admission.Task.
+func (d *download) Refuse(*admission.Pass, admission.Resource, admission.Verdict) {
+	d.end(refusals[lookup.Overloaded])
+}
+
+func (d *download) end(r response) {
+	d.conn.Hold(-exchangeSize - len(d.request))
+	r.send(d.response)
+}
+
+func (d *download) respond() response {
+	if d.conn.Closed() || !d.conn.HasMemory() || !d.server.queue.Wait(patient(d.job.Ticket), web.RequestCost) {
+		return refusals[lookup.Overloaded]
 	}
-	own := s.replica.Records()
+	own := d.server.replica.Records()
 	if own == nil {
-		return refusal(lookup.Unavailable)
+		return refusals[lookup.Unavailable]
 	}
 	defer own.Release()
-	body, err := records.Respond(nil, own, r.body)
-	s.shares.Charge(r.Reader, admission.RequestCost+admission.AnswerCost(0, len(body)/lookup.NamedEntrySize, len(body)), time.Now())
+	body, err := records.Respond(nil, own, d.request)
 	switch {
 	case errors.Is(err, records.ErrBadRequest):
 		return failure(http.StatusBadRequest, "This is a "+err.Error()+".")
 	case err != nil:
-		return refusal(lookup.Unavailable)
+		return refusals[lookup.Unavailable]
 	}
-	return response{contentType: records.ContentType, body: body}
+	return response{recordsHead, body}
+}
+
+// patient returns a ticket for a turn at the CPU, for work that has a slot already.
+func patient(t admission.Ticket) admission.Ticket {
+	t.Arrived, t.Patient = time.Now(), true
+	return t
 }

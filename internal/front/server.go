@@ -1,13 +1,14 @@
-// Package front faces readers. It ends their connections, charges each for its work, gets the answers
+// Package front faces readers. It takes their lookups through the queue, gets the answers
 // from this process's replica or from nodes, and fills in the records that the reader lacks. Every node
 // has one, and `hushdex front` runs one without shards. It never sees plaintext.
 package front
 
 import (
 	"context"
+	"crypto/tls"
 	"log/slog"
 	"math/rand/v2"
-	"net/netip"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,9 +21,6 @@ import (
 	"github.com/hushdex/hushdex/internal/node/replica"
 	"github.com/hushdex/hushdex/internal/node/serve"
 	"github.com/hushdex/hushdex/internal/ohttp"
-	"github.com/hushdex/hushdex/internal/platform/loop"
-	"github.com/hushdex/hushdex/internal/platform/yield"
-	"github.com/hushdex/hushdex/internal/proto/forward"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
@@ -33,6 +31,7 @@ type Replica interface {
 	KeyEstimate() uint64
 	IsFront() bool
 	Fronts() []index.Node
+	Ready() error
 }
 
 // Config is what a Server needs of its process.
@@ -41,125 +40,96 @@ type Config struct {
 	Name, URL string
 	Replica   Replica
 	// Local answers from Replica.
-	Local   *serve.Server
-	Network loop.Network
-	// TrustedProxies may say in X-Forwarded-For whose request they pass on.
-	TrustedProxies []netip.Prefix
-	RelayShares    []RelayShare
+	Local *serve.Server
+	Queue *admission.Scheduler
+	// Dial and TLS reach nodes at their mesh addresses.
+	Dial func(ctx context.Context, network, addr string) (net.Conn, error)
+	TLS  *tls.Config
 	// OHTTPSecret is the same on every node and front.
 	OHTTPSecret [32]byte
 	Metrics     prometheus.Registerer
 	Log         *slog.Logger
 }
 
-// A Server answers readers.
+// A Server answers readers, and the cluster's other processes.
 type Server struct {
-	name, url      string
-	replica        Replica
-	local          *serve.Server
-	network        loop.Network
-	trustedProxies []netip.Prefix
-	relayShares    []RelayShare
-	ohttpSecret    [32]byte
-	replays        ohttp.Replays
-	log            *slog.Logger
-	warnings       rate.Sometimes
-	metrics        *metrics
-
+	name, url   string
+	replica     Replica
+	local       *serve.Server
+	queue       *admission.Scheduler
 	forwarder   *forwarder
-	shares      *admission.Shares
-	pacer       admission.Pacer
-	connections connections
-	// Large lookups take turns, by whether they are greedy.
-	greedyTurns, defaultTurns turns
-	recordsTurns              turns
-	placement                 atomic.Pointer[placement]
-	lastKeyring               atomic.Pointer[mapKeyring]
+	ohttpSecret [32]byte
+	replays     ohttp.Replays
+	log         *slog.Logger
+	warnings    rate.Sometimes
+	metrics     *metrics
+
+	placement atomic.Pointer[placement]
 	// placing keeps the routers' tables and the placement from following two maps in opposite orders.
-	placing   sync.Mutex
-	exchanges sync.Pool
-	// open counts the lookups under way.
+	placing sync.Mutex
+	// catchingUp is set in a front that is not ready.
+	catchingUp atomic.Bool
+	// open counts the lookups of the requests that are under way.
 	open atomic.Int64
-	// Lookups in this process's replica may wait for the disk until coldUntil, in Unix nanoseconds.
-	coldUntil atomic.Int64
 
 	stop  context.CancelFunc
 	tasks sync.WaitGroup
 }
 
-// New returns a Server. It must be given the process's loop.ForwardProtocol messages.
+// New returns a Server.
 func New(c Config) *Server {
 	s := &Server{
-		name: c.Name, url: c.URL, replica: c.Replica, local: c.Local, network: c.Network, trustedProxies: c.TrustedProxies, log: c.Log,
-		relayShares: c.RelayShares, ohttpSecret: c.OHTTPSecret,
+		name: c.Name, url: c.URL, replica: c.Replica, local: c.Local, queue: c.Queue, ohttpSecret: c.OHTTPSecret, log: c.Log,
 		warnings: rate.Sometimes{First: 5, Interval: 10 * time.Second},
-		shares:   admission.NewShares(), pacer: admission.Pacer{Yield: yield.ToNetwork},
-		greedyTurns: newTurns(greedyAtOnce, greedyAtOnce), defaultTurns: newTurns(largeAtOnce, largeEach), recordsTurns: newTurns(1, 1),
 	}
 	s.metrics = newMetrics(c.Metrics, s)
-	s.connections = connections{limit: connectionLimit(), open: map[*connection]struct{}{}, evicted: s.metrics.evicted.Inc}
-	s.forwarder = newForwarder(s)
+	s.forwarder = newForwarder(s, c.Dial, c.TLS)
+	s.catchingUp.Store(c.Replica.IsFront())
 	var life context.Context
 	life, s.stop = context.WithCancel(context.Background())
 	s.tasks.Go(func() { s.upkeep(life) })
 	return s
 }
 
-const (
-	upkeepEvery = 100 * time.Millisecond
-	// coldFor keeps a store that is nearly all in memory from moving every connection to and fro.
-	coldFor = 10 * time.Second
-)
+const upkeepEvery = 100 * time.Millisecond
 
 // upkeep moves the baseline on, and keeps the key estimate fresh in a process that cannot make its own, so that no reader
 // waits for one. It asks one group only: when many nodes are in trouble at once, they must not all connect to each other.
 func (s *Server) upkeep(life context.Context) {
 	ticker := time.NewTicker(upkeepEvery)
 	defer ticker.Stop()
-	slot := index.Slot(rand.IntN(index.Slots))
-	for {
+	f, slot := s.forwarder, index.Slot(rand.IntN(index.Slots))
+	for tick := 0; ; tick++ {
 		select {
 		case <-life.Done():
 			return
 		case <-ticker.C:
 		}
+		catchingUp := s.replica.IsFront() && s.replica.Ready() != nil
 		if own := s.replica.Records(); own != nil {
-			s.forwarder.baseline.advance(own.Held())
-			if own.Cold() {
-				s.coldUntil.Store(time.Now().Add(coldFor).UnixNano())
-			}
+			f.baseline.advance(own.Held(), s.catchingUp.Load())
 			own.Release()
 		}
-		if s.replica.IsFront() {
-			s.forwarder.followFronts(s.replica.Fronts())
-		}
-		if s.place() != nil && s.replica.KeyEstimate() == 0 {
-			s.forwarder.usual.Probe(slot)
+		s.catchingUp.Store(catchingUp)
+		if s.place() != nil && s.replica.KeyEstimate() == 0 && !f.heard.Swap(false) {
+			if replicas := f.usual.router.Table().Replicas(slot); len(replicas) > 0 {
+				f.usual.streams.Ask(replicas[tick%len(replicas)])
+			}
 		}
 	}
 }
 
-// Receive takes a loop.ForwardProtocol message. It does not wait for a disk or a peer.
-func (s *Server) Receive(m loop.Message) {
-	var err error
-	switch {
-	case forward.IsReply(m.Payload):
-		err = s.forwarder.receive(m.Payload)
-	case s.replica.IsFront():
-		err = s.takePassed(m)
-	default:
-		s.local.Receive(m)
-	}
-	if err != nil {
-		s.log.Warn("a message about forwarded lookups is malformed", "error", err)
-	}
-}
-
-// Close refuses the lookups that wait for nodes. Once the last HTTP request has ended too, nothing holds the replica's records.
+// Close refuses the lookups that wait for nodes, and all that come later.
 func (s *Server) Close() {
 	s.stop()
-	s.forwarder.close()
 	s.tasks.Wait()
+	for _, l := range s.forwarder.lanes() {
+		l.streams.Close()
+	}
+}
+
+func (s *Server) warn(what string, err error) {
+	s.warnings.Do(func() { s.log.Warn(what, "error", err) })
 }
 
 // A placement is a shard map, with this process's place in it.
@@ -167,6 +137,9 @@ type placement struct {
 	*index.Map
 	// grouped is false for a spare or a front.
 	grouped bool
+	group   index.GroupID
+	// keyring is nil if the Oblivious HTTP keys cannot be derived.
+	keyring func() *ohttp.Keyring
 }
 
 // place returns the last map seen, or nil. A replica that starts again with an empty
@@ -178,19 +151,36 @@ func (s *Server) place() *placement {
 	s.placing.Lock()
 	defer s.placing.Unlock()
 	m := s.replica.Map()
-	if m == nil {
-		return s.placement.Load()
+	if last := s.placement.Load(); m == nil || last != nil && last.Map == m {
+		return last
 	}
 	s.forwarder.follow(m)
-	next := &placement{m, !s.replica.IsFront() && m.GroupOf(s.name) != 0}
+	next := &placement{Map: m, group: m.GroupOf(s.name), keyring: sync.OnceValue(func() *ohttp.Keyring {
+		keys, err := ohttp.NewKeyring(s.ohttpSecret, m.OHTTP)
+		if err != nil {
+			s.warn("could not derive the Oblivious HTTP keys", err)
+		}
+		return keys
+	})}
+	next.grouped = !s.replica.IsFront() && next.group != 0
 	s.placement.Store(next)
 	return next
 }
 
-func (s *Server) header() lookup.Header {
+func (p *placement) owns(slot index.Slot) bool {
+	return p.grouped && p.Overlapping(index.Span{First: slot, Last: slot})[0].Owner == p.group
+}
+
+// header leaves out the estimate of a replica that is behind. One that is still replaying its log
+// has a small part of its keys, and would talk readers into prefixes that are far too short.
+func (s *Server) header(behind bool) lookup.Header {
 	p := s.placement.Load()
 	if p == nil {
 		return lookup.Header{}
 	}
-	return lookup.Header{Format: p.Format, MapVersion: p.Version, Keys: s.keys()}
+	h := lookup.Header{Format: p.Format, MapVersion: p.Version, Keys: s.keys()}
+	if behind {
+		h.Keys = s.forwarder.keys.Load()
+	}
+	return h
 }

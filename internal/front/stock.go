@@ -13,10 +13,13 @@ import (
 	"github.com/mr-tron/base58"
 	"github.com/multiformats/go-multihash"
 
+	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/index/envelope"
+	"github.com/hushdex/hushdex/internal/node/serve"
 	"github.com/hushdex/hushdex/internal/proto/forward"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
+	"github.com/hushdex/hushdex/internal/web"
 )
 
 // The endpoints of IPNI's own private reader. It takes any 404 to mean that
@@ -33,6 +36,9 @@ var (
 	notStored  = failure(http.StatusNotFound, "Nothing is stored under this key.")
 	takenDown  = failure(http.StatusGone, "The index's operator has denied this content.")
 	unreadable = failure(http.StatusInternalServerError, "A stored record has a layout that this version cannot read.")
+	notIPNI    = failure(http.StatusNotImplemented, "IPNI's encrypted endpoints need a cluster made with --format ipni. "+
+		"For this one, use `hushdex find`, the Go client, or `hushdex gateway` on your own machine.")
+	stockHeads = map[string]*web.Head{jsonType: newHead(http.StatusOK, jsonType), ndjsonType: newHead(http.StatusOK, ndjsonType)}
 )
 
 // negotiate returns the first type in an Accept header that can be served, or "".
@@ -75,29 +81,40 @@ func parseSecondHash(path string) []byte {
 	return h
 }
 
-// stock answers a GET that may be for one of the two endpoints.
-func (s *Server) stock(r *request) response {
-	if text, ok := strings.CutPrefix(r.path, metadataPath); ok {
-		return s.stockMetadata(r, text)
+// stock answers a GET for one of the two endpoints.
+func (s *Server) stock(r *web.Request) {
+	var l *stockLookup
+	var q forward.Query
+	var problem string
+	if text, ok := strings.CutPrefix(r.Path, metadataPath); ok {
+		l, q, problem = stockMetadata(text)
+	} else {
+		l, q, problem = stockEntries(strings.TrimPrefix(r.Path, encryptedPath), negotiate(r.Header("accept")))
 	}
-	text, ok := strings.CutPrefix(r.path, encryptedPath)
-	if !ok {
-		return failure(http.StatusBadRequest, "This is a Hushdex find URL, and it has no such path.")
+	if l == nil {
+		reject(r, failure(http.StatusBadRequest, problem))
+		return
 	}
-	contentType := negotiate(r.accept)
-	if contentType == "" {
-		return failure(http.StatusBadRequest, "Accept must allow "+jsonType+" or "+ndjsonType+".")
+	if p := s.place(); p != nil && p.Format != index.IPNI {
+		reject(r, notIPNI)
+		return
 	}
-	return s.stockEntries(r, text, contentType)
+	x := s.newExchange(r.Conn, r.Reader, r.Arrived, 1)
+	// The stock reader would take the refusal of its request for metadata for a removal.
+	x.Queries[0], x.Patient, x.out, l.response = q, q.ByAlias, l, r.Response
+	s.queue.Submit(x.prepare())
 }
 
-func (s *Server) stockEntries(r *request, text, contentType string) response {
+func stockEntries(text, contentType string) (_ *stockLookup, q forward.Query, problem string) {
+	if contentType == "" {
+		return nil, q, "Accept must allow " + jsonType + " or " + ndjsonType + "."
+	}
 	h := parseSecondHash(text)
 	if h == nil {
-		return failure(http.StatusBadRequest, "This path takes a second hash: a multihash of code 0x56. "+plaintextRefusal)
+		return nil, q, "This path takes a second hash: a multihash of code 0x56. " + plaintextRefusal
 	}
-	q := forward.Query{Query: lookup.Query{Key: index.Key(h[2:]), Bits: index.KeyBits, All: true, Nonces: true}}
-	return s.stockAnswer(r, q, contentType, func(dst []byte, entries iter.Seq2[[]byte, envelope.Context]) []byte {
+	q = forward.Query{Query: lookup.Query{Key: index.Key(h[2:]), Bits: index.KeyBits, All: true, Nonces: true}}
+	return &stockLookup{head: stockHeads[contentType], encode: func(dst []byte, entries iter.Seq2[[]byte, envelope.Context]) []byte {
 		before, between, after := `{"EncryptedValueKey":"`, "\"}\n"+`{"EncryptedValueKey":"`, "\"}\n"
 		if contentType == jsonType {
 			dst = base64.StdEncoding.AppendEncode(append(dst, `{"EncryptedMultihashResults":[{"Multihash":"`...), h)
@@ -109,58 +126,70 @@ func (s *Server) stockEntries(r *request, text, contentType string) response {
 			dst, before = base64.StdEncoding.AppendEncode(dst, value), between
 		}
 		return append(dst, after...)
-	})
+	}}, q, ""
 }
 
-func (s *Server) stockMetadata(r *request, text string) response {
+func stockMetadata(text string) (_ *stockLookup, q forward.Query, problem string) {
 	alias, err := base58.Decode(text[:min(len(text), maxHashText)])
 	if err != nil || len(alias) != sha256.Size {
-		return failure(http.StatusBadRequest, "This path takes a metadata key: 32 bytes in base58.")
+		return nil, q, "This path takes a metadata key: 32 bytes in base58."
 	}
-	q := forward.Query{Query: lookup.Query{Key: index.Key(alias), Bits: index.KeyBits}, ByAlias: true, Alias: forward.Alias(alias)}
-	return s.stockAnswer(r, q, jsonType, func(dst []byte, entries iter.Seq2[[]byte, envelope.Context]) []byte {
+	q = forward.Query{Query: lookup.Query{Key: index.Key(alias), Bits: index.KeyBits}, ByAlias: true, Alias: forward.Alias(alias)}
+	return &stockLookup{head: stockHeads[jsonType], encode: func(dst []byte, entries iter.Seq2[[]byte, envelope.Context]) []byte {
 		for _, c := range entries {
 			dst = base64.StdEncoding.AppendEncode(append(dst, `{"EncryptedMetadata":"`...), c.Metadata)
 		}
 		return append(dst, "\"}\n"...)
-	})
+	}}, q, ""
 }
 
-// stockAnswer has encode append the body for a lookup's entries, each a value and the outside of its context's record.
-func (s *Server) stockAnswer(r *request, q forward.Query, contentType string, encode func([]byte, iter.Seq2[[]byte, envelope.Context]) []byte) (out response) {
-	if p := s.place(); p != nil && p.Format != index.IPNI {
-		return failure(http.StatusNotImplemented, "IPNI's encrypted endpoints need a cluster made with --format ipni. "+
-			"For this one, use `hushdex find`, the Go client, or `hushdex gateway` on your own machine.")
+// A stockLookup is the receiver of a request to either endpoint.
+type stockLookup struct {
+	response web.Response
+	head     *web.Head
+	// encode appends the body for the lookup's entries, each a value and the outside of its context's record.
+	encode func([]byte, iter.Seq2[[]byte, envelope.Context]) []byte
+}
+
+func (l *stockLookup) begin(*admission.Pass, int, bool) int { return 1 }
+
+func (l *stockLookup) add(_ *admission.Pass, sc *serve.Scratch, x *exchange, r *result) error {
+	entries, err := whole(sc, r)
+	if err != nil {
+		return err
 	}
-	x := s.newExchange(r.asker, 1, lookup.Held{}, &visitor{visit: func(a lookup.Answer) {
-		switch {
-		case a.Status != lookup.OK:
-			out = refusal(a.Status)
-			return
-		case len(a.Entries) == 0:
-			out = notStored
-			return
-		case a.Entries[0].IsDenied():
-			out = takenDown
-			return
+	sendBuilt(l.response, func(dst []byte) response {
+		if len(entries) == 0 {
+			return notStored
 		}
-		readable := true
-		out = response{contentType: contentType, buffer: buffers.get(false)}
-		out.body = encode(*out.buffer, func(yield func([]byte, envelope.Context) bool) {
-			for _, e := range a.Entries {
-				outside, err := envelope.Parse(e.Context)
-				readable = err == nil
-				if !readable || !yield(e.Value, outside) {
+		if entries[0].IsDenied() {
+			return takenDown
+		}
+		dst = l.encode(dst, func(yield func([]byte, envelope.Context) bool) {
+			for _, e := range entries {
+				var outside envelope.Context
+				if outside, err = envelope.Parse(e.Context); err != nil || !yield(e.Value, outside) {
 					return
 				}
 			}
 		})
-		if !readable {
-			out = unreadable
+		if err != nil {
+			return unreadable
 		}
-	}})
-	defer x.close()
-	x.batch.Queries[0] = q
-	x.advance()
-	return out
+		return response{l.head, dst}
+	})
+	l.end(x, r)
+	return nil
+}
+
+func (l *stockLookup) refuse(_ *admission.Pass, x *exchange, r *result) {
+	if r.Status != lookup.Later {
+		refusals[r.Status].send(l.response)
+		l.end(x, r)
+	}
+}
+
+func (l *stockLookup) end(x *exchange, r *result) {
+	x.server.metrics.results[r.Status].Inc()
+	x.conn.Release(r.room)
 }

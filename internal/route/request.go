@@ -3,123 +3,152 @@ package route
 import (
 	"errors"
 	"iter"
+	"slices"
 	"time"
 )
 
-const (
-	// usualPause is how long any process of a busy machine stands still now and then.
-	usualPause = 10 * time.Millisecond
-	// After freeHedgeAfter a request is more likely lost than queued, and a hedge no longer needs the budget.
-	freeHedgeAfter = 250 * time.Millisecond
-)
-
-// A Request is one batch of queries for one target. One without queries is a probe.
-// Its methods report what the target says, and must not run at the same time.
+// A Request is one batch of queries for one target. Its methods report what the target says, and must not run at the same time.
 type Request[Q comparable] struct {
-	batch[Q]
 	To *Target[Q]
+	// Queries must not be changed. The ID of each is its place.
+	Queries []Q
+	// Deadline is the last of its lookups'.
+	Deadline time.Time
 
-	// urgent is set if some lookup is on its second try, and so has waited enough.
-	urgent bool
-	begun  time.Duration // on the router's clock
-	sentAt time.Time
-	// hedgeAfter is how long the target may take over its first word.
-	hedgeAfter time.Duration
-	load       int64 // the target's, when this was sent
-
-	// Guarded by To.mu.
-	heard   bool
-	watchAt time.Duration
-
-	hedged []bool // by call; only the ticker uses it
-
-	settled             [MaxBatch]bool // by query
-	nSettled, nOverload int
+	// askers is by query.
+	askers []askers[Q]
+	// Of the unsettled queries, awaited have not been postponed.
+	unsettled, awaited int
+	serial             int
+	// begun is when its first lookup came to the target.
+	begun, sent time.Duration
+	// lone spares a request of one lookup two allocations.
+	lone struct {
+		query [1]Q
+		asker [1]askers[Q]
+	}
 }
 
-// Heard reports a word from the target. One that is not well, such as a replica that is behind, is passed over for a while.
-func (r *Request[Q]) Heard(well bool) { r.To.hear(r, well) }
+// askers is the calls that share a query. It has none once that is settled.
+type askers[Q comparable] struct {
+	first     *Call[Q]
+	postponed bool
+}
 
 // Awaits reports whether id names a query that has no answer or refusal yet.
-func (r *Request[Q]) Awaits(id int) bool { return id < len(r.Queries) && !r.settled[id] }
+func (r *Request[Q]) Awaits(id int) bool { return id < len(r.askers) && r.askers[id].first != nil }
 
 // Done reports whether every query has an answer or a refusal.
-func (r *Request[Q]) Done() bool { return r.nSettled == len(r.Queries) }
+func (r *Request[Q]) Done() bool { return r.unsettled == 0 }
 
 // Answered settles an awaited query, and yields the callers that still want its answer. The loop must not stop early.
 func (r *Request[Q]) Answered(id int) iter.Seq[Caller] {
 	return func(yield func(Caller) bool) {
-		r.settle(id)
-		for c := range r.askers(id) {
-			if c.finished.CompareAndSwap(false, true) {
-				yield(c.Caller)
-			}
+		for c := r.answer(id); c != nil; c = c.next {
+			yield(c.Caller)
 		}
+	}
+}
+
+func (r *Request[Q]) answer(id int) (finished *Call[Q]) {
+	t, router := r.To, r.To.router
+	router.mu.Lock()
+	defer router.mu.Unlock()
+	if took := max(t.heardAt-r.sent, 0); !r.askers[id].postponed {
+		t.measure(took)
+		if t.quickest == 0 || took < t.quickest {
+			t.quickest = max(took, 1)
+		}
+		if router.usual == 0 {
+			router.usual = min(took, lostAfter)
+		}
+		// A thaw brings answers that are seconds old. Each may raise the average only so far.
+		router.usual += (min(took, router.lateAfter()) - router.usual) / 16
+	}
+	for c := r.settle(id); c != nil; c = c.tryAt(t).twin {
+		if !c.finished {
+			c.finished, c.next, finished = true, finished, c
+		}
+	}
+	return finished
+}
+
+// Postponed says that the answer to an awaited query will take a while, as it would at any target.
+func (r *Request[Q]) Postponed(id int) {
+	r.To.router.mu.Lock()
+	defer r.To.router.mu.Unlock()
+	r.stopAwaiting(id)
+	for c := r.askers[id].first; c != nil; c = c.tryAt(r.To).twin {
+		c.postponed = true
 	}
 }
 
 // Refused settles an awaited query, and takes its lookups to other targets.
 func (r *Request[Q]) Refused(id int, why error) {
-	r.settle(id)
-	if errors.Is(why, ErrOverloaded) {
-		r.nOverload++
-	}
-	for c := range r.askers(id) {
-		r.To.router.fail(c, r.To, why)
-	}
-}
-
-func (r *Request[Q]) settle(id int) {
-	r.settled[id] = true
-	r.nSettled++
-	n := int64(0)
-	for range r.askers(id) {
-		n++
-	}
-	r.To.load.Add(-n)
+	r.To.router.mu.Lock()
+	defer r.To.router.mu.Unlock()
+	r.refuse(id, why, r.To.heardAt)
 }
 
 // End ends the request, and refuses with err whatever it still awaits.
 func (r *Request[Q]) End(err error) {
-	// A target that sheds load refuses whole requests. A few refusals come from a large key or another group.
-	r.To.throttle.observe(r.sentAt, r.load, r.nOverload == len(r.Queries) && r.nOverload >= minShed)
-	r.To.end(r)
-	for id := range r.Queries {
-		if !r.settled[id] {
-			r.Refused(id, err)
+	t := r.To
+	t.router.mu.Lock()
+	defer t.router.mu.Unlock()
+	if !r.Done() {
+		now := t.router.now()
+		if !errors.Is(err, ErrOverloaded) {
+			t.shunnedUntil = now + shunFor
 		}
+		for id := range r.askers {
+			if r.Awaits(id) {
+				r.refuse(id, err, now)
+			}
+		}
+	}
+	at := slices.Index(t.underWay, r)
+	t.underWay = slices.Delete(t.underWay, at, at+1)
+	t.stir()
+}
+
+// The methods from here on need the router's mu.
+
+func (r *Request[Q]) refuse(id int, why error, now time.Duration) {
+	t := r.To
+	if errors.Is(why, ErrOverloaded) {
+		t.shedAt = now
+		t.measure(2 * t.router.lateAfter()) // or quick refusals would draw more lookups
+	}
+	for c := r.settle(id); c != nil; {
+		twin := c.tryAt(t).twin // before c has another try
+		t.router.retry(c, why, now)
+		c = twin
 	}
 }
 
-// A lateRequest is a request with the calls that it had when it was found late. One that is still queued may gain more.
-type lateRequest[Q comparable] struct {
-	*Request[Q]
-	calls []*Call[Q]
+// settle returns the first of a query's calls.
+func (r *Request[Q]) settle(id int) (first *Call[Q]) {
+	r.stopAwaiting(id)
+	r.unsettled--
+	r.To.open--
+	first, r.askers[id].first = r.askers[id].first, nil
+	return first
 }
 
-// watch hedges the lookups of a late request, and ends those that are out of time or hope.
-func (r lateRequest[Q]) watch(now time.Duration, wall time.Time) {
-	router, age := r.To.router, now-r.begun
-	mute, heard := r.To.judge(r.Request, now)
-	// A target that answers other requests gets longer, since it is more likely busy than gone. One that
-	// has begun to answer is waiting for the catalog or reading a large key, as another replica would.
-	late := mute || !heard && age >= r.hedgeAfter+usualPause || age >= freeHedgeAfter
-	r.hedged = append(r.hedged, make([]bool, len(r.calls)-len(r.hedged))...)
-	waiting := false
-	for i, c := range r.calls {
-		switch {
-		case c.finished.Load():
-			continue
-		case wall.After(c.Deadline):
-			c.finish(errTimedOut)
-		case late && !r.hedged[i] && router.hedge(c, age >= freeHedgeAfter || r.To.down.Load()):
-			r.hedged[i] = true
-		case r.To.down.Load():
-			router.endIfHopeless(c)
-		}
-		waiting = true
+// stopAwaiting notes a word about a query, which makes room for another request.
+func (r *Request[Q]) stopAwaiting(id int) {
+	t := r.To
+	t.heard = max(t.heard, r.serial)
+	t.stir()
+	if r.askers[id].postponed {
+		return
 	}
-	if waiting && age >= 2*r.hedgeAfter { // to tell a target that is gone from one that is working on a slow answer
-		r.To.probe()
+	r.askers[id].postponed = true
+	if r.awaited--; r.awaited > 0 {
+		return
+	}
+	t.awaitedSince = 0
+	if i := slices.IndexFunc(t.underWay, func(other *Request[Q]) bool { return other.awaited > 0 }); i >= 0 {
+		t.awaitedSince = t.underWay[i].begun
 	}
 }

@@ -1,8 +1,7 @@
-// Package route gets lookups to a replica that will answer them. It chooses the
-// replica, puts lookups into shared requests, probes, hedges and tries again.
-// The client uses it over HTTP, and fronts and nodes over the mesh.
+// Package route gets lookups to a replica that will answer them. It chooses the replica, puts lookups
+// into shared requests, hedges and tries again. The client uses it, and so do fronts and nodes.
 //
-// It sees queries, which are the same for a whole bucket, and never an answer.
+// A Router is a state machine that is handed its clock. It sees queries, which are the same for a whole bucket, and never an answer.
 package route
 
 import (
@@ -10,7 +9,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
@@ -28,203 +26,233 @@ var (
 )
 
 const (
-	// tick is the step of a router's clock. One ticker serves every hold and hedge, and stops while nothing is under way.
-	tick = time.Millisecond
-
-	// A message and its reply cost as much as ten lookups. So while lookups come fast, requests are paceFactor times as far apart
-	// as they usually queue, within bounds. Targets that messages slow down thereby get fewer, and those that are merely far do not.
-	minPace, maxPace = 4 * time.Millisecond, 8 * time.Millisecond
-	// paceFactor reaches maxPace well before a queue is long enough for its target to shed load.
-	paceFactor = 3
-
-	// A run of ticks in which lookups are held and none arrives counts idleWeight against pacing,
-	// and each tick in which some do counts one for it. At maxIdleScore pacing stops for pacingRest.
-	idleWeight   = 4
-	maxIdleScore = 20
-	pacingRest   = time.Second
-	// With manyCallers waiting, the pace only drops to shortPace for that time, which still lets them
-	// make 64,000 lookups a second. With no pace, their many small requests would cost more than the holds.
-	manyCallers = 128
-	shortPace   = 2 * time.Millisecond
+	// maxTries allows a group's three replicas, and one more target that can forward.
+	maxTries = 4
+	// usualPause is how long any process of a busy machine stands still now and then. A request is
+	// late after that and twice the usual delay, which leaves time for a second try within 40 ms.
+	usualPause = 10 * time.Millisecond
+	// A target that has been silent for lostAfter is more likely gone than busy.
+	lostAfter = 250 * time.Millisecond
+	// One lookup in hedgeShare may be hedged, beyond a store of hedgeBurst for those that are under way when a node freezes.
+	hedgeShare, hedgeBurst = 20, 1024
 )
+
+// A Clock is a router's time. A simulation has its own.
+type Clock interface {
+	Now() time.Time
+	// After calls f once d has passed, and never inside this call.
+	After(d time.Duration, f func())
+}
+
+type systemClock struct{}
+
+func (systemClock) Now() time.Time                  { return time.Now() }
+func (systemClock) After(d time.Duration, f func()) { time.AfterFunc(d, f) }
 
 // Config is what differs between the users of a Router.
 type Config[Q comparable] struct {
-	// Send starts a request. It must not block, or call the request's methods before it
-	// returns. Later it must call End exactly once, also if the target never answers.
+	// Send starts a request, and must not block. Its End must be called once, also if the target never answers.
 	Send func(*Request[Q])
-	// TrustSilence lets a long silence of every replica end a lookup. A router inside the cluster
-	// sets it. A reader's own network may be at fault, so a client also waits for others' refusals.
-	TrustSilence bool
-	// Hedged, if set, is called for each lookup that is sent again because its target is late.
+	// Room, if set, is the most requests that this process can afford to have unanswered at each target.
+	Room func() int
+	// Hedged, if set, is called for each lookup that is sent again because its target is late. It must not call the router.
 	Hedged func()
+	// Clock is the system's if it is nil.
+	Clock Clock
+}
+
+// A Caller is who wants a lookup. It gets exactly one of two things: a call of Fail, or its turn in Request.Answered.
+type Caller interface {
+	// Fail may run on any goroutine, and holds up other lookups while it does.
+	Fail(error)
+}
+
+// A Call is one lookup on its way round the targets. Set the exported fields, and pass it to Start once.
+type Call[Q comparable] struct {
+	Query    Q
+	Slot     index.Slot
+	Deadline time.Time
+	Caller   Caller
+
+	tries [maxTries]try[Q]
+	// tried counts the tries, and open those that may yet answer.
+	tried, open uint8
+	// postponed is set once a target has said that the answer will take a while, as it would anywhere.
+	// refused is set once one has refused, which shows that the group is within reach.
+	finished, postponed, refused bool
+	err                          error
+	// next links the calls that one answer has finished.
+	next *Call[Q]
+}
+
+type try[Q comparable] struct {
+	target *Target[Q]
+	// twin is the next call that shares this one's query in a request.
+	twin *Call[Q]
+}
+
+// tryAt returns c's latest try at t, or nil.
+func (c *Call[Q]) tryAt(t *Target[Q]) *try[Q] {
+	for i := int(c.tried) - 1; i >= 0; i-- {
+		if c.tries[i].target == t {
+			return &c.tries[i]
+		}
+	}
+	return nil
 }
 
 // A Router sends lookups to the targets of a Table. It is safe for concurrent use.
+// Only Flush sends or fails anything, so a batch of other calls must end with one.
 type Router[Q comparable] struct {
-	config   Config[Q]
-	table    atomic.Pointer[Table[Q]]
-	budget   budget
-	requests atomic.Int64 // under way
+	config Config[Q]
+	// epoch is the zero of the router's times.
+	epoch time.Time
 
-	// clock leaves out time in which this process stood still, so that its own pause is not blamed on its targets.
-	clock   atomic.Int64
-	ticking atomic.Bool
-	// paced is set while lookups arrive fast enough to be worth holding for a target that has answered all.
-	// Before pacingRestsUntil it is not set again, and if it has stayed set, the pace is short.
-	paced            atomic.Bool
-	pacingRestsUntil atomic.Int64
-	// pace is a moving average of the nanoseconds between beats that each first word has called for.
-	pace atomic.Int64
-	// beat is when held lookups last left.
-	beat atomic.Int64
-
-	mu      sync.Mutex // taken after any target's
-	active  []*Target[Q]
-	ticker  chan struct{} // closed when the latest ticker stops
-	stopped time.Time     // when that was
+	mu    sync.Mutex
+	table *Table[Q]
+	// usual is a moving average of the time to an answer, at all targets together.
+	usual time.Duration
+	// hedgeDebt is what hedges have spent of their budget, in lookups.
+	hedgeDebt int
+	// active holds the targets that have lookups, and stirred those that may have a request to send.
+	active, stirred []*Target[Q]
+	failed          []*Call[Q]
+	// tickAt is when the next tick is due, or 0.
+	tickAt time.Duration
 }
 
 // New returns a router, which needs a table before its first lookup.
-func New[Q comparable](c Config[Q]) *Router[Q] { return &Router[Q]{config: c, stopped: time.Now()} }
+func New[Q comparable](c Config[Q]) *Router[Q] {
+	if c.Clock == nil {
+		c.Clock = systemClock{}
+	}
+	return &Router[Q]{config: c, epoch: c.Clock.Now().Add(-time.Hour)}
+}
 
 // Table returns the table in use, or nil.
-func (r *Router[Q]) Table() *Table[Q] { return r.table.Load() }
+func (r *Router[Q]) Table() *Table[Q] {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.table
+}
 
 // SetTable replaces the table. Lookups under way use the new one for their later tries.
-func (r *Router[Q]) SetTable(t *Table[Q]) { r.table.Store(t) }
-
-// Wait returns once no request is under way and the router has no goroutine.
-func (r *Router[Q]) Wait() {
+func (r *Router[Q]) SetTable(t *Table[Q]) {
 	r.mu.Lock()
-	ticker := r.ticker
+	defer r.mu.Unlock()
+	r.table = t
+}
+
+func (r *Router[Q]) now() time.Duration { return r.config.Clock.Now().Sub(r.epoch) }
+
+// Start gives a lookup to a target.
+func (r *Router[Q]) Start(c *Call[Q], at time.Time) {
+	now := at.Sub(r.epoch)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.hedgeDebt = max(r.hedgeDebt-1, 0)
+	if to := r.choose(c, now); to != nil {
+		to.enqueue(c, now)
+	} else {
+		r.finish(c, ErrRefused)
+	}
+}
+
+// Flush sends the requests that their targets have room for, and tells the callers whose lookups have failed.
+func (r *Router[Q]) Flush() {
+	var room [4]*Request[Q]
+	ready := room[:0]
+	r.mu.Lock()
+	if len(r.stirred) > 0 {
+		now := r.now()
+		for _, t := range r.stirred {
+			t.stirred = false
+			for t.hasRoom(now) {
+				if request := t.launch(now); request != nil {
+					ready = append(ready, request)
+				}
+			}
+		}
+		r.stirred = r.stirred[:0]
+		r.tickIn(r.lateAfter(), now)
+	}
+	failed := r.failed
+	r.failed = nil
 	r.mu.Unlock()
-	if ticker != nil {
-		<-ticker
+	for _, request := range ready {
+		r.config.Send(request)
+	}
+	for _, c := range failed {
+		c.Caller.Fail(c.err)
 	}
 }
 
-func (r *Router[Q]) now() time.Duration {
-	if !r.ticking.Load() {
-		r.mu.Lock()
-		r.startTicking()
-		r.mu.Unlock()
-	}
-	return time.Duration(r.clock.Load())
+// The methods from here on need mu.
+
+func (r *Router[Q]) finish(c *Call[Q], err error) {
+	c.finished, c.err = true, err
+	r.failed = append(r.failed, c)
 }
 
-// startTicking needs mu.
-func (r *Router[Q]) startTicking() {
-	if !r.ticking.Load() {
-		r.keepBeat(time.Duration(r.clock.Add(int64(time.Since(r.stopped)))))
-		r.ticking.Store(true)
-		r.ticker = make(chan struct{})
-		go r.run(time.Now())
+// retry ends one try of c. Unless another can follow or is under way, that ends the lookup.
+func (r *Router[Q]) retry(c *Call[Q], why error, now time.Duration) {
+	if c.open--; c.finished {
+		return
+	}
+	if !errors.Is(c.err, ErrOverloaded) {
+		c.err = why
+	}
+	c.postponed, c.refused = false, c.refused || errors.Is(why, ErrRefused) || errors.Is(why, ErrOverloaded)
+	if to := r.choose(c, now); to != nil && now < c.Deadline.Sub(r.epoch) {
+		to.enqueue(c, now)
+	} else if c.open == 0 {
+		r.finish(c, c.err)
 	}
 }
 
-// activate has t visited on every tick.
-func (r *Router[Q]) activate(t *Target[Q]) {
+func (r *Router[Q]) lateAfter() time.Duration { return usualPause + 2*r.usual }
+
+func (r *Router[Q]) tickIn(d, now time.Duration) {
+	if r.tickAt == 0 && len(r.active) > 0 {
+		r.tickAt = now + d
+		r.config.Clock.After(d, r.tick)
+	}
+}
+
+// tick hedges what is late, and ends what is out of time. No lookup waits for it while all is well.
+func (r *Router[Q]) tick() {
+	defer r.Flush()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.active = append(r.active, t)
-	r.startTicking()
-}
-
-func (r *Router[Q]) run(last time.Time) {
-	ticker := time.NewTicker(tick)
-	defer ticker.Stop()
-	var targets []*Target[Q]
-	var late []lateRequest[Q]
-	idleScore, wasIdle, started := 0, false, r.budget.started.Load()
-	mostCallers := int64(0)
-	for range ticker.C {
-		elapsed := time.Since(last)
-		last = last.Add(elapsed)
-		now := time.Duration(r.clock.Add(int64(min(elapsed, 2*tick))))
-		r.keepBeat(now)
-		targets = r.takeActive(targets)
-		if len(targets) == 0 {
-			return
-		}
-		holding, callers := false, int64(0)
-		targets = slices.DeleteFunc(targets, func(t *Target[Q]) bool {
-			held, active := t.onTick(now, &late)
-			holding, callers = holding || held, callers+t.Load()
-			return !active
-		})
-		for _, request := range late {
-			request.watch(now, last)
-		}
-		clear(late)
-		late = late[:0]
-
-		// Callers that each wait for their answer send nothing during a hold, and only lose by it.
-		before := started
-		started = r.budget.started.Load()
-		if holding && started == before && !wasIdle {
-			idleScore += idleWeight
-		} else if holding && started != before {
-			idleScore = max(idleScore-1, 0)
-		}
-		wasIdle = started == before
-		mostCallers = max(mostCallers, callers)
-		if int64(now) < r.pacingRestsUntil.Load() {
-			idleScore, mostCallers = 0, 0
-		} else if idleScore >= maxIdleScore {
-			r.pacingRestsUntil.Store(int64(now + pacingRest))
-			r.paced.Store(mostCallers >= manyCallers)
-		}
+	now := r.now()
+	// An asker that is slow itself finds every target late.
+	slow, next := now-r.tickAt > usualPause/2, r.lateAfter()
+	if slow {
+		next = time.Millisecond
 	}
-}
-
-// takeActive appends the targets that have become active. If it returns none, the ticker must stop.
-func (r *Router[Q]) takeActive(targets []*Target[Q]) []*Target[Q] {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	targets = append(targets, r.active...)
-	clear(r.active)
-	r.active = r.active[:0]
-	if len(targets) == 0 {
-		r.stopped = time.Now()
-		close(r.ticker)
-		r.ticking.Store(false)
+	for _, t := range r.active { // one that a hedge adds has nothing late
+		next = min(next, t.watch(now, slow))
 	}
-	return targets
+	r.active = slices.DeleteFunc(r.active, func(t *Target[Q]) bool {
+		t.active = len(t.waiting)+len(t.underWay) > 0
+		return !t.active
+	})
+	r.tickAt = 0
+	r.tickIn(max(next, time.Millisecond), now)
 }
 
-// nextBeat returns when held lookups leave. All targets' leave together,
-// so that the answers to one reader's batch come back together.
-func (r *Router[Q]) nextBeat() time.Duration {
-	if r.clock.Load() < r.pacingRestsUntil.Load() {
-		return time.Duration(r.beat.Load()) + shortPace
+// hedge asks another target for a lookup that has waited so long at one, if that other can be expected to do much better.
+func (r *Router[Q]) hedge(c *Call[Q], at *Target[Q], waited time.Duration, free bool, now time.Duration) bool {
+	if c.postponed || c.tries[c.tried-1].target != at || !free && r.hedgeDebt >= hedgeBurst*hedgeShare {
+		return false
 	}
-	return time.Duration(r.beat.Load()) + min(max(time.Duration(r.pace.Load()), minPace), maxPace)
-}
-
-// adjustPace takes the time to a first word, and its target's quickest. A network's delay varies
-// by about as much as it lasts, and that is not taken for a queue. One slow target counts only so much.
-func (r *Router[Q]) adjustPace(took, quickest time.Duration) {
-	queued := took - quickest - min(quickest, minPace)
-	r.pace.Add((int64(min(paceFactor*queued, maxPace+minPace)) - r.pace.Load()) / 8)
-}
-
-func (r *Router[Q]) keepBeat(now time.Duration) {
-	if now+tick/2 >= r.nextBeat() {
-		r.beat.Store(int64(now))
+	to := r.choose(c, now)
+	if to == nil || to.expected(now) > waited/2 {
+		return false
 	}
-}
-
-// overlapped notes that a lookup came for a target that had yet to answer another.
-func (r *Router[Q]) overlapped(now time.Duration) {
-	if !r.paced.Load() && int64(now) >= r.pacingRestsUntil.Load() {
-		r.paced.Store(true)
+	if !free {
+		r.hedgeDebt += hedgeShare
 	}
-}
-
-// Probe sends a request without lookups to the target that a lookup for slot would go to, unless it had one lately.
-func (r *Router[Q]) Probe(slot index.Slot) {
-	if t, _ := r.Table().pick(slot, nil, soundReplica); t != nil {
-		t.probe()
-	}
+	to.enqueue(c, now)
+	return true
 }

@@ -1,7 +1,7 @@
 package route
 
 import (
-	"math/rand/v2"
+	"errors"
 	"slices"
 	"sort"
 	"time"
@@ -14,21 +14,9 @@ import (
 type Table[Q comparable] struct {
 	Shards []lookup.Shard
 	Groups [][]*Target[Q]
-	// Forwarders are the targets that take lookups of any group. It is empty if only a group's own do.
+	// Forwarders, unless it is empty, says that every target takes lookups of any group. These are asked when the next group is no help.
 	Forwarders []*Target[Q]
-	// Balanced says that a target may be a load balancer, so that asking it again may reach another server.
-	Balanced bool
 }
-
-// A reach is how far to look for a target.
-type reach uint8
-
-const (
-	soundReplica reach = iota // a replica that is not suspect
-	soundNode                 // or a neighbour, which can forward
-	anyReplica                // or a suspect replica
-	anyNode                   // or any target that can forward
-)
 
 func (t *Table[Q]) group(slot index.Slot) int {
 	return t.Shards[sort.Search(len(t.Shards), func(i int) bool { return t.Shards[i].Last >= slot })].Group
@@ -37,103 +25,47 @@ func (t *Table[Q]) group(slot index.Slot) int {
 // Replicas returns the targets of a slot's own group.
 func (t *Table[Q]) Replicas(slot index.Slot) []*Target[Q] { return t.Groups[t.group(slot)] }
 
-// neighbours returns the targets that forward for a slot's group: the next group, if there is one.
-// If any did, a cluster in which many are slow would connect each to every other, and be slower still.
-func (t *Table[Q]) neighbours(slot index.Slot) []*Target[Q] {
-	if len(t.Groups) == 1 || len(t.Forwarders) == 0 {
-		return t.Forwarders
-	}
-	next := t.Groups[(t.group(slot)+1)%len(t.Groups)]
-	if slices.Equal(next, t.Replicas(slot)) { // as when a layout names only one front
-		return t.Forwarders
-	}
-	return next
+// clearlyBetter reports whether a slot's lookups should leave a target for another, which costs cache. The margin
+// depends on the slot, so that a slow machine loses load by degrees, and all askers move the same slots.
+func clearlyBetter(other, preferred time.Duration, slot index.Slot) bool {
+	return preferred > 2*other+time.Millisecond+time.Duration(slot%64)*60*time.Microsecond
 }
 
-// tolerance returns how much slower than another replica the preferred one may be, from 1 to 5 ms.
-// It depends on the slot, so that a slow machine loses load by degrees, and all routers move the same slots.
-func tolerance(slot index.Slot) time.Duration {
-	return time.Millisecond + time.Duration(slot%64)*60*time.Microsecond
-}
-
-// pick returns the best target for a slot, or nil, and whether a replica was left out for being throttled.
-func (t *Table[Q]) pick(slot index.Slot, tried []*Target[Q], within reach) (best *Target[Q], full bool) {
-	replicas := t.Replicas(slot)
-	if len(replicas) == 0 {
-		return nil, false
+// choose returns the target for c's next try, or nil. It needs mu.
+func (r *Router[Q]) choose(c *Call[Q], now time.Duration) (best *Target[Q]) {
+	group := r.table.group(c.Slot)
+	replicas := r.table.Groups[group]
+	if c.tried == maxTries || len(replicas) == 0 {
+		return nil
 	}
-	var suspect *Target[Q]
-	first := lookup.Preferred(slot, len(replicas))
+	var expected time.Duration
+	shed := c.err != nil && errors.Is(c.err, ErrOverloaded)
+	consider := func(t *Target[Q]) {
+		// What one replica has shed goes only to another that is shedding nothing. So retries never add to an overload.
+		if c.tryAt(t) != nil || shed && now-t.shedAt < lostAfter {
+			return
+		}
+		if own := t.expected(now); best == nil || clearlyBetter(own, expected, c.Slot) {
+			best, expected = t, own
+		}
+	}
+	// The slots of a replica that is left go to the others in equal parts.
+	first, step := lookup.Preferred(c.Slot, len(replicas)), 1+int(c.Slot%2)*(len(replicas)-2)
 	for i := range replicas {
-		switch r := replicas[(first+i)%len(replicas)]; {
-		case slices.Contains(tried, r):
-		case !r.sound():
-			r.probe()
-			if suspect == nil || !suspect.hopeful() && r.hopeful() || suspect.down.Load() && !r.down.Load() {
-				suspect = r
-			}
-		case r.throttle.full(r.Load()):
-			full = true
-		// Leaving the preferred replica costs cache, so it takes a clear difference, such as a hot key makes.
-		case best == nil || best.Load() > 2*r.Load()+MaxBatch/4 && !r.farSlowerThan(best):
-			best = r
-		case best.Delay() > r.Delay()+tolerance(slot):
-			if best.Load() == 0 {
-				best.probe() // or it would never be seen to recover
-			}
-			best = r
+		consider(replicas[(first+i*step)%len(replicas)])
+	}
+	if c.refused || best != nil && expected < lostAfter {
+		return best
+	}
+	// This asker may be cut off from the group, or have an old table. If any target were asked
+	// to forward, a cluster in which many are slow would connect each to every other.
+	if len(r.table.Forwarders) > 0 {
+		for _, t := range slices.Concat(r.table.Groups[(group+1)%len(r.table.Groups)], r.table.Forwarders) {
+			consider(t)
 		}
 	}
-	if best != nil && suspect != nil && len(tried) == 0 && suspect.hopeful() && best.farSlowerThan(suspect) {
-		return suspect, full
+	if best == nil && c.open == 0 {
+		return replicas[first] // by a new connection, which a load balancer may give to another server
 	}
-	if best != nil || full {
-		return best, full
-	}
-	return t.fallback(slot, tried, within, suspect), false
-}
-
-// fallback chooses among the rest once no sound replica is left. suspect is the best untried replica, or nil.
-func (t *Table[Q]) fallback(slot index.Slot, tried []*Target[Q], within reach, suspect *Target[Q]) *Target[Q] {
-	replicas := t.Replicas(slot)
-	switch {
-	case t.Balanced && suspect == nil:
-		again := replicas[(lookup.Preferred(slot, len(replicas))+len(tried))%len(replicas)]
-		if again.stalled() {
-			return nil
-		}
-		return again
-	case within == soundReplica:
-		return nil
-	case within >= anyReplica && suspect != nil && suspect.hopeful():
-		return suspect // a neighbour would wait for the same replicas
-	}
-	if n := outsider(t.neighbours(slot), replicas, tried); n != nil {
-		return n
-	}
-	switch {
-	case within == soundNode:
-		return nil
-	case suspect != nil || within == anyReplica:
-		return suspect
-	}
-	return outsider(t.Forwarders, replicas, tried)
-}
-
-// outsider returns a sound one of nodes that is not a replica, unless one such has been tried. It may know a newer map.
-func outsider[Q comparable](nodes, replicas, tried []*Target[Q]) *Target[Q] {
-	if len(nodes) == 0 || slices.ContainsFunc(tried, func(t *Target[Q]) bool { return !slices.Contains(replicas, t) }) {
-		return nil
-	}
-	first := rand.IntN(len(nodes))
-	for i := range nodes {
-		switch n := nodes[(first+i)%len(nodes)]; {
-		case slices.Contains(replicas, n):
-		case n.sound():
-			return n
-		default:
-			n.probe() // it may be no slot's replica, and then nothing else would see it recover
-		}
-	}
-	return nil
+	return best
 }

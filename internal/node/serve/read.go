@@ -2,14 +2,12 @@ package serve
 
 import (
 	"errors"
-	"sync"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/admission"
-	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica"
 	"github.com/hushdex/hushdex/internal/node/scan"
-	"github.com/hushdex/hushdex/internal/platform/yield"
+	"github.com/hushdex/hushdex/internal/node/store"
 	"github.com/hushdex/hushdex/internal/proto/forward"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
@@ -17,167 +15,279 @@ import (
 const (
 	// LargeAt is the budget, in entries, past which a lookup is large. It then costs as much as 60 usual ones.
 	LargeAt = 2048
-	// stride is how many lookups are prefetched together, and answered between two looks at the clock.
-	stride = 32
+	// Stride is the most lookups for one Read. Their waits for memory overlap.
+	Stride = 64
 )
 
-// A Batch is lookups of one asker, which arrived before any of them is read. Only its replies'
-// statuses say what became of them: lookup.Unavailable if this replica cannot answer, and perhaps forward.Large.
+// Cost returns about the time of a core that an answer takes, with its sending.
+func Cost(entries, bytes int) time.Duration { return time.Duration(1000 + 50*entries + 2*bytes) }
+
+// A Batch is lookups of one asker.
 type Batch struct {
+	admission.Ticket
+	// Received is some time after the request had been read. A reading that begins later may answer it.
+	Received time.Time
+	// Renewed, unless it is 0, is the time that each step of the work has, in place of the ticket's deadline.
+	// A reader's request takes as long as the reader takes over its answers.
+	Renewed time.Duration
 	Queries []forward.Query
-	Held    *lookup.Held
-	Arrived time.Time
-	// Limit is how long the asker's lookups may wait while the server sheds load.
-	Limit time.Duration
-	Sink  Sink
+	Held    lookup.Held
+	Sink    Sink
 }
 
-// A Sink takes replies, whose IDs are places in Batch.Queries. Their buckets are only lent.
+// TicketAt returns the ticket for a step of the work that begins now. Each resource answers only for its own queue.
+func (b *Batch) TicketAt(now time.Time) admission.Ticket {
+	t := b.Ticket
+	if t.Arrived = now; b.Renewed > 0 {
+		t.Deadline = now.Add(b.Renewed)
+	}
+	return t
+}
+
+// A Sink takes replies, whose IDs are places in Batch.Queries. Each lookup gets one, perhaps after a lookup.Later.
+// lookup.Unavailable means that this replica cannot answer, and lookup.OverBudget that only ReadLarge can.
 type Sink interface {
-	// Now takes a reply during Read, and returns false if it has no room for another.
-	Now(lookup.Reply) bool
-	// Later takes replies that had to wait, on another goroutine and perhaps after Read has returned.
-	// It must not block. More is set if further calls follow at once.
-	Later(r lookup.Reply, more bool)
+	// Take may be called on any goroutine, and must not block. The bucket is only lent.
+	Take(*admission.Pass, lookup.Reply)
 }
 
-// A reader is the reusable memory of one pass over a reading.
-type reader struct {
-	scanner scan.Scanner
-	writer  lookup.BucketWriter
-	bucket  []byte
-	ranges  [stride]index.Range
+type pinnedReading struct {
+	Pin
+	view Reading
 }
 
-var readers = sync.Pool{New: func() any { return new(reader) }}
+func (s *Server) pinned(v Reading) *pinnedReading {
+	r := &pinnedReading{view: v}
+	s.Pin(&r.Pin, v)
+	return r
+}
 
-// Read answers b.Queries from the one at from, up to the one before to or until the sink is full, and returns where
-// it stopped. behind says that other replicas would serve the asker better.
-func (s *Server) Read(b *Batch, from, to int) (next int, behind bool) {
-	v, err := s.replica.Begin()
-	if err != nil {
+// readingFor returns nil if the replica cannot answer. A pass's requests share a reading, and so one submission of reads.
+func (sc *Scratch) readingFor(b *Batch) *pinnedReading {
+	if sc.reading != nil && b.Received.Before(sc.readingAt) {
+		return sc.reading
+	}
+	if sc.reading != nil {
+		sc.reading.Release()
+	}
+	sc.reading, sc.readingAt = nil, time.Now()
+	if v, err := sc.server.replica.Begin(); err == nil {
+		sc.reading = sc.server.pinned(v)
+	}
+	return sc.reading
+}
+
+// Behind reports whether other replicas would serve b's asker better.
+func (s *Server) Behind(p *admission.Pass, b *Batch) bool {
+	v := s.Scratch(p).readingFor(b)
+	return v == nil || v.view.Sparse()
+}
+
+// Read sets up to a Stride of b.Queries going, from one place up to another or until they have taken a stint.
+// It returns where it stopped, and what that cost.
+func (s *Server) Read(p *admission.Pass, b *Batch, from, to int) (next int, cost time.Duration) {
+	sc := s.Scratch(p)
+	v := sc.readingFor(b)
+	if v == nil {
 		for id := from; id < to; id++ {
-			b.Sink.Now(lookup.Reply{ID: id, Status: lookup.Unavailable})
+			b.Sink.Take(p, lookup.Reply{ID: id, Status: lookup.Unavailable})
 		}
-		return to, true
+		return to, 0
 	}
-	defer v.Release()
-	if warm := !v.Cold(); warm != s.warm.Load() {
-		s.warm.Store(warm)
+	if to-from > 1 {
+		for i := range to - from {
+			sc.ranges[i] = b.Queries[from+i].Range()
+		}
+		v.view.Prefetch(sc.ranges[:to-from])
 	}
-	r := readers.Get().(*reader)
-	defer readers.Put(r)
-	var inDoubt []int
-	var done yield.Counter
-	answered, late := 0, false
-	next = from
-	for room := true; room && next < to; next++ {
-		if (next-from)%stride == 0 && !late && to-from > 1 {
-			// A slow disk makes a queue inside one batch.
-			late = next > from && time.Since(b.Arrived) > 2*b.Limit && s.Gate.Shedding(time.Now())
-			r.prefetch(v, b.Queries[next:min(next+stride, to)])
-		}
-		q, reply, doubt := &b.Queries[next], lookup.Reply{Status: lookup.Overloaded}, false
-		if !late || !q.Sheddable() {
-			reply, doubt = r.answer(v, q, b.Held, LargeAt)
-			if cost := r.scanner.Cost(); cost > LargeAt/8 { // a batch of these would keep the core from leases too
-				done.Add(cost)
-			}
-		}
-		if doubt {
-			inDoubt = append(inDoubt, next)
-			continue
-		}
-		if reply.Status == lookup.OK {
-			answered++
-		}
-		reply.ID = next
-		room = b.Sink.Now(reply)
+	r := round{batch: b, reading: v}
+	for next = from; next < to && r.cost < admission.Stint; next++ {
+		r.try(p, sc, next)
 	}
-	s.read.Add(float64(answered))
-	s.answered(v, next-from-len(inDoubt), b.Arrived)
-	if len(inDoubt) > 0 {
-		s.readAgain(b, inDoubt)
-	}
-	return next, v.Sparse()
+	r.end(p)
+	return next, r.cost
 }
 
-// answered tells v of some lookups. Only those that have queued ask the gate, which spares the others its lock.
-func (s *Server) answered(v Reading, lookups int, arrived time.Time) {
-	took := time.Since(arrived)
-	v.Answered(lookups, took, took > admission.ShedAfter/2 && s.Gate.Shedding(arrived.Add(took)))
+// A round is one try at some of a batch's lookups, on one reading.
+type round struct {
+	batch    *Batch
+	reading  *pinnedReading
+	answered int
+	inDoubt  []int
+	cost     time.Duration
 }
 
-// readAgain answers lookups in doubt once the published position is known.
-func (s *Server) readAgain(b *Batch, ids []int) {
-	arrived := b.Arrived // b may be reused once its last reply is out
-	s.readIndex(len(ids), func(v Reading) {
-		r := readers.Get().(*reader)
-		defer readers.Put(r)
-		for i, id := range ids {
-			reply := lookup.Reply{Status: lookup.Unavailable}
-			if v != nil {
-				reply, _ = r.answer(v, &b.Queries[id], b.Held, LargeAt)
-			}
-			if reply.Status == lookup.OK {
-				s.read.Inc()
-			}
-			reply.ID = id
-			b.Sink.Later(reply, i+1 < len(ids))
-		}
-		if v != nil {
-			s.answered(v, len(ids), arrived)
-		}
-	})
+func (r *round) try(p *admission.Pass, sc *Scratch, id int) {
+	b := r.batch
+	err := sc.answer(r.reading.view, &b.Queries[id], &b.Held, LargeAt)
+	r.cost += Cost(sc.Scanner.Cost(), len(sc.bucket))
+	switch {
+	case err == nil:
+		r.answered++
+		b.Sink.Take(p, lookup.Reply{ID: id, Bucket: sc.bucket})
+	case errors.Is(err, store.ErrNotFetched):
+		sc.Await(p, b.TicketAt(p.Now), &r.reading.Pin, &missed{b, r.reading, id})
+	case errors.Is(err, replica.ErrInDoubt):
+		r.inDoubt = append(r.inDoubt, id)
+		b.Sink.Take(p, lookup.Reply{ID: id, Status: lookup.Later})
+	default:
+		b.Sink.Take(p, lookup.Reply{ID: id, Status: StatusOf(err)})
+	}
 }
 
-// readIndex lends then a reading in which nothing is in doubt, or nil if there is none. Unless it is nil, then may block.
-func (s *Server) readIndex(lookups int, then func(Reading)) {
+func (r *round) end(p *admission.Pass) {
+	s := r.reading.server
+	if r.answered > 0 {
+		s.read.Add(float64(r.answered))
+		r.reading.view.Answered(r.answered, p.Now.Sub(r.batch.Arrived), s.queue.Shedding(p.Now))
+	}
+	if len(r.inDoubt) > 0 {
+		d := &doubted{batch: r.batch, ids: r.inDoubt}
+		s.readIndex(len(d.ids), func(v *pinnedReading) {
+			d.reading, d.job = v, admission.Job{Ticket: d.batch.TicketAt(time.Now()), Task: d}
+			d.job.Patient = true // it has been admitted once
+			s.queue.Add(admission.CPU, &d.job, nil)
+		})
+	}
+}
+
+// StatusOf returns the status for a scan's error.
+func StatusOf(err error) lookup.Status {
+	switch {
+	case err == nil:
+		return lookup.OK
+	case errors.Is(err, scan.ErrOverBudget):
+		return lookup.OverBudget
+	case errors.Is(err, scan.ErrTooLarge):
+		return lookup.TooLarge
+	}
+	return lookup.Unavailable
+}
+
+// A missed lookup waits for the disk.
+type missed struct {
+	batch   *Batch
+	reading *pinnedReading
+	id      int
+}
+
+func (m *missed) Retry(p *admission.Pass, sc *Scratch) {
+	r := round{batch: m.batch, reading: m.reading}
+	r.try(p, sc, m.id)
+	r.end(p)
+}
+
+func (m *missed) Refuse(p *admission.Pass) {
+	m.batch.Sink.Take(p, lookup.Reply{ID: m.id, Status: lookup.Overloaded})
+}
+
+// doubted lookups wait until the published position is known. The reading is nil if it cannot be.
+type doubted struct {
+	job     admission.Job
+	batch   *Batch
+	ids     []int
+	reading *pinnedReading
+}
+
+func (d *doubted) Run(p *admission.Pass) time.Duration {
+	if d.reading == nil {
+		d.refuse(p, lookup.Unavailable)
+		return 0
+	}
+	defer d.reading.Release()
+	r := round{batch: d.batch, reading: d.reading}
+	for _, id := range d.ids {
+		r.try(p, d.reading.server.Scratch(p), id)
+	}
+	r.end(p)
+	return r.cost
+}
+
+func (d *doubted) Refuse(p *admission.Pass, _ admission.Resource, _ admission.Verdict) {
+	if d.reading != nil {
+		d.reading.Release()
+	}
+	d.refuse(p, lookup.Unavailable)
+}
+
+func (d *doubted) refuse(p *admission.Pass, why lookup.Status) {
+	for _, id := range d.ids {
+		d.batch.Sink.Take(p, lookup.Reply{ID: id, Status: why})
+	}
+}
+
+// readIndex gives then a reading in which nothing is in doubt, or nil if there is none. then must not block.
+func (s *Server) readIndex(lookups int, then func(*pinnedReading)) {
 	s.asked.Add(float64(lookups))
 	asked := time.Now()
 	s.replica.ReadIndex(func(v Reading, err error) {
 		s.askingSeconds.Observe(time.Since(asked).Seconds())
 		if err != nil {
 			then(nil)
-		} else if !s.workers.spawn(func() { defer v.Release(); then(v) }) {
-			v.Release()
-			then(nil)
+		} else {
+			then(s.pinned(v))
 		}
 	})
 }
 
-func (r *reader) prefetch(v Reading, queries []forward.Query) {
-	for i := range queries {
-		r.ranges[i] = queries[i].Range()
+// ReadLarge answers a query however much that takes, with a scratch for large work, which has the bucket until its next use.
+// It waits for the disk and the catalog.
+func (s *Server) ReadLarge(sc *Scratch, q *forward.Query, held *lookup.Held, deadline time.Time) (_ lookup.Reply, cost time.Duration) {
+	s.large.Inc()
+	answer := func(v *pinnedReading) error {
+		defer v.Release()
+		err := sc.answer(v.view, q, held, scan.MaxBudget)
+		cost += Cost(sc.Scanner.Cost(), len(sc.bucket))
+		return err
 	}
-	v.Prefetch(r.ranges[:len(queries)])
+	v, err := s.replica.Begin()
+	if err == nil {
+		err = answer(s.pinned(v))
+	}
+	if errors.Is(err, replica.ErrInDoubt) { // as a key that keeps gaining contexts often is
+		if v := s.awaitReadIndex(deadline); v != nil {
+			err = answer(v)
+		}
+	}
+	if err != nil {
+		return lookup.Reply{Status: StatusOf(err)}, cost
+	}
+	s.read.Inc()
+	return lookup.Reply{Bucket: sc.bucket}, cost
 }
 
-// answer takes a budget as scan.Scanner.Append does. The reply's bucket lasts until the next call.
-func (r *reader) answer(v Reading, q *forward.Query, held *lookup.Held, budget int) (reply lookup.Reply, inDoubt bool) {
-	var err error
-	if q.ByAlias {
-		r.bucket, err = r.appendAlias(r.bucket[:0], v, q.Alias)
-	} else {
-		r.bucket, err = v.Append(r.bucket[:0], &r.scanner, q.Query, held, budget)
+// awaitReadIndex gives up at a deadline, since the replica of a process that is stopping may never reply.
+func (s *Server) awaitReadIndex(deadline time.Time) *pinnedReading {
+	certain := make(chan *pinnedReading, 1)
+	s.readIndex(1, func(v *pinnedReading) { certain <- v })
+	select {
+	case v := <-certain:
+		return v
+	case <-time.After(time.Until(deadline)):
+		go func() {
+			if v := <-certain; v != nil {
+				v.Release()
+			}
+		}()
+		return nil
 	}
-	switch {
-	case err == nil:
-		return lookup.Reply{Bucket: r.bucket}, false
-	case errors.Is(err, scan.ErrOverBudget):
-		return lookup.Reply{Status: forward.Large}, false
-	case errors.Is(err, scan.ErrTooLarge):
-		return lookup.Reply{Status: lookup.TooLarge}, false
-	}
-	return lookup.Reply{Status: lookup.Unavailable}, errors.Is(err, replica.ErrInDoubt)
 }
 
-func (r *reader) appendAlias(dst []byte, v Reading, alias forward.Alias) ([]byte, error) {
-	c, found, err := v.Alias(alias[:], nil)
+// answer puts a query's bucket into sc.bucket. It takes a budget as scan.Scanner.Append does.
+func (sc *Scratch) answer(v Reading, q *forward.Query, held *lookup.Held, budget int) (err error) {
+	if !q.ByAlias {
+		sc.bucket, err = v.Append(sc.bucket[:0], &sc.Scanner, q.Query, held, budget)
+		return err
+	}
+	var fetch *store.Fetch
+	if sc.next != nil {
+		fetch = &sc.next.fetch
+	}
+	c, found, err := v.Alias(q.Alias[:], fetch)
+	sc.writer.Begin(sc.bucket[:0], 0)
 	if found {
-		r.writer.Begin(dst, 0)
-		r.writer.Add(&lookup.Entry{Context: c.Sealed, Provider: []byte{}})
-		dst = r.writer.End()
+		sc.writer.Add(&lookup.Entry{Context: c.Sealed, Provider: []byte{}})
 	}
-	return dst, err
+	sc.bucket = sc.writer.End()
+	return err
 }

@@ -30,7 +30,6 @@ const (
 	ConsensusProtocol byte = 1 + iota // between catalog members
 	FollowProtocol                    // between nodes and the catalog, and between nodes for repair
 	CatalogProtocol                   // from workers, operators and followers to the catalog's leader
-	ForwardProtocol                   // lookups between nodes
 	WorkerProtocol                    // between workers
 )
 

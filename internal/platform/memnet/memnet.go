@@ -5,9 +5,12 @@ package memnet
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -83,6 +86,16 @@ func (n *Network) Serve(handler http.Handler) string {
 
 // Transport returns a new pool of connections to this network's servers.
 func (n *Network) Transport() *http.Transport { return &http.Transport{DialContext: n.Dial} }
+
+// TLS returns a configuration for either end of a connection, with a certificate that it trusts for any address.
+func (n *Network) TLS() *tls.Config {
+	donor := &httptest.Server{Listener: n.Listen(), Config: new(http.Server)}
+	donor.StartTLS()
+	donor.Close()
+	roots := x509.NewCertPool()
+	roots.AddCert(donor.Certificate())
+	return &tls.Config{Certificates: donor.TLS.Certificates, RootCAs: roots, ServerName: "example.com"}
+}
 
 // pipe is net.Pipe with a buffer, without which both ends of TLS may wait to write.
 func (n *Network) pipe() (near, far net.Conn) {

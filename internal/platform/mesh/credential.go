@@ -22,6 +22,8 @@ import (
 const (
 	// version names the framing. Peers that share no version fail the handshake.
 	version = "hushdex-mesh/6"
+	// lookupsVersion names a connection that carries HTTP in place of messages, for lookups between nodes and fronts.
+	lookupsVersion = version + "/lookups"
 	// serverName is in every certificate, so that a credential works on any host.
 	serverName = "hushdex"
 
@@ -120,7 +122,7 @@ func LoadCredential(dir string, role auth.Role) (*Credential, error) {
 	}
 	return &Credential{tls: &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		NextProtos:                  []string{version},
+		NextProtos:                  []string{version, lookupsVersion},
 		Certificates:                []tls.Certificate{pair},
 		ServerName:                  serverName,
 		RootCAs:                     trusted,
@@ -129,7 +131,7 @@ func LoadCredential(dir string, role auth.Role) (*Credential, error) {
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if state.NegotiatedProtocol != version { // TLS lets a peer offer none
+			if state.NegotiatedProtocol == "" { // TLS lets a peer offer none
 				return errors.New("the peer does not speak " + version)
 			}
 			return nil
@@ -139,6 +141,19 @@ func LoadCredential(dir string, role auth.Role) (*Credential, error) {
 
 // TLS returns the configuration for either end of a connection.
 func (c *Credential) TLS() *tls.Config { return c.tls }
+
+// LookupTLS returns the configuration for asking a node for lookups.
+func (c *Credential) LookupTLS() *tls.Config {
+	config := c.tls.Clone()
+	config.NextProtos = []string{lookupsVersion}
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if roleOf(state.PeerCertificates[0]) != auth.Node {
+			return errors.New("the peer is not a node")
+		}
+		return c.tls.VerifyConnection(state)
+	}
+	return config
+}
 
 // PeerRole returns the role that the other end proved in a finished handshake.
 func PeerRole(conn *tls.Conn) auth.Role { return roleOf(conn.ConnectionState().PeerCertificates[0]) }

@@ -25,6 +25,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/loop"
+	sockets "github.com/hushdex/hushdex/internal/platform/socket"
 )
 
 const (
@@ -53,7 +54,6 @@ var parties = map[byte][]auth.Role{
 	loop.ConsensusProtocol: {auth.Catalog},
 	loop.FollowProtocol:    {auth.Catalog, auth.Node},
 	loop.CatalogProtocol:   {auth.Catalog, auth.Ingest, auth.Admin},
-	loop.ForwardProtocol:   {auth.Node},
 	loop.WorkerProtocol:    {auth.Ingest, auth.Admin},
 }
 
@@ -61,6 +61,9 @@ func isParty(role auth.Role, payload []byte) bool { return slices.Contains(parti
 
 // A Mesh is a process's loop.Network.
 type Mesh struct {
+	// ServeLookups, if set before Listen, is given each connection on which a node or a front asks for lookups, until that ends.
+	ServeLookups func(secure net.Conn, raw *sockets.Conn)
+
 	credential *Credential
 	handle     func(loop.Message)
 	log        *slog.Logger
@@ -225,14 +228,23 @@ func (m *Mesh) accept(listener net.Listener) {
 			continue
 		}
 		m.tasks.Go(func() {
-			conn := tls.Server(&socket{Conn: raw}, m.credential.tls)
+			plain := sockets.New(raw)
+			conn := tls.Server(&socket{Conn: plain}, m.credential.tls)
 			err := m.handshake(conn)
 			<-handshakes
 			if err != nil {
 				m.report(err, raw.RemoteAddr().String())
 				return
 			}
-			m.serveAccepted(conn)
+			switch {
+			case conn.ConnectionState().NegotiatedProtocol == version:
+				m.serveAccepted(conn)
+			case PeerRole(conn) == auth.Node && m.ServeLookups != nil:
+				m.ServeLookups(conn, plain)
+			default:
+				m.metrics.forbidden.Inc()
+				raw.Close()
+			}
 		})
 	}
 }

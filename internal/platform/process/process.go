@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/platform/mesh"
@@ -95,6 +96,8 @@ type Process struct {
 	// Dir exists, and no other process has it.
 	Dir     string
 	Metrics *prometheus.Registry
+	// Queue orders all the work that the public listener brings.
+	Queue *admission.Scheduler
 	// Mesh and URL are where others reach this process.
 	Mesh loop.Addr
 	URL  string
@@ -135,6 +138,7 @@ func (f *Flags) Start(ctx context.Context) (*Process, error) {
 		p.Close()
 		return nil, err
 	}
+	p.Queue = admission.NewScheduler(p.Metrics)
 	log.Info("starting", "role", f.role, "name", p.Name, "mesh", p.Mesh, "url", p.URL)
 	return p, nil
 }
@@ -185,6 +189,9 @@ func (p *Process) listen(ctx context.Context, f *Flags) (err error) {
 
 // Close gives back the ports and the folder. Close the process's own files first.
 func (p *Process) Close() {
+	if p.Queue != nil {
+		p.Queue.Close()
+	}
 	p.mesh.Close()
 	for _, listener := range []net.Listener{p.peers, p.public, p.profiles} {
 		if listener != nil {

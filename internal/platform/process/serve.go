@@ -2,7 +2,6 @@ package process
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -13,25 +12,19 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/hushdex/hushdex/internal/web"
 )
 
 // stopTimeout bounds draining, and then finishing the requests under way.
 const stopTimeout = 5 * time.Second
 
-// A Server serves a listener, as an http.Server does.
-type Server interface {
-	Serve(net.Listener) error
-	Shutdown(context.Context) error
-	Close() error
-}
-
 // A Service is what one role adds to a process. Any field may be nil.
 type Service struct {
 	// Handler answers on the public listener, except for /health, /ready and /metrics.
 	Handler http.Handler
-	// NewServer makes the public server in place of NewHTTPServer. It must pass those three paths to the handler given,
-	// and speak TLS itself if the process has any.
-	NewServer func(http.Handler) Server
+	// Public adds to the public server's configuration. Its Handler, if set, takes the place of the one above, and also answers the cluster's nodes and fronts.
+	Public web.Config
 	// MetricsFor, unless it is nil, is who may read /metrics.
 	MetricsFor *Audience
 	// Ready says why the process cannot do its job now, or returns nil. Any goroutine may call it.
@@ -47,6 +40,10 @@ type Service struct {
 func (p *Process) Serve(ctx context.Context, s Service) error {
 	// Only a failure ends alive, so that Drain can tell one from being told to stop.
 	return p.Run(context.WithoutCancel(ctx), func(alive context.Context) error {
+		public := p.newServer(ctx, s)
+		if s.Public.Handler != nil {
+			p.mesh.ServeLookups = public.ServePeer
+		}
 		p.mesh.Listen(p.peers)
 		tasks, alive := errgroup.WithContext(alive)
 		working, stopWork := context.WithCancel(alive)
@@ -64,14 +61,7 @@ func (p *Process) Serve(ctx context.Context, s Service) error {
 				return nil
 			})
 		}
-		if s.NewServer == nil {
-			s.NewServer = func(h http.Handler) Server { return NewHTTPServer(h, p.Log) }
-			if p.TLS != nil {
-				p.public = tls.NewListener(p.public, p.TLS)
-			}
-		}
-		public := s.NewServer(p.routes(ctx, s))
-		tasks.Go(func() error { return ServeHTTP(public, p.public) })
+		tasks.Go(func() error { return public.Serve(p.public) })
 		if p.profiles != nil {
 			profiles := NewHTTPServer(RefuseLookups("a URL for profiles", profileRoutes()), p.Log)
 			context.AfterFunc(working, func() { profiles.Close() })
@@ -98,6 +88,26 @@ func (p *Process) Serve(ctx context.Context, s Service) error {
 	})
 }
 
+// metricsCost is about the time of a core that gathering a process's metrics takes.
+const metricsCost = 2 * time.Millisecond
+
+func (p *Process) newServer(ctx context.Context, s Service) *web.Server {
+	config, routes := s.Public, p.routes(ctx, s)
+	metrics, others := web.Standard(routes, metricsCost), web.Standard(routes, 2*web.RequestCost)
+	config.Queue, config.TLS, config.Metrics = p.Queue, p.TLS, p.Metrics
+	config.Handler = func(r *web.Request) {
+		switch {
+		case r.Path == "/metrics":
+			metrics(r)
+		case r.Path == "/health" || r.Path == "/ready" || s.Public.Handler == nil:
+			others(r)
+		default:
+			s.Public.Handler(r)
+		}
+	}
+	return web.NewServer(config)
+}
+
 // NewHTTPServer returns a server with limits fit for a public listener. It logs no request.
 func NewHTTPServer(handler http.Handler, log *slog.Logger) *http.Server {
 	return &http.Server{
@@ -112,7 +122,7 @@ func NewHTTPServer(handler http.Handler, log *slog.Logger) *http.Server {
 }
 
 // ServeHTTP serves until the server is closed, which is no error.
-func ServeHTTP(server Server, listener net.Listener) error {
+func ServeHTTP(server *http.Server, listener net.Listener) error {
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}

@@ -5,25 +5,63 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"syscall"
 )
 
-// bell is a pipe that the process keeps for good.
-var bell = sync.OnceValues(func() (r, w *os.File) {
-	r, w, _ = os.Pipe() // without one, the calls below fail at once, and ToNetwork is runtime.Gosched
-	return r, w
-})
+// A bell is a pipe that one goroutine rings and then waits for.
+type bell struct {
+	read, write *os.File
+	raw         syscall.RawConn
+	writeFD     int
+	rung        bool
+	ringOrHear  func(fd uintptr) bool
+	room        [1]byte
+}
+
+// bells keeps as many as goroutines have ever yielded at once.
+var bells struct {
+	sync.Mutex
+	free []*bell
+}
 
 // ToNetwork lets requests that have arrived go first. Long work calls it every few hundred microseconds.
 //
-// With one processor, runtime.Gosched does not do that: Go looks at the network only when no
-// goroutine can run, or else every 10 ms. So the caller waits for a byte, which it takes that look to see.
+// runtime.Gosched does not do that: Go looks at the network only when no goroutine can
+// run, or else every 10 ms. So the caller waits for a byte, which it takes that look to see.
 func ToNetwork() {
-	if runtime.GOMAXPROCS(0) == 1 {
-		r, w := bell()
-		go w.Write([]byte{0}) //nolint:errcheck // a pipe that is open takes a byte
-		_, _ = r.Read(make([]byte, 1))
+	if b := takeBell(); b != nil {
+		b.rung = false
+		_ = b.raw.Read(b.ringOrHear) // a pipe that stays open cannot fail
+		bells.Lock()
+		bells.free = append(bells.free, b)
+		bells.Unlock()
 	}
-	runtime.Gosched()
+	runtime.Gosched() // that look may have found others too
+}
+
+// takeBell returns nil if the process is out of files.
+func takeBell() (b *bell) {
+	bells.Lock()
+	defer bells.Unlock()
+	if n := len(bells.free); n > 0 {
+		b, bells.free = bells.free[n-1], bells.free[:n-1]
+		return b
+	}
+	read, write, err := os.Pipe()
+	if err != nil {
+		return nil
+	}
+	b = &bell{read: read, write: write, writeFD: int(write.Fd())}
+	b.raw, _ = read.SyscallConn() // fails only for a nil file
+	b.ringOrHear = func(fd uintptr) (heard bool) {
+		if heard, b.rung = b.rung, true; heard {
+			_, _ = syscall.Read(int(fd), b.room[:])
+		} else {
+			_, _ = syscall.Write(b.writeFD, b.room[:])
+		}
+		return heard
+	}
+	return b
 }
 
 // stride is about half a millisecond of work on entries, and more than any usual answer has.

@@ -46,7 +46,7 @@ const (
 )
 
 func (s Status) String() string {
-	return [...]string{"ok", "overloaded", "unavailable", "too_large"}[s]
+	return [...]string{"ok", "overloaded", "unavailable", "too_large", "later", "over_budget"}[s]
 }
 
 // An Entry is a key with all that its content hash opens.
@@ -76,7 +76,9 @@ func Withheld(key index.Key) Entry {
 func (e *Entry) IsWithheld() bool { return len(e.Value) == 0 && bytes.Equal(e.Context, withheldRecord) }
 
 // Denied returns the marker of a key that the operator has taken down.
-func Denied(key index.Key) Entry { return Entry{Key: key, Context: deniedRecord, Provider: deniedRecord} }
+func Denied(key index.Key) Entry {
+	return Entry{Key: key, Context: deniedRecord, Provider: deniedRecord}
+}
 
 // IsDenied reports whether e is what Denied returns.
 func (e *Entry) IsDenied() bool { return len(e.Value) == 0 && bytes.Equal(e.Context, deniedRecord) }
@@ -122,9 +124,9 @@ func readHeader(r *codec.Reader, p Protocol) Header {
 }
 
 // readOutcome reads the start of an answer.
-func readOutcome(r *codec.Reader) (id int, status Status) {
+func readOutcome(r *codec.Reader, last Status) (id int, status Status) {
 	place, status := codec.Uint[uint32](r), codec.Uint[Status](r)
-	if place > math.MaxInt32 || status > TooLarge {
+	if place > math.MaxInt32 || status > last {
 		r.Fail()
 	}
 	return int(place), status
@@ -220,7 +222,7 @@ func (p *Parser) Next() (Answer, bool) {
 	if r.Len() == 0 {
 		return Answer{}, false
 	}
-	id, status := readOutcome(r)
+	id, status := readOutcome(r, TooLarge)
 	n := r.Count()
 	if status != OK && n > 0 {
 		r.Fail()

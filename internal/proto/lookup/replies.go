@@ -28,11 +28,13 @@ func EndFrame(frame []byte) { binary.BigEndian.PutUint32(frame, uint32(len(frame
 type Replies struct {
 	Header
 	r codec.Reader
+	// last is the highest status that is known.
+	last Status
 }
 
 // Reset starts on a frame and reads its header.
 func (p *Replies) Reset(frame []byte) {
-	p.r = *codec.NewReader(frame)
+	p.r, p.last = *codec.NewReader(frame), TooLarge
 	p.Header = readHeader(&p.r, Protocol2)
 }
 
@@ -42,7 +44,7 @@ func (p *Replies) Next() (Reply, bool) {
 	if r.Len() == 0 {
 		return Reply{}, false
 	}
-	id, status := readOutcome(r)
+	id, status := readOutcome(r, p.last)
 	bucket := r.Bytes()
 	if status != OK && len(bucket) > 0 {
 		r.Fail()

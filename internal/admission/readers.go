@@ -1,0 +1,53 @@
+package admission
+
+import (
+	"hash/maphash"
+	"net/netip"
+	"sync/atomic"
+)
+
+// A Reader has a share of each resource, equal to those of its siblings. One that has jobs has no children.
+// The zero value is ready, and belongs to the first Queue that is given a job of its.
+type Reader struct {
+	// Parent is nil at the top.
+	Parent *Reader
+	// Weight is how many shares it has, if more than one.
+	Weight int
+	shares [Resources]share
+}
+
+// A Network is the readers behind one address. Its connections are its children.
+type Network struct {
+	Reader
+	// Others is a child for all that has no connection of its own to answer for it: handshakes, and requests through a proxy.
+	Others Reader
+}
+
+// NewNetwork returns a network with so many shares.
+func NewNetwork(weight int) *Network {
+	n := &Network{Reader: Reader{Weight: weight}}
+	n.Others.Parent = &n.Reader
+	return n
+}
+
+// Networks gives each address a Network. It is indexed by a hash, so it holds no address and cannot grow. Two that collide share one.
+type Networks struct {
+	seed   maphash.Seed
+	byHash [1 << 14]atomic.Pointer[Network]
+}
+
+// NewNetworks returns an empty table.
+func NewNetworks() *Networks { return &Networks{seed: maphash.MakeSeed()} }
+
+// Of returns an address's network. One machine can have a whole IPv6 /64, so that counts as one address.
+func (t *Networks) Of(a netip.Addr) *Network {
+	bytes := a.As16()
+	if a.Unmap().Is6() {
+		clear(bytes[8:])
+	}
+	place := &t.byHash[maphash.Comparable(t.seed, bytes)%uint64(len(t.byHash))]
+	if place.Load() == nil {
+		place.CompareAndSwap(nil, NewNetwork(1))
+	}
+	return place.Load()
+}

@@ -1,0 +1,361 @@
+package admission
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/hushdex/hushdex/internal/platform/yield"
+)
+
+const (
+	// Stint is how much work is done between two looks at the network.
+	Stint = 500 * time.Microsecond
+	// sweepEvery is how soon a job is refused whose turn does not come.
+	sweepEvery = Timely
+	// A Bulk slot rests for bulkRest times the cost of each job, and maxRest at most. All such work thus takes a quarter of a core for each slot.
+	bulkRest = 3
+	maxRest  = timelyIfLarge / 2
+)
+
+// A Task is what a job does. It gets one of the two calls each time that its job is added.
+type Task interface {
+	// Run returns what the work cost beyond the job's Cost. It may block only in a slot of Large or Bulk.
+	// A Disk slot is kept until Scheduler.Fetched.
+	Run(*Pass) (extra time.Duration)
+	// Refuse must not block.
+	Refuse(*Pass, Resource, Verdict)
+}
+
+// A Scheduler runs a process's Queue. It is safe for concurrent use.
+type Scheduler struct {
+	metrics metrics
+	cores   int
+	// requests and refusedAt, in Unix nanoseconds, can be read without mu.
+	requests, refusedAt atomic.Int64
+
+	mu    sync.Mutex
+	queue Queue
+	room  Room
+	depth Depth
+	// busy counts the slots in use. Those of the CPU are workers that are awake.
+	busy     [Resources]int
+	sweeping bool
+	// closing is closed, and closed set, by Close.
+	closed  bool
+	closing chan struct{}
+	wake    chan struct{}
+	running sync.WaitGroup
+}
+
+// NewScheduler returns a scheduler with a worker for each processor. It must be closed. The registry may be nil.
+func NewScheduler(registry prometheus.Registerer) *Scheduler {
+	s := &Scheduler{cores: runtime.GOMAXPROCS(0), closing: make(chan struct{})}
+	s.wake = make(chan struct{}, s.cores)
+	s.metrics = newMetrics(registry, s)
+	s.requests.Store(MaxRoom)
+	for range s.cores {
+		s.running.Go(s.work)
+	}
+	return s
+}
+
+// Room returns how many requests each asker may have unanswered.
+func (s *Scheduler) Room() int { return int(s.requests.Load()) }
+
+// Shedding reports whether any lookup has lately been refused a core or the disk.
+func (s *Scheduler) Shedding(now time.Time) bool {
+	return now.UnixNano()-s.refusedAt.Load() < int64(calm)
+}
+
+// use returns how many jobs wait for a resource, how many of its slots are in use, and how many it has.
+func (s *Scheduler) use(r Resource) (waiting, busy, slots int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.queue.Len(r), s.busy[r], s.slots(r)
+}
+
+// slots needs mu. Large work mostly waits for a node, the catalog or the disk, and takes a Turn for what it computes.
+func (s *Scheduler) slots(r Resource) int {
+	return [...]int{CPU: s.cores, Disk: s.depth.Slots(), Large: 4 + s.cores, Bulk: 1 + s.cores/4}[r]
+}
+
+// Submit runs a job for the CPU on the caller's goroutine if the process is keeping up, and otherwise adds it.
+// A request that has been waiting shows that others may be too, and only in the queue can they be ordered.
+func (s *Scheduler) Submit(j *Job) {
+	now := time.Now()
+	if !s.passes(j.Reader, now.Sub(j.Arrived), now) {
+		s.Add(CPU, j, nil)
+		return
+	}
+	p := Begin(now)
+	j.Task.Run(p)
+	p.End()
+}
+
+// Turn waits until the caller's goroutine may do some work, and returns false if that is refused.
+func (s *Scheduler) Turn(t Ticket, cost time.Duration) bool {
+	if now := time.Now(); s.passes(t.Reader, now.Sub(t.Arrived), now) {
+		return true
+	}
+	return s.Wait(t, cost)
+}
+
+// Wait is Turn for a goroutine that has been working, and so lets all that has arrived meanwhile go first.
+func (s *Scheduler) Wait(t Ticket, cost time.Duration) bool {
+	granted := make(turn, 1)
+	s.Add(CPU, &Job{Ticket: t, Task: granted, Cost: cost}, nil)
+	return <-granted
+}
+
+type turn chan bool
+
+func (t turn) Run(*Pass) time.Duration         { t <- true; return 0 }
+func (t turn) Refuse(*Pass, Resource, Verdict) { t <- false }
+
+func (s *Scheduler) passes(reader *Reader, waited time.Duration, now time.Time) bool {
+	if waited > Stint {
+		return false
+	}
+	s.mu.Lock()
+	idle := s.queue.Len(CPU) == 0 && !s.closed
+	if idle {
+		s.queue.Rest(CPU, reader)
+		s.noteWait(waited, now)
+	}
+	s.mu.Unlock()
+	if idle {
+		s.metrics.waits[CPU].Observe(waited.Seconds())
+	}
+	return idle
+}
+
+// noteWait needs mu.
+func (s *Scheduler) noteWait(waited time.Duration, now time.Time) {
+	s.room.Waited(waited, now)
+	if room := int64(s.room.Requests()); room != s.requests.Load() {
+		s.requests.Store(room)
+	}
+}
+
+// Add queues a job. One for the Disk may run in p at once, and other resources need no pass.
+// The caller must hold no lock that the job takes.
+func (s *Scheduler) Add(r Resource, j *Job, p *Pass) {
+	s.mu.Lock()
+	if s.closed {
+		s.mu.Unlock()
+		s.refuse(r, []refusal{{j, Expired}})
+		return
+	}
+	s.queue.Add(r, j)
+	switch full := s.busy[r] >= s.slots(r); {
+	case r == CPU && s.busy[CPU] == 0:
+		s.wakeWorker()
+	case full:
+		s.watch()
+	case r >= Large:
+		s.busy[r]++
+		s.running.Go(func() { s.workOn(r) })
+	}
+	if r == Disk {
+		s.startReads(p)
+	}
+	s.mu.Unlock()
+}
+
+// Charge counts the time of a core that a reader has had outside its jobs for the CPU.
+func (s *Scheduler) Charge(reader *Reader, cost time.Duration) { s.charge(CPU, reader, cost) }
+
+func (s *Scheduler) charge(r Resource, reader *Reader, cost time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.queue.Charge(r, reader, cost)
+}
+
+// run carries out a verdict, and returns what that cost.
+func (s *Scheduler) run(r Resource, j *Job, verdict Verdict, p *Pass) time.Duration {
+	if verdict != Start {
+		if r <= Disk {
+			s.refusedAt.Store(p.Now.UnixNano())
+		}
+		s.metrics.refusals[r][verdict].Inc()
+		j.Task.Refuse(p, r, verdict)
+		return 0
+	}
+	reader, cost := j.Reader, j.Cost // the job may be reused once it has run
+	extra := j.Task.Run(p)
+	if extra > 0 {
+		s.charge(r, reader, extra)
+	}
+	return cost + extra
+}
+
+// next takes a job, and counts its wait if that was its first. It needs mu.
+func (s *Scheduler) next(r Resource, now time.Time) (*Job, Verdict) {
+	j, verdict := s.queue.Next(r, now)
+	if j != nil && !j.taken {
+		j.taken = true
+		s.metrics.waits[r].Observe(now.Sub(j.Arrived).Seconds())
+		if r == CPU {
+			s.noteWait(now.Sub(j.Arrived), now)
+		}
+	}
+	return j, verdict
+}
+
+// wakeWorker needs mu.
+func (s *Scheduler) wakeWorker() {
+	s.busy[CPU]++
+	s.wake <- struct{}{}
+}
+
+func (s *Scheduler) work() {
+	for {
+		select {
+		case <-s.closing:
+			return
+		case <-s.wake:
+		}
+		for awake := true; awake; awake = s.stint() {
+			yield.ToNetwork() // so that all that has arrived is in the queue, and none of it behind this goroutine
+		}
+	}
+}
+
+// stint does some jobs for the CPU, and reports whether the worker stays awake. If work is left, it wakes another.
+func (s *Scheduler) stint() (awake bool) {
+	p := Begin(time.Now())
+	defer p.End()
+	for began, cost := p.Now, time.Duration(0); ; p.Now = time.Now() {
+		s.mu.Lock()
+		if s.queue.Len(CPU) == 0 {
+			s.busy[CPU]--
+			s.mu.Unlock()
+			return false
+		}
+		if cost >= Stint || p.Now.Sub(began) >= Stint {
+			if s.busy[CPU] < s.cores {
+				s.wakeWorker()
+			}
+			s.mu.Unlock()
+			return true
+		}
+		j, verdict := s.next(CPU, p.Now)
+		s.mu.Unlock()
+		cost += s.run(CPU, j, verdict, p)
+	}
+}
+
+// Fetched frees a Disk slot that was taken at some time, and may run other jobs for the Disk in p.
+func (s *Scheduler) Fetched(began time.Time, p *Pass) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.depth.Read(p.Now.Sub(began), s.busy[Disk], p.Now)
+	s.busy[Disk]--
+	s.startReads(p)
+}
+
+// startReads needs mu, and releases it while a job runs.
+func (s *Scheduler) startReads(p *Pass) {
+	for s.busy[Disk] < s.slots(Disk) && s.queue.Len(Disk) > 0 {
+		j, verdict := s.next(Disk, p.Now)
+		if verdict == Start {
+			s.busy[Disk]++
+		}
+		s.mu.Unlock()
+		s.run(Disk, j, verdict, p)
+		s.mu.Lock()
+	}
+}
+
+// workOn is one slot of Large or Bulk, for as long as jobs wait.
+func (s *Scheduler) workOn(r Resource) {
+	for {
+		now := time.Now()
+		s.mu.Lock()
+		j, verdict := s.next(r, now)
+		if j == nil {
+			s.busy[r]--
+			s.mu.Unlock()
+			return
+		}
+		s.mu.Unlock()
+		p := Begin(now)
+		cost := s.run(r, j, verdict, p)
+		p.End()
+		if r == Bulk && cost > 0 {
+			select {
+			case <-time.After(min(bulkRest*cost, maxRest)):
+			case <-s.closing:
+			}
+		}
+	}
+}
+
+type refusal struct {
+	*Job
+	Verdict
+}
+
+func (s *Scheduler) refuse(r Resource, refusals []refusal) {
+	p := Begin(time.Now())
+	defer p.End()
+	for _, refused := range refusals {
+		s.run(r, refused.Job, refused.Verdict, p)
+	}
+}
+
+// watch has the queue swept for as long as anything is in it. It needs mu.
+func (s *Scheduler) watch() {
+	if s.sweeping {
+		return
+	}
+	s.sweeping = true
+	s.running.Go(func() {
+		for waiting := true; waiting; waiting = s.sweep() {
+			select {
+			case <-time.After(sweepEvery):
+			case <-s.closing:
+			}
+		}
+	})
+}
+
+func (s *Scheduler) sweep() (waiting bool) {
+	var refusals [Resources][]refusal
+	s.mu.Lock()
+	for r := range Resources {
+		s.queue.Sweep(r, time.Now(), func(j *Job, v Verdict) { refusals[r] = append(refusals[r], refusal{j, v}) })
+		waiting = waiting || s.queue.Len(r) > 0
+	}
+	s.sweeping = waiting
+	s.mu.Unlock()
+	for r := range Resources {
+		s.refuse(r, refusals[r])
+	}
+	return waiting
+}
+
+// Close refuses all that waits and all that comes later, and waits for the jobs that it is running.
+func (s *Scheduler) Close() {
+	var refusals [Resources][]refusal
+	s.mu.Lock()
+	if !s.closed {
+		close(s.closing)
+	}
+	s.closed = true
+	for r := range Resources {
+		for s.queue.Len(r) > 0 {
+			j, _ := s.queue.Next(r, time.Now())
+			refusals[r] = append(refusals[r], refusal{j, Expired})
+		}
+	}
+	s.mu.Unlock()
+	for r := range Resources {
+		s.refuse(r, refusals[r])
+	}
+	s.running.Wait()
+}

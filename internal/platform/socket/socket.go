@@ -1,0 +1,179 @@
+// Package socket is a TCP connection for servers and clients that keep thousands. Any goroutine may write
+// to it without waiting for the peer, and a read tells how long its bytes had been waiting for the process.
+package socket
+
+import (
+	"bytes"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	// piece is the step in which a backlog is sent, and so the least progress that counts as any.
+	piece = 16 << 10
+	// maxGathered is how much Gather holds back.
+	maxGathered = 256 << 10
+)
+
+// An Owner is told of a connection's traffic.
+type Owner interface {
+	// Received follows each read. waited says whether the read had to wait for its bytes. It may block.
+	Received(arrived, now time.Time, waited bool)
+	// Backlogged follows a write of which so many bytes had to be kept. It must not write.
+	Backlogged(bytes int)
+	// Drained says that kept bytes have been sent, or dropped with the connection. It may write.
+	Drained(bytes int)
+}
+
+// A Conn is an ordinary connection until Adopt.
+type Conn struct {
+	net.Conn
+	system systemCalls
+	owner  Owner
+
+	mu       sync.Mutex
+	gathered *[]byte
+	// backlog is what the kernel has not taken. A goroutine sends it, for as long as draining is set.
+	backlog           net.Buffers
+	draining, closing bool
+	failure           error
+}
+
+// New wraps c.
+func New(c net.Conn) *Conn {
+	s := &Conn{Conn: c}
+	s.system.init(c)
+	return s
+}
+
+// Adopt makes every later Write return at once, and keep what the kernel does not take.
+// The owner must bound that, by writing less or by closing. No Read or Write may be under way.
+func (c *Conn) Adopt(o Owner) {
+	c.owner = o
+	c.system.tune()
+}
+
+func (c *Conn) Read(p []byte) (int, error) {
+	if c.owner == nil {
+		return c.Conn.Read(p)
+	}
+	n, stamp, waited, err := c.system.read(c.Conn, p)
+	if n > 0 {
+		now := time.Now()
+		c.owner.Received(c.system.arrival(stamp, now), now, waited)
+	}
+	return n, err
+}
+
+func (c *Conn) Write(p []byte) (int, error) {
+	if c.owner == nil {
+		return c.Conn.Write(p)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if g := c.gathered; g == nil {
+		c.send(p)
+	} else if *g = append(*g, p...); len(*g) >= maxGathered {
+		c.send(*g)
+		*g = (*g)[:0]
+	}
+	if c.failure != nil {
+		return 0, c.failure
+	}
+	return len(p), nil
+}
+
+var gatherings = sync.Pool{New: func() any { return new([]byte) }}
+
+// Gather holds writes back until Flush. crypto/tls would make a system call for every 16 KiB.
+func (c *Conn) Gather() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.gathered = gatherings.Get().(*[]byte)
+}
+
+// Flush ends what Gather began.
+func (c *Conn) Flush() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	g := c.gathered
+	c.send(*g)
+	*g, c.gathered = (*g)[:0], nil
+	gatherings.Put(g)
+}
+
+// send needs mu.
+func (c *Conn) send(p []byte) {
+	if !c.draining && c.failure == nil && len(p) > 0 {
+		var sent int
+		sent, c.failure = c.system.write(p)
+		p = p[sent:]
+	}
+	if len(p) == 0 || c.failure != nil {
+		return
+	}
+	c.backlog = append(c.backlog, bytes.Clone(p))
+	c.owner.Backlogged(len(p))
+	if !c.draining {
+		c.draining = true
+		go c.drain()
+	}
+}
+
+func (c *Conn) drain() {
+	var failure error
+	for {
+		c.mu.Lock()
+		backlog, closing := c.backlog, c.closing
+		c.backlog, c.draining = nil, len(backlog) > 0
+		if failure != nil {
+			c.failure = failure
+		}
+		c.mu.Unlock()
+		if len(backlog) == 0 {
+			if closing || failure != nil {
+				c.Close()
+			}
+			return
+		}
+		for i, rest := range backlog {
+			backlog[i] = nil
+			for len(rest) > 0 {
+				size := len(rest)
+				if failure == nil {
+					size = min(size, piece)
+					_, failure = c.Conn.Write(rest[:size])
+				}
+				rest = rest[size:]
+				c.owner.Drained(size)
+			}
+		}
+	}
+}
+
+// CloseWhenSent closes the connection once the kernel has taken all that was written.
+func (c *Conn) CloseWhenSent() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.closing = true
+	if !c.draining {
+		c.Close()
+	}
+}
+
+// Abort closes the connection at once, and frees what the kernel still holds for it.
+func (c *Conn) Abort() {
+	if tcp, ok := c.Conn.(*net.TCPConn); ok {
+		_ = tcp.SetLinger(0) // fails only if it is closed already
+	}
+	c.Close()
+}
+
+// SetWriteDeadline does nothing once writes no longer wait.
+func (c *Conn) SetWriteDeadline(t time.Time) error {
+	if c.owner != nil {
+		return nil
+	}
+	return c.Conn.SetWriteDeadline(t)
+}

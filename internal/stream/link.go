@@ -1,0 +1,243 @@
+// Package stream is the asking end of lookup protocol 3. It carries a router's requests
+// to each target on one kept WebSocket, which it opens when that is first needed.
+package stream
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"sync"
+	"time"
+
+	"github.com/gorilla/websocket"
+
+	"github.com/hushdex/hushdex/internal/platform/socket"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
+	"github.com/hushdex/hushdex/internal/route"
+)
+
+const (
+	// Requests wait for a stream during the first dialPatience of opening it, which goes on for dialTimeout.
+	dialPatience = time.Second
+	dialTimeout  = 3 * time.Second
+	// redialAfter spaces the tries at a target that is down, and upgradeAfter those at one that answers but has no streams.
+	redialAfter  = 20 * time.Millisecond
+	upgradeAfter = time.Minute
+)
+
+var errNoStream = fmt.Errorf("%w: no connection", route.ErrUnavailable)
+
+// A User is what differs between the askers. K is what it keeps with a request, such as the records that the request said it holds.
+type User[Q comparable, K any] interface {
+	// Encode appends a request.
+	Encode(dst []byte, queries []Q, deadline time.Time) ([]byte, K)
+	// Receive takes a frame's answers, to the last. An error ends the stream.
+	Receive(*Frame[Q, K]) error
+	// Forget is told when a request is over.
+	Forget(K)
+	// Unsent takes a request for which there is no stream, and must end it.
+	Unsent(*route.Request[Q], error)
+}
+
+// Config describes a Pool.
+type Config[Q comparable, K any] struct {
+	User   User[Q, K]
+	Router *route.Router[Q]
+	// Dial, Proxy and TLS are as in an http.Transport.
+	Dial  func(ctx context.Context, network, addr string) (net.Conn, error)
+	Proxy func(*http.Request) (*url.URL, error)
+	TLS   *tls.Config
+	// Silence is how long a target may send nothing while it is awaited, before its connection is taken for dead.
+	Silence time.Duration
+	// LastStatus is the highest that targets may send.
+	LastStatus lookup.Status
+}
+
+// A Pool holds a router's streams. Each target's Addr is its URL.
+type Pool[Q comparable, K any] struct {
+	config Config[Q, K]
+	life   context.Context
+	end    context.CancelFunc
+	// mu keeps goroutines from starting once life has ended.
+	mu      sync.Mutex
+	running sync.WaitGroup
+}
+
+// NewPool returns a pool without connections.
+func NewPool[Q comparable, K any](c Config[Q, K]) *Pool[Q, K] {
+	p := &Pool[Q, K]{config: c}
+	p.life, p.end = context.WithCancel(context.Background())
+	return p
+}
+
+// NewTarget returns a target of the pool's router that can be sent to.
+func (p *Pool[Q, K]) NewTarget(url string) *route.Target[Q] {
+	t := p.config.Router.NewTarget(url)
+	t.Link = &link[Q, K]{pool: p, target: t}
+	return t
+}
+
+// Send is a route.Config's Send.
+func (p *Pool[Q, K]) Send(r *route.Request[Q]) { r.To.Link.(*link[Q, K]).send(r) }
+
+// Ask sends a target a request without queries, whose frame goes to the User like any other.
+func (p *Pool[Q, K]) Ask(t *route.Target[Q]) { t.Link.(*link[Q, K]).send(nil) }
+
+// Close ends every stream and its requests. Later ones are unsent.
+func (p *Pool[Q, K]) Close() {
+	p.mu.Lock()
+	p.end()
+	p.mu.Unlock()
+	p.running.Wait()
+}
+
+// Go runs f on a goroutine that Close waits for, or returns false after Close.
+func (p *Pool[Q, K]) Go(f func()) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.life.Err() != nil {
+		return false
+	}
+	p.running.Go(f)
+	return true
+}
+
+// A link is the way to one target.
+type link[Q comparable, K any] struct {
+	pool   *Pool[Q, K]
+	target *route.Target[Q]
+
+	mu   sync.Mutex
+	open *conn[Q, K] // or nil
+	// While a stream is being opened, requests wait in queued if patient is set.
+	dialing, patient bool
+	queued           []*route.Request[Q]
+	// failure is why the last try failed. No other begins before redialAt.
+	failure  error
+	redialAt time.Time
+}
+
+// send takes nil for a request without queries.
+func (l *link[Q, K]) send(r *route.Request[Q]) {
+	l.mu.Lock()
+	if l.open == nil && !l.dialing && time.Now().After(l.redialAt) && l.pool.Go(l.run) {
+		l.dialing, l.patient = true, true
+	}
+	sent, failure := l.open != nil || l.patient, l.failure
+	if l.open != nil {
+		l.open.write(r)
+	} else if l.patient {
+		l.queued = append(l.queued, r)
+	}
+	l.mu.Unlock()
+	if !sent {
+		l.unsent(failure, r)
+		l.pool.config.Router.Flush()
+	}
+}
+
+func (l *link[Q, K]) unsent(why error, requests ...*route.Request[Q]) {
+	if why == nil {
+		why = errNoStream
+	}
+	for _, r := range requests {
+		if r != nil {
+			l.pool.config.User.Unsent(r, why)
+		}
+	}
+}
+
+// run opens a stream, and reads it until it ends.
+func (l *link[Q, K]) run() {
+	impatient := time.AfterFunc(dialPatience, func() { l.stopWaiting(nil) })
+	c, err := l.dial()
+	impatient.Stop()
+	if err != nil {
+		l.stopWaiting(err)
+		return
+	}
+	l.mu.Lock()
+	for _, r := range l.queued {
+		c.write(r)
+	}
+	l.open, l.queued, l.dialing, l.patient, l.failure = c, nil, false, false, nil
+	l.mu.Unlock()
+
+	stop := context.AfterFunc(l.pool.life, c.socket.Abort)
+	err = c.read()
+	stop()
+	c.socket.Abort()
+	l.mu.Lock()
+	l.open = nil
+	l.mu.Unlock()
+	c.endAll(err)
+}
+
+// stopWaiting gives up the requests that wait for a stream. err is why opening it has failed, or nil if that goes on.
+func (l *link[Q, K]) stopWaiting(err error) {
+	l.mu.Lock()
+	queued := l.queued
+	l.queued, l.patient = nil, false
+	if err != nil {
+		l.dialing, l.failure, l.redialAt = false, l.unreachable(err), time.Now().Add(redialAfter)
+	}
+	if refused, ok := errors.AsType[upgradeRefused](err); ok && refused.lasting {
+		l.redialAt = time.Now().Add(upgradeAfter)
+	}
+	failure := l.failure
+	l.mu.Unlock()
+	l.unsent(failure, queued...)
+	l.pool.config.Router.Flush()
+}
+
+// unreachable hides the cause from errors.Is: a timeout here is not the caller's context ending.
+func (l *link[Q, K]) unreachable(cause error) error {
+	return fmt.Errorf("%w: %s: %s", route.ErrUnavailable, l.target.Addr, cause.Error())
+}
+
+// upgradeRefused is an HTTP response that is not a stream. A balancer's 502, for one, does not last.
+type upgradeRefused struct{ lasting bool }
+
+func (upgradeRefused) Error() string { return "it takes no stream" }
+
+var writeBuffers sync.Pool
+
+func (l *link[Q, K]) dial() (*conn[Q, K], error) {
+	config := &l.pool.config
+	c := &conn[Q, K]{link: l, flights: map[int]flight[Q, K]{}}
+	ctx, cancel := context.WithTimeout(l.pool.life, dialTimeout)
+	defer cancel()
+	stop := func() bool { return true }
+	dialer := websocket.Dialer{
+		Proxy: config.Proxy, TLSClientConfig: config.TLS, ReadBufferSize: 1 << 10, WriteBufferSize: 16 << 10, WriteBufferPool: &writeBuffers,
+		NetDialContext: func(_ context.Context, network, addr string) (net.Conn, error) {
+			raw, err := config.Dial(ctx, network, addr)
+			if err != nil {
+				return nil, err
+			}
+			c.socket = socket.New(raw)
+			c.socket.Adopt(c)
+			stop = context.AfterFunc(ctx, c.socket.Abort)
+			return c.socket, nil
+		},
+	}
+	ws, response, err := dialer.DialContext(ctx, "ws"+l.target.Addr[len("http"):]+lookup.StreamPath, http.Header{"User-Agent": {""}})
+	if response != nil {
+		response.Body.Close()
+	}
+	if !stop() {
+		return nil, ctx.Err()
+	}
+	if err != nil && response != nil {
+		return nil, upgradeRefused{lasting: response.StatusCode < http.StatusInternalServerError && response.StatusCode != http.StatusTooManyRequests}
+	} else if err != nil {
+		return nil, err
+	}
+	ws.SetReadLimit(lookup.MaxFrameSize + 2*lookup.StreamOverhead)
+	c.ws = ws
+	return c, nil
+}

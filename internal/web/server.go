@@ -1,0 +1,185 @@
+// Package web is the HTTP server behind every public listener. It speaks HTTP/1.1, HTTP/2 and WebSocket with one
+// goroutine for each connection, and any goroutine may answer a request without waiting for the reader.
+//
+// It bounds all that a client can use up. Connections and memory are taken back from those who hold
+// the most, and handshakes, requests and floods of frames wait their turn in the process's queue.
+package web
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/hushdex/hushdex/internal/admission"
+	"github.com/hushdex/hushdex/internal/platform/socket"
+	"github.com/hushdex/hushdex/internal/platform/yield"
+)
+
+const (
+	// readTimeout bounds a handshake or a request, and writeTimeout the time in which a client takes nothing of its answers.
+	readTimeout  = 10 * time.Second
+	writeTimeout = 30 * time.Second
+	idleTimeout  = 2 * time.Minute
+	// maxHeader bounds a request's header.
+	maxHeader = 8 << 10
+
+	// RequestCost is about the time of a core that reading a request and sending an answer take.
+	RequestCost = 15 * time.Microsecond
+	// handshakeCost is that of TLS 1.3 with ML-KEM and an ECDSA certificate.
+	handshakeCost = 300 * time.Microsecond
+	// peerWeight is the share of a process of the cluster, which asks for many readers.
+	peerWeight = 32
+
+	// A stopping server closes a connection with its next answer, or once it has been unused for quietAfter.
+	// Closing one that is in use between two requests would drop the request that is on its way.
+	quietAfter = time.Second
+)
+
+// A Handler answers a request, at once or later. It runs on the connection's goroutine, which reads nothing
+// meanwhile. Before any work it must take its turn in the queue, by a job or by Request.Turn.
+type Handler func(*Request)
+
+// A Share makes some addresses count as one reader, with the share of many.
+type Share struct {
+	Network netip.Prefix
+	Readers int
+}
+
+// Config describes a Server. Only Handler and Queue are required.
+type Config struct {
+	Handler Handler
+	Queue   *admission.Scheduler
+	// TLS makes the server speak HTTPS, and with it HTTP/2.
+	TLS *tls.Config
+	// MaxBody bounds a request's body.
+	MaxBody int
+	// Fields go with the errors that the server answers by itself.
+	Fields []Field
+	// TrustedProxies may say in X-Forwarded-For whose request they pass on.
+	TrustedProxies []netip.Prefix
+	Shares         []Share
+	Metrics        prometheus.Registerer
+}
+
+// A Server serves one listener.
+type Server struct {
+	config   Config
+	networks *admission.Networks
+	shared   []*admission.Network // by config.Shares
+	conns    connections
+	stopping atomic.Bool
+
+	// life ends when the listener is to close.
+	life    context.Context
+	end     context.CancelFunc
+	serving sync.WaitGroup
+}
+
+// NewServer returns a server, which must be closed.
+func NewServer(c Config) *Server {
+	s := &Server{config: c, networks: admission.NewNetworks()}
+	for _, share := range c.Shares {
+		s.shared = append(s.shared, admission.NewNetwork(share.Readers))
+	}
+	if c.TLS != nil {
+		s.config.TLS = c.TLS.Clone()
+		s.config.TLS.NextProtos = []string{http2Name, "http/1.1"}
+		// Small first records would each take a packet, and an answer is of no use until it is whole.
+		s.config.TLS.DynamicRecordSizingDisabled = true
+		s.config.TLS.GetConfigForClient = awaitHandshakeTurn
+	}
+	s.conns.init(c.Metrics)
+	s.life, s.end = context.WithCancel(context.Background())
+	s.serving.Go(func() { s.conns.watch(s.life) })
+	return s
+}
+
+// Serve answers on a listener until Shutdown or Close.
+func (s *Server) Serve(l net.Listener) error {
+	defer context.AfterFunc(s.life, func() { l.Close() })()
+	for accepted := 1; ; accepted++ {
+		raw, err := l.Accept()
+		switch {
+		case err == nil:
+			s.accept(raw)
+		case errors.Is(err, net.ErrClosed):
+			return nil
+		default: // out of file descriptors
+			s.conns.closeIdlest()
+			time.Sleep(10 * time.Millisecond)
+		}
+		if accepted%8 == 0 { // about a stint, with what their goroutines do before their turn
+			yield.ToNetwork()
+		}
+	}
+}
+
+func (s *Server) accept(raw net.Conn) {
+	var address netip.Addr
+	if remote, ok := raw.RemoteAddr().(*net.TCPAddr); ok {
+		address = remote.AddrPort().Addr().Unmap()
+	}
+	c := s.newConn(socket.New(raw), s.networkOf(address))
+	c.address, c.proxy = address, s.trusts(address)
+	if s.conns.add(c) { // before the next is accepted, or a flood would outrun the limit
+		go c.serve()
+	}
+}
+
+// ServePeer serves a connection on which a process of the cluster has proved itself, until that ends. secure must lie on raw.
+func (s *Server) ServePeer(secure net.Conn, raw *socket.Conn) {
+	c := s.newConn(raw, admission.NewNetwork(peerWeight))
+	c.stream, c.peer = secure, true
+	if s.conns.add(c) {
+		c.serve()
+	}
+}
+
+// awaitHandshakeTurn runs between a client's hello and the costly part of its handshake. All of
+// an address's handshakes have one connection's share, so a storm of them delays only itself.
+func awaitHandshakeTurn(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	c := hello.Context().Value(connKey{}).(*Conn)
+	if !c.server.config.Queue.Wait(patiently(&c.network.Others, c.arrived), handshakeCost) {
+		return nil, errors.New("too many handshakes")
+	}
+	c.working = time.Now()
+	return nil, nil
+}
+
+type connKey struct{}
+
+func patiently(reader *admission.Reader, arrived time.Time) admission.Ticket {
+	return admission.Ticket{Reader: reader, Arrived: arrived, Deadline: arrived.Add(readTimeout), Patient: true}
+}
+
+// Shutdown closes the listener, and waits for clients to finish and leave until ctx ends. Close must follow if it fails.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.stopping.Store(true)
+	s.end()
+	for open := s.conns.list(); len(open) > 0; open = s.conns.list() {
+		for _, c := range open {
+			c.stop()
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(10 * time.Millisecond):
+		}
+	}
+	return s.Close()
+}
+
+// Close closes the listener and every connection, and waits for their goroutines. Later answers are dropped.
+func (s *Server) Close() error {
+	s.end()
+	s.conns.close()
+	s.serving.Wait()
+	return nil
+}

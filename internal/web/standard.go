@@ -1,0 +1,78 @@
+package web
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"io"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+// goroutineMemory is about what a request takes while its handler runs.
+const goroutineMemory = 32 << 10
+
+// Standard serves requests by a handler of net/http, each on a goroutine, after a turn of the given cost.
+// Its response is sent whole when it returns. The request's context ends with the connection.
+func Standard(h http.Handler, cost time.Duration) Handler {
+	return func(r *Request) {
+		if !r.Turn(cost) {
+			return
+		}
+		c, response, request := r.Conn, r.Response, r.standard()
+		memory := goroutineMemory + len(r.Body)
+		c.Hold(memory)
+		c.server.serving.Go(func() {
+			defer c.Hold(-memory)
+			w := recorder{header: http.Header{}}
+			h.ServeHTTP(&w, request)
+			response.Send(w.head(), w.body.Bytes(), true)
+		})
+	}
+}
+
+// standard copies the request.
+func (r *Request) standard() *http.Request {
+	request := &http.Request{
+		Method: r.Method, URL: &url.URL{Path: r.Path, RawQuery: r.RawQuery}, Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1,
+		Header: http.Header{}, Body: io.NopCloser(bytes.NewReader(bytes.Clone(r.Body))), ContentLength: int64(len(r.Body)),
+		RemoteAddr: r.Conn.socket.RemoteAddr().String(),
+	}
+	for name, value := range r.header.all() {
+		request.Header.Add(name, value)
+	}
+	if c, isHTTP1 := r.Response.(*http1Conn); isHTTP1 && !c.chunks {
+		request.Proto, request.ProtoMinor = "HTTP/1.0", 0
+	}
+	request.Host, request.RequestURI = request.Header.Get("Host"), request.URL.RequestURI()
+	request.Header.Del("Host")
+	return request.WithContext(context.WithValue(r.Conn.life, http.LocalAddrContextKey, r.Conn.socket.LocalAddr()))
+}
+
+type recorder struct {
+	code   int
+	header http.Header
+	body   bytes.Buffer
+}
+
+func (w *recorder) Header() http.Header         { return w.header }
+func (w *recorder) WriteHeader(code int)        { w.code = cmp.Or(w.code, code) }
+func (w *recorder) Write(p []byte) (int, error) { w.WriteHeader(http.StatusOK); return w.body.Write(p) }
+
+func (w *recorder) head() *Head {
+	if w.header.Get("Content-Type") == "" && w.body.Len() > 0 {
+		w.header.Set("Content-Type", http.DetectContentType(w.body.Bytes()))
+	}
+	w.header.Set("Date", time.Now().UTC().Format(http.TimeFormat))
+	for _, framing := range []string{"Content-Length", "Transfer-Encoding", "Connection"} {
+		w.header.Del(framing)
+	}
+	var fields []Field
+	for name, values := range w.header {
+		for _, value := range values {
+			fields = append(fields, Field{name, value})
+		}
+	}
+	return NewHead(cmp.Or(w.code, http.StatusOK), fields...)
+}
