@@ -16,6 +16,35 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations: {summary: "Lookups are refused because nodes are overloaded"}
+      - alert: HushdexLookupsTooLarge
+        expr: sum(rate(hushdex_lookups_total{result="too_large"}[5m])) / sum(rate(hushdex_lookups_total[5m])) > 0.001
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "Lookups are refused because their answers are too large"}
+      - alert: HushdexSealedRequestsRefused
+        expr: sum(rate(hushdex_sealed_requests_total{result!="opened"}[5m])) / sum(rate(hushdex_sealed_requests_total[5m])) > 0.01
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "Over 1% of relayed lookups have a key that is not accepted, or are copies"}
+      - alert: HushdexNoFront
+        expr: max(hushdex_catalog_fronts) == 0 and max(hushdex_catalog_fronts_down) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "No front is serving"}
+      - alert: HushdexFrontDown
+        expr: max(hushdex_catalog_fronts_down) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "A front is down. hushdex status names it."}
+      - alert: HushdexCertificateExpiring
+        expr: min by (job) (hushdex_certificate_expiry_timestamp_seconds) - time() < 14 * 86400 or max by (job) (hushdex_certificate_refused) == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "A certificate in {{ $labels.job }} expires within 14 days, or its renewal cannot be used"}
+      - alert: HushdexCertificateAboutToExpire
+        expr: min by (job) (hushdex_certificate_expiry_timestamp_seconds) - time() < 86400
+        labels: {severity: page}
+        annotations: {summary: "A certificate in {{ $labels.job }} expires within a day, or has expired"}
       - alert: HushdexLookupsSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(hushdex_lookup_request_seconds_bucket[5m]))) > 0.04
         for: 10m

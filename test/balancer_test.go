@@ -114,6 +114,12 @@ func TestOneAddressBehindALoadBalancer(t *testing.T) {
 type balancerSite struct {
 	dir, listen string
 	servers     []string // URLs
+	// roots is a file that vouches for the servers under name.
+	roots, name string
+}
+
+func siteBefore(t *testing.T, port int, c *local.Cluster, role auth.Role) balancerSite {
+	return balancerSite{t.TempDir(), loopback(port), c.URLs(role), c.CertificateFile(), "localhost"}
 }
 
 // fill returns a file of deploy/ with the site's addresses and folder in place of the examples.
@@ -121,11 +127,43 @@ func (s balancerSite) fill(name string) string {
 	text := regexp.MustCompile(`(?m)^.*10\.0\.2\.2:.*\n`).ReplaceAllString(readFile("deploy/"+name), "")
 	text = regexp.MustCompile(`(?m)^.*10\.0\.2\.1:.*\n`).ReplaceAllStringFunc(text, func(line string) (lines string) {
 		for i, server := range s.servers {
-			lines += strings.NewReplacer("10.0.2.1:7400", strings.TrimPrefix(server, "http://"), "first", fmt.Sprint("server", i)).Replace(line)
+			lines += strings.NewReplacer("10.0.2.1:443", strings.TrimPrefix(server, "https://"), "first", fmt.Sprint("server", i)).Replace(line)
 		}
 		return lines
 	})
-	return strings.NewReplacer("listen 443", "listen "+s.listen, "bind :443", "bind "+s.listen, "/etc/hushdex", s.dir).Replace(text)
+	return s.place(text)
+}
+
+func (s balancerSite) place(text string) string {
+	return strings.NewReplacer("listen 443", "listen "+s.listen, "bind :443", "bind "+s.listen, "/etc/hushdex", s.dir,
+		"/etc/ssl/certs/ca-certificates.crt", s.roots, "find.example", s.name).Replace(text)
+}
+
+// start runs a balancer with a configuration, and returns once it listens, with what trusts it.
+func (s balancerSite) start(t *testing.T, program, config string) *tls.Config {
+	if _, err := exec.LookPath(program); err != nil {
+		t.Skip(err)
+	}
+	trust := must(local.WriteCertificate(s.dir+"/find.crt", s.dir+"/find.key"))
+	if program == "nginx" {
+		var folders string
+		for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
+			folders += kind + "_temp_path temp;"
+		}
+		config = "daemon off; pid pid; events {} http { access_log off; " + folders + "\n" + config + "}"
+		startDaemon(t, program, "-p", s.dir, "-e", "stderr", "-c", s.write("nginx.conf", config))
+	} else {
+		s.write("find.pem", string(must(os.ReadFile(s.dir+"/find.crt")))+string(must(os.ReadFile(s.dir+"/find.key"))))
+		startDaemon(t, program, "-db", "-n", "1000", "-f", s.write("haproxy.cfg", config))
+	}
+	localtest.Eventually(t, func() error {
+		conn, err := tls.Dial("tcp", s.listen, trust)
+		if err == nil {
+			conn.Close()
+		}
+		return err
+	})
+	return trust
 }
 
 func (s balancerSite) write(name, text string) string {
@@ -134,43 +172,19 @@ func (s balancerSite) write(name, text string) string {
 	return path
 }
 
-// shippedBalancers gives the arguments that run each program at a site.
-var shippedBalancers = map[string]func(balancerSite) []string{
-	"nginx": func(s balancerSite) []string {
-		var folders string
-		for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
-			folders += kind + "_temp_path temp;"
-		}
-		main := "daemon off; pid pid; events {} http { access_log off; " + folders + "\n" + s.fill("nginx.conf") + "}"
-		return []string{"-p", s.dir, "-e", "stderr", "-c", s.write("nginx.conf", main)}
-	},
-	"haproxy": func(s balancerSite) []string {
-		s.write("find.pem", string(must(os.ReadFile(s.dir+"/find.crt")))+string(must(os.ReadFile(s.dir+"/find.key"))))
-		return []string{"-db", "-n", "1000", "-f", s.write("haproxy.cfg", s.fill("haproxy.cfg"))}
-	},
-}
+// shippedBalancers gives each program's file in deploy/.
+var shippedBalancers = map[string]string{"nginx": "nginx.conf", "haproxy": "haproxy.cfg"}
 
 // A client would take a reply to its silence for the answer to its next request.
 func TestTheShippedBalancersDoNotAnswerSilence(t *testing.T) {
 	t.Parallel()
-	hasten := strings.NewReplacer("timeout http-request 10s", "timeout http-request 300ms", "access_log off; client_body", "client_header_timeout 300ms; access_log off; client_body")
+	hasten := strings.NewReplacer("timeout http-request 10s", "timeout http-request 300ms", "access_log off;", "client_header_timeout 300ms; access_log off;")
 	port := reservePorts(t)
-	for program, arguments := range shippedBalancers {
-		if _, err := exec.LookPath(program); err != nil {
-			t.Skip(err)
-		}
-		s := balancerSite{t.TempDir(), loopback(port + 1), []string{"http://" + loopback(port)}}
+	for program, file := range shippedBalancers {
+		dir := t.TempDir()
+		s := balancerSite{dir, loopback(port + 1), []string{"https://" + loopback(port)}, dir + "/find.crt", "localhost"}
 		port += 2
-		trust := must(local.WriteCertificate(s.dir+"/find.crt", s.dir+"/find.key"))
-		argv := arguments(s)
-		config := argv[len(argv)-1]
-		s.write(filepath.Base(config), hasten.Replace(string(must(os.ReadFile(config)))))
-		startDaemon(t, append([]string{program}, argv...)...)
-		var conn *tls.Conn
-		localtest.Eventually(t, func() (err error) {
-			conn, err = tls.Dial("tcp", s.listen, trust)
-			return err
-		})
+		conn := must(tls.Dial("tcp", s.listen, s.start(t, program, hasten.Replace(s.fill(file)))))
 		defer conn.Close()
 		if got, _ := io.ReadAll(conn); len(got) > 0 {
 			t.Errorf("%s answers silence with %q", program, got)
@@ -197,12 +211,7 @@ func (s strictTransport) RoundTrip(request *http.Request) (*http.Response, error
 
 // The test is not parallel, so that no lookup fails for want of a core.
 func TestARollingRestartBehindTheShippedBalancersFailsNoLookup(t *testing.T) {
-	for program := range shippedBalancers {
-		if _, err := exec.LookPath(program); err != nil {
-			t.Skip(err)
-		}
-	}
-	c := localtest.Start(t, local.Options{Fronts: 2, Prepare: func(p *local.Process) {
+	c := localtest.Start(t, local.Options{Fronts: 2, TLS: true, Prepare: func(p *local.Process) {
 		if p.Role == auth.Node || p.Role == local.Front {
 			p.Argv = append(p.Argv, "--trusted-proxy", "127.0.0.1/32")
 		}
@@ -218,12 +227,11 @@ func TestARollingRestartBehindTheShippedBalancersFailsNoLookup(t *testing.T) {
 	defer readers.Wait()
 	defer stop()
 	answered, port := map[string]*atomic.Int64{}, reservePorts(t)
-	for program, arguments := range shippedBalancers {
+	for program, file := range shippedBalancers {
 		for _, role := range []auth.Role{auth.Node, local.Front} {
 			port++
-			name, s := fmt.Sprintf("%s before %ss", program, role), balancerSite{t.TempDir(), loopback(port), c.URLs(role)}
-			trust := must(local.WriteCertificate(s.dir+"/find.crt", s.dir+"/find.key"))
-			startDaemon(t, append([]string{program}, arguments(s)...)...)
+			name, s := fmt.Sprintf("%s before %ss", program, role), siteBefore(t, port, c, role)
+			trust := s.start(t, program, s.fill(file))
 			web := &http.Client{Transport: &http.Transport{TLSClientConfig: trust}}
 			localtest.Eventually(t, func() error {
 				_, err := getJSONWith[any](web, "https://"+s.listen+lookup.LayoutPath)

@@ -49,8 +49,8 @@ func startAll(t *testing.T, processes ...*local.Process) {
 
 func TestCatalogIsRestoredFromABackup(t *testing.T) {
 	t.Parallel()
-	c := localtest.Start(t, local.Options{Nodes: 3})
-	members, r := c.Role(auth.Catalog), readerOf(t, c)
+	c := localtest.Start(t, local.Options{Nodes: 3, Fronts: 1})
+	members, r := c.Role(auth.Catalog), newReader(t, append(c.URLs(auth.Node), c.URLs(local.Front)...))
 	p, denied := newProvider(t, "", c.URLs(auth.Ingest)[0]), newProvider(t, "denied", "")
 	before, after := p.hashes(100), p.hashes(100)
 	succeed(t, "provider", "deny", "--unseen", denied.id.String(), "--dir", c.Dir)
@@ -78,7 +78,7 @@ func TestCatalogIsRestoredFromABackup(t *testing.T) {
 	destroy(c.Processes...)
 	succeed(t, "catalog", "restore", "--accept-rollback", backup, "--dir", members[1].Dir, "--reindex")
 	nodes, workers := c.Role(auth.Node), c.Role(auth.Ingest)
-	for _, node := range nodes {
+	for _, node := range append(nodes, c.Role(local.Front)...) {
 		check(node.Start())
 	}
 	startAll(t, members...)

@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"html"
 	"net/http"
+	"os"
 	"regexp"
 	"strconv"
 	"strings"
 	"testing"
 
+	"github.com/hushdex/hushdex/client"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/tools/local"
 	"github.com/hushdex/hushdex/internal/tools/local/localtest"
@@ -140,4 +142,54 @@ func TestStatusNamesANodeOfAnotherCluster(t *testing.T) {
 	node.SetFlags("--dir", stranger.Dir)
 	check(node.Start())
 	awaitStatus(t, ours, 1, "node node-1: its data comes from another log.*empty folder")
+}
+
+func TestStatusMissesDeadFronts(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 3, Fronts: 2})
+	fronts, members := c.Role(local.Front), c.Role(auth.Catalog)
+	awaitStatus(t, c, 0, "(?s)front-1 +serving.*front-2 +serving")
+	if o := hushdex(t, "front", "forget", "front-1", "--dir", c.Dir); o.code == 0 || !strings.Contains(o.stderr, "stop it first") {
+		t.Errorf("forgetting a front that runs: %+v", o)
+	}
+
+	t.Log("although every member has restarted since")
+	for _, p := range append(fronts, members...) {
+		p.Kill()
+	}
+	startAll(t, members...)
+	awaitStatus(t, c, 1, "(?s)no front is serving.*front-1 is down.*front forget front-2")
+	succeed(t, "front", "forget", "front-2", "--dir", c.Dir)
+	check(os.RemoveAll(fronts[0].Dir))
+	fronts[0].SetFlags("--name", "another")
+	startAll(t, fronts[0])
+	awaitStatus(t, c, 0, "another +serving")
+}
+
+func TestAPinCanBeSizedForAnIndexThatIsYetToGrow(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 3})
+	awaitStatus(t, c, 0, `Pin: hdx1\.0\..*\n.*fails at about 1,000 hashes.*key size`)
+	first := pinOf(t, c)
+	for _, bad := range []string{"many", "NaN", "1.5", "1e30", ""} {
+		if o := hushdex(t, "key", "size", bad, "--dir", c.Dir); o.code == 0 || !strings.Contains(o.stderr, "whole number") {
+			t.Errorf("size %q: %+v", bad, o)
+		}
+	}
+	sized := strings.TrimSpace(succeed(t, "key", "size", "1e6", "--dir", c.Dir))
+	if o := hushdex(t, "status", "--dir", c.Dir); sized != strings.Replace(first, ".0.", ".16.", 1) || !strings.Contains(o.stdout, sized) || strings.Contains(o.stdout, "key size") {
+		t.Errorf("the pin was %s, and is %s: %+v", first, sized, o)
+	}
+	p := newProvider(t, "", c.URLs(auth.Ingest)[0])
+	hashes := p.hashes(5000)
+	p.add("c", "m", hashes)
+	p.publish()
+	r := &reader{t: t}
+	r.add(nil, client.Options{Relay: startRelay(t, c.PublicURLs()...), Pin: sized})
+	r.expect(hashes[:10], p.record("c", "m"))
+	for _, verb := range []string{"rotate", "retire"} {
+		if pin := succeed(t, "key", verb, "--dir", c.Dir); !strings.HasPrefix(pin, "hdx1.16.") {
+			t.Errorf("after %s the pin is %s", verb, pin)
+		}
+	}
 }

@@ -2,11 +2,16 @@ package main
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/node/replica"
+	"github.com/hushdex/hushdex/internal/platform/process"
+	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
 // leaveTimeout is how long a stopping front waits to be taken off the list. It outlasts
@@ -14,13 +19,29 @@ import (
 const leaveTimeout = 3 * time.Second
 
 func init() {
-	addNodeCommand(&cobra.Command{
+	command := &cobra.Command{
 		Use:   "front",
 		Short: "Run a front, which faces readers so that nodes need not",
 		Long: `Run a front. It serves all that a node's find URL does, and holds every sealed
 record but no shard. It takes a node's flags and credential. Start, stop and
 replace fronts at will: ingestion never waits for one.`,
-	}, true)
+	}
+	addNodeCommand(command, true)
+	forget := &cobra.Command{Use: "forget NAME", Short: "Stop expecting a front that is down", Args: cobra.ExactArgs(1)}
+	flags := process.AddAdminFlags(forget.Flags())
+	forget.RunE = func(cmd *cobra.Command, args []string) error {
+		if args[0] == "" {
+			return errors.New("the name is empty")
+		}
+		return withCatalog(cmd.Context(), flags, func(ctx context.Context, catalog *control.Client) error {
+			effect, err := ledger.Promise(func(done func(string, error)) { catalog.Administer(control.Order{ForgetFront: args[0]}, done) })(ctx)
+			if err == nil {
+				fmt.Fprintln(cmd.OutOrStdout(), effect)
+			}
+			return err
+		})
+	}
+	command.AddCommand(forget)
 }
 
 // awaitUnlisted returns once the catalog has taken a stopping front off its list, or has had its time to.

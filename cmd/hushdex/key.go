@@ -4,18 +4,25 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/tools/status"
 )
 
+const maxPlannedHashes = 1e13
+
 func init() {
-	key := newParent("key", "Change the key to which readers seal requests for a relay, while serving")
+	key := newParent("key", "Change the key to which readers seal requests for a relay, or the size of the pin, while serving")
 	flags := process.AddAdminFlags(key.PersistentFlags())
 	run := func(order control.Order) func(*cobra.Command, []string) error {
 		return func(cmd *cobra.Command, _ []string) error {
@@ -51,6 +58,23 @@ func init() {
 Wait until readers have the new pin. Those that take it from a relay follow by themselves.`,
 		Args: cobra.NoArgs,
 		RunE: run(control.Order{RetireKeys: true}),
+	}, &cobra.Command{
+		Use:   "size HASHES",
+		Short: "Size the pin for an index of so many distinct hashes, and print it",
+		Long: `Size the pin for an index of so many distinct hashes, and print it. It then stays the same
+until the index is larger, and works until the index is about 60 times that size. Older pins keep working.
+
+While the index is smaller, each lookup with that pin hides among fewer hashes. 0 lets the pin follow the index.`,
+		Example: "  hushdex key size 60e9 --dir demo",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			hashes, err := strconv.ParseFloat(strings.ReplaceAll(args[0], ",", ""), 64)
+			if err != nil || hashes != math.Trunc(hashes) || hashes < 0 || hashes > maxPlannedHashes {
+				return fmt.Errorf("%q is not a whole number from 0 to %g, such as 5000000 or 60e9", args[0], maxPlannedHashes)
+			}
+			bits := uint8(lookup.PrefixBits(hashes, ohttp.PinCandidates))
+			return run(control.Order{PinBits: &bits})(cmd, nil)
+		},
 	})
 	addReasonFlag(key.Commands()...)
 	root.AddCommand(key)

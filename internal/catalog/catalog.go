@@ -67,12 +67,13 @@ type Catalog struct {
 	member    *raftlog.Member
 	startedAt time.Duration
 
-	// state, the maps, holders and pairs are as of committed, which is ahead of the table.
+	// state, the maps, holders, pairs and expected are as of committed, which is ahead of the table.
 	state      state
 	shards     *index.Map
 	superseded []supersededMap // oldest first
 	holders    holders
 	pairs      pairs
+	expected   expectedFronts
 	// restoredKeys are those of the cluster that a restore replaced. They go into the first shard map.
 	restoredKeys index.OHTTPKeys
 	// committed and applied are the newest records that state and the table reflect.

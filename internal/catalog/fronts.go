@@ -25,6 +25,8 @@ type frontRoster struct {
 	// Until then, nodes and fronts keep the list of the last one.
 	frontList    *replication.FrontList
 	frontsDigest replication.FrontsDigest
+	// expectedAt is the position of the last expectedFronts proposed. No others are proposed until they are committed.
+	expectedAt index.Position
 }
 
 func (l *leader) onFrontReport(from loop.Addr, report replication.FrontReport) {
@@ -48,6 +50,9 @@ func (l *leader) onFrontReport(from loop.Addr, report replication.FrontReport) {
 		l.answerReport(&f.session, decision)
 	}
 	l.listFronts()
+	if f.state == replication.FrontStopping {
+		l.expectFronts()
+	}
 }
 
 // listFronts forgets the fronts that are silent, and tells everyone if the list has changed.

@@ -118,6 +118,7 @@ func (l *leader) tick() {
 	l.proposeEnrolment()
 	l.proposePairs()
 	l.listFronts()
+	l.expectFronts()
 	l.proposeRules()
 	l.reshape()
 	l.sizeRounds()

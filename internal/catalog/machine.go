@@ -61,7 +61,7 @@ func readState(t table.Reader) (state, error) {
 func (m machine) Load(t table.Reader, applied uint64) {
 	var err error
 	m.state, err = readState(t)
-	if err = cmp.Or(err, m.checkRules(), m.loadMaps(t), m.loadPairs(t), m.cfg.Ledger.Check(t)); err != nil {
+	if err = cmp.Or(err, m.checkRules(), m.loadMaps(t), m.loadPairs(t), m.loadExpectedFronts(t), m.cfg.Ledger.Check(t)); err != nil {
 		m.env.Halt(err)
 		return
 	}
@@ -95,6 +95,8 @@ func (m machine) Commit(e raftlog.Entry) {
 		record.commit(m.holders)
 	case pairs:
 		m.pairs = record
+	case expectedFronts:
+		m.expected = record
 	}
 	if err := m.checkRules(); err != nil {
 		m.env.Halt(err)
@@ -133,6 +135,8 @@ func (m machine) Apply(e raftlog.Entry, t table.Writer) (done func()) {
 		record.apply(t)
 	case pairs:
 		t.Set(pairsKey, record.append(nil))
+	case expectedFronts:
+		t.Set(expectedFrontsKey, record.append(nil))
 	case remap:
 		result.Change.Map = record.Map
 	case control.Rules:

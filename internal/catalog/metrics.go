@@ -10,7 +10,7 @@ type metrics struct {
 	leading, published, oldest, logBytes, unpublished, held, nodesDown, fronts, roundAge prometheus.Gauge
 	dropped                                                                              prometheus.Counter
 	rules, mismatch                                                                      prometheus.Gauge
-	awaited, groupsDown, nodesSlow                                                       prometheus.Gauge
+	awaited, groupsDown, frontsDown, nodesSlow                                           prometheus.Gauge
 	roundTime, acknowledgeTime                                                           prometheus.Histogram
 }
 
@@ -45,6 +45,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		groupsDown:      gauge("groups_down", "Groups that own shards and have no node that is up and complete. Leader only."),
 		awaited:         gauge("awaited_members", "Members that this one must hear from before it can vote."),
 		fronts:          gauge("fronts", "Fronts that are serving. Leader only."),
+		frontsDown:      gauge("fronts_down", "Fronts that are expected and silent. Leader only."),
 		roundAge:        gauge("round_age_seconds", "How long the open round has waited for nodes. Leader only."),
 		roundTime:       seconds("round_seconds", "From naming a round's target until the nodes have it."),
 		acknowledgeTime: seconds("acknowledge_seconds", "From a step's arrival until it is acknowledged."),
@@ -61,7 +62,7 @@ func (m *metrics) observe(c *Catalog) {
 	}
 	m.oldest.Set(float64(c.state.Oldest))
 	m.logBytes.Set(float64(c.member.BytesSince(uint64(c.state.Oldest))))
-	var leading, unpublished, held, down, groupsDown, slow, fronts, roundAge float64
+	var leading, unpublished, held, down, groupsDown, slow, fronts, frontsDown, roundAge float64
 	if l := c.lead; l != nil {
 		leading, unpublished, held = 1, float64(l.unpublished), float64(l.held)
 		for _, g := range l.groups() {
@@ -81,7 +82,7 @@ func (m *metrics) observe(c *Catalog) {
 			}
 		}
 		if l.frontList != nil {
-			fronts = float64(len(l.frontList.Fronts))
+			fronts, frontsDown = float64(len(l.frontList.Fronts)), float64(len(l.frontsDown()))
 		}
 		if l.open() {
 			roundAge = (c.env.Now() - l.openedAt).Seconds()
@@ -94,5 +95,6 @@ func (m *metrics) observe(c *Catalog) {
 	m.nodesSlow.Set(slow)
 	m.groupsDown.Set(groupsDown)
 	m.fronts.Set(fronts)
+	m.frontsDown.Set(frontsDown)
 	m.roundAge.Set(roundAge)
 }

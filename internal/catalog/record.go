@@ -24,6 +24,7 @@ const (
 	kindRules
 	kindEnrolment
 	kindPairs
+	kindExpectedFronts
 )
 
 // A founding gives a cluster its identity. Only the first one counts.
@@ -127,6 +128,8 @@ func decodeRecord(data []byte) (record any, err error) {
 		record = readEnrolment(r)
 	case kindPairs:
 		record = readPairs(r)
+	case kindExpectedFronts:
+		record = readExpectedFronts(r)
 	default:
 		return nil, errors.New("a log record is of a kind that this program does not know")
 	}

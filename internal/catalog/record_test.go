@@ -23,6 +23,12 @@ var (
 	}
 )
 
+func withKeys(plannedBits uint8) *index.Map {
+	m := *someMap
+	m.OHTTP = index.OHTTPKeys{Keys: []index.OHTTPKey{{ID: 1}, {ID: 2, Salt: [16]byte{3}}}, Staged: true, PlannedBits: plannedBits}
+	return &m
+}
+
 // storedRecords are records of version 1, which every later program must read.
 var storedRecords = []struct {
 	record  any
@@ -37,6 +43,9 @@ var storedRecords = []struct {
 	{someRules, encodeRules(someRules), "010502016c"},
 	{opening{}, recordOf(kindOpening), "0104"},
 	{someEnrolment, someEnrolment.encode(), "01060107016e020809"},
+	{expectedFronts{{Name: "f"}}, expectedFronts{{Name: "f"}}.append(recordOf(kindExpectedFronts)), "0108010166000000"},
+	{remap{9, withKeys(0)}, remap{9, withKeys(0)}.encode(), "01020900020100000000000000000000000000000000020300000000000000000000000000000001010469706e69010101016e0000000100ffff030100"},
+	{remap{9, withKeys(22)}, remap{9, withKeys(22)}.encode(), "0102090002010000000000000000000000000000000002030000000000000000000000000000002d010469706e69010101016e0000000100ffff030100"},
 }
 
 func TestRecordsKeepTheirEncoding(t *testing.T) {

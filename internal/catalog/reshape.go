@@ -34,7 +34,7 @@ func (l *leader) reshape() {
 	} else if next := placement.HandOver(l.shards, l.readyToOwn); next != nil {
 		l.remap(next, "shards passed to their move targets")
 	} else if l.shards.OHTTP.Staged && l.state.MapAt <= l.state.Published {
-		l.remap(placement.WithKeys(l.shards, index.OHTTPKeys{Keys: l.shards.OHTTP.Keys}), "the nodes have the new Oblivious HTTP key")
+		l.remap(placement.WithKeys(l.shards, l.shards.OHTTP.Offer()), "the nodes have the new Oblivious HTTP key")
 	} else {
 		l.replaceSilent()
 	}
@@ -276,6 +276,10 @@ func (l *leader) onOrder(from caller, order control.Order) {
 		l.onOpen(from)
 		return
 	}
+	if order.ForgetFront != "" {
+		l.forgetFront(from, order.ForgetFront)
+		return
+	}
 	if l.remapAt > l.committed { // the order is planned from the map that is on its way
 		l.onceApplied(from, l.remapAt, func() { l.onOrder(from, order) })
 		return
@@ -323,6 +327,9 @@ func (l *leader) plan(order control.Order) (next *index.Map, why string, err err
 		l.fillRandom(salt[:])
 		keys, err := l.shards.OHTTP.Stage(salt)
 		return placement.WithKeys(l.shards, keys), "adding an Oblivious HTTP key", err
+	case order.PinBits != nil:
+		keys, err := l.shards.OHTTP.Size(*order.PinBits)
+		return placement.WithKeys(l.shards, keys), "sizing the pin", err
 	case order.RetireKeys:
 		keys, err := l.shards.OHTTP.Retire()
 		return placement.WithKeys(l.shards, keys), "retiring the older Oblivious HTTP keys", err

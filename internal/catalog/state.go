@@ -62,7 +62,7 @@ func (s *state) advance(at index.Position, record any) bool {
 		s.Rules = record.Version
 	case opening:
 		s.Closed = false
-	case enrolment, pairs:
+	case enrolment, pairs, expectedFronts:
 	default:
 		return false
 	}

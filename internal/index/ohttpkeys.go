@@ -23,6 +23,8 @@ type OHTTPKeys struct {
 	Keys []OHTTPKey `json:"keys,omitempty"`
 	// Staged is set while the newest key is on its way to the fronts, so that none may offer it yet.
 	Staged bool `json:"staged,omitempty"`
+	// PlannedBits is the shortest prefix that a pin is given, for an index that is yet to grow.
+	PlannedBits uint8 `json:"planned_bits,omitempty"`
 }
 
 // Accepted returns every key that opens requests. A cluster's first has no salt, so it needs no record in the log.
@@ -52,7 +54,21 @@ func (k OHTTPKeys) Stage(salt [16]byte) (OHTTPKeys, error) {
 	if len(k.Keys) >= MaxOHTTPKeys {
 		return k, fmt.Errorf("%d keys are accepted already: retire the old ones first", len(k.Keys))
 	}
-	return OHTTPKeys{append(slices.Clone(k.Accepted()), OHTTPKey{k.Offered().ID + 1, salt}), true}, nil
+	return OHTTPKeys{append(slices.Clone(k.Accepted()), OHTTPKey{k.Offered().ID + 1, salt}), true, k.PlannedBits}, nil
+}
+
+// Offer returns the keys with the newest offered.
+func (k OHTTPKeys) Offer() OHTTPKeys {
+	k.Staged = false
+	return k
+}
+
+// Size returns the keys with other PlannedBits.
+func (k OHTTPKeys) Size(bits uint8) (OHTTPKeys, error) {
+	if bits > KeyBits {
+		return k, fmt.Errorf("a prefix has at most %d bits", KeyBits)
+	}
+	return OHTTPKeys{k.Accepted(), k.Staged, bits}, nil
 }
 
 // Retire returns the offered key alone.
@@ -60,22 +76,29 @@ func (k OHTTPKeys) Retire() (OHTTPKeys, error) {
 	if k.Staged {
 		return k, errRotating
 	}
-	return OHTTPKeys{Keys: []OHTTPKey{k.Offered()}}, nil
+	return OHTTPKeys{Keys: []OHTTPKey{k.Offered()}, PlannedBits: k.PlannedBits}, nil
 }
 
+// append ends with a number that has Staged in its lowest bit, and PlannedBits above it.
 func (k OHTTPKeys) append(dst []byte) []byte {
-	return codec.AppendBool(codec.AppendList(dst, k.Keys, func(key OHTTPKey, dst []byte) []byte {
+	last := uint64(k.PlannedBits) << 1
+	if k.Staged {
+		last++
+	}
+	return codec.AppendUint(codec.AppendList(dst, k.Keys, func(key OHTTPKey, dst []byte) []byte {
 		return append(codec.AppendUint(dst, key.ID), key.Salt[:]...)
-	}), k.Staged)
+	}), last)
 }
 
 func readOHTTPKeys(r *codec.Reader) OHTTPKeys {
-	k := OHTTPKeys{codec.List(r, func(r *codec.Reader) (key OHTTPKey) {
+	k := OHTTPKeys{Keys: codec.List(r, func(r *codec.Reader) (key OHTTPKey) {
 		key.ID = codec.Uint[uint8](r)
 		copy(key.Salt[:], r.Fixed(len(key.Salt)))
 		return key
-	}), r.Bool()}
-	if len(k.Keys) == 0 || len(k.Keys) > MaxOHTTPKeys || k.Staged && len(k.Keys) < 2 {
+	})}
+	last := r.Uint64()
+	k.Staged, k.PlannedBits = last&1 != 0, uint8(last>>1)
+	if last>>1 > KeyBits || len(k.Keys) == 0 || len(k.Keys) > MaxOHTTPKeys || k.Staged && len(k.Keys) < 2 {
 		r.Fail()
 	}
 	return k

@@ -20,6 +20,9 @@ const PrefixBitsHeader = "Hushdex-Prefix-Bits"
 // PinCandidates is the size of bucket that a pin's prefix length is chosen for.
 const PinCandidates = 16
 
+// PinCapacity is about the most keys in a bucket that a relayed lookup is still given.
+const PinCapacity = 1000
+
 const pinVersion = "hdx1"
 
 // maxKeysSize leaves room for a gateway that lists post-quantum keys too.

@@ -138,3 +138,35 @@ func TestAFrontNeverTakesANodesPlace(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyAFrontThatLeavesInGoodOrderIsNotMissed(t *testing.T) {
+	forFronts(t, func(c *cluster, a, b *world.Process) {
+		third := c.startFront("front3", "front3")
+		c.await("it to be listed", func() bool { return c.listed(a, b, third) })
+		stop := func(p *world.Process) {
+			c.w.Run(time.Second)
+			p.Program().(node).Resign()
+			c.w.Run(time.Second)
+			p.Crash(false)
+		}
+		expect := func(running int, down ...string) {
+			c.Helper()
+			c.w.Run(5 * time.Second)
+			if s := c.status; len(s.Fronts) != running || !slices.EqualFunc(s.FrontsDown, down, func(n index.Node, name string) bool { return n.Name == name }) {
+				c.Fatalf("%v are running and %v down, want %d and %q", s.Fronts, s.FrontsDown, running, down)
+			}
+		}
+		stop(a)
+		expect(2)
+		b.Crash(false)
+		expect(1, "front2")
+		stop(third) // its return must not hide the other's death
+		third.Start()
+		expect(1, "front2")
+		b.Start()
+		expect(2)
+		stop(b)
+		stop(third)
+		expect(0, "front3")
+	})
+}

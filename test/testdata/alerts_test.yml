@@ -1,6 +1,7 @@
 rule_files: [../../deploy/alerts.yml]
 tests:
   - name: every node dies, and nothing else is scraped
+    interval: 1m
     input_series:
       - {series: 'hushdex_node_position{instance="n"}', values: 1+1x5 stale}
       - {series: 'hushdex_lookups_total{instance="n",result="unavailable"}', values: 0x5 stale}
@@ -13,6 +14,7 @@ tests:
           - exp_labels: {severity: page}
             exp_annotations: {summary: Lookups are refused because no replica can answer}
   - name: one group dies, and its readers ask nobody else
+    interval: 1m
     input_series:
       - {series: 'hushdex_node_position{instance="n"}', values: 1+1x10}
       - {series: 'hushdex_catalog_groups_down{instance="c"}', values: 0x5 1x5}
@@ -20,6 +22,7 @@ tests:
       - {alertname: HushdexLookupsUnavailable, eval_time: 5m}
       - {alertname: HushdexLookupsUnavailable, eval_time: 9m, exp_alerts: *unavailable}
   - name: nodes refuse lookups
+    interval: 1m
     input_series:
       - {series: 'hushdex_node_position{instance="n"}', values: 1+1x10}
       - {series: 'hushdex_lookups_total{instance="n",result="unavailable"}', values: 0+1x10}
@@ -27,6 +30,7 @@ tests:
     alert_rule_test:
       - {alertname: HushdexLookupsUnavailable, eval_time: 9m, exp_alerts: *unavailable}
   - name: two workers report one silent provider
+    interval: 1m
     input_series:
       - {series: 'hushdex_ingest_provider_silent{instance="a",provider="P"}', values: 1x70}
       - {series: 'hushdex_ingest_provider_silent{instance="b",provider="P"}', values: 1x70}
@@ -36,3 +40,56 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, provider: P}
             exp_annotations: {summary: No publisher answers for provider P}
+  - name: one front dies, and then the other
+    interval: 1m
+    input_series:
+      - {series: 'hushdex_catalog_fronts{instance="leader"}', values: 1x9 0x5}
+      - {series: 'hushdex_catalog_fronts_down{instance="leader"}', values: 1x9 2x5}
+      - {series: 'hushdex_catalog_fronts{instance="follower"}', values: 0x15}
+      - {series: 'hushdex_catalog_fronts_down{instance="follower"}', values: 0x15}
+    alert_rule_test:
+      - {alertname: HushdexNoFront, eval_time: 9m}
+      - alertname: HushdexFrontDown
+        eval_time: 9m
+        exp_alerts: [{exp_labels: {severity: ticket}, exp_annotations: {summary: A front is down. hushdex status names it.}}]
+      - alertname: HushdexNoFront
+        eval_time: 11m
+        exp_alerts: [{exp_labels: {severity: page}, exp_annotations: {summary: No front is serving}}]
+  - name: a cluster without fronts
+    interval: 1m
+    input_series:
+      - {series: hushdex_catalog_fronts, values: 0x15}
+      - {series: hushdex_catalog_fronts_down, values: 0x15}
+    alert_rule_test: [{alertname: HushdexNoFront, eval_time: 15m}]
+  - name: certificates that end in 30 days, in a week, and in a day and 20 minutes
+    interval: 1m
+    input_series:
+      - {series: 'hushdex_certificate_expiry_timestamp_seconds{job="hushdex-ingest",instance="a"}', values: 2592000x30}
+      - {series: 'hushdex_certificate_expiry_timestamp_seconds{job="hushdex-node",instance="b"}', values: 604800x30}
+      - {series: 'hushdex_certificate_expiry_timestamp_seconds{job="hushdex-node",instance="c"}', values: 87600x30}
+    alert_rule_test:
+      - {alertname: HushdexCertificateAboutToExpire, eval_time: 19m}
+      - alertname: HushdexCertificateExpiring
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: hushdex-node}
+            exp_annotations: {summary: "A certificate in hushdex-node expires within 14 days, or its renewal cannot be used"}
+      - alertname: HushdexCertificateAboutToExpire
+        eval_time: 21m
+        exp_alerts:
+          - exp_labels: {severity: page, job: hushdex-node}
+            exp_annotations: {summary: "A certificate in hushdex-node expires within a day, or has expired"}
+  - name: readers with an outgrown pin, and with a retired key
+    interval: 1m
+    input_series:
+      - {series: 'hushdex_lookups_total{result="too_large"}', values: 0+1x30}
+      - {series: 'hushdex_lookups_total{result="ok"}', values: 0+100x30}
+      - {series: 'hushdex_sealed_requests_total{result="unopened"}', values: 0+5x30}
+      - {series: 'hushdex_sealed_requests_total{result="opened"}', values: 0+100x30}
+    alert_rule_test:
+      - alertname: HushdexLookupsTooLarge
+        eval_time: 20m
+        exp_alerts: [{exp_labels: {severity: ticket}, exp_annotations: {summary: Lookups are refused because their answers are too large}}]
+      - alertname: HushdexSealedRequestsRefused
+        eval_time: 20m
+        exp_alerts: [{exp_labels: {severity: ticket}, exp_annotations: {summary: "Over 1% of relayed lookups have a key that is not accepted, or are copies"}}]

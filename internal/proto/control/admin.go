@@ -29,6 +29,8 @@ type Status struct {
 	Nodes   []NodeStatus  `json:"nodes"`
 	Fronts  []FrontStatus `json:"fronts"`
 	Workers []Worker      `json:"workers"`
+	// FrontsDown are expected, and have not reported lately.
+	FrontsDown []index.Node `json:"fronts_down,omitempty"`
 	// Unfetched counts, for each worker, the chains that another fetches while it cannot.
 	Unfetched map[string]int `json:"unfetched,omitempty"`
 	// TakingOver lists the new groups that own shards in Map, but none yet in the published map.
@@ -109,6 +111,10 @@ type Order struct {
 	RotateKey bool `json:"rotate_key,omitempty"`
 	// RetireKeys drops every Oblivious HTTP key but the one offered.
 	RetireKeys bool `json:"retire_keys,omitempty"`
+	// PinBits is the new index.OHTTPKeys.PlannedBits.
+	PinBits *uint8 `json:"pin_bits,omitempty"`
+	// ForgetFront ends the wait for the named front, which is down.
+	ForgetFront string `json:"forget_front,omitempty"`
 	// Open lets a closed index answer. It can be repeated.
 	Open bool `json:"open,omitempty"`
 	// RemoveMember and AddMember change the catalog's members. Such an order can be repeated.

@@ -52,6 +52,7 @@ func Gather(ctx context.Context, catalog *control.Client) (Report, error) {
 	if err != nil {
 		report.NoPin = err.Error()
 	}
+	report.PinWarning = unsizedPin(report.Pin, cluster)
 	return report, nil
 }
 

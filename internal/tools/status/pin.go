@@ -4,8 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"time"
+
+	"golang.org/x/text/language"
+	"golang.org/x/text/message"
 
 	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/proto/control"
@@ -32,8 +36,22 @@ func Pin(ctx context.Context, cluster control.Status) (string, error) {
 			err = fmt.Errorf("%s still offers key %d", n.Name, pin.Key.ID)
 		}
 		if err == nil {
+			pin.PrefixBits = max(pin.PrefixBits, cluster.Map.OHTTP.PlannedBits) // the node may be a moment behind
 			return pin.String(), nil
 		}
 	}
 	return "", fmt.Errorf("no node gave the pin: %w", err)
+}
+
+// pinCapacity says at what size of index a pin stops working.
+func pinCapacity(bits uint8) string {
+	return message.NewPrinter(language.English).Sprintf("about %.0f hashes", math.Ldexp(ohttp.PinCapacity, int(bits)))
+}
+
+// unsizedPin warns whoever copies a pin that was not sized for more than the index holds.
+func unsizedPin(text string, cluster control.Status) string {
+	if pin, err := ohttp.ParsePin(text); err == nil && (pin.PrefixBits == 0 || pin.PrefixBits > cluster.Map.OHTTP.PlannedBits) {
+		return "It is for the index's present size, and fails at " + pinCapacity(pin.PrefixBits) + ". Run `hushdex key size HASHES` before you publish one."
+	}
+	return ""
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/placement"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/proto/replication"
 	"github.com/hushdex/hushdex/internal/tools/admin"
 )
 
@@ -35,6 +36,9 @@ func problems(s control.Status) []string {
 		return found
 	}
 	found.addGroups(s)
+	if len(s.Fronts)+len(s.FrontsDown) > 0 && !slices.ContainsFunc(s.Fronts, serving) {
+		found.add("no front is serving, so readers that use the fronts get no answer")
+	}
 	if s.Closed {
 		found.add("lookups are refused while the index is rebuilt after a restore; `hushdex catalog open` ends that once every chain is back")
 	}
@@ -54,12 +58,26 @@ func problems(s control.Status) []string {
 	found.addMembers(s)
 	found.addNodes(s)
 	found.addSharedZones(s)
+	found.addFronts(s)
+	return found
+}
+
+func serving(f control.FrontStatus) bool { return f.State == string(replication.FrontServing) }
+
+func (l *problemList) addFronts(s control.Status) {
+	var troubled, down problemList
 	for _, f := range s.Fronts {
 		if f.Trouble != "" {
-			found.add("front %s: %s", f.Name, f.Trouble)
+			troubled.add("front %s: %s", f.Name, f.Trouble)
+		} else if f.State == string(replication.FrontCatchingUp) {
+			troubled.add("front %s is catching up; if that lasts, its /ready says why", f.Name)
 		}
 	}
-	return found
+	for _, f := range s.FrontsDown {
+		down.add("front %s is down: start it or another, or do without it with `hushdex front forget %[1]s`", f.Name)
+	}
+	l.addAlike(troubled, "fronts are catching up or in trouble")
+	l.addAlike(down, "fronts are down")
 }
 
 func (l *problemList) addMembers(s control.Status) {

@@ -24,8 +24,9 @@ type Report struct {
 	// Providers has those that wait first, then those that lag.
 	Providers []admin.Summary `json:"providers"`
 	// Pin is for readers. If it is empty, NoPin says why.
-	Pin   string `json:"pin,omitempty"`
-	NoPin string `json:"no_pin,omitempty"`
+	Pin        string `json:"pin,omitempty"`
+	NoPin      string `json:"no_pin,omitempty"`
+	PinWarning string `json:"pin_warning,omitempty"`
 }
 
 func newReport(cluster control.Status, providers []admin.Summary) Report {
@@ -52,6 +53,9 @@ func (r Report) WriteText(out io.Writer) error {
 	}
 	fmt.Fprintln(w, r.summary())
 	fmt.Fprintln(w, "Pin:", r.pin())
+	if r.PinWarning != "" {
+		fmt.Fprintln(w, "    ", r.PinWarning)
+	}
 	for _, notice := range r.Notices {
 		fmt.Fprintln(w, "Notice:", notice)
 	}

@@ -71,6 +71,9 @@ func (r Report) processTable() table {
 	for _, f := range r.Fronts {
 		t.add(f.Trouble != "", f.State, "front", f.Name, f.State, f.URL)
 	}
+	for _, f := range r.FrontsDown {
+		t.add(true, "down", "front", f.Name, "down", f.URL)
+	}
 	return t
 }
 

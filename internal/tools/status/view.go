@@ -39,9 +39,9 @@ func splitCode(text string) (spans []span) {
 // A view is all that the page can show. It does not change once stored.
 type view struct {
 	// At is when Summary, Pin and the tables were true.
-	At                time.Time
-	Summary, Pin      string
-	Problems, Notices []string
+	At                       time.Time
+	Summary, Pin, PinWarning string
+	Problems, Notices        []string
 	// Unread counts the processes that are missing from the charts.
 	Unread int
 	Span   time.Duration
@@ -60,7 +60,7 @@ func newView(r Report, err error, last *view) *view {
 		}
 		return v
 	}
-	v := &view{At: time.Now(), Summary: r.summary(), Pin: r.pin(), Notices: r.Notices, tables: r.tables()}
+	v := &view{At: time.Now(), Summary: r.summary(), Pin: r.pin(), PinWarning: r.PinWarning, Notices: r.Notices, tables: r.tables()}
 	for _, problem := range r.Problems {
 		v.Problems = append(v.Problems, printable(problem, maxProblem))
 	}
