@@ -8,12 +8,10 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"sync"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
-	"github.com/hushdex/hushdex/internal/lab/host"
 	"github.com/hushdex/hushdex/internal/platform/cli"
 )
 
@@ -39,11 +37,8 @@ func finish(cmd *cobra.Command, result any, wrong uint64) error {
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	var collecting sync.WaitGroup
-	collecting.Go(func() { host.CollectGarbage(ctx) })
 	err := cli.Execute(ctx, root, os.Args[1:])
 	stop()
-	collecting.Wait()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "hushdex-lab:", err)
 		os.Exit(1)

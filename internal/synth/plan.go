@@ -168,11 +168,11 @@ func (p *planner) maybeChange(size, limit uint64) Script {
 		return nil
 	case kind < 2:
 		c.Provider.addAddresses()
-		return Script{c.Provider.publish(&Ad{})}
+		return Script{c.Provider.publish(Ad{})}
 	case kind < 4:
-		return Script{c.revise(&Ad{Generation: old})}
+		return Script{c.revise(Ad{Generation: old})}
 	case kind < 5: // as index-provider changes metadata: with the old entries link
-		return Script{c.revise(&Ad{Generation: old, Entries: old.Entries, shuffle: old.shuffle})}
+		return Script{c.revise(Ad{Generation: old, Entries: old.Entries, shuffle: old.shuffle})}
 	}
 	removal := c.remove()
 	if kind < 6 { // back with the old entries link
@@ -195,56 +195,65 @@ func (p *planner) maybeChange(size, limit uint64) Script {
 // addContext makes a context whose ID looks like a CID. Each provider's first ID is
 // the same, since IDs need only be distinct within a provider.
 func (w *World) addContext(p *Provider) *Context {
-	c := &w.slabs.contexts.keep(Context{Provider: p, Number: len(p.Contexts)})[0]
+	c := &keep(&w.arena, Context{Provider: p, Number: len(p.Contexts)})[0]
 	seed := w.derive("context")
 	if c.Number > 0 {
 		seed = w.derive(string(p.ID), uint64(c.Number))
 	}
-	c.ID = w.slabs.bytes.keep(appendNoise([]byte{0x01, 0x55, 0x12, 32}, seed, 4)...)
-	c.Versions = w.slabs.versions.keep(nil)[:0]
+	c.ID = keep(&w.arena, appendNoise([]byte{0x01, 0x55, 0x12, 32}, seed, 4)...)
 	p.Contexts = append(p.Contexts, c)
 	return c
 }
 
-func (p *Provider) publish(ad *Ad) *Ad {
+// publish appends a copy of ad to the chain, and returns that.
+func (p *Provider) publish(ad Ad) *Ad {
 	ad.Provider, ad.Seq, ad.addresses = p, len(p.Chain), len(p.Addresses)-1
-	p.Chain = append(p.Chain, ad)
-	return ad
+	same := slices.Equal(ad.New, ad.Entries)
+	if ad.Entries = keep(p.arena, ad.Entries...); same {
+		ad.New = ad.Entries
+	} else {
+		ad.New = keep(p.arena, ad.New...)
+	}
+	ad.Metadata = keep(p.arena, ad.Metadata...)
+	p.Chain = append(p.Chain, &keep(p.arena, ad)[0])
+	return p.Chain[ad.Seq]
 }
 
 func (c *Context) last() *Ad { return c.Versions[len(c.Versions)-1] }
 
+func (c *Context) addVersion(ad Ad) *Ad {
+	ad.Context = c
+	c.Versions = keep(c.Provider.arena, append(c.Versions, c.Provider.publish(ad))...)
+	return c.last()
+}
+
 func (c *Context) start(entries Entries, shuffle uint64) *Ad {
-	slabs := c.Provider.slabs
-	entries = slabs.ranges.keep(entries...)
-	ad := &slabs.ads.keep(Ad{Entries: entries, New: entries, shuffle: shuffle})[0]
+	ad := c.revise(Ad{Entries: entries, New: entries, shuffle: shuffle})
 	ad.Generation = ad
-	return c.revise(ad)
+	return ad
 }
 
 // revise publishes ad with new metadata: the protocol bitswap, then a protocol from
 // the range for private use, whose 8 bytes tell all versions of all contexts apart.
-func (c *Context) revise(ad *Ad) *Ad {
+func (c *Context) revise(ad Ad) *Ad {
 	id := []byte(c.Provider.ID)
 	seed := mix(binary.LittleEndian.Uint64(id[len(id)-8:]) + uint64(len(c.Provider.Chain)))
-	ad.Context, ad.Metadata = c, c.Provider.slabs.bytes.keep(appendNoise([]byte{0x80, 0x12, 0x80, 0x80, 0xc0, 0x01, 8}, seed, 1)...)
-	c.Versions = append(c.Versions, ad)
-	return c.Provider.publish(ad)
+	ad.Metadata = appendNoise([]byte{0x80, 0x12, 0x80, 0x80, 0xc0, 0x01, 8}, seed, 1)
+	return c.addVersion(ad)
 }
 
-func (c *Context) extend(ad *Ad) *Ad {
+func (c *Context) extend(ad Ad) *Ad {
 	ad.Context, ad.Metadata, ad.Generation = c, c.last().Metadata, c.last().Generation
 	return c.Provider.publish(ad)
 }
 
 // resend advertises the hashes that started the generation again, with added among them.
 func (c *Context) resend(shuffle uint64, added Range) *Ad {
-	return c.extend(&Ad{Entries: c.last().Generation.Entries.with(added), New: Entries{}.with(added), shuffle: shuffle})
+	return c.extend(Ad{Entries: c.last().Generation.Entries.with(added), New: Entries{}.with(added), shuffle: shuffle})
 }
 
 func (c *Context) remove() *Ad {
-	ad := &Ad{Context: c, Generation: c.last().Generation}
+	ad := c.addVersion(Ad{Generation: c.last().Generation})
 	ad.Generation.Removal = ad
-	c.Versions = append(c.Versions, ad)
-	return c.Provider.publish(ad)
+	return ad
 }

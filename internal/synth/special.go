@@ -54,7 +54,7 @@ func (w *World) planHuge() {
 		if first == start {
 			w.Huge = Script{huge.start(entries, 0)}
 		} else {
-			w.Huge = append(w.Huge, huge.extend(&Ad{Entries: entries, New: entries}))
+			w.Huge = append(w.Huge, huge.extend(Ad{Entries: entries, New: entries}))
 		}
 	}
 	w.HugeRemoval = Script{huge.remove()}
@@ -70,7 +70,7 @@ func (w *World) planOutages() {
 		p := w.addProvider(w.role("outage"), i)
 		held := add(p, max(w.Config.Hashes/64, 1))
 		p.addAddresses()
-		move, removal := p.publish(&Ad{}), held.Context.remove()
+		move, removal := p.publish(Ad{}), held.Context.remove()
 		w.Outages = append(w.Outages, Outage{Script{held}, Script{move}, Script{removal}, Script{add(p, w.Config.Outage)}})
 	}
 }
@@ -87,12 +87,12 @@ func (w *World) planBulky() {
 		addrs[i] = addr + strings.Repeat("x", bulkyAddressSize-len(addr))
 	}
 	// As in revise, with the longest payload that fits IPNI's 1,024 bytes.
-	metadata := append([]byte{0x80, 0x12, 0x80, 0x80, 0xc0, 0x01, 0xf8, 0x07}, make([]byte, 1016)...)
+	metadata := keep(&w.arena, append([]byte{0x80, 0x12, 0x80, 0x80, 0xc0, 0x01, 0xf8, 0x07}, make([]byte, 1016)...)...)
 	next := shared + 1
 	for i := range bulkyProviders {
 		p := w.addProvider(w.role("bulky"), i)
 		p.Addresses[0].Addrs = addrs
-		p.publish(&Ad{extended: addrs})
+		p.publish(Ad{extended: addrs})
 		for range bulkyContexts {
 			ad := w.addContext(p).start(Entries{{shared, shared + 1}, {next, next + size}}, 0)
 			ad.Metadata, ad.extended = metadata, addrs

@@ -85,7 +85,7 @@ type World struct {
 	Outages []Outage
 
 	salt  uint64
-	slabs slabs
+	arena arena
 }
 
 // An Outage is one provider's changes, in this order, to make while an index loses its catalog.
@@ -134,7 +134,7 @@ type Provider struct {
 
 	key        crypto.PrivKey
 	hangs, far bool
-	slabs      *slabs // the world's
+	arena      *arena // the world's
 }
 
 // Addresses is one version of a provider's addresses.
@@ -146,7 +146,7 @@ type Addresses struct {
 // ContextIDSize is the length of every context ID.
 const ContextIDSize = 36
 
-// A Context is one context ID of one provider, through all its generations.
+// A Context is one context ID of one provider, through all its generations. It lies in the arena.
 type Context struct {
 	Provider *Provider
 	Number   int // in Provider.Contexts
@@ -156,7 +156,7 @@ type Context struct {
 	Versions []*Ad
 }
 
-// An Ad is one advertisement. Without a Context it only changes addresses.
+// An Ad is one advertisement. Without a Context it only changes addresses. It lies in the arena.
 type Ad struct {
 	Provider *Provider
 	Seq      int // in Provider.Chain
@@ -281,15 +281,17 @@ func New(c Config) *World {
 	if c.Contexts > 0 {
 		w.salt = w.derive("contexts", uint64(c.Contexts))
 	}
+	w.arena.world = w
 	w.planStandard()
 	w.planSpecial()
+	w.pack()
 	return w
 }
 
 // addProvider makes a provider whose identity follows from its role and its number in that role.
 func (w *World) addProvider(role string, n int) *Provider {
 	private := ed25519.NewKeyFromSeed(appendNoise(nil, w.derive(role, uint64(n)), ed25519.SeedSize/8))
-	p := &Provider{Number: len(w.Providers), slabs: &w.slabs, key: must(crypto.UnmarshalEd25519PrivateKey(private))}
+	p := &Provider{Number: len(w.Providers), arena: &w.arena, key: must(crypto.UnmarshalEd25519PrivateKey(private))}
 	p.ID = must(peer.IDFromPrivateKey(p.key))
 	p.addAddresses()
 	w.Providers = append(w.Providers, p)

@@ -41,6 +41,10 @@ func lookupDirect(ctx context.Context, r *rig) (value float64, err error) {
 
 // costOfALookup returns the µs of CPU that a lookup adds to the nodes and the lab, over what they use during the stream alone.
 func (r *rig) costOfALookup(ctx context.Context) (float64, error) {
+	// The 1,536 pairs connect at a low rate, since a client may answer a slow handshake with another.
+	if err := cmp.Or(r.warm(ctx, r.Rate/16), r.warm(ctx, r.Rate/2)); err != nil {
+		return 0, err
+	}
 	t, err := r.best(ctx, synth.MixOptions{}, 0)
 	if err != nil {
 		return 0, err

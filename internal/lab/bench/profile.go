@@ -40,6 +40,7 @@ func (r *rig) profile(ctx context.Context, d time.Duration) (wait func()) {
 		defer pprof.StopCPUProfile()
 		return sleep(ctx, d)
 	})
+	save("generator-heap", pprof.WriteHeapProfile)
 	return taking.Wait
 }
 

@@ -3,6 +3,7 @@ package bench
 import (
 	"errors"
 	"os"
+	"runtime/metrics"
 	"slices"
 	"time"
 
@@ -26,7 +27,9 @@ type reading struct {
 }
 
 func (r *rig) read() (now reading, err error) {
-	now = reading{at: time.Now(), usage: map[int]host.Usage{}, roles: r.index.processes(), collections: host.Collections()}
+	cycles := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
+	metrics.Read(cycles)
+	now = reading{at: time.Now(), usage: map[int]host.Usage{}, roles: r.index.processes(), collections: cycles[0].Value.Uint64()}
 	for pid := range now.roles {
 		now.usage[pid], err = host.Used(pid)
 		if err != nil {

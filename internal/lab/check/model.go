@@ -47,6 +47,7 @@ func newModel(w *synth.World) model {
 		}
 		slices.SortFunc(m.ads[first:], func(a, b *synth.Ad) int { return cmp.Or(a.Context.Number-b.Context.Number, a.Seq-b.Seq) })
 	}
+	m.ads = w.Pack(m.ads)
 	slices.Sort(m.starts)
 	m.starts = slices.Compact(m.starts)
 
