@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/hushdex/hushdex/client"
+	"github.com/hushdex/hushdex/internal/lab/load"
 	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/synth"
 )
@@ -64,6 +65,14 @@ func (f *fraction) Set(text string) error {
 
 func addRecordsFlag(set *pflag.FlagSet, mib *int) {
 	set.IntVar(mib, "records-mib", client.GatewayRecordsBytes>>20, "`MiB` for each gateway's copy of the records; 0 keeps none")
+}
+
+func addScheduleFlags(set *pflag.FlagSet, s *load.Schedule, recent float64) {
+	set.Float64SliceVar(&s.Rates, "rate", []float64{1000}, "lookups a `second`; several are offered in turn, and each gets a result")
+	set.DurationVar(&s.Duration, "duration", time.Minute, "how long to offer each rate")
+	set.Float64Var(&s.Mix.OneKey, "one-key", 0, "`share` of lookups that ask for one hash")
+	set.Float64Var(&s.Mix.Recent, "recent", recent, "`share` of lookups that ask for hashes of the latest advertisements")
+	set.BoolVar(&s.Mix.Even, "even", false, "make the hot hashes all as popular, without a Zipf head")
 }
 
 func addPostsFlag(set *pflag.FlagSet, posts *bool) {

@@ -63,6 +63,7 @@ func start(t *testing.T, env string, args ...string) func() (result, []byte) {
 
 // The steps are those of the lab's page, with processes for machines.
 func TestOneWorkloadOnManyMachines(t *testing.T) {
+	t.Parallel()
 	const parts = 2
 	cluster, dir := localtest.Start(t, local.Options{Nodes: 3, Fronts: 2, TLS: true}), t.TempDir()
 	trust := "SSL_CERT_FILE=" + cluster.CertificateFile()

@@ -46,7 +46,7 @@ machine, and says whether all of them together held their rate.`,
 			}
 			acknowledged -= float64(overdue) / float64(offered)
 		}
-		report := judge("sum", result, acknowledged)
+		report := result.Report("sum", acknowledged)
 		report["readers"], report["acknowledged_share"] = len(records), acknowledged
 		return finish(cmd, report, uint64(result.Total.Wrong))
 	}

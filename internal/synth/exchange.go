@@ -16,6 +16,8 @@ import (
 const (
 	exchangePath   = "/lab/v1/progress"
 	exchangePeriod = 50 * time.Millisecond
+	// exchangePatience outlasts a stall of the providers' machine, which should not cost a whole run.
+	exchangePatience = 3 * requestTimeout
 	// maxReportSize leaves room for some 50,000 providers.
 	maxReportSize = 1 << 20
 )
@@ -136,10 +138,12 @@ func (f *Follower) Refresh(ctx context.Context) error {
 	return nil
 }
 
-// Run refreshes often, until that fails or ctx ends.
+// Run refreshes often, until that has failed for some time or ctx ends.
 func (f *Follower) Run(ctx context.Context) error {
-	for sleep(ctx, exchangePeriod) == nil {
-		if err := f.Refresh(ctx); err != nil && ctx.Err() == nil {
+	for succeeded := time.Now(); sleep(ctx, exchangePeriod) == nil; {
+		if err := f.Refresh(ctx); err == nil {
+			succeeded = time.Now()
+		} else if ctx.Err() == nil && time.Since(succeeded) > exchangePatience {
 			return err
 		}
 	}

@@ -49,6 +49,12 @@ type Part struct{ Index, Count int }
 
 func (p Part) has(provider *Provider) bool { return p.Count == 0 || provider.Number%p.Count == p.Index }
 
+// Of returns this part's share of so many.
+func (p Part) Of(all int) int {
+	n := max(p.Count, 1)
+	return all*(p.Index+1)/n - all*p.Index/n
+}
+
 func (p *Part) String() string { return fmt.Sprintf("%d/%d", p.Index, max(p.Count, 1)) }
 
 // Type names the form of the flag's value.

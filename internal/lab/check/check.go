@@ -71,6 +71,11 @@ func New(progress *synth.Progress, o Options) *Checker {
 // Begin must be called before a lookup is sent. Its result goes to Check.
 func (c *Checker) Begin() synth.Moment { return c.progress.Now() }
 
+// Passes reports whether an answer is right by what is known now. It never waits, and counts no fault.
+func (c *Checker) Passes(began synth.Moment, h synth.Hash, answer Answer) bool {
+	return len(c.judge(began, h, answer)) == 0
+}
+
 // Check judges the answer to a lookup of h, and keeps no part of it. It returns nil,
 // a *Fault, or the error of Options.Refresh.
 func (c *Checker) Check(began synth.Moment, h synth.Hash, answer Answer) error {

@@ -147,6 +147,9 @@ func (l *lane) send(due, overdue time.Duration) {
 		t.outcomes[unsent].Add(1)
 		return
 	}
+	if overdue >= lagLimit {
+		t.lagging.Add(1)
+	}
 	if overdue >= Limit {
 		t.late.Add(1)
 	}

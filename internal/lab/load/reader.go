@@ -233,10 +233,12 @@ func Checked(r Reader, c *check.Checker, g *synth.Progress, mix synth.MixOptions
 			multihash = g.World().AppendMultihash(multihash[:0], h)
 			moment := c.Begin()
 			r.Find(multihash, func(answer check.Answer, err error) {
-				if err == nil {
-					err = Judge(c, moment, h, answer)
+				if err != nil || c.Passes(moment, h, answer) {
+					done(err)
+					return
 				}
-				done(err)
+				// A second look may wait for the providers, and the reader's other answers must not wait with it.
+				go func() { done(Judge(c, moment, h, answer)) }()
 			})
 		}
 	}

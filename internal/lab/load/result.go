@@ -15,6 +15,8 @@ const (
 	// Never is the latency of a lookup that got no answer.
 	Never = time.Duration(math.MaxInt64)
 
+	// lagLimit is how late a send must be to show in a p99 of 20 ms.
+	lagLimit = 10 * time.Millisecond
 	// promptLimit is how soon a refusal should come.
 	promptLimit = 100 * time.Millisecond
 
@@ -34,6 +36,7 @@ type Window struct {
 	Wrong   int64
 	Unsent  int64 // never sent: too many were in flight, or the generator was a second behind
 	Late    int64 // sent, but only once Limit had passed
+	Lagging int64 // sent, but only once lagLimit had passed
 	Excused int64 // not among the offered
 
 	latencies [buckets]int64
@@ -47,6 +50,7 @@ func (w *Window) add(t *tally) {
 		*count += n
 		w.Offered += n
 	}
+	w.Lagging += int64(t.lagging.Load())
 	w.Prompt += int64(t.prompt.Load())
 	w.Late += int64(t.late.Load())
 	w.Excused += int64(t.outcomes[excused].Load())
@@ -65,6 +69,7 @@ func (w *Window) merge(v *Window) {
 	w.Wrong += v.Wrong
 	w.Unsent += v.Unsent
 	w.Late += v.Late
+	w.Lagging += v.Lagging
 	w.Excused += v.Excused
 	for b, n := range v.latencies {
 		w.latencies[b] += n
@@ -199,6 +204,23 @@ func (r *Result) Held(acknowledged float64) error {
 	return nil
 }
 
+// Report judges a run of lookups, during which that share of the stream was acknowledged.
+func (r *Result) Report(name string, acknowledged float64) map[string]any {
+	why := r.Held(acknowledged)
+	report := map[string]any{
+		"name": name, "value": Milliseconds(WorstP99(r.Windows)), "unit": "worst 10-second p99 in ms",
+		"worst_second_p99_ms": Milliseconds(WorstP99(r.Seconds)),
+		"wrong":               r.Total.Wrong, "held": why == nil, "start": r.Start.Unix(), "lookups": r,
+	}
+	if why != nil {
+		report["not_held"] = why.Error()
+	}
+	if first := cmp.Or(r.FirstFailure, r.FirstRefusal); first != nil {
+		report["first_unanswered"] = first.Error()
+	}
+	return report
+}
+
 // MarshalJSON gives the counts and the percentiles of a run.
 func (r *Result) MarshalJSON() ([]byte, error) {
 	bySecond, slow, unanswered := make([]float64, len(r.Seconds)), map[int]int64{}, map[int]int64{}
@@ -215,7 +237,7 @@ func (r *Result) MarshalJSON() ([]byte, error) {
 	return json.Marshal(map[string]any{
 		"rate": math.Round(r.Rate), "seconds": r.Elapsed.Seconds(),
 		"offered": t.Offered, "timely": t.Timely, "slow": t.Slow, "refused": t.Refused,
-		"failed": t.Failed, "wrong": t.Wrong, "unsent": t.Unsent, "late": t.Late,
+		"failed": t.Failed, "wrong": t.Wrong, "unsent": t.Unsent, "late": t.Late, "lagging": t.Lagging,
 		"p50_ms": Milliseconds(t.Percentile(50)), "p99_ms": Milliseconds(t.Percentile(99)),
 		"worst_window_p99_ms": Milliseconds(WorstP99(r.Windows)), "p99_ms_by_second": bySecond,
 		"slow_by_second": slow, "unanswered_by_second": unanswered,

@@ -57,6 +57,7 @@ func bucketEnd(b int) time.Duration {
 type tally struct {
 	outcomes  [outcomes]atomic.Uint32
 	late      atomic.Uint32
+	lagging   atomic.Uint32
 	prompt    atomic.Uint32
 	latencies [buckets]atomic.Uint32 // of those that were answered
 }

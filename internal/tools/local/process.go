@@ -65,6 +65,11 @@ func (p *Process) SetFlags(pairs ...string) {
 	}
 }
 
+// Attached describes a process of no cluster, which writes to the standard error of this one and ends with it.
+func Attached(argv []string) *Process {
+	return &Process{Name: argv[0], Log: os.Stderr.Name(), Argv: argv, log: slog.Default()}
+}
+
 // A run is one start of a process, until it exits.
 type run struct {
 	*exec.Cmd
