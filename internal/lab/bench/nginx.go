@@ -28,23 +28,24 @@ http {
 }
 `
 
-// balance puts nginx before the servers, on their cores, with deploy/nginx.conf changed only in its addresses and certificate.
+// balance puts nginx before the servers, on their cores, with deploy/nginx.conf changed only in its addresses and certificate, and for servers without TLS.
 func (s *subject) balance(ctx context.Context, shipped string, cores host.Cores) error {
 	text, err := os.ReadFile(shipped)
 	if err != nil {
 		return err
 	}
 	addr := s.cluster.SpareAddr(1)
-	site := regexp.MustCompile(`(?m)^ *server 10\.0\.2\.\d+:7400 .*\n`).ReplaceAllStringFunc(string(text), func(line string) (lines string) {
+	site := regexp.MustCompile(`(?m)^ *server 10\.0\.2\.\d+:443 .*\n`).ReplaceAllStringFunc(string(text), func(line string) (lines string) {
 		for _, url := range s.find {
-			if example := "10.0.2.1:7400"; strings.Contains(line, example) {
+			if example := "10.0.2.1:443"; strings.Contains(line, example) {
 				lines += strings.Replace(line, example, strings.TrimPrefix(url, "http://"), 1)
 			}
 		}
 		return lines
 	})
 	site = strings.NewReplacer(
-		"listen 443 ", "listen "+addr+" ", "/etc/hushdex/find.crt", s.cluster.CertificateFile(), "/etc/hushdex/find.key", s.cluster.KeyFile(),
+		"https://hushdex", "http://hushdex", "listen 443 ", "listen "+addr+" ",
+		"/etc/hushdex/find.crt", s.cluster.CertificateFile(), "/etc/hushdex/find.key", s.cluster.KeyFile(),
 	).Replace(site)
 	if !strings.Contains(site, addr) || !strings.Contains(site, strings.TrimPrefix(s.find[0], "http://")) {
 		return fmt.Errorf("%s lacks the addresses of deploy/nginx.conf", shipped)
