@@ -33,7 +33,7 @@ func (c *Client) connect() {
 		User: streamUser{c}, Router: c.router, Dial: new(net.Dialer).DialContext, TLS: new(tls.Config), Silence: serverSilence, LastStatus: lookup.Later,
 	}
 	c.requests.Store(math.MaxInt64)
-	if t, ok := c.options.Transport.(*http.Transport); ok && t.DialTLSContext == nil {
+	if t, ok := c.options.Transport.(*http.Transport); ok && !dialsOtherwise(t) {
 		c.requests.Store(streamsFrom)
 		config.Proxy = t.Proxy
 		if t.DialContext != nil {
@@ -44,6 +44,11 @@ func (c *Client) connect() {
 		}
 	}
 	c.streams = stream.NewPool(config)
+}
+
+// dialsOtherwise reports whether t makes connections in a way that a stream would go round, such as through Tor.
+func dialsOtherwise(t *http.Transport) bool {
+	return t.DialTLSContext != nil || t.DialTLS != nil || t.Dial != nil && t.DialContext == nil //nolint:staticcheck // deprecated, and still honoured
 }
 
 // A streamUser is a client as its streams see it.

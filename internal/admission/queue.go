@@ -183,7 +183,7 @@ func (q *Queue) Next(r Resource, now time.Time) (*Job, Verdict) {
 		q.remove(r, j, 0)
 		return j, verdict
 	}
-	if late && !s.newest.Patient {
+	if late && !j.Patient && !s.newest.Patient { // a patient job that is passed over would keep those behind it from being refused
 		j = s.newest
 	}
 	q.remove(r, j, j.Cost)

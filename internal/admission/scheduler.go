@@ -14,8 +14,6 @@ import (
 const (
 	// Stint is how much work is done between two looks at the network.
 	Stint = 500 * time.Microsecond
-	// sweepEvery is how soon a job is refused whose turn does not come.
-	sweepEvery = Timely
 	// A Bulk slot rests for bulkRest times the cost of each job, and maxRest at most. All such work thus takes a quarter of a core for each slot.
 	bulkRest = 3
 	maxRest  = timelyIfLarge / 2
@@ -30,19 +28,14 @@ type Task interface {
 	Refuse(*Pass, Resource, Verdict)
 }
 
-// A Scheduler runs a process's Queue. It is safe for concurrent use.
+// A Scheduler runs a process's State. It is safe for concurrent use.
 type Scheduler struct {
 	metrics metrics
-	cores   int
 	// requests and refusedAt, in Unix nanoseconds, can be read without mu.
 	requests, refusedAt atomic.Int64
 
-	mu    sync.Mutex
-	queue Queue
-	room  Room
-	depth Depth
-	// busy counts the slots in use. Those of the CPU are workers that are awake.
-	busy     [Resources]int
+	mu       sync.Mutex
+	queue    State
 	sweeping bool
 	// closing is closed, and closed set, by Close.
 	closed  bool
@@ -53,11 +46,11 @@ type Scheduler struct {
 
 // NewScheduler returns a scheduler with a worker for each processor. It must be closed. The registry may be nil.
 func NewScheduler(registry prometheus.Registerer) *Scheduler {
-	s := &Scheduler{cores: runtime.GOMAXPROCS(0), closing: make(chan struct{})}
-	s.wake = make(chan struct{}, s.cores)
+	s := &Scheduler{queue: State{Cores: runtime.GOMAXPROCS(0)}, closing: make(chan struct{})}
+	s.wake = make(chan struct{}, s.queue.Cores)
 	s.metrics = newMetrics(registry, s)
 	s.requests.Store(MaxRoom)
-	for range s.cores {
+	for range s.queue.Cores {
 		s.running.Go(s.work)
 	}
 	return s
@@ -75,16 +68,10 @@ func (s *Scheduler) Shedding(now time.Time) bool {
 func (s *Scheduler) use(r Resource) (waiting, busy, slots int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.queue.Len(r), s.busy[r], s.slots(r)
-}
-
-// slots needs mu. Large work mostly waits for a node, the catalog or the disk, and takes a Turn for what it computes.
-func (s *Scheduler) slots(r Resource) int {
-	return [...]int{CPU: s.cores, Disk: s.depth.Slots(), Large: 4 + s.cores, Bulk: 1 + s.cores/4}[r]
+	return s.queue.Len(r), s.queue.busy[r], s.queue.slots(r)
 }
 
 // Submit runs a job for the CPU on the caller's goroutine if the process is keeping up, and otherwise adds it.
-// A request that has been waiting shows that others may be too, and only in the queue can they be ordered.
 func (s *Scheduler) Submit(j *Job) {
 	now := time.Now()
 	if !s.passes(j.Reader, now.Sub(j.Arrived), now) {
@@ -117,15 +104,9 @@ func (t turn) Run(*Pass) time.Duration         { t <- true; return 0 }
 func (t turn) Refuse(*Pass, Resource, Verdict) { t <- false }
 
 func (s *Scheduler) passes(reader *Reader, waited time.Duration, now time.Time) bool {
-	if waited > Stint {
-		return false
-	}
 	s.mu.Lock()
-	idle := s.queue.Len(CPU) == 0 && !s.closed
-	if idle {
-		s.queue.Rest(CPU, reader)
-		s.noteWait(waited, now)
-	}
+	idle := !s.closed && s.queue.Passes(reader, waited, now)
+	s.publishRoom()
 	s.mu.Unlock()
 	if idle {
 		s.metrics.waits[CPU].Observe(waited.Seconds())
@@ -133,10 +114,9 @@ func (s *Scheduler) passes(reader *Reader, waited time.Duration, now time.Time) 
 	return idle
 }
 
-// noteWait needs mu.
-func (s *Scheduler) noteWait(waited time.Duration, now time.Time) {
-	s.room.Waited(waited, now)
-	if room := int64(s.room.Requests()); room != s.requests.Load() {
+// publishRoom needs mu.
+func (s *Scheduler) publishRoom() {
+	if room := int64(s.queue.Room()); room != s.requests.Load() {
 		s.requests.Store(room)
 	}
 }
@@ -151,13 +131,13 @@ func (s *Scheduler) Add(r Resource, j *Job, p *Pass) {
 		return
 	}
 	s.queue.Add(r, j)
-	switch full := s.busy[r] >= s.slots(r); {
-	case r == CPU && s.busy[CPU] == 0:
+	switch full := s.queue.busy[r] >= s.queue.slots(r); {
+	case r == CPU && s.queue.busy[CPU] == 0:
 		s.wakeWorker()
 	case full:
 		s.watch()
 	case r >= Large:
-		s.busy[r]++
+		s.queue.busy[r]++
 		s.running.Go(func() { s.workOn(r) })
 	}
 	if r == Disk {
@@ -195,20 +175,17 @@ func (s *Scheduler) run(r Resource, j *Job, verdict Verdict, p *Pass) time.Durat
 
 // next takes a job, and counts its wait if that was its first. It needs mu.
 func (s *Scheduler) next(r Resource, now time.Time) (*Job, Verdict) {
-	j, verdict := s.queue.Next(r, now)
-	if j != nil && !j.taken {
-		j.taken = true
+	j, verdict, first := s.queue.Take(r, now)
+	if first {
 		s.metrics.waits[r].Observe(now.Sub(j.Arrived).Seconds())
-		if r == CPU {
-			s.noteWait(now.Sub(j.Arrived), now)
-		}
+		s.publishRoom()
 	}
 	return j, verdict
 }
 
 // wakeWorker needs mu.
 func (s *Scheduler) wakeWorker() {
-	s.busy[CPU]++
+	s.queue.busy[CPU]++
 	s.wake <- struct{}{}
 }
 
@@ -232,12 +209,12 @@ func (s *Scheduler) stint() (awake bool) {
 	for began, cost := p.Now, time.Duration(0); ; p.Now = time.Now() {
 		s.mu.Lock()
 		if s.queue.Len(CPU) == 0 {
-			s.busy[CPU]--
+			s.queue.busy[CPU]--
 			s.mu.Unlock()
 			return false
 		}
 		if cost >= Stint || p.Now.Sub(began) >= Stint {
-			if s.busy[CPU] < s.cores {
+			if s.queue.busy[CPU] < s.queue.Cores {
 				s.wakeWorker()
 			}
 			s.mu.Unlock()
@@ -253,18 +230,13 @@ func (s *Scheduler) stint() (awake bool) {
 func (s *Scheduler) Fetched(began time.Time, p *Pass) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.depth.Read(p.Now.Sub(began), s.busy[Disk], p.Now)
-	s.busy[Disk]--
+	s.queue.Fetched(began, p.Now)
 	s.startReads(p)
 }
 
 // startReads needs mu, and releases it while a job runs.
 func (s *Scheduler) startReads(p *Pass) {
-	for s.busy[Disk] < s.slots(Disk) && s.queue.Len(Disk) > 0 {
-		j, verdict := s.next(Disk, p.Now)
-		if verdict == Start {
-			s.busy[Disk]++
-		}
+	for j, verdict := s.next(Disk, p.Now); j != nil; j, verdict = s.next(Disk, p.Now) {
 		s.mu.Unlock()
 		s.run(Disk, j, verdict, p)
 		s.mu.Lock()
@@ -278,7 +250,7 @@ func (s *Scheduler) workOn(r Resource) {
 		s.mu.Lock()
 		j, verdict := s.next(r, now)
 		if j == nil {
-			s.busy[r]--
+			s.queue.busy[r]--
 			s.mu.Unlock()
 			return
 		}
@@ -317,7 +289,7 @@ func (s *Scheduler) watch() {
 	s.running.Go(func() {
 		for waiting := true; waiting; waiting = s.sweep() {
 			select {
-			case <-time.After(sweepEvery):
+			case <-time.After(SweepEvery):
 			case <-s.closing:
 			}
 		}

@@ -210,8 +210,9 @@ func (t *Target[Q]) watch(now time.Duration, slow bool) (next time.Duration) {
 	if len(t.waiting) > 0 && late(t.waitingSince) {
 		t.waiting = slices.DeleteFunc(t.waiting, func(c *Call[Q]) bool {
 			moved := mayHedge(c) && router.hedge(c, t, now-t.waitingSince, true, now) // which costs nobody anything
-			if moved {
-				c.open--
+			if moved { // and is no try: the others may turn out to be dead
+				c.open, c.tried = c.open-1, c.tried-1
+				c.tries[c.tried-1], c.tries[c.tried] = c.tries[c.tried], try[Q]{}
 			}
 			return moved || c.finished
 		})

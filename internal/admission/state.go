@@ -1,0 +1,61 @@
+package admission
+
+import "time"
+
+// SweepEvery is how soon a job is refused whose turn does not come.
+const SweepEvery = Timely
+
+// A State is all that a Scheduler decides, without its clock and its goroutines, so that a simulation can run it too.
+type State struct {
+	Queue
+	Cores int
+
+	room  Room
+	depth Depth
+	// busy counts the slots in use. Those of the CPU are workers that are awake.
+	busy [Resources]int
+}
+
+// Room returns how many requests each asker may have unanswered.
+func (s *State) Room() int { return s.room.Requests() }
+
+// slots returns how many a resource has. Large work mostly waits for a node, the catalog or the disk, and takes a Turn for what it computes.
+func (s *State) slots(r Resource) int {
+	return [...]int{CPU: s.Cores, Disk: s.depth.Slots(), Large: 4 + s.Cores, Bulk: 1 + s.Cores/4}[r]
+}
+
+// Passes reports whether work for the CPU that has waited so long may be done at once, without a job.
+// A request that has been waiting shows that others may be too, and only in the queue can they be ordered.
+func (s *State) Passes(reader *Reader, waited time.Duration, now time.Time) bool {
+	if waited > Stint || s.Len(CPU) > 0 {
+		return false
+	}
+	s.Rest(CPU, reader)
+	s.room.Waited(waited, now)
+	return true
+}
+
+// Take is Queue.Next, and says whether that was the job's first wait. A job for the Disk
+// is taken only if a slot is free, and one that starts keeps the slot until Fetched.
+func (s *State) Take(r Resource, now time.Time) (_ *Job, _ Verdict, first bool) {
+	if r == Disk && s.busy[Disk] >= s.slots(Disk) {
+		return nil, Start, false
+	}
+	j, verdict := s.Next(r, now)
+	if j == nil {
+		return nil, Start, false
+	}
+	if r == Disk && verdict == Start {
+		s.busy[Disk]++
+	}
+	if first, j.taken = !j.taken, true; first && r == CPU {
+		s.room.Waited(now.Sub(j.Arrived), now)
+	}
+	return j, verdict, first
+}
+
+// Fetched frees a Disk slot that was taken at some time.
+func (s *State) Fetched(began, now time.Time) {
+	s.depth.Read(now.Sub(began), s.busy[Disk], now)
+	s.busy[Disk]--
+}
