@@ -12,6 +12,8 @@ import (
 const (
 	// leaseWait is when a lease has surely run out, on a clock that runs up to a tenth faster than the node's.
 	leaseWait = replication.Lease + replication.Lease/10
+	// shortGraceWait is the same for the grace of a wary grant.
+	shortGraceWait = replication.ShortGrace + replication.ShortGrace/10
 	// silentAfter is how long after its last report a node counts as down. It reports twice a second.
 	silentAfter = 2 * time.Second
 	// lagLimit is how long a round waits for a node that its group can do without.
@@ -24,9 +26,9 @@ type session struct {
 	replication.Report // the newest
 	from               loop.Addr
 	heardAt            time.Duration
-	// leasedUntil is how long publication must wait for this session.
-	leasedUntil  time.Duration
-	contradicted bool
+	// Until leasedUntil, nothing may be published that this session lacks. Until graceUntil, nothing that it has not prepared for.
+	leasedUntil, graceUntil time.Duration
+	contradicted            bool
 	prepareTiming
 	slowDisk bool
 }
@@ -44,7 +46,7 @@ func (l *leader) onReport(from loop.Addr, report replication.Report) {
 		s = &session{}
 		l.sessions, l.byIncarnation[report.Incarnation] = append(l.sessions, s), s
 		if _, inherited := l.unheard[report.Incarnation]; inherited {
-			s.leasedUntil = l.inheritedUntil
+			s.leasedUntil, s.graceUntil = l.inheritedUntil, l.inheritedUntil
 			delete(l.unheard, report.Incarnation)
 		}
 	} else if report.Serial <= s.Serial {
@@ -71,7 +73,7 @@ func (l *leader) onReport(from loop.Addr, report replication.Report) {
 
 // answerReport replies to a session's newest report, once the lead is confirmed.
 func (l *leader) answerReport(s *session, decision replication.LeaseDecision) {
-	from, serial, sent, incarnation := s.from, s.Serial, s.Sent, s.Incarnation
+	from, serial, sent, incarnation, wary := s.from, s.Serial, s.Sent, s.Incarnation, l.wary
 	l.confirm(func() {
 		notice := l.notice(s)
 		notice.Authoritative = l.answering()
@@ -80,7 +82,7 @@ func (l *leader) answerReport(s *session, decision replication.LeaseDecision) {
 			notice = replication.Notice{Cluster: l.state.Cluster}
 		}
 		notice.Incarnation, notice.Serial, notice.Sent = incarnation, serial, sent
-		notice.LeaseDecision, notice.Members = decision, l.member.Status().Members
+		notice.LeaseDecision, notice.Wary, notice.Members = decision, wary, l.member.Status().Members
 		l.tell(from, notice)
 		l.tellFronts(s)
 	})
@@ -118,6 +120,11 @@ func (l *leader) decideLease(s *session) replication.LeaseDecision {
 		return replication.Lagging
 	}
 	s.leasedUntil = s.heardAt + leaseWait
+	if l.wary {
+		s.graceUntil = max(s.graceUntil, s.heardAt+shortGraceWait)
+	} else {
+		s.graceUntil = s.leasedUntil
+	}
 	if !l.enrolled(s) {
 		l.enrolmentDue = true
 		return replication.Enrolling

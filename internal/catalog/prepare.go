@@ -11,16 +11,16 @@ import (
 const (
 	// A node is slow if its last prepare took twice the median and slowMargin more.
 	slowMargin = 10 * time.Millisecond
-	// A node is overdue once it has missed a renewal.
-	overdueAfter = replication.RenewPeriod * 3 / 2
+	// A node is overdue once it has missed a renewal. A short grace is over by then, so that
+	// nodes which fall silent one after another cannot keep a round from asking the rest.
+	overdueAfter = shortGraceWait
 	// A round's first prepare is withdrawn after minPrepareTimeout, and each further one
 	// gets four times as long. The upper bound outlasts a lease.
 	minPrepareTimeout = 100 * time.Millisecond
 	maxPrepareTimeout = leaseWait + replication.RenewPeriod
-	// If nodes die so often that some dead one always has a lease, a round can end only if the others
-	// prepare before they die, and stay in doubt. Rounds hurry in this way once one has taken hurryAfter,
-	// and until one is quick again.
-	hurryAfter = 2 * leaseWait
+	// If maxRollCalls of a round have each found a node missing, nodes die too often for a short doubt.
+	// The others then prepare, and stay in doubt until the grace of the dead is over.
+	maxRollCalls = 3
 )
 
 // A prepare is the second phase of a round. Having the target on disk commits a node to nothing.
@@ -30,6 +30,9 @@ const (
 // Nodes that are slow or overdue are asked first, and the rest only when those are no obstacle.
 type prepare struct {
 	id replication.PrepareID
+	// A rollCall asks the nodes to prepare for nothing new. A round that has waited makes one first,
+	// since a node that has died meanwhile would keep the others in doubt until the prepare is withdrawn.
+	rollCall bool
 	// first holds the names of the nodes that were asked ahead of the rest.
 	first map[string]bool
 	// everyone is set once all nodes have been asked, which is withdrawn at withdrawAt.
@@ -77,7 +80,7 @@ func (l *leader) noteAnswer(s *session) {
 
 // preparedFor returns the newest position that may come to be published on what the named node has said so far.
 func (l *leader) preparedFor(name string) index.Position {
-	if l.prepare.asks(name) {
+	if l.prepare.asks(name) && !l.prepare.rollCall {
 		return l.target
 	}
 	return l.proposed
@@ -85,20 +88,28 @@ func (l *leader) preparedFor(name string) index.Position {
 
 // advancePrepare takes the open round as far as the nodes allow, and reports whether its target can be published.
 func (l *leader) advancePrepare() bool {
-	p, age := &l.prepare, l.env.Now()-l.openedAt
-	l.hurried = l.hurried || age >= hurryAfter
+	p := &l.prepare
+	if !l.wary && slices.ContainsFunc(l.sessions, func(s *session) bool { return l.leased(s) && l.overdue(s) }) {
+		l.wary = true
+		if !p.everyone { // so that a roll call comes first
+			*p = prepare{}
+		}
+	}
 	if l.obstacle() != nil {
 		if p.everyone && l.env.Now() >= p.withdrawAt {
 			l.withdrawPrepare()
 		}
 		return false
 	}
-	if p.everyone {
-		l.hurried = l.hurried && age >= overdueAfter
+	if p.everyone && !p.rollCall {
 		return true
 	}
 	if l.proposed > l.state.Published { // or doubt would pile up, round after round, while the log cannot commit
 		return false
+	}
+	if p.id == 0 || p.everyone {
+		due := l.wary && !p.rollCall && l.failedRollCalls < maxRollCalls
+		*p = prepare{id: replication.PrepareID(l.env.Rand().Uint64() | 1), rollCall: due, first: map[string]bool{}}
 	}
 	median := l.medianPrepareTime()
 	l.askSlowNodes(median)
@@ -106,7 +117,7 @@ func (l *leader) advancePrepare() bool {
 		return false
 	}
 	timeout := maxPrepareTimeout + 4*median
-	if !l.hurried {
+	if l.failedRollCalls < maxRollCalls {
 		timeout = min(timeout, (minPrepareTimeout+4*median)<<(2*min(l.withdrawals, 3)))
 	}
 	p.everyone, p.withdrawAt = true, l.env.Now()+timeout
@@ -122,15 +133,12 @@ func (l *leader) overdue(s *session) bool { return l.env.Now()-s.heardAt >= over
 
 // awaits reports whether the round's next step has to wait for s, or for its lease to run out.
 func (l *leader) awaits(s *session) bool {
-	passedOver := l.hurried && !l.prepare.everyone && l.overdue(s)
-	return l.leased(s) && !l.reachedTarget(s) && !passedOver
+	doubts := s.Durable.Position >= l.target && l.env.Now() >= s.graceUntil
+	return l.leased(s) && !l.reachedTarget(s) && !doubts
 }
 
 func (l *leader) askSlowNodes(median time.Duration) {
 	p := &l.prepare
-	if p.id == 0 {
-		*p = prepare{id: replication.PrepareID(l.env.Rand().Uint64() | 1), first: map[string]bool{}}
-	}
 	for _, s := range l.sessions {
 		if s.asked != 0 || s.took > 2*median+slowMargin || l.overdue(s) {
 			p.first[s.Node.Name] = true
@@ -153,10 +161,15 @@ func (l *leader) askToPrepare(s *session) {
 
 // withdrawPrepare ends the doubt of the nodes that have prepared, while others keep the round waiting.
 func (l *leader) withdrawPrepare() {
+	rollCall := l.prepare.rollCall
 	l.prepare = prepare{}
-	l.withdrawals++
-	l.metrics.withdrawn.Inc()
-	l.broadcast()
+	if rollCall {
+		l.failedRollCalls++
+	} else {
+		l.withdrawals++
+		l.metrics.withdrawn.Inc()
+		l.broadcast()
+	}
 	l.review()
 }
 

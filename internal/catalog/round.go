@@ -34,11 +34,13 @@ type rounds struct {
 	openedAt  time.Duration
 	// cutShort is set if the last round left committed steps for the next, which then need not wait.
 	cutShort bool
-	// prepare is zero until the nodes have the target. withdrawals counts those of this round that timed out.
-	prepare     prepare
-	withdrawals int
-	// hurried is set while rounds do not wait for overdue nodes before they put the others in doubt.
-	hurried bool
+	// prepare is zero until the nodes have the target. Of this round's, withdrawals counts the real ones
+	// that timed out, and failedRollCalls the others.
+	prepare                      prepare
+	withdrawals, failedRollCalls int
+	// wary is set from when the round finds an overdue node with a lease until it ends. Grants then have a short
+	// grace. If they did not, and nodes died so often that some dead one always had a lease, no round would end.
+	wary bool
 	// publishFrom is when the leases granted before this member started have surely run out.
 	publishFrom time.Duration
 	// reviewAt is when the next review is set to run, if one is.
@@ -77,7 +79,7 @@ func (l *leader) advanceRounds() {
 	}
 	if l.open() && l.advancePrepare() {
 		if _, ok := l.propose(publication{l.target, l.oldestNeeded(), l.targetDigest}.encode()); ok {
-			l.proposed, l.prepare = l.target, prepare{}
+			l.proposed, l.prepare, l.wary = l.target, prepare{}, false
 			l.metrics.roundTime.Observe((l.env.Now() - l.openedAt).Seconds())
 		}
 	}
@@ -90,7 +92,7 @@ func (l *leader) advanceRounds() {
 		return
 	}
 	l.target, l.targetMap, l.openedAt = l.nextTarget(), l.shards, l.env.Now()
-	l.publishedMap, l.prepare, l.withdrawals = l.mapAt(l.proposed), prepare{}, 0
+	l.publishedMap, l.prepare, l.withdrawals, l.failedRollCalls = l.mapAt(l.proposed), prepare{}, 0, 0
 	l.dissolved = dissolvedGroups(l.publishedMap, l.targetMap)
 	l.targetDigest, l.cutShort = l.checkpoints.digestAt(l.target), l.target < l.agreed
 	l.broadcast()

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/placement"
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/proto/replication"
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
 
@@ -46,6 +48,40 @@ func TestAPrepareThatANodeDoesNotAnswerIsWithdrawn(t *testing.T) {
 	s.notWithin(time.Second, "they are in doubt again, or the step is published", func() bool { return others() || published() })
 	s.nodes[0].unprepared = false
 	s.within(soon, "the step is published", published)
+}
+
+// withSpares adds nodes that have leases and that no group needs.
+func (s *stage) withSpares(count int) (spares []*fakeNode) {
+	for i := range count {
+		spares = append(spares, s.startNode(fmt.Sprint("spare", i, "-")))
+	}
+	s.w.Run(2 * soon)
+	return spares
+}
+
+func TestANodeThatDiesWhileARoundWaitsCostsItsGraceAndNoDoubt(t *testing.T) {
+	s := newStage(t)
+	spares := s.withSpares(2)
+	spares[0].Crash(false)
+	published := s.commit()
+	s.w.Run(leaseWait + soon/2 - replication.ShortGrace/2)
+	_, l := s.leader()
+	second := l.latest[spares[1].report.Node.Name]
+	spares[1].Crash(false)
+	s.notWithin(second.graceUntil-l.env.Now()-time.Millisecond, "a node is in doubt", anyInDoubt(s.nodes[:3]))
+	s.within(shortGraceWait+soon, "the step is published", published)
+	if !l.leased(second) {
+		t.Fatal("the round waited for the second lease")
+	}
+}
+
+func TestARoundEndsHoweverOftenNodesDie(t *testing.T) {
+	s := newStage(t)
+	const period = 50 * time.Millisecond
+	for i, n := range s.withSpares(int(4 * leaseWait / period)) {
+		s.w.After(time.Duration(i)*period, func() { n.Crash(false) })
+	}
+	s.within(3*leaseWait, "the step is published", s.commit())
 }
 
 func TestASlowNodeIsAskedToPrepareFirst(t *testing.T) {

@@ -26,6 +26,10 @@ func wrongAnswer(name, file, rule, broken string) shortcut {
 	return shortcut{name, file, rule, broken, ".", "RandomFaults", "WRONG ANSWER"}
 }
 
+func wrongWhileARoundWaits(name, file, rule, broken string) shortcut {
+	return shortcut{name, file, rule, broken, ".", "CutOffWhileARoundWaits", "WRONG ANSWER"}
+}
+
 const outageTests = "WithoutTheCatalog"
 
 // wrongInOutage is caught by the test of that name in outage_test.go or pair_test.go.
@@ -79,6 +83,13 @@ var shortcuts = []shortcut{
 	wrongAnswer("lease to a process that the log does not name", "catalog/holders.go",
 		"if l.leased(s) && !l.enrolled(s) {\n\t\t\te.Added = append(e.Added, holder{s.Incarnation, s.Node.Name})",
 		"if l.leased(s) && !l.enrolled(s) {\n\t\t\tl.holders[s.Incarnation] = s.Node.Name"),
+
+	wrongWhileARoundWaits("doubt nothing more when the grace is over", "node/replica/reading.go", "now >= reading.at.graceUntil", "false"),
+	wrongWhileARoundWaits("go by the store when the grace is over", "node/replica/prepare.go", "r.env.Now() >= r.graceUntil()", "false"),
+	wrongWhileARoundWaits("take silence for a prepare during the grace", "catalog/prepare.go", " && l.env.Now() >= s.graceUntil", " && l.overdue(s)"),
+	wrongWhileARoundWaits("take silence for a prepare of what the node lacks", "catalog/prepare.go", "s.Durable.Position >= l.target && ", ""),
+	wrongWhileARoundWaits("cut short the grace of an earlier grant", "catalog/lease.go", "max(s.graceUntil, s.heardAt+shortGraceWait)", "s.heardAt + shortGraceWait"),
+	wrongWhileARoundWaits("publish on a roll call", "catalog/prepare.go", "if p.everyone && !p.rollCall {", "if p.everyone {"),
 
 	wrongInOutage("ask one peer", "node/replica/peers.go",
 		"for _, name := range needed {", "for _, name := range needed[:1] {", "ANodeThatRunsTwice"),

@@ -11,6 +11,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica"
+	"github.com/hushdex/hushdex/internal/proto/replication"
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
 
@@ -106,7 +107,14 @@ func TestWhatFaultsCost(t *testing.T) {
 			cost{2 * time.Second, 4 * time.Second, 0.02}},
 		{"some dead node always has a lease", 2 * time.Second,
 			func(c *cluster) { c.restartAfter(world.Pick(c.w, c.nodes), time.Second) },
-			cost{6 * time.Second, 15 * time.Second, 1}},
+			cost{4 * time.Second, 8 * time.Second, 0.01}},
+		{"a node is killed at random, 2 s apart on average", 100 * time.Millisecond,
+			func(c *cluster) {
+				if c.w.Chance(0.05) {
+					c.restartAfter(world.Pick(c.w, c.nodes), time.Second)
+				}
+			},
+			cost{4 * time.Second, 10 * time.Second, 0.02}},
 		{"the leader is killed every 4 s", 4 * time.Second,
 			func(c *cluster) { c.restartAfter(c.leader(), time.Second) },
 			cost{time.Second, 4 * time.Second, 0.04}},
@@ -128,6 +136,30 @@ func TestWhatFaultsCost(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A node of one group keeps a round waiting. One of the other is cut off meanwhile, and goes on answering under its lease.
+func TestANodeIsCutOffWhileARoundWaits(t *testing.T) {
+	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
+		c := quietCluster(t, w, 6, 0)
+		for range 4 {
+			for range 10 { // so that the round which waits changes answers
+				w.After(w.Upto(time.Second), c.change)
+			}
+			w.Run(time.Second / 2)
+			var mend []func()
+			for i, group := range c.status.Map.Groups {
+				cut := func() { mend = append(mend, w.Split(c.nodesOf(group.ID)[:1], c.members)) }
+				w.After(time.Duration(i)*w.Upto(replication.Lease), cut)
+			}
+			w.Run(2 * pastLease)
+			for _, f := range mend {
+				f()
+			}
+			c.awaitRecovery()
+			w.Run(2 * time.Second)
+		}
+	})
 }
 
 // The members' disks hold a publication back, while a node that lacks it asks for a lease.

@@ -35,6 +35,8 @@ type lease struct {
 	incarnation replication.Incarnation
 	serial      uint64
 	until       time.Duration
+	// graceUntil is when the leader may take the node's silence for a prepare of all that it has on disk.
+	graceUntil time.Duration
 	// enrollingUntil stands in for until while the leader cannot grant a lease yet. Each lookup then needs a read index.
 	enrollingUntil time.Duration
 	// renewAt is when to ask next. awaiting is set from asking until a reply.
@@ -56,7 +58,7 @@ func (r *Replica) Resign() {
 
 // release hands back the lease. Grants still on their way name the old incarnation, and so are void.
 func (r *Replica) release() {
-	r.lease.until, r.lease.enrollingUntil, r.peers.pair = 0, 0, replication.Pair{}
+	r.lease.until, r.lease.graceUntil, r.lease.enrollingUntil, r.peers.pair = 0, 0, 0, replication.Pair{}
 	clear(r.peers.held)
 	r.show()
 	r.report(replication.RequestRelease)
@@ -183,6 +185,7 @@ func (r *Replica) onNotice(from loop.Addr, m replication.Notice) {
 	switch {
 	case m.LeaseDecision == replication.Granted:
 		r.lease.until, r.lease.enrollingUntil = max(r.lease.until, m.Sent+replication.Lease), 0
+		r.lease.graceUntil = max(r.lease.graceUntil, m.Sent+m.Grace())
 	case m.LeaseDecision == replication.Enrolling:
 		r.lease.enrollingUntil = m.Sent + replication.Lease
 	case m.LeaseDecision == replication.Lagging && now < r.lease.until:

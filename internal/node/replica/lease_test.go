@@ -49,6 +49,20 @@ func TestAChangeIsInDoubtFromItsPrepareUntilItIsStored(t *testing.T) {
 	s.expect(s.atOnce(changingKey), found)
 }
 
+func TestAllThatIsOnDiskIsInDoubtOnceTheGraceIsOver(t *testing.T) {
+	s := newStage(t)
+	s.w.Run(replication.Lease)
+	asked := s.report()
+	s.reply(asked, replication.Notice{LeaseDecision: replication.Granted, Wary: true, Published: 2, Prepared: 2})
+	s.expect(s.atOnce(changingKey), absent)
+	s.w.Run(replication.ShortGrace)
+	s.expect(s.atOnce(changingKey), inDoubt)
+	s.expect(s.asking(changingKey), waiting)
+	s.expect(s.atOnce(stableKey), found)
+	s.grant(s.report(), 2)
+	s.expect(s.atOnce(changingKey), absent)
+}
+
 func TestOnlyAReplyToALaterReportWithdrawsAPrepare(t *testing.T) {
 	s := newStage(t)
 	before := s.report()

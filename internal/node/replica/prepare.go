@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
@@ -35,6 +37,18 @@ func (r *Replica) notePrepare(m replication.Notice) (request replication.LeaseRe
 	}
 	p.id = m.Prepare
 	return replication.RequestNothing, true
+}
+
+// graceUntil counts peer leases too: a node's silence makes no majority, so they bound publication by themselves.
+func (r *Replica) graceUntil() time.Duration { return max(r.lease.graceUntil, r.peers.usableUntil) }
+
+// bound returns the furthest that publication can have come by now, if the node has a lease.
+func (r *Replica) bound() index.Position {
+	bound := max(r.prepared.position, r.peers.bound)
+	if r.env.Now() >= r.graceUntil() {
+		bound = max(bound, r.disk.durable.Position)
+	}
+	return bound
 }
 
 // touchedThrough indexes the changes that lie between the store and a position.

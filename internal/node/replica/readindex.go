@@ -62,6 +62,7 @@ func (r *Replica) dispatch(w waiter) {
 		s.unasked = append(s.unasked, w)
 		r.ask()
 	case leased:
+		r.show() // the grace may have ended since the last time
 		reading := r.reading()
 		reading.doubt = ErrUnavailable
 		r.finish(w, reading)

@@ -26,6 +26,8 @@ type snapshot struct {
 	pending, doubted []*pendingChanges
 	recent           recentChanges
 	records          recordsVersion
+	// From graceUntil, all that is pending may be published.
+	graceUntil time.Duration
 	// sparse is set if over an eighth of the group's slots are still to be copied.
 	sparse bool
 	// replayed is set if the view is known to have caught up with what the node had missed.
@@ -40,7 +42,7 @@ type snapshot struct {
 func (r *Replica) show() {
 	r.peers.bound, r.peers.usableUntil = r.peerBound()
 	next := snapshot{
-		leasedUntil: r.leasedUntil(), askableUntil: r.lease.enrollingUntil,
+		leasedUntil: r.leasedUntil(), askableUntil: r.lease.enrollingUntil, graceUntil: r.graceUntil(),
 		heardUntil: r.contact.heardUntil, contradicted: r.contact.contradicted,
 	}
 	if d := r.disk; d != nil {
@@ -56,9 +58,6 @@ func (r *Replica) show() {
 }
 
 func (r *Replica) leasedUntil() time.Duration { return max(r.lease.until, r.peers.usableUntil) }
-
-// bound returns the furthest that publication can have come, until leasedUntil.
-func (r *Replica) bound() index.Position { return max(r.prepared.position, r.peers.bound) }
 
 // A Reading answers lookups that arrived before it began. Each answer is the
 // whole truth at the published position of some instant since then. A reading is
@@ -81,6 +80,9 @@ func (r *Replica) Begin() (*Reading, error) {
 		return nil, ErrUnavailable
 	}
 	now := r.env.Now()
+	if now >= reading.at.graceUntil {
+		reading.at.doubted = reading.at.pending
+	}
 	reading.unbounded = now >= reading.at.leasedUntil
 	if reading.unbounded && now >= reading.at.askableUntil {
 		reading.Release()

@@ -128,9 +128,20 @@ type Notice struct {
 	// Authoritative is set in the reply of a leader that is confirmed, vouched for and open.
 	// What the node told any leader before that report can publish nothing past Prepared.
 	Authoritative bool
+	// Wary shortens a grant's grace from Lease to ShortGrace. Once the grace of all its grants is over, a node doubts
+	// every change that it has on disk, so that a round need not wait for the rest of its lease if it has died.
+	Wary bool
 	// Pair and Members are set only in a reply.
 	Pair    Pair
 	Members []loop.Addr
+}
+
+// Grace returns how long after Sent a grant lets the node go by Prepared.
+func (m Notice) Grace() time.Duration {
+	if m.Wary {
+		return ShortGrace
+	}
+	return Lease
 }
 
 func (m Notice) append(dst []byte) []byte {
@@ -138,14 +149,14 @@ func (m Notice) append(dst []byte) []byte {
 	dst = codec.AppendUint(codec.AppendUint(dst, uint64(m.Sent)), m.LeaseDecision)
 	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, m.Published), m.Target), m.TargetDigest)
 	dst = codec.AppendBool(codec.AppendUint(codec.AppendUint(dst, m.Prepared), m.Prepare), m.Authoritative)
-	return codec.AppendList(m.Pair.append(dst), m.Members, func(a loop.Addr, dst []byte) []byte { return codec.AppendBytes(dst, a) })
+	return codec.AppendList(m.Pair.append(codec.AppendBool(dst, m.Wary)), m.Members, func(a loop.Addr, dst []byte) []byte { return codec.AppendBytes(dst, a) })
 }
 
 func readNotice(r *codec.Reader) Message {
 	return Notice{
 		codec.Uint[ClusterID](r), codec.Uint[Incarnation](r), r.Uint64(), time.Duration(r.Uint64()), codec.Uint[LeaseDecision](r),
 		codec.Uint[index.Position](r), codec.Uint[index.Position](r), codec.Uint[Digest](r),
-		codec.Uint[index.Position](r), codec.Uint[PrepareID](r), r.Bool(), readPair(r),
+		codec.Uint[index.Position](r), codec.Uint[PrepareID](r), r.Bool(), r.Bool(), readPair(r),
 		codec.List(r, func(r *codec.Reader) loop.Addr { return loop.Addr(r.Text()) }),
 	}
 }

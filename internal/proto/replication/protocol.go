@@ -16,6 +16,8 @@ const (
 	Lease = 2500 * time.Millisecond
 	// RenewPeriod is how often a node asks for a notice.
 	RenewPeriod = 500 * time.Millisecond
+	// ShortGrace is the grace of a Wary grant. It outlasts the time between renewals.
+	ShortGrace = RenewPeriod * 3 / 2
 )
 
 // A ClusterID tells one catalog's log from any other. A new node has 0.
