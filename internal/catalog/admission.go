@@ -11,11 +11,13 @@ import (
 )
 
 const (
-	// maxUnpublished bounds the steps that are in the log but not acknowledged, and with them
-	// the memory of members and nodes. It rides out a dead node's lease during a burst.
-	maxUnpublished = 64 << 20
+	// The steps that are in the log but not acknowledged are bounded, and with them the memory of members and nodes.
+	// minUnpublished rides out a dead node's lease during a burst. A large cluster has sharePerGroup for each group,
+	// up to maxUnpublished: a bulk load moves half of that in a round, and a round waits for the slowest of all nodes.
+	minUnpublished = 64 << 20
+	maxUnpublished = 3 * minUnpublished
 	// shareOfFree is how many times the room that is still free one source may hold. So a lone source
-	// gets three quarters of maxUnpublished, which sets its pace, and a few always leave room for another.
+	// gets three quarters of the bound, which sets its pace, and a few always leave room for another.
 	shareOfFree = 3
 	// sharePerGroup lowers that in a small cluster, where a small advertisement would wait over a second behind a large one.
 	sharePerGroup = 4 * roundSizePerGroup
@@ -96,7 +98,7 @@ func (l *leader) onStep(from caller, body []byte) {
 		if len(s.held) == 0 {
 			l.turns = append(l.turns, s)
 		}
-		room := maxUnpublished
+		room := min(max(sharePerGroup*len(l.groups()), minUnpublished), maxUnpublished)
 		if size == minCharge {
 			room += smallStepReserve
 		}

@@ -10,7 +10,7 @@ import (
 
 func TestOneSourceGetsMostOfTheRoomAndLeavesSomeForOthers(t *testing.T) {
 	const stepSize = 1 << 20
-	for groups, share := range map[int]int{1: sharePerGroup, 24: maxUnpublished * 3 / 4} {
+	for groups, share := range map[int]int{1: sharePerGroup, 16: minUnpublished * 3 / 4, 100: maxUnpublished * 3 / 4} {
 		s := newStage(t)
 		_, l := s.leader()
 		// The clock stands still, so nothing is published, and only the number of groups matters.
@@ -23,10 +23,10 @@ func TestOneSourceGetsMostOfTheRoomAndLeavesSomeForOthers(t *testing.T) {
 			}
 			return l.sources[source].unpublished
 		}
-		if got := admitted("large", maxUnpublished/stepSize); got < share || got > share+stepSize {
+		if got := admitted("large", share/stepSize+4); got < share || got > share+stepSize {
 			t.Errorf("%d groups: a lone source got %d bytes, want %d", groups, got, share)
 		}
-		admitted("second", maxUnpublished/stepSize/2)
+		admitted("second", minUnpublished/stepSize)
 		if admitted("third", 1) == 0 {
 			t.Errorf("%d groups: two large sources left no room for a third", groups)
 		}

@@ -11,7 +11,7 @@ const (
 	// roundSizePerGroup is the bytes of steps that end a round: half a second of a full burst.
 	roundSizePerGroup = 1 << 20
 	// bulkLoad is the unpublished bytes from which rounds are no longer cut to that size.
-	bulkLoad = maxUnpublished / 4
+	bulkLoad = minUnpublished / 4
 
 	// A bucket has about 32 entries, so a round that adds one for every indexPerRound puts 0.4% of the buckets in doubt.
 	// That is what stays refused if the catalog goes away in the middle of it.
