@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -118,6 +119,9 @@ func (l *link) write(ctx context.Context, conn *tls.Conn, beat *heartbeatTimer) 
 		if len(batch) > 0 {
 			beat.disarm()
 			raw.beginSending()
+			if slices.ContainsFunc(batch, func(payload []byte) bool { return len(payload) > recordSize }) {
+				raw.cork()
+			}
 			for _, payload := range batch {
 				writeFrame(out, payload)
 				m.metrics.sentBytes.Add(float64(len(payload)))
@@ -125,7 +129,7 @@ func (l *link) write(ctx context.Context, conn *tls.Conn, beat *heartbeatTimer) 
 			}
 			clear(batch)
 		}
-		if err := out.Flush(); err != nil {
+		if err := cmp.Or(out.Flush(), raw.uncork()); err != nil {
 			return err
 		}
 		raw.endSending()

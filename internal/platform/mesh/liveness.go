@@ -2,7 +2,6 @@ package mesh
 
 import (
 	"errors"
-	"net"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -65,7 +64,7 @@ func (h *heartbeatTimer) fire() bool {
 // A socket fails a read once the peer is overdue, or with errIdle once it has long been unused.
 // It sits under TLS, so that a large message on a slow network counts as progress.
 type socket struct {
-	net.Conn
+	corkedConn
 	// idle is set after the handshake, which has a limit of its own.
 	idle time.Duration
 

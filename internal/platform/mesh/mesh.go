@@ -197,7 +197,7 @@ func (m *Mesh) connect(addr loop.Addr) (*tls.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	conn := tls.Client(&socket{Conn: raw}, m.credential.tls)
+	conn := tls.Client(&socket{corkedConn: corkedConn{Conn: raw}}, m.credential.tls)
 	return conn, m.handshake(conn)
 }
 
@@ -229,7 +229,7 @@ func (m *Mesh) accept(listener net.Listener) {
 		}
 		m.tasks.Go(func() {
 			plain := sockets.New(raw)
-			conn := tls.Server(&socket{Conn: plain}, m.credential.tls)
+			conn := tls.Server(&socket{corkedConn: corkedConn{Conn: plain}}, m.credential.tls)
 			err := m.handshake(conn)
 			<-handshakes
 			if err != nil {
