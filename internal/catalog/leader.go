@@ -24,6 +24,8 @@ type leader struct {
 	byIncarnation map[replication.Incarnation]*session
 	// latest is each node's most recently heard session, kept for as long as it is in the shard map.
 	latest map[string]*session
+	// replies wait for the next review.
+	replies []func()
 
 	// vouched is set once nodes have shown that the log holds all that was ever published.
 	vouched bool

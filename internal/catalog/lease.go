@@ -71,10 +71,11 @@ func (l *leader) onReport(from loop.Addr, report replication.Report) {
 	l.review()
 }
 
-// answerReport replies to a session's newest report, once the lead is confirmed.
+// answerReport replies to a session's newest report, once the next review has confirmed the lead.
 func (l *leader) answerReport(s *session, decision replication.LeaseDecision) {
 	from, serial, sent, incarnation, wary := s.from, s.Serial, s.Sent, s.Incarnation, l.wary
-	l.confirm(func() {
+	l.review()
+	l.replies = append(l.replies, func() {
 		notice := l.notice(s)
 		notice.Authoritative = l.answering()
 		notice.Pair = l.pairNotice(s)
@@ -85,6 +86,19 @@ func (l *leader) answerReport(s *session, decision replication.LeaseDecision) {
 		notice.LeaseDecision, notice.Wary, notice.Members = decision, wary, l.member.Status().Members
 		l.tell(from, notice)
 		l.tellFronts(s)
+	})
+}
+
+func (l *leader) sendReplies() {
+	replies := l.replies
+	if len(replies) == 0 {
+		return
+	}
+	l.replies = nil
+	l.confirm(func() {
+		for _, send := range replies {
+			send()
+		}
 	})
 }
 

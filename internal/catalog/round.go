@@ -11,10 +11,10 @@ import (
 
 const (
 	// Rounds start at least minRoundGap apart, and roundGapPerNode for each node
-	// in a large cluster, so that the leader's messages a second do not grow with the nodes.
+	// in a large cluster. A round costs the leader five messages a node, so 5,000 a second at most.
 	minRoundGap     = 125 * time.Millisecond
-	roundGapPerNode = 500 * time.Microsecond
-	// reviewGapPerNode gathers reports, so that a round looks through the nodes a few times and not once for each.
+	roundGapPerNode = time.Millisecond
+	// reviewGapPerNode gathers reports, so that the leader neither looks through the nodes nor confirms its lead once for each.
 	reviewGapPerNode = 10 * time.Microsecond
 	// stallAfter is how long a round may last before operators are told what it waits for.
 	stallAfter = 2 * time.Second
@@ -64,6 +64,7 @@ func (l *leader) reviewIn(wait time.Duration) {
 	l.env.After(wait, func() {
 		if l.current() && l.reviewing && l.reviewAt == at {
 			l.reviewing = false
+			l.sendReplies()
 			l.advanceRounds()
 		}
 	})

@@ -25,8 +25,8 @@ import (
 const (
 	// MaxEntrySize bounds an entry's data, so that any entry fits in a message.
 	MaxEntrySize = loop.MaxMessageSize / 2
-	// maxBacklog bounds the bytes that wait for the disk or for Apply.
-	maxBacklog         = 128 << 20
+	// maxBacklog bounds the bytes that wait for the disk or for Apply. It is more than the catalog admits.
+	maxBacklog         = 256 << 20
 	defaultSegmentSize = 16 << 20
 
 	tickPeriod = 50 * time.Millisecond
@@ -35,6 +35,8 @@ const (
 	// electionTicks is the least silence after which a follower campaigns. The most is twice that.
 	electionTicks = 10
 	secondTicks   = int(time.Second / tickPeriod)
+	// keepAliveTicks keeps the connections between followers open, so that an election does not start with handshakes.
+	keepAliveTicks = 10 * secondTicks
 )
 
 // ErrTrimmed reports an entry that this member no longer holds.
@@ -177,7 +179,7 @@ func (m *Member) Close() (err error) {
 
 func (m *Member) tick() {
 	m.ticks++
-	if m.ticks%heartbeatTicks == 1 && (m.incarnation.abstaining || m.leader == raft.None || len(m.confirms.waiting) > 0) {
+	if m.ticks%heartbeatTicks == 1 && (m.incarnation.abstaining || m.leader == raft.None || len(m.confirms.waiting) > 0) || m.ticks%keepAliveTicks == 0 {
 		m.askAll()
 	}
 	m.conclude()

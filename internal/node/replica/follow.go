@@ -20,7 +20,8 @@ const (
 	logRecordVersion = 2
 
 	// A fetch that gets no reply goes to the next member, after a wait that
-	// doubles between these bounds, since the reply may only be large.
+	// doubles between these bounds, since the reply may only be large. The wait starts at twice
+	// what the last fetch took, or members that are busy would each be asked for every slice.
 	minFetchTimeout = 400 * time.Millisecond
 	maxFetchTimeout = 4 * time.Second
 
@@ -46,6 +47,8 @@ type following struct {
 	// refetchAt is when the next fetch may be sent. unanswered counts those sent since the last reply.
 	refetchAt  time.Duration
 	unanswered int
+	// fetchedAt is when the first of those was sent, and fetchTook is how long the last reply took from then.
+	fetchedAt, fetchTook time.Duration
 	// trimmed counts the Trimmed replies since the last feed.
 	trimmed int
 	// pacedUntil is pacedFor past the last merge that fetching had to wait for.
@@ -98,8 +101,10 @@ func (r *Replica) fetch() {
 	}
 	if d.unanswered > 0 {
 		r.contact.feeder++
+	} else {
+		d.fetchedAt = now
 	}
-	d.refetchAt = now + min(minFetchTimeout<<min(d.unanswered/len(r.contact.members), 8), maxFetchTimeout)
+	d.refetchAt = now + min(max(minFetchTimeout, 2*d.fetchTook)<<min(d.unanswered/len(r.contact.members), 8), maxFetchTimeout)
 	d.unanswered++
 	r.send(r.feeder(), loop.Bulk,
 		replication.Fetch{Cluster: r.cluster, After: d.durable, Until: r.target, Slots: d.dutiesAhead().wanted, UntilDigest: r.targetDigest})
@@ -125,6 +130,7 @@ func (r *Replica) onFeed(feed replication.Feed) {
 	var at wal.Location
 	var kept slice
 	began := r.env.Now()
+	d.fetchTook = min(began-d.fetchedAt, maxFetchTimeout)
 	r.job(logQueue, func(view store.View) (err error) {
 		feed.Changes, err = r.withoutRepeats(view, feed.Changes)
 		if err != nil {

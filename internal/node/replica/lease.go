@@ -78,6 +78,7 @@ func (r *Replica) renew() {
 
 // keepAlive keeps a connection open to each member that may lead next. Otherwise every
 // node's handshake would reach them at once, while lookups in doubt wait for their election.
+// It does so for the group's other nodes too, whose leases must come within half a second if the catalog goes away.
 func (r *Replica) keepAlive() {
 	c := &r.contact
 	if r.env.Now() < c.keepAliveAt {
@@ -87,6 +88,11 @@ func (r *Replica) keepAlive() {
 	for _, member := range c.members {
 		if member != c.leader {
 			r.send(member, loop.Control, replication.ReadIndexRequest{ID: r.env.Rand().Uint64()})
+		}
+	}
+	for _, peer := range r.disk.members() {
+		if peer.Name != r.cfg.Node.Name {
+			r.send(loop.Addr(peer.Mesh), loop.Control, replication.ReadyProbe{Cluster: r.cluster})
 		}
 	}
 }
