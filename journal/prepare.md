@@ -43,7 +43,7 @@ Nothing proves that a silent process is dead: a closed connection does not, and 
 
 ## What we got wrong
 
-With two phases, a node must be alive *late* in the round. If nodes die every 2 s, some dead one always has a lease, and the old protocol's one round for each death became no round at all. We expected timeouts that grow fourfold to be enough. In the simulation they gave a median acknowledgement of 10 to 15 s. Now a round that has taken 5.5 s makes rounds hurry: they are prepared without waiting for silent nodes, as in the old protocol, until one is quick. That gave 2.9 to 3.3 s, with something in doubt for 70 to 80% of the time. Lookups in doubt cost a round trip, which is the smaller harm.
+With two phases, a node must be alive *late* in the round. If nodes die every 2 s, some dead one always has a lease, and the old protocol's one round for each death became no round at all. We expected timeouts that grow fourfold to be enough. In the simulation they gave a median acknowledgement of 10 to 15 s. Now a round that has taken 5.5 s makes rounds hurry: they are prepared without waiting for silent nodes, as in the old protocol, until one is quick. That gave 2.9 to 3.3 s, with something in doubt for 70 to 80% of the time. Lookups in doubt cost a round trip, which is the smaller harm. ([A grace](grace.md) has since replaced this.)
 
 One planted shortcut, a lease behind a proposed publication, was no longer caught by 600 random seeds. A node that has lost its lease must now be named in the log again, behind that very publication, which hides the fault. It has a scripted test now.
 

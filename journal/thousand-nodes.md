@@ -1,0 +1,30 @@
+# What a thousand nodes cost the leader
+
+On the small machines a packet costs 100 µs or more, and one thread carries all of a machine's traffic. So we counted the leader's messages, with 999 node processes on five cores, and the three members, a worker and the providers on a sixth.
+
+## What we found
+
+| At first | Messages a second, in and out |
+|---|---|
+| Renewals | 4,000 |
+| Confirming the lead for those, with three members | 7,200. Each renewal that found no confirmation under way began one. With a round trip of 3 ms it would be 1,300, and twice that with five members. |
+| Rounds 0.5 s apart, by arithmetic | 10,000, and 1,300 for its share of the feeds |
+
+We expected the leader's scans of all nodes to matter. They were 17% of its 0.43 cores, and half of that was reading the clock, which was a full system call. Sockets were a third.
+An idle node takes 0.3 to 0.4% of a core, half of it Go's monitor thread, which any ordinary system call wakes. It has 14 to 27 MB of heap.
+
+## Changes
+
+| Change | Why |
+|---|---|
+| Replies wait for the next review, 10 µs for each node, and share one confirmation | At most 100 confirmations a second |
+| Rounds are 1 ms apart for each node | Half the messages. In the simulation the median acknowledgement rose from 0.28 to 0.46 s, and the worst from 0.8 to 1.4, against a target of 5. |
+| The clock is read by a raw system call | It cannot block, and lookups read it too |
+| A node sends its two peers a message every 10 s, and so do followers to each other | They used to talk only after a fault. The catalog counts as away 0.5 s before the lease ends, and in that time every node would shake hands with both peers. On a network that forgets idle paths, the first packet can take seconds. Not measured. |
+| A fetch waits twice as long as the last took, and at least 0.4 s, before it goes to the next member | Members that needed longer [were asked for every slice twice](prepare.md#at-999-nodes-in-the-simulation). Not measured by itself. |
+
+| Weighed | Why not |
+|---|---|
+| Grants that ride on a round's notices | It saves a fifth of what is left, and a broadcast would need a confirmation first, which lengthens doubt. |
+| No broadcast when a round opens: nodes learn of it as they renew | It saves a tenth, for 0.5 s on every acknowledgement. |
+| Nodes never fetch from the leader | It saves a twentieth with five members, and moves connections during an election. |
