@@ -17,6 +17,7 @@ import (
 	"github.com/hushdex/hushdex/internal/node/replica/replicatest"
 	"github.com/hushdex/hushdex/internal/node/scan"
 	"github.com/hushdex/hushdex/internal/node/store/storetest"
+	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
@@ -150,6 +151,7 @@ func awaitMerges(b *testing.B, dir string) {
 }
 
 func BenchmarkAnswers(b *testing.B) {
+	process.UseHugePages() // as a front does
 	dir := b.TempDir()
 	r := newRig(b, *keyCount, *contextCount, vfs.Default, dir)
 	awaitMerges(b, dir)

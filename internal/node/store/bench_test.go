@@ -167,6 +167,34 @@ func (r *rig) load(b *testing.B) {
 		float64(after.cpu-before.cpu-making)/n, float64(after.written-before.written)/n, float64(r.Stats().DiskBytes)/n, memory.HeapAlloc>>20)
 }
 
+// loadInOrder makes the same store as load, and writes each entry only once, since it takes the keys by their first byte.
+func (r *rig) loadInOrder(b *testing.B) {
+	firsts := make([]byte, contextSize()**contexts)
+	for i := range firsts {
+		firsts[i] = keyOf(i)[0]
+	}
+	c := index.Change{Providers: []index.Provider{{Number: 1, Sealed: make([]byte, 200)}}}
+	for g := range index.Generation(*contexts) {
+		c.Contexts = append(c.Contexts, index.Context{Generation: g + 1, Provider: 1, Sealed: make([]byte, 150)})
+	}
+	for first := range 256 {
+		for context := range *contexts {
+			var keys []index.Key
+			for i := context * contextSize(); i < (context+1)*contextSize(); i++ {
+				if firsts[i] == byte(first) {
+					keys = append(keys, keyOf(i))
+				}
+			}
+			c.Runs = append(c.Runs, storetest.MakeRun(index.Generation(context+1), uint8(*valueSize), keys))
+		}
+		must(b, r.Apply(store.Update{Changes: []index.Change{c}}))
+		must(b, r.Flush())
+		_, err := r.Cache()
+		must(b, err)
+		c = index.Change{}
+	}
+}
+
 // A mix returns the range of a lookup.
 type mix func(*rand.Rand) index.Range
 
@@ -264,7 +292,11 @@ func newRig(b *testing.B) *rig {
 	r := &rig{dir: cmp.Or(*keepIn, b.TempDir())}
 	r.start(b)
 	b.Cleanup(func() { must(b, r.Close()) })
-	if r.Stats().Entries == 0 {
+	switch {
+	case r.Stats().Entries > 0:
+	case *entries > 1<<27:
+		r.loadInOrder(b)
+	default:
 		r.load(b)
 	}
 	r.fillCache(b)

@@ -123,7 +123,7 @@ func (c *Catalog) StartOn(name string, fs vfs.FS, dir string) *Node {
 	var err error
 	n.Replica, err = replica.Open(env{n.loop, n}, replica.Config{
 		Node: index.Node{Name: name}, Catalog: []loop.Addr{address},
-		FS: fs, Dir: dir, OpenStore: filestore.Open, Log: slog.New(slog.DiscardHandler),
+		FS: fs, Dir: dir, OpenStore: filestore.Options{CacheBytes: 8 << 30}.Open, Log: slog.New(slog.DiscardHandler),
 	})
 	if err != nil {
 		c.t.Fatal(err)
