@@ -50,6 +50,27 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "The p99 of lookups is over 40 ms"}
+      - alert: HushdexMachineSlow
+        expr: avg_over_time(hushdex_slow_ratio[5m]) > 0.03 and max_over_time(hushdex_slow_ratio[2m]) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} is slow: {{ $labels.cause }}"}
+      - alert: HushdexFrontsWaitForNode
+        expr: max by (node) (max_over_time(hushdex_target_late_ratio[1m]))
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Fronts find {{ $labels.node }} slow, or get no answer from it"}
+      - alert: HushdexProcessRefusing
+        # One process's refusals may vanish in the cluster's total, or be answered by another replica.
+        expr: sum by (instance, cause) (rate(hushdex_lookup_refusals_total{cause!="reader_gone"}[5m])) > 10
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} refuses over 10 lookups a second: {{ $labels.cause }}"}
+      - alert: HushdexPinOutgrown
+        expr: max(hushdex_outgrown_pin_ratio) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "Readers use a pin that the index is outgrowing. hushdex status names it."}
       - alert: HushdexNoLeader
         expr: absent(hushdex_catalog_leading == 1)
         for: 30s

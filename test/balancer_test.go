@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"net/http"
@@ -19,6 +20,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/hushdex/hushdex/client"
 	"github.com/hushdex/hushdex/internal/platform/auth"
@@ -26,6 +28,8 @@ import (
 	"github.com/hushdex/hushdex/internal/tools/local"
 	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 )
+
+var idleStreams = flag.Duration("idle-streams", 4*time.Second, "how long streams through a balancer stay unused; servers close them after two minutes")
 
 // A balancer is the plainest kind: it takes the nodes in turn, checks no health and retries nothing.
 type balancer struct {
@@ -291,4 +295,88 @@ func TestARollingRestartBehindTheShippedBalancersFailsNoLookup(t *testing.T) {
 	for name, count := range answered {
 		t.Logf("%s: %d lookups", name, count.Load())
 	}
+}
+
+// The client falls back to POSTs without a word, so the test counts them.
+func TestStreamsPassTheShippedBalancers(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 3, Fronts: 2, TLS: true})
+	p := newProvider(t, "", c.URLs(auth.Ingest)[0])
+	hashes, fronts, port := p.hashes(100), c.Role(local.Front), reservePorts(t)
+	p.add("c", "m", hashes)
+	p.publish()
+	type gateway struct {
+		*reader
+		program         string
+		posts, upgrades atomic.Int64
+	}
+	var gateways []*gateway
+	for program, file := range shippedBalancers {
+		port++
+		s, g := siteBefore(t, port, c, local.Front), &gateway{reader: &reader{t: t}, program: program}
+		count := func(r *http.Request) (*url.URL, error) {
+			switch r.URL.Path {
+			case lookup.LookupPath:
+				g.posts.Add(1)
+			case lookup.StreamPath:
+				g.upgrades.Add(1)
+			}
+			return nil, nil
+		}
+		trust := s.start(t, program, s.fill(file))
+		g.add([]string{"https://" + s.listen}, client.Options{Transport: &http.Transport{TLSClientConfig: trust, ForceAttemptHTTP2: true, Proxy: count}})
+		gateways = append(gateways, g)
+	}
+	awaitStreams := func() {
+		for _, g := range gateways {
+			localtest.Eventually(t, func() error {
+				before := g.posts.Load() + g.upgrades.Load()
+				if g.expect(hashes, p.record("c", "m")); g.posts.Load()+g.upgrades.Load() > before {
+					return fmt.Errorf("through %s, lookups still take POSTs or new streams", g.program)
+				}
+				return nil
+			})
+		}
+	}
+	web := &http.Client{Transport: &http.Transport{TLSClientConfig: c.TLSConfig()}}
+	streamsAt := func(front *local.Process) string {
+		return regexp.MustCompile(`(?m)^hushdex_reader_streams (\d+)`).FindStringSubmatch(string(must(getWith(web, front.URL+"/metrics")).body))[1]
+	}
+	awaitStreams()
+
+	t.Log("they may idle for longer than a POST may take")
+	before := streamsAt(fronts[0]) + " " + streamsAt(fronts[1])
+	time.Sleep(*idleStreams)
+	if after := streamsAt(fronts[0]) + " " + streamsAt(fronts[1]); after != before {
+		t.Errorf("the fronts had %s streams, and now have %s", before, after)
+	}
+
+	t.Log("no lookup fails while a front that has some is killed")
+	doomed := fronts[0]
+	if streamsAt(doomed) == "0" {
+		doomed = fronts[1]
+	}
+	var readers sync.WaitGroup
+	var made atomic.Int64
+	var killed atomic.Bool
+	for _, g := range slices.Repeat(gateways, 4) {
+		readers.Go(func() {
+			for i, left := 0, 100; left > 0; i++ {
+				if records, err := g.clients[0].Find(t.Context(), hashes[i%len(hashes)]); len(records) != 1 && !errors.Is(err, client.ErrOverloaded) {
+					t.Errorf("through %s: %v, %v", g.program, records, err)
+					return
+				}
+				if made.Add(1); killed.Load() {
+					left--
+				}
+			}
+		})
+	}
+	for made.Load() < 200 && !t.Failed() {
+		time.Sleep(time.Millisecond)
+	}
+	doomed.Kill()
+	killed.Store(true)
+	readers.Wait()
+	awaitStreams()
 }

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -11,9 +12,12 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/hushdex/hushdex/client"
+	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/tools/local"
 	"github.com/hushdex/hushdex/internal/tools/local/localtest"
@@ -187,9 +191,81 @@ func TestAPinCanBeSizedForAnIndexThatIsYetToGrow(t *testing.T) {
 	r := &reader{t: t}
 	r.add(nil, client.Options{Relay: startRelay(t, c.PublicURLs()...), Pin: sized})
 	r.expect(hashes[:10], p.record("c", "m"))
+	localtest.Eventually(t, func() error { // readers without a pin join the same crowd
+		if pin, _, err := ohttp.FetchPin(t.Context(), http.DefaultTransport, c.PublicURLs()[0]+ohttp.GatewayPath); err != nil || pin.String() != sized {
+			return fmt.Errorf("the index offers %v: %w", pin, err)
+		}
+		return nil
+	})
 	for _, verb := range []string{"rotate", "retire"} {
 		if pin := succeed(t, "key", verb, "--dir", c.Dir); !strings.HasPrefix(pin, "hdx1.16.") {
 			t.Errorf("after %s the pin is %s", verb, pin)
 		}
 	}
+}
+
+func TestStatusWarnsBeforeAPinInUseIsOutgrown(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 3, Fronts: 1})
+	p := newProvider(t, "", c.URLs(auth.Ingest)[0])
+	hashes, app := p.hashes(10), &reader{t: t}
+	p.add("c", "m", hashes)
+	p.publish()
+	app.add(nil, client.Options{Relay: startRelay(t, c.PublicURLs()...), Pin: pinOf(t, c)})
+	app.expect(hashes, p.record("c", "m"))
+	p.add("more", "m", p.hashes(300))
+	p.publish()
+	awaitStatus(t, c, 0, `outgrown pin hdx1\.0\..* is at [234]\d% `)
+	app.expect(hashes, p.record("c", "m"))
+	if got := metric(c.PublicURLs()[0], "hushdex_outgrown_pin_ratio"); got < 0.2 {
+		t.Errorf("the metric is %v", got)
+	}
+
+	p.add("many", "m", p.hashes(5000))
+	p.publish()
+	awaitStatus(t, c, 0, `outgrown pin hdx1\.0\..* is past the size`)
+	localtest.Eventually(t, func() error {
+		if _, err := app.clients[0].Find(t.Context(), hashes[0]); !errors.Is(err, client.ErrTooLarge) {
+			return fmt.Errorf("the lookup gives %w", err)
+		}
+		return nil
+	})
+	if got := metric(c.PublicURLs()[0], `hushdex_lookup_refusals_total{cause="prefix_too_short"}`); got != 1 {
+		t.Errorf("%v refusals are put down to the prefix", got)
+	}
+}
+
+func TestStatusNamesANodeThatPauses(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 3, Fronts: 1})
+	p := newProvider(t, "", c.URLs(auth.Ingest)[0])
+	hashes, node := p.hashes(100), c.Role(auth.Node)[1]
+	p.add("c", "m", hashes)
+	p.publish()
+	var pausing sync.WaitGroup
+	defer pausing.Wait()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	pausing.Go(func() {
+		for ctx.Err() == nil {
+			node.Freeze()
+			time.Sleep(400 * time.Millisecond)
+			node.Thaw()
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+	t.Log("although no front asks it")
+	awaitStatus(t, c, 0, `(?s)node node-2 is slow: it pauses.*node-2 +b +serving, slow: pauses`)
+	if got := metric(node.URL, `hushdex_slow_ratio{cause="pauses"}`); got == 0 {
+		t.Error("its metrics do not say so")
+	}
+
+	app := newReader(t, c.URLs(local.Front)).clients[0]
+	defer keepFinding(t, func(i int) ([]client.Record, error) { return app.Find(t.Context(), hashes[i%len(hashes)]) })()
+	localtest.Eventually(t, func() error {
+		if body := string(must(get(c.URLs(local.Front)[0] + "/metrics")).body); !strings.Contains(body, `hushdex_target_late_ratio{node="node-2"}`) {
+			return errors.New("the front does not name it")
+		}
+		return nil
+	})
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/platform/process"
+	"github.com/hushdex/hushdex/internal/proto/replication"
 	"github.com/hushdex/hushdex/internal/web"
 )
 
@@ -96,6 +97,10 @@ func runNode(ctx context.Context, common *process.Flags, cache cacheSize, zone s
 	server := front.New(front.Config{
 		Name: p.Name, URL: p.URL, Replica: shards, Local: local, Queue: p.Queue, OHTTPSecret: ohttpSecret,
 		Dial: new(net.Dialer).DialContext, TLS: p.Credential.LookupTLS(), Metrics: p.Metrics, Log: p.Log,
+		Report: func(v replication.Vitals) {
+			v.CertificateExpiry = p.CertificateExpiry()
+			shards.SetVitals(v)
+		},
 	})
 	p.Handle(loop.FollowProtocol, shards.Receive)
 	public := server.Web()

@@ -1,15 +1,19 @@
 package admission
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	dto "github.com/prometheus/client_model/go"
 )
 
 // Seconds are the buckets of the histograms of lookups' times.
 var Seconds = []float64{.00025, .001, .0025, .005, .01, .02, .04, .1, .25, 1, 3}
 
 type metrics struct {
-	waits    [Resources]prometheus.Observer
+	waits    [Resources]prometheus.Histogram
+	reads    prometheus.Histogram
 	refusals [Resources][Expired + 1]prometheus.Counter
 }
 
@@ -21,8 +25,11 @@ func newMetrics(registry prometheus.Registerer, s *Scheduler) (m metrics) {
 	refusals := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "hushdex_queue_refusals_total", Help: "Jobs refused, by the resource that they waited for, and why. One job may hold many lookups.",
 	}, []string{"resource", "cause"})
+	m.reads = factory.NewHistogram(prometheus.HistogramOpts{
+		Name: "hushdex_lookup_disk_seconds", Help: "Time that a lookup's reads took, once it had a slot of the disk.", Buckets: Seconds,
+	})
 	for r := range Resources {
-		m.waits[r] = waits.WithLabelValues(r.String())
+		m.waits[r] = waits.WithLabelValues(r.String()).(prometheus.Histogram)
 		for _, cause := range []Verdict{Shed, Expired} {
 			m.refusals[r][cause] = refusals.WithLabelValues(r.String(), cause.String())
 		}
@@ -42,4 +49,35 @@ func newMetrics(registry prometheus.Registerer, s *Scheduler) (m metrics) {
 		Name: "hushdex_queue_room", Help: "Requests that each stream may have unanswered: 4, or fewer while the CPU is short.",
 	}, func() float64 { return float64(s.Room()) })
 	return m
+}
+
+// A Tally counts some things, and those of them that were late.
+type Tally struct{ All, Late int }
+
+// Plus returns the sum.
+func (t Tally) Plus(u Tally) Tally { return Tally{t.All + u.All, t.Late + u.Late} }
+
+// Minus returns what has been counted since u.
+func (t Tally) Minus(u Tally) Tally { return Tally{t.All - u.All, t.Late - u.Late} }
+
+// Lateness counts the jobs that have waited for a core or the disk, and the lookups that have read from it.
+type Lateness struct{ CPU, DiskQueue, DiskReads Tally }
+
+// Lateness returns the counts since the start.
+func (s *Scheduler) Lateness() Lateness {
+	m := &s.metrics
+	return Lateness{tally(m.waits[CPU], Timely), tally(m.waits[Disk], Timely), tally(m.reads, slowRead)}
+}
+
+// tally takes a limit that is one of Seconds.
+func tally(h prometheus.Histogram, limit time.Duration) (t Tally) {
+	var m dto.Metric
+	_ = h.Write(&m) // a histogram's never fails
+	t.All = int(m.GetHistogram().GetSampleCount())
+	for _, b := range m.GetHistogram().GetBucket() {
+		if b.GetUpperBound() <= limit.Seconds() {
+			t.Late = t.All - int(b.GetCumulativeCount())
+		}
+	}
+	return t
 }

@@ -228,6 +228,7 @@ func (s *Scheduler) stint() (awake bool) {
 
 // Fetched frees a Disk slot that was taken at some time, and may run other jobs for the Disk in p.
 func (s *Scheduler) Fetched(began time.Time, p *Pass) {
+	s.metrics.reads.Observe(p.Now.Sub(began).Seconds())
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.queue.Fetched(began, p.Now)

@@ -100,7 +100,7 @@ func (l *leader) frontStatuses() []control.FrontStatus {
 	statuses := make([]control.FrontStatus, len(l.fronts))
 	for i, f := range l.fronts {
 		statuses[i] = control.FrontStatus{
-			Node: f.Node, State: string(f.state), Position: f.Durable.Position, DiskBytes: f.DiskBytes, Trouble: f.trouble(),
+			Node: f.Node, State: string(f.state), Position: f.Durable.Position, DiskBytes: f.DiskBytes, Trouble: f.trouble(), Vitals: f.Vitals,
 		}
 	}
 	return statuses

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
 // A node is slow if it takes slowWriteFactor times what is usual to write a round, and
@@ -29,7 +31,8 @@ func (l *leader) findSlowNodes() {
 	}
 	for _, s := range l.sessions {
 		was := s.slowDisk
-		s.slowDisk = timed(s) && s.WriteTime > slowWriteFactor*l.usualWriteTime+slowWriteMargin
+		heldUp := s.Vitals.Slowness == replication.SlowCPU || s.Vitals.Slowness == replication.SlowPauses // which makes writes seem slow too
+		s.slowDisk = timed(s) && !heldUp && s.WriteTime > slowWriteFactor*l.usualWriteTime+slowWriteMargin
 		if s.slowDisk && !was {
 			l.cfg.Log.Warn("a node is slow", "node", s.Node.Name, "trouble", l.describeSlow(s))
 		}

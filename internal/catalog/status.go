@@ -70,7 +70,7 @@ func (l *leader) nodeStatus(node index.Node, group index.GroupID) control.NodeSt
 	if s := l.latest[node.Name]; s != nil {
 		status.Up, status.Leased, status.Complete = l.up(s), l.leased(s), s.HoldsOwned
 		status.Position, status.Entries, status.DiskBytes, status.Trouble = s.Durable.Position, s.Entries, s.DiskBytes, s.trouble()
-		status.WriteTime, status.Crowding = s.WriteTime, s.Crowding
+		status.WriteTime, status.Crowding, status.Vitals = s.WriteTime, s.Crowding, s.Vitals
 		status.Foreign = s.contradicted && status.Silent < silentAfter
 		if status.Trouble == "" && s.slowDisk {
 			status.Trouble = l.describeSlow(s)

@@ -75,6 +75,7 @@ type result struct {
 	records *pin
 	// budget is as in scan.Scanner.Append, and room what the lookup holds of the window.
 	budget, room int
+	cause        cause
 }
 
 // newExchange returns an exchange with room for n queries. The caller fills them in, sets out and submits it.
@@ -101,6 +102,9 @@ func (x *exchange) prepare() *admission.Job {
 	for i := range x.Queries {
 		bits = min(bits, x.Queries[i].Bits)
 	}
+	if !x.conn.Peer() {
+		x.server.prefixes.note(bits, x.sealed, x.server.keys(), x.Arrived)
+	}
 	x.each = int(min(x.server.keys()>>bits, serve.LargeAt/2)+1) * x.keySize()
 	x.place, x.job = x.server.place(), admission.Job{Ticket: x.Ticket, Task: x, Cost: web.RequestCost}
 	x.unsettled.Store(int32(len(x.Queries)))
@@ -123,7 +127,7 @@ func (x *exchange) keySize() int {
 func (x *exchange) Run(p *admission.Pass) (cost time.Duration) {
 	s, left := x.server, len(x.Queries)-x.started
 	if left == 0 || x.place == nil || x.conn.Closed() {
-		x.refuseRest(p, lookup.Unavailable)
+		x.refuseRest(p, refused(lookup.Unavailable, notServing))
 		return 0
 	}
 	n := x.conn.Reserve(x.each, min(left, serve.Stride), x)
@@ -155,12 +159,12 @@ func (x *exchange) Resume() {
 
 // Refuse implements admission.Task.
 func (x *exchange) Refuse(p *admission.Pass, _ admission.Resource, _ admission.Verdict) {
-	x.refuseRest(p, lookup.Overloaded)
+	x.refuseRest(p, refused(lookup.Overloaded, cpuShort))
 }
 
-func (x *exchange) refuseRest(p *admission.Pass, why lookup.Status) {
+func (x *exchange) refuseRest(p *admission.Pass, r result) {
 	x.out.begin(p, len(x.Queries)-x.started, x.behind(p))
-	for r := (result{Reply: lookup.Reply{ID: x.started, Status: why}}); r.ID < len(x.Queries); r.ID++ {
+	for r.ID = x.started; r.ID < len(x.Queries); r.ID++ {
 		x.settle(p, nil, &r)
 	}
 	x.leaveQueue()
@@ -247,6 +251,7 @@ func (x *exchange) settle(p *admission.Pass, sc *serve.Scratch, r *result) {
 			return
 		}
 		if r.Status = serve.StatusOf(err); r.Status == lookup.Unavailable {
+			r.cause = recordsUnreadable
 			x.server.warn("could not complete a node's answer", err)
 		}
 	}
@@ -259,6 +264,7 @@ func (x *exchange) settle(p *admission.Pass, sc *serve.Scratch, r *result) {
 		r.Status = lookup.Later
 		defer x.addLarge(r.ID)
 	}
+	x.countRefusal(r)
 	if x.out.refuse(p, x, r); r.Status != lookup.Later {
 		x.count(p)
 	}

@@ -3,7 +3,6 @@ package front
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -172,12 +171,7 @@ func (c *forwarded) answer(p *admission.Pass, r lookup.Reply, records *pin) {
 func (c *forwarded) Fail(err error) {
 	p := admission.Begin(time.Now())
 	defer p.End()
-	c.answer(p, failedReply(err), nil)
-}
-
-func failedReply(err error) lookup.Reply {
-	if errors.Is(err, route.ErrOverloaded) {
-		return lookup.Reply{Status: lookup.Overloaded}
-	}
-	return lookup.Reply{Status: lookup.Unavailable}
+	r := failedResult(err)
+	r.ID, r.room = c.id, c.exchange.each
+	c.exchange.settle(p, nil, &r)
 }

@@ -210,6 +210,10 @@ func (s *Server) stream(r *web.Request) {
 	if in == nil {
 		return
 	}
+	if !conn.Peer() {
+		s.metrics.streams.Inc()
+		defer s.metrics.streams.Dec()
+	}
 	out := &output{server: s, conn: conn, protocol: lookup.Protocol3, carrier: streamCarrier{in}}
 	var message bytes.Buffer
 	var public lookup.Request

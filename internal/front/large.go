@@ -64,8 +64,12 @@ func (l *largeLookups) Resume() {
 // Run implements admission.Task.
 func (l *largeLookups) Run(p *admission.Pass) (cost time.Duration) {
 	x, ticket := l.exchange, patient(l.job.Ticket)
-	if x.conn.Closed() || !x.conn.HasMemory() || !x.server.queue.Wait(ticket, l.job.Cost) {
-		l.settle(p, nil, result{Reply: lookup.Reply{Status: lookup.Overloaded}})
+	if x.conn.Closed() || !x.conn.HasMemory() {
+		l.settle(p, nil, refused(lookup.Overloaded, memoryShort))
+		return 0
+	}
+	if !x.server.queue.Wait(ticket, l.job.Cost) {
+		l.settle(p, nil, refused(lookup.Overloaded, cpuShort))
 		return 0
 	}
 	serve.WithLargeScratch(func(sc *serve.Scratch) {
@@ -84,7 +88,7 @@ func (l *largeLookups) Run(p *admission.Pass) (cost time.Duration) {
 
 // Refuse implements admission.Task.
 func (l *largeLookups) Refuse(p *admission.Pass, _ admission.Resource, _ admission.Verdict) {
-	l.settle(p, nil, result{Reply: lookup.Reply{Status: lookup.Overloaded}})
+	l.settle(p, nil, refused(lookup.Overloaded, largeSlotsShort))
 }
 
 func (l *largeLookups) settle(p *admission.Pass, sc *serve.Scratch, r result) {
@@ -127,9 +131,12 @@ const partsAtOnce = 16
 func (x *exchange) gather(sc *serve.Scratch, q lookup.Query, deadline time.Time) (_ result, cost time.Duration) {
 	var w lookup.BucketWriter
 	w.Begin(nil, int(q.Bits))
-	status := lookup.OK
+	status, why := lookup.OK, unstated
 	add := func(r result) {
-		if status = max(status, r.Status); status == lookup.OK {
+		if r.Status > status {
+			status, why = r.Status, r.cause
+		}
+		if status == lookup.OK {
 			r.budget = scan.MaxBudget
 			entries, err := whole(sc, &r)
 			for _, e := range entries {
@@ -164,7 +171,7 @@ func (x *exchange) gather(sc *serve.Scratch, q lookup.Query, deadline time.Time)
 		}
 	}
 	bucket := w.End()
-	return result{Reply: lookup.Reply{Status: status, Bucket: bucket}}, serve.Cost(0, 2*len(bucket))
+	return result{Reply: lookup.Reply{Status: status, Bucket: bucket}, cause: why}, serve.Cost(0, 2*len(bucket))
 }
 
 // within reports whether one shard holds all that q asks for.
@@ -210,4 +217,4 @@ func (c *largeCall) answer(_ *admission.Pass, r lookup.Reply, records *pin) {
 }
 
 // Fail implements route.Caller.
-func (c *largeCall) Fail(err error) { c.answer(nil, failedReply(err), nil) }
+func (c *largeCall) Fail(err error) { c.done <- failedResult(err) }

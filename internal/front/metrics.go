@@ -10,6 +10,8 @@ import (
 
 type metrics struct {
 	results                    [lookup.TooLarge + 1]prometheus.Counter
+	refusals                   [causes]prometheus.Counter
+	streams                    prometheus.Gauge
 	forwarded, hedged          prometheus.Counter
 	opened, unopened, replayed prometheus.Counter
 	seconds                    prometheus.Histogram
@@ -26,6 +28,7 @@ func newMetrics(r prometheus.Registerer, s *Server) *metrics {
 	m := &metrics{
 		forwarded: counter("hushdex_lookups_forwarded_total", "Lookups passed on to nodes."),
 		hedged:    counter("hushdex_lookups_hedged_total", "Forwarded lookups sent again because a node was late."),
+		streams:   factory.NewGauge(prometheus.GaugeOpts{Name: "hushdex_reader_streams", Help: "Readers' WebSockets. Gateways that cannot open one fall back to a POST for each batch."}),
 		seconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "hushdex_lookup_request_seconds", Help: "Time from the arrival of a reader's request to its last answer.", Buckets: admission.Seconds,
 		}),
@@ -35,6 +38,12 @@ func newMetrics(r prometheus.Registerer, s *Server) *metrics {
 	}, []string{"result"})
 	for status := range m.results {
 		m.results[status] = results.WithLabelValues(lookup.Status(status).String())
+	}
+	refusals := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "hushdex_lookup_refusals_total", Help: "Lookups refused to readers or to other processes, by cause. The asker may have had an answer elsewhere.",
+	}, []string{"cause"})
+	for why := unstated + 1; why < causes; why++ {
+		m.refusals[why] = refusals.WithLabelValues(why.String())
 	}
 	sealed := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "hushdex_sealed_requests_total", Help: "Oblivious HTTP requests. One does not open if its key is retired, or it is damaged.",

@@ -36,7 +36,7 @@ func (s *Server) key() response {
 	if keys == nil || s.keys() == 0 { // a pin made now would have far too short a prefix
 		return refusals[lookup.Unavailable]
 	}
-	bits := strconv.Itoa(lookup.PrefixBits(float64(s.keys()), ohttp.PinCandidates))
+	bits := strconv.Itoa(max(lookup.PrefixBits(float64(s.keys()), ohttp.PinCandidates), int(s.place().OHTTP.PlannedBits)))
 	return response{newHead(http.StatusOK, ohttp.KeysType, ohttp.PrefixBitsHeader, bits, "Access-Control-Expose-Headers", ohttp.PrefixBitsHeader), keys.Offered.Keys()}
 }
 
@@ -65,6 +65,7 @@ func (s *Server) sealed(r *web.Request) {
 func (l *sealedLookup) Refuse(*admission.Pass, admission.Resource, admission.Verdict) {
 	l.conn.Hold(-len(l.request))
 	l.server.metrics.results[lookup.Overloaded].Inc()
+	l.server.metrics.refusals[cpuShort].Inc()
 	refusals[lookup.Overloaded].send(l.response)
 }
 
@@ -73,6 +74,8 @@ func (l *sealedLookup) Run(p *admission.Pass) time.Duration {
 	l.conn.Hold(-len(l.request))
 	s, keys := l.server, l.server.keyring()
 	if keys == nil {
+		s.metrics.results[lookup.Unavailable].Inc()
+		s.metrics.refusals[notServing].Inc()
 		refusals[lookup.Unavailable].send(l.response)
 		return 0
 	}

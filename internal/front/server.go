@@ -22,6 +22,7 @@ import (
 	"github.com/hushdex/hushdex/internal/node/serve"
 	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
+	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
 // A Replica is the part of a replica.Replica that a front uses, besides the lookups of a serve.Server.
@@ -49,6 +50,8 @@ type Config struct {
 	OHTTPSecret [32]byte
 	Metrics     prometheus.Registerer
 	Log         *slog.Logger
+	// Report, if set, is given the process's vitals every second.
+	Report func(replication.Vitals)
 }
 
 // A Server answers readers, and the cluster's other processes.
@@ -63,6 +66,7 @@ type Server struct {
 	log         *slog.Logger
 	warnings    rate.Sometimes
 	metrics     *metrics
+	prefixes    prefixes
 
 	placement atomic.Pointer[placement]
 	// placing keeps the routers' tables and the placement from following two maps in opposite orders.
@@ -87,15 +91,17 @@ func New(c Config) *Server {
 	s.catchingUp.Store(c.Replica.IsFront())
 	var life context.Context
 	life, s.stop = context.WithCancel(context.Background())
-	s.tasks.Go(func() { s.upkeep(life) })
+	vitals := newVitals(s, c.Metrics, c.Report)
+	s.tasks.Go(func() { s.upkeep(life, vitals) })
 	return s
 }
 
-const upkeepEvery = 100 * time.Millisecond
+// upkeepEvery is out of step with the 100 ms of a CPU quota, so that its ticks are a fair sample of the process's time.
+const upkeepEvery = 97 * time.Millisecond
 
 // upkeep moves the baseline on, and keeps the key estimate fresh in a process that cannot make its own, so that no reader
 // waits for one. It asks one group only: when many nodes are in trouble at once, they must not all connect to each other.
-func (s *Server) upkeep(life context.Context) {
+func (s *Server) upkeep(life context.Context, vitals *vitals) {
 	ticker := time.NewTicker(upkeepEvery)
 	defer ticker.Stop()
 	f, slot := s.forwarder, index.Slot(rand.IntN(index.Slots))
@@ -103,7 +109,8 @@ func (s *Server) upkeep(life context.Context) {
 		select {
 		case <-life.Done():
 			return
-		case <-ticker.C:
+		case due := <-ticker.C:
+			vitals.tick(due, time.Now())
 		}
 		catchingUp := s.replica.IsFront() && s.replica.Ready() != nil
 		if own := s.replica.Records(); own != nil {

@@ -93,3 +93,22 @@ tests:
       - alertname: HushdexSealedRequestsRefused
         eval_time: 20m
         exp_alerts: [{exp_labels: {severity: ticket}, exp_annotations: {summary: "Over 1% of relayed lookups have a key that is not accepted, or are copies"}}]
+  - name: one node pauses on and off, and another did so once
+    interval: 1m
+    input_series:
+      - {series: 'hushdex_slow_ratio{instance="a",cause="pauses"}', values: 0.2 0 0.2 0.2 0 0.2 0 0.2 0.2 0 0.2 0.2 0.2}
+      - {series: 'hushdex_slow_ratio{instance="b",cause="pauses"}', values: 0x5 1 0x6}
+      - {series: 'hushdex_target_late_ratio{instance="f",node="a"}', values: 0.2x12}
+      - {series: 'hushdex_target_late_ratio{instance="g",node="a"}', values: 0.1x12}
+      - {series: 'hushdex_lookup_refusals_total{instance="a",cause="cpu"}', values: 0+6000x12}
+      - {series: 'hushdex_lookup_refusals_total{instance="f",cause="reader_gone"}', values: 0+6000x12}
+    alert_rule_test:
+      - alertname: HushdexMachineSlow
+        eval_time: 11m
+        exp_alerts: [{exp_labels: {severity: ticket, instance: a, cause: pauses}, exp_annotations: {summary: "a is slow: pauses"}}]
+      - alertname: HushdexFrontsWaitForNode
+        eval_time: 11m
+        exp_alerts: [{exp_labels: {severity: ticket, node: a}, exp_annotations: {summary: "Fronts find a slow, or get no answer from it"}}]
+      - alertname: HushdexProcessRefusing
+        eval_time: 12m
+        exp_alerts: [{exp_labels: {severity: ticket, instance: a, cause: cpu}, exp_annotations: {summary: "a refuses over 10 lookups a second: cpu"}}]

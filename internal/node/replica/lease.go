@@ -129,11 +129,17 @@ func (r *Replica) report(request replication.LeaseRequest) {
 	m.Reopened = r.reopened
 	m.Lookups, m.SlowLookups = r.unreported.lookups.Swap(0), r.unreported.slow.Swap(0)
 	m.Crowding = r.crowdingProviders()
+	if v := r.vitals.Load(); v != nil {
+		m.Vitals = *v
+	}
 	if ahead.Map != nil {
 		m.MapVersion, m.HoldsOwned, m.HoldsAll = ahead.Map.Version, safe.Includes(ahead.owned), safe.Includes(ahead.wanted)
 	}
 	r.sendReport(m)
 }
+
+// SetVitals gives what later reports say. Any goroutine may call it.
+func (r *Replica) SetVitals(v replication.Vitals) { r.vitals.Store(&v) }
 
 func (r *Replica) sendToLeader(m replication.Message) {
 	if r.contact.leader != "" {

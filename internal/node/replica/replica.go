@@ -82,6 +82,7 @@ type Replica struct {
 	readers atomic.Int64
 	// nodeHeardUntil is one lease past the last reply to a probe.
 	nodeHeardUntil atomic.Int64
+	vitals         atomic.Pointer[replication.Vitals]
 }
 
 // Open loads a node's data and starts to follow the catalog.

@@ -56,6 +56,14 @@ func (c *Certificate) TLSConfig() *tls.Config {
 	return &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.current.Load(), nil }}
 }
 
+// CertificateExpiry returns when the public listener's certificate expires, in Unix seconds, or 0 without TLS.
+func (p *Process) CertificateExpiry() uint64 {
+	if p.certificate == nil {
+		return 0
+	}
+	return uint64(max(p.certificate.current.Load().Leaf.NotAfter.Unix(), 1))
+}
+
 // Watch reloads the certificate on SIGHUP and when its files change, until ctx ends.
 func (c *Certificate) Watch(ctx context.Context) {
 	hangup := make(chan os.Signal, 1)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
 // Status is the cluster as its leader sees it.
@@ -78,17 +79,19 @@ type NodeStatus struct {
 	// Crowding lists the providers that the node's lookups have lately found crowding a bucket.
 	Crowding []index.ProviderNumber `json:"crowding,omitempty"`
 	// Foreign is set if the node runs, but is not up because its data contradicts the catalog's log.
-	Foreign bool `json:"foreign,omitempty"`
+	Foreign bool               `json:"foreign,omitempty"`
+	Vitals  replication.Vitals `json:"vitals,omitzero"`
 }
 
 // FrontStatus describes a front that has reported lately.
 type FrontStatus struct {
 	index.Node
 	// State is "catching up", "serving" or "stopping".
-	State     string         `json:"state"`
-	Position  index.Position `json:"position"`
-	DiskBytes uint64         `json:"disk_bytes"`
-	Trouble   string         `json:"trouble,omitempty"`
+	State     string             `json:"state"`
+	Position  index.Position     `json:"position"`
+	DiskBytes uint64             `json:"disk_bytes"`
+	Trouble   string             `json:"trouble,omitempty"`
+	Vitals    replication.Vitals `json:"vitals,omitzero"`
 }
 
 // An Order is an operator's change to the cluster. It sets one field, or both of the last two, and perhaps ShareZones.

@@ -66,6 +66,7 @@ type Report struct {
 	Reopened bool
 	// Crowding lists the providers that lookups have lately found past their share of a bucket.
 	Crowding []index.ProviderNumber
+	Vitals   Vitals
 }
 
 func (m Report) append(dst []byte) []byte { return m.appendFields(append(dst, kindReport)) }
@@ -80,7 +81,7 @@ func (m Report) appendFields(dst []byte) []byte {
 	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, m.Fronts), m.Digest), uint64(m.WriteTime))
 	dst = codec.AppendUint(codec.AppendUint(dst, m.Lookups), m.SlowLookups)
 	dst = codec.AppendBool(codec.AppendUint(codec.AppendBool(dst, m.Granting), m.LeftPairs), m.Reopened)
-	return codec.AppendUints(dst, m.Crowding)
+	return m.Vitals.append(codec.AppendUints(dst, m.Crowding))
 }
 
 func readReport(r *codec.Reader) Message {
@@ -88,7 +89,7 @@ func readReport(r *codec.Reader) Message {
 		index.ReadNode(r), codec.Uint[ClusterID](r), codec.Uint[Incarnation](r), r.Uint64(),
 		codec.Uint[LeaseRequest](r), time.Duration(r.Uint64()), ReadMark(r), codec.Uint[PrepareID](r), r.Bool(), r.Bool(),
 		r.Uint64(), r.Bool(), r.Bool(), r.Uint64(), r.Uint64(), r.Text(), codec.Uint[FrontsDigest](r), codec.Uint[Digest](r), time.Duration(r.Uint64()),
-		r.Uint64(), r.Uint64(), r.Bool(), codec.Uint[index.Position](r), r.Bool(), codec.List(r, codec.Uint[index.ProviderNumber]),
+		r.Uint64(), r.Uint64(), r.Bool(), codec.Uint[index.Position](r), r.Bool(), codec.List(r, codec.Uint[index.ProviderNumber]), readVitals(r),
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/tools/admin"
@@ -33,7 +34,13 @@ func newReport(cluster control.Status, providers []admin.Summary) Report {
 	slices.SortStableFunc(providers, func(a, b admin.Summary) int {
 		return cmp.Or(cmp.Compare(min(len(b.LastError), 1), min(len(a.LastError), 1)), cmp.Compare(b.Lag, a.Lag))
 	})
-	return Report{Status: cluster, Problems: append(problems(cluster), crowding(cluster, providers)...), Notices: silence(providers), Providers: providers}
+	allSlow, slow := slowServers(cluster)
+	expired, expiring := certificates(cluster, time.Now())
+	return Report{
+		Status: cluster, Providers: providers,
+		Problems: append(problems(cluster), slices.Concat(expired, allSlow, crowding(cluster, providers))...),
+		Notices:  slices.Concat(slow, outgrownPins(cluster), expiring, silence(providers)),
+	}
 }
 
 func (r Report) summary() string {
@@ -57,7 +64,7 @@ func (r Report) WriteText(out io.Writer) error {
 		fmt.Fprintln(w, "    ", r.PinWarning)
 	}
 	for _, notice := range r.Notices {
-		fmt.Fprintln(w, "Notice:", notice)
+		fmt.Fprintln(w, "Notice:", printable(notice, maxProblem))
 	}
 	for _, t := range r.tables() {
 		fmt.Fprintf(w, "\n%s\n", strings.ToUpper(strings.Join(t.Columns, "\t")))

@@ -10,6 +10,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
 func TestASampleCountsOnlyGrowthWithinOneIncarnation(t *testing.T) {
@@ -64,4 +65,34 @@ func TestProblems(t *testing.T) {
 	if !slices.EqualFunc(got, want, func(problem, pattern string) bool { return regexp.MustCompile(pattern).MatchString(problem) }) {
 		t.Errorf("the problems are %q", got)
 	}
+}
+
+func TestVitals(t *testing.T) {
+	node := func(name string, v replication.Vitals) control.NodeStatus {
+		return control.NodeStatus{Node: index.Node{Name: name}, Group: 1, Up: true, Leased: true, Complete: true, Vitals: v}
+	}
+	in := func(d time.Duration) uint64 { return uint64(time.Now().Add(d).Unix()) }
+	s := control.Status{
+		Leader: "m:1", Workers: []control.Worker{{}},
+		Map: &index.Map{Groups: []index.Group{{ID: 1, Nodes: []index.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}}}}, Shards: []index.Shard{{Span: index.Everything, Owner: 1}}},
+		Nodes: []control.NodeStatus{
+			node("a", replication.Vitals{Slowness: replication.SlowCPU, SlowPercent: 10, CertificateExpiry: in(time.Hour)}),
+			node("b", replication.Vitals{Slowness: replication.SlowDisk, SlowPercent: 60, CertificateExpiry: in(1000 * time.Hour)}),
+			node("c", replication.Vitals{}),
+		},
+		Fronts: []control.FrontStatus{{Node: index.Node{Name: "f"}, State: "serving", Vitals: replication.Vitals{SlowNodes: []string{"b", "c"}}}},
+	}
+	expect := func(got []string, want ...string) {
+		t.Helper()
+		if !slices.EqualFunc(got, want, func(line, pattern string) bool { return regexp.MustCompile(pattern).MatchString(line) }) {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+	r := newReport(s, nil)
+	expect(r.Problems)
+	expect(r.Notices, "node b is slow: its disk.*60%", "node a is slow.*CPU", "node c is slow.*1 of the fronts.*network", "certificate of a expires")
+
+	s.Nodes[2].Vitals.Slowness = replication.SlowPauses
+	s.Fronts[0].Vitals = replication.Vitals{Slowness: replication.SlowCPU, CertificateExpiry: in(-time.Hour)}
+	expect(newReport(s, nil).Problems, "certificate of f expired", "every front is slow", "every node of group 1 is slow")
 }

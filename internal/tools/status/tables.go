@@ -9,6 +9,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
 // A table is what the text and the page both show.
@@ -69,7 +70,7 @@ func (r Report) processTable() table {
 		t.add(false, "ingesting", "ingest", w.Name, "ingesting", w.URL)
 	}
 	for _, f := range r.Fronts {
-		t.add(f.Trouble != "", f.State, "front", f.Name, f.State, f.URL)
+		t.add(f.Trouble != "" || f.Vitals.Slowness != "", f.State, "front", f.Name, f.State+slowDetail(f.Vitals), f.URL)
 	}
 	for _, f := range r.FrontsDown {
 		t.add(true, "down", "front", f.Name, "down", f.URL)
@@ -88,14 +89,21 @@ func (r Report) nodeTable() table {
 			t.add(false, "unknown", group, share, n.Name, n.Zone, "unknown", "", "", "", n.URL)
 			continue
 		}
-		state, detail := nodeState(n), ""
+		state, detail := nodeState(n), slowDetail(n.Vitals)
 		if state == "down" {
 			detail = " for " + n.Silent.Round(time.Second).String()
 		}
-		t.add(!n.Up || n.Trouble != "", state, group, share, n.Name, n.Zone, state+detail, n.Position, n.Entries,
+		t.add(!n.Up || n.Trouble != "" || detail != "", state, group, share, n.Name, n.Zone, state+detail, n.Position, n.Entries,
 			fmt.Sprintf("%.1f MiB", float64(n.DiskBytes)/(1<<20)), n.URL)
 	}
 	return t
+}
+
+func slowDetail(v replication.Vitals) string {
+	if v.Slowness == "" {
+		return ""
+	}
+	return ", slow: " + string(v.Slowness)
 }
 
 func (r Report) providerTable() table {
