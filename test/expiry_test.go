@@ -206,12 +206,20 @@ func TestChainsLeaveAWorkerThatReachesNoPublisher(t *testing.T) {
 	awaitStatus(t, c, 1, "worker "+cutOff.Name+" cannot fetch from")
 	r.expect(shared, want...)
 
-	t.Log("alone, its failures are still nobody's silence")
+	nobodyIsHidden := func() {
+		t.Helper()
+		for _, p := range providers {
+			awaitSilentMetric(t, cutOff, p)
+		}
+		for end := time.Now().Add(4 * hideAfter); time.Now().Before(end); time.Sleep(hideAfter / 10) {
+			r.expect(shared, want...)
+		}
+	}
+	t.Log("when the other is cut off too, that is still nobody's silence")
+	restartWithout(t, "--allow-private", 0, sound)
+	nobodyIsHidden()
+
+	t.Log("nor when one is alone")
 	sound.Kill()
-	for _, p := range providers {
-		awaitSilentMetric(t, cutOff, p)
-	}
-	for end := time.Now().Add(4 * hideAfter); time.Now().Before(end); time.Sleep(hideAfter / 10) {
-		r.expect(shared, want...)
-	}
+	nobodyIsHidden()
 }

@@ -600,6 +600,7 @@ func TestSilenceCostsOnlyWhatIsOrderedAndConfirmed(t *testing.T) {
 		"by default":                   {DefaultTiming, BlamePublisher, true},
 		"while another worker may get": {ordered, BlameOpen, false},
 		"with one worker that is deaf": {ordered, BlameEither, true},
+		"with all workers cut off":     {ordered, BlameShared, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
@@ -669,7 +670,7 @@ func TestProbeAsksForWhatTheChainWaitsAt(t *testing.T) {
 	for _, test := range []struct {
 		failure error
 		want    Reach
-	}{{fetch.ErrRefused, NoBlocks}, {fetch.ErrMissing, Reaches}, {fetch.ErrUnreachable, NoBlocks}} {
+	}{{fetch.ErrRefused, NoBlocks}, {fetch.ErrMissing, NoBlocks}, {fetch.ErrUnreachable, NoBlocks}} {
 		w.failing[name(entries, byte(1))] = test.failure
 		if _ = p.try(); p.reach != test.want {
 			t.Fatalf("%v: rounds find reach %d", test.failure, p.reach)
@@ -684,4 +685,35 @@ func TestProbeAsksForWhatTheChainWaitsAt(t *testing.T) {
 	if _, err := p.follower.Probe(t.Context()); err != nil || p.reach != Reaches {
 		t.Fatalf("once all is served, the reach is %d: %v", p.reach, err)
 	}
+}
+
+func TestAWorkerThatIsServedAnOldHeadLeavesTheChainToAnother(t *testing.T) {
+	w := newWorld(t)
+	stale, other := w.publisher("p"), w.publisher("p")
+	old := stale.add("a", "m", 1)
+	stale.sync()
+	other.head = old
+	newest := other.add("b", "m", 2)
+	if err := other.announce(); err != nil {
+		t.Fatal(err)
+	}
+	probe := func(s *source, head cid.Cid, want Reach) {
+		t.Helper()
+		s.head = head
+		if _, _ = s.follower.Probe(t.Context()); s.reach != want {
+			t.Fatalf("a probe finds reach %d, want %d", s.reach, want)
+		}
+	}
+	for began := w.now; w.now.Sub(began) < 2*failureGrace; {
+		_ = stale.round()
+	}
+	if stale.reach != NoBlocks {
+		t.Fatalf("rounds find reach %d", stale.reach)
+	}
+	probe(other, old, NoBlocks) // as when the announce was false
+	probe(other, newest, Reaches)
+	other.sync()
+	w.wantFound(2, "b=m@")
+	probe(stale, old, NoBlocks)
+	probe(stale, newest, Reaches)
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/ipfs/go-cid"
+
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
@@ -17,7 +19,7 @@ const (
 	Reaches Reach = iota
 	// Yields means that it can fetch again, and leaves the chain to the worker that is busy with it.
 	Yields
-	// NoBlocks means that it gets the head, and cannot get or spool what that leads to.
+	// NoBlocks means that it gets a head, and that this is an old one or leads to what it cannot get or spool.
 	NoBlocks
 	// NoHead means that it gets no signed head.
 	NoHead
@@ -47,8 +49,9 @@ func (f *Follower) setReach(reach Reach) {
 }
 
 // unfetched reports whether err is a failure to get a block that another worker might get.
+// Even a 404 may come from a proxy or a cache that only this worker goes through.
 func unfetched(err error) bool {
-	return errors.Is(err, fetch.ErrUnreachable) || errors.Is(err, fetch.ErrCorrupt) || errors.Is(err, fetch.ErrRefused) && !errors.Is(err, fetch.ErrMissing)
+	return errors.Is(err, fetch.ErrUnreachable) || errors.Is(err, fetch.ErrCorrupt) || errors.Is(err, fetch.ErrRefused)
 }
 
 // noteReach judges by a round that has ended with err, which is nil or blocking.
@@ -58,7 +61,7 @@ func (r *round) noteReach(err error) {
 	switch {
 	case r.chain.Barred == "" && !r.head.Defined():
 		reach = NoHead
-	case !unfetched(err) && !r.diskFailed:
+	case !unfetched(err) && !r.diskFailed && (err != nil || r.unfollowed == ""):
 		r.setReach(Reaches)
 		return
 	}
@@ -128,6 +131,8 @@ func (f *Follower) probe(ctx context.Context, chain *ledger.Publisher, doubtsBlo
 	switch {
 	case !wanted.Defined():
 		return NoHead, err
+	case f.outdated(ctx, chain, wanted):
+		return NoBlocks, nil
 	case chain.Blocked.Defined():
 		wanted = chain.Blocked
 	case chain.Waiting != "" || !doubtsBlocks:
@@ -147,4 +152,18 @@ func (f *Follower) probe(ctx context.Context, chain *ledger.Publisher, doubtsBlo
 		return NoBlocks, err
 	}
 	return Reaches, nil
+}
+
+// outdated reports whether a head is from before the chain's, or is the chain's while a newer one is awaited.
+func (f *Follower) outdated(ctx context.Context, chain *ledger.Publisher, head cid.Cid) bool {
+	if head == chain.Head {
+		announced := lastAnnounced(chain)
+		return chain.Unfollowed != "" && announced.Defined() && !f.hasApplied(ctx, announced)
+	}
+	return f.hasApplied(ctx, head)
+}
+
+func (f *Follower) hasApplied(ctx context.Context, ad cid.Cid) bool {
+	verdicts, err := f.Ledger.Verdicts(ctx, f.Publisher, f.Open, ledger.Ads{{CID: ad}})
+	return err == nil && verdicts[0].Done
 }

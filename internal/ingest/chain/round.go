@@ -132,7 +132,7 @@ func (r *round) catchUp() error {
 	if head.Defined() {
 		r.heard()
 	} else {
-		r.unheard(blame)
+		r.unheard(blame, err)
 	}
 	if err != nil {
 		return blockedAt(cid.Undef, "fetching the head: %w", err)

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"syscall"
 	"time"
 )
 
@@ -91,14 +92,22 @@ var (
 	// errPending is for a request that goes on without its caller.
 	errPending = fmt.Errorf("%w yet", errNoAnswer)
 	errLost    = fmt.Errorf("%w: the request failed", ErrUnreachable)
-	errTooSlow = fmt.Errorf("%w: no whole answer", ErrUnreachable)
-	errPaused  = fmt.Errorf("%w: it asked for no request", ErrUnreachable)
+	// errNoListener is for a connection that the host refused.
+	errNoListener = fmt.Errorf("%w", ErrUnreachable)
+	errTooSlow    = fmt.Errorf("%w: no whole answer", ErrUnreachable)
+	errPaused     = fmt.Errorf("%w: it asked for no request", ErrUnreachable)
 )
 
 // MayCome reports whether err is from a publisher that keeps its caller waiting: by a rate limit, or with an answer that is still awaited.
 func MayCome(err error) bool {
 	status, ok := errors.AsType[*statusError](err)
 	return ok && status.rateLimited() || errors.Is(err, errPending) || errors.Is(err, errPaused)
+}
+
+// Answered reports whether err shows that the network leads to the publisher's address: there was a response, or a refused connection.
+func Answered(err error) bool {
+	_, status := errors.AsType[*statusError](err)
+	return status || errors.Is(err, ErrCorrupt) || errors.Is(err, errNoListener)
 }
 
 func timedOut(kind error, r request, wait time.Duration) error {
@@ -141,11 +150,13 @@ func (n *Network) send(ctx context.Context, r request, wait time.Duration, progr
 		req.Header.Set("Cache-Control", "no-cache")
 	}
 	resp, err := r.client.Do(req)
-	_, undialed := errors.AsType[dialError](err)
+	dial, undialed := errors.AsType[dialError](err)
 	switch {
 	case err == nil:
 	case errors.Is(context.Cause(ctx), errNoAnswer):
 		return nil, timedOut(errNoAnswer, r, wait)
+	case undialed && errors.Is(dial.error, syscall.ECONNREFUSED):
+		return nil, failure(errNoListener, err)
 	case undialed:
 		return nil, failure(ErrUnreachable, err)
 	default:

@@ -139,8 +139,10 @@ func (p peers) Blame(since time.Time) chain.Blame {
 	switch {
 	case slices.ContainsFunc(p.c.ranking, func(c candidate) bool { return c.reach != chain.NoHead }):
 		return chain.BlameOpen
-	case len(p.c.ranking) > 1 || p.w.heardAt.Load().After(since):
+	case p.w.heardAt.Load().After(since):
 		return chain.BlamePublisher
+	case len(p.c.ranking) > 1:
+		return chain.BlameShared
 	}
 	return chain.BlameEither
 }
