@@ -22,6 +22,8 @@ func TestARestoreKeepsLaterKeysAndPolicyOrNeedsTheOperatorsWord(t *testing.T) {
 		p.add("c", "m", hashes)
 		p.publish()
 	}
+	publish := []string{"publish", "--ingest", c.URLs(auth.Ingest)[0], "--dir", t.TempDir()}
+	succeed(t, append(publish, "--context", "c", "--addr", "/dns4/a.invalid/tcp/1", exampleCID)...)
 	orders, backup, stale := filepath.Join(c.Credentials(), "admin", "orders"), filepath.Join(files, "backup"), filepath.Join(files, "stale")
 	change := func(args ...string) {
 		t.Helper()
@@ -57,7 +59,10 @@ func TestARestoreKeepsLaterKeysAndPolicyOrNeedsTheOperatorsWord(t *testing.T) {
 		for _, p := range c.Processes {
 			check(p.Start())
 		}
+		awaitReady(t, c.URLs(auth.Ingest)[0])
+		succeed(t, publish...) // it is the same index, although it has none of the chain now
 		localtest.Eventually(t, func() error { return hushdex(t, "catalog", "open", "--dir", c.Dir).differs(0, "is open") })
+		expectFound(t, c, true, exampleCID)
 
 		relay, r := plainRelay(t, c.URLs(auth.Node)[0]), &reader{t: t}
 		r.add(nil, client.Options{Relay: relay, Pin: published})

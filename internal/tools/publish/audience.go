@@ -22,7 +22,7 @@ import (
 type audience map[string]member
 
 type member struct {
-	// Confirmed is set once the index has shown that it has the chain. If it later shows none, another index has its URL.
+	// Confirmed is set once the index has shown that it has the chain. If it later knows no such publisher, another index has its URL.
 	Confirmed bool `json:"confirmed"`
 }
 
@@ -74,10 +74,10 @@ func (c *Chain) Address(ctx context.Context, index Index, agreed bool, change fu
 		return change()
 	}
 
-	seen, unasked := index.Head(ctx, c.ID)
+	seen, follows, unasked := index.follows(ctx, c.ID)
 	holds := seen.Defined() && c.Has(seen)
 	entry, listed := known[index.name()]
-	if replaced := entry.Confirmed && unasked == nil && !seen.Defined(); (!listed || replaced) && !agreed && seen != head && !index.acknowledged(ctx, head) {
+	if replaced := entry.Confirmed && unasked == nil && !follows; (!listed || replaced) && !agreed && seen != head && !index.acknowledged(ctx, head) {
 		d := &Disclosure{Others: slices.Sorted(maps.Keys(known))}
 		if !errors.Is(unasked, ErrNotSupported) {
 			d.Unasked = unasked
@@ -87,7 +87,7 @@ func (c *Chain) Address(ctx context.Context, index Index, agreed bool, change fu
 		}
 		return d
 	}
-	known[index.name()] = member{Confirmed: holds || entry.Confirmed && unasked != nil}
+	known[index.name()] = member{Confirmed: holds || entry.Confirmed && (follows || unasked != nil)}
 	if err := errors.Join(c.saveAudience(known), lock.Unlock()); err != nil {
 		return err
 	}

@@ -53,9 +53,17 @@ func (x Index) get(ctx context.Context, v any, query url.Values, path ...string)
 
 // Head returns the newest advertisement that the index has seen in a publisher's chain, or cid.Undef.
 func (x Index) Head(ctx context.Context, publisher peer.ID) (cid.Cid, error) {
-	var chain struct{ Head cid.Cid }
-	err := x.get(ctx, &chain, nil, "sync/status", publisher.String())
-	return chain.Head, err
+	head, _, err := x.follows(ctx, publisher)
+	return head, err
+}
+
+// follows is Head, and also reports whether the index knows the publisher. After a restore it does, and has no head.
+func (x Index) follows(ctx context.Context, publisher peer.ID) (head cid.Cid, known bool, err error) {
+	var chain *struct{ Head cid.Cid }
+	if err := x.get(ctx, &chain, nil, "sync/status", publisher.String()); err != nil || chain == nil {
+		return cid.Undef, false, err
+	}
+	return chain.Head, true, nil
 }
 
 // A Context is one that an index holds.
