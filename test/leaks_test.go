@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"strings"
 	"testing"
@@ -102,6 +103,16 @@ func TestPlainHTTPBeyondLoopbackTakesAFlag(t *testing.T) {
 		if args[0] != "find" { // the others make no request until they get one
 			startDaemon(t, append([]string{localtest.Binary(t), args[0], "--allow-plain-http"}, args[1:]...)...).await("Listening")
 		}
+	}
+}
+
+func TestAnUnsetVariableDropsNeitherRelayNorPin(t *testing.T) {
+	t.Parallel()
+	index := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("something was sent") }))
+	defer index.Close()
+	for _, command := range [][]string{{"find", exampleCID}, {"gateway", "--listen", "127.0.0.1:0"}} {
+		ends(t, 2, "--relay is empty", append(command, "--index", index.URL, "--relay", "")...)
+		ends(t, 2, "--pin is empty", append(command, "--relay", index.URL, "--pin", "")...)
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hushdex/hushdex/client"
+	"github.com/hushdex/hushdex/internal/platform/cli"
 	"github.com/hushdex/hushdex/internal/tools/hashlist"
 )
 
@@ -84,6 +85,8 @@ func (f *indexFlags) add(cmd *cobra.Command) {
 	flags.BoolVar(&f.options.AllowPlainHTTP, "allow-plain-http", false, "allow a --relay of plain HTTP beyond loopback, although whoever sees both of its hops knows who asked")
 	flags.StringVar(&f.options.Pin, "pin", "", "the index's key and prefix length, as 'hushdex status' prints them, so that neither can be chosen for this reader")
 	cmd.MarkFlagsOneRequired("index", "relay")
+	// An unset shell variable must not send lookups past the relay, or under a key that the relay chooses.
+	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error { return cli.RefuseEmpty(cmd, "relay", "pin") }
 }
 
 // readHashes reads everything before the first lookup, so that a bad line costs no half-finished run.

@@ -17,6 +17,7 @@ import (
 	"github.com/multiformats/go-multiaddr"
 	"github.com/spf13/cobra"
 
+	"github.com/hushdex/hushdex/internal/platform/cli"
 	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/tools/publish"
 )
@@ -80,10 +81,8 @@ one "hushdex publish --serve" running for as long as you provide the content.`,
 
 func (f *publishFlags) run(cmd *cobra.Command, args []string) error {
 	// An unset shell variable must not publish as another provider, from another folder, or under no name.
-	for _, name := range []string{"dir", "key", "context"} {
-		if flag := cmd.Flag(name); flag.Changed && flag.Value.String() == "" {
-			return fmt.Errorf("--%s is empty", name)
-		}
+	if err := cli.RefuseEmpty(cmd, "dir", "key", "context"); err != nil {
+		return err
 	}
 	ingest, err := parseHTTPURL("--ingest", f.ingest)
 	if err != nil {

@@ -33,3 +33,13 @@ func CheckRepeats(root *cobra.Command, args []string) (repeated error) {
 	})
 	return repeated
 }
+
+// RefuseEmpty returns an error if one of the named flags was given with an empty value, which would read as if it had been left out.
+func RefuseEmpty(cmd *cobra.Command, names ...string) error {
+	for _, name := range names {
+		if flag := cmd.Flag(name); flag.Changed && flag.Value.String() == "" {
+			return fmt.Errorf("--%s is empty", name)
+		}
+	}
+	return nil
+}
