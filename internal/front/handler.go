@@ -1,7 +1,6 @@
 package front
 
 import (
-	"bytes"
 	"fmt"
 	"net/http"
 	"slices"
@@ -10,10 +9,8 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/ohttp"
-	"github.com/hushdex/hushdex/internal/proto/forward"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/records"
-	"github.com/hushdex/hushdex/internal/route"
 	"github.com/hushdex/hushdex/internal/web"
 )
 
@@ -194,52 +191,4 @@ func (p *post) carry(frame []byte, behind, last bool, refusal lookup.Status) {
 		head, p.begun = lookupHeads[headKind{refusal, behind, last}], true
 	}
 	p.response.Send(head, frame, last)
-}
-
-// maxOpen bounds a stream's lookups that have no answer. Our own askers keep to half of it.
-const maxOpen = 2 * route.MaxOpen
-
-type streamCarrier struct{ *web.Stream }
-
-func (c streamCarrier) carry(frame []byte, _, _ bool, _ lookup.Status) { c.Send(frame) }
-
-// stream serves protocol 3 until the connection ends.
-func (s *Server) stream(r *web.Request) {
-	conn, reader := r.Conn, r.Reader
-	in := r.Upgrade(lookup.StreamOverhead + lookup.MaxRequestSize)
-	if in == nil {
-		return
-	}
-	if !conn.Peer() {
-		s.metrics.streams.Inc()
-		defer s.metrics.streams.Dec()
-	}
-	out := &output{server: s, conn: conn, protocol: lookup.Protocol3, carrier: streamCarrier{in}}
-	var message bytes.Buffer
-	var public lookup.Request
-	var inner forward.Request
-	for arrived, ok := in.Receive(&message); ok; arrived, ok = in.Receive(&message) {
-		firstID, request, err := lookup.CutStreamRequest(message.Bytes())
-		if err == nil && conn.Peer() {
-			err = inner.Parse(request)
-		} else if err == nil {
-			err = public.Parse(request)
-		}
-		n := len(public.Queries) + len(inner.Queries)
-		if err == nil && out.expect(n) > maxOpen {
-			err = fmt.Errorf("over %d lookups have no answer yet", maxOpen)
-		}
-		if err != nil {
-			in.Reject(badLookup(err))
-			return
-		}
-		x := s.newExchange(conn, reader, arrived, n)
-		x.out, x.firstID, x.choosesReplica = out, firstID, true
-		if x.setQueries(&public); conn.Peer() {
-			copy(x.Queries, inner.Queries)
-			x.Held, x.mapVersion, x.Deadline, x.Renewed = inner.Held, inner.MapVersion, arrived.Add(inner.TimeLeft), 0
-			x.Patient = slices.ContainsFunc(inner.Queries, func(q forward.Query) bool { return q.ByAlias })
-		}
-		s.queue.Submit(x.prepare())
-	}
 }

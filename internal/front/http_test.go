@@ -129,7 +129,8 @@ func TestAnOverloadedDiskRefusesOnlyFirstRequests(t *testing.T) {
 			})
 			if i > 1000 && i%25 == 0 {
 				flood.Go(func() {
-					stockRefused.CompareAndSwap(false, c.do(http.MethodGet, node.url+hashPath, "", nil).StatusCode == http.StatusTooManyRequests)
+					path := "/encrypted/multihash/" + base58.Encode(append(slices.Clone(storedHash[:2]), append(q.Key[:], make([]byte, 20)...)...))
+					stockRefused.CompareAndSwap(false, c.do(http.MethodGet, node.url+path, "", nil).StatusCode == http.StatusTooManyRequests)
 					node.wantGet(storedRecord, "", 200, `{"EncryptedMetadata":"`+b64("metadata")+"\"}\n")
 				})
 			}

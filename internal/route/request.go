@@ -22,6 +22,7 @@ type Request[Q comparable] struct {
 	serial             int
 	// begun is when its first lookup came to the target.
 	begun, sent time.Duration
+	watch       watch
 	// lone spares a request of one lookup two allocations.
 	lone struct {
 		query [1]Q
@@ -63,7 +64,7 @@ func (r *Request[Q]) answer(id int) (finished *Call[Q]) {
 			router.usual = min(took, lostAfter)
 		}
 		// A thaw brings answers that are seconds old. Each may raise the average only so far.
-		router.usual += (min(took, router.lateAfter()) - router.usual) / 16
+		router.usual += (min(took, router.lateAfter(), lostAfter) - router.usual) / 16
 	}
 	for c := r.settle(id); c != nil; c = c.tryAt(t).twin {
 		if !c.finished {

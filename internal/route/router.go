@@ -225,11 +225,7 @@ func (r *Router[Q]) tick() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := r.now()
-	// An asker that is slow itself finds every target late.
 	slow, next := now-r.tickAt > usualPause/2, r.lateAfter()
-	if slow {
-		next = time.Millisecond
-	}
 	for _, t := range r.active { // one that a hedge adds has nothing late
 		next = min(next, t.watch(now, slow))
 	}

@@ -33,6 +33,7 @@ type Target[Q comparable] struct {
 	// waiting holds the lookups that have not been sent, since waitingSince.
 	waiting      []*Call[Q]
 	waitingSince time.Duration
+	waitingWatch watch
 	// underWay is in the order of sending, and open counts its unsettled queries.
 	underWay []*Request[Q]
 	open     int
@@ -94,6 +95,11 @@ func (t *Target[Q]) expected(now time.Duration) time.Duration {
 	return d + time.Duration(t.open+len(t.waiting))*queryTime
 }
 
+// lost reports whether the target has been silent for long while it was awaited.
+func (t *Target[Q]) lost(now time.Duration) bool {
+	return t.awaitedSince != 0 && now-max(t.heardAt, t.awaitedSince) > lostAfter
+}
+
 func (t *Target[Q]) fadedDelay(now time.Duration) time.Duration {
 	usual := t.router.usual
 	return usual + (t.delay-usual)>>min(max(now-t.measuredAt, 0)/fadeEvery, 62)
@@ -110,8 +116,9 @@ func (t *Target[Q]) enqueue(c *Call[Q], now time.Duration) {
 	c.tried++
 	c.open++
 	if len(t.waiting) == 0 {
-		t.waitingSince = now
+		t.waitingSince, t.waitingWatch = now, watch{}
 	}
+	t.waitingWatch.include(c.Deadline.Sub(t.router.epoch))
 	t.waiting = append(t.waiting, c)
 	if !t.active {
 		t.active, t.router.active = true, append(t.router.active, t)
@@ -143,7 +150,7 @@ func (t *Target[Q]) hasRoom(now time.Duration) bool {
 // launch makes a request of the lookups that wait, unless none of them is still wanted. Those for one bucket
 // share a query, so a hot key costs a node one scan for each request. That is sound because none has been sent yet.
 func (t *Target[Q]) launch(now time.Duration) *Request[Q] {
-	r := &Request[Q]{To: t, serial: t.launched + 1, begun: t.waitingSince, sent: now}
+	r := &Request[Q]{To: t, serial: t.launched + 1, begun: t.waitingSince, sent: now, watch: watch{deadline: t.waitingWatch.deadline}}
 	r.Queries, r.askers = r.lone.query[:0], r.lone.asker[:0]
 	calls := t.waiting[:min(len(t.waiting), MaxBatch)]
 	if len(calls) > 1 {
@@ -174,49 +181,4 @@ func (t *Target[Q]) launch(now time.Duration) *Request[Q] {
 		t.awaitedSince = r.begun
 	}
 	return r
-}
-
-// watch deals with the lookups that are late, and returns how soon others may be.
-func (t *Target[Q]) watch(now time.Duration, slow bool) (next time.Duration) {
-	router := t.router
-	next = router.lateAfter()
-	lost := t.awaitedSince != 0 && now-max(t.heardAt, t.awaitedSince) > lostAfter
-	// late reports whether something begun then is late, and mayHedge whether a lookup that is should be asked elsewhere.
-	late := func(begun time.Duration) bool {
-		left := begun + router.lateAfter() - now
-		if left > 0 {
-			next = min(next, left)
-		}
-		return left <= 0
-	}
-	mayHedge := func(c *Call[Q]) bool {
-		if !c.finished && now >= c.Deadline.Sub(router.epoch) {
-			router.finish(c, errTimedOut)
-		}
-		return !c.finished && (lost || !slow)
-	}
-	for _, r := range t.underWay {
-		if !late(r.begun) {
-			break
-		}
-		for _, a := range r.askers {
-			for c := a.first; c != nil; c = c.tryAt(t).twin {
-				if mayHedge(c) && router.hedge(c, t, now-r.begun, lost, now) && router.config.Hedged != nil {
-					router.config.Hedged()
-				}
-			}
-		}
-	}
-	if len(t.waiting) > 0 && late(t.waitingSince) {
-		t.waiting = slices.DeleteFunc(t.waiting, func(c *Call[Q]) bool {
-			moved := mayHedge(c) && router.hedge(c, t, now-t.waitingSince, true, now) // which costs nobody anything
-			if moved { // and is no try: the others may turn out to be dead
-				c.open, c.tried = c.open-1, c.tried-1
-				c.tries[c.tried-1], c.tries[c.tried] = c.tries[c.tried], try[Q]{}
-			}
-			return moved || c.finished
-		})
-	}
-	t.stir()
-	return next
 }

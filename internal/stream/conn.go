@@ -33,6 +33,8 @@ type conn[Q comparable, K any] struct {
 	// arrived is when the last bytes came, and heard is set by any.
 	arrived time.Time
 	heard   atomic.Bool
+	// fruitful is set by the first frame.
+	fruitful bool
 
 	// The rest needs the link's mu. A query's ID is its request's key in flights, plus its place.
 	flights  map[int]flight[Q, K]
@@ -117,7 +119,7 @@ func (c *conn[Q, K]) read() error {
 		}
 		frame.Grant, frame.Arrived = frame.replies.ResetStream(buffer.Bytes(), config.LastStatus), c.arrived
 		if err = frame.replies.Err(); err == nil {
-			frame.Header = frame.replies.Header
+			frame.Header, c.fruitful = frame.replies.Header, true
 			frame.From.Hear(route.Word{Arrived: c.arrived, Room: int(frame.Room), Behind: frame.Behind})
 			err = errors.Join(config.User.Receive(frame), frame.err, frame.replies.Err())
 		}

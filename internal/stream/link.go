@@ -5,7 +5,6 @@ package stream
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -24,9 +23,10 @@ const (
 	// Requests wait for a stream during the first dialPatience of opening it, which goes on for dialTimeout.
 	dialPatience = time.Second
 	dialTimeout  = 3 * time.Second
-	// redialAfter spaces the tries at a target that is down, and upgradeAfter those at one that answers but has no streams.
-	redialAfter  = 20 * time.Millisecond
-	upgradeAfter = time.Minute
+	// redialAfter spaces the tries at a target that is down. With a fallback, that is quadrupled up to maxRedialAfter
+	// for each try that connects and never brings a frame, as where something in between takes no streams.
+	redialAfter    = 20 * time.Millisecond
+	maxRedialAfter = time.Minute
 )
 
 var errNoStream = fmt.Errorf("%w: no connection", route.ErrUnavailable)
@@ -53,6 +53,8 @@ type Config[Q comparable, K any] struct {
 	TLS   *tls.Config
 	// Silence is how long a target may send nothing while it is awaited, before its connection is taken for dead.
 	Silence time.Duration
+	// Fallback is set if the User has another way for what is unsent. Requests then wait only for a stream that is likely to work.
+	Fallback bool
 	// LastStatus is the highest that targets may send.
 	LastStatus lookup.Status
 }
@@ -119,13 +121,15 @@ type link[Q comparable, K any] struct {
 	// failure is why the last try failed. No other begins before redialAt.
 	failure  error
 	redialAt time.Time
+	// fruitless counts the tries in a row that connected and brought no frame.
+	fruitless int
 }
 
 // send takes nil for a request without queries.
 func (l *link[Q, K]) send(r *route.Request[Q]) {
 	l.mu.Lock()
 	if l.open == nil && !l.dialing && time.Now().After(l.redialAt) && l.pool.Go(l.run) {
-		l.dialing, l.patient = true, true
+		l.dialing, l.patient = true, l.fruitless == 0 || !l.pool.config.Fallback
 	}
 	sent, failure := l.open != nil || l.patient, l.failure
 	if l.open != nil {
@@ -157,6 +161,7 @@ func (l *link[Q, K]) run() {
 	c, err := l.dial()
 	impatient.Stop()
 	if err != nil {
+		l.noteEnd(c)
 		l.stopWaiting(err)
 		return
 	}
@@ -171,10 +176,22 @@ func (l *link[Q, K]) run() {
 	err = c.read()
 	stop()
 	c.socket.Abort()
-	l.mu.Lock()
-	l.open = nil
-	l.mu.Unlock()
+	l.noteEnd(c)
 	c.endAll(err)
+}
+
+// noteEnd decides when a try may follow one that has failed, or a stream that has ended.
+func (l *link[Q, K]) noteEnd(c *conn[Q, K]) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.open = nil; c.fruitful {
+		l.fruitless = 0
+		return
+	}
+	if c.socket != nil && l.pool.config.Fallback {
+		l.fruitless++
+	}
+	l.redialAt = time.Now().Add(min(redialAfter<<min(2*l.fruitless, 16), maxRedialAfter))
 }
 
 // stopWaiting gives up the requests that wait for a stream. err is why opening it has failed, or nil if that goes on.
@@ -183,10 +200,7 @@ func (l *link[Q, K]) stopWaiting(err error) {
 	queued := l.queued
 	l.queued, l.patient = nil, false
 	if err != nil {
-		l.dialing, l.failure, l.redialAt = false, l.unreachable(err), time.Now().Add(redialAfter)
-	}
-	if refused, ok := errors.AsType[upgradeRefused](err); ok && refused.lasting {
-		l.redialAt = time.Now().Add(upgradeAfter)
+		l.dialing, l.failure = false, l.unreachable(err)
 	}
 	failure := l.failure
 	l.mu.Unlock()
@@ -199,13 +213,9 @@ func (l *link[Q, K]) unreachable(cause error) error {
 	return fmt.Errorf("%w: %s: %s", route.ErrUnavailable, l.target.Addr, cause.Error())
 }
 
-// upgradeRefused is an HTTP response that is not a stream. A balancer's 502, for one, does not last.
-type upgradeRefused struct{ lasting bool }
-
-func (upgradeRefused) Error() string { return "it takes no stream" }
-
 var writeBuffers sync.Pool
 
+// dial returns a conn also with an error.
 func (l *link[Q, K]) dial() (*conn[Q, K], error) {
 	config := &l.pool.config
 	c := &conn[Q, K]{link: l, flights: map[int]flight[Q, K]{}}
@@ -230,12 +240,10 @@ func (l *link[Q, K]) dial() (*conn[Q, K], error) {
 		response.Body.Close()
 	}
 	if !stop() {
-		return nil, ctx.Err()
+		return c, ctx.Err()
 	}
-	if err != nil && response != nil {
-		return nil, upgradeRefused{lasting: response.StatusCode < http.StatusInternalServerError && response.StatusCode != http.StatusTooManyRequests}
-	} else if err != nil {
-		return nil, err
+	if err != nil {
+		return c, err
 	}
 	ws.SetReadLimit(lookup.MaxFrameSize + 2*lookup.StreamOverhead)
 	c.ws = ws

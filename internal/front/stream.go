@@ -1,0 +1,80 @@
+package front
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/hushdex/hushdex/internal/proto/forward"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
+	"github.com/hushdex/hushdex/internal/route"
+	"github.com/hushdex/hushdex/internal/web"
+)
+
+// maxOpen bounds a stream's lookups that have no answer. Our own askers keep to half of it.
+const maxOpen = 2 * route.MaxOpen
+
+type streamCarrier struct{ *web.Stream }
+
+func (c streamCarrier) carry(frame []byte, _, _ bool, _ lookup.Status) { c.Send(frame) }
+
+// stream serves protocol 3 until the connection ends.
+func (s *Server) stream(r *web.Request) {
+	conn, reader := r.Conn, r.Reader
+	in := r.Upgrade(lookup.StreamOverhead + lookup.MaxRequestSize)
+	if in == nil {
+		return
+	}
+	if !conn.Peer() {
+		s.metrics.streams.Inc()
+		defer s.metrics.streams.Dec()
+	}
+	out := &output{server: s, conn: conn, protocol: lookup.Protocol3, carrier: streamCarrier{in}}
+	var message bytes.Buffer
+	var public lookup.Request
+	var inner forward.Request
+	for arrived, ok := in.Receive(&message); ok; arrived, ok = in.Receive(&message) {
+		firstID, request, err := lookup.CutStreamRequest(message.Bytes())
+		if err == nil && conn.Peer() {
+			err = inner.Parse(request)
+		} else if err == nil {
+			err = public.Parse(request)
+		}
+		n := len(public.Queries) + len(inner.Queries)
+		if err == nil && out.expect(n) > maxOpen {
+			err = fmt.Errorf("over %d lookups have no answer yet", maxOpen)
+		}
+		if err != nil {
+			in.Reject(badLookup(err))
+			return
+		}
+		begin := func(firstID, n int) *exchange {
+			x := s.newExchange(conn, reader, arrived, n)
+			x.out, x.firstID, x.choosesReplica = out, firstID, true
+			return x
+		}
+		if !conn.Peer() {
+			x := begin(firstID, n)
+			x.setQueries(&public)
+			s.queue.Submit(x.prepare())
+			continue
+		}
+		for done := false; !done; done = len(inner.Queries) == 0 {
+			run := sameKind(inner.Queries)
+			x := begin(firstID, len(run))
+			copy(x.Queries, run)
+			x.Held, x.mapVersion, x.Deadline, x.Renewed = inner.Held, inner.MapVersion, arrived.Add(inner.TimeLeft), 0
+			x.Patient = len(run) > 0 && run[0].ByAlias
+			s.queue.Submit(x.prepare())
+			firstID, inner.Queries = firstID+len(run), slices.Delete(inner.Queries, 0, len(run))
+		}
+	}
+}
+
+// sameKind returns the first queries that are all by alias, or all not. Only the former are never shed.
+func sameKind(queries []forward.Query) []forward.Query {
+	if other := slices.IndexFunc(queries, func(q forward.Query) bool { return q.ByAlias != queries[0].ByAlias }); other >= 0 {
+		return queries[:other]
+	}
+	return queries
+}
