@@ -52,7 +52,7 @@ name, value, unit and wrong to standard output.`,
 	flags.Float64Var(&o.AppRate, "app-rate", 0, "the same for the apps of overload")
 	flags.Float64Var(&o.BrowserRate, "browser-rate", 0, "the same for the browsers of overload")
 	flags.Var((*fraction)(&o.Cached), "cached", "share of its data that a node caches, such as 1/30, or 1 for all (default 1/7 for lookup-cold and the events)")
-	flags.Var((*fraction)(&o.PageShare), "page-share", "the page cache's part of that, if nodes take --cache-mib, which gets the rest (default 1/20)")
+	flags.Var((*fraction)(&o.PageShare), "page-share", "the page cache's part of that, if nodes take --cache-mib, which gets the rest (default 1/50)")
 	addPostsFlag(flags, &o.Posts)
 	flags.BoolVar(&o.Even, "even", false, "make the hot hashes all as popular, without a Zipf head")
 	flags.BoolVar(&o.ToNodes, "to-nodes", false, "send the gateways to the nodes even if there are fronts")

@@ -34,6 +34,14 @@ func (a *Ad) Ends() Stage {
 	return a.Generation.Removal.Done()
 }
 
+// AddressesAt returns the place in p.Addresses of the list that holds once the chain has reached a stage.
+func (p *Provider) AddressesAt(s Stage) int {
+	if s < 2 {
+		return 0
+	}
+	return p.Chain[s/2-1].addresses
+}
+
 // A Moment orders events within one process by cause, without a clock.
 type Moment uint64
 

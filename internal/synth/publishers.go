@@ -77,7 +77,6 @@ type Publishers struct {
 	publishers []*publisher // by Provider.Number; nil outside the part
 	server     *http.Server
 	client     *http.Client
-	traffic    *meter
 
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -121,14 +120,12 @@ func Start(w *World, o Options) (*Publishers, error) {
 	if bound.IP.IsUnspecified() && o.Advertise == "" {
 		return nil, errors.Join(errors.New("publishers that listen on every address need a host to advertise"), listener.Close())
 	}
-	traffic := &meter{Listener: listener}
 	s := &Publishers{
-		traffic:    traffic,
 		options:    o,
 		progress:   NewProgress(w),
 		url:        url.URL{Scheme: "http", Host: net.JoinHostPort(cmp.Or(o.Advertise, bound.IP.String()), strconv.Itoa(bound.Port))},
 		publishers: make([]*publisher, len(w.Providers)),
-		client:     &http.Client{Timeout: requestTimeout, Transport: &http.Transport{MaxIdleConnsPerHost: 64, DialContext: traffic.dial}},
+		client:     &http.Client{Timeout: requestTimeout, Transport: &http.Transport{MaxIdleConnsPerHost: 64}},
 		changed:    make(chan struct{}),
 	}
 	for _, p := range w.Providers {
@@ -149,7 +146,7 @@ func Start(w *World, o Options) (*Publishers, error) {
 	mux.HandleFunc("POST "+cuePath, s.serveCue)
 	s.server = &http.Server{Handler: mux, ConnContext: trackUse, ReadHeaderTimeout: requestTimeout}
 	s.running.Go(func() {
-		if err := s.server.Serve(traffic); !errors.Is(err, http.ErrServerClosed) {
+		if err := s.server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			slog.Error("publishers stopped serving", "error", err)
 		}
 	})

@@ -24,7 +24,7 @@ const (
 	coldCores = 2
 	// A build with a cache of its own still writes its log through the page cache, which gets
 	// pageShare of the budget. With less than leastPages, a heap that grows would wait for the cage.
-	pageShare  = 0.05
+	pageShare  = 0.02
 	leastPages = 32 << 20
 	capPeriod  = 10 * time.Millisecond
 )
@@ -51,18 +51,35 @@ func (r *rig) goCold(ctx context.Context) error {
 	}
 	s := r.squeeze
 	r.report["data_mib"], r.report["own_cache_mib"], r.report["page_cache_cap_mib"] = s.data>>20, s.own>>20, s.pages>>20
-	rate := cmp.Or(r.Rate, r.Near, r.firstRate()) / 2
-	for began, read := time.Now(), int64(0); read < s.own+s.pages; {
-		if time.Since(began) > sized(r, 3*time.Minute, 12*time.Second) {
-			r.note("cache_filled_share", float64(read)/float64(s.own+s.pages))
-			break
-		}
-		t, err := r.run(ctx, load.Plan{Rate: rate, Duration: sized(r, 10*time.Second, 2*time.Second)}, synth.MixOptions{}, nil)
+	return r.fillCaches(ctx)
+}
+
+// fillCaches looks up about as fast as the nodes answer, until their caches are full.
+func (r *rig) fillCaches(ctx context.Context) error {
+	const leastPace = 8 << 20 // bytes a second
+	s, rate := r.squeeze, cmp.Or(r.Rate, r.Near, r.firstRate())/2
+	patience := window + time.Duration((s.own+s.pages)/leastPace)*time.Second
+	var full float64
+	for began, read := time.Now(), int64(0); full < 0.95 && time.Since(began) < patience; {
+		t, err := r.run(ctx, load.Plan{Rate: rate, Duration: sized(r, 5*time.Second, time.Second)}, synth.MixOptions{}, nil)
 		if err != nil {
 			return err
 		}
+		if t.Total.Percentile(90) > load.Limit {
+			rate *= 0.7
+		} else if r.Rate == 0 || rate < r.Rate {
+			rate *= 1.3
+		}
 		read += t.used.total().Read
+		if full = float64(read) / float64(s.pages); s.own > 0 {
+			cached, err := r.index.cached(ctx)
+			if err != nil {
+				return err
+			}
+			full = cached / float64(s.own)
+		}
 	}
+	r.note("cache_filled_share", min(full, 1))
 	return nil
 }
 

@@ -28,7 +28,7 @@ http {
 }
 `
 
-// balance puts nginx before the servers, on their cores, with deploy/nginx.conf changed only in its addresses and certificate, and for servers without TLS.
+// balance puts nginx before the servers, on their cores, with deploy/nginx.conf changed only in its addresses and certificate.
 func (s *subject) balance(ctx context.Context, shipped string, cores host.Cores) error {
 	text, err := os.ReadFile(shipped)
 	if err != nil {
@@ -38,23 +38,20 @@ func (s *subject) balance(ctx context.Context, shipped string, cores host.Cores)
 	site := regexp.MustCompile(`(?m)^ *server 10\.0\.2\.\d+:443 .*\n`).ReplaceAllStringFunc(string(text), func(line string) (lines string) {
 		for _, url := range s.find {
 			if example := "10.0.2.1:443"; strings.Contains(line, example) {
-				lines += strings.Replace(line, example, strings.TrimPrefix(url, "http://"), 1)
+				lines += strings.Replace(line, example, strings.TrimPrefix(url, "https://"), 1)
 			}
 		}
 		return lines
 	})
 	site = strings.NewReplacer(
-		"https://hushdex", "http://hushdex", "listen 443 ", "listen "+addr+" ",
-		"/etc/hushdex/find.crt", s.cluster.CertificateFile(), "/etc/hushdex/find.key", s.cluster.KeyFile(),
+		"listen 443 ", "listen "+addr+" ", "/etc/hushdex/find.crt", s.cluster.CertificateFile(), "/etc/hushdex/find.key", s.cluster.KeyFile(),
+		"find.example", "localhost", "/etc/ssl/certs/ca-certificates.crt", s.cluster.CertificateFile(),
 	).Replace(site)
-	if !strings.Contains(site, addr) || !strings.Contains(site, strings.TrimPrefix(s.find[0], "http://")) {
-		return fmt.Errorf("%s lacks the addresses of deploy/nginx.conf", shipped)
+	if !strings.Contains(site, addr) || !strings.Contains(site, strings.TrimPrefix(s.find[0], "https://")) {
+		return fmt.Errorf("--nginx needs TLS, and the addresses of deploy/nginx.conf in %s", shipped)
 	}
 	path := filepath.Join(s.scratch, "nginx.conf")
 	if err := os.WriteFile(path, fmt.Appendf(nil, nginxMain, filepath.Join(s.scratch, "nginx.pid"), len(cores), site), 0o600); err != nil {
-		return err
-	}
-	if err := s.cluster.NewCertificate(); err != nil {
 		return err
 	}
 	nginx := s.cluster.Companion("nginx", "https://"+addr, []string{"taskset", "-c", cores.String(), "nginx", "-e", "stderr", "-c", path})

@@ -1,7 +1,10 @@
 package bench
 
 import (
+	"cmp"
 	"errors"
+	"net"
+	"net/url"
 	"os"
 	"runtime/metrics"
 	"slices"
@@ -18,7 +21,9 @@ type reading struct {
 	usage     map[int]host.Usage // by process
 	roles     map[int]auth.Role
 	generator host.Usage
-	reads     []int64 // of the disk by each node, once they are cold
+	reads     []int64      // of the disk by each node, once they are cold
+	traffic   host.Traffic // of the readers, up to the moment
+	bytes     int64        // of that, between the two
 	// collections counts those of the generator's garbage.
 	collections uint64
 	// These are of all that runs on each set of cores.
@@ -36,14 +41,29 @@ func (r *rig) read() (now reading, err error) {
 			return now, err
 		}
 	}
-	var errs [5]error
+	var errs [6]error
 	now.generator, errs[0] = host.Used(os.Getpid())
-	now.generator.Transferred -= r.chains.Traffic() // which leaves the readers'
 	now.serverLoad, errs[1] = r.servers.Load()
 	now.generatorLoad, errs[2] = r.generator.Load()
 	now.disk, errs[3] = host.DiskSpace(r.index.dirs...)
 	now.reads, errs[4] = r.squeeze.reads()
+	now.traffic, errs[5] = host.TrafficTo(r.readPorts())
 	return now, errors.Join(errs[:]...)
+}
+
+// readPorts returns every port that readers connect to.
+func (r *rig) readPorts() (ports []int) {
+	urls := append(slices.Clone(r.index.find), r.relay)
+	if r.index.cluster != nil {
+		urls = append(urls, r.index.cluster.URLs(auth.Node)...)
+	}
+	for _, raw := range urls {
+		if u, err := url.Parse(raw); err == nil && u.Host != "" {
+			port, _ := net.LookupPort("tcp", cmp.Or(u.Port(), u.Scheme)) // 0 is no peer's
+			ports = append(ports, port)
+		}
+	}
+	return ports
 }
 
 // since leaves out what was used by processes that have ended meanwhile.
@@ -54,7 +74,7 @@ func (r reading) since(earlier reading) reading {
 	}
 	r.usage, r.generator, r.elapsed = used, r.generator.Since(earlier.generator), r.at.Sub(earlier.at)
 	r.serverLoad, r.generatorLoad = r.serverLoad.Since(earlier.serverLoad), r.generatorLoad.Since(earlier.generatorLoad)
-	r.collections -= earlier.collections
+	r.collections, r.bytes = r.collections-earlier.collections, r.traffic.Since(earlier.traffic)
 	r.reads = slices.Clone(r.reads)
 	for i, n := range earlier.reads {
 		r.reads[i] -= n

@@ -184,8 +184,8 @@ func (r *rig) connect(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, stalled)
 	defer cancel()
 	used, err := r.measure(func() error { return r.reader.Ready(ctx) })
-	r.Log.Info("the readers are ready", "after", used.elapsed.Round(time.Millisecond), "mib", used.generator.Transferred>>20)
-	r.report["app_share"], r.report["connecting_mib"] = *r.AppShare, used.generator.Transferred>>20
+	r.Log.Info("the readers are ready", "after", used.elapsed.Round(time.Millisecond), "mib", used.bytes>>20)
+	r.report["app_share"], r.report["connecting_mib"] = *r.AppShare, used.bytes>>20
 	return err
 }
 
@@ -258,24 +258,26 @@ func during(ctx context.Context, period time.Duration, tick func() error, work f
 }
 
 // settle waits until the index's background work has ended: its files have kept their
-// size, and it has written under 1 MiB a second, for some seconds in a row.
+// size, and it has cached and written under 1 MiB a second, for some seconds in a row.
 func (r *rig) settle(ctx context.Context, seconds int) error {
 	var last reading
+	var lastCached float64
 	began := time.Now()
 	for quiet := 0; quiet < seconds; {
 		if time.Since(began) > sized(r, 5*time.Minute, 12*time.Second) {
 			r.report["settled"] = false
 			break
 		}
-		now, err := r.read()
-		if err != nil {
+		now, readErr := r.read()
+		cached, err := r.index.cached(ctx)
+		if err := errors.Join(readErr, err); err != nil {
 			return err
 		}
 		quiet++
-		if now.since(last).total().Written > 1<<20 || max(now.disk-last.disk, last.disk-now.disk) > now.disk/1000 {
+		if now.since(last).total().Written > 1<<20 || cached-lastCached > 1<<20 || max(now.disk-last.disk, last.disk-now.disk) > now.disk/1000 {
 			quiet = 0
 		}
-		last = now
+		last, lastCached = now, cached
 		if err := sleep(ctx, time.Second); err != nil {
 			return err
 		}

@@ -81,7 +81,7 @@ func startCluster(ctx context.Context, o Options, cores host.Cores) (_ *subject,
 	ctx, cancel := context.WithTimeout(ctx, stalled)
 	defer cancel()
 	s.cluster, err = local.Start(ctx, local.Options{
-		Binary: o.Binary, Dir: o.Dir, Nodes: o.Nodes, Fronts: cmp.Or(*o.Fronts, local.NoFronts), TLS: !o.Plain && o.Nginx == "", Format: o.Format, Cores: len(cores), Log: o.Log,
+		Binary: o.Binary, Dir: o.Dir, Nodes: o.Nodes, Fronts: cmp.Or(*o.Fronts, local.NoFronts), TLS: !o.Plain, Format: o.Format, Cores: len(cores), Log: o.Log,
 		Prepare: func(p *local.Process) {
 			p.Argv = append([]string{"taskset", "-c", cores.String()}, p.Argv...)
 			if o.oneThread && p.Role == auth.Node {
@@ -99,7 +99,7 @@ func startCluster(ctx context.Context, o Options, cores host.Cores) (_ *subject,
 	if err != nil {
 		return nil, err
 	}
-	if !o.Plain || o.Nginx != "" {
+	if !o.Plain {
 		// This way the gateways keep the client's own transport. Go reads it once, so a process can trust one cluster.
 		if err := os.Setenv("SSL_CERT_FILE", s.cluster.CertificateFile()); err != nil {
 			return nil, err
@@ -143,6 +143,18 @@ func (s *subject) close() error {
 		s.ports.Release()
 	}
 	return os.RemoveAll(s.scratch)
+}
+
+// cached returns the bytes in the nodes' own caches.
+func (s *subject) cached(ctx context.Context) (bytes float64, err error) {
+	if s.cluster == nil {
+		return 0, nil
+	}
+	scrapes, err := scrapeAll(ctx, s.cluster.Role(auth.Node))
+	for _, node := range scrapes {
+		bytes += node.values["hushdex_node_cache_bytes"]
+	}
+	return bytes, err
 }
 
 // intact returns an error if a process of the cluster has ended.

@@ -66,7 +66,7 @@ func (r *rig) run(ctx context.Context, plan load.Plan, mix synth.MixOptions, eve
 	}
 	r.Log.Info("ran", "rate", math.Round(plan.Rate), "for", t.Elapsed.Round(time.Second), "p99_ms", load.Milliseconds(load.WorstP99(t.Windows)),
 		"server_cores", t.used.cores(t.used.total().CPU), "generator_cores", t.used.cores(t.used.generator.CPU), "stolen_cores", t.used.stolen(),
-		"bytes_per_lookup", t.perLookup(float64(t.used.generator.Transferred)), "not_held", t.held())
+		"bytes_per_lookup", t.perLookup(float64(t.used.bytes)), "not_held", t.held())
 	return t, t.FirstWrong
 }
 
@@ -195,7 +195,7 @@ func (r *rig) describe(t *trial) error {
 		r.report["first_unanswered"] = first.Error()
 	}
 	r.report["stream_offered"], r.report["stream_overdue"] = t.offered, t.overdue
-	r.report["bytes_per_lookup"] = t.perLookup(float64(t.used.generator.Transferred))
+	r.report["bytes_per_lookup"] = t.perLookup(float64(t.used.bytes))
 	r.report["server_cpu_us_per_lookup"] = t.perLookup(float64(t.used.total().CPU.Microseconds()))
 	r.report["cpu_us_per_lookup"] = t.used.cpuByRole(float64(t.Total.Offered) / 1e6)
 	r.report["generator_collections"] = t.used.collections

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -85,8 +86,18 @@ func (m *model) appendAdders(dst []*synth.Ad, h synth.Hash) []*synth.Ad {
 	return dst
 }
 
+// fewClaims are quicker to compare than the maps are to reach, which are in no cache of the processor.
+const fewClaims = 16
+
 // claimOf returns the place among claims of the context that a record names.
 func (m *model) claimOf(claims []claim, record *Record) (at int, found bool) {
+	if len(claims) <= fewClaims {
+		at = slices.IndexFunc(claims, func(c claim) bool {
+			context := c.adders[0].Context
+			return bytes.Equal(context.ID, record.ContextID) && context.Provider.ID == record.Provider
+		})
+		return at, at >= 0
+	}
 	if len(record.ContextID) != synth.ContextIDSize {
 		return 0, false
 	}

@@ -85,8 +85,11 @@ func (v *verdict) weighEntry(c claim) {
 
 func (v *verdict) weighAddresses(c claim) {
 	p := v.provider
-	for i, addresses := range slices.Backward(p.Addresses) {
-		if slices.Equal(addresses.Addrs, c.record.Addrs) {
+	// A large provider has thousands of lists, and an answer nearly always has the newest that it has released.
+	newest := p.AddressesAt(v.ceiling)
+	for back := range len(p.Addresses) {
+		i := (newest - back + len(p.Addresses)) % len(p.Addresses)
+		if addresses := &p.Addresses[i]; slices.Equal(addresses.Addrs, c.record.Addrs) {
 			until := synth.Never
 			if i+1 < len(p.Addresses) {
 				until = p.Chain[p.Addresses[i+1].Since].Done()

@@ -1,6 +1,11 @@
 package host
 
 import (
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -55,5 +60,31 @@ func TestDiskSpaceCountsNestedFilesButNoHoles(t *testing.T) {
 	}
 	if _, err := DiskSpace(filepath.Join(dir, "absent")); err == nil {
 		t.Error("a missing folder counted as empty")
+	}
+}
+
+func TestTrafficCountsOneEndOfTheChosenConnections(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(make([]byte, 100_000)) }))
+	defer server.Close()
+	get := func(port int) Traffic {
+		response, err := server.Client().Get(server.URL)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer response.Body.Close()
+		_, readErr := io.Copy(io.Discard, response.Body)
+		traffic, err := TrafficTo([]int{port})
+		if err := errors.Join(readErr, err); err != nil {
+			t.Fatal(err)
+		}
+		return traffic
+	}
+	port := server.Listener.Addr().(*net.TCPAddr).Port
+	before := get(port)
+	if n := get(port).Since(before); n < 100_000 || n > 101_000 {
+		t.Errorf("a response of 100,000 bytes counts as %d", n)
+	}
+	if other := get(1); len(other) > 0 {
+		t.Errorf("connections to another port count: %v", other)
 	}
 }

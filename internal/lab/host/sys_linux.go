@@ -67,3 +67,20 @@ func cached(f *os.File) (int64, error) {
 	err := unix.Cachestat(uint(f.Fd()), &unix.CachestatRange{}, &stat, 0)
 	return int64(stat.Cache) * int64(os.Getpagesize()), err
 }
+
+// connection describes a file, if it is a TCP connection: its cookie, its peer's port and its bytes both ways.
+func connection(fd int) (id uint64, port int, bytes int64, ok bool) {
+	peer, _ := unix.Getpeername(fd) // nil for any other file
+	switch peer := peer.(type) {
+	case *unix.SockaddrInet4:
+		port = peer.Port
+	case *unix.SockaddrInet6:
+		port = peer.Port
+	}
+	id, idErr := unix.GetsockoptUint64(fd, unix.SOL_SOCKET, unix.SO_COOKIE)
+	info, infoErr := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if idErr != nil || infoErr != nil {
+		return 0, 0, 0, false
+	}
+	return id, port, int64(info.Bytes_acked + info.Bytes_received), true
+}

@@ -17,7 +17,7 @@ import (
 type Usage struct {
 	CPU           time.Duration // user and system
 	Read, Written int64         // bytes from and to storage
-	// Transferred counts the bytes of all reads and writes, those of sockets too.
+	// Transferred counts the bytes of all reads and writes, those of sockets too, but not those of send and recv.
 	Transferred int64
 }
 

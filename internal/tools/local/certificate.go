@@ -74,12 +74,6 @@ func issue(template *x509.Certificate, authority *tls.Certificate, certificateFi
 	)
 }
 
-// NewCertificate makes the certificate of CertificateFile, which a companion may need where the cluster has no TLS.
-func (c *Cluster) NewCertificate() (err error) {
-	c.trust, err = WriteCertificate(c.CertificateFile(), c.KeyFile())
-	return err
-}
-
 // CertificateFile returns the path of the certificate of a cluster with Options.TLS. A child
 // process trusts it if SSL_CERT_FILE names it. Each Start makes a new one.
 func (c *Cluster) CertificateFile() string { return c.path("find.crt") }

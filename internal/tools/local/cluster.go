@@ -124,9 +124,11 @@ func (c *Cluster) start(ctx context.Context) error {
 		return err
 	}
 	if c.options.TLS {
-		if err := c.NewCertificate(); err != nil {
+		trust, err := WriteCertificate(c.CertificateFile(), c.KeyFile())
+		if err != nil {
 			return err
 		}
+		c.trust = trust
 	}
 	if err := c.grow(); err != nil {
 		return err
