@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -76,7 +77,7 @@ func ReadOrders(path string) (*Orders, error) {
 	}
 	defer file.Close()
 	o := new(Orders)
-	o.rows, err = raftlog.ReadExcerpt(file, orderPrefixes())
+	o.rows, err = raftlog.ReadExcerpt(bufio.NewReader(file), orderPrefixes())
 	if err == nil {
 		o.vintage, err = catalog.ReadVintage(o.rows)
 	}
@@ -134,7 +135,8 @@ func replaceFile(name string, write func(io.Writer) error) error {
 		return err
 	}
 	defer os.Remove(draft.Name())
-	if err := errors.Join(write(draft), draft.Sync(), draft.Close()); err != nil {
+	out := bufio.NewWriter(draft)
+	if err := errors.Join(write(out), out.Flush(), draft.Sync(), draft.Close()); err != nil {
 		return err
 	}
 	if err := os.Rename(draft.Name(), name); err != nil {
