@@ -97,8 +97,10 @@ type share struct {
 
 	oldest, newest *Job
 	// lateSince is zero unless a leaf's oldest job is late, or most leaves below are late without a backlog of their own.
-	lateSince     time.Time
+	lateSince time.Time
+	// lateLeaves is as of lateAt, when the last of them was seen.
 	lateLeaves    int
+	lateAt        time.Time
 	sheddingUntil time.Time
 }
 
@@ -165,16 +167,16 @@ func (s *share) before(j *Job) **Job {
 	return &j.older
 }
 
-// Next removes the job whose turn it is, or returns nil. Of a reader whose jobs are late that is the newest, which may still be in time.
+// Next removes the job whose turn it is, or returns nil. Of a reader whose jobs are late, or being refused, that is the newest, which may still be in time.
 func (q *Queue) Next(r Resource, now time.Time) (*Job, Verdict) {
 	if q.lens[r] == 0 {
 		return nil, Start
 	}
-	reader := &q.root
+	reader, shedding := &q.root, now.Before(q.root.shares[r].sheddingUntil)
 	for reader.shares[r].oldest == nil {
 		above := &reader.shares[r]
 		reader = above.waiting.readers[0]
-		above.clock = reader.shares[r].start
+		above.clock, shedding = reader.shares[r].start, shedding || now.Before(reader.shares[r].sheddingUntil)
 	}
 	s := &reader.shares[r]
 	j := s.oldest
@@ -183,7 +185,7 @@ func (q *Queue) Next(r Resource, now time.Time) (*Job, Verdict) {
 		q.remove(r, j, 0)
 		return j, verdict
 	}
-	if late && !j.Patient && !s.newest.Patient { // a patient job that is passed over would keep those behind it from being refused
+	if (late || shedding) && !j.Patient && !s.newest.Patient { // a patient job that is passed over would keep those behind it from being refused
 		j = s.newest
 	}
 	q.remove(r, j, j.Cost)
@@ -197,13 +199,15 @@ func (q *Queue) Sweep(r Resource, now time.Time, refuse func(*Job, Verdict)) {
 		readers = append(readers, readers[i].shares[r].waiting.readers...)
 	}
 	for _, reader := range readers {
-		for j := reader.shares[r].oldest; j != nil && (now.Sub(j.Arrived) > r.timely() || now.After(j.Deadline)); j = reader.shares[r].oldest {
-			verdict, _ := q.judge(r, j, now)
-			if verdict == Start {
+		for next := reader.shares[r].oldest; next != nil && (now.Sub(next.Arrived) > r.timely() || now.After(next.Deadline)); {
+			j := next
+			next = j.newer
+			if verdict, _ := q.judge(r, j, now); verdict != Start {
+				q.remove(r, j, 0)
+				refuse(j, verdict)
+			} else if !j.Patient {
 				break
 			}
-			q.remove(r, j, 0)
-			refuse(j, verdict)
 		}
 	}
 }
@@ -213,11 +217,16 @@ func (q *Queue) Sweep(r Resource, now time.Time, refuse func(*Job, Verdict)) {
 func (q *Queue) judge(r Resource, j *Job, now time.Time) (_ Verdict, late bool) {
 	late = now.Sub(j.Arrived) > r.timely()
 	j.Reader.shares[r].noteLate(late, now)
+	for above := q.parent(j.Reader); above != nil; above = q.parent(above) {
+		if s := &above.shares[r]; s.lateLeaves > 0 && now.Sub(s.lateAt) > r.timely()+calm { // a burst that is over says nothing of the next
+			s.lateLeaves, s.lateSince = 0, time.Time{}
+		}
+	}
 	if j.newer == nil && !j.counted && !j.Patient {
 		for above := q.parent(j.Reader); above != nil; above = q.parent(above) {
 			s := &above.shares[r]
 			if late {
-				s.lateLeaves = min(s.lateLeaves+1, majority)
+				s.lateLeaves, s.lateAt = min(s.lateLeaves+1, majority), now
 			} else {
 				s.lateLeaves = max(s.lateLeaves-1, 0)
 			}

@@ -19,14 +19,16 @@ type Reader struct {
 // A Network is the readers behind one address. Its connections are its children.
 type Network struct {
 	Reader
-	// Others is a child for all that has no connection of its own to answer for it: handshakes, and requests through a proxy.
+	// Others is a child for requests through a proxy, which have no connection of their own to answer for them.
 	Others Reader
+	// Handshakes is for connections that are not made yet.
+	Handshakes Reader
 }
 
 // NewNetwork returns a network with so many shares.
 func NewNetwork(weight int) *Network {
 	n := &Network{Reader: Reader{Weight: weight}}
-	n.Others.Parent = &n.Reader
+	n.Others.Parent, n.Handshakes.Parent = &n.Reader, &n.Reader
 	return n
 }
 
@@ -34,6 +36,15 @@ func NewNetwork(weight int) *Network {
 type Networks struct {
 	seed   maphash.Seed
 	byHash [1 << 14]atomic.Pointer[Network]
+	// handshakes is the one share of all their handshakes. With one each, thousands of new addresses would go before every reader that is connected.
+	handshakes Reader
+}
+
+// New returns a network such as Of gives, for no address.
+func (t *Networks) New() *Network {
+	n := NewNetwork(1)
+	n.Handshakes.Parent = &t.handshakes
+	return n
 }
 
 // NewNetworks returns an empty table.
@@ -47,7 +58,7 @@ func (t *Networks) Of(a netip.Addr) *Network {
 	}
 	place := &t.byHash[maphash.Comparable(t.seed, bytes)%uint64(len(t.byHash))]
 	if place.Load() == nil {
-		place.CompareAndSwap(nil, NewNetwork(1))
+		place.CompareAndSwap(nil, t.New())
 	}
 	return place.Load()
 }

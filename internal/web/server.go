@@ -142,11 +142,11 @@ func (s *Server) ServePeer(secure net.Conn, raw *socket.Conn) {
 	}
 }
 
-// awaitHandshakeTurn runs between a client's hello and the costly part of its handshake. All of
-// an address's handshakes have one connection's share, so a storm of them delays only itself.
+// awaitHandshakeTurn runs between a client's hello and the costly part of its handshake. All
+// handshakes together have one reader's share, so a storm of them delays only itself.
 func awaitHandshakeTurn(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	c := hello.Context().Value(connKey{}).(*Conn)
-	if !c.server.config.Queue.Wait(patiently(&c.network.Others, c.arrived), handshakeCost) {
+	if !c.server.config.Queue.Wait(patiently(&c.network.Handshakes, c.arrived), handshakeCost) {
 		return nil, errors.New("too many handshakes")
 	}
 	c.working = time.Now()

@@ -1,0 +1,202 @@
+package readpath
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/admission"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/route"
+	"github.com/hushdex/hushdex/internal/stream"
+)
+
+// A query names a bucket.
+type query uint32
+
+const hotKey query = 0x1234_5678
+
+func (q query) slot() index.Slot { return index.Slot(q >> 16) }
+
+type (
+	request = route.Request[query]
+	target  = route.Target[query]
+)
+
+var errNoStream = fmt.Errorf("%w: no connection", route.ErrUnavailable)
+
+// An asker is a router with a stream to each of its targets.
+type asker struct {
+	*host
+	router *route.Router[query]
+	peer   bool
+	// silence is how long a target may say nothing before its stream is closed.
+	silence time.Duration
+	links   []*link
+	// hedges leaves out those that may be free, because some target was silent at silentAt.
+	started, open, hedges int
+	checkedAt, silentAt   time.Duration
+}
+
+func (h *host) newAsker(silence time.Duration, room func() int) *asker {
+	a := &asker{host: h, silence: silence}
+	a.router = route.New(route.Config[query]{Send: a.send, Room: room, Hedged: a.hedged, Clock: h})
+	return a
+}
+
+func (s *server) newForwarder() *asker {
+	a := s.newAsker(2*time.Second, s.state.Room)
+	a.peer = true
+	a.router.SetTable(a.tableOfNodes())
+	return a
+}
+
+func (a *asker) tableOfNodes() *route.Table[query] {
+	table := &route.Table[query]{Shards: a.shards}
+	for group := range slices.Chunk(a.nodes, replicas) {
+		table.Groups = append(table.Groups, a.targets(group))
+	}
+	return table
+}
+
+func (a *asker) targets(servers []*server) (targets []*target) {
+	for _, s := range servers {
+		t := a.router.NewTarget(s.name)
+		l := &link{server: s}
+		t.Link, a.links = l, append(a.links, l)
+		targets = append(targets, t)
+	}
+	return targets
+}
+
+// A call is one lookup at one router.
+type call struct {
+	route.Call[query]
+	asker *asker
+	began time.Duration
+	done  func(error)
+}
+
+// start leaves the router to be flushed.
+func (a *asker) start(q query, deadline time.Time, done func(error)) {
+	c := &call{asker: a, began: a.w.Now(), done: done}
+	c.Query, c.Slot, c.Deadline, c.Caller = q, q.slot(), deadline, c
+	a.started++
+	a.open++
+	a.router.Start(&c.Call, a.Now())
+}
+
+// Fail ends the lookup, with an answer if err is nil.
+func (c *call) Fail(err error) {
+	c.check(err)
+	done := c.done
+	c.done = nil
+	c.asker.open--
+	done(err)
+}
+
+type link struct {
+	server *server
+	open   *openStream // or nil
+}
+
+type openStream struct {
+	connection
+	asker           *asker
+	link            *link
+	target          *target
+	out             wire
+	flights         int
+	sent            []*request
+	heard, watching bool
+	// quietSince is when the last word came, or the first request after it left.
+	quietSince time.Duration
+}
+
+func (a *asker) send(r *request) {
+	l := r.To.Link.(*link)
+	if l.open == nil {
+		l.open = a.dial(r.To)
+	}
+	s, timeLeft := l.open, answerTimeout
+	if a.peer {
+		timeLeft = r.Deadline.Sub(a.Now())
+	}
+	if s.flights == 0 {
+		s.quietSince = a.w.Now()
+	}
+	if s.flights++; len(s.sent) > 2*s.flights+16 {
+		s.sent = slices.DeleteFunc(s.sent, (*request).Done)
+	}
+	s.sent = append(s.sent, r)
+	if !l.server.down {
+		s.out.send(func(arrived time.Time) { l.server.receive(&s.connection, r, r.Queries, arrived, timeLeft) })
+	}
+	if !s.watching {
+		s.watching = true
+		s.watch(0)
+	}
+}
+
+func (a *asker) dial(t *target) *openStream {
+	l := t.Link.(*link)
+	s := &openStream{asker: a, link: l, target: t, out: newWire(a.host, &l.server.host)}
+	s.peer, s.receive, s.reset = a.peer, s.read, s.close
+	if l.server.down {
+		a.After(2*oneWay, s.close)
+	} else if a.peer {
+		l.server.accept(&s.connection, a.host, admission.NewNetwork(peerWeight))
+	} else {
+		l.server.accept(&s.connection, a.host, admission.NewNetwork(1))
+	}
+	return s
+}
+
+func (s *openStream) read(replies []reply, word route.Word) {
+	if s.link.open != s {
+		return
+	}
+	s.heard, s.quietSince = true, word.Arrived.Sub(epoch)
+	s.target.Hear(word)
+	for _, reply := range replies {
+		r := reply.request.(*request)
+		if !stream.Refuse(r, reply.id, reply.status) {
+			for caller := range r.Answered(reply.id) {
+				caller.Fail(nil)
+			}
+		}
+		if r.Done() {
+			s.flights--
+			r.End(nil)
+		}
+	}
+	s.asker.router.Flush()
+}
+
+func (s *openStream) watch(silentLooks int) {
+	const looks = 4
+	s.heard = false
+	s.asker.After(s.asker.silence/looks, func() {
+		if silentLooks++; s.heard {
+			silentLooks = 0
+		}
+		if s.watching = s.flights > 0 && s.link.open == s; s.watching && silentLooks == looks {
+			s.close()
+		} else if s.watching {
+			s.watch(silentLooks)
+		}
+	})
+}
+
+func (s *openStream) close() {
+	if s.link.open != s {
+		return
+	}
+	s.link.open = nil
+	for _, r := range s.sent {
+		if !r.Done() {
+			r.End(errNoStream)
+		}
+	}
+	s.asker.router.Flush()
+}
