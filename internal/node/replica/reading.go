@@ -179,9 +179,6 @@ func (v *Reading) Fetch(fetches []*store.Fetch, done func([]*store.Fetch)) {
 	v.at.view.Fetch(fetches, done)
 }
 
-// Cold is store.View.Cold.
-func (v *Reading) Cold() bool { return v.at.view.Cold() }
-
 // Alias returns the visible context that has this alias. It fails as Scan does.
 func (v *Reading) Alias(alias []byte, fetch *store.Fetch) (c index.Context, found bool, err error) {
 	if len(v.at.Held) == 0 { // the records may be only partly copied

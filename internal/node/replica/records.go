@@ -105,9 +105,6 @@ func (v *Records) Fetch(fetches []*store.Fetch, done func([]*store.Fetch)) {
 	v.at.view.Fetch(fetches, done)
 }
 
-// Cold is store.View.Cold.
-func (v *Records) Cold() bool { return v.at.view.Cold() }
-
 // Describe is store.View.Describe.
 func (v *Records) Describe(matches []store.Match, f *store.Filter) (allLive bool) {
 	return v.at.view.Describe(matches, f)

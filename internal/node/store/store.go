@@ -100,8 +100,6 @@ type View interface {
 	// reads are in, with others of this call that finish with it. Done runs on the store's goroutines, perhaps on several at
 	// once and before Fetch returns. It must not block or keep the slice. The caller holds the view until then.
 	Fetch(fetches []*Fetch, done func([]*Fetch))
-	// Cold reports whether scans have lately had to wait for the disk.
-	Cold() bool
 	// Dedup returns run without the entries whose twin is stored. It leaves run's memory alone.
 	// It may leave in twins that are not in memory, if they are a small part of the run or too many to read.
 	Dedup(run index.Run) (index.Run, error)

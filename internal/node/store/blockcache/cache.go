@@ -147,26 +147,35 @@ func (c *Cache) get(dst []byte, k slot) bool {
 }
 
 // Put offers a piece that Get lacked. It displaces only what has been asked for less often.
-func (c *Cache) Put(data []byte, file, offset uint32) {
+func (c *Cache) Put(data []byte, file, offset uint32) { c.offer(data, file, offset, true) }
+
+// Seed offers a piece that nobody has asked for. It displaces only blocks of forgotten files.
+func (c *Cache) Seed(data []byte, file, offset uint32) { c.offer(data, file, offset, false) }
+
+func (c *Cache) offer(data []byte, file, offset uint32, asked bool) {
 	for block := range slices.Chunk(data, maxBlock) {
-		c.put(block, slot{file, offset, uint32(len(block))})
+		c.put(block, slot{file, offset, uint32(len(block))}, asked)
 		offset += maxBlock
 	}
 }
 
-func (c *Cache) put(data []byte, k slot) {
+func (c *Cache) put(data []byte, k slot, asked bool) {
 	hash := k.hash()
 	s, mu := c.lock(hash)
 	if s == nil {
 		return
 	}
 	defer mu.Unlock()
-	s.count(hash)
+	var frequency uint8
+	if asked {
+		s.count(hash)
+		frequency = s.frequency(hash)
+	}
 	if s.find(k) != nil {
 		return
 	}
 	for s.free() < len(data)+slotBytes {
-		victim := c.rarest(s, s.frequency(hash))
+		victim := c.rarest(s, frequency)
 		if victim < 0 {
 			return
 		}

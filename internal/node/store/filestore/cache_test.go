@@ -185,3 +185,26 @@ func TestAnOldViewKeepsEvictedRecords(t *testing.T) {
 	}
 	held.Release()
 }
+
+// Only an eighth of the slots are asked for, and they fit. Without seeding, a bucket's first lookup would miss.
+func TestTheSlotsThatAreAskedForAreCachedAhead(t *testing.T) {
+	t.Parallel()
+	c := newColdStore(t, 1300<<10)
+	ask := func(lookups, buckets int) (reads int64) {
+		v, before := c.View(), c.Activity().Lookups.Reads
+		defer v.Release()
+		for range lookups {
+			// Eight buckets make a region, and the last bits of the draw pick among them.
+			n := c.random.IntN(buckets)
+			region, bucket := n%128, n/128
+			_, err := v.Scan(index.Bucket(index.Key{byte(region >> 2), byte(region<<6 | bucket<<3)}, coldBits), store.Limit{Matches: 2048, Skipped: 2048}, &c.buf)
+			must(t, err)
+		}
+		return c.Activity().Lookups.Reads - before
+	}
+	ask(40_000, 128)
+	c.settle()
+	if reads := ask(1000, 1024); reads > 100 {
+		t.Errorf("1,000 lookups took %d reads: %+v", reads, c.Activity())
+	}
+}

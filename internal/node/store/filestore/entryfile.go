@@ -147,6 +147,8 @@ type entryFile struct {
 	// lost is set if the file or its index could not be read. Then its slots cannot be served.
 	lost   bool
 	damage knownDamage
+	// seeded is Cache's.
+	seeded bool
 }
 
 // openEntries opens a file even if it is lost. Only its writer can tell what is occupied.

@@ -71,6 +71,7 @@ func (s *fileStore) candidates(l *layout) (list []candidate, hot float64) {
 	}
 	if reads+scans > demandWindow {
 		halve(&s.scans)
+		s.interest.halve()
 		for _, c := range counted {
 			halve(&c.reads)
 		}
@@ -152,7 +153,10 @@ func (s *fileStore) Cache() (more bool, err error) {
 			break
 		}
 	}
-	return more || len(load) > 0, nil
+	if more || len(load) > 0 {
+		return true, nil
+	}
+	return s.seedBlocks(v.disk.fileSets[entryTree])
 }
 
 func (s *fileStore) evict(files []*file) {

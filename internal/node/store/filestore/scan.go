@@ -44,6 +44,7 @@ func (v *view) Scan(r index.Range, limit store.Limit, buf *store.Buffer) (more b
 	w := workOf(buf)
 	if w.sample(&w.scans, &v.store.traffic) {
 		v.store.scans.Add(1)
+		v.store.interest.note(keyRange{keyOf(r.First[:]), keyOf(r.Last[:])})
 	}
 	b := &w.batch
 	buf.Matches, buf.Skipped, buf.Hidden, b.data = buf.Matches[:0], 0, buf.Hidden[:0], b.data[:0]

@@ -71,6 +71,8 @@ type fileStore struct {
 	mu      sync.Mutex // never held across a call to the disk
 	current *view
 
+	interest interest
+
 	planners [treeCount]planner // Maintain's
 	scrubber scrubber           // Scrub's
 }

@@ -53,8 +53,6 @@ func (v *view) Retain() store.View {
 	return v
 }
 
-func (v *view) Cold() bool { return v.store.memory.forBlocks.Load() > 0 }
-
 // Release leaves the closing of files to the store's upkeep, so no lookup pays for it.
 func (v *view) Release() {
 	if v.refs.Add(-1) < 0 {

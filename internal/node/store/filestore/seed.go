@@ -1,0 +1,118 @@
+package filestore
+
+import (
+	"math/bits"
+	"sync/atomic"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/yield"
+)
+
+// Left to lookups, a block cache fills by one bucket a miss: in over an hour on a large node, and again after every sweep of
+// merges. But most lookups are spread evenly, so any bucket of the slots that are asked for is worth nearly as much as another.
+// Each file is therefore seeded once: its share of such buckets goes into whatever room is free. See journal/block-cache.md.
+
+const (
+	// regionSlots is how finely it is known which slots are asked for. Replicas are preferred in stripes of this size.
+	regionSlots = 64
+	// samplesPerRegion, on average, tell the regions that are asked for from the others.
+	samplesPerRegion = 2
+)
+
+// An interest counts the sampled scans by where they were, and by how many of a key's last bits they spanned.
+type interest struct {
+	regions [index.Slots / regionSlots]atomic.Int64
+	widths  [65]atomic.Int64
+}
+
+func (in *interest) note(r keyRange) {
+	in.regions[r.first.slot()/regionSlots].Add(1)
+	in.widths[bits.Len64(r.first.head^r.last.head)].Add(1)
+}
+
+func (in *interest) halve() {
+	for _, counts := range [][]atomic.Int64{in.regions[:], in.widths[:]} {
+		for i := range counts {
+			halve(&counts[i])
+		}
+	}
+}
+
+// asked returns the slots that lookups ask for, of a store that has so many, and their usual width. It returns none until it can tell.
+func (in *interest) asked(slots int) (spans index.Spans, width int) {
+	var samples int64
+	for i := range in.widths {
+		samples += in.widths[i].Load()
+		if in.widths[i].Load() > in.widths[width].Load() {
+			width = i
+		}
+	}
+	mean := samples / int64(slots/regionSlots+1)
+	if mean < samplesPerRegion {
+		return nil, 0
+	}
+	var list []index.Span
+	for i := range in.regions {
+		if in.regions[i].Load() >= mean/2 {
+			list = append(list, index.Span{First: index.Slot(i * regionSlots), Last: index.Slot(i*regionSlots + regionSlots - 1)})
+		}
+	}
+	return spans.With(list...), width
+}
+
+// seedBlocks seeds one file, and reports whether any was due.
+func (s *fileStore) seedBlocks(files *fileSet) (worked bool, err error) {
+	var next *part
+	for i := range files.parts {
+		if p := &files.parts[i]; !p.lost && !p.seeded && p.inMemory() == nil {
+			next = p
+		}
+	}
+	if next == nil || s.memory.blocks.Size() == 0 {
+		return false, nil
+	}
+	asked, width := s.interest.asked(files.slots)
+	if len(asked) == 0 {
+		return false, nil
+	}
+	wanted := 1.0
+	for _, p := range files.parts {
+		if !p.lost && p.inMemory() == nil {
+			wanted += (&part{entryFile: p.entryFile, live: p.live.Within(asked)}).liveWeight()
+		}
+	}
+	next.seeded = true
+	share := min(float64(s.memory.blocks.Size())/wanted, 1)
+	for _, span := range next.live.Within(asked) {
+		r := rangeOf(span)
+		r.last.head -= uint64(min((1-share)*float64(r.last.head-r.first.head), 1<<64-1<<11))
+		if err := next.seed(r, width); err != nil {
+			return false, next.explain(err, next.live)
+		}
+	}
+	return true, nil
+}
+
+// seed offers the block cache what lookups of a width would read in r.
+func (f *entryFile) seed(r keyRange, width int) error {
+	var chunk []byte
+	var read extent
+	// Buckets that are narrower than a cell all read that.
+	mask, end := uint64(1)<<max(width, int(f.shift))-1, f.cellsOf(r).to
+	for head := r.first.head &^ mask; ; head += mask + 1 {
+		if e := f.cellsOf(keyRange{key{head: head}, key{head: head | mask}}); e.size() > 0 && e.size() <= 2*blockBytes {
+			if e.to > read.to {
+				yield.ToNetwork()
+				read = extent{e.from, max(min(e.from+loadStep, end), e.to)}
+				chunk, _ = extend(chunk[:0], read.size())
+				if err := f.readDisk(chunk, read.from, &f.background); err != nil {
+					return err
+				}
+			}
+			f.memory.blocks.Seed(chunk[e.from-read.from:e.to-read.from], uint32(f.number), e.from)
+		}
+		if head|mask >= r.last.head {
+			return nil
+		}
+	}
+}
