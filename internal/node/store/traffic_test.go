@@ -47,8 +47,7 @@ func standardKey(random *rand.Rand) (k index.Key, present bool) {
 			i = int(math.Pow(float64(hot), random.Float64()))
 		}
 		if k = keyOf(i); lookup.Preferred(k.Slot(), *replicas) == 0 {
-			// Its twin in the first half may be in a context that a sweep removes.
-			return k, i < *entries && i%(*entries/2) < contextSize()**contexts/2
+			return k, i < *entries
 		}
 	}
 }
@@ -168,7 +167,7 @@ func (r *rig) upkeep(stop *atomic.Bool) (wait func() error) {
 			return time.Second, nil
 		}
 		run := runOf(next, next+*inflow/8)
-		next, run.Generation = next+run.Len(), index.Generation(1+rand.IntN(*contexts/2))
+		next, run.Generation = next+run.Len(), index.Generation(*contexts/4+rand.IntN(*contexts/4))
 		v := r.View()
 		run, err := v.Dedup(run)
 		v.Release()
@@ -194,7 +193,7 @@ func BenchmarkTraffic(b *testing.B) {
 	t.fillCache(b)
 	if *sweep {
 		var removal index.Change
-		for g := *contexts * 9 / 10; g < *contexts; g++ {
+		for g := range *contexts / 10 {
 			removal.Removed = append(removal.Removed, index.Generation(g+1))
 		}
 		must(b, t.Apply(store.Update{Changes: []index.Change{removal}}))

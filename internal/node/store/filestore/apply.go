@@ -247,29 +247,18 @@ func (s *fileStore) saveTree(from *snapshot, l *layout, i int) (err error) {
 	for j := 0; j < n && err == nil; j++ {
 		span := index.Span{First: whole.First + index.Slot(j*whole.Len()/n), Last: whole.First + index.Slot((j+1)*whole.Len()/n-1)}
 		var written []part
-		written, err = s.writeEntries(t, &l.contexts, forecast{span, float64(t.mem.count(span) * entrySize), l.fileSets[i].depth(span) > 0, true})
+		written, err = s.writeEntries(t, &l.summary, forecast{span, float64(t.mem.count(span) * entrySize), l.fileSets[i].depth(span) > 0, true})
 		parts = append(parts, written...)
 	}
 	l.fileSets[i] = newFileSet(parts)
 	return err
 }
 
-// A liveFilter picks out the rows that count.
-type liveFilter struct {
-	contexts *contextTable
-	known    [512]index.Generation // of live ones, by their last bits
-}
-
-// keep returns the sorted rows that are live, one of each twin, in the same memory.
-func (s *liveFilter) keep(rows []row) []row {
+// keepLive returns the sorted rows that are live, one of each twin, in the same memory.
+func (s *summary) keepLive(rows []row) []row {
 	kept := rows[:0]
 	for _, r := range rows {
-		g := r.generation()
-		if s.known[g%512] != g && s.contexts.get(g) == nil {
-			continue
-		}
-		s.known[g%512] = g
-		if len(kept) == 0 || !r.twin(&kept[len(kept)-1]) {
+		if s.isLive(r.generation()) && (len(kept) == 0 || !r.twin(&kept[len(kept)-1])) {
 			kept = append(kept, r)
 		}
 	}
@@ -277,13 +266,12 @@ func (s *liveFilter) keep(rows []row) []row {
 }
 
 // writeEntries writes t's live entries to one part, or none.
-func (s *fileStore) writeEntries(t *tree, live *contextTable, expected forecast) ([]part, error) {
+func (s *fileStore) writeEntries(t *tree, live *summary, expected forecast) ([]part, error) {
 	w := s.createEntries(expected)
 	var b batch
-	liveFilter := liveFilter{contexts: live}
 	err := t.walk(&b, rangeOf(expected.span), min(chunkBytes, s.piece), func() (bool, error) {
 		yield.ToNetwork()
-		return true, w.write(liveFilter.keep(b.rows), b.data)
+		return true, w.write(live.keepLive(b.rows), b.data)
 	})
 	if err == nil && w.entries == 0 {
 		w.abandon()

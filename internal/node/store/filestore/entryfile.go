@@ -33,7 +33,7 @@ type entryIndex struct {
 	entries uint64
 	// oldest and newest bound the entries' generations.
 	oldest, newest index.Generation
-	// samples are the generations of evenly spaced entries. They tell how much
+	// samples are the generations of about evenly spaced entries. They tell how much
 	// of the file is dead, at a cost that does not grow with the contexts.
 	samples []index.Generation
 }
@@ -174,8 +174,8 @@ func (d *folder) openEntries(info fileInfo, occupied []uint64) (*entryFile, erro
 type entryWriter struct {
 	fileWriter
 	entryIndex
-	span        index.Span // of the entries so far
-	sampleEvery uint64
+	span                    index.Span // of the entries so far
+	sampleEvery, nextSample uint64
 }
 
 // A forecast describes an entry file before it is written.
@@ -233,6 +233,9 @@ func (w *entryWriter) startCells(cell int) {
 	}
 }
 
+// scatter picks a sample's place in its stretch. At a fixed stride, a file whose keys all have two entries would show only the older.
+func scatter(n uint64) uint64 { return (n + 1) * golden >> 32 }
+
 func (w *entryWriter) describe(rows []row) {
 	for i := range rows {
 		g := rows[i].generation()
@@ -240,16 +243,17 @@ func (w *entryWriter) describe(rows []row) {
 		if w.occupied != nil {
 			w.occupy(rows[i].head)
 		}
-		if (w.entries+uint64(i))&(w.sampleEvery-1) != 0 {
+		if w.entries+uint64(i) != w.nextSample {
 			continue
 		}
+		w.samples = append(w.samples, g)
 		if len(w.samples) == maxSamples {
 			for j := range maxSamples / 2 {
-				w.samples[j] = w.samples[2*j]
+				w.samples[j] = w.samples[2*j+int(scatter(w.nextSample+uint64(j))%2)]
 			}
 			w.samples, w.sampleEvery = w.samples[:maxSamples/2], 2*w.sampleEvery
 		}
-		w.samples = append(w.samples, g)
+		w.nextSample = uint64(len(w.samples))*w.sampleEvery + scatter(w.nextSample)%w.sampleEvery
 	}
 	w.entries += uint64(len(rows))
 }

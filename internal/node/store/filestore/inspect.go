@@ -44,7 +44,7 @@ func Inspect(fs vfs.FS, dir string, out io.Writer) error {
 			for finished := false; !finished; {
 				_, finished, err = s.scrubPart(p)
 			}
-			line(&p.file, holds, int(p.count), deadShare(p.entryFile, &l.contexts), spansText(p.live), err)
+			line(&p.file, holds, int(p.count), deadShare(p.entryFile, &l.summary), spansText(p.live), err)
 		}
 	}
 	for place, p := range l.records {

@@ -81,7 +81,7 @@ func (s *fileStore) merge(from *layout, i int, j job, survey *survey) error {
 	}
 	hull := index.Span{First: spans[0].First, Last: spans[len(spans)-1].Last}
 	inputs := newFileSet(slices.Clone(j))
-	written, err := s.writeEntries(&tree{fileSet: inputs}, &from.contexts, forecast{hull, bytes, survey.depth(hull) > inputs.depth(hull), resident})
+	written, err := s.writeEntries(&tree{fileSet: inputs}, &from.summary, forecast{hull, bytes, survey.depth(hull) > inputs.depth(hull), resident})
 	if err != nil {
 		return err
 	}

@@ -69,10 +69,10 @@ func (j job) spansOf(f *entryFile) index.Spans {
 	return nil
 }
 
-func deadShare(f *entryFile, live *contextTable) float64 {
+func deadShare(f *entryFile, live *summary) float64 {
 	dead := 0
 	for _, g := range f.samples {
-		if live.get(g) == nil {
+		if !live.isLive(g) {
 			dead++
 		}
 	}
@@ -111,7 +111,7 @@ func (pl *planner) survey(l *layout, fileSet *fileSet, rules policy, piece int) 
 		p := &fileSet.parts[i]
 		dead, known := pl.dead[p.number]
 		if !known || pl.removals != l.removals {
-			dead = deadShare(p.entryFile, &l.contexts)
+			dead = deadShare(p.entryFile, &l.summary)
 		}
 		s.dead[p.number], deadBytes = dead, deadBytes+dead*float64(p.size)*(1-supersededShare(p))
 		total, superseded = total+float64(p.size), superseded+float64(p.size)*supersededShare(p)
@@ -217,7 +217,7 @@ func (pl *planner) removalPending(v *view, s *survey) bool {
 	}
 	pl.turn++
 	p := &s.parts[pl.turn%len(s.parts)]
-	return float64(p.size) >= s.piece/smallShare && deadShare(p.entryFile, &v.contexts)-s.dead[p.number] >= s.waste
+	return float64(p.size) >= s.piece/smallShare && deadShare(p.entryFile, &v.summary)-s.dead[p.number] >= s.waste
 }
 
 // planRecords returns the places of the record files to rewrite as one, or nil.

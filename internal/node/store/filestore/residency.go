@@ -15,6 +15,8 @@ const (
 	sampleEvery = 16
 	// demandWindow is how many sampled reads are remembered: past it, all counts are halved.
 	demandWindow = 1 << 18
+	// Until enoughScans have been sampled, records count as hot. Finding that they are would cost each lookup dozens of reads.
+	enoughScans = 32
 	// A file is hot if a byte of it is read hotFactor times as often as the mean of the entries. That is more than
 	// it would be worth in the block cache, which holds only the third of the slots that prefer this replica.
 	hotFactor = 4
@@ -50,15 +52,16 @@ func (s *fileStore) candidates(l *layout) (list []candidate, hot float64) {
 	for _, c := range counted {
 		reads, bytes = reads+float64(c.reads.Load()), bytes+float64(c.body)
 	}
+	entries := l.fileSets[entryTree]
+	scans, weight := float64(s.scans.Load()+1), max(entries.weight, 1)
 	for _, c := range counted {
 		if reads > 0 { // as if it had had one more read, at the mean rate, so that a small file is not judged by chance
 			c.worth = float64(c.reads.Load()+1) / (float64(c.body) + bytes/reads)
+		} else if scans < enoughScans {
+			c.worth = hotFactor * scans / weight
 		}
 		list = append(list, c)
 	}
-
-	entries := l.fileSets[entryTree]
-	scans, weight := float64(s.scans.Load()+1), max(entries.weight, 1)
 	for _, p := range entries.parts {
 		if !p.lost {
 			perSlot := max(p.liveWeight(), 1) / float64(p.live.Len())

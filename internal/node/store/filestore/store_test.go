@@ -313,3 +313,15 @@ func TestPressureBoundsAColdFloodOfRepeats(t *testing.T) {
 		t.Errorf("%d repeats were let through, and grew the store from %d to %d bytes", passed, settled, peak)
 	}
 }
+
+func TestARemovalIsNoticedWhenEveryKeyHasTwoEntries(t *testing.T) {
+	s, _ := metered(t, defaultSizes)
+	keys := randomKeys(1, 20_000)
+	must(t, s.Apply(adding(storetest.MakeRun(1, 16, keys), storetest.MakeRun(2, 16, keys))))
+	storetest.Settle(t, s)
+	must(t, s.Apply(store.Update{Changes: []index.Change{{Removed: []index.Generation{2}}}}))
+	storetest.Settle(t, s)
+	if got := s.Stats().Entries; got != 20_000 {
+		t.Fatalf("%d entries are stored", got)
+	}
+}

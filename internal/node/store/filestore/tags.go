@@ -30,6 +30,11 @@ func (t *tagTable) isUsual(g index.Generation) uint8 {
 	return t.usual.get(uint64(g/8)) >> (g % 8) & 1
 }
 
+// isLive asks the smallest table first. Merges call it for every entry, and a locator would be a miss in the processor's cache.
+func (s *summary) isLive(g index.Generation) bool {
+	return s.tags.isUsual(g) != 0 || s.tags.get(g) != store.NoTag || g >= maxTagged && s.contexts.get(g) != nil
+}
+
 func (t *tagTable) set(e *edit, g index.Generation, tag store.Tag) {
 	if g >= maxTagged {
 		return

@@ -20,12 +20,12 @@ var errBadPage = errors.New("a page of entries is malformed, or of another versi
 
 func (v *view) Export(from index.Cursor, last index.Slot, size int) (index.Page, error) {
 	page := index.Page{Data: append(make([]byte, 0, size+pageRows*(index.KeySize+index.MaxValueSize)), pageVersion), Next: from, Done: true}
-	live, start := liveFilter{contexts: &v.contexts}, rowAt(from)
+	start := rowAt(from)
 	var b batch
 	keys := keyRange{start.key(), rangeOf(index.Span{Last: last}).last}
 	err := v.trees[entryTree].walk(&b, keys, chunkBytes/2, func() (bool, error) {
 		yield.ToNetwork()
-		rows := live.keep(b.rows)
+		rows := v.keepLive(b.rows)
 		for len(rows) > 0 && !start.less(&rows[0]) {
 			rows = rows[1:]
 		}
