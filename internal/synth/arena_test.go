@@ -10,7 +10,7 @@ import (
 
 // The collector would free anything else that the arena points at.
 func TestTheArenaPointsOnlyAtWhatTheWorldKeeps(t *testing.T) {
-	w := New(Config{Hashes: 50_000, Contexts: 3000, Again: true, Stream: 100_000, Huge: 2_000_000, Outage: 10, Bulky: 2000, Replay: 5, Churn: 5, Fresh: 2, Crowd: 9, Far: 2, Hanging: 2})
+	w := New(Config{Hashes: 50_000, Contexts: 3000, Again: true, Stream: 100_000, Huge: 2_000_000, Outage: 10, Bulky: 2000, Deep: 3, Replay: 5, Churn: 5, Fresh: 2, Crowd: 9, Far: 2, Hanging: 2})
 	kept := map[uintptr]bool{0: true}
 	for _, p := range w.Providers {
 		kept[reflect.ValueOf(p).Pointer()], kept[reflect.ValueOf(p.Addresses[0].Addrs).Pointer()] = true, true

@@ -1,15 +1,21 @@
 package synth
 
 import (
+	"encoding/binary"
 	"fmt"
+	"math/bits"
 	"strings"
+
+	"github.com/hushdex/hushdex/internal/seal"
 )
 
 const (
 	// Bulky has bulkyProviders providers with bulkyContexts contexts each: as many as one answer carries.
 	bulkyProviders, bulkyContexts = 8, 64
-	outages                       = 4
-	bulkyAddressSize              = 500
+	// Deep has too few hashes for a bucket to seem crowded by its keys.
+	deepProviders, deepKeys = 4, 15
+	outages                 = 4
+	bulkyAddressSize        = 500
 )
 
 func (w *World) planSpecial() {
@@ -34,6 +40,9 @@ func (w *World) planSpecial() {
 	}
 	if c.Bulky > 0 {
 		w.planBulky()
+	}
+	if c.Deep > 0 {
+		w.planDeep()
 	}
 }
 
@@ -102,6 +111,48 @@ func (w *World) planBulky() {
 			w.BulkyRemoval = append(w.BulkyRemoval, c.remove())
 		}
 	}
+}
+
+func (w *World) planDeep() {
+	hashes := w.oneBucket(deepKeys + 1)
+	w.BesideDeep = hashes[deepKeys]
+	var entries Entries
+	for _, h := range hashes[:deepKeys] {
+		entries = append(entries, Range{h, h + 1})
+	}
+	for i := range deepProviders {
+		p := w.addProvider(w.role("deep"), i)
+		for range w.Config.Deep {
+			w.Deep = append(w.Deep, w.addContext(p).start(entries, 0))
+		}
+		for _, c := range p.Contexts {
+			w.DeepRemoval = append(w.DeepRemoval, c.remove())
+		}
+	}
+}
+
+// oneBucket returns n hashes that stay in one bucket until the index has doubled. It takes the first bucket to have so many.
+func (w *World) oneBucket(n int) (hashes []Hash) {
+	prefixBits := bits.Len64(w.Config.Hashes / 16)
+	var multihash []byte
+	bucketOf := func(h Hash) uint64 {
+		multihash = w.AppendMultihash(multihash[:0], h)
+		key := seal.ContentHash(multihash).Second().Key()
+		return binary.BigEndian.Uint64(key[:]) >> (64 - prefixBits)
+	}
+	counts, h := make([]uint8, 1<<prefixBits), w.own(deepHashes)
+	for ; ; h++ {
+		bucket := bucketOf(h)
+		if counts[bucket]++; int(counts[bucket]) == n {
+			break
+		}
+	}
+	for bucket := bucketOf(h); len(hashes) < n; h-- {
+		if bucketOf(h) == bucket {
+			hashes = append(hashes, h)
+		}
+	}
+	return hashes
 }
 
 // planSeries has some new providers take turns to fill count contexts, each with

@@ -46,6 +46,8 @@ type Config struct {
 	Outage uint64 `json:"outage,omitempty"`
 	// Bulky asks for that script, with about so many bytes of addresses in each advertisement.
 	Bulky int `json:"bulky,omitempty"`
+	// Deep asks for that script, with so many contexts of each provider.
+	Deep int `json:"deep,omitempty"`
 	// Take gives the scripts from Huge on, but for Crowd, other providers and hashes.
 	// An index that has had them can then have them again.
 	Take uint16 `json:"take,omitempty"`
@@ -79,10 +81,15 @@ type World struct {
 	Far          Script // like Replay, from a publisher that is FarRoundTrip away and fails now and then
 	Bulky        Script // contexts with large records
 	BulkyRemoval Script // removes them
+	Deep         Script // a few providers list the same few hashes of one bucket in every context
+	DeepRemoval  Script // removes them
 	Hanging      Script // one advertisement each from publishers that never answer
 
 	// Outages has a few providers with the same chain, since a change can be played only once.
 	Outages []Outage
+
+	// BesideDeep is a hash in the bucket of Deep that is never advertised.
+	BesideDeep Hash
 
 	salt  uint64
 	arena arena
@@ -204,6 +211,7 @@ const (
 
 	farHashes    = replayHashes + 1<<47
 	outageHashes = churnHashes + 1<<47
+	deepHashes   = hangingHashes + 1<<47
 	bulkyHashes  = freshHashes + 1<<47
 )
 

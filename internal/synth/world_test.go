@@ -2,6 +2,7 @@ package synth
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math"
 	"slices"
 	"testing"
@@ -13,6 +14,8 @@ import (
 	"github.com/ipld/go-ipld-prime/multicodec"
 	"github.com/ipni/go-libipni/ingest/schema"
 	"github.com/ipni/go-libipni/metadata"
+
+	"github.com/hushdex/hushdex/internal/seal"
 )
 
 func near(t *testing.T, what string, got, want, slack float64) {
@@ -225,5 +228,37 @@ func BenchmarkChunk(b *testing.B) {
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*chunkSize), "ns/hash")
 		})
+	}
+}
+
+func TestDeepHashesShareABucket(t *testing.T) {
+	w := New(Config{Hashes: 1 << 16, Deep: 2})
+	prefix := func(h Hash) uint16 {
+		key := seal.ContentHash(w.Multihash(h)).Second().Key()
+		return binary.BigEndian.Uint16(key[:]) >> (16 - 13)
+	}
+	seen := map[Hash]bool{w.BesideDeep: true}
+	for _, r := range w.Deep[0].Entries {
+		if seen[r.First] = true; prefix(r.First) != prefix(w.BesideDeep) {
+			t.Errorf("hash %d is in another bucket", r.First)
+		}
+	}
+	if len(seen) != deepKeys+1 || len(w.Deep) != 2*deepProviders || len(w.DeepRemoval) != len(w.Deep) {
+		t.Errorf("%d hashes, %d contexts and %d removals", len(seen), len(w.Deep), len(w.DeepRemoval))
+	}
+}
+
+func TestAnEvenHotSetHasNoHead(t *testing.T) {
+	progress := NewProgress(New(Config{Hashes: 100_000}))
+	for even, want := range map[bool][2]int{false: {1500, 2500}, true: {20, 60}} {
+		mix, counts, most := NewMix(progress, 1, MixOptions{Even: even}), map[Hash]int{}, 0
+		for range 100_000 {
+			h := mix.Next(0)
+			counts[h]++
+			most = max(most, counts[h])
+		}
+		if most < want[0] || most > want[1] {
+			t.Errorf("even %v: the hottest hash drew %d lookups, want %d to %d", even, most, want[0], want[1])
+		}
 	}
 }

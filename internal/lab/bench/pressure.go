@@ -1,10 +1,12 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
@@ -18,34 +20,41 @@ const bulkySize = ledger.MaxAdSize * 15 / 16
 // leastBulky is less than any index keeps of those, and twenty times a usual entry with its records.
 const leastBulky = 6 << 10
 
-// crowdContexts is how many contexts hold the crowded hash.
-const crowdContexts = 26_000
+// deepContexts gives each provider 36,000 entries in one bucket, just under the default quota.
+const deepContexts = 2400
 
-// neighbours finds the held rate before the providers of large records and deep buckets come, and removes the first at the end.
+// neighbours finds the held rate before the providers of large records and deep buckets come, and removes them at the end.
 func neighbours(ctx context.Context, r *rig) (float64, error) {
 	habits, err := r.chosen(load.Habits()...)
 	if err != nil {
 		return 0, err
 	}
-	if err := r.startLoaded(ctx, synth.Config{Bulky: bulkySize, Crowd: crowdContexts}); err != nil {
+	if err := r.startLoaded(ctx, synth.Config{Bulky: bulkySize, Deep: deepContexts}); err != nil {
 		return 0, err
 	}
 	if r.Rate, err = r.heldRate(ctx); err != nil {
 		return 0, err
 	}
-	if err := errors.Join(r.load(ctx, slices.Concat(r.world.Bulky, r.world.Crowd)), r.checkBulky(ctx)); err != nil {
+	if err := errors.Join(r.load(ctx, slices.Concat(r.world.Bulky, r.world.Deep)), r.checkBulky(ctx)); err != nil {
 		return 0, err
 	}
 	layout, err := load.FetchLayout(ctx, r.index.find[0])
 	if err != nil {
 		return 0, err
 	}
-	ill := load.Neighbours{Habits: habits, Keys: layout.Keys, Deep: r.world.Multihash(synth.Crowded), Apart: r.Apart}
+	ill := load.Neighbours{Habits: habits, Keys: layout.Keys, Deep: r.world.Multihash(r.world.BesideDeep), Apart: r.Apart}
 	var most peak
+	var beside *load.Result // the usual readers, asking for another hash in the deep bucket
 	var counts map[string]*load.NeighbourCounts
 	t, err := r.atHalfRate(ctx, 10*time.Minute, synth.MixOptions{}, func(ctx context.Context) (err error) {
-		ctx, cancel := context.WithTimeout(ctx, r.lasting(time.Minute, 20*time.Second))
+		length := r.lasting(time.Minute, 20*time.Second)
+		ctx, cancel := context.WithTimeout(ctx, length)
+		var asking sync.WaitGroup
+		defer asking.Wait()
 		defer cancel()
+		asking.Go(func() {
+			beside = r.lookUp(ctx, r.reader, load.Plan{Rate: 20, Duration: length}, synth.MixOptions{OneKey: 1, Key: r.world.BesideDeep})
+		})
 		most, err = r.peakDuring(ctx, func(ctx context.Context) (err error) {
 			counts, err = ill.Run(ctx, r.index.find)
 			return err
@@ -57,10 +66,11 @@ func neighbours(ctx context.Context, r *rig) (float64, error) {
 	}
 	delete(r.report, "bytes_per_lookup") // which has the neighbours' too
 	r.report["neighbours"], r.report["peaks"], r.report["unanswered"] = counts, most, t.Total.Unanswered()
-	if err := r.index.intact(); err != nil {
+	r.report["in_the_deep_bucket"] = beside
+	if err := cmp.Or(beside.FirstWrong, r.index.intact()); err != nil {
 		return 0, err
 	}
-	return load.Milliseconds(load.WorstP99(t.Windows)), r.load(ctx, r.world.BulkyRemoval)
+	return load.Milliseconds(load.WorstP99(t.Windows)), r.load(ctx, slices.Concat(r.world.BulkyRemoval, r.world.DeepRemoval))
 }
 
 // checkBulky makes sure that the index took the large records, since it also acknowledges what it rejects.
@@ -174,8 +184,8 @@ func pause(ctx context.Context, r *rig) (float64, error) {
 
 // crowded asks for the crowded hash through the same clients as everything else.
 func crowded(ctx context.Context, r *rig) (float64, error) {
-	const perSecond = 50
-	if err := r.startLoaded(ctx, synth.Config{Crowd: crowdContexts}); err != nil {
+	const contexts, perSecond = 26_000, 50
+	if err := r.startLoaded(ctx, synth.Config{Crowd: contexts}); err != nil {
 		return 0, err
 	}
 	if err := r.load(ctx, r.world.Crowd); err != nil {

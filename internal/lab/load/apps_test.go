@@ -3,8 +3,10 @@ package load
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -16,6 +18,11 @@ import (
 )
 
 func TestAppsTakeNoFailureForAnAnswer(t *testing.T) {
+	t.Run("apps", func(t *testing.T) { testApps(t, false) })
+	t.Run("browsers", func(t *testing.T) { testApps(t, true) })
+}
+
+func testApps(t *testing.T, browsers bool) {
 	hash := make(seal.ContentHash, synth.MultihashSize)
 	frame := func(answers ...lookup.Answer) http.HandlerFunc {
 		return func(w http.ResponseWriter, _ *http.Request) {
@@ -33,15 +40,22 @@ func TestAppsTakeNoFailureForAnAnswer(t *testing.T) {
 
 	var respond atomic.Pointer[http.HandlerFunc]
 	respond.Store(new(frame(lookup.Answer{})))
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == lookup.LayoutPath {
 			fmt.Fprint(w, `{"keys":1000}`)
 			return
 		}
+		if body, _ := io.ReadAll(r.Body); (r.ProtoMajor == 2) != browsers || int64(len(body)) != r.ContentLength || r.Header.Get("Content-Type") != lookup.ContentType {
+			t.Errorf("a request by %s with %d bytes and the headers %v", r.Proto, len(body), r.Header)
+		}
 		(*respond.Load())(w, r)
 	}))
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetHTTP1(true)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
 	defer server.Close()
-	apps, err := NewApps(ReaderOptions{Find: []string{server.URL}, Apps: 2})
+	apps, err := NewApps(ReaderOptions{Find: []string{server.URL}, Apps: 2, Browsers: browsers})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -65,12 +79,18 @@ func TestAppsTakeNoFailureForAnAnswer(t *testing.T) {
 		{"a proxy's 503", func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }, refused},
 		{"a 404", http.NotFound, failed},
 		{"a hang-up", func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }, failed},
+		{"an answer in many frames of HTTP/2", frame(lookup.Answer{Entries: slices.Repeat(garbage(index.Key{1}).Entries, 5000)}), timely},
+		{"the last answer of a connection", func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Connection", "close")
+			frame(lookup.Answer{})(w, r)
+		}, timely},
+		{"an answer on the other connection", frame(lookup.Answer{}), timely},
 		{"an answer after that", frame(lookup.Answer{}), timely},
 	} {
 		respond.Store(&c.respond)
 		done := make(chan error)
 		apps.Find(hash, func(_ check.Answer, err error) { done <- err })
-		if err := <-done; classify(err) != c.want || errors.Is(err, ErrDisconnected) != (c.name == "a hang-up") {
+		if err := <-done; classify(err) != c.want || errors.Is(err, ErrDisconnected) != (c.name == "a hang-up" && !browsers) {
 			t.Errorf("%s: outcome %d, want %d: %v", c.name, classify(err), c.want, err)
 		}
 	}

@@ -217,3 +217,28 @@ func BenchmarkDriver(b *testing.B) {
 		b.ReportMetric(Milliseconds(r.Total.Percentile(99)), "p99-ms")
 	}
 }
+
+func TestAPauseSendsAllThatWasDueAtItsEnd(t *testing.T) {
+	var during, atEnd atomic.Int64
+	r := simulate(t, Plan{Rate: 1000, Duration: 3 * time.Second, Pauses: []int{1}}, func(_ int64, at time.Duration) error {
+		if at > time.Second+tick && at < 2*time.Second {
+			during.Add(1)
+		} else if at == 2*time.Second {
+			atEnd.Add(1)
+		}
+		return nil
+	})
+	if during.Load() != 0 || atEnd.Load() < 1000 || r.KeptUp() != nil || r.Seconds[1].Percentile(99) < 980*time.Millisecond {
+		t.Errorf("%d were sent in the pause and %d at its end, with a p99 of %v: %v", during.Load(), atEnd.Load(), r.Seconds[1].Percentile(99), r.KeptUp())
+	}
+}
+
+func TestOnlyQuickRefusalsArePrompt(t *testing.T) {
+	r := simulate(t, Plan{Rate: 100, Duration: time.Second}, func(n int64, _ time.Duration) error {
+		time.Sleep(time.Duration(n%2) * promptLimit)
+		return ErrRefused
+	})
+	if r.Total.Refused != 100 || r.Total.Prompt != 50 {
+		t.Errorf("%d of %d refusals were prompt, want half", r.Total.Prompt, r.Total.Refused)
+	}
+}
