@@ -256,9 +256,12 @@ func slowDisk(ctx context.Context, r *rig) (float64, error) {
 	if err != nil {
 		return 0, err
 	}
-	// Half of the reads serve half of the lookups, or more if those that need none are told apart.
+	// The disks allow every lookup that needs no read, and half of the others.
 	if half, whole := seconds["all_at_half"], int(length/time.Second); whole > 1 && len(half) >= whole {
-		r.note("timely_share_of_what_the_disks_allow", float64(load.Together(half[1:whole]).Timely)/float64(whole-1)/(t.Rate/2))
+		reading := min(float64(usual.allReads())/usual.elapsed.Seconds()/t.Rate, 1)
+		lookups := load.Together(half[1:whole])
+		r.note("share_that_the_disks_allow", 1-reading/2)
+		r.note("timely_share_of_that", float64(lookups.Timely)/float64(lookups.Offered)/(1-reading/2))
 	}
 	r.report["peaks"] = peaks
 	return load.Milliseconds(load.WorstP99(seconds["one_at_a_tenth"])), r.index.intact()

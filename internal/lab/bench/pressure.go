@@ -111,7 +111,13 @@ func overload(ctx context.Context, r *rig) (value float64, err error) {
 			rate, err := r.heldRate(ctx)
 			for i := 0; err == nil && i < len(multiples); i++ {
 				err = r.section(fmt.Sprint("times_", multiples[i]), func() error {
-					share, err := r.flood(ctx, rate, multiples[i])
+					share, held, err := r.flood(ctx, rate, multiples[i])
+					// If that was held, a stall has cut the search short, and the share would flatter.
+					for err == nil && held && r.Rate == 0 {
+						rate *= multiples[i]
+						share, held, err = r.flood(ctx, rate, multiples[i])
+					}
+					r.note("held_rate", rate)
 					shares = append(shares, share)
 					return err
 				})
@@ -124,23 +130,23 @@ func overload(ctx context.Context, r *rig) (value float64, err error) {
 	return shares[0], nil
 }
 
-// flood offers a multiple of the held rate, and returns the timely answers as a share of that rate.
-func (r *rig) flood(ctx context.Context, held, multiple float64) (float64, error) {
+// flood offers a multiple of the held rate, and returns the timely answers as a share of that rate, and whether this was held too.
+func (r *rig) flood(ctx context.Context, held, multiple float64) (float64, bool, error) {
 	const grace = 2 // seconds in which servers may take stock
 	if err := r.warm(ctx, held/2); err != nil {
-		return 0, err
+		return 0, false, err
 	}
 	plan := load.Plan{Rate: multiple * held, Duration: r.lasting(2*window, window/2)}
 	defer r.profile(ctx, plan.Duration)()
 	t, err := r.run(ctx, plan, synth.MixOptions{}, nil)
 	if err != nil {
-		return 0, err
+		return 0, false, err
 	}
 	share, later := float64(t.Total.Timely)/t.Elapsed.Seconds()/held, load.Together(t.Seconds[min(grace, len(t.Seconds)):])
 	r.note("share", share)
 	r.note("rest_refused_within_100_ms", float64(later.Prompt)/float64(later.Offered-later.Timely))
 	r.report["generator_kept_up"] = t.KeptUp() == nil
-	return share, r.describe(t)
+	return share, t.held() == nil, r.describe(t)
 }
 
 // pause stands still several times, with time to recover from each.

@@ -188,6 +188,7 @@ func (t *trial) summary() map[string]any {
 // describe adds a trial to the report.
 func (r *rig) describe(t *trial) error {
 	r.report["lookups"], r.report["held"] = t.Result, t.held() == nil
+	delete(r.report, "not_held")
 	if why := t.held(); why != nil {
 		r.report["not_held"] = why.Error()
 	}
