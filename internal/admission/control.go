@@ -5,8 +5,8 @@ import "time"
 const (
 	// MaxRoom lets lone lookups overlap without waiting, and still makes an asker that is short of CPU gather them.
 	MaxRoom = 4
-	// roomPeriod is how often the room may change, by one step. No single lookup shows in it.
-	roomPeriod = 100 * time.Millisecond
+	// period is how often the depth may change, and the room by one step. No single lookup shows in that.
+	period = 100 * time.Millisecond
 
 	// Four reads at a time keep a slow disk busy, and 256 are more than one core can use.
 	minReads, maxReads = 4, 256
@@ -18,21 +18,21 @@ const (
 // queue for the CPU, so that they become fewer and larger. The zero value has the most.
 type Room struct {
 	halvings int
-	// waits adds up the period's. Divided by its length, that is the mean length of the queue (Little's law).
+	// waits adds up the period's. Divided by its length, that is the mean length of a core's queue (Little's law).
 	waits time.Duration
 	since time.Time
 }
 
-// Waited counts a request's wait for a core.
+// Waited counts a request's wait, divided by the number of cores.
 func (r *Room) Waited(wait time.Duration, now time.Time) {
 	r.waits += wait
-	period := now.Sub(r.since)
-	if period < roomPeriod {
+	elapsed := now.Sub(r.since)
+	if elapsed < period {
 		return
 	}
-	if r.waits/2 > period && r.Requests() > 1 {
+	if r.waits/2 > elapsed && r.Requests() > 1 {
 		r.halvings++
-	} else if r.waits < period/2 && r.halvings > 0 {
+	} else if r.waits < elapsed/2 && r.halvings > 0 {
 		r.halvings--
 	}
 	r.waits, r.since = 0, now
@@ -41,26 +41,43 @@ func (r *Room) Waited(wait time.Duration, now time.Time) {
 // Requests returns the room.
 func (r *Room) Requests() int { return MaxRoom >> r.halvings }
 
-// A Depth is how many lookups may be reading from the disk. It follows what the disk does in good time,
-// so that a backlog forms in the queue, where it can be ordered and refused. The zero value has the most.
+// A Depth is how many lookups may be reading from the disk: as many as it finishes in good time.
+// A backlog then forms in the queue, where it can be ordered and refused. The zero value has the most.
 type Depth struct {
-	// cut is the distance from maxReads. Only a read that began after cutAt says anything of the present depth.
-	cut   int
-	cutAt time.Time
+	// cut is the distance from maxReads.
+	cut int
 	// idle is a moving average of the time that reads take when few are under way. A disk may be far away, and not busy.
 	idle time.Duration
+	// The period since then has had so many reads and waits for a core.
+	since        time.Time
+	reads, cores mean
 }
+
+type mean struct {
+	sum   time.Duration
+	count int
+}
+
+func (m *mean) add(d time.Duration)  { m.sum, m.count = m.sum+d, m.count+1 }
+func (m *mean) value() time.Duration { return m.sum / time.Duration(max(m.count, 1)) }
+
+// Waited counts a request's wait for a core. A process that is short of CPU is as late to learn that a read has finished.
+func (d *Depth) Waited(wait time.Duration) { d.cores.add(min(wait, 2*Timely)) }
 
 // Read takes the time that one lookup's reads took, and how many were under way.
 func (d *Depth) Read(took time.Duration, underWay int, now time.Time) {
-	if underWay <= minReads {
+	if d.reads.add(took); underWay <= minReads {
 		d.idle += (took - d.idle) / 8
 	}
-	if took <= max(slowRead, d.idle*3/2) {
-		d.cut = max(d.cut-1, 0)
-	} else if now.Add(-took).After(d.cutAt) {
-		d.cut, d.cutAt = maxReads-max(min(underWay, d.Slots())/2, minReads), now
+	elapsed := now.Sub(d.since)
+	if elapsed < period {
+		return
 	}
+	slots, allowed := d.Slots()*5/4+1, max(slowRead, d.idle*3/2)+2*d.cores.value()
+	if d.reads.value() > allowed {
+		slots = min(int(allowed*time.Duration(d.reads.count)/elapsed), d.Slots()) // by Little's law
+	}
+	*d = Depth{cut: maxReads - min(max(slots, minReads), maxReads), idle: d.idle, since: now}
 }
 
 // Slots returns the depth.

@@ -31,8 +31,13 @@ func (s *State) Passes(reader *Reader, waited time.Duration, now time.Time) bool
 		return false
 	}
 	s.Rest(CPU, reader)
-	s.room.Waited(waited, now)
+	s.noteWait(waited, now)
 	return true
+}
+
+func (s *State) noteWait(waited time.Duration, now time.Time) {
+	s.room.Waited(waited/time.Duration(max(s.Cores, 1)), now)
+	s.depth.Waited(waited)
 }
 
 // Take is Queue.Next, and says whether that was the job's first wait. A job for the Disk
@@ -49,7 +54,7 @@ func (s *State) Take(r Resource, now time.Time) (_ *Job, _ Verdict, first bool) 
 		s.busy[Disk]++
 	}
 	if first, j.taken = !j.taken, true; first && r == CPU {
-		s.room.Waited(now.Sub(j.Arrived), now)
+		s.noteWait(now.Sub(j.Arrived), now)
 	}
 	return j, verdict, first
 }

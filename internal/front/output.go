@@ -197,7 +197,7 @@ func (o *output) send() {
 		frame = p.builder.AppendFrame(frame, header)
 	} else {
 		if o.protocol == lookup.Protocol3 {
-			frame = lookup.Grant{Room: uint8(s.queue.Room()), Behind: o.behind}.Append(frame)
+			frame = lookup.Grant{Room: s.room(), Behind: o.behind}.Append(frame)
 		}
 		start := len(frame)
 		frame = append(lookup.BeginFrame(frame, header), p.replies...)

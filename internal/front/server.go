@@ -178,6 +178,16 @@ func (p *placement) owns(slot index.Slot) bool {
 	return p.grouped && p.Overlapping(index.Span{First: slot, Last: slot})[0].Owner == p.group
 }
 
+// frontRoom is how many times a node's room a front grants. Its replies take a round trip to a node longer.
+const frontRoom = 4
+
+func (s *Server) room() uint8 {
+	if p := s.placement.Load(); p != nil && !p.grouped {
+		return uint8(frontRoom * s.queue.Room())
+	}
+	return uint8(s.queue.Room())
+}
+
 // header leaves out the estimate of a replica that is behind. One that is still replaying its log
 // has a small part of its keys, and would talk readers into prefixes that are far too short.
 func (s *Server) header(behind bool) lookup.Header {

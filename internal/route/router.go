@@ -33,8 +33,9 @@ const (
 	usualPause = 10 * time.Millisecond
 	// A target that has been silent for lostAfter is more likely gone than busy.
 	lostAfter = 250 * time.Millisecond
-	// One lookup in hedgeShare may be hedged, beyond a store of hedgeBurst for those that are under way when a node freezes.
-	hedgeShare, hedgeBurst = 20, 1024
+	// One lookup in hedgeShare may be hedged, beyond a store for those that are under
+	// way when nodes freeze. That holds hedgeBurst and two more for each target, since each is found silent by itself.
+	hedgeShare, hedgeBurst = 20, 128
 )
 
 // A Clock is a router's time. A simulation has its own.
@@ -113,7 +114,7 @@ type Router[Q comparable] struct {
 	// usual is a moving average of the time to an answer, at all targets together.
 	usual time.Duration
 	// hedgeDebt is what hedges have spent of their budget, in lookups.
-	hedgeDebt int
+	hedgeDebt, maxHedgeDebt int
 	// active holds the targets that have lookups, and stirred those that may have a request to send.
 	active, stirred []*Target[Q]
 	failed          []*Call[Q]
@@ -140,7 +141,7 @@ func (r *Router[Q]) Table() *Table[Q] {
 func (r *Router[Q]) SetTable(t *Table[Q]) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.table = t
+	r.table, r.maxHedgeDebt = t, (hedgeBurst+2*len(slices.Concat(t.Groups...)))*hedgeShare
 }
 
 func (r *Router[Q]) now() time.Duration { return r.config.Clock.Now().Sub(r.epoch) }
@@ -239,7 +240,7 @@ func (r *Router[Q]) tick() {
 
 // hedge asks another target for a lookup that has waited so long at one, if that other can be expected to do much better.
 func (r *Router[Q]) hedge(c *Call[Q], at *Target[Q], waited time.Duration, free bool, now time.Duration) bool {
-	if c.postponed || c.tries[c.tried-1].target != at || !free && r.hedgeDebt >= hedgeBurst*hedgeShare {
+	if c.postponed || c.tries[c.tried-1].target != at || !free && r.hedgeDebt >= r.maxHedgeDebt {
 		return false
 	}
 	to := r.choose(c, now)

@@ -30,6 +30,8 @@ type Target[Q comparable] struct {
 	router *Router[Q]
 
 	active, stirred bool
+	// lookAt is when anything here can next be late.
+	lookAt time.Duration
 	// waiting holds the lookups that have not been sent, since waitingSince.
 	waiting      []*Call[Q]
 	waitingSince time.Duration
@@ -119,6 +121,7 @@ func (t *Target[Q]) enqueue(c *Call[Q], now time.Duration) {
 		t.waitingSince, t.waitingWatch = now, watch{}
 	}
 	t.waitingWatch.include(c.Deadline.Sub(t.router.epoch))
+	t.lookAt = min(t.lookAt, t.waitingWatch.deadline)
 	t.waiting = append(t.waiting, c)
 	if !t.active {
 		t.active, t.router.active = true, append(t.router.active, t)

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -62,6 +63,9 @@ func (l *look[Q]) hedges(c *Call[Q], w *watch, begun time.Duration, sent bool) b
 
 // watch deals with the lookups that are late, and returns how soon others may be.
 func (t *Target[Q]) watch(now time.Duration, slow bool) (next time.Duration) {
+	if t.stir(); now < t.lookAt {
+		return t.lookAt - now
+	}
 	l := look[Q]{t, now, slow, t.router.lateAfter()}
 	for _, r := range t.underWay {
 		if !l.due(&r.watch, r.begun) {
@@ -74,6 +78,9 @@ func (t *Target[Q]) watch(now time.Duration, slow bool) (next time.Duration) {
 				}
 			}
 		}
+		if r.watch.deadline == 0 { // all its lookups have ended elsewhere
+			r.watch.again = math.MaxInt64
+		}
 	}
 	if len(t.waiting) > 0 && l.due(&t.waitingWatch, t.waitingSince) {
 		t.waiting = slices.DeleteFunc(t.waiting, func(c *Call[Q]) bool {
@@ -85,6 +92,6 @@ func (t *Target[Q]) watch(now time.Duration, slow bool) (next time.Duration) {
 			return moved || c.finished
 		})
 	}
-	t.stir()
+	t.lookAt = now + l.next
 	return l.next
 }

@@ -12,9 +12,11 @@ const (
 	// mostGarbage is what a heap may grow by between collections, unless that is under leastPercent of what is live.
 	mostGarbage  = 256 << 20
 	leastPercent = 30
+	// mostPercent spares a small heap a collection every second, each of which walks thousands of connections.
+	mostPercent = 400
 )
 
-// LimitGarbage keeps a large heap from doubling between collections, until ctx ends. It suits a process whose
+// LimitGarbage keeps a large heap from doubling between collections, and lets a small one grow more, until ctx ends. It suits a process whose
 // heap is mostly records and buffers, which cost a collection nothing. It leaves an operator's GOGC alone.
 func LimitGarbage(ctx context.Context) error {
 	if os.Getenv("GOGC") != "" {
@@ -37,5 +39,5 @@ func LimitGarbage(ctx context.Context) error {
 
 // gcPercent goes in steps of ten, since each change stops the world.
 func gcPercent(live uint64) int {
-	return int(min(max(10*mostGarbage/max(live, 1)*10, leastPercent), 100))
+	return int(min(max(10*mostGarbage/max(live, 1)*10, leastPercent), mostPercent))
 }

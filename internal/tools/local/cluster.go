@@ -142,10 +142,14 @@ func (c *Cluster) start(ctx context.Context) error {
 	return c.describe()
 }
 
-// oversubscribed reports whether nodes should run as on a machine with one core, since each has half of one at most.
-// With a thread for every core, they would spend a fifth of their time waking threads that find nothing to do.
-func (c *Cluster) oversubscribed() bool {
-	return os.Getenv("GOMAXPROCS") == "" && c.settings.Nodes >= 2*cmp.Or(c.options.Cores, runtime.GOMAXPROCS(0))
+// threads returns the GOMAXPROCS of a node or a front: its share of the cores. With a
+// thread for every core, each would spend a fifth of its time waking threads that find nothing to do.
+func (c *Cluster) threads(role auth.Role) int {
+	cores, sharing := cmp.Or(c.options.Cores, runtime.GOMAXPROCS(0)), c.settings.Nodes
+	if role == Front {
+		sharing = c.settings.Fronts
+	}
+	return (cores + sharing - 1) / sharing
 }
 
 // grow saves the settings, and starts the processes that they call for and c lacks.
@@ -159,8 +163,8 @@ func (c *Cluster) grow() error {
 	}{{auth.Catalog, c.settings.Members}, {auth.Ingest, workers}, {auth.Node, c.settings.Nodes}, {Front, c.settings.Fronts}} {
 		for number := len(c.Role(wanted.role)); number < wanted.count; number++ {
 			p := c.plan(wanted.role, number)
-			if wanted.role == auth.Node && c.oversubscribed() {
-				p.Env = append(p.Env, "GOMAXPROCS=1")
+			if (wanted.role == auth.Node || wanted.role == Front) && os.Getenv("GOMAXPROCS") == "" {
+				p.Env = append(p.Env, "GOMAXPROCS="+strconv.Itoa(c.threads(wanted.role)))
 			}
 			if c.options.Prepare != nil {
 				c.options.Prepare(p)
