@@ -29,7 +29,10 @@ function parseAddr(text: string): Multiaddr[] {
   try {
     const addr = multiaddr(text.replaceAll('/httpath/', '/http-path/'))
     // Helia ends its whole search at an HTTP address that it cannot turn into a URL.
-    for (const { name, value = '' } of addr.getComponents()) if (hostProtocols.has(name)) new URL(`https://${value}:443`)
+    for (const { name, value = '' } of addr.getComponents()) {
+      if (name === 'ip6zone' || name === 'ipcidr') return []
+      if (hostProtocols.has(name)) new URL(`https://${value}:443`)
+    }
     return [addr]
   } catch {
     return []

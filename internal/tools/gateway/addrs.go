@@ -11,6 +11,7 @@ import (
 	_ "github.com/ipni/go-libipni/maurl" // registers /httpath
 	"github.com/multiformats/go-multiaddr"
 	manet "github.com/multiformats/go-multiaddr/net"
+	"golang.org/x/net/idna"
 )
 
 // A reach says who can dial an address. Lower is better.
@@ -42,9 +43,7 @@ func parseAddr(advertised string) addr {
 		return addr{reach: nowhere}
 	}
 	a := addr{reach: reachOf(parts)}
-	web := slices.ContainsFunc(parts, func(c multiaddr.Component) bool {
-		return c.Code() == multiaddr.P_HTTP || c.Code() == multiaddr.P_HTTPS
-	})
+	web := slices.ContainsFunc(parts, suggestsHTTP)
 	var text strings.Builder
 	for _, c := range parts {
 		name, value, ok := c.Protocol().Name, c.Value(), true
@@ -60,6 +59,8 @@ func parseAddr(advertised string) addr {
 			value, ok = escapePath(string(c.RawValue()))
 		case "dns", "dns4", "dns6", "dnsaddr", "sni":
 			ok = !web || fitsURL(value)
+		case "ip6zone", "ipcidr": // which no URL can hold
+			ok = !web
 		}
 		if !ok {
 			return addr{reach: nowhere}
@@ -79,13 +80,26 @@ func escapePath(path string) (escaped string, ok bool) {
 	return strings.ReplaceAll(url.QueryEscape(path), "+", "%20"), path != "" && utf8.ValidString(path)
 }
 
-// hostName leaves out names that end in a number, which a URL's parser takes for an IP address.
-var hostName = regexp.MustCompile(`^([\pL\pM\pN_-]+\.)*[\pL\pM\pN_-]*[\pL_-][\pL\pM\pN_-]*\.?$`)
+// suggestsHTTP reports whether Helia may make a URL of an address with this part. A usual port is enough for it.
+func suggestsHTTP(c multiaddr.Component) bool {
+	return slices.Contains([]string{"/http", "/https", "/tls", "/tcp/80", "/tcp/443"}, c.String())
+}
+
+var (
+	// urlHosts is IDNA as the URL Standard applies it.
+	urlHosts = idna.New(idna.MapForLookup(), idna.BidiRule(), idna.StrictDomainName(false), idna.CheckHyphens(false))
+	hostName = regexp.MustCompile(`^([\w-]+\.)*[\w-]+\.?$`)
+	// A URL's parser takes a name that ends in a number for an IP address.
+	endsInNumber = regexp.MustCompile(`(^|\.)(\d+|0x[0-9a-f]*)\.?$`)
+)
 
 // fitsURL reports whether host can stand in a URL. Helia ends its whole search at an HTTP address whose host cannot.
 func fitsURL(host string) bool {
-	ip, err := netip.ParseAddr(host)
-	return err == nil && ip.Is4() || hostName.MatchString(host)
+	if ip, err := netip.ParseAddr(host); err == nil {
+		return ip.Is4()
+	}
+	name, err := urlHosts.ToASCII(host)
+	return err == nil && hostName.MatchString(name) && !endsInNumber.MatchString(name)
 }
 
 func reachOf(parts multiaddr.Multiaddr) reach {
