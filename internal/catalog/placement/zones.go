@@ -21,7 +21,10 @@ const (
 	ZonesMayShare Zoning = true
 )
 
-func sameZone(a, b index.Node) bool { return a.Zone != "" && a.Zone == b.Zone }
+// zoneOf disregards case and the space around a name, such as the carriage return that a file of flags may leave.
+func zoneOf(n index.Node) string { return strings.ToLower(strings.TrimSpace(n.Zone)) }
+
+func sameZone(a, b index.Node) bool { return zoneOf(a) != "" && zoneOf(a) == zoneOf(b) }
 
 // zoneMates counts the nodes of g that are in the zone of n, apart from the one in the given place.
 func zoneMates(g index.Group, place int, n index.Node) (mates int) {
@@ -36,7 +39,7 @@ func zoneMates(g index.Group, place int, n index.Node) (mates int) {
 // SharedZone returns the zone that holds a majority of a group, or "".
 func SharedZone(g index.Group) string {
 	if place := surplus(g); place >= 0 {
-		return g.Nodes[place].Zone
+		return zoneOf(g.Nodes[place])
 	}
 	return ""
 }
@@ -54,7 +57,7 @@ func surplus(g index.Group) int {
 // byZone sorts nodes into zones, in an order that follows from their names. Each node without a zone is alone in one.
 func byZone(nodes []index.Node) (zones [][]index.Node) {
 	nodes = slices.SortedFunc(slices.Values(nodes), func(a, b index.Node) int {
-		return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
+		return cmp.Or(cmp.Compare(zoneOf(a), zoneOf(b)), cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
 	})
 	for i, n := range nodes {
 		if i == 0 || !sameZone(n, nodes[i-1]) {
@@ -83,7 +86,7 @@ func Capacity(nodes []index.Node) int {
 func DescribeZones(nodes []index.Node) string {
 	counts := map[string]int{}
 	for _, n := range nodes {
-		counts[n.Zone]++
+		counts[zoneOf(n)]++
 	}
 	var parts []string
 	for _, zone := range slices.Sorted(maps.Keys(counts)) {
@@ -130,7 +133,7 @@ func Substitute(g index.Group, leaving string, spares []index.Node, zoning Zonin
 	}
 	// A spare without a zone may in truth be anywhere, so one with a zone goes first.
 	return slices.MinFunc(eligible, func(a, b index.Node) int {
-		return cmp.Or(zoneMates(g, place, a)-zoneMates(g, place, b), min(len(b.Zone), 1)-min(len(a.Zone), 1))
+		return cmp.Or(zoneMates(g, place, a)-zoneMates(g, place, b), min(len(zoneOf(b)), 1)-min(len(zoneOf(a)), 1))
 	}), nil
 }
 

@@ -113,3 +113,15 @@ func TestMendingReachesThreeZonesWheneverTheNodesAllow(t *testing.T) {
 		}
 	})
 }
+
+func TestAZoneIsOneHoweverItIsSpelled(t *testing.T) {
+	for _, again := range []string{"A", " a", "a\r"} {
+		nodes := []index.Node{{Name: "x", Zone: "a"}, {Name: "y", Zone: "B"}, {Name: "z", Zone: again}}
+		if m, err := First(index.Compact, nodes, 1, ZonesApart); err == nil {
+			t.Errorf("%q: formed %v", again, m.Groups)
+		}
+		if zone := SharedZone(index.Group{Nodes: nodes}); zone != "a" {
+			t.Errorf("%q: the shared zone is %q", again, zone)
+		}
+	}
+}
