@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -298,12 +299,18 @@ func TestFrozenReplicaCostsOneHedgeAndIsUsedAgainLater(t *testing.T) {
 			return time.Since(start)
 		}
 		lone := took()
-		x.fail(faults["frozen"].respond, preferred)
+		thawed := make(chan struct{})
+		x.fail(func(x *fakeIndex, w http.ResponseWriter, _ *http.Request, q []lookup.Query) {
+			<-thawed
+			x.send(w, honest(q))
+		}, preferred)
 		if hedged, later := took(), took(); lone != 0 || hedged != 10*time.Millisecond || later != 0 {
 			t.Errorf("on the simulated clock, lookups took %v, then %v, then %v", lone, hedged, later)
 		}
 		x.fail(nil)
-		time.Sleep(DefaultTimeout + 2*time.Second) // this one never answers what it got while it was frozen
+		time.Sleep(time.Second)
+		close(thawed)
+		time.Sleep(time.Second)
 		took()
 		synctest.Wait()
 		x.take()
@@ -340,10 +347,14 @@ func TestHotKeyIsSharedAndSpread(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, _ := New(x.urls[:1], Options{Transport: inMemory{x}})
 		defer c.Close()
+		var answered atomic.Int64
 		for range 3000 {
-			c.FindAsync(hash(1), func(records []Record, err error) { x.check(1, records, err) })
+			c.FindAsync(hash(1), func(records []Record, err error) { x.check(1, records, err); answered.Add(1) })
 		}
 		time.Sleep(time.Second)
+		if answered.Load() != 3000 {
+			t.Errorf("%d lookups ended", answered.Load())
+		}
 	})
 	var requests [3]int
 	for _, r := range x.take() {

@@ -60,29 +60,37 @@ func TestAGatewayThatHoldsRecordsSeesEveryChangeAtOnce(t *testing.T) {
 	p.publish()
 
 	// The balancer takes the fronts in turns, measures answers, and can hold the gateway's copy back.
-	var turn, lastSize atomic.Int64
+	var turn, lastSize, streams atomic.Int64
 	var behind atomic.Bool
 	proxy := &httputil.ReverseProxy{
 		Rewrite: func(r *httputil.ProxyRequest) {
-			r.Out.Header.Del("Upgrade") // it could not measure a stream's
 			r.SetURL(must(url.Parse(c.URLs(local.Front)[turn.Add(1)%2])))
 		},
 		ModifyResponse: func(r *http.Response) error {
 			if r.Request.URL.Path == lookup.LookupPath {
 				lastSize.Store(r.ContentLength)
+			} else if r.StatusCode == http.StatusSwitchingProtocols {
+				streams.Add(1)
 			}
 			return nil
 		},
 	}
-	balancer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if behind.Load() && strings.HasSuffix(r.URL.Path, "/records") {
-			w.WriteHeader(http.StatusServiceUnavailable)
-			return
-		}
-		proxy.ServeHTTP(w, r)
-	}))
-	t.Cleanup(balancer.Close)
-	gateway := startDaemon(t, localtest.Binary(t), "gateway", "--index", balancer.URL, "--listen", "127.0.0.1:0", "--exact").await(`http://127\.0\.0\.1:\d+`)
+	// One gateway may open streams. The other asks last and by POSTs, which can be measured.
+	var gateways []string
+	for _, passesStreams := range []bool{true, false} {
+		balancer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if behind.Load() && strings.HasSuffix(r.URL.Path, "/records") {
+				w.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+			if !passesStreams {
+				r.Header.Del("Upgrade")
+			}
+			proxy.ServeHTTP(w, r)
+		}))
+		t.Cleanup(balancer.Close)
+		gateways = append(gateways, startDaemon(t, localtest.Binary(t), "gateway", "--index", balancer.URL, "--listen", "127.0.0.1:0", "--exact").await(`http://127\.0\.0\.1:\d+`))
+	}
 
 	// expect takes the metadata of context c, or none if it is removed.
 	expect := func(metadata ...string) {
@@ -93,8 +101,10 @@ func TestAGatewayThatHoldsRecordsSeesEveryChangeAtOnce(t *testing.T) {
 		}
 		want = append(want, p.record("steady", bulky))
 		for _, hash := range hashes {
-			if got := askGateway(t, gateway, hash); !slices.Equal(got, want) {
-				t.Fatalf("got\n%.200q, want\n%.200q", got, want)
+			for _, gateway := range gateways {
+				if got := askGateway(t, gateway, hash); !slices.Equal(got, want) {
+					t.Fatalf("got\n%.200q, want\n%.200q", got, want)
+				}
 			}
 		}
 	}
@@ -127,6 +137,9 @@ func TestAGatewayThatHoldsRecordsSeesEveryChangeAtOnce(t *testing.T) {
 				expectUntilNamed(step.want...)
 			}
 		}
+	}
+	if streams.Load() == 0 {
+		t.Error("no gateway opened a stream")
 	}
 	behind.Store(false)
 	expectUntilNamed("m")

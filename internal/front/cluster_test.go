@@ -385,15 +385,19 @@ func (n *testNode) post(queries ...lookup.Query) http.Response {
 }
 
 // lookUp returns the answers in the order of the queries.
-func (n *testNode) lookUp(queries ...lookup.Query) (all []lookup.Answer) {
-	body := n.post(queries...).Body
-	for answers, _, ok := n.cluster.frame(body); ok; answers, _, ok = n.cluster.frame(body) {
+func (n *testNode) lookUp(queries ...lookup.Query) []lookup.Answer {
+	return n.cluster.allAnswers(len(queries), nil, n.post(queries...).Body)
+}
+
+// allAnswers adds the rest of a response to the answers so far, and puts them in the order of its queries.
+func (c *testCluster) allAnswers(queries int, all []lookup.Answer, body io.Reader) []lookup.Answer {
+	for answers, _, ok := c.frame(body); ok; answers, _, ok = c.frame(body) {
 		all = append(all, answers...)
 	}
 	slices.SortFunc(all, func(a, b lookup.Answer) int { return a.ID - b.ID })
-	for i := range max(len(all), len(queries)) {
-		if len(all) != len(queries) || all[i].ID != i {
-			n.cluster.Fatalf("%d queries did not get one answer each", len(queries))
+	for i := range max(len(all), queries) {
+		if len(all) != queries || all[i].ID != i {
+			c.Fatalf("%d queries did not get one answer each", queries)
 		}
 	}
 	return all
@@ -437,7 +441,7 @@ func (n *testNode) lookUpAs(address string, q lookup.Query) lookup.Status {
 
 // dial returns a connection that is closed when the test ends.
 func (n *testNode) dial() net.Conn {
-	conn, err := n.cluster.network.Dial(n.cluster.Context(), "tcp", strings.TrimPrefix(n.url, "http://"))
+	conn, err := n.cluster.network.Dial(n.cluster.Context(), "tcp", n.url[strings.LastIndexByte(n.url, '/')+1:])
 	if err != nil {
 		n.cluster.Fatal(err)
 	}

@@ -70,8 +70,7 @@ func TestLookupsInDoubtHoldUpNoOthers(t *testing.T) {
 			if len(first) != 2 || time.Since(began) > 2*linger {
 				t.Fatalf("node %s had %d answers after %v", n.name, len(first), time.Since(began))
 			}
-			rest, _, _ := c.frame(body)
-			for _, a := range append(first, rest...) {
+			for _, a := range c.allAnswers(len(queries), first, body) {
 				n.wantAnswer(queries[a.ID], a)
 			}
 		}
@@ -93,11 +92,18 @@ func TestHundredsOfLookupsThatWaitHoldUpNoOthers(t *testing.T) {
 			}
 			other := lookup.Query{Key: high.Key, Bits: 16}
 			queries, began := append(distinct(route.MaxBatch-1, 16), other), time.Now()
-			first, _, _ := c.frame(c.nodes[3].post(queries...).Body)
+			body := c.nodes[3].post(queries...).Body
+			first, _, _ := c.frame(body)
 			if took := time.Since(began); len(first) != 1 || first[0].ID != len(queries)-1 || took > 60*time.Millisecond {
 				t.Fatalf("%s: %d answers after %v", name, len(first), took)
 			}
-			c.nodes[3].wantAnswer(other, first[0])
+			for _, a := range c.allAnswers(len(queries), first, body) {
+				if name == "in doubt" || queries[a.ID] == other {
+					c.nodes[3].wantAnswer(queries[a.ID], a)
+				} else if a.Status != lookup.Unavailable {
+					t.Fatalf("a lookup of the frozen group got %v", a.Status)
+				}
+			}
 			time.Sleep(time.Minute)
 		})
 	}
@@ -303,8 +309,8 @@ func TestAnIdleNodeRefusesNoLargeLookupHoweverSlowItsScans(t *testing.T) {
 			node.beforeLarge.Store(&slow)
 			ask := func(q lookup.Query, within time.Duration) {
 				asked := time.Now()
-				if a := node.lookUp(q)[0]; a.Status != lookup.OK || time.Since(asked) > within {
-					t.Errorf("with scans of %v, %+v got %v after %v", takes, q, a.Status, time.Since(asked))
+				if node.wantTruth(q); time.Since(asked) > within {
+					t.Errorf("with scans of %v, %+v took %v", takes, q, time.Since(asked))
 				}
 			}
 			for _, q := range []lookup.Query{low, low, all, all} {

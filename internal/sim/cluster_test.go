@@ -288,7 +288,7 @@ func (c *cluster) awaitAcknowledged() {
 	c.calm = true
 	c.await("every advertisement to be acknowledged", func() bool {
 		return !slices.ContainsFunc(c.providers, func(p *provider) bool {
-			return c.acknowledged[p] < len(p.chain) || !c.history.includes(c.published(), p, p.chain[len(p.chain)-1])
+			return c.acknowledged[p] < len(p.chain) || p.hidden || !c.history.includes(c.published(), p, p.chain[len(p.chain)-1])
 		})
 	})
 }

@@ -58,6 +58,8 @@ type provider struct {
 	reset bool
 	// denied is set once the operator may have denied it. Its advertisements are not acknowledged while that holds.
 	denied bool
+	// hidden is whether that is what a status last said.
+	hidden bool
 }
 
 type advertisement struct {

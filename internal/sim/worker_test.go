@@ -109,12 +109,13 @@ func (w *worker) watch(p *provider) {
 				c.acknowledged[p] = n + 1
 			}
 		case p.denied && (status.State == ledger.Hidden || status.State == ledger.InProgress):
+			p.hidden = true
 		case !acknowledged && n < known:
 			c.Fatalf("at %v: advertisement %d of %s was acknowledged, and now is %s", c.w.Now(), n, p.id, status.State)
 		case acknowledged && !c.history.includes(c.published(), p, p.chain[n]):
 			c.Fatalf("at %v: advertisement %d of %s is acknowledged, but not published", c.w.Now(), n, p.id)
 		case acknowledged:
-			c.acknowledged[p] = max(c.acknowledged[p], n+1)
+			c.acknowledged[p], p.hidden = max(c.acknowledged[p], n+1), false
 		}
 	}
 }
