@@ -49,6 +49,8 @@ type round struct {
 	token    ledger.Token
 	progress ledger.Progress
 	pending  []*pendingStep
+	// commitsQuickly is whether the last step took less than quickCommit.
+	commitsQuickly bool
 	// advanced is whether the round has found advertisements, or is the first since an announce.
 	// applied is whether it has committed any.
 	advanced, applied bool

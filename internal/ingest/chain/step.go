@@ -19,6 +19,10 @@ const (
 	stepAge = 250 * time.Millisecond
 	// stepsInFlight is how many steps of one chain are sorted and committed at the same time.
 	stepsInFlight = 4
+	// One of a few busy chains may have mostStepsInFlight, while steps are committed within quickCommit.
+	// Otherwise they are waiting for room, and the last would wait so long that it is turned away.
+	mostStepsInFlight = 3 * stepsInFlight
+	quickCommit       = 500 * time.Millisecond
 )
 
 // errReplan means that the ledger refused a step for one of its ops, and will take those before it.
@@ -107,11 +111,21 @@ type pendingStep struct {
 	// committed is set once sent returns.
 	sent      func()
 	committed func(context.Context) (index.Position, error)
+	sentAt    time.Time
+}
+
+// stepWindow is how many steps the chain may have in flight now.
+func (r *round) stepWindow() int {
+	if !r.commitsQuickly {
+		return stepsInFlight
+	}
+	// Half of what the idle turns could have, so that a few workers stay within what the catalog holds for them.
+	return min(max(stepsInFlight*r.Turns.share()/2, stepsInFlight), mostStepsInFlight)
 }
 
 // send sorts, filters and commits s in the background, after the steps before it.
 func (r *round) send(s *step) error {
-	if err := r.awaitSteps(stepsInFlight - 1); err != nil {
+	if err := r.awaitSteps(r.stepWindow() - 1); err != nil {
 		return err
 	}
 	// A new advertisement's first step does not queue behind chains with a backlog.
@@ -126,7 +140,7 @@ func (r *round) send(s *step) error {
 	s.Progress.Addrs = r.Source.Addrs()
 	r.token = s.To
 
-	f, earlier, now := &pendingStep{step: s}, func() {}, r.Runtime.Now()
+	f, earlier := &pendingStep{step: s, sentAt: r.Runtime.Now()}, func() {}
 	if n := len(r.pending); n > 0 {
 		earlier = r.pending[n-1].sent
 	}
@@ -135,7 +149,7 @@ func (r *round) send(s *step) error {
 		earlier()
 		r.repeats.filter(s, runs)
 		s.runs = nil
-		f.committed = r.Ledger.Send(now, &s.Advance, runs...)
+		f.committed = r.Ledger.Send(f.sentAt, &s.Advance, runs...)
 	})
 	r.pending = append(r.pending, f)
 	return nil
@@ -150,6 +164,7 @@ func (r *round) awaitSteps(keep int) error {
 		if _, err := f.committed(r.ctx); err != nil {
 			return r.aborted(f.step, err)
 		}
+		r.commitsQuickly = r.Runtime.Now().Sub(f.sentAt) < quickCommit
 		r.backlog.drop(f.segments)
 		r.basis, r.basisSteps, r.reported = f.To, f.To.Step, f.Progress
 		r.applied = r.applied || len(f.Ops) > 0

@@ -32,6 +32,15 @@ func (t *Turns) Load() (taken, waiting int) {
 	return len(t.common) + len(t.reserved), int(t.waiting.Load())
 }
 
+// share returns how many turns there are for each that is taken.
+func (t *Turns) share() int {
+	if t == nil {
+		return 1
+	}
+	taken, _ := t.Load()
+	return (cap(t.common) + cap(t.reserved)) / max(taken, 1)
+}
+
 // Prefetched returns how much of SharedPrefetch is in use.
 func (t *Turns) Prefetched() int { return int(t.lent.Load()) }
 

@@ -1,0 +1,72 @@
+package chain
+
+import (
+	"context"
+	"strconv"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/proto/control"
+)
+
+// A farCatalog takes a while to confirm each step, and notes the most that were unconfirmed at once.
+type farCatalog struct {
+	ledger.Catalog
+	delay      time.Duration
+	mu         sync.Mutex
+	open, most int
+}
+
+func (c *farCatalog) Commit(step control.Step) func(context.Context) (control.Receipt, error) {
+	wait, due := c.Catalog.Commit(step), time.Now().Add(c.delay)
+	c.count(1)
+	return func(ctx context.Context) (control.Receipt, error) {
+		time.Sleep(time.Until(due))
+		c.count(-1)
+		return wait(ctx)
+	}
+}
+
+func (c *farCatalog) count(n int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.open += n
+	c.most = max(c.most, c.open)
+}
+
+func TestALoneChainHasMoreStepsInFlightWhileTheCatalogIsQuick(t *testing.T) {
+	for name, test := range map[string]struct {
+		delay        time.Duration
+		others, want int
+	}{
+		"alone":             {quickCommit / 2, 0, mostStepsInFlight},
+		"among many":        {quickCommit / 2, 8, stepsInFlight},
+		"the catalog waits": {2 * quickCommit, 0, stepsInFlight},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			p := w.publisher("p")
+			for n := range 40 {
+				p.add(strconv.Itoa(n), "m", n)
+			}
+			synctest.Test(t, func(t *testing.T) {
+				cfg := p.follower.Config
+				far := &farCatalog{Catalog: cfg.Ledger.Catalog, delay: test.delay}
+				cfg.Ledger.Catalog, cfg.Runtime, cfg.Turns, cfg.Throttle = far, Goroutines{}, NewTurns(16), NewThrottle()
+				cfg.Throttle.LimitSteps(adWork)
+				for range test.others {
+					cfg.Turns.common <- struct{}{}
+				}
+				p.follower = New(cfg)
+				p.sync()
+				if far.most != test.want {
+					t.Errorf("%d steps were in flight, want %d", far.most, test.want)
+				}
+			})
+			w.wantState(ledger.Acknowledged, p.head)
+		})
+	}
+}
