@@ -138,15 +138,20 @@ func TestWhatFaultsCost(t *testing.T) {
 	}
 }
 
+// getBusy returns amid a run of advertisements, so that the next round is likely to change answers. After a lone one it holds only the announce.
+func (c *cluster) getBusy() {
+	for range 10 {
+		c.w.After(c.w.Upto(time.Second), c.change)
+	}
+	c.w.Run(time.Second / 2)
+}
+
 // A node of one group keeps a round waiting. One of the other is cut off meanwhile, and goes on answering under its lease.
 func TestANodeIsCutOffWhileARoundWaits(t *testing.T) {
 	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
 		c := quietCluster(t, w, 6, 0)
 		for range 4 {
-			for range 10 { // so that the round which waits changes answers
-				w.After(w.Upto(time.Second), c.change)
-			}
-			w.Run(time.Second / 2)
+			c.getBusy()
 			var mend []func()
 			for i, group := range c.status.Map.Groups {
 				cut := func() { mend = append(mend, w.Split(c.nodesOf(group.ID)[:1], c.members)) }
@@ -171,10 +176,10 @@ func TestNoLeaseBehindAProposedPublication(t *testing.T) {
 				p.Disk.Full = full
 			}
 		}
+		c.getBusy()
 		behind := c.nodes[0]
 		behind.Disk.Full = true
 		mend := w.Split(c.nodes[:1], c.members)
-		c.change()
 		w.Run(time.Second)
 		fill(true)
 		crash(c.nodes[1]) // its enrolment keeps the other from leaving the holders
