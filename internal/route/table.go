@@ -54,7 +54,8 @@ func (r *Router[Q]) choose(c *Call[Q], now time.Duration) (best *Target[Q]) {
 	for i := range replicas {
 		consider(replicas[(first+i*step)%len(replicas)])
 	}
-	if c.refused || best != nil && !best.lost(now) && now >= best.shunnedUntil {
+	inReach := func(t *Target[Q]) bool { return !t.lost(now) && now >= t.shunnedUntil }
+	if c.refused || (best != nil || c.open > 0) && slices.ContainsFunc(replicas, inReach) {
 		return best
 	}
 	// This asker may be cut off from the group, or have an old table. If any target were asked

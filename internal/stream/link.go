@@ -239,13 +239,29 @@ func (l *link[Q, K]) dial() (*conn[Q, K], error) {
 	if response != nil {
 		response.Body.Close()
 	}
+	if err == nil {
+		ws.SetReadLimit(lookup.MaxFrameSize + 2*lookup.StreamOverhead)
+		c.ws = ws
+		err = c.probe()
+	}
 	if !stop() {
 		return c, ctx.Err()
 	}
-	if err != nil {
-		return c, err
+	return c, err
+}
+
+// probe has a stream bring a frame before it gets any lookups, if the last one brought none.
+func (c *conn[Q, K]) probe() (err error) {
+	c.link.mu.Lock()
+	doubted := c.link.fruitless > 0
+	if doubted {
+		c.write(nil)
 	}
-	ws.SetReadLimit(lookup.MaxFrameSize + 2*lookup.StreamOverhead)
-	c.ws = ws
-	return c, nil
+	c.link.mu.Unlock()
+	if doubted {
+		if _, _, err = c.ws.ReadMessage(); err != nil {
+			c.socket.Abort()
+		}
+	}
+	return err
 }

@@ -1,8 +1,9 @@
 package readpath
 
 import (
-	"slices"
 	"time"
+
+	"github.com/hushdex/hushdex/internal/sim/world"
 )
 
 // A host is one machine. It is the route.Clock of the routers on it.
@@ -76,13 +77,24 @@ func (w *wire) send(receive func(arrived time.Time)) {
 
 // A disk does so many reads a second, a few at a time and in order.
 type disk struct {
-	rate   float64
-	freeAt [4]time.Duration
+	rate    float64
+	busy    int
+	waiting []func()
 }
 
-// read returns when a read that is submitted now will be done. luck is from 0.5 to 1.5.
-func (d *disk) read(now time.Duration, luck float64) time.Duration {
-	first := &d.freeAt[slices.Index(d.freeAt[:], slices.Min(d.freeAt[:]))]
-	*first = max(*first, now) + time.Duration(luck*float64(len(d.freeAt))/d.rate*float64(time.Second))
-	return *first
+const diskChannels = 4
+
+func (d *disk) read(w *world.World, done func()) {
+	if d.busy == diskChannels {
+		d.waiting = append(d.waiting, done)
+		return
+	}
+	d.busy++
+	w.After(time.Duration((0.5+w.Rand.Float64())*diskChannels/d.rate*float64(time.Second)), func() {
+		if d.busy--; len(d.waiting) > 0 {
+			d.read(w, d.waiting[0])
+			d.waiting = d.waiting[1:]
+		}
+		done()
+	})
 }

@@ -148,7 +148,7 @@ func (r *crowd) connect() *app {
 // A tally describes the lookups that were due in some stretch of time. p99 counts a failure as too slow.
 type tally struct {
 	lookups, failed int
-	p99             time.Duration
+	p99, slowest    time.Duration
 	// timelyRate is in answers a second, and promptShare is the share of all others that ended within 100 ms.
 	timelyRate, promptShare float64
 }
@@ -175,7 +175,8 @@ func (r *crowd) tally(from, to time.Duration) (t tally) {
 		r.t.Fatalf("%s asked nothing from %v to %v", r.name, from, to)
 	}
 	slices.Sort(times)
-	t.p99, t.timelyRate, t.promptShare = times[len(times)*99/100], inTime/(to-from).Seconds(), prompt/(float64(t.lookups)-inTime)
+	t.p99, t.slowest = times[len(times)*99/100], times[len(times)-1]
+	t.timelyRate, t.promptShare = inTime/(to-from).Seconds(), prompt/(float64(t.lookups)-inTime)
 	return t
 }
 

@@ -103,7 +103,10 @@ func TestAFrontThatReturnsEmptyIsLeftUntilItIsReady(t *testing.T) {
 		readers, front := []*crowd{c.gatewaysAtFronts(8, 6000), c.apps(2000, 1000)}, c.fronts[0]
 		c.w.Run(second)
 		c.during(second, front.kill())
-		c.during(3*second, set(&front.catchingUp, true))
+		front.answered = 0
+		if c.during(3*second, set(&front.catchingUp, true)); front.answered > 3*6000/100 {
+			c.t.Errorf("NOT LEFT: it got %d lookups while it was behind", front.answered)
+		}
 		c.w.Run(second)
 		before := front.answered
 		c.w.Run(second)
@@ -199,6 +202,11 @@ func TestFailover(t *testing.T) {
 				c.wantEvenLoad()
 				c.finish()
 				wantHeld(readers, 0, 8*second)
+				for _, r := range readers {
+					if slowest := r.tally(0, 8*second).slowest; slowest > second/2 {
+						c.t.Errorf("TOO SLOW: a lookup of %s took %v", r.name, slowest)
+					}
+				}
 			})
 		})
 	}
@@ -216,6 +224,22 @@ func (c *cluster) wantEvenLoad() {
 			c.t.Errorf("NOT BACK: %s answered %d lookups in a second, and the mean is %d", n.name, n.answered, mean)
 		}
 	}
+}
+
+func TestAWholeGroupThatIsSilentFailsOnlyItsOwnLookups(t *testing.T) {
+	simulate(t, 1, 2, 1, func(c *cluster) {
+		own, others := c.mix(2000), c.mix(2000)
+		for i := range own {
+			own[i].pick = func() query { return query(c.w.Rand.Uint32() >> 1) }
+			others[i].pick = func() query { return query(c.w.Rand.Uint32() | 1<<31) }
+		}
+		c.w.Run(second)
+		c.during(7*second, all(c.nodes[0].freeze(), c.nodes[1].freeze(), c.nodes[2].freeze()))
+		c.w.Run(4 * second)
+		c.finish()
+		wantHeld(others, 0, 12*second)
+		wantHeld(own, 11*second, 12*second)
+	})
 }
 
 func TestAHotKeyOverloadsNobody(t *testing.T) {

@@ -47,8 +47,8 @@ type server struct {
 	slowness  int
 	// catchingUp says that it is behind, and makes each answer ten times as costly.
 	catchingUp bool
-	// answered and refused count lookups, and mostReads is the most that were ever under way.
-	answered, refused, forwarded, mostReads int
+	// answered and refused count lookups.
+	answered, refused, forwarded int
 	process
 }
 
@@ -184,7 +184,8 @@ func (s *server) sweep() {
 
 func (s *server) endPass() {
 	for _, f := range s.fetches {
-		s.After(s.disk.read(s.w.Now(), 0.5+s.w.Rand.Float64())-s.w.Now(), f.fetched)
+		life := s.life
+		s.disk.read(s.w, func() { s.run(life, f.fetched) })
 	}
 	for _, c := range s.touched {
 		replies, word := c.pending, route.Word{Room: s.state.Room(), Behind: s.catchingUp}
@@ -308,8 +309,7 @@ type diskWait struct {
 func (w *diskWait) Run(*admission.Pass) time.Duration {
 	s := w.server
 	w.began, s.fetches = s.Now(), append(s.fetches, w)
-	s.reads++
-	if s.mostReads = max(s.mostReads, s.reads); s.reads > mostReads {
+	if s.reads++; s.reads > mostReads {
 		s.t.Fatalf("UNBOUNDED: %s has %d reads under way at %v", s.name, s.reads, s.w.Now())
 	}
 	return 0

@@ -1,0 +1,73 @@
+package admission
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestRoomFollowsTheQueueOneStepAtATime(t *testing.T) {
+	var room Room
+	now := opening
+	// period has a request arrive every millisecond and wait so long, and returns the rooms that were granted.
+	period := func(wait time.Duration) (granted []int) {
+		for range 500 {
+			now = now.Add(ms)
+			room.Waited(wait, now)
+			granted = append(granted, room.Requests())
+		}
+		return slices.Compact(granted)
+	}
+	for _, step := range []struct {
+		wait time.Duration
+		want []int
+	}{{0, []int{4}}, {ms, []int{4}}, {10 * ms, []int{4, 2, 1}}, {ms, []int{1}}, {ms / 10, []int{1, 2, 4}}} {
+		if got := period(step.wait); !slices.Equal(got, step.want) {
+			t.Errorf("with waits of %v the room was %v, want %v", step.wait, got, step.want)
+		}
+	}
+}
+
+// keepBusy keeps every slot reading for some seconds, and returns the reads of the last and the slowest of those.
+// Each read takes the disk's time after those before it, and then a delay.
+func keepBusy(d *Depth, now *time.Time, each, delay time.Duration) (reads int, slowest time.Duration) {
+	type read struct{ began, done time.Time }
+	var underWay []read
+	free, end := *now, now.Add(20*time.Second)
+	for now.Before(end) || len(underWay) > 0 {
+		for len(underWay) < d.Slots() && now.Before(end) {
+			if free.Before(*now) {
+				free = *now
+			}
+			free = free.Add(each)
+			underWay = append(underWay, read{*now, free.Add(delay)})
+		}
+		*now = underWay[0].done
+		took := now.Sub(underWay[0].began)
+		d.Read(took, len(underWay), *now)
+		if underWay = underWay[1:]; now.Before(end) && end.Sub(*now) <= time.Second {
+			reads, slowest = reads+1, max(slowest, took)
+		}
+	}
+	return reads, slowest
+}
+
+func TestDepthKeepsADiskBusyAndItsReadsQuick(t *testing.T) {
+	var depth Depth
+	now := opening
+	for _, disk := range []struct {
+		each, delay, slowest time.Duration
+		reads                int
+	}{
+		{100 * time.Microsecond, 0, 3 * slowRead, 9000},
+		{ms, 0, 3 * slowRead, 900},
+		{20 * ms, 0, 320 * ms, 45},
+		{100 * time.Microsecond, 0, 3 * slowRead, 9000}, // it has recovered
+		{ms, 30 * ms, 60 * ms, 500},                     // it is far away
+	} {
+		reads, slowest := keepBusy(&depth, &now, disk.each, disk.delay)
+		if reads < disk.reads || slowest > disk.slowest {
+			t.Errorf("%+v: %d reads a second, and the slowest took %v", disk, reads, slowest)
+		}
+	}
+}
