@@ -66,7 +66,7 @@ func (d *Depth) Waited(wait time.Duration) { d.cores.add(min(wait, 2*Timely)) }
 
 // Read takes the time that one lookup's reads took, and how many were under way.
 func (d *Depth) Read(took time.Duration, underWay int, now time.Time) {
-	if d.reads.add(took); underWay <= minReads {
+	if d.reads.add(took); underWay <= minReads || took < d.idle { // a disk that has got quicker may never be idle
 		d.idle += (took - d.idle) / 8
 	}
 	elapsed := now.Sub(d.since)

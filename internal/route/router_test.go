@@ -160,11 +160,23 @@ func TestHedgesKeepToTheirBudgetUntilATargetIsLost(t *testing.T) {
 		r.peers[i].delay = silent
 	}
 	r.Flush()
-	if r.wait(lostAfter - ms); r.hedges != hedgeBurst {
+	if r.wait(lostAfter - ms); r.hedges != hedgeBurst+2*len(r.peers) {
 		t.Errorf("%d hedges at first", r.hedges)
 	}
 	if r.wait(lostAfter / 2); slices.ContainsFunc(all, func(l *asked) bool { return l.by == nil }) {
 		t.Errorf("some lookups still wait for a lost target, after %d hedges", r.hedges)
+	}
+}
+
+func TestALookupThatWasPutOffLeavesATargetThatIsLost(t *testing.T) {
+	r := newRig(t, 1)
+	r.peers[0].delay, r.peers[0].postpones = silent, true
+	l := r.ask(0)
+	r.wait(ms)
+	r.peers[0].postpones = false
+	r.ask(1)
+	if r.wait(2 * lostAfter); l.by == nil {
+		t.Error("it still waits")
 	}
 }
 

@@ -57,6 +57,7 @@ func (l *look[Q]) hedges(c *Call[Q], w *watch, begun time.Duration, sent bool) b
 		return false
 	}
 	w.include(deadline)
+	l.next = min(l.next, max(deadline-l.now, usualPause))
 	lost := l.lost(l.now)
 	return (lost || !l.slow) && l.now-begun >= r.lateAfter() && r.hedge(c, l.Target, l.now-begun, lost || !sent, l.now)
 }

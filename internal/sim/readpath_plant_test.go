@@ -25,7 +25,7 @@ var readPathShortcuts = []shortcut{
 	inReadPath("count no cost", queueFile, "s.start += cost / time.Duration(max(reader.Weight, 1))", "", "AFlood", "TOO SLOW|FAILED LOOKUPS"),
 	inReadPath("give each address's handshakes a share", "admission/readers.go", "n.Handshakes.Parent = &t.handshakes", "", "Handshakes", "FAILED LOOKUPS"),
 
-	inReadPath("never hedge", "route/router.go", "if c.postponed ||", "if true ||", "Failover/a_node_is_frozen", "FAILED LOOKUPS|TOO SLOW|PAST ITS"),
+	inReadPath("never hedge", "route/router.go", "if c.tries[c.tried-1].target != at ||", "if true ||", "Failover/a_node_is_frozen", "FAILED LOOKUPS|TOO SLOW|PAST ITS"),
 	inReadPath("hedge without a budget", "route/router.go", "r.hedgeDebt += hedgeShare", "", "Overload/by_gateways|AQuarter|SlowDisks", "OVER BUDGET"),
 	inReadPath("never try again", "route/router.go", "to != nil && now < c.Deadline.Sub(r.epoch)", "to != nil && false", "LastNode|Failover/a_node_is_killed", "FAILED LOOKUPS"),
 	inReadPath("never leave a replica", "route/table.go", "best == nil || clearlyBetter(own, expected, c.Slot)", "best == nil || expected < 0", "Thousand|SlowDisks", "TOO SLOW|FAILED LOOKUPS"),

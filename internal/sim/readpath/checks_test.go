@@ -17,7 +17,7 @@ const (
 	// overrun is how long past its deadline a lookup may end.
 	overrun = 50 * time.Millisecond
 	// Hedges have a budget, unless some target has said nothing for silentAfter.
-	hedgeShare, hedgeBurst = 20, 1024
+	hedgeShare, hedgeBurst = 20, 128
 	silentAfter            = 100 * time.Millisecond
 )
 
@@ -43,7 +43,7 @@ func (a *asker) hedged() {
 	if a.checkedAt = now; a.silentAt == now {
 		return
 	}
-	if a.hedges++; a.hedges > a.started/hedgeShare+hedgeBurst+1 {
+	if a.hedges++; a.hedges > a.started/hedgeShare+hedgeBurst+2*len(a.links)+1 {
 		a.t.Fatalf("OVER BUDGET: %d hedges for %d lookups, at %v", a.hedges, a.started, a.w.Now())
 	}
 }

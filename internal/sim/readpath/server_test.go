@@ -34,6 +34,7 @@ const (
 
 	answerTimeout = 3 * time.Second
 	peerWeight    = 32
+	frontRoom     = 4
 )
 
 // A server is a node, or a front if it has no group.
@@ -189,7 +190,9 @@ func (s *server) endPass() {
 	}
 	for _, c := range s.touched {
 		replies, word := c.pending, route.Word{Room: s.state.Room(), Behind: s.catchingUp}
-		c.pending = nil
+		if c.pending = nil; s.group == noGroup {
+			word.Room *= frontRoom
+		}
 		c.back.send(func(arrived time.Time) {
 			word.Arrived = arrived
 			c.receive(replies, word)
