@@ -232,6 +232,11 @@ func (c *Client) FindAsync(hash multihash.Multihash, done func([]Record, error))
 	c.begin(newLookup(c, hash, c.options.AllContexts, done))
 }
 
+// FindAllContextsAsync is FindAsync as if Options.AllContexts were set.
+func (c *Client) FindAllContextsAsync(hash multihash.Multihash, done func([]Record, error)) {
+	c.begin(newLookup(c, hash, true, done))
+}
+
 func (c *Client) begin(l *call) {
 	switch pending := c.pending.Add(1); {
 	case c.life.Err() != nil:

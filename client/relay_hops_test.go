@@ -2,11 +2,9 @@ package client
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"net"
 	"net/http"
-	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -16,7 +14,6 @@ import (
 
 	"github.com/hushdex/hushdex/internal/platform/memnet"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
-	"github.com/hushdex/hushdex/internal/tools/local"
 	relayserver "github.com/hushdex/hushdex/internal/tools/relay"
 )
 
@@ -54,28 +51,21 @@ func (c boxedConn) Read(p []byte) (int, error) {
 
 // readerBehind returns a reader of an HTTPS relay, with a middlebox on each hop.
 func (g *fakeGateway) readerBehind(first, second *middlebox, http2 bool, pin string) *Client {
-	certificate, key := filepath.Join(g.TempDir(), "cert"), filepath.Join(g.TempDir(), "key")
-	trust, err := local.WriteCertificate(certificate, key)
-	if err != nil {
-		g.Fatal(err)
-	}
 	toIndex := relayserver.NewTransport(nil)
 	toIndex.Proxy, toIndex.DialContext = nil, second.dial
 	handler, err := relayserver.New([]string{g.url}, toIndex, nil)
 	if err != nil {
 		g.Fatal(err)
 	}
-	listener, server := g.network.Listen(), &http.Server{Handler: handler}
-	go server.ServeTLS(listener, certificate, key) //nolint:errcheck // it ends only when it is closed
-	g.Cleanup(func() {
-		time.Sleep(2 * time.Minute) // for the relay's requests on forgotten connections
-		server.Close()
-	})
+	config := handler.Web()
+	config.TLS = g.network.TLS()
+	addr := g.serveRelay(config)
+	g.Cleanup(func() { time.Sleep(2 * time.Minute) }) // for the relay's requests on forgotten connections
 	toRelay := &http.Transport{
 		DialContext: first.dial, ForceAttemptHTTP2: http2, MaxIdleConnsPerHost: maxRelayed,
-		TLSClientConfig: &tls.Config{RootCAs: trust.RootCAs, ServerName: "127.0.0.1"},
+		TLSClientConfig: config.TLS.Clone(),
 	}
-	return g.client(0, Options{Relay: "https://" + listener.Addr().String(), Pin: pin, Transport: toRelay})
+	return g.client(0, Options{Relay: "https://" + addr, Pin: pin, Transport: toRelay})
 }
 
 func TestForgottenConnectionsCostARelayedLookupOnlyTime(t *testing.T) {

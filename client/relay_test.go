@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -18,6 +19,7 @@ import (
 	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	relayserver "github.com/hushdex/hushdex/internal/tools/relay"
+	"github.com/hushdex/hushdex/internal/web"
 )
 
 // A fakeGateway opens requests for a fakeIndex, behind a real relay. It offers another key
@@ -45,8 +47,22 @@ func newFakeGateway(t *testing.T) *fakeGateway {
 	if err != nil {
 		t.Fatal(err)
 	}
-	g.relay = g.network.Serve(handler)
+	g.relay = "http://" + g.serveRelay(handler.Web())
 	return g
+}
+
+// serveRelay runs a relay until the test ends, and returns its address.
+func (g *fakeGateway) serveRelay(relay web.Config) string {
+	listener, done := g.network.Listen(), make(chan error)
+	ctx, stop := context.WithCancel(context.Background())
+	go func() { done <- web.Serve(ctx, listener, relay, 0) }()
+	g.Cleanup(func() {
+		stop()
+		if err := <-done; err != nil {
+			g.Error(err)
+		}
+	})
+	return listener.Addr().String()
 }
 
 func (g *fakeGateway) pin(id, bits uint8) ohttp.Pin {

@@ -5,12 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/ipni/go-libipni/maurl"
@@ -20,6 +20,7 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/cli"
 	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/tools/publish"
+	"github.com/hushdex/hushdex/internal/web"
 )
 
 type publishFlags struct {
@@ -121,10 +122,12 @@ func (f *publishFlags) run(cmd *cobra.Command, args []string) error {
 
 	progress := publish.NewProgress(cmd.ErrOrStderr(), added.Chunks)
 	ctx, cancel := context.WithCancelCause(cmd.Context())
+	var serving sync.WaitGroup
+	defer serving.Wait()
 	defer cancel(nil)
-	server := process.NewHTTPServer(process.RefuseLookups("a publisher's URL", chain.Handler(progress.Sent)), slog.Default())
-	go func() { cancel(server.Serve(listener)) }()
-	defer server.Close()
+	serving.Go(func() {
+		cancel(web.ServeStandard(ctx, listener, process.RefuseLookups("a publisher's URL", chain.Handler(progress.Sent))))
+	})
 
 	waiting, stop := context.WithTimeoutCause(ctx, f.timeout, fmt.Errorf("no acknowledgement within %s", f.timeout))
 	defer stop()

@@ -1,8 +1,6 @@
 package main
 
 import (
-	"context"
-	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net"
@@ -16,6 +14,7 @@ import (
 	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/tools/relay"
+	"github.com/hushdex/hushdex/internal/web"
 )
 
 func init() {
@@ -56,8 +55,7 @@ run by someone other than the index's operator. It needs no credential or disk.`
 		if err != nil {
 			return fmt.Errorf("--metrics-allow: %w", err)
 		}
-		// The server's own messages would name readers' addresses.
-		server := process.NewHTTPServer(relayRoutes(r, metrics, process.Audience{Allowed: allowed}), slog.New(slog.DiscardHandler))
+		server := relayServer(r, metrics, process.Audience{Allowed: allowed})
 		listener, err := process.Listen(cmd.Context(), *listen)
 		if err != nil {
 			return err
@@ -70,49 +68,37 @@ run by someone other than the index's operator. It needs no credential or disk.`
 				return err
 			}
 			go certificate.Watch(cmd.Context())
-			server.TLSConfig = certificate.TLSConfig()
-			server.TLSConfig.NextProtos = []string{"h2", "http/1.1"}
-			// Small first records would each take a system call, and a sealed response is of no use until it is whole.
-			server.TLSConfig.DynamicRecordSizingDisabled = true
-			scheme, listener = "https", tls.NewListener(listener, server.TLSConfig)
+			scheme, server.TLS = "https", certificate.TLSConfig()
 		} else if !listener.Addr().(*net.TCPAddr).IP.IsLoopback() && !*allowPlain {
 			return fmt.Errorf("--listen %s: %w: give --tls-cert and --tls-key, or --allow-plain-http", *listen, ohttp.ErrPlainHTTP)
 		}
 		cmd.PrintErrf("Listening on %s://%s\n", scheme, listener.Addr())
-		return serveUntilDone(cmd.Context(), server, listener)
+		return web.Serve(cmd.Context(), listener, server, 5*time.Second)
 	}
 	root.AddCommand(cmd)
 }
 
-// relayRoutes guards the metrics, since an index that read them would see when a reader has taken its response.
-func relayRoutes(r *relay.Relay, metrics *prometheus.Registry, audience process.Audience) http.Handler {
-	mux := http.NewServeMux()
-	mux.Handle("/", r)
-	mux.Handle("GET /metrics", audience.Guard(promhttp.HandlerFor(metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 4})))
-	mux.HandleFunc("GET /health", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
-	mux.HandleFunc("GET /ready", func(w http.ResponseWriter, request *http.Request) {
-		if err := r.Ready(request.Context()); err != nil {
-			http.Error(w, err.Error(), http.StatusServiceUnavailable)
-			return
+// relayServer guards the metrics, since an index that read them would see when a reader has taken its response.
+func relayServer(r *relay.Relay, metrics *prometheus.Registry, audience process.Audience) web.Config {
+	operators := map[string]web.Handler{
+		"/metrics": web.Standard(audience.Guard(promhttp.HandlerFor(metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 4})), process.MetricsCost),
+		"/health":  web.Standard(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") }), 2*web.RequestCost),
+		"/ready": web.Standard(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+			if err := r.Ready(request.Context()); err != nil {
+				http.Error(w, err.Error(), http.StatusServiceUnavailable)
+				return
+			}
+			fmt.Fprintln(w, "ready")
+		}), 2*web.RequestCost),
+	}
+	config := r.Web()
+	readers := config.Handler
+	config.Metrics, config.Handler = metrics, func(request *web.Request) {
+		if get := request.Method == http.MethodGet || request.Method == http.MethodHead; get && operators[request.Path] != nil {
+			operators[request.Path](request)
+		} else {
+			readers(request)
 		}
-		fmt.Fprintln(w, "ready")
-	})
-	return mux
-}
-
-// serveUntilDone serves until ctx ends, and then gives the requests under way a moment to finish.
-func serveUntilDone(ctx context.Context, server *http.Server, listener net.Listener) error {
-	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(listener) }()
-	select {
-	case err := <-failed:
-		return err
-	case <-ctx.Done():
 	}
-	finishing, cancel := context.WithTimeout(context.Background(), 5*time.Second)
-	defer cancel()
-	if server.Shutdown(finishing) != nil {
-		return server.Close()
-	}
-	return nil
+	return config
 }

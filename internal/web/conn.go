@@ -3,6 +3,8 @@ package web
 import (
 	"context"
 	"crypto/tls"
+	"errors"
+	"io"
 	"net"
 	"net/netip"
 	"sync"
@@ -14,13 +16,10 @@ import (
 )
 
 const (
-	// A connection's window bounds its answers, both those that are being made and those that wait for the client. It starts at
-	// firstWindow, and grows by a quarter of what the client has taken. So one that never reads gets little more than its own buffers hold.
-	firstWindow = 128 << 10
-	maxWindow   = 4 << 20
-	heldUpAfter = 10 * time.Millisecond
 	// maxRecord is the most plaintext that a TLS record holds.
 	maxRecord = 16 << 10
+	// lingerTimeout is how long a client is still read after its last answer. Closing on unread bytes would reset the connection, and could lose that answer.
+	lingerTimeout = 500 * time.Millisecond
 )
 
 // A Conn is one client's connection.
@@ -38,6 +37,8 @@ type Conn struct {
 
 	// arrived is when the kernel got the last bytes read, and working since when the connection's goroutine has not had to wait.
 	arrived, working time.Time
+	// steps counts the frames or requests that have been taken from those bytes.
+	steps int
 
 	// requests counts those that are not yet answered. The times are in Unix nanoseconds: when the last request ended,
 	// when the one that is being read began if there is one, and when the client last took a piece of what is unsent.
@@ -45,8 +46,8 @@ type Conn struct {
 	// held is all the memory that the connection accounts for. Of that, unsent is answers.
 	// written counts all that was ever given to the socket, and taken all that has left unsent.
 	held, unsent, written, taken atomic.Int64
-	// onStop, if set, tells the client that the server is stopping.
-	onStop atomic.Pointer[func()]
+	// onStop, if set, tells the client that the server is stopping, and onClose that an unused connection is about to be closed.
+	onStop, onClose atomic.Pointer[func()]
 
 	// writing keeps messages whole and in order. HTTP/2 has its state under it too.
 	writing sync.Mutex
@@ -54,6 +55,8 @@ type Conn struct {
 	mu       sync.Mutex
 	reserved int
 	waiters  []Waiter
+	// widening is set while widenUnlessWritten is due.
+	widening bool
 
 	reader admission.Reader
 }
@@ -73,7 +76,11 @@ func (c *Conn) serve() {
 	if config := c.server.config.TLS; config != nil && !c.peer {
 		secure := tls.Server(c.socket, config)
 		c.begun.Store(c.arrived.UnixNano())
-		if secure.HandshakeContext(context.WithoutCancel(c.life)) != nil { // its error can name the client
+		if err := secure.HandshakeContext(context.WithoutCancel(c.life)); err != nil { // which can name the client, and is not logged
+			if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
+				_, _ = io.WriteString(c.socket, "HTTP/1.0 400 Bad Request\r\n\r\nThis port speaks HTTPS.\n")
+				c.finish()
+			}
 			return
 		}
 		c.begun.Store(0)
@@ -96,7 +103,35 @@ func (c *Conn) Closed() bool { return c.life.Err() != nil }
 func (c *Conn) Abort() {
 	c.end()
 	c.socket.Abort()
-	go c.Release(0) // for its waiters
+}
+
+// Go runs f on a goroutine that Server.Close waits for. Its context ends with the server, and not with the connection.
+// Once the server has closed, f runs on the caller's goroutine.
+func (c *Conn) Go(f func(context.Context)) {
+	s := c.server
+	s.conns.mu.Lock()
+	closed := s.conns.closed
+	if !closed {
+		s.serving.Go(func() { f(s.work) })
+	}
+	s.conns.mu.Unlock()
+	if closed {
+		f(s.work)
+	}
+}
+
+// finish waits until the client has taken all, and has closed the connection or had its time to.
+func (c *Conn) finish() {
+	for c.unsent.Load() > 0 && !c.Closed() {
+		time.Sleep(stallAfter / 10)
+	}
+	if secure, ok := c.stream.(*tls.Conn); ok {
+		_ = secure.CloseWrite() // the connection is closed next, whatever happens
+	} else if tcp, ok := c.socket.Conn.(*net.TCPConn); ok {
+		_ = tcp.CloseWrite()
+	}
+	_ = c.socket.SetReadDeadline(time.Now().Add(lingerTimeout))
+	_, _ = io.Copy(io.Discard, c.socket)
 }
 
 // stop closes the connection of a stopping server if it is not in use.
@@ -104,9 +139,31 @@ func (c *Conn) stop() {
 	if tell := c.onStop.Swap(nil); tell != nil {
 		(*tell)()
 	}
-	if c.requests.Load() == 0 && time.Since(time.Unix(0, c.used.Load())) > quietAfter {
+	c.closeIfUnused(quietAfter)
+}
+
+func (c *Conn) closeIfUnused(quiet time.Duration) {
+	if c.requests.Load() > 0 || time.Since(time.Unix(0, c.used.Load())) <= quiet {
+		return
+	}
+	if tell := c.onClose.Swap(nil); tell != nil {
+		(*tell)()
+	}
+	if c.requests.Load() == 0 { // one may have begun before the client was told
 		c.socket.CloseWhenSent()
 	}
+}
+
+// stalled returns how long the server has been waiting for the client, to take an answer or to complete a request.
+func (c *Conn) stalled(now time.Time) time.Duration {
+	since := c.begun.Load()
+	if c.unsent.Load() > 0 {
+		since = c.progress.Load()
+	}
+	if since == 0 {
+		return 0
+	}
+	return now.Sub(time.Unix(0, since))
 }
 
 func (c *Conn) endRequest() {
@@ -132,17 +189,16 @@ func (c *Conn) write(first, rest []byte) {
 
 // Hold counts memory that is kept for the client, or with a negative number gives it back. That may close connections, this one too.
 func (c *Conn) Hold(bytes int) {
-	if c.held.Add(int64(bytes)) == int64(bytes) {
-		c.progress.Store(time.Now().UnixNano())
-	}
+	c.held.Add(int64(bytes))
 	c.server.conns.hold(int64(bytes))
 }
 
 // keep counts answers that wait for the client.
 func (c *Conn) keep(bytes int) {
-	if c.unsent.Add(int64(bytes)) == int64(bytes) {
+	if c.unsent.Load() == 0 { // first, or the last backlog's time could be taken for this one's
 		c.progress.Store(time.Now().UnixNano())
 	}
+	c.unsent.Add(int64(bytes))
 	c.Hold(bytes)
 }
 
@@ -161,95 +217,31 @@ func (c *Conn) dropped(bytes int) {
 	c.Release(0)
 }
 
-// A Waiter waits for room in a connection's window.
-type Waiter interface {
-	// Resume says that Reserve may now succeed, or that the connection has closed. It must not block.
-	Resume()
-}
-
-// Reserve takes room in the window for answers that are about to be made: as many as fit of the most that
-// are wanted, and one if there is any room. If there is none it returns 0, and w is resumed later.
-func (c *Conn) Reserve(each, most int, w Waiter) int {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	room := c.room()
-	if room <= 0 && !c.Closed() {
-		if c.waiters = append(c.waiters, w); len(c.waiters) == 1 && c.unsent.Load() == 0 {
-			written := c.written.Load()
-			time.AfterFunc(heldUpAfter, func() { c.widenUnlessWritten(written) })
-		}
-		return 0
-	}
-	n := min(max(room/each, 1), most)
-	c.reserved += n * each
-	return n
-}
-
-// widenUnlessWritten doubles a window that is full of answers which do not come, as from a frozen group. They must not hold up the rest.
-func (c *Conn) widenUnlessWritten(written int64) {
-	c.mu.Lock()
-	c.written.CompareAndSwap(written, written+4*int64(c.reserved))
-	c.mu.Unlock()
-	c.Release(0)
-}
-
-// awaitRoom waits until the client has taken enough to be sent more, and returns false if the connection has closed.
-func (c *Conn) awaitRoom() bool {
-	for c.unsent.Load() > firstWindow && !c.Closed() {
-		resumed := make(signal)
-		if c.Reserve(1, 1, resumed) > 0 {
-			c.Release(1)
-			break
-		}
-		<-resumed
-	}
-	return !c.Closed()
-}
-
-type signal chan struct{}
-
-func (s signal) Resume() { close(s) }
-
-// room needs mu.
-func (c *Conn) room() int {
-	unsent := int(c.unsent.Load())
-	window := maxWindow
-	if !c.peer {
-		window = min(firstWindow+(int(c.written.Load())-unsent)/4, maxWindow)
-	}
-	return window - c.reserved - unsent
-}
-
-// Release gives back room, once the answers that it was for have been sent to the Conn.
-// The caller must hold no lock that a Waiter takes.
-func (c *Conn) Release(bytes int) {
-	c.mu.Lock()
-	c.reserved -= bytes
-	waiters := c.waiters
-	if len(waiters) > 0 && (c.room() >= firstWindow/4 || c.Closed()) { // less would wake many for little
-		c.waiters = nil
-	} else {
-		waiters = nil
-	}
-	c.mu.Unlock()
-	for _, w := range waiters {
-		w.Resume()
-	}
-}
-
 // A socketOwner is a Conn as its socket sees it.
 type socketOwner Conn
 
 func (o *socketOwner) Backlogged(bytes int) { (*Conn)(o).keep(bytes) }
 func (o *socketOwner) Drained(bytes int)    { (*Conn)(o).sent(bytes) }
 
-// Received makes a connection that always has more to read take turns, whatever it is that it sends.
 func (o *socketOwner) Received(arrived, now time.Time, waited bool) {
 	c := (*Conn)(o)
-	c.arrived = arrived
-	if waited {
+	if c.arrived, c.steps = arrived, 0; waited {
 		c.working = now
-	} else if worked := now.Sub(c.working); worked > admission.Stint && !c.peer {
+	} else {
+		c.pace(now)
+	}
+}
+
+// step follows each frame or request. One read may hold thousands, and each may cost a system call.
+func (c *Conn) step() {
+	if c.steps++; c.steps%32 == 0 {
+		c.pace(time.Now())
+	}
+}
+
+// pace makes a connection that always has more to read take turns, whatever it is that it sends.
+func (c *Conn) pace(now time.Time) {
+	if worked := now.Sub(c.working); worked > admission.Stint && !c.peer {
 		// It may have spent some of that time waiting for a core or an answer.
 		c.server.config.Queue.Wait(patiently(&c.reader, now), min(worked, 2*admission.Stint))
 		c.working = time.Now()

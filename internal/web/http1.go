@@ -14,21 +14,20 @@ import (
 	"github.com/valyala/fasthttp"
 )
 
-// lingerTimeout is how long the rest of a refused request is read. Closing on unread bytes would reset the connection, and could lose the refusal.
-const lingerTimeout = 500 * time.Millisecond
+var errFraming = errors.New("the length of the body is ambiguous")
 
 // An http1Conn serves HTTP/1.1, and is the Response to its one request at a time.
 type http1Conn struct {
 	*Conn
-	// first holds the start of a request, so that an idle connection needs no buffer.
-	first  [1]byte
-	unread bool
+	// first holds the start of a request, and all of a usual one, so that an idle connection needs no larger buffer.
+	first  [512]byte
+	unread []byte
 	// answered has a value unless a request is under way.
 	answered chan struct{}
 	// These describe that request. Without chunks, the end of the connection ends a body of unknown length.
-	isHead, chunks, closes bool
-	// upgraded is set once the connection no longer speaks HTTP.
-	upgraded bool
+	bodiless, chunks, closes bool
+	// served is set once a request has been read, and upgraded once the connection no longer speaks HTTP.
+	served, upgraded bool
 }
 
 // An http1Request is the memory for reading requests.
@@ -37,8 +36,8 @@ type http1Request struct {
 	conn   *http1Conn
 	in     *bufio.Reader
 	parsed fasthttp.Request
-	// method and path are those of the last request.
-	method, path string
+	// method, target and value, of the last field asked for, are often the same in the next request.
+	method, target, value string
 }
 
 var http1Requests = sync.Pool{New: func() any { return &http1Request{in: bufio.NewReaderSize(nil, maxHeader)} }}
@@ -47,16 +46,18 @@ func serveHTTP1(conn *Conn) {
 	c := &http1Conn{Conn: conn, answered: make(chan struct{}, 1)}
 	c.answered <- struct{}{}
 	for open := true; open; {
-		if _, err := io.ReadFull(c.stream, c.first[:]); err != nil {
+		n, err := io.ReadAtLeast(c.stream, c.first[:], 1)
+		if err != nil {
 			if errors.Is(err, io.EOF) && c.awaitAnswer() { // a client may close its side after its request
 				c.finish()
 			}
 			return
 		}
 		r := http1Requests.Get().(*http1Request)
-		c.unread, r.conn = true, c
+		c.unread, r.conn = c.first[:n], c
 		r.in.Reset(c)
-		for open = c.serveRequest(r); open && r.in.Buffered() > 0; {
+		for open = c.serveRequest(r); open && r.pipelined(); {
+			c.step()
 			open = c.serveRequest(r)
 		}
 		r.in.Reset(nil)
@@ -66,12 +67,18 @@ func serveHTTP1(conn *Conn) {
 }
 
 func (c *http1Conn) Read(p []byte) (n int, err error) {
-	if !c.unread {
+	if len(c.unread) == 0 {
 		return c.stream.Read(p)
 	}
-	c.unread, p[0] = false, c.first[0]
-	n, err = c.stream.Read(p[1:])
-	return n + 1, err
+	n = copy(p, c.unread)
+	c.unread = c.unread[n:]
+	return n, nil
+}
+
+// pipelined reports whether another request has begun. Some clients put an empty line after a body.
+func (r *http1Request) pipelined() bool {
+	rest, _ := r.in.Peek(r.in.Buffered())
+	return len(rest) > 0 && string(rest) != "\r\n"
 }
 
 // awaitAnswer waits until the last request is answered, and the client has taken enough to be sent more.
@@ -85,21 +92,7 @@ func (c *http1Conn) awaitAnswer() bool {
 			return false
 		}
 	}
-	return c.awaitRoom()
-}
-
-// finish waits until the client has taken all, and has closed the connection or had its time to.
-func (c *http1Conn) finish() {
-	for c.unsent.Load() > 0 && !c.Closed() {
-		time.Sleep(stallAfter / 10)
-	}
-	if secure, ok := c.stream.(interface{ CloseWrite() error }); ok {
-		_ = secure.CloseWrite() // the connection is closed next, whatever happens
-	} else if tcp, ok := c.socket.Conn.(*net.TCPConn); ok {
-		_ = tcp.CloseWrite()
-	}
-	_ = c.socket.SetReadDeadline(time.Now().Add(lingerTimeout))
-	_, _ = io.Copy(io.Discard, c.socket)
+	return c.AwaitRoom()
 }
 
 // serveRequest reads one request, and reports whether the connection may have another.
@@ -112,60 +105,104 @@ func (c *http1Conn) serveRequest(r *http1Request) bool {
 		return false
 	}
 	c.requests.Add(1)
-	c.begun.Store(time.Now().UnixNano())
+	now := time.Now()
+	c.begun.Store(now.UnixNano())
 	err := r.read()
 	c.begun.Store(0)
-	h := &r.parsed.Header
-	c.isHead, c.chunks, c.closes = h.IsHead(), h.IsHTTP11(), err != nil || h.ConnectionClose() || !h.IsHTTP11()
-	closes := c.closes
-	if _, gone := errors.AsType[net.Error](err); gone || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return false
-	} else if errors.Is(err, fasthttp.ErrBodyTooLarge) {
-		c.server.failTooLarge(c)
-	} else if err != nil { // its text can quote the request, and so a key or a CID
-		c.server.failMalformed(c)
-	} else {
-		uri := r.parsed.URI()
-		r.Request = Request{
-			Method: reuse(&r.method, h.Method()), Path: reuse(&r.path, uri.Path()), RawQuery: string(uri.QueryString()),
-			Body: r.parsed.Body(), Response: c, header: r,
-		}
-		c.handle(&r.Request)
+	// What a request waited behind its connection's last one is not the queue's. It would pass for an overload.
+	if ready := max(c.used.Load(), c.progress.Load()); c.served && ready > c.arrived.UnixNano() {
+		c.arrived = now.Add(min(time.Duration(ready-now.UnixNano()), 0))
 	}
-	if closes && !c.upgraded && c.awaitAnswer() {
+	h := &r.parsed.Header
+	r.Request = Request{Method: reuse(&r.method, h.Method()), Body: r.parsed.Body(), Response: c, header: r}
+	wellFormed := err == nil && r.setTarget(reuse(&r.target, h.RequestURI()))
+	closes := !wellFormed || h.ConnectionClose() || !h.IsHTTP11()
+	c.bodiless, c.chunks, c.closes, c.served = h.IsHead(), h.IsHTTP11(), closes, true
+	if wellFormed {
+		c.handle(&r.Request)
+	} else if !c.refuse(err) {
+		return false
+	}
+	if c.upgraded || closes && c.awaitAnswer() {
 		c.finish()
 	}
 	return !closes && !c.upgraded
 }
 
+// refuse answers a request that cannot be read, unless its client has gone or fallen silent. The error can quote the request, and so a key or a CID.
+func (c *http1Conn) refuse(err error) (answered bool) {
+	_, gone := errors.AsType[net.Error](err)
+	_, long := errors.AsType[*fasthttp.ErrSmallBuffer](err)
+	switch {
+	case gone || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF):
+		return false
+	case long:
+		c.server.failLongHeader(c)
+	case errors.Is(err, fasthttp.ErrBodyTooLarge):
+		c.server.failTooLarge(c)
+	default:
+		c.server.failMalformed(c)
+	}
+	return true
+}
+
 func (r *http1Request) read() error {
-	c, parsed := r.conn, &r.parsed
-	limit := max(c.server.config.MaxBody, 1) // fasthttp takes 0 for no limit
+	c, parsed, h := r.conn, &r.parsed, &r.parsed.Header
+	limit := c.server.config.MaxBody
 	parsed.Reset()
-	if err := parsed.Header.Read(r.in); err != nil {
+	if err := h.Read(r.in); err != nil {
 		return err
 	}
-	size := parsed.Header.ContentLength()
-	if size > limit {
+	size := h.ContentLength()
+	chunked := size == -1
+	switch {
+	case !plainlyFramed(h.RawHeaders(), chunked):
+		return errFraming
+	case size > limit:
 		return fasthttp.ErrBodyTooLarge
-	}
-	if parsed.MayContinue() {
-		c.writing.Lock()
-		c.write([]byte("HTTP/1.1 100 Continue\r\n\r\n"), nil)
-		c.writing.Unlock()
-	}
-	if chunked := size == -1; chunked || size > r.in.Buffered() { // the client may take its time
+	case chunked || size > r.in.Buffered(): // the client may take its time
+		if h.IsHTTP11() && bytes.EqualFold(h.Peek("Expect"), []byte("100-continue")) {
+			c.writing.Lock()
+			c.write([]byte("HTTP/1.1 100 Continue\r\n\r\n"), nil)
+			c.writing.Unlock()
+		}
 		if chunked {
 			size = limit
 		}
 		c.Hold(size)
 		defer c.Hold(-size)
 	}
-	return parsed.ContinueReadBody(r.in, limit, false)
+	if size <= 0 && !chunked {
+		return nil
+	}
+	// ContinueReadBody would put trailers into the header, where they could pass for a proxy's word. 0 would mean no limit.
+	if err := parsed.ReadBody(r.in, h.ContentLength(), max(limit, 1)); err != nil || !chunked {
+		return err
+	}
+	return new(fasthttp.RequestHeader).ReadTrailer(r.in)
+}
+
+// plainlyFramed refuses what fasthttp lets pass, and a proxy might read otherwise (RFC 9112, sections 5.2 and 6.3):
+// a folded line, a coding other than chunked, and a length beside chunks.
+func plainlyFramed(header []byte, chunked bool) bool {
+	wrong := []byte("transfer-encoding:")
+	if chunked {
+		wrong = []byte("content-length:")
+	}
+	for line := range bytes.Lines(header) {
+		if line[0] == ' ' || line[0] == '\t' || len(line) > len(wrong) && line[len(wrong)-1] == ':' && bytes.EqualFold(line[:len(wrong)], wrong) {
+			return false
+		}
+	}
+	return true
 }
 
 func (r *http1Request) values(name string) string {
-	return string(bytes.Join(r.parsed.Header.PeekAll(name), []byte{','}))
+	values := r.parsed.Header.PeekAll(name)
+	if len(values) == 1 {
+		return reuse(&r.value, values[0])
+	}
+	return string(bytes.Join(values, []byte{','}))
 }
 
 func (r *http1Request) all() iter.Seq2[string, string] {
@@ -183,19 +220,19 @@ func (c *http1Conn) Send(head *Head, body []byte, last bool) {
 	buffer := buffers.Get().(*[]byte)
 	out, whole := (*buffer)[:0], head != nil && last
 	if head != nil {
-		out = append(out, head.http1...)
+		out, c.bodiless = append(out, head.http1...), c.bodiless || !head.allowsBody()
 		if c.closes = c.closes || c.server.stopping.Load(); c.closes {
 			out = append(out, "Connection: close\r\n"...)
 		}
 		if whole && head.allowsBody() {
 			out = append(strconv.AppendInt(append(out, "Content-Length: "...), int64(len(body)), 10), "\r\n"...)
-		} else if !whole && c.chunks {
+		} else if !whole && c.chunks && head.allowsBody() {
 			out = append(out, "Transfer-Encoding: chunked\r\n"...)
 		}
 		out = append(out, "\r\n"...)
 	}
 	switch {
-	case c.isHead:
+	case c.bodiless:
 		body = nil
 	case !whole && c.chunks:
 		out, body = appendChunk(out, body, last), nil

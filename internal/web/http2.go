@@ -1,12 +1,11 @@
 package web
 
 import (
-	"encoding/binary"
 	"errors"
 	"io"
 	"iter"
+	"maps"
 	"net/http"
-	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,15 +13,21 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"github.com/hushdex/hushdex/internal/platform/socket"
 )
 
 const (
 	http2Name = "h2"
 	// maxStreams counts a stream until it is answered, also if its client has reset it.
 	maxStreams = 128
+	// streamMemory is about what a stream takes until then, with a lone lookup that waits.
+	streamMemory = 1 << 10
 	// These are the protocol's initial values (RFC 9113, section 6.5.2), which the server keeps.
 	maxFrame, initialWindow, headerTable = 16 << 10, 1<<16 - 1, 4 << 10
 	maxFlow                              = 1<<31 - 1
+
+	errProtocol = http2.ConnectionError(http2.ErrCodeProtocol)
 )
 
 // An http2Conn serves HTTP/2. net/http's server passes each request between three goroutines
@@ -32,7 +37,9 @@ type http2Conn struct {
 	framer *http2.Framer
 	// received counts the bytes of bodies that the client has not been given back, and reading the streams whose requests are not whole.
 	received, reading int
-	request           Request
+	// lastRefused is the highest stream that the server has given up. Frames up to it may have been on their way.
+	lastRefused uint32
+	request     Request
 
 	// The rest needs writing.
 	lastID  uint32
@@ -41,6 +48,8 @@ type http2Conn struct {
 	blocked []*http2Stream
 	// flow is how much the client will take, and streamFlow the same for a new stream.
 	flow, streamFlow int
+	// closing is set once the client has been told the last stream, and tableShrunk while it awaits word of the smaller header table that it has asked for.
+	closing, tableShrunk bool
 }
 
 // An http2Stream is one request, and its Response.
@@ -50,11 +59,13 @@ type http2Stream struct {
 	// fields and body are the request. They are nil once it has been passed on or refused.
 	fields []hpack.HeaderField
 	body   []byte
+	// length is the body's as announced, or -1. received is as the connection's.
+	length, received int
 
-	// The rest needs the connection's writing.
-	flow                   int
-	unsent                 []byte
-	isHead, answered, gone bool
+	// The rest needs the connection's writing. cutShort is set if the request is refused before its end.
+	flow                               int
+	unsent                             socket.Backlog
+	bodiless, cutShort, answered, gone bool
 }
 
 func serveHTTP2(conn *Conn) {
@@ -63,31 +74,72 @@ func serveHTTP2(conn *Conn) {
 	c.framer.SetReuseFrames()
 	c.framer.SetMaxReadFrameSize(maxFrame)
 	c.framer.ReadMetaHeaders, c.framer.MaxHeaderListSize = hpack.NewDecoder(headerTable, nil), maxHeader
-	defer c.dropAll()
 	c.control(func() error {
 		return c.framer.WriteSettings(http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: maxStreams}, http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: maxHeader})
 	})
 	// Requests that are on their way are still served.
-	c.onStop.Store(new(func() { c.control(func() error { return c.framer.WriteGoAway(maxFlow, http2.ErrCodeNo, nil) }) }))
-	preface := make([]byte, len(http2.ClientPreface))
-	if _, err := io.ReadFull(c.stream, preface); err != nil || string(preface) != http2.ClientPreface {
-		return
+	c.onStop.Store(new(func() {
+		c.control(func() error {
+			if c.closing {
+				return nil
+			}
+			return c.framer.WriteGoAway(maxFlow, http2.ErrCodeNo, nil)
+		})
+	}))
+	c.onClose.Store(new(func() { c.goAway(http2.ErrCodeNo) }))
+	err := c.readFrames()
+	c.dropAll()
+	if errors.Is(err, http2.ErrFrameTooLarge) {
+		err = http2.ConnectionError(http2.ErrCodeFrameSize)
 	}
-	for !c.Closed() {
-		frame, err := c.framer.ReadFrame()
+	if code, ok := errors.AsType[http2.ConnectionError](err); ok {
+		c.goAway(http2.ErrCode(code))
+		c.finish()
+	}
+}
+
+// readFrames returns the error that ends the connection.
+func (c *http2Conn) readFrames() error {
+	c.begun.Store(time.Now().UnixNano())
+	preface := make([]byte, len(http2.ClientPreface))
+	if _, err := io.ReadFull(c.stream, preface); err != nil {
+		return err
+	} else if string(preface) != http2.ClientPreface {
+		return errProtocol
+	}
+	frame, err := c.framer.ReadFrame()
+	if _, ok := frame.(*http2.SettingsFrame); !ok {
+		return errors.Join(err, errProtocol)
+	}
+	for c.begun.Store(0); !c.Closed(); frame, err = c.framer.ReadFrame() {
 		if err == nil {
 			err = c.take(frame)
 		}
-		if bad, ok := errors.AsType[http2.StreamError](err); ok {
+		if err != nil {
+			bad, ok := errors.AsType[http2.StreamError](err)
+			if !ok {
+				return err
+			}
 			c.reset(bad.StreamID)
-			c.control(func() error { return c.framer.WriteRSTStream(bad.StreamID, bad.Code) })
-		} else if code, ok := errors.AsType[http2.ConnectionError](err); ok {
-			c.control(func() error { return c.framer.WriteGoAway(c.lastID, http2.ErrCode(code), nil) })
-			return
-		} else if err != nil {
-			return
+			c.lastRefused = max(c.lastRefused, bad.StreamID)
+			c.control(func() error {
+				if bad.Cause != nil { // a header that the framer has refused, which has used up its stream
+					c.lastID = max(c.lastID, bad.StreamID)
+				}
+				return c.framer.WriteRSTStream(bad.StreamID, bad.Code)
+			})
 		}
+		c.step()
 	}
+	return nil
+}
+
+// goAway tells the client which streams have been taken, so that it may send the others again elsewhere.
+func (c *http2Conn) goAway(code http2.ErrCode) {
+	c.control(func() error {
+		c.closing = true
+		return c.framer.WriteGoAway(c.lastID, code, nil)
+	})
 }
 
 type frameWriter struct{ *Conn }
@@ -107,34 +159,67 @@ func (c *http2Conn) control(write func() error) {
 }
 
 func (c *http2Conn) take(frame http2.Frame) error {
+	h := frame.Header()
+	idle := h.StreamID > c.lastID || h.StreamID%2 == 0 && h.StreamID != 0
+	if idle && (h.Type == http2.FrameData || h.Type == http2.FrameRSTStream || h.Type == http2.FrameWindowUpdate) {
+		if h.StreamID <= c.lastRefused {
+			return nil
+		}
+		return errProtocol
+	}
 	switch f := frame.(type) {
 	case *http2.MetaHeadersFrame:
 		return c.takeHeaders(f)
 	case *http2.DataFrame:
-		c.takeData(f)
+		return c.takeData(f)
 	case *http2.RSTStreamFrame:
 		c.reset(f.StreamID)
 	case *http2.WindowUpdateFrame:
 		return c.addFlow(f.StreamID, int(f.Increment), 0)
 	case *http2.SettingsFrame:
-		if f.IsAck() {
-			return nil
-		}
-		if err := f.ForeachSetting(http2.Setting.Valid); err != nil {
-			return err
-		}
-		c.control(c.framer.WriteSettingsAck)
-		if size, set := f.Value(http2.SettingInitialWindowSize); set {
-			return c.addFlow(0, 0, int(size)-c.streamFlow)
-		}
+		return c.takeSettings(f)
 	case *http2.PingFrame:
 		if !f.IsAck() {
 			c.control(func() error { return c.framer.WritePing(true, f.Data) })
 		}
+	case *http2.PriorityFrame:
+		if f.StreamDep == f.StreamID {
+			return errProtocol
+		}
 	case *http2.PushPromiseFrame:
-		return http2.ConnectionError(http2.ErrCodeProtocol)
+		return errProtocol
 	}
 	return nil
+}
+
+func (c *http2Conn) takeSettings(f *http2.SettingsFrame) error {
+	if f.IsAck() {
+		return nil
+	}
+	window, shrunk := c.streamFlow, false
+	err := f.ForeachSetting(func(s http2.Setting) error {
+		if s.ID == http2.SettingInitialWindowSize {
+			window = int(s.Val)
+		}
+		shrunk = shrunk || s.ID == http2.SettingHeaderTableSize && s.Val < headerTable
+		return s.Valid()
+	})
+	if err != nil {
+		return err
+	}
+	// A smaller window holds before the acknowledgement, and a larger one after.
+	change := window - c.streamFlow
+	if change < 0 {
+		err = c.addFlow(0, 0, change)
+	}
+	c.control(func() error {
+		c.tableShrunk = c.tableShrunk || shrunk
+		return c.framer.WriteSettingsAck()
+	})
+	if change > 0 {
+		err = c.addFlow(0, 0, change)
+	}
+	return err
 }
 
 func (c *http2Conn) find(id uint32) *http2Stream {
@@ -143,41 +228,111 @@ func (c *http2Conn) find(id uint32) *http2Stream {
 	return c.streams[id]
 }
 
+func malformed(id uint32) error { return http2.StreamError{StreamID: id, Code: http2.ErrCodeProtocol} }
+
 func (c *http2Conn) takeHeaders(f *http2.MetaHeadersFrame) error {
-	if f.StreamID%2 == 0 {
-		return http2.ConnectionError(http2.ErrCodeProtocol)
+	id := f.StreamID
+	if id%2 == 0 || f.HasPriority() && f.Priority.StreamDep == id {
+		return errProtocol
 	}
-	if f.StreamID <= c.lastID { // trailers, which nobody reads
-		if s := c.find(f.StreamID); s != nil && s.fields != nil && f.StreamEnded() {
-			c.dispatch(s)
-		}
-		return nil
+	if id <= c.lastID {
+		return c.takeTrailers(f)
 	}
-	s := &http2Stream{conn: c, id: f.StreamID, fields: f.Fields, isHead: f.PseudoValue("method") == http.MethodHead}
+	s := &http2Stream{conn: c, id: id, fields: f.Fields, bodiless: f.PseudoValue("method") == http.MethodHead}
 	c.writing.Lock()
-	full := len(c.streams) >= maxStreams
-	if c.lastID = s.id; !full {
-		s.flow, c.streams[s.id] = c.streamFlow, s
+	refused := len(c.streams) >= maxStreams || c.closing
+	if !c.closing {
+		c.lastID = id
+	}
+	if !refused {
+		s.flow, c.streams[id] = c.streamFlow, s
+		c.requests.Add(1)
 	}
 	c.writing.Unlock()
-	if full {
-		return http2.StreamError{StreamID: s.id, Code: http2.ErrCodeRefusedStream}
+	if refused {
+		return http2.StreamError{StreamID: id, Code: http2.ErrCodeRefusedStream}
 	}
-	c.requests.Add(1)
-	c.beginReading()
+	c.beginReading(s)
 	switch {
-	case f.Truncated || len(f.Fields) == 0:
-		c.endReading(s)
-		c.server.failMalformed(s)
+	case f.Truncated:
+		c.refuse(s, f.StreamEnded(), c.server.failLongHeader)
+	case !s.checkFields():
+		return malformed(id)
+	case s.length > c.server.config.MaxBody:
+		c.refuse(s, f.StreamEnded(), c.server.failTooLarge)
 	case f.StreamEnded():
-		c.dispatch(s)
+		return c.dispatch(s)
+	case strings.EqualFold(s.values("expect"), "100-continue"):
+		c.control(func() error { c.write(s.appendHeaders(nil, continueHead, 0, false), nil); return nil })
 	}
 	return nil
 }
 
+var continueHead = NewHead(http.StatusContinue)
+
+// checkFields sets length, and makes the checks of RFC 9113, sections 8.2.2 and 8.3.1, that the framer leaves out.
+func (s *http2Stream) checkFields() bool {
+	required := 0
+	s.length = -1
+	for _, f := range s.fields {
+		switch f.Name {
+		case ":method", ":scheme", ":path":
+			if f.Value != "" {
+				required++
+			}
+		case "content-length":
+			length, err := strconv.ParseUint(f.Value, 10, 62)
+			if err != nil || s.length >= 0 {
+				return false
+			}
+			s.length = int(length)
+		case "te":
+			if f.Value != "trailers" {
+				return false
+			}
+		case ":status", ":protocol", "connection", "proxy-connection", "keep-alive", "transfer-encoding", "upgrade":
+			return false
+		}
+	}
+	return required == 3
+}
+
+// takeTrailers reads none of their fields.
+func (c *http2Conn) takeTrailers(f *http2.MetaHeadersFrame) error {
+	switch s := c.find(f.StreamID); {
+	case s == nil && f.StreamID > c.lastRefused:
+		return http2.ConnectionError(http2.ErrCodeStreamClosed)
+	case s == nil || s.fields == nil:
+		return c.unexpected(f.StreamID)
+	case !f.StreamEnded() || len(f.PseudoFields()) > 0:
+		return malformed(s.id)
+	default:
+		return c.dispatch(s)
+	}
+}
+
+// unexpected deals with more of a request that has ended or been refused.
+func (c *http2Conn) unexpected(id uint32) error {
+	if id <= c.lastRefused {
+		return nil
+	}
+	return http2.StreamError{StreamID: id, Code: http2.ErrCodeStreamClosed}
+}
+
+// refuse answers a request without reading the rest of it.
+func (c *http2Conn) refuse(s *http2Stream, ended bool, fail func(Response)) {
+	c.endReading(s)
+	c.control(func() error { s.cutShort = !ended; return nil })
+	c.lastRefused = max(c.lastRefused, s.id)
+	fail(s)
+}
+
 // beginReading and endReading count the memory of a request's header, and keep the clock running while any request is not whole.
-func (c *http2Conn) beginReading() {
-	c.Hold(maxHeader)
+func (c *http2Conn) beginReading(s *http2Stream) {
+	if s.fields == nil {
+		s.fields = []hpack.HeaderField{}
+	}
+	c.Hold(streamMemory + maxHeader)
 	if c.reading++; c.reading == 1 {
 		c.begun.Store(time.Now().UnixNano())
 	}
@@ -193,42 +348,46 @@ func (c *http2Conn) endReading(s *http2Stream) {
 	}
 }
 
-func (c *http2Conn) takeData(f *http2.DataFrame) {
-	if c.received += int(f.Length); c.received > initialWindow/2 {
-		c.control(func() error { return c.framer.WriteWindowUpdate(0, uint32(c.received)) })
-		c.received = 0
-	}
+func (c *http2Conn) takeData(f *http2.DataFrame) error {
+	c.giveBack(0, &c.received, f.Length)
 	s := c.find(f.StreamID)
 	if s == nil || s.fields == nil {
-		return
+		return c.unexpected(f.StreamID)
 	}
 	if len(s.body)+len(f.Data()) > c.server.config.MaxBody {
-		c.endReading(s)
-		c.server.failTooLarge(s)
-		c.control(func() error { return c.framer.WriteRSTStream(s.id, http2.ErrCodeNo) })
-		return
+		c.refuse(s, f.StreamEnded(), c.server.failTooLarge)
+		return nil
 	}
 	c.Hold(len(f.Data()))
-	s.body = append(s.body, f.Data()...)
-	if f.StreamEnded() {
-		c.dispatch(s)
-	} else if len(s.body) > initialWindow/2 && f.Length > 0 {
-		c.control(func() error { return c.framer.WriteWindowUpdate(s.id, f.Length) })
+	if s.body = append(s.body, f.Data()...); f.StreamEnded() {
+		return c.dispatch(s)
+	}
+	c.giveBack(s.id, &s.received, f.Length)
+	return nil
+}
+
+// giveBack opens a window again once half of it is used. MaxBody and the count of memory bound what is kept.
+func (c *http2Conn) giveBack(id uint32, received *int, more uint32) {
+	if *received += int(more); *received > initialWindow/2 {
+		c.control(func() error { return c.framer.WriteWindowUpdate(id, uint32(*received)) })
+		*received = 0
 	}
 }
 
 // dispatch passes on a request that is whole.
-func (c *http2Conn) dispatch(s *http2Stream) {
+func (c *http2Conn) dispatch(s *http2Stream) error {
+	if s.length >= 0 && s.length != len(s.body) {
+		return malformed(s.id)
+	}
 	defer c.endReading(s)
-	target, query, _ := strings.Cut(s.values(":path"), "?")
-	path, err := url.PathUnescape(target)
-	c.request = Request{Method: s.values(":method"), Path: path, RawQuery: query, Body: s.body, Response: s, header: s}
-	if err != nil || path == "" || c.request.Method == "" {
-		c.server.failMalformed(s)
-	} else {
+	c.request = Request{Method: s.values(":method"), Body: s.body, Response: s, header: s}
+	if c.request.setTarget(s.values(":path")) {
 		c.handle(&c.request)
+	} else {
+		c.server.failMalformed(s)
 	}
 	c.request = Request{}
+	return nil
 }
 
 func (s *http2Stream) values(name string) (joined string) {
@@ -263,7 +422,7 @@ func (c *http2Conn) reset(id uint32) {
 		c.endReading(s)
 	}
 	c.writing.Lock()
-	dropped := len(s.unsent)
+	dropped := s.unsent.Len()
 	s.gone, s.unsent, s.answered = true, nil, s.answered || abandoned
 	c.blocked = slices.DeleteFunc(c.blocked, func(other *http2Stream) bool { return other == s })
 	s.endIfDone()
@@ -273,123 +432,9 @@ func (c *http2Conn) reset(id uint32) {
 
 func (c *http2Conn) dropAll() {
 	c.writing.Lock()
-	ids := make([]uint32, 0, len(c.streams))
-	for id := range c.streams {
-		ids = append(ids, id)
-	}
+	ids := slices.Collect(maps.Keys(c.streams))
 	c.writing.Unlock()
 	for _, id := range ids {
 		c.reset(id)
-	}
-}
-
-// addFlow adds to the window of a stream or, for 0, of the connection, and to that of every stream. It then sends what it can.
-func (c *http2Conn) addFlow(id uint32, one, every int) error {
-	c.writing.Lock()
-	if s := c.streams[id]; s != nil {
-		s.flow += one
-	} else if id == 0 {
-		c.flow += one
-	}
-	if c.streamFlow += every; every != 0 {
-		for _, s := range c.streams {
-			s.flow += every
-		}
-	}
-	var out []byte
-	sent := 0
-	c.blocked = slices.DeleteFunc(c.blocked, func(s *http2Stream) bool {
-		sent += len(s.unsent)
-		out, s.unsent = s.appendData(out, s.unsent)
-		sent -= len(s.unsent)
-		s.endIfDone()
-		return len(s.unsent) == 0
-	})
-	if len(out) > 0 {
-		c.write(out, nil)
-	}
-	overflow := c.flow > maxFlow
-	c.writing.Unlock()
-	if sent > 0 {
-		c.sent(sent)
-	}
-	if overflow {
-		return http2.ConnectionError(http2.ErrCodeFlowControl)
-	}
-	return nil
-}
-
-// Send implements Response. The header and the body leave in one write.
-func (s *http2Stream) Send(head *Head, body []byte, last bool) {
-	c := s.conn
-	buffer := buffers.Get().(*[]byte)
-	defer buffers.Put(buffer)
-	out := (*buffer)[:0]
-	c.writing.Lock()
-	defer c.writing.Unlock()
-	defer s.endIfDone()
-	if s.answered = last; s.gone {
-		return
-	}
-	if head != nil {
-		out = s.appendHeaders(out, head, len(body), last)
-	}
-	if s.isHead {
-		body = nil
-	}
-	if len(s.unsent) == 0 {
-		out, body = s.appendData(out, body)
-	}
-	if len(body) > 0 {
-		if len(s.unsent) == 0 {
-			c.blocked = append(c.blocked, s)
-		}
-		s.unsent = append(s.unsent, body...)
-		c.keep(len(body))
-	}
-	if len(out) > 0 {
-		c.write(out, nil)
-	}
-	if cap(out) <= 4*maxCopied {
-		*buffer = out
-	}
-}
-
-func (s *http2Stream) appendHeaders(dst []byte, head *Head, size int, whole bool) []byte {
-	var room [24]byte
-	length := room[:0]
-	if whole && head.allowsBody() { // a literal whose name is entry 28 of the static table (RFC 7541, section 6.2.2)
-		length = strconv.AppendInt(append(length, 0x0f, 28-15, 0), int64(size), 10)
-		length[2] = byte(len(length) - 3)
-	}
-	dst = s.appendFrameHeader(dst, http2.FrameHeaders, http2.FlagHeadersEndHeaders, len(head.http2)+len(length))
-	return append(append(dst, head.http2...), length...)
-}
-
-// appendData appends as much of a body as flow control allows, and with the last of an answer the stream's end.
-func (s *http2Stream) appendData(dst, body []byte) (_, rest []byte) {
-	for {
-		n, flags := max(min(len(body), s.flow, s.conn.flow, maxFrame), 0), http2.Flags(0)
-		if n == len(body) && s.answered {
-			flags = http2.FlagDataEndStream
-		} else if n == 0 {
-			return dst, body
-		}
-		dst = append(s.appendFrameHeader(dst, http2.FrameData, flags, n), body[:n]...)
-		s.flow, s.conn.flow = s.flow-n, s.conn.flow-n
-		if body = body[n:]; len(body) == 0 {
-			return dst, nil
-		}
-	}
-}
-
-func (s *http2Stream) appendFrameHeader(dst []byte, kind http2.FrameType, flags http2.Flags, size int) []byte {
-	return binary.BigEndian.AppendUint32(append(binary.BigEndian.AppendUint32(dst, uint32(size)<<8|uint32(kind)), byte(flags)), s.id)
-}
-
-func (s *http2Stream) endIfDone() {
-	if s.answered && len(s.unsent) == 0 && s.conn.streams[s.id] == s {
-		delete(s.conn.streams, s.id)
-		s.conn.endRequest()
 	}
 }

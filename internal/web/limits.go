@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -17,19 +19,19 @@ import (
 )
 
 const (
-	// maxConnections bounds clients' connections. An idle one takes about 15 kB.
-	maxConnections = 1 << 15
-	// MaxHeld bounds the memory of all requests and answers. Past it, connections are closed until a quarter is free.
-	MaxHeld = 256 << 20
-	// stallAfter is how long a client may take nothing without being the first to be closed. At 10 Mbit/s it takes a piece every 13 ms.
-	stallAfter = 200 * time.Millisecond
+	// maxConnections bounds clients' connections. An idle one takes about 15 kB. One that fills every
+	// buffer of TLS and HTTP takes connectionMemory, and all of those may have half of the memory.
+	maxConnections   = 1 << 15
+	connectionMemory = 64 << 10
 )
 
 // connections keeps clients' connections, and the memory that they hold, within bounds.
 // It makes room by closing those that take the most, so that they cannot shut others out.
 type connections struct {
-	limit   int
+	limit int
+	// held is the memory of all requests and answers, also of connections that have closed.
 	held    atomic.Int64
+	maxHeld int64
 	evicted prometheus.Counter
 	// evicting is held while memory is being looked for.
 	evicting sync.Mutex
@@ -43,18 +45,23 @@ type connections struct {
 func (cs *connections) init(registry prometheus.Registerer) {
 	var files syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // fails only for a bad argument
+	memory, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
+	if err != nil {
+		memory = math.MaxInt64
+	}
 	// A quarter of the process's files are left to its store and its peers.
-	cs.limit, cs.open = int(min(files.Cur/4*3, maxConnections)), map[*Conn]struct{}{}
+	cs.limit, cs.open = int(min(files.Cur/4*3, memory/2/connectionMemory, maxConnections)), map[*Conn]struct{}{}
+	cs.maxHeld = int64(min(memory/8, MaxHeld)) // which the collector can double
 	factory := promauto.With(registry)
 	cs.evicted = factory.NewCounter(prometheus.CounterOpts{
 		Name: "hushdex_reader_connections_evicted_total", Help: "Clients' connections closed to keep within the bounds on connections and memory.",
 	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "hushdex_reader_connections",
-		Help: "Clients' connections. Past 32,768, or three quarters of the limit on open files, idle ones of the address with the most are closed.",
+		Help: "Clients' connections. Past 32,768, or fewer if files or memory are short, idle ones of the address with the most are closed.",
 	}, func() float64 { return float64(len(cs.list())) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "hushdex_lookups_held_bytes", Help: "Memory of requests, and of answers that wait for their clients. At 256 MiB those that have stalled are closed.",
+		Name: "hushdex_lookups_held_bytes", Help: "Memory of requests, and of answers that wait for their clients. At 256 MiB, or an eighth of the memory, those that have stalled are closed.",
 	}, func() float64 { return float64(cs.held.Load()) })
 }
 
@@ -79,7 +86,8 @@ func (cs *connections) add(c *Conn) bool {
 func (cs *connections) remove(c *Conn) {
 	c.end()
 	c.socket.Close()
-	c.Release(0)
+	c.socket.Wait()
+	c.Release(0) // for its waiters
 	cs.mu.Lock()
 	delete(cs.open, c)
 	cs.mu.Unlock()
@@ -120,11 +128,10 @@ func (cs *connections) watch(life context.Context) {
 			return t != 0 && now-t > int64(limit)
 		}
 		for _, c := range cs.list() {
-			switch {
-			case past(&c.begun, readTimeout), c.unsent.Load() > 0 && past(&c.progress, writeTimeout):
+			if past(&c.begun, readTimeout) || c.unsent.Load() > 0 && past(&c.progress, writeTimeout) {
 				c.Abort()
-			case c.requests.Load() == 0 && past(&c.used, idleTimeout):
-				c.socket.CloseWhenSent()
+			} else {
+				c.closeIfUnused(idleTimeout)
 			}
 		}
 	}
@@ -135,16 +142,28 @@ func (cs *connections) closeIdlest() {
 	type candidate struct {
 		*Conn
 		used int64
+		// newer is how many connections its address has used since, for each of its shares.
+		newer int
 	}
 	var all []candidate
-	counts := map[*admission.Network]int{}
 	for _, c := range cs.list() {
-		counts[c.network]++
-		all = append(all, candidate{c, c.used.Load()})
+		used := c.used.Load()
+		if c.requests.Load() > 0 && c.begun.Load() == 0 && c.unsent.Load() == 0 { // it waits for the server
+			used = math.MaxInt64
+		}
+		all = append(all, candidate{Conn: c, used: used})
 	}
-	slices.SortFunc(all, func(a, b candidate) int {
-		return cmp.Or(counts[b.network]-counts[a.network], cmp.Compare(a.used, b.used))
-	})
+	slices.SortFunc(all, func(a, b candidate) int { return cmp.Compare(b.used, a.used) })
+	counts := map[*admission.Network]int{}
+	for i, c := range all {
+		shares := max(c.network.Weight, 1)
+		if c.proxy {
+			shares = max(shares, peerWeight)
+		}
+		all[i].newer = counts[c.network] / shares
+		counts[c.network]++
+	}
+	slices.SortFunc(all, func(a, b candidate) int { return cmp.Or(b.newer-a.newer, cmp.Compare(a.used, b.used)) })
 	for _, c := range all[:(len(all)+99)/100] {
 		cs.evict(c.Conn)
 		cs.mu.Lock()
@@ -156,44 +175,4 @@ func (cs *connections) closeIdlest() {
 func (cs *connections) evict(c *Conn) {
 	c.Abort()
 	cs.evicted.Inc()
-}
-
-func (cs *connections) hold(bytes int64) {
-	if cs.held.Add(bytes) > MaxHeld && bytes > 0 {
-		cs.free(MaxHeld*3/4, 0)
-	}
-}
-
-// HasMemory reports whether there is memory for a large answer, if need be by closing connections that have stalled.
-func (c *Conn) HasMemory() bool {
-	cs := &c.server.conns
-	return cs.held.Load() < MaxHeld*3/4 || cs.free(MaxHeld/2, stallAfter) < MaxHeld*3/4
-}
-
-// free closes connections that have stalled for some time at least, until no more than a goal is held, and returns how much is.
-// It goes by bytes held times time stalled, so a client that takes its answer comes last however large that is.
-func (cs *connections) free(goal int64, atLeast time.Duration) (held int64) {
-	if !cs.evicting.TryLock() {
-		return cs.held.Load()
-	}
-	defer cs.evicting.Unlock()
-	type candidate struct {
-		*Conn
-		bytes, harm int64
-	}
-	var holders []candidate
-	now := time.Now()
-	for _, c := range cs.list() {
-		bytes, stalled := c.held.Load(), now.Sub(time.Unix(0, c.progress.Load()))
-		held += bytes
-		if bytes > 0 && stalled >= atLeast {
-			holders = append(holders, candidate{c, bytes, bytes * max(stalled-stallAfter, time.Millisecond).Milliseconds()})
-		}
-	}
-	slices.SortFunc(holders, func(a, b candidate) int { return cmp.Compare(b.harm, a.harm) })
-	for ; held > goal && len(holders) > 0; holders = holders[1:] {
-		held -= holders[0].bytes
-		cs.evict(holders[0].Conn)
-	}
-	return held
 }

@@ -6,6 +6,8 @@ import (
 	"iter"
 	"net/http"
 	"net/netip"
+	"net/url"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -24,7 +26,7 @@ type Request struct {
 	Reader *admission.Reader
 	// Arrived is when the kernel got the request.
 	Arrived time.Time
-	// Path has been unescaped, and RawQuery has not.
+	// Path has been unescaped and cleaned, and RawQuery has not.
 	Method, Path, RawQuery string
 	Body                   []byte
 	Response               Response
@@ -50,6 +52,37 @@ func (r *Request) Turn(cost time.Duration) bool {
 	}
 	return granted
 }
+
+// Submit runs a task in the request's turn, on this goroutine or another. It is refused only if that does not come for seconds.
+func (r *Request) Submit(job *admission.Job, task admission.Task, cost time.Duration) {
+	*job = admission.Job{Ticket: patiently(r.Reader, r.Arrived), Task: task, Cost: cost}
+	r.Conn.server.config.Queue.Submit(job)
+}
+
+// setTarget sets Path and RawQuery, and reports whether the target is well formed.
+func (r *Request) setTarget(target string) bool {
+	if target == "" || target[0] != '/' && target != "*" {
+		absolute, err := url.ParseRequestURI(target)
+		if err != nil || absolute.Host == "" {
+			return false
+		}
+		target = absolute.RequestURI()
+	}
+	var err error
+	if r.Path, r.RawQuery, _ = strings.Cut(target, "?"); strings.IndexByte(r.Path, '%') >= 0 {
+		r.Path, err = url.PathUnescape(r.Path)
+	}
+	if strings.Contains(r.Path, "//") || strings.Contains(r.Path, "/.") { // as from a base URL that ends in a slash
+		dir := strings.HasSuffix(r.Path, "/")
+		if r.Path = path.Clean(r.Path); dir && r.Path != "/" {
+			r.Path += "/"
+		}
+	}
+	return err == nil
+}
+
+// Network stands for the address whose request it is. It can be compared, and holds no address.
+func (r *Request) Network() *admission.Reader { return r.Reader.Parent }
 
 // A Response takes the answer to one request. Any goroutine may use it, one at a time, and it never blocks.
 type Response interface {
@@ -93,11 +126,19 @@ const TextType = "text/plain; charset=utf-8"
 
 // fail answers with an error, whose text must never quote the request.
 func (s *Server) fail(to Response, code int, text string) {
-	to.Send(NewHead(code, append(slices.Clip(s.config.Fields), Field{"Content-Type", TextType})...), []byte(text+"\n"), true)
+	fields := append(slices.Clip(s.config.Fields), Field{"Content-Type", TextType})
+	if code == http.StatusTooManyRequests {
+		fields = append(fields, Field{"Retry-After", "1"})
+	}
+	to.Send(NewHead(code, fields...), []byte(text+"\n"), true)
 }
 
 func (s *Server) failMalformed(to Response) {
-	s.fail(to, http.StatusBadRequest, "The request is malformed, or its header exceeds 8 KiB.")
+	s.fail(to, http.StatusBadRequest, "The request is malformed.")
+}
+
+func (s *Server) failLongHeader(to Response) {
+	s.fail(to, http.StatusRequestHeaderFieldsTooLarge, "A request's header may take 8 KiB.")
 }
 
 func (s *Server) failTooLarge(to Response) {
@@ -123,7 +164,7 @@ func (s *Server) origin(from netip.Addr, hops string) netip.Addr {
 		if err != nil {
 			break
 		}
-		from, hops = address.Unmap(), hops[:max(cut, 0)]
+		from, hops = address.Unmap().WithZone(""), hops[:max(cut, 0)]
 	}
 	return from
 }

@@ -9,10 +9,12 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"log/slog"
 	"net"
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -43,7 +45,8 @@ const (
 )
 
 // A Handler answers a request, at once or later. It runs on the connection's goroutine, which reads nothing
-// meanwhile. Before any work it must take its turn in the queue, by a job or by Request.Turn.
+// meanwhile. Before any work it must take its turn in the queue, by Request.Turn or a job.
+// Its panic stops the process, since it may have left the queue or a lock in any state.
 type Handler func(*Request)
 
 // A Share makes some addresses count as one reader, with the share of many.
@@ -66,6 +69,8 @@ type Config struct {
 	TrustedProxies []netip.Prefix
 	Shares         []Share
 	Metrics        prometheus.Registerer
+	// Log gets the panics of Standard handlers, and nothing of any request.
+	Log *slog.Logger
 }
 
 // A Server serves one listener.
@@ -76,10 +81,10 @@ type Server struct {
 	conns    connections
 	stopping atomic.Bool
 
-	// life ends when the listener is to close.
-	life    context.Context
-	end     context.CancelFunc
-	serving sync.WaitGroup
+	// life ends when the listener is to close, and work when the connections are.
+	life, work   context.Context
+	end, endWork context.CancelFunc
+	serving      sync.WaitGroup
 }
 
 // NewServer returns a server, which must be closed.
@@ -90,15 +95,33 @@ func NewServer(c Config) *Server {
 	}
 	if c.TLS != nil {
 		s.config.TLS = c.TLS.Clone()
-		s.config.TLS.NextProtos = []string{http2Name, "http/1.1"}
+		s.config.TLS.NextProtos = []string{http2Name, "http/1.1", "http/1.0"}
 		// Small first records would each take a packet, and an answer is of no use until it is whole.
 		s.config.TLS.DynamicRecordSizingDisabled = true
 		s.config.TLS.GetConfigForClient = awaitHandshakeTurn
 	}
 	s.conns.init(c.Metrics)
 	s.life, s.end = context.WithCancel(context.Background())
-	s.serving.Go(func() { s.conns.watch(s.life) })
+	s.work, s.endWork = context.WithCancel(context.Background())
+	s.serving.Go(func() { s.conns.watch(s.work) })
 	return s
+}
+
+// Serve runs a server with a queue of its own until ctx ends, and then gives clients some time to finish. It closes the listener.
+func Serve(ctx context.Context, l net.Listener, c Config, grace time.Duration) error {
+	defer l.Close()
+	c.Queue = admission.NewScheduler(c.Metrics)
+	defer c.Queue.Close()
+	s := NewServer(c)
+	defer s.Close()
+	defer context.AfterFunc(ctx, s.end)()
+	if err := s.Serve(l); err != nil {
+		return err
+	}
+	finishing, cancel := context.WithTimeout(context.WithoutCancel(ctx), grace)
+	defer cancel()
+	_ = s.Shutdown(finishing) // whoever is left is cut off
+	return nil
 }
 
 // Serve answers on a listener until Shutdown or Close.
@@ -111,8 +134,12 @@ func (s *Server) Serve(l net.Listener) error {
 			s.accept(raw)
 		case errors.Is(err, net.ErrClosed):
 			return nil
-		default: // out of file descriptors
+		case errors.Is(err, syscall.EINVAL): // it listens no more
+			return err
+		case errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE):
 			s.conns.closeIdlest()
+			fallthrough
+		default:
 			time.Sleep(10 * time.Millisecond)
 		}
 		if accepted%8 == 0 { // about a stint, with what their goroutines do before their turn
@@ -124,7 +151,7 @@ func (s *Server) Serve(l net.Listener) error {
 func (s *Server) accept(raw net.Conn) {
 	var address netip.Addr
 	if remote, ok := raw.RemoteAddr().(*net.TCPAddr); ok {
-		address = remote.AddrPort().Addr().Unmap()
+		address = remote.AddrPort().Addr().Unmap().WithZone("")
 	}
 	c := s.newConn(socket.New(raw), s.networkOf(address))
 	c.address, c.proxy = address, s.trusts(address)
@@ -179,6 +206,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 // Close closes the listener and every connection, and waits for their goroutines. Later answers are dropped.
 func (s *Server) Close() error {
 	s.end()
+	s.endWork()
 	s.conns.close()
 	s.serving.Wait()
 	return nil

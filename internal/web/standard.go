@@ -5,16 +5,21 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"log/slog"
+	"net"
 	"net/http"
 	"net/url"
+	"runtime/debug"
 	"time"
+
+	"github.com/hushdex/hushdex/internal/admission"
 )
 
 // goroutineMemory is about what a request takes while its handler runs.
 const goroutineMemory = 32 << 10
 
 // Standard serves requests by a handler of net/http, each on a goroutine, after a turn of the given cost.
-// Its response is sent whole when it returns. The request's context ends with the connection.
+// Its response is sent whole when it returns, and its panic is a 500. The request's context ends with the connection.
 func Standard(h http.Handler, cost time.Duration) Handler {
 	return func(r *Request) {
 		if !r.Turn(cost) {
@@ -23,13 +28,35 @@ func Standard(h http.Handler, cost time.Duration) Handler {
 		c, response, request := r.Conn, r.Response, r.standard()
 		memory := goroutineMemory + len(r.Body)
 		c.Hold(memory)
-		c.server.serving.Go(func() {
-			defer c.Hold(-memory)
-			w := recorder{header: http.Header{}}
-			h.ServeHTTP(&w, request)
-			response.Send(w.head(), w.body.Bytes(), true)
+		if request.Method == http.MethodHead { // so that the length is known
+			request.Method = http.MethodGet
+		}
+		c.Go(func(context.Context) {
+			w := recorder{conn: c, header: http.Header{}}
+			completed := w.record(h, request)
+			c.Hold(-memory - w.body.Len())
+			if completed {
+				response.Send(w.head(), w.body.Bytes(), true)
+			} else {
+				c.server.fail(response, http.StatusInternalServerError, "The server has a bug, and has logged it.")
+			}
 		})
 	}
+}
+
+func (w *recorder) record(h http.Handler, r *http.Request) (completed bool) {
+	defer func() {
+		if recover() != nil { // whose value can quote the request
+			cmp.Or(w.conn.server.config.Log, slog.Default()).Error("a handler panicked", "stack", string(debug.Stack()))
+		}
+	}()
+	h.ServeHTTP(w, r)
+	return true
+}
+
+// ServeStandard is Serve for a handler of net/http that takes no bodies. It cuts its clients off when ctx ends.
+func ServeStandard(ctx context.Context, l net.Listener, h http.Handler) error {
+	return Serve(ctx, l, Config{Handler: Standard(h, 2*RequestCost), MaxBody: maxHeader}, 0)
 }
 
 // standard copies the request.
@@ -47,18 +74,34 @@ func (r *Request) standard() *http.Request {
 	}
 	request.Host, request.RequestURI = request.Header.Get("Host"), request.URL.RequestURI()
 	request.Header.Del("Host")
-	return request.WithContext(context.WithValue(r.Conn.life, http.LocalAddrContextKey, r.Conn.socket.LocalAddr()))
+	return request.WithContext(context.WithValue(r.Conn.life, networkKey{}, r.Network()))
+}
+
+type networkKey struct{}
+
+// NetworkOf is Request.Network for a Standard handler.
+func NetworkOf(r *http.Request) *admission.Reader {
+	network, _ := r.Context().Value(networkKey{}).(*admission.Reader)
+	return network
 }
 
 type recorder struct {
+	conn   *Conn
 	code   int
 	header http.Header
 	body   bytes.Buffer
 }
 
-func (w *recorder) Header() http.Header         { return w.header }
-func (w *recorder) WriteHeader(code int)        { w.code = cmp.Or(w.code, code) }
-func (w *recorder) Write(p []byte) (int, error) { w.WriteHeader(http.StatusOK); return w.body.Write(p) }
+func (w *recorder) Header() http.Header  { return w.header }
+func (w *recorder) WriteHeader(code int) { w.code = cmp.Or(w.code, code) }
+
+func (w *recorder) Write(p []byte) (int, error) {
+	if w.WriteHeader(http.StatusOK); w.conn.Closed() {
+		return 0, net.ErrClosed
+	}
+	w.conn.Hold(len(p))
+	return w.body.Write(p)
+}
 
 func (w *recorder) head() *Head {
 	if w.header.Get("Content-Type") == "" && w.body.Len() > 0 {

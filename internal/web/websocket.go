@@ -19,6 +19,7 @@ type Stream struct {
 
 var upgrader = websocket.Upgrader{
 	ReadBufferSize: 1 << 10, WriteBufferSize: maxRecord - 16, WriteBufferPool: new(sync.Pool),
+	Error:       func(http.ResponseWriter, *http.Request, int, error) {},
 	CheckOrigin: func(*http.Request) bool { return true }, // no cookie or address gives a page any right here
 }
 
@@ -28,7 +29,7 @@ func (r *Request) Upgrade(maxMessage int) *Stream {
 	c, isHTTP1 := r.Response.(*http1Conn)
 	var socket *websocket.Conn
 	if isHTTP1 {
-		socket, _ = upgrader.Upgrade(&hijacker{recorder{header: http.Header{}}, c}, r.standard(), nil)
+		socket, _ = upgrader.Upgrade(&hijacker{conn: c}, r.standard(), nil)
 	}
 	if socket == nil {
 		if !isHTTP1 || !c.upgraded {
@@ -37,6 +38,8 @@ func (r *Request) Upgrade(maxMessage int) *Stream {
 		return nil
 	}
 	socket.SetReadLimit(int64(maxMessage))
+	pong := socket.PingHandler()
+	socket.SetPingHandler(func(data string) error { c.step(); return pong(data) })
 	// Whoever keeps a stream asks elsewhere for what is unanswered when it ends.
 	c.onStop.Store(new(c.socket.CloseWhenSent))
 	c.endRequest()
@@ -44,8 +47,8 @@ func (r *Request) Upgrade(maxMessage int) *Stream {
 }
 
 type hijacker struct {
-	recorder
-	conn *http1Conn
+	http.ResponseWriter // which only upgrader.Error would use
+	conn                *http1Conn
 }
 
 func (h *hijacker) Hijack() (net.Conn, *bufio.ReadWriter, error) {

@@ -8,14 +8,17 @@ import (
 	"io"
 	"net/http"
 	"net/netip"
+	"sync"
 
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/time/rate"
 
+	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
+	"github.com/hushdex/hushdex/internal/web"
 )
 
 const (
@@ -25,8 +28,8 @@ const (
 	announceBurst = 4 * AnnounceRate
 	// Announces, small queries and whole lists each have their own bound on
 	// requests at the catalog, so that a flood of one kind leaves the others alone.
-	maxAnnounces = 1024
-	maxQueries   = 1024
+	maxAnnounces = 2048
+	maxQueries   = 2048
 	maxLists     = 32
 )
 
@@ -68,18 +71,45 @@ func (e endpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	_ = json.NewEncoder(w).Encode(value) // fails only if the client has gone
 }
 
-// A gate bounds the requests that wait for the catalog.
-type gate chan struct{}
+// A gate bounds the requests that wait for the catalog. An address may have as many as are free, so some always are for the next.
+type gate struct {
+	limit int
 
-func (g gate) around(e endpoint) endpoint {
+	mu    sync.Mutex
+	open  map[*admission.Reader]int
+	total int
+}
+
+func newGate(limit int) *gate { return &gate{limit: limit, open: map[*admission.Reader]int{}} }
+
+func (g *gate) around(e endpoint) endpoint {
 	return func(r *http.Request) (any, error) {
-		select {
-		case g <- struct{}{}:
-			defer func() { <-g }()
-			return e(r)
-		default:
-			return nil, fail(http.StatusServiceUnavailable, "this worker is at its limit of %d such requests at once", cap(g))
+		from := web.NetworkOf(r)
+		if !g.enter(from) {
+			return nil, fail(http.StatusServiceUnavailable, "this worker takes %d such requests at once, and half as many from one address", g.limit)
 		}
+		defer g.leave(from)
+		return e(r)
+	}
+}
+
+func (g *gate) enter(from *admission.Reader) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.open[from] >= g.limit-g.total {
+		return false
+	}
+	g.open[from]++
+	g.total++
+	return true
+}
+
+func (g *gate) leave(from *admission.Reader) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.total--
+	if g.open[from]--; g.open[from] == 0 {
+		delete(g.open, from)
 	}
 }
 
@@ -107,10 +137,10 @@ func (s *senders) allow(r *http.Request) bool {
 // Handler returns the public API of an ingest URL.
 func (w *Worker) Handler() http.Handler {
 	mux := http.NewServeMux()
-	announce := promhttp.InstrumentHandlerCounter(w.metrics.announces, w.takeAnnounce(newSenders(), make(gate, maxAnnounces)))
+	announce := promhttp.InstrumentHandlerCounter(w.metrics.announces, w.takeAnnounce(newSenders(), newGate(maxAnnounces)))
 	mux.Handle("PUT /announce", announce)
 	mux.Handle("PUT /ingest/announce", announce)
-	queries, lists := make(gate, maxQueries), make(gate, maxLists)
+	queries, lists := newGate(maxQueries), newGate(maxLists)
 	mux.Handle("GET /providers", lists.around(w.getProviders))
 	mux.Handle("GET /providers/{id}", queries.around(w.getProvider))
 	mux.Handle("GET /providers/{id}/contexts", lists.around(w.getContexts))
@@ -126,7 +156,7 @@ var refusalCodes = map[ledger.Cause]int{
 	ledger.OverLimit: http.StatusTooManyRequests,
 }
 
-func (w *Worker) takeAnnounce(senders *senders, g gate) endpoint {
+func (w *Worker) takeAnnounce(senders *senders, g *gate) endpoint {
 	return func(r *http.Request) (any, error) {
 		if !senders.allow(r) {
 			return nil, fail(http.StatusTooManyRequests, "past the limit of %d announces a second from one address", AnnounceRate)

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+
+	"github.com/hushdex/hushdex/internal/admission"
 )
 
 func TestAnnouncesAreLimitedBySender(t *testing.T) {
@@ -31,4 +33,20 @@ func TestAnnouncesAreLimitedBySender(t *testing.T) {
 			t.Fatal("other senders are refused too")
 		}
 	})
+}
+
+func TestOneAddressCannotFillAGate(t *testing.T) {
+	g, flooder, other := newGate(maxLists), new(admission.Reader), new(admission.Reader)
+	entered := 0
+	for ; g.enter(flooder); entered++ {
+	}
+	if entered != maxLists/2 || !g.enter(other) {
+		t.Errorf("one address got %d of %d places, or another got none", entered, maxLists)
+	}
+	for range entered {
+		g.leave(flooder)
+	}
+	if g.leave(other); g.total != 0 || len(g.open) != 0 {
+		t.Errorf("%d places are still taken, by %d addresses", g.total, len(g.open))
+	}
 }

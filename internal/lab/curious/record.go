@@ -7,8 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"sync"
 	"time"
@@ -19,6 +19,7 @@ import (
 	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/tools/relay"
+	"github.com/hushdex/hushdex/internal/web"
 )
 
 const (
@@ -114,14 +115,23 @@ func record(ctx context.Context, o Options, pin ohttp.Pin, sessions [][]*session
 	if err != nil {
 		return err
 	}
-	server := httptest.NewServer(handler)
-	defer server.Close()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return err
+	}
+	var serving sync.WaitGroup
+	defer serving.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	serving.Go(func() { _ = web.Serve(ctx, listener, handler.Web(), 0) }) // the readers' lookups fail if it does
 	toRelay := &http.Transport{MaxIdleConnsPerHost: atOnce}
 	defer toRelay.CloseIdleConnections()
-	readers, ctx := errgroup.WithContext(ctx)
+	readers, playing := errgroup.WithContext(ctx)
 	readers.SetLimit(atOnce)
 	for _, s := range slices.Concat(sessions...) {
-		readers.Go(func() error { return r.play(ctx, s, client.Options{Relay: server.URL, Pin: pin.String()}, toRelay) })
+		readers.Go(func() error {
+			return r.play(playing, s, client.Options{Relay: "http://" + listener.Addr().String(), Pin: pin.String()}, toRelay)
+		})
 	}
 	return readers.Wait()
 }

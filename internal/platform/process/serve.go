@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
-	"net"
 	"net/http"
 	"net/http/pprof"
 	"time"
@@ -63,9 +61,9 @@ func (p *Process) Serve(ctx context.Context, s Service) error {
 		}
 		tasks.Go(func() error { return public.Serve(p.public) })
 		if p.profiles != nil {
-			profiles := NewHTTPServer(RefuseLookups("a URL for profiles", profileRoutes()), p.Log)
-			context.AfterFunc(working, func() { profiles.Close() })
-			tasks.Go(func() error { return ServeHTTP(profiles, p.profiles) })
+			tasks.Go(func() error {
+				return web.ServeStandard(working, p.profiles, RefuseLookups("a URL for profiles", profileRoutes()))
+			})
 		}
 
 		select {
@@ -88,13 +86,13 @@ func (p *Process) Serve(ctx context.Context, s Service) error {
 	})
 }
 
-// metricsCost is about the time of a core that gathering a process's metrics takes.
-const metricsCost = 2 * time.Millisecond
+// MetricsCost is about the time of a core that gathering a process's metrics takes.
+const MetricsCost = 2 * time.Millisecond
 
 func (p *Process) newServer(ctx context.Context, s Service) *web.Server {
 	config, routes := s.Public, p.routes(ctx, s)
-	metrics, others := web.Standard(routes, metricsCost), web.Standard(routes, 2*web.RequestCost)
-	config.Queue, config.TLS, config.Metrics = p.Queue, p.TLS, p.Metrics
+	metrics, others := web.Standard(routes, MetricsCost), web.Standard(routes, 2*web.RequestCost)
+	config.Queue, config.TLS, config.Metrics, config.Log = p.Queue, p.TLS, p.Metrics, p.Log
 	config.Handler = func(r *web.Request) {
 		switch {
 		case r.Path == "/metrics":
@@ -106,27 +104,6 @@ func (p *Process) newServer(ctx context.Context, s Service) *web.Server {
 		}
 	}
 	return web.NewServer(config)
-}
-
-// NewHTTPServer returns a server with limits fit for a public listener. It logs no request.
-func NewHTTPServer(handler http.Handler, log *slog.Logger) *http.Server {
-	return &http.Server{
-		Handler:           handler,
-		ReadHeaderTimeout: 10 * time.Second,
-		ReadTimeout:       30 * time.Second,
-		WriteTimeout:      time.Minute,
-		IdleTimeout:       2 * time.Minute,
-		MaxHeaderBytes:    16 << 10,
-		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
-	}
-}
-
-// ServeHTTP serves until the server is closed, which is no error.
-func ServeHTTP(server *http.Server, listener net.Listener) error {
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
 }
 
 // routes adds the operator's paths to a service's own. The process is not ready once ctx ends.

@@ -3,18 +3,13 @@
 package socket
 
 import (
-	"bytes"
 	"net"
 	"sync"
 	"time"
 )
 
-const (
-	// piece is the step in which a backlog is sent, and so the least progress that counts as any.
-	piece = 16 << 10
-	// maxGathered is how much Gather holds back.
-	maxGathered = 256 << 10
-)
+// maxGathered is how much Gather holds back.
+const maxGathered = 256 << 10
 
 // An Owner is told of a connection's traffic.
 type Owner interface {
@@ -35,9 +30,10 @@ type Conn struct {
 	mu       sync.Mutex
 	gathered *[]byte
 	// backlog is what the kernel has not taken. A goroutine sends it, for as long as draining is set.
-	backlog           net.Buffers
+	backlog           Backlog
 	draining, closing bool
 	failure           error
+	drainer           sync.WaitGroup
 }
 
 // New wraps c.
@@ -74,9 +70,16 @@ func (c *Conn) Write(p []byte) (int, error) {
 	defer c.mu.Unlock()
 	if g := c.gathered; g == nil {
 		c.send(p)
-	} else if *g = append(*g, p...); len(*g) >= maxGathered {
+	} else if room := maxGathered - len(*g); len(p) <= room {
+		*g = append(*g, p...)
+	} else {
+		*g = append(*g, p[:room]...)
 		c.send(*g)
-		*g = (*g)[:0]
+		if *g = (*g)[:0]; len(p)-room < maxGathered {
+			*g = append(*g, p[room:]...)
+		} else {
+			c.send(p[room:])
+		}
 	}
 	if c.failure != nil {
 		return 0, c.failure
@@ -113,11 +116,11 @@ func (c *Conn) send(p []byte) {
 	if len(p) == 0 || c.failure != nil {
 		return
 	}
-	c.backlog = append(c.backlog, bytes.Clone(p))
+	c.backlog.Add(p)
 	c.owner.Backlogged(len(p))
 	if !c.draining {
 		c.draining = true
-		go c.drain()
+		c.drainer.Go(c.drain)
 	}
 }
 
@@ -137,17 +140,11 @@ func (c *Conn) drain() {
 			}
 			return
 		}
-		for i, rest := range backlog {
-			backlog[i] = nil
-			for len(rest) > 0 {
-				size := len(rest)
-				if failure == nil {
-					size = min(size, piece)
-					_, failure = c.Conn.Write(rest[:size])
-				}
-				rest = rest[size:]
-				c.owner.Drained(size)
+		for i, piece := range backlog {
+			if backlog[i] = nil; failure == nil {
+				_, failure = c.Conn.Write(piece)
 			}
+			c.owner.Drained(len(piece))
 		}
 	}
 }
@@ -168,6 +165,14 @@ func (c *Conn) Abort() {
 		_ = tcp.SetLinger(0) // fails only if it is closed already
 	}
 	c.Close()
+}
+
+// Wait follows Close or Abort. When it returns, all that was kept has been reported as drained, and writes fail.
+func (c *Conn) Wait() {
+	c.mu.Lock()
+	c.failure = net.ErrClosed
+	c.mu.Unlock()
+	c.drainer.Wait()
 }
 
 // SetWriteDeadline does nothing once writes no longer wait.

@@ -11,13 +11,50 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/yield"
 )
 
-// appendPeers appends a Delegated Routing answer. It holds every provider,
+// An encoder writes an answer as JSON or NDJSON.
+type encoder struct {
+	out []byte
+	// spill, unless it is nil, takes out whenever that is a part's worth. It returns false if no more is wanted.
+	spill func(part []byte) bool
+}
+
+// peers writes a Delegated Routing answer. It holds every provider,
 // although the specification advises at most 100 in JSON.
-func appendPeers(dst []byte, contentType string, peers []peerRecord) []byte {
-	if contentType == ndjsonType {
-		return appendLines(dst, peers, appendPeer)
+func (e *encoder) peers(contentType string, peers []peerRecord) {
+	if contentType == jsonType {
+		e.out = append(e.out, `{"Providers":[`...)
 	}
-	return append(appendArray(append(dst, `{"Providers":`...), peers, appendPeer), "}\n"...)
+	encodeList(e, contentType, peers, appendPeer, "]}\n")
+}
+
+// results writes an IPNI answer.
+func (e *encoder) results(contentType string, hash multihash.Multihash, records []*client.Record) {
+	if contentType == jsonType {
+		e.out = append(appendBytes(append(e.out, `{"MultihashResults":[{"Multihash":`...), hash), `,"ProviderResults":[`...)
+	}
+	encodeList(e, contentType, records, appendResult, "]}]}\n")
+}
+
+// encodeList writes items as lines, or else as the rest of a JSON array and then its ending.
+func encodeList[T any](e *encoder, contentType string, items []T, appendItem func([]byte, T) []byte, ending string) {
+	lines := contentType == ndjsonType
+	for i, item := range items {
+		if e.out = appendItem(e.out, item); lines {
+			e.out = append(e.out, '\n')
+		} else if i < len(items)-1 {
+			e.out = append(e.out, ',')
+		}
+		if e.spill != nil && len(e.out) >= partSize {
+			wanted := e.spill(e.out)
+			if e.out = e.out[:0]; !wanted {
+				return
+			}
+			yield.ToNetwork()
+		}
+	}
+	if !lines {
+		e.out = append(e.out, ending...)
+	}
 }
 
 func appendPeer(dst []byte, p peerRecord) []byte {
@@ -27,17 +64,7 @@ func appendPeer(dst []byte, p peerRecord) []byte {
 	return append(dst, '}')
 }
 
-// appendResults appends an IPNI answer.
-func appendResults(dst []byte, contentType string, hash multihash.Multihash, records []client.Record) []byte {
-	if contentType == ndjsonType {
-		return appendLines(dst, records, appendResult)
-	}
-	dst = appendBytes(append(dst, `{"MultihashResults":[{"Multihash":`...), hash)
-	dst = appendArray(append(dst, `,"ProviderResults":`...), records, appendResult)
-	return append(dst, "}]}\n"...)
-}
-
-func appendResult(dst []byte, r client.Record) []byte {
+func appendResult(dst []byte, r *client.Record) []byte {
 	dst = appendBytes(append(dst, `{"ContextID":`...), r.ContextID)
 	dst = appendBytes(append(dst, `,"Metadata":`...), r.Metadata)
 	dst = appendID(append(dst, `,"Provider":{"ID":`...), r.Provider)
@@ -45,20 +72,9 @@ func appendResult(dst []byte, r client.Record) []byte {
 	return append(dst, "}}"...)
 }
 
-func appendLines[T any](dst []byte, items []T, appendItem func([]byte, T) []byte) []byte {
-	var done yield.Counter
-	for _, item := range items {
-		done.Add(1)
-		dst = append(appendItem(dst, item), '\n')
-	}
-	return dst
-}
-
 func appendArray[T any](dst []byte, items []T, appendItem func([]byte, T) []byte) []byte {
 	dst = append(dst, '[')
-	var done yield.Counter
 	for i, item := range items {
-		done.Add(1)
 		if i > 0 {
 			dst = append(dst, ',')
 		}

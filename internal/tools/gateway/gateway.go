@@ -5,10 +5,10 @@ package gateway
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"mime"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,18 +17,18 @@ import (
 
 	"github.com/hushdex/hushdex/client"
 	"github.com/hushdex/hushdex/internal/tools/hashlist"
+	"github.com/hushdex/hushdex/internal/web"
 )
 
 const (
 	jsonType   = "application/json"
 	ndjsonType = "application/x-ndjson"
-	textType   = "text/plain; charset=utf-8"
 
 	allowedMethods = "GET, HEAD, OPTIONS"
 )
 
-// A Finder is client.Client.Find.
-type Finder func(context.Context, multihash.Multihash) ([]client.Record, error)
+// A Finder is client.Client.FindAsync.
+type Finder func(multihash.Multihash, func([]client.Record, error))
 
 // A Gateway answers each request with one lookup.
 type Gateway struct {
@@ -40,10 +40,7 @@ type Gateway struct {
 	Contexts Finder
 }
 
-type request struct {
-	method, path, accept string
-	protocols, addrs     string // the filters of Delegated Routing
-}
+type request struct{ method, path, rawQuery, accept string }
 
 type response struct {
 	status      int
@@ -51,34 +48,24 @@ type response struct {
 	body        []byte
 }
 
-// headers go with every response. A stored answer could outlive a removal, or
-// show one advertisement's effect without an earlier one's, so none may be stored.
-var headers = [][2]string{
-	{"Cache-Control", "no-store"},
-	{"Access-Control-Allow-Origin", "*"},
-	{"Access-Control-Allow-Methods", allowedMethods},
-	{"X-Content-Type-Options", "nosniff"},
-}
-
-// extraHeaders go with a response of the given status.
-var extraHeaders = map[int][][2]string{
-	http.StatusNoContent:          {{"Access-Control-Allow-Headers", "*"}},
-	http.StatusMethodNotAllowed:   {{"Allow", allowedMethods}},
-	http.StatusTooManyRequests:    retryHeaders,
-	http.StatusServiceUnavailable: retryHeaders,
-}
-
-var retryHeaders = [][2]string{{"Retry-After", "1"}, {"Access-Control-Expose-Headers", "Retry-After"}}
-
 func text(status int, message string) response {
-	return response{status, textType, []byte(message + "\n")}
+	return response{status, web.TextType, []byte(message + "\n")}
 }
 
 // unservedRouting has the directories of Delegated Routing's other endpoints.
 var unservedRouting = []string{"/routing/v1/peers/", "/routing/v1/ipns/", "/routing/v1/dht/closest/peers/"}
 
-// answer builds a successful response's body in buf.
-func (g Gateway) answer(ctx context.Context, r request, buf []byte) response {
+// A query is a request that needs a lookup.
+type query struct {
+	hash multihash.Multihash
+	// routing is set for Delegated Routing, which has the filters.
+	routing          bool
+	protocols, addrs string
+	contentType      string
+}
+
+// parse returns a query, or else the response, whose status is then not 0.
+func parse(r request) (q query, _ response) {
 	slash := strings.LastIndexByte(r.path, '/') + 1
 	dir, name := r.path[:slash], r.path[slash:]
 	routing := dir == "/routing/v1/providers/"
@@ -91,48 +78,55 @@ func (g Gateway) answer(ctx context.Context, r request, buf []byte) response {
 	// Clients read 404 as "nobody has it".
 	switch {
 	case r.method == http.MethodOptions:
-		return response{status: http.StatusNoContent}
+		return q, response{status: http.StatusNoContent}
 	case !reads && (routing || r.path == "/routing/v1/providers"):
-		return text(http.StatusNotImplemented, onlyFinds)
+		return q, text(http.StatusNotImplemented, onlyFinds)
 	case slices.Contains(unservedRouting, dir):
-		return text(http.StatusNotImplemented, served)
+		return q, text(http.StatusNotImplemented, served)
 	case !routing && dir != "/cid/" && dir != "/multihash/" && r.path != "/health":
-		return text(http.StatusBadRequest, served)
+		return q, text(http.StatusBadRequest, served)
 	case !reads:
-		return text(http.StatusMethodNotAllowed, onlyFinds)
+		return q, text(http.StatusMethodNotAllowed, onlyFinds)
 	case r.path == "/health":
-		return text(http.StatusOK, "ok")
+		return q, text(http.StatusOK, "ok")
 	}
 	contentType, ok := negotiate(r.accept)
 	if !ok {
-		return text(http.StatusBadRequest, "Accept must allow "+jsonType+" or "+ndjsonType+".")
-	}
-	find, badInput := g.Contexts, http.StatusBadRequest
-	if routing {
-		find, badInput = g.Providers, http.StatusUnprocessableEntity
+		return q, text(http.StatusBadRequest, "Accept must allow "+jsonType+" or "+ndjsonType+".")
 	}
 	hash, err := parseHash(dir, name)
 	if err != nil {
-		return text(badInput, "The path does not end in a CID or a multihash.")
+		status := http.StatusBadRequest
+		if routing {
+			status = http.StatusUnprocessableEntity
+		}
+		return q, text(status, "The path does not end in a CID or a multihash.")
 	}
+	return query{hash, routing, filter(r.rawQuery, "filter-protocols="), filter(r.rawQuery, "filter-addrs="), contentType}, response{}
+}
 
-	records, err := find(ctx, hash)
+// filter returns the first value of a parameter in lower case. One that is badly escaped matches nothing.
+func filter(rawQuery, prefix string) string {
+	for parameter := range strings.SplitSeq(rawQuery, "&") {
+		if raw, ok := strings.CutPrefix(parameter, prefix); ok {
+			value, _ := url.QueryUnescape(raw)
+			return strings.ToLower(cmp.Or(value, raw))
+		}
+	}
+	return ""
+}
+
+func failure(err error) response {
+	status := http.StatusBadGateway
 	switch {
 	case errors.Is(err, client.ErrOverloaded):
-		return text(http.StatusTooManyRequests, err.Error())
+		status = http.StatusTooManyRequests
 	case errors.Is(err, client.ErrUnavailable):
-		return text(http.StatusServiceUnavailable, err.Error())
+		status = http.StatusServiceUnavailable
 	case errors.Is(err, client.ErrDenied):
-		return text(http.StatusGone, err.Error())
-	case err != nil:
-		return text(http.StatusBadGateway, err.Error())
-	case routing:
-		peers := peersOf(records, r.protocols, r.addrs)
-		return response{http.StatusOK, contentType, appendPeers(buf, contentType, peers)}
-	case len(records) == 0:
-		return text(http.StatusNotFound, "Nobody has this content.")
+		status = http.StatusGone
 	}
-	return response{http.StatusOK, contentType, appendResults(buf, contentType, hash, orderRecords(records))}
+	return text(status, err.Error())
 }
 
 func parseHash(dir, name string) (multihash.Multihash, error) {

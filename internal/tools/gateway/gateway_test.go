@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"bytes"
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,7 +12,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
+	"testing/synctest"
 
 	routing "github.com/ipfs/boxo/routing/http/client"
 	"github.com/ipfs/boxo/routing/http/filters"
@@ -27,7 +26,9 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/hushdex/hushdex/client"
+	"github.com/hushdex/hushdex/internal/platform/memnet"
 	_ "github.com/hushdex/hushdex/internal/platform/seeded"
+	"github.com/hushdex/hushdex/internal/web"
 )
 
 func must[T any](v T, err error) T {
@@ -60,11 +61,14 @@ var (
 	}
 )
 
-func holding(_ context.Context, hash multihash.Multihash) ([]client.Record, error) {
+const textType = web.TextType
+
+func holding(hash multihash.Multihash, done func([]client.Record, error)) {
 	if string(hash) == string(content.Hash()) {
-		return records, nil
+		go done(records, nil)
+	} else {
+		done(nil, nil)
 	}
-	return nil, nil
 }
 
 func start(t *testing.T, g Gateway) (url string) {
@@ -75,6 +79,7 @@ func startOn(t *testing.T, g Gateway, listener net.Listener) (url string) {
 	done := make(chan error)
 	go func() { done <- g.Serve(t.Context(), listener) }()
 	t.Cleanup(func() {
+		http.DefaultClient.CloseIdleConnections()
 		if err := <-done; err != nil {
 			t.Error(err)
 		}
@@ -169,7 +174,7 @@ func TestFiltersAgreeWithBoxo(t *testing.T) {
 			t.Fatalf("without a filter: %v", whole)
 		}
 		want := describePeers(filters.ApplyFiltersToIter(decode(whole), filters.ParseFilter(addrs), filters.ParseFilter(protocols)))
-		if got := describePeers(decode(peersOf(records, protocols, addrs))); !reflect.DeepEqual(got, want) {
+		if got := describePeers(decode(peersOf(records, strings.ToLower(protocols), strings.ToLower(addrs)))); !reflect.DeepEqual(got, want) {
 			t.Fatalf("got %q, want %q", got, want)
 		}
 	})
@@ -204,7 +209,7 @@ func TestIPNIClientGetsEveryContext(t *testing.T) {
 
 func TestAnIndexErrorStaysAnError(t *testing.T) {
 	for cause, status := range map[error]int{client.ErrOverloaded: 429, client.ErrUnavailable: 503, client.ErrBadAnswer: 502, errors.New("other"): 502} {
-		failing := func(context.Context, multihash.Multihash) ([]client.Record, error) { return nil, cause }
+		failing := func(_ multihash.Multihash, done func([]client.Record, error)) { done(nil, cause) }
 		url := start(t, Gateway{failing, failing})
 		for _, path := range []string{"/routing/v1/providers/", "/cid/"} {
 			if r := send(t, "GET", url+path+content.String(), ndjsonType); r.status != status || (r.header.Get("Retry-After") == "") != (status == 502) {
@@ -252,6 +257,7 @@ func TestStatusesAndTypes(t *testing.T) {
 		{"GET", "/multihash/", "", 400, textType},
 		{"GET", "/cid/" + absent.String(), "", 404, textType},
 		{"GET", "/health", "", 200, textType},
+		{"GET", "/" + found, "", 200, jsonType},
 	} {
 		if r := send(t, tc.method, url+tc.path, tc.accept); r.status != tc.status || r.header.Get("Content-Type") != tc.contentType {
 			t.Errorf("%v: got %v", tc, r)
@@ -265,43 +271,39 @@ func TestStatusesAndTypes(t *testing.T) {
 	}
 }
 
-// A hasty listener's connections wait a hundredth as long as they are told to for a read.
-type hasty struct{ net.Listener }
-
-type hastyConn struct{ net.Conn }
-
-func (l hasty) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	return hastyConn{conn}, err
-}
-
-func (c hastyConn) SetReadDeadline(at time.Time) error {
-	return c.Conn.SetReadDeadline(time.Now().Add(time.Until(at) / 100))
-}
-
 func TestSilenceGetsNoAnswer(t *testing.T) {
-	listener := hasty{must(net.Listen("tcp", "127.0.0.1:0"))}
-	startOn(t, Gateway{}, listener)
-	for _, sent := range []string{"", "GET /hea"} {
-		conn := must(net.Dial("tcp", listener.Addr().String()))
-		defer conn.Close()
-		must(io.WriteString(conn, sent))
-		if got, _ := io.ReadAll(conn); len(got) > 0 {
-			t.Errorf("after %q and silence, the gateway sent %q", sent, got)
+	synctest.Test(t, func(t *testing.T) {
+		network := memnet.New(t)
+		listener := network.Listen()
+		startOn(t, Gateway{}, listener)
+		for _, sent := range []string{"", "GET /hea"} {
+			conn := must(network.Dial(t.Context(), "tcp", listener.Addr().String()))
+			defer conn.Close()
+			must(io.WriteString(conn, sent))
+			if got, _ := io.ReadAll(conn); len(got) > 0 {
+				t.Errorf("after %q and silence, the gateway sent %q", sent, got)
+			}
 		}
+	})
+}
+
+// encodeAnswer appends what a request gets if its lookup finds some records.
+func encodeAnswer(e *encoder, r request, found []client.Record) {
+	if q, refusal := parse(r); refusal.status == 0 && q.routing {
+		e.peers(q.contentType, peersOf(found, q.protocols, q.addrs))
+	} else if refusal.status == 0 {
+		e.results(q.contentType, q.hash, orderRecords(found))
 	}
 }
 
 func FuzzAnswer(f *testing.F) {
-	f.Add("/routing/v1/providers/"+content.String(), "application/json;q=1", "unknown,transport-bitswap", "!tcp,https", hostileAddr, []byte(bitswap))
-	f.Add("/multihash/"+content.Hash().B58String(), ndjsonType, "", "", "/httpath/%", []byte(trustless))
-	f.Fuzz(func(t *testing.T, path, accept, protocols, addrs, addr string, metadata []byte) {
-		find := func(context.Context, multihash.Multihash) ([]client.Record, error) {
-			return []client.Record{{Provider: alice, Addrs: []string{addr}, Metadata: metadata}}, nil
-		}
-		r := Gateway{find, find}.answer(t.Context(), request{"GET", path, accept, protocols, addrs}, nil)
-		for line := range strings.Lines(string(r.body)) {
-			if r.contentType != textType && !json.Valid([]byte(line)) {
+	f.Add("/routing/v1/providers/"+content.String(), "application/json;q=1", "filter-protocols=unknown%2Ctransport-bitswap&filter-addrs=!tcp,https", hostileAddr, []byte(bitswap))
+	f.Add("/multihash/"+content.Hash().B58String(), ndjsonType, "", "/httpath/%", []byte(trustless))
+	f.Fuzz(func(t *testing.T, path, accept, rawQuery, addr string, metadata []byte) {
+		var e encoder
+		encodeAnswer(&e, request{"GET", path, rawQuery, accept}, []client.Record{{Provider: alice, Addrs: []string{addr}, Metadata: metadata}})
+		for line := range bytes.Lines(e.out) {
+			if !json.Valid(line) {
 				t.Fatalf("not JSON: %q", line)
 			}
 		}
@@ -309,13 +311,12 @@ func FuzzAnswer(f *testing.F) {
 }
 
 func BenchmarkAnswer(b *testing.B) {
-	find := func(context.Context, multihash.Multihash) ([]client.Record, error) {
-		return []client.Record{{Provider: alice, Addrs: []string{tcpAddr}, Metadata: []byte(bitswap)}, {Provider: bob, Addrs: []string{webAddr}, Metadata: []byte(bitswap)}}, nil
-	}
-	r := request{"GET", "/routing/v1/providers/" + content.String(), ndjsonType, "transport-bitswap,unknown", ""}
-	buf := make([]byte, 0, 1024)
+	found := []client.Record{{Provider: alice, Addrs: []string{tcpAddr}, Metadata: []byte(bitswap)}, {Provider: bob, Addrs: []string{webAddr}, Metadata: []byte(bitswap)}}
+	r := request{"GET", "/routing/v1/providers/" + content.String(), "filter-protocols=transport-bitswap,unknown", ndjsonType}
+	var e encoder
 	b.ReportAllocs()
 	for b.Loop() {
-		Gateway{Providers: find}.answer(b.Context(), r, buf)
+		e.out = e.out[:0]
+		encodeAnswer(&e, r, found)
 	}
 }

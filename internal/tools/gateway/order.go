@@ -20,6 +20,9 @@ func rankOf(seed maphash.Seed, id peer.ID, best reach) rank {
 }
 
 func orderPeers(peers []peerRecord) {
+	if len(peers) < 2 {
+		return
+	}
 	seed := maphash.MakeSeed()
 	for i, p := range peers {
 		best := nowhere
@@ -32,7 +35,7 @@ func orderPeers(peers []peerRecord) {
 }
 
 // orderRecords returns the records provider by provider. Each provider's keep their order.
-func orderRecords(records []client.Record) []client.Record {
+func orderRecords(records []client.Record) []*client.Record {
 	best := map[peer.ID]reach{}
 	for _, r := range records {
 		reach, known := best[r.Provider]
@@ -53,9 +56,9 @@ func orderRecords(records []client.Record) []client.Record {
 		order[i] = ranked{rankOf(seed, r.Provider, best[r.Provider]), i}
 	}
 	slices.SortFunc(order, func(a, b ranked) int { return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.place, b.place)) })
-	ordered := make([]client.Record, len(records))
+	ordered := make([]*client.Record, len(records))
 	for i, o := range order {
-		ordered[i] = records[o.place]
+		ordered[i] = &records[o.place]
 	}
 	return ordered
 }

@@ -21,9 +21,9 @@ type peerRecord struct {
 }
 
 // peersOf merges records by provider, and applies filter-protocols and filter-addrs as IPIP-484 defines them.
+// The filters must be in lower case.
 func peersOf(records []client.Record, protocols, addrs string) []peerRecord {
-	protocols, addrs = strings.ToLower(protocols), strings.ToLower(addrs)
-	var peers []peerRecord
+	peers := make([]peerRecord, 0, min(len(records), 8))
 	places := map[peer.ID]int{}
 	for i := range records {
 		r := &records[i]
@@ -45,8 +45,10 @@ func peersOf(records []client.Record, protocols, addrs string) []peerRecord {
 				continue
 			}
 		}
+		p.last = nil // or it would keep all the records alive
 		kept = append(kept, p)
 	}
+	clear(peers[len(kept):])
 	orderPeers(kept)
 	return kept
 }

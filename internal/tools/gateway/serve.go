@@ -1,77 +1,143 @@
 package gateway
 
 import (
-	"bytes"
 	"context"
-	"errors"
-	"io"
-	"log"
 	"net"
 	"net/http"
+	"slices"
+	"sync"
 	"time"
 
-	"github.com/valyala/fasthttp"
+	"github.com/hushdex/hushdex/client"
+	"github.com/hushdex/hushdex/internal/admission"
+	"github.com/hushdex/hushdex/internal/web"
 )
 
-// stopTimeout bounds the wait for requests under way.
-const stopTimeout = 5 * time.Second
+const (
+	// stopTimeout bounds the wait for requests under way.
+	stopTimeout = 5 * time.Second
+	// maxBody is enough to tell a client that tries to PUT why it cannot.
+	maxBody = 1 << 20
+	// lookupCost is about the time of a core that a request takes, from its arrival to its answer.
+	lookupCost = 2 * web.RequestCost
+)
+
+// commonFields go with every response. A stored answer could outlive a removal, or
+// show one advertisement's effect without an earlier one's, so none may be stored.
+var commonFields = []web.Field{
+	{Name: "Cache-Control", Value: "no-store"},
+	{Name: "Access-Control-Allow-Origin", Value: "*"},
+	{Name: "Access-Control-Allow-Methods", Value: allowedMethods},
+	{Name: "X-Content-Type-Options", Value: "nosniff"},
+}
+
+type headKind struct {
+	status      int
+	contentType string
+}
+
+var heads memo[headKind, *web.Head]
+
+func headOf(status int, contentType string) *web.Head {
+	return *heads.get(headKind{status, contentType}, func(headKind) *web.Head {
+		fields := slices.Clone(commonFields)
+		add := func(name, value string) { fields = append(fields, web.Field{Name: name, Value: value}) }
+		switch status {
+		case http.StatusNoContent:
+			add("Access-Control-Allow-Headers", "*")
+		case http.StatusMethodNotAllowed:
+			add("Allow", allowedMethods)
+		case http.StatusTooManyRequests, http.StatusServiceUnavailable:
+			add("Retry-After", "1")
+			add("Access-Control-Expose-Headers", "Retry-After")
+		}
+		if contentType != "" {
+			add("Content-Type", contentType)
+		}
+		return web.NewHead(status, fields...)
+	})
+}
+
+func (r response) send(to web.Response) { to.Send(headOf(r.status, r.contentType), r.body, true) }
 
 // Serve answers requests on listener until ctx ends.
 func (g Gateway) Serve(ctx context.Context, listener net.Listener) error {
-	server := &fasthttp.Server{
-		Handler:               g.handle,
-		ErrorHandler:          handleUnreadable,
-		Logger:                log.New(io.Discard, "", 0), // its messages can quote a request
-		ReadTimeout:           10 * time.Second,
-		WriteTimeout:          time.Minute,
-		IdleTimeout:           2 * time.Minute,
-		Concurrency:           1 << 14,
-		ReadBufferSize:        8 << 10, // the limit of a request's header
-		MaxRequestBodySize:    1 << 20, // enough to tell a client that tries to PUT why it cannot
-		NoDefaultServerHeader: true,
-		NoDefaultContentType:  true,
+	s := &server{Gateway: g}
+	return web.Serve(ctx, listener, web.Config{Handler: s.handle, MaxBody: maxBody, Fields: commonFields}, stopTimeout)
+}
 
-		DisablePreParseMultipartForm: true,
+type server struct {
+	Gateway
+	large largeAnswers
+}
+
+// An exchange is a request from its arrival until its lookup ends. It has no goroutine.
+type exchange struct {
+	query
+	server *server
+	conn   *web.Conn
+	to     web.Response
+	job    admission.Job
+}
+
+func (s *server) handle(r *web.Request) {
+	q, immediate := parse(request{r.Method, r.Path, r.RawQuery, r.Header("accept")})
+	if immediate.status == 0 {
+		x := &exchange{query: q, server: s, conn: r.Conn, to: r.Response}
+		r.Submit(&x.job, x, lookupCost)
+	} else if r.Turn(web.RequestCost) {
+		immediate.send(r.Response)
 	}
-	// Shutdown alone would be missed if it came before Serve had begun.
-	defer context.AfterFunc(ctx, func() { listener.Close() })()
-	err := server.Serve(listener)
-	stopping, cancel := context.WithTimeout(context.Background(), stopTimeout)
-	defer cancel()
-	_ = server.ShutdownWithContext(stopping) // it always reports the listener as closed already
-	return err
 }
 
-func (g Gateway) handle(c *fasthttp.RequestCtx) {
-	query := c.QueryArgs()
-	// The client bounds each lookup's time.
-	respond(c, g.answer(context.Background(), request{
-		method:    string(c.Method()),
-		path:      string(c.Path()),
-		accept:    string(bytes.Join(c.Request.Header.PeekAll("Accept"), []byte(","))),
-		protocols: string(query.Peek("filter-protocols")),
-		addrs:     string(query.Peek("filter-addrs")),
-	}, c.Response.SwapBody(nil)[:0]))
-}
-
-func handleUnreadable(c *fasthttp.RequestCtx, err error) {
-	if _, silent := errors.AsType[net.Error](err); silent {
-		// Clients open spare connections, and would take a reply to silence for the answer to their next request.
-		c.Conn().Close()
-	} else if _, long := errors.AsType[*fasthttp.ErrSmallBuffer](err); long {
-		respond(c, text(http.StatusRequestHeaderFieldsTooLarge, "The request's header is too long."))
+// Run implements admission.Task. The client bounds the lookup's time.
+func (x *exchange) Run(*admission.Pass) time.Duration {
+	if x.routing {
+		x.server.Providers(x.hash, x.answer)
 	} else {
-		respond(c, text(http.StatusBadRequest, "The request is malformed or too large."))
+		x.server.Contexts(x.hash, x.answer)
+	}
+	return 0
+}
+
+// Refuse implements admission.Task.
+func (x *exchange) Refuse(*admission.Pass, admission.Resource, admission.Verdict) {
+	text(http.StatusTooManyRequests, "The gateway is overloaded.").send(x.to)
+}
+
+var bodies = sync.Pool{New: func() any { return new(encoder) }}
+
+// answer must not block, since other lookups wait for it.
+func (x *exchange) answer(records []client.Record, err error) {
+	switch {
+	case err != nil:
+		failure(err).send(x.to)
+	case x.conn.Closed():
+		x.to.Send(headOf(http.StatusServiceUnavailable, ""), nil, true)
+	case x.routing:
+		peers := peersOf(records, x.protocols, x.addrs)
+		if text, memory := sizeOfPeers(peers); text > partSize {
+			x.sendLargePeers(peers, memory)
+			return
+		}
+		e := bodies.Get().(*encoder)
+		e.peers(x.contentType, peers)
+		x.sendWhole(e)
+	case len(records) == 0:
+		text(http.StatusNotFound, "Nobody has this content.").send(x.to)
+	default:
+		if text, memory := sizeOfRecords(records); text > partSize {
+			x.sendLargeRecords(records, memory)
+			return
+		}
+		e := bodies.Get().(*encoder)
+		e.results(x.contentType, x.hash, orderRecords(records))
+		x.sendWhole(e)
 	}
 }
 
-func respond(c *fasthttp.RequestCtx, resp response) {
-	for _, list := range [...][][2]string{headers, extraHeaders[resp.status]} {
-		for _, h := range list {
-			c.Response.Header.SetCanonical([]byte(h[0]), []byte(h[1]))
-		}
-	}
-	c.SetStatusCode(resp.status)
-	c.SetContentType(resp.contentType)
-	c.Response.SwapBody(resp.body)
+func (x *exchange) sendWhole(e *encoder) {
+	response{http.StatusOK, x.contentType, e.out}.send(x.to)
+	e.out = e.out[:0]
+	bodies.Put(e)
 }

@@ -3,15 +3,16 @@ package relay
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/ohttp"
+	"github.com/hushdex/hushdex/internal/platform/memnet"
 )
 
 // twoFronts is an index whose front "bad" has a fault while that is set.
@@ -50,17 +51,22 @@ func relayTo(fault http.HandlerFunc) (*Relay, *twoFronts) {
 	return must(New([]string{"http://bad", "http://good"}, index, nil)), index
 }
 
-// answeredAtOnce sends a sealed request, which may stay under way.
-func answeredAtOnce(r *Relay) bool {
-	var answered atomic.Bool
-	go func() {
-		w, request := httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", strings.NewReader("sealed"))
-		request.Header.Set("Content-Type", ohttp.RequestType)
-		r.ServeHTTP(w, request)
-		answered.Store(w.Body.String() == "answer")
-	}()
-	synctest.Wait()
-	return answered.Load()
+// asker returns a function that sends a sealed request, which may stay under way.
+func asker(t *testing.T, r *Relay) (answeredAtOnce func() bool) {
+	network := memnet.New(t)
+	url, transport := serve(t, network, r), network.Transport()
+	return func() bool {
+		var answered atomic.Bool
+		go func() {
+			if response, err := ohttp.Post(t.Context(), transport, url, []byte("sealed")); err == nil {
+				body, _ := io.ReadAll(response.Body)
+				response.Body.Close()
+				answered.Store(string(body) == "answer")
+			}
+		}()
+		synctest.Wait()
+		return answered.Load()
+	}
 }
 
 func TestALostFrontIsPassedOverUntilItReturns(t *testing.T) {
@@ -79,17 +85,18 @@ func TestALostFrontIsPassedOverUntilItReturns(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				defer time.Sleep(requestTimeout)
 				r, index := relayTo(fault)
-				answeredAtOnce(r)
+				answeredAtOnce := asker(t, r)
+				answeredAtOnce()
 				time.Sleep(time.Second) // when a client tries again
 				for i := range 300 {
-					if !answeredAtOnce(r) {
+					if !answeredAtOnce() {
 						t.Fatalf("request %d went to the lost front", i)
 					}
 					time.Sleep(50 * time.Millisecond)
 				}
 				index.fault.Store(nil)
 				for range 300 {
-					answeredAtOnce(r)
+					answeredAtOnce()
 					time.Sleep(50 * time.Millisecond)
 				}
 				if n := index.answers.Load(); n < 60 {

@@ -4,11 +4,12 @@
 package relay
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/hushdex/hushdex/internal/ohttp"
+	"github.com/hushdex/hushdex/internal/web"
 )
 
 const (
@@ -23,18 +25,21 @@ const (
 	// the relay's, so an index that changes its key all the time still tags nobody.
 	// A lookup that an old pin failed can wait for the next within its default timeout.
 	pinLifetime = 3 * time.Second
-	// requestTimeout bounds the index's response, and then the reader's taking it.
+	// requestTimeout bounds the index's response.
 	requestTimeout = 15 * time.Second
+	// forwardCost is about the time of a core that a request takes, with both hops' TLS.
+	forwardCost = 60 * time.Microsecond
 )
 
-// A Relay is an http.Handler that answers on every path.
+// A Relay answers on every path.
 type Relay struct {
 	gateways  []*gateway
 	transport http.RoundTripper
 	pins      ohttp.PinCache
-	admission admission
-	spool     spool
+	gate      gate
 	responses *prometheus.CounterVec
+	// describe answers all but POST.
+	describe web.Handler
 }
 
 // New returns a relay to the index at the given find URLs.
@@ -50,20 +55,60 @@ func New(urls []string, transport http.RoundTripper, metrics prometheus.Register
 		}
 		r.gateways = append(r.gateways, g)
 	}
-	r.pins.Fetch = r.fetchPin
+	r.pins.Fetch, r.describe = r.fetchPin, web.Standard(http.HandlerFunc(r.serveOthers), 2*web.RequestCost)
 	r.responses = promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "hushdex_relay_responses_total", Help: "Responses to sealed requests, by HTTP status.",
 	}, []string{"status"})
 	return r, nil
 }
 
-func (r *Relay) ServeHTTP(w http.ResponseWriter, request *http.Request) {
-	w.Header().Set("Access-Control-Allow-Origin", "*")
-	w.Header().Set("Access-Control-Expose-Headers", ohttp.PrefixBitsHeader+", Retry-After")
+// commonFields go with every response.
+var commonFields = []web.Field{
+	{Name: "Access-Control-Allow-Origin", Value: "*"},
+	{Name: "Access-Control-Expose-Headers", Value: ohttp.PrefixBitsHeader + ", Retry-After"},
+}
+
+func newHead(status int, contentType string) *web.Head {
+	fields := append(slices.Clip(commonFields), web.Field{Name: "Content-Type", Value: contentType}, web.Field{Name: "Cache-Control", Value: "no-store"})
+	if status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable {
+		fields = append(fields, web.Field{Name: "Retry-After", Value: "1"})
+	}
+	return web.NewHead(status, fields...)
+}
+
+var sealedHead = newHead(http.StatusOK, ohttp.ResponseType)
+
+// Web returns what a web.Server needs to be the relay.
+func (r *Relay) Web() web.Config {
+	return web.Config{Handler: r.handle, MaxBody: ohttp.MaxRequestSize, Fields: commonFields}
+}
+
+func (r *Relay) handle(request *web.Request) {
+	from, conn, to := request.Network(), request.Conn, request.Response
+	switch {
+	case request.Method != http.MethodPost:
+		r.describe(request)
+	case !request.Turn(forwardCost):
+	case !ohttp.IsType(request.Header("content-type"), ohttp.RequestType):
+		r.refuse(to, http.StatusUnsupportedMediaType, "a relay takes only "+ohttp.RequestType)
+	case !r.gate.enter(from):
+		r.refuse(to, http.StatusTooManyRequests, "too many requests from this address are under way")
+	default:
+		sealed := bytes.Clone(request.Body)
+		// The index must not see a reader hang up: that would let it learn who waits for a response that it holds back.
+		conn.Go(func(server context.Context) {
+			defer r.gate.leave(from)
+			r.forward(server, sealed, &spool{conn: conn}, to)
+		})
+	}
+}
+
+func (r *Relay) serveOthers(w http.ResponseWriter, request *http.Request) {
+	for _, f := range commonFields {
+		w.Header().Set(f.Name, f.Value)
+	}
 	switch request.Method {
-	case http.MethodPost:
-		r.responses.WithLabelValues(strconv.Itoa(r.forward(w, request))).Inc()
-	case http.MethodGet, http.MethodHead:
+	case http.MethodGet:
 		r.servePin(w, request)
 	case http.MethodOptions:
 		w.Header().Set("Access-Control-Allow-Headers", "Content-Type")
@@ -71,82 +116,51 @@ func (r *Relay) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		w.WriteHeader(http.StatusNoContent)
 	default:
 		w.Header().Set("Allow", "GET, HEAD, POST, OPTIONS")
-		refuse(w, http.StatusMethodNotAllowed, "POST a sealed request, or GET the index's key")
+		http.Error(w, "POST a sealed request, or GET the index's key", http.StatusMethodNotAllowed)
 	}
 }
 
-func refuse(w http.ResponseWriter, status int, why string) int {
-	if status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable {
-		w.Header().Set("Retry-After", "1")
-	}
-	http.Error(w, why, status)
-	return status
+func (r *Relay) count(status int) { r.responses.WithLabelValues(strconv.Itoa(status)).Inc() }
+
+func (r *Relay) refuse(to web.Response, status int, why string) {
+	r.count(status)
+	to.Send(newHead(status, web.TextType), []byte(why+"\n"), true)
 }
 
-// forward passes one sealed request on, and returns the status that it answered with.
-func (r *Relay) forward(w http.ResponseWriter, request *http.Request) (status int) {
-	if !ohttp.IsType(request.Header.Get("Content-Type"), ohttp.RequestType) {
-		return refuse(w, http.StatusUnsupportedMediaType, "a relay takes only "+ohttp.RequestType)
-	}
-	sealed, err := io.ReadAll(io.LimitReader(request.Body, ohttp.MaxRequestSize+1))
-	if err != nil {
-		return refuse(w, http.StatusBadRequest, "the request ended early")
-	}
-	if len(sealed) > ohttp.MaxRequestSize {
-		return refuse(w, http.StatusRequestEntityTooLarge, fmt.Sprintf("a sealed request has %d bytes at most", ohttp.MaxRequestSize))
-	}
-	reader := readerOf(request.RemoteAddr)
-	if !r.admission.enter(reader) {
-		return refuse(w, http.StatusTooManyRequests, "too many requests from this address are under way")
-	}
-	defer r.admission.leave(reader)
-
-	body := spooled{spool: &r.spool, reader: reader}
-	defer body.close()
-	status = r.fetch(w, sealed, &body)
-	if status == http.StatusOK {
-		w.Header().Set("Content-Type", ohttp.ResponseType)
-		w.Header().Set("Cache-Control", "no-store")
-		w.Header().Set("Content-Length", strconv.Itoa(body.size))
-		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(requestTimeout)) // it fails only on a connection that is closed
-		body.send(w)
-	}
-	return status
-}
-
-// fetch fills body with the sealed response, or else answers with an error in the
-// relay's own words. No cookie, redirect or text of the index's reaches the reader.
-func (r *Relay) fetch(w http.ResponseWriter, sealed []byte, body *spooled) (status int) {
-	// The index must not see a reader hang up: that would let it learn who waits for a response that it holds back.
-	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+// forward answers with the sealed response, or else with an error in the relay's
+// own words. No cookie, redirect or text of the index's reaches the reader.
+func (r *Relay) forward(ctx context.Context, sealed []byte, body *spool, to web.Response) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	response, err := r.post(ctx, sealed)
 	if err != nil {
-		return refuse(w, http.StatusBadGateway, "the relay cannot reach the index")
+		r.refuse(to, http.StatusBadGateway, "the relay cannot reach the index")
+		return
 	}
 	defer response.Body.Close()
+	defer body.close()
 	switch status := response.StatusCode; {
 	case status == http.StatusOK && ohttp.IsType(response.Header.Get("Content-Type"), ohttp.ResponseType):
+		switch err := body.fill(response); {
+		case errors.Is(err, errNoRoom):
+			r.refuse(to, http.StatusTooManyRequests, "too many large responses are waiting for their readers")
+		case err != nil:
+			r.refuse(to, http.StatusBadGateway, "the index's response was cut short or too long")
+		default:
+			r.count(status)
+			body.send(to, sealedHead)
+		}
 	case ohttp.IsKeyProblem(response):
-		w.Header().Set("Content-Type", ohttp.ProblemType)
-		w.WriteHeader(http.StatusBadRequest)
-		_, _ = io.WriteString(w, ohttp.KeyProblem)
-		return http.StatusBadRequest
+		r.count(http.StatusBadRequest)
+		to.Send(newHead(http.StatusBadRequest, ohttp.ProblemType), []byte(ohttp.KeyProblem), true)
 	case status == http.StatusTooManyRequests:
-		r.admission.pushBack()
-		return refuse(w, status, "the index is overloaded")
+		r.gate.pushBack()
+		r.refuse(to, status, "the index is overloaded")
 	case status == http.StatusServiceUnavailable:
-		return refuse(w, status, "the index is unavailable")
+		r.refuse(to, status, "the index is unavailable")
 	default:
-		return refuse(w, http.StatusBadGateway, fmt.Sprintf("the index answered %d without a sealed response", status))
+		r.refuse(to, http.StatusBadGateway, fmt.Sprintf("the index answered %d without a sealed response", status))
 	}
-	switch err := body.fill(response); {
-	case errors.Is(err, errNoRoom):
-		return refuse(w, http.StatusTooManyRequests, "too many large responses are waiting for their readers")
-	case err != nil:
-		return refuse(w, http.StatusBadGateway, "the index's response was cut short or too long")
-	}
-	return http.StatusOK
 }
 
 // post sends a request once. It turns to another gateway only if it got no connection to the last.
@@ -190,7 +204,7 @@ func (r *Relay) Ready(ctx context.Context) error {
 func (r *Relay) servePin(w http.ResponseWriter, request *http.Request) {
 	pin, expires, err := r.pins.Get(request.Context())
 	if err != nil {
-		refuse(w, http.StatusBadGateway, "the relay cannot get the index's key")
+		http.Error(w, "the relay cannot get the index's key", http.StatusBadGateway)
 		return
 	}
 	w.Header().Set("Content-Type", ohttp.KeysType)

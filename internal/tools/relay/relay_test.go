@@ -12,8 +12,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/platform/memnet"
+	"github.com/hushdex/hushdex/internal/web"
 )
 
 func must[T any](v T, err error) T {
@@ -31,7 +33,18 @@ func start(t *testing.T, index http.HandlerFunc) (url string, reader *http.Clien
 	network, transport := memnet.New(t), NewTransport(nil)
 	transport.Proxy, transport.DialContext = nil, network.Dial
 	const dead = "http://127.0.0.1:1" // nothing in the network has that port
-	return network.Serve(must(New([]string{dead, network.Serve(routes)}, transport, nil))), &http.Client{Transport: network.Transport()}
+	return serve(t, network, must(New([]string{dead, network.Serve(routes)}, transport, nil))), &http.Client{Transport: network.Transport()}
+}
+
+func serve(t *testing.T, network *memnet.Network, r *Relay) (url string) {
+	listener, done := network.Listen(), make(chan error)
+	go func() { done <- web.Serve(t.Context(), listener, r.Web(), 0) }()
+	t.Cleanup(func() {
+		if err := <-done; err != nil {
+			t.Error(err)
+		}
+	})
+	return "http://" + listener.Addr().String()
 }
 
 func TestOnlySealedBytesPassEitherWay(t *testing.T) {
@@ -87,7 +100,11 @@ func TestBadRequestsStopAtTheRelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		url, reader := start(t, func(http.ResponseWriter, *http.Request) { t.Error("a bad request reached the index") })
 		for contentType, want := range map[string]int{"text/plain": 415, ohttp.RequestType: 413} {
-			response, err := reader.Post(url, contentType, bytes.NewReader(make([]byte, ohttp.MaxRequestSize+1)))
+			size := ohttp.MaxRequestSize
+			if want == http.StatusRequestEntityTooLarge {
+				size++
+			}
+			response, err := reader.Post(url, contentType, bytes.NewReader(make([]byte, size)))
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -125,22 +142,22 @@ func TestReadersShareOnePinAndItsExpiry(t *testing.T) {
 }
 
 func TestOneReaderCannotTakeTheRelay(t *testing.T) {
-	var a admission
-	admitted := func(addr string) (n int) {
-		for a.enter(readerOf(addr)) {
+	var a gate
+	heavy, light := new(admission.Reader), new(admission.Reader)
+	admitted := func(r reader) (n int) {
+		for a.enter(r) {
 			n++
 		}
 		return n
 	}
-	if n := admitted("[2001:db8::1]:1"); n != full/2 || admitted("[2001:db8::2]:2") != 0 {
+	if n := admitted(heavy); n != full/2 {
 		t.Fatalf("one network got %d", n)
 	}
-	if n := admitted("192.0.2.1:1"); n < few {
+	if n := admitted(light); n < few {
 		t.Fatalf("another reader got %d", n)
 	}
 
-	a = admission{}
-	heavy, light := readerOf("192.0.2.1:1"), readerOf("192.0.2.2:1")
+	a = gate{}
 	for range 100 {
 		a.enter(heavy)
 	}

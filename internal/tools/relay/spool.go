@@ -7,14 +7,11 @@ import (
 	"sync"
 
 	"github.com/hushdex/hushdex/internal/ohttp"
+	"github.com/hushdex/hushdex/internal/web"
 )
 
-const (
-	// chunkSize holds a response of the usual size, with its header.
-	chunkSize = 20 << 10
-	// spoolChunks is 256 MiB. It leaves out each response's first chunk, which admission bounds.
-	spoolChunks = 256 << 20 / chunkSize
-)
+// chunkSize holds a response of the usual size, with its header.
+const chunkSize = 20 << 10
 
 var (
 	errNoRoom  = errors.New("no room for the response")
@@ -23,68 +20,40 @@ var (
 
 var chunks = sync.Pool{New: func() any { return new([chunkSize]byte) }}
 
-// A spool holds responses between the index and their readers. The index is always read to the end at
-// full speed, so it sees neither how fast a reader is nor whether it is still there. For the same
+// A spool holds one response until it is whole. The index is always read to the end at full speed before
+// anything is sent, so it sees neither how fast a reader is nor whether it is still there. For the same
 // reason nothing waits for room: a response that gets none is read all the same, and thrown away.
 type spool struct {
-	mu    sync.Mutex
-	held  map[reader]int
-	total int
+	conn   *web.Conn
+	chunks []*[chunkSize]byte
+	// held leaves out the first chunk, which the gate bounds. So a response of the usual size always has room.
+	size, held int
 }
 
-// reserve lets a reader hold half as much as is free, so that some is always left for the next.
-func (s *spool) reserve(r reader, n int) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if 2*(s.held[r]+n) > spoolChunks-s.total {
-		return false
-	}
-	if s.held == nil {
-		s.held = map[reader]int{}
-	}
-	s.held[r] += n
-	s.total += n
-	return true
-}
-
-func (s *spool) release(r reader, n int) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.total -= n
-	if s.held[r] -= n; s.held[r] == 0 {
-		delete(s.held, r)
-	}
-}
-
-// A spooled is one response's body. It must be closed.
-type spooled struct {
-	spool          *spool
-	reader         reader
-	chunks         []*[chunkSize]byte
-	size, reserved int
-}
-
-// fill reads a whole body.
-func (b *spooled) fill(response *http.Response) error {
+// fill reads a whole body. The spool must then be closed.
+func (s *spool) fill(response *http.Response) error {
 	body := io.LimitReader(response.Body, ohttp.MaxResponseSize+1)
 	// Room for a known length is taken at once, or responses that come together could each get a part, and none enough.
-	announced := int(min(response.ContentLength, ohttp.MaxResponseSize)) / chunkSize
+	announced := int(min(response.ContentLength, ohttp.MaxResponseSize))
 	for {
-		if more := max(announced, b.size/chunkSize) - b.reserved; more > 0 {
-			if !b.spool.reserve(b.reader, more) {
-				b.close()
+		if need := max(announced, s.size) / chunkSize * chunkSize; need > s.held {
+			if need > announced {
+				need *= 2
+			}
+			if !s.conn.TryHold(need - s.held) {
+				s.close()
 				_, _ = io.Copy(io.Discard, body) // the reader is refused either way
 				return errNoRoom
 			}
-			b.reserved += more
+			s.held = need
 		}
-		if b.size == len(b.chunks)*chunkSize {
-			b.chunks = append(b.chunks, chunks.Get().(*[chunkSize]byte))
+		if s.size == len(s.chunks)*chunkSize {
+			s.chunks = append(s.chunks, chunks.Get().(*[chunkSize]byte))
 		}
-		n, err := body.Read(b.chunks[len(b.chunks)-1][b.size%chunkSize:])
-		b.size += n
+		n, err := body.Read(s.chunks[len(s.chunks)-1][s.size%chunkSize:])
+		s.size += n
 		switch {
-		case b.size > ohttp.MaxResponseSize:
+		case s.size > ohttp.MaxResponseSize:
 			return errTooLong
 		case errors.Is(err, io.EOF):
 			return nil
@@ -94,21 +63,26 @@ func (b *spooled) fill(response *http.Response) error {
 	}
 }
 
-// send writes the body until the reader is gone.
-func (b *spooled) send(w io.Writer) {
-	for i, chunk := range b.chunks {
-		if _, err := w.Write(chunk[:min(chunkSize, b.size-i*chunkSize)]); err != nil {
-			return
+// send hands the body to the server, which counts its memory from then on.
+func (s *spool) send(to web.Response, head *web.Head) {
+	for i, chunk := range s.chunks {
+		if s.held > 0 {
+			s.held -= chunkSize
+			s.conn.Hold(-chunkSize)
 		}
+		to.Send(head, chunk[:min(chunkSize, s.size-i*chunkSize)], i == len(s.chunks)-1)
+		chunks.Put(chunk)
+		head, s.chunks[i] = nil, nil
 	}
+	s.chunks = nil
 }
 
-func (b *spooled) close() {
-	for _, chunk := range b.chunks {
+func (s *spool) close() {
+	for _, chunk := range s.chunks {
 		chunks.Put(chunk)
 	}
-	if b.reserved > 0 {
-		b.spool.release(b.reader, b.reserved)
+	if s.held > 0 {
+		s.conn.Hold(-s.held)
 	}
-	b.chunks, b.size, b.reserved = nil, 0, 0
+	s.chunks, s.size, s.held = nil, 0, 0
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/platform/memnet"
+	"github.com/hushdex/hushdex/internal/web"
 )
 
 func noise(size int) []byte {
@@ -57,36 +58,41 @@ func TestTheIndexSeesNeitherAReadersSpeedNorItsLeaving(t *testing.T) {
 	})
 }
 
-func TestResponsesThatWaitForReadersAreBounded(t *testing.T) {
-	var s spool
-	large := make([]byte, 4<<20)
-	fill := func(addr string, size int) (*spooled, error) {
-		body, source := &spooled{spool: &s, reader: readerOf(addr)}, bytes.NewReader(large[:size])
-		err := body.fill(&http.Response{ContentLength: int64(size), Body: io.NopCloser(source)})
-		if source.Len() > 0 {
-			t.Errorf("the index saw that the relay had no room: %v", err)
+func TestStallingReadersAreBoundedAndGetNobodyRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		large := noise(8 << 20)
+		url, reader := start(t, func(w http.ResponseWriter, r *http.Request) {
+			size := must(strconv.Atoi(string(must(io.ReadAll(r.Body)))))
+			w.Header().Set("Content-Type", ohttp.ResponseType)
+			w.Header().Set("Content-Length", strconv.Itoa(size))
+			if _, err := w.Write(large[:size]); err != nil {
+				t.Errorf("the index saw that the relay had no room: %v", err)
+			}
+		})
+		ask := func(size int) (status int, body io.Reader) {
+			response := must(ohttp.Post(t.Context(), reader.Transport, url, fmt.Append(nil, size))) //nolint:bodyclose // it is, below
+			t.Cleanup(func() { response.Body.Close() })
+			synctest.Wait()
+			return response.StatusCode, response.Body
 		}
-		return body, err
-	}
-	var waiting []*spooled
-	for body, err := fill("192.0.2.1:1", len(large)); err == nil; body, err = fill("192.0.2.1:1", len(large)) {
-		if waiting = append(waiting, body); len(waiting)*len(large) > spoolChunks*chunkSize/3 {
-			t.Fatal("one reader holds over a third")
+		wantWhole := func(size int) {
+			if status, body := ask(size); status != http.StatusOK || !bytes.Equal(must(io.ReadAll(body)), large[:size]) {
+				t.Errorf("%d bytes: %d", size, status)
+			}
 		}
-	}
-	waiting = append(waiting, must(fill("192.0.2.2:1", len(large))))
-	for i := 0; s.reserve(readerOf(fmt.Sprintf("[2001:db8:%x::]:1", i)), 1); i++ {
-		if s.total > spoolChunks {
-			t.Fatal("many readers pass the bound")
+		status := http.StatusOK
+		for waiting := 0; status == http.StatusOK; waiting += len(large) {
+			if status, _ = ask(len(large)); waiting > web.MaxHeld/2 {
+				t.Fatal("one address holds over half")
+			}
 		}
-	}
-	waiting = append(waiting, must(fill("192.0.2.1:1", 17<<10))) // the usual size always has room
-	for _, body := range waiting {
-		body.close()
-	}
-	if n := s.held[readerOf("192.0.2.1:1")]; n != 0 {
-		t.Errorf("%d chunks were not given back", n)
-	}
+		if status != http.StatusTooManyRequests {
+			t.Error(status)
+		}
+		wantWhole(17 << 10) // the usual size always has room
+		time.Sleep(time.Second)
+		wantWhole(len(large))
+	})
 }
 
 func TestACutResponseIsAnError(t *testing.T) {
@@ -125,7 +131,7 @@ func TestARequestIsNeverSentTwice(t *testing.T) {
 		})
 		network, transport := memnet.New(t), NewTransport(nil)
 		transport.Proxy, transport.DialContext = nil, network.Dial
-		url := network.Serve(must(New([]string{network.Serve(index), network.Serve(index)}, transport, nil)))
+		url := serve(t, network, must(New([]string{network.Serve(index), network.Serve(index)}, transport, nil)))
 		var idle sync.WaitGroup // leaves many kept connections to each find URL
 		for range 50 {
 			idle.Go(func() { post(t, network.Transport(), url, "answered") })

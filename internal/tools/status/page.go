@@ -2,7 +2,6 @@ package status
 
 import (
 	"context"
-	"log/slog"
 	"math"
 	"net"
 	"net/http"
@@ -15,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hushdex/hushdex/internal/platform/process"
+	"github.com/hushdex/hushdex/internal/web"
 )
 
 const (
@@ -54,12 +54,11 @@ func Serve(ctx context.Context, listener net.Listener, gather func(context.Conte
 	mux := http.NewServeMux()
 	mux.Handle("GET /{$}", p)
 	mux.Handle("GET /{table}", p)
-	server := process.NewHTTPServer(process.RefuseLookups("the status page", mux), slog.Default())
 	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.Go(func() error { return process.ServeHTTP(server, listener) })
+	tasks.Go(func() error { return web.ServeStandard(ctx, listener, process.RefuseLookups("the status page", mux)) })
 	tasks.Go(func() error {
 		p.watch(ctx)
-		return server.Close()
+		return nil
 	})
 	return tasks.Wait()
 }
