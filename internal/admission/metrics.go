@@ -1,8 +1,6 @@
 package admission
 
 import (
-	"time"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	dto "github.com/prometheus/client_model/go"
@@ -66,16 +64,16 @@ type Lateness struct{ CPU, DiskQueue, DiskReads Tally }
 // Lateness returns the counts since the start.
 func (s *Scheduler) Lateness() Lateness {
 	m := &s.metrics
-	return Lateness{tally(m.waits[CPU], Timely), tally(m.waits[Disk], Timely), tally(m.reads, slowRead)}
+	return Lateness{tally(m.waits[CPU]), tally(m.waits[Disk]), tally(m.reads)}
 }
 
-// tally takes a limit that is one of Seconds.
-func tally(h prometheus.Histogram, limit time.Duration) (t Tally) {
+// tally counts what took longer than Timely, which is one of Seconds.
+func tally(h prometheus.Histogram) (t Tally) {
 	var m dto.Metric
 	_ = h.Write(&m) // a histogram's never fails
 	t.All = int(m.GetHistogram().GetSampleCount())
 	for _, b := range m.GetHistogram().GetBucket() {
-		if b.GetUpperBound() <= limit.Seconds() {
+		if b.GetUpperBound() <= Timely.Seconds() {
 			t.Late = t.All - int(b.GetCumulativeCount())
 		}
 	}

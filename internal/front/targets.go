@@ -44,24 +44,26 @@ func (f *forwarder) countLate(counts map[string]int) map[string]int {
 	return counts
 }
 
-// A lateTarget is a node that was late for a share of the time.
+// A lateTarget is a node that was late for a share of the time, in so many periods.
 type lateTarget struct {
-	name  string
-	share float64
+	name    string
+	share   float64
+	periods int
 }
 
 // slowestTargets returns the nodes that were late most often, the worst first.
 func slowestTargets(periods []period) (targets []lateTarget) {
-	counts, looks := map[string]int{}, 0
+	counts, lateIn, looks := map[string]int{}, map[string]int{}, 0
 	for _, p := range periods {
 		looks += p.ticks.All - p.ticks.Late
 		for name, n := range p.lateTargets {
 			counts[name] += n
+			lateIn[name]++
 		}
 	}
 	for name, n := range counts {
 		if share := lateShare(admission.Tally{All: looks, Late: n}); share > 0 {
-			targets = append(targets, lateTarget{name, share})
+			targets = append(targets, lateTarget{name, share, lateIn[name]})
 		}
 	}
 	slices.SortFunc(targets, func(a, b lateTarget) int { return cmp.Or(cmp.Compare(b.share, a.share), cmp.Compare(a.name, b.name)) })

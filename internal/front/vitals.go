@@ -18,7 +18,7 @@ const (
 	vitalsPeriods, vitalsPeriod = 10, time.Second
 	// slowShare is how much of a process's time or work must be late for it to be slow, and fewestLate how many ticks or jobs.
 	slowShare, fewestLate = 0.05, 5
-	// busyShare is the use of its cores from which a process is short of them, whatever else holds it up.
+	// busyShare is how much of a delay must be spent waiting for a core, or using all of them, to be put down to the CPU.
 	busyShare = 0.75
 )
 
@@ -26,10 +26,10 @@ const (
 type period struct {
 	// A tick is late if a request would have been, had it arrived then.
 	ticks, cpu, diskQueue, diskReads admission.Tally
+	// starved counts the late ticks that were so for want of a core.
+	starved int
 	// lateTargets counts, for each node, the ticks at which it was late.
 	lateTargets map[string]int
-	// threads is read at the end, and only while the process is slow.
-	threads threadTimes
 }
 
 // threadTimes is how long the process's threads have run, and have waited for a core, until some time.
@@ -50,6 +50,12 @@ func readThreadTimes(now time.Time) threadTimes {
 	return t
 }
 
+// starvedSince reports whether the want of a core explains that the process has just been so late.
+func (t threadTimes) starvedSince(then threadTimes, late time.Duration, cores int) bool {
+	busy := float64(t.ran-then.ran) >= busyShare*float64(cores)*float64(t.at.Sub(then.at))
+	return !then.at.IsZero() && (busy || float64(t.waited-then.waited) >= busyShare*float64(late))
+}
+
 // vitals finds out whether the process is slow, and why. Readers' routers leave a slow node
 // without a word to anyone, and may be the only askers, so each process must judge itself. Only upkeep uses it.
 type vitals struct {
@@ -59,11 +65,13 @@ type vitals struct {
 	periods []period
 	due     time.Time
 	counted admission.Lateness
+	// threads is as of the last tick. It is read only while some period has a late one.
+	threads threadTimes
 
 	slow, lateTargets *prometheus.GaugeVec
 	outgrown          prometheus.Gauge
 	// named are the nodes that lateTargets has.
-	named []string
+	named []lateTarget
 }
 
 func newVitals(s *Server, registry prometheus.Registerer, report func(replication.Vitals)) *vitals {
@@ -87,9 +95,17 @@ func newVitals(s *Server, registry prometheus.Registerer, report func(replicatio
 // tick takes a tick of upkeep that was due at some time. The ticker has dropped those that were due since.
 func (v *vitals) tick(due, now time.Time) {
 	p := &v.periods[len(v.periods)-1]
-	if late := now.Sub(due) - admission.Timely; late > 0 {
-		missed := 1 + int(late/upkeepEvery)
+	late, before := now.Sub(due), v.threads
+	v.threads = threadTimes{}
+	if late > admission.Timely || slices.ContainsFunc(v.periods, func(p period) bool { return p.ticks.Late > 0 }) {
+		v.threads = readThreadTimes(now)
+	}
+	if late > admission.Timely {
+		missed := 1 + int((late-admission.Timely)/upkeepEvery)
 		p.ticks = p.ticks.Plus(admission.Tally{All: missed, Late: missed})
+		if v.threads.starvedSince(before, late, runtime.GOMAXPROCS(0)) {
+			p.starved += missed
+		}
 	} else if p.ticks.All++; v.server.replica.IsFront() { // an asker that is late itself finds every target late
 		p.lateTargets = v.server.forwarder.countLate(p.lateTargets)
 	}
@@ -98,11 +114,13 @@ func (v *vitals) tick(due, now time.Time) {
 	}
 	counted := v.server.queue.Lateness()
 	p.cpu, p.diskQueue, p.diskReads = counted.CPU.Minus(v.counted.CPU), counted.DiskQueue.Minus(v.counted.DiskQueue), counted.DiskReads.Minus(v.counted.DiskReads)
-	cause, share := diagnose(v.periods, runtime.GOMAXPROCS(0), func() threadTimes { return readThreadTimes(now) })
+	cause, share := diagnose(v.periods)
 	found := replication.Vitals{Slowness: cause, SlowPercent: uint8(100 * share), Outgrown: v.server.prefixes.outgrown(v.server.keys(), now)}
 	targets := slowestTargets(v.periods)
 	for _, t := range targets {
-		found.SlowNodes = append(found.SlowNodes, t.name)
+		if t.periods > vitalsPeriods*3/4 { // by then a node that can find its own cause has
+			found.SlowNodes = append(found.SlowNodes, t.name)
+		}
 	}
 	v.export(found, targets)
 	if v.report != nil {
@@ -119,9 +137,9 @@ func (v *vitals) export(found replication.Vitals, targets []lateTarget) {
 		}
 		v.slow.WithLabelValues(string(cause)).Set(share)
 	}
-	for _, name := range v.named {
-		if !slices.Contains(found.SlowNodes, name) {
-			v.lateTargets.DeleteLabelValues(name)
+	for _, old := range v.named {
+		if !slices.ContainsFunc(targets, func(t lateTarget) bool { return t.name == old.name }) {
+			v.lateTargets.DeleteLabelValues(old.name)
 		}
 	}
 	for _, t := range targets {
@@ -131,7 +149,7 @@ func (v *vitals) export(found replication.Vitals, targets []lateTarget) {
 	for _, o := range found.Outgrown {
 		nearest = max(nearest, o.Percent)
 	}
-	v.named = found.SlowNodes
+	v.named = targets
 	v.outgrown.Set(float64(nearest) / 100)
 }
 
@@ -143,34 +161,22 @@ func lateShare(t admission.Tally) float64 {
 	return 0
 }
 
-// diagnose says why a process is slow, if it is. It may fill in the threads of the last period.
-func diagnose(periods []period, cores int, read func() threadTimes) (_ replication.Slowness, share float64) {
+// diagnose says why a process is slow, if it is.
+func diagnose(periods []period) (_ replication.Slowness, share float64) {
 	var sum period
 	for _, p := range periods {
 		sum.ticks, sum.cpu, sum.diskQueue, sum.diskReads = sum.ticks.Plus(p.ticks), sum.cpu.Plus(p.cpu), sum.diskQueue.Plus(p.diskQueue), sum.diskReads.Plus(p.diskReads)
-		if sum.threads.at.IsZero() {
-			sum.threads = p.threads
-		}
+		sum.starved += p.starved
 	}
-	stood := lateShare(sum.ticks)
-	share = max(stood, lateShare(sum.cpu))
-	// What holds up the whole process holds up as many of its reads.
-	if disk := max(lateShare(sum.diskQueue), lateShare(sum.diskReads)); disk > 2*share {
+	share = max(lateShare(sum.ticks), lateShare(sum.cpu))
+	paused := sum.ticks.Late - sum.starved
+	switch disk := max(lateShare(sum.diskQueue), lateShare(sum.diskReads)); {
+	case disk > 2*share: // what holds up the whole process holds up as many of its reads
 		return replication.SlowDisk, disk
-	}
-	if share == 0 {
+	case share == 0:
 		return "", 0
+	case paused > sum.starved && float64(paused) > share/4*float64(sum.ticks.All): // or a stray pause would explain a standing queue
+		return replication.SlowPauses, share
 	}
-	then, now := sum.threads, read()
-	periods[len(periods)-1].threads = now
-	if then.at.IsZero() { // the cause takes two readings
-		return "", 0
-	}
-	elapsed := now.at.Sub(then.at).Seconds()
-	busy := (now.ran - then.ran).Seconds() >= busyShare*float64(cores)*elapsed
-	starved := (now.waited - then.waited).Seconds() >= busyShare*share*elapsed
-	if busy || starved || sum.ticks.Late == 0 {
-		return replication.SlowCPU, share
-	}
-	return replication.SlowPauses, share
+	return replication.SlowCPU, share
 }

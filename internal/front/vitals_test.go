@@ -14,24 +14,30 @@ func TestTheCauseOfSlowness(t *testing.T) {
 	late := func(n int) admission.Tally { return admission.Tally{All: 100, Late: n} }
 	for name, c := range map[string]struct {
 		period
-		ran, waited time.Duration // in a second
-		want        replication.Slowness
+		want replication.Slowness
 	}{
-		"idle":              {},
-		"a hiccup":          {period: period{ticks: late(2), cpu: late(3), diskReads: admission.Tally{All: 4, Late: 4}}},
-		"slow reads":        {period: period{ticks: late(0), diskReads: late(30)}, want: replication.SlowDisk},
-		"too many reads":    {period: period{diskQueue: late(30)}, want: replication.SlowDisk},
-		"suspended":         {period{ticks: late(30), cpu: late(40), diskReads: late(35)}, time.Second / 2, 10 * time.Millisecond, replication.SlowPauses},
-		"suspended, idle":   {period: period{ticks: late(30)}, want: replication.SlowPauses},
-		"kept from a core":  {period{ticks: late(30)}, time.Second / 10, time.Second / 2, replication.SlowCPU},
-		"using both cores":  {period{ticks: late(30)}, 2 * time.Second, 0, replication.SlowCPU},
-		"a queue for cores": {period: period{ticks: late(0), cpu: late(30)}, want: replication.SlowCPU},
+		"idle":                   {},
+		"a hiccup":               {period{ticks: late(2), cpu: late(3), diskReads: admission.Tally{All: 4, Late: 4}}, ""},
+		"slow reads":             {period{ticks: late(0), diskReads: late(30)}, replication.SlowDisk},
+		"too many reads":         {period{diskQueue: late(30)}, replication.SlowDisk},
+		"suspended":              {period{ticks: late(30), starved: 3, cpu: late(40), diskReads: late(35)}, replication.SlowPauses},
+		"suspended, and idle":    {period{ticks: late(30)}, replication.SlowPauses},
+		"kept from a core":       {period{ticks: late(30), starved: 29}, replication.SlowCPU},
+		"a queue, and one pause": {period{ticks: late(1), cpu: late(30)}, replication.SlowCPU},
 	} {
-		periods, start := []period{c.period}, time.Unix(1, 0)
-		diagnose(periods, 2, func() threadTimes { return threadTimes{at: start} })
-		got, _ := diagnose(append(periods, period{}), 2, func() threadTimes { return threadTimes{start.Add(time.Second), c.ran, c.waited} })
-		if got != c.want {
+		if got, _ := diagnose([]period{c.period, {}}); got != c.want {
 			t.Errorf("%s: the cause is %q, want %q", name, got, c.want)
+		}
+	}
+}
+
+func TestADelayIsPutDownToTheCPUOnlyIfThatExplainsIt(t *testing.T) {
+	const ms = time.Millisecond
+	then := threadTimes{time.Unix(1, 0), time.Hour, time.Hour}
+	for times, want := range map[[2]time.Duration]bool{{100 * ms, 10 * ms}: false, {10 * ms, 45 * ms}: true, {290 * ms, 0}: true} {
+		now := threadTimes{then.at.Add(150 * ms), then.ran + times[0], then.waited + times[1]}
+		if now.starvedSince(then, 50*ms, 2) != want || now.starvedSince(threadTimes{}, 50*ms, 2) {
+			t.Errorf("having run for %v and waited for %v, want %v", times[0], times[1], want)
 		}
 	}
 }
@@ -41,7 +47,7 @@ func TestOnlyTheSlowestTargetsAreNamed(t *testing.T) {
 	for i := range 1000 {
 		p.lateTargets[fmt.Sprint(i)] = i
 	}
-	want := []lateTarget{{"999", 0.999}, {"998", 0.998}, {"997", 0.997}, {"996", 0.996}, {"995", 0.995}}
+	want := []lateTarget{{"999", 0.999, 2}, {"998", 0.998, 2}, {"997", 0.997, 2}, {"996", 0.996, 2}, {"995", 0.995, 2}}
 	if got := slowestTargets([]period{p, p}); !slices.Equal(got, want) {
 		t.Errorf("the slowest are %v", got)
 	}
