@@ -324,7 +324,7 @@ func TestStreamsPassTheShippedBalancers(t *testing.T) {
 			return nil, nil
 		}
 		trust := s.start(t, program, s.fill(file))
-		g.add([]string{"https://" + s.listen}, client.Options{Transport: &http.Transport{TLSClientConfig: trust, ForceAttemptHTTP2: true, Proxy: count}})
+		g.add([]string{"https://" + s.listen}, client.Options{Transport: &http.Transport{TLSClientConfig: trust, Proxy: count}}) // HTTP/2 would go past count
 		gateways = append(gateways, g)
 	}
 	awaitStreams := func() {
