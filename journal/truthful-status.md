@@ -8,7 +8,7 @@ The leader forgot a front 2 s after its last report.
 
 | Option | Outcome |
 |---|---|
-| Remember it in the leader's memory | Lost at an election, and the outage that kills fronts often kills the leader too |
+| Remember it in the leader's memory | Lost at an election, and the outage that kills fronts may kill the leader too |
 | A flag for how many fronts to expect | The default would still be wrong |
 | A list in the shard map | Every new front would be a change to publish, and would spoil a backup that nodes can accept |
 | **A record of its own in the log** | Chosen. It is written only when the set changes, and nothing waits for it. |
@@ -41,7 +41,7 @@ The trial had 6 nodes, 2 fronts, 2 million hashes, `--cache-mib 4` and 3,000 loo
 | 40 disk reads a second | Fronts | **network** for 5 polls, then disk | disk, 53%, and in one poll another node on the same disk | 7.5 s |
 | 45 ms added on one node's mesh port | Fronts | Not tried | network, in all 21 polls | |
 
-Each verdict was gone within 12 s of the fault's end. Three changes made the difference:
+But for the last row, which was not timed, each verdict was gone within 12 s of the fault's end. Three changes made the difference:
 
 - The first version compared the threads' waits with the late share over seconds. On shared cores they wait 5% of the time anyway. Now each late tick is judged by the waits since the tick before.
 - Reads counted as late from 10 ms, which a shared disk reaches. Now everything does from 20.
@@ -49,7 +49,7 @@ Each verdict was gone within 12 s of the fault's end. Three changes made the dif
 
 The guess was that routers would avoid a 45 ms node too well for their estimate to show it. They return often enough: it was late in 12% of samples. A histogram for each target was not built, since 20 fronts and 1,000 nodes would make 280,000 series. The slowest five of a healthy cluster would change at every scrape, so a front exports only nodes that are late, and at most five.
 
-A slow machine is a notice while readers have a way round it. Making it a problem would stop an upgrade, which waits for `Healthy`, at each restart's warm-up.
+A slow machine is a notice while readers have a way round it. Making it a problem could stop an upgrade, which waits for `Healthy`, at each restart's warm-up.
 
 ## The shipped files
 

@@ -21,17 +21,6 @@ func (e expectedFronts) append(dst []byte) []byte { return codec.AppendList(dst,
 
 func readExpectedFronts(r *codec.Reader) expectedFronts { return codec.List(r, index.ReadNode) }
 
-func (c *Catalog) loadExpectedFronts(t table.Reader) error {
-	c.expected = nil
-	row, found := t.Get(expectedFrontsKey)
-	if !found {
-		return nil
-	}
-	r := codec.NewReader(row)
-	c.expected = readExpectedFronts(r)
-	return r.Close()
-}
-
 func (e expectedFronts) index(name string) int {
 	return slices.IndexFunc(e, func(n index.Node) bool { return n.Name == name })
 }

@@ -58,10 +58,22 @@ func readState(t table.Reader) (state, error) {
 	return state{}, nil
 }
 
+// loadRow decodes a row, or gives the zero value if there is none.
+func loadRow[T any](t table.Reader, key []byte, into *T, read func(*codec.Reader) T) error {
+	row, found := t.Get(key)
+	if !found {
+		*into = *new(T)
+		return nil
+	}
+	r := codec.NewReader(row)
+	*into = read(r)
+	return r.Close()
+}
+
 func (m machine) Load(t table.Reader, applied uint64) {
 	var err error
 	m.state, err = readState(t)
-	if err = cmp.Or(err, m.checkRules(), m.loadMaps(t), m.loadPairs(t), m.loadExpectedFronts(t), m.cfg.Ledger.Check(t)); err != nil {
+	if err = cmp.Or(err, m.checkRules(), m.loadMaps(t), loadRow(t, pairsKey, &m.pairs, readPairs), loadRow(t, expectedFrontsKey, &m.expected, readExpectedFronts), m.cfg.Ledger.Check(t)); err != nil {
 		m.env.Halt(err)
 		return
 	}

@@ -35,17 +35,6 @@ func readPairs(r *codec.Reader) pairs {
 	})
 }
 
-func (c *Catalog) loadPairs(t table.Reader) error {
-	c.pairs = nil
-	row, found := t.Get(pairsKey)
-	if !found {
-		return nil
-	}
-	r := codec.NewReader(row)
-	c.pairs = readPairs(r)
-	return r.Close()
-}
-
 // find returns the pair that has a node's name, and that name's place in it or -1.
 func (ps pairs) find(name string) (pair, int) {
 	for _, p := range ps {
