@@ -233,6 +233,13 @@ func TestStatusWarnsBeforeAPinInUseIsOutgrown(t *testing.T) {
 	if got := metric(c.PublicURLs()[0], `hushdex_lookup_refusals_total{cause="prefix_too_short"}`); got != 1 {
 		t.Errorf("%v refusals are put down to the prefix", got)
 	}
+
+	t.Log("a refusal for want of nodes has another cause")
+	direct := newReader(t, c.PublicURLs()).clients[0]
+	destroy(c.Role(auth.Node)...)
+	if _, err := direct.Find(t.Context(), hashes[0]); !errors.Is(err, client.ErrUnavailable) || metric(c.PublicURLs()[0], `hushdex_lookup_refusals_total{cause="nodes_silent"}`) == 0 {
+		t.Errorf("the lookup gives %v, and the front does not blame the nodes", err)
+	}
 }
 
 func TestStatusNamesANodeThatPauses(t *testing.T) {
