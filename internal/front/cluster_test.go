@@ -441,7 +441,7 @@ func (n *testNode) lookUpAs(address string, q lookup.Query) lookup.Status {
 
 // dial returns a connection that is closed when the test ends.
 func (n *testNode) dial() net.Conn {
-	conn, err := n.cluster.network.Dial(n.cluster.Context(), "tcp", n.url[strings.LastIndexByte(n.url, '/')+1:])
+	conn, err := n.cluster.network.Dial(n.cluster.Context(), "tcp", strings.TrimPrefix(n.url, "http://"))
 	if err != nil {
 		n.cluster.Fatal(err)
 	}

@@ -174,7 +174,8 @@ func TestFiltersAgreeWithBoxo(t *testing.T) {
 			t.Fatalf("without a filter: %v", whole)
 		}
 		want := describePeers(filters.ApplyFiltersToIter(decode(whole), filters.ParseFilter(addrs), filters.ParseFilter(protocols)))
-		if got := describePeers(decode(peersOf(records, strings.ToLower(protocols), strings.ToLower(addrs)))); !reflect.DeepEqual(got, want) {
+		q, _ := parse(request{"GET", "/routing/v1/providers/" + content.String(), "filter-protocols=" + protocols + "&filter-addrs=" + addrs, ""})
+		if got := describePeers(decode(peersOf(records, q.protocols, q.addrs))); !reflect.DeepEqual(got, want) {
 			t.Fatalf("got %q, want %q", got, want)
 		}
 	})
