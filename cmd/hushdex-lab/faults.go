@@ -35,6 +35,8 @@ wrong answer or late recovery, and then keeps the logs, the data and the history
 	set.IntVar(&o.Members, "members", local.DefaultMembers, "members of the catalog: 3 or 5")
 	set.IntVar(&o.Fronts, "fronts", 0, "fronts for the readers to go through: none, or 2 or more")
 	set.BoolVar(&o.Records, "records", false, "have the readers hold a copy of the records, as gateways do")
+	set.BoolVar(&o.AllReaders, "all-readers", false, "also look up by POSTs, as apps and browsers, and through a relay")
+	set.Int64Var(&o.CacheMiB, "cache-mib", 0, "what each node and front may cache (default the program's)")
 	set.Uint64Var(&o.Hashes, "hashes", 1_000_000, "distinct hashes in the base load")
 	set.Float64Var(&o.IngestRate, "ingest-rate", synth.StandardRate, "hashes a second in the stream")
 	set.Float64Var(&o.LookupRate, "rate", 2000, "lookups a second")

@@ -79,7 +79,7 @@ func (t *trial) ingest(script synth.Script) {
 // overload's flood is checked, but too large to record.
 func overload(t *trial) {
 	nodes := t.cluster.Role(node)
-	reader, err := t.newReader(t.cluster.PublicURLs(), 4)
+	reader, err := load.NewReader(t.gateway(t.cluster.PublicURLs(), 4))
 	t.must(err)
 	if err != nil {
 		return

@@ -47,7 +47,11 @@ type Options struct {
 	Members, Fronts int
 	// Records has every reader hold a copy of the records, as a gateway does.
 	Records bool
-	Format  index.Format
+	// AllReaders adds a reader for each other way to look up. Their answers are checked, and their refusals only counted.
+	AllReaders bool
+	// CacheMiB, unless 0, is the --cache-mib of each node and front.
+	CacheMiB int64
+	Format   index.Format
 	// Hashes is the size of the base load. The rates are per second.
 	Hashes                 uint64
 	IngestRate, LookupRate float64
@@ -79,6 +83,8 @@ type rig struct {
 
 	// anyNode is a reader that knows every node, as an application's would.
 	anyNode load.Find
+	// others are the readers of AllReaders, by name.
+	others map[string]load.Find
 
 	mu sync.Mutex
 	// through has a reader for each node and front that knows only that one.
@@ -139,7 +145,7 @@ func (r *rig) start(ctx context.Context) (err error) {
 	r.undo = append(r.undo, timer.Wait, stopClock)
 	starting, cancel := r.clock.withTimeout(ctx, Bound, context.DeadlineExceeded)
 	defer cancel()
-	r.cluster, err = local.Start(starting, local.Options{
+	cluster := local.Options{
 		Binary: r.Binary, Dir: r.Dir, Nodes: r.Nodes, Members: r.Members, Fronts: r.Fronts, Format: r.Format,
 		Prepare: func(p *local.Process) {
 			if err := r.network.interpose(p); err != nil {
@@ -147,7 +153,11 @@ func (r *rig) start(ctx context.Context) (err error) {
 				p.Argv = []string{"false"} // which fails the wait for it
 			}
 		},
-	})
+	}
+	if r.CacheMiB > 0 {
+		cluster.CacheMiB = func(int) int64 { return r.CacheMiB }
+	}
+	r.cluster, err = local.Start(starting, cluster)
 	if err != nil {
 		return err
 	}
@@ -190,6 +200,12 @@ func (r *rig) start(ctx context.Context) (err error) {
 		return err
 	}
 
+	if r.AllReaders {
+		if err := r.connectOthers(loading); err != nil {
+			return err
+		}
+	}
+
 	playing, stop := context.WithCancel(ctx)
 	var player sync.WaitGroup
 	player.Go(func() { r.playStream(playing) })
@@ -230,20 +246,25 @@ func (r *rig) servers() []*local.Process {
 	return slices.Concat(r.cluster.Role(node), r.cluster.Role(front))
 }
 
-func (r *rig) newReader(urls []string, gateways int) (load.Reader, error) {
+func (r *rig) gateway(urls []string, gateways int) load.ReaderOptions {
 	o := load.ReaderOptions{Protocol: load.Prefix, Find: urls, Gateways: gateways, OnlyGivenURLs: len(urls) == 1}
 	if r.Records {
 		o.RecordsBytes = client.GatewayRecordsBytes
 	}
-	return load.NewReader(o)
+	return o
 }
 
-// connect returns a reader whose lookups are recorded and checked.
+// connect returns a gateway whose lookups are recorded and checked.
 func (r *rig) connect(name string, urls ...string) (load.Find, error) {
-	reader, err := r.newReader(urls, 1)
+	reader, err := load.NewReader(r.gateway(urls, 1))
 	if err != nil {
 		return nil, err
 	}
+	return r.recorded(name, reader), nil
+}
+
+// recorded records and checks the lookups of reader, and closes it at the end.
+func (r *rig) recorded(name string, reader load.Reader) load.Find {
 	r.undo = append(r.undo, reader.Close)
 	return func(h synth.Hash, done func(error)) {
 		ended, began := r.history.Asked(name, h), r.checker.Begin()
@@ -257,5 +278,5 @@ func (r *rig) connect(name string, urls ...string) (load.Find, error) {
 			}
 			done(err)
 		})
-	}, nil
+	}
 }

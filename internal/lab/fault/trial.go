@@ -83,6 +83,7 @@ func (r *rig) try(ctx context.Context, s Scenario, rng *rand.Rand) (Outcome, err
 	var lookups *load.Result
 	readers.Go(func() { lookups = t.offer(reading, r.LookupRate, r.anyNode) })
 	readers.Go(func() { t.offer(reading, r.LookupRate/2, t.throughSomeNode) })
+	readers.Go(func() { t.offerOthers(reading) })
 	t.hold(time.Second)
 	s.run(t)
 	recovery := t.recover()
@@ -253,6 +254,9 @@ func (t *trial) recover() time.Duration {
 		conditions = append(conditions, p.WaitReady)
 	}
 	for _, find := range t.through {
+		conditions = append(conditions, t.answering(find))
+	}
+	for _, find := range t.others {
 		conditions = append(conditions, t.answering(find))
 	}
 	return t.await("the cluster has recovered", append(conditions, t.ingesting, t.settled)...)

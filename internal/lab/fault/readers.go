@@ -1,0 +1,63 @@
+package fault
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+
+	"github.com/hushdex/hushdex/internal/lab/load"
+)
+
+// fewApps is enough connections for lookups to go on while some wait for a frozen process.
+const fewApps = 64
+
+// connectOthers starts a relay, and a reader for each way to look up that the usual readers do not take.
+func (r *rig) connectOthers(ctx context.Context) error {
+	public, nodes, addr := r.cluster.PublicURLs(), r.cluster.URLs(node), r.cluster.SpareAddr(0)
+	relay := r.cluster.Companion("relay", "http://"+addr, []string{r.Binary, "relay", "--listen", addr, "--index", strings.Join(public, ",")})
+	r.undo = append(r.undo, relay.Stop)
+	if err := relay.Start(); err != nil {
+		return err
+	}
+	if err := relay.WaitReady(ctx); err != nil {
+		return err
+	}
+	posts := r.gateway(public, 1)
+	posts.Posts = true
+	apps := load.ReaderOptions{Protocol: load.Prefix, Find: public, AppShare: 1, Apps: fewApps}
+	browsers, relayed := apps, apps
+	browsers.Browsers, relayed.Relay = true, relay.URL
+
+	r.others = map[string]load.Find{}
+	for name, o := range map[string]load.ReaderOptions{"direct": r.gateway(nodes, 1), "posts": posts, "apps": apps, "browsers": browsers, "relayed": relayed} {
+		reader, err := load.NewReader(o)
+		if err != nil {
+			return err
+		}
+		r.others[name] = r.recorded(name, reader)
+		if err := reader.Ready(ctx); err != nil {
+			return fmt.Errorf("reader %s: %w", name, err)
+		}
+	}
+	return nil
+}
+
+// offerOthers keeps the other readers looking up until ctx ends, and notes what each got.
+// An app has nowhere to turn when its connection breaks, so only wrong answers fail the trial.
+func (t *trial) offerOthers(ctx context.Context) {
+	var readers sync.WaitGroup
+	for name, find := range t.others {
+		readers.Go(func() {
+			result := t.offer(ctx, t.LookupRate/4, find)
+			total := &result.Total
+			text := fmt.Sprintf("reader %s: of %d lookups, %d were answered and %d refused", name, total.Offered, total.Timely+total.Slow, total.Refused)
+			if first := cmp.Or(result.FirstFailure, result.FirstRefusal); first != nil {
+				text += ", for example: " + first.Error()
+			}
+			t.note("%s", text)
+		})
+	}
+	readers.Wait()
+}
