@@ -8,7 +8,7 @@ var ErrNotFetched = errors.New("the answer needs a read from the disk")
 // A Fetch lets one lookup use the disk without waiting for it. A call that is given one uses only what is cached
 // or in the Fetch. If that is not enough it fails with ErrNotFetched. The caller then passes the Fetch to View.Fetch,
 // and repeats the call on the same view once the reads are in. That may fail in the same way, as when entries lead
-// to records, but it never asks for the same bytes twice.
+// to records, but it never asks for the same bytes twice. A call that ends in any other way leaves nothing to read.
 //
 // The zero value is ready. A Fetch must not be copied, nor used between View.Fetch and its done.
 type Fetch struct {

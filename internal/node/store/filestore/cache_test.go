@@ -208,3 +208,34 @@ func TestTheSlotsThatAreAskedForAreCachedAhead(t *testing.T) {
 		t.Errorf("1,000 lookups took %d reads: %+v", reads, c.Activity())
 	}
 }
+
+// A fetch serves one lookup after another. Reads that one left behind would be made for the next, after their files may have closed.
+func TestACallThatGivesUpLeavesNoReadsBehind(t *testing.T) {
+	c := newColdStore(t, 0)
+	bucket := index.Bucket(randomKeys(0, 1)[0], coldBits)
+	crowd := randomKeys(1, 5000)
+	for i := range 1000 { // the rest make it a light file, which is looked at last
+		copy(crowd[i][:], bucket.First[:2])
+	}
+	must(t, errors.Join(c.Apply(adding(storetest.MakeRun(coldContexts+1, 16, crowd))), c.Flush()))
+	v := c.View()
+	defer v.Release()
+
+	c.buf.Fetch = &c.fetch
+	if more, err := v.Scan(bucket, store.Limit{Matches: 400, AllOrNothing: true}, &c.buf); !more || err != nil {
+		t.Fatalf("more is %v: %v", more, err)
+	}
+	if reads, _ := c.fetch.Lacks(); reads > 0 {
+		t.Errorf("a scan that found too much left %d reads", reads)
+	}
+	c.fetch.Release()
+	matches := []store.Match{{Generation: 1}, {Generation: 1000}}
+	v.Describe(matches, nil)
+	limit := int(matches[0].ContextSize)
+	if size, err := v.ReadContexts(matches, func(*store.Match) bool { return true }, limit, &c.buf); size <= limit || err != nil {
+		t.Fatalf("%d bytes: %v", size, err)
+	}
+	if reads, _ := c.fetch.Lacks(); reads > 0 {
+		t.Errorf("records that came to too much left %d reads", reads)
+	}
+}

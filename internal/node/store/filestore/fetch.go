@@ -77,13 +77,28 @@ func (f *fetch) Lacks() (reads, bytes int) {
 }
 
 func (f *fetch) Release() {
-	for _, p := range f.pieces {
+	f.keep(0)
+	f.held, f.places, f.call = 0, nil, nil
+}
+
+// keep drops all but the first n pieces.
+func (f *fetch) keep(n int) {
+	for _, p := range f.pieces[n:] {
+		delete(f.places, p.place)
 		p.Release()
 		*p = piece{}
 		pieces.Put(p)
 	}
-	clear(f.pieces)
-	f.pieces, f.held, f.places, f.call = f.pieces[:0], 0, nil, nil
+	clear(f.pieces[n:])
+	f.pieces = f.pieces[:n]
+}
+
+// ended takes a call's error, and forgets what the call lacked unless that tells the caller to fetch it.
+// Otherwise the next lookup would submit those reads, when their files' descriptors may be another's.
+func (f *fetch) ended(err error) {
+	if f != nil && len(f.pieces) > f.held && !errors.Is(err, store.ErrNotFetched) {
+		f.keep(f.held)
+	}
 }
 
 // find returns the piece at a place, or nil. So does a nil fetch.

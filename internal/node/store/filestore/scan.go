@@ -49,6 +49,7 @@ func (v *view) Scan(r index.Range, limit store.Limit, buf *store.Buffer) (more b
 	b := &w.batch
 	buf.Matches, buf.Skipped, buf.Hidden, b.data = buf.Matches[:0], 0, buf.Hidden[:0], b.data[:0]
 	buf.Passed.List, b.most, b.fetch = buf.Passed.List[:0], 0, fetchOf(buf.Fetch)
+	defer func() { b.fetch.ended(err) }()
 	if limit.AllOrNothing {
 		b.most = limit.Matches + limit.Skipped
 	}
@@ -198,6 +199,7 @@ func (v *view) ReadContexts(matches []store.Match, wanted func(*store.Match) boo
 	read := func(via *fetch) (err error) {
 		w.fetch = via
 		size, err = v.readContexts(matches, wanted, limit, buf, sampled)
+		via.ended(err)
 		return err
 	}
 	if buf.Fetch == nil {

@@ -125,10 +125,11 @@ func aboutTree(tree int, err error) error {
 
 var aliasBatches = sync.Pool{New: func() any { return new(batch) }}
 
-func (v *view) Alias(alias []byte, fetch *store.Fetch) (index.Context, bool, error) {
+func (v *view) Alias(alias []byte, fetch *store.Fetch) (_ index.Context, _ bool, err error) {
 	b := aliasBatches.Get().(*batch)
 	defer aliasBatches.Put(b)
 	b.reader = reader{purpose: forLookup, fetch: fetchOf(fetch)}
+	defer func() { b.fetch.ended(err) }()
 	k, t := keyOf(aliasKey(alias)), &v.trees[aliasTree]
 	sampled := k.tail%sampleEvery == 0
 	for _, p := range t.stripes[t.stripeOf(k.slot())].parts {

@@ -2,6 +2,7 @@ package storetest
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/hushdex/hushdex/internal/node/store"
 )
@@ -10,11 +11,14 @@ import (
 func Fetching(v store.View, f *store.Fetch, call func() error) error {
 	for {
 		err := call()
-		if f == nil || !errors.Is(err, store.ErrNotFetched) {
+		if f == nil {
 			return err
 		}
-		if reads, _ := f.Lacks(); reads == 0 {
-			return errors.New("a call failed for want of a read, and noted none")
+		switch reads, _ := f.Lacks(); {
+		case (reads > 0) != errors.Is(err, store.ErrNotFetched):
+			return fmt.Errorf("a call noted %d reads, and its error is %s", reads, fmt.Sprint(err))
+		case reads == 0:
+			return err
 		}
 		done := make(chan struct{})
 		v.Fetch([]*store.Fetch{f}, func([]*store.Fetch) { close(done) })
