@@ -133,7 +133,7 @@ func (l *leader) overdue(s *session) bool { return l.env.Now()-s.heardAt >= over
 
 // awaits reports whether the round's next step has to wait for s, or for its lease to run out.
 func (l *leader) awaits(s *session) bool {
-	doubts := s.Durable.Position >= l.target && l.env.Now() >= s.graceUntil
+	doubts := !s.contradicted && s.Durable.Position >= l.target && l.env.Now() >= s.graceUntil
 	return l.leased(s) && !l.reachedTarget(s) && !doubts
 }
 

@@ -75,6 +75,22 @@ func TestANodeThatDiesWhileARoundWaitsCostsItsGraceAndNoDoubt(t *testing.T) {
 	}
 }
 
+// Such a node doubts the changes that it has, which are not those of the round.
+func TestANodeWithAnotherLogIsWaitedForUntilItsLeaseEnds(t *testing.T) {
+	s := newStage(t)
+	spares := s.withSpares(2)
+	spares[0].Crash(false)
+	published := s.commit()
+	s.w.Run(leaseWait - 2*soon)
+	_, l := s.leader()
+	second := l.latest[spares[1].report.Node.Name]
+	spares[1].report.Cluster++
+	spares[1].send(replication.RequestNothing)
+	spares[1].Crash(false)
+	s.notWithin(second.leasedUntil-l.env.Now()-time.Millisecond, "the step is published", published)
+	s.within(2*soon, "the step is published", published)
+}
+
 func TestARoundEndsHoweverOftenNodesDie(t *testing.T) {
 	s := newStage(t)
 	const period = 50 * time.Millisecond
