@@ -20,7 +20,8 @@ import (
 const (
 	// contextCap is how many contexts of one provider a capped answer must carry.
 	contextCap = 64
-	// A hash in crowdingContexts may not fit in an answer, and then needs only each provider's newest.
+	// A hash may not fit in an answer if it has crowdingContexts, and providers enough to keep as many within the cap.
+	// It then needs only each provider's newest, since all of a provider's contexts have the same protocols.
 	crowdingContexts = 2000
 )
 
@@ -54,6 +55,7 @@ type Options struct {
 // A Checker judges answers. It is safe for concurrent use, and takes a lock only to
 // count a fault or raise a floor.
 type Checker struct {
+	crowding int // crowdingContexts, but in tests
 	model
 	progress *synth.Progress
 	options  Options
@@ -65,7 +67,7 @@ type Checker struct {
 // New returns a checker for the world of progress.
 func New(progress *synth.Progress, o Options) *Checker {
 	tally := Tally{map[Kind]uint64{}, map[Kind]uint64{}}
-	return &Checker{model: newModel(progress.World()), progress: progress, options: o, tally: tally}
+	return &Checker{crowding: crowdingContexts, model: newModel(progress.World()), progress: progress, options: o, tally: tally}
 }
 
 // Begin must be called before a lookup is sent. Its result goes to Check.
@@ -138,7 +140,7 @@ func (c *Checker) judge(began synth.Moment, h synth.Hash, answer Answer) (faults
 		return []Fault{fault}
 	}
 	fewest := contextCap
-	if len(claims) >= crowdingContexts {
+	if len(claims) >= c.crowding && countProviders(claims)*contextCap >= c.crowding {
 		fewest = 1
 	}
 	for len(claims) > 0 {
@@ -158,6 +160,15 @@ func (c *Checker) judge(began synth.Moment, h synth.Hash, answer Answer) (faults
 		claims = claims[n:]
 	}
 	return faults
+}
+
+func countProviders(claims []claim) (n int) {
+	for i, c := range claims {
+		if i == 0 || c.adders[0].Provider != claims[i-1].adders[0].Provider {
+			n++
+		}
+	}
+	return n
 }
 
 // excuseOlder lets one provider's claims leave out the generations that are older

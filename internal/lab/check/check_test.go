@@ -262,6 +262,19 @@ func TestCappedAnswersKeepTheNewest(t *testing.T) {
 	r.expect(Missing, synth.Crowded, Answer{all[4 : 4+4*contextCap], true})
 }
 
+func TestOnlyAHashOfManyProvidersMayKeepJustTheNewestOfEach(t *testing.T) {
+	r := newRig(t, synth.Config{Providers: 1, Crowd: 4 * 70}, Options{})
+	r.ingest(r.world.Crowd...)
+	all := r.lookup(synth.Crowded).Records
+	r.checker.crowding = 4*contextCap + 1
+	r.expect(Missing, synth.Crowded, Answer{all[:4], true})
+	r.checker.crowding--
+	r.expect("", synth.Crowded, Answer{all[:4], true})
+	r.expect(Missing, synth.Crowded, Answer{all[:4], false})
+	r.expect(Missing, synth.Crowded, Answer{all[:3], true})
+	r.expect(Missing, synth.Crowded, Answer{all[1:5], true})
+}
+
 func TestRefreshComesBeforeBlame(t *testing.T) {
 	var r *rig
 	r = newRig(t, standard, Options{Refresh: func() error { r.release(r.world.Base[0]); return nil }})

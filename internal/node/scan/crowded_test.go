@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -204,6 +205,34 @@ func TestACrowdedBucketHasABoundedAnswer(t *testing.T) {
 			}
 			if got := n.Crowding(); len(got) != test.named || slices.Contains(got, honest) {
 				t.Errorf("the node reports providers %v", got)
+			}
+		})
+	}
+}
+
+func TestAKeyWithRoomKeepsItsNewestContextsAndAnOldClass(t *testing.T) {
+	for name, test := range map[string]struct{ keys, size, kept int }{
+		"popular keys":                 {16, 400, lookup.MaxContexts + 1},
+		"too many for their full form": {600, 400, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			crowded := crowdOf(test.keys)
+			c, _, n := start(t, func(c *crowd) {
+				p := c.provider()
+				c.context(p, 2, test.size, crowded...)
+				for _, key := range crowded {
+					for range lookup.MaxContexts + 6 {
+						c.context(p, 1, test.size, key)
+					}
+				}
+			})
+			entries, counts := answer(t, n, crowdedBucket, lookup.Held{}), map[index.Key]int{}
+			c.check(t, entries)
+			for _, e := range entries {
+				counts[e.Key]++
+			}
+			if delete(counts, hot); slices.Min(slices.Collect(maps.Values(counts))) != test.kept {
+				t.Errorf("the keys keep %v contexts", slices.Sorted(maps.Values(counts)))
 			}
 		})
 	}
