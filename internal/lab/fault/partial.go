@@ -22,7 +22,7 @@ var partialCuts = []Scenario{
 	{Name: "cut-links", About: "hold back a random third of all flows, and others every few seconds", run: cutLinks},
 }
 
-// frontCuts meet the passing of lookups between fronts, if there are more than three.
+// frontCuts take from a front some of those that it talks to.
 var frontCuts = []Scenario{
 	{Name: "front-without-catalog", About: "cut off a front from the catalog only, so that its records grow old", Seamless: true, run: func(t *trial) {
 		p := aFront.choose(t)
@@ -43,9 +43,13 @@ var frontCuts = []Scenario{
 		t.separate([]*local.Process{aFront.choose(t)}, t.cluster.Role(node))
 		t.endure()
 	}},
-	{Name: "fronts-apart", About: "cut off the fronts from each other", Seamless: true, run: func(t *trial) {
+	{Name: "fronts-in-zones", About: "let each front reach only the catalog and the nodes of its own zone", Seamless: true, run: func(t *trial) {
 		fronts := t.cluster.Role(front)
-		t.separate(fronts, fronts)
+		t.note("cut each front from other fronts, and from the nodes of other zones")
+		beyond := func(p, other *local.Process) bool {
+			return p != nil && other != nil && p.Role == front && (other.Role == front || other.Role == node && other.Zone != p.Zone)
+		}
+		t.network.cut(func(f flow) bool { return beyond(f.from, f.to) || beyond(f.to, f.from) })
 		t.endure()
 		for _, p := range fronts {
 			t.await(p.Name+" answers", t.answering(t.through[p]))
