@@ -206,13 +206,15 @@ func BenchmarkTraffic(b *testing.B) {
 		t.send(random)
 		cpu, after, n := usage().cpu-cpu, t.Activity(), len(t.delays)
 		must(b, t.err)
+		reads := after.Lookups.Reads - before.Lookups.Reads
 		slices.Sort(t.delays)
 		self, err := procfs.Self()
 		must(b, err)
 		status, err := self.NewStatus()
 		must(b, err)
-		fmt.Printf("a lookup: %.1f µs of CPU, %.3f reads, %.3f in the background; p50 %v, p99 %v; MiB: store %d, directories %d, files %d, blocks %d, process %d\n",
-			float64(cpu)/float64(n)/1e3, float64(after.Lookups.Reads-before.Lookups.Reads)/float64(n), float64(after.Background.Reads-before.Background.Reads)/float64(n),
+		fmt.Printf("a lookup: %.1f µs of CPU, %.3f reads of %v, %.3f in the background; p50 %v, p99 %v; MiB: store %d, directories %d, files %d, blocks %d, process %d\n",
+			float64(cpu)/float64(n)/1e3, float64(reads)/float64(n), ((after.Lookups.Time - before.Lookups.Time) / time.Duration(max(reads, 1))).Round(time.Microsecond),
+			float64(after.Background.Reads-before.Background.Reads)/float64(n),
 			t.delays[n/2].Round(10*time.Microsecond), t.delays[n*99/100].Round(10*time.Microsecond),
 			t.Stats().DiskBytes>>20, after.Directories>>20, after.Files>>20, after.Blocks>>20, status.VmRSS>>20)
 	}

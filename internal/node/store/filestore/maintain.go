@@ -57,8 +57,8 @@ func (s *fileStore) maintain(rules policy) (worked bool, err error) {
 	for _, tree := range [...]int{aliasTree, entryTree} {
 		planner := &s.planners[tree]
 		survey := planner.survey(v.disk, v.disk.fileSets[tree], rules, s.piece)
-		if tree == entryTree {
-			s.reclaiming.Store(survey.muchDead)
+		if tree == entryTree && survey.muchDead {
+			s.reclaiming.Store(true)
 		}
 		if planner.removalPending(v, survey) {
 			return true, s.Flush()
@@ -67,6 +67,7 @@ func (s *fileStore) maintain(rules policy) (worked bool, err error) {
 			return true, aboutTree(tree, s.merge(v.disk, tree, j, survey))
 		}
 	}
+	s.reclaiming.Store(false)
 	return false, nil
 }
 
