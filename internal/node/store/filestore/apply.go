@@ -59,7 +59,7 @@ func (s *fileStore) Apply(u store.Update) error {
 	}
 	a.tags.hide(a.edit, a.hidden)
 	// Twins are no bulk load: merged as one, they would double the store.
-	twins := s.probing.refill()
+	twins := s.probing.refill(s.lookups.reads.Load())
 	fresh := max(entries-twins, 0)
 	s.recentTwins.Add(int64(twins) - s.recentTwins.Load()/inflowWindow)
 	s.inflow.Add((int64(min(fresh, inflowCap)) - s.inflow.Load()) / inflowWindow)

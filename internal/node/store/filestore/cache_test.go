@@ -186,26 +186,42 @@ func TestAnOldViewKeepsEvictedRecords(t *testing.T) {
 	held.Release()
 }
 
-// Only an eighth of the slots are asked for, and they fit. Without seeding, a bucket's first lookup would miss.
+// Only an eighth of the slots are asked for, and they fit. No lookup's read is ever made, so none brings a block in.
 func TestTheSlotsThatAreAskedForAreCachedAhead(t *testing.T) {
 	t.Parallel()
 	c := newColdStore(t, 1300<<10)
-	ask := func(lookups, buckets int) (reads int64) {
-		v, before := c.View(), c.Activity().Lookups.Reads
+	c.buf.Fetch = &c.fetch
+	ask := func(lookups int) (misses int) {
+		v := c.View()
 		defer v.Release()
 		for range lookups {
-			// Eight buckets make a region, and the last bits of the draw pick among them.
-			n := c.random.IntN(buckets)
-			region, bucket := n%128, n/128
-			_, err := v.Scan(index.Bucket(index.Key{byte(region >> 2), byte(region<<6 | bucket<<3)}, coldBits), store.Limit{Matches: 2048, Skipped: 2048}, &c.buf)
-			must(t, err)
+			n := c.random.IntN(1 << coldBits / 8)
+			if _, err := v.Scan(index.Bucket(index.Key{byte(n >> 5), byte(n << 3)}, coldBits), store.Limit{Matches: 2048, Skipped: 2048}, &c.buf); err != nil {
+				misses++
+			}
+			c.fetch.Release()
 		}
-		return c.Activity().Lookups.Reads - before
+		return misses
 	}
-	ask(40_000, 128)
+	before := ask(5000)
 	c.settle()
-	if reads := ask(1000, 1024); reads > 100 {
-		t.Errorf("1,000 lookups took %d reads: %+v", reads, c.Activity())
+	if after := ask(1000); before < 5000 || after > 100 {
+		t.Errorf("%d of 5,000 lookups missed, and then %d of 1,000: %+v", before, after, c.Activity())
+	}
+}
+
+func TestRepeatsLeaveTheDiskToLookups(t *testing.T) {
+	c := newColdStore(t, 0)
+	c.look(2*fewReads, 10_000, false)
+	must(t, c.Apply(store.Update{}))
+	v, before := c.View(), c.Activity().Background.Reads
+	defer v.Release()
+	for g := range index.Generation(1000) {
+		_, err := v.Dedup(uniform(g+1, coldEach).Changes[0].Runs[0])
+		must(t, err)
+	}
+	if reads := c.Activity().Background.Reads - before; reads > 2000 || !c.Pressure().Merge {
+		t.Errorf("100,000 repeats in 1,000 runs took %d reads, and left pressure %+v", reads, c.Pressure())
 	}
 }
 

@@ -49,7 +49,7 @@ func (v *view) Dedup(run index.Run) (index.Run, error) {
 // dedupSample is how many of a run's entries are looked for on disk before it is judged.
 const dedupSample = 16
 
-// searchDisk reads on past a sample only if that is mostly repeats. Workers drop most of those, so a run that
+// searchDisk reads on past a sample only if that is mostly repeats, and lookups are not using the disk. Workers drop most of those, so a run that
 // gets here is usually new, and a read for each entry would find nothing. Twins that are left in call for merging.
 func (v *view) searchDisk(s *deduper, suspects []int) error {
 	search := func(suspects []int) error {
@@ -64,15 +64,19 @@ func (v *view) searchDisk(s *deduper, suspects []int) error {
 		}
 		return nil
 	}
-	before := s.twins
-	if err := search(suspects[:min(len(suspects), dedupSample)]); err != nil || len(suspects) <= dedupSample {
+	budget, before, sample := &v.store.probing, s.twins, min(len(suspects), dedupSample)
+	contended := budget.contended.Load()
+	if contended && !budget.allows(sample*contendedCost) {
+		sample = min(sample, 1)
+	}
+	if err := search(suspects[:sample]); err != nil || len(suspects) == sample {
 		return err
 	}
-	found, rest := s.twins-before, suspects[dedupSample:]
-	if found > dedupSample/2 && v.store.probing.allows(len(rest)) {
+	found, rest := s.twins-before, suspects[sample:]
+	if found > sample/2 && !contended && budget.allows(len(rest)) {
 		return search(rest)
 	}
-	v.store.probing.letThrough(len(rest)*found/dedupSample, s.run.Stride())
+	budget.letThrough(len(rest)*found/sample, s.run.Stride())
 	return nil
 }
 
@@ -81,6 +85,9 @@ func (v *view) searchDisk(s *deduper, suspects []int) error {
 // drops it. So a flood of repeats that is not in memory is let through, and adds to a backlog of merging.
 type probeBudget struct {
 	spent atomic.Int64
+	// contended is set if lookups read the disk between the last two Applies, by the first of which they had made lookupReads.
+	contended   atomic.Bool
+	lookupReads int64
 	// passed counts the entries let through since the last Apply.
 	passed atomic.Int64
 	// unsaved is the bytes let through since the last flush, and backlog the bytes of merging that all of them still call for.
@@ -91,6 +98,9 @@ const (
 	// probesPerApply comes to about 4,000 a second: a fifth of a small machine's disk.
 	probesPerApply = 500
 	probeBurst     = 32 * probesPerApply
+	// While lookups make over fewReads between Applies, a sample's reads count contendedCost times.
+	fewReads      = 16
+	contendedCost = 16
 	// Each byte let through calls for twinCost bytes of merging. So a sweep of the whole store ends
 	// before twins of 1/twinCost of it have come, however fast they are offered. At 32, three cold
 	// nodes that were busy with lookups no longer kept up with 72,000 repeats a second.
@@ -124,7 +134,9 @@ func (b *probeBudget) letThrough(twins, entrySize int) {
 }
 
 // refill is for each Apply. It returns how many entries were let through since the last.
-func (b *probeBudget) refill() int {
+func (b *probeBudget) refill(lookupReads int64) int {
+	b.contended.Store(lookupReads-b.lookupReads > fewReads)
+	b.lookupReads = lookupReads
 	b.spent.Add(-min(b.spent.Load(), probesPerApply))
 	return int(b.passed.Swap(0))
 }

@@ -18,7 +18,8 @@ func (s *fileStore) rules() policy {
 	// A lookup takes one read only while the light files are resident. They may have half of the memory that is not spoken for.
 	rules.ratio = min(max(2*s.layout().fileSets[entryTree].weight/float64(max(s.lightRoom.Load(), 1)), serving.ratio), resting.ratio)
 	// Twins that are under a fifth of the new entries come to little over 1% of the store anyway.
-	if twins > 1+fresh/4 {
+	// Lookups that need the disk come first, and twins then reach the usual share.
+	if twins > 1+fresh/4 && !s.probing.contended.Load() {
 		rules.ratio = min(max(floodMerging/float64(fresh+twins), rules.ratio), floodRatio)
 		rules.superseded = 1 / (4 * rules.ratio)
 	}

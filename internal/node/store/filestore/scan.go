@@ -44,7 +44,6 @@ func (v *view) Scan(r index.Range, limit store.Limit, buf *store.Buffer) (more b
 	w := workOf(buf)
 	if w.sample(&w.scans, &v.store.traffic) {
 		v.store.scans.Add(1)
-		v.store.interest.note(keyRange{keyOf(r.First[:]), keyOf(r.Last[:])})
 	}
 	b := &w.batch
 	buf.Matches, buf.Skipped, buf.Hidden, b.data = buf.Matches[:0], 0, buf.Hidden[:0], b.data[:0]
@@ -62,6 +61,9 @@ func (v *view) Scan(r index.Range, limit store.Limit, buf *store.Buffer) (more b
 		last, err := v.trees[entryTree].gather(b, rest, budget)
 		if errors.Is(err, errTooMany) {
 			return true, nil
+		}
+		if errors.Is(err, store.ErrNotFetched) {
+			v.store.interest.note(whole)
 		}
 		if err != nil {
 			return false, err

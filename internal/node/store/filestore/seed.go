@@ -16,10 +16,10 @@ const (
 	// regionSlots is how finely it is known which slots are asked for. Replicas are preferred in stripes of this size.
 	regionSlots = 64
 	// samplesPerRegion, on average, tell the regions that are asked for from the others.
-	samplesPerRegion = 2
+	samplesPerRegion = 4
 )
 
-// An interest counts the sampled scans by where they were, and by how many of a key's last bits they spanned.
+// An interest counts the scans that missed, by where they were, and by how many of a key's last bits they spanned.
 type interest struct {
 	regions [index.Slots / regionSlots]atomic.Int64
 	widths  [65]atomic.Int64
@@ -85,7 +85,7 @@ func (s *fileStore) seedBlocks(files *fileSet) (worked bool, err error) {
 	share := min(float64(s.memory.blocks.Size())/wanted, 1)
 	for _, span := range next.live.Within(asked) {
 		r := rangeOf(span)
-		r.last.head -= uint64(min((1-share)*float64(r.last.head-r.first.head), 1<<64-1<<11))
+		r.last.head = r.first.head + (r.last.head-r.first.head)>>10*uint64(share*(1<<10))
 		if err := next.seed(r, width); err != nil {
 			return false, next.explain(err, next.live)
 		}
