@@ -15,8 +15,12 @@ func (s *fileStore) rules() policy {
 		return loading
 	}
 	rules := serving
-	// A lookup takes one read only while the light files are resident. They may have half of the memory that is not spoken for.
-	rules.ratio = min(max(2*s.layout().fileSets[entryTree].weight/float64(max(s.lightRoom.Load(), 1)), serving.ratio), resting.ratio)
+	if s.memory.forBlocks.Load() > 0 {
+		// A lookup takes one read only while the light files are resident, so they may have half of the memory
+		// that is not spoken for. They are kept smaller still where that is cheap, since blocks get what they leave.
+		needed := 2 * s.layout().fileSets[entryTree].weight / float64(max(s.lightRoom.Load(), 1))
+		rules.ratio = min(max(needed, cheapMerging/float64(1+fresh+twins), serving.ratio), resting.ratio)
+	}
 	// Twins that are under a fifth of the new entries come to little over 1% of the store anyway.
 	// Lookups that need the disk come first, and twins then reach the usual share.
 	if twins > 1+fresh/4 && !s.probing.contended.Load() {

@@ -38,6 +38,8 @@ const (
 	// it, as long as that rewrites at most floodMerging entries for each Apply: 32 MiB a second.
 	floodRatio   = 100
 	floodMerging = 150_000
+	// cheapMerging is the entries that may be rewritten for each Apply only to save memory: about 2% of a core.
+	cheapMerging = 16_000
 	// momentum lets a sweep that has begun pass slots that fall just short of being due.
 	momentum = 1.25
 	// smallShare: a file of less than 1/smallShare of a piece is small.
