@@ -38,7 +38,7 @@ var habits = []habit{
 	{name: "deep", each: 6, rest: 2 * time.Second, behave: (*neighbour).askDeep},
 	{name: "flood", each: 16, rest: 100 * time.Millisecond, behave: (*neighbour).flood},
 	{name: "zero-window", each: 100, rest: 2 * time.Second, http2: true, behave: (*neighbour).grantNothing},
-	{name: "handshakes", each: 16, rest: 10 * time.Millisecond, behave: func(*neighbour) {}},
+	{name: "handshakes", each: 200, rest: 100 * time.Millisecond, behave: func(*neighbour) {}},
 }
 
 // Habits names the ways in which Neighbours behave.
