@@ -84,8 +84,7 @@ func (x *fakeIndex) fail(respond responder, nodes ...int) {
 func TestFailuresAreNeverEmptyAnswers(t *testing.T) {
 	for name, fault := range faults {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				x := newFakeIndex(t)
+			overBoth(t, func(t *testing.T, x *fakeIndex) {
 				x.fail(fault.respond, 0, 1, 2)
 				if records, err := x.client(0, Options{Timeout: 2 * time.Second}).Find(t.Context(), hash(1)); !errors.Is(err, fault.want) {
 					t.Errorf("all nodes fail: %v, %v", records, err)
@@ -101,8 +100,7 @@ func TestFailuresAreNeverEmptyAnswers(t *testing.T) {
 }
 
 func TestConcurrentLookupsShareRequests(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		x := newFakeIndex(t)
+	overBoth(t, func(t *testing.T, x *fakeIndex) {
 		c := x.client(0, Options{})
 		var lookups sync.WaitGroup
 		for i := range 2 * stored {
@@ -145,8 +143,7 @@ func TestPrefixLength(t *testing.T) {
 }
 
 func TestPrefixFollowsAGrowingIndex(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		x := newFakeIndex(t)
+	overBoth(t, func(t *testing.T, x *fakeIndex) {
 		x.layout.Keys = 1
 		x.fail(func(x *fakeIndex, w http.ResponseWriter, _ *http.Request, q []lookup.Query) {
 			x.change(func() { x.layout.Keys = stored })
@@ -190,18 +187,19 @@ func TestAMarkedKeyFailsNoOtherLookup(t *testing.T) {
 		absent++
 	}
 	for want, marker := range map[error]func(index.Key) lookup.Entry{ErrTooLarge: lookup.Withheld, ErrDenied: lookup.Denied} {
-		x := newFakeIndex(t)
-		x.fail(marking(marker), 0, 1, 2)
-		c := x.client(0, Options{Timeout: time.Minute})
-		x.wantTruth(c, neighbour)
-		x.wantTruth(c, absent)
-		if records, err := c.Find(t.Context(), hash(0)); !errors.Is(err, want) {
-			t.Errorf("got %v, %v, want %v", records, err, want)
-		}
+		overBoth(t, func(t *testing.T, x *fakeIndex) {
+			x.fail(marking(marker), 0, 1, 2)
+			c := x.client(0, Options{})
+			x.wantTruth(c, neighbour)
+			x.wantTruth(c, absent)
+			if records, err := c.Find(t.Context(), hash(0)); !errors.Is(err, want) {
+				t.Errorf("got %v, %v, want %v", records, err, want)
+			}
+		})
 	}
 }
 
-// inMemory reaches a fake index without sockets, so that a test can run on a simulated clock.
+// inMemory reaches a fake index without connections, and so without streams.
 type inMemory struct{ *fakeIndex }
 
 func (m inMemory) RoundTrip(r *http.Request) (*http.Response, error) {
@@ -238,61 +236,64 @@ func TestTrafficIsTheSameForAWholeBucket(t *testing.T) {
 	for name, fault := range faults {
 		servers[name] = fault.respond
 	}
-	x := newFakeIndex(t)
 	for name, respond := range servers {
 		for _, recordsBytes := range []int{0, 700, 1 << 20} { // none, some and all
-			x.fail(respond, 0, 1, 2)
 			spoilt := name == "damages one" || name == "names one not held" && recordsBytes > 0
-			var traffic [][]seenRequest
+			traffic := map[carrier][][]seenRequest{}
 			for _, i := range wanted {
-				synctest.Test(t, func(t *testing.T) {
-					c, _ := New(x.urls[:1], Options{Transport: inMemory{x}, RecordsBytes: recordsBytes})
-					defer c.Close()
-					time.Sleep(time.Second / 3)
-					if size, complete := c.RecordsHeld(); (size > 0) != (recordsBytes > 0) || complete != (recordsBytes > 700) {
-						t.Errorf("with room for %d bytes it holds %d, and complete is %v", recordsBytes, size, complete)
-					}
-					switch records, err := c.Find(t.Context(), hash(i)); {
-					case spoilt && i == 0:
-						if !errors.Is(err, ErrBadAnswer) {
-							t.Errorf("%s: the spoilt hash gave %v", name, err)
+				for _, carrier := range []carrier{posts, streams} {
+					over(t, carrier, func(t *testing.T, x *fakeIndex) {
+						x.fail(respond, 0, 1, 2)
+						x.upgradeTakes = time.Millisecond / 7 // or a new stream would race with the POSTs that stand in for it
+						c := x.client(0, Options{RecordsBytes: recordsBytes})
+						time.Sleep(time.Second / 3)
+						if size, complete := c.RecordsHeld(); (size > 0) != (recordsBytes > 0) || complete != (recordsBytes > 700) {
+							t.Errorf("with room for %d bytes it holds %d, and complete is %v", recordsBytes, size, complete)
 						}
-					case spoilt || name == "honest":
-						x.check(i, records, err)
-					}
-					time.Sleep(time.Minute)
-				})
-				traffic = append(traffic, x.take())
+						for range 2 { // the second shows what the first has done to the connections
+							switch records, err := c.Find(t.Context(), hash(i)); {
+							case spoilt && i == 0:
+								if !errors.Is(err, ErrBadAnswer) {
+									t.Errorf("%s: the spoilt hash gave %v", name, err)
+								}
+							case spoilt || name == "honest":
+								x.check(i, records, err)
+							}
+							time.Sleep(10 * time.Second)
+						}
+						traffic[carrier] = append(traffic[carrier], x.take())
+					})
+				}
 			}
-			if len(traffic[0]) == 0 || !reflect.DeepEqual(traffic[0], traffic[1]) || !reflect.DeepEqual(traffic[0], traffic[2]) {
-				t.Errorf("%s: the traffic differs: %v", name, traffic)
+			for carrier, seen := range traffic {
+				if len(seen[0]) == 0 || !reflect.DeepEqual(seen[0], seen[1]) || !reflect.DeepEqual(seen[0], seen[2]) {
+					t.Errorf("%s, by %s: the traffic differs: %v", name, carrier, seen)
+				}
 			}
 		}
 	}
 }
 
 func TestAnyShareOfTheRecordsGivesTheSameAnswers(t *testing.T) {
-	x := newFakeIndex(t)
 	for _, options := range []Options{{RecordsBytes: 1}, {RecordsBytes: 700}, {RecordsBytes: 1 << 20}, {RecordsBytes: 1 << 20, Candidates: 2048}, {Candidates: 2048}} {
-		synctest.Test(t, func(t *testing.T) {
-			options.Transport = inMemory{x}
-			c, _ := New(x.urls[:1], options)
-			defer c.Close()
+		overBoth(t, func(t *testing.T, x *fakeIndex) {
+			c := x.client(0, options)
+			var answered atomic.Int64
 			synctest.Wait()
 			for i := stored - 50; i < stored+10; i++ {
-				c.FindAsync(hash(i), func(records []Record, err error) { x.check(i, records, err) })
+				c.FindAsync(hash(i), func(records []Record, err error) { x.check(i, records, err); answered.Add(1) })
 			}
-			time.Sleep(time.Second)
+			if time.Sleep(time.Second); answered.Load() != 60 {
+				t.Errorf("%d lookups ended", answered.Load())
+			}
 		})
 	}
 }
 
 func TestFrozenReplicaCostsOneHedgeAndIsUsedAgainLater(t *testing.T) {
-	x := newFakeIndex(t)
-	preferred := lookup.Preferred(index.Bucket(key(1), 8).First.Slot(), 3)
-	synctest.Test(t, func(t *testing.T) {
-		c, _ := New(x.urls[:1], Options{Transport: inMemory{x}})
-		defer c.Close()
+	overBoth(t, func(t *testing.T, x *fakeIndex) {
+		preferred := lookup.Preferred(index.Bucket(key(1), 8).First.Slot(), 3)
+		c := x.client(0, Options{})
 		took := func() time.Duration {
 			start := time.Now()
 			x.wantTruth(c, 1)
@@ -322,15 +323,13 @@ func TestFrozenReplicaCostsOneHedgeAndIsUsedAgainLater(t *testing.T) {
 }
 
 func TestReplicaThatIsBehindIsPassedOver(t *testing.T) {
-	x := newFakeIndex(t)
-	preferred := lookup.Preferred(index.Bucket(key(1), 8).First.Slot(), 3)
-	x.fail(func(x *fakeIndex, w http.ResponseWriter, _ *http.Request, q []lookup.Query) {
-		w.Header().Set(lookup.BehindHeader, "1")
-		x.send(w, honest(q))
-	}, preferred)
-	synctest.Test(t, func(t *testing.T) {
-		c, _ := New(x.urls[:1], Options{Transport: inMemory{x}})
-		defer c.Close()
+	overBoth(t, func(t *testing.T, x *fakeIndex) {
+		preferred := lookup.Preferred(index.Bucket(key(1), 8).First.Slot(), 3)
+		x.fail(func(x *fakeIndex, w http.ResponseWriter, _ *http.Request, q []lookup.Query) {
+			w.Header().Set(lookup.BehindHeader, "1")
+			x.send(w, honest(q))
+		}, preferred)
+		c := x.client(0, Options{})
 		for i := range 20 {
 			x.wantTruth(c, 1)
 			time.Sleep(100 * time.Millisecond)
@@ -342,11 +341,9 @@ func TestReplicaThatIsBehindIsPassedOver(t *testing.T) {
 }
 
 func TestHotKeyIsSharedAndSpread(t *testing.T) {
-	x := newFakeIndex(t)
-	x.fail(stall(time.Millisecond), 0, 1, 2)
-	synctest.Test(t, func(t *testing.T) {
-		c, _ := New(x.urls[:1], Options{Transport: inMemory{x}})
-		defer c.Close()
+	overBoth(t, func(t *testing.T, x *fakeIndex) {
+		x.fail(stall(time.Millisecond), 0, 1, 2)
+		c := x.client(0, Options{})
 		var answered atomic.Int64
 		for range 3000 {
 			c.FindAsync(hash(1), func(records []Record, err error) { x.check(1, records, err); answered.Add(1) })
@@ -355,18 +352,18 @@ func TestHotKeyIsSharedAndSpread(t *testing.T) {
 		if answered.Load() != 3000 {
 			t.Errorf("%d lookups ended", answered.Load())
 		}
-	})
-	var requests [3]int
-	for _, r := range x.take() {
-		requests[r.node]++
-		if len(r.queries) != 1 {
-			t.Errorf("%d queries for one bucket in a request", len(r.queries))
+		var requests [3]int
+		for _, r := range x.take() {
+			requests[r.node]++
+			if len(r.queries) != 1 {
+				t.Errorf("%d queries for one bucket in a request", len(r.queries))
+			}
 		}
-	}
-	// A request holds 256 lookups at most, and each replica's first holds one.
-	if slices.Min(requests[:]) < 3 {
-		t.Errorf("the replicas got %v requests", requests)
-	}
+		// A request holds 256 lookups at most, and each replica's first holds one.
+		if slices.Min(requests[:]) < 3 {
+			t.Errorf("the replicas got %v requests", requests)
+		}
+	})
 }
 
 func TestWhichNodesAreAsked(t *testing.T) {
@@ -403,10 +400,8 @@ func TestWhichNodesAreAsked(t *testing.T) {
 }
 
 func TestNewMapIsFollowed(t *testing.T) {
-	x := newFakeIndex(t)
-	synctest.Test(t, func(t *testing.T) {
-		c, _ := New(x.urls[:1], Options{Transport: inMemory{x}})
-		defer c.Close()
+	overBoth(t, func(t *testing.T, x *fakeIndex) {
+		c := x.client(0, Options{})
 		x.wantTruth(c, 1)
 		x.change(func() { x.layout.MapVersion, x.layout.Groups = 2, [][]string{x.urls[3:]} })
 		for range 2 {
@@ -421,8 +416,7 @@ func TestNewMapIsFollowed(t *testing.T) {
 }
 
 func TestCloseAndCancel(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		x := newFakeIndex(t)
+	overBoth(t, func(t *testing.T, x *fakeIndex) {
 		x.fail(faults["frozen"].respond, 0, 1, 2)
 		c := x.client(0, Options{Timeout: time.Hour})
 		var closed error
@@ -550,37 +544,35 @@ func stall(d time.Duration) responder {
 
 func TestNoRefusalEndsTheWaitForASlowReplica(t *testing.T) {
 	for refuser := range 4 {
-		x := newFakeIndex(t)
-		x.layout.Groups = append(x.layout.Groups, x.urls[3:])
-		x.respond = func(w http.ResponseWriter, r *http.Request, node int, q []lookup.Query) {
-			if node == refuser {
-				refuse(lookup.Unavailable)(x, w, r, q)
-			} else {
-				stall(2*time.Second)(x, w, r, q)
+		overBoth(t, func(t *testing.T, x *fakeIndex) {
+			x.layout.Groups = append(x.layout.Groups, x.urls[3:])
+			x.respond = func(w http.ResponseWriter, r *http.Request, node int, q []lookup.Query) {
+				if node == refuser {
+					refuse(lookup.Unavailable)(x, w, r, q)
+				} else {
+					stall(2*time.Second)(x, w, r, q)
+				}
 			}
-		}
-		synctest.Test(t, func(t *testing.T) {
-			c, _ := New(x.urls[:1], Options{Transport: inMemory{x}})
-			defer c.Close()
+			c := x.client(0, Options{})
 			x.wantTruth(c, 1)
-			time.Sleep(time.Minute)
 		})
 	}
 }
 
 func TestAStallTakesFewConnections(t *testing.T) {
-	x := newFakeIndex(t)
-	x.fail(stall(2*time.Second), 3)
-	synctest.Test(t, func(t *testing.T) {
-		c, _ := New(x.urls[3:], Options{Transport: inMemory{x}})
-		defer c.Close()
+	overBoth(t, func(t *testing.T, x *fakeIndex) {
+		x.fail(stall(2*time.Second), 3)
+		c := x.client(3, Options{})
+		var answered atomic.Int64
 		for i := range 1000 {
-			c.FindAsync(hash(i), func(records []Record, err error) { x.check(i, records, err) })
+			c.FindAsync(hash(i), func(records []Record, err error) { x.check(i, records, err); answered.Add(1) })
 			time.Sleep(time.Millisecond)
 		}
 		if n := len(x.take()); n > 16 {
 			t.Errorf("%d requests at once", n)
 		}
-		time.Sleep(time.Minute)
+		if time.Sleep(DefaultTimeout); answered.Load() != 1000 {
+			t.Errorf("%d lookups ended", answered.Load())
+		}
 	})
 }

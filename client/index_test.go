@@ -9,7 +9,9 @@ import (
 	"net/http/httptest"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multihash"
@@ -55,15 +57,23 @@ type fakeIndex struct {
 	*testing.T
 	network *memnet.Network
 	urls    []string
+	carrier carrier
+	// noStreams refuses all upgrades. streamed counts the requests that came by stream.
+	noStreams          atomic.Bool
+	upgrades, streamed atomic.Int64
+	upgradeTakes       time.Duration
 
 	mu     sync.Mutex
 	layout lookup.Layout
 	seen   []seenRequest // probes aside
 	// respond replaces honest.
-	respond func(w http.ResponseWriter, r *http.Request, node int, queries []lookup.Query)
+	respond nodeResponder
 }
 
+type nodeResponder = func(w http.ResponseWriter, r *http.Request, node int, queries []lookup.Query)
+
 type seenRequest struct {
+	at      time.Time
 	node    int
 	bytes   string
 	queries []lookup.Query
@@ -103,6 +113,15 @@ func (x *fakeIndex) start(serve func(http.Handler) (url string)) {
 }
 
 func (x *fakeIndex) serve(w http.ResponseWriter, r *http.Request, node int) {
+	if r.URL.Path == lookup.StreamPath {
+		time.Sleep(x.upgradeTakes)
+		if x.upgrades.Add(1); x.noStreams.Load() {
+			w.WriteHeader(http.StatusBadRequest)
+		} else {
+			x.serveStream(w, r, node)
+		}
+		return
+	}
 	body, _ := io.ReadAll(r.Body)
 	var request lookup.Request
 	if r.URL.Path == lookup.LookupPath && request.Parse(body) != nil {
@@ -111,10 +130,10 @@ func (x *fakeIndex) serve(w http.ResponseWriter, r *http.Request, node int) {
 	queries := request.Queries
 	x.mu.Lock()
 	layout, respond := x.layout, x.respond
-	if len(queries) > 0 || r.URL.Path == records.Path {
-		x.seen = append(x.seen, seenRequest{node, fmt.Sprint(r.URL, r.Header, string(body)), queries})
-	}
 	x.mu.Unlock()
+	if len(queries) > 0 || r.URL.Path == records.Path {
+		respond = x.note(node, fmt.Sprint(r.URL, r.Header, string(body)), queries)
+	}
 	if r.URL.Path == lookup.LayoutPath {
 		_ = json.NewEncoder(w).Encode(layout) // the client may have taken another node's
 		return
@@ -132,6 +151,14 @@ func (x *fakeIndex) serve(w http.ResponseWriter, r *http.Request, node int) {
 		w = namingWriter{w, request.Held}
 	}
 	respond(w, r, node, queries)
+}
+
+// note records a request, and returns who is to answer it.
+func (x *fakeIndex) note(node int, bytes string, queries []lookup.Query) nodeResponder {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.seen = append(x.seen, seenRequest{time.Now(), node, bytes, queries})
+	return x.respond
 }
 
 func honest(queries []lookup.Query) (answers []lookup.Answer) {
@@ -179,6 +206,10 @@ type namingWriter struct {
 func (w namingWriter) frame(h lookup.Header, answers []lookup.Answer) []byte {
 	frame := lookup.BeginFrame(nil, h)
 	for _, a := range answers {
+		if stream, ok := w.ResponseWriter.(*streamResponse); ok {
+			a.ID += stream.firstID
+			stream.settled++
+		}
 		var bucket lookup.BucketWriter
 		bucket.Begin(nil, 0)
 		for _, e := range a.Entries {
@@ -237,12 +268,17 @@ func (x *fakeIndex) take() (seen []seenRequest) {
 
 // client returns a client that was given one node's URL.
 func (x *fakeIndex) client(node int, options Options) *Client {
-	if options.Transport == nil {
+	if x.carrier == posts {
+		options.Transport = inMemory{x}
+	} else if options.Transport == nil {
 		options.Transport = x.network.Transport()
 	}
 	c, err := New(x.urls[node:node+1], options)
 	if err != nil {
 		x.Fatal(err)
+	}
+	if x.carrier == streams {
+		c.requests.Store(0)
 	}
 	x.Cleanup(c.Close)
 	return c

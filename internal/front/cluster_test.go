@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	model "github.com/prometheus/client_model/go"
 
 	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/index"
@@ -43,6 +44,8 @@ type testCluster struct {
 	log     bytes.Buffer
 	client  *http.Client
 	network *memnet.Network
+	// transports has one for each address of lookUpAs.
+	transports sync.Map
 	// secure is for either end of the mesh.
 	secure *tls.Config
 
@@ -53,11 +56,14 @@ type testCluster struct {
 
 type testNode struct {
 	*Server
-	cluster *testCluster
-	public  *web.Server
-	mesh    net.Listener
-	url     string
-	owned   index.Span
+	cluster  *testCluster
+	public   *web.Server
+	mesh     net.Listener
+	url      string
+	owned    index.Span
+	registry *prometheus.Registry
+	// real, if set, takes the fake replica's place.
+	real *replica.Replica
 
 	noMap, noLease, inDoubt, cutOff, noEstimate, notReady atomic.Bool
 	// oldMap, if set, is the map that it has.
@@ -128,11 +134,19 @@ func newEmptyCluster(t testing.TB, format index.Format) *testCluster {
 func (c *testCluster) start(n *testNode, secure bool) *testNode {
 	metrics, log := prometheus.NewRegistry(), slog.New(slog.NewTextHandler(&c.log, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	queue, listener := admission.NewScheduler(metrics), c.network.Listen()
-	n.cluster, n.mesh, n.url = c, c.network.Listen(), "http://"+listener.Addr().String()
+	n.cluster, n.registry, n.url = c, metrics, "http://"+listener.Addr().String()
+	if n.mesh == nil {
+		n.mesh = c.network.Listen()
+	}
+	own, local := Replica(n), serve.Replica(n)
+	if n.real != nil {
+		own, local = n.real, serve.ReplicaOf(n.real)
+	}
 	n.Server = New(Config{
-		Name: fmt.Sprint(len(c.nodes)), Replica: n, Local: serve.New(n, queue, metrics), Queue: queue, Dial: n.dialMesh, TLS: c.secure, Metrics: metrics, Log: log,
+		Name: fmt.Sprint(len(c.nodes)), Replica: own, Local: serve.New(local, queue, metrics), Queue: queue, Dial: n.dialMesh, TLS: c.secure, Metrics: metrics, Log: log,
 	})
 	config := n.Web()
+	config.Metrics = metrics
 	config.TrustedProxies = []netip.Prefix{netip.MustParsePrefix("127.0.0.0/32")}
 	if secure {
 		config.TLS, n.url = c.secure, "https://"+listener.Addr().String()
@@ -152,10 +166,33 @@ func (n *testNode) stop() {
 	n.public.Close()
 	n.Close()
 	n.queue.Close()
-	n.local.Close()
-	if readings, open := n.readings.Load(), n.open.Load(); readings != 0 || open != 0 {
-		n.cluster.Errorf("node %s leaked %d readings and %d lookups", n.name, readings, open)
+	n.local.Close() // which waits for every view
+	if readings := n.readings.Load(); readings != 0 {
+		n.cluster.Errorf("node %s leaked %d readings", n.name, readings)
 	}
+	n.cluster.eventually("no lookup is open and no memory held", n.holdsNothing)
+}
+
+func (n *testNode) holdsNothing() bool {
+	return n.open.Load() == 0 && n.metric("hushdex_lookups_held_bytes") == 0
+}
+
+// metric adds up the series that have all the given label values. Of a histogram it takes the count.
+func (n *testNode) metric(name string, values ...string) (sum float64) {
+	families, err := n.registry.Gather()
+	at := slices.IndexFunc(families, func(f *model.MetricFamily) bool { return f.GetName() == name })
+	if err != nil || at < 0 {
+		n.cluster.Fatal("no metric ", name, err)
+	}
+	for _, m := range families[at].GetMetric() {
+		lacks := func(value string) bool {
+			return !slices.ContainsFunc(m.GetLabel(), func(l *model.LabelPair) bool { return l.GetValue() == value })
+		}
+		if !slices.ContainsFunc(values, lacks) {
+			sum += m.GetCounter().GetValue() + m.GetGauge().GetValue() + float64(m.GetHistogram().GetSampleCount())
+		}
+	}
+	return sum
 }
 
 func (n *testNode) dialMesh(ctx context.Context, network, addr string) (net.Conn, error) {
@@ -423,20 +460,22 @@ func isMatch(e lookup.Entry, m store.Match) bool {
 		bytes.Equal(e.Provider, testReading{}.Provider(m.Provider))
 }
 
-// lookUpAs is lookUp for one query, from a reader at some address.
-func (n *testNode) lookUpAs(address string, q lookup.Query) lookup.Status {
-	request, _ := http.NewRequest(http.MethodPost, n.url+lookup.LookupPath, bytes.NewReader(lookup.AppendRequest(nil, []lookup.Query{q})))
+// lookUpAs is lookUp from a reader at some address, on connections of its own. It checks what is answered, and returns the worst status.
+func (n *testNode) lookUpAs(address string, queries ...lookup.Query) (worst lookup.Status) {
+	request, _ := http.NewRequest(http.MethodPost, n.url+lookup.LookupPath, bytes.NewReader(lookup.AppendRequest(nil, queries)))
 	request.Header.Set("X-Forwarded-For", address)
-	response, err := n.cluster.client.Do(request)
+	own, _ := n.cluster.transports.LoadOrStore(address, n.cluster.client.Transport.(*http.Transport).Clone())
+	response, err := own.(*http.Transport).RoundTrip(request)
 	if err != nil {
 		n.cluster.Fatal(err)
 	}
 	defer response.Body.Close()
-	answers, _, _ := n.cluster.frame(response.Body)
-	if answers[0].Status == lookup.OK {
-		n.wantAnswer(q, answers[0])
+	for i, a := range n.cluster.allAnswers(len(queries), nil, response.Body) {
+		if worst = max(worst, a.Status); a.Status == lookup.OK {
+			n.wantAnswer(queries[i], a)
+		}
 	}
-	return answers[0].Status
+	return worst
 }
 
 // dial returns a connection that is closed when the test ends.

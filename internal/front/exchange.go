@@ -256,7 +256,7 @@ func (x *exchange) settle(p *admission.Pass, sc *serve.Scratch, r *result) {
 		}
 	}
 	r.Bucket = nil
-	if r.Status == lookup.OverBudget && x.sealed && x.Queries[r.ID].Wide(x.server.keys()) {
+	if r.Status == lookup.OverBudget && (r.budget > serve.LargeAt || x.sealed && x.Queries[r.ID].Wide(x.server.keys())) {
 		r.Status = lookup.TooLarge
 	}
 	if r.Status == lookup.OverBudget && (!x.conn.Peer() || x.Queries[r.ID].Large) {

@@ -262,13 +262,11 @@ func TestReadersThatNeverReadCostLittleAndShutNobodyOut(t *testing.T) {
 			sendRequest(node.dial(), slices.Concat(queries[i%2*512:], queries[:i%2*512])...)
 		}
 		time.Sleep(time.Second)
-		var scans int64
-		for _, n := range c.nodes {
-			scans += n.scans.Load()
-		}
+		// The node tries every lookup itself. Half go on to the other group, where some share a scan.
+		scans, others := node.scans.Load(), c.nodes[3].scans.Load()+c.nodes[4].scans.Load()+c.nodes[5].scans.Load()
 		// The network holds 128 KiB for each, and its window is a little more.
-		if scans < readers || scans > 120*readers {
-			t.Errorf("%d scans for each", scans/readers)
+		if scans < readers || scans > 105*readers || others > scans/2 {
+			t.Errorf("%d scans for each, and %d in the other group", scans/readers, others/readers)
 		}
 		node.wantTruth(queries...)
 	})
@@ -291,6 +289,9 @@ func TestAKeyOfAnySizeIsAnsweredByAnyNode(t *testing.T) {
 			c.crowdOut(index.Generation(contexts))
 			c.nodes[1].inDoubt.Store(true)
 			c.nodes[2].noLease.Store(true)
+			if c.nodes[1].wantTruth(low); c.nodes[1].metric("hushdex_lookups_forwarded_total") > 0 {
+				t.Error("a lookup in doubt was passed on")
+			}
 			for _, n := range c.nodes[:4] {
 				n.wantTruth(low, lookup.Query{Bits: 8, All: true}, high, lookup.Query{Bits: 96, All: true}, everything)
 			}
@@ -339,7 +340,9 @@ func TestWideLookupsHoldUpNoDefaultOne(t *testing.T) {
 		for _, q := range distinct(16, 5) {
 			greedy.Go(func() {
 				for range 4 {
-					node.lookUp(q)
+					if a := node.lookUp(q)[0]; a.Status != lookup.Overloaded {
+						node.wantAnswer(q, a)
+					}
 				}
 			})
 		}

@@ -31,6 +31,8 @@ type Catalog struct {
 	// Cluster and Epoch may be set before a commit.
 	Cluster replication.ClusterID
 	Epoch   replication.Epoch
+	// CacheBytes is for the nodes that start later. With 0, all that they read from files misses.
+	CacheBytes int64
 
 	mu        sync.Mutex
 	log       []record // the position of each is its place, from 1
@@ -53,7 +55,7 @@ func New(t testing.TB, format index.Format) *Catalog {
 
 // NewWithMap is New with a map of the caller's, whose version must be 1.
 func NewWithMap(t testing.TB, m *index.Map) *Catalog {
-	c := &Catalog{t: t, Cluster: 1, Epoch: 1}
+	c := &Catalog{t: t, Cluster: 1, Epoch: 1, CacheBytes: 8 << 30}
 	c.Publish(index.Change{Map: m})
 	return c
 }
@@ -123,7 +125,7 @@ func (c *Catalog) StartOn(name string, fs vfs.FS, dir string) *Node {
 	var err error
 	n.Replica, err = replica.Open(env{n.loop, n}, replica.Config{
 		Node: index.Node{Name: name}, Catalog: []loop.Addr{address},
-		FS: fs, Dir: dir, OpenStore: filestore.Options{CacheBytes: 8 << 30}.Open, Log: slog.New(slog.DiscardHandler),
+		FS: fs, Dir: dir, OpenStore: filestore.Options{CacheBytes: c.CacheBytes}.Open, Log: slog.New(slog.DiscardHandler),
 	})
 	if err != nil {
 		c.t.Fatal(err)
