@@ -55,3 +55,18 @@ func TestThroughFrontsWithRecordsAndFiveMembers(t *testing.T) {
 		t.Fatalf("%+v: %v", report, err)
 	}
 }
+
+func TestEveryKindOfReaderOnColdNodes(t *testing.T) {
+	o := Options{
+		Binary: localtest.Binary(t), Dir: t.TempDir(), Seed: 1, Nodes: 3, Fronts: 2, AllReaders: true, CacheMiB: 1, Format: index.DefaultFormat,
+		Hashes: 40_000, IngestRate: 500, LookupRate: 200, Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
+	}
+	var err error
+	o.Schedule, err = o.Named("wipe-front")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if report, err := Run(t.Context(), o); err != nil || len(report.Scenarios) != len(o.Schedule) {
+		t.Fatalf("%+v: %v", report, err)
+	}
+}

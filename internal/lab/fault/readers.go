@@ -16,7 +16,9 @@ const fewApps = 64
 // connectOthers starts a relay, and a reader for each way to look up that the usual readers do not take.
 func (r *rig) connectOthers(ctx context.Context) error {
 	public, nodes, addr := r.cluster.PublicURLs(), r.cluster.URLs(node), r.cluster.SpareAddr(0)
-	relay := r.cluster.Companion("relay", "http://"+addr, []string{r.Binary, "relay", "--listen", addr, "--index", strings.Join(public, ",")})
+	relay := r.cluster.Companion("relay", "https://"+addr, []string{
+		r.Binary, "relay", "--listen", addr, "--index", strings.Join(public, ","), "--tls-cert", r.cluster.CertificateFile(), "--tls-key", r.cluster.KeyFile(),
+	})
 	r.undo = append(r.undo, relay.Stop)
 	if err := relay.Start(); err != nil {
 		return err

@@ -48,6 +48,7 @@ type Options struct {
 	// Records has every reader hold a copy of the records, as a gateway does.
 	Records bool
 	// AllReaders adds a reader for each other way to look up. Their answers are checked, and their refusals only counted.
+	// HTTP/2 needs TLS, and Go reads its trusted certificates once, so a process can make one such run.
 	AllReaders bool
 	// CacheMiB, unless 0, is the --cache-mib of each node and front.
 	CacheMiB int64
@@ -146,7 +147,7 @@ func (r *rig) start(ctx context.Context) (err error) {
 	starting, cancel := r.clock.withTimeout(ctx, Bound, context.DeadlineExceeded)
 	defer cancel()
 	cluster := local.Options{
-		Binary: r.Binary, Dir: r.Dir, Nodes: r.Nodes, Members: r.Members, Fronts: r.Fronts, Format: r.Format,
+		Binary: r.Binary, Dir: r.Dir, Nodes: r.Nodes, Members: r.Members, Fronts: r.Fronts, Format: r.Format, TLS: r.AllReaders,
 		Prepare: func(p *local.Process) {
 			if err := r.network.interpose(p); err != nil {
 				r.Log.Error("cannot put a proxy before a process", "name", p.Name, "error", err)
@@ -162,6 +163,11 @@ func (r *rig) start(ctx context.Context) (err error) {
 		return err
 	}
 	r.undo = append(r.undo, r.cluster.Close)
+	if r.AllReaders {
+		if err := os.Setenv("SSL_CERT_FILE", r.cluster.CertificateFile()); err != nil {
+			return err
+		}
+	}
 	if err := r.connectOperator(); err != nil {
 		return err
 	}
