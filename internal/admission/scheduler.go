@@ -14,6 +14,8 @@ import (
 const (
 	// Stint is how much work is done between two looks at the network.
 	Stint = 500 * time.Microsecond
+	// A worker goes on for as long as all other goroutines have just had, up to maxStint. However many those are, jobs then get half of its core.
+	maxStint = 8 * Stint
 	// A Bulk slot rests for bulkRest times the cost of each job, and maxRest at most. All such work thus takes a quarter of a core for each slot.
 	bulkRest = 3
 	maxRest  = timelyIfLarge / 2
@@ -196,14 +198,16 @@ func (s *Scheduler) work() {
 			return
 		case <-s.wake:
 		}
-		for awake := true; awake; awake = s.stint() {
+		for awake := true; awake; {
+			yielded := time.Now()
 			yield.ToNetwork() // so that all that has arrived is in the queue, and none of it behind this goroutine
+			awake = s.stint(min(max(time.Since(yielded), Stint), maxStint))
 		}
 	}
 }
 
 // stint does some jobs for the CPU, and reports whether the worker stays awake. If work is left, it wakes another.
-func (s *Scheduler) stint() (awake bool) {
+func (s *Scheduler) stint(length time.Duration) (awake bool) {
 	p := Begin(time.Now())
 	defer p.End()
 	for began, cost := p.Now, time.Duration(0); ; p.Now = time.Now() {
@@ -213,7 +217,7 @@ func (s *Scheduler) stint() (awake bool) {
 			s.mu.Unlock()
 			return false
 		}
-		if cost >= Stint || p.Now.Sub(began) >= Stint {
+		if cost >= length || p.Now.Sub(began) >= length {
 			if s.queue.busy[CPU] < s.queue.Cores {
 				s.wakeWorker()
 			}

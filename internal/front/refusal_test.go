@@ -20,10 +20,12 @@ func TestAFrozenGroupGivesErrorsInTimeAndResumes(t *testing.T) {
 			n.cutOff.Store(true)
 		}
 		var readers sync.WaitGroup
+		frozen := time.Now()
 		for range 1000 {
 			readers.Go(func() {
-				began := time.Now()
-				if a := node.lookUp(high)[0]; a.Status != lookup.Unavailable || time.Since(began) > 3100*time.Millisecond {
+				// A pause fails no lookup. Once the silence has lasted, each is refused at once.
+				began, limit := time.Now(), max(nodeSilence+time.Second/2-time.Since(frozen), 0)+250*time.Millisecond
+				if a := node.lookUp(high)[0]; a.Status != lookup.Unavailable || time.Since(began) > limit {
 					t.Errorf("got %v after %v", a.Status, time.Since(began))
 				}
 			})

@@ -40,6 +40,8 @@ type conn[Q comparable, K any] struct {
 	flights  map[int]flight[Q, K]
 	nextID   int
 	watching bool
+	// timedOut is set if the target's silence has ended the stream, or its opening.
+	timedOut bool
 }
 
 type flight[Q comparable, K any] struct {
@@ -97,6 +99,7 @@ func (c *conn[Q, K]) watch(silentLooks int) {
 			abandoned = abandoned || time.Since(f.Deadline) > abandonAfter
 		}
 		if c.watching = len(c.flights) > 0; c.watching && (silentLooks == looks || abandoned) {
+			c.timedOut = true
 			c.socket.Abort()
 		} else if c.watching {
 			c.watch(silentLooks)

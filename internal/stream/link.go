@@ -22,7 +22,9 @@ import (
 const (
 	// Requests wait for a stream during the first dialPatience of opening it, which goes on for dialTimeout.
 	dialPatience = time.Second
-	dialTimeout  = 3 * time.Second
+	// At a target that was silent when last tried, they wait only as long as it takes one that is back.
+	shortPatience = 50 * time.Millisecond
+	dialTimeout   = 3 * time.Second
 	// redialAfter spaces the tries at a target that is down. With a fallback, that is quadrupled up to maxRedialAfter
 	// for each try that connects and never brings a frame, as where something in between takes no streams.
 	redialAfter    = 20 * time.Millisecond
@@ -123,6 +125,8 @@ type link[Q comparable, K any] struct {
 	redialAt time.Time
 	// fruitless counts the tries in a row that connected and brought no frame.
 	fruitless int
+	// silent is set if the last try ended for want of a word. Only the goroutine of a try uses it.
+	silent bool
 }
 
 // send takes nil for a request without queries.
@@ -157,7 +161,11 @@ func (l *link[Q, K]) unsent(why error, requests ...*route.Request[Q]) {
 
 // run opens a stream, and reads it until it ends.
 func (l *link[Q, K]) run() {
-	impatient := time.AfterFunc(dialPatience, func() { l.stopWaiting(nil) })
+	patience := dialPatience
+	if l.silent {
+		patience = shortPatience
+	}
+	impatient := time.AfterFunc(patience, func() { l.stopWaiting(nil) })
 	c, err := l.dial()
 	impatient.Stop()
 	if err != nil {
@@ -184,7 +192,7 @@ func (l *link[Q, K]) run() {
 func (l *link[Q, K]) noteEnd(c *conn[Q, K]) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.open = nil; c.fruitful {
+	if l.open, l.silent = nil, c.timedOut; c.fruitful {
 		l.fruitless = 0
 		return
 	}
@@ -219,7 +227,8 @@ var writeBuffers sync.Pool
 func (l *link[Q, K]) dial() (*conn[Q, K], error) {
 	config := &l.pool.config
 	c := &conn[Q, K]{link: l, flights: map[int]flight[Q, K]{}}
-	ctx, cancel := context.WithTimeout(l.pool.life, dialTimeout)
+	deadline := time.Now().Add(dialTimeout)
+	ctx, cancel := context.WithDeadline(l.pool.life, deadline)
 	defer cancel()
 	stop := func() bool { return true }
 	dialer := websocket.Dialer{
@@ -244,7 +253,7 @@ func (l *link[Q, K]) dial() (*conn[Q, K], error) {
 		c.ws = ws
 		err = c.probe()
 	}
-	if !stop() {
+	if c.timedOut = err != nil && time.Until(deadline) <= 0; !stop() {
 		return c, ctx.Err()
 	}
 	return c, err
