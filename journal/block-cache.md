@@ -36,8 +36,6 @@ The first version learnt of the slots from one scan in 16, which took a node of 
 
 ## What a cache covers
 
-FIGURES
-
 On three nodes that all hold everything, `lookup-cold` gets 0.75, **which misses the target of 0.7.** At 2^24 hashes a node's 139 MiB went to records (30), light files (35) and directories (8),
 which left blocks a fifth of the preferred third. And apps ask any node, so two thirds of their lookups are for slots that it does not prefer.
 Merging light files down to a 64th would give about 0.70, for a tenth of the two cores by calculation, and save a hundredth. So a store does that only where its inflow makes it cheap.

@@ -43,7 +43,7 @@ every error comes from. overlayfs refuses the flag, and gets ordinary calls with
 
 ## What else had to change
 
-- **Writes are direct too,** 256 KiB at a time, or each merge would have filled the page cache and then flushed it in one burst ahead of lookups.
+- **Writes are direct too,** 1 MiB at a time, or each merge would have filled the page cache and then flushed it in one burst ahead of lookups.
 - **Listing records** read them one by one, which the page cache had hidden. It now reads runs of them.
 - **Surveying damage** reads a whole file. For a lookup that is one more thing to lack, done on a plain thread.
 - **Scrubs now read the disk,** as they always should have. Many nodes on one machine feel that: 48 read 50 MB/s between them.

@@ -16,8 +16,8 @@ import (
 const (
 	// maxSector is the largest alignment that direct transfers are given.
 	maxSector = 4 << 10
-	// maxTransfer bounds one transfer of a long read or write, and so what a short read waits behind.
-	maxTransfer = 256 << 10
+	// maxTransfer bounds one transfer of a long read or write, and so what a short read waits behind: under a millisecond.
+	maxTransfer = 1 << 20
 )
 
 // buffers holds aligned memory, by the logarithm of its size.

@@ -1,7 +1,6 @@
 package offheap
 
 import (
-	"fmt"
 	"os"
 	"unsafe"
 
@@ -23,7 +22,7 @@ func mapMemory(size int) unsafe.Pointer {
 	}
 	start, err := unix.MmapPtr(-1, 0, nil, uintptr(mapped), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
 	if err != nil {
-		panic(fmt.Sprintf("out of memory: mapping %d bytes: %v", size, err))
+		return nil
 	}
 	unmapMemory(start, size, mapped)
 	if size >= hugePage {
@@ -35,10 +34,7 @@ func mapMemory(size int) unsafe.Pointer {
 // unmapMemory shortens a mapping of so many bytes.
 func unmapMemory(start unsafe.Pointer, keep, size int) {
 	keep, size = roundUp(keep, os.Getpagesize()), roundUp(size, os.Getpagesize())
-	if keep == size {
-		return
-	}
-	if err := unix.MunmapPtr(unsafe.Add(start, keep), uintptr(size-keep)); err != nil {
-		panic(os.NewSyscallError("munmap", err))
+	if keep < size {
+		_ = unix.MunmapPtr(unsafe.Add(start, keep), uintptr(size-keep)) // fails only if the kernel lacks memory to split a mapping
 	}
 }

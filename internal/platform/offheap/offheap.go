@@ -8,12 +8,16 @@ import "unsafe"
 const smallest = 32 << 10
 
 // Make returns n zero values, which take memory only once they are written. T must hold no pointers.
+// It returns nil if the system refuses the memory, as it may near a container's limit.
 func Make[T any](n int) []T {
 	size := n * int(unsafe.Sizeof(*new(T)))
 	if size < smallest || !canMap {
 		return make([]T, n)
 	}
-	return unsafe.Slice((*T)(mapMemory(size)), n)
+	if start := mapMemory(size); start != nil {
+		return unsafe.Slice((*T)(start), n)
+	}
+	return nil
 }
 
 // Size returns the bytes that s has room for.

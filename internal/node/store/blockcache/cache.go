@@ -58,12 +58,15 @@ func SizeFor(bytes int64) int64 { return (bytes + setBytes - 1) / setBytes * 4 *
 // Size returns the bytes that the cache may use.
 func (c *Cache) Size() int64 { return int64(c.table.Load().sets) * setBytes }
 
-// Grow adds a step of memory, unless that would take the cache past size bytes, and reports whether it did.
+// Grow adds a step of memory, unless that would take the cache past size bytes or the system has none, and reports whether it did.
 // A change of size loses about the share of the blocks by which it changes.
 func (c *Cache) Grow(size int64) (grew bool) {
 	slabs := slices.Clone(c.table.Load().slabs)
 	for added := 0; added < growthStep && len(slabs) < c.slabsIn(size); added += setBytes << c.slabShift {
 		slab := offheap.Make[set](1 << c.slabShift)
+		if slab == nil {
+			break
+		}
 		clear(slab) // or lookups would wait while the kernel finds the pages, for a second in all on a virtual machine
 		slabs, grew = append(slabs, slab), true
 	}

@@ -162,10 +162,11 @@ func (d *folder) openEntries(info fileInfo, occupied []uint64) (*entryFile, erro
 	if err != nil && !f.lost {
 		return nil, errors.Join(err, f.close())
 	}
-	f.starts, f.occupied = adoptDirectory(d.memory, f.starts), adoptDirectory(d.memory, occupied)
+	f.occupied = occupied
+	freeStarts, freeOccupied := adoptDirectory(d.memory, &f.starts), adoptDirectory(d.memory, &f.occupied)
 	f.freeIndex = func() {
-		freeDirectory(d.memory, f.starts)
-		freeDirectory(d.memory, f.occupied)
+		freeStarts()
+		freeOccupied()
 	}
 	return f, nil
 }

@@ -3,6 +3,7 @@ package filestore
 import (
 	"cmp"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -59,16 +60,17 @@ func (m *memory) leaveToBlocks(bytes int64) {
 	m.blocks.Shrink(m.blockLimit())
 }
 
-// newBody returns an empty slice with room for a resident file, or nil if the budget has none.
+// newBody returns an empty slice with room for a resident file, or nil if the budget or the system has none.
 func (m *memory) newBody(size int) []byte {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if size > m.largest || int64(size) > m.spare()-min(m.budget/blockShare/2, m.forBlocks.Load()) {
 		return nil
 	}
-	m.resident.Add(int64(size))
+	body := offheap.Make[byte](size)
+	m.resident.Add(int64(len(body)))
 	m.blocks.Shrink(m.blockLimit())
-	return offheap.Make[byte](size)[:0]
+	return body[:0]
 }
 
 func (m *memory) trimBody(body []byte) []byte {
@@ -82,18 +84,19 @@ func (m *memory) freeBody(body []byte) {
 	m.add(&m.resident, -cap(body))
 }
 
-// adoptDirectory returns a copy of s that is off the heap and counted.
-func adoptDirectory[T uint32 | uint64](m *memory, s []T) []T {
-	if s == nil {
-		return nil
+// adoptDirectory counts a directory, moves it off the heap if the system allows, and returns what frees it.
+func adoptDirectory[T uint32 | uint64](m *memory, s *[]T) (free func()) {
+	if *s == nil {
+		return func() {}
 	}
-	m.add(&m.directories, offheap.Size(s[:len(s):len(s)]))
-	adopted := offheap.Make[T](len(s))
-	copy(adopted, s)
-	return adopted
-}
-
-func freeDirectory[T uint32 | uint64](m *memory, s []T) {
-	offheap.Free(s)
-	m.add(&m.directories, -offheap.Size(s))
+	size, adopted := offheap.Size(slices.Clip(*s)), offheap.Make[T](len(*s))
+	m.add(&m.directories, size)
+	if adopted != nil {
+		copy(adopted, *s)
+		*s = adopted
+	}
+	return func() {
+		offheap.Free(adopted)
+		m.add(&m.directories, -size)
+	}
 }
