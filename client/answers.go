@@ -13,6 +13,9 @@ import (
 // largeAnswer is the size, in entries of the whole bucket, from which an answer is opened apart from the rest of its frame.
 const largeAnswer = 512
 
+// maxUnopened bounds the bytes of the large answers that wait to be opened. Past it, more fail with ErrOverloaded.
+const maxUnopened = 128 << 20
+
 // A delivery is the answers of one frame, between their arrival and their opening.
 type delivery struct {
 	answers []answer
@@ -54,7 +57,14 @@ func (d *delivery) open(c *Client) (lent bool) {
 		a := &d.answers[i]
 		own := calls[:a.calls]
 		calls = calls[a.calls:]
+		if a.large() && c.unopened.Load() > maxUnopened {
+			for _, l := range own {
+				l.finish(nil, ErrOverloaded)
+			}
+			continue
+		}
 		if a.large() {
+			c.unopened.Add(a.size())
 			found := a.candidates
 			lent, found.entries, found.bucket = lent || len(found.entries) > 0, slices.Clone(found.entries), bytes.Clone(found.bucket)
 			go c.openLarge(slices.Clone(own), found)
@@ -79,6 +89,7 @@ func (d *delivery) open(c *Client) (lent bool) {
 // openLarge opens a large answer, while few others are opened. Which answers
 // those are depends on the whole bucket, so the timing of the rest gives nothing away.
 func (c *Client) openLarge(callers []*call, found candidates) {
+	defer c.unopened.Add(-found.size())
 	var entries []lookup.Entry
 	if len(callers) > 1 {
 		found.opened = map[string][]Record{}
@@ -103,6 +114,15 @@ type candidates struct {
 
 func (c *candidates) large() bool {
 	return len(c.entries) >= largeAnswer || len(c.bucket) >= largeAnswer*lookup.NamedEntrySize
+}
+
+// size is about the memory that the bucket keeps in use.
+func (c *candidates) size() int64 {
+	size := len(c.bucket)
+	for i := range c.entries {
+		size += recordSize + len(c.entries[i].Value) + len(c.entries[i].Context)
+	}
+	return int64(size)
 }
 
 // of returns entries with whole records, among which are all those of key. It may use room for them.

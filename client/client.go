@@ -105,8 +105,9 @@ type Client struct {
 	pin     *ohttp.Pin    // or nil
 	relay   *relay        // or nil
 	records *records.Copy // or nil
-	// largeOpeners has a place for each large answer that may be opened at once.
+	// largeOpeners has a place for each large answer that may be opened at once, and unopened counts the bytes of those that are not done.
 	largeOpeners chan struct{}
+	unopened     atomic.Int64
 
 	// router has no table until the index has described itself. keys is set before it, and routed after.
 	router *route.Router[lookup.Query]
@@ -115,6 +116,8 @@ type Client struct {
 	// streams carry the router's requests once it has made streamsFrom, which requests counts down.
 	streams  *stream.Pool[lookup.Query, *records.Version]
 	requests atomic.Int64
+	// gathering counts the calls of Gather that are yet to flush.
+	gathering atomic.Int32
 
 	// layoutDue is when the layout is to be fetched again in Unix nanoseconds, and mapVersion that of the last.
 	layoutDue  atomic.Int64
@@ -235,6 +238,16 @@ func (c *Client) FindAsync(hash multihash.Multihash, done func([]Record, error))
 // FindAllContextsAsync is FindAsync as if Options.AllContexts were set.
 func (c *Client) FindAllContextsAsync(hash multihash.Multihash, done func([]Record, error)) {
 	c.begin(newLookup(c, hash, true, done))
+}
+
+// Gather holds lookups back until flush is called, so that they share requests. It is for
+// a caller that is about to start several with FindAsync, and flush must follow at once.
+func (c *Client) Gather() (flush func()) {
+	c.gathering.Add(1)
+	return func() {
+		c.gathering.Add(-1)
+		c.router.Flush()
+	}
 }
 
 func (c *Client) begin(l *call) {

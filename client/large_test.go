@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -23,6 +24,44 @@ func TestLookupsThatShareALargeAnswerEachGetTheirOwnRecords(t *testing.T) {
 		lookups.Wait()
 		if requests := len(x.take()); requests > 4 { // the first, two for which there was room, and the rest
 			t.Errorf("%d requests, so few lookups shared an answer", requests)
+		}
+	})
+}
+
+func TestLargeAnswersThatWaitToBeOpenedAreBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		x := newFakeIndex(t)
+		c := x.client(0, Options{Candidates: stored})
+		x.wantTruth(c, 0)
+		synctest.Wait()
+		c.unopened.Add(maxUnopened)
+		opening := make(chan struct{})
+		c.FindAsync(hash(1), func(records []Record, err error) { x.check(1, records, err); <-opening })
+		synctest.Wait()
+		if _, err := c.Find(t.Context(), hash(2)); !errors.Is(err, ErrOverloaded) {
+			t.Errorf("past the bound: %v", err)
+		}
+		close(opening)
+		synctest.Wait()
+		x.wantTruth(c, 2)
+	})
+}
+
+func TestGatheredLookupsShareOneRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		x := newFakeIndex(t)
+		c := x.client(0, Options{Candidates: stored})
+		x.wantTruth(c, 0)
+		x.take()
+		var lookups sync.WaitGroup
+		flush := c.Gather()
+		for i := range 5 {
+			lookups.Add(1)
+			c.FindAsync(hash(i), func(records []Record, err error) { x.check(i, records, err); lookups.Done() })
+		}
+		flush()
+		if lookups.Wait(); len(x.take()) != 1 {
+			t.Error("they took more")
 		}
 	})
 }

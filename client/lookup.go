@@ -67,8 +67,9 @@ func (l *call) send(routed *route.Call[lookup.Query], q lookup.Query, now time.T
 	c := l.client
 	routed.Query, l.asked = q, q
 	routed.Slot, routed.Deadline, routed.Caller = routed.Query.Key.Slot(), l.deadline, l
-	c.router.Start(routed, now)
-	c.router.Flush()
+	if c.router.Start(routed, now); c.gathering.Load() == 0 {
+		c.router.Flush()
+	}
 }
 
 // open ends the lookup with its bucket. An entry that does not open is final:

@@ -108,6 +108,5 @@ func (g *timedGateway) time(b *testing.B, draw func(*rand.Rand) (path string, li
 	used := must(host.Used(g.pid)).Since(before)
 	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "lookups/s")
 	b.ReportMetric(used.CPU.Seconds()*1e6/float64(b.N), "cpu-µs/op")
-	b.ReportMetric(float64(used.Transferred)/float64(b.N), "socket-B/op")
 	b.ReportMetric(float64(must(host.Memory(g.pid))>>20), "MiB")
 }

@@ -67,7 +67,7 @@ It serves /routing/v1/providers/{cid}, /cid/{cid} and /multihash/{hash}.`,
 			if !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
 				cmd.PrintErrln("Requests from other machines carry their CIDs over the network in the clear.")
 			}
-			return gateway.Gateway{Providers: providers.FindAsync, Contexts: providers.FindAllContextsAsync}.Serve(cmd.Context(), listener)
+			return gateway.Gateway{Providers: providers.FindAsync, Contexts: providers.FindAllContextsAsync, Gather: providers.Gather}.Serve(cmd.Context(), listener)
 		},
 	}
 	index.add(cmd)

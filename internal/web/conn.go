@@ -39,6 +39,8 @@ type Conn struct {
 	arrived, working time.Time
 	// steps counts the frames or requests that have been taken from those bytes.
 	steps int
+	// shaking is set during the handshake.
+	shaking bool
 
 	// requests counts those that are not yet answered. The times are in Unix nanoseconds: when the last request ended,
 	// when the one that is being read began if there is one, and when the client last took a piece of what is unsent.
@@ -73,9 +75,11 @@ func (s *Server) newConn(raw *socket.Conn, network *admission.Network) *Conn {
 
 func (c *Conn) serve() {
 	defer c.server.conns.remove(c)
+	c.working = time.Now()
 	if config := c.server.config.TLS; config != nil && !c.peer {
 		secure := tls.Server(c.socket, config)
 		c.begun.Store(c.arrived.UnixNano())
+		c.shaking = true
 		if err := secure.HandshakeContext(context.WithoutCancel(c.life)); err != nil { // which can name the client, and is not logged
 			if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
 				_, _ = io.WriteString(c.socket, "HTTP/1.0 400 Bad Request\r\n\r\nThis port speaks HTTPS.\n")
@@ -84,7 +88,7 @@ func (c *Conn) serve() {
 			return
 		}
 		c.begun.Store(0)
-		c.stream = secure
+		c.stream, c.shaking = secure, false
 		if secure.ConnectionState().NegotiatedProtocol == http2Name {
 			serveHTTP2(c)
 			return
@@ -243,7 +247,11 @@ func (c *Conn) step() {
 func (c *Conn) pace(now time.Time) {
 	if worked := now.Sub(c.working); worked > admission.Stint && !c.peer {
 		// It may have spent some of that time waiting for a core or an answer.
-		c.server.config.Queue.Wait(patiently(&c.reader, now), min(worked, 2*admission.Stint))
+		reader := &c.reader
+		if c.shaking { // with a new share each, a storm of connections would keep the older ones from their turns
+			reader = &c.network.Handshakes
+		}
+		c.server.config.Queue.Wait(patiently(reader, now), min(worked, 2*admission.Stint))
 		c.working = time.Now()
 	}
 }

@@ -37,7 +37,7 @@ type http2Conn struct {
 	framer *http2.Framer
 	// received counts the bytes of bodies that the client has not been given back, and reading the streams whose requests are not whole.
 	received, reading int
-	// lastRefused is the highest stream that the server has given up. Frames up to it may have been on their way.
+	// lastRefused is the highest stream that the server has reset. Frames up to it may have been on their way.
 	lastRefused uint32
 	request     Request
 
@@ -56,16 +56,16 @@ type http2Conn struct {
 type http2Stream struct {
 	conn *http2Conn
 	id   uint32
-	// fields and body are the request. They are nil once it has been passed on or refused.
+	// fields and body are the request. They are nil once it has ended.
 	fields []hpack.HeaderField
 	body   []byte
 	// length is the body's as announced, or -1. received is as the connection's.
 	length, received int
 
-	// The rest needs the connection's writing. cutShort is set if the request is refused before its end.
-	flow                               int
-	unsent                             socket.Backlog
-	bodiless, cutShort, answered, gone bool
+	// The rest needs the connection's writing. discarding is set while the rest of a refused request is still to come.
+	flow                                 int
+	unsent                               socket.Backlog
+	bodiless, discarding, answered, gone bool
 }
 
 func serveHTTP2(conn *Conn) {
@@ -255,15 +255,16 @@ func (c *http2Conn) takeHeaders(f *http2.MetaHeadersFrame) error {
 	c.beginReading(s)
 	switch {
 	case f.Truncated:
-		c.refuse(s, f.StreamEnded(), c.server.failLongHeader)
+		c.refuse(s, c.server.failLongHeader)
 	case !s.checkFields():
 		return malformed(id)
 	case s.length > c.server.config.MaxBody:
-		c.refuse(s, f.StreamEnded(), c.server.failTooLarge)
-	case f.StreamEnded():
-		return c.dispatch(s)
-	case strings.EqualFold(s.values("expect"), "100-continue"):
+		c.refuse(s, c.server.failTooLarge)
+	case !f.StreamEnded() && strings.EqualFold(s.values("expect"), "100-continue"):
 		c.control(func() error { c.write(s.appendHeaders(nil, continueHead, 0, false), nil); return nil })
+	}
+	if f.StreamEnded() {
+		return c.dispatch(s)
 	}
 	return nil
 }
@@ -311,7 +312,7 @@ func (c *http2Conn) takeTrailers(f *http2.MetaHeadersFrame) error {
 	}
 }
 
-// unexpected deals with more of a request that has ended or been refused.
+// unexpected deals with more of a request that has ended or been reset.
 func (c *http2Conn) unexpected(id uint32) error {
 	if id <= c.lastRefused {
 		return nil
@@ -319,11 +320,9 @@ func (c *http2Conn) unexpected(id uint32) error {
 	return http2.StreamError{StreamID: id, Code: http2.ErrCodeStreamClosed}
 }
 
-// refuse answers a request without reading the rest of it.
-func (c *http2Conn) refuse(s *http2Stream, ended bool, fail func(Response)) {
-	c.endReading(s)
-	c.control(func() error { s.cutShort = !ended; return nil })
-	c.lastRefused = max(c.lastRefused, s.id)
+// refuse answers a request at once, and has the rest of it thrown away. Resetting the stream would make curl 7 lose the answer.
+func (c *http2Conn) refuse(s *http2Stream, fail func(Response)) {
+	c.control(func() error { s.discarding = true; return nil })
 	fail(s)
 }
 
@@ -354,12 +353,15 @@ func (c *http2Conn) takeData(f *http2.DataFrame) error {
 	if s == nil || s.fields == nil {
 		return c.unexpected(f.StreamID)
 	}
-	if len(s.body)+len(f.Data()) > c.server.config.MaxBody {
-		c.refuse(s, f.StreamEnded(), c.server.failTooLarge)
-		return nil
+	switch {
+	case s.discarding:
+	case len(s.body)+len(f.Data()) > c.server.config.MaxBody:
+		c.refuse(s, c.server.failTooLarge)
+	default:
+		c.Hold(len(f.Data()))
+		s.body = append(s.body, f.Data()...)
 	}
-	c.Hold(len(f.Data()))
-	if s.body = append(s.body, f.Data()...); f.StreamEnded() {
+	if f.StreamEnded() {
 		return c.dispatch(s)
 	}
 	c.giveBack(s.id, &s.received, f.Length)
@@ -376,6 +378,11 @@ func (c *http2Conn) giveBack(id uint32, received *int, more uint32) {
 
 // dispatch passes on a request that is whole.
 func (c *http2Conn) dispatch(s *http2Stream) error {
+	if s.discarding {
+		c.endReading(s)
+		c.control(func() error { s.discarding = false; s.endIfDone(); return nil })
+		return nil
+	}
 	if s.length >= 0 && s.length != len(s.body) {
 		return malformed(s.id)
 	}
@@ -423,7 +430,7 @@ func (c *http2Conn) reset(id uint32) {
 	}
 	c.writing.Lock()
 	dropped := s.unsent.Len()
-	s.gone, s.unsent, s.answered = true, nil, s.answered || abandoned
+	s.gone, s.discarding, s.unsent, s.answered = true, false, nil, s.answered || abandoned
 	c.blocked = slices.DeleteFunc(c.blocked, func(other *http2Stream) bool { return other == s })
 	s.endIfDone()
 	c.writing.Unlock()

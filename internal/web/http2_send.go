@@ -126,13 +126,9 @@ func (s *http2Stream) appendData(dst, body []byte, last bool) (_, rest []byte) {
 		}
 		dst = append(s.appendFrameHeader(dst, http2.FrameData, flags, n), body[:n]...)
 		s.flow, s.conn.flow = s.flow-n, s.conn.flow-n
-		if body = body[n:]; len(body) > 0 {
-			continue
+		if body = body[n:]; len(body) == 0 {
+			return dst, nil
 		}
-		if last && s.cutShort { // the client may stop sending (RFC 9113, section 8.1)
-			dst = binary.BigEndian.AppendUint32(s.appendFrameHeader(dst, http2.FrameRSTStream, 0, 4), uint32(http2.ErrCodeNo))
-		}
-		return dst, nil
 	}
 }
 
@@ -141,7 +137,7 @@ func (s *http2Stream) appendFrameHeader(dst []byte, kind http2.FrameType, flags 
 }
 
 func (s *http2Stream) endIfDone() {
-	if s.answered && len(s.unsent) == 0 && s.conn.streams[s.id] == s {
+	if s.answered && !s.discarding && len(s.unsent) == 0 && s.conn.streams[s.id] == s {
 		delete(s.conn.streams, s.id)
 		s.conn.Hold(-streamMemory)
 		s.conn.endRequest()

@@ -159,7 +159,7 @@ func TestFaultyFrames(t *testing.T) {
 				c.ask(1, "/p", false, "x", strings.Repeat("y", maxHeader-100))
 				c.headers(1, true, "x", "y")
 			},
-			"1:431|A request's header may take 8 KiB.|end|1:NO_ERROR",
+			"1:431|A request's header may take 8 KiB.|end",
 		},
 		"more after the end":  {func(c *frameClient) { c.ask(1, "/p", true); _ = c.WriteData(1, true, nil) }, answered + "|1:STREAM_CLOSED"},
 		"a stream twice":      {func(c *frameClient) { c.ask(1, "/p", true); c.ask(1, "/p", true) }, answered + "|goaway 1:STREAM_CLOSED"},
@@ -203,7 +203,11 @@ func TestFlowControl(t *testing.T) {
 		c.ask(3, "/p", false, "content-length", "999999")
 		c.want(t, "3:413")
 		must(0, c.WriteWindowUpdate(3, 100))
-		c.want(t, strings.TrimSpace(tooLargeText)+"|end|3:NO_ERROR")
+		c.want(t, strings.TrimSpace(tooLargeText)+"|end")
+		must(0, c.WriteData(3, true, noise[:maxFrame]))
+		if c.want(t, ""); s.conns.held.Load() != 0 {
+			t.Errorf("%d bytes are held", s.conns.held.Load())
+		}
 	})
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/gorilla/websocket"
 
 	"github.com/hushdex/hushdex/internal/admission"
+	"github.com/hushdex/hushdex/internal/platform/socket"
 )
 
 func TestWhoseRequestItIs(t *testing.T) {
@@ -216,13 +217,17 @@ func TestAConnectedReaderGoesBeforeAStormOfHandshakes(t *testing.T) {
 		for range 100 {
 			conn := tls.Client(s.dial().Conn, s.tls)
 			storm.Go(func() { must(0, conn.Handshake()) })
+			// On a real socket a hello may be there at once, and the connection then takes a turn before it reads it.
+			early := s.newConn(socket.New(conn), s.networkOf(netip.MustParseAddr("192.0.2.1")))
+			early.shaking = true
+			storm.Go(func() { early.pace(time.Now().Add(time.Millisecond)); signed.Add(1) })
 		}
 		time.Sleep(time.Millisecond)
 		reader.ask(1, "/p", true)
 		synctest.Wait()
 		close(busy)
 		storm.Wait()
-		if reader.want(t, "1:200|first|end"); signedFirst.Load() > 10 || signed.Load() != 100 {
+		if reader.want(t, "1:200|first|end"); signedFirst.Load() > 10 || signed.Load() != 200 {
 			t.Errorf("%d of %d handshakes went first", signedFirst.Load(), signed.Load())
 		}
 	})
@@ -338,7 +343,7 @@ func FuzzStream(f *testing.F) {
 			conn := s.dialStream("/stream?2").NetConn()
 			go conn.Write(sent) //nolint:errcheck // the server may close first
 			must(io.ReadAll(conn))
-			if synctest.Wait(); len(s.conns.list()) > 0 {
+			if time.Sleep(lingerTimeout); len(s.conns.list()) > 0 {
 				t.Error("the connection is still counted")
 			}
 		})

@@ -38,6 +38,8 @@ type Gateway struct {
 	// Contexts serves the IPNI paths, and must return every context. Asking it
 	// only after a short answer would tell the index which hash was wanted.
 	Contexts Finder
+	// Gather, unless it is nil, is client.Client.Gather.
+	Gather func() (flush func())
 }
 
 type request struct{ method, path, rawQuery, accept string }

@@ -211,7 +211,7 @@ func TestIPNIClientGetsEveryContext(t *testing.T) {
 func TestAnIndexErrorStaysAnError(t *testing.T) {
 	for cause, status := range map[error]int{client.ErrOverloaded: 429, client.ErrUnavailable: 503, client.ErrBadAnswer: 502, errors.New("other"): 502} {
 		failing := func(_ multihash.Multihash, done func([]client.Record, error)) { done(nil, cause) }
-		url := start(t, Gateway{failing, failing})
+		url := start(t, Gateway{Providers: failing, Contexts: failing})
 		for _, path := range []string{"/routing/v1/providers/", "/cid/"} {
 			if r := send(t, "GET", url+path+content.String(), ndjsonType); r.status != status || (r.header.Get("Retry-After") == "") != (status == 502) {
 				t.Errorf("%v at %s: %v", cause, path, r)
@@ -225,7 +225,7 @@ func TestAnIndexErrorStaysAnError(t *testing.T) {
 }
 
 func TestStatusesAndTypes(t *testing.T) {
-	url := start(t, Gateway{holding, holding})
+	url := start(t, Gateway{Providers: holding, Contexts: holding})
 	found := "/routing/v1/providers/" + content.String()
 	for _, tc := range []struct {
 		method, path, accept string

@@ -35,7 +35,7 @@ type unread struct{ *http.Response }
 func startFinding(t *testing.T, found func() []client.Record) (get func(path string) unread) {
 	network := memnet.New(t)
 	find := func(_ multihash.Multihash, done func([]client.Record, error)) { done(slices.Clone(found()), nil) }
-	url, reader := startOn(t, Gateway{find, find}, network.Listen()), &http.Client{Transport: network.Transport()}
+	url, reader := startOn(t, Gateway{Providers: find, Contexts: find}, network.Listen()), &http.Client{Transport: network.Transport()}
 	return func(path string) unread {
 		response := must(reader.Get(url + path)) //nolint:bodyclose // it is, below
 		t.Cleanup(func() { response.Body.Close() })

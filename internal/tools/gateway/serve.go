@@ -91,7 +91,12 @@ func (s *server) handle(r *web.Request) {
 }
 
 // Run implements admission.Task. The client bounds the lookup's time.
-func (x *exchange) Run(*admission.Pass) time.Duration {
+// Requests that have queued make one pass, and their lookups leave together at its end.
+func (x *exchange) Run(p *admission.Pass) time.Duration {
+	if p.Scratch == nil && x.server.Gather != nil {
+		p.Scratch = x.server
+		p.Finally(flusher(x.server.Gather()))
+	}
 	if x.routing {
 		x.server.Providers(x.hash, x.answer)
 	} else {
@@ -99,6 +104,10 @@ func (x *exchange) Run(*admission.Pass) time.Duration {
 	}
 	return 0
 }
+
+type flusher func()
+
+func (f flusher) Finish(*admission.Pass) { f() }
 
 // Refuse implements admission.Task.
 func (x *exchange) Refuse(*admission.Pass, admission.Resource, admission.Verdict) {
