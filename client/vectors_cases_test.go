@@ -77,6 +77,21 @@ func TestPublishedCases(t *testing.T) {
 			b.line("request", lookup.AppendRequest(nil, []lookup.Query{query(hello, 22), query(absent, 22), query(absent, index.KeyBits)}))
 			b.line("response", frame(frame(nil, lookup.Answer{ID: 2, Status: lookup.Overloaded}, lookup.Answer{ID: 1}), lookup.Answer{Entries: plain}))
 		},
+		"On a stream": func(b *vectorBlock) {
+			request := lookup.Request{Protocol: lookup.Protocol2, Queries: []lookup.Query{query(hello, 22), query(absent, 22)}}
+			b.line("request", request.Append(lookup.AppendStreamRequest(nil, 256)))
+			var bucket lookup.BucketWriter
+			bucket.Begin(nil, 22)
+			bucket.Add(&plain[0])
+			for _, replies := range [][]lookup.Reply{{{ID: 256, Status: lookup.Later}, {ID: 257}}, {{ID: 256, Bucket: bucket.End()}}} {
+				frame := lookup.BeginFrame(nil, header)
+				for _, r := range replies {
+					frame = r.Append(frame)
+				}
+				lookup.EndFrame(frame)
+				b.line("response", append(lookup.Grant{Room: 4}.Append(nil), frame...))
+			}
+		},
 		"Extended providers": func(b *vectorBlock) {
 			p, c := p, c
 			p.Extended = []seal.Extended{{ID: p.ID, Addrs: p.Addrs}, {ID: peer.ID(sha256Of("mirror")), Addrs: []string{"/dns4/b.example/tcp/443/https"}, Metadata: []byte{0xa0, 0x12, 0}}}

@@ -165,7 +165,7 @@ func TestNoViewLeaksWhenReadersHangUpOrTheServerCloses(t *testing.T) {
 	for _, n := range []*testNode{front, owner} {
 		n.hangUp(queries)
 		c.eventually("nothing is held", func() bool { return front.holdsNothing() && owner.holdsNothing() })
-		n.wantTruth(low, high)
+		n.wantTruth(low, high, queries[len(queries)-1])
 		n.stopUnderLoad(queries)
 	}
 }

@@ -18,7 +18,7 @@ const (
 var readPathShortcuts = []shortcut{
 	inReadPath("read without a bound", "admission/state.go", "if r == Disk && s.busy[Disk] >= s.slots(Disk) {", "if false {", "AQuarter", "UNBOUNDED"),
 	inReadPath("keep the most reads under way", controlFile, "return maxReads - d.cut", "return maxReads", "SlowDisks", "TOO SLOW"),
-	inReadPath("shed oldest first", queueFile, "(late || shedding) &&", "(late || shedding && false) &&", "AQuarter", "TOO SLOW"),
+	inReadPath("serve the oldest first", queueFile, "(late || shedding) &&", "(late || shedding) && false &&", "AQuarter", "TOO SLOW"),
 	inReadPath("never refuse", queueFile, "return Shed, late", "return Start, late", "Overload/by_gateways", "UNBOUNDED"),
 	inReadPath("judge each app alone", queueFile, "if j.newer == nil && !j.counted && !j.Patient {", "if false {", "Overload/by_apps", "UNBOUNDED|TOO SLOW"),
 	inReadPath("refuse a backlog", queueFile, "now.Sub(s.lateSince) > Patience", "true", "Pause", "REFUSED A BACKLOG"),
@@ -28,7 +28,7 @@ var readPathShortcuts = []shortcut{
 	inReadPath("never hedge", "route/router.go", "if c.tries[c.tried-1].target != at ||", "if true ||", "Failover/a_node_is_frozen", "FAILED LOOKUPS|TOO SLOW|PAST ITS"),
 	inReadPath("hedge without a budget", "route/router.go", "r.hedgeDebt += hedgeShare", "", "Overload/by_gateways|AQuarter|SlowDisks", "OVER BUDGET"),
 	inReadPath("never try again", "route/router.go", "to != nil && now < c.Deadline.Sub(r.epoch)", "to != nil && false", "LastNode|Failover/a_node_is_killed", "FAILED LOOKUPS"),
-	inReadPath("never leave a replica", "route/table.go", "best == nil || clearlyBetter(own, expected, c.Slot)", "best == nil || expected < 0", "Thousand|SlowDisks", "TOO SLOW|FAILED LOOKUPS"),
+	inReadPath("never leave a replica", "route/table.go", "best == nil || clearlyBetter(own, expected, c.Slot)", "best == nil || expected < 0", "Thousand|ReturnsEmpty", "TOO SLOW|FAILED LOOKUPS|NOT LEFT"),
 	inReadPath("keep a hot key at one replica, unshared", "route/target.go", "|| r.Queries[guess] != c.Query {", "|| true {", "HotKey", "TOO SLOW|FAILED LOOKUPS"),
 	inReadPath("never return to a replica", "route/target.go", "(t.delay-usual)>>min(max(now-t.measuredAt, 0)/fadeEvery, 62)", "(t.delay-usual)*time.Duration(min(t.measuredAt, 1))", "Failover/a_node_is_far", "NOT BACK"),
 	inReadPath("ask a front that is behind", "route/target.go", "if w.Behind {", "if false {", "ReturnsEmpty", "NOT LEFT"),
