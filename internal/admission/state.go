@@ -54,7 +54,11 @@ func (s *State) Take(r Resource, now time.Time) (_ *Job, _ Verdict, first bool) 
 		s.busy[Disk]++
 	}
 	if first, j.taken = !j.taken, true; first && r == CPU {
-		s.noteWait(now.Sub(j.Arrived), now)
+		since := j.Arrived
+		if passed := j.Reader.shares[CPU].oldest; passed != nil && passed.Arrived.Before(since) { // the newest goes first in a backlog
+			since = passed.Arrived
+		}
+		s.noteWait(now.Sub(since), now)
 	}
 	return j, verdict, first
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/hushdex/hushdex/internal/node/store"
 	"github.com/hushdex/hushdex/internal/proto/forward"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
-	"github.com/hushdex/hushdex/internal/route"
 	"github.com/hushdex/hushdex/internal/web"
 )
 
@@ -135,7 +134,7 @@ func (x *exchange) Run(p *admission.Pass) (cost time.Duration) {
 		return 0
 	}
 	from := x.started
-	busy := x.out.begin(p, n, x.behind(p)) > route.MaxBatch
+	busy := x.out.begin(p, n, x.behind(p)) > forward.BusyFrom
 	for keys := s.keys(); x.started < from+n && cost < admission.Stint; {
 		cost += x.start(p, from+n, keys, busy)
 	}

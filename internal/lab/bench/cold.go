@@ -23,10 +23,12 @@ const (
 	// coldCores is as many as one disk feeds.
 	coldCores = 2
 	// A build with a cache of its own still writes its log through the page cache, which gets
-	// pageShare of the budget. With less than leastPages, a heap that grows would wait for the cage.
-	pageShare  = 0.02
-	leastPages = 32 << 20
-	capPeriod  = 10 * time.Millisecond
+	// pageShare of the budget. It is not caged, since it would take the
+	// cage for all the memory that it has. Its pages are dropped every evictPeriod instead, and counted.
+	pageShare   = 0.02
+	leastPages  = 32 << 20
+	evictPeriod = 2 * time.Second
+	capPeriod   = 10 * time.Millisecond
 )
 
 // A squeeze holds the nodes' caches to a share of their data, and counts their reads.
@@ -34,7 +36,7 @@ type squeeze struct {
 	// These are bytes of all nodes together: on disk, in their own caches and in the page cache.
 	data, own, pages int64
 
-	cage      *host.Cage
+	cage      *host.Cage       // or nil
 	throttles []*host.Throttle // by node
 	keeping   errgroup.Group
 	stop      context.CancelFunc
@@ -89,10 +91,6 @@ func (s *squeeze) start(ctx context.Context, index *subject, cached, pageShare f
 		return err
 	}
 	s.pages = int64(float64(s.data) * cached)
-	s.cage, err = host.NewCage()
-	if err != nil {
-		return err
-	}
 	pids := func() []int { return index.pids }
 	var nodes []*local.Process
 	if index.cluster != nil {
@@ -112,6 +110,11 @@ func (s *squeeze) start(ctx context.Context, index *subject, cached, pageShare f
 			}
 		}
 	}
+	if s.own == 0 {
+		if s.cage, err = host.NewCage(); err != nil {
+			return err
+		}
+	}
 	for range pids() {
 		throttle, err := host.NewThrottle(index.dirs[0])
 		if err != nil {
@@ -127,22 +130,33 @@ func (s *squeeze) start(ctx context.Context, index *subject, cached, pageShare f
 	}
 	keeping, stop := context.WithCancel(context.Background())
 	s.stop = stop
-	s.keeping.Go(func() error { return s.keep(keeping, pids) })
+	s.keeping.Go(func() error { return s.keep(keeping, pids, index.dirs) })
 	return revive(ctx, nodes)
 }
 
 // keep follows the nodes' memory, and takes in each that is started again.
-func (s *squeeze) keep(ctx context.Context, pids func() []int) error {
+func (s *squeeze) keep(ctx context.Context, pids func() []int, dirs []string) error {
+	evicted := time.Now()
 	for known := make([]int, len(s.throttles)); ; {
 		for i, pid := range pids() {
 			if pid != 0 && pid != known[i] {
 				known[i] = pid
-				if err := errors.Join(s.cage.Add(pid), s.throttles[i].Add(pid)); err != nil {
+				err := s.throttles[i].Add(pid)
+				if err == nil && s.cage != nil {
+					err = s.cage.Add(pid)
+				}
+				if err != nil {
 					return err
 				}
 			}
 		}
-		if err := s.cage.CapCache(s.pages); err != nil || sleep(ctx, capPeriod) != nil {
+		var err error
+		if s.cage != nil {
+			err = s.cage.CapCache(s.pages)
+		} else if time.Since(evicted) > evictPeriod {
+			evicted, err = time.Now(), host.EvictClean(dirs...)
+		}
+		if err != nil || sleep(ctx, capPeriod) != nil {
 			return err
 		}
 	}
@@ -163,13 +177,16 @@ func (s *squeeze) reads() (reads []int64, err error) {
 }
 
 func (s *squeeze) close() error {
-	if s == nil || s.cage == nil {
+	if s == nil {
 		return nil
 	}
 	if s.stop != nil {
 		s.stop()
 	}
-	errs := []error{s.keeping.Wait(), s.cage.Close()}
+	errs := []error{s.keeping.Wait()}
+	if s.cage != nil {
+		errs = append(errs, s.cage.Close())
+	}
 	for _, throttle := range s.throttles {
 		errs = append(errs, throttle.Close())
 	}

@@ -46,7 +46,12 @@ func (c *Cage) Close() error {
 }
 
 // Evict drops the files under dirs from the page cache.
-func Evict(dirs ...string) error { return eachOpenFile(dirs, evict) }
+func Evict(dirs ...string) error {
+	return errors.Join(eachOpenFile(dirs, (*os.File).Sync), EvictClean(dirs...))
+}
+
+// EvictClean is Evict for the pages that have been written back.
+func EvictClean(dirs ...string) error { return eachOpenFile(dirs, evict) }
 
 // Cached returns how many bytes of the files under dirs are in the page cache.
 func Cached(dirs ...string) (total int64, err error) {

@@ -55,9 +55,6 @@ func wholeDisk(path string) (string, error) {
 
 // evict drops a file from the page cache, but for pages that a process has mapped.
 func evict(f *os.File) error {
-	if err := f.Sync(); err != nil {
-		return err
-	}
 	return unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED)
 }
 

@@ -37,6 +37,10 @@ func (q *Query) Wide(keys uint64) bool { return q.ExpectedKeys(keys) > wideAt }
 // Greedy reports whether q, if it is large, is so by its asker's choice.
 func (q *Query) Greedy(keys uint64) bool { return q.All || q.Wide(keys) }
 
+// BusyFrom is how many lookups under way make a front's reader a flood, whose lookups travel apart.
+// A gateway with 10,000 a second has as many only if its nodes stand still for a tenth of a second.
+const BusyFrom = 1000
+
 // A Request asks one replica. One without queries only asks for a frame's header.
 type Request struct {
 	// TimeLeft is how long the asker will wait.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/admission"
+	"github.com/hushdex/hushdex/internal/proto/forward"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/route"
 )
@@ -336,7 +337,7 @@ func (x *exchange) forward(id int) {
 		s.usual, s.bulk = s.newForwarder(), s.newForwarder()
 	}
 	lane := s.usual
-	if x.conn.underWay > route.MaxBatch {
+	if x.conn.underWay > forward.BusyFrom {
 		lane = s.bulk
 	}
 	s.forwarded++
