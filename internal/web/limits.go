@@ -23,6 +23,8 @@ const (
 	// buffer of TLS and HTTP takes connectionMemory, and all of those may have half of the memory.
 	maxConnections   = 1 << 15
 	connectionMemory = 64 << 10
+	// leastMemory is what a smaller container is taken to have, so that the largest answer still fits.
+	leastMemory = 512 << 20
 )
 
 // connections keeps clients' connections, and the memory that they hold, within bounds.
@@ -49,6 +51,7 @@ func (cs *connections) init(registry prometheus.Registerer) {
 	if err != nil {
 		memory = math.MaxInt64
 	}
+	memory = max(memory, leastMemory)
 	// A quarter of the process's files are left to its store and its peers.
 	cs.limit, cs.open = int(min(files.Cur/4*3, memory/2/connectionMemory, maxConnections)), map[*Conn]struct{}{}
 	cs.maxHeld = int64(min(memory/8, MaxHeld)) // which the collector can double
