@@ -53,7 +53,7 @@ By the packages' own tests:
 
 - We first had a refusal's whole cost fall when it was refused. Apps at three times their rate then got 0.25, since clearing the first backlog took 1.5 s. With half of it paid on arrival, as reading a request is, they get 0.41. So that target depends on what a refusal costs, and only real processes can settle it.
 - We first counted lookups that need no disk toward what slow disks allow. By that measure 0.79 is timely. By the lab's, which is half the rate, it is 1.2.
-- Two seeds in 300 left a node unused long after its disk was mended. The model had fixed each read's time when it was submitted.
+- Two seeds in 300 left a node unused long after its disk was mended. The model had fixed each read's time when it was submitted. Two more in 400 did the same with a slow core's backlog.
 - Dropping hedges altogether passed the frozen node's scenario, since the node is left so soon that under 1% wait. It now bounds the slowest lookup too, which found the last row above.
 
 ## Left open

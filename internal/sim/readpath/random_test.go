@@ -29,7 +29,7 @@ func (c *cluster) randomFaults(period time.Duration, anything bool) {
 		func(s *server) (string, func()) { return "keeps pausing", s.stutter(w.Millis(15, 60, 300), 400*ms) },
 		func(s *server) (string, func()) { return "is far", set(&s.distance, w.Millis(5, 22, 150)) },
 		func(s *server) (string, func()) {
-			return "is slow", set(&s.slowness, world.Pick(w, []int{3, 10, 50}))
+			return "is slow", s.slowDown(world.Pick(w, []int{3, 10, 50}))
 		},
 		func(s *server) (string, func()) {
 			return "has a slow disk", set(&s.disk.rate, world.Pick(w, []float64{20, 200, 1000}))

@@ -185,7 +185,7 @@ var failovers = map[string]func(*cluster) (undo func()){
 	"a node is killed":     func(c *cluster) func() { return c.nodes[0].kill() },
 	"a node is frozen":     func(c *cluster) func() { return c.nodes[1].freeze() },
 	"a node is far":        func(c *cluster) func() { return set(&c.nodes[2].distance, 45*ms/2) },
-	"a node is slow":       func(c *cluster) func() { return set(&c.nodes[0].slowness, 10) },
+	"a node is slow":       func(c *cluster) func() { return c.nodes[0].slowDown(10) },
 	"a node keeps pausing": func(c *cluster) func() { return c.nodes[1].stutter(80*ms, 400*ms) },
 	"a front is killed":    func(c *cluster) func() { return c.fronts[0].kill() },
 	"a zone is lost":       func(c *cluster) func() { return c.loseZone(2) },

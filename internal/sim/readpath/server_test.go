@@ -62,7 +62,7 @@ type process struct {
 	// A job has the core while working is set. Other work may have it until freeAt.
 	working, sweeping bool
 	freeAt            time.Duration
-	reads             int
+	reads, ends       int
 	// At the end of a pass, touched send their replies, and fetches go to the disk.
 	touched []*connection
 	fetches []*diskWait
@@ -154,11 +154,31 @@ func (s *server) perform(j *admission.Job, verdict admission.Verdict) {
 	} else {
 		j.Task.Refuse(nil, admission.CPU, verdict)
 	}
+	s.endJobWhenFree()
+}
+
+// endJobWhenFree replaces any earlier call.
+func (s *server) endJobWhenFree() {
+	s.ends++
+	end := s.ends
 	s.After(s.freeAt-s.w.Now(), func() {
-		s.working = false
-		s.endPass()
-		s.work()
+		if end == s.ends {
+			s.working = false
+			s.endPass()
+			s.work()
+		}
 	})
+}
+
+// slowDown makes the core so many times slower. What is still to be done when that ends goes at the usual speed.
+func (s *server) slowDown(times int) (undo func()) {
+	s.slowness = times
+	return func() {
+		now := s.w.Now()
+		if s.slowness, s.freeAt = 1, now+max(s.freeAt-now, 0)/time.Duration(times); s.working {
+			s.endJobWhenFree()
+		}
+	}
 }
 
 func (s *server) startReads() {
