@@ -1,5 +1,7 @@
 # Admission
 
+**Superseded** by [sharing](sharing.md), and then [one-queue](one-queue.md).
+
 ## The problem
 
 At three times the rate that a cluster holds, it should still answer most of that rate within 40 ms, and refuse the rest at once. A pause must not cause refusals. Capacity varies a hundredfold with bucket size and cache, so no fixed limit on rate or concurrency fits.

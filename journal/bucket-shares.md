@@ -1,5 +1,7 @@
 # Holding a provider to its share of a bucket
 
+**Superseded** by [bounded-buckets](bounded-buckets.md).
+
 ## The problem
 
 [A check](wrong-answers-check.md#still-open-a-bucket-crowded-through-many-contexts) put 1,100 aimed keys into 31,000 contexts of 1 kB, each hidden among 31 random keys. Ingestion admitted it. The bucket came to over 30 MiB, so every pinned or relayed lookup in it failed, for any provider's content. Nothing told the operator whom to deny.

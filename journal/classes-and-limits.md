@@ -1,5 +1,7 @@
 # Classes, and limits that a lookup can serve
 
+**Partly superseded:** classes, by [address-classes](address-classes.md); large buckets, by [bounded-buckets](bounded-buckets.md).
+
 ## Classes
 
 A node cuts a provider's contexts for one hash to the newest, and cannot see which protocols that loses. So the ledger numbers each provider's distinct offers from 1 to 16: the set of protocols, and the extended providers with theirs. Addresses and the rest of the metadata are left out, or every Filecoin deal would be a class.

@@ -1,5 +1,7 @@
 # Repeats with a cold cache: bounding a flood
 
+**Partly superseded:** most repeats now stop [at the worker](repeats-at-the-worker.md), and [disk-reads](disk-reads.md) changed when a node probes.
+
 A node whose files miss the page cache confirms about 4,000 repeats a second and stores the rest as twins, for merges to drop
 ([repeats](repeats.md)). Nothing tied the one to the other, so sending everything again doubled the disks.
 

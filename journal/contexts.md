@@ -1,5 +1,7 @@
 # Five million contexts
 
+**Partly superseded:** the cost of a lookup, by [named-records](named-records.md); a node's memory, by [block-cache](block-cache.md).
+
 ## The problem
 
 Every node keeps every context's record, and the catalog keeps a row for each context and each advertisement. The standard workload has under a thousand contexts, which hides both costs. Five million must fit a machine with 4 GiB, and only the store had been measured at that size.

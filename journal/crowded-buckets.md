@@ -1,5 +1,7 @@
 # Answers that one provider could break
 
+**Partly superseded:** halving and the 30 MiB, by [bounded-buckets](bounded-buckets.md).
+
 ## The problems
 
 Three faults had one cause: a limit was applied to a count that another provider controls.

@@ -1,5 +1,7 @@
 # Event loops for apps
 
+**Superseded:** the loops are gone: see [one-queue](one-queue.md) and [one-server](one-server.md). Huge pages stay.
+
 ## The problem
 
 `lookup-apps` held 3,500 lookups a second per core against a target of 20,000. A front took 116 to 148 µs for each, and [its profile was flat](fronts.md).

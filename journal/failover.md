@@ -1,5 +1,7 @@
 # Failover: the fault was never the slow part
 
+**Partly superseded:** leaving a slow replica, by [the-tail](the-tail.md); lasting refusals, by [one-queue](one-queue.md).
+
 `failover` missed its 40 ms at full size with 88 ms, and [hedging](hedging.md) had already made the kill and the freeze invisible.
 Logging every job of a node that took over 25 ms, beside every wait for the catalog, showed the same thing behind most slow seconds.
 A large advertisement, or the backlog of a stall, puts some percent of all buckets in doubt. Once the round is published those

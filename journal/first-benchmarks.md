@@ -1,5 +1,7 @@
 # The first version's benchmarks, run by run
 
+**Superseded:** the workload, by [standard-workload](standard-workload.md); the figures, by [final-figures](final-figures.md).
+
 Every run behind the figures of 92966d8, with its commit and conditions. The workload had four clients and 750 contexts.
 
 On 6 cores, with 50 million hashes in three synced copies and 80,000 hashes a second coming in, Hushdex holds

@@ -1,5 +1,7 @@
 # The first version at scale, run by run
 
+**Superseded** by [real-readers-at-scale](real-readers-at-scale.md), which has harder readers.
+
 The runs behind the scale figures of 92966d8, with their commits and conditions, and the sizing drawn from them.
 
 Hushdex has served 250,000 lookups a second from 2 billion hashes on 72 one-core machines, at a p99 of 25 to 30 ms. It has also run on 249 machines, and with 1,000 nodes on one. No answer was wrong. The sizing for 60 billion hashes is extrapolated.

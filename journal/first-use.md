@@ -1,5 +1,7 @@
 # What a first use of the docs found
 
+**Partly superseded:** the growing wait, by [untidy-publishers](untidy-publishers.md).
+
 The README and docs were followed as written, on loopback, before the source was read. The code was then compared with go-libipni and with what real publishers do. The operators' procedures worked, and most stumbles were unclear messages. A client written in JavaScript from the protocol page alone opened both test vectors, and live answers in both formats, at the first try. Two findings needed a design choice.
 
 ## "Acknowledged", and nobody has it

@@ -1,5 +1,7 @@
 # Dropping rows without letting an old head through
 
+**Partly superseded:** how long a removal is kept, by [forks](forks.md).
+
 ## The problem
 
 Two demands pull against each other. Removed content must never return, but after `provider reset` it was back for as long as the chain waited before its removal. And the catalog must not keep a row for every advertisement for ever, although that row was the only thing that made a replayed head harmless.

@@ -1,5 +1,7 @@
 # Forwarding under load
 
+**Superseded** by [one-router](one-router.md), and then [one-hop](one-hop.md).
+
 ## The problem
 
 Behind one address, most lookups reach a node that lacks their shard. That path had passed every fault test and had never been timed. `lookup-forwarded` gives four clients only the first of 12 nodes, so three quarters are forwarded.

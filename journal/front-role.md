@@ -1,5 +1,7 @@
 # How fronts belong to the cluster
 
+**Partly superseded:** the log now remembers fronts, as [truthful-status](truthful-status.md) tells.
+
 A front needs every record, the shard map, and a way for others to learn of it. It must start, stop and die without holding up an acknowledgement. None of these options was timed: they differ in what can go wrong.
 
 | Option | Why not |

@@ -1,5 +1,7 @@
 # What a front does with a lookup
 
+**Partly superseded:** whom a front asks, by [passing](passing.md) and then [one-hop](one-hop.md); its server, by [one-queue](one-queue.md).
+
 [The front's role](front-role.md) says how fronts join a cluster, and [fronts or HAProxy](fronts-or-haproxy.md) why there are any. This is about the work inside one. All figures are single runs on virtual machines, whose speeds differ by up to twofold.
 
 ## Joining less

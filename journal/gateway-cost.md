@@ -1,5 +1,7 @@
 # What a lookup costs a gateway
 
+**Partly superseded:** the beat is gone, see [one-hop](one-hop.md). [one-server](one-server.md) has later figures.
+
 All on one core of a machine whose speed varied twofold from minute to minute.
 
 ## Slower than 92966d8's

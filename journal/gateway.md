@@ -1,5 +1,7 @@
 # The gateway
 
+**Partly superseded:** its server, by [one-server](one-server.md); its statuses, by [dialable-answers](dialable-answers.md).
+
 **Problem.** 30,000 lookups a second on one core leaves 33 µs for a plaintext HTTP request and a private lookup.
 
 `go test ./test -run XXX -bench Gateway -benchtime 100000x`: the gateway on one core of a shared AMD EPYC, 256

@@ -1,5 +1,7 @@
 # Hedging
 
+**Superseded** by [one-router](one-router.md), and then [the-tail](the-tail.md).
+
 ## The problem
 
 A frozen node accepts connections and says nothing. The worst second's p99 must stay under 40 ms through that. But a timer on each lookup also fires when all replicas are merely busy, and then doubles their load.

@@ -1,5 +1,7 @@
 # All of ingestion's state is in the ledger
 
+**Partly superseded:** expiry is off by default, see [silence](silence.md).
+
 ## The problem
 
 Any ingest URL must take any announce and give the same true status, a 204 must survive a crash, and two workers may believe at once that a chain is theirs. What IPNI's users ask for most is to know where one advertisement stands, also while it is the 70,000th in a queue.

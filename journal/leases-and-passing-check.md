@@ -1,5 +1,7 @@
 # An independent check of peer leases, passing and the fast scan
 
+**Partly superseded:** passing and the event loops are gone, see [one-hop](one-hop.md) and [one-queue](one-queue.md).
+
 A model that wrote none of the code checked what had changed since 899cafe: peer leases and pairs, cancelling a hand-over, passing between fronts, the scan's fast path and the event loops. It read them against [the promises](../docs/promises.md), ran the lab's scenarios, and added ten.
 
 **No answer was wrong.** Two faults were found in the product and one in a scenario, and all are mended. **The last pass, on 385b31b, was clean,** but it was 25 runs and not the whole list, which ran before the fixes.

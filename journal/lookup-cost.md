@@ -1,5 +1,7 @@
 # What a gateway's lookup costs a node
 
+**Partly superseded:** the pace of requests, by [one-hop](one-hop.md); cold reads, by [disk-reads](disk-reads.md).
+
 ## The problem
 
 `lookup` held 57,100 a second per core against a target of 100,000, and a node spent 12 to 14 µs on each. Every figure here is from a shared AMD EPYC virtual machine whose load average was 30 to 150, or from two fresh ones whose host took 0.2 to 12 cores. Trust the shares more than the times.

@@ -1,5 +1,7 @@
 # What a node's upkeep costs lookups
 
+**Partly superseded:** records in memory, by [block-cache](block-cache.md).
+
 ## The stream's 1.55 cores
 
 A minute after a load, three nodes took 1.55 cores for a stream whose hashes should cost a tenth of that. We suspected the probes for repeats, and the switch to the resting policy in the gaps between large advertisements.

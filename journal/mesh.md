@@ -1,5 +1,7 @@
 # The mesh
 
+**Partly superseded:** large messages are now written in pieces of 256 KiB after all, which saves a bulk load 38% of its packets.
+
 **Problem.** The catalog and the nodes are state machines that send messages which may be lost. They need a transport that never blocks them, proves each peer's role, keeps a lease from waiting behind a 32 MiB slice, and recovers within seconds of a partition healing.
 
 **Chosen.** Length-framed messages over mutual TLS, on one TCP connection for each address and lane. gRPC was not built: its streams share a connection, so a lost bulk packet would delay a lease, and nothing here needs calls.

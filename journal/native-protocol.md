@@ -1,5 +1,7 @@
 # The native protocol
 
+**Partly superseded:** streams and the rule for batching, by [one-hop](one-hop.md); the sharing of records, by [named-records](named-records.md).
+
 ## The problem
 
 A stock IPNI lookup is one request for the hash and one more for each context found, and the follow-ups name the provider. A request costs a node far more than the scan behind it. Unless noted, figures are from `hushdex-lab bench --quick` on a machine that other work kept busy, so differences under a fifth mean little.

@@ -1,5 +1,7 @@
 # Oblivious HTTP: keys, pins and the relay
 
+**Partly superseded:** no reader halves a bucket any more, see [bounded-buckets](bounded-buckets.md).
+
 ## The problem
 
 A prefix hides one lookup among 16, but an operator who can link two lookups of one reader names both ([privacy-lab.md](privacy-lab.md)). Oblivious HTTP removes the link. The encapsulation is in the RFC. What it leaves open is how a thousand nodes come to share a key, and how a reader gets that key without being tagged by it.

@@ -1,5 +1,7 @@
 # One router
 
+**Partly superseded:** the pace, by [one-hop](one-hop.md); hedging and probes, by [the-tail](the-tail.md). There is still one router.
+
 ## The problem
 
 The client and the forwarding node each chose replicas, batched, probed and hedged, with code of their own. [Hedging](hedging.md) and [forwarding](forwarding.md) tell how each came to be. They had drifted apart, and fronts would have made a third. A review confirmed these stalls at 92966d8:

@@ -1,5 +1,7 @@
 # Passing lookups between fronts
 
+**Superseded:** both are gone: see [one-hop](one-hop.md).
+
 ## The problem
 
 An app reaches any front. With ten fronts and 72 nodes its lookup nearly always travelled to the node alone, and a one-core node got 900 messages a second for 3,500 lookups. [The first race](fronts.md#asking-the-node-or-the-preferred-front) of going through the preferred front was unfair, and its prototype could not turn away from a lost front.

@@ -1,5 +1,7 @@
 # Short doubt, and what a dead node or leader costs
 
+**Partly superseded:** rounds that hurry, by [grace](grace.md).
+
 ## The problem
 
 A node was in doubt from its report until the round was published, so for as long as the slowest node took. A dead node made that 4.4 s. A new leader waited 4.4 s for leases that it knew nothing of, and the next leader began the wait again.

@@ -1,5 +1,7 @@
 # One position, and a store without versions
 
+**Partly superseded:** doubt and a new leader's 4.4 s, by [prepare](prepare.md); one chain's share, by [slow-load](slow-load.md).
+
 ## The problem
 
 The reading rule has a node answer at a published position while it holds newer, unpublished changes. The obvious way is a position on every entry and a version chain on every record. That costs 3 to 4 bytes on an entry with a budget of 32, a comparison for each entry on the hottest path, and a collector for old versions.

@@ -1,5 +1,7 @@
 # An independent check of the read path
 
+**Partly superseded:** its cures, by [one-queue](one-queue.md) and [one-server](one-server.md).
+
 A model that wrote none of the read path listed its promises, read the code against them, and put bad neighbours beside honest readers on real processes. No lookup got a wrong answer or a false miss. Rule 10, that no reader can make another's default lookups fail, was broken in several ways.
 
 ## What was promised

@@ -1,5 +1,7 @@
 # The figures of the new read path
 
+**Superseded** by [final-figures](final-figures.md).
+
 All of 8a4ae43, with 2^26 hashes in a million contexts, TLS, 6 server cores and runs of 20 s, on two fresh machines (A and B) with 32 cores of an AMD EPYC. On B the lab was that of 78700b6. No answer was wrong.
 
 ## The headlines, in the order of running

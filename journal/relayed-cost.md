@@ -1,5 +1,7 @@
 # What a relayed lookup costs
 
+**Partly superseded:** the servers of the front and the relay, by [one-server](one-server.md).
+
 ## The problem
 
 5,000 relayed lookups a second per core is 200 µs each, for everything. The first run of `lookup-relayed` spent 295 µs in the front alone.

@@ -1,5 +1,7 @@
 # Replay: the 30 s are missed
 
+**Partly superseded:** polling is gone, see [untidy-publishers](untidy-publishers.md). [yielding](yielding.md) has the pace that was wanted.
+
 `replay` is one chain of 100,000 ten-hash advertisements, its workers killed half way, at half the held rate. **The time is still missed.**
 It took 34 s at best ([the runs](first-benchmarks.md#on-quiet-machines)), and where all roles share cores lookups suffer for it. [Lowering the workers' priority](#holding-the-rate) cured that and starved ingestion, so we took it out again.
 All of the gain is in the product: the lab's publisher is unchanged, and it already signed its blocks before the clock starts.

@@ -1,5 +1,7 @@
 # What a backup of the catalog can restore
 
+**Partly superseded:** later keys and policy are kept, see [operators-word](operators-word.md).
+
 ## The problem
 
 The catalog's table is small and the entries are on the nodes, so a backup of the table looked like enough. It is not. By the time it is needed the nodes are past it: they hold generations whose numbers the restored ledger would give out again, and lack ones that it thinks are live. The steps between are in no log.

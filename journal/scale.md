@@ -1,5 +1,7 @@
 # Keeping many nodes in step
 
+**Partly superseded:** holds and probes, by [one-hop](one-hop.md) and [the-tail](the-tail.md); the gap between rounds, by [thousand-nodes](thousand-nodes.md).
+
 ## The problem
 
 Every node takes part in every round, so the leader's work is nodes times rounds. At eight rounds a second and about four messages for each node and round, 1,000 nodes would cost it 32,000 messages a second, and lease renewals 4,000 more.

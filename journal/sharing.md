@@ -1,5 +1,7 @@
 # Readers that cannot hurt each other
 
+**Partly superseded:** the limits, accounts and pacer, by [one-queue](one-queue.md); the bounds on memory, by [one-server](one-server.md).
+
 ## The problem
 
 At 92966d8 a node shed whichever request had waited longest, and worked a request through to its end before it sent anything. A review showed what one reader could do with that:

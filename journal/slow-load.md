@@ -1,5 +1,7 @@
 # Why loading had become slower
 
+**Partly superseded:** a lone chain now does get 12 steps in flight, and a large cluster 192 MiB, as [the manual](../docs/architecture.md#from-announce-to-acknowledgement) says.
+
 **Problem.** The standard data took 592 s to load and settle, against 372 s with 92966d8, and long chains walked at 500 to 1,900 advertisements a second.
 
 All runs here had four server cores and one for the lab, on a machine whose other 27 cores were busy. The same build's CPU time varied by a tenth.

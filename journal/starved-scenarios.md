@@ -1,5 +1,7 @@
 # Four fault scenarios on an overloaded machine
 
+**Partly superseded:** the gate's floor of 256 lookups, by [one-queue](one-queue.md); probes, by [the-tail](the-tail.md).
+
 ## The problem
 
 `rolling-restart` and `grow` in format `ipni`, and `churn` in both formats, [once failed](independent-check.md) at a load average of 325 on 16 cores and passed when run again. A test that passes on a second try has a cause that nobody has found.

@@ -1,5 +1,7 @@
 # Making the stock IPNI requests cheaper
 
+**Superseded:** that loop is gone: see [one-queue](one-queue.md) and [one-server](one-server.md).
+
 ## The problem
 
 `lookup-ipni` held 7,522 lookups a second per core, at 120 µs of server CPU each. A lookup is about two HTTP requests, one to a message, and fasthttp's floor is 9 µs a request. We aimed at 15,000.

@@ -1,5 +1,7 @@
 # Storage: Pebble against files made for uniform keys
 
+**Partly superseded:** mapped files and the page cache, by [disk-reads](disk-reads.md) and [block-cache](block-cache.md).
+
 **Kept: our own files** (`internal/read/store/filestore`). The tuned Pebble store, and the benchmark
 that races both, are last in commit 1139ea7. The plain Pebble store is in `baseline`.
 

@@ -1,5 +1,7 @@
 # Two billion hashes on 72 machines
 
+**Partly superseded:** gathering, by [one-router](one-router.md) and then [one-hop](one-hop.md); one chain's speed, by [far-chains](far-chains.md).
+
 [The first scale runs](first-scale-runs.md) has the results and the machines. This is what the runs taught, in order. No answer was wrong in any of them.
 
 ## The rehearsal misled us

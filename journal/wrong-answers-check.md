@@ -1,5 +1,7 @@
 # A second look for wrong answers
 
+**Partly superseded:** what it left open, by [forks](forks.md), [address-classes](address-classes.md) and [bounded-buckets](bounded-buckets.md).
+
 After the known wrong answers were fixed, a model that had written none of the fixes tried them again, and then tried others of the same kinds. It started from b54f4bd. Clusters were real processes on 3 cores, with go-libipni's publisher over HTTP. Timings are single runs.
 
 ## What held

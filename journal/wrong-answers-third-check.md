@@ -1,5 +1,7 @@
 # A third look for wrong answers
 
+**Partly superseded:** the sample's rate and limit, by [bounded-buckets](bounded-buckets.md).
+
 A model that had written none of the code checked the fixes for [forks](forks.md), [shares of a bucket](bucket-shares.md) and [addresses in classes](address-classes.md), and what their entries left open. It started from a253c5c, on two cores of a busy machine. Timings are single runs.
 
 ## A million aimed keys are feasible

@@ -1,0 +1,157 @@
+# The journal
+
+Each entry records one decision: the problem, the options with their numbers, what failed, and the wrong guesses.
+An entry stays as it was written when its decision is replaced, and a line under its title then names the successor.
+Figures are from each entry's own commits and machines, so they seldom compare across entries. [The manual](../docs/architecture.md) describes today's product.
+
+A new entry needs a row here. An empty last column means that the decision still holds.
+
+## Read path
+
+| Entry | Decision and outcome | Superseded |
+|---|---|---|
+| [main-job](main-job.md) | The number to raise is correct lookups a second per server core, at a p99 under 40 ms, during ingestion. Lookups outnumber new entries 30 to 1. | |
+| [one-queue](one-queue.md) | All work waits in one fair queue, and only a standing queue is refused. | |
+| [one-server](one-server.md) | One bounded HTTP server behind every listener. Beside 8,000 handshakes, readers' p99 went from 761 to 14 ms. | |
+| [native-protocol](native-protocol.md) | Lookups travel in batches, and answers in frames: 259,000 exact lookups a second per core, against 10,400 stock ones. Only a POST was built. | Partly: streams and the rule for batching, by [one-hop](one-hop.md); the sharing of records, by [named-records](named-records.md). |
+| [named-records](named-records.md) | A node names the records that the asker holds. An answer of 16 candidates went from 8.2 kB to 837 bytes. | |
+| [lookup-cost](lookup-cost.md) | A bit for each generation, and buckets written straight from their rows: 1.8 µs for a scan. Most of the rest was requests. | Partly: the pace of requests, by [one-hop](one-hop.md); cold reads, by [disk-reads](disk-reads.md). |
+| [front-role](front-role.md) | A front is a spare's replica with a report of its own kind, which no round waits for. | Partly: the log now remembers fronts, as [truthful-status](truthful-status.md) tells. |
+| [fronts-or-haproxy](fronts-or-haproxy.md) | Fronts, and not HAProxy routing by the shard map: 145 to 166 µs a lookup against 230 to 250. | |
+| [fronts](fronts.md) | A front asks as of 2.5 s ago, so that it can hand a gateway the node's bytes unread: about 6 µs a lookup, from 9. | Partly: whom a front asks, by [passing](passing.md) and then [one-hop](one-hop.md); its server, by [one-queue](one-queue.md). |
+| [gateway](gateway.md) | The gateway keeps no cache, which would break chain order. fasthttp doubled it, to 27,400 lookups a second on a core. | Partly: its server, by [one-server](one-server.md); its statuses, by [dialable-answers](dialable-answers.md). |
+| [gateway-cost](gateway-cost.md) | The copy of the records may take an eighth of memory. A beat of 2 ms took the gateway from 18,100 to 21,800 lookups a second. | Partly: the beat is gone, see [one-hop](one-hop.md). [one-server](one-server.md) has later figures. |
+| [dialable-answers](dialable-answers.md) | Providers that can be dialled come first, and no address may cost a reader a provider. Four reported losses were mended, and four more found. | |
+| [bounded-buckets](bounded-buckets.md) | Each key of a default answer is full, brief or withheld, within 1 MiB, and a long bucket is read once. A neighbour's failures went from up to 94 in 100 to none. | |
+| [bucket-shares](bucket-shares.md) | Each provider got a share of an answer, and its keys were withheld past 30 MiB. Neighbours' answers were right, but took up to 1.6 s. | By [bounded-buckets](bounded-buckets.md). |
+| [crowded-buckets](crowded-buckets.md) | No limit may apply to a count that another provider controls. The cut keeps each class's newest context, and clients fetched a bucket over 30 MiB in halves. | Partly: halving and the 30 MiB, by [bounded-buckets](bounded-buckets.md). |
+| [admission](admission.md) | Shed a queue that stands for 200 ms, and throttle in the client. Timely answers in overload went from 291,000 to 535,000 a second. | By [sharing](sharing.md), and then [one-queue](one-queue.md). |
+| [sharing](sharing.md) | Each reader got its own limit on waiting, and answers are sent only as the reader takes them. Before, 128 connections could shut a node for 30 s. | Partly: the limits, accounts and pacer, by [one-queue](one-queue.md); the bounds on memory, by [one-server](one-server.md). |
+| [event-loops](event-loops.md) | Apps' connections were parked on epoll loops. That saved a fifth of a front's CPU, and 7,200 lookups a second per core still missed 20,000. | The loops are gone: see [one-queue](one-queue.md) and [one-server](one-server.md). Huge pages stay. |
+| [stock-requests](stock-requests.md) | A loop beside fasthttp's took stock lookups from 7,522 to about 11,000 a second per core, short of 15,000. | That loop is gone: see [one-queue](one-queue.md) and [one-server](one-server.md). |
+
+## Routing
+
+In the order in which the decisions came, and the last two are today's. At first the client and the forwarding node each routed with code of their own, starting from the batches of [native-protocol](native-protocol.md). One router then replaced both. Its pace became a beat, with passing between fronts, and both were removed.
+
+| Entry | Decision and outcome | Superseded |
+|---|---|---|
+| [hedging](hedging.md) | Hedge a target's silence and not a lookup's lateness, within a twentieth of lookups, and probe it back. The worst second of a failover was 15 to 32 ms. | By [one-router](one-router.md), and then [the-tail](the-tail.md). |
+| [scale](scale.md) | Only the next group forwards, and idle connections cost nothing. Work that grew with the square of the cluster had collapsed 1,000 nodes, which then held. | Partly: holds and probes, by [one-hop](one-hop.md) and [the-tail](the-tail.md); the gap between rounds, by [thousand-nodes](thousand-nodes.md). |
+| [forwarding](forwarding.md) | A node sent a busy peer one message every 2 ms. At 60,000 forwarded lookups a second, 97% were timely on five cores, where 2% had been on four. | By [one-router](one-router.md), and then [one-hop](one-hop.md). |
+| [failover](failover.md) | The store's writer was the slow part, and not the fault: the worst second went from 88 ms to between 13 and 38. Later, bursts were kept from a replica that is 45 ms late. | Partly: leaving a slow replica, by [the-tail](the-tail.md); lasting refusals, by [one-queue](one-queue.md). |
+| [two-billion](two-billion.md) | Messages, not lookups, filled 72 nodes. Gathering for three times a node's delay took refusals from 15% to none at 250,000 a second. | Partly: gathering, by [one-router](one-router.md) and then [one-hop](one-hop.md); one chain's speed, by [far-chains](far-chains.md). |
+| [one-router](one-router.md) | One router for clients, fronts and nodes, after a review found five stalls in the two before it. It held lookups for 4 to 8 ms, to fill requests. | Partly: the pace, by [one-hop](one-hop.md); hedging and probes, by [the-tail](the-tail.md). There is still one router. |
+| [passing](passing.md) | Fronts passed lookups to each other, and sent on one beat. That took 20 to 30% off the nodes, and was no quicker. [gateway-cost](gateway-cost.md) and [lookup-cost](lookup-cost.md) then tuned the beat. | Both are gone: see [one-hop](one-hop.md). |
+| [one-hop](one-hop.md) | Gateways send straight to the owning node, over streams. Why the beat and passing were built, and then removed. | |
+| [the-tail](the-tail.md) | When to hedge, and when to leave a slow replica. | |
+
+## Store
+
+| Entry | Decision and outcome | Superseded |
+|---|---|---|
+| [storage](storage.md) | Our own files for uniform keys, and not Pebble: 2.1 µs a bucket against 19.3, and 28.6 bytes an entry against 35.3. | Partly: mapped files and the page cache, by [disk-reads](disk-reads.md) and [block-cache](block-cache.md). |
+| [disk-reads](disk-reads.md) | A lookup notes what it lacks and is tried again, over `O_DIRECT` and AIO: 11 to 13 µs a read in batches, within 1.3 times the floor. | |
+| [block-cache](block-cache.md) | One budget of memory for directories, whole files and buckets. 17.4 GB with a seventh cached took 0.49 to 0.56 reads a lookup. `lookup-cold` took 0.75, and missed 0.7. | |
+| [merges-and-lookups](merges-and-lookups.md) | Merges rest eight times as long as they work, which halved their peak of 0.47 cores. Resting between rounds showed no gain, and was removed. | Partly: records in memory, by [block-cache](block-cache.md). |
+| [repair](repair.md) | One paged copy, with no snapshot, fills, mends and moves. Writing pages as files, four at a time, took it from 16 MiB/s to 121, and later changes to about 200. | |
+| [repeats](repeats.md) | Nodes probe for repeats, at 3.7 µs each and 0.001% growth. A filter at the worker won every column, and was left out as inexact. | Partly: by [repeats-at-the-worker](repeats-at-the-worker.md). Nodes still probe what gets through. |
+| [cold-repeats](cold-repeats.md) | Each byte stored unprobed calls for 16 of merging. A cold flood grew the disks by 11.8% and not 104%, which still missed 2%. | Partly: most repeats now stop [at the worker](repeats-at-the-worker.md), and [disk-reads](disk-reads.md) changed when a node probes. |
+| [contexts](contexts.md) | Five million contexts fit: no process passed 511 MiB. The catalog limited the load, to 6,000 advertisements a second. | Partly: the cost of a lookup, by [named-records](named-records.md); a node's memory, by [block-cache](block-cache.md). |
+
+## Ingestion
+
+| Entry | Decision and outcome | Superseded |
+|---|---|---|
+| [ingest-state](ingest-state.md) | All of ingestion's state is in the ledger, fenced by a random token, so any worker gives the true status. That costs a write and a delete for each advertisement. | Partly: expiry is off by default, see [silence](silence.md). |
+| [decoding](decoding.md) | A scanner for the spelling that encoders write, with the library behind it: 102 ns a hash against 2,564. | |
+| [fetching](fetching.md) | The address that last delivered is asked first, and a guard sits in the dialer. Our own transport took a fetch from about 230 µs to 160. | Partly: the transport is gone, see [untidy-publishers](untidy-publishers.md). |
+| [long-chains](long-chains.md) | Waypoints let a successor walk in parallel (2.9 s against 8.2), and 16 turns bound a worker's memory. | Partly: by [replay](replay.md) and [far-chains](far-chains.md). |
+| [replay](replay.md) | A restarted worker reuses its spool. With busy-polling 100,000 advertisements took 34 s, and missed 30. A lower priority starved ingestion, and was taken out. | Partly: polling is gone, see [untidy-publishers](untidy-publishers.md). [yielding](yielding.md) has the pace that was wanted. |
+| [untidy-publishers](untidy-publishers.md) | Retry inside the fetch, behind one pacer for each address, and ask past caches. A chain that had nothing after 120 s takes 1.1 s. | |
+| [far-chains](far-chains.md) | Up to 32 advertisements of a chain are fetched at once: 1.1 million hashes a second from 20 ms away, against 640,000. | |
+| [repeats-at-the-worker](repeats-at-the-worker.md) | A file of keys for each large context, vouched for by a stamp in the ledger. Cold growth went from 31% to 0.002%, for 14% more disk. | |
+| [yielding](yielding.md) | Workers slow down while lookups are slow, to no less than 120,000 hashes a second. The runs do not show that it saves a rate. | |
+| [stream-bursts](stream-bursts.md) | Six sources of bursts were spread out. With a quieter lab too, the worst second went from 106 ms to 26. The gains could not be told apart. | |
+| [slow-load](slow-load.md) | Loading had slowed mostly because the catalog never settled: now 8 s, from over 300. One chain may have 48 MiB unpublished, not 16. | Partly: a lone chain now does get 12 steps in flight, and a large cluster 192 MiB, as [the manual](../docs/architecture.md#from-announce-to-acknowledgement) says. |
+| [silence](silence.md) | Silence hides and deletes nothing by default, where it did after 7 and 14 days. A chain moves to a worker that can fetch it. | |
+| [reading-lists](reading-lists.md) | A list or a CAR file is read whole, or refused with its cause. `--replace` takes four advertisements, and leaves no gap. | |
+
+## Catalog
+
+| Entry | Decision and outcome | Superseded |
+|---|---|---|
+| [one-log](one-log.md) | One log orders everything, and not one for each shard. A full burst is 2.2 MB/s. | |
+| [raft-library](raft-library.md) | etcd's Raft and not hashicorp's, since it replays from a seed and can lead on a full disk. It committed 164 MB/s. | |
+| [abstention](abstention.md) | A member that starts takes no part until it has surveyed the others: 100 ms. The price is that one dead and one restarted, of three, need the operator. | |
+| [publication](publication.md) | A store holds only what is published, so entries need no versions. Published and acknowledged are one position. | Partly: doubt and a new leader's 4.4 s, by [prepare](prepare.md); one chain's share, by [slow-load](slow-load.md). |
+| [prepare](prepare.md) | A second phase, and lease holders in the log. With the leader killed every 4 s, lookups in doubt went from 59% to 0.05%. | Partly: rounds that hurry, by [grace](grace.md). |
+| [grace](grace.md) | A grace of 0.75 s lets a dead node's silence stand for a prepare. At 999 simulated nodes with a death every 2 s, 0.42% of lookups ask the leader, and not 58%. | |
+| [peers](peers.md) | Without the catalog a group answers under peer leases, and two of three as a pair. It refuses 0.39% during additions. A question for each batch came first, and was too slow. | |
+| [thousand-nodes](thousand-nodes.md) | Shared confirmations, and rounds 1 ms apart for each node, halve the leader's messages. The simulated median acknowledgement rose from 0.28 to 0.46 s. | |
+| [mesh](mesh.md) | Framed messages over mutual TLS, with a connection for each lane. A dead one is noticed in 2 s, and an idle one costs nothing. | Partly: large messages are now written in pieces of 256 KiB after all, which saves a bulk load 38% of its packets. |
+| [rules-in-the-log](rules-in-the-log.md) | Rules and limits are in the log, and members compare a running hash of outcomes. Before, one odd follower lost 262 of 600 hashes. | |
+| [forgetting](forgetting.md) | Dead rows are dropped, but for the first of each stretch: 0.8 bytes an advertisement against 219 to 337. An old head still cannot bring content back. | Partly: how long a removal is kept, by [forks](forks.md). |
+| [forks](forks.md) | A context's rows stay until its removal is 10,000 advertisements old, so a fork either keeps the removal or is declined. | |
+| [classes-and-limits](classes-and-limits.md) | The ledger numbers a provider's offers from 1 to 16, so that a cut loses no protocol. It refuses 16 keys that lie 64 times too close. | Partly: classes, by [address-classes](address-classes.md); large buckets, by [bounded-buckets](bounded-buckets.md). |
+| [address-classes](address-classes.md) | Whole addresses count toward a class while under 4 are in use, and then their protocols, so that no filter loses a provider. | |
+
+## Privacy and formats
+
+| Entry | Decision and outcome | Superseded |
+|---|---|---|
+| [prefixes](prefixes.md) | A lookup hides among 16 candidates. A server that knows popularity guesses 43% right, and 35% at 256, for 16 times the cost. | |
+| [compact-format](compact-format.md) | A value is a masked secret with no tag: 16 bytes against 90, and sealed in 249 ns against 1,146. | |
+| [nonce](nonce.md) | The nonce is a keyed hash of provider and context, stored once. It takes no byte of an entry, where go-libipni's takes 12. | |
+| [oblivious-http](oblivious-http.md) | The key comes from the node credential and a salt in the shard map. The relay serves the pin, and all copies expire together, within 3 s. | Partly: no reader halves a bucket any more, see [bounded-buckets](bounded-buckets.md). |
+| [privacy-lab](privacy-lab.md) | Measured on real traffic: through a relay, sessions of five are named 2% of the time. Unpadded that is 84%, and linked 99%. | |
+| [relay-leaks](relay-leaks.md) | Leaks through replays, metrics, a reader's speed and resending were closed. A lookup's 51 copies became one. | |
+| [relayed-cost](relayed-cost.md) | HTTP/1.1 from the relay, CIRCL's X25519 and one write took a front from about 300 µs a lookup to 210. The target was 200 for everything. | Partly: the servers of the front and the relay, by [one-server](one-server.md). |
+
+## Operations
+
+| Entry | Decision and outcome | Superseded |
+|---|---|---|
+| [takedowns](takedowns.md) | A denial is an entry without a value, which masks its key. A million of them cost a lookup nothing that we could measure. | |
+| [truthful-status](truthful-status.md) | Status names dead fronts, outgrown pins, and a slow machine with its cause, the last within 10 s. | |
+| [naming-waits](naming-waits.md) | Status waits for fresh reports (270 ms, from 13), and a node times its own disk, which was right in all of 400 seeds. | |
+| [operators-word](operators-word.md) | Four things that used to succeed unasked now need a word: a repeated flag, a chain for a second index, a shared zone, and a restore that undoes orders. | |
+| [restore](restore.md) | A backup restores exactly or, with `--reindex`, only what cannot be fetched again. Nothing is answered until the operator opens the index. | Partly: later keys and policy are kept, see [operators-word](operators-word.md). |
+| [dead-ends](dead-ends.md) | A round waits only for groups that own slots, and a move can be cancelled until its hand-over is published. | |
+| [moving-in](moving-in.md) | `provider import` takes over another indexer's providers and blocks, and says when readers may come. 420 providers took 7 s. | |
+| [balancers](balancers.md) | nginx and HAProxy must repeat failed requests. With a bare `proxy_pass`, a rolling restart failed 39% of lookups. | |
+| [first-use](first-use.md) | Following the docs found two faults. `publish` now signs with a nonce, and a publisher gets longer than 10 s for a block. | Partly: the growing wait, by [untidy-publishers](untidy-publishers.md). |
+
+## Lab and measurements
+
+A run's figures are those of the commit that it names. [Performance](../docs/performance.md) and [scale](../docs/scale.md) have today's.
+
+| Entry | Decision and outcome | Superseded |
+|---|---|---|
+| [checker](checker.md) | Ranges of hashes, and one stage for each provider, check every answer without clocks, in about 400 ns. | |
+| [simulation](simulation.md) | State machines on one goroutine, checked against the true position. It found 13 faults, and no wrong answer. | |
+| [read-path-scenarios](read-path-scenarios.md) | The real queue and router run against modelled cores, disks and links. With slow disks, timely answers went from 0.66 of their rate to 0.93. | |
+| [faults](faults.md) | Proxies cut the network between real processes, without root. One of four planted bugs was missed, and got a scenario of its own. | |
+| [starved-scenarios](starved-scenarios.md) | A scenario's clock slows by what other programs take, tenfold at most, and its limits stay. | Partly: the gate's floor of 256 lookups, by [one-queue](one-queue.md); probes, by [the-tail](the-tail.md). |
+| [unreliable-tests](unreliable-tests.md) | About 50 tests moved to a simulated clock and a network in memory. The failure that began it was the product's. | |
+| [standard-workload](standard-workload.md) | A million contexts, 32 gateways and 10,000 apps, over TLS. 92966d8 held 17,900 a second per core, where the easier workload gave 58,000. | |
+| [lab-at-full-size](lab-at-full-size.md) | The lab's own collector stalled runs for 100 to 250 ms, and its cold cache was 68% warm. | Partly: collections stalled [later runs](final-figures.md) too, and the lab now keeps its world out of the collector's sight. |
+| [baseline](baseline.md) | The first build, 5dacc4b, and the peer, and what measuring them taught. 745f9ff held 16 times the first build's lookups, and ingested for an eighth of its CPU. | |
+| [first-benchmarks](first-benchmarks.md) | Every run behind the figures of 92966d8: 58,086 lookups a second per core, 60 times the peer's, with four clients and 750 contexts. | The workload, by [standard-workload](standard-workload.md); the figures, by [final-figures](final-figures.md). |
+| [read-path-figures](read-path-figures.md) | The runs of 8a4ae43: 57,132 lookups a second per core from gateways, and 3,506 from apps. | By [final-figures](final-figures.md). |
+| [final-figures](final-figures.md) | The runs of c754e27, behind the figures of 1f2b03a: 91,719 a second per core from gateways, and 8,906 from apps. | The read path that it measures was replaced: see [one-hop](one-hop.md) and [one-queue](one-queue.md). |
+| [first-scale-runs](first-scale-runs.md) | 92966d8 served 250,000 lookups a second from 2 billion hashes on 72 machines, at a p99 of 25 to 30 ms. 249 held 44% of what 12 did, for each node. | By [real-readers-at-scale](real-readers-at-scale.md), which has harder readers. |
+| [real-readers-at-scale](real-readers-at-scale.md) | With gateways, apps and fronts on 72 machines, 250,000 lookups a second missed 40 ms: p99 was 45 to 86. Packets were what was scarce. | The read path that it measures was replaced: see [one-hop](one-hop.md). |
+
+## Checks
+
+| Entry | Decision and outcome | Superseded |
+|---|---|---|
+| [machines](machines.md) | Power cuts, partitions, clock jumps and slow disks on eleven machines: none of 800,000 answers was wrong. | |
+| [independent-check](independent-check.md) | Two harnesses that share no code with the lab. The first found seven faults, and the second that a frozen front stopped a relay. | |
+| [read-path-check](read-path-check.md) | Bad neighbours caused no wrong answer, but failed up to 89% of honest lookups. A pacer for heavy addresses cured most of that. | Partly: its cures, by [one-queue](one-queue.md) and [one-server](one-server.md). |
+| [leases-and-passing-check](leases-and-passing-check.md) | Peer leases, pairs, passing and the fast scan gave no wrong answer. Two faults of the product were mended, and one of a scenario. | Partly: passing and the event loops are gone, see [one-hop](one-hop.md) and [one-queue](one-queue.md). |
+| [wrong-answers-check](wrong-answers-check.md) | The second check found eight faults, among them a removal that a fork lost. | Partly: what it left open, by [forks](forks.md), [address-classes](address-classes.md) and [bounded-buckets](bounded-buckets.md). |
+| [wrong-answers-third-check](wrong-answers-third-check.md) | A million aimed keys are feasible, so the catalog samples live entries. Two more faults of forks took up to 2,858 runs to find. | Partly: the sample's rate and limit, by [bounded-buckets](bounded-buckets.md). |
+| [wrong-answers-fourth-check](wrong-answers-fourth-check.md) | Every earlier input passed, and others of their kinds found seven faults. It also judges the tests that changed with the read path. | |
+| [planted-faults](planted-faults.md) | 22 planted faults showed which tests could not fail. With every read refused, 18 of the simulation's 55 had passed. | |
