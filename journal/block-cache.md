@@ -36,6 +36,20 @@ The first version learnt of the slots from one scan in 16, which took a node of 
 
 ## What a cache covers
 
+The same store after a removal (1.8 GB), with no records read, after 30 s at 10,000 a second:
+
+| Cached | Asked for | Hot keys | Reads a lookup |
+|---|---|---|---|
+| 266 MiB | all slots | Zipf | 0.73 |
+| 266 MiB | the preferred third | Zipf | 0.47 |
+| 266 MiB | the preferred third | even | 0.51 |
+| 54 MiB | the preferred third | Zipf | 0.79 |
+
+So preferring a replica does triple what the cache covers: 15% of the data gives 27% of hits without it and 53% with it, of which the hottest keys are about 15 points.
+
+With 10 million contexts and every lookup reading its records, one store took 34 µs a lookup with all of them in memory. With a seventh it took 30 reads and 550 µs,
+in two rounds. No cache helps there, since any record is as likely as another. No cluster was run at that size.
+
 On three nodes that all hold everything, `lookup-cold` gets 0.75, **which misses the target of 0.7.** At 2^24 hashes a node's 139 MiB went to records (30), light files (35) and directories (8),
 which left blocks a fifth of the preferred third. And apps ask any node, so two thirds of their lookups are for slots that it does not prefer.
 Merging light files down to a 64th would give about 0.70, for a tenth of the two cores by calculation, and save a hundredth. So a store does that only where its inflow makes it cheap.
@@ -63,12 +77,12 @@ Part of the contexts was removed first, so that every file had to be merged. Eve
 | Opening | 0.3 to 0.4 s | 1.2 to 1.7 s, with 2,000 files |
 | Reads a lookup | 0.68, since records take half of the cache | 0.49 to 0.56 |
 | CPU a lookup, with the generator and merges | 29 to 36 µs | 21 at rest, 33 to 42 in the sweep |
-| p99, in most periods of 10 or 20 s | 5 to 8 ms | 2 to 7 ms |
+| p99, in most periods of 10 or 20 s | 5 to 8 ms | 2 to 12 ms |
 | The same, in the worst | 594 ms | 439 ms |
-| Memory past `--cache-mib` | 60 to 90 MiB | 100 to 150 MiB |
+| Memory past `--cache-mib` | 60 to 90 MiB | 100 to 160 MiB |
 
-The large sweep took three runs, with a fix between each. Six of their 40 periods had a p99 over 100 ms. In the small store's bad period the disk's own mean delay rose sevenfold.
-The large store's fell soon after a flush, and two more minutes with flushes and a probe of the disk beside them showed none. **Their cause is not established.**
+The large sweep took three runs, with a fix between each. Four of their first 20 periods had a p99 over 100 ms, and so did one of six in a run without merges. In the small store's bad period the disk's own mean delay rose sevenfold.
+The large store's fell at a start or near a flush, and two more minutes with flushes and a probe of the disk beside them showed none. **Their cause is not established.**
 
 ## What the large run found
 
@@ -76,8 +90,15 @@ The large store's fell soon after a flush, and two more minutes with flushes and
 - **Merges looked up each entry's locator,** a miss in the processor's cache with a million contexts. They now ask the table of bits. The sweep went from about 160 MiB reclaimed in 20 s to 240.
 - **Reclaiming got a ninth of the time,** like any tidying. After a large removal it now gets half unless lookups suffer. `remove` had 83% of the space back after 20 s, at 2^22 hashes.
 
+## What it costs ingestion
+
+`bench ingest --quick --hashes 8388608`, while other work shared the cores and the disk. The nodes took 3.1 and 3.2 CPU seconds a million hashes, and those of 1f2b03a 2.8 in a run between.
+The other roles were 10 to 25% dearer too, so this shows no difference. But merges now wait for each transfer, and 12 s after the load they had not ended: 32 and 34 bytes an entry, against 29.2.
+Writes were then 256 KiB, and are now 1 MiB. `size`, at half as many hashes, then gave 28.9.
+
 ## Other wrong guesses
 
 - Memory that is mapped is not yet there. Lookups touched the new block cache's huge pages first, and had a p99 of 1.4 s for a few seconds. It now grows 4 MiB at a time, touched beforehand.
 - One merge could take the heavy file of some slots and only the light ones of the next. The result was too large to hold, and cost those slots a second read: 1.24 a lookup in a test. A merge now ends there.
-- Offering blocks to the cache as their reads finished made the simulation's runs differ. They are offered at the retry.
+- A mapping can be refused near a container's limit, and that crashed a node. The cache now just does not grow.
+- Blocks were offered to the cache as their reads finished, in an order that the simulation cannot replay. They are offered at the retry.
