@@ -30,7 +30,7 @@ only reads, with its page cache capped.
 The store is within 1.3 times the floor in batches, and that includes the retry and the cache's miss. For a lone read no method is clearly best.
 A profile of one has 36% in `io_submit`, of which 16 are the kick of the virtual device, and 25% in `epoll_wait`; under 3% is the queue's own.
 Buffered io_uring ties with it in small batches, but default containers refuse it, and it leaves eviction to the kernel.
-The disk's interrupts land on another core, and are in none of these figures.
+The disk's interrupts land on another core, and are in none of these figures. Commit a2e974c has the same interface over the page cache.
 
 What makes a lone read cheaper than the bare program's, by reasoning and not measured one by one:
 
