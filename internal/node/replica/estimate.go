@@ -21,6 +21,8 @@ const (
 	// maxSkippedPerKey keeps the estimate up while nearly all that is stored is hidden or dead.
 	// Prefixes would otherwise get so short that a lookup had to pass millions of entries.
 	maxSkippedPerKey = 64
+	// An estimate stands until an entry has been added for every keysPerResample keys, which is within its error.
+	keysPerResample = 64
 )
 
 // A keyEstimator estimates the index's distinct visible keys, from which readers size their
@@ -29,10 +31,13 @@ type keyEstimator struct {
 	keys atomic.Uint64
 	// seed picks the spots. They stay the same, so they stay cached and the estimate does not flicker.
 	seed uint64
+	// held is what the node held at the last estimate, and added counts the entries since.
+	held  index.Spans
+	added uint64
 }
 
-// KeyEstimate returns about how many distinct keys the whole index shows, as of the node's
-// last write to its store. It is 0 if the node holds no shard, or may still be replaying
+// KeyEstimate returns about how many distinct keys the whole index shows.
+// It is 0 if the node holds no shard, or may still be replaying
 // the log and so have only a small part of its keys. Any goroutine may call it.
 func (r *Replica) KeyEstimate() uint64 {
 	r.mu.RLock()
@@ -46,8 +51,21 @@ func (r *Replica) KeyEstimate() uint64 {
 // KeyEstimate returns about how many distinct keys the whole index has at the reading's position.
 func (v *Reading) KeyEstimate() uint64 { return v.replica.estimator.keys.Load() }
 
-// update takes about 100 µs. Only the store's one writer calls it.
+// outdatedBy counts a write, and reports whether the estimate may now be off. Most rounds add little and take nothing away.
+func (e *keyEstimator) outdatedBy(u store.Update, held index.Spans) bool {
+	outdated := len(u.Imports)+len(u.Drop) > 0 || !slices.Equal(held, e.held)
+	for _, c := range u.Changes {
+		outdated = outdated || len(c.Removed)+len(c.RemovedProviders)+len(c.Providers) > 0
+		for _, run := range c.Runs {
+			e.added += uint64(run.Len())
+		}
+	}
+	return outdated || e.added > e.keys.Load()/index.Slots*uint64(held.Len())/keysPerResample
+}
+
+// update takes 0.1 to 0.5 ms, and may wait for the disk. Only the store's one writer calls it.
 func (e *keyEstimator) update(view store.View, held index.Spans) {
+	e.held, e.added = held, 0
 	if len(held) == 0 {
 		e.keys.Store(0)
 		return

@@ -3,8 +3,35 @@ package replica
 import (
 	"testing"
 
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/node/store"
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
+
+func TestAnEstimateStandsUntilItMayBeOff(t *testing.T) {
+	const keys = 1 << 20
+	half := index.Spans{{Last: index.Slots/2 - 1}}
+	adding := func(n int) index.Change {
+		return index.Change{Runs: []index.Run{{Data: make([]byte, n*index.KeySize)}}}
+	}
+	for name, test := range map[string]struct {
+		change   index.Change
+		held     index.Spans
+		outdated bool
+	}{
+		"a few more":        {adding(1), half, false},
+		"enough in all":     {adding(keys / 4 / keysPerResample), half, true},
+		"a removal":         {index.Change{Removed: []index.Generation{1}}, half, true},
+		"a hidden provider": {index.Change{Providers: []index.Provider{{Hidden: true}}}, half, true},
+		"other slots":       {index.Change{}, index.Spans{index.Everything}, true},
+	} {
+		e := keyEstimator{held: half, added: keys/4/keysPerResample + 1}
+		e.keys.Store(keys)
+		if got := e.outdatedBy(store.Update{Changes: []index.Change{test.change}}, test.held); got != test.outdated {
+			t.Errorf("%s: outdated is %v", name, got)
+		}
+	}
+}
 
 func TestANodeGivesNoEstimateUntilItHasReplayedWhatItMissed(t *testing.T) {
 	s := newStage(t)

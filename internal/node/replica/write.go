@@ -76,9 +76,11 @@ func (r *Replica) apply(u store.Update, next note, done func()) {
 		if err := d.store.Apply(u); err != nil {
 			return err
 		}
-		applied := d.store.View()
-		defer applied.Release()
-		r.estimator.update(applied, next.Held)
+		if r.estimator.outdatedBy(u, next.Held) {
+			applied := d.store.View()
+			defer applied.Release()
+			r.estimator.update(applied, next.Held)
+		}
 		return nil
 	}, func(err error) {
 		now := r.env.Now()
