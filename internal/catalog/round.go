@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"math"
 	"sort"
 	"time"
 
@@ -10,10 +11,10 @@ import (
 )
 
 const (
-	// Rounds start at least minRoundGap apart, and roundGapPerNode for each node
-	// in a large cluster. A round costs the leader five messages a node, so 5,000 a second at most.
+	// Rounds start at least minRoundGap apart, and roundGapPerRoot times the square root of the nodes: a second for a
+	// thousand. That shares the cost of size between the time to acknowledge and the work, which is a sync and seven messages a node.
 	minRoundGap     = 125 * time.Millisecond
-	roundGapPerNode = time.Millisecond
+	roundGapPerRoot = 32 * time.Millisecond
 	// reviewGapPerNode gathers reports, so that the leader neither looks through the nodes nor confirms its lead once for each.
 	reviewGapPerNode = 10 * time.Microsecond
 	// stallAfter is how long a round may last before operators are told what it waits for.
@@ -87,7 +88,7 @@ func (l *leader) advanceRounds() {
 	if l.agreed <= l.target || l.agreed < l.state.MapAt || l.open() && !l.abandonRound() {
 		return
 	}
-	gap := max(minRoundGap, time.Duration(len(l.sessions))*roundGapPerNode)
+	gap := max(minRoundGap, time.Duration(math.Sqrt(float64(len(l.sessions))))*roundGapPerRoot)
 	if wait := l.openedAt + gap - l.env.Now(); wait > 0 && !l.backlogged() && !l.cutShort {
 		l.reviewIn(wait)
 		return
