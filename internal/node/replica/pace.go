@@ -10,8 +10,9 @@ const (
 	// the 10 ms after which a client hedges. More than one in slowShare is too many.
 	slowLookup = 5 * time.Millisecond
 	slowShare  = 100
-	// slowForIngestion is the time from which a lookup counts toward slowing ingestion.
-	slowForIngestion = 30 * time.Millisecond
+	// slowForIngestion is the time from which a lookup counts toward slowing ingestion. On busy cores
+	// it has waited about as long before the node read it.
+	slowForIngestion = 20 * time.Millisecond
 
 	// The gap between pages is from next to nothing up to that of 32 MiB a second. A
 	// node that is overloaded anyway still helps its group back to three copies.
