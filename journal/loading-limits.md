@@ -1,0 +1,70 @@
+# What limits a load
+
+All runs were on two to six cores of a machine whose load average was 30 to 50. None was on separate machines.
+
+## One long chain at a million hashes a second
+
+On 72 machines the two largest chains went at 0.6 to 1.8 million a second, with everything mostly idle.
+
+We first looked for a stage that one thread does for the whole chain. There is none: the dearest, the leader's loop, takes under 0.1 µs a hash. So the limit is a window, and a chain has three.
+
+| Window | Was | Gives a million a second if one turn of it takes |
+|---|---|---|
+| Unpublished steps | 27 MiB each for two chains | 1 s, or two rounds |
+| Steps sent and not yet committed | 4 of 2 MiB | 0.3 s |
+| Advertisements being fetched | 32, of about 13,000 hashes | 0.4 s |
+
+The first fits best. A round waits for the slowest of all nodes, and of 72 one-core nodes some one is always flushing or merging, while the mean stays low. That is inferred.
+To imitate it we ran 144 nodes on six cores, and kept one at random stopped, for 0.8 s at a time.
+
+| One provider, 24 million entries, in turn | Seconds |
+|---|---|
+| 64 MiB unpublished | 52.3, 50.2 |
+| 4 MiB for each group, up to 192 | 22.9, 22.2, which is the six cores' limit |
+
+The second build also had the next change, and [those for the leader](thousand-nodes.md), which saved a few percent where nothing was stopped.
+
+**Packets.** TLS wrote each record of 16 KiB by itself. [We had tried a buffer](mesh.md#writing) and seen nothing, and `BenchmarkSend` still shows nothing, because on a connection that is never idle TCP joins the records anyway. Steps and feeds start on idle ones.
+With a pooled buffer of 256 KiB, loading 16 million entries into three nodes took 117,000 packets in place of 190,000, twice each. The members' CPU fell from 14.8 and 15.1 s to 13.7 and 14.4.
+
+**Steps in flight.** Twelve had [gained 11%](slow-load.md#one-large-chain) at a delay of 0.1 s, and were dropped because paced nodes would get them turned away. A chain now has twelve only while few others are busy and its last commit took under 0.5 s. We did not measure it again.
+
+**Left alone.** A wider window of fetches would hide a publisher's lost packets, but those may come from the 32 requests themselves. And a chain is still walked at a round trip an advertisement before any of it is applied: 85,000 take 3 to 9 minutes.
+
+## Ten million contexts at 3,000 a second
+
+We expected the table to fall off a cliff once its filters outgrew Pebble's cache. So we drove the ledger and the table alone, with 64 chains, up to ten million.
+
+| µs an advertisement | At 300,000 | At 10 million |
+|---|---|---|
+| Applying, on one thread | 51 to 60 | 60 to 87 |
+| The leader's two verdicts, on up to four | 41 to 60 | 63 to 84 |
+| All of a follower's CPU, with compactions | 79 | 127 to 141 |
+| All of the leader's | 120 to 137 | 184 to 220 |
+
+There is no cliff, and three times the cache changed nothing. The one thread could apply 12,000 a second. With real processes, two million contexts kept four cores full at about 4,000 a second.
+So the limit is the sum: about 450 µs in three members, 250 in a worker and what the synthetic providers need to sign and serve. **We did not make it faster.** It needs cores: about one for each 1,100 a second.
+
+| Weighed | Would save, by the profile |
+|---|---|
+| A Bloom filter of the whole table in memory. Seven of the leader's eight reads find nothing, and a memtable has no filter. | A tenth, for a scan of the table at each start and 2 to 4 bytes a row |
+| Another Ed25519 library | A twenty-fifth |
+| No mark for each queued advertisement | Half of the writes, but outcomes depend on the marks |
+
+## Replay beside lookups
+
+On two server cores, lookups at half the held rate and the stream take 1.3 to 1.5. A replay needs about 80 core-seconds, so it cannot both hold the rate and end in 75 s there.
+It did neither, because an advertisement was charged as 50 hashes and costs 140: at the throttle's floor it still filled the cores.
+
+| 20,000 advertisements, 2^23 hashes, one run each | Charges for applying and finding | Slow from | Seconds | Worst 10 s p99, ms |
+|---|---|---|---|---|
+| Cold, 10,000 lookups a second | 50, 15 | 30 ms | 25, 32 | 385, 242 |
+| | 125, 15 | 30 | 46 | 184 |
+| Cold, 7,000 | 50, 15 | 30 | 31, 28 | 201, 147 |
+| | 140, 90 | 30 | 32 | 63 |
+| | 140, 90 | 15 | 50, and 85 while others used the cores | 86, 209 |
+| Cached, on tmpfs, 8,000 | 50, 15 | 30 | 15 | 270 |
+| | 140, 90 | 15 | 32 | **35: held** |
+
+We kept 140, 15 and 20 ms, **and have no sound run of exactly that:** the machine's load average had passed 100, and both builds then refused lookups before the replay began.
+An unlimited walk kept p99 under 40 ms in nearly every second of the quiet runs, and charging it in full doubled its time. At 15 ms a healthy cold cluster might sit at the floor, where an advertisement of a million hashes takes 8 s.
