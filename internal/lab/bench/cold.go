@@ -134,30 +134,26 @@ func (s *squeeze) start(ctx context.Context, index *subject, cached, pageShare f
 	return revive(ctx, nodes)
 }
 
-// keep follows the nodes' memory, and takes in each that is started again.
-func (s *squeeze) keep(ctx context.Context, pids func() []int, dirs []string) error {
+// keep follows the nodes' memory, and takes in each that is started again. It returns
+// the first error, but only when ctx ends, since caged nodes would wait for ever at the last limit.
+func (s *squeeze) keep(ctx context.Context, pids func() []int, dirs []string) (first error) {
 	evicted := time.Now()
 	for known := make([]int, len(s.throttles)); ; {
 		for i, pid := range pids() {
 			if pid != 0 && pid != known[i] {
-				known[i] = pid
-				err := s.throttles[i].Add(pid)
-				if err == nil && s.cage != nil {
-					err = s.cage.Add(pid)
-				}
-				if err != nil {
-					return err
+				known[i], first = pid, cmp.Or(first, s.throttles[i].Add(pid))
+				if s.cage != nil {
+					first = cmp.Or(first, s.cage.Add(pid))
 				}
 			}
 		}
-		var err error
 		if s.cage != nil {
-			err = s.cage.CapCache(s.pages)
+			first = cmp.Or(first, s.cage.CapCache(s.pages))
 		} else if time.Since(evicted) > evictPeriod {
-			evicted, err = time.Now(), host.EvictClean(dirs...)
+			evicted, first = time.Now(), cmp.Or(first, host.EvictClean(dirs...))
 		}
-		if err != nil || sleep(ctx, capPeriod) != nil {
-			return err
+		if sleep(ctx, capPeriod) != nil {
+			return first
 		}
 	}
 }
