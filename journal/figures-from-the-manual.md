@@ -1,0 +1,58 @@
+# Figures from the manual
+
+The manual had grown to 38,900 words, and was cut by a third. Most of what went was said twice, or by `--help`. These measurements went too, because they came from single runs, older commits or busy machines, or because no reader would act on them. They stand here as they were published.
+
+## The gateway
+
+On one core of a busy AMD EPYC, over 256 connections that each wait for their answer. Half of the lookups find two providers,
+and half nothing. Over half of the gateway's time is the kernel's. Runs vary twofold. All but the first row are single runs of 1f2b03a.
+
+| Index | Lookups a second | Memory |
+|---|---|---|
+| 40 contexts | 36,000 (31,100 to 40,200), where 92966d8's gateway answered 33,000 in turn, and 1f2b03a's 30,000 | 13 MiB |
+| A million contexts | 23,000 | 255 MiB |
+| 10 million contexts | 20,600 | 2.1 GiB |
+| The same, with `--records-mib 256` | 17,300 | 540 MiB |
+| All ask for one hash that is in 5,000 contexts of 10 providers | 5,200 | 285 MiB |
+
+Lookups of such a crowded hash that wait together open it once. One alone takes 1 ms.
+
+```sh
+go test ./test -run XXX -bench Gateway -benchtime 100000x -count 3
+go test ./test -run XXX -bench ManyContexts -benchtime 5s -contexts 10000000   # one node, and a stand-in for the catalog
+```
+
+32 readers of a 35 MB answer took about 100 MiB.
+
+## Ingestion
+
+- From 20 ms away, with everything on 4 cores of an AMD EPYC, 16 advertisements of half a million new hashes came in at 1.1 million hashes a second, as from next door: `go test ./test -run - -bench FarProvider -benchtime 1x`.
+- A worker peaked at 143 MiB with one chain of a million advertisements, and at 349 MiB with 210 chains that all had a backlog.
+- The default quota of 10 trillion hashes is 19 years at 10 billion a week.
+- One hash in 26,000 contexts, the most seen in public, meets the limit on a bucket once in 50,000.
+- A repeated lookup of a crowded bucket took 0.1 to 2 ms.
+- While there are lookups, a lone advertisement of a million hashes is spread over about 3 s.
+
+## The catalog and fronts
+
+- At 40 billion hashes a week, a year adds 17 million advertisements to the table, and each week adds 4 hours to a rebuild at 2.7 million hashes a second.
+- After the leader died, acknowledgements went on in 1 to 1.5 s, or up to 3 s if a member that had just started won. A leader that nodes could not reach was replaced within about 2 s.
+- Huge pages saved about 8% of a front's CPU.
+
+## Privacy
+
+A second hash takes about 150 ns. With 64 candidates an operator would name 39% of single lookups. One that could place a reader's lookup among 1,000 others did no better than a blind guess. The benchmark had 15.7 candidates, and took about 20 minutes on two cores.
+
+## Faults at 999 simulated nodes
+
+`go test ./internal/sim -run WhatFaultsCost -nodes 999 -v -parallel 1` takes about 4 minutes and 3 GB. One provider advertises twice a second for a simulated minute. Messages take up to 2 ms, a node's writes up to 3 ms, and a member's jobs up to 0.3 ms. Handling a message takes no time. The index has 24 keys, so a round changes far more of it than of a real one.
+
+| Fault | Lookups that ask the leader | Median acknowledgement | Worst |
+|---|---|---|---|
+| None | 0.28% | 0.46 s | 1.4 s |
+| A node is 45 ms away | 0.33% | 0.68 s | 1.3 s |
+| A node's disk takes up to 400 ms | 0.29% | 0.61 s | 1.6 s |
+| The leader is killed every 4 s | 0.40% | 1.1 s | 4.8 s |
+| A node is killed every 3 s | 0.28% | 1.8 s | 3.5 s |
+| A node is killed every 2 s, so that some dead one always has a lease | 0.41% | 2.8 s | 4.5 s |
+| The same on average, at random times | 0.30% | 1.4 s | 5.1 s |
