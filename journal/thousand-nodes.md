@@ -11,7 +11,7 @@ On the small machines a packet costs 100 µs or more, and one thread carries all
 | Rounds 0.5 s apart, by arithmetic | 10,000, and 1,300 for its share of the feeds |
 
 We expected the leader's scans of all nodes to matter. They were a fifth of its 0.43 cores, and half of that was reading the clock, which was a full system call. Sockets were a third.
-An idle node takes 0.3 to 0.4% of a core, half of it Go's monitor thread, which any ordinary system call wakes. It has 14 to 27 MB of heap.
+An idle node takes 0.3 to 0.8% of a core, as the host is more or less busy, half of it Go's monitor thread, which any ordinary system call wakes. It has 14 to 27 MB of heap.
 
 ## Changes
 
@@ -28,6 +28,11 @@ An idle node takes 0.3 to 0.4% of a core, half of it Go's monitor thread, which 
 | Grants that ride on a round's notices | It saves a fifth of what is left, and a broadcast would need a confirmation first, which lengthens doubt. |
 | No broadcast when a round opens: nodes learn of it as they renew | It saves a tenth, for 0.5 s on every acknowledgement. |
 | Nodes never fetch from the leader | It saves a twentieth with five members, and moves connections during an election. |
+
+Afterwards an idle leader of 300 nodes had 1,570 messages a second, of which 1,200 are renewals, and a follower 250. With 999 nodes a follower had 640, where it had had 3,600.
+
+**Neither run of 999 shows how fast such a cluster is.** In the first the members' core was full: the lead changed twice, and acknowledgements took 3.4 s at the median and 6.5 at p99.
+In the second the nodes had four cores of a slower host, which they filled even when idle. They missed renewals, and acknowledgements took 25 s. With 300 nodes on those cores they took 1.4 s, and 3.2 at p99.
 
 ## What a round costs a node
 
