@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/spf13/cobra"
 
 	"github.com/hushdex/hushdex/internal/ohttp"
@@ -81,7 +80,7 @@ run by someone other than the index's operator. It needs no credential or disk.`
 // relayServer guards the metrics, since an index that read them would see when a reader has taken its response.
 func relayServer(r *relay.Relay, metrics *prometheus.Registry, audience process.Audience) web.Config {
 	operators := map[string]web.Handler{
-		"/metrics": web.Standard(audience.Guard(promhttp.HandlerFor(metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 4})), process.MetricsCost),
+		"/metrics": web.Standard(audience.Guard(process.MetricsHandler(metrics)), process.MetricsCost),
 		"/health":  web.Standard(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") }), 2*web.RequestCost),
 		"/ready": web.Standard(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 			if err := r.Ready(request.Context()); err != nil {

@@ -22,6 +22,8 @@ const (
 	calm = 250 * time.Millisecond
 	// majority bounds the count of late readers less timely ones, so that it follows a change within so many requests.
 	majority = 64
+	// Jobs that cost less than worthRefusing in all, or about 64 requests, are late for another reason, such as a storm of handshakes.
+	worthRefusing = time.Millisecond
 )
 
 // A Resource is a kind of slot.
@@ -119,6 +121,8 @@ type Queue struct {
 	root  Reader
 	order uint64
 	lens  [Resources]int
+	// refusable is the cost of the jobs for the CPU that are not patient.
+	refusable time.Duration
 }
 
 // Len returns how many jobs wait for a resource.
@@ -133,7 +137,7 @@ func (q *Queue) parent(of *Reader) *Reader {
 
 // Add puts a job among its reader's, in the order of arrival.
 func (q *Queue) Add(r Resource, j *Job) {
-	q.lens[r]++
+	q.count(r, j, 1)
 	s := &j.Reader.shares[r]
 	j.older, j.newer = s.newest, nil
 	if s.oldest != nil && j.Arrived.Before(s.oldest.Arrived) {
@@ -149,6 +153,12 @@ func (q *Queue) Add(r Resource, j *Job) {
 		q.order++
 		own.start, own.order, above.waiting.resource = max(own.start, above.clock), q.order, r
 		heap.Push(&above.waiting, reader)
+	}
+}
+
+func (q *Queue) count(r Resource, j *Job, n int) {
+	if q.lens[r] += n; r == CPU && !j.Patient {
+		q.refusable += time.Duration(n) * j.Cost
 	}
 }
 
@@ -238,6 +248,9 @@ func (q *Queue) judge(r Resource, j *Job, now time.Time) (_ Verdict, late bool) 
 		return Expired, late
 	}
 	for reader := j.Reader; late && !j.Patient && reader != nil; reader = q.parent(reader) {
+		if r == CPU && reader != j.Reader && q.refusable < worthRefusing {
+			break
+		}
 		if s := &reader.shares[r]; now.Before(s.sheddingUntil) || !s.lateSince.IsZero() && now.Sub(s.lateSince) > Patience {
 			s.sheddingUntil = now.Add(calm)
 			return Shed, late
@@ -255,7 +268,7 @@ func (q *Queue) Rest(r Resource, reader *Reader) {
 }
 
 func (q *Queue) remove(r Resource, j *Job, cost time.Duration) {
-	q.lens[r]--
+	q.count(r, j, -1)
 	s := &j.Reader.shares[r]
 	*s.after(j.older), *s.before(j.newer) = j.newer, j.older
 	j.older, j.newer = nil, nil

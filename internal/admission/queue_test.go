@@ -207,6 +207,16 @@ func TestManyReadersWithoutABacklogAreRefusedTogether(t *testing.T) {
 	}
 }
 
+func TestAFewReadersThatAreLateForAnotherReasonAreServed(t *testing.T) {
+	d := newDesk()
+	d.run(4*time.Second, func(int) {
+		d.Add(CPU, &Job{Ticket: Ticket{Reader: &NewNetwork(1).Others, Arrived: d.now.Add(-3 * Timely), Deadline: d.now.Add(time.Hour)}, Cost: 15 * time.Microsecond})
+	})
+	if len(d.refused) > 0 || len(d.served) < 3990 {
+		t.Errorf("%d were served, and %d refused", len(d.served), len(d.refused))
+	}
+}
+
 func TestABurstThatIsOverIsForgotten(t *testing.T) {
 	d, readers := newDesk(), connections(NewNetwork(1), 200)
 	for _, each := range []int{1, 2, 1} {

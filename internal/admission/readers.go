@@ -19,7 +19,7 @@ type Reader struct {
 // A Network is the readers behind one address. Its connections are its children.
 type Network struct {
 	Reader
-	// Others is a child for requests through a proxy, which have no connection of their own to answer for them.
+	// Others is a child for requests that no connection answers for, such as those through a proxy.
 	Others Reader
 	// Handshakes is for connections that are not made yet.
 	Handshakes Reader

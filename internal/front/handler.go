@@ -148,6 +148,9 @@ type post struct {
 	begun    bool
 }
 
+// pageful is about the most lookups that an app makes at once.
+const pageful = 16
+
 var parsedRequests = sync.Pool{New: func() any { return new(lookup.Request) }}
 
 func (s *Server) native(r *web.Request) {
@@ -157,10 +160,15 @@ func (s *Server) native(r *web.Request) {
 		reject(r, failure(http.StatusBadRequest, badLookup(err)))
 		return
 	}
-	x, out := s.newExchange(r.Conn, r.Reader, r.Arrived, len(parsed.Queries)), &post{response: r.Response}
+	reader := r.Reader
+	if len(parsed.Queries) > pageful {
+		reader = r.BatchReader()
+	}
+	x, out := s.newExchange(r.Conn, reader, r.Arrived, len(parsed.Queries)), &post{response: r.Response}
 	out.output = output{server: s, conn: r.Conn, protocol: parsed.Protocol, carrier: out, open: len(parsed.Queries)}
 	x.setQueries(parsed)
 	x.out = &out.output
+	x.Patient = reader != r.Reader // a quick refusal would only bring such a connection's next request sooner
 	s.queue.Submit(x.prepare())
 }
 

@@ -41,6 +41,15 @@ type header interface {
 	all() iter.Seq2[string, string]
 }
 
+// BatchReader is Reader for a request that asks for much work. A connection has a share of its own for those only once its
+// client has shown that it reads. Otherwise a thousand that never read would have a thousand shares while their buffers fill.
+func (r *Request) BatchReader() *admission.Reader {
+	if c := r.Conn; r.Reader == &c.reader && c.written.Load()-c.unsent.Load() < provenAfter {
+		return &c.network.Others
+	}
+	return r.Reader
+}
+
 // Header returns the values of a field, joined by commas. The name must be in lower case.
 func (r *Request) Header(name string) string { return r.header.values(name) }
 

@@ -8,6 +8,8 @@ const (
 	firstWindow = 128 << 10
 	maxWindow   = 4 << 20
 	heldUpAfter = 10 * time.Millisecond
+	// provenAfter is more than the buffers between a server and a client that does not read hold.
+	provenAfter = 1 << 20
 )
 
 // A Waiter waits for room in a connection's window.

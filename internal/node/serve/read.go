@@ -236,8 +236,6 @@ func (s *Server) ReadLarge(sc *Scratch, q *forward.Query, held *lookup.Held, dea
 	s.large.Inc()
 	answer := func(v *pinnedReading) error {
 		defer v.Release()
-		s.scanning <- struct{}{}
-		defer func() { <-s.scanning }()
 		err := sc.answer(v.view, q, held, scan.MaxBudget)
 		cost += Cost(sc.Scanner.Cost(), len(sc.bucket))
 		return err

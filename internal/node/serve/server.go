@@ -3,7 +3,6 @@
 package serve
 
 import (
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -59,8 +58,6 @@ func (v realReading) Append(dst []byte, s *scan.Scanner, q lookup.Query, held *l
 type Server struct {
 	replica Replica
 	queue   *admission.Scheduler
-	// scanning has a place for each large scan that may be under way. Their slots are more, since those also wait for others.
-	scanning chan struct{}
 	// pins counts the views that lookups hold.
 	pins atomic.Int64
 
@@ -75,7 +72,7 @@ func New(r Replica, queue *admission.Scheduler, metrics prometheus.Registerer) *
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	return &Server{
-		replica: r, queue: queue, scanning: make(chan struct{}, runtime.GOMAXPROCS(0)),
+		replica: r, queue: queue,
 		read:  counter("hushdex_lookups_read_total", "Lookups answered from this node's replica, for readers and peers."),
 		asked: counter("hushdex_lookups_asked_total", "Lookups that had to ask the catalog. Divide by hushdex_lookups_read_total for their share."),
 		large: counter("hushdex_lookups_crowded_total", "Lookups that read thousands of entries, and so had a slot for large work."),

@@ -8,7 +8,6 @@ import (
 	"net/http/pprof"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hushdex/hushdex/internal/web"
@@ -86,9 +85,6 @@ func (p *Process) Serve(ctx context.Context, s Service) error {
 	})
 }
 
-// MetricsCost is about the time of a core that gathering a process's metrics takes.
-const MetricsCost = 2 * time.Millisecond
-
 func (p *Process) newServer(ctx context.Context, s Service) *web.Server {
 	config, routes := s.Public, p.routes(ctx, s)
 	metrics, others := web.Standard(routes, MetricsCost), web.Standard(routes, 2*web.RequestCost)
@@ -108,7 +104,7 @@ func (p *Process) newServer(ctx context.Context, s Service) *web.Server {
 
 // routes adds the operator's paths to a service's own. The process is not ready once ctx ends.
 func (p *Process) routes(ctx context.Context, s Service) http.Handler {
-	metrics := promhttp.HandlerFor(p.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 4})
+	metrics := MetricsHandler(p.Metrics)
 	if s.MetricsFor != nil {
 		metrics = s.MetricsFor.Guard(metrics)
 	}
