@@ -56,3 +56,14 @@ A second hash takes about 150 ns. With 64 candidates an operator would name 39% 
 | A node is killed every 3 s | 0.28% | 1.8 s | 3.5 s |
 | A node is killed every 2 s, so that some dead one always has a lease | 0.41% | 2.8 s | 4.5 s |
 | The same on average, at random times | 0.30% | 1.4 s | 5.1 s |
+
+## A node's CPU by the number of candidates
+
+Medians of three runs at 8a4ae43, on one server core of a shared AMD EPYC, of `hushdex-lab bench lookup --quick --idle --clients 4 --apps 1000 --candidates N --app-share 0|1 --rate R`, and of `lookup-exact`. R was 15,000 for clients, 4,000 for apps and 1,000 at 256 candidates.
+
+| Candidates | With a copy of the records | From an app |
+|---|---|---|
+| Exact | 30 µs | |
+| 1 | 30 µs | 100 µs |
+| 16 | 32 µs | 120 µs |
+| 256 | 270 µs | 700 µs |

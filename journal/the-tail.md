@@ -1,0 +1,30 @@
+# The tail
+
+## The problem
+
+With one hop the median was 3 ms, and the p99 was still to be won. The bare program had shown how not to: hedging every lookup after 15 ms took its p99 from 27 ms to between 55 and 223, presumably because an asker that is slow itself finds every lookup late. 1f2b03a had separate rules for a silent target, a slow one, a long queue, a late request and a begun answer, with probes to bring a target back.
+
+## The choice
+
+One estimate for each target: a moving average of its delay, or the age of what it has left unanswered if that is more, plus 10 µs for each query under way. A lookup leaves its preferred replica when that is over twice another's plus a margin. So a stalled node is left before anything is late, and hedges only rescue what was already sent.
+
+- **The margin is 1 to 5 ms, by slot.** Leaving the preferred replica costs cache: a store makes 0.73 reads a lookup without the preference, and 0.5 with it. With one margin all slots would move at once, and with a random one each asker would move different slots.
+- **No probes.** The excess over the usual delay halves every 100 ms, so real lookups return, and the hedge covers them. Probes had told gateways that a front was well before it had its records.
+- **A slow asker does not hedge.** It knows by its own timer firing over 5 ms late.
+- **An answer that waits for the catalog says so,** and is not hedged.
+
+## What was tried
+
+| Change | Result | |
+|---|---|---|
+| Hedge after 6 ms and 1.5 times the usual delay, in place of 10 ms and twice | p99 13.8 to 16.9 ms against 13.8 to 15.1, three runs each on 12 machines | Dropped |
+| Workers at nice 10, the catalog too, or `SCHED_BATCH` | No gain in `lookup-cold` | Dropped |
+| A nap of 1 ms before a node's reads, to gather them | Within the noise | Dropped |
+
+On one machine, execution traces put the cold tail down to bursts of ingestion on the same two cores, and to background work in blocking system calls. That is why we expected priorities to help, and we do not know why they did not. Bursts of 20,000 to 30,000 reads for dropping repeats were one cause, and [now yield](block-cache.md).
+
+A lone cold lookup takes a node about 100 µs on these virtual machines: 22 to write, 19 to submit the read, 25 to scan, 9 to read the request and 10 in Go's scheduler. Half is system calls, which only larger batches share.
+
+## What a slow disk still costs
+
+When one node's disk fell to a tenth of the reads that it needed, nothing was refused, but the first two seconds had p99s of about 900 and 690 ms. We think that the node's cached answers keep its average low while its misses wait, and that the budget for hedges is then spent. That is not proved. With every disk at half, timely answers were 0.65 of what the disks allowed, against a target of 0.8.
