@@ -8,10 +8,25 @@ import (
 	"sync"
 
 	"github.com/hushdex/hushdex/internal/lab/load"
+	"github.com/hushdex/hushdex/internal/synth"
 )
 
-// fewApps is enough connections for lookups to go on while some wait for a frozen process.
+// fewApps is how many connections a reader of apps has, and how many lookups any of the other readers has under way.
+// More would wait for an app until their time was nearly up, and then each cost it its connection, for ever.
 const fewApps = 64
+
+// atMost skips the lookups that come while n are under way.
+func atMost(n int, find load.Find) load.Find {
+	places := make(chan struct{}, n)
+	return func(h synth.Hash, done func(error)) {
+		select {
+		case places <- struct{}{}:
+			find(h, func(err error) { <-places; done(err) })
+		default:
+			done(errSkipped)
+		}
+	}
+}
 
 // connectOthers starts a relay, and a reader for each way to look up that the usual readers do not take.
 func (r *rig) connectOthers(ctx context.Context) error {
@@ -52,7 +67,7 @@ func (t *trial) offerOthers(ctx context.Context) {
 	var readers sync.WaitGroup
 	for name, find := range t.others {
 		readers.Go(func() {
-			result := t.offer(ctx, t.LookupRate/4, find)
+			result := t.offer(ctx, t.LookupRate/4, atMost(fewApps, find))
 			total := &result.Total
 			text := fmt.Sprintf("reader %s: of %d lookups, %d were answered and %d refused", name, total.Offered, total.Timely+total.Slow, total.Refused)
 			if first := cmp.Or(result.FirstFailure, result.FirstRefusal); first != nil {

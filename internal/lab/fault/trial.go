@@ -122,7 +122,7 @@ func (r *rig) try(ctx context.Context, s Scenario, rng *rand.Rand) (Outcome, err
 
 func seconds(d time.Duration) float64 { return float64(d.Milliseconds()/10) / 100 }
 
-var errSkipped = errors.New("not sent, since the clock runs slow")
+var errSkipped = errors.New("not sent, since the clock runs slow or the reader is full")
 
 // offer looks up the mix until ctx ends.
 func (t *trial) offer(ctx context.Context, rate float64, find load.Find) *load.Result {
