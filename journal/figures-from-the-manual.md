@@ -67,3 +67,53 @@ Medians of three runs at 8a4ae43, on one server core of a shared AMD EPYC, of `h
 | 1 | 30 µs | 100 µs |
 | 16 | 32 µs | 120 µs |
 | 256 | 270 µs | 700 µs |
+
+## On separate machines, before one hop
+
+These are virtual machines (AMD EPYC, 4 GiB a core) in three zones. Nodes have one core, and fronts eight. The readers are 32 gateways and 10,000 apps over TLS, and a fifth of the lookups are the apps'. The index has a million contexts, and takes in 80,000 hashes a second throughout. [The lab](../docs/lab.md#on-many-machines) has the commands.
+
+Each figure is one run, over all readers together. No answer was wrong. [The journal](real-readers-at-scale.md) has the other runs.
+
+**The network limits every run.** A machine's traffic passes through one thread of a tunnel, which is about 80% busy on a front. A bare round trip takes 2 to 4 ms when idle, and up to 12 ms at p99 under load. Some machines are half as fast as others.
+
+### Two billion hashes on 72 nodes
+
+Commit 669b530, with 7 fronts; 8c395f0 loaded the data. For the hot key, the emptied node and the relay, the fronts and readers were dbe24ac, and the relay ran while their pace was being varied. Each node has 4.7 GiB of data, which is more than its memory. Loading took 29 minutes, of which the last 17 went to two chains with a quarter of the hashes each.
+
+| Ten minutes at 250,000 lookups a second | | Target |
+|---|---|---|
+| Refused or failed | 0 of 150 million | |
+| p50, p99 | 26 ms, 61 ms | p99 under 20: **missed** |
+| Over 40 ms | 9%. **No 10-second window held,** and the worst had a p99 of 86 ms. | Every window holds: **missed** |
+| Acknowledgements, p50 and p99 | 0.35 s, 3.8 s | |
+| CPU and memory of the median machine, measured from outside | 64%, 77% | |
+
+The fronts' hosts took 3 cores from them meanwhile. The highest rate held on those hosts was 112,000.
+
+| Event, at 250,000 a second | Worst one-second p99 | Refused or failed | Recovery |
+|---|---|---|---|
+| A node loses power for 10 s | 50 ms, as without it | 0 | |
+| A front is killed, and restarted 10 s later | 1.2 s, on its return | 1,424 on its connections, and 4,021 on its return | Ready 1 s after its start |
+| Half of all lookups ask for one key | 78 ms | 0 | |
+| An emptied node copies its shards, during that | 92 ms | 0 | Not timed |
+| Every catalog member is down for 60 s* | 104 ms | 0 | A leader within 1 s |
+| A zone's nodes and the leader are cut off for 30 s* | Over 1% refused in five seconds | 44,569, or 0.6% | Under 5 s |
+| 100,000 advertisements are replayed, and the workers killed* | 188 ms | 1,322 in the first 165 s | 335 s in all, at a round trip each |
+
+\* With one node dead already. The lost zone therefore left one group with one node.
+
+Removing 50 million entries was acknowledged in 0.2 s, and within three minutes a node had given back about 40 of its 60 MB of them. 4,000 apps' lookups a second through a relay had a p50 of 42 ms, where the others had 23 to 39, and none was refused.
+
+### 12, 72 and 249 nodes
+
+Commit 0cdd60a, with 67 million hashes, in steps of 10 s, and with requests between fronts 4 ms apart. Server cores include 12 for the catalog and a worker.
+
+| Nodes | Fronts | Held a second | p99 | Per server core | Nodes' cores busy | Readers' cores busy |
+|---|---|---|---|---|---|---|
+| 12 | 1 | 64,000 | 33 ms | 2,000 | 22% | 38% of 20 |
+| 72 | 6 | 250,000 | 36 ms | 1,890 | 29% | 55% of 40 |
+| 249 | 21 | 350,000 | 37 ms | 820 | 23% | 54% of 88 |
+
+**The target of 85% at 249 nodes is missed: it is 41%.** Every gateway talks to every front, so more fronts mean smaller batches and more packets for each lookup. At 249 nodes, 700,000 a second were all answered, with a p99 of about 50 ms in a usual second. Above the held rates the readers stalled at times too.
+
+No cluster with fronts has had more than 249 nodes. [1,000 nodes on one machine](first-scale-runs.md) ran at 92966d8.
