@@ -37,7 +37,7 @@ A request that finds the queue empty, and has waited under 0.5 ms, runs on its c
 | No shedding of everyone while under about 64 requests wait | 283 | 109 |
 | 1f2b03a, at half that rate | 7,627, with a median of 3.4 s | |
 
-The first gain came from a profile: a flood of `/metrics` ran outside the queue. The next two changes came from a guess, that 1,000 deaf connections had 1,000 shares, and from a counter, that each node refused 3 to 5 million of their lookups, which only brought the next request sooner. Neither did anything by itself, and we did not try the last change without them. That one was the cause. Handshakes and large scans made every request late, so everyone was shed, though the refused lookups were a small part of the work. The same change took the `overload` fault, whose nodes run 10 ms in 100, from about 7,000 refusals of an ordinary gateway to none. 1f2b03a had 735.
+The first gain came from a profile: a flood of `/metrics` ran outside the queue. The next two changes came from a guess, that 1,000 deaf connections had 1,000 shares, and from a counter, that each node refused 3 to 5 million of their lookups, which only brought the next request sooner. Neither did anything by itself, and we did not try the last change without them. That one was the cause. Handshakes and large scans made every request late, so everyone was shed, though the refused lookups were a small part of the work. Six runs of 10 s on the result refused from 0.5 to 11%. These changes also took the `overload` fault, whose nodes run 10 ms in 100, from about 7,000 refusals of an ordinary gateway to none, or 13% when cold. 1f2b03a had 735.
 
 Our first reading of these runs was spoilt by the lab. Its memory limit made the server size itself for 60 MB.
 

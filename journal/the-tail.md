@@ -27,4 +27,6 @@ A lone cold lookup takes a node about 100 µs on these virtual machines: 22 to w
 
 ## What a slow disk still costs
 
-When one node's disk fell to a tenth of the reads that it needed, nothing was refused, but the first two seconds had p99s of about 900 and 690 ms. We think that the node's cached answers keep its average low while its misses wait, and that the budget for hedges is then spent. That is not proved. With every disk at half, timely answers were 0.65 of what the disks allowed, against a target of 0.8.
+When one node's disk fell to a tenth of the reads that it needed, nothing was refused, but the first two seconds had p99s of about 900 and 690 ms. We first suspected the estimate and the budget for hedges. But apps have no router: theirs waited at the slow node until it shed them, after 1.5 s, and only then went to another replica. A node now takes them there as soon as its disk has no free slot. On four noisy machines the worst second was then 47, 524 and 1,409 ms, the last on a host that is slow in every benchmark, against 770 without the change. **So the target of 40 ms is still missed.** The reads that began before the depth was cut cannot be taken back, and only a hedge of a node's own reads would save those.
+
+With every disk at half, timely answers were 0.80, 0.82 and 1.48 of what the disks allowed, against 1.03 without the change and 0.65 on an earlier build. Cached lookups count too, which is how it can pass 1.

@@ -3,6 +3,7 @@ package front
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -190,7 +191,7 @@ func (x *exchange) start(p *admission.Pass, to int, keys uint64, busy bool) (cos
 		return !q.Large && q.ExpectedKeys(keys) <= serve.LargeAt/2 && x.place.within(q.Query)
 	}
 	id, end := x.started, x.started
-	for end < to && x.place.grouped && usual(end) {
+	for end < to && x.place.grouped && usual(end) && !x.betterElsewhere(end) {
 		end++
 	}
 	if end > id {
@@ -210,6 +211,15 @@ func (x *exchange) start(p *admission.Pass, to int, keys uint64, busy bool) (cos
 		x.take(p, lookup.Reply{ID: id, Status: lookup.Unavailable}, nil)
 	}
 	return 0
+}
+
+// betterElsewhere reports whether a lookup would queue for the disk here, while another replica is quick. Readers with a router see to that themselves.
+func (x *exchange) betterElsewhere(id int) bool {
+	if x.choosesReplica || !x.server.queue.DiskFull() {
+		return false
+	}
+	table := x.server.forwarder.usual.router.Table()
+	return table != nil && slices.ContainsFunc(table.Replicas(x.Queries[id].Key.Slot()), func(t *nodeTarget) bool { return t.Expected() < admission.Timely/2 })
 }
 
 // mayForward reports whether a lookup that this process cannot answer may go to others. One from inside

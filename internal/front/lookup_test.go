@@ -175,6 +175,31 @@ func TestSlowPeerIsNotTakenForDown(t *testing.T) {
 	})
 }
 
+func TestAppsOfANodeWithASlowDiskAreServedByTheOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, index.Compact)
+		c.fill(500)
+		node := c.nodes[0]
+		node.cold.Store(true)
+		node.diskTakes.Store(int64(20 * time.Millisecond))
+		node.serialDisk = true
+		var apps sync.WaitGroup
+		var late atomic.Int64
+		for _, q := range slices.DeleteFunc(distinct(2000, 16), func(q lookup.Query) bool { return q.Key[0] >= 0x80 })[:500] {
+			time.Sleep(2 * time.Millisecond)
+			apps.Go(func() {
+				asked := time.Now()
+				if node.wantTruth(q); time.Since(asked) > 40*time.Millisecond {
+					late.Add(1)
+				}
+			})
+		}
+		if apps.Wait(); late.Load() > 100 {
+			t.Errorf("%d of 500 were late", late.Load())
+		}
+	})
+}
+
 // The clock stands still here unless everything waits, so a message's timing follows from the rules alone.
 func TestLookupsOfManyReadersShareMessages(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
