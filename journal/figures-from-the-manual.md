@@ -117,3 +117,99 @@ Commit 0cdd60a, with 67 million hashes, in steps of 10 s, and with requests betw
 **The target of 85% at 249 nodes is missed: it is 41%.** Every gateway talks to every front, so more fronts mean smaller batches and more packets for each lookup. At 249 nodes, 700,000 a second were all answered, with a p99 of about 50 ms in a usual second. Above the held rates the readers stalled at times too.
 
 No cluster with fronts has had more than 249 nodes. [1,000 nodes on one machine](first-scale-runs.md) ran at 92966d8.
+
+## Faults on real processes
+
+One run of each with `--fronts 2 --records --members 5 --cache-mib 2` and the defaults: six nodes, format `compact`, a million hashes, 80,000 hashes and 2,000 lookups a second.
+It had 4 cores of a shared AMD EPYC, so these show leases and time-outs, not latency. No answer was wrong.
+
+| Scenario | Lookups refused | Longest wait for an acknowledgement, s | Recovery, s |
+|---|---|---|---|
+| Kill, freeze or cut off a node | 0 of 37,866 | 2.5 to 3.0 | 0.3 to 0.8 |
+| Kill, freeze or cut off a worker | 0 of 65,472 | 2.4 to 5.6 | 0.6 to 3.1 |
+| Kill, freeze or cut off a follower | 0 of 38,279 | 0.2 to 0.8 | 0.3 to 1.0 |
+| Kill, freeze or cut off the leader | 0 of 37,661 | 1.6 to 1.8 | 0.3 to 0.6 |
+| Empty, earlier, torn, flipped or full disk of a node | 0 of 77,971 | 2.7 to 4.5 | 1.0 to 3.0 |
+| Empty, earlier, torn, flipped or full disk of the leader | 0 of 54,400 | 0.8 to 1.4 | 0.7 to 1.7 |
+| `kill-front`, `isolate-front` | 0 of 23,649 | 0.2 to 0.3 | 0.2 to 0.3 |
+| `lose-zone` | 0 of 17,379 | 3.6 | 2.7 |
+| `rolling-restart` | 0 of 22,074 | 5.8 | 0.6 |
+| `grow`, `drain`, `spare` | 0 of 58,911 | 3.1 to 5.6 | 1.1 to 3.2 |
+| `fill-group` | 0 of 29,595 | 9.8 | 1.2 |
+| `kill-everything` | 4,237 of 12,382 | 5.1 | 3.9 |
+| `group-down` | 4,795 of 15,468 | 6.6 | 2.1 |
+| `no-majority` | 4,776 of 30,980 | 14.0 | 5.2 |
+| `flap` | 0 of 57,162 | 8.5 | 2.8 |
+| `overload` | 3,228 of 25,050 | 4.4 | 0.9 |
+
+`fill-catalog` failed in one run of two. If the members' disks fill within moments of each other, the leader may hand over in an election that cannot be saved, and the catalog has no leader until there is space.
+
+## The store
+
+| Cold repeats a second, on one node | Store | Growth at the peak, with the log |
+|---|---|---|
+| 12,000 | 2.9 GB, alone | 1.4% |
+| 36,000 | the same | 3.8% |
+| As fast as they are taken: 125,000 | 1.1 GB, in a cluster | 11.0% |
+| The same, beside lookups: 121,000 | 0.6 GB, in a cluster | 11.8% |
+
+These are from 1f2b03a. The last two are `hushdex-lab bench repeats-cold` with workers that know none of the repeats, and three nodes on four cores and one busy disk.
+A flood's first round may hold 64 MiB, which delayed acknowledgements there by up to 45 s. At rest twins are at most a 64th.
+
+```
+go test ./internal/node/store -bench Store -entries 50000000 [-contexts N] [-value N] [-cached N]
+```
+
+loads one store as a node would and times lookups, repeats and start-up. `-cached 7` caches a seventh.
+`-bench Repeats` sends everything again.
+
+On a busy AMD EPYC virtual machine, in single runs whose times vary by about 30%:
+
+| Entries; contexts | Disk, B/entry | Open | Loading an entry: CPU; bytes written |
+|---|---|---|---|
+| 64 million; 1 million | 32.3 | 0.3 s | 1.3 µs; 161 |
+| 600 million; 1 million | 29.0 | 1.2 s | |
+| 20 million; 10 million | 109, mostly records | 2 s | 3.3 µs; 234 |
+
+`-bench Traffic -benchtime 1x` sends the standard workload's keys on a schedule. With 64 million entries and no records read, a lookup takes this many reads:
+
+| A seventh cached | The same, with evenly hot keys | The same, with all slots asked for | A thirtieth cached |
+|---|---|---|---|
+| 0.47 to 0.51 | 0.51 | 0.73 | 0.79 |
+
+A read costs 11 µs of CPU among 32, 18 among 4, and about 60 alone. [The journal](disk-reads.md) has the floor.
+
+```
+go test ./internal/node/scan -bench Answers -keys 8388608 -contexts 1048576
+```
+
+times whole answers on a replica with recent changes of every kind. "Amid changes" means that nine providers and nine
+contexts have changed since the asker's version. On the same machine, where runs vary twofold:
+
+| A node names the records (840 bytes) | The same, amid changes | A node sends them (7 kB) | A front joins for a gateway | A front joins for an app |
+|---|---|---|---|---|
+| 2.0 µs | 3.6 µs | 9.3 µs | 3.2 µs | 8.7 µs |
+
+## Faults on real processes, before the store had its own cache
+
+One run of each with `--fronts 2 --records --members 5` and the defaults: six nodes, format `compact`, a million hashes, 80,000 hashes and 2,000 lookups a second.
+It had 5 cores of a shared AMD EPYC, so these show leases and time-outs, not latency. No answer was wrong.
+
+| Scenario | Lookups refused | Longest wait for an acknowledgement, s | Recovery, s |
+|---|---|---|---|
+| Kill, freeze or cut off a node | 0 of 37,378 | 2.6 to 3.0 | 0.4 to 0.6 |
+| Kill, freeze or cut off a worker | 0 of 74,091 | 2.6 to 5.5 | 0.5 to 5.1 |
+| Kill, freeze or cut off a follower | 0 of 37,718 | 0.2 to 0.5 | 0.5 to 0.7 |
+| Kill, freeze or cut off the leader | 0 of 38,070 | 1.1 to 1.5 | 0.5 to 0.9 |
+| Empty, earlier, torn, flipped or full disk of a node | 0 of 64,245 | 2.6 to 3.7 | 1.1 to 2.8 |
+| Empty, earlier, torn, flipped or full disk of the leader | 0 of 54,770 | 0.8 to 1.2 | 0.8 to 1.8 |
+| `kill-front`, `isolate-front` | 0 of 26,702 | 0.4 | 0.5 to 1.2 |
+| `lose-zone` | 0 of 14,342 | 3.8 | 1.4 |
+| `rolling-restart` | 0 of 19,809 | 2.4 | 0.7 |
+| `grow`, `drain`, `spare` | 0 of 78,740 | 4.4 to 5.0 | 1.7 to 6.8 |
+| `fill-group`, `fill-catalog` | 0 of 63,317 | 9.8 | 1.2 to 1.4 |
+| `kill-everything` | 4,139 of 12,300 | 5.0 | 3.9 |
+| `group-down` | 4,817 of 14,033 | 5.7 | 1.4 |
+| `no-majority` | 5,494 of 28,952 | 13.4 | 4.2 |
+| `flap` | 13 of 58,278 | 8.4 | 4.2 |
+| `overload` | 14 of 21,054 | 2.3 | 0.4 |
