@@ -20,6 +20,8 @@ figures. All are from three cores of a busy machine, over loopback, with the old
 | A middlebox forgets the connections of a gateway that has one URL | no lookup fails, and none is slow | none fails, and one takes 4 s |
 | h2spec 2.2.1, strict | 7 of 146 fail | none |
 
+The gateway's growth depends on its cores: for a 10 MB answer it was 54 to 62 MiB with two or three, and 71 to 193 with twenty or more, where lookups share no request. Its test now has both.
+
 The first case was reported as refusals. Readers who wait for each answer only saw it as 90 ms for each lookup, with none refused.
 The middlebox case got worse: the old client hedged on a new connection, and a stream has to be given up first. With several
 URLs a hedge goes to another one, but a middlebox may have forgotten that stream too.

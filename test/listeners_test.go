@@ -207,8 +207,14 @@ func TestManyReadersOfALargeAnswerAtTheGateway(t *testing.T) {
 	const contexts = 2000
 	c := localtest.Start(t, local.Options{Nodes: 3})
 	hash := publishLarge(t, c, contexts)
-	gateway := startDaemon(t, localtest.Binary(t), "gateway", "--index", c.URLs(auth.Node)[0], "--listen", "127.0.0.1:0")
-	target := gateway.await(`http://[\d.:]+`) + "/multihash/" + hash.B58String()
+	// With many cores the lookups share no request, so each has a bucket of its own. The client bounds those at 128 MiB, which the collector can double.
+	for cores, mib := range map[int]int64{2: 100, 32: 256} {
+		gateway := startDaemon(t, "env", fmt.Sprint("GOMAXPROCS=", cores), localtest.Binary(t), "gateway", "--index", c.URLs(auth.Node)[0], "--listen", "127.0.0.1:0")
+		readTogether(t, gateway.await(`http://[\d.:]+`)+"/multihash/"+hash.B58String(), contexts, gateway.cmd.Process.Pid, mib)
+	}
+}
+
+func readTogether(t *testing.T, target string, contexts, pid int, mib int64) {
 	var whole response
 	localtest.Eventually(t, func() error { // until the last advertisement shows
 		var answer struct {
@@ -220,7 +226,7 @@ func TestManyReadersOfALargeAnswerAtTheGateway(t *testing.T) {
 		return nil
 	})
 	t.Logf("the answer has %d MB", len(whole.body)/1e6)
-	wantUnder := watchMemory(t, gateway.cmd.Process.Pid)
+	wantUnder := watchMemory(t, pid)
 	var readers sync.WaitGroup
 	for range 32 {
 		readers.Go(func() {
@@ -242,7 +248,7 @@ func TestManyReadersOfALargeAnswerAtTheGateway(t *testing.T) {
 		})
 	}
 	readers.Wait()
-	wantUnder(100)
+	wantUnder(mib)
 }
 
 // startMiddlebox passes connections on to a URL. After forget, those that it has carry nothing more, and stay open.
