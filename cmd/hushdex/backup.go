@@ -59,7 +59,7 @@ other members with empty folders.
 
 The nodes keep their data, if nothing has been ingested since the backup. Nodes
 that have moved on refuse the restored catalog. Then restore with --reindex, and
-empty every node's folder: the policy and the publishers are kept, and every
+empty every node's and front's folder: the policy and the publishers are kept, and every
 chain is ingested again. Lookups are refused until "hushdex catalog open".
 
 Keys and policy may have changed since the backup. The commands that change them

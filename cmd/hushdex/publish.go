@@ -44,7 +44,7 @@ and replaced or withdrawn a whole context at a time. Without --context no conten
 changes: --addr gives new addresses, and otherwise the chain is announced as it
 is, which finishes a run that was cut short.
 
-An index in time hides a provider whose chain it can no longer reach, so keep
+An index may hide a provider whose chain it can no longer reach, so keep
 one "hushdex publish --serve" running for as long as you provide the content.`,
 		Example: `  hushdex publish --ingest http://127.0.0.1:7410 --context site --car site.car --addr /dns4/example.org/tcp/4001
   ipfs refs local | hushdex publish --ingest http://127.0.0.1:7410 --key ~/.ipfs/config --context repo --addr /dns4/example.org/tcp/4001 -
