@@ -11,7 +11,7 @@ A new entry needs a row here. An empty last column means that the decision still
 | Entry | Decision and outcome | Superseded |
 |---|---|---|
 | [main-job](main-job.md) | The number to raise is correct lookups a second per server core, at a p99 under 40 ms, during ingestion. Lookups outnumber new entries 30 to 1. | |
-| [one-queue](one-queue.md) | All work waits in one fair queue, and only a standing queue is refused. | |
+| [one-queue](one-queue.md) | All work waits in one fair queue, and only 1.5 s of lateness is an overload. It replaced ten mechanisms and the event loops. Beside bad neighbours, refusals went from 9,741 of 15,000 in its first version to 283, and 40 ms is still missed. | |
 | [one-server](one-server.md) | One bounded HTTP server behind every listener. Beside 8,000 handshakes, readers' p99 went from 761 to 14 ms. | |
 | [native-protocol](native-protocol.md) | Lookups travel in batches, and answers in frames: 259,000 exact lookups a second per core, against 10,400 stock ones. Only a POST was built. | Partly: streams and the rule for batching, by [one-hop](one-hop.md); the sharing of records, by [named-records](named-records.md). |
 | [named-records](named-records.md) | A node names the records that the asker holds. An answer of 16 candidates went from 8.2 kB to 837 bytes. | |
@@ -27,8 +27,8 @@ A new entry needs a row here. An empty last column means that the decision still
 | [crowded-buckets](crowded-buckets.md) | No limit may apply to a count that another provider controls. The cut keeps each class's newest context, and clients fetched a bucket over 30 MiB in halves. | Partly: halving and the 30 MiB, by [bounded-buckets](bounded-buckets.md). |
 | [admission](admission.md) | Shed a queue that stands for 200 ms, and throttle in the client. Timely answers in overload went from 291,000 to 535,000 a second. | By [sharing](sharing.md), and then [one-queue](one-queue.md). |
 | [sharing](sharing.md) | Each reader got its own limit on waiting, and answers are sent only as the reader takes them. Before, 128 connections could shut a node for 30 s. | Partly: the limits, accounts and pacer, by [one-queue](one-queue.md); the bounds on memory, by [one-server](one-server.md). |
-| [event-loops](event-loops.md) | Apps' connections were parked on epoll loops. That saved a fifth of a front's CPU, and 7,200 lookups a second per core still missed 20,000. | The loops are gone: see [one-queue](one-queue.md) and [one-server](one-server.md). Huge pages stay. |
-| [stock-requests](stock-requests.md) | A loop beside fasthttp's took stock lookups from 7,522 to about 11,000 a second per core, short of 15,000. | That loop is gone: see [one-queue](one-queue.md) and [one-server](one-server.md). |
+| [event-loops](event-loops.md) | Apps' connections were parked on epoll loops. That saved a fifth of a front's CPU, and 7,200 lookups a second per core still missed 20,000. | By [one-queue](one-queue.md) and [one-server](one-server.md). The loops are gone. Huge pages stay. |
+| [stock-requests](stock-requests.md) | A loop beside fasthttp's took stock lookups from 7,522 to about 11,000 a second per core, short of 15,000. | By [one-queue](one-queue.md) and [one-server](one-server.md). The loop is gone. |
 
 ## Routing
 
@@ -42,9 +42,9 @@ In the order in which the decisions came, and the last two are today's. At first
 | [failover](failover.md) | The store's writer was the slow part, and not the fault: the worst second went from 88 ms to between 13 and 38. Later, bursts were kept from a replica that is 45 ms late. | Partly: leaving a slow replica, by [the-tail](the-tail.md); lasting refusals, by [one-queue](one-queue.md). |
 | [two-billion](two-billion.md) | Messages, not lookups, filled 72 nodes. Gathering for three times a node's delay took refusals from 15% to none at 250,000 a second. | Partly: gathering, by [one-router](one-router.md) and then [one-hop](one-hop.md); one chain's speed, by [far-chains](far-chains.md). |
 | [one-router](one-router.md) | One router for clients, fronts and nodes, after a review found five stalls in the two before it. It held lookups for 4 to 8 ms, to fill requests. | Partly: the pace, by [one-hop](one-hop.md); hedging and probes, by [the-tail](the-tail.md). There is still one router. |
-| [passing](passing.md) | Fronts passed lookups to each other, and sent on one beat. That took 20 to 30% off the nodes, and was no quicker. [gateway-cost](gateway-cost.md) and [lookup-cost](lookup-cost.md) then tuned the beat. | Both are gone: see [one-hop](one-hop.md). |
-| [one-hop](one-hop.md) | Gateways send straight to the owning node, over streams. Why the beat and passing were built, and then removed. | |
-| [the-tail](the-tail.md) | When to hedge, and when to leave a slow replica. | |
+| [passing](passing.md) | Fronts passed lookups to each other, and sent on one beat. That took 20 to 30% off the nodes, and was no quicker. [gateway-cost](gateway-cost.md) and [lookup-cost](lookup-cost.md) then tuned the beat. | By [one-hop](one-hop.md). Passing and the beat are gone. |
+| [one-hop](one-hop.md) | Gateways ask the nodes over streams, and replies set the pace. On 12 machines the median went from 6.7 to 3.6 ms, and gateways' p99 was 3 ms worse. It tells why the beat and passing were built, and then removed. | |
+| [the-tail](the-tail.md) | One estimate of each target's delay, and no probes. Hedging sooner and priorities gained nothing. With a slow disk the worst second is 47 to 1,409 ms, which misses 40. | |
 
 ## Store
 
@@ -71,9 +71,10 @@ In the order in which the decisions came, and the last two are today's. At first
 | [untidy-publishers](untidy-publishers.md) | Retry inside the fetch, behind one pacer for each address, and ask past caches. A chain that had nothing after 120 s takes 1.1 s. | |
 | [far-chains](far-chains.md) | Up to 32 advertisements of a chain are fetched at once: 1.1 million hashes a second from 20 ms away, against 640,000. | |
 | [repeats-at-the-worker](repeats-at-the-worker.md) | A file of keys for each large context, vouched for by a stamp in the ledger. Cold growth went from 31% to 0.002%, for 14% more disk. | |
-| [yielding](yielding.md) | Workers slow down while lookups are slow, to no less than 120,000 hashes a second. The runs do not show that it saves a rate. | |
+| [yielding](yielding.md) | Workers slow down while lookups are slow, to no less than 120,000 hashes a second. The runs do not show that it saves a rate. | Partly: an advertisement's charge, and when a lookup is slow, by [loading-limits](loading-limits.md). |
 | [stream-bursts](stream-bursts.md) | Six sources of bursts were spread out. With a quieter lab too, the worst second went from 106 ms to 26. The gains could not be told apart. | |
-| [slow-load](slow-load.md) | Loading had slowed mostly because the catalog never settled: now 8 s, from over 300. One chain may have 48 MiB unpublished, not 16. | Partly: a lone chain now does get 12 steps in flight, and a large cluster 192 MiB, as [the manual](../docs/architecture.md#from-announce-to-acknowledgement) says. |
+| [slow-load](slow-load.md) | Loading had slowed mostly because the catalog never settled: now 8 s, from over 300. One chain may have 48 MiB unpublished, not 16. | Partly: what a chain may have unpublished and in flight, by [loading-limits](loading-limits.md). |
+| [loading-limits](loading-limits.md) | A long chain was held by its window: with up to 192 MiB unpublished it took 23 s, not 51. Small advertisements need a core for each 1,100 a second, and are now charged what they cost. | |
 | [silence](silence.md) | Silence hides and deletes nothing by default, where it did after 7 and 14 days. A chain moves to a worker that can fetch it. | |
 | [reading-lists](reading-lists.md) | A list or a CAR file is read whole, or refused with its cause. `--replace` takes four advertisements, and leaves no gap. | |
 
@@ -88,8 +89,8 @@ In the order in which the decisions came, and the last two are today's. At first
 | [prepare](prepare.md) | A second phase, and lease holders in the log. With the leader killed every 4 s, lookups in doubt went from 59% to 0.05%. | Partly: rounds that hurry, by [grace](grace.md). |
 | [grace](grace.md) | A grace of 0.75 s lets a dead node's silence stand for a prepare. At 999 simulated nodes with a death every 2 s, 0.42% of lookups ask the leader, and not 58%. | |
 | [peers](peers.md) | Without the catalog a group answers under peer leases, and two of three as a pair. It refuses 0.39% during additions. A question for each batch came first, and was too slow. | |
-| [thousand-nodes](thousand-nodes.md) | Shared confirmations, and rounds 1 ms apart for each node, halve the leader's messages. The simulated median acknowledgement rose from 0.28 to 0.46 s. | |
-| [mesh](mesh.md) | Framed messages over mutual TLS, with a connection for each lane. A dead one is noticed in 2 s, and an idle one costs nothing. | Partly: large messages are now written in pieces of 256 KiB after all, which saves a bulk load 38% of its packets. |
+| [thousand-nodes](thousand-nodes.md) | Shared confirmations, and rounds spaced by the square root of the nodes, halve the leader's messages at 999. The simulated median acknowledgement rose from 0.28 to 0.46 s. | |
+| [mesh](mesh.md) | Framed messages over mutual TLS, with a connection for each lane. A dead one is noticed in 2 s, and an idle one costs nothing. | Partly: the writing of large messages, by [loading-limits](loading-limits.md). |
 | [rules-in-the-log](rules-in-the-log.md) | Rules and limits are in the log, and members compare a running hash of outcomes. Before, one odd follower lost 262 of 600 hashes. | |
 | [forgetting](forgetting.md) | Dead rows are dropped, but for the first of each stretch: 0.8 bytes an advertisement against 219 to 337. An old head still cannot bring content back. | Partly: how long a removal is kept, by [forks](forks.md). |
 | [forks](forks.md) | A context's rows stay until its removal is 10,000 advertisements old, so a fork either keeps the removal or is declined. | |
@@ -135,13 +136,17 @@ A run's figures are those of the commit that it names. [Performance](../docs/per
 | [starved-scenarios](starved-scenarios.md) | A scenario's clock slows by what other programs take, tenfold at most, and its limits stay. | Partly: the gate's floor of 256 lookups, by [one-queue](one-queue.md); probes, by [the-tail](the-tail.md). |
 | [unreliable-tests](unreliable-tests.md) | About 50 tests moved to a simulated clock and a network in memory. The failure that began it was the product's. | |
 | [standard-workload](standard-workload.md) | A million contexts, 32 gateways and 10,000 apps, over TLS. 92966d8 held 17,900 a second per core, where the easier workload gave 58,000. | |
-| [lab-at-full-size](lab-at-full-size.md) | The lab's own collector stalled runs for 100 to 250 ms, and its cold cache was 68% warm. | Partly: collections stalled [later runs](final-figures.md) too, and the lab now keeps its world out of the collector's sight. |
+| [lab-at-full-size](lab-at-full-size.md) | The lab's own collector stalled runs for 100 to 250 ms, and its cold cache was 68% warm. | Partly: the collector, by [lab-collections](lab-collections.md); the cold cache, by [cold-benchmarks](cold-benchmarks.md). |
+| [lab-collections](lab-collections.md) | The lab keeps its world where the collector does not look. A stand-in reader's worst second went from 55 ms or more to under 5. | |
+| [cold-benchmarks](cold-benchmarks.md) | Old and new builds get the same cache, a seventh of their data. 1f2b03a held 2,970 cold lookups a second per core in a quick run, at 1.28 reads each. | |
+| [site](site.md) | A run on many machines is the same command on each, and says what should run. It was rehearsed with 23 hosts on one machine. | |
 | [baseline](baseline.md) | The first build, 5dacc4b, and the peer, and what measuring them taught. 745f9ff held 16 times the first build's lookups, and ingested for an eighth of its CPU. | |
 | [first-benchmarks](first-benchmarks.md) | Every run behind the figures of 92966d8: 58,086 lookups a second per core, 60 times the peer's, with four clients and 750 contexts. | The workload, by [standard-workload](standard-workload.md); the figures, by [final-figures](final-figures.md). |
 | [read-path-figures](read-path-figures.md) | The runs of 8a4ae43: 57,132 lookups a second per core from gateways, and 3,506 from apps. | By [final-figures](final-figures.md). |
-| [final-figures](final-figures.md) | The runs of c754e27, behind the figures of 1f2b03a: 91,719 a second per core from gateways, and 8,906 from apps. | The read path that it measures was replaced: see [one-hop](one-hop.md) and [one-queue](one-queue.md). |
+| [final-figures](final-figures.md) | The runs of c754e27, behind the figures of 1f2b03a: 91,719 a second per core from gateways, and 8,906 from apps. | The read path that it measures was replaced, see [one-hop](one-hop.md) and [one-queue](one-queue.md). |
 | [first-scale-runs](first-scale-runs.md) | 92966d8 served 250,000 lookups a second from 2 billion hashes on 72 machines, at a p99 of 25 to 30 ms. 249 held 44% of what 12 did, for each node. | By [real-readers-at-scale](real-readers-at-scale.md), which has harder readers. |
-| [real-readers-at-scale](real-readers-at-scale.md) | With gateways, apps and fronts on 72 machines, 250,000 lookups a second missed 40 ms: p99 was 45 to 86. Packets were what was scarce. | The read path that it measures was replaced: see [one-hop](one-hop.md). |
+| [real-readers-at-scale](real-readers-at-scale.md) | With gateways, apps and fronts on 72 machines, 250,000 lookups a second missed 40 ms: p99 was 45 to 86. Packets were what was scarce. | The read path that it measures was replaced, see [one-hop](one-hop.md). |
+| [figures-from-the-manual](figures-from-the-manual.md) | Measurements that were cut from the manual, as they were published: the gateway, ingestion, the store, faults, and separate machines before one hop. | |
 
 ## Checks
 
@@ -155,3 +160,4 @@ A run's figures are those of the commit that it names. [Performance](../docs/per
 | [wrong-answers-third-check](wrong-answers-third-check.md) | A million aimed keys are feasible, so the catalog samples live entries. Two more faults of forks took up to 2,858 runs to find. | Partly: the sample's rate and limit, by [bounded-buckets](bounded-buckets.md). |
 | [wrong-answers-fourth-check](wrong-answers-fourth-check.md) | Every earlier input passed, and others of their kinds found seven faults. It also judges the tests that changed with the read path. | |
 | [planted-faults](planted-faults.md) | 22 planted faults showed which tests could not fail. With every read refused, 18 of the simulation's 55 had passed. | |
+| [one-queue-check](one-queue-check.md) | The rebuilt read path under faults, cold: no wrong answer in 2.5 million lookups. It found four faults, and one is open: full disks can cost the catalog its leader. | |

@@ -1,6 +1,6 @@
 # Event loops for apps
 
-**Superseded:** the loops are gone: see [one-queue](one-queue.md) and [one-server](one-server.md). Huge pages stay.
+**Superseded** by [one-queue](one-queue.md) and [one-server](one-server.md). The loops are gone. Huge pages stay.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # The events at full size, and what was the lab's own fault
 
-**Partly superseded:** collections stalled [later runs](final-figures.md) too, and the lab now keeps its world out of the collector's sight.
+**Partly superseded:** the collector, by [lab-collections](lab-collections.md); the cold cache, by [cold-benchmarks](cold-benchmarks.md).
 
 Eight benchmarks had never run at full size on the new read path. We ran each once, on 899cafe with a bound on the client's connections, to find the lab's faults before [the published figures](final-figures.md) were taken. Two ran at a time on a quiet machine, each with 6 server cores and 10 for the lab. The mix held 107,000 a second, so events ran at 53,600. No answer was wrong.
 

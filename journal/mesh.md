@@ -1,6 +1,6 @@
 # The mesh
 
-**Partly superseded:** large messages are now written in pieces of 256 KiB after all, which saves a bulk load 38% of its packets.
+**Partly superseded:** the writing of large messages, by [loading-limits](loading-limits.md).
 
 **Problem.** The catalog and the nodes are state machines that send messages which may be lost. They need a transport that never blocks them, proves each peer's role, keeps a lease from waiting behind a 32 MiB slice, and recovers within seconds of a partition healing.
 

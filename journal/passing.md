@@ -1,6 +1,6 @@
 # Passing lookups between fronts
 
-**Superseded:** both are gone: see [one-hop](one-hop.md).
+**Superseded** by [one-hop](one-hop.md). Passing and the beat are gone.
 
 ## The problem
 

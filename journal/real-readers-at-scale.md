@@ -1,6 +1,6 @@
 # Real readers on separate machines
 
-**Superseded:** the read path that it measures was replaced: see [one-hop](one-hop.md).
+**Superseded:** the read path that it measures was replaced, see [one-hop](one-hop.md).
 
 [Scale](../docs/scale.md) has the latest results and the machines. These are all the runs, in order. Each was made once, every answer was checked, and none was wrong.
 

@@ -1,6 +1,6 @@
 # Why loading had become slower
 
-**Partly superseded:** a lone chain now does get 12 steps in flight, and a large cluster 192 MiB, as [the manual](../docs/architecture.md#from-announce-to-acknowledgement) says.
+**Partly superseded:** what a chain may have unpublished and in flight, by [loading-limits](loading-limits.md).
 
 **Problem.** The standard data took 592 s to load and settle, against 372 s with 92966d8, and long chains walked at 500 to 1,900 advertisements a second.
 

@@ -1,6 +1,6 @@
 # Making the stock IPNI requests cheaper
 
-**Superseded:** that loop is gone: see [one-queue](one-queue.md) and [one-server](one-server.md).
+**Superseded** by [one-queue](one-queue.md) and [one-server](one-server.md). The loop is gone.
 
 ## The problem
 

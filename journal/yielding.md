@@ -1,5 +1,7 @@
 # Ingestion yields to lookups
 
+**Partly superseded:** an advertisement's charge, and when a lookup is slow, by [loading-limits](loading-limits.md).
+
 **Problem.** Applying a long chain took every spare core, and lookups passed 40 ms. [Lowering the workers' priority](replay.md#holding-the-rate) cured that and starved ingestion.
 
 **Kept: workers limit what they send by the share of slow lookups that nodes report, down to 120,000 hashes a second each.
