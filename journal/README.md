@@ -142,11 +142,9 @@ A run's figures are those of the commit that it names. [Performance](../docs/per
 | [site](site.md) | A run on many machines is the same command on each, and says what should run. It was rehearsed with 23 hosts on one machine. | |
 | [baseline](baseline.md) | The first build, 5dacc4b, and the peer, and what measuring them taught. 745f9ff held 16 times the first build's lookups, and ingested for an eighth of its CPU. | |
 | [first-benchmarks](first-benchmarks.md) | Every run behind the figures of 92966d8: 58,086 lookups a second per core, 60 times the peer's, with four clients and 750 contexts. | The workload, by [standard-workload](standard-workload.md); the figures, by [final-figures](final-figures.md). |
-| [second-figures](second-figures.md) | Every run behind the figures of 9a84e7c, in turn with 1f2b03a |
 | [read-path-figures](read-path-figures.md) | The runs of 8a4ae43: 57,132 lookups a second per core from gateways, and 3,506 from apps. | By [final-figures](final-figures.md). |
-| [second-figures](second-figures.md) | Every run behind the figures of 9a84e7c, in turn with 1f2b03a |
-| [final-figures](final-figures.md) | The runs of c754e27, behind the figures of 1f2b03a: 91,719 a second per core from gateways, and 8,906 from apps. | The read path that it measures was replaced, see [one-hop](one-hop.md) and [one-queue](one-queue.md). |
-| [second-figures](second-figures.md) | Every run behind the figures of 9a84e7c, in turn with 1f2b03a |
+| [final-figures](final-figures.md) | The runs of c754e27, behind the figures of 1f2b03a: 91,719 a second per core from gateways, and 8,906 from apps. | By [second-figures](second-figures.md), which measures the rebuilt read path on a smaller index. |
+| [second-figures](second-figures.md) | Every run behind the figures of 9a84e7c, in turn with 1f2b03a: 7,054 cold lookups a second per core against 2,245. Apps fell from 8,522 to 7,143. | |
 | [first-scale-runs](first-scale-runs.md) | 92966d8 served 250,000 lookups a second from 2 billion hashes on 72 machines, at a p99 of 25 to 30 ms. 249 held 44% of what 12 did, for each node. | By [real-readers-at-scale](real-readers-at-scale.md), which has harder readers. |
 | [real-readers-at-scale](real-readers-at-scale.md) | With gateways, apps and fronts on 72 machines, 250,000 lookups a second missed 40 ms: p99 was 45 to 86. Packets were what was scarce. | The read path that it measures was replaced, see [one-hop](one-hop.md). |
 | [figures-from-the-manual](figures-from-the-manual.md) | Measurements that were cut from the manual, as they were published: the gateway, ingestion, the store, faults, and separate machines before one hop. | |
@@ -163,4 +161,4 @@ A run's figures are those of the commit that it names. [Performance](../docs/per
 | [wrong-answers-third-check](wrong-answers-third-check.md) | A million aimed keys are feasible, so the catalog samples live entries. Two more faults of forks took up to 2,858 runs to find. | Partly: the sample's rate and limit, by [bounded-buckets](bounded-buckets.md). |
 | [wrong-answers-fourth-check](wrong-answers-fourth-check.md) | Every earlier input passed, and others of their kinds found seven faults. It also judges the tests that changed with the read path. | |
 | [planted-faults](planted-faults.md) | 22 planted faults showed which tests could not fail. With every read refused, 18 of the simulation's 55 had passed. | |
-| [one-queue-check](one-queue-check.md) | The rebuilt read path under faults, cold: no wrong answer in 2.5 million lookups. It found four faults, and one is open: full disks can cost the catalog its leader. | |
+| [one-queue-check](one-queue-check.md) | The rebuilt read path under faults, cold: no wrong answer in over 4 million lookups. It found four faults, and one is open: full disks can cost the catalog its leader. | |

@@ -1,6 +1,6 @@
 # The figures of c754e27
 
-**Superseded:** the read path that it measures was replaced, see [one-hop](one-hop.md) and [one-queue](one-queue.md).
+**Superseded** by [second-figures](second-figures.md), which measures the rebuilt read path on a smaller index.
 
 Every run behind docs/performance.md, with 2^26 hashes in a million contexts, TLS and 6 server cores unless it says otherwise. No answer was wrong. The machine was a fresh one of family 25, and [the last figures](read-path-figures.md) were of family 26, so only the ratios compare. Its host took under 0.03 cores until `overload`, where it took 1.6 to 2.5.
 
