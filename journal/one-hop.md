@@ -44,4 +44,4 @@ The tail was the same, which we had not expected. The stream won on CPU, and on 
 - **Streams went round a transport's `Dial`,** which is how programs reach Tor. That would have shown the reader's address. Such a transport now gets POSTs.
 - **A middlebox that forgets a stream** costs a gateway with one URL one lookup of 4 s. 1f2b03a hedged on a new connection, and lost nothing. A ping after a short silence would mend it, and is not built.
 - **A frozen group's lookups fail later,** after 2 to 2.5 s where it was 0.6, and then within 0.25 s. In return a pause of under 2 s fails none.
-- The bare program was not run beside these races, and none had more than 12 nodes.
+- The bare program was not run beside these races, and none had more than 12 nodes. [Larger runs](one-hop-at-scale.md) followed.
