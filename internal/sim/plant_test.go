@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -143,7 +144,8 @@ var shortcuts = []shortcut{
 		}
 		n := len(buf.Matches)
 		`),
-	wrongAnswer("close a file under a lookup that waits for the disk", "node/store/filestore/store.go", "len(unused) > 0 && v.refs.Load() > 0", "false"),
+	{"close a file under a lookup that waits for the disk", "node/store/filestore/store.go", "len(unused) > 0 && v.refs.Load() > 0", "false",
+		".", "RandomFaults", `WRONG ANSWER|memFile\)\.ReadAt`}, // the simulated disk panics at a read of a closed file
 	{"scrub the cache in place of the disk", "node/store/filestore/read.go", " && r.purpose != forScrub", "", ".", "UnderTheCache", "still on disk"},
 
 	{"vote after a restart without a survey", "catalog/raftlog/survey.go", "return answered == n-1 ||", "return true ||",
@@ -156,6 +158,7 @@ var shortcuts = []shortcut{
 
 // TestShortcutsAreCaught shows that the simulation can fail.
 func TestShortcutsAreCaught(t *testing.T) {
+	atOnce := make(chan struct{}, (runtime.NumCPU()+7)/8) // a search uses every core, but its build does not
 	for _, s := range shortcuts {
 		t.Run(s.name, func(t *testing.T) {
 			b := build{}
@@ -163,13 +166,16 @@ func TestShortcutsAreCaught(t *testing.T) {
 			if !*plant {
 				return
 			}
+			t.Parallel()
+			atOnce <- struct{}{}
+			defer func() { <-atOnce }()
 			// Each change to the product deals the seeds anew, and the rarest shortcuts take hundreds. The search ends at the first.
 			seeds := "3000"
 			if strings.HasPrefix(s.run, outageTests) { // they are scripted, and leave little to chance
 				seeds = "12"
 			}
 			output, err := b.test(t, s.pkg, "-run", s.run, "-failfast", "-seeds", seeds)
-			found := regexp.MustCompile(`(--- FAIL: \S+).*\n.*(` + s.caught + `).*`).Find(output)
+			found := regexp.MustCompile(`(--- FAIL: \S+.*\n.*|panic: (?s:.*))(` + s.caught + `).*`).Find(output)
 			if err == nil || found == nil {
 				t.Fatalf("not caught:\n%s", output)
 			}
