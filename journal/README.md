@@ -83,6 +83,7 @@ In the order in which the decisions came, and the last two are today's. At first
 | Entry | Decision and outcome | Superseded |
 |---|---|---|
 | [one-log](one-log.md) | One log orders everything, and not one for each shard. A full burst is 2.2 MB/s. | |
+| [election-reserve](election-reserve.md) | The log keeps 32 MiB allocated that only elections may use, so full disks no longer cost the catalog its leader. Space for votes alone would not have done. | |
 | [raft-library](raft-library.md) | etcd's Raft and not hashicorp's, since it replays from a seed and can lead on a full disk. It committed 164 MB/s. | |
 | [abstention](abstention.md) | A member that starts takes no part until it has surveyed the others: 100 ms. The price is that one dead and one restarted, of three, need the operator. | |
 | [publication](publication.md) | A store holds only what is published, so entries need no versions. Published and acknowledged are one position. | Partly: doubt and a new leader's 4.4 s, by [prepare](prepare.md); one chain's share, by [slow-load](slow-load.md). |
@@ -162,4 +163,4 @@ A run's figures are those of the commit that it names. [Performance](../docs/per
 | [wrong-answers-third-check](wrong-answers-third-check.md) | A million aimed keys are feasible, so the catalog samples live entries. Two more faults of forks took up to 2,858 runs to find. | Partly: the sample's rate and limit, by [bounded-buckets](bounded-buckets.md). |
 | [wrong-answers-fourth-check](wrong-answers-fourth-check.md) | Every earlier input passed, and others of their kinds found seven faults. It also judges the tests that changed with the read path. | |
 | [planted-faults](planted-faults.md) | 22 planted faults showed which tests could not fail. With every read refused, 18 of the simulation's 55 had passed. | |
-| [one-queue-check](one-queue-check.md) | The rebuilt read path under faults, cold: no wrong answer in over 4 million lookups. It found four faults, and one is open: full disks can cost the catalog its leader. | |
+| [one-queue-check](one-queue-check.md) | The rebuilt read path under faults, cold: no wrong answer in over 4 million lookups. It found four faults. | Partly: the one that it left open, by [election-reserve](election-reserve.md). |

@@ -1,5 +1,7 @@
 # Checking the rebuilt read path under faults
 
+**Partly superseded:** the open fault is mended, see [election-reserve](election-reserve.md).
+
 Since release 1f2b03a the read path has got streams, one queue and shared readings, the store its own cache and reads in the background, and the catalog [a grace](grace.md). There are takedowns and [remembered buckets](bounded-buckets.md) too.
 This check was made by a model that wrote none of it. No answer was wrong. Reading found two faults, which are mended. Running found two more, of which one is [open](#open-full-disks-can-cost-the-catalog-its-leader).
 

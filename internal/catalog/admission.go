@@ -120,7 +120,7 @@ func (l *leader) turnAway(from caller) {
 // admit proposes held steps, one from each source in turn, while there is room.
 // Workers plan for rules that are in the log, so their steps wait for the first.
 func (l *leader) admit() {
-	for passed := 0; passed < len(l.turns) && l.shards != nil && l.state.Rules > 0; {
+	for passed := 0; passed < len(l.turns) && l.shards != nil && l.state.Rules > 0 && l.member.HasRoom(); {
 		s := l.turns[0]
 		l.turns = l.turns[1:]
 		if s.unpublished >= min(shareOfFree*(s.held[0].room-l.unpublished), sharePerGroup*len(l.shards.Groups)) {

@@ -34,6 +34,9 @@ type cluster struct {
 	retained uint64
 	idle     bool
 	gone     []loop.Addr
+	// Members that start while crowded is set have a crowdedFS, which full fills.
+	crowded bool
+	full    map[loop.Addr]bool
 
 	confirmed, copies int
 }
@@ -63,6 +66,9 @@ func runningCluster(t *testing.T, size int) *cluster {
 func (c *cluster) add(addr loop.Addr, peers []loop.Addr) *world.Process {
 	p := c.w.Add(addr, auth.Catalog, func(env loop.Env, fs vfs.FS, log *slog.Logger) (world.Program, error) {
 		m := &machine{c: c}
+		if c.crowded {
+			fs = crowdedFS{fs, func() bool { return c.full[addr] }}
+		}
 		var err error
 		m.Member, err = Open(env, Config{Self: addr, Peers: peers, Gone: c.gone, FS: fs, Dir: "catalog", Log: log, SegmentSize: testSegmentSize}, m)
 		loop.Every(env, 30*time.Millisecond, m.work)

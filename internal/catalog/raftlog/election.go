@@ -11,6 +11,10 @@ const (
 	// slowWrite is how long a write of the log may take before it counts as trouble.
 	slowWrite       = time.Second
 	lastResortTicks = 6 * electionTicks
+
+	// electionReserve is disk space that only elections may use. A vote is written after the entries before
+	// it, which may be maxInflightBytes and a step. See journal/election-reserve.md.
+	electionReserve = 32 << 20
 )
 
 // An election is a follower's timer. Raft's own draws on crypto/rand, which a
@@ -48,11 +52,23 @@ func (m *Member) noteVote(term, vote uint64) {
 
 func (m *Member) noteRole(role raft.StateType, leader uint64) {
 	changed := leader != m.leader
-	m.role, m.leader = role, leader
+	m.role, m.leader, m.election.stalledAt = role, leader, 0
 	if changed && leader != raft.None {
 		m.heardLeader()
 		m.cfg.Log.Info("the catalog has a leader", "leader", m.Leader(), "term", m.term)
 	}
+}
+
+// electing reports whether the member has yet to write an entry of a leader that it hears.
+func (m *Member) electing() bool {
+	term, _ := m.log.term(m.log.durable)
+	return m.leader == raft.None || term < m.term
+}
+
+// HasRoom reports whether a leader should propose more bulk data. One that cannot write proposes
+// only enough to see whether the others can, since the next election would have to store it all.
+func (m *Member) HasRoom() bool {
+	return m.writer.err == nil || m.log.last().index <= max(m.log.commit, m.election.stalledAt)
 }
 
 // mayLead reports whether the member could serve if it were elected.

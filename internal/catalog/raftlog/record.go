@@ -46,6 +46,7 @@ func openLog(cfg Config) (*entryLog, hardState, error) {
 	if err != nil {
 		return nil, state, err
 	}
+	l.file.Reserve = electionReserve
 	if l.file.Damaged() {
 		cfg.Log.Warn("cut a torn or damaged record off the log", "last", l.last().index)
 	}

@@ -94,7 +94,8 @@ func (m *Member) write() {
 func (m *Member) tryWrite(b batch, state hardState, incarnation uint64) {
 	var locations []wal.Location
 	var err error
-	m.env.Work(logQueue, func() { locations, err = m.log.write(b, state) }, func() {
+	fromReserve := m.electing()
+	m.env.Work(logQueue, func() { locations, err = m.log.write(b, state, fromReserve) }, func() {
 		w := &m.writer
 		if err != nil && w.err == nil {
 			m.cfg.Log.Error("cannot write the log, and will keep trying", "error", err)
@@ -116,7 +117,7 @@ func (m *Member) tryWrite(b batch, state hardState, incarnation uint64) {
 }
 
 // write runs off the loop, and returns the locations of the batch's entries.
-func (l *entryLog) write(b batch, state hardState) ([]wal.Location, error) {
+func (l *entryLog) write(b batch, state hardState, fromReserve bool) ([]wal.Location, error) {
 	if b.erase {
 		if err := l.file.TrimBefore(everySegment); err != nil {
 			return nil, err
@@ -131,7 +132,11 @@ func (l *entryLog) write(b batch, state hardState) ([]wal.Location, error) {
 	for _, e := range b.entries {
 		records = append(records, e.record(e.previousTerm))
 	}
-	locations, err := l.file.Append(append(records, state.record())...)
+	write := l.file.Append
+	if fromReserve {
+		write = l.file.AppendFromReserve
+	}
+	locations, err := write(append(records, state.record())...)
 	if err != nil {
 		return nil, err
 	}

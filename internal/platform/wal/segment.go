@@ -29,6 +29,8 @@ type segment struct {
 	number uint64
 	file   vfs.File
 	end    int64 // where its last good record ends
+	// allocated is how far disk space has been set aside for the file.
+	allocated int64
 }
 
 // checksum covers a record's place too, so that one found elsewhere is refused.

@@ -32,6 +32,9 @@ func (at Location) end() int64 { return at.Offset + frameSize + int64(at.Size) }
 // A Log is an open log. Any goroutine may call Read, Size and Damaged at any
 // time. Calls of its other methods must not overlap each other.
 type Log struct {
+	// Reserve is how much disk space Append keeps allocated past the log's end. It fails if it cannot.
+	Reserve int64
+
 	fs          vfs.FS
 	dir         string
 	segmentSize int64
@@ -148,13 +151,23 @@ func (l *Log) Size() int64 { return l.size.Load() }
 // Append adds records, all to one segment, and returns once they are durable.
 // After an error the log goes on without them, so the call can be repeated;
 // but a restart before the next success may find the first few of them.
-func (l *Log) Append(records ...[]byte) ([]Location, error) {
+func (l *Log) Append(records ...[]byte) ([]Location, error) { return l.append(records, false) }
+
+// AppendFromReserve is Append, but goes on into the reserve if the disk is full.
+func (l *Log) AppendFromReserve(records ...[]byte) ([]Location, error) {
+	return l.append(records, true)
+}
+
+func (l *Log) append(records [][]byte, fromReserve bool) ([]Location, error) {
 	if len(records) == 0 {
 		return nil, nil
 	}
-	if !l.writable || l.last().end >= l.segmentSize {
-		l.writable = false
-		return l.appendSegment(records)
+	// The reserve is in the last segment, so it can be used only by staying there.
+	if !l.writable || l.last().end >= l.segmentSize && !fromReserve {
+		return l.appendSegment(records, fromReserve)
+	}
+	if err := l.last().reserve(l.Reserve, records); err != nil && !fromReserve {
+		return nil, err
 	}
 	before := l.last().end
 	locations, err := l.last().write(l.buffer, records)
@@ -163,16 +176,22 @@ func (l *Log) Append(records ...[]byte) ([]Location, error) {
 	return locations, err
 }
 
-func (l *Log) appendSegment(records [][]byte) ([]Location, error) {
-	var previousEnd int64
-	if len(l.segments) > 0 {
-		previousEnd = l.last().end
-	}
+func (l *Log) appendSegment(records [][]byte, fromReserve bool) ([]Location, error) {
 	file, err := l.fs.Create(l.path(l.next), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
 	s := &segment{number: l.next, file: file}
+	if err := s.reserve(l.Reserve, records); err != nil && !fromReserve {
+		return nil, errors.Join(err, file.Close(), l.fs.Remove(l.path(s.number)))
+	}
+	// The new header may survive a failure, and would cut off anything added to the last segment.
+	l.writable = false
+	var previousEnd int64
+	if len(l.segments) > 0 {
+		previousEnd = l.last().end
+		l.releaseReserve()
+	}
 	locations, err := s.write(l.buffer, append([][]byte{header(previousEnd)}, records...))
 	if err == nil {
 		err = SyncDir(l.fs, l.dir)

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"path/filepath"
+	"runtime"
 	"slices"
 	"syscall"
 	"testing"
@@ -139,5 +141,36 @@ func TestAppendLeavesALargeRecordAsItWas(t *testing.T) {
 	}
 	if stored, err := l.Read(at[0]); err != nil || !bytes.Equal(stored, record) || bytes.Count(record, []byte{1}) != len(record) {
 		t.Errorf("the record or its copy has changed: %v", err)
+	}
+}
+
+func TestOnlyTheLastSegmentKeepsAReserve(t *testing.T) {
+	const reserve = 1 << 20
+	dir := t.TempDir()
+	for range 3 {
+		l, err := Open(vfs.Default, dir, 100, func(Location, []byte) error { return nil })
+		if err != nil || l.Damaged() {
+			t.Fatal("the log did not open whole:", err)
+		}
+		l.Reserve = reserve
+		for range 3 {
+			_, appendErr := l.Append(make([]byte, 200))
+			err = errors.Join(err, appendErr)
+		}
+		if err := errors.Join(err, l.Close()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	var taken int64
+	names, _ := filepath.Glob(filepath.Join(dir, "*"))
+	for _, name := range names {
+		var stat syscall.Stat_t
+		if err := syscall.Stat(name, &stat); err != nil {
+			t.Fatal(err)
+		}
+		taken += stat.Blocks * 512
+	}
+	if taken > 2*reserve || taken < reserve && runtime.GOOS == "linux" {
+		t.Fatalf("%d segments take %d bytes", len(names), taken)
 	}
 }
