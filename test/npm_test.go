@@ -232,6 +232,8 @@ func TestNpmHeliaLosesNoProvider(t *testing.T) {
 		"/dns4/a b/tcp/443/https", "/dns4/a.300/tcp/443/https", "/ip6/::ffff:192.0.2.1/tcp/01", "/memory/1", "/ip6zone/x/ip6/fe80::1/tcp/1",
 		"/dns4/a b/tcp/443", "/dns4/a.0x7f/tls", "/dns4/xn--a.example/https", "/dns4/\u0301a.example/https",
 		"/ip6zone/x/ip6/2001:4860::1/tcp/443/https", "/ip4/8.8.8.0/ipcidr/24/https",
+		"/dns4/a.example/tcp/443/http-path/x", "/dns4/a.example/tls", "/dns4/a.example/tcp/443",
+		"/dns4/a.example/tcp/443/p2p/12D3KooWD3eckifWpRn9wQpMG9R9hX3sD158z7EqHWmweQAJU5SA",
 	} {
 		p, host := newProvider(t, odd, c.URLs(auth.Ingest)[0]), fmt.Sprintf("p%02d.example", i)
 		if hash == nil {

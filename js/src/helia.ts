@@ -24,6 +24,14 @@ const libp2pKeyCodec = 0x72
 
 const hostProtocols = new Set(['dns', 'dns4', 'dns6', 'dnsaddr', 'sni'])
 
+const namesIn = (addr: Multiaddr): string[] => addr.getComponents().map(({ name }) => name)
+const namesHTTP = (name: string): boolean => ['http', 'https', 'ws', 'wss'].includes(name)
+
+/** Helia tries only the first address that looks like HTTP, and takes any on port 443 for that. So those that name it come first. */
+function httpFirst(a: Multiaddr, b: Multiaddr): number {
+  return Number(namesIn(b).some(namesHTTP)) - Number(namesIn(a).some(namesHTTP))
+}
+
 /** Returns no multiaddr for an address that Helia could not dial anyway. Only IPNI software knows `/httpath`. */
 function parseAddr(text: string): Multiaddr[] {
   try {
@@ -33,6 +41,8 @@ function parseAddr(text: string): Multiaddr[] {
       if (name === 'ip6zone' || name === 'ipcidr') return []
       if (hostProtocols.has(name)) new URL(`https://${value}:443`)
     }
+    const names = namesIn(addr)
+    if (!names.some(namesHTTP) && (names.includes('http-path') || names[1] === 'tls')) return []
     return [addr]
   } catch {
     return []
@@ -55,7 +65,7 @@ export function hushdexRouter(index: Hushdex | Options): HeliaRouter {
       for (const [id, { addrs, protocols }] of peers) {
         yield {
           id: CID.createV1(libp2pKeyCodec, Digest.decode(base58btc.baseDecode(id))),
-          multiaddrs: [...addrs].flatMap(parseAddr), protocols: [...protocols], router: name, fallback: false,
+          multiaddrs: [...addrs].flatMap(parseAddr).sort(httpFirst), protocols: [...protocols], router: name, fallback: false,
         }
       }
     },

@@ -31,6 +31,8 @@ type addr struct {
 	text      string
 	protocols []string
 	reach     reach
+	// mistaken is set if Helia may take the address for HTTP, which it does not name.
+	mistaken bool
 }
 
 var addrMemo memo[string, addr]
@@ -71,6 +73,13 @@ func parseAddr(advertised string) addr {
 			text.WriteString("/" + value)
 		}
 	}
+	if !slices.ContainsFunc(a.protocols, namesHTTP) {
+		// No client dials a path, or TLS, with nothing to carry it. Helia would try, and end its whole search.
+		if slices.Contains(a.protocols, "http-path") || len(parts) > 1 && a.protocols[1] == "tls" {
+			return addr{reach: nowhere}
+		}
+		a.mistaken = web
+	}
 	a.text = text.String()
 	return a
 }
@@ -83,6 +92,21 @@ func escapePath(path string) (escaped string, ok bool) {
 // suggestsHTTP reports whether Helia may make a URL of an address with this part. A usual port is enough for it.
 func suggestsHTTP(c multiaddr.Component) bool {
 	return slices.Contains([]string{"/http", "/https", "/tls", "/tcp/80", "/tcp/443"}, c.String())
+}
+
+func namesHTTP(protocol string) bool {
+	return protocol == "http" || protocol == "https" || protocol == "ws" || protocol == "wss"
+}
+
+// mistakenLast keeps a libp2p address on port 443, say, from hiding an HTTP one: Helia tries only the first that looks like HTTP.
+func mistakenLast(a, b *addr) int {
+	switch {
+	case a.mistaken == b.mistaken:
+		return 0
+	case a.mistaken:
+		return 1
+	}
+	return -1
 }
 
 var (

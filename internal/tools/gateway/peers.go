@@ -45,6 +45,7 @@ func peersOf(records []client.Record, protocols, addrs string) []peerRecord {
 				continue
 			}
 		}
+		slices.SortStableFunc(p.addrs, mistakenLast)
 		p.last = nil // or it would keep all the records alive
 		kept = append(kept, p)
 	}

@@ -35,6 +35,9 @@ func TestAddressesAreSpelledForEveryClientOrLeftOut(t *testing.T) {
 		"/dns4/a.300/tcp/443/https":      "",
 		"/dns4/a.0x7f/tcp/443":           "",
 		"/dns4/xn--a.example/tls":        "",
+		"/dns4/a/tcp/443/http-path/x":    "",
+		"/dns4/a/tls":                    "",
+		"/dns4/a/wss/http-path/x":        "/dns4/a/wss/http-path/x",
 		"/ip6zone/x/ip6/::1/https":       "",
 		"/ip6zone/x/ip6/::1/tcp/1":       "/ip6zone/x/ip6/::1/tcp/1",
 		tcpAddr + "/tls/sni/a:b/http":    "",
@@ -51,6 +54,13 @@ func TestAddressesAreSpelledForEveryClientOrLeftOut(t *testing.T) {
 	}
 	if got := shown([]client.Record{{Addrs: []string{"/unix/a"}}}, "", "tcp,unknown"); got != "" {
 		t.Errorf("a provider that is left without an address is %s", got)
+	}
+}
+
+func TestAnAddressThatOnlyLooksLikeHTTPComesLast(t *testing.T) {
+	libp2p := "/dns4/b.example/tcp/443/p2p/" + alice.String()
+	if got, want := shown([]client.Record{{Addrs: []string{libp2p, tcpAddr, webAddr}}}, "", ""), tcpAddr+" "+webAddr+" "+libp2p; got != want {
+		t.Errorf("got %s, want %s", got, want)
 	}
 }
 
