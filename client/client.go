@@ -109,7 +109,7 @@ type Client struct {
 	largeOpeners chan struct{}
 	unopened     atomic.Int64
 
-	// router has no table until the index has described itself. keys is set before it, and routed after.
+	// router has no table until the index has described itself. keys is set before it, and routed after, until the URLs prove to be of two indexes.
 	router *route.Router[lookup.Query]
 	keys   atomic.Uint64
 	routed atomic.Bool
@@ -122,6 +122,9 @@ type Client struct {
 	// layoutDue is when the layout is to be fetched again in Unix nanoseconds, and mapVersion that of the last.
 	layoutDue  atomic.Int64
 	mapVersion atomic.Uint64
+
+	// clusters has the cluster that each given URL was last seen to lead to, or "".
+	clusters []string
 
 	mu       sync.Mutex
 	parked   []*call // waiting for the first layout
@@ -190,6 +193,7 @@ func New(urls []string, o Options) (*Client, error) {
 		}
 		c.given = append(c.given, strings.TrimRight(raw, "/"))
 	}
+	c.clusters = make([]string, len(c.given))
 	c.connect()
 	c.life, c.end = context.WithCancel(context.Background())
 	if o.RecordsBytes > 0 && c.relay == nil {

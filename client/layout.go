@@ -83,7 +83,7 @@ func (c *Client) unfit(raw string) bool {
 func (c *Client) park(l *call) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.router.Table() != nil {
+	if c.routed.Load() {
 		return false
 	}
 	c.parked = append(c.parked, l)
@@ -111,7 +111,10 @@ func (c *Client) refresh(sources []string) {
 	}
 	c.fetching = true
 	go func() {
-		layout, err := c.firstLayout(sources)
+		source, layout, err := c.firstLayout(sources)
+		if err == nil {
+			err = c.checkSameIndex(source, layout)
+		}
 		c.mu.Lock()
 		if err == nil {
 			if c.router.Table() == nil {
@@ -120,6 +123,8 @@ func (c *Client) refresh(sources []string) {
 			c.mapVersion.Store(layout.MapVersion)
 			c.router.SetTable(c.newTable(layout))
 			c.routed.Store(true)
+		} else if errors.Is(err, ErrMixedIndexes) {
+			c.routed.Store(false)
 		}
 		parked := c.parked
 		c.parked, c.fetching = nil, false
@@ -137,10 +142,11 @@ func (c *Client) refresh(sources []string) {
 
 // firstLayout returns the first layout that any of the sources gives. Few sources
 // are asked again, since behind a load balancer the same URL may lead to another node.
-func (c *Client) firstLayout(sources []string) (lookup.Layout, error) {
+func (c *Client) firstLayout(sources []string) (source string, _ lookup.Layout, _ error) {
 	ctx, cancel := context.WithTimeout(c.life, c.options.Timeout)
 	defer cancel()
 	type result struct {
+		source string
 		layout lookup.Layout
 		err    error
 	}
@@ -158,7 +164,7 @@ func (c *Client) firstLayout(sources []string) (lookup.Layout, error) {
 			next = time.After(wait)
 			go func() {
 				layout, err := c.fetchLayout(ctx, source)
-				results <- result{layout, err}
+				results <- result{source, layout, err}
 			}()
 		}
 		select {
@@ -166,7 +172,7 @@ func (c *Client) firstLayout(sources []string) (lookup.Layout, error) {
 			failed++
 			pointless := failed == asked && asked >= len(sources) && !errors.Is(r.err, ErrUnavailable)
 			if r.err == nil || failed == tries || pointless {
-				return r.layout, r.err
+				return r.source, r.layout, r.err
 			}
 		case <-next:
 		}

@@ -257,3 +257,22 @@ func TestReadersCannotTakeANodesLastFileDescriptor(t *testing.T) {
 		t.Errorf("the node logged:\n%s", log)
 	}
 }
+
+func TestFindRefusesTheURLsOfTwoIndexes(t *testing.T) {
+	t.Parallel()
+	nodes, fronted := localtest.Start(t, local.Options{Nodes: 3}), localtest.Start(t, local.Options{Nodes: 4, Fronts: 1})
+	const absent = "bafkreigh2akiscaildcqabsyg3dfr6chu3fgpregiymsck7e7aqa4s52zy"
+	node, front := fronted.URLs(auth.Node)[0], fronted.PublicURLs()[0]
+	if o := hushdexFind(t, "--index", node, "--index", front, absent); o.code != 1 {
+		t.Errorf("a node and a front of one index: %+v", o)
+	}
+	for _, other := range append(fronted.URLs(auth.Node), front) { // one is a spare
+		// A busy machine may keep one of them silent for longer than the client waits.
+		patiently(t, func() error {
+			if o := hushdex(t, "find", "--index", nodes.PublicURLs()[0], "--index", other, absent); o.code != 2 || !strings.Contains(o.stderr, "different indexes") {
+				return fmt.Errorf("%+v", o)
+			}
+			return nil
+		})
+	}
+}

@@ -2,6 +2,7 @@ package front
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 
 	"github.com/hushdex/hushdex/internal/index"
@@ -19,12 +20,26 @@ func (s *Server) keys() uint64 {
 	return s.forwarder.keys.Load()
 }
 
+// cluster names the cluster to readers, or is empty while this process has not heard from it.
+func (s *Server) cluster() string {
+	own := s.replica.Records()
+	if own == nil {
+		return ""
+	}
+	defer own.Release()
+	if own.Cluster() == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%016x", uint64(own.Cluster()))
+}
+
 func (s *Server) layout() response {
 	p := s.place()
 	if p == nil {
 		return refusals[lookup.Unavailable]
 	}
 	layout := lookup.NewLayout(p.Map, s.keys())
+	layout.Cluster = s.cluster()
 	if s.replica.IsFront() {
 		fronts := s.replica.Fronts()
 		if len(fronts) == 0 {

@@ -1,12 +1,12 @@
 import { Cached, Limiter, abortable, withRetries } from './async.js'
-import { malformed } from './codec.js'
 import { type Content, multihashOf } from './content.js'
 import { HushdexError, hasCode, statusError } from './errors.js'
 import { type Fetch, type Reply, request } from './http.js'
+import { SameIndex, fetchLayout } from './layout.js'
 import { type ProviderRecord, keyOf, open } from './open.js'
 import { type Pin, parsePin } from './pin.js'
 import {
-  type Bucket, type Query, decodeResponse, encodeRequest, keyBits, layoutPath, lookupPath, lookupType, maxResponseSize, queryFor,
+  type Bucket, type Query, decodeResponse, encodeRequest, keyBits, lookupPath, lookupType, maxResponseSize, queryFor,
 } from './protocol.js'
 import { checkHop, fetchPin, relayed, withRelayPin } from './relay.js'
 
@@ -35,7 +35,6 @@ export interface Options {
 
 /** A pin's prefix length is for buckets of this size too. */
 const defaultCandidates = 16
-const maxLayoutSize = 8 * 2 ** 20
 /** Further lookups wait their turn, and their time starts then. */
 const maxUnderWay = 64
 
@@ -70,6 +69,7 @@ export class Hushdex {
   #keys: number | undefined
   readonly #layoutKeys = new Cached(async () => ({ value: await this.#timed((signal) => this.#fetchKeys(signal)), expires: Infinity }))
   readonly #relayPin: Cached<Pin> | undefined
+  readonly #sameIndex: SameIndex | undefined
 
   /** Checks the options, and makes no request yet. */
   constructor(options: Options) {
@@ -86,7 +86,9 @@ export class Hushdex {
     this.#allContexts = options.allContexts ?? false
     this.#fetch = options.fetch ?? ((url, init) => fetch(url, init))
     this.#preferred = Math.floor(Math.random() * this.#urls.length)
-    if (relay !== undefined) {
+    if (relay === undefined) {
+      this.#sameIndex = new SameIndex(this.#urls, (url, timeout) => this.#timed(async (signal) => (await fetchLayout(this.#fetch, url, signal)).cluster, timeout))
+    } else {
       this.#relayPin = new Cached(() => this.#timed((signal) => withRetries(() => fetchPin(this.#fetch, relay, signal), signal)))
     }
   }
@@ -114,12 +116,12 @@ export class Hushdex {
   }
 
   /** Runs work until it ends, the timeout passes or the client is closed, and then aborts what is left of it. */
-  async #timed<T>(work: (signal: AbortSignal) => Promise<T>): Promise<T> {
+  async #timed<T>(work: (signal: AbortSignal) => Promise<T>, timeout = this.#timeout): Promise<T> {
     if (this.#closed) throw new HushdexError('closed')
     const controller = new AbortController()
     const timer = setTimeout(() => {
       controller.abort(new HushdexError('unavailable', 'no answer in time'))
-    }, this.#timeout)
+    }, timeout)
     this.#underWay.add(controller)
     try {
       return await abortable(work(controller.signal), controller.signal)
@@ -131,6 +133,7 @@ export class Hushdex {
   }
 
   async #lookUp(query: (bits: number) => Query, signal: AbortSignal): Promise<Bucket> {
+    await this.#sameIndex?.check(this.#timeout)
     const askPinned = async (pin: Pin): Promise<Bucket> => this.#ask(pin, query(await this.#prefixBits(pin)), signal)
     if (this.#pin !== undefined) return askPinned(this.#pin)
     if (this.#relayPin !== undefined) return withRelayPin(this.#relayPin, askPinned, signal)
@@ -185,12 +188,6 @@ export class Hushdex {
   }
 
   #fetchKeys(signal: AbortSignal): Promise<number> {
-    return this.#anyURL(async (url) => {
-      const reply = await request(this.#fetch, url + layoutPath, { signal }, maxLayoutSize)
-      if (reply.status !== 200) throw statusError(url, reply.status)
-      const layout = (await new Response(reply.body).json().catch(() => null)) as { keys?: unknown } | null
-      if (typeof layout?.keys !== 'number') throw malformed(`is ${url} a find URL? It has no layout`)
-      return layout.keys
-    }, signal)
+    return this.#anyURL(async (url) => (await fetchLayout(this.#fetch, url, signal)).keys, signal)
   }
 }

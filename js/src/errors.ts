@@ -7,9 +7,10 @@
  * - `denied`: the index's operator has taken the content down.
  * - `bad-answer`: the answer is malformed, or an entry for this hash does not open.
  * - `stale-pin`: the index does not have the pin's key.
+ * - `mixed-indexes`: the find URLs lead to more than one index.
  * - `closed`: the client was closed.
  */
-export type ErrorCode = 'overloaded' | 'unavailable' | 'too-large' | 'denied' | 'bad-answer' | 'stale-pin' | 'closed'
+export type ErrorCode = 'overloaded' | 'unavailable' | 'too-large' | 'denied' | 'bad-answer' | 'stale-pin' | 'mixed-indexes' | 'closed'
 
 const meanings: Record<ErrorCode, string> = {
   overloaded: 'the index is overloaded',
@@ -18,6 +19,7 @@ const meanings: Record<ErrorCode, string> = {
   denied: "the index's operator has denied this content",
   'bad-answer': 'the index gave a damaged or forged answer',
   'stale-pin': "the index does not have the pin's key",
+  'mixed-indexes': 'the find URLs lead to different indexes, so ask each by itself',
   closed: 'the client is closed',
 }
 

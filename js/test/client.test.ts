@@ -133,6 +133,27 @@ test('one find URL that works is enough', async () => {
   assert.equal((await index.find(cid)).length, 1)
 })
 
+test('the URLs of two indexes are an error, until that is mended', async () => {
+  for (const options of [{}, { pin }, { exact: true }]) {
+    let second: string | undefined = 'b'
+    let lookups = 0
+    const fetch = (url: string): Promise<Response> => {
+      if (url.endsWith('/layout')) return Promise.resolve(Response.json({ keys: 50_000_000, cluster: url.includes('first') ? 'a' : second }))
+      lookups++
+      return Promise.resolve(honest({}))
+    }
+    const make = (): Hushdex => new Hushdex({ index: ['http://first.invalid', 'http://second.invalid'], fetch, ...options })
+    const index = make()
+    await assert.rejects(index.find(cid), { code: 'mixed-indexes' })
+    await assert.rejects(index.find(cid), { code: 'mixed-indexes' })
+    assert.equal(lookups, 0)
+    second = 'a'
+    assert.equal((await index.find(cid)).length, 1)
+    second = undefined // as an older server has it
+    assert.equal((await make().find(cid)).length, 1)
+  }
+})
+
 test('the options choose the prefix', async () => {
   const key = compact('second hash').slice(0, 24)
   const requests: [Options, string][] = [

@@ -49,6 +49,9 @@ func (v *Records) Release() { (*Reading)(v).Release() }
 // Position returns the position of this version.
 func (v *Records) Position() index.Position { return v.at.view.State().Position }
 
+// Cluster returns the cluster whose records these are, or 0 if the node has not joined one.
+func (v *Records) Cluster() replication.ClusterID { return v.at.records.cluster }
+
 // Held says what this version holds: every record. It is zero while the node cannot name its version.
 func (v *Records) Held() lookup.Held {
 	version := &v.at.records

@@ -14,6 +14,8 @@ const LayoutPath = "/hushdex/v1/layout"
 // prefix and whom to ask. An old one costs time, never a wrong answer, because
 // any node answers any lookup in full or refuses it.
 type Layout struct {
+	// Cluster is the same on every server of one index. It is empty if the server does not know it yet.
+	Cluster    string       `json:"cluster,omitempty"`
 	Format     index.Format `json:"format"`
 	Keys       uint64       `json:"keys"`
 	MapVersion uint64       `json:"map_version"`
