@@ -35,7 +35,6 @@ type Scheduler struct {
 	metrics metrics
 	// requests and refusedAt, in Unix nanoseconds, can be read without mu.
 	requests, refusedAt atomic.Int64
-	diskFull            atomic.Bool
 
 	mu       sync.Mutex
 	queue    State
@@ -66,9 +65,6 @@ func (s *Scheduler) Room() int { return int(s.requests.Load()) }
 func (s *Scheduler) Shedding(now time.Time) bool {
 	return now.UnixNano()-s.refusedAt.Load() < int64(calm)
 }
-
-// DiskFull reports whether a lookup's reads would have to wait for a slot.
-func (s *Scheduler) DiskFull() bool { return s.diskFull.Load() }
 
 // use returns how many jobs wait for a resource, how many of its slots are in use, and how many it has.
 func (s *Scheduler) use(r Resource) (waiting, busy, slots int) {
@@ -250,7 +246,6 @@ func (s *Scheduler) startReads(p *Pass) {
 		s.run(Disk, j, verdict, p)
 		s.mu.Lock()
 	}
-	s.diskFull.Store(s.queue.busy[Disk] >= s.queue.slots(Disk))
 }
 
 // workOn is one slot of Large or Bulk, for as long as jobs wait.

@@ -3,7 +3,6 @@ package front
 import (
 	"bytes"
 	"errors"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -82,7 +81,7 @@ type result struct {
 func (s *Server) newExchange(conn *web.Conn, reader *admission.Reader, arrived time.Time, n int) *exchange {
 	x := &exchange{server: s, conn: conn}
 	x.Ticket = admission.Ticket{Reader: reader, Arrived: arrived, Deadline: arrived.Add(answerTimeout)}
-	x.Received, x.Renewed, x.Sink, x.Queries = time.Now(), answerTimeout, x, x.loneQuery[:min(n, 1)]
+	x.Received, x.Renewed, x.Queries = time.Now(), answerTimeout, x.loneQuery[:min(n, 1)]
 	if n > 1 {
 		x.Queries = make([]forward.Query, n)
 	}
@@ -191,11 +190,11 @@ func (x *exchange) start(p *admission.Pass, to int, keys uint64, busy bool) (cos
 		return !q.Large && q.ExpectedKeys(keys) <= serve.LargeAt/2 && x.place.within(q.Query)
 	}
 	id, end := x.started, x.started
-	for end < to && x.place.grouped && usual(end) && !x.betterElsewhere(end) {
+	for end < to && x.place.grouped && usual(end) {
 		end++
 	}
 	if end > id {
-		x.started, cost = x.server.local.Read(p, &x.Batch, id, end)
+		x.started, cost = x.server.local.Read(p, &x.Batch, x, id, end)
 		return cost
 	}
 	x.started++
@@ -213,15 +212,6 @@ func (x *exchange) start(p *admission.Pass, to int, keys uint64, busy bool) (cos
 	return 0
 }
 
-// betterElsewhere reports whether a lookup would queue for the disk here, while another replica is quick. Readers with a router see to that themselves.
-func (x *exchange) betterElsewhere(id int) bool {
-	if x.choosesReplica || !x.server.queue.DiskFull() {
-		return false
-	}
-	table := x.server.forwarder.usual.router.Table()
-	return table != nil && slices.ContainsFunc(table.Replicas(x.Queries[id].Key.Slot()), func(t *nodeTarget) bool { return t.Expected() < admission.Timely/2 })
-}
-
 // mayForward reports whether a lookup that this process cannot answer may go to others. One from inside
 // the cluster may if its asker's map is out of date. Otherwise the asker tries the other replicas itself.
 func (x *exchange) mayForward(id int) bool {
@@ -230,7 +220,7 @@ func (x *exchange) mayForward(id int) bool {
 
 // Take implements serve.Sink.
 func (x *exchange) Take(p *admission.Pass, r lookup.Reply) {
-	if (r.Status == lookup.Unavailable || r.Status == lookup.Overloaded && !x.choosesReplica) && x.mayForward(r.ID) {
+	if r.Status == lookup.Unavailable && x.mayForward(r.ID) {
 		x.forward(p, r.ID, false)
 	} else {
 		x.take(p, r, nil)

@@ -39,6 +39,7 @@ type forwarder struct {
 type lane struct {
 	router  *route.Router[forward.Query]
 	streams *stream.Pool[forward.Query, *pin]
+	own     *nodeTarget
 }
 
 // A pin keeps a version of the records until all answers that name them are complete.
@@ -52,9 +53,8 @@ type pin struct {
 func newForwarder(s *Server, dial func(context.Context, string, string) (net.Conn, error), secure *tls.Config) *forwarder {
 	f := &forwarder{server: s}
 	for _, l := range f.lanes() {
-		l.router = route.New(route.Config[forward.Query]{
-			Send: func(r *route.Request[forward.Query]) { l.streams.Send(r) }, Room: s.queue.Room, Hedged: s.metrics.hedged.Inc,
-		})
+		l.router = route.New(route.Config[forward.Query]{Send: l.send, Room: s.queue.Room, Hedged: s.metrics.hedged.Inc})
+		l.own = l.router.NewOwn()
 		l.streams = stream.NewPool(stream.Config[forward.Query, *pin]{
 			User: f, Router: l.router, Dial: dial, TLS: secure, Silence: nodeSilence, LastStatus: lookup.OverBudget,
 		})
@@ -87,6 +87,21 @@ func (f *forwarder) follow(m *index.Map) {
 			}
 		}
 		l.router.SetTable(table)
+	}
+}
+
+func (f *forwarder) lane(busy bool) *lane {
+	if busy {
+		return &f.bulk
+	}
+	return &f.usual
+}
+
+func (l *lane) send(r *route.Request[forward.Query]) {
+	if r.To == l.own {
+		r.Caller().(*ownRead).comeBack(r)
+	} else {
+		l.streams.Send(r)
 	}
 }
 
@@ -151,15 +166,16 @@ func (x *exchange) forward(p *admission.Pass, id int, busy bool) {
 	if len(x.Queries) > 1 {
 		c = new(forwarded)
 	}
-	c.exchange, c.id = x, id
-	c.Query, c.Slot, c.Deadline, c.Caller = x.Queries[id], x.Queries[id].Key.Slot(), x.TicketAt(p.Now).Deadline, c
-	l := &s.forwarder.usual
-	if busy {
-		l = &s.forwarder.bulk
-	}
+	c.set(x, id, p.Now)
+	l := s.forwarder.lane(busy)
 	s.metrics.forwarded.Inc()
 	l.router.Start(&c.Call, p.Now)
 	p.Once(l)
+}
+
+func (c *forwarded) set(x *exchange, id int, now time.Time) {
+	c.exchange, c.id = x, id
+	c.Query, c.Slot, c.Deadline, c.Caller = x.Queries[id], x.Queries[id].Key.Slot(), x.TicketAt(now).Deadline, c
 }
 
 func (c *forwarded) answer(p *admission.Pass, r lookup.Reply, records *pin) {

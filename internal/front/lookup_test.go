@@ -194,7 +194,7 @@ func TestAppsOfANodeWithASlowDiskAreServedByTheOthers(t *testing.T) {
 				}
 			})
 		}
-		if apps.Wait(); late.Load() > 100 {
+		if apps.Wait(); late.Load() > 0 {
 			t.Errorf("%d of 500 were late", late.Load())
 		}
 	})

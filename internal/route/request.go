@@ -39,6 +39,9 @@ type askers[Q comparable] struct {
 // Awaits reports whether id names a query that has no answer or refusal yet.
 func (r *Request[Q]) Awaits(id int) bool { return id < len(r.askers) && r.askers[id].first != nil }
 
+// Caller returns whose lookup a request to an own target is, until it is done.
+func (r *Request[Q]) Caller() Caller { return r.askers[0].first.Caller }
+
 // Done reports whether every query has an answer or a refusal.
 func (r *Request[Q]) Done() bool { return r.unsettled == 0 }
 
@@ -60,11 +63,9 @@ func (r *Request[Q]) answer(id int) (finished *Call[Q]) {
 		if t.quickest == 0 || took < t.quickest {
 			t.quickest = max(took, 1)
 		}
-		if router.usual == 0 {
-			router.usual = min(took, lostAfter)
+		if !t.own { // or a disk that slowed by degrees would be taken for what the others do
+			router.noteUsual(took)
 		}
-		// A thaw brings answers that are seconds old. Each may raise the average only so far.
-		router.usual += (min(took, router.lateAfter(), lostAfter) - router.usual) / 16
 	}
 	for c := r.settle(id); c != nil; c = c.tryAt(t).twin {
 		if !c.finished {

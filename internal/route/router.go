@@ -74,6 +74,8 @@ type Call[Q comparable] struct {
 	Slot     index.Slot
 	Deadline time.Time
 	Caller   Caller
+	// Own, if set, is the process's own replica of the slot, which the lookup prefers. It is in no table.
+	Own *Target[Q]
 
 	tries [maxTries]try[Q]
 	// tried counts the tries, and open those that may yet answer.
@@ -159,6 +161,20 @@ func (r *Router[Q]) Start(c *Call[Q], at time.Time) {
 	}
 }
 
+// Continue is Start for a lookup that is already about to wait for its Own target.
+// If it stays there, the caller gets its request in place of Config.Send.
+func (r *Router[Q]) Continue(c *Call[Q], at time.Time) *Request[Q] {
+	now := at.Sub(r.epoch)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.hedgeDebt = max(r.hedgeDebt-1, 0)
+	to := r.choose(c, now)
+	if to.enqueue(c, now); to != c.Own {
+		return nil
+	}
+	return to.launch(now)
+}
+
 // Flush sends the requests that their targets have room for, and tells the callers whose lookups have failed.
 func (r *Router[Q]) Flush() {
 	var room [4]*Request[Q]
@@ -209,6 +225,14 @@ func (r *Router[Q]) retry(c *Call[Q], why error, now time.Duration) {
 	} else if c.open == 0 {
 		r.finish(c, c.err)
 	}
+}
+
+func (r *Router[Q]) noteUsual(took time.Duration) {
+	if r.usual == 0 {
+		r.usual = min(took, lostAfter)
+	}
+	// A thaw brings answers that are seconds old. Each may raise the average only so far.
+	r.usual += (min(took, r.lateAfter(), lostAfter) - r.usual) / 16
 }
 
 func (r *Router[Q]) lateAfter() time.Duration { return usualPause + 2*r.usual }

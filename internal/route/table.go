@@ -35,7 +35,7 @@ func clearlyBetter(other, preferred time.Duration, slot index.Slot) bool {
 func (r *Router[Q]) choose(c *Call[Q], now time.Duration) (best *Target[Q]) {
 	group := r.table.group(c.Slot)
 	replicas := r.table.Groups[group]
-	if c.tried == maxTries || len(replicas) == 0 {
+	if c.tried == maxTries {
 		return nil
 	}
 	var expected time.Duration
@@ -48,6 +48,12 @@ func (r *Router[Q]) choose(c *Call[Q], now time.Duration) (best *Target[Q]) {
 		if own := t.expected(now); best == nil || clearlyBetter(own, expected, c.Slot) {
 			best, expected = t, own
 		}
+	}
+	if c.Own != nil {
+		consider(c.Own)
+	}
+	if len(replicas) == 0 {
+		return best
 	}
 	// The slots of a replica that is left go to the others in equal parts.
 	first, step := lookup.Preferred(c.Slot, len(replicas)), 1+int(c.Slot%2)*(len(replicas)-2)

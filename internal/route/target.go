@@ -29,7 +29,7 @@ type Target[Q comparable] struct {
 	Link   any
 	router *Router[Q]
 
-	active, stirred bool
+	own, active, stirred bool
 	// lookAt is when anything here can next be late.
 	lookAt time.Duration
 	// waiting holds the lookups that have not been sent, since waitingSince.
@@ -54,6 +54,9 @@ type Target[Q comparable] struct {
 func (r *Router[Q]) NewTarget(addr string) *Target[Q] {
 	return &Target[Q]{Addr: addr, router: r, room: firstRoom}
 }
+
+// NewOwn returns a target for Call.Own. It always has room, and each of its requests is of one lookup.
+func (r *Router[Q]) NewOwn() *Target[Q] { return &Target[Q]{router: r, own: true} }
 
 // A Word is what each of a target's replies says of the target itself.
 type Word struct {
@@ -137,8 +140,8 @@ func (t *Target[Q]) stir() {
 
 // hasRoom reports whether a request may leave. Otherwise lookups gather until a reply makes room.
 func (t *Target[Q]) hasRoom(now time.Duration) bool {
-	if len(t.waiting) == 0 || t.open >= MaxOpen {
-		return false
+	if len(t.waiting) == 0 || t.own || t.open >= MaxOpen {
+		return len(t.waiting) > 0 && t.own
 	}
 	room := t.room
 	if own := t.router.config.Room; own != nil {
@@ -155,7 +158,11 @@ func (t *Target[Q]) hasRoom(now time.Duration) bool {
 func (t *Target[Q]) launch(now time.Duration) *Request[Q] {
 	r := &Request[Q]{To: t, serial: t.launched + 1, begun: t.waitingSince, sent: now, watch: watch{deadline: t.waitingWatch.deadline}}
 	r.Queries, r.askers = r.lone.query[:0], r.lone.asker[:0]
-	calls := t.waiting[:min(len(t.waiting), MaxBatch)]
+	from, to := 0, min(len(t.waiting), MaxBatch)
+	if t.own {
+		from, to = len(t.waiting)-1, len(t.waiting)
+	}
+	calls := t.waiting[from:to]
 	if len(calls) > 1 {
 		r.Queries, r.askers = make([]Q, 0, len(calls)), make([]askers[Q], 0, len(calls))
 	}
@@ -174,7 +181,7 @@ func (t *Target[Q]) launch(now time.Duration) *Request[Q] {
 			r.Deadline = c.Deadline
 		}
 	}
-	t.waiting = slices.Delete(t.waiting, 0, len(calls))
+	t.waiting = slices.Delete(t.waiting, from, to)
 	if len(r.Queries) == 0 {
 		return nil
 	}

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -159,7 +160,7 @@ var shortcuts = []shortcut{
 // TestShortcutsAreCaught shows that the simulation can fail.
 func TestShortcutsAreCaught(t *testing.T) {
 	atOnce := make(chan struct{}, (runtime.NumCPU()+7)/8) // a search uses every core, but its build does not
-	for _, s := range shortcuts {
+	for _, s := range slices.Concat(shortcuts, readPathShortcuts) {
 		t.Run(s.name, func(t *testing.T) {
 			b := build{}
 			b.replace(t, s.file, regexp.QuoteMeta(s.rule), s.broken)
@@ -173,9 +174,11 @@ func TestShortcutsAreCaught(t *testing.T) {
 			seeds := "3000"
 			if strings.HasPrefix(s.run, outageTests) { // they are scripted, and leave little to chance
 				seeds = "12"
+			} else if s.pkg == readPath {
+				seeds = "2"
 			}
 			output, err := b.test(t, s.pkg, "-run", s.run, "-failfast", "-seeds", seeds)
-			found := regexp.MustCompile(`(--- FAIL: \S+.*\n.*|panic: (?s:.*))(` + s.caught + `).*`).Find(output)
+			found := regexp.MustCompile(`(--- FAIL: \S+.*\n(?: {8}.*\n)*?.*|panic: (?s:.*))(` + s.caught + `).*`).Find(output)
 			if err == nil || found == nil {
 				t.Fatalf("not caught:\n%s", output)
 			}

@@ -1,15 +1,11 @@
 package sim
 
-import (
-	"regexp"
-	"testing"
-)
-
 func inReadPath(name, file, rule, broken, test, caught string) shortcut {
-	return shortcut{name, file, rule, broken, "./readpath", test, caught}
+	return shortcut{name, file, rule, broken, readPath, test, caught}
 }
 
 const (
+	readPath    = "./readpath"
 	queueFile   = "admission/queue.go"
 	controlFile = "admission/control.go"
 )
@@ -29,29 +25,11 @@ var readPathShortcuts = []shortcut{
 	inReadPath("hedge without a budget", "route/router.go", "r.hedgeDebt += hedgeShare", "", "Overload/by_gateways|AQuarter|SlowDisks", "OVER BUDGET"),
 	inReadPath("never try again", "route/router.go", "to != nil && now < c.Deadline.Sub(r.epoch)", "to != nil && false", "LastNode|Failover/a_node_is_killed", "FAILED LOOKUPS"),
 	inReadPath("never leave a replica", "route/table.go", "best == nil || clearlyBetter(own, expected, c.Slot)", "best == nil || expected < 0", "Thousand|ReturnsEmpty", "TOO SLOW|FAILED LOOKUPS|NOT LEFT"),
+	inReadPath("never come back to the own disk", "route/table.go", "if c.Own != nil {", "if c.Own != nil && c.tried == 0 {", "OutliveItsPeers", "FAILED LOOKUPS|TOO SLOW"),
 	inReadPath("keep a hot key at one replica, unshared", "route/target.go", "|| r.Queries[guess] != c.Query {", "|| true {", "HotKey", "TOO SLOW|FAILED LOOKUPS"),
 	inReadPath("never return to a replica", "route/target.go", "(t.delay-usual)>>min(max(now-t.measuredAt, 0)/fadeEvery, 62)", "(t.delay-usual)*time.Duration(min(t.measuredAt, 1))", "Failover/a_node_is_far", "NOT BACK"),
 	inReadPath("ask a front that is behind", "route/target.go", "if w.Behind {", "if false {", "ReturnsEmpty", "NOT LEFT"),
 	inReadPath("refuse on a guess", "route/router.go", "to := r.choose(c, now); to != nil {", "to := r.choose(c, now); to != nil && to.expected(now) < 10*to.quickest+time.Second*time.Duration(1-min(to.quickest, 1)) {", "QuickReply", "FAILED LOOKUPS"),
 	inReadPath("ignore deadlines", "route/watch.go", "r.finish(c, errTimedOut)", "", "AWholeGroup", "PAST ITS DEADLINE"),
 	inReadPath("end a hedged lookup twice", "route/request.go", "if !c.finished {", "if true {", "Random", "ENDED TWICE"),
-}
-
-func TestShortcutsOfTheReadPathAreCaught(t *testing.T) {
-	for _, s := range readPathShortcuts {
-		t.Run(s.name, func(t *testing.T) {
-			b := build{}
-			b.replace(t, s.file, regexp.QuoteMeta(s.rule), s.broken)
-			if !*plant {
-				return
-			}
-			t.Parallel()
-			output, err := b.test(t, s.pkg, "-run", s.run)
-			if found := regexp.MustCompile(`(` + s.caught + `).*`).Find(output); err == nil || found == nil {
-				t.Errorf("not caught:\n%s", output)
-			} else {
-				t.Logf("%s", found)
-			}
-		})
-	}
 }

@@ -32,7 +32,6 @@ type Batch struct {
 	Renewed time.Duration
 	Queries []forward.Query
 	Held    lookup.Held
-	Sink    Sink
 }
 
 // TicketAt returns the ticket for a step of the work that begins now. Each resource answers only for its own queue.
@@ -49,6 +48,8 @@ func (b *Batch) TicketAt(now time.Time) admission.Ticket {
 type Sink interface {
 	// Take may be called on any goroutine, and must not block. The bucket is only lent.
 	Take(*admission.Pass, lookup.Reply)
+	// Waits says that a lookup is about to wait for the disk. It returns who takes its replies from now on, or nil if it is to be dropped.
+	Waits(p *admission.Pass, id int) Sink
 }
 
 type pinnedReading struct {
@@ -85,12 +86,12 @@ func (s *Server) Behind(p *admission.Pass, b *Batch) bool {
 
 // Read sets up to a Stride of b.Queries going, from one place up to another or until they have taken a stint.
 // It returns where it stopped, and what that cost.
-func (s *Server) Read(p *admission.Pass, b *Batch, from, to int) (next int, cost time.Duration) {
+func (s *Server) Read(p *admission.Pass, b *Batch, sink Sink, from, to int) (next int, cost time.Duration) {
 	sc := s.Scratch(p)
 	v := sc.readingFor(b)
 	if v == nil {
 		for id := from; id < to; id++ {
-			b.Sink.Take(p, lookup.Reply{ID: id, Status: lookup.Unavailable})
+			sink.Take(p, lookup.Reply{ID: id, Status: lookup.Unavailable})
 		}
 		return to, 0
 	}
@@ -100,7 +101,7 @@ func (s *Server) Read(p *admission.Pass, b *Batch, from, to int) (next int, cost
 		}
 		v.view.Prefetch(sc.ranges[:to-from])
 	}
-	r := round{batch: b, reading: v}
+	r := round{batch: b, sink: sink, reading: v}
 	for next = from; next < to && r.cost < admission.Stint; next++ {
 		r.try(p, sc, next)
 	}
@@ -111,6 +112,7 @@ func (s *Server) Read(p *admission.Pass, b *Batch, from, to int) (next int, cost
 // A round is one try at some of a batch's lookups, on one reading.
 type round struct {
 	batch    *Batch
+	sink     Sink
 	reading  *pinnedReading
 	answered int
 	inDoubt  []int
@@ -124,14 +126,18 @@ func (r *round) try(p *admission.Pass, sc *Scratch, id int) {
 	switch {
 	case err == nil:
 		r.answered++
-		b.Sink.Take(p, lookup.Reply{ID: id, Bucket: sc.bucket})
+		r.sink.Take(p, lookup.Reply{ID: id, Bucket: sc.bucket})
 	case errors.Is(err, store.ErrNotFetched):
-		sc.Await(p, b.TicketAt(p.Now), &r.reading.Pin, &missed{b, r.reading, id})
+		if sink := r.sink.Waits(p, id); sink != nil {
+			sc.Await(p, b.TicketAt(p.Now), &r.reading.Pin, &missed{b, sink, r.reading, id})
+		} else {
+			sc.next.fetch.Release()
+		}
 	case errors.Is(err, replica.ErrInDoubt):
 		r.inDoubt = append(r.inDoubt, id)
-		b.Sink.Take(p, lookup.Reply{ID: id, Status: lookup.Later})
+		r.sink.Take(p, lookup.Reply{ID: id, Status: lookup.Later})
 	default:
-		b.Sink.Take(p, lookup.Reply{ID: id, Status: StatusOf(err)})
+		r.sink.Take(p, lookup.Reply{ID: id, Status: StatusOf(err)})
 	}
 }
 
@@ -142,7 +148,7 @@ func (r *round) end(p *admission.Pass) {
 		r.reading.view.Answered(r.answered, p.Now.Sub(r.batch.Arrived), s.queue.Shedding(p.Now))
 	}
 	if len(r.inDoubt) > 0 {
-		d := &doubted{batch: r.batch, ids: r.inDoubt}
+		d := &doubted{batch: r.batch, sink: r.sink, ids: r.inDoubt}
 		s.readIndex(len(d.ids), func(v *pinnedReading) {
 			d.reading, d.job = v, admission.Job{Ticket: d.batch.TicketAt(time.Now()), Task: d}
 			d.job.Patient = true // it has been admitted once
@@ -167,24 +173,26 @@ func StatusOf(err error) lookup.Status {
 // A missed lookup waits for the disk.
 type missed struct {
 	batch   *Batch
+	sink    Sink
 	reading *pinnedReading
 	id      int
 }
 
 func (m *missed) Retry(p *admission.Pass, sc *Scratch) {
-	r := round{batch: m.batch, reading: m.reading}
+	r := round{batch: m.batch, sink: m.sink, reading: m.reading}
 	r.try(p, sc, m.id)
 	r.end(p)
 }
 
 func (m *missed) Refuse(p *admission.Pass) {
-	m.batch.Sink.Take(p, lookup.Reply{ID: m.id, Status: lookup.Overloaded})
+	m.sink.Take(p, lookup.Reply{ID: m.id, Status: lookup.Overloaded})
 }
 
 // doubted lookups wait until the published position is known. The reading is nil if it cannot be.
 type doubted struct {
 	job     admission.Job
 	batch   *Batch
+	sink    Sink
 	ids     []int
 	reading *pinnedReading
 }
@@ -195,7 +203,7 @@ func (d *doubted) Run(p *admission.Pass) time.Duration {
 		return 0
 	}
 	defer d.reading.Release()
-	r := round{batch: d.batch, reading: d.reading}
+	r := round{batch: d.batch, sink: d.sink, reading: d.reading}
 	for _, id := range d.ids {
 		r.try(p, d.reading.server.Scratch(p), id)
 	}
@@ -212,7 +220,7 @@ func (d *doubted) Refuse(p *admission.Pass, _ admission.Resource, _ admission.Ve
 
 func (d *doubted) refuse(p *admission.Pass, why lookup.Status) {
 	for _, id := range d.ids {
-		d.batch.Sink.Take(p, lookup.Reply{ID: id, Status: why})
+		d.sink.Take(p, lookup.Reply{ID: id, Status: why})
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/route"
 	"github.com/hushdex/hushdex/internal/stream"
 )
@@ -30,6 +31,7 @@ type asker struct {
 	*host
 	router *route.Router[query]
 	peer   bool
+	own    *target
 	// silence is how long a target may say nothing before its stream is closed.
 	silence time.Duration
 	links   []*link
@@ -46,8 +48,12 @@ func (h *host) newAsker(silence time.Duration, room func() int) *asker {
 
 func (s *server) newForwarder() *asker {
 	a := s.newAsker(2*time.Second, s.state.Room)
-	a.peer = true
-	a.router.SetTable(a.tableOfNodes())
+	a.peer, a.own = true, a.router.NewOwn()
+	table := a.tableOfNodes()
+	if s.group != noGroup {
+		table.Groups[s.group] = slices.DeleteFunc(table.Groups[s.group], func(t *target) bool { return t.Addr == s.name })
+	}
+	a.router.SetTable(table)
 	return a
 }
 
@@ -75,15 +81,30 @@ type call struct {
 	asker *asker
 	began time.Duration
 	done  func(error)
+	// fetch takes its request to the asker's own disk.
+	fetch func(*request)
 }
 
 // start leaves the router to be flushed.
 func (a *asker) start(q query, deadline time.Time, done func(error)) {
+	a.router.Start(&a.newCall(q, deadline, done).Call, a.Now())
+}
+
+// continueAtOwn is start for a lookup that needs the server's disk.
+func (a *asker) continueAtOwn(q query, deadline time.Time, done func(error), fetch func(*request)) {
+	c := a.newCall(q, deadline, done)
+	c.Own, c.fetch = a.own, fetch
+	if r := a.router.Continue(&c.Call, a.Now()); r != nil {
+		fetch(r)
+	}
+}
+
+func (a *asker) newCall(q query, deadline time.Time, done func(error)) *call {
 	c := &call{asker: a, began: a.w.Now(), done: done}
 	c.Query, c.Slot, c.Deadline, c.Caller = q, q.slot(), deadline, c
 	a.started++
 	a.open++
-	a.router.Start(&c.Call, a.Now())
+	return c
 }
 
 // Fail ends the lookup, with an answer if err is nil.
@@ -114,6 +135,10 @@ type openStream struct {
 }
 
 func (a *asker) send(r *request) {
+	if r.To == a.own {
+		r.Caller().(*call).fetch(r)
+		return
+	}
 	l := r.To.Link.(*link)
 	if l.open == nil {
 		l.open = a.dial(r.To)
@@ -159,18 +184,24 @@ func (s *openStream) read(replies []reply, word route.Word) {
 	s.heard, s.quietSince = true, word.Arrived.Sub(epoch)
 	s.target.Hear(word)
 	for _, reply := range replies {
-		r := reply.request.(*request)
-		if !stream.Refuse(r, reply.id, reply.status) {
-			for caller := range r.Answered(reply.id) {
-				caller.Fail(nil)
-			}
-		}
-		if r.Done() {
+		if settle(reply.request.(*request), reply.id, reply.status) {
 			s.flights--
-			r.End(nil)
 		}
 	}
 	s.asker.router.Flush()
+}
+
+// settle reports whether that has ended the request.
+func settle(r *request, id int, status lookup.Status) bool {
+	if !stream.Refuse(r, id, status) {
+		for caller := range r.Answered(id) {
+			caller.Fail(nil)
+		}
+	}
+	if r.Done() {
+		r.End(nil)
+	}
+	return r.Done()
 }
 
 func (s *openStream) watch(silentLooks int) {

@@ -80,9 +80,12 @@ type disk struct {
 	rate    float64
 	busy    int
 	waiting []func()
+	// quota, if set, is the reads that may begin in each quotaPeriod, as under a cloud's or a cgroup's limit. So many had, as of period.
+	quota, used int
+	period      time.Duration
 }
 
-const diskChannels = 4
+const diskChannels, quotaPeriod = 4, 100 * time.Millisecond
 
 func (d *disk) read(w *world.World, done func()) {
 	if d.busy == diskChannels {
@@ -90,7 +93,13 @@ func (d *disk) read(w *world.World, done func()) {
 		return
 	}
 	d.busy++
-	w.After(time.Duration((0.5+w.Rand.Float64())*diskChannels/d.rate*float64(time.Second)), func() {
+	if now := w.Now().Truncate(quotaPeriod); now > d.period {
+		d.period, d.used = now, 0
+	}
+	if d.used++; d.quota > 0 && d.used > d.quota {
+		d.period, d.used = d.period+quotaPeriod, 1
+	}
+	w.After(max(d.period-w.Now(), 0)+time.Duration((0.5+w.Rand.Float64())*diskChannels/d.rate*float64(time.Second)), func() {
 		if d.busy--; len(d.waiting) > 0 {
 			d.read(w, d.waiting[0])
 			d.waiting = d.waiting[1:]

@@ -25,7 +25,9 @@ type crowd struct {
 	// rate is in lookups a second, and ends the crowd at 0. hotShare of them are for hotKey.
 	rate, hotShare float64
 	// pick makes the other queries.
-	pick  func() query
+	pick func() query
+	// asks is where apps connect.
+	asks  []*server
 	begun int
 	ended []outcome
 }
@@ -107,6 +109,9 @@ type app struct {
 
 func (c *cluster) apps(n int, rate float64) *crowd {
 	r, apps := c.newCrowd("apps", rate), make([]*app, n)
+	if r.asks = c.fronts; len(c.fronts) == 0 {
+		r.asks = c.nodes
+	}
 	r.keepAsking(func(q query, done func(error)) {
 		i := c.w.Rand.IntN(n)
 		if apps[i] == nil || apps[i].front == nil {
@@ -119,13 +124,16 @@ func (c *cluster) apps(n int, rate float64) *crowd {
 	return r
 }
 
-// connect goes to a front that is ready, as a balancer would.
+// connect goes to a server that is ready, as a balancer would.
 func (r *crowd) connect() *app {
-	ready := slices.DeleteFunc(slices.Clone(r.fronts), func(s *server) bool { return s.down || s.catchingUp })
+	ready := slices.DeleteFunc(slices.Clone(r.asks), func(s *server) bool { return s.down || s.catchingUp })
 	a := &app{front: ready[r.w.Rand.IntN(len(ready))]}
-	a.out = newWire(&r.host, &a.front.host)
+	a.app, a.out = true, newWire(&r.host, &a.front.host)
 	a.receive = func(replies []reply, _ route.Word) {
 		for _, reply := range replies {
+			if reply.status == lookup.Later {
+				continue
+			}
 			done := reply.request.(*func(error))
 			a.open = slices.DeleteFunc(a.open, func(other *func(error)) bool { return other == done })
 			if reply.status == lookup.OK {

@@ -161,13 +161,42 @@ func TestHandshakesHoldUpNoConnectedReader(t *testing.T) {
 }
 
 func TestSlowDisks(t *testing.T) {
-	simulate(t, 1, 1, 1, func(c *cluster) {
+	slow := func(d *disk, rate float64) { d.rate = rate }
+	t.Run("behind a front", func(t *testing.T) { slowDisks(t, 1, slow) })
+	t.Run("of the nodes that apps ask", func(t *testing.T) { slowDisks(t, 0, slow) })
+	t.Run("with a quota", func(t *testing.T) {
+		slowDisks(t, 0, func(d *disk, rate float64) { d.quota = int(rate * quotaPeriod.Seconds()) })
+	})
+}
+
+func TestAppsOfANodeWithASlowDiskOutliveItsPeers(t *testing.T) {
+	for name, harm := range map[string]func(*server) func(){"killed": (*server).kill, "frozen": (*server).freeze} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 1, 1, 0, func(c *cluster) {
+				apps := c.apps(20, 200)
+				apps.asks, c.nodes[0].disk.rate = c.nodes[:1], 200
+				c.w.Run(3 * second)
+				if c.nodes[1].answered+c.nodes[2].answered < 100 {
+					c.t.Error("NOT LEFT: the slow disk")
+				}
+				c.during(4*second, all(harm(c.nodes[1]), harm(c.nodes[2])))
+				c.finish()
+				if apps.wantNoFailure(0, 7*second); apps.tally(0, 7*second).slowest > second/2 {
+					c.t.Errorf("TOO SLOW: a lookup took %v", apps.tally(0, 7*second).slowest)
+				}
+			})
+		})
+	}
+}
+
+func slowDisks(t *testing.T, fronts int, limit func(*disk, float64)) {
+	simulate(t, 1, 1, fronts, func(c *cluster) {
 		readers, needed := c.mix(c.halfRate()), c.halfRate()/3*missShare
 		c.w.Run(second)
-		c.nodes[0].disk.rate = needed / 10
+		limit(&c.nodes[0].disk, needed/10)
 		c.w.Run(5 * second)
 		for _, n := range c.nodes {
-			n.disk.rate = needed / 2
+			limit(&n.disk, needed/2)
 		}
 		c.w.Run(4 * second)
 		c.finish()

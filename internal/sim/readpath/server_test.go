@@ -75,8 +75,9 @@ type process struct {
 // A connection is a stream or an app's connection, as its server sees it.
 type connection struct {
 	reader admission.Reader
-	peer   bool
-	back   wire
+	// An app has no router.
+	peer, app bool
+	back      wire
 	// receive and reset run at the other end.
 	receive func([]reply, route.Word)
 	reset   func()
@@ -287,19 +288,31 @@ func (x *exchange) Refuse(*admission.Pass, admission.Resource, admission.Verdict
 
 func (x *exchange) read(id int) time.Duration {
 	if s := x.server; x.queries[id] != hotKey && s.w.Chance(s.missShare) {
-		w := &diskWait{exchange: x, id: id}
-		w.job = admission.Job{Ticket: x.ticket(), Task: w, Cost: 100 * time.Microsecond}
-		s.add(admission.Disk, &w.job)
+		if x.conn.app {
+			x.lane().continueAtOwn(x.queries[id], x.ticket().Deadline, x.forwarded(id), func(r *request) { x.fetch(id, r) })
+		} else {
+			x.fetch(id, nil)
+		}
 	} else {
 		x.reply(id, lookup.OK)
 	}
 	return lookupCost
 }
 
+func (x *exchange) fetch(id int, own *request) {
+	w := &diskWait{exchange: x, id: id, own: own}
+	w.job = admission.Job{Ticket: x.ticket(), Task: w, Cost: 100 * time.Microsecond}
+	x.server.add(admission.Disk, &w.job)
+}
+
 func (x *exchange) refuse(id int) {
+	x.countRefusal(id)
+	x.reply(id, lookup.Overloaded)
+}
+
+func (x *exchange) countRefusal(id int) {
 	x.server.refused++
 	x.server.refusedAt[x.queries[id]] = x.server.w.Now()
-	x.reply(id, lookup.Overloaded)
 }
 
 func (x *exchange) reply(id int, status lookup.Status) {
@@ -328,6 +341,17 @@ type diskWait struct {
 	job   admission.Job
 	id    int
 	began time.Time
+	// own is set if the server's router has the lookup.
+	own *request
+}
+
+func (w *diskWait) settle(status lookup.Status) {
+	if w.own == nil {
+		w.reply(w.id, status)
+		return
+	}
+	w.own.To.Hear(route.Word{Arrived: w.server.Now()})
+	settle(w.own, 0, status)
 }
 
 func (w *diskWait) Run(*admission.Pass) time.Duration {
@@ -339,29 +363,41 @@ func (w *diskWait) Run(*admission.Pass) time.Duration {
 	return 0
 }
 
-func (w *diskWait) Refuse(*admission.Pass, admission.Resource, admission.Verdict) { w.refuse(w.id) }
+func (w *diskWait) Refuse(*admission.Pass, admission.Resource, admission.Verdict) {
+	w.countRefusal(w.id)
+	w.settle(lookup.Overloaded)
+}
 
 func (w *diskWait) fetched() {
 	s := w.server
 	s.reads--
 	s.state.Fetched(w.began, s.Now())
 	s.spend(fetchCost)
-	w.reply(w.id, lookup.OK)
+	w.settle(lookup.OK)
 	s.startReads()
 	s.endPass()
 }
 
-func (x *exchange) forward(id int) {
+func (x *exchange) lane() *asker {
 	s := x.server
 	if s.usual == nil {
 		s.usual, s.bulk = s.newForwarder(), s.newForwarder()
 	}
-	lane := s.usual
 	if x.conn.underWay > forward.BusyFrom {
-		lane = s.bulk
+		return s.bulk
 	}
-	s.forwarded++
-	lane.start(x.queries[id], x.ticket().Deadline, func(err error) {
+	return s.usual
+}
+
+func (x *exchange) forward(id int) {
+	x.server.forwarded++
+	x.lane().start(x.queries[id], x.ticket().Deadline, x.forwarded(id))
+}
+
+// forwarded returns the end of a lookup that a router has.
+func (x *exchange) forwarded(id int) func(error) {
+	s := x.server
+	return func(err error) {
 		switch {
 		case err == nil && s.catchingUp:
 			s.spend(10 * lookupCost)
@@ -375,7 +411,7 @@ func (x *exchange) forward(id int) {
 			x.reply(id, lookup.Unavailable)
 		}
 		s.endPass()
-	})
+	}
 }
 
 // A handshake is the costly part of a new connection.

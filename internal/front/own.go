@@ -1,0 +1,64 @@
+package front
+
+import (
+	"time"
+
+	"github.com/hushdex/hushdex/internal/admission"
+	"github.com/hushdex/hushdex/internal/node/serve"
+	"github.com/hushdex/hushdex/internal/proto/forward"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
+	"github.com/hushdex/hushdex/internal/route"
+	"github.com/hushdex/hushdex/internal/stream"
+)
+
+// An ownRead is a lookup that needs this node's disk, of a reader that has no router. The node's
+// router stands in for one, and leaves or hedges the disk as it would any other target.
+type ownRead struct {
+	forwarded
+	lane *lane
+	// request is its try at this node.
+	request *route.Request[forward.Query]
+}
+
+// Waits implements serve.Sink.
+func (x *exchange) Waits(p *admission.Pass, id int) serve.Sink {
+	if x.choosesReplica {
+		return x
+	}
+	c := &ownRead{lane: x.server.forwarder.lane(len(x.Queries) > forward.BusyFrom)}
+	c.set(x, id, p.Now)
+	c.Caller, c.Own = c, c.lane.own
+	p.Once(c.lane)
+	request := c.lane.router.Continue(&c.Call, p.Now)
+	if request == nil {
+		x.server.metrics.forwarded.Inc()
+		return nil
+	}
+	c.request = request
+	return c
+}
+
+// comeBack reads here after all, since the others have done no better.
+func (c *ownRead) comeBack(r *route.Request[forward.Query]) {
+	p, x := admission.Begin(time.Now()), c.exchange
+	defer p.End()
+	c.request = r
+	x.server.local.Read(p, &x.Batch, c, c.id, c.id+1)
+}
+
+// Waits implements serve.Sink.
+func (c *ownRead) Waits(*admission.Pass, int) serve.Sink { return c }
+
+// Take implements serve.Sink.
+func (c *ownRead) Take(p *admission.Pass, r lookup.Reply) {
+	c.Own.Hear(route.Word{Arrived: p.Now})
+	if !stream.Refuse(c.request, 0, r.Status) {
+		for range c.request.Answered(0) {
+			c.exchange.take(p, r, nil)
+		}
+	}
+	if c.request.Done() {
+		c.request.End(nil)
+	}
+	p.Once(c.lane)
+}
