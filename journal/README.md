@@ -44,6 +44,7 @@ In the order in which the decisions came, and the last two are today's. At first
 | [one-router](one-router.md) | One router for clients, fronts and nodes, after a review found five stalls in the two before it. It held lookups for 4 to 8 ms, to fill requests. | Partly: the pace, by [one-hop](one-hop.md); hedging and probes, by [the-tail](the-tail.md). There is still one router. |
 | [passing](passing.md) | Fronts passed lookups to each other, and sent on one beat. That took 20 to 30% off the nodes, and was no quicker. [gateway-cost](gateway-cost.md) and [lookup-cost](lookup-cost.md) then tuned the beat. | By [one-hop](one-hop.md). Passing and the beat are gone. |
 | [one-hop](one-hop.md) | Gateways ask the nodes over streams, and replies set the pace. On 12 machines the median went from 6.7 to 3.6 ms, and gateways' p99 was 3 ms worse. It tells why the beat and passing were built, and then removed. | |
+| [gathering](gathering.md) | A front that is short of CPU keeps its requests to each node 6 ms apart. Room alone gathered nothing until the cores were full, and apps had cost a third more than with the beat. | |
 | [the-tail](the-tail.md) | One estimate of each target's delay, and no probes. Hedging sooner and priorities gained nothing. With a slow disk the worst second is 47 to 1,409 ms, which misses 40. | |
 
 ## Store

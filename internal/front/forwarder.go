@@ -167,6 +167,8 @@ func (x *exchange) forward(p *admission.Pass, id int, busy bool) {
 		c = new(forwarded)
 	}
 	c.set(x, id, p.Now)
+	// A process that is short of CPU saves itself and the nodes messages. Once half its readers are waiting, few more could join them.
+	c.Gathers = s.queue.Room() == 1 && 2*s.open.Load() < x.conn.Siblings()
 	l := s.forwarder.lane(busy)
 	s.metrics.forwarded.Inc()
 	l.router.Start(&c.Call, p.Now)

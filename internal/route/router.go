@@ -74,6 +74,8 @@ type Call[Q comparable] struct {
 	Slot     index.Slot
 	Deadline time.Time
 	Caller   Caller
+	// Gathers lets the first try wait for others until gatherFor has passed since its target's last request.
+	Gathers bool
 	// Own, if set, is the process's own replica of the slot, which the lookup prefers. It is in no table.
 	Own *Target[Q]
 
@@ -184,7 +186,7 @@ func (r *Router[Q]) Flush() {
 		now := r.now()
 		for _, t := range r.stirred {
 			t.stirred = false
-			for t.hasRoom(now) {
+			for t.hasRoom(now) && !t.gathers(now) {
 				if request := t.launch(now); request != nil {
 					ready = append(ready, request)
 				}

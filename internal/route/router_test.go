@@ -350,3 +350,42 @@ func TestEveryLookupEndsOnceWhateverItsTargetsDo(t *testing.T) {
 		}
 	})
 }
+
+func TestLookupsThatMayGatherShareARequestEveryFewMilliseconds(t *testing.T) {
+	r := newRig(t, 1)
+	p := r.peers[0]
+	ask := func(i int, gathers bool) *asked {
+		defer r.Flush()
+		l := &asked{rig: r, began: r.now}
+		l.Query, l.Deadline, l.Caller, l.Gathers = i<<16, r.Now().Add(timeout), l, gathers
+		r.Start(&l.Call, r.Now())
+		return l
+	}
+	var all []*asked
+	for i := range 400 {
+		all = append(all, ask(i, true))
+		r.wait(gatherFor / 10)
+	}
+	r.wait(2 * gatherFor)
+	if len(p.got) != 41 || all[0].took != p.delay {
+		t.Errorf("400 lookups made %d requests, and the first took %v", len(p.got), all[0].took)
+	}
+	if i := slices.IndexFunc(all, func(l *asked) bool { return l.by != p || l.took > gatherFor+p.delay }); i >= 0 {
+		t.Errorf("lookup %d took %v, or left its replica", i, all[i].took)
+	}
+
+	ask(0, true)
+	held, hurried := ask(1, true), ask(2, false)
+	if r.wait(p.delay); !held.ended || !hurried.ended {
+		t.Error("a lookup that may not gather waited, or left the others behind")
+	}
+	r.wait(gatherFor)
+	for _, other := range r.peers[1:] {
+		other.launchedAt = r.Router.now() + p.delay
+	}
+	p.refusal = ErrRefused
+	refused := ask(3, true)
+	if r.wait(2 * ms); refused.by == nil {
+		t.Error("a second try waited for others")
+	}
+}

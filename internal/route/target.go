@@ -14,6 +14,8 @@ const (
 	firstRoom = 2
 	// nearby is the round trip for which room is granted. A target that is further has as much for each such time.
 	nearby = 4 * time.Millisecond
+	// gatherFor gives a busy front about ten lookups for each request to a node, for 3 ms on average. See journal/gathering.md.
+	gatherFor = 6 * time.Millisecond
 	// queryTime is about what a query that is under way delays the next. It spreads a burst before any answer has come.
 	queryTime = 10 * time.Microsecond
 	// A target that has failed, or is behind, is left for shunFor.
@@ -36,6 +38,8 @@ type Target[Q comparable] struct {
 	waiting      []*Call[Q]
 	waitingSince time.Duration
 	waitingWatch watch
+	// hurried is set if one of those may not wait for others, and gathering while a timer is due to send them.
+	hurried, gathering bool
 	// underWay is in the order of sending, and open counts its unsettled queries.
 	underWay []*Request[Q]
 	open     int
@@ -121,8 +125,9 @@ func (t *Target[Q]) enqueue(c *Call[Q], now time.Duration) {
 	c.tried++
 	c.open++
 	if len(t.waiting) == 0 {
-		t.waitingSince, t.waitingWatch = now, watch{}
+		t.waitingSince, t.waitingWatch, t.hurried = now, watch{}, false
 	}
+	t.hurried = t.hurried || !c.Gathers || c.tried > 1
 	t.waitingWatch.include(c.Deadline.Sub(t.router.epoch))
 	t.lookAt = min(t.lookAt, t.waitingWatch.deadline)
 	t.waiting = append(t.waiting, c)
@@ -153,10 +158,30 @@ func (t *Target[Q]) hasRoom(now time.Duration) bool {
 		now-t.launchedAt >= max(t.router.lateAfter(), (now-max(t.heardAt, t.awaitedSince))/8*7)
 }
 
+// gathers reports whether the lookups that wait are to be joined by more first, and then sees to it that they leave.
+func (t *Target[Q]) gathers(now time.Duration) bool {
+	r, end := t.router, t.launchedAt+gatherFor
+	if t.hurried || now >= end || len(t.waiting) >= MaxBatch {
+		return false
+	}
+	t.waitingSince = end // since that wait says nothing of the target
+	if !t.gathering {
+		t.gathering = true
+		r.config.Clock.After(end-now, func() {
+			defer r.Flush()
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			t.gathering = false
+			t.stir()
+		})
+	}
+	return true
+}
+
 // launch makes a request of the lookups that wait, unless none of them is still wanted. Those for one bucket
 // share a query, so a hot key costs a node one scan for each request. That is sound because none has been sent yet.
 func (t *Target[Q]) launch(now time.Duration) *Request[Q] {
-	r := &Request[Q]{To: t, serial: t.launched + 1, begun: t.waitingSince, sent: now, watch: watch{deadline: t.waitingWatch.deadline}}
+	r := &Request[Q]{To: t, serial: t.launched + 1, begun: min(t.waitingSince, now), sent: now, watch: watch{deadline: t.waitingWatch.deadline}}
 	r.Queries, r.askers = r.lone.query[:0], r.lone.asker[:0]
 	from, to := 0, min(len(t.waiting), MaxBatch)
 	if t.own {

@@ -100,6 +100,9 @@ func (c *Conn) serve() {
 // Peer reports whether the client is a process of the cluster.
 func (c *Conn) Peer() bool { return c.peer }
 
+// Siblings returns how many connections the server has, with this one.
+func (c *Conn) Siblings() int64 { return c.server.conns.count.Load() }
+
 // Closed reports whether the connection has ended, so that work for it is in vain.
 func (c *Conn) Closed() bool { return c.life.Err() != nil }
 

@@ -31,6 +31,8 @@ const (
 // It makes room by closing those that take the most, so that they cannot shut others out.
 type connections struct {
 	limit int
+	// count is how many are being served.
+	count atomic.Int64
 	// held is the memory of all requests and answers, also of connections that have closed.
 	held    atomic.Int64
 	maxHeld int64
@@ -74,6 +76,7 @@ func (cs *connections) add(c *Conn) bool {
 	closed, full := cs.closed, len(cs.open) >= cs.limit
 	if !closed {
 		cs.open[c] = struct{}{}
+		cs.count.Add(1)
 		cs.serving.Add(1)
 	}
 	cs.mu.Unlock()
@@ -94,6 +97,7 @@ func (cs *connections) remove(c *Conn) {
 	cs.mu.Lock()
 	delete(cs.open, c)
 	cs.mu.Unlock()
+	cs.count.Add(-1)
 	cs.serving.Done()
 }
 
