@@ -3,12 +3,9 @@ package web
 import (
 	"errors"
 	"io"
-	"iter"
 	"maps"
 	"net/http"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -35,6 +32,7 @@ const (
 type http2Conn struct {
 	*Conn
 	framer *http2.Framer
+	in     headerReader
 	// received counts the bytes of bodies that the client has not been given back, and reading the streams whose requests are not whole.
 	received, reading int
 	// lastRefused is the highest stream that the server has reset. Frames up to it may have been on their way.
@@ -56,11 +54,11 @@ type http2Conn struct {
 type http2Stream struct {
 	conn *http2Conn
 	id   uint32
-	// fields and body are the request. They are nil once it has ended.
-	fields []hpack.HeaderField
+	// header and body are the request. They are nil once it has ended.
+	header *http2Header
 	body   []byte
-	// length is the body's as announced, or -1. received is as the connection's.
-	length, received int
+	// received is as the connection's.
+	received int
 
 	// The rest needs the connection's writing. discarding is set while the rest of a refused request is still to come.
 	flow                                 int
@@ -70,7 +68,8 @@ type http2Stream struct {
 
 func serveHTTP2(conn *Conn) {
 	c := &http2Conn{Conn: conn, streams: map[uint32]*http2Stream{}, flow: initialWindow, streamFlow: initialWindow}
-	c.framer = http2.NewFramer(frameWriter{conn}, c.stream)
+	c.in.stream = c.stream
+	c.framer = http2.NewFramer(frameWriter{conn}, &c.in)
 	c.framer.SetReuseFrames()
 	c.framer.SetMaxReadFrameSize(maxFrame)
 	c.framer.ReadMetaHeaders, c.framer.MaxHeaderListSize = hpack.NewDecoder(headerTable, nil), maxHeader
@@ -111,10 +110,8 @@ func (c *http2Conn) readFrames() error {
 	if _, ok := frame.(*http2.SettingsFrame); !ok {
 		return errors.Join(err, errProtocol)
 	}
-	for c.begun.Store(0); !c.Closed(); frame, err = c.framer.ReadFrame() {
-		if err == nil {
-			err = c.take(frame)
-		}
+	c.begun.Store(0)
+	for err = c.take(frame); !c.Closed(); err = c.takeNext() {
 		if err != nil {
 			bad, ok := errors.AsType[http2.StreamError](err)
 			if !ok {
@@ -158,6 +155,25 @@ func (c *http2Conn) control(write func() error) {
 	}
 }
 
+func (c *http2Conn) takeNext() error {
+	h, err := c.framer.ReadFrameHeader()
+	if err != nil {
+		return err
+	}
+	if h.Type == http2.FrameHeaders {
+		header, err := c.in.readHeader(c.framer, h)
+		if err != nil {
+			return err
+		}
+		return c.takeHeaders(h.StreamID, header, h.Flags.Has(http2.FlagHeadersEndStream))
+	}
+	frame, err := c.framer.ReadFrameForHeader(h)
+	if err != nil {
+		return err
+	}
+	return c.take(frame)
+}
+
 func (c *http2Conn) take(frame http2.Frame) error {
 	h := frame.Header()
 	idle := h.StreamID > c.lastID || h.StreamID%2 == 0 && h.StreamID != 0
@@ -168,8 +184,6 @@ func (c *http2Conn) take(frame http2.Frame) error {
 		return errProtocol
 	}
 	switch f := frame.(type) {
-	case *http2.MetaHeadersFrame:
-		return c.takeHeaders(f)
 	case *http2.DataFrame:
 		return c.takeData(f)
 	case *http2.RSTStreamFrame:
@@ -230,15 +244,14 @@ func (c *http2Conn) find(id uint32) *http2Stream {
 
 func malformed(id uint32) error { return http2.StreamError{StreamID: id, Code: http2.ErrCodeProtocol} }
 
-func (c *http2Conn) takeHeaders(f *http2.MetaHeadersFrame) error {
-	id := f.StreamID
-	if id%2 == 0 || f.HasPriority() && f.Priority.StreamDep == id {
+func (c *http2Conn) takeHeaders(id uint32, h *http2Header, ended bool) error {
+	if id%2 == 0 || h.dependsOn == id {
 		return errProtocol
 	}
 	if id <= c.lastID {
-		return c.takeTrailers(f)
+		return c.takeTrailers(id, h, ended)
 	}
-	s := &http2Stream{conn: c, id: id, fields: f.Fields, bodiless: f.PseudoValue("method") == http.MethodHead}
+	s := &http2Stream{conn: c, id: id, header: h, bodiless: h.method == http.MethodHead}
 	c.writing.Lock()
 	refused := len(c.streams) >= maxStreams || c.closing
 	if !c.closing {
@@ -252,18 +265,18 @@ func (c *http2Conn) takeHeaders(f *http2.MetaHeadersFrame) error {
 	if refused {
 		return http2.StreamError{StreamID: id, Code: http2.ErrCodeRefusedStream}
 	}
-	c.beginReading(s)
+	c.beginReading()
 	switch {
-	case f.Truncated:
+	case h.truncated:
 		c.refuse(s, c.server.failLongHeader)
-	case !s.checkFields():
+	case !h.wellFormed:
 		return malformed(id)
-	case s.length > c.server.config.MaxBody:
+	case h.length > c.server.config.MaxBody:
 		c.refuse(s, c.server.failTooLarge)
-	case !f.StreamEnded() && strings.EqualFold(s.values("expect"), "100-continue"):
+	case !ended && h.expectsContinue:
 		c.control(func() error { c.write(s.appendHeaders(nil, continueHead, 0, false), nil); return nil })
 	}
-	if f.StreamEnded() {
+	if ended {
 		return c.dispatch(s)
 	}
 	return nil
@@ -271,41 +284,14 @@ func (c *http2Conn) takeHeaders(f *http2.MetaHeadersFrame) error {
 
 var continueHead = NewHead(http.StatusContinue)
 
-// checkFields sets length, and makes the checks of RFC 9113, sections 8.2.2 and 8.3.1, that the framer leaves out.
-func (s *http2Stream) checkFields() bool {
-	required := 0
-	s.length = -1
-	for _, f := range s.fields {
-		switch f.Name {
-		case ":method", ":scheme", ":path":
-			if f.Value != "" {
-				required++
-			}
-		case "content-length":
-			length, err := strconv.ParseUint(f.Value, 10, 62)
-			if err != nil || s.length >= 0 {
-				return false
-			}
-			s.length = int(length)
-		case "te":
-			if f.Value != "trailers" {
-				return false
-			}
-		case ":status", ":protocol", "connection", "proxy-connection", "keep-alive", "transfer-encoding", "upgrade":
-			return false
-		}
-	}
-	return required == 3
-}
-
 // takeTrailers reads none of their fields.
-func (c *http2Conn) takeTrailers(f *http2.MetaHeadersFrame) error {
-	switch s := c.find(f.StreamID); {
-	case s == nil && f.StreamID > c.lastRefused:
+func (c *http2Conn) takeTrailers(id uint32, h *http2Header, ended bool) error {
+	switch s := c.find(id); {
+	case s == nil && id > c.lastRefused:
 		return http2.ConnectionError(http2.ErrCodeStreamClosed)
-	case s == nil || s.fields == nil:
-		return c.unexpected(f.StreamID)
-	case !f.StreamEnded() || len(f.PseudoFields()) > 0:
+	case s == nil || s.header == nil:
+		return c.unexpected(id)
+	case !ended || slices.ContainsFunc(h.fields, hpack.HeaderField.IsPseudo):
 		return malformed(s.id)
 	default:
 		return c.dispatch(s)
@@ -327,10 +313,7 @@ func (c *http2Conn) refuse(s *http2Stream, fail func(Response)) {
 }
 
 // beginReading and endReading count the memory of a request's header, and keep the clock running while any request is not whole.
-func (c *http2Conn) beginReading(s *http2Stream) {
-	if s.fields == nil {
-		s.fields = []hpack.HeaderField{}
-	}
+func (c *http2Conn) beginReading() {
 	c.Hold(streamMemory + maxHeader)
 	if c.reading++; c.reading == 1 {
 		c.begun.Store(time.Now().UnixNano())
@@ -339,7 +322,7 @@ func (c *http2Conn) beginReading(s *http2Stream) {
 
 func (c *http2Conn) endReading(s *http2Stream) {
 	c.Hold(-maxHeader - len(s.body))
-	s.fields, s.body = nil, nil
+	s.header, s.body = nil, nil
 	if c.reading--; c.reading == 0 {
 		c.begun.Store(0)
 	} else {
@@ -350,7 +333,7 @@ func (c *http2Conn) endReading(s *http2Stream) {
 func (c *http2Conn) takeData(f *http2.DataFrame) error {
 	c.giveBack(0, &c.received, f.Length)
 	s := c.find(f.StreamID)
-	if s == nil || s.fields == nil {
+	if s == nil || s.header == nil {
 		return c.unexpected(f.StreamID)
 	}
 	switch {
@@ -383,12 +366,12 @@ func (c *http2Conn) dispatch(s *http2Stream) error {
 		c.control(func() error { s.discarding = false; s.endIfDone(); return nil })
 		return nil
 	}
-	if s.length >= 0 && s.length != len(s.body) {
+	if s.header.length >= 0 && s.header.length != len(s.body) {
 		return malformed(s.id)
 	}
 	defer c.endReading(s)
-	c.request = Request{Method: s.values(":method"), Body: s.body, Response: s, header: s}
-	if c.request.setTarget(s.values(":path")) {
+	c.request = Request{Method: s.header.method, Body: s.body, Response: s, header: s.header}
+	if c.request.setTarget(s.header.path) {
 		c.handle(&c.request)
 	} else {
 		c.server.failMalformed(s)
@@ -397,34 +380,13 @@ func (c *http2Conn) dispatch(s *http2Stream) error {
 	return nil
 }
 
-func (s *http2Stream) values(name string) (joined string) {
-	for _, f := range s.fields {
-		if f.Name == name && joined == "" {
-			joined = f.Value
-		} else if f.Name == name {
-			joined += "," + f.Value
-		}
-	}
-	return joined
-}
-
-func (s *http2Stream) all() iter.Seq2[string, string] {
-	return func(yield func(string, string) bool) {
-		for _, f := range s.fields {
-			if f.Name == ":authority" && !yield("Host", f.Value) || !f.IsPseudo() && !yield(f.Name, f.Value) {
-				return
-			}
-		}
-	}
-}
-
 // reset drops what a stream has yet to send.
 func (c *http2Conn) reset(id uint32) {
 	s := c.find(id)
 	if s == nil {
 		return
 	}
-	abandoned := s.fields != nil
+	abandoned := s.header != nil
 	if abandoned {
 		c.endReading(s)
 	}
