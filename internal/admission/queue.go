@@ -38,11 +38,13 @@ const (
 	Large
 	// Bulk is the same for what is large by the reader's choice, such as a wide prefix or a page of records.
 	Bulk
+	// Spare is the CPU, for work that gives way to lookups. Jobs are added for the CPU, and their tickets bring them here.
+	Spare
 	// Resources is their number.
 	Resources
 )
 
-func (r Resource) String() string { return [...]string{"cpu", "disk", "large", "bulk"}[r] }
+func (r Resource) String() string { return [...]string{"cpu", "disk", "large", "bulk", "spare"}[r] }
 
 func (r Resource) timely() time.Duration {
 	if r >= Large {
@@ -71,6 +73,8 @@ type Ticket struct {
 	Arrived, Deadline time.Time
 	// Patient work is refused only at its deadline.
 	Patient bool
+	// Spare work gives way to lookups, and rests while they have to wait. Its jobs for the CPU must be patient.
+	Spare bool
 }
 
 // A Job is work in a queue. It may be added again once it has left.

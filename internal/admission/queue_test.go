@@ -272,7 +272,7 @@ func TestEveryJobLeavesOnceAndWithAVerdictThatFits(t *testing.T) {
 			"add": func(t *rapid.T) {
 				r := anyResource()
 				for range rapid.IntRange(1, 8).Draw(t, "jobs") {
-					ticket := Ticket{rapid.SampledFrom(readers).Draw(t, "reader"), now.Add(-millis(0, 5, 30)), now.Add(millis(1, 3000, 9000)), rapid.Bool().Draw(t, "patient")}
+					ticket := Ticket{rapid.SampledFrom(readers).Draw(t, "reader"), now.Add(-millis(0, 5, 30)), now.Add(millis(1, 3000, 9000)), rapid.Bool().Draw(t, "patient"), false}
 					j := &Job{Ticket: ticket, Cost: millis(0, 1)}
 					waiting[j] = r
 					q.Add(r, j)
@@ -295,7 +295,7 @@ func TestEveryJobLeavesOnceAndWithAVerdictThatFits(t *testing.T) {
 			"charge": func(t *rapid.T) { q.Charge(anyResource(), rapid.SampledFrom(readers).Draw(t, "reader"), millis(1, 50)) },
 			"wait":   func(*rapid.T) { now = now.Add(millis(1, 25, 1600)) },
 			"": func(t *rapid.T) {
-				if n := q.Len(CPU) + q.Len(Disk) + q.Len(Large) + q.Len(Bulk); n != len(waiting) {
+				if n := q.Len(CPU) + q.Len(Disk) + q.Len(Large) + q.Len(Bulk) + q.Len(Spare); n != len(waiting) {
 					t.Fatalf("it has %d jobs of %d", n, len(waiting))
 				}
 			},

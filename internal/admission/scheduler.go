@@ -18,7 +18,6 @@ const (
 	maxStint = 8 * Stint
 	// A Bulk slot rests for bulkRest times the cost of each job, and maxRest at most. All such work thus takes a quarter of a core for each slot.
 	bulkRest = 3
-	maxRest  = timelyIfLarge / 2
 )
 
 // A Task is what a job does. It gets one of the two calls each time that its job is added.
@@ -76,18 +75,21 @@ func (s *Scheduler) use(r Resource) (waiting, busy, slots int) {
 // Submit runs a job for the CPU on the caller's goroutine if the process is keeping up, and otherwise adds it.
 func (s *Scheduler) Submit(j *Job) {
 	now := time.Now()
-	if !s.passes(j.Reader, now.Sub(j.Arrived), now) {
+	if !s.passes(&j.Ticket, j.Cost, now) {
 		s.Add(CPU, j, nil)
 		return
 	}
 	p := Begin(now)
-	j.Task.Run(p)
+	ticket := j.Ticket
+	if extra := j.Task.Run(p); ticket.Spare {
+		s.Charge(ticket, extra)
+	}
 	p.End()
 }
 
 // Turn waits until the caller's goroutine may do some work, and returns false if that is refused.
 func (s *Scheduler) Turn(t Ticket, cost time.Duration) bool {
-	if now := time.Now(); s.passes(t.Reader, now.Sub(t.Arrived), now) {
+	if s.passes(&t, cost, time.Now()) {
 		return true
 	}
 	return s.Wait(t, cost)
@@ -105,13 +107,13 @@ type turn chan bool
 func (t turn) Run(*Pass) time.Duration         { t <- true; return 0 }
 func (t turn) Refuse(*Pass, Resource, Verdict) { t <- false }
 
-func (s *Scheduler) passes(reader *Reader, waited time.Duration, now time.Time) bool {
+func (s *Scheduler) passes(t *Ticket, cost time.Duration, now time.Time) bool {
 	s.mu.Lock()
-	idle := !s.closed && s.queue.Passes(reader, waited, now)
+	idle := !s.closed && s.queue.Passes(t, cost, now)
 	s.publishRoom()
 	s.mu.Unlock()
 	if idle {
-		s.metrics.waits[CPU].Observe(waited.Seconds())
+		s.metrics.waits[CPU].Observe(now.Sub(t.Arrived).Seconds())
 	}
 	return idle
 }
@@ -132,8 +134,14 @@ func (s *Scheduler) Add(r Resource, j *Job, p *Pass) {
 		s.refuse(r, []refusal{{j, Expired}})
 		return
 	}
+	if j.Spare {
+		r = s.queue.Place(r, &j.Ticket, time.Now())
+	}
 	s.queue.Add(r, j)
 	switch full := s.queue.busy[r] >= s.queue.slots(r); {
+	case r == Spare:
+		s.wakeIfDue(time.Now())
+		s.watch()
 	case r == CPU && s.queue.busy[CPU] == 0:
 		s.wakeWorker()
 	case full:
@@ -149,12 +157,15 @@ func (s *Scheduler) Add(r Resource, j *Job, p *Pass) {
 }
 
 // Charge counts the time of a core that a reader has had outside its jobs for the CPU.
-func (s *Scheduler) Charge(reader *Reader, cost time.Duration) { s.charge(CPU, reader, cost) }
+func (s *Scheduler) Charge(t Ticket, cost time.Duration) { s.charge(CPU, &t, cost, time.Now()) }
 
-func (s *Scheduler) charge(r Resource, reader *Reader, cost time.Duration) {
+func (s *Scheduler) charge(r Resource, t *Ticket, cost time.Duration, now time.Time) {
+	if r == Spare {
+		r = CPU
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.queue.Charge(r, reader, cost)
+	s.queue.Spent(r, t, cost, now)
 }
 
 // run carries out a verdict, and returns what that cost.
@@ -167,10 +178,10 @@ func (s *Scheduler) run(r Resource, j *Job, verdict Verdict, p *Pass) time.Durat
 		j.Task.Refuse(p, r, verdict)
 		return 0
 	}
-	reader, cost := j.Reader, j.Cost // the job may be reused once it has run
+	ticket, cost := j.Ticket, j.Cost // the job may be reused once it has run
 	extra := j.Task.Run(p)
 	if extra > 0 {
-		s.charge(r, reader, extra)
+		s.charge(r, &ticket, extra, p.Now)
 	}
 	return cost + extra
 }
@@ -183,6 +194,13 @@ func (s *Scheduler) next(r Resource, now time.Time) (*Job, Verdict) {
 		s.publishRoom()
 	}
 	return j, verdict
+}
+
+// wakeIfDue needs mu.
+func (s *Scheduler) wakeIfDue(now time.Time) {
+	if _, due := s.queue.Turn(now); due && s.queue.busy[CPU] == 0 {
+		s.wakeWorker()
+	}
 }
 
 // wakeWorker needs mu.
@@ -212,7 +230,8 @@ func (s *Scheduler) stint(length time.Duration) (awake bool) {
 	defer p.End()
 	for began, cost := p.Now, time.Duration(0); ; p.Now = time.Now() {
 		s.mu.Lock()
-		if s.queue.Len(CPU) == 0 {
+		r, due := s.queue.Turn(p.Now)
+		if !due {
 			s.queue.busy[CPU]--
 			s.mu.Unlock()
 			return false
@@ -224,9 +243,9 @@ func (s *Scheduler) stint(length time.Duration) (awake bool) {
 			s.mu.Unlock()
 			return true
 		}
-		j, verdict := s.next(CPU, p.Now)
+		j, verdict := s.next(r, p.Now)
 		s.mu.Unlock()
-		cost += s.run(CPU, j, verdict, p)
+		cost += s.run(r, j, verdict, p)
 	}
 }
 
@@ -309,6 +328,7 @@ func (s *Scheduler) sweep() (waiting bool) {
 		waiting = waiting || s.queue.Len(r) > 0
 	}
 	s.sweeping = waiting
+	s.wakeIfDue(time.Now())
 	s.mu.Unlock()
 	for r := range Resources {
 		s.refuse(r, refusals[r])

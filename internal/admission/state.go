@@ -12,6 +12,7 @@ type State struct {
 
 	room  Room
 	depth Depth
+	rest  rest
 	// busy counts the slots in use. Those of the CPU are workers that are awake.
 	busy [Resources]int
 }
@@ -21,21 +22,56 @@ func (s *State) Room() int { return s.room.Requests() }
 
 // slots returns how many a resource has. Large work mostly waits for a node, the catalog or the disk, and takes a Turn for what it computes.
 func (s *State) slots(r Resource) int {
-	return [...]int{CPU: s.Cores, Disk: s.depth.Slots(), Large: 4 + s.Cores, Bulk: 1 + s.Cores/4}[r]
+	return [...]int{CPU: s.Cores, Disk: s.depth.Slots(), Large: 4 + s.Cores, Bulk: 1 + s.Cores/4, Spare: s.Cores}[r]
 }
 
-// Passes reports whether work for the CPU that has waited so long may be done at once, without a job.
+// Place returns where a job for some resource waits.
+func (s *State) Place(r Resource, t *Ticket, now time.Time) Resource {
+	if r == CPU && t.Spare && s.rest.needed(now) {
+		return Spare
+	}
+	return r
+}
+
+// Turn returns whether a core's next job is of CPU or of Spare, and whether there is one.
+func (s *State) Turn(now time.Time) (Resource, bool) {
+	if s.Len(Spare) > 0 && s.rest.over(s.Len(CPU) > 0, now) {
+		return Spare, true
+	}
+	return CPU, s.Len(CPU) > 0
+}
+
+// Passes reports whether work for the CPU may be done at once, without a job.
 // A request that has been waiting shows that others may be too, and only in the queue can they be ordered.
-func (s *State) Passes(reader *Reader, waited time.Duration, now time.Time) bool {
-	if waited > Stint || s.Len(CPU) > 0 {
+func (s *State) Passes(t *Ticket, cost time.Duration, now time.Time) bool {
+	r, waited := s.Place(CPU, t, now), now.Sub(t.Arrived)
+	if waited > Stint || s.Len(CPU) > 0 || r == Spare && (s.Len(Spare) > 0 || !s.rest.over(false, now)) {
 		return false
 	}
-	s.Rest(CPU, reader)
-	s.noteWait(waited, now)
+	s.Rest(r, t.Reader)
+	if s.spend(t, cost, now); r == CPU {
+		s.noteWait(t, waited, now)
+	}
 	return true
 }
 
-func (s *State) noteWait(waited time.Duration, now time.Time) {
+// Spent counts work beyond a job's cost.
+func (s *State) Spent(r Resource, t *Ticket, cost time.Duration, now time.Time) {
+	if s.Charge(s.Place(r, t, now), t.Reader, cost); r == CPU {
+		s.spend(t, cost, now)
+	}
+}
+
+func (s *State) spend(t *Ticket, cost time.Duration, now time.Time) {
+	if t.Spare && s.rest.needed(now) {
+		s.rest.spend(cost/time.Duration(max(s.Cores, 1)), now)
+	}
+}
+
+func (s *State) noteWait(t *Ticket, waited time.Duration, now time.Time) {
+	if !t.Patient {
+		s.rest.waited(waited, now)
+	}
 	s.room.Waited(waited/time.Duration(max(s.Cores, 1)), now)
 	s.depth.Waited(waited)
 }
@@ -53,12 +89,15 @@ func (s *State) Take(r Resource, now time.Time) (_ *Job, _ Verdict, first bool) 
 	if r == Disk && verdict == Start {
 		s.busy[Disk]++
 	}
+	if verdict == Start && (r == Spare || r == Disk) { // a read takes a core about as long as the disk
+		s.spend(&j.Ticket, j.Cost, now)
+	}
 	if first, j.taken = !j.taken, true; first && r == CPU {
 		since := j.Arrived
 		if passed := j.Reader.shares[CPU].oldest; passed != nil && passed.Arrived.Before(since) { // the newest goes first in a backlog
 			since = passed.Arrived
 		}
-		s.noteWait(now.Sub(since), now)
+		s.noteWait(&j.Ticket, now.Sub(since), now)
 	}
 	return j, verdict, first
 }

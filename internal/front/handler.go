@@ -160,15 +160,12 @@ func (s *Server) native(r *web.Request) {
 		reject(r, failure(http.StatusBadRequest, badLookup(err)))
 		return
 	}
-	reader := r.Reader
-	if len(parsed.Queries) > pageful {
-		reader = r.BatchReader()
-	}
-	x, out := s.newExchange(r.Conn, reader, r.Arrived, len(parsed.Queries)), &post{response: r.Response}
+	x, out := s.newExchange(r.Conn, r.Reader, r.Arrived, len(parsed.Queries)), &post{response: r.Response}
 	out.output = output{server: s, conn: r.Conn, protocol: parsed.Protocol, carrier: out, open: len(parsed.Queries)}
 	x.setQueries(parsed)
 	x.out = &out.output
-	x.Patient = reader != r.Reader // a quick refusal would only bring such a connection's next request sooner
+	x.Spare = len(parsed.Queries) > pageful && r.Unproven()
+	x.Patient = x.Spare
 	s.queue.Submit(x.prepare())
 }
 

@@ -54,10 +54,10 @@ func (l *largeLookups) Resume() {
 		return
 	}
 	slot := admission.Large
-	if x.Queries[l.first()].Greedy(x.server.keys()) {
-		slot = admission.Bulk
-	}
 	l.job = admission.Job{Ticket: x.TicketAt(time.Now()), Task: l, Cost: serve.Cost(serve.LargeAt, 0)}
+	if x.Queries[l.first()].Greedy(x.server.keys()) {
+		slot, l.job.Spare = admission.Bulk, true
+	}
 	x.server.queue.Add(slot, &l.job, nil)
 }
 
@@ -79,7 +79,7 @@ func (l *largeLookups) Run(p *admission.Pass) (cost time.Duration) {
 			defer r.records.Release()
 			cost = serve.Cost(len(r.Bucket)/lookup.NamedEntrySize, len(r.Bucket)*x.keySize()/namedKeySize)
 		}
-		x.server.queue.Charge(ticket.Reader, cost)
+		x.server.queue.Charge(ticket, cost)
 		p.Now = time.Now()
 		l.settle(p, sc, r)
 	})

@@ -352,6 +352,24 @@ func TestAnIdleNodeRefusesNoLargeLookupHoweverSlowItsScans(t *testing.T) {
 	}
 }
 
+func TestLookupsOfALongBucketWaitForItsFirstReading(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, index.Compact)
+		c.fill(500)
+		c.crowdOut(serve.LargeAt)
+		var scans atomic.Int64
+		c.nodes[0].beforeLarge.Store(new(func(index.Range) { scans.Add(1); time.Sleep(100 * time.Millisecond) }))
+		var readers sync.WaitGroup
+		for range 4 {
+			readers.Go(func() { c.nodes[0].wantTruth(distinct(1, 8)[0]) })
+		}
+		if time.Sleep(50 * time.Millisecond); scans.Load() != 1 {
+			t.Errorf("%d scans began at once", scans.Load())
+		}
+		readers.Wait()
+	})
+}
+
 func TestWideLookupsHoldUpNoDefaultOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, index.Compact)

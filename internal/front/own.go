@@ -22,7 +22,7 @@ type ownRead struct {
 
 // Waits implements serve.Sink.
 func (x *exchange) Waits(p *admission.Pass, id int) serve.Sink {
-	if x.choosesReplica {
+	if x.choosesReplica || x.Spare {
 		return x
 	}
 	c := &ownRead{lane: x.server.forwarder.lane(len(x.Queries) > forward.BusyFrom)}

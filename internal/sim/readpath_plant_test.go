@@ -19,7 +19,7 @@ var readPathShortcuts = []shortcut{
 	inReadPath("judge each app alone", queueFile, "if j.newer == nil && !j.counted && !j.Patient {", "if false {", "Overload/by_apps", "UNBOUNDED|TOO SLOW"),
 	inReadPath("refuse a backlog", queueFile, "now.Sub(s.lateSince) > Patience", "true", "Pause", "REFUSED A BACKLOG"),
 	inReadPath("count no cost", queueFile, "s.start += cost / time.Duration(max(reader.Weight, 1))", "", "AFlood", "TOO SLOW|FAILED LOOKUPS"),
-	inReadPath("give each address's handshakes a share", "admission/readers.go", "n.Handshakes.Parent = &t.handshakes", "", "Handshakes", "FAILED LOOKUPS"),
+	inReadPath("put handshakes before lookups", "admission/rest.go", "return !now.Before(r.owedAt) ||", "return true ||", "Handshakes", "FAILED LOOKUPS|TOO SLOW"),
 
 	inReadPath("never hedge", "route/router.go", "if c.tries[c.tried-1].target != at ||", "if true ||", "Failover/a_node_is_frozen", "FAILED LOOKUPS|TOO SLOW|PAST ITS"),
 	inReadPath("hedge without a budget", "route/router.go", "r.hedgeDebt += hedgeShare", "", "Overload/by_gateways|AQuarter|SlowDisks", "OVER BUDGET"),

@@ -250,11 +250,11 @@ func (c *Conn) step() {
 func (c *Conn) pace(now time.Time) {
 	if worked := now.Sub(c.working); worked > admission.Stint && !c.peer {
 		// It may have spent some of that time waiting for a core or an answer.
-		reader := &c.reader
+		ticket := patiently(&c.reader, now)
 		if c.shaking { // with a new share each, a storm of connections would keep the older ones from their turns
-			reader = &c.network.Handshakes
+			ticket = sparingly(&c.network.Handshakes, time.Unix(0, c.begun.Load()))
 		}
-		c.server.config.Queue.Wait(patiently(reader, now), min(worked, 2*admission.Stint))
+		c.server.config.Queue.Wait(ticket, min(worked, 2*admission.Stint))
 		c.working = time.Now()
 	}
 }

@@ -41,13 +41,10 @@ type header interface {
 	all() iter.Seq2[string, string]
 }
 
-// BatchReader is Reader for a request that asks for much work. A connection has a share of its own for those only once its
-// client has shown that it reads. Otherwise a thousand that never read would have a thousand shares while their buffers fill.
-func (r *Request) BatchReader() *admission.Reader {
-	if c := r.Conn; r.Reader == &c.reader && c.written.Load()-c.unsent.Load() < provenAfter {
-		return &c.network.Others
-	}
-	return r.Reader
+// Unproven reports whether the client has yet to show that it reads. One that never does is sent much while its buffers fill.
+func (r *Request) Unproven() bool {
+	c := r.Conn
+	return !c.proxy && c.written.Load()-c.unsent.Load() < provenAfter
 }
 
 // Header returns the values of a field, joined by commas. The name must be in lower case.
@@ -55,7 +52,7 @@ func (r *Request) Header(name string) string { return r.header.values(name) }
 
 // Turn waits for the request's turn to have some time of a core. If that is refused, it answers the request and returns false.
 func (r *Request) Turn(cost time.Duration) bool {
-	granted := r.Conn.server.config.Queue.Turn(patiently(r.Reader, r.Arrived), cost)
+	granted := r.Conn.server.config.Queue.Turn(sparingly(r.Reader, r.Arrived), cost)
 	if !granted {
 		r.Conn.server.fail(r.Response, http.StatusTooManyRequests, "The server is overloaded.")
 	}

@@ -173,7 +173,7 @@ func (s *Server) ServePeer(secure net.Conn, raw *socket.Conn) {
 // handshakes together have one reader's share, so a storm of them delays only itself.
 func awaitHandshakeTurn(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	c := hello.Context().Value(connKey{}).(*Conn)
-	if !c.server.config.Queue.Wait(patiently(&c.network.Handshakes, c.arrived), handshakeCost) {
+	if !c.server.config.Queue.Wait(sparingly(&c.network.Handshakes, c.arrived), handshakeCost) {
 		return nil, errors.New("too many handshakes")
 	}
 	c.working = time.Now()
@@ -184,6 +184,12 @@ type connKey struct{}
 
 func patiently(reader *admission.Reader, arrived time.Time) admission.Ticket {
 	return admission.Ticket{Reader: reader, Arrived: arrived, Deadline: arrived.Add(readTimeout), Patient: true}
+}
+
+func sparingly(reader *admission.Reader, arrived time.Time) admission.Ticket {
+	t := patiently(reader, arrived)
+	t.Spare = true
+	return t
 }
 
 // Shutdown closes the listener, and waits for clients to finish and leave until ctx ends. Close must follow if it fails.

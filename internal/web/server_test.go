@@ -350,19 +350,17 @@ func FuzzStream(f *testing.F) {
 	})
 }
 
-func TestBatchesShareAPlaceUntilTheirConnectionHasRead(t *testing.T) {
+func TestAConnectionIsUnprovenUntilItHasRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var own, batches *admission.Reader
-		s := start(t, Config{Handler: func(r *Request) { own, batches = r.Reader, r.BatchReader(); answer(r) }}, false)
-		s.dial().send(get("/p")).want(200, "GET /p? ")
-		ofAnother, c := batches, s.dial()
+		var unproven bool
+		c := start(t, Config{Handler: func(r *Request) { unproven = r.Unproven(); answer(r) }}, false).dial()
 		for range 2 {
-			if c.send(get("/noise?600000")).want(200, string(noise[:600000])); batches != ofAnother || batches == own {
-				t.Error("a connection that has read little has a share for batches")
+			if c.send(get("/noise?600000")).want(200, string(noise[:600000])); !unproven {
+				t.Error("a connection that has read little is proven")
 			}
 		}
-		if c.send(get("/p")).want(200, "GET /p? "); batches != own {
-			t.Error("a connection that has read over a megabyte has no share for batches")
+		if c.send(get("/p")).want(200, "GET /p? "); unproven {
+			t.Error("a connection that has read over a megabyte is unproven")
 		}
 	})
 }

@@ -2,6 +2,7 @@ package serve
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/admission"
@@ -248,9 +249,18 @@ func (s *Server) ReadLarge(sc *Scratch, q *forward.Query, held *lookup.Held, dea
 		cost += Cost(sc.Scanner.Cost(), len(sc.bucket))
 		return err
 	}
-	v, err := s.replica.Begin()
-	if err == nil {
-		err = answer(s.pinned(v))
+	read := func() (_ any, err error) {
+		v, err := s.replica.Begin()
+		if err == nil {
+			err = answer(s.pinned(v))
+		}
+		return nil, err
+	}
+	// A long bucket is remembered once it has been read. So those who ask meanwhile wait for that, and only then read.
+	first := false
+	_, err, _ := s.largeReads.Do(fmt.Sprint(q.Range(), q.All), func() (any, error) { first = true; return read() })
+	if !first {
+		_, err = read()
 	}
 	if errors.Is(err, replica.ErrInDoubt) { // as a key that keeps gaining contexts often is
 		if v := s.awaitReadIndex(deadline); v != nil {

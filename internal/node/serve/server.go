@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/index"
@@ -59,7 +60,8 @@ type Server struct {
 	replica Replica
 	queue   *admission.Scheduler
 	// pins counts the views that lookups hold.
-	pins atomic.Int64
+	pins       atomic.Int64
+	largeReads singleflight.Group
 
 	read, asked, large prometheus.Counter
 	askingSeconds      prometheus.Histogram

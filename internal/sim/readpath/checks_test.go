@@ -118,7 +118,7 @@ func (c *cluster) finish() {
 		}
 	}
 	for _, s := range c.servers() {
-		left := s.state.Len(admission.CPU) + s.state.Len(admission.Disk) + s.reads
+		left := s.waiting() + s.reads
 		if s.usual != nil {
 			left += s.usual.open + s.bulk.open
 		}

@@ -69,7 +69,7 @@ type process struct {
 	// usual and bulk are its ways to the nodes, once it has needed them.
 	usual, bulk *asker
 	accepted    []*connection
-	watchers    [admission.Disk + 1]queueWatcher
+	watchers    [admission.Resources]queueWatcher
 }
 
 // A connection is a stream or an app's connection, as its server sees it.
@@ -114,7 +114,7 @@ func (s *server) spend(cost time.Duration) {
 
 // submit, and the methods down to sweep, do with the state what an admission.Scheduler does on one core.
 func (s *server) submit(j *admission.Job) {
-	if now := s.Now(); !s.working && s.state.Passes(j.Reader, now.Sub(j.Arrived), now) {
+	if now := s.Now(); !s.working && s.state.Passes(&j.Ticket, j.Cost, now) {
 		s.perform(j, admission.Start)
 	} else {
 		s.add(admission.CPU, j)
@@ -122,6 +122,7 @@ func (s *server) submit(j *admission.Job) {
 }
 
 func (s *server) add(r admission.Resource, j *admission.Job) {
+	r = s.state.Place(r, &j.Ticket, s.Now())
 	s.watchers[r].added(j, s.w.Now())
 	s.state.Add(r, j)
 	if r == admission.Disk {
@@ -139,19 +140,20 @@ func (s *server) work() {
 	if s.working {
 		return
 	}
-	if j, verdict, _ := s.state.Take(admission.CPU, s.Now()); j != nil {
-		s.left(admission.CPU, j, verdict)
+	if r, due := s.state.Turn(s.Now()); due {
+		j, verdict, _ := s.state.Take(r, s.Now())
+		s.left(r, j, verdict)
 		s.perform(j, verdict)
 	}
 }
 
 func (s *server) perform(j *admission.Job, verdict admission.Verdict) {
 	s.working = true
-	if reader := j.Reader; verdict == admission.Start {
+	if ticket := j.Ticket; verdict == admission.Start {
 		s.spend(j.Cost)
 		extra := j.Task.Run(nil)
 		s.spend(extra)
-		s.state.Charge(admission.CPU, reader, extra)
+		s.state.Spent(admission.CPU, &ticket, extra, s.Now())
 	} else {
 		j.Task.Refuse(nil, admission.CPU, verdict)
 	}
@@ -193,16 +195,21 @@ func (s *server) startReads() {
 }
 
 func (s *server) sweep() {
-	for _, r := range []admission.Resource{admission.CPU, admission.Disk} {
+	for _, r := range []admission.Resource{admission.CPU, admission.Disk, admission.Spare} {
 		s.state.Sweep(r, s.Now(), func(j *admission.Job, verdict admission.Verdict) {
 			s.left(r, j, verdict)
 			j.Task.Refuse(nil, r, verdict)
 		})
 	}
 	s.After(max(s.freeAt-s.w.Now(), 0), s.endPass)
-	if s.sweeping = s.state.Len(admission.CPU)+s.state.Len(admission.Disk) > 0; s.sweeping {
+	if s.sweeping = s.waiting() > 0; s.sweeping {
 		s.After(admission.SweepEvery, s.sweep)
 	}
+	s.work()
+}
+
+func (s *server) waiting() int {
+	return s.state.Len(admission.CPU) + s.state.Len(admission.Disk) + s.state.Len(admission.Spare)
 }
 
 func (s *server) endPass() {
@@ -421,6 +428,6 @@ func (h handshake) Run(*admission.Pass) time.Duration                           
 func (h handshake) Refuse(*admission.Pass, admission.Resource, admission.Verdict) {}
 
 func (s *server) shakeHands(from *admission.Network, done *int) {
-	t := admission.Ticket{Reader: &from.Handshakes, Arrived: s.Now(), Deadline: s.Now().Add(10 * time.Second), Patient: true}
+	t := admission.Ticket{Reader: &from.Handshakes, Arrived: s.Now(), Deadline: s.Now().Add(10 * time.Second), Patient: true, Spare: true}
 	s.add(admission.CPU, &admission.Job{Ticket: t, Task: handshake{done}, Cost: handshakeCost})
 }

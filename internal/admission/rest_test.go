@@ -1,0 +1,73 @@
+package admission
+
+import (
+	"testing"
+	"time"
+)
+
+// spareShare floods a core with spare work for some seconds, beside a lookup every millisecond that has waited so long,
+// unless that is 0. It returns the flood's share of the last second.
+func spareShare(s *State, now *time.Time, waited time.Duration, seconds int) float64 {
+	const cost = 100 * time.Microsecond
+	var flooder, app Reader
+	var had time.Duration
+	for range seconds {
+		had = 0
+		for tick := range time.Second / cost {
+			if *now = now.Add(cost); tick%10 == 0 && waited > 0 {
+				s.Add(CPU, &Job{Ticket: Ticket{Reader: &app, Arrived: now.Add(-waited), Deadline: now.Add(time.Hour)}})
+			}
+			if s.Len(CPU)+s.Len(Spare) < 2 {
+				j := &Job{Ticket: Ticket{Reader: &flooder, Arrived: *now, Deadline: now.Add(time.Hour), Patient: true, Spare: true}, Cost: cost}
+				s.Add(s.Place(CPU, &j.Ticket, *now), j)
+			}
+			if r, due := s.Turn(*now); due {
+				j, _, _ := s.Take(r, *now)
+				had += j.Cost
+			}
+		}
+	}
+	return had.Seconds()
+}
+
+func TestSpareWorkRestsOnlyWhileLookupsWait(t *testing.T) {
+	s, now := &State{Cores: 1}, opening
+	for _, step := range []struct {
+		name        string
+		waited      time.Duration
+		seconds     int
+		least, most float64
+	}{
+		{"quick lookups", ms, 1, 0.85, 1},
+		{"lookups that have just begun to wait", 10 * ms, 1, 0.03, 0.07},
+		{"lookups that wait", 10 * ms, 1, 0.03, 0.035},
+		{"quick lookups again", ms, 3, 0.85, 1},
+		{"lookups that wait again", 10 * ms, 2, 0.03, 0.035},
+		{"no lookups", 0, 2, 0.99, 1},
+	} {
+		if got := spareShare(s, &now, step.waited, step.seconds); got < step.least || got > step.most {
+			t.Errorf("beside %s, spare work had %.3f of the core", step.name, got)
+		}
+	}
+}
+
+func TestSpareWorkIsNotStarvedByLookups(t *testing.T) {
+	s, now, turns := &State{Cores: 1}, opening, 0
+	var reader Reader
+	for range 3200 {
+		now = now.Add(ms)
+		for _, spare := range []bool{false, true} {
+			j := &Job{Ticket: Ticket{Reader: &reader, Arrived: now, Deadline: now.Add(time.Hour), Patient: spare, Spare: spare}, Cost: ms}
+			if r := s.Place(CPU, &j.Ticket, now); s.Len(r) == 0 && (!spare || r == Spare) {
+				s.Add(r, j)
+			}
+		}
+		r, _ := s.Turn(now)
+		if s.Take(r, now); r == Spare {
+			turns++
+		}
+	}
+	if turns < 100 || turns > 103 {
+		t.Errorf("it had %d turns of 3200", turns)
+	}
+}
