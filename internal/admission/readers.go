@@ -48,7 +48,12 @@ func (t *Networks) New() *Network {
 }
 
 // NewNetworks returns an empty table.
-func NewNetworks() *Networks { return &Networks{seed: maphash.MakeSeed()} }
+func NewNetworks() *Networks {
+	return &Networks{seed: maphash.MakeSeed(), handshakes: Reader{Weight: handshakesWeight}}
+}
+
+// handshakesWeight lets new readers in while a few addresses flood other paths. A handshake costs twenty requests.
+const handshakesWeight = 8
 
 // Of returns an address's network. One machine can have a whole IPv6 /64, so that counts as one address.
 func (t *Networks) Of(a netip.Addr) *Network {

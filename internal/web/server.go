@@ -170,7 +170,7 @@ func (s *Server) ServePeer(secure net.Conn, raw *socket.Conn) {
 }
 
 // awaitHandshakeTurn runs between a client's hello and the costly part of its handshake. All
-// handshakes together have one reader's share, so a storm of them delays only itself.
+// handshakes together have a few readers' shares, so a storm of them delays only itself.
 func awaitHandshakeTurn(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	c := hello.Context().Value(connKey{}).(*Conn)
 	if !c.server.config.Queue.Wait(sparingly(&c.network.Handshakes, c.arrived), handshakeCost) {
