@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -204,6 +205,7 @@ func (l *leader) dropHeld(drop func(*source) bool) {
 
 // resign fails the steps that are held or not yet applied, so that their workers try the next leader.
 func (l *leader) resign() {
+	l.wakeWatchers(math.MaxInt64)
 	l.dropHeld(func(*source) bool { return true })
 	for _, step := range l.awaiting {
 		l.reply(step.caller, control.Unavailable, nil)

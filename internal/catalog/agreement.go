@@ -54,11 +54,12 @@ func (c *Catalog) reportToLeader() {
 }
 
 // onCheckpoint takes the digest of a change that the table now reflects.
-func (c *Catalog) onCheckpoint(p checkpoint) {
+// One that nodes would not notice, such as an announce, is reported with the next tick.
+func (c *Catalog) onCheckpoint(p checkpoint, empty bool) {
 	c.checkpoints = c.checkpoints.with(p, c.state.Published)
 	if c.lead != nil {
 		c.lead.review()
-	} else if !c.reportDue {
+	} else if !c.reportDue && !empty {
 		c.reportDue = true
 		c.env.Post(c.reportToLeader)
 	}

@@ -74,6 +74,8 @@ func (c *Catalog) receiveCall(m loop.Message, via loop.Addr) {
 		c.lead.onStep(from, request.Body)
 	case request.Kind == control.Query:
 		c.lead.onQuery(from, request.Body)
+	case request.Kind == control.AwaitPublication:
+		c.lead.onAwaitPublication(from, request.Body)
 	case request.Kind == control.Join && json.Unmarshal(request.Body, &worker) == nil:
 		c.lead.onJoin(from, worker)
 	case request.Kind == control.Inspect:
@@ -95,7 +97,7 @@ func (l *leader) onQuery(from caller, query []byte) {
 		return
 	}
 	l.queries++
-	l.member.Confirm(func(ok bool) {
+	l.member.ConfirmCheaply(func(ok bool) {
 		if !ok { // the client sends it again, to whoever leads by then
 			l.queries--
 			return

@@ -25,7 +25,8 @@ type leader struct {
 	// latest is each node's most recently heard session, kept for as long as it is in the shard map.
 	latest map[string]*session
 	// replies wait for the next review.
-	replies []func()
+	replies  []func()
+	watchers []watcher
 
 	// vouched is set once nodes have shown that the log holds all that was ever published.
 	vouched bool
@@ -127,6 +128,7 @@ func (l *leader) tick() {
 	l.findSlowNodes()
 	l.keepUp()
 	l.expireSteps()
+	l.wakeWatchers(l.env.Now())
 	l.review()
 }
 

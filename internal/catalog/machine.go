@@ -174,7 +174,7 @@ func (m machine) Apply(e raftlog.Entry, t table.Writer) (done func()) {
 	}
 	return func() {
 		if after.Head == at {
-			m.onCheckpoint(reached)
+			m.onCheckpoint(reached, change.Empty())
 		}
 		m.feeder.add(change, after.Published)
 		m.member.Retain(uint64(after.Oldest) + 1)

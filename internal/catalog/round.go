@@ -266,4 +266,5 @@ func (l *leader) keeping(bytes int64) index.Position {
 func (l *leader) onPublished() {
 	l.broadcast()
 	l.discharge()
+	l.wakeWatchers(math.MaxInt64)
 }

@@ -96,6 +96,7 @@ func ask[T any, P pointerTo[T]](ctx context.Context, c Client, q *query) ([]T, e
 		if err != nil {
 			return nil, err
 		}
+		q.published = answer.Published
 		if err := decode(answer.Reply, &p); err != nil {
 			return nil, fmt.Errorf("the ledger's reply: %w", err)
 		}
@@ -174,7 +175,15 @@ func (c Client) Ad(ctx context.Context, ad cid.Cid) (AdStatus, error) {
 
 // AdStatuses returns the status of each of ads, of which it reads only the CID.
 func (c Client) AdStatuses(ctx context.Context, ads Ads) ([]AdStatus, error) {
-	return ask[AdStatus](ctx, c, &query{Kind: adQuery, Ads: ads})
+	statuses, _, err := c.AdStatusesAt(ctx, ads)
+	return statuses, err
+}
+
+// AdStatusesAt is AdStatuses, and also returns the position that was published.
+func (c Client) AdStatusesAt(ctx context.Context, ads Ads) ([]AdStatus, index.Position, error) {
+	q := &query{Kind: adQuery, Ads: ads}
+	statuses, err := ask[AdStatus](ctx, c, q)
+	return statuses, q.published, err
 }
 
 // Provider returns the status of a provider. Its ID is empty if the provider is unknown.

@@ -40,6 +40,8 @@ type query struct {
 	Ads  Ads
 	// After is the Next of the previous page.
 	After string
+	// published is that of the last answer. It is not sent.
+	published index.Position
 }
 
 func (q *query) code(c *coder) {

@@ -212,7 +212,11 @@ func (m *machine) work() {
 		m.Propose(fmt.Appendf(make([]byte, c.w.Rand.IntN(200)), "%s %v", m.cfg.Self, c.w.Now()))
 	}
 	before := c.last()
-	m.Confirm(func(ok bool) {
+	confirm := m.Confirm
+	if before%3 != 0 {
+		confirm = m.ConfirmCheaply
+	}
+	confirm(func(ok bool) {
 		if ok && (m.committed < before || c.truth[before].Term > m.term) {
 			c.Fatalf("at %v: %s was confirmed at %d after %d was committed", c.w.Now(), m.cfg.Self, m.committed, before)
 		}

@@ -46,11 +46,23 @@ func (m *Member) receiveRaft(p *peer, msg *pb.Message) {
 	if m.node == nil || !m.admit(p, msg) {
 		return
 	}
+	commit, replies := m.log.commit, len(m.writer.next.replies)
 	m.step(msg)
+	if msg.GetType() == pb.MsgApp && len(msg.GetEntries()) == 0 && m.log.commit > commit {
+		m.dropAcknowledgement(replies)
+	}
 	// A leader that has stepped down still sends other things, such as requests for votes.
 	if m.leader == p.id && msg.GetTerm() == m.term && (msg.GetType() == pb.MsgHeartbeat || msg.GetType() == pb.MsgApp) {
 		m.heardLeader()
 	}
+}
+
+// dropAcknowledgement drops the reply to an append that only told of a commit. It would repeat the one
+// before it. If that was lost, the leader asks again with its next heartbeat, and tells of no new commit.
+func (m *Member) dropAcknowledgement(from int) {
+	replies := m.writer.next.replies
+	kept := slices.DeleteFunc(replies[from:], func(reply *pb.Message) bool { return reply.GetType() == pb.MsgAppResp && !reply.GetReject() })
+	m.writer.next.replies = replies[:from+len(kept)]
 }
 
 // admit reports whether Raft may see a message.

@@ -307,3 +307,19 @@ func TestReplaceMembersAtNewAddresses(t *testing.T) {
 		t.Fatalf("members are %v", got)
 	}
 }
+
+func TestCheapConfirmLeavesAFollowerThatHasFailed(t *testing.T) {
+	for victim := range 2 {
+		c := runningCluster(t, 3)
+		leader, followers := c.roles()
+		followers[victim].Freeze()
+		c.w.Run(2 * heartbeatTicks * tickPeriod)
+		for range 10 {
+			confirmed := false
+			machineOf(leader).ConfirmCheaply(func(ok bool) { confirmed = ok })
+			if !c.w.RunUntil(tickPeriod/2, func() bool { return confirmed }) {
+				t.Fatal("a confirmation waited for the frozen follower")
+			}
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -79,7 +80,10 @@ func (m *Member) responsive(p *peer) bool {
 	return p.echo > 0 && m.age()-p.echo < electionTicks*tickPeriod
 }
 
-func (m *Member) ask(p *peer) { m.env.Send(p.addr, loop.Control, m.head(p, askKind)) }
+func (m *Member) ask(p *peer) {
+	p.awaitedSince = cmp.Or(p.awaitedSince, m.age())
+	m.env.Send(p.addr, loop.Control, m.head(p, askKind))
+}
 
 func (m *Member) askAll() {
 	for p := range m.others() {
@@ -99,6 +103,7 @@ func (m *Member) receiveAnswer(p *peer, a answer) {
 	if p.answer == nil || a.after >= p.answer.after {
 		p.answer = &a
 	}
+	p.awaitedSince, p.took = 0, m.age()-a.after
 	if a.members.index > m.members.index && m.role != raft.StateLeader {
 		m.adopt(a.members)
 	}

@@ -73,6 +73,8 @@ type contact struct {
 	sent, echo  time.Duration // the latest of each that it has sent
 	lapsed      bool          // Raft holds nothing that this incarnation acknowledged
 	answer      *answer
+	// awaitedSince is this member's age at its first question since the last answer, or 0. took is how long that answer took.
+	awaitedSince, took time.Duration
 }
 
 func (m *Member) peer(addr loop.Addr) *peer {

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/host"
+
+	"github.com/hushdex/hushdex/internal/platform/socket"
 )
 
 const (
@@ -99,7 +101,7 @@ func (n *Network) httpClient(dial dialFunc) *http.Client {
 				if err != nil {
 					return nil, dialError{err}
 				}
-				return conn, nil
+				return socket.New(conn), nil
 			},
 			TLSClientConfig:        &tls.Config{RootCAs: n.roots},
 			TLSHandshakeTimeout:    n.timeout,

@@ -2,11 +2,15 @@ package worker
 
 import (
 	"context"
+	"maps"
+	"sync"
 	"time"
 
 	"github.com/ipfs/go-cid"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
 // inquiryPause follows a query that served several inquiries. Providers poll for
@@ -20,7 +24,47 @@ type inquiry struct {
 	answer func(ledger.AdStatus, error)
 }
 
+// polledAds holds the advertisements that were just found to be on their way, and what was published then.
+type polledAds struct {
+	mu    sync.Mutex
+	ads   map[cid.Cid]polledAd
+	swept time.Time
+}
+
+type polledAd struct {
+	published index.Position
+	at        time.Time
+}
+
+func (p *polledAds) note(ad cid.Cid, published index.Position) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Now()
+	if p.ads == nil {
+		p.ads = map[cid.Cid]polledAd{}
+	}
+	if now.Sub(p.swept) >= control.MaxAwait {
+		maps.DeleteFunc(p.ads, func(_ cid.Cid, last polledAd) bool { return now.Sub(last.at) >= control.MaxAwait })
+		p.swept = now
+	}
+	p.ads[ad] = polledAd{published, now}
+}
+
+func (p *polledAds) recent(ad cid.Cid) (published index.Position, ok bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	last, ok := p.ads[ad]
+	return last.published, ok && time.Since(last.at) < control.MaxAwait
+}
+
+// adStatus makes one who asks again at once wait for the next publication, since only that can acknowledge
+// anything. They hear of it sooner than by polling, and no way of polling costs more than a query a round.
 func (w *Worker) adStatus(ctx context.Context, ad cid.Cid) (ledger.AdStatus, error) {
+	if published, ok := w.polled.recent(ad); ok {
+		if _, err := ledger.Promise(func(done func(struct{}, error)) { w.Catalog.AwaitPublication(published, done) })(ctx); err != nil {
+			return ledger.AdStatus{}, err
+		}
+	}
 	return ledger.Promise(func(done func(ledger.AdStatus, error)) {
 		select {
 		case w.inquiries <- inquiry{ad, done}:
@@ -47,11 +91,14 @@ func (w *Worker) answerInquiries(ctx context.Context) {
 		for i, q := range batch {
 			ads[i].CID = q.ad
 		}
-		statuses, err := w.ledger.AdStatuses(ctx, ads)
+		statuses, published, err := w.ledger.AdStatusesAt(ctx, ads)
 		if err != nil {
 			statuses = make([]ledger.AdStatus, len(batch))
 		}
 		for i, q := range batch {
+			if state := statuses[i].State; state == ledger.Queued || state == ledger.InProgress {
+				w.polled.note(q.ad, published)
+			}
 			q.answer(statuses[i], err)
 		}
 		if len(batch)+len(w.inquiries) > 1 {

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ingest/chain"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/platform/loop"
@@ -35,6 +36,7 @@ const (
 type Catalog interface {
 	ledger.Callbacks
 	Join(j control.Joining, done func(control.Roster, error))
+	AwaitPublication(past index.Position, done func(struct{}, error))
 }
 
 // A Config is what a worker is made of.
@@ -70,6 +72,7 @@ type Worker struct {
 	// nudged holds a token when the ledger may have a notice for this worker.
 	nudged    chan struct{}
 	inquiries chan inquiry
+	polled    polledAds
 
 	mu sync.Mutex
 	// chains has every publisher that the ledger lists. Those of other workers are nil.

@@ -404,6 +404,9 @@ func (s *switchboard) Commit(step control.Step, done func(control.Receipt, error
 	s.conn().Commit(step, done)
 }
 func (s *switchboard) Query(q []byte, done func(control.Answer, error)) { s.conn().Query(q, done) }
+func (s *switchboard) AwaitPublication(past index.Position, done func(struct{}, error)) {
+	s.conn().AwaitPublication(past, done)
+}
 func (s *switchboard) Join(w control.Joining, done func(control.Roster, error)) {
 	s.conn().Join(w, done)
 }

@@ -197,7 +197,7 @@ func (m *Mesh) connect(addr loop.Addr) (*tls.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	conn := tls.Client(&socket{corkedConn: corkedConn{Conn: raw}}, m.credential.tls)
+	conn := tls.Client(&socket{corkedConn: corkedConn{Conn: sockets.New(raw)}}, m.credential.tls)
 	return conn, m.handshake(conn)
 }
 

@@ -21,7 +21,7 @@ type Owner interface {
 	Drained(bytes int)
 }
 
-// A Conn is an ordinary connection until Adopt.
+// A Conn is an ordinary connection until Adopt, but cheaper for an idle process. Reads must not overlap, nor may writes.
 type Conn struct {
 	net.Conn
 	system systemCalls
@@ -51,11 +51,8 @@ func (c *Conn) Adopt(o Owner) {
 }
 
 func (c *Conn) Read(p []byte) (int, error) {
-	if c.owner == nil {
-		return c.Conn.Read(p)
-	}
 	n, stamp, waited, err := c.system.read(c.Conn, p)
-	if n > 0 {
+	if n > 0 && c.owner != nil {
 		now := time.Now()
 		c.owner.Received(c.system.arrival(stamp, now), now, waited)
 	}
@@ -64,7 +61,7 @@ func (c *Conn) Read(p []byte) (int, error) {
 
 func (c *Conn) Write(p []byte) (int, error) {
 	if c.owner == nil {
-		return c.Conn.Write(p)
+		return c.writeAll(p)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -85,6 +82,23 @@ func (c *Conn) Write(p []byte) (int, error) {
 		return 0, c.failure
 	}
 	return len(p), nil
+}
+
+// TryWrite returns how much of p the kernel takes at once. It is for a connection that is not adopted.
+func (c *Conn) TryWrite(p []byte) (int, error) {
+	if len(p) == 0 {
+		return 0, nil
+	}
+	return c.system.write(p)
+}
+
+func (c *Conn) writeAll(p []byte) (int, error) {
+	sent, err := c.TryWrite(p)
+	if err != nil || sent == len(p) {
+		return sent, err
+	}
+	rest, err := c.Conn.Write(p[sent:])
+	return sent + rest, err
 }
 
 var gatherings = sync.Pool{New: func() any { return new([]byte) }}

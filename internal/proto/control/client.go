@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/codec"
 	"github.com/hushdex/hushdex/internal/platform/loop"
@@ -15,6 +16,8 @@ import (
 const (
 	// MaxHold is how long the catalog keeps a step waiting for room before it answers ErrBusy.
 	MaxHold = 5 * time.Second
+	// MaxAwait is how long the leader holds an AwaitPublication.
+	MaxAwait = 200 * time.Millisecond
 	// callTimeout covers MaxHold and an election.
 	callTimeout = MaxHold + 3*time.Second
 
@@ -79,6 +82,11 @@ func (c *Client) Commit(step Step, done func(Receipt, error)) {
 
 // Query asks the Ledger.
 func (c *Client) Query(query []byte, done func(Answer, error)) { c.call(Query, query, asAnswer(done)) }
+
+// AwaitPublication calls done once something past a position is published, or after about MaxAwait.
+func (c *Client) AwaitPublication(past index.Position, done func(struct{}, error)) {
+	c.call(AwaitPublication, Positioned(past, nil), func(_ []byte, err error) { done(struct{}{}, err) })
+}
 
 // LocalQuery asks one member's Ledger, leader or not. The answer may be out of date.
 func (c *Client) LocalQuery(member loop.Addr, query []byte, done func(Answer, error)) {

@@ -19,6 +19,7 @@ const (
 	Administer
 	Backup
 	RollCall
+	AwaitPublication
 	// Any member answers ProbeMember and LocalQuery.
 	ProbeMember
 	LocalQuery

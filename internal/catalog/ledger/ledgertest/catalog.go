@@ -148,6 +148,9 @@ func (c Conn) Query(query []byte, done func(control.Answer, error)) {
 	done(control.Answer{Published: c.published, Reply: reply}, err)
 }
 
+// AwaitPublication is control.Client's, but does not wait.
+func (Conn) AwaitPublication(_ index.Position, done func(struct{}, error)) { done(struct{}{}, nil) }
+
 // Join is control.Client's.
 func (c Conn) Join(j control.Joining, done func(control.Roster, error)) {
 	c.mu.Lock()
