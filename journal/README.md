@@ -23,6 +23,7 @@ A new entry needs a row here. An empty last column means that the decision still
 | [gateway-cost](gateway-cost.md) | The copy of the records may take an eighth of memory. A beat of 2 ms took the gateway from 18,100 to 21,800 lookups a second. | Partly: the beat is gone, see [one-hop](one-hop.md). [one-server](one-server.md) has later figures. |
 | [dialable-answers](dialable-answers.md) | Providers that can be dialled come first, and no address may cost a reader a provider. Four reported losses were mended, and four more found. | |
 | [bounded-buckets](bounded-buckets.md) | Each key of a default answer is full, brief or withheld, within 1 MiB, and a long bucket is read once. A neighbour's failures went from up to 94 in 100 to none. | |
+| [colluding-providers](colluding-providers.md) | Thirteen providers together can still fail a bucket. Each simple rule against that gives a wrong answer or lets them stop honest chains, so none was built. | |
 | [bucket-shares](bucket-shares.md) | Each provider got a share of an answer, and its keys were withheld past 30 MiB. Neighbours' answers were right, but took up to 1.6 s. | By [bounded-buckets](bounded-buckets.md). |
 | [crowded-buckets](crowded-buckets.md) | No limit may apply to a count that another provider controls. The cut keeps each class's newest context, and clients fetched a bucket over 30 MiB in halves. | Partly: halving and the 30 MiB, by [bounded-buckets](bounded-buckets.md). |
 | [admission](admission.md) | Shed a queue that stands for 200 ms, and throttle in the client. Timely answers in overload went from 291,000 to 535,000 a second. | By [sharing](sharing.md), and then [one-queue](one-queue.md). |
