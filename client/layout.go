@@ -39,6 +39,7 @@ func (c *Client) newTable(layout lookup.Layout) *route.Table[lookup.Query] {
 	urls := slices.Concat(layout.Groups...)
 	c.direct = c.direct || slices.ContainsFunc(c.given, func(u string) bool { return slices.Contains(urls, u) })
 	old := c.router.Table()
+	fresh := c.streams.NewFresh(c.given[rand.IntN(len(c.given))])
 	if !c.direct || c.options.OnlyGivenURLs || slices.ContainsFunc(urls, c.unfit) {
 		if old != nil && len(old.Forwarders) == 0 {
 			return old
@@ -48,7 +49,7 @@ func (c *Client) newTable(layout lookup.Layout) *route.Table[lookup.Query] {
 		for i := range max(len(c.given), minTargets) {
 			targets = append(targets, c.streams.NewTarget(c.given[i%len(c.given)]))
 		}
-		return &route.Table[lookup.Query]{Shards: []lookup.Shard{{Last: index.Slots - 1}}, Groups: [][]*target{targets}}
+		return &route.Table[lookup.Query]{Shards: []lookup.Shard{{Last: index.Slots - 1}}, Groups: [][]*target{targets}, Fresh: fresh}
 	}
 	known := map[string]*target{}
 	if old != nil {
@@ -65,7 +66,7 @@ func (c *Client) newTable(layout lookup.Layout) *route.Table[lookup.Query] {
 		}
 		return targets
 	}
-	table := &route.Table[lookup.Query]{Shards: layout.Shards, Forwarders: targetsAt(c.given)}
+	table := &route.Table[lookup.Query]{Shards: layout.Shards, Forwarders: targetsAt(c.given), Fresh: fresh}
 	for _, group := range layout.Groups {
 		table.Groups = append(table.Groups, targetsAt(group))
 	}

@@ -132,6 +132,46 @@ func TestOnlyABusyClientOpensStreamsAndItFallsBackAndReturns(t *testing.T) {
 	})
 }
 
+// A forgettable connection sends nothing more once a middlebox has forgotten it.
+type forgettable struct {
+	net.Conn
+	forgotten func() bool
+}
+
+func (c forgettable) Write(p []byte) (int, error) {
+	if c.forgotten() {
+		return len(p), nil
+	}
+	return c.Conn.Write(p)
+}
+
+func TestAMiddleboxThatForgetsEveryStreamCostsAQuarterOfASecond(t *testing.T) {
+	for name, node := range map[string]int{"at the nodes": 0, "at one URL": 3} {
+		t.Run(name, func(t *testing.T) {
+			over(t, streams, func(t *testing.T, x *fakeIndex) {
+				var era atomic.Int64
+				transport := &http.Transport{DialContext: func(ctx context.Context, network, addr string) (net.Conn, error) {
+					born := era.Load()
+					conn, err := x.network.Dial(ctx, network, addr)
+					return forgettable{conn, func() bool { return era.Load() > born }}, err
+				}}
+				defer transport.CloseIdleConnections()
+				c := x.client(node, Options{Transport: transport})
+				for range 4 {
+					for i := range 200 {
+						began := time.Now()
+						if x.wantTruth(c, i); time.Since(began) > 400*time.Millisecond {
+							t.Fatalf("a lookup took %v", time.Since(began))
+						}
+						time.Sleep(50 * time.Millisecond)
+					}
+					era.Add(1)
+				}
+			})
+		})
+	}
+}
+
 func TestAPostponedAnswerIsWaitedForAndNotHedged(t *testing.T) {
 	over(t, streams, func(t *testing.T, x *fakeIndex) {
 		x.fail(func(x *fakeIndex, w http.ResponseWriter, r *http.Request, q []lookup.Query) {

@@ -26,7 +26,7 @@ var (
 )
 
 const (
-	// maxTries allows a group's three replicas, and one more target that can forward.
+	// maxTries allows a group's three replicas, and one more target that can forward. A try at Table.Fresh does not count.
 	maxTries = 4
 	// usualPause is how long any process of a busy machine stands still now and then. A request is
 	// late after that and twice the usual delay, which leaves time for a second try within 40 ms.
@@ -79,7 +79,7 @@ type Call[Q comparable] struct {
 	// Own, if set, is the process's own replica of the slot, which the lookup prefers. It is in no table.
 	Own *Target[Q]
 
-	tries [maxTries]try[Q]
+	tries [maxTries + 1]try[Q]
 	// tried counts the tries, and open those that may yet answer.
 	tried, open uint8
 	// postponed is set once a target has said that the answer will take a while, as it would anywhere.
@@ -117,6 +117,8 @@ type Router[Q comparable] struct {
 	table *Table[Q]
 	// usual is a moving average of the time to an answer, at all targets together.
 	usual time.Duration
+	// heardAt is when any target but the fresh one last said anything.
+	heardAt time.Duration
 	// hedgeDebt is what hedges have spent of their budget, in lookups.
 	hedgeDebt, maxHedgeDebt int
 	// active holds the targets that have lookups, and stirred those that may have a request to send.

@@ -16,6 +16,9 @@ type Table[Q comparable] struct {
 	Groups [][]*Target[Q]
 	// Forwarders, unless it is empty, says that every target takes lookups of any group. These are asked when the next group is no help.
 	Forwarders []*Target[Q]
+	// Fresh, if set, takes any lookup by a connection that is not kept. It is asked when all
+	// other targets are silent, as they are once a middlebox has forgotten their connections.
+	Fresh *Target[Q]
 }
 
 func (t *Table[Q]) group(slot index.Slot) int {
@@ -33,11 +36,22 @@ func clearlyBetter(other, preferred time.Duration, slot index.Slot) bool {
 
 // choose returns the target for c's next try, or nil. It needs mu.
 func (r *Router[Q]) choose(c *Call[Q], now time.Duration) (best *Target[Q]) {
+	fresh, tries := r.table.Fresh, maxTries
+	if fresh != nil && c.tryAt(fresh) != nil {
+		fresh, tries = nil, maxTries+1
+	}
+	if int(c.tried) < tries {
+		best = r.chooseKept(c, now)
+	}
+	if fresh != nil && c.tried <= maxTries && now-r.heardAt > lostAfter && (c.open > 0 && c.tries[0].target.lost(now) || best != nil && best.lost(now)) {
+		return fresh
+	}
+	return best
+}
+
+func (r *Router[Q]) chooseKept(c *Call[Q], now time.Duration) (best *Target[Q]) {
 	group := r.table.group(c.Slot)
 	replicas := r.table.Groups[group]
-	if c.tried == maxTries {
-		return nil
-	}
 	var expected time.Duration
 	shed := c.err != nil && errors.Is(c.err, ErrOverloaded)
 	consider := func(t *Target[Q]) {

@@ -77,6 +77,9 @@ func (t *Target[Q]) Hear(w Word) {
 	t.router.mu.Lock()
 	defer t.router.mu.Unlock()
 	t.heardAt = w.Arrived.Sub(t.router.epoch)
+	if table := t.router.table; table != nil && t != table.Fresh {
+		t.router.heardAt = t.heardAt
+	}
 	if w.Room > 0 {
 		t.room = w.Room
 	}

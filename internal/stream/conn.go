@@ -79,7 +79,14 @@ func (c *conn[Q, K]) write(r *route.Request[Q]) {
 	if c.ws.WriteMessage(websocket.BinaryMessage, message) != nil {
 		c.socket.Abort()
 	}
-	if !c.watching && r != nil {
+	if r != nil {
+		c.beginWatching()
+	}
+}
+
+// beginWatching needs the link's mu.
+func (c *conn[Q, K]) beginWatching() {
+	if !c.watching {
 		c.watching = true
 		c.watch(0)
 	}
@@ -98,8 +105,9 @@ func (c *conn[Q, K]) watch(silentLooks int) {
 		for _, f := range c.flights {
 			abandoned = abandoned || time.Since(f.Deadline) > abandonAfter
 		}
-		if c.watching = len(c.flights) > 0; c.watching && (silentLooks == looks || abandoned) {
-			c.timedOut = true
+		awaited := len(c.flights) > 0
+		if c.watching = awaited || c.link.brief; awaited && (silentLooks == looks || abandoned) || c.link.brief && !awaited && silentLooks > 0 {
+			c.timedOut = awaited
 			c.socket.Abort()
 		} else if c.watching {
 			c.watch(silentLooks)

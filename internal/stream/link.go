@@ -85,6 +85,13 @@ func (p *Pool[Q, K]) NewTarget(url string) *route.Target[Q] {
 	return t
 }
 
+// NewFresh returns a target for route.Table.Fresh. Its stream is closed as soon as it is idle.
+func (p *Pool[Q, K]) NewFresh(url string) *route.Target[Q] {
+	t := p.NewTarget(url)
+	t.Link.(*link[Q, K]).brief = true
+	return t
+}
+
 // Send is a route.Config's Send.
 func (p *Pool[Q, K]) Send(r *route.Request[Q]) { r.To.Link.(*link[Q, K]).send(r) }
 
@@ -114,6 +121,7 @@ func (p *Pool[Q, K]) Go(f func()) bool {
 type link[Q comparable, K any] struct {
 	pool   *Pool[Q, K]
 	target *route.Target[Q]
+	brief  bool
 
 	mu   sync.Mutex
 	open *conn[Q, K] // or nil
@@ -176,6 +184,9 @@ func (l *link[Q, K]) run() {
 	l.mu.Lock()
 	for _, r := range l.queued {
 		c.write(r)
+	}
+	if l.brief {
+		c.beginWatching()
 	}
 	l.open, l.queued, l.dialing, l.patient, l.failure = c, nil, false, false, nil
 	l.mu.Unlock()
