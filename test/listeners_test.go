@@ -207,7 +207,7 @@ func TestManyReadersOfALargeAnswerAtTheGateway(t *testing.T) {
 	const contexts = 2000
 	c := localtest.Start(t, local.Options{Nodes: 3})
 	hash := publishLarge(t, c, contexts)
-	// With many cores the lookups share no request, so each has a bucket of its own. The client bounds those at 128 MiB, which the collector can double.
+	// With many cores the lookups share no request, so each opens a bucket of its own, and the collector can double what that takes.
 	for cores, mib := range map[int]int64{2: 100, 32: 256} {
 		gateway := startDaemon(t, "env", fmt.Sprint("GOMAXPROCS=", cores), localtest.Binary(t), "gateway", "--index", c.URLs(auth.Node)[0], "--listen", "127.0.0.1:0")
 		readTogether(t, gateway.await(`http://[\d.:]+`)+"/multihash/"+hash.B58String(), contexts, gateway.cmd.Process.Pid, mib)
@@ -249,6 +249,30 @@ func readTogether(t *testing.T, target string, contexts, pid int, mib int64) {
 	}
 	readers.Wait()
 	wantUnder(mib)
+	if race.Enabled { // memory is not judged then, and the first of the readers below might wait past the gateway's limit
+		return
+	}
+
+	// Those readers were quick, so even whole answers would have fitted. These all wait, and cost the same on any number of cores.
+	wantUnder = watchMemory(t, pid)
+	var waiting []*http.Response
+	for range 32 {
+		patiently(t, func() error {
+			r := must(http.Get(target)) //nolint:bodyclose // it is, below
+			t.Cleanup(func() { r.Body.Close() })
+			if r.Header.Get("Retry-After") != "" {
+				return fmt.Errorf("%s", r.Status)
+			}
+			waiting = append(waiting, r)
+			return nil
+		})
+	}
+	for _, r := range waiting {
+		if n, err := io.Copy(io.Discard, r.Body); r.StatusCode != http.StatusOK || n != int64(len(whole.body)) {
+			t.Errorf("%s with %d bytes, after waiting: %v", r.Status, n, err)
+		}
+	}
+	wantUnder(64)
 }
 
 // startMiddlebox passes connections on to a URL. After forget, those that it has carry nothing more, and stay open.

@@ -39,6 +39,11 @@ func wrongInOutage(name, file, rule, broken, test string) shortcut {
 	return shortcut{name, file, rule, broken, ".", outageTests + test, "WRONG ANSWER"}
 }
 
+const closeTooEarly = "close a file under a lookup that waits for the disk"
+
+// readOfAClosedFile is how the simulated disk panics at one. Seeds run side by side, so it may come before any wrong answer.
+var readOfAClosedFile = regexp.MustCompile(`panic: runtime error: invalid memory address(?s:.*?)vfs\.\(\*memFile\)\.ReadAt`)
+
 var shortcuts = []shortcut{
 	wrongAnswer("answer without asking when in doubt", "node/replica/reading.go",
 		"if d.touchAnswer(r, buf.Matches) ||", "if"),
@@ -145,8 +150,7 @@ var shortcuts = []shortcut{
 		}
 		n := len(buf.Matches)
 		`),
-	{"close a file under a lookup that waits for the disk", "node/store/filestore/store.go", "len(unused) > 0 && v.refs.Load() > 0", "false",
-		".", "RandomFaults", `WRONG ANSWER|memFile\)\.ReadAt`}, // the simulated disk panics at a read of a closed file
+	wrongAnswer(closeTooEarly, "node/store/filestore/store.go", "len(unused) > 0 && v.refs.Load() > 0", "false"),
 	{"scrub the cache in place of the disk", "node/store/filestore/read.go", " && r.purpose != forScrub", "", ".", "UnderTheCache", "still on disk"},
 
 	{"vote after a restart without a survey", "catalog/raftlog/survey.go", "return answered == n-1 ||", "return true ||",
@@ -178,7 +182,10 @@ func TestShortcutsAreCaught(t *testing.T) {
 				seeds = "2"
 			}
 			output, err := b.test(t, s.pkg, "-run", s.run, "-failfast", "-seeds", seeds)
-			found := regexp.MustCompile(`(--- FAIL: \S+.*\n(?: {8}.*\n)*?.*|panic: (?s:.*))(` + s.caught + `).*`).Find(output)
+			found := regexp.MustCompile(`--- FAIL: \S+.*\n(?: {8}.*\n)*?.*(` + s.caught + `).*`).Find(output)
+			if found == nil && s.name == closeTooEarly {
+				found = readOfAClosedFile.Find(output)
+			}
 			if err == nil || found == nil {
 				t.Fatalf("not caught:\n%s", output)
 			}
