@@ -1,4 +1,5 @@
 # From the top of the checkout: docker build -f deploy/Dockerfile -t hushdex .
+# The image takes the program's arguments. Give it --network host, a volume at /data, and a credential that user 65532 can read.
 FROM golang:1.26 AS build
 WORKDIR /src
 COPY go.mod go.sum ./
