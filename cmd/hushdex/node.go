@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"github.com/hushdex/hushdex/internal/front"
@@ -20,6 +19,7 @@ import (
 	"github.com/hushdex/hushdex/internal/node/store/filestore"
 	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/platform/diskio"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/proto/replication"
@@ -88,7 +88,7 @@ func runNode(ctx context.Context, common *process.Flags, cache cacheSize, zone s
 	}
 	shards, err := replica.Open(p.Loop, replica.Config{
 		Node:  index.Node{Name: p.Name, Zone: zone, Mesh: string(p.Mesh), URL: p.URL},
-		Front: isFront, Catalog: p.Catalog, FS: vfs.Default, Dir: p.Dir, OpenStore: filestore.Options{CacheBytes: int64(cache) << 20}.Open, Log: p.Log, Metrics: p.Metrics,
+		Front: isFront, Catalog: p.Catalog, FS: diskio.Disk, Dir: p.Dir, OpenStore: filestore.Options{CacheBytes: int64(cache) << 20}.Open, Log: p.Log, Metrics: p.Metrics,
 	})
 	if err != nil {
 		return err

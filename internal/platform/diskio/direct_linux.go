@@ -1,8 +1,8 @@
 package diskio
 
 import (
-	"errors"
 	"os"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -24,18 +24,19 @@ func bypassCache(fd uintptr) (sector int) {
 	if _, err := unix.FcntlInt(fd, unix.F_SETFL, unix.O_DIRECT); err != nil {
 		return 1
 	}
+	_, _ = unix.FcntlInt(fd, unix.F_SETFL, unix.O_DIRECT|unix.O_NOATIME) // a twentieth of a read's CPU, which only the file's owner may save
 	return sector
 }
 
 // readDirect reads once. After a short read, os.File would go on from an offset that is not aligned.
 func readDirect(fd uintptr, b []byte, offset int64) (int, error) {
-	for {
-		if n, err := unix.Pread(int(fd), b, offset); !errors.Is(err, unix.EINTR) {
-			return n, os.NewSyscallError("pread", err)
-		}
-	}
+	vector := unix.Iovec{Base: unsafe.SliceData(b)} // for preadv, whose arguments are the same on every architecture
+	vector.SetLen(len(b))
+	n, err := handOff(unix.SYS_PREADV, fd, uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset))
+	return n, os.NewSyscallError("pread", err)
 }
 
 func truncate(fd uintptr, size int64) error {
-	return os.NewSyscallError("ftruncate", unix.Ftruncate(int(fd), size))
+	_, err := handOff(unix.SYS_FTRUNCATE, fd, uintptr(size), 0, 0)
+	return os.NewSyscallError("ftruncate", err)
 }

@@ -2,7 +2,14 @@
 
 package diskio
 
-import "errors"
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Disk is the system's own.
+var Disk = vfs.Default
 
 // Only on Linux do files bypass the page cache, so none of the rest is called.
 func bypassCache(uintptr) (sector int) { return 1 }

@@ -50,7 +50,7 @@ func TestEveryPathReadsTheSame(t *testing.T) {
 	for name, path := range map[string]struct {
 		fs     vfs.FS
 		noRing bool
-	}{"disk": {vfs.Default, false}, "disk without AIO": {vfs.Default, true}, "memory": {vfs.NewMem(), false}} {
+	}{"disk": {Disk, false}, "disk without AIO": {Disk, true}, "memory": {vfs.NewMem(), false}} {
 		t.Run(name, func(t *testing.T) {
 			for _, size := range []int{1, maxTransfer, 3*maxTransfer + 77} {
 				f, data := written(t, path.fs, size)
