@@ -186,7 +186,7 @@ func (t *tree) gather(b *batch, r keyRange, budget int) (last key, err error) {
 		t.shorten(stripe, b.extents, &r, budget)
 	}
 	for i, p := range stripe.parts {
-		if start := len(b.rows); b.extents[i].size() > 0 {
+		if start := len(b.rows); b.extents[i].size() > 0 && (err == nil || p.inMemory() == nil) {
 			if b.most > 0 && b.extents[i].size() > 2*blockBytes && start+p.rowsIn(b.extents[i]) > b.most {
 				return last, errTooMany
 			}
