@@ -21,6 +21,9 @@ const (
 	maxSlabs = 1024
 	// growthStep takes a few milliseconds.
 	growthStep = 4 << 20
+	// chance is how far a block's count may pass another's without its being more popular. Most misses are of
+	// blocks as good as any other, and admitting those only moves memory, and thins out what was seeded.
+	chance = 2
 )
 
 // A Cache is safe for concurrent use, but for Grow and Shrink, of which one call runs at a time. It trusts its
@@ -149,7 +152,7 @@ func (c *Cache) get(dst []byte, k slot) bool {
 	return data != nil
 }
 
-// Put offers a piece that Get lacked. It displaces only what has been asked for less often.
+// Put offers a piece that Get lacked. It displaces only what has been asked for clearly less often.
 func (c *Cache) Put(data []byte, file, offset uint32) { c.offer(data, file, offset, true) }
 
 // Seed offers a piece that nobody has asked for. It displaces only blocks of forgotten files.
@@ -172,7 +175,7 @@ func (c *Cache) put(data []byte, k slot, asked bool) {
 	var frequency uint8
 	if asked {
 		s.count(hash)
-		frequency = s.frequency(hash)
+		frequency = max(s.frequency(hash), chance) - chance
 	}
 	if s.find(k) != nil {
 		return
@@ -193,6 +196,9 @@ func (c *Cache) rarest(s *set, frequency uint8) int {
 	for i, k := range s.slots() {
 		if c.gone[k.file%uint32(len(c.gone))].Load() == k.file {
 			return i
+		}
+		if frequency == 0 {
+			continue
 		}
 		if f := s.frequency(k.hash()); f < frequency {
 			victim, frequency = i, f

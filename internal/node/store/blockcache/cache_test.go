@@ -81,6 +81,17 @@ func TestWhatIsReadOnceEvictsLittleThatIsHot(t *testing.T) {
 	}
 }
 
+func TestWhatIsReadOnceLeavesTheSeedsAlone(t *testing.T) {
+	c := sized(2 << 20)
+	for piece := range uint32(1000) {
+		c.Seed(content(1, piece*5*maxBlock, 1000), 1, piece*5*maxBlock)
+	}
+	hits(t, c, 1, 1000, 4000)
+	if kept := hits(t, c, 1, 0, 1000); kept < 950 {
+		t.Errorf("%d of 1,000 seeds outlasted a scan of twice the cache", kept)
+	}
+}
+
 func TestANewHotSetTakesOver(t *testing.T) {
 	for name, test := range map[string]struct {
 		forget bool

@@ -186,16 +186,16 @@ func TestAnOldViewKeepsEvictedRecords(t *testing.T) {
 	held.Release()
 }
 
-// Only an eighth of the slots are asked for, and they fit. No lookup's read is ever made, so none brings a block in.
+// An eighth of the slots get half of the lookups, and they fit. No lookup's read is ever made, so none brings a block in.
 func TestTheSlotsThatAreAskedForAreCachedAhead(t *testing.T) {
 	t.Parallel()
 	c := newColdStore(t, 1300<<10)
 	c.buf.Fetch = &c.fetch
-	ask := func(lookups int) (misses int) {
+	ask := func(lookups, buckets int) (misses int) {
 		v := c.View()
 		defer v.Release()
 		for range lookups {
-			n := c.random.IntN(1 << coldBits / 8)
+			n := c.random.IntN(buckets)
 			if _, err := v.Scan(index.Bucket(index.Key{byte(n >> 5), byte(n << 3)}, coldBits), store.Limit{Matches: 2048, Skipped: 2048}, &c.buf); err != nil {
 				misses++
 			}
@@ -203,10 +203,12 @@ func TestTheSlotsThatAreAskedForAreCachedAhead(t *testing.T) {
 		}
 		return misses
 	}
-	before := ask(5000)
+	ask(1000, 1<<coldBits)
+	c.settle() // in which the records give way to blocks
+	before := ask(20_000, 1<<coldBits/8) + ask(30_000, 1<<coldBits)
 	c.settle()
-	if after := ask(1000); before < 5000 || after > 100 {
-		t.Errorf("%d of 5,000 lookups missed, and then %d of 1,000: %+v", before, after, c.Activity())
+	if after := ask(1000, 1<<coldBits/8); before < 50_000 || after > 30 {
+		t.Errorf("%d of 50,000 lookups missed, and then %d of 1,000: %+v", before, after, c.Activity())
 	}
 }
 

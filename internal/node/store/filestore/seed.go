@@ -16,7 +16,7 @@ const (
 	// regionSlots is how finely it is known which slots are asked for. Replicas are preferred in stripes of this size.
 	regionSlots = 64
 	// samplesPerRegion, on average, tell the regions that are asked for from the others.
-	samplesPerRegion = 4
+	samplesPerRegion = 8
 )
 
 // An interest counts the scans that missed, by where they were, and by how many of a key's last bits they spanned.
@@ -53,7 +53,7 @@ func (in *interest) asked(slots int) (spans index.Spans, width int) {
 	}
 	var list []index.Span
 	for i := range in.regions {
-		if in.regions[i].Load() >= mean/2 {
+		if in.regions[i].Load() >= mean { // a third of the lookups may be for other slots, from apps and from askers that avoid a slow replica
 			list = append(list, index.Span{First: index.Slot(i * regionSlots), Last: index.Slot(i*regionSlots + regionSlots - 1)})
 		}
 	}
