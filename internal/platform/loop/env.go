@@ -1,4 +1,4 @@
-// Package loop runs a state machine on one goroutine, and is all that the
+// Package loop runs a state machine one event at a time, and is all that the
 // machine knows of time, chance, threads and the network. The catalog and the
 // nodes are written against Env, so a simulation can run them unchanged.
 package loop

@@ -18,6 +18,8 @@ type Loop struct {
 	events *fifo
 	queues map[Queue]*fifo // used only on the loop
 	jobs   sync.WaitGroup
+	// guests is held by a goroutine that runs events in the loop's place.
+	guests sync.Mutex
 
 	ctx context.Context
 	end context.CancelCauseFunc
@@ -42,6 +44,8 @@ func New() *Loop {
 func (l *Loop) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { l.end(nil) })()
 	l.events.serve(l.ctx)
+	l.guests.Lock()   // none comes after this one, since ctx has ended
+	l.guests.Unlock() //nolint:staticcheck,gocritic // it only waits
 	l.jobs.Wait()
 	if err := context.Cause(l.ctx); err != context.Canceled { //nolint:errorlint // a Halt may wrap a cancellation
 		return err
@@ -53,8 +57,11 @@ func (l *Loop) Run(ctx context.Context) error {
 func (l *Loop) Done() <-chan struct{} { return l.ctx.Done() }
 
 // Deliver runs f on the loop and waits for it to start. A connection that
-// delivers its messages this way cannot fill the loop's memory.
+// delivers its messages this way cannot fill the loop's memory. The caller must hold no lock.
 func (l *Loop) Deliver(f func()) {
+	if l.runHere(f) {
+		return
+	}
 	started := make(chan struct{})
 	l.Post(func() {
 		close(started)
@@ -66,6 +73,28 @@ func (l *Loop) Deliver(f func()) {
 	}
 }
 
+// runHere runs f on the calling goroutine if the loop is idle, and reports whether it was.
+// In a process that mostly sleeps, waking a second thread costs more than most events do.
+func (l *Loop) runHere(f func()) bool {
+	if !l.events.claim() {
+		return false
+	}
+	l.guests.Lock()
+	defer l.guests.Unlock()
+	if l.ctx.Err() == nil {
+		f()
+	}
+	l.events.runBatch(l.ctx) // what f has posted
+	l.events.release()
+	return true
+}
+
+func (l *Loop) runHereOrPost(f func()) {
+	if !l.runHere(f) {
+		l.Post(f)
+	}
+}
+
 // Now implements Env.
 func (l *Loop) Now() time.Duration { return uptime() - l.start }
 
@@ -73,7 +102,7 @@ func (l *Loop) Now() time.Duration { return uptime() - l.start }
 func (l *Loop) Post(f func()) { l.events.push(f) }
 
 // After implements Env.
-func (l *Loop) After(d time.Duration, f func()) { time.AfterFunc(d, func() { l.Post(f) }) }
+func (l *Loop) After(d time.Duration, f func()) { time.AfterFunc(d, func() { l.runHereOrPost(f) }) }
 
 // Rand implements Env.
 func (l *Loop) Rand() *rand.Rand { return l.random }
@@ -91,48 +120,10 @@ func (l *Loop) Work(q Queue, work, done func()) {
 	}
 	jobs.push(func() {
 		work()
-		if done != nil {
+		if done != nil && jobs.lastJob() {
+			l.runHereOrPost(done)
+		} else if done != nil {
 			l.Post(done)
 		}
 	})
-}
-
-// A fifo runs functions in order. Those who push to it bound its length.
-type fifo struct {
-	mu      sync.Mutex
-	waiting []func()
-	wake    chan struct{}
-}
-
-func newFifo() *fifo { return &fifo{wake: make(chan struct{}, 1)} }
-
-func (q *fifo) push(f func()) {
-	q.mu.Lock()
-	q.waiting = append(q.waiting, f)
-	q.mu.Unlock()
-	select {
-	case q.wake <- struct{}{}:
-	default:
-	}
-}
-
-func (q *fifo) serve(ctx context.Context) {
-	var batch []func()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-q.wake:
-		}
-		q.mu.Lock()
-		batch, q.waiting = q.waiting, batch[:0]
-		q.mu.Unlock()
-		for i, f := range batch {
-			if ctx.Err() != nil {
-				return
-			}
-			batch[i] = nil
-			f()
-		}
-	}
 }

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 )
 
@@ -33,6 +34,19 @@ type link struct {
 	// Guarded by mesh.mu.
 	queue  [][]byte
 	queued int
+
+	// writing is held to take from the queue and write, and covers out, which is nil without a connection.
+	writing sync.Mutex
+	out     *output
+}
+
+// An output is the writing half of a connection.
+type output struct {
+	*bufio.Writer
+	raw   *socket
+	peer  auth.Role
+	beat  *heartbeatTimer
+	batch [][]byte
 }
 
 // push needs mesh.mu.
@@ -44,23 +58,29 @@ func (l *link) push(payload []byte) {
 	}
 	l.queue, l.queued = append(l.queue, payload), l.queued+size
 	l.mesh.metrics.queued.Add(float64(size))
+}
+
+func (l *link) wakeWriter() {
 	select {
 	case l.wake <- struct{}{}:
 	default:
 	}
 }
 
-// take empties the queue, which goes on in spare.
-func (l *link) take(spare [][]byte) [][]byte {
+// take empties the queue, which goes on in spare. It takes nothing if more than most bytes wait.
+func (l *link) take(spare [][]byte, most int) [][]byte {
 	l.mesh.mu.Lock()
 	defer l.mesh.mu.Unlock()
+	if l.queued > most {
+		return spare[:0]
+	}
 	taken := l.queue
 	l.mesh.metrics.queued.Sub(float64(l.queued))
 	l.queue, l.queued = spare[:0], 0
 	return taken
 }
 
-func (l *link) discard() { l.mesh.metrics.unreachable.Add(float64(len(l.take(nil)))) }
+func (l *link) discard() { l.mesh.metrics.unreachable.Add(float64(len(l.take(nil, maxQueued)))) }
 
 // serve carries messages both ways until conn fails or has carried nothing for idle.
 func (l *link) serve(conn *tls.Conn, idle time.Duration) error {
@@ -107,42 +127,71 @@ func (l *link) read(conn *tls.Conn, beat *heartbeatTimer) error {
 }
 
 func (l *link) write(ctx context.Context, conn *tls.Conn, beat *heartbeatTimer) error {
-	m, peer, raw := l.mesh, PeerRole(conn), conn.NetConn().(*socket)
-	out := bufio.NewWriterSize(conn, recordSize)
-	forbidden := func(payload []byte) bool { return !isParty(peer, payload) }
-	var batch [][]byte
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	out := &output{Writer: bufio.NewWriterSize(conn, recordSize), raw: conn.NetConn().(*socket), peer: PeerRole(conn), beat: beat}
+	l.out = out
+	defer func() { l.out = nil }()
 	for {
-		batch = l.take(batch)
-		taken := len(batch)
-		batch = slices.DeleteFunc(batch, forbidden)
-		m.metrics.forbidden.Add(float64(taken - len(batch)))
-		if len(batch) > 0 {
-			beat.disarm()
-			raw.beginSending()
-			if slices.ContainsFunc(batch, func(payload []byte) bool { return len(payload) > recordSize }) {
-				raw.cork()
-			}
-			for _, payload := range batch {
-				writeFrame(out, payload)
-				m.metrics.sentBytes.Add(float64(len(payload)))
-				m.metrics.sentMessages.Inc()
-			}
-			clear(batch)
-		}
-		if err := cmp.Or(out.Flush(), raw.uncork()); err != nil {
+		if _, err := l.writeQueue(maxQueued); err != nil {
 			return err
 		}
-		raw.endSending()
+		var beatDue bool
+		l.writing.Unlock()
 		select {
 		case <-ctx.Done():
-			return nil
 		case <-l.wake:
 		case <-beat.due.C:
-			if beat.fire() {
-				writeFrame(out, nil)
-			}
+			beatDue = true
+		}
+		l.writing.Lock()
+		if ctx.Err() != nil {
+			return nil
+		}
+		if beatDue && beat.fire() {
+			writeFrame(out.Writer, nil)
 		}
 	}
+}
+
+// writeAtOnce writes a short queue without blocking, and reports whether that leaves the writer nothing to do.
+func (l *link) writeAtOnce() bool {
+	if !l.writing.TryLock() {
+		return false
+	}
+	defer l.writing.Unlock()
+	if l.out == nil || !l.mesh.atOnce.Allow() || !l.out.raw.hurry() {
+		return false
+	}
+	taken, err := l.writeQueue(recordSize)
+	return l.out.raw.endHurry() && taken > 0 && err == nil
+}
+
+// writeQueue writes the queue, unless it is longer than most. It needs writing.
+func (l *link) writeQueue(most int) (taken int, err error) {
+	m, out := l.mesh, l.out
+	out.batch = l.take(out.batch, most)
+	taken = len(out.batch)
+	batch := slices.DeleteFunc(out.batch, func(payload []byte) bool { return !isParty(out.peer, payload) })
+	m.metrics.forbidden.Add(float64(taken - len(batch)))
+	if len(batch) > 0 {
+		out.beat.disarm()
+		out.raw.beginSending()
+		if slices.ContainsFunc(batch, func(payload []byte) bool { return len(payload) > recordSize }) {
+			out.raw.cork()
+		}
+		for _, payload := range batch {
+			writeFrame(out.Writer, payload)
+			m.metrics.sentBytes.Add(float64(len(payload)))
+			m.metrics.sentMessages.Inc()
+		}
+		clear(batch)
+	}
+	if err := cmp.Or(out.Flush(), out.raw.uncork()); err != nil {
+		return taken, err
+	}
+	out.raw.endSending()
+	return taken, nil
 }
 
 // writeFrame leaves any error for Flush to return.

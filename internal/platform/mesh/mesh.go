@@ -44,6 +44,10 @@ const (
 	// yet. It lets 1,000 nodes bring both lanes to a new leader at once.
 	maxHandshakes = 4096
 
+	// A sender writes so many small messages a second itself, which spares an idle process the waking of a
+	// thread for each. That takes a few percent of its time at most. Past it, writers gather them.
+	atOnceRate, atOnceBurst = 2000, 16
+
 	// acceptedPrefix starts the address of an accepted connection. No host name does.
 	acceptedPrefix = "#"
 )
@@ -69,6 +73,7 @@ type Mesh struct {
 	log        *slog.Logger
 	warnings   rate.Sometimes
 	metrics    metrics
+	atOnce     *rate.Limiter
 	failure    atomic.Pointer[error]
 	// dialContext is replaced by tests.
 	dialContext func(ctx context.Context, network, addr string) (net.Conn, error)
@@ -97,6 +102,7 @@ func New(credential *Credential, handle func(loop.Message), log *slog.Logger, re
 		log:         log,
 		warnings:    rate.Sometimes{First: 5, Interval: 10 * time.Second},
 		metrics:     newMetrics(reg),
+		atOnce:      rate.NewLimiter(atOnceRate, atOnceBurst),
 		links:       map[route]*link{},
 		dialContext: new(net.Dialer).DialContext,
 	}
@@ -133,18 +139,26 @@ func (m *Mesh) Send(to loop.Addr, lane loop.Lane, payload []byte) {
 	if reply {
 		r = route{addr: to}
 	}
+	if l := m.enqueue(r, reply, payload); l != nil && !l.writeAtOnce() {
+		l.wakeWriter()
+	}
+}
+
+// enqueue returns the link that has taken a message, or nil.
+func (m *Mesh) enqueue(r route, reply bool, payload []byte) *link {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	l := m.links[r]
 	if l == nil {
 		if reply || m.ctx.Err() != nil {
 			m.metrics.unreachable.Inc()
-			return
+			return nil
 		}
 		l = m.addLink(r)
 		m.tasks.Go(func() { m.dial(l) })
 	}
 	l.push(payload)
+	return l
 }
 
 // addLink needs mu.

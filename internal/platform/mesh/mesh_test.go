@@ -19,6 +19,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
+	"golang.org/x/time/rate"
 
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/loop"
@@ -422,5 +423,24 @@ func BenchmarkSend(b *testing.B) {
 				<-catalog.inbox
 			}
 		})
+	}
+}
+
+// Only a real socket takes a part of a write.
+func TestASenderThatWritesAtOnceNeverWaitsForAFullSocket(t *testing.T) {
+	c := cluster{t, credentials(t), func() net.Listener { return must(net.Listen("tcp", "127.0.0.1:0")) }, new(net.Dialer).DialContext}
+	node, catalog := c.start(auth.Node), c.start(auth.Catalog)
+	node.atOnce.SetLimit(rate.Inf)
+	message := func(i int) []byte { return append(follow(i), make([]byte, recordSize/2)...) }
+	node.Send(catalog.addr, loop.Control, message(0))
+	catalog.next(t)
+	const count = 2000 // several times what the kernel holds
+	for i := range count {
+		node.Send(catalog.addr, loop.Control, message(i))
+	}
+	for i := range count {
+		if !bytes.Equal(catalog.next(t).Payload, message(i)) {
+			t.Fatalf("message %d changed, or came out of turn", i)
+		}
 	}
 }
