@@ -47,6 +47,7 @@ type Process struct {
 	Argv []string
 	Env  []string
 
+	nice   bool
 	log    *slog.Logger
 	probes *http.Client
 
@@ -94,6 +95,9 @@ func (p *Process) Start() error {
 	started := make(chan error)
 	go func() {
 		runtime.LockOSThread() // the parent that a child dies with is the thread that started it
+		if p.nice {
+			lowerPriority()
+		}
 		err := r.Start()
 		if started <- err; err != nil {
 			return
