@@ -58,8 +58,8 @@ type exchange struct {
 
 // A receiver takes an exchange's answers in the form that its reader wants.
 type receiver interface {
-	// begin notes that some lookups have started, and returns how many of the reader's are under way.
-	begin(p *admission.Pass, lookups int, behind bool) (underWay int)
+	// begin notes that some lookups have started, and reports whether the reader is a forward.Flood.
+	begin(p *admission.Pass, lookups int, behind bool) (busy bool)
 	// add takes a result that is OK, and completes it with the records that the reader lacks.
 	// If that fails as a scan.Scanner does, it has added nothing.
 	add(p *admission.Pass, sc *serve.Scratch, x *exchange, r *result) error
@@ -134,7 +134,7 @@ func (x *exchange) Run(p *admission.Pass) (cost time.Duration) {
 		return 0
 	}
 	from := x.started
-	busy := x.out.begin(p, n, x.behind(p)) > forward.BusyFrom
+	busy := x.out.begin(p, n, x.behind(p))
 	for keys := s.keys(); x.started < from+n && cost < admission.Stint; {
 		cost += x.start(p, from+n, keys, busy)
 	}

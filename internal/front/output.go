@@ -7,6 +7,7 @@ import (
 	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/node/scan"
 	"github.com/hushdex/hushdex/internal/node/serve"
+	"github.com/hushdex/hushdex/internal/proto/forward"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/web"
 )
@@ -34,6 +35,7 @@ type output struct {
 	mu sync.Mutex
 	// Of the lookups that are open, underWay have started.
 	open, underWay int
+	flood          forward.Flood
 	// pending is nil while nothing waits for a frame. Its answers hold room in the window.
 	pending *pendingAnswers
 	room    int
@@ -63,14 +65,14 @@ func (o *output) expect(lookups int) int {
 	return o.open
 }
 
-func (o *output) begin(p *admission.Pass, lookups int, behind bool) int {
+func (o *output) begin(p *admission.Pass, lookups int, behind bool) (busy bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.underWay, o.behind = o.underWay+lookups, behind
 	if lookups == 0 { // a request without any gets a frame too
 		o.touch(p)
 	}
-	return o.underWay
+	return o.flood.Is(o.underWay, p.Now)
 }
 
 // whole returns a result's entries with every record whole. They last until the scratch's next use.
@@ -116,7 +118,9 @@ func (o *output) refuse(p *admission.Pass, x *exchange, r *result) {
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.touch(p)
+	if o.touch(p); r.Status == lookup.Overloaded {
+		o.flood.Shed(p.Now)
+	}
 	if o.protocol == lookup.Protocol1 {
 		o.pending.builder.Add(lookup.Answer{ID: r.ID, Status: r.Status})
 	} else {

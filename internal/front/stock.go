@@ -151,7 +151,7 @@ type stockLookup struct {
 	encode func([]byte, iter.Seq2[[]byte, envelope.Context]) []byte
 }
 
-func (l *stockLookup) begin(*admission.Pass, int, bool) int { return 1 }
+func (l *stockLookup) begin(*admission.Pass, int, bool) bool { return false }
 
 func (l *stockLookup) add(_ *admission.Pass, sc *serve.Scratch, x *exchange, r *result) error {
 	entries, err := whole(sc, r)

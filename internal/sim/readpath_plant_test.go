@@ -17,6 +17,7 @@ var readPathShortcuts = []shortcut{
 	inReadPath("serve the oldest first", queueFile, "(late || shedding) &&", "(late || shedding) && false &&", "AQuarter", "TOO SLOW"),
 	inReadPath("never refuse", queueFile, "return Shed, late", "return Start, late", "Overload/by_gateways", "UNBOUNDED"),
 	inReadPath("judge each app alone", queueFile, "if j.newer == nil && !j.counted && !j.Patient {", "if false {", "Overload/by_apps", "UNBOUNDED|TOO SLOW"),
+	inReadPath("forget a flood that is being refused", "proto/forward/forward.go", "if now.Before(f.until) {", "if false {", "CPUQuota", "FAILED LOOKUPS"),
 	inReadPath("refuse a backlog", queueFile, "now.Sub(s.lateSince) > Patience", "true", "Pause", "REFUSED A BACKLOG"),
 	inReadPath("count no cost", queueFile, "s.start += cost / time.Duration(max(reader.Weight, 1))", "", "AFlood", "TOO SLOW|FAILED LOOKUPS"),
 	inReadPath("put handshakes before lookups", "admission/rest.go", "return !now.Before(r.owedAt) ||", "return true ||", "Handshakes", "FAILED LOOKUPS|TOO SLOW"),

@@ -41,6 +41,27 @@ func (q *Query) Greedy(keys uint64) bool { return q.All || q.Wide(keys) }
 // A gateway with 10,000 a second has as many only if its nodes stand still for a tenth of a second.
 const BusyFrom = 1000
 
+// floodMemory outlasts the time for which a node serves a new backlog before it refuses again.
+const floodMemory = 3 * time.Second
+
+// A Flood says whether a reader is one. Quick refusals leave it few lookups under way, so it stays one until they have ended.
+type Flood struct{ until time.Time }
+
+// Is takes how many of the reader's lookups are under way.
+func (f *Flood) Is(underWay int, now time.Time) bool {
+	if underWay > BusyFrom {
+		f.until = now.Add(floodMemory)
+	}
+	return now.Before(f.until)
+}
+
+// Shed notes that one of its lookups was refused because of load.
+func (f *Flood) Shed(now time.Time) {
+	if now.Before(f.until) {
+		f.until = now.Add(floodMemory)
+	}
+}
+
 // A Request asks one replica. One without queries only asks for a frame's header.
 type Request struct {
 	// TimeLeft is how long the asker will wait.

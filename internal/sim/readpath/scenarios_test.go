@@ -302,6 +302,28 @@ func TestAFloodFailsOnlyItself(t *testing.T) {
 	}
 }
 
+func TestAFloodOfNodesUnderACPUQuotaSoonFailsFewOthers(t *testing.T) {
+	simulate(t, 1, 1, 2, func(c *cluster) {
+		readers := []*crowd{c.gatewaysAtFronts(1, 100), c.apps(2000, 20)}
+		c.w.Run(second)
+		var stop []func()
+		for _, n := range c.nodes {
+			n.disk.rate, stop = 500, append(stop, n.stutter(90*ms, 100*ms))
+		}
+		flood := c.gatewaysAtFronts(4, nodeRate)
+		c.during(8*second, all(stop...))
+		c.finish()
+		// A reader is no flood until it has a thousand under way, and until then others may be shed with it.
+		g, a := readers[0].tally(4*second, 9*second), readers[1].tally(4*second, 9*second)
+		if failed, all := g.failed+a.failed, g.lookups+a.lookups; failed > all/20 {
+			c.t.Errorf("FAILED LOOKUPS: %d of %d", failed, all)
+		}
+		if flood.tally(0, 9*second).failed == 0 {
+			c.t.Error("it was no flood")
+		}
+	})
+}
+
 func TestAThousandNodes(t *testing.T) {
 	simulate(t, 1, 333, 20, func(c *cluster) {
 		readers := c.mix(250_000)

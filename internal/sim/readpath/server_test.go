@@ -83,6 +83,7 @@ type connection struct {
 	reset   func()
 
 	underWay int
+	flood    forward.Flood
 	pending  []reply
 }
 
@@ -390,7 +391,7 @@ func (x *exchange) lane() *asker {
 	if s.usual == nil {
 		s.usual, s.bulk = s.newForwarder(), s.newForwarder()
 	}
-	if x.conn.underWay > forward.BusyFrom {
+	if x.conn.flood.Is(x.conn.underWay, s.Now()) {
 		return s.bulk
 	}
 	return s.usual
@@ -413,6 +414,7 @@ func (x *exchange) forwarded(id int) func(error) {
 			s.spend(lookupCost)
 			x.reply(id, lookup.OK)
 		case errors.Is(err, route.ErrOverloaded):
+			x.conn.flood.Shed(s.Now())
 			x.reply(id, lookup.Overloaded)
 		default:
 			x.reply(id, lookup.Unavailable)
