@@ -165,5 +165,6 @@ A run's figures are those of the commit that it names. [Performance](../docs/per
 | [wrong-answers-check](wrong-answers-check.md) | The second check found eight faults, among them a removal that a fork lost. | Partly: what it left open, by [forks](forks.md), [address-classes](address-classes.md) and [bounded-buckets](bounded-buckets.md). |
 | [wrong-answers-third-check](wrong-answers-third-check.md) | A million aimed keys are feasible, so the catalog samples live entries. Two more faults of forks took up to 2,858 runs to find. | Partly: the sample's rate and limit, by [bounded-buckets](bounded-buckets.md). |
 | [wrong-answers-fourth-check](wrong-answers-fourth-check.md) | Every earlier input passed, and others of their kinds found seven faults. It also judges the tests that changed with the read path. | |
+| [loose-ends](loose-ends.md) | The URLs of two indexes are an error, and three more kinds of address cannot mislead Helia. Two loosened tests were mended. Both upgrades kept every hash, and an import from a real storetheindex did too. | |
 | [planted-faults](planted-faults.md) | 22 planted faults showed which tests could not fail. With every read refused, 18 of the simulation's 55 had passed. | |
 | [one-queue-check](one-queue-check.md) | The rebuilt read path under faults, cold: no wrong answer in over 4 million lookups. It found four faults. | Partly: the one that it left open, by [election-reserve](election-reserve.md). |

@@ -60,7 +60,7 @@ Exactly when a group shows the past:
 | Every disk does half or a quarter of what is needed | Timely answers reach 80% of what the disks allow |
 | Random faults that overlap | All is well 4 s later |
 
-With 999 simulated nodes, and a node or the leader killed every 2 to 4 s, at most 0.41% of lookups asked the leader.
+With 999 simulated nodes and no fault, the median acknowledgement took 0.46 s and the worst 1.4 s. With a node or the leader killed every 2 to 4 s, those were at most 2.8 s and 5.1 s, and at most 0.41% of lookups asked the leader.
 
 ## What a prefix costs
 

@@ -1,5 +1,7 @@
 # The fourth check for wrong answers
 
+**Continued** by [loose-ends](loose-ends.md), which mends two of the things that were left.
+
 A model that had written none of the fixes tried them with real processes on loopback: first the inputs that had shown each fault, and then others of the same kind. Every one of the first passed. Seven faults came from the others.
 
 ## What was promised, and what was tried
