@@ -16,7 +16,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
@@ -24,6 +23,7 @@ import (
 	"github.com/hushdex/hushdex/internal/node/store"
 	"github.com/hushdex/hushdex/internal/node/store/filestore"
 	"github.com/hushdex/hushdex/internal/node/store/storetest"
+	"github.com/hushdex/hushdex/internal/platform/diskio"
 )
 
 var (
@@ -276,7 +276,7 @@ func (r *rig) start(b *testing.B) {
 		size *= 2
 	}
 	var err error
-	r.Store, err = filestore.Options{CacheBytes: (size + 165*int64(*contexts)) / int64(*cached)}.Open(vfs.Default, r.dir, slog.New(slog.DiscardHandler))
+	r.Store, err = filestore.Options{CacheBytes: (size + 165*int64(*contexts)) / int64(*cached)}.Open(diskio.Disk, r.dir, slog.New(slog.DiscardHandler))
 	must(b, err)
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/store"
 	"github.com/hushdex/hushdex/internal/node/store/storetest"
+	"github.com/hushdex/hushdex/internal/platform/diskio"
 )
 
 var (
@@ -299,7 +300,7 @@ func TestDamageOnARealDisk(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Chdir(t.TempDir())
-			s := storetest.Opener(Options{}.Open).Open(t, vfs.Default)
+			s := storetest.Opener(Options{}.Open).Open(t, diskio.Disk)
 			defer s.Close()
 			u := uniform(1, 10_000)
 			must(t, errors.Join(s.Apply(u), s.Flush()))

@@ -14,6 +14,7 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/store"
 	"github.com/hushdex/hushdex/internal/node/store/storetest"
+	"github.com/hushdex/hushdex/internal/platform/diskio"
 )
 
 // tiny makes a few hundred entries take many files and merges, and keeps only some of them in memory.
@@ -245,7 +246,7 @@ func TestColdRepeatsGrowAStoreByUnderTwoPercent(t *testing.T) {
 
 func TestConcurrentUse(t *testing.T) {
 	t.Chdir(t.TempDir())
-	s, source := openTiny(t, vfs.Default), storetest.NewSource(5)
+	s, source := openTiny(t, diskio.Disk), storetest.NewSource(5)
 	defer s.Close()
 	var updates []store.Update
 	var model storetest.Model
