@@ -12,8 +12,8 @@ import (
 type Work int
 
 const (
-	// adWork is the cost of applying an advertisement: about 500 µs in all processes together, against 3.5 for a hash.
-	adWork Work = 140
+	// adWork is the cost of applying an advertisement: about 420 µs in all processes together, against 3.5 for a hash.
+	adWork Work = 120
 	// walkWork is that of finding one. It takes over half as long, but one at a time and mostly in the worker, so lookups feel it less.
 	walkWork Work = 15
 	// MinRate is the Work a second that a worker may always do. It is half as much again as the largest expected burst, which may all be one worker's.
