@@ -31,6 +31,8 @@ A follower holds at most 16 MiB and a step that it has not written. A leader tha
 | The others fill just as the hand-over starts | No leader in a minute | Passes |
 | All five are full, and two leaders die in turn | No leader in a minute | Passes |
 
+`fill-catalog` with five members then passed six runs of six, with no lookup refused. Three had a smaller base load.
+
 ## What is left
 
 - During a bulk load, a member that still has space may hold over 32 MiB that a full majority lacks. If it is elected, it cannot serve until there is space. We built a bound of 20 MiB on uncommitted entries. It contradicted the tested share of one source, and we took it out.

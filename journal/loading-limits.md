@@ -1,5 +1,7 @@
 # What limits a load
 
+**Partly superseded:** [ingest-cpu](ingest-cpu.md) has an advertisement's cost and charge.
+
 All runs were on two to six cores of a machine whose load average was 30 to 50. None was on separate machines.
 
 ## One long chain at a million hashes a second
