@@ -11,15 +11,19 @@ Variants ran in turn on one cluster, for 10 or 12 s each, so they met different 
 
 ## The result
 
-`hushdex-lab bench lookup-cold --near N`, one search each on the same folder, which the stream had grown by 9% by then:
+`hushdex-lab bench lookup-cold --near N`, in this order on the same folder, which the stream had grown by 9% by then:
 
 | | Held, a core | p50, p99 ms | Reads a lookup | Nodes, µs | Catalog and workers, µs |
 |---|---|---|---|---|---|
 | 884f8ce, from 28,000 | 15,680 | 5.4, 38 | 0.714 | 54 | 8.6 |
 | 0a64174, from 16,000 | 7,559 | 1.2, 25 | 0.765 | 89 | 18 |
+| ab3810d, from 31,000 | 9,643 | 1.8, 29 | 0.724 | 80 | 18 |
+
+**The two searches of the new code differ by 1.6 times, and we do not know why.** In the worse, the catalog and workers took 0.35 cores against 0.27, and the nodes read a quarter more bytes a lookup, which suggests merges. The host took nothing.
+With `--cached 1 --duration 10s`, 884f8ce held 25,446 a core at 33 µs. So cold is 38 to 62% of cached, against a target of 60, and the reads miss 0.7 narrowly.
 
 Most of the fall in CPU is that lookups share more at a higher rate: at 30,000 a second, which it did not hold, 0a64174 took 52 µs too. What changed is the tail.
-The first row has other work of the same day in it, on the catalog and the read path.
+The new code has other work of the same day in it, on the catalog and the read path.
 
 These are at fixed rates, with the changes below:
 
@@ -119,3 +123,15 @@ No function of ours takes over 1.1 µs: the time is in misses that depend on eac
 **Merging light files sooner** was calculated and not tried. They grow by 13 to 23 MB a minute, up to a nineteenth of the store, and take their memory from the blocks.
 So a run that starts at 0.70 reads passes 0.8 ten minutes later. Merging at a 64th would save about 0.04 on average, for twice the CPU that those reads cost and three times the writes.
 A node of a large cluster gets a small share of the stream, and already merges at a 64th.
+
+## The store's other targets
+
+Single runs of 884f8ce, at reduced sizes. None had a wrong answer.
+
+| | Size | Result |
+|---|---|---|
+| `remove`, beside 14,000 lookups a second | 2^23 hashes | 1.05 s, and 90% of the space back after 118 s, with the rate held |
+| `repeats` | 2^22 | 0.003% |
+| `repeats-cold` | 2^23 | 2.7% at the peak |
+| `ingest`, beside another load | 2^23 in 125,000 contexts | 9.1 CPU seconds a million, and 30.8 bytes an entry with the records |
+| `ingest`, at the same time as 0a64174 | 2^23 in 20,000 | 4.5 against 4.9, and 28.9 bytes in both. The nodes' part was 2.3 against 2.1. |
