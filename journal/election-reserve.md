@@ -32,6 +32,7 @@ A follower holds at most 16 MiB and a step that it has not written. A leader tha
 | All five are full, and two leaders die in turn | No leader in a minute | Passes |
 
 `fill-catalog` with five members then passed six runs of six, with no lookup refused. Three had a smaller base load.
+In three, status took another 9 to 19 s to say why ingestion had stopped. We infer that the leader still had allocated space, since it spoke only of its own disk. It now also reports a log that has not committed for 2 s.
 
 ## What is left
 

@@ -44,6 +44,8 @@ type leader struct {
 	workerRoster
 	// remapAt is the position of the last shard map proposed. No other is proposed until it is committed.
 	remapAt index.Position
+	// committingAt is when the log last committed something, or had nothing to commit.
+	committingAt time.Duration
 	// reshapeAt is when to look next for changes that the map needs.
 	reshapeAt time.Duration
 	// usualWriteTime is how long a sound node takes to write a round.
@@ -57,6 +59,7 @@ func newLeader(c *Catalog) *leader {
 	}
 	l.proposed, l.target, l.targetDigest = c.state.Published, c.state.Published, c.state.Digest
 	l.agreement = agreement{peers: map[loop.Addr]*peerOutcomes{}, agreed: c.state.Published, agreedAt: l.since}
+	l.committingAt = l.since
 	l.chargeInherited()
 	l.unheard, l.inheritedUntil = maps.Clone(c.holders), l.since+leaseWait
 	if !l.founder {
@@ -98,6 +101,7 @@ func (l *leader) confirm(f func()) {
 }
 
 func (l *leader) onCommit(record any) {
+	l.committingAt = l.env.Now()
 	switch record := record.(type) {
 	case publication:
 		l.onPublished()
@@ -117,6 +121,9 @@ func (l *leader) onReadIndexRequest(from loop.Addr, q replication.ReadIndexReque
 }
 
 func (l *leader) tick() {
+	if l.member.BytesSince(uint64(l.committed)) == 0 {
+		l.committingAt = l.env.Now()
+	}
 	l.forgetSessions()
 	l.proposeEnrolment()
 	l.proposePairs()

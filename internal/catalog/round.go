@@ -221,6 +221,9 @@ func (l *leader) stalled() string {
 	if trouble := l.member.Status().Trouble; trouble != "" {
 		return "the catalog's leader cannot write, so free or mend the members' disks: " + trouble
 	}
+	if l.env.Now()-l.committingAt >= stallAfter {
+		return "a majority of the catalog's members is not writing the log, so free or mend the members' disks"
+	}
 	if !l.vouched && l.env.Now()-l.since >= stallAfter {
 		return "waiting for a majority of some group to agree with the catalog's log; until then no node answers: start the nodes that are down, or replace them"
 	}

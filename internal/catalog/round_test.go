@@ -214,3 +214,16 @@ func TestRoundsAreASmallShareOfAnIndexThatHasReaders(t *testing.T) {
 		})
 	}
 }
+
+func TestALeaderWithSpaceSaysThatTheOthersDoNotWrite(t *testing.T) {
+	s := newStage(t)
+	member, l := s.leader()
+	stalled := func() bool { return l.stalled() != "" }
+	s.fillDisks(true)
+	member.Disk.Full = false
+	s.notWithin(2*stallAfter, "an idle log counts as stalled", stalled)
+	s.commit()
+	s.within(stallAfter+soon, "the leader says why nothing is acknowledged", stalled)
+	s.fillDisks(false)
+	s.within(time.Second, "the stall is over", func() bool { return !stalled() })
+}
