@@ -18,8 +18,9 @@ Variants ran in turn on one cluster, for 10 or 12 s each, so they met different 
 | 884f8ce, from 28,000 | 15,680 | 5.4, 38 | 0.714 | 54 | 8.6 |
 | 0a64174, from 16,000 | 7,559 | 1.2, 25 | 0.765 | 89 | 18 |
 | ab3810d, from 31,000 | 9,643 | 1.8, 29 | 0.724 | 80 | 18 |
+| ab3810d, from 28,000 | 12,500 | 2.5, 31 | 0.744 | 67 | 10 |
 
-**The two searches of the new code differ by 1.6 times, and we do not know why.** In the worse, the catalog and workers took 0.35 cores against 0.27, and the nodes read a quarter more bytes a lookup, which suggests merges. The host took nothing.
+**The searches of the new code differ by up to 1.6 times, and we do not know why.** In the worst, the catalog and workers took 0.35 cores against 0.27, and the nodes read a quarter more bytes a lookup, which suggests merges. The host took nothing.
 With `--cached 1 --duration 10s`, 884f8ce held 25,446 a core at 33 µs. So cold is 38 to 62% of cached, against a target of 60, and the reads miss 0.7 narrowly.
 
 Most of the fall in CPU is that lookups share more at a higher rate: at 30,000 a second, which it did not hold, 0a64174 took 52 µs too. What changed is the tail.
