@@ -2,6 +2,8 @@ package replica
 
 import (
 	"errors"
+	"hash/crc32"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -57,7 +59,7 @@ type pageRequests struct {
 func (r *Replica) onTrimmed(m replication.Trimmed) {
 	d := r.disk
 	if m.Cluster == r.cluster && d.records != nil {
-		d.records.sources = r.recordSources(m.Map)
+		d.records.sources = recordSources(m.Map, r.cfg.Node.Name)
 		return
 	}
 	if m.Cluster != r.cluster || m.After != d.durable.Position || d.appending {
@@ -72,16 +74,19 @@ func (r *Replica) onTrimmed(m replication.Trimmed) {
 	d.trimmed = 0
 	r.cfg.Log.Info("the catalog's log no longer reaches this node; copying from another", "position", m.After)
 	d.records = &recordsCopy{next: replication.RecordsRequest{Request: replication.Request{Cluster: r.cluster, AtLeast: m.Oldest}}}
-	d.records.sources = r.recordSources(m.Map)
+	d.records.sources = recordSources(m.Map, r.cfg.Node.Name)
 }
 
-// recordSources lists every node, since each has every record. The node's own group goes first, to spread the work.
-func (r *Replica) recordSources(m *index.Map) []index.Node {
-	sources := slices.Clone(m.Group(m.GroupOf(r.cfg.Node.Name)).Nodes)
+// recordSources lists every node, since each has every record. The named node's own group goes first. The rest
+// are in an order that follows from its name, or all the new nodes of a growing cluster would ask the same few.
+func recordSources(m *index.Map, name string) []index.Node {
+	var all []index.Node
 	for _, g := range m.Groups {
-		sources = append(sources, g.Nodes...)
+		all = append(all, g.Nodes...)
 	}
-	return sources
+	order := rand.New(rand.NewPCG(uint64(crc32.ChecksumIEEE([]byte(name))), 0))
+	order.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	return slices.Concat(m.Group(m.GroupOf(name)).Nodes, all)
 }
 
 // refreshSources asks for the log from its start. That is trimmed, so the reply brings the newest shard map.
