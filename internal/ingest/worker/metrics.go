@@ -58,7 +58,7 @@ func newMetrics(w *Worker) *metrics {
 	gauge("turns_limit", "Chains that may read and seal entries at once.", func() int { return turns })
 	gauge("turns_taken", "Chains that are reading and sealing entries.", func() int { n, _ := w.turns.Load(); return n })
 	gauge("turns_wanted", "Chains that wait for a turn.", func() int { _, n := w.turns.Load(); return n })
-	gauge("rate_limit", "Hashes a second that the worker may send while it yields to lookups. An advertisement counts as 155.", w.throttle.Rate)
+	gauge("rate_limit", "Hashes a second that the worker may send while it yields to lookups. An advertisement counts as 135.", w.throttle.Rate)
 	gauge("keys_disk_full", "1 while the disk has no room for more of the keys by which repeats are dropped.", func() int {
 		if w.keys.Full() {
 			return 1
