@@ -154,7 +154,7 @@ A run's figures are those of the commit that it names. [Performance](../docs/per
 | [real-readers-at-scale](real-readers-at-scale.md) | With gateways, apps and fronts on 72 machines, 250,000 lookups a second missed 40 ms: p99 was 45 to 86. Packets were what was scarce. | The read path that it measures was replaced, see [one-hop](one-hop.md). |
 | [one-hop-at-scale](one-hop-at-scale.md) | On a small cold index, p99 was 13 ms on 12 nodes for ten minutes with faults, and 19 ms on 249 at 250,000 lookups a second, with 6% of the records lost. | |
 | [figures-from-the-manual](figures-from-the-manual.md) | Measurements that were cut from the manual, as they were published: the gateway, ingestion, the store, faults, and separate machines before one hop. | |
-| [rules-from-the-manual](rules-from-the-manual.md) | The finer rules and bounds of rounds, leases and pairs, which left the manual when it was cut to 24,000 words. | |
+| [rules-from-the-manual](rules-from-the-manual.md) | The finer rules and bounds of rounds, leases, pairs, ingestion and the lab, which left the manual when it was cut to 24,000 words. | |
 
 ## Checks
 

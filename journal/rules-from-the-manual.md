@@ -1,6 +1,6 @@
 # Rules from the manual
 
-The manual had 26,800 words, and its target was 24,000. Most of the cut was said twice, by another page or by `--help`. The rules and bounds below were said once, but only someone who changes the catalog needs them, and the code's comments have most of them beside their constants. They stand here as they were published at commit ef702f8.
+The manual had 26,800 words, and its target was 24,000. Most of the cut was said twice, by another page or by `--help`. The rules and bounds below were said once, but only someone who changes the catalog needs them, and the code's comments have most of them beside their constants. They stand here as they were published at commit ef702f8, and the last section as at 3c94e50.
 
 ## Rounds
 
@@ -81,3 +81,39 @@ Both directions with TLS, by `hushdex-lab bench lookup --quick --idle --candidat
 - A request for metrics by HTTP/1.0 is treated as a proxy's.
 - The gateway encodes an answer of over 128 KiB as its reader takes it, from a copy that concurrent readers share.
 - After each fault the lab checks every advertisement of the scenario, and 300 older ones, at every node. In a cold benchmark, `--cache-mib` gets 98% of a node's room. On many machines, what one reader has seen binds the others' answers about 100 ms later.
+
+## The second cut
+
+The manual had grown back to 26,900 words. Half of this cut was the changelog, which told each change again beside the page that describes it. It keeps every upgrade step. An earlier draft also dropped the format of a worker's key files and several limits of ingestion; those stayed in the manual.
+
+### Ingestion
+
+- A publisher's worker is chosen by rendezvous hashing. It gets a chain back from its stand-in once it can fetch and there is no backlog. A link of entries that a context already has is not fetched, and a provider is listed before any entry of it shows.
+- The test against a replayed head also guards a live chain whose removed rows have been dropped. A reading that 92966d8 left unfinished waits for `reset --forget` only if it has a fork or two publishers.
+- A provider's share of a bucket is judged from a secret sample of one entry in 4,096. A bucket costs about 7 ms for each provider at its limit in it, and is then cached.
+- Past 4 classes, addresses count only by kind, such as `ip4/tcp`. Past 8, only known transports and well-formed private protocols count.
+- Repeats are not filtered in a context's part of a step that has under 256 entries, or under a 128th of the context's file. For 120 billion entries the files take up to 1.4 TB over all workers.
+- While lookups do not suffer, a worker's limit grows by a quarter each second. While there are any, it is also at most twice the recent rate, or 240,000 hashes a second. The first step after an announce does not wait.
+
+### The catalog and nodes
+
+- A member's scrub reads 256 KiB/s of its log and of its table. A leader that is stopped, full or cut off from the nodes hands over. `catalog add`, `remove` and `replace` can be repeated, and refuse a new member that does not answer.
+- Lookups in doubt that wait together share one read index request.
+- A repair's pages have 512 KiB. A failed checksum drops the slots affected, and damaged records start the copy again. The group that takes a shard over is its *move target*.
+- Tests outside the simulation that could meet a timeout run under `testing/synctest`.
+
+### The lab and the simulation
+
+- Half of the workload's providers use DAG-JSON and half DAG-CBOR, with 16,384 hashes a chunk. Context IDs have 36 bytes, and metadata 15.
+- In `neighbours`, at each server, 333 connections stall in a request, 333 never read, 6 ask for the widest buckets and 6 for the deepest, 16 pipeline `GET`s, 100 open HTTP/2 streams with no window, and 200 shake hands over and over. Eight providers put the largest records into the average bucket, and four put 36,000 entries each into one.
+- In `faults`, each node has a reader of its own. A proxy makes the network's cuts, and what it holds back arrives when they heal. A rolling restart, and the loss of any one process but the leader, must refuse no lookup.
+- To compare builds with `site`, run `down`, and then `up` with another `--binary` and `--cluster`. To grow, run `up` with more `--nodes`, and then `site admin $HOSTS -- ./hushdex group add --count N --wait`. `up --huge N` and `up --replay N` prepare the scripts of `hushdex-lab play`, which can stop a replay half way with `--until 0.5`.
+- A simulated answer must equal the index, byte for byte, at a position published during the lookup. The altered builds are in `plant_test.go` and `readpath_plant_test.go`. `go test ./internal/sim -run WhatFaultsCost -nodes 999 -v -parallel 1` takes 4 minutes and 3 GB.
+
+### Changes since 1f2b03a that the changelog no longer lists
+
+- `/metrics` serves one scrape at a time. `hushdex up` gives each process a share of the cores. On one core, lookups go on while a node syncs or merges.
+- A publisher that hangs in an answer shows as `waiting` after 20 s.
+- In a large cluster, nodes that die every few seconds do not make lookups ask the catalog.
+- In Chromium a relayed lookup takes one round trip instead of two.
+- A bucket with very many entries is read once until it changes.
