@@ -159,7 +159,9 @@ func (r *Router[Q]) Start(c *Call[Q], at time.Time) {
 	defer r.mu.Unlock()
 	r.hedgeDebt = max(r.hedgeDebt-1, 0)
 	if to := r.choose(c, now); to != nil {
-		to.enqueue(c, now)
+		if to.enqueue(c, now); to.failedLast() {
+			r.cover(c, now)
+		}
 	} else {
 		r.finish(c, ErrRefused)
 	}
@@ -213,6 +215,13 @@ func (r *Router[Q]) Flush() {
 func (r *Router[Q]) finish(c *Call[Q], err error) {
 	c.finished, c.err = true, err
 	r.failed = append(r.failed, c)
+}
+
+// cover asks a sound target too, so that a lookup does not wait to learn that its first is still down.
+func (r *Router[Q]) cover(c *Call[Q], now time.Duration) {
+	if to := r.choose(c, now); to != nil && !to.failedLast() {
+		to.enqueue(c, now)
+	}
 }
 
 // retry ends one try of c. Unless another can follow or is under way, that ends the lookup.

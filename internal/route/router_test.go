@@ -137,6 +137,27 @@ func TestAReplicaThatFailsOrIsBehindIsLeftForASecond(t *testing.T) {
 	}
 }
 
+func TestNoLookupWaitsToLearnThatAReplicaIsStillDown(t *testing.T) {
+	r := newRig(t, 1)
+	p := r.peers[0]
+	p.delay, p.failure = 3*time.Second, errReset
+	for range 3 {
+		r.find(0)
+		r.wait(p.delay + shunFor)
+		before := p.queries
+		if l := r.find(0); l.outcome != nil || l.took > ms || p.queries != before+1 {
+			t.Errorf("a lookup took %v with %v, and the replica got %d", l.took, l.outcome, p.queries-before)
+		}
+	}
+	r.wait(p.delay + shunFor)
+	p.delay, p.failure = ms, nil
+	r.find(0)
+	others := r.peers[1].queries + r.peers[2].queries
+	if l := r.find(0); l.by != p || r.peers[1].queries+r.peers[2].queries != others {
+		t.Error("once it has answered, it is not asked alone")
+	}
+}
+
 func TestWhatIsHedged(t *testing.T) {
 	for name, test := range map[string]struct {
 		harm   func(*rig)

@@ -78,7 +78,7 @@ func (t *Target[Q]) Hear(w Word) {
 	defer t.router.mu.Unlock()
 	t.heardAt = w.Arrived.Sub(t.router.epoch)
 	if table := t.router.table; table != nil && t != table.Fresh {
-		t.router.heardAt = t.heardAt
+		t.router.heardAt = max(t.router.heardAt, t.heardAt)
 	}
 	if w.Room > 0 {
 		t.room = w.Room
@@ -111,6 +111,9 @@ func (t *Target[Q]) expected(now time.Duration) time.Duration {
 func (t *Target[Q]) lost(now time.Duration) bool {
 	return t.awaitedSince != 0 && now-max(t.heardAt, t.awaitedSince) > lostAfter
 }
+
+// failedLast reports whether the target has said nothing since a request to it failed.
+func (t *Target[Q]) failedLast() bool { return t.shunnedUntil > t.heardAt+shunFor }
 
 func (t *Target[Q]) fadedDelay(now time.Duration) time.Duration {
 	usual := t.router.usual

@@ -341,6 +341,24 @@ func TestAThousandNodes(t *testing.T) {
 	})
 }
 
+// Each asker has as many lookups as at 250,000 a second, which is a few for each node.
+func TestALostZoneOfAThousandNodesDelaysLookupsOnlyOnce(t *testing.T) {
+	simulate(t, 1, 333, 1, func(c *cluster) {
+		readers := []*crowd{c.gateways("gateways", 1, 6250), c.apps(600, 3000)}
+		c.w.Run(second)
+		c.during(12*second, c.loseZone(1))
+		c.finish()
+		for _, r := range readers {
+			r.wantHeld(0, 13*second)
+			if usual, later := r.tally(0, second).p99, r.tally(3*second, 13*second).p99; later > usual+2*ms {
+				c.t.Errorf("TOO SLOW: %s had a p99 of %v, and %v before", r.name, later, usual)
+			} else {
+				c.t.Logf("%s had a p99 of %v, and %v before", r.name, later, usual)
+			}
+		}
+	})
+}
+
 func TestASeedDecidesEverything(t *testing.T) {
 	simulate(t, 1, 2, 2, func(first *cluster) {
 		first.w = world.New(1)
