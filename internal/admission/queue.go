@@ -199,7 +199,8 @@ func (q *Queue) Next(r Resource, now time.Time) (*Job, Verdict) {
 		q.remove(r, j, 0)
 		return j, verdict
 	}
-	if (late || shedding) && !j.Patient && !s.newest.Patient { // a patient job that is passed over would keep those behind it from being refused
+	// A patient job that is passed over would keep those behind it from being refused. Spare has only patient ones.
+	if (late || shedding) && (r == Spare || !j.Patient && !s.newest.Patient) {
 		j = s.newest
 	}
 	q.remove(r, j, j.Cost)
@@ -306,9 +307,10 @@ type readerHeap struct {
 func (h *readerHeap) at(i int) *share { return &h.readers[i].shares[h.resource] }
 func (h *readerHeap) Len() int        { return len(h.readers) }
 
+// Less puts the newer of two equals first for Spare. Its queue is never shed, so its oldest readers may have given up.
 func (h *readerHeap) Less(i, j int) bool {
 	a, b := h.at(i), h.at(j)
-	return a.start < b.start || a.start == b.start && a.order < b.order
+	return a.start < b.start || a.start == b.start && a.order < b.order != (h.resource == Spare)
 }
 
 func (h *readerHeap) Swap(i, j int) {

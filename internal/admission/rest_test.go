@@ -71,3 +71,27 @@ func TestSpareWorkIsNotStarvedByLookups(t *testing.T) {
 		t.Errorf("it had %d turns of 3200", turns)
 	}
 }
+
+func TestHandshakesThatOutrunTheirShareAreDoneBeforeTheirClientsGiveUp(t *testing.T) {
+	for _, addresses := range []int{1, 30_000} {
+		var q Queue
+		table, now, timely := NewNetworks(), opening, 0
+		networks := make([]*Network, addresses)
+		for i := range networks {
+			networks[i] = table.New()
+		}
+		for i := range 30_000 { // two come for each turn
+			now = now.Add(ms)
+			q.Add(Spare, &Job{Ticket: Ticket{Reader: &networks[i%addresses].Handshakes, Arrived: now, Deadline: now.Add(10 * time.Second), Patient: true}, Cost: ms})
+			for turn := i%2 == 0; turn; {
+				j, verdict := q.Next(Spare, now)
+				if turn = verdict != Start; !turn && now.Sub(j.Arrived) < 2*time.Second {
+					timely++
+				}
+			}
+		}
+		if timely < 14_000 {
+			t.Errorf("from %d addresses, %d turns of 15,000 went to a client that had waited under 2 s", addresses, timely)
+		}
+	}
+}
