@@ -263,7 +263,7 @@ func readTogether(t *testing.T, target string, contexts, pid int, mib int64) {
 			if r.Header.Get("Retry-After") != "" {
 				return fmt.Errorf("%s", r.Status)
 			}
-			waiting = append(waiting, r)
+			waiting = append(waiting, r) //nolint:bodyclose // by the cleanup above
 			return nil
 		})
 	}
