@@ -70,6 +70,7 @@ func answer(r *Request) {
 				s.Send(bytes.Repeat(message.Bytes(), n))
 			}
 			s.Reject("bad message")
+			s.Send([]byte("an answer that was under way"))
 		}
 	default:
 		to.Send(okHead, fmt.Appendf(nil, "%s %s?%s %s", r.Method, r.Path, r.RawQuery, r.Body), true)

@@ -3,6 +3,7 @@ package web
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"net"
 	"net/http"
 	"sync"
@@ -92,7 +93,8 @@ func (s *Stream) Send(message []byte) {
 		c.socket.Gather()
 		defer c.socket.Flush()
 	}
-	if s.socket.WriteMessage(websocket.BinaryMessage, message) != nil {
+	// A stream that is ending has yet to tell the client why.
+	if err := s.socket.WriteMessage(websocket.BinaryMessage, message); err != nil && !errors.Is(err, websocket.ErrCloseSent) {
 		c.Abort()
 	}
 }
