@@ -94,16 +94,15 @@ type dialError struct{ error }
 
 // httpClient uses no proxy, which would hide addresses from the guard.
 func (n *Network) httpClient(dial dialFunc) *http.Client {
-	connect := func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := dial(ctx, network, address)
-		if err != nil {
-			return nil, dialError{err}
-		}
-		return socket.New(conn), nil
-	}
 	return &http.Client{
-		Transport: &plainTransport{dial: connect, idle: map[string][]*plainConn{}, secure: &http.Transport{
-			DialContext:            connect,
+		Transport: &http.Transport{
+			DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+				conn, err := dial(ctx, network, address)
+				if err != nil {
+					return nil, dialError{err}
+				}
+				return socket.New(conn), nil
+			},
 			TLSClientConfig:        &tls.Config{RootCAs: n.roots},
 			TLSHandshakeTimeout:    n.timeout,
 			ForceAttemptHTTP2:      true,
@@ -112,7 +111,7 @@ func (n *Network) httpClient(dial dialFunc) *http.Client {
 			MaxIdleConnsPerHost:    maxIdleConns,
 			IdleConnTimeout:        idleTimeout,
 			MaxResponseHeaderBytes: maxHeaderSize,
-		}},
+		},
 		CheckRedirect: func(_ *http.Request, via []*http.Request) error {
 			if len(via) > maxRedirects {
 				return fmt.Errorf("more than %d redirects", maxRedirects)
