@@ -21,7 +21,7 @@ import (
 const defaultBasePort = 7500
 
 func init() {
-	o := local.Options{LookupsFirst: true}
+	var o local.Options
 	var demo bool
 	var cache *cacheSize
 	cmd := &cobra.Command{
@@ -29,8 +29,7 @@ func init() {
 		Short: "Start or reopen a whole cluster on this machine",
 		Long: `Start or reopen a whole cluster on this machine: a catalog, two
 workers, some nodes and any fronts, each a process of its own, on loopback.
-Any provider may publish to it, from loopback too. On Linux the catalog and the
-workers run at nice 10, so that lookups go first.
+Any provider may publish to it, from loopback too.
 
 Once it serves, DIR/cluster.json lists its URLs and processes. Logs are in
 DIR/logs. The command stays in the foreground, restarts nothing, and stops the

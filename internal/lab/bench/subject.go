@@ -82,7 +82,6 @@ func startCluster(ctx context.Context, o Options, cores host.Cores) (_ *subject,
 	defer cancel()
 	s.cluster, err = local.Start(ctx, local.Options{
 		Binary: o.Binary, Dir: o.Dir, Nodes: o.Nodes, Fronts: cmp.Or(*o.Fronts, local.NoFronts), TLS: !o.Plain, Format: o.Format, Cores: len(cores), Log: o.Log,
-		LookupsFirst: true, // as in hushdex up
 		Prepare: func(p *local.Process) {
 			p.Argv = append([]string{"taskset", "-c", cores.String()}, p.Argv...)
 			if o.oneThread && p.Role == auth.Node {

@@ -6,6 +6,3 @@ import "syscall"
 
 // Only Linux can end a child with its parent. Elsewhere it stays in the parent's process group.
 var childAttributes syscall.SysProcAttr
-
-// lowerPriority does nothing, since here it would apply to the whole parent.
-func lowerPriority() {}

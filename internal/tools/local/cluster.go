@@ -60,8 +60,6 @@ type Options struct {
 	BasePort int
 	// Cores is how many the processes share, if not all of this one's.
 	Cores int
-	// LookupsFirst runs the catalog and the workers at a lower priority, on Linux. Their work comes in bursts and can wait, and a lookup cannot.
-	LookupsFirst bool
 	// CacheMiB, if set, returns --cache-mib for each of so many nodes and fronts.
 	CacheMiB func(processes int) int64
 	// Prepare, if set, may change each process's Argv and Env before it first starts.
@@ -168,7 +166,6 @@ func (c *Cluster) grow() error {
 			if (wanted.role == auth.Node || wanted.role == Front) && os.Getenv("GOMAXPROCS") == "" {
 				p.Env = append(p.Env, "GOMAXPROCS="+strconv.Itoa(c.threads(wanted.role)))
 			}
-			p.nice = c.options.LookupsFirst && (wanted.role == auth.Catalog || wanted.role == auth.Ingest)
 			if c.options.Prepare != nil {
 				c.options.Prepare(p)
 			}

@@ -47,7 +47,6 @@ type Process struct {
 	Argv []string
 	Env  []string
 
-	nice   bool
 	log    *slog.Logger
 	probes *http.Client
 
@@ -95,9 +94,6 @@ func (p *Process) Start() error {
 	started := make(chan error)
 	go func() {
 		runtime.LockOSThread() // the parent that a child dies with is the thread that started it
-		if p.nice {
-			lowerPriority()
-		}
 		err := r.Start()
 		if started <- err; err != nil {
 			return
