@@ -152,7 +152,8 @@ A run's figures are those of the commit that it names. [Performance](../docs/per
 | [second-figures](second-figures.md) | Every run behind the figures of 9a84e7c, in turn with 1f2b03a: 7,054 cold lookups a second per core against 2,245. Apps fell from 8,522 to 7,143. | |
 | [first-scale-runs](first-scale-runs.md) | 92966d8 served 250,000 lookups a second from 2 billion hashes on 72 machines, at a p99 of 25 to 30 ms. 249 held 44% of what 12 did, for each node. | By [real-readers-at-scale](real-readers-at-scale.md), which has harder readers. |
 | [real-readers-at-scale](real-readers-at-scale.md) | With gateways, apps and fronts on 72 machines, 250,000 lookups a second missed 40 ms: p99 was 45 to 86. Packets were what was scarce. | The read path that it measures was replaced, see [one-hop](one-hop.md). |
-| [one-hop-at-scale](one-hop-at-scale.md) | On a small cold index, p99 was 13 ms on 12 nodes for ten minutes with faults, and 19 ms on 249 at 250,000 lookups a second, with 6% of the records lost. | |
+| [one-hop-at-scale](one-hop-at-scale.md) | On a small cold index, p99 was 13 ms on 12 nodes for ten minutes with faults, and 19 ms on 249 at 250,000 lookups a second, with 6% of the records lost. | By [thousand-machines](thousand-machines.md), on 2 billion hashes. |
+| [thousand-machines](thousand-machines.md) | On 2 billion hashes at 250,000 lookups a second, no answer was wrong, and p99 was 28 ms on 249 nodes and 74 on 909. Neither held every window, mostly for a few starved gateways and fronts. | |
 | [figures-from-the-manual](figures-from-the-manual.md) | Measurements that were cut from the manual, as they were published: the gateway, ingestion, the store, faults, and separate machines before one hop. | |
 | [rules-from-the-manual](rules-from-the-manual.md) | The finer rules and bounds of rounds, leases, pairs, ingestion and the lab, which left the manual when it was cut to 24,000 words. | |
 

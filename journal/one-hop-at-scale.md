@@ -1,5 +1,7 @@
 # One hop on 12, 72 and 249 machines
 
+**Superseded** by [thousand-machines](thousand-machines.md), on 2 billion hashes.
+
 ## The question
 
 [One hop](one-hop.md) was raced on 12 nodes for 30 s. Does its tail last for minutes, through faults, and with twenty times the nodes? We gave each one-core node 1,000 lookups a second, each 4-core front about 3,000 of the apps', and each gateway a 4-core machine. The index had 2^26 hashes in 250,000 contexts, and took in 80,000 a second. Every run is below.
