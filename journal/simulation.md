@@ -10,7 +10,7 @@ The reading rule was model-checked, but the model has no elections, clocks, repa
 |---|---|---|
 | How to get determinism | Goroutines under a fake clock; state machines on one goroutine | State machines. A fake clock leaves the order of goroutines to the scheduler. The workers' blocking code runs as coroutines (`iter.Pull`). |
 | What an answer is checked against | Other readers' answers; the true published position | The true position, with the index at every position rebuilt from the ledger's outcomes. One stale answer is then enough, without a second reader to contradict it. |
-| Pebble, which has goroutines | A map in its place; the real one, with fewer faults | The real one. What it holds replays, though its files do not, so they never tear or fill here. |
+| Pebble, which has goroutines | A map in its place; the real one, with fewer faults | The real one. What it holds replays, though its files do not, so they never tear or fill here. Nor does it merge them: a merge found a spoiled table before the seed's own read did in 30 runs of 100 of one seed, and now in none. That costs `TestSeedReplays` a third more CPU. |
 | How to plant a bug | Switches in the code; `go test -overlay` | The overlay. The price is that the test quotes source lines, and fails when one is reworded. |
 
 A seed first cost 2.3 s of CPU. With 25 s of faults in place of 40, slower providers, opened records cached in the checker and less garbage collection, it costs about 0.6 s.

@@ -152,6 +152,9 @@ func (t *tables) open(number uint64) (g *tableDB, err error) {
 		},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	if disk, ok := t.cfg.FS.(interface{ Tune(*pebble.Options) }); ok { // as a simulated one does
+		disk.Tune(options)
+	}
 	g.db, err = pebble.Open(t.path(number), options)
 	return g, err
 }

@@ -2,19 +2,21 @@ package world
 
 import (
 	"bytes"
+	"math"
 	"math/rand/v2"
 	"path"
 	"slices"
 	"sync"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
 // A Disk is a file system in memory that can fail.
 //
-// Pebble merges its files on goroutines of its own, so which files it has at a
+// Pebble writes its files on goroutines of its own, so which files it has at a
 // given moment cannot be replayed, though what they hold can. In its folders a
 // disk therefore does less: it never fills or tears, a crash keeps exactly what
 // was synced, and CorruptPebble spoils every table at once.
@@ -38,9 +40,16 @@ func (d *Disk) isPebble(name string) bool {
 	return self || parent
 }
 
+type mounted struct{ vfs.FS }
+
+// Tune keeps Pebble from merging. A merge would find a spoiled table at a moment that no seed decides.
+func (mounted) Tune(options *pebble.Options) {
+	options.DisableAutomaticCompactions, options.L0StopWritesThreshold = true, math.MaxInt32
+}
+
 func (d *Disk) mount() vfs.FS {
 	d.mounted = true
-	return errorfs.Wrap(d.files, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	return mounted{errorfs.Wrap(d.files, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpLock && path.Base(op.Path) == "LOCK" {
 			d.pebble.Store(path.Join("/", path.Dir(op.Path)), true)
 		}
@@ -55,7 +64,7 @@ func (d *Disk) mount() vfs.FS {
 			return syscall.ENOSPC
 		}
 		return nil
-	}))
+	}))}
 }
 
 // crash swaps in what survives. The dying program keeps the old files.
