@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -30,7 +31,9 @@ func (l *leader) frontDown(n index.Node) bool {
 }
 
 func (l *leader) frontsDown() []index.Node {
-	return slices.DeleteFunc(slices.Clone(l.expected), func(n index.Node) bool { return !l.frontDown(n) })
+	down := slices.DeleteFunc(slices.Clone(l.expected), func(n index.Node) bool { return !l.frontDown(n) })
+	slices.SortFunc(down, func(a, b index.Node) int { return cmp.Compare(a.Name, b.Name) })
+	return down
 }
 
 // expectFronts adds each new front, in the place of one that is down if there is one.
