@@ -3,8 +3,8 @@
 The store had only been measured at a quarter of the standard size. At 2^26 hashes in a million contexts, a node has 3.9 GB and caches 551 MiB: 33 for directories,
 116 for records, and the rest for light files and blocks. At 0a64174 three such nodes on 2 cores did not hold 16,000 lookups a second. They made 0.82 reads for each, and the cores were a fifth idle.
 
-**Kept: the cache stays with the preferred slots, askers stay with the preferred replica while the others are busy, no call to the disk keeps a processor,
-and on a shared machine lookups come before ingestion. The target of 20,000 a core is still missed.**
+**Kept: the cache stays with the preferred slots, askers stay with the preferred replica while the others are busy, and no call to the disk keeps a processor.
+The target of 20,000 a core is still missed.** The new code's searches below had the catalog and workers at nice 10, [which was taken out](#the-lower-priority-starved-ingestion-again), so they flatter.
 
 All runs are on a virtual machine whose other cores and disk were busy with other work, at a load average of 25 to 45. We left out runs in which the host took over two cores.
 Variants ran in turn on one cluster, for 10 or 12 s each, so they met different parts of the stream.
@@ -91,8 +91,21 @@ A timeline of both cores showed the catalog and the workers at 15% on average, a
 | **Catalog and workers at nice 10** | 36, 24, 51 |
 | Both | 42, 50, 56 |
 
-`hushdex up` now does the third, and so do the lab's benchmarks. It saves no CPU, and changes nothing where the roles have machines of their own. [An earlier try](the-tail.md) showed no gain, and we do not know why.
+`hushdex up` and the lab's benchmarks did the third from 1b21cb3 to 0f993cb, whatever program the lab was given. It saves no CPU, and changes nothing where the roles have machines of their own. [An earlier try](the-tail.md) showed no gain, and we do not know why.
 We feared for ingestion, but `replay --quick --rate 28000` took 41 s with a worst p99 of 51 ms, against 47 s and 201 ms without, in one run each.
+
+### The lower priority starved ingestion again
+
+[As before](replay.md#holding-the-rate), that fear was right. `hushdex up` of 0f993cb ran on 2 cores, and `hushdex-lab run --hashes 500000` on two others for 30 s, with the standard stream. The busy loops were shells of the same session. Each row is one run.
+
+| Beside | Nice | Hashes acknowledged | Median and longest acknowledgement, s | Lookups |
+|---|---|---|---|---|
+| Two busy loops, 2,000 lookups a second | 0 | 98% | 0.24, 0.83 | p99 14 ms |
+| | 10 | **57%** | 4.2, 17 | p99 336 ms |
+| 150,000 lookups a second | 0 | 98% | 0.52, 1.5 | 795,000 in time |
+| | 10 | **29%** | 7.3, 24 | 71,000 in time, with the generator far behind |
+
+No leader changed, and no node logged a lost lease. Lookups probably suffer because those in doubt wait for the starved leader. It is gone from both.
 
 ## The profile, and the floor
 

@@ -26,9 +26,11 @@ It was waking up. The leader got 870 messages a second and each follower 260, an
 | Raw system calls for the mesh and for fetches | 0.52 to 0.47. They hide a read's order from the race detector, so its builds make ordinary ones. |
 | An idle loop's event runs on the goroutine that brings it | Nothing: 0.45 and 0.46 |
 | A sender writes a small message itself, up to 2,000 a second | With the last, 0.45 to 0.42. Without it, 0.52 against 0.47 and 0.48 for both. One woken thread costs nearly as much as two. |
-| Plain HTTP on the caller's goroutine | 20,000 advertisements: the walk took 6.2 s for 7.9, and the workers 5.2 CPU seconds for 7.0, on cores that were a tenth faster. HTTPS gains nothing. |
+| Plain HTTP on the caller's goroutine, since taken out | 20,000 advertisements: the walk took 6.2 s for 7.9, and the workers 5.2 CPU seconds for 7.0, on cores that were a tenth faster. HTTPS gains nothing. |
 
 Leases and read index requests still ask every member, since lookups wait for them.
+
+The last was a transport of our own, 210 lines that faced untrusted publishers and helped none that uses HTTPS. net/http is back. 0f993cb has it, as `internal/ingest/fetch/plain.go`, and so has the new build in the figures below.
 
 | All together | Old | New |
 |---|---|---|
@@ -52,7 +54,7 @@ So an advertisement is now charged as 120 hashes, not 140. At 90, with half as m
 
 ## Why `replay` is missed
 
-100,000 advertisements took 89 s beside 7,000 lookups a second, with a worst 10 s p99 of 28 ms. That is one run, on 2^19 hashes, with the catalog and workers at a lower priority, which the lab now gives them. At equal priority, shorter runs did not hold the rate even at the throttle's floor.
+100,000 advertisements took 89 s beside 7,000 lookups a second, with a worst 10 s p99 of 28 ms. That is one run, on 2^19 hashes, with the catalog and workers at a lower priority, [which they no longer have](cold-at-full-size.md#the-lower-priority-starved-ingestion-again). At equal priority, shorter runs did not hold the rate even at the throttle's floor.
 
 The walk took 45 s of it. It is one round trip after another, 220 µs on an idle machine and 450 on these cores. Applying took 44 s, with the cores full. The two cannot overlap, since a chain is found newest first and applied oldest first.
 
