@@ -11,7 +11,9 @@ A new entry needs a row here. An empty last column means that the decision still
 | Entry | Decision and outcome | Superseded |
 |---|---|---|
 | [main-job](main-job.md) | The number to raise is correct lookups a second per server core, at a p99 under 40 ms, during ingestion. Lookups outnumber new entries 30 to 1. | |
-| [one-queue](one-queue.md) | All work waits in one fair queue, and only 1.5 s of lateness is an overload. It replaced ten mechanisms and the event loops. Beside bad neighbours, refusals went from 9,741 of 15,000 in its first version to 283, and 40 ms is still missed. | |
+| [one-queue](one-queue.md) | All work waits in one fair queue, and only 1.5 s of lateness is an overload. It replaced ten mechanisms and the event loops. Beside bad neighbours, refusals went from 9,741 of 15,000 in its first version to 283, and 40 ms is still missed. The four packages have 12% fewer lines, and not a third. | Partly: floods, by [spare-work](spare-work.md). |
+| [spare-work](spare-work.md) | Handshakes, other paths and bulk work rest while lookups wait. Beside bad neighbours none is refused, at a p99 of 58 to 121 ms. It met 40 only while a fault kept new readers out. | |
+| [read-path-profiles](read-path-profiles.md) | Why apps, relayed and lone lookups miss their targets: sockets, TLS and waking take most of each budget. A refusal costs half an answer, which bounds an overload. | |
 | [one-server](one-server.md) | One bounded HTTP server behind every listener. Beside 8,000 handshakes, readers' p99 went from 761 to 14 ms. | |
 | [native-protocol](native-protocol.md) | Lookups travel in batches, and answers in frames: 259,000 exact lookups a second per core, against 10,400 stock ones. Only a POST was built. | Partly: streams and the rule for batching, by [one-hop](one-hop.md); the sharing of records, by [named-records](named-records.md). |
 | [named-records](named-records.md) | A node names the records that the asker holds. An answer of 16 candidates went from 8.2 kB to 837 bytes. | |
@@ -33,7 +35,7 @@ A new entry needs a row here. An empty last column means that the decision still
 
 ## Routing
 
-In the order in which the decisions came, and the last two are today's. At first the client and the forwarding node each routed with code of their own, starting from the batches of [native-protocol](native-protocol.md). One router then replaced both. Its pace became a beat, with passing between fronts, and both were removed.
+In the order in which the decisions came, and those from one-hop on are today's. At first the client and the forwarding node each routed with code of their own, starting from the batches of [native-protocol](native-protocol.md). One router then replaced both. Its pace became a beat, with passing between fronts, and both were removed.
 
 | Entry | Decision and outcome | Superseded |
 |---|---|---|
@@ -44,9 +46,11 @@ In the order in which the decisions came, and the last two are today's. At first
 | [two-billion](two-billion.md) | Messages, not lookups, filled 72 nodes. Gathering for three times a node's delay took refusals from 15% to none at 250,000 a second. | Partly: gathering, by [one-router](one-router.md) and then [one-hop](one-hop.md); one chain's speed, by [far-chains](far-chains.md). |
 | [one-router](one-router.md) | One router for clients, fronts and nodes, after a review found five stalls in the two before it. It held lookups for 4 to 8 ms, to fill requests. | Partly: the pace, by [one-hop](one-hop.md); hedging and probes, by [the-tail](the-tail.md). There is still one router. |
 | [passing](passing.md) | Fronts passed lookups to each other, and sent on one beat. That took 20 to 30% off the nodes, and was no quicker. [gateway-cost](gateway-cost.md) and [lookup-cost](lookup-cost.md) then tuned the beat. | By [one-hop](one-hop.md). Passing and the beat are gone. |
-| [one-hop](one-hop.md) | Gateways ask the nodes over streams, and replies set the pace. On 12 machines the median went from 6.7 to 3.6 ms, and gateways' p99 was 3 ms worse. It tells why the beat and passing were built, and then removed. | |
+| [one-hop](one-hop.md) | Gateways ask the nodes over streams, and replies set the pace. On 12 machines the median went from 6.7 to 3.6 ms, and gateways' p99 was 3 ms worse. It tells why the beat and passing were built, and then removed. | Partly: the cost of a middlebox, by [silent-targets](silent-targets.md). |
 | [gathering](gathering.md) | A front that is short of CPU keeps its requests to each node 6 ms apart. Room alone gathered nothing until the cores were full, and apps had cost a third more than with the beat. | |
-| [the-tail](the-tail.md) | One estimate of each target's delay, and no probes. Hedging sooner and priorities gained nothing. With a slow disk the worst second is 47 to 1,409 ms, which misses 40. | |
+| [the-tail](the-tail.md) | One estimate of each target's delay, and no probes. Hedging sooner and priorities gained nothing. A wider margin beside busy replicas costs a lost zone about 6 ms. | Partly: the slow disk, by [own-disk](own-disk.md); failed targets, by [silent-targets](silent-targets.md); priorities, by [cold-at-full-size](cold-at-full-size.md). |
+| [own-disk](own-disk.md) | A node's router leaves and hedges its own disk like any target. With that at a tenth, the worst second went from about 700 ms to between 15 and 76. | |
+| [silent-targets](silent-targets.md) | A new connection when every stream is silent: 0.28 s, not 3.9. A failed target's lookups also go to a sound one, so a lost zone delays lookups only once. | |
 
 ## Store
 

@@ -1,5 +1,7 @@
 # One hop
 
+**Partly superseded:** the cost of a middlebox, by [silent-targets](silent-targets.md).
+
 ## The problem
 
 At 1f2b03a every lookup went through a front, fronts [passed lookups to each other](passing.md), and each router held lookups for a beat of 4 to 8 ms. With 249 nodes and 8 small fronts, at 250,000 lookups a second, gateways had a median of 63 ms and apps 106. A bare program with no index behind it had 36 and 57 in the same topology. With gateways asking the nodes at once, it had 3 and 7. So the design was the limit, and no tuning of the code could have met 40 ms.

@@ -1,5 +1,7 @@
 # One queue
 
+**Partly superseded:** floods, by [spare-work](spare-work.md). [Profiles](read-path-profiles.md) tell what an overload still costs.
+
 ## The problem
 
 At 1f2b03a five mechanisms decided that a process was overloaded, and five whose work went next. None saw the disk, and they amplified each other. A node offered 4,000 lookups a second on a disk that did 1,000 refused none, and had 12,000 threads blocked. A pause of 0.9 s got thousands refused with the cores 57% busy. A last node's 2,000 refusals became 14,000 through the throttles of fronts and gateways. And the fast path, [the event loops](event-loops.md), was off for HTTP/2, for balancers and for cold nodes, which is to say for the real users.
@@ -17,6 +19,19 @@ At 1f2b03a five mechanisms decided that a process was overloaded, and five whose
 A request that finds the queue empty, and has waited under 0.5 ms, runs on its connection's goroutine. So an idle node pays a lock for the queue and no more. Sending everything through the workers, with answers held 4 ms to share writes, held 8,286, 8,286 and 6,421 cold lookups a second per core against 9,821 three times, and was dropped.
 
 `front`, `route`, `admission` and `serve` went from 5,690 lines to 4,700. That is a sixth less, where we aimed for a third, and the server, the streams and the socket are 3,000 more. They [serve every role](one-server.md), though.
+
+By 0f993cb they had grown again. Tests are left out, and a constant is a named number that is no enumeration.
+
+| Lines, and constants | 1f2b03a | 0f993cb |
+|---|---|---|
+| `front` | 3,602, 46 | 2,428, 29 |
+| `route` | 1,064, 30 | 875, 14 |
+| `admission` | 386, 14 | 1,131, 19 |
+| `serve` | 638, 10 | 595, 3 |
+| **Together** | 5,690, 100 | 5,029, 65 |
+| `web`, `stream` and `socket` | | 3,144, 39 |
+
+**That is 12% fewer lines, and not a third, and with the last row it is 44% more.** Hedging in the router is written once, but a relayed client has a hedge of its own, and the relay its probes. The front and the gateway each negotiate a content type.
 
 ## What went wrong
 
