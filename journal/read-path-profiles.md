@@ -79,6 +79,18 @@ At twice the rate the nodes also start and stop refusing, and each stop lets a n
 | Refusing goes on for 3 s after the last refusal, not 250 ms | 0.30, 0.73 | 61, 71 | Promising, and no help at three times. Not kept: we had not tested it against a pause that follows an overload. |
 | No least number of waiting requests | 0.77, 0.02 | 48, 0 | Says nothing, and `neighbours` needs that rule. |
 
+## One key at 125,000 a second
+
+[On 249 machines](thousand-machines.md) that gave a steady p99 of 52 to 61 ms. A request has one query for the key, so the group's load is requests: each of 50 askers sends each replica another as soon as the last is answered, and no room is under 1. We simulated that cluster, with one seed, and varied what a request of one query costs those three nodes.
+
+| µs a request | Gateways' p99, ms | Apps' | Refused |
+|---|---|---|---|
+| 160 | 21 | 8 | 0 |
+| 320 | 79 | 18 | 0 |
+| 480 | over the limit | 30 | 75,592 |
+
+In each the three nodes granted the least room, and their cores were nearly full. So the likely cause is three cores full of messages, with the virtual network's cost for each. **That is not shown:** the real apps were as slow as the gateways, which would also fit a queue in the network, where room does not see it. A gap between a gateway's requests, as [fronts have](gathering.md), would be the thing to try.
+
 ## The gateway
 
 Lookups a second on one core, by [the method of one-server](one-server.md#the-gateway). On average 1f2b03a is 9% slower than 92966d8, and 0f993cb is 7% faster.
