@@ -142,6 +142,9 @@ func (s *Publishers) Restore(ctx context.Context, path string) error {
 	if err := s.Resume(ctx); err != nil {
 		return err
 	}
+	if err := s.Prepare(ctx, underWay); err != nil {
+		return err
+	}
 	s.Announce(underWay)
 	return s.Wait(ctx, underWay)
 }

@@ -226,12 +226,14 @@ func (r *rig) watched(ctx context.Context, work func(context.Context) error) err
 	defer cancel(nil)
 	first, moved := r.chains.Stats(), time.Now()
 	last := first
+	// Nothing of a chain is acknowledged until all of it is walked, and the longest grows with the contexts.
+	patience := stalled * time.Duration(max(r.Contexts/synth.StandardContexts, 1))
 	return during(ctx, 15*time.Second, func() error {
 		now := r.chains.Stats()
 		if len(now.Acks) > len(last.Acks) {
 			last, moved = now, time.Now()
-		} else if time.Since(moved) > stalled {
-			cancel(fmt.Errorf("nothing was acknowledged for %v", stalled))
+		} else if time.Since(moved) > patience {
+			cancel(fmt.Errorf("nothing was acknowledged for %v", patience))
 		}
 		r.Log.Info("ingesting", "acknowledged", now.Since(first).Acknowledged)
 		return nil
