@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -255,5 +256,19 @@ func TestACallThatGivesUpLeavesNoReadsBehind(t *testing.T) {
 	}
 	if reads, _ := c.fetch.Lacks(); reads > 0 {
 		t.Errorf("records that came to too much left %d reads", reads)
+	}
+}
+
+func TestOnlyAScrubCopiesResidentRecords(t *testing.T) {
+	v := newColdStore(t, 16<<20).Store.(*fileStore).view()
+	defer v.Release()
+	place := slices.IndexFunc(v.disk.records, func(p recordPart) bool { return p.recordFile != nil })
+	p := &v.disk.records[place]
+	for purpose, wantCopy := range map[purpose]bool{forUpkeep: false, forScrub: true} {
+		list, body, err := p.readAll(uint16(place), purpose)
+		must(t, err)
+		if copied := &body[0] != &p.inMemory()[0]; copied != wantCopy || len(list) == 0 {
+			t.Errorf("for purpose %d, %d records were read; copied: %v", purpose, len(list), copied)
+		}
 	}
 }

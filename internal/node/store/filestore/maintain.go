@@ -136,7 +136,7 @@ func (s *fileStore) mergeRecords(from *layout, places []uint16) error {
 			return err
 		}
 		resident, reads = resident || p.inMemory() != nil, reads+p.reads.Load()
-		list, bodies[place] = append(list, live...), body
+		list, bodies[place] = append(live, list...), body // a large file mostly comes alone, and is then not copied
 	}
 	slices.SortFunc(list, func(a, b listing) int { return cmp.Compare(a.generation, b.generation) })
 	f, written, err := s.writeRecords(list, func(at *locator) []byte { return at.in(bodies[at.place]) }, resident)

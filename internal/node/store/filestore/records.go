@@ -65,7 +65,8 @@ func decodeRecordIndex(b []byte, body uint32, place uint16) ([]listing, error) {
 	r := codec.NewReader(b)
 	var g index.Generation
 	var end uint64
-	list := codec.List(r, func(r *codec.Reader) listing {
+	list := make([]listing, r.Count()) // whole, since growing it would be a long copy too: see readAll
+	for i := range list {
 		g += codec.Uint[index.Generation](r)
 		owner := r.Uint64()
 		l := locator{0, index.ProviderNumber(owner), uint32(end), codec.Uint[uint32](r), codec.Uint[uint8](r), index.Class(owner >> classShift), place}
@@ -73,8 +74,8 @@ func decodeRecordIndex(b []byte, body uint32, place uint16) ([]listing, error) {
 		if l.size < checksumSize+uint32(l.aliasSize) || owner>>classShift > index.MaxClasses {
 			r.Fail()
 		}
-		return listing{g, l}
-	})
+		list[i] = listing{g, l}
+	}
 	if r.Close() != nil || end != uint64(body) {
 		return nil, errDamaged
 	}
@@ -142,11 +143,13 @@ func (p *recordPart) living(list []listing) []listing {
 	})
 }
 
-// readAll returns the live records, verified.
+// readAll returns the live records, verified. The body may be the resident one, which lasts as long as the caller's view.
+// A long copy cannot be preempted, and a collection that waits for it takes a second processor: see journal/real-sizes.md.
 func (p *recordPart) readAll(place uint16, purpose purpose) (list []listing, body []byte, err error) {
 	list, err = p.list(place)
-	list, body = p.living(list), make([]byte, p.body)
-	if err == nil {
+	list, body = p.living(list), p.inMemory()
+	if err == nil && (body == nil || purpose == forScrub) {
+		body = make([]byte, p.body)
 		err = p.read(body, 0, &reader{purpose: purpose})
 	}
 	if err == nil {
