@@ -58,8 +58,9 @@ In the order in which the decisions came, and those from one-hop on are today's.
 |---|---|---|
 | [storage](storage.md) | Our own files for uniform keys, and not Pebble: 2.1 µs a bucket against 19.3, and 28.6 bytes an entry against 35.3. | Partly: mapped files and the page cache, by [disk-reads](disk-reads.md) and [block-cache](block-cache.md). |
 | [disk-reads](disk-reads.md) | A lookup notes what it lacks and is tried again, over `O_DIRECT` and AIO: 11 to 13 µs a read in batches, within 1.3 times the floor. | |
-| [block-cache](block-cache.md) | One budget of memory for directories, whole files and buckets. 17.4 GB with a seventh cached took 0.49 to 0.56 reads a lookup. `lookup-cold` took 0.75, and missed 0.7. | Partly: seeding and admission, by [cold-at-full-size](cold-at-full-size.md). |
+| [block-cache](block-cache.md) | One budget of memory for directories, whole files and buckets. 17.4 GB with a seventh cached took 0.49 to 0.56 reads a lookup. `lookup-cold` took 0.75, and missed 0.7. | Partly: seeding and admission, by [cold-at-full-size](cold-at-full-size.md); a real node's size, by [real-sizes](real-sizes.md). |
 | [cold-at-full-size](cold-at-full-size.md) | The cache and askers keep to the preferred slots, and disk calls hand over their processor. `lookup-cold` went from 7,560 a core to between 9,600 and 15,700, and missed 20,000. Those runs had ingestion at nice 10, which starved it and was taken out. | |
+| [real-sizes](real-sizes.md) | At 10.9 million contexts, an empty front is ready in 30 s, and records on disk cost four fifths of the rate. A 17 GB store's slow periods were the shared disk, and one long copy, which is gone. | |
 | [merges-and-lookups](merges-and-lookups.md) | Merges rest eight times as long as they work, which halved their peak of 0.47 cores. Resting between rounds showed no gain, and was removed. | Partly: records in memory, by [block-cache](block-cache.md). |
 | [repair](repair.md) | One paged copy, with no snapshot, fills, mends and moves. Writing pages as files, four at a time, took it from 16 MiB/s to 121, and later changes to about 200. | |
 | [repeats](repeats.md) | Nodes probe for repeats, at 3.7 µs each and 0.001% growth. A filter at the worker won every column, and was left out as inexact. | Partly: by [repeats-at-the-worker](repeats-at-the-worker.md). Nodes still probe what gets through. |

@@ -1,6 +1,6 @@
 # A node that owns its memory
 
-**Partly superseded:** seeding and admission, by [cold-at-full-size](cold-at-full-size.md).
+**Partly superseded:** seeding and admission, by [cold-at-full-size](cold-at-full-size.md); a real node's size, by [real-sizes](real-sizes.md).
 
 At 1f2b03a the page cache decided what a node held. It evicted records, of which an app's lookup needs 33, as readily as entries. Merges and scrubs
 pushed hot pages out. The directories were on the heap, where the collector could double them, and no setting bounded any of it.
