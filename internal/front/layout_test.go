@@ -111,3 +111,19 @@ func TestAReplicaThatIsBehindGivesItsPeersEstimateOrNone(t *testing.T) {
 		}
 	})
 }
+
+// A reader that starts with the cluster has no estimate, and asks for 0 bits.
+func TestAPrefixIsCalledTooShortOnlyWithAnEstimateForALongerOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, index.Compact)
+		c.fill(100_000)
+		c.nodes[0].noLease.Store(true)
+		if answers, header, _ := c.frame(c.nodes[0].post(everything).Body); answers[0].Status != lookup.Unavailable || header.Keys != 0 {
+			t.Errorf("before any peer's answer, it said %v and %d keys", answers[0].Status, header.Keys)
+		}
+		c.frame(c.nodes[0].post(high).Body)
+		if answers, header, _ := c.frame(c.nodes[0].post(everything).Body); answers[0].Status != lookup.TooLarge || header.Keys != 100_001 {
+			t.Errorf("after one, it said %v and %d keys", answers[0].Status, header.Keys)
+		}
+	})
+}

@@ -121,6 +121,10 @@ func (o *output) refuse(p *admission.Pass, x *exchange, r *result) {
 	if o.touch(p); r.Status == lookup.Overloaded {
 		o.flood.Shed(p.Now)
 	}
+	// Without an estimate the reader cannot lengthen its prefix, and would take this for final.
+	if r.Status == lookup.TooLarge && !o.conn.Peer() && o.server.header(o.behind).Keys == 0 {
+		r.Status = lookup.Unavailable
+	}
 	if o.protocol == lookup.Protocol1 {
 		o.pending.builder.Add(lookup.Answer{ID: r.ID, Status: r.Status})
 	} else {
