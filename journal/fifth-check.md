@@ -2,7 +2,7 @@
 
 Since [the last check under faults](one-queue-check.md), a node's disk has become a target of its router, syncs are raw system calls, the catalog's log has a reserve, and queries confirm the lead with fewer members. That check had no takedowns or power cuts, and looked for no plaintext.
 
-A model that wrote none of the code checked again. **No answer was wrong, nothing acknowledged was lost, and no plaintext was found.** One kind of refusal has [the wrong status](#a-refusal-with-the-wrong-status). All ran on one machine: see [what was not checked](#not-checked).
+A model that wrote none of the code checked again. **No answer was wrong, nothing acknowledged was lost, and no plaintext was found.** One kind of refusal had [the wrong status](#a-refusal-with-the-wrong-status). All ran on one machine: see [what was not checked](#not-checked).
 
 ## Method
 
@@ -87,7 +87,7 @@ A new reader that gets a layout with no estimate of the keys asks for 0 bits. A 
 
 We first guessed that the estimate was too low. But in 20 restarts with no node copying, layouts had either none or a right one, and no lookup failed in this way.
 
-The cure is to answer "unavailable" in a frame that has no estimate, which also serves old clients. With it, on c76f7dd, 11 more cuts during a copy gave no such failure and no wrong answer in 157,066 lookups. That alone is too few to prove it. **It is not yet in the product.**
+A node now answers "unavailable" in a frame that has no estimate, which also serves old clients. With it, on c76f7dd, 11 more cuts during a copy gave no such failure and no wrong answer in 157,066 lookups. That alone is too few to prove it. Its test is `TestAPrefixIsCalledTooShortOnlyWithAnEstimateForALongerOne`.
 
 ## Not checked
 
