@@ -142,7 +142,7 @@ A run's figures are those of the commit that it names. [Performance](../docs/per
 | [checker](checker.md) | Ranges of hashes, and one stage for each provider, check every answer without clocks, in about 400 ns. | |
 | [simulation](simulation.md) | State machines on one goroutine, checked against the true position. It found 13 faults, and no wrong answer. | |
 | [read-path-scenarios](read-path-scenarios.md) | The real queue and router run against modelled cores, disks and links. With slow disks, timely answers went from 0.66 of their rate to 0.93. | |
-| [faults](faults.md) | Proxies cut the network between real processes, without root. One of four planted bugs was missed, and got a scenario of its own. | |
+| [faults](faults.md) | Proxies cut the network between real processes, without root. One of four planted bugs was missed, and got a scenario of its own. On cold nodes and a busy machine, `group-minority` and `crowded-hash` each failed once. | |
 | [starved-scenarios](starved-scenarios.md) | A scenario's clock slows by what other programs take, tenfold at most, and its limits stay. | Partly: the gate's floor of 256 lookups, by [one-queue](one-queue.md); probes, by [the-tail](the-tail.md). |
 | [unreliable-tests](unreliable-tests.md) | About 50 tests moved to a simulated clock and a network in memory. The failure that began it was the product's. | |
 | [standard-workload](standard-workload.md) | A million contexts, 32 gateways and 10,000 apps, over TLS. 92966d8 held 17,900 a second per core, where the easier workload gave 58,000. | |

@@ -85,3 +85,20 @@ ten-second p99 of 18 ms (49 ms in the worst second). What nodes do at 1,000 a se
 - `churn` gave a chain of 200,000 advertisements 60 s. A chain is walked one round trip at a time, which a busy machine did
   at 250 to 1,700 a second. The promise is about the other providers, so they are now held to 60 s throughout, and the
   chain has the six minutes of the whole scenario. It took 278 s at a load average of 100 to 180.
+
+## Two failures on cold nodes
+
+These runs had `--fronts 2 --records --members 5 --cache-mib 2`, on 4 cores of a machine whose disk other work shared. No answer was wrong. **Neither failure is mended.**
+
+| Build | Machine | Scenarios | Failed |
+|---|---|---|---|
+| 5b7f0b1 with net/http | Load average about 30 | All 81 | None |
+| 0f993cb | About 60,000 disk reads a second at the failure | 19, to the failure | `group-minority`: 17 of 39,695 lookups timed out |
+| def3fb5 | Load average about 50 | All 81, in two runs | `crowded-hash`: 1,708 of 457,393 timed out, and the lab was starved for 19 s |
+
+The busy machine is not the whole cause, since both have little slack where they pass. A reader gives up after 5 s.
+
+- `group-minority` had a worst p99 of 1.6 and 1.7 s in the other two runs. In the failure, the wait began as the two nodes returned, and for 8 s over a third of all lookups were slow. We infer that the backlog touches nearly every bucket of so small an index, so that lookups are in doubt until a cold store has applied it.
+- `crowded-hash` had a worst p99 of 4.6 s in the first run. Its timeouts came as the hash neared its 26,000 contexts. We did not find why, nor run an older build.
+
+Under the race detector on two cores, `TestEveryKindOfReaderOnColdNodes` failed too, with lookups refused as overload.

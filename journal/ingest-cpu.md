@@ -41,6 +41,7 @@ The last was a transport of our own, 210 lines that faced untrusted publishers a
 | Their seconds | 22.1, 26.0 | 19.2, 23.1 |
 
 So an advertisement is now charged as 120 hashes, not 140. At 90, with half as many steps, it was no faster beside lookups, and their worst p99 was 102 ms against 44.
+With net/http back, we estimate from the transport's row that applying costs 30 µs more, or 128 hashes. That was not measured, and the charge stays at 120, with which the published figures were taken.
 
 ## What failed
 

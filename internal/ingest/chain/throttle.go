@@ -12,7 +12,7 @@ import (
 type Work int
 
 const (
-	// adWork is the cost of applying an advertisement: about 420 µs in all processes together, against 3.5 for a hash.
+	// adWork is a little under the cost of applying an advertisement: about 450 µs in all processes together, against 3.5 for a hash.
 	adWork Work = 120
 	// walkWork is that of finding one. It takes over half as long, but one at a time and mostly in the worker, so lookups feel it less.
 	walkWork Work = 15
