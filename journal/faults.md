@@ -101,4 +101,4 @@ The busy machine is not the whole cause, since both have little slack where they
 - `group-minority` had a worst p99 of 1.6 and 1.7 s in the other two runs. In the failure, the wait began as the two nodes returned, and for 8 s over a third of all lookups were slow. We infer that the backlog touches nearly every bucket of so small an index, so that lookups are in doubt until a cold store has applied it.
 - `crowded-hash` had a worst p99 of 4.6 s in the first run. Its timeouts came as the hash neared its 26,000 contexts. We did not find why, nor run an older build.
 
-Under the race detector on two cores, `TestEveryKindOfReaderOnColdNodes` failed too, with lookups refused as overload.
+Under the race detector on two cores, `TestEveryKindOfReaderOnColdNodes` failed too, with lookups refused as overload. We took that for a regression, since 0a64174 passed once. But of ten commits from there on, run side by side, eight failed, 0a64174 among them, and the two that passed had a p99 of 3 and 4 s. The detector leaves two cores too slow for that rate, and refusing is then right. With the detector the test now offers an eighth of its rate for each core, up to the whole. Six runs on two cores then passed, with a p99 under 0.7 s. Without the detector, or with eight cores, it is as it was.
