@@ -96,7 +96,7 @@ We feared for ingestion, but `replay --quick --rate 28000` took 41 s with a wors
 
 ### The lower priority starved ingestion again
 
-[As before](replay.md#holding-the-rate), that fear was right. `hushdex up` of 0f993cb ran on 2 cores, and `hushdex-lab run --hashes 500000` on two others for 30 s, with the standard stream. The busy loops were shells of the same session. Each row is one run.
+[As before](replay.md#holding-the-rate), that fear was right. `hushdex up` of 0f993cb ran on 2 cores, and `hushdex-lab run --hashes 500000` on two others for 30 s, with the standard stream. The busy loops were shells in the same scheduling group. Each row is one run.
 
 | Beside | Nice | Hashes acknowledged | Median and longest acknowledgement, s | Lookups |
 |---|---|---|---|---|
@@ -106,6 +106,8 @@ We feared for ingestion, but `replay --quick --rate 28000` took 41 s with a wors
 | | 10 | **29%** | 7.3, 24 | 71,000 in time, with the generator far behind |
 
 No leader changed, and no node logged a lost lease. Lookups probably suffer because those in doubt wait for the starved leader. It is gone from both.
+
+One more run was discarded, in which the checker called 1,501 answers garbled. An earlier lab was probably still announcing to the same ports, as the same providers. Two labs on one cluster do make the slower one report wrong answers, 19,000 in our trial. But those were premature or missing, so **the garbled ones are not reproduced,** and their record was not kept. No other run has had any.
 
 ## The profile, and the floor
 
