@@ -54,3 +54,5 @@ A front sends the lookups of a reader with over 1,000 under way on separate stre
 | `faults overload --fronts 2 --all-readers --cache-mib 4`, in turn, of about 15,000 | 64, 1, 1,033 | 0, 0, 653 |
 
 **Real processes showed no gain,** on a machine whose load passed 100 during these runs. It rests on the simulation alone.
+
+Its test had one seed, and stopped catching the planted fault once the router had changed. Of 32 seeds, others' lookups now fail in 4 with the rule and in 27 without, and exceed the test's limit in 1 and in 7. The test now has the first six, and so has the search for each planted fault of the read path, which had two.

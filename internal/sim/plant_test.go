@@ -179,7 +179,7 @@ func TestShortcutsAreCaught(t *testing.T) {
 			if strings.HasPrefix(s.run, outageTests) { // they are scripted, and leave little to chance
 				seeds = "12"
 			} else if s.pkg == readPath {
-				seeds = "2"
+				seeds = "6"
 			}
 			output, err := b.test(t, s.pkg, "-run", s.run, "-failfast", "-seeds", seeds)
 			found := regexp.MustCompile(`--- FAIL: \S+.*\n(?: {8}.*\n)*?.*(` + s.caught + `).*`).Find(output)
