@@ -2,7 +2,7 @@
 
 [The manual](../docs/performance.md) gives medians. This entry has every run, and those that said nothing. No answer of ours was wrong.
 
-We meant to take all from 0f993cb. [Nice 10](cold-at-full-size.md) was removed while those runs were under way, which left 27 minutes for def3fb5. **No event ran on it.**
+We meant to take all from 0f993cb. [Nice 10](cold-at-full-size.md) was removed while those runs were under way, which left 27 minutes for def3fb5. Its events ran later, at a quarter of the size.
 Each commit had a fresh machine of family 25. Rates are held a second per core, and CPU is in µs a lookup. Searches began with `--near`, at a guess and then by the runs so far. Buckets had 15.6 to 17.4 candidates.
 
 ## def3fb5 and 1f2b03a, in turn
@@ -49,6 +49,27 @@ Each commit had a fresh machine of family 25. Rates are held a second per core, 
 | 1f2b03a | 134, 132, 126 | 157, 162, 158 | 74, 33, 16 |
 
 A copy of 30 GB shared the disk with def3fb5's third run. Its cold part answered 34% in time and refused 14,873, and gives no figure.
+
+## def3fb5's events
+
+One run each, up to five at a time on cores of their own, on a fresh machine of family 25. Each had a folder of its own, loaded by `size --hashes 16777216 --contexts 250000`. The ten loads ran at once, took 281 s, and gave 30.7 to 31.0 bytes an entry, or 33.5 on 12 nodes.
+
+**The held rate was given, not searched for:** `--rate 17320`, from `lookup-cold` at the standard size, and 28,000 for `failover`, as in the rehearsal. Events run at half of it. Nodes cached 14%, and no answer was wrong.
+
+| | Result | Lookups beside it; p99 is of the worst window |
+|---|---|---|
+| `remove --duration 300s` | 0.337 s for 16,777,216 entries, and 90% back after 177 s | Held, with p99 28 ms and one second at 55. No hash of the stream was overdue. |
+| `slow-disk` | Worst second 24.1 ms as usual, and 36.9 with one disk at a tenth | None refused until all disks were at half. Then 74,253 were, and timely answers were 75% of the 63% that the disks allowed. Nodes grew from 507 to 557 MiB, on 9 threads. |
+| `neighbours` | 71.7 ms, with none unanswered | Not held: p50 11 ms, 44 of 62 seconds slow, both cores full. The deep bucket had p99 303 ms. Nodes peaked at 680 MiB. |
+| `failover` | Worst second, ms: node killed 28.7, frozen 15.9, slow 12.0, front killed 23.0, zone lost 13.6, leaders killed 24.1 | Held. None unanswered, but for 5,000 on the dead front's connections. |
+| `pause` | None refused | Back within 1 s, all five times |
+| `replay` | 146 s for 100,000. The first was acknowledged after 61 s, and the workers were killed at 102. | Not held: p99 61 ms, 25 of 148 seconds slow |
+| `no-catalog` | Percent not in time: additions 0.723, removal 22.7, change of address 22.6 | |
+| `hot-key --cores 4 --duration 10s --near 60000` | 1.55: 118,639 a second against 76,338 | p99 30 ms |
+| `fresh` | p99 1.02 s and p50 0.17, of 300 | Not held: p99 49 ms, with seconds at 92 and 57 |
+| `far-chain --ads 2000` | 1.13, in 45.3 s | Held, with p99 10 ms |
+
+`remove` kept its rate without nice 10. But it also removed a quarter as much, at 8,660 lookups a second in place of 14,816, so **this does not show that nice caused the stall below.** `fresh` had been 0.55 s on 9a84e7c, and we did not look for the cause.
 
 ## The peer
 
