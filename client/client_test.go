@@ -103,13 +103,15 @@ func TestConcurrentLookupsShareRequests(t *testing.T) {
 	overBoth(t, func(t *testing.T, x *fakeIndex) {
 		c := x.client(0, Options{})
 		var lookups sync.WaitGroup
-		for i := range 2 * stored {
-			lookups.Add(1)
-			c.FindAsync(hash(i), func(records []Record, err error) {
-				x.check(i, records, err)
-				lookups.Done()
-			})
-		}
+		x.change(func() { // so the index answers none until all are under way
+			for i := range 2 * stored {
+				lookups.Add(1)
+				c.FindAsync(hash(i), func(records []Record, err error) {
+					x.check(i, records, err)
+					lookups.Done()
+				})
+			}
+		})
 		lookups.Wait()
 		if requests := len(x.take()); requests > stored {
 			t.Errorf("%d requests for %d lookups", requests, 2*stored)
