@@ -1,0 +1,50 @@
+#!/usr/bin/env python3
+"""`catalog replace` takes in members that have founded a cluster of their own, and the catalog is destroyed (O7, C2, C20).
+
+An operator moves the catalog to three new machines. Each is started "with an empty --dir and the new list in --catalog",
+the list of the three new addresses. They found a cluster among themselves. Three `catalog replace` then succeed: the two
+logs have the same terms and indexes, so Raft takes them for one. Every node refuses the result, and every lookup fails.
+CONTROL=1 starts each new member only at its turn, with the list as it is after that one step.
+"""
+
+import time
+import hx
+
+
+def scenario(c):
+    c.plan().start()
+    cids = [hx.cid(str(i)) for i in range(10000)]
+    if not c.publish("content", cids):
+        raise hx.SetupFailed(c.last_publish)
+    olds, news = c.members[:], [c.member() for _ in range(3)]
+    if not hx.CONTROL:
+        for new in news:
+            new.start(c.catalog(news))
+        time.sleep(4)
+    for old, new in zip(olds, news):
+        members = [new if m is old else m for m in c.members]
+        if hx.CONTROL:
+            new.start(c.catalog(members))
+        for _ in range(3):
+            code, text = c.admin("catalog", "replace", old.mesh, new.mesh)
+            if code == 0:
+                break
+            time.sleep(1)
+        hx.say("catalog replace:", text)
+        if code != 0:
+            break
+        c.members = members
+        time.sleep(3)
+        old.stop()
+        hx.say("status:", [p[:230] for p in c.problems() or []][:1])
+    c.workers[0].stop()
+    c.workers[0].start()
+    acknowledged = c.publish("later", [hx.cid("later")], timeout=20)
+    lookups = c.count(cids[:100])
+    hx.say("status:", [p[:230] for p in c.problems() or []][:5])
+    died = [m.name + ": " + m.tail(1)[:200] for m in c.members if not m.running()]
+    verdict = "acknowledging: %s; lookups (found, absent, failed): %s; members that ended: %s" % (acknowledged, lookups, died)
+    return not acknowledged or lookups[0] != 100, verdict
+
+
+hx.main(scenario)

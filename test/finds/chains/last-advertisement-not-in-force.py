@@ -1,0 +1,38 @@
+#!/usr/bin/env python3
+"""promises.md calls an advertisement acknowledged once LastAdvertisement has reached it. It names or passes ones whose hashes no lookup finds.
+MODE=superseded (default): it names one with Indexed false. MODE=rejected, MODE=skipped: it passes one.
+CONTROL=1: the advertisement is sound and served."""
+
+from ipni import *
+
+MODE = os.environ.get("MODE", "superseded")
+
+
+def test():
+    c = Cluster()
+    ch = Chain()
+    s = c.serve(ch)
+    hs = hashes("h", 50)
+    ch.ad(b"first", hashes("f", 1))
+    c.publish(s)
+    ad = ch.ad(b"x", hs, metadata=b"" if MODE == "rejected" and not CONTROL else None)
+    after = ch.ad(b"y", hashes("y", 1))
+    if MODE != "rejected" and not CONTROL:
+        s.missing.add(str(ch.entries_of[ad]))
+    if MODE == "superseded":
+        s.missing.add(str(ch.entries_of[after]))
+        ch.ad(b"x", remove=True)
+    if MODE == "skipped":
+        c.admin("provider", "skip-missing", ch.id)
+    c.announce(s)
+    want = ad if MODE == "superseded" else after
+    reached = until(lambda: c.get("/providers/" + ch.id).get("LastAdvertisement") == {"/": str(want)}, 20)
+    n = c.found(hs, ch.id)
+    return reached and n < 50, "LastAdvertisement %s; it is %s, and %d of 50 are found" % (
+        "has not reached it" if not reached else "names it" if want == ad else "has passed it",
+        c.state(ad),
+        n,
+    )
+
+
+main(test)

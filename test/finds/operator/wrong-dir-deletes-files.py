@@ -1,0 +1,29 @@
+#!/usr/bin/env python3
+"""A worker or node that is given a wrong --dir deletes files that are not its own, without a word.
+
+--dir names a folder that holds other things, as /var or a disk's mount point does. A worker deletes all of spool/, and what is
+older than 90 days in keys/. A node deletes all of trash/. All files here are made by this script, in its temporary folder.
+CONTROL=1 gives the same files other folder names."""
+
+from rig import *
+
+
+def test():
+    c = Cluster()
+    files = []
+    for process, name in (c.workers[0], "spool/mail/inbox"), (c.workers[0], "keys/server.pem"), (c.nodes[0], "trash/report.txt"):
+        files.append(os.path.join(process.dir, ("other-" if CONTROL else "") + name))
+        os.makedirs(os.path.dirname(files[-1]))
+        with open(files[-1], "w") as f:
+            f.write("not the index's\n")
+        os.utime(files[-1], (time.time() - 100 * 86400,) * 2)
+    c.start().healthy()
+    end = time.time() + (20 if CONTROL else 90)
+    while time.time() < end and (any(map(os.path.exists, files)) or os.path.exists(c.workers[0].dir + "/spool.old/mail")):
+        time.sleep(1)
+    left = [name for _, _, names in os.walk(c.dir) for name in names]
+    gone = [os.path.relpath(f, c.dir) for f in files if os.path.basename(f) not in left]
+    return gone, "deleted: %s" % (gone or "nothing")
+
+
+main(test)

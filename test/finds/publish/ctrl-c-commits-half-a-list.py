@@ -1,0 +1,50 @@
+#!/usr/bin/env python3
+"""Shows that Ctrl-C on `producer | hushdex publish --replace -` can commit the part of the list read so far.
+
+Ctrl-C signals both processes. The producer dies, publish takes the end of its input for the end of the list,
+and appends the replacement before it has noticed its own signal. The next run, or a poll of a running
+--serve, then withdraws the rest of the context. It is a race, so the script makes TRIES attempts.
+CONTROL=1 has the producer outlive the signal by half a second.
+"""
+
+import os
+import signal
+import subprocess
+import time
+import hx
+
+
+def scenario(w):
+    index, tries, size = w.up(), int(os.environ.get("TRIES", "150")), int(os.environ.get("SIZE", "200"))
+    whole = hx.cids("repo", size)
+    sample, half, bad, told = whole[:: max(1, size // 100)], w.write("half", whole[: size // 2]), 0, ""
+    fill = ["--context", "repo", "--addr", hx.ADDR, "--file", w.write("whole", whole)]
+    head = w.path("chain", "v1", hx.provider_of(index.must_publish("chain", *fill)), "head")
+    for _ in range(tries):
+        before = open(head).read()
+        script = ("trap '' INT; " if hx.CONTROL else "") + 'cat "$0"; exec sleep %s' % (0.8 if hx.CONTROL else 60)
+        producer = subprocess.Popen(["sh", "-c", script, half], stdout=subprocess.PIPE, preexec_fn=os.setpgrp)
+        run = subprocess.Popen(
+            [hx.HUSHDEX, *index.publish_argv("chain", "--context", "repo", "--replace", "-")],
+            stdin=producer.stdout,
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.PIPE,
+            text=True,
+            preexec_fn=lambda: os.setpgid(0, producer.pid),
+        )
+        w.children += [producer, run]
+        producer.stdout.close()
+        time.sleep(0.3)
+        os.killpg(producer.pid, signal.SIGINT)  # what a terminal does
+        said = run.communicate(timeout=30)[1]
+        producer.wait()
+        if open(head).read() != before:
+            index.must_publish("chain", "--context", "other", hx.cid("unrelated"))
+            if index.absent(sample):
+                bad, told = bad + 1, "exit %d: %s" % (run.returncode, said)
+            index.must_publish("chain", *fill)
+    print(told)
+    return bad > 0, "after %d of %d interrupted runs, the unread half of the context was withdrawn" % (bad, tries)
+
+
+hx.main(scenario)

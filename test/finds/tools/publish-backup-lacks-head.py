@@ -1,0 +1,46 @@
+#!/usr/bin/env python3
+# Shows what a provider gets from a backup of its `publish --dir` that was taken (here by tar) while a run added to it:
+# the copy has the new `head` and not its block. `publish --serve` on the copy says "Acknowledged" and serves it, no run
+# can add or remove content, and an index that reads the chain again cannot get any of it, although all older blocks are there.
+# CONTROL=1 lets tar finish before the run.
+from rig import *
+
+
+def test():
+    c = Cluster().start().healthy()
+    folder, port, content = c.path("chain"), c.port(), hashes("content", 30000)
+    common = ["publish", "--ingest", c.ingest(), "--dir", folder, "--timeout", "15s"]
+
+    def publish(*flags, multihashes=()):
+        r = c.plain(*common, "--listen", "127.0.0.1:%d" % port, *flags, input="\n".join(cids(multihashes)))
+        say("$ hushdex publish", *flags, "-> exit", r.returncode, (r.stdout + r.stderr).replace(c.dir + "/", "").replace("\n", " | "))
+        return r
+
+    provider = publish("--context", "old", "--addr", "/dns4/example.org/tcp/4001", "-", multihashes=content).stderr.split("Provider ")[1].split(",")[0]
+    tar = subprocess.Popen(["tar", "--sort=name", "-C", c.dir, "-cf", "-", "chain"], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+    c.others.append(tar)
+    archive = tar.stdout.read(-1 if CONTROL else 100000)  # the backup's medium is slow
+    publish("--context", "new", "-", multihashes=hashes("new", 10))
+    archive += tar.stdout.read()
+    shutil.rmtree(folder)
+    subprocess.run(["tar", "-C", c.dir, "-xf", "-"], input=archive, check=True)
+
+    add = publish("--context", "next", "-", multihashes=hashes("next", 10))
+    remove = publish("--context", "new", "--remove")
+    serve = subprocess.Popen([BIN, *common, "--listen", "127.0.0.1:%d" % port, "--serve"], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
+    c.others.append(serve)
+    say("publish --serve says:", serve.stdout.readline().strip())
+    c.admin("provider", "reset", provider)
+    end, found = time.time() + 20, 0
+    while time.time() < end and found < 100:
+        time.sleep(1)
+        found = sum(answer == {provider} for answer in c.lookup(content[:100]))
+    c.admin("provider", "list")
+    return (
+        add.returncode or remove.returncode or found < 100,
+        "on the restored folder an addition exits %d and a removal %d; read again, the chain gives %d of 100 hashes from before the backup"
+        % (add.returncode, remove.returncode, found),
+    )
+
+
+main(test)
