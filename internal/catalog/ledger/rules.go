@@ -17,9 +17,11 @@ const (
 	firstVersion = 1
 	// secondVersion is that of release 1f2b03a.
 	secondVersion = 2
+	// thirdVersion is that of release 202b94c.
+	thirdVersion = 3
 	// newestVersion is the newest that this program can follow. Raise it with any
 	// change to NewestRules or to an outcome, unless no release has it yet.
-	newestVersion = 3
+	newestVersion = 4
 )
 
 // A RuleSet is the version of the ledger's logic, and every limit that decides an outcome.
