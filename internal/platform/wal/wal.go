@@ -222,7 +222,7 @@ func (l *Log) Read(at Location) ([]byte, error) {
 func (l *Log) TrimBefore(segment uint64) error {
 	for len(l.segments) > 0 && l.segments[0].number < segment {
 		s := l.segments[0]
-		if err := l.fs.Remove(l.path(s.number)); err != nil {
+		if err := l.fs.Remove(l.path(s.number)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 		l.mu.Lock()

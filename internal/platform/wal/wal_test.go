@@ -174,3 +174,22 @@ func TestOnlyTheLastSegmentKeepsAReserve(t *testing.T) {
 		t.Fatalf("%d segments take %d bytes", len(names), taken)
 	}
 }
+
+func TestTrimmingPassesAMissingFile(t *testing.T) {
+	disk := vfs.NewMem()
+	l, _ := open(t, disk)
+	var places []Location
+	for range 5 {
+		at, err := l.Append(make([]byte, 400))
+		if err != nil {
+			t.Fatal(err)
+		}
+		places = append(places, at...)
+	}
+	if err := errors.Join(disk.Remove(l.path(places[0].Segment)), l.TrimBefore(places[4].Segment), l.Close()); err != nil {
+		t.Fatal(err)
+	}
+	if _, found := open(t, disk); len(found) != 1 || found[0].at != places[4] {
+		t.Fatalf("%d records are left, want the last", len(found))
+	}
+}

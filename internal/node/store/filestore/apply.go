@@ -187,7 +187,11 @@ func (s *fileStore) Flush() error {
 func (s *fileStore) save(from *snapshot) error {
 	l := from.disk.clone()
 	l.summary = from.summary
-	if err := errors.Join(s.saveRecords(from, l), s.saveTree(from, l, entryTree), s.saveTree(from, l, aliasTree)); err != nil {
+	err := s.settle()
+	if err == nil {
+		err = errors.Join(s.saveRecords(from, l), s.saveTree(from, l, entryTree), s.saveTree(from, l, aliasTree))
+	}
+	if err != nil {
 		s.discard(except(l.files(), s.current.disk.files())...)
 		return err
 	}

@@ -41,7 +41,11 @@ func checksumMatches(seed uint64, b []byte) bool {
 	return len(b) >= checksumSize && binary.BigEndian.Uint32(b) == checksum(seed, b[checksumSize:])
 }
 
-func blockSeed(n fileNumber, offset uint32) uint64 { return uint64(n)<<32 | uint64(offset) }
+func blockSeed(n fileNumber, salt, offset uint32) uint64 {
+	return uint64(uint32(n)^salt)<<32 | uint64(offset)
+}
+
+func recordSeed(g index.Generation, salt uint32) uint64 { return uint64(g) ^ uint64(salt)<<32 }
 
 // appendBlock encodes sorted rows, of which there is at least one.
 func appendBlock(dst []byte, seed uint64, rows []row, data []byte) []byte {
@@ -138,6 +142,9 @@ func (b *batch) decodeBlock(start int, seed uint64, r keyRange) int {
 	b.rows = rows
 	return length
 }
+
+// firstHead returns the head of the first key in a block that decodeBlock has verified.
+func firstHead(block []byte) uint64 { return binary.BigEndian.Uint64(block[blockHeader:]) }
 
 // A blockShape describes a block whose values have one size, and whose common prefix is shorter than a key's head.
 type blockShape struct {

@@ -1,6 +1,7 @@
 package filestore
 
 import (
+	"errors"
 	"sync"
 
 	"github.com/hushdex/hushdex/internal/index"
@@ -18,6 +19,10 @@ func (f *entryFile) damageAround(offset uint32) index.Spans {
 	f.damage.mu.Lock()
 	defer f.damage.mu.Unlock()
 	if met := f.slotsAt(offset); !f.damage.slots.Covers(met) {
+		if _, err := f.readIndex(); f.salt == 0 && errors.Is(err, errDamaged) {
+			f.damage.slots = index.Spans{index.Everything} // it may be another store's file, some of whose blocks would pass
+			return f.damage.slots
+		}
 		bad := []index.Span{met}
 		var b batch
 		var end int

@@ -174,7 +174,9 @@ func (s *deduper) searchFiles(suspects []int, via *fetch) (onDisk uint64, err er
 				return 0, p.explain(errDamaged, p.live)
 			case g < p.oldest || g > p.newest:
 			case via == nil && p.inMemory() == nil:
-				onDisk |= 1 << n
+				if p.find(keyRange{k, k}).size() > 0 { // or it would take a place in the sample, which could then end without a read
+					onDisk |= 1 << n
+				}
 			default:
 				s.probes, s.askers = append(s.probes, probe{part: p, keyRange: keyRange{k, k}}), append(s.askers, i)
 			}

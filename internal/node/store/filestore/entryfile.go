@@ -115,6 +115,12 @@ func (x *entryIndex) cellAt(offset uint32) int {
 	return sort.Search(x.cells-1, func(i int) bool { return x.starts[i+1] > offset })
 }
 
+// holds reports whether a key with this head belongs in the block at an offset.
+func (x *entryIndex) holds(offset uint32, head uint64) bool {
+	cell := head>>x.shift - x.base
+	return cell < uint64(x.cells) && x.starts[cell] <= offset && offset < x.starts[cell+1]
+}
+
 // keyAt returns the earliest key that the block around an offset can hold.
 func (x *entryIndex) keyAt(offset uint32) key {
 	k := key{head: x.start(x.cellAt(offset))}
@@ -221,7 +227,7 @@ func (w *entryWriter) write(rows []row, data []byte) error {
 			w.fences = append(w.fences, fence{rows[0].key(), w.offset()})
 		}
 		w.startCells(cell)
-		w.pending = appendBlock(w.pending, blockSeed(w.number, w.offset()), rows[:n], data)
+		w.pending = appendBlock(w.pending, blockSeed(w.number, w.salt, w.offset()), rows[:n], data)
 		rows = rows[n:]
 	}
 	return w.spill()

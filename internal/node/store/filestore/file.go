@@ -28,6 +28,8 @@ type fileInfo struct {
 	number        fileNumber
 	body, size    uint32
 	indexChecksum uint32
+	// salt is random, and part of every checksum in the body, since all stores number their files alike. It is 0 in files from before format 3.
+	salt uint32
 }
 
 // errDamaged reports bytes that are wrong or gone, before it is known what that costs.
@@ -93,6 +95,7 @@ type folder struct {
 	fs         vfs.FS
 	dir        string
 	lastNumber atomic.Uint64
+	newSalt    func() uint32
 	traffic
 }
 
@@ -120,6 +123,7 @@ func (d *folder) discard(files ...*file) {
 type fileWriter struct {
 	folder  *folder
 	number  fileNumber
+	salt    uint32
 	handle  *diskio.Writer // nil until the first write, and after finish
 	pending []byte
 	written int64
@@ -129,7 +133,7 @@ type fileWriter struct {
 
 // create begins a file. It is to be resident if its body comes to at most keep bytes, and there is room.
 func (d *folder) create(keep int) fileWriter {
-	w := fileWriter{folder: d, number: fileNumber(d.lastNumber.Add(1))}
+	w := fileWriter{folder: d, number: fileNumber(d.lastNumber.Add(1)), salt: d.newSalt()}
 	if keep > 0 {
 		w.kept = d.memory.newBody(keep)
 	}
@@ -166,7 +170,7 @@ func (w *fileWriter) append(b []byte) (err error) {
 
 // finish appends the index and syncs the file, but not its name.
 func (w *fileWriter) finish(index []byte) (fileInfo, error) {
-	info := fileInfo{number: w.number, body: w.offset(), indexChecksum: checksum(uint64(w.number), index)}
+	info := fileInfo{number: w.number, body: w.offset(), indexChecksum: checksum(uint64(w.number), index), salt: w.salt}
 	err := w.spill()
 	if err == nil {
 		err = w.append(index)

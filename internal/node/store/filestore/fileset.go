@@ -77,8 +77,9 @@ func (p *part) damagedAt(offset uint32, via *fetch) error {
 // decode adds the rows in r of an extent that is at b.data[start:]. It returns the offset of the first bad block, or e.to.
 func (f *entryFile) decode(b *batch, start int, e extent, r keyRange) uint32 {
 	for offset := e.from; offset < e.to; {
-		n := b.decodeBlock(start+int(offset-e.from), blockSeed(f.number, offset), r)
-		if n == 0 {
+		at := start + int(offset-e.from)
+		n := b.decodeBlock(at, blockSeed(f.number, f.salt, offset), r)
+		if n == 0 || f.salt == 0 && !f.holds(offset, firstHead(b.data[at:])) {
 			return offset
 		}
 		offset += uint32(n)

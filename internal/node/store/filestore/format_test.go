@@ -24,7 +24,9 @@ func sample(t *testing.T) (vfs.FS, storetest.Model) { return sampleWith(t, index
 
 func sampleWith(t *testing.T, class index.Class) (vfs.FS, storetest.Model) {
 	fs := vfs.NewMem()
-	s := storetest.Opener(Open).Open(t, fs)
+	z, salt := defaultSizes, uint32(0)
+	z.salt = func() uint32 { salt += 0x01020304; return salt }
+	s := storetest.Opener(z.open).Open(t, fs)
 	first := store.Update{Changes: []index.Change{{
 		Providers: []index.Provider{{Number: 7, Hidden: true, Sealed: []byte("provider")}},
 		Contexts: []index.Context{
@@ -70,6 +72,12 @@ func TestFormat1OpensWhole(t *testing.T) {
 	opensAs(t, "testdata/format1.txt", model)
 }
 
+func TestFormat2OpensWhole(t *testing.T) {
+	_, model := sample(t)
+	opensAs(t, "testdata/format2.txt", model)
+}
+
+// opensAs also adds to the store, so that its files are opened under a new manifest, and then merged with new ones.
 func opensAs(t *testing.T, golden string, model storetest.Model) {
 	want, err := os.ReadFile(golden)
 	must(t, err)
@@ -81,7 +89,11 @@ func opensAs(t *testing.T, golden string, model storetest.Model) {
 		must(t, err)
 		writeFile(t, fs, fields[0], b)
 	}
-	s := openTiny(t, fs)
+	s, more := openTiny(t, fs), uniform(301, 100)
+	must(t, errors.Join(check(s, model), s.Apply(more), s.Flush(), s.Close()))
+	s, model = openTiny(t, fs), model.After(more)
+	must(t, check(s, model))
+	storetest.Settle(t, s)
 	must(t, errors.Join(check(s, model), s.Close()))
 }
 
@@ -138,8 +150,8 @@ func FuzzIndexes(f *testing.F) {
 }
 
 func FuzzManifest(f *testing.F) {
-	m := manifest{records: []recordInfo{{fileInfo{1, 2, 3, 4}, []index.Generation{5}}}}
-	m.parts[entryTree] = []partInfo{{fileInfo{2, 3, 4, 5}, index.Spans{index.Everything}, 6}}
+	m := manifest{records: []recordInfo{{fileInfo{1, 2, 3, 4, 5}, []index.Generation{5}}}}
+	m.parts[entryTree] = []partInfo{{fileInfo{2, 3, 4, 5, 6}, index.Spans{index.Everything}, 6}}
 	f.Add(m.encode()[checksumSize:])
 	f.Fuzz(func(t *testing.T, input []byte) {
 		if m, err := decodeManifest(withChecksum(input)); err == nil {

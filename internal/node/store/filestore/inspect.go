@@ -55,7 +55,7 @@ func Inspect(fs vfs.FS, dir string, out io.Writer) error {
 	}
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	_, err = fmt.Fprintf(w, "format %d, position %d: %d providers, %d contexts, about %d entries, %d bytes\n\nFILE\tHOLDS\tBYTES\tCOUNT\tDEAD\tSLOTS\tSTATE\n%s",
-		formatVersion, l.state.Position, l.providers.len, stats.Contexts, stats.Entries, stats.DiskBytes, &table)
+		m.version, l.state.Position, l.providers.len, stats.Contexts, stats.Entries, stats.DiskBytes, &table)
 	return errors.Join(errors.Join(damage...), err, w.Flush(), closeAll(l.files()))
 }
 

@@ -2,6 +2,7 @@ package filestore
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -77,14 +78,18 @@ const (
 	manifestName  = "MANIFEST"
 	manifestDraft = "MANIFEST.new"
 	magic         = "hushdex store\n"
-	// formatVersion covers the manifest and every file that it names. Version 1 is version 2 with every class 0.
-	formatVersion = 2
+	// formatVersion covers the manifest and every file that it names. Version 2 is version 3 without
+	// salts, which read as 0, and version 1 is version 2 with every class 0.
+	formatVersion = 3
+	saltedVersion = 3
 )
 
 var errManifest = &store.CorruptError{File: manifestName}
 
 // A manifest is a layout with its files named but not open.
 type manifest struct {
+	// version is that of a manifest that was read. One is always written in the newest.
+	version    uint64
 	lastNumber fileNumber
 	state      store.State
 	providers  []index.Provider
@@ -119,11 +124,17 @@ func (l *layout) manifest(last fileNumber) *manifest {
 }
 
 func (f fileInfo) append(b []byte) []byte {
-	return codec.AppendUint(codec.AppendUint(codec.AppendUint(codec.AppendUint(b, f.number), f.body), f.size), f.indexChecksum)
+	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(codec.AppendUint(b, f.number), f.body), f.size), f.indexChecksum)
+	return binary.BigEndian.AppendUint32(b, f.salt) // of one size, so that chance cannot change what a simulation does
 }
 
-func readFileInfo(r *codec.Reader) fileInfo {
-	f := fileInfo{codec.Uint[fileNumber](r), codec.Uint[uint32](r), codec.Uint[uint32](r), codec.Uint[uint32](r)}
+func readFileInfo(r *codec.Reader, version uint64) fileInfo {
+	f := fileInfo{codec.Uint[fileNumber](r), codec.Uint[uint32](r), codec.Uint[uint32](r), codec.Uint[uint32](r), 0}
+	if version >= saltedVersion {
+		var salt [4]byte
+		copy(salt[:], r.Fixed(len(salt)))
+		f.salt = binary.BigEndian.Uint32(salt[:])
+	}
 	if f.body >= f.size {
 		r.Fail()
 	}
@@ -153,17 +164,20 @@ func decodeManifest(b []byte) (*manifest, error) {
 		return nil, errManifest
 	}
 	r := codec.NewReader(b[checksumSize+len(magic):])
-	if version := r.Uint64(); version < 1 || version > formatVersion {
+	version := r.Uint64()
+	if version < 1 || version > formatVersion {
 		return nil, fmt.Errorf("the store has format %d, and this program reads formats 1 to %d", version, formatVersion)
 	}
-	m := &manifest{lastNumber: codec.Uint[fileNumber](r), state: store.State{Position: codec.Uint[index.Position](r), Note: r.Bytes()}}
+	m := &manifest{version: version, lastNumber: codec.Uint[fileNumber](r), state: store.State{Position: codec.Uint[index.Position](r), Note: r.Bytes()}}
 	m.providers = codec.List(r, index.ReadProvider)
 	for i := range m.parts {
-		m.parts[i] = codec.List(r, func(r *codec.Reader) partInfo { return partInfo{readFileInfo(r), index.ReadSpans(r), r.Uint64()} })
+		m.parts[i] = codec.List(r, func(r *codec.Reader) partInfo {
+			return partInfo{readFileInfo(r, version), index.ReadSpans(r), r.Uint64()}
+		})
 	}
 	m.records = codec.List(r, func(r *codec.Reader) recordInfo {
 		g := index.Generation(0)
-		return recordInfo{readFileInfo(r), codec.List(r, func(r *codec.Reader) index.Generation {
+		return recordInfo{readFileInfo(r, version), codec.List(r, func(r *codec.Reader) index.Generation {
 			g += codec.Uint[index.Generation](r)
 			return g
 		})}

@@ -48,6 +48,12 @@ func (s *fileStore) Maintain(idle bool) (more bool, err error) {
 }
 
 func (s *fileStore) maintain(rules policy) (worked bool, err error) {
+	s.saving.Lock()
+	err = s.settle()
+	s.saving.Unlock()
+	if err != nil {
+		return false, err
+	}
 	v := s.view()
 	defer v.Release()
 	for _, p := range v.disk.fileSets[entryTree].parts {

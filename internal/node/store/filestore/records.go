@@ -37,7 +37,7 @@ func appendRecord(dst []byte, c *index.Context, at index.Position) ([]byte, loca
 	start := len(dst)
 	dst, _ = extend(dst, checksumSize)
 	dst = append(append(dst, c.Alias...), c.Sealed...)
-	putChecksum(uint64(c.Generation), dst[start:])
+	putChecksum(recordSeed(c.Generation, 0), dst[start:])
 	return dst, locator{at, c.Provider, uint32(start), uint32(len(dst) - start), uint8(len(c.Alias)), c.Class, unsaved}
 }
 
@@ -100,16 +100,16 @@ func (d *folder) openRecords(info fileInfo, place uint16) (*recordFile, []listin
 func (f *recordFile) readRecords(dst []byte, list []listing) error {
 	err := f.read(dst, list[0].offset, new(reader))
 	if err == nil {
-		err = verifyRecords(list, dst, list[0].offset)
+		err = f.verifyRecords(list, dst, list[0].offset)
 	}
 	return f.explain(err, nil)
 }
 
-// verifyRecords takes a file's body from an offset on.
-func verifyRecords(list []listing, body []byte, offset uint32) error {
+// verifyRecords takes the file's body from an offset on.
+func (f *recordFile) verifyRecords(list []listing, body []byte, offset uint32) error {
 	for _, l := range list {
 		l.offset -= offset
-		if !checksumMatches(uint64(l.generation), l.in(body)) {
+		if !checksumMatches(recordSeed(l.generation, f.salt), l.in(body)) {
 			return errDamaged
 		}
 	}
@@ -132,7 +132,7 @@ func (f *recordFile) makeResident(place uint16) error {
 		if err != nil {
 			return err
 		}
-		return verifyRecords(list, body, 0)
+		return f.verifyRecords(list, body, 0)
 	}), nil)
 }
 
@@ -153,7 +153,7 @@ func (p *recordPart) readAll(place uint16, purpose purpose) (list []listing, bod
 		err = p.read(body, 0, &reader{purpose: purpose})
 	}
 	if err == nil {
-		err = verifyRecords(list, body, 0)
+		err = p.verifyRecords(list, body, 0)
 	}
 	return list, body, p.explain(err, nil)
 }
@@ -175,6 +175,7 @@ func (d *folder) writeRecords(list []listing, record func(*locator) []byte, resi
 		b = codec.AppendUint(codec.AppendUint(b, l.generation-previous), uint64(l.class)<<classShift|uint64(l.provider))
 		b, previous = codec.AppendUint(codec.AppendUint(b, l.size), l.aliasSize), l.generation
 		w.pending = append(w.pending, record(&l.locator)...)
+		putChecksum(recordSeed(l.generation, w.salt), w.pending)
 		if err := w.spill(); err != nil {
 			return nil, nil, err
 		}

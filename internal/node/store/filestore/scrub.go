@@ -15,6 +15,8 @@ const scrubBytes = 1 << 20
 type scrubber struct {
 	// done is the last file that was finished, or 0.
 	done fileNumber
+	// last is the newest file when the pass began, or 0 between passes. Merges make files faster than a scrub reads them.
+	last fileNumber
 	// at is where to go on in the file numbered current.
 	current fileNumber
 	at      key
@@ -25,9 +27,10 @@ func (s *fileStore) Scrub() (bytes int64, err error) {
 	v := s.view()
 	defer v.Release()
 	c := &s.scrubber
-	files := slices.DeleteFunc(v.disk.files(), func(f *file) bool { return f.number <= c.done })
+	c.last = cmp.Or(c.last, fileNumber(s.lastNumber.Load()))
+	files := slices.DeleteFunc(v.disk.files(), func(f *file) bool { return f.number <= c.done || f.number > c.last })
 	if len(files) == 0 {
-		c.done, c.current = 0, 0
+		c.done, c.current, c.last = 0, 0, 0
 		return 0, s.scrubManifest()
 	}
 	f := slices.MinFunc(files, func(a, b *file) int { return cmp.Compare(a.number, b.number) })

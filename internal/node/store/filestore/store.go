@@ -11,6 +11,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -34,6 +35,8 @@ type sizes struct {
 	filterWords int
 	// quickMerge is the most rows that an Apply merges in memory: about a millisecond.
 	quickMerge int
+	// salt, unless it is nil, gives the salts of new files in place of chance.
+	salt func() uint32
 }
 
 var defaultSizes = sizes{
@@ -51,6 +54,8 @@ type fileStore struct {
 	// saving is held to replace the layout, and is taken before writing. A merge waits for the
 	// disk under it alone, so that an Apply, which lookups in doubt wait for, can go on meanwhile.
 	saving sync.Mutex
+	// stranded, guarded by saving, holds the new files of manifests whose writing failed, and which a crash may yet bring into force.
+	stranded []fileNumber
 	// writing is held to replace current, and guards the fields up to mu.
 	writing sync.Mutex
 	// superseded holds earlier views that may be in use, and retired the deleted files that they may read.
@@ -100,6 +105,9 @@ func (o Options) Open(fs vfs.FS, dir string, log *slog.Logger) (store.Store, err
 
 func (z sizes) open(fs vfs.FS, dir string, log *slog.Logger) (_ store.Store, err error) {
 	s := &fileStore{folder: folder{memory: newMemory(z.Options), fs: fs, dir: dir}, sizes: z, log: log, queue: diskio.NewQueue(finishReads, log)}
+	if s.newSalt = z.salt; z.salt == nil {
+		s.newSalt = func() uint32 { return rand.Uint32() | 1 }
+	}
 	if err := wal.MakeDir(fs, dir); err != nil {
 		return nil, err
 	}
@@ -205,6 +213,9 @@ func (s *fileStore) layout() *layout {
 func (s *fileStore) persist(l *layout) error {
 	before, after := s.layout().files(), l.files()
 	if ambiguous, err := s.writeManifest(l); ambiguous && err != nil {
+		for _, f := range except(after, before) {
+			s.stranded = append(s.stranded, f.number)
+		}
 		return errors.Join(err, closeAll(except(after, before)))
 	} else if err != nil {
 		s.discard(except(after, before)...)
@@ -213,7 +224,20 @@ func (s *fileStore) persist(l *layout) error {
 	for _, f := range except(before, after) {
 		s.remove(f.number.String())
 	}
+	for _, n := range s.stranded {
+		s.remove(n.String())
+	}
+	s.stranded = nil
 	return nil
+}
+
+// settle deletes stranded files, by writing the present manifest again. Flushes and merges call
+// it first, or each retry on a failing disk would leave more of them. The caller holds s.saving.
+func (s *fileStore) settle() error {
+	if len(s.stranded) == 0 {
+		return nil
+	}
+	return s.persist(s.layout())
 }
 
 // install publishes a snapshot whose layout has just been persisted. The caller holds s.saving and s.writing.

@@ -15,6 +15,7 @@ import (
 	"github.com/hushdex/hushdex/internal/node/store"
 	"github.com/hushdex/hushdex/internal/node/store/storetest"
 	"github.com/hushdex/hushdex/internal/platform/diskio"
+	_ "github.com/hushdex/hushdex/internal/platform/seeded"
 )
 
 // tiny makes a few hundred entries take many files and merges, and keeps only some of them in memory.

@@ -114,6 +114,9 @@ func (s *fileStore) withImportsAndDrop(u store.Update) (*layout, error) {
 		info := imported.(partInfo)
 		f, err := s.openEntries(info.fileInfo, nil)
 		if err != nil {
+			for _, unused := range u.Imports {
+				s.remove(unused.(partInfo).number.String())
+			}
 			return nil, errors.Join(err, closeAll(opened))
 		}
 		opened, parts = append(opened, &f.file), append(parts, part{f, info.live, info.count})

@@ -97,7 +97,7 @@ func (v *view) record(g index.Generation, l *locator, scratch *[]byte, r *reader
 		return l.in(body), nil
 	}
 	*scratch, record = extend(*scratch, int(l.size))
-	if err = f.read(record, l.offset, r); err == nil && !checksumMatches(uint64(g), record) {
+	if err = f.read(record, l.offset, r); err == nil && !checksumMatches(recordSeed(g, f.salt), record) {
 		err = errDamaged
 	}
 	if err != nil {

@@ -38,7 +38,9 @@ func main() {
 	flag.Parse()
 	key := must(crypto.UnmarshalEd25519PrivateKey(ed25519.NewKeyFromSeed([]byte(*seed))))
 	h := must(libp2p.New(libp2p.Identity(key), libp2p.ListenAddrStrings(*listen), libp2p.DisableRelay()))
-	go func() { panic(http.Serve(must(gostream.Listen(h, libp2phttp.ProtocolIDForMultistreamSelect)), httputil.NewSingleHostReverseProxy(must(url.Parse(*backend))))) }()
+	go func() {
+		panic(http.Serve(must(gostream.Listen(h, libp2phttp.ProtocolIDForMultistreamSelect)), httputil.NewSingleHostReverseProxy(must(url.Parse(*backend)))))
+	}()
 	topic, _, err := gossiptopic.MakeTopic(h, "/indexer/ingest/mainnet")
 	must(0, err)
 	must(topic.Subscribe())
