@@ -12,6 +12,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
+	"github.com/hushdex/hushdex/internal/outside"
 	"github.com/hushdex/hushdex/internal/seal"
 )
 
@@ -37,7 +38,7 @@ type Remote struct{ *fetch.Client }
 // Offer implements Source.
 func (r Remote) Offer(addrs []string) {
 	for _, text := range addrs {
-		if addr, err := multiaddr.NewMultiaddr(text); err == nil {
+		if addr, err := outside.Address(text); err == nil {
 			r.Client.Offer(addr) // one at a time, which keeps their order
 		}
 	}
@@ -75,7 +76,7 @@ func verify(from *fetch.Advertisement) (ledger.Ad, error) {
 	}
 	ad := ledger.Ad{
 		CID: from.CID, Provider: from.Provider, Signer: from.Signer, Addrs: Texts(from.Addrs),
-		ContextID: from.ContextID, Metadata: from.Metadata, Entries: from.Entries, Remove: from.Remove,
+		ContextID: from.ContextID, Metadata: from.Metadata, Entries: from.EntriesName(), Remove: from.Remove,
 	}
 	if from.Extended != nil {
 		ad.Extends, ad.Extension.Override = true, from.Extended.Override

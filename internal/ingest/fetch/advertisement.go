@@ -11,6 +11,8 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/record"
 	"github.com/multiformats/go-multiaddr"
+
+	"github.com/hushdex/hushdex/internal/outside"
 )
 
 // An Advertisement is one link of a chain. CID, Previous and Block are always
@@ -70,7 +72,7 @@ func DecodeAdvertisement(id cid.Cid, block []byte) (*Advertisement, error) {
 		}
 		return ad, nil
 	}
-	ad.Previous = ad.signed.PreviousCid()
+	ad.Previous = cidOf(ad.signed.PreviousID)
 	ad.invalid = ad.readFields()
 	return ad, nil
 }
@@ -145,7 +147,7 @@ func (ad *Advertisement) readExtended(x *schema.ExtendedProvider) (*Extended, er
 
 // readProvider drops the addresses that readers could not use. They are no reason to lose the content, or to keep it after its removal.
 func (ad *Advertisement) readProvider(id string, addrs []string, metadata []byte) (p ExtendedProvider, err error) {
-	p.ID, err = decodePeer(id)
+	p.ID, err = outside.Peer(id)
 	if err != nil {
 		return p, fmt.Errorf("the provider %w", err)
 	}

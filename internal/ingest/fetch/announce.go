@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,6 +12,8 @@ import (
 	"github.com/ipni/go-libipni/announce/message"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multiaddr"
+
+	"github.com/hushdex/hushdex/internal/outside"
 )
 
 // An Announce says that a publisher has a new head. Anyone can send one, so
@@ -22,7 +25,13 @@ type Announce struct {
 	Addrs []multiaddr.Multiaddr
 }
 
-var errAnnounce = errors.New("cannot decode the announce")
+// maxAnnouncedBytes is how much of an announce's addresses is read. It holds about 500 usual ones.
+const maxAnnouncedBytes = 32 << 10
+
+var (
+	errAnnounce    = errors.New("cannot decode the announce")
+	errNoPublisher = errors.New("the announce needs an address that ends in /p2p/<publisher ID>")
+)
 
 // DecodeAnnounce decodes the body of an HTTP announce, which is CBOR unless
 // contentType says JSON.
@@ -33,10 +42,10 @@ func DecodeAnnounce(contentType string, body []byte) (Announce, error) {
 	var msg message.Message
 	var err error
 	if mediaType, _, _ := mime.ParseMediaType(contentType); mediaType == "application/json" {
-		if err := checkLinkText(body); err != nil {
-			return Announce{}, err
-		}
-		err = json.Unmarshal(body, &msg)
+		msg, err = outside.JSON(body, func(body []byte) (msg message.Message, err error) {
+			err = json.Unmarshal(body, &msg)
+			return msg, err
+		})
 	} else {
 		err = msg.UnmarshalCBOR(bytes.NewReader(body))
 	}
@@ -52,9 +61,15 @@ func newAnnounce(msg message.Message, publisher peer.ID) (Announce, error) {
 		return Announce{}, errors.New("the announce has no CID")
 	}
 	var addrs []multiaddr.Multiaddr
+	var dropped error
+	left := maxAnnouncedBytes
 	for _, raw := range msg.Addrs {
-		full, err := multiaddr.NewMultiaddrBytes(raw)
+		if left -= min(len(raw)+1, MaxAddressSize); left < 0 {
+			break
+		}
+		full, err := outside.BinaryAddress(raw)
 		if err != nil {
+			dropped = err
 			continue // its other addresses, or those known already, may do
 		}
 		addr, id := peer.SplitAddr(full)
@@ -65,8 +80,13 @@ func newAnnounce(msg message.Message, publisher peer.ID) (Announce, error) {
 		}
 		addrs = append(addrs, addr)
 	}
-	if publisher == "" {
-		return Announce{}, errors.New("the announce needs an address that ends in /p2p/<publisher ID>")
+	if publisher == "" && dropped != nil {
+		return Announce{}, failure(errNoPublisher, dropped)
+	} else if publisher == "" {
+		return Announce{}, errNoPublisher
+	}
+	if err := cmp.Or(outside.CheckLink(msg.Cid), outside.CheckPeer(publisher)); err != nil {
+		return Announce{}, err
 	}
 	return Announce{publisher, msg.Cid, Shortlist(addrs)}, nil
 }

@@ -4,7 +4,8 @@ import (
 	"fmt"
 
 	"github.com/ipfs/go-cid"
-	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/ipld/go-ipld-prime/datamodel"
+	cidlink "github.com/ipld/go-ipld-prime/linking/cid"
 	"github.com/multiformats/go-multihash"
 )
 
@@ -13,6 +14,10 @@ const (
 	minDigestSize = 16
 	// maxDigestSize is what go-libipni allows for a block inlined in its CID.
 	maxDigestSize = 128
+
+	// These codecs are from the range for private use, and mark the names that stand in for links.
+	tooLongCodec  = 0x300000
+	inlinedCodecs = 0x310000
 )
 
 // checkLink refuses a CID that would not pin its block down, or whose block
@@ -22,11 +27,11 @@ func checkLink(link cid.Cid) error {
 		return fmt.Errorf("%w: the link is empty", ErrMalformed)
 	}
 	p := link.Prefix()
+	if p.Codec == tooLongCodec || p.MhLength > maxDigestSize {
+		return fmt.Errorf("%w: a link's digest may have %d bytes", ErrLimit, maxDigestSize)
+	}
 	if p.Codec != cid.DagJSON && p.Codec != cid.DagCBOR {
 		return fmt.Errorf("%w: codec %#x is neither DAG-JSON nor DAG-CBOR", ErrMalformed, p.Codec)
-	}
-	if p.MhLength > maxDigestSize {
-		return fmt.Errorf("%w: a link's digest may have %d bytes", ErrLimit, maxDigestSize)
 	}
 	switch p.MhType {
 	case multihash.IDENTITY:
@@ -48,12 +53,32 @@ func checkBlock(link cid.Cid, block []byte) error {
 	return nil
 }
 
-// decodePeer is peer.Decode for text from outside.
-func decodePeer(text string) (peer.ID, error) {
-	if len(text) <= maxIDText {
-		if id, err := peer.Decode(text); err == nil {
-			return id, nil
-		}
+// cidOf returns the CID in link, or cid.Undef for an absent link. Every link of a block or head comes in
+// through it. For one past the limit it returns a short stand-in, which can be stored, shown and skipped, and which checkLink refuses.
+func cidOf(link datamodel.Link) cid.Cid {
+	l, _ := link.(cidlink.Link)
+	if !l.Defined() || l.Prefix().MhLength <= maxDigestSize {
+		return l.Cid
 	}
-	return "", fmt.Errorf("%.80q is not a peer ID", text)
+	digest, _ := multihash.Sum(l.Bytes(), multihash.SHA2_256, -1) // fails only for an unknown function
+	return cid.NewCidV1(tooLongCodec, digest)
+}
+
+func isInline(link cid.Cid) bool { return link.Defined() && link.Prefix().MhType == multihash.IDENTITY }
+
+// EntriesName returns a name of the entries that Client.Entries takes, and that may be stored. That is their link,
+// unless they are inlined in it. It would then show content hashes, so the name leads to the advertisement instead.
+func (ad *Advertisement) EntriesName() cid.Cid {
+	if !isInline(ad.Entries) {
+		return ad.Entries
+	}
+	return cid.NewCidV1(inlinedCodecs+ad.CID.Type(), ad.CID.Hash())
+}
+
+// inlinedIn returns the advertisement that an EntriesName leads to, if it leads to one.
+func inlinedIn(name cid.Cid) (ad cid.Cid, ok bool) {
+	if !name.Defined() || name.Type() != inlinedCodecs+cid.DagJSON && name.Type() != inlinedCodecs+cid.DagCBOR {
+		return cid.Undef, false
+	}
+	return cid.NewCidV1(name.Type()-inlinedCodecs, name.Hash()), true
 }

@@ -14,6 +14,8 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multiaddr"
 	"github.com/multiformats/go-multihash"
+
+	"github.com/hushdex/hushdex/internal/outside"
 )
 
 // A Client fetches from one publisher. It asks its first address, and the
@@ -181,7 +183,7 @@ func (c *Client) getHead(ctx context.Context, from *candidate, r request) (cid.C
 }
 
 func verifyHead(body []byte, publisher peer.ID) (cid.Cid, error) {
-	signed, err := head.Decode(bytes.NewReader(body))
+	signed, err := outside.JSON(body, func(body []byte) (*head.SignedHead, error) { return head.Decode(bytes.NewReader(body)) })
 	if err != nil {
 		return cid.Undef, failure(ErrCorrupt, fmt.Errorf("head: %w", err))
 	}

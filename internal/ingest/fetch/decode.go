@@ -5,16 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/ipfs/go-cid"
 	"github.com/ipld/go-ipld-prime/codec/dagcbor"
 	"github.com/ipld/go-ipld-prime/codec/dagjson"
 	"github.com/ipld/go-ipld-prime/datamodel"
-	cidlink "github.com/ipld/go-ipld-prime/linking/cid"
 	"github.com/ipld/go-ipld-prime/node/basicnode"
 	"github.com/ipni/go-libipni/ingest/schema"
 	"github.com/multiformats/go-multihash"
+
+	"github.com/hushdex/hushdex/internal/outside"
 )
 
 func decodeChunk(link cid.Cid, block []byte) (chunk schema.EntryChunk, err error) {
@@ -120,47 +120,17 @@ func decodeAny(link cid.Cid, block []byte) (datamodel.Node, error) {
 // decodeWith runs a library's decoder, and sorts its error into our kinds.
 func decodeWith[T any](decode func(cid.Cid, []byte) (T, error), link cid.Cid, block []byte) (value T, err error) {
 	if link.Type() == cid.DagJSON {
-		if err := checkLinkText(block); err != nil {
-			return value, err
-		}
+		value, err = outside.JSON(block, func(block []byte) (T, error) { return decode(link, block) })
+	} else {
+		value, err = decode(link, block)
 	}
-	value, err = decode(link, block)
 	switch {
+	case errors.Is(err, ErrLimit):
+		return value, err
 	case errors.Is(err, dagjson.ErrDecodeDepthExceeded), errors.Is(err, dagcbor.ErrDecodeDepthExceeded):
 		return value, fmt.Errorf("%w: a block may nest %d levels", ErrLimit, maxNesting)
 	case err != nil:
 		return value, failure(ErrMalformed, err)
 	}
 	return value, nil
-}
-
-// checkLinkText refuses JSON in which a very long string follows the key "/".
-// A decoder would parse it as a CID, and base58 takes quadratic time.
-func checkLinkText(json []byte) error {
-	var previous []byte
-	for start := 0; start < len(json); start++ {
-		if json[start] != '"' {
-			continue
-		}
-		end := start + 1
-		for ; end < len(json) && json[end] != '"'; end++ {
-			if json[end] == '\\' {
-				end++
-			}
-		}
-		text := json[start+1 : min(end, len(json))]
-		if len(text) > maxIDText {
-			if key := string(previous); key == "/" || key == `\/` || strings.EqualFold(key, `\u002f`) {
-				return fmt.Errorf("%w: a link may have %d characters", ErrLimit, maxIDText)
-			}
-		}
-		previous, start = text, end
-	}
-	return nil
-}
-
-// cidOf returns the CID in link, or cid.Undef for an absent link.
-func cidOf(link datamodel.Link) cid.Cid {
-	l, _ := link.(cidlink.Link)
-	return l.Cid
 }

@@ -65,13 +65,20 @@ type EntryReader struct {
 	trail [maxNesting]branch
 }
 
-// Entries returns a reader of the entries under root.
+// Entries returns a reader of the entries under root, which is a link or an EntriesName.
 func (c *Client) Entries(root cid.Cid, effort Effort) *EntryReader {
 	return &EntryReader{client: c, root: root, effort: effort}
 }
 
 // Read returns the piece at a cursor. A root and a cursor always give the same piece.
 func (r *EntryReader) Read(ctx context.Context, at Cursor) (piece Piece, err error) {
+	if id, ok := inlinedIn(r.root); ok {
+		ad, err := r.client.Advertisement(ctx, id)
+		if err != nil {
+			return Piece{}, err
+		}
+		r.root = ad.Entries
+	}
 	p := place{chunk: r.root}
 	if len(at) > 0 {
 		p, err = readCursor(at)
@@ -104,8 +111,15 @@ func (r *EntryReader) readChunk(ctx context.Context, p place) (Piece, error) {
 		return Piece{}, err
 	}
 	piece := Piece{Hashes: chunk.Entries}
-	if next := cidOf(chunk.Next); next.Defined() && !next.Equals(schema.NoEntries.Cid) {
-		piece.Next = place{blocks: p.blocks + 1, chunk: next}.cursor()
+	switch next := (place{blocks: p.blocks + 1, chunk: cidOf(chunk.Next)}); {
+	case isInline(next.chunk): // a cursor is stored, and must show no content hash
+		rest, err := r.readChunk(ctx, next)
+		if err != nil {
+			return Piece{}, err
+		}
+		piece.Hashes, piece.Next = append(piece.Hashes, rest.Hashes...), rest.Next
+	case next.chunk.Defined() && !next.chunk.Equals(schema.NoEntries.Cid):
+		piece.Next = next.cursor()
 	}
 	return piece, nil
 }

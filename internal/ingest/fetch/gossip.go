@@ -11,6 +11,8 @@ import (
 	"github.com/ipni/go-libipni/announce/message"
 	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/outside"
 )
 
 // DefaultTopic is where the public IPNI network gossips its announces.
@@ -92,7 +94,7 @@ func decodeGossip(author peer.ID, data []byte) (Announce, error) {
 	var msg message.Message
 	err := msg.UnmarshalCBOR(bytes.NewReader(data))
 	if err == nil && msg.OrigPeer != "" {
-		author, err = decodePeer(msg.OrigPeer)
+		author, err = outside.Peer(msg.OrigPeer)
 	}
 	if err != nil {
 		return Announce{}, failure(errAnnounce, err)

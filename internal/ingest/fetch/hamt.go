@@ -101,7 +101,10 @@ func (r *EntryReader) enter(depth int, link cid.Cid, block []byte) (keys []multi
 	if depth == 0 {
 		node, _ = node.LookupByString("hamt") // if absent, pair refuses it
 	}
-	malformed := fmt.Errorf("%w: %s is not a HAMT node", ErrMalformed, link)
+	malformed := fmt.Errorf("%w: an inlined block is not a HAMT node", ErrMalformed)
+	if !isInline(link) { // a reason is stored, and must show no content hash
+		malformed = fmt.Errorf("%w: %s is not a HAMT node", ErrMalformed, link)
+	}
 	_, elements, ok := pair(node)
 	if !ok || elements.Kind() != datamodel.Kind_List {
 		return nil, malformed

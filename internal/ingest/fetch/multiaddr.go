@@ -9,6 +9,7 @@ import (
 	"github.com/multiformats/go-multiaddr"
 
 	"github.com/hushdex/hushdex/internal/address"
+	"github.com/hushdex/hushdex/internal/outside"
 )
 
 // maxOffered is how many addresses of one announce are used. A libp2p host with a few interfaces lists about 20.
@@ -22,12 +23,9 @@ func isHTTP(addr multiaddr.Multiaddr) bool { return has(addr, multiaddr.P_HTTP, 
 
 // parseAddr returns an address that is fit to give to readers.
 func parseAddr(text string) (multiaddr.Multiaddr, error) {
-	if len(text) > MaxAddressSize {
-		return nil, fmt.Errorf("%w: an address may have %d bytes", ErrLimit, MaxAddressSize)
-	}
-	addr, err := multiaddr.NewMultiaddr(text)
-	if err != nil || len(addr) == 0 {
-		return nil, fmt.Errorf("the address %.80q is not a multiaddr", text)
+	addr, err := outside.Address(text)
+	if err != nil {
+		return nil, err
 	}
 	if address.Undialable(addr) {
 		return nil, fmt.Errorf("nobody can dial the address %.80q", text)
@@ -58,7 +56,7 @@ func Shortlist(addrs []multiaddr.Multiaddr) []multiaddr.Multiaddr {
 	}
 	var all []ranked
 	for _, addr := range addrs {
-		if len(addr) > 0 && len(addr.Bytes()) <= MaxAddressSize {
+		if len(addr) > 0 {
 			all = append(all, ranked{addr, rank(addr)})
 		}
 	}

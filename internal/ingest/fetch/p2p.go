@@ -19,6 +19,8 @@ import (
 	"github.com/libp2p/go-libp2p/p2p/transport/websocket"
 	"github.com/multiformats/go-multiaddr"
 	manet "github.com/multiformats/go-multiaddr/net"
+
+	"github.com/hushdex/hushdex/internal/outside"
 )
 
 // libp2p takes its WebSocket proxy from here, and has no option for it. A proxy
@@ -67,7 +69,7 @@ func (n *Network) dialStream(ctx context.Context, _, address string) (net.Conn, 
 	if err != nil {
 		return nil, err
 	}
-	id, err := decodePeer(name) // a redirect can put anything here
+	id, err := outside.Peer(name) // a redirect can put anything here
 	if err != nil {
 		return nil, err
 	}

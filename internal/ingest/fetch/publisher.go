@@ -6,6 +6,8 @@ package fetch
 import (
 	"errors"
 	"fmt"
+
+	"github.com/hushdex/hushdex/internal/outside"
 )
 
 // Every error from a Client wraps exactly one of these, apart from ErrMissing.
@@ -24,7 +26,7 @@ var (
 	// a CID that cannot be checked. Asking again cannot help.
 	ErrMalformed = errors.New("malformed block")
 	// ErrLimit reports input past one of the limits below, and names it.
-	ErrLimit = errors.New("past a limit")
+	ErrLimit = outside.ErrLimit
 )
 
 // Limits on what a publisher sends. Sizes are after decompression.
@@ -44,12 +46,10 @@ const (
 	// MaxAddresses, MaxAddressSize and MaxExtendedProviders bound a provider's
 	// record, which goes out with every answer that names the provider.
 	MaxAddresses         = 128
-	MaxAddressSize       = 1024
+	MaxAddressSize       = outside.MaxAddress
 	MaxExtendedProviders = 256
 
 	maxHeadSize = 64 << 10
-	// maxIDText bounds a CID or peer ID in text. The longest that could be used has 270 characters.
-	maxIDText = 512
 	// maxNesting bounds the levels in a block, where 7 are needed, and in a HAMT.
 	maxNesting = 32
 )

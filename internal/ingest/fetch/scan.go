@@ -10,6 +10,8 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/ipld/go-ipld-prime/datamodel"
 	cidlink "github.com/ipld/go-ipld-prime/linking/cid"
+
+	"github.com/hushdex/hushdex/internal/outside"
 )
 
 // A scanner reads the one spelling of a block that encoders really write, many
@@ -145,10 +147,8 @@ func (s *jsonScanner) link() datamodel.Link {
 	s.expect(`{"/":`)
 	text := s.text()
 	s.expect("}")
-	if len(text) <= maxIDText {
-		if id, err := cid.Decode(string(text)); err == nil {
-			return cidlink.Link{Cid: id}
-		}
+	if id, err := outside.Link(string(text)); err == nil {
+		return cidlink.Link{Cid: id}
 	}
 	s.fail()
 	return nil

@@ -18,6 +18,7 @@ import (
 	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
+	"github.com/hushdex/hushdex/internal/outside"
 	"github.com/hushdex/hushdex/internal/web"
 )
 
@@ -178,20 +179,17 @@ func (w *Worker) takeAnnounce(senders *senders, g *gate) endpoint {
 }
 
 func pathPeer(r *http.Request) (peer.ID, error) {
-	id, err := peer.Decode(r.PathValue("id"))
+	id, err := outside.Peer(r.PathValue("id"))
 	if err != nil {
-		return "", fail(http.StatusBadRequest, "not a peer ID: %v", err)
+		return "", fail(http.StatusBadRequest, "%v", err)
 	}
 	return id, nil
 }
 
 func (w *Worker) getAd(r *http.Request) (any, error) {
-	ad, err := cid.Decode(r.PathValue("cid"))
+	ad, err := outside.Link(r.PathValue("cid"))
 	if err != nil {
-		return nil, fail(http.StatusBadRequest, "not a CID: %v", err)
-	}
-	if ad.ByteLen() > ledger.MaxNameSize { // it would share a query with others
-		return nil, fail(http.StatusBadRequest, "a CID may have %d bytes", ledger.MaxNameSize)
+		return nil, fail(http.StatusBadRequest, "%v", err)
 	}
 	status, err := w.adStatus(r.Context(), ad)
 	if codec := ad.Type(); status.State == ledger.Unknown && codec != cid.DagJSON && codec != cid.DagCBOR {

@@ -436,6 +436,8 @@ func TestBadRequests(t *testing.T) {
 		{http.MethodGet, "/providers", "", 200, "[]"},
 		{http.MethodGet, "/providers/" + stranger, "", 404, "/sync/status/"},
 		{http.MethodGet, "/providers/x", "", 400, "peer ID"},
+		{http.MethodGet, "/providers/1" + strings.Repeat("z", 8000), "", 400, "512 characters"},
+		{http.MethodGet, "/sync/status/ad/z" + strings.Repeat("z", 8000), "", 400, "512 characters"},
 		{http.MethodGet, "/sync/status", "", 204, ""},
 		{http.MethodGet, "/sync/status/" + stranger, "", 204, ""},
 		{http.MethodGet, "/sync/status/ad/x", "", 400, "CID"},

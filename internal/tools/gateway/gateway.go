@@ -16,6 +16,7 @@ import (
 	"github.com/multiformats/go-multihash"
 
 	"github.com/hushdex/hushdex/client"
+	"github.com/hushdex/hushdex/internal/outside"
 	"github.com/hushdex/hushdex/internal/tools/hashlist"
 	"github.com/hushdex/hushdex/internal/web"
 )
@@ -134,7 +135,7 @@ func failure(err error) response {
 func parseHash(dir, name string) (multihash.Multihash, error) {
 	// Unlike a list's reader, this path can take a multihash of any length for what it is.
 	if dir == "/multihash/" {
-		if hash, err := multihash.FromB58String(name); err == nil {
+		if hash, err := outside.Hash(name, multihash.FromB58String); err == nil {
 			return hash, nil
 		}
 		if hash, err := multihash.FromHexString(name); err == nil {

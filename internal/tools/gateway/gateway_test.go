@@ -255,6 +255,7 @@ func TestStatusesAndTypes(t *testing.T) {
 		{"GET", "/routing/v1/peers/" + alice.String(), "", 501, textType},
 		{"GET", "/multihash/" + content.Hash().HexString(), "", 200, jsonType},
 		{"GET", "/multihash/000161", "", 404, textType},
+		{"GET", "/multihash/" + multihash.Multihash(append([]byte{0, 0x80, 8}, make([]byte, 1024)...)).B58String(), "", 400, textType},
 		{"GET", "/multihash/", "", 400, textType},
 		{"GET", "/cid/" + absent.String(), "", 404, textType},
 		{"GET", "/health", "", 200, textType},

@@ -15,14 +15,12 @@ import (
 	"github.com/multiformats/go-multihash"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/hushdex/hushdex/internal/outside"
 )
 
-const (
-	// maxText is longer than any hash in base 2. Decoding base58 takes quadratic time.
-	maxText = 1024
-	// minDigest keeps short words and numbers from passing for bare multihashes.
-	minDigest = 16
-)
+// minDigest keeps short words and numbers from passing for bare multihashes.
+const minDigest = 16
 
 // rooted finds the CID in an ipfs:// URL, an /ipfs/ path or a subdomain gateway's URL.
 var rooted = regexp.MustCompile(`^(?i:ipfs://(?:ipfs/)?([^/?#]+)|https?://([^./]{40,})\.ipfs\.|(?:https?://[^/]+)?/?ipfs/([^/?#]+))`)
@@ -40,10 +38,11 @@ type Item struct {
 // Parse returns the multihash in a CID of any version and base, a multihash in
 // base58, hex or multibase, or an IPFS path or URL, whose root it takes.
 func Parse(text string) (multihash.Multihash, error) {
-	name := strings.TrimSpace(text)
-	if len(name) > maxText {
-		return nil, fmt.Errorf("%.40q... is too long for a CID", name)
-	}
+	return outside.Hash(strings.TrimSpace(text), parse)
+}
+
+func parse(text string) (multihash.Multihash, error) {
+	name := text
 	if strings.ContainsAny(name, "/") {
 		if parts := rooted.FindStringSubmatch(name); parts != nil {
 			name = strings.Join(parts[1:], "")
@@ -104,7 +103,7 @@ func asText(r io.Reader) io.Reader { return transform.NewReader(r, unicode.BOMOv
 // the error names the first that does not.
 func Read(r io.Reader) (List, error) {
 	text := bufio.NewReader(asText(r))
-	start, err := text.Peek(maxText)
+	start, err := text.Peek(outside.MaxHashText)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return List{}, err
 	}

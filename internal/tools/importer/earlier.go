@@ -12,6 +12,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
+	"github.com/hushdex/hushdex/internal/outside"
 )
 
 // An indexer keeps what every publisher has advertised for a provider, and lists only the latest
@@ -23,11 +24,11 @@ func ParseEarlier(text string) (p Provider, err error) {
 	if !found {
 		return p, fmt.Errorf("%q is not PROVIDER=PUBLISHER", text)
 	}
-	if p.ID, err = decodeID("the provider", provider, peer.Decode); err != nil {
+	if p.ID, err = decodeID("the provider", provider, outside.Peer); err != nil {
 		return p, err
 	}
 	if !strings.HasPrefix(publisher, "/") {
-		p.Publisher, err = decodeID("the publisher", publisher, peer.Decode)
+		p.Publisher, err = decodeID("the publisher", publisher, outside.Peer)
 		return p, err
 	}
 	info, err := peer.AddrInfoFromString(publisher)

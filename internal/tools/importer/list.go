@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
+	"github.com/hushdex/hushdex/internal/outside"
 )
 
 const (
@@ -28,8 +29,6 @@ const (
 	listTimeout = 5 * time.Minute
 	// maxChecks bounds the requests for single providers that are under way, and checkAttempts the tries of each.
 	maxChecks, checkAttempts = 8, 3
-	// maxIDText is above any CID or peer ID. Decoding base58 takes quadratic time.
-	maxIDText = 512
 )
 
 // A Provider is one entry of an indexer's list.
@@ -164,17 +163,17 @@ func decodeList(r io.Reader) ([]Provider, error) {
 
 func (info providerInfo) provider() (p Provider, err error) {
 	p.Inactive = info.Inactive
-	p.ID, err = decodeID("its ID", info.AddrInfo.ID, peer.Decode)
+	p.ID, err = decodeID("its ID", info.AddrInfo.ID, outside.Peer)
 	p.Publisher = p.ID
 	if err == nil && info.Publisher.ID != "" {
-		p.Publisher, err = decodeID("its publisher", info.Publisher.ID, peer.Decode)
+		p.Publisher, err = decodeID("its publisher", info.Publisher.ID, outside.Peer)
 	}
 	if err == nil && info.LastAdvertisement.CID != "" {
-		p.LastAd, err = decodeID("its last advertisement", info.LastAdvertisement.CID, cid.Decode)
+		p.LastAd, err = decodeID("its last advertisement", info.LastAdvertisement.CID, outside.Link)
 	}
 	for _, text := range info.Publisher.Addrs {
 		// An address that does not parse is dropped. If none is left, the import says so.
-		if full, err := multiaddr.NewMultiaddr(text); err == nil {
+		if full, err := outside.Address(text); err == nil {
 			addr, _ := peer.SplitAddr(full)
 			p.Addrs = append(p.Addrs, addr)
 		}
@@ -184,11 +183,8 @@ func (info providerInfo) provider() (p Provider, err error) {
 }
 
 func decodeID[T any](what, text string, decode func(string) (T, error)) (id T, err error) {
-	if len(text) <= maxIDText {
-		id, err = decode(text)
-	}
-	if err != nil || len(text) > maxIDText {
-		return id, fmt.Errorf("%s, %.100q, is not valid", what, text)
+	if id, err = decode(text); err != nil {
+		return id, fmt.Errorf("%s, %.100q, is not valid: %w", what, text, err)
 	}
 	return id, nil
 }
