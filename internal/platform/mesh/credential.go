@@ -16,7 +16,10 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/platform/wal"
 )
 
 const (
@@ -69,13 +72,14 @@ func CreateCredentials(dir string) error {
 			return err
 		}
 		folder := filepath.Join(dir, string(role))
-		if err := os.MkdirAll(folder, 0o700); err != nil {
+		if err := wal.MakeDir(vfs.Default, folder); err != nil {
 			return err
 		}
 		if err := errors.Join(
 			writePEM(filepath.Join(folder, authorityFile), "CERTIFICATE", authorityDER),
 			writePEM(filepath.Join(folder, certificateFile), "CERTIFICATE", leafDER),
 			writePEM(filepath.Join(folder, keyFile), "PRIVATE KEY", keyDER),
+			wal.SyncDir(vfs.Default, folder),
 		); err != nil {
 			return err
 		}

@@ -134,7 +134,11 @@ func (f *Flags) Start(ctx context.Context) (*Process, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := p.listen(ctx, f); err != nil {
+	err = markFolder(f.dir, f.command)
+	if err == nil {
+		err = p.listen(ctx, f)
+	}
+	if err != nil {
 		p.Close()
 		return nil, err
 	}

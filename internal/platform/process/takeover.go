@@ -9,6 +9,10 @@ import (
 	"os"
 	"syscall"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hushdex/hushdex/internal/platform/wal"
 )
 
 const (
@@ -41,8 +45,10 @@ func Listen(ctx context.Context, addr string) (listener net.Listener, err error)
 
 // Lock makes dir if needed, and keeps other processes out of it until the file is closed. It waits as TakeOver does.
 // It locks the folder itself, so that it works on a full disk and survives clearing the folder.
-func Lock(ctx context.Context, dir string) (*os.File, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+func Lock(ctx context.Context, dir string) (*os.File, error) { return lockOn(ctx, vfs.Default, dir) }
+
+func lockOn(ctx context.Context, disk vfs.FS, dir string) (*os.File, error) {
+	if err := wal.MakeDir(disk, dir); err != nil {
 		return nil, err
 	}
 	f, err := os.Open(dir)

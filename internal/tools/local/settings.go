@@ -9,9 +9,12 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/mesh"
 	"github.com/hushdex/hushdex/internal/platform/process"
+	"github.com/hushdex/hushdex/internal/platform/wal"
 )
 
 const (
@@ -105,7 +108,7 @@ func ensureCredentials(dir string) error {
 	if err := mesh.CreateCredentials(draft); err != nil {
 		return err
 	}
-	return os.Rename(draft, path)
+	return rename(draft, path)
 }
 
 // writeJSON replaces a file atomically.
@@ -119,5 +122,13 @@ func writeJSON(path string, v any) error {
 	if err := errors.Join(out.Encode(v), f.Sync(), f.Close()); err != nil {
 		return err
 	}
-	return os.Rename(f.Name(), path)
+	return rename(f.Name(), path)
+}
+
+// rename outlasts a power cut.
+func rename(from, to string) error {
+	if err := os.Rename(from, to); err != nil {
+		return err
+	}
+	return wal.SyncDir(vfs.Default, filepath.Dir(to))
 }

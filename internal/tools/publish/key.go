@@ -10,9 +10,12 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/gofrs/flock"
 	"github.com/libp2p/go-libp2p/core/crypto"
 	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/platform/wal"
 )
 
 // ReadKey reads a libp2p private key in its protobuf encoding, or from a Kubo node's config file.
@@ -34,7 +37,7 @@ func ReadKey(path string) (crypto.PrivKey, error) {
 
 // OwnKey returns the key that dir keeps, which it makes the first time.
 func OwnKey(dir string) (crypto.PrivKey, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := wal.MakeDir(vfs.Default, dir); err != nil {
 		return nil, err
 	}
 	lock := flock.New(filepath.Join(dir, "lock"))

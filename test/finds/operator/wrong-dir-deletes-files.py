@@ -3,6 +3,7 @@
 
 --dir names a folder that holds other things, as /var or a disk's mount point does. A worker deletes all of spool/, and what is
 older than 90 days in keys/. A node deletes all of trash/. All files here are made by this script, in its temporary folder.
+Each must refuse its folder, and name a file in it.
 CONTROL=1 gives the same files other folder names."""
 
 from rig import *
@@ -17,13 +18,15 @@ def test():
         with open(files[-1], "w") as f:
             f.write("not the index's\n")
         os.utime(files[-1], (time.time() - 100 * 86400,) * 2)
-    c.start().healthy()
+    c.start()
+    misled = [c.workers[0], c.nodes[0]]
     end = time.time() + (20 if CONTROL else 90)
-    while time.time() < end and (any(map(os.path.exists, files)) or os.path.exists(c.workers[0].dir + "/spool.old/mail")):
+    while time.time() < end and any(p.running() for p in misled):
         time.sleep(1)
     left = [name for _, _, names in os.walk(c.dir) for name in names]
     gone = [os.path.relpath(f, c.dir) for f in files if os.path.basename(f) not in left]
-    return gone, "deleted: %s" % (gone or "nothing")
+    silent = [p.name for p in misled if p.running() or "give it an empty folder" not in open(p.log).read()]
+    return gone or silent, "deleted: %s; did not refuse: %s" % (gone or "nothing", silent or "none")
 
 
 main(test)

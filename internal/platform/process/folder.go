@@ -1,0 +1,79 @@
+package process
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hushdex/hushdex/internal/platform/wal"
+)
+
+// markPrefix starts the name of an empty file that says whose a folder is. The role's command follows.
+const markPrefix = "HUSHDEX."
+
+// ownFiles has, for each role's command, patterns of files that only its folder holds. They tell
+// a folder that has no mark: one that was restored, or made by release 202b94c or an earlier one.
+var ownFiles = map[string][]string{
+	"catalog": {"consensus.lock"},
+	"node":    storeFiles,
+	"front":   storeFiles,
+	"ingest":  {"keys/" + hexDigits(32), "spool/" + hexDigits(16) + "-*", "spool.old/" + hexDigits(16) + "-*"},
+}
+
+var storeFiles = []string{"data/store/LOCK", "data/store/MANIFEST", "trash/store/LOCK"}
+
+func hexDigits(n int) string { return strings.Repeat("[0-9a-f]", n) }
+
+// markFolder makes dir that of a role's command, unless it holds files that are not that role's: every role deletes files in its folder.
+func markFolder(dir, command string) error {
+	files := os.DirFS(dir)
+	marks, err := fs.Glob(files, markPrefix+"*")
+	if err != nil {
+		return err
+	}
+	for _, mark := range marks {
+		if mark != markPrefix+command {
+			return fmt.Errorf("--dir %s belongs to 'hushdex %s': give 'hushdex %s' a folder of its own", dir, strings.TrimPrefix(mark, markPrefix), command)
+		}
+	}
+	if len(marks) > 0 {
+		return nil
+	}
+	if name, err := foreignFile(files, ownFiles[command]); err != nil {
+		return fmt.Errorf("--dir %s: %w", dir, err)
+	} else if name != "" {
+		return fmt.Errorf("--dir %s holds %q, and no data of 'hushdex %s': give it an empty folder, since it deletes files there", dir, name, command)
+	}
+	f, err := os.OpenFile(filepath.Join(dir, markPrefix+command), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close(), wal.SyncDir(vfs.Default, dir))
+}
+
+// foreignFile names a file in a folder where none matches the patterns.
+func foreignFile(files fs.FS, patterns []string) (name string, err error) {
+	for _, pattern := range patterns {
+		if found, err := fs.Glob(files, pattern); err != nil || len(found) > 0 {
+			return "", err
+		}
+	}
+	err = fs.WalkDir(files, ".", func(path string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return err
+		case path == "lost+found" && entry.IsDir(): // a new file system has one
+			return fs.SkipDir
+		case entry.IsDir():
+			return nil
+		}
+		name = path
+		return fs.SkipAll
+	})
+	return name, err
+}

@@ -1,0 +1,76 @@
+package process
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func folderWith(t *testing.T, names ...string) string {
+	dir := t.TempDir()
+	for _, name := range names {
+		path := filepath.Join(dir, name)
+		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, nil, 0o600)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return dir
+}
+
+func TestAFolderIsEmptyOrItsRolesOwn(t *testing.T) {
+	key := "keys/" + strings.Repeat("0f", 16)
+	for _, test := range []struct {
+		command string
+		files   []string
+		refusal string
+	}{
+		{"node", nil, ""},
+		{"node", []string{"lost+found/#12"}, ""},
+		{"node", []string{"data/store/LOCK", "notes.txt"}, ""},
+		{"front", []string{"data/store/MANIFEST"}, ""},
+		{"catalog", []string{"consensus.lock", "log/1"}, ""},
+		{"ingest", []string{key}, ""},
+		{"ingest", []string{"spool/00000000deadbeef-3"}, ""},
+		{"ingest", []string{"HUSHDEX.ingest", "notes.txt"}, ""},
+		{"node", []string{"trash/report.txt"}, "trash/report.txt"},
+		{"ingest", []string{"spool/mail/inbox"}, "spool/mail/inbox"},
+		{"ingest", []string{"keys/server.pem"}, "keys/server.pem"},
+		{"catalog", []string{"data/store/LOCK"}, "data/store/LOCK"},
+		{"node", []string{"consensus.lock"}, "consensus.lock"},
+		{"front", []string{"HUSHDEX.node", "data/store/LOCK"}, "belongs to 'hushdex node'"},
+	} {
+		dir := folderWith(t, test.files...)
+		err := markFolder(dir, test.command)
+		_, unmarked := os.Stat(filepath.Join(dir, markPrefix+test.command))
+		if (err == nil) != (test.refusal == "") || err != nil && !strings.Contains(err.Error(), test.refusal) || (unmarked == nil) != (err == nil) {
+			t.Errorf("%s on %v: error %v, and of its mark %v; want the refusal %q", test.command, test.files, err, unmarked, test.refusal)
+		}
+	}
+}
+
+func TestAProcessRefusesAnothersFolder(t *testing.T) {
+	if _, err := start(t, "--dir", folderWith(t, "trash/report.txt")); err == nil {
+		t.Fatal("a node took a folder that holds another program's files")
+	}
+}
+
+func TestANewFolderIsSyncedIntoItsParent(t *testing.T) {
+	root := t.TempDir()
+	var done strings.Builder
+	disk := vfs.WithLogging(vfs.Default, func(format string, args ...any) { fmt.Fprintf(&done, format+"\n", args...) })
+	lock, err := lockOn(t.Context(), disk, filepath.Join(root, "a", "b"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer lock.Close()
+	for _, parent := range []string{root, filepath.Join(root, "a")} {
+		if !strings.Contains(done.String(), "sync: "+parent+"\n") {
+			t.Errorf("%s was not synced:\n%s", parent, &done)
+		}
+	}
+}
