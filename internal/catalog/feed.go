@@ -97,12 +97,12 @@ func (c *Catalog) expireFetches() {
 
 // feed serves a fetch whose end has been applied.
 func (c *Catalog) feed(to loop.Addr, fetch replication.Fetch) {
-	if c.state.contradicts(fetch.Cluster, fetch.After) {
+	if c.state.contradicts(fetch.Cluster, fetch.After) || fetch.After.Position == c.state.Head {
 		delete(c.feeder.busy, to)
 		return
 	}
 	s := slicer{slots: fetch.Slots, feed: replication.Feed{Cluster: c.state.Cluster, After: fetch.After.Position}}
-	s.feed.Through.Position = fetch.Until
+	s.feed.Through.Position = min(fetch.Until, c.state.epochEnd(fetch.After.Position+1).Position)
 	queue, slice := backlogQueue, func() error { return c.sliceBacklog(&s) }
 	if recent := c.feeder.recent; fetch.After.Position >= c.feeder.recentAfter {
 		queue, slice = recentQueue, func() error { s.sliceRecent(recent); return nil }

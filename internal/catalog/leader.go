@@ -54,7 +54,7 @@ type leader struct {
 
 func newLeader(c *Catalog) *leader {
 	l := &leader{
-		Catalog: c, epoch: replication.Epoch(c.env.Rand().Uint64() | 1), since: c.env.Now(), founder: c.state.Cluster == 0,
+		Catalog: c, epoch: replication.NewEpoch(c.env.Rand().Uint64()), since: c.env.Now(), founder: c.state.Cluster == 0,
 		byIncarnation: map[replication.Incarnation]*session{}, latest: map[string]*session{},
 	}
 	l.proposed, l.target, l.targetDigest = c.state.Published, c.state.Published, c.state.Digest

@@ -78,7 +78,7 @@ func (m machine) Load(t table.Reader, applied uint64) {
 		return
 	}
 	m.committed, m.checkpoints = index.Position(applied), loadCheckpoints(t, &m.state)
-	m.holders = loadHolders(t)
+	m.holders, m.state.earlier = loadHolders(t), loadEarlierEpochs(t)
 	m.feeder.forget(m.committed)
 	m.applied = m.committed
 }
@@ -134,6 +134,9 @@ func (m machine) Apply(e raftlog.Entry, t table.Writer) (done func()) {
 		return func() { m.reached(at) }
 	}
 	t.Set(stateKey, after.encode())
+	if after.earlier != nil {
+		after.earlier.write(t)
+	}
 	applyMaps(t, &before, &after, record)
 	if after.Oldest > before.Oldest {
 		t.DeleteRange(outcomeKey(before.Oldest+1), outcomeKey(after.Oldest+1))

@@ -77,7 +77,7 @@ func TestRecordsOfARaceBetweenLeadersDoNotCount(t *testing.T) {
 			t.Errorf("record %d counts: %v", i+1, got)
 		}
 	}
-	want := state{someFounding, publication{3, 2, 5}, 3, 1, 3, [keptEpochs]replication.Mark{{Position: 3, Epoch: 9}}, false, 2}
+	want := state{someFounding, publication{3, 2, 5}, 3, 1, 3, [recentEpochs]replication.Mark{{Position: 3, Epoch: 9}}, false, 2, nil}
 	if got, err := decodeState(s.encode()); err != nil || got != want {
 		t.Errorf("got %+v, %v, want %+v", got, err, want)
 	}

@@ -29,6 +29,7 @@ type stage struct {
 // A fakeNode has each target on disk at once and prepares for it, unless it is told otherwise.
 type fakeNode struct {
 	*world.Process
+	stage   *stage
 	env     loop.Env
 	members []loop.Addr
 	report  replication.Report
@@ -68,7 +69,7 @@ func newStage(t *testing.T) *stage {
 
 // startNode starts a new incarnation of the named node, with nothing on its disk.
 func (s *stage) startNode(name string) *fakeNode {
-	n := &fakeNode{report: replication.Report{
+	n := &fakeNode{stage: s, report: replication.Report{
 		Node: index.Node{Name: name}, Incarnation: replication.Incarnation(len(s.nodes) + 1), HoldsOwned: true,
 	}}
 	for _, m := range s.members {
@@ -105,8 +106,8 @@ func (n *fakeNode) Receive(m loop.Message) {
 	if len(notice.Members) > 0 {
 		n.decision, n.leader, n.repliedAt = notice.LeaseDecision, m.From, n.env.Now()
 	}
-	if !n.stuck {
-		n.report.Durable.Position = max(n.report.Durable.Position, notice.Target)
+	if !n.stuck && notice.Target > n.report.Durable.Position {
+		n.report.Durable = n.stage.mark(notice.Target)
 	}
 	if !n.unprepared && notice.Prepare != 0 {
 		n.report.Prepare = notice.Prepare
@@ -189,4 +190,14 @@ func (s *stage) fillDisks(full bool) {
 	for _, m := range s.members {
 		m.Disk.Full = full
 	}
+}
+
+// mark returns what a feed through a position would end with.
+func (s *stage) mark(at index.Position) replication.Mark {
+	for _, p := range s.members {
+		if c, running := p.Program().(*Catalog); running && c.state.Head >= at {
+			return c.state.mark(at)
+		}
+	}
+	return replication.Mark{}
 }

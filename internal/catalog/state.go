@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/codec"
@@ -13,8 +12,8 @@ import (
 const (
 	// stateVersion is the first byte of the state in the table. Version 1 ends before Rules.
 	stateVersion = 2
-	// keptEpochs is how many leaders back a node's mark can be checked.
-	keptEpochs = 16
+	// recentEpochs is how many epochs the state's row has.
+	recentEpochs = 16
 )
 
 // state is what the log says of the cluster, apart from the shard map and the ledger.
@@ -27,11 +26,13 @@ type state struct {
 	MapVersion uint64
 	MapAt      index.Position
 	// Epochs holds the mark of the last change of each recent epoch, newest first. The rest is zero.
-	Epochs [keptEpochs]replication.Mark
+	Epochs [recentEpochs]replication.Mark
 	// Closed keeps nodes from answering, from a restore that emptied the index until an opening.
 	Closed bool
 	// Rules is the version in force. While it is 0, steps follow the rules of release 92966d8 and have no digest.
 	Rules uint64
+	// earlier continues Epochs. It is not in the row, so a state that is read from there has only what it has gained since.
+	earlier *earlierEpoch
 }
 
 // advance takes a record into the state, and reports whether the record counts.
@@ -67,28 +68,6 @@ func (s *state) advance(at index.Position, record any) bool {
 		return false
 	}
 	return true
-}
-
-func (s *state) changed(mark replication.Mark) {
-	if s.Epochs[0].Epoch != mark.Epoch {
-		copy(s.Epochs[1:], s.Epochs[:])
-	}
-	s.Head, s.Epochs[0] = mark.Position, mark
-}
-
-// mark returns the mark of a position up to Head. Its epoch is 0 if that is too long ago.
-func (s *state) mark(at index.Position) replication.Mark {
-	mark := replication.Mark{Position: at}
-	if older := slices.IndexFunc(s.Epochs[:], func(last replication.Mark) bool { return last.Position < at }); older > 0 {
-		mark.Epoch = s.Epochs[older-1].Epoch
-	}
-	return mark
-}
-
-// contradicts reports whether a node has followed another log than this one, or this one further than Head.
-func (s *state) contradicts(cluster replication.ClusterID, theirs replication.Mark) bool {
-	ours := s.mark(theirs.Position)
-	return !cluster.Admits(s.Cluster) || theirs.Position > s.Head || ours.Epoch != 0 && theirs.Epoch != 0 && ours != theirs
 }
 
 func (s *state) encode() []byte {

@@ -30,6 +30,8 @@ const (
 type copying struct {
 	// No entries are copied while records is set.
 	records *recordsCopy
+	// recordsFrom is where the pages of records were read, until the node has found that on its own log.
+	recordsFrom knownMarks
 	entriesCopy
 
 	// While copiedUnflushed is set, a crash could lose any slot beyond heldBeforeCopy.
@@ -161,16 +163,17 @@ func (r *Replica) storeRecordsPage() {
 	d := r.disk
 	c, next := d.records, d.note
 	records := index.Change{Providers: c.page.Records.Providers, Contexts: c.page.Records.Contexts}
-	readAt := c.page.Records.Position
+	readAt := c.page.ReadAt()
 	if !next.CopyingRecords {
-		next = note{Name: next.Name, Cluster: r.cluster, Mark: replication.Mark{Position: readAt}, Newest: c.page.Newest}
+		next = note{Name: next.Name, Cluster: r.cluster, Mark: readAt, Newest: c.page.Newest}
 		next.duties = next.under(c.page.Records.Map, r.cfg.Node.Name)
 	}
 	// Contexts born since the first page are left to the replay, where they come in order.
 	if i := slices.IndexFunc(records.Contexts, func(c index.Context) bool { return c.Generation > next.Newest }); i >= 0 {
 		records.Contexts = records.Contexts[:i]
 	}
-	next.CopyingRecords, next.ExactFrom = !records.Empty(), max(next.ExactFrom, readAt)
+	next.CopyingRecords, next.ExactFrom = !records.Empty(), max(next.ExactFrom, readAt.Position)
+	d.recordsFrom = d.recordsFrom.with(readAt)
 	r.apply(store.Update{Changes: []index.Change{records}}, next, func() {
 		c.page, c.next.AtLeast = nil, next.Mark.Position
 		if n := len(records.Providers); n > 0 {

@@ -56,6 +56,8 @@ type transfer struct {
 	fetched, abandoned bool
 	// readAt is the newest position of its pages, which the store must reach first.
 	readAt index.Position
+	// readOn is where its pages were read, which must turn out to lie on the node's own log.
+	readOn knownMarks
 	size   int
 
 	// pages, of pagesSize bytes, are those that are not imported yet.
@@ -152,7 +154,7 @@ func (r *Replica) onEntriesPage(m replication.EntriesPage) {
 	t, size := l.transfer, len(m.Page.Data)
 	r.received(&l.pageRequests, size)
 	t.pages, t.pagesSize, t.size = append(t.pages, m.Page.Data), t.pagesSize+size, t.size+size
-	t.readAt, t.next.From = max(t.readAt, m.Position), m.Page.Next
+	t.readAt, t.readOn, t.next.From = max(t.readAt, m.ReadAt.Position), t.readOn.with(m.ReadAt), m.Page.Next
 	if m.Page.Done {
 		t.fetched, t.span.Last, l.transfer = true, min(t.span.Last, m.Last), nil
 		// A few slots say little of the rest, so the stride grows by steps.
@@ -231,13 +233,15 @@ func (r *Replica) storeTransfers() {
 			continue
 		}
 		taken, u.Imports = append(taken, t), append(u.Imports, t.imports...)
-		if t.abandoned {
+		if !d.marks.covers(t.readOn) { // its generations stand for other contexts
+			u.Drop = u.Drop.With(t.span)
+		} else if t.abandoned {
 			u.Drop = u.Drop.With(index.Spans{t.span}.Without(next.wanted)...)
 		} else {
 			next.Held = next.Held.With(t.span)
 		}
 		// Should the write fail, the imports are gone, and the slots are to be copied again.
-		t.imports, t.abandoned = nil, true
+		t.imports, t.readOn, t.abandoned = nil, nil, true
 	}
 	d.storeAt = r.env.Now() + storeEvery
 	if !d.copiedUnflushed {
@@ -245,5 +249,8 @@ func (r *Replica) storeTransfers() {
 	}
 	r.apply(u, next, func() {
 		d.transfers = slices.DeleteFunc(d.transfers, func(t *transfer) bool { return slices.Contains(taken, t) })
+		if len(u.Drop) > 0 {
+			d.abandonEntries(u.Drop)
+		}
 	})
 }

@@ -65,6 +65,14 @@ type slice struct {
 	endsRound bool
 }
 
+// markAt returns the mark of a position in s. A slice that a legacy release was fed may span epochs.
+func (s *slice) markAt(at index.Position) replication.Mark {
+	if s.Through.Epoch.Legacy() {
+		return replication.Mark{Position: at}
+	}
+	return replication.Mark{Position: at, Epoch: s.Through.Epoch}
+}
+
 type loggedSegment struct {
 	segment uint64
 	through index.Position
@@ -232,6 +240,7 @@ func (d *disk) extend(s slice, at wal.Location) {
 	before := d.dutiesAhead()
 	d.pending = append(d.pending, s)
 	s.touched.remapped = !before.same(d.dutiesAhead())
+	d.marks = d.marks.with(d.durable).with(s.Through)
 	d.durable, d.digest = s.Through, s.ThroughDigest
 	d.noteLogged(at, s.Through.Position)
 }

@@ -35,6 +35,13 @@ func (k knownMarks) includes(m replication.Mark) bool {
 	return slices.ContainsFunc(k, func(run epochRun) bool { return run.epoch == m.Epoch && m.Position <= run.last })
 }
 
+// covers reports whether the log passes through all the marks of other. A node may not know where legacy epochs lie.
+func (k knownMarks) covers(other knownMarks) bool {
+	return !slices.ContainsFunc(other, func(run epochRun) bool {
+		return !run.epoch.Legacy() && !k.includes(replication.Mark{Position: run.last, Epoch: run.epoch})
+	})
+}
+
 // epochAt returns the epoch that wrote a position, or 0 if that is not known.
 func (k knownMarks) epochAt(p index.Position) replication.Epoch {
 	for _, run := range slices.Backward(k) {

@@ -186,8 +186,8 @@ func (r *Replica) receiveFromNode(from loop.Addr, m replication.Message) {
 func (r *Replica) tick() {
 	if r.disk != nil {
 		r.renew()
-		r.advance()
 		r.metrics.observe(r)
+		r.advance()
 	}
 	r.tickReadIndex()
 	r.tickPeers()
@@ -206,12 +206,9 @@ func (r *Replica) untilTick() time.Duration {
 
 // advance starts whatever has become possible. It is safe to call at any time.
 func (r *Replica) advance() {
-	if r.disk == nil {
-		return
+	for _, step := range [...]func(){r.write, r.fetch, r.trimLog, r.requestPages, r.noteCaughtUp} {
+		if r.disk != nil { // a step may give it up
+			step()
+		}
 	}
-	r.write()
-	r.fetch()
-	r.trimLog()
-	r.requestPages()
-	r.noteCaughtUp()
 }

@@ -19,7 +19,7 @@ const (
 // servePage sends the page that read returns, or a Decline if that is nil.
 func (r *Replica) servePage(to loop.Addr, req replication.Request, read func(store.View, *note) (replication.Message, error)) {
 	d := r.disk
-	if req.Cluster != r.cluster || d.serving >= maxServing {
+	if req.Cluster != r.cluster || r.contact.contradicted || d.serving >= maxServing {
 		r.send(to, loop.Bulk, replication.Decline{ID: req.ID})
 		return
 	}
@@ -66,7 +66,7 @@ func (r *Replica) serveRecords(to loop.Addr, req replication.RecordsRequest) {
 				break
 			}
 		}
-		return replication.RecordsPage{ID: req.ID, Records: records, Newest: at.Newest}, nil
+		return replication.RecordsPage{ID: req.ID, Records: records, Newest: at.Newest, Epoch: at.Mark.Epoch}, nil
 	})
 }
 
@@ -81,6 +81,6 @@ func (r *Replica) serveEntries(to loop.Addr, req replication.EntriesRequest) {
 		if err != nil {
 			return nil, err
 		}
-		return replication.EntriesPage{ID: req.ID, Position: at.Mark.Position, Last: held[0].Last, Page: page}, nil
+		return replication.EntriesPage{ID: req.ID, ReadAt: at.Mark, Last: held[0].Last, Page: page}, nil
 	})
 }

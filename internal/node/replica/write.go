@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -61,6 +62,13 @@ func (r *Replica) write() {
 // apply writes u and next to the store, shows the result to lookups, and then calls done.
 func (r *Replica) apply(u store.Update, next note, done func()) {
 	d := r.disk
+	if next.exact() && len(d.recordsFrom) > 0 {
+		if !d.marks.with(next.Mark).covers(d.recordsFrom) {
+			r.startAgain(errors.New("some records were copied from a node that has followed another log"))
+			return
+		}
+		d.recordsFrom = nil
+	}
 	d.busy = true
 	// A slice was deduped before those ahead of it were stored. A flush drops the twins
 	// that this leaves in memory, so only a slice that a flush came before is deduped again.
@@ -153,19 +161,22 @@ func (r *Replica) storePublished() {
 // takes away are dropped before a write's entries are added.
 func (d *disk) nextChanges(published index.Position) (changes []index.Change, reached replication.Mark) {
 	for _, s := range d.pending {
+		if len(changes) > 0 && len(s.Changes) > 0 && s.Changes[0].Map != nil {
+			break
+		}
 		for _, c := range s.Changes {
 			switch {
 			case c.Position > published:
-				return changes, replication.Mark{Position: published}
+				return changes, s.markAt(published)
 			case c.Map != nil && len(changes) > 0:
-				return changes, replication.Mark{Position: c.Position - 1}
+				return changes, s.markAt(c.Position - 1)
 			case c.Map != nil:
 				return []index.Change{c}, s.Through
 			}
 			changes = append(changes, c)
 		}
 		if s.Through.Position > published {
-			return changes, replication.Mark{Position: published}
+			return changes, s.markAt(published)
 		}
 		reached = s.Through
 		if reached.Position == published {

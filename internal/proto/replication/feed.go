@@ -30,6 +30,7 @@ func readFetch(r *codec.Reader) Message {
 
 // A Feed is every change past After and up to Through, with only the entries in
 // the slots asked for. A change of the shard map ends it, since that changes the slots.
+// So does the end of an epoch, so that a node knows the mark of every position in it.
 type Feed struct {
 	Cluster ClusterID
 	After   index.Position

@@ -34,6 +34,13 @@ type Incarnation uint64
 // is not used twice even by a catalog whose members have all been rolled back.
 type Epoch uint64
 
+// NewEpoch makes an epoch of a random number.
+func NewEpoch(random uint64) Epoch { return Epoch(random&^1 | 2) }
+
+// Legacy reports whether e is unknown, or from a release up to 202b94c. Those drew odd epochs, kept only
+// the last 16, and made marks without one. Every position written since has an even epoch, which stays known.
+func (e Epoch) Legacy() bool { return e == 0 || e&1 == 1 }
+
 // A Mark is a position and the epoch that wrote the change there, or 0 if that is
 // not known. Two logs that agree on a mark agree on everything before it.
 type Mark struct {

@@ -46,14 +46,20 @@ type RecordsPage struct {
 	Records index.Change
 	// Newest is the newest generation that had been born by then.
 	Newest index.Generation
+	// Epoch is that of the position.
+	Epoch Epoch
 }
 
 func (m RecordsPage) append(dst []byte) []byte {
-	return codec.AppendUint(m.Records.Append(codec.AppendUint(append(dst, kindRecordsPage), m.ID)), m.Newest)
+	dst = m.Records.Append(codec.AppendUint(append(dst, kindRecordsPage), m.ID))
+	return codec.AppendUint(codec.AppendUint(dst, m.Newest), m.Epoch)
 }
 
+// ReadAt returns where the page was read.
+func (m RecordsPage) ReadAt() Mark { return Mark{m.Records.Position, m.Epoch} }
+
 func readRecordsPage(r *codec.Reader) Message {
-	m := RecordsPage{r.Uint64(), index.ReadChange(r), codec.Uint[index.Generation](r)}
+	m := RecordsPage{r.Uint64(), index.ReadChange(r), codec.Uint[index.Generation](r), codec.Uint[Epoch](r)}
 	if m.Records.Map == nil {
 		r.Fail()
 	}
@@ -81,22 +87,21 @@ func readEntriesRequest(r *codec.Reader) Message {
 
 // An EntriesPage holds the entries that follow a request's cursor.
 type EntriesPage struct {
-	ID uint64
-	// Position is where it was read.
-	Position index.Position
+	ID     uint64
+	ReadAt Mark
 	// Last is the request's or, if the source lacks a slot before that, the one before the gap.
 	Last index.Slot
 	Page index.Page
 }
 
 func (m EntriesPage) append(dst []byte) []byte {
-	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(append(dst, kindEntriesPage), m.ID), m.Position), m.Last)
+	dst = codec.AppendUint(m.ReadAt.Append(codec.AppendUint(append(dst, kindEntriesPage), m.ID)), m.Last)
 	return codec.AppendBytes(codec.AppendBool(m.Page.Next.Append(dst), m.Page.Done), m.Page.Data)
 }
 
 func readEntriesPage(r *codec.Reader) Message {
 	return EntriesPage{
-		r.Uint64(), codec.Uint[index.Position](r), codec.Uint[index.Slot](r),
+		r.Uint64(), ReadMark(r), codec.Uint[index.Slot](r),
 		index.Page{Next: index.ReadCursor(r), Done: r.Bool(), Data: r.Bytes()},
 	}
 }
