@@ -128,6 +128,11 @@ func (a *Advance) apply(x *tx) *Refusal {
 	if a.Sealing != Fingerprint(x.sealer) {
 		return refuse(Outdated, "the step was sealed for another cluster, or for this one before it was restored")
 	}
+	if x.rules().Version > thirdVersion {
+		if refusal := a.checkSizes(x.rules()); refusal != nil {
+			return refusal
+		}
+	}
 	x.fingerprint = a.Sealing
 	ch := x.editChain(a.Publisher)
 	if ch.Token != a.From {

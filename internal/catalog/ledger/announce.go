@@ -59,6 +59,9 @@ func (a *Announce) apply(x *tx) *Refusal {
 	if a.Publisher == "" || !a.Ad.Defined() || uint64(max(len(a.Publisher), a.Ad.ByteLen())) > rules.NameSize {
 		return refuse(Invalid, "an announce needs a publisher and an advertisement, each of at most %d bytes", rules.NameSize)
 	}
+	if rules.Version > thirdVersion && rules.longText(a.Addrs...) {
+		return refuse(Invalid, "an address may take %d bytes", rules.TextSize)
+	}
 	if reason := x.barred(a.Publisher, a.Open); reason != "" {
 		return refuse(Forbidden, "%s", reason)
 	}

@@ -12,12 +12,13 @@ import (
 
 // Every command, query, reply and stored record starts with the version of its encoding.
 const (
-	// firstEncoding is that of release 92966d8, and secondEncoding that of 1f2b03a. No release has those between.
+	// firstEncoding is that of release 92966d8, secondEncoding that of 1f2b03a, and thirdEncoding that of 202b94c. No release has those between.
 	// Rows stay in the table as they are until they next change.
 	firstEncoding  = 2
 	secondEncoding = 5
 	thirdEncoding  = 6
-	newestEncoding = thirdEncoding
+	fourthEncoding = 7
+	newestEncoding = fourthEncoding
 )
 
 // A coder either writes or reads, so that one method per type lists its fields for both.

@@ -55,6 +55,9 @@ func (q *query) code(c *coder) {
 // pageBytes is the size at which a page ends. One provider adds at most RuleSet.ExtendedBytes and a little more.
 const pageBytes = 1 << 20
 
+// pageRead also ends a page, once that much has been read for it.
+const pageRead = 32 << 20
+
 // A page is the reply to every query.
 type page struct {
 	// Items are each encoded by themselves.
@@ -82,7 +85,7 @@ func (p *page) fill(s *state, prefix []byte, after string, add func(rest string)
 		for _, item := range p.Items[n:] {
 			size += len(item)
 		}
-		p.Next, p.More = rest, size >= pageBytes
+		p.Next, p.More = rest, size >= pageBytes || s.read >= pageRead
 		return !p.More
 	})
 }
@@ -206,7 +209,7 @@ func (s *state) publisher(id peer.ID, open bool, published index.Position) *Publ
 	if p.Cursor.Defined() {
 		p.CursorAge = s.verdict(id, &Ad{CID: p.Cursor}, open).Age
 	}
-	if !s.resumable(p.Partial) {
+	if !s.resumable(p.Partial) || p.Partial.Resume == nil {
 		p.Partial = Partial{}
 	}
 	return p

@@ -63,6 +63,10 @@ type RuleSet struct {
 	SweepRows uint64
 	// RefreshRows and RefreshBytes bound what one step of a refresh reads, and what it sends to nodes.
 	RefreshRows, RefreshBytes uint64
+	// SweepBytes bounds the size of what one step of a sweep reads, unless it is 0.
+	SweepBytes uint64
+	// TextSize bounds an address, a reason or a place in an advertisement's entries.
+	TextSize uint64
 }
 
 // firstRules are those of release 92966d8, which wrote none to its log. They never change.
@@ -87,6 +91,7 @@ func NewestRules() RuleSet {
 		// Twice the default crowding quota gives 20 samples, just over DenseKeys. A node reads that many entries in 7 ms.
 		SampleBits: 12,
 		RecentAds:  10_000, SweepShare: 8, SweepRows: 1024, RefreshRows: 4096, RefreshBytes: 1 << 20,
+		SweepBytes: 4 << 20, TextSize: maxTextSize,
 	}
 }
 
@@ -102,6 +107,10 @@ func (r *RuleSet) code(c *coder) {
 	}
 	if c.has(secondEncoding) {
 		number(c, &r.SampleBits)
+	}
+	if c.has(fourthEncoding) {
+		number(c, &r.SweepBytes)
+		number(c, &r.TextSize)
 	}
 }
 

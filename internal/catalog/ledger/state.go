@@ -63,6 +63,8 @@ type state struct {
 	contexts  map[string]*contextRecord
 	// lastMark is the one read last, since a verdict asks about it twice.
 	lastMark markRow
+	// read counts the bytes of the rows that were loaded or scanned.
+	read uint64
 }
 
 type markRow struct {
@@ -73,13 +75,14 @@ type markRow struct {
 }
 
 func newState(t table.Reader) *state {
-	return &state{t, nil, map[peer.ID]*Policy{}, map[peer.ID]*Chain{}, map[peer.ID]*provider{}, map[string]*contextRecord{}, markRow{}}
+	return &state{t, nil, map[peer.ID]*Policy{}, map[peer.ID]*Chain{}, map[peer.ID]*provider{}, map[string]*contextRecord{}, markRow{}, 0}
 }
 
 // load fills v from the table, or leaves it alone and returns false.
 func (s *state) load(k []byte, v coded) bool {
 	data, found := s.t.Get(k)
 	if found {
+		s.read += uint64(len(data))
 		mustDecode(data, v)
 	}
 	return found
@@ -104,6 +107,7 @@ func (s *state) scan(prefix []byte, after string, visit func(rest string, value 
 // scanFrom is scan for the keys that go on with from, or more.
 func (s *state) scanFrom(prefix []byte, from string, visit func(rest string, value []byte) bool) {
 	s.t.Scan(append(bytes.Clone(prefix), from...), table.PrefixEnd(prefix), func(k, value []byte) bool {
+		s.read += uint64(len(k) + len(value))
 		return visit(string(k[len(prefix):]), bytes.Clone(value))
 	})
 }
@@ -120,8 +124,16 @@ func cached[K ~string, T any, P pointerTo[T]](s *state, cache map[K]P, space byt
 }
 
 func (s *state) policy(id peer.ID) *Policy     { return cached(s, s.policies, policySpace, id) }
-func (s *state) chain(id peer.ID) *Chain       { return cached(s, s.chains, chainSpace, id) }
 func (s *state) provider(id peer.ID) *provider { return cached(s, s.providers, providerSpace, id) }
+
+func (s *state) chain(id peer.ID) *Chain {
+	ch, ok := s.chains[id]
+	if !ok {
+		ch = cached(s, s.chains, chainSpace, id)
+		ch.trim(s.rules())
+	}
+	return ch
+}
 
 func (s *state) context(number index.ProviderNumber, id []byte) *contextRecord {
 	return cached(s, s.contexts, contextSpace, contextName(number, id))

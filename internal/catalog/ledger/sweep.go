@@ -50,13 +50,14 @@ var sweptSpaces = [...]byte{appliedSpace, markSpace, chainSpace, sampleSpace}
 
 // sweep takes the pass a step further, within one space.
 func (x *tx) sweep(settled index.Position) {
-	s, left := &x.global.Sweep, x.rules().SweepRows
+	s, r := &x.global.Sweep, x.rules()
+	left := r.SweepRows
 	if s.Stage == 0 {
 		*s = sweep{Stage: 1}
 	}
 	space, finished := sweptSpaces[s.Stage-1], true
 	x.scanFrom(key(space), s.From, func(rest string, value []byte) bool {
-		s.From, finished = rest, left > 0
+		s.From, finished = rest, left == r.SweepRows || left > 0 && (r.SweepBytes == 0 || x.read < r.SweepBytes)
 		if !finished {
 			return false
 		}

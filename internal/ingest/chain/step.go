@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/ipfs/go-cid"
+
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
 const (
@@ -186,7 +189,10 @@ func (r *round) aborted(s *step, err error) error {
 	}
 	r.pending = nil
 	refusal, ok := errors.AsType[*ledger.Refusal](err)
-	if !ok || len(s.Ops) == 0 {
+	if errors.Is(err, control.ErrRefused) {
+		refusal, ok = &ledger.Refusal{Cause: ledger.Invalid}, true
+	}
+	if !ok {
 		return err
 	}
 	if refusal.Op > 0 || len(s.Ops) > 1 && refusal.Cause == ledger.OverLimit {
@@ -196,10 +202,17 @@ func (r *round) aborted(s *step, err error) error {
 			return fmt.Errorf("%w: %w", errReplan, err)
 		}
 	}
-	if refusal.Cause != ledger.OverLimit {
+	if refusal.Cause == ledger.Outdated {
 		return err
 	}
-	r.token, r.progress, r.overLimit = s.From, r.chain.Progress, s.Ops[0].Ad.CID
+	// The same step would be refused again, so the chain waits.
+	r.token, r.progress = s.From, r.chain.Progress
+	if len(s.Ops) == 0 {
+		return blockedAt(cid.Undef, "the catalog does not take the chain's next step: %w", err)
+	}
+	if refusal.Cause == ledger.OverLimit {
+		r.overLimit = s.Ops[0].Ad.CID
+	}
 	r.progress.Head, r.progress.Forked, r.progress.Lag = s.Progress.Head, s.Progress.Forked, s.Progress.Lag+s.ads
 	r.progress.Presence, r.progress.Silence = ledger.Present, 0
 	return blockedAt(s.Ops[0].Ad.CID, "advertisement %s: %w", s.Ops[0].Ad.CID, err)

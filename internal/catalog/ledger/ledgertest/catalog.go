@@ -94,6 +94,13 @@ func (c *Catalog) Size() (rows, bytes int) {
 	return rows, bytes
 }
 
+// BytesRead returns how much the ledger has read from its table.
+func (c *Catalog) BytesRead() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.table.read
+}
+
 // Reindex does what a restore with --reindex does, to the table and to the nodes.
 func (c *Catalog) Reindex() {
 	c.mu.Lock()

@@ -11,6 +11,8 @@ type memTable struct {
 	db *pebble.DB
 	// writes counts the calls that change it.
 	writes int
+	// read counts the bytes of the values that it has given.
+	read int
 }
 
 func must(err error) {
@@ -25,6 +27,7 @@ func (t *memTable) Get(key []byte) ([]byte, bool) {
 		return nil, false
 	}
 	defer closer.Close()
+	t.read += len(value)
 	return bytes.Clone(value), true
 }
 
@@ -32,6 +35,7 @@ func (t *memTable) Scan(first, end []byte, visit func(key, value []byte) bool) {
 	it, err := t.db.NewIter(&pebble.IterOptions{LowerBound: first, UpperBound: end})
 	must(err)
 	for ok := it.First(); ok && visit(it.Key(), it.Value()); {
+		t.read += len(it.Value())
 		ok = it.Next()
 	}
 	must(it.Close())

@@ -1,0 +1,77 @@
+package ledger_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/multiformats/go-multihash"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+)
+
+var longText = strings.Repeat("x", 100_000)
+
+func peerNamed(v any) peer.ID { return peer.ID(name(v).Hash()) }
+
+func longLink(size int) cid.Cid {
+	inline, _ := multihash.Encode(make([]byte, size), multihash.IDENTITY)
+	return cid.NewCidV1(cid.DagCBOR, inline)
+}
+
+func TestEveryFieldOfAStepIsBounded(t *testing.T) {
+	for field, lengthen := range map[string]func(*ledger.Advance){
+		"head":       func(a *ledger.Advance) { a.Progress.Head = longLink(300) },
+		"blocked":    func(a *ledger.Advance) { a.Progress.Blocked = longLink(300) },
+		"queued":     func(a *ledger.Advance) { a.Queued = []cid.Cid{longLink(300)} },
+		"waiting":    func(a *ledger.Advance) { a.Progress.Waiting = longText },
+		"unfollowed": func(a *ledger.Advance) { a.Progress.Unfollowed = longText },
+		"address":    func(a *ledger.Advance) { a.Progress.Addrs = []string{longText} },
+		"addresses":  func(a *ledger.Advance) { a.Progress.Addrs = make([]string, 1000) },
+		"name":       func(a *ledger.Advance) { a.Ops[0].Ad.CID = longLink(300) },
+		"entries":    func(a *ledger.Advance) { a.Ops[0].Ad.Entries = longLink(300) },
+		"context":    func(a *ledger.Advance) { a.Ops[0].Ad.ContextID = make([]byte, 300) },
+		"metadata":   func(a *ledger.Advance) { a.Ops[0].Ad.Metadata = []byte(longText) },
+		"reason":     func(a *ledger.Advance) { a.Ops[0].Reason = longText },
+		"resume":     func(a *ledger.Advance) { a.Ops[0].Resume = []byte(longText) },
+	} {
+		step := advance(0, add(1, "a"))
+		lengthen(step)
+		refusal, ok := errors.AsType[*ledger.Refusal](send(ledgertest.New(t, index.Compact), auth.Ingest, step))
+		if !ok || refusal.Cause != ledger.OverLimit {
+			t.Errorf("a long %s gets %v", field, refusal)
+		}
+	}
+}
+
+func TestHugeRowsOfTheThirdRulesAreReadAFewAtATime(t *testing.T) {
+	const chains, size = 24, 1 << 20
+	c := ledgertest.NewUnderFirstRules(t, index.Compact)
+	c.Adopt(ledgertest.ThirdRules())
+	for n := range chains {
+		step := advance(0, with(add(n, "a"), func(op *ledger.Op) { op.Resume = make([]byte, size) }))
+		step.Publisher = peerNamed(n)
+		step.Ops[0].Ad.Provider, step.Ops[0].Ad.Signer = step.Publisher, step.Publisher
+		if err := send(c, auth.Ingest, step); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if p, err := c.Client(auth.Ingest).Publisher(t.Context(), peerNamed(0), true); err != nil || p.Partial.Ad.Defined() {
+		t.Fatalf("a worker is told to go on from %d bytes (%v)", len(p.Partial.Resume), err)
+	}
+	c.Adopt(ledger.NewestRules())
+	for more := true; more; {
+		before := c.BytesRead()
+		if more = c.KeepUp(); c.BytesRead()-before > 8*size {
+			t.Fatalf("a step of the sweep has read %d bytes", c.BytesRead()-before)
+		}
+	}
+	if c.BytesRead() < chains*size {
+		t.Fatal("the sweep has not read the chains")
+	}
+}
