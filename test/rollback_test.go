@@ -4,7 +4,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/hushdex/hushdex/client"
@@ -79,12 +78,13 @@ func TestARestoreKeepsLaterKeysAndPolicyOrNeedsTheOperatorsWord(t *testing.T) {
 	kept := must(os.ReadFile(orders))
 	destroy(c.Processes...)
 	startAll(t, c.Processes...)
-	change("provider", "allow", bad.id.String())
-	ends(t, 2, "another cluster", "catalog", "restore", backup, "--dir", t.TempDir(), "--reindex", "--keep", orders)
-	for _, path := range must(filepath.Glob(orders + ".*")) {
-		if !strings.HasSuffix(path, ".lock") && string(must(os.ReadFile(path))) == string(kept) {
-			return
-		}
+	ends(t, 0, "was not replaced.*another cluster(?s:.*)--keep "+orders+`\.[0-9a-f]{16}`, "provider", "allow", bad.id.String(), "--dir", c.Dir)
+	ends(t, 2, "was not replaced.*another cluster", "catalog", "backup", backup, "--dir", c.Dir)
+	ends(t, 2, "never restored", "catalog", "open", "--dir", c.Dir)
+	if string(must(os.ReadFile(orders))) != string(kept) {
+		t.Error("the lost cluster's keys and policy are gone")
 	}
-	t.Error("the lost cluster's keys and policy are gone")
+	aside := must(filepath.Glob(orders + ".????????????????"))
+	ends(t, 2, "another cluster", "catalog", "restore", backup, "--dir", t.TempDir(), "--reindex", "--keep", aside[0])
+	succeed(t, "catalog", "restore", backup, "--dir", t.TempDir(), "--reindex", "--keep", orders)
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"os"
 	"time"
 
@@ -18,11 +20,20 @@ import (
 // noteOrders follows each change of keys or policy. The change stands even if they cannot be saved.
 func noteOrders(ctx context.Context, cmd *cobra.Command, flags *process.AdminFlags, client *control.Client) {
 	const outdated = "The last backup is now out of date: run `hushdex catalog backup`."
-	if err := admin.SaveOrders(ctx, client, flags.OrdersFile()); err != nil {
-		cmd.PrintErrf("%s Until then a restore would undo this change, since %s could not be written: %v\n", outdated, flags.OrdersFile(), err)
-	} else {
-		cmd.PrintErrf("%s Until then a restore keeps this change with --keep %s\n", outdated, flags.OrdersFile())
+	host, _ := os.Hostname() // it only helps to find the file
+	note := control.Order{NoteOrder: fmt.Sprintf("at %s on %s", time.Now().Format(time.RFC3339), cmp.Or(host, "an unknown machine"))}
+	if err := insist(ctx, client, note, io.Discard); err != nil {
+		cmd.PrintErrf("The workers could not be told of this change, so a restore that undoes it may go unnoticed: %v\n", err)
 	}
+	saved, err := admin.SaveOrders(ctx, client, flags.OrdersFile())
+	if saved == "" {
+		cmd.PrintErrf("%s Until then a restore would undo this change, since %s could not be written: %v\n", outdated, flags.OrdersFile(), err)
+		return
+	}
+	if err != nil {
+		cmd.PrintErrln(err)
+	}
+	cmd.PrintErrf("%s Until then a restore keeps this change with --keep %s\n", outdated, saved)
 }
 
 func backupCommand() *cobra.Command {
@@ -30,8 +41,9 @@ func backupCommand() *cobra.Command {
 		Use:   "backup FILE",
 		Short: "Save the running catalog to a file",
 		Long: `Save one consistent state of the running catalog: the operator's policy, the
-publishers and their chains, the shard map and the sealing secret. It holds no
-entries. Guard it as you do the credentials. FILE is replaced only by a whole backup.`,
+publishers and their chains, the shard map and the sealing secret. It has all that was
+confirmed before the command began, but no acknowledged entries. Guard it as you do the
+credentials. FILE is replaced only by a whole backup of the same cluster that is no older.`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := process.AddAdminFlags(cmd.Flags())
@@ -40,7 +52,7 @@ entries. Guard it as you do the credentials. FILE is replaced only by a whole ba
 			if err := admin.Backup(ctx, client, args[0]); err != nil {
 				return err
 			}
-			if err := admin.SaveOrders(ctx, client, flags.OrdersFile()); err != nil {
+			if _, err := admin.SaveOrders(ctx, client, flags.OrdersFile()); err != nil {
 				cmd.PrintErrf("The backup is whole, but %s could not be brought up to date: %v\n", flags.OrdersFile(), err)
 			}
 			return nil
@@ -68,7 +80,7 @@ save the present ones in admin/orders, among the credentials that they used.`,
 	}
 	dir := cmd.Flags().String("dir", "", "the member's `folder`, which must be empty")
 	reindex := cmd.Flags().Bool("reindex", false, "start with empty nodes, and ingest every chain again")
-	keep := cmd.Flags().String("keep", "", "take the keys and the policy from this `file`: admin/orders, or a newer backup")
+	keep := cmd.Flags().StringArray("keep", nil, "take the keys and the policy from this `file`: admin/orders, or a newer backup; of several, the newest counts")
 	rollback := cmd.Flags().Bool("accept-rollback", false, "take the keys and the policy from the backup, undoing any later change")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	cmd.MarkFlagsMutuallyExclusive("keep", "accept-rollback")
@@ -79,20 +91,21 @@ save the present ones in admin/orders, among the credentials that they used.`,
 		}
 		defer backup.Close()
 		var orders *admin.Orders
+		source := args[0]
 		switch {
-		case *keep != "":
-			if orders, err = admin.ReadOrders(*keep); err != nil {
+		case len(*keep) > 0:
+			if orders, err = admin.ReadNewestOrders(*keep); err != nil {
 				return err
 			}
+			source = orders.Path
 		case !*rollback:
 			return errors.New("nothing was restored. The backup would undo every later change of keys and policy: a retired key would work again, " +
 				"a newer pin would not, and denied providers would return. Keep the present ones with --keep CREDENTIALS/admin/orders, " +
-				"from the machine that gave the last order, or add --accept-rollback")
+				"once for each machine that gives orders, or add --accept-rollback")
 		}
 		if err := admin.Restore(vfs.Default, *dir, backup, *reindex, orders); err != nil {
 			return err
 		}
-		source := cmp.Or(*keep, args[0])
 		if info, err := os.Stat(source); err == nil {
 			cmd.PrintErrf("Keys and policy are those of %s, last written at %s. Any later change is undone.\n", source, info.ModTime().Format(time.RFC3339))
 		}

@@ -83,7 +83,7 @@ func (o *ingestOptions) run(ctx context.Context) error {
 		Self:    control.Worker{Name: p.Name, Mesh: p.Mesh, URL: p.URL},
 		Catalog: catalog, Mesh: p.Loop, Publishers: network,
 		Open: o.open, Timing: o.timing,
-		FS: vfs.Default, Dir: filepath.Join(p.Dir, "spool"), KeysDir: filepath.Join(p.Dir, "keys"),
+		FS: vfs.Default, Dir: filepath.Join(p.Dir, "spool"), KeysDir: filepath.Join(p.Dir, "keys"), MemoFile: filepath.Join(p.Dir, "last-order"),
 		Log: p.Log, Metrics: p.Metrics,
 	})
 	p.Handle(loop.CatalogProtocol, catalog.Receive)

@@ -19,8 +19,11 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
-// orderAttempts covers an election or two.
-const orderAttempts = 4
+const (
+	// insistFor covers several elections. A hand-over refuses orders at once, so attempts are insistPause apart.
+	insistFor   = 25 * time.Second
+	insistPause = 200 * time.Millisecond
+)
 
 func init() {
 	const startFirst = "Start the new member first, with an empty --dir and the new list in --catalog.\n"
@@ -62,12 +65,12 @@ func memberCommand(use, short string, count int, help string, order func(addrs [
 
 // insist gives an order that is safe to repeat, and prints its effect.
 func insist(ctx context.Context, client *control.Client, order control.Order, out io.Writer) error {
-	for attempt := 1; ; attempt++ {
+	for deadline := time.Now().Add(insistFor); ; time.Sleep(insistPause) {
 		effect, err := ledger.Promise(func(done func(string, error)) { client.Administer(order, done) })(ctx)
 		if err == nil {
 			fmt.Fprintln(out, effect)
 		}
-		if !errors.Is(err, control.ErrUnavailable) || attempt == orderAttempts {
+		if !errors.Is(err, control.ErrUnavailable) || time.Now().After(deadline) {
 			return err
 		}
 	}
@@ -100,6 +103,7 @@ func openCommand() *cobra.Command {
 	}
 	flags := process.AddAdminFlags(cmd.Flags())
 	force := cmd.Flags().Bool("force", false, "open although some chains are not back, so that their content is not found")
+	rollback := cmd.Flags().Bool("accept-rollback", false, "open although the restore has undone changes of keys or policy")
 	addReasonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *control.Client) error {
@@ -117,7 +121,7 @@ func openCommand() *cobra.Command {
 				case err != nil:
 					return err
 				case shown >= max(through, 1):
-					if err := insist(ctx, client, control.Order{Open: true}, io.Discard); err != nil {
+					if err := insist(ctx, client, control.Order{Open: true, AcceptRollback: *rollback}, io.Discard); err != nil {
 						return err
 					}
 					addToHistory(ctx, cmd, client)

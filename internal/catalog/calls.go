@@ -52,6 +52,9 @@ func (c *Catalog) receiveCall(m loop.Message, via loop.Addr) {
 		return
 	}
 	from := caller{m.From, m.Role, request.ID, via}
+	if m.Role == auth.Ingest && c.lead != nil {
+		c.lead.ingesting = true
+	}
 	var worker control.Joining
 	var order control.Order
 	switch {

@@ -76,6 +76,9 @@ type Catalog struct {
 	expected   expectedFronts
 	// restoredKeys are those of the cluster that a restore replaced. They go into the first shard map.
 	restoredKeys index.OHTTPKeys
+	// restored is the row that a restore with a reindex has left, if any.
+	restored Vintage
+	notes    orderNotes
 	// committed and applied are the newest records that state and the table reflect.
 	committed, applied index.Position
 	// afterApply holds what waits for the table, by rising position.

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"time"
@@ -30,6 +31,8 @@ type leader struct {
 
 	// vouched is set once nodes have shown that the log holds all that was ever published.
 	vouched bool
+	// undone is the newest note that a worker has shown, of an order that the catalog lacks.
+	undone orderNote
 	// lookups and slowLookups sum the nodes' reports, for workers to pace themselves by.
 	lookups, slowLookups uint64
 
@@ -79,7 +82,7 @@ func (l *leader) start() {
 		return
 	}
 	if l.state.Cluster == 0 {
-		f := founding{Cluster: replication.ClusterID(l.env.Rand().Uint64() | 1), Sealing: control.Sealing{Format: l.cfg.Format}}
+		f := founding{Cluster: replication.ClusterID(l.env.Rand().Uint64() | 1), Sealing: control.Sealing{Format: cmp.Or(l.state.Sealing.Format, l.cfg.Format)}}
 		l.fillRandom(f.Sealing.Secret[:])
 		l.propose(f.append(recordOf(kindFounding)))
 	}

@@ -22,6 +22,18 @@ func outcomeKey(at index.Position) []byte {
 	return binary.BigEndian.AppendUint64([]byte{table.CatalogSpace, 'o'}, uint64(at))
 }
 
+func outcomePosition(key []byte) index.Position {
+	return index.Position(binary.BigEndian.Uint64(key[len(key)-8:]))
+}
+
+// dropOutcomes deletes the rows that are not needed once state.Oldest has moved from one position to another.
+func dropOutcomes(t table.Writer, from, to index.Position) {
+	if to > from {
+		t.DeleteRange(outcomeKey(from+1), outcomeKey(to+1))
+		t.DeleteRange(digestKey(from), digestKey(to))
+	}
+}
+
 // An outcome is a change whose runs are still in the step's record.
 type outcome struct {
 	change      index.Change
@@ -77,6 +89,10 @@ func (m machine) Load(t table.Reader, applied uint64) {
 		m.env.Halt(err)
 		return
 	}
+	if err = cmp.Or(m.notes.load(t), loadRow(t, vintageKey, &m.restored, readVintageRow)); err != nil {
+		m.env.Halt(err)
+		return
+	}
 	m.committed, m.checkpoints = index.Position(applied), loadCheckpoints(t, &m.state)
 	m.holders, m.state.earlier = loadHolders(t), loadEarlierEpochs(t)
 	m.feeder.forget(m.committed)
@@ -109,6 +125,8 @@ func (m machine) Commit(e raftlog.Entry) {
 		m.pairs = record
 	case expectedFronts:
 		m.expected = record
+	case orderNote:
+		m.notes.last = record
 	}
 	if err := m.checkRules(); err != nil {
 		m.env.Halt(err)
@@ -138,10 +156,7 @@ func (m machine) Apply(e raftlog.Entry, t table.Writer) (done func()) {
 		after.earlier.write(t)
 	}
 	applyMaps(t, &before, &after, record)
-	if after.Oldest > before.Oldest {
-		t.DeleteRange(outcomeKey(before.Oldest+1), outcomeKey(after.Oldest+1))
-		t.DeleteRange(digestKey(before.Oldest), digestKey(after.Oldest))
-	}
+	dropOutcomes(t, before.Oldest, after.Oldest)
 
 	var result control.Outcome
 	var runs []index.Run
@@ -152,6 +167,8 @@ func (m machine) Apply(e raftlog.Entry, t table.Writer) (done func()) {
 		t.Set(pairsKey, record.append(nil))
 	case expectedFronts:
 		t.Set(expectedFrontsKey, record.append(nil))
+	case orderNote:
+		t.Set(lastNoteKey, record.append(nil))
 	case remap:
 		result.Change.Map = record.Map
 	case control.Rules:

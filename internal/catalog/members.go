@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/catalog/raftlog"
-	"github.com/hushdex/hushdex/internal/platform/codec"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
@@ -38,29 +37,5 @@ func (l *leader) changeMembers(from caller, order control.Order) {
 		default:
 			l.replyJSON(from, fmt.Sprint("the catalog's members are ", l.member.Status().Members))
 		}
-	})
-}
-
-func (l *leader) onOpen(from caller) {
-	if at, ok := l.propose(recordOf(kindOpening)); ok {
-		l.replyWhenApplied(from, at, "the index is open for lookups")
-	} else {
-		l.reply(from, control.Unavailable, nil)
-	}
-}
-
-func (l *leader) onBackup(from caller, body []byte) {
-	r := codec.NewReader(body)
-	id, first := r.Uint64(), r.Bytes()
-	if r.Close() != nil {
-		l.refuse(from, "the request is malformed")
-		return
-	}
-	l.member.ReadSnapshot(from.addr, id, first, func(pairs, next []byte, err error) {
-		if err != nil {
-			l.refuse(from, err.Error())
-			return
-		}
-		l.reply(from, control.Done, append(codec.AppendBytes(nil, next), pairs...))
 	})
 }

@@ -25,6 +25,7 @@ const (
 	kindEnrolment
 	kindPairs
 	kindExpectedFronts
+	kindOrderNote
 )
 
 // A founding gives a cluster its identity. Only the first one counts.
@@ -128,6 +129,8 @@ func decodeRecord(data []byte) (record any, err error) {
 		record = readEnrolment(r)
 	case kindPairs:
 		record = readPairs(r)
+	case kindOrderNote:
+		record = readOrderNote(r)
 	case kindExpectedFronts:
 		record = readExpectedFronts(r)
 	default:

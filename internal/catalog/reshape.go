@@ -273,7 +273,11 @@ func (l *leader) onOrder(from caller, order control.Order) {
 		return
 	}
 	if order.Open {
-		l.onOpen(from)
+		l.onOpen(from, order.AcceptRollback)
+		return
+	}
+	if order.NoteOrder != "" {
+		l.noteOrder(from, order.NoteOrder)
 		return
 	}
 	if order.ForgetFront != "" {

@@ -7,57 +7,8 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/codec"
-	"github.com/hushdex/hushdex/internal/proto/replication"
+	"github.com/hushdex/hushdex/internal/proto/control"
 )
-
-var vintageKey = []byte{table.CatalogSpace, 'v'}
-
-// A Vintage says which index a table is of, and how new. Founding the cluster anew changes
-// its ID and starts its positions again, so such a restore leaves a row with the first two fields.
-type Vintage struct {
-	// Origin is the ID that the cluster first had.
-	Origin      replication.ClusterID
-	Refoundings uint64
-	Head        index.Position
-}
-
-// ReadVintage takes a whole table, or the rows of KeyPrefixes.
-func ReadVintage(t table.Reader) (v Vintage, err error) {
-	if row, found := t.Get(vintageKey); found {
-		r := codec.NewReader(row)
-		v = Vintage{codec.Uint[replication.ClusterID](r), r.Uint64(), codec.Uint[index.Position](r)}
-		err = r.Close()
-	}
-	s, stateErr := readState(t)
-	v.Origin, v.Head = cmp.Or(v.Origin, s.Cluster), max(v.Head, s.Head)
-	return v, cmp.Or(err, stateErr)
-}
-
-func (v Vintage) encode() []byte {
-	return codec.AppendUint(codec.AppendUint(codec.AppendUint(nil, v.Origin), v.Refoundings), v.Head)
-}
-
-// Succeeds returns nil if v is of the same index as old, and no older.
-func (v Vintage) Succeeds(old Vintage) error {
-	if v.Origin != old.Origin {
-		return errors.New("is of another cluster")
-	}
-	if cmp.Or(cmp.Compare(v.Refoundings, old.Refoundings), cmp.Compare(v.Head, old.Head)) < 0 {
-		return errors.New("is older")
-	}
-	return nil
-}
-
-// KeyPrefixes cover the rows that give the Oblivious HTTP keys and the vintage.
-func KeyPrefixes() [][]byte { return [][]byte{mapKey, stateKey, vintageKey} }
-
-// DropSecret takes the sealing secret out of such rows, and leaves the vintage.
-func DropSecret(rows table.Rows) error {
-	v, err := ReadVintage(rows)
-	rows[string(vintageKey)] = v.encode()
-	delete(rows, string(stateKey))
-	return err
-}
 
 // ReadKeys returns the Oblivious HTTP keys of a table.
 func ReadKeys(t table.Reader) (index.OHTTPKeys, error) {
@@ -73,18 +24,77 @@ func ReadKeys(t table.Reader) (index.OHTTPKeys, error) {
 	return m.OHTTP, nil
 }
 
-// Refound makes a restored table found a new cluster, for empty nodes, with the Oblivious HTTP keys of
-// newest, which may be t itself. That cluster is closed, since it would deny content that was acknowledged.
-// The caller must make the ledger start over.
+// Refound makes a restored table found a new cluster of the same format, for empty nodes, with the Oblivious HTTP keys of
+// newest. That cluster is closed, since it would deny content that was acknowledged. If newest is nil, the keys
+// are t's own, and the operator accepts that later orders are undone. The caller must make the ledger start over.
 func Refound(t table.Writer, newest table.Reader) error {
+	rolledBack := newest == nil
+	if rolledBack {
+		newest = t
+	}
+	var notes orderNotes
 	v, err := ReadVintage(newest)
+	old, stateErr := readState(t)
+	err = cmp.Or(err, stateErr, notes.load(newest))
 	lastMap, hadMap := newest.Get(mapKey)
 	space := []byte{table.CatalogSpace}
 	t.DeleteRange(space, table.PrefixEnd(space))
 	if hadMap {
 		t.Set(mapKey, lastMap) // only for its keys, which readers have pinned
 	}
-	t.Set(vintageKey, Vintage{Origin: v.Origin, Refoundings: v.Refoundings + 1}.encode())
-	t.Set(stateKey, (&state{Closed: true}).encode())
+	if rolledBack {
+		t.Set(rollbackKey, nil)
+	}
+	t.Set(keptNoteKey, notes.newest().append(nil))
+	t.Set(vintageKey, Vintage{Origin: v.Origin, Refoundings: v.Refoundings + 1}.append(nil))
+	t.Set(stateKey, (&state{founding: founding{Sealing: control.Sealing{Format: old.Sealing.Format}}, Closed: true}).encode())
 	return err
+}
+
+// Resume makes a restored table go on with the nodes that it had. The log is gone, so they can follow
+// only from the last step whose entries were left there. A node that is further behind copies from its group.
+func Resume(t table.Writer) error {
+	s, err := readState(t)
+	if err != nil {
+		return err
+	}
+	oldest := s.Oldest
+	t.Scan(outcomeKey(s.Oldest+1), outcomeKey(s.Head+1), func(key, row []byte) bool {
+		var stored outcome
+		if stored, err = decodeOutcome(row); len(stored.generations) > 0 {
+			oldest = outcomePosition(key)
+		}
+		return err == nil
+	})
+	if err != nil {
+		return err
+	}
+	if oldest > s.Published {
+		return errors.New("the backup was taken while advertisements awaited acknowledgement, and lacks their entries, so restoring it takes --reindex")
+	}
+	dropOutcomes(t, s.Oldest, oldest)
+	s.Oldest = oldest
+	t.Set(stateKey, s.encode())
+	return nil
+}
+
+// onOpen lets a restored index answer.
+func (l *leader) onOpen(from caller, acceptRollback bool) {
+	switch wait := l.since + workerJoinWindow - l.env.Now(); {
+	case !l.current():
+		l.reply(from, control.Unavailable, nil)
+	case !l.state.Closed && l.restored.Refoundings == 0:
+		l.refuse(from, "this index was never restored with --reindex, so there is nothing to open. If you did restore it so, "+
+			"the members have not found that folder, and have founded an empty index: stop everything, check --dir, and restore again")
+	case wait > 0: // for the workers' notes
+		l.env.After(wait, func() { l.onOpen(from, acceptRollback) })
+	case l.undoneOrders() != "" && !acceptRollback:
+		l.refuse(from, l.undoneOrders())
+	default:
+		if at, ok := l.propose(recordOf(kindOpening)); ok {
+			l.replyWhenApplied(from, at, "the index is open for lookups")
+		} else {
+			l.reply(from, control.Unavailable, nil)
+		}
+	}
 }

@@ -24,6 +24,9 @@ const (
 // upkeep is the state of proposing the ledger's own steps. One is unpublished at a time, so they go at the nodes' pace.
 type upkeep struct {
 	askingLedger bool
+	// ingesting is set if a worker has been heard since the last backup. Until then only urgent steps are
+	// proposed, since any step moves the nodes past the backup, and restoring it would take a reindex.
+	ingesting bool
 	// upkeepAt is the position of the last such step.
 	upkeepAt index.Position
 	// upkeepTime is when it was proposed, and commandBytes the size of the commands received since.
@@ -57,7 +60,7 @@ func (l *leader) keepUp() {
 	}, func() {
 		l.askingLedger = false
 		// A table that cannot be read makes this member hand over, and the log says why.
-		if err == nil && command != nil && l.current() && (urgent || l.rested()) {
+		if err == nil && command != nil && l.current() && (urgent || l.ingesting && l.rested()) {
 			l.upkeepTime, l.commandBytes = l.env.Now(), 0
 			l.upkeepAt, _ = l.propose(encodeStep(l.epoch, auth.Catalog, control.Step{Command: command}.Append(nil)))
 		}

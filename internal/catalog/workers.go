@@ -36,7 +36,7 @@ func (l *leader) onJoin(from caller, worker control.Joining) {
 	roster := control.Roster{Sealing: control.Sealing{Format: l.state.Sealing.Format}, Published: l.state.Published, Stalled: l.stalled()}
 	roster.Lookups, roster.SlowLookups, roster.StepEntries = l.lookups, l.slowLookups, l.roundEntries
 	if from.role == auth.Ingest {
-		roster.Sealing = l.state.Sealing
+		roster.Sealing, roster.Memo = l.state.Sealing, l.reviewMemo(worker.Memo)
 	}
 	if from.role == auth.Ingest && worker.Name != "" {
 		i, known := slices.BinarySearchFunc(l.workers, worker.Name, func(w joinedWorker, name string) int { return cmp.Compare(w.Name, name) })

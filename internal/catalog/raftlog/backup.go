@@ -2,12 +2,14 @@ package raftlog
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/fnv"
 	"io"
+	"io/fs"
 	"log/slog"
 	"slices"
 
@@ -20,7 +22,10 @@ import (
 
 // A backup is backupMagic, pages of the table that each follow their length in
 // four bytes, an empty page, and the SHA-256 of all that.
-const backupMagic = "hushdex catalog backup 1\n"
+const (
+	magicStem   = "hushdex catalog "
+	backupMagic = magicStem + "backup 1\n"
+)
 
 // A restore starts a new lineage. Members of different lineages ignore each other,
 // because the same index no longer means the same table.
@@ -36,7 +41,21 @@ func (m *Member) lineage() uint64 {
 	return m.applier.lineage
 }
 
-var errBadBackup = errors.New("the backup is cut short or damaged")
+// folderUse reports whether a folder holds a catalog, or else the remains of a restore. A
+// member makes the log's folder before any table, and a restore never does.
+func folderUse(t *tables) (used, halfRestored bool, err error) {
+	newest, begun, err := t.newest()
+	_, logErr := t.cfg.FS.Stat(t.cfg.FS.PathJoin(t.cfg.Dir, logFolder))
+	if !errors.Is(logErr, fs.ErrNotExist) {
+		return true, false, cmp.Or(err, logErr)
+	}
+	return newest > 0, begun && newest == 0, err
+}
+
+// ErrNoBackup reports a file that is no whole backup or excerpt.
+var ErrNoBackup = errors.New("this is no whole backup of a catalog")
+
+var errBadBackup = fmt.Errorf("%w: it is cut short or damaged", ErrNoBackup)
 
 // WriteBackup writes the pages that a member serves, which read must fetch.
 func WriteBackup(w io.Writer, read func(first []byte) (pairs, next []byte, err error)) error {
@@ -66,15 +85,15 @@ func writePages(w io.Writer, magic string, read func(first []byte) (pairs, next 
 
 // Restore makes a member's folder from a backup, changed by edit. Its catalog has
 // the members that it is configured with; the others may start empty. Restore
-// refuses a folder that has been used, and leaves nothing behind if it fails.
-func Restore(fs vfs.FS, dir string, backup io.Reader, edit func(table.Writer) error) (err error) {
-	lock, err := lockDir(fs, dir)
+// refuses a folder that has been used, but not one whose restore was cut short. It leaves no table behind if it fails.
+func Restore(files vfs.FS, dir string, backup io.Reader, edit func(table.Writer) error) (err error) {
+	lock, err := lockDir(files, dir)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, lock.Close()) }()
-	t := newTables(Config{FS: fs, Dir: dir, Log: slog.Default()})
-	if numbers, err := t.list(); err != nil || len(numbers) > 0 {
+	t := newTables(Config{FS: files, Dir: dir, Log: slog.Default()})
+	if used, _, err := folderUse(t); err != nil || used {
 		return errors.Join(fmt.Errorf("%s already holds a catalog", dir), err)
 	}
 	defer func() { err = errors.Join(err, t.abandon(), t.close()) }()
@@ -106,27 +125,41 @@ func readPages(backup io.Reader, magics []string, take func(pairs []byte) error)
 	sum := sha256.New()
 	in := io.TeeReader(backup, sum)
 	magic := make([]byte, len(backupMagic))
-	if _, err := io.ReadFull(in, magic); err != nil || !slices.Contains(magics, string(magic)) {
+	switch _, err := io.ReadFull(in, magic); {
+	case err != nil:
+		return cutShort(err)
+	case slices.Contains(magics, string(magic)):
+	case bytes.HasPrefix(magic, []byte(magicStem)):
 		return errors.New("this is no backup of a catalog, or one from a newer program")
+	default:
+		return ErrNoBackup
 	}
 	for {
 		var size uint32
 		if err := binary.Read(in, binary.BigEndian, &size); err != nil || size > loop.MaxMessageSize {
-			return errors.Join(errBadBackup, err)
+			return cutShort(err)
 		}
 		if size == 0 {
 			break
 		}
 		pairs := make([]byte, size)
 		if _, err := io.ReadFull(in, pairs); err != nil {
-			return errors.Join(errBadBackup, err)
+			return cutShort(err)
 		}
 		if err := take(pairs); err != nil {
 			return err
 		}
 	}
 	if rest, err := io.ReadAll(io.LimitReader(backup, sha256.Size+1)); err != nil || !bytes.Equal(rest, sum.Sum(nil)) {
-		return errors.Join(errBadBackup, err)
+		return cutShort(err)
 	}
 	return nil
+}
+
+// cutShort tells a file that ends early or makes no sense from one that cannot be read, which may be whole.
+func cutShort(readErr error) error {
+	if readErr == nil || errors.Is(readErr, io.EOF) || errors.Is(readErr, io.ErrUnexpectedEOF) {
+		return errBadBackup
+	}
+	return readErr
 }

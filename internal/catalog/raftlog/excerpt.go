@@ -11,7 +11,7 @@ import (
 )
 
 // An excerpt is some rows of a table. Its file is like a backup's, apart from the start, so that nothing is restored from it alone.
-const excerptMagic = "hushdex catalog orders 1\n"
+const excerptMagic = magicStem + "orders 1\n"
 
 // FetchExcerpt returns the rows under some prefixes, from the pages that read fetches of one state. It passes over the others.
 func FetchExcerpt(prefixes [][]byte, read func(first []byte) (pairs, next []byte, err error)) (table.Rows, error) {

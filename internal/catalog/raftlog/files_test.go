@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"runtime"
 	"slices"
@@ -30,7 +31,7 @@ func backupOf(t *testing.T, c *cluster) []byte {
 	leader, _ := c.roles()
 	err := WriteBackup(&backup, func(first []byte) (pairs, next []byte, err error) {
 		served := false
-		machineOf(leader).ReadSnapshot("operator", 1, first, func(p, n []byte, e error) { pairs, next, err, served = p, n, e, true })
+		machineOf(leader).ReadSnapshot("operator", 1, first, nil, func(p, n []byte, e error) { pairs, next, err, served = p, n, e, true })
 		c.await("a page", func() bool { return served && !machineOf(leader).snapshotSessions["operator"].reading })
 		return pairs, next, err
 	})
@@ -236,5 +237,38 @@ func BenchmarkThreeMembers(b *testing.B) {
 			running.Wait()
 			b.StopTimer()
 		})
+	}
+}
+
+// A dyingReader ends the process, as far as Restore can tell, once half the backup is read.
+type dyingReader struct {
+	io.Reader
+	die func()
+}
+
+func (r dyingReader) Read(p []byte) (int, error) {
+	n, err := r.Reader.Read(p)
+	if err != nil {
+		r.die()
+	}
+	return n, err
+}
+
+func TestHalfRestoredFolderIsRefusedUntilTheRestoreIsRunAgain(t *testing.T) {
+	c := runningCluster(t, 1)
+	backup, fs := backupOf(t, c), vfs.NewCrashableMem()
+	var left *vfs.MemFS
+	half := dyingReader{bytes.NewReader(backup[:len(backup)/2]), func() { left = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: c.w.Rand}) }}
+	if Restore(fs, "catalog", half, nil) == nil {
+		t.Fatal("half a backup was restored")
+	}
+	for range 2 {
+		_, err := Open(loop.New(), Config{Self: "a", Peers: []loop.Addr{"a"}, FS: left, Dir: "catalog"}, &machine{c: c})
+		if err == nil || !strings.Contains(err.Error(), "cut short") {
+			t.Fatal(err)
+		}
+	}
+	if err := restore(left, backup); err != nil {
+		t.Fatal(err)
 	}
 }

@@ -133,6 +133,9 @@ func (m *Member) open() (err error) {
 	if err != nil {
 		return err
 	}
+	if _, halfRestored, err := folderUse(newTables(m.cfg)); err != nil || halfRestored {
+		return cmp.Or(err, errors.New("a restore into this folder was cut short: run `hushdex catalog restore` again"))
+	}
 	var saved hardState
 	m.log, saved, err = openLog(m.cfg)
 	if err != nil {

@@ -7,6 +7,8 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/wal"
 )
 
+const logFolder = "log"
+
 // The first byte of a record on disk. A new layout takes a new number.
 const (
 	// entryRecord replaces the entries at and after its index. It has the term of the
@@ -40,7 +42,7 @@ func openLog(cfg Config) (*entryLog, hardState, error) {
 	l := &entryLog{cacheSize: cachedSegments * cfg.SegmentSize}
 	var state hardState
 	var err error
-	l.file, err = wal.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, "log"), cfg.SegmentSize, func(at wal.Location, record []byte) error {
+	l.file, err = wal.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, logFolder), cfg.SegmentSize, func(at wal.Location, record []byte) error {
 		return l.replay(&state, at, record)
 	})
 	if err != nil {

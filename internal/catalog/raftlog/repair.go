@@ -114,7 +114,7 @@ func (m *Member) scrubSome() {
 			_, _ = m.log.read(entry.at)
 		}
 		if !tableDone {
-			_ = m.tables.view(func(r *reader) { _, key = r.page(key, scrubBytes) })
+			_ = m.tables.view(func(r *reader) { _, key, _ = r.page(key, scrubBytes, nil) })
 		}
 	}, func() {
 		s.busy, s.key, s.tableDone = false, key, key == nil

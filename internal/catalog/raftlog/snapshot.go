@@ -1,12 +1,14 @@
 package raftlog
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"math"
 	"slices"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 )
 
@@ -23,10 +25,14 @@ type snapshotSession struct {
 	reading bool
 }
 
+// A Rewrite returns the value that a backup has for a row.
+type Rewrite func(key, value []byte) ([]byte, error)
+
 // ReadSnapshot reads a page of the table, from the key first on, for a copy or a backup.
 // All pages with one client and copyID come from one state, and the first page
 // has no key. done runs off the loop, or never if an earlier page is still being read.
-func (m *Member) ReadSnapshot(client loop.Addr, copyID uint64, first []byte, done func(pairs, next []byte, err error)) {
+// rewriter, if not nil, is called with that state for each page, off the loop.
+func (m *Member) ReadSnapshot(client loop.Addr, copyID uint64, first []byte, rewriter func(table.Reader) Rewrite, done func(pairs, next []byte, err error)) {
 	l := m.snapshotSessions[client]
 	if l != nil && l.reading {
 		return
@@ -42,7 +48,7 @@ func (m *Member) ReadSnapshot(client loop.Addr, copyID uint64, first []byte, don
 	}
 	l.reading, l.used = true, m.env.Now()
 	m.env.Work(snapshotQueue, func() {
-		done(m.tables.readSnapshot(client, fresh, first, int(min(m.cfg.SegmentSize, maxPageSize))))
+		done(m.tables.readSnapshot(client, fresh, first, int(min(m.cfg.SegmentSize, maxPageSize)), rewriter))
 	}, func() { l.reading = false })
 }
 
@@ -55,18 +61,19 @@ func (m *Member) serveFetch(p *peer, f fetch) {
 		f.atLeast = l.index
 	}
 	head := m.head(p, pageKind)
-	m.ReadSnapshot(p.addr, f.copyID, f.first, func(pairs, next []byte, err error) {
+	m.ReadSnapshot(p.addr, f.copyID, f.first, nil, func(pairs, next []byte, err error) {
 		if err == nil {
 			m.env.Send(p.addr, loop.Bulk, page{f, next, pairs}.append(head))
 		}
 	})
 }
 
-func (t *tables) readSnapshot(to loop.Addr, fresh bool, first []byte, size int) (pairs, next []byte, err error) {
+func (t *tables) readSnapshot(to loop.Addr, fresh bool, first []byte, size int, rewriter func(table.Reader) Rewrite) (pairs, next []byte, err error) {
 	if fresh {
 		t.releaseSnapshot(to)
 	}
 	held := false
+	var rewriteErr error // which is no damage to the table
 	err = t.use(func(g *tableDB) error {
 		if fresh {
 			g.snapshots[to] = g.db.NewSnapshot()
@@ -75,12 +82,20 @@ func (t *tables) readSnapshot(to loop.Addr, fresh bool, first []byte, size int) 
 		if !held {
 			return nil // This table has itself been replaced.
 		}
-		return attempt(func() { pairs, next = (&reader{from: g.snapshots[to]}).page(first, size) })
+		return attempt(func() {
+			r := &reader{from: g.snapshots[to]}
+			defer r.close()
+			var rewrite Rewrite
+			if rewriter != nil {
+				rewrite = rewriter(r)
+			}
+			pairs, next, rewriteErr = r.page(first, size, rewrite)
+		})
 	})
 	if err == nil && !held {
 		err = errSnapshotReleased
 	}
-	return pairs, next, err
+	return pairs, next, cmp.Or(err, rewriteErr)
 }
 
 func (t *tables) releaseSnapshot(to loop.Addr) {

@@ -146,16 +146,20 @@ func (r *reader) lineage() uint64 {
 }
 
 // page encodes about size bytes of the table from the key first on. next is nil at the end.
-func (r *reader) page(first []byte, size int) (pairs, next []byte) {
+// rewrite may be nil, and err is its own.
+func (r *reader) page(first []byte, size int, rewrite Rewrite) (pairs, next []byte, err error) {
 	r.Scan(first, nil, func(key, value []byte) bool {
 		if len(pairs) >= size {
 			next = bytes.Clone(key)
 			return false
 		}
+		if rewrite != nil {
+			value, err = rewrite(key, value)
+		}
 		pairs = codec.AppendBytes(codec.AppendBytes(pairs, key), value)
-		return true
+		return err == nil
 	})
-	return pairs, next
+	return pairs, next, err
 }
 
 // A tableWriter is a table.Writer whose writes are all made, or none.

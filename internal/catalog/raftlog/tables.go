@@ -74,17 +74,9 @@ func newTables(cfg Config) *tables {
 
 func openTables(cfg Config) (*tables, error) {
 	t := newTables(cfg)
-	numbers, err := t.list()
+	newest, _, err := t.newest()
 	if err != nil {
 		return nil, err
-	}
-	var newest uint64
-	for _, number := range numbers {
-		if _, err := cfg.FS.Stat(cfg.FS.PathJoin(t.path(number), completeFile)); err == nil {
-			newest = max(newest, number)
-		} else if isEnvironment(err) {
-			return nil, err
-		}
 	}
 	if newest == 0 {
 		if err := t.begin(); err != nil {
@@ -101,6 +93,19 @@ func openTables(cfg Config) (*tables, error) {
 		return t, err
 	}
 	return t, t.removeOthers()
+}
+
+// newest returns the number of the newest whole table, or 0, and whether there is any table at all.
+func (t *tables) newest() (newest uint64, begun bool, err error) {
+	numbers, err := t.list()
+	for _, number := range numbers {
+		if _, err := t.cfg.FS.Stat(t.cfg.FS.PathJoin(t.path(number), completeFile)); err == nil {
+			newest = max(newest, number)
+		} else if isEnvironment(err) {
+			return 0, false, err
+		}
+	}
+	return newest, len(numbers) > 0, err
 }
 
 // isEnvironment tells an error such as a lack of space or permission from damage to the files.

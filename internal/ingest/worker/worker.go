@@ -52,8 +52,10 @@ type Config struct {
 	// Dir is a folder on FS that the worker empties and then spools to. KeysDir is one that it keeps, to drop repeats by.
 	FS           vfs.FS
 	Dir, KeysDir string
-	Log          *slog.Logger
-	Metrics      prometheus.Registerer
+	// MemoFile, on FS, holds what the catalog wants to outlast a restore.
+	MemoFile string
+	Log      *slog.Logger
+	Metrics  prometheus.Registerer
 }
 
 // A Worker follows the chains that fall to it among the workers on the roster.
@@ -183,8 +185,16 @@ func (w *Worker) Run(ctx context.Context) error {
 func (w *Worker) beat(ctx context.Context) {
 	ticker := time.NewTicker(heartbeat)
 	defer ticker.Stop()
+	memo, unwritable := w.readMemo(), false
 	for {
-		roster, err := ledger.Promise(func(done func(control.Roster, error)) { w.Catalog.Join(w.joining(), done) })(ctx)
+		joining := w.joining()
+		joining.Memo = memo
+		roster, err := ledger.Promise(func(done func(control.Roster, error)) { w.Catalog.Join(joining, done) })(ctx)
+		var memoErr error
+		if memo, memoErr = w.keepMemo(memo, roster.Memo); memoErr != nil && !unwritable {
+			w.Log.Warn("cannot store the note of the operator's last order", "error", memoErr)
+		}
+		unwritable = memoErr != nil
 		if was := w.joinErr.Swap(&err); err == nil {
 			if last := w.roster.Swap(w.roster.Load().next(roster)); last.Workers != nil && roster.Lookups >= last.Lookups && roster.SlowLookups >= last.SlowLookups {
 				w.throttle.Observe(roster.Lookups-last.Lookups, roster.SlowLookups-last.SlowLookups)

@@ -23,6 +23,8 @@ type Status struct {
 	Stalled string `json:"stalled,omitempty"`
 	// Closed is set while lookups are refused, because the index is being rebuilt after a restore.
 	Closed bool `json:"closed,omitempty"`
+	// Undone tells of the operator's orders that a closed index is without, or is empty.
+	Undone string `json:"undone,omitempty"`
 	// Map is nil until enough nodes have shown up.
 	Map *index.Map `json:"map"`
 	// Moving is set until the map is published and no shard has a move target.
@@ -120,6 +122,10 @@ type Order struct {
 	ForgetFront string `json:"forget_front,omitempty"`
 	// Open lets a closed index answer. It can be repeated.
 	Open bool `json:"open,omitempty"`
+	// AcceptRollback goes with Open, and opens an index whose restore has undone orders.
+	AcceptRollback bool `json:"accept_rollback,omitempty"`
+	// NoteOrder says when and where the keys or the policy have just been changed. It can be repeated.
+	NoteOrder string `json:"note_order,omitempty"`
 	// RemoveMember and AddMember change the catalog's members. Such an order can be repeated.
 	RemoveMember loop.Addr `json:"remove_member,omitempty"`
 	AddMember    loop.Addr `json:"add_member,omitempty"`

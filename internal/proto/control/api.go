@@ -69,6 +69,8 @@ type Joining struct {
 	FailuresVersion uint64
 	// StandsInFor counts, for each other worker, the chains that it fetches and that one cannot.
 	StandsInFor map[string]int `json:",omitempty"`
+	// Memo is the last Roster's Memo that it has stored.
+	Memo []byte `json:",omitempty"`
 }
 
 // A Roster is what a worker needs to take its share of the publishers.
@@ -86,6 +88,8 @@ type Roster struct {
 	Lookups, SlowLookups uint64
 	// StepEntries, unless 0, is the most that one step should add, so that it puts few lookups in doubt.
 	StepEntries int
+	// Memo is for the worker to keep on its disk. It tells a restored catalog of the operator's last order.
+	Memo []byte `json:",omitempty"`
 }
 
 // Rules are a version of the Ledger's logic, and the limits that go with it.

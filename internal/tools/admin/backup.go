@@ -23,8 +23,10 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
+type pageReader = func(first []byte) (pairs, next []byte, err error)
+
 // pages returns a reader of one state of the running catalog.
-func pages(ctx context.Context, client *control.Client) func(first []byte) (pairs, next []byte, err error) {
+func pages(ctx context.Context, client *control.Client) pageReader {
 	id := rand.Uint64()
 	return func(first []byte) (pairs, next []byte, err error) {
 		page, err := ledger.Promise(func(done func(control.BackupPage, error)) { client.Backup(id, first, done) })(ctx)
@@ -32,55 +34,138 @@ func pages(ctx context.Context, client *control.Client) func(first []byte) (pair
 	}
 }
 
-// Backup saves the running catalog to a file.
+// ErrKept starts the error of a file that was left alone, since a lost catalog may need it.
+var ErrKept = errors.New("was not replaced")
+
+// Backup saves the running catalog to a file, unless that holds another cluster's or a later state.
 func Backup(ctx context.Context, client *control.Client, path string) error {
-	return replaceFile(path, func(w io.Writer) error { return raftlog.WriteBackup(w, pages(ctx, client)) })
+	return backupTo(path, pages(ctx, client))
+}
+
+func backupTo(path string, read pageReader) error {
+	write := func(w io.Writer) error { return raftlog.WriteBackup(w, read) }
+	return replaceFile(path, write, func(draft string) error {
+		vintage, err := vintageOf(draft)
+		if err != nil {
+			return err
+		}
+		return checkReplaceable(path, vintage)
+	})
+}
+
+func vintageOf(path string) (catalog.Vintage, error) {
+	rows, err := readRows(path, catalog.KeyPrefixes())
+	if err != nil {
+		return catalog.Vintage{}, err
+	}
+	return catalog.ReadVintage(rows)
+}
+
+// checkReplaceable returns nil if a file holds nothing that a state of the given vintage lacks.
+func checkReplaceable(path string, by catalog.Vintage) error {
+	old, err := vintageOf(path)
+	switch {
+	case errors.Is(err, os.ErrNotExist), errors.Is(err, raftlog.ErrNoBackup), err == nil && old.Origin == 0:
+		return nil
+	case err != nil:
+		return fmt.Errorf("%s %w, since it cannot be read: %w", path, ErrKept, err)
+	}
+	if err := by.Succeeds(old); err != nil {
+		return fmt.Errorf("%s %w: compared with it, the running catalog %w. If the file is no longer needed, move it away", path, ErrKept, err)
+	}
+	return nil
 }
 
 // Orders are the keys and the policy at one time: what a restore would undo, and no publisher can give again.
 type Orders struct {
+	// Path is the file that they were read from.
+	Path    string
 	rows    table.Rows
 	vintage catalog.Vintage
 }
 
 func orderPrefixes() [][]byte { return slices.Concat(catalog.KeyPrefixes(), ledger.PolicyPrefixes()) }
 
-// SaveOrders writes those of the running catalog to a file. If that held another
-// cluster's or newer ones, a lost catalog may need them, so it is renamed and not replaced.
-func SaveOrders(ctx context.Context, client *control.Client, path string) error {
+// SaveOrders writes those of the running catalog to a file, and returns its name. If the file at path holds
+// another cluster's or later ones, they go into one beside it, and the error wraps ErrKept.
+func SaveOrders(ctx context.Context, client *control.Client, path string) (saved string, err error) {
+	return saveOrdersTo(path, pages(ctx, client))
+}
+
+func saveOrdersTo(path string, read pageReader) (saved string, err error) {
 	lock := flock.New(path + ".lock") // or a slower command could write an older state last
 	if err := lock.Lock(); err != nil {
-		return err
+		return "", err
 	}
 	defer lock.Close()
-	rows, err := raftlog.FetchExcerpt(orderPrefixes(), pages(ctx, client))
+	rows, err := raftlog.FetchExcerpt(orderPrefixes(), read)
 	if err != nil {
-		return err
+		return "", err
 	}
 	vintage, err := catalog.ReadVintage(rows)
 	if err := cmp.Or(err, catalog.DropSecret(rows)); err != nil {
-		return err
+		return "", err
 	}
-	if old, err := ReadOrders(path); err == nil && vintage.Succeeds(old.vintage) != nil {
-		if err := os.Rename(path, fmt.Sprintf("%s.%x", path, rand.Uint32())); err != nil {
-			return err
-		}
+	save := func(path string) error {
+		write := func(w io.Writer) error { return raftlog.WriteExcerpt(w, rows) }
+		return replaceFile(path, write, func(string) error { return checkReplaceable(path, vintage) })
 	}
-	return replaceFile(path, func(w io.Writer) error { return raftlog.WriteExcerpt(w, rows) })
+	var kept error
+	if err = save(path); errors.Is(err, ErrKept) {
+		path, kept = fmt.Sprintf("%s.%016x", path, uint64(vintage.Cluster)), err
+		err = save(path)
+	}
+	if err != nil {
+		return "", errors.Join(kept, err)
+	}
+	return path, kept
 }
 
-// ReadOrders reads a file of SaveOrders, or a backup.
-func ReadOrders(path string) (*Orders, error) {
+func readRows(path string, prefixes [][]byte) (table.Rows, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	o := new(Orders)
-	o.rows, err = raftlog.ReadExcerpt(bufio.NewReader(file), orderPrefixes())
-	if err == nil {
-		o.vintage, err = catalog.ReadVintage(o.rows)
+	rows, err := raftlog.ReadExcerpt(bufio.NewReader(file), prefixes)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	return rows, nil
+}
+
+// ReadNewestOrders returns the orders of the file that has all that the others do.
+func ReadNewestOrders(paths []string) (*Orders, error) {
+	var all []*Orders
+	for _, path := range paths {
+		o, err := ReadOrders(path)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, o)
+	}
+	newest := all[0]
+	for _, o := range all {
+		if o.vintage.Succeeds(newest.vintage) == nil {
+			newest = o
+		}
+	}
+	for _, o := range all {
+		if err := newest.vintage.Succeeds(o.vintage); err != nil {
+			return nil, fmt.Errorf("compared with %s, %s %w", o.Path, newest.Path, err)
+		}
+	}
+	return newest, nil
+}
+
+// ReadOrders reads a file of SaveOrders, or a backup.
+func ReadOrders(path string) (*Orders, error) {
+	rows, err := readRows(path, orderPrefixes())
+	if err != nil {
+		return nil, err
+	}
+	o := &Orders{Path: path, rows: rows}
+	o.vintage, err = catalog.ReadVintage(rows)
 	if err = cmp.Or(err, ledger.New().Check(o.rows)); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -91,7 +176,10 @@ func ReadOrders(path string) (*Orders, error) {
 // catalog is exactly as it was, and suits only nodes that have not moved on. If keep is nil, keys and policy are the backup's.
 func Restore(fs vfs.FS, dir string, backup io.Reader, reindex bool, keep *Orders) error {
 	return raftlog.Restore(fs, dir, backup, func(t table.Writer) error {
-		var newest table.Reader = t
+		if v, err := catalog.ReadVintage(t); err != nil || v.Origin == 0 {
+			return cmp.Or(err, errors.New("the backup is of an empty catalog: use an earlier one"))
+		}
+		var newest table.Reader
 		if keep != nil {
 			if err := keep.checkAgainst(t, reindex); err != nil {
 				return err
@@ -99,7 +187,7 @@ func Restore(fs vfs.FS, dir string, backup io.Reader, reindex bool, keep *Orders
 			newest = keep.rows
 		}
 		if !reindex {
-			return nil
+			return catalog.Resume(t)
 		}
 		if err := cmp.Or(catalog.Refound(t, newest), ledger.ForgetIngested(t)); err != nil {
 			return err
@@ -127,8 +215,8 @@ func (o *Orders) checkAgainst(backup table.Reader, reindex bool) error {
 	return nil
 }
 
-// replaceFile puts what write makes in place of name, durably, or leaves name alone.
-func replaceFile(name string, write func(io.Writer) error) error {
+// replaceFile puts what write makes in place of name, durably, or leaves name alone. approve has the last word.
+func replaceFile(name string, write func(io.Writer) error, approve func(draft string) error) error {
 	dir := filepath.Dir(name)
 	draft, err := os.CreateTemp(dir, filepath.Base(name)+".*")
 	if err != nil {
@@ -137,6 +225,9 @@ func replaceFile(name string, write func(io.Writer) error) error {
 	defer os.Remove(draft.Name())
 	out := bufio.NewWriter(draft)
 	if err := errors.Join(write(out), out.Flush(), draft.Sync(), draft.Close()); err != nil {
+		return err
+	}
+	if err := approve(draft.Name()); err != nil {
 		return err
 	}
 	if err := os.Rename(draft.Name(), name); err != nil {

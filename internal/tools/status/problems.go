@@ -42,6 +42,9 @@ func problems(s control.Status) []string {
 	if s.Closed {
 		found.add("lookups are refused while the index is rebuilt after a restore; `hushdex catalog open` ends that once every chain is back")
 	}
+	if s.Undone != "" {
+		found.add("%s", s.Undone)
+	}
 	if s.Stalled != "" {
 		found.add("nothing is being acknowledged: %s", s.Stalled)
 	}

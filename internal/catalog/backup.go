@@ -1,0 +1,64 @@
+package catalog
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/hushdex/hushdex/internal/catalog/raftlog"
+	"github.com/hushdex/hushdex/internal/catalog/table"
+	"github.com/hushdex/hushdex/internal/platform/codec"
+	"github.com/hushdex/hushdex/internal/proto/control"
+)
+
+// onBackup serves a page of a backup. The first one fixes the state, which has all that was committed before the request.
+func (l *leader) onBackup(from caller, body []byte) {
+	r := codec.NewReader(body)
+	id, first := r.Uint64(), r.Bytes()
+	if r.Close() != nil {
+		l.refuse(from, "the request is malformed")
+		return
+	}
+	serve := func() {
+		l.member.ReadSnapshot(from.addr, id, first, l.withUnpublishedEntries, func(pairs, next []byte, err error) {
+			if err != nil {
+				l.refuse(from, err.Error())
+				return
+			}
+			l.reply(from, control.Done, append(codec.AppendBytes(nil, next), pairs...))
+		})
+	}
+	switch {
+	case first != nil:
+		serve()
+	case !l.vouched && slices.ContainsFunc(l.sessions, func(s *session) bool { return s.contradicted }):
+		l.refuse(from, "the nodes hold what this catalog lacks, so its state is not worth saving: `hushdex status` says more")
+	default:
+		l.ingesting = false
+		// If the lead is not confirmed, the client sends the request again, to whoever leads by then.
+		l.confirm(func() {
+			if l.upkeepAt > l.committed {
+				l.onceApplied(from, l.upkeepAt, serve)
+			} else {
+				l.whenApplied(serve)
+			}
+		})
+	}
+}
+
+// withUnpublishedEntries puts each unpublished step's entries into its outcome. A backup has no log, and
+// no node is sure to have them. It runs off the loop.
+func (c *Catalog) withUnpublishedEntries(t table.Reader) raftlog.Rewrite {
+	s, stateErr := readState(t)
+	first, end := outcomeKey(s.Published+1), outcomeKey(s.Head+1)
+	return func(key, row []byte) ([]byte, error) {
+		if bytes.Compare(key, first) < 0 || bytes.Compare(key, end) >= 0 {
+			return row, stateErr
+		}
+		change, err := c.loadChange(outcomePosition(key), row)
+		if errors.Is(err, raftlog.ErrTrimmed) {
+			return row, nil // The nodes have moved on, so this backup takes a reindex in any case.
+		}
+		return outcome{change: change}.encode(), err
+	}
+}

@@ -1,0 +1,76 @@
+package catalog
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/hushdex/hushdex/internal/catalog/table"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/codec"
+	"github.com/hushdex/hushdex/internal/proto/replication"
+)
+
+var (
+	vintageKey = []byte{table.CatalogSpace, 'v'}
+	// clusterKey stands in for the state's Cluster after DropSecret.
+	clusterKey = []byte{table.CatalogSpace, 'C'}
+)
+
+// A Vintage says which index a table is of, and how new. Founding the cluster anew changes
+// its ID and starts its positions again, so such a restore leaves a row with the first two fields.
+type Vintage struct {
+	// Origin is the ID that the cluster first had.
+	Origin      replication.ClusterID
+	Refoundings uint64
+	Head        index.Position
+	// Cluster tells apart two restores of one backup. It is 0 in the admin/orders of release 202b94c.
+	Cluster replication.ClusterID
+}
+
+// ReadVintage takes a whole table, or the rows of KeyPrefixes.
+func ReadVintage(t table.Reader) (v Vintage, err error) {
+	s, stateErr := readState(t)
+	err = cmp.Or(stateErr, loadRow(t, vintageKey, &v, readVintageRow), loadRow(t, clusterKey, &v.Cluster, codec.Uint[replication.ClusterID]))
+	return v.at(&s), err
+}
+
+func (c *Catalog) vintage() Vintage { return c.restored.at(&c.state) }
+
+// at completes the vintage of a row.
+func (v Vintage) at(s *state) Vintage {
+	return Vintage{cmp.Or(v.Origin, s.Cluster), v.Refoundings, max(v.Head, s.Head), cmp.Or(s.Cluster, v.Cluster)}
+}
+
+func (v Vintage) append(dst []byte) []byte {
+	return codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, v.Origin), v.Refoundings), v.Head)
+}
+
+func readVintageRow(r *codec.Reader) Vintage {
+	return Vintage{Origin: codec.Uint[replication.ClusterID](r), Refoundings: r.Uint64(), Head: codec.Uint[index.Position](r)}
+}
+
+// Succeeds returns nil if v is of the same index as old, and no older.
+func (v Vintage) Succeeds(old Vintage) error {
+	switch {
+	case v.Origin != old.Origin:
+		return errors.New("is of another cluster")
+	case v.Refoundings == old.Refoundings && v.Cluster != old.Cluster && v.Cluster != 0 && old.Cluster != 0:
+		return errors.New("is of another restore of the cluster")
+	case cmp.Or(cmp.Compare(v.Refoundings, old.Refoundings), cmp.Compare(v.Head, old.Head)) < 0:
+		return errors.New("is older")
+	}
+	return nil
+}
+
+// KeyPrefixes cover the rows that give the Oblivious HTTP keys, the vintage and the notes of orders.
+func KeyPrefixes() [][]byte {
+	return [][]byte{mapKey, stateKey, vintageKey, clusterKey, lastNoteKey, keptNoteKey}
+}
+
+// DropSecret takes the sealing secret out of such rows, and leaves the vintage.
+func DropSecret(rows table.Rows) error {
+	v, err := ReadVintage(rows)
+	rows[string(vintageKey)], rows[string(clusterKey)] = v.append(nil), codec.AppendUint(nil, v.Cluster)
+	delete(rows, string(stateKey))
+	return err
+}
