@@ -119,14 +119,16 @@ type Client struct {
 	// gathering counts the calls of Gather that are yet to flush.
 	gathering atomic.Int32
 
-	// layoutDue is when the layout is to be fetched again in Unix nanoseconds, and mapVersion that of the last.
-	layoutDue  atomic.Int64
+	// refreshed is when the last fetch of the layout ended, in Unix nanoseconds, and mapVersion that of the last layout.
+	refreshed  atomic.Int64
 	mapVersion atomic.Uint64
 
+	// identity is set before the router's first table.
+	identity atomic.Pointer[identity]
+
+	mu sync.Mutex
 	// clusters has the cluster that each given URL was last seen to lead to, or "".
 	clusters []string
-
-	mu       sync.Mutex
 	parked   []*call // waiting for the first layout
 	fetching bool
 	// direct is set once the client follows the layout.

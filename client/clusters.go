@@ -6,39 +6,88 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
 // compareWait is the longest that a silent URL holds up the others. It allows for a first request to another continent.
 const compareWait = time.Second
 
-// checkSameIndex returns ErrMixedIndexes if a given URL leads to another cluster than the layout's. It asks only those that the layout
-// does not name and that have not agreed before. One that does not answer is asked again with the next layout, since a
-// client must start while a URL is down. Only the goroutine that fetches the layout may call it.
-func (c *Client) checkSameIndex(source string, layout lookup.Layout) error {
-	if layout.Cluster == "" {
+var errUnsure = fmt.Errorf("%w: no provider was found, but too few of the find URLs have answered to show that they lead to one index", ErrUnavailable)
+
+// An identity is the cluster that a client's given URLs lead to. It never changes.
+type identity struct {
+	cluster string
+	// mark is the header lookup.ClusterHeader of its layout, which each of its answers has too.
+	mark string
+	// sure is set if over half of the given URLs are known to lead to it. Until then the others
+	// may be another index's, which has what this one lacks, so the client never says that nobody has something.
+	sure bool
+}
+
+// admit returns an error for an answer of any other cluster than the client's, as from an address that has changed hands.
+func (c *Client) admit(url, mark string) error {
+	if mark == c.identity.Load().mark {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(c.life, min(compareWait, c.options.Timeout/4))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i := range c.given {
+		if c.given[i] == url && mark != "" {
+			c.clusters[i] = mark
+		}
+	}
+	if time.Since(c.refreshedAt()) >= refreshEvery {
+		c.refresh(c.given)
+	}
+	return fmt.Errorf("%w: %s answered for another index", ErrUnavailable, url)
+}
+
+// identify returns the layout's cluster, or ErrMixedIndexes if a given URL leads to another. It asks only the URLs that the layout does not
+// name and that have not agreed before. One that does not answer is asked again with the next layout, since a client must
+// start while a URL is down. It takes most of the URLs to move a client to another cluster, as after a reindex.
+// Only the goroutine that fetches the layout may call it.
+func (c *Client) identify(layout fetchedLayout) (*identity, error) {
+	if layout.Cluster == "" {
+		return &identity{mark: layout.mark, sure: true}, nil
+	}
+	before, wait := c.identity.Load(), min(compareWait, c.options.Timeout/4)
+	if c.routed.Load() && !before.sure { // no lookup waits for this, and a slow URL gets its chance
+		wait = c.options.Timeout
+	}
+	ctx, cancel := context.WithTimeout(c.life, wait)
 	defer cancel()
-	named := append(slices.Concat(layout.Groups...), source)
+	c.mu.Lock()
+	clusters := slices.Clone(c.clusters)
+	c.mu.Unlock()
+	named := slices.Concat(layout.Groups...)
 	var asking sync.WaitGroup
 	for i, url := range c.given {
-		if len(c.given) == 1 || slices.Contains(named, url) {
-			c.clusters[i] = layout.Cluster
-		} else if c.clusters[i] != layout.Cluster {
+		if url == layout.source || clusters[i] == "" && slices.Contains(named, url) {
+			clusters[i] = layout.Cluster
+		} else if clusters[i] != layout.Cluster {
 			asking.Go(func() {
-				theirs, _ := c.fetchLayout(ctx, url) // a failure names no cluster
-				c.clusters[i] = theirs.Cluster
+				theirs, err := c.fetchLayout(ctx, url)
+				clusters[i] = theirs.Cluster
+				if err != nil && (slices.Contains(named, url) || slices.Contains(layout.Away, url)) {
+					clusters[i] = layout.Cluster
+				}
 			})
 		}
 	}
 	asking.Wait()
-	for i, cluster := range c.clusters {
-		if cluster != "" && cluster != layout.Cluster {
-			return fmt.Errorf("%w: %s and %s", ErrMixedIndexes, source, c.given[i])
+	c.mu.Lock()
+	c.clusters = slices.Clone(clusters)
+	c.mu.Unlock()
+	agreeing := 0
+	for i, cluster := range clusters {
+		if cluster == layout.Cluster {
+			agreeing++
+		} else if cluster != "" {
+			return nil, fmt.Errorf("%w: %s and %s", ErrMixedIndexes, layout.source, c.given[i])
 		}
 	}
-	return nil
+	found := &identity{layout.Cluster, layout.mark, 2*agreeing > len(clusters)}
+	if !found.sure && before != nil && before.cluster != found.cluster {
+		return nil, fmt.Errorf("%w: %s leads to another than it did, and too few of the others answer", ErrMixedIndexes, layout.source)
+	}
+	return found, nil
 }

@@ -90,3 +90,106 @@ func TestASecondURLOfTheSameIndexOrOfAnOlderServerIsFine(t *testing.T) {
 		})
 	}
 }
+
+// movable serves URLs that lead to index "a", which is a fakeIndex, to "b", which has nothing, or nowhere.
+func movable(t *testing.T, leadsTo ...*atomic.Value) (x *fakeIndex, urls []string) {
+	x = newFakeIndex(t)
+	x.respond = func(w http.ResponseWriter, _ *http.Request, node int, queries []lookup.Query) {
+		answers := honest(queries)
+		for i := range answers {
+			answers[i].Entries = answers[i].Entries[:node*len(answers[i].Entries)]
+		}
+		x.send(w, answers)
+	}
+	for _, place := range leadsTo {
+		urls = append(urls, x.network.Serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			cluster := place.Load().(string)
+			w.Header().Set(lookup.ClusterHeader, cluster)
+			if cluster == "" {
+				w.WriteHeader(http.StatusBadGateway)
+			} else if layout := x.layout; r.URL.Path == lookup.LayoutPath {
+				layout.Cluster = cluster
+				_ = json.NewEncoder(w).Encode(layout) // the client may have gone
+			} else {
+				x.serve(w, r, map[string]int{"a": 1}[cluster])
+			}
+		})))
+	}
+	return x, urls
+}
+
+func leadingTo(cluster string) *atomic.Value {
+	place := new(atomic.Value)
+	place.Store(cluster)
+	return place
+}
+
+func clientOf(t *testing.T, x *fakeIndex, urls ...string) *Client {
+	c, err := New(urls, Options{Transport: x.network.Transport()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(c.Close)
+	return c
+}
+
+func TestANamedAddressThatAnotherIndexTookIsPassedOver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		x, urls := movable(t, leadingTo("b"), leadingTo("a")) // every bucket of so small an index prefers the first
+		x.layout.Groups = [][]string{urls}
+		c := clientOf(t, x, urls[1])
+		for i := range 200 {
+			x.wantTruth(c, i)
+			time.Sleep(maxLayoutAge / 20)
+		}
+		if x.streamed.Load() == 0 {
+			t.Error("no request came by stream")
+		}
+	})
+}
+
+func TestAClientMovesToAnotherIndexOnlyWithMostOfItsURLs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second := leadingTo("a"), leadingTo("a")
+		x, urls := movable(t, first, second)
+		x.noStreams.Store(true)
+		c := clientOf(t, x, urls...)
+		x.wantTruth(c, 0)
+		first.Store("")
+		second.Store("b")
+		for _, want := range []error{ErrUnavailable, ErrMixedIndexes} {
+			time.Sleep(2 * refreshEvery)
+			if found, err := c.Find(t.Context(), hash(1)); !errors.Is(err, want) {
+				t.Errorf("got %v, %v; want %v", found, err, want)
+			}
+		}
+		first.Store("b")
+		if found, err := c.Find(t.Context(), hash(1)); len(found) > 0 || err != nil {
+			t.Errorf("got %v, %v; want nobody", found, err)
+		}
+	})
+}
+
+func TestAbsenceNeedsMostURLsToBeKnownToAgree(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		down := leadingTo("")
+		x, urls := movable(t, down, leadingTo("b"), leadingTo("b"))
+		want := func(c *Client, want error) {
+			t.Helper()
+			if found, err := c.Find(t.Context(), hash(1)); len(found) > 0 || !errors.Is(err, want) {
+				t.Errorf("got %v, %v; want %v", found, err, want)
+			}
+		}
+		ofTwo := clientOf(t, x, urls[:2]...)
+		want(ofTwo, ErrUnavailable)
+		want(clientOf(t, x, urls...), nil)
+		x.layout.Away = urls[:1]
+		want(clientOf(t, x, urls[:2]...), nil)
+		x.layout.Away = nil
+		down.Store("b")
+		time.Sleep(2 * refreshEvery)
+		want(ofTwo, ErrUnavailable) // which starts the next fetch
+		time.Sleep(refreshEvery)
+		want(ofTwo, nil)
+	})
+}

@@ -98,12 +98,15 @@ func (c *Client) learn(h lookup.Header, from string, now time.Time) {
 	if keys := c.keys.Load(); h.Keys > 0 && (h.Keys/3 > keys/2 || h.Keys/2 < keys/3) {
 		c.keys.Store(h.Keys)
 	}
-	if left := time.Duration(c.layoutDue.Load() - now.UnixNano()); left < 0 || left > 2*maxLayoutAge || left < maxLayoutAge-refreshEvery && h.MapVersion > c.mapVersion.Load() {
+	age := now.Sub(c.refreshedAt())
+	if age.Abs() > maxLayoutAge || age > refreshEvery && (h.MapVersion > c.mapVersion.Load() || !c.identity.Load().sure) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.refresh([]string{from})
 	}
 }
+
+func (c *Client) refreshedAt() time.Time { return time.Unix(0, c.refreshed.Load()) }
 
 // refresh fetches the layout in the background, unless that is under way. It needs mu.
 func (c *Client) refresh(sources []string) {
@@ -112,24 +115,30 @@ func (c *Client) refresh(sources []string) {
 	}
 	c.fetching = true
 	go func() {
-		source, layout, err := c.firstLayout(sources)
+		layout, err := c.firstLayout(sources)
+		before := c.identity.Load()
+		if err == nil && !slices.Contains(c.given, layout.source) && layout.Cluster != before.cluster {
+			layout, err = c.firstLayout(c.given) // only those say which index is meant
+		}
+		var found *identity
 		if err == nil {
-			err = c.checkSameIndex(source, layout)
+			found, err = c.identify(layout)
 		}
 		c.mu.Lock()
 		if err == nil {
-			if c.router.Table() == nil {
+			if before == nil || before.cluster != found.cluster {
 				c.keys.Store(layout.Keys)
 			}
+			c.identity.Store(found)
 			c.mapVersion.Store(layout.MapVersion)
-			c.router.SetTable(c.newTable(layout))
+			c.router.SetTable(c.newTable(layout.Layout))
 			c.routed.Store(true)
 		} else if errors.Is(err, ErrMixedIndexes) {
 			c.routed.Store(false)
 		}
 		parked := c.parked
 		c.parked, c.fetching = nil, false
-		c.layoutDue.Store(time.Now().Add(maxLayoutAge).UnixNano())
+		c.refreshed.Store(time.Now().UnixNano())
 		c.mu.Unlock()
 		for _, l := range parked {
 			if err == nil {
@@ -143,12 +152,11 @@ func (c *Client) refresh(sources []string) {
 
 // firstLayout returns the first layout that any of the sources gives. Few sources
 // are asked again, since behind a load balancer the same URL may lead to another node.
-func (c *Client) firstLayout(sources []string) (source string, _ lookup.Layout, _ error) {
+func (c *Client) firstLayout(sources []string) (fetchedLayout, error) {
 	ctx, cancel := context.WithTimeout(c.life, c.options.Timeout)
 	defer cancel()
 	type result struct {
-		source string
-		layout lookup.Layout
+		layout fetchedLayout
 		err    error
 	}
 	tries := max(len(sources), minLayoutTries)
@@ -165,7 +173,7 @@ func (c *Client) firstLayout(sources []string) (source string, _ lookup.Layout, 
 			next = time.After(wait)
 			go func() {
 				layout, err := c.fetchLayout(ctx, source)
-				results <- result{source, layout, err}
+				results <- result{layout, err}
 			}()
 		}
 		select {
@@ -173,23 +181,30 @@ func (c *Client) firstLayout(sources []string) (source string, _ lookup.Layout, 
 			failed++
 			pointless := failed == asked && asked >= len(sources) && !errors.Is(r.err, ErrUnavailable)
 			if r.err == nil || failed == tries || pointless {
-				return r.source, r.layout, r.err
+				return r.layout, r.err
 			}
 		case <-next:
 		}
 	}
 }
 
-func (c *Client) fetchLayout(ctx context.Context, url string) (layout lookup.Layout, err error) {
-	body, err := c.fetch(ctx, http.MethodGet, url, lookup.LayoutPath, lookup.ContentType, nil, maxLayoutSize)
+// A fetchedLayout is a layout with the URL that gave it, and the mark of its response.
+type fetchedLayout struct {
+	lookup.Layout
+	source, mark string
+}
+
+func (c *Client) fetchLayout(ctx context.Context, url string) (layout fetchedLayout, err error) {
+	body, header, err := c.fetch(ctx, http.MethodGet, url, lookup.LayoutPath, lookup.ContentType, nil, maxLayoutSize)
 	if err != nil {
 		return layout, err
 	}
-	if err = json.Unmarshal(body, &layout); err == nil {
+	if err = json.Unmarshal(body, &layout.Layout); err == nil {
 		err = layout.Check()
 	}
 	if err != nil {
 		return layout, fmt.Errorf("%w: is %s a find URL? Its layout: %w", ErrBadAnswer, url, err)
 	}
+	layout.source, layout.mark = url, header.Get(lookup.ClusterHeader)
 	return layout, nil
 }

@@ -75,7 +75,11 @@ func (l *call) send(routed *route.Call[lookup.Query], q lookup.Query, now time.T
 // open ends the lookup with its bucket. An entry that does not open is final:
 // a retry would tell a server that damages one candidate which one was wanted.
 func (l *call) open(found *candidates, room *[]lookup.Entry) {
-	l.finish(l.records(found, room))
+	records, err := l.records(found, room)
+	if err == nil && len(records) == 0 && !l.client.identity.Load().sure {
+		err = errUnsure
+	}
+	l.finish(records, err)
 }
 
 func (l *call) records(found *candidates, room *[]lookup.Entry) ([]Record, error) {

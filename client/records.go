@@ -20,7 +20,8 @@ func (c *Client) followRecords() {
 		ctx, cancel := context.WithTimeout(ctx, recordsTimeout)
 		defer cancel()
 		url := c.given[at%len(c.given)]
-		return c.fetch(ctx, http.MethodPost, url, records.Path, records.ContentType, request, records.MaxResponseSize)
+		update, _, err := c.fetch(ctx, http.MethodPost, url, records.Path, records.ContentType, request, records.MaxResponseSize)
+		return update, err
 	}, func(error) { at++ })
 }
 

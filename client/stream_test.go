@@ -50,7 +50,7 @@ func over(t *testing.T, carrier carrier, test func(*testing.T, *fakeIndex)) {
 
 // serveStream gives each request to the responder, as if it were a POST. Where that would end with queries unanswered, the stream ends.
 func (x *fakeIndex) serveStream(w http.ResponseWriter, r *http.Request, node int) {
-	ws, err := new(websocket.Upgrader).Upgrade(w, r, nil)
+	ws, err := new(websocket.Upgrader).Upgrade(w, r, w.Header())
 	if err != nil {
 		return
 	}

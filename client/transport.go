@@ -69,6 +69,9 @@ func (in *receiver) exchange(ctx context.Context) error {
 	if response.Header.Get("Content-Type") != lookup.ContentType {
 		return statusError(url, response.StatusCode)
 	}
+	if err := in.client.admit(url, response.Header.Get(lookup.ClusterHeader)); err != nil {
+		return err
+	}
 	for behind := response.Header.Get(lookup.BehindHeader) != ""; ; {
 		switch err := lookup.ReadFrame(response.Body, &in.frame); {
 		case errors.Is(err, io.EOF):
@@ -116,21 +119,21 @@ func (in *receiver) read(d *delivery) (_ lookup.Header, err error) {
 	return p.Header, errors.Join(err, p.Err())
 }
 
-// fetch returns the body of a 200, cut at limit.
-func (c *Client) fetch(ctx context.Context, method, url, path, contentType string, request []byte, limit int64) ([]byte, error) {
+// fetch returns the body of a 200, cut at limit, and its header.
+func (c *Client) fetch(ctx context.Context, method, url, path, contentType string, request []byte, limit int64) ([]byte, http.Header, error) {
 	response, err := c.roundTrip(ctx, method, url, path, contentType, request)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return nil, statusError(url, response.StatusCode)
+		return nil, nil, statusError(url, response.StatusCode)
 	}
 	body, err := io.ReadAll(io.LimitReader(response.Body, limit))
 	if err != nil {
-		return nil, unreachable(url, err)
+		return nil, nil, unreachable(url, err)
 	}
-	return body, nil
+	return body, response.Header, nil
 }
 
 // roundTrip follows no redirect.

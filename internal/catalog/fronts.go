@@ -62,13 +62,13 @@ func (l *leader) listFronts() {
 	if !l.leading() || !l.founder && now-l.since < silentAfter {
 		return
 	}
-	list := replication.FrontList{Cluster: l.state.Cluster}
+	list := replication.FrontList{Cluster: l.state.Cluster, Down: l.frontsDown()}
 	for _, f := range l.fronts {
 		if f.state == replication.FrontServing && l.up(&f.session) {
 			list.Fronts = append(list.Fronts, f.Node)
 		}
 	}
-	if l.frontList != nil && slices.Equal(list.Fronts, l.frontList.Fronts) {
+	if l.frontList != nil && slices.Equal(list.Fronts, l.frontList.Fronts) && slices.Equal(list.Down, l.frontList.Down) {
 		return
 	}
 	l.frontList, l.frontsDigest = &list, list.Digest()

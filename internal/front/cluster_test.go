@@ -32,6 +32,7 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/memnet"
 	"github.com/hushdex/hushdex/internal/platform/socket"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
+	"github.com/hushdex/hushdex/internal/proto/replication"
 	"github.com/hushdex/hushdex/internal/web"
 )
 
@@ -246,6 +247,10 @@ func (n *testNode) Ready() error {
 
 func (n *testNode) IsFront() bool        { return n.fronts != nil }
 func (n *testNode) Fronts() []index.Node { return n.fronts }
+
+func (n *testNode) FrontsDown() []index.Node { return nil }
+
+func (n *testNode) Cluster() replication.ClusterID { return 1 }
 
 func (n *testNode) KeyEstimate() uint64 {
 	if n.noEstimate.Load() {

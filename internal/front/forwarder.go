@@ -56,7 +56,7 @@ func newForwarder(s *Server, dial func(context.Context, string, string) (net.Con
 		l.router = route.New(route.Config[forward.Query]{Send: l.send, Room: s.queue.Room, Hedged: s.metrics.hedged.Inc})
 		l.own = l.router.NewOwn()
 		l.streams = stream.NewPool(stream.Config[forward.Query, *pin]{
-			User: f, Router: l.router, Dial: dial, TLS: secure, Silence: nodeSilence, LastStatus: lookup.OverBudget,
+			User: f, Router: l.router, Dial: dial, TLS: secure, Silence: nodeSilence, LastStatus: lookup.OverBudget, Admit: s.admit,
 		})
 	}
 	return f

@@ -174,26 +174,10 @@ type headKind struct {
 	behind, last bool
 }
 
-var lookupHeads = map[headKind]*web.Head{}
-
-func init() {
-	for i := range 4 * len(codes) {
-		kind := headKind{lookup.Status(i / 4), i&1 != 0, i&2 != 0}
-		var more []string
-		if kind.behind {
-			more = append(more, lookup.BehindHeader, "1")
-		}
-		if !kind.last {
-			more = append(more, "X-Accel-Buffering", "no") // or nginx holds early answers back for late ones
-		}
-		lookupHeads[kind] = newHead(codes[kind.refusal], lookup.ContentType, more...)
-	}
-}
-
 func (p *post) carry(frame []byte, behind, last bool, refusal lookup.Status) {
 	var head *web.Head
 	if !p.begun {
-		head, p.begun = lookupHeads[headKind{refusal, behind, last}], true
+		head, p.begun = p.server.identity().lookupHeads[headKind{refusal, behind, last}], true
 	}
 	p.response.Send(head, frame, last)
 }

@@ -2,8 +2,8 @@ package front
 
 import (
 	"encoding/json"
-	"fmt"
 	"net/http"
+	"slices"
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
@@ -20,26 +20,13 @@ func (s *Server) keys() uint64 {
 	return s.forwarder.keys.Load()
 }
 
-// cluster names the cluster to readers, or is empty while this process has not heard from it.
-func (s *Server) cluster() string {
-	own := s.replica.Records()
-	if own == nil {
-		return ""
-	}
-	defer own.Release()
-	if own.Cluster() == 0 {
-		return ""
-	}
-	return fmt.Sprintf("%016x", uint64(own.Cluster()))
-}
-
 func (s *Server) layout() response {
 	p := s.place()
 	if p == nil {
 		return refusals[lookup.Unavailable]
 	}
 	layout := lookup.NewLayout(p.Map, s.keys())
-	layout.Cluster = s.cluster()
+	layout.Cluster = p.identity.cluster
 	if s.replica.IsFront() {
 		fronts := s.replica.Fronts()
 		if len(fronts) == 0 {
@@ -47,8 +34,10 @@ func (s *Server) layout() response {
 		}
 		layout.Groups, layout.Shards = frontLayout(fronts)
 	}
+	s.noteFronts()
+	layout.Away = s.knownFronts.except(slices.Concat(layout.Groups...))
 	body, _ := json.Marshal(layout) // it holds only numbers and strings
-	return response{newHead(http.StatusOK, jsonType), body}
+	return response{newHead(http.StatusOK, jsonType, p.identity.fields()...), body}
 }
 
 // frontLayout gives each front an equal span of slots, which it shares with the next two. A reader that

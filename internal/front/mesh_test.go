@@ -27,11 +27,15 @@ func meshFrame(replies ...lookup.Reply) []byte {
 
 // impersonate puts a server that replies as it is told at a node's mesh address, and returns its count of requests.
 func (c *testCluster) impersonate(node *index.Node, reply func(id int) []byte) *atomic.Int64 {
+	return c.impersonateIn("0000000000000001", node, reply)
+}
+
+func (c *testCluster) impersonateIn(cluster string, node *index.Node, reply func(id int) []byte) *atomic.Int64 {
 	var asked atomic.Int64
 	listener := c.network.Listen()
 	node.Mesh = listener.Addr().String()
 	go http.Serve(tls.NewListener(listener, c.secure), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { //nolint:errcheck // it ends with the network
-		ws, err := new(websocket.Upgrader).Upgrade(w, r, nil)
+		ws, err := new(websocket.Upgrader).Upgrade(w, r, http.Header{lookup.ClusterHeader: {cluster}})
 		for err == nil {
 			var message []byte
 			if _, message, err = ws.ReadMessage(); err == nil {
@@ -71,6 +75,20 @@ func TestAMalformedReplyFromANodeIsNeverAnAnswer(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestANodeOfAnotherClusterIsNeverBelieved(t *testing.T) {
+	for cluster, want := range map[string]lookup.Status{"0000000000000001": lookup.OK, "0000000000000002": lookup.Unavailable} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newTestCluster(t, index.Compact)
+			for i := range 3 {
+				c.impersonateIn(cluster, &c.shards.Groups[0].Nodes[i], func(id int) []byte { return meshFrame(lookup.Reply{ID: id}) })
+			}
+			if a := c.nodes[3].lookUp(low)[0]; a.Status != want {
+				t.Errorf("an empty bucket from cluster %s gave %v", cluster, a.Status)
+			}
+		})
 	}
 }
 

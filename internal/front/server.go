@@ -28,10 +28,12 @@ import (
 // A Replica is the part of a replica.Replica that a front uses, besides the lookups of a serve.Server.
 type Replica interface {
 	Map() *index.Map
+	Cluster() replication.ClusterID
 	Records() *replica.Records
 	KeyEstimate() uint64
 	IsFront() bool
 	Fronts() []index.Node
+	FrontsDown() []index.Node
 	Ready() error
 }
 
@@ -67,6 +69,7 @@ type Server struct {
 	warnings    rate.Sometimes
 	metrics     *metrics
 	prefixes    prefixes
+	knownFronts knownFronts
 
 	placement atomic.Pointer[placement]
 	// placing keeps the routers' tables and the placement from following two maps in opposite orders.
@@ -118,6 +121,9 @@ func (s *Server) upkeep(life context.Context, vitals *vitals) {
 			own.Release()
 		}
 		s.catchingUp.Store(catchingUp)
+		if tick%5 == 0 {
+			s.noteFronts()
+		}
 		if s.place() != nil && s.replica.KeyEstimate() == 0 && !f.heard.Swap(false) {
 			if replicas := f.usual.router.Table().Replicas(slot); len(replicas) > 0 {
 				f.usual.streams.Ask(replicas[tick%len(replicas)])
@@ -143,8 +149,9 @@ func (s *Server) warn(what string, err error) {
 type placement struct {
 	*index.Map
 	// grouped is false for a spare or a front.
-	grouped bool
-	group   index.GroupID
+	grouped  bool
+	group    index.GroupID
+	identity *identity
 	// keyring is nil if the Oblivious HTTP keys cannot be derived.
 	keyring func() *ohttp.Keyring
 }
@@ -162,7 +169,7 @@ func (s *Server) place() *placement {
 		return last
 	}
 	s.forwarder.follow(m)
-	next := &placement{Map: m, group: m.GroupOf(s.name), keyring: sync.OnceValue(func() *ohttp.Keyring {
+	next := &placement{Map: m, identity: newIdentity(s.replica.Cluster()), group: m.GroupOf(s.name), keyring: sync.OnceValue(func() *ohttp.Keyring {
 		keys, err := ohttp.NewKeyring(s.ohttpSecret, m.OHTTP)
 		if err != nil {
 			s.warn("could not derive the Oblivious HTTP keys", err)

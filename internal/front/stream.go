@@ -3,6 +3,7 @@ package front
 import (
 	"bytes"
 	"fmt"
+	"net/http"
 	"slices"
 
 	"github.com/hushdex/hushdex/internal/proto/forward"
@@ -21,7 +22,12 @@ func (c streamCarrier) carry(frame []byte, _, _ bool, _ lookup.Status) { c.Send(
 // stream serves protocol 3 until the connection ends.
 func (s *Server) stream(r *web.Request) {
 	conn, reader := r.Conn, r.Reader
-	in := r.Upgrade(lookup.StreamOverhead + lookup.MaxRequestSize)
+	s.place()
+	cluster, header := s.identity().cluster, http.Header{}
+	if cluster != "" {
+		header.Set(lookup.ClusterHeader, cluster)
+	}
+	in := r.Upgrade(lookup.StreamOverhead+lookup.MaxRequestSize, header)
 	if in == nil {
 		return
 	}
@@ -34,6 +40,9 @@ func (s *Server) stream(r *web.Request) {
 	var public lookup.Request
 	var inner forward.Request
 	for arrived, ok := in.Receive(&message); ok; arrived, ok = in.Receive(&message) {
+		if s.place(); s.identity().cluster != cluster {
+			return // the asker opens another, and learns whose answers those are
+		}
 		firstID, request, err := lookup.CutStreamRequest(message.Bytes())
 		if err == nil && conn.Peer() {
 			err = inner.Parse(request)

@@ -30,6 +30,8 @@ type conn[Q comparable, K any] struct {
 	link   *link[Q, K]
 	socket *socket.Conn
 	ws     *websocket.Conn
+	// cluster is the one that the target named when the stream was opened.
+	cluster string
 	// arrived is when the last bytes came, and heard is set by any.
 	arrived time.Time
 	heard   atomic.Bool
@@ -122,6 +124,11 @@ func (c *conn[Q, K]) read() error {
 		_, message, err := c.ws.NextReader()
 		if err != nil {
 			return c.link.unreachable(err)
+		}
+		if config.Admit != nil {
+			if err := config.Admit(c.link.target.Addr, c.cluster); err != nil {
+				return err
+			}
 		}
 		buffer := messages.Get().(*bytes.Buffer)
 		buffer.Reset()

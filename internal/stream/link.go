@@ -57,6 +57,8 @@ type Config[Q comparable, K any] struct {
 	Silence time.Duration
 	// Fallback is set if the User has another way for what is unsent. Requests then wait only for a stream that is likely to work.
 	Fallback bool
+	// Admit, if set, is asked before each frame whether a stream that was opened with this lookup.ClusterHeader may go on.
+	Admit func(url, cluster string) error
 	// LastStatus is the highest that targets may send.
 	LastStatus lookup.Status
 }
@@ -261,7 +263,7 @@ func (l *link[Q, K]) dial() (*conn[Q, K], error) {
 	}
 	if err == nil {
 		ws.SetReadLimit(lookup.MaxFrameSize + 2*lookup.StreamOverhead)
-		c.ws = ws
+		c.ws, c.cluster = ws, response.Header.Get(lookup.ClusterHeader)
 		err = c.probe()
 	}
 	if c.timedOut = err != nil && time.Until(deadline) <= 0; !stop() {

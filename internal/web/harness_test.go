@@ -64,7 +64,7 @@ func answer(r *Request) {
 	case "/field":
 		to.Send(okHead, []byte(r.Header(r.RawQuery)), true)
 	case "/stream":
-		if s := r.Upgrade(1 << 10); s != nil {
+		if s := r.Upgrade(1<<10, nil); s != nil {
 			var message bytes.Buffer
 			for _, ok := s.Receive(&message); ok && message.String() != "bad"; _, ok = s.Receive(&message) {
 				s.Send(bytes.Repeat(message.Bytes(), n))

@@ -25,12 +25,12 @@ var upgrader = websocket.Upgrader{
 }
 
 // Upgrade makes the request's connection a Stream of messages of a bounded size, or answers with an error and returns nil.
-// The connection ends when the handler returns.
-func (r *Request) Upgrade(maxMessage int) *Stream {
+// The header goes with the response. The connection ends when the handler returns.
+func (r *Request) Upgrade(maxMessage int, header http.Header) *Stream {
 	c, isHTTP1 := r.Response.(*http1Conn)
 	var socket *websocket.Conn
 	if isHTTP1 {
-		socket, _ = upgrader.Upgrade(&hijacker{conn: c}, r.standard(), nil)
+		socket, _ = upgrader.Upgrade(&hijacker{conn: c}, r.standard(), header)
 	}
 	if socket == nil {
 		if !isHTTP1 || !c.upgraded {

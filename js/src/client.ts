@@ -2,13 +2,14 @@ import { Cached, Limiter, abortable, withRetries } from './async.js'
 import { type Content, multihashOf } from './content.js'
 import { HushdexError, hasCode, statusError } from './errors.js'
 import { type Fetch, type Reply, request } from './http.js'
-import { SameIndex, fetchLayout } from './layout.js'
+import { fetchLayout, markOf } from './layout.js'
 import { type ProviderRecord, keyOf, open } from './open.js'
 import { type Pin, parsePin } from './pin.js'
 import {
   type Bucket, type Query, decodeResponse, encodeRequest, keyBits, lookupPath, lookupType, maxResponseSize, queryFor,
 } from './protocol.js'
 import { checkHop, fetchPin, relayed, withRelayPin } from './relay.js'
+import { SameIndex } from './same-index.js'
 
 export interface Options {
   /** One or more find URLs of the index. With a relay they are not needed, and are never contacted. */
@@ -86,10 +87,10 @@ export class Hushdex {
     this.#allContexts = options.allContexts ?? false
     this.#fetch = options.fetch ?? ((url, init) => fetch(url, init))
     this.#preferred = Math.floor(Math.random() * this.#urls.length)
-    if (relay === undefined) {
-      this.#sameIndex = new SameIndex(this.#urls, (url, timeout) => this.#timed(async (signal) => (await fetchLayout(this.#fetch, url, signal)).cluster, timeout))
-    } else {
+    if (relay !== undefined) {
       this.#relayPin = new Cached(() => this.#timed((signal) => withRetries(() => fetchPin(this.#fetch, relay, signal), signal)))
+    } else if (this.#urls.length > 1) {
+      this.#sameIndex = new SameIndex(this.#urls, this.#timeout, (url, timeout) => this.#timed((signal) => fetchLayout(this.#fetch, url, signal), timeout))
     }
   }
 
@@ -106,7 +107,9 @@ export class Hushdex {
       signal?.throwIfAborted()
       return this.#timed((deadline) => this.#lookUp(query, deadline))
     })
-    return open(multihash, key, await (signal === undefined ? bucket : abortable(bucket, signal)))
+    const records = await open(multihash, key, await (signal === undefined ? bucket : abortable(bucket, signal)))
+    if (records.length === 0) this.#sameIndex?.admitAbsence()
+    return records
   }
 
   /** Ends the lookups under way, and all later ones, with `closed`. */
@@ -133,7 +136,7 @@ export class Hushdex {
   }
 
   async #lookUp(query: (bits: number) => Query, signal: AbortSignal): Promise<Bucket> {
-    await this.#sameIndex?.check(this.#timeout)
+    await this.#sameIndex?.check()
     const askPinned = async (pin: Pin): Promise<Bucket> => this.#ask(pin, query(await this.#prefixBits(pin)), signal)
     if (this.#pin !== undefined) return askPinned(this.#pin)
     if (this.#relayPin !== undefined) return withRelayPin(this.#relayPin, askPinned, signal)
@@ -178,6 +181,7 @@ export class Hushdex {
   #bucketOf(url: string, reply: Reply): Bucket {
     // An index that refuses says so in its status too, but still sends a frame.
     if (reply.type !== lookupType) throw statusError(url, reply.status)
+    this.#sameIndex?.admit(url, markOf(reply))
     const [answer] = decodeResponse(reply.body, 1)
     if (answer === undefined) throw new HushdexError('unavailable', 'the response ended early')
     const { keys, outcome } = answer

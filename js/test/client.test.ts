@@ -154,6 +154,36 @@ test('the URLs of two indexes are an error, until that is mended', async () => {
   }
 })
 
+/** Returns a client of URLs that lead to index `a`, which has `cid`, to `b`, which has nothing, or nowhere. */
+function amongIndexes(leadsTo: Record<string, string | undefined>, away: string[] = []): Hushdex {
+  const fetch = (url: string): Promise<Response> => {
+    const cluster = leadsTo[new URL(url).hostname]
+    if (cluster === undefined) return Promise.reject(new TypeError('fetch failed'))
+    const response = url.endsWith('/layout') ? Response.json({ keys: 50_000_000, cluster, away }) : frames(cluster === 'a' ? compact('response') : frame('000000'))
+    response.headers.set('Hushdex-Cluster', cluster)
+    return Promise.resolve(response)
+  }
+  return new Hushdex({ index: Object.keys(leadsTo).map((host) => `http://${host}`), fetch })
+}
+
+test('a URL that is pointed at another index gives no answer', async () => {
+  const leadsTo: Record<string, string | undefined> = { first: 'a', second: 'a' }
+  const index = amongIndexes(leadsTo)
+  assert.equal((await index.find(cid)).length, 1)
+  Object.assign(leadsTo, { first: undefined, second: 'b' })
+  await assert.rejects(index.find(cid), { code: 'unavailable' })
+  await assert.rejects(index.find(cid), { code: 'mixed-indexes' })
+  leadsTo['first'] = 'b'
+  assert.deepEqual(await index.find(cid), [])
+})
+
+test('nobody is said to have something only once most URLs are known to agree', async () => {
+  await assert.rejects(amongIndexes({ first: undefined, second: 'b' }).find(cid), { code: 'unavailable' })
+  assert.equal((await amongIndexes({ first: undefined, second: 'a' }).find(cid)).length, 1)
+  assert.deepEqual(await amongIndexes({ first: undefined, second: 'b' }, ['http://first']).find(cid), [])
+  assert.deepEqual(await amongIndexes({ first: undefined, second: 'b', third: 'b' }).find(cid), [])
+})
+
 test('the options choose the prefix', async () => {
   const key = compact('second hash').slice(0, 24)
   const requests: [Options, string][] = [

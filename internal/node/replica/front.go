@@ -30,7 +30,7 @@ type frontRole struct {
 
 // knownFronts is the last list that any leader sent.
 type knownFronts struct {
-	list   atomic.Pointer[[]index.Node]
+	list   atomic.Pointer[replication.FrontList]
 	digest replication.FrontsDigest
 }
 
@@ -41,7 +41,15 @@ func (r *Replica) IsFront() bool { return r.cfg.Front }
 // Calls return the same slice, which is never changed, until the list does. Any goroutine may call it.
 func (r *Replica) Fronts() []index.Node {
 	if list := r.fronts.list.Load(); list != nil {
-		return *list
+		return list.Fronts
+	}
+	return nil
+}
+
+// FrontsDown is Fronts for those that ought to be running and are not.
+func (r *Replica) FrontsDown() []index.Node {
+	if list := r.fronts.list.Load(); list != nil {
+		return list.Down
 	}
 	return nil
 }
@@ -52,7 +60,7 @@ func (r *Replica) Listed() bool { return slices.Contains(r.Fronts(), r.front.sel
 func (r *Replica) onFrontList(m replication.FrontList) {
 	if digest := m.Digest(); m.Cluster == r.cluster && digest != r.fronts.digest {
 		r.fronts.digest = digest
-		r.fronts.list.Store(&m.Fronts)
+		r.fronts.list.Store(&m)
 	}
 }
 

@@ -24,7 +24,7 @@ type recordsVersion struct {
 func (d *disk) recordsVersion() recordsVersion {
 	d.marks = d.marks.with(d.note.Mark).with(d.durable)
 	if !d.note.exact() {
-		return recordsVersion{}
+		return recordsVersion{cluster: d.note.Cluster}
 	}
 	v := recordsVersion{cluster: d.note.Cluster, marks: d.marks, oldest: max(d.openedAt, d.note.ExactFrom), newest: d.note.Newest}
 	if epoch := d.marks.epochAt(d.position()); epoch != 0 {
@@ -40,6 +40,9 @@ type Records Reading
 // Records pins the newest version that the node has, or returns nil if it has no store. Any goroutine may call it.
 func (r *Replica) Records() *Records { return (*Records)(r.reading()) }
 
+// Cluster returns the cluster that Map is of, or 0. Any goroutine may call it.
+func (r *Replica) Cluster() replication.ClusterID { return r.snapshot().records.cluster }
+
 // Records returns the reading's version of the records. It lasts as long as the reading, and is not released by itself.
 func (v *Reading) Records() *Records { return (*Records)(v) }
 
@@ -48,9 +51,6 @@ func (v *Records) Release() { (*Reading)(v).Release() }
 
 // Position returns the position of this version.
 func (v *Records) Position() index.Position { return v.at.view.State().Position }
-
-// Cluster returns the cluster whose records these are, or 0 if the node has not joined one.
-func (v *Records) Cluster() replication.ClusterID { return v.at.records.cluster }
 
 // Held says what this version holds: every record. It is zero while the node cannot name its version.
 func (v *Records) Held() lookup.Held {

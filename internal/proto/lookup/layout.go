@@ -14,7 +14,7 @@ const LayoutPath = "/hushdex/v1/layout"
 // prefix and whom to ask. An old one costs time, never a wrong answer, because
 // any node answers any lookup in full or refuses it.
 type Layout struct {
-	// Cluster is the same on every server of one index. It is empty if the server does not know it yet.
+	// Cluster is the same on every server of one index.
 	Cluster    string       `json:"cluster,omitempty"`
 	Format     index.Format `json:"format"`
 	Keys       uint64       `json:"keys"`
@@ -22,6 +22,8 @@ type Layout struct {
 	// Groups holds the find URLs of each group's replicas.
 	Groups [][]string `json:"groups"`
 	Shards []Shard    `json:"shards"`
+	// Away has the URLs of the index's fronts that Groups lacks, such as those that are down.
+	Away []string `json:"away,omitempty"`
 }
 
 // A Shard is the slots after those of the shard before it, up to and including Last.

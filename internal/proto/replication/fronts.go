@@ -37,6 +37,8 @@ func readFrontReport(r *codec.Reader) Message {
 type FrontList struct {
 	Cluster ClusterID
 	Fronts  []index.Node
+	// Down has those that ought to be running and are not.
+	Down []index.Node
 }
 
 // A FrontsDigest tells lists of fronts apart. That of the empty list is 0.
@@ -44,20 +46,24 @@ type FrontsDigest uint64
 
 // Digest returns the digest of the list's fronts.
 func (m FrontList) Digest() FrontsDigest {
-	if len(m.Fronts) == 0 {
+	if len(m.Fronts)+len(m.Down) == 0 {
 		return 0
 	}
 	sum := fnv.New64a()
-	sum.Write(codec.AppendList(nil, m.Fronts, index.Node.Append))
+	sum.Write(m.appendLists(nil))
 	return FrontsDigest(sum.Sum64())
 }
 
 func (m FrontList) append(dst []byte) []byte {
-	return codec.AppendList(codec.AppendUint(append(dst, kindFrontList), m.Cluster), m.Fronts, index.Node.Append)
+	return m.appendLists(codec.AppendUint(append(dst, kindFrontList), m.Cluster))
+}
+
+func (m FrontList) appendLists(dst []byte) []byte {
+	return codec.AppendList(codec.AppendList(dst, m.Fronts, index.Node.Append), m.Down, index.Node.Append)
 }
 
 func readFrontList(r *codec.Reader) Message {
-	return FrontList{codec.Uint[ClusterID](r), codec.List(r, index.ReadNode)}
+	return FrontList{codec.Uint[ClusterID](r), codec.List(r, index.ReadNode), codec.List(r, index.ReadNode)}
 }
 
 // A ReadyProbe comes from a front or a spare that does not hear from the catalog. A node of
