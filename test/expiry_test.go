@@ -155,6 +155,10 @@ func TestSilenceCostsNothingWithoutAnOrder(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, withWorkerFlags("--poll", "200ms", "--hide-after", "500ms"))
 	p, r := newProvider(t, "p", c.URLs(auth.Ingest)[0]), readerOf(t, c)
+	// Only another publisher's answers show that it is not the workers' own firewall that refuses.
+	steady := newProvider(t, "steady", c.URLs(auth.Ingest)[0])
+	steady.add("c", "m", steady.hashes(1))
+	steady.publish()
 	hashes := p.hashes(3)
 	p.add("c", "m", hashes)
 	p.publishOnce()

@@ -196,7 +196,10 @@ func (s source) travel() error {
 	return nil
 }
 
-func (source) Offer([]string)                                {}
+func (source) Offer(_, _ []string)                           {}
+func (source) Walk(cid.Cid)                                  {}
+func (source) Follow(cid.Cid)                                {}
+func (source) MayFork(context.Context, cid.Cid) bool         { return true }
 func (source) Addrs() []string                               { return nil }
 func (source) OtherHeads(context.Context, cid.Cid) []cid.Cid { return nil }
 

@@ -25,9 +25,14 @@ import (
 // A Source is one publisher. Its errors wrap those of package fetch.
 // Tasks call it at the same time.
 type Source interface {
-	// Offer adds addresses to try, and Addrs returns all, the one in use first.
-	Offer(addrs []string)
+	// Addrs returns the addresses in use, which are recorded. Offer takes those back, and adds announced ones to try.
 	Addrs() []string
+	Offer(recorded, announced []string)
+	// Walk and Follow name the head that the next blocks are under. Follow's has been accepted.
+	Walk(head cid.Cid)
+	Follow(head cid.Cid)
+	// MayFork reports whether a head comes from an address that may replace the chain.
+	MayFork(ctx context.Context, head cid.Cid) bool
 	// Head returns the head that the publisher signed, or cid.Undef if its chain is empty.
 	// announced is the head last announced, if any was.
 	Head(ctx context.Context, announced cid.Cid) (cid.Cid, error)
@@ -111,8 +116,10 @@ type Follower struct {
 	backlog backlog
 	// unfinished is a walk that is under way, or that a failed fetch has interrupted.
 	unfinished *walk
-	// declined holds heads that other addresses served, and that led off the chain.
-	declined []cid.Cid
+	// aside is an interrupted walk from another address's head, which must not hold up the address in use.
+	aside *walk
+	// declined holds heads that other addresses served, and that added nothing. unvouched holds those that would have replaced the chain.
+	declined, unvouched []cid.Cid
 	// oldHead is the last head that was given up with errOldHead.
 	oldHead cid.Cid
 	// barrier is an advertisement that must start a step, because the ledger refused it in the middle of one.
@@ -145,6 +152,7 @@ func New(cfg Config) *Follower { return &Follower{Config: cfg, turn: turn{turns:
 func (f *Follower) Close() {
 	f.backlog.clear()
 	f.dropWalk()
+	f.dropAside()
 }
 
 // firstRetry is the least wait after a failure. Later ones are a quarter of the time since the chain last advanced.
@@ -196,8 +204,7 @@ func (f *Follower) Hurry() { f.retryingSince = time.Time{} }
 
 // askHead returns the head that the publisher signed, or cid.Undef.
 func (f *Follower) askHead(ctx context.Context, chain *ledger.Publisher) (cid.Cid, error) {
-	f.Source.Offer(chain.Addrs)
-	f.Source.Offer(chain.Contact.Candidates)
+	f.Source.Offer(chain.Addrs, chain.Contact.Candidates)
 	head, err := f.Source.Head(ctx, lastAnnounced(chain))
 	if head.Defined() && f.Workers != nil {
 		f.Workers.Heard()

@@ -83,7 +83,7 @@ func (r *round) run() (err error) {
 	} else if r.token != r.basis {
 		// Another worker may have left this branch, the policy may be new, or the catalog may have lost steps.
 		r.Close()
-		r.declined, r.oldHead, r.basis, r.basisSteps = nil, cid.Undef, r.token, r.steps
+		r.declined, r.unvouched, r.oldHead, r.basis, r.basisSteps = nil, nil, cid.Undef, r.token, r.steps
 		r.recoverBacklog()
 	}
 
@@ -122,6 +122,7 @@ func (r *round) end() {
 }
 
 func (r *round) catchUp() error {
+	r.Source.Offer(r.chain.Addrs, nil) // which every step records, also one that asks for no head
 	if err := r.unhide(); err != nil {
 		return err
 	}
@@ -146,6 +147,7 @@ func (r *round) catchUp() error {
 	if err != nil && !isBlocking(err) {
 		return err
 	}
+	r.Source.Follow(r.accepted())
 	if failed := r.apply(); failed != nil {
 		return failed
 	}

@@ -91,7 +91,6 @@ func (r *round) unhide() error {
 		return nil
 	}
 	r.progress.Presence = ledger.Present
-	r.Source.Offer(r.chain.Addrs) // which the step records
 	return r.send(&step{})
 }
 

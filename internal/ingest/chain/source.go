@@ -29,26 +29,28 @@ func (Goroutines) Start(task func()) (wait func()) {
 	return done.Wait
 }
 
-// maxRecordedAddrs bounds the addresses that go with each step. Those that have delivered come first.
-const maxRecordedAddrs = 12
-
 // Remote is the Source for a real publisher.
 type Remote struct{ *fetch.Client }
 
 // Offer implements Source.
-func (r Remote) Offer(addrs []string) {
-	for _, text := range addrs {
-		if addr, err := outside.Address(text); err == nil {
-			r.Client.Offer(addr) // one at a time, which keeps their order
-		}
+func (r Remote) Offer(recorded, announced []string) {
+	r.Recall(parseAddrs(recorded)...)
+	for _, addr := range parseAddrs(announced) {
+		r.Client.Offer(addr) // one at a time, which keeps their order
 	}
 }
 
-// Addrs implements Source.
-func (r Remote) Addrs() []string {
-	addrs := r.Client.Addrs()
-	return Texts(addrs[:min(len(addrs), maxRecordedAddrs)])
+func parseAddrs(texts []string) (addrs []multiaddr.Multiaddr) {
+	for _, text := range texts {
+		if addr, err := outside.Address(text); err == nil {
+			addrs = append(addrs, addr)
+		}
+	}
+	return addrs
 }
+
+// Addrs implements Source.
+func (r Remote) Addrs() []string { return Texts(r.Client.Addrs()) }
 
 // Entries implements Source.
 func (r Remote) Entries(root cid.Cid, effort fetch.Effort) ReadEntries {

@@ -33,9 +33,8 @@ func (r *round) checkFollowed() error {
 	}
 	switch {
 	case !r.awaitsAnnounced:
-	case slices.Contains(r.declined, announced):
-		r.unfollowed = fmt.Sprintf("the announced head %s is served only at another address, and does not extend the chain; "+
-			"it is followed once the address in use stops answering, or serves it too", announced)
+	case slices.Contains(r.unvouched, announced):
+		r.unfollowed = declineFork(announced).Error()
 	case r.unfollowed != "":
 	case !r.head.Defined():
 		r.unfollowed = fmt.Sprintf("%s was announced, but the publisher says that its chain is empty", announced)

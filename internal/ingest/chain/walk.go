@@ -22,8 +22,6 @@ const (
 	// tries, and in walkTimePerAd for each advertisement found: about what doing it again would take.
 	walkRetries   = 4
 	walkTimePerAd = 5 * time.Millisecond
-	// maxDeclined bounds Follower.declined, well above the addresses that could serve such heads.
-	maxDeclined = 4 * ledger.MaxCandidates
 )
 
 // A walk goes back from a head, until it meets something known or the start of the chain.
@@ -62,31 +60,31 @@ func (r *round) discover(head cid.Cid) error {
 		}
 		// The chain may just have grown, or what the walk needs may be gone for good.
 		hopeless := w.retries > walkRetries && r.Runtime.Now().Sub(w.stalledSince) >= time.Duration(w.found.ads)*walkTimePerAd
-		if !errors.Is(err, errOldHead) && (same || err != nil && (!isBlocking(err) || !hopeless)) {
+		if !isDeclined(err) && (same || err != nil && (!isBlocking(err) || !hopeless)) {
 			return err
 		}
 		r.dropWalk()
 	}
 	news, unfollowed := r.explore(head, true)
-	if news || unfollowed != nil && !errors.Is(unfollowed, errOldHead) {
+	if news || unfollowed != nil && !isDeclined(unfollowed) {
 		return unfollowed
 	}
-	// Anyone can announce an address and replay a signed head there. So while the
-	// address in use answers, another can only add to its chain, never replace it.
+	if news, err := r.resumeAside(); news || err != nil {
+		return err
+	}
 	for _, other := range r.Source.OtherHeads(r.ctx, lastAnnounced(&r.chain)) {
 		if other.Defined() && r.known(other) {
 			unfollowed = nil
 		}
-		if slices.Contains(r.declined, other) {
+		if slices.Contains(r.declined, other) || r.aside != nil && r.aside.found.head == other {
 			continue
 		}
 		news, err := r.explore(other, false)
-		if news || err != nil && !isBlocking(err) {
+		if r.setAside(); news || err != nil && !isBlocking(err) {
 			return err
 		}
-		r.dropWalk()
 		if err == nil || errors.Is(err, errOldHead) {
-			r.declined = append(r.declined[max(len(r.declined)-maxDeclined, 0):], other)
+			r.declined = withHead(r.declined, other)
 		}
 	}
 	return unfollowed
@@ -97,26 +95,30 @@ func (r *round) known(id cid.Cid) bool {
 	return !id.Defined() || id == r.chain.Cursor || id == r.backlog.head
 }
 
-func (r *round) explore(head cid.Cid, mayFork bool) (news bool, err error) {
+func (r *round) explore(head cid.Cid, inUse bool) (news bool, err error) {
 	if r.known(head) {
 		return false, nil
 	}
 	if head == r.oldHead {
 		return false, r.declineOld(head)
 	}
+	if slices.Contains(r.unvouched, head) && !r.mayFork(head, inUse) {
+		return false, declineFork(head)
+	}
 	r.unfinished = &walk{found: backlog{head: head, spool: r.newSpool()}, next: head, overtaken: map[peer.ID]bool{}}
-	return r.finish(r.unfinished, mayFork)
+	return r.finish(r.unfinished, inUse)
 }
 
 // finish takes the unfinished walk to its end, and makes the backlog lead to its head.
-func (r *round) finish(w *walk, mayFork bool) (news bool, err error) {
-	if err := r.walk(w, mayFork); err != nil {
+func (r *round) finish(w *walk, inUse bool) (news bool, err error) {
+	r.Source.Walk(w.found.head)
+	if err := r.walk(w); err != nil {
 		return false, err
 	}
 	defer r.dropWalk()
 	extends := w.next.Defined() && w.next == r.backlog.head
 	forks := w.forks && !extends && r.chain.Cursor.Defined() && w.next != r.chain.Cursor
-	if w.found.ads == 0 && mayFork && forks {
+	if w.found.ads == 0 && inUse && forks {
 		r.unfollowed = fmt.Sprintf("the signed head %s is an old one, which is not applied again; the chain is at %s", w.found.head, r.chain.Cursor)
 	}
 	if w.next.Defined() && w.next == r.chain.Cursor {
@@ -126,9 +128,15 @@ func (r *round) finish(w *walk, mayFork bool) (news bool, err error) {
 		r.oldHead, r.progress.Lag = w.found.head, r.backlog.ads
 		return false, r.declineOld(w.found.head)
 	}
-	if w.found.ads == 0 || !mayFork && (forks || !extends && r.backlog.ads > 0) {
+	replacesBacklog := !extends && r.backlog.ads > 0
+	if w.found.ads == 0 || replacesBacklog && !forks && !inUse {
 		return false, nil
 	}
+	if (forks || replacesBacklog) && !r.mayFork(w.found.head, inUse) {
+		r.unvouched, r.progress.Lag = withHead(r.unvouched, w.found.head), r.backlog.ads
+		return false, declineFork(w.found.head)
+	}
+	r.dropAside()
 	slices.Reverse(w.found.segments)
 	r.progress.Head = w.found.head
 	if forks {
@@ -147,8 +155,8 @@ func (r *round) finish(w *walk, mayFork bool) (news bool, err error) {
 	return true, nil
 }
 
-// walk fetches until w is over. Only the head of the address in use may lead past a missing advertisement.
-func (r *round) walk(w *walk, inUse bool) error {
+// walk fetches until w is over.
+func (r *round) walk(w *walk) error {
 	rd := r.newReader()
 	defer rd.close()
 	var unsettled []*stretch
@@ -175,7 +183,7 @@ func (r *round) walk(w *walk, inUse bool) error {
 			}
 			w.over, w.forks = verdicts[0].Done, verdicts[0].Own
 			w.meet(verdicts[0].Age)
-			if !w.over && inUse {
+			if !w.over {
 				err = r.skipMissing(w, s.fetchErr)
 			}
 			if err != nil || w.over {

@@ -12,8 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/ipfs/go-cid"
 	"github.com/ipni/go-libipni/maurl"
-	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multiaddr"
 )
 
@@ -27,8 +27,11 @@ const (
 
 // A candidate is one address at which a publisher may be.
 type candidate struct {
-	network *Network
-	addr    multiaddr.Multiaddr
+	client *Client
+	addr   multiaddr.Multiaddr
+	// lane is the one that a libp2p address is dialed from. No two of a client share one.
+	lane int
+	standing
 	// web works out how to reach an HTTP address, once.
 	web func() (route, error)
 	// base is the URL of the chain, set once the address has given a verified answer.
@@ -36,8 +39,7 @@ type candidate struct {
 
 	pacer pacer
 	// slowest is about the longest that a recent answer took to start, in nanoseconds.
-	slowest  atomic.Int64
-	detached detachedRequests
+	slowest atomic.Int64
 }
 
 // A route is how to reach an address.
@@ -46,8 +48,8 @@ type route struct {
 	root   *url.URL
 }
 
-func (n *Network) newCandidate(addr multiaddr.Multiaddr) *candidate {
-	return &candidate{network: n, addr: addr, web: sync.OnceValues(func() (route, error) { return n.webRoute(addr) })}
+func (c *Client) newCandidate(addr multiaddr.Multiaddr) *candidate {
+	return &candidate{client: c, addr: addr, web: sync.OnceValues(func() (route, error) { return c.network.webRoute(addr) })}
 }
 
 func (n *Network) webRoute(addr multiaddr.Multiaddr) (route, error) {
@@ -67,12 +69,11 @@ func (n *Network) webRoute(addr multiaddr.Multiaddr) (route, error) {
 	return route{client, root}, err
 }
 
-func (a *candidate) route(publisher peer.ID) (route, error) {
+func (a *candidate) route() (route, error) {
 	if isHTTP(a.addr) {
 		return a.web()
 	}
-	// In this form a peer ID survives the case folding of host names.
-	return route{a.network.streams, &url.URL{Scheme: "http", Host: peer.ToCid(publisher).String()}}, a.network.learn(publisher, a.addr)
+	return a.client.network.streamRoute(a.client.id, a.addr, a.lane)
 }
 
 func (a *candidate) proven() bool { return a.base.Load() != nil }
@@ -83,8 +84,9 @@ type fetcher[T any] func(ctx context.Context, from *candidate, client *http.Clie
 // fetchFrom runs f at one address. Until it knows where the address keeps the
 // chain, or if search is set, it follows a refusal by trying the other places.
 func fetchFrom[T any](ctx context.Context, c *Client, a *candidate, search bool, f fetcher[T]) (value T, err error) {
-	to, err := a.route(c.id)
+	to, err := a.route()
 	if err != nil {
+		c.noteHead(a, cid.Undef)
 		return value, failure(ErrUnreachable, err)
 	}
 	known := a.base.Load()
@@ -124,7 +126,7 @@ func (a *candidate) bases(ctx context.Context, to route) iter.Seq[string] {
 		for _, path := range []string{"/.well-known/libp2p/protocols", "/.well-known/libp2p"} {
 			var declared map[string]struct{ Path string }
 			body, err := a.get(ctx, request{client: to.client, url: host.String() + path, limit: maxHeadSize, effort: Once})
-			if err == nil && json.Unmarshal(body, &declared) == nil && declared[adPath].Path != "" {
+			if err == nil && json.Unmarshal(body.data, &declared) == nil && declared[adPath].Path != "" {
 				if !yield(strings.TrimSuffix(host.JoinPath(declared[adPath].Path).String(), "/")) {
 					return
 				}

@@ -2,35 +2,40 @@ package fetch
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/ipfs/go-cid"
 	"github.com/ipni/go-libipni/dagsync/ipnisync/head"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multiaddr"
-	"github.com/multiformats/go-multihash"
 
 	"github.com/hushdex/hushdex/internal/outside"
 )
 
-// A Client fetches from one publisher. It asks its first address, and the
-// others only when that fails. It is safe for concurrent use.
+// A Client fetches from one publisher. It asks one address, and the others only when that fails. It is safe for concurrent use.
 type Client struct {
-	network *Network
-	id      peer.ID
+	network  *Network
+	id       peer.ID
+	detached detachedRequests
 
 	mu sync.Mutex
-	// candidates is replaced, never changed. An address gets to its front only
-	// by delivering what the one in front did not.
-	candidates []*candidate
+	// candidates holds every address, oldest first. It and inUse, which Addrs returns, are replaced and never changed.
+	candidates, inUse []*candidate
+	recalled          []multiaddr.Multiaddr
+	// walked and followed are the heads last given to Walk and Follow, and pursued is the later of the two.
+	walked, followed, pursued cid.Cid
+	// lead is asked first for blocks, and headFrom gave Head its last answer. Either may be nil.
+	lead, headFrom *candidate
 }
 
-// Client returns a client for the publisher id. addrs may come from Client.Addrs.
+// Client returns a client for the publisher id.
 func (n *Network) Client(id peer.ID, addrs ...multiaddr.Multiaddr) *Client {
 	c := &Client{network: n, id: id}
 	if len(addrs) > 0 {
@@ -40,108 +45,142 @@ func (n *Network) Client(id peer.ID, addrs ...multiaddr.Multiaddr) *Client {
 	return c
 }
 
-// Offer adds announced addresses behind those already known. To make room it
-// forgets the oldest that never worked or, failing that, the last.
+// Offer adds announced addresses behind those already known.
 func (c *Client) Offer(addrs ...multiaddr.Multiaddr) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	list := slices.Clone(c.candidates)
 	for _, addr := range Shortlist(addrs) {
-		if slices.ContainsFunc(list, func(a *candidate) bool { return a.addr.Equal(addr) }) {
-			continue
-		}
-		if len(list) == maxCandidates {
-			drop := 1
-			for drop < len(list)-1 && list[drop].proven() {
-				drop++
-			}
-			list = slices.Delete(list, drop, drop+1)
-		}
-		list = append(list, c.network.newCandidate(addr))
+		c.add(addr)
 	}
-	c.candidates = list
 }
 
-// Addrs returns the publisher's addresses, the one in use first.
-func (c *Client) Addrs() []multiaddr.Multiaddr {
-	var addrs []multiaddr.Multiaddr
-	for _, a := range c.snapshot() {
-		addrs = append(addrs, a.addr)
+// add needs c.mu. To make room it forgets the oldest address that never worked or, failing that, the oldest that is not in use.
+func (c *Client) add(addr multiaddr.Multiaddr) *candidate {
+	if i := slices.IndexFunc(c.candidates, func(a *candidate) bool { return a.addr.Equal(addr) }); i >= 0 {
+		return c.candidates[i]
 	}
-	return addrs
+	list := slices.Clone(c.candidates)
+	if len(list) == maxCandidates {
+		spare := func(a *candidate) bool { return a != c.home() && !slices.Contains(c.inUse, a) }
+		drop := slices.IndexFunc(list, func(a *candidate) bool { return spare(a) && !a.proven() })
+		if drop < 0 {
+			drop = slices.IndexFunc(list, spare)
+		}
+		list = slices.Delete(list, drop, drop+1)
+	}
+	a := c.newCandidate(addr)
+	for !isHTTP(addr) && slices.ContainsFunc(list, func(b *candidate) bool { return !isHTTP(b.addr) && b.lane == a.lane }) {
+		a.lane++
+	}
+	c.candidates = append(list, a)
+	return a
 }
 
-func (c *Client) snapshot() []*candidate {
+// others returns the addresses apart from a.
+func (c *Client) others(a *candidate) []*candidate {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.candidates
+	return slices.DeleteFunc(slices.Clone(c.candidates), func(b *candidate) bool { return a == b })
 }
 
-func (c *Client) promote(a *candidate) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if i := slices.Index(c.candidates, a); i > 0 {
-		c.candidates = slices.Concat([]*candidate{a}, c.candidates[:i], c.candidates[i+1:])
+// fetch runs f at the first address and, if that fails, at all the others. If all fail, the kind of error is that of the first.
+func fetch[T any](ctx context.Context, c *Client, first *candidate, search bool, f fetcher[T]) (value T, from *candidate, err error) {
+	if first == nil {
+		return value, nil, fmt.Errorf("%w: no address is known", ErrUnreachable)
 	}
-}
-
-// fetch runs f at the first address and, if that fails, at all the others at
-// once, so that any number of dead ones cost one time-out. If all fail, the
-// kind of error is that of the first address, which no announce can choose.
-func fetch[T any](ctx context.Context, c *Client, search bool, f fetcher[T]) (value T, err error) {
-	candidates := c.snapshot()
-	if len(candidates) == 0 {
-		return value, fmt.Errorf("%w: no address is known", ErrUnreachable)
-	}
-	value, err = fetchFrom(ctx, c, candidates[0], search, f)
+	value, err = fetchFrom(ctx, c, first, search, f)
 	if err == nil {
-		return value, nil
+		return value, first, nil
 	}
+	value, from, newest := race(ctx, c, c.others(first), search, f)
+	if from != nil {
+		return value, from, nil
+	} else if newest != nil {
+		// Whoever has just announced an address wants to know what is wrong with that one.
+		err = fmt.Errorf("%w; at the last address, %s", err, newest.Error())
+	}
+	return value, nil, err
+}
+
+// race runs f at several addresses at once, so that any number of dead ones cost one time-out.
+// It returns the first value and where it came from, or else the last address's error.
+func race[T any](ctx context.Context, c *Client, among []*candidate, search bool, f fetcher[T]) (value T, from *candidate, last error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var won sync.Once
 	var wg sync.WaitGroup
-	var newest error
-	for i, a := range candidates[1:] {
+	for i, a := range among {
 		wg.Go(func() {
-			if got, failed := fetchFrom(ctx, c, a, search, f); failed == nil {
-				won.Do(func() { value, err = got, nil; c.promote(a); cancel() })
-			} else if i == len(candidates)-2 {
-				newest = failed
+			if got, err := fallBack(ctx, c, a, search, f); err == nil {
+				won.Do(func() { value, from = got, a; cancel() })
+			} else if i == len(among)-1 {
+				last = err
 			}
 		})
 	}
 	wg.Wait()
-	if err != nil && newest != nil {
-		// Whoever has just announced an address wants to know what is wrong with that one.
-		err = fmt.Errorf("%w; at the last address, %s", err, newest.Error())
+	return value, from, last
+}
+
+// fallBack is fetchFrom for one of many addresses that are asked at once.
+func fallBack[T any](ctx context.Context, c *Client, a *candidate, search bool, f fetcher[T]) (value T, err error) {
+	release, err := c.network.budget.fallbacks.take(ctx, c)
+	if err != nil {
+		return value, err
 	}
-	return value, err
+	defer release()
+	return fetchFrom(ctx, c, a, search, f)
 }
 
 // Head returns the newest advertisement, as signed by the publisher's own key, or
 // cid.Undef if the chain is empty. announced is the head last announced, if any was.
 // It is only a reason to look past a cache that serves another.
 func (c *Client) Head(ctx context.Context, announced cid.Cid) (cid.Cid, error) {
-	id, err := fetch(ctx, c, true, c.headFetcher(announced, Retry))
-	if errors.Is(err, errEmptyChain) {
+	id, from, err := c.firstHead(ctx, announced)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.headFrom = from; errors.Is(err, errEmptyChain) {
 		return cid.Undef, nil
 	}
 	return id, err
 }
 
-// OtherHeads returns the signed heads at the addresses that Head passes over.
+// firstHead asks the addresses in use by seniority. While one stands in, those that failed before it get little time.
+func (c *Client) firstHead(ctx context.Context, announced cid.Cid) (cid.Cid, *candidate, error) {
+	c.mu.Lock()
+	first, failed := c.home(), []*candidate(nil)
+	if i := slices.IndexFunc(c.inUse, func(a *candidate) bool { return a.silentSince.IsZero() }); i > 0 {
+		first, failed = c.inUse[i], c.inUse[:i]
+	}
+	c.mu.Unlock()
+	brief, cancel := context.WithTimeout(ctx, c.network.timeout/10)
+	defer cancel()
+	if id, from, _ := race(brief, c, failed, true, c.headFetcher(announced, Once)); from != nil {
+		return id, from, nil
+	}
+	return fetch(ctx, c, first, true, c.headFetcher(announced, Retry))
+}
+
+// OtherHeads returns the signed heads at the addresses that Head passed over.
 // It is for when Head has nothing new: the publisher may have moved, and left
 // a stale copy behind. It returns at once if there is only one address, and
 // within a fifth of the time-out otherwise.
 func (c *Client) OtherHeads(ctx context.Context, announced cid.Cid) []cid.Cid {
 	ctx, cancel := context.WithTimeout(ctx, c.network.timeout/5)
 	defer cancel()
-	candidates := c.snapshot()
-	heads := make([]cid.Cid, len(candidates))
+	c.mu.Lock()
+	asked, inUse := c.headFrom, c.inUse
+	c.mu.Unlock()
+	others := c.others(asked)
+	heads := make([]cid.Cid, len(others))
 	var wg sync.WaitGroup
-	for i := 1; i < len(candidates); i++ {
-		wg.Go(func() { heads[i], _ = fetchFrom(ctx, c, candidates[i], true, c.headFetcher(announced, Once)) })
+	for i, a := range others {
+		wg.Go(func() {
+			heads[i], _ = fallBack(ctx, c, a, true, c.headFetcher(announced, Once))
+			if heads[i].Defined() && !isHTTP(a.addr) && !slices.Contains(inUse, a) {
+				c.network.hangUp(c.id, a.lane) // most are the same host, which takes few connections from one address
+			}
+		})
 	}
 	wg.Wait()
 	var distinct []cid.Cid
@@ -158,9 +197,10 @@ func (c *Client) OtherHeads(ctx context.Context, announced cid.Cid) []cid.Cid {
 var errEmptyChain = errors.New("the chain is empty")
 
 func (c *Client) headFetcher(announced cid.Cid, effort Effort) fetcher[cid.Cid] {
-	return func(ctx context.Context, from *candidate, client *http.Client, base string) (cid.Cid, error) {
+	return func(ctx context.Context, from *candidate, client *http.Client, base string) (id cid.Cid, err error) {
+		defer func() { c.noteHead(from, id) }()
 		r := request{client: client, url: base + "/head", limit: maxHeadSize, effort: effort}
-		id, err := c.getHead(ctx, from, r)
+		id, err = c.getHead(ctx, from, r)
 		if !announced.Defined() || id == announced || errors.Is(err, ErrUnreachable) {
 			return id, err
 		}
@@ -179,7 +219,7 @@ func (c *Client) getHead(ctx context.Context, from *candidate, r request) (cid.C
 	} else if err != nil {
 		return cid.Undef, err
 	}
-	return verifyHead(body, c.id)
+	return verifyHead(body.data, c.id)
 }
 
 func verifyHead(body []byte, publisher peer.ID) (cid.Cid, error) {
@@ -199,41 +239,67 @@ func verifyHead(body []byte, publisher peer.ID) (cid.Cid, error) {
 
 // Advertisement fetches and decodes an advertisement. It does not Verify it.
 func (c *Client) Advertisement(ctx context.Context, id cid.Cid) (*Advertisement, error) {
-	block, err := c.block(ctx, id, request{schema: "Advertisement", limit: MaxNodeSize})
+	block, err := c.block(ctx, request{link: id, schema: "Advertisement", limit: MaxNodeSize})
 	if err != nil {
 		return nil, err
 	}
-	return DecodeAdvertisement(id, block)
+	defer block.release()
+	if err := block.forTree(ctx); err != nil {
+		return nil, err
+	}
+	ad, err := DecodeAdvertisement(id, bytes.Clone(block.data)) // which keeps it, without the buffer's slack
+	if err == nil {
+		c.noteNames(ad)
+	}
+	return ad, err
 }
 
-// block returns the bytes that link names.
-func (c *Client) block(ctx context.Context, link cid.Cid, r request) ([]byte, error) {
+// block returns what r.link names, to be released once it is decoded.
+func (c *Client) block(ctx context.Context, r request) (body, error) {
+	link := r.link
 	if err := checkLink(link); err != nil {
-		return nil, err
+		return body{}, err
 	}
-	if p := link.Prefix(); p.MhType == multihash.IDENTITY {
-		return link.Bytes()[link.ByteLen()-p.MhLength:], nil
+	if isInline(link) {
+		return body{data: link.Bytes()[link.ByteLen()-link.Prefix().MhLength:]}, nil
 	}
-	return fetch(ctx, c, false, func(ctx context.Context, from *candidate, client *http.Client, base string) ([]byte, error) {
+	c.mu.Lock()
+	first := cmp.Or(c.lead, c.home())
+	c.mu.Unlock()
+	var taken atomic.Bool
+	block, from, err := fetch(ctx, c, first, false, func(ctx context.Context, from *candidate, client *http.Client, base string) (body, error) {
 		r := r
-		r.client, r.url, r.block = client, base+"/"+link.String(), true
-		block, err := getBlock(ctx, from, link, r)
-		if r.effort == Once || !from.proven() || !mayBeCached(err) {
-			return block, err
+		r.client, r.url, r.mayDetach = client, base+"/"+link.String(), from == first
+		block, err := getBlock(ctx, from, r)
+		if err == nil && taken.Swap(true) {
+			block.release()
+			return body{}, errOutrun
 		}
-		if block, failed := getBlock(ctx, from, link, r.uncached()); !mayBeCached(failed) {
-			return block, failed
-		}
-		return nil, err
+		return block, err
 	})
+	switch {
+	case from != first && from != nil:
+		c.mu.Lock()
+		c.lead = from
+		c.mu.Unlock()
+	case errors.Is(err, ErrMissing) && !c.speaks(first):
+		err = fmt.Errorf("%w: an address that does not speak for it lacks the block (%s)", ErrRefused, err.Error())
+	}
+	return block, err
 }
 
-func getBlock(ctx context.Context, from *candidate, link cid.Cid, r request) ([]byte, error) {
+var errOutrun = fmt.Errorf("%w: another address was quicker", ErrUnreachable)
+
+// getBlock looks past a cache if need be.
+func getBlock(ctx context.Context, from *candidate, r request) (body, error) {
 	block, err := from.get(ctx, r)
-	if err != nil {
-		return nil, err
+	if r.effort == Once || !from.proven() || !mayBeCached(err) {
+		return block, err
 	}
-	return block, checkBlock(link, block)
+	if block, failed := from.get(ctx, r.uncached()); !mayBeCached(failed) {
+		return block, failed
+	}
+	return body{}, err
 }
 
 // mayBeCached reports whether err could be a cache's memory of a block that was not yet, or not all, in place.

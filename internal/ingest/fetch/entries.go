@@ -99,17 +99,25 @@ func (r *EntryReader) Read(ctx context.Context, at Cursor) (piece Piece, err err
 }
 
 func (r *EntryReader) readChunk(ctx context.Context, p place) (Piece, error) {
-	block, err := r.client.block(ctx, p.chunk, request{schema: "EntryChunk", limit: MaxChunkSize, effort: r.effort})
+	block, err := r.client.block(ctx, request{link: p.chunk, schema: "EntryChunk", limit: MaxChunkSize, effort: r.effort})
 	if err != nil {
 		return Piece{}, err
 	}
-	chunk, err := decodeChunk(p.chunk, block)
+	defer block.release()
+	chunk, scanned := scanChunk(p.chunk, block.data)
+	if !scanned {
+		if err := block.forTree(ctx); err != nil {
+			return Piece{}, err
+		}
+		chunk, err = decodeChunk(p.chunk, block.data)
+	}
 	if err != nil {
-		if p.blocks == 0 && isHAMT(p.chunk, block) {
+		if p.blocks == 0 && isHAMT(p.chunk, block.data) {
 			return r.startHAMT(ctx, block)
 		}
 		return Piece{}, err
 	}
+	block.release()
 	piece := Piece{Hashes: chunk.Entries}
 	switch next := (place{blocks: p.blocks + 1, chunk: cidOf(chunk.Next)}); {
 	case isInline(next.chunk): // a cursor is stored, and must show no content hash

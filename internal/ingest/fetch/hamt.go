@@ -29,8 +29,9 @@ func isHAMT(link cid.Cid, block []byte) bool {
 	return err == nil
 }
 
-func (r *EntryReader) startHAMT(ctx context.Context, root []byte) (Piece, error) {
-	keys, err := r.enter(0, r.root, root)
+func (r *EntryReader) startHAMT(ctx context.Context, root body) (Piece, error) {
+	keys, err := r.enter(0, r.root, root.data)
+	root.release() // before more room is waited for
 	if err != nil {
 		return Piece{}, err
 	}
@@ -60,11 +61,7 @@ func (r *EntryReader) visit(ctx context.Context, path []uint32) (keys []multihas
 	}
 	for depth, link := 0, r.root; ; depth++ {
 		if depth == len(path) || r.trail[depth].link != link {
-			block, err := r.client.block(ctx, link, request{limit: MaxNodeSize, effort: r.effort})
-			if err != nil {
-				return nil, err
-			}
-			keys, err = r.enter(depth, link, block)
+			keys, err = r.fetchNode(ctx, depth, link)
 			if err != nil || depth == len(path) {
 				return keys, err
 			}
@@ -75,6 +72,18 @@ func (r *EntryReader) visit(ctx context.Context, path []uint32) (keys []multihas
 		}
 		link = children[path[depth]]
 	}
+}
+
+func (r *EntryReader) fetchNode(ctx context.Context, depth int, link cid.Cid) ([]multihash.Multihash, error) {
+	block, err := r.client.block(ctx, request{link: link, limit: MaxNodeSize, effort: r.effort})
+	if err != nil {
+		return nil, err
+	}
+	defer block.release()
+	if err := block.forTree(ctx); err != nil {
+		return nil, err
+	}
+	return r.enter(depth, link, block.data)
 }
 
 // after returns the path that follows the one just visited, or nil. It reuses path.

@@ -13,8 +13,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/libp2p/go-libp2p/core/host"
-
 	"github.com/hushdex/hushdex/internal/platform/socket"
 )
 
@@ -45,19 +43,20 @@ type Network struct {
 	roots   *x509.CertPool // nil means the system's
 	web     *http.Client
 	streams *http.Client // HTTP over libp2p, where a URL's host is a peer ID
+	budget  *budget
 
 	// open ends at Close, and with it the detached requests.
 	open     context.Context
 	stop     context.CancelFunc
 	detached sync.WaitGroup
 
-	mu   sync.Mutex
-	host host.Host // nil until it is needed
+	mu    sync.Mutex
+	lanes [maxCandidates]*lane // each is nil until it is needed
 }
 
 // NewNetwork returns a Network, which must be closed.
 func NewNetwork(opts Options) *Network {
-	n := &Network{timeout: cmp.Or(opts.Timeout, defaultTimeout), guard: publicOnly}
+	n := &Network{timeout: cmp.Or(opts.Timeout, defaultTimeout), guard: publicOnly, budget: newBudget()}
 	n.open, n.stop = context.WithCancel(context.Background())
 	if opts.AllowPrivate {
 		n.guard = anywhere
@@ -82,8 +81,10 @@ func (n *Network) Close() {
 	n.streams.CloseIdleConnections()
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.host != nil {
-		_ = n.host.Close() // nothing is left to be done about a failure
+	for _, l := range n.lanes {
+		if l != nil {
+			_ = l.Close() // nothing is left to be done about a failure
+		}
 	}
 }
 

@@ -2,8 +2,13 @@ package fetch
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"net/netip"
+	"net/url"
+	"slices"
+	"strconv"
+	"sync"
 
 	gorilla "github.com/gorilla/websocket"
 	"github.com/libp2p/go-libp2p"
@@ -41,46 +46,86 @@ func newHost(g gater) (host.Host, error) {
 	)
 }
 
-// streamHost starts the host when the first publisher needs it: most never do.
-func (n *Network) streamHost() (h host.Host, err error) {
+// A lane is a host that dials each peer at one address. A host reuses any connection that it has to a peer, so with
+// only one, a process that a publisher has left behind would answer for all its addresses.
+type lane struct {
+	host.Host
+	mu    sync.Mutex
+	addrs map[peer.ID]multiaddr.Multiaddr
+}
+
+// firstLanePort is the port that stands for lane 0 in a URL.
+const firstLanePort = 80
+
+// lane starts a host when the first publisher needs it: most never do.
+func (n *Network) lane(i int) (*lane, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.open.Err() != nil {
 		return nil, net.ErrClosed
 	}
-	if n.host == nil {
-		n.host, err = newHost(gater{guard: n.guard})
+	if n.lanes[i] == nil {
+		h, err := newHost(gater{guard: n.guard})
+		if err != nil {
+			return nil, err
+		}
+		n.lanes[i] = &lane{Host: h, addrs: map[peer.ID]multiaddr.Multiaddr{}}
 	}
-	return n.host, err
+	return n.lanes[i], nil
 }
 
-// learn tells the host where a publisher may be, for the next dial.
-func (n *Network) learn(id peer.ID, addr multiaddr.Multiaddr) error {
-	h, err := n.streamHost()
-	if err == nil {
-		h.Peerstore().AddAddr(id, addr, peerstore.TempAddrTTL)
+// streamRoute makes addr the one at which a lane dials a publisher.
+func (n *Network) streamRoute(id peer.ID, addr multiaddr.Multiaddr, i int) (route, error) {
+	l, err := n.lane(i)
+	if err != nil {
+		return route{}, err
 	}
-	return err
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.addrs[id].Equal(addr) {
+		_ = l.Network().ClosePeer(id) // its connections are dropped even if closing one fails
+		l.addrs[id] = addr
+	}
+	// In this form a peer ID survives the case folding of host names.
+	return route{n.streams, &url.URL{Scheme: "http", Host: net.JoinHostPort(peer.ToCid(id).String(), strconv.Itoa(firstLanePort+i))}}, nil
 }
 
-// dialStream opens an HTTP connection to the peer whose ID is address's host.
+// hangUp closes a lane's connection to a publisher.
+func (n *Network) hangUp(id peer.ID, i int) {
+	if l, err := n.lane(i); err == nil {
+		_ = l.Network().ClosePeer(id) // as above
+	}
+}
+
+// dialStream opens an HTTP connection to the peer whose ID is address's host, from the lane that its port names.
 func (n *Network) dialStream(ctx context.Context, _, address string) (net.Conn, error) {
-	name, _, err := net.SplitHostPort(address)
+	name, port, err := net.SplitHostPort(address) // a redirect can put anything here
 	if err != nil {
 		return nil, err
 	}
-	id, err := outside.Peer(name) // a redirect can put anything here
+	id, err := outside.Peer(name)
 	if err != nil {
 		return nil, err
 	}
-	h, err := n.streamHost()
+	i, _ := strconv.Atoi(port)
+	if i -= firstLanePort; i < 0 || i >= len(n.lanes) {
+		return nil, fmt.Errorf("a peer has no port %.10s", port)
+	}
+	l, err := n.lane(i)
 	if err != nil {
 		return nil, err
 	}
+	l.mu.Lock()
+	if addr := l.addrs[id]; addr != nil {
+		// The peer's other addresses, which it tells when it is dialed, have lanes of their own.
+		l.Peerstore().AddAddr(id, addr, peerstore.TempAddrTTL)
+		l.Peerstore().SetAddrs(id, slices.DeleteFunc(l.Peerstore().Addrs(id), addr.Equal), 0)
+	}
+	l.mu.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, n.timeout)
 	defer cancel()
 	// Forcing the dial skips libp2p's own back-off. The caller has one.
-	return gostream.Dial(network.WithForceDirectDial(ctx, "fetch"), h, id, libp2phttp.ProtocolIDForMultistreamSelect)
+	return gostream.Dial(network.WithForceDirectDial(ctx, "fetch"), l, id, libp2phttp.ProtocolIDForMultistreamSelect)
 }
 
 // A gater puts a guard before every libp2p dial, whoever supplied the address.

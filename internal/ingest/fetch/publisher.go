@@ -18,6 +18,7 @@ var (
 	// ErrRefused reports that the publisher answered and did not give the block.
 	ErrRefused = errors.New("refused by the publisher")
 	// ErrMissing is the ErrRefused by which a publisher says that it does not have the block.
+	// It comes only from an address that speaks for the publisher.
 	ErrMissing = fmt.Errorf("%w, which does not have it", ErrRefused)
 	// ErrCorrupt reports a block that does not match its CID, or a head that the
 	// publisher did not sign. Asking again may help.
@@ -25,7 +26,7 @@ var (
 	// ErrMalformed reports a block that matches its CID and cannot be decoded, or
 	// a CID that cannot be checked. Asking again cannot help.
 	ErrMalformed = errors.New("malformed block")
-	// ErrLimit reports input past one of the limits below, and names it.
+	// ErrLimit reports input past one of the limits below, and names it. A block that is past one matches its CID.
 	ErrLimit = outside.ErrLimit
 )
 
@@ -39,7 +40,7 @@ const (
 	// MaxChunkHashes is more SHA-256 hashes than fit in MaxChunkSize.
 	MaxChunkHashes = 1 << 18
 	// MaxNodeSize bounds an advertisement or a HAMT node. Those may be decoded
-	// without a schema, which can take 60 times their size in memory.
+	// without a schema, which can take 200 times their size in memory.
 	MaxNodeSize = 1 << 20
 	// MaxEntryBlocks bounds the chunks or HAMT nodes of one advertisement.
 	MaxEntryBlocks = 1 << 20

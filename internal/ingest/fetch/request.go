@@ -8,8 +8,9 @@ import (
 	"io"
 	"net/http"
 	"strconv"
-	"syscall"
 	"time"
+
+	"github.com/ipfs/go-cid"
 )
 
 const (
@@ -23,15 +24,17 @@ const (
 
 // A request is one GET.
 type request struct {
+	by     *Client
 	client *http.Client
 	url    string
 	// schema is the hint that tells a publisher where to look, or empty.
 	schema string
 	// limit bounds the body, once it is decompressed.
 	limit int
-	// block is set for a block, whose answer may be waited for long.
-	block  bool
-	effort Effort
+	// link is set for a block, whose answer may be waited for long: with mayDetach, even after its caller has given up.
+	link      cid.Cid
+	mayDetach bool
+	effort    Effort
 }
 
 // uncached returns r with a URL that no cache has seen. Caches in front of a
@@ -92,10 +95,9 @@ var (
 	// errPending is for a request that goes on without its caller.
 	errPending = fmt.Errorf("%w yet", errNoAnswer)
 	errLost    = fmt.Errorf("%w: the request failed", ErrUnreachable)
-	// errNoListener is for a connection that the host refused.
-	errNoListener = fmt.Errorf("%w", ErrUnreachable)
-	errTooSlow    = fmt.Errorf("%w: no whole answer", ErrUnreachable)
-	errPaused     = fmt.Errorf("%w: it asked for no request", ErrUnreachable)
+	errNoRoom  = fmt.Errorf("%w: this worker is busy with other answers", ErrUnreachable)
+	errTooSlow = fmt.Errorf("%w: no whole answer", ErrUnreachable)
+	errPaused  = fmt.Errorf("%w: it asked for no request", ErrUnreachable)
 )
 
 // MayCome reports whether err is from a publisher that keeps its caller waiting: by a rate limit, or with an answer that is still awaited.
@@ -104,10 +106,11 @@ func MayCome(err error) bool {
 	return ok && status.rateLimited() || errors.Is(err, errPending) || errors.Is(err, errPaused)
 }
 
-// Answered reports whether err shows that the network leads to the publisher's address: there was a response, or a refused connection.
+// Answered reports whether err shows that the network leads to the publisher's address: there was a response.
+// A refused connection shows nothing, since the worker's own firewall may be what refuses it.
 func Answered(err error) bool {
 	_, status := errors.AsType[*statusError](err)
-	return status || errors.Is(err, ErrCorrupt) || errors.Is(err, errNoListener)
+	return status || errors.Is(err, ErrCorrupt)
 }
 
 func timedOut(kind error, r request, wait time.Duration) error {
@@ -131,40 +134,38 @@ func (p *progressReader) Read(into []byte) (int, error) {
 }
 
 // send makes one request, whose answer must start within wait. It calls progress when it has, and as the body goes on.
-func (n *Network) send(ctx context.Context, r request, wait time.Duration, progress func()) ([]byte, error) {
+func (n *Network) send(ctx context.Context, r request, wait time.Duration, progress func()) (body, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timer := time.AfterFunc(wait, func() { cancel(errNoAnswer) })
 	defer timer.Stop()
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, r.url, nil)
 	if err != nil {
-		return nil, failure(ErrUnreachable, err)
+		return body{}, failure(ErrUnreachable, err)
 	}
 	req.Header = http.Header{"User-Agent": {userAgent}}
 	if r.schema != "" {
 		req.Header.Set("Ipni-Cid-Schema-Type", r.schema)
 	}
-	if !r.block {
+	if !r.link.Defined() {
 		// No If-None-Match goes with it: a head is small, and a tag such as nginx's,
 		// made of a time in seconds and a size, is the same for two heads in one second.
 		req.Header.Set("Cache-Control", "no-cache")
 	}
 	resp, err := r.client.Do(req)
-	dial, undialed := errors.AsType[dialError](err)
+	_, undialed := errors.AsType[dialError](err)
 	switch {
 	case err == nil:
 	case errors.Is(context.Cause(ctx), errNoAnswer):
-		return nil, timedOut(errNoAnswer, r, wait)
-	case undialed && errors.Is(dial.error, syscall.ECONNREFUSED):
-		return nil, failure(errNoListener, err)
+		return body{}, timedOut(errNoAnswer, r, wait)
 	case undialed:
-		return nil, failure(ErrUnreachable, err)
+		return body{}, failure(ErrUnreachable, err)
 	default:
-		return nil, failure(errLost, err)
+		return body{}, failure(errLost, err)
 	}
 	defer resp.Body.Close()
 	whole, pause := timeoutsPerBody*n.timeout, max(wait, n.timeout)
-	if !r.block {
+	if !r.link.Defined() {
 		whole = n.timeout // it is small, and one fetch may try several places
 	}
 	defer time.AfterFunc(whole, func() { cancel(errTooSlow) }).Stop()
@@ -174,32 +175,20 @@ func (n *Network) send(ctx context.Context, r request, wait time.Duration, progr
 	if resp.StatusCode != http.StatusOK {
 		timer.Reset(n.timeout / 10)
 		_, _ = io.CopyN(io.Discard, resp.Body, 4096) // so that the connection can be used again
-		return nil, &statusError{resp.StatusCode, r.url, retryAfter(resp.Header)}
+		return body{}, &statusError{resp.StatusCode, r.url, retryAfter(resp.Header)}
 	}
 	resp.Body = &progressReader{ReadCloser: resp.Body, progress: func() { timer.Reset(pause); progress() }}
-	body, err := readBody(resp, r.limit)
+	got, err := readBody(ctx, resp, r, func(wait func() error) error {
+		timer.Stop() // the publisher is not the one who is late
+		defer timer.Reset(pause)
+		return wait()
+	})
 	switch cause := context.Cause(ctx); {
+	case errors.Is(err, errNoRoom):
 	case err != nil && errors.Is(cause, errNoAnswer):
-		return nil, fmt.Errorf("%w: it started one, which then hung", timedOut(errNoAnswer, r, pause))
+		return body{}, fmt.Errorf("%w: it started one, which then hung", timedOut(errNoAnswer, r, pause))
 	case err != nil && errors.Is(cause, errTooSlow):
-		return nil, timedOut(errTooSlow, r, whole)
+		return body{}, timedOut(errTooSlow, r, whole)
 	}
-	return body, err
-}
-
-func readBody(resp *http.Response, limit int) (data []byte, err error) {
-	switch size := resp.ContentLength; {
-	case size < 0:
-		data, err = io.ReadAll(io.LimitReader(resp.Body, int64(limit)+1))
-	case size <= int64(limit):
-		data = make([]byte, size)
-		_, err = io.ReadFull(resp.Body, data)
-	}
-	if resp.ContentLength > int64(limit) || len(data) > limit {
-		return nil, fmt.Errorf("%w: this block may have %d bytes", ErrLimit, limit)
-	}
-	if err != nil {
-		return nil, failure(errLost, fmt.Errorf("reading %s: %w", resp.Request.URL, err))
-	}
-	return data, nil
+	return got, err
 }

@@ -28,27 +28,28 @@ const (
 	// detachedTimeouts makes the longest wait for a block 270 s. storetheindex has
 	// needed 180 s for a provider that builds all entries when the first chunk is asked for.
 	detachedTimeouts = 27
-	// maxDetached bounds the requests to one address that go on with no caller.
+	// maxDetached bounds the requests of one client that go on with no caller.
 	maxDetached = 4
 )
 
 // get returns the body of a 200 from a.
-func (a *candidate) get(ctx context.Context, r request) ([]byte, error) {
-	n, place, proven := a.network, a.pacer.ticket(), a.proven()
+func (a *candidate) get(ctx context.Context, r request) (body, error) {
+	n, place, proven := a.client.network, a.pacer.ticket(), a.proven()
+	r.by = a.client
 	longest := min(retryRateLimits, n.timeout)
 	// A request that hangs is most often just lost, so the first gets little time.
 	wait := n.timeout
-	if proven && !a.detached.has(r.url) {
+	if proven && !a.client.detached.has(r.url) {
 		wait = min(max(4*time.Duration(a.slowest.Load()), n.timeout/10), n.timeout)
 	}
 	var firstFailure time.Time
 	for {
 		given, err := a.pacer.acquire(ctx, place, longest)
 		if err != nil {
-			return nil, err
+			return body{}, err
 		}
 		began := time.Now()
-		body, err := a.try(ctx, r, wait, proven)
+		got, err := a.try(ctx, r, wait, proven)
 		status, _ := errors.AsType[*statusError](err)
 		status = cmp.Or(status, &statusError{})
 		limited, silent := status.rateLimited(), errors.Is(err, errNoAnswer)
@@ -63,7 +64,7 @@ func (a *candidate) get(ctx context.Context, r request) ([]byte, error) {
 			a.pacer.release()
 		}
 		if !passing {
-			return body, err
+			return got, err
 		}
 
 		if firstFailure.IsZero() {
@@ -76,33 +77,33 @@ func (a *candidate) get(ctx context.Context, r request) ([]byte, error) {
 		switch {
 		// A try that has used up much time is not followed by another before the caller hears of it.
 		case r.effort == Once, silent && wait == n.timeout, time.Since(began) > n.timeout*3/2:
-			return nil, err
+			return body{}, err
 		case silent:
 			wait = n.timeout
 		case status.retryAfter > longest:
-			return nil, fmt.Errorf("%w, which asks for a pause of %v", err, status.retryAfter)
+			return body{}, fmt.Errorf("%w, which asks for a pause of %v", err, status.retryAfter)
 		case time.Since(firstFailure) > budget:
-			return nil, err
+			return body{}, err
 		}
 	}
 }
 
 // try sends r once.
-func (a *candidate) try(ctx context.Context, r request, wait time.Duration, proven bool) ([]byte, error) {
-	if r.block && proven && wait == a.network.timeout {
+func (a *candidate) try(ctx context.Context, r request, wait time.Duration, proven bool) (body, error) {
+	if r.mayDetach && proven && wait == a.client.network.timeout {
 		return a.tryDetached(ctx, r)
 	}
 	return a.send(ctx, r, wait, func() {})
 }
 
 // send is Network.send, and learns how long the address needs. One slow answer is forgotten over some dozens.
-func (a *candidate) send(ctx context.Context, r request, wait time.Duration, progress func()) ([]byte, error) {
+func (a *candidate) send(ctx context.Context, r request, wait time.Duration, progress func()) (body, error) {
 	began := time.Now()
 	started := sync.OnceFunc(func() {
 		slowest := a.slowest.Load()
 		a.slowest.Store(max(slowest-slowest/32, int64(time.Since(began))))
 	})
-	return a.network.send(ctx, r, wait, func() { started(); progress() })
+	return a.client.network.send(ctx, r, wait, func() { started(); progress() })
 }
 
 // A detachedRequest goes on when its caller gives up, for the next caller to take over.
@@ -110,13 +111,15 @@ func (a *candidate) send(ctx context.Context, r request, wait time.Duration, pro
 // says what it waits for, and a new head can still withdraw the block.
 type detachedRequest struct {
 	cancel context.CancelFunc
+	// One of these is closed once the first caller has taken the answer, or has left without it.
+	taken, left chan struct{}
 	// progress holds a token when more of the answer has come. The fields below are set once done is closed.
 	progress, done chan struct{}
-	body           []byte
+	body           body
 	err            error
 }
 
-// detachedRequests are those to one address that have no caller, by URL.
+// detachedRequests are those of one client that have no caller, by URL.
 type detachedRequests struct {
 	mu    sync.Mutex
 	byURL map[string]*detachedRequest
@@ -155,10 +158,10 @@ func (d *detachedRequests) keep(url string, r *detachedRequest) {
 }
 
 func (a *candidate) detach(r request) *detachedRequest {
-	n := a.network
+	n := a.client.network
 	// What nobody has come back for by twice the longest wait is dropped.
 	ctx, cancel := context.WithTimeout(n.open, 2*detachedTimeouts*n.timeout)
-	d := &detachedRequest{cancel: cancel, progress: make(chan struct{}, 1), done: make(chan struct{})}
+	d := &detachedRequest{cancel: cancel, progress: make(chan struct{}, 1), done: make(chan struct{}), taken: make(chan struct{}), left: make(chan struct{})}
 	n.detached.Go(func() {
 		d.body, d.err = a.send(ctx, r, detachedTimeouts*n.timeout, func() {
 			select {
@@ -168,44 +171,55 @@ func (a *candidate) detach(r request) *detachedRequest {
 		})
 		close(d.done)
 		if d.err == nil {
+			// A caller that is waiting takes over the body's room. The next may take minutes to come, and maxDetached bounds what waits for it.
+			select {
+			case <-d.taken:
+			case <-d.left:
+				d.body.release()
+			}
 			<-ctx.Done()
 		}
-		a.detached.take(r.url, d)
+		a.client.detached.take(r.url, d)
 	})
 	return d
 }
 
-func (a *candidate) tryDetached(ctx context.Context, r request) ([]byte, error) {
-	d := a.detached.take(r.url, nil)
+func (a *candidate) tryDetached(ctx context.Context, r request) (body, error) {
+	d := a.client.detached.take(r.url, nil)
 	adopted := d != nil
+	outcome := make(chan struct{})
 	if !adopted {
 		d = a.detach(r)
+		outcome = d.left
 	}
-	wait := a.network.timeout
+	defer func() { close(outcome) }()
+	wait := a.client.network.timeout
 	if r.effort == Once {
 		wait /= 10
 	}
 	for ctx.Err() == nil {
 		select {
 		case <-d.progress:
-			wait = a.network.timeout
+			wait = a.client.network.timeout
 		case <-d.done:
-			d.cancel()
+			if d.cancel(); !adopted {
+				outcome = d.taken
+			}
 			return d.body, d.err
 		case <-time.After(wait):
 			if r.effort == Once {
 				d.cancel()
-				return nil, timedOut(errNoAnswer, r, wait)
+				return body{}, timedOut(errNoAnswer, r, wait)
 			}
-			a.detached.keep(r.url, d)
-			return nil, timedOut(errPending, r, wait)
+			a.client.detached.keep(r.url, d)
+			return body{}, timedOut(errPending, r, wait)
 		case <-ctx.Done():
 		}
 	}
 	if adopted {
-		a.detached.keep(r.url, d)
+		a.client.detached.keep(r.url, d)
 	} else {
 		d.cancel()
 	}
-	return nil, failure(ErrUnreachable, ctx.Err())
+	return body{}, failure(ErrUnreachable, ctx.Err())
 }

@@ -141,7 +141,8 @@ func (p peers) Blame(since time.Time) chain.Blame {
 		return chain.BlameOpen
 	case p.w.heardAt.Load().After(since):
 		return chain.BlamePublisher
-	case len(p.c.ranking) > 1:
+	}
+	if signal(p.w.linkInDoubt); len(p.c.ranking) > 1 {
 		return chain.BlameShared
 	}
 	return chain.BlameEither

@@ -71,6 +71,8 @@ type Worker struct {
 	joinErr atomic.Pointer[error]
 	// heardAt is when any publisher last served a head.
 	heardAt atomic.Pointer[time.Time]
+	// linkInDoubt holds a token when a publisher is silent and no other has answered since.
+	linkInDoubt chan struct{}
 	// nudged holds a token when the ledger may have a notice for this worker.
 	nudged    chan struct{}
 	inquiries chan inquiry
@@ -86,13 +88,14 @@ type Worker struct {
 // New returns a worker that is not yet running.
 func New(cfg Config) *Worker {
 	w := &Worker{
-		Config:    cfg,
-		ledger:    ledger.Client{Catalog: ledger.Blocking(cfg.Catalog)},
-		turns:     chain.NewTurns(turns),
-		throttle:  chain.NewThrottle(),
-		nudged:    make(chan struct{}, 1),
-		inquiries: make(chan inquiry, maxQueries),
-		chains:    map[peer.ID]*followed{},
+		Config:      cfg,
+		ledger:      ledger.Client{Catalog: ledger.Blocking(cfg.Catalog)},
+		turns:       chain.NewTurns(turns),
+		throttle:    chain.NewThrottle(),
+		nudged:      make(chan struct{}, 1),
+		linkInDoubt: make(chan struct{}, 1),
+		inquiries:   make(chan inquiry, maxQueries),
+		chains:      map[peer.ID]*followed{},
 	}
 	w.roster.Store(&roster{})
 	w.heardAt.Store(&time.Time{})
@@ -139,6 +142,7 @@ func (w *Worker) Run(ctx context.Context) error {
 	})
 	w.running.Go(func() { w.beat(ctx) })
 	w.running.Go(func() { w.watchSilent(ctx) })
+	w.running.Go(func() { w.checkLink(ctx) })
 	w.running.Go(func() { w.answerInquiries(ctx) })
 	var bookmark string
 	last := &roster{}

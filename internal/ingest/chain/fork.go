@@ -1,0 +1,78 @@
+package chain
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/ipfs/go-cid"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+)
+
+// maxDeclined bounds a list of declined heads, well above the addresses that could serve them.
+const maxDeclined = 4 * ledger.MaxCandidates
+
+// Anyone can announce an address and replay a signed head there. So most addresses can only add to the chain, never replace it.
+var errUnvouched = errors.New("is served only at another address, and does not extend the chain; it is followed once the address in use " +
+	"serves it too or has stopped answering for 30 s, or if it is announced last and its advertisement lists the new address")
+
+func declineFork(head cid.Cid) error {
+	return blockedAt(cid.Undef, "the head %s %w", head, errUnvouched)
+}
+
+func isDeclined(err error) bool { return errors.Is(err, errOldHead) || errors.Is(err, errUnvouched) }
+
+// mayFork reports whether head may replace the chain. One that is not from the address in use must also be the
+// last announced, since a process that the publisher has left behind still holds its key.
+func (r *round) mayFork(head cid.Cid, inUse bool) bool {
+	return (inUse || head == lastAnnounced(&r.chain)) && r.Source.MayFork(r.ctx, head)
+}
+
+// accepted returns the head that the chain is at, or on its way to.
+func (r *round) accepted() cid.Cid {
+	if r.backlog.ads > 0 {
+		return r.backlog.head
+	}
+	return r.progress.Head
+}
+
+// setAside keeps an interrupted walk that has got somewhere, unless the one that is kept already still does.
+func (r *round) setAside() {
+	if w := r.unfinished; w != nil && w.found.ads > 0 && (r.aside == nil || r.aside.retries > walkRetries) {
+		r.dropAside()
+		r.aside, r.unfinished = w, nil
+	}
+	r.dropWalk()
+}
+
+// resumeAside goes on with that walk. Like any other address's, its failure is no reason for the chain to wait.
+func (r *round) resumeAside() (news bool, err error) {
+	w := r.aside
+	if w == nil {
+		return false, nil
+	}
+	before := w.found.ads
+	r.unfinished, r.aside = w, nil
+	news, err = r.finish(w, false)
+	if w.retries++; w.found.ads != before {
+		w.retries = 0
+	}
+	if r.setAside(); isBlocking(err) {
+		return false, nil
+	}
+	return news, err
+}
+
+func (f *Follower) dropAside() {
+	if f.aside != nil {
+		f.aside.found.clear()
+		f.aside = nil
+	}
+}
+
+func withHead(heads []cid.Cid, head cid.Cid) []cid.Cid {
+	if slices.Contains(heads, head) {
+		return heads
+	}
+	return append(heads[max(len(heads)-maxDeclined, 0):], head)
+}

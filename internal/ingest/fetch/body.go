@@ -1,0 +1,72 @@
+package fetch
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+
+	"github.com/ipfs/go-cid"
+	"github.com/multiformats/go-multihash"
+)
+
+// oversizeFactor times its limit is how much of a block is hashed, to tell one that is too large from a wrong answer.
+const oversizeFactor = 4
+
+// readBody reads an answer as far as the budget has room, and checks a block against its link.
+// Each wait for room is passed to waiting, which runs it.
+func readBody(ctx context.Context, resp *http.Response, r request, waiting func(func() error) error) (b body, err error) {
+	b.client = r.by
+	defer func() {
+		if err != nil {
+			b.release()
+			b = body{}
+		}
+	}()
+	lost := func(err error) error { return failure(errLost, fmt.Errorf("reading %s: %w", resp.Request.URL, err)) }
+	if resp.ContentLength > oversizeFactor*int64(r.limit) {
+		return b, errOversize(r)
+	}
+	budget, buffer := r.by.network.budget, &bytes.Buffer{}
+	for _, tier := range []struct {
+		size int
+		pool *pool
+	}{{smallBody, nil}, {usualBody, &budget.usualBodies}, {MaxChunkSize, &budget.largeBodies}} {
+		size := int64(min(tier.size, r.limit))
+		if tier.pool != nil {
+			if err := waiting(func() error { return b.take(ctx, tier.pool) }); err != nil {
+				return b, err
+			}
+		}
+		if 0 <= resp.ContentLength && resp.ContentLength <= size {
+			buffer.Grow(int(resp.ContentLength) - buffer.Len() + bytes.MinRead)
+		} else if tier.pool != nil {
+			buffer.Grow(int(size) + 1 - buffer.Len() + bytes.MinRead)
+		}
+		if _, err := buffer.ReadFrom(io.LimitReader(resp.Body, size+1-int64(buffer.Len()))); err != nil {
+			return b, lost(err)
+		}
+		if b.data = buffer.Bytes(); int64(len(b.data)) <= size {
+			if r.link.Defined() {
+				err = checkBlock(r.link, b.data)
+			}
+			return b, err
+		} else if size == int64(r.limit) {
+			break
+		}
+	}
+	// Only the block itself can be past a limit. Bytes that do not match its link could be anybody's.
+	if r.link.Defined() {
+		p := r.link.Prefix()
+		sum, err := multihash.SumStream(io.LimitReader(io.MultiReader(buffer, resp.Body), oversizeFactor*int64(r.limit)), p.MhType, p.MhLength)
+		if err == nil && cid.NewCidV1(p.Codec, sum) == r.link {
+			return b, fmt.Errorf("%w: this block may have %d bytes", ErrLimit, r.limit)
+		}
+	}
+	return b, errOversize(r)
+}
+
+func errOversize(r request) error {
+	return fmt.Errorf("%w: it is past the limit of %d bytes", ErrCorrupt, r.limit)
+}

@@ -1,0 +1,195 @@
+package fetch
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/ipfs/go-cid"
+	"github.com/ipni/go-libipni/maurl"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/multiformats/go-multiaddr"
+)
+
+// Anyone can announce an address, and relay or replay there all that the publisher has ever served. So any
+// address may deliver a block, or a head that extends the chain, and doing so earns it no trust.
+// Only two kinds speak for the publisher, and may replace its chain or say that a block is missing:
+//
+//   - home, which is the first address that served a head, and
+//   - one that the publisher's key vouches for: by libp2p's handshake, or by naming it in the head's advertisement.
+//
+// Home passes at once to a vouched address that has the chain's head when home has not. It passes to any other slowly.
+const (
+	// timeoutsToFork is how long the addresses in use must have served no head before another may replace the chain: 30 s.
+	timeoutsToFork = 3
+	// timeoutsToSettle is how long an address must have stood in for home before a new head from it makes it home: an hour.
+	// Whoever relays a publisher gets no new head while that is down.
+	timeoutsToSettle = 360
+	maxInUse         = 12
+)
+
+// A standing is what an address has shown. Client.mu covers it.
+type standing struct {
+	// heads are the last that it served, and those that it served of Client.walked and Client.followed.
+	heads []cid.Cid
+	// silentSince is when it began to fail to serve one. It is zero if it did not fail last time.
+	silentSince time.Time
+	// named is whether the publisher has signed for the address.
+	named bool
+	// It has stood in for home since standsInSince, starting with standsInFrom.
+	standsInSince time.Time
+	standsInFrom  cid.Cid
+}
+
+func (a *candidate) vouched() bool            { return a.named || !isHTTP(a.addr) }
+func (a *candidate) served(head cid.Cid) bool { return slices.Contains(a.heads, head) }
+
+// Addrs returns the addresses in use, to be stored for Recall: home, and then those that stand in for it.
+func (c *Client) Addrs() (addrs []multiaddr.Multiaddr) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, a := range c.inUse {
+		addrs = append(addrs, a.addr)
+	}
+	return addrs
+}
+
+// Recall takes the stored Addrs, which may be another worker's. The same ones again change nothing.
+func (c *Client) Recall(addrs ...multiaddr.Multiaddr) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(addrs) == 0 || slices.EqualFunc(addrs, c.recalled, multiaddr.Multiaddr.Equal) {
+		return
+	}
+	before := c.inUse
+	c.recalled, c.inUse = addrs, nil
+	for _, addr := range addrs[:min(len(addrs), maxInUse)] {
+		a := c.add(addr)
+		if !slices.Contains(before, a) {
+			a.standsInSince = time.Time{}
+		}
+		c.inUse = append(c.inUse, a)
+	}
+}
+
+// home needs c.mu. Until any address has served a head, it is the first one known, or nil.
+func (c *Client) home() *candidate {
+	if all := c.bySeniority(); len(all) > 0 {
+		return all[0]
+	}
+	return nil
+}
+
+// bySeniority needs c.mu. It lists those in use twice.
+func (c *Client) bySeniority() []*candidate { return slices.Concat(c.inUse, c.candidates) }
+
+// noteHead records how an address has answered a request for the head.
+func (c *Client) noteHead(a *candidate, head cid.Cid) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !head.Defined() {
+		if a.silentSince.IsZero() {
+			a.silentSince = time.Now()
+		}
+		return
+	}
+	kept := slices.DeleteFunc(a.heads, func(h cid.Cid) bool { return h == head || h != c.walked && h != c.followed })
+	a.heads, a.silentSince = append(kept, head), time.Time{}
+	if len(c.inUse) == 0 {
+		c.inUse = []*candidate{a}
+	}
+}
+
+// noteNames lets a head's advertisement vouch for the addresses that served that head.
+// Another provider's addresses, on a shared chain, are not the publisher's word.
+func (c *Client) noteNames(ad *Advertisement) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, a := range c.candidates {
+		if ad.Provider == c.id && a.served(ad.CID) && !a.vouched() {
+			a.named = slices.ContainsFunc(ad.Addrs, func(addr multiaddr.Multiaddr) bool { return sameServer(addr, a.addr) })
+		}
+	}
+}
+
+// sameServer reports whether two addresses are spellings of one HTTP URL.
+func sameServer(a, b multiaddr.Multiaddr) bool {
+	if a, _ = peer.SplitAddr(a); !isHTTP(a) {
+		return false
+	}
+	first, err := maurl.ToURL(a)
+	second, failed := maurl.ToURL(b)
+	return err == nil && failed == nil && first.String() == second.String()
+}
+
+// source needs c.mu. It returns the address with the best claim among those that serve head, or nil.
+func (c *Client) source(head cid.Cid) (best *candidate) {
+	for i, a := range c.bySeniority() {
+		switch {
+		case !a.served(head) || !a.silentSince.IsZero():
+		case i == 0 || a.vouched():
+			return a
+		case best == nil:
+			best = a
+		}
+	}
+	return best
+}
+
+// Walk says that the blocks asked for next are under head. They are asked for first where that came from.
+func (c *Client) Walk(head cid.Cid) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.walked, c.pursued, c.lead = head, head, c.source(head)
+}
+
+// Follow is Walk for the head that the chain has accepted. It alone changes the addresses in use.
+func (c *Client) Follow(head cid.Cid) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	a := c.source(head)
+	c.followed, c.pursued, c.lead = head, head, a
+	if a == nil {
+		return
+	}
+	place := slices.Index(c.inUse, a)
+	if place < 0 || a.standsInSince.IsZero() {
+		a.standsInSince, a.standsInFrom = time.Now(), head
+	}
+	switch {
+	case a.vouched(), head != a.standsInFrom && time.Since(a.standsInSince) >= timeoutsToSettle*c.network.timeout:
+		c.inUse = []*candidate{a}
+	case place >= 0:
+		c.inUse = c.inUse[:place+1]
+	default:
+		c.inUse = slices.Concat(c.inUse[:min(len(c.inUse), maxInUse-1)], []*candidate{a})
+	}
+}
+
+// speaks reports whether a's word counts for the blocks being asked for. A copy that was left behind lacks those under a newer head.
+func (c *Client) speaks(a *candidate) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return (a == c.home() || a.vouched()) && (!c.pursued.Defined() || a.served(c.pursued))
+}
+
+// MayFork reports whether head may replace the chain: it comes from an address that
+// speaks for the publisher, or all that were in use before its own have stopped answering.
+func (c *Client) MayFork(ctx context.Context, head cid.Cid) bool {
+	c.mu.Lock()
+	a, seniors := c.source(head), c.inUse
+	if place := slices.Index(seniors, a); place >= 0 {
+		seniors = seniors[:place]
+	}
+	speaks := a != nil && (len(seniors) == 0 || a.vouched())
+	answers := slices.ContainsFunc(seniors, func(s *candidate) bool {
+		return s.silentSince.IsZero() || time.Since(s.silentSince) < timeoutsToFork*c.network.timeout
+	})
+	c.mu.Unlock()
+	if speaks || a == nil || answers {
+		return speaks
+	}
+	// They may only have been slow: one that has failed is given little time.
+	_, from, _ := race(ctx, c, seniors, true, c.headFetcher(cid.Undef, Retry))
+	return from == nil && ctx.Err() == nil
+}

@@ -1,0 +1,98 @@
+package worker_test
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ipni/go-libipni/dagsync/ipnisync"
+	"github.com/libp2p/go-libp2p"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
+	"github.com/hushdex/hushdex/internal/ingest/worker"
+	"github.com/hushdex/hushdex/internal/tools/local/localtest"
+)
+
+// overLibp2p moves p to a host of its own.
+func (p *provider) overLibp2p(t *testing.T) {
+	h := must(libp2p.New(libp2p.Identity(p.key), libp2p.ListenAddrStrings("/ip4/127.0.0.1/tcp/0"), libp2p.DisableRelay()))
+	p.stock = must(ipnisync.NewPublisher(p.links, p.key, ipnisync.WithStreamHost(h)))
+	p.addr = h.Addrs()[0]
+	t.Cleanup(func() { _, _ = p.stock.Close(), h.Close() })
+}
+
+func TestReplayAtAnotherAddressDoesNotReplaceTheChain(t *testing.T) {
+	c := ledgertest.New(t, index.Compact)
+	w, p, replay := startWorker(t, c, "w"), newProvider(t, 1), newProvider(t, 1)
+	p.publish(p.draft("a", 1))
+	must(0, p.announce(w))
+	w.await(p.head, ledger.Acknowledged)
+
+	replay.publish(replay.draft("b", 2))
+	removal := replay.draft("a")
+	removal.IsRm = true
+	replay.publish(removal)
+	must(0, replay.announce(w))
+	localtest.Eventually(t, func() error {
+		if _, status := w.request(http.MethodGet, "/sync/status/"+p.id.String(), ""); !strings.Contains(status, "only at another address") {
+			return fmt.Errorf("the chain is %s", status)
+		}
+		return nil
+	})
+	for n := range 3 { // each takes a round, in which the replay is tried again
+		p.publish(p.draft("later", 10+n))
+		must(0, p.announce(w))
+		must(0, replay.announce(w))
+		w.await(p.head, ledger.Acknowledged)
+	}
+	wantFound(t, c, 1, "a=m@/dns4/p.example/tcp/1")
+	wantFound(t, c, 2, "")
+}
+
+func TestProviderThatMovesIsFollowed(t *testing.T) {
+	for name, move := range map[string]struct{ libp2p, newChain, namesAddress, oldStops bool }{
+		"HTTP":                               {},
+		"HTTP, new chain that names it":      {newChain: true, namesAddress: true},
+		"HTTP, new chain, old one is silent": {newChain: true, oldStops: true},
+		"libp2p":                             {libp2p: true},
+		"libp2p, new chain":                  {libp2p: true, newChain: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := ledgertest.New(t, index.Compact)
+			w := startWorker(t, c, "w", func(cfg *worker.Config) {
+				cfg.Publishers.Close()
+				cfg.Publishers = fetch.NewNetwork(fetch.Options{AllowPrivate: true, Timeout: time.Second})
+			})
+			old, moved := newProvider(t, 1), newProvider(t, 1)
+			if move.libp2p {
+				old.overLibp2p(t)
+				moved.overLibp2p(t)
+			}
+			old.publish(old.draft("a", 1))
+			if !move.newChain {
+				moved.publish(moved.draft("a", 1))
+			}
+			must(0, old.announce(w))
+			w.await(old.head, ledger.Acknowledged)
+			if move.oldStops {
+				old.hangs.Store("head")
+			}
+			for n := 2; n <= 3; n++ {
+				ad := moved.draft("b", n)
+				if move.namesAddress {
+					ad.Addresses = []string{moved.addr.String()}
+				}
+				moved.publish(ad)
+				must(0, moved.announce(w))
+				w.await(moved.head, ledger.Acknowledged)
+				wantFound(t, c, n, "b=m@"+ad.Addresses[0])
+			}
+		})
+	}
+}

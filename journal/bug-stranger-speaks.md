@@ -1,0 +1,11 @@
+# A stranger's address could reject or skip a provider's advertisements, or replace its chain
+
+**Found by** a model that did not write the code.
+
+**How it showed.** An oversize answer got sound advertisements rejected (`ingest/oversize-answer-rejects-ad`). A 404 lost a removal under `skip-missing` (`ingest/stranger-404-skips-removal`). A replayed earlier chain removed acknowledged content while the publisher was up (`chains/other-address-replaces-chain`).
+
+**Cause.** Any address that delivered one block or head became the address in use, whose word was final. And bytes past a limit were taken for the block without being checked against its CID.
+
+**Fix.** Delivering earns an address nothing: [only some speak for the publisher](addresses.md). An oversize answer is hashed as it is thrown away, up to four times the limit. It is past a limit only if it is the block, and otherwise a wrong answer, at which the chain waits.
+
+**Tests.** `TestReplayAtAnotherAddressDoesNotReplaceTheChain`, `TestOnlyAnAddressThatSpeaksForThePublisherSaysWhatIsMissing`, `TestAnotherAddressForksOnlyOnceThoseInUseAreSilent`, `TestOnlyTheBlockItselfIsPastALimit`.
