@@ -38,7 +38,7 @@ func init() {
 			if !*wait {
 				return nil
 			}
-			after, err := awaitMove(ctx, client, cmd.ErrOrStderr())
+			after, err := awaitMove(ctx, client, before.Map, cmd.ErrOrStderr())
 			if err != nil {
 				return err
 			}
@@ -101,7 +101,7 @@ serve. The command waits for each step. If it is stopped, run it again.`,
 		},
 	}, &cobra.Command{
 		Use:   "cancel",
-		Short: "End every move; shards stay where readers find them, and groups that own none become spares",
+		Short: "End every move; shards and places stay where readers find them, and groups that own none become spares",
 		Args:  cobra.NoArgs,
 		RunE:  func(cmd *cobra.Command, _ []string) error { return administer(cmd, control.Order{CancelMoves: true}) },
 	}, &cobra.Command{
@@ -116,8 +116,10 @@ serve. The command waits for each step. If it is stopped, run it again.`,
 
 // mendZones orders one step after another, until no group shares a zone or the leader refuses.
 func mendZones(ctx context.Context, cmd *cobra.Command, client *control.Client) error {
+	var shards *index.Map
 	for first := true; ; first = false {
-		shards, err := awaitMove(ctx, client, cmd.ErrOrStderr())
+		var err error
+		shards, err = awaitMove(ctx, client, shards, cmd.ErrOrStderr())
 		if err != nil {
 			return errors.New("stopped waiting; `hushdex group mend` goes on from here")
 		}
@@ -143,23 +145,42 @@ func fulfils(before, after *index.Map, order control.Order) bool {
 		return uneven == nil && len(after.Groups) >= len(before.Groups)+order.AddGroups
 	case order.DrainGroup != 0:
 		return !after.Owns(order.DrainGroup)
+	case order.ReplaceNode != "":
+		return after.GroupOf(order.ReplaceNode) != before.GroupOf(order.ReplaceNode)
 	}
 	return uneven == nil || !order.Balance
 }
 
-// awaitMove returns the shard map once no shard is moving and every node that
-// is up has its shards. It rides out elections, and says what holds up the move.
-func awaitMove(ctx context.Context, client *control.Client, out io.Writer) (*index.Map, error) {
-	copying := func(n control.NodeStatus) bool { return n.Group != 0 && n.Up && !n.Complete }
+// awaitedNodes reports whether a move that began at before, which may be nil, still waits for some node, and names those that are down.
+// It waits for each node that is copying, for each that has got its place since, whatever becomes of it, and for those to be spares that have lost theirs.
+func awaitedNodes(before *index.Map, nodes []control.NodeStatus) (waiting bool, down []string) {
+	for _, n := range nodes {
+		seated := before != nil && before.GroupOf(n.Name) != n.Group
+		switch {
+		case n.Group == 0:
+			waiting = waiting || n.Leaving != 0 && before != nil && before.GroupOf(n.Name) != 0
+		case n.Up:
+			waiting = waiting || !n.Complete
+		case seated:
+			waiting = true
+			down = append(down, fmt.Sprintf("node %s is down: start it, or give its place to a spare with `hushdex group replace %[1]s`", n.Name))
+		}
+	}
+	return waiting, down
+}
+
+// awaitMove returns the shard map once no shard is moving and no node is awaited. It rides out elections, and says what holds up the move.
+func awaitMove(ctx context.Context, client *control.Client, before *index.Map, out io.Writer) (*index.Map, error) {
 	poll := time.NewTicker(500 * time.Millisecond)
 	defer poll.Stop()
 	var told []string
 	for {
 		cluster, err := ledger.Promise(client.Status)(ctx)
-		if err == nil && !cluster.Moving && !slices.ContainsFunc(cluster.Nodes, copying) {
+		waiting, down := awaitedNodes(before, cluster.Nodes)
+		if err == nil && !cluster.Moving && !waiting {
 			return cluster.Map, nil
 		}
-		obstacles := status.MoveObstacles(cluster)
+		obstacles := append(status.MoveObstacles(cluster), down...)
 		for _, obstacle := range obstacles {
 			if !slices.Contains(told, obstacle) {
 				fmt.Fprintln(out, asText(obstacle))

@@ -109,14 +109,15 @@ func (l *leader) vouchesFor(s *session) bool {
 	if s.contradicted || l.shards == nil {
 		return false
 	}
-	group := l.shards.Group(l.shards.GroupOf(s.Node.Name))
-	agreeing := 0
+	published := cmp.Or(l.mapAt(l.state.Published), l.shards)
+	group, agreeing := published.Group(published.GroupOf(s.Node.Name)), 0
+	slots := l.entrusted(group.ID)
 	for _, node := range group.Nodes {
-		if other := l.latest[node.Name]; other != nil && !other.contradicted && other.HoldsOwned {
+		if l.holds(l.latest[node.Name], l.shards, slots) {
 			agreeing++
 		}
 	}
-	return s.Leased || agreeing >= group.Majority() && cmp.Or(l.mapAt(l.state.Published), l.shards).Owns(group.ID)
+	return s.Leased || agreeing >= group.Majority() && published.Owns(group.ID) && len(slots) > 0
 }
 
 // answering reports whether this leader may grant leases and give out the published position.
@@ -158,7 +159,7 @@ func (l *leader) lagging(s *session) bool {
 	group := l.targetMap.Group(l.targetMap.GroupOf(s.Node.Name))
 	serving := 0
 	for _, node := range group.Nodes {
-		if other := l.latest[node.Name]; other != s && l.counts(other) && other.HoldsOwned && l.up(other) && l.leased(other) {
+		if other := l.latest[node.Name]; other != s && l.counts(other) && l.complete(other, l.targetMap) && l.up(other) && l.leased(other) {
 			serving++
 		}
 	}

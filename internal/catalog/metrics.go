@@ -69,7 +69,7 @@ func (m *metrics) observe(c *Catalog) {
 			complete := false
 			for _, node := range g.Nodes {
 				if s := l.latest[node.Name]; l.up(s) {
-					complete = complete || s.HoldsOwned
+					complete = complete || l.complete(s, l.shards)
 					if s.slowDisk {
 						slow++
 					}

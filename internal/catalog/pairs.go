@@ -101,7 +101,7 @@ func (l *leader) pairFor(g index.Group) (p pair, due bool) {
 	var serving []holder
 	down := 0
 	for _, node := range g.Nodes {
-		if s := l.latest[node.Name]; l.leased(s) && !l.overdue(s) && s.HoldsOwned && s.Node == node {
+		if s := l.latest[node.Name]; l.leased(s) && !l.overdue(s) && l.complete(s, l.shards) && s.Node == node {
 			serving = append(serving, holder{s.Incarnation, node.Name})
 		} else if l.silence(node.Name) >= silentAfter {
 			down++
@@ -127,7 +127,7 @@ func (l *leader) needed(p pair) bool {
 	}
 	return !slices.ContainsFunc(l.shards.Group(p.Group).Nodes, func(n index.Node) bool {
 		s := l.latest[n.Name]
-		return n.Name != p.Holders[0].Name && n.Name != p.Holders[1].Name && l.leased(s) && l.up(s) && s.HoldsOwned
+		return n.Name != p.Holders[0].Name && n.Name != p.Holders[1].Name && l.leased(s) && l.up(s) && l.complete(s, l.shards)
 	})
 }
 

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -31,6 +32,8 @@ func (l *leader) reshape() {
 		l.remap(placement.Seat(l.shards, moved), "nodes have new addresses")
 	} else if next := l.released(); next != nil {
 		l.remap(next, "former owners may delete the shards that have passed")
+	} else if next := placement.Relieve(l.shards, l.relieved); next != nil && l.state.MapAt <= l.state.Published {
+		l.remap(next, "replaced nodes may delete their shards")
 	} else if next := placement.HandOver(l.shards, l.readyToOwn); next != nil {
 		l.remap(next, "shards passed to their move targets")
 	} else if l.shards.OHTTP.Staged && l.state.MapAt <= l.state.Published {
@@ -72,7 +75,7 @@ func (l *leader) remap(next *index.Map, why string) bool {
 	return ok
 }
 
-// spares returns the nodes that are up and in no group.
+// spares returns the nodes that are up, in no group, and leaving none.
 func (l *leader) spares() []index.Node {
 	var spares []index.Node
 	grouped := l.groupsByNode()
@@ -96,6 +99,9 @@ func (l *leader) groupsByNode() map[string]index.GroupID {
 	for _, g := range l.groups() {
 		for _, node := range g.Nodes {
 			grouped[node.Name] = g.ID
+		}
+		for _, leaver := range g.Leavers {
+			grouped[leaver.Name] = g.ID
 		}
 	}
 	return grouped
@@ -123,13 +129,14 @@ func (l *leader) movedNodes() map[string]index.Node {
 
 // readyToOwn reports whether every node of g that is up, and a majority, has copied and serves all that is moving to g.
 func (l *leader) readyToOwn(g index.Group) bool {
+	_, wanted := l.shards.Duties(g.ID)
 	ready := 0
 	for _, node := range g.Nodes {
 		s := l.latest[node.Name]
 		if !l.up(s) {
 			continue
 		}
-		if s.MapVersion != l.shards.Version || !s.HoldsAll || !l.leased(s) {
+		if !l.holds(s, l.shards, wanted) || !l.leased(s) {
 			return false
 		}
 		ready++
@@ -157,24 +164,24 @@ func (l *leader) released() *index.Map {
 	return placement.Release(l.shards)
 }
 
-// planCancel ends the moves, and takes back the hand-overs that are not published.
+// planCancel ends the moves, and takes back the hand-overs and seatings that are not published.
 func (l *leader) planCancel() (next *index.Map, why string, err error) {
 	published := l.mapAt(l.proposed)
 	next = placement.Cancel(l.shards, func(s index.Shard) bool {
 		if published == nil || published.Overlapping(s.Span)[0].Owner == s.Owner {
 			return false
 		}
-		former, complete := l.shards.Group(s.FormerOwner), 0
-		for _, node := range former.Nodes {
-			if other := l.latest[node.Name]; l.up(other) && other.HoldsAll {
-				complete++
-			}
-		}
-		if complete < former.Majority() {
+		if former := l.shards.Group(s.FormerOwner); len(l.copies(former, index.Spans{s.Span})) < former.Majority() {
 			err = fmt.Errorf("shards would go back to group %d, and too few of its nodes are up and complete: start them first", former.ID)
 		}
 		return true
 	})
+	if published != nil && err == nil {
+		if back := placement.Unseat(cmp.Or(next, l.shards), published); back != nil {
+			back.Version = l.shards.Version + 1
+			return back, "cancelled every move, and gave the replaced nodes their places back", nil
+		}
+	}
 	if next == nil {
 		return nil, "no shard is moving", nil
 	}
@@ -217,23 +224,27 @@ func (l *leader) mayRunElsewhere(g index.Group) bool {
 	})
 }
 
-// planReplacement gives a node's place to a spare. A node that leaves deletes its
-// shards, so a working one may leave only if the other two are complete.
+// planReplacement gives a node's place to a spare, or to a node that is leaving g and still has its shards.
+// A complete node may leave only if the other two are complete, and any other only if one is.
 func (l *leader) planReplacement(g index.Group, name string, spares []index.Node, zoning placement.Zoning) (*index.Map, string, error) {
-	complete, needed := 0, 1
-	for _, node := range g.Nodes {
-		if s := l.latest[node.Name]; !l.up(s) || !s.HoldsOwned {
-			continue
-		} else if node.Name == name {
-			needed = g.Majority()
-		} else {
-			complete++
-		}
+	slots := l.entrusted(g.ID)
+	copies, needed := l.copies(g, slots), 1
+	if slices.Contains(copies, name) {
+		needed = len(g.Nodes)
 	}
-	if complete < needed && l.shards.Owns(g.ID) {
+	if len(copies) < needed && len(slots) > 0 {
 		return nil, "", fmt.Errorf("too few other nodes of group %d are up and complete; `hushdex status` says what to do", g.ID)
 	}
+	var keepers []index.Node
+	for _, leaver := range g.Leavers {
+		if s := l.latest[leaver.Name]; l.up(s) && l.holds(s, l.shards, slots) {
+			keepers = append(keepers, s.Node)
+		}
+	}
 	spare, err := placement.Substitute(g, name, spares, zoning)
+	if err != nil && len(keepers) > 0 {
+		spare, err = placement.Substitute(g, name, keepers, zoning)
+	}
 	if err != nil {
 		return nil, "", err
 	}
@@ -244,10 +255,7 @@ func (l *leader) planReplacement(g index.Group, name string, spares []index.Node
 // group's shards as a spare would, so the step waits until the last has been published and every node has said what it holds by it.
 func (l *leader) planMend() (*index.Map, string, error) {
 	next, err := placement.Mend(l.shards, l.spares(), func(g index.Group) bool {
-		return l.state.MapAt <= l.state.Published && !slices.ContainsFunc(g.Nodes, func(n index.Node) bool {
-			s := l.latest[n.Name]
-			return !l.up(s) || !s.HoldsOwned || s.MapVersion != l.shards.Version
-		})
+		return l.state.MapAt <= l.state.Published && len(l.copies(g, l.entrusted(g.ID))) == len(g.Nodes)
 	})
 	if next == nil {
 		return nil, "no group has two nodes in one zone", err
@@ -294,6 +302,9 @@ func (l *leader) onOrder(from caller, order control.Order) {
 	case next == nil:
 		l.confirm(func() { l.replyJSON(from, why) })
 	case l.remap(next, why):
+		if order.CancelMoves {
+			l.cancelledAt = l.remapAt
+		}
 		l.replyWhenApplied(from, l.remapAt, why)
 	default:
 		l.refuse(from, "the catalog cannot take a record just now; try again")

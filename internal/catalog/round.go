@@ -42,6 +42,8 @@ type rounds struct {
 	// wary is set from when the round finds an overdue node with a lease until it ends. Grants then have a short
 	// grace. If they did not, and nodes died so often that some dead one always had a lease, no round would end.
 	wary bool
+	// cancelledAt is the position of the last cancel's map. The maps that it takes back must not be published without it.
+	cancelledAt index.Position
 	// publishFrom is when the leases granted before this member started have surely run out.
 	publishFrom time.Duration
 	// reviewAt is when the next review is set to run, if one is.
@@ -116,6 +118,9 @@ func (l *leader) counts(s *session) bool { return l.reachedTarget(s) && !s.Grant
 
 // obstacle returns why the round cannot take its next step, or nil. The reason is built only when asked for.
 func (l *leader) obstacle() func() string {
+	if l.target < l.cancelledAt && l.targetMap != l.publishedMap {
+		return func() string { return "waiting for the map that cancels a move" }
+	}
 	for _, group := range l.targetMap.Groups {
 		if !l.groupHasTarget(group) && l.targetMap.Owns(group.ID) {
 			return func() string { return l.describeGroup(group) }
@@ -158,7 +163,7 @@ func (l *leader) groupHasTarget(group index.Group) bool {
 	for _, node := range group.Nodes {
 		switch s := l.latest[node.Name]; {
 		case !l.counts(s):
-		case s.HoldsOwned:
+		case l.complete(s, l.targetMap):
 			complete++
 		case l.publishedMap == nil || l.publishedMap.GroupOf(node.Name) != group.ID:
 			// A node starts to copy only once its place in the group is published.

@@ -107,7 +107,7 @@ func (n *fakeNode) Receive(m loop.Message) {
 		n.decision, n.leader, n.repliedAt = notice.LeaseDecision, m.From, n.env.Now()
 	}
 	if !n.stuck && notice.Target > n.report.Durable.Position {
-		n.report.Durable = n.stage.mark(notice.Target)
+		n.report.Durable, n.report.MapVersion = n.stage.mark(notice.Target), n.stage.mapVersion(notice.Target)
 	}
 	if !n.unprepared && notice.Prepare != 0 {
 		n.report.Prepare = notice.Prepare
@@ -200,4 +200,14 @@ func (s *stage) mark(at index.Position) replication.Mark {
 		}
 	}
 	return replication.Mark{}
+}
+
+// mapVersion returns that of the map in force at a round's target.
+func (s *stage) mapVersion(at index.Position) uint64 {
+	for _, p := range s.members {
+		if c, running := p.Program().(*Catalog); running && c.state.Head >= at && c.mapAt(at) != nil {
+			return c.mapAt(at).Version
+		}
+	}
+	return 0
 }

@@ -54,6 +54,13 @@ func (l *leader) status() control.Status {
 		for _, node := range g.Nodes {
 			status.Nodes = append(status.Nodes, l.nodeStatus(node, g.ID))
 		}
+		for _, leaver := range g.Leavers {
+			if s := l.latest[leaver.Name]; l.up(s) {
+				node := l.nodeStatus(s.Node, 0)
+				node.Leaving, node.Complete = g.ID, l.holds(s, l.shards, l.entrusted(g.ID))
+				status.Nodes = append(status.Nodes, node)
+			}
+		}
 	}
 	for _, node := range l.spares() {
 		status.Nodes = append(status.Nodes, l.nodeStatus(node, 0))
@@ -69,7 +76,7 @@ func (l *leader) status() control.Status {
 func (l *leader) nodeStatus(node index.Node, group index.GroupID) control.NodeStatus {
 	status := control.NodeStatus{Node: node, Group: group, Silent: l.silence(node.Name)}
 	if s := l.latest[node.Name]; s != nil {
-		status.Up, status.Leased, status.Complete = l.up(s), l.leased(s), s.HoldsOwned
+		status.Up, status.Leased, status.Complete = l.up(s), l.leased(s), l.complete(s, l.shards)
 		status.Position, status.Entries, status.DiskBytes, status.Trouble = s.Durable.Position, s.Entries, s.DiskBytes, s.trouble()
 		status.WriteTime, status.Crowding, status.Vitals = s.WriteTime, s.Crowding, s.Vitals
 		status.Foreign = s.contradicted && status.Silent < silentAfter

@@ -24,6 +24,15 @@ type Node struct {
 type Group struct {
 	ID    GroupID `json:"id"`
 	Nodes []Node  `json:"nodes"`
+	// Leavers have no vote, and readers are not sent to them.
+	Leavers []Leaver `json:"leavers,omitempty"`
+}
+
+// A Leaver has lost its place in a group, and keeps the group's shards up to date until the node in that place has them all.
+type Leaver struct {
+	Node
+	// Place is an index in the group's Nodes.
+	Place int `json:"place"`
 }
 
 // Majority returns how many of the group's nodes are more than half.
@@ -99,6 +108,43 @@ func (m *Map) Duties(id GroupID) (owned, wanted Spans) {
 	return owned.With(), wanted.With(owned...)
 }
 
+// DutiesOf is Duties for the named node. A leaver owns nothing, and goes on holding what its group holds.
+func (m *Map) DutiesOf(name string) (owned, wanted Spans) {
+	for _, g := range m.Groups {
+		if slices.ContainsFunc(g.Leavers, func(l Leaver) bool { return l.Name == name }) {
+			_, wanted = m.Duties(g.ID)
+			return nil, wanted
+		}
+	}
+	return m.Duties(m.GroupOf(name))
+}
+
+// append puts the number of leavers above the ID's 32 bits.
+func (g Group) append(dst []byte) []byte {
+	dst = codec.AppendList(codec.AppendUint(dst, uint64(len(g.Leavers))<<32|uint64(g.ID)), g.Nodes, Node.Append)
+	for _, l := range g.Leavers {
+		dst = codec.AppendUint(l.Append(dst), uint64(l.Place))
+	}
+	return dst
+}
+
+func readGroup(r *codec.Reader) Group {
+	head := r.Uint64()
+	g := Group{ID: GroupID(head), Nodes: codec.List(r, ReadNode)}
+	places := uint64(len(g.Nodes))
+	for range min(head>>32, places) {
+		node, place := ReadNode(r), r.Uint64()
+		if place >= places {
+			r.Fail()
+		}
+		g.Leavers = append(g.Leavers, Leaver{node, int(place)})
+	}
+	if head>>32 > places {
+		r.Fail()
+	}
+	return g
+}
+
 // Append encodes n.
 func (n Node) Append(dst []byte) []byte {
 	for _, field := range [...]string{n.Name, n.Zone, n.Mesh, n.URL} {
@@ -119,9 +165,7 @@ func (m *Map) Append(dst []byte) []byte {
 		dst = m.OHTTP.append(append(dst, withKeys))
 	}
 	dst = codec.AppendBytes(codec.AppendUint(dst, m.Version), m.Format)
-	dst = codec.AppendList(dst, m.Groups, func(g Group, dst []byte) []byte {
-		return codec.AppendList(codec.AppendUint(dst, g.ID), g.Nodes, Node.Append)
-	})
+	dst = codec.AppendList(dst, m.Groups, Group.append)
 	return codec.AppendList(dst, m.Shards, func(s Shard, dst []byte) []byte {
 		return codec.AppendUint(codec.AppendUint(s.Append(dst), s.Owner), uint64(s.FormerOwner)<<32|uint64(s.MoveTarget))
 	})
@@ -138,9 +182,7 @@ func ReadMap(r *codec.Reader) *Map {
 		Version: version,
 		OHTTP:   keys,
 		Format:  Format(r.Text()),
-		Groups: codec.List(r, func(r *codec.Reader) Group {
-			return Group{codec.Uint[GroupID](r), codec.List(r, ReadNode)}
-		}),
+		Groups: codec.List(r, readGroup),
 		Shards: codec.List(r, func(r *codec.Reader) Shard {
 			span, owner, others := ReadSpan(r), codec.Uint[GroupID](r), r.Uint64()
 			return Shard{Span: span, Owner: owner, MoveTarget: GroupID(others), FormerOwner: GroupID(others >> 32)}

@@ -179,17 +179,3 @@ func reassign(m *index.Map, change func(*index.Shard)) *index.Map {
 	next.Groups = slices.DeleteFunc(next.Groups, func(g index.Group) bool { return !needed[g.ID] })
 	return next
 }
-
-// Seat puts each of the given nodes in the place of the node whose name is its key.
-func Seat(m *index.Map, seats map[string]index.Node) *index.Map {
-	next := successor(m)
-	for i, g := range next.Groups {
-		next.Groups[i].Nodes = slices.Clone(g.Nodes)
-		for j, old := range g.Nodes {
-			if node, changed := seats[old.Name]; changed {
-				next.Groups[i].Nodes[j] = node
-			}
-		}
-	}
-	return next
-}

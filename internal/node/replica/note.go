@@ -34,7 +34,7 @@ type duties struct {
 	Group index.GroupID
 	// Held is the wanted slots of which the node has every entry.
 	Held index.Spans
-	// owned and wanted follow from Map and Group.
+	// owned and wanted follow from Map.
 	owned, wanted index.Spans
 	// encodedMap spares each write to the store the encoding of every node's name and addresses.
 	encodedMap []byte
@@ -43,7 +43,7 @@ type duties struct {
 // under returns the named node's duties once next replaces the map.
 func (d duties) under(next *index.Map, name string) duties {
 	d.Map, d.Group, d.encodedMap = next, next.GroupOf(name), next.Append(nil)
-	d.owned, d.wanted = next.Duties(d.Group)
+	d.owned, d.wanted = next.DutiesOf(name)
 	d.Held = d.Held.Within(d.wanted)
 	return d
 }
@@ -69,7 +69,13 @@ func (d duties) same(other duties) bool {
 		slices.Equal(d.Map.Group(d.Group).Nodes, other.Map.Group(other.Group).Nodes)
 }
 
-func (d duties) missing() index.Spans { return d.wanted.Without(d.Held) }
+// missing returns the slots to copy. A node that is leaving its group only keeps what it has.
+func (d duties) missing() index.Spans {
+	if d.Group == 0 {
+		return nil
+	}
+	return d.wanted.Without(d.Held)
+}
 
 // exact reports whether the records are those of the note's position.
 func (n *note) exact() bool {
@@ -106,7 +112,7 @@ func decodeNote(s store.State) (note, error) {
 		return note{}, fmt.Errorf("read the store's note: %w", err)
 	}
 	if n.Map != nil {
-		n.owned, n.wanted = n.Map.Duties(n.Group)
+		n.owned, n.wanted = n.Map.DutiesOf(n.Name)
 		n.encodedMap = n.Map.Append(nil)
 	}
 	return n, nil

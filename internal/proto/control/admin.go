@@ -67,6 +67,8 @@ type NodeStatus struct {
 	index.Node
 	// Group is 0 for a spare.
 	Group index.GroupID `json:"group"`
+	// Leaving is the group whose shards a replaced node keeps until its successor has them. Its Group is 0.
+	Leaving index.GroupID `json:"leaving,omitempty"`
 	// Up is set if the node has reported lately. If not, the fields below are from its last report, if any.
 	Up        bool           `json:"up"`
 	Silent    time.Duration  `json:"silent_ns"`

@@ -124,6 +124,11 @@ func (l *problemList) addGroups(s control.Status) {
 	for _, g := range s.Map.Groups {
 		switch count := counts[g.ID]; {
 		case !s.Map.Owns(g.ID), slices.Contains(s.TakingOver, g.ID): // its lookups go to the old owners
+		case count.complete == 0 && slices.ContainsFunc(s.Nodes, func(n control.NodeStatus) bool { return n.Leaving == g.ID && n.Complete }):
+			lost.add("only a replaced node has all the shards of group %d: keep it running, and start the group's nodes, which copy from it", g.ID)
+		case count.complete == 0 && s.Moving:
+			lost.add("no node of group %d is serving with all its shards: start one with the folder that it had, or give replaced nodes their places "+
+				"back with `hushdex group cancel`. If all are lost, take a backup and run `hushdex catalog restore --reindex`", g.ID)
 		case count.complete == 0:
 			lost.add("no node of group %d is serving with all its shards, so its lookups are refused: start one with the folder that it had. "+
 				"If all three are lost, take a backup and run `hushdex catalog restore --reindex`", g.ID)

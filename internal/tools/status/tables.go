@@ -134,6 +134,8 @@ func nodeState(n control.NodeStatus) string {
 		return "refused"
 	case !n.Up:
 		return "down"
+	case n.Leaving != 0:
+		return "leaving"
 	case n.Group == 0:
 		return "spare"
 	case !n.Complete:

@@ -1,0 +1,29 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/proto/control"
+)
+
+func TestAMoveWaitsForTheNodeThatItSeated(t *testing.T) {
+	before := &index.Map{Groups: []index.Group{{ID: 1, Nodes: []index.Node{{Name: "old"}}}}}
+	old, seated := index.Node{Name: "old"}, index.Node{Name: "new"}
+	for name, test := range map[string]struct {
+		node    control.NodeStatus
+		waiting bool
+		down    int
+	}{
+		"it is copying":          {control.NodeStatus{Node: seated, Group: 1, Up: true}, true, 0},
+		"it is silent":           {control.NodeStatus{Node: seated, Group: 1}, true, 1},
+		"it was complete":        {control.NodeStatus{Node: seated, Group: 1, Complete: true}, true, 1},
+		"it is up and complete":  {control.NodeStatus{Node: seated, Group: 1, Up: true, Complete: true}, false, 0},
+		"another node is down":   {control.NodeStatus{Node: old, Group: 1}, false, 0},
+		"the old one is leaving": {control.NodeStatus{Node: old, Leaving: 1, Up: true}, true, 0},
+	} {
+		if waiting, down := awaitedNodes(before, []control.NodeStatus{test.node}); waiting != test.waiting || len(down) != test.down {
+			t.Errorf("%s: waiting is %v, for %q", name, waiting, down)
+		}
+	}
+}

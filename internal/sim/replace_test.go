@@ -1,0 +1,97 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/sim/world"
+)
+
+func replacementOf(p *world.Process) control.Order { return control.Order{ReplaceNode: string(p.Addr)} }
+
+func (c *cluster) nodeStatus(p *world.Process) control.NodeStatus {
+	return c.status.Nodes[slices.IndexFunc(c.status.Nodes, func(n control.NodeStatus) bool { return n.Name == string(p.Addr) })]
+}
+
+// The spares report, and have yet to fetch the map that seats the first of them.
+func TestASpareThatIsBehindIsNotComplete(t *testing.T) {
+	world.ForSeeds(t, 3, func(t *testing.T, w *world.World) {
+		c := quietCluster(t, w, 3, 3)
+		old, spares := c.nodesOf(1), c.nodesOf(0)
+		for _, p := range spares {
+			p.Disk.Full = true
+		}
+		c.orders = []control.Order{replacementOf(old[0]), replacementOf(old[1]), replacementOf(old[2])}
+		w.Run(4 * time.Second)
+		seated := slices.DeleteFunc(c.nodesOf(1), func(p *world.Process) bool { return slices.Contains(old, p) })
+		if len(seated) != 1 || c.nodeStatus(seated[0]).Complete {
+			t.Fatalf("%d spares have places, and the nodes are %+v", len(seated), c.status.Nodes)
+		}
+		for _, p := range spares {
+			p.Disk.Full = false
+		}
+		c.publishChanges()
+		c.awaitRecovery()
+	})
+}
+
+// No node can copy from another, so each must still have all that it had.
+func TestCancelTakesBackSeatingsThatAreNotPublished(t *testing.T) {
+	for name, trade := range map[string]bool{"a spare": false} {
+		t.Run(name, func(t *testing.T) {
+			world.ForSeeds(t, 4, func(t *testing.T, w *world.World) {
+				c := clusterWithSpares(t, w, 9, map[bool]int{false: 1}[trade])
+				first, second, stalling := c.nodesOf(1), c.nodesOf(2), c.nodesOf(3)[:2]
+				order := replacementOf(first[0])
+				if trade {
+					zones := []byte("abcabcabc")
+					for i, p := range slices.Concat(first, second, c.nodesOf(3)) {
+						zones[slices.Index(c.nodes, p)] = "aabbccabc"[i]
+					}
+					c.zones, order = string(zones), control.Order{MendZones: true}
+					crash(c.nodes...)
+					start(c.nodes...)
+					c.await("the new zones", func() bool { return c.groupsSharingAZone() == 2 && c.allReady() })
+				}
+				c.awaitProgress()
+				for _, p := range c.nodes {
+					w.Split([]*world.Process{p}, c.nodes)
+				}
+				stalling[0].Disk.Full, stalling[1].Disk.Full = true, true
+				w.Run(time.Second)
+				c.give(order)
+				if slices.Equal(c.nodesOf(1), first) {
+					t.Fatalf("the map is %+v", c.status.Map)
+				}
+				w.Run(3 * time.Second)
+				c.give(control.Order{CancelMoves: true})
+				w.Run(3 * time.Second)
+				if w.Chance(0.5) {
+					crash(first...)
+					start(first...)
+				}
+				stalling[0].Disk.Full, stalling[1].Disk.Full = false, false
+				c.awaitRecovery()
+				if !slices.Equal(c.nodesOf(1), first) || !slices.Equal(c.nodesOf(2), second) {
+					t.Fatalf("the map is %+v", c.status.Map)
+				}
+			})
+		})
+	}
+}
+
+func TestReplacementsAndCancelsUnderRandomFaults(t *testing.T) {
+	world.ForSeeds(t, 6, func(t *testing.T, w *world.World) {
+		c := clusterWithSpares(t, w, world.Pick(w, []int{3, 6}), 3)
+		c.repeat(2*time.Second, func() {
+			for _, n := range world.Pick(w, c.status.Map.Groups).Nodes {
+				c.orders = append(c.orders, control.Order{ReplaceNode: n.Name})
+			}
+		})
+		c.repeat(5*time.Second, func() { c.orders = append(c.orders, control.Order{CancelMoves: true}) })
+		c.chaos().Run(20*time.Second, t.Failed)
+		c.awaitRecovery()
+	})
+}
