@@ -14,7 +14,7 @@ import (
 	"github.com/valyala/fasthttp"
 )
 
-var errFraming = errors.New("the length of the body is ambiguous")
+var errFraming = errors.New("the request could be framed in more than one way")
 
 // An http1Conn serves HTTP/1.1, and is the Response to its one request at a time.
 type http1Conn struct {
@@ -132,11 +132,10 @@ func (c *http1Conn) serveRequest(r *http1Request) bool {
 // refuse answers a request that cannot be read, unless its client has gone or fallen silent. The error can quote the request, and so a key or a CID.
 func (c *http1Conn) refuse(err error) (answered bool) {
 	_, gone := errors.AsType[net.Error](err)
-	_, long := errors.AsType[*fasthttp.ErrSmallBuffer](err)
 	switch {
 	case gone || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF):
 		return false
-	case long:
+	case errors.Is(err, bufio.ErrBufferFull):
 		c.server.failLongHeader(c)
 	case errors.Is(err, fasthttp.ErrBodyTooLarge):
 		c.server.failTooLarge(c)
@@ -150,6 +149,9 @@ func (r *http1Request) read() error {
 	c, parsed, h := r.conn, &r.parsed, &r.parsed.Header
 	limit := c.server.config.MaxBody
 	parsed.Reset()
+	if err := awaitLines(r.in, true); err != nil {
+		return err
+	}
 	if err := h.Read(r.in); err != nil {
 		return err
 	}
@@ -179,7 +181,36 @@ func (r *http1Request) read() error {
 	if err := parsed.ReadBody(r.in, h.ContentLength(), max(limit, 1)); err != nil || !chunked {
 		return err
 	}
+	if err := awaitLines(r.in, false); err != nil {
+		return err
+	}
 	return new(fasthttp.RequestHeader).ReadTrailer(r.in)
+}
+
+// awaitLines waits until in holds a whole header or trailer, and refuses a line that does not end in CRLF. fasthttp would take
+// a bare line feed, where a proxy might see no end of a line. Empty lines may come before a request line.
+func awaitLines(in *bufio.Reader, requestLine bool) error {
+	for start, seen := 0, 0; ; {
+		if _, err := in.Peek(seen + 1); err != nil {
+			return err
+		}
+		text, _ := in.Peek(in.Buffered())
+		length := bytes.IndexByte(text[seen:], '\n')
+		if length < 0 {
+			seen = len(text)
+			continue
+		}
+		seen += length + 1
+		line, whole := bytes.CutSuffix(text[start:seen], []byte("\r\n"))
+		switch start = seen; {
+		case !whole, requestLine && len(line) > 0 && !bytes.Contains(line, []byte(" HTTP/")):
+			return errFraming
+		case len(line) > 0:
+			requestLine = false
+		case !requestLine:
+			return nil
+		}
+	}
 }
 
 // plainlyFramed refuses what fasthttp lets pass, and a proxy might read otherwise (RFC 9112, sections 5.2 and 6.3):

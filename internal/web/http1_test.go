@@ -49,6 +49,12 @@ var http1Cases = []struct {
 	{"a folded line", post + "X: y\r\n Content-Length: 2\r\n\r\nab", 400, malformedText, true},
 	{"a chunk that overruns", post + "Transfer-Encoding: chunked\r\n\r\n1\r\nab\r\n0\r\n\r\n", 400, malformedText, true},
 	{"a line feed in a chunk's size", post + "Transfer-Encoding: chunked\r\n\r\n1;\na\r\n0\r\n\r\n", 400, malformedText, true},
+	{"a line feed before a length", post + "X: y\nContent-Length: 2\r\n\r\nab", 400, malformedText, true},
+	{"a line feed after the target", "GET /p HTTP/1.1\nHost: a\r\n\r\n", 400, malformedText, true},
+	{"a line feed before the request", "\n" + get("/p"), 400, malformedText, true},
+	{"a line feed that ends the header", post + "\n", 400, malformedText, true},
+	{"a line feed that ends the chunks", post + "Transfer-Encoding: chunked\r\n\r\n0\r\n\n", 400, malformedText, true},
+	{"line feeds in a trailer", post + "Transfer-Encoding: chunked\r\n\r\n0\r\nX: y\n\n", 400, malformedText, true},
 	{"no host", "GET /p HTTP/1.1\r\n\r\n", 400, malformedText, true},
 	{"a bad escape", get("/%zz"), 400, malformedText, true},
 	{"a long header", post + "X: " + strings.Repeat("y", maxHeader) + "\r\n\r\n", 431, longText, true},
@@ -136,6 +142,10 @@ func TestSilentConnectionsEndWithoutAWord(t *testing.T) {
 			c.wantEnd(3 * time.Second)
 		})
 	}
+}
+
+func TestAnotherProtocolIsRefusedAtItsFirstLine(t *testing.T) {
+	run(t, false, func(_ *testing.T, s *testServer) { s.dial().send("SSH-2.0-x\r\n").want(400, malformedText) })
 }
 
 func TestPlainHTTPIsToldOfTLS(t *testing.T) {

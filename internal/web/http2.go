@@ -20,6 +20,10 @@ const (
 	maxStreams = 128
 	// streamMemory is about what a stream takes until then, with a lone lookup that waits.
 	streamMemory = 1 << 10
+	// maxDecodedHeader is how much of a header is read. The framer can refuse more only by ending the connection.
+	maxDecodedHeader = 64 << 10
+	// continuedMemory is what the framer may take, and keep, for a header of more than one frame.
+	continuedMemory = 4 * maxDecodedHeader
 	// These are the protocol's initial values (RFC 9113, section 6.5.2), which the server keeps.
 	maxFrame, initialWindow, headerTable = 16 << 10, 1<<16 - 1, 4 << 10
 	maxFlow                              = 1<<31 - 1
@@ -38,6 +42,10 @@ type http2Conn struct {
 	// lastRefused is the highest stream that the server has reset. Frames up to it may have been on their way.
 	lastRefused uint32
 	request     Request
+	// continued is set once continuedMemory is held.
+	continued bool
+	// headerBegun is when the last header began, in Unix nanoseconds.
+	headerBegun int64
 
 	// The rest needs writing.
 	lastID  uint32
@@ -57,8 +65,9 @@ type http2Stream struct {
 	// header and body are the request. They are nil once it has ended.
 	header *http2Header
 	body   []byte
-	// received is as the connection's.
+	// received and begun are as the connection's.
 	received int
+	begun    int64
 
 	// The rest needs the connection's writing. discarding is set while the rest of a refused request is still to come.
 	flow                                 int
@@ -72,7 +81,7 @@ func serveHTTP2(conn *Conn) {
 	c.framer = http2.NewFramer(frameWriter{conn}, &c.in)
 	c.framer.SetReuseFrames()
 	c.framer.SetMaxReadFrameSize(maxFrame)
-	c.framer.ReadMetaHeaders, c.framer.MaxHeaderListSize = hpack.NewDecoder(headerTable, nil), maxHeader
+	c.framer.ReadMetaHeaders, c.framer.MaxHeaderListSize = hpack.NewDecoder(headerTable, nil), maxDecodedHeader
 	c.control(func() error {
 		return c.framer.WriteSettings(http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: maxStreams}, http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: maxHeader})
 	})
@@ -87,7 +96,9 @@ func serveHTTP2(conn *Conn) {
 	}))
 	c.onClose.Store(new(func() { c.goAway(http2.ErrCodeNo) }))
 	err := c.readFrames()
-	c.dropAll()
+	if c.dropAll(); c.continued {
+		c.Hold(-continuedMemory)
+	}
 	if errors.Is(err, http2.ErrFrameTooLarge) {
 		err = http2.ConnectionError(http2.ErrCodeFrameSize)
 	}
@@ -161,7 +172,7 @@ func (c *http2Conn) takeNext() error {
 		return err
 	}
 	if h.Type == http2.FrameHeaders {
-		header, err := c.in.readHeader(c.framer, h)
+		header, err := c.readHeader(h)
 		if err != nil {
 			return err
 		}
@@ -172,6 +183,19 @@ func (c *http2Conn) takeNext() error {
 		return err
 	}
 	return c.take(frame)
+}
+
+// readHeader keeps the clock running, and the memory counted, while a header is not whole.
+func (c *http2Conn) readHeader(h http2.FrameHeader) (*http2Header, error) {
+	if !c.continued && !h.Flags.Has(http2.FlagHeadersEndHeaders) {
+		c.continued = true
+		c.Hold(continuedMemory)
+	}
+	if c.headerBegun = time.Now().UnixNano(); c.reading == 0 {
+		c.begun.Store(c.headerBegun)
+		defer c.begun.Store(0)
+	}
+	return c.in.readHeader(c.framer, h)
 }
 
 func (c *http2Conn) take(frame http2.Frame) error {
@@ -251,7 +275,7 @@ func (c *http2Conn) takeHeaders(id uint32, h *http2Header, ended bool) error {
 	if id <= c.lastID {
 		return c.takeTrailers(id, h, ended)
 	}
-	s := &http2Stream{conn: c, id: id, header: h, bodiless: h.method == http.MethodHead}
+	s := &http2Stream{conn: c, id: id, header: h, begun: c.headerBegun, bodiless: h.method == http.MethodHead}
 	c.writing.Lock()
 	refused := len(c.streams) >= maxStreams || c.closing
 	if !c.closing {
@@ -312,11 +336,11 @@ func (c *http2Conn) refuse(s *http2Stream, fail func(Response)) {
 	fail(s)
 }
 
-// beginReading and endReading count the memory of a request's header, and keep the clock running while any request is not whole.
+// beginReading and endReading count the memory of a request's header, and keep the clock running for the oldest request that is not whole.
 func (c *http2Conn) beginReading() {
 	c.Hold(streamMemory + maxHeader)
 	if c.reading++; c.reading == 1 {
-		c.begun.Store(time.Now().UnixNano())
+		c.begun.Store(c.headerBegun)
 	}
 }
 
@@ -325,9 +349,17 @@ func (c *http2Conn) endReading(s *http2Stream) {
 	s.header, s.body = nil, nil
 	if c.reading--; c.reading == 0 {
 		c.begun.Store(0)
-	} else {
-		c.begun.Store(time.Now().UnixNano())
+		return
 	}
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	oldest := c.headerBegun
+	for _, other := range c.streams {
+		if other.header != nil {
+			oldest = min(oldest, other.begun)
+		}
+	}
+	c.begun.Store(oldest)
 }
 
 func (c *http2Conn) takeData(f *http2.DataFrame) error {

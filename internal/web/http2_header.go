@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"iter"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -25,7 +26,12 @@ type http2Header struct {
 // newHTTP2Header makes the checks of RFC 9113, sections 8.2.2 and 8.3.1, that the framer leaves out.
 func newHTTP2Header(frame *http2.MetaHeadersFrame) *http2Header {
 	h, scheme := &http2Header{fields: frame.Fields, length: -1, dependsOn: frame.Priority.StreamDep, truncated: frame.Truncated, wellFormed: true}, ""
-	for _, f := range h.fields {
+	size := uint32(0)
+	for i, f := range h.fields {
+		if size += f.Size(); size > maxHeader {
+			h.fields, h.truncated = slices.Clone(h.fields[:i]), true
+			break
+		}
 		switch f.Name {
 		case ":method":
 			h.method = f.Value

@@ -161,6 +161,16 @@ func TestFaultyFrames(t *testing.T) {
 			},
 			"1:431|A request's header may take 8 KiB.|end",
 		},
+		"one long field": {
+			func(c *frameClient) {
+				block := encodeFields(":method", "GET", ":scheme", "https", ":path", "/p", "cookie", strings.Repeat("~", 60_000))
+				_ = c.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, EndStream: true})
+				for part := range slices.Chunk(block, maxFrame) {
+					_ = c.WriteContinuation(1, len(part) < maxFrame, part)
+				}
+			},
+			"1:431|A request's header may take 8 KiB.|end",
+		},
 		"more after the end":  {func(c *frameClient) { c.ask(1, "/p", true); _ = c.WriteData(1, true, nil) }, answered + "|1:STREAM_CLOSED"},
 		"a stream twice":      {func(c *frameClient) { c.ask(1, "/p", true); c.ask(1, "/p", true) }, answered + "|goaway 1:STREAM_CLOSED"},
 		"an even stream":      {func(c *frameClient) { c.ask(2, "/p", true) }, "goaway 0:PROTOCOL_ERROR"},
@@ -182,6 +192,31 @@ func TestFaultyFrames(t *testing.T) {
 				if c.want(t, tc.want); !strings.Contains(tc.want, "goaway") {
 					c.ask(3, "/p", true)
 					c.want(t, "3:200|POST /p?|end")
+				}
+			})
+		})
+	}
+}
+
+func TestNoUnfinishedRequestOutlastsItsTime(t *testing.T) {
+	for name, send := range map[string]func(*frameClient){
+		"a header that never ends": func(c *frameClient) { _ = c.WriteHeaders(http2.HeadersFrameParam{StreamID: 1}) },
+		"half a frame": func(c *frameClient) {
+			_, _ = c.conn.Write([]byte{0, 0, 9, byte(http2.FrameHeaders), 5, 0, 0, 0, 1, 0x82})
+		},
+		"a body, beside whole requests": func(c *frameClient) {
+			c.ask(1, "/p", false)
+			time.Sleep(readTimeout - time.Second)
+			c.ask(3, "/p", true)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, true, func(t *testing.T, s *testServer) {
+				c, began := s.dialFrames(), time.Now()
+				send(c)
+				_, _ = io.Copy(io.Discard, c.conn)
+				if took := time.Since(began); took < readTimeout || took > readTimeout+2*time.Second {
+					t.Errorf("the connection ended after %v", took)
 				}
 			})
 		})

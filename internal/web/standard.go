@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -15,14 +16,24 @@ import (
 	"github.com/hushdex/hushdex/internal/admission"
 )
 
-// goroutineMemory is about what a request takes while its handler runs.
-const goroutineMemory = 32 << 10
+const (
+	// goroutineMemory is about what a request takes while its handler runs.
+	goroutineMemory = 32 << 10
+	// maxHandlers bounds those that run. They are outside the queue, and closing their connections does not end them.
+	maxHandlers = MaxHeld / goroutineMemory
+)
 
 // Standard serves requests by a handler of net/http, each on a goroutine, after a turn of the given cost.
 // Its response is sent whole when it returns, and its panic is a 500. The request's context ends with the connection.
 func Standard(h http.Handler, cost time.Duration) Handler {
+	running := NewGate(maxHandlers)
 	return func(r *Request) {
 		if !r.Turn(cost) {
+			return
+		}
+		from := r.Network()
+		if !running.Enter(from) {
+			r.Conn.server.fail(r.Response, http.StatusTooManyRequests, fmt.Sprintf("This server runs %d such requests at once, and half as many from one address.", maxHandlers))
 			return
 		}
 		c, response, request := r.Conn, r.Response, r.standard()
@@ -34,6 +45,7 @@ func Standard(h http.Handler, cost time.Duration) Handler {
 		c.Go(func(context.Context) {
 			w := recorder{conn: c, header: http.Header{}}
 			completed := w.record(h, request)
+			running.Leave(from)
 			c.Hold(-memory - w.body.Len())
 			if completed {
 				response.Send(w.head(), w.body.Bytes(), true)

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -8,14 +9,14 @@ import (
 	"io"
 	"net/http"
 	"net/netip"
-	"sync"
+	"time"
 
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/outside"
@@ -27,11 +28,16 @@ const (
 	// counted by publisher, since anyone could use up a publisher's allowance.
 	AnnounceRate  = 500
 	announceBurst = 4 * AnnounceRate
+	// usualAnnounce is more than a publisher's usual size. A larger one counts as several, and waits for one of maxDecoding places.
+	usualAnnounce = 4 << 10
+	maxDecoding   = 4
 	// Announces, small queries and whole lists each have their own bound on
 	// requests at the catalog, so that a flood of one kind leaves the others alone.
 	maxAnnounces = 2048
 	maxQueries   = 2048
 	maxLists     = 32
+	// afterHangUp is how long a request keeps its place once its client has gone, since what it asked the catalog goes on.
+	afterHangUp = 2 * time.Second
 )
 
 // A failure is an answer other than success.
@@ -72,45 +78,18 @@ func (e endpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	_ = json.NewEncoder(w).Encode(value) // fails only if the client has gone
 }
 
-// A gate bounds the requests that wait for the catalog. An address may have as many as are free, so some always are for the next.
-type gate struct {
-	limit int
-
-	mu    sync.Mutex
-	open  map[*admission.Reader]int
-	total int
-}
-
-func newGate(limit int) *gate { return &gate{limit: limit, open: map[*admission.Reader]int{}} }
-
-func (g *gate) around(e endpoint) endpoint {
+// gated bounds the requests that wait for the catalog.
+func gated(g *web.Gate, e endpoint) endpoint {
 	return func(r *http.Request) (any, error) {
 		from := web.NetworkOf(r)
-		if !g.enter(from) {
-			return nil, fail(http.StatusServiceUnavailable, "this worker takes %d such requests at once, and half as many from one address", g.limit)
+		if !g.Enter(from) {
+			return nil, fail(http.StatusServiceUnavailable, "this worker takes %d such requests at once, and half as many from one address", g.Limit)
 		}
-		defer g.leave(from)
-		return e(r)
-	}
-}
-
-func (g *gate) enter(from *admission.Reader) bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.open[from] >= g.limit-g.total {
-		return false
-	}
-	g.open[from]++
-	g.total++
-	return true
-}
-
-func (g *gate) leave(from *admission.Reader) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.total--
-	if g.open[from]--; g.open[from] == 0 {
-		delete(g.open, from)
+		defer g.Leave(from)
+		ctx, cancel := context.WithCancel(context.WithoutCancel(r.Context()))
+		defer cancel()
+		defer context.AfterFunc(r.Context(), func() { time.AfterFunc(afterHangUp, cancel) })()
+		return e(r.WithContext(ctx))
 	}
 }
 
@@ -132,22 +111,22 @@ func (s *senders) allow(r *http.Request) bool {
 	from, _ := netip.ParseAddrPort(r.RemoteAddr)
 	addr := from.Addr().Unmap()
 	network, _ := addr.Prefix(min(addr.BitLen(), 64)) // one IPv6 host has a whole /64
-	return s.allowances[maphash.Comparable(s.seed, network)%uint64(len(s.allowances))].Allow()
+	return s.allowances[maphash.Comparable(s.seed, network)%uint64(len(s.allowances))].AllowN(time.Now(), 1+int(max(r.ContentLength, 0)/usualAnnounce))
 }
 
 // Handler returns the public API of an ingest URL.
 func (w *Worker) Handler() http.Handler {
 	mux := http.NewServeMux()
-	announce := promhttp.InstrumentHandlerCounter(w.metrics.announces, w.takeAnnounce(newSenders(), newGate(maxAnnounces)))
+	announce := promhttp.InstrumentHandlerCounter(w.metrics.announces, w.takeAnnounce(newSenders(), web.NewGate(maxAnnounces)))
 	mux.Handle("PUT /announce", announce)
 	mux.Handle("PUT /ingest/announce", announce)
-	queries, lists := newGate(maxQueries), newGate(maxLists)
-	mux.Handle("GET /providers", lists.around(w.getProviders))
-	mux.Handle("GET /providers/{id}", queries.around(w.getProvider))
-	mux.Handle("GET /providers/{id}/contexts", lists.around(w.getContexts))
-	mux.Handle("GET /sync/status", lists.around(w.getChains))
-	mux.Handle("GET /sync/status/{id}", queries.around(w.getChain))
-	mux.Handle("GET /sync/status/ad/{cid}", queries.around(w.getAd))
+	queries, lists := web.NewGate(maxQueries), web.NewGate(maxLists)
+	mux.Handle("GET /providers", gated(lists, w.getProviders))
+	mux.Handle("GET /providers/{id}", gated(queries, w.getProvider))
+	mux.Handle("GET /providers/{id}/contexts", gated(lists, w.getContexts))
+	mux.Handle("GET /sync/status", gated(lists, w.getChains))
+	mux.Handle("GET /sync/status/{id}", gated(queries, w.getChain))
+	mux.Handle("GET /sync/status/ad/{cid}", gated(queries, w.getAd))
 	return mux
 }
 
@@ -157,25 +136,39 @@ var refusalCodes = map[ledger.Cause]int{
 	ledger.OverLimit: http.StatusTooManyRequests,
 }
 
-func (w *Worker) takeAnnounce(senders *senders, g *gate) endpoint {
+func (w *Worker) takeAnnounce(senders *senders, g *web.Gate) endpoint {
+	decoding := semaphore.NewWeighted(maxDecoding)
 	return func(r *http.Request) (any, error) {
 		if !senders.allow(r) {
-			return nil, fail(http.StatusTooManyRequests, "past the limit of %d announces a second from one address", AnnounceRate)
+			return nil, fail(http.StatusTooManyRequests, "past the limit of %d announces a second from one address, where each %d bytes count as one", AnnounceRate, usualAnnounce)
 		}
-		body, err := io.ReadAll(io.LimitReader(r.Body, fetch.MaxAnnounceSize+1))
+		a, err := readAnnounce(r, decoding)
 		if err != nil {
-			return nil, fail(http.StatusBadRequest, "reading the announce: %v", err)
+			return nil, err
 		}
-		a, err := fetch.DecodeAnnounce(r.Header.Get("Content-Type"), body)
-		if err != nil {
-			return nil, fail(http.StatusBadRequest, "%v", err)
-		}
-		_, err = g.around(func(r *http.Request) (any, error) { return nil, w.Announce(r.Context(), a) })(r)
+		_, err = gated(g, func(r *http.Request) (any, error) { return nil, w.Announce(r.Context(), a) })(r)
 		if refusal, ok := errors.AsType[*ledger.Refusal](err); ok {
 			return nil, fail(refusalCodes[refusal.Cause], "%s", refusal.Reason)
 		}
 		return nil, err
 	}
+}
+
+func readAnnounce(r *http.Request, decoding *semaphore.Weighted) (a fetch.Announce, err error) {
+	if r.ContentLength > usualAnnounce {
+		if err := decoding.Acquire(r.Context(), 1); err != nil {
+			return a, err
+		}
+		defer decoding.Release(1)
+	}
+	body, err := io.ReadAll(io.LimitReader(r.Body, fetch.MaxAnnounceSize+1))
+	if err != nil {
+		return a, fail(http.StatusBadRequest, "reading the announce: %v", err)
+	}
+	if a, err = fetch.DecodeAnnounce(r.Header.Get("Content-Type"), body); err != nil {
+		return a, fail(http.StatusBadRequest, "%v", err)
+	}
+	return a, nil
 }
 
 func pathPeer(r *http.Request) (peer.ID, error) {

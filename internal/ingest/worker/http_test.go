@@ -1,13 +1,17 @@
 package worker
 
 import (
+	"bytes"
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
-	"github.com/hushdex/hushdex/internal/admission"
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
+	"github.com/hushdex/hushdex/internal/web"
 )
 
 func TestAnnouncesAreLimitedBySender(t *testing.T) {
@@ -35,18 +39,36 @@ func TestAnnouncesAreLimitedBySender(t *testing.T) {
 	})
 }
 
-func TestOneAddressCannotFillAGate(t *testing.T) {
-	g, flooder, other := newGate(maxLists), new(admission.Reader), new(admission.Reader)
-	entered := 0
-	for ; g.enter(flooder); entered++ {
-	}
-	if entered != maxLists/2 || !g.enter(other) {
-		t.Errorf("one address got %d of %d places, or another got none", entered, maxLists)
-	}
-	for range entered {
-		g.leave(flooder)
-	}
-	if g.leave(other); g.total != 0 || len(g.open) != 0 {
-		t.Errorf("%d places are still taken, by %d addresses", g.total, len(g.open))
-	}
+func TestLargeAnnouncesUseUpMoreOfTheAllowance(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		announce, taken := new(Worker).takeAnnounce(newSenders(), nil), 0
+		for ; taken < 20; taken++ {
+			answer := httptest.NewRecorder()
+			announce.ServeHTTP(answer, httptest.NewRequest(http.MethodPut, "/announce", bytes.NewReader(make([]byte, fetch.MaxAnnounceSize))))
+			if answer.Code == http.StatusTooManyRequests {
+				break
+			}
+		}
+		if taken == 0 || taken > 8 {
+			t.Errorf("one address had %d MiB decoded at once", taken)
+		}
+	})
+}
+
+func TestHangingUpFreesNoPlaceWhileTheCatalogIsAsked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := gated(web.NewGate(1), func(r *http.Request) (any, error) { <-r.Context().Done(); return nil, nil })
+		ctx, hangUp := context.WithCancel(t.Context())
+		hangUp()
+		gone := httptest.NewRequestWithContext(ctx, http.MethodGet, "/providers", nil)
+		go e(gone) //nolint:errcheck // nobody is left to hear it
+		synctest.Wait()
+		if _, err := e(gone); err == nil {
+			t.Error("its place was free at once")
+		}
+		time.Sleep(2 * afterHangUp)
+		if _, err := e(gone); err != nil {
+			t.Error(err)
+		}
+	})
 }

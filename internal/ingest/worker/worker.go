@@ -218,6 +218,12 @@ func (w *Worker) beat(ctx context.Context) {
 
 // Announce puts an announce in the ledger, where no crash loses it, and tells the publisher's worker.
 func (w *Worker) Announce(ctx context.Context, a fetch.Announce) error {
+	// The ledger would refuse it too, but only from its place in the log, which strangers could so fill.
+	if p, err := w.ledger.Publisher(ctx, a.Publisher, w.Open); err != nil {
+		return err
+	} else if p.Barred != "" {
+		return &ledger.Refusal{Cause: ledger.Forbidden, Reason: p.Barred}
+	}
 	command := &ledger.Announce{Publisher: a.Publisher, Ad: a.Head, Addrs: chain.Texts(a.Addrs), Open: w.Open}
 	if _, err := w.ledger.Send(time.Now(), command)(ctx); err != nil {
 		return err
