@@ -103,6 +103,9 @@ save the present ones in admin/orders, among the credentials that they used.`,
 				"a newer pin would not, and denied providers would return. Keep the present ones with --keep CREDENTIALS/admin/orders, " +
 				"once for each machine that gives orders, or add --accept-rollback")
 		}
+		if err := process.ClaimCatalogFolder(*dir); err != nil {
+			return err
+		}
 		if err := admin.Restore(vfs.Default, *dir, backup, *reindex, orders); err != nil {
 			return err
 		}

@@ -72,7 +72,7 @@ func (c *Catalog) receiveCall(m loop.Message, via loop.Addr) {
 	case request.Kind == control.RollCall:
 		c.lead.rollCall(from, c.env.Now())
 	case request.Kind == control.Ping:
-		c.reply(from, control.Done, nil)
+		c.reply(from, control.Done, loop.AppendAddrs(nil, c.member.Status().Members))
 	case request.Kind == control.Commit:
 		c.lead.onStep(from, request.Body)
 	case request.Kind == control.Query:

@@ -78,6 +78,8 @@ type Catalog struct {
 	restoredKeys index.OHTTPKeys
 	// restored is the row that a restore with a reindex has left, if any.
 	restored Vintage
+	// resuming is set from a restore without a reindex until the first resumption.
+	resuming bool
 	notes    orderNotes
 	// committed and applied are the newest records that state and the table reflect.
 	committed, applied index.Position
@@ -119,7 +121,7 @@ func Open(env loop.Env, cfg Config) (*Catalog, error) {
 	c.readiness.set("starting")
 	member, err := raftlog.Open(env, raftlog.Config{
 		Self: cfg.Self, Peers: cfg.Members, Gone: cfg.Gone, FS: cfg.FS, Dir: cfg.Dir, Log: cfg.Log,
-		SegmentSize: min(cfg.Retention/8, 32<<20),
+		SegmentSize: min(cfg.Retention/8, 32<<20), Slack: cfg.Retention,
 	}, machine{c})
 	if err != nil {
 		return nil, fmt.Errorf("open the catalog's data: %w", err)

@@ -85,6 +85,8 @@ func (l *leader) start() {
 		f := founding{Cluster: replication.ClusterID(l.env.Rand().Uint64() | 1), Sealing: control.Sealing{Format: cmp.Or(l.state.Sealing.Format, l.cfg.Format)}}
 		l.fillRandom(f.Sealing.Secret[:])
 		l.propose(f.append(recordOf(kindFounding)))
+	} else if l.resuming {
+		l.propose(resumption(l.env.Rand().Uint64() | 1).append(recordOf(kindResumption)))
 	}
 	l.review()
 }

@@ -96,7 +96,7 @@ func (m machine) Load(t table.Reader, applied uint64) {
 	m.committed, m.checkpoints = index.Position(applied), loadCheckpoints(t, &m.state)
 	m.holders, m.state.earlier = loadHolders(t), loadEarlierEpochs(t)
 	m.feeder.forget(m.committed)
-	m.applied = m.committed
+	m.applied, m.resuming = m.committed, awaitsResumption(t)
 }
 
 // checkRules returns an error if the log has started rules that this program cannot follow.
@@ -127,6 +127,8 @@ func (m machine) Commit(e raftlog.Entry) {
 		m.expected = record
 	case orderNote:
 		m.notes.last = record
+	case resumption:
+		m.resuming = false
 	}
 	if err := m.checkRules(); err != nil {
 		m.env.Halt(err)
@@ -169,6 +171,8 @@ func (m machine) Apply(e raftlog.Entry, t table.Writer) (done func()) {
 		t.Set(expectedFrontsKey, record.append(nil))
 	case orderNote:
 		t.Set(lastNoteKey, record.append(nil))
+	case resumption:
+		record.apply(t)
 	case remap:
 		result.Change.Map = record.Map
 	case control.Rules:

@@ -26,6 +26,7 @@ const (
 	kindPairs
 	kindExpectedFronts
 	kindOrderNote
+	kindResumption
 )
 
 // A founding gives a cluster its identity. Only the first one counts.
@@ -129,6 +130,8 @@ func decodeRecord(data []byte) (record any, err error) {
 		record = readEnrolment(r)
 	case kindPairs:
 		record = readPairs(r)
+	case kindResumption:
+		record = codec.Uint[resumption](r)
 	case kindOrderNote:
 		record = readOrderNote(r)
 	case kindExpectedFronts:

@@ -74,6 +74,7 @@ func Resume(t table.Writer) error {
 	}
 	dropOutcomes(t, s.Oldest, oldest)
 	s.Oldest = oldest
+	t.Set(resumptionKey, resumption(0).append(nil))
 	t.Set(stateKey, s.encode())
 	return nil
 }

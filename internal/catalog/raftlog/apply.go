@@ -28,7 +28,6 @@ type applier struct {
 	delivered uint64  // Commit has seen the entries up to here
 	applied   entryID // View shows those up to here
 	flushed   uint64  // and a crash keeps those up to here
-	lineage   uint64  // of the table
 	leadTerm  uint64  // the term of the last Lead(true), or 0 after Lead(false)
 
 	waiting []logEntry // for Apply
@@ -44,7 +43,9 @@ func (m *Member) load() {
 	a := &m.applier
 	*a = applier{loads: a.loads + 1, leadTerm: a.leadTerm}
 	err := m.tables.view(func(r *reader) {
-		a.applied, a.lineage = r.applied(), r.lineage()
+		if a.applied = r.applied(); a.applied.index > 0 {
+			m.identity = m.identity.or(identity{r.lineage(), m.machine.Founding(r)})
+		}
 		if members := r.members(); members.index > m.members.index {
 			m.adopt(members)
 		}
@@ -84,6 +85,7 @@ func (m *Member) deliver() {
 func (m *Member) commit(s logEntry) {
 	a := &m.applier
 	a.delivered, a.waiting, a.backlog = s.index, append(a.waiting, s), a.backlog+s.cost()
+	m.identifyBy(s.entry())
 	m.machine.Commit(s.entry())
 	if m.role == raft.StateLeader && s.term == m.term && a.leadTerm == 0 {
 		a.leadTerm = m.term

@@ -27,29 +27,15 @@ const (
 	backupMagic = magicStem + "backup 1\n"
 )
 
-// A restore starts a new lineage. Members of different lineages ignore each other,
-// because the same index no longer means the same table.
-const (
-	noLineage       = 0 // of an empty table, which can join any
-	originalLineage = 1
-)
-
-func (m *Member) lineage() uint64 {
-	if m.applier.applied.index == 0 {
-		return noLineage
-	}
-	return m.applier.lineage
-}
-
 // folderUse reports whether a folder holds a catalog, or else the remains of a restore. A
 // member makes the log's folder before any table, and a restore never does.
 func folderUse(t *tables) (used, halfRestored bool, err error) {
-	newest, begun, err := t.newest()
+	newest, last, err := t.newest()
 	_, logErr := t.cfg.FS.Stat(t.cfg.FS.PathJoin(t.cfg.Dir, logFolder))
 	if !errors.Is(logErr, fs.ErrNotExist) {
 		return true, false, cmp.Or(err, logErr)
 	}
-	return newest > 0, begun && newest == 0, err
+	return newest > 0, last > 0 && newest == 0, err
 }
 
 // ErrNoBackup reports a file that is no whole backup or excerpt.

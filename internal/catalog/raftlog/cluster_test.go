@@ -164,6 +164,17 @@ func (m *machine) Load(_ table.Reader, applied uint64) {
 	m.loaded, m.committed, m.shown = true, applied, applied
 }
 
+var foundingKey = []byte{table.LedgerSpace}
+
+func (m *machine) Founding(t table.Reader) uint64 {
+	value, _ := t.Get(foundingKey)
+	founding, _ := binary.Uvarint(value)
+	return founding
+}
+
+// Founds takes a log's first proposal for its founding. Each says who made it, and when.
+func (m *machine) Founds(e Entry) uint64 { return crc64.Checksum(e.Data, crcTable) }
+
 func (m *machine) Commit(e Entry) {
 	m.committed++
 	if e.Index != m.committed || e.Index > m.c.last()+1 {
@@ -183,6 +194,9 @@ func (m *machine) checkEntry(e Entry) {
 }
 
 func (m *machine) Apply(e Entry, t table.Writer) func() {
+	if m.Founding(t) == 0 {
+		t.Set(foundingKey, binary.AppendUvarint(nil, m.Founds(e)))
+	}
 	// The padding makes a copy of the table take many pages.
 	t.Set(machineKey(e.Index), append(binary.AppendUvarint(nil, extend(sumAt(t, e.Index-1), e)), make([]byte, testSegmentSize/4)...))
 	return func() {

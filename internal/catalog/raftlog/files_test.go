@@ -138,7 +138,7 @@ func TestTableWaitsForSpace(t *testing.T) {
 		return nil
 	}))
 	err := wal.MakeDir(fs, "catalog")
-	tables, openErr := openTables(Config{FS: fs, Dir: "catalog", Log: slog.Default()})
+	tables, openErr := openTables(Config{FS: fs, Dir: "catalog", Log: slog.Default()}, false)
 	full.Store(true)
 	write := func(w *tableWriter) { w.Set([]byte("key"), nil) }
 	err = errors.Join(err, openErr, tables.update(write))
@@ -181,6 +181,8 @@ type pipe struct {
 	finish        func()
 }
 
+func (p *pipe) Founding(table.Reader) uint64     { return 0 }
+func (p *pipe) Founds(Entry) uint64              { return 0 }
 func (p *pipe) Load(table.Reader, uint64)        {}
 func (p *pipe) Apply(Entry, table.Writer) func() { return nil }
 func (p *pipe) Lead(bool)                        { p.fill() }

@@ -53,6 +53,10 @@ type Machine interface {
 	// Load runs on the loop: in Open, and after a copy has replaced the table.
 	// Commit goes on from applied+1.
 	Load(t table.Reader, applied uint64)
+	// Founding returns the random number that tells a table's log from all others, or 0 if it has none yet.
+	// Founds returns the one that an entry gives such a log, or 0.
+	Founding(t table.Reader) uint64
+	Founds(e Entry) uint64
 	// Commit runs on the loop, in order, for every index, as soon as it is committed.
 	Commit(e Entry)
 	// Apply runs off the loop, in order, after Commit. Its writes are atomic with the
@@ -73,9 +77,10 @@ type Config struct {
 	FS   vfs.FS
 	Dir  string
 	Log  *slog.Logger
-	// SegmentSize is the size of the log's files, or 0 for the default. Caches,
-	// pages and the slack kept for a lagging member are sized from it.
+	// SegmentSize is the size of the log's files, or 0 for the default. Caches and pages are sized from it.
 	SegmentSize int64
+	// Slack is how large the log may grow for the sake of a member that lags, or 0 for the default.
+	Slack int64
 }
 
 // A Member is one replica of the log and the table. Its methods are for use on
@@ -96,6 +101,8 @@ type Member struct {
 	role       raft.StateType
 	leader     uint64
 	members    membership
+	identity   identity
+	seating    seating
 	peers      map[uint64]*peer
 	ticks      int
 
@@ -114,6 +121,7 @@ type Member struct {
 // Open opens or creates the member in cfg.Dir and calls the machine's Load.
 func Open(env loop.Env, cfg Config, machine Machine) (*Member, error) {
 	cfg.SegmentSize = cmp.Or(cfg.SegmentSize, defaultSegmentSize)
+	cfg.Slack = cmp.Or(cfg.Slack, slackSegments*cfg.SegmentSize)
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	if !slices.Contains(cfg.Peers, cfg.Self) {
 		return nil, fmt.Errorf("this member's address %s is not among the members %v", cfg.Self, cfg.Peers)
@@ -142,17 +150,18 @@ func (m *Member) open() (err error) {
 		return err
 	}
 	m.term, m.vote, m.writer.saved = saved.term, saved.vote, saved
-	m.tables, err = openTables(m.cfg)
+	m.tables, err = openTables(m.cfg, m.log.base.index > 0)
 	if err != nil {
 		return err
 	}
-	m.adopt(membership{addrs: slices.Compact(slices.Sorted(slices.Values(m.cfg.Peers)))})
+	m.seating = seating{listed: slices.Compact(slices.Sorted(slices.Values(m.cfg.Peers))), size: saved.size, seat: saved.seat}
+	m.adopt(membership{addrs: m.seating.listed})
 	m.load()
 	m.adoptCommitted(m.log.base.index)
-	if m.members.index == 0 && saved.size != 0 && saved.size != uint64(len(m.members.addrs)) {
-		return fmt.Errorf("it belongs to a catalog of %d members, but %d are listed", saved.size, len(m.members.addrs))
+	if err := m.sizeDoubt(); err != nil && len(m.members.addrs) == 1 { // It has nobody to ask.
+		return err
 	}
-	return nil
+	return m.identify(saved.identity)
 }
 
 func lockDir(fs vfs.FS, dir string) (io.Closer, error) {
@@ -184,12 +193,14 @@ func (m *Member) tick() {
 	m.ticks++
 	if m.ticks%heartbeatTicks == 1 && (m.incarnation.abstaining || m.leader == raft.None || len(m.confirms.waiting) > 0) || m.ticks%keepAliveTicks == 0 {
 		m.askAll()
+		m.askListed()
 	}
 	m.conclude()
 	m.tickElection()
 	m.tickRepair()
 	m.tickCopy()
 	if m.ticks%secondTicks == 0 {
+		m.logMove()
 		m.flushTable()
 		m.trim()
 		m.scrubSome()

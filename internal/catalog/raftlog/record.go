@@ -16,6 +16,8 @@ const (
 	entryRecord byte = 1 + iota
 	// resetRecord empties the log.
 	resetRecord
+	// shortStateRecord, of release 202b94c and earlier ones, is a stateRecord that ends before the identity.
+	shortStateRecord
 	// stateRecord ends every write.
 	stateRecord
 )
@@ -23,11 +25,13 @@ const (
 type hardState struct {
 	term, vote, commit uint64
 	size               uint64 // how many members were configured, or 0 once the log decides
+	identity           identity
+	seat               uint64
 }
 
 func (h hardState) record() []byte {
 	dst := []byte{stateRecord}
-	for _, v := range []uint64{h.term, h.vote, h.commit, h.size} {
+	for _, v := range []uint64{h.term, h.vote, h.commit, h.size, h.identity.lineage, h.identity.founding, h.seat} {
 		dst = codec.AppendUint(dst, v)
 	}
 	return dst
@@ -82,8 +86,11 @@ func (l *entryLog) replay(state *hardState, at wal.Location, record []byte) erro
 	case resetRecord:
 		l.reset(readEntryID(r))
 		state.commit = l.base.index
-	case stateRecord:
-		*state = hardState{r.Uint64(), r.Uint64(), r.Uint64(), r.Uint64()}
+	case stateRecord, shortStateRecord:
+		*state = hardState{term: r.Uint64(), vote: r.Uint64(), commit: r.Uint64(), size: r.Uint64()}
+		if kind == stateRecord {
+			state.identity, state.seat = identity{r.Uint64(), r.Uint64()}, r.Uint64()
+		}
 	default:
 		return fmt.Errorf("record of kind %d is from a newer program", kind)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -46,10 +47,18 @@ func (m *Member) trouble() string {
 	case m.stalled():
 		return fmt.Sprintf("the disk is slow: a write has taken %v", (m.env.Now() - m.writer.since).Round(time.Second))
 	}
-	for p := range m.others() {
-		if p.foreign && m.incarnation.abstaining {
-			return fmt.Sprintf("this member and %s do not come from the same restore; empty the folder of the one that is outdated", p.addr)
+	const checkFolders = "hold different catalogs, or do not come from the same restore: check each one's --dir, and empty only a folder that is not needed"
+	for _, addr := range slices.Concat(m.members.addrs, m.seating.listed) {
+		if m.incarnation.abstaining && m.peer(addr).foreign {
+			return fmt.Sprintf("this member and %s %s", addr, checkFolders)
 		}
+	}
+	switch {
+	case m.node != nil:
+	case m.answersConflict():
+		return "the other members " + checkFolders
+	case m.sizeDoubt() != nil:
+		return fmt.Sprintf("%v, and none of them tells of a change: check --catalog", m.sizeDoubt())
 	}
 	return ""
 }

@@ -44,20 +44,33 @@ type answer struct {
 	term          uint64
 	last, applied entryID
 	// surveyed is true if term is at least any term that the member ever voted in.
-	surveyed bool
-	blank    bool
-	members  membership
+	surveyed   bool
+	blank      bool
+	abstaining bool
+	// writing is true unless the disk is known to be full, slow or damaged.
+	writing bool
+	members membership
+	// listed and seat are those of its seating.
+	listed []loop.Addr
+	seat   uint64
 	// after is an age of the receiver's that the answer is later than. It is not sent.
 	after time.Duration
 }
 
 func (a answer) append(dst []byte) []byte {
 	dst = a.applied.append(a.last.append(codec.AppendUint(dst, a.term)))
-	return a.members.append(codec.AppendBool(codec.AppendBool(dst, a.surveyed), a.blank))
+	for _, flag := range []bool{a.surveyed, a.blank, a.abstaining, a.writing} {
+		dst = codec.AppendBool(dst, flag)
+	}
+	return codec.AppendUint(loop.AppendAddrs(a.members.append(dst), a.listed), a.seat)
 }
 
 func readAnswer(r *codec.Reader) answer {
-	return answer{term: r.Uint64(), last: readEntryID(r), applied: readEntryID(r), surveyed: r.Bool(), blank: r.Bool(), members: readMembership(r)}
+	return answer{
+		term: r.Uint64(), last: readEntryID(r), applied: readEntryID(r),
+		surveyed: r.Bool(), blank: r.Bool(), abstaining: r.Bool(), writing: r.Bool(),
+		members: readMembership(r), listed: loop.ReadAddrs(r), seat: r.Uint64(),
+	}
 }
 
 func (m *Member) beginIncarnation() {
@@ -91,10 +104,23 @@ func (m *Member) askAll() {
 	}
 }
 
+// askListed asks, during a survey, those that are configured and that the disk does not know as members. It may be outdated.
+func (m *Member) askListed() {
+	for _, addr := range m.seating.listed {
+		if m.node == nil && addr != m.cfg.Self && !m.members.has(addr) {
+			m.ask(m.peer(addr))
+		}
+	}
+}
+
 func (m *Member) sendAnswer(p *peer) {
+	if m.mayHoldOnlyTable() {
+		return
+	}
 	a := answer{
 		term: m.term, last: m.log.last(), applied: m.applier.applied,
 		surveyed: m.node != nil, blank: m.incarnation.blank && m.incarnation.abstaining, members: m.members,
+		abstaining: m.incarnation.abstaining, writing: !m.stalled() && !m.tables.disk.full() && m.damage() == nil, listed: m.seating.listed, seat: m.seating.seat,
 	}
 	m.env.Send(p.addr, loop.Control, a.append(m.head(p, answerKind)))
 }
@@ -107,6 +133,7 @@ func (m *Member) receiveAnswer(p *peer, a answer) {
 	if a.members.index > m.members.index && m.role != raft.StateLeader {
 		m.adopt(a.members)
 	}
+	m.followMove()
 	m.conclude()
 }
 
@@ -153,10 +180,10 @@ func (m *Member) couldSurvey() bool {
 
 // conclude ends the survey, and later the abstention, as soon as each can end.
 func (m *Member) conclude() {
-	if !m.incarnation.abstaining || !m.members.has(m.cfg.Self) {
+	if !m.incarnation.abstaining || !m.members.has(m.cfg.Self) || m.sizeDoubt() != nil {
 		return
 	}
-	if m.surveyEnough() {
+	if m.surveyEnough() && !m.answersConflict() && !m.mayHoldOnlyTable() {
 		term, logs, tables := m.term, m.log.last(), m.applier.applied
 		for p := range m.others() {
 			if a := p.answer; a != nil {

@@ -11,7 +11,7 @@ import (
 
 // Get keeps an iterator, which must not hide the writes made since it was opened.
 func TestGetSeesEveryEarlierWrite(t *testing.T) {
-	tables, err := openTables(Config{FS: vfs.NewMem(), Log: slog.New(slog.DiscardHandler)})
+	tables, err := openTables(Config{FS: vfs.NewMem(), Log: slog.New(slog.DiscardHandler)}, false)
 	must(err)
 	defer func() { must(tables.close()) }()
 	rng, model := rand.New(rand.NewPCG(1, 1)), map[byte]byte{}

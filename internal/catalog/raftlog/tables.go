@@ -3,6 +3,7 @@ package raftlog
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -72,11 +73,18 @@ func newTables(cfg Config) *tables {
 	return t
 }
 
-func openTables(cfg Config) (*tables, error) {
+// openTables opens the table, or makes an empty one. needed says that the log alone could not fill that.
+func openTables(cfg Config, needed bool) (*tables, error) {
 	t := newTables(cfg)
-	newest, _, err := t.newest()
+	newest, last, err := t.newest()
 	if err != nil {
 		return nil, err
+	}
+	if newest == 0 && last > 0 && needed {
+		unmarked := &tableDB{number: last}
+		_ = unmarked.check(fmt.Errorf("%s lacks the file %s", t.path(last), completeFile))
+		t.current.Store(unmarked)
+		return t, nil
 	}
 	if newest == 0 {
 		if err := t.begin(); err != nil {
@@ -95,17 +103,18 @@ func openTables(cfg Config) (*tables, error) {
 	return t, t.removeOthers()
 }
 
-// newest returns the number of the newest whole table, or 0, and whether there is any table at all.
-func (t *tables) newest() (newest uint64, begun bool, err error) {
+// newest returns the number of the newest whole table, and that of the last one begun. Either is 0 if there is none.
+func (t *tables) newest() (newest, last uint64, err error) {
 	numbers, err := t.list()
 	for _, number := range numbers {
 		if _, err := t.cfg.FS.Stat(t.cfg.FS.PathJoin(t.path(number), completeFile)); err == nil {
 			newest = max(newest, number)
-		} else if isEnvironment(err) {
-			return 0, false, err
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return 0, 0, err
 		}
+		last = max(last, number)
 	}
-	return newest, len(numbers) > 0, err
+	return newest, last, err
 }
 
 // isEnvironment tells an error such as a lack of space or permission from damage to the files.

@@ -12,7 +12,7 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/loop"
 )
 
-const wireVersion = 2
+const wireVersion = 3
 
 type kind byte
 
@@ -34,13 +34,13 @@ type envelope struct {
 	// receiver, so the message is known to be later than that on the receiver's own clock.
 	sent, echo time.Duration
 	// wanted is the index after which some member lacks entries, if the sender leads.
-	wanted  uint64
-	lineage uint64
+	wanted   uint64
+	identity identity
 }
 
 func (e envelope) encode() []byte {
 	dst := codec.AppendBytes([]byte{loop.ConsensusProtocol, wireVersion, byte(e.kind)}, e.from)
-	for _, v := range []uint64{e.fromIncarnation, e.toIncarnation, uint64(e.sent), uint64(e.echo), e.wanted, e.lineage} {
+	for _, v := range []uint64{e.fromIncarnation, e.toIncarnation, uint64(e.sent), uint64(e.echo), e.wanted, e.identity.lineage, e.identity.founding} {
 		dst = codec.AppendUint(dst, v)
 	}
 	return dst
@@ -52,7 +52,7 @@ func readEnvelope(r *codec.Reader) envelope {
 	}
 	return envelope{
 		kind: codec.Uint[kind](r), from: loop.Addr(r.Text()), fromIncarnation: r.Uint64(), toIncarnation: r.Uint64(),
-		sent: time.Duration(r.Uint64()), echo: time.Duration(r.Uint64()), wanted: r.Uint64(), lineage: r.Uint64(),
+		sent: time.Duration(r.Uint64()), echo: time.Duration(r.Uint64()), wanted: r.Uint64(), identity: identity{r.Uint64(), r.Uint64()},
 	}
 }
 
@@ -62,8 +62,10 @@ type peer struct {
 	addr loop.Addr
 	// loading counts the messages to it that wait for the disk.
 	loading int
-	// foreign is set while it is of another lineage.
-	foreign bool
+	// identity is that of its last message, and heard this member's age then. foreign is set if it conflicts with this member's.
+	identity identity
+	heard    time.Duration
+	foreign  bool
 	contact
 }
 
@@ -88,7 +90,7 @@ func (m *Member) peer(addr loop.Addr) *peer {
 // head returns the start of a message to p.
 func (m *Member) head(p *peer, k kind) []byte {
 	m.incarnation.stamp = max(m.incarnation.stamp+1, m.age())
-	return envelope{k, m.cfg.Self, m.incarnation.id, p.incarnation, m.incarnation.stamp, p.sent, m.writer.wanted, m.lineage()}.encode()
+	return envelope{k, m.cfg.Self, m.incarnation.id, p.incarnation, m.incarnation.stamp, p.sent, m.writer.wanted, m.identity}.encode()
 }
 
 // Receive takes a message of loop.ConsensusProtocol.
@@ -110,8 +112,15 @@ func (m *Member) Receive(msg loop.Message) {
 
 func (m *Member) dispatch(e envelope, r *codec.Reader) error {
 	p := m.peer(e.from)
-	p.foreign = e.lineage != m.lineage() && e.lineage != noLineage && m.lineage() != noLineage
-	if p.foreign {
+	p.identity, p.heard, p.foreign = e.identity, m.age(), e.identity.conflicts(m.identity)
+	if !m.heeds(p) {
+		if p.contact != (contact{}) {
+			p.contact = contact{}
+			m.forgetProgress(p)
+		}
+		if p.foreign && e.kind == askKind {
+			m.sendAnswer(p) // so that it can tell its operator why it is ignored
+		}
 		return nil
 	}
 	if p.incarnation != e.fromIncarnation {
@@ -130,6 +139,9 @@ func (m *Member) dispatch(e envelope, r *codec.Reader) error {
 	}
 	switch e.kind {
 	case raftKind:
+		if m.node == nil && !m.members.has(p.addr) {
+			m.ask(p) // It may lead members that this disk has not heard of.
+		}
 		msg, err := readRaft(r)
 		if err == nil && msg.GetFrom() == p.id {
 			m.receiveRaft(p, msg)

@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -14,7 +15,7 @@ const (
 	logQueue     loop.Queue = "consensus-log"
 	everySegment            = math.MaxUint64
 	writeRetry              = 200 * time.Millisecond
-	// slackSegments bounds the log that is kept only because a member lags.
+	// slackSegments is the default of Config.Slack.
 	slackSegments = 64
 	// maxReplies bounds the messages that wait for a stalled disk.
 	maxReplies = 4096
@@ -79,11 +80,15 @@ func (m *Member) write() {
 	}
 	b := w.next
 	w.next = batch{}
-	state := hardState{term: m.term, vote: m.vote, commit: m.log.commit}
-	if m.members.index == 0 {
-		state.size = uint64(len(m.members.addrs))
+	if m.node != nil && !m.seating.moved {
+		m.seating.seat = m.id
 	}
-	if b.reset == nil && len(b.entries) == 0 && (len(b.replies) == 0 || state.term == w.saved.term && state.vote == w.saved.vote) {
+	state := hardState{term: m.term, vote: m.vote, commit: m.log.commit, identity: m.identity, seat: m.seating.seat}
+	if m.members.index == 0 {
+		state.size = cmp.Or(m.seating.size, uint64(len(m.members.addrs)))
+	}
+	identified := m.node != nil && state.identity != w.saved.identity
+	if b.reset == nil && len(b.entries) == 0 && !identified && (len(b.replies) == 0 || state.term == w.saved.term && state.vote == w.saved.vote) {
 		m.reply(b.replies)
 		return
 	}
@@ -155,7 +160,7 @@ func (m *Member) trim() {
 	// Raft's own applied index can trail the table's, and Raft still reads the entries after it.
 	limit := min(w.retain-1, m.applier.flushed, w.saved.commit, m.node.BasicStatus().Applied, l.durable-1, m.oldestSnapshot())
 	through := max(l.base.index, min(limit, w.wanted))
-	for through < limit && l.bytesSince(through) > slackSegments*m.cfg.SegmentSize {
+	for through < limit && l.bytesSince(through) > m.cfg.Slack {
 		through++
 	}
 	if through == l.base.index {

@@ -77,3 +77,11 @@ func foreignFile(files fs.FS, patterns []string) (name string, err error) {
 	})
 	return name, err
 }
+
+// ClaimCatalogFolder makes dir a catalog member's, unless it holds files that are not a member's.
+func ClaimCatalogFolder(dir string) error {
+	if err := wal.MakeDir(vfs.Default, dir); err != nil {
+		return err
+	}
+	return markFolder(dir, "catalog")
+}

@@ -25,6 +25,8 @@ const (
 	// A leader that has been silent for pingAfter is pinged, and after searchAfter every member is.
 	pingAfter   = 200 * time.Millisecond
 	searchAfter = 600 * time.Millisecond
+	// learnEvery is how often a client in use asks its leader who the members are.
+	learnEvery = 500 * time.Millisecond
 	// resendAfter is when a request that is safe to repeat counts as lost.
 	resendAfter = time.Second
 	// probeTimeout is how long a member has to answer a probe.
@@ -34,8 +36,11 @@ const (
 // A Client calls the catalog's leader, wherever that is. Any goroutine may make
 // a call. Its done runs on the loop, exactly once. Callers bound their own calls in flight.
 type Client struct {
-	env     loop.Env
-	members []loop.Addr
+	env loop.Env
+	// members are the given ones and those that the leader last named.
+	given, members []loop.Addr
+	// learntAt is when it did so or was asked to, and calledAt when the last call began.
+	learntAt, calledAt time.Duration
 	// leader is the member that last answered a ping as leader. Requests wait while it is empty.
 	leader  loop.Addr
 	heardAt time.Duration
@@ -60,7 +65,7 @@ func (c *call) repeatable() bool { return c.Kind != Commit && c.Kind != Administ
 
 // NewClient returns a client that knows some or all of the catalog's members.
 func NewClient(env loop.Env, members []loop.Addr) *Client {
-	c := &Client{env: env, members: slices.Clone(members)}
+	c := &Client{env: env, given: slices.Clone(members), members: slices.Clone(members)}
 	env.Post(func() {
 		// A reply meant for an earlier incarnation of this process must match no call.
 		c.lastID = env.Rand().Uint64() >> 8
@@ -118,7 +123,7 @@ func (c *Client) Probe(member loop.Addr, done func(Probe, error)) {
 	c.start(&call{Frame: Frame{Kind: ProbeMember}, to: member, done: asJSON(done)}, probeTimeout)
 }
 
-// Members gives every address at which the client has been told of a member.
+// Members gives the addresses at which the client looks for members.
 func (c *Client) Members(done func([]loop.Addr, error)) {
 	c.env.Post(func() { done(slices.Clone(c.members), nil) })
 }
@@ -169,7 +174,7 @@ func (c *Client) start(pending *call, timeout time.Duration) {
 		if len(c.calls) == 0 { // silence counts only while a reply is owed
 			c.heardAt = now
 		}
-		c.lastID++
+		c.lastID, c.calledAt = c.lastID+1, now
 		pending.ID, pending.deadline = c.lastID, now+timeout
 		c.calls = append(c.calls, pending)
 		if c.leader != "" || pending.to != "" {
@@ -201,6 +206,10 @@ func (c *Client) tick() {
 		if pending.to != "" && now-pending.sentAt >= resendAfter {
 			c.send(pending)
 		}
+	}
+	if c.leader != "" && c.calledAt > c.learntAt && now-c.learntAt >= learnEvery {
+		c.learntAt = now
+		c.ping(c.leader)
 	}
 	switch silence := now - c.heardAt; {
 	case len(c.calls) == 0:
@@ -240,6 +249,16 @@ func (c *Client) follow(leader loop.Addr) {
 	}
 }
 
+// learn takes the members from the leader's reply to a ping.
+func (c *Client) learn(body []byte) {
+	c.members, c.learntAt = slices.Clone(c.given), c.env.Now()
+	for _, member := range loop.ReadAddrs(codec.NewReader(body)) {
+		if !slices.Contains(c.members, member) {
+			c.members = append(c.members, member)
+		}
+	}
+}
+
 // Receive handles a message of loop.CatalogProtocol, on the loop.
 func (c *Client) Receive(m loop.Message) {
 	if m.Role != auth.Catalog {
@@ -265,6 +284,9 @@ func (c *Client) Receive(m loop.Message) {
 	}
 	if m.From == c.leader {
 		c.heardAt = c.env.Now()
+		if reply.ID == 0 {
+			c.learn(reply.Body)
+		}
 	}
 	if i := slices.IndexFunc(c.calls, func(pending *call) bool { return pending.ID == reply.ID }); i >= 0 {
 		pending := c.calls[i]

@@ -1,0 +1,98 @@
+package catalog
+
+import (
+	"log/slog"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/sim/world"
+)
+
+func (s *stage) startMember(addr loop.Addr, members []loop.Addr, retention int64) *world.Process {
+	p := s.w.Add(addr, auth.Catalog, func(env loop.Env, fs vfs.FS, log *slog.Logger) (world.Program, error) {
+		return Open(env, Config{Self: addr, Members: members, FS: fs, Dir: "catalog", Ledger: ledger.New(), Format: "compact", Nodes: 3, Log: log, Retention: retention})
+	})
+	p.Start()
+	return p
+}
+
+func TestClientFollowsTheMembers(t *testing.T) {
+	s := newStage(t)
+	leader, _ := s.leader()
+	operator, worker := s.startClient("operator", auth.Admin, s.members...), s.startClient("worker", auth.Ingest, s.members...)
+	list := []loop.Addr{"m1", "m2", "m3"}
+	for i, old := range s.members {
+		if old == leader {
+			continue
+		}
+		list = slices.Clone(list)
+		list[i] = "new " + old.Addr
+		s.members[i] = s.startMember(list[i], list, 0)
+		if err := s.order(operator, control.Order{RemoveMember: old.Addr, AddMember: list[i]}); err != nil {
+			t.Fatal(err)
+		}
+		old.Crash(true)
+		for range 4 {
+			s.join(worker, nil)
+			s.w.Run(soon)
+		}
+	}
+	leader.Crash(true)
+	s.join(worker, nil)
+}
+
+func TestTwoRestoresOfOneBackupDoNotMix(t *testing.T) {
+	s := newStage(t)
+	backup := s.mustBackUp(s.startClient("operator", auth.Admin, s.members...))
+	var drill world.Image
+	for range 2 {
+		drill = s.members[1].Disk.Image()
+		if err := s.restore(backup, Resume); err != nil {
+			t.Fatal(err)
+		}
+		s.w.Run(4 * time.Second)
+	}
+	s.members[1].Crash(true)
+	s.members[1].Disk.Restore(drill)
+	s.members[1].Start()
+	s.w.Run(4 * time.Second)
+	if err := s.members[1].Program().(*Catalog).Ready(); err == nil || !strings.Contains(err.Error(), "different catalogs") {
+		t.Fatalf("the member of the first restore says %v", err)
+	}
+}
+
+// The cluster's ID is in every table and log of every release, so it is what tells their folders apart.
+func TestTableIsKnownByItsCluster(t *testing.T) {
+	s := newStage(t)
+	rows := s.rowsOf(s.mustBackUp(s.startClient("operator", auth.Admin, s.members...)))
+	if _, l := s.leader(); (machine{}).Founding(rows) != uint64(l.state.Cluster) {
+		t.Fatal("a table is not known by its cluster's ID")
+	}
+}
+
+func TestLogKeepsToItsRetentionWhileAMemberIsDown(t *testing.T) {
+	const retention = 64 << 10
+	s := newStage(t)
+	for i, m := range s.members {
+		m.Crash(true)
+		s.members[i] = s.startMember(m.Addr, []loop.Addr{"m1", "m2", "m3"}, retention)
+	}
+	s.emptyNodes()
+	s.replaceLeader()
+	_, l := s.leader()
+	for range 400 {
+		l.propose(encodeStep(l.epoch, auth.Ingest, control.Step{Command: make([]byte, 1000)}.Append(nil)))
+		s.w.Run(soon)
+	}
+	if size := l.member.Status().LogBytes; size > retention*3/2 {
+		t.Fatalf("the log takes %d bytes", size)
+	}
+}

@@ -1,0 +1,161 @@
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/hushdex/hushdex/internal/platform/loop"
+)
+
+// ErrNotLeader reports a change of members that was asked of a follower, or cut
+// short by an election. Asking the leader again is safe.
+var ErrNotLeader = errors.New("this member does not lead")
+
+// changeTicks is how long a change waits for enough members to show that they are fit.
+const changeTicks = 4 * secondTicks
+
+// A change is a call of Replace under way. It takes one entry for each member.
+type change struct {
+	remove, add loop.Addr
+	term        uint64
+	// trial is an empty entry by which members show that they can write, and after the stamp that their answers must be later than.
+	trial        uint64
+	after        time.Duration
+	index        uint64 // of its last entry
+	began, asked int    // ticks
+	done         func(error)
+}
+
+// Replace removes one member and then adds another; either may be "". The new
+// one must already run, with an empty disk and the new list of members. done
+// runs later. Whatever is already so is skipped, so the call can be repeated.
+func (m *Member) Replace(remove, add loop.Addr, done func(error)) {
+	var err error
+	switch {
+	case !m.leading():
+		err = ErrNotLeader
+	case m.change != nil:
+		err = errors.New("another change of members is under way")
+	case remove == add:
+		err = errors.New("to replace a member at the same address, just start it with an empty folder")
+	case remove == m.cfg.Self && m.HandOver():
+		err = ErrNotLeader
+	case m.node.Propose(nil) != nil:
+		err = ErrNotLeader
+	default:
+		m.pump()
+		m.change = &change{remove: remove, add: add, term: m.term, trial: m.log.last().index, after: m.incarnation.stamp, began: m.ticks, asked: -1, done: done}
+		m.env.Post(m.finishEvent)
+		return
+	}
+	m.env.Post(func() { done(err) })
+}
+
+// A changeStep adds or removes one member.
+type changeStep struct {
+	kind pb.ConfChangeType
+	addr loop.Addr
+	next membership
+}
+
+// stepsLeft returns those of the change that are not yet committed.
+func (m *Member) stepsLeft(c *change) (steps []changeStep) {
+	addrs := m.members.addrs
+	if m.members.has(c.remove) {
+		addrs = slices.DeleteFunc(slices.Clone(addrs), func(addr loop.Addr) bool { return addr == c.remove })
+		steps = append(steps, changeStep{pb.ConfChangeRemoveNode, c.remove, membership{addrs: addrs}})
+	}
+	if c.add != "" && !m.members.has(c.add) {
+		steps = append(steps, changeStep{pb.ConfChangeAddNode, c.add, membership{addrs: append(slices.Clone(addrs), c.add)}})
+	}
+	return steps
+}
+
+func (m *Member) advanceChange() {
+	c := m.change
+	var err error
+	switch {
+	case c == nil:
+		return
+	case !m.leading() || m.term != c.term:
+		err = ErrNotLeader
+	case m.node.BasicStatus().Applied < max(c.index, m.members.index):
+		return // Raft takes one change at a time.
+	default:
+		var ended bool
+		if ended, err = m.stepChange(c); !ended {
+			return
+		}
+	}
+	m.change = nil
+	c.done(err)
+}
+
+// stepChange proposes the next step once all that are left are known to be safe.
+func (m *Member) stepChange(c *change) (ended bool, err error) {
+	steps := m.stepsLeft(c)
+	if len(steps) == 0 {
+		return true, nil
+	}
+	if err := m.checkSteps(c, steps); err != nil {
+		if c.asked < m.ticks {
+			c.asked = m.ticks
+			m.askAll()
+			if c.add != "" {
+				m.ask(m.peer(c.add))
+			}
+		}
+		return m.ticks-c.began >= changeTicks, err
+	}
+	err = m.proposeMembers(steps[0].kind, steps[0].addr, steps[0].next)
+	c.index, c.began = m.log.last().index, m.ticks
+	return err != nil, err
+}
+
+func (m *Member) checkSteps(c *change, steps []changeStep) error {
+	for _, step := range slices.Backward(steps) {
+		if p := m.peer(step.addr); step.kind == pb.ConfChangeAddNode && !m.fit(c, p) {
+			switch {
+			case p.foreign && p.heard > c.after:
+				return fmt.Errorf("%s holds another catalog. If new members have founded it among themselves, stop them and empty their folders. "+
+					"Then start one at a time, with the present members and itself in --catalog", c.add)
+			case p.answer != nil && p.answer.after > c.after:
+				return fmt.Errorf("%s cannot write: its /ready says why", c.add)
+			}
+			return fmt.Errorf("%s does not answer: start it first, with the present members and itself in --catalog", c.add)
+		}
+	}
+	for _, step := range steps {
+		unfit := slices.DeleteFunc(slices.Clone(step.next.addrs), func(addr loop.Addr) bool { return m.fit(c, m.peer(addr)) })
+		if len(step.next.addrs)-len(unfit) < step.next.quorum() {
+			return fmt.Errorf("the members %v would have no majority, since %v are down, catching up or cannot write", step.next.addrs, unfit)
+		}
+	}
+	return nil
+}
+
+// fit reports whether p has shown, since the change began, that it can help to commit.
+func (m *Member) fit(c *change, p *peer) bool {
+	if p.id == m.id {
+		return m.log.durable >= c.trial
+	}
+	a := p.answer
+	return a != nil && a.after > c.after && a.writing && (!m.members.has(p.addr) || !a.abstaining && m.progress(p).Match >= c.trial)
+}
+
+func (m *Member) proposeMembers(kind pb.ConfChangeType, addr loop.Addr, next membership) error {
+	err := m.node.ProposeConfChange(&pb.ConfChangeV2{
+		Changes: []*pb.ConfChangeSingle{{Type: &kind, NodeId: new(idOf(addr))}},
+		Context: next.append(nil),
+	})
+	if errors.Is(err, raft.ErrProposalDropped) {
+		return ErrNotLeader
+	}
+	m.pump()
+	return err
+}

@@ -1,0 +1,136 @@
+package raftlog
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/sim/world"
+)
+
+// restartAs starts a member's disk at an address, which may be its own, with a list of members.
+func (c *cluster) restartAs(p *world.Process, addr loop.Addr, peers ...loop.Addr) *world.Process {
+	p.Crash(true)
+	c.processes = slices.DeleteFunc(c.processes, func(other *world.Process) bool { return other == p })
+	next := c.add(addr, peers)
+	restartWith(next, p.Disk.Image())
+	return next
+}
+
+func (c *cluster) mustReplace(remove, add loop.Addr, peers ...loop.Addr) *world.Process {
+	c.Helper()
+	p := c.add(add, peers)
+	if err := c.replace(remove, add); err != nil {
+		c.Fatal(err)
+	}
+	c.awaitProgress(p)
+	return p
+}
+
+func TestChangeCountsOnlyMembersThatCanWriteNow(t *testing.T) {
+	for name, harm := range map[string]func(*world.Process){
+		"dead": func(p *world.Process) { p.Crash(true) },
+		"full": func(p *world.Process) { p.Disk.Full = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := runningCluster(t, 3)
+			c.idle = true // so that nothing has yet shown a disk to be full
+			leader, followers := c.roles()
+			harmed, kept := followers[0], followers[1]
+			c.add("x", []loop.Addr{leader.Addr, harmed.Addr, "x"})
+			c.w.Run(time.Second)
+			harm(harmed)
+			if err := c.replace(kept.Addr, "x"); err == nil || !strings.Contains(err.Error(), "no majority") {
+				t.Fatal(err)
+			}
+			c.idle = false
+			c.awaitProgress(leader, kept)
+			c.expectMembers("a", "b", "c")
+		})
+	}
+}
+
+func TestMemberThatMissedTheGrowthStartsWithTheNewList(t *testing.T) {
+	c := runningCluster(t, 3)
+	absent, all := c.processes[0], []loop.Addr{"a", "b", "c", "x", "y"}
+	absent.Crash(true)
+	c.mustReplace("", "x", all[:4]...)
+	c.mustReplace("", "y", all...)
+	c.awaitProgress(c.restartAs(absent, "a", all...))
+}
+
+func TestLongerListAloneDoesNotGrowTheCatalog(t *testing.T) {
+	c := runningCluster(t, 3)
+	all := []loop.Addr{"a", "b", "c", "x", "y"}
+	c.add("x", all)
+	c.add("y", all)
+	m := machineOf(c.restartAs(c.processes[0], "a", all...))
+	if c.w.Run(10 * time.Second); m == nil || m.node != nil || !strings.Contains(m.Status().Trouble, "3 members") {
+		t.Fatal("a member counts its majorities by a list that the log does not have")
+	}
+}
+
+func TestOldDiskFindsMembersThatItNeverKnew(t *testing.T) {
+	for name, peers := range map[string][]loop.Addr{"the present list": {"a", "y", "z"}, "an old list": {"a", "b", "c"}} {
+		t.Run(name, func(t *testing.T) {
+			c := runningCluster(t, 3)
+			a, b, third := c.processes[0], c.processes[1], c.processes[2]
+			x := c.mustReplace("c", "x", "a", "b", "x")
+			third.Crash(true)
+			c.awaitProgress(a, b, x)
+			old := a.Disk.Image()
+			c.mustReplace("b", "y", "a", "x", "y")
+			b.Crash(true)
+			c.mustReplace("x", "z", "a", "y", "z")
+			x.Crash(true)
+			a.Crash(true)
+			a.Disk.Restore(old)
+			c.awaitProgress(c.restartAs(a, "a", peers...))
+		})
+	}
+}
+
+func TestMembersRestartAtNewAddressesAfterAChange(t *testing.T) {
+	c := runningCluster(t, 3)
+	members := []*world.Process{c.processes[0], c.processes[1], c.mustReplace("c", "x", "a", "b", "x")}
+	c.processes[2].Crash(true)
+	c.awaitProgress(members...)
+	for _, addrs := range [][]loop.Addr{{"p", "q", "r"}, {"p", "q", "s"}} {
+		for _, p := range members {
+			p.Crash(true)
+		}
+		for i := range members {
+			members[i] = c.restartAs(members[i], addrs[i], addrs...)
+		}
+		c.awaitProgress(members...)
+		c.await("the move to be logged", func() bool {
+			return !slices.ContainsFunc(members, func(p *world.Process) bool { return machineOf(p).seating.moved })
+		})
+		c.awaitProgress(members...)
+		c.expectMembers(addrs...)
+	}
+}
+
+func TestRetiredMembersDoNotMakeASecondCatalog(t *testing.T) {
+	c := runningCluster(t, 3)
+	retired, list := slices.Clone(c.processes), []loop.Addr{"a", "b", "c"}
+	var present []*world.Process
+	for i, addr := range []loop.Addr{"x", "y", "z"} {
+		list = slices.Clone(list)
+		list[i] = addr
+		present = append(present, c.mustReplace(retired[i].Addr, addr, list...))
+		retired[i].Crash(true)
+	}
+	c.w.Split(retired, present)
+	for _, p := range retired {
+		p.Start()
+	}
+	c.w.Run(20 * time.Second)
+	for _, p := range retired {
+		if machineOf(p).leads {
+			t.Fatalf("%s leads", p.Addr)
+		}
+	}
+}
