@@ -19,6 +19,7 @@ func TestAMarkIsCheckedAfterAnyNumberOfLeaders(t *testing.T) {
 		old.Start()
 		s.w.Run(2 * time.Second)
 	}
+	s.w.Run(time.Minute) // the tables are flushed, so the members do not learn the epochs from the log again
 	for _, p := range s.members {
 		p.Crash(false)
 		p.Start()

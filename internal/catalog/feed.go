@@ -67,6 +67,10 @@ func (f *feeder) add(change index.Change, published index.Position) {
 }
 
 func (c *Catalog) onFetch(from loop.Addr, fetch replication.Fetch) {
+	if fetch.Survey {
+		c.onSurvey(from, fetch)
+		return
+	}
 	if c.feeder.busy[from] || fetch.Until <= fetch.After.Position {
 		return
 	}
@@ -122,8 +126,8 @@ func (c *Catalog) feed(to loop.Addr, fetch replication.Fetch) {
 		delete(c.feeder.busy, to)
 		switch {
 		case own.Differs(fetch.UntilDigest): // the leader names this member, and the node asks another
-		case errors.Is(err, raftlog.ErrTrimmed) && c.shards != nil:
-			c.tell(to, replication.Trimmed{Cluster: c.state.Cluster, After: s.feed.After, Oldest: c.state.Oldest, Map: c.shards})
+		case errors.Is(err, raftlog.ErrTrimmed):
+			c.tell(to, replication.Trimmed{Cluster: c.state.Cluster, After: s.feed.After})
 		case err != nil:
 			c.cfg.Log.Error("cannot read the log for a node", "error", err)
 		default:

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"hash/crc32"
 	"math/rand/v2"
 	"slices"
@@ -43,9 +42,7 @@ type recordsCopy struct {
 	pageRequests
 	next    replication.RecordsRequest
 	sources []index.Node
-	// refreshAt is when a source that fails next makes the node ask for the newest shard map.
-	refreshAt time.Duration
-	page      *replication.RecordsPage
+	page    *replication.RecordsPage
 }
 
 // pageRequests is the state of asking for one page after another.
@@ -58,25 +55,11 @@ type pageRequests struct {
 	fallbackUntil time.Duration
 }
 
-func (r *Replica) onTrimmed(m replication.Trimmed) {
-	d := r.disk
-	if m.Cluster == r.cluster && d.records != nil {
-		d.records.sources = recordSources(m.Map, r.cfg.Node.Name)
-		return
-	}
-	if m.Cluster != r.cluster || m.After != d.durable.Position || d.appending {
-		return
-	}
-	// A member that was rebuilt has a shorter log than the rest, so all get their turn first.
-	d.trimmed++
-	if d.trimmed < len(r.contact.members) {
-		d.refetchAt = 0
-		return
-	}
-	d.trimmed = 0
-	r.cfg.Log.Info("the catalog's log no longer reaches this node; copying from another", "position", m.After)
-	d.records = &recordsCopy{next: replication.RecordsRequest{Request: replication.Request{Cluster: r.cluster, AtLeast: m.Oldest}}}
-	d.records.sources = recordSources(m.Map, r.cfg.Node.Name)
+// copyRecords starts to fill an empty disk from the nodes of a map, at a position that the log reaches.
+func (r *Replica) copyRecords(d *disk, m *index.Map, atLeast index.Position) {
+	r.cfg.Log.Info("the catalog's log does not reach an empty store; copying from another node")
+	d.records = &recordsCopy{next: replication.RecordsRequest{Request: replication.Request{Cluster: r.cluster, AtLeast: atLeast}}}
+	d.records.sources, d.renewing = recordSources(m, r.cfg.Node.Name), renewing{}
 }
 
 // recordSources lists every node, since each has every record. The named node's own group goes first. The rest
@@ -91,20 +74,15 @@ func recordSources(m *index.Map, name string) []index.Node {
 	return slices.Concat(m.Group(m.GroupOf(name)).Nodes, all)
 }
 
-// refreshSources asks for the log from its start. That is trimmed, so the reply brings the newest shard map.
-func (r *Replica) refreshSources(c *recordsCopy) {
-	c.refreshAt = r.env.Now() + pageTimeout
-	r.contact.feeder++
-	r.send(r.feeder(), loop.Bulk, replication.Fetch{Cluster: r.cluster, Until: r.target})
-}
-
 // requestPages asks for the pages that are due.
 func (r *Replica) requestPages() {
 	if c := r.disk.records; c == nil {
 		r.copyEntries()
 	} else if c.page == nil && r.env.Now() >= c.askAt {
-		if c.request != 0 && r.env.Now() >= c.refreshAt {
-			r.refreshSources(c)
+		if c.request != 0 { // the sources may have moved
+			if m := r.surveyFrom(replication.Mark{}).shards; m != nil {
+				c.sources = recordSources(m, r.cfg.Node.Name)
+			}
 		}
 		r.askSource(&c.pageRequests, c.sources, &c.next.Request, &c.next)
 	}
@@ -131,6 +109,8 @@ func (r *Replica) onDecline(m replication.Decline) {
 		d.declined(l)
 	} else if d.records != nil && d.records.request == m.ID {
 		d.records.askAt = retryAt
+	} else if d.proof.awaits(m.ID) {
+		d.proof.askAt = retryAt
 	}
 }
 
@@ -147,12 +127,11 @@ func (r *Replica) received(a *pageRequests, size int) {
 
 func (r *Replica) onRecordsPage(m replication.RecordsPage) {
 	d := r.disk
-	if d.records == nil || m.ID != d.records.request {
-		return
+	if d.proof.awaits(m.ID) {
+		d.proof.records = true
+		r.received(&d.proof.pageRequests, 0)
 	}
-	if !d.note.CopyingRecords && d.durable.Position > 0 {
-		// Old data is given up only now that a source has answered.
-		r.startAgain(errors.New("the catalog's log no longer reaches this node"))
+	if d.records == nil || m.ID != d.records.request {
 		return
 	}
 	r.received(&d.records.pageRequests, m.Records.Size())
@@ -185,7 +164,7 @@ func (r *Replica) storeRecordsPage() {
 		// Reporting the position at once keeps the catalog from trimming what is to be replayed.
 		d.durable = next.Mark
 		if !next.CopyingRecords {
-			d.records, d.refetchAt = nil, 0
+			d.records, d.refetchAt, d.trimmed = nil, 0, false
 		}
 	})
 }

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/store"
 	"github.com/hushdex/hushdex/internal/platform/loop"
@@ -37,6 +39,8 @@ func errForeign(owner string) error {
 type disk struct {
 	store store.Store
 	log   *wal.Log
+	// standsIn is set for an empty disk in memory, with which a node whose own data does not open still talks to the others.
+	standsIn bool
 	// view is the store after the last write, and note is what was saved with it.
 	view store.View
 	note note
@@ -59,8 +63,40 @@ type disk struct {
 	following
 	writing
 	copying
+	suspecting
+	renewing
 	// serving counts pages being read for other nodes.
 	serving int
+}
+
+// loadDisk opens the node's data, or a stand-in if that is damaged or cannot be read.
+func loadDisk(cfg Config) (*disk, error) {
+	d, err := openDisk(cfg)
+	if errors.Is(err, errUnfinishedCopy) {
+		cfg.Log.Warn("starting again with an empty store", "reason", err)
+		return freshDisk(cfg)
+	}
+	if !isDamage(err) {
+		return d, err
+	}
+	cfg.Log.Warn("not serving the node's data, until it opens or has a replacement", "error", err)
+	s := &suspect{cause: err, slots: index.Spans{index.Everything}, vital: true}
+	cfg.FS, cfg.Dir = vfs.NewMem(), "stand-in"
+	if d, err = openDisk(cfg); err == nil {
+		d.standsIn, d.suspects, d.damaged = true, []*suspect{s}, s.slots
+	}
+	return d, err
+}
+
+// tryDisk returns nil if loadDisk would need no stand-in.
+func tryDisk(cfg Config) error {
+	d, err := openDisk(cfg)
+	if errors.Is(err, errUnfinishedCopy) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return d.close()
 }
 
 func openDisk(cfg Config) (_ *disk, err error) {
@@ -71,6 +107,7 @@ func openDisk(cfg Config) (_ *disk, err error) {
 		return nil, err
 	}
 	d := &disk{trouble: map[loop.Queue]error{}}
+	d.acquittals = map[string]int{}
 	d.store, err = cfg.OpenStore(cfg.FS, cfg.FS.PathJoin(cfg.Dir, dataDir, "store"), cfg.Log)
 	if err != nil {
 		return nil, err
@@ -131,6 +168,10 @@ func (d *disk) close() error {
 // adopt puts a newly opened disk to use.
 func (r *Replica) adopt(d *disk) {
 	r.disk = d
+	r.reopened = r.reopened || len(d.dutiesAhead().Held) > 0
+	for _, s := range d.suspects {
+		s.since = r.env.Now()
+	}
 	if d.note.Cluster != 0 {
 		r.cluster = d.note.Cluster
 	} else if len(d.pending) > 0 {
@@ -145,7 +186,7 @@ func (r *Replica) adopt(d *disk) {
 }
 
 // job runs work off the loop, on the present view, and then done, unless the
-// disk has been dropped meanwhile. Damage that the work finds is repaired.
+// disk has been dropped meanwhile. Damage that the work finds is suspected.
 func (r *Replica) job(q loop.Queue, work func(store.View) error, done func(error)) {
 	d := r.disk
 	d.jobs++
@@ -165,63 +206,60 @@ func (r *Replica) job(q loop.Queue, work func(store.View) error, done func(error
 		}
 		d.trouble[q] = err
 		done(err)
-		r.repair(d, err)
+		r.suspect(d, err)
 		r.advance()
 	})
 }
 
-// repair reacts to an error from d, if it reports damage.
-func (r *Replica) repair(d *disk, err error) {
-	damage, found := errors.AsType[*store.CorruptError](err)
-	if !found || r.disk != d {
-		return
-	}
-	r.metrics.corruptions.Inc()
-	if len(damage.Entries) == 0 {
-		r.startAgain(damage)
-		return
-	}
-	d.damaged = d.damaged.With(damage.Entries...)
+// startAgain replaces the node's data with an empty store, which then fills as a new node's does. prepare may be nil.
+func (r *Replica) startAgain(reason error, prepare func(*disk)) {
+	r.cfg.Log.Warn("starting again with an empty store", "reason", reason)
+	r.changeDisk(freshDisk, prepare)
 }
 
-// startAgain replaces the node's data with an empty store, which then fills as a new node's does.
-func (r *Replica) startAgain(reason error) {
-	r.cfg.Log.Warn("starting again with an empty store", "reason", reason)
+// changeDisk closes the disk, and adopts the one that open returns, after prepare unless that is nil.
+func (r *Replica) changeDisk(open func(Config) (*disk, error), prepare func(*disk)) {
 	r.release()
 	r.prepared.known = false
 	old := r.disk
 	r.disk = nil
 	r.show()
-	r.replaceDisk(old)
+	r.replaceDisk(old, open, prepare)
 }
 
 // replaceDisk waits until nothing uses old, which is nil once closed.
-func (r *Replica) replaceDisk(old *disk) {
+func (r *Replica) replaceDisk(old *disk, open func(Config) (*disk, error), prepare func(*disk)) {
 	if old != nil && (old.jobs > 0 || r.readers.Load() > 0) {
-		r.env.After(10*time.Millisecond, func() { r.replaceDisk(old) })
+		r.env.After(10*time.Millisecond, func() { r.replaceDisk(old, open, prepare) })
 		return
 	}
-	var fresh *disk
+	var next *disk
 	var err error
 	r.env.Work(storeQueue, func() {
 		if old != nil {
-			_ = old.close() // its files are about to be deleted
+			_ = old.close() // it has no files, or they are about to be deleted
 		}
-		fresh, err = freshDisk(r.cfg)
+		next, err = open(r.cfg)
 	}, func() {
 		if err != nil {
-			r.cfg.Log.Error("cannot make an empty store", "error", err)
-			r.env.After(diskRetry, func() { r.replaceDisk(nil) })
+			r.cfg.Log.Error("cannot open a store", "error", err)
+			r.env.After(diskRetry, func() { r.replaceDisk(nil, open, prepare) })
 			return
 		}
-		r.adopt(fresh)
+		if prepare != nil {
+			prepare(next)
+		}
+		r.adopt(next)
 	})
 }
 
 // troubleText tells an operator what keeps the node from being a full replica, if anything.
 func (d *disk) troubleText() string {
+	if len(d.suspects) > 0 {
+		return d.suspects[0].describe()
+	}
 	for _, q := range [...]loop.Queue{logQueue, storeQueue, importQueue, maintainQueue, cacheQueue, scrubQueue} {
-		if err := d.trouble[q]; err != nil {
+		if err := d.trouble[q]; err != nil && !errors.As(err, new(*store.CorruptError)) {
 			return fmt.Sprintf("%s: %v; free space on its disk, or replace the node", q, err)
 		}
 	}
@@ -230,6 +268,9 @@ func (d *disk) troubleText() string {
 	}
 	if d.records != nil {
 		return "copying records from another node"
+	}
+	if d.proof != nil {
+		return errOutOfReach.Error() + ", which keeps its data until other nodes can replace it"
 	}
 	if missing := d.note.missing(); len(missing) > 0 {
 		return fmt.Sprintf("copying %d of %d slots from other nodes", missing.Len(), d.note.wanted.Len())

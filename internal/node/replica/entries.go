@@ -147,6 +147,9 @@ func (c *entriesCopy) laneAwaiting(id uint64) *lane {
 
 func (r *Replica) onEntriesPage(m replication.EntriesPage) {
 	d := r.disk
+	if d.proof.awaits(m.ID) {
+		r.onEntriesProved(m)
+	}
 	l := d.laneAwaiting(m.ID)
 	if l == nil || m.Last < l.transfer.span.First {
 		return

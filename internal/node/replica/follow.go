@@ -49,8 +49,6 @@ type following struct {
 	unanswered int
 	// fetchedAt is when the first of those was sent, and fetchTook is how long the last reply took from then.
 	fetchedAt, fetchTook time.Duration
-	// trimmed counts the Trimmed replies since the last feed.
-	trimmed int
 	// pacedUntil is pacedFor past the last merge that fetching had to wait for.
 	pacedUntil time.Duration
 }
@@ -101,7 +99,11 @@ func (r *Replica) aimAt(target index.Position, digest replication.Digest) {
 func (r *Replica) fetch() {
 	d, now := r.disk, r.env.Now()
 	backlog := len(d.pending) >= maxUnstored && d.pending[maxUnstored-1].Through.Position <= r.published
-	if d.durable.Position >= r.target || d.appending || now < d.refetchAt || backlog || d.records != nil {
+	if d.durable.Position >= r.target || d.appending || now < d.refetchAt || backlog || d.records != nil || d.standsIn {
+		return
+	}
+	// Whatever is logged may be acknowledged, and must then be served from memory. So it is here that a full disk stops ingestion.
+	if d.saveErr != nil && d.unflushed >= flushSize {
 		return
 	}
 	if d.store.Pressure().Wait { // rounds slow to the pace of the merges; each merge that ends calls fetch again
@@ -124,7 +126,7 @@ func (r *Replica) feeder() loop.Addr {
 
 func (r *Replica) onFeed(feed replication.Feed) {
 	d := r.disk
-	if feed.Cluster != r.cluster || feed.After != d.durable.Position || d.appending || d.records != nil {
+	if feed.Cluster != r.cluster || feed.After != d.durable.Position || d.appending || d.records != nil || d.standsIn {
 		return
 	}
 	if d.digest.Differs(feed.AfterDigest) {
@@ -134,16 +136,13 @@ func (r *Replica) onFeed(feed replication.Feed) {
 		}
 		return
 	}
-	d.appending, d.unanswered, d.trimmed, d.refetchAt, d.mismatch = true, 0, 0, 0, nil
+	d.appending, d.unanswered, d.trimmed, d.refetchAt, d.mismatch = true, 0, false, 0, nil
 	var at wal.Location
 	var kept slice
 	began := r.env.Now()
 	d.fetchTook = min(began-d.fetchedAt, maxFetchTimeout)
 	r.job(logQueue, func(view store.View) (err error) {
-		feed.Changes, err = r.withoutRepeats(view, feed.Changes)
-		if err != nil {
-			return err
-		}
+		feed.Changes = r.withoutRepeats(d, view, feed.Changes)
 		record := append(codec.AppendBytes([]byte{logRecordVersion}, r.cfg.Node.Name), replication.Encode(feed)...)
 		locations, err := d.log.Append(record)
 		if err != nil {
@@ -181,21 +180,23 @@ func (r *Replica) onLogged(s slice, at wal.Location) {
 }
 
 // withoutRepeats drops the entries that the store already has, so that a repeat costs no write.
-func (r *Replica) withoutRepeats(view store.View, changes []index.Change) ([]index.Change, error) {
+// Twins do no harm, so a file that cannot be read does not keep the node from following the log.
+func (r *Replica) withoutRepeats(d *disk, view store.View, changes []index.Change) []index.Change {
 	changes = slices.Clone(changes)
 	for i := range changes {
 		runs := slices.Clone(changes[i].Runs)
 		for j, run := range runs {
 			fresh, err := view.Dedup(run)
 			if err != nil {
-				return nil, err
+				r.alarm(d, err)
+				continue
 			}
 			r.metrics.repeats.Add(float64(run.Len() - fresh.Len()))
 			runs[j] = fresh
 		}
 		changes[i].Runs = slices.DeleteFunc(runs, func(run index.Run) bool { return run.Len() == 0 })
 	}
-	return slices.DeleteFunc(changes, func(c index.Change) bool { return c.Empty() }), nil
+	return slices.DeleteFunc(changes, func(c index.Change) bool { return c.Empty() })
 }
 
 // decodeSlice reads a record that the named node wrote.

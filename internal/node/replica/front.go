@@ -81,7 +81,7 @@ func (r *Replica) sendReport(m replication.Report) {
 	state := replication.FrontCatchingUp
 	if r.front.stopping {
 		state = replication.FrontStopping
-	} else if r.front.caughtUp.Load() == r.disk {
+	} else if r.front.caughtUp.Load() == r.disk && !r.disk.unfit() {
 		state = replication.FrontServing
 	}
 	r.sendToLeader(replication.FrontReport{Report: m, State: state})

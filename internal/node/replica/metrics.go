@@ -22,7 +22,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		repeats:           counter("repeats_total", "Entries dropped on arrival because the store had their twin."),
 		readIndexRequests: counter("questions_total", "Read index requests sent to the catalog for lookups in doubt."),
 		peerRequests:      counter("peer_lease_requests_total", "Requests for a peer lease, sent because the catalog was away."),
-		corruptions:       counter("corruptions_total", "Checksum failures that started a repair."),
+		corruptions:       counter("corruptions_total", "Files found damaged or unreadable, also when they were read again."),
 		scrubbed:          counter("scrubbed_bytes_total", "Bytes verified by the background scrub."),
 		copied:            counter("copied_bytes_total", "Bytes copied from other nodes."),
 		leased:            gauge("leased", "1 if the node has a lease from the catalog."),
@@ -35,7 +35,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		entries:           gauge("entries", "Entries stored, with removed ones until they are reclaimed."),
 		contexts:          gauge("contexts", "Live contexts."),
 		bytes:             gauge("disk_bytes", "Size of the store."),
-		troubled:          gauge("disk_failing", "1 if the last write to the disk failed."),
+		troubled:          gauge("disk_failing", "1 if the last write to the disk failed, or a file is damaged or cannot be read."),
 	}
 }
 
@@ -52,7 +52,7 @@ func (m *metrics) observe(r *Replica) {
 	m.entries.Set(float64(stats.Entries))
 	m.contexts.Set(float64(stats.Contexts))
 	m.bytes.Set(float64(stats.DiskBytes))
-	m.troubled.Set(oneIf(d.trouble[logQueue] != nil || d.trouble[storeQueue] != nil || d.trouble[importQueue] != nil))
+	m.troubled.Set(oneIf(d.trouble[logQueue] != nil || d.trouble[storeQueue] != nil || d.trouble[importQueue] != nil || len(d.suspects) > 0))
 }
 
 func oneIf(condition bool) float64 {

@@ -30,6 +30,8 @@ type snapshot struct {
 	graceUntil time.Duration
 	// sparse is set if over an eighth of the group's slots are still to be copied.
 	sparse bool
+	// suspecting is set while some file has failed a read, and unfit if nothing of the store may be served meanwhile.
+	suspecting, unfit bool
 	// replayed is set if the view is known to have caught up with what the node had missed.
 	replayed bool
 
@@ -47,6 +49,7 @@ func (r *Replica) show() {
 	}
 	if d := r.disk; d != nil {
 		next.disk, next.view, next.duties = d, d.view, d.note.duties
+		next.Held, next.suspecting, next.unfit = next.Held.Without(d.damaged), len(d.suspects) > 0, d.unfit()
 		next.records, next.recent = d.recordsVersion(), d.recent
 		next.replayed = d.admitted && d.position() >= d.replayTo
 		next.sparse = 8*next.owned.Without(next.Held).Len() > next.owned.Len()
@@ -119,6 +122,8 @@ func (r *Replica) Ready() error {
 	switch {
 	case at.contradicted:
 		return errors.New("the catalog's log contradicts this node's")
+	case at.suspecting:
+		return errors.New("some of this node's files are damaged, or cannot be read")
 	case r.cfg.Front:
 		return r.frontReady(at)
 	case len(at.owned) == 0 && !r.inTouch(at.heardUntil):
@@ -204,18 +209,10 @@ func (v *Reading) hidden(n index.ProviderNumber) bool {
 	return p.Hidden
 }
 
-// failed has the node repair whatever damage err reports.
+// failed has the node suspect whatever damage err reports.
 func (v *Reading) failed(err error) error {
-	if errors.Is(err, store.ErrNotFetched) {
-		return err
-	}
-	r, d := v.replica, v.at.disk
-	if d.alarmed.CompareAndSwap(false, true) { // one alarm at a time, however many lookups meet the damage
-		r.env.Post(func() {
-			d.alarmed.Store(false)
-			r.repair(d, err)
-			r.advance()
-		})
+	if !errors.Is(err, store.ErrNotFetched) {
+		v.replica.alarm(v.at.disk, err)
 	}
 	return err
 }

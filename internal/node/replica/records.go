@@ -37,8 +37,15 @@ func (d *disk) recordsVersion() recordsVersion {
 // no ground for an answer. It is safe for concurrent use, and what it returns is valid until Release.
 type Records Reading
 
-// Records pins the newest version that the node has, or returns nil if it has no store. Any goroutine may call it.
-func (r *Replica) Records() *Records { return (*Records)(r.reading()) }
+// Records pins the newest version that the node has, or returns nil if it has no store fit to serve. Any goroutine may call it.
+func (r *Replica) Records() *Records {
+	reading := r.reading()
+	if reading != nil && reading.at.unfit {
+		reading.Release()
+		return nil
+	}
+	return (*Records)(reading)
+}
 
 // Cluster returns the cluster that Map is of, or 0. Any goroutine may call it.
 func (r *Replica) Cluster() replication.ClusterID { return r.snapshot().records.cluster }

@@ -8,7 +8,6 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -100,15 +99,10 @@ func Open(env loop.Env, cfg Config) (*Replica, error) {
 	r.lease.incarnation = replication.Incarnation(env.Rand().Uint64())
 	r.estimator.seed = uint64(r.lease.incarnation)
 	r.peers.held = map[string]replication.PeerGrant{}
-	d, err := openDisk(cfg)
-	if errors.As(err, new(*store.CorruptError)) || errors.Is(err, errUnfinishedCopy) {
-		cfg.Log.Warn("starting again with an empty store", "reason", err)
-		d, err = freshDisk(cfg)
-	}
+	d, err := loadDisk(cfg)
 	if err != nil {
 		return nil, fmt.Errorf("open the node's data: %w", err)
 	}
-	r.reopened = len(d.dutiesAhead().Held) > 0
 	r.waitOutEarlierGrants()
 	r.adopt(d)
 	env.Post(r.tick)
@@ -157,6 +151,8 @@ func (r *Replica) receiveFromCatalog(from loop.Addr, m replication.Message) {
 		r.onFeed(m)
 	case replication.Trimmed:
 		r.onTrimmed(m)
+	case replication.Reach:
+		r.onReach(from, m)
 	case replication.FrontList:
 		r.onFrontList(m)
 	}
@@ -206,7 +202,7 @@ func (r *Replica) untilTick() time.Duration {
 
 // advance starts whatever has become possible. It is safe to call at any time.
 func (r *Replica) advance() {
-	for _, step := range [...]func(){r.write, r.fetch, r.trimLog, r.requestPages, r.noteCaughtUp} {
+	for _, step := range [...]func(){r.recheck, r.renewData, r.write, r.fetch, r.trimLog, r.requestPages, r.noteCaughtUp} {
 		if r.disk != nil { // a step may give it up
 			step()
 		}

@@ -19,14 +19,16 @@ const (
 // servePage sends the page that read returns, or a Decline if that is nil.
 func (r *Replica) servePage(to loop.Addr, req replication.Request, read func(store.View, *note) (replication.Message, error)) {
 	d := r.disk
-	if req.Cluster != r.cluster || r.contact.contradicted || d.serving >= maxServing {
+	if req.Cluster != r.cluster || r.contact.contradicted || d.unfit() || d.serving >= maxServing {
 		r.send(to, loop.Bulk, replication.Decline{ID: req.ID})
 		return
 	}
 	d.serving++
+	damaged := d.damaged
 	serve := func(view store.View) error {
 		var page replication.Message
 		at, err := decodeNote(view.State())
+		at.Held = at.Held.Without(damaged)
 		if err == nil && at.exact() && at.Mark.Position >= req.AtLeast {
 			page, err = read(view, &at)
 		}
@@ -80,6 +82,9 @@ func (r *Replica) serveEntries(to loop.Addr, req replication.EntriesRequest) {
 		page, err := view.Export(req.From, held[0].Last, pageSize)
 		if err != nil {
 			return nil, err
+		}
+		if req.Proof {
+			page.Data = nil
 		}
 		return replication.EntriesPage{ID: req.ID, ReadAt: at.Mark, Last: held[0].Last, Page: page}, nil
 	})

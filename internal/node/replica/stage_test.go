@@ -33,6 +33,8 @@ type speaker struct {
 	s     *stage
 	env   loop.Env
 	heard []replication.Message
+	// answered counts those of them that runAnswering has seen.
+	answered int
 }
 
 const (
@@ -94,7 +96,7 @@ func (sp *speaker) Receive(m loop.Message) {
 		sp.s.Fatal(err)
 	}
 	sp.heard = append(sp.heard, decoded)
-	if fetch, isFetch := decoded.(replication.Fetch); isFetch && int(fetch.After.Position) < len(sp.s.log) {
+	if fetch, isFetch := decoded.(replication.Fetch); isFetch && !fetch.Survey && int(fetch.After.Position) < len(sp.s.log) {
 		next := sp.s.log[fetch.After.Position]
 		sp.send(replication.Feed{Cluster: cluster, After: fetch.After.Position, Through: replication.Mark{Position: next.Position}, Changes: []index.Change{next}})
 	}

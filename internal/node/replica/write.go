@@ -15,13 +15,19 @@ const storeQueue loop.Queue = "store"
 
 // writing is the state of the store's one writer.
 type writing struct {
-	busy    bool
-	retryAt time.Duration
+	busy bool
+	// retryAt is when to repeat a write to memory that failed, and saveAt one to the disk. They
+	// are apart so that a full disk never keeps what is published from the store.
+	retryAt, saveAt time.Duration
+	// saveErr is why the last write to the disk failed, if it did.
+	saveErr error
 	// holding is set during a flush between rounds. The report that would end the next round waits in held until it is over.
 	holding bool
 	held    func()
-	// damaged is the slots that failed a checksum and are still to be dropped.
-	damaged index.Spans
+	// surplus is the slots that the shard map has taken away, and that are still to be dropped.
+	surplus index.Spans
+	// dropAt is when more lost slots may be dropped, while others have no replacement yet.
+	dropAt time.Duration
 
 	// flushed is the store's durable position.
 	flushed index.Position
@@ -40,14 +46,18 @@ type writing struct {
 // write starts the most urgent write to the store, if there is one.
 func (r *Replica) write() {
 	d, now := r.disk, r.env.Now()
+	if d.busy || now < d.retryAt {
+		return
+	}
+	canSave, drop := now >= d.saveAt, d.surplus.With(d.replaceable(now)...)
 	switch {
-	case d.busy || now < d.retryAt:
-	case len(d.damaged) > 0:
-		r.dropDamaged()
-	case d.flushOverdue(now):
+	case canSave && len(drop) > 0:
+		r.drop(drop)
+	case canSave && (d.flushOverdue(now) || d.saveErr != nil):
 		r.flush()
 	case len(d.pending) > 0 && d.position() < r.published:
 		r.storePublished()
+	case !canSave:
 	case d.transfersDue(now):
 		r.storeTransfers()
 	case d.records != nil && d.records.page != nil:
@@ -64,7 +74,7 @@ func (r *Replica) apply(u store.Update, next note, done func()) {
 	d := r.disk
 	if next.exact() && len(d.recordsFrom) > 0 {
 		if !d.marks.with(next.Mark).covers(d.recordsFrom) {
-			r.startAgain(errors.New("some records were copied from a node that has followed another log"))
+			r.startAgain(errors.New("some records were copied from a node that has followed another log"), nil)
 			return
 		}
 		d.recordsFrom = nil
@@ -73,12 +83,9 @@ func (r *Replica) apply(u store.Update, next note, done func()) {
 	// A slice was deduped before those ahead of it were stored. A flush drops the twins
 	// that this leaves in memory, so only a slice that a flush came before is deduped again.
 	stale := len(d.pending) > 0 && d.pending[0].dedupedAt < d.flushed
-	r.job(storeQueue, func(view store.View) (err error) {
+	r.job(storeQueue, func(view store.View) error {
 		if stale {
-			u.Changes, err = r.withoutRepeats(view, u.Changes)
-			if err != nil {
-				return err
-			}
+			u.Changes = r.withoutRepeats(d, view, u.Changes)
 		}
 		u.State = next.state()
 		if err := d.store.Apply(u); err != nil {
@@ -93,8 +100,14 @@ func (r *Replica) apply(u store.Update, next note, done func()) {
 	}, func(err error) {
 		now := r.env.Now()
 		d.busy = false
-		if err != nil {
+		if len(u.Imports)+len(u.Drop) > 0 {
+			r.saved(err)
+		} else if err != nil {
 			d.retryAt = now + diskRetry
+		} else {
+			d.trouble[storeQueue] = d.saveErr
+		}
+		if err != nil {
 			return
 		}
 		if len(u.Changes)+len(u.Imports)+len(u.Drop) > 0 {
@@ -114,6 +127,18 @@ func (r *Replica) apply(u store.Update, next note, done func()) {
 		r.takeView(done)
 		r.serveTold()
 	})
+}
+
+// saved takes the outcome of a write to the disk.
+func (r *Replica) saved(err error) {
+	d, now := r.disk, r.env.Now()
+	if d.saveErr = err; err == nil {
+		return
+	}
+	d.saveAt = now + diskRetry
+	if p := d.proof; p != nil && !p.whole && len(p.slots) > 0 { // it would be stale by the time that the disk has room
+		d.proof = &proof{atLeast: p.atLeast, pageRequests: pageRequests{askAt: now + reproveAfter}}
+	}
 }
 
 // takeView moves lookups to the store's present view, once prepare has brought
@@ -140,7 +165,7 @@ func (r *Replica) storePublished() {
 			next.Newest = max(next.Newest, context.Generation)
 		}
 	}
-	u.Drop = d.note.wanted.Without(next.wanted)
+	taken := d.note.wanted.Without(next.wanted)
 	remapped, before := next.Map != d.note.Map, d.position()
 	r.apply(u, next, func() {
 		stored := next.Mark.Position
@@ -150,15 +175,17 @@ func (r *Replica) storePublished() {
 			d.pending[0].Changes = slices.DeleteFunc(d.pending[0].Changes, func(c index.Change) bool { return c.Position <= stored })
 		}
 		if remapped {
-			d.abandonEntries(u.Drop)
+			// Entries of a slot that comes back do no harm, since no entry is ever taken out of a live generation.
+			d.surplus = d.surplus.With(taken...).Without(next.wanted)
+			d.abandonEntries(taken)
 			r.report(replication.RequestNotice)
 		}
 	})
 }
 
 // nextChanges returns the pending changes for one write, and the mark that they
-// bring the store to. A new shard map goes by itself, because the slots that it
-// takes away are dropped before a write's entries are added.
+// bring the store to. A new shard map goes by itself, so that no write has entries of the slots
+// that it takes away.
 func (d *disk) nextChanges(published index.Position) (changes []index.Change, reached replication.Mark) {
 	for _, s := range d.pending {
 		if len(changes) > 0 && len(s.Changes) > 0 && s.Changes[0].Map != nil {
@@ -186,15 +213,22 @@ func (d *disk) nextChanges(published index.Position) (changes []index.Change, re
 	return changes, reached
 }
 
-// dropDamaged gives up the slots that failed a checksum, which are then copied again.
-func (r *Replica) dropDamaged() {
+// drop deletes slots from the store. Those that the node wants are then copied again.
+func (r *Replica) drop(slots index.Spans) {
 	d := r.disk
-	next, lost := d.note, d.damaged
-	next.Held = next.Held.Without(lost)
-	r.apply(store.Update{Drop: lost}, next, func() {
-		r.cfg.Log.Warn("dropped damaged slots, to copy them again", "slots", lost.Len())
-		d.damaged = d.damaged.Without(lost)
-		d.abandonEntries(lost)
+	next := d.note
+	next.Held = next.Held.Without(slots)
+	d.dropAt = r.env.Now() + storeEvery
+	r.apply(store.Update{Drop: slots}, next, func() {
+		if lost := slots.Within(next.wanted); len(lost) > 0 {
+			r.cfg.Log.Warn("dropped damaged slots, to copy them again", "slots", lost.Len())
+		}
+		if d.proof != nil && !d.proof.whole {
+			d.proof.slots = d.proof.slots.Without(slots)
+		}
+		d.surplus = d.surplus.Without(slots)
+		d.forgetSlots(slots)
+		d.abandonEntries(slots)
 	})
 }
 
@@ -206,8 +240,7 @@ func (r *Replica) flush() {
 			defer held()
 		}
 		d.busy, d.holding, d.held = false, false, nil
-		if err != nil {
-			d.retryAt = r.env.Now() + diskRetry
+		if r.saved(err); err != nil {
 			return
 		}
 		r.takeView(func() { d.unflushed, d.flushed = 0, d.position() })

@@ -37,7 +37,7 @@ type Update struct {
 type Import any
 
 // A Store is one node's entries and records. Apply and Flush are called by one
-// goroutine, Import, Maintain, Cache and Scrub by one each, and the rest by any. A store
+// goroutine, Import, Maintain, Cache, Scrub and Recheck by one each, and the rest by any. A store
 // starts no work by itself, and on a file system in memory it is deterministic.
 //
 // After a crash a store opens exactly as some Apply left it, no earlier than the
@@ -45,6 +45,7 @@ type Import any
 type Store interface {
 	// Apply makes u visible to later views. An error, such as a full disk,
 	// leaves the store as it was, and the call can be repeated.
+	// Only an update with Imports or Drop needs the disk, and it is then a Flush too.
 	Apply(u Update) error
 	// Import makes an import of the data of consecutive pages, whose entries lie
 	// in span. It returns nil if they hold none.
@@ -62,6 +63,9 @@ type Store interface {
 	// Scrub verifies the next piece of what is on disk, going round for ever, and returns its size,
 	// which is 0 at the end of each pass.
 	Scrub() (bytes int64, err error)
+	// Recheck reads from the disk all of a file that a CorruptError named. It returns nil if
+	// the file is sound, and in use again, or if the store no longer has it.
+	Recheck(file string) error
 	Stats() Stats
 	// Activity is cheap, and may be called after Close.
 	Activity() Activity
@@ -203,13 +207,22 @@ type DiskReads struct {
 	Time         time.Duration
 }
 
-// CorruptError reports stored bytes that failed their checksum. Opening a store
-// and every method can return it. The node repairs the damage from its group.
+// CorruptError reports stored bytes that failed their checksum, or could not be read. Opening
+// a store and every method can return it. The node repairs the damage from its group.
 type CorruptError struct {
 	// Entries holds the slots whose entries are lost; dropping them clears the fault.
 	// If it is empty, records or the store's own structure are lost, and only a new store helps.
 	Entries index.Spans
 	File    string
+	// Refusal is the disk's error, if it would not give the bytes. They may yet be sound.
+	Refusal error
 }
 
-func (e *CorruptError) Error() string { return fmt.Sprintf("store file %s is corrupt", e.File) }
+func (e *CorruptError) Error() string {
+	if e.Refusal != nil {
+		return fmt.Sprintf("store file %s cannot be read: %v", e.File, e.Refusal)
+	}
+	return fmt.Sprintf("store file %s is corrupt", e.File)
+}
+
+func (e *CorruptError) Unwrap() error { return e.Refusal }

@@ -17,15 +17,17 @@ type Fetch struct {
 	Slots index.Spans
 	// UntilDigest is the leader's. A member whose own differs does not reply.
 	UntilDigest Digest
+	// Survey asks for no feed, but for a Reach at once. Only Cluster and After count.
+	Survey bool
 }
 
 func (m Fetch) append(dst []byte) []byte {
 	dst = m.After.Append(codec.AppendUint(append(dst, kindFetch), m.Cluster))
-	return codec.AppendUint(m.Slots.Append(codec.AppendUint(dst, m.Until)), m.UntilDigest)
+	return codec.AppendBool(codec.AppendUint(m.Slots.Append(codec.AppendUint(dst, m.Until)), m.UntilDigest), m.Survey)
 }
 
 func readFetch(r *codec.Reader) Message {
-	return Fetch{codec.Uint[ClusterID](r), ReadMark(r), codec.Uint[index.Position](r), index.ReadSpans(r), codec.Uint[Digest](r)}
+	return Fetch{codec.Uint[ClusterID](r), ReadMark(r), codec.Uint[index.Position](r), index.ReadSpans(r), codec.Uint[Digest](r), r.Bool()}
 }
 
 // A Feed is every change past After and up to Through, with only the entries in
@@ -57,20 +59,35 @@ func readFeed(r *codec.Reader) Message {
 	}
 }
 
-// Trimmed says that the log no longer reaches back to After. The node has to copy from the nodes in Map.
+// Trimmed says that a member's log no longer reaches back to After.
 type Trimmed struct {
 	Cluster ClusterID
 	After   index.Position
-	// Oldest is the oldest position that a fetch can follow.
+}
+
+func (m Trimmed) append(dst []byte) []byte {
+	return codec.AppendUint(codec.AppendUint(append(dst, kindTrimmed), m.Cluster), m.After)
+}
+
+func readTrimmed(r *codec.Reader) Message {
+	return Trimmed{codec.Uint[ClusterID](r), codec.Uint[index.Position](r)}
+}
+
+// A Reach answers a fetch that is a Survey. If no member Feeds, the node has to copy from the nodes in Map.
+type Reach struct {
+	Cluster ClusterID
+	After   index.Position
+	Feeds   bool
+	// Oldest is the oldest position that a fetch can follow, but for what a member still has in memory.
 	Oldest index.Position
 	Map    *index.Map
 }
 
-func (m Trimmed) append(dst []byte) []byte {
-	dst = codec.AppendUint(codec.AppendUint(append(dst, kindTrimmed), m.Cluster), m.After)
-	return m.Map.Append(codec.AppendUint(dst, m.Oldest))
+func (m Reach) append(dst []byte) []byte {
+	dst = codec.AppendUint(codec.AppendUint(append(dst, kindReach), m.Cluster), m.After)
+	return m.Map.Append(codec.AppendUint(codec.AppendBool(dst, m.Feeds), m.Oldest))
 }
 
-func readTrimmed(r *codec.Reader) Message {
-	return Trimmed{codec.Uint[ClusterID](r), codec.Uint[index.Position](r), codec.Uint[index.Position](r), index.ReadMap(r)}
+func readReach(r *codec.Reader) Message {
+	return Reach{codec.Uint[ClusterID](r), codec.Uint[index.Position](r), r.Bool(), codec.Uint[index.Position](r), index.ReadMap(r)}
 }

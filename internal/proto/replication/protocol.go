@@ -87,6 +87,7 @@ const (
 	kindReadyProbe
 	kindPeerRequest
 	kindPeerGrant
+	kindReach
 )
 
 var decoders = [...]func(*codec.Reader) Message{
@@ -108,6 +109,7 @@ var decoders = [...]func(*codec.Reader) Message{
 	kindReadyProbe:       readReadyProbe,
 	kindPeerRequest:      readPeerRequest,
 	kindPeerGrant:        readPeerGrant,
+	kindReach:            readReach,
 }
 
 // Encode returns the payload that carries m.

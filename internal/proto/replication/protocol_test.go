@@ -36,12 +36,13 @@ var (
 		Redirect{"a:1"},
 		ReadIndexRequest{1},
 		ReadIndexReply{1, 2, 3, 4},
-		Fetch{1, Mark{2, 3}, 4, index.Spans{{First: 1, Last: 2}, {First: 9, Last: 9}}, 5},
+		Fetch{1, Mark{2, 3}, 4, index.Spans{{First: 1, Last: 2}, {First: 9, Last: 9}}, 5, true},
 		someFeed,
-		Trimmed{1, 2, 3, someMap},
+		Trimmed{1, 2},
+		Reach{1, 2, true, 3, someMap},
 		RecordsRequest{Request{1, 2, 3}, 4, 5},
 		RecordsPage{1, someChange, 2, 3},
-		EntriesRequest{Request{1, 2, 3}, index.Cursor{Key: index.Key{0, 1, 2}, Generation: 4}, 5},
+		EntriesRequest{Request{1, 2, 3}, index.Cursor{Key: index.Key{0, 1, 2}, Generation: 4}, 5, true},
 		EntriesPage{1, Mark{2, 4}, 3, index.Page{Data: []byte("entries"), Next: index.Cursor{Key: index.Key{9}, Generation: 2}, Done: true}},
 		Decline{1},
 		FrontReport{Report{Node: someNode, Serial: 1}, FrontServing},
@@ -55,7 +56,7 @@ var (
 func TestAFormerOwnerSurvivesEncoding(t *testing.T) {
 	m := *someMap
 	m.Shards = []index.Shard{{Span: index.Everything, Owner: 4, FormerOwner: 1}}
-	if got, err := Decode(Encode(Trimmed{Map: &m})); err != nil || !reflect.DeepEqual(got, Trimmed{Map: &m}) {
+	if got, err := Decode(Encode(Reach{Map: &m})); err != nil || !reflect.DeepEqual(got, Reach{Map: &m}) {
 		t.Fatalf("got %+v, %v", got, err)
 	}
 }

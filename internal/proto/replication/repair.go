@@ -71,14 +71,16 @@ type EntriesRequest struct {
 	Request
 	From index.Cursor
 	Last index.Slot
+	// Proof asks that the page be read, but sent without its data.
+	Proof bool
 }
 
 func (m EntriesRequest) append(dst []byte) []byte {
-	return codec.AppendUint(m.From.Append(m.appendTo(append(dst, kindEntriesRequest))), m.Last)
+	return codec.AppendBool(codec.AppendUint(m.From.Append(m.appendTo(append(dst, kindEntriesRequest))), m.Last), m.Proof)
 }
 
 func readEntriesRequest(r *codec.Reader) Message {
-	m := EntriesRequest{readRequest(r), index.ReadCursor(r), codec.Uint[index.Slot](r)}
+	m := EntriesRequest{readRequest(r), index.ReadCursor(r), codec.Uint[index.Slot](r), r.Bool()}
 	if m.From.Key.Slot() > m.Last {
 		r.Fail()
 	}

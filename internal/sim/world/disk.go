@@ -23,6 +23,8 @@ import (
 type Disk struct {
 	// Full makes writes fail with ENOSPC.
 	Full bool
+	// Unreadable makes reads of the files with this extension fail with EIO, and Cramped writes to them with ENOSPC. No byte changes.
+	Unreadable, Cramped string
 
 	world   *World
 	files   *vfs.MemFS
@@ -52,6 +54,12 @@ func (d *Disk) mount() vfs.FS {
 	return mounted{errorfs.Wrap(d.files, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpLock && path.Base(op.Path) == "LOCK" {
 			d.pebble.Store(path.Join("/", path.Dir(op.Path)), true)
+		}
+		if d.Unreadable != "" && path.Ext(op.Path) == d.Unreadable && (op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt) {
+			return syscall.EIO
+		}
+		if d.Cramped != "" && path.Ext(op.Path) == d.Cramped && op.Kind == errorfs.OpFileWrite {
+			return syscall.ENOSPC
 		}
 		if op.Kind.ReadOrWrite() == errorfs.OpIsRead || op.Kind == errorfs.OpFileClose || d.isPebble(op.Path) || !d.mounted {
 			return nil

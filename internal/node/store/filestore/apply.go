@@ -75,11 +75,12 @@ func (s *fileStore) Apply(u store.Update) error {
 			return err
 		}
 		a.rebase(l)
-	}
-	if mustSave {
 		return s.save(&a.snapshot)
 	}
-	s.publish(a.snapshot)
+	// What is published must be served, so memory gives way if the disk is full. The caller learns of that from Flush.
+	if !mustSave || s.save(&a.snapshot) != nil {
+		s.publish(a.snapshot)
+	}
 	return nil
 }
 

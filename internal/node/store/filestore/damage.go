@@ -13,6 +13,12 @@ type knownDamage struct {
 	slots index.Spans
 }
 
+func (d *knownDamage) forget() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.slots = nil
+}
+
 // damageAround returns the slots of a bad block and of every other in its file. Damage
 // seldom comes alone, and one repair of it all is far quicker than one for each block.
 func (f *entryFile) damageAround(offset uint32) index.Spans {

@@ -152,6 +152,7 @@ type entryFile struct {
 	entryIndex
 	// lost is set if the file or its index could not be read. Then its slots cannot be served.
 	lost   bool
+	lostBy error
 	damage knownDamage
 	// seeded is Cache's.
 	seeded bool
@@ -164,7 +165,7 @@ func (d *folder) openEntries(info fileInfo, occupied []uint64) (*entryFile, erro
 	if err == nil {
 		f.entryIndex, err = decodeEntryIndex(b, f.body)
 	}
-	f.lost = errors.Is(err, errDamaged)
+	f.lost, f.lostBy = errors.Is(err, errDamaged), err
 	if err != nil && !f.lost {
 		return nil, errors.Join(err, f.close())
 	}

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"math"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -35,10 +34,18 @@ type fileInfo struct {
 // errDamaged reports bytes that are wrong or gone, before it is known what that costs.
 var errDamaged = errors.New("damaged")
 
-// classify tells lost bytes from a failure that may pass.
+// A refusal is errDamaged for bytes that the disk would not give.
+type refusal struct{ error }
+
+func (refusal) Is(target error) bool { return target == errDamaged }
+
+// classify tells bytes that may be lost from a failure of the process, such as a lack of descriptors.
 func classify(err error) error {
-	if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
+	if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) {
 		return errDamaged
+	}
+	if diskio.Unreadable(err) {
+		return refusal{err}
 	}
 	return err
 }
@@ -59,7 +66,8 @@ type file struct {
 // explain turns errDamaged into the report that these slots are lost, or with none, the store.
 func (f *file) explain(err error, lost index.Spans) error {
 	if errors.Is(err, errDamaged) {
-		return &store.CorruptError{Entries: lost, File: f.number.String()}
+		refused, _ := errors.AsType[refusal](err)
+		return &store.CorruptError{Entries: lost, File: f.number.String(), Refusal: refused.error}
 	}
 	return err
 }

@@ -42,7 +42,7 @@ func Inspect(fs vfs.FS, dir string, out io.Writer) error {
 		for _, p := range l.fileSets[i].parts {
 			var err error
 			for finished := false; !finished; {
-				_, finished, err = s.scrubPart(p)
+				_, finished, err = s.scrubPart(&s.scrubber, p)
 			}
 			line(&p.file, holds, int(p.count), deadShare(p.entryFile, &l.summary), spansText(p.live), err)
 		}

@@ -74,6 +74,16 @@ func (l *layout) files() (files []*file) {
 	return files
 }
 
+// partOf returns the part that has f, and its tree.
+func (l *layout) partOf(f *file) (p part, tree int, found bool) {
+	for tree, fileSet := range l.fileSets {
+		if i := slices.IndexFunc(fileSet.parts, func(p part) bool { return &p.file == f }); i >= 0 {
+			return fileSet.parts[i], tree, true
+		}
+	}
+	return part{}, 0, false
+}
+
 const (
 	manifestName  = "MANIFEST"
 	manifestDraft = "MANIFEST.new"
@@ -196,7 +206,7 @@ func (d *folder) readManifest() (*manifest, error) {
 		err = errors.Join(err, f.Close())
 	}
 	if errors.Is(classify(err), errDamaged) {
-		return nil, errManifest
+		return nil, fmt.Errorf("%w: %w", errManifest, err)
 	} else if err != nil {
 		return nil, err
 	}
@@ -246,7 +256,7 @@ func (s *fileStore) load(m *manifest) (_ *layout, err error) {
 			}
 			opened, parts = append(opened, &f.file), append(parts, part{f, info.live, info.count})
 			if f.lost && i == aliasTree {
-				return nil, f.explain(errDamaged, nil)
+				return nil, f.explain(f.lostBy, nil)
 			}
 		}
 		l.fileSets[i] = newFileSet(parts)

@@ -34,24 +34,25 @@ func (s *fileStore) Scrub() (bytes int64, err error) {
 		return 0, s.scrubManifest()
 	}
 	f := slices.MinFunc(files, func(a, b *file) int { return cmp.Compare(a.number, b.number) })
-	finished := true
-	defer func() {
-		if finished || err != nil {
-			c.done = f.number
-		}
-	}()
-	for i, fileSet := range v.disk.fileSets {
-		if j := slices.IndexFunc(fileSet.parts, func(p part) bool { return &p.file == f }); j >= 0 {
-			bytes, finished, err = s.scrubPart(fileSet.parts[j])
-			return bytes, aboutTree(i, err)
-		}
+	bytes, finished, err := s.scrubFile(c, v.disk, f)
+	if finished || err != nil {
+		c.done = f.number
 	}
-	place := slices.IndexFunc(v.disk.records, func(p recordPart) bool { return p.recordFile != nil && &p.file == f })
+	return bytes, err
+}
+
+// scrubFile verifies the next piece of one of l's files.
+func (s *fileStore) scrubFile(c *scrubber, l *layout, f *file) (bytes int64, finished bool, err error) {
+	if p, tree, found := l.partOf(f); found {
+		bytes, finished, err = s.scrubPart(c, p)
+		return bytes, finished, aboutTree(tree, err)
+	}
+	place := slices.IndexFunc(l.records, func(p recordPart) bool { return p.recordFile != nil && &p.file == f })
 	if err := s.checkName(f); err != nil {
-		return 0, f.explain(err, nil)
+		return 0, true, f.explain(err, nil)
 	}
-	_, _, err = v.disk.records[place].readAll(uint16(place), forScrub)
-	return int64(f.size), err
+	_, _, err = l.records[place].readAll(uint16(place), forScrub)
+	return int64(f.size), true, err
 }
 
 // checkName finds a file that was deleted while open, which the next Open would miss.
@@ -68,8 +69,7 @@ func (s *fileStore) checkName(f *file) error {
 	return classify(err)
 }
 
-func (s *fileStore) scrubPart(p part) (bytes int64, finished bool, err error) {
-	c := &s.scrubber
+func (s *fileStore) scrubPart(c *scrubber, p part) (bytes int64, finished bool, err error) {
 	if p.lost {
 		return 0, true, p.explain(errDamaged, p.live)
 	}

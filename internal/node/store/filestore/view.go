@@ -118,7 +118,7 @@ func aliasKey(alias []byte) []byte {
 // aboutTree corrects an error's claim that dropping slots would help, if it is about aliases.
 func aboutTree(tree int, err error) error {
 	if corrupt, ok := errors.AsType[*store.CorruptError](err); ok && tree == aliasTree {
-		return &store.CorruptError{File: corrupt.File}
+		return &store.CorruptError{File: corrupt.File, Refusal: corrupt.Refusal}
 	}
 	return err
 }

@@ -1,0 +1,17 @@
+package diskio
+
+import (
+	"errors"
+	"syscall"
+)
+
+// Unreadable reports whether err is how a device or file system says that it cannot give some bytes. They
+// may be lost, as in a bad sector, or only out of reach, as while shared storage is away. Only time tells which.
+func Unreadable(err error) bool {
+	errno, _ := errors.AsType[syscall.Errno](err)
+	// Direct reads get a medium error as ENODATA, and a failed integrity check as EILSEQ. File systems use the last two.
+	return errno == syscall.EIO || errno == syscall.ENODATA || errno == syscall.EILSEQ || errno == syscall.EBADMSG || errno == errUnclean
+}
+
+// errUnclean is Linux's EUCLEAN, which package syscall lacks on other systems.
+const errUnclean = syscall.Errno(117)
