@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
 // compareWait is the longest that a silent URL holds up the others. It allows for a first request to another continent.
@@ -67,7 +69,7 @@ func (c *Client) identify(layout fetchedLayout) (*identity, error) {
 			asking.Go(func() {
 				theirs, err := c.fetchLayout(ctx, url)
 				clusters[i] = theirs.Cluster
-				if err != nil && (slices.Contains(named, url) || slices.Contains(layout.Away, url)) {
+				if err != nil && (slices.Contains(named, url) || slices.Contains(layout.Away, lookup.URLDigest(url))) {
 					clusters[i] = layout.Cluster
 				}
 			})

@@ -183,7 +183,7 @@ func TestAbsenceNeedsMostURLsToBeKnownToAgree(t *testing.T) {
 		ofTwo := clientOf(t, x, urls[:2]...)
 		want(ofTwo, ErrUnavailable)
 		want(clientOf(t, x, urls...), nil)
-		x.layout.Away = urls[:1]
+		x.layout.Away = []string{lookup.URLDigest(urls[0])}
 		want(clientOf(t, x, urls[:2]...), nil)
 		x.layout.Away = nil
 		down.Store("b")

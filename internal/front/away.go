@@ -3,6 +3,8 @@ package front
 import (
 	"slices"
 	"sync"
+
+	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
 // maxKnownFronts is several times the fronts of the largest cluster.
@@ -24,10 +26,16 @@ func (k *knownFronts) note(url string) {
 	}
 }
 
-func (k *knownFronts) except(listed []string) []string {
+// except returns the digests of the URLs that are not listed.
+func (k *knownFronts) except(listed []string) (digests []string) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(k.urls), func(url string) bool { return slices.Contains(listed, url) })
+	for _, url := range k.urls {
+		if !slices.Contains(listed, url) {
+			digests = append(digests, lookup.URLDigest(url))
+		}
+	}
+	return digests
 }
 
 func (s *Server) noteFronts() {

@@ -44,7 +44,7 @@ const maxOpened = 256 * 2 ** 20
 /** Base58 takes quadratic time, and a real peer ID has 44 bytes at most. */
 const maxPeerIdSize = 256
 
-async function sha256(...parts: Bytes[]): Promise<Bytes> {
+export async function sha256(...parts: Bytes[]): Promise<Bytes> {
   return new Uint8Array(await crypto.subtle.digest('SHA-256', concat(...parts)))
 }
 

@@ -1,5 +1,5 @@
 import { HushdexError } from './errors.js'
-import type { Layout } from './layout.js'
+import { type Layout, names } from './layout.js'
 
 /** The longest that a silent URL holds up the others. It allows for a first request to another continent. */
 const compareWaitMs = 1000
@@ -39,7 +39,7 @@ export class SameIndex {
 
   #compare(wait: number): Promise<void> {
     this.#comparing ??= Promise.all(this.urls.map((url) => this.layout(url, wait).then((layout) => [[url, layout] as const], () => [])))
-      .then((answers) => { this.#decide(new Map(answers.flat())) })
+      .then((answers) => this.#decide(new Map(answers.flat())))
       .finally(() => {
         this.#comparing = undefined
         this.#comparedAt = performance.now()
@@ -47,15 +47,15 @@ export class SameIndex {
     return this.#comparing
   }
 
-  #decide(answers: Map<string, Layout>): void {
+  async #decide(answers: Map<string, Layout>): Promise<void> {
     const named = [...answers].filter(([, { cluster }]) => cluster !== undefined)
     const [source, layout] = named[0] ?? [...answers][0] ?? []
+    const agree = await Promise.all(this.urls.map(async (url) => answers.has(url) || (layout !== undefined && names(layout, url))))
     this.#doubted = layout !== undefined
     if (layout === undefined) return
     const other = named.find(([, { cluster }]) => cluster !== layout.cluster)
-    const agrees = (url: string): boolean => answers.has(url) || named.some(([, { urls }]) => urls.includes(url))
     const same = this.#known?.cluster === layout.cluster
-    const sure = 2 * this.urls.filter(agrees).length > this.urls.length || (same && this.#known?.sure === true)
+    const sure = 2 * agree.filter(Boolean).length > this.urls.length || (same && this.#known?.sure === true)
     if (other !== undefined) throw new HushdexError('mixed-indexes', `${source} and ${other[0]}`)
     // It takes most of the URLs to move a client to another cluster, as after a reindex.
     if (this.#known !== undefined && !same && !sure) throw new HushdexError('mixed-indexes', `${source} leads to another than it did, and too few of the others answer`)

@@ -1,4 +1,5 @@
 import assert from 'node:assert/strict'
+import { createHash } from 'node:crypto'
 import { test } from 'node:test'
 import type { Router } from 'helia'
 import { Hushdex, HushdexError, type Options } from 'hushdex'
@@ -180,7 +181,7 @@ test('a URL that is pointed at another index gives no answer', async () => {
 test('nobody is said to have something only once most URLs are known to agree', async () => {
   await assert.rejects(amongIndexes({ first: undefined, second: 'b' }).find(cid), { code: 'unavailable' })
   assert.equal((await amongIndexes({ first: undefined, second: 'a' }).find(cid)).length, 1)
-  assert.deepEqual(await amongIndexes({ first: undefined, second: 'b' }, ['http://first']).find(cid), [])
+  assert.deepEqual(await amongIndexes({ first: undefined, second: 'b' }, [createHash('sha256').update('http://first').digest('hex').slice(0, 16)]).find(cid), [])
   assert.deepEqual(await amongIndexes({ first: undefined, second: 'b', third: 'b' }).find(cid), [])
 })
 

@@ -1,6 +1,8 @@
 package lookup
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"math"
 
@@ -22,8 +24,14 @@ type Layout struct {
 	// Groups holds the find URLs of each group's replicas.
 	Groups [][]string `json:"groups"`
 	Shards []Shard    `json:"shards"`
-	// Away has the URLs of the index's fronts that Groups lacks, such as those that are down.
+	// Away has the URLDigest of each of the index's fronts that Groups lacks, such as one that is down.
 	Away []string `json:"away,omitempty"`
+}
+
+// URLDigest lets a reader that has a URL recognize it, and gives others no address to ask.
+func URLDigest(url string) string {
+	sum := sha256.Sum256([]byte(url))
+	return hex.EncodeToString(sum[:8])
 }
 
 // A Shard is the slots after those of the shard before it, up to and including Last.
