@@ -295,7 +295,7 @@ func TestEveryJobLeavesOnceAndWithAVerdictThatFits(t *testing.T) {
 			"charge": func(t *rapid.T) { q.Charge(anyResource(), rapid.SampledFrom(readers).Draw(t, "reader"), millis(1, 50)) },
 			"wait":   func(*rapid.T) { now = now.Add(millis(1, 25, 1600)) },
 			"": func(t *rapid.T) {
-				if n := q.Len(CPU) + q.Len(Disk) + q.Len(Large) + q.Len(Bulk) + q.Len(Spare); n != len(waiting) {
+				if n := q.Len(CPU) + q.Len(Disk) + q.Len(Large) + q.Len(Bulk) + q.Len(PeerLarge) + q.Len(PeerBulk) + q.Len(Spare); n != len(waiting) {
 					t.Fatalf("it has %d jobs of %d", n, len(waiting))
 				}
 			},

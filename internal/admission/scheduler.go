@@ -22,7 +22,7 @@ const (
 
 // A Task is what a job does. It gets one of the two calls each time that its job is added.
 type Task interface {
-	// Run returns what the work cost beyond the job's Cost. It may block only in a slot of Large or Bulk.
+	// Run returns what the work cost beyond the job's Cost. It may block only in a slot for large or bulk work.
 	// A Disk slot is kept until Scheduler.Fetched.
 	Run(*Pass) (extra time.Duration)
 	// Refuse must not block.
@@ -267,7 +267,7 @@ func (s *Scheduler) startReads(p *Pass) {
 	}
 }
 
-// workOn is one slot of Large or Bulk, for as long as jobs wait.
+// workOn is one slot for large or bulk work, for as long as jobs wait.
 func (s *Scheduler) workOn(r Resource) {
 	for {
 		now := time.Now()
@@ -282,7 +282,7 @@ func (s *Scheduler) workOn(r Resource) {
 		p := Begin(now)
 		cost := s.run(r, j, verdict, p)
 		p.End()
-		if r == Bulk && cost > 0 {
+		if (r == Bulk || r == PeerBulk) && cost > 0 {
 			select {
 			case <-time.After(min(bulkRest*cost, maxRest)):
 			case <-s.closing:

@@ -106,7 +106,9 @@ func TestSlotsBoundLargeWorkAndBulkWorkRests(t *testing.T) {
 		defer s.Close()
 		const takes = 10 * ms
 		cores := int64(runtime.GOMAXPROCS(0))
-		for r, want := range map[Resource]struct{ slots, perSlot int64 }{Large: {4 + cores, 50}, Bulk: {1 + cores/4, 13}} {
+		for r, want := range map[Resource]struct{ slots, perSlot int64 }{
+			Large: {4 + cores, 50}, Bulk: {1 + cores/4, 13}, PeerLarge: {4 + cores, 50}, PeerBulk: {1 + cores/4, 13},
+		} {
 			var task counter
 			task.work = func(*Pass) time.Duration {
 				task.begin()
@@ -146,6 +148,7 @@ func TestEveryJobEndsOnceAlthoughTheSchedulerCloses(t *testing.T) {
 			s.Wait(job(new(Reader), nil, time.Second).Ticket, ms)
 			return ms
 		}
+		tasks[PeerLarge].work, tasks[PeerBulk].work = tasks[Large].work, tasks[Bulk].work
 		for range adders {
 			adding.Go(func() {
 				reader := &NewNetwork(1).Others

@@ -22,7 +22,8 @@ func (s *State) Room() int { return s.room.Requests() }
 
 // slots returns how many a resource has. Large work mostly waits for a node, the catalog or the disk, and takes a Turn for what it computes.
 func (s *State) slots(r Resource) int {
-	return [...]int{CPU: s.Cores, Disk: s.depth.Slots(), Large: 4 + s.Cores, Bulk: 1 + s.Cores/4, Spare: s.Cores}[r]
+	large, bulk := 4+s.Cores, 1+s.Cores/4
+	return [...]int{CPU: s.Cores, Disk: s.depth.Slots(), Large: large, Bulk: bulk, PeerLarge: large, PeerBulk: bulk, Spare: s.Cores}[r]
 }
 
 // Place returns where a job for some resource waits.

@@ -46,7 +46,7 @@ type exchange struct {
 	job     admission.Job
 	place   *placement
 	started int
-	// each is the room that a lookup takes in the window, and memory what the exchange holds until all have started.
+	// each is the room that a lookup takes in the window, and memory what the exchange holds until all are settled.
 	each, memory int
 
 	unsettled atomic.Int32
@@ -144,8 +144,6 @@ func (x *exchange) Run(p *admission.Pass) (cost time.Duration) {
 	}
 	if x.started < len(x.Queries) {
 		s.queue.Add(admission.CPU, &x.job, nil)
-	} else {
-		x.leaveQueue()
 	}
 	return cost
 }
@@ -166,10 +164,12 @@ func (x *exchange) refuseRest(p *admission.Pass, r result) {
 	for r.ID = x.started; r.ID < len(x.Queries); r.ID++ {
 		x.settle(p, nil, &r)
 	}
-	x.leaveQueue()
+	if len(x.Queries) == 0 {
+		x.end()
+	}
 }
 
-func (x *exchange) leaveQueue() {
+func (x *exchange) end() {
 	if x.memory > 0 {
 		x.conn.Hold(-x.memory)
 	}
@@ -274,6 +274,7 @@ func (x *exchange) count(p *admission.Pass) {
 		return
 	}
 	x.server.open.Add(-int64(len(x.Queries)))
+	x.end()
 	if !x.conn.Peer() {
 		x.server.metrics.seconds.Observe(p.Now.Sub(x.Arrived).Seconds())
 	}

@@ -53,10 +53,13 @@ func (l *largeLookups) Resume() {
 	if x.conn.Reserve(largeRoom, 1, l) == 0 {
 		return
 	}
-	slot := admission.Large
+	slot, bulk := admission.Large, admission.Bulk
+	if x.conn.Peer() {
+		slot, bulk = admission.PeerLarge, admission.PeerBulk
+	}
 	l.job = admission.Job{Ticket: x.TicketAt(time.Now()), Task: l, Cost: serve.Cost(serve.LargeAt, 0)}
 	if x.Queries[l.first()].Greedy(x.server.keys()) {
-		slot, l.job.Spare = admission.Bulk, true
+		slot, l.job.Spare = bulk, true
 	}
 	x.server.queue.Add(slot, &l.job, nil)
 }
@@ -65,11 +68,11 @@ func (l *largeLookups) Resume() {
 func (l *largeLookups) Run(p *admission.Pass) (cost time.Duration) {
 	x, ticket := l.exchange, patient(l.job.Ticket)
 	if x.conn.Closed() || !x.conn.HasMemory() {
-		l.settle(p, nil, refused(lookup.Overloaded, memoryShort))
-		return 0
+		l.refuseAll(p, memoryShort)
+		return -l.job.Cost // or the slot would rest for work that was not done
 	}
 	if !x.server.queue.Wait(ticket, l.job.Cost) {
-		l.settle(p, nil, refused(lookup.Overloaded, cpuShort))
+		l.refuseAll(p, cpuShort)
 		return 0
 	}
 	serve.WithLargeScratch(func(sc *serve.Scratch) {
@@ -88,7 +91,21 @@ func (l *largeLookups) Run(p *admission.Pass) (cost time.Duration) {
 
 // Refuse implements admission.Task.
 func (l *largeLookups) Refuse(p *admission.Pass, _ admission.Resource, _ admission.Verdict) {
-	l.settle(p, nil, refused(lookup.Overloaded, largeSlotsShort))
+	l.refuseAll(p, largeSlotsShort)
+}
+
+// refuseAll ends the lookups that wait with the first. One by one, each with a deadline of its own, they would keep their memory for minutes.
+func (l *largeLookups) refuseAll(p *admission.Pass, why cause) {
+	l.mu.Lock()
+	rest := l.ids[1:]
+	l.ids = l.ids[:1:1]
+	l.mu.Unlock()
+	for _, id := range rest {
+		r := refused(lookup.Overloaded, why)
+		r.ID = id
+		l.exchange.settle(p, nil, &r)
+	}
+	l.settle(p, nil, refused(lookup.Overloaded, why))
 }
 
 func (l *largeLookups) settle(p *admission.Pass, sc *serve.Scratch, r result) {
