@@ -28,6 +28,8 @@ const (
 	currentPieces = 3
 	// usualPiece is 16,384 entries in format compact.
 	usualPiece = 448 << 10
+	// leastPiece is what any counts for, so that chunks without hashes cannot pile up.
+	leastPiece = 2 << 10
 	// fetchOverhead is the memory that a piece takes while it is fetched and decoded, as a multiple of its sealed size.
 	fetchOverhead = 4
 )
@@ -130,7 +132,7 @@ func (a *applier) startPiece(d *download, at fetch.Cursor) *piece {
 			p.missing = errors.Is(err, fetch.ErrMissing)
 		}
 		p.next, p.err = got.Next, err
-		p.charge = len(got.Hashes) * (index.KeySize + int(d.sealer.ValueSize()))
+		p.charge = max(len(got.Hashes)*(index.KeySize+int(d.sealer.ValueSize())), leastPiece)
 		a.budget.settle(charge, p.charge)
 		if p.continues() && a.fetching.Err() == nil {
 			p.following = a.startPiece(d, p.next)

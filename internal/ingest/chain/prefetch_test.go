@@ -4,6 +4,7 @@ import (
 	"context"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -90,4 +91,41 @@ func TestFarChainCostsAboutARoundTripForEachAdvertisement(t *testing.T) {
 			}
 		})
 	}
+}
+
+// An emptySource serves chunks without hashes for ever, apart from one link, at which it stalls.
+type emptySource struct {
+	*source
+	stalls cid.Cid
+	served atomic.Int32
+}
+
+func (s *emptySource) Entries(root cid.Cid, _ fetch.Effort) ReadEntries {
+	return func(context.Context, fetch.Cursor) (fetch.Piece, error) {
+		if root == s.stalls {
+			time.Sleep(time.Minute)
+		} else if s.served.Add(1) < 100_000 {
+			return fetch.Piece{Next: fetch.Cursor{1}}, nil
+		}
+		return fetch.Piece{}, fetch.ErrUnreachable
+	}
+}
+
+func TestEmptyChunksCountInTheBudget(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	p.add("a", "m", 1)
+	p.add("b", "m", 2)
+	if err := p.announce(); err != nil {
+		t.Fatal(err)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		empty, cfg := &emptySource{source: p, stalls: w.link([]int{1})}, p.follower.Config
+		cfg.Source, cfg.Runtime, cfg.Turns = empty, Goroutines{}, NewTurns(4)
+		p.follower = New(cfg)
+		_ = p.round()
+		if n := empty.served.Load(); n == 0 || n > SharedPrefetch/(2<<10) {
+			t.Errorf("%d chunks were held for a later advertisement", n)
+		}
+	})
 }

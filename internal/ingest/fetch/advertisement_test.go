@@ -113,6 +113,29 @@ func TestVerifyTellsWhoReallySigned(t *testing.T) {
 	}
 }
 
+func TestExtendedProviderWithoutMetadataTakesItsAdvertisements(t *testing.T) {
+	c, mirror := newChain(cid.DagJSON), newIdentity(2)
+	draft := c.draft()
+	draft.ContextID, draft.Entries = nil, schema.NoEntries
+	draft.ExtendedProvider = &schema.ExtendedProvider{Providers: []schema.Provider{
+		{ID: c.id.String()}, {ID: mirror.id.String(), Addresses: []string{"/dns4/mirror.example/tcp/1"}},
+	}}
+	check(draft.SignWithExtendedProviders(c.key, func(string) (crypto.PrivKey, error) { return mirror.key, nil }))
+	empty := c.get(c.put(must(draft.ToNode())))
+	omitted := bytes.ReplaceAll(empty, []byte(`"Metadata":{"/":{"bytes":""}},`), nil)
+	if len(omitted) == len(empty) {
+		t.Fatal("no field was left out")
+	}
+	for _, block := range [][]byte{empty, omitted} {
+		ad := must(DecodeAdvertisement(c.putBytes(block), block))
+		if err := ad.Verify(); err != nil {
+			t.Error(err)
+		} else if x := ad.Extended.Providers; len(x[0].Metadata) > 0 || !bytes.Equal(x[1].Metadata, draft.Metadata) {
+			t.Errorf("got %+v", x)
+		}
+	}
+}
+
 func TestFieldsWithoutMeaningAreIgnored(t *testing.T) {
 	c := newChain(cid.DagJSON)
 	for name, change := range map[string]edit{

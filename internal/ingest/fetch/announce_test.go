@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -19,7 +20,9 @@ import (
 	"github.com/ipni/go-libipni/announce/httpsender"
 	"github.com/ipni/go-libipni/announce/message"
 	"github.com/ipni/go-libipni/announce/p2psender"
+	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/p2p/net/swarm"
 	"github.com/multiformats/go-multiaddr"
 )
 
@@ -128,6 +131,21 @@ func TestGossipFromTheStockSender(t *testing.T) {
 	}
 	if a := heard[origin.id]; a.Head != relayed.Cid || fmt.Sprint(a.Addrs) != "[/dns4/origin.example/https]" {
 		t.Errorf("relayed: %+v", a)
+	}
+}
+
+func TestGossipPeerIsDialedWhateverLibp2psBackOff(t *testing.T) {
+	peerHost, h := newIdentity(1).host(t, "/ip4/127.0.0.1/tcp/0"), must(newHost(gater{guard: anywhere}))
+	defer h.Close()
+	for range 30 { // as after a long outage
+		h.Network().(*swarm.Swarm).Backoff().AddBackoff(peerHost.ID(), peerHost.Addrs()[0])
+	}
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	defer stop()
+	h.Network().Notify(&network.NotifyBundle{ConnectedF: func(network.Network, network.Conn) { stop() }})
+	stayConnected(ctx, slog.New(slog.DiscardHandler), h, peer.AddrInfo{ID: peerHost.ID(), Addrs: peerHost.Addrs()})
+	if !errors.Is(ctx.Err(), context.Canceled) {
+		t.Error("the peer is up, and was not dialed in a minute")
 	}
 }
 

@@ -21,9 +21,10 @@ import (
 
 // A Client fetches from one publisher. It asks one address, and the others only when that fails. It is safe for concurrent use.
 type Client struct {
-	network  *Network
-	id       peer.ID
-	detached detachedRequests
+	network     *Network
+	id          peer.ID
+	detached    detachedRequests
+	interrupted interrupted
 
 	mu sync.Mutex
 	// candidates holds every address, oldest first. It and inUse, which Addrs returns, are replaced and never changed.

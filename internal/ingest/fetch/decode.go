@@ -7,10 +7,13 @@ import (
 	"slices"
 
 	"github.com/ipfs/go-cid"
+	"github.com/ipld/go-ipld-prime"
 	"github.com/ipld/go-ipld-prime/codec/dagcbor"
 	"github.com/ipld/go-ipld-prime/codec/dagjson"
 	"github.com/ipld/go-ipld-prime/datamodel"
+	"github.com/ipld/go-ipld-prime/fluent/qp"
 	"github.com/ipld/go-ipld-prime/node/basicnode"
+	"github.com/ipld/go-ipld-prime/traversal"
 	"github.com/ipni/go-libipni/ingest/schema"
 	"github.com/multiformats/go-multihash"
 
@@ -59,7 +62,51 @@ func decodeAdvertisement(link cid.Cid, block []byte) (schema.Advertisement, erro
 	if ad, ok := scanAdvertisement(link, block); ok {
 		return ad, nil
 	}
-	return decodeWith(schema.BytesToAdvertisement, link, block)
+	ad, err := decodeWith(schema.BytesToAdvertisement, link, block)
+	if err != nil {
+		if filled, ok := withOptionalFields(link, block); ok {
+			return decodeWith(schema.BytesToAdvertisement, cid.NewCidV1(cid.DagCBOR, link.Hash()), filled)
+		}
+	}
+	return ad, err
+}
+
+// withOptionalFields returns an advertisement in DAG-CBOR, with empty metadata for each extended provider that
+// leaves the field out. The IPNI specification allows that, and go-libipni's schema does not.
+func withOptionalFields(link cid.Cid, block []byte) (filled []byte, ok bool) {
+	ad, err := decodeAny(link, block)
+	if err != nil {
+		return nil, false
+	}
+	list := datamodel.ParsePath("ExtendedProvider/Providers")
+	providers, err := traversal.Get(ad, list)
+	if err != nil || providers.Kind() != datamodel.Kind_List || providers.Length() > MaxExtendedProviders {
+		return nil, false
+	}
+	providers, err = qp.BuildList(basicnode.Prototype.Any, providers.Length(), func(all datamodel.ListAssembler) {
+		for _, p := range items(providers) {
+			qp.ListEntry(all, qp.Node(withEntry(p, "Metadata", basicnode.NewBytes(nil))))
+		}
+	})
+	if err == nil {
+		ad, err = traversal.FocusedTransform(ad, list, func(traversal.Progress, datamodel.Node) (datamodel.Node, error) { return providers, nil }, false)
+	}
+	if err == nil {
+		filled, err = ipld.Encode(ad, dagcbor.Encode)
+	}
+	return filled, err == nil
+}
+
+// withEntry adds a key to a map that lacks it, and returns any other node as it is.
+func withEntry(node datamodel.Node, key string, value datamodel.Node) datamodel.Node {
+	if present, _ := node.LookupByString(key); present != nil || node.Kind() != datamodel.Kind_Map {
+		return node
+	}
+	added, err := traversal.FocusedTransform(node, datamodel.ParsePath(key), func(traversal.Progress, datamodel.Node) (datamodel.Node, error) { return value, nil }, true)
+	if err != nil {
+		return node
+	}
+	return added
 }
 
 // adFields are the keys that scanAdvertisement knows. Only the first is optional.

@@ -89,8 +89,10 @@ func (r *EntryReader) Read(ctx context.Context, at Cursor) (piece Piece, err err
 	if p.blocks >= MaxEntryBlocks {
 		return Piece{}, fmt.Errorf("%w: an advertisement's entries may take %d blocks", ErrLimit, MaxEntryBlocks)
 	}
-	if p.path != nil {
-		piece, err = r.readHAMT(ctx, p, nil)
+	if g := r.client.interrupted.take(r.root, at); g != nil {
+		piece, err = r.readHAMT(ctx, g)
+	} else if p.path != nil {
+		piece, err = r.readHAMT(ctx, &gathering{root: r.root, from: string(at), next: p, left: pieceNodes})
 	} else {
 		piece, err = r.readChunk(ctx, p)
 	}

@@ -2,8 +2,14 @@ package fetch
 
 import (
 	"bytes"
+	"encoding/base64"
+	"net/http"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/ipfs/go-cid"
 	hamt "github.com/ipld/go-ipld-adl-hamt"
@@ -78,6 +84,57 @@ func TestEntriesPastALimit(t *testing.T) {
 			wantKind(t, err, ErrLimit)
 		})
 	}
+}
+
+func TestHAMTGetsThroughARateLimit(t *testing.T) {
+	c, all := newChain(cid.DagCBOR), hashes(1200)
+	c.extend()
+	root := c.hamt(all)
+	synctest.Test(t, func(t *testing.T) {
+		s := newSites(t, c, 1)
+		want := must(s.Entries(root, Retry).Read(t.Context(), nil))
+		var left atomic.Int32
+		s.set(0, func(w http.ResponseWriter, r *http.Request) {
+			if left.Add(-1) >= 0 {
+				c.at(adPath)(w, r)
+				return
+			}
+			w.Header().Set("Retry-After", "60")
+			w.WriteHeader(http.StatusTooManyRequests)
+		})
+		for range 6 {
+			left.Store(20)
+			if got, err := s.Entries(root, Retry).Read(t.Context(), nil); err == nil {
+				if !sameHashes(got.Hashes, want.Hashes) || !bytes.Equal(got.Next, want.Next) {
+					t.Error("the piece differs from one that was read in one go")
+				}
+				return
+			}
+			time.Sleep(time.Minute)
+		}
+		t.Errorf("%d nodes were not read in 120 requests", pieceNodes)
+	})
+}
+
+func TestHAMTReaderHoldsLittle(t *testing.T) {
+	c := newChain(cid.DagJSON)
+	node := func(element string, times int) string {
+		return `[{"/":{"bytes":""}},[` + strings.Repeat(element+",", times-1) + element + `]]`
+	}
+	to := func(block string) string { return `{"/":"` + c.putBytes([]byte(block)).String() + `"}` }
+	read := func(root string) (Piece, error) {
+		return c.serve(t).Entries(c.putBytes([]byte(`{"hamt":`+root+`}`)), Retry).Read(t.Context(), nil)
+	}
+	key := base64.RawStdEncoding.EncodeToString(inline(make([]byte, 500_000)).Hash())
+	if piece := must(read(node(to(node(`[[{"/":{"bytes":"`+key+`"}},true]]`, 1)), 20))); len(piece.Hashes) > 5 || len(piece.Next) == 0 {
+		t.Errorf("a piece has %d keys of 500 kB", len(piece.Hashes))
+	}
+	wide := node("[]", 1)
+	for range 6 {
+		wide = node(to(wide), 12_000)
+	}
+	_, err := read(wide)
+	wantKind(t, err, ErrLimit)
 }
 
 // The client has no address, so no input leads to a request.

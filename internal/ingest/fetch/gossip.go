@@ -10,6 +10,7 @@ import (
 	"github.com/ipni/go-libipni/announce/gossiptopic"
 	"github.com/ipni/go-libipni/announce/message"
 	"github.com/libp2p/go-libp2p/core/host"
+	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/outside"
@@ -75,7 +76,8 @@ func (n *Network) Gossip(ctx context.Context, log *slog.Logger, peers []peer.Add
 func stayConnected(ctx context.Context, log *slog.Logger, h host.Host, p peer.AddrInfo) {
 	h.ConnManager().Protect(p.ID, "gossip")
 	for reported := false; ; {
-		err := h.Connect(ctx, p)
+		// Forcing the dial skips libp2p's own back-off, which grows to five minutes.
+		err := h.Connect(network.WithForceDirectDial(ctx, "gossip"), p)
 		if err != nil && !reported && ctx.Err() == nil {
 			log.Warn("cannot reach a gossip peer, and will keep trying", "peer", p.ID, "error", err)
 		}

@@ -2,7 +2,10 @@ package fetch
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
+	"sync"
 
 	"github.com/ipfs/go-cid"
 	"github.com/ipld/go-ipld-prime/datamodel"
@@ -13,7 +16,56 @@ import (
 const (
 	pieceNodes  = 64
 	pieceHashes = 16384
+	pieceBytes  = 2 << 20
+	// maxTrailLinks bounds what a reader keeps of the nodes above it. The usual node has up to 256 links.
+	maxTrailLinks = 1 << 16
+	// maxInterrupted is as many as a chain reads at once after a failure.
+	maxInterrupted = 4
 )
+
+// A gathering is a piece of a HAMT that is being read.
+type gathering struct {
+	root cid.Cid
+	// from is the piece's cursor, and next is the node that follows keys.
+	from  string
+	next  place
+	keys  []multihash.Multihash
+	bytes int
+	// left is how many more nodes it may take.
+	left int
+}
+
+func (g *gathering) add(keys []multihash.Multihash) {
+	for _, key := range keys {
+		g.keys, g.bytes = append(g.keys, key), g.bytes+len(key)
+	}
+}
+
+// interrupted holds the last gatherings that failed, for the next try to go on with.
+// A publisher that allows fewer requests at a time than a piece has nodes could otherwise never be read.
+type interrupted struct {
+	mu   sync.Mutex
+	kept []*gathering
+}
+
+func (i *interrupted) keep(g *gathering) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	i.kept = append(slices.Delete(i.kept, 0, max(len(i.kept)+1-maxInterrupted, 0)), g)
+}
+
+// take removes and returns the gathering of a piece, or nil.
+func (i *interrupted) take(root cid.Cid, from Cursor) *gathering {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	at := slices.IndexFunc(i.kept, func(g *gathering) bool { return g.root == root && g.from == string(from) })
+	if at < 0 {
+		return nil
+	}
+	g := i.kept[at]
+	i.kept = slices.Delete(i.kept, at, at+1)
+	return g
+}
 
 // A branch is a HAMT node without its keys.
 type branch struct {
@@ -35,23 +87,29 @@ func (r *EntryReader) startHAMT(ctx context.Context, root body) (Piece, error) {
 	if err != nil {
 		return Piece{}, err
 	}
-	return r.readHAMT(ctx, place{blocks: 1, path: r.after(nil)}, keys)
+	g := &gathering{root: r.root, next: place{blocks: 1, path: r.after(nil)}, left: pieceNodes}
+	g.add(keys)
+	return r.readHAMT(ctx, g)
 }
 
-// readHAMT adds to keys those of the nodes from p on, parents before children.
+// readHAMT completes g, with parents before children.
 // It does not check where a key sits: the index needs only the set of them.
-func (r *EntryReader) readHAMT(ctx context.Context, p place, keys []multihash.Multihash) (Piece, error) {
-	for end := min(p.blocks+pieceNodes, MaxEntryBlocks); p.path != nil && p.blocks < end && len(keys) < pieceHashes; {
-		more, err := r.visit(ctx, p.path)
+func (r *EntryReader) readHAMT(ctx context.Context, g *gathering) (Piece, error) {
+	for ; g.next.path != nil && g.left > 0 && g.next.blocks < MaxEntryBlocks && len(g.keys) < pieceHashes && g.bytes < pieceBytes; g.left-- {
+		keys, err := r.visit(ctx, g.next.path)
 		if err != nil {
+			if errors.Is(err, ErrUnreachable) && g.left < pieceNodes {
+				r.client.interrupted.keep(g)
+			}
 			return Piece{}, err
 		}
-		keys, p = append(keys, more...), place{blocks: p.blocks + 1, path: r.after(p.path)}
+		g.add(keys)
+		g.next = place{blocks: g.next.blocks + 1, path: r.after(g.next.path)}
 	}
-	if p.path == nil {
-		return Piece{Hashes: keys}, nil
+	if g.next.path == nil {
+		return Piece{Hashes: g.keys}, nil
 	}
-	return Piece{keys, p.cursor()}, nil
+	return Piece{g.keys, g.next.cursor()}, nil
 }
 
 // visit returns the keys of the node at path, and leaves the trail leading to it.
@@ -134,6 +192,16 @@ func (r *EntryReader) enter(depth int, link cid.Cid, block []byte) (keys []multi
 			}
 			keys = append(keys, key)
 		}
+	}
+	links := len(children)
+	for _, above := range r.trail[:depth] {
+		links += len(above.children)
+	}
+	if links > maxTrailLinks {
+		return nil, fmt.Errorf("%w: a HAMT node and those above it may have %d links", ErrLimit, maxTrailLinks)
+	}
+	if r.trail[depth].link != link {
+		clear(r.trail[depth:])
 	}
 	r.trail[depth] = branch{link, children}
 	return keys, nil
