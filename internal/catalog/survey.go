@@ -1,8 +1,6 @@
 package catalog
 
 import (
-	"encoding/binary"
-
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/loop"
@@ -30,7 +28,7 @@ func (c *Catalog) hasEntriesAfter(after index.Position) bool {
 	viewErr := c.member.View(func(t table.Reader, applied uint64) {
 		t.Scan(outcomeKey(after+1), outcomeKey(index.Position(applied)+1), func(key, row []byte) bool {
 			var change index.Change
-			change, err = c.loadChange(index.Position(binary.BigEndian.Uint64(key[len(key)-8:])), row)
+			change, err = c.loadChange(outcomePosition(key), row)
 			return err == nil && len(change.Runs) == 0
 		})
 	})

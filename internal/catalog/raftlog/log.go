@@ -78,6 +78,8 @@ type entryLog struct {
 	cacheSize int64
 	// corrupt is set by any read that the disk fails.
 	corrupt atomic.Bool
+	// unread is why the files could not be opened, until they are given up.
+	unread error
 
 	durable uint64 // entries up to here are on disk
 	evicted uint64 // entries up to here have no data in memory

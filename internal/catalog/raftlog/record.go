@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/hushdex/hushdex/internal/platform/codec"
+	"github.com/hushdex/hushdex/internal/platform/diskio"
 	"github.com/hushdex/hushdex/internal/platform/wal"
 )
 
@@ -46,9 +47,17 @@ func openLog(cfg Config) (*entryLog, hardState, error) {
 	l := &entryLog{cacheSize: cachedSegments * cfg.SegmentSize}
 	var state hardState
 	var err error
-	l.file, err = wal.Open(cfg.FS, cfg.FS.PathJoin(cfg.Dir, logFolder), cfg.SegmentSize, func(at wal.Location, record []byte) error {
+	dir := cfg.FS.PathJoin(cfg.Dir, logFolder)
+	l.file, err = wal.Open(cfg.FS, dir, cfg.SegmentSize, func(at wal.Location, record []byte) error {
 		return l.replay(&state, at, record)
 	})
+	if diskio.Unreadable(err) {
+		// The member can neither vote nor acknowledge, since it cannot write, until tickRepair gives the files up.
+		l = &entryLog{cacheSize: l.cacheSize, file: wal.Unread(cfg.FS, dir, cfg.SegmentSize, err), unread: err}
+		l.file.Reserve = electionReserve
+		l.corrupt.Store(true)
+		return l, hardState{}, nil
+	}
 	if err != nil {
 		return nil, state, err
 	}
@@ -61,7 +70,7 @@ func openLog(cfg Config) (*entryLog, hardState, error) {
 		// The damage took the proof that what is left starts at a committed entry.
 		l.reset(entryID{})
 		state.commit = 0
-		err = l.file.TrimBefore(everySegment)
+		err = l.file.Erase()
 	}
 	l.commit = min(state.commit, l.last().index)
 	return l, state, err

@@ -19,6 +19,8 @@ const (
 	scrubBytes = 256 << 10
 	// scrubRest separates passes, so that a small catalog is mostly left alone.
 	scrubRest = 20 * time.Second
+	// unreadLimit is how long a member that could not read its log waits for the others. Its next start tries the files again.
+	unreadLimit = 20 * time.Second
 )
 
 var errNoTable = errors.New("the table is older than the log's start")
@@ -27,7 +29,7 @@ var errNoTable = errors.New("the table is older than the log's start")
 func (m *Member) damage() error {
 	switch {
 	case m.log.corrupt.Load():
-		return wal.ErrCorrupt
+		return cmp.Or(m.log.unread, wal.ErrCorrupt)
 	case m.needsTable():
 		return cmp.Or(m.tables.damage(), errNoTable)
 	}
@@ -84,6 +86,8 @@ func (m *Member) tickRepair() {
 		m.env.Halt(fmt.Errorf("the catalog is damaged and has no other member to rebuild from; restore a backup: %w", err))
 	case m.role == raft.StateLeader:
 		m.HandOver()
+	case m.log.unread != nil && (m.leader == raft.None || !m.couldSurvey()) && time.Duration(m.ticks)*tickPeriod >= unreadLimit:
+		m.env.Halt(fmt.Errorf("the other members cannot replace this one's log, so it is kept; start the member again once the disk gives it: %w", err))
 	case m.leader == raft.None:
 	case m.log.corrupt.Load() && !m.couldSurvey():
 		// Until it could rejoin, its votes and acknowledgements may be what keeps the catalog going.
@@ -92,7 +96,7 @@ func (m *Member) tickRepair() {
 		}
 	case m.log.corrupt.Load():
 		// A new incarnation, as after a restart with no log. The table stays.
-		m.writer.next, m.repair.erasing = batch{erase: true}, true
+		m.writer.next, m.repair.erasing, m.log.unread = batch{erase: true}, true, nil
 		m.resetLog(entryID{})
 		m.beginIncarnation()
 	default:

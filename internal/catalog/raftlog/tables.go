@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/hushdex/hushdex/internal/platform/diskio"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/platform/wal"
 )
@@ -120,7 +121,7 @@ func (t *tables) newest() (newest, last uint64, err error) {
 // isEnvironment tells an error such as a lack of space or permission from damage to the files.
 func isEnvironment(err error) bool {
 	errno, ok := errors.AsType[syscall.Errno](err)
-	return ok && errno != syscall.ENOENT && errno != syscall.EIO
+	return ok && errno != syscall.ENOENT && !diskio.Unreadable(err)
 }
 
 func (t *tables) path(number uint64) string {

@@ -2,7 +2,6 @@ package raftlog
 
 import (
 	"cmp"
-	"math"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -12,9 +11,8 @@ import (
 )
 
 const (
-	logQueue     loop.Queue = "consensus-log"
-	everySegment            = math.MaxUint64
-	writeRetry              = 200 * time.Millisecond
+	logQueue   loop.Queue = "consensus-log"
+	writeRetry            = 200 * time.Millisecond
 	// slackSegments is the default of Config.Slack.
 	slackSegments = 64
 	// maxReplies bounds the messages that wait for a stalled disk.
@@ -106,6 +104,11 @@ func (m *Member) tryWrite(b batch, state hardState, incarnation uint64) {
 			m.cfg.Log.Error("cannot write the log, and will keep trying", "error", err)
 		}
 		w.err = err
+		if err != nil && w.next.erase { // what this batch holds is to be erased anyway
+			w.busy = false
+			m.finishEvent()
+			return
+		}
 		if err != nil {
 			m.env.After(writeRetry, func() { m.tryWrite(b, state, incarnation) })
 			return
@@ -124,7 +127,7 @@ func (m *Member) tryWrite(b batch, state hardState, incarnation uint64) {
 // write runs off the loop, and returns the locations of the batch's entries.
 func (l *entryLog) write(b batch, state hardState, fromReserve bool) ([]wal.Location, error) {
 	if b.erase {
-		if err := l.file.TrimBefore(everySegment); err != nil {
+		if err := l.file.Erase(); err != nil {
 			return nil, err
 		}
 		l.corrupt.Store(false)

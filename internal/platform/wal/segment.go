@@ -10,6 +10,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hushdex/hushdex/internal/platform/diskio"
 )
 
 // A segment is a file of records. A record is its length and a checksum, four
@@ -73,6 +75,9 @@ func (s *segment) write(w *bufio.Writer, records [][]byte) ([]Location, error) {
 
 func (s *segment) readAt(buf []byte, offset int64) error {
 	_, err := s.file.ReadAt(buf, offset)
+	if diskio.Unreadable(err) { // one refusal says little
+		_, err = s.file.ReadAt(buf, offset)
+	}
 	if errors.Is(err, io.EOF) {
 		return ErrCorrupt
 	}

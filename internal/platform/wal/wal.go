@@ -39,6 +39,7 @@ type Log struct {
 	dir         string
 	segmentSize int64
 	damaged     bool
+	unread      error // why the files could not be opened, if this Log only stands in for them
 	size        atomic.Int64
 
 	buffer   *bufio.Writer
@@ -51,13 +52,18 @@ type Log struct {
 
 // Open opens or creates the log in dir and gives each record to replay, which
 // may keep it. It cuts the log off before the first torn or damaged record.
+// If the disk refuses a read, Open fails and cuts nothing, since that may pass.
 // A segment is closed once it has passed segmentSize.
 func Open(fs vfs.FS, dir string, segmentSize int64, replay func(Location, []byte) error) (*Log, error) {
-	l := &Log{fs: fs, dir: dir, segmentSize: segmentSize, next: 1, buffer: bufio.NewWriterSize(nil, 256<<10)}
+	l := newLog(fs, dir, segmentSize)
 	if err := l.load(replay); err != nil {
 		return nil, errors.Join(fmt.Errorf("open log %s: %w", dir, err), l.Close())
 	}
 	return l, nil
+}
+
+func newLog(fs vfs.FS, dir string, segmentSize int64) *Log {
+	return &Log{fs: fs, dir: dir, segmentSize: segmentSize, next: 1, buffer: bufio.NewWriterSize(nil, 256<<10)}
 }
 
 func (l *Log) load(replay func(Location, []byte) error) error {
@@ -159,8 +165,8 @@ func (l *Log) AppendFromReserve(records ...[]byte) ([]Location, error) {
 }
 
 func (l *Log) append(records [][]byte, fromReserve bool) ([]Location, error) {
-	if len(records) == 0 {
-		return nil, nil
+	if len(records) == 0 || l.unread != nil {
+		return nil, l.unread
 	}
 	// The reserve is in the last segment, so it can be used only by staying there.
 	if !l.writable || l.last().end >= l.segmentSize && !fromReserve {
