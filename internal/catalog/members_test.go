@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/platform/auth"
@@ -94,5 +95,16 @@ func TestLogKeepsToItsRetentionWhileAMemberIsDown(t *testing.T) {
 	}
 	if size := l.member.Status().LogBytes; size > retention*3/2 {
 		t.Fatalf("the log takes %d bytes", size)
+	}
+}
+
+func TestStallOfTheMembersShowsInTheRoundsAge(t *testing.T) {
+	s := newStage(t)
+	s.fillDisks(true)
+	s.commit()
+	s.w.Run(70 * time.Second)
+	_, l := s.leader()
+	if age := testutil.ToFloat64(l.metrics.roundAge); age < 60 {
+		t.Fatalf("the gauge shows %v s", age)
 	}
 }

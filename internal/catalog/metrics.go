@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
@@ -46,7 +48,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		awaited:         gauge("awaited_members", "Members that this one must hear from before it can vote."),
 		fronts:          gauge("fronts", "Fronts that are serving. Leader only."),
 		frontsDown:      gauge("fronts_down", "Fronts that are expected and silent. Leader only."),
-		roundAge:        gauge("round_age_seconds", "How long the open round has waited for nodes. Leader only."),
+		roundAge:        gauge("round_age_seconds", "How long the open round has waited for nodes, or the next one for the members to write and apply. Leader only."),
 		roundTime:       seconds("round_seconds", "From naming a round's target until the nodes have it."),
 		acknowledgeTime: seconds("acknowledge_seconds", "From a step's arrival until it is acknowledged."),
 	}
@@ -84,9 +86,7 @@ func (m *metrics) observe(c *Catalog) {
 		if l.frontList != nil {
 			fronts, frontsDown = float64(len(l.frontList.Fronts)), float64(len(l.frontsDown()))
 		}
-		if l.open() {
-			roundAge = (c.env.Now() - l.openedAt).Seconds()
-		}
+		roundAge = l.waited().Seconds()
 	}
 	m.leading.Set(leading)
 	m.unpublished.Set(unpublished)
@@ -97,4 +97,20 @@ func (m *metrics) observe(c *Catalog) {
 	m.fronts.Set(fronts)
 	m.frontsDown.Set(frontsDown)
 	m.roundAge.Set(roundAge)
+}
+
+// waited returns how long acknowledgements have been held up. No round opens while the members cannot commit or agree.
+func (l *leader) waited() time.Duration {
+	now := l.env.Now()
+	since := now
+	if l.open() {
+		since = l.openedAt
+	}
+	if l.member.BytesSince(uint64(l.committed)) > 0 {
+		since = min(since, l.committingAt)
+	}
+	if l.agreed < l.state.Head {
+		since = min(since, l.agreedAt)
+	}
+	return now - since
 }

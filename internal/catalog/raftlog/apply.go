@@ -36,6 +36,7 @@ type applier struct {
 
 	replaying, applying, flushing bool
 	busyUntil                     time.Duration
+	since                         time.Duration // when the batch being applied began
 }
 
 // load starts the machine afresh from the table.
@@ -125,7 +126,7 @@ func (m *Member) apply() {
 	entries := a.waiting[:n:n]
 	var dones []func()
 	var err error
-	a.waiting, a.applying = a.waiting[n:], true
+	a.waiting, a.applying, a.since = a.waiting[n:], true, m.env.Now()
 	m.env.Work(applyQueue, func() {
 		err = m.tables.update(func(w *tableWriter) {
 			for _, s := range entries {

@@ -27,6 +27,11 @@ type election struct {
 	began    time.Duration // the member's age when it last cast one
 	// stalledAt is where a leader's log ended when its disk became slow, or 0.
 	stalledAt uint64
+	// uncommitted counts the ticks for which a leader has had entries past commit, and committed none.
+	commit      uint64
+	uncommitted int
+	// hung counts those for which its table has hung.
+	hung int
 }
 
 func (m *Member) heardLeader() {
@@ -52,7 +57,7 @@ func (m *Member) noteVote(term, vote uint64) {
 
 func (m *Member) noteRole(role raft.StateType, leader uint64) {
 	changed := leader != m.leader
-	m.role, m.leader, m.election.stalledAt = role, leader, 0
+	m.role, m.leader, m.election.stalledAt, m.election.uncommitted = role, leader, 0, 0
 	if changed && leader != raft.None {
 		m.heardLeader()
 		m.cfg.Log.Info("the catalog has a leader", "leader", m.Leader(), "term", m.term)
@@ -73,7 +78,8 @@ func (m *Member) HasRoom() bool {
 
 // mayLead reports whether the member could serve if it were elected.
 func (m *Member) mayLead() bool {
-	return !m.incarnation.abstaining && !m.needsTable() && m.copying == nil && !m.log.corrupt.Load() && !m.stalled()
+	return !m.incarnation.abstaining && !m.needsTable() && m.copying == nil && !m.log.corrupt.Load() && !m.stalled() &&
+		!m.tableHung() && m.env.Now() >= m.shunnedUntil
 }
 
 func (m *Member) stalled() bool {
@@ -88,6 +94,8 @@ func (m *Member) tickElection() {
 		m.node.Tick()
 		m.ready()
 		m.yieldIfStalled()
+		m.yieldIfHung()
+		m.yieldIfUndelivered()
 		return
 	}
 	e := &m.election

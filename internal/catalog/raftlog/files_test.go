@@ -138,7 +138,7 @@ func TestTableWaitsForSpace(t *testing.T) {
 		return nil
 	}))
 	err := wal.MakeDir(fs, "catalog")
-	tables, openErr := openTables(Config{FS: fs, Dir: "catalog", Log: slog.Default()}, false)
+	tables, openErr := openTables(Config{FS: fs, Dir: "catalog", Log: slog.Default()})
 	full.Store(true)
 	write := func(w *tableWriter) { w.Set([]byte("key"), nil) }
 	err = errors.Join(err, openErr, tables.update(write))

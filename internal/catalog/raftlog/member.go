@@ -105,6 +105,8 @@ type Member struct {
 	seating    seating
 	peers      map[uint64]*peer
 	ticks      int
+	// Until shunnedUntil it leads only as a last resort.
+	shunnedUntil time.Duration
 
 	incarnation      incarnation
 	election         election
@@ -141,7 +143,8 @@ func (m *Member) open() (err error) {
 	if err != nil {
 		return err
 	}
-	if _, halfRestored, err := folderUse(newTables(m.cfg)); err != nil || halfRestored {
+	m.tables = newTables(m.cfg)
+	if _, halfRestored, err := folderUse(m.tables); err != nil || halfRestored {
 		return cmp.Or(err, errors.New("a restore into this folder was cut short: run `hushdex catalog restore` again"))
 	}
 	var saved hardState
@@ -150,8 +153,7 @@ func (m *Member) open() (err error) {
 		return err
 	}
 	m.term, m.vote, m.writer.saved = saved.term, saved.vote, saved
-	m.tables, err = openTables(m.cfg, m.log.base.index > 0)
-	if err != nil {
+	if err := m.tables.load(m.log.base.index > 0, m.log.file.ReleaseReserve); err != nil {
 		return err
 	}
 	m.seating = seating{listed: slices.Compact(slices.Sorted(slices.Values(m.cfg.Peers))), size: saved.size, seat: saved.seat}

@@ -13,7 +13,7 @@ import (
 // Simulations run without Pebble's merges, so this uses a real disk.
 func TestDamageThatOnlyAMergeMeetsIsReported(t *testing.T) {
 	dir := t.TempDir()
-	tables, err := openTables(Config{FS: vfs.Default, Dir: dir, Log: slog.New(slog.DiscardHandler)}, false)
+	tables, err := openTables(Config{FS: vfs.Default, Dir: dir, Log: slog.New(slog.DiscardHandler)})
 	must(err)
 	defer tables.close()
 	addFile := func() {

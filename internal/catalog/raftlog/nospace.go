@@ -3,6 +3,7 @@ package raftlog
 import (
 	"errors"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -17,6 +18,9 @@ type spaceWaitingFS struct {
 	log     *slog.Logger
 	waiting atomic.Int32
 	closed  atomic.Bool
+	// makeRoom runs before the first wait, unless madeRoom is done.
+	makeRoom func()
+	madeRoom sync.Once
 }
 
 func (d *spaceWaitingFS) full() bool { return d.waiting.Load() > 0 }
@@ -28,6 +32,7 @@ func (d *spaceWaitingFS) retry(try func() error) error {
 	if !noSpace(err) {
 		return err
 	}
+	d.madeRoom.Do(d.makeRoom)
 	if d.waiting.Add(1) == 1 {
 		d.log.Error("the table is waiting for disk space", "error", err)
 	}

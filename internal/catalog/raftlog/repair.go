@@ -48,6 +48,10 @@ func (m *Member) trouble() string {
 		return fmt.Sprintf("too far behind the log, and copying the table from %s", m.copying.source.addr)
 	case m.stalled():
 		return fmt.Sprintf("the disk is slow: a write has taken %v", (m.env.Now() - m.writer.since).Round(time.Second))
+	case m.tableHung():
+		return fmt.Sprintf("the disk hangs: a read or write of the table has taken over %v", hungAfter)
+	case m.env.Now() < m.shunnedUntil:
+		return "its entries did not reach the other members: check its network for a loss of large packets"
 	}
 	const checkFolders = "hold different catalogs, or do not come from the same restore: check each one's --dir, and empty only a folder that is not needed"
 	for _, addr := range slices.Concat(m.members.addrs, m.seating.listed) {

@@ -120,7 +120,7 @@ func (m *Member) sendAnswer(p *peer) {
 	a := answer{
 		term: m.term, last: m.log.last(), applied: m.applier.applied,
 		surveyed: m.node != nil, blank: m.incarnation.blank && m.incarnation.abstaining, members: m.members,
-		abstaining: m.incarnation.abstaining, writing: !m.stalled() && !m.tables.disk.full() && m.damage() == nil, listed: m.seating.listed, seat: m.seating.seat,
+		abstaining: m.incarnation.abstaining, writing: !m.stalled() && !m.tableHung() && !m.tables.disk.full() && m.damage() == nil, listed: m.seating.listed, seat: m.seating.seat,
 	}
 	m.env.Send(p.addr, loop.Control, a.append(m.head(p, answerKind)))
 }

@@ -11,7 +11,7 @@ import (
 
 // Get keeps an iterator, which must not hide the writes made since it was opened.
 func TestGetSeesEveryEarlierWrite(t *testing.T) {
-	tables, err := openTables(Config{FS: vfs.NewMem(), Log: slog.New(slog.DiscardHandler)}, false)
+	tables, err := openTables(Config{FS: vfs.NewMem(), Log: slog.New(slog.DiscardHandler)})
 	must(err)
 	defer func() { must(tables.close()) }()
 	rng, model := rand.New(rand.NewPCG(1, 1)), map[byte]byte{}
@@ -40,4 +40,9 @@ func TestGetSeesEveryEarlierWrite(t *testing.T) {
 			tables.flush()
 		}
 	}
+}
+
+func openTables(cfg Config) (*tables, error) {
+	t := newTables(cfg)
+	return t, t.load(false, func() {})
 }

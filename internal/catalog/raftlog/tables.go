@@ -57,9 +57,10 @@ func (g *tableDB) close() (err error) {
 // table is never read again, but stays on disk until its replacement is whole.
 // All methods but damage may block.
 type tables struct {
-	cfg  Config
-	disk *spaceWaitingFS
-	pace *pacingFS // under disk
+	cfg   Config
+	disk  *spaceWaitingFS
+	reads *readTimingFS // under disk
+	pace  *pacingFS     // under reads
 	// incoming is used by one goroutine at a time: that of applyQueue.
 	incoming *tableDB
 
@@ -69,29 +70,32 @@ type tables struct {
 
 func newTables(cfg Config) *tables {
 	pace := newPacingFS(cfg.FS)
-	t := &tables{cfg: cfg, disk: &spaceWaitingFS{FS: pace, log: cfg.Log}, pace: pace}
+	reads := &readTimingFS{FS: pace, began: map[*time.Time]struct{}{}}
+	t := &tables{cfg: cfg, disk: &spaceWaitingFS{FS: reads, log: cfg.Log, makeRoom: func() {}}, reads: reads, pace: pace}
 	t.current.Store(&tableDB{})
 	return t
 }
 
-// openTables opens the table, or makes an empty one. needed says that the log alone could not fill that.
-func openTables(cfg Config, needed bool) (*tables, error) {
-	t := newTables(cfg)
+// load opens the table, or makes an empty one. needed says that the log alone could not fill that.
+// Pebble writes as it opens, so on a full disk load calls makeRoom, once.
+func (t *tables) load(needed bool, makeRoom func()) error {
+	t.disk.makeRoom = makeRoom
+	defer t.disk.madeRoom.Do(func() {})
 	newest, last, err := t.newest()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if newest == 0 && last > 0 && needed {
 		unmarked := &tableDB{number: last}
 		_ = unmarked.check(fmt.Errorf("%s lacks the file %s", t.path(last), completeFile))
 		t.current.Store(unmarked)
-		return t, nil
+		return nil
 	}
 	if newest == 0 {
 		if err := t.begin(); err != nil {
-			return t, err
+			return err
 		}
-		return t, t.install()
+		return t.install()
 	}
 	g, err := t.open(newest)
 	t.current.Store(g)
@@ -99,9 +103,9 @@ func openTables(cfg Config, needed bool) (*tables, error) {
 		err = t.view(func(r *reader) { r.applied() })
 	}
 	if isEnvironment(err) || errors.Is(err, errNewerTable) {
-		return t, err
+		return err
 	}
-	return t, t.removeOthers()
+	return t.removeOthers()
 }
 
 // newest returns the number of the newest whole table, and that of the last one begun. Either is 0 if there is none.

@@ -28,10 +28,10 @@ func (s *segment) reserve(bytes int64, records [][]byte) error {
 	return nil
 }
 
-// releaseReserve frees the space past the end of the last segment's file, which an earlier
+// ReleaseReserve frees the space past the end of the last segment's file, which an earlier
 // process may have allocated. If that fails, the space comes back when the segment is trimmed.
-func (l *Log) releaseReserve() {
-	if l.Reserve == 0 || l.last().file.Fd() == vfs.InvalidFd {
+func (l *Log) ReleaseReserve() {
+	if l.Reserve == 0 || len(l.segments) == 0 || l.last().file.Fd() == vfs.InvalidFd {
 		return
 	}
 	file, err := l.fs.OpenReadWrite(l.path(l.last().number), vfs.WriteCategoryUnspecified)

@@ -196,7 +196,7 @@ func (l *Log) appendSegment(records [][]byte, fromReserve bool) ([]Location, err
 	var previousEnd int64
 	if len(l.segments) > 0 {
 		previousEnd = l.last().end
-		l.releaseReserve()
+		l.ReleaseReserve()
 	}
 	locations, err := s.write(l.buffer, append([][]byte{header(previousEnd)}, records...))
 	if err == nil {

@@ -1,0 +1,115 @@
+package raftlog
+
+import (
+	"errors"
+	"log/slog"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/sim/world"
+)
+
+// A faultyEnv loses what is sent on the bulk lane, or never does the work of one queue.
+type faultyEnv struct {
+	loop.Env
+	losesBulk bool
+	hung      loop.Queue
+}
+
+func (e faultyEnv) Send(to loop.Addr, lane loop.Lane, payload []byte) {
+	if !e.losesBulk || lane != loop.Bulk {
+		e.Env.Send(to, lane, payload)
+	}
+}
+
+func (e faultyEnv) Work(q loop.Queue, work, done func()) {
+	if q != e.hung {
+		e.Env.Work(q, work, done)
+	}
+}
+
+func TestLeaderThatCannotMakeProgressGivesWay(t *testing.T) {
+	for name, fault := range map[string]faultyEnv{"entries are lost": {losesBulk: true}, "the table hangs": {hung: applyQueue}} {
+		t.Run(name, func(t *testing.T) {
+			world.ForSeeds(t, 5, func(t *testing.T, w *world.World) {
+				c := newCluster(t, w, 3)
+				c.awaitProgress(c.processes...)
+				old, followers := c.roles()
+				fault := fault
+				fault.Env = machineOf(old).env
+				machineOf(old).env = fault
+				began := w.Now()
+				c.await("another leader", func() bool { leader, _ := c.roles(); return leader != nil && leader != old })
+				c.awaitProgress(followers...)
+				if w.Now()-began > 10*time.Second {
+					t.Fatalf("it took %v", w.Now()-began)
+				}
+			})
+		})
+	}
+}
+
+func TestLeaderStaysWhileEveryTableHangs(t *testing.T) {
+	c := runningCluster(t, 3)
+	leader, _ := c.roles()
+	for _, p := range c.processes {
+		machineOf(p).env = faultyEnv{Env: machineOf(p).env, hung: applyQueue}
+	}
+	if c.w.RunUntil(15*time.Second, func() bool { return !machineOf(leader).leads }) {
+		t.Fatal("the lead moved, to no purpose")
+	}
+}
+
+func TestHungReadOfTheTableIsNoticed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		release := make(chan struct{})
+		tables := newTables(Config{FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt {
+				<-release
+			}
+			return nil
+		}))})
+		created, createErr := tables.disk.Create("file", vfs.WriteCategoryUnspecified)
+		file, err := tables.disk.Open("file")
+		if err := errors.Join(createErr, err, created.Close()); err != nil {
+			t.Fatal(err)
+		}
+		go func() { _, _ = file.ReadAt(make([]byte, 1), 0) }()
+		time.Sleep(2 * hungAfter)
+		if !(&Member{tables: tables}).tableHung() {
+			t.Error("the read went unnoticed")
+		}
+		close(release)
+		if synctest.Wait(); (&Member{tables: tables}).tableHung() {
+			t.Error("the read still counts")
+		}
+	})
+}
+
+func TestTableOpensInTheReserveOfAFullDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		full := false
+		fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if full && op.Kind == errorfs.OpFileWrite {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		err := fs.MkdirAll("catalog", 0o700)
+		for _, full = range []bool{false, true} {
+			tables := newTables(Config{FS: fs, Dir: "catalog", Log: slog.New(slog.DiscardHandler)})
+			giveUp := time.AfterFunc(time.Minute, func() { t.Error("the table waits for space"); full = false })
+			err = errors.Join(err, tables.load(false, func() { full = false }), tables.close())
+			giveUp.Stop()
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	})
+}
