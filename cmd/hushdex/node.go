@@ -86,8 +86,12 @@ func runNode(ctx context.Context, common *process.Flags, cache cacheSize, zone s
 	if err != nil {
 		return err
 	}
+	footing, err := p.Footing()
+	if err != nil {
+		return err
+	}
 	shards, err := replica.Open(p.Loop, replica.Config{
-		Node:  index.Node{Name: p.Name, Zone: zone, Mesh: string(p.Mesh), URL: p.URL},
+		Node: index.Node{Name: p.Name, Zone: zone, Mesh: string(p.Mesh), URL: p.URL}, Footing: footing,
 		Front: isFront, Catalog: p.Catalog, FS: diskio.Disk, Dir: p.Dir, OpenStore: filestore.Options{CacheBytes: int64(cache) << 20}.Open, Log: p.Log, Metrics: p.Metrics,
 	})
 	if err != nil {

@@ -32,16 +32,18 @@ type memberReport struct {
 	// rules is the newest version that the member can follow.
 	rules  uint64
 	newest checkpoint
+	// renewals is that of unreachableNodes.
+	renewals uint64
 }
 
 func (m memberReport) encode() []byte {
 	dst := codec.AppendUint(codec.AppendBytes([]byte{loop.CatalogProtocol, outcomesReport}, m.from), m.rules)
-	return codec.AppendUint(codec.AppendUint(dst, m.newest.at), m.newest.digest)
+	return codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, m.newest.at), m.newest.digest), m.renewals)
 }
 
 func decodeMemberReport(body []byte) (memberReport, error) {
 	r := codec.NewReader(body)
-	m := memberReport{from: loop.Addr(r.Text()), rules: r.Uint64(), newest: readCheckpoint(r)}
+	m := memberReport{from: loop.Addr(r.Text()), rules: r.Uint64(), newest: readCheckpoint(r), renewals: r.Uint64()}
 	return m, r.Close()
 }
 
@@ -49,7 +51,7 @@ func decodeMemberReport(body []byte) (memberReport, error) {
 func (c *Catalog) reportToLeader() {
 	c.reportDue = false
 	if leader := c.member.Leader(); leader != "" && leader != c.cfg.Self {
-		c.env.Send(leader, loop.Control, memberReport{c.cfg.Self, c.rules.Version, c.checkpoints.newest()}.encode())
+		c.env.Send(leader, loop.Control, memberReport{c.cfg.Self, c.rules.Version, c.checkpoints.newest(), c.unreachable.renewals}.encode())
 	}
 }
 
@@ -109,6 +111,9 @@ func (l *leader) onMemberReport(report memberReport) {
 	if p == nil {
 		p = &peerOutcomes{}
 		l.peers[report.from] = p
+	}
+	if report.renewals != p.renewals && report.renewals != 0 {
+		l.prolongTerms()
 	}
 	moved := report.newest != p.newest
 	if report.newest.at < p.mismatched {

@@ -67,12 +67,13 @@ type Catalog struct {
 	member    *raftlog.Member
 	startedAt time.Duration
 
-	// state, the maps, holders, pairs and expected are as of committed, which is ahead of the table.
+	// state, the maps, holders, pairs, crew and expected are as of committed, which is ahead of the table.
 	state      state
 	shards     *index.Map
 	superseded []supersededMap // oldest first
 	holders    holders
 	pairs      pairs
+	crew       crew
 	expected   expectedFronts
 	// restoredKeys are those of the cluster that a restore replaced. They go into the first shard map.
 	restoredKeys index.OHTTPKeys
@@ -172,10 +173,11 @@ func (c *Catalog) receiveFromNode(m loop.Message) {
 		return
 	}
 	if !c.leading() {
+		reply := replication.Redirect{Leader: c.member.Leader()}
 		if report, isReport := decoded.(replication.Report); isReport {
-			c.noteUnreachable(report.Node.Name)
+			reply = c.redirect(report)
 		}
-		c.tell(m.From, replication.Redirect{Leader: c.member.Leader()})
+		c.tell(m.From, reply)
 		return
 	}
 	switch request := decoded.(type) {

@@ -133,7 +133,7 @@ func (c *Catalog) feed(to loop.Addr, fetch replication.Fetch) {
 		default:
 			s.feed.Through = c.state.mark(s.feed.Through.Position)
 			c.metrics.fed.Add(float64(s.size))
-			c.env.Work(recentQueue, func() { c.env.Send(to, loop.Bulk, replication.Encode(s.feed)) }, nil)
+			c.env.Work(recentQueue, func() { c.env.Send(to, loop.Bulk, replication.Encode(s.message())) }, nil)
 		}
 	})
 }
@@ -143,6 +143,13 @@ type slicer struct {
 	slots index.Spans
 	feed  replication.Feed
 	size  int
+}
+
+func (s *slicer) message() replication.Message {
+	if omitted := (index.Spans{index.Everything}).Without(s.slots); len(omitted) > 0 {
+		return replication.CutFeed{Omitted: omitted, Feed: s.feed}
+	}
+	return s.feed
 }
 
 // add takes the next change, and reports whether there is room for more.

@@ -30,7 +30,8 @@ type leader struct {
 	watchers []watcher
 
 	// vouched is set once nodes have shown that the log holds all that was ever published.
-	vouched bool
+	vouched   bool
+	witnesses witnesses
 	// undone is the newest note that a worker has shown, of an order that the catalog lacks.
 	undone orderNote
 	// lookups and slowLookups sum the nodes' reports, for workers to pace themselves by.
@@ -40,6 +41,7 @@ type leader struct {
 	roundSizing
 	enrolling
 	pairing
+	crewing
 	admission
 	agreement
 	upkeep
@@ -51,6 +53,8 @@ type leader struct {
 	committingAt time.Duration
 	// reshapeAt is when to look next for changes that the map needs.
 	reshapeAt time.Duration
+	// outageAt is when each group was last seen with no whole copy up.
+	outageAt map[index.GroupID]time.Duration
 	// usualWriteTime is how long a sound node takes to write a round.
 	usualWriteTime time.Duration
 }
@@ -58,12 +62,14 @@ type leader struct {
 func newLeader(c *Catalog) *leader {
 	l := &leader{
 		Catalog: c, epoch: replication.NewEpoch(c.env.Rand().Uint64()), since: c.env.Now(), founder: c.state.Cluster == 0,
-		byIncarnation: map[replication.Incarnation]*session{}, latest: map[string]*session{},
+		byIncarnation: map[replication.Incarnation]*session{}, latest: map[string]*session{}, witnesses: witnesses{},
+		outageAt: map[index.GroupID]time.Duration{},
 	}
 	l.proposed, l.target, l.targetDigest = c.state.Published, c.state.Published, c.state.Digest
 	l.agreement = agreement{peers: map[loop.Addr]*peerOutcomes{}, agreed: c.state.Published, agreedAt: l.since}
 	l.committingAt = l.since
 	l.chargeInherited()
+	l.inheritTerms()
 	l.unheard, l.inheritedUntil = maps.Clone(c.holders), l.since+leaseWait
 	if !l.founder {
 		// If every member has just started, from a backup or an older disk, the log may lack some holders.
@@ -131,6 +137,7 @@ func (l *leader) tick() {
 	}
 	l.forgetSessions()
 	l.proposeEnrolment()
+	l.proposeCrew()
 	l.proposePairs()
 	l.listFronts()
 	l.expectFronts()

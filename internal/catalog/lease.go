@@ -59,6 +59,8 @@ func (l *leader) onReport(from loop.Addr, report replication.Report) {
 	s.contradicted = l.state.contradicts(report.Cluster, report.Durable) || l.diverged(s)
 	l.noteAnswer(s)
 	l.latest[report.Node.Name] = s
+	l.noteWitness(s)
+	l.noteHand(s)
 	l.vouched = l.vouched || l.vouchesFor(s)
 
 	switch report.LeaseRequest {
@@ -78,6 +80,7 @@ func (l *leader) answerReport(s *session, decision replication.LeaseDecision) {
 	l.replies = append(l.replies, func() {
 		notice := l.notice(s)
 		notice.Authoritative = l.answering()
+		notice.Unlisted = notice.Authoritative && !l.renewTerm(s)
 		notice.Pair = l.pairNotice(s)
 		if decision == replication.Contradicted {
 			notice = replication.Notice{Cluster: l.state.Cluster}
@@ -117,11 +120,11 @@ func (l *leader) vouchesFor(s *session) bool {
 			agreeing++
 		}
 	}
-	return s.Leased || agreeing >= group.Majority() && published.Owns(group.ID) && len(slots) > 0
+	return s.Leased || agreeing >= group.Majority() && published.Owns(group.ID) && len(slots) > 0 && l.witnessesHeard()
 }
 
 // answering reports whether this leader may grant leases and give out the published position.
-func (l *leader) answering() bool { return l.vouched && !l.state.Closed }
+func (l *leader) answering() bool { return l.vouched && !l.state.Closed && !l.disputed() }
 
 // decideLease decides on a session's newest report. From the moment of a grant,
 // before the node can know of it, publication waits for the session.
@@ -129,6 +132,8 @@ func (l *leader) decideLease(s *session) replication.LeaseDecision {
 	switch {
 	case s.contradicted:
 		return replication.Contradicted
+	case l.disputed():
+		return replication.Disputed
 	case !l.answering() || s.LeaseRequest != replication.RequestLease || s.Durable.Position < l.proposed:
 		return replication.NoDecision
 	case l.lagging(s):

@@ -85,7 +85,8 @@ func loadRow[T any](t table.Reader, key []byte, into *T, read func(*codec.Reader
 func (m machine) Load(t table.Reader, applied uint64) {
 	var err error
 	m.state, err = readState(t)
-	if err = cmp.Or(err, m.checkRules(), m.loadMaps(t), loadRow(t, pairsKey, &m.pairs, readPairs), loadRow(t, expectedFrontsKey, &m.expected, readExpectedFronts), m.cfg.Ledger.Check(t)); err != nil {
+	if err = cmp.Or(err, m.checkRules(), m.loadMaps(t), loadRow(t, pairsKey, &m.pairs, readPairs), loadRow(t, crewKey, &m.crew, readCrew),
+		loadRow(t, expectedFrontsKey, &m.expected, readExpectedFronts), m.cfg.Ledger.Check(t)); err != nil {
 		m.env.Halt(err)
 		return
 	}
@@ -123,6 +124,8 @@ func (m machine) Commit(e raftlog.Entry) {
 		record.commit(m.holders)
 	case pairs:
 		m.pairs = record
+	case crew:
+		m.crew = record
 	case expectedFronts:
 		m.expected = record
 	case orderNote:
@@ -167,6 +170,8 @@ func (m machine) Apply(e raftlog.Entry, t table.Writer) (done func()) {
 		record.apply(t)
 	case pairs:
 		t.Set(pairsKey, record.append(nil))
+	case crew:
+		t.Set(crewKey, record.append(nil))
 	case expectedFronts:
 		t.Set(expectedFrontsKey, record.append(nil))
 	case orderNote:

@@ -3,6 +3,7 @@ package catalog
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
@@ -73,18 +74,18 @@ func (l *leader) proposePairs() {
 	if l.pairsAt > l.committed || l.shards == nil {
 		return
 	}
-	// A group that is being drained gets none, so that it cannot hold up anybody once it is gone.
-	staying := map[index.GroupID]bool{}
-	for _, s := range l.shards.Shards {
-		staying[s.Owner] = staying[s.Owner] || s.MoveTarget == 0
-	}
-	next := slices.DeleteFunc(slices.Clone(l.pairs), l.ended)
+	// The processes of a pair that has ended are asked to leave too, or a new term could revive it before the log has dropped it.
+	var next pairs
 	l.unwanted = map[pair]bool{}
-	for _, p := range next {
-		l.unwanted[p] = !staying[p.Group] || !l.needed(p)
+	for _, p := range l.pairs {
+		ended := l.ended(p)
+		l.unwanted[p] = ended || !l.shards.Owns(p.Group) || !l.needed(p)
+		if !ended {
+			next = append(next, p)
+		}
 	}
 	for _, g := range l.shards.Groups {
-		if p, due := l.pairFor(g); due && staying[g.ID] {
+		if p, due := l.pairFor(g); due && l.shards.Owns(g.ID) {
 			next = append(next, p)
 		}
 	}
@@ -101,7 +102,7 @@ func (l *leader) pairFor(g index.Group) (p pair, due bool) {
 	var serving []holder
 	down := 0
 	for _, node := range g.Nodes {
-		if s := l.latest[node.Name]; l.leased(s) && !l.overdue(s) && l.complete(s, l.shards) && s.Node == node {
+		if s := l.latest[node.Name]; l.leased(s) && l.hasTerm(s) && !l.overdue(s) && l.complete(s, l.shards) && s.Node == node {
 			serving = append(serving, holder{s.Incarnation, node.Name})
 		} else if l.silence(node.Name) >= silentAfter {
 			down++
@@ -135,25 +136,13 @@ func (l *leader) inGroup(name string, id index.GroupID) bool {
 	return slices.ContainsFunc(l.shards.Group(id).Nodes, func(n index.Node) bool { return n.Name == name })
 }
 
-// ended reports whether p can answer no longer: one of its processes has left it, or has been restarted in place, with
-// its address and its data. Any other new process may be a second one, so it takes one under each name, or one and the other name replaced.
+// ended reports whether p can answer no longer: one of its processes has left it, has ended, or is past its term.
 func (l *leader) ended(p pair) bool {
 	left := func(s *session) bool { return s != nil && !s.Granting && s.LeftPairs >= p.At }
-	succeeded, replaced := 0, 0
-	for _, h := range p.Holders {
-		switch s, next := l.byIncarnation[h.Incarnation], l.latest[h.Name]; {
-		case left(s), s != nil && !s.Granting && s.LeaseRequest == replication.RequestRelease:
-			return true
-		case l.up(s):
-		case left(next) && next.Reopened && slices.Contains(l.shards.Group(p.Group).Nodes, next.Node):
-			return true
-		case left(next):
-			succeeded++
-		case !l.inGroup(h.Name, p.Group):
-			replaced++
-		}
-	}
-	return succeeded > 0 && succeeded+replaced == len(p.Holders)
+	return slices.ContainsFunc(p.Holders[:], func(h holder) bool {
+		s := l.byIncarnation[h.Incarnation]
+		return left(s) || s != nil && !s.Granting && s.LeaseRequest == replication.RequestRelease || l.accounted(h.Name, left)
+	})
 }
 
 func (l *leader) pairHasTarget(p pair) bool {
@@ -161,6 +150,6 @@ func (l *leader) pairHasTarget(p pair) bool {
 }
 
 func (p pair) describe() string {
-	return fmt.Sprintf("waiting for node %q or %q, which were all that was left of group %d and may still be answering together: "+
-		"if both have stopped, start one with the address and folder that it had. Failing that, start both, or start one and replace the other", p.Holders[0].Name, p.Holders[1].Name, p.Group)
+	return fmt.Sprintf("waiting up to %v for node %q or %q, which were all that was left of group %d and may still be answering together",
+		termWait.Round(time.Second), p.Holders[0].Name, p.Holders[1].Name, p.Group)
 }

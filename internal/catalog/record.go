@@ -27,6 +27,7 @@ const (
 	kindExpectedFronts
 	kindOrderNote
 	kindResumption
+	kindCrew
 )
 
 // A founding gives a cluster its identity. Only the first one counts.
@@ -128,6 +129,8 @@ func decodeRecord(data []byte) (record any, err error) {
 		record = opening{}
 	case kindEnrolment:
 		record = readEnrolment(r)
+	case kindCrew:
+		record = readCrew(r)
 	case kindPairs:
 		record = readPairs(r)
 	case kindResumption:

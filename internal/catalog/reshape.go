@@ -22,6 +22,7 @@ func (l *leader) reshape() {
 		return
 	}
 	l.reshapeAt = l.env.Now() + reshapePeriod
+	l.noteOutages()
 	if l.shards == nil {
 		if capacity := placement.Capacity(l.spares()); capacity >= l.cfg.Nodes/placement.GroupSize {
 			if first, err := l.planFirst(capacity, placement.ZonesApart); err == nil {
@@ -109,7 +110,6 @@ func (l *leader) groupsByNode() map[string]index.GroupID {
 
 // movedNodes returns the nodes whose addresses or zone differ from the map's.
 // Two processes that claim one name move nothing, for as long as the known one reports.
-// The map keeps the addresses of a pair until that has ended, so that a restart in place can be told from a second process.
 func (l *leader) movedNodes() map[string]index.Node {
 	reporting := map[index.Node]bool{}
 	for _, s := range l.sessions {
@@ -118,8 +118,7 @@ func (l *leader) movedNodes() map[string]index.Node {
 	moved := map[string]index.Node{}
 	for _, g := range l.groups() {
 		for _, node := range g.Nodes {
-			_, place := l.pairs.find(node.Name)
-			if s := l.latest[node.Name]; l.up(s) && !reporting[node] && place < 0 {
+			if s := l.latest[node.Name]; l.up(s) && !reporting[node] {
 				moved[node.Name] = s.Node
 			}
 		}
@@ -196,11 +195,22 @@ func (l *leader) silence(name string) time.Duration {
 	return l.env.Now() - l.since
 }
 
+// noteOutages finds the groups that have no whole copy up. As such an outage ends, sound nodes are only a moment behind the first.
+func (l *leader) noteOutages() {
+	for _, g := range l.groups() {
+		whole := func(n index.Node) bool { return l.up(l.latest[n.Name]) && l.complete(l.latest[n.Name], l.shards) }
+		if !slices.ContainsFunc(g.Nodes, whole) && l.shards.Owns(g.ID) {
+			l.outageAt[g.ID] = l.env.Now()
+		}
+	}
+}
+
+// replaceSilent counts a node's silence only since its group's last outage.
 func (l *leader) replaceSilent() {
 	spares := l.spares()
 	for _, g := range l.groups() {
 		for _, node := range g.Nodes {
-			if l.silence(node.Name) < l.cfg.ReplaceAfter || l.mayRunElsewhere(g) {
+			if min(l.silence(node.Name), l.env.Now()-l.outageAt[g.ID]) < l.cfg.ReplaceAfter || l.disputed() {
 				continue
 			}
 			if next, why, err := l.planReplacement(g, node.Name, spares, placement.ZonesApart); err == nil {
@@ -209,19 +219,6 @@ func (l *leader) replaceSilent() {
 			}
 		}
 	}
-}
-
-// mayRunElsewhere reports whether a node of g that is at another address than the published one is all that is up, or is one of a pair.
-// Its first process may be cut off with the silent nodes, and they would go on answering without knowing that they were replaced.
-func (l *leader) mayRunElsewhere(g index.Group) bool {
-	up := slices.DeleteFunc(slices.Clone(g.Nodes), func(n index.Node) bool { return !l.up(l.latest[n.Name]) })
-	published := l.mapAt(l.state.Published)
-	return published != nil && slices.ContainsFunc(published.Group(g.ID).Nodes, func(n index.Node) bool {
-		_, place := l.pairs.find(n.Name)
-		return (place >= 0 || len(up) == 1) && slices.ContainsFunc(l.sessions, func(s *session) bool {
-			return s.Node.Name == n.Name && s.Node.Mesh != n.Mesh && l.up(s)
-		})
-	})
 }
 
 // planReplacement gives a node's place to a spare, or to a node that is leaving g and still has its shards.

@@ -37,8 +37,12 @@ func Refound(t table.Writer, newest table.Reader) error {
 	old, stateErr := readState(t)
 	err = cmp.Or(err, stateErr, notes.load(newest))
 	lastMap, hadMap := newest.Get(mapKey)
+	lastCrew, hadCrew := t.Get(crewKey)
 	space := []byte{table.CatalogSpace}
 	t.DeleteRange(space, table.PrefixEnd(space))
+	if hadCrew {
+		t.Set(crewKey, lastCrew) // the old nodes may still be answering
+	}
 	if hadMap {
 		t.Set(mapKey, lastMap) // only for its keys, which readers have pinned
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"sort"
+	"strings"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
@@ -118,6 +119,9 @@ func (l *leader) counts(s *session) bool { return l.reachedTarget(s) && !s.Grant
 
 // obstacle returns why the round cannot take its next step, or nil. The reason is built only when asked for.
 func (l *leader) obstacle() func() string {
+	if l.disputed() {
+		return l.describeDispute
+	}
 	if l.target < l.cancelledAt && l.targetMap != l.publishedMap {
 		return func() string { return "waiting for the map that cancels a move" }
 	}
@@ -137,6 +141,9 @@ func (l *leader) obstacle() func() string {
 		if !l.pairHasTarget(p) {
 			return p.describe
 		}
+	}
+	if name := l.stranded(); name != "" {
+		return func() string { return describeStranded(name) }
 	}
 	for _, s := range l.sessions {
 		if !s.contradicted && s.Durable.Position > l.applied {
@@ -217,6 +224,9 @@ func (l *leader) describeGroup(group index.Group) string {
 
 // stalled tells operators why nothing is being acknowledged, if so.
 func (l *leader) stalled() string {
+	if l.disputed() {
+		return l.describeDispute()
+	}
 	if reason := l.disagreement(); reason != "" {
 		return reason
 	}
@@ -229,15 +239,16 @@ func (l *leader) stalled() string {
 	if l.env.Now()-l.committingAt >= stallAfter {
 		return "a majority of the catalog's members is not writing the log, so free or mend the members' disks"
 	}
+	var reasons []string
 	if !l.vouched && l.env.Now()-l.since >= stallAfter {
-		return "waiting for a majority of some group to agree with the catalog's log; until then no node answers: start the nodes that are down, or replace them"
+		reasons = append(reasons, "waiting for a majority of some group to agree with the catalog's log; until then no node answers: start the nodes that are down, or replace them")
 	}
 	if l.open() && l.env.Now()-l.openedAt >= stallAfter {
 		if reason := l.obstacle(); reason != nil {
-			return reason()
+			reasons = append(reasons, reason())
 		}
 	}
-	return ""
+	return strings.Join(reasons, "; also ")
 }
 
 // oldestNeeded returns where the log may be trimmed to. A sixteenth of the retention is

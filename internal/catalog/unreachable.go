@@ -2,9 +2,11 @@ package catalog
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
 const (
@@ -23,6 +25,8 @@ type unreachableNodes struct {
 	leader    loop.Addr
 	nodes     map[string]reportSpan
 	restUntil time.Duration
+	// renewals counts the replies that may have renewed a term. A leader that was there all along must hear of them.
+	renewals uint64
 }
 
 // A reportSpan is when an unbroken series of reports to this follower began and last went on.
@@ -40,7 +44,18 @@ func (c *Catalog) noteUnreachable(name string) {
 	c.unreachable.nodes[name] = s
 }
 
-// claimLeadIfUnreachable asks for the lead if a majority of a group that owns slots cannot reach the leader.
+// redirect is a follower's reply to a report. One that has no leader says so, which can renew the node's term.
+func (c *Catalog) redirect(report replication.Report) replication.Redirect {
+	c.noteUnreachable(report.Node.Name)
+	reply := replication.Redirect{Leader: c.member.Leader()}
+	if reply.Leader == "" && report.Cluster == c.state.Cluster && slices.Contains(c.member.Status().Members, c.cfg.Self) {
+		reply.Incarnation, reply.Sent = report.Incarnation, report.Sent
+		c.unreachable.renewals++
+	}
+	return reply
+}
+
+// claimLeadIfUnreachable asks for the lead if a group that owns slots has no majority at the leader, and a node that cannot reach it.
 func (c *Catalog) claimLeadIfUnreachable() {
 	now := c.env.Now()
 	if leader := c.member.Leader(); leader != c.unreachable.leader {
@@ -50,14 +65,20 @@ func (c *Catalog) claimLeadIfUnreachable() {
 	if len(c.unreachable.nodes) == 0 || c.shards == nil || c.unreachable.leader == c.cfg.Self || now < c.unreachable.restUntil {
 		return
 	}
+	holding := map[string]bool{}
+	for _, name := range c.holders {
+		holding[name] = true
+	}
 	for _, group := range c.shards.Groups {
-		count := 0
+		count, leased := 0, 0
 		for _, node := range group.Nodes {
 			if s := c.unreachable.nodes[node.Name]; s.last-s.first >= unreachableAfter {
 				count++
+			} else if holding[node.Name] {
+				leased++
 			}
 		}
-		if count >= group.Majority() && c.shards.Owns(group.ID) {
+		if count > 0 && leased < group.Majority() && count+leased >= group.Majority() && c.shards.Owns(group.ID) {
 			c.cfg.Log.Warn("asking for the lead, since nodes cannot reach the leader", "group", group.ID)
 			c.unreachable.restUntil = now + claimRest
 			c.member.Claim()

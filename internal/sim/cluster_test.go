@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"fmt"
+	"hash/crc32"
 	"log/slog"
 	"slices"
 	"testing"
@@ -19,6 +20,7 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/proto/replication"
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
 
@@ -40,6 +42,8 @@ type cluster struct {
 	// twins are second processes under the names of nodes.
 	twins   []*world.Process
 	catalog []loop.Addr
+	// reboots is raised so that nodes which start from then on cannot show that their predecessors have ended.
+	reboots int
 
 	// seen is the newest position that any member has known to be published.
 	seen index.Position
@@ -208,8 +212,10 @@ func (c *cluster) zone(n int) string {
 
 func (c *cluster) bootNode(n int, self loop.Addr) world.Boot {
 	return func(env loop.Env, fs vfs.FS, log *slog.Logger) (world.Program, error) {
+		machine := uint64(c.reboots)<<32 | uint64(crc32.ChecksumIEEE([]byte(self)))
 		opened, err := replica.Open(env, replica.Config{
 			Node:    index.Node{Name: fmt.Sprint(auth.Node, n+1), Mesh: string(self), Zone: c.zone(n)},
+			Footing: replication.Footing{machine, machine},
 			Catalog: c.catalog, FS: fs, Dir: "node", OpenStore: c.openStore(self), Log: log,
 		})
 		return node{opened}, err

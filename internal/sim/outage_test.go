@@ -429,27 +429,34 @@ func (c *cluster) backup() []byte {
 	return backup.Bytes()
 }
 
+// refound starts a closed cluster from a backup, with empty nodes.
+func refound(old *cluster, backup []byte) *cluster {
+	w := old.w
+	c := newCluster(old.T, w, old.shape)
+	c.providers, c.history.providers, c.calm, c.closed = old.providers, old.providers, true, true
+	for _, p := range c.providers { // their chains are read again, without what they had removed
+		p.reset, c.history.resetAt[p.id] = true, old.history.states[len(old.history.states)-1].stages[p.id]
+	}
+	crash(append(c.servers(), c.operator)...)
+	restorer := w.Add("restorer", auth.Admin, func(_ loop.Env, fs vfs.FS, _ *slog.Logger) (world.Program, error) {
+		return nil, errors.Join(admin.Restore(fs, "catalog", bytes.NewReader(backup), true, nil), context.Canceled)
+	})
+	restorer.Start()
+	for _, p := range c.servers() {
+		p.Disk.Restore(world.Image{})
+	}
+	c.members[0].Disk.Restore(restorer.Disk.Image())
+	start(append(c.servers(), c.operator)...)
+	return c
+}
+
 func TestWithoutTheCatalogARestoreThatIsNotOpenStaysClosed(t *testing.T) {
 	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
 		old := quietCluster(t, w, 3, 0)
 		backup := old.backup()
 		crash(append(old.servers(), old.operator)...)
 
-		c := newCluster(t, w, old.shape)
-		c.providers, c.history.providers, c.calm, c.closed = old.providers, old.providers, true, true
-		for _, p := range c.providers { // their chains are read again, without what they had removed
-			p.reset, c.history.resetAt[p.id] = true, old.history.states[len(old.history.states)-1].stages[p.id]
-		}
-		crash(append(c.servers(), c.operator)...)
-		restorer := w.Add("restorer", auth.Admin, func(_ loop.Env, fs vfs.FS, _ *slog.Logger) (world.Program, error) {
-			return nil, errors.Join(admin.Restore(fs, "catalog", bytes.NewReader(backup), true, nil), context.Canceled)
-		})
-		restorer.Start()
-		for _, p := range c.servers() {
-			p.Disk.Restore(world.Image{})
-		}
-		c.members[0].Disk.Restore(restorer.Disk.Image())
-		start(append(c.servers(), c.operator)...)
+		c := refound(old, backup)
 		c.awaitAcknowledged()
 
 		mend := w.Split(c.nodes, c.members)

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
 
@@ -123,28 +122,19 @@ func TestAPairEndsWhenOneOfItIsRestartedInPlace(t *testing.T) {
 	})
 }
 
-func TestAPairThatIsLostHoldsUpNobodyOnceItsCureIsFollowed(t *testing.T) {
+func TestAPairThatIsLostNeedsNoOperator(t *testing.T) {
 	world.ForSeeds(t, 4, func(t *testing.T, w *world.World) {
 		c, down, numbers := pairedCluster(t, w)
 		pair := c.numbered(numbers)
 		crash(pair...)
 		start(down)
+		c.change()
 		if w.Chance(0.5) {
 			c.moveNode(numbers[0])
+			c.await("the status to name the pair", func() bool { return strings.Contains(c.status.Stalled, "may still be answering together") })
 		} else {
 			pair[0].Disk.Restore(world.Image{})
 			start(pair[0])
-		}
-		c.change()
-		c.await("the status to name the cure", func() bool {
-			return strings.Contains(c.status.Stalled, "start both, or start one and replace the other")
-		})
-		if w.Chance(0.5) {
-			start(pair[1])
-		} else {
-			c.startSpares()
-			w.Run(time.Second)
-			c.orders = append(c.orders, control.Order{ReplaceNode: string(pair[1].Addr)})
 		}
 		c.awaitAcknowledged()
 	})

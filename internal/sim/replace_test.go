@@ -37,9 +37,34 @@ func TestASpareThatIsBehindIsNotComplete(t *testing.T) {
 	})
 }
 
+func TestAReplacedNodeKeepsItsShardsUntilItsSuccessorHasThem(t *testing.T) {
+	world.ForSeeds(t, 3, func(t *testing.T, w *world.World) {
+		c := trimmedCluster(t, w)
+		old := slices.Clone(c.nodes)
+		c.startSpares()
+		c.await("the spares", func() bool { return len(c.status.Nodes) == 6 && c.allReady() })
+		mend := w.Split(c.nodes[3:], old)
+		c.give(replacementOf(old[0]))
+		c.awaitProgress()
+		w.Run(2 * time.Second)
+		for _, p := range old[1:] {
+			p.Crash(false)
+			p.Disk.Restore(world.Image{})
+			p.Start()
+		}
+		mend()
+		c.awaitProgress()
+		c.awaitRecovery()
+		c.await("the replaced node to be an empty spare", func() bool {
+			n := c.nodeStatus(old[0])
+			return n.Leaving == 0 && n.Group == 0 && n.Entries == 0
+		})
+	})
+}
+
 // No node can copy from another, so each must still have all that it had.
 func TestCancelTakesBackSeatingsThatAreNotPublished(t *testing.T) {
-	for name, trade := range map[string]bool{"a spare": false} {
+	for name, trade := range map[string]bool{"a spare": false, "a trade": true} {
 		t.Run(name, func(t *testing.T) {
 			world.ForSeeds(t, 4, func(t *testing.T, w *world.World) {
 				c := clusterWithSpares(t, w, 9, map[bool]int{false: 1}[trade])

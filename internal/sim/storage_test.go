@@ -45,14 +45,14 @@ func TestAGroupOutlastsReadErrorsOnAllItsDisks(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
 				c := settledCluster(t, w)
+				if restart {
+					crash(c.nodes...) // which may bring back files whose removal was not synced
+				}
 				var before [][]string
 				for _, p := range c.nodes {
 					before, p.Disk.Unreadable = append(before, c.storeFiles(p)), storeFile
 				}
-				if restart {
-					crash(c.nodes...)
-					start(c.nodes...)
-				}
+				start(c.nodes...)
 				w.Run(50 * time.Second)
 				for i, p := range c.nodes {
 					c.expectFilesKept(p, before[i])

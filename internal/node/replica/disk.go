@@ -168,7 +168,6 @@ func (d *disk) close() error {
 // adopt puts a newly opened disk to use.
 func (r *Replica) adopt(d *disk) {
 	r.disk = d
-	r.reopened = r.reopened || len(d.dutiesAhead().Held) > 0
 	for _, s := range d.suspects {
 		s.since = r.env.Now()
 	}

@@ -91,11 +91,14 @@ func (r *Replica) copyEntries() {
 	}
 }
 
-// entrySources returns the owners of some slots, at the newest addresses that the node knows
+// entrySources returns the owners of some slots and their leavers, at the newest addresses that the node knows
 // of. The publication of a new address may be waiting for this very copy.
 func (d *disk) entrySources(span index.Span) []index.Node {
 	owner := d.note.Map.Overlapping(span)[0].Owner
 	sources := slices.Clone(d.note.Map.Group(owner).Nodes)
+	for _, leaver := range d.note.Map.Group(owner).Leavers {
+		sources = append(sources, leaver.Node)
+	}
 	for _, newest := range d.dutiesAhead().Map.Group(owner).Nodes {
 		if i := slices.IndexFunc(sources, func(n index.Node) bool { return n.Name == newest.Name }); i >= 0 {
 			sources[i] = newest

@@ -41,6 +41,8 @@ type following struct {
 	pending []slice
 	// logged is what the write-ahead log holds, oldest first, one item a segment.
 	logged []loggedSegment
+	// mapsFrom is the version of the map that caused the last rewind.
+	mapsFrom uint64
 
 	appending  bool
 	writeTimes writeTimes
@@ -129,6 +131,7 @@ func (r *Replica) onFeed(feed replication.Feed) {
 	if feed.Cluster != r.cluster || feed.After != d.durable.Position || d.appending || d.records != nil || d.standsIn {
 		return
 	}
+	feed.Changes = withoutMapsBefore(d.mapsFrom, feed.Changes)
 	if d.digest.Differs(feed.AfterDigest) {
 		if d.mismatch == nil {
 			d.mismatch = fmt.Errorf("its outcomes through position %d differ from the catalog's; start it with an empty folder", feed.After)

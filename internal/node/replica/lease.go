@@ -27,6 +27,7 @@ type contact struct {
 	// answeredUntil is catalogSilence past the last reply of a leader that gives out the published position.
 	answeredUntil time.Duration
 	contradicted  bool
+	disputed      bool
 	keepAliveAt   time.Duration
 }
 
@@ -59,6 +60,7 @@ func (r *Replica) Resign() {
 // release hands back the lease. Grants still on their way name the old incarnation, and so are void.
 func (r *Replica) release() {
 	r.lease.until, r.lease.graceUntil, r.lease.enrollingUntil, r.peers.pair = 0, 0, 0, replication.Pair{}
+	r.peers.term = term{}
 	clear(r.peers.held)
 	r.show()
 	r.report(replication.RequestRelease)
@@ -126,7 +128,7 @@ func (r *Replica) report(request replication.LeaseRequest) {
 		Leased: now < r.lease.until, Paced: now < d.pacedUntil, Granting: now < r.peers.grantedUntil, LeftPairs: r.peers.leftPairs,
 		Entries: uint64(stats.Entries), DiskBytes: uint64(stats.DiskBytes), Trouble: d.troubleText(), WriteTime: d.writeTimes.median(now),
 	}
-	m.Reopened = r.reopened
+	m.Footing = r.cfg.Footing
 	m.Lookups, m.SlowLookups = r.unreported.lookups.Swap(0), r.unreported.slow.Swap(0)
 	m.Crowding = r.crowdingProviders()
 	if v := r.vitals.Load(); v != nil {
@@ -152,6 +154,9 @@ func (r *Replica) sendToLeader(m replication.Message) {
 }
 
 func (r *Replica) onRedirect(from loop.Addr, m replication.Redirect) {
+	if m.Incarnation == r.lease.incarnation {
+		r.peers.term.noteLeaderless(from, m.Sent, r.env.Now())
+	}
 	if from == r.contact.leader {
 		r.contact.leader = ""
 		r.report(replication.RequestNotice)
@@ -194,7 +199,13 @@ func (r *Replica) onNotice(from loop.Addr, m replication.Notice) {
 	}
 	request, tell := r.notePrepare(m)
 	r.peers.notePair(m)
+	r.peers.term.noteNotice(m)
+	if len(m.Members) > 0 {
+		r.contact.disputed = m.LeaseDecision == replication.Disputed
+	}
 	switch {
+	case m.LeaseDecision == replication.Disputed:
+		r.lease.until, r.lease.enrollingUntil, r.prepared.known = 0, 0, false
 	case m.LeaseDecision == replication.Granted:
 		r.lease.until, r.lease.enrollingUntil = max(r.lease.until, m.Sent+replication.Lease), 0
 		r.lease.graceUntil = max(r.lease.graceUntil, m.Sent+m.Grace())

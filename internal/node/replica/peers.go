@@ -36,6 +36,7 @@ type peerLeases struct {
 	// grantedUntil is when the leases of this process, and of any that it succeeds, have run out.
 	grantedUntil time.Duration
 
+	term term
 	pair replication.Pair
 	// leftPairs is the newest pair that this process will never be in again.
 	leftPairs index.Position
@@ -62,7 +63,7 @@ func namesOf(nodes []index.Node) []string {
 
 // takesPart reports whether this process may speak for its name in its group.
 func (r *Replica) takesPart() bool {
-	return r.prepared.known && r.disk != nil && len(r.disk.members()) > 0
+	return r.prepared.known && r.env.Now() < r.peers.term.until && r.disk != nil && len(r.disk.members()) > 0
 }
 
 // agreesOn reports whether the node takes part in the group that a request names.

@@ -37,7 +37,7 @@ type snapshot struct {
 
 	// leasedUntil counts peer leases too. Past it and until askableUntil, the node can answer after asking the leader.
 	leasedUntil, askableUntil, heardUntil time.Duration
-	contradicted                          bool
+	contradicted, disputed                bool
 }
 
 // show lets lookups see the node's present state. Before a view is released, show must have replaced it.
@@ -45,7 +45,7 @@ func (r *Replica) show() {
 	r.peers.bound, r.peers.usableUntil = r.peerBound()
 	next := snapshot{
 		leasedUntil: r.leasedUntil(), askableUntil: r.lease.enrollingUntil, graceUntil: r.graceUntil(),
-		heardUntil: r.contact.heardUntil, contradicted: r.contact.contradicted,
+		heardUntil: r.contact.heardUntil, contradicted: r.contact.contradicted, disputed: r.contact.disputed,
 	}
 	if d := r.disk; d != nil {
 		next.disk, next.view, next.duties = d, d.view, d.note.duties
@@ -126,10 +126,12 @@ func (r *Replica) Ready() error {
 		return errors.New("some of this node's files are damaged, or cannot be read")
 	case r.cfg.Front:
 		return r.frontReady(at)
+	case at.disputed:
+		return errors.New("another node holds changes that the catalog lacks, so none answers; `hushdex status` says what to do")
 	case len(at.owned) == 0 && !r.inTouch(at.heardUntil):
 		return errors.New("this node is out of touch with the catalog, and reaches no node that is ready")
 	case len(at.owned) > 0 && now >= max(at.heardUntil, at.leasedUntil):
-		return errors.New("this node is out of touch with the catalog, and cannot answer without it: that needs every node of its group that was up when the catalog was last heard, none restarted since and none ahead of this one")
+		return errors.New("this node is out of touch with the catalog, and cannot answer without it: that needs every node of its group that was up when the catalog was last heard, none restarted since and none ahead of this one, and after 35 s a majority of the members too")
 	case at.Map == nil:
 		return errors.New("this node has no shard map yet")
 	case !at.Held.Includes(at.owned):

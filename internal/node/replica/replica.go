@@ -34,7 +34,8 @@ const (
 
 // Config describes a node.
 type Config struct {
-	Node index.Node
+	Node    index.Node
+	Footing replication.Footing
 	// Front is set for a front, which follows every record and is never given a shard.
 	Front bool
 	// Catalog lists some or all of the catalog's members.
@@ -59,8 +60,6 @@ type Replica struct {
 	targetDigest      replication.Digest
 	// disk is nil while a damaged or outdated one is being replaced.
 	disk *disk
-	// reopened is set if the process started on a folder that held shards.
-	reopened bool
 
 	contact    contact
 	lease      lease
@@ -149,6 +148,8 @@ func (r *Replica) receiveFromCatalog(from loop.Addr, m replication.Message) {
 		r.onReadIndexReply(m)
 	case replication.Feed:
 		r.onFeed(m)
+	case replication.CutFeed:
+		r.onCutFeed(m)
 	case replication.Trimmed:
 		r.onTrimmed(m)
 	case replication.Reach:

@@ -58,6 +58,8 @@ func (r *Replica) write() {
 	case len(d.pending) > 0 && d.position() < r.published:
 		r.storePublished()
 	case !canSave:
+	case r.mustRewind():
+		r.rewind()
 	case d.transfersDue(now):
 		r.storeTransfers()
 	case d.records != nil && d.records.page != nil:

@@ -42,12 +42,14 @@ type Feed struct {
 	AfterDigest, ThroughDigest Digest
 }
 
-func (m Feed) append(dst []byte) []byte {
+func (m Feed) append(dst []byte) []byte { return m.appendFields(append(dst, kindFeed)) }
+
+func (m Feed) appendFields(dst []byte) []byte {
 	size := 0
 	for i := range m.Changes {
 		size += m.Changes[i].Size()
 	}
-	dst = codec.AppendUint(codec.AppendUint(append(slices.Grow(dst, size), kindFeed), m.Cluster), m.After)
+	dst = codec.AppendUint(codec.AppendUint(slices.Grow(dst, size), m.Cluster), m.After)
 	dst = codec.AppendList(m.Through.Append(dst), m.Changes, index.Change.Append)
 	return codec.AppendUint(codec.AppendUint(dst, m.AfterDigest), m.ThroughDigest)
 }
@@ -58,6 +60,18 @@ func readFeed(r *codec.Reader) Message {
 		codec.Uint[Digest](r), codec.Uint[Digest](r),
 	}
 }
+
+// A CutFeed is a Feed that leaves out some slots, and says which. A node that wants them by now must not take it.
+type CutFeed struct {
+	Omitted index.Spans
+	Feed
+}
+
+func (m CutFeed) append(dst []byte) []byte {
+	return m.appendFields(m.Omitted.Append(append(dst, kindCutFeed)))
+}
+
+func readCutFeed(r *codec.Reader) Message { return CutFeed{index.ReadSpans(r), readFeed(r).(Feed)} }
 
 // Trimmed says that a member's log no longer reaches back to After.
 type Trimmed struct {

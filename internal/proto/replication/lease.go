@@ -62,8 +62,7 @@ type Report struct {
 	Granting bool
 	// LeftPairs is the newest Pair that the process will never be in again.
 	LeftPairs index.Position
-	// Reopened is set if the process started on a folder that held shards.
-	Reopened bool
+	Footing   Footing
 	// Crowding lists the providers that lookups have lately found past their share of a bucket.
 	Crowding []index.ProviderNumber
 	Vitals   Vitals
@@ -80,7 +79,7 @@ func (m Report) appendFields(dst []byte) []byte {
 	dst = codec.AppendBytes(codec.AppendUint(codec.AppendUint(dst, m.Entries), m.DiskBytes), m.Trouble)
 	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, m.Fronts), m.Digest), uint64(m.WriteTime))
 	dst = codec.AppendUint(codec.AppendUint(dst, m.Lookups), m.SlowLookups)
-	dst = codec.AppendBool(codec.AppendUint(codec.AppendBool(dst, m.Granting), m.LeftPairs), m.Reopened)
+	dst = m.Footing.Append(codec.AppendUint(codec.AppendBool(dst, m.Granting), m.LeftPairs))
 	return m.Vitals.append(codec.AppendUints(dst, m.Crowding))
 }
 
@@ -89,7 +88,7 @@ func readReport(r *codec.Reader) Message {
 		index.ReadNode(r), codec.Uint[ClusterID](r), codec.Uint[Incarnation](r), r.Uint64(),
 		codec.Uint[LeaseRequest](r), time.Duration(r.Uint64()), ReadMark(r), codec.Uint[PrepareID](r), r.Bool(), r.Bool(),
 		r.Uint64(), r.Bool(), r.Bool(), r.Uint64(), r.Uint64(), r.Text(), codec.Uint[FrontsDigest](r), codec.Uint[Digest](r), time.Duration(r.Uint64()),
-		r.Uint64(), r.Uint64(), r.Bool(), codec.Uint[index.Position](r), r.Bool(), codec.List(r, codec.Uint[index.ProviderNumber]), readVitals(r),
+		r.Uint64(), r.Uint64(), r.Bool(), codec.Uint[index.Position](r), ReadFooting(r), codec.List(r, codec.Uint[index.ProviderNumber]), readVitals(r),
 	}
 }
 
@@ -107,6 +106,8 @@ const (
 	Lagging
 	// Contradicted says that the node has followed another log. The notice's positions are left out.
 	Contradicted
+	// Disputed says that another node contradicts the log, so that this one may be in the past too. It must not answer.
+	Disputed
 )
 
 // A Notice tells a node how far to follow the log. The leader sends one when a round opens,
@@ -129,6 +130,8 @@ type Notice struct {
 	// Authoritative is set in the reply of a leader that is confirmed, vouched for and open.
 	// What the node told any leader before that report can publish nothing past Prepared.
 	Authoritative bool
+	// An authoritative reply renews the node's Term, unless the process is Unlisted: the catalog's log does not name it yet.
+	Unlisted bool
 	// Wary shortens a grant's grace from Lease to ShortGrace. Once the grace of all its grants is over, a node doubts
 	// every change that it has on disk, so that a round need not wait for the rest of its lease if it has died.
 	Wary bool
@@ -150,6 +153,7 @@ func (m Notice) append(dst []byte) []byte {
 	dst = codec.AppendUint(codec.AppendUint(dst, uint64(m.Sent)), m.LeaseDecision)
 	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, m.Published), m.Target), m.TargetDigest)
 	dst = codec.AppendBool(codec.AppendUint(codec.AppendUint(dst, m.Prepared), m.Prepare), m.Authoritative)
+	dst = codec.AppendBool(dst, m.Unlisted)
 	return codec.AppendList(m.Pair.append(codec.AppendBool(dst, m.Wary)), m.Members, func(a loop.Addr, dst []byte) []byte { return codec.AppendBytes(dst, a) })
 }
 
@@ -157,19 +161,26 @@ func readNotice(r *codec.Reader) Message {
 	return Notice{
 		codec.Uint[ClusterID](r), codec.Uint[Incarnation](r), r.Uint64(), time.Duration(r.Uint64()), codec.Uint[LeaseDecision](r),
 		codec.Uint[index.Position](r), codec.Uint[index.Position](r), codec.Uint[Digest](r),
-		codec.Uint[index.Position](r), codec.Uint[PrepareID](r), r.Bool(), r.Bool(), readPair(r),
+		codec.Uint[index.Position](r), codec.Uint[PrepareID](r), r.Bool(), r.Bool(), r.Bool(), readPair(r),
 		codec.List(r, func(r *codec.Reader) loop.Addr { return loop.Addr(r.Text()) }),
 	}
 }
 
 // A Redirect is a follower's reply to what only the leader can answer. Leader is empty if it knows of none.
-type Redirect struct{ Leader loop.Addr }
-
-func (m Redirect) append(dst []byte) []byte {
-	return codec.AppendBytes(append(dst, kindRedirect), m.Leader)
+type Redirect struct {
+	Leader loop.Addr
+	// Incarnation and Sent echo a report if the member is of the node's cluster and knows of no leader. A majority of such replies renews a Term.
+	Incarnation Incarnation
+	Sent        time.Duration
 }
 
-func readRedirect(r *codec.Reader) Message { return Redirect{loop.Addr(r.Text())} }
+func (m Redirect) append(dst []byte) []byte {
+	return codec.AppendUint(codec.AppendUint(codec.AppendBytes(append(dst, kindRedirect), m.Leader), m.Incarnation), uint64(m.Sent))
+}
+
+func readRedirect(r *codec.Reader) Message {
+	return Redirect{loop.Addr(r.Text()), codec.Uint[Incarnation](r), time.Duration(r.Uint64())}
+}
 
 // A ReadIndexRequest asks the leader for the published position. Its ID is random.
 type ReadIndexRequest struct{ ID uint64 }

@@ -11,6 +11,24 @@ import (
 // about as long for a group that has been without the catalog, and for a node that has just started.
 const PeerLease = time.Second
 
+// Term is how long a process may give and use peer leases, counted from when it sent the last report that the catalog renewed it for.
+// A cluster that goes on without such processes waits that long, which must leave it time to recover within a minute.
+const Term = 35 * time.Second
+
+// A Footing names what a process holds on its machine, and no other can meanwhile.
+type Footing [2]uint64
+
+// Shares reports whether two footings have something in common, so that they are of one process, or one began after the other had ended.
+func (f Footing) Shares(other Footing) bool { return f[0] == other[0] || f[1] == other[1] }
+
+// Append encodes f.
+func (f Footing) Append(dst []byte) []byte {
+	return codec.AppendUint(codec.AppendUint(dst, f[0]), f[1])
+}
+
+// ReadFooting decodes a Footing.
+func ReadFooting(r *codec.Reader) Footing { return Footing{r.Uint64(), r.Uint64()} }
+
 // A PeerRequest asks a node of the sender's group for a peer lease. It is how a node reads while the catalog is away.
 type PeerRequest struct {
 	Cluster     ClusterID

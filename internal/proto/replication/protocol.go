@@ -88,6 +88,7 @@ const (
 	kindPeerRequest
 	kindPeerGrant
 	kindReach
+	kindCutFeed
 )
 
 var decoders = [...]func(*codec.Reader) Message{
@@ -97,6 +98,7 @@ var decoders = [...]func(*codec.Reader) Message{
 	kindReadIndexRequest: readReadIndexRequest,
 	kindReadIndexReply:   readReadIndexReply,
 	kindFetch:            readFetch,
+	kindCutFeed:          readCutFeed,
 	kindFeed:             readFeed,
 	kindTrimmed:          readTrimmed,
 	kindRecordsRequest:   readRecordsRequest,

@@ -1,0 +1,176 @@
+package catalog
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/catalog/table"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/codec"
+	"github.com/hushdex/hushdex/internal/proto/replication"
+)
+
+// Nodes that are cut off together answer by peer leases, and other processes may take their names meanwhile. So a process
+// takes part in peer leases only for a term that the catalog renews, and the log lists it first. Before the cluster goes on without
+// a whole group or a pair, one of its names must be accounted for: each process listed under it has answered, has ended, or is past its term.
+
+// termWait is when a term and the last peer lease given in it have surely run out, on a clock that runs up to a tenth faster.
+const termWait = (replication.Term + replication.PeerLease) * 11 / 10
+
+// A hand is a node's process, and any that has since been started on the same footing.
+type hand struct {
+	Name    string
+	Footing replication.Footing
+}
+
+// crew is the hands that may have a term. It is a record, which replaces the list, and the row that keeps it.
+type crew []hand
+
+var crewKey = []byte{table.CatalogSpace, 'c'}
+
+func (c crew) append(dst []byte) []byte {
+	return codec.AppendList(dst, c, func(h hand, dst []byte) []byte { return h.Footing.Append(codec.AppendBytes(dst, h.Name)) })
+}
+
+func readCrew(r *codec.Reader) crew {
+	return codec.List(r, func(r *codec.Reader) hand { return hand{r.Text(), replication.ReadFooting(r)} })
+}
+
+// A term is what a leader knows of a hand.
+type term struct {
+	footing replication.Footing
+	// listedAt is the position of the first crew that has the hand, or 0 until that is proposed.
+	listedAt index.Position
+	until    time.Duration
+	// renewedFor is the incarnation that this leader last renewed the term for.
+	renewedFor replication.Incarnation
+	// latest is the last session heard from the hand, or from a process whose footing shows that the hand has ended.
+	latest *session
+}
+
+// crewing is a leader's part in keeping the crew.
+type crewing struct {
+	terms map[string][]*term
+	// crewAt is the position of the last crew proposed. No other is proposed until it is committed.
+	crewAt      index.Position
+	crewChanged bool
+}
+
+func (l *leader) inheritTerms() {
+	l.terms = map[string][]*term{}
+	for _, h := range l.crew {
+		l.terms[h.Name] = append(l.terms[h.Name], &term{footing: h.Footing, listedAt: l.committed, until: l.since + termWait})
+	}
+}
+
+// termOf returns the term of s's own hand, or nil.
+func (l *leader) termOf(s *session) *term {
+	terms := l.terms[s.Node.Name]
+	if i := slices.IndexFunc(terms, func(t *term) bool { return t.footing == s.Footing }); i >= 0 {
+		return terms[i]
+	}
+	return nil
+}
+
+// noteHand takes a report.
+func (l *leader) noteHand(s *session) {
+	if l.termOf(s) == nil && l.up(s) {
+		l.terms[s.Node.Name], l.crewChanged = append(l.terms[s.Node.Name], &term{footing: s.Footing}), true
+	}
+	for _, t := range l.terms[s.Node.Name] {
+		if t.footing.Shares(s.Footing) {
+			t.latest = s
+		}
+		if t.renewedFor == s.Incarnation && s.LeaseRequest == replication.RequestRelease {
+			t.until = min(t.until, s.heardAt+leaseWait)
+		}
+	}
+}
+
+// renewTerm reports whether the reply to s renews its term, which every later leader must know of.
+func (l *leader) renewTerm(s *session) bool {
+	t := l.termOf(s)
+	if t == nil || t.listedAt == 0 || t.listedAt > l.committed || !l.up(s) {
+		return false
+	}
+	t.until, t.renewedFor = l.env.Now()+termWait, s.Incarnation
+	return true
+}
+
+// prolongTerms is for when members have told nodes that there is no leader, which renews terms too.
+func (l *leader) prolongTerms() {
+	for _, terms := range l.terms {
+		for _, t := range terms {
+			t.until = l.env.Now() + termWait
+		}
+	}
+}
+
+func (l *leader) hasTerm(s *session) bool {
+	t := l.termOf(s)
+	return t != nil && l.env.Now() < t.until
+}
+
+// proposeCrew lists the new hands, and drops those that are gone and past their terms.
+func (l *leader) proposeCrew() {
+	for name, terms := range l.terms {
+		kept := slices.DeleteFunc(terms, func(t *term) bool {
+			return l.env.Now() >= t.until && (!l.up(t.latest) || t.latest.Footing != t.footing)
+		})
+		l.terms[name], l.crewChanged = kept, l.crewChanged || len(kept) < len(terms)
+		if len(kept) == 0 {
+			delete(l.terms, name)
+		}
+	}
+	if !l.crewChanged || l.crewAt > l.committed {
+		return
+	}
+	var next crew
+	for _, name := range slices.Sorted(maps.Keys(l.terms)) {
+		for _, t := range l.terms[name] {
+			next = append(next, hand{name, t.footing})
+		}
+	}
+	at, ok := l.propose(next.append(recordOf(kindCrew)))
+	if !ok {
+		return
+	}
+	l.crewAt, l.crewChanged = at, false
+	for _, terms := range l.terms {
+		for _, t := range terms {
+			if t.listedAt == 0 {
+				t.listedAt = at
+			}
+		}
+	}
+}
+
+// accounted reports whether each hand of a name is past its term, or is spoken for by a session that passes a test.
+func (l *leader) accounted(name string, passes func(*session) bool) bool {
+	return !slices.ContainsFunc(l.terms[name], func(t *term) bool { return l.env.Now() < t.until && !passes(t.latest) })
+}
+
+// stranded returns a node that may be answering with its peers, unaware of the round, or "". Before the first
+// map, the crew is that of a backup, and nothing says which of them were a group.
+func (l *leader) stranded() string {
+	if l.publishedMap == nil {
+		for _, name := range slices.Sorted(maps.Keys(l.terms)) {
+			if !l.accounted(name, l.up) {
+				return name
+			}
+		}
+		return ""
+	}
+	for _, g := range l.publishedMap.Groups {
+		if !slices.ContainsFunc(g.Nodes, func(n index.Node) bool { return l.accounted(n.Name, l.counts) }) && l.publishedMap.Owns(g.ID) {
+			return g.Nodes[0].Name
+		}
+	}
+	return ""
+}
+
+func describeStranded(name string) string {
+	return fmt.Sprintf("waiting up to %v for an earlier process of node %q, which may be cut off and still answering with its group", termWait.Round(time.Second), name)
+}

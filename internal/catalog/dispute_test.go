@@ -1,0 +1,28 @@
+package catalog
+
+import (
+	"testing"
+
+	"github.com/hushdex/hushdex/internal/proto/replication"
+)
+
+func TestANodeThatIsFurtherStopsAllUntilItIsEmptied(t *testing.T) {
+	s := newStage(t)
+	s.nodes[0].report.Durable.Position += 1000
+	s.expectDecision(s.nodes[1], replication.Disputed)
+	s.nodes[0].Crash(false)
+	published := s.commit()
+	s.notWithin(3*leaseWait, "the step is published", published)
+	s.expectDecision(s.nodes[1], replication.Disputed)
+	s.startNode("a")
+	s.within(2*soon, "the step is published", published)
+	s.expectDecision(s.nodes[1], replication.Granted)
+}
+
+func TestANodeOfAnotherClusterOrOfNoGroupStopsNobody(t *testing.T) {
+	s := newStage(t)
+	s.nodes[0].report.Cluster = 2
+	s.startNode("d").report.Durable.Position = 1000
+	s.within(2*leaseWait, "the step is published", s.commit())
+	s.expectDecision(s.nodes[1], replication.Granted)
+}

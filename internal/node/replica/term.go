@@ -1,0 +1,40 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/proto/replication"
+)
+
+// A term is the time for which a process may take part in peer leases. It cannot tell a catalog that is down from one that is
+// going on without it, so the term ends, and the catalog waits that out. A leader renews it, as does a majority that has none.
+type term struct {
+	until time.Duration
+	// voters are the catalog's members, as the leader that last renewed the term listed them.
+	voters []loop.Addr
+	// leaderless are those that had no leader when they got the report that was sent at asked.
+	leaderless []loop.Addr
+	asked      time.Duration
+}
+
+func (t *term) noteNotice(m replication.Notice) {
+	if m.Authoritative && !m.Unlisted {
+		t.until, t.voters = max(t.until, m.Sent+replication.Term), m.Members
+	}
+}
+
+// noteLeaderless renews only a term that still runs, since the catalog forgets a process whose term is over.
+func (t *term) noteLeaderless(member loop.Addr, asked, now time.Duration) {
+	if asked > t.asked {
+		t.asked, t.leaderless = asked, nil
+	}
+	if asked < t.asked || asked > now || now >= t.until || !slices.Contains(t.voters, member) || slices.Contains(t.leaderless, member) {
+		return
+	}
+	t.leaderless = append(t.leaderless, member)
+	if len(t.leaderless) > len(t.voters)/2 {
+		t.until = max(t.until, asked+replication.Term)
+	}
+}

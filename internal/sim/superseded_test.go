@@ -1,0 +1,185 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/proto/replication"
+	"github.com/hushdex/hushdex/internal/sim/world"
+)
+
+// In these tests the cluster goes on without nodes that are only cut off. Readers go on asking those, and check every answer.
+
+// replaceLeaderSometimes also has all members start anew, so that the next leader knows only what the log says.
+func (c *cluster) replaceLeaderSometimes() {
+	if c.w.Chance(0.5) {
+		crash(c.members...)
+		start(c.members...)
+	}
+}
+
+func TestWithoutTheCatalogAPairIsOutlived(t *testing.T) {
+	world.ForSeeds(t, 6, func(t *testing.T, w *world.World) {
+		c, down, numbers := pairedCluster(t, w)
+		pair := c.numbered(numbers)
+		w.Split(pair, append(slices.Clone(c.members), down))
+		start(down)
+		var others []*world.Process
+		for _, n := range numbers[:w.Rand.IntN(3)] {
+			others = append(others, c.startTwin(n, world.Pick(w, []world.Image{{}, c.nodes[n].Disk.Image()})))
+		}
+		c.startSpares()
+		w.Split(pair, append(others, c.nodes[3:]...))
+		w.Run(w.Upto(5 * time.Second))
+		c.replaceLeaderSometimes()
+		c.publishChanges()
+		w.Run(time.Second)
+		c.expectRefusing(pair...)
+	})
+}
+
+func TestWithoutTheCatalogAWholeGroupIsOutlived(t *testing.T) {
+	world.ForSeeds(t, 6, func(t *testing.T, w *world.World) {
+		c := quietCluster(t, w, 3, 0)
+		group := slices.Clone(c.nodes)
+		for n, p := range group { // one by one, so that the first has long had no lease
+			w.Split([]*world.Process{p}, c.members)
+			w.Split(group, []*world.Process{c.startTwin(n, p.Disk.Image())})
+			w.Run(w.Millis(0, 0, 1000, 5000))
+		}
+		c.replaceLeaderSometimes()
+		c.publishChanges()
+		w.Run(time.Second)
+		c.expectRefusing(group...)
+	})
+}
+
+// The old nodes are left running, and the new cluster's are others of the same names.
+func TestWithoutTheCatalogARestoreWaitsOutTheOldNodes(t *testing.T) {
+	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
+		old := quietCluster(t, w, 3, 0)
+		var survivors []*world.Process
+		for n := range 3 {
+			old.moveNode(n)
+			survivors = append(survivors, old.nodes[n])
+			old.awaitRecovery()
+		}
+		w.Run(pastLease)
+		old.publishChanges()
+		w.Run(time.Second)
+		backup := old.backup()
+		crash(slices.Concat(old.members, old.workers, []*world.Process{old.operator})...)
+		c := refound(old, backup)
+		w.Split(survivors, c.servers())
+		w.Run(pastLease)
+		old.expectAnswering(survivors...)
+		c.awaitAcknowledged()
+		old.expectRefusing(survivors...)
+	})
+}
+
+func TestWithoutTheCatalogsLeaderLookupsOutlastATerm(t *testing.T) {
+	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
+		c := quietCluster(t, w, 3, 0)
+		for _, m := range c.members {
+			w.Split([]*world.Process{m}, c.members)
+		}
+		for end := w.Now() + 3*replication.Term; w.Now() < end; w.Run(w.Upto(3 * time.Second)) {
+			c.expectAnswering(c.nodes...)
+		}
+		crash(c.members[:len(c.members)/2+1]...)
+		w.Run(replication.Term * 11 / 10)
+		c.expectRefusing(c.nodes...)
+	})
+}
+
+func TestAGroupThatIsRestartedWaitsOnlyIfItsMachinesWere(t *testing.T) {
+	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
+		c := quietCluster(t, w, 3, 0)
+		for _, limit := range []time.Duration{15 * time.Second, recoveryTimeout} {
+			began := w.Now()
+			crash(c.servers()...)
+			start(c.servers()...)
+			c.await("lookups", c.allReady)
+			ready := w.Now() - began
+			c.publishChanges()
+			if took := w.Now() - began; ready > 15*time.Second || took > limit {
+				t.Fatalf("after %d reboots, lookups took %v and acknowledgements %v", c.reboots, ready, took)
+			}
+			c.reboots++
+		}
+	})
+}
+
+func TestNoNodeAnswersWhileAnotherContradictsTheCatalog(t *testing.T) {
+	world.ForSeeds(t, 4, func(t *testing.T, w *world.World) {
+		c := readyCluster(t, w)
+		behind := c.nodesOf(1)[:2]
+		w.Run(5 * time.Second)
+		var images []world.Image
+		rolledBack := slices.Concat(c.members, behind)
+		for _, p := range rolledBack {
+			images = append(images, p.Disk.Image())
+		}
+		c.publishChanges()
+		crash(append(c.servers(), c.operator)...)
+		for i, p := range rolledBack {
+			p.Disk.Restore(images[i])
+		}
+		c.shape.Policing = false // nobody may write to the rolled-back log, since the checker knows only one history
+		start(append(rolledBack, c.operator)...)
+		w.Run(w.Upto(time.Second))
+		witnesses := slices.DeleteFunc(slices.Clone(c.nodes), func(p *world.Process) bool { return slices.Contains(behind, p) })
+		start(witnesses...)
+		w.Run(15 * time.Second)
+		crash(witnesses...)
+		w.Run(15 * time.Second)
+		c.expectRefusing(behind...)
+		if !strings.Contains(c.status.Stalled, "that the catalog lacks") {
+			t.Fatalf("the status says %q", c.status.Stalled)
+		}
+	})
+}
+
+func TestWithoutTheCatalogAPairAnswersDuringADrain(t *testing.T) {
+	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
+		c := quietCluster(t, w, 6, 0)
+		drained := c.nodesOf(1)
+		w.Split(drained, c.nodesOf(2))
+		crash(drained[0])
+		w.Run(pastLease + time.Second)
+		c.give(control.Order{DrainGroup: 1})
+		w.Run(2 * pastLease)
+		crash(c.members...)
+		w.Run(pastLease)
+		c.expectAnswering(drained[1:]...)
+	})
+}
+
+func TestALeaderThatOneNeededNodeCannotReachIsReplaced(t *testing.T) {
+	world.ForSeeds(t, 3, func(t *testing.T, w *world.World) {
+		c, _, numbers := pairedCluster(t, w)
+		w.Split(c.numbered(numbers[:1]), []*world.Process{c.leader()})
+		w.Run(pastLease)
+		c.publishChanges()
+	})
+}
+
+func TestAnOutageOfAWholeGroupCostsNoNodeItsPlace(t *testing.T) {
+	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
+		c := quietCluster(t, w, 3, 3)
+		group := c.nodesOf(1)
+		crash(group...)
+		w.Run(20 * time.Second)
+		start(group[0])
+		w.Run(3 * time.Second)
+		start(group[1:]...)
+		w.Run(10 * time.Second)
+		if !slices.Equal(c.nodesOf(1), group) {
+			t.Fatalf("the map is %+v", c.status.Map)
+		}
+	})
+}
