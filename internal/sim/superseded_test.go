@@ -78,6 +78,9 @@ func TestWithoutTheCatalogARestoreWaitsOutTheOldNodes(t *testing.T) {
 		old.expectAnswering(survivors...)
 		c.awaitAcknowledged()
 		old.expectRefusing(survivors...)
+		c.closed, c.orders = false, []control.Order{{Open: true}}
+		c.awaitRecovery()
+		w.Run(time.Second)
 	})
 }
 
