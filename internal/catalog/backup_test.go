@@ -332,3 +332,30 @@ func TestRestoreThatUndoesAnOrderStaysClosed(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoreSucceedsOnlyWhatItKept(t *testing.T) {
+	s := newStage(t)
+	operator := s.startClient("operator", auth.Admin, s.members...)
+	save := func() (table.Rows, []byte, Vintage) {
+		s.commit()
+		s.w.Run(soon)
+		backup := s.mustBackUp(operator)
+		rows := s.rowsOf(backup)
+		err := DropSecret(rows)
+		v, readErr := ReadVintage(rows)
+		if err := errors.Join(err, readErr); err != nil {
+			t.Fatal(err)
+		}
+		return rows, backup, v
+	}
+	keep, backup, night := save()
+	_, _, production := save()
+	for drill := range 2 {
+		s.reindex(backup, keep)
+		var restored Vintage
+		keep, _, restored = save()
+		if restored.Succeeds(night) != nil || restored.Succeeds(production) == nil {
+			t.Errorf("restore %d against what it kept: %v; against a later state: %v", drill+1, restored.Succeeds(night), restored.Succeeds(production))
+		}
+	}
+}

@@ -77,11 +77,13 @@ type Catalog struct {
 	expected   expectedFronts
 	// restoredKeys are those of the cluster that a restore replaced. They go into the first shard map.
 	restoredKeys index.OHTTPKeys
-	// restored is the row that a restore with a reindex has left, if any.
+	// restored is the table's vintage when it was loaded.
 	restored Vintage
 	// resuming is set from a restore without a reindex until the first resumption.
 	resuming bool
-	notes    orderNotes
+	// rolledBack is set if the operator accepted that the restore undid orders.
+	rolledBack bool
+	lastNote   orderNote
 	// committed and applied are the newest records that state and the table reflect.
 	committed, applied index.Position
 	// afterApply holds what waits for the table, by rising position.

@@ -90,7 +90,7 @@ func (m machine) Load(t table.Reader, applied uint64) {
 		m.env.Halt(err)
 		return
 	}
-	if err = cmp.Or(m.notes.load(t), loadRow(t, vintageKey, &m.restored, readVintageRow)); err != nil {
+	if err = m.loadOrders(t); err != nil {
 		m.env.Halt(err)
 		return
 	}
@@ -129,7 +129,7 @@ func (m machine) Commit(e raftlog.Entry) {
 	case expectedFronts:
 		m.expected = record
 	case orderNote:
-		m.notes.last = record
+		m.lastNote = record
 	case resumption:
 		m.resuming = false
 	}

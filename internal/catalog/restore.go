@@ -32,10 +32,9 @@ func Refound(t table.Writer, newest table.Reader) error {
 	if rolledBack {
 		newest = t
 	}
-	var notes orderNotes
 	v, err := ReadVintage(newest)
 	old, stateErr := readState(t)
-	err = cmp.Or(err, stateErr, notes.load(newest))
+	err = cmp.Or(err, stateErr)
 	lastMap, hadMap := newest.Get(mapKey)
 	lastCrew, hadCrew := t.Get(crewKey)
 	space := []byte{table.CatalogSpace}
@@ -49,8 +48,7 @@ func Refound(t table.Writer, newest table.Reader) error {
 	if rolledBack {
 		t.Set(rollbackKey, nil)
 	}
-	t.Set(keptNoteKey, notes.newest().append(nil))
-	t.Set(vintageKey, Vintage{Origin: v.Origin, Refoundings: v.Refoundings + 1}.append(nil))
+	v.refound(t)
 	t.Set(stateKey, (&state{founding: founding{Sealing: control.Sealing{Format: old.Sealing.Format}}, Closed: true}).encode())
 	return err
 }

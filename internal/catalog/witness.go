@@ -9,7 +9,6 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/platform/codec"
-	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
 // Each operator's machine saves the keys and the policy as of its own last order, so a restore cannot tell from
@@ -25,7 +24,6 @@ const (
 
 var (
 	lastNoteKey = []byte{table.CatalogSpace, 'N'}
-	keptNoteKey = []byte{table.CatalogSpace, 'K'}
 	// rollbackKey is there if the operator has accepted that the restore undoes orders.
 	rollbackKey = []byte{table.CatalogSpace, 'R'}
 )
@@ -38,34 +36,16 @@ type orderNote struct {
 }
 
 func (n orderNote) append(dst []byte) []byte {
-	return codec.AppendBytes(codec.AppendUint(n.Vintage.append(dst), n.Cluster), n.Text)
+	return codec.AppendBytes(n.Vintage.append(dst), n.Text)
 }
 
-func readOrderNote(r *codec.Reader) orderNote {
-	n := orderNote{Vintage: readVintageRow(r)}
-	n.Cluster, n.Text = codec.Uint[replication.ClusterID](r), r.Text()
-	return n
-}
+func readOrderNote(r *codec.Reader) orderNote { return orderNote{readVintage(r), r.Text()} }
 
-// orderNotes are the notes in a table: the last of this cluster, and the last that the restore which founded it has kept.
-type orderNotes struct {
-	last, kept orderNote
-	rolledBack bool
-}
-
-func (o *orderNotes) load(t table.Reader) error {
-	_, o.rolledBack = t.Get(rollbackKey)
-	return cmp.Or(loadRow(t, lastNoteKey, &o.last, readOrderNote), loadRow(t, keptNoteKey, &o.kept, readOrderNote))
-}
-
-func (o *orderNotes) newest() orderNote { return cmp.Or(o.last, o.kept) }
-
-// lacks reports whether the catalog is without an order that n, of the same index, tells of.
-func (c *Catalog) lacks(n orderNote) bool {
-	if n.Cluster == c.state.Cluster {
-		return n.Head > c.notes.last.Head
-	}
-	return !c.notes.rolledBack && c.notes.kept.Succeeds(n.Vintage) != nil
+// loadOrders reads what a table says of its restore, and the last note.
+func (c *Catalog) loadOrders(t table.Reader) (err error) {
+	c.restored, err = ReadVintage(t)
+	_, c.rolledBack = t.Get(rollbackKey)
+	return cmp.Or(err, loadRow(t, lastNoteKey, &c.lastNote, readOrderNote))
 }
 
 // reviewMemo returns what a worker should keep, given what it does.
@@ -75,18 +55,21 @@ func (l *leader) reviewMemo(memo []byte) []byte {
 	if r.Close() != nil {
 		notes = nil
 	}
-	origin := l.vintage().Origin
-	if i := slices.IndexFunc(notes, func(n orderNote) bool { return n.Origin == origin }); i >= 0 {
-		if l.lacks(notes[i]) && !l.answering() {
+	own := l.vintage()
+	if i := slices.IndexFunc(notes, func(n orderNote) bool { return n.Origin == own.Origin }); i >= 0 {
+		lacked := own.Succeeds(notes[i].Vintage) != nil
+		if lacked && !l.rolledBack && !l.answering() {
 			if l.undone.Succeeds(notes[i].Vintage) != nil {
 				l.undone = notes[i]
 			}
 			return memo
 		}
-		notes = slices.Delete(notes, i, i+1)
+		if lacked || l.lastNote.Origin != 0 {
+			notes = slices.Delete(notes, i, i+1)
+		}
 	}
-	if newest := l.notes.newest(); newest.Origin != 0 {
-		notes = slices.Insert(notes, 0, newest)
+	if l.lastNote.Origin != 0 {
+		notes = slices.Insert(notes, 0, l.lastNote)
 	}
 	return codec.AppendList(nil, notes[:min(len(notes), memoNotes)], orderNote.append)
 }

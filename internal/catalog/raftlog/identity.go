@@ -69,10 +69,10 @@ func (m *Member) answersConflict() bool {
 	return false
 }
 
-// mayHoldOnlyTable reports whether this member's unreadable table may be all there is of the catalog, as it is
+// mayHoldOnlyTable reports whether what this member cannot read may be all there is of the catalog, as its table is
 // after a restore. To answer a survey as if it were empty would let the others found a new one, and overwrite it.
 func (m *Member) mayHoldOnlyTable() bool {
-	if m.node != nil || m.log.last().index > 0 || m.applier.applied.index > 0 || m.tables.damage() == nil {
+	if m.node != nil || m.log.last().index > 0 || m.applier.applied.index > 0 || m.damage() == nil {
 		return false
 	}
 	for p := range m.others() {
