@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -77,6 +78,7 @@ The command succeeds once lookups show the change. It is safe to repeat.`}
 
 // readRules is readHashes for an order. A path is no order about its root, which may hold much else.
 func readRules(cmd *cobra.Command, args, files []string) ([]hashlist.Item, error) {
+	excepted, listed := hashlist.Exceptions{}, 0
 	items, err := readItems(cmd, args, files, func(name string, in io.Reader) (hashlist.List, error) {
 		d, err := hashlist.ReadDenylist(in)
 		if err != nil {
@@ -86,13 +88,20 @@ func readRules(cmd *cobra.Command, args, files []string) ([]hashlist.Item, error
 			cmd.PrintErrf("%s: an index cannot apply %d of the rules: %d for paths, %d for IPNS names, %d double hashes and %d others\n",
 				name, n, d.Paths, d.Names, d.DoubleHashes, d.Others)
 		}
-		if n := len(d.Excepted); n > 0 {
-			cmd.PrintErrf("%s: rules that start with ! except %d of the CIDs, such as %s. Those are left as they are.\n", name, n, asText(d.Excepted[0].Text))
-		}
+		excepted.Follow(&d)
+		listed += len(d.Items)
 		return d.List, nil
 	})
 	if err != nil {
 		return nil, err
+	}
+	for _, named := range items[:len(items)-listed] { // the command line has the last word
+		delete(excepted, string(named.Hash))
+	}
+	if len(excepted) > 0 {
+		items = slices.DeleteFunc(items, func(item hashlist.Item) bool { return excepted[string(item.Hash)].Hash != nil })
+		example := excepted[slices.Min(slices.Collect(maps.Keys(excepted)))]
+		cmd.PrintErrf("Rules that start with ! except %d of the CIDs, such as %s. Those are left as they are.\n", len(excepted), asText(example.Text))
 	}
 	for i, item := range items {
 		root, whole := hashlist.Root(item.Text)

@@ -17,7 +17,7 @@ var (
 	headerField  = regexp.MustCompile(`^["']?[\w-]+["']? ?:(\s|$)`)
 	versionField = regexp.MustCompile(`^["']?version["']? ?:\s*["']?([^\s"'#]+)`)
 	// belowRoot finds what follows the CID in a path or a URL.
-	belowRoot = regexp.MustCompile(rooted.String() + `[^/]*(/[^?#]*)?`)
+	belowRoot = regexp.MustCompile(rooted.String() + `[^/?#]*(/[^?#]*)?`)
 )
 
 // A Denylist is what an index can take from rules about content. It knows only whole blocks, and only by their second hash.
@@ -56,6 +56,19 @@ func ReadDenylist(r io.Reader) (Denylist, error) {
 	return d, err
 }
 
+// Exceptions follows several denylists in order. It has the hashes whose last rule so far starts with "!".
+type Exceptions map[string]Item
+
+// Follow takes the next list.
+func (e Exceptions) Follow(d *Denylist) {
+	for _, item := range d.Items {
+		delete(e, string(item.Hash))
+	}
+	for _, item := range d.Excepted {
+		e[string(item.Hash)] = item
+	}
+}
+
 // Root returns the CID in a text that Parse takes, and reports whether the text covers that block, and not only a path below it.
 func Root(text string) (root string, whole bool) {
 	text = strings.TrimSpace(text)
@@ -80,6 +93,7 @@ var (
 func readRules(text []byte) (d Denylist, _ error) {
 	var header []Line
 	var rules []blockRule
+	sure := denylistLine.Match(text)
 	for line, err := range plainLines(bytes.NewReader(text)) {
 		if err != nil {
 			return d, err
@@ -90,13 +104,18 @@ func readRules(text []byte) (d Denylist, _ error) {
 			if err := checkHeader(header); err != nil {
 				return d, err
 			}
-			header = nil
-		case rule == "" || rule[0] == '#' || rule == "//" || strings.HasPrefix(rule, "// "):
+			header, sure = nil, sure || header != nil
+		case rule == "" || rule == "//" || strings.HasPrefix(rule, "// ") && !mentionsHash(rule):
+		case rule[0] == '#':
+			// In what may as well be a table, the other reader's doubts count.
+			if comment, _ := isBlankOrComment(line.Text); !comment && mentionsHash(rule) && (!sure || strings.HasPrefix(line.Text, `"`)) {
+				return d, line.fail(fmt.Errorf("%.100q may be a row or a comment: put a space after the #, and no quotes around it", line.Text))
+			}
 		case header != nil && !strings.ContainsAny(line.Text[:1], " \t-") && !headerField.MatchString(rule):
 			return d, header[0].fail(errOpenHeader)
 		case header != nil || headerField.MatchString(rule):
 			header = append(header, line)
-		case len(rules)+d.Unapplied() == 0 && len(d.Titles) < maxPreamble && !strings.Contains(rule, "/") && !slices.ContainsFunc(words(rule), isHashOrDamaged):
+		case len(rules)+d.Unapplied() == 0 && len(d.Titles) < maxPreamble && !strings.Contains(rule, "/") && !mentionsHash(rule):
 			d.Titles = append(d.Titles, line)
 		default:
 			if rules, err = d.appendRule(rules, rule); err != nil {
@@ -123,8 +142,16 @@ func readRules(text []byte) (d Denylist, _ error) {
 	return d, nil
 }
 
+// checkHeader lets only the description have hashes. Rows with labels look like a header too.
 func checkHeader(header []Line) error {
+	describing := false
 	for _, line := range header {
+		if field := strings.TrimLeft(line.Text, "\uFEFF\"'"); headerField.MatchString(field) {
+			describing = strings.HasPrefix(field, "description")
+		}
+		if !describing && mentionsHash(line.Text) {
+			return line.fail(errors.New("this line is in a header, above a line of ---, and has a hash"))
+		}
 		if parts := versionField.FindStringSubmatch(line.Text); parts != nil && parts[1] != "1" {
 			return line.fail(errVersion)
 		}
@@ -141,14 +168,14 @@ type blockRule struct {
 // appendRule takes one rule, with any hints or comment after it. It counts the rule in d if it is about anything else.
 func (d *Denylist) appendRule(rules []blockRule, line string) ([]blockRule, error) {
 	rule := strings.TrimLeft(line, "!+") // early lists marked an exception with "+"
-	fields := words(rule)
-	if end := slices.IndexFunc(fields, func(field string) bool { return field[0] == '#' }); end > 0 {
+	fields := wordsAndPaths(rule)
+	if end := slices.Index(fields, "#"); end > 0 {
 		fields = fields[:end]
 	}
 	if len(fields) == 0 {
 		return rules, nil
 	}
-	if slices.ContainsFunc(fields[1:], isHash) {
+	if slices.ContainsFunc(fields[1:], isMention) {
 		return nil, errors.New("a denylist has one rule on a line")
 	}
 	root, whole := Root(fields[0])

@@ -94,10 +94,16 @@ func TestDenylistRules(t *testing.T) {
 		"https://$A.ipfs.h.example/\nipfs://$B/x?y\n":     "[$A] 1 0 0 0",
 		`["/ipfs/$A", "/ipfs/$B/x"]`:                      "[$A] 1 0 0 0",
 		"Notice: March\n$A\n---\n$B\n":                    "[$A $B] 0 0 0 0",
-		"version: 2\n---\n/ipfs/$A\n":                     "line 1: only version 1 of the denylist format is known",
-		"version: 1\n/ipfs/$A\n//$H\n":                    "line 1: a header must end with a line of ---",
-		"//$H\n/ipfs/bafybeicut\n":                        `line 2: "/ipfs/bafybeicut" is not a CID or a rule`,
-		"//$H\n/ipfs/$A /ipfs/$B\n":                       "line 2: a denylist has one rule on a line",
+		"/ipfs/$A/[id].html\n/ipfs/$B/,x\n/ipfs/$C/*,note\n!/ipfs/$C/'s\n": "[$C] 3 0 0 0",
+		"ipfs://$A/[id].html\nipfs://$B\n":                                 "[$B] 1 0 0 0",
+		"https://h.example/ipfs/$A?from=/x\n":                              "[$A] 0 0 0 0",
+		"notice-1: $A\n---\n$B\n":                                          "[$A $B] 0 0 0 0",
+		"ticket,url\n\"#1\",/ipfs/$A\n,/ipfs/$B\n":                         "[$A $B] 0 0 0 0",
+		"name: x\n---\n#see /ipfs/$B\n/ipfs/$A\n":                          "[$A] 0 0 0 0",
+		"version: 2\n---\n/ipfs/$A\n":                                      "line 1: only version 1 of the denylist format is known",
+		"version: 1\n/ipfs/$A\n//$H\n":                                     "line 1: a header must end with a line of ---",
+		"//$H\n/ipfs/bafybeicut\n":                                         `line 2: "/ipfs/bafybeicut" is not a CID or a rule`,
+		"//$H\n/ipfs/$A /ipfs/$B\n":                                        "line 2: a denylist has one rule on a line",
 	} {
 		if got := readDenylist(cids.Replace(text)); got != cids.Replace(want) {
 			t.Errorf("%q gives %s, want %s", text, got, want)

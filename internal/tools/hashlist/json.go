@@ -46,19 +46,17 @@ func readJSON(r io.Reader) (List, error) {
 
 func decodeAll(d *json.Decoder) (items []Item, err error) {
 	d.UseNumber()
-	for n := 0; ; n++ {
+	var all []value
+	for {
 		v, err := decode(d, 0)
 		if errors.Is(err, io.EOF) {
-			return items, nil
+			break
 		} else if err != nil {
 			return nil, &jsonError{d.InputOffset(), fmt.Errorf("not valid JSON: %w", err)}
 		}
-		found, err := v.hashes(v.token == json.Delim('{') && (n > 0 || d.More()))
-		if err != nil {
-			return nil, err
-		}
-		items = append(items, found...)
+		all = append(all, v)
 	}
+	return hashesOfAll(all, func(v value) bool { return v.keys != nil && len(all) > 1 })
 }
 
 // decode returns io.EOF only between the values at the top.
@@ -89,51 +87,32 @@ func decode(d *json.Decoder, depth int) (value, error) {
 	}
 }
 
-// holdsHash reports whether v or anything in it is a hash, or was meant as one.
-func (v value) holdsHash() bool {
-	return v.isText(isHashOrDamaged) || slices.ContainsFunc(v.keys, isHashOrDamaged) || slices.ContainsFunc(v.children, value.holdsHash)
+// mentionsHash is the function of that name, for v and all that is in it.
+func (v value) mentionsHash(read ...Item) bool {
+	text, _ := v.token.(string)
+	return mentionsHash(text, read...) || slices.ContainsFunc(v.keys, func(key string) bool { return mentionsHash(key, read...) }) ||
+		slices.ContainsFunc(v.children, func(c value) bool { return c.mentionsHash(read...) })
 }
 
-func (v value) isText(matches func(string) bool) bool {
-	text, ok := v.token.(string)
-	return ok && matches(text)
-}
+func (v value) holdsHash() bool { return v.mentionsHash() }
 
-// hashes returns at least one hash. A row is one of several like it, so it may have other fields than its hash.
-func (v value) hashes(row bool) ([]Item, error) {
-	if text, ok := v.token.(string); ok {
-		item, ok := parseField(text)
-		if !ok {
-			return nil, v.fail("%.100q is not a CID", text)
-		}
-		return []Item{item}, nil
-	}
-	if len(v.children) == 0 {
-		return nil, v.fail("an entry has no CID")
-	}
-	parts := v.children
-	only, labelled := slices.IndexFunc(parts, value.holdsHash), findLabel(v.keys)
-	switch {
-	case slices.ContainsFunc(v.keys, isHashOrDamaged): // as in `ipfs pin ls --enc=json`
-		parts = make([]value, len(v.keys))
-		for i, key := range v.keys {
-			parts[i] = value{offset: v.children[i].offset, token: key}
-		}
-	case labelled >= 0 && !v.hasList() && (row || !strings.ContainsAny(v.keys[labelled], ". ")):
-		// A key such as "hash.js" is a file's name in a map of names to CIDs, and no label.
-		return parts[labelled].hashes(false)
-	case only < 0 && row:
-		return nil, v.fail("an entry has no CID")
-	case only >= 0 && !slices.ContainsFunc(parts[only+1:], value.holdsHash):
-		// An object that only wraps the list has other fields too, such as a count.
-		wraps := v.keys != nil && parts[only].children != nil && !v.hasTwin(only)
-		if row || wraps {
-			return parts[only].hashes(row && parts[only].keys != nil)
+// fields counts how many of some rows have each key. It is nil for a value that is no row.
+type fields map[string]int
+
+// hashesOfAll returns at least one hash for each value.
+func hashesOfAll(values []value, isRow func(value) bool) (items []Item, _ error) {
+	shared := fields{}
+	for _, v := range values {
+		for _, key := range v.keys {
+			shared[key]++
 		}
 	}
-	var items []Item
-	for _, part := range parts {
-		found, err := part.hashes(v.keys == nil || part.keys != nil)
+	for _, v := range values {
+		row := shared
+		if !isRow(v) {
+			row = nil
+		}
+		found, err := v.hashes(row)
 		if err != nil {
 			return nil, err
 		}
@@ -142,9 +121,93 @@ func (v value) hashes(row bool) ([]Item, error) {
 	return items, nil
 }
 
-// hasList reports whether a member of v is an array with hashes in it.
-func (v value) hasList() bool {
-	return slices.ContainsFunc(v.children, func(c value) bool { return c.token == json.Delim('[') && c.holdsHash() })
+// hashes returns at least one hash. A row is one of several like it, so it may have other fields than its hash.
+func (v value) hashes(row fields) ([]Item, error) {
+	if text, ok := v.token.(string); ok {
+		item, ok := parseField(text)
+		if !ok || slices.ContainsFunc(words(text)[1:], isMention) {
+			return nil, v.fail("%.100q is not a CID", text)
+		}
+		return []Item{item}, nil
+	}
+	if len(v.children) == 0 {
+		return nil, v.fail("an entry has no CID")
+	}
+	if slices.ContainsFunc(v.keys, isHashOrDamaged) {
+		return v.hashesInKeys()
+	}
+	if i := slices.IndexFunc(v.keys, isMention); i >= 0 && !v.children[i].holdsHash() {
+		return nil, v.fail("%.100q is not a CID", v.keys[i])
+	}
+	parts := v.children
+	only, label := slices.IndexFunc(parts, value.holdsHash), v.label()
+	alone := only >= 0 && !slices.ContainsFunc(parts[only+1:], value.holdsHash)
+	switch {
+	case label >= 0 && (only < 0 || only == label && alone || row != nil && !v.hasNested(label)):
+		return v.hashesAt(label, row)
+	case only < 0 && row != nil:
+		return nil, v.fail("an entry has no CID")
+	case alone:
+		// An object that only wraps the list has other fields too, such as a count.
+		if wraps := v.keys != nil && parts[only].children != nil && !v.hasTwin(only); row != nil || wraps {
+			if parts[only].keys == nil {
+				row = nil
+			}
+			return parts[only].hashes(row)
+		}
+	}
+	return hashesOfAll(parts, func(part value) bool { return v.keys == nil || part.keys != nil })
+}
+
+// label returns the index of the field that is named for a hash, or -1. A key such as "hash.js" is a file's name, and "/" a link only if it is alone.
+func (v value) label() int {
+	if i := findLabel(v.keys); i >= 0 && (len(v.keys) == 1 || !strings.ContainsAny(v.keys[i], "./")) {
+		return i
+	}
+	return -1
+}
+
+// hashesAt reads one field of an object. Another may have a hash only if it is a name, or a column that other rows have too.
+func (v value) hashesAt(label int, row fields) ([]Item, error) {
+	items, err := v.children[label].hashes(nil)
+	for i, key := range v.keys {
+		column := row[key] > 1 && row[v.keys[label]] > 1
+		if err == nil && i != label && !column && !isNameField(key) && v.children[i].mentionsHash(items...) {
+			err = v.children[i].fail("%.100q has a hash beside that of %.100q: keep only the one to use", key, v.keys[label])
+		}
+	}
+	return items, err
+}
+
+func isNameField(key string) bool { return strings.EqualFold(key, "name") }
+
+// hashesInKeys reads an object such as that of `ipfs pin ls --enc=json`.
+func (v value) hashesInKeys() (items []Item, _ error) {
+	for i, key := range v.keys {
+		about := v.children[i]
+		found, err := value{offset: about.offset, token: key}.hashes(nil)
+		if err != nil {
+			return nil, err
+		}
+		if name := slices.IndexFunc(about.keys, isNameField); name >= 0 {
+			about.children = slices.Delete(slices.Clone(about.children), name, name+1)
+		}
+		if about.mentionsHash(found...) {
+			return nil, about.fail("there is a hash beside the key %.100q: keep only the one to use", key)
+		}
+		items = append(items, found...)
+	}
+	return items, nil
+}
+
+// hasNested reports whether a member of v, other than one, is a list or an object with hashes in it. A link is neither.
+func (v value) hasNested(except int) bool {
+	for i, c := range v.children {
+		if i != except && c.children != nil && !slices.Equal(c.keys, []string{"/"}) && c.holdsHash() {
+			return true
+		}
+	}
+	return false
 }
 
 // hasTwin reports whether member i is an object with a field that another member has too. They are then rows.

@@ -16,7 +16,7 @@ const maxPreamble = 100
 
 var (
 	// kuboRow finds the CID in a row of `ipfs add`, `pin ls` or `ls`. The rest is a name, which may hold anything.
-	kuboRow = regexp.MustCompile(`^(?:added ([[:alnum:]]{8,})(?: |$)|([[:alnum:]]{8,}) (?:recursive|direct|indirect)\b|([[:alnum:]]{46,}) +(?:\d+|-) )`)
+	kuboRow = regexp.MustCompile(`^(?:added ([[:alnum:]]{8,})(?: |$)|([[:alnum:]]{8,}) (?:recursive|direct|indirect)\b|([[:alnum:]]{46,}) +(?:\d+ |- .*/$))`)
 	// damagedCID matches a word that was surely meant as a CID, if it is not one.
 	damagedCID = regexp.MustCompile(`^((Qm|baf[ykg])[[:alnum:]]{10,}$|/?ip[fn]s(://|/(Qm|baf|k51)))`)
 	// rule matches the line under the header of a Markdown or SQL table.
@@ -28,8 +28,10 @@ var (
 	labels = []*regexp.Regexp{
 		regexp.MustCompile(`^(?i:cids?|multihash(es)?|/)$`),
 		regexp.MustCompile(`(^|[^[:alpha:]])(?i:cids?|multihash(es)?)([^[:alpha:]]|$)|[a-z](Cid|CID)`),
-		regexp.MustCompile(`(?i)hash|^refs?$`),
+		regexp.MustCompile(`(?i:hash(es)?)([^a-z]|$)|^(?i:refs?)$`),
 	}
+	// sureHeader matches a line that is a header beyond doubt. Any other that is taken for one is reported.
+	sureHeader = regexp.MustCompile(`(?i)(^|[\s,;|"'_])(cids?|(multi)?hash(es)?|refs?)([\s,;|"']|$)`)
 	// headerWord matches a word by which a line is known for a header.
 	headerWord = regexp.MustCompile(`(?i)cids?\b|\bcid|hash|ipfs|\b(refs?|roots?|keys?|ids?|identifiers?|content|ur[il]s?|links?|address)\b`)
 )
@@ -52,7 +54,7 @@ func readText(r io.Reader) (List, error) {
 			continue
 		}
 		if rows == nil {
-			if !slices.ContainsFunc(words(line.Text), isHashOrDamaged) {
+			if !mentionsHash(line.Text) {
 				if len(preamble) == maxPreamble {
 					return List{}, noHash(preamble[0])
 				}
@@ -108,7 +110,9 @@ func isBlankOrComment(text string) (bool, error) {
 	switch first := slices.IndexFunc(fields, isHash); {
 	case formulaError.MatchString(bare):
 		return false, nil
-	case first < 0 || unquoted && strings.IndexFunc(bare[1:], unicode.IsSpace) == 0 || strings.HasPrefix(bare[1:], fields[first]):
+	case !mentionsHash(bare[1:]):
+		return true, nil
+	case unquoted && (strings.IndexFunc(bare[1:], unicode.IsSpace) == 0 || first == 0 && strings.HasPrefix(bare[1:], fields[0])):
 		return true, nil
 	case unquoted:
 		return false, fmt.Errorf("%.100q may be a row or a comment: put its first cell in quotes, or a space after the #", text)
@@ -122,6 +126,8 @@ type layout struct {
 	// If delimiter is set, a row of width cells has its hash in cell number column, from 0.
 	delimiter     rune
 	width, column int
+	// named is set if the header names that column. Only then may the others have hashes too.
+	named bool
 }
 
 // findHeader returns the index of the header among the lines before the first hash, or -1.
@@ -153,6 +159,9 @@ func findLayout(preamble []Line, first Line) (_ *layout, titles []Line, _ error)
 	header := findHeader(preamble)
 	if header >= 0 {
 		l.header, titles = preamble[header].Text, preamble[:header]
+		if !sureHeader.MatchString(l.header) {
+			titles = preamble[:header+1]
+		}
 		if header+1 < len(preamble) {
 			return nil, nil, noHash(preamble[header+1])
 		}
@@ -169,13 +178,15 @@ func findLayout(preamble []Line, first Line) (_ *layout, titles []Line, _ error)
 	if l.delimiter == 0 {
 		return l, titles, nil
 	}
-	if names := splitCells(l.header, l.delimiter); len(names) > 1 {
-		if column := findLabel(names); column >= 0 {
-			l.width, l.column = len(names), column
-			return l, titles, nil
-		}
+	names := splitCells(l.header, l.delimiter)
+	if column := findLabel(names); len(names) > 1 && column >= 0 {
+		l.width, l.column, l.named = len(names), column, true
+		return l, titles, nil
 	}
 	l.width, l.column = len(cells), findOnly(cells, isHash)
+	if len(names) == l.width && l.column >= 0 && names[l.column] == "" {
+		return nil, nil, noHash(preamble[header])
+	}
 	if l.column < 0 || findOnly(cells, func(cell string) bool { return cell != "" }) >= 0 {
 		l.delimiter = 0
 	}
@@ -222,10 +233,7 @@ func splitCells(text string, delimiter rune) []string {
 func (l *layout) parse(line Line) ([]Item, error) {
 	if l.delimiter != 0 {
 		if cells := splitCells(line.Text, l.delimiter); len(cells) == l.width {
-			if item, ok := parseField(cells[l.column]); ok {
-				return []Item{item}, nil
-			}
-			return parseWords(line, words(cells[l.column]))
+			return l.parseCells(line, cells)
 		}
 	}
 	if item, ok := parseField(line.Text); ok && !strings.ContainsFunc(item.Text, isSeparator) {
@@ -234,13 +242,47 @@ func (l *layout) parse(line Line) ([]Item, error) {
 	if parts := kuboRow.FindStringSubmatch(line.Text); parts != nil {
 		return parseWords(line, []string{strings.Join(parts[1:], "")})
 	}
-	return parseWords(line, words(line.Text))
+	return parseWords(line, wordsAndPaths(line.Text))
+}
+
+var errSeveral = errors.New(`several hashes among other columns: keep only the column to use, or name it "cid" in a header`)
+
+func (l *layout) parseCells(line Line, cells []string) (items []Item, err error) {
+	cell := cells[l.column]
+	if item, ok := parseField(cell); ok && !slices.ContainsFunc(words(cell)[1:], isMention) {
+		items = []Item{item}
+	} else if items, err = parseWords(line, wordsAndPaths(cell)); err != nil {
+		return nil, err
+	}
+	for i, other := range cells {
+		mayBeRows := strings.Contains(other, "\n") && strings.ContainsRune(other, l.delimiter)
+		switch {
+		case i == l.column || l.named && !mayBeRows || !mentionsHash(other, items...):
+		case mayBeRows:
+			return nil, line.fail(errors.New("a quotation mark joins rows that have hashes"))
+		default:
+			return nil, line.fail(errSeveral)
+		}
+	}
+	return items, nil
+}
+
+// wordsAndPaths is words, but keeps a path whole whose first name starts with a separator. It would otherwise stand for its root.
+func wordsAndPaths(text string) (all []string) {
+	for field := range strings.FieldsSeq(text) {
+		parts := words(field)
+		if len(parts) > 1 && strings.HasSuffix(parts[0], "/") && isHash(parts[0]) && !slices.ContainsFunc(parts[1:], isMention) {
+			parts = []string{strings.TrimLeftFunc(field, isSeparator)}
+		}
+		all = append(all, parts...)
+	}
+	return all
 }
 
 // parseWords reads a row that holds only hashes, or one hash among other words. A # after a hash starts a comment.
 func parseWords(line Line, fields []string) ([]Item, error) {
 	var items []Item
-	others := false
+	var others []string
 	for _, word := range fields {
 		if word == "#" && len(items) > 0 {
 			break
@@ -252,14 +294,17 @@ func parseWords(line Line, fields []string) ([]Item, error) {
 		case damagedCID.MatchString(word):
 			return nil, line.fail(fmt.Errorf("%.100q is not a whole CID", word))
 		default:
-			others = true
+			others = append(others, word)
 		}
 	}
-	switch {
-	case len(items) == 0:
+	if len(others) > 0 && len(items) > 1 {
+		return nil, line.fail(errSeveral)
+	}
+	if i := slices.IndexFunc(others, func(word string) bool { return mentionsHash(word, items...) }); i >= 0 {
+		return nil, line.fail(fmt.Errorf("%.100q has a CID in it, but is none: leave only the CID", others[i]))
+	}
+	if len(items) == 0 {
 		return nil, noHash(line)
-	case others && len(items) > 1:
-		return nil, line.fail(errors.New(`several hashes among other columns: keep only the column to use, or name it "cid" in a header`))
 	}
 	return items, nil
 }
