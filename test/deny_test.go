@@ -106,8 +106,11 @@ func TestResetDoesNotBringRemovedContentBack(t *testing.T) {
 	lost := p.entries(hashes[550:551])
 	p.faults.Store(lost, func() error { return ipld.ErrNotExists{} })
 	succeed(t, "provider", "reset", p.id.String(), "--dir", c.Dir)
-	p.await(ads[549], "acknowledged")
 	p.await(newest, "waiting")
+	r.expect(hashes)
+	succeed(t, "provider", "skip", p.id.String(), "--dir", c.Dir)
+	p.await(ads[549], "acknowledged")
+	p.await(ads[550], "skipped")
 	r.expect(hashes[:1])
 	r.expect(hashes[549:550], p.record("549", "m"))
 
@@ -117,10 +120,9 @@ func TestResetDoesNotBringRemovedContentBack(t *testing.T) {
 	p.head = ads[10]
 	p.publisher.SetRoot(p.head)
 	succeed(t, "provider", "reset", p.id.String(), "--dir", c.Dir)
-	if status := p.await(p.head, "waiting"); !strings.Contains(status.Reason, "reset --forget") {
-		t.Fatalf("%+v", status)
-	}
+	p.await(newest, "acknowledged")
 	r.expect(hashes[:1])
+	r.expect(hashes[599:], p.record("599", "m"))
 
 	succeed(t, "provider", "reset", p.id.String(), "--forget", "--dir", c.Dir)
 	p.await(p.head, "acknowledged")

@@ -161,7 +161,7 @@ func TestAnImportIsNotReadyWithoutEarlierPublishers(t *testing.T) {
 	}
 	imports(1, fmt.Sprintf("Waiting %s: .*publisher %s is not allowed.*Waiting %s: .*signed by %s.*Not ready for readers.* 2 of 4", moved.id, service.id, rekeyed.id, oldKey.id), earlier[0])
 	imports(1, fmt.Sprintf("Waiting %s: [^\n]*provider reset.*Not ready for readers.* 1 of 4", rekeyed.id), earlier...)
-	succeed(t, "provider", "reset", rekeyed.id.String(), "--dir", c.Dir)
+	succeed(t, "provider", "reset", "--forget", rekeyed.id.String(), "--dir", c.Dir)
 	imports(0, "Ready for readers", earlier...)
 	r := readerOf(t, c)
 	r.expect(old, moved.record("old", "m"), rekeyed.record("old", "m"), left.record("old", "m"))

@@ -17,6 +17,7 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/tools/admin"
 )
 
 const (
@@ -99,21 +100,18 @@ func awaitOpen(ctx context.Context, client *control.Client, out io.Writer) error
 func openCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "open",
-		Short: "Answer lookups again after a restore with --reindex, once every chain is back",
+		Short: "Answer lookups again after a restore with --reindex, once all content is back",
 		Args:  cobra.NoArgs,
 	}
 	flags := process.AddAdminFlags(cmd.Flags())
-	force := cmd.Flags().Bool("force", false, "open although some chains are not back, so that their content is not found")
+	force := cmd.Flags().Bool("force", false, "open although some content is not back, so that it is not found")
 	rollback := cmd.Flags().Bool("accept-rollback", false, "open although the restore has undone changes of keys or policy")
 	addReasonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *control.Client) error {
-			behind, through, err := ledgerFor(cmd, client).Reingested(ctx)
+			through, err := admin.CheckReindexed(ctx, client, *force, cmd.ErrOrStderr())
 			if err != nil {
 				return err
-			}
-			if len(behind) > 0 && !*force {
-				return fmt.Errorf("%d publishers' chains are not back yet, such as %s; wait, or give them up with --force", len(behind), behind[0])
 			}
 			for ; ; time.Sleep(200 * time.Millisecond) {
 				status, err := ledger.Promise(client.Status)(ctx)

@@ -68,10 +68,10 @@ func init() {
 	changesPolicy(addAwaited("unlist ID...", "Undo allow or deny", some, standing(ledger.Unlisted)))
 	changesPolicy(add("allow-publisher PROVIDER PUBLISHER", "Let a publisher publish and sign for a provider", two, publisherRight(ledger.AllowPublisher)))
 	changesPolicy(add("revoke-publisher PROVIDER PUBLISHER", "Undo allow-publisher; what was ingested stays", two, publisherRight(ledger.RevokePublisher)))
-	add("skip PUBLISHER", "Give up the advertisement that a chain is waiting at", one, admin.Skip)
-	addAwaited("reset PROVIDER", "Drop all that a provider has advertised, and ingest its present chain again", one,
+	add("skip PUBLISHER", "Give up the advertisement that a chain is waiting at, or the entries that it cannot give again", one, admin.Skip)
+	addAwaited("reset PROVIDER", "Drop a provider's entries, and fetch those of its present chain again", one,
 		func(ctx context.Context, o admin.Operator, ids []peer.ID) error { return o.Reset(ctx, ids[0], forget) }).
-		Flags().BoolVar(&forget, "forget", false, "follow any head, even an older one that brings back removed content")
+		Flags().BoolVar(&forget, "forget", false, "forget all that it has advertised, and read its present chain anew, even from an older head that brings back removed content")
 
 	var all, off bool
 	skipMissing := changesPolicy(add("skip-missing {ID... | --all}", "Give a standing order to skip whatever a publisher says that it does not have", cobra.ArbitraryArgs,

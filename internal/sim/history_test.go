@@ -31,8 +31,6 @@ type history struct {
 	model   storetest.Model
 	records map[index.ProviderNumber]index.Provider
 	owners  map[index.ProviderNumber]peer.ID
-	// resetAt is the furthest stage at which each provider was reset.
-	resetAt map[peer.ID]int
 	changes map[index.Position][]byte
 	opened  map[row]opened
 	newest  index.Position
@@ -77,7 +75,7 @@ func newHistory(t *testing.T, ledger control.Ledger, providers []*provider) *his
 	return &history{
 		Ledger: ledger, t: t, providers: providers, states: []state{{}},
 		records: map[index.ProviderNumber]index.Provider{}, owners: map[index.ProviderNumber]peer.ID{},
-		changes: map[index.Position][]byte{}, opened: map[row]opened{}, resetAt: map[peer.ID]int{},
+		changes: map[index.Position][]byte{}, opened: map[row]opened{},
 	}
 }
 
@@ -111,10 +109,6 @@ func (h *history) extend(format index.Format, at index.Position, change index.Ch
 	}
 	next := state{position: at, listings: map[peer.ID]string{}, stages: map[peer.ID]int{}}
 	maps.Copy(next.stages, h.states[len(h.states)-1].stages)
-	for _, n := range change.RemovedProviders {
-		id := h.owners[n]
-		next.stages[id], h.resetAt[id] = 0, max(h.resetAt[id], next.stages[id])
-	}
 	matches := h.model.Matches(index.Everything.Range())
 	lines := map[peer.ID][]string{}
 	for i, r := range rowsOf(matches, func(n index.ProviderNumber) []byte { return h.records[n].Sealed }) {
@@ -139,21 +133,28 @@ func (h *history) extend(format index.Format, at index.Position, change index.Ch
 	}
 	for _, p := range h.providers {
 		from, got := next.stages[p.id], listing(lines[p.id])
-		ahead := slices.Index(p.stages[from:], got)
-		if p.reset {
-			ahead = -1
-			for stage := from; stage < len(p.stages) && ahead < 0; stage++ {
-				if p.fitsRereading(stage, h.resetAt[p.id], lines[p.id]) {
-					ahead = stage - from
-				}
-			}
+		if p.reset && h.hides(p.id) {
+			// It is out of every answer, and must come back with all the advertisements that it had.
+			next.stages[p.id] = p.wholeStage(from)
+			continue
 		}
+		ahead := slices.Index(p.stages[from:], got)
 		if ahead < 0 {
 			h.t.Fatalf("at %d, provider %s is at no stage of its chain from %d on: %s", at, p.id, from, got)
 		}
 		next.listings[p.id], next.stages[p.id] = got, from+ahead
 	}
 	h.states = append(h.states, next)
+}
+
+// hides reports whether nodes have no record that lets a provider into answers.
+func (h *history) hides(id peer.ID) bool {
+	for n, owner := range h.owners {
+		if owner == id && !h.records[n].Hidden {
+			return false
+		}
+	}
+	return true
 }
 
 // open reads a row as a reader would.

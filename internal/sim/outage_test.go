@@ -434,8 +434,9 @@ func refound(old *cluster, backup []byte) *cluster {
 	w := old.w
 	c := newCluster(old.T, w, old.shape)
 	c.providers, c.history.providers, c.calm, c.closed = old.providers, old.providers, true, true
-	for _, p := range c.providers { // their chains are read again, without what they had removed
-		p.reset, c.history.resetAt[p.id] = true, old.history.states[len(old.history.states)-1].stages[p.id]
+	c.history.states[0].stages = old.history.states[len(old.history.states)-1].stages
+	for _, p := range c.providers {
+		p.reset = true
 	}
 	crash(append(c.servers(), c.operator)...)
 	restorer := w.Add("restorer", auth.Admin, func(_ loop.Env, fs vfs.FS, _ *slog.Logger) (world.Program, error) {

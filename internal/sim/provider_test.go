@@ -3,7 +3,6 @@ package sim
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -52,9 +51,7 @@ type provider struct {
 	// stages holds a listing for every point at which the chain can be cut: after
 	// an advertisement, or after one of its entries.
 	stages []string
-	// holdings has the live contexts of each stage.
-	holdings []map[string]*holding
-	// reset is set once the operator has asked for the chain to be ingested again.
+	// reset is set once the operator has asked for its entries to be fetched again.
 	reset bool
 	// denied is set once the operator may have denied it. Its advertisements are not acknowledged while that holds.
 	denied bool
@@ -70,15 +67,12 @@ type advertisement struct {
 type holding struct {
 	metadata string
 	contents map[int]bool
-	// versions is all the metadata that it has had. removedAt is the first stage without it, or 0.
-	versions  []string
-	removedAt int
 }
 
 func newProvider(n int) *provider {
 	return &provider{
 		id: peer.ID(hashOf(fmt.Sprint("provider ", n))), place: map[cid.Cid]int{}, entries: map[cid.Cid][][]int{},
-		contexts: map[string]*holding{}, stages: []string{""}, holdings: []map[string]*holding{nil}, failed: map[string]bool{},
+		contexts: map[string]*holding{}, stages: []string{""}, failed: map[string]bool{},
 	}
 }
 
@@ -99,7 +93,17 @@ func (p *provider) endStage() {
 			lines = append(lines, line(content, id, h.metadata, p.addr))
 		}
 	}
-	p.stages, p.holdings = append(p.stages, listing(lines)), append(p.holdings, maps.Clone(p.contexts))
+	p.stages = append(p.stages, listing(lines))
+}
+
+// wholeStage returns the last stage up to stage at which no advertisement is half done.
+func (p *provider) wholeStage(stage int) (whole int) {
+	for _, ad := range p.chain {
+		if ad.stage <= stage {
+			whole = ad.stage
+		}
+	}
+	return whole
 }
 
 func (p *provider) head() cid.Cid {
@@ -120,9 +124,6 @@ func (p *provider) advertise(w *world.World) {
 		Provider: p.id, Signer: p.id, Addrs: []string{p.addr}, ContextID: []byte(id), Remove: id != keptContext && w.Chance(0.35),
 	}
 	if ad.Remove {
-		if h := p.contexts[id]; h != nil {
-			h.removedAt = len(p.stages)
-		}
 		delete(p.contexts, id)
 		p.endStage()
 	} else {
@@ -140,7 +141,6 @@ func (p *provider) add(w *world.World, ad *ledger.Ad) {
 	}
 	if fresh || w.Chance(0.3) {
 		h.metadata = fmt.Sprint("metadata ", len(p.chain))
-		h.versions = append(h.versions, h.metadata)
 	}
 	ad.Metadata = []byte(h.metadata)
 	if !fresh && w.Chance(0.15) {

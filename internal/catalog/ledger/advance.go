@@ -28,6 +28,8 @@ const (
 	Pass
 	// SkipMissing gives up an advertisement that, or whose entries, the publisher does not have. It takes a standing order.
 	SkipMissing
+	// Refill pays a Debt. Its Ad has only a provider, a context ID and entries.
+	Refill
 )
 
 // An Op is one advertisement, or one piece of a large one.
@@ -45,6 +47,8 @@ type Op struct {
 	Continues bool
 	// Resume is set on every piece but the last, and becomes Partial.Resume.
 	Resume []byte
+	// From is the Resume of the piece before, for Refill.
+	From []byte
 }
 
 func (op *Op) code(c *coder) {
@@ -55,6 +59,9 @@ func (op *Op) code(c *coder) {
 	number(c, &op.Hashes)
 	c.flag(&op.Continues)
 	c.bytes(&op.Resume)
+	if c.has(fourthEncoding) {
+		c.bytes(&op.From)
+	}
 }
 
 // An Advance moves one chain on, if its token is still From.
@@ -80,6 +87,8 @@ type Advance struct {
 	Forget bool
 	// Filters name each run at most once.
 	Filters []Filter
+	// Lacks is a provider of whose debts the publisher has said that it has none, or is empty.
+	Lacks peer.ID
 }
 
 // A Filter says that the worker has left out of a run what its context had at stamp Relies, if that is not zero.
@@ -122,6 +131,9 @@ func (a *Advance) code(c *coder) {
 	if c.has(secondEncoding) {
 		list(c, &a.Filters, record)
 	}
+	if c.has(fourthEncoding) {
+		text(c, &a.Lacks)
+	}
 }
 
 func (a *Advance) apply(x *tx) *Refusal {
@@ -140,6 +152,7 @@ func (a *Advance) apply(x *tx) *Refusal {
 	}
 	if !a.Progress.Forked.Equal(ch.Forked) {
 		ch.noteBranch()
+		ch.ForkedAt = x.at
 	}
 	for i, ad := range a.Queued {
 		x.mark(ad, a.Publisher, mark{Kind: markQueued, Distance: a.Distance + uint64(i)})
@@ -165,6 +178,12 @@ func (a *Advance) apply(x *tx) *Refusal {
 			ch.Rewound, ch.Rereading = false, false
 		}
 	}
+	if a.AtHead && ch.Unfollowed == "" {
+		ch.CatchUp.Behind = false
+	}
+	if a.Lacks != "" {
+		x.noteLacking(a.Publisher, a.Lacks)
+	}
 	if ch.Presence != was {
 		for _, id := range x.spokenFor(a.Publisher) {
 			x.review(id, true)
@@ -185,19 +204,28 @@ func (x *tx) dropWaypoints(publisher peer.ID) {
 
 func (a *Advance) applyOp(x *tx, op *Op) *Refusal {
 	ch, ad := x.chain(a.Publisher), &op.Ad
+	if op.Action == Refill && x.rules().Version > thirdVersion {
+		return a.refill(x, op)
+	}
 	if !ad.CID.Defined() || op.Action > SkipMissing {
 		return refuse(Invalid, "an op needs an advertisement and an action")
 	}
 	if most := x.quota(a.Publisher).Ads; ch.Ads >= most {
 		return refuse(OverLimit, "the publisher would pass its quota of %d advertisements", most)
 	}
+	if x.provider(ad.Provider).Refill.Emptying {
+		return refuse(Outdated, "the entries of provider %s are being dropped", ad.Provider)
+	}
 	row, hasRow := x.rowOf(ad)
 	done := hasRow && !x.void(&row)
 	if ch.Cursor.Defined() && ad.Provider != "" && ad.Previous != ch.Cursor { // an invalid one may lack all its fields
 		ch.noteBranch()
 	}
+	x.readBefore = hasRow && ch.Rereading || ad.CID == ch.Former
 	x.checkFormer(a.Publisher, ad, hasRow)
+	x.readBefore = x.readBefore || ch.Former.Defined()
 	reason := x.judge(a.Publisher, ad, a.Open)
+	x.noteCatchingUp(a.Publisher, op, reason)
 	switch {
 	case done != (op.Action == Pass):
 		return refuse(Outdated, "advertisement %s was applied or reset meanwhile", ad.CID)
@@ -221,7 +249,7 @@ func (a *Advance) applyOp(x *tx, op *Op) *Refusal {
 	case op.Continues && (ch.Partial.Ad != ad.CID || !x.resumable(ch.Partial)):
 		return refuse(Outdated, "the first pieces of advertisement %s were removed meanwhile", ad.CID)
 	default:
-		firstOfRun := op.Run > 0 && int(op.Run) <= len(x.owners) && x.owners[op.Run-1] == nil
+		firstOfRun := x.startsRun(op)
 		p, refusal := x.effect(a.Publisher, op)
 		if refusal == nil && firstOfRun {
 			refusal = a.checkFilter(x, op)
@@ -248,6 +276,10 @@ func (a *Advance) applyOp(x *tx, op *Op) *Refusal {
 	return nil
 }
 
+func (x *tx) startsRun(op *Op) bool {
+	return op.Run > 0 && int(op.Run) <= len(x.owners) && x.owners[op.Run-1] == nil
+}
+
 // checkFilter is for the first op of a run, once that has its context.
 func (a *Advance) checkFilter(x *tx, op *Op) *Refusal {
 	i, c := slices.IndexFunc(a.Filters, func(f Filter) bool { return f.Run == op.Run }), x.owners[op.Run-1]
@@ -267,7 +299,7 @@ func (x *tx) effect(publisher peer.ID, op *Op) (*provider, *Refusal) {
 	p := x.editProvider(ad.Provider)
 	if p.Number == 0 {
 		x.global.LastProvider++
-		p.Number = x.global.LastProvider
+		p.Number, p.Since = x.global.LastProvider, x.at
 	}
 	if x.rules().Version > firstVersion {
 		x.noteRetraction(publisher, p, ad)
@@ -281,8 +313,7 @@ func (x *tx) effect(publisher peer.ID, op *Op) (*provider, *Refusal) {
 		p.Addrs = fitAddrs(addrs, x.rules().Addrs)
 	}
 	if ad.Extends && len(ad.ContextID) == 0 {
-		extension, _ := x.rules().fitExtension(ad)
-		p.Extended = extension.Providers
+		p.Extended = x.relist(ad, p.Extended).Providers
 	}
 	if op.Action == Supersede {
 		return p, nil

@@ -14,7 +14,7 @@ func (a *Advance) checkSizes(r *RuleSet) *Refusal {
 	if r.longName(len(a.Publisher)) || r.longLink(p.Head, p.Blocked) || r.longLink(a.Queued...) {
 		return refuse(OverLimit, "a link or a peer ID may take %d bytes", r.NameSize)
 	}
-	if r.longText(p.Waiting, p.Unfollowed) || r.longText(p.Addrs...) || uint64(len(p.Addrs)) > 2*r.Candidates {
+	if r.longText(p.Waiting, p.Unfollowed, p.Unfilled) || r.longText(p.Addrs...) || uint64(len(p.Addrs)) > 2*r.Candidates {
 		return refuse(OverLimit, "a reason or an address may take %d bytes, and a chain may have %d addresses", r.TextSize, 2*r.Candidates)
 	}
 	for i := range a.Ops {
@@ -30,7 +30,7 @@ func (op *Op) checkSizes(r *RuleSet) *Refusal {
 	switch ad := &op.Ad; {
 	case r.longLink(ad.CID, ad.Entries, ad.Previous) || r.longName(max(len(ad.Provider), len(ad.Signer), len(ad.ContextID))):
 		return refuse(OverLimit, "a link, a peer ID or a context ID may take %d bytes", r.NameSize)
-	case r.longText(op.Reason, ad.Invalid, string(op.Resume)):
+	case r.longText(op.Reason, ad.Invalid, string(op.Resume), string(op.From)):
 		return refuse(OverLimit, "a reason or a place in the entries may take %d bytes", r.TextSize)
 	case uint64(ad.Size()) > MaxAdSize+r.TextSize: // Fit does not count the previous link
 		return refuse(OverLimit, "its fields are past the limit of %d KiB", MaxAdSize>>10)

@@ -58,6 +58,8 @@ type Progress struct {
 	Silence time.Duration
 	// Unfollowed says why a head that was served or announced has had no effect, or is empty.
 	Unfollowed string
+	// Unfilled says why the publisher has not given entries that are to be fetched again, or is empty.
+	Unfilled string
 }
 
 func (p *Progress) code(c *coder) {
@@ -73,6 +75,9 @@ func (p *Progress) code(c *coder) {
 	c.duration(&p.Silence)
 	if c.has(secondEncoding) {
 		text(c, &p.Unfollowed)
+	}
+	if c.has(fourthEncoding) {
+		text(c, &p.Unfilled)
 	}
 }
 
@@ -136,7 +141,11 @@ type Chain struct {
 	// the chain goes on to remove must be left out meanwhile, or it would show once more.
 	Rereading bool
 	history
+	CatchUp catchUp
 }
+
+// known reports whether the publisher has ever served a chain.
+func (ch *Chain) known() bool { return ch.Head.Defined() || ch.Cursor.Defined() || ch.Walked }
 
 func (ch *Chain) code(c *coder) {
 	ch.Token.code(c)
@@ -153,6 +162,9 @@ func (ch *Chain) code(c *coder) {
 		c.flag(&ch.Rereading)
 		ch.history.code(c)
 	}
+	if c.has(fourthEncoding) {
+		ch.CatchUp.code(c)
+	}
 }
 
 // resumable reports whether the generation that took p's pieces still lives.
@@ -163,6 +175,11 @@ func (s *state) resumable(p Partial) bool {
 // fence makes every step fail that was planned before now, and wakes the chain's worker.
 func (x *tx) fence(publisher peer.ID) {
 	x.editChain(publisher).Token = Token{Step: uint64(x.at)}
+	x.wake(publisher)
+}
+
+// wake makes the chain's worker start a round.
+func (x *tx) wake(publisher peer.ID) {
 	if contact, found := x.contact(publisher); found {
 		x.notice(publisher, contact)
 	}
@@ -172,7 +189,7 @@ func (x *tx) fence(publisher peer.ID) {
 func (x *tx) rewind(publisher peer.ID) {
 	ch := x.editChain(publisher)
 	ch.Cursor, ch.Partial, ch.Ads, ch.Rewound = cid.Undef, Partial{}, 0, true
-	ch.Rejections = Rejections{}
+	ch.Rejections, ch.CatchUp.Doubt = Rejections{}, ""
 	ch.Epoch++
 }
 

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/ipfs/go-cid"
@@ -43,7 +44,15 @@ type contextRecord struct {
 	Stamp Token
 	// Samples counts its entries in sampleSpace.
 	Samples uint64
+	// Origin is the generation that it had before it was first emptied, or 0. Owed counts its debts.
+	Origin index.Generation
+	Owed   uint64
+	// PaidAt is when a debt that had been given up was last paid.
+	PaidAt index.Position
 }
+
+// life names the context from its first entries until its removal, also if it is emptied on the way. It is 0 before and after.
+func (r *contextRecord) life() index.Generation { return cmp.Or(r.Origin, r.Generation) }
 
 func (r *contextRecord) code(c *coder) {
 	r.description.code(c)
@@ -52,6 +61,11 @@ func (r *contextRecord) code(c *coder) {
 	if c.has(secondEncoding) {
 		r.Stamp.code(c)
 		number(c, &r.Samples)
+	}
+	if c.has(fourthEncoding) {
+		number(c, &r.Origin)
+		number(c, &r.Owed)
+		number(c, &r.PaidAt)
 	}
 }
 
@@ -82,6 +96,10 @@ func (x *tx) changeContext(p *provider, op *Op) *Refusal {
 		if len(c.Links) == inlineLinks {
 			x.deleteAll(linkKey(p.Number, c.Generation, cid.Undef))
 		}
+		if c.life() == 0 && !x.readBefore && x.rules().Version > thirdVersion { // no withdrawal covers it
+			x.noteUnlisted(ad, c.Extension.Providers, nil)
+		}
+		x.cancelDebts(ad.Provider, c)
 		p.release(c)
 		p.Classes.leave(c.Class)
 		p.Sampled.Samples -= c.Samples
@@ -91,7 +109,7 @@ func (x *tx) changeContext(p *provider, op *Op) *Refusal {
 	}
 	before, inherited := p.usage, c.Generation != 0 && c.Class == index.Unclassed
 	if ad.Extends && len(ad.ContextID) > 0 {
-		extension, _ := x.rules().fitExtension(ad)
+		extension := x.relist(ad, c.Extension.Providers)
 		p.ExtendedBytes += extension.size() - c.Extension.size()
 		c.Extension = extension
 		if len(c.Extension.Providers) == 0 {
@@ -103,7 +121,7 @@ func (x *tx) changeContext(p *provider, op *Op) *Refusal {
 			return refusal
 		}
 	}
-	if c.Generation != 0 && len(ad.Metadata) > 0 {
+	if c.life() != 0 && len(ad.Metadata) > 0 {
 		c.Metadata = ad.Metadata
 	}
 	if c.Generation != 0 && x.rules().Version > firstVersion && !x.classify(p, c) && !inherited {
@@ -114,10 +132,12 @@ func (x *tx) changeContext(p *provider, op *Op) *Refusal {
 
 func (x *tx) addEntries(p *provider, c *contextRecord, op *Op) *Refusal {
 	ad := &op.Ad
+	if c.life() == 0 {
+		p.Contexts++
+	}
 	if c.Generation == 0 {
 		x.global.LastGeneration++
 		c.Generation = x.global.LastGeneration
-		p.Contexts++
 	}
 	link := linkKey(p.Number, c.Generation, ad.Entries)
 	known := x.newLinks[string(link)] || x.ingested(ad)
@@ -131,6 +151,9 @@ func (x *tx) addEntries(p *provider, c *contextRecord, op *Op) *Refusal {
 		x.newLinks[string(link)] = true
 		x.set(link)
 	}
+	if op.Resume == nil {
+		x.pay(ad.Provider, c, ad.Entries)
+	}
 	c.Hashes += op.Hashes
 	p.Hashes += op.Hashes
 	if op.Run == 0 {
@@ -142,12 +165,12 @@ func (x *tx) addEntries(p *provider, c *contextRecord, op *Op) *Refusal {
 	case x.generations[i] == 0:
 		x.owners[i], x.generations[i] = c, c.Generation
 		p.spread(x.runs[i], x.rules().SpreadWindow)
-		if r := x.rules(); p.Recent.crowdedBy(x.runs[i], r) {
+		if r := x.rules(); op.Action != Refill && p.Recent.crowdedBy(x.runs[i], r) {
 			return refuse(OverLimit, "its hashes were chosen to crowd a bucket: %d second hashes lie over %d times closer together than the rest", r.DenseKeys, r.DenseFactor)
 		}
 		// The step that passes the quota is applied, so that the finding is kept.
 		before := x.oldProviders[ad.Provider].Sampled
-		if refusal := before.check(x.quota(ad.Provider)); refusal != nil {
+		if refusal := before.check(x.quota(ad.Provider)); refusal != nil && op.Action != Refill {
 			return refusal
 		}
 		x.sample(p, c, ad.ContextID, x.runs[i])

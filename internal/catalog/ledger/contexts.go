@@ -27,7 +27,7 @@ func (s *ContextStatus) code(c *coder) {
 func (p *page) listContexts(s *state, provider peer.ID, from string) {
 	owner := s.provider(provider).Number
 	s.scanFrom(key(contextSpace, ordered(owner)), from, func(id string, _ []byte) bool {
-		if c := s.context(owner, []byte(id)); c.Generation != 0 {
+		if c := s.context(owner, []byte(id)); c.life() != 0 {
 			p.add(&ContextStatus{[]byte(id), c.Metadata, c.Hashes})
 		}
 		return len(p.Items) < ContextsPerPage

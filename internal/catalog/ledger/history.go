@@ -67,6 +67,8 @@ type history struct {
 	Restarted, Harmless uint64
 	// Former is the Tip of that time, until the chain has passed it again or has been replaced.
 	Former cid.Cid
+	// ForkedAt is the position at which Progress.Forked last changed, or 0 if release 202b94c changed it.
+	ForkedAt index.Position
 }
 
 func (h *history) code(c *coder) {
@@ -80,6 +82,9 @@ func (h *history) code(c *coder) {
 	if c.has(secondEncoding) {
 		number(c, &h.Branched)
 		c.flag(&h.Walked)
+	}
+	if c.has(fourthEncoding) {
+		number(c, &h.ForkedAt)
 	}
 }
 
@@ -194,6 +199,7 @@ func (x *tx) forgetHistory(id peer.ID) *Refusal {
 	x.deleteInheritedContexts(id)
 	x.erase(id)
 	x.deleteAll(key(withdrawnSpace, string(id)))
+	x.deleteAll(key(unlistedSpace, string(id)))
 	for _, publisher := range x.everSpeakers(id) {
 		ch := x.chain(publisher)
 		ch.history, ch.Forked = history{Sequence: ch.Sequence}, time.Time{}
@@ -246,7 +252,7 @@ func (x *tx) recordApplied(publisher peer.ID, p *provider, op *Op, old *applied)
 		ch.Sequence, ch.Tip = ch.Sequence+1, ad.CID
 		row.Sequence = ch.Sequence
 		x.tellOtherChains(publisher, ad)
-		row.Generation = x.context(p.Number, ad.ContextID).Generation
+		row.Generation = x.context(p.Number, ad.ContextID).life()
 		if x.withdrawn(old) {
 			row.Generation = old.Generation
 		}

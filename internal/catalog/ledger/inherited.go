@@ -30,8 +30,8 @@ func (s *state) rowOf(ad *Ad) (row applied, found bool) {
 		return row, found
 	}
 	c := s.context(row.Number, ad.ContextID)
-	lives := c.Generation != 0 && c.Generation <= s.globals().Inherited
-	entriesGone := ad.Entries.Defined() && (!lives || !s.hasLink(row.Number, c, ad.Entries))
+	lives := c.life() != 0 && c.life() <= s.globals().Inherited
+	entriesGone := ad.Entries.Defined() && (!lives || !s.hasLink(row.Number, c, ad.Entries) && !s.owes(row.Number, c, ad.Entries))
 	// A live context's extended providers may just have been replaced, on a branch that the chain has left.
 	extensionGone := len(ad.ContextID) > 0 && !ad.Entries.Defined() && !c.Extension.listsAll(ad.Extension.Providers) &&
 		(!lives || len(ad.Metadata) == 0 && len(c.Extension.Providers) == 0)
@@ -75,6 +75,7 @@ func (x *tx) deleteInheritedContexts(id peer.ID) {
 func (x *tx) deleteContexts(number index.ProviderNumber) {
 	x.deleteAll(key(contextSpace, ordered(number)))
 	x.deleteAll(key(linkSpace, ordered(number)))
+	x.deleteAll(key(debtSpace, ordered(number)))
 }
 
 // unknownTip is the Former of a chain whose tip was not kept. No advertisement has this CID, so no head leads through it.

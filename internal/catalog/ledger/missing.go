@@ -46,8 +46,8 @@ func (x *tx) setOnMissing(id peer.ID, order OnMissing) *Refusal {
 		concerned = x.speakers(id)
 	}
 	for _, publisher := range concerned {
-		if contact, found := x.contact(publisher); found && x.chain(publisher).Blocked.Defined() {
-			x.notice(publisher, contact)
+		if ch := x.chain(publisher); ch.Blocked.Defined() || ch.Unfilled != "" {
+			x.wake(publisher)
 		}
 	}
 	return nil

@@ -3,12 +3,10 @@ package ledger
 import (
 	"bytes"
 	"maps"
-	"time"
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/table"
-	"github.com/hushdex/hushdex/internal/seal"
 )
 
 // policySpaces hold the operator's standing orders, and the past orders that denials refer to. The orders for all providers are in globals.
@@ -16,7 +14,7 @@ var policySpaces = []byte{policySpace, rightSpace, denialSpace, orderSpace}
 
 // PolicyPrefixes cover the rows that SamePolicy and KeepPolicy read.
 func PolicyPrefixes() [][]byte {
-	prefixes := [][]byte{key(globalsSpace)}
+	prefixes := [][]byte{key(globalsSpace), key(chainSpace)}
 	for _, space := range policySpaces {
 		prefixes = append(prefixes, key(space))
 	}
@@ -42,9 +40,13 @@ func SamePolicy(a, b table.Reader) bool {
 	return maps.EqualFunc(policyRows(a), policyRows(b), bytes.Equal)
 }
 
-// KeepPolicy gives a table that has been through ForgetIngested the standing orders of a newer one, which has passed Check.
+// KeepPolicy gives a table that has been through ForgetIngested the standing orders and the publishers of a newer one, which has passed Check.
 func KeepPolicy(t table.Writer, newer table.Reader) {
-	from := newState(newer)
+	from, before := newState(newer), newState(t)
+	from.scan(key(policySpace), "", func(id string, _ []byte) bool {
+		before.policy(peer.ID(id)) // which it then remembers
+		return true
+	})
 	for _, space := range policySpaces {
 		t.DeleteRange(key(space), table.PrefixEnd(key(space)))
 		from.scan(key(space), "", func(rest string, value []byte) bool {
@@ -52,12 +54,16 @@ func KeepPolicy(t table.Writer, newer table.Reader) {
 			return true
 		})
 	}
-	x, g := newTx(t, seal.Sealer{}, 0, time.Time{}, nil), from.globals()
+	x, g := restoring(t), from.globals()
 	x.global.Quota, x.global.OnMissing = g.Quota, g.OnMissing
 	x.global.Denials.Count, x.global.LastOrder = g.Denials.Count, g.LastOrder
 	x.scan(key(policySpace), "", func(provider string, _ []byte) bool {
-		x.shareFormer(peer.ID(provider))
+		id := peer.ID(provider)
+		x.shareFormer(id)
+		x.noteNarrowed(id, before.policy(id), x.policy(id))
+		x.review(id, false)
 		return true
 	})
+	x.keepChains(from)
 	x.commit(t)
 }

@@ -85,7 +85,9 @@ func (o *Order) String() string {
 		q := o.Quota
 		text = fmt.Sprintf("%s --hashes %d --contexts %d --crowding %d --advertisements %d", strings.TrimSpace("quota "+o.Peer.String()), q.Hashes, q.Contexts, q.Crowding, q.Ads)
 	case Skip:
-		text = "skip " + id + " at " + o.Ad.String()
+		if text = "skip " + id; o.Ad.Defined() {
+			text += " at " + o.Ad.String()
+		}
 	case Reset:
 		text = "reset " + id + map[bool]string{true: " --forget"}[o.Forget]
 	case SetOnMissing:

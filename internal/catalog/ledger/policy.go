@@ -81,9 +81,9 @@ const (
 	RevokePublisher
 	// SetQuota sets the quota of Peer or, with no Peer, the default.
 	SetQuota
-	// Skip makes the chain of publisher Peer go past Ad, at which it must be waiting.
+	// Skip makes the chain of publisher Peer go past Ad, at which it must be waiting. With no Ad, it gives up the refills that wait for Peer or, with no Peer, all.
 	Skip
-	// Reset drops all that Peer has advertised, and ingests it again from its publishers' heads.
+	// Reset drops the entries of Peer, and fetches them again.
 	Reset
 	// SetOnMissing sets the standing order for Peer or, with no Peer, for all.
 	SetOnMissing
@@ -101,7 +101,7 @@ type Order struct {
 	Ad        cid.Cid
 	OnMissing OnMissing
 	Addrs     []string
-	// Forget makes a Reset accept any head, even one from before a removal.
+	// Forget makes a Reset drop all that Peer has advertised, and read its chains anew from any head, even one from before a removal.
 	Forget bool
 }
 
@@ -128,16 +128,24 @@ func (o *Order) apply(x *tx) *Refusal {
 		return nil
 	case o.Verb == SetOnMissing:
 		return x.setOnMissing(o.Peer, o.OnMissing)
+	case o.Verb == Skip && o.Peer == "" && x.rules().Version > thirdVersion:
+		x.skipAllDebts()
+		return nil
 	case o.Peer == "":
 		return refuse(Invalid, "the order names no peer")
 	case o.Verb == Follow:
 		return (&Announce{Publisher: o.Peer, Ad: o.Ad, Addrs: o.Addrs}).apply(x)
+	case o.Verb == Skip && !o.Ad.Defined() && x.rules().Version > thirdVersion:
+		return x.skipDebts(o.Peer)
 	case o.Verb == Skip:
 		return x.skip(o.Peer, o.Ad)
 	case o.Verb == Reset && o.Forget:
 		return x.forgetHistory(o.Peer)
 	case o.Verb == Reset && x.provider(o.Peer).Number == 0:
 		return refuse(Invalid, "nothing is stored for provider %s", o.Peer)
+	case o.Verb == Reset && x.rules().Version > thirdVersion:
+		x.reset(o.Peer)
+		return nil
 	case o.Verb == Reset:
 		x.erase(o.Peer)
 		return nil
@@ -171,6 +179,9 @@ func (o *Order) changePolicy(x *tx) *Refusal {
 			if x.rules().Version > firstVersion {
 				policy.Revoked = append(policy.Revoked, o.Publisher)
 			}
+			if x.provider(o.Peer).Refill.Owed > 0 {
+				x.set(key(formerSpace, string(o.Publisher), string(o.Peer)))
+			}
 		}
 	default:
 		return refuse(Invalid, "the order is unknown or incomplete")
@@ -186,6 +197,11 @@ func (o *Order) changePolicy(x *tx) *Refusal {
 			x.chain(publisher).noteBranch() // without its cursor, a fork would go unnoticed
 		}
 		x.fence(publisher)
+	}
+	if denied && x.provider(o.Peer).Refill.Owed > 0 {
+		for _, publisher := range policy.Revoked {
+			x.wake(publisher)
+		}
 	}
 	if o.Verb == AllowPublisher {
 		x.shareFormer(o.Peer)

@@ -49,6 +49,18 @@ type provider struct {
 	Classes  classes
 	Recent   recentKeys
 	Sampled  sampleUsage
+	Refill   refill
+	// Since is the position at which it got its Number, or 0 if release 202b94c gave it.
+	Since index.Position
+	// CaughtUpBy is the last publisher that advertised for it while catching up after a restore.
+	CaughtUpBy peer.ID
+}
+
+// sent returns the listing as nodes have it.
+func (p *provider) sent() *listing {
+	sent := p.listing
+	sent.Hidden = p.Hidden || p.Refill.pending()
+	return &sent
 }
 
 func (p *provider) code(c *coder) {
@@ -64,6 +76,11 @@ func (p *provider) code(c *coder) {
 		list(c, (*[]uint64)(&p.Recent), number)
 		text(c, &p.Signer)
 		p.Sampled.code(c)
+	}
+	if c.has(fourthEncoding) {
+		p.Refill.code(c)
+		number(c, &p.Since)
+		text(c, &p.CaughtUpBy)
 	}
 }
 
@@ -151,6 +168,29 @@ func (s *state) silent(id peer.ID) bool {
 	return len(heard) > 0 && !slices.ContainsFunc(heard, func(publisher peer.ID) bool { return s.chain(publisher).Silence == 0 })
 }
 
+// hasAbandonedBranch reports whether a provider has one chain, which has forked while the provider was stored.
+func (s *state) hasAbandonedBranch(id peer.ID) bool {
+	p := s.provider(id)
+	ch := s.chain(p.Publisher)
+	alone := !slices.ContainsFunc(s.everSpeakers(id), func(other peer.ID) bool { return other != p.Publisher && s.chain(other).known() })
+	return alone && !ch.Forked.IsZero() && (p.Since == 0 || ch.ForkedAt > p.Since)
+}
+
+// reset drops a provider's entries, and has them fetched again. Only reading its chain anew can leave out what a fork has abandoned.
+func (x *tx) reset(id peer.ID) {
+	if x.hasAbandonedBranch(id) {
+		x.erase(id)
+		return
+	}
+	x.startEmptying(x.editProvider(id))
+	for _, publisher := range x.sources(id) {
+		x.fence(publisher)
+		x.chain(publisher).Unfilled = ""
+	}
+	x.global.Refresh.restart(x.at)
+	x.refresh()
+}
+
 // erase drops all that a provider has advertised, and lets it be ingested afresh.
 func (x *tx) erase(id peer.ID) {
 	if p := x.provider(id); p.Number != 0 {
@@ -158,6 +198,9 @@ func (x *tx) erase(id peer.ID) {
 		x.deleteAll(key(extensionSpace, ordered(p.Number)))
 		x.deleteAll(key(sampleSpace, ordered(p.Number)))
 		x.noteRows(p.milestoneAt(x.at).Count)
+		for _, publisher := range x.sources(id) {
+			x.delete(key(formerSpace, string(publisher), string(id)))
+		}
 		*x.editProvider(id) = provider{Clock: p.Clock}
 	}
 	for _, publisher := range x.everSpeakers(id) {

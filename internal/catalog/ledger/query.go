@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
@@ -30,6 +31,10 @@ const (
 	denialCountQuery
 	pastOrdersQuery
 	refusedQuery
+	debtsQuery
+	providerShortfallsQuery
+	chainShortfallsQuery
+	unheardQuery
 )
 
 // A query holds the arguments of every kind of query.
@@ -147,6 +152,14 @@ func (Ledger) Query(t table.Reader, published index.Position, data []byte) ([]by
 		})
 	case refusedQuery:
 		p.listRefused(s, q.After)
+	case debtsQuery:
+		p.listDebts(s, q.Peer, q.After)
+	case providerShortfallsQuery:
+		p.fill(s, key(providerSpace), q.After, func(id string) { p.add(s.providerShortfall(peer.ID(id))) })
+	case chainShortfallsQuery:
+		p.fill(s, key(contactSpace), q.After, func(id string) { p.add(s.chainShortfall(peer.ID(id))) })
+	case unheardQuery:
+		p.fill(s, key(policySpace), q.After, func(id string) { p.listUnheard(s, peer.ID(id)) })
 	case shownQuery:
 		p.add(s.shown(published))
 	case waypointsQuery:
@@ -191,6 +204,13 @@ type Publisher struct {
 	CursorAge Age
 	// Unpublished is set until lookups show the step with which the chain reached its head.
 	Unpublished bool
+	// Debtors are the providers whose entries it may be able to give again.
+	Debtors []Debtor
+}
+
+// Refilling reports whether a provider waits for entries that the publisher may have.
+func (p *Publisher) Refilling() bool {
+	return slices.ContainsFunc(p.Debtors, func(d Debtor) bool { return !d.GivenUp })
 }
 
 func (p *Publisher) code(c *coder) {
@@ -200,12 +220,17 @@ func (p *Publisher) code(c *coder) {
 	p.Chain.code(c)
 	number(c, &p.CursorAge)
 	c.flag(&p.Unpublished)
+	list(c, &p.Debtors, record)
 }
 
 func (s *state) publisher(id peer.ID, open bool, published index.Position) *Publisher {
 	p := &Publisher{ID: id, Barred: s.barred(id, open), Chain: *s.chain(id)}
 	p.Contact, _ = s.contact(id)
-	p.Unpublished = p.Drained > published
+	p.Debtors = s.debtors(id)
+	if !p.Refilling() {
+		p.Unfilled = ""
+	}
+	p.Unpublished = p.Drained > published || slices.ContainsFunc(s.spokenFor(id), func(provider peer.ID) bool { return s.provider(provider).Refill.WholeAt > published })
 	if p.Cursor.Defined() {
 		p.CursorAge = s.verdict(id, &Ad{CID: p.Cursor}, open).Age
 	}

@@ -70,7 +70,7 @@ func (u *usage) code(c *coder) {
 }
 
 func (u *usage) release(c *contextRecord) {
-	if c.Generation != 0 {
+	if c.life() != 0 {
 		u.Contexts--
 	}
 	u.Hashes -= c.Hashes

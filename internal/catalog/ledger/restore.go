@@ -1,10 +1,11 @@
 package ledger
 
 import (
-	"context"
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/table"
@@ -12,65 +13,133 @@ import (
 	"github.com/hushdex/hushdex/internal/seal"
 )
 
-// ForgetIngested makes a restored table ingest every chain again from its start.
-// It keeps what cannot be fetched: the operator's policy and skips, who the
-// publishers are and where they were reached, and what tells their old heads from new ones.
+// restoredAt stands for the position of a restore, which is no step.
+const restoredAt index.Position = 1
+
+// A catchUp is what a restored chain must do before the index can be opened. It may have gone on after the backup.
+type catchUp struct {
+	// Behind is set until the chain has reached a head that it follows.
+	Behind bool
+	// Expected is an advertisement that the chain is known to have gone past, until it has again.
+	Expected cid.Cid
+	// Narrowed means that the policy for one of its providers has become stricter since the backup.
+	Narrowed bool
+	// Doubt says why catching up may have ended otherwise than it did before, or is empty.
+	Doubt string
+}
+
+func (u *catchUp) code(c *coder) {
+	c.flag(&u.Behind)
+	c.cid(&u.Expected)
+	c.flag(&u.Narrowed)
+	text(c, &u.Doubt)
+}
+
+func restoring(t table.Reader) *tx { return newTx(t, seal.Sealer{}, restoredAt, time.Time{}, nil) }
+
+// ForgetIngested makes a restored table fetch all entries again, for empty nodes. It keeps all that was decided.
 func ForgetIngested(t table.Writer) error {
 	if err := New().Check(t); err != nil {
 		return err
 	}
-	leaveFirstRules(t)
-	guardInheritedChains(t)
-	x := newTx(t, seal.Sealer{}, 0, time.Time{}, nil)
+	if newState(t).rules().Version < newestVersion {
+		if err := New().Adopt(t, New().Rules()); err != nil {
+			return err
+		}
+	}
+	x := restoring(t)
 	x.scan(key(chainSpace), "", func(publisher string, _ []byte) bool {
 		ch := x.editChain(peer.ID(publisher))
-		*ch = Chain{Epoch: ch.Epoch, Progress: Progress{Addrs: ch.Addrs, Forked: ch.Forked}, history: ch.history}
-		if len(ch.Addrs) > 0 || ch.Sequence > 0 || ch.Retracts {
-			ch.reread() // what it removed after the backup is not known
-		}
+		ch.CatchUp.Behind = ch.known() || len(ch.Addrs) > 0
+		ch.Token, ch.Partial, ch.Drained = Token{}, Partial{}, 0
+		ch.Progress = Progress{Addrs: ch.Addrs, Head: ch.Head, Forked: ch.Forked, Presence: ch.Presence, Silence: ch.Silence}
 		return true
 	})
-	x.scan(key(policySpace), "", func(provider string, _ []byte) bool {
-		x.shareFormer(peer.ID(provider))
-		return true
-	})
+	x.deleteAll(key(waypointSpace))
 	x.scan(key(markSpace), "", func(rest string, value []byte) bool {
 		var m mark
 		mustDecode(value, &m)
-		if m.Kind != markSkipped {
+		if m.Kind <= markQueued {
 			t.Delete(key(markSpace, rest))
 		}
 		return true
 	})
 	x.scan(key(providerSpace), "", func(id string, _ []byte) bool {
-		if number := x.provider(peer.ID(id)).Number; number != 0 {
-			x.dropContexts(peer.ID(id), number)
+		if x.provider(peer.ID(id)).Number != 0 {
+			p := x.editProvider(peer.ID(id))
+			x.startEmptying(p)
+			p.Refill.Restored, p.Refill.Unsent, p.CaughtUpBy = true, true, ""
 		}
 		return true
 	})
-	for _, space := range []byte{providerSpace, extensionSpace, sampleSpace} {
-		t.DeleteRange(key(space), table.PrefixEnd(key(space)))
-	}
-	x.global.Sweep = sweep{DueAt: 1}
+	classing := x.global.Refresh.Classing
 	x.forgetSentDenials()
+	x.global.Refresh.Classing = classing
 	x.commit(t)
 	return nil
 }
 
-// Reingested returns the publishers that served a chain before ForgetIngested and have
-// not reached its head since, and a position by which all the others have.
-func (c Client) Reingested(ctx context.Context) (behind []peer.ID, through index.Position, err error) {
-	rules, err := c.Rules(ctx)
-	if err != nil {
-		return nil, 0, err
-	}
-	publishers, err := c.Publishers(ctx)
-	for _, p := range publishers {
-		denied := slices.ContainsFunc(rules, func(r Rule) bool { return r.Peer == p.ID && r.Standing == Denied })
-		through = max(through, p.Drained)
-		if p.Drained == 0 && len(p.Addrs) > 0 && !denied {
-			behind = append(behind, p.ID)
+// keepChains gives a restored table what a newer one knows of where publishers are, and of how far their chains have come.
+func (x *tx) keepChains(newer *state) {
+	newer.scan(key(chainSpace), "", func(id string, _ []byte) bool {
+		publisher := peer.ID(id)
+		later := newer.chain(publisher)
+		if !later.known() || later.Presence == Gone {
+			return true
+		}
+		ch := x.editChain(publisher)
+		ch.CatchUp.Behind = true
+		if len(later.Addrs) > 0 {
+			ch.Addrs = later.Addrs
+		}
+		if last := cmp.Or(later.CatchUp.Expected, later.Former, later.Cursor); last != ch.Former && !x.passed(last, publisher) {
+			ch.CatchUp.Expected = last
+		}
+		if !x.followed(publisher) {
+			x.global.Contacts++
+			x.notice(publisher, Contact{Candidates: later.Addrs})
+		}
+		return true
+	})
+}
+
+// passed reports whether nothing is left to do for ad on publisher's chain.
+func (s *state) passed(ad cid.Cid, publisher peer.ID) bool {
+	_, applied := s.applied(ad)
+	return !ad.Defined() || applied || ad == s.chain(publisher).Cursor || s.settled(ad, publisher)
+}
+
+// noteNarrowed marks the chains of a provider whose policy has lost something since the backup.
+func (x *tx) noteNarrowed(id peer.ID, old, now *Policy) {
+	revoked := slices.ContainsFunc(now.Revoked, func(publisher peer.ID) bool { return !slices.Contains(old.Revoked, publisher) })
+	if revoked || old.Standing == Allowed && now.Standing == Unlisted {
+		for _, publisher := range x.everSpeakers(id) {
+			x.editChain(publisher).CatchUp.Narrowed = true
 		}
 	}
-	return behind, through, err
+}
+
+// noteCatchingUp notes an op whose outcome may differ from the one that it had after the backup.
+func (x *tx) noteCatchingUp(publisher peer.ID, op *Op, reason string) {
+	u, ad := &x.chain(publisher).CatchUp, &op.Ad
+	if ad.CID == u.Expected {
+		u.Expected = cid.Undef
+	}
+	if !u.Behind || op.Action == Pass || ad.Invalid != "" {
+		return
+	}
+	switch op.Action {
+	case Reject:
+		if u.Narrowed && x.policy(ad.Provider).Standing != Denied {
+			u.Doubt = "advertisement " + ad.CID.String() + " may have been applied before the policy changed, and is now rejected: " + reason
+		}
+	case SkipMissing:
+		u.Doubt = "advertisement " + ad.CID.String() + " may have been applied after the backup, and is now skipped as missing"
+	default:
+		p := x.editProvider(ad.Provider)
+		if previous, _ := x.row(ad.Previous); p.CaughtUpBy != "" && p.CaughtUpBy != publisher && previous.Publisher != p.CaughtUpBy {
+			u.Doubt = "it and " + p.CaughtUpBy.String() + " have both advertised for provider " + ad.Provider.String() + " since the backup, and their order is not known"
+		}
+		p.CaughtUpBy = publisher
+	}
 }

@@ -30,7 +30,10 @@ const (
 	contextSpace   = 'x' // provider number, context ID: contextRecord
 	extensionSpace = 'y' // provider number, context ID: nothing; the context has an Extension
 	withdrawnSpace = 'h' // provider, generation: withdrawal
+	unlistedSpace  = 'u' // provider, extended provider, context ID: nothing; it was taken off that list
 	linkSpace      = 'e' // provider number, generation, entries link: nothing; past inlineLinks
+	debtSpace      = 'f' // provider number, a context's life, entries link: debt
+	formerSpace    = 'q' // publisher, provider: nothing; it may have entries, and has lost its right
 	sampleSpace    = 'k' // provider number, a key's leading bits, generation: sampleRow
 	denialSpace    = 'd' // key: denialRow
 	slotSpace      = 'b' // slot: slotRow

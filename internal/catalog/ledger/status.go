@@ -78,10 +78,14 @@ func (s *state) adStatus(ad cid.Cid, published index.Position) *AdStatus {
 			status.State, status.Reason = Superseded, a.Superseded
 		case p.HiddenAt > published:
 			status.State = InProgress
+		case p.Hidden && s.policy(a.Provider).Standing == Denied && p.Refill.pending():
+			status.State, status.Reason = Rejected, "its provider is denied by the operator, and its entries have been dropped"
 		case p.Hidden && s.policy(a.Provider).Standing == Denied:
 			status.State, status.Reason = Hidden, "its provider is denied by the operator"
 		case p.Hidden:
 			status.State, status.Reason = Hidden, "the operator hides silent providers, and its provider returns once its publisher serves a head"
+		default:
+			s.refillStatus(&a, status, published)
 		}
 		return status
 	}
@@ -153,6 +157,12 @@ type ProviderStatus struct {
 	Progress  Progress
 	// Problem is that of its chain, unless it is the rejection of another provider's advertisement.
 	Problem Problem
+	// Refilling is set until lookups show the entries that a reset or a reindex has dropped. Restored means that it was a reindex.
+	Refilling, Restored bool
+	// Behind is set until lookups show what its chain has advertised since the backup.
+	Behind bool
+	// Owed counts the advertisements whose entries are not back.
+	Owed uint64
 }
 
 func (p *ProviderStatus) code(c *coder) {
@@ -172,6 +182,10 @@ func (p *ProviderStatus) code(c *coder) {
 	text(c, &p.Publisher)
 	p.Progress.code(c)
 	p.Problem.code(c)
+	c.flag(&p.Refilling)
+	c.flag(&p.Restored)
+	c.flag(&p.Behind)
+	number(c, &p.Owed)
 }
 
 func (s *state) providerStatus(id peer.ID, published index.Position) *ProviderStatus {
@@ -189,6 +203,13 @@ func (s *state) providerStatus(id peer.ID, published index.Position) *ProviderSt
 	}
 	if problem := ch.Problem(); problem.State != Rejected || ch.Rejections.Provider == "" || ch.Rejections.Provider == id {
 		status.Problem = problem
+	}
+	r := &p.Refill
+	status.Refilling, status.Restored, status.Owed = r.pending() || r.WholeAt > published, r.Restored, r.Owed
+	status.Behind = r.Restored && (s.behind(p.Publisher) || ch.Drained > published)
+	if status.Refilling {
+		status.LastAd, status.LastAdTime, status.Lag = cid.Undef, time.Time{}, status.Lag+r.Owed
+		status.Problem = cmp.Or(s.refillProblem(id), status.Problem)
 	}
 	if p.ExtendedBytes > 0 {
 		s.scan(key(extensionSpace, ordered(p.Number)), "", func(contextID string, _ []byte) bool {
@@ -210,7 +231,7 @@ func (p *ProviderStatus) State() State {
 		return Hidden
 	case p.Problem.State == Waiting:
 		return Waiting
-	case p.Lag > 0:
+	case p.Lag > 0 || p.Refilling:
 		return InProgress
 	}
 	return cmp.Or(p.Problem.State, Acknowledged)
@@ -250,12 +271,20 @@ func (ch *Chain) Problem() Problem {
 	return Problem{}
 }
 
+// Problem returns the chain's, or else why its providers' entries are not back.
+func (p *Publisher) Problem() Problem {
+	if p.Waiting == "" && p.Unfilled != "" {
+		return Problem{State: Waiting, Reason: p.Unfilled}
+	}
+	return p.Chain.Problem()
+}
+
 // State returns that of the publisher's chain.
 func (p *Publisher) State() State {
 	switch {
-	case p.Waiting != "":
+	case p.Waiting != "" || p.Unfilled != "":
 		return Waiting
-	case p.Lag > 0:
+	case p.Lag > 0 || p.Refilling():
 		return InProgress
 	case p.Served < p.Contact.Position:
 		return Queued

@@ -124,7 +124,7 @@ func (s *state) needed(ad string, row *applied, settled index.Position) bool {
 	case slices.ContainsFunc(p.History, func(m milestone) bool { return m.Ad.KeyString() == ad }):
 		return true // on a chain of several providers, this shows that all of this one's earlier advertisements were applied
 	}
-	return row.Generation != 0 && (s.context(p.Number, row.ContextID).Generation == row.Generation || s.withdrawnLately(row) || s.withdrawnElsewhere(row))
+	return row.Generation != 0 && (s.context(p.Number, row.ContextID).life() == row.Generation || s.withdrawnLately(row) || s.withdrawnElsewhere(row))
 }
 
 func (x *tx) sweepMark(rest string, value []byte) (dropped bool) {

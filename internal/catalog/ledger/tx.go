@@ -40,6 +40,10 @@ type tx struct {
 	editedChains map[peer.ID]bool
 	// newLinks holds the keys that this step adds to linkSpace.
 	newLinks map[string]bool
+	// paid holds those that it takes from debtSpace.
+	paid map[string]bool
+	// readBefore is whether the present op's advertisement was applied before its provider was erased.
+	readBefore bool
 }
 
 type oldContext struct {
@@ -59,6 +63,7 @@ func newTx(t table.Reader, sealer seal.Sealer, at index.Position, now time.Time,
 		oldContexts:  map[string]oldContext{},
 		editedChains: map[peer.ID]bool{},
 		newLinks:     map[string]bool{},
+		paid:         map[string]bool{},
 	}
 }
 
@@ -130,12 +135,12 @@ func (x *tx) commitProvider(id peer.ID, change *index.Change) {
 		p.HiddenAt = x.at
 	}
 	x.set(key(providerSpace, string(id)), p)
-	if old.Number != 0 && old.Number != p.Number {
+	if old.Number != 0 && old.Number != p.Number && !old.Refill.Unsent {
 		change.RemovedProviders = append(change.RemovedProviders, old.Number)
 	}
-	if p.Number != 0 && !bytes.Equal(encode(&old.listing), encode(&p.listing)) {
+	if sent := p.sent(); p.Number != 0 && !p.Refill.Unsent && (old.Refill.Unsent || !bytes.Equal(encode(old.sent()), encode(sent))) {
 		sealed := x.sealer.Provider(seal.Provider{ID: id, Addrs: p.Addrs, Extended: without(p.Extended, p.Withheld)})
-		change.Providers = append(change.Providers, index.Provider{Number: p.Number, Hidden: p.Hidden, Sealed: sealed})
+		change.Providers = append(change.Providers, index.Provider{Number: p.Number, Hidden: sent.Hidden, Sealed: sealed})
 	}
 }
 
@@ -143,7 +148,7 @@ func (x *tx) commitContext(name string, change *index.Change) {
 	old, c := x.oldContexts[name], x.contexts[name]
 	c.Withheld = x.denied(c.Extension.Providers)
 	extended := len(c.Extension.Providers) > 0
-	if c.Generation != 0 || extended {
+	if c.life() != 0 || extended {
 		x.set(key(contextSpace, name), c)
 	} else {
 		x.delete(key(contextSpace, name))
@@ -153,7 +158,7 @@ func (x *tx) commitContext(name string, change *index.Change) {
 	} else if len(old.Extension.Providers) > 0 {
 		x.delete(key(extensionSpace, name))
 	}
-	if old.Generation != 0 && old.Generation != c.Generation {
+	if old.Generation != 0 && old.Generation != c.Generation && !x.oldProviders[old.provider].Refill.Unsent {
 		change.Removed = append(change.Removed, old.Generation)
 	}
 	if c.Generation != 0 && !bytes.Equal(encode(&old.description), encode(&c.description)) {

@@ -98,6 +98,9 @@ func (x *tx) refreshProvider(r *refresh, left *allowance) (finished bool) {
 	if p.Number == 0 {
 		return true
 	}
+	if p.Refill.Emptying && !x.empty(r, left) {
+		return false
+	}
 	if r.Classing && x.dropUndialable(r.Provider) || !slices.Equal(p.Withheld, x.denied(p.Extended)) {
 		x.editProvider(r.Provider).touch(x.at, x.now)
 		r.ChangedAt, left.bytes = x.at, left.bytes-len(encode(&p.listing))

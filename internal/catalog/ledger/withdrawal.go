@@ -58,10 +58,10 @@ func (x *tx) noteRetraction(publisher peer.ID, p *provider, ad *Ad) {
 			other.Horizon = other.Sequence
 		}
 	}
-	if c.Generation == 0 {
+	if c.life() == 0 {
 		return
 	}
-	x.set(withdrawnKey(ad.Provider, c.Generation), &withdrawal{Own: c.Generation > max(p.Handover, x.global.Inherited), Sequence: ch.Sequence + 1})
+	x.set(withdrawnKey(ad.Provider, c.life()), &withdrawal{Own: c.life() > max(p.Handover, x.global.Inherited), Sequence: ch.Sequence + 1})
 }
 
 // withdrawal returns the record of the removal of a row's context, if there is one.

@@ -30,7 +30,9 @@ type job struct {
 	download *download
 }
 
-func (j *job) fetches() bool { return j.op.Action == ledger.Apply && j.op.Ad.Entries.Defined() }
+func (j *job) fetches() bool {
+	return (j.op.Action == ledger.Apply || j.op.Action == ledger.Refill) && j.op.Ad.Entries.Defined()
+}
 
 func resumeAt(cursor fetch.Cursor, used int) []byte {
 	return append(codec.AppendCount(nil, used), cursor...)
@@ -74,16 +76,21 @@ type forecast struct {
 	links   []cid.Cid
 }
 
+func (r *round) newApplier(fetching context.Context) *applier {
+	return &applier{
+		round: r, draft: r.newStep(),
+		fetching: fetching, budget: budget{turns: r.Turns, throttle: r.Throttle, pieceSize: usualPiece}, window: firstWindow,
+	}
+}
+
 // apply commits the backlog, oldest first.
 func (r *round) apply() error {
 	if r.backlog.ads == 0 {
 		return nil
 	}
 	fetching, stopFetching := context.WithCancel(r.ctx)
-	a := &applier{
-		round: r, draft: r.newStep(), later: r.backlog.segments,
-		fetching: fetching, budget: budget{turns: r.Turns, throttle: r.Throttle, pieceSize: usualPiece}, window: firstWindow,
-	}
+	a := r.newApplier(fetching)
+	a.later = r.backlog.segments
 	r.progress.Lag = r.backlog.ads
 	if r.unfinished != nil {
 		r.progress.Lag += r.unfinished.found.ads

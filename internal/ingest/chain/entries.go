@@ -18,7 +18,9 @@ func (a *applier) open(j *job) error {
 		return blockedAt(j.op.Ad.CID, "sealing advertisement %s: %w", j.op.Ad.CID, err)
 	}
 	d, effort := &download{ad: j.op.Ad.CID, sealer: sealer}, fetch.Retry
-	if a.givingUp || a.lasted(a.failedEntries) {
+	if j.op.Action == ledger.Refill && a.givingUp {
+		effort = fetch.Once
+	} else if j.op.Action != ledger.Refill && (a.givingUp || a.lasted(a.failedEntries)) {
 		// A publisher that has dropped one context's entries has often dropped thousands.
 		if removed, err := a.removedLater(j); err == nil && removed { // failed meets the error again
 			effort = fetch.Once
@@ -113,6 +115,8 @@ func (a *applier) await(j *job) (*piece, error) {
 func (a *applier) failed(j *job, p *piece) error {
 	ad, err := j.op.Ad.CID, p.err
 	switch {
+	case j.op.Action == ledger.Refill:
+		return unfilledError{fmt.Errorf("fetching entries %s of context %q of %s again: %w", ad, j.op.Ad.ContextID, j.op.Ad.Provider, err)}
 	case (errors.Is(err, fetch.ErrMalformed) || errors.Is(err, fetch.ErrLimit)) && !j.op.Continues:
 		return a.giveUp(j, ledger.Op{Action: ledger.Reject, Ad: ledger.Ad{CID: ad, Invalid: reason(fmt.Errorf("entries: %w", err))}})
 	case a.givingUp || a.failedEntries.is(ad, p.at) && a.lasted(a.failedEntries):

@@ -121,7 +121,8 @@ type Follower struct {
 	// declined holds heads that other addresses served, and that added nothing. unvouched holds those that would have replaced the chain.
 	declined, unvouched []cid.Cid
 	// oldHead is the last head that was given up with errOldHead.
-	oldHead cid.Cid
+	oldHead   cid.Cid
+	refilling refilling
 	// barrier is an advertisement that must start a step, because the ledger refused it in the middle of one.
 	barrier cid.Cid
 	// overLimit is the last advertisement that the ledger refused for passing a limit.
@@ -153,6 +154,7 @@ func (f *Follower) Close() {
 	f.backlog.clear()
 	f.dropWalk()
 	f.dropAside()
+	f.refilling = refilling{}
 }
 
 // firstRetry is the least wait after a failure. Later ones are a quarter of the time since the chain last advanced.
@@ -168,6 +170,7 @@ func (f *Follower) Round(ctx context.Context) (again time.Duration, err error) {
 	if ctx.Err() == nil && (err == nil || isBlocking(err)) {
 		r.noteReach(err)
 		f.reported = r.progress
+		err = r.refill(err)
 	}
 	r.end()
 	now := f.Runtime.Now()
@@ -183,7 +186,7 @@ func (f *Follower) Round(ctx context.Context) (again time.Duration, err error) {
 		f.retryingSince = time.Time{}
 		// Sessions are random, which keeps publishers from being polled all at once.
 		return f.Timing.Poll - f.Timing.Poll/1024*time.Duration(f.Session%256), nil
-	case errors.Is(err, errReplan):
+	case errors.Is(err, errReplan), errors.Is(err, errRefilling):
 		return 0, err
 	}
 	return f.retryAfter(now), err

@@ -113,7 +113,8 @@ func TestAForkNeverBringsBackAContextHoweverOld(t *testing.T) {
 
 				p.head = beforeRemoval
 				p.add("fork", "m", 2)
-				if !test.followed {
+				// A refill forgets no removal, so it leaves a fork as safe to follow as it was.
+				if refilled := test.rereadFirst && how != "expiry"; !test.followed && !refilled {
 					wantText(t, fmt.Sprint(p.try()), "reset --forget")
 					reread(p)
 					wantText(t, fmt.Sprint(p.try()), "reset --forget")

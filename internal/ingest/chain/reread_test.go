@@ -69,7 +69,11 @@ func TestRemovedContentStaysOutWhileAChainIsReadAgain(t *testing.T) {
 			}
 			w.wantFound(0)
 			w.wantFound(1)
-			w.wantFound(549, "549=m@")
+			if name == "expiry" {
+				w.wantFound(549, "549=m@")
+			} else {
+				w.wantFound(549)
+			}
 
 			clear(w.failing)
 			p.restart()
@@ -98,7 +102,11 @@ func TestOldHeadIsNotFollowedAfterContentWasDropped(t *testing.T) {
 			w.sweep()
 
 			p.head = old
-			wantText(t, fmt.Sprint(p.try()), "reset --forget")
+			if err := p.try(); name == "expiry" {
+				wantText(t, fmt.Sprint(err), "reset --forget")
+			} else {
+				wantText(t, p.chain().Unfollowed, "is an old one")
+			}
 			w.wantFound(1)
 
 			p.otherHeads = []cid.Cid{newest}
@@ -263,10 +271,19 @@ func TestClearedExtendedProvidersStayOut(t *testing.T) {
 		p.publish(ledger.Ad{ContextID: []byte(context), Extends: true})
 		p.sync()
 		w.failing[w.link([]int{2})] = fetch.ErrRefused
-		w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id})
-		_ = p.try()
-		if r := w.Find(hash(1)); len(r) != 1 || len(r[0].Provider.Extended)+len(r[0].Context.Extended) > 0 {
-			t.Fatalf("context %q: found %+v", context, r)
+		for _, reread := range []func(){
+			func() {
+				w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id})
+				_ = p.try()
+				w.order(ledger.Order{Verb: ledger.Skip, Peer: p.id})
+			},
+			p.expire,
+		} {
+			reread()
+			_ = p.try()
+			if r := w.Find(hash(1)); len(r) != 1 || len(r[0].Provider.Extended)+len(r[0].Context.Extended) > 0 {
+				t.Fatalf("context %q: found %+v", context, r)
+			}
 		}
 	}
 }
@@ -304,8 +321,8 @@ func TestRowsDoNotOutgrowWhatIsStored(t *testing.T) {
 	p.sync()
 	wantRows("after a replay", recent+withdrawals+slack)
 
-	w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id})
-	wantRows("after a reset", slack)
+	w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id, Forget: true})
+	wantRows("after a reset that forgets", slack)
 	p.sync()
 	p.expire()
 	wantRows("after expiry", slack/2)
@@ -319,6 +336,12 @@ func TestRowsDoNotOutgrowWhatIsStored(t *testing.T) {
 		stranger.expire()
 	}
 	wantRows("after strangers have come and gone", 0)
+
+	p.sync()
+	empty = w.sweep() + 1 // for the order
+	w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id})
+	p.sync()
+	wantRows("after a refill", 0)
 }
 
 // TestRemovedContentNeverReturns mixes all ways of reading a chain again with old

@@ -34,6 +34,8 @@ var errReplan = errors.New("a step must be cut differently")
 // A step is an Advance whose entries are not yet sorted.
 type step struct {
 	ledger.Advance
+	// last is the job of the last op.
+	last     *job
 	runs     []unsortedRun
 	removals []removal
 	// runOf holds the run of each context's live generation, counted from 1.
@@ -51,6 +53,8 @@ func (r *round) newStep() *step {
 	return &step{runOf: map[contextKey]uint32{}, begun: r.Runtime.Now(), mostWork: r.Throttle.stepWork()}
 }
 
+func (s *step) refills() bool { return len(s.Ops) > 0 && s.Ops[0].Action == ledger.Refill }
+
 // room returns how many more entries of a size end the step.
 func (s *step) room(stride int) int {
 	return max(min((stepBytes-s.size)/stride+1, int(s.mostWork-s.work)), 1)
@@ -59,12 +63,15 @@ func (s *step) room(stride int) int {
 // add puts an advertisement in the draft or, if resume is set, a piece of one.
 func (a *applier) add(j *job, entries index.Run, resume []byte) error {
 	s := a.draft
-	if n := len(s.Ops); n == 0 || s.Ops[n-1].Ad.CID != j.op.Ad.CID || s.Ops[n-1].Action != j.op.Action {
-		s.Ops = append(s.Ops, j.op)
+	if s.last != j || s.Ops[len(s.Ops)-1].Action != j.op.Action {
+		s.Ops, s.last = append(s.Ops, j.op), j
 		s.size, s.work = s.size+j.op.Ad.Size(), s.work+adWork
 	}
 	op := &s.Ops[len(s.Ops)-1]
 	op.Resume, j.op.Continues = resume, true
+	if op.Action == ledger.Refill {
+		j.op.From = resume
+	}
 	if op.Action == ledger.Apply && op.Ad.Remove {
 		delete(s.runOf, j.context)
 		s.removals = append(s.removals, removal{j.context, j.stamp})
@@ -79,7 +86,7 @@ func (a *applier) add(j *job, entries index.Run, resume []byte) error {
 		run := &s.runs[op.Run-1]
 		run.parts, s.size = append(run.parts, entries.Data), s.size+len(entries.Data)
 	}
-	if resume == nil {
+	if resume == nil && op.Action != ledger.Refill {
 		s.ads++
 		a.progress.Lag--
 	}
@@ -92,7 +99,9 @@ func (a *applier) add(j *job, entries index.Run, resume []byte) error {
 // flush sends the draft and starts another. If other chains are waiting for a turn, they go first.
 func (a *applier) flush() error {
 	s := a.draft
-	if len(s.Ops) > 0 {
+	if s.refills() {
+		a.progress.Unfilled = ""
+	} else if len(s.Ops) > 0 {
 		a.resume()
 	}
 	err := a.send(s)
@@ -192,7 +201,7 @@ func (r *round) aborted(s *step, err error) error {
 	if errors.Is(err, control.ErrRefused) {
 		refusal, ok = &ledger.Refusal{Cause: ledger.Invalid}, true
 	}
-	if !ok {
+	if !ok || s.refills() {
 		return err
 	}
 	if refusal.Op > 0 || len(s.Ops) > 1 && refusal.Cause == ledger.OverLimit {

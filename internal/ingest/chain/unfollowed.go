@@ -32,6 +32,8 @@ func (r *round) checkFollowed() error {
 		r.awaitsAnnounced = !verdicts[0].Done
 	}
 	switch {
+	case !r.head.Defined() && r.chain.CatchUp.Behind:
+		r.unfollowed = "the publisher says that its chain is empty, and it had one before the restore"
 	case !r.awaitsAnnounced:
 	case slices.Contains(r.unvouched, announced):
 		r.unfollowed = declineFork(announced).Error()

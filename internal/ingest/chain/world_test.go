@@ -152,6 +152,8 @@ type source struct {
 	head       cid.Cid
 	otherHeads []cid.Cid
 	down       bool
+	// lacks is a block that only other publishers serve.
+	lacks cid.Cid
 	// blame is what the other workers say, and reach what they were last told.
 	blame    Blame
 	reach    Reach
@@ -206,6 +208,7 @@ func (s *source) announce() error {
 
 // round runs one round, and lets the time pass that it asks for.
 func (s *source) round() error {
+	s.Refresh()
 	again, err := s.follower.Round(context.Background())
 	s.now = s.now.Add(again)
 	return err
@@ -273,7 +276,9 @@ func (s *source) Entries(root cid.Cid, _ fetch.Effort) ReadEntries {
 		if len(at) > 0 {
 			n, id = int(at[0]), name(root, at[0])
 		}
-		if err := s.serve(id); err != nil {
+		if id == s.lacks {
+			return piece, fetch.ErrMissing
+		} else if err := s.serve(id); err != nil {
 			return piece, err
 		}
 		piece.Hashes = s.entries[root][n]

@@ -94,7 +94,7 @@ func (m *metrics) count(step *ledger.Advance) {
 	for i := range step.Ops {
 		op := &step.Ops[i]
 		m.hashes.Add(float64(op.Hashes))
-		if op.Resume == nil {
+		if op.Resume == nil && op.Action != ledger.Refill {
 			m.ads[op.Action].Inc()
 		}
 	}

@@ -155,6 +155,12 @@ func Show(ctx context.Context, c ledger.Client, out io.Writer, ids []peer.ID) er
 	if p := v.provider; p.ID != "" {
 		fmt.Fprintf(w, "Addresses\t%q\nPublisher\t%s\n", p.Addrs, p.Publisher)
 		fmt.Fprintf(w, "Contexts\t%d of %d\nHashes\t%d of %d\n", p.Contexts, p.Quota.Contexts, p.Hashes, p.Quota.Hashes)
+		if p.Owed > 0 {
+			fmt.Fprintf(w, "To be fetched again\tthe entries of %d advertisements\n", p.Owed)
+		}
+		if p.Refilling && p.Problem.Reason != "" {
+			fmt.Fprintf(w, "Problem\t%q\n", p.Problem.Reason)
+		}
 		if p.LastAd.Defined() {
 			fmt.Fprintf(w, "Last acknowledged\t%s at %s\n", p.LastAd, p.LastAdTime.Format(time.RFC3339))
 		}
@@ -190,7 +196,13 @@ func Skip(ctx context.Context, c ledger.Client, out io.Writer, ids []peer.ID) er
 	if err != nil {
 		return err
 	}
-	if !p.Blocked.Defined() {
+	if !p.Blocked.Defined() && p.Refilling() {
+		if _, err := c.Send(time.Now(), &ledger.Order{Verb: ledger.Skip, Peer: p.ID})(ctx); err != nil {
+			return err
+		}
+		_, err = fmt.Fprintf(out, "gave up the entries that were to be fetched again, which waited for %q\n", p.Problem().Reason)
+		return err
+	} else if !p.Blocked.Defined() {
 		return fmt.Errorf("the chain of publisher %s is not waiting at an advertisement", p.ID)
 	}
 	if _, err := c.Send(time.Now(), &ledger.Order{Verb: ledger.Skip, Peer: p.ID, Ad: p.Blocked})(ctx); err != nil {

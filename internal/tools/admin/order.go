@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,7 +48,7 @@ func (o Operator) SetStanding(ctx context.Context, ids []peer.ID, standing ledge
 				"A content CID can look like a peer ID, and is denied with `hushdex content deny`. To deny a provider before it announces, add --unseen", id)
 		}
 		v := all[id]
-		changesAnswers = changesAnswers || v != nil && (v.policy.Standing == ledger.Denied || v.provider.Changing)
+		changesAnswers = changesAnswers || v != nil && (v.policy.Standing == ledger.Denied || v.provider.Changing || v.provider.Restored && v.provider.Refilling)
 	}
 	var last index.Position
 	for _, id := range ids {
@@ -59,7 +60,36 @@ func (o Operator) SetStanding(ctx context.Context, ids []peer.ID, standing ledge
 	if !changesAnswers {
 		return nil
 	}
-	return o.awaitShown(ctx, last)
+	deadline := time.Now().Add(o.Wait)
+	if err := o.awaitShown(ctx, last); err != nil || standing == ledger.Denied {
+		return err
+	}
+	for _, id := range ids {
+		if v := all[id]; v == nil || v.policy.Standing != ledger.Denied && !v.provider.Refilling {
+			continue
+		}
+		if err := o.awaitRefill(ctx, id, deadline); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// awaitRefill waits for the entries that a reindex has left out while a provider was denied.
+func (o Operator) awaitRefill(ctx context.Context, id peer.ID, deadline time.Time) error {
+	for {
+		p, err := o.ledger().Provider(ctx, id)
+		switch {
+		case err != nil:
+			return fmt.Errorf("%w: %w", ErrRecorded, err)
+		case !p.Restored || !p.Refilling && !p.Behind:
+			return nil
+		case time.Now().After(deadline):
+			return fmt.Errorf("%w, but after %v lookups still lack content of %s, which a reindex left out: %q",
+				ErrRecorded, o.Wait, id, cmp.Or(p.Problem.Reason, "it is being fetched"))
+		}
+		time.Sleep(pollPeriod)
+	}
 }
 
 // known reports whether id is a provider, a publisher, an extended provider, or named by the policy.
@@ -76,7 +106,7 @@ func known(all map[peer.ID]*view, id peer.ID) bool {
 	return false
 }
 
-// Reset drops a provider's content. With forget, its chains may then go back to any head.
+// Reset drops a provider's entries, which are then fetched again. With forget, its chains are read anew, from any head.
 func (o Operator) Reset(ctx context.Context, id peer.ID, forget bool) error {
 	at, err := o.ledger().Send(time.Now(), &ledger.Order{Verb: ledger.Reset, Peer: id, Forget: forget})(ctx)
 	if err != nil {

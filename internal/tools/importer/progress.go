@@ -134,7 +134,7 @@ func (p *Plan) Audit(ctx context.Context, c ledger.Client, progress *Progress) e
 		if r := cmp.Or(byProvider[provider.ID], byPublisher[provider.Publisher]); r.Publisher != "" {
 			cure := "If that peer did speak for it, name it with --earlier"
 			if r.Reason == ledger.Overtaken {
-				cure = "`hushdex provider reset` reads the chain again in order"
+				cure = "`hushdex provider reset --forget` reads the chain again in order"
 			}
 			progress.Done--
 			progress.Stuck = append(progress.Stuck, Note{provider.ID, fmt.Sprintf("the chain of %s has advertisements that were refused: %s. %s", r.Publisher, r.Reason, cure)})

@@ -35,8 +35,8 @@ type Catalog struct {
 	providers map[index.ProviderNumber]index.Provider
 	contexts  map[index.Generation]index.Context
 	entries   map[index.Key]map[index.Generation][]byte
-	// The highest numbers so far. A lower one that has no record has been removed.
-	lastProvider   index.ProviderNumber
+	removed   map[index.ProviderNumber]bool
+	// lastGeneration is the highest so far. A lower one that has no record has been removed.
 	lastGeneration index.Generation
 }
 
@@ -57,6 +57,7 @@ func NewUnderFirstRules(t interface{ Cleanup(func()) }, format index.Format) *Ca
 		table:     memTable{db: db},
 		workers:   map[string]control.Joining{},
 		providers: map[index.ProviderNumber]index.Provider{},
+		removed:   map[index.ProviderNumber]bool{},
 		contexts:  map[index.Generation]index.Context{},
 		entries:   map[index.Key]map[index.Generation][]byte{},
 	}
@@ -78,6 +79,18 @@ func (c *Catalog) KeepUp() bool {
 		ensure(len(Conn{c, auth.Catalog}.apply(control.Step{Command: command}).Reply) == 0, "upkeep is never refused")
 	}
 	return command != nil
+}
+
+// Refresh sends the steps of upkeep that a leader would send at once.
+func (c *Catalog) Refresh() {
+	for {
+		c.mu.Lock()
+		_, urgent := ledger.New().Upkeep(&c.table, c.published)
+		c.mu.Unlock()
+		if !urgent || !c.KeepUp() {
+			return
+		}
+	}
 }
 
 // Size finishes all upkeep, and returns what the table then holds.
@@ -204,12 +217,11 @@ func (c Conn) apply(step control.Step) control.Receipt {
 }
 
 func (c *Catalog) follow(change index.Change) {
-	lastProvider := c.lastProvider
 	for _, p := range change.Providers {
-		old, live := c.providers[p.Number]
-		ensure(live || p.Number > lastProvider, "a removed provider number never returns")
+		old := c.providers[p.Number]
+		ensure(!c.removed[p.Number], "a removed provider number never returns")
 		ensure(old.Hidden != p.Hidden || !slices.Equal(old.Sealed, p.Sealed), "an unchanged provider makes no change")
-		c.providers[p.Number], c.lastProvider = p, max(c.lastProvider, p.Number)
+		c.providers[p.Number] = p
 	}
 	for _, context := range change.Contexts {
 		old, live := c.contexts[context.Generation]
@@ -233,6 +245,7 @@ func (c *Catalog) follow(change index.Change) {
 	}
 	for _, number := range change.RemovedProviders {
 		delete(c.providers, number)
+		c.removed[number] = true
 		maps.DeleteFunc(c.contexts, func(_ index.Generation, context index.Context) bool { return context.Provider == number })
 	}
 }

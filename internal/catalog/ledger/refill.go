@@ -1,0 +1,306 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/index"
+)
+
+// A refill is the state of fetching a provider's entries again, after a reset or a reindex.
+type refill struct {
+	// Restored is set if it was a reindex.
+	Restored bool
+	// Emptying is set until all contexts have been emptied. Moved is the last link taken from one that is half done.
+	Emptying bool
+	Moved    string
+	// Unsent is set while the nodes of a restored cluster have yet to hear of the provider.
+	Unsent bool
+	// Owed counts its debts.
+	Owed uint64
+	// Lacking are the publishers that have none of what is owed, and need not.
+	Lacking []peer.ID
+	// GivenUp lets the provider into answers although something is owed.
+	GivenUp bool
+	// WholeAt is when the refill last ceased to be pending.
+	WholeAt index.Position
+}
+
+func (r *refill) code(c *coder) {
+	c.flag(&r.Restored)
+	c.flag(&r.Emptying)
+	text(c, &r.Moved)
+	c.flag(&r.Unsent)
+	number(c, &r.Owed)
+	list(c, &r.Lacking, text)
+	c.flag(&r.GivenUp)
+	number(c, &r.WholeAt)
+}
+
+// pending reports whether the provider is out of every answer. Debts are paid in any order, so it would show states that its chain never had.
+func (r *refill) pending() bool { return r.Emptying || r.Owed > 0 && !r.GivenUp }
+
+// lacks reports whether lookups at a position lack entries that the context has ingested.
+func (c *contextRecord) lacks(published index.Position) bool {
+	return c.Owed > 0 || c.PaidAt > published
+}
+
+// A debt is an entries link that a context has ingested, and whose entries nodes lack.
+type debt struct {
+	ContextID []byte
+	// The pieces before Resume are back in this generation of the context.
+	Generation index.Generation
+	Resume     []byte
+}
+
+func (d *debt) code(c *coder) {
+	c.bytes(&d.ContextID)
+	number(c, &d.Generation)
+	c.bytes(&d.Resume)
+}
+
+// from returns where the next piece starts.
+func (d *debt) from(c *contextRecord) []byte {
+	if d.Generation != c.Generation {
+		return nil
+	}
+	return d.Resume
+}
+
+// debtKey sorts a provider's debts by the age of their contexts, so that new generations mostly keep that order.
+func debtKey(number index.ProviderNumber, life index.Generation, link string) []byte {
+	return key(debtSpace, ordered(number), ordered(life), link)
+}
+
+func (s *state) owes(number index.ProviderNumber, c *contextRecord, link cid.Cid) (found bool) {
+	if c.Owed > 0 {
+		_, found = s.t.Get(debtKey(number, c.life(), link.KeyString()))
+	}
+	return found
+}
+
+// sources returns the publishers that may have a provider's entries. Some may repeat.
+func (s *state) sources(id peer.ID) []peer.ID {
+	return append(s.everSpeakers(id), cmp.Or(s.provider(id).Publisher, id))
+}
+
+// served returns those sources that are followed, and have served a head.
+func (s *state) served(id peer.ID) []peer.ID {
+	return slices.DeleteFunc(s.sources(id), func(publisher peer.ID) bool { return !s.followed(publisher) || !s.chain(publisher).known() })
+}
+
+// refill applies an op that pays a debt, or a piece of one. It is no advertisement, so no policy or quota judges it.
+func (a *Advance) refill(x *tx, op *Op) *Refusal {
+	ad := &op.Ad
+	p, c := x.editProvider(ad.Provider), x.editContext(ad.Provider, ad.ContextID)
+	var d debt
+	k := debtKey(p.Number, c.life(), ad.Entries.KeyString())
+	if p.Refill.Emptying || x.paid[string(k)] || !x.load(k, &d) || !bytes.Equal(d.from(c), op.From) {
+		return refuse(Outdated, "entries %s were removed or fetched again meanwhile", ad.Entries)
+	}
+	firstOfRun := x.startsRun(op)
+	refusal := x.addEntries(p, c, op)
+	if refusal == nil && firstOfRun {
+		refusal = a.checkFilter(x, op)
+	}
+	x.classify(p, c) // without room for a class, it is in every answer
+	if op.Resume != nil {
+		x.set(k, &debt{ad.ContextID, c.Generation, op.Resume})
+	}
+	return refusal
+}
+
+// pay ends the debt for a link that a context has just ingested, if there is one.
+func (x *tx) pay(id peer.ID, c *contextRecord, link cid.Cid) {
+	number := x.provider(id).Number
+	if k := debtKey(number, c.life(), link.KeyString()); x.owes(number, c, link) && !x.paid[string(k)] {
+		x.paid[string(k)] = true
+		x.delete(k)
+		x.release(id, c, 1)
+	}
+}
+
+// cancelDebts ends those of a context that is removed.
+func (x *tx) cancelDebts(id peer.ID, c *contextRecord) {
+	if c.Owed > 0 {
+		x.deleteAll(debtKey(x.provider(id).Number, c.life(), ""))
+		x.release(id, c, c.Owed)
+	}
+}
+
+func (x *tx) release(id peer.ID, c *contextRecord, debts uint64) {
+	r := &x.provider(id).Refill
+	c.Owed, r.Owed = c.Owed-debts, r.Owed-debts
+	if r.GivenUp {
+		c.PaidAt = x.at
+	} else if r.Owed == 0 {
+		x.endRefill(id)
+	}
+}
+
+func (x *tx) endRefill(id peer.ID) {
+	p := x.editProvider(id)
+	p.Refill.WholeAt = x.at
+	p.touch(x.at, x.now)
+}
+
+// excusable reports whether publisher may lack a provider's entries: under a standing order, or once its chain has left a branch.
+func (s *state) excusable(publisher, id peer.ID) bool {
+	return s.skipsMissing(publisher, id) || !s.chain(publisher).Forked.IsZero()
+}
+
+// noteLacking notes that publisher has none of what a provider is owed. The refill is given up once that is so, and excusable, for all its publishers.
+func (x *tx) noteLacking(publisher, id peer.ID) {
+	r := &x.provider(id).Refill
+	if !r.pending() || r.Emptying || !x.excusable(publisher, id) {
+		return
+	}
+	if !slices.Contains(r.Lacking, publisher) {
+		x.editProvider(id).Refill.Lacking = append(r.Lacking, publisher)
+	}
+	if !slices.ContainsFunc(x.served(id), func(source peer.ID) bool { return !slices.Contains(r.Lacking, source) }) {
+		x.giveUp(id)
+	}
+}
+
+func (x *tx) giveUp(id peer.ID) {
+	x.editProvider(id).Refill.GivenUp = true
+	x.endRefill(id)
+}
+
+// skipDebts is the operator's order to wait no longer for what publisher cannot give again.
+func (x *tx) skipDebts(publisher peer.ID) *Refusal {
+	refusal := refuse(Invalid, "the chain of publisher %s is not waiting for entries that are to be fetched again", publisher)
+	if ch := x.chain(publisher); ch.Waiting == "" && ch.Unfilled == "" {
+		return refusal
+	}
+	for _, d := range x.debtors(publisher) {
+		if !d.Emptying && !d.GivenUp {
+			x.giveUp(d.Provider)
+			refusal = nil
+		}
+	}
+	return refusal
+}
+
+// skipAllDebts is the operator's order to show what is back of every provider that is not denied.
+func (x *tx) skipAllDebts() {
+	x.scan(key(providerSpace), "", func(id string, _ []byte) bool {
+		if x.provider(peer.ID(id)).Refill.pending() && x.policy(peer.ID(id)).Standing != Denied {
+			x.giveUp(peer.ID(id))
+		}
+		return true
+	})
+}
+
+// A Debtor is a provider whose entries a publisher's worker should try to fetch again.
+type Debtor struct {
+	Provider peer.ID
+	// Emptying means that its debts are not yet known. GivenUp means that nothing waits for them.
+	Emptying, GivenUp bool
+	// Excusable means that the ledger wants to hear it if the publisher lacks all that is owed.
+	Excusable bool
+}
+
+func (d *Debtor) code(c *coder) {
+	text(c, &d.Provider)
+	c.flag(&d.Emptying)
+	c.flag(&d.GivenUp)
+	c.flag(&d.Excusable)
+}
+
+// debtors returns them in order. A denied provider's entries stay out until it is allowed.
+func (s *state) debtors(publisher peer.ID) (debtors []Debtor) {
+	providers := s.spokenFor(publisher)
+	s.scan(key(formerSpace, string(publisher)), "", func(id string, _ []byte) bool {
+		providers = append(providers, peer.ID(id))
+		return true
+	})
+	slices.Sort(providers)
+	for _, id := range slices.Compact(providers) {
+		if r := &s.provider(id).Refill; (r.Emptying || r.Owed > 0) && s.policy(id).Standing != Denied {
+			debtors = append(debtors, Debtor{id, r.Emptying, r.GivenUp, s.excusable(publisher, id) && !slices.Contains(r.Lacking, publisher)})
+		}
+	}
+	return debtors
+}
+
+// refillProblem returns why a pending refill gets nowhere, unless some publisher may still be serving it.
+func (s *state) refillProblem(id peer.ID) (problem Problem) {
+	if r := &s.provider(id).Refill; !r.pending() || r.Emptying {
+		return Problem{}
+	}
+	problem = Problem{State: Waiting, Reason: "no publisher is followed that could give them"}
+	for _, publisher := range s.served(id) {
+		ch := s.chain(publisher)
+		if ch.Unfilled == "" && ch.Waiting == "" {
+			return Problem{}
+		}
+		problem.Reason, problem.Since = cmp.Or(ch.Unfilled, ch.Waiting), ch.WaitingSince
+	}
+	problem.Reason = "the provider's entries must be fetched again: " + problem.Reason
+	return problem
+}
+
+// refillStatus changes the status of an advertisement that would be acknowledged, if its provider's entries are not all back.
+func (s *state) refillStatus(row *applied, status *AdStatus, published index.Position) {
+	p := s.provider(row.Provider)
+	switch r := &p.Refill; {
+	case r.pending() || r.WholeAt > published:
+		status.State, status.Reason = InProgress, "its provider's entries are being fetched again"
+		if problem := s.refillProblem(row.Provider); problem.State != "" {
+			status.State, status.Reason = problem.State, problem.Reason
+		}
+	case !r.GivenUp || row.Position > r.WholeAt:
+	case row.Sequence == 0 && r.Owed > 0, row.Generation != 0 && s.context(p.Number, row.ContextID).lacks(published):
+		status.State, status.Reason = Skipped, "entries of its context could not be fetched again, and were given up"
+	}
+}
+
+// debtsPerPage bounds one query, and what a worker has under way for a refill.
+const debtsPerPage = 1024
+
+// A Debt is entries that are to be fetched again.
+type Debt struct {
+	ContextID []byte
+	Entries   cid.Cid
+	// From is the Resume of the last piece that is back, and Stamp is the context's.
+	From  []byte
+	Stamp Token
+	// Bookmark asks for the debts after this one.
+	Bookmark string
+}
+
+func (d *Debt) code(c *coder) {
+	c.bytes(&d.ContextID)
+	c.cid(&d.Entries)
+	c.bytes(&d.From)
+	d.Stamp.code(c)
+	text(c, &d.Bookmark)
+}
+
+func (p *page) listDebts(s *state, id peer.ID, after string) {
+	number := s.provider(id).Number
+	s.scan(key(debtSpace, ordered(number)), after, func(rest string, value []byte) bool {
+		var d debt
+		mustDecode(value, &d)
+		link, err := cid.Cast([]byte(rest[orderedSize:]))
+		if err != nil {
+			panic(fmt.Sprint("the ledger holds a debt whose key is not a CID: ", err))
+		}
+		c := s.context(number, d.ContextID)
+		p.add(&Debt{d.ContextID, link, d.from(c), c.Stamp, rest})
+		return len(p.Items) < debtsPerPage
+	})
+}
+
+// Debts returns some of a provider's debts, from after a bookmark on, or none at the end. The empty bookmark is the start.
+func (c Client) Debts(ctx context.Context, provider peer.ID, bookmark string) ([]Debt, error) {
+	return ask[Debt](ctx, c, &query{Kind: debtsQuery, Peer: provider, After: bookmark})
+}

@@ -1,0 +1,104 @@
+package ledger
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/index"
+)
+
+// A Shortfall is a reason why a reindexed cluster may answer otherwise than it did before.
+type Shortfall struct {
+	Peer peer.ID
+	// Reason may quote a publisher. If it is empty, nothing of the peer is missing from position At on.
+	Reason string
+	At     index.Position
+}
+
+func (f *Shortfall) code(c *coder) {
+	text(c, &f.Peer)
+	text(c, &f.Reason)
+	number(c, &f.At)
+}
+
+// providerShortfall compares a provider's entries with those that it had in the backup.
+func (s *state) providerShortfall(id peer.ID) *Shortfall {
+	p := s.provider(id)
+	f := &Shortfall{Peer: id, At: p.Refill.WholeAt}
+	switch {
+	case p.Hidden:
+	case p.Refill.Emptying:
+		f.Reason = "its entries are not back"
+	case p.Refill.Owed > 0:
+		f.Reason = fmt.Sprintf("the entries of %d of its advertisements are not back", p.Refill.Owed)
+		if problem := s.refillProblem(id); problem.State != "" {
+			f.Reason += ": " + problem.Reason
+		}
+	}
+	return f
+}
+
+// behind reports whether a chain has yet to be read to its head, and would be: its workers do not find it barred, and it is not hidden for silence.
+func (s *state) behind(publisher peer.ID) bool {
+	ch, barred := s.chain(publisher), s.barred(publisher, false)
+	unread := ch.CatchUp.Behind || (ch.Rewound || ch.Rereading) && ch.known()
+	return unread && ch.Presence != Silent && (barred == "" || ch.Waiting != barred)
+}
+
+// chainShortfall tells whether a chain has caught up with what it advertised after the backup.
+func (s *state) chainShortfall(publisher peer.ID) *Shortfall {
+	ch := s.chain(publisher)
+	f := &Shortfall{Peer: publisher, At: ch.Drained}
+	shown := slices.ContainsFunc(s.spokenFor(publisher), func(id peer.ID) bool { return s.policy(id).Standing != Denied })
+	switch u := ch.CatchUp; {
+	case !shown:
+	case s.behind(publisher):
+		f.Reason = "its chain has not been read to its head"
+	case !s.passed(u.Expected, publisher):
+		f.Reason = fmt.Sprintf("its chain had reached %s, and has not again", u.Expected)
+	default:
+		f.Reason = u.Doubt
+		return f
+	}
+	if problem := ch.Problem(); f.Reason != "" && problem.State != "" {
+		f.Reason += ": " + problem.Reason
+	}
+	return f
+}
+
+// listUnheard adds the peers that the policy for id allows and of which no chain is known. They may have begun after the backup.
+func (p *page) listUnheard(s *state, id peer.ID) {
+	const reason = "no chain of it is known, so what it advertised after the backup would be missing"
+	policy, known := s.policy(id), func(publisher peer.ID) bool { return s.chain(publisher).known() }
+	if policy.Standing == Denied {
+		return
+	}
+	if policy.Standing == Allowed && !slices.ContainsFunc(s.everSpeakers(id), known) {
+		p.add(&Shortfall{Peer: id, Reason: "it is allowed, and " + reason})
+	}
+	for _, publisher := range policy.Publishers {
+		if !known(publisher) && publisher != s.provider(id).Signer && s.policy(publisher).Standing != Denied {
+			p.add(&Shortfall{Peer: publisher, Reason: fmt.Sprintf("it may publish for %s, and %s", id, reason)})
+		}
+	}
+}
+
+// Shortfalls returns all that is known or feared to be missing since ForgetIngested, and a position by which the rest is back.
+func (c Client) Shortfalls(ctx context.Context) (missing []Shortfall, through index.Position, err error) {
+	// Chains come first: one that catches up meanwhile may cancel debts, but adds none.
+	for _, kind := range []queryKind{unheardQuery, chainShortfallsQuery, providerShortfallsQuery} {
+		found, err := ask[Shortfall](ctx, c, &query{Kind: kind})
+		if err != nil {
+			return nil, 0, err
+		}
+		for _, f := range found {
+			if through = max(through, f.At); f.Reason != "" {
+				missing = append(missing, f)
+			}
+		}
+	}
+	return missing, through, nil
+}

@@ -1,0 +1,190 @@
+package chain
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
+)
+
+// After a reset or a reindex, the ledger lists the entries links that each provider is owed. The follower of each of its
+// publishers goes through that list in passes, and fetches what it can. The chain comes first in every round, so that a removal
+// need not wait, and cancels what it makes needless.
+
+const (
+	// refillSlice is how long a round goes on refilling before the next looks at the chain again.
+	refillSlice = 5 * time.Second
+	// mostFailures in a row end a round's refilling, unless the publisher says that it lacks the blocks.
+	mostFailures = 8
+	// givenUpRetry is the time between passes over debts that nothing waits for, and that the publisher lacks.
+	givenUpRetry = time.Hour
+)
+
+// errRefilling means that a round has stopped in the middle of a pass, and the next can go on at once.
+var errRefilling = errors.New("entries are being fetched again")
+
+// refilling is a follower's passes over the debts of its providers, which take turns.
+type refilling struct {
+	passes map[peer.ID]*pass
+	// turn is the provider to go on with, and waitsFor the first failure of those before it that something waits for.
+	turn     peer.ID
+	waitsFor error
+}
+
+// A pass goes through one provider's debts.
+type pass struct {
+	bookmark string
+	// failure is its first, and unsure is set if any was other than a missing block.
+	failure error
+	unsure  bool
+	// lacked is when a turn last ended with a missing block. lackingSince is when passes began to find nothing but missing blocks, or zero.
+	lacked, lackingSince time.Time
+}
+
+// An unfilledError is a failure to fetch the entries of a debt.
+type unfilledError struct{ error }
+
+func (e unfilledError) Unwrap() error { return e.error }
+
+// refill takes the pass further, after a round that ended with err. It returns what the round ends with.
+func (r *round) refill(err error) error {
+	if len(r.chain.Debtors) == 0 {
+		r.refilling = refilling{}
+		return err
+	}
+	if err != nil && (!isBlocking(err) || !r.head.Defined() && r.chain.Barred == "") {
+		return err
+	}
+	if r.chain.Barred != "" {
+		_, _ = r.askHead(r.ctx, &r.chain) // which finds an address that answers
+	}
+	failed := r.takeTurns()
+	if _, unfilled := errors.AsType[unfilledError](failed); failed != nil && !unfilled {
+		return failed
+	}
+	var why string
+	if failed != nil {
+		why = reason(fmt.Errorf("%w; if they are gone for good, the operator can run `hushdex provider skip %s`", failed, r.Publisher))
+	}
+	if r.progress.Unfilled != why {
+		r.progress.Unfilled = why
+		if err := r.commit(&step{}); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(err, failed)
+}
+
+func (r *round) commit(s *step) error {
+	if err := r.send(s); err != nil {
+		return err
+	}
+	return r.awaitSteps(0)
+}
+
+// takeTurns gives each provider a turn, and returns a failure that one of them waits for.
+func (r *round) takeTurns() error {
+	f, began := &r.refilling, r.Runtime.Now()
+	if f.passes == nil {
+		f.passes = map[peer.ID]*pass{}
+	}
+	for _, d := range r.chain.Debtors {
+		p := cmp.Or(f.passes[d.Provider], &pass{})
+		if d.Emptying || d.Provider < f.turn || d.GivenUp && began.Sub(p.lacked) < givenUpRetry {
+			continue
+		}
+		f.passes[d.Provider], f.turn = p, d.Provider
+		err := r.takeTurn(d, p, began)
+		if _, unfilled := errors.AsType[unfilledError](err); err != nil && !unfilled {
+			return err
+		}
+		if errors.Is(err, fetch.ErrMissing) {
+			p.lacked = r.Runtime.Now()
+		}
+		if !d.GivenUp {
+			f.waitsFor = cmp.Or(f.waitsFor, err)
+		}
+	}
+	failed := f.waitsFor
+	f.turn, f.waitsFor = "", nil
+	return failed
+}
+
+// takeTurn takes a pass to its end, if it can. The ledger is told once the publisher has lacked all that is left for failureGrace.
+func (r *round) takeTurn(d ledger.Debtor, p *pass, began time.Time) (err error) {
+	for more := true; more; {
+		if r.Runtime.Now().Sub(began) > refillSlice {
+			return errRefilling
+		}
+		if more, err = r.refillPage(d.Provider, p); err != nil {
+			return err
+		}
+	}
+	ended := *p
+	*p = pass{}
+	if ended.failure == nil || ended.unsure || !d.Excusable || !r.servesBlocks(r.ctx, r.progress.Head) {
+		return ended.failure
+	}
+	if p.lackingSince = cmp.Or(ended.lackingSince, r.Runtime.Now()); r.began.Sub(p.lackingSince) >= failureGrace {
+		err = r.commit(&step{Advance: ledger.Advance{Lacks: d.Provider}})
+	}
+	return cmp.Or(err, ended.failure)
+}
+
+// refillPage fetches what it can of a provider's next debts, and reports whether there were any.
+func (r *round) refillPage(provider peer.ID, p *pass) (more bool, err error) {
+	debts, err := r.Ledger.Debts(r.ctx, provider, p.bookmark)
+	if err != nil || len(debts) == 0 {
+		return false, err
+	}
+	fetching, stopFetching := context.WithCancel(r.ctx)
+	a := r.newApplier(fetching)
+	for _, d := range debts {
+		ad := ledger.Ad{CID: d.Entries, Provider: provider, ContextID: d.ContextID, Entries: d.Entries}
+		j := &job{op: ledger.Op{Action: ledger.Refill, Ad: ad, From: d.From}, context: keyOf(&ad), stamp: d.Stamp}
+		if len(d.From) > 0 {
+			j.op.Continues = true
+			j.used, j.cursor = readResume(d.From)
+		}
+		a.jobs = append(a.jobs, j)
+	}
+	defer func() {
+		stopFetching()
+		for _, j := range a.jobs {
+			a.abandon(j)
+		}
+	}()
+	failures, began := 0, r.Runtime.Now()
+	for more = true; more; more = len(a.jobs) > 0 && failures < mostFailures && r.Runtime.Now().Sub(began) <= refillSlice {
+		err := a.ingest(a.jobs[0])
+		switch _, unfilled := errors.AsType[unfilledError](err); {
+		case err == nil:
+			failures = 0
+		case !unfilled:
+			return false, err
+		case errors.Is(err, fetch.ErrMissing):
+			// The rest may well be another publisher's too.
+			p.failure, a.window, a.givingUp = cmp.Or(p.failure, err), maxWindow, true
+		default:
+			p.failure, p.unsure, failures = cmp.Or(p.failure, err), true, failures+1
+		}
+		a.jobs = a.jobs[1:]
+	}
+	if len(a.draft.Ops) > 0 {
+		err = a.flush()
+	}
+	if err := cmp.Or(err, r.awaitSteps(0)); err != nil {
+		return false, err
+	}
+	p.bookmark = debts[len(debts)-len(a.jobs)-1].Bookmark
+	if failures == mostFailures {
+		return false, p.failure
+	}
+	return true, nil
+}

@@ -1,0 +1,372 @@
+package chain
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/seal"
+)
+
+// refills are the ways in which a provider's entries come to be fetched again.
+var refills = map[string]func(*world, peer.ID){
+	"reset":   func(w *world, id peer.ID) { w.order(ledger.Order{Verb: ledger.Reset, Peer: id}) },
+	"reindex": func(w *world, _ peer.ID) { w.Reindex() },
+}
+
+// answers returns all that lookups give for the hashes below n.
+func (w *world) answers(n int) (all []string) {
+	for i := range n {
+		for _, r := range w.Find(hash(i)) {
+			all = append(all, fmt.Sprint(i, " ", r.Provider.ID, " ", r, r.Provider.Extended, r.Context.Extended))
+		}
+	}
+	slices.Sort(all)
+	return all
+}
+
+// settle runs rounds without an announce, and returns what the last ended with.
+func (s *source) settle() (err error) {
+	for range 20 {
+		if err = s.round(); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+func (w *world) shortfalls() string {
+	missing, _, err := w.Client(auth.Admin).Shortfalls(context.Background())
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	if len(missing) == 0 {
+		return ""
+	}
+	return fmt.Sprint(missing)
+}
+
+func (w *world) wantWhole() {
+	w.t.Helper()
+	if missing := w.shortfalls(); missing != "" {
+		w.t.Fatalf("the index may not be opened: %s", missing)
+	}
+}
+
+func (w *world) allowPublisher(provider, publisher peer.ID) {
+	w.order(ledger.Order{Verb: ledger.AllowPublisher, Peer: provider, Publisher: publisher})
+}
+
+func (w *world) skipMissing(id peer.ID) {
+	w.order(ledger.Order{Verb: ledger.SetOnMissing, Peer: id, OnMissing: ledger.MissingIsSkipped})
+}
+
+func (s *source) publishFor(provider peer.ID, ad ledger.Ad, addrs ...string) {
+	ad.Provider, ad.Addrs = provider, addrs
+	s.publish(ad)
+}
+
+func listing(ad ledger.Ad, ids ...peer.ID) ledger.Ad {
+	ad.Extends, ad.ExtendedSigners = true, ids
+	for _, id := range ids {
+		ad.Extension.Providers = append(ad.Extension.Providers, seal.Extended{ID: id})
+	}
+	return ad
+}
+
+func removing(context string) ledger.Ad { return ledger.Ad{ContextID: []byte(context), Remove: true} }
+
+// pasts give provider p a history, and return its other publishers.
+var pasts = map[string]func(p *source) []*source{
+	"skipped entries": func(p *source) []*source {
+		p.skipMissing(p.id)
+		p.publish(listing(p.adding("a", "m", 1), peerID("kept")))
+		p.publishFor(p.id, listing(p.adding("a", "m", 2), peerID("never")), "/dns4/never/tcp/1")
+		p.failing[p.link([]int{2})] = fetch.ErrMissing
+		p.add("c", "m", 3)
+		p.sync()
+		clear(p.failing)
+		return nil
+	},
+	"a skipped advertisement": func(p *source) []*source {
+		p.skipMissing(p.id)
+		p.add("a", "m", 1)
+		p.sync()
+		p.failing[p.add("b", "m", 2)] = fetch.ErrMissing
+		p.add("c", "m", 3)
+		p.sync()
+		return nil
+	},
+	"a rejected address": func(p *source) []*source {
+		p.publishFor(p.id, p.adding("a", "m", 1), "/dns4/good/tcp/1")
+		p.publishFor(p.id, p.adding("b", "m", 2), "/dns4/bad/tcp/1")
+		p.failing[p.link([]int{2})] = fetch.ErrMalformed
+		p.remove("b")
+		p.sync()
+		return nil
+	},
+	"an earlier publisher": func(p *source) []*source {
+		earlier := p.publisher("earlier")
+		p.allowPublisher(p.id, earlier.id)
+		earlier.publishFor(p.id, p.adding("kept", "m", 1), "/dns4/old/tcp/1")
+		earlier.publishFor(p.id, p.adding("site", "m", 2))
+		earlier.publishFor(p.id, removing("site"), "/dns4/old/tcp/1")
+		earlier.sync()
+		p.publishFor(p.id, p.adding("site", "new", 3), "/dns4/new/tcp/1")
+		p.sync()
+		p.lacks, earlier.lacks = earlier.link([]int{1}), p.link([]int{3})
+		return []*source{earlier}
+	},
+	"a revoked and denied publisher": func(p *source) []*source {
+		earlier := p.publisher("earlier")
+		p.allowPublisher(p.id, earlier.id)
+		earlier.publishFor(p.id, p.adding("a", "m", 1))
+		earlier.sync()
+		p.add("b", "m", 2)
+		p.sync()
+		p.order(ledger.Order{Verb: ledger.RevokePublisher, Peer: p.id, Publisher: earlier.id})
+		p.order(ledger.Order{Verb: ledger.SetStanding, Peer: earlier.id, Standing: ledger.Denied})
+		p.lacks = p.link([]int{1})
+		return []*source{earlier}
+	},
+	"many links and a lower quota": func(p *source) []*source {
+		for n := range 30 {
+			p.publish(ledger.Ad{ContextID: []byte("a"), Metadata: fmt.Append(nil, n), Entries: p.link([]int{n}, []int{n + 1})})
+		}
+		p.add("b", "m", 40)
+		p.sync()
+		p.order(ledger.Order{Verb: ledger.SetQuota, Peer: p.id, Quota: ledger.Quota{Hashes: 1, Contexts: 1}})
+		return nil
+	},
+}
+
+func TestARefillGivesTheAnswersFromBefore(t *testing.T) {
+	for past, tell := range pasts {
+		for how, refill := range refills {
+			for _, version := range []int{3, 4} {
+				t.Run(fmt.Sprint(past, "/", how, "/begun under rules ", version), func(t *testing.T) {
+					w := newWorld(t)
+					if version == 3 {
+						w.Catalog = ledgertest.NewUnderFirstRules(t, index.IPNI)
+						w.Adopt(ledgertest.ThirdRules())
+					}
+					p := w.publisher("p")
+					publishers := append([]*source{p}, tell(p)...)
+					rules := ledger.NewestRules()
+					rules.RefreshRows = 5
+					w.Adopt(rules)
+					before, hashes := w.answers(50), w.provider(p.id).Hashes
+					for range 2 {
+						refill(w, p.id)
+						if w.Refresh(); len(w.answers(50)) > 0 || w.status(p.head).State == ledger.Acknowledged || w.provider(p.id).LastAd.Defined() {
+							t.Fatalf("without entries, the head is %s and lookups give %q", w.status(p.head).State, w.answers(50))
+						}
+						for _, s := range publishers {
+							_ = s.settle()
+						}
+						if after := w.answers(50); !slices.Equal(before, after) || w.provider(p.id).Hashes != hashes {
+							t.Fatalf("%d hashes gave\n%q, and %d give\n%q", hashes, before, w.provider(p.id).Hashes, after)
+						}
+						w.wantState(ledger.Acknowledged, p.head)
+						w.wantWhole()
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestNothingShowsUntilARefillEnds(t *testing.T) {
+	for end, finish := range map[string]func(p *source){
+		"served":  func(p *source) { clear(p.failing) },
+		"removed": func(p *source) { p.remove("b") },
+		"advertised again": func(p *source) {
+			clear(p.failing)
+			p.add("b", "m", 2)
+		},
+		"skipped":        func(p *source) { p.order(ledger.Order{Verb: ledger.Skip, Peer: p.id}) },
+		"forced":         func(p *source) { p.order(ledger.Order{Verb: ledger.Skip}) },
+		"standing order": func(p *source) { p.skipMissing(p.id) },
+	} {
+		for how, refill := range refills {
+			t.Run(end+"/"+how, func(t *testing.T) {
+				w := newWorld(t)
+				p := w.publisher("p")
+				first, lost := p.add("a", "m", 1), p.add("b", "m", 2)
+				p.sync()
+				w.failing[w.link([]int{2})] = fetch.ErrMissing
+				refill(w, p.id)
+				later := p.add("c", "m", 3)
+				wantText(t, fmt.Sprint(p.try()), "fetching entries")
+				w.wantState(ledger.Waiting, first, lost, later)
+				if shown := w.answers(4); len(shown) > 0 {
+					t.Fatalf("lookups give %q, which the chain never had", shown)
+				}
+				wantText(t, w.shortfalls(), "the entries of 1 of its advertisements are not back")
+				if ch := p.chain(); ch.State() != ledger.Waiting {
+					t.Fatalf("the chain is %s", ch.State())
+				}
+
+				finish(p)
+				p.sync()
+				w.wantState(ledger.Acknowledged, first, later)
+				w.wantFound(1, "a=m@")
+				if end == "skipped" || end == "forced" || end == "standing order" {
+					w.wantState(ledger.Skipped, lost)
+					wantText(t, w.shortfalls(), "are not back")
+					clear(w.failing)
+					w.now = w.now.Add(time.Hour)
+					p.sync()
+				}
+				if w.wantWhole(); end == "removed" {
+					w.wantFound(2)
+				} else {
+					w.wantState(ledger.Acknowledged, lost)
+					w.wantFound(2, "b=m@")
+				}
+			})
+		}
+	}
+}
+
+func TestADeniedProviderIsRefilledOnceItIsAllowed(t *testing.T) {
+	for how, refill := range refills {
+		t.Run(how, func(t *testing.T) {
+			w := newWorld(t)
+			w.forgetful(1)
+			shared, id := w.publisher("shared"), peerID("p")
+			w.allowPublisher(id, shared.id)
+			shared.publishFor(id, shared.adding("gone", "m", 1))
+			shared.publishFor(id, shared.adding("kept", "m", 2))
+			shared.publishFor(id, removing("gone"))
+			shared.sync()
+			w.order(ledger.Order{Verb: ledger.SetStanding, Peer: id, Standing: ledger.Denied})
+			refill(w, id)
+			shared.sync()
+			w.sweep()
+			w.wantWhole()
+
+			w.failing[w.link([]int{2})] = fetch.ErrRefused
+			w.order(ledger.Order{Verb: ledger.SetStanding, Peer: id, Standing: ledger.Allowed})
+			_ = shared.try()
+			if w.wantFound(1); !w.provider(id).Refilling {
+				t.Fatal("the provider is said to be whole")
+			}
+			clear(w.failing)
+			shared.sync()
+			w.wantFound(1)
+			w.wantFound(2, "kept=m@")
+		})
+	}
+}
+
+func TestAnUnlistedProviderStaysOutAfterAFork(t *testing.T) {
+	for _, context := range []string{"", "a"} {
+		for how, reread := range rereadings {
+			t.Run(context+"/"+how, func(t *testing.T) {
+				w := newWorld(t)
+				p, list := w.publisher("p"), ledger.Ad{ContextID: []byte(context)}
+				p.add("a", "m", 1)
+				base := p.publish(listing(list, peerID("gone"), peerID("kept")))
+				p.publish(listing(list, peerID("kept")))
+				p.sync()
+				p.head = base
+				p.add("b", "m", 2)
+				p.sync()
+				for range 2 {
+					before := w.answers(3)
+					reread(p)
+					w.sweep()
+					if p.sync(); !slices.Equal(before, w.answers(3)) {
+						t.Fatalf("lookups gave\n%q, and give\n%q", before, w.answers(3))
+					}
+					p.publish(listing(list, peerID("gone")))
+					p.sync()
+				}
+			})
+		}
+	}
+}
+
+// Each story is told twice, and the second telling goes on after the backup. The first is then restored with its orders.
+func TestAnIndexIsOpenedOnlyWithWhatCameAfterTheBackup(t *testing.T) {
+	signer := peerID("signer")
+	for story, test := range map[string]struct {
+		after func(p, other *source)
+		// during changes what the publishers serve after the restore.
+		during func(p, other *source)
+		want   string
+	}{
+		"a later publisher": {after: func(_, other *source) { other.add("b", "m", 2); other.sync() }},
+		"a later publisher that is down": {
+			func(_, other *source) { other.add("b", "m", 2); other.sync() }, func(_, other *source) { other.down = true }, "has not been read to its head",
+		},
+		"a later removal by another publisher": {after: func(p, other *source) {
+			p.allowPublisher(p.id, other.id)
+			other.publishFor(p.id, removing("a"))
+			other.sync()
+		}},
+		"an allowed provider without a chain": {
+			after: func(p, other *source) {
+				p.order(ledger.Order{Verb: ledger.SetStanding, Peer: other.id, Standing: ledger.Allowed})
+			}, want: "no chain of it is known",
+		},
+		"an allowed publisher without a chain": {after: func(p, other *source) { p.allowPublisher(p.id, other.id) }, want: "it may publish for"},
+		"a stale copy": {
+			func(p, _ *source) { p.remove("a"); p.sync() }, func(p, _ *source) { p.head = p.ads[p.head].previous }, "its chain had reached",
+		},
+		"an empty head": {func(_, _ *source) {}, func(p, _ *source) { p.head = p.ads[p.head].previous }, "its chain is empty"},
+		"a signer that was revoked later": {after: func(p, _ *source) {
+			p.allowPublisher(p.id, signer)
+			p.publish(ledger.Ad{ContextID: []byte("a"), Remove: true, Signer: signer})
+			p.sync()
+			p.order(ledger.Order{Verb: ledger.RevokePublisher, Peer: p.id, Publisher: signer})
+		}, want: "before the policy changed"},
+		"two publishers": {after: func(p, other *source) {
+			p.allowPublisher(p.id, other.id)
+			other.publishFor(p.id, p.adding("b", "m", 2))
+			other.sync()
+			p.remove("b")
+			p.sync()
+		}, want: "their order is not known"},
+		"a later denial": {after: func(p, _ *source) {
+			p.order(ledger.Order{Verb: ledger.SetStanding, Peer: p.id, Standing: ledger.Denied})
+		}},
+	} {
+		t.Run(story, func(t *testing.T) {
+			backup, w := newWorld(t), newWorld(t)
+			var p *source
+			for _, w := range []*world{backup, w} {
+				p = w.publisher("p")
+				p.add("a", "m", 1)
+				p.sync()
+			}
+			other := w.publisher("other")
+			test.after(p, other)
+			before := w.answers(3)
+			backup.ReindexKeeping(w.Catalog)
+			w.Catalog = backup.Catalog
+			if test.during != nil {
+				test.during(p, other)
+			}
+			for _, s := range []*source{p, other} {
+				s.restart()
+				_ = s.settle()
+			}
+			if test.want != "" {
+				wantText(t, w.shortfalls(), test.want)
+			} else if w.wantWhole(); !slices.Equal(before, w.answers(3)) {
+				t.Fatalf("lookups gave %q, and give %q", before, w.answers(3))
+			}
+		})
+	}
+}
