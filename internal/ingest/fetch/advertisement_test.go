@@ -169,6 +169,7 @@ func FuzzAdvertisement(f *testing.F) {
 	}
 	signer := newIdentity(1).id
 	f.Fuzz(func(t *testing.T, cbor bool, block []byte) {
+		defer boundAllocation(t, block)()
 		agreeOnAdvertisement(t, linkFor(cbor), block)
 		if ad, err := DecodeAdvertisement(linkFor(cbor), block); err == nil && ad.Verify() == nil && ad.Signer != signer {
 			t.Fatalf("signed by %s", ad.Signer)

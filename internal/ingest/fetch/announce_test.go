@@ -156,6 +156,7 @@ func FuzzAnnounce(f *testing.F) {
 	f.Add(cborOf(msg))
 	f.Add(must(json.Marshal(msg)))
 	f.Fuzz(func(t *testing.T, body []byte) {
+		defer boundAllocation(t, body)()
 		_, _ = decodeGossip(id, body)
 		for _, contentType := range []string{"", "application/json"} {
 			a, err := DecodeAnnounce(contentType, body)

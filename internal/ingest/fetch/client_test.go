@@ -382,6 +382,7 @@ func FuzzHead(f *testing.F) {
 	c.extend()
 	f.Add(c.signedHead())
 	f.Fuzz(func(t *testing.T, body []byte) {
+		defer boundAllocation(t, body)()
 		if got, err := verifyHead(body, c.id); err == nil && got != c.head {
 			t.Fatalf("accepted %v, which was never signed", got)
 		}

@@ -145,6 +145,7 @@ func FuzzHAMT(f *testing.F) {
 	}
 	client := localNetwork(f).Client(newIdentity(1).id)
 	f.Fuzz(func(t *testing.T, cbor bool, root, cursor []byte) {
+		defer boundAllocation(t, root)()
 		reader := client.Entries(linkFor(cbor), Retry)
 		_, _ = reader.startHAMT(t.Context(), body{data: root})
 		if piece, err := reader.Read(t.Context(), cursor); err == nil && len(piece.Next) > 0 {

@@ -151,6 +151,7 @@ func FuzzChunk(f *testing.F) {
 		f.Add(codec == cid.DagCBOR, c.get(c.chunks([]multihash.Multihash{{}, {0, 1, 2}}, 2)))
 	}
 	f.Fuzz(func(t *testing.T, cbor bool, block []byte) {
+		defer boundAllocation(t, block)()
 		agreeOnChunk(t, linkFor(cbor), block)
 		if _, err := multihash.Cast(block); notMultihash(block) != (err != nil) {
 			t.Fatalf("as a multihash: %v", err)
