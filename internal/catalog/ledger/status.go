@@ -90,18 +90,43 @@ func (s *state) adStatus(ad cid.Cid, published index.Position) *AdStatus {
 		return status
 	}
 	best, seen := &AdStatus{State: Unknown}, 0
+	var hints []*AdStatus
 	s.scan(markKey(ad, ""), "", func(publisher string, value []byte) bool {
 		var m mark
 		mustDecode(value, &m)
-		status := m.status(ad, s.chain(peer.ID(publisher)))
+		ch := s.chain(peer.ID(publisher))
+		status := m.status(ad, ch)
+		status.Publisher = peer.ID(publisher)
 		final := m.Kind == markInvalid && status.State == Rejected
-		if final || seen == 0 || slices.Index(byProgress, status.State) > slices.Index(byProgress, best.State) {
-			best, status.Publisher = status, peer.ID(publisher)
+		if m.Kind == markAnnounced && ch.Blocked != ad && ch.Partial.Ad != ad {
+			hints = append(hints, status)
+		} else if final || status.outranks(best) {
+			best = status
 		}
 		seen++
 		return !final && seen < maxMarks
 	})
+	found := best
+	for _, hint := range hints {
+		if s.heeds(hint.Publisher, found) && hint.outranks(best) {
+			best = hint
+		}
+	}
 	return best
+}
+
+func (a *AdStatus) outranks(b *AdStatus) bool {
+	return b.Publisher == "" || slices.Index(byProgress, a.State) > slices.Index(byProgress, b.State)
+}
+
+// heeds reports whether a bare announce, which anyone can make, counts beside what chains have found under signed heads.
+// It does if they found nothing, or if the one that found it may not publish it and the announced publisher may.
+func (s *state) heeds(announced peer.ID, found *AdStatus) bool {
+	if found.State != Rejected {
+		return found.State == Unknown
+	}
+	provider := Refused{Reason: found.Reason}.Provider()
+	return provider != "" && !s.speaksFor(found.Publisher, provider) && s.speaksFor(announced, provider)
 }
 
 func (m *mark) status(ad cid.Cid, ch *Chain) *AdStatus {
