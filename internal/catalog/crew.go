@@ -25,17 +25,21 @@ type hand struct {
 	Footing replication.Footing
 }
 
-// crew is the hands that may have a term. It is a record, which replaces the list, and the row that keeps it.
-type crew []hand
+// crew is the hands that may have a term, and the names of the witnesses. It is a record, which replaces both, and the row that keeps them.
+type crew struct {
+	Hands     []hand
+	Witnesses []string
+}
 
 var crewKey = []byte{table.CatalogSpace, 'c'}
 
 func (c crew) append(dst []byte) []byte {
-	return codec.AppendList(dst, c, func(h hand, dst []byte) []byte { return h.Footing.Append(codec.AppendBytes(dst, h.Name)) })
+	dst = codec.AppendList(dst, c.Hands, func(h hand, dst []byte) []byte { return h.Footing.Append(codec.AppendBytes(dst, h.Name)) })
+	return codec.AppendList(dst, c.Witnesses, func(name string, dst []byte) []byte { return codec.AppendBytes(dst, name) })
 }
 
 func readCrew(r *codec.Reader) crew {
-	return codec.List(r, func(r *codec.Reader) hand { return hand{r.Text(), replication.ReadFooting(r)} })
+	return crew{codec.List(r, func(r *codec.Reader) hand { return hand{r.Text(), replication.ReadFooting(r)} }), codec.List(r, (*codec.Reader).Text)}
 }
 
 // A term is what a leader knows of a hand.
@@ -60,8 +64,11 @@ type crewing struct {
 
 func (l *leader) inheritTerms() {
 	l.terms = map[string][]*term{}
-	for _, h := range l.crew {
+	for _, h := range l.crew.Hands {
 		l.terms[h.Name] = append(l.terms[h.Name], &term{footing: h.Footing, listedAt: l.committed, until: l.since + termWait})
+	}
+	for _, name := range l.crew.Witnesses {
+		l.witnesses[name] = &session{heardAt: l.since - silentAfter}
 	}
 }
 
@@ -124,13 +131,13 @@ func (l *leader) proposeCrew() {
 			delete(l.terms, name)
 		}
 	}
-	if !l.crewChanged || l.crewAt > l.committed {
+	next := crew{Witnesses: slices.Sorted(maps.Keys(l.witnesses))}
+	if l.crewAt > l.committed || !l.crewChanged && slices.Equal(next.Witnesses, l.crew.Witnesses) {
 		return
 	}
-	var next crew
 	for _, name := range slices.Sorted(maps.Keys(l.terms)) {
 		for _, t := range l.terms[name] {
-			next = append(next, hand{name, t.footing})
+			next.Hands = append(next.Hands, hand{name, t.footing})
 		}
 	}
 	at, ok := l.propose(next.append(recordOf(kindCrew)))

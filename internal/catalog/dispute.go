@@ -15,7 +15,7 @@ const witnessWait = leaseWait
 // witnesses holds the session that last contradicted the log under each name.
 type witnesses map[string]*session
 
-// noteWitness takes a report. A witness that falls silent is not forgotten, unless another process has its name.
+// noteWitness takes a report. A witness that falls silent is not forgotten, even by a later leader, unless another process has its name.
 func (l *leader) noteWitness(s *session) {
 	switch known := l.witnesses[s.Node.Name]; {
 	case s.contradicted && s.Cluster.Admits(l.state.Cluster) && !l.diverged(s) && l.seated(s.Node.Name):

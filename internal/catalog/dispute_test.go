@@ -26,3 +26,25 @@ func TestANodeOfAnotherClusterOrOfNoGroupStopsNobody(t *testing.T) {
 	s.within(2*leaseWait, "the step is published", s.commit())
 	s.expectDecision(s.nodes[1], replication.Granted)
 }
+
+func TestALaterLeaderKnowsOfAWitnessThatHasStopped(t *testing.T) {
+	s := newStage(t)
+	s.nodes[0].report.Durable.Position += 1000
+	s.w.Run(2 * soon)
+	s.nodes[0].Crash(false)
+	s.w.Run(termWait + soon)
+	s.replaceLeader()
+	s.w.Run(witnessWait)
+	s.expectDecision(s.nodes[1], replication.Disputed)
+	s.startNode("a")
+	s.w.Run(soon)
+	s.expectDecision(s.nodes[1], replication.Granted)
+	s.nodes[3].Crash(false)
+	for _, m := range s.members {
+		m.Start()
+	}
+	s.w.Run(leaseWait)
+	s.replaceLeader()
+	s.w.Run(witnessWait)
+	s.expectDecision(s.nodes[1], replication.Granted)
+}

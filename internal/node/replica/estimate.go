@@ -21,6 +21,8 @@ const (
 	// maxSkippedPerKey keeps the estimate up while nearly all that is stored is hidden or dead.
 	// Prefixes would otherwise get so short that a lookup had to pass millions of entries.
 	maxSkippedPerKey = 64
+	// A node that has copied under an eighth of its slots goes only by samples of at least minSampleEntries.
+	minSampleEntries = 32
 	// An estimate stands until an entry has been added for every keysPerResample keys, which is within its error.
 	keysPerResample = 64
 )
@@ -37,7 +39,7 @@ type keyEstimator struct {
 }
 
 // KeyEstimate returns about how many distinct keys the whole index shows.
-// It is 0 if the node holds no shard, or may still be replaying
+// It is 0 if the node holds too little to say, or may still be replaying
 // the log and so have only a small part of its keys. Any goroutine may call it.
 func (r *Replica) KeyEstimate() uint64 {
 	r.mu.RLock()
@@ -64,7 +66,8 @@ func (e *keyEstimator) outdatedBy(u store.Update, held index.Spans) bool {
 }
 
 // update takes 0.1 to 0.5 ms, and may wait for the disk. Only the store's one writer calls it.
-func (e *keyEstimator) update(view store.View, held index.Spans) {
+func (e *keyEstimator) update(view store.View, d duties) {
+	held := d.Held
 	e.held, e.added = held, 0
 	if len(held) == 0 {
 		e.keys.Store(0)
@@ -74,18 +77,29 @@ func (e *keyEstimator) update(view store.View, held index.Spans) {
 	defer sampleBuffers.Put(buf)
 	random := rand.New(rand.NewPCG(e.seed, 0))
 	var estimates []float64
+	sparse := 8*held.Len() < d.wanted.Len()
 	for range estimateSamples {
-		r := held[random.IntN(len(held))].Range()
+		r := spanOf(held, random.IntN(held.Len())).Range()
 		binary.BigEndian.PutUint64(r.First[:], r.First.Head()+random.Uint64N((r.Last.Head()-r.First.Head())/2))
 		// Damage is for lookups and the scrub to report. The other samples will do.
-		if estimate, err := sample(view, r, buf); err == nil {
+		if estimate, err := sample(view, r, buf); err == nil && (!sparse || len(buf.Matches) >= minSampleEntries) {
 			estimates = append(estimates, estimate)
 		}
 	}
 	if len(estimates) > 0 {
 		slices.Sort(estimates)
 		e.keys.Store(uint64(min(estimates[len(estimates)/2], 1<<62)) + 1)
+	} else if sparse {
+		e.keys.Store(0)
 	}
+}
+
+// spanOf returns the span that has the nth of some slots.
+func spanOf(slots index.Spans, n int) index.Span {
+	for n >= slots[0].Len() {
+		slots, n = slots[1:], n-slots[0].Len()
+	}
+	return slots[0]
 }
 
 var sampleBuffers = sync.Pool{New: func() any { return new(store.Buffer) }}

@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"encoding/binary"
 	"testing"
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/node/store/storetest"
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
@@ -55,4 +57,36 @@ func TestANodeGivesNoEstimateUntilItHasReplayedWhatItMissed(t *testing.T) {
 	expect("while it hears nothing", true)
 	s.reply(s.report(), replication.Notice{Published: 4, Prepared: 4, Target: 4})
 	expect("once it hears that it is behind", false)
+}
+
+// A copy begins with single slots, most of which are empty in a small index.
+func TestAFewCopiedSlotsDoNotSayThatTheIndexIsEmpty(t *testing.T) {
+	const keys = 20_000
+	s := newStage(t)
+	var upper []index.Key
+	for i := range keys / 2 {
+		var k index.Key
+		binary.BigEndian.PutUint64(k[:], 1<<63+uint64(i)*(1<<64/keys))
+		upper = append(upper, k)
+	}
+	s.log = append(s.log, index.Change{Position: 4, Runs: []index.Run{storetest.MakeRun(1, 16, upper)}})
+	s.broadcast(replication.Notice{Published: 4, Prepared: 4, Target: 4})
+	s.w.Run(10 * moment)
+	var singles index.Spans
+	for slot := index.Slot(1000); slot < 1040; slot += 2 {
+		singles = singles.With(index.Span{First: slot, Last: slot})
+	}
+	for seed := range uint64(8) {
+		estimate := func(held index.Spans) uint64 {
+			e := keyEstimator{seed: seed}
+			e.update(s.replica().disk.view, duties{Held: held, wanted: index.Spans{index.Everything}})
+			return e.keys.Load()
+		}
+		if got := estimate(singles); got != 0 {
+			t.Errorf("single slots give %d keys", got)
+		}
+		if got := estimate(singles.With(index.Span{First: index.Slots / 2, Last: index.Slots - 1})); got < keys*9/10 || got > keys*11/10 {
+			t.Errorf("with half of all slots, they give %d keys", got)
+		}
+	}
 }
