@@ -145,7 +145,7 @@ func (a *Advance) apply(x *tx) *Refusal {
 			return refusal
 		}
 	}
-	x.fingerprint = a.Sealing
+	x.fingerprint, x.published = a.Sealing, a.Published
 	ch := x.editChain(a.Publisher)
 	if ch.Token != a.From {
 		return refuse(Outdated, "the chain has been moved by another worker or by the operator")
@@ -180,6 +180,11 @@ func (a *Advance) apply(x *tx) *Refusal {
 	}
 	if a.AtHead && ch.Unfollowed == "" {
 		ch.CatchUp.Behind = false
+		for _, id := range x.spokenFor(a.Publisher) {
+			if p := x.provider(id); p.Gaps.Open > 0 && p.Publisher == a.Publisher { // it has forked since it superseded something
+				x.forgetGaps(x.editProvider(id))
+			}
+		}
 	}
 	if a.Lacks != "" {
 		x.noteLacking(a.Publisher, a.Lacks)
@@ -262,7 +267,7 @@ func (a *Advance) applyOp(x *tx, op *Op) *Refusal {
 			x.mark(ad.CID, a.Publisher, mark{Kind: markQueued, Distance: max(a.Progress.Lag, 1) - 1})
 			return nil
 		}
-		if refusal := p.note(ad.CID, x.at, x.now, a.Published, x.rules().History); refusal != nil {
+		if refusal := x.noteLast(p, op, &row); refusal != nil {
 			return refusal
 		}
 		x.recordApplied(a.Publisher, p, op, &row)
@@ -273,6 +278,21 @@ func (a *Advance) applyOp(x *tx, op *Op) *Refusal {
 	ch.Cursor, ch.Partial = ad.CID, Partial{}
 	ch.Walked = x.rules().Version > firstVersion
 	ch.Ads++
+	return nil
+}
+
+// noteLast makes an advertisement its provider's last, as soon as it has its effect. Old is its void row, or zero.
+func (x *tx) noteLast(p *provider, op *Op, old *applied) *Refusal {
+	switch {
+	case op.Action == Supersede && x.rules().Version > thirdVersion:
+		if op.Ad.Entries.Defined() && !x.withdrawn(old) {
+			x.openGap(p, &op.Ad)
+		}
+	case len(p.Gaps.Kept) > 0:
+		p.Gaps.Last = op.Ad.CID
+	default:
+		return p.note(op.Ad.CID, x.at, x.now, x.published, x.rules().History)
+	}
 	return nil
 }
 

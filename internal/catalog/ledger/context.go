@@ -49,6 +49,9 @@ type contextRecord struct {
 	Owed   uint64
 	// PaidAt is when a debt that had been given up was last paid.
 	PaidAt index.Position
+	// Gap says whether an advertisement of it was superseded, as gaps explains.
+	Gap   uint64
+	Peaks []peak
 }
 
 // life names the context from its first entries until its removal, also if it is emptied on the way. It is 0 before and after.
@@ -66,6 +69,8 @@ func (r *contextRecord) code(c *coder) {
 		number(c, &r.Origin)
 		number(c, &r.Owed)
 		number(c, &r.PaidAt)
+		number(c, &r.Gap)
+		list(c, &r.Peaks, record)
 	}
 }
 
@@ -101,6 +106,10 @@ func (x *tx) changeContext(p *provider, op *Op) *Refusal {
 		}
 		x.cancelDebts(ad.Provider, c)
 		p.release(c)
+		if x.rules().Version > thirdVersion {
+			x.closeGap(p, c, ad.ContextID)
+			p.level(c)
+		}
 		p.Classes.leave(c.Class)
 		p.Sampled.Samples -= c.Samples
 		x.noteRows(c.Samples)
@@ -136,6 +145,7 @@ func (x *tx) addEntries(p *provider, c *contextRecord, op *Op) *Refusal {
 		p.Contexts++
 	}
 	if c.Generation == 0 {
+		x.reuseKept(p, ad.ContextID)
 		x.global.LastGeneration++
 		c.Generation = x.global.LastGeneration
 	}
@@ -164,7 +174,7 @@ func (x *tx) addEntries(p *provider, c *contextRecord, op *Op) *Refusal {
 		return refuse(Invalid, "advertisement %s names a run that the step lacks", ad.CID)
 	case x.generations[i] == 0:
 		x.owners[i], x.generations[i] = c, c.Generation
-		p.spread(x.runs[i], x.rules().SpreadWindow)
+		p.spread(x.runs[i], c, x.rules())
 		if r := x.rules(); op.Action != Refill && p.Recent.crowdedBy(x.runs[i], r) {
 			return refuse(OverLimit, "its hashes were chosen to crowd a bucket: %d second hashes lie over %d times closer together than the rest", r.DenseKeys, r.DenseFactor)
 		}

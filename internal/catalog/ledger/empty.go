@@ -15,7 +15,8 @@ import (
 // startEmptying has the next refresh drop a provider's entries. Until it has, the provider's advertisements wait.
 func (x *tx) startEmptying(p *provider) {
 	x.deleteAll(key(sampleSpace, ordered(p.Number)))
-	p.Spread, p.Crowding, p.Recent, p.Sampled = nil, 0, nil, sampleUsage{}
+	p.Spread, p.Levelled, p.Crowding, p.Recent, p.Sampled = nil, 0, 0, nil, sampleUsage{}
+	x.dropKept(p, len(p.Gaps.Kept))
 	p.Refill = refill{Emptying: true, Moved: p.Refill.Moved, Unsent: p.Refill.Unsent, Owed: p.Refill.Owed}
 }
 
@@ -73,6 +74,6 @@ func (x *tx) emptyContext(p *provider, c *contextRecord, id []byte, left *allowa
 	p.Hashes -= c.Hashes
 	p.Classes.leave(c.Class)
 	c.Origin, c.Generation, c.Class = c.life(), 0, index.Unclassed
-	c.Hashes, c.Links, c.Stamp, c.Samples = 0, nil, Token{}, 0
+	c.Hashes, c.Links, c.Stamp, c.Samples, c.Peaks = 0, nil, Token{}, 0, nil
 	return true
 }

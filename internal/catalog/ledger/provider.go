@@ -50,6 +50,7 @@ type provider struct {
 	Recent   recentKeys
 	Sampled  sampleUsage
 	Refill   refill
+	Gaps     gaps
 	// Since is the position at which it got its Number, or 0 if release 202b94c gave it.
 	Since index.Position
 	// CaughtUpBy is the last publisher that advertised for it while catching up after a restore.
@@ -79,6 +80,7 @@ func (p *provider) code(c *coder) {
 	}
 	if c.has(fourthEncoding) {
 		p.Refill.code(c)
+		p.Gaps.code(c)
 		number(c, &p.Since)
 		text(c, &p.CaughtUpBy)
 	}

@@ -4,8 +4,6 @@ import (
 	"cmp"
 
 	"github.com/libp2p/go-libp2p/core/peer"
-
-	"github.com/hushdex/hushdex/internal/index"
 )
 
 // A Quota bounds one provider. A field that is 0 takes its default.
@@ -49,9 +47,6 @@ func (s *state) quotaUnder(provider peer.ID, g globals) Quota {
 
 func (x *tx) quota(provider peer.ID) Quota { return x.quotaUnder(provider, x.global) }
 
-// regions is how finely crowding is measured: by a key's first byte.
-const regions = 256
-
 // usage is what a provider's quota bounds.
 type usage struct {
 	Hashes, Contexts, ExtendedBytes uint64
@@ -59,6 +54,8 @@ type usage struct {
 	Crowding uint64
 	// Spread counts recent entries by region, or is empty.
 	Spread []uint32
+	// Levelled counts the entries that removals have taken off Spread. They still count toward the even share.
+	Levelled uint64
 }
 
 func (u *usage) code(c *coder) {
@@ -67,6 +64,9 @@ func (u *usage) code(c *coder) {
 	number(c, &u.ExtendedBytes)
 	number(c, &u.Crowding)
 	list(c, &u.Spread, number)
+	if c.has(fourthEncoding) {
+		number(c, &u.Levelled)
+	}
 }
 
 func (u *usage) release(c *contextRecord) {
@@ -75,27 +75,6 @@ func (u *usage) release(c *contextRecord) {
 	}
 	u.Hashes -= c.Hashes
 	u.ExtendedBytes -= c.Extension.size()
-}
-
-// spread counts a run's entries.
-func (u *usage) spread(run index.Run, window uint64) {
-	if len(u.Spread) != regions {
-		u.Spread = make([]uint32, regions)
-	}
-	for i, stride := 0, run.Stride(); i < len(run.Data); i += stride {
-		u.Spread[run.Data[i]]++
-	}
-	var total, fullest uint64
-	for _, n := range u.Spread {
-		total += uint64(n)
-		fullest = max(fullest, uint64(n))
-	}
-	u.Crowding = fullest - min(fullest, 2*total/regions)
-	if total > window {
-		for i := range u.Spread {
-			u.Spread[i] /= 2
-		}
-	}
 }
 
 // check refuses whatever has grown since before and is past its limit. A

@@ -67,8 +67,9 @@ func ForgetIngested(t table.Writer) error {
 	x.scan(key(providerSpace), "", func(id string, _ []byte) bool {
 		if x.provider(peer.ID(id)).Number != 0 {
 			p := x.editProvider(peer.ID(id))
+			p.Refill.Unsent = true
 			x.startEmptying(p)
-			p.Refill.Restored, p.Refill.Unsent, p.CaughtUpBy = true, true, ""
+			p.Refill.Restored, p.CaughtUpBy = true, ""
 		}
 		return true
 	})

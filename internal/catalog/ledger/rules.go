@@ -139,8 +139,26 @@ func (Ledger) Adopt(t table.Writer, next control.Rules) error {
 	if r.Version > secondVersion {
 		guardInheritedChains(t)
 	}
+	if r.Version > thirdVersion {
+		leaveThirdRules(t)
+	}
 	t.Set(key(rulesSpace), next.Limits)
 	return nil
+}
+
+// leaveThirdRules starts the counts by region afresh, since they hold removed entries. The sample still knows crowded buckets.
+func leaveThirdRules(t table.Writer) {
+	s := newState(t)
+	if s.rules().Version > thirdVersion {
+		return
+	}
+	s.scan(key(providerSpace), "", func(id string, value []byte) bool {
+		var p provider
+		mustDecode(value, &p)
+		p.Spread, p.Crowding = nil, 0
+		t.Set(key(providerSpace, id), encode(&p))
+		return true
+	})
 }
 
 // leaveFirstRules gives a table that is under the first rules what the later ones need, or starts the passes that do.

@@ -84,6 +84,11 @@ func (s *state) adStatus(ad cid.Cid, published index.Position) *AdStatus {
 			status.State, status.Reason = Hidden, "its provider is denied by the operator"
 		case p.Hidden:
 			status.State, status.Reason = Hidden, "the operator hides silent providers, and its provider returns once its publisher serves a head"
+		case p.Gaps.delay(a.Position, published):
+			status.State, status.Reason = InProgress, "a removal waits until the chain has made up for a superseded advertisement"
+			if ch := s.chain(p.Publisher); ch.Waiting != "" && len(p.Gaps.Kept) > 0 {
+				status.State, status.Reason = Waiting, status.Reason+": "+ch.Waiting
+			}
 		default:
 			s.refillStatus(&a, status, published)
 		}

@@ -23,8 +23,10 @@ type tx struct {
 	// fingerprint is the sealer's, in a step with entries.
 	fingerprint uint64
 	at          index.Position
-	now         time.Time
-	global      globals
+	// published is any position known to be published.
+	published index.Position
+	now       time.Time
+	global    globals
 
 	runs []index.Run
 	// owners[i] is the context that runs[i] is for, and generations[i] was then its generation.
@@ -42,6 +44,8 @@ type tx struct {
 	newLinks map[string]bool
 	// paid holds those that it takes from debtSpace.
 	paid map[string]bool
+	// kept holds the generations that it removes from contexts, and that nodes keep for a gap.
+	kept map[index.Generation]bool
 	// readBefore is whether the present op's advertisement was applied before its provider was erased.
 	readBefore bool
 }
@@ -63,6 +67,7 @@ func newTx(t table.Reader, sealer seal.Sealer, at index.Position, now time.Time,
 		oldContexts:  map[string]oldContext{},
 		editedChains: map[peer.ID]bool{},
 		newLinks:     map[string]bool{},
+		kept:         map[index.Generation]bool{},
 		paid:         map[string]bool{},
 	}
 }
@@ -148,7 +153,7 @@ func (x *tx) commitContext(name string, change *index.Change) {
 	old, c := x.oldContexts[name], x.contexts[name]
 	c.Withheld = x.denied(c.Extension.Providers)
 	extended := len(c.Extension.Providers) > 0
-	if c.life() != 0 || extended {
+	if c.life() != 0 || c.Gap != 0 || extended {
 		x.set(key(contextSpace, name), c)
 	} else {
 		x.delete(key(contextSpace, name))
@@ -158,7 +163,7 @@ func (x *tx) commitContext(name string, change *index.Change) {
 	} else if len(old.Extension.Providers) > 0 {
 		x.delete(key(extensionSpace, name))
 	}
-	if old.Generation != 0 && old.Generation != c.Generation && !x.oldProviders[old.provider].Refill.Unsent {
+	if old.Generation != 0 && old.Generation != c.Generation && !x.kept[old.Generation] && !x.oldProviders[old.provider].Refill.Unsent {
 		change.Removed = append(change.Removed, old.Generation)
 	}
 	if c.Generation != 0 && !bytes.Equal(encode(&old.description), encode(&c.description)) {

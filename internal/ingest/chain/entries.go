@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -22,7 +23,7 @@ func (a *applier) open(j *job) error {
 		effort = fetch.Once
 	} else if j.op.Action != ledger.Refill && (a.givingUp || a.lasted(a.failedEntries)) {
 		// A publisher that has dropped one context's entries has often dropped thousands.
-		if removed, err := a.removedLater(j); err == nil && removed { // failed meets the error again
+		if removed, err := a.maySupersede(j); err == nil && removed { // failed meets the error again
 			effort = fetch.Once
 		} else if skips, err := a.skipsMissing(j.op.Ad.Provider); err == nil {
 			d.confirms = skips
@@ -37,7 +38,7 @@ func (a *applier) open(j *job) error {
 // ingest adds all of one advertisement to steps.
 func (a *applier) ingest(j *job) error {
 	if j.op.Ad.CID == a.overLimit && j.op.Action == ledger.Apply && !j.op.Ad.Remove {
-		if removed, err := a.removedLater(j); err != nil {
+		if removed, err := a.maySupersede(j); err != nil {
 			return a.discardBacklog(err)
 		} else if removed {
 			a.abandon(j)
@@ -120,7 +121,7 @@ func (a *applier) failed(j *job, p *piece) error {
 	case (errors.Is(err, fetch.ErrMalformed) || errors.Is(err, fetch.ErrLimit)) && !j.op.Continues:
 		return a.giveUp(j, ledger.Op{Action: ledger.Reject, Ad: ledger.Ad{CID: ad, Invalid: reason(fmt.Errorf("entries: %w", err))}})
 	case a.givingUp || a.failedEntries.is(ad, p.at) && a.lasted(a.failedEntries):
-		removed, unreadable := a.removedLater(j)
+		removed, unreadable := a.maySupersede(j)
 		if unreadable != nil {
 			return a.discardBacklog(unreadable)
 		} else if removed {
@@ -152,6 +153,38 @@ func (a *applier) unplan(j *job) {
 			next.op.Action = ledger.Apply
 		}
 	}
+}
+
+// maySupersede reports whether a later advertisement removes j's context, and j's entries are not needed all the same.
+func (a *applier) maySupersede(j *job) (bool, error) {
+	if removed, err := a.removedLater(j); err != nil || !removed {
+		return false, err
+	}
+	// Entries that another context takes over, and keeps, are on their way there. That context may be emptied first.
+	takers, removed, beyond := map[contextKey]bool{}, false, a.later
+	see := func(ad *ledger.Ad) {
+		switch {
+		case ad.Provider != j.op.Ad.Provider:
+		case ad.Remove:
+			delete(takers, keyOf(ad))
+			removed = removed || bytes.Equal(ad.ContextID, j.op.Ad.ContextID)
+		case !removed && ad.Entries == j.op.Ad.Entries:
+			takers[keyOf(ad)] = true
+		}
+	}
+	for _, next := range a.jobs[slices.Index(a.jobs, j)+1:] {
+		if next.op.Action != ledger.Reject {
+			see(&next.op.Ad)
+		}
+	}
+	for _, b := range a.ahead {
+		beyond = beyond[b.segments:]
+		for i := range b.ads {
+			see(&b.ads[i])
+		}
+	}
+	err := a.backlog.findRemovals(beyond, takers)
+	return len(takers) == 0, err
 }
 
 // removedLater reports whether a sound advertisement after j removes its context.
