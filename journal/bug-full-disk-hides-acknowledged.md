@@ -6,6 +6,6 @@ Found by a model that did not write the code.
 
 **Cause.** An overdue flush went before storing what was published, and shared its retry time. So did the drop of damaged slots. A map that took slots away, or a large round, needed a flush to be stored at all.
 
-**Fix.** Storing what is published never needs the disk, and never waits for a write that fails. Slots are dropped afterwards. Memory is bounded by fetching no more once 32 MiB cannot be flushed, so ingestion stops there.
+**Fix.** Storing what is published never needs the disk, and never waits for a write that fails. Slots are dropped afterwards, and version 2 of the note lists them meanwhile. Memory is bounded by fetching no more once 32 MiB cannot be flushed, so ingestion stops there.
 
-**Tests.** `TestWhatIsAcknowledgedOnFullDisksIsServed`, `TestFullDisksThatCannotDropMovedSlotsGoOnServing`, `TestAFullDiskStopsFetchingOnceAFlushIsDue`, `TestADropThatTheDiskRefusesHoldsUpNothing`, `TestChangesAreAppliedThoughTheyCannotBeSaved`.
+**Tests.** `TestWhatIsAcknowledgedOnFullDisksIsServed`, `TestFullDisksThatCannotDropMovedSlotsGoOnServing`, `TestAFullDiskStopsFetchingOnceAFlushIsDue`, `TestSlotsThatWereTakenAwayAreDroppedAfterARestart`, `TestADropThatTheDiskRefusesHoldsUpNothing`, `TestChangesAreAppliedThoughTheyCannotBeSaved`.

@@ -23,7 +23,7 @@ const (
 //
 // It needs no snapshot. Records are copied first, each page at whatever position
 // its source has reached, and replaying the log from the first page's position
-// makes them exact. Entries are copied while the node follows the log. They form
+// makes them exact. Entries are copied after that, and form
 // a set that only grows, so any reading of a slot from after the node began to
 // follow it, together with the log since, is the whole slot.
 type copying struct {
@@ -43,6 +43,35 @@ type recordsCopy struct {
 	next    replication.RecordsRequest
 	sources []index.Node
 	page    *replication.RecordsPage
+	// newest is the newest generation at the first page. Later ones come from the log alone.
+	newest index.Generation
+	// replaying is set once the providers are through, without which the store would ignore a context.
+	// The log then goes into the store between pages, or a long copy would fall behind its retention.
+	replaying bool
+	// replayed has the generations still to be copied that the log has written or removed. A page may be older than that.
+	replayed map[index.Generation]bool
+	// erased has the providers that it has removed, and with them all their contexts up to newest.
+	erased map[index.ProviderNumber]bool
+}
+
+// noteReplayed takes changes that go into the store.
+func (c *recordsCopy) noteReplayed(changes []index.Change) {
+	note := func(g index.Generation) {
+		if c.next.AfterGeneration < g && g <= c.newest {
+			c.replayed[g] = true
+		}
+	}
+	for _, change := range changes {
+		for _, context := range change.Contexts {
+			note(context.Generation)
+		}
+		for _, g := range change.Removed {
+			note(g)
+		}
+		for _, n := range change.RemovedProviders {
+			c.erased[n] = true
+		}
+	}
 }
 
 // pageRequests is the state of asking for one page after another.
@@ -141,30 +170,39 @@ func (r *Replica) onRecordsPage(m replication.RecordsPage) {
 func (r *Replica) storeRecordsPage() {
 	d := r.disk
 	c, next := d.records, d.note
-	records := index.Change{Providers: c.page.Records.Providers, Contexts: c.page.Records.Contexts}
-	readAt := c.page.ReadAt()
-	if !next.CopyingRecords {
+	providers, contexts, readAt := c.page.Records.Providers, c.page.Records.Contexts, c.page.ReadAt()
+	first := !next.CopyingRecords
+	if first {
 		next = note{Name: next.Name, Cluster: r.cluster, Mark: readAt, Newest: c.page.Newest}
 		next.duties = next.under(c.page.Records.Map, r.cfg.Node.Name)
+		c.newest, c.replayed, c.erased = c.page.Newest, map[index.Generation]bool{}, map[index.ProviderNumber]bool{}
 	}
-	// Contexts born since the first page are left to the replay, where they come in order.
-	if i := slices.IndexFunc(records.Contexts, func(c index.Context) bool { return c.Generation > next.Newest }); i >= 0 {
-		records.Contexts = records.Contexts[:i]
+	if c.replaying { // any that are left were born since the first page
+		providers = nil
 	}
-	next.CopyingRecords, next.ExactFrom = !records.Empty(), max(next.ExactFrom, readAt.Position)
+	if i := slices.IndexFunc(contexts, func(context index.Context) bool { return context.Generation > c.newest }); i >= 0 {
+		contexts = contexts[:i]
+	}
+	// A page of such providers alone says nothing of the contexts.
+	more := len(contexts) > 0 || len(c.page.Records.Providers) > 0
+	next.CopyingRecords, next.ExactFrom = more, max(next.ExactFrom, readAt.Position)
 	d.recordsFrom = d.recordsFrom.with(readAt)
-	r.apply(store.Update{Changes: []index.Change{records}}, next, func() {
-		c.page, c.next.AtLeast = nil, next.Mark.Position
-		if n := len(records.Providers); n > 0 {
-			c.next.AfterProvider = records.Providers[n-1].Number
+	unreplayed := slices.DeleteFunc(slices.Clone(contexts), func(context index.Context) bool {
+		return c.replayed[context.Generation] || c.erased[context.Provider]
+	})
+	r.apply(store.Update{Changes: []index.Change{{Providers: providers, Contexts: unreplayed}}}, next, func() {
+		if all := c.page.Records.Providers; len(all) > 0 {
+			c.next.AfterProvider = all[len(all)-1].Number
 		}
-		if n := len(records.Contexts); n > 0 {
-			c.next.AfterGeneration = records.Contexts[n-1].Generation
+		if n := len(contexts); n > 0 {
+			c.next.AfterGeneration, c.replaying = contexts[n-1].Generation, true
 		}
-		// Reporting the position at once keeps the catalog from trimming what is to be replayed.
-		d.durable = next.Mark
-		if !next.CopyingRecords {
-			d.records, d.refetchAt, d.trimmed = nil, 0, false
+		if c.page = nil; first {
+			// Reporting the position at once keeps the catalog from trimming what is to be replayed.
+			d.durable, c.next.AtLeast, d.refetchAt, d.trimmed = next.Mark, next.Mark.Position, 0, false
+		}
+		if !more {
+			d.records = nil
 		}
 	})
 }

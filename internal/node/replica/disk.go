@@ -65,6 +65,8 @@ type disk struct {
 	copying
 	suspecting
 	renewing
+	reserving
+	readWatch readWatch
 	// serving counts pages being read for other nodes.
 	serving int
 }
@@ -182,6 +184,9 @@ func (r *Replica) adopt(d *disk) {
 	r.maintain(d)
 	r.cache(d)
 	r.scrub(d)
+	if !r.cfg.Front && !d.standsIn {
+		r.tendReserve(d)
+	}
 }
 
 // job runs work off the loop, on the present view, and then done, unless the
@@ -254,8 +259,14 @@ func (r *Replica) replaceDisk(old *disk, open func(Config) (*disk, error), prepa
 
 // troubleText tells an operator what keeps the node from being a full replica, if anything.
 func (d *disk) troubleText() string {
+	if d.readWatch.hung() {
+		return errHung.Error() + "; replace the node if that lasts"
+	}
 	if len(d.suspects) > 0 {
 		return d.suspects[0].describe()
+	}
+	if d.spent {
+		return "its disk is full, and it follows the log only to a new shard map; free space on it, add a group, or replace the node"
 	}
 	for _, q := range [...]loop.Queue{logQueue, storeQueue, importQueue, maintainQueue, cacheQueue, scrubQueue} {
 		if err := d.trouble[q]; err != nil && !errors.As(err, new(*store.CorruptError)) {

@@ -91,14 +91,21 @@ func (r *Replica) copyEntries() {
 	}
 }
 
+// holders returns a group's nodes and its leavers.
+func holders(m *index.Map, id index.GroupID) []index.Node {
+	group := m.Group(id)
+	nodes := slices.Clone(group.Nodes)
+	for _, leaver := range group.Leavers {
+		nodes = append(nodes, leaver.Node)
+	}
+	return nodes
+}
+
 // entrySources returns the owners of some slots and their leavers, at the newest addresses that the node knows
 // of. The publication of a new address may be waiting for this very copy.
 func (d *disk) entrySources(span index.Span) []index.Node {
 	owner := d.note.Map.Overlapping(span)[0].Owner
-	sources := slices.Clone(d.note.Map.Group(owner).Nodes)
-	for _, leaver := range d.note.Map.Group(owner).Leavers {
-		sources = append(sources, leaver.Node)
-	}
+	sources := holders(d.note.Map, owner)
 	for _, newest := range d.dutiesAhead().Map.Group(owner).Nodes {
 		if i := slices.IndexFunc(sources, func(n index.Node) bool { return n.Name == newest.Name }); i >= 0 {
 			sources[i] = newest
@@ -111,6 +118,9 @@ func (d *disk) entrySources(span index.Span) []index.Node {
 func (r *Replica) nextTransfer() *transfer {
 	d := r.disk
 	free, unwritten := d.note.missing(), 0
+	if len(free) == 0 {
+		d.trouble[importQueue] = nil // as after a move that was cancelled
+	}
 	if len(free) == 0 || !d.note.exact() || len(d.transfers) >= maxTransfers {
 		return nil
 	}
@@ -180,9 +190,15 @@ func (c *entriesCopy) declined(l *lane) {
 func (r *Replica) importTransfer(t *transfer) {
 	d, span, pages := r.disk, t.span, t.pages
 	t.importing = true
+	moving, size := !d.note.owned.Covers(span), t.pagesSize
 	var imported store.Import
 	r.job(importQueue, func(store.View) (err error) {
-		imported, err = d.store.Import(span, pages)
+		if moving {
+			err = r.roomToMove(size)
+		}
+		if err == nil {
+			imported, err = d.store.Import(span, pages)
+		}
 		return err
 	}, func(err error) {
 		t.importing = false

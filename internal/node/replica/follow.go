@@ -89,6 +89,9 @@ func (d *disk) dutiesAhead() duties {
 	return ahead
 }
 
+// follows reports whether the disk has a position to follow the log from. A copy of the records gives it one with its first page.
+func (d *disk) follows() bool { return !d.standsIn && (d.records == nil || d.note.CopyingRecords) }
+
 // aimAt takes a position that a leader has told the node to reach, with the digest of the outcomes there.
 func (r *Replica) aimAt(target index.Position, digest replication.Digest) {
 	if target >= r.target {
@@ -101,11 +104,7 @@ func (r *Replica) aimAt(target index.Position, digest replication.Digest) {
 func (r *Replica) fetch() {
 	d, now := r.disk, r.env.Now()
 	backlog := len(d.pending) >= maxUnstored && d.pending[maxUnstored-1].Through.Position <= r.published
-	if d.durable.Position >= r.target || d.appending || now < d.refetchAt || backlog || d.records != nil || d.standsIn {
-		return
-	}
-	// Whatever is logged may be acknowledged, and must then be served from memory. So it is here that a full disk stops ingestion.
-	if d.saveErr != nil && d.unflushed >= flushSize {
+	if d.durable.Position >= r.target || d.appending || now < d.refetchAt || backlog || !d.follows() || !d.mayLog() {
 		return
 	}
 	if d.store.Pressure().Wait { // rounds slow to the pace of the merges; each merge that ends calls fetch again
@@ -128,7 +127,7 @@ func (r *Replica) feeder() loop.Addr {
 
 func (r *Replica) onFeed(feed replication.Feed) {
 	d := r.disk
-	if feed.Cluster != r.cluster || feed.After != d.durable.Position || d.appending || d.records != nil || d.standsIn {
+	if feed.Cluster != r.cluster || feed.After != d.durable.Position || d.appending || !d.follows() {
 		return
 	}
 	feed.Changes = withoutMapsBefore(d.mapsFrom, feed.Changes)

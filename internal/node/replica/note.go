@@ -10,7 +10,8 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
-const noteVersion = 1
+// noteVersion is a note's first byte. Version 1 ends before Surplus.
+const noteVersion = 2
 
 // A note describes a store's contents: whose they are, and as of which position and map. It is saved atomically with them.
 type note struct {
@@ -26,6 +27,8 @@ type note struct {
 	// records are a mix of positions until the log has been replayed that far.
 	ExactFrom index.Position
 	duties
+	// Surplus is the slots that a shard map has taken away, and that are still to be dropped.
+	Surplus index.Spans
 }
 
 // duties are a node's part in one shard map.
@@ -87,7 +90,7 @@ func (n *note) state() store.State {
 	buf = codec.AppendUint(codec.AppendUint(buf, n.Mark.Epoch), n.Newest)
 	buf = codec.AppendUint(codec.AppendBool(buf, n.CopyingRecords), n.ExactFrom)
 	buf = append(codec.AppendBool(buf, n.Map != nil), n.encodedMap...)
-	buf = n.Held.Append(codec.AppendUint(buf, n.Group))
+	buf = n.Surplus.Append(n.Held.Append(codec.AppendUint(buf, n.Group)))
 	return store.State{Position: n.Mark.Position, Note: buf}
 }
 
@@ -95,8 +98,8 @@ func decodeNote(s store.State) (note, error) {
 	if len(s.Note) == 0 {
 		return note{}, nil
 	}
-	if s.Note[0] != noteVersion {
-		return note{}, fmt.Errorf("the store's note has version %d, and this program reads version %d", s.Note[0], noteVersion)
+	if s.Note[0] == 0 || s.Note[0] > noteVersion {
+		return note{}, fmt.Errorf("the store's note has version %d, and this program reads up to %d", s.Note[0], noteVersion)
 	}
 	r := codec.NewReader(s.Note[1:])
 	n := note{
@@ -107,6 +110,9 @@ func decodeNote(s store.State) (note, error) {
 		CopyingRecords: r.Bool(),
 		ExactFrom:      codec.Uint[index.Position](r),
 		duties:         duties{Map: index.ReadOptionalMap(r), Group: codec.Uint[index.GroupID](r), Held: index.ReadSpans(r)},
+	}
+	if s.Note[0] > 1 {
+		n.Surplus = index.ReadSpans(r)
 	}
 	if err := r.Close(); err != nil {
 		return note{}, fmt.Errorf("read the store's note: %w", err)

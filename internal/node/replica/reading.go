@@ -30,7 +30,7 @@ type snapshot struct {
 	graceUntil time.Duration
 	// sparse is set if over an eighth of the group's slots are still to be copied.
 	sparse bool
-	// suspecting is set while some file has failed a read, and unfit if nothing of the store may be served meanwhile.
+	// suspecting is set while some file has failed a read or the disk hangs, and unfit if nothing of the store may be served meanwhile.
 	suspecting, unfit bool
 	// replayed is set if the view is known to have caught up with what the node had missed.
 	replayed bool
@@ -50,6 +50,9 @@ func (r *Replica) show() {
 	if d := r.disk; d != nil {
 		next.disk, next.view, next.duties = d, d.view, d.note.duties
 		next.Held, next.suspecting, next.unfit = next.Held.Without(d.damaged), len(d.suspects) > 0, d.unfit()
+		if d.readWatch.hung() {
+			next.Held, next.suspecting, next.unfit = nil, true, true
+		}
 		next.records, next.recent = d.recordsVersion(), d.recent
 		next.replayed = d.admitted && d.position() >= d.replayTo
 		next.sparse = 8*next.owned.Without(next.Held).Len() > next.owned.Len()

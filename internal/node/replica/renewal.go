@@ -76,7 +76,7 @@ func (r *Replica) renewData() {
 	}
 }
 
-// renewStore starts again, once other nodes have proved the records and all that this one holds of its slots.
+// renewStore starts again, once other nodes have proved the records and all the slots that this one holds.
 func (r *Replica) renewStore(s *survey, reason error) {
 	d := r.disk
 	if d.proof == nil || !d.proof.whole {
@@ -84,13 +84,14 @@ func (r *Replica) renewStore(s *survey, reason error) {
 	}
 	p := d.proof
 	p.atLeast = max(s.oldest, s.after+1)
-	_, needed := s.shards.Duties(s.shards.GroupOf(r.cfg.Node.Name))
-	if !d.standsIn {
-		needed = needed.Within(d.dutiesAhead().Held)
+	// A map that takes slots away excuses none, since it may yet be taken back.
+	needed := d.note.Held.With(d.dutiesAhead().Held...)
+	if d.standsIn {
+		_, needed = s.shards.Duties(s.shards.GroupOf(r.cfg.Node.Name))
 	}
 	switch {
 	case !p.slots.Includes(needed):
-		r.proveSlots(needed, func(span index.Span) []index.Node { return s.shards.Group(s.shards.Overlapping(span)[0].Owner).Nodes })
+		r.proveSlots(needed, func(span index.Span) []index.Node { return holders(s.shards, s.shards.Overlapping(span)[0].Owner) })
 	case !p.records:
 		if r.env.Now() >= p.askAt {
 			m := replication.RecordsRequest{Request: replication.Request{Cluster: r.cluster, AtLeast: p.atLeast}}

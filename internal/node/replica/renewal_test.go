@@ -91,6 +91,20 @@ func TestAStoreBehindTheLogIsKeptUntilOthersProveAllOfIt(t *testing.T) {
 	}
 }
 
+func TestAMapThatMayBeTakenBackExcusesNoProof(t *testing.T) {
+	s := newStage(t)
+	s.broadcast(replication.Notice{Published: 5, Target: 5})
+	s.runAnswering(10*time.Second, func(sp *speaker, m replication.Message) replication.Message {
+		reply := withRecords(sp, m)
+		if reach, ok := reply.(replication.Reach); ok {
+			reach.Map = mapOf(2, "d", "b", "c")
+			return reach
+		}
+		return reply
+	}, s.leader, s.b, s.c)
+	s.expectHeld(everything)
+}
+
 func TestAStoreIsKeptWhileAnyMemberCanFeedIt(t *testing.T) {
 	s := newStage(t)
 	slow, other := s.addSpeaker("slow", auth.Catalog), s.addSpeaker("other", auth.Catalog)

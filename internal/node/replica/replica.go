@@ -182,6 +182,7 @@ func (r *Replica) receiveFromNode(from loop.Addr, m replication.Message) {
 
 func (r *Replica) tick() {
 	if r.disk != nil {
+		r.watchReads()
 		r.renew()
 		r.metrics.observe(r)
 		r.advance()

@@ -52,7 +52,10 @@ func (r *Replica) onTrimmed(m replication.Trimmed) {
 func (r *Replica) onReach(from loop.Addr, m replication.Reach) {
 	d, now := r.disk, r.env.Now()
 	s := d.survey
-	if m.Cluster != r.cluster || s == nil || m.After != s.after {
+	if m.Cluster != r.cluster {
+		return
+	}
+	if d.newestMap = max(d.newestMap, m.Map.Version); s == nil || m.After != s.after {
 		return
 	}
 	s.oldest = max(s.oldest, m.Oldest)

@@ -24,8 +24,6 @@ type writing struct {
 	// holding is set during a flush between rounds. The report that would end the next round waits in held until it is over.
 	holding bool
 	held    func()
-	// surplus is the slots that the shard map has taken away, and that are still to be dropped.
-	surplus index.Spans
 	// dropAt is when more lost slots may be dropped, while others have no replacement yet.
 	dropAt time.Duration
 
@@ -49,13 +47,13 @@ func (r *Replica) write() {
 	if d.busy || now < d.retryAt {
 		return
 	}
-	canSave, drop := now >= d.saveAt, d.surplus.With(d.replaceable(now)...)
+	canSave, drop := now >= d.saveAt, d.note.Surplus.With(d.replaceable(now)...)
 	switch {
 	case canSave && len(drop) > 0:
 		r.drop(drop)
 	case canSave && (d.flushOverdue(now) || d.saveErr != nil):
 		r.flush()
-	case len(d.pending) > 0 && d.position() < r.published:
+	case len(d.pending) > 0 && d.position() < r.published && (d.records == nil || d.records.replaying && d.records.page == nil):
 		r.storePublished()
 	case !canSave:
 	case r.mustRewind():
@@ -167,7 +165,12 @@ func (r *Replica) storePublished() {
 			next.Newest = max(next.Newest, context.Generation)
 		}
 	}
+	if d.records != nil {
+		d.records.noteReplayed(u.Changes)
+	}
 	taken := d.note.wanted.Without(next.wanted)
+	// Entries of a slot that comes back do no harm, since no entry is ever taken out of a live generation.
+	next.Surplus = next.Surplus.With(taken...).Without(next.wanted)
 	remapped, before := next.Map != d.note.Map, d.position()
 	r.apply(u, next, func() {
 		stored := next.Mark.Position
@@ -177,8 +180,6 @@ func (r *Replica) storePublished() {
 			d.pending[0].Changes = slices.DeleteFunc(d.pending[0].Changes, func(c index.Change) bool { return c.Position <= stored })
 		}
 		if remapped {
-			// Entries of a slot that comes back do no harm, since no entry is ever taken out of a live generation.
-			d.surplus = d.surplus.With(taken...).Without(next.wanted)
 			d.abandonEntries(taken)
 			r.report(replication.RequestNotice)
 		}
@@ -219,7 +220,7 @@ func (d *disk) nextChanges(published index.Position) (changes []index.Change, re
 func (r *Replica) drop(slots index.Spans) {
 	d := r.disk
 	next := d.note
-	next.Held = next.Held.Without(slots)
+	next.Held, next.Surplus = next.Held.Without(slots), next.Surplus.Without(slots)
 	d.dropAt = r.env.Now() + storeEvery
 	r.apply(store.Update{Drop: slots}, next, func() {
 		if lost := slots.Within(next.wanted); len(lost) > 0 {
@@ -228,7 +229,6 @@ func (r *Replica) drop(slots index.Spans) {
 		if d.proof != nil && !d.proof.whole {
 			d.proof.slots = d.proof.slots.Without(slots)
 		}
-		d.surplus = d.surplus.Without(slots)
 		d.forgetSlots(slots)
 		d.abandonEntries(slots)
 	})

@@ -194,6 +194,8 @@ type Stats struct {
 type Activity struct {
 	// Background is for merges, dedup, copies, scrubs and filling the cache.
 	Lookups, Background DiskReads
+	// Waiting counts the reads of fetches that are under way.
+	Waiting int64
 	// Hits counts the reads for lookups that memory answered. It lags by a few lookups.
 	Hits int64
 	// Budget bounds the bytes of the files' directories, of whole files, and of blocks of the others.

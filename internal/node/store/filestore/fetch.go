@@ -154,6 +154,7 @@ func (v *view) Fetch(fetches []*store.Fetch, done func([]*store.Fetch)) {
 			})
 		}
 	}
+	v.store.waiting.Add(int64(len(reads)))
 	v.store.queue.Submit(reads)
 	clear(reads)
 	*list = reads[:0]
@@ -174,6 +175,7 @@ func finishReads(reads []*diskio.Read) {
 	for _, r := range reads {
 		p := r.Owner.(*piece)
 		f := p.fetch
+		p.file.waiting.Add(-1)
 		p.file.meterFor(p.purpose).add(1, p.File.Transfer(p.Offset, p.Size), now.Sub(f.call.began))
 		if f.waiting.Add(-1) > 0 {
 			continue

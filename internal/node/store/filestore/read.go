@@ -43,7 +43,7 @@ func (m *meter) total() store.DiskReads {
 // traffic counts a store's reads.
 type traffic struct {
 	lookups, background meter
-	hits                atomic.Int64
+	hits, waiting       atomic.Int64
 	// scans is the sampled scans, as a file's reads are.
 	scans atomic.Int64
 }
@@ -107,7 +107,7 @@ func (f *file) readDisk(dst []byte, offset uint32, m *meter) error {
 
 func (s *fileStore) Activity() store.Activity {
 	return store.Activity{
-		Lookups: s.lookups.total(), Background: s.background.total(), Hits: s.hits.Load(),
+		Lookups: s.lookups.total(), Background: s.background.total(), Waiting: s.waiting.Load(), Hits: s.hits.Load(),
 		Budget: s.memory.budget, Directories: s.memory.directories.Load(), Files: s.memory.resident.Load(), Blocks: s.memory.blocks.Size(),
 	}
 }

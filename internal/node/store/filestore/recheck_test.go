@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/store"
 	"github.com/hushdex/hushdex/internal/node/store/storetest"
 )
@@ -45,6 +46,35 @@ func TestAFileThatCouldNotBeReadIsUsedAgain(t *testing.T) {
 		storetest.Settle(t, s)
 		must(t, errors.Join(check(s, model), s.Close()))
 	}
+}
+
+func TestReadsUnderWayAreCounted(t *testing.T) {
+	var hanging atomic.Bool
+	release := make(chan struct{})
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && hanging.Load() {
+			<-release
+		}
+		return nil
+	}))
+	s := storetest.Opener(sizes{piece: 4 << 10, unsavedLimit: 32 << 10, filterWords: 40}.open).Open(t, fs)
+	fill(t, s)
+	v, buf := s.View(), store.Buffer{Fetch: new(store.Fetch)}
+	if _, err := v.Scan(index.Everything.Range(), store.Limit{Matches: 10, Skipped: 1000}, &buf); !errors.Is(err, store.ErrNotFetched) {
+		t.Fatalf("a cold scan gave %v", err)
+	}
+	hanging.Store(true)
+	done := make(chan struct{})
+	v.Fetch([]*store.Fetch{buf.Fetch}, func([]*store.Fetch) { close(done) })
+	during := s.Activity().Waiting
+	close(release)
+	<-done
+	if after := s.Activity().Waiting; during == 0 || after != 0 {
+		t.Errorf("%d reads were under way, and then %d", during, after)
+	}
+	buf.Fetch.Release()
+	v.Release()
+	must(t, s.Close())
 }
 
 func TestChangesAreAppliedThoughTheyCannotBeSaved(t *testing.T) {

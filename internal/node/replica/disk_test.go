@@ -1,0 +1,185 @@
+package replica
+
+import (
+	"encoding/hex"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/proto/replication"
+)
+
+// A hangingStore has a read under way while hung is set.
+type hangingStore struct {
+	store.Store
+	hung *bool
+}
+
+func (s hangingStore) Activity() store.Activity {
+	if *s.hung {
+		return store.Activity{Waiting: 1}
+	}
+	return s.Store.Activity()
+}
+
+func TestANodeWhoseDiskHangsLeavesLookupsToOthers(t *testing.T) {
+	s := newStage(t)
+	d, hung := s.replica().disk, true
+	d.store = hangingStore{d.store, &hung}
+	after := func(wait time.Duration, want outcome) {
+		t.Helper()
+		s.w.Run(wait)
+		s.grant(s.report(), 2)
+		s.expect(s.atOnce(stableKey), want)
+		s.expectReady(want == found)
+	}
+	after(hungAfter/2, found)
+	after(hungAfter, outcome{err: ErrNotHeld})
+	if trouble := s.report().Trouble; !strings.Contains(trouble, "no read") {
+		t.Fatalf("its trouble is %q", trouble)
+	}
+	hung = false
+	after(time.Second, found)
+}
+
+func (s *stage) setRoom(mib uint64) {
+	s.node.Disk.Files().(*vfs.MemFS).TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 800 << 20, AvailBytes: mib << 20})
+}
+
+// reserve returns the size of the reserve's file, or -1.
+func (s *stage) reserve() int64 {
+	info, err := s.node.Disk.Files().Stat("node/data/" + reserveFile)
+	if err != nil {
+		return -1
+	}
+	return info.Size()
+}
+
+func TestAFullNodeSpendsItsReserveOnlyToReachANewMap(t *testing.T) {
+	s := newStage(t)
+	newest := mapOf(1, "a", "b", "c")
+	run := func() {
+		s.runAnswering(4*time.Second, func(_ *speaker, m replication.Message) replication.Message {
+			if m, ok := m.(replication.Fetch); ok && m.Survey {
+				return replication.Reach{Cluster: cluster, Map: newest}
+			}
+			if s.reserve() == 0 { // its space is free
+				s.node.Disk.Cramped = ""
+			}
+			return nil
+		}, s.leader)
+	}
+	s.setRoom(500)
+	run()
+	s.setRoom(0)
+	s.node.Disk.Cramped = ".wal"
+	fetched := s.extend(index.Key{200})
+	if run(); fetched || s.reserve() != 1 {
+		t.Fatalf("the change was fetched: %v; the reserve's file has %d bytes", fetched, s.reserve())
+	}
+
+	newest = mapOf(2, "a", "b", "d")
+	s.log = append(s.log, index.Change{Position: 5, Map: newest})
+	s.broadcast(replication.Notice{Published: 3, Target: 5})
+	if run(); s.report().Durable.Position != 5 {
+		t.Fatalf("with a new map, it reports %+v", s.report())
+	}
+
+	s.setRoom(90)
+	s.broadcast(replication.Notice{Published: 5})
+	if run(); s.extend(index.Key{201}) || !strings.Contains(s.report().Trouble, "disk is full") {
+		t.Fatalf("past the map, it reports %+v", s.report())
+	}
+	s.setRoom(500)
+	if run(); s.report().Durable.Position != 6 || s.reserve() != 1 {
+		t.Fatalf("with room, it reports %+v, and the reserve's file has %d bytes", s.report(), s.reserve())
+	}
+}
+
+// twoGroups has node a in the first, and a second of b and c.
+func twoGroups(version uint64, shards ...index.Shard) *index.Map {
+	m := mapOf(version, "a", "x", "y")
+	m.Groups, m.Shards = append(m.Groups, index.Group{ID: 2, Nodes: mapOf(0, "b", "c", "z").Groups[0].Nodes}), shards
+	return m
+}
+
+// publish adds changes to the log, and has the node store them.
+func (s *stage) publish(changes ...index.Change) {
+	for _, c := range changes {
+		c.Position = index.Position(len(s.log) + 1)
+		s.log = append(s.log, c)
+	}
+	at := index.Position(len(s.log))
+	s.broadcast(replication.Notice{Published: at, Target: at})
+	s.w.Run(time.Second)
+}
+
+var lowSlots, highSlots = index.Span{Last: 0x1ff}, index.Span{First: 0x200, Last: index.Slots - 1}
+
+// givingPage answers as a node that has one entry, of the first slot asked for, at a mark.
+func givingPage(t *testing.T, at replication.Mark) func(*speaker, replication.Message) replication.Message {
+	return func(_ *speaker, m replication.Message) replication.Message {
+		if m, ok := m.(replication.EntriesRequest); ok {
+			return replication.EntriesPage{ID: m.ID, ReadAt: at, Last: m.Last, Page: pageOf(t, m.From.Key.Slot())}
+		}
+		return nil
+	}
+}
+
+// awaitingHighSlots returns a node to which the slots that it had given away are moving back.
+func awaitingHighSlots(t *testing.T) *stage {
+	s := newStage(t)
+	s.publish(index.Change{Map: twoGroups(2, index.Shard{Span: lowSlots, Owner: 1}, index.Shard{Span: highSlots, Owner: 2})})
+	s.publish(index.Change{Map: twoGroups(3, index.Shard{Span: lowSlots, Owner: 1}, index.Shard{Span: highSlots, Owner: 2, MoveTarget: 1})})
+	s.expectHeld(index.Spans{lowSlots})
+	return s
+}
+
+func TestShardsThatMoveInLeaveRoomForTheLog(t *testing.T) {
+	s := awaitingHighSlots(t)
+	s.setRoom(99)
+	s.runAnswering(10*time.Second, givingPage(t, replication.Mark{Position: 5}), s.b, s.c)
+	s.expectHeld(index.Spans{lowSlots})
+	s.setRoom(110)
+	s.runAnswering(20*time.Second, givingPage(t, replication.Mark{Position: 5}), s.b, s.c)
+	s.expectHeld(everything)
+}
+
+func TestPagesFromAnotherLogAreNotKept(t *testing.T) {
+	s := awaitingHighSlots(t)
+	s.runAnswering(20*time.Second, givingPage(t, replication.Mark{Position: 5, Epoch: 2}), s.b, s.c)
+	s.expectHeld(index.Spans{lowSlots})
+	if entries := s.report().Entries; entries != 1 {
+		t.Fatalf("the store has %d entries", entries)
+	}
+}
+
+func TestSlotsThatWereTakenAwayAreDroppedAfterARestart(t *testing.T) {
+	s := newStage(t)
+	d := s.replica().disk
+	d.saveAt = time.Hour
+	s.publish(index.Change{Map: twoGroups(2, index.Shard{Span: lowSlots, Owner: 1}, index.Shard{Span: highSlots, Owner: 2})})
+	if err := d.store.Flush(); err != nil || s.report().Entries != 2 { // as a merge may
+		t.Fatal(err, s.report())
+	}
+	s.node.Crash(false)
+	s.node.Start()
+	s.w.Run(time.Second)
+	if entries := s.report().Entries; entries != 1 {
+		t.Fatalf("the store has %d entries", entries)
+	}
+}
+
+func TestANoteOfVersion1Opens(t *testing.T) {
+	stored, _ := hex.DecodeString("0101610705030004010207636f6d706163740101030161000161000162000162000163000163000100ffff030100010100ff03")
+	n, err := decodeNote(store.State{Position: 9, Note: stored})
+	if err != nil || n.Name != "a" || n.Cluster != 7 || n.Mark != (replication.Mark{Position: 9, Epoch: 5}) || n.Newest != 3 || n.ExactFrom != 4 ||
+		n.Map.Version != 2 || n.Group != 1 || !slices.Equal(n.Held, index.Spans{lowSlots}) || len(n.Surplus) > 0 {
+		t.Fatalf("got %+v, %v", n, err)
+	}
+}

@@ -1,0 +1,99 @@
+package replica
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/node/store/filestore"
+	"github.com/hushdex/hushdex/internal/node/store/storetest"
+	"github.com/hushdex/hushdex/internal/proto/replication"
+)
+
+// pageOf returns a last page with one entry, of generation 1, in a slot.
+func pageOf(t *testing.T, slot index.Slot) index.Page {
+	s, err := filestore.Open(vfs.NewMem(), "source", slog.New(slog.DiscardHandler))
+	storetest.Must(t, err)
+	defer s.Close()
+	key := index.Span{First: slot, Last: slot}.Range().First
+	storetest.Must(t, s.Apply(store.Update{Changes: []index.Change{{
+		Providers: []index.Provider{{Number: 1}}, Contexts: []index.Context{{Generation: 1, Provider: 1}},
+		Runs: []index.Run{storetest.MakeRun(1, 16, []index.Key{key})},
+	}}}))
+	v := s.View()
+	defer v.Release()
+	page, err := v.Export(index.Cursor{}, slot, pageSize)
+	storetest.Must(t, err)
+	return page
+}
+
+func contextOf(g index.Generation, provider index.ProviderNumber, sealed string) index.Context {
+	return index.Context{Generation: g, Provider: provider, Sealed: []byte(sealed)}
+}
+
+// copyingRecords returns an empty node that has stored a first page, read at position 5, with generation 1 of 5.
+func copyingRecords(t *testing.T) (s *stage, providers []index.Provider) {
+	s = newStage(t)
+	s.log, providers = nil, []index.Provider{{Number: 1}, {Number: 2}}
+	s.replica().startAgain(errOutOfReach, nil)
+	s.w.Run(time.Second)
+	s.broadcast(replication.Notice{Published: 5, Target: 5})
+	s.runAnswering(2*time.Second, func(sp *speaker, m replication.Message) replication.Message {
+		if m, ok := m.(replication.RecordsRequest); ok && m.AfterGeneration == 0 {
+			first := index.Change{Position: 5, Map: mapOf(1, "a", "b", "c"), Providers: providers, Contexts: []index.Context{contextOf(1, 1, "old")}}
+			return replication.RecordsPage{ID: m.ID, Records: first, Newest: 5}
+		}
+		return trimmedCatalog(sp, m)
+	}, s.leader, s.b, s.c)
+	s.log = make([]index.Change, 5)
+	return s, providers
+}
+
+// finishRecords gives the other contexts as they were at position 5.
+func (s *stage) finishRecords(epoch replication.Epoch) {
+	s.runAnswering(5*time.Second, func(_ *speaker, m replication.Message) replication.Message {
+		request, ok := m.(replication.RecordsRequest)
+		if !ok {
+			return nil
+		}
+		page := replication.RecordsPage{ID: request.ID, Records: index.Change{Position: 5, Map: mapOf(1, "a", "b", "c")}, Newest: 5, Epoch: epoch}
+		if request.AfterGeneration == 1 {
+			page.Records.Contexts = []index.Context{contextOf(2, 1, "old"), contextOf(3, 1, "old"), contextOf(4, 1, "old"), contextOf(5, 2, "old")}
+		}
+		return page
+	}, s.b, s.c)
+}
+
+func TestANodeFollowsTheLogWhileItCopiesRecords(t *testing.T) {
+	s, providers := copyingRecords(t)
+	s.publish(
+		index.Change{Contexts: []index.Context{contextOf(1, 1, "new"), contextOf(2, 1, "new"), contextOf(6, 1, "born")}},
+		index.Change{Removed: []index.Generation{3}},
+		index.Change{RemovedProviders: []index.ProviderNumber{2}},
+		index.Change{Providers: providers[1:]},
+	)
+	if d := s.replica().disk; d.position() != 9 || d.records == nil {
+		t.Fatalf("the store is at position %d, and its trouble is %q", d.position(), d.troubleText())
+	}
+	s.finishRecords(0)
+	d := s.replica().disk
+	got, err := d.view.Contexts(0, 10)
+	want := []index.Context{contextOf(1, 1, "new"), contextOf(2, 1, "new"), contextOf(4, 1, "old"), contextOf(6, 1, "born")}
+	same := slices.EqualFunc(got, want, func(a, b index.Context) bool { return a.Generation == b.Generation && slices.Equal(a.Sealed, b.Sealed) })
+	if err != nil || !same || !d.note.exact() {
+		t.Fatalf("the records are %+v, %v, under the note %+v", got, err, d.note)
+	}
+}
+
+func TestRecordsFromAnotherLogAreNotKept(t *testing.T) {
+	s, _ := copyingRecords(t)
+	s.finishRecords(2)
+	if d := s.replica().disk; d.note.exact() || d.position() != 0 {
+		t.Fatalf("the note is %+v", d.note)
+	}
+}

@@ -1,0 +1,124 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/proto/replication"
+)
+
+const (
+	reserveQueue loop.Queue = "reserve"
+	// reserveFile has one byte while its space is allocated, and none once that is spent.
+	reserveFile = "reserve"
+	// The reserve is a share of the disk, up to a size that takes all that may be unpublished, and a flush.
+	reserveShare, maxReserve = 8, 256 << 20
+	// reserveBelow is the free space from which the reserve is worth having.
+	reserveBelow = 4 * maxReserve
+	reservePoll  = time.Second
+)
+
+var errNoRoomToMove = fmt.Errorf("shards that move here must leave room for ingestion: %w", syscall.ENOSPC)
+
+// reserving is the state of the space that a node keeps for following the log to a new shard map. Every
+// cure for a full group is such a map, which is published only once the group has logged all that comes before it.
+type reserving struct {
+	// spent is set from when the reserve is given up until there is room to make it again.
+	spent bool
+	// newestMap is the newest version that a member has told of.
+	newestMap uint64
+}
+
+func reserveSize(usage vfs.DiskUsage) uint64 { return min(usage.TotalBytes/reserveShare, maxReserve) }
+
+// remapping reports whether a shard map is known to await publication, or its slots to await their drop.
+func (d *disk) remapping() bool {
+	return d.note.Map != nil && d.newestMap > d.note.Map.Version || len(d.note.Surplus) > 0
+}
+
+// mayLog reports whether to follow the log. Whatever is logged may be acknowledged,
+// and must then be served from memory. So it is here that a full disk stops ingestion.
+func (d *disk) mayLog() bool {
+	full := d.spent || d.saveErr != nil && d.unflushed >= flushSize
+	return !full || d.note.Map != nil && d.newestMap > d.note.Map.Version
+}
+
+// tendReserve makes and spends the reserve, for as long as d is in use.
+func (r *Replica) tendReserve(d *disk) {
+	if r.disk != d {
+		return
+	}
+	full := errors.Is(d.trouble[logQueue], syscall.ENOSPC) || errors.Is(d.saveErr, syscall.ENOSPC)
+	if full || !d.mayLog() { // the replies bring the newest map
+		for _, member := range r.contact.members {
+			r.send(member, loop.Control, replication.Fetch{Cluster: r.cluster, Survey: true})
+		}
+	}
+	remapping, spent := d.remapping(), d.spent
+	r.job(reserveQueue, func(store.View) (err error) {
+		spent, err = adjustReserve(r.cfg.FS, r.cfg.FS.PathJoin(r.cfg.Dir, dataDir), full, remapping)
+		return err
+	}, func(error) {
+		if spent && !d.spent {
+			r.cfg.Log.Warn("the disk is full; its reserve goes to following the log to a new shard map")
+		}
+		d.spent = spent
+		r.env.After(reservePoll, func() { r.tendReserve(d) })
+	})
+}
+
+// adjustReserve spends the reserve in dir if the disk is full and a map needs it, or makes it if that is due.
+func adjustReserve(files vfs.FS, dir string, full, remapping bool) (spent bool, err error) {
+	usage, err := files.GetDiskUsage(dir)
+	if errors.Is(err, vfs.ErrUnsupported) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	name, size := files.PathJoin(dir, reserveFile), reserveSize(usage)
+	info, err := files.Stat(name)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, err
+	}
+	held, spent := err == nil && info.Size() > 0, err == nil && info.Size() == 0
+	switch {
+	case held && full && remapping:
+		return true, writeReserve(files, name, 0)
+	case held || remapping && spent || usage.AvailBytes < size+size/4 || !spent && usage.AvailBytes >= reserveBelow:
+		return spent, nil
+	}
+	if err := writeReserve(files, name, int64(size)); err != nil {
+		return false, errors.Join(err, files.Remove(name))
+	}
+	return false, nil
+}
+
+// writeReserve replaces the file with one that takes so much space.
+func writeReserve(files vfs.FS, name string, size int64) error {
+	file, err := files.Create(name, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if size > 0 {
+		if err = file.Preallocate(0, size); err == nil || errors.Is(err, errors.ErrUnsupported) {
+			_, err = file.Write([]byte{1})
+		}
+	}
+	return errors.Join(err, file.Close())
+}
+
+// roomToMove returns an error if so many bytes of a shard that moves here would leave less free space than the reserve has.
+func (r *Replica) roomToMove(bytes int) error {
+	usage, err := r.cfg.FS.GetDiskUsage(r.cfg.Dir)
+	if err == nil && usage.AvailBytes < uint64(bytes)+reserveSize(usage) {
+		return errNoRoomToMove
+	}
+	return nil
+}
