@@ -70,6 +70,22 @@ func TestDenySucceedsOnlyOnceLookupsShowIt(t *testing.T) {
 	r.expect(hosted, host.record("c", "m"), p.record("c", "all"), p.record("c", "one"))
 }
 
+func TestRepeatedAllowOfAnExtendedProviderWaitsToo(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 3})
+	host, extra := newProvider(t, "host", c.URLs(auth.Ingest)[0]), newProvider(t, "extra", "")
+	host.add("c", "m", host.hashes(1))
+	host.extendWith("", false, extra, "x")
+	succeed(t, "provider", "deny", extra.id.String(), "--dir", c.Dir)
+	for _, node := range c.Role(auth.Node)[:2] {
+		node.Kill()
+	}
+	for range 2 {
+		ends(t, 2, "lookups do not show it yet", "provider", "allow", extra.id.String(), "--wait", "1s", "--dir", c.Dir)
+	}
+	succeed(t, "provider", "allow", host.id.String(), "--wait", "1s", "--dir", c.Dir) // which changes no answer
+}
+
 // go-libipni's reader expands extended providers from its own copy of /providers, which it replaces only with a later one.
 func TestDenyReachesAStockReadersCopyOfExtendedProviders(t *testing.T) {
 	t.Parallel()

@@ -37,10 +37,12 @@ replace fronts at will: ingestion never waits for one.`,
 			effect, err := ledger.Promise(func(done func(string, error)) { catalog.Administer(control.Order{ForgetFront: args[0]}, done) })(ctx)
 			if err == nil {
 				fmt.Fprintln(cmd.OutOrStdout(), effect)
+				addToHistory(ctx, cmd, catalog)
 			}
 			return err
 		})
 	}
+	addReasonFlag(forget)
 	command.AddCommand(forget)
 }
 

@@ -65,8 +65,13 @@ func memberCommand(use, short string, count int, help string, order func(addrs [
 	return cmd
 }
 
+// An administrator is a *control.Client.
+type administrator interface {
+	Administer(order control.Order, done func(string, error))
+}
+
 // insist gives an order that is safe to repeat, and prints its effect.
-func insist(ctx context.Context, client *control.Client, order control.Order, out io.Writer) error {
+func insist(ctx context.Context, client administrator, order control.Order, out io.Writer) error {
 	for deadline := time.Now().Add(insistFor); ; time.Sleep(insistPause) {
 		effect, err := ledger.Promise(func(done func(string, error)) { client.Administer(order, done) })(ctx)
 		if err == nil {

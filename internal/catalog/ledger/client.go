@@ -206,3 +206,9 @@ func (c Client) Shown(ctx context.Context) (index.Position, error) {
 func (c Client) Rules(ctx context.Context) ([]Rule, error) {
 	return ask[Rule](ctx, c, &query{Kind: policiesQuery})
 }
+
+// Refreshing reports whether some order changes records in a way that lookups do not show yet.
+func (c Client) Refreshing(ctx context.Context) (bool, error) {
+	s, err := askOne[shown](ctx, c, &query{Kind: shownQuery})
+	return s.Refreshing, err
+}

@@ -288,13 +288,19 @@ func (s *state) verdict(publisher peer.ID, ad *Ad, open bool) *Verdict {
 }
 
 // A shown is the position through which lookups show the whole effect of every step.
-type shown struct{ Through index.Position }
+type shown struct {
+	Through    index.Position
+	Refreshing bool
+}
 
-func (s *shown) code(c *coder) { number(c, &s.Through) }
+func (s *shown) code(c *coder) {
+	number(c, &s.Through)
+	c.flag(&s.Refreshing)
+}
 
 func (s *state) shown(published index.Position) *shown {
 	if r := s.globals().Refresh; r.Pending || r.ChangedAt > published {
-		return &shown{min(published, r.Since-1)}
+		return &shown{min(published, r.Since-1), true}
 	}
-	return &shown{published}
+	return &shown{Through: published}
 }

@@ -55,7 +55,7 @@ func writePages(w io.Writer, magic string, read func(first []byte) (pairs, next 
 	for next, more := []byte(nil), true; more && err == nil; more = next != nil {
 		var pairs []byte
 		pairs, next, err = read(next)
-		if len(pairs) > 0 {
+		if err == nil && len(pairs) > 0 {
 			_, err = out.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(pairs))), pairs...))
 		}
 	}

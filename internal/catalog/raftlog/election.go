@@ -27,10 +27,7 @@ type election struct {
 	began    time.Duration // the member's age when it last cast one
 	// stalledAt is where a leader's log ended when its disk became slow, or 0.
 	stalledAt uint64
-	// uncommitted counts the ticks for which a leader has had entries past commit, and committed none.
-	commit      uint64
-	uncommitted int
-	// hung counts those for which its table has hung.
+	// hung counts the ticks for which a leader's table has hung.
 	hung int
 }
 
@@ -57,7 +54,7 @@ func (m *Member) noteVote(term, vote uint64) {
 
 func (m *Member) noteRole(role raft.StateType, leader uint64) {
 	changed := leader != m.leader
-	m.role, m.leader, m.election.stalledAt, m.election.uncommitted = role, leader, 0, 0
+	m.role, m.leader, m.election.stalledAt, m.election.hung = role, leader, 0, 0
 	if changed && leader != raft.None {
 		m.heardLeader()
 		m.cfg.Log.Info("the catalog has a leader", "leader", m.Leader(), "term", m.term)
@@ -95,7 +92,7 @@ func (m *Member) tickElection() {
 		m.ready()
 		m.yieldIfStalled()
 		m.yieldIfHung()
-		m.yieldIfUndelivered()
+		m.yieldIfBlocked()
 		return
 	}
 	e := &m.election

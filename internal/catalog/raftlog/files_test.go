@@ -274,3 +274,10 @@ func TestHalfRestoredFolderIsRefusedUntilTheRestoreIsRunAgain(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestBackupFailsWithAnyPage(t *testing.T) {
+	refused := errors.New("refused")
+	if err := WriteBackup(io.Discard, func([]byte) ([]byte, []byte, error) { return []byte("the rest of its text"), nil, refused }); !errors.Is(err, refused) {
+		t.Fatal(err)
+	}
+}

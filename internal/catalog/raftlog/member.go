@@ -202,6 +202,7 @@ func (m *Member) tick() {
 	m.tickRepair()
 	m.tickCopy()
 	if m.ticks%secondTicks == 0 {
+		m.probeAll()
 		m.logMove()
 		m.flushTable()
 		m.trim()

@@ -51,7 +51,7 @@ func (m *Member) trouble() string {
 	case m.tableHung():
 		return fmt.Sprintf("the disk hangs: a read or write of the table has taken over %v", hungAfter)
 	case m.env.Now() < m.shunnedUntil:
-		return "its entries did not reach the other members: check its network for a loss of large packets"
+		return "large messages did not pass between this member and the others: check its network for a loss of large packets"
 	}
 	const checkFolders = "hold different catalogs, or do not come from the same restore: check each one's --dir, and empty only a folder that is not needed"
 	for _, addr := range slices.Concat(m.members.addrs, m.seating.listed) {

@@ -49,7 +49,9 @@ type answer struct {
 	abstaining bool
 	// writing is true unless the disk is known to be full, slow or damaged.
 	writing bool
-	members membership
+	// bulkFromOthers and bulkFromAsker say from whom large messages reach it.
+	bulkFromOthers, bulkFromAsker bool
+	members                       membership
 	// listed and seat are those of its seating.
 	listed []loop.Addr
 	seat   uint64
@@ -59,7 +61,7 @@ type answer struct {
 
 func (a answer) append(dst []byte) []byte {
 	dst = a.applied.append(a.last.append(codec.AppendUint(dst, a.term)))
-	for _, flag := range []bool{a.surveyed, a.blank, a.abstaining, a.writing} {
+	for _, flag := range []bool{a.surveyed, a.blank, a.abstaining, a.writing, a.bulkFromOthers, a.bulkFromAsker} {
 		dst = codec.AppendBool(dst, flag)
 	}
 	return codec.AppendUint(loop.AppendAddrs(a.members.append(dst), a.listed), a.seat)
@@ -68,7 +70,7 @@ func (a answer) append(dst []byte) []byte {
 func readAnswer(r *codec.Reader) answer {
 	return answer{
 		term: r.Uint64(), last: readEntryID(r), applied: readEntryID(r),
-		surveyed: r.Bool(), blank: r.Bool(), abstaining: r.Bool(), writing: r.Bool(),
+		surveyed: r.Bool(), blank: r.Bool(), abstaining: r.Bool(), writing: r.Bool(), bulkFromOthers: r.Bool(), bulkFromAsker: r.Bool(),
 		members: readMembership(r), listed: loop.ReadAddrs(r), seat: r.Uint64(),
 	}
 }
@@ -122,6 +124,7 @@ func (m *Member) sendAnswer(p *peer) {
 		surveyed: m.node != nil, blank: m.incarnation.blank && m.incarnation.abstaining, members: m.members,
 		abstaining: m.incarnation.abstaining, writing: !m.stalled() && !m.tableHung() && !m.tables.disk.full() && m.damage() == nil, listed: m.seating.listed, seat: m.seating.seat,
 	}
+	a.bulkFromOthers, a.bulkFromAsker = m.bulkSources(p)
 	m.env.Send(p.addr, loop.Control, a.append(m.head(p, answerKind)))
 }
 

@@ -22,6 +22,7 @@ const (
 	answerKind                 // a member's term and log
 	fetchKind                  // asks for a page of the table
 	pageKind                   // a page of the table
+	probeKind                  // padding, to show that large messages pass
 )
 
 // An envelope starts every message between members.
@@ -75,6 +76,8 @@ type contact struct {
 	sent, echo  time.Duration // the latest of each that it has sent
 	lapsed      bool          // Raft holds nothing that this incarnation acknowledged
 	answer      *answer
+	// bulkAt is the tick at which a probe or an append last came, or at which this incarnation was first heard.
+	bulkAt int
 	// awaitedSince is this member's age at its first question since the last answer, or 0. took is how long that answer took.
 	awaitedSince, took time.Duration
 }
@@ -124,7 +127,7 @@ func (m *Member) dispatch(e envelope, r *codec.Reader) error {
 		return nil
 	}
 	if p.incarnation != e.fromIncarnation {
-		p.contact = contact{incarnation: e.fromIncarnation}
+		p.contact = contact{incarnation: e.fromIncarnation, bulkAt: m.ticks}
 		m.forgetProgress(p)
 	}
 	p.sent = max(p.sent, e.sent)
@@ -143,10 +146,16 @@ func (m *Member) dispatch(e envelope, r *codec.Reader) error {
 			m.ask(p) // It may lead members that this disk has not heard of.
 		}
 		msg, err := readRaft(r)
+		if msg.GetType() == pb.MsgApp {
+			p.bulkAt = m.ticks
+		}
 		if err == nil && msg.GetFrom() == p.id {
 			m.receiveRaft(p, msg)
 		}
 		return err
+	case probeKind:
+		p.bulkAt = m.ticks
+		r.Rest()
 	case askKind:
 		m.sendAnswer(p)
 	case answerKind:

@@ -5,14 +5,19 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/hushdex/hushdex/internal/platform/loop"
 )
 
 const (
 	// hungAfter is how long one read of the table, or one batch of Apply, may take before it counts as trouble.
 	hungAfter = 4 * time.Second
-	// undeliveredTicks is how long a leader's entries may fail to reach members that could write them. The largest takes that long at 1 MB/s.
-	undeliveredTicks = 5 * secondTicks
+	// probeSize is more than a jumbo frame. Members send each other that much every second, on the lane of entries.
+	probeSize = 10_000
+	// blockedTicks is how long that lane may bring nothing. The largest step takes almost that long at 1 MB/s.
+	blockedTicks = 5 * secondTicks
 	// shunFor keeps such a leader from winning again at once, as it would with its longer log.
 	shunFor = 30 * time.Second
 )
@@ -47,29 +52,40 @@ func (m *Member) yieldIfHung() {
 	}
 }
 
-// yieldIfUndelivered steps down if heartbeats reach the others and entries do not, as behind a link that
-// drops large packets. It cannot hand over, which needs a member that has all its entries.
-func (m *Member) yieldIfUndelivered() {
-	e := &m.election
-	if m.log.commit == m.log.last().index || m.log.commit != e.commit {
-		e.commit, e.uncommitted = m.log.commit, 0
-		return
-	}
-	if e.uncommitted++; e.uncommitted < undeliveredTicks || e.uncommitted%heartbeatTicks != 0 {
-		return
-	}
-	m.askAll()
-	var idle []*peer
+func (m *Member) probeAll() {
 	for p := range m.others() {
-		if m.saysItWrites(p) && p.answer.last.index <= m.log.commit {
-			idle = append(idle, p)
+		m.env.Send(p.addr, loop.Bulk, append(m.head(p, probeKind), zeros[:probeSize]...))
+	}
+	if m.role == raft.StateLeader {
+		m.askAll()
+	}
+}
+
+// blocked reports whether large messages from p have stopped coming.
+func (m *Member) blocked(p *peer) bool { return p.incarnation == 0 || m.ticks-p.bulkAt > blockedTicks }
+
+// bulkSources reports whether large messages come from some other member than p, and whether they come from p.
+func (m *Member) bulkSources(p *peer) (fromOthers, fromIt bool) {
+	for other := range m.others() {
+		fromOthers = fromOthers || other != p && other.incarnation != 0 && m.ticks-other.bulkAt <= 2*secondTicks
+	}
+	return fromOthers, !m.blocked(p)
+}
+
+// yieldIfBlocked steps down if a sound majority gets large messages from each other, and cannot exchange them with this
+// member, as behind a link that passes only heartbeats. It cannot hand over, which needs a member that has all its entries.
+func (m *Member) yieldIfBlocked() {
+	var better []*peer
+	for p := range m.others() {
+		if m.saysItWrites(p) && p.answer.bulkFromOthers && (!p.answer.bulkFromAsker || m.blocked(p)) {
+			better = append(better, p)
 		}
 	}
-	if len(idle) >= m.members.quorum() {
-		m.cfg.Log.Error("entries do not reach the other members, so this one stops leading; check its network for a loss of large packets")
-		e.uncommitted, m.shunnedUntil = 0, m.env.Now()+shunFor
+	if len(better) >= m.members.quorum() {
+		m.cfg.Log.Error("large messages do not pass between this member and the others, so it stops leading; check its network")
+		m.shunnedUntil = m.env.Now() + shunFor
 		// Raft has no call to step down, but does so on hearing of a later term.
-		m.step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: &idle[0].id, To: &m.id, Term: new(m.term + 1)})
+		m.step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: &better[0].id, To: &m.id, Term: new(m.term + 1)})
 	}
 }
 

@@ -19,11 +19,13 @@ import (
 type faultyEnv struct {
 	loop.Env
 	losesBulk bool
-	hung      loop.Queue
+	// deaf, if set, is the only one whose bulk lane it loses.
+	deaf loop.Addr
+	hung loop.Queue
 }
 
 func (e faultyEnv) Send(to loop.Addr, lane loop.Lane, payload []byte) {
-	if !e.losesBulk || lane != loop.Bulk {
+	if !e.losesBulk || lane != loop.Bulk || e.deaf != "" && to != e.deaf {
 		e.Env.Send(to, lane, payload)
 	}
 }
@@ -55,14 +57,30 @@ func TestLeaderThatCannotMakeProgressGivesWay(t *testing.T) {
 	}
 }
 
-func TestLeaderStaysWhileEveryTableHangs(t *testing.T) {
+// Such a leader has nothing to commit, since no worker's step reaches it.
+func TestLeaderThatLargeMessagesDoNotReachGivesWay(t *testing.T) {
 	c := runningCluster(t, 3)
-	leader, _ := c.roles()
-	for _, p := range c.processes {
-		machineOf(p).env = faultyEnv{Env: machineOf(p).env, hung: applyQueue}
+	c.idle = true
+	old, followers := c.roles()
+	for _, p := range followers {
+		machineOf(p).env = faultyEnv{Env: machineOf(p).env, losesBulk: true, deaf: old.Addr}
 	}
-	if c.w.RunUntil(15*time.Second, func() bool { return !machineOf(leader).leads }) {
-		t.Fatal("the lead moved, to no purpose")
+	if !c.w.RunUntil(10*time.Second, func() bool { leader, _ := c.roles(); return leader != nil && leader != old }) {
+		t.Fatal("it still leads")
+	}
+}
+
+func TestLeaderStaysWhileNoMemberDoesBetter(t *testing.T) {
+	for _, fault := range []faultyEnv{{hung: applyQueue}, {losesBulk: true}} {
+		c := runningCluster(t, 3)
+		leader, _ := c.roles()
+		for _, p := range c.processes {
+			fault.Env = machineOf(p).env
+			machineOf(p).env = fault
+		}
+		if c.w.RunUntil(15*time.Second, func() bool { return !machineOf(leader).leads }) {
+			t.Fatalf("the lead moved, to no purpose; entries are lost: %v", fault.losesBulk)
+		}
 	}
 }
 

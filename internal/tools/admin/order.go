@@ -40,6 +40,10 @@ func (o Operator) SetStanding(ctx context.Context, ids []peer.ID, standing ledge
 	if err != nil {
 		return err
 	}
+	refreshing, err := o.ledger().Refreshing(ctx)
+	if err != nil {
+		return err
+	}
 	// Allowing a provider that was not denied changes no answer, and must work while nothing is published.
 	changesAnswers := standing == ledger.Denied && len(ids) > 0
 	for _, id := range ids {
@@ -48,6 +52,8 @@ func (o Operator) SetStanding(ctx context.Context, ids []peer.ID, standing ledge
 				"A content CID can look like a peer ID, and is denied with `hushdex content deny`. To deny a provider before it announces, add --unseen", id)
 		}
 		v := all[id]
+		// An order that is given again may still be on its way into the records that name an extended provider.
+		changesAnswers = changesAnswers || refreshing && cmp.Or(v, &view{}).policy.Standing == standing
 		changesAnswers = changesAnswers || v != nil && (v.policy.Standing == ledger.Denied || v.provider.Changing || v.provider.Restored && v.provider.Refilling)
 	}
 	var last index.Position
