@@ -74,7 +74,7 @@ func TestAFullNodeSpendsItsReserveOnlyToReachANewMap(t *testing.T) {
 			return nil
 		}, s.leader)
 	}
-	s.setRoom(500)
+	s.setRoom(300)
 	run()
 	s.setRoom(0)
 	s.node.Disk.Cramped = ".wal"
@@ -181,5 +181,17 @@ func TestANoteOfVersion1Opens(t *testing.T) {
 	if err != nil || n.Name != "a" || n.Cluster != 7 || n.Mark != (replication.Mark{Position: 9, Epoch: 5}) || n.Newest != 3 || n.ExactFrom != 4 ||
 		n.Map.Version != 2 || n.Group != 1 || !slices.Equal(n.Held, index.Spans{lowSlots}) || len(n.Surplus) > 0 {
 		t.Fatalf("got %+v, %v", n, err)
+	}
+}
+
+func TestASmallDiskIsFlushedWhileItsReserveCouldTakeThat(t *testing.T) {
+	s := newStage(t)
+	s.node.Disk.Files().(*vfs.MemFS).TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 48 << 20, AvailBytes: 40 << 20})
+	s.w.Run(2 * reservePoll)
+	d := s.replica().disk
+	d.unflushed += 3 << 20
+	s.broadcast(replication.Notice{Published: 3})
+	if d.flushed != 3 {
+		t.Fatalf("%d bytes wait for a flush", d.unflushed)
 	}
 }

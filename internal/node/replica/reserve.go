@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -20,9 +21,9 @@ const (
 	reserveFile = "reserve"
 	// The reserve is a share of the disk, up to a size that takes all that may be unpublished, and a flush.
 	reserveShare, maxReserve = 8, 256 << 20
-	// reserveBelow is the free space from which the reserve is worth having.
-	reserveBelow = 4 * maxReserve
-	reservePoll  = time.Second
+	// It is made once the free space is under reserveBelow times its size, but only from reserveAbove times: merges need room too.
+	reserveBelow, reserveAbove = 4, 2
+	reservePoll                = time.Second
 )
 
 var errNoRoomToMove = fmt.Errorf("shards that move here must leave room for ingestion: %w", syscall.ENOSPC)
@@ -32,11 +33,16 @@ var errNoRoomToMove = fmt.Errorf("shards that move here must leave room for inge
 type reserving struct {
 	// spent is set from when the reserve is given up until there is room to make it again.
 	spent bool
+	// reserveBytes is the reserve's size on this disk, or 0 if that is not known.
+	reserveBytes int
 	// newestMap is the newest version that a member has told of.
 	newestMap uint64
 }
 
 func reserveSize(usage vfs.DiskUsage) uint64 { return min(usage.TotalBytes/reserveShare, maxReserve) }
+
+// flushLimit returns how much may wait for a flush. On a small disk, the reserve must still be able to take that.
+func (s *reserving) flushLimit() int { return min(flushSize, cmp.Or(s.reserveBytes/2, flushSize)) }
 
 // remapping reports whether a shard map is known to await publication, or its slots to await their drop.
 func (d *disk) remapping() bool {
@@ -46,7 +52,7 @@ func (d *disk) remapping() bool {
 // mayLog reports whether to follow the log. Whatever is logged may be acknowledged,
 // and must then be served from memory. So it is here that a full disk stops ingestion.
 func (d *disk) mayLog() bool {
-	full := d.spent || d.saveErr != nil && d.unflushed >= flushSize
+	full := d.spent || d.saveErr != nil && d.unflushed >= d.flushLimit()
 	return !full || d.note.Map != nil && d.newestMap > d.note.Map.Version
 }
 
@@ -61,28 +67,29 @@ func (r *Replica) tendReserve(d *disk) {
 			r.send(member, loop.Control, replication.Fetch{Cluster: r.cluster, Survey: true})
 		}
 	}
-	remapping, spent := d.remapping(), d.spent
-	r.job(reserveQueue, func(store.View) (err error) {
-		spent, err = adjustReserve(r.cfg.FS, r.cfg.FS.PathJoin(r.cfg.Dir, dataDir), full, remapping)
+	remapping, spent, size := d.remapping(), d.spent, uint64(d.reserveBytes)
+	r.job(reserveQueue, func(store.View) error {
+		usage, err := r.cfg.FS.GetDiskUsage(r.cfg.Dir)
+		if errors.Is(err, vfs.ErrUnsupported) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		size = reserveSize(usage)
+		spent, err = adjustReserve(r.cfg.FS, r.cfg.FS.PathJoin(r.cfg.Dir, dataDir, reserveFile), usage, full, remapping)
 		return err
 	}, func(error) {
 		if spent && !d.spent {
 			r.cfg.Log.Warn("the disk is full; its reserve goes to following the log to a new shard map")
 		}
-		d.spent = spent
+		d.spent, d.reserveBytes = spent, int(size)
 		r.env.After(reservePoll, func() { r.tendReserve(d) })
 	})
 }
 
-// adjustReserve spends the reserve in dir if the disk is full and a map needs it, or makes it if that is due.
-func adjustReserve(files vfs.FS, dir string, full, remapping bool) (spent bool, err error) {
-	usage, err := files.GetDiskUsage(dir)
-	if errors.Is(err, vfs.ErrUnsupported) {
-		return false, nil
-	} else if err != nil {
-		return false, err
-	}
-	name, size := files.PathJoin(dir, reserveFile), reserveSize(usage)
+// adjustReserve spends the reserve if the disk is full and a map needs it, or makes it if that is due.
+func adjustReserve(files vfs.FS, name string, usage vfs.DiskUsage, full, remapping bool) (spent bool, err error) {
+	size := reserveSize(usage)
 	info, err := files.Stat(name)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return false, err
@@ -91,7 +98,7 @@ func adjustReserve(files vfs.FS, dir string, full, remapping bool) (spent bool, 
 	switch {
 	case held && full && remapping:
 		return true, writeReserve(files, name, 0)
-	case held || remapping && spent || usage.AvailBytes < size+size/4 || !spent && usage.AvailBytes >= reserveBelow:
+	case held || remapping && spent || usage.AvailBytes < reserveAbove*size || !spent && usage.AvailBytes >= reserveBelow*size:
 		return spent, nil
 	}
 	if err := writeReserve(files, name, int64(size)); err != nil {

@@ -45,12 +45,12 @@ func (d *disk) quiet(now time.Duration) bool {
 // flushOverdue reports whether a flush should no longer wait for a gap between rounds.
 func (d *disk) flushOverdue(now time.Duration) bool {
 	finishedCopy := d.copiedUnflushed && len(d.note.missing()) == 0
-	return d.unflushed > 0 && (finishedCopy || d.unflushed >= flushSize*3/2 || now-d.dirtyAt >= 2*flushAge)
+	return d.unflushed > 0 && (finishedCopy || d.unflushed >= d.flushLimit()*3/2 || now-d.dirtyAt >= 2*flushAge)
 }
 
 func (d *disk) flushDue(now time.Duration) bool {
 	changed := d.changedAt >= d.dirtyAt
-	return d.unflushed > 0 && (d.unflushed >= flushSize || changed && d.quiet(now) || now-d.dirtyAt >= flushAge || d.store.Pressure().Flush)
+	return d.unflushed > 0 && (d.unflushed >= d.flushLimit() || changed && d.quiet(now) || now-d.dirtyAt >= flushAge || d.store.Pressure().Flush)
 }
 
 // maintain merges for as long as d is in use. Merges that fetching waits for get no rest, nor do those of a node with
