@@ -52,7 +52,7 @@ func (mounted) Tune(options *pebble.Options) {
 func (d *Disk) mount() vfs.FS {
 	d.mounted = true
 	return mounted{errorfs.Wrap(d.files, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpLock && path.Base(op.Path) == "LOCK" {
+		if op.Kind == errorfs.OpLock && path.Base(op.Path) == "LOCK" && path.Base(path.Dir(op.Path)) != "store" { // a node's store has such a lock too
 			d.pebble.Store(path.Join("/", path.Dir(op.Path)), true)
 		}
 		if d.Unreadable != "" && path.Ext(op.Path) == d.Unreadable && (op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt) {
