@@ -40,9 +40,9 @@ func readBody(ctx context.Context, resp *http.Response, r request, waiting func(
 			}
 		}
 		if 0 <= resp.ContentLength && resp.ContentLength <= size {
-			buffer.Grow(int(resp.ContentLength) - buffer.Len() + bytes.MinRead)
+			buffer = resized(buffer, resp.ContentLength)
 		} else if tier.pool != nil {
-			buffer.Grow(int(size) + 1 - buffer.Len() + bytes.MinRead)
+			buffer = resized(buffer, size+1)
 		}
 		if _, err := buffer.ReadFrom(io.LimitReader(resp.Body, size+1-int64(buffer.Len()))); err != nil {
 			return b, lost(err)
@@ -65,6 +65,11 @@ func readBody(ctx context.Context, resp *http.Response, r request, waiting func(
 		}
 	}
 	return b, errOversize(r)
+}
+
+// resized returns a copy of b that can read up to size bytes in all without growing, which would double it.
+func resized(b *bytes.Buffer, size int64) *bytes.Buffer {
+	return bytes.NewBuffer(append(make([]byte, 0, size+bytes.MinRead), b.Bytes()...))
 }
 
 func errOversize(r request) error {
