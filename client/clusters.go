@@ -4,14 +4,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
-// compareWait is the longest that a silent URL holds up the others. It allows for a first request to another continent.
-const compareWait = time.Second
+const compareWait = lookup.CompareWait
 
 var errUnsure = fmt.Errorf("%w: no provider was found, but too few of the find URLs have answered to show that they lead to one index", ErrUnavailable)
 
@@ -43,8 +41,8 @@ func (c *Client) admit(url, mark string) error {
 	return fmt.Errorf("%w: %s answered for another index", ErrUnavailable, url)
 }
 
-// identify returns the layout's cluster, or ErrMixedIndexes if a given URL leads to another. It asks only the URLs that the layout does not
-// name and that have not agreed before. One that does not answer is asked again with the next layout, since a client must
+// identify returns the layout's cluster, or ErrMixedIndexes if a given URL leads to another.
+// One that does not answer is asked again with the next layout, since a client must
 // start while a URL is down. It takes most of the URLs to move a client to another cluster, as after a reindex.
 // Only the goroutine that fetches the layout may call it.
 func (c *Client) identify(layout fetchedLayout) (*identity, error) {
@@ -60,35 +58,18 @@ func (c *Client) identify(layout fetchedLayout) (*identity, error) {
 	c.mu.Lock()
 	clusters := slices.Clone(c.clusters)
 	c.mu.Unlock()
-	named := slices.Concat(layout.Groups...)
-	var asking sync.WaitGroup
-	for i, url := range c.given {
-		if url == layout.source || clusters[i] == "" && slices.Contains(named, url) {
-			clusters[i] = layout.Cluster
-		} else if clusters[i] != layout.Cluster {
-			asking.Go(func() {
-				theirs, err := c.fetchLayout(ctx, url)
-				clusters[i] = theirs.Cluster
-				if err != nil && (slices.Contains(named, url) || slices.Contains(layout.Away, lookup.URLDigest(url))) {
-					clusters[i] = layout.Cluster
-				}
-			})
-		}
-	}
-	asking.Wait()
+	sure, err := lookup.CompareURLs(c.given, clusters, layout.Layout, layout.source, func(url string) (string, error) {
+		theirs, err := c.fetchLayout(ctx, url)
+		return theirs.Cluster, err
+	})
 	c.mu.Lock()
-	c.clusters = slices.Clone(clusters)
+	c.clusters = clusters
 	c.mu.Unlock()
-	agreeing := 0
-	for i, cluster := range clusters {
-		if cluster == layout.Cluster {
-			agreeing++
-		} else if cluster != "" {
-			return nil, fmt.Errorf("%w: %s and %s", ErrMixedIndexes, layout.source, c.given[i])
-		}
+	if err != nil {
+		return nil, err
 	}
-	found := &identity{layout.Cluster, layout.mark, 2*agreeing > len(clusters)}
-	if !found.sure && before != nil && before.cluster != found.cluster {
+	found := &identity{layout.Cluster, layout.mark, sure}
+	if !found.sure && before != nil && before.cluster != "" && before.cluster != found.cluster {
 		return nil, fmt.Errorf("%w: %s leads to another than it did, and too few of the others answer", ErrMixedIndexes, layout.source)
 	}
 	return found, nil

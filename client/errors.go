@@ -26,7 +26,7 @@ var (
 	// ErrStalePin means that the index has retired the key in Options.Pin, or never had it.
 	ErrStalePin = errors.New("the index does not have the pin's key: get its present pin")
 	// ErrMixedIndexes means that the URLs given to New lead to more than one index. Each needs a client of its own.
-	ErrMixedIndexes = errors.New("the find URLs lead to different indexes, so ask each by itself")
+	ErrMixedIndexes = lookup.ErrMixedIndexes
 	// ErrClosed means that the client was closed.
 	ErrClosed = errors.New("the client is closed")
 )

@@ -18,8 +18,6 @@ import (
 )
 
 const (
-	// maxLayoutSize is five times the layout of 1,000 nodes with a shard for every slot.
-	maxLayoutSize = 8 << 20
 	// refreshEvery is the least time between two fetches of a layout that is merely old.
 	refreshEvery = time.Second
 	// maxLayoutAge is how soon a client learns of fronts that have come and gone, which change no map.
@@ -195,7 +193,7 @@ type fetchedLayout struct {
 }
 
 func (c *Client) fetchLayout(ctx context.Context, url string) (layout fetchedLayout, err error) {
-	body, header, err := c.fetch(ctx, http.MethodGet, url, lookup.LayoutPath, lookup.ContentType, nil, maxLayoutSize)
+	body, header, err := c.fetch(ctx, http.MethodGet, url, lookup.LayoutPath, lookup.ContentType, nil, lookup.MaxLayoutSize)
 	if err != nil {
 		return layout, err
 	}

@@ -2,7 +2,9 @@ package front
 
 import (
 	"fmt"
+	"net/http"
 
+	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/proto/replication"
 	"github.com/hushdex/hushdex/internal/route"
@@ -14,6 +16,7 @@ type identity struct {
 	// cluster is empty while this process has not heard from one.
 	cluster     string
 	lookupHeads map[headKind]*web.Head
+	sealedHead  *web.Head
 }
 
 var anonymous = newIdentity(0)
@@ -23,6 +26,7 @@ func newIdentity(cluster replication.ClusterID) *identity {
 	if cluster != 0 {
 		id.cluster = fmt.Sprintf("%016x", uint64(cluster))
 	}
+	id.sealedHead = newHead(http.StatusOK, ohttp.ResponseType, id.fields()...)
 	for i := range 4 * len(codes) {
 		kind := headKind{lookup.Status(i / 4), i&1 != 0, i&2 != 0}
 		more := id.fields()

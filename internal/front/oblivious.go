@@ -17,9 +17,8 @@ import (
 const sealingCost = 60 * time.Microsecond
 
 var (
-	sealedHead = newHead(http.StatusOK, ohttp.ResponseType)
-	wrongKey   = response{newHead(http.StatusBadRequest, ohttp.ProblemType), []byte(ohttp.KeyProblem)}
-	replayed   = failure(http.StatusConflict, "This request has been opened before. Seal every try anew.")
+	wrongKey = response{newHead(http.StatusBadRequest, ohttp.ProblemType), []byte(ohttp.KeyProblem)}
+	replayed = failure(http.StatusConflict, "This request has been opened before. Seal every try anew.")
 )
 
 // keyring returns nil until there is a shard map.
@@ -37,7 +36,8 @@ func (s *Server) key() response {
 		return refusals[lookup.Unavailable]
 	}
 	bits := strconv.Itoa(max(lookup.PrefixBits(float64(s.keys()), ohttp.PinCandidates), int(s.place().OHTTP.PlannedBits)))
-	return response{newHead(http.StatusOK, ohttp.KeysType, ohttp.PrefixBitsHeader, bits, "Access-Control-Expose-Headers", ohttp.PrefixBitsHeader), keys.Offered.Keys()}
+	fields := append([]string{ohttp.PrefixBitsHeader, bits, "Access-Control-Expose-Headers", ohttp.PrefixBitsHeader}, s.identity().fields()...)
+	return response{newHead(http.StatusOK, ohttp.KeysType, fields...), keys.Offered.Keys()}
 }
 
 // A sealedLookup is a request of Oblivious HTTP. It waits for its turn before it is opened, since that is most of its cost.
@@ -133,5 +133,7 @@ func (l *sealedLookup) carry(frame []byte, _, _ bool, refusal lookup.Status) {
 }
 
 func (l *sealedLookup) seal(plain ohttp.Response) {
-	sendBuilt(l.response, func(dst []byte) response { return response{sealedHead, l.exchange.AppendResponse(dst, plain)} })
+	sendBuilt(l.response, func(dst []byte) response {
+		return response{l.server.identity().sealedHead, l.exchange.AppendResponse(dst, plain)}
+	})
 }

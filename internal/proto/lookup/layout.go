@@ -83,3 +83,6 @@ func PrefixBits(keys float64, candidates int) int {
 // everyone keeps to it, each replica needs only a third of its data in memory.
 // Runs of 64 slots keep what a replica reads together on its disk.
 func Preferred(slot index.Slot, n int) int { return int(slot/64) % n }
+
+// MaxLayoutSize is five times the layout of 1,000 nodes with a shard for every slot.
+const MaxLayoutSize = 8 << 20

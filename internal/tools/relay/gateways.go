@@ -27,7 +27,7 @@ const (
 // A gateway is one find URL. The relay cannot read a refusal, and may not send a request
 // twice. So it learns of a gateway that is frozen or cut off by asking /ready.
 type gateway struct {
-	url, readyURL string
+	base, url, readyURL string
 
 	mu       sync.Mutex
 	probedAt time.Time
@@ -41,7 +41,7 @@ func newGateway(raw string) (*gateway, error) {
 		return nil, fmt.Errorf("find URL %q must look like https://host[:port][/path]", raw)
 	}
 	base := strings.TrimSuffix(strings.TrimRight(raw, "/"), ohttp.GatewayPath)
-	return &gateway{url: base + ohttp.GatewayPath, readyURL: base + "/ready"}, nil
+	return &gateway{base: base, url: base + ohttp.GatewayPath, readyURL: base + "/ready"}, nil
 }
 
 // gatewayOrder returns the gateways in random order, the sound ones first.

@@ -35,6 +35,7 @@ const (
 type Relay struct {
 	gateways  []*gateway
 	transport http.RoundTripper
+	index     oneIndex
 	pins      ohttp.PinCache
 	gate      gate
 	responses *prometheus.CounterVec
@@ -53,8 +54,9 @@ func New(urls []string, transport http.RoundTripper, metrics prometheus.Register
 		if err != nil {
 			return nil, err
 		}
-		r.gateways = append(r.gateways, g)
+		r.gateways, r.index.urls = append(r.gateways, g), append(r.index.urls, g.base)
 	}
+	r.index.next, r.index.clusters = r.transport, make([]string, len(urls))
 	r.pins.Fetch, r.describe = r.fetchPin, web.Standard(http.HandlerFunc(r.serveOthers), 2*web.RequestCost)
 	r.responses = promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "hushdex_relay_responses_total", Help: "Responses to sealed requests, by HTTP status.",
@@ -132,6 +134,10 @@ func (r *Relay) refuse(to web.Response, status int, why string) {
 func (r *Relay) forward(ctx context.Context, sealed []byte, body *spool, to web.Response) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
+	if r.index.check() != nil {
+		r.refuse(to, http.StatusServiceUnavailable, "the relay's find URLs are not known to lead to one index")
+		return
+	}
 	response, err := r.post(ctx, sealed)
 	if err != nil {
 		r.refuse(to, http.StatusBadGateway, "the relay cannot reach the index")
@@ -166,7 +172,7 @@ func (r *Relay) forward(ctx context.Context, sealed []byte, body *spool, to web.
 // post sends a request once. It turns to another gateway only if it got no connection to the last.
 func (r *Relay) post(ctx context.Context, sealed []byte) (response *http.Response, err error) {
 	for _, g := range r.gatewayOrder() {
-		response, err = ohttp.Post(ctx, r.transport, g.url, sealed)
+		response, err = ohttp.Post(ctx, &r.index, g.url, sealed)
 		if err == nil {
 			break
 		}
@@ -179,6 +185,9 @@ func (r *Relay) post(ctx context.Context, sealed []byte) (response *http.Respons
 }
 
 func (r *Relay) fetchPin(ctx context.Context) (pin ohttp.Pin, lifetime time.Duration, err error) {
+	if err := r.index.check(); err != nil {
+		return pin, 0, err
+	}
 	order := r.gatewayOrder()
 	for i, g := range order {
 		patience := probeTimeout // since all readers without a pin wait for this
@@ -186,7 +195,7 @@ func (r *Relay) fetchPin(ctx context.Context) (pin ohttp.Pin, lifetime time.Dura
 			patience = requestTimeout
 		}
 		try, cancel := context.WithTimeout(ctx, patience)
-		pin, _, err = ohttp.FetchPin(try, r.transport, g.url)
+		pin, _, err = ohttp.FetchPin(try, &r.index, g.url)
 		cancel()
 		if err == nil {
 			break
@@ -195,10 +204,12 @@ func (r *Relay) fetchPin(ctx context.Context) (pin ohttp.Pin, lifetime time.Dura
 	return pin, pinLifetime, err
 }
 
-// Ready returns nil if the index has lately given its key.
+// Ready returns nil if the URLs lead to one index, which has lately given its key.
 func (r *Relay) Ready(ctx context.Context) error {
-	_, _, err := r.pins.Get(ctx)
-	return err
+	if _, _, err := r.pins.Get(ctx); err != nil {
+		return err
+	}
+	return r.index.check()
 }
 
 func (r *Relay) servePin(w http.ResponseWriter, request *http.Request) {

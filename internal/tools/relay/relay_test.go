@@ -15,6 +15,7 @@ import (
 	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/platform/memnet"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/web"
 )
 
@@ -30,6 +31,7 @@ func start(t *testing.T, index http.HandlerFunc) (url string, reader *http.Clien
 	routes := http.NewServeMux()
 	routes.Handle("/", index)
 	routes.HandleFunc("GET /ready", func(http.ResponseWriter, *http.Request) {})
+	routes.HandleFunc("GET "+lookup.LayoutPath, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "{}") })
 	network, transport := memnet.New(t), NewTransport(nil)
 	transport.Proxy, transport.DialContext = nil, network.Dial
 	const dead = "http://127.0.0.1:1" // nothing in the network has that port

@@ -1,0 +1,78 @@
+package relay
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/ohttp"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
+)
+
+// hosts has the cluster that each leads to, or "" while it is down.
+type hosts struct {
+	sync.Map
+	hidesLayout bool
+}
+
+func (h *hosts) RoundTrip(r *http.Request) (*http.Response, error) {
+	value, _ := h.Load(r.URL.Host)
+	w, cluster := httptest.NewRecorder(), value.(string)
+	if cluster == "" {
+		return nil, errors.New("connection refused")
+	}
+	w.Header().Set(lookup.ClusterHeader, cluster)
+	switch {
+	case r.URL.Path == lookup.LayoutPath && h.hidesLayout:
+		w.WriteHeader(http.StatusNotFound)
+	case r.URL.Path == lookup.LayoutPath:
+		w.Write(must(json.Marshal(lookup.Layout{Cluster: cluster, Groups: [][]string{{"http://node"}}, Shards: []lookup.Shard{{Last: index.Slots - 1}}})))
+	case r.Method == http.MethodPost:
+		w.Header().Set("Content-Type", ohttp.ResponseType)
+		fmt.Fprint(w, "answer")
+	default:
+		w.Header().Set("Content-Type", ohttp.KeysType)
+		w.Header().Set(ohttp.PrefixBitsHeader, "9")
+		w.Write(ohttp.KeyConfig{}.Keys())
+	}
+	return w.Result(), nil
+}
+
+func TestARelayServesOnlyWhileItsURLsAreKnownToLeadToOneIndex(t *testing.T) {
+	for _, hidesLayout := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			h := &hosts{hidesLayout: hidesLayout}
+			r := must(New([]string{"http://first", "http://second"}, h, nil))
+			answeredAtOnce := asker(t, r)
+			for _, step := range []struct {
+				first, second string
+				serves        bool
+			}{
+				{"", "b", false}, {"a", "b", false}, {"a", "a", true}, {"a", "", true}, {"a", "b", false}, {"", "b", false}, {"b", "b", true},
+			} {
+				h.Store("first", step.first)
+				h.Store("second", step.second)
+				answers := 0
+				for i := range 200 { // a change shows when its URL is next used
+					if time.Sleep(100 * time.Millisecond); answeredAtOnce() && i >= 100 {
+						answers++
+					}
+				}
+				err := r.Ready(t.Context())
+				if step.serves != (err == nil) || step.serves && answers != 100 || !step.serves && answers != 0 {
+					t.Errorf("%+v: %d of 100 were answered, and /ready says %v", step, answers, err)
+				} else if step.first == "a" && step.second == "b" && !strings.Contains(err.Error(), "different indexes") {
+					t.Errorf("/ready says %v", err)
+				}
+			}
+		})
+	}
+}

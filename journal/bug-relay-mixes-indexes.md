@@ -1,0 +1,13 @@
+# A relay with the URLs of two indexes made readers say "nobody has it"
+
+**Found by** a model that did not write the code (`clients/relay-mixes-two-indexes`).
+
+**How it showed.** With one URL of production and one of staging, about 40% of lookups of acknowledged content found nobody. `/ready` passed.
+
+**Cause.** The relay never compared its URLs. It offered the key of either index, and readers tried again until they reached that one.
+
+**Fix.** The relay uses the Go client's comparison, `lookup.CompareURLs`. It cannot tell absence from other answers, so it passes on nothing until over half of its URLs are known to agree. Sealed responses and the key name their cluster, and one that names another is dropped and starts a new comparison. Readers with a pin are covered too, since two indexes with the same credentials have the same first key.
+
+**Cost.** A relay that starts while half of its URLs are down, and unknown to the index, answers 503 until one is back.
+
+**Test.** `TestARelayServesOnlyWhileItsURLsAreKnownToLeadToOneIndex`.
