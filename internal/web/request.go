@@ -47,6 +47,13 @@ func (r *Request) Unproven() bool {
 	return !c.proxy && c.written.Load()-c.unsent.Load() < provenAfter
 }
 
+// NeedsLength reports whether the request is of HTTP/1.0. A response that is sent in parts
+// then needs a Content-Length, or its client cannot tell its end from the server's death.
+func (r *Request) NeedsLength() bool {
+	c, isHTTP1 := r.Response.(*http1Conn)
+	return isHTTP1 && !c.chunks
+}
+
 // Header returns the values of a field, joined by commas. The name must be in lower case.
 func (r *Request) Header(name string) string { return r.header.values(name) }
 

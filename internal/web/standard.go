@@ -81,7 +81,7 @@ func (r *Request) standard() *http.Request {
 	for name, value := range r.header.all() {
 		request.Header.Add(name, value)
 	}
-	if c, isHTTP1 := r.Response.(*http1Conn); isHTTP1 && !c.chunks {
+	if r.NeedsLength() {
 		request.Proto, request.ProtoMinor = "HTTP/1.0", 0
 	}
 	request.Host, request.RequestURI = request.Header.Get("Host"), request.URL.RequestURI()

@@ -85,8 +85,15 @@ func parseAddr(advertised string) addr {
 }
 
 // escapePath spells a path so that Go and JavaScript read the same. Only Go takes + for a space, or bytes that are not UTF-8.
+// Helia decodes a path twice, and ends its whole search if the second time fails.
 func escapePath(path string) (escaped string, ok bool) {
-	return strings.ReplaceAll(url.QueryEscape(path), "+", "%20"), path != "" && utf8.ValidString(path)
+	again, err := url.PathUnescape(path)
+	return strings.ReplaceAll(url.QueryEscape(path), "+", "%20"), path != "" && utf8.ValidString(path) && err == nil && utf8.ValidString(again)
+}
+
+// plainHTTP reports whether a is for an HTTP client, and not for libp2p.
+func (a *addr) plainHTTP() bool {
+	return slices.Contains(a.protocols, "http") || slices.Contains(a.protocols, "https")
 }
 
 // suggestsHTTP reports whether Helia may make a URL of an address with this part. A usual port is enough for it.

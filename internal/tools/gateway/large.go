@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"strconv"
 	"sync"
 	"unsafe"
 
@@ -73,13 +74,33 @@ func (x *exchange) sendLargeRecords(records []client.Record, memory int) {
 
 func (x *exchange) sendInParts(encode func(*encoder)) {
 	head := headOf(http.StatusOK, x.contentType)
+	if x.needsLength {
+		head = newHead(http.StatusOK, x.contentType, web.Field{Name: "Content-Length", Value: strconv.Itoa(lengthOf(encode))})
+	}
 	e := encoder{spill: func(part []byte) bool {
 		x.to.Send(head, part, false)
 		head = nil
-		return x.conn.AwaitRoom()
+		if !x.conn.AwaitRoom() {
+			x.conn.Abort() // before the last part, which would make the answer look whole
+			return false
+		}
+		return true
 	}}
 	encode(&e)
+	if head != nil { // there is one part, whose length Send gives
+		head = headOf(http.StatusOK, x.contentType)
+	}
 	x.to.Send(head, e.out, true)
+}
+
+// lengthOf encodes an answer without keeping it. The order of its items changes nothing.
+func lengthOf(encode func(*encoder)) (n int) {
+	e := encoder{spill: func(part []byte) bool {
+		n += len(part)
+		return true
+	}}
+	encode(&e)
+	return n + len(e.out)
 }
 
 // largeAnswers lets the readers of one hash share their records while they are the same. Each reader

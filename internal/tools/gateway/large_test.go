@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"bufio"
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -111,6 +113,35 @@ func TestLargeAnswersAreRefusedOnlyUntilTheirReadersCountAsStalled(t *testing.T)
 		time.Sleep(time.Second)
 		if got := contextsIn(t, ask(99)); len(got) != len(found) {
 			t.Errorf("got %d contexts", len(got))
+		}
+	})
+}
+
+// HTTP/1.0 has no chunks, and is what nginx speaks to its servers unless told otherwise.
+func TestALargeAnswerThatIsCutShortIsAnErrorInHTTP10(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, found := memnet.New(t), many(5000)
+		find := func(_ multihash.Multihash, done func([]client.Record, error)) { done(slices.Clone(found), nil) }
+		listener := network.Listen()
+		startOn(t, Gateway{Providers: find, Contexts: find}, listener)
+		for _, dir := range []string{"/cid/", "/routing/v1/providers/"} {
+			for _, accept := range []string{jsonType, ndjsonType} {
+				conn := must(network.Dial(t.Context(), "tcp", listener.Addr().String()))
+				fmt.Fprintf(conn, "GET %s%s HTTP/1.0\r\nAccept: %s\r\n\r\n", dir, content, accept)
+				sent := must(io.ReadAll(conn))
+				conn.Close()
+				read := func(sent []byte) ([]byte, error) {
+					response := must(http.ReadResponse(bufio.NewReader(bytes.NewReader(sent)), nil))
+					defer response.Body.Close()
+					return io.ReadAll(response.Body)
+				}
+				if body, err := read(sent); err != nil || bytes.Count(body, []byte(`"ID"`)) != len(found) || !bytes.HasSuffix(sent, body) {
+					t.Errorf("%s as %s: the whole answer has %d bytes: %v", dir, accept, len(body), err)
+				}
+				if _, err := read(sent[:len(sent)-1]); err == nil {
+					t.Errorf("%s as %s: a cut answer looks whole", dir, accept)
+				}
+			}
 		}
 	})
 }

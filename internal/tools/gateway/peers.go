@@ -70,13 +70,25 @@ func (p *peerRecord) merge(r *client.Record, filter string) {
 	if !matches(filter, protocols) {
 		return
 	}
+	// A provider has one list of addresses for all its protocols. boxo uses nothing else of one that has an HTTP address.
+	skipHTTP := !wantsHTTP(filter, protocols) && slices.ContainsFunc(r.Addrs, func(advertised string) bool {
+		a := addrOf(advertised)
+		return a.reach != nowhere && !a.plainHTTP()
+	})
 	p.addrs = slices.Grow(p.addrs, len(r.Addrs))
 	for _, advertised := range r.Addrs {
 		a := addrOf(advertised)
-		if a.text != "" && !slices.ContainsFunc(p.addrs, func(b *addr) bool { return a.text == b.text }) {
+		if a.text != "" && (!skipHTTP || !a.plainHTTP()) && !slices.ContainsFunc(p.addrs, func(b *addr) bool { return a.text == b.text }) {
 			p.addrs = append(p.addrs, a)
 		}
 	}
+}
+
+// wantsHTTP reports whether a reader has asked for every address, or one of a record's protocols may use HTTP.
+func wantsHTTP(filter string, protocols []string) bool {
+	return filter == "" || len(protocols) == 0 || slices.ContainsFunc(protocols, func(name string) bool {
+		return name != "transport-bitswap" && name != "transport-graphsync-filecoinv1"
+	})
 }
 
 // matches reports whether a filter is empty or holds one of names, or "unknown" if there are none.

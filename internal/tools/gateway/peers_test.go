@@ -30,6 +30,9 @@ func TestAddressesAreSpelledForEveryClientOrLeftOut(t *testing.T) {
 		tcpAddr + "/plaintextv2":         "",
 		"/future/1":                      "",
 		webAddr + "/http-path/%FF":       "",
+		webAddr + "/http-path/100%25":    "",
+		webAddr + "/httpath/%25FF":       "",
+		webAddr + "/http-path/a%2520b":   webAddr + "/http-path/a%2520b",
 		webAddr + "/httpath/%":           "",
 		"/dns4/a b/tcp/443/https":        "",
 		"/dns4/a.300/tcp/443/https":      "",
@@ -87,6 +90,23 @@ func TestAProtocolFilterKeepsThatProtocolsAddressesAndAllNames(t *testing.T) {
 	} {
 		if got := shown(records, filters[0], filters[1]); got != want {
 			t.Errorf("%q: got %s, want %s", filters, got, want)
+		}
+	}
+}
+
+func TestUnderAProtocolFilterAnHTTPAddressNeedsAProtocolThatUsesIt(t *testing.T) {
+	const kubo = "unknown,transport-bitswap,transport-ipfs-gateway-http"
+	for _, test := range []struct{ metadata, filter, addrs, want string }{
+		{bitswap, kubo, webAddr + " " + tcpAddr, tcpAddr},
+		{bitswap, "transport-bitswap", webAddr + " " + tcpAddr, tcpAddr},
+		{bitswap + trustless, kubo, webAddr + " " + tcpAddr, webAddr + " " + tcpAddr},
+		{"", kubo, webAddr + " " + tcpAddr, webAddr + " " + tcpAddr},
+		{bitswap, "", webAddr + " " + tcpAddr, webAddr + " " + tcpAddr},
+		{bitswap, kubo, webAddr, webAddr},
+	} {
+		got := shown([]client.Record{{Addrs: strings.Fields(test.addrs), Metadata: []byte(test.metadata)}}, test.filter, "")
+		if addrs, _, _ := strings.Cut(got, " transport-"); addrs != test.want {
+			t.Errorf("%q: got %s", test, got)
 		}
 	}
 }

@@ -39,23 +39,25 @@ type headKind struct {
 var heads memo[headKind, *web.Head]
 
 func headOf(status int, contentType string) *web.Head {
-	return *heads.get(headKind{status, contentType}, func(headKind) *web.Head {
-		fields := slices.Clone(commonFields)
-		add := func(name, value string) { fields = append(fields, web.Field{Name: name, Value: value}) }
-		switch status {
-		case http.StatusNoContent:
-			add("Access-Control-Allow-Headers", "*")
-		case http.StatusMethodNotAllowed:
-			add("Allow", allowedMethods)
-		case http.StatusTooManyRequests, http.StatusServiceUnavailable:
-			add("Retry-After", "1")
-			add("Access-Control-Expose-Headers", "Retry-After")
-		}
-		if contentType != "" {
-			add("Content-Type", contentType)
-		}
-		return web.NewHead(status, fields...)
-	})
+	return *heads.get(headKind{status, contentType}, func(headKind) *web.Head { return newHead(status, contentType) })
+}
+
+func newHead(status int, contentType string, more ...web.Field) *web.Head {
+	fields := slices.Concat(commonFields, more)
+	add := func(name, value string) { fields = append(fields, web.Field{Name: name, Value: value}) }
+	switch status {
+	case http.StatusNoContent:
+		add("Access-Control-Allow-Headers", "*")
+	case http.StatusMethodNotAllowed:
+		add("Allow", allowedMethods)
+	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
+		add("Retry-After", "1")
+		add("Access-Control-Expose-Headers", "Retry-After")
+	}
+	if contentType != "" {
+		add("Content-Type", contentType)
+	}
+	return web.NewHead(status, fields...)
 }
 
 func (r response) send(to web.Response) { to.Send(headOf(r.status, r.contentType), r.body, true) }
@@ -78,12 +80,14 @@ type exchange struct {
 	conn   *web.Conn
 	to     web.Response
 	job    admission.Job
+	// needsLength is as in web.Request.
+	needsLength bool
 }
 
 func (s *server) handle(r *web.Request) {
 	q, immediate := parse(request{r.Method, r.Path, r.RawQuery, r.Header("accept")})
 	if immediate.status == 0 {
-		x := &exchange{query: q, server: s, conn: r.Conn, to: r.Response}
+		x := &exchange{query: q, server: s, conn: r.Conn, to: r.Response, needsLength: r.NeedsLength()}
 		r.Submit(&x.job, x, lookupCost)
 	} else if r.Turn(web.RequestCost) {
 		immediate.send(r.Response)
