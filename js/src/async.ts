@@ -1,6 +1,6 @@
 import { hasCode } from './errors.js'
 
-const maxTries = 4
+export const maxTries = 4
 /** After this long, another try starts beside one that is silent. It allows for a mobile network. */
 const hedgeAfterMs = 1000
 

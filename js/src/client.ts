@@ -1,4 +1,4 @@
-import { Cached, Limiter, abortable, withRetries } from './async.js'
+import { Cached, Limiter, abortable, maxTries, withRetries } from './async.js'
 import { type Content, multihashOf } from './content.js'
 import { HushdexError, hasCode, statusError } from './errors.js'
 import { type Fetch, type Reply, request } from './http.js'
@@ -64,7 +64,7 @@ export class Hushdex {
   readonly #limiter = new Limiter(maxUnderWay)
   readonly #underWay = new Set<AbortController>()
   #closed = false
-  /** The place in `#urls` of the one that answered last. */
+  /** The place in `#urls` of the one to ask first. */
   #preferred = 0
   /** The index's size, if an answer has corrected the layout's. */
   #keys: number | undefined
@@ -103,11 +103,14 @@ export class Hushdex {
     const key = await keyOf(multihash)
     // Requests get the key only as a prefix, and end before anything is opened.
     const query = (bits: number): Query => queryFor(key, bits, this.#allContexts)
-    const bucket = this.#limiter.run(() => {
+    const unlessAborted = <T>(work: Promise<T>): Promise<T> => (signal === undefined ? work : abortable(work, signal))
+    let end = 0
+    const bucket = await unlessAborted(this.#limiter.run(() => {
       signal?.throwIfAborted()
+      end = performance.now() + this.#timeout
       return this.#timed((deadline) => this.#lookUp(query, deadline))
-    })
-    const records = await open(multihash, key, await (signal === undefined ? bucket : abortable(bucket, signal)))
+    }))
+    const records = await this.#timed((deadline) => unlessAborted(open(multihash, key, bucket, deadline)), Math.max(end - performance.now(), 0))
     if (records.length === 0) this.#sameIndex?.admitAbsence()
     return records
   }
@@ -165,17 +168,23 @@ export class Hushdex {
       return withRetries(async (_, heard) => this.#bucketOf(relay, await relayed(this.#fetch, relay, pin, lookup, signal, heard)), signal)
     }
     const init = { method: 'POST', body: lookup, signal }
-    return this.#anyURL(async (url) => this.#bucketOf(url, await request(this.#fetch, url + lookupPath, init, maxResponseSize)), signal)
+    return this.#anyURL(async (url, heard) => this.#bucketOf(url, await request(this.#fetch, url + lookupPath, init, maxResponseSize, heard)), signal)
   }
 
-  #anyURL<T>(attempt: (url: string) => Promise<T>, signal: AbortSignal): Promise<T> {
-    const first = this.#preferred
-    return withRetries(async (tries) => {
-      const place = (first + tries) % this.#urls.length
-      const result = await attempt(this.#urls[place] ?? '')
-      this.#preferred = place
-      return result
-    }, signal)
+  /** Spreads its tries over the list, whose neighbours often fail together. After a failure the next call starts elsewhere. */
+  async #anyURL<T>(attempt: (url: string, heard: () => void) => Promise<T>, signal: AbortSignal): Promise<T> {
+    const [first, count] = [this.#preferred, this.#urls.length]
+    try {
+      return await withRetries(async (tries, heard) => {
+        const place = (first + Math.floor(tries * Math.max(count / maxTries, 1))) % count
+        const result = await attempt(this.#urls[place] ?? '', heard)
+        this.#preferred = place
+        return result
+      }, signal)
+    } catch (error) {
+      if (hasCode(error, 'unavailable') && this.#preferred === first) this.#preferred = (first + 1) % count
+      throw error
+    }
   }
 
   #bucketOf(url: string, reply: Reply): Bucket {

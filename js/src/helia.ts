@@ -3,6 +3,7 @@ import { base58btc } from 'multiformats/bases/base58'
 import { CID } from 'multiformats/cid'
 import * as Digest from 'multiformats/hashes/digest'
 import { Hushdex, type Options } from './client.js'
+import type { ProviderRecord } from './open.js'
 
 /** All of one peer's records, as Helia takes them. */
 export interface HeliaProvider {
@@ -16,7 +17,7 @@ export interface HeliaProvider {
 /** The part of Helia's `Router` that an index can serve. */
 export interface HeliaRouter {
   name: string
-  findProviders(cid: CID, options?: { signal?: AbortSignal }): AsyncIterable<HeliaProvider>
+  findProviders(cid: CID, options?: { signal?: AbortSignal; onProgress?(event: { type: string; detail: unknown }): void }): AsyncIterable<HeliaProvider>
 }
 
 const name = 'hushdex'
@@ -32,6 +33,11 @@ function httpFirst(a: Multiaddr, b: Multiaddr): number {
   return Number(namesIn(b).some(namesHTTP)) - Number(namesIn(a).some(namesHTTP))
 }
 
+/** A provider may serve other things by HTTP at other addresses, and Helia tries only its first. */
+function gatewaysFirst(a: ProviderRecord, b: ProviderRecord): number {
+  return Number(b.protocols.includes('transport-ipfs-gateway-http')) - Number(a.protocols.includes('transport-ipfs-gateway-http'))
+}
+
 /** Returns no multiaddr for an address that Helia could not dial anyway. Only IPNI software knows `/httpath`. */
 function parseAddr(text: string): Multiaddr[] {
   try {
@@ -39,6 +45,7 @@ function parseAddr(text: string): Multiaddr[] {
     // Helia ends its whole search at an HTTP address that it cannot turn into a URL.
     for (const { name, value = '' } of addr.getComponents()) {
       if (name === 'ip6zone' || name === 'ipcidr') return []
+      if (name === 'http-path') decodeURIComponent(value) // as Helia does, although it is decoded already
       if (hostProtocols.has(name)) new URL(`https://${value}:443`)
     }
     const names = namesIn(addr)
@@ -56,7 +63,12 @@ export function hushdexRouter(index: Hushdex | Options): HeliaRouter {
     name,
     async *findProviders(cid, options) {
       const peers = new Map<string, { addrs: Set<string>; protocols: Set<string> }>()
-      for (const record of await client.find(cid, { signal: options?.signal })) {
+      const records = await client.find(cid, { signal: options?.signal }).catch((error: unknown) => {
+        // Helia drops what a router throws, but passes its events on.
+        if (options?.signal?.aborted !== true) options?.onProgress?.(new CustomEvent('hushdex:find-providers:error', { detail: { cid, error } }))
+        throw error
+      })
+      for (const record of records.sort(gatewaysFirst)) {
         const peer = peers.get(record.provider) ?? { addrs: new Set(), protocols: new Set() }
         for (const addr of record.addrs) peer.addrs.add(addr)
         for (const protocol of record.protocols) peer.protocols.add(protocol)

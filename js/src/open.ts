@@ -117,10 +117,11 @@ async function openEntry(format: Format, multihash: Bytes, entry: Entry): Promis
 }
 
 /** Returns the records of the entries that have a multihash's key, and leaves the other candidates sealed. */
-export async function open(multihash: Bytes, key: Bytes, { format, entries }: Bucket): Promise<ProviderRecord[]> {
+export async function open(multihash: Bytes, key: Bytes, { format, entries }: Bucket, signal?: AbortSignal): Promise<ProviderRecord[]> {
   const opened: ProviderRecord[][] = []
   let cost = 0
   for (const entry of entries.filter((candidate) => equals(candidate.key, key))) {
+    signal?.throwIfAborted()
     const marker = markerOf(entry)
     if (marker !== undefined) throw new HushdexError(marker)
     const records = await openEntry(format, multihash, entry)

@@ -9,7 +9,7 @@ import { CID } from 'multiformats/cid'
 import * as Digest from 'multiformats/hashes/digest'
 import { keyOf, open } from '../dist/open.js'
 import { decodeResponse, encodeRequest, queryFor } from '../dist/protocol.js'
-import { type Respond, compact, faults, frame, frames, hex, toHex, vector, vectors } from './fixtures.js'
+import { type Respond, compact, faults, frame, frames, hex, lookupType, toHex, vector, vectors } from './fixtures.js'
 
 const multihash = hex(compact('multihash'))
 const cid = CID.createV1(0x55, Digest.decode(multihash))
@@ -216,4 +216,85 @@ test('the Helia router gives each peer once, and passes errors on', async () => 
   }
   assert.deepEqual(await providers(honest), [`${compact('provider ID')} /dns4/a.example/tcp/4001 transport-bitswap`])
   await assert.rejects(providers(() => frames(frame('000100'), 429)), { code: 'overloaded' })
+})
+
+/** Returns the addresses that Helia is given for one provider's records. */
+async function heliaAddrs(...records: [protocol: string, ...addrs: string[]][]): Promise<string[]> {
+  const { index } = client(honest)
+  const [found] = await index.find(cid)
+  assert.ok(found)
+  index.find = () => Promise.resolve(records.map(([protocol, ...addrs]) => ({ ...found, addrs, protocols: [protocol] })))
+  for await (const { multiaddrs } of hushdexRouter(index).findProviders(cid)) return multiaddrs.map(String)
+  return []
+}
+
+test('Helia gets no path that it cannot decode twice', async () => {
+  const web = '/dns4/a.example/tcp/443/https'
+  const paths = ['/http-path/100%25', '/httpath/%25FF', '/http-path/a%2520b']
+  assert.deepEqual(await heliaAddrs(['transport-ipfs-gateway-http', ...paths.map((path) => web + path)]), [`${web}/http-path/a%2520b`])
+})
+
+test('the address of a trustless gateway comes before any other of HTTP', async () => {
+  const [pieces, blocks, libp2p] = ['/dns4/pieces.example/tcp/443/https', '/dns4/blocks.example/tcp/443/https', '/dns4/a.example/tcp/443']
+  assert.deepEqual(await heliaAddrs(['transport-filecoin-piece-http', pieces], ['transport-ipfs-gateway-http', libp2p, blocks]), [blocks, pieces, libp2p])
+})
+
+test('a failure reaches the application by a way that Helia does not swallow', async () => {
+  for (const [respond, want] of [[honest, []], [() => frames(frame('000100'), 429), ['overloaded']]] as const) {
+    const events: { type: string; detail: unknown }[] = []
+    const router = hushdexRouter(client(respond).index)
+    await router.findProviders(cid, { onProgress: (event) => events.push(event) })[Symbol.asyncIterator]().next().catch(() => undefined)
+    assert.deepEqual(events.map((event) => [event.type, (event.detail as { error: HushdexError }).error.code]),
+      want.map((code) => ['hushdex:find-providers:error', code]))
+  }
+})
+
+test('a client leaves URLs that are dead, wherever they are in its list', async () => {
+  const urls = Array.from({ length: 9 }, (_, i) => `http://front${i}.invalid`)
+  for (const [dead, mayFail] of [[4, 0], [8, 8]] as const) {
+    for (let first = 0; first < urls.length; first++) {
+      const fetch = async (url: string, init: RequestInit): Promise<Response> => {
+        if (url.endsWith('/layout')) return Response.json({ keys: 50_000_000 })
+        if ((urls.findIndex((base) => url.startsWith(base)) + first) % urls.length < dead) throw new Error('connection refused')
+        return honest(init)
+      }
+      const index = new Hushdex({ index: urls, fetch })
+      for (let i = 0; i < mayFail; i++) await index.find(cid).catch(() => undefined)
+      assert.equal((await index.find(cid)).length, 1)
+    }
+  }
+})
+
+test('the timeout, a signal and close also end the opening of an answer', async (t) => {
+  for (const [how, code] of [['timeout', 'unavailable'], ['close', 'closed'], ['signal', 20]] as const) {
+    t.mock.timers.enable({ apis: ['setTimeout'] })
+    const { index } = client(honest)
+    const controller = new AbortController()
+    const decrypt = crypto.subtle.decrypt.bind(crypto.subtle)
+    const slow = t.mock.method(crypto.subtle, 'decrypt', (...args: Parameters<typeof decrypt>) => {
+      if (how === 'timeout') t.mock.timers.tick(5000)
+      else if (how === 'close') index.close()
+      else controller.abort()
+      return decrypt(...args)
+    })
+    await assert.rejects(index.find(cid, { signal: controller.signal }), { code }, how)
+    slow.mock.restore()
+    t.mock.timers.reset()
+  }
+})
+
+test('an answer that is arriving is not asked for again', async (t) => {
+  t.mock.timers.enable({ apis: ['setTimeout'] })
+  const parts = compact('response').match(/.{1,200}/g) ?? []
+  assert.ok(parts.length > 2)
+  const { index, sent } = client(() => new Response(new ReadableStream({
+    pull(stream) {
+      t.mock.timers.tick(600)
+      const part = parts.shift()
+      if (part === undefined) stream.close()
+      else stream.enqueue(hex(part))
+    },
+  }, { highWaterMark: 0 }), { headers: { 'Content-Type': lookupType } }))
+  assert.equal((await index.find(cid)).length, 1)
+  assert.equal(sent.length, 1)
 })
