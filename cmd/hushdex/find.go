@@ -86,7 +86,17 @@ func (f *indexFlags) add(cmd *cobra.Command) {
 	flags.StringVar(&f.options.Pin, "pin", "", "the index's key and prefix length, as 'hushdex status' prints them, so that neither can be chosen for this reader")
 	cmd.MarkFlagsOneRequired("index", "relay")
 	// An unset shell variable must not send lookups past the relay, or under a key that the relay chooses.
-	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error { return cli.RefuseEmpty(cmd, "relay", "pin") }
+	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error {
+		switch o := f.options; { // the client would take 0 for its default
+		case o.MaxPrefixBits == 0:
+			return errors.New("--max-prefix-bits must be at least 1")
+		case o.Candidates == 0:
+			return errors.New("--candidates must be at least 1")
+		case o.Timeout == 0:
+			return errors.New("--timeout must be positive")
+		}
+		return cli.RefuseEmpty(cmd, "relay", "pin")
+	}
 }
 
 // readHashes reads everything before the first lookup, so that a bad line costs no half-finished run.

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/spf13/cobra"
+
 	"github.com/hushdex/hushdex/client"
 )
 
@@ -35,6 +37,17 @@ func TestFindShowsAContextAsItWasNamed(t *testing.T) {
 	for id, want := range map[string]string{"site": `"site"`, "": `""`, "\x01\x55\xff": "AVX/", "a\tb": "YQli"} {
 		if got := contextText([]byte(id)); got != want {
 			t.Errorf("%q is shown as %s, want %s", id, got, want)
+		}
+	}
+}
+
+func TestAZeroIsRefusedWhereItWouldMeanTheDefault(t *testing.T) {
+	for _, flag := range []string{"--max-prefix-bits=0", "--candidates=0", "--timeout=0"} {
+		cmd := &cobra.Command{RunE: func(*cobra.Command, []string) error { return nil }, SilenceErrors: true, SilenceUsage: true}
+		new(indexFlags).add(cmd)
+		cmd.SetArgs([]string{"--index=http://index.invalid", flag})
+		if name, _, _ := strings.Cut(flag, "="); !strings.Contains(fmt.Sprint(cmd.Execute()), name) {
+			t.Errorf("%s was taken", flag)
 		}
 	}
 }
