@@ -161,6 +161,8 @@ func awaitedNodes(before *index.Map, nodes []control.NodeStatus) (waiting bool, 
 			waiting = waiting || n.Leaving != 0 && before != nil && before.GroupOf(n.Name) != 0
 		case n.Up:
 			waiting = waiting || !n.Complete
+		case seated && n.Silent < time.Second: // it has just handed its lease back, or the leader is new
+			waiting = true
 		case seated:
 			waiting = true
 			down = append(down, fmt.Sprintf("node %s is down: start it, or give its place to a spare with `hushdex group replace %[1]s`", n.Name))

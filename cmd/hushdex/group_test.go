@@ -2,6 +2,7 @@ package main
 
 import (
 	"testing"
+	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/control"
@@ -16,8 +17,8 @@ func TestAMoveWaitsForTheNodeThatItSeated(t *testing.T) {
 		down    int
 	}{
 		"it is copying":          {control.NodeStatus{Node: seated, Group: 1, Up: true}, true, 0},
-		"it is silent":           {control.NodeStatus{Node: seated, Group: 1}, true, 1},
-		"it was complete":        {control.NodeStatus{Node: seated, Group: 1, Complete: true}, true, 1},
+		"it is silent":           {control.NodeStatus{Node: seated, Group: 1}, true, 0},
+		"it was complete":        {control.NodeStatus{Node: seated, Group: 1, Complete: true, Silent: time.Minute}, true, 1},
 		"it is up and complete":  {control.NodeStatus{Node: seated, Group: 1, Up: true, Complete: true}, false, 0},
 		"another node is down":   {control.NodeStatus{Node: old, Group: 1}, false, 0},
 		"the old one is leaving": {control.NodeStatus{Node: old, Leaving: 1, Up: true}, true, 0},

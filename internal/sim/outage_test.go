@@ -331,9 +331,11 @@ func TestWithoutTheCatalogANodeThatRunsTwiceHidesNothing(t *testing.T) {
 func TestWithoutTheCatalogReplacedNodesHideNothing(t *testing.T) {
 	world.ForSeeds(t, 3, func(t *testing.T, w *world.World) {
 		c := quietCluster(t, w, 3, 3)
-		cutOff, version := c.nodesOf(1)[:2], c.status.Map.Version
+		cutOff := c.nodesOf(1)[:2]
 		w.Split(cutOff, c.members)
-		c.await("both to be replaced", func() bool { return c.status.Map.Version >= version+2 && !c.status.Moving })
+		c.await("both to be replaced", func() bool {
+			return !slices.Contains(c.nodesOf(1), cutOff[0]) && !slices.Contains(c.nodesOf(1), cutOff[1]) && !c.status.Moving
+		})
 		c.publishChanges()
 		group := c.nodesOf(1)
 		c.await("the new nodes to be ready", func() bool {
