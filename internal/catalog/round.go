@@ -184,7 +184,7 @@ func (l *leader) groupHasTarget(group index.Group) bool {
 }
 
 // groupKnowsTarget reports whether a majority of a group has followed the log to the target. A group that
-// loses its last slots must have: cut off from the catalog, it would otherwise answer from the past for ever.
+// loses its last slots must have: cut off from the catalog, it would otherwise go on answering for them.
 func (l *leader) groupKnowsTarget(group index.Group) bool {
 	reached := 0
 	for _, node := range group.Nodes {

@@ -120,3 +120,15 @@ func TestReplacementsAndCancelsUnderRandomFaults(t *testing.T) {
 		c.awaitRecovery()
 	})
 }
+
+func TestACopyEndsThoughEveryPageIsLate(t *testing.T) {
+	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
+		c := trimmedCluster(t, w)
+		empty := c.nodes[0]
+		w.Delay(c.nodes[1:], c.nodes[:1], 3500*time.Millisecond)
+		empty.Crash(false)
+		empty.Disk.Restore(world.Image{})
+		empty.Start()
+		c.awaitRecovery()
+	})
+}

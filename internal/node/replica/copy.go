@@ -15,6 +15,8 @@ import (
 const (
 	// pageTimeout is how long a source has to give a page before the next source is tried.
 	pageTimeout  = 3 * time.Second
+	// Each page that comes after that makes the wait longer, up to maxPatience. A source that is dead sends none.
+	maxPatience  = 30 * time.Second
 	declinePause = 100 * time.Millisecond
 )
 
@@ -32,6 +34,8 @@ type copying struct {
 	// recordsFrom is where the pages of records were read, until the node has found that on its own log.
 	recordsFrom knownMarks
 	entriesCopy
+	// patience is added to pageTimeout.
+	patience time.Duration
 
 	// While copiedUnflushed is set, a crash could lose any slot beyond heldBeforeCopy.
 	copiedUnflushed bool
@@ -124,10 +128,21 @@ func (r *Replica) askSource(a *pageRequests, nodes []index.Node, head *replicati
 		a.source, a.fallbackUntil = a.source+1, now+sourceBackoff
 	}
 	head.ID = r.env.Rand().Uint64() | 1
-	a.request, a.askAt = head.ID, now+pageTimeout
+	a.request, a.askAt = head.ID, now+pageTimeout+r.disk.patience
 	others := slices.DeleteFunc(slices.Clone(nodes), func(n index.Node) bool { return n.Name == r.cfg.Node.Name })
 	if len(others) > 0 {
 		r.send(loop.Addr(others[a.source%len(others)].Mesh), loop.Bulk, m)
+	}
+}
+
+// cameLate takes a page that is no longer awaited. On a slow link, all others would be asked for again as well, for ever.
+func (d *disk) cameLate() {
+	more := min(pageTimeout, maxPatience-d.patience)
+	d.patience += more
+	for i := range d.lanes {
+		if l := &d.lanes[i]; l.request != 0 {
+			l.askAt += more
+		}
 	}
 }
 
@@ -149,6 +164,7 @@ func (r *Replica) received(a *pageRequests, size int) {
 	now := r.env.Now()
 	wait := r.pacing.pages.turn(&r.pacing.times, now)
 	a.request, a.askAt = 0, now+wait
+	r.disk.patience -= r.disk.patience / 32
 	if wait > 0 {
 		r.env.After(wait, r.advance)
 	}
@@ -159,8 +175,10 @@ func (r *Replica) onRecordsPage(m replication.RecordsPage) {
 	if d.proof.awaits(m.ID) {
 		d.proof.records = true
 		r.received(&d.proof.pageRequests, 0)
+		return
 	}
 	if d.records == nil || m.ID != d.records.request {
+		d.cameLate()
 		return
 	}
 	r.received(&d.records.pageRequests, m.Records.Size())

@@ -162,9 +162,14 @@ func (r *Replica) onEntriesPage(m replication.EntriesPage) {
 	d := r.disk
 	if d.proof.awaits(m.ID) {
 		r.onEntriesProved(m)
+		return
 	}
 	l := d.laneAwaiting(m.ID)
-	if l == nil || m.Last < l.transfer.span.First {
+	if l == nil {
+		d.cameLate()
+		return
+	}
+	if m.Last < l.transfer.span.First {
 		return
 	}
 	t, size := l.transfer, len(m.Page.Data)
