@@ -29,10 +29,10 @@ func TestTheReadSideCannotImportPlaintextCode(t *testing.T) {
 	t.Parallel()
 	plaintext := []string{
 		module + "internal/seal", module + "internal/ingest", module + "internal/catalog", module + "internal/tools/gateway",
-		module + "client", "github.com/ipni/go-libipni", "github.com/libp2p/go-libp2p",
+		module + "internal/outside", module + "client", "github.com/ipni/go-libipni", "github.com/libp2p/go-libp2p",
 	}
 	// A folder counts as read side unless it is named here, so that a new one is checked from the start.
-	mayHavePlaintext := []string{"catalog", "ingest", "lab", "proto", "seal", "sim", "synth", "tools"}
+	mayHavePlaintext := []string{"catalog", "ingest", "lab", "outside", "proto", "seal", "sim", "synth", "tools"}
 	readSide := []string{"internal/proto/lookup", "internal/proto/replication", "internal/tools/relay"}
 	for _, folder := range must(os.ReadDir("../internal")) {
 		if !slices.Contains(mayHavePlaintext, folder.Name()) {
