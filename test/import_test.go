@@ -160,6 +160,8 @@ func TestAnImportIsNotReadyWithoutEarlierPublishers(t *testing.T) {
 		fmt.Sprintf("%s=%s", moved.id, service.id), fmt.Sprintf("%s=%s", rekeyed.id, oldKey.id),
 	}
 	imports(1, fmt.Sprintf("Waiting %s: .*publisher %s is not allowed.*Waiting %s: .*signed by %s.*Not ready for readers.* 2 of 4", moved.id, service.id, rekeyed.id, oldKey.id), earlier[0])
+	imports(2, "remove what it added", earlier...)
+	succeed(t, "provider", "allow-publisher", moved.id.String(), service.id.String(), "--dir", c.Dir)
 	imports(1, fmt.Sprintf("Waiting %s: [^\n]*provider reset.*Not ready for readers.* 1 of 4", rekeyed.id), earlier...)
 	succeed(t, "provider", "reset", "--forget", rekeyed.id.String(), "--dir", c.Dir)
 	imports(0, "Ready for readers", earlier...)

@@ -109,7 +109,10 @@ func (s *state) judge(publisher peer.ID, ad *Ad, open bool) string {
 			return fmt.Sprintf("extended provider %s is signed by %s, who is not allowed to sign for it", extended.ID, signer)
 		}
 	}
-	return s.policy(ad.Provider).bars(ad.Provider, open)
+	if reason := s.policy(ad.Provider).bars(ad.Provider, open); reason != "" || !s.overtaken(ad) {
+		return reason
+	}
+	return Overtaken
 }
 
 func (s *state) speaksFor(speaker, provider peer.ID) bool {

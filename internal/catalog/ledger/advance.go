@@ -30,6 +30,8 @@ const (
 	SkipMissing
 	// Refill pays a Debt. Its Ad has only a provider, a context ID and entries.
 	Refill
+	// Keep goes past an advertisement once more, and leaves it as it was decided.
+	Keep
 )
 
 // An Op is one advertisement, or one piece of a large one.
@@ -160,6 +162,11 @@ func (a *Advance) apply(x *tx) *Refusal {
 			x.set(key(waypointSpace, string(a.Publisher), ordered(x.at), ad.KeyString()))
 		}
 	}
+	if len(a.Ops) > 0 && a.Ops[0].Action != Refill && x.rules().Version > thirdVersion {
+		if reason := x.awaited(a.Publisher); reason != "" {
+			return refuse(Outdated, "%s", reason)
+		}
+	}
 	for i := range a.Ops {
 		if refusal := a.applyOp(x, &a.Ops[i]); refusal != nil {
 			refusal.Op = uint32(i)
@@ -174,7 +181,7 @@ func (a *Advance) apply(x *tx) *Refusal {
 	if a.AtHead {
 		x.dropWaypoints(a.Publisher)
 		ch.Drained = x.at
-		if ch.Cursor.Defined() && !ch.Former.Defined() {
+		if ch.Cursor.Defined() && !ch.Former.Defined() && !ch.Rejudging.Left.Defined() {
 			ch.Rewound, ch.Rereading = false, false
 		}
 	}
@@ -212,7 +219,7 @@ func (a *Advance) applyOp(x *tx, op *Op) *Refusal {
 	if op.Action == Refill && x.rules().Version > thirdVersion {
 		return a.refill(x, op)
 	}
-	if !ad.CID.Defined() || op.Action > SkipMissing {
+	if !ad.CID.Defined() || op.Action > SkipMissing && (op.Action != Keep || x.rules().Version <= thirdVersion) {
 		return refuse(Invalid, "an op needs an advertisement and an action")
 	}
 	if most := x.quota(a.Publisher).Ads; ch.Ads >= most {
@@ -230,6 +237,7 @@ func (a *Advance) applyOp(x *tx, op *Op) *Refusal {
 	x.checkFormer(a.Publisher, ad, hasRow)
 	x.readBefore = x.readBefore || ch.Former.Defined()
 	reason := x.judge(a.Publisher, ad, a.Open)
+	earlier, judgedBefore := x.earlierMark(ad.CID, a.Publisher)
 	x.noteCatchingUp(a.Publisher, op, reason)
 	switch {
 	case done != (op.Action == Pass):
@@ -238,10 +246,22 @@ func (a *Advance) applyOp(x *tx, op *Op) *Refusal {
 		if ad.Previous.Defined() && ad.Previous == ch.Tip && row.Publisher != a.Publisher {
 			ch.Tip = cid.Undef
 		}
+		if row.Publisher == a.Publisher && ch.Rewound && ch.Restarted == 0 && !ch.Rejudging.Left.Defined() && x.rules().Version > thirdVersion {
+			ch.Tip = ad.CID // it follows the chain, and not the order of applying
+		}
+	case x.keeps(a.Publisher, ad) != (op.Action == Keep):
+		return refuse(Outdated, "the chain was made to start again after advertisement %s was judged", ad.CID)
+	case op.Action == Keep:
+		if earlier.Kind == markInvalid {
+			ch.Rejections = Rejections{Count: ch.Rejections.Count + 1, Last: ad.CID, Reason: earlier.Reason, Time: earlier.Time}
+		}
 	case op.Action == SkipMissing && !x.skipsMissing(a.Publisher, ad.Provider):
 		return refuse(Outdated, "the order to skip advertisement %s was withdrawn meanwhile", ad.CID)
 	case op.Action == SkipMissing:
 		x.mark(ad.CID, a.Publisher, mark{Kind: markSkipped, Reason: "skipped by the operator's standing order: " + op.Reason})
+		if x.rules().Version > thirdVersion {
+			ch.noteSkip(ad.Provider == "")
+		}
 	case (reason != "") != (op.Action == Reject):
 		return refuse(Outdated, "the policy for advertisement %s changed meanwhile", ad.CID)
 	case op.Action == Reject && x.flaw(ad) != "":
@@ -264,7 +284,9 @@ func (a *Advance) applyOp(x *tx, op *Op) *Refusal {
 		}
 		if op.Resume != nil {
 			ch.Partial = Partial{ad.CID, op.Resume, ad.Provider, ad.ContextID, x.context(p.Number, ad.ContextID).Generation}
-			x.mark(ad.CID, a.Publisher, mark{Kind: markQueued, Distance: max(a.Progress.Lag, 1) - 1})
+			if !judgedBefore {
+				x.mark(ad.CID, a.Publisher, mark{Kind: markQueued, Distance: max(a.Progress.Lag, 1) - 1})
+			}
 			return nil
 		}
 		if refusal := x.noteLast(p, op, &row); refusal != nil {
@@ -275,6 +297,7 @@ func (a *Advance) applyOp(x *tx, op *Op) *Refusal {
 	if op.Action == Reject && x.rules().Version > firstVersion {
 		ch.Rejections = Rejections{Count: ch.Rejections.Count + 1, Last: ad.CID, Provider: ad.Provider, Reason: reason, Time: x.now}
 	}
+	ch.noteRejudged(ad.CID, !done && !judgedBefore && op.Action != Keep && ad.Provider != "")
 	ch.Cursor, ch.Partial = ad.CID, Partial{}
 	ch.Walked = x.rules().Version > firstVersion
 	ch.Ads++
@@ -330,10 +353,10 @@ func (x *tx) effect(publisher peer.ID, op *Op) (*provider, *Refusal) {
 		addrs = x.rules().dialable(addrs)
 	}
 	if len(addrs) > 0 {
-		p.Addrs = fitAddrs(addrs, x.rules().Addrs)
+		p.Addrs, p.AddrsBy = fitAddrs(addrs, x.rules().Addrs), ad.CID
 	}
 	if ad.Extends && len(ad.ContextID) == 0 {
-		p.Extended = x.relist(ad, p.Extended).Providers
+		p.Extended, p.ExtendedBy = x.relist(ad, p.Extended).Providers, ad.CID
 	}
 	if op.Action == Supersede {
 		return p, nil

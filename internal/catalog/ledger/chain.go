@@ -49,6 +49,8 @@ type Progress struct {
 	WaitingSince time.Time
 	// Blocked is the advertisement that it waits at, if it is one.
 	Blocked cid.Cid
+	// Walking means that Blocked itself cannot be fetched.
+	Walking bool
 	// Forked is when the chain last left the branch that had been applied.
 	Forked time.Time
 	// Served is the Contact.Position up to which announces have been looked into.
@@ -78,6 +80,7 @@ func (p *Progress) code(c *coder) {
 	}
 	if c.has(fourthEncoding) {
 		text(c, &p.Unfilled)
+		c.flag(&p.Walking)
 	}
 }
 
@@ -141,7 +144,10 @@ type Chain struct {
 	// the chain goes on to remove must be left out meanwhile, or it would show once more.
 	Rereading bool
 	history
-	CatchUp catchUp
+	CatchUp   catchUp
+	Rejudging rejudging
+	// Skips counts the advertisements that it has skipped since it was last rewound.
+	Skips uint64
 }
 
 // known reports whether the publisher has ever served a chain.
@@ -164,6 +170,8 @@ func (ch *Chain) code(c *coder) {
 	}
 	if c.has(fourthEncoding) {
 		ch.CatchUp.code(c)
+		ch.Rejudging.code(c)
+		number(c, &ch.Skips)
 	}
 }
 
@@ -188,9 +196,17 @@ func (x *tx) wake(publisher peer.ID) {
 // rewind makes a chain be read again from its start. What is still applied is passed over.
 func (x *tx) rewind(publisher peer.ID) {
 	ch := x.editChain(publisher)
+	if r := ch.Rejudging; r.Left.Defined() {
+		ch.Tip = r.Tip
+	}
+	ch.restart()
+	ch.Rejudging, ch.Skips = rejudging{}, 0
+	ch.Epoch++
+}
+
+func (ch *Chain) restart() {
 	ch.Cursor, ch.Partial, ch.Ads, ch.Rewound = cid.Undef, Partial{}, 0, true
 	ch.Rejections, ch.CatchUp.Doubt = Rejections{}, ""
-	ch.Epoch++
 }
 
 type markKind uint8
@@ -246,6 +262,9 @@ func (m *mark) holds(ch *Chain) bool {
 func (x *tx) mark(ad cid.Cid, publisher peer.ID, m mark) {
 	ch := x.chain(publisher)
 	m.Epoch, m.Sequence, m.Position, m.Time = ch.Epoch, ch.Sequence, x.at, x.now
+	if earlier, found := x.earlierMark(ad, publisher); found {
+		m.Sequence = earlier.Sequence // which keeps its place in the chain
+	}
 	x.set(markKey(ad, publisher), &m)
 	x.noteRows(1)
 }

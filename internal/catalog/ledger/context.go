@@ -52,6 +52,8 @@ type contextRecord struct {
 	// Gap says whether an advertisement of it was superseded, as gaps explains.
 	Gap   uint64
 	Peaks []peak
+	// ExtendedBy is the advertisement that gave Extension.
+	ExtendedBy cid.Cid
 }
 
 // life names the context from its first entries until its removal, also if it is emptied on the way. It is 0 before and after.
@@ -71,6 +73,7 @@ func (r *contextRecord) code(c *coder) {
 		number(c, &r.PaidAt)
 		number(c, &r.Gap)
 		list(c, &r.Peaks, record)
+		c.cid(&r.ExtendedBy)
 	}
 }
 
@@ -120,7 +123,7 @@ func (x *tx) changeContext(p *provider, op *Op) *Refusal {
 	if ad.Extends && len(ad.ContextID) > 0 {
 		extension := x.relist(ad, c.Extension.Providers)
 		p.ExtendedBytes += extension.size() - c.Extension.size()
-		c.Extension = extension
+		c.Extension, c.ExtendedBy = extension, ad.CID
 		if len(c.Extension.Providers) == 0 {
 			c.Extension = Extension{}
 		}

@@ -69,6 +69,10 @@ type history struct {
 	Former cid.Cid
 	// ForkedAt is the position at which Progress.Forked last changed, or 0 if release 202b94c changed it.
 	ForkedAt index.Position
+	// Blind is 1 more than the Sequence at which the chain last skipped a missing advertisement, or 0. A head
+	// that leads to an earlier row may be one that was never seen. BlindStart says the same of a head that leads to none.
+	Blind      uint64
+	BlindStart bool
 }
 
 func (h *history) code(c *coder) {
@@ -85,6 +89,8 @@ func (h *history) code(c *coder) {
 	}
 	if c.has(fourthEncoding) {
 		number(c, &h.ForkedAt)
+		number(c, &h.Blind)
+		c.flag(&h.BlindStart)
 	}
 }
 
@@ -123,6 +129,8 @@ func (s *state) age(publisher peer.ID, ad cid.Cid, row applied, found bool) Age 
 	switch {
 	case ad == own.Former:
 		return Latest
+	case ad == own.Rejudging.Left && own.Rejudging.Tip.Defined():
+		return Recent
 	case !found && ad == own.Cursor && !s.settled(ad, publisher):
 		return Old // the chain passed it for another publisher, and has been left far behind
 	case !found && s.passedLongAgo(ad, publisher):
@@ -136,7 +144,11 @@ func (s *state) age(publisher peer.ID, ad cid.Cid, row applied, found bool) Age 
 		return Recent
 	case ch.Restarted > 0 && s.orphaned(&row):
 		return Orphaned
+	case ch.Rewound && ch.Restarted == 0 && s.void(&row):
+		return Recent // it is read as if for the first time
 	case ch.Former.Defined(), s.void(&row) && ch.Harmless <= row.Sequence && row.Sequence < ch.Restarted, ch.Horizon > 0 && row.Sequence <= ch.Horizon:
+		return Old
+	case row.Sequence < ch.Blind && ch.Retracts && !s.void(&row):
 		return Old
 	}
 	return Recent
@@ -150,7 +162,8 @@ func (s *state) passedLongAgo(ad cid.Cid, publisher peer.ID) bool {
 	return s.settled(ad, publisher) && slices.ContainsFunc(s.sharingWith(publisher), func(other peer.ID) bool {
 		m, _ := s.markOf(ad, other)
 		ch := s.chain(other)
-		return s.settled(ad, other) && ad != ch.Cursor && ch.Horizon > 0 && m.Sequence <= ch.Horizon && m.Sequence < ch.Sequence
+		forgotten := ch.Horizon > 0 && m.Sequence <= ch.Horizon || m.Sequence+1 < ch.Blind && ch.Retracts
+		return s.settled(ad, other) && ad != ch.Cursor && forgotten && m.Sequence < ch.Sequence
 	})
 }
 
@@ -256,8 +269,13 @@ func (x *tx) recordApplied(publisher peer.ID, p *provider, op *Op, old *applied)
 		if x.withdrawn(old) {
 			row.Generation = old.Generation
 		}
-		if row.Generation != 0 {
+		if row.Generation != 0 || ad.Extends {
 			row.ContextID = ad.ContextID
+		}
+		if m, late := x.earlierMark(ad.CID, publisher); late {
+			p.noteFurthest(lastAd{publisher, ad.CID, m.Sequence})
+		} else {
+			p.noteFurthest(lastAd{publisher, ad.CID, ch.Sequence})
 		}
 		x.noteRows(1)
 	}
@@ -274,6 +292,9 @@ func (x *tx) tellOtherChains(publisher peer.ID, ad *Ad) {
 		}
 		if speaker != publisher && ad.Previous.Defined() && (other.Tip == ad.Previous || other.Cursor == ad.Previous) {
 			x.editChain(speaker).Tip = cid.Undef
+		}
+		if speaker != publisher && ad.Previous.Defined() && other.Rejudging.Tip == ad.Previous {
+			x.editChain(speaker).Rejudging.Tip = cid.Undef
 		}
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/seal"
 )
 
 // Package follow checks the ledger against a model, through real steps. These
@@ -166,4 +167,31 @@ func FuzzLedger(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestADenialIsNotShownEarlyBecauseAnotherFollows(t *testing.T) {
+	c, rules := &chain{Catalog: ledgertest.New(t, index.Compact)}, ledger.NewestRules()
+	rules.RefreshRows = 2
+	c.Adopt(rules)
+	for n := range 3 {
+		extension := ledger.Extension{Providers: []seal.Extended{{ID: stranger}}}
+		if err := c.apply(ledger.Ad{ContextID: fmt.Append(nil, n), Metadata: []byte("m"), Extension: extension}, name(n).Hash()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	admin := c.Client(auth.Admin)
+	deny := func(id peer.ID) index.Position {
+		at, err := admin.Send(time.Time{}, &ledger.Order{Verb: ledger.SetStanding, Peer: id, Standing: ledger.Denied})(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		return at
+	}
+	first := deny(stranger)
+	c.Hold(true)
+	c.Refresh()
+	deny(peerNamed("unrelated"))
+	if shown, err := admin.Shown(t.Context()); err != nil || shown >= first {
+		t.Fatalf("the denial at %d is not all published, and %d is said to be shown (%v)", first, shown, err)
+	}
 }

@@ -92,6 +92,8 @@ func (o *Order) String() string {
 		text = "reset " + id + map[bool]string{true: " --forget"}[o.Forget]
 	case SetOnMissing:
 		text = "skip-missing " + id + map[bool]string{true: " --off"}[o.OnMissing != MissingIsSkipped]
+	case SetSuccession:
+		text = fmt.Sprint("import ", id, " with its publishers in the order ", o.Succession)
 	case Follow:
 		text = "import " + id + " at " + o.Ad.String()
 	}

@@ -34,6 +34,8 @@ type Policy struct {
 	OnMissing  OnMissing
 	// Revoked were among Publishers once. They may return, so what their chains know of the provider's past is kept true.
 	Revoked []peer.ID
+	// Succession is the order in which its publishers spoke, if the operator has named it.
+	Succession []peer.ID
 }
 
 func (p *Policy) code(c *coder) {
@@ -43,6 +45,9 @@ func (p *Policy) code(c *coder) {
 	if c.has(secondEncoding) {
 		number(c, &p.OnMissing)
 		list(c, &p.Revoked, text)
+	}
+	if c.has(fourthEncoding) {
+		list(c, &p.Succession, text)
 	}
 }
 
@@ -89,6 +94,8 @@ const (
 	SetOnMissing
 	// Follow announces Ad at Addrs for publisher Peer, which the policy must admit.
 	Follow
+	// SetSuccession says in which order the publishers of Peer spoke.
+	SetSuccession
 )
 
 // An Order is the operator's. Each Verb reads only the fields that it names.
@@ -102,7 +109,8 @@ type Order struct {
 	OnMissing OnMissing
 	Addrs     []string
 	// Forget makes a Reset drop all that Peer has advertised, and read its chains anew from any head, even one from before a removal.
-	Forget bool
+	Forget     bool
+	Succession []peer.ID
 }
 
 func (*Order) kind() uint8 { return orderKind }
@@ -118,6 +126,9 @@ func (o *Order) code(c *coder) {
 		number(c, &o.OnMissing)
 		list(c, &o.Addrs, text)
 		c.flag(&o.Forget)
+	}
+	if c.has(fourthEncoding) {
+		list(c, &o.Succession, text)
 	}
 }
 
@@ -161,6 +172,8 @@ func (o *Order) changePolicy(x *tx) *Refusal {
 	switch {
 	case o.Verb == SetQuota:
 		policy.Quota = o.Quota
+	case o.Verb == SetSuccession && x.rules().Version > thirdVersion:
+		policy.Succession = o.Succession
 	case o.Verb == SetStanding && o.Standing <= Denied:
 		widened = o.Standing != policy.Standing && o.Standing != Denied
 		policy.Standing = o.Standing
@@ -169,6 +182,9 @@ func (o *Order) changePolicy(x *tx) *Refusal {
 		if widened {
 			policy.Publishers = append(policy.Publishers, o.Publisher)
 			concerned = append(concerned, o.Publisher)
+			if x.rules().Version > thirdVersion { // it may have signed for Peer as an extended provider, in any of their chains
+				concerned = append(concerned, x.sharingWith(o.Publisher)...)
+			}
 			policy.Revoked = slices.DeleteFunc(policy.Revoked, func(id peer.ID) bool { return id == o.Publisher })
 			x.set(right)
 		}
@@ -193,7 +209,7 @@ func (o *Order) changePolicy(x *tx) *Refusal {
 	for _, publisher := range concerned {
 		// What the old policy rejected is judged again.
 		if widened && x.chain(publisher).Gaps {
-			x.rewind(publisher)
+			x.rejudge(publisher)
 			x.chain(publisher).noteBranch() // without its cursor, a fork would go unnoticed
 		}
 		x.fence(publisher)
@@ -221,6 +237,10 @@ func (x *tx) skip(publisher peer.ID, ad cid.Cid) *Refusal {
 		return refuse(Invalid, "the chain of publisher %s is not waiting at that advertisement", publisher)
 	}
 	x.mark(ad, publisher, mark{Kind: markSkipped, Reason: "skipped by the operator while waiting: " + ch.Waiting})
+	if x.rules().Version > thirdVersion {
+		ch.noteSkip(ch.Walking)
+		ch.noteRejudged(ad, false)
+	}
 	ch.Cursor, ch.Partial, ch.Blocked, ch.Waiting = ad, Partial{}, cid.Undef, ""
 	x.fence(publisher)
 	return nil

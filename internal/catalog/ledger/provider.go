@@ -51,6 +51,11 @@ type provider struct {
 	Sampled  sampleUsage
 	Refill   refill
 	Gaps     gaps
+	// Furthest lists the publishers that have advertised for it, the latest last. Succession is their order when it was last erased.
+	Furthest   []lastAd
+	Succession []peer.ID
+	// AddrsBy and ExtendedBy are the advertisements that gave Addrs and Extended.
+	AddrsBy, ExtendedBy cid.Cid
 	// Since is the position at which it got its Number, or 0 if release 202b94c gave it.
 	Since index.Position
 	// CaughtUpBy is the last publisher that advertised for it while catching up after a restore.
@@ -81,6 +86,10 @@ func (p *provider) code(c *coder) {
 	if c.has(fourthEncoding) {
 		p.Refill.code(c)
 		p.Gaps.code(c)
+		list(c, &p.Furthest, record)
+		list(c, &p.Succession, text)
+		c.cid(&p.AddrsBy)
+		c.cid(&p.ExtendedBy)
 		number(c, &p.Since)
 		text(c, &p.CaughtUpBy)
 	}
@@ -203,7 +212,11 @@ func (x *tx) erase(id peer.ID) {
 		for _, publisher := range x.sources(id) {
 			x.delete(key(formerSpace, string(publisher), string(id)))
 		}
-		*x.editProvider(id) = provider{Clock: p.Clock}
+		var succession []peer.ID
+		for _, l := range p.Furthest {
+			succession = append(succession, l.Publisher)
+		}
+		*x.editProvider(id) = provider{Clock: p.Clock, Succession: succession}
 	}
 	for _, publisher := range x.everSpeakers(id) {
 		x.rewind(publisher)

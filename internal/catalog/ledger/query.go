@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -224,7 +225,7 @@ func (p *Publisher) code(c *coder) {
 }
 
 func (s *state) publisher(id peer.ID, open bool, published index.Position) *Publisher {
-	p := &Publisher{ID: id, Barred: s.barred(id, open), Chain: *s.chain(id)}
+	p := &Publisher{ID: id, Barred: cmp.Or(s.barred(id, open), s.awaited(id)), Chain: *s.chain(id)}
 	p.Contact, _ = s.contact(id)
 	p.Debtors = s.debtors(id)
 	if !p.Refilling() {
@@ -246,6 +247,8 @@ type Verdict struct {
 	Done bool
 	// Own means that it is Done because this same chain went past it.
 	Own bool
+	// Passed means that this chain, which judges some advertisements again, went past this one before. Reopened means that this is one of those.
+	Passed, Reopened bool
 	// Action counts only if the advertisement is not Done.
 	Action Action
 	Age    Age
@@ -256,6 +259,8 @@ type Verdict struct {
 func (v *Verdict) code(c *coder) {
 	c.flag(&v.Done)
 	c.flag(&v.Own)
+	c.flag(&v.Passed)
+	c.flag(&v.Reopened)
 	number(c, &v.Action)
 	number(c, &v.Age)
 	v.Stamp.code(c)
@@ -265,15 +270,20 @@ func (s *state) verdict(publisher peer.ID, ad *Ad, open bool) *Verdict {
 	ch := s.chain(publisher)
 	row, found := s.rowOf(ad)
 	v := &Verdict{Age: s.age(publisher, ad.CID, row, found)}
+	m, judgedBefore := s.earlierMark(ad.CID, publisher)
+	v.Reopened = judgedBefore && m.Kind == markRejected
+	v.Passed = ch.Rejudging.Left.Defined() && (judgedBefore || ad.CID == ch.Rejudging.Left || found && row.Publisher == publisher)
 	switch {
-	case ad.CID == ch.Cursor || s.settled(ad.CID, publisher):
+	case ad.CID == ch.Cursor || s.settled(ad.CID, publisher) && !judgedBefore:
 		v.Done, v.Own = true, true
 	case found && !s.void(&row):
 		// A publisher that speaks for only some providers of a chain must not be
 		// able to end other walks, by applying its own advertisement first.
 		own := row.Publisher == publisher
-		v.Done = !ch.Rewound && (own || !s.chain(row.Publisher).Gaps)
+		v.Done = !ch.Rewound && (own || !s.chain(row.Publisher).mayHaveHoles())
 		v.Own, v.Action = v.Done && own, Pass
+	case s.keeps(publisher, ad):
+		v.Action = Keep
 	case s.judge(publisher, ad, open) != "":
 		v.Action = Reject
 	case s.withdrawn(&row):

@@ -93,7 +93,7 @@ func (x *tx) keepChains(newer *state) {
 		if len(later.Addrs) > 0 {
 			ch.Addrs = later.Addrs
 		}
-		if last := cmp.Or(later.CatchUp.Expected, later.Former, later.Cursor); last != ch.Former && !x.passed(last, publisher) {
+		if last := cmp.Or(later.CatchUp.Expected, later.Former, later.Rejudging.Left, later.Cursor); last != ch.Former && !x.passed(last, publisher) {
 			ch.CatchUp.Expected = last
 		}
 		if !x.followed(publisher) {
@@ -126,7 +126,7 @@ func (x *tx) noteCatchingUp(publisher peer.ID, op *Op, reason string) {
 	if ad.CID == u.Expected {
 		u.Expected = cid.Undef
 	}
-	if !u.Behind || op.Action == Pass || ad.Invalid != "" {
+	if !u.Behind || op.Action == Pass || op.Action == Keep || ad.Invalid != "" {
 		return
 	}
 	switch op.Action {

@@ -147,6 +147,7 @@ func (Ledger) Adopt(t table.Writer, next control.Rules) error {
 }
 
 // leaveThirdRules starts the counts by region afresh, since they hold removed entries. The sample still knows crowded buckets.
+// It also notes how far each provider's last publisher has come.
 func leaveThirdRules(t table.Writer) {
 	s := newState(t)
 	if s.rules().Version > thirdVersion {
@@ -156,6 +157,10 @@ func leaveThirdRules(t table.Writer) {
 		var p provider
 		mustDecode(value, &p)
 		p.Spread, p.Crowding = nil, 0
+		last := p.milestoneAt(math.MaxUint64).Ad
+		if row, found := s.row(last); found {
+			p.noteFurthest(lastAd{row.Publisher, last, row.Sequence})
+		}
 		t.Set(key(providerSpace, id), encode(&p))
 		return true
 	})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ipfs/go-cid"
@@ -94,54 +95,60 @@ func (s *state) adStatus(ad cid.Cid, published index.Position) *AdStatus {
 		}
 		return status
 	}
-	best, seen := &AdStatus{State: Unknown}, 0
-	var hints []*AdStatus
+	return s.markedStatus(ad)
+}
+
+// markedStatus returns the status of an advertisement that is not applied. Anyone can announce it, or put it in a chain. So once
+// a publisher that speaks for its provider has gone past it, only the publishers that share a provider with that one count.
+func (s *state) markedStatus(ad cid.Cid) *AdStatus {
+	var statuses []*AdStatus
+	var decided *AdStatus
 	s.scan(markKey(ad, ""), "", func(publisher string, value []byte) bool {
 		var m mark
 		mustDecode(value, &m)
-		ch := s.chain(peer.ID(publisher))
-		status := m.status(ad, ch)
-		status.Publisher = peer.ID(publisher)
-		final := m.Kind == markInvalid && status.State == Rejected
-		if m.Kind == markAnnounced && ch.Blocked != ad && ch.Partial.Ad != ad {
-			hints = append(hints, status)
-		} else if final || status.outranks(best) {
-			best = status
+		status := m.status(ad, s.chain(peer.ID(publisher)))
+		status.Publisher, statuses = peer.ID(publisher), append(statuses, status)
+		if m.Kind == markInvalid && status.State == Rejected {
+			statuses, decided = []*AdStatus{status}, nil
+			return false
 		}
-		seen++
-		return !final && seen < maxMarks
+		if (status.State == Rejected || status.State == Skipped) && m.byRight() {
+			decided = status
+		}
+		return len(statuses) < maxMarks
 	})
-	found := best
-	for _, hint := range hints {
-		if s.heeds(hint.Publisher, found) && hint.outranks(best) {
-			best = hint
-		}
+	if decided != nil {
+		sharing := s.sharingWith(decided.Publisher)
+		statuses = slices.DeleteFunc(statuses, func(other *AdStatus) bool {
+			// A chain that waits would reject it for the same reason.
+			return !slices.Contains(sharing, other.Publisher) || decided.State == Rejected && other.State == Waiting
+		})
 	}
-	return best
+	if len(statuses) == 0 {
+		return &AdStatus{State: Unknown}
+	}
+	return slices.MaxFunc(statuses, func(a, b *AdStatus) int { return slices.Index(byProgress, a.State) - slices.Index(byProgress, b.State) })
 }
 
-func (a *AdStatus) outranks(b *AdStatus) bool {
-	return b.Publisher == "" || slices.Index(byProgress, a.State) > slices.Index(byProgress, b.State)
-}
+// NoSuchAd is why an advertisement that is missing itself is skipped.
+const NoSuchAd = "the publisher does not have it, and nothing leads to the advertisements before it"
 
-// heeds reports whether a bare announce, which anyone can make, counts beside what chains have found under signed heads.
-// It does if they found nothing, or if the one that found it may not publish it and the announced publisher may.
-func (s *state) heeds(announced peer.ID, found *AdStatus) bool {
-	if found.State != Rejected {
-		return found.State == Unknown
-	}
-	provider := Refused{Reason: found.Reason}.Provider()
-	return provider != "" && !s.speaksFor(found.Publisher, provider) && s.speaksFor(announced, provider)
+// byRight reports whether the chain that went past the advertisement spoke for its provider, or had the operator's word for this one. A mark keeps only the words.
+func (m *mark) byRight() bool {
+	return !strings.HasPrefix(m.Reason, "publisher ") && !strings.HasSuffix(m.Reason, NoSuchAd)
 }
 
 func (m *mark) status(ad cid.Cid, ch *Chain) *AdStatus {
 	status := &AdStatus{State: Queued, Reason: m.Reason, Since: m.Time, Distance: m.Distance, Lag: ch.Lag}
+	if m.Kind == markRejected && ch.Rejudging.before(m, ch) {
+		status.Reason = "it is judged again, since the policy has changed"
+	}
 	switch {
 	case !m.holds(ch) && m.Kind == markAnnounced:
 		status.State, status.Reason = Unknown, cmp.Or(ch.Unfollowed, "it was announced, but is not under its publisher's signed head")
 	case !m.holds(ch):
 		status.State = Unknown
-	case m.Kind == markRejected, m.Kind == markInvalid:
+	case m.Kind == markRejected && !ch.Rejudging.before(m, ch), m.Kind == markInvalid:
 		status.State = Rejected
 	case m.Kind == markSkipped:
 		status.State = Skipped

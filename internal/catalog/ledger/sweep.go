@@ -86,7 +86,7 @@ func (x *tx) sweep(settled index.Position) {
 func (x *tx) sweepApplied(ad string, value []byte, settled index.Position) (dropped bool) {
 	var row applied
 	mustDecode(value, &row)
-	if x.needed(ad, &row, settled) {
+	if x.needed(ad, &row, settled) || x.rules().Version > thirdVersion && x.stillNeeded(ad, &row) {
 		return false
 	}
 	x.delete(key(appliedSpace, ad))
@@ -115,7 +115,7 @@ func (x *tx) sweepApplied(ad string, value []byte, settled index.Position) (drop
 func (s *state) needed(ad string, row *applied, settled index.Position) bool {
 	ch, p := s.chain(row.Publisher), s.provider(row.Provider)
 	switch {
-	case row.Sequence == 0 || ad == ch.Former.KeyString() || ad == ch.Cursor.KeyString():
+	case row.Sequence == 0 || ad == ch.Former.KeyString() || ad == ch.Cursor.KeyString() || ad == ch.Rejudging.Left.KeyString() || ad == ch.Rejudging.Tip.KeyString():
 		return true
 	case s.void(row):
 		return row.First && ch.Retracts || s.withdrawnElsewhere(row)
@@ -125,6 +125,22 @@ func (s *state) needed(ad string, row *applied, settled index.Position) bool {
 		return true // on a chain of several providers, this shows that all of this one's earlier advertisements were applied
 	}
 	return row.Generation != 0 && (s.context(p.Number, row.ContextID).life() == row.Generation || s.withdrawnLately(row) || s.withdrawnElsewhere(row))
+}
+
+// stillNeeded reports whether a row is of addresses or extended providers that are in force, or is its provider's last
+// on its chain, or if another publisher of its provider is getting on with a backlog. Dropping it would cost that one its walk.
+func (s *state) stillNeeded(ad string, row *applied) bool {
+	p := s.provider(row.Provider)
+	if s.void(row) {
+		return false
+	}
+	inForce := ad == p.AddrsBy.KeyString() || ad == p.ExtendedBy.KeyString() ||
+		row.Generation == 0 && len(row.ContextID) > 0 && s.context(p.Number, row.ContextID).ExtendedBy.KeyString() == ad
+	last := slices.ContainsFunc(p.Furthest, func(l lastAd) bool { return l.Ad.KeyString() == ad })
+	return inForce || last || slices.ContainsFunc(s.speakers(row.Provider), func(other peer.ID) bool {
+		ch := s.chain(other)
+		return other != row.Publisher && ch.Lag > 0 && ch.Waiting == ""
+	})
 }
 
 func (x *tx) sweepMark(rest string, value []byte) (dropped bool) {

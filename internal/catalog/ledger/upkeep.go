@@ -21,6 +21,9 @@ func (*upkeep) kind() uint8 { return upkeepKind }
 func (u *upkeep) code(c *coder) { number(c, &u.Settled) }
 
 func (u *upkeep) apply(x *tx) *Refusal {
+	if r := &x.global.Refresh; r.ChangedAt <= u.Settled {
+		r.ChangedAt = 0
+	}
 	if x.global.Denials.Unsent {
 		x.refreshDenials()
 	} else if x.global.Refresh.Pending {
@@ -49,7 +52,7 @@ type refresh struct {
 	// Provider and Context are where the pass goes on.
 	Provider peer.ID
 	Context  string
-	// Since is the position of the first step whose effect the pass completes. ChangedAt is that of the last in which it changed a record.
+	// Since is the position of the first step whose effect the pass completes. ChangedAt is that of the last in which it changed a record, or 0 once that is long published.
 	Since, ChangedAt index.Position
 }
 
@@ -63,7 +66,7 @@ func (r *refresh) code(c *coder) {
 }
 
 func (r *refresh) restart(at index.Position) {
-	if !r.Pending {
+	if !r.Pending && r.ChangedAt == 0 { // or the last pass may not be published yet
 		r.Since = at
 	}
 	r.Pending, r.Provider, r.Context = true, "", ""

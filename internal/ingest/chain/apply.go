@@ -209,8 +209,11 @@ func (a *applier) plan(ads ledger.Ads, verdicts []ledger.Verdict) {
 		}
 		j := &job{op: ledger.Op{Action: verdicts[i].Action, Ad: ad}, context: keyOf(&ad), stamp: verdicts[i].Stamp}
 		a.jobs = append(a.jobs, j)
+		if j.op.Action == ledger.Keep {
+			continue
+		}
 		if isMissing(&ad) && j.op.Action != ledger.Pass {
-			j.op.Action, j.op.Reason = ledger.SkipMissing, "the publisher does not have it, and nothing leads to the advertisements before it"
+			j.op.Action, j.op.Reason = ledger.SkipMissing, ledger.NoSuchAd
 			continue
 		}
 		if j.op.Action == ledger.Supersede {

@@ -173,7 +173,7 @@ func (a *applier) maySupersede(j *job) (bool, error) {
 		}
 	}
 	for _, next := range a.jobs[slices.Index(a.jobs, j)+1:] {
-		if next.op.Action != ledger.Reject {
+		if next.op.Action != ledger.Reject && next.op.Action != ledger.Keep {
 			see(&next.op.Ad)
 		}
 	}

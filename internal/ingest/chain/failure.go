@@ -96,10 +96,15 @@ func (r *round) skipMissing(w *walk, cause error) error {
 			"that would bring back removed content; if it is new, run `hushdex provider skip %s`", w.next, cause, w.found.head, r.Publisher)
 	}
 	if _, again := r.Source.Advertisement(r.ctx, w.next); errors.Is(again, fetch.ErrMissing) {
-		if err := w.found.add(ledger.Ads{{CID: w.next}}, nil); err != nil {
-			return blockedAt(w.next, "%w", err)
-		}
-		w.next, w.over, w.forks = r.backlog.head, true, false
+		return r.endAtMissing(w)
 	}
+	return nil
+}
+
+func (r *round) endAtMissing(w *walk) error {
+	if err := w.found.add(ledger.Ads{{CID: w.next}}, nil); err != nil {
+		return blockedAt(w.next, "%w", err)
+	}
+	w.next, w.over, w.forks = r.backlog.head, true, false
 	return nil
 }

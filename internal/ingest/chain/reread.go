@@ -85,7 +85,7 @@ func (a *applier) leaveOutRetracted(b *batch) (err error) {
 	}
 	for i := len(b.ads) - 1; i >= 0; i-- {
 		ad, verdict := &b.ads[i], &b.verdicts[i]
-		if verdict.Done || verdict.Action == ledger.Reject || verdict.Action == ledger.Pass {
+		if verdict.Done || verdict.Action == ledger.Reject || verdict.Action == ledger.Pass || verdict.Action == ledger.Keep {
 			continue
 		}
 		key, retracts := retractedBy(ad)

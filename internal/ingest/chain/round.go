@@ -168,6 +168,7 @@ func (r *round) wait(h *blockingError) {
 		p.WaitingSince = r.Runtime.Now()
 	}
 	p.Waiting, p.Blocked = reason(h), h.ad
+	p.Walking = r.unfinished != nil && r.unfinished.next == h.ad
 }
 
 func (r *round) resume() {

@@ -10,6 +10,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
 const (
@@ -38,6 +39,8 @@ type walk struct {
 	stalledSince time.Time
 	// overtaken holds the providers of which it has passed an applied advertisement.
 	overtaken map[peer.ID]bool
+	// passed is whether it has come to where a chain that judges some advertisements again had been.
+	passed bool
 	// age is that of the first advertisement met that the ledger remembers.
 	age ledger.Age
 }
@@ -124,6 +127,9 @@ func (r *round) finish(w *walk, inUse bool) (news bool, err error) {
 	if w.next.Defined() && w.next == r.chain.Cursor {
 		w.meet(r.chain.CursorAge)
 	}
+	if forks && !w.next.Defined() && r.chain.BlindStart && r.chain.Retracts {
+		w.meet(ledger.Old)
+	}
 	if (w.age == ledger.Old || w.age == ledger.Orphaned) && w.found.ads > 0 && !extends {
 		r.oldHead, r.progress.Lag = w.found.head, r.backlog.ads
 		return false, r.declineOld(w.found.head)
@@ -183,7 +189,9 @@ func (r *round) walk(w *walk) error {
 			}
 			w.over, w.forks = verdicts[0].Done, verdicts[0].Own
 			w.meet(verdicts[0].Age)
-			if !w.over {
+			if !w.over && verdicts[0].Action == ledger.Keep && errors.Is(s.fetchErr, fetch.ErrMissing) {
+				err = r.endAtMissing(w)
+			} else if !w.over {
 				err = r.skipMissing(w, s.fetchErr)
 			}
 			if err != nil || w.over {
@@ -213,9 +221,14 @@ func (r *round) settle(w *walk, c *stretch) error {
 	queue := &step{Advance: ledger.Advance{Distance: w.found.ads, Waypoint: c.long}, work: walkWork * Work(len(ads))}
 	var removals []contextKey
 	for i := range ads {
+		w.passed = w.passed || c.verdicts[i].Passed
 		switch ad, action := &ads[i], c.verdicts[i].Action; {
 		case action == ledger.Pass:
 			w.overtaken[ad.Provider] = true
+		case action == ledger.Keep:
+		case w.passed && !c.verdicts[i].Reopened:
+			w.overtaken[ad.Provider] = true
+			*ad = ledger.Ad{CID: ad.CID, Invalid: ledger.Forgotten}
 		case action != ledger.Reject && w.overtaken[ad.Provider]:
 			*ad = ledger.Ad{CID: ad.CID, Invalid: ledger.Overtaken}
 		case action != ledger.Reject:
@@ -226,7 +239,7 @@ func (r *round) settle(w *walk, c *stretch) error {
 		if ads[i].CID == r.progress.Blocked {
 			r.resume()
 		}
-		if c.verdicts[i].Action != ledger.Pass && !c.marked {
+		if c.verdicts[i].Action != ledger.Pass && !c.marked && !w.passed {
 			queue.Queued = append(queue.Queued, ads[i].CID)
 		}
 	}

@@ -94,8 +94,8 @@ func (m *metrics) count(step *ledger.Advance) {
 	for i := range step.Ops {
 		op := &step.Ops[i]
 		m.hashes.Add(float64(op.Hashes))
-		if op.Resume == nil && op.Action != ledger.Refill {
-			m.ads[op.Action].Inc()
+		if counter := m.ads[op.Action]; counter != nil && op.Resume == nil {
+			counter.Inc()
 		}
 	}
 }

@@ -77,12 +77,28 @@ func (p *Plan) AddEarlier(ctx context.Context, c ledger.Client, earlier Provider
 	if err != nil {
 		return err
 	}
-	if earlier.followable() && present.Retracts && !slices.Contains(p.policies[earlier.ID].Publishers, earlier.Publisher) {
-		return errors.New("the present chain has been read already, and an earlier one could now bring back what it removed. " +
-			"To accept that, run `hushdex provider allow-publisher` first. Otherwise import into an empty index")
+	if earlier.followable() && present.Walked && !slices.Contains(p.policies[earlier.ID].Publishers, earlier.Publisher) {
+		return errors.New("the present chain has been read already, and an earlier one could now bring back what it removed, or remove what it added. " +
+			"Run `hushdex provider allow-publisher`, this import, and then `hushdex provider reset --forget`, which reads them again in order")
 	}
 	p.Earlier = append(p.Earlier, earlier)
 	return nil
+}
+
+// successions returns the orders that make each present chain wait for the earlier ones, also if its publisher announces.
+func (p *Plan) successions() (orders []ledger.Order) {
+	for _, provider := range p.Providers {
+		var publishers []peer.ID
+		for _, earlier := range p.Earlier {
+			if earlier.ID == provider.ID && earlier.followable() {
+				publishers = append(publishers, earlier.Publisher)
+			}
+		}
+		if len(publishers) > 0 {
+			orders = append(orders, ledger.Order{Verb: ledger.SetSuccession, Peer: provider.ID, Succession: append(publishers, provider.Publisher)})
+		}
+	}
+	return orders
 }
 
 // awaited returns the first of a provider's earlier publishers, before the given one, whose chain lookups do not show yet.
@@ -93,7 +109,7 @@ func (p *Plan) awaited(provider, publisher peer.ID, chains map[peer.ID]ledger.Pu
 		} else if earlier.Publisher == publisher {
 			break
 		}
-		if chain := chains[earlier.Publisher]; chain.Drained == 0 || chain.Rewound || chain.Unpublished {
+		if chain := chains[earlier.Publisher]; chain.Drained == 0 || !chain.Cursor.Defined() || chain.Unfollowed != "" || chain.Rewound || chain.Unpublished {
 			return earlier.Publisher
 		}
 	}

@@ -102,9 +102,10 @@ func markBlocked(ctx context.Context, base *url.URL, providers []Provider) error
 		asking.Go(func() (err error) {
 			u := base.JoinPath(p.ID.String())
 			for attempt := 1; ; attempt++ {
-				if providers[i].Blocked, err = isBlocked(ctx, u, p.ID); err == nil {
+				// A block makes this index deny the provider, so one 404 is not enough.
+				if providers[i].Blocked, err = isBlocked(ctx, u, p.ID); err == nil && (!providers[i].Blocked || attempt > 1) {
 					return nil
-				} else if attempt == checkAttempts || ctx.Err() != nil {
+				} else if err != nil && (attempt == checkAttempts || ctx.Err() != nil) {
 					return fmt.Errorf("cannot tell whether the indexer blocks a provider: %s: %w", u.Redacted(), err)
 				}
 				time.Sleep(time.Duration(attempt) * time.Second)

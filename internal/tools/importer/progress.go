@@ -74,7 +74,14 @@ func (p *Plan) Progress(ctx context.Context, c ledger.Client) (Progress, error) 
 		if !counted[chain.ID] {
 			counted[chain.ID], progress.Lag = true, progress.Lag+chain.Lag
 		}
-		done, obstacle := assess(provider, lastAds[i], &chain, &status)
+		if state := lastAds[i].State; state != ledger.Unknown {
+			p.passed[provider.ID] = slices.Contains([]ledger.State{ledger.Acknowledged, ledger.Superseded, ledger.Skipped}, state)
+		}
+		done, obstacle := assess(provider, lastAds[i], p.passed[provider.ID], &chain, &status)
+		skips, cut := p.skipsOf(provider, chains)
+		if done && cut != "" {
+			done, obstacle = false, fmt.Sprintf("%s lacks an advertisement, which was skipped, so what came before it is missing, removals too", cut)
+		}
 		if earlier := p.awaited(provider.ID, provider.Publisher, chains); earlier != "" {
 			done, obstacle = false, awaiting(earlier, chains[earlier])
 		} else if !done && slices.ContainsFunc(p.unfollowed, func(q Provider) bool { return q.Publisher == provider.Publisher }) {
@@ -85,6 +92,9 @@ func (p *Plan) Progress(ctx context.Context, c ledger.Client) (Progress, error) 
 			progress.Done, progress.done = progress.Done+1, append(progress.done, provider)
 			if len(p.Earlier) > 0 && status.ID != "" && status.Publisher != provider.Publisher {
 				progress.Gaps = append(progress.Gaps, Note{provider.ID, fmt.Sprintf("it has the addresses that %s gave, until it advertises again", status.Publisher)})
+			}
+			if lost := skips + status.Owed; lost > 0 {
+				progress.Gaps = append(progress.Gaps, Note{provider.ID, fmt.Sprintf("the entries of %d advertisements of its publishers' chains were skipped", lost)})
 			}
 			if r := chain.Rejections; r.Count > 0 {
 				progress.Gaps = append(progress.Gaps, Note{provider.ID, fmt.Sprintf("%d advertisements of its publisher's chain were rejected, the last since: %s", r.Count, r.Reason)})
@@ -99,6 +109,18 @@ func (p *Plan) Progress(ctx context.Context, c ledger.Client) (Progress, error) 
 		progress.rejecting = progress.rejecting || chain.Rejections.Count > 0
 	}
 	return progress, nil
+}
+
+// skipsOf counts what a provider's chains have skipped, and names a publisher whose chain is cut by a missing advertisement.
+func (p *Plan) skipsOf(provider Provider, chains map[peer.ID]ledger.Publisher) (skips uint64, cut peer.ID) {
+	for _, q := range append(slices.Clip(p.Earlier), provider) {
+		if chain := chains[q.Publisher]; q.ID == provider.ID {
+			if skips += chain.Skips; chain.Skips > 0 && chain.Blind > 0 {
+				cut = q.Publisher
+			}
+		}
+	}
+	return skips, cut
 }
 
 // awaiting returns what stops an earlier publisher's chain, if anything does.
@@ -145,12 +167,11 @@ func (p *Plan) Audit(ctx context.Context, c ledger.Client, progress *Progress) e
 }
 
 // assess returns whether a provider has caught up, or else what stops it, if anything does.
-func assess(p Provider, lastAd ledger.AdStatus, chain *ledger.Publisher, stored *ledger.ProviderStatus) (done bool, obstacle string) {
-	passed := slices.Contains([]ledger.State{ledger.Acknowledged, ledger.Superseded, ledger.Skipped}, lastAd.State)
+func assess(p Provider, lastAd ledger.AdStatus, passed bool, chain *ledger.Publisher, stored *ledger.ProviderStatus) (done bool, obstacle string) {
 	switch {
 	case !p.LastAd.Defined():
 		return true, ""
-	case passed && !stored.Hidden && !chain.Rewound:
+	case passed && !stored.Hidden && !stored.Refilling && !chain.Rewound:
 		return true, ""
 	case chain.ID == "":
 		return false, fmt.Sprintf("no address is known for publisher %s, so it must announce to this index", p.Publisher)
@@ -158,8 +179,8 @@ func assess(p Provider, lastAd ledger.AdStatus, chain *ledger.Publisher, stored 
 		return false, "its last advertisement was rejected: " + lastAd.Reason
 	case chain.State() == ledger.InProgress || chain.State() == ledger.Queued || stored.Lag > 0 && chain.Waiting == "":
 		return false, ""
-	case chain.State() == ledger.Idle && stored.LastAd.Defined() && !stored.Hidden:
-		return true, "" // its chain is in to the head, and the ledger no longer has that advertisement's status
+	case chain.State() == ledger.Idle && lastAd.State == ledger.Unknown:
+		return false, fmt.Sprintf("the other indexer has %s, which is not among the recent advertisements under the head that its publisher serves here", p.LastAd)
 	}
 	return false, cmp.Or(chain.Problem().Reason, lastAd.Reason, "its publisher's chain has given nothing that lookups show")
 }

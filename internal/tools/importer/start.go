@@ -33,6 +33,8 @@ type Plan struct {
 	blocked  map[peer.ID]bool
 	// unfollowed are the chains that have yet to be started.
 	unfollowed []Provider
+	// passed holds the providers whose listed advertisement has been seen applied. The ledger may forget it later.
+	passed map[peer.ID]bool
 }
 
 // A Note says something about one provider. Its text may come from outside.
@@ -47,7 +49,7 @@ func NewPlan(ctx context.Context, c ledger.Client, list []Provider, inactive boo
 	if err != nil {
 		return nil, err
 	}
-	plan := &Plan{policies: map[peer.ID]ledger.Policy{}, blocked: map[peer.ID]bool{}}
+	plan := &Plan{policies: map[peer.ID]ledger.Policy{}, blocked: map[peer.ID]bool{}, passed: map[peer.ID]bool{}}
 	for _, rule := range rules {
 		plan.policies[rule.Peer] = rule.Policy
 	}
@@ -63,8 +65,10 @@ func NewPlan(ctx context.Context, c ledger.Client, list []Provider, inactive boo
 			plan.Doubts = append(plan.Doubts, Note{p.ID, "the other indexer blocks it, and it is allowed here already; `hushdex provider deny` ends that"})
 		case p.Blocked:
 			plan.Denials = append(plan.Denials, p.ID)
-		case plan.policies[p.Publisher].Standing == ledger.Denied:
+		case plan.policies[p.Publisher].Standing == ledger.Denied && !plan.blocked[p.Publisher]: // or an earlier run has denied it
 			leaveOut(fmt.Sprintf("its publisher %s is denied here", p.Publisher))
+		case slices.Contains(plan.policies[p.ID].Revoked, p.Publisher):
+			leaveOut(fmt.Sprintf("its publisher %s is revoked here; `hushdex provider allow-publisher` undoes that", p.Publisher))
 		case p.Inactive && !inactive:
 			leaveOut("the other indexer lists it as inactive; --inactive takes it too")
 		case plan.blocked[p.Publisher] && plan.policies[p.Publisher].Standing != ledger.Allowed:
@@ -92,6 +96,9 @@ func (p *Plan) Start(ctx context.Context, c ledger.Client) error {
 		if provider.followable() {
 			p.unfollowed = append(p.unfollowed, provider)
 		}
+	}
+	if err := give(ctx, c, p.successions()); err != nil {
+		return err
 	}
 	// A chain may hold several providers' advertisements, and would reject those of one that is not allowed yet.
 	if err := give(ctx, c, rights); err != nil {

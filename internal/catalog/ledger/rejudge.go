@@ -1,0 +1,120 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/index"
+)
+
+// When the policy widens, a chain is walked again for the advertisements that the policy rejected. Only those are judged again.
+// All else that the chain has gone past stays as it was decided, also if the ledger has since forgotten its row.
+
+// Forgotten is the Invalid of an advertisement that a walk has found to lie before one that the chain has gone past, and that has no row or mark.
+const Forgotten = "it was applied long ago"
+
+// A rejudging is the state of such a walk.
+type rejudging struct {
+	// Left is the cursor that the chain has left, until it has passed it again or gone elsewhere. Tip was its Tip.
+	Left, Tip cid.Cid
+	// At is the position of the order.
+	At index.Position
+}
+
+func (r *rejudging) code(c *coder) {
+	c.cid(&r.Left)
+	c.cid(&r.Tip)
+	number(c, &r.At)
+}
+
+// rejudge has a chain judge again what the policy has rejected.
+func (x *tx) rejudge(publisher peer.ID) {
+	ch := x.editChain(publisher)
+	r := &ch.Rejudging
+	switch {
+	case r.Left.Defined():
+	case x.rules().Version > thirdVersion && !ch.Rewound && ch.Cursor.Defined():
+		r.Left, r.Tip = ch.Cursor, ch.Tip
+	default: // it is being read anew anyway
+		x.rewind(publisher)
+		return
+	}
+	r.At = x.at
+	ch.restart()
+	// What was rejected may have been applied, and removed, before its provider was erased.
+	ch.Rereading = ch.Rereading || ch.Restarted > 0
+}
+
+// before reports whether m says how the chain went past an advertisement before the walk began.
+func (r *rejudging) before(m *mark, ch *Chain) bool {
+	return r.Left.Defined() && m.Kind >= markRejected && m.holds(ch) && m.Position < r.At
+}
+
+// earlierMark returns the mark of an advertisement that publisher's chain is to go past once more, if it has one.
+func (s *state) earlierMark(ad cid.Cid, publisher peer.ID) (m mark, found bool) {
+	ch := s.chain(publisher)
+	m, found = s.markOf(ad, publisher)
+	return m, found && ch.Rejudging.before(&m, ch)
+}
+
+// keeps reports whether publisher's chain goes past ad without deciding anything.
+func (s *state) keeps(publisher peer.ID, ad *Ad) bool {
+	m, found := s.earlierMark(ad.CID, publisher)
+	return found && m.Kind != markRejected || ad.Invalid == Forgotten && s.chain(publisher).Rejudging.Left.Defined()
+}
+
+// noteRejudged is for an op that has taken the chain past its advertisement, which was new if it had no row and no mark.
+func (ch *Chain) noteRejudged(ad cid.Cid, isNew bool) {
+	r := &ch.Rejudging
+	if ad == r.Tip {
+		ch.Tip = ad
+	}
+	if r.Left.Defined() && (ad == r.Left || isNew) {
+		*r, ch.Rewound = rejudging{}, false
+	}
+}
+
+// A lastAd is the furthest that one publisher's chain has come in applying a provider's advertisements.
+type lastAd struct {
+	Publisher peer.ID
+	Ad        cid.Cid
+	// Sequence is the chain's. For an advertisement that was rejected at first, it is that of its mark.
+	Sequence uint64
+}
+
+func (l *lastAd) code(c *coder) {
+	text(c, &l.Publisher)
+	c.cid(&l.Ad)
+	number(c, &l.Sequence)
+}
+
+// noteFurthest moves last's publisher to the end of the provider's list.
+func (p *provider) noteFurthest(last lastAd) {
+	if i := slices.IndexFunc(p.Furthest, func(l lastAd) bool { return l.Publisher == last.Publisher }); i >= 0 {
+		last.Sequence = max(last.Sequence, p.Furthest[i].Sequence)
+		p.Furthest = slices.Delete(p.Furthest, i, i+1)
+	}
+	p.Furthest = append(p.Furthest, last)
+}
+
+// overtaken reports whether some chain has gone past ad, and has then applied a later advertisement of its provider.
+func (s *state) overtaken(ad *Ad) bool {
+	p := s.provider(ad.Provider)
+	return s.rules().Version > thirdVersion && slices.ContainsFunc(p.Furthest, func(l lastAd) bool {
+		m, found := s.markOf(ad.CID, l.Publisher)
+		return found && m.Kind >= markRejected && m.holds(s.chain(l.Publisher)) && m.Sequence < l.Sequence
+	})
+}
+
+// noteSkip counts an advertisement that a chain skips. If it is missing itself, so are all between it and the cursor.
+func (ch *Chain) noteSkip(missing bool) {
+	ch.Skips++
+	if missing {
+		ch.Blind, ch.BlindStart = ch.Sequence+1, ch.BlindStart || !ch.Cursor.Defined() && !ch.Rejudging.Left.Defined()
+	}
+}
+
+// mayHaveHoles reports whether the chain may have applied an advertisement without all those before it, so that its rows end no other chain's walk.
+func (ch *Chain) mayHaveHoles() bool { return ch.Gaps || ch.Skips > 0 || ch.Rewound }

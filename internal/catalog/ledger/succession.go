@@ -1,0 +1,36 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+)
+
+// A provider's later publisher may remove what an earlier one added, or use its context IDs again. So chains that are read
+// from their start are read in the order in which they spoke: as the operator has named it, or else as it was before an erasure.
+
+// awaited returns why a publisher's chain must wait for an earlier one, or "".
+func (s *state) awaited(publisher peer.ID) string {
+	ch := s.chain(publisher)
+	if ch.Walked && !ch.Rewound || ch.Rejudging.Left.Defined() {
+		return ""
+	}
+	for _, id := range s.spokenFor(publisher) {
+		policy := s.policy(id)
+		order, named := policy.Succession, true
+		if len(order) == 0 {
+			order, named = s.provider(id).Succession, false
+		}
+		for _, earlier := range order[:max(slices.Index(order, publisher), 0)] {
+			other := s.chain(earlier)
+			switch {
+			case slices.Contains(policy.Revoked, earlier) || s.policy(earlier).Standing == Denied || policy.Standing == Denied:
+			case other.Walked && !s.followed(earlier), other.Walked && other.Drained > 0 && !other.Rewound:
+			case named || other.Waiting == "": // which may be a mirror that is gone
+				return fmt.Sprintf("its chain is read after that of %s, an earlier publisher of %s, unless the operator revokes that one", earlier, id)
+			}
+		}
+	}
+	return ""
+}

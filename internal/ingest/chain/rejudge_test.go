@@ -1,0 +1,291 @@
+package chain
+
+import (
+	"fmt"
+	"math"
+	"testing"
+
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
+)
+
+func (w *world) setStanding(id peer.ID, standing ledger.Standing) {
+	w.order(ledger.Order{Verb: ledger.SetStanding, Peer: id, Standing: standing})
+}
+
+// sharedChain returns a publisher that speaks for the providers a and b.
+func (w *world) sharedChain() (shared *source, a, b peer.ID) {
+	shared, a, b = w.publisher("shared"), peerID("a"), peerID("b")
+	w.allowPublisher(a, shared.id)
+	w.allowPublisher(b, shared.id)
+	return shared, a, b
+}
+
+func (s *source) fill(provider peer.ID, ads int) {
+	for range ads {
+		s.publishFor(provider, ledger.Ad{ContextID: []byte("filler"), Metadata: []byte("m")})
+	}
+	s.sync()
+	s.sweep()
+}
+
+func TestAllowingOneProviderRepeatsNothingOfAnother(t *testing.T) {
+	for _, forget := range []bool{false, true} {
+		w := newWorld(t)
+		w.forgetful(2)
+		shared, a, b := w.sharedChain()
+		shared.fill(a, 1)
+		shared.publishFor(b, shared.adding("site", "m", 1), "/dns4/old/tcp/1")
+		shared.publishFor(b, removing("site"), "/dns4/old/tcp/1")
+		shared.sync()
+		own := w.publisher("b")
+		own.follower.Published = func() index.Position { return math.MaxUint64 }
+		own.publishFor(b, own.adding("site", "m", 2), "/dns4/new/tcp/1")
+		own.sync()
+		own.fill(b, 1)
+		shared.fill(a, 10)
+
+		w.setStanding(a, ledger.Denied)
+		shared.publishFor(a, shared.adding("late", "m", 3))
+		shared.sync()
+		w.setStanding(a, ledger.Allowed)
+		w.wantState(ledger.Queued, shared.head)
+		if forget {
+			w.order(ledger.Order{Verb: ledger.Reset, Peer: a, Forget: true})
+		}
+		shared.sync()
+		w.wantFound(2, "site=m@/dns4/new/tcp/1")
+		w.wantFound(3, "late=m@")
+	}
+}
+
+func TestAllowingAProviderLeavesSkipsAsTheyWere(t *testing.T) {
+	w := newWorld(t)
+	shared, a, b := w.sharedChain()
+	shared.fill(a, 1)
+	w.skipMissing(shared.id)
+	shared.publishFor(a, shared.adding("lost", "m", 4))
+	lost := shared.head
+	w.failing[lost], w.failing[w.link([]int{1})] = fetch.ErrMissing, fetch.ErrMissing
+	shared.publishFor(a, shared.adding("skipped", "m", 1))
+	skipped := shared.head
+	w.setStanding(b, ledger.Denied)
+	shared.publishFor(b, shared.adding("late", "m", 2))
+	shared.sync()
+
+	delete(w.failing, w.link([]int{1}))
+	w.order(ledger.Order{Verb: ledger.SetOnMissing, Peer: shared.id, OnMissing: ledger.MissingWaits})
+	w.setStanding(b, ledger.Allowed)
+	shared.sync()
+	w.wantState(ledger.Skipped, lost, skipped)
+	w.wantFound(1)
+	w.wantFound(2, "late=m@")
+}
+
+func TestAnOldHeadDoesNotEndAChainsSecondReading(t *testing.T) {
+	w := newWorld(t)
+	shared, a, b := w.sharedChain()
+	w.setStanding(a, ledger.Denied)
+	shared.fill(a, 1)
+	old := shared.head
+	shared.publishFor(a, shared.adding("late", "m", 1))
+	shared.fill(b, 1)
+	newest := shared.head
+	w.setStanding(a, ledger.Allowed)
+	shared.head = old
+	shared.sync()
+	shared.head = newest
+	shared.sync()
+	w.wantFound(1, "late=m@")
+}
+
+func TestAChainGoesOnAfterAProviderWasAppliedLate(t *testing.T) {
+	for _, forget := range []bool{false, true} {
+		w := newWorld(t)
+		w.forgetful(2)
+		shared, a, b := w.sharedChain()
+		w.setStanding(b, ledger.Denied)
+		shared.publishFor(b, removing("old"))
+		shared.fill(b, 10)
+		shared.publishFor(a, shared.adding("a", "m", 1))
+		shared.sync()
+		w.setStanding(b, ledger.Allowed)
+		shared.sync()
+		if forget {
+			w.order(ledger.Order{Verb: ledger.Reset, Peer: b, Forget: true})
+			shared.sync()
+		}
+		w.sweep()
+		shared.publishFor(a, removing("a"))
+		shared.sync()
+		w.wantFound(1)
+	}
+}
+
+func TestTheRightToSignForAnExtendedProviderReachesItsChain(t *testing.T) {
+	w := newWorld(t)
+	shared, a, _ := w.sharedChain()
+	ad := listing(shared.adding("a", "m", 1), peerID("e"))
+	ad.ExtendedSigners = []peer.ID{a}
+	shared.publishFor(a, ad)
+	shared.sync()
+	w.wantState(ledger.Rejected, shared.head)
+	w.allowPublisher(peerID("e"), a)
+	shared.sync()
+	w.wantState(ledger.Acknowledged, shared.head)
+}
+
+func TestWhatWasPassedOverStaysSoForMirrorsAndReplays(t *testing.T) {
+	for _, lost := range []string{"entries", "advertisement", "start"} {
+		for _, by := range []string{"p", "mirror"} {
+			if lost == "start" && by == "mirror" {
+				continue // which cannot be told from a second publisher with a chain of its own
+			}
+			t.Run(lost+"/"+by, func(t *testing.T) {
+				w := newWorld(t)
+				p := w.publisher("p")
+				w.skipMissing(p.id)
+				if lost != "start" {
+					p.add("c", "m", 1)
+					p.sync()
+				}
+				second, third := p.add("c", "m", 2), p.add("other", "m", 3)
+				w.failing[map[bool]cid.Cid{true: w.link([]int{2}), false: third}[lost == "entries"]] = fetch.ErrMissing
+				p.remove("c")
+				p.sync()
+				clear(w.failing)
+
+				s := p
+				if by == "mirror" {
+					s = w.publisher(by)
+					w.allowPublisher(p.id, s.id)
+				}
+				s.head = second
+				_ = s.try()
+				w.wantFound(2)
+			})
+		}
+	}
+}
+
+func TestAMirrorsSkipEndsNoOtherWalk(t *testing.T) {
+	w := newWorld(t)
+	shared, a, b := w.sharedChain()
+	mirror := w.publisher("mirror")
+	w.allowPublisher(a, mirror.id)
+	w.skipMissing(mirror.id)
+	shared.publishFor(b, shared.adding("b", "m", 1))
+	shared.publishFor(a, shared.adding("1", "m", 2))
+	w.failing[shared.head] = fetch.ErrMissing
+	shared.publishFor(a, shared.adding("2", "m", 3))
+	mirror.head = shared.head
+	mirror.sync()
+	clear(w.failing)
+	shared.sync()
+	w.wantFound(1, "b=m@")
+}
+
+func TestALatePublisherReadsWhatWasErasedOnASharedChain(t *testing.T) {
+	w := newWorld(t)
+	shared, a, b := w.sharedChain()
+	shared.publishFor(a, shared.adding("a", "m", 1))
+	shared.fill(b, 1)
+	w.order(ledger.Order{Verb: ledger.Reset, Peer: a, Forget: true})
+	late := w.publisher("late")
+	w.allowPublisher(a, late.id)
+	late.head = shared.head
+	late.sync()
+	w.wantFound(1, "a=m@")
+}
+
+func TestPublishersAreReadInTheOrderInWhichTheySpoke(t *testing.T) {
+	for _, named := range []bool{true, false} {
+		w := newWorld(t)
+		p, earlier := w.publisher("p"), w.publisher("earlier")
+		w.allowPublisher(p.id, earlier.id)
+		earlier.publishFor(p.id, p.adding("gone", "m", 1))
+		earlier.publishFor(p.id, removing("site"))
+		p.remove("gone")
+		p.add("site", "m", 2)
+		if named {
+			w.order(ledger.Order{Verb: ledger.SetSuccession, Peer: p.id, Succession: []peer.ID{earlier.id, p.id}})
+		} else {
+			earlier.sync()
+			p.sync()
+			w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id, Forget: true})
+		}
+		wantText(t, fmt.Sprint(p.try()), "is read after")
+		earlier.sync()
+		p.sync()
+		w.wantFound(1)
+		w.wantFound(2, "site=m@")
+	}
+}
+
+func TestTheSweepLeavesAnotherPublishersWalkAlone(t *testing.T) {
+	w := newWorld(t)
+	w.forgetful(2)
+	p, second := w.publisher("p"), w.publisher("second")
+	w.allowPublisher(p.id, second.id)
+	for range 20 {
+		p.publish(ledger.Ad{ContextID: []byte("filler"), Metadata: []byte("m")})
+		second.publishFor(p.id, ledger.Ad{ContextID: []byte("second"), Metadata: []byte("m")})
+	}
+	p.sync()
+	if err := second.announce(); err != nil {
+		t.Fatal(err)
+	}
+	w.fault = func(cid.Cid) error {
+		if second.chain().Lag > 0 {
+			w.sweep()
+		}
+		return nil
+	}
+	if err := second.round(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAdvertisementsThatAreInForceKeepTheirStatus(t *testing.T) {
+	w := newWorld(t)
+	w.forgetful(2)
+	p := w.publisher("p")
+	p.add("a", "m", 1)
+	ads := []cid.Cid{
+		p.publish(listing(ledger.Ad{}, peerID("e"))),
+		p.publish(listing(ledger.Ad{ContextID: []byte("without entries")}, peerID("e"))),
+		p.publish(ledger.Ad{Addrs: []string{"/dns4/a/tcp/1"}}),
+	}
+	p.fill(p.id, 10)
+	w.wantState(ledger.Acknowledged, ads...)
+}
+
+func TestOnlyAProvidersOwnPublishersSetAStatus(t *testing.T) {
+	w := newWorld(t)
+	p, mirror, stranger := w.publisher("p"), w.publisher("mirror"), w.publisher("stranger")
+	w.allowPublisher(p.id, mirror.id)
+	p.add("first", "m", 1)
+	rejected := p.publish(ledger.Ad{ContextID: []byte("a"), Remove: true, Signer: stranger.id})
+	mirror.head, mirror.lacks = rejected, w.link([]int{1})
+	_ = mirror.try()
+	skipped := p.add("b", "m", 2)
+	w.failing[w.link([]int{2})] = fetch.ErrMissing
+	w.skipMissing(p.id)
+	p.sync()
+	stranger.head, stranger.down = skipped, true
+	_ = stranger.try()
+	w.wantState(ledger.Rejected, rejected)
+	w.wantState(ledger.Skipped, skipped)
+
+	t.Log("nor does a stranger's rejection hide a wait")
+	waiting := p.add("c", "m", 3)
+	w.failing[w.link([]int{3})] = fetch.ErrUnreachable
+	_ = p.try()
+	stranger.head, stranger.down = waiting, false
+	_ = stranger.try()
+	w.wantState(ledger.Waiting, waiting)
+}
