@@ -25,7 +25,7 @@ func (l *leader) onBackup(from caller, body []byte) {
 				l.refuse(from, err.Error())
 				return
 			}
-			l.reply(from, control.Done, append(codec.AppendBytes(nil, next), pairs...))
+			l.reply(from, control.Done, append(codec.AppendBytes(codec.AppendUint(nil, l.epoch), next), pairs...))
 		})
 	}
 	switch {

@@ -134,14 +134,18 @@ func (c *Client) Administer(order Order, done func(string, error)) {
 }
 
 // A BackupPage is a part of the catalog's table. Next is where the following one starts, or nil.
-type BackupPage struct{ Next, Pairs []byte }
+type BackupPage struct {
+	// Epoch is that of the leader that served it.
+	Epoch       uint64
+	Next, Pairs []byte
+}
 
 // Backup reads the page that starts at first, which is nil at the outset. Pages
-// with one id come from one state. It needs the admin credential.
+// with one id and one Epoch come from one state. It needs the admin credential.
 func (c *Client) Backup(id uint64, first []byte, done func(BackupPage, error)) {
 	c.call(Backup, codec.AppendBytes(codec.AppendUint(nil, id), first), func(body []byte, err error) {
 		r := codec.NewReader(body)
-		page := BackupPage{r.Bytes(), r.Rest()}
+		page := BackupPage{r.Uint64(), r.Bytes(), r.Rest()}
 		done(page, cmp.Or(err, r.Err()))
 	})
 }

@@ -28,8 +28,19 @@ type pageReader = func(first []byte) (pairs, next []byte, err error)
 // pages returns a reader of one state of the running catalog.
 func pages(ctx context.Context, client *control.Client) pageReader {
 	id := rand.Uint64()
+	return fromOneLeader(func(first []byte) (control.BackupPage, error) {
+		return ledger.Promise(func(done func(control.BackupPage, error)) { client.Backup(id, first, done) })(ctx)
+	})
+}
+
+// fromOneLeader fails if the lead changes. A first page that was asked for twice may have fixed a state at each leader.
+func fromOneLeader(fetch func(first []byte) (control.BackupPage, error)) pageReader {
+	var epoch uint64
 	return func(first []byte) (pairs, next []byte, err error) {
-		page, err := ledger.Promise(func(done func(control.BackupPage, error)) { client.Backup(id, first, done) })(ctx)
+		page, err := fetch(first)
+		if epoch = cmp.Or(epoch, page.Epoch); err == nil && page.Epoch != epoch {
+			err = errors.New("the catalog's leader has changed meanwhile; start again")
+		}
 		return page.Pairs, page.Next, err
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/platform/codec"
+	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
 // catalogAt serves a table that has only a vintage.
@@ -84,6 +85,14 @@ func TestBackupOfAnEmptyTableIsNotRestored(t *testing.T) {
 		t.Fatal(err)
 	}
 	if err := Restore(vfs.NewMem(), "catalog", bytes.NewReader(backup), true, nil); err == nil || !strings.Contains(err.Error(), "empty catalog") {
+		t.Fatal(err)
+	}
+}
+
+func TestPagesOfTwoLeadersMakeNoBackup(t *testing.T) {
+	served := []control.BackupPage{{Epoch: 1, Next: []byte("k")}, {Epoch: 3}}
+	err := backupTo(filepath.Join(t.TempDir(), "backup"), fromOneLeader(func(first []byte) (control.BackupPage, error) { return served[len(first)], nil }))
+	if err == nil || !strings.Contains(err.Error(), "leader has changed") {
 		t.Fatal(err)
 	}
 }
