@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
@@ -95,9 +96,28 @@ func (c *Client) openLarge(callers []*call, found candidates) {
 		found.opened = map[string][]Record{}
 	}
 	for _, l := range callers {
-		c.largeOpeners <- struct{}{}
+		if err := c.awaitOpener(l.deadline); err != nil {
+			l.finish(nil, err)
+			continue
+		}
 		l.open(&found, &entries)
 		<-c.largeOpeners
+	}
+}
+
+// awaitOpener takes a place in largeOpeners, unless the deadline passes or the client is closed first.
+func (c *Client) awaitOpener(deadline time.Time) error {
+	left := time.Until(deadline)
+	if left <= 0 {
+		return errUnopened
+	}
+	select {
+	case c.largeOpeners <- struct{}{}:
+		return nil
+	case <-time.After(left):
+		return errUnopened
+	case <-c.life.Done():
+		return ErrClosed
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
@@ -29,15 +28,13 @@ func (c *Client) admit(url, mark string) error {
 		return nil
 	}
 	c.mu.Lock()
-	defer c.mu.Unlock()
 	for i := range c.given {
 		if c.given[i] == url && mark != "" {
 			c.clusters[i] = mark
 		}
 	}
-	if time.Since(c.refreshedAt()) >= refreshEvery {
-		c.refresh(c.given)
-	}
+	c.mu.Unlock()
+	c.askGivenURLs()
 	return fmt.Errorf("%w: %s answered for another index", ErrUnavailable, url)
 }
 

@@ -33,6 +33,8 @@ var (
 
 var errUnanswered = fmt.Errorf("%w: the response ended early", ErrUnavailable)
 
+var errUnopened = fmt.Errorf("%w: this client has more large answers than it can open in time", ErrOverloaded)
+
 // errTooLargeToRelay is ErrTooLarge, with the lower limits that a relay's readers have.
 var errTooLargeToRelay = fmt.Errorf("%w, or the budget of a relayed lookup: ask for fewer candidates, or get a newer pin if the index has grown", ErrTooLarge)
 

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 )
 
 func TestLookupsThatShareALargeAnswerEachGetTheirOwnRecords(t *testing.T) {
@@ -62,6 +63,23 @@ func TestGatheredLookupsShareOneRequest(t *testing.T) {
 		flush()
 		if lookups.Wait(); len(x.take()) != 1 {
 			t.Error("they took more")
+		}
+	})
+}
+
+func TestALargeAnswerWaitsToBeOpenedOnlyUntilTheTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		x := newFakeIndex(t)
+		c := x.client(0, Options{Candidates: stored})
+		x.wantTruth(c, 0)
+		for range cap(c.largeOpeners) {
+			c.largeOpeners <- struct{}{}
+		}
+		freed := time.AfterFunc(time.Minute, func() { <-c.largeOpeners })
+		defer freed.Stop()
+		start := time.Now()
+		if _, err := c.Find(t.Context(), hash(1)); !errors.Is(err, ErrOverloaded) || time.Since(start) != DefaultTimeout {
+			t.Errorf("after %v: %v", time.Since(start), err)
 		}
 	})
 }

@@ -38,7 +38,8 @@ func (c *Client) newTable(layout lookup.Layout) *route.Table[lookup.Query] {
 	c.direct = c.direct || slices.ContainsFunc(c.given, func(u string) bool { return slices.Contains(urls, u) })
 	old := c.router.Table()
 	fresh := c.streams.NewFresh(c.given[rand.IntN(len(c.given))])
-	if !c.direct || c.options.OnlyGivenURLs || slices.ContainsFunc(urls, c.unfit) {
+	balanced := len(urls) > 1 && len(slices.Compact(slices.Clone(urls))) == 1 // all have their balancer's URL
+	if !c.direct || balanced || c.options.OnlyGivenURLs || slices.ContainsFunc(urls, c.unfit) {
 		if old != nil && len(old.Forwarders) == 0 {
 			return old
 		}
@@ -101,6 +102,15 @@ func (c *Client) learn(h lookup.Header, from string, now time.Time) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.refresh([]string{from})
+	}
+}
+
+// askGivenURLs refreshes the layout, unless that has just been done.
+func (c *Client) askGivenURLs() {
+	if time.Since(c.refreshedAt()) >= refreshEvery {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.refresh(c.given)
 	}
 }
 

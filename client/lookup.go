@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -112,8 +113,10 @@ func (l *call) tooLarge() {
 
 // Fail implements route.Caller.
 func (l *call) Fail(err error) {
-	if l.client.life.Err() != nil {
+	if c := l.client; c.life.Err() != nil {
 		err = ErrClosed
+	} else if c.relay == nil && errors.Is(err, ErrUnavailable) {
+		c.askGivenURLs() // the layout may name only servers that have gone
 	}
 	l.finish(nil, err)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -12,10 +13,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
+	"github.com/hushdex/hushdex/internal/proto/replication"
 	"github.com/hushdex/hushdex/internal/tools/status"
 )
 
@@ -35,6 +38,11 @@ func init() {
 				cluster, err := awaitKeys(ctx, catalog)
 				if err != nil {
 					return err
+				}
+				if order.RetireKeys {
+					if cluster, err = awaitFronts(ctx, catalog, cluster.Published); err != nil {
+						return err
+					}
 				}
 				pin, err := status.Pin(ctx, cluster)
 				if err != nil {
@@ -97,6 +105,24 @@ func awaitKeys(ctx context.Context, catalog *control.Client) (control.Status, er
 		case <-ctx.Done():
 			return cluster, errors.New("stopped waiting; the change goes on")
 		case <-poll.C:
+		}
+	}
+}
+
+// awaitFronts returns once no front or spare opens requests with the keys from before a published position. One
+// that the catalog hears must have reached it. Any other is ready for a lease at most, with an old map.
+func awaitFronts(ctx context.Context, catalog *control.Client, published index.Position) (control.Status, error) {
+	lags := func(f control.FrontStatus) bool {
+		return f.Position < published && f.State != string(replication.FrontCatchingUp)
+	}
+	for wait := replication.Lease + replication.RenewPeriod; ; wait = 100 * time.Millisecond {
+		select {
+		case <-ctx.Done():
+			return control.Status{}, errors.New("stopped waiting for the fronts, of which some may still take the old keys")
+		case <-time.After(wait):
+		}
+		if cluster, err := ledger.Promise(catalog.Status)(ctx); err == nil && !slices.ContainsFunc(cluster.Fronts, lags) {
+			return cluster, nil
 		}
 	}
 }

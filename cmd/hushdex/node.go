@@ -113,6 +113,7 @@ func runNode(ctx context.Context, common *process.Flags, cache cacheSize, zone s
 		p.Loop.Post(shards.Resign)
 		awaitUnlisted(ctx, shards)
 		time.Sleep(resignGrace)
+		server.Drain(ctx)
 	}})
 	server.Close()
 	p.Queue.Close()

@@ -255,7 +255,7 @@ func (x *exchange) settle(p *admission.Pass, sc *serve.Scratch, r *result) {
 		}
 	}
 	r.Bucket = nil
-	if r.Status == lookup.OverBudget && (r.budget > serve.LargeAt || x.sealed && x.Queries[r.ID].Wide(x.server.keys())) {
+	if r.Status == lookup.OverBudget && (r.budget > serve.LargeAt || x.budgeted(r.ID) && !x.onlySpansShards(r.ID)) {
 		r.Status = lookup.TooLarge
 	}
 	if r.Status == lookup.OverBudget && (!x.conn.Peer() || x.Queries[r.ID].Large) {
@@ -267,6 +267,15 @@ func (x *exchange) settle(p *admission.Pass, sc *serve.Scratch, r *result) {
 	if x.out.refuse(p, x, r); r.Status != lookup.Later {
 		x.count(p)
 	}
+}
+
+// budgeted reports whether a lookup may read only serve.LargeAt entries. All who use a relay draw on its one share.
+func (x *exchange) budgeted(id int) bool { return x.sealed && x.Queries[id].Wide(x.server.keys()) }
+
+// onlySpansShards reports whether a lookup would be of the usual size if one shard held it all.
+func (x *exchange) onlySpansShards(id int) bool {
+	q := &x.Queries[id]
+	return !x.place.within(q.Query) && q.ExpectedKeys(x.server.keys()) <= serve.LargeAt/2
 }
 
 func (x *exchange) count(p *admission.Pass) {

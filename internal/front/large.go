@@ -129,7 +129,7 @@ func (l *largeLookups) Finish(*admission.Pass) {
 func (x *exchange) resolve(sc *serve.Scratch, id int, deadline time.Time) (r result, cost time.Duration) {
 	q := x.Queries[id]
 	if !x.place.within(q.Query) {
-		return x.gather(sc, q.Query, deadline)
+		return x.gather(sc, q.Query, x.budgeted(id), deadline)
 	}
 	r.Status = lookup.Unavailable
 	if x.place.owns(q.Key.Slot()) {
@@ -145,10 +145,10 @@ func (x *exchange) resolve(sc *serve.Scratch, id int, deadline time.Time) (r res
 const partsAtOnce = 16
 
 // gather answers a lookup that spans shards, with whole records. Every part must succeed, because only the reader knows which part it needs.
-func (x *exchange) gather(sc *serve.Scratch, q lookup.Query, deadline time.Time) (_ result, cost time.Duration) {
+func (x *exchange) gather(sc *serve.Scratch, q lookup.Query, budgeted bool, deadline time.Time) (_ result, cost time.Duration) {
 	var w lookup.BucketWriter
 	w.Begin(nil, int(q.Bits))
-	status, why := lookup.OK, unstated
+	status, why, count := lookup.OK, unstated, 0
 	add := func(r result) {
 		if r.Status > status {
 			status, why = r.Status, r.cause
@@ -160,7 +160,8 @@ func (x *exchange) gather(sc *serve.Scratch, q lookup.Query, deadline time.Time)
 				e.Context, e.Provider = bytes.Clone(e.Context), bytes.Clone(e.Provider) // which w needs until its end
 				w.Add(&e)
 			}
-			if status = serve.StatusOf(err); w.Len() > lookup.MaxBucketSize {
+			count += len(entries)
+			if status = serve.StatusOf(err); w.Len() > lookup.MaxBucketSize || budgeted && count > serve.LargeAt {
 				status = lookup.TooLarge
 			}
 		}

@@ -22,7 +22,8 @@ func (s *Server) keys() uint64 {
 
 func (s *Server) layout() response {
 	p := s.place()
-	if p == nil {
+	// A front that is not ready may have an old list of fronts, or only itself.
+	if p == nil || s.replica.IsFront() && s.replica.Ready() != nil {
 		return refusals[lookup.Unavailable]
 	}
 	layout := lookup.NewLayout(p.Map, s.keys())

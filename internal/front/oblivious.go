@@ -21,9 +21,10 @@ var (
 	replayed = failure(http.StatusConflict, "This request has been opened before. Seal every try anew.")
 )
 
-// keyring returns nil until there is a shard map.
+// keyring returns nil unless the process is ready. Otherwise it may have missed a change
+// of keys, and its refusals would be sealed, where no relay or balancer can act on them.
 func (s *Server) keyring() *ohttp.Keyring {
-	if p := s.place(); p != nil {
+	if p := s.place(); p != nil && s.replica.Ready() == nil {
 		return p.keyring()
 	}
 	return nil

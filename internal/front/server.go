@@ -76,6 +76,9 @@ type Server struct {
 	placing sync.Mutex
 	// catchingUp is set in a front that is not ready.
 	catchingUp atomic.Bool
+	// unfit is set in a process that has not been ready for unfitAfter, and in a front that has never been.
+	unfit      atomic.Bool
+	stockDrain stockDrain
 	// open counts the lookups of the requests that are under way.
 	open atomic.Int64
 
@@ -92,6 +95,7 @@ func New(c Config) *Server {
 	s.metrics = newMetrics(c.Metrics, s)
 	s.forwarder = newForwarder(s, c.Dial, c.TLS)
 	s.catchingUp.Store(c.Replica.IsFront())
+	s.unfit.Store(c.Replica.IsFront() && c.Replica.Ready() != nil)
 	var life context.Context
 	life, s.stop = context.WithCancel(context.Background())
 	vitals := newVitals(s, c.Metrics, c.Report)
@@ -102,20 +106,28 @@ func New(c Config) *Server {
 // upkeepEvery is out of step with the 100 ms of a CPU quota, so that its ticks are a fair sample of the process's time.
 const upkeepEvery = 97 * time.Millisecond
 
+// unfitAfter outlasts most elections, during which all readers would otherwise lose their streams at once.
+const unfitAfter = time.Second
+
 // upkeep moves the baseline on, and keeps the key estimate fresh in a process that cannot make its own, so that no reader
 // waits for one. It asks one group only: when many nodes are in trouble at once, they must not all connect to each other.
 func (s *Server) upkeep(life context.Context, vitals *vitals) {
 	ticker := time.NewTicker(upkeepEvery)
 	defer ticker.Stop()
 	f, slot := s.forwarder, index.Slot(rand.IntN(index.Slots))
-	for tick := 0; ; tick++ {
+	for tick, readyAt := 0, time.Now(); ; tick++ {
 		select {
 		case <-life.Done():
 			return
 		case due := <-ticker.C:
 			vitals.tick(due, time.Now())
 		}
-		catchingUp := s.replica.IsFront() && s.replica.Ready() != nil
+		ready := s.replica.Ready() == nil
+		if ready {
+			readyAt = time.Now()
+		}
+		s.unfit.Store(!ready && (s.unfit.Load() || time.Since(readyAt) > unfitAfter))
+		catchingUp := s.replica.IsFront() && !ready
 		if own := s.replica.Records(); own != nil {
 			f.baseline.advance(own.Held(), s.catchingUp.Load())
 			own.Release()

@@ -99,6 +99,10 @@ func (s *Server) stock(r *web.Request) {
 		reject(r, notIPNI)
 		return
 	}
+	if !s.stockDrain.admit(q.ByAlias, r.Arrived) {
+		reject(r, refusals[lookup.Unavailable])
+		return
+	}
 	x := s.newExchange(r.Conn, r.Reader, r.Arrived, 1)
 	// The stock reader would take the refusal of its request for metadata for a removal.
 	x.Queries[0], x.Patient, x.out, l.response = q, q.ByAlias, l, r.Response

@@ -22,6 +22,12 @@ func (c streamCarrier) carry(frame []byte, _, _ bool, _ lookup.Status) { c.Send(
 // stream serves protocol 3 until the connection ends.
 func (s *Server) stream(r *web.Request) {
 	conn, reader := r.Conn, r.Reader
+	// A balancer does not move a stream, so one that only refuses would keep its reader for good.
+	turnsAway := func() bool { return !conn.Peer() && s.unfit.Load() && s.replica.Ready() != nil }
+	if turnsAway() {
+		refusals[lookup.Unavailable].send(r.Response)
+		return
+	}
 	s.place()
 	cluster, header := s.identity().cluster, http.Header{}
 	if cluster != "" {
@@ -40,7 +46,7 @@ func (s *Server) stream(r *web.Request) {
 	var public lookup.Request
 	var inner forward.Request
 	for arrived, ok := in.Receive(&message); ok; arrived, ok = in.Receive(&message) {
-		if s.place(); s.identity().cluster != cluster {
+		if s.place(); s.identity().cluster != cluster || turnsAway() {
 			return // the asker opens another, and learns whose answers those are
 		}
 		firstID, request, err := lookup.CutStreamRequest(message.Bytes())

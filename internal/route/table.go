@@ -87,17 +87,35 @@ func (r *Router[Q]) chooseKept(c *Call[Q], now time.Duration) (best *Target[Q]) 
 		consider(replicas[(first+i*step)%len(replicas)])
 	}
 	inReach := func(t *Target[Q]) bool { return !t.lost(now) && now >= t.shunnedUntil }
-	if c.refused || (best != nil || c.open > 0) && slices.ContainsFunc(replicas, inReach) {
+	// A target that says it is behind may be a front that is cut off, which speaks only for itself.
+	sound := func(t try[Q]) bool { return now >= t.target.shunnedUntil }
+	if c.refused && (shed || len(r.table.Forwarders) == 0 || slices.ContainsFunc(c.tries[:c.tried], sound)) ||
+		(best != nil || c.open > 0) && slices.ContainsFunc(replicas, inReach) {
 		return best
+	}
+	next := r.table.Groups[(group+1)%len(r.table.Groups)]
+	// Neighbours often fail together, and fronts are in several groups. If the next has had a failure too, the last try is a forwarder's.
+	if c.tried >= maxTries-1 && slices.ContainsFunc(next, func(t *Target[Q]) bool { return t.failedLast() || c.tryAt(t) != nil }) {
+		kept := best
+		best = nil
+		for _, t := range r.table.Forwarders {
+			if !t.failedLast() && !t.lost(now) {
+				consider(t)
+			}
+		}
+		if best != nil {
+			return best
+		}
+		best = kept
 	}
 	// This asker may be cut off from the group, or have an old table. If any target were asked
 	// to forward, a cluster in which many are slow would connect each to every other.
 	if len(r.table.Forwarders) > 0 {
-		for _, t := range slices.Concat(r.table.Groups[(group+1)%len(r.table.Groups)], r.table.Forwarders) {
+		for _, t := range slices.Concat(next, r.table.Forwarders) {
 			consider(t)
 		}
 	}
-	if best == nil && c.open == 0 {
+	if best == nil && c.open == 0 && !c.refused {
 		return replicas[first] // by a new connection, which a load balancer may give to another server
 	}
 	return best

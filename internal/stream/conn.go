@@ -35,8 +35,8 @@ type conn[Q comparable, K any] struct {
 	// arrived is when the last bytes came, and heard is set by any.
 	arrived time.Time
 	heard   atomic.Bool
-	// fruitful is set by the first frame.
-	fruitful bool
+	// fruitful is set by the first frame, and unready if the opening was refused with 503.
+	fruitful, unready bool
 
 	// The rest needs the link's mu. A query's ID is its request's key in flights, plus its place.
 	flights  map[int]flight[Q, K]

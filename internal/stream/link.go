@@ -29,6 +29,8 @@ const (
 	// for each try that connects and never brings a frame, as where something in between takes no streams.
 	redialAfter    = 20 * time.Millisecond
 	maxRedialAfter = time.Minute
+	// maxUnreadyTries stops that at about a second for a target that is not ready, which may soon be.
+	maxUnreadyTries = 3
 )
 
 var errNoStream = fmt.Errorf("%w: no connection", route.ErrUnavailable)
@@ -212,6 +214,9 @@ func (l *link[Q, K]) noteEnd(c *conn[Q, K]) {
 	if c.socket != nil && l.pool.config.Fallback {
 		l.fruitless++
 	}
+	if c.unready {
+		l.fruitless = min(l.fruitless, maxUnreadyTries)
+	}
 	l.redialAt = time.Now().Add(min(redialAfter<<min(2*l.fruitless, 16), maxRedialAfter))
 }
 
@@ -260,6 +265,7 @@ func (l *link[Q, K]) dial() (*conn[Q, K], error) {
 	ws, response, err := dialer.DialContext(ctx, "ws"+l.target.Addr[len("http"):]+lookup.StreamPath, http.Header{"User-Agent": {""}})
 	if response != nil {
 		response.Body.Close()
+		c.unready = response.StatusCode == http.StatusServiceUnavailable
 	}
 	if err == nil {
 		ws.SetReadLimit(lookup.MaxFrameSize + 2*lookup.StreamOverhead)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync/atomic"
@@ -26,6 +27,11 @@ type frontRole struct {
 	// caughtUp is the disk that has done so.
 	caughtUp atomic.Pointer[disk]
 	stopping bool
+	// answering is the node that last answered a probe, at a lease's length before reachedUntil. probed counts the probes since.
+	answering    loop.Addr
+	reachedUntil atomic.Int64
+	probed       int
+	probeAt      time.Duration
 }
 
 // knownFronts is the last list that any leader sent.
@@ -67,8 +73,8 @@ func (r *Replica) onFrontList(m replication.FrontList) {
 // sendReport sends the leader a node's report, or a front's.
 func (r *Replica) sendReport(m replication.Report) {
 	m.Fronts = r.fronts.digest
-	if r.contact.leader == "" && len(r.disk.note.owned) == 0 {
-		r.probeNode()
+	if r.cfg.Front || r.contact.leader == "" && len(r.disk.note.owned) == 0 {
+		r.probeNodes()
 	}
 	if !r.cfg.Front {
 		r.sendToLeader(m)
@@ -81,8 +87,10 @@ func (r *Replica) sendReport(m replication.Report) {
 	state := replication.FrontCatchingUp
 	if r.front.stopping {
 		state = replication.FrontStopping
-	} else if r.front.caughtUp.Load() == r.disk && !r.disk.unfit() {
-		state = replication.FrontServing
+	} else if r.front.caughtUp.Load() == r.disk && !r.disk.unfit() && r.front.answering != "" {
+		if state = replication.FrontServing; !r.reachesNode() {
+			state, m.Trouble = replication.FrontCutOff, cmp.Or(m.Trouble, errNoNode.Error())
+		}
 	}
 	r.sendToLeader(replication.FrontReport{Report: m, State: state})
 }
@@ -109,23 +117,56 @@ func (r *Replica) noteCaughtUp() {
 	}
 }
 
-// probeNode finds out whether it is the catalog that is away, or this process that is cut off.
-func (r *Replica) probeNode() {
-	if m := r.disk.note.Map; m != nil {
-		nodes := m.Groups[r.env.Rand().IntN(len(m.Groups))].Nodes
-		r.send(loop.Addr(nodes[r.env.Rand().IntN(len(nodes))].Mesh), loop.Control, replication.ReadyProbe{Cluster: r.cluster})
+// probeWidth is how many more nodes are probed while the one that answered last does not.
+const probeWidth = 6
+
+// probeNodes finds out whether a node that is ready is within reach. Without
+// the catalog, that tells whether it is away or this process is cut off.
+func (r *Replica) probeNodes() {
+	f, m, now := &r.front, r.disk.note.Map, r.env.Now()
+	if m == nil || now < f.probeAt {
+		return
+	}
+	f.probeAt = now + replication.RenewPeriod/2
+	probe := replication.ReadyProbe{Cluster: r.cluster}
+	if f.answering != "" {
+		r.send(f.answering, loop.Control, probe)
+	}
+	if f.probed++; f.probed == 1 && f.answering != "" {
+		return
+	}
+	var nodes []index.Node
+	for _, g := range m.Groups {
+		nodes = append(nodes, g.Nodes...)
+	}
+	for _, i := range r.env.Rand().Perm(len(nodes))[:min(len(nodes), probeWidth)] {
+		r.send(loop.Addr(nodes[i].Mesh), loop.Control, probe)
 	}
 }
 
 func (r *Replica) onReadyProbe(from loop.Addr, m replication.ReadyProbe) {
-	switch {
-	case m.Cluster != r.cluster:
+	f, own := &r.front, r.disk.note.Map
+	switch until := int64(r.env.Now() + replication.Lease); {
+	case m.Cluster != r.cluster || own == nil:
 	case m.Reply:
-		r.nodeHeardUntil.Store(int64(r.env.Now() + replication.Lease))
+		// A node stands in for the catalog only while it has no newer shards or keys, which only the catalog passes on.
+		if m.MapVersion <= own.Version {
+			r.nodeHeardUntil.Store(until)
+		}
+		reached := r.reachesNode()
+		f.reachedUntil.Store(until)
+		if f.answering, f.probed = from, 0; r.cfg.Front && !reached {
+			r.report(replication.RequestNotice)
+		}
 	case len(r.disk.note.owned) > 0 && r.Ready() == nil:
-		r.send(from, loop.Control, replication.ReadyProbe{Cluster: r.cluster, Reply: true})
+		r.send(from, loop.Control, replication.ReadyProbe{Cluster: r.cluster, Reply: true, MapVersion: own.Version})
 	}
 }
+
+var errNoNode = errors.New("this front reaches no node that is ready")
+
+// reachesNode reports whether one that is ready has answered lately. Any goroutine may call it.
+func (r *Replica) reachesNode() bool { return r.env.Now() < time.Duration(r.front.reachedUntil.Load()) }
 
 // inTouch reports whether the catalog or a node that is ready has been heard lately. Any goroutine may call it.
 func (r *Replica) inTouch(catalogHeardUntil time.Duration) bool {
@@ -134,10 +175,13 @@ func (r *Replica) inTouch(catalogHeardUntil time.Duration) bool {
 
 func (r *Replica) frontReady(at snapshot) error {
 	if !r.inTouch(at.heardUntil) {
-		return errors.New("this front reaches neither the catalog nor a node that is ready")
+		return errors.New("this front reaches neither the catalog nor a node that is ready and has the same shard map")
 	}
 	if at.disk == nil || at.disk != r.front.caughtUp.Load() {
 		return errors.New("this front is catching up")
+	}
+	if !r.reachesNode() {
+		return errNoNode
 	}
 	return nil
 }

@@ -189,7 +189,7 @@ func (v *Reading) Fetch(fetches []*store.Fetch, done func([]*store.Fetch)) {
 	v.at.view.Fetch(fetches, done)
 }
 
-// Alias returns the visible context that has this alias. It fails as Scan does.
+// Alias returns the visible context that has this alias, or had it until just now. It fails as Scan does.
 func (v *Reading) Alias(alias []byte, fetch *store.Fetch) (c index.Context, found bool, err error) {
 	if len(v.at.Held) == 0 { // the records may be only partly copied
 		return c, false, ErrNotHeld
@@ -205,6 +205,9 @@ func (v *Reading) Alias(alias []byte, fetch *store.Fetch) (c index.Context, foun
 		if d.aliases[string(alias)] || found && d.touchRecords(c.Generation, c.Provider) {
 			return c, false, v.doubt
 		}
+	}
+	if !found {
+		c, found = v.replica.removed.find(alias, v.replica.env.Now())
 	}
 	return c, found && !v.hidden(c.Provider), nil
 }

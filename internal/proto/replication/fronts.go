@@ -21,6 +21,7 @@ type FrontState string
 const (
 	FrontCatchingUp FrontState = "catching up"
 	FrontServing    FrontState = "serving"
+	FrontCutOff     FrontState = "cut off"
 	FrontStopping   FrontState = "stopping"
 )
 
@@ -66,15 +67,18 @@ func readFrontList(r *codec.Reader) Message {
 	return FrontList{codec.Uint[ClusterID](r), codec.List(r, index.ReadNode), codec.List(r, index.ReadNode)}
 }
 
-// A ReadyProbe comes from a front or a spare that does not hear from the catalog. A node of
-// its cluster that answers for its shards sends it back with Reply set.
+// A ReadyProbe comes from a front, or from a spare that does not hear from the catalog. A node of
+// its cluster that answers for its shards sends it back with Reply set, and the version of its shard map.
 type ReadyProbe struct {
-	Cluster ClusterID
-	Reply   bool
+	Cluster    ClusterID
+	Reply      bool
+	MapVersion uint64
 }
 
 func (m ReadyProbe) append(dst []byte) []byte {
-	return codec.AppendBool(codec.AppendUint(append(dst, kindReadyProbe), m.Cluster), m.Reply)
+	return codec.AppendUint(codec.AppendBool(codec.AppendUint(append(dst, kindReadyProbe), m.Cluster), m.Reply), m.MapVersion)
 }
 
-func readReadyProbe(r *codec.Reader) Message { return ReadyProbe{codec.Uint[ClusterID](r), r.Bool()} }
+func readReadyProbe(r *codec.Reader) Message {
+	return ReadyProbe{codec.Uint[ClusterID](r), r.Bool(), codec.Uint[uint64](r)}
+}

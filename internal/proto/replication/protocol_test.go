@@ -48,7 +48,7 @@ var (
 		Decline{1},
 		FrontReport{Report{Node: someNode, Serial: 1}, FrontServing},
 		FrontList{1, []index.Node{someNode}, []index.Node{someNode}},
-		ReadyProbe{1, true},
+		ReadyProbe{1, true, 2},
 		PeerRequest{1, 2, -3, []string{"a", "b"}},
 		PeerGrant{PeerRequest{1, 2, 3, []string{"a"}}, "a", 3, Pair{6, "b"}, 2, 4, 5},
 	}

@@ -1,0 +1,35 @@
+package client
+
+import (
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/proto/lookup"
+)
+
+func TestAFailedLookupBringsTheLayoutFromTheGivenURLs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		x := newFakeIndex(t)
+		c := x.client(0, Options{})
+		x.wantTruth(c, 0)
+		x.mu.Lock()
+		x.layout.Groups = [][]string{{x.urls[3]}}
+		x.respond = func(w http.ResponseWriter, _ *http.Request, node int, queries []lookup.Query) {
+			if node == 3 {
+				x.send(w, honest(queries))
+			} else {
+				w.Header().Set("Content-Type", "text/plain")
+				w.WriteHeader(http.StatusServiceUnavailable)
+			}
+		}
+		x.mu.Unlock()
+		time.Sleep(2 * refreshEvery)
+		if _, err := c.Find(t.Context(), hash(1)); err == nil {
+			t.Fatal("it knew of the new server")
+		}
+		time.Sleep(refreshEvery)
+		x.wantTruth(c, 1)
+	})
+}

@@ -1,0 +1,90 @@
+package replica
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/node/store"
+)
+
+const (
+	// keepRemovedFor outlasts a lookup by IPNI's own reader.
+	keepRemovedFor = 10 * time.Second
+	// maxRemovedBytes bounds the contexts that are kept, each of which counts removedOverhead more.
+	maxRemovedBytes, removedOverhead = 32 << 20, 256
+	// maxRemovedReads bounds what one write reads from the store for this, since lookups in doubt wait for it.
+	maxRemovedReads = 1024
+)
+
+// removedContexts keeps contexts for a while after their removal, by alias. IPNI's own reader asks for each context's metadata
+// after it has the entries, and leaves out any that has gone: content that moved between contexts would be nobody's.
+type removedContexts struct {
+	mu      sync.Mutex
+	byAlias map[string]*removedContext
+	// queue has the oldest first.
+	queue []*removedContext
+	bytes int
+}
+
+type removedContext struct {
+	index.Context
+	until time.Duration
+}
+
+func (c *removedContext) size() int { return len(c.Alias) + len(c.Sealed) + removedOverhead }
+
+// note keeps the contexts that some changes are about to remove from a view. One that cannot be read could not be served either.
+func (rc *removedContexts) note(view store.View, changes []index.Change, now time.Duration) {
+	rc.add(nil, now)
+	if !slices.ContainsFunc(changes, func(c index.Change) bool { return len(c.Removed) > 0 }) {
+		return
+	}
+	written, reads := map[index.Generation]*index.Context{}, 0
+	for _, change := range changes {
+		for i := range change.Contexts {
+			written[change.Contexts[i].Generation] = &change.Contexts[i]
+		}
+		for _, g := range change.Removed {
+			if c := written[g]; c != nil {
+				rc.add(c, now)
+			} else if reads++; reads <= maxRemovedReads {
+				if next, err := view.Contexts(g-1, 1); err == nil && len(next) == 1 && next[0].Generation == g {
+					rc.add(&next[0], now)
+				}
+			}
+		}
+	}
+}
+
+// add copies a context, which may be nil, and forgets those that are too old or too many.
+func (rc *removedContexts) add(c *index.Context, now time.Duration) {
+	rc.mu.Lock()
+	defer rc.mu.Unlock()
+	if c != nil && len(c.Alias) > 0 {
+		kept := &removedContext{*c, now + keepRemovedFor}
+		kept.Alias, kept.Sealed = bytes.Clone(c.Alias), bytes.Clone(c.Sealed)
+		if rc.byAlias == nil {
+			rc.byAlias = map[string]*removedContext{}
+		}
+		rc.byAlias[string(c.Alias)], rc.queue, rc.bytes = kept, append(rc.queue, kept), rc.bytes+kept.size()
+	}
+	for len(rc.queue) > 0 && (rc.bytes > maxRemovedBytes || now >= rc.queue[0].until) {
+		oldest := rc.queue[0]
+		if rc.byAlias[string(oldest.Alias)] == oldest {
+			delete(rc.byAlias, string(oldest.Alias))
+		}
+		rc.queue[0], rc.queue, rc.bytes = nil, rc.queue[1:], rc.bytes-oldest.size()
+	}
+}
+
+func (rc *removedContexts) find(alias []byte, now time.Duration) (_ index.Context, found bool) {
+	rc.mu.Lock()
+	defer rc.mu.Unlock()
+	if c := rc.byAlias[string(alias)]; c != nil && now < c.until {
+		return c.Context, true
+	}
+	return index.Context{}, false
+}

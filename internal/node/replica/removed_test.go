@@ -1,0 +1,37 @@
+package replica_test
+
+import (
+	"testing"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/node/replica/replicatest"
+)
+
+func TestARemovedContextIsStillFoundByItsAlias(t *testing.T) {
+	c := replicatest.New(t, index.IPNI)
+	n := c.Start(replicatest.Owner)
+	add := func(g index.Generation, alias, sealed string) index.Change {
+		return index.Change{Contexts: []index.Context{{Generation: g, Provider: 1, Class: 1, Alias: []byte(alias), Sealed: []byte(sealed)}}}
+	}
+	remove := func(g index.Generation) index.Change { return index.Change{Removed: []index.Generation{g}} }
+	want := func(alias, sealed string) {
+		t.Helper()
+		reading, err := n.Begin()
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer reading.Release()
+		if got, found, err := reading.Alias([]byte(alias), nil); err != nil || found != (sealed != "") || found && string(got.Sealed) != sealed {
+			t.Errorf("%s leads to %q (%v, %v), want %q", alias, got.Sealed, found, err, sealed)
+		}
+	}
+	c.Publish(index.Change{Providers: []index.Provider{{Number: 1, Sealed: []byte("provider")}}}, add(1, "a", "first"), add(2, "b", "second"))
+	c.Publish(remove(1), add(3, "c", "brief"), remove(3))
+	want("a", "first")
+	want("c", "brief")
+	want("d", "")
+	c.Publish(add(4, "a", "again"))
+	want("a", "again")
+	c.Publish(remove(2), index.Change{Providers: []index.Provider{{Number: 1, Sealed: []byte("provider"), Hidden: true}}})
+	want("b", "")
+}

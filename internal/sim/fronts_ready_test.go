@@ -1,0 +1,55 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/proto/replication"
+	"github.com/hushdex/hushdex/internal/sim/world"
+)
+
+func TestAFrontThatReachesNoNodeIsNeitherReadyNorListed(t *testing.T) {
+	forFronts(t, func(c *cluster, a, b *world.Process) {
+		c.w.Split([]*world.Process{a}, c.nodes)
+		c.w.Split([]*world.Process{b}, c.nodes[1:])
+		c.holds("the front that reaches one node is ready", 10*time.Second, func() bool { return ready(b) == nil })
+		troubled := slices.ContainsFunc(c.status.Fronts, func(f control.FrontStatus) bool { return f.Name == "front1" && f.Trouble != "" })
+		if ready(a) == nil || !c.listed(b) || !troubled {
+			c.Errorf("the other says %v, and status has %+v", ready(a), c.status.Fronts)
+		}
+	})
+}
+
+func TestAFrontThatMissesANewKeyIsUnreadyWithinALease(t *testing.T) {
+	forFronts(t, func(c *cluster, a, b *world.Process) {
+		c.w.Split([]*world.Process{a}, c.members)
+		c.w.Run(5 * time.Second)
+		old := c.status.Map.Version
+		c.give(control.Order{RotateKey: true})
+		c.await("the nodes to have the key", func() bool {
+			return !slices.ContainsFunc(c.nodes, func(p *world.Process) bool { return p.Program().(node).Map().Version == old })
+		})
+		c.w.Run(replication.Lease + 100*time.Millisecond)
+		c.holds("only the front with the key is ready", 10*time.Second, func() bool { return ready(a) != nil && ready(b) == nil })
+	})
+}
+
+func TestAWipedFrontIsReadyOnlyWithAllThatWasPublished(t *testing.T) {
+	forFronts(t, func(c *cluster, a, _ *world.Process) {
+		before := c.published()
+		a.Crash(false)
+		a.Disk.Restore(world.Image{})
+		a.Start()
+		c.await("it to be ready", func() bool { return ready(a) == nil })
+		records := a.Program().(node).Records()
+		if records == nil {
+			c.Fatal("it is ready without records")
+		}
+		defer records.Release()
+		if records.Position() < before {
+			c.Errorf("it is ready at position %d of %d", records.Position(), before)
+		}
+	})
+}

@@ -1,0 +1,15 @@
+# A front stayed ready with old keys, an old map, or no way to any node
+
+**Found by** a model that did not write the code (`record/front-old-keys`, `rollback/front-keeps-old-map`, `record/relay-cut-front`).
+
+**How it showed.** Cut from the catalog, a front went on taking a retired key, and failed half of all lookups after a drain. Cut from the nodes, it failed one relayed lookup in sixteen. It passed `/ready` throughout.
+
+**Cause.** Word from the catalog or from any ready node was enough, although only the catalog brings maps and keys, and only nodes bring answers.
+
+**Fix.** A front always probes nodes, and is ready only while one that is ready has answered within a lease. Otherwise it leaves the list, and status names it. A reply has the node's map version, and stands in for the catalog only if that is no newer than the front's. `key retire` waits out that lease, and for every front that the catalog hears to reach the change.
+
+**Cost.** `key retire` takes 3 s longer. Each front sends a few probes a second.
+
+**What remains.** A front that is cut from one group only stays ready. It cannot tell that from a dead group, which must not make every front unready. That needs the catalog to compare the fronts' reports.
+
+**Test.** `TestAFrontThatReachesNoNodeIsNeitherReadyNorListed`, `TestAFrontThatMissesANewKeyIsUnreadyWithinALease` and `TestAWipedFrontIsReadyOnlyWithAllThatWasPublished`, in the simulation.

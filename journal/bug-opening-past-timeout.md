@@ -1,0 +1,13 @@
+# Both clients went far past their timeout while they opened answers
+
+**Found by** a model that did not write the code (`record/client-past-timeout`).
+
+**How it showed.** Lookups of a hash with 10,000 contexts took up to 29 s with a timeout of 2 s. TypeScript took 31 s for 40,001 contexts, and ignored `signal` and `close` meanwhile.
+
+**Cause.** The timeout covered only the requests. In Go, large answers waited for an opener without a deadline.
+
+**Fix.** In Go that wait ends at the deadline with `ErrOverloaded`, or at `Close`. TypeScript opens under what is left of the timeout, after its requests have ended, so nothing that it sends depends on the opening.
+
+**Cost.** In TypeScript, an answer of tens of thousands of contexts needs a longer `timeout`.
+
+**Test.** `TestALargeAnswerWaitsToBeOpenedOnlyUntilTheTimeout`, and "the timeout, a signal and close also end the opening…" in `js/test/client.test.ts`.
