@@ -3,6 +3,7 @@ package publish
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -27,7 +28,10 @@ import (
 // no length, so nothing else shows that a file was cut between two blocks.
 var ErrIncomplete = errors.New("the CAR file was cut short, or holds only part of its DAG")
 
-var errStopped = errors.New("the caller stopped reading")
+var (
+	errStopped      = errors.New("the caller stopped reading")
+	errUnknownIndex = errors.New("the index is of an unknown format")
+)
 
 // ReadCAR yields the hash of each block in a CAR file of version 1 or 2, after
 // checking the block against it. It stops after the first error, which may come
@@ -61,11 +65,13 @@ func readCAR(r *bufio.Reader, partial bool, yield func(multihash.Multihash) bool
 		return fmt.Errorf("the CAR file was cut short: %d of the %d bytes of blocks that its header names are missing", payload.N, header.DataSize)
 	}
 	if end := header.DataOffset + header.DataSize; header.IndexOffset >= end {
-		if err := skipIndex(r, header.IndexOffset-end); err != nil {
+		if err := skipIndex(r, header.IndexOffset-end); errors.Is(err, errUnknownIndex) {
+			return skipUnknown(r)
+		} else if err != nil {
 			return fmt.Errorf("the CAR file was cut short, in its index: %w", err)
 		}
 	}
-	return nil
+	return skipPadding(r, "its blocks and index")
 }
 
 // readPayload reads a CARv1 to the end of r. Filecoin pads a piece with zeros, which read as an empty section.
@@ -89,7 +95,10 @@ func readPayload(r *bufio.Reader, wholeDAG bool, yield func(multihash.Multihash)
 		case err != nil:
 			return err
 		case next[0] == 0:
-			return skipPadding(r, n-1)
+			if err := skipPadding(r, fmt.Sprint("the zeros that follow block ", n-1)); err != nil || !wholeDAG {
+				return err
+			}
+			return dag.missing()
 		}
 		block, err := blocks.Next()
 		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
@@ -106,13 +115,13 @@ func readPayload(r *bufio.Reader, wholeDAG bool, yield func(multihash.Multihash)
 	}
 }
 
-func skipPadding(r io.Reader, blocks int) error {
+func skipPadding(r io.Reader, after string) error {
 	buf := make([]byte, 64<<10)
 	for {
 		n, err := r.Read(buf)
 		switch {
 		case bytes.Count(buf[:n], []byte{0}) < n:
-			return fmt.Errorf("the CAR file has more data behind the zeros that follow block %d: it is damaged, or several files in one", blocks)
+			return fmt.Errorf("the CAR file has more data behind %s: it is damaged, or several files in one", after)
 		case errors.Is(err, io.EOF):
 			return nil
 		case err != nil:
@@ -121,12 +130,29 @@ func skipPadding(r io.Reader, blocks int) error {
 	}
 }
 
+// skipUnknown reads an index whose length cannot be told, to the end of r. Another file behind it shows by its header.
+func skipUnknown(r *bufio.Reader) error {
+	const mark = "\x67version" // the key in DAG-CBOR
+	for {
+		window, err := r.Peek(r.Size())
+		switch {
+		case bytes.Contains(window, []byte(mark)):
+			return errors.New("the CAR file has more data behind its index: it is several files in one")
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return err
+		}
+		_, _ = r.Discard(len(window) - len(mark)) // it is in the buffer
+	}
+}
+
 func skip(r io.Reader, n uint64) error {
 	_, err := io.CopyN(io.Discard, r, int64(min(n, math.MaxInt64)))
 	return err
 }
 
-// skipIndex reads past some padding and an index, if it is of a known format.
+// skipIndex reads past some padding and an index.
 // The reader in go-car would allocate whatever length a damaged file names.
 func skipIndex(r *bufio.Reader, padding uint64) error {
 	if err := skip(r, padding); err != nil {
@@ -144,7 +170,7 @@ func skipIndex(r *bufio.Reader, padding uint64) error {
 			return skipEach(r, skipBucket)
 		})
 	default:
-		return err
+		return cmp.Or(err, errUnknownIndex)
 	}
 }
 

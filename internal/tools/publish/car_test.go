@@ -93,11 +93,17 @@ func TestPartsOfADAG(t *testing.T) {
 	if _, err := hashesIn(part, false); !errors.Is(err, ErrIncomplete) {
 		t.Errorf("a part that may have been cut gave %v", err)
 	}
+	padded := append(slices.Clone(part), 0)
+	if _, err := hashesIn(padded, false); !errors.Is(err, ErrIncomplete) {
+		t.Errorf("a padded part gave %v", err)
+	}
+	if got, err := hashesIn(padded, true); len(got) != 2 || err != nil {
+		t.Errorf("a padded part that is meant as one gave %v, %v", got, err)
+	}
 	if got, err := hashesIn(part, true); len(got) != 2 || err != nil {
 		t.Errorf("a part that is meant as one gave %v, %v", got, err)
 	}
 	for name, data := range map[string][]byte{
-		"padded":        append(slices.Clone(part), 0),
 		"version 2":     writeCAR(t, dag[0].id, dag[:2]),
 		"empty root":    writeCAR(t, newBlock(cid.Raw, nil).id, dag[:2], car.WriteAsCarV1(true)),
 		"identity root": writeCAR(t, cid.MustParse("bafkqaaa"), dag[:2], car.WriteAsCarV1(true)),
@@ -108,6 +114,29 @@ func TestPartsOfADAG(t *testing.T) {
 	}
 	if _, err := hashesIn(slices.Concat(part, make([]byte, 100_000), part), true); err == nil || !strings.Contains(err.Error(), "more data") {
 		t.Errorf("blocks behind the padding gave %v", err)
+	}
+}
+
+func TestJoinedCARsAreRefused(t *testing.T) {
+	dag := smallDAG()
+	v2 := writeCAR(t, dag[0].id, dag)
+	var header car.Header
+	must(header.ReadFrom(bytes.NewReader(v2[car.PragmaSize:])))
+	unknown := slices.Clone(v2)
+	unknown[header.IndexOffset]++
+	unknown[header.IndexOffset]++
+	forms := [][]byte{writeCAR(t, dag[0].id, dag, car.WriteAsCarV1(true)), v2, unknown}
+	for i, first := range forms {
+		if _, err := hashesIn(first, false); err != nil {
+			t.Errorf("form %d alone gave %v", i, err)
+		}
+		for j, second := range forms {
+			for _, zeros := range []int{0, 5000} {
+				if _, err := hashesIn(slices.Concat(first, make([]byte, zeros), second), true); err == nil {
+					t.Errorf("forms %d and %d passed with %d zeros between", i, j, zeros)
+				}
+			}
+		}
 	}
 }
 
