@@ -1,12 +1,13 @@
 package main
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"iter"
 	"os"
 
-	"github.com/ipfs/go-cid"
 	"github.com/ipni/go-libipni/metadata"
 	"github.com/multiformats/go-multiaddr"
 	"github.com/multiformats/go-multihash"
@@ -17,7 +18,7 @@ import (
 
 var transferProtocols = map[string]metadata.Protocol{"bitswap": &metadata.Bitswap{}, "http": &metadata.IpfsGatewayHttp{}}
 
-// advertise appends what the flags of `hushdex publish` ask for. If that is nothing, it returns the chain's head.
+// advertise appends what the flags of `hushdex publish` ask for., which may be nothing.
 func (f *publishFlags) advertise(cmd *cobra.Command, chain *publish.Chain, index publish.Index, args []string) (added publish.Appended, err error) {
 	head, err := chain.Head()
 	listed := len(args)+len(f.files) > 0
@@ -43,19 +44,26 @@ func (f *publishFlags) advertise(cmd *cobra.Command, chain *publish.Chain, index
 			"What the other chain published stays listed, and --list shows it.\n", f.dir, seen)
 	}
 	if f.context == "" && len(f.addrs) == 0 {
-		return publish.Appended{Ads: []cid.Cid{head}}, nil
+		return added, nil
 	}
 	change := publish.Change{ContextID: []byte(f.context), Addrs: f.addrs, Replace: f.replace}
-	if f.context != "" {
-		change.Metadata, err = f.metadata(cmd, chain, index)
-		if err != nil {
-			return added, err
+	if f.replace {
+		change.Temporaries, _ = index.Temporaries(cmd.Context(), chain.ID) // without them, less is withdrawn
+	}
+	if _, err := encodeProtocols(f.protocols); err != nil {
+		return added, err
+	}
+	interrupted := watchInterrupts()
+	change.Decide = func(change *publish.Change) (err error) {
+		if f.context != "" {
+			change.Metadata, err = f.metadata(cmd, chain, index)
 		}
+		return cmp.Or(interrupted(), err)
 	}
 	if listed {
 		change.Hashes = listedHashes(cmd, args, f.files)
 	} else if adding {
-		change.Hashes = carHashes(f.cars, f.partial)
+		change.Hashes = carHashes(cmd.Context(), f.cars, f.partial)
 	}
 	added, err = chain.Append(cmd.Context(), change)
 	switch {
@@ -77,12 +85,12 @@ func (f *publishFlags) advertise(cmd *cobra.Command, chain *publish.Chain, index
 // metadata returns what the context is to have. That holds for all its content, so the
 // default must not replace an earlier choice. It refuses to remove a context that never was.
 func (f *publishFlags) metadata(cmd *cobra.Command, chain *publish.Chain, index publish.Index) ([]byte, error) {
-	held, known, err := chain.Metadata([]byte(f.context))
-	if err != nil {
-		return nil, err
+	if cmd.Flags().Changed("protocol") && !f.remove {
+		return encodeProtocols(f.protocols)
 	}
-	if !known { // the index may have it from a chain that was lost
-		held, err = index.Metadata(cmd.Context(), chain.ID, []byte(f.context))
+	held, known, err := chain.Metadata(cmd.Context(), index, []byte(f.context))
+	if known && err != nil && !f.remove {
+		return nil, fmt.Errorf("nothing was published: finding the protocols of context %q: %w", f.context, err)
 	}
 	switch {
 	case known || !f.remove: // an addition is saved even if the index cannot be asked
@@ -95,7 +103,7 @@ func (f *publishFlags) metadata(cmd *cobra.Command, chain *publish.Chain, index 
 	default:
 		return nil, fmt.Errorf("nothing was removed: provider %s has no context %q, in this chain or in the index. See --list, and check --key and --dir", chain.ID, f.context)
 	}
-	if len(held) > 0 && !cmd.Flags().Changed("protocol") {
+	if len(held) > 0 {
 		return held, nil
 	}
 	return encodeProtocols(f.protocols)
@@ -132,7 +140,7 @@ func listedHashes(cmd *cobra.Command, args, files []string) iter.Seq2[multihash.
 }
 
 // carHashes yields the blocks of each file in turn.
-func carHashes(paths []string, partial bool) iter.Seq2[multihash.Multihash, error] {
+func carHashes(ctx context.Context, paths []string, partial bool) iter.Seq2[multihash.Multihash, error] {
 	return func(yield func(multihash.Multihash, error) bool) {
 		read := func(path string) bool {
 			file, err := os.Open(path)
@@ -141,7 +149,9 @@ func carHashes(paths []string, partial bool) iter.Seq2[multihash.Multihash, erro
 				return false
 			}
 			defer file.Close()
-			for hash, err := range publish.ReadCAR(file, partial) {
+			in := interruptible(ctx, file)
+			defer in.Close()
+			for hash, err := range publish.ReadCAR(in, partial) {
 				if err != nil {
 					yield(nil, fmt.Errorf("%s: %w", path, err))
 					return false

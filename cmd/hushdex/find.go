@@ -131,7 +131,9 @@ func readItems(cmd *cobra.Command, args, files []string, read func(name string, 
 			defer file.Close()
 			in = file
 		}
-		list, err := read(name, in)
+		input := interruptible(cmd.Context(), in)
+		defer input.Close()
+		list, err := read(name, input)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", name, err)
 		}

@@ -23,6 +23,9 @@ import (
 	"github.com/hushdex/hushdex/internal/web"
 )
 
+// retryInterval is how long --serve waits after a failure.
+const retryInterval = 5 * time.Second
+
 type publishFlags struct {
 	ingest, dir, key, context, listen, url      string
 	cars, files, addrs, protocols               []string
@@ -100,13 +103,18 @@ func (f *publishFlags) run(cmd *cobra.Command, args []string) error {
 		return fmt.Errorf("--listen: %w", err)
 	}
 	defer listener.Close()
-	addr, err := f.announcedAddr(listener)
+	base, err := f.announcedURL(listener)
 	if err != nil {
 		return err
 	}
 	chain, err := f.openChain(cmd)
 	if err != nil {
 		return err
+	}
+	if lost, err := chain.Repair(); err != nil {
+		return err
+	} else if lost.Defined() {
+		cmd.PrintErrf("%s lacks its newest advertisement, %s, like a copy made during a run. It goes on from the last that it has.\n", f.dir, lost)
 	}
 	var added publish.Appended
 	err = chain.Address(cmd.Context(), index, f.shareChain, func() (err error) {
@@ -116,6 +124,17 @@ func (f *publishFlags) run(cmd *cobra.Command, args []string) error {
 	if disclosure, ok := errors.AsType[*publish.Disclosure](err); ok {
 		return f.refuseDisclosure(cmd, index, disclosure)
 	} else if err != nil {
+		return err
+	}
+	path, err := chain.PathFor(index)
+	if err != nil {
+		return err
+	}
+	if path != "" {
+		base.Path = strings.TrimSuffix(base.Path, "/") + "/" + path
+	}
+	addr, err := maurl.FromURL(base)
+	if err != nil {
 		return err
 	}
 	cmd.PrintErrf("Provider %s, serving its chain at %s\n", chain.ID, addr)
@@ -129,26 +148,55 @@ func (f *publishFlags) run(cmd *cobra.Command, args []string) error {
 		cancel(web.ServeStandard(ctx, listener, process.RefuseLookups("a publisher's URL", chain.Handler(progress.Sent))))
 	})
 
-	waiting, stop := context.WithTimeoutCause(ctx, f.timeout, fmt.Errorf("no acknowledgement within %s", f.timeout))
+	err = f.settle(ctx, cmd, chain, index, addr, progress)
+	if !f.serve {
+		return err
+	}
+	// Whatever has failed, an index that cannot fetch the chain may hide all of its content.
+	for said := ""; ctx.Err() == nil; {
+		var again <-chan time.Time
+		if err != nil {
+			again = time.After(retryInterval)
+			if err.Error() != said {
+				said = err.Error()
+				cmd.PrintErrf("%s\nThe chain is still served, and will be announced again.\n", said)
+			}
+		}
+		select {
+		case <-ctx.Done():
+		case <-again:
+			err = f.settle(ctx, cmd, chain, index, addr, progress)
+		}
+	}
+	if cmd.Context().Err() != nil {
+		return err
+	}
+	return context.Cause(ctx)
+}
+
+// settle waits until all that the folder has advertised is in force, and says so.
+func (f *publishFlags) settle(ctx context.Context, cmd *cobra.Command, chain *publish.Chain, index publish.Index, addr multiaddr.Multiaddr, progress *publish.Progress) error {
+	ctx, stop := context.WithTimeoutCause(ctx, f.timeout, fmt.Errorf("no acknowledgement within %s", f.timeout))
 	defer stop()
-	err = chain.Await(waiting, index, addr, added.Ads, progress.Report)
+	settled, err := chain.Settle(ctx, index, addr, progress.Report)
 	progress.Clear()
 	if _, final := errors.AsType[*publish.NotAppliedError](err); final {
 		return err
+	} else if err != nil && f.serve {
+		return errors.New(asText(err.Error()))
 	} else if err != nil {
-		return fmt.Errorf("%s\nThe advertisement is saved. To announce it again, run publish without --context and its content", asText(err.Error()))
+		return fmt.Errorf("%s\nThe advertisement is saved. To finish, run publish without --context and its content", asText(err.Error()))
 	}
-	if err := chain.Confirm(ctx, index); err != nil {
-		cmd.PrintErrln("The folder cannot note that this index has its chain:", err)
+	for _, stray := range settled.Strays {
+		cmd.PrintErrf("Context %q is from a replacement that this folder lacks, and may be all that holds its content. Publish that again with --replace, or --remove it.\n", stray)
 	}
-	if _, err := fmt.Fprintf(cmd.OutOrStdout(), "Acknowledged %s\n", added.Ads[len(added.Ads)-1]); err != nil || !f.serve {
-		return err
+	if f.serve {
+		if err := chain.Check(); err != nil {
+			return err
+		}
 	}
-	<-ctx.Done()
-	if cmd.Context().Err() != nil {
-		return nil
-	}
-	return context.Cause(ctx)
+	_, err = fmt.Fprintf(cmd.OutOrStdout(), "Acknowledged %s\n", settled.Head)
+	return err
 }
 
 // refuseDisclosure lists what would go to an index that it was not meant for.
@@ -180,15 +228,11 @@ func parseHTTPURL(flag, text string) (*url.URL, error) {
 	return u, nil
 }
 
-func (f *publishFlags) announcedAddr(listener net.Listener) (multiaddr.Multiaddr, error) {
+func (f *publishFlags) announcedURL(listener net.Listener) (*url.URL, error) {
 	if f.url == "" && listener.Addr().(*net.TCPAddr).IP.IsUnspecified() {
 		return nil, errors.New("when --listen names every interface, give --url: the address at which the index reaches it")
 	}
-	u, err := parseHTTPURL("--url", cmp.Or(f.url, "http://"+listener.Addr().String()))
-	if err != nil {
-		return nil, err
-	}
-	return maurl.FromURL(u)
+	return parseHTTPURL("--url", cmp.Or(f.url, "http://"+listener.Addr().String()))
 }
 
 func (f *publishFlags) openChain(cmd *cobra.Command) (*publish.Chain, error) {

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -24,6 +25,11 @@ type audience map[string]member
 type member struct {
 	// Confirmed is set once the index has shown that it has the chain. If it later knows no such publisher, another index has its URL.
 	Confirmed bool `json:"confirmed"`
+	// Settled is the last head up to which all was in force there, with no replacement under way.
+	Settled cid.Cid `json:"settled,omitzero"`
+	// OwnPath is set if the index is sent to a path of its own, so that it never takes the chain of another folder
+	// that is served at the same URL. In folders of earlier releases it is unset, since their indexes know the bare URL.
+	OwnPath bool `json:"own_path,omitzero"`
 }
 
 const audienceFile = "indexes.json"
@@ -68,16 +74,16 @@ func (c *Chain) Address(ctx context.Context, index Index, agreed bool, change fu
 	}
 	if !head.Defined() {
 		// Runs that failed have made no audience. The lock is kept, or two first runs could each take the chain for theirs.
-		if err := c.saveAudience(audience{index.name(): {}}); err != nil {
+		if err := c.saveAudience(audience{index.name(): {OwnPath: true}}); err != nil {
 			return err
 		}
 		return change()
 	}
 
 	seen, follows, unasked := index.follows(ctx, c.ID)
-	holds := seen.Defined() && c.Has(seen)
-	entry, listed := known[index.name()]
-	if replaced := entry.Confirmed && unasked == nil && !follows; (!listed || replaced) && !agreed && seen != head && !index.acknowledged(ctx, head) {
+	before, listed := known[index.name()]
+	replaced, doubt := before.replaced(ctx, index, follows, unasked)
+	if (!listed || replaced) && !agreed && seen != head && !index.acknowledged(ctx, head) {
 		d := &Disclosure{Others: slices.Sorted(maps.Keys(known))}
 		if !errors.Is(unasked, ErrNotSupported) {
 			d.Unasked = unasked
@@ -87,25 +93,106 @@ func (c *Chain) Address(ctx context.Context, index Index, agreed bool, change fu
 		}
 		return d
 	}
-	known[index.name()] = member{Confirmed: holds || entry.Confirmed && (follows || unasked != nil)}
-	if err := errors.Join(c.saveAudience(known), lock.Unlock()); err != nil {
+	entry := before
+	if !listed || replaced || agreed && doubt != nil {
+		entry = member{OwnPath: before.OwnPath || !listed && !known.bare()}
+	}
+	entry.Confirmed = entry.Confirmed || seen.Defined() && c.Has(seen)
+	if known[index.name()] = entry; !listed || entry != before {
+		// A full disk must not stop a run that has the user's word already.
+		if err := c.saveAudience(known); err != nil && (!listed || replaced) {
+			return err
+		}
+	}
+	if err := lock.Unlock(); err != nil {
 		return err
 	}
 	return change()
 }
 
-// Confirm notes that an index has acknowledged the chain, if it is one that can say which chains it has.
-func (c *Chain) Confirm(ctx context.Context, index Index) error {
-	if seen, _ := index.Head(ctx, c.ID); !seen.Defined() {
-		return nil
+// replaced reports whether another index has taken the member's URL, from what follows returned. It fails if that cannot be told.
+func (m member) replaced(ctx context.Context, index Index, follows bool, unasked error) (bool, error) {
+	switch {
+	case !m.Confirmed && !m.Settled.Defined():
+		return false, nil
+	case !errors.Is(unasked, ErrNotSupported):
+		return unasked == nil && !follows, unasked
+	case m.Confirmed: // the member could answer that
+		return true, nil
 	}
+	var status Status
+	err := index.get(ctx, &status, nil, "sync/status/ad", m.Settled.String())
+	if errors.Is(err, ErrNotSupported) {
+		return true, nil
+	}
+	return err == nil && !status.Indexed, err
+}
+
+// admit returns the member that an announce would go to. Address lets a change be saved while the index cannot
+// be asked, but nothing may be announced until it has shown that it is the same one.
+func (c *Chain) admit(ctx context.Context, index Index) (member, error) {
+	known, err := c.readAudience()
+	if err != nil {
+		return member{}, err
+	}
+	m := known[index.name()]
+	_, follows, unasked := index.follows(ctx, c.ID)
+	replaced, err := m.replaced(ctx, index, follows, unasked)
+	if replaced {
+		err = &Disclosure{}
+	}
+	return m, cmp.Or(context.Cause(ctx), err)
+}
+
+// note amends what the folder knows of an index.
+func (c *Chain) note(index Index, amend func(*member)) error {
 	known, lock, err := c.lockAudience()
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	known[index.name()] = member{Confirmed: true}
+	before := known[index.name()]
+	entry := before
+	if amend(&entry); entry == before {
+		return nil
+	}
+	known[index.name()] = entry
 	return c.saveAudience(known)
+}
+
+// anySettled returns an advertisement at which no replacement was under way, or cid.Undef.
+func (c *Chain) anySettled() cid.Cid {
+	known, _ := c.readAudience() // without it, the whole chain is read
+	for _, m := range known {
+		if m.Settled.Defined() {
+			return m.Settled
+		}
+	}
+	return cid.Undef
+}
+
+// bare reports whether an index may look for the chain at the URL itself.
+func (a audience) bare() bool {
+	return len(a) == 0 || slices.ContainsFunc(slices.Collect(maps.Values(a)), func(m member) bool { return !m.OwnPath })
+}
+
+// serves reports whether the head is for whoever asks under a path, which may be empty.
+func (a audience) serves(path string) bool {
+	for name := range a {
+		if path == tag([]byte(name)) {
+			return true
+		}
+	}
+	return path == "" && a.bare()
+}
+
+// PathFor returns the path under the publisher's URL at which an index of the audience is to fetch the chain. It may be empty.
+func (c *Chain) PathFor(index Index) (string, error) {
+	known, err := c.readAudience()
+	if err != nil || !known[index.name()].OwnPath {
+		return "", err
+	}
+	return tag([]byte(index.name())), nil
 }
 
 func (x Index) acknowledged(ctx context.Context, ad cid.Cid) bool {
@@ -119,6 +206,9 @@ func (c *Chain) disclose(d *Disclosure, seen cid.Cid) error {
 	for ad, err := range c.advertisements() {
 		if err != nil || ad.CID == seen {
 			return err
+		}
+		if target := targetOf(ad); target != nil && !named[string(ad.ContextID)] {
+			ad.ContextID = target
 		}
 		if id := string(ad.ContextID); id != "" && !named[id] && (!ad.Remove || !strings.HasPrefix(id, temporaryPrefix)) {
 			d.Contexts = append(d.Contexts, DisclosedContext{ad.ContextID, ad.Remove})
@@ -134,24 +224,31 @@ func (c *Chain) disclose(d *Disclosure, seen cid.Cid) error {
 }
 
 func (c *Chain) lockAudience() (audience, *flock.Flock, error) {
-	path := filepath.Join(c.dir, audienceFile)
-	lock := flock.New(path + ".lock")
+	lock := flock.New(filepath.Join(c.dir, audienceFile+".lock"))
 	if err := lock.Lock(); err != nil {
 		return nil, nil, err
 	}
-	var stored audience
+	stored, err := c.readAudience()
+	if err != nil {
+		lock.Close()
+		return nil, nil, err
+	}
+	return stored, lock, nil
+}
+
+func (c *Chain) readAudience() (stored audience, err error) {
+	path := filepath.Join(c.dir, audienceFile)
 	data, err := os.ReadFile(path)
 	if err == nil {
 		err = json.Unmarshal(data, &stored)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		lock.Close()
-		return nil, nil, fmt.Errorf("%s, which may be deleted: %w", path, err)
+		return nil, fmt.Errorf("%s, which may be deleted: %w", path, err)
 	}
 	if stored == nil {
 		stored = audience{}
 	}
-	return stored, lock, nil
+	return stored, nil
 }
 
 func (c *Chain) saveAudience(a audience) error {

@@ -1,14 +1,12 @@
 package publish
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"net/url"
 	"time"
 
 	"github.com/ipfs/go-cid"
-	"github.com/ipni/go-libipni/announce"
-	"github.com/ipni/go-libipni/announce/httpsender"
 	"github.com/multiformats/go-multiaddr"
 )
 
@@ -29,14 +27,9 @@ type Status struct {
 // has acknowledged each of ads, which end in the head. If the first announce is accepted, it rides
 // out errors until ctx ends. It reports each status that it sees.
 func (c *Chain) Await(ctx context.Context, index Index, addr multiaddr.Multiaddr, ads []cid.Cid, report func(Status)) error {
-	sender, err := httpsender.New([]*url.URL{index.URL.JoinPath("announce")}, c.ID, httpsender.WithTimeout(requestTimeout))
-	if err != nil {
-		return err
-	}
-	defer sender.Close()
-	send := func() error { return announce.Send(ctx, ads[len(ads)-1], []multiaddr.Multiaddr{addr}, sender) }
+	send := func() error { return index.announce(ctx, c.ID, ads[len(ads)-1], addr) }
 	if err := send(); err != nil {
-		return err
+		return cmp.Or(context.Cause(ctx), err)
 	}
 	announced := time.Now()
 	for {
@@ -54,7 +47,7 @@ func (c *Chain) Await(ctx context.Context, index Index, addr multiaddr.Multiaddr
 		report(status)
 		switch status.State {
 		case "rejected", "skipped", "superseded":
-			return &NotAppliedError{status}
+			return &NotAppliedError{status, ads[0]}
 		case "queued", "in-progress":
 		default: // the announce may have been lost, or the index may be waiting to retry
 			if !status.Indexed && time.Since(announced) >= announceInterval {
@@ -70,7 +63,10 @@ func (c *Chain) Await(ctx context.Context, index Index, addr multiaddr.Multiaddr
 }
 
 // A NotAppliedError reports an advertisement that the index has passed over for good.
-type NotAppliedError struct{ Status }
+type NotAppliedError struct {
+	Status
+	Ad cid.Cid
+}
 
 func (e *NotAppliedError) Error() string {
 	return fmt.Sprintf("the advertisement was %s: %q", e.State, e.Reason)

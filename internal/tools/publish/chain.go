@@ -4,6 +4,7 @@ package publish
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -26,6 +27,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/crypto"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multihash"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/platform/wal"
@@ -36,10 +38,8 @@ const (
 	chunkHashes = 16384
 	// chunkBytes ends a chunk early when its hashes are long, to stay under every indexer's limit.
 	chunkBytes = 2 << 20
-	// nonceTag starts protobuf field 15, of bytes. An envelope defines fields up to 5.
-	nonceTag = 15<<3 | 2
-	// temporaryPrefix starts the ID of a context that holds content while another is replaced.
-	temporaryPrefix = "replacing-"
+	// nonceField and targetField are protobuf fields of a signature's envelope, which defines those up to 5.
+	nonceField, targetField = 15, 14
 )
 
 // A Chain is one key's advertisements. Its folder holds each block in a file
@@ -63,7 +63,7 @@ func Open(dir string, key crypto.PrivKey) (*Chain, error) {
 
 // Head returns the newest advertisement, or cid.Undef.
 func (c *Chain) Head() (cid.Cid, error) {
-	path := filepath.Join(c.dir, "head")
+	path := c.headPath()
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return cid.Undef, nil
@@ -77,24 +77,61 @@ func (c *Chain) Head() (cid.Cid, error) {
 	return head, nil
 }
 
+func (c *Chain) headPath() string { return filepath.Join(c.dir, "head") }
+
+func (c *Chain) setHead(head cid.Cid) error {
+	return writeFile(c.headPath(), []byte(head.String()+"\n"))
+}
+
+// lock keeps others from moving the head.
+func (c *Chain) lock() (*flock.Flock, error) {
+	lock := flock.New(filepath.Join(c.dir, "lock"))
+	return lock, lock.Lock()
+}
+
 // Has reports whether the folder holds a block.
 func (c *Chain) Has(block cid.Cid) bool {
 	_, err := os.Stat(filepath.Join(c.dir, block.String()))
 	return err == nil
 }
 
-// Metadata returns a context's metadata, or nothing if the chain has not added to
-// it since it last removed it. Known is whether any advertisement names the context.
-func (c *Chain) Metadata(contextID []byte) (metadata []byte, known bool, err error) {
+// Metadata returns a context's metadata, or nothing if it was removed. Known is whether the chain names the context.
+// The index has the last word on what it has acknowledged, since the folder may be an older copy. An error with known unset is the index's.
+func (c *Chain) Metadata(ctx context.Context, index Index, contextID []byte) (metadata []byte, known bool, err error) {
+	last, err := c.last(contextID, true)
+	if err != nil {
+		return nil, true, err
+	}
+	if last == nil {
+		metadata, err = index.Metadata(ctx, c.ID, contextID)
+		return metadata, false, err
+	}
+	if !bytes.Equal(last.ContextID, contextID) || !index.acknowledged(ctx, last.CID) {
+		return last.Metadata, true, nil
+	}
+	metadata, err = index.Metadata(ctx, c.ID, contextID)
+	if errors.Is(err, ErrNotSupported) || err == nil && len(metadata) == 0 {
+		return last.Metadata, true, nil
+	}
+	return metadata, true, err
+}
+
+// last returns the newest advertisement of a context or, with replacing, of a replacement of it that is under way. It may be nil.
+func (c *Chain) last(contextID []byte, replacing bool) (*fetch.Advertisement, error) {
+	removed, prefix := map[string]bool{}, []byte(temporaryPrefix+tag(contextID))
 	for ad, err := range c.advertisements() {
-		if err != nil {
-			return nil, false, err
+		if err != nil || bytes.Equal(ad.ContextID, contextID) {
+			return ad, err
 		}
-		if bytes.Equal(ad.ContextID, contextID) {
-			return ad.Metadata, true, nil
+		if replacing && bytes.HasPrefix(ad.ContextID, prefix) {
+			if ad.Remove {
+				removed[string(ad.ContextID)] = true
+			} else if !removed[string(ad.ContextID)] {
+				return ad, nil
+			}
 		}
 	}
-	return nil, false, nil
+	return nil, nil
 }
 
 // advertisements yields the chain from its head back. An error is the last thing that it yields.
@@ -119,7 +156,7 @@ func (c *Chain) advertisements() iter.Seq2[*fetch.Advertisement, error] {
 func (c *Chain) advertisement(id cid.Cid) (*fetch.Advertisement, error) {
 	block, err := os.ReadFile(filepath.Join(c.dir, id.String()))
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("the folder is damaged: restore this file, or move the folder's chain away to start a new one: %w", err)
 	}
 	return fetch.DecodeAdvertisement(id, block)
 }
@@ -132,76 +169,78 @@ type Change struct {
 	Metadata []byte
 	// Hashes are added to the context. Nil removes the context instead, if there is one.
 	Hashes iter.Seq2[multihash.Multihash, error]
-	// Replace drops whatever else the context holds.
+	// Replace drops whatever else the context holds. Append only starts that, and Settle does the rest.
 	Replace bool
+	// Temporaries are the temporary contexts that the index is known to hold.
+	Temporaries []Context
+	// Decide, if set, may amend or stop the change. It is called when the hashes are on disk, and no other run can append.
+	Decide func(*Change) error
 }
 
 // An Appended is a change that is on disk.
 type Appended struct {
-	// Ads are the advertisements that must be acknowledged for it to be done. The last is the head.
+	// Ads are its advertisements. The last is the head.
 	Ads    []cid.Cid
 	Hashes int
 	Chunks []cid.Cid
 }
 
 // Append adds the advertisements of a change. If it fails, the chain is as it was.
-func (c *Chain) Append(ctx context.Context, change Change) (Appended, error) {
-	ad := schema.Advertisement{
-		Provider: c.ID.String(), Addresses: change.Addrs, ContextID: change.ContextID,
-		Entries: schema.NoEntries, IsRm: change.Hashes == nil && len(change.ContextID) > 0,
+func (c *Chain) Append(ctx context.Context, change Change) (added Appended, err error) {
+	if len(change.ContextID) > schema.MaxContextIDLen {
+		return Appended{}, fmt.Errorf("a context ID may have %d bytes, and this one has %d", schema.MaxContextIDLen, len(change.ContextID))
 	}
-	if len(ad.ContextID) > schema.MaxContextIDLen {
-		return Appended{}, fmt.Errorf("a context ID may have %d bytes, and this one has %d", schema.MaxContextIDLen, len(ad.ContextID))
-	}
-	var added Appended
+	var entries, lastID cid.Cid
 	if change.Hashes != nil {
 		if err := c.putEntries(ctx, change.Hashes, &added); err != nil {
 			return Appended{}, err
 		}
-		ad.Entries, ad.Metadata = cidlink.Link{Cid: added.Chunks[len(added.Chunks)-1]}, change.Metadata
+		entries = added.Chunks[len(added.Chunks)-1]
 	}
 
-	ads := []schema.Advertisement{ad}
-	if change.Replace {
-		ads = replacement(ad)
-	}
-
-	lock := flock.New(filepath.Join(c.dir, "lock"))
-	if err := lock.Lock(); err != nil {
-		return Appended{}, err
-	}
-	defer lock.Close()
-	head, err := c.Head()
+	lock, err := c.lock()
 	if err != nil {
 		return Appended{}, err
 	}
+	defer lock.Close()
+	t, err := c.tailAfter(c.anySettled())
+	if err != nil {
+		return Appended{}, err
+	}
+	if change.Replace {
+		if last, err := c.last(change.ContextID, false); err != nil {
+			return Appended{}, err
+		} else if last != nil {
+			lastID = last.CID
+		}
+	}
+	if change.Decide != nil {
+		err = change.Decide(&change)
+	}
+	if err := cmp.Or(err, context.Cause(ctx)); err != nil {
+		return Appended{}, err
+	}
+	added.Ads, err = c.commit(t.drafts(change, entries, lastID), change.Addrs)
+	return added, err
+}
+
+// commit appends all of ads or none. The caller holds the lock.
+func (c *Chain) commit(ads []draft, addrs []string) (ids []cid.Cid, err error) {
+	head, err := c.Head()
+	if err != nil {
+		return nil, err
+	}
 	for _, ad := range ads {
+		ad.Provider, ad.Addresses = c.ID.String(), addrs
 		if head.Defined() {
 			ad.PreviousID = cidlink.Link{Cid: head}
 		}
-		head, err = c.putAdvertisement(&ad)
-		if err != nil {
-			return Appended{}, err
+		if head, err = c.putAdvertisement(&ad); err != nil {
+			return nil, err
 		}
-		added.Ads = append(added.Ads, head)
+		ids = append(ids, head)
 	}
-	if change.Replace {
-		added.Ads = added.Ads[2:] // an index may pass over the temporary context, since it is removed again
-	}
-	return added, writeFile(filepath.Join(c.dir, "head"), []byte(head.String()+"\n"))
-}
-
-// replacement returns advertisements that leave a context with only the entries
-// of add. IPNI can only remove a whole context, and a hash that stays would be
-// missing until it was added again. So a temporary context holds the new entries meanwhile.
-func replacement(add schema.Advertisement) []schema.Advertisement {
-	removal := func(ad schema.Advertisement) schema.Advertisement {
-		ad.Entries, ad.Metadata, ad.IsRm = schema.NoEntries, nil, true
-		return ad
-	}
-	temporary := add
-	temporary.ContextID = []byte(temporaryPrefix + rand.Text())
-	return []schema.Advertisement{temporary, removal(add), add, removal(temporary)}
+	return ids, c.setHead(head)
 }
 
 // putEntries links each chunk to the one written before it, so it holds only one in memory.
@@ -230,15 +269,18 @@ func (c *Chain) putEntries(ctx context.Context, hashes iter.Seq2[multihash.Multi
 }
 
 // putAdvertisement refuses one that the index would reject, since a chain cannot take it back.
-func (c *Chain) putAdvertisement(ad *schema.Advertisement) (cid.Cid, error) {
+func (c *Chain) putAdvertisement(ad *draft) (cid.Cid, error) {
 	if err := ad.Sign(c.key); err != nil {
 		return cid.Undef, err
 	}
 	// A chain restarted from an empty or older folder could repeat an advertisement
 	// byte for byte, which an index takes as already applied. So each gets a nonce, in the
-	// one place that means nothing: an unknown protobuf field of the signature's envelope.
-	nonce := rand.Text()
-	ad.Signature = append(append(ad.Signature, nonceTag, byte(len(nonce))), nonce...)
+	// one place that means nothing: an unknown protobuf field of the signature's envelope. A target goes there too.
+	for field, value := range []string{nonceField: rand.Text(), targetField: string(ad.target)} {
+		if value != "" {
+			ad.Signature = protowire.AppendString(protowire.AppendTag(ad.Signature, protowire.Number(field), protowire.BytesType), value)
+		}
+	}
 	link, block, err := c.put(ad, cid.DagJSON, dagjson.Encode)
 	if err != nil {
 		return cid.Undef, err

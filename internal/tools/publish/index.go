@@ -12,7 +12,9 @@ import (
 	"net/url"
 
 	"github.com/ipfs/go-cid"
+	"github.com/ipni/go-libipni/announce/message"
 	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/multiformats/go-multiaddr"
 )
 
 // maxAnswer is above a page of contexts that all have the largest metadata.
@@ -47,6 +49,11 @@ func (x Index) get(ctx context.Context, v any, query url.Values, path ...string)
 	case http.StatusNotFound:
 		return ErrNotSupported
 	}
+	return refusal(resp)
+}
+
+// refusal quotes the start of an answer's body, which is outside text.
+func refusal(resp *http.Response) error {
 	text, _ := io.ReadAll(io.LimitReader(resp.Body, 512)) // the status is the error, and the text only adds to it
 	return fmt.Errorf("the index answered with status %d: %q", resp.StatusCode, bytes.TrimSpace(text))
 }
@@ -88,6 +95,56 @@ type ContextPage struct {
 func (x Index) Contexts(ctx context.Context, provider peer.ID, next string) (page ContextPage, err error) {
 	err = x.get(ctx, &page, url.Values{"from": {next}}, "providers", provider.String(), "contexts")
 	return page, err
+}
+
+// Temporaries returns the contexts of a provider that are named as those of a replacement.
+func (x Index) Temporaries(ctx context.Context, provider peer.ID) (found []Context, err error) {
+	for next := hex.EncodeToString([]byte(temporaryPrefix)); next != ""; {
+		page, err := x.Contexts(ctx, provider, next)
+		if err != nil {
+			return nil, err
+		}
+		for _, c := range page.Contexts {
+			if !bytes.HasPrefix(c.ContextID, []byte(temporaryPrefix)) {
+				return found, nil
+			}
+			if temporaryID.Match(c.ContextID) || earlierTemporaryID.Match(c.ContextID) {
+				found = append(found, c)
+			}
+		}
+		next = page.Next
+	}
+	return found, nil
+}
+
+// announce says that a publisher serves head at addr. The sender in go-libipni would read all of a refusal into its error.
+func (x Index) announce(ctx context.Context, publisher peer.ID, head cid.Cid, addr multiaddr.Multiaddr) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	addrs, err := peer.AddrInfoToP2pAddrs(&peer.AddrInfo{ID: publisher, Addrs: []multiaddr.Multiaddr{addr}})
+	if err != nil {
+		return err
+	}
+	msg := message.Message{Cid: head}
+	msg.SetAddrs(addrs)
+	var body bytes.Buffer
+	if err := msg.MarshalCBOR(&body); err != nil {
+		return err
+	}
+	req, err := http.NewRequestWithContext(ctx, http.MethodPut, x.URL.JoinPath("announce").String(), &body)
+	if err != nil {
+		return err
+	}
+	req.Header.Set("Content-Type", "application/octet-stream")
+	resp, err := http.DefaultClient.Do(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK && resp.StatusCode != http.StatusNoContent {
+		return fmt.Errorf("announcing: %w", refusal(resp))
+	}
+	return nil
 }
 
 // Metadata returns that of a context, or nothing if the index does not hold it.

@@ -72,7 +72,11 @@ func TestChainSurvivesReopeningAndServesEveryHash(t *testing.T) {
 		t.Fatalf("an empty chain has head %s", head)
 	}
 	added := must(open(dir).Append(ctx, adding(n)))
-	knowledge := func(contextID string) string { return fmt.Sprint(open(dir).Metadata([]byte(contextID))) }
+	index := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) }))
+	defer index.Close()
+	knowledge := func(contextID string) string {
+		return fmt.Sprint(open(dir).Metadata(ctx, Index{must(url.Parse(index.URL))}, []byte(contextID)))
+	}
 	held, stranger := knowledge("context"), knowledge("other")
 	removed := must(open(dir).Append(ctx, Change{ContextID: []byte("context")}))
 	if held != "[128 18] true <nil>" || stranger != "[] false <nil>" || knowledge("context") != "[] true <nil>" {

@@ -12,18 +12,25 @@ import (
 // Handler serves the chain as it is on disk, and calls sent after each request for a block.
 func (c *Chain) Handler(sent func(cid.Cid)) http.Handler {
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET "+ipnisync.IPNIPath+"/head", func(w http.ResponseWriter, _ *http.Request) {
+	handle := func(name string, handler http.HandlerFunc) {
+		mux.Handle("GET "+ipnisync.IPNIPath+name, handler)
+		mux.Handle("GET /{index}"+ipnisync.IPNIPath+name, handler)
+	}
+	handle("/head", func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Cache-Control", "no-cache")
+		known, unread := c.readAudience()
 		switch signed, err := c.signedHead(); {
-		case err != nil:
+		case err != nil || unread != nil:
 			http.Error(w, "the head cannot be read", http.StatusInternalServerError)
+		case !known.serves(r.PathValue("index")):
+			http.Error(w, "this folder has no chain for the index that was given this address", http.StatusNotFound)
 		case signed == nil:
 			w.WriteHeader(http.StatusNoContent)
 		default:
 			w.Write(signed)
 		}
 	})
-	mux.HandleFunc("GET "+ipnisync.IPNIPath+"/{cid}", func(w http.ResponseWriter, r *http.Request) {
+	handle("/{cid}", func(w http.ResponseWriter, r *http.Request) {
 		link, err := cid.Decode(r.PathValue("cid"))
 		if err != nil {
 			http.Error(w, "not a CID", http.StatusBadRequest)

@@ -1,0 +1,246 @@
+package publish
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ipfs/go-cid"
+	"github.com/multiformats/go-multiaddr"
+
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
+)
+
+// remembered is how many advertisements back an index is taken to know of a removal.
+const remembered = 1000
+
+// Settled says that all of a chain is in force.
+type Settled struct {
+	Head cid.Cid
+	// Strays are temporary contexts from a lost branch that may be all that holds some content, and so were left.
+	Strays [][]byte
+}
+
+// A settling is one call of Settle.
+type settling struct {
+	*Chain
+	index  Index
+	addr   multiaddr.Multiaddr
+	report func(Status)
+	mark   cid.Cid
+	// verdicts has nil for an advertisement that is in force, and the error of one that was passed over.
+	verdicts map[cid.Cid]error
+	// refilled has the stray contexts whose targets were given their content again.
+	refilled  map[string]bool
+	confirmed bool
+}
+
+// Settle announces the chain, which is served at addr, takes its replacements to their end, and returns once all that it had
+// advertised by the call is in force, or overtaken by a change that is. It reports each status that it sees.
+func (c *Chain) Settle(ctx context.Context, index Index, addr multiaddr.Multiaddr, report func(Status)) (Settled, error) {
+	entry, err := c.admit(ctx, index)
+	if err != nil {
+		return Settled{}, err
+	}
+	s := &settling{c, index, addr, report, entry.Settled, map[cid.Cid]error{}, map[string]bool{}, entry.Confirmed}
+	t, err := c.tailAfter(s.mark)
+	if err != nil {
+		return Settled{}, err
+	}
+	// Replacements that other runs start later are theirs to wait for.
+	mine := slices.Clone(t.replacements)
+	for {
+		head, err := s.await(ctx, t)
+		if err != nil {
+			return Settled{}, err
+		}
+		temporaries, err := index.Temporaries(ctx, c.ID)
+		if ctx.Err() != nil {
+			return Settled{}, context.Cause(ctx)
+		} else if err != nil && !errors.Is(err, ErrNotSupported) {
+			report(Status{State: "no status", Reason: err.Error()})
+			time.Sleep(pollInterval)
+			continue
+		}
+		next, strays, appended, err := s.advance(temporaries, err == nil)
+		if err != nil {
+			return Settled{}, err
+		}
+		failure, overtaken := s.failure(t, next)
+		switch {
+		case appended || overtaken:
+		case failure != nil:
+			return Settled{}, failure
+		case slices.ContainsFunc(mine, func(r *replacement) bool { return len(t.replacing(r.target)) > 0 }):
+		default:
+			if len(t.replacements) == 0 {
+				_ = c.note(index, func(m *member) { m.Settled = head }) // without it the next run checks more
+			}
+			return Settled{head, strays}, nil
+		}
+		if t, err = c.tailAfter(s.mark); err != nil {
+			return Settled{}, err
+		}
+	}
+}
+
+// await gets a verdict on each advertisement of t that still matters, and returns t's head.
+func (s *settling) await(ctx context.Context, t *tail) (head cid.Cid, err error) {
+	head = s.mark
+	var ads []cid.Cid
+	live := map[cid.Cid]bool{}
+	for _, list := range t.live {
+		for _, ad := range list {
+			live[ad.CID] = true
+		}
+	}
+	for i, ad := range t.ads {
+		head = ad.CID
+		if _, judged := s.verdicts[head]; judged || !live[head] {
+			continue
+		}
+		if !ad.Entries.Defined() && len(t.ads)-i > remembered {
+			s.verdicts[head] = nil
+		} else {
+			ads = append(ads, head)
+		}
+	}
+	if len(t.ads) == 0 {
+		ads = []cid.Cid{head}
+	}
+	for len(ads) > 0 {
+		err := s.Await(ctx, s.index, s.addr, ads, func(status Status) { s.observe(ctx, status) })
+		done := len(ads)
+		passed, final := errors.AsType[*NotAppliedError](err)
+		if final {
+			done = slices.Index(ads, passed.Ad) + 1
+		} else if err != nil {
+			return head, err
+		}
+		for _, ad := range ads[:done] {
+			s.verdicts[ad] = nil
+		}
+		s.verdicts[ads[done-1]], ads = err, ads[done:]
+	}
+	return head, nil
+}
+
+// observe notes that the index has the chain as soon as it shows that, since the run may not get to its end.
+func (s *settling) observe(ctx context.Context, status Status) {
+	s.report(status)
+	if !s.confirmed && (status.Indexed || !slices.Contains([]string{"", "unknown", "no status"}, status.State)) {
+		if seen, _ := s.index.Head(ctx, s.ID); seen.Defined() {
+			s.confirmed = s.note(s.index, func(m *member) { m.Confirmed = true }) == nil
+		}
+	}
+}
+
+func (s *settling) inForce(ads []*fetch.Advertisement) bool {
+	return !slices.ContainsFunc(ads, func(ad *fetch.Advertisement) bool {
+		err, judged := s.verdicts[ad.CID]
+		return !judged || err != nil
+	})
+}
+
+// failure returns the errors of what was passed over in t and still matters in next, and whether any other was passed over.
+func (s *settling) failure(t, next *tail) (failure error, overtaken bool) {
+	if len(t.ads) == 0 {
+		return s.verdicts[s.mark], false
+	}
+	for _, ad := range t.ads {
+		same := func(other *fetch.Advertisement) bool { return other.CID == ad.CID }
+		err, id := s.verdicts[ad.CID], ad.ContextID
+		if err == nil || !slices.ContainsFunc(t.live[string(id)], same) {
+			continue
+		}
+		if !slices.ContainsFunc(next.live[string(id)], same) {
+			overtaken = true
+			continue
+		}
+		if target := targetOf(ad); target != nil {
+			id = target
+		}
+		if len(id) == 0 {
+			err = fmt.Errorf("%w. Give --addr again", err)
+		} else {
+			err = fmt.Errorf("%w. Context %q is not as published until you --replace or --remove it", err, id)
+		}
+		failure = errors.Join(failure, err)
+	}
+	return failure, overtaken
+}
+
+// advance appends each stage that is due. Temporaries were listed after the verdicts came, if the index lists any.
+// It returns the chain as it found it.
+func (s *settling) advance(temporaries []Context, listed bool) (t *tail, strays [][]byte, appended bool, err error) {
+	lock, err := s.lock()
+	if err != nil {
+		return nil, nil, false, err
+	}
+	defer lock.Close()
+	if t, err = s.tailAfter(s.mark); err != nil {
+		return nil, nil, false, err
+	}
+	var ads []draft
+	for _, r := range t.replacements {
+		all := t.replacing(r.target)
+		if r == all[len(all)-1] && s.inForce(t.live[string(r.temporary)]) && (!r.emptied || s.inForce(t.live[string(r.target)])) {
+			ads = append(ads, t.nextStage(r, !listed || lists(temporaries, r.temporary))...)
+		}
+	}
+	for _, stray := range temporaries {
+		if len(t.live[string(stray.ContextID)]) > 0 {
+			continue
+		}
+		more, err := s.clear(t, stray)
+		if err != nil {
+			return nil, nil, false, err
+		}
+		if ads = append(ads, more...); len(more) == 0 {
+			strays = append(strays, stray.ContextID)
+		}
+	}
+	if len(ads) > 0 {
+		// The advertisement that gave the addresses may be one that the index has passed over.
+		_, err = s.commit(ads, t.addrs)
+	}
+	return t, strays, len(ads) > 0, err
+}
+
+// clear returns the next step in removing a temporary context that a lost branch has left. That branch may have emptied
+// the target. So it goes only once the target was removed or replaced, or has been given again all that it held before.
+func (s *settling) clear(t *tail, stray Context) (ads []draft, err error) {
+	tags := temporaryID.FindStringSubmatch(string(stray.ContextID))
+	if tags == nil {
+		return nil, nil
+	}
+	whole, err := s.tailAfter(cid.Undef)
+	if err != nil {
+		return nil, err
+	}
+	for id, live := range whole.live {
+		if tag([]byte(id)) != tags[1] || len(t.replacing([]byte(id))) > 0 || !s.inForce(t.live[id]) {
+			continue
+		}
+		knowsOld := false
+		for _, ad := range whole.ads {
+			if string(ad.ContextID) == id {
+				knowsOld = knowsOld && !ad.Remove || tag(ad.CID.Bytes()) == tags[2]
+			}
+		}
+		if knowsOld && !s.refilled[string(stray.ContextID)] {
+			s.refilled[string(stray.ContextID)] = true
+			for _, ad := range live {
+				if ad.Entries.Defined() {
+					ads = append(ads, addition(ad.ContextID, ad.Entries, stray.Metadata, nil))
+				}
+			}
+		}
+		if len(ads) == 0 && (knowsOld || len(t.live[id]) > 0 && t.live[id][0].Remove) {
+			ads = []draft{removal(stray.ContextID)}
+		}
+	}
+	return ads, nil
+}

@@ -1,0 +1,192 @@
+package test
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/ipfs/go-cid"
+	"github.com/ipni/go-libipni/announce/message"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/multiformats/go-multihash"
+
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
+	"github.com/hushdex/hushdex/internal/tools/publish"
+)
+
+// An indexer stands in for any IPNI index with one publisher. It applies a chain as it is announced, and a test decides what it passes over.
+type indexer struct {
+	t       *testing.T
+	url     string
+	network *fetch.Network
+
+	mu sync.Mutex
+	// judge returns a state for an advertisement that is not to be applied. The chain goes on unless that is "waiting".
+	judge func(*fetch.Advertisement) string
+	// refuse returns a status for a request that is to fail, or 0.
+	refuse func(*http.Request) int
+	// stays, if set, must be held after every advertisement.
+	stays     string
+	head      cid.Cid
+	client    *fetch.Client
+	announces int
+	states    map[string]string
+	contexts  map[string][]string
+	metadata  map[string][]byte
+}
+
+func newIndexer(t *testing.T) *indexer {
+	x := &indexer{t: t, network: fetch.NewNetwork(fetch.Options{AllowPrivate: true})}
+	x.forget()
+	server := httptest.NewServer(x)
+	t.Cleanup(x.network.Close)
+	t.Cleanup(server.Close)
+	x.url = server.URL
+	return x
+}
+
+func (x *indexer) with(change func()) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	change()
+}
+
+func (x *indexer) forget() {
+	x.head, x.announces, x.states, x.contexts, x.metadata = cid.Undef, 0, map[string]string{}, map[string][]string{}, map[string][]byte{}
+}
+
+func (x *indexer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if x.refuse != nil && x.refuse(r) != 0 {
+		http.Error(w, "\x1b[2J"+strings.Repeat("no", 1<<16), x.refuse(r))
+		return
+	}
+	var answer any
+	switch ad, isAd := strings.CutPrefix(r.URL.Path, "/sync/status/ad/"); {
+	case r.URL.Path == "/announce":
+		var msg message.Message
+		check(msg.UnmarshalCBOR(r.Body))
+		addr, id := peer.SplitAddr(must(msg.GetAddrs())[0])
+		x.client = x.network.Client(id, addr)
+		x.announces++
+		_ = x.read() // a run may have ended, and the next announces again
+	case isAd:
+		answer = publish.Status{Indexed: x.states[ad] == "acknowledged", State: x.states[ad]}
+	case strings.HasSuffix(r.URL.Path, "/contexts"):
+		var page publish.ContextPage
+		for _, id := range slices.Sorted(maps.Keys(x.contexts)) {
+			if hex.EncodeToString([]byte(id)) >= r.FormValue("from") {
+				page.Contexts = append(page.Contexts, publish.Context{ContextID: []byte(id), Metadata: x.metadata[id]})
+			}
+		}
+		answer = page
+	case x.head.Defined():
+		answer = struct{ Head cid.Cid }{x.head}
+	}
+	if answer == nil {
+		w.WriteHeader(http.StatusNoContent)
+		return
+	}
+	_ = json.NewEncoder(w).Encode(answer)
+}
+
+func (x *indexer) read() (err error) {
+	if x.head, err = x.client.Head(x.t.Context(), cid.Undef); err != nil {
+		return err
+	}
+	var ads []*fetch.Advertisement
+	for id := x.head; id.Defined() && (x.states[id.String()] == "" || x.states[id.String()] == "waiting"); id = ads[0].Previous {
+		ad, err := x.client.Advertisement(x.t.Context(), id)
+		if err != nil {
+			return err
+		}
+		ads = slices.Insert(ads, 0, ad)
+	}
+	for _, ad := range ads {
+		state := ""
+		if x.judge != nil {
+			state = x.judge(ad)
+		}
+		if state == "" {
+			if state = "acknowledged"; x.apply(ad) != nil {
+				state = "waiting"
+			}
+		}
+		if x.states[ad.CID.String()] = state; state == "waiting" {
+			break
+		}
+	}
+	return nil
+}
+
+func (x *indexer) apply(ad *fetch.Advertisement) error {
+	if id := string(ad.ContextID); ad.Remove {
+		delete(x.contexts, id)
+	} else if ad.Entries.Defined() {
+		piece, err := x.client.Entries(ad.Entries, fetch.Retry).Read(x.t.Context(), nil)
+		if err != nil {
+			return err
+		}
+		for _, hash := range piece.Hashes {
+			x.contexts[id] = append(x.contexts[id], string(must(multihash.Decode(hash)).Digest[:1]))
+		}
+		x.metadata[id] = ad.Metadata
+	}
+	if x.stays != "" && !slices.Contains(slices.Concat(slices.Collect(maps.Values(x.contexts))...), x.stays) {
+		x.t.Errorf("%q was withdrawn, by an advertisement for %q", x.stays, ad.ContextID)
+	}
+	return nil
+}
+
+// letters returns a CID for each letter, which an indexer shows as that letter.
+func letters(text string) (cids []string) {
+	for _, letter := range text {
+		cids = append(cids, cidOf(must(multihash.Encode([]byte(strings.Repeat(string(letter), 32)), multihash.SHA2_256))))
+	}
+	return cids
+}
+
+// expect compares the contexts with text such as "docs:c site:ab". A temporary one is shown as "replacing".
+func (x *indexer) expect(want string) {
+	x.t.Helper()
+	var got []string
+	x.with(func() {
+		for id, held := range x.contexts {
+			name, _, _ := strings.Cut(id, "-")
+			got = append(got, fmt.Sprint(name, ":", strings.Join(slices.Compact(slices.Sorted(slices.Values(held))), "")))
+		}
+	})
+	if slices.Sort(got); strings.Join(got, " ") != want {
+		x.t.Fatalf("the index holds %q, want %q", got, want)
+	}
+}
+
+// argv is a command line whose content is letters.
+func (x *indexer) argv(dir, flags, content string) []string {
+	return slices.Concat([]string{"publish", "--ingest", x.url, "--dir", dir}, strings.Fields(flags), letters(content))
+}
+
+func (x *indexer) publish(code int, says, dir, flags, content string) {
+	x.t.Helper()
+	ends(x.t, code, says, x.argv(dir, flags, content)...)
+}
+
+// passOver gives a state to the additions to contexts whose IDs start with prefix. An empty state ends that.
+func (x *indexer) passOver(prefix, state string) {
+	x.with(func() {
+		x.judge = func(ad *fetch.Advertisement) string {
+			if !ad.Remove && strings.HasPrefix(string(ad.ContextID), prefix) {
+				return state
+			}
+			return ""
+		}
+	})
+}
