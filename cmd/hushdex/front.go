@@ -27,14 +27,18 @@ record but no shard. It takes a node's flags and credential. Start, stop and
 replace fronts at will: ingestion never waits for one.`,
 	}
 	addNodeCommand(command, true)
-	forget := &cobra.Command{Use: "forget NAME", Short: "Stop expecting a front that is down", Args: cobra.ExactArgs(1)}
+	addForgetCommand(command, "front", func(name string) control.Order { return control.Order{ForgetFront: name} })
+}
+
+func addForgetCommand(command *cobra.Command, role string, order func(name string) control.Order) {
+	forget := &cobra.Command{Use: "forget NAME", Short: "Stop expecting a " + role + " that is down", Args: cobra.ExactArgs(1)}
 	flags := process.AddAdminFlags(forget.Flags())
 	forget.RunE = func(cmd *cobra.Command, args []string) error {
 		if args[0] == "" {
 			return errors.New("the name is empty")
 		}
 		return withCatalog(cmd.Context(), flags, func(ctx context.Context, catalog *control.Client) error {
-			effect, err := ledger.Promise(func(done func(string, error)) { catalog.Administer(control.Order{ForgetFront: args[0]}, done) })(ctx)
+			effect, err := ledger.Promise(func(done func(string, error)) { catalog.Administer(order(args[0]), done) })(ctx)
 			if err == nil {
 				fmt.Fprintln(cmd.OutOrStdout(), effect)
 				addToHistory(ctx, cmd, catalog)

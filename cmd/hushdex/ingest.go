@@ -54,6 +54,7 @@ announce and gives any status. Nothing in a worker's folder needs a backup.`,
 	flags.DurationVar(&o.timing.Delete, "delete-after", 0, "delete a provider once no worker has had a head from its publishers for this long (default never)")
 	flags.StringArrayVar(&o.gossipPeers, "gossip-peer", nil, "`multiaddr`, ending in /p2p/ID, of a peer to take gossipsub announces from (repeatable)")
 	flags.StringVar(&o.gossipTopic, "gossip-topic", fetch.DefaultTopic, "the gossipsub topic of announces")
+	addForgetCommand(cmd, "worker", func(name string) control.Order { return control.Order{ForgetWorker: name} })
 	root.AddCommand(cmd)
 }
 

@@ -67,14 +67,15 @@ type Catalog struct {
 	member    *raftlog.Member
 	startedAt time.Duration
 
-	// state, the maps, holders, pairs, crew and expected are as of committed, which is ahead of the table.
-	state      state
-	shards     *index.Map
-	superseded []supersededMap // oldest first
-	holders    holders
-	pairs      pairs
-	crew       crew
-	expected   expectedFronts
+	// state, the maps, holders, pairs, crew and expected processes are as of committed, which is ahead of the table.
+	state           state
+	shards          *index.Map
+	superseded      []supersededMap // oldest first
+	holders         holders
+	pairs           pairs
+	crew            crew
+	expected        expectedFronts
+	expectedWorkers expectedWorkers
 	// restoredKeys are those of the cluster that a restore replaced. They go into the first shard map.
 	restoredKeys index.OHTTPKeys
 	// restored is the table's vintage when it was loaded.

@@ -35,7 +35,7 @@ var crewKey = []byte{table.CatalogSpace, 'c'}
 
 func (c crew) append(dst []byte) []byte {
 	dst = codec.AppendList(dst, c.Hands, func(h hand, dst []byte) []byte { return h.Footing.Append(codec.AppendBytes(dst, h.Name)) })
-	return codec.AppendList(dst, c.Witnesses, func(name string, dst []byte) []byte { return codec.AppendBytes(dst, name) })
+	return appendNames(dst, c.Witnesses)
 }
 
 func readCrew(r *codec.Reader) crew {

@@ -141,6 +141,7 @@ func (l *leader) tick() {
 	l.proposePairs()
 	l.listFronts()
 	l.expectFronts()
+	l.expectWorkers()
 	l.proposeRules()
 	l.reshape()
 	l.sizeRounds()

@@ -86,7 +86,8 @@ func (m machine) Load(t table.Reader, applied uint64) {
 	var err error
 	m.state, err = readState(t)
 	if err = cmp.Or(err, m.checkRules(), m.loadMaps(t), loadRow(t, pairsKey, &m.pairs, readPairs), loadRow(t, crewKey, &m.crew, readCrew),
-		loadRow(t, expectedFrontsKey, &m.expected, readExpectedFronts), m.cfg.Ledger.Check(t)); err != nil {
+		loadRow(t, expectedFrontsKey, &m.expected, readExpectedFronts), loadRow(t, expectedWorkersKey, &m.expectedWorkers, readExpectedWorkers),
+		m.cfg.Ledger.Check(t)); err != nil {
 		m.env.Halt(err)
 		return
 	}
@@ -128,6 +129,8 @@ func (m machine) Commit(e raftlog.Entry) {
 		m.crew = record
 	case expectedFronts:
 		m.expected = record
+	case expectedWorkers:
+		m.expectedWorkers = record
 	case orderNote:
 		m.lastNote = record
 	case resumption:
@@ -174,6 +177,8 @@ func (m machine) Apply(e raftlog.Entry, t table.Writer) (done func()) {
 		t.Set(crewKey, record.append(nil))
 	case expectedFronts:
 		t.Set(expectedFrontsKey, record.append(nil))
+	case expectedWorkers:
+		t.Set(expectedWorkersKey, record.append(nil))
 	case orderNote:
 		t.Set(lastNoteKey, record.append(nil))
 	case resumption:

@@ -28,6 +28,7 @@ const (
 	kindOrderNote
 	kindResumption
 	kindCrew
+	kindExpectedWorkers
 )
 
 // A founding gives a cluster its identity. Only the first one counts.
@@ -131,6 +132,8 @@ func decodeRecord(data []byte) (record any, err error) {
 		record = readEnrolment(r)
 	case kindCrew:
 		record = readCrew(r)
+	case kindExpectedWorkers:
+		record = readExpectedWorkers(r)
 	case kindPairs:
 		record = readPairs(r)
 	case kindResumption:

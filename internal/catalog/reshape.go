@@ -285,6 +285,10 @@ func (l *leader) onOrder(from caller, order control.Order) {
 		l.noteOrder(from, order.NoteOrder)
 		return
 	}
+	if order.ForgetWorker != "" {
+		l.forgetWorker(from, order.ForgetWorker)
+		return
+	}
 	if order.ForgetFront != "" {
 		l.forgetFront(from, order.ForgetFront)
 		return

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/control"
@@ -22,6 +23,8 @@ type workerRoster struct {
 	workers []joinedWorker
 	// failuresChanges counts the changes to their Failures.
 	failuresChanges uint64
+	// expectedWorkersAt is the position of the last expectedWorkers proposed. No others are proposed until they are committed.
+	expectedWorkersAt index.Position
 }
 
 type joinedWorker struct {

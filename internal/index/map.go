@@ -182,7 +182,7 @@ func ReadMap(r *codec.Reader) *Map {
 		Version: version,
 		OHTTP:   keys,
 		Format:  Format(r.Text()),
-		Groups: codec.List(r, readGroup),
+		Groups:  codec.List(r, readGroup),
 		Shards: codec.List(r, func(r *codec.Reader) Shard {
 			span, owner, others := ReadSpan(r), codec.Uint[GroupID](r), r.Uint64()
 			return Shard{Span: span, Owner: owner, MoveTarget: GroupID(others), FormerOwner: GroupID(others >> 32)}

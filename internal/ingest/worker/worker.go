@@ -210,10 +210,20 @@ func (w *Worker) beat(ctx context.Context) {
 		}
 		select {
 		case <-ctx.Done():
+			w.leave()
 			return
 		case <-ticker.C:
 		}
 	}
+}
+
+// leave tells the catalog not to expect this worker any more. If that fails, status names it as down.
+func (w *Worker) leave() {
+	ctx, cancel := context.WithTimeout(context.Background(), heartbeat)
+	defer cancel()
+	_, _ = ledger.Promise(func(done func(control.Roster, error)) {
+		w.Catalog.Join(control.Joining{Worker: w.Self, Stopping: true}, done)
+	})(ctx)
 }
 
 // Announce puts an announce in the ledger, where no crash loses it, and tells the publisher's worker.

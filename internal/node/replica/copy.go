@@ -14,7 +14,7 @@ import (
 
 const (
 	// pageTimeout is how long a source has to give a page before the next source is tried.
-	pageTimeout  = 3 * time.Second
+	pageTimeout = 3 * time.Second
 	// Each page that comes after that makes the wait longer, up to maxPatience. A source that is dead sends none.
 	maxPatience  = 30 * time.Second
 	declinePause = 100 * time.Millisecond

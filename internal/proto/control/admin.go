@@ -34,6 +34,8 @@ type Status struct {
 	Workers []Worker      `json:"workers"`
 	// FrontsDown are expected, and have not reported lately.
 	FrontsDown []index.Node `json:"fronts_down,omitempty"`
+	// WorkersDown names the workers that are expected, and have not reported lately.
+	WorkersDown []string `json:"workers_down,omitempty"`
 	// Unfetched counts, for each worker, the chains that another fetches while it cannot.
 	Unfetched map[string]int `json:"unfetched,omitempty"`
 	// TakingOver lists the new groups that own shards in Map, but none yet in the published map.
@@ -122,6 +124,8 @@ type Order struct {
 	PinBits *uint8 `json:"pin_bits,omitempty"`
 	// ForgetFront ends the wait for the named front, which is down.
 	ForgetFront string `json:"forget_front,omitempty"`
+	// ForgetWorker does the same for a worker.
+	ForgetWorker string `json:"forget_worker,omitempty"`
 	// Open lets a closed index answer. It can be repeated.
 	Open bool `json:"open,omitempty"`
 	// AcceptRollback goes with Open, and opens an index whose restore has undone orders.

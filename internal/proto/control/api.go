@@ -63,6 +63,8 @@ type Worker struct {
 // A Joining is a worker's heartbeat.
 type Joining struct {
 	Worker
+	// Stopping is set in the last one of a worker that stops in good order.
+	Stopping bool `json:",omitempty"`
 	// Failures lists the publishers that it cannot fetch from. It is for the other workers to read.
 	Failures []byte `json:",omitempty"`
 	// FailuresVersion is that of the last Roster that it has had.

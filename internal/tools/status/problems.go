@@ -53,12 +53,20 @@ func problems(s control.Status) []string {
 	if len(s.Workers) == 0 {
 		found.add("no worker is running, or none reaches the catalog, so nothing is ingested: start one")
 	}
+	var down problemList
+	for _, name := range s.WorkersDown {
+		down.add("worker %s is down, so announces to its URL fail: start it or another, or do without it with `hushdex ingest forget %[1]s`", name)
+	}
+	found.addAlike(down, "workers are down")
 	for _, w := range s.Workers {
 		if n := s.Unfetched[w.Name]; n > 0 {
 			found.add("worker %s cannot fetch from %d publishers that answer other workers, which have taken their chains: check its network and its flags", w.Name, n)
 		}
 	}
 	found.addMembers(s)
+	if n := len(s.Members); n == 1 || n == 2 {
+		found.add("the catalog has fewer than three members, so stopping one stops all acknowledgements: run `hushdex catalog add NEW`")
+	}
 	found.addNodes(s)
 	found.addSharedZones(s)
 	found.addFronts(s)

@@ -47,7 +47,7 @@ func TestAChartLeavesGapsAndSurvivesZero(t *testing.T) {
 func TestProblems(t *testing.T) {
 	a, b := index.Node{Name: "a"}, index.Node{Name: "b"}
 	got := problems(control.Status{
-		Leader: "m:1", Members: []control.MemberStatus{{Addr: "m:1", Up: true}, {Addr: "m:2"}},
+		Leader: "m:1", Members: []control.MemberStatus{{Addr: "m:1", Up: true}, {Addr: "m:2"}, {Addr: "m:3", Up: true}},
 		Map: &index.Map{
 			Groups: []index.Group{{ID: 1, Nodes: []index.Node{a}}, {ID: 2, Nodes: []index.Node{b}}},
 			Shards: []index.Shard{{Span: index.Span{Last: 9}, Owner: 1}, {Span: index.Span{First: 10, Last: index.Slots - 1}, Owner: 2}},
@@ -95,4 +95,16 @@ func TestVitals(t *testing.T) {
 	s.Nodes[2].Vitals.Slowness = replication.SlowPauses
 	s.Fronts[0].Vitals = replication.Vitals{Slowness: replication.SlowCPU, CertificateExpiry: in(-time.Hour)}
 	expect(newReport(s, nil).Problems, "certificate of f expired", "every front is slow", "every node of group 1 is slow")
+}
+
+func TestFewMembersAndDeadWorkersAreProblems(t *testing.T) {
+	for want, s := range map[string]control.Status{
+		"worker w is down": {WorkersDown: []string{"w"}, Members: []control.MemberStatus{{Up: true}, {Up: true}, {Up: true}}},
+		"fewer than three": {Members: []control.MemberStatus{{Up: true}, {Up: true}}},
+	} {
+		s.Leader, s.Workers = "m:1", []control.Worker{{}}
+		if got := problems(s); len(got) != 1 || !regexp.MustCompile(want).MatchString(got[0]) {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
 }

@@ -1,0 +1,39 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/sim/world"
+)
+
+func TestAWorkerThatDiesIsMissedUntilItIsForgotten(t *testing.T) {
+	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
+		c := quietCluster(t, w, 3, 0)
+		client := c.operator.Program().(*worker).client
+		expect := func(down ...string) {
+			t.Helper()
+			w.Run(6 * time.Second)
+			if !slices.Equal(c.status.WorkersDown, down) {
+				t.Fatalf("at %v the workers that are down are %q, want %q", w.Now(), c.status.WorkersDown, down)
+			}
+		}
+		join := func(name string, stopping bool) {
+			joiner := c.workers[0].Program().(*worker).client
+			joiner.Join(control.Joining{Worker: control.Worker{Name: name}, Stopping: stopping}, func(control.Roster, error) {})
+			w.Run(time.Second)
+		}
+		join("stops", false)
+		join("stops", true)
+		expect()
+		join("dies", false)
+		crash(c.leader())
+		expect("dies")
+		join("succeeds", false)
+		expect("succeeds")
+		client.Administer(control.Order{ForgetWorker: "succeeds"}, func(string, error) {})
+		expect()
+	})
+}
