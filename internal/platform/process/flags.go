@@ -25,8 +25,6 @@ var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 // Flags are the settings that every role has.
 type Flags struct {
 	role auth.Role
-	// command is the role, but tells a front from a node.
-	command string
 
 	name, dir, credentials string
 	mesh, listen           string
@@ -37,9 +35,9 @@ type Flags struct {
 	verbose                bool
 }
 
-// AddFlags adds the flags of a role to set, which is named after the role's command.
+// AddFlags adds the flags of a role to set.
 func AddFlags(set *pflag.FlagSet, role auth.Role) *Flags {
-	f := &Flags{role: role, command: set.Name()}
+	f := &Flags{role: role}
 	loopback := func(offset int) string { return "127.0.0.1:" + strconv.Itoa(defaultPorts[role]+offset) }
 	set.StringVar(&f.name, "name", "", "this process's `name`, unique in the cluster and kept across restarts (required)")
 	set.StringVar(&f.dir, "dir", "", "`folder` for this process's data (required)")

@@ -10,46 +10,45 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/wal"
 )
 
-// markPrefix starts the name of an empty file that says whose a folder is. The role's command follows.
+// markPrefix starts the name of an empty file that says whose a folder is. The role follows. A front
+// has a node's role, and the replica tells their folders apart.
 const markPrefix = "HUSHDEX."
 
-// ownFiles has, for each role's command, patterns of files that only its folder holds. They tell
+// ownFiles has, for each role, patterns of files that only its folder holds. They tell
 // a folder that has no mark: one that was restored, or made by release 202b94c or an earlier one.
-var ownFiles = map[string][]string{
-	"catalog": {"consensus.lock"},
-	"node":    storeFiles,
-	"front":   storeFiles,
-	"ingest":  {"keys/" + hexDigits(32), "spool/" + hexDigits(16) + "-*", "spool.old/" + hexDigits(16) + "-*"},
+var ownFiles = map[auth.Role][]string{
+	auth.Catalog: {"consensus.lock"},
+	auth.Node:    {"data/store/LOCK", "data/store/MANIFEST", "trash/store/LOCK"},
+	auth.Ingest:  {"keys/" + hexDigits(32), "spool/" + hexDigits(16) + "-*", "spool.old/" + hexDigits(16) + "-*"},
 }
-
-var storeFiles = []string{"data/store/LOCK", "data/store/MANIFEST", "trash/store/LOCK"}
 
 func hexDigits(n int) string { return strings.Repeat("[0-9a-f]", n) }
 
-// markFolder makes dir that of a role's command, unless it holds files that are not that role's: every role deletes files in its folder.
-func markFolder(dir, command string) error {
+// markFolder makes dir that of a role, unless it holds files that are not that role's: every role deletes files in its folder.
+func markFolder(dir string, role auth.Role) error {
 	files := os.DirFS(dir)
 	marks, err := fs.Glob(files, markPrefix+"*")
 	if err != nil {
 		return err
 	}
 	for _, mark := range marks {
-		if mark != markPrefix+command {
-			return fmt.Errorf("--dir %s belongs to 'hushdex %s': give 'hushdex %s' a folder of its own", dir, strings.TrimPrefix(mark, markPrefix), command)
+		if mark != markPrefix+string(role) {
+			return fmt.Errorf("--dir %s belongs to a process of role %q: give this one a folder of its own", dir, strings.TrimPrefix(mark, markPrefix))
 		}
 	}
 	if len(marks) > 0 {
 		return nil
 	}
-	if name, err := foreignFile(files, ownFiles[command]); err != nil {
+	if name, err := foreignFile(files, ownFiles[role]); err != nil {
 		return fmt.Errorf("--dir %s: %w", dir, err)
 	} else if name != "" {
-		return fmt.Errorf("--dir %s holds %q, and no data of 'hushdex %s': give it an empty folder, since it deletes files there", dir, name, command)
+		return fmt.Errorf("--dir %s holds %q, and no data of this role: give it an empty folder, since it deletes files there", dir, name)
 	}
-	f, err := os.OpenFile(filepath.Join(dir, markPrefix+command), os.O_WRONLY|os.O_CREATE, 0o600)
+	f, err := os.OpenFile(filepath.Join(dir, markPrefix+string(role)), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
@@ -83,5 +82,5 @@ func ClaimCatalogFolder(dir string) error {
 	if err := wal.MakeDir(vfs.Default, dir); err != nil {
 		return err
 	}
-	return markFolder(dir, "catalog")
+	return markFolder(dir, auth.Catalog)
 }

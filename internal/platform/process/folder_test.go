@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hushdex/hushdex/internal/platform/auth"
 )
 
 func folderWith(t *testing.T, names ...string) string {
@@ -25,14 +27,14 @@ func folderWith(t *testing.T, names ...string) string {
 func TestAFolderIsEmptyOrItsRolesOwn(t *testing.T) {
 	key := "keys/" + strings.Repeat("0f", 16)
 	for _, test := range []struct {
-		command string
+		role    auth.Role
 		files   []string
 		refusal string
 	}{
 		{"node", nil, ""},
 		{"node", []string{"lost+found/#12"}, ""},
 		{"node", []string{"data/store/LOCK", "notes.txt"}, ""},
-		{"front", []string{"data/store/MANIFEST"}, ""},
+		{"node", []string{"data/store/MANIFEST"}, ""},
 		{"catalog", []string{"consensus.lock", "log/1"}, ""},
 		{"ingest", []string{key}, ""},
 		{"ingest", []string{"spool/00000000deadbeef-3"}, ""},
@@ -42,13 +44,13 @@ func TestAFolderIsEmptyOrItsRolesOwn(t *testing.T) {
 		{"ingest", []string{"keys/server.pem"}, "keys/server.pem"},
 		{"catalog", []string{"data/store/LOCK"}, "data/store/LOCK"},
 		{"node", []string{"consensus.lock"}, "consensus.lock"},
-		{"front", []string{"HUSHDEX.node", "data/store/LOCK"}, "belongs to 'hushdex node'"},
+		{"ingest", []string{"HUSHDEX.node"}, `role "node"`},
 	} {
 		dir := folderWith(t, test.files...)
-		err := markFolder(dir, test.command)
-		_, unmarked := os.Stat(filepath.Join(dir, markPrefix+test.command))
+		err := markFolder(dir, test.role)
+		_, unmarked := os.Stat(filepath.Join(dir, markPrefix+string(test.role)))
 		if (err == nil) != (test.refusal == "") || err != nil && !strings.Contains(err.Error(), test.refusal) || (unmarked == nil) != (err == nil) {
-			t.Errorf("%s on %v: error %v, and of its mark %v; want the refusal %q", test.command, test.files, err, unmarked, test.refusal)
+			t.Errorf("%s on %v: error %v, and of its mark %v; want the refusal %q", test.role, test.files, err, unmarked, test.refusal)
 		}
 	}
 }

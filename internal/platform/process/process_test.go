@@ -18,7 +18,7 @@ import (
 
 func start(t *testing.T, args ...string) (*Process, error) {
 	t.Helper()
-	credentials, set := t.TempDir(), pflag.NewFlagSet("node", pflag.ContinueOnError)
+	credentials, set := t.TempDir(), pflag.NewFlagSet("", pflag.ContinueOnError)
 	f := AddFlags(set, auth.Node)
 	args = append([]string{
 		"--name", "n", "--dir", t.TempDir(), "--credentials", credentials,
