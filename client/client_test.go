@@ -434,8 +434,8 @@ func TestCloseAndCancel(t *testing.T) {
 }
 
 func TestOpenerFollowsRecordsAndExtendedProviders(t *testing.T) {
-	chain, contextual := seal.Extended{ID: "chain"}, seal.Extended{ID: "contextual", Metadata: []byte("its own")}
-	p := seal.Provider{ID: "main", Extended: []seal.Extended{{ID: "main"}, chain}}
+	chain, contextual := seal.Extended{ID: "chain", Addrs: []string{"a"}}, seal.Extended{ID: "contextual", Addrs: []string{"b"}, Metadata: []byte("its own")}
+	p := seal.Provider{ID: "main", Extended: []seal.Extended{{ID: "main"}, chain, {ID: "no address"}}}
 	moved := p
 	moved.Addrs = []string{"new"}
 	for _, format := range []index.Format{index.IPNI, index.Compact} {
@@ -445,10 +445,10 @@ func TestOpenerFollowsRecordsAndExtendedProviders(t *testing.T) {
 			c    seal.Context
 			want string
 		}{
-			{p, seal.Context{Metadata: []byte("m")}, "main[] m;chain[] m;"},
-			{moved, seal.Context{Metadata: []byte("m")}, "main[new] m;chain[] m;"},
-			{p, seal.Context{Metadata: []byte("n"), Extended: []seal.Extended{contextual}}, "main[] n;contextual[] its own;chain[] n;"},
-			{p, seal.Context{Metadata: []byte("n"), Extended: []seal.Extended{contextual}, Override: true}, "main[] n;contextual[] its own;"},
+			{p, seal.Context{Metadata: []byte("m")}, "main[] m;chain[a] m;"},
+			{moved, seal.Context{Metadata: []byte("m")}, "main[new] m;chain[a] m;"},
+			{p, seal.Context{Metadata: []byte("n"), Extended: []seal.Extended{contextual}}, "main[] n;contextual[b] its own;chain[a] n;"},
+			{p, seal.Context{Metadata: []byte("n"), Extended: []seal.Extended{contextual}, Override: true}, "main[] n;contextual[b] its own;"},
 		} {
 			e := entry(format, 1, test.p, test.c)
 			records, err := o.open(format, seal.ContentHash(hash(1)), key(1), []lookup.Entry{e})

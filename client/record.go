@@ -118,6 +118,9 @@ func (o *opener) appendRecords(records []Record, secret seal.ContextSecret, entr
 		extended = slices.Concat(extended, p.Extended)
 	}
 	for _, e := range extended {
+		if e.Skipped(p.ID) {
+			continue
+		}
 		r := own
 		r.Provider, r.Addrs, r.Extended = e.ID, e.AddrsUnder(p.ID, p.Addrs), true
 		if len(e.Metadata) > 0 {

@@ -108,6 +108,7 @@ func TestPublishedCases(t *testing.T) {
 				{ID: p.ID},
 				{ID: p.ID, Metadata: []byte{0xa0, 0x12, 0}},
 				{ID: p.ID, Addrs: []string{"/dns4/b.example/tcp/443/wss"}},
+				{ID: peer.ID(sha256Of("no address"))},
 			}
 			entries := []lookup.Entry{sealEntry(p, c)}
 			b.line("response", frame(nil, lookup.Answer{Entries: entries}))

@@ -11,6 +11,15 @@ import (
 // Protocols returns the transfer protocols in IPNI metadata as far as it can be read, and whether
 // that is to its end. The catalog classes contexts by the result, so changing it changes its rules.
 func Protocols(metadata []byte) (codes []multicodec.Code, whole bool) {
+	return protocols(metadata, true)
+}
+
+// FramedProtocols is Protocols as the catalog's rules have it up to version 3, where a length follows each HTTP protocol.
+func FramedProtocols(metadata []byte) (codes []multicodec.Code, whole bool) {
+	return protocols(metadata, false)
+}
+
+func protocols(metadata []byte, bareHTTP bool) (codes []multicodec.Code, whole bool) {
 	// go-libipni's decoder allocates whatever length the metadata claims, and a provider chooses that.
 	r := codec.NewReader(metadata)
 	for r.Len() > 0 {
@@ -23,6 +32,12 @@ func Protocols(metadata []byte) (codes []multicodec.Code, whole bool) {
 		case multicodec.TransportBitswap:
 		case multicodec.TransportGraphsyncFilecoinv1:
 			skipCBOR(r)
+		case multicodec.TransportIpfsGatewayHttp, multicodec.TransportFilecoinPieceHttp:
+			// The IPNI specification gives them no payload, and go-libipni writes a length. No length is as large as a transport's code.
+			next, _ := binary.Uvarint(metadata[len(metadata)-r.Len():])
+			if bare := r.Len() == 0 || next >= uint64(multicodec.TransportBitswap); !bare || !bareHTTP {
+				r.Bytes()
+			}
 		default:
 			r.Bytes()
 		}

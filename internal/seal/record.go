@@ -33,6 +33,9 @@ type Extended struct {
 	Metadata []byte
 }
 
+// Skipped reports whether e has no effect in a list of the given provider. The IPNI specification says so of another peer without addresses.
+func (e Extended) Skipped(provider peer.ID) bool { return e.ID != provider && len(e.Addrs) == 0 }
+
 // AddrsUnder returns e's addresses in a list of the given provider. If e is that provider, it may leave them out, and has the provider's.
 func (e Extended) AddrsUnder(provider peer.ID, addrs []string) []string {
 	if e.ID == provider && len(e.Addrs) == 0 {

@@ -4,6 +4,9 @@ import { hasCode } from './errors.js'
 const bitswap = 0x900
 const graphsync = 0x910
 
+/** The IPNI specification gives these no payload, and go-libipni writes a length. No length is as large as a transport's code. */
+const mayBeBare = [0x920, 0x930]
+
 const names = new Map([
   [0x1e0, 'http'],
   [bitswap, 'transport-bitswap'],
@@ -20,6 +23,7 @@ export function protocolsOf(metadata: Bytes): string[] {
       const code = reader.uint()
       protocols.push(names.get(code) ?? `0x${code.toString(16)}`)
       if (code === graphsync) skipCBOR(reader)
+      else if (mayBeBare.includes(code) && new Reader(metadata.subarray(metadata.length - reader.left)).uint() >= bitswap) continue
       else if (code !== bitswap) reader.bytes()
     }
   } catch (error) {

@@ -111,8 +111,9 @@ async function openEntry(format: Format, multihash: Bytes, entry: Entry): Promis
     ...(other.metadata.length > 0 && { metadata: other.metadata, protocols: protocolsOf(other.metadata) }),
   }))
   // A list must name the provider itself, which adds nothing unless it has other metadata or a further address.
+  // The IPNI specification skips any other peer that has no address.
   const adds = (record: ProviderRecord): boolean =>
-    record.provider !== id || !equals(record.metadata, metadata) || record.addrs.some((addr) => !addrs.includes(addr))
+    record.provider === id ? !equals(record.metadata, metadata) || record.addrs.some((addr) => !addrs.includes(addr)) : record.addrs.length > 0
   return [own].concat(extended.filter(adds))
 }
 

@@ -49,9 +49,16 @@ func wholeAddress(addr string) string { return addr }
 // kindOfAddress is what a reader's filter can tell of an address.
 func kindOfAddress(addr string) string { return strings.Join(address.Protocols(addr), "/") }
 
+func (r *RuleSet) protocols(metadata []byte) (codes []multicodec.Code, whole bool) {
+	if r.Version <= thirdVersion {
+		return seal.FramedProtocols(metadata)
+	}
+	return seal.Protocols(metadata)
+}
+
 // shownProtocols returns all that readers show of metadata. In opaque metadata, they are noise.
-func shownProtocols(metadata []byte) []multicodec.Code {
-	codes, _ := seal.Protocols(metadata)
+func (r *RuleSet) shownProtocols(metadata []byte) []multicodec.Code {
+	codes, _ := r.protocols(metadata)
 	return codes
 }
 
@@ -61,8 +68,8 @@ var transports = []multicodec.Code{
 }
 
 // certainProtocols returns the known transports in metadata and, if it can be read to its end, the codes of the private range.
-func certainProtocols(metadata []byte) []multicodec.Code {
-	codes, whole := seal.Protocols(metadata)
+func (r *RuleSet) certainProtocols(metadata []byte) []multicodec.Code {
+	codes, whole := r.protocols(metadata)
 	return slices.DeleteFunc(codes, func(code multicodec.Code) bool {
 		private := multicodec.ReservedStart <= code && code <= multicodec.ReservedEnd
 		return !slices.Contains(transports, code) && (!whole || !private)
@@ -115,17 +122,17 @@ func (cs classes) leave(n index.Class) {
 // Whole addresses count only in a quarter of the classes, and codes that may be noise in half.
 // Otherwise addresses that keep changing, or opaque metadata, would use them up and stop the chain.
 func (x *tx) classify(p *provider, c *contextRecord) bool {
-	whole := offerOf(&c.description, shownProtocols, wholeAddress)
+	whole := offerOf(&c.description, x.rules().shownProtocols, wholeAddress)
 	if c.Class != index.Unclassed && p.Classes[c.Class-1].Offer == whole {
 		return true
 	}
 	p.Classes.leave(c.Class)
 	c.Class = p.Classes.join(whole, x.rules().Classes/4)
 	if c.Class == index.Unclassed {
-		c.Class = p.Classes.join(offerOf(&c.description, shownProtocols, kindOfAddress), x.rules().Classes/2)
+		c.Class = p.Classes.join(offerOf(&c.description, x.rules().shownProtocols, kindOfAddress), x.rules().Classes/2)
 	}
 	if c.Class == index.Unclassed {
-		c.Class = p.Classes.join(offerOf(&c.description, certainProtocols, kindOfAddress), x.rules().Classes)
+		c.Class = p.Classes.join(offerOf(&c.description, x.rules().certainProtocols, kindOfAddress), x.rules().Classes)
 	}
 	return c.Class != index.Unclassed
 }

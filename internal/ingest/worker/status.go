@@ -84,6 +84,9 @@ func describeProvider(p ledger.ProviderStatus) ProviderStatus {
 // describeExtended returns lists of equal length: go-libipni's reader panics on any other.
 func describeExtended(list []seal.Extended, provider peer.ID, addrs []string) (providers []peer.AddrInfo, metadata [][]byte) {
 	for _, e := range list {
+		if e.Skipped(provider) {
+			continue
+		}
 		providers, metadata = append(providers, addrInfo(e.ID, e.AddrsUnder(provider, addrs))), append(metadata, e.Metadata)
 	}
 	return providers, metadata
