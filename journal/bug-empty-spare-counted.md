@@ -8,4 +8,4 @@
 
 **Fix.** `holds` follows a report through every later map, and each order, round, pair, vouching and status uses it. A replaced node stays in the map as a leaver until its successor is complete. `group cancel` takes back unpublished seatings. A node that gets its place back fetches the unpublished log again and keeps its store, which also frees a cluster that 202b94c had stopped.
 
-**Tests.** `TestASpareThatIsBehindIsNotComplete`, `TestAReplacedNodeKeepsItsShardsUntilItsSuccessorHasThem`, `TestCancelTakesBackSeatingsThatAreNotPublished` and `TestReplacementsAndCancelsUnderRandomFaults` in `sim`.
+**Tests.** `TestASpareThatIsBehindIsNotComplete`, `TestAReplacedNodeKeepsItsShardsUntilItsSuccessorHasThem`, `TestCancelTakesBackSeatingsThatAreNotPublished` and `TestReplacementsAndCancelsAmidFaults` in `sim`.

@@ -107,7 +107,7 @@ func TestCancelTakesBackSeatingsThatAreNotPublished(t *testing.T) {
 	}
 }
 
-func TestReplacementsAndCancelsUnderRandomFaults(t *testing.T) {
+func TestReplacementsAndCancelsAmidFaults(t *testing.T) {
 	world.ForSeeds(t, 6, func(t *testing.T, w *world.World) {
 		c := clusterWithSpares(t, w, world.Pick(w, []int{3, 6}), 3)
 		c.repeat(2*time.Second, func() {
