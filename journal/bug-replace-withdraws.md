@@ -8,4 +8,4 @@ Found by a model that did not write the code.
 
 **Fix.** [Three stages](staged-replacement.md), each appended once the one before is acknowledged.
 
-**Test.** `TestAReplacementThatIsPassedOverWithdrawsNothing`, `TestAnyRunContinuesAReplacement`, `TestACopyOfTheFolderFromAroundAReplacement`.
+**Test.** `TestAReplacementThatIsPassedOverWithdrawsNothing`, `TestACopyOfTheFolderFromAroundAReplacement`. `TestAnyRunContinuesAReplacement` guards the stages.

@@ -6,6 +6,6 @@ Found by a model that did not write the code.
 
 **Cause.** A run awaited only its own advertisements, or the head.
 
-**Fix.** The folder notes, for each index, the last head up to which all was in force. A run awaits every later advertisement that no later one has undone.
+**Fix.** The folder notes, for each index, the last head up to which all was in force. A run awaits every later advertisement that no later one has undone. A run without `--context` checks the whole chain, since an index that reads it again may skip.
 
-**Test.** `TestARunFailsWhileEarlierContentIsNotInForce`.
+**Test.** `TestARunFailsWhileEarlierContentIsNotInForce`, `TestARunWithoutAChangeChecksTheWholeChain`.

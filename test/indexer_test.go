@@ -32,6 +32,8 @@ type indexer struct {
 	judge func(*fetch.Advertisement) string
 	// refuse returns a status for a request that is to fail, or 0.
 	refuse func(*http.Request) int
+	// plain makes it answer as an indexer that knows only IPNI's requests.
+	plain bool
 	// stays, if set, must be held after every advertisement.
 	stays     string
 	head      cid.Cid
@@ -78,6 +80,12 @@ func (x *indexer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		x.client = x.network.Client(id, addr)
 		x.announces++
 		_ = x.read() // a run may have ended, and the next announces again
+	case x.plain && isAd:
+		answer = publish.Status{Indexed: x.states[ad] == "acknowledged"}
+	case x.plain && strings.HasPrefix(r.URL.Path, "/providers/"):
+		http.Error(w, "not a peer ID", http.StatusBadRequest)
+		return
+	case x.plain: // no sync is under way
 	case isAd:
 		answer = publish.Status{Indexed: x.states[ad] == "acknowledged", State: x.states[ad]}
 	case strings.HasSuffix(r.URL.Path, "/contexts"):

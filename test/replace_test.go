@@ -1,12 +1,12 @@
 package test
 
 import (
-	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/ipfs/go-cid"
 
 	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 )
@@ -110,18 +110,23 @@ func TestARunFailsWhileEarlierContentIsNotInForce(t *testing.T) {
 	x.expect("docs:d site:abc")
 }
 
+func TestARunWithoutAChangeChecksTheWholeChain(t *testing.T) {
+	x, dir := startSite(t)
+	x.publish(0, "", dir, "--context docs", "d")
+	x.passOver("site", "skipped")
+	x.with(func() { // as an index that reads the chain again
+		x.stays = ""
+		x.forget()
+		x.head = cid.MustParse(exampleCID)
+	})
+	x.publish(2, `"site" is not as published`, dir, "", "")
+}
+
 func TestAReplacementAtAnIndexerWithOnlyIPNIsRequests(t *testing.T) {
 	t.Parallel()
 	x, dir := newIndexer(t), t.TempDir()
-	x.with(func() {
-		x.refuse = func(r *http.Request) int {
-			if r.URL.Path == "/announce" || strings.HasPrefix(r.URL.Path, "/sync/status/ad/") {
-				return 0
-			}
-			return http.StatusNotFound
-		}
-	})
-	x.publish(0, "", dir, "--context site", "ab")
+	x.with(func() { x.plain = true })
+	x.publish(0, "", dir, "--context site --timeout 20s", "ab")
 	x.with(func() { x.stays = "a" })
 	x.cutReplacement(dir, "replacing-")
 	x.publish(0, "", dir, "", "")

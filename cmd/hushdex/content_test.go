@@ -20,6 +20,7 @@ func TestTheLastRuleOfAllFilesCounts(t *testing.T) {
 	}
 	upstream, local := file("/ipfs/"+a+"\n/ipfs/"+b+"\n"), file("!/ipfs/"+b+"\n")
 	cmd := new(cobra.Command)
+	cmd.SetContext(t.Context())
 	cmd.SetErr(io.Discard)
 	for _, test := range []struct {
 		args, files []string

@@ -157,6 +157,9 @@ func (f *publishFlags) run(cmd *cobra.Command, args []string) error {
 		var again <-chan time.Time
 		if err != nil {
 			again = time.After(retryInterval)
+			if _, final := errors.AsType[*publish.NotAppliedError](err); final {
+				again = time.After(time.Minute) // only another run can mend that
+			}
 			if err.Error() != said {
 				said = err.Error()
 				cmd.PrintErrf("%s\nThe chain is still served, and will be announced again.\n", said)
@@ -178,7 +181,7 @@ func (f *publishFlags) run(cmd *cobra.Command, args []string) error {
 func (f *publishFlags) settle(ctx context.Context, cmd *cobra.Command, chain *publish.Chain, index publish.Index, addr multiaddr.Multiaddr, progress *publish.Progress) error {
 	ctx, stop := context.WithTimeoutCause(ctx, f.timeout, fmt.Errorf("no acknowledgement within %s", f.timeout))
 	defer stop()
-	settled, err := chain.Settle(ctx, index, addr, progress.Report)
+	settled, err := chain.Settle(ctx, index, addr, f.context == "", progress.Report)
 	progress.Clear()
 	if _, final := errors.AsType[*publish.NotAppliedError](err); final {
 		return err

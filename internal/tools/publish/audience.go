@@ -113,15 +113,15 @@ func (c *Chain) Address(ctx context.Context, index Index, agreed bool, change fu
 // replaced reports whether another index has taken the member's URL, from what follows returned. It fails if that cannot be told.
 func (m member) replaced(ctx context.Context, index Index, follows bool, unasked error) (bool, error) {
 	switch {
-	case !m.Confirmed && !m.Settled.Defined():
-		return false, nil
-	case !errors.Is(unasked, ErrNotSupported):
-		return unasked == nil && !follows, unasked
-	case m.Confirmed: // the member could answer that
+	case m.Confirmed && errors.Is(unasked, ErrNotSupported): // the member could answer that
 		return true, nil
+	case m.Confirmed:
+		return unasked == nil && !follows, unasked
+	case !m.Settled.Defined():
+		return false, nil
 	}
-	var status Status
-	err := index.get(ctx, &status, nil, "sync/status/ad", m.Settled.String())
+	// Other indexers tell only of advertisements.
+	status, err := index.status(ctx, m.Settled)
 	if errors.Is(err, ErrNotSupported) {
 		return true, nil
 	}
@@ -196,8 +196,8 @@ func (c *Chain) PathFor(index Index) (string, error) {
 }
 
 func (x Index) acknowledged(ctx context.Context, ad cid.Cid) bool {
-	var status Status
-	return x.get(ctx, &status, nil, "sync/status/ad", ad.String()) == nil && status.Indexed
+	status, err := x.status(ctx, ad)
+	return err == nil && status.Indexed
 }
 
 // disclose fills in what the advertisements after seen name.

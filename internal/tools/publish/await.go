@@ -23,6 +23,9 @@ type Status struct {
 	State, Reason string
 }
 
+// listed reports an acknowledgement by an index that can also list contexts. Others answer that request in many ways.
+func (s Status) listed() bool { return s.Indexed && s.State != "" }
+
 // Await announces that the chain is served at addr, and returns once the index
 // has acknowledged each of ads, which end in the head. If the first announce is accepted, it rides
 // out errors until ctx ends. It reports each status that it sees.
@@ -33,8 +36,8 @@ func (c *Chain) Await(ctx context.Context, index Index, addr multiaddr.Multiaddr
 	}
 	announced := time.Now()
 	for {
-		var status Status
-		if err := index.get(ctx, &status, nil, "sync/status/ad", ads[0].String()); err != nil {
+		status, err := index.status(ctx, ads[0])
+		if err != nil {
 			status = Status{State: "no status", Reason: err.Error()}
 		}
 		if ctx.Err() != nil {

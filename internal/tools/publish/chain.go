@@ -106,7 +106,8 @@ func (c *Chain) Metadata(ctx context.Context, index Index, contextID []byte) (me
 		metadata, err = index.Metadata(ctx, c.ID, contextID)
 		return metadata, false, err
 	}
-	if !bytes.Equal(last.ContextID, contextID) || !index.acknowledged(ctx, last.CID) {
+	// A change is saved even if the index cannot be asked.
+	if status, _ := index.status(ctx, last.CID); !status.listed() || !bytes.Equal(last.ContextID, contextID) {
 		return last.Metadata, true, nil
 	}
 	metadata, err = index.Metadata(ctx, c.ID, contextID)

@@ -58,6 +58,11 @@ func refusal(resp *http.Response) error {
 	return fmt.Errorf("the index answered with status %d: %q", resp.StatusCode, bytes.TrimSpace(text))
 }
 
+func (x Index) status(ctx context.Context, ad cid.Cid) (status Status, err error) {
+	err = x.get(ctx, &status, nil, "sync/status/ad", ad.String())
+	return status, err
+}
+
 // Head returns the newest advertisement that the index has seen in a publisher's chain, or cid.Undef.
 func (x Index) Head(ctx context.Context, publisher peer.ID) (cid.Cid, error) {
 	head, _, err := x.follows(ctx, publisher)

@@ -29,22 +29,31 @@ type settling struct {
 	index  Index
 	addr   multiaddr.Multiaddr
 	report func(Status)
-	mark   cid.Cid
+	// mark is where the check starts, and settled is what the folder had noted for the index.
+	mark, settled cid.Cid
 	// verdicts has nil for an advertisement that is in force, and the error of one that was passed over.
 	verdicts map[cid.Cid]error
-	// refilled has the stray contexts whose targets were given their content again.
-	refilled  map[string]bool
-	confirmed bool
+	// resent has the temporary contexts that were filled again, or whose targets were.
+	resent map[string]bool
+	// lists is whether the index lists contexts.
+	lists, confirmed bool
 }
 
 // Settle announces the chain, which is served at addr, takes its replacements to their end, and returns once all that it had
-// advertised by the call is in force, or overtaken by a change that is. It reports each status that it sees.
-func (c *Chain) Settle(ctx context.Context, index Index, addr multiaddr.Multiaddr, report func(Status)) (Settled, error) {
+// advertised by the call is in force, or overtaken by a change that is. With whole, it also checks what earlier
+// runs saw in force, which an index that reads the chain again may have lost. It reports each status that it sees.
+func (c *Chain) Settle(ctx context.Context, index Index, addr multiaddr.Multiaddr, whole bool, report func(Status)) (Settled, error) {
 	entry, err := c.admit(ctx, index)
 	if err != nil {
 		return Settled{}, err
 	}
-	s := &settling{c, index, addr, report, entry.Settled, map[cid.Cid]error{}, map[string]bool{}, entry.Confirmed}
+	s := &settling{
+		Chain: c, index: index, addr: addr, report: report, settled: entry.Settled, confirmed: entry.Confirmed,
+		verdicts: map[cid.Cid]error{}, resent: map[string]bool{},
+	}
+	if !whole {
+		s.mark = s.settled
+	}
 	t, err := c.tailAfter(s.mark)
 	if err != nil {
 		return Settled{}, err
@@ -56,7 +65,10 @@ func (c *Chain) Settle(ctx context.Context, index Index, addr multiaddr.Multiadd
 		if err != nil {
 			return Settled{}, err
 		}
-		temporaries, err := index.Temporaries(ctx, c.ID)
+		temporaries, err := []Context(nil), ErrNotSupported
+		if s.lists {
+			temporaries, err = index.Temporaries(ctx, c.ID)
+		}
 		if ctx.Err() != nil {
 			return Settled{}, context.Cause(ctx)
 		} else if err != nil && !errors.Is(err, ErrNotSupported) {
@@ -130,6 +142,7 @@ func (s *settling) await(ctx context.Context, t *tail) (head cid.Cid, err error)
 // observe notes that the index has the chain as soon as it shows that, since the run may not get to its end.
 func (s *settling) observe(ctx context.Context, status Status) {
 	s.report(status)
+	s.lists = s.lists || status.listed()
 	if !s.confirmed && (status.Indexed || !slices.Contains([]string{"", "unknown", "no status"}, status.State)) {
 		if seen, _ := s.index.Head(ctx, s.ID); seen.Defined() {
 			s.confirmed = s.note(s.index, func(m *member) { m.Confirmed = true }) == nil
@@ -187,7 +200,9 @@ func (s *settling) advance(temporaries []Context, listed bool) (t *tail, strays 
 	for _, r := range t.replacements {
 		all := t.replacing(r.target)
 		if r == all[len(all)-1] && s.inForce(t.live[string(r.temporary)]) && (!r.emptied || s.inForce(t.live[string(r.target)])) {
-			ads = append(ads, t.nextStage(r, !listed || lists(temporaries, r.temporary))...)
+			held := !listed || lists(temporaries, r.temporary) || s.resent[string(r.temporary)]
+			s.resent[string(r.temporary)] = !held
+			ads = append(ads, t.nextStage(r, held)...)
 		}
 	}
 	for _, stray := range temporaries {
@@ -220,6 +235,10 @@ func (s *settling) clear(t *tail, stray Context) (ads []draft, err error) {
 	if err != nil {
 		return nil, err
 	}
+	recent, err := s.tailAfter(s.settled)
+	if err != nil {
+		return nil, err
+	}
 	for id, live := range whole.live {
 		if tag([]byte(id)) != tags[1] || len(t.replacing([]byte(id))) > 0 || !s.inForce(t.live[id]) {
 			continue
@@ -230,15 +249,15 @@ func (s *settling) clear(t *tail, stray Context) (ads []draft, err error) {
 				knowsOld = knowsOld && !ad.Remove || tag(ad.CID.Bytes()) == tags[2]
 			}
 		}
-		if knowsOld && !s.refilled[string(stray.ContextID)] {
-			s.refilled[string(stray.ContextID)] = true
+		if knowsOld && !s.resent[string(stray.ContextID)] {
+			s.resent[string(stray.ContextID)] = true
 			for _, ad := range live {
 				if ad.Entries.Defined() {
 					ads = append(ads, addition(ad.ContextID, ad.Entries, stray.Metadata, nil))
 				}
 			}
 		}
-		if len(ads) == 0 && (knowsOld || len(t.live[id]) > 0 && t.live[id][0].Remove) {
+		if len(ads) == 0 && (knowsOld || len(recent.live[id]) > 0 && recent.live[id][0].Remove) {
 			ads = []draft{removal(stray.ContextID)}
 		}
 	}
