@@ -73,7 +73,9 @@ func (in *receiver) exchange(ctx context.Context) error {
 		return err
 	}
 	for behind := response.Header.Get(lookup.BehindHeader) != ""; ; {
-		switch err := lookup.ReadFrame(response.Body, &in.frame); {
+		switch err := lookup.ReadFrame(paced{in, response.Body}, &in.frame); {
+		case errors.Is(err, route.ErrUnwanted):
+			return err
 		case errors.Is(err, io.EOF):
 			return errUnanswered
 		case err != nil:
@@ -92,6 +94,33 @@ func (in *receiver) exchange(ctx context.Context) error {
 			return fmt.Errorf("%w: %w", ErrBadAnswer, err)
 		}
 	}
+}
+
+const (
+	// A frame of largeFrame bytes can take longer on a slow link than a target may be silent.
+	largeFrame = 64 << 10
+	// copyWaits is how often a second copy of a large frame is checked for being needed.
+	copyWaits = 20 * time.Millisecond
+)
+
+// paced reads a response into its receiver's frame. It tells the router while a large one arrives, and leaves a second copy unread.
+type paced struct {
+	in   *receiver
+	body io.Reader
+}
+
+func (p paced) Read(dst []byte) (int, error) {
+	for lookup.FrameSize(p.in.frame.Bytes()) >= largeFrame {
+		wanted, duplicate := p.in.request.Arriving()
+		if !wanted {
+			return 0, route.ErrUnwanted
+		}
+		if !duplicate {
+			break
+		}
+		time.Sleep(copyWaits)
+	}
+	return p.body.Read(dst)
 }
 
 // read adds the frame's answers to d.

@@ -23,6 +23,8 @@ type Request[Q comparable] struct {
 	// begun is when its first lookup came to the target.
 	begun, sent time.Duration
 	watch       watch
+	// arrivedAt is when more of a large answer was last read.
+	arrivedAt time.Duration
 	// lone spares a request of one lookup two allocations.
 	lone struct {
 		query [1]Q
@@ -85,6 +87,28 @@ func (r *Request[Q]) Postponed(id int) {
 	}
 }
 
+// Arriving says that part of a large answer has come, which is no silence. It reports whether any lookup still wants
+// an answer, and whether all those are getting theirs from other targets. A second copy could crowd the first off a slow link.
+func (r *Request[Q]) Arriving() (wanted, duplicate bool) {
+	t := r.To
+	t.router.mu.Lock()
+	defer t.router.mu.Unlock()
+	now := t.router.now()
+	t.heardAt, t.router.heardAt, duplicate = now, now, true
+	for _, a := range r.askers {
+		for c := a.first; c != nil; c = c.tryAt(t).twin {
+			if c.finished {
+				continue
+			}
+			wanted, c.postponed = true, true
+			if c.source == nil || c.source == r || now-c.source.arrivedAt > lostAfter {
+				c.source, r.arrivedAt, duplicate = r, now, false
+			}
+		}
+	}
+	return wanted, duplicate
+}
+
 // Refused settles an awaited query, and takes its lookups to other targets.
 func (r *Request[Q]) Refused(id int, why error) {
 	r.To.router.mu.Lock()
@@ -99,7 +123,7 @@ func (r *Request[Q]) End(err error) {
 	defer t.router.mu.Unlock()
 	if !r.Done() {
 		now := t.router.now()
-		if !errors.Is(err, ErrOverloaded) {
+		if !errors.Is(err, ErrOverloaded) && !errors.Is(err, ErrUnwanted) {
 			t.shunnedUntil = now + shunFor
 		}
 		for id := range r.askers {

@@ -22,6 +22,9 @@ var (
 	// ErrRefused is the ErrUnavailable of a target that said so itself.
 	ErrRefused = fmt.Errorf("%w: no replica can answer now", ErrUnavailable)
 
+	// ErrUnwanted ends a request whose lookups have all ended elsewhere. It says nothing against its target.
+	ErrUnwanted = errors.New("nobody waits for the answer")
+
 	errTimedOut = fmt.Errorf("%w: no answer in time", ErrUnavailable)
 )
 
@@ -86,6 +89,8 @@ type Call[Q comparable] struct {
 	// refused is set once one has refused, which shows that the group is within reach.
 	finished, postponed, refused bool
 	err                          error
+	// source is the request whose large answer to it was last seen arriving.
+	source *Request[Q]
 	// next links the calls that one answer has finished.
 	next *Call[Q]
 }

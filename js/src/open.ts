@@ -41,6 +41,8 @@ const nonceSize = 12
 const secretSize = 16
 /** Bounds the cost of one answer. Entries share records, so a small answer can open to a vast one. */
 const maxOpened = 256 * 2 ** 20
+/** The bytes of the records that are opened at once. */
+const batchSize = 32 * 2 ** 10
 /** Base58 takes quadratic time, and a real peer ID has 44 bytes at most. */
 const maxPeerIdSize = 256
 
@@ -84,7 +86,26 @@ function readExtended(reader: Reader): Extended[] {
   return reader.list(() => ({ ...readPeer(reader), metadata: reader.bytes() }))
 }
 
-async function openEntry(format: Format, multihash: Bytes, entry: Entry): Promise<ProviderRecord[]> {
+interface Provider extends Peer {
+  extended: Extended[]
+}
+
+/** The providers' records that one answer has opened, each with the secret that opened it. */
+type Providers = Map<Bytes, { secret: Bytes; opened: Promise<Provider> }>
+
+function openProvider(known: Providers, secret: Bytes, record: Bytes): Promise<Provider> {
+  const before = known.get(record)
+  if (before !== undefined && equals(before.secret, secret)) return before.opened
+  const opened = openBox(secret, record, 1).then((reader) => {
+    const provider = { ...readPeer(reader), extended: readExtended(reader) }
+    reader.end()
+    return provider
+  })
+  known.set(record, { secret, opened })
+  return opened
+}
+
+async function openEntry(format: Format, multihash: Bytes, entry: Entry, providers: Providers): Promise<ProviderRecord[]> {
   const outside = new Reader(entry.context)
   if (outside.uint() !== 1) throw malformed('a record of an unknown version')
   const nonce = outside.fixed(nonceSize)
@@ -98,10 +119,7 @@ async function openEntry(format: Format, multihash: Bytes, entry: Entry): Promis
   const override = context.bool()
   context.end()
 
-  const provider = await openBox(providerSecret, entry.provider, 1)
-  const { id, addrs } = readPeer(provider)
-  const ofProvider = readExtended(provider)
-  provider.end()
+  const { id, addrs, extended: ofProvider } = await openProvider(providers, providerSecret, entry.provider)
 
   const own: ProviderRecord = {
     provider: id, addrs, contextId, metadata, protocols: protocolsOf(metadata), advertiser: id, extended: false, moreContexts: entry.more,
@@ -117,18 +135,39 @@ async function openEntry(format: Format, multihash: Bytes, entry: Entry): Promis
   return [own].concat(extended.filter(adds))
 }
 
+const sizeOf = (entry: Entry): number => entry.context.length + entry.provider.length
+
+/** Entries are opened some at a time, since each waits for several calls of Web Crypto. */
+function* batches(entries: Entry[]): Generator<Entry[]> {
+  let batch: Entry[] = []
+  let size = 0
+  for (const entry of entries) {
+    batch.push(entry)
+    size += sizeOf(entry)
+    if (size >= batchSize) {
+      yield batch
+      batch = []
+      size = 0
+    }
+  }
+  yield batch
+}
+
 /** Returns the records of the entries that have a multihash's key, and leaves the other candidates sealed. */
 export async function open(multihash: Bytes, key: Bytes, { format, entries }: Bucket, signal?: AbortSignal): Promise<ProviderRecord[]> {
   const opened: ProviderRecord[][] = []
   let cost = 0
-  for (const entry of entries.filter((candidate) => equals(candidate.key, key))) {
+  const providers: Providers = new Map()
+  for (const batch of batches(entries.filter((candidate) => equals(candidate.key, key)))) {
     signal?.throwIfAborted()
-    const marker = markerOf(entry)
-    if (marker !== undefined) throw new HushdexError(marker)
-    const records = await openEntry(format, multihash, entry)
-    cost += entry.context.length + entry.provider.length + 128 * records.length
-    if (cost > maxOpened) throw new HushdexError('too-large')
-    opened.push(records)
+    opened.push(...(await Promise.all(batch.map(async (entry) => {
+      const marker = markerOf(entry)
+      if (marker !== undefined) throw new HushdexError(marker)
+      const records = await openEntry(format, multihash, entry, providers)
+      cost += sizeOf(entry) + 128 * records.length
+      if (cost > maxOpened) throw new HushdexError('too-large')
+      return records
+    }))))
   }
   return opened.flat()
 }

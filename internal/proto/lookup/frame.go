@@ -193,12 +193,20 @@ func ReadFrame(stream io.Reader, buf *bytes.Buffer) error {
 	if _, err := io.CopyN(buf, stream, lengthSize); err != nil {
 		return err
 	}
-	size := binary.BigEndian.Uint32(buf.Bytes())
+	size := FrameSize(buf.Bytes())
 	if size > MaxFrameSize {
 		return fmt.Errorf("a frame of %d bytes, and the limit is %d", size, MaxFrameSize)
 	}
 	_, err := io.CopyN(buf, stream, int64(size))
 	return err
+}
+
+// FrameSize returns the size that the start of a frame gives, or 0 if that is too short.
+func FrameSize(start []byte) uint32 {
+	if len(start) < lengthSize {
+		return 0
+	}
+	return binary.BigEndian.Uint32(start)
 }
 
 // A Parser reads the answers of a frame of protocol 1. What it returns aliases the frame.
