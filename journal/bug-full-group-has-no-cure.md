@@ -6,10 +6,10 @@ Found by a model that did not write the code.
 
 **Cause.** Each cure is a shard map, which is published only once the group has logged it and all before it. Nothing kept room for that, and copies took the last byte.
 
-**Fix.** A node whose disk is filling sets aside an eighth of it, up to 256 MiB. It gives that up when its disk is full and a new map waits. It then follows the log only as far as such maps, until it can make the reserve again. Shards that move in leave as much again free, so ingestion goes on while such a move stalls.
+**Fix.** A node whose disk is filling sets aside an eighth of it, up to 256 MiB. It gives that up when its disk is full and a new map waits. It then follows the log only as far as such maps, until it can make the reserve again. A node that still cannot log hands back its lease, if the round can end without it. Shards that move in leave as much again free, so ingestion goes on while such a move stalls.
 
 With that alone, `group add` still failed on a disk of 48 MiB: the write-ahead log had taken it all before the first flush. So a node flushes once it holds half the reserve's size.
 
 A limit on free space would have been simpler. But other files can take that space, and so can a flush or a merge.
 
-**Tests.** `TestAFullNodeSpendsItsReserveOnlyToReachANewMap`, `TestASmallDiskIsFlushedWhileItsReserveCouldTakeThat`, `TestShardsThatMoveInLeaveRoomForTheLog`.
+**Tests.** `TestAFullNodeSpendsItsReserveOnlyToReachANewMap`, `TestASmallDiskIsFlushedWhileItsReserveCouldTakeThat`, `TestANodeThatCannotLogDoesNotHoldUpItsPeersReplacement`, `TestShardsThatMoveInLeaveRoomForTheLog`.

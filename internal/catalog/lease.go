@@ -168,7 +168,9 @@ func (l *leader) lagging(s *session) bool {
 			serving++
 		}
 	}
-	return serving >= group.Majority() || !l.targetMap.Owns(group.ID)
+	// A node that joins cannot answer yet. But one whose disk fails must not keep the group from being mended.
+	mending := unlogged && s.Trouble != "" && serving > 0 && l.groupHasTarget(group)
+	return serving >= group.Majority() || mending || !l.targetMap.Owns(group.ID)
 }
 
 func (l *leader) notice(s *session) replication.Notice {

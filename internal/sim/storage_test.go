@@ -139,6 +139,15 @@ func TestFullDisksThatCannotDropMovedSlotsGoOnServing(t *testing.T) {
 	})
 }
 
+func TestANodeThatCannotLogDoesNotHoldUpItsPeersReplacement(t *testing.T) {
+	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
+		c := quietCluster(t, w, 3, 1)
+		c.nodes[0].Disk.Cramped, c.nodes[1].Disk.Cramped = logFile, logFile
+		c.give(replacementOf(c.nodes[0])) // the spare is in its zone
+		c.publishChanges()
+	})
+}
+
 // Any number of disks may fail in these ways at once, since none loses a byte. Processes and links fail meanwhile.
 func TestPromisesHoldWhileDisksRefuseReadsAndFlushes(t *testing.T) {
 	world.ForSeeds(t, 6, func(t *testing.T, w *world.World) {

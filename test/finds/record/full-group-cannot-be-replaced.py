@@ -30,7 +30,10 @@ with c:
             time.sleep(1)
         assert CONTROL or any("no space" in l for l in problems()), "the disks did not fill"
         print(*problems()[1:], sep="\n")
-        for order in [["add"]] if os.environ.get("MODE") == "add" else [["replace", p.name] for p in small[:2]]:
+        # A node that filled earlier is no whole copy, so the catalog rightly refuses to replace both of the others.
+        positions = {n["name"]: n["position"] for n in c.status()["nodes"]}
+        behind = sorted(small, key=lambda p: positions[p.name])
+        for order in [["add"]] if os.environ.get("MODE") == "add" else [["replace", p.name] for p in behind[:2]]:
             print("group", *order, "->", c.cli("group", *order))
             time.sleep(20)
         load.do("touch", P=0)
