@@ -47,9 +47,12 @@ func (e *Extension) code(c *coder) {
 	c.flag(&e.Override)
 }
 
+// empty reports whether e has no effect. Without providers, Override still hides the provider's own set.
+func (e *Extension) empty() bool { return len(e.Providers) == 0 && !e.Override }
+
 // size is what e counts toward RuleSet.ExtendedBytes.
 func (e *Extension) size() uint64 {
-	if len(e.Providers) == 0 {
+	if e.empty() {
 		return 0
 	}
 	return uint64(len(encode(e)))

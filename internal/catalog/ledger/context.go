@@ -122,11 +122,11 @@ func (x *tx) changeContext(p *provider, op *Op) *Refusal {
 	before, inherited := p.usage, c.Generation != 0 && c.Class == index.Unclassed
 	if ad.Extends && len(ad.ContextID) > 0 {
 		extension := x.relist(ad, c.Extension.Providers)
+		if len(extension.Providers) == 0 && x.rules().Version <= thirdVersion {
+			extension = Extension{}
+		}
 		p.ExtendedBytes += extension.size() - c.Extension.size()
 		c.Extension, c.ExtendedBy = extension, ad.CID
-		if len(c.Extension.Providers) == 0 {
-			c.Extension = Extension{}
-		}
 	}
 	if ad.Entries.Defined() {
 		if refusal := x.addEntries(p, c, op); refusal != nil {

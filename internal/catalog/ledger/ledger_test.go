@@ -195,3 +195,17 @@ func TestADenialIsNotShownEarlyBecauseAnotherFollows(t *testing.T) {
 		t.Fatalf("the denial at %d is not all published, and %d is said to be shown (%v)", first, shown, err)
 	}
 }
+
+func TestAnOverrideWithoutProvidersIsKept(t *testing.T) {
+	c, hash := &chain{Catalog: ledgertest.New(t, index.Compact)}, name("content").Hash()
+	for _, override := range []bool{true, false} {
+		ad := ledger.Ad{ContextID: []byte("a"), Metadata: []byte("m"), Extends: true, Extension: ledger.Extension{Override: override}}
+		if err := c.apply(ad, hash); err != nil {
+			t.Fatal(err)
+		}
+		status, err := c.Client(auth.Ingest).Provider(t.Context(), provider)
+		if err != nil || c.Find(hash)[0].Context.Override != override || (len(status.Contextual) == 1) != override {
+			t.Fatalf("override %v gives %+v and %+v (%v)", override, c.Find(hash), status.Contextual, err)
+		}
+	}
+}

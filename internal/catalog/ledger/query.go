@@ -249,6 +249,9 @@ type Verdict struct {
 	Own bool
 	// Passed means that this chain, which judges some advertisements again, went past this one before. Reopened means that this is one of those.
 	Passed, Reopened bool
+	// By is the chain that applied it. Without one, ForgottenBy are the chains that may have: if it lies before one that they applied, they did.
+	By          peer.ID
+	ForgottenBy []peer.ID
 	// Action counts only if the advertisement is not Done.
 	Action Action
 	Age    Age
@@ -261,6 +264,8 @@ func (v *Verdict) code(c *coder) {
 	c.flag(&v.Own)
 	c.flag(&v.Passed)
 	c.flag(&v.Reopened)
+	text(c, &v.By)
+	list(c, &v.ForgottenBy, text)
 	number(c, &v.Action)
 	number(c, &v.Age)
 	v.Stamp.code(c)
@@ -281,7 +286,7 @@ func (s *state) verdict(publisher peer.ID, ad *Ad, open bool) *Verdict {
 		// able to end other walks, by applying its own advertisement first.
 		own := row.Publisher == publisher
 		v.Done = !ch.Rewound && (own || !s.chain(row.Publisher).mayHaveHoles())
-		v.Own, v.Action = v.Done && own, Pass
+		v.Own, v.Action, v.By = v.Done && own, Pass, row.Publisher
 	case s.keeps(publisher, ad):
 		v.Action = Keep
 	case s.judge(publisher, ad, open) != "":
@@ -290,6 +295,9 @@ func (s *state) verdict(publisher peer.ID, ad *Ad, open bool) *Verdict {
 		v.Action = Supersede
 	case ad.Entries.Defined() && s.ingested(ad):
 		v.Action = Reuse
+	}
+	if !found {
+		v.ForgottenBy = s.mayHaveForgotten(publisher, ad)
 	}
 	if !v.Done && (ad.Entries.Defined() || ad.Remove) {
 		v.Stamp = s.context(s.provider(ad.Provider).Number, ad.ContextID).Stamp

@@ -108,6 +108,14 @@ func (s *state) overtaken(ad *Ad) bool {
 	})
 }
 
+// mayHaveForgotten returns the other publishers of ad's provider whose chains have dropped rows, and have no mark of ad, which has no row.
+func (s *state) mayHaveForgotten(publisher peer.ID, ad *Ad) []peer.ID {
+	return slices.DeleteFunc(s.everSpeakers(ad.Provider), func(other peer.ID) bool {
+		ch := s.chain(other)
+		return other == publisher || ch.Horizon == 0 || ch.Rewound && !ch.Rejudging.Left.Defined() || s.settled(ad.CID, other)
+	})
+}
+
 // noteSkip counts an advertisement that a chain skips. If it is missing itself, so are all between it and the cursor.
 func (ch *Chain) noteSkip(missing bool) {
 	ch.Skips++

@@ -102,18 +102,22 @@ func (s *state) adStatus(ad cid.Cid, published index.Position) *AdStatus {
 // a publisher that speaks for its provider has gone past it, only the publishers that share a provider with that one count.
 func (s *state) markedStatus(ad cid.Cid) *AdStatus {
 	var statuses []*AdStatus
-	var decided *AdStatus
+	var decided, waiting *AdStatus
+	announced := map[*AdStatus]bool{}
 	s.scan(markKey(ad, ""), "", func(publisher string, value []byte) bool {
 		var m mark
 		mustDecode(value, &m)
 		status := m.status(ad, s.chain(peer.ID(publisher)))
 		status.Publisher, statuses = peer.ID(publisher), append(statuses, status)
 		if m.Kind == markInvalid && status.State == Rejected {
-			statuses, decided = []*AdStatus{status}, nil
+			statuses, decided, waiting = []*AdStatus{status}, nil, nil
 			return false
 		}
 		if (status.State == Rejected || status.State == Skipped) && m.byRight() {
 			decided = status
+		}
+		if announced[status] = m.Kind == markAnnounced; status.State == Waiting && !announced[status] {
+			waiting = status
 		}
 		return len(statuses) < maxMarks
 	})
@@ -123,6 +127,9 @@ func (s *state) markedStatus(ad cid.Cid) *AdStatus {
 			// A chain that waits would reject it for the same reason.
 			return !slices.Contains(sharing, other.Publisher) || decided.State == Rejected && other.State == Waiting
 		})
+	}
+	if waiting != nil && decided == nil { // nor does a bare announce hide that a chain has found it under a signed head
+		statuses = slices.DeleteFunc(statuses, func(other *AdStatus) bool { return announced[other] })
 	}
 	if len(statuses) == 0 {
 		return &AdStatus{State: Unknown}

@@ -97,6 +97,12 @@ func (x *tx) sweepApplied(ad string, value []byte, settled index.Position) (drop
 	if x.void(&row) {
 		return true
 	}
+	if x.rules().Version > thirdVersion { // a chain that had rejected it could otherwise apply it once more
+		x.scan(key(markSpace, ad), "", func(publisher string, _ []byte) bool {
+			x.delete(key(markSpace, ad, publisher))
+			return true
+		})
+	}
 	ch := x.editChain(row.Publisher)
 	ch.Horizon = max(ch.Horizon, row.Sequence)
 	if withdrawn {

@@ -152,7 +152,7 @@ func (x *tx) commitProvider(id peer.ID, change *index.Change) {
 func (x *tx) commitContext(name string, change *index.Change) {
 	old, c := x.oldContexts[name], x.contexts[name]
 	c.Withheld = x.denied(c.Extension.Providers)
-	extended := len(c.Extension.Providers) > 0
+	extended := !c.Extension.empty()
 	if c.life() != 0 || c.Gap != 0 || extended {
 		x.set(key(contextSpace, name), c)
 	} else {
@@ -160,7 +160,7 @@ func (x *tx) commitContext(name string, change *index.Change) {
 	}
 	if extended {
 		x.set(key(extensionSpace, name))
-	} else if len(old.Extension.Providers) > 0 {
+	} else if !old.Extension.empty() {
 		x.delete(key(extensionSpace, name))
 	}
 	if old.Generation != 0 && old.Generation != c.Generation && !x.kept[old.Generation] && !x.oldProviders[old.provider].Refill.Unsent {

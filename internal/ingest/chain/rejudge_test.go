@@ -155,6 +155,9 @@ func TestWhatWasPassedOverStaysSoForMirrorsAndReplays(t *testing.T) {
 				}
 				second, third := p.add("c", "m", 2), p.add("other", "m", 3)
 				w.failing[map[bool]cid.Cid{true: w.link([]int{2}), false: third}[lost == "entries"]] = fetch.ErrMissing
+				if lost == "entries" {
+					p.sync() // or they would be superseded
+				}
 				p.remove("c")
 				p.sync()
 				clear(w.failing)
@@ -270,7 +273,7 @@ func TestOnlyAProvidersOwnPublishersSetAStatus(t *testing.T) {
 	w.allowPublisher(p.id, mirror.id)
 	p.add("first", "m", 1)
 	rejected := p.publish(ledger.Ad{ContextID: []byte("a"), Remove: true, Signer: stranger.id})
-	mirror.head, mirror.lacks = rejected, w.link([]int{1})
+	mirror.head, mirror.lacks = p.remove("b"), w.link([]int{1})
 	_ = mirror.try()
 	skipped := p.add("b", "m", 2)
 	w.failing[w.link([]int{2})] = fetch.ErrMissing
@@ -288,4 +291,41 @@ func TestOnlyAProvidersOwnPublishersSetAStatus(t *testing.T) {
 	stranger.head, stranger.down = waiting, false
 	_ = stranger.try()
 	w.wantState(ledger.Waiting, waiting)
+	other := w.publisher("another stranger")
+	other.head = waiting
+	if err := other.announce(); err != nil {
+		t.Fatal(err)
+	}
+	w.wantState(ledger.Waiting, waiting)
+}
+
+func TestAMirrorRepeatsNothingThatIsForgotten(t *testing.T) {
+	for _, rejectedFirst := range []bool{false, true} {
+		w := newWorld(t)
+		w.forgetful(2)
+		shared, a, b := w.sharedChain()
+		mirror := w.publisher("mirror")
+		w.allowPublisher(a, mirror.id)
+		w.allowPublisher(b, mirror.id)
+		shared.follower.Published = func() index.Position { return math.MaxUint64 }
+		shared.publishFor(a, ledger.Ad{Signer: peerID("stranger")}) // after which its rows end no other walk
+		shared.fill(a, 1)
+		if rejectedFirst {
+			w.setStanding(b, ledger.Denied)
+		}
+		shared.publishFor(b, removing("site"))
+		shared.publishFor(a, shared.adding("kept", "m", 0))
+		if mirror.head = shared.head; rejectedFirst {
+			mirror.sync()
+			w.setStanding(b, ledger.Allowed)
+		}
+		shared.sync()
+		shared.publishFor(b, shared.adding("site", "m", 1))
+		shared.sync()
+		shared.publishFor(b, ledger.Ad{})
+		shared.sync()
+		w.sweep()
+		_ = mirror.try()
+		w.wantFound(1, "site=m@")
+	}
 }

@@ -39,11 +39,15 @@ type walk struct {
 	stalledSince time.Time
 	// overtaken holds the providers of which it has passed an applied advertisement.
 	overtaken map[peer.ID]bool
+	// appliers holds the chains that applied those.
+	appliers map[peer.ID]bool
 	// passed is whether it has come to where a chain that judges some advertisements again had been.
 	passed bool
 	// age is that of the first advertisement met that the ledger remembers.
 	age ledger.Age
 }
+
+func (w *walk) passedOneOf(publisher peer.ID) bool { return w.appliers[publisher] }
 
 func (f *Follower) dropWalk() {
 	if f.unfinished != nil {
@@ -108,7 +112,7 @@ func (r *round) explore(head cid.Cid, inUse bool) (news bool, err error) {
 	if slices.Contains(r.unvouched, head) && !r.mayFork(head, inUse) {
 		return false, declineFork(head)
 	}
-	r.unfinished = &walk{found: backlog{head: head, spool: r.newSpool()}, next: head, overtaken: map[peer.ID]bool{}}
+	r.unfinished = &walk{found: backlog{head: head, spool: r.newSpool()}, next: head, overtaken: map[peer.ID]bool{}, appliers: map[peer.ID]bool{}}
 	return r.finish(r.unfinished, inUse)
 }
 
@@ -224,12 +228,12 @@ func (r *round) settle(w *walk, c *stretch) error {
 		w.passed = w.passed || c.verdicts[i].Passed
 		switch ad, action := &ads[i], c.verdicts[i].Action; {
 		case action == ledger.Pass:
-			w.overtaken[ad.Provider] = true
+			w.overtaken[ad.Provider], w.appliers[c.verdicts[i].By] = true, true
 		case action == ledger.Keep:
 		case w.passed && !c.verdicts[i].Reopened:
 			w.overtaken[ad.Provider] = true
 			*ad = ledger.Ad{CID: ad.CID, Invalid: ledger.Forgotten}
-		case action != ledger.Reject && w.overtaken[ad.Provider]:
+		case action != ledger.Reject && (w.overtaken[ad.Provider] || slices.ContainsFunc(c.verdicts[i].ForgottenBy, w.passedOneOf)):
 			*ad = ledger.Ad{CID: ad.CID, Invalid: ledger.Overtaken}
 		case action != ledger.Reject:
 			if key, retracts := retractedBy(ad); retracts {
