@@ -2,6 +2,7 @@ package client
 
 import (
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -31,5 +32,21 @@ func TestAFailedLookupBringsTheLayoutFromTheGivenURLs(t *testing.T) {
 		}
 		time.Sleep(refreshEvery)
 		x.wantTruth(c, 1)
+	})
+}
+
+func TestFrontsThatShareABalancersURLLeaveSomewhereToTryAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		x := newFakeIndex(t)
+		x.layout.Groups = [][]string{{x.urls[0], x.urls[0], x.urls[0]}}
+		var tries atomic.Int64
+		x.respond = func(w http.ResponseWriter, _ *http.Request, _ int, queries []lookup.Query) {
+			if tries.Add(1) == 1 {
+				x.send(w, refused(queries, lookup.Unavailable))
+			} else {
+				x.send(w, honest(queries))
+			}
+		}
+		x.wantTruth(x.client(0, Options{}), 0)
 	})
 }

@@ -12,4 +12,4 @@
 
 **What remains.** A front that is cut from one group only stays ready. It cannot tell that from a dead group, which must not make every front unready. That needs the catalog to compare the fronts' reports.
 
-**Test.** `TestAFrontThatReachesNoNodeIsNeitherReadyNorListed`, `TestAFrontThatMissesANewKeyIsUnreadyWithinALease` and `TestAWipedFrontIsReadyOnlyWithAllThatWasPublished`, in the simulation.
+**Test.** `TestAFrontThatReachesNoNodeIsNeitherReadyNorListed`, `TestAFrontThatMissesANewKeyIsUnreadyWithinALease` and `TestAWipedFrontIsReadyOnlyWithAllThatWasPublished`, in the simulation, and `TestRetiringKeysWaitsForALeaseAndForEveryFrontThatServes`.

@@ -10,4 +10,4 @@
 
 **Cost.** A lone front that is catching up starts no new client, and a lone node that is not ready serves no relay, although each could forward.
 
-**Test.** `TestAFrontThatIsNotReadyTurnsItsReadersAway`, `TestAWipedFrontAnswersNothingBeforeItIsReady` and `TestARefusalByTargetsThatAreBehindIsNotTheLastWord`.
+**Test.** `TestAFrontThatIsNotReadyTurnsItsReadersAway`, `TestAWipedFrontAnswersNothingBeforeItIsReady`, `TestFrontsThatShareABalancersURLLeaveSomewhereToTryAgain` and `TestARefusalByTargetsThatAreBehindIsNotTheLastWord`.

@@ -40,7 +40,7 @@ func init() {
 					return err
 				}
 				if order.RetireKeys {
-					if cluster, err = awaitFronts(ctx, catalog, cluster.Published); err != nil {
+					if cluster, err = awaitFronts(ctx, ledger.Promise(catalog.Status), cluster.Published); err != nil {
 						return err
 					}
 				}
@@ -111,7 +111,7 @@ func awaitKeys(ctx context.Context, catalog *control.Client) (control.Status, er
 
 // awaitFronts returns once no front or spare opens requests with the keys from before a published position. One
 // that the catalog hears must have reached it. Any other is ready for a lease at most, with an old map.
-func awaitFronts(ctx context.Context, catalog *control.Client, published index.Position) (control.Status, error) {
+func awaitFronts(ctx context.Context, ask func(context.Context) (control.Status, error), published index.Position) (control.Status, error) {
 	lags := func(f control.FrontStatus) bool {
 		return f.Position < published && f.State != string(replication.FrontCatchingUp)
 	}
@@ -121,7 +121,7 @@ func awaitFronts(ctx context.Context, catalog *control.Client, published index.P
 			return control.Status{}, errors.New("stopped waiting for the fronts, of which some may still take the old keys")
 		case <-time.After(wait):
 		}
-		if cluster, err := ledger.Promise(catalog.Status)(ctx); err == nil && !slices.ContainsFunc(cluster.Fronts, lags) {
+		if cluster, err := ask(ctx); err == nil && !slices.ContainsFunc(cluster.Fronts, lags) {
 			return cluster, nil
 		}
 	}

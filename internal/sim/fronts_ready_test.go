@@ -38,11 +38,17 @@ func TestAFrontThatMissesANewKeyIsUnreadyWithinALease(t *testing.T) {
 
 func TestAWipedFrontIsReadyOnlyWithAllThatWasPublished(t *testing.T) {
 	forFronts(t, func(c *cluster, a, _ *world.Process) {
+		for range 20 {
+			c.providers[0].advertise(c.w)
+			c.w.Run(100 * time.Millisecond)
+		}
 		before := c.published()
 		a.Crash(false)
 		a.Disk.Restore(world.Image{})
 		a.Start()
-		c.await("it to be ready", func() bool { return ready(a) == nil })
+		if !c.w.RunUntil(recoveryTimeout, func() bool { return ready(a) == nil }) {
+			c.Fatal("it never became ready")
+		}
 		records := a.Program().(node).Records()
 		if records == nil {
 			c.Fatal("it is ready without records")

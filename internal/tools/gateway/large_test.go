@@ -131,7 +131,7 @@ func TestALargeAnswerThatIsCutShortIsAnErrorInHTTP10(t *testing.T) {
 				sent := must(io.ReadAll(conn))
 				conn.Close()
 				read := func(sent []byte) ([]byte, error) {
-					response := must(http.ReadResponse(bufio.NewReader(bytes.NewReader(sent)), nil))
+					response := must(http.ReadResponse(bufio.NewReader(bytes.NewReader(sent)), nil)) //nolint:bodyclose // it is, below
 					defer response.Body.Close()
 					return io.ReadAll(response.Body)
 				}

@@ -34,14 +34,14 @@ func (h *hosts) RoundTrip(r *http.Request) (*http.Response, error) {
 	case r.URL.Path == lookup.LayoutPath && h.hidesLayout:
 		w.WriteHeader(http.StatusNotFound)
 	case r.URL.Path == lookup.LayoutPath:
-		w.Write(must(json.Marshal(lookup.Layout{Cluster: cluster, Groups: [][]string{{"http://node"}}, Shards: []lookup.Shard{{Last: index.Slots - 1}}})))
+		w.Body.Write(must(json.Marshal(lookup.Layout{Cluster: cluster, Groups: [][]string{{"http://node"}}, Shards: []lookup.Shard{{Last: index.Slots - 1}}})))
 	case r.Method == http.MethodPost:
 		w.Header().Set("Content-Type", ohttp.ResponseType)
 		fmt.Fprint(w, "answer")
 	default:
 		w.Header().Set("Content-Type", ohttp.KeysType)
 		w.Header().Set(ohttp.PrefixBitsHeader, "9")
-		w.Write(ohttp.KeyConfig{}.Keys())
+		w.Body.Write(ohttp.KeyConfig{}.Keys())
 	}
 	return w.Result(), nil
 }
