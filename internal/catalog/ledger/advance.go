@@ -91,6 +91,8 @@ type Advance struct {
 	Filters []Filter
 	// Lacks is a provider of whose debts the publisher has said that it has none, or is empty.
 	Lacks peer.ID
+	// Restart, if set, is a new head of a publisher that has started again with the same advertisements.
+	Restart cid.Cid
 }
 
 // A Filter says that the worker has left out of a run what its context had at stamp Relies, if that is not zero.
@@ -135,6 +137,7 @@ func (a *Advance) code(c *coder) {
 	}
 	if c.has(fourthEncoding) {
 		text(c, &a.Lacks)
+		c.cid(&a.Restart)
 	}
 }
 
@@ -155,6 +158,12 @@ func (a *Advance) apply(x *tx) *Refusal {
 	if !a.Progress.Forked.Equal(ch.Forked) {
 		ch.noteBranch()
 		ch.ForkedAt = x.at
+	}
+	if a.Restart.Defined() {
+		if x.rules().Version <= thirdVersion {
+			return refuse(Outdated, "a restarted chain must wait until every catalog member runs the new release")
+		}
+		x.restartChain(a.Publisher, a.Restart)
 	}
 	for i, ad := range a.Queued {
 		x.mark(ad, a.Publisher, mark{Kind: markQueued, Distance: a.Distance + uint64(i)})
@@ -229,13 +238,19 @@ func (a *Advance) applyOp(x *tx, op *Op) *Refusal {
 		return refuse(Outdated, "the entries of provider %s are being dropped", ad.Provider)
 	}
 	row, hasRow := x.rowOf(ad)
-	done := hasRow && !x.void(&row)
+	done, restarting := hasRow && !x.void(&row), ch.restarting()
+	if hasRow && x.repeats(a.Publisher, &row) {
+		row, done = applied{}, false
+	}
 	if ch.Cursor.Defined() && ad.Provider != "" && ad.Previous != ch.Cursor { // an invalid one may lack all its fields
 		ch.noteBranch()
 	}
 	x.readBefore = hasRow && ch.Rereading || ad.CID == ch.Former
 	x.checkFormer(a.Publisher, ad, hasRow)
-	x.readBefore = x.readBefore || ch.Former.Defined()
+	x.readBefore = (x.readBefore || ch.Former.Defined()) && !restarting
+	if !ch.Former.Defined() {
+		ch.RestartedAt = 0
+	}
 	reason := x.judge(a.Publisher, ad, a.Open)
 	earlier, judgedBefore := x.earlierMark(ad.CID, a.Publisher)
 	x.noteCatchingUp(a.Publisher, op, reason)

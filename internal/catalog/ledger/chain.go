@@ -62,6 +62,7 @@ type Progress struct {
 	Unfollowed string
 	// Unfilled says why the publisher has not given entries that are to be fetched again, or is empty.
 	Unfilled string
+	Repeat   Repeat
 }
 
 func (p *Progress) code(c *coder) {
@@ -81,6 +82,7 @@ func (p *Progress) code(c *coder) {
 	if c.has(fourthEncoding) {
 		text(c, &p.Unfilled)
 		c.flag(&p.Walking)
+		p.Repeat.code(c)
 	}
 }
 
@@ -148,6 +150,8 @@ type Chain struct {
 	Rejudging rejudging
 	// Skips counts the advertisements that it has skipped since it was last rewound.
 	Skips uint64
+	// RestartedAt is when the publisher was found to have started again with the same advertisements, or 0.
+	RestartedAt index.Position
 }
 
 // known reports whether the publisher has ever served a chain.
@@ -172,6 +176,7 @@ func (ch *Chain) code(c *coder) {
 		ch.CatchUp.code(c)
 		ch.Rejudging.code(c)
 		number(c, &ch.Skips)
+		number(c, &ch.RestartedAt)
 	}
 }
 
@@ -200,7 +205,7 @@ func (x *tx) rewind(publisher peer.ID) {
 		ch.Tip = r.Tip
 	}
 	ch.restart()
-	ch.Rejudging, ch.Skips = rejudging{}, 0
+	ch.Rejudging, ch.Skips, ch.RestartedAt = rejudging{}, 0, 0
 	ch.Epoch++
 }
 

@@ -179,12 +179,16 @@ func (s *state) silent(id peer.ID) bool {
 	return len(heard) > 0 && !slices.ContainsFunc(heard, func(publisher peer.ID) bool { return s.chain(publisher).Silence == 0 })
 }
 
+// speaksAlone reports whether no other publisher of a provider has served a chain.
+func (s *state) speaksAlone(publisher, id peer.ID) bool {
+	return !slices.ContainsFunc(s.everSpeakers(id), func(other peer.ID) bool { return other != publisher && s.chain(other).known() })
+}
+
 // hasAbandonedBranch reports whether a provider has one chain, which has forked while the provider was stored.
 func (s *state) hasAbandonedBranch(id peer.ID) bool {
 	p := s.provider(id)
 	ch := s.chain(p.Publisher)
-	alone := !slices.ContainsFunc(s.everSpeakers(id), func(other peer.ID) bool { return other != p.Publisher && s.chain(other).known() })
-	return alone && !ch.Forked.IsZero() && (p.Since == 0 || ch.ForkedAt > p.Since)
+	return s.speaksAlone(p.Publisher, id) && !ch.Forked.IsZero() && (p.Since == 0 || ch.ForkedAt > p.Since)
 }
 
 // reset drops a provider's entries, and has them fetched again. Only reading its chain anew can leave out what a fork has abandoned.

@@ -247,6 +247,8 @@ type Verdict struct {
 	Done bool
 	// Own means that it is Done because this same chain went past it.
 	Own bool
+	// Undone means that this chain applied it, and that a later advertisement has changed what it did.
+	Undone bool
 	// Passed means that this chain, which judges some advertisements again, went past this one before. Reopened means that this is one of those.
 	Passed, Reopened bool
 	// By is the chain that applied it. Without one, ForgottenBy are the chains that may have: if it lies before one that they applied, they did.
@@ -262,6 +264,7 @@ type Verdict struct {
 func (v *Verdict) code(c *coder) {
 	c.flag(&v.Done)
 	c.flag(&v.Own)
+	c.flag(&v.Undone)
 	c.flag(&v.Passed)
 	c.flag(&v.Reopened)
 	text(c, &v.By)
@@ -275,6 +278,9 @@ func (s *state) verdict(publisher peer.ID, ad *Ad, open bool) *Verdict {
 	ch := s.chain(publisher)
 	row, found := s.rowOf(ad)
 	v := &Verdict{Age: s.age(publisher, ad.CID, row, found)}
+	if found && s.repeats(publisher, &row) {
+		row, found = applied{}, false
+	}
 	m, judgedBefore := s.earlierMark(ad.CID, publisher)
 	v.Reopened = judgedBefore && m.Kind == markRejected
 	v.Passed = ch.Rejudging.Left.Defined() && (judgedBefore || ad.CID == ch.Rejudging.Left || found && row.Publisher == publisher)
@@ -287,6 +293,7 @@ func (s *state) verdict(publisher peer.ID, ad *Ad, open bool) *Verdict {
 		own := row.Publisher == publisher
 		v.Done = !ch.Rewound && (own || !s.chain(row.Publisher).mayHaveHoles())
 		v.Own, v.Action, v.By = v.Done && own, Pass, row.Publisher
+		v.Undone = v.Own && ad.Provider != "" && s.undone(ad, &row)
 	case s.keeps(publisher, ad):
 		v.Action = Keep
 	case s.judge(publisher, ad, open) != "":

@@ -38,7 +38,9 @@ func (x *tx) rejudge(publisher peer.ID) {
 	case x.rules().Version > thirdVersion && !ch.Rewound && ch.Cursor.Defined():
 		r.Left, r.Tip = ch.Cursor, ch.Tip
 	default: // it is being read anew anyway
+		restartedAt := ch.RestartedAt
 		x.rewind(publisher)
+		ch.RestartedAt = restartedAt
 		return
 	}
 	r.At = x.at

@@ -72,7 +72,7 @@ func (a *AdStatus) code(c *coder) {
 func (s *state) adStatus(ad cid.Cid, published index.Position) *AdStatus {
 	if a, ok := s.applied(ad); ok {
 		status := &AdStatus{State: Acknowledged, Publisher: a.Publisher, Provider: a.Provider, Since: a.Time, Lag: s.chain(a.Publisher).Lag}
-		switch p := s.provider(a.Provider); {
+		switch p, ch := s.provider(a.Provider), s.chain(a.Publisher); {
 		case a.Position > published:
 			status.State = InProgress
 		case a.Superseded != "":
@@ -85,6 +85,10 @@ func (s *state) adStatus(ad cid.Cid, published index.Position) *AdStatus {
 			status.State, status.Reason = Hidden, "its provider is denied by the operator"
 		case p.Hidden:
 			status.State, status.Reason = Hidden, "the operator hides silent providers, and its provider returns once its publisher serves a head"
+		case ch.Repeat.Head == ad && ch.Repeat.Undone && ch.Unfollowed != "" && s.speaksAlone(a.Publisher, a.Provider): // or it may be a mirror that lags
+			status.State, status.Reason = Waiting, ch.Unfollowed
+		case s.removedOffChain(&a):
+			status.State, status.Reason = Superseded, "its context was removed before the chain forked, and a fork undoes no removal"
 		case p.Gaps.delay(a.Position, published):
 			status.State, status.Reason = InProgress, "a removal waits until the chain has made up for a superseded advertisement"
 			if ch := s.chain(p.Publisher); ch.Waiting != "" && len(p.Gaps.Kept) > 0 {

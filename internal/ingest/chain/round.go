@@ -189,7 +189,7 @@ func (r *round) report(atHead bool) error {
 	p, old := r.progress, r.chain.Progress
 	forget := p.Presence == ledger.Gone || r.abandons(p.Silence)
 	if !forget && r.token == r.chain.Token && slices.Equal(r.Source.Addrs(), old.Addrs) &&
-		p.Waiting == old.Waiting && p.Blocked == old.Blocked && p.Lag == old.Lag && p.Head == old.Head && p.Unfollowed == old.Unfollowed &&
+		p.Waiting == old.Waiting && p.Blocked == old.Blocked && p.Lag == old.Lag && p.Head == old.Head && p.Unfollowed == old.Unfollowed && p.Repeat == old.Repeat &&
 		p.Served == old.Served && p.Presence == old.Presence && p.Silence == old.Silence {
 		return nil
 	}

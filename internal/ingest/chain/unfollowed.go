@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -17,9 +18,27 @@ func lastAnnounced(chain *ledger.Publisher) cid.Cid {
 	return chain.Contact.Announced[0]
 }
 
+// noteRepeat is for a walk that has found the head of the address in use to be an old one.
+func (r *round) noteRepeat(w *walk) {
+	r.progress.Repeat = ledger.Repeat{Head: w.found.head, Undone: w.end.Undone, FromStart: w.atStart || r.progress.Repeat.FromStart}
+	r.unfollowed = fmt.Sprintf("the signed head %s is an old one, which is not applied again; the chain is at %s", w.found.head, r.chain.Cursor)
+	if w.end.Undone {
+		r.unfollowed += ", and has since undone it; if the publisher has really started again, run `hushdex provider reset --forget`"
+	}
+}
+
+// restart has the next round read the whole chain of a publisher that has started again with the same advertisements.
+func (r *round) restart(head cid.Cid) error {
+	r.backlog.clear()
+	return cmp.Or(r.commit(&step{Advance: ledger.Advance{Restart: head}}), errReplan)
+}
+
 // checkFollowed puts on the record why a head that was served or announced has had no effect.
 // It is for a chain that has committed all that it found.
 func (r *round) checkFollowed() error {
+	if r.head.Defined() && r.head != r.progress.Repeat.Head {
+		r.progress.Repeat = ledger.Repeat{}
+	}
 	announced := lastAnnounced(&r.chain)
 	// Anyone can announce anything, so an announce stops counting once the chain has moved on without it.
 	counts := r.chain.Served < r.chain.Contact.Position || r.chain.Unfollowed != "" && r.progress.Head == r.chain.Head

@@ -2,7 +2,6 @@ package chain
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -41,6 +40,9 @@ type walk struct {
 	overtaken map[peer.ID]bool
 	// appliers holds the chains that applied those.
 	appliers map[peer.ID]bool
+	// end is the verdict on next, if that was fetched. atStart is whether it is a chain's first advertisement.
+	end     ledger.Verdict
+	atStart bool
 	// passed is whether it has come to where a chain that judges some advertisements again had been.
 	passed bool
 	// age is that of the first advertisement met that the ledger remembers.
@@ -126,7 +128,7 @@ func (r *round) finish(w *walk, inUse bool) (news bool, err error) {
 	extends := w.next.Defined() && w.next == r.backlog.head
 	forks := w.forks && !extends && r.chain.Cursor.Defined() && w.next != r.chain.Cursor
 	if w.found.ads == 0 && inUse && forks {
-		r.unfollowed = fmt.Sprintf("the signed head %s is an old one, which is not applied again; the chain is at %s", w.found.head, r.chain.Cursor)
+		r.noteRepeat(w)
 	}
 	if w.next.Defined() && w.next == r.chain.Cursor {
 		w.meet(r.chain.CursorAge)
@@ -148,9 +150,13 @@ func (r *round) finish(w *walk, inUse bool) (news bool, err error) {
 	}
 	r.dropAside()
 	slices.Reverse(w.found.segments)
-	r.progress.Head = w.found.head
+	restarts := forks && w.next.Defined() && r.progress.Repeat.FromStart
+	r.progress.Head, r.progress.Repeat = w.found.head, ledger.Repeat{}
 	if forks {
 		r.progress.Forked = r.Runtime.Now()
+	}
+	if restarts {
+		return false, r.restart(w.found.head)
 	}
 	long := w.found.ads > segmentAds
 	if !extends {
@@ -217,6 +223,7 @@ func (r *round) settle(w *walk, c *stretch) error {
 	}
 	ads, next, over, forks := c.ads, c.previous, r.known(c.previous), true
 	if i := slices.IndexFunc(c.verdicts, func(v ledger.Verdict) bool { return v.Done }); i >= 0 {
+		w.end, w.atStart = c.verdicts[i], !ads[i].Previous.Defined()
 		ads, next, over, forks = ads[:i], ads[i].CID, true, c.verdicts[i].Own
 	}
 	for _, v := range c.verdicts[:min(len(ads)+1, len(c.verdicts))] {

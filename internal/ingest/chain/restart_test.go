@@ -1,0 +1,77 @@
+package chain
+
+import (
+	"testing"
+
+	"github.com/ipfs/go-cid"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+)
+
+func TestARepeatThatHasNoEffectIsNotAcknowledged(t *testing.T) {
+	for undone, tell := range map[string]func(p *source) cid.Cid{
+		"an addition": func(p *source) cid.Cid { defer p.remove("a"); return p.add("a", "m", 1) },
+		"a removal":   func(p *source) cid.Cid { defer p.add("a", "m", 1); return p.remove("a") },
+		"metadata":    func(p *source) cid.Cid { defer p.add("a", "n", 2); return p.add("a", "m", 1) },
+		"an address": func(p *source) cid.Cid {
+			defer p.publish(ledger.Ad{Addrs: []string{"/dns4/two/tcp/1"}})
+			return p.publish(ledger.Ad{Addrs: []string{"/dns4/one/tcp/1"}})
+		},
+	} {
+		t.Run(undone, func(t *testing.T) {
+			w := newWorld(t)
+			p := w.publisher("p")
+			inForce := p.add("kept", "m", 0)
+			repeat := tell(p)
+			p.sync()
+			newest := p.head
+			p.head = repeat
+			p.sync()
+			w.wantState(ledger.Waiting, repeat)
+			wantText(t, w.status(repeat).Reason, "reset --forget")
+			for _, p.head = range []cid.Cid{inForce, newest} {
+				p.sync()
+				w.wantState(ledger.Acknowledged, inForce, repeat)
+			}
+		})
+	}
+}
+
+func TestAChainThatStartsAgainWithTheSameBytesIsAppliedOnceItGoesOn(t *testing.T) {
+	for _, seenAtStart := range []bool{true, false} {
+		w := newWorld(t)
+		p := w.publisher("p")
+		first, second := p.add("a", "m", 1), p.add("b", "m", 2)
+		p.add("old", "m", 4)
+		p.remove("a")
+		oldHead := p.remove("b")
+		p.sync()
+		if p.head = first; seenAtStart {
+			p.sync()
+		}
+		p.head = second
+		p.sync()
+		w.wantFound(1)
+		p.add("c", "m", 3)
+		p.sync()
+		w.wantFound(3, "c=m@")
+		w.wantFound(4, "old=m@")
+		if !seenAtStart { // it is then a fork
+			w.wantFound(1)
+			w.wantState(ledger.Superseded, first, second)
+			continue
+		}
+		newest := p.head
+		for _, then := range []func(){
+			func() {},
+			func() { p.head = oldHead; p.sync(); p.head = newest },
+			func() { w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id}) },
+		} {
+			then()
+			p.sync()
+			w.wantFound(1, "a=m@")
+			w.wantFound(2, "b=m@")
+			w.wantState(ledger.Acknowledged, first, second, newest)
+		}
+	}
+}
