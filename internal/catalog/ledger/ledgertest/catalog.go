@@ -31,6 +31,7 @@ type Catalog struct {
 	held                 bool
 	workers              map[string]control.Joining
 	joins                uint64
+	lastOutcome          control.Outcome
 
 	providers map[index.ProviderNumber]index.Provider
 	contexts  map[index.Generation]index.Context
@@ -199,6 +200,7 @@ func (c Conn) apply(step control.Step) control.Receipt {
 	}
 	size, writes := len(step.Command), c.table.writes
 	outcome := ledger.New().Apply(&c.table, c.Sealing, c.committed, c.Role, step)
+	c.lastOutcome = outcome
 	if len(outcome.Reply) > 0 {
 		ensure(writes == c.table.writes && outcome.Change.Empty() && len(outcome.Generations) == 0, "a refused step changes nothing")
 	}

@@ -1,0 +1,48 @@
+package ledgertest
+
+import (
+	"crypto/sha256"
+	"fmt"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/platform/codec"
+	"github.com/hushdex/hushdex/internal/proto/control"
+)
+
+// A Recording is what the Catalog of an earlier release has logged, and the keys and values that its table then held.
+type Recording struct {
+	Log  []Entry
+	Rows [][2][]byte
+}
+
+// An Entry is new rules, or a step and a hash of its outcome.
+type Entry struct {
+	Rules   *control.Rules `json:",omitempty"`
+	Role    auth.Role      `json:",omitempty"`
+	Step    []byte         `json:",omitempty"`
+	Outcome string         `json:",omitempty"`
+}
+
+func hashOutcome(o control.Outcome) string {
+	sum := sha256.Sum256(codec.AppendUints(o.Change.Append(codec.AppendBool(nil, len(o.Reply) > 0)), o.Generations))
+	return fmt.Sprintf("%x", sum[:6])
+}
+
+// Replay applies a recording's log to a Catalog from NewUnderFirstRules, and fails if any step has another outcome. It then takes the recorded table.
+func (c *Catalog) Replay(r Recording) error {
+	for i, e := range r.Log {
+		if e.Rules != nil {
+			must(ledger.New().Adopt(&c.table, *e.Rules))
+			continue
+		}
+		if (Conn{c, e.Role}).apply(control.ReadStep(codec.NewReader(e.Step))); hashOutcome(c.lastOutcome) != e.Outcome {
+			return fmt.Errorf("entry %d of the log has another outcome than it had: %q, %+v", i, c.lastOutcome.Reply, c.lastOutcome.Change)
+		}
+	}
+	c.table.DeleteRange([]byte{0}, []byte{0xff})
+	for _, row := range r.Rows {
+		c.table.Set(row[0], row[1])
+	}
+	return nil
+}

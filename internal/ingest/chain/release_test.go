@@ -1,0 +1,67 @@
+package chain
+
+import (
+	"encoding/json"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
+	"github.com/hushdex/hushdex/internal/index"
+)
+
+// Each file in testdata was recorded by the code of its release. Provider p has had an earlier publisher, which is revoked, and a context of
+// seven links with an extended provider. It has had an advertisement skipped, one superseded and one rejected. Provider q has removed a context, and was
+// reset. The ledger has swept some rows. Each addition has one hash, of a number below 40.
+func TestTheLedgersOfEarlierReleasesOpenWhole(t *testing.T) {
+	for _, release := range []string{"1f2b03a", "202b94c"} {
+		for how, refill := range refills {
+			t.Run(release+"/"+how, func(t *testing.T) {
+				var recording ledgertest.Recording
+				data, err := os.ReadFile("testdata/" + release + ".json")
+				if err == nil {
+					err = json.Unmarshal(data, &recording)
+				}
+				w := newWorld(t)
+				w.Catalog = ledgertest.NewUnderFirstRules(t, index.IPNI)
+				if err == nil {
+					err = w.Replay(recording)
+				}
+				if err != nil {
+					t.Fatal(err)
+				}
+				for n := range 40 {
+					w.link([]int{n})
+				}
+				before := w.answers(40)
+				if len(before) != 10 {
+					t.Fatalf("the log gives %q", before)
+				}
+
+				if how == "reset" { // a reindex takes the table as it is
+					w.Adopt(ledger.NewestRules())
+				}
+				p, q, earlier := w.publisher("p"), w.publisher("q"), w.publisher("earlier")
+				p.lacks = w.link([]int{2})
+				refill(w, p.id)
+				refill(w, q.id)
+				for _, s := range []*source{earlier, p, q} {
+					s.head = s.chain().Head
+					_ = s.settle()
+				}
+				if after := w.answers(40); !slices.Equal(before, after) {
+					t.Fatalf("lookups gave\n%q, and give\n%q", before, after)
+				}
+				w.wantWhole()
+				w.wantState(ledger.Acknowledged, p.head, q.head, earlier.head)
+
+				p.remove("site")
+				p.add("last", "n", 39)
+				p.sync()
+				w.wantFound(16)
+				w.wantFound(22, "last=n@/dns4/new/tcp/1")
+			})
+		}
+	}
+}
