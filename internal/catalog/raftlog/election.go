@@ -29,6 +29,8 @@ type election struct {
 	stalledAt uint64
 	// hung counts the ticks for which a leader's table has hung.
 	hung int
+	// deaf counts those for which it has had no recent word from a majority.
+	deaf int
 }
 
 func (m *Member) heardLeader() {
@@ -54,7 +56,7 @@ func (m *Member) noteVote(term, vote uint64) {
 
 func (m *Member) noteRole(role raft.StateType, leader uint64) {
 	changed := leader != m.leader
-	m.role, m.leader, m.election.stalledAt, m.election.hung = role, leader, 0, 0
+	m.role, m.leader, m.election.stalledAt, m.election.hung, m.election.deaf = role, leader, 0, 0, 0
 	if changed && leader != raft.None {
 		m.heardLeader()
 		m.cfg.Log.Info("the catalog has a leader", "leader", m.Leader(), "term", m.term)
@@ -93,6 +95,7 @@ func (m *Member) tickElection() {
 		m.yieldIfStalled()
 		m.yieldIfHung()
 		m.yieldIfBlocked()
+		m.yieldIfDeaf()
 		return
 	}
 	e := &m.election

@@ -89,6 +89,29 @@ func (m *Member) yieldIfBlocked() {
 	}
 }
 
+// yieldIfDeaf tells a follower to campaign, once, if no majority has been heard for an election timeout. A leader that
+// only cannot hear would put off the election with its heartbeats for up to 2 s, while lookups in doubt wait.
+func (m *Member) yieldIfDeaf() {
+	heard := 1
+	var successor *peer
+	for p := range m.others() {
+		if m.age()-p.heard < (electionTicks-heartbeatTicks)*tickPeriod {
+			heard++
+		}
+		if successor == nil || m.progress(p).Match > m.progress(successor).Match {
+			successor = p
+		}
+	}
+	e := &m.election
+	if e.deaf++; heard >= m.members.quorum() {
+		e.deaf = 0
+	}
+	// The last ticks are counted, so that a pause of this process is not taken for the others' silence.
+	if e.deaf == heartbeatTicks && m.role == raft.StateLeader {
+		m.sendRaft(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: &m.id, To: &successor.id, Term: new(m.term)})
+	}
+}
+
 // A readTimingFS knows how long the reads under way have taken. A disk can hang where the loop does not look, as in a query.
 type readTimingFS struct {
 	vfs.FS

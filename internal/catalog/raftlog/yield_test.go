@@ -131,3 +131,12 @@ func TestTableOpensInTheReserveOfAFullDisk(t *testing.T) {
 		}
 	})
 }
+
+func TestDeafLeaderIsReplacedWithinASecond(t *testing.T) {
+	c := runningCluster(t, 3)
+	deaf, followers := c.roles()
+	c.w.Cut(followers, one(deaf))
+	if !c.w.RunUntil(time.Second, func() bool { leader, _ := c.roles(); return leader != nil && leader != deaf }) {
+		t.Fatal("its heartbeats still put off the election")
+	}
+}
