@@ -8,4 +8,6 @@
 
 **Fix.** A path is kept whole up to white space, in denylists and plain lists alike. The last rule for a hash counts over all files in order, and a CID on the command line counts last.
 
+Another model that did not write the fix found the same fault with `#` and `?` in a file's name (`clients/deny-name-with-hash-sign-hits-root`). They end a path only in a URL.
+
 **Tests.** `TestDenylistRules` in `hashlist`, and `TestTheLastRuleOfAllFilesCounts` in `cmd/hushdex`.

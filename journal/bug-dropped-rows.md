@@ -8,6 +8,8 @@
 
 **Fix.** One test, `mentionsHash`, is put to everything that a reader passes over: titles, headers, comments, other cells, other fields. What looks like a hash there is an error, unless it is the row's own or one of the few rules in the manual leaves it out. A header that is only guessed is reported as a title is. The property test then found two more: a quoted `#` after a rule, and `CID - CID` read as a folder of `ipfs ls`.
 
+Another model that did not write the fix found that it knew only the usual CIDs (`clients/lists-drop-unusual-cids`). It now also asks the parser about every long word.
+
 **Cost.** Reading 300,000 rows takes 1.3 to 1.6 times as long (one run of each of five layouts, on a busy machine). Some lists that were read by a guess are refused, with their line.
 
 **Tests.** `TestNoHashIsDroppedInSilence`, and new cases in the tables of `hashlist`.

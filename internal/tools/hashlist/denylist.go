@@ -81,7 +81,11 @@ func Root(text string) (root string, whole bool) {
 		return text, true
 	}
 	last := len(parts) - 1
-	return strings.Join(parts[1:last], ""), slices.Contains([]string{"", "/", "/*"}, parts[last])
+	below := parts[last]
+	if below != "" && !strings.Contains(parts[0], "://") { // only in a URL do ? and # end a path
+		below += text[len(parts[0]):]
+	}
+	return strings.Join(parts[1:last], ""), slices.Contains([]string{"", "/", "/*"}, below)
 }
 
 var (

@@ -100,6 +100,8 @@ func TestDenylistRules(t *testing.T) {
 		"notice-1: $A\n---\n$B\n":                                          "[$A $B] 0 0 0 0",
 		"ticket,url\n\"#1\",/ipfs/$A\n,/ipfs/$B\n":                         "[$A $B] 0 0 0 0",
 		"name: x\n---\n#see /ipfs/$B\n/ipfs/$A\n":                          "[$A] 0 0 0 0",
+		"/ipfs/$A/#1.mp3\n/ipfs/$B/?.html\n/ipfs/$C/*\n!/ipfs/$C/#notes\n": "[$C] 3 0 0 0",
+		"/ipfs/$A\ncase-7,/ipfs/$B/[1].txt\n":                              "[$A] 1 0 0 0",
 		"version: 2\n---\n/ipfs/$A\n":                                      "line 1: only version 1 of the denylist format is known",
 		"version: 1\n/ipfs/$A\n//$H\n":                                     "line 1: a header must end with a line of ---",
 		"//$H\n/ipfs/bafybeicut\n":                                         `line 2: "/ipfs/bafybeicut" is not a CID or a rule`,

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ipfs/go-cid"
+	"github.com/multiformats/go-multihash"
 	"pgregory.net/rapid"
 
 	_ "github.com/hushdex/hushdex/internal/platform/seeded"
@@ -21,7 +23,7 @@ func TestNoHashIsDroppedInSilence(t *testing.T) {
 		for range 20 {
 			var written []string
 			hash := func() string {
-				written = append(written, cidOf(fmt.Sprint(len(written))))
+				written = append(written, anyCID(t, len(written)))
 				return fmt.Sprintf(rapid.SampledFrom(forms).Draw(t, "form"), written[len(written)-1])
 			}
 			var object func(depth int) string
@@ -65,4 +67,10 @@ func TestNoHashIsDroppedInSilence(t *testing.T) {
 			}
 		}
 	})
+}
+
+func anyCID(t *rapid.T, n int) string {
+	hash, _ := multihash.Sum(fmt.Append(nil, n), multihash.SHA2_256, -1)
+	forms := []string{cid.NewCidV1(cid.Raw, hash).String(), cid.NewCidV1(cid.DagJSON, hash).String(), hash.B58String()}
+	return rapid.SampledFrom(forms).Draw(t, "CID")
 }

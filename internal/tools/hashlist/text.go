@@ -271,8 +271,11 @@ func (l *layout) parseCells(line Line, cells []string) (items []Item, err error)
 func wordsAndPaths(text string) (all []string) {
 	for field := range strings.FieldsSeq(text) {
 		parts := words(field)
-		if len(parts) > 1 && strings.HasSuffix(parts[0], "/") && isHash(parts[0]) && !slices.ContainsFunc(parts[1:], isMention) {
-			parts = []string{strings.TrimLeftFunc(field, isSeparator)}
+		for i, part := range parts[:max(len(parts)-1, 0)] {
+			if strings.HasSuffix(part, "/") && isHash(part) && !slices.ContainsFunc(parts[i+1:], isMention) {
+				parts = append(parts[:i], field[strings.LastIndex(field, part):])
+				break
+			}
 		}
 		all = append(all, parts...)
 	}
