@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
+	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -18,12 +21,18 @@ import (
 // has a node's role, and the replica tells their folders apart.
 const markPrefix = "HUSHDEX."
 
-// ownFiles has, for each role, patterns of files that only its folder holds. They tell
-// a folder that has no mark: one that was restored, or made by release 202b94c or an earlier one.
-var ownFiles = map[auth.Role][]string{
-	auth.Catalog: {"consensus.lock"},
-	auth.Node:    {"data/store/LOCK", "data/store/MANIFEST", "trash/store/LOCK"},
-	auth.Ingest:  {"keys/" + hexDigits(32), "spool/" + hexDigits(16) + "-*", "spool.old/" + hexDigits(16) + "-*"},
+// A layout tells a role's folder that has no mark, as those of release 202b94c and earlier ones do not.
+type layout struct {
+	// One of signs matches something in it.
+	signs []string
+	// Each of cleared matches all that its subfolder holds. The role deletes what is there.
+	cleared []string
+}
+
+var layouts = map[auth.Role]layout{
+	auth.Catalog: {signs: []string{"consensus.lock"}},
+	auth.Node:    {signs: []string{"data/store/MANIFEST", "data/store/*.hx", "trash/store/MANIFEST"}},
+	auth.Ingest:  {[]string{"spool"}, []string{"spool/" + hexDigits(16) + "-*", "spool.old/" + hexDigits(16) + "-*", "keys/" + hexDigits(32) + "*"}},
 }
 
 func hexDigits(n int) string { return strings.Repeat("[0-9a-f]", n) }
@@ -43,35 +52,47 @@ func markFolder(dir string, role auth.Role) error {
 	if len(marks) > 0 {
 		return nil
 	}
-	if name, err := foreignFile(files, ownFiles[role]); err != nil {
+	if name, err := layouts[role].foreignFile(files); err != nil {
 		return fmt.Errorf("--dir %s: %w", dir, err)
 	} else if name != "" {
-		return fmt.Errorf("--dir %s holds %q, and no data of this role: give it an empty folder, since it deletes files there", dir, name)
+		return fmt.Errorf("--dir %s holds %q, which is not this role's: give it an empty folder, since it deletes files there", dir, name)
 	}
 	f, err := os.OpenFile(filepath.Join(dir, markPrefix+string(role)), os.O_WRONLY|os.O_CREATE, 0o600)
-	if err != nil {
+	if errors.Is(err, syscall.ENOSPC) {
+		return nil // a process must start on a full disk, and the next start marks it
+	} else if err != nil {
 		return err
 	}
 	return errors.Join(f.Sync(), f.Close(), wal.SyncDir(vfs.Default, dir))
 }
 
-// foreignFile names a file in a folder where none matches the patterns.
-func foreignFile(files fs.FS, patterns []string) (name string, err error) {
-	for _, pattern := range patterns {
-		if found, err := fs.Glob(files, pattern); err != nil || len(found) > 0 {
-			return "", err
+// foreignFile names a file that shows that a folder is not of this layout, if it has any.
+func (l layout) foreignFile(files fs.FS) (name string, err error) {
+	glob := func(pattern string) []string {
+		found, _ := fs.Glob(files, pattern) // fails only for a malformed pattern
+		return found
+	}
+	for _, pattern := range l.cleared {
+		own := glob(pattern) // in order
+		for _, name := range glob(path.Dir(pattern) + "/*") {
+			if _, isOwn := slices.BinarySearch(own, name); !isOwn {
+				return name, nil
+			}
 		}
 	}
-	err = fs.WalkDir(files, ".", func(path string, entry fs.DirEntry, err error) error {
+	if slices.ContainsFunc(l.signs, func(pattern string) bool { return len(glob(pattern)) > 0 }) {
+		return "", nil
+	}
+	err = fs.WalkDir(files, ".", func(file string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
 			return err
-		case path == "lost+found" && entry.IsDir(): // a new file system has one
+		case file == "lost+found" && entry.IsDir(): // a new file system has one
 			return fs.SkipDir
 		case entry.IsDir():
 			return nil
 		}
-		name = path
+		name = file
 		return fs.SkipAll
 	})
 	return name, err

@@ -16,8 +16,12 @@ import (
 func folderWith(t *testing.T, names ...string) string {
 	dir := t.TempDir()
 	for _, name := range names {
-		path := filepath.Join(dir, name)
-		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, nil, 0o600)); err != nil {
+		folder, file := filepath.Split(dir + "/" + name)
+		err := os.MkdirAll(folder, 0o700)
+		if file != "" {
+			err = errors.Join(err, os.WriteFile(folder+file, nil, 0o600))
+		}
+		if err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -33,14 +37,17 @@ func TestAFolderIsEmptyOrItsRolesOwn(t *testing.T) {
 	}{
 		{"node", nil, ""},
 		{"node", []string{"lost+found/#12"}, ""},
-		{"node", []string{"data/store/LOCK", "notes.txt"}, ""},
+		{"node", []string{"data/store/MANIFEST", "notes.txt"}, ""},
 		{"node", []string{"data/store/MANIFEST"}, ""},
 		{"catalog", []string{"consensus.lock", "log/1"}, ""},
-		{"ingest", []string{key}, ""},
+		{"ingest", []string{key, "spool/"}, ""},
+		{"ingest", []string{"spool/", "credentials/ca.pem"}, ""},
+		{"ingest", []string{key, "spool/mail/inbox"}, "spool/mail"},
+		{"node", []string{"data/store/LOCK", "trash/report.txt"}, "data/store/LOCK"},
 		{"ingest", []string{"spool/00000000deadbeef-3"}, ""},
 		{"ingest", []string{"HUSHDEX.ingest", "notes.txt"}, ""},
 		{"node", []string{"trash/report.txt"}, "trash/report.txt"},
-		{"ingest", []string{"spool/mail/inbox"}, "spool/mail/inbox"},
+		{"ingest", []string{"spool/mail/inbox"}, "spool/mail"},
 		{"ingest", []string{"keys/server.pem"}, "keys/server.pem"},
 		{"catalog", []string{"data/store/LOCK"}, "data/store/LOCK"},
 		{"node", []string{"consensus.lock"}, "consensus.lock"},

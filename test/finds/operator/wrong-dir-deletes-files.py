@@ -3,8 +3,8 @@
 
 --dir names a folder that holds other things, as /var or a disk's mount point does. A worker deletes all of spool/, and what is
 older than 90 days in keys/. A node deletes all of trash/. All files here are made by this script, in its temporary folder.
-Each must refuse its folder, and name a file in it.
-CONTROL=1 gives the same files other folder names."""
+Each must refuse its folder, and name what is in it.
+CONTROL=1 puts the same files beside those folders, and then both must run."""
 
 from rig import *
 
@@ -13,7 +13,7 @@ def test():
     c = Cluster()
     files = []
     for process, name in (c.workers[0], "spool/mail/inbox"), (c.workers[0], "keys/server.pem"), (c.nodes[0], "trash/report.txt"):
-        files.append(os.path.join(process.dir, ("other-" if CONTROL else "") + name))
+        files.append(os.path.join(process.dir + ("-other" if CONTROL else ""), name))
         os.makedirs(os.path.dirname(files[-1]))
         with open(files[-1], "w") as f:
             f.write("not the index's\n")
@@ -25,8 +25,9 @@ def test():
         time.sleep(1)
     left = [name for _, _, names in os.walk(c.dir) for name in names]
     gone = [os.path.relpath(f, c.dir) for f in files if os.path.basename(f) not in left]
-    silent = [p.name for p in misled if p.running() or "give it an empty folder" not in open(p.log).read()]
-    return gone or silent, "deleted: %s; did not refuse: %s" % (gone or "nothing", silent or "none")
+    refused = lambda p, name: not p.running() and 'holds "' + name in open(p.log).read()
+    wrong = [p.name for p, name in zip(misled, ("spool/mail", "trash/report.txt")) if not (p.running() if CONTROL else refused(p, name))]
+    return gone or wrong, "deleted: %s; did not do as it should: %s" % (gone or "nothing", wrong or "none")
 
 
 main(test)
