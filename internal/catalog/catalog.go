@@ -75,6 +75,7 @@ type Catalog struct {
 	pairs           pairs
 	crew            crew
 	expected        expectedFronts
+	knownFronts     knownFronts
 	expectedWorkers expectedWorkers
 	// restoredKeys are those of the cluster that a restore replaced. They go into the first shard map.
 	restoredKeys index.OHTTPKeys

@@ -20,7 +20,7 @@ func (e expectedWorkers) append(dst []byte) []byte { return appendNames(dst, e) 
 func readExpectedWorkers(r *codec.Reader) expectedWorkers { return codec.List(r, (*codec.Reader).Text) }
 
 func appendNames(dst []byte, names []string) []byte {
-	return codec.AppendList(dst, names, func(name string, dst []byte) []byte { return codec.AppendBytes(dst, name) })
+	return codec.AppendTexts(dst, names)
 }
 
 func (l *leader) workerDown(name string) bool {

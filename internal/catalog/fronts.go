@@ -27,6 +27,8 @@ type frontRoster struct {
 	frontsDigest replication.FrontsDigest
 	// expectedAt is the position of the last expectedFronts proposed. No others are proposed until they are committed.
 	expectedAt index.Position
+	// knownFrontsAt is the same for knownFronts.
+	knownFrontsAt index.Position
 }
 
 func (l *leader) onFrontReport(from loop.Addr, report replication.FrontReport) {
@@ -50,6 +52,7 @@ func (l *leader) onFrontReport(from loop.Addr, report replication.FrontReport) {
 		l.answerReport(&f.session, decision)
 	}
 	l.listFronts()
+	l.rememberFronts()
 	if f.state == replication.FrontStopping {
 		l.expectFronts()
 	}
@@ -62,13 +65,13 @@ func (l *leader) listFronts() {
 	if !l.leading() || !l.founder && now-l.since < silentAfter {
 		return
 	}
-	list := replication.FrontList{Cluster: l.state.Cluster, Down: l.frontsDown()}
+	list := replication.FrontList{Cluster: l.state.Cluster, Known: l.knownFronts}
 	for _, f := range l.fronts {
 		if f.state == replication.FrontServing && l.up(&f.session) {
 			list.Fronts = append(list.Fronts, f.Node)
 		}
 	}
-	if l.frontList != nil && slices.Equal(list.Fronts, l.frontList.Fronts) && slices.Equal(list.Down, l.frontList.Down) {
+	if l.frontList != nil && slices.Equal(list.Fronts, l.frontList.Fronts) && slices.Equal(list.Known, l.frontList.Known) {
 		return
 	}
 	l.frontList, l.frontsDigest = &list, list.Digest()

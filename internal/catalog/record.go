@@ -29,6 +29,7 @@ const (
 	kindResumption
 	kindCrew
 	kindExpectedWorkers
+	kindKnownFronts
 )
 
 // A founding gives a cluster its identity. Only the first one counts.
@@ -140,6 +141,8 @@ func decodeRecord(data []byte) (record any, err error) {
 		record = codec.Uint[resumption](r)
 	case kindOrderNote:
 		record = readOrderNote(r)
+	case kindKnownFronts:
+		record = readKnownFronts(r)
 	case kindExpectedFronts:
 		record = readExpectedFronts(r)
 	default:

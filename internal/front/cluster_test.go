@@ -248,7 +248,7 @@ func (n *testNode) Ready() error {
 func (n *testNode) IsFront() bool        { return n.fronts != nil }
 func (n *testNode) Fronts() []index.Node { return n.fronts }
 
-func (n *testNode) FrontsDown() []index.Node { return nil }
+func (n *testNode) FrontURLs() []string { return nil }
 
 func (n *testNode) Cluster() replication.ClusterID { return 1 }
 

@@ -35,8 +35,12 @@ func (s *Server) layout() response {
 		}
 		layout.Groups, layout.Shards = frontLayout(fronts)
 	}
-	s.noteFronts()
-	layout.Away = s.knownFronts.except(slices.Concat(layout.Groups...))
+	listed := slices.Concat(layout.Groups...)
+	for _, url := range s.replica.FrontURLs() {
+		if !slices.Contains(listed, url) {
+			layout.Away = append(layout.Away, lookup.URLDigest(url))
+		}
+	}
 	body, _ := json.Marshal(layout) // it holds only numbers and strings
 	return response{newHead(http.StatusOK, jsonType, p.identity.fields()...), body}
 }

@@ -33,7 +33,7 @@ type Replica interface {
 	KeyEstimate() uint64
 	IsFront() bool
 	Fronts() []index.Node
-	FrontsDown() []index.Node
+	FrontURLs() []string
 	Ready() error
 }
 
@@ -69,7 +69,6 @@ type Server struct {
 	warnings    rate.Sometimes
 	metrics     *metrics
 	prefixes    prefixes
-	knownFronts knownFronts
 
 	placement atomic.Pointer[placement]
 	// placing keeps the routers' tables and the placement from following two maps in opposite orders.
@@ -133,9 +132,6 @@ func (s *Server) upkeep(life context.Context, vitals *vitals) {
 			own.Release()
 		}
 		s.catchingUp.Store(catchingUp)
-		if tick%5 == 0 {
-			s.noteFronts()
-		}
 		if s.place() != nil && s.replica.KeyEstimate() == 0 && !f.heard.Swap(false) {
 			if replicas := f.usual.router.Table().Replicas(slot); len(replicas) > 0 {
 				f.usual.streams.Ask(replicas[tick%len(replicas)])

@@ -18,7 +18,7 @@ import (
 func (c *cluster) startFront(self loop.Addr, name string) *world.Process {
 	p := c.w.Add(self, auth.Node, func(env loop.Env, fs vfs.FS, log *slog.Logger) (world.Program, error) {
 		opened, err := replica.Open(env, replica.Config{
-			Node: index.Node{Name: name, Mesh: string(self)}, Front: true,
+			Node: index.Node{Name: name, Mesh: string(self), URL: "http://" + name}, Front: true,
 			Catalog: c.catalog, FS: fs, Dir: "front", OpenStore: c.openStore(self), Log: log,
 		})
 		return node{opened}, err
@@ -74,6 +74,17 @@ func TestTheListOfFrontsOutlastsTheCatalog(t *testing.T) {
 			return !slices.ContainsFunc(c.nodes, func(p *world.Process) bool { return len(p.Program().(node).Fronts()) == 0 })
 		})
 		c.await("the dead front to be dropped", func() bool { return c.listed(a) })
+	})
+}
+
+func TestAFrontThatHasStoppedIsKnownAfterEveryRestart(t *testing.T) {
+	forFronts(t, func(c *cluster, a, b *world.Process) {
+		known := func() bool { return slices.Contains(a.Program().(node).FrontURLs(), "http://front2") }
+		c.await("the front to be known", known)
+		all := append(c.servers(), a)
+		crash(append(all, b)...)
+		start(all...)
+		c.await("the front to be known again", known)
 	})
 }
 

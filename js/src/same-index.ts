@@ -13,12 +13,14 @@ export class SameIndex {
   #doubted = true
   #comparing: Promise<void> | undefined
   #comparedAt = 0
+  /** Set if lookups fail until more URLs have answered, so that a slow one is worth waiting for. */
+  #patient = false
 
   constructor(private readonly urls: string[], private readonly timeout: number, private readonly layout: (url: string, timeout: number) => Promise<Layout>) {}
 
   /** Resolves once a lookup may be sent. */
   async check(): Promise<void> {
-    if (this.#doubted) return this.#compare(Math.min(compareWaitMs, this.timeout / 4))
+    if (this.#doubted) return this.#compare(this.#patient ? this.timeout : Math.min(compareWaitMs, this.timeout / 4))
     if (this.#known?.sure !== true && performance.now() - this.#comparedAt >= compareAgainAfterMs) this.#compare(this.timeout).catch(() => undefined)
   }
 
@@ -58,7 +60,8 @@ export class SameIndex {
     const sure = 2 * agree.filter(Boolean).length > this.urls.length || (same && this.#known?.sure === true)
     if (other !== undefined) throw new HushdexError('mixed-indexes', `${source} and ${other[0]}`)
     // It takes most of the URLs to move a client to another cluster, as after a reindex.
-    if (this.#known !== undefined && !same && !sure) throw new HushdexError('mixed-indexes', `${source} leads to another than it did, and too few of the others answer`)
+    this.#patient = this.#known !== undefined && !same && !sure
+    if (this.#patient) throw new HushdexError('mixed-indexes', `${source} leads to another than it did, and too few of the others answer`)
     this.#known = { cluster: layout.cluster, mark: layout.mark, sure }
     this.#doubted = false
   }

@@ -178,6 +178,22 @@ test('a URL that is pointed at another index gives no answer', async () => {
   assert.deepEqual(await index.find(cid), [])
 })
 
+test('a slow URL does not keep a client from following a reindex', async () => {
+  let cluster = 'a'
+  const fetch = async (url: string): Promise<Response> => {
+    if (url.includes('slow') && cluster === 'b') await new Promise((resolve) => setTimeout(resolve, 1100))
+    const response = url.endsWith('/layout') ? Response.json({ keys: 50_000_000, cluster }) : honest({}) as Response
+    response.headers.set('Hushdex-Cluster', cluster)
+    return response
+  }
+  const index = new Hushdex({ index: ['http://quick', 'http://slow'], fetch, timeout: 60_000 })
+  await index.find(cid)
+  cluster = 'b'
+  await assert.rejects(index.find(cid), { code: 'unavailable' })
+  await assert.rejects(index.find(cid), { code: 'mixed-indexes' })
+  assert.equal((await index.find(cid)).length, 1)
+})
+
 test('nobody is said to have something only once most URLs are known to agree', async () => {
   await assert.rejects(amongIndexes({ first: undefined, second: 'b' }).find(cid), { code: 'unavailable' })
   assert.equal((await amongIndexes({ first: undefined, second: 'a' }).find(cid)).length, 1)

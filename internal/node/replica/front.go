@@ -52,10 +52,10 @@ func (r *Replica) Fronts() []index.Node {
 	return nil
 }
 
-// FrontsDown is Fronts for those that ought to be running and are not.
-func (r *Replica) FrontsDown() []index.Node {
+// FrontURLs is Fronts for the URLs of all that have lately served, whether they still do or not.
+func (r *Replica) FrontURLs() []string {
 	if list := r.fronts.list.Load(); list != nil {
-		return list.Down
+		return list.Known
 	}
 	return nil
 }

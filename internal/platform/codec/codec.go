@@ -38,6 +38,11 @@ func AppendBytes[T ~[]byte | ~string](dst []byte, v T) []byte {
 	return append(AppendCount(dst, len(v)), v...)
 }
 
+// AppendTexts appends a list of strings.
+func AppendTexts(dst []byte, texts []string) []byte {
+	return AppendList(dst, texts, func(text string, dst []byte) []byte { return AppendBytes(dst, text) })
+}
+
 // AppendList appends the length of items and then each item.
 func AppendList[T any](dst []byte, items []T, appendItem func(T, []byte) []byte) []byte {
 	dst = AppendCount(dst, len(items))

@@ -38,8 +38,8 @@ func readFrontReport(r *codec.Reader) Message {
 type FrontList struct {
 	Cluster ClusterID
 	Fronts  []index.Node
-	// Down has those that ought to be running and are not.
-	Down []index.Node
+	// Known has the URLs of all that have lately served, whether they still do or not.
+	Known []string
 }
 
 // A FrontsDigest tells lists of fronts apart. That of the empty list is 0.
@@ -47,7 +47,7 @@ type FrontsDigest uint64
 
 // Digest returns the digest of the list's fronts.
 func (m FrontList) Digest() FrontsDigest {
-	if len(m.Fronts)+len(m.Down) == 0 {
+	if len(m.Fronts)+len(m.Known) == 0 {
 		return 0
 	}
 	sum := fnv.New64a()
@@ -60,11 +60,11 @@ func (m FrontList) append(dst []byte) []byte {
 }
 
 func (m FrontList) appendLists(dst []byte) []byte {
-	return codec.AppendList(codec.AppendList(dst, m.Fronts, index.Node.Append), m.Down, index.Node.Append)
+	return codec.AppendTexts(codec.AppendList(dst, m.Fronts, index.Node.Append), m.Known)
 }
 
 func readFrontList(r *codec.Reader) Message {
-	return FrontList{codec.Uint[ClusterID](r), codec.List(r, index.ReadNode), codec.List(r, index.ReadNode)}
+	return FrontList{codec.Uint[ClusterID](r), codec.List(r, index.ReadNode), codec.List(r, (*codec.Reader).Text)}
 }
 
 // A ReadyProbe comes from a front, or from a spare that does not hear from the catalog. A node of

@@ -43,7 +43,7 @@ func (m PeerRequest) append(dst []byte) []byte { return m.appendFields(append(ds
 
 func (m PeerRequest) appendFields(dst []byte) []byte {
 	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, m.Cluster), m.Incarnation), uint64(m.Sent))
-	return codec.AppendList(dst, m.Members, func(name string, dst []byte) []byte { return codec.AppendBytes(dst, name) })
+	return codec.AppendTexts(dst, m.Members)
 }
 
 func readPeerRequest(r *codec.Reader) Message {

@@ -47,7 +47,7 @@ var (
 		EntriesPage{1, Mark{2, 4}, 3, index.Page{Data: []byte("entries"), Next: index.Cursor{Key: index.Key{9}, Generation: 2}, Done: true}},
 		Decline{1},
 		FrontReport{Report{Node: someNode, Serial: 1}, FrontServing},
-		FrontList{1, []index.Node{someNode}, []index.Node{someNode}},
+		FrontList{1, []index.Node{someNode}, []string{"http://a"}},
 		ReadyProbe{1, true, 2},
 		PeerRequest{1, 2, -3, []string{"a", "b"}},
 		PeerGrant{PeerRequest{1, 2, 3, []string{"a"}}, "a", 3, Pair{6, "b"}, 2, 4, 5},

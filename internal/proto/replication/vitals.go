@@ -35,7 +35,7 @@ type Outgrown struct {
 
 func (v Vitals) append(dst []byte) []byte {
 	dst = codec.AppendUint(codec.AppendBytes(dst, v.Slowness), v.SlowPercent)
-	dst = codec.AppendList(dst, v.SlowNodes, func(name string, dst []byte) []byte { return codec.AppendBytes(dst, name) })
+	dst = codec.AppendTexts(dst, v.SlowNodes)
 	dst = codec.AppendList(dst, v.Outgrown, func(o Outgrown, dst []byte) []byte { return codec.AppendUint(codec.AppendUint(dst, o.Bits), o.Percent) })
 	return codec.AppendUint(dst, v.CertificateExpiry)
 }

@@ -4,6 +4,7 @@
 Extended provider E is denied. Two nodes of a group are down, so nothing is published, and the third goes on answering.
 `provider allow E` fails with "lookups do not show it yet". The same command then exits 0, and E is still in no answer.
 CONTROL=1 does this with the main provider, for which the second command fails too. Imports chains/ipni.py."""
+
 from ipni import *
 
 
@@ -21,7 +22,10 @@ def test():
         c.kill(name)
     runs = [c.admin("provider", "allow", who, "--wait", "4s", check=False) for _ in range(2)]
     found = c.found(content, who)
-    return runs[1].returncode == 0 and found < 20, "`provider allow` exited with %s; lookups show it for %d of 20 hashes" % ([r.returncode for r in runs], found)
+    return runs[1].returncode == 0 and found < 20, "`provider allow` exited with %s; lookups show it for %d of 20 hashes" % (
+        [r.returncode for r in runs],
+        found,
+    )
 
 
 main(test)

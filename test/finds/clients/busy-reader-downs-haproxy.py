@@ -40,6 +40,7 @@ def busy_reader():
 
     async def run():
         await asyncio.wait([asyncio.create_task(connection()) for _ in range(CONNECTIONS)], timeout=SECONDS + 5)
+
     asyncio.run(run())
     print("the busy reader got", dict(seen), flush=True)
 
@@ -50,8 +51,14 @@ def test(w):
     c = w.up("cluster", PORT, "--nodes", "3", "--fronts", "2")
     cids = [cid_of(str(i)) for i in range(65000)]
     c.publish("alice", "site", cids)
-    subprocess.run("openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=find.example -addext subjectAltName=DNS:find.example,IP:127.0.0.1"
-                   " -keyout find.key -out find.crt && cat find.crt find.key > find.pem", shell=True, cwd=w.dir, check=True, capture_output=True)
+    subprocess.run(
+        "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=find.example -addext subjectAltName=DNS:find.example,IP:127.0.0.1"
+        " -keyout find.key -out find.crt && cat find.crt find.key > find.pem",
+        shell=True,
+        cwd=w.dir,
+        check=True,
+        capture_output=True,
+    )
     os.environ["SSL_CERT_FILE"] = w.path("find.crt")
     text = open(os.path.join(os.environ["SRC"], "deploy", "haproxy.cfg")).read()
     for i, front in enumerate(c.role("front")):
@@ -60,7 +67,11 @@ def test(w):
         tls = [] if CONTROL else ["--tls-cert", w.path("find.crt"), "--tls-key", w.path("find.key")]
         w.start([a if CONTROL else a.replace("http://", "https://") for a in front["argv"]] + tls + ["--trusted-proxy", "127.0.0.1"], "front.log")
         text = text.replace("10.0.2.%d:443" % (i + 1), flag(front, "--listen"))
-    text = text.replace("bind :443", "bind 127.0.0.1:%d" % (PORT + 81)).replace("/etc/hushdex", w.dir).replace("/etc/ssl/certs/ca-certificates.crt", w.path("find.crt"))
+    text = (
+        text.replace("bind :443", "bind 127.0.0.1:%d" % (PORT + 81))
+        .replace("/etc/hushdex", w.dir)
+        .replace("/etc/ssl/certs/ca-certificates.crt", w.path("find.crt"))
+    )
     open(w.path("haproxy.cfg"), "w").write(re.sub(r"(?m)^ *default-server ssl .*$", "", text) if CONTROL else text)
     os.sched_setaffinity(0, set(others))
     time.sleep(5)

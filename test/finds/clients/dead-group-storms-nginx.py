@@ -42,6 +42,7 @@ async def apps(is_healthy, kill):
                 if status in (200, 429):
                     break
             return status
+
         await asyncio.sleep(5 * random.random())
         while phase != "end":
             slot, began, begun_in = random.randrange(4096) << 4, time.time(), phase
@@ -52,6 +53,7 @@ async def apps(is_healthy, kill):
             if is_healthy(slot):
                 seen[begun_in][status] += 1
             await asyncio.sleep(max(began + 1 - time.time(), 0 if status == 200 else 1))
+
     tasks = [asyncio.create_task(app(i)) for i in range(RATE)]
     for phase, seconds in ("start", 8), ("before", 5), ("killed", 5), ("after", 20), ("end", 0):
         if phase == "killed":
@@ -66,8 +68,14 @@ def test(w):
     os.sched_setaffinity(0, {first})
     c = w.up("cluster", PORT, "--nodes", "9", "--fronts", "2")
     c.publish("alice", "site", [cid_of(str(i)) for i in range(65000)])
-    subprocess.run("openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=find.example -addext subjectAltName=DNS:find.example,IP:127.0.0.1"
-                   " -keyout find.key -out find.crt && cat find.crt find.key > find.pem", shell=True, cwd=w.dir, check=True, capture_output=True)
+    subprocess.run(
+        "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=find.example -addext subjectAltName=DNS:find.example,IP:127.0.0.1"
+        " -keyout find.key -out find.crt && cat find.crt find.key > find.pem",
+        shell=True,
+        cwd=w.dir,
+        check=True,
+        capture_output=True,
+    )
     os.environ["SSL_CERT_FILE"] = w.path("find.crt")
     text = open(os.path.join(os.environ["SRC"], "deploy", "nginx.conf" if NGINX else "haproxy.cfg")).read()
     for i, front in enumerate(c.role("front")):
@@ -82,7 +90,11 @@ def test(w):
         text = re.sub(r"(?m)^ *default-server ssl .*$", "", text).replace("https://hushdex", "http://hushdex")
     if NGINX:
         temporary = "".join("%s_temp_path %s;" % (name, w.path("nginx")) for name in "client_body proxy fastcgi uwsgi scgi".split())
-        text = "daemon off; worker_processes 2; pid %s; error_log stderr; events { worker_connections 16000; } http { %s %s }" % (w.path("nginx.pid"), temporary, text)
+        text = "daemon off; worker_processes 2; pid %s; error_log stderr; events { worker_connections 16000; } http { %s %s }" % (
+            w.path("nginx.pid"),
+            temporary,
+            text,
+        )
     open(w.path("balancer.conf"), "w").write(text)
     os.sched_setaffinity(0, set(others))
     time.sleep(5)
@@ -100,6 +112,7 @@ def test(w):
         for node in c.role("node"):
             if "http://" + flag(node, "--listen") in layout["groups"][0]:
                 os.kill(node["pid"], signal.SIGKILL)
+
     seen = asyncio.run(apps(lambda slot: 0 not in (group_of(slot), group_of(slot + 15)), kill))
     print("lookups of the healthy groups:", {phase: dict(counts) for phase, counts in seen.items()})
     print("TCP connections accepted in this network namespace since the fault: %d" % (opened() - kill.opened))

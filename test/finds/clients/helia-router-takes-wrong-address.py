@@ -6,6 +6,7 @@
 # Needs node 20 and, unless SRC/js/node_modules exists, npm.
 import os
 import sys
+
 sys.path += [os.path.join(os.path.dirname(os.path.dirname(os.path.abspath(__file__))), d) for d in ("clients", "chains")]
 from common import *
 import http.server
@@ -57,14 +58,21 @@ def test(w):
         threading.Thread(target=http.server.ThreadingHTTPServer(("127.0.0.1", port), Blocks).serve_forever, daemon=True).start()
     c, chain = w.up("cluster", PORT, "--nodes", "3"), ipni.Chain()
     blocks, pieces = ("/ip4/127.0.0.1/tcp/%d/http" % port for port in (PORT + 81, PORT + 82))
-    chain.ad(b"deal", [sha256_mh(b) for b in BLOCKS.values()], metadata=ipni.BITSWAP if CONTROL else b"\xb0\x12\x00",
-             addrs=[pieces.removesuffix("/http") if CONTROL else pieces], extended=[(chain.key, [blocks], ipni.HTTP)])
+    chain.ad(
+        b"deal",
+        [sha256_mh(b) for b in BLOCKS.values()],
+        metadata=ipni.BITSWAP if CONTROL else b"\xb0\x12\x00",
+        addrs=[pieces.removesuffix("/http") if CONTROL else pieces],
+        extended=[(chain.key, [blocks], ipni.HTTP)],
+    )
     body = json.dumps({"Cid": {"/": str(chain.head)}, "Addrs": [ipni.b64(ipni.Server(chain, PORT + 83).multiaddr())]}).encode()
     ipni.request(c.ingest[0] + "/announce", body, "PUT", {"Content-Type": "application/json"})
     until("the acknowledgement", lambda: b'"acknowledged"' in get(c.ingest[0] + "/sync/status/ad/%s" % chain.head)[1])
     print(w.run("find", "--index", c.find[0], cid_of("block 0")).stdout)
     gateway = w.serve("gateway", PORT + 80, "--index", c.find[0], "--records-mib", "16")
-    failed = json.loads(subprocess.run(["node", "bundle.mjs", c.find[0], gateway, *BLOCKS], cwd=js, capture_output=True, text=True, timeout=120, check=True).stdout)
+    failed = json.loads(
+        subprocess.run(["node", "bundle.mjs", c.find[0], gateway, *BLOCKS], cwd=js, capture_output=True, text=True, timeout=120, check=True).stdout
+    )
     return any(failed.values()), "of 10 blocks, Helia failed to fetch %(router)d through the router and %(gateway)d through the gateway" % failed
 
 

@@ -13,6 +13,7 @@ BLOCKS, asked = {cid_of("site"): b"site", "bafkqaaa": b""}, []
 
 class Site(http.server.BaseHTTPRequestHandler):
     """A trustless gateway that has only the site."""
+
     def do_GET(self):
         name = self.path.split("?")[0].split("/")[-1]
         asked.append(name)
@@ -21,6 +22,7 @@ class Site(http.server.BaseHTTPRequestHandler):
         self.end_headers()
         if self.command == "GET":
             self.wfile.write(BLOCKS.get(name, b""))
+
     do_HEAD = do_GET
 
     def log_message(self, *_):
@@ -39,8 +41,14 @@ def test(w):
     def kubo(name, port):
         ipfs(name, "init", "--profile", "test", check=True)
         config = json.load(open(w.path(name, "config")))
-        config |= {"AutoConf": {"Enabled": False}, "Bootstrap": [], "DNS": {"Resolvers": {}}, "Provide": {"Enabled": False}, "AutoTLS": {"Enabled": False},
-                   "Routing": {"Type": "delegated", "DelegatedRouters": [gateway]}}
+        config |= {
+            "AutoConf": {"Enabled": False},
+            "Bootstrap": [],
+            "DNS": {"Resolvers": {}},
+            "Provide": {"Enabled": False},
+            "AutoTLS": {"Enabled": False},
+            "Routing": {"Type": "delegated", "DelegatedRouters": [gateway]},
+        }
         config["Ipns"]["DelegatedPublishers"], config["Addresses"]["Swarm"] = [], ["/ip4/127.0.0.1/tcp/%d" % port]
         json.dump(config, open(w.path(name, "config"), "w"))
         w.start(env(name) + ["daemon"], name + ".log")
@@ -48,6 +56,7 @@ def test(w):
 
     def publish(*args):
         w.run("publish", "--ingest", c.ingest[0], "--dir", w.path("chain"), "--key", w.path("provider", "config"), *args)
+
     kubo("provider", PORT + 82)
     libp2p, web = "/ip4/127.0.0.1/tcp/%d" % (PORT + 82), "/ip4/127.0.0.1/tcp/%d/http" % (PORT + 81)
     cid = ipfs("provider", "add", "-Q", input="hello", check=True).stdout.strip()

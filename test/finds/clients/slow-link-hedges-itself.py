@@ -7,6 +7,7 @@
 # Imports clients/common.py and chains/ipni.py. Needs root, unshare, tc, nft, node 20 and, unless SRC/js/node_modules exists, npm.
 import os
 import sys
+
 sys.path += [os.path.join(os.path.dirname(os.path.dirname(os.path.abspath(__file__))), d) for d in ("clients", "chains")]
 from common import *
 import ipni
@@ -30,7 +31,9 @@ def test(w):
         chain = ipni.Chain()
         server = ipni.Server(chain, PORT + 100 + p)
         for i in range(60):
-            chain.ad(b"%059d" % i, [hot] + ipni.hashes("%d/%d" % (p, i), 20), metadata=b"\xa0\x12\x64" + b"x" * 100, addrs=["/dns4/p%d.example/tcp/443/https" % p])
+            chain.ad(
+                b"%059d" % i, [hot] + ipni.hashes("%d/%d" % (p, i), 20), metadata=b"\xa0\x12\x64" + b"x" * 100, addrs=["/dns4/p%d.example/tcp/443/https" % p]
+            )
         body = json.dumps({"Cid": {"/": str(chain.head)}, "Addrs": [ipni.b64(server.multiaddr())]}).encode()
         ipni.request(c.ingest[0] + "/announce", body, "PUT", {"Content-Type": "application/json"})
         heads.append(chain.head)
@@ -38,8 +41,13 @@ def test(w):
         until("the acknowledgement", lambda: b'"acknowledged"' in get(c.ingest[0] + "/sync/status/ad/%s" % head)[1])
     option, url = ("relay", w.serve("relay", PORT + 80, "--index", c.find[0])) if CONTROL else ("index", c.find[0])
     slow = [url] if CONTROL else c.find
-    sh("ip link set lo mtu 1500 gso_max_size 1500 && tc qdisc add dev lo root handle 1: htb && tc class add dev lo parent 1: classid 1:2 htb rate 1gbit quantum 1500")
-    sh("nft 'table inet slow { chain out { type filter hook output priority 0; tcp sport { %s } meta priority set \"1:2\"; }; }'" % ",".join(u.split(":")[2] for u in slow))
+    sh(
+        "ip link set lo mtu 1500 gso_max_size 1500 && tc qdisc add dev lo root handle 1: htb && tc class add dev lo parent 1: classid 1:2 htb rate 1gbit quantum 1500"
+    )
+    sh(
+        "nft 'table inet slow { chain out { type filter hook output priority 0; tcp sport { %s } meta priority set \"1:2\"; }; }'"
+        % ",".join(u.split(":")[2] for u in slow)
+    )
 
     def measured(name, ask):
         sent = lambda: int(re.search(r"tbf.*\n Sent (\d+)", sh("tc -s qdisc show dev lo"))[1])
@@ -52,13 +60,19 @@ def test(w):
     def go():
         line = json.loads(w.run("find", "--json", "--" + option, url, cid_text(hot), check=False).stdout)
         return line.get("error") or str(len(line["records"]))
+
     key, failed = slot("hot").to_bytes(2, "big"), {}
     for name, kbit, ask in ("Go", 3000, go), ("TypeScript", 2000, lambda: sh("node %s/ask.mjs %s %s %s" % (js, option, url, cid_text(hot))).strip()):
         sh("tc qdisc replace dev lo parent 1:2 handle 2: tbf rate %dkbit burst 8k latency 100ms" % kbit)
         if not CONTROL:
-            measured("one plain POST at %d kbit/s" % kbit, lambda: "%d bytes" % len(get(url + "/hushdex/v1/lookup", 30, b"\1\1\x0c" + bytes([key[0], key[1] & 0xF0]))[1]))
+            measured(
+                "one plain POST at %d kbit/s" % kbit,
+                lambda: "%d bytes" % len(get(url + "/hushdex/v1/lookup", 30, b"\1\1\x0c" + bytes([key[0], key[1] & 0xF0]))[1]),
+            )
         failed[name] = sum(measured(name, ask) != "3000" for _ in range(5))
-    return any(n > 1 for n in failed.values()), "of 5 lookups that the link has room for, %(Go)d failed in the Go client and %(TypeScript)d in the TypeScript client" % failed
+    return any(
+        n > 1 for n in failed.values()
+    ), "of 5 lookups that the link has room for, %(Go)d failed in the Go client and %(TypeScript)d in the TypeScript client" % failed
 
 
 enter_namespace()

@@ -2,6 +2,7 @@
 """`front forget` is an order that `catalog history` does not list, and it takes no --reason.
 
 A front is killed and forgotten, which silences status and two alerts. CONTROL=1 gives `group balance` instead. Imports operator/rig.py."""
+
 from rig import *
 
 
