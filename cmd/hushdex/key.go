@@ -40,7 +40,8 @@ func init() {
 					return err
 				}
 				if order.RetireKeys {
-					if cluster, err = awaitFronts(ctx, ledger.Promise(catalog.Status), cluster.Published); err != nil {
+					ask := func(ctx context.Context) (control.Status, error) { return ledger.Promise(catalog.Status)(ctx) }
+					if cluster, err = awaitFronts(ctx, ask, cluster.Published); err != nil {
 						return err
 					}
 				}
