@@ -38,9 +38,10 @@ const (
 	Large
 	// Bulk is the same for what is large by the reader's choice, such as a wide prefix or a page of records.
 	Bulk
-	// PeerLarge and PeerBulk are those two for the cluster's own processes. A reader's lookup keeps its slot while
+	// PeerLarge is Large for the cluster's own processes. A reader's lookup keeps its slot while
 	// it waits for another node, so with shared slots the nodes could all be waiting for each other.
 	PeerLarge
+	// PeerBulk is Bulk for those processes.
 	PeerBulk
 	// Spare is the CPU, for work that gives way to lookups. Jobs are added for the CPU, and their tickets bring them here.
 	Spare
