@@ -1,6 +1,6 @@
 # The journal
 
-Each entry records one decision: the problem, the options with their numbers, what failed, and the wrong guesses.
+Each entry records [a bug](#bugs) or one decision: the problem, the options with their numbers, what failed, and the wrong guesses.
 An entry stays as it was written when its decision is replaced, and a line under its title then names the successor.
 Figures are from each entry's own commits and machines, so they seldom compare across entries. [The manual](../docs/architecture.md) describes today's product.
 
@@ -63,6 +63,7 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [real-sizes](real-sizes.md) | At 10.9 million contexts, an empty front is ready in 30 s, and records on disk cost four fifths of the rate. A 17 GB store's slow periods were the shared disk, and one long copy, which is gone. | |
 | [merges-and-lookups](merges-and-lookups.md) | Merges rest eight times as long as they work, which halved their peak of 0.47 cores. Resting between rounds showed no gain, and was removed. | Partly: records in memory, by [block-cache](block-cache.md). |
 | [repair](repair.md) | One paged copy, with no snapshot, fills, mends and moves. Writing pages as files, four at a time, took it from 16 MiB/s to 121, and later changes to about 200. | |
+| [replacing-data](replacing-data.md) | A node deletes nothing until others have read what would replace it. That doubles their reads for a repair. | |
 | [repeats](repeats.md) | Nodes probe for repeats, at 3.7 µs each and 0.001% growth. A filter at the worker won every column, and was left out as inexact. | Partly: by [repeats-at-the-worker](repeats-at-the-worker.md). Nodes still probe what gets through. |
 | [cold-repeats](cold-repeats.md) | Each byte stored unprobed calls for 16 of merging. A cold flood grew the disks by 11.8% and not 104%, which still missed 2%. | Partly: most repeats now stop [at the worker](repeats-at-the-worker.md), and [disk-reads](disk-reads.md) changed when a node probes. |
 | [contexts](contexts.md) | Five million contexts fit: no process passed 511 MiB. The catalog limited the load, to 6,000 advertisements a second. | Partly: the cost of a lookup, by [named-records](named-records.md); a node's memory, by [block-cache](block-cache.md). |
@@ -85,6 +86,7 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [loading-limits](loading-limits.md) | A long chain was held by its window: with up to 192 MiB unpublished it took 23 s, not 51. Small advertisements need a core for each 1,100 a second, and are now charged what they cost. | Partly: an advertisement's cost and charge, by [ingest-cpu](ingest-cpu.md). |
 | [ingest-cpu](ingest-cpu.md) | Ingestion's CPU went to waking threads for messages. With fewer and cheaper ones the stream takes 0.48 cores, not 0.64. A replay took 89 s, and misses 75. | |
 | [silence](silence.md) | Silence hides and deletes nothing by default, where it did after 7 and 14 days. A chain moves to a worker that can fetch it. | |
+| [addresses](addresses.md) | Only a publisher's first address, or one that its key vouches for, can call a block missing or replace a chain. A move with a new chain cannot be told from a replay. | |
 | [reading-lists](reading-lists.md) | A list or a CAR file is read whole, or refused with its cause. `--replace` takes four advertisements, and leaves no gap. | |
 
 ## Catalog
@@ -98,7 +100,10 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [publication](publication.md) | A store holds only what is published, so entries need no versions. Published and acknowledged are one position. | Partly: doubt and a new leader's 4.4 s, by [prepare](prepare.md); one chain's share, by [slow-load](slow-load.md). |
 | [prepare](prepare.md) | A second phase, and lease holders in the log. With the leader killed every 4 s, lookups in doubt went from 59% to 0.05%. | Partly: rounds that hurry, by [grace](grace.md). |
 | [grace](grace.md) | A grace of 0.75 s lets a dead node's silence stand for a prepare. At 999 simulated nodes with a death every 2 s, 0.42% of lookups ask the leader, and not 58%. | |
-| [peers](peers.md) | Without the catalog a group answers under peer leases, and two of three as a pair. It refuses 0.39% during additions. A question for each batch came first, and was too slow. | |
+| [peers](peers.md) | Without the catalog a group answers under peer leases, and two of three as a pair. It refuses 0.39% during additions. A question for each batch came first, and was too slow. | Partly: leases now end, see [terms](terms.md). |
+| [terms](terms.md) | Peer leases end after 35 s, which the catalog waits out. Endless answers without a catalog, unaided recovery and true answers cannot all be had. | |
+| [marks](marks.md) | New epochs are even, so only what an older release wrote is excused for lacking one. | |
+| [identity-of-a-log](identity-of-a-log.md) | A log is known by its founding entry, which every release has. Each restore adds a random number. | |
 | [thousand-nodes](thousand-nodes.md) | Shared confirmations, and rounds spaced by the square root of the nodes, halve the leader's messages at 999. The simulated median acknowledgement rose from 0.28 to 0.46 s. | |
 | [mesh](mesh.md) | Framed messages over mutual TLS, with a connection for each lane. A dead one is noticed in 2 s, and an idle one costs nothing. | Partly: the writing of large messages, by [loading-limits](loading-limits.md). |
 | [rules-in-the-log](rules-in-the-log.md) | Rules and limits are in the log, and members compare a running hash of outcomes. Before, one odd follower lost 262 of 600 hashes. | |
@@ -128,10 +133,12 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [naming-waits](naming-waits.md) | Status waits for fresh reports (270 ms, from 13), and a node times its own disk, which was right in all of 400 seeds. | |
 | [operators-word](operators-word.md) | Four things that used to succeed unasked now need a word: a repeated flag, a chain for a second index, a shared zone, and a restore that undoes orders. | |
 | [restore](restore.md) | A backup restores exactly or, with `--reindex`, only what cannot be fetched again. Nothing is answered until the operator opens the index. | Partly: later keys and policy are kept, see [operators-word](operators-word.md). |
+| [witness-of-orders](witness-of-orders.md) | Workers keep a note of the last order, so a restore that lacks it stays closed. An order takes up to half a second longer. | |
 | [dead-ends](dead-ends.md) | A round waits only for groups that own slots, and a move can be cancelled until its hand-over is published. | |
 | [moving-in](moving-in.md) | `provider import` takes over another indexer's providers and blocks, and says when readers may come. 420 providers took 7 s. | |
 | [balancers](balancers.md) | nginx and HAProxy must repeat failed requests. With a bare `proxy_pass`, a rolling restart failed 39% of lookups. | |
 | [first-use](first-use.md) | Following the docs found two faults. `publish` now signs with a nonce, and a publisher gets longer than 10 s for a block. | Partly: the growing wait, by [untidy-publishers](untidy-publishers.md). |
+| [staged-replacement](staged-replacement.md) | `publish --replace` has three stages, which any run reads from the chain and continues. | |
 
 ## Lab and measurements
 
@@ -178,3 +185,98 @@ A run's figures are those of the commit that it names. [Performance](../docs/per
 | [planted-faults](planted-faults.md) | 22 planted faults showed which tests could not fail. With every read refused, 18 of the simulation's 55 had passed. | |
 | [one-queue-check](one-queue-check.md) | The rebuilt read path under faults, cold: no wrong answer in over 4 million lookups. It found four faults. | Partly: the one that it left open, by [election-reserve](election-reserve.md). |
 | [fifth-check](fifth-check.md) | Takedowns under faults, power cuts on one machine, and upgrades under load: no wrong answer, loss or leak. One refusal had the wrong status. | |
+
+## Bugs
+
+Each entry says who found the bug, how it showed, its cause, the fix and its test. [The known issues](../README.md#known-issues) are those that remain.
+
+| Entry | Bug |
+|---|---|
+| [addresses-end-search](bug-addresses-end-search.md) | Some addresses kept Helia or Kubo from a provider that had the content. |
+| [announce-sets-status](bug-announce-sets-status.md) | A stranger's announce changed the status of another's advertisement. |
+| [another-index](bug-another-index.md) | Readers took answers from another index. |
+| [backup-drops-error](bug-backup-drops-error.md) | A backup could take a refusal for its last page. |
+| [backup-replaced](bug-backup-replaced.md) | A backup of another or an older catalog replaced the only good one. |
+| [bare-line-feed](bug-bare-line-feed.md) | A bare line feed could frame a request. |
+| [busy-reader-downs-haproxy](bug-busy-reader-downs-haproxy.md) | One busy reader made the supplied HAProxy refuse everyone. |
+| [car-ends](bug-car-ends.md) | `publish` took a part of a CAR stream for the whole. |
+| [change-counts-the-dead](bug-change-counts-the-dead.md) | A change of members could leave no working majority. |
+| [client-forgets-members](bug-client-forgets-members.md) | Workers never learnt of new members. |
+| [clients-stay-on-dead-fronts](bug-clients-stay-on-dead-fronts.md) | Clients spent all their tries on dead fronts, again and again. |
+| [dead-group-storms-nginx](bug-dead-group-storms-nginx.md) | Behind the supplied nginx, one dead group slows the lookups of the others. |
+| [deaf-leader](bug-deaf-leader.md) | A leader that could not hear put off the election for up to 2 s. |
+| [denylist-wrong-content](bug-denylist-wrong-content.md) | Denylists took down the wrong content. |
+| [diluted-sample](bug-diluted-sample.md) | A run of repeats was judged new by a sample that read nothing. |
+| [drain-ends-pair](bug-drain-ends-pair.md) | A drain ended its group's pair. |
+| [dropped-rows](bug-dropped-rows.md) | Lists lost rows without a word. |
+| [empty-spare-counted](bug-empty-spare-counted.md) | An empty spare counted as a complete node. |
+| [endless-peer-leases](bug-endless-peer-leases.md) | A pair or group that was cut off answered from the past without end. |
+| [extended-metadata](bug-extended-metadata.md) | An extended provider without metadata was not read as the IPNI specification says. |
+| [failed-rename](bug-failed-rename.md) | Each failed rename left a whole flush on the disk. |
+| [fetch-budget](bug-fetch-budget.md) | One chain could take gigabytes of a worker's memory. |
+| [firewall-silence](bug-firewall-silence.md) | The workers' own firewall got healthy providers hidden and deleted. |
+| [foreign-blocks](bug-foreign-blocks.md) | Blocks of another node's file passed their checksums, and read as absence. |
+| [foreign-member](bug-foreign-member.md) | A member of another catalog could be added, win an election and overwrite the others' tables. |
+| [front-ready-while-useless](bug-front-ready-while-useless.md) | A front stayed ready with old keys, an old map, or no way to any node. |
+| [full-disk-hides-acknowledged](bug-full-disk-hides-acknowledged.md) | Nodes that could not flush acknowledged what they never stored, and lookups failed. |
+| [full-group-has-no-cure](bug-full-group-has-no-cure.md) | A group with full disks could not log the very orders that would relieve it. |
+| [gateway-cut-looks-whole](bug-gateway-cut-looks-whole.md) | A gateway's cut answer looked whole in HTTP/1.0. |
+| [gossip-back-off](bug-gossip-back-off.md) | Workers came back to a gossip peer up to five minutes after it did. |
+| [hamt-rate-limit](bug-hamt-rate-limit.md) | A HAMT never got through a publisher's rate limit. |
+| [healthy-with-dead-worker](bug-healthy-with-dead-worker.md) | Status said Healthy with a dead worker, or with one or two members. |
+| [helia-hides-errors](bug-helia-hides-errors.md) | Through Helia, a failed lookup looked like content that nobody has. |
+| [history-lacks-forget](bug-history-lacks-forget.md) | The history lacked `front forget`. |
+| [http2-header-limits](bug-http2-header-limits.md) | HTTP/2 did not keep the stated limits on a request's header and time. |
+| [hung-disk-stays-ready](bug-hung-disk-stays-ready.md) | A node whose disk hung stayed ready, and status did not name it. |
+| [inlined-entries](bug-inlined-entries.md) | Content hashes that were inlined in a link reached the catalog in the clear. |
+| [interrupted-restore](bug-interrupted-restore.md) | An interrupted restore ended in an empty index that was open. |
+| [ipni-readers](bug-ipni-readers.md) | Readers listed an extended provider without addresses, and lost a protocol behind a bare HTTP one. |
+| [large-lookups-outlive-reader](bug-large-lookups-outlive-reader.md) | Large lookups that waited took memory without bound, and outlived their reader. |
+| [large-slot-deadlock](bug-large-slot-deadlock.md) | Nodes waited for each other's slots for large lookups. |
+| [late-pages](bug-late-pages.md) | A copy over a slow link never ended. |
+| [leader-cut-from-one-node](bug-leader-cut-from-one-node.md) | A leader that one needed node could not reach kept the lead. |
+| [leader-without-progress](bug-leader-without-progress.md) | A leader that could make no progress kept the lead. |
+| [libp2p-move](bug-libp2p-move.md) | A libp2p publisher that moved was not followed while its old process ran. |
+| [log-outgrows-retention](bug-log-outgrows-retention.md) | One dead member made the others' logs grow to eight times the retention. |
+| [long-ids](bug-long-ids.md) | A long CID, peer ID or address from outside took a worker's cores or memory, or stopped a chain unseen. |
+| [member-cannot-find-members](bug-member-cannot-find-members.md) | A member whose disk knew other members than its list never joined. |
+| [member-cannot-start-full](bug-member-cannot-start-full.md) | A member could not start on a full disk. |
+| [missing-log-file](bug-missing-log-file.md) | A missing log file stopped all trimming. |
+| [old-epoch-accepts-rollback](bug-old-epoch-accepts-rollback.md) | After 16 leaders, every node accepted a catalog that was rolled back. |
+| [one-key-estimate](bug-one-key-estimate.md) | A node that had begun to copy said that the index had one key. |
+| [opening-past-timeout](bug-opening-past-timeout.md) | Both clients went far past their timeout while they opened answers. |
+| [other-index-gets-chain](bug-other-index-gets-chain.md) | One index could get the chain that was meant for another. |
+| [outage-evicts-nodes](bug-outage-evicts-nodes.md) | The end of a long outage cost sound nodes their places. |
+| [outvoted-witnesses](bug-outvoted-witnesses.md) | Two rolled-back nodes outvoted four that contradicted the catalog. |
+| [passing-read-error](bug-passing-read-error.md) | A read error that passed made a group delete its only copies. |
+| [pin-at-shard-boundary](bug-pin-at-shard-boundary.md) | A short pin failed for the buckets that lie across two shards. |
+| [protocol-reverts](bug-protocol-reverts.md) | A run without `--protocol` could undo a context's last protocol. |
+| [publish-copy-lacks-head](bug-publish-copy-lacks-head.md) | A copy of a `publish` folder made during a run was unusable. |
+| [publish-half-a-list](bug-publish-half-a-list.md) | Ctrl-C could make `publish` commit half a list, and was ignored during a wait for input. |
+| [records-copy-never-ends](bug-records-copy-never-ends.md) | A node whose records took longer to copy than the log was retained started again without end. |
+| [refilled-nodes-accept-rollback](bug-refilled-nodes-accept-rollback.md) | Nodes whose mark had no epoch accepted a catalog that was rolled back. |
+| [refusing-front-keeps-readers](bug-refusing-front-keeps-readers.md) | A front that could not serve kept its readers. |
+| [reindex-changes-format](bug-reindex-changes-format.md) | A reindex changed the index's format. |
+| [relay-mixes-indexes](bug-relay-mixes-indexes.md) | A relay with the URLs of two indexes made readers say "nobody has it". |
+| [repeated-allow](bug-repeated-allow.md) | A repeated `provider allow` succeeded before lookups showed it. |
+| [replace-leader-fails](bug-replace-leader-fails.md) | Replacing the leader often failed at once. |
+| [replace-withdraws](bug-replace-withdraws.md) | `publish --replace` withdrew content that was to stay. |
+| [rerun-success](bug-rerun-success.md) | `publish` exited 0 although earlier content of its folder was not in force. |
+| [restore-lacks-log](bug-restore-lacks-log.md) | A restore without a reindex promised nodes a log that it did not have. |
+| [restore-undoes-orders](bug-restore-undoes-orders.md) | A restore undid orders from a second machine in silence. |
+| [scrub-never-wraps](bug-scrub-never-wraps.md) | Under steady ingestion the scrub never came back to older files. |
+| [serve-gives-up](bug-serve-gives-up.md) | `publish --serve` ended by itself. |
+| [slow-link-hedges](bug-slow-link-hedges.md) | On a slow link, clients crowded out their own answer. |
+| [stale-backup](bug-stale-backup.md) | A backup could lack confirmed orders, or be empty. |
+| [stall-alert-silent](bug-stall-alert-silent.md) | The alert for stalled acknowledgements stayed silent while the members could not write. |
+| [stock-reader-partial](bug-stock-reader-partial.md) | IPNI's own private reader gave empty or partial answers without an error. |
+| [stranger-speaks](bug-stranger-speaks.md) | A stranger's address could reject or skip a provider's advertisements, or replace its chain. |
+| [trimmed-wipes-store](bug-trimmed-wipes-store.md) | A node that was told that the log was trimmed deleted a store which nobody could replace. |
+| [unbounded-handlers](bug-unbounded-handlers.md) | One address could keep a worker busy outside its queue, and fill the log with refused announces. |
+| [unit-cannot-bind-443](bug-unit-cannot-bind-443.md) | The systemd unit could not run the manual's front. |
+| [unreadable-log-stops-start](bug-unreadable-log-stops-start.md) | A node or member whose log had one unreadable block never started again. |
+| [unsynced-folder](bug-unsynced-folder.md) | A power cut could take a whole new folder. |
+| [upkeep-passes-backup](bug-upkeep-passes-backup.md) | The leader's sweep moved the nodes past a backup. |
+| [wait-for-silent-node](bug-wait-for-silent-node.md) | `--wait` ended when the new node was silent for a moment. |
+| [wrong-folder](bug-wrong-folder.md) | A wrong --dir deleted other programs' files. |
+| [zero-prefix-cap](bug-zero-prefix-cap.md) | `--max-prefix-bits 0` sent 32 bits. |

@@ -1,5 +1,7 @@
 # Reading without the catalog
 
+Partly superseded by [terms](terms.md): peer leases end after 35 s.
+
 ## The problem
 
 Every lease comes from the catalog's leader. With its three members cut apart for 15 s, 36 healthy nodes refused every lookup for 13 s. One member lost and one restarted did the same until an operator acted.
