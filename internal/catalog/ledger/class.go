@@ -76,6 +76,15 @@ func (r *RuleSet) certainProtocols(metadata []byte) []multicodec.Code {
 	})
 }
 
+// likelyProtocols is certainProtocols, but takes all codes of metadata that has a known transport and can be read to its end.
+func (r *RuleSet) likelyProtocols(metadata []byte) []multicodec.Code {
+	codes, whole := r.protocols(metadata)
+	if whole && slices.ContainsFunc(codes, func(code multicodec.Code) bool { return slices.Contains(transports, code) }) {
+		return codes
+	}
+	return r.certainProtocols(metadata)
+}
+
 // classes holds class n of a provider at index n-1. One without contexts is free.
 type classes []class
 
@@ -119,7 +128,7 @@ func (cs classes) leave(n index.Class) {
 }
 
 // classify puts a live context in the class of what it now offers, and reports whether the provider has room for that.
-// Whole addresses count only in a quarter of the classes, and codes that may be noise in half.
+// Whole addresses count only in a quarter of the classes, codes that may be noise in half, and unknown codes beside a known one in three quarters.
 // Otherwise addresses that keep changing, or opaque metadata, would use them up and stop the chain.
 func (x *tx) classify(p *provider, c *contextRecord) bool {
 	whole := offerOf(&c.description, x.rules().shownProtocols, wholeAddress)
@@ -130,6 +139,9 @@ func (x *tx) classify(p *provider, c *contextRecord) bool {
 	c.Class = p.Classes.join(whole, x.rules().Classes/4)
 	if c.Class == index.Unclassed {
 		c.Class = p.Classes.join(offerOf(&c.description, x.rules().shownProtocols, kindOfAddress), x.rules().Classes/2)
+	}
+	if c.Class == index.Unclassed && x.rules().Version > thirdVersion {
+		c.Class = p.Classes.join(offerOf(&c.description, x.rules().likelyProtocols, kindOfAddress), x.rules().Classes*3/4)
 	}
 	if c.Class == index.Unclassed {
 		c.Class = p.Classes.join(offerOf(&c.description, x.rules().certainProtocols, kindOfAddress), x.rules().Classes)

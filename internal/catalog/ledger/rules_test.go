@@ -244,6 +244,23 @@ func TestOpaqueMetadataLeavesClassesForProtocols(t *testing.T) {
 	}
 }
 
+func TestAnUnknownProtocolBesideAKnownOneCountsAmongOpaqueMetadata(t *testing.T) {
+	c, hash := &chain{Catalog: ledgertest.New(t, index.Compact)}, name("content").Hash()
+	for n := range 50 {
+		if err := c.apply(ledger.Ad{ContextID: fmt.Append(nil, n), Metadata: []byte{byte(n), 0}}, name(n).Hash()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, metadata := range []string{bitswap + "\xd0\x12\x00", bitswap} {
+		if err := c.apply(ledger.Ad{ContextID: []byte(metadata), Metadata: []byte(metadata)}, hash); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if r := c.Find(hash); r[0].Class == r[1].Class {
+		t.Fatalf("protocols share a class: %+v", r)
+	}
+}
+
 func TestExtendedProvidersThatCannotFitAreRejected(t *testing.T) {
 	c := ledgertest.New(t, index.Compact)
 	ad := add(1, "a").Ad

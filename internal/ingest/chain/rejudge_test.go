@@ -329,3 +329,21 @@ func TestAMirrorRepeatsNothingThatIsForgotten(t *testing.T) {
 		w.wantFound(1, "site=m@")
 	}
 }
+
+func TestAnOldHeadThatAMirrorAppliedIsNoFork(t *testing.T) {
+	w := newWorld(t)
+	p, mirror := w.publisher("p"), w.publisher("mirror")
+	w.allowPublisher(p.id, mirror.id)
+	p.add("a", "m", 1)
+	p.sync()
+	old := p.add("b", "m", 2)
+	mirror.head = p.publish(ledger.Ad{Signer: peerID("stranger")}) // after which its rows end no other walk
+	mirror.sync()
+	newest := p.add("c", "m", 3)
+	p.sync()
+	p.head = old
+	p.sync()
+	if ch := p.chain(); ch.Cursor != newest || !ch.Forked.IsZero() {
+		t.Fatalf("the chain has gone back: %+v", ch)
+	}
+}

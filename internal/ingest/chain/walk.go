@@ -43,6 +43,8 @@ type walk struct {
 	// end is the verdict on next, if that was fetched. atStart is whether it is a chain's first advertisement.
 	end     ledger.Verdict
 	atStart bool
+	// news is whether it has found anything that is not applied.
+	news bool
 	// passed is whether it has come to where a chain that judges some advertisements again had been.
 	passed bool
 	// age is that of the first advertisement met that the ledger remembers.
@@ -141,7 +143,7 @@ func (r *round) finish(w *walk, inUse bool) (news bool, err error) {
 		return false, r.declineOld(w.found.head)
 	}
 	replacesBacklog := !extends && r.backlog.ads > 0
-	if w.found.ads == 0 || replacesBacklog && !forks && !inUse {
+	if w.found.ads == 0 || forks && !w.news || replacesBacklog && !forks && !inUse {
 		return false, nil
 	}
 	if (forks || replacesBacklog) && !r.mayFork(w.found.head, inUse) {
@@ -151,7 +153,7 @@ func (r *round) finish(w *walk, inUse bool) (news bool, err error) {
 	r.dropAside()
 	slices.Reverse(w.found.segments)
 	restarts := forks && w.next.Defined() && r.progress.Repeat.FromStart
-	r.progress.Head, r.progress.Repeat = w.found.head, ledger.Repeat{}
+	r.progress.Head, r.progress.Repeat, r.progress.Unfollowed = w.found.head, ledger.Repeat{}, ""
 	if forks {
 		r.progress.Forked = r.Runtime.Now()
 	}
@@ -232,6 +234,7 @@ func (r *round) settle(w *walk, c *stretch) error {
 	queue := &step{Advance: ledger.Advance{Distance: w.found.ads, Waypoint: c.long}, work: walkWork * Work(len(ads))}
 	var removals []contextKey
 	for i := range ads {
+		w.news = w.news || c.verdicts[i].Action != ledger.Pass
 		w.passed = w.passed || c.verdicts[i].Passed
 		switch ad, action := &ads[i], c.verdicts[i].Action; {
 		case action == ledger.Pass:

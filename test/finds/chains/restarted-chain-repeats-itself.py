@@ -3,6 +3,7 @@
 MODE=add (default): add, remove, restart, add again, go on. Nobody has the content, also after later advertisements and a reset.
 MODE=remove: add, remove, add, restart, add, remove. The acknowledged removal leaves the content in answers.
 MODE=address: no removal at all. The provider went from address 1 to 2, and restarts at 1. Readers keep getting 2.
+The last two cannot be told from a replay, so it is enough that they stop being acknowledged.
 CONTROL=1: the new chain's first advertisement differs by one more address."""
 
 from ipni import *
@@ -34,13 +35,17 @@ def test():
     time.sleep(3)
     if MODE == "address":
         got = c.find(a)[0][0]["addrs"]
-        return one[0] not in got, "the newest advertisement is %s and names %s; lookups give %s" % (c.state(first), one, got)
+        return one[0] not in got and c.state(first) == "acknowledged", "the newest advertisement is %s and names %s; lookups give %s" % (
+            c.state(first),
+            one,
+            got,
+        )
     if MODE == "remove":
         removal = new.ad(b"a", remove=True, addrs=one)
         c.publish(s)
         time.sleep(3)
         n = c.found(a, new.id)
-        return n > 0, "the removal is %s, and %d of 50 hashes are still found" % (c.state(removal), n)
+        return n > 0 and c.state(removal) == "acknowledged", "the removal is %s, and %d of 50 hashes are still found" % (c.state(removal), n)
 
     def look(when):
         got = [c.found(x, new.id) for x in (a, b, d)]

@@ -5,6 +5,7 @@ E is an extended provider of 4,500 contexts, so its denial takes two steps. A se
 catalog forget that the first one's last step is not published. A lookup begun after the first command's exit 0 then returns E.
 The nodes' syncs are slowed by 0.3 s (strace) to make that likely; FAST=1 leaves them alone, and shows it only now and then.
 CONTROL=1 leaves out the second order."""
+
 from ipni import *
 
 
@@ -19,8 +20,24 @@ def test():
     gateway = "127.0.0.1:%d" % (PORT + 25)
     c.own["gateway"] = subprocess.Popen([HUSHDEX, "gateway", "--index", c.info["find"][0], "--listen", gateway], stderr=subprocess.DEVNULL)
     shows = lambda: e.id.encode() in request("http://%s/routing/v1/providers/%s" % (gateway, Cid(b"\x01\x55" + content[-1])))[1]
-    tracers = [subprocess.Popen(["strace", "-f", "-qq", "-o", "/dev/null", "-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:delay_exit=300000",
-                                 "-p", str(c.procs[n]["pid"])]) for n in ([] if os.environ.get("FAST") else c.named("node"))]
+    tracers = [
+        subprocess.Popen(
+            [
+                "strace",
+                "-f",
+                "-qq",
+                "-o",
+                "/dev/null",
+                "-e",
+                "trace=fsync,fdatasync",
+                "-e",
+                "inject=fsync,fdatasync:delay_exit=300000",
+                "-p",
+                str(c.procs[n]["pid"]),
+            ]
+        )
+        for n in ([] if os.environ.get("FAST") else c.named("node"))
+    ]
     try:
         late = []
         for attempt in range(12):

@@ -4,6 +4,7 @@
 The earlier publisher added and removed context "site", and the present one added it again. The first run has no --earlier, and ends with
 "Name those with --earlier". The operator does. The command refuses a late --earlier only if the PRESENT chain has removed something,
 so the old removal is applied on top. CONTROL=1 names the earlier publisher in both runs."""
+
 from rig import *
 
 
@@ -26,7 +27,11 @@ def test():
     time.sleep(3)
     got = c.count(content, present)
     return "absent" in got, "the second run exited with %d, ready: %s; the advertisement is %s; its 100 hashes: %s" % (
-        second.returncode, "Ready for readers" in second.stdout, c.state(last), got)
+        second.returncode,
+        "Ready for readers" in second.stdout,
+        c.state(last),
+        got,
+    )
 
 
 main(test)

@@ -5,6 +5,7 @@ A publisher serves a head that is older than what the other indexer has (a stale
 back removes context "gone" and another adds "new". The import notices that only if the missing advertisement happens to be the one
 last announced. Here the publisher has eight providers, so it seldom is. HOW=announce has one provider, whose lagging
 server announces the head that it has. CONTROL=1 serves the newest head."""
+
 from rig import *
 
 

@@ -4,6 +4,7 @@
 The other indexer answers with provider P, but blocks P's publisher Q. The first run counts P as missing, and itself denies Q. The
 second takes that denial for the operator's choice, and no longer counts P, whose content is as absent as before.
 CONTROL=1: the other indexer blocks nobody."""
+
 from rig import *
 
 
@@ -11,8 +12,11 @@ def test():
     c = Cluster(worker_flags=[]).start().healthy()
     other, q, p = Publisher(c, "other"), Publisher(c, "q"), Key("p")
     info = lambda key, by, ad: {"AddrInfo": {"ID": key.id}, "Publisher": {"ID": by.id, "Addrs": [by.multiaddr()]}, "LastAdvertisement": {"/": ad}}
-    infos = [info(other, other, other.add("a", hashes("other", 10))), info(q, q, q.add("a", hashes("q", 10))),
-             info(p, q, q.add("a", hashes("p", 100), provider=p, signer=p))]
+    infos = [
+        info(other, other, other.add("a", hashes("other", 10))),
+        info(q, q, q.add("a", hashes("q", 10))),
+        info(p, q, q.add("a", hashes("p", 100), provider=p, signer=p)),
+    ]
     served = {"/providers/" + i["AddrInfo"]["ID"]: i for i in infos if CONTROL or i["AddrInfo"]["ID"] != q.id} | {"/providers": infos}
     indexer = Publisher(c, "the other indexer")
     indexer.answer = lambda path: (200, json.dumps(served[path]).encode()) if path in served else (404, b"")

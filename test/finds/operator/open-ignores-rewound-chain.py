@@ -6,6 +6,7 @@ After the backup, provider P is allowed on publisher Q's chain, and its content 
 head once (rejecting P), so `open` does not wait for the second reading that the orders start.
 HOW=denied: P has its own chain, and was denied at the backup and allowed later. The restored index forgets its address, which `open` takes for "no chain".
 CONTROL=1 restores with --keep, and so repeats no order."""
+
 from rig import *
 
 

@@ -1,0 +1,99 @@
+package importer
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/multiformats/go-multiaddr"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+)
+
+var provider, service = peer.ID(hashOf("provider")), peer.ID(hashOf("service"))
+
+func adNamed(text string) cid.Cid { return cid.NewCidV1(cid.DagJSON, hashOf(text)) }
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func TestAnImportIsReadyOnlyWithWhatTheOtherIndexerHas(t *testing.T) {
+	applied := func(name string) ledger.Op {
+		return ledger.Op{Ad: ledger.Ad{CID: adNamed(name), Provider: provider, Signer: provider}}
+	}
+	withoutEntries := applied("first")
+	withoutEntries.Action = ledger.SkipMissing
+	for story, test := range map[string]struct {
+		ops        []ledger.Op
+		done, gaps int
+	}{
+		"all":                     {[]ledger.Op{applied("first"), applied("last")}, 1, 0},
+		"a stale head":            {[]ledger.Op{applied("first")}, 0, 0},
+		"skipped entries":         {[]ledger.Op{withoutEntries, applied("last")}, 1, 1},
+		"a missing advertisement": {[]ledger.Op{{Action: ledger.SkipMissing, Ad: ledger.Ad{CID: adNamed("first")}}, applied("last")}, 0, 0},
+	} {
+		catalog, ctx := ledgertest.New(t, index.Compact), t.Context()
+		admin, worker := catalog.Client(auth.Admin), catalog.Client(auth.Ingest)
+		must(admin.Send(time.Time{}, &ledger.Order{Verb: ledger.SetOnMissing, OnMissing: ledger.MissingIsSkipped})(ctx))
+		listed := Provider{ID: provider, Publisher: provider, LastAd: adNamed("last"), Addrs: []multiaddr.Multiaddr{multiaddr.StringCast("/dns4/a.invalid/tcp/443/https")}}
+		plan := must(NewPlan(ctx, admin, []Provider{listed}, false))
+		if err := plan.Start(ctx, admin); err != nil {
+			t.Fatal(err)
+		}
+		chain := must(worker.Publisher(ctx, provider, false))
+		must(worker.Send(time.Now(), &ledger.Advance{
+			Publisher: provider, From: chain.Token, Sealing: ledger.Fingerprint(catalog.Sealer()),
+			Ops: test.ops, AtHead: true, Progress: ledger.Progress{Served: chain.Contact.Position},
+		})(ctx))
+		if got := must(plan.Progress(ctx, admin)); got.Done != test.done || len(got.Stuck) != 1-test.done || len(got.Gaps) != test.gaps {
+			t.Errorf("%s: %+v, stuck %v, gaps %v", story, got, got.Stuck, got.Gaps)
+		}
+	}
+}
+
+func TestARerunOfAnImportKeepsWhatWasDecided(t *testing.T) {
+	admin, ctx := ledgertest.New(t, index.Compact).Client(auth.Admin), t.Context()
+	give := func(order ledger.Order) { must(admin.Send(time.Time{}, &order)(ctx)) }
+	list := []Provider{{ID: provider, Publisher: service}, {ID: service, Publisher: service, Blocked: true}}
+	give(ledger.Order{Verb: ledger.SetStanding, Peer: service, Standing: ledger.Denied})
+	if got := must(must(NewPlan(ctx, admin, list, false)).Progress(ctx, admin)); len(got.Stuck) != 1 {
+		t.Errorf("the provider of a blocked publisher is not missing: %+v", got)
+	}
+
+	give(ledger.Order{Verb: ledger.SetStanding, Peer: service, Standing: ledger.Unlisted})
+	give(ledger.Order{Verb: ledger.AllowPublisher, Peer: provider, Publisher: service})
+	give(ledger.Order{Verb: ledger.RevokePublisher, Peer: provider, Publisher: service})
+	if plan := must(NewPlan(ctx, admin, list[:1], false)); len(plan.Providers) > 0 || !strings.Contains(fmt.Sprint(plan.LeftOut), "revoked") {
+		t.Errorf("a revoked publisher would be allowed again: %+v", plan)
+	}
+}
+
+func TestOneNotFoundIsNoBlock(t *testing.T) {
+	var asked atomic.Int32
+	indexer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if asked.Add(1) == 1 {
+			http.NotFound(w, r)
+			return
+		}
+		fmt.Fprintf(w, `{"AddrInfo":{"ID":%q}}`, provider.String())
+	}))
+	defer indexer.Close()
+	list := []Provider{{ID: provider}}
+	if err := markBlocked(t.Context(), must(url.Parse(indexer.URL)), list); err != nil || list[0].Blocked {
+		t.Fatalf("%+v (%v)", list, err)
+	}
+}
