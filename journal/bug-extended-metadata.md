@@ -8,4 +8,6 @@
 
 **Fix.** A missing field is filled in before that schema sees the block. In a provider's own list, another peer without metadata takes the advertisement's. A context's list still follows the context's metadata, which that advertisement has just set: copying it would count against the list's size, and could reject entries that are accepted today.
 
-**Test.** `TestExtendedProviderWithoutMetadataTakesItsAdvertisements`.
+**A regression,** found by a model that did not write the code. The copies in a provider's own list counted too, and got an honest advertisement with 30 peers rejected (`chains/inherited-metadata-rejects-ad`). So they are made only if the list then fits whole. A larger list follows each context's metadata.
+
+**Tests.** `TestExtendedProviderMayLackMetadata`, `TestExtendedProvidersTakeTheAdvertisementsMetadataIfItFits`.

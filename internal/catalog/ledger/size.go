@@ -71,6 +71,22 @@ func (r *RuleSet) dialableExtended(extended []seal.Extended) (kept []seal.Extend
 	return kept, dropped
 }
 
+// InheritMetadata gives a's metadata to the other peers in a provider's own list that have none, as the IPNI specification says.
+// It does not if the list would then be past its limit, which would cost addresses or the advertisement.
+// They then follow each context's metadata, as those in a context's list always do.
+func (a *Ad) InheritMetadata() {
+	e := a.Extension
+	e.Providers = slices.Clone(e.Providers)
+	for i, p := range e.Providers {
+		if len(p.Metadata) == 0 && p.ID != a.Provider {
+			e.Providers[i].Metadata = a.Metadata
+		}
+	}
+	if len(a.ContextID) == 0 && e.size() <= NewestRules().ProviderExtension {
+		a.Extension = e
+	}
+}
+
 // Fit drops surplus addresses if a is past MaxAdSize, and reports whether it is then within it. The rules keep fewer still.
 func (a *Ad) Fit() bool {
 	if a.Size() <= MaxAdSize {

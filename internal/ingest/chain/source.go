@@ -90,6 +90,7 @@ func verify(from *fetch.Advertisement) (ledger.Ad, error) {
 			ad.Extension.Providers = append(ad.Extension.Providers, e)
 			ad.ExtendedSigners = append(ad.ExtendedSigners, p.Signer)
 		}
+		ad.InheritMetadata()
 	}
 	if !ad.Fit() {
 		return ad, fmt.Errorf("its fields are past the limit of %d KiB", ledger.MaxAdSize>>10)

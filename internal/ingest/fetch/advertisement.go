@@ -140,10 +140,6 @@ func (ad *Advertisement) readExtended(x *schema.ExtendedProvider) (*Extended, er
 		if err != nil {
 			return nil, fmt.Errorf("extended provider %d: %w", i+1, err)
 		}
-		// The IPNI specification has another peer take the advertisement's metadata. A context's list does so by following the context's.
-		if len(provider.Metadata) == 0 && provider.ID != ad.Provider && len(ad.ContextID) == 0 {
-			provider.Metadata = ad.Metadata
-		}
 		extended.Providers = append(extended.Providers, provider)
 	}
 	return extended, nil

@@ -113,7 +113,7 @@ func TestVerifyTellsWhoReallySigned(t *testing.T) {
 	}
 }
 
-func TestExtendedProviderWithoutMetadataTakesItsAdvertisements(t *testing.T) {
+func TestExtendedProviderMayLackMetadata(t *testing.T) {
 	c, mirror := newChain(cid.DagJSON), newIdentity(2)
 	draft := c.draft()
 	draft.ContextID, draft.Entries = nil, schema.NoEntries
@@ -130,7 +130,7 @@ func TestExtendedProviderWithoutMetadataTakesItsAdvertisements(t *testing.T) {
 		ad := must(DecodeAdvertisement(c.putBytes(block), block))
 		if err := ad.Verify(); err != nil {
 			t.Error(err)
-		} else if x := ad.Extended.Providers; len(x[0].Metadata) > 0 || !bytes.Equal(x[1].Metadata, draft.Metadata) {
+		} else if x := ad.Extended.Providers; len(x[0].Metadata) > 0 || len(x[1].Metadata) > 0 {
 			t.Errorf("got %+v", x)
 		}
 	}
