@@ -6,6 +6,8 @@
 
 **Cause.** Any address that delivered one block or head became the address in use, whose word was final. And bytes past a limit were taken for the block without being checked against its CID.
 
-**Fix.** Delivering earns an address nothing: [only some speak for the publisher](addresses.md). An oversize answer is hashed as it is thrown away, up to four times the limit. It is past a limit only if it is the block, and otherwise a wrong answer, at which the chain waits.
+**Fix.** Delivering earns an address nothing: [only some speak for the publisher](addresses.md). An oversize answer is hashed as it is thrown away. It is past a limit only if it is the block, and otherwise a wrong answer, at which the chain waits.
+
+**A regression,** found by a model that did not write the code. Only 32 MiB were hashed, so an honest chunk of 36 MB stopped its chain (`chains/huge-chunk-stops-chain`). Up to 1 GiB is hashed, except from a stranger. `TestChunkFarPastItsLimitIsStillChecked` shows it.
 
 **Tests.** `TestReplayAtAnotherAddressDoesNotReplaceTheChain`, `TestOnlyAnAddressThatSpeaksForThePublisherSaysWhatIsMissing`, `TestAnotherAddressForksOnlyOnceThoseInUseAreSilent`, `TestOnlyTheBlockItselfIsPastALimit`.

@@ -198,8 +198,8 @@ func (s source) travel() error {
 
 func (source) Offer(_, _ []string)                           {}
 func (source) Walk(cid.Cid)                                  {}
-func (source) Follow(cid.Cid)                                {}
-func (source) MayFork(context.Context, cid.Cid) bool         { return true }
+func (source) Follow(cid.Cid, bool)                          {}
+func (source) MayFork(context.Context, cid.Cid, bool) bool   { return true }
 func (source) Addrs() []string                               { return nil }
 func (source) OtherHeads(context.Context, cid.Cid) []cid.Cid { return nil }
 

@@ -28,11 +28,12 @@ type Source interface {
 	// Addrs returns the addresses in use, which are recorded. Offer takes those back, and adds announced ones to try.
 	Addrs() []string
 	Offer(recorded, announced []string)
-	// Walk and Follow name the head that the next blocks are under. Follow's has been accepted.
+	// Walk and Follow name the head that the next blocks are under. Follow's has been accepted, in this round if isNew.
 	Walk(head cid.Cid)
-	Follow(head cid.Cid)
+	Follow(head cid.Cid, isNew bool)
 	// MayFork reports whether a head comes from an address that may replace the chain.
-	MayFork(ctx context.Context, head cid.Cid) bool
+	// announced is whether it is the head last announced, or adds to that.
+	MayFork(ctx context.Context, head cid.Cid, announced bool) bool
 	// Head returns the head that the publisher signed, or cid.Undef if its chain is empty.
 	// announced is the head last announced, if any was.
 	Head(ctx context.Context, announced cid.Cid) (cid.Cid, error)
@@ -120,6 +121,8 @@ type Follower struct {
 	aside *walk
 	// declined holds heads that other addresses served, and that added nothing. unvouched holds those that would have replaced the chain.
 	declined, unvouched []cid.Cid
+	// overAnnounced is the last head whose walk passed an announced one, and that one.
+	overAnnounced [2]cid.Cid
 	// oldHead is the last head that was given up with errOldHead.
 	oldHead   cid.Cid
 	refilling refilling

@@ -14,7 +14,7 @@ const maxDeclined = 4 * ledger.MaxCandidates
 
 // Anyone can announce an address and replay a signed head there. So most addresses can only add to the chain, never replace it.
 var errUnvouched = errors.New("is served only at another address, and does not extend the chain; it is followed once the address in use " +
-	"serves it too or has stopped answering for 30 s, or if it is announced last and its advertisement lists the new address")
+	"serves it too, or if it is announced last and either its advertisement lists the new address or the one in use has stopped answering for 30 s")
 
 func declineFork(head cid.Cid) error {
 	return blockedAt(cid.Undef, "the head %s %w", head, errUnvouched)
@@ -22,10 +22,39 @@ func declineFork(head cid.Cid) error {
 
 func isDeclined(err error) bool { return errors.Is(err, errOldHead) || errors.Is(err, errUnvouched) }
 
-// mayFork reports whether head may replace the chain. One that is not from the address in use must also be the
-// last announced, since a process that the publisher has left behind still holds its key.
-func (r *round) mayFork(head cid.Cid, inUse bool) bool {
-	return (inUse || head == lastAnnounced(&r.chain)) && r.Source.MayFork(r.ctx, head)
+// mayFork reports whether head may replace the chain.
+func (r *round) mayFork(head cid.Cid) bool {
+	announced := lastAnnounced(&r.chain)
+	return r.Source.MayFork(r.ctx, head, head == announced || r.overAnnounced == [2]cid.Cid{head, announced})
+}
+
+// leavesFollowed reports whether a finished walk has missed the head that was last followed, which a chain that is
+// read again, or that has lost its backlog, has yet to reach. That is a fork too, though there may be no cursor to fork from.
+func (r *round) leavesFollowed(w *walk) bool {
+	head := r.progress.Head
+	return w.forks && head.Defined() && head != w.followed && head != w.next
+}
+
+// untriedHeads returns those of heads that may add something. The ledger says which are applied, so that no address is waited for over those.
+func (r *round) untriedHeads(heads []cid.Cid) (untried []cid.Cid, err error) {
+	var ads ledger.Ads
+	for _, head := range heads {
+		if !r.known(head) && !slices.Contains(r.declined, head) && (r.aside == nil || r.aside.found.head != head) {
+			ads = append(ads, ledger.Ad{CID: head})
+		}
+	}
+	if len(ads) == 0 {
+		return nil, nil
+	}
+	verdicts, err := r.Ledger.Verdicts(r.ctx, r.Publisher, r.Open, ads)
+	for i, v := range verdicts {
+		if v.Done {
+			r.declined = withHead(r.declined, ads[i].CID)
+		} else {
+			untried = append(untried, ads[i].CID)
+		}
+	}
+	return untried, err
 }
 
 // accepted returns the head that the chain is at, or on its way to.

@@ -43,8 +43,9 @@ type round struct {
 	// chain is as the ledger had it when the round began. The head is asked for
 	// only afterwards, so the compare-and-swap also fences a head that has grown stale.
 	chain ledger.Publisher
-	// head is what the address in use served.
-	head cid.Cid
+	// head is what the address in use served. headDeclined is whether it is an old one, or a fork that is not followed.
+	head         cid.Cid
+	headDeclined bool
 	// token and progress are as they will be once all steps sent are committed.
 	token    ledger.Token
 	progress ledger.Progress
@@ -147,7 +148,7 @@ func (r *round) catchUp() error {
 	if err != nil && !isBlocking(err) {
 		return err
 	}
-	r.Source.Follow(r.accepted())
+	r.Source.Follow(r.accepted(), r.progress.Head != r.chain.Head)
 	if failed := r.apply(); failed != nil {
 		return failed
 	}

@@ -47,6 +47,8 @@ type walk struct {
 	news bool
 	// passed is whether it has come to where a chain that judges some advertisements again had been.
 	passed bool
+	// followed is the chain's last followed head, if it has found that.
+	followed cid.Cid
 	// age is that of the first advertisement met that the ledger remembers.
 	age ledger.Age
 }
@@ -80,16 +82,19 @@ func (r *round) discover(head cid.Cid) error {
 	if news || unfollowed != nil && !isDeclined(unfollowed) {
 		return unfollowed
 	}
+	r.headDeclined = unfollowed != nil
 	if news, err := r.resumeAside(); news || err != nil {
 		return err
 	}
-	for _, other := range r.Source.OtherHeads(r.ctx, lastAnnounced(&r.chain)) {
-		if other.Defined() && r.known(other) {
-			unfollowed = nil
-		}
-		if slices.Contains(r.declined, other) || r.aside != nil && r.aside.found.head == other {
-			continue
-		}
+	others := r.Source.OtherHeads(r.ctx, lastAnnounced(&r.chain))
+	if slices.ContainsFunc(others, func(other cid.Cid) bool { return other.Defined() && r.known(other) }) {
+		unfollowed = nil
+	}
+	others, err := r.untriedHeads(others)
+	if err != nil {
+		return err
+	}
+	for _, other := range others {
 		news, err := r.explore(other, false)
 		if r.setAside(); news || err != nil && !isBlocking(err) {
 			return err
@@ -113,7 +118,7 @@ func (r *round) explore(head cid.Cid, inUse bool) (news bool, err error) {
 	if head == r.oldHead {
 		return false, r.declineOld(head)
 	}
-	if slices.Contains(r.unvouched, head) && !r.mayFork(head, inUse) {
+	if slices.Contains(r.unvouched, head) && !r.mayFork(head) {
 		return false, declineFork(head)
 	}
 	r.unfinished = &walk{found: backlog{head: head, spool: r.newSpool()}, next: head, overtaken: map[peer.ID]bool{}, appliers: map[peer.ID]bool{}}
@@ -146,7 +151,7 @@ func (r *round) finish(w *walk, inUse bool) (news bool, err error) {
 	if w.found.ads == 0 || forks && !w.news || replacesBacklog && !forks && !inUse {
 		return false, nil
 	}
-	if (forks || replacesBacklog) && !r.mayFork(w.found.head, inUse) {
+	if (forks || replacesBacklog || !extends && r.leavesFollowed(w)) && !r.mayFork(w.found.head) {
 		r.unvouched, r.progress.Lag = withHead(r.unvouched, w.found.head), r.backlog.ads
 		return false, declineFork(w.found.head)
 	}
@@ -249,6 +254,12 @@ func (r *round) settle(w *walk, c *stretch) error {
 			if key, retracts := retractedBy(ad); retracts {
 				removals = append(removals, key)
 			}
+		}
+		if ads[i].CID == r.progress.Head {
+			w.followed = ads[i].CID
+		}
+		if ads[i].CID == lastAnnounced(&r.chain) {
+			r.overAnnounced = [2]cid.Cid{w.found.head, ads[i].CID}
 		}
 		if ads[i].CID == r.progress.Blocked {
 			r.resume()

@@ -247,10 +247,10 @@ func (s *source) Report(reach Reach)    { s.reach = reach }
 func (*source) Heard()                  {}
 func (s *source) Blame(time.Time) Blame { return s.blame }
 
-func (*source) Offer(_, _ []string) {}
-func (*source) Walk(cid.Cid)        {}
-func (*source) Follow(cid.Cid)      {}
-func (*source) Addrs() []string     { return nil }
+func (*source) Offer(_, _ []string)  {}
+func (*source) Walk(cid.Cid)         {}
+func (*source) Follow(cid.Cid, bool) {}
+func (*source) Addrs() []string      { return nil }
 
 func (s *source) Head(context.Context, cid.Cid) (cid.Cid, error) {
 	if s.down {
@@ -259,8 +259,8 @@ func (s *source) Head(context.Context, cid.Cid) (cid.Cid, error) {
 	return s.head, nil
 }
 
-func (s *source) MayFork(_ context.Context, head cid.Cid) bool {
-	return head == s.head || !slices.Contains(s.otherHeads, head)
+func (s *source) MayFork(_ context.Context, head cid.Cid, announced bool) bool {
+	return head == s.head || announced && !slices.Contains(s.otherHeads, head)
 }
 
 func (s *source) OtherHeads(context.Context, cid.Cid) []cid.Cid { return s.otherHeads }

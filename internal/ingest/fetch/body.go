@@ -11,8 +11,14 @@ import (
 	"github.com/multiformats/go-multihash"
 )
 
-// oversizeFactor times its limit is how much of a block is hashed, to tell one that is too large from a wrong answer.
-const oversizeFactor = 4
+// mostHashed returns how much of an answer is hashed, and not kept, to tell a block that is too large from a wrong answer.
+// For a chunk that is 1 GiB, or 32 MiB from a stranger.
+func (r request) mostHashed() int64 {
+	if r.toStranger || r.limit < MaxChunkSize {
+		return 4 * int64(r.limit)
+	}
+	return 1 << 30
+}
 
 // readBody reads an answer as far as the budget has room, and checks a block against its link.
 // Each wait for room is passed to waiting, which runs it.
@@ -25,17 +31,20 @@ func readBody(ctx context.Context, resp *http.Response, r request, waiting func(
 		}
 	}()
 	lost := func(err error) error { return failure(errLost, fmt.Errorf("reading %s: %w", resp.Request.URL, err)) }
-	if resp.ContentLength > oversizeFactor*int64(r.limit) {
-		return b, errOversize(r)
+	if resp.ContentLength > r.mostHashed() {
+		return b, fmt.Errorf("%w, and of the %d that are checked against a CID", errOversize(r), r.mostHashed())
 	}
 	budget, buffer := r.by.network.budget, &bytes.Buffer{}
 	for _, tier := range []struct {
-		size int
-		pool *pool
-	}{{smallBody, nil}, {usualBody, &budget.usualBodies}, {MaxChunkSize, &budget.largeBodies}} {
+		size            int
+		strangers, pool *pool
+	}{{smallBody, nil, nil}, {usualBody, &budget.strangersUsual, &budget.usualBodies}, {MaxChunkSize, &budget.strangersLarge, &budget.largeBodies}} {
 		size := int64(min(tier.size, r.limit))
-		if tier.pool != nil {
-			if err := waiting(func() error { return b.take(ctx, tier.pool) }); err != nil {
+		for _, p := range []*pool{tier.strangers, tier.pool} {
+			if p == nil || p == tier.strangers && !r.toStranger {
+				continue
+			}
+			if err := waiting(func() error { return b.take(ctx, p) }); err != nil {
 				return b, err
 			}
 		}
@@ -59,7 +68,7 @@ func readBody(ctx context.Context, resp *http.Response, r request, waiting func(
 	// Only the block itself can be past a limit. Bytes that do not match its link could be anybody's.
 	if r.link.Defined() {
 		p := r.link.Prefix()
-		sum, err := multihash.SumStream(io.LimitReader(io.MultiReader(buffer, resp.Body), oversizeFactor*int64(r.limit)), p.MhType, p.MhLength)
+		sum, err := multihash.SumStream(io.LimitReader(io.MultiReader(buffer, resp.Body), r.mostHashed()), p.MhType, p.MhLength)
 		if err == nil && cid.NewCidV1(p.Codec, sum) == r.link {
 			return b, fmt.Errorf("%w: this block may have %d bytes", ErrLimit, r.limit)
 		}

@@ -20,14 +20,18 @@ const (
 type budget struct {
 	// fallbacks are requests to addresses other than the one asked first, of about 128 KiB each.
 	fallbacks pool
-	// A body keeps its place until it is decoded.
-	usualBodies, largeBodies pool
+	// A body keeps its place until it is decoded. One from a stranger first needs a place among the strangers',
+	// which are fewer: whoever announces an address chooses the publisher whose share it uses.
+	strangersUsual, usualBodies, strangersLarge, largeBodies pool
 	// trees are runs of a general decoder, which can take 200 times the size of its block.
 	trees pool
 }
 
 func newBudget() *budget {
-	return &budget{fallbacks: pool{free: 1024}, usualBodies: pool{free: 96}, largeBodies: pool{free: 16}, trees: pool{free: 2}}
+	return &budget{
+		fallbacks: pool{free: 1024}, trees: pool{free: 2},
+		strangersUsual: pool{free: 32}, usualBodies: pool{free: 96}, strangersLarge: pool{free: 4}, largeBodies: pool{free: 16},
+	}
 }
 
 // A pool shares places among clients. One gets no more once it holds as many as are free, so some are left for the next.

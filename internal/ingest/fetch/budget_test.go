@@ -18,7 +18,8 @@ func wantBudgetFree(t *testing.T, n *Network) {
 	t.Helper()
 	got, want := n.budget, newBudget()
 	if got.fallbacks.free != want.fallbacks.free || got.usualBodies.free != want.usualBodies.free ||
-		got.largeBodies.free != want.largeBodies.free || got.trees.free != want.trees.free {
+		got.largeBodies.free != want.largeBodies.free || got.trees.free != want.trees.free ||
+		got.strangersUsual.free != want.strangersUsual.free || got.strangersLarge.free != want.strangersLarge.free {
 		t.Errorf("places are still taken: %v, %v, %v, %v", got.fallbacks.held, got.usualBodies.held, got.largeBodies.held, got.trees.held)
 	}
 }
@@ -111,4 +112,32 @@ func TestSlowAnswerKeepsNoRoomWhileItAwaitsACaller(t *testing.T) {
 		must(s.Entries(chunk, Retry).Read(t.Context(), nil))
 		wantBudgetFree(t, s.network)
 	})
+}
+
+func TestStrangersOfManyPublishersLeaveRoomForAHome(t *testing.T) {
+	c := newChain(cid.DagCBOR)
+	c.extend()
+	large := c.chunks(hashes(100_000), 100_000)
+	for _, sent := range []int{smallBody + 1, usualBody + 1} {
+		start := make([]byte, sent)
+		synctest.Test(t, func(t *testing.T) {
+			s := newSites(t, c, 2)
+			s.set(1, func(w http.ResponseWriter, r *http.Request) {
+				_, _ = w.Write(start)
+				w.(http.Flusher).Flush()
+				hang(w, r)
+			})
+			var reads sync.WaitGroup
+			for range 100 {
+				reads.Go(func() { _, _ = s.network.Client(c.id, s.addrs...).Entries(linkFor(true), Retry).Read(t.Context(), nil) })
+			}
+			time.Sleep(time.Second)
+			began := time.Now()
+			if must(s.Entries(large, Retry).Read(t.Context(), nil)); time.Since(began) > 0 {
+				t.Errorf("it waited %v", time.Since(began))
+			}
+			reads.Wait()
+			wantBudgetFree(t, s.network)
+		})
+	}
 }

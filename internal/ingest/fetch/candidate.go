@@ -15,6 +15,7 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/ipni/go-libipni/maurl"
 	"github.com/multiformats/go-multiaddr"
+	"golang.org/x/net/idna"
 )
 
 const (
@@ -37,6 +38,9 @@ type candidate struct {
 	// base is the URL of the chain, set once the address has given a verified answer.
 	base atomic.Pointer[string]
 
+	// awaited is set while the address is asked for its head with no caller waiting.
+	awaited atomic.Bool
+
 	pacer pacer
 	// slowest is about the longest that a recent answer took to start, in nanoseconds.
 	slowest atomic.Int64
@@ -52,21 +56,40 @@ func (c *Client) newCandidate(addr multiaddr.Multiaddr) *candidate {
 	return &candidate{client: c, addr: addr, web: sync.OnceValues(func() (route, error) { return c.network.webRoute(addr) })}
 }
 
-func (n *Network) webRoute(addr multiaddr.Multiaddr) (route, error) {
+// A site is all of an HTTP address that decides who answers.
+type site struct {
+	root url.URL
+	// dialed is the host to connect to. It is root's own, unless the address has an SNI.
+	dialed string
+}
+
+func siteOf(addr multiaddr.Multiaddr) (site, error) {
 	root, err := maurl.ToURL(addr)
 	if err != nil {
-		return route{}, err
+		return site{}, err
 	}
+	s := site{*root, root.Hostname()}
 	name, err := addr.ValueForProtocol(multiaddr.P_SNI)
 	if errors.Is(err, multiaddr.ErrProtocolNotFound) {
-		return route{n.web, root}, nil
+		return s, nil
 	}
-	client, port := n.pinnedClient(name, root.Hostname()), root.Port()
-	root.Host = name
-	if port != "" {
-		root.Host = net.JoinHostPort(name, port)
+	// net/http dials a name in this form, which is therefore the one to pin.
+	if ascii, err := idna.Lookup.ToASCII(name); err == nil {
+		name = ascii
 	}
-	return route{client, root}, err
+	s.root.Host = name
+	if port := root.Port(); port != "" {
+		s.root.Host = net.JoinHostPort(name, port)
+	}
+	return s, err
+}
+
+func (n *Network) webRoute(addr multiaddr.Multiaddr) (route, error) {
+	s, err := siteOf(addr)
+	if name := s.root.Hostname(); name != s.dialed {
+		return route{n.pinnedClient(name, s.dialed), &s.root}, err
+	}
+	return route{n.web, &s.root}, err
 }
 
 func (a *candidate) route() (route, error) {

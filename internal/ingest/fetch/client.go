@@ -147,10 +147,11 @@ func (c *Client) Head(ctx context.Context, announced cid.Cid) (cid.Cid, error) {
 }
 
 // firstHead asks the addresses in use by seniority. While one stands in, those that failed before it get little time.
+// If that runs out, they get the usual time with nobody waiting, so that one which is only slow is heard again.
 func (c *Client) firstHead(ctx context.Context, announced cid.Cid) (cid.Cid, *candidate, error) {
 	c.mu.Lock()
 	first, failed := c.home(), []*candidate(nil)
-	if i := slices.IndexFunc(c.inUse, func(a *candidate) bool { return a.silentSince.IsZero() }); i > 0 {
+	if i := slices.IndexFunc(c.inUse, (*candidate).answers); i > 0 {
 		first, failed = c.inUse[i], c.inUse[:i]
 	}
 	c.mu.Unlock()
@@ -158,8 +159,21 @@ func (c *Client) firstHead(ctx context.Context, announced cid.Cid) (cid.Cid, *ca
 	defer cancel()
 	if id, from, _ := race(brief, c, failed, true, c.headFetcher(announced, Once)); from != nil {
 		return id, from, nil
+	} else if brief.Err() != nil && ctx.Err() == nil {
+		for _, a := range failed {
+			c.awaitHead(a)
+		}
 	}
 	return fetch(ctx, c, first, true, c.headFetcher(announced, Retry))
+}
+
+func (c *Client) awaitHead(a *candidate) {
+	if a.awaited.CompareAndSwap(false, true) {
+		c.network.detached.Go(func() {
+			defer a.awaited.Store(false)
+			_, _ = fallBack(c.network.open, c, a, true, c.headFetcher(cid.Undef, Retry)) // which notes the outcome
+		})
+	}
 }
 
 // OtherHeads returns the signed heads at the addresses that Head passed over.
@@ -199,7 +213,12 @@ var errEmptyChain = errors.New("the chain is empty")
 
 func (c *Client) headFetcher(announced cid.Cid, effort Effort) fetcher[cid.Cid] {
 	return func(ctx context.Context, from *candidate, client *http.Client, base string) (id cid.Cid, err error) {
-		defer func() { c.noteHead(from, id) }()
+		defer func() {
+			// An address in use is not silent for having been given too little time.
+			if hurried := effort == Once && errors.Is(err, errNoAnswer) || ctx.Err() != nil; id.Defined() || !hurried || !c.uses(from) {
+				c.noteHead(from, id)
+			}
+		}()
 		r := request{client: client, url: base + "/head", limit: maxHeadSize, effort: effort}
 		id, err = c.getHead(ctx, from, r)
 		if !announced.Defined() || id == announced || errors.Is(err, ErrUnreachable) {
@@ -270,7 +289,7 @@ func (c *Client) block(ctx context.Context, r request) (body, error) {
 	var taken atomic.Bool
 	block, from, err := fetch(ctx, c, first, false, func(ctx context.Context, from *candidate, client *http.Client, base string) (body, error) {
 		r := r
-		r.client, r.url, r.mayDetach = client, base+"/"+link.String(), from == first
+		r.client, r.url, r.mayDetach, r.toStranger = client, base+"/"+link.String(), from == first, c.isStranger(from)
 		block, err := getBlock(ctx, from, r)
 		if err == nil && taken.Swap(true) {
 			block.release()

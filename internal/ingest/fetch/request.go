@@ -34,7 +34,9 @@ type request struct {
 	// link is set for a block, whose answer may be waited for long: with mayDetach, even after its caller has given up.
 	link      cid.Cid
 	mayDetach bool
-	effort    Effort
+	// toStranger is set for a block that is asked of an address which anyone may have announced.
+	toStranger bool
+	effort     Effort
 }
 
 // uncached returns r with a URL that no cache has seen. Caches in front of a

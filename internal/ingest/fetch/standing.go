@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/ipfs/go-cid"
-	"github.com/ipni/go-libipni/maurl"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multiaddr"
 )
@@ -36,22 +35,48 @@ type standing struct {
 	silentSince time.Time
 	// named is whether the publisher has signed for the address.
 	named bool
+	// echoes is whether it stands in with nothing but a head that the chain already had, as any stale copy could.
+	// It is then asked for heads, but is not stored, and keeps no other address from forking.
+	echoes bool
 	// It has stood in for home since standsInSince, starting with standsInFrom.
 	standsInSince time.Time
 	standsInFrom  cid.Cid
 }
 
+func (a *candidate) answers() bool            { return a.silentSince.IsZero() }
 func (a *candidate) vouched() bool            { return a.named || !isHTTP(a.addr) }
 func (a *candidate) served(head cid.Cid) bool { return slices.Contains(a.heads, head) }
 
-// Addrs returns the addresses in use, to be stored for Recall: home, and then those that stand in for it.
+// Addrs returns the addresses in use, to be stored for Recall: home, and then those that have brought a new head in its place.
 func (c *Client) Addrs() (addrs []multiaddr.Multiaddr) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, a := range c.inUse {
+	for _, a := range withoutEchoes(c.inUse) {
 		addrs = append(addrs, a.addr)
 	}
 	return addrs
+}
+
+// withoutEchoes needs Client.mu.
+func withoutEchoes(list []*candidate) []*candidate {
+	return slices.DeleteFunc(slices.Clone(list), func(a *candidate) bool { return a.echoes })
+}
+
+// established needs c.mu. It reports whether a has shown more than any stranger can show while the publisher is up.
+func (c *Client) established(a *candidate) bool {
+	return a == c.home() || a.vouched() || !a.echoes && slices.Contains(c.inUse, a)
+}
+
+func (c *Client) isStranger(a *candidate) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !c.established(a)
+}
+
+func (c *Client) uses(a *candidate) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Contains(c.inUse, a)
 }
 
 // Recall takes the stored Addrs, which may be another worker's. The same ones again change nothing.
@@ -68,7 +93,7 @@ func (c *Client) Recall(addrs ...multiaddr.Multiaddr) {
 		if !slices.Contains(before, a) {
 			a.standsInSince = time.Time{}
 		}
-		c.inUse = append(c.inUse, a)
+		a.echoes, c.inUse = false, append(c.inUse, a)
 	}
 }
 
@@ -112,14 +137,14 @@ func (c *Client) noteNames(ad *Advertisement) {
 	}
 }
 
-// sameServer reports whether two addresses are spellings of one HTTP URL.
+// sameServer reports whether two addresses are spellings of one site.
 func sameServer(a, b multiaddr.Multiaddr) bool {
 	if a, _ = peer.SplitAddr(a); !isHTTP(a) {
 		return false
 	}
-	first, err := maurl.ToURL(a)
-	second, failed := maurl.ToURL(b)
-	return err == nil && failed == nil && first.String() == second.String()
+	first, err := siteOf(a)
+	second, failed := siteOf(b)
+	return err == nil && failed == nil && first == second
 }
 
 // source needs c.mu. It returns the address with the best claim among those that serve head, or nil.
@@ -136,15 +161,19 @@ func (c *Client) source(head cid.Cid) (best *candidate) {
 	return best
 }
 
-// Walk says that the blocks asked for next are under head. They are asked for first where that came from.
+// Walk says that the blocks asked for next are under head. They are asked for first where that came from,
+// unless that is a stranger and an address in use answers: a stranger may be slow on purpose.
 func (c *Client) Walk(head cid.Cid) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.walked, c.pursued, c.lead = head, head, c.source(head)
+	if i := slices.IndexFunc(c.inUse, (*candidate).answers); i >= 0 && c.lead != nil && !c.established(c.lead) {
+		c.lead = c.inUse[i]
+	}
 }
 
-// Follow is Walk for the head that the chain has accepted. It alone changes the addresses in use.
-func (c *Client) Follow(head cid.Cid) {
+// Follow is Walk for the head that the chain has accepted, just now if isNew. It alone changes the addresses in use.
+func (c *Client) Follow(head cid.Cid, isNew bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	a := c.source(head)
@@ -156,13 +185,15 @@ func (c *Client) Follow(head cid.Cid) {
 	if place < 0 || a.standsInSince.IsZero() {
 		a.standsInSince, a.standsInFrom = time.Now(), head
 	}
+	a.echoes = !isNew && (place < 0 || a.echoes)
 	switch {
 	case a.vouched(), head != a.standsInFrom && time.Since(a.standsInSince) >= timeoutsToSettle*c.network.timeout:
-		c.inUse = []*candidate{a}
+		a.echoes, c.inUse = false, []*candidate{a}
 	case place >= 0:
 		c.inUse = c.inUse[:place+1]
 	default:
-		c.inUse = slices.Concat(c.inUse[:min(len(c.inUse), maxInUse-1)], []*candidate{a})
+		kept := withoutEchoes(c.inUse)
+		c.inUse = append(kept[:min(len(kept), maxInUse-1)], a)
 	}
 }
 
@@ -173,20 +204,21 @@ func (c *Client) speaks(a *candidate) bool {
 	return (a == c.home() || a.vouched()) && (!c.pursued.Defined() || a.served(c.pursued))
 }
 
-// MayFork reports whether head may replace the chain: it comes from an address that
-// speaks for the publisher, or all that were in use before its own have stopped answering.
-func (c *Client) MayFork(ctx context.Context, head cid.Cid) bool {
+// MayFork reports whether head may replace the chain. Home's may. Any other address's must have been announced, since a process that
+// the publisher has left behind still holds its key. And the address must be vouched for, or all in use before it must have stopped answering.
+func (c *Client) MayFork(ctx context.Context, head cid.Cid, announced bool) bool {
 	c.mu.Lock()
 	a, seniors := c.source(head), c.inUse
 	if place := slices.Index(seniors, a); place >= 0 {
 		seniors = seniors[:place]
 	}
-	speaks := a != nil && (len(seniors) == 0 || a.vouched())
+	seniors = withoutEchoes(seniors)
+	speaks := a != nil && (len(seniors) == 0 || announced && a.vouched())
 	answers := slices.ContainsFunc(seniors, func(s *candidate) bool {
 		return s.silentSince.IsZero() || time.Since(s.silentSince) < timeoutsToFork*c.network.timeout
 	})
 	c.mu.Unlock()
-	if speaks || a == nil || answers {
+	if speaks || a == nil || !announced || answers {
 		return speaks
 	}
 	// They may only have been slow: one that has failed is given little time.

@@ -54,7 +54,7 @@ func (s *sites) poll() {
 
 func (s *sites) follow(head cid.Cid) {
 	s.poll()
-	s.Follow(head)
+	s.Follow(head, head != s.followed)
 }
 
 // wantAbsence checks how a block is reported that no address has.
@@ -136,7 +136,7 @@ func TestAnotherAddressForksOnlyOnceThoseInUseAreSilent(t *testing.T) {
 			t.Helper()
 			s.poll()
 			time.Sleep(wait)
-			if got := s.MayFork(t.Context(), earlier.head); got != want {
+			if got := s.MayFork(t.Context(), earlier.head, true); got != want {
 				t.Fatalf("%s: %v", when, got)
 			}
 		}
@@ -145,7 +145,7 @@ func TestAnotherAddressForksOnlyOnceThoseInUseAreSilent(t *testing.T) {
 		wantAfter(10*time.Second, false, "in a short outage")
 		wantAfter(time.Minute, true, "in a long one")
 		s.set(0, c.at(adPath))
-		if s.MayFork(t.Context(), earlier.head) {
+		if s.MayFork(t.Context(), earlier.head, true) {
 			t.Fatal("home is back, and was not asked")
 		}
 		s.set(0, down)
@@ -175,4 +175,137 @@ func TestOnlyTheBlockItselfIsPastALimit(t *testing.T) {
 	if wantKind(t, err, ErrCorrupt); !strings.Contains(err.Error(), "1048576 bytes") {
 		t.Fatal(err)
 	}
+}
+
+func TestOnlyTheVerySiteThatIsListedIsVouchedFor(t *testing.T) {
+	const plain, named = "/ip4/192.0.2.1/tcp/443/https", "/ip4/192.0.2.1/tcp/443/tls/sni/a.example/http"
+	for _, tc := range []struct {
+		listed, announced string
+		want              bool
+	}{
+		{plain, "/ip4/192.0.2.1/tcp/443/tls/http", true},
+		{named, named, true},
+		{"/dns4/a.example/tcp/443/https", "/dns/a.example/tcp/443/tls/sni/a.example/http", true},
+		{plain, named, false},
+		{named, plain, false},
+		{named, "/ip4/192.0.2.1/tcp/443/tls/sni/b.example/http", false},
+		{named, "/ip4/192.0.2.2/tcp/443/tls/sni/a.example/http", false},
+		{plain, "/ip4/192.0.2.1/tcp/443/tls/sni/bücher.example/http", false},
+	} {
+		if sameServer(multiaddr.StringCast(tc.listed), multiaddr.StringCast(tc.announced)) != tc.want {
+			t.Errorf("%+v", tc)
+		}
+	}
+}
+
+func TestSNIThatIsNotASCIIDoesNotChangeWhoIsDialed(t *testing.T) {
+	c := newChain(cid.DagJSON)
+	c.extend()
+	addr := strings.Replace(listen(t, c.at(adPath)).String(), "/http", "/sni/１２７.0.0.２/http", 1)
+	wantHead(t, localNetwork(t).Client(c.id, multiaddr.StringCast(addr)), c.head)
+}
+
+func TestVouchedAddressThatIsNotHomeForksOnlyIfAnnounced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, leftover := newChain(cid.DagJSON), newChain(cid.DagCBOR)
+		c.extend()
+		leftover.extend()
+		s := newSites(t, c, 2)
+		s.candidates[1].named = true
+		s.set(1, leftover.at(adPath))
+		s.set(0, down)
+		for range 2 {
+			if wantHead(t, s.Client, leftover.head); s.MayFork(t.Context(), leftover.head, false) || !s.MayFork(t.Context(), leftover.head, true) {
+				t.Fatal("the announce does not decide")
+			}
+			time.Sleep(time.Hour)
+		}
+	})
+}
+
+func TestCopyOfTheLastHeadDoesNotKeepAPublisherFromMoving(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, moved := newChain(cid.DagJSON), newChain(cid.DagCBOR)
+		c.extend()
+		moved.extend()
+		s := newSites(t, c, 3)
+		s.set(0, down)
+		s.set(1, c.frozen())
+		s.follow(c.head)
+		s.set(2, moved.at(adPath))
+		next := &sites{t: t, Client: s.network.Client(c.id, s.addrs...)}
+		next.Recall(s.Addrs()...)
+		for _, worker := range []*sites{s, next} {
+			worker.poll()
+			worker.Follow(c.head, false)
+			time.Sleep(time.Minute)
+			if worker.poll(); !worker.MayFork(t.Context(), moved.head, true) {
+				t.Fatal("the copy holds the chain")
+			}
+			worker.Follow(moved.head, true)
+			wantHead(t, worker.Client, moved.head)
+		}
+	})
+}
+
+func after(wait time.Duration, h http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		select {
+		case <-time.After(wait):
+			h(w, r)
+		case <-r.Context().Done():
+		}
+	}
+}
+
+func TestSlowHomeIsHeardAgainAfterAnOutage(t *testing.T) {
+	for _, slowness := range []time.Duration{2500 * time.Millisecond, 9 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newChain(cid.DagJSON)
+			old := c.extend()
+			s := newSites(t, c, 2)
+			s.set(0, down)
+			s.set(1, c.frozen())
+			s.follow(old)
+			s.set(0, after(slowness, c.at(adPath)))
+			c.extend()
+			for range 10 {
+				s.follow(old)
+				time.Sleep(time.Second)
+			}
+			wantHead(t, s.Client, c.head)
+		})
+	}
+}
+
+func TestHomeIsAskedForABlockBeforeAStranger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newChain(cid.DagJSON)
+		old, replay := c.extend(), c.frozen()
+		c.extend()
+		s := newSites(t, c, 2)
+		s.set(1, replay)
+		s.poll()
+		s.set(1, after(9*time.Second, replay))
+		began := time.Now()
+		s.Walk(old)
+		if must(s.Advertisement(t.Context(), old)); time.Since(began) > 0 {
+			t.Fatalf("it took %v", time.Since(began))
+		}
+	})
+}
+
+func TestChunkFarPastItsLimitIsStillChecked(t *testing.T) {
+	c := newChain(cid.DagCBOR)
+	c.extend()
+	block := make([]byte, 5*MaxChunkSize)
+	id := c.putBytes(block)
+	synctest.Test(t, func(t *testing.T) {
+		s := newSites(t, c, 1)
+		_, err := s.Entries(id, Once).Read(t.Context(), nil)
+		wantKind(t, err, ErrLimit)
+		block[len(block)-1]++
+		_, err = s.Entries(id, Once).Read(t.Context(), nil)
+		wantKind(t, err, ErrCorrupt)
+	})
 }

@@ -1,0 +1,11 @@
+# A copy of the last head could stand in for a publisher for good
+
+**Found by** a model that did not write the code.
+
+**How it showed.** A provider's new chain at a new address was never followed (`chains/replay-blocks-move`). A home that takes 2.5 s for a head was never heard again after one outage (`chains/slow-home-never-heard-again`).
+
+**Cause.** Any address that repeated the head counted as one in use that still answers. And a home that had failed once was only ever given 1 or 2 s.
+
+**Fix.** A stand-in is stored, and keeps others from forking, only once it has brought a new head, [at a price](addresses.md). A home that runs out of its short time is asked again with the full time and nobody waiting. A hurried request does not make an address in use silent.
+
+**Tests.** `TestCopyOfTheLastHeadDoesNotKeepAPublisherFromMoving`, `TestSlowHomeIsHeardAgainAfterAnOutage`.

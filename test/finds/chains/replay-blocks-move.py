@@ -1,0 +1,30 @@
+#!/usr/bin/env python3
+"""A provider follows providers.md: it stops its old server, and announces a new chain at a new HTTP address. A stranger (or a stale mirror) has
+announced an address that replays the last signed head. That one stands in for home, and the new chain is never followed.
+CONTROL=1: the stranger's address is announced, but dead."""
+
+from ipni import *
+
+
+def test():
+    c, old, hs = Cluster(), Chain(), hashes("new", 50)
+    old.ad(b"a", hashes("a", 5))
+    s, t = c.serve(old), c.serve(old)
+    c.publish(s)
+    if CONTROL:
+        t.stop()
+    s.stop()
+    c.announce(t)
+    time.sleep(4)
+    new = Chain(old.key)
+    ad, home, began = new.ad(b"n", hs), c.serve(new), time.time()
+    for _ in range(9):
+        c.announce(home)
+        if until(lambda: c.state(ad) == "acknowledged", 10, 0.2):
+            break
+    got = c.found(hs, old.id)
+    print(c.chain_status(new))
+    return got != 50, "after %.0f s the new chain is %s, with %d of 50 found" % (time.time() - began, c.state(ad), got)
+
+
+main(test)
