@@ -15,7 +15,7 @@ import (
 // A Repeat is an old head that the address in use serves.
 type Repeat struct {
 	Head cid.Cid
-	// Undone means that a later advertisement has changed what it did.
+	// Undone means that it was announced last, and that a later advertisement has changed what it did.
 	Undone bool
 	// FromStart means that the address has served the chain's first advertisement since it last served the newest.
 	FromStart bool

@@ -26,6 +26,8 @@ func TestARepeatThatHasNoEffectIsNotAcknowledged(t *testing.T) {
 			p.sync()
 			newest := p.head
 			p.head = repeat
+			_ = p.settle()
+			w.wantState(ledger.Acknowledged, repeat) // without an announce, it is just a stale copy
 			p.sync()
 			w.wantState(ledger.Waiting, repeat)
 			wantText(t, w.status(repeat).Reason, "reset --forget")

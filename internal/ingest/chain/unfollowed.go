@@ -20,9 +20,11 @@ func lastAnnounced(chain *ledger.Publisher) cid.Cid {
 
 // noteRepeat is for a walk that has found the head of the address in use to be an old one.
 func (r *round) noteRepeat(w *walk) {
-	r.progress.Repeat = ledger.Repeat{Head: w.found.head, Undone: w.end.Undone, FromStart: w.atStart || r.progress.Repeat.FromStart}
+	// A publisher that has moved may have left a stale copy behind, but does not announce that.
+	undone := w.end.Undone && w.found.head == lastAnnounced(&r.chain)
+	r.progress.Repeat = ledger.Repeat{Head: w.found.head, Undone: undone, FromStart: w.atStart || r.progress.Repeat.FromStart}
 	r.unfollowed = fmt.Sprintf("the signed head %s is an old one, which is not applied again; the chain is at %s", w.found.head, r.chain.Cursor)
-	if w.end.Undone {
+	if undone {
 		r.unfollowed += ", and has since undone it; if the publisher has really started again, run `hushdex provider reset --forget`"
 	}
 }
