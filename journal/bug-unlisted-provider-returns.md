@@ -6,6 +6,6 @@
 
 **Cause.** Only removed contexts left a record.
 
-**Fix.** The ledger keeps who was taken off each list, until a new advertisement lists it again. An advertisement that is read again lists none of those.
+**Fix.** The ledger keeps who was taken off each list, until a new advertisement lists it again. An advertisement that is read again lists none of those. So a list need no longer be left out for a later one that has entries, which lost it if that one was then rejected or skipped.
 
-**Test.** `TestAnUnlistedProviderStaysOutAfterAFork`.
+**Test.** `TestAnUnlistedProviderStaysOutAfterAFork`, `TestAChainThatIsReadAnewEndsWithTheListThatIsInForce`.

@@ -245,7 +245,7 @@ func (a *Advance) applyOp(x *tx, op *Op) *Refusal {
 	if ch.Cursor.Defined() && ad.Provider != "" && ad.Previous != ch.Cursor { // an invalid one may lack all its fields
 		ch.noteBranch()
 	}
-	x.readBefore = hasRow && ch.Rereading || ad.CID == ch.Former
+	x.readBefore = hasRow && ch.Rereading && ch.Restarted > 0 || ad.CID == ch.Former
 	x.checkFormer(a.Publisher, ad, hasRow)
 	x.readBefore = (x.readBefore || ch.Former.Defined()) && !restarting
 	if !ch.Former.Defined() {

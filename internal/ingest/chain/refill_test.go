@@ -370,3 +370,25 @@ func TestAnIndexIsOpenedOnlyWithWhatCameAfterTheBackup(t *testing.T) {
 		})
 	}
 }
+
+func TestAChainThatIsReadAnewEndsWithTheListThatIsInForce(t *testing.T) {
+	for how, reread := range map[string]func(*source){
+		"expiry": (*source).expire,
+		"forget": func(p *source) { p.order(ledger.Order{Verb: ledger.Reset, Peer: p.id, Forget: true}) },
+	} {
+		t.Run(how, func(t *testing.T) {
+			w := newWorld(t)
+			p, e := w.publisher("p"), peerID("e")
+			p.remove("gone")
+			p.publish(listing(p.adding("a", "m", 1), e))
+			p.publish(listing(p.adding("a", "m", 2)))
+			w.failing[w.link([]int{2})] = fetch.ErrMalformed
+			p.sync()
+			before := w.answers(3)
+			reread(p)
+			if p.sync(); !slices.Equal(before, w.answers(3)) {
+				t.Fatalf("lookups gave\n%q, and give\n%q", before, w.answers(3))
+			}
+		})
+	}
+}

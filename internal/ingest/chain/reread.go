@@ -44,7 +44,7 @@ func retractedBy(ad *ledger.Ad) (key contextKey, retracts bool) {
 	switch {
 	case ad.Remove:
 		return keyOf(ad), true
-	case ad.Extends:
+	case ad.Extends && !ad.Entries.Defined(): // or it may yet be rejected or skipped
 		return extensionKeyOf(ad), true
 	}
 	return key, false
@@ -89,7 +89,7 @@ func (a *applier) leaveOutRetracted(b *batch) (err error) {
 			continue
 		}
 		key, retracts := retractedBy(ad)
-		if ad.Extends && retracted(key) {
+		if ad.Extends && retracted(extensionKeyOf(ad)) {
 			ad.Extends, ad.Extension, ad.ExtendedSigners = false, ledger.Extension{}, nil
 		}
 		if (ad.Entries.Defined() || ad.Extends && len(ad.ContextID) > 0) && retracted(keyOf(ad)) {
