@@ -1,14 +1,10 @@
 package sim
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/hushdex/hushdex/internal/index"
-	"github.com/hushdex/hushdex/internal/node/replica"
-	"github.com/hushdex/hushdex/internal/proto/replication"
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
 
@@ -45,19 +41,6 @@ func TestNoWrongAnswerWhateverNodesLose(t *testing.T) {
 	})
 }
 
-// doubtsEveryKey reports whether one round changes all that readers ask a node for. Such lookups wait for a leader.
-func (c *cluster) doubtsEveryKey(p *world.Process) bool {
-	reading, err := p.Program().(node).Begin()
-	if err != nil {
-		return false
-	}
-	defer reading.Release()
-	return !slices.ContainsFunc(keys, func(k index.Key) bool {
-		_, err := reading.Scan(index.Exact(k), noLimit, &c.buffer)
-		return !errors.Is(err, replica.ErrInDoubt) && !errors.Is(err, replica.ErrNotHeld)
-	})
-}
-
 // servingCluster returns a cluster that fails the test if ever no node of some group answers.
 func servingCluster(t *testing.T, w *world.World) *cluster {
 	s := randomShape(w)
@@ -68,9 +51,8 @@ func servingCluster(t *testing.T, w *world.World) *cluster {
 	c.repeat(20*time.Millisecond, func() {
 		for _, group := range c.status.Map.Groups {
 			if !slices.ContainsFunc(c.nodes, func(p *world.Process) bool {
-				quiet := w.Now() - max(began, c.answeredAt[p])
 				return c.status.Map.GroupOf(string(p.Addr)) == group.ID && p.Awake() && ready(p) == nil &&
-					(quiet < time.Second || quiet < replication.Lease && c.doubtsEveryKey(p))
+					w.Now()-max(began, c.answeredAt[p]) < time.Second
 			}) {
 				t.Fatalf("at %v: no node of group %d answers\nshape: %+v", w.Now(), group.ID, s)
 			}
