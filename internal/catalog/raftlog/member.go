@@ -79,7 +79,7 @@ type Config struct {
 	Log  *slog.Logger
 	// SegmentSize is the size of the log's files, or 0 for the default. Caches and pages are sized from it.
 	SegmentSize int64
-	// Slack is how large the log may grow for the sake of a member that lags, or 0 for the default.
+	// Slack is how large the log may grow for the sake of a member that is down or cannot write, or 0 for the default.
 	Slack int64
 }
 

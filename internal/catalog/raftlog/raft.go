@@ -48,6 +48,9 @@ func (m *Member) receiveRaft(p *peer, msg *pb.Message) {
 	}
 	commit, replies := m.log.commit, len(m.writer.next.replies)
 	m.step(msg)
+	if msg.GetType() == pb.MsgAppResp && !msg.GetReject() {
+		p.wroteAt = m.age()
+	}
 	if msg.GetType() == pb.MsgApp && len(msg.GetEntries()) == 0 && m.log.commit > commit {
 		m.dropAcknowledgement(replies)
 	}
@@ -223,15 +226,6 @@ func (m *Member) progress(p *peer) (progress tracker.Progress) {
 		}
 	})
 	return progress
-}
-
-// slowestMatch returns the last index that a leader knows every member to hold.
-func (m *Member) slowestMatch() uint64 {
-	slowest := m.log.durable
-	for p := range m.others() {
-		slowest = min(slowest, m.progress(p).Match)
-	}
-	return slowest
 }
 
 // libraryLog passes on the warnings of Raft and Pebble. Both expect Fatal and Panic not to return.

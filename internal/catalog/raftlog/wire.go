@@ -78,6 +78,8 @@ type contact struct {
 	answer      *answer
 	// bulkAt is the tick at which a probe or an append last came, or at which this incarnation was first heard.
 	bulkAt int
+	// wroteAt is this member's age when it last acknowledged an append.
+	wroteAt time.Duration
 	// awaitedSince is this member's age at its first question since the last answer, or 0. took is how long that answer took.
 	awaitedSince, took time.Duration
 }

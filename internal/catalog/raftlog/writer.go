@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"cmp"
+	"sort"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -13,7 +14,7 @@ import (
 const (
 	logQueue   loop.Queue = "consensus-log"
 	writeRetry            = 200 * time.Millisecond
-	// slackSegments is the default of Config.Slack.
+	// slackSegments is how large the log may grow for the sake of a member that follows it, and the default of Config.Slack.
 	slackSegments = 64
 	// maxReplies bounds the messages that wait for a stalled disk.
 	maxReplies = 4096
@@ -151,21 +152,39 @@ func (l *entryLog) write(b batch, state hardState, fromReserve bool) ([]wal.Loca
 	return locations[first:], nil
 }
 
+// wantedByMembers returns the index after which every member should keep the log for the others. A member that is down gets only
+// the slack. One that follows gets more: had it to copy the table from the next leader, that one might commit nothing meanwhile.
+func (m *Member) wantedByMembers() uint64 {
+	wanted, slack := m.log.durable, m.log.keeping(m.cfg.Slack)
+	for p := range m.others() {
+		match := m.progress(p).Match
+		if follows := m.age()-p.wroteAt <= promiseTTL && match >= m.log.base.index; !follows {
+			match = max(match, slack)
+		}
+		wanted = min(wanted, match)
+	}
+	return wanted
+}
+
+// keeping returns the oldest index that is followed by at most so many bytes of log.
+func (l *entryLog) keeping(bytes int64) uint64 {
+	from := l.base.index
+	return from + uint64(sort.Search(int(l.last().index-from), func(i int) bool { return l.bytesSince(from+uint64(i)) <= bytes }))
+}
+
 // trim drops the entries that the machine, the table and the other members can all do without.
 func (m *Member) trim() {
 	w, l := &m.writer, m.log
 	if m.leading() {
-		w.wanted = m.slowestMatch()
+		w.wanted = m.wantedByMembers()
 	}
 	if w.trimming || w.retain == 0 || l.durable == 0 || m.node == nil {
 		return
 	}
 	// Raft's own applied index can trail the table's, and Raft still reads the entries after it.
 	limit := min(w.retain-1, m.applier.flushed, w.saved.commit, m.node.BasicStatus().Applied, l.durable-1, m.oldestSnapshot())
-	through := max(l.base.index, min(limit, w.wanted))
-	for through < limit && l.bytesSince(through) > m.cfg.Slack {
-		through++
-	}
+	mostSlack := max(m.cfg.Slack, slackSegments*m.cfg.SegmentSize)
+	through := max(l.base.index, min(limit, max(w.wanted, l.keeping(mostSlack))))
 	if through == l.base.index {
 		return
 	}
