@@ -25,12 +25,16 @@ The term is 35 s and the wait 40 s, so that recovery stays within a minute. Two 
 - A majority of the members that has no leader renews terms. That covers members that are cut apart, or one lost and one restarted. They tell any leader that was there all along.
 - A process that holds its predecessor's folder lock or mesh port, in the same boot, has shown that the predecessor has ended.
 
+A third came from a tester. Nodes that were moved in turn left processes with running terms, so the third's death stopped acknowledgements: see [that bug](bug-rolling-moves-stall.md).
+
 One rule then replaced three guesses by address: when a pair has ended, when a paired name may move, and when automatic replacement must hold back. Two waits that needed an operator now end by themselves.
 
 ## What it costs
 
 - With a majority of the members down or out of reach, lookups stop after 35 s. They had no limit.
 - After a whole group or pair is rebooted or moved at once, acknowledgements wait 40 s. Lookups do not. The same goes for a restore whose nodes have moved.
+- So they do if a group's three machines are rebooted or lost in turn within 40 s, for what is left of that time.
+- A member with an empty folder [renews no term](bug-empty-member-ends-terms.md).
 - After all leases have run out, a new leader waits up to 2.75 s for a node that is down before any answers.
 
 ## What is left

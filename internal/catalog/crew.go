@@ -19,10 +19,10 @@ import (
 // termWait is when a term and the last peer lease given in it have surely run out, on a clock that runs up to a tenth faster.
 const termWait = (replication.Term + replication.PeerLease) * 11 / 10
 
-// A hand is a node's process, and any that has since been started on the same footing.
+// A hand is a node's process, and any that has since been started on the same footing and at the same address.
 type hand struct {
-	Name    string
-	Footing replication.Footing
+	Name, Mesh string
+	Footing    replication.Footing
 }
 
 // crew is the hands that may have a term, and the names of the witnesses. It is a record, which replaces both, and the row that keeps them.
@@ -34,17 +34,20 @@ type crew struct {
 var crewKey = []byte{table.CatalogSpace, 'c'}
 
 func (c crew) append(dst []byte) []byte {
-	dst = codec.AppendList(dst, c.Hands, func(h hand, dst []byte) []byte { return h.Footing.Append(codec.AppendBytes(dst, h.Name)) })
+	dst = codec.AppendList(dst, c.Hands, func(h hand, dst []byte) []byte {
+		return h.Footing.Append(codec.AppendBytes(codec.AppendBytes(dst, h.Name), h.Mesh))
+	})
 	return appendNames(dst, c.Witnesses)
 }
 
 func readCrew(r *codec.Reader) crew {
-	return crew{codec.List(r, func(r *codec.Reader) hand { return hand{r.Text(), replication.ReadFooting(r)} }), codec.List(r, (*codec.Reader).Text)}
+	hands := codec.List(r, func(r *codec.Reader) hand { return hand{r.Text(), r.Text(), replication.ReadFooting(r)} })
+	return crew{hands, codec.List(r, (*codec.Reader).Text)}
 }
 
 // A term is what a leader knows of a hand.
 type term struct {
-	footing replication.Footing
+	hand
 	// listedAt is the position of the first crew that has the hand, or 0 until that is proposed.
 	listedAt index.Position
 	until    time.Duration
@@ -65,17 +68,19 @@ type crewing struct {
 func (l *leader) inheritTerms() {
 	l.terms = map[string][]*term{}
 	for _, h := range l.crew.Hands {
-		l.terms[h.Name] = append(l.terms[h.Name], &term{footing: h.Footing, listedAt: l.committed, until: l.since + termWait})
+		l.terms[h.Name] = append(l.terms[h.Name], &term{hand: h, listedAt: l.committed, until: l.since + termWait})
 	}
 	for _, name := range l.crew.Witnesses {
 		l.witnesses[name] = &session{heardAt: l.since - silentAfter}
 	}
 }
 
+func (s *session) hand() hand { return hand{s.Node.Name, s.Node.Mesh, s.Footing} }
+
 // termOf returns the term of s's own hand, or nil.
 func (l *leader) termOf(s *session) *term {
 	terms := l.terms[s.Node.Name]
-	if i := slices.IndexFunc(terms, func(t *term) bool { return t.footing == s.Footing }); i >= 0 {
+	if i := slices.IndexFunc(terms, func(t *term) bool { return t.hand == s.hand() }); i >= 0 {
 		return terms[i]
 	}
 	return nil
@@ -84,10 +89,10 @@ func (l *leader) termOf(s *session) *term {
 // noteHand takes a report.
 func (l *leader) noteHand(s *session) {
 	if l.termOf(s) == nil && l.up(s) {
-		l.terms[s.Node.Name], l.crewChanged = append(l.terms[s.Node.Name], &term{footing: s.Footing}), true
+		l.terms[s.Node.Name], l.crewChanged = append(l.terms[s.Node.Name], &term{hand: s.hand()}), true
 	}
 	for _, t := range l.terms[s.Node.Name] {
-		if t.footing.Shares(s.Footing) {
+		if t.Footing.Shares(s.Footing) {
 			t.latest = s
 		}
 		if t.renewedFor == s.Incarnation && s.LeaseRequest == replication.RequestRelease {
@@ -124,7 +129,7 @@ func (l *leader) hasTerm(s *session) bool {
 func (l *leader) proposeCrew() {
 	for name, terms := range l.terms {
 		kept := slices.DeleteFunc(terms, func(t *term) bool {
-			return l.env.Now() >= t.until && (!l.up(t.latest) || t.latest.Footing != t.footing)
+			return l.env.Now() >= t.until && (!l.up(t.latest) || t.latest.hand() != t.hand)
 		})
 		l.terms[name], l.crewChanged = kept, l.crewChanged || len(kept) < len(terms)
 		if len(kept) == 0 {
@@ -137,7 +142,7 @@ func (l *leader) proposeCrew() {
 	}
 	for _, name := range slices.Sorted(maps.Keys(l.terms)) {
 		for _, t := range l.terms[name] {
-			next.Hands = append(next.Hands, hand{name, t.footing})
+			next.Hands = append(next.Hands, t.hand)
 		}
 	}
 	at, ok := l.propose(next.append(recordOf(kindCrew)))
@@ -156,7 +161,17 @@ func (l *leader) proposeCrew() {
 
 // accounted reports whether each hand of a name is past its term, or is spoken for by a session that passes a test.
 func (l *leader) accounted(name string, passes func(*session) bool) bool {
-	return !slices.ContainsFunc(l.terms[name], func(t *term) bool { return l.env.Now() < t.until && !passes(t.latest) })
+	return !slices.ContainsFunc(l.terms[name], func(t *term) bool { return l.atLarge(t, passes) })
+}
+
+func (l *leader) atLarge(t *term, passes func(*session) bool) bool {
+	return l.env.Now() < t.until && !passes(t.latest)
+}
+
+// seatKnowsRound reports whether the round can count on each hand that may speak for a node of the published map. One at another
+// address cannot: that map's peer leases leave it out, and the rounds that published the map ended those of earlier ones.
+func (l *leader) seatKnowsRound(n index.Node) bool {
+	return !slices.ContainsFunc(l.terms[n.Name], func(t *term) bool { return t.Mesh == n.Mesh && l.atLarge(t, l.counts) })
 }
 
 // stranded returns a node that may be answering with its peers, unaware of the round, or "". Before the first
@@ -171,7 +186,7 @@ func (l *leader) stranded() string {
 		return ""
 	}
 	for _, g := range l.publishedMap.Groups {
-		if !slices.ContainsFunc(g.Nodes, func(n index.Node) bool { return l.accounted(n.Name, l.counts) }) && l.publishedMap.Owns(g.ID) {
+		if !slices.ContainsFunc(g.Nodes, l.seatKnowsRound) && l.publishedMap.Owns(g.ID) {
 			return g.Nodes[0].Name
 		}
 	}

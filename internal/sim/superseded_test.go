@@ -117,6 +117,33 @@ func TestAGroupThatIsRestartedWaitsOnlyIfItsMachinesWere(t *testing.T) {
 	})
 }
 
+// The processes that the names moved away from may still be running, beside the third.
+func TestWithoutTheCatalogNodesThatMovedInTurnHoldUpNobody(t *testing.T) {
+	world.ForSeeds(t, 4, func(t *testing.T, w *world.World) {
+		c := quietCluster(t, w, 3, 0)
+		old := slices.Clone(c.nodes)
+		for n, p := range old[:2] {
+			if w.Chance(0.5) {
+				crash(p)
+			}
+			w.Split([]*world.Process{p}, c.members)
+			twin := c.startTwin(n, p.Disk.Image())
+			c.await("the move", func() bool { return ready(twin) == nil && c.status.Map.Groups[0].Nodes[n].Mesh == string(twin.Addr) })
+			c.publishChanges()
+			w.Run(pastLease)
+		}
+		w.Split(old, append(slices.Clone(c.members), c.twins...))
+		began := w.Now()
+		c.replaceLeaderSometimes()
+		c.publishChanges()
+		if took := w.Now() - began; took > 15*time.Second {
+			t.Fatalf("with one node cut off, acknowledgements took %v", took)
+		}
+		w.Run(time.Second)
+		c.expectRefusing(old[2])
+	})
+}
+
 func TestNoNodeAnswersWhileAnotherContradictsTheCatalog(t *testing.T) {
 	world.ForSeeds(t, 4, func(t *testing.T, w *world.World) {
 		c := readyCluster(t, w)

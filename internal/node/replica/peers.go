@@ -53,6 +53,11 @@ func (d *disk) members() []index.Node {
 	return d.note.Map.Group(d.note.Group).Nodes
 }
 
+// seats reports whether the node's group has a name at an address. The catalog does not wait for a process elsewhere.
+func (d *disk) seats(name, mesh string) bool {
+	return slices.ContainsFunc(d.members(), func(n index.Node) bool { return n.Name == name && n.Mesh == mesh })
+}
+
 func namesOf(nodes []index.Node) []string {
 	names := make([]string, len(nodes))
 	for i, n := range nodes {
@@ -116,7 +121,7 @@ func (r *Replica) onPeerRequest(from loop.Addr, m replication.PeerRequest) {
 	}
 	r.peers.grantedUntil = now + peerLeaseWait
 	r.send(from, loop.Control, replication.PeerGrant{
-		Request: m, Name: r.cfg.Node.Name, Prepared: r.prepared.position, Pair: r.peers.pair,
+		Request: m, Name: r.cfg.Node.Name, Mesh: r.cfg.Node.Mesh, Prepared: r.prepared.position, Pair: r.peers.pair,
 		Published: r.published, Target: r.target, TargetDigest: r.targetDigest,
 	})
 }
@@ -136,7 +141,7 @@ func (r *Replica) onPeerGrant(m replication.PeerGrant) {
 // when the first of them ends. It returns zeros if the node cannot answer by them.
 func (r *Replica) peerBound() (bound index.Position, until time.Duration) {
 	p, d := &r.peers, r.disk
-	if len(p.held) == 0 || !r.takesPart() {
+	if len(p.held) == 0 || !r.takesPart() || !d.seats(r.cfg.Node.Name, r.cfg.Node.Mesh) {
 		return 0, 0
 	}
 	needed := slices.DeleteFunc(namesOf(d.members()), func(name string) bool { return name == r.cfg.Node.Name })
@@ -147,7 +152,7 @@ func (r *Replica) peerBound() (bound index.Position, until time.Duration) {
 	bound, until = max(r.prepared.position, r.published), now+replication.PeerLease
 	for _, name := range needed {
 		grant := p.held[name]
-		if !r.agreesOn(grant.Request) {
+		if !r.agreesOn(grant.Request) || !d.seats(name, grant.Mesh) {
 			return 0, 0
 		}
 		bound, until = max(bound, grant.Prepared), min(until, grant.Request.Sent+replication.PeerLease)

@@ -15,7 +15,7 @@ func (sp *speaker) grant(prepared index.Position, pair replication.Pair) {
 		name = "c"
 	}
 	request, _ := last[replication.PeerRequest](sp)
-	sp.say(replication.PeerGrant{Request: request, Name: name, Prepared: prepared, Pair: pair})
+	sp.say(replication.PeerGrant{Request: request, Name: name, Mesh: name, Prepared: prepared, Pair: pair})
 }
 
 var unpaired = replication.Pair{}
@@ -43,7 +43,7 @@ func TestAPeerLeaseCountsFromItsRequest(t *testing.T) {
 	s := outageStage(t)
 	request, _ := last[replication.PeerRequest](s.b)
 	s.w.Run(replication.PeerLease / 2)
-	s.b.say(replication.PeerGrant{Request: request, Name: "b", Prepared: 2})
+	s.b.say(replication.PeerGrant{Request: request, Name: "b", Mesh: "b", Prepared: 2})
 	s.c.grant(2, unpaired)
 	s.expect(s.atOnce(stableKey), found)
 	s.w.Run(replication.PeerLease / 2)
@@ -55,7 +55,23 @@ func TestAGrantToAnotherIncarnationIsVoid(t *testing.T) {
 	s := outageStage(t)
 	request, _ := last[replication.PeerRequest](s.b)
 	request.Incarnation++
-	s.b.say(replication.PeerGrant{Request: request, Name: "b", Prepared: 2})
+	s.b.say(replication.PeerGrant{Request: request, Name: "b", Mesh: "b", Prepared: 2})
+	s.c.grant(2, unpaired)
+	s.expect(s.atOnce(stableKey), refused)
+}
+
+func TestAGrantFromAnotherAddressIsVoid(t *testing.T) {
+	s := outageStage(t)
+	request, _ := last[replication.PeerRequest](s.b)
+	s.b.say(replication.PeerGrant{Request: request, Name: "b", Mesh: "elsewhere", Prepared: 2})
+	s.c.grant(2, unpaired)
+	s.expect(s.atOnce(stableKey), refused)
+}
+
+func TestANodeAtAnotherAddressThanTheMapsUsesNoPeerLease(t *testing.T) {
+	s := outageStage(t)
+	s.node.Program().(*Replica).cfg.Node.Mesh = "elsewhere"
+	s.b.grant(2, unpaired)
 	s.c.grant(2, unpaired)
 	s.expect(s.atOnce(stableKey), refused)
 }

@@ -52,9 +52,10 @@ func readPeerRequest(r *codec.Reader) Message {
 
 // A PeerGrant says that nothing past Prepared is published on the word of the named node, until PeerLease after the request was sent.
 type PeerGrant struct {
-	Request  PeerRequest
-	Name     string
-	Prepared index.Position
+	Request PeerRequest
+	// Name and Mesh are those of the process that grants.
+	Name, Mesh string
+	Prepared   index.Position
 	// Pair is the one that the node is in, if any.
 	Pair Pair
 	// Published and Target are the furthest that any leader has told the node of.
@@ -63,14 +64,14 @@ type PeerGrant struct {
 }
 
 func (m PeerGrant) append(dst []byte) []byte {
-	dst = codec.AppendBytes(m.Request.appendFields(append(dst, kindPeerGrant)), m.Name)
+	dst = codec.AppendBytes(codec.AppendBytes(m.Request.appendFields(append(dst, kindPeerGrant)), m.Name), m.Mesh)
 	dst = codec.AppendUint(m.Pair.append(codec.AppendUint(dst, m.Prepared)), m.Published)
 	return codec.AppendUint(codec.AppendUint(dst, m.Target), m.TargetDigest)
 }
 
 func readPeerGrant(r *codec.Reader) Message {
 	return PeerGrant{
-		readPeerRequest(r).(PeerRequest), r.Text(), codec.Uint[index.Position](r), readPair(r),
+		readPeerRequest(r).(PeerRequest), r.Text(), r.Text(), codec.Uint[index.Position](r), readPair(r),
 		codec.Uint[index.Position](r), codec.Uint[index.Position](r), codec.Uint[Digest](r),
 	}
 }

@@ -50,7 +50,7 @@ var (
 		FrontList{1, []index.Node{someNode}, []string{"http://a"}},
 		ReadyProbe{1, true, 2},
 		PeerRequest{1, 2, -3, []string{"a", "b"}},
-		PeerGrant{PeerRequest{1, 2, 3, []string{"a"}}, "a", 3, Pair{6, "b"}, 2, 4, 5},
+		PeerGrant{PeerRequest{1, 2, 3, []string{"a"}}, "a", "a:1", 3, Pair{6, "b"}, 2, 4, 5},
 	}
 )
 
