@@ -195,7 +195,9 @@ func (a *Advance) apply(x *tx) *Refusal {
 		}
 	}
 	if a.AtHead && ch.Unfollowed == "" {
-		ch.CatchUp.Behind = false
+		if u := &ch.CatchUp; u.Behind {
+			u.Behind, u.Narrowed, u.At = false, false, x.at
+		}
 		for _, id := range x.spokenFor(a.Publisher) {
 			if p := x.provider(id); p.Gaps.Open > 0 && p.Publisher == a.Publisher { // it has forked since it superseded something
 				x.forgetGaps(x.editProvider(id))

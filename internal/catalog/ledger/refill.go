@@ -191,6 +191,7 @@ func (x *tx) skipDebts(publisher peer.ID) *Refusal {
 
 // skipAllDebts is the operator's order to show what is back of every provider that is not denied.
 func (x *tx) skipAllDebts() {
+	x.acceptCatchUps()
 	x.scan(key(providerSpace), "", func(id string, _ []byte) bool {
 		if x.provider(peer.ID(id)).Refill.pending() && x.policy(peer.ID(id)).Standing != Denied {
 			x.giveUp(peer.ID(id))

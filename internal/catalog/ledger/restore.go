@@ -20,6 +20,8 @@ const restoredAt index.Position = 1
 type catchUp struct {
 	// Behind is set until the chain has reached a head that it follows.
 	Behind bool
+	// At is when it did.
+	At index.Position
 	// Expected is an advertisement that the chain is known to have gone past, until it has again.
 	Expected cid.Cid
 	// Narrowed means that the policy for one of its providers has become stricter since the backup.
@@ -30,6 +32,7 @@ type catchUp struct {
 
 func (u *catchUp) code(c *coder) {
 	c.flag(&u.Behind)
+	number(c, &u.At)
 	c.cid(&u.Expected)
 	c.flag(&u.Narrowed)
 	text(c, &u.Doubt)
@@ -118,6 +121,16 @@ func (x *tx) noteNarrowed(id peer.ID, old, now *Policy) {
 			x.editChain(publisher).CatchUp.Narrowed = true
 		}
 	}
+}
+
+// acceptCatchUps is for the operator's order to open all the same. The next restore then starts without doubts.
+func (x *tx) acceptCatchUps() {
+	x.scan(key(chainSpace), "", func(id string, _ []byte) bool {
+		if u := x.chain(peer.ID(id)).CatchUp; u.Doubt != "" || u.Expected.Defined() {
+			x.editChain(peer.ID(id)).CatchUp = catchUp{Behind: u.Behind, At: u.At}
+		}
+		return true
+	})
 }
 
 // noteCatchingUp notes an op whose outcome may differ from the one that it had after the backup.

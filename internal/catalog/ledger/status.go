@@ -254,7 +254,7 @@ func (s *state) providerStatus(id peer.ID, published index.Position) *ProviderSt
 	}
 	r := &p.Refill
 	status.Refilling, status.Restored, status.Owed = r.pending() || r.WholeAt > published, r.Restored, r.Owed
-	status.Behind = r.Restored && (s.behind(p.Publisher) || ch.Drained > published)
+	status.Behind = ch.CatchUp.Behind && s.behind(p.Publisher) || ch.CatchUp.At > published
 	if status.Refilling {
 		status.LastAd, status.LastAdTime, status.Lag = cid.Undef, time.Time{}, status.Lag+r.Owed
 		status.Problem = cmp.Or(s.refillProblem(id), status.Problem)

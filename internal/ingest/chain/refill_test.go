@@ -392,3 +392,20 @@ func TestAChainThatIsReadAnewEndsWithTheListThatIsInForce(t *testing.T) {
 		})
 	}
 }
+
+func TestADoubtThatWasAcceptedDoesNotHoldUpTheNextReindex(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	w.skipMissing(p.id)
+	p.add("a", "m", 1)
+	p.sync()
+	w.Reindex()
+	p.add("b", "m", 2)
+	w.failing[w.link([]int{2})] = fetch.ErrMissing
+	p.sync()
+	wantText(t, w.shortfalls(), "is now skipped")
+	w.order(ledger.Order{Verb: ledger.Skip})
+	w.Reindex()
+	p.sync()
+	w.wantWhole()
+}
