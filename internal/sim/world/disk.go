@@ -55,13 +55,16 @@ func (d *Disk) mount() vfs.FS {
 		if op.Kind == errorfs.OpLock && path.Base(op.Path) == "LOCK" && path.Base(path.Dir(op.Path)) != "store" { // a node's store has such a lock too
 			d.pebble.Store(path.Join("/", path.Dir(op.Path)), true)
 		}
+		if d.isPebble(op.Path) { // its goroutines do not take turns with the simulation
+			return nil
+		}
 		if d.Unreadable != "" && path.Ext(op.Path) == d.Unreadable && (op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt) {
 			return syscall.EIO
 		}
 		if d.Cramped != "" && path.Ext(op.Path) == d.Cramped && op.Kind == errorfs.OpFileWrite {
 			return syscall.ENOSPC
 		}
-		if op.Kind.ReadOrWrite() == errorfs.OpIsRead || op.Kind == errorfs.OpFileClose || d.isPebble(op.Path) || !d.mounted {
+		if op.Kind.ReadOrWrite() == errorfs.OpIsRead || op.Kind == errorfs.OpFileClose || !d.mounted {
 			return nil
 		}
 		d.fuse--
