@@ -98,15 +98,18 @@ func TestTheFirstInterruptEndsAWaitForInput(t *testing.T) {
 	for _, args := range [][]string{x.argv(dir, "--context site -", ""), {"find", "--index", x.url}} {
 		run, _ := startReading(t, exampleCID, args...)
 		check(run.Process.Signal(os.Interrupt))
-		ended := make(chan error, 1)
-		go func() { ended <- run.Wait() }()
+		ended := make(chan int, 1)
+		go func() {
+			_ = run.Wait() // its code is checked below
+			ended <- run.ProcessState.ExitCode()
+		}()
 		localtest.Eventually(t, func() error {
 			if len(ended) == 0 {
 				return fmt.Errorf("%s still waits", args[0])
 			}
 			return nil
 		})
-		if code := run.ProcessState.ExitCode(); code != 2 {
+		if code := <-ended; code != 2 {
 			t.Errorf("%s ended with %d", args[0], code)
 		}
 	}
