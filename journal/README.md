@@ -87,6 +87,8 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [ingest-cpu](ingest-cpu.md) | Ingestion's CPU went to waking threads for messages. With fewer and cheaper ones the stream takes 0.48 cores, not 0.64. A replay took 89 s, and misses 75. | |
 | [silence](silence.md) | Silence hides and deletes nothing by default, where it did after 7 and 14 days. A chain moves to a worker that can fetch it. | |
 | [addresses](addresses.md) | Only a publisher's first address, or one that its key vouches for, can call a block missing or replace a chain. A move with a new chain cannot be told from a replay. | |
+| [refilling](refilling.md) | A reset or a reindex keeps every decision and fetches only entries, and the provider returns all at once. One missing block hides it until the operator gives that up. | |
+| [gaps](gaps.md) | Nodes keep a removed context until the chain has made up for a superseded advertisement. A later addition can show before that removal. | |
 | [reading-lists](reading-lists.md) | A list or a CAR file is read whole, or refused with its cause. `--replace` takes four advertisements, and leaves no gap. | |
 
 ## Catalog
@@ -193,6 +195,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | Entry | Bug |
 |---|---|
 | [addresses-end-search](bug-addresses-end-search.md) | Some addresses kept Helia or Kubo from a provider that had the content. |
+| [allow-rereads-everything](bug-allow-rereads-everything.md) | Widening the policy for one provider read a whole chain anew. |
 | [announce-sets-status](bug-announce-sets-status.md) | A stranger's announce changed the status of another's advertisement. |
 | [another-index](bug-another-index.md) | Readers took answers from another index. |
 | [backup-drops-error](bug-backup-drops-error.md) | A backup could take a refusal for its last page. |
@@ -201,14 +204,17 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [busy-reader-downs-haproxy](bug-busy-reader-downs-haproxy.md) | One busy reader made the supplied HAProxy refuse everyone. |
 | [car-ends](bug-car-ends.md) | `publish` took a part of a CAR stream for the whole. |
 | [change-counts-the-dead](bug-change-counts-the-dead.md) | A change of members could leave no working majority. |
+| [class-hides-protocol](bug-class-hides-protocol.md) | A default answer could lack a protocol that only an old context had. |
 | [client-forgets-members](bug-client-forgets-members.md) | Workers never learnt of new members. |
 | [clients-stay-on-dead-fronts](bug-clients-stay-on-dead-fronts.md) | Clients spent all their tries on dead fronts, again and again. |
+| [crowding-counts-removed](bug-crowding-counts-removed.md) | The crowding quota counted removed entries, and stopped honest providers. |
 | [dead-group-storms-nginx](bug-dead-group-storms-nginx.md) | Behind the supplied nginx, one dead group slows the lookups of the others. |
 | [deaf-leader](bug-deaf-leader.md) | A leader that could not hear put off the election for up to 2 s. |
 | [denylist-wrong-content](bug-denylist-wrong-content.md) | Denylists took down the wrong content. |
 | [diluted-sample](bug-diluted-sample.md) | A run of repeats was judged new by a sample that read nothing. |
 | [drain-ends-pair](bug-drain-ends-pair.md) | A drain ended its group's pair. |
 | [dropped-rows](bug-dropped-rows.md) | Lists lost rows without a word. |
+| [empty-override](bug-empty-override.md) | An `Override` without providers did not hide the provider's extended providers. |
 | [empty-spare-counted](bug-empty-spare-counted.md) | An empty spare counted as a complete node. |
 | [endless-peer-leases](bug-endless-peer-leases.md) | A pair or group that was cut off answered from the past without end. |
 | [extended-metadata](bug-extended-metadata.md) | An extended provider without metadata was not read as the IPNI specification says. |
@@ -217,6 +223,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [firewall-silence](bug-firewall-silence.md) | The workers' own firewall got healthy providers hidden and deleted. |
 | [foreign-blocks](bug-foreign-blocks.md) | Blocks of another node's file passed their checksums, and read as absence. |
 | [foreign-member](bug-foreign-member.md) | A member of another catalog could be added, win an election and overwrite the others' tables. |
+| [fork-in-short-outage](bug-fork-in-short-outage.md) | A short outage of home let another address replace the chain. |
 | [front-ready-while-useless](bug-front-ready-while-useless.md) | A front stayed ready with old keys, an old map, or no way to any node. |
 | [full-disk-hides-acknowledged](bug-full-disk-hides-acknowledged.md) | Nodes that could not flush acknowledged what they never stored, and lookups failed. |
 | [full-group-has-no-cure](bug-full-group-has-no-cure.md) | A group with full disks could not log the very orders that would relieve it. |
@@ -227,7 +234,10 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [helia-hides-errors](bug-helia-hides-errors.md) | Through Helia, a failed lookup looked like content that nobody has. |
 | [history-lacks-forget](bug-history-lacks-forget.md) | The history lacked `front forget`. |
 | [http2-header-limits](bug-http2-header-limits.md) | HTTP/2 did not keep the stated limits on a request's header and time. |
+| [huge-chain-rows](bug-huge-chain-rows.md) | A publisher could store megabytes with its chain, and the sweep then ended every member. |
 | [hung-disk-stays-ready](bug-hung-disk-stays-ready.md) | A node whose disk hung stayed ready, and status did not name it. |
+| [import-reads-out-of-order](bug-import-reads-out-of-order.md) | An import read a provider's publishers out of order. |
+| [import-ready-too-soon](bug-import-ready-too-soon.md) | An import said that it was ready although content was missing. |
 | [inlined-entries](bug-inlined-entries.md) | Content hashes that were inlined in a link reached the catalog in the clear. |
 | [interrupted-restore](bug-interrupted-restore.md) | An interrupted restore ended in an empty index that was open. |
 | [ipni-readers](bug-ipni-readers.md) | Readers listed an extended provider without addresses, and lost a protocol behind a bare HTTP one. |
@@ -241,13 +251,16 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [long-ids](bug-long-ids.md) | A long CID, peer ID or address from outside took a worker's cores or memory, or stopped a chain unseen. |
 | [member-cannot-find-members](bug-member-cannot-find-members.md) | A member whose disk knew other members than its list never joined. |
 | [member-cannot-start-full](bug-member-cannot-start-full.md) | A member could not start on a full disk. |
+| [mirror-repeats-forgotten](bug-mirror-repeats-forgotten.md) | A mirror applied an old removal that the ledger had forgotten. |
 | [missing-log-file](bug-missing-log-file.md) | A missing log file stopped all trimming. |
 | [old-epoch-accepts-rollback](bug-old-epoch-accepts-rollback.md) | After 16 leaders, every node accepted a catalog that was rolled back. |
 | [one-key-estimate](bug-one-key-estimate.md) | A node that had begun to copy said that the index had one key. |
+| [open-proves-nothing](bug-open-proves-nothing.md) | `catalog open` and `provider allow` succeeded after a reindex although content was not back. |
 | [opening-past-timeout](bug-opening-past-timeout.md) | Both clients went far past their timeout while they opened answers. |
 | [other-index-gets-chain](bug-other-index-gets-chain.md) | One index could get the chain that was meant for another. |
 | [outage-evicts-nodes](bug-outage-evicts-nodes.md) | The end of a long outage cost sound nodes their places. |
 | [outvoted-witnesses](bug-outvoted-witnesses.md) | Two rolled-back nodes outvoted four that contradicted the catalog. |
+| [passed-over-applied-later](bug-passed-over-applied-later.md) | What one chain had skipped was applied out of order, or ended another's walk. |
 | [passing-read-error](bug-passing-read-error.md) | A read error that passed made a group delete its only copies. |
 | [pin-at-shard-boundary](bug-pin-at-shard-boundary.md) | A short pin failed for the buckets that lie across two shards. |
 | [protocol-reverts](bug-protocol-reverts.md) | A run without `--protocol` could undo a context's last protocol. |
@@ -261,19 +274,31 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [repeated-allow](bug-repeated-allow.md) | A repeated `provider allow` succeeded before lookups showed it. |
 | [replace-leader-fails](bug-replace-leader-fails.md) | Replacing the leader often failed at once. |
 | [replace-withdraws](bug-replace-withdraws.md) | `publish --replace` withdrew content that was to stay. |
+| [rereading-decides-anew](bug-rereading-decides-anew.md) | A reset or a reindex decided a provider's history anew. |
 | [rerun-success](bug-rerun-success.md) | `publish` exited 0 although earlier content of its folder was not in force. |
+| [restarted-chain-repeats](bug-restarted-chain-repeats.md) | A restarted chain that repeated its old advertisements was acknowledged with no effect. |
 | [restore-lacks-log](bug-restore-lacks-log.md) | A restore without a reindex promised nodes a log that it did not have. |
 | [restore-undoes-orders](bug-restore-undoes-orders.md) | A restore undid orders from a second machine in silence. |
+| [rolling-moves-stall](bug-rolling-moves-stall.md) | One death stopped acknowledgements for 36 s after the node's peers had been moved. |
 | [scrub-never-wraps](bug-scrub-never-wraps.md) | Under steady ingestion the scrub never came back to older files. |
+| [second-denial-ends-wait](bug-second-denial-ends-wait.md) | A denial succeeded early if another followed it closely. |
 | [serve-gives-up](bug-serve-gives-up.md) | `publish --serve` ended by itself. |
 | [slow-link-hedges](bug-slow-link-hedges.md) | On a slow link, clients crowded out their own answer. |
+| [slow-stranger](bug-slow-stranger.md) | A stranger who replayed old heads slowly stalled chains. |
+| [sni-vouching](bug-sni-vouching.md) | A stranger's host passed for an address that the provider had listed. |
 | [stale-backup](bug-stale-backup.md) | A backup could lack confirmed orders, or be empty. |
+| [stale-stand-in](bug-stale-stand-in.md) | A copy of the last head could stand in for a publisher for good. |
 | [stall-alert-silent](bug-stall-alert-silent.md) | The alert for stalled acknowledgements stayed silent while the members could not write. |
+| [status-of-what-is-in-force](bug-status-of-what-is-in-force.md) | Some advertisements had a status that was not true of them. |
 | [stock-reader-partial](bug-stock-reader-partial.md) | IPNI's own private reader gave empty or partial answers without an error. |
 | [stranger-speaks](bug-stranger-speaks.md) | A stranger's address could reject or skip a provider's advertisements, or replace its chain. |
+| [superseding-opens-gap](bug-superseding-opens-gap.md) | Content that moved through a superseded context read as absent. |
+| [sweep-restarts-walk](bug-sweep-restarts-walk.md) | The sweep kept a provider's second publisher from finishing its walk. |
+| [trim-outruns-member](bug-trim-outruns-member.md) | The members trimmed entries that a running member still needed. |
 | [trimmed-wipes-store](bug-trimmed-wipes-store.md) | A node that was told that the log was trimmed deleted a store which nobody could replace. |
 | [unbounded-handlers](bug-unbounded-handlers.md) | One address could keep a worker busy outside its queue, and fill the log with refused announces. |
 | [unit-cannot-bind-443](bug-unit-cannot-bind-443.md) | The systemd unit could not run the manual's front. |
+| [unlisted-provider-returns](bug-unlisted-provider-returns.md) | An extended provider that was taken off a list returned when a forked chain was read anew. |
 | [unreadable-log-stops-start](bug-unreadable-log-stops-start.md) | A node or member whose log had one unreadable block never started again. |
 | [unsynced-folder](bug-unsynced-folder.md) | A power cut could take a whole new folder. |
 | [upkeep-passes-backup](bug-upkeep-passes-backup.md) | The leader's sweep moved the nodes past a backup. |
