@@ -39,7 +39,7 @@ One rule then replaced three guesses by address: when a pair has ended, when a p
 
 ## What is left
 
-- A restore knows only the processes in its backup. Nodes that joined later and run on stop within 35 s of the old catalog, but are not waited for. A reindex usually takes longer.
+- A restore waits for nodes that joined after its backup only if it [sees a sign of them](bug-restore-misses-latecomers.md). They stop within 35 s of the old catalog, and a reindex usually takes longer.
 - A majority of the old members that is left running keeps its nodes answering, as any live catalog would.
 - A copy of a running machine with its memory has the same boot.
 

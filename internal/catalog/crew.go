@@ -25,6 +25,10 @@ type hand struct {
 	Footing    replication.Footing
 }
 
+// latecomer names the hand that stands, after a restore, for any process that joined the old cluster after the backup.
+// Only time accounts for it. It is waited for once it has an address: that of a node which the backup lacks.
+const latecomer = ""
+
 // crew is the hands that may have a term, and the names of the witnesses. It is a record, which replaces both, and the row that keeps them.
 type crew struct {
 	Hands     []hand
@@ -89,6 +93,7 @@ func (l *leader) termOf(s *session) *term {
 // noteHand takes a report.
 func (l *leader) noteHand(s *session) {
 	if l.termOf(s) == nil && l.up(s) {
+		l.suspectLatecomers(s)
 		l.terms[s.Node.Name], l.crewChanged = append(l.terms[s.Node.Name], &term{hand: s.hand()}), true
 	}
 	for _, t := range l.terms[s.Node.Name] {
@@ -99,6 +104,23 @@ func (l *leader) noteHand(s *session) {
 			t.until = min(t.until, s.heardAt+leaseWait)
 		}
 	}
+}
+
+// suspectLatecomers takes a process that the backup lacks for a sign that the old cluster had such others.
+func (l *leader) suspectLatecomers(s *session) {
+	if !slices.ContainsFunc(l.terms[s.Node.Name], func(t *term) bool { return t.Footing.Shares(s.Footing) }) {
+		for _, t := range l.terms[latecomer] {
+			t.Mesh = s.Node.Mesh
+		}
+	}
+}
+
+func (l *leader) awaitsLatecomers() bool {
+	return slices.ContainsFunc(l.terms[latecomer], func(t *term) bool { return t.Mesh != "" && l.env.Now() < t.until })
+}
+
+func describeLatecomers() string {
+	return fmt.Sprintf("waiting up to %v for nodes that joined after the backup, which may still be answering", termWait.Round(time.Second))
 }
 
 // renewTerm reports whether the reply to s renews its term, which every later leader must know of.
@@ -179,7 +201,7 @@ func (l *leader) seatKnowsRound(n index.Node) bool {
 func (l *leader) stranded() string {
 	if l.publishedMap == nil {
 		for _, name := range slices.Sorted(maps.Keys(l.terms)) {
-			if !l.accounted(name, l.up) {
+			if name != latecomer && !l.accounted(name, l.up) {
 				return name
 			}
 		}

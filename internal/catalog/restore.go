@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
@@ -36,11 +37,12 @@ func Refound(t table.Writer, newest table.Reader) error {
 	old, stateErr := readState(t)
 	err = cmp.Or(err, stateErr)
 	lastMap, hadMap := newest.Get(mapKey)
-	lastCrew, hadCrew := t.Get(crewKey)
+	oldCrew, crewErr := crewToOutlast(t, newest)
+	err = cmp.Or(err, crewErr)
 	space := []byte{table.CatalogSpace}
 	t.DeleteRange(space, table.PrefixEnd(space))
-	if hadCrew {
-		t.Set(crewKey, lastCrew) // the old nodes may still be answering
+	if len(oldCrew.Hands) > 0 {
+		t.Set(crewKey, oldCrew.append(nil))
 	}
 	if hadMap {
 		t.Set(mapKey, lastMap) // only for its keys, which readers have pinned
@@ -51,6 +53,26 @@ func Refound(t table.Writer, newest table.Reader) error {
 	v.refound(t)
 	t.Set(stateKey, (&state{founding: founding{Sealing: control.Sealing{Format: old.Sealing.Format}}, Closed: true}).encode())
 	return err
+}
+
+// crewToOutlast returns the old cluster's processes that may still be answering: those in a backup and, if
+// it lists any, a latecomer. The newest map may show already that there are such.
+func crewToOutlast(backup, newest table.Reader) (old crew, err error) {
+	var shards *index.Map
+	err = cmp.Or(loadRow(backup, crewKey, &old, readCrew), loadRow(newest, mapKey, &shards, index.ReadMap))
+	if err != nil || len(old.Hands) == 0 || shards == nil {
+		return old, err
+	}
+	late := hand{Name: latecomer}
+	for _, g := range shards.Groups {
+		for _, n := range g.Nodes {
+			if !slices.ContainsFunc(old.Hands, func(h hand) bool { return h.Name == n.Name && h.Mesh == n.Mesh }) {
+				late.Mesh = n.Mesh
+			}
+		}
+	}
+	old.Hands = append(old.Hands, late)
+	return old, nil
 }
 
 // Resume makes a restored table go on with the nodes that it had. The log is gone, so they can follow

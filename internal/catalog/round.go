@@ -145,6 +145,9 @@ func (l *leader) obstacle() func() string {
 	if name := l.stranded(); name != "" {
 		return func() string { return describeStranded(name) }
 	}
+	if l.awaitsLatecomers() {
+		return describeLatecomers
+	}
 	for _, s := range l.sessions {
 		if !s.contradicted && s.Durable.Position > l.applied {
 			return func() string {

@@ -84,6 +84,33 @@ func TestWithoutTheCatalogARestoreWaitsOutTheOldNodes(t *testing.T) {
 	})
 }
 
+// The backup's own nodes are all there again, so only the new ones show that the cluster had grown.
+func TestWithoutTheCatalogARestoreWaitsOutNodesThatJoinedLater(t *testing.T) {
+	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
+		old := quietCluster(t, w, 3, 0)
+		backup, first := old.backup(), slices.Clone(old.nodes)
+		for n := range 3 {
+			old.nodes = append(old.nodes, old.startTwin(3+n, world.Image{}))
+		}
+		w.Run(time.Second)
+		old.give(control.Order{AddGroups: 1})
+		old.await("the move", func() bool { return len(old.status.Map.Groups) == 2 && old.status.Map.Owns(2) })
+		w.Run(10 * time.Second)
+		late := old.nodes[3:]
+		crash(slices.Concat(old.members, old.workers, first, []*world.Process{old.operator})...)
+		old.shape.Spares = 3
+		c := refound(old, backup)
+		w.Split(late, c.servers())
+		w.Run(pastLease)
+		old.expectAnswering(late...)
+		c.awaitAcknowledged()
+		old.expectRefusing(late...)
+		c.closed, c.orders = false, []control.Order{{Open: true}}
+		c.awaitRecovery()
+		w.Run(time.Second)
+	})
+}
+
 func TestWithoutTheCatalogsLeaderLookupsOutlastATerm(t *testing.T) {
 	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
 		c := quietCluster(t, w, 3, 0)
