@@ -134,7 +134,7 @@ func (r *Replica) Ready() error {
 	case len(at.owned) == 0 && !r.inTouch(at.heardUntil):
 		return errors.New("this node is out of touch with the catalog, and reaches no node that is ready")
 	case len(at.owned) > 0 && now >= max(at.heardUntil, at.leasedUntil):
-		return errors.New("this node is out of touch with the catalog, and cannot answer without it: that needs every node of its group that was up when the catalog was last heard, none restarted since and none ahead of this one, and after 35 s a majority of the members too")
+		return errors.New("this node is out of touch with the catalog, and cannot answer without it: that needs every node of its group that was up when the catalog was last heard, none restarted since and none ahead of this one, and after 35 s a majority of the members with their data too")
 	case at.Map == nil:
 		return errors.New("this node has no shard map yet")
 	case !at.Held.Includes(at.owned):

@@ -1,0 +1,8 @@
+# Lookups stop 35 s after the leader is lost if a majority of the members runs only with an empty one
+
+Found by a model that did not write the code. It is a cost of [terms](terms.md), and is open.
+
+- **Showed:** `rollback/empty-member-ends-terms`. One of three members died, and another started with an empty folder. From 35 s on, every lookup was refused. None was wrong.
+- **Cause:** Only a member that holds this cluster's log says that it has no leader, and a term needs a majority that says so.
+- **Why it stays:** A restore begins by emptying the members, and may go on at other addresses. To a node, one old member and an emptied one look the same then as in this script. Were the empty one's word to count, the old nodes would answer from the past without end. The manual says that members count only with their data.
+- **Test:** the script, which is expected to show it.
