@@ -84,8 +84,19 @@ func (l *leader) nodeStatus(node index.Node, group index.GroupID) control.NodeSt
 		if status.Trouble == "" && s.slowDisk {
 			status.Trouble = l.describeSlow(s)
 		}
+		if status.Trouble == "" && status.Up && l.relocating(s) {
+			status.Trouble = "its new address is not published yet"
+		}
 	}
 	return status
+}
+
+// relocating reports whether the published map has s's name at another address. Until that ends, its group cannot spare another node.
+func (l *leader) relocating(s *session) bool {
+	published := l.mapAt(l.state.Published)
+	return published != nil && slices.ContainsFunc(published.Group(published.GroupOf(s.Node.Name)).Nodes, func(n index.Node) bool {
+		return n.Name == s.Node.Name && n.Mesh != s.Node.Mesh
+	})
 }
 
 func (s *session) trouble() string {
