@@ -50,7 +50,8 @@ func (l *leader) witnessesHeard() bool {
 
 func (l *leader) describeDispute() string {
 	return fmt.Sprintf("%d of the nodes, such as %q, hold changes that the catalog lacks, so no node answers. If members were rolled back or restored, "+
-		"acknowledged changes are lost: keep those nodes' folders, and put back a member's newer disk or run `hushdex catalog restore --reindex`. "+
+		"acknowledged changes are lost: keep those nodes' folders, and either stop all members, empty their folders and put back a member's newer disk, "+
+		"or run `hushdex catalog restore --reindex`. "+
 		"Only if it is a node's folder that is wrong, start that node with an empty one or run `hushdex group replace NODE`",
 		len(l.witnesses), slices.Min(slices.Collect(maps.Keys(l.witnesses))))
 }

@@ -1,0 +1,62 @@
+#!/usr/bin/env python3
+"""After all members were rolled back, the cure that status names must work (O17, O19).
+
+The script empties the other members only if status says so. Otherwise, or with MIX=1, the newer disk joins
+the two rolled-back members, although their logs have parted. By MODE:
+  long   the newer log is the longer (the default): it may lead, and status then says to empty that very member's folder;
+  short  the newer log is the shorter: the other history's records are appended to it, and the cluster stays down;
+  terms  both histories have had elections: the two other members panic in turn ("need non-empty snapshot").
+CONTROL=1 stops and empties the two rolled-back members in any case.
+"""
+
+import os
+import subprocess
+import time
+import hx
+
+hx.private_namespaces()
+MODE = os.environ.get("MODE", "long")
+
+
+def elections(c, count):
+    for _ in range(count * (MODE == "terms")):
+        leader = c.leader()
+        leader.kill(), leader.start()
+        time.sleep(3)
+
+
+def scenario(c):
+    c.plan().start()
+    new = hx.cids("new", 5)
+    c.must_publish("old", hx.cids("old", 50))
+    [m.stop() for m in c.members]
+    for m in c.members:
+        subprocess.run(["cp", "-a", m.dir, m.dir + ".old"], check=True)
+        m.start()
+    hx.wait("Healthy", c.healthy, 30)
+    elections(c, 3)
+    for i in range(8 * (MODE != "short")):
+        c.must_publish("x%d" % i, hx.cids("x%d" % i, 5))
+    c.must_publish("new", new)
+    time.sleep(2)
+    [m.stop() for m in c.members]
+    for m in c.members:
+        os.rename(m.dir, m.dir + ".new"), os.rename(m.dir + ".old", m.dir), m.start()
+    hx.wait("status to name the cure", lambda: "put back a member's newer disk" in " ".join(c.problems() or []), 30)
+    emptied = "stop all members, empty their folders" in " ".join(c.problems() or []) and not os.environ.get("MIX")
+    elections(c, 6)
+    for i in range(8 * (MODE != "long")):  # providers go on announcing
+        c.publish("y", hx.cids("y%d" % i, 5), provider="p%d" % i, timeout=1)
+    good = c.members[0]
+    for m in c.members if hx.CONTROL or emptied else [good]:
+        m.stop(), m.wipe()
+    os.rename(good.dir + ".new", good.dir)
+    [m.start() for m in c.members if not m.running()]
+    time.sleep(15)
+    acknowledged = c.publish("z", hx.cids("z", 5), timeout=10)
+    found, panics = c.count(new)[0], sum(m.logged("panic:") for m in c.members)
+    hx.say("the newer disk is at", good.mesh, "; status:", *(c.problems() or ["Healthy"])[:3])
+    return not acknowledged or found < 5, "%s: acknowledged %s, %d of 5 found, %d members panicked" % (MODE, acknowledged, found, panics)
+
+
+hx.main(scenario)
