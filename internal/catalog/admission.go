@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -42,6 +43,10 @@ type admission struct {
 	charges           []charge
 	awaiting          []heldStep
 	unpublished, held int
+	// fullGroup is a group that cannot log more data, or 0. Its nodes would have to spend their reserves on it, to reach the next map.
+	fullGroup index.GroupID
+	// diskRoom is how much may be unpublished for the sake of the smallest such reserve, or 0 for no limit.
+	diskRoom int
 }
 
 type source struct {
@@ -99,7 +104,7 @@ func (l *leader) onStep(from caller, body []byte) {
 		if len(s.held) == 0 {
 			l.turns = append(l.turns, s)
 		}
-		room := min(max(sharePerGroup*len(l.groups()), minUnpublished), maxUnpublished)
+		room := min(max(sharePerGroup*len(l.groups()), minUnpublished), cmp.Or(l.diskRoom, maxUnpublished))
 		if size == minCharge {
 			room += smallStepReserve
 		}
@@ -124,7 +129,8 @@ func (l *leader) admit() {
 	for passed := 0; passed < len(l.turns) && l.shards != nil && l.state.Rules > 0 && l.member.HasRoom(); {
 		s := l.turns[0]
 		l.turns = l.turns[1:]
-		if s.unpublished >= min(shareOfFree*(s.held[0].room-l.unpublished), sharePerGroup*len(l.shards.Groups)) {
+		noDisk := l.fullGroup != 0 && s.held[0].size > minCharge
+		if noDisk || s.unpublished >= min(shareOfFree*(s.held[0].room-l.unpublished), sharePerGroup*len(l.shards.Groups)) {
 			l.turns, passed = append(l.turns, s), passed+1
 			continue
 		}
@@ -145,6 +151,30 @@ func (l *leader) admit() {
 		l.charges = append(l.charges, charge{s, step.at, step.size, step.entries, step.receivedAt, l.env.Now()})
 		l.unpublished, s.unpublished = l.unpublished+step.size, s.unpublished+step.size
 		l.metrics.stepBytes.Add(float64(step.size))
+	}
+}
+
+func (l *leader) reviewDisks() {
+	l.fullGroup, l.diskRoom = 0, 0
+	for _, g := range l.groups() {
+		full, able := 0, 0
+		for _, node := range g.Nodes {
+			s := l.latest[node.Name]
+			if !l.up(s) {
+				continue
+			}
+			if s.Full {
+				full++
+			} else {
+				able++
+			}
+			if s.Backlog != 0 {
+				l.diskRoom = int(min(s.Backlog, uint64(cmp.Or(l.diskRoom, maxUnpublished))))
+			}
+		}
+		if full > 0 && able < g.Majority() && l.shards.Owns(g.ID) {
+			l.fullGroup = g.ID
+		}
 	}
 }
 
@@ -179,6 +209,7 @@ func (l *leader) discharge() {
 	}
 	l.env.Post(func() { // not from inside the log's own callback
 		if l.current() {
+			l.reviewDisks()
 			l.admit()
 		}
 	})
@@ -186,6 +217,7 @@ func (l *leader) discharge() {
 
 // expireSteps turns away every step of a source whose oldest has waited too long, since the rest build on it.
 func (l *leader) expireSteps() {
+	l.reviewDisks()
 	l.admit()
 	l.dropHeld(func(s *source) bool { return l.env.Now()-s.held[0].receivedAt >= control.MaxHold })
 }

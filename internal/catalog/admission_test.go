@@ -1,8 +1,11 @@
 package catalog
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/proto/control"
@@ -30,5 +33,38 @@ func TestOneSourceGetsMostOfTheRoomAndLeavesSomeForOthers(t *testing.T) {
 		if admitted("third", 1) == 0 {
 			t.Errorf("%d groups: two large sources left no room for a third", groups)
 		}
+	}
+}
+
+// A full node logs all that comes before a new map, from a reserve that must last for three of them.
+func TestNoBulkDataIsAdmittedWhileAGroupIsFull(t *testing.T) {
+	s := newStage(t)
+	_, l := s.leader()
+	admitted := func(source string, size int) bool {
+		s.w.Run(time.Second)
+		l.onStep(caller{role: auth.Ingest}, control.Step{Source: source, Command: make([]byte, size)}.Append(nil))
+		return len(l.sources[source].held) == 0
+	}
+	if s.nodes[0].report.Full = true; !admitted("a", 2*minCharge) {
+		t.Fatal("one full node stops ingestion")
+	}
+	if s.nodes[1].report.Full = true; admitted("b", 2*minCharge) || !admitted("c", 10) || !strings.Contains(l.stalled(), "are full") {
+		t.Fatalf("with two full nodes, %d bytes are held, and status says %q", l.held, l.stalled())
+	}
+	s.nodes[1].report.Full = false
+	s.within(time.Second, "the held step is admitted", func() bool { return l.held == 0 })
+}
+
+func TestNoMoreIsUnpublishedThanTheSmallestReserveTakes(t *testing.T) {
+	const stepSize, backlog = 1 << 20, 4 << 20
+	s := newStage(t)
+	s.nodes[0].report.Backlog, s.nodes[1].report.Backlog = backlog, 4*backlog
+	s.w.Run(time.Second)
+	_, l := s.leader()
+	for source := range 16 {
+		l.onStep(caller{role: auth.Ingest}, control.Step{Source: fmt.Sprint(source), Command: make([]byte, stepSize-64)}.Append(nil))
+	}
+	if l.unpublished < backlog || l.unpublished > backlog+stepSize {
+		t.Fatalf("%d bytes were admitted", l.unpublished)
 	}
 }

@@ -251,6 +251,9 @@ func (l *leader) stalled() string {
 			reasons = append(reasons, reason())
 		}
 	}
+	if l.fullGroup != 0 && len(reasons) == 0 {
+		return fmt.Sprintf("the disks of group %d are full: free space on them, add a group, or replace its nodes", l.fullGroup)
+	}
 	return strings.Join(reasons, "; also ")
 }
 

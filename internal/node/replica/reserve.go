@@ -44,6 +44,15 @@ func reserveSize(usage vfs.DiskUsage) uint64 { return min(usage.TotalBytes/reser
 // flushLimit returns how much may wait for a flush. On a small disk, the reserve must still be able to take that.
 func (s *reserving) flushLimit() int { return min(flushSize, cmp.Or(s.reserveBytes/2, flushSize)) }
 
+// backlogLimit returns how much may be unpublished if the reserve is less than whole, or 0.
+// Half of the reserve is for a flush, and the rest takes the backlog twice, with one step more.
+func (s *reserving) backlogLimit() uint64 {
+	if s.reserveBytes == maxReserve {
+		return 0
+	}
+	return uint64(s.reserveBytes / 8)
+}
+
 // remapping reports whether a shard map is known to await publication, or its slots to await their drop.
 func (d *disk) remapping() bool {
 	return d.note.Map != nil && d.newestMap > d.note.Map.Version || len(d.note.Surplus) > 0

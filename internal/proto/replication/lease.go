@@ -66,6 +66,10 @@ type Report struct {
 	// Crowding lists the providers that lookups have lately found past their share of a bucket.
 	Crowding []index.ProviderNumber
 	Vitals   Vitals
+	// Full is set while the node lives on its disk's reserve, which must last through the shard maps that relieve it.
+	Full bool
+	// Backlog is the most unpublished bytes that a small disk's reserve could take, or 0 if it could take any.
+	Backlog uint64
 }
 
 func (m Report) append(dst []byte) []byte { return m.appendFields(append(dst, kindReport)) }
@@ -80,7 +84,7 @@ func (m Report) appendFields(dst []byte) []byte {
 	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, m.Fronts), m.Digest), uint64(m.WriteTime))
 	dst = codec.AppendUint(codec.AppendUint(dst, m.Lookups), m.SlowLookups)
 	dst = m.Footing.Append(codec.AppendUint(codec.AppendBool(dst, m.Granting), m.LeftPairs))
-	return m.Vitals.append(codec.AppendUints(dst, m.Crowding))
+	return codec.AppendUint(codec.AppendBool(m.Vitals.append(codec.AppendUints(dst, m.Crowding)), m.Full), m.Backlog)
 }
 
 func readReport(r *codec.Reader) Message {
@@ -89,6 +93,7 @@ func readReport(r *codec.Reader) Message {
 		codec.Uint[LeaseRequest](r), time.Duration(r.Uint64()), ReadMark(r), codec.Uint[PrepareID](r), r.Bool(), r.Bool(),
 		r.Uint64(), r.Bool(), r.Bool(), r.Uint64(), r.Uint64(), r.Text(), codec.Uint[FrontsDigest](r), codec.Uint[Digest](r), time.Duration(r.Uint64()),
 		r.Uint64(), r.Uint64(), r.Bool(), codec.Uint[index.Position](r), ReadFooting(r), codec.List(r, codec.Uint[index.ProviderNumber]), readVitals(r),
+		r.Bool(), r.Uint64(),
 	}
 }
 
