@@ -114,7 +114,7 @@ var shortcuts = []shortcut{
 	wrongInOutage("answer in doubt without the catalog", "node/replica/readindex.go",
 		"reading.doubt = ErrUnavailable", "reading.at.doubted = nil", "OnlyLookupsInDoubt"),
 	wrongInOutage("publish behind a pair's back", "catalog/round.go", "if !l.pairHasTarget(p) {", "if false {", "APairIsNot"),
-	wrongInOutage("take a twin for a restart in place", "catalog/crew.go", "t.Footing.Shares(s.Footing)", "true", "APairIsOutlived"),
+	wrongInOutage("take a twin for a restart in place", "catalog/crew.go", "if t.Footing.Shares(s.Footing)", "if true", "APairIsOutlived"),
 	wrongInOutage("answer past the term", "node/replica/peers.go", " && r.env.Now() < r.peers.term.until", "", "APairIsOutlived"),
 	wrongInOutage("forget an earlier leader's terms", "catalog/crew.go", "until: l.since + termWait", "until: l.since", "AWholeGroupIsOutlived"),
 	wrongInOutage("pair with a node that has left", "node/replica/peers.go",
