@@ -211,7 +211,7 @@ func (x *tx) rewind(publisher peer.ID) {
 
 func (ch *Chain) restart() {
 	ch.Cursor, ch.Partial, ch.Ads, ch.Rewound = cid.Undef, Partial{}, 0, true
-	ch.Rejections, ch.CatchUp.Doubt, ch.Unfollowed, ch.Repeat = Rejections{}, "", "", Repeat{}
+	ch.Rejections, ch.CatchUp.Rejected, ch.Unfollowed, ch.Repeat = Rejections{}, "", "", Repeat{}
 }
 
 type markKind uint8

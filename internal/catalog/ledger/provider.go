@@ -216,11 +216,7 @@ func (x *tx) erase(id peer.ID) {
 		for _, publisher := range x.sources(id) {
 			x.delete(key(formerSpace, string(publisher), string(id)))
 		}
-		var succession []peer.ID
-		for _, l := range p.Furthest {
-			succession = append(succession, l.Publisher)
-		}
-		*x.editProvider(id) = provider{Clock: p.Clock, Succession: succession}
+		*x.editProvider(id) = provider{Clock: p.Clock, Succession: p.succession()}
 	}
 	for _, publisher := range x.everSpeakers(id) {
 		x.rewind(publisher)

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -60,7 +61,7 @@ func (s *state) chainShortfall(publisher peer.ID) *Shortfall {
 	case !s.passed(u.Expected, publisher):
 		f.Reason = fmt.Sprintf("its chain had reached %s, and has not again", u.Expected)
 	default:
-		f.Reason = u.Doubt
+		f.Reason = cmp.Or(u.Doubt, u.Rejected)
 		return f
 	}
 	if problem := ch.Problem(); f.Reason != "" && problem.State != "" {

@@ -28,6 +28,8 @@ type catchUp struct {
 	Narrowed bool
 	// Doubt says why catching up may have ended otherwise than it did before, or is empty.
 	Doubt string
+	// Rejected is such a doubt that judging the chain again settles.
+	Rejected string
 }
 
 func (u *catchUp) code(c *coder) {
@@ -36,6 +38,7 @@ func (u *catchUp) code(c *coder) {
 	c.cid(&u.Expected)
 	c.flag(&u.Narrowed)
 	text(c, &u.Doubt)
+	text(c, &u.Rejected)
 }
 
 func restoring(t table.Reader) *tx { return newTx(t, seal.Sealer{}, restoredAt, time.Time{}, nil) }
@@ -93,6 +96,11 @@ func (x *tx) keepChains(newer *state) {
 		}
 		ch := x.editChain(publisher)
 		ch.CatchUp.Behind = true
+		if !later.Forked.Equal(ch.Forked) && !later.Forked.IsZero() {
+			ch.CatchUp.Doubt = "its chain has forked since the backup, and its head does not lead to all that was applied"
+		} else if ch.known() && later.Epoch != ch.Epoch {
+			ch.CatchUp.Doubt = "its chain was read anew after the backup, which the restore undoes"
+		}
 		if len(later.Addrs) > 0 {
 			ch.Addrs = later.Addrs
 		}
@@ -126,7 +134,7 @@ func (x *tx) noteNarrowed(id peer.ID, old, now *Policy) {
 // acceptCatchUps is for the operator's order to open all the same. The next restore then starts without doubts.
 func (x *tx) acceptCatchUps() {
 	x.scan(key(chainSpace), "", func(id string, _ []byte) bool {
-		if u := x.chain(peer.ID(id)).CatchUp; u.Doubt != "" || u.Expected.Defined() {
+		if u := x.chain(peer.ID(id)).CatchUp; u.Doubt != "" || u.Rejected != "" || u.Expected.Defined() {
 			x.editChain(peer.ID(id)).CatchUp = catchUp{Behind: u.Behind, At: u.At}
 		}
 		return true
@@ -145,7 +153,7 @@ func (x *tx) noteCatchingUp(publisher peer.ID, op *Op, reason string) {
 	switch op.Action {
 	case Reject:
 		if u.Narrowed && x.policy(ad.Provider).Standing != Denied {
-			u.Doubt = "advertisement " + ad.CID.String() + " may have been applied before the policy changed, and is now rejected: " + reason
+			u.Rejected = "advertisement " + ad.CID.String() + " may have been applied before the policy changed, and is now rejected: " + reason
 		}
 	case SkipMissing:
 		u.Doubt = "advertisement " + ad.CID.String() + " may have been applied after the backup, and is now skipped as missing"

@@ -3,12 +3,28 @@ package ledger
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/libp2p/go-libp2p/core/peer"
 )
 
 // A provider's later publisher may remove what an earlier one added, or use its context IDs again. So chains that are read
 // from their start are read in the order in which they spoke: as the operator has named it, or else as it was before an erasure.
+
+const readAfter = "its chain is read after that of"
+
+// succession returns the order in which a provider's publishers have spoken. Those that have yet to be read again keep their places at the end.
+func (p *provider) succession() (order []peer.ID) {
+	for _, l := range p.Furthest {
+		order = append(order, l.Publisher)
+	}
+	for _, publisher := range p.Succession {
+		if !slices.Contains(order, publisher) {
+			order = append(order, publisher)
+		}
+	}
+	return order
+}
 
 // awaited returns why a publisher's chain must wait for an earlier one, or "".
 func (s *state) awaited(publisher peer.ID) string {
@@ -27,8 +43,8 @@ func (s *state) awaited(publisher peer.ID) string {
 			switch {
 			case slices.Contains(policy.Revoked, earlier) || s.policy(earlier).Standing == Denied || policy.Standing == Denied:
 			case other.Walked && !s.followed(earlier), other.Walked && other.Drained > 0 && !other.Rewound:
-			case named || other.Waiting == "": // which may be a mirror that is gone
-				return fmt.Sprintf("its chain is read after that of %s, an earlier publisher of %s, unless the operator revokes that one", earlier, id)
+			case named || other.Waiting == "" || strings.HasPrefix(other.Waiting, readAfter): // one that is stuck may be a mirror that is gone
+				return fmt.Sprintf("%s %s, an earlier publisher of %s, unless the operator revokes that one", readAfter, earlier, id)
 			}
 		}
 	}

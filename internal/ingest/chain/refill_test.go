@@ -324,6 +324,18 @@ func TestAnIndexIsOpenedOnlyWithWhatCameAfterTheBackup(t *testing.T) {
 		"a stale copy": {
 			func(p, _ *source) { p.remove("a"); p.sync() }, func(p, _ *source) { p.head = p.ads[p.head].previous }, "its chain had reached",
 		},
+		"a later fork": {after: func(p, _ *source) {
+			base := p.head
+			p.remove("a")
+			p.sync()
+			p.head = base
+			p.add("b", "m", 2)
+			p.sync()
+		}, want: "has forked"},
+		"a later reading anew": {after: func(p, _ *source) {
+			p.order(ledger.Order{Verb: ledger.Reset, Peer: p.id, Forget: true})
+			p.sync()
+		}, want: "was read anew"},
 		"an empty head": {func(_, _ *source) {}, func(p, _ *source) { p.head = p.ads[p.head].previous }, "its chain is empty"},
 		"a signer that was revoked later": {after: func(p, _ *source) {
 			p.allowPublisher(p.id, signer)

@@ -347,3 +347,28 @@ func TestAnOldHeadThatAMirrorAppliedIsNoFork(t *testing.T) {
 		t.Fatalf("the chain has gone back: %+v", ch)
 	}
 }
+
+func TestTheOrderOfPublishersHoldsForThreeAndOverASecondReset(t *testing.T) {
+	for _, twice := range []bool{false, true} {
+		w, id := newWorld(t), peerID("p")
+		first, second, third := w.publisher("first"), w.publisher("second"), w.publisher("third")
+		first.publishFor(id, first.adding("kept", "m", 0))
+		second.publishFor(id, second.adding("gone", "m", 1))
+		third.publishFor(id, removing("gone"))
+		for _, s := range []*source{first, second, third} {
+			w.allowPublisher(id, s.id)
+			s.sync()
+		}
+		w.order(ledger.Order{Verb: ledger.Reset, Peer: id, Forget: true})
+		if twice {
+			first.sync()
+			w.order(ledger.Order{Verb: ledger.Reset, Peer: id, Forget: true})
+		}
+		_ = second.try()
+		first.sync()
+		wantText(t, fmt.Sprint(third.try()), "is read after")
+		second.sync()
+		third.sync()
+		w.wantFound(1)
+	}
+}
