@@ -6,6 +6,6 @@
 
 **Cause.** Only the importer's memory held the order. Its guard looked for removals in the present chain alone.
 
-**Fix.** The order is in the provider's policy, and the ledger holds a chain back until the earlier ones are in. It does the same, by the order in which they last spoke, when a provider is read anew. At first it took a chain that waited its turn for stuck, and a second reset lost the order (`chains/third-publisher-jumps-queue`, `chains/second-reset-loses-order`). A late `--earlier` is refused, with the way to do it.
+**Fix.** The order is in the provider's policy, and the ledger holds a chain back until the earlier ones are in. It does the same, by the order in which they last spoke, when a provider is read anew. At first it took a chain that waited its turn for stuck, and a second reset lost the order (`chains/third-publisher-jumps-queue`, `chains/second-reset-loses-order`). A publisher that came after the named ones had no place, and a provider's own retired chain could not be given up (`chains/publisher-after-import-unordered`, `chains/own-earlier-chain-cannot-be-revoked`). A late `--earlier` is refused, with the way to do it.
 
-**Test.** `TestPublishersAreReadInTheOrderInWhichTheySpoke`, `TestTheOrderOfPublishersHoldsForThreeAndOverASecondReset`, `TestAnImportIsNotReadyWithoutEarlierPublishers`.
+**Test.** `TestPublishersAreReadInTheOrderInWhichTheySpoke`, `TestTheOrderOfPublishersHoldsForThreeAndOverASecondReset`, `TestANamedOrderOfPublishersGoesOnAndCanBeGivenUp`, `TestAnImportIsNotReadyWithoutEarlierPublishers`.

@@ -10,4 +10,4 @@
 
 **Test.** `TestAMirrorRepeatsNothingThatIsForgotten`.
 
-The generator of random chains found a relative: an old head whose advertisements a mirror had applied was taken for a fork, and moved the chain's cursor back. A walk that finds nothing new is no fork (`TestAnOldHeadThatAMirrorAppliedIsNoFork`).
+The generator of random chains found a relative: an old head whose advertisements a mirror had applied was taken for a fork, and moved the chain's cursor back. A walk that finds nothing new is no fork (`TestAnOldHeadThatAMirrorAppliedIsNoFork`). Nor is a head at a new address that misses such a stale one (`TestAMovedChainIsFollowedPastAStaleHeadThatAMirrorApplied`).

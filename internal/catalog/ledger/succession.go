@@ -9,7 +9,7 @@ import (
 )
 
 // A provider's later publisher may remove what an earlier one added, or use its context IDs again. So chains that are read
-// from their start are read in the order in which they spoke: as the operator has named it, or else as it was before an erasure.
+// from their start are read in the order in which they spoke: those that the operator has named, and then the others as before an erasure.
 
 const readAfter = "its chain is read after that of"
 
@@ -34,16 +34,13 @@ func (s *state) awaited(publisher peer.ID) string {
 	}
 	for _, id := range s.spokenFor(publisher) {
 		policy := s.policy(id)
-		order, named := policy.Succession, true
-		if len(order) == 0 {
-			order, named = s.provider(id).Succession, false
-		}
+		order := slices.Concat(policy.Succession, s.provider(id).Succession)
 		for _, earlier := range order[:max(slices.Index(order, publisher), 0)] {
 			other := s.chain(earlier)
 			switch {
 			case slices.Contains(policy.Revoked, earlier) || s.policy(earlier).Standing == Denied || policy.Standing == Denied:
 			case other.Walked && !s.followed(earlier), other.Walked && other.Drained > 0 && !other.Rewound:
-			case named || other.Waiting == "" || strings.HasPrefix(other.Waiting, readAfter): // one that is stuck may be a mirror that is gone
+			case slices.Contains(policy.Succession, earlier) || other.Waiting == "" || strings.HasPrefix(other.Waiting, readAfter): // one that is stuck may be a mirror that is gone
 				return fmt.Sprintf("%s %s, an earlier publisher of %s, unless the operator revokes that one", readAfter, earlier, id)
 			}
 		}

@@ -32,7 +32,12 @@ func (r *round) mayFork(head cid.Cid) bool {
 // read again, or that has lost its backlog, has yet to reach. That is a fork too, though there may be no cursor to fork from.
 func (r *round) leavesFollowed(w *walk) bool {
 	head := r.progress.Head
-	return w.forks && head.Defined() && head != w.followed && head != w.next
+	if !w.forks || !head.Defined() || head == w.followed || head == w.next {
+		return false
+	}
+	// It may also be a stale head that a mirror had applied, which is behind the chain.
+	verdicts, err := r.Ledger.Verdicts(r.ctx, r.Publisher, r.Open, ledger.Ads{{CID: head}})
+	return err != nil || r.chain.Rewound || !verdicts[0].Done && verdicts[0].Action != ledger.Pass
 }
 
 // untriedHeads returns those of heads that may add something. The ledger says which are applied, so that no address is waited for over those.

@@ -372,3 +372,43 @@ func TestTheOrderOfPublishersHoldsForThreeAndOverASecondReset(t *testing.T) {
 		w.wantFound(1)
 	}
 }
+
+func TestANamedOrderOfPublishersGoesOnAndCanBeGivenUp(t *testing.T) {
+	w := newWorld(t)
+	own, present, later := w.publisher("p"), w.publisher("present"), w.publisher("later")
+	w.order(ledger.Order{Verb: ledger.SetSuccession, Peer: own.id, Succession: []peer.ID{own.id, present.id}})
+	w.allowPublisher(own.id, present.id)
+	w.allowPublisher(own.id, later.id)
+	own.add("first", "m", 0)
+	present.publishFor(own.id, present.adding("gone", "m", 1))
+	later.publishFor(own.id, removing("gone"))
+	for _, s := range []*source{own, present, later} {
+		s.sync()
+	}
+	w.order(ledger.Order{Verb: ledger.Reset, Peer: own.id, Forget: true})
+	own.down = true
+	_ = own.try()
+	wantText(t, fmt.Sprint(later.try()), "is read after")
+	wantText(t, fmt.Sprint(present.try()), "is read after")
+	w.order(ledger.Order{Verb: ledger.RevokePublisher, Peer: own.id, Publisher: own.id})
+	present.sync()
+	later.sync()
+	w.wantFound(1)
+}
+
+func TestAMovedChainIsFollowedPastAStaleHeadThatAMirrorApplied(t *testing.T) {
+	w := newWorld(t)
+	p, mirror := w.publisher("p"), w.publisher("mirror")
+	w.allowPublisher(p.id, mirror.id)
+	stale := p.add("a", "m", 1)
+	mirror.head = stale
+	mirror.sync()
+	p.add("b", "m", 2)
+	p.sync()
+	newest := p.add("c", "m", 3)
+	p.head = stale
+	p.sync()
+	p.otherHeads = []cid.Cid{newest}
+	p.sync()
+	w.wantFound(3, "c=m@")
+}
