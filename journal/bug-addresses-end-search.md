@@ -9,3 +9,5 @@
 **Fix.** The gateway and the Helia router drop a path that does not decode again. The router puts the addresses of trustless gateways first. Under a protocol filter the gateway leaves out the HTTP addresses of a record of only Bitswap or Graphsync, if it has another address.
 
 **Test.** `TestAddressesAreSpelledForEveryClientOrLeftOut`, `TestUnderAProtocolFilterAnHTTPAddressNeedsAProtocolThatUsesIt`, and two on addresses in `js/test/client.test.ts`.
+
+**The fix had a bug**, found by a model that did not write the code (`clients/filters-lose-reachable-provider`). The HTTP address gave way to one that `filter-addrs` then removed, so a browser's Helia was told that nobody had the content, or to a private one. The other address must pass the filter and reach as far. `TestAnHTTPAddressGivesWayOnlyToOneThatServesTheReaderAsWell` shows it.

@@ -32,7 +32,7 @@ func peersOf(records []client.Record, protocols, addrs string) []peerRecord {
 			place, places[r.Provider] = len(peers), len(peers)
 			peers = append(peers, peerRecord{id: r.Provider})
 		}
-		peers[place].merge(r, protocols)
+		peers[place].merge(r, protocols, addrs)
 	}
 	kept := peers[:0]
 	for _, p := range peers {
@@ -56,7 +56,7 @@ func peersOf(records []client.Record, protocols, addrs string) []peerRecord {
 
 // merge adds r's protocols, and its addresses if they serve a protocol of the filter.
 // The specification has a provider keep all its protocols' names under any filter.
-func (p *peerRecord) merge(r *client.Record, filter string) {
+func (p *peerRecord) merge(r *client.Record, filter, addrFilter string) {
 	if p.last != nil && bytes.Equal(p.last.Metadata, r.Metadata) && slices.Equal(p.last.Addrs, r.Addrs) {
 		return
 	}
@@ -71,14 +71,20 @@ func (p *peerRecord) merge(r *client.Record, filter string) {
 		return
 	}
 	// A provider has one list of addresses for all its protocols. boxo uses nothing else of one that has an HTTP address.
-	skipHTTP := !wantsHTTP(filter, protocols) && slices.ContainsFunc(r.Addrs, func(advertised string) bool {
-		a := addrOf(advertised)
-		return a.reach != nowhere && !a.plainHTTP()
-	})
+	// So that gives way, but only to an address that the reader will get and that reaches as far.
+	other := nowhere
+	if !wantsHTTP(filter, protocols) {
+		for _, advertised := range r.Addrs {
+			if a := addrOf(advertised); !a.plainHTTP() && (addrFilter == "" || a.passes(addrFilter)) {
+				other = min(other, a.reach)
+			}
+		}
+	}
 	p.addrs = slices.Grow(p.addrs, len(r.Addrs))
 	for _, advertised := range r.Addrs {
 		a := addrOf(advertised)
-		if a.text != "" && (!skipHTTP || !a.plainHTTP()) && !slices.ContainsFunc(p.addrs, func(b *addr) bool { return a.text == b.text }) {
+		givesWay := other != nowhere && other <= a.reach && a.plainHTTP()
+		if a.text != "" && !givesWay && !slices.ContainsFunc(p.addrs, func(b *addr) bool { return a.text == b.text }) {
 			p.addrs = append(p.addrs, a)
 		}
 	}

@@ -111,6 +111,22 @@ func TestUnderAProtocolFilterAnHTTPAddressNeedsAProtocolThatUsesIt(t *testing.T)
 	}
 }
 
+func TestAnHTTPAddressGivesWayOnlyToOneThatServesTheReaderAsWell(t *testing.T) {
+	const inside, insideWeb = "/ip4/192.168.1.5/tcp/4001", "/ip4/192.168.1.5/tcp/80/http"
+	for _, test := range []struct{ addrs, filter, want string }{
+		{webAddr + " " + tcpAddr, "https,wss", webAddr},
+		{webAddr + " " + tcpAddr, "tcp", tcpAddr},
+		{webAddr + " " + inside, "", webAddr + " " + inside},
+		{insideWeb + " " + inside, "", inside},
+		{insideWeb + " " + tcpAddr, "", tcpAddr},
+	} {
+		got := shown([]client.Record{{Addrs: strings.Fields(test.addrs), Metadata: []byte(bitswap)}}, "transport-bitswap", test.filter)
+		if got != test.want+" transport-bitswap" {
+			t.Errorf("%q: got %s", test, got)
+		}
+	}
+}
+
 func TestProvidersComeByTheirBestAddressAndThenByChance(t *testing.T) {
 	// A provider's name is its tier, and its number there.
 	var records []client.Record
