@@ -45,3 +45,32 @@ func TestALargeAnswerOnASlowLinkIsNotCrowdedOutByItsCopies(t *testing.T) {
 		})
 	}
 }
+
+func TestALargeAnswerThatCannotArriveInTimeIsTakenFromAnotherServer(t *testing.T) {
+	for _, others := range []time.Duration{0, 100 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			x := newFakeIndex(t)
+			var asked atomic.Int32
+			x.respond = func(w http.ResponseWriter, _ *http.Request, _ int, queries []lookup.Query) {
+				var frame bytes.Buffer
+				x.send(&frame, honest(queries))
+				if asked.Add(1) > 1 {
+					w.Write(frame.Bytes())
+					return
+				}
+				time.Sleep(others) // a copy may be asked for before the first byte
+				const parts = 200
+				for part := range slices.Chunk(frame.Bytes(), frame.Len()/parts) {
+					if _, err := w.Write(part); err != nil || http.NewResponseController(w).Flush() != nil {
+						return
+					}
+					time.Sleep(2 * DefaultTimeout / parts)
+				}
+			}
+			c := x.client(0, Options{Candidates: stored})
+			x.wantTruth(c, 0)
+			c.Close()
+			time.Sleep(2 * DefaultTimeout)
+		})
+	}
+}

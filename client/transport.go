@@ -73,7 +73,7 @@ func (in *receiver) exchange(ctx context.Context) error {
 		return err
 	}
 	for behind := response.Header.Get(lookup.BehindHeader) != ""; ; {
-		switch err := lookup.ReadFrame(paced{in, response.Body}, &in.frame); {
+		switch err := lookup.ReadFrame(&paced{in: in, body: response.Body}, &in.frame); {
 		case errors.Is(err, route.ErrUnwanted):
 			return err
 		case errors.Is(err, io.EOF):
@@ -101,17 +101,29 @@ const (
 	largeFrame = 64 << 10
 	// copyWaits is how often a second copy of a large frame is checked for being needed.
 	copyWaits = 20 * time.Millisecond
+	// rateKnownAfter is how long a frame is read before its rate counts.
+	rateKnownAfter = 250 * time.Millisecond
 )
 
 // paced reads a response into its receiver's frame. It tells the router while a large one arrives, and leaves a second copy unread.
 type paced struct {
 	in   *receiver
 	body io.Reader
+	// spent is how long reads have waited for the frame since it began.
+	spent time.Duration
 }
 
-func (p paced) Read(dst []byte) (int, error) {
-	for lookup.FrameSize(p.in.frame.Bytes()) >= largeFrame {
-		wanted, duplicate := p.in.request.Arriving()
+func (p *paced) Read(dst []byte) (int, error) {
+	size, got := lookup.FrameSize(p.in.frame.Bytes()), float64(p.in.frame.Len())
+	if size < largeFrame {
+		return p.body.Read(dst)
+	}
+	var needs time.Duration
+	if p.spent >= rateKnownAfter {
+		needs = time.Duration(float64(p.spent) * (float64(size) - got) / got)
+	}
+	for {
+		wanted, duplicate := p.in.request.Arriving(needs)
 		if !wanted {
 			return 0, route.ErrUnwanted
 		}
@@ -120,7 +132,10 @@ func (p paced) Read(dst []byte) (int, error) {
 		}
 		time.Sleep(copyWaits)
 	}
-	return p.body.Read(dst)
+	began := time.Now()
+	n, err := p.body.Read(dst)
+	p.spent += time.Since(began)
+	return n, err
 }
 
 // read adds the frame's answers to d.

@@ -11,3 +11,5 @@
 **Cost.** In TypeScript, an answer of tens of thousands of contexts needs a longer `timeout`.
 
 **Test.** `TestALargeAnswerWaitsToBeOpenedOnlyUntilTheTimeout`, and "the timeout, a signal and close also end the opening…" in `js/test/client.test.ts`.
+
+**The fix had a bug**, found by a model that did not write the code (`clients/js-openings-starve-each-other`). TypeScript opened large answers side by side, so 24 lookups all reached their timeout together and none succeeded. Those of over 32 KiB take turns, and smaller ones do not wait. Lookups for which the time does not suffice still fail. "large answers are opened one after another…" in `js/test/client.test.ts` shows it.

@@ -11,3 +11,5 @@
 **What remains.** Streams, which a client uses after 16 requests, and long lists of small answers are still hedged on a slow link.
 
 **Test.** `TestALargeAnswerOnASlowLinkIsNotCrowdedOutByItsCopies`, and "an answer that is arriving…" in `js/test/client.test.ts`.
+
+**The fix had a bug**, found by a model that did not write the code (`clients/slow-node-keeps-large-answer`). Both clients waited for any answer that was arriving, so one server with a slow link failed lookups that the others could answer at once. A frame gives its size, so after 250 ms a client knows when it will end, and waits only if that is before the deadline. Through a relay nothing changes, since it takes in the whole answer first. `TestALargeAnswerThatCannotArriveInTimeIsTakenFromAnotherServer` and "an answer that cannot arrive in time…" show it.

@@ -87,22 +87,29 @@ func (r *Request[Q]) Postponed(id int) {
 	}
 }
 
-// Arriving says that part of a large answer has come, which is no silence. It reports whether any lookup still wants
-// an answer, and whether all those are getting theirs from other targets. A second copy could crowd the first off a slow link.
-func (r *Request[Q]) Arriving() (wanted, duplicate bool) {
+// Arriving says that part of a large answer has come, and how long the rest needs. That is no silence, unless it will
+// be too late. It reports whether any lookup still wants an answer, and whether all those are getting theirs in time
+// from other targets. A second copy could crowd the first off a slow link.
+func (r *Request[Q]) Arriving(needs time.Duration) (wanted, duplicate bool) {
 	t := r.To
 	t.router.mu.Lock()
 	defer t.router.mu.Unlock()
 	now := t.router.now()
-	t.heardAt, t.router.heardAt, duplicate = now, now, true
+	t.router.heardAt, duplicate = now, true
 	for _, a := range r.askers {
 		for c := a.first; c != nil; c = c.tryAt(t).twin {
 			if c.finished {
 				continue
 			}
-			wanted, c.postponed = true, true
-			if c.source == nil || c.source == r || now-c.source.arrivedAt > lostAfter {
-				c.source, r.arrivedAt, duplicate = r, now, false
+			elsewhere := c.source != nil && c.source != r && now-c.source.arrivedAt <= lostAfter
+			wanted, duplicate = true, duplicate && elsewhere
+			switch {
+			case needs < c.Deadline.Sub(t.router.epoch)-now:
+				if t.heardAt, c.postponed = now, true; !elsewhere {
+					c.source, r.arrivedAt = r, now
+				}
+			case c.source == r:
+				c.source, c.postponed = nil, false
 			}
 		}
 	}

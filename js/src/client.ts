@@ -1,7 +1,7 @@
 import { Cached, Limiter, abortable, maxTries, withRetries } from './async.js'
 import { type Content, multihashOf } from './content.js'
 import { HushdexError, hasCode, statusError } from './errors.js'
-import { type Fetch, type Reply, request } from './http.js'
+import { type Fetch, type Reply, request, whileInTime } from './http.js'
 import { fetchLayout, markOf } from './layout.js'
 import { type ProviderRecord, keyOf, open } from './open.js'
 import { type Pin, parsePin } from './pin.js'
@@ -108,7 +108,7 @@ export class Hushdex {
     const bucket = await unlessAborted(this.#limiter.run(() => {
       signal?.throwIfAborted()
       end = performance.now() + this.#timeout
-      return this.#timed((deadline) => this.#lookUp(query, deadline))
+      return this.#timed((deadline) => this.#lookUp(query, deadline, end))
     }))
     const records = await this.#timed((deadline) => unlessAborted(open(multihash, key, bucket, deadline)), Math.max(end - performance.now(), 0))
     if (records.length === 0) this.#sameIndex?.admitAbsence()
@@ -138,19 +138,19 @@ export class Hushdex {
     }
   }
 
-  async #lookUp(query: (bits: number) => Query, signal: AbortSignal): Promise<Bucket> {
+  async #lookUp(query: (bits: number) => Query, signal: AbortSignal, end: number): Promise<Bucket> {
     await this.#sameIndex?.check()
-    const askPinned = async (pin: Pin): Promise<Bucket> => this.#ask(pin, query(await this.#prefixBits(pin)), signal)
+    const askPinned = async (pin: Pin): Promise<Bucket> => this.#ask(pin, query(await this.#prefixBits(pin)), signal, end)
     if (this.#pin !== undefined) return askPinned(this.#pin)
     if (this.#relayPin !== undefined) return withRelayPin(this.#relayPin, askPinned, signal)
     const bits = await this.#prefixBits()
     try {
-      return await this.#ask(undefined, query(bits), signal)
+      return await this.#ask(undefined, query(bits), signal, end)
     } catch (error) {
       // The index may have grown since the prefix was cut, as the refusal itself has then just said.
       const longer = hasCode(error, 'too-large') ? await this.#prefixBits() : bits
       if (longer <= bits) throw error
-      return this.#ask(undefined, query(longer), signal)
+      return this.#ask(undefined, query(longer), signal, end)
     }
   }
 
@@ -161,14 +161,14 @@ export class Hushdex {
     return Math.min(Math.round(Math.log2(Math.max(keys / this.#candidates, 1))), this.#maxPrefixBits)
   }
 
-  #ask(pin: Pin | undefined, query: Query, signal: AbortSignal): Promise<Bucket> {
+  #ask(pin: Pin | undefined, query: Query, signal: AbortSignal, end: number): Promise<Bucket> {
     const lookup = encodeRequest(query)
     const relay = this.#relay
     if (relay !== undefined && pin !== undefined) {
       return withRetries(async (_, heard) => this.#bucketOf(relay, await relayed(this.#fetch, relay, pin, lookup, signal, heard)), signal)
     }
     const init = { method: 'POST', body: lookup, signal }
-    return this.#anyURL(async (url, heard) => this.#bucketOf(url, await request(this.#fetch, url + lookupPath, init, maxResponseSize, heard)), signal)
+    return this.#anyURL(async (url, heard) => this.#bucketOf(url, await request(this.#fetch, url + lookupPath, init, maxResponseSize, whileInTime(heard, end))), signal)
   }
 
   /** Spreads its tries over the list, whose neighbours often fail together. After a failure the next call starts elsewhere. */

@@ -11,11 +11,28 @@ export interface Reply {
 
 export type Fetch = (url: string, init: RequestInit) => Promise<Response>
 
+/** Takes how many bytes of a body have come, and the first of them. */
+type Heard = (size: number, start: Bytes | undefined) => void
+
+/** How long a frame must have been arriving before its rate counts. */
+const rateKnownAfterMs = 250
+
+/** Passes on word of a lookup's frame, unless at its rate it would arrive after `end`, by `performance.now()`. */
+export function whileInTime(heard: () => void, end: number): Heard {
+  let began = 0
+  return (size, start) => {
+    const now = performance.now()
+    if (start === undefined) began = now
+    const whole = start === undefined || start.length < 4 ? 0 : 4 + new DataView(start.buffer, start.byteOffset).getUint32(0)
+    if (now - began < rateKnownAfterMs || began + ((now - began) * whole) / size < end) heard()
+  }
+}
+
 /** Leaves out all that a server could have stored in the browser to know it again, and follows no redirect. */
 const anonymous: RequestInit = { credentials: 'omit', referrerPolicy: 'no-referrer', redirect: 'error' }
 
 /** Makes one request, and reads a body of up to `limit` bytes. It calls `heard` whenever some of that arrives. */
-export async function request(fetch: Fetch, url: string, init: RequestInit, limit: number, heard?: () => void): Promise<Reply> {
+export async function request(fetch: Fetch, url: string, init: RequestInit, limit: number, heard?: Heard): Promise<Reply> {
   // A cached GET could mark the reader, by its ETag for one. A POST is never cached, and
   // there `no-store` would only make Chromium repeat the preflight before every lookup.
   const cache = init.method === 'POST' ? 'default' : 'no-store'
@@ -27,11 +44,11 @@ export async function request(fetch: Fetch, url: string, init: RequestInit, limi
   }
 }
 
-export async function read(response: Response, limit: number, heard?: () => void): Promise<Reply> {
+export async function read(response: Response, limit: number, heard?: Heard): Promise<Reply> {
   const chunks: Bytes[] = []
   const stream = response.body?.getReader()
   for (let size = 0; stream !== undefined; ) {
-    heard?.()
+    heard?.(size, chunks[0])
     const { done, value } = await stream.read()
     if (done) break
     size += value.length

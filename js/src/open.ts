@@ -1,3 +1,4 @@
+import { Limiter } from './async.js'
 // The only code that sees a content hash or a whole key. It sends nothing.
 import { base58btc } from 'multiformats/bases/base58'
 import { equals } from 'multiformats/bytes'
@@ -153,12 +154,21 @@ function* batches(entries: Entry[]): Generator<Entry[]> {
   yield batch
 }
 
+/** Large answers are opened one after another. Side by side they would share one thread, and all run out of time together. */
+const largeOpenings = new Limiter(1)
+
 /** Returns the records of the entries that have a multihash's key, and leaves the other candidates sealed. */
 export async function open(multihash: Bytes, key: Bytes, { format, entries }: Bucket, signal?: AbortSignal): Promise<ProviderRecord[]> {
+  const all = [...batches(entries.filter((candidate) => equals(candidate.key, key)))]
+  const work = (): Promise<ProviderRecord[]> => openBatches(format, multihash, all, signal)
+  return all.length > 1 ? largeOpenings.run(work) : work()
+}
+
+async function openBatches(format: Format, multihash: Bytes, all: Entry[][], signal?: AbortSignal): Promise<ProviderRecord[]> {
   const opened: ProviderRecord[][] = []
   let cost = 0
   const providers: Providers = new Map()
-  for (const batch of batches(entries.filter((candidate) => equals(candidate.key, key)))) {
+  for (const batch of all) {
     signal?.throwIfAborted()
     opened.push(...(await Promise.all(batch.map(async (entry) => {
       const marker = markerOf(entry)

@@ -314,3 +314,34 @@ test('an answer that is arriving is not asked for again', async (t) => {
   assert.equal((await index.find(cid)).length, 1)
   assert.equal(sent.length, 1)
 })
+
+test('an answer that cannot arrive in time is asked for again', async (t) => {
+  t.mock.timers.enable({ apis: ['setTimeout'] })
+  let now = 0
+  t.mock.method(performance, 'now', () => now)
+  const parts = compact('response').match(/.{1,8}/g) ?? []
+  assert.ok(parts.length * 300 > 5000)
+  const { index, sent } = client((init) => sent.length > 1 ? honest(init) : new Response(new ReadableStream({
+    pull(stream) {
+      now += 300
+      t.mock.timers.tick(300)
+      if (sent.length === 1) stream.enqueue(hex(parts.shift() ?? ''))
+      if (parts.length === 0) stream.close()
+    },
+  }, { highWaterMark: 0 }), { headers: { 'Content-Type': lookupType } }))
+  assert.equal((await index.find(cid)).length, 1)
+  assert.equal(sent.length, 2)
+})
+
+test('large answers are opened one after another, and a small one does not wait for them', async (t) => {
+  const key = await keyOf(multihash)
+  const bucket = decodeResponse(hex(compact('response')), 1)[0]?.outcome
+  assert.ok(bucket !== undefined && !(bucket instanceof HushdexError))
+  const large = { ...bucket, entries: Array.from({ length: 1000 }, () => bucket.entries).flat() }
+  const { mock } = t.mock.method(crypto.subtle, 'decrypt')
+  const [small = 0, first = 0, , , last = 0] = (await Promise.all([large, large, large, large, bucket].map(async (answer) => {
+    await open(multihash, key, answer)
+    return mock.callCount()
+  }))).sort((a, b) => a - b)
+  assert.ok(small < first / 2 && first < last / 3, `they ended after ${small}, ${first} and ${last} decryptions`)
+})
