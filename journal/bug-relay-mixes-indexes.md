@@ -11,3 +11,5 @@
 **Cost.** A relay that starts while half of its URLs are down, and unknown to the index, answers 503 until one is back.
 
 **Test.** `TestARelayServesOnlyWhileItsURLsAreKnownToLeadToOneIndex`.
+
+**The fix had a gap**, found in the code by a model that did not write it. Only a 200 was checked, so another index's refusal of the key reached readers as a stale pin. That refusal names its cluster too, and is checked alike. `TestAnotherIndexDoesNotMakeAPinLookStale` shows it.

@@ -17,6 +17,7 @@ type identity struct {
 	cluster     string
 	lookupHeads map[headKind]*web.Head
 	sealedHead  *web.Head
+	wrongKey    response
 }
 
 var anonymous = newIdentity(0)
@@ -27,6 +28,7 @@ func newIdentity(cluster replication.ClusterID) *identity {
 		id.cluster = fmt.Sprintf("%016x", uint64(cluster))
 	}
 	id.sealedHead = newHead(http.StatusOK, ohttp.ResponseType, id.fields()...)
+	id.wrongKey = response{newHead(http.StatusBadRequest, ohttp.ProblemType, id.fields()...), []byte(ohttp.KeyProblem)}
 	for i := range 4 * len(codes) {
 		kind := headKind{lookup.Status(i / 4), i&1 != 0, i&2 != 0}
 		more := id.fields()

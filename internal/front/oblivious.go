@@ -16,10 +16,7 @@ import (
 // sealingCost is the cost of opening a request and sealing its response, which is mostly one X25519.
 const sealingCost = 60 * time.Microsecond
 
-var (
-	wrongKey = response{newHead(http.StatusBadRequest, ohttp.ProblemType), []byte(ohttp.KeyProblem)}
-	replayed = failure(http.StatusConflict, "This request has been opened before. Seal every try anew.")
-)
+var replayed = failure(http.StatusConflict, "This request has been opened before. Seal every try anew.")
 
 // keyring returns nil unless the process is ready. Otherwise it may have missed a change
 // of keys, and its refusals would be sealed, where no relay or balancer can act on them.
@@ -83,7 +80,7 @@ func (l *sealedLookup) Run(p *admission.Pass) time.Duration {
 	message, exchange, err := keys.Open(l.request)
 	if err != nil {
 		s.metrics.unopened.Inc()
-		wrongKey.send(l.response)
+		s.identity().wrongKey.send(l.response)
 		return 0
 	}
 	if s.replays.Seen(exchange) {

@@ -128,8 +128,12 @@ func (x *oneIndex) get(ctx context.Context, url string) (body []byte, mark strin
 // RoundTrip takes a request to a gateway, and fails if another index answers it. The URLs are then compared again.
 func (x *oneIndex) RoundTrip(request *http.Request) (*http.Response, error) {
 	response, err := x.next.RoundTrip(request)
-	if err != nil || response.StatusCode != http.StatusOK || len(x.urls) == 1 {
+	if err != nil || len(x.urls) == 1 {
 		return response, err
+	}
+	// A reader believes an answer, and a refusal of its key. Other errors may be a proxy's.
+	if response.StatusCode != http.StatusOK && !ohttp.IsType(response.Header.Get("Content-Type"), ohttp.ProblemType) {
+		return response, nil
 	}
 	mark := response.Header.Get(lookup.ClusterHeader)
 	x.mu.Lock()

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -75,4 +76,25 @@ func TestARelayServesOnlyWhileItsURLsAreKnownToLeadToOneIndex(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnotherIndexDoesNotMakeAPinLookStale(t *testing.T) {
+	for cluster, want := range map[string]error{"a": nil, "b": errOtherIndex} {
+		x := oneIndex{urls: []string{"http://first", "http://second"}, clusters: []string{"a", "a"}, agreed: true, mark: "a", next: wrongKey(cluster)}
+		response, err := x.RoundTrip(httptest.NewRequest(http.MethodPost, "http://second"+ohttp.GatewayPath, nil))
+		if err == nil {
+			response.Body.Close()
+		}
+		if !errors.Is(err, want) {
+			t.Errorf("the refusal of index %s gives %v, want %v", cluster, err, want)
+		}
+	}
+}
+
+// wrongKey is a cluster that can open no request.
+type wrongKey string
+
+func (cluster wrongKey) RoundTrip(*http.Request) (*http.Response, error) {
+	header := http.Header{"Content-Type": {ohttp.ProblemType}, lookup.ClusterHeader: {string(cluster)}}
+	return &http.Response{StatusCode: http.StatusBadRequest, Header: header, Body: io.NopCloser(strings.NewReader(ohttp.KeyProblem))}, nil
 }

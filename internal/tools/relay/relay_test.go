@@ -2,6 +2,7 @@ package relay
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -28,14 +29,20 @@ func must[T any](v T, err error) T {
 
 // start returns the URL of a relay that knows one dead find URL and one that index serves, and a client that reaches it. It needs testing/synctest.
 func start(t *testing.T, index http.HandlerFunc) (url string, reader *http.Client) {
+	const cluster, dead = "00000000000000c1", "http://127.0.0.1:1" // nothing in the network has that port
 	routes := http.NewServeMux()
 	routes.Handle("/", index)
 	routes.HandleFunc("GET /ready", func(http.ResponseWriter, *http.Request) {})
-	routes.HandleFunc("GET "+lookup.LayoutPath, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "{}") })
+	routes.HandleFunc("GET "+lookup.LayoutPath, func(w http.ResponseWriter, _ *http.Request) {
+		w.Write(must(json.Marshal(lookup.Layout{Cluster: cluster, Away: []string{lookup.URLDigest(dead)}})))
+	})
+	marked := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(lookup.ClusterHeader, cluster)
+		routes.ServeHTTP(w, r)
+	})
 	network, transport := memnet.New(t), NewTransport(nil)
 	transport.Proxy, transport.DialContext = nil, network.Dial
-	const dead = "http://127.0.0.1:1" // nothing in the network has that port
-	return serve(t, network, must(New([]string{dead, network.Serve(routes)}, transport, nil))), &http.Client{Transport: network.Transport()}
+	return serve(t, network, must(New([]string{dead, network.Serve(marked)}, transport, nil))), &http.Client{Transport: network.Transport()}
 }
 
 func serve(t *testing.T, network *memnet.Network, r *Relay) (url string) {
