@@ -82,7 +82,7 @@ func TestAcknowledgementDiesWithItsIncarnation(t *testing.T) {
 	forgetful, late, m := followers[0], followers[1], machineOf(leader)
 	c.w.Cut(one(leader), followers[1:])
 	index, _ := m.Propose([]byte("held by two"))
-	c.await("the acknowledgement", func() bool { return m.progress(m.peer(forgetful.Addr)).Match == index })
+	c.await("both copies", func() bool { return m.progress(m.peer(forgetful.Addr)).Match == index && m.log.durable == index })
 
 	// The leader's clock goes on while all else stands still for it, with a third acknowledgement on its way.
 	c.w.Split(one(leader), one(forgetful))
