@@ -55,7 +55,7 @@ func TestHugeRowsOfTheThirdRulesAreReadAFewAtATime(t *testing.T) {
 	c.Adopt(ledgertest.ThirdRules())
 	for n := range chains {
 		step := advance(0, with(add(n, "a"), func(op *ledger.Op) { op.Resume = make([]byte, size) }))
-		step.Publisher = peerNamed(n)
+		step.Publisher, step.Queued = peerNamed(n), []cid.Cid{longLink(size + n)}
 		step.Ops[0].Ad.Provider, step.Ops[0].Ad.Signer = step.Publisher, step.Publisher
 		if err := send(c, auth.Ingest, step); err != nil {
 			t.Fatal(err)
@@ -65,13 +65,14 @@ func TestHugeRowsOfTheThirdRulesAreReadAFewAtATime(t *testing.T) {
 		t.Fatalf("a worker is told to go on from %d bytes (%v)", len(p.Partial.Resume), err)
 	}
 	c.Adopt(ledger.NewestRules())
+	upgraded := c.BytesRead()
 	for more := true; more; {
 		before := c.BytesRead()
 		if more = c.KeepUp(); c.BytesRead()-before > 8*size {
 			t.Fatalf("a step of the sweep has read %d bytes", c.BytesRead()-before)
 		}
 	}
-	if c.BytesRead() < chains*size {
-		t.Fatal("the sweep has not read the chains")
+	if read := c.BytesRead() - upgraded; read < chains*size || read > 2*chains*size {
+		t.Fatalf("the sweep has read %d bytes, and should read the long marks and no long chain", read)
 	}
 }

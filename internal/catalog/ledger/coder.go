@@ -42,8 +42,10 @@ type pointerTo[T any] interface {
 	coded
 }
 
-func encode(parts ...coded) []byte {
-	c := coder{out: append(make([]byte, 0, 128), newestEncoding), encoding: newestEncoding}
+func encode(parts ...coded) []byte { return encodeAs(newestEncoding, parts...) }
+
+func encodeAs(encoding byte, parts ...coded) []byte {
+	c := coder{out: append(make([]byte, 0, 128), encoding), encoding: encoding}
 	for _, part := range parts {
 		part.code(&c)
 	}

@@ -140,30 +140,10 @@ func (Ledger) Adopt(t table.Writer, next control.Rules) error {
 		guardInheritedChains(t)
 	}
 	if r.Version > thirdVersion {
-		leaveThirdRules(t)
+		leaveThirdRules(t, &r)
 	}
 	t.Set(key(rulesSpace), next.Limits)
 	return nil
-}
-
-// leaveThirdRules starts the counts by region afresh, since they hold removed entries. The sample still knows crowded buckets.
-// It also notes how far each provider's last publisher has come.
-func leaveThirdRules(t table.Writer) {
-	s := newState(t)
-	if s.rules().Version > thirdVersion {
-		return
-	}
-	s.scan(key(providerSpace), "", func(id string, value []byte) bool {
-		var p provider
-		mustDecode(value, &p)
-		p.Spread, p.Crowding = nil, 0
-		last := p.milestoneAt(math.MaxUint64).Ad
-		if row, found := s.row(last); found {
-			p.noteFurthest(lastAd{row.Publisher, last, row.Sequence})
-		}
-		t.Set(key(providerSpace, id), encode(&p))
-		return true
-	})
 }
 
 // leaveFirstRules gives a table that is under the first rules what the later ones need, or starts the passes that do.

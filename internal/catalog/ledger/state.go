@@ -66,7 +66,8 @@ type state struct {
 	contexts  map[string]*contextRecord
 	// lastMark is the one read last, since a verdict asks about it twice.
 	lastMark markRow
-	// read counts the bytes of the rows that were loaded or scanned.
+	// read counts the bytes of the keys that were scanned, and of the chains and providers that were loaded.
+	// Other rows are small, and members may hold them in different encodings.
 	read uint64
 }
 
@@ -85,7 +86,9 @@ func newState(t table.Reader) *state {
 func (s *state) load(k []byte, v coded) bool {
 	data, found := s.t.Get(k)
 	if found {
-		s.read += uint64(len(data))
+		if k[1] == chainSpace || k[1] == providerSpace {
+			s.read += uint64(len(data))
+		}
 		mustDecode(data, v)
 	}
 	return found
@@ -110,7 +113,7 @@ func (s *state) scan(prefix []byte, after string, visit func(rest string, value 
 // scanFrom is scan for the keys that go on with from, or more.
 func (s *state) scanFrom(prefix []byte, from string, visit func(rest string, value []byte) bool) {
 	s.t.Scan(append(bytes.Clone(prefix), from...), table.PrefixEnd(prefix), func(k, value []byte) bool {
-		s.read += uint64(len(k) + len(value))
+		s.read += uint64(len(k))
 		return visit(string(k[len(prefix):]), bytes.Clone(value))
 	})
 }

@@ -75,6 +75,11 @@ func newTx(t table.Reader, sealer seal.Sealer, at index.Position, now time.Time,
 // set stores v under k, or an empty value if there is no v.
 func (x *tx) set(k []byte, v ...coded) {
 	value := encode(v...)
+	// A member that has saved this step under an earlier release lacks the newer fields, so one that applies it again
+	// must not keep them either. The globals have none, and tell that release that this one has been here.
+	if x.rules().Version <= thirdVersion && k[1] != globalsSpace {
+		value = encodeAs(thirdEncoding, v...)
+	}
 	x.writes = append(x.writes, func(t table.Writer) { t.Set(k, value) })
 }
 

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"slices"
 	"testing"
@@ -11,6 +12,61 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 )
 
+func replayed(t *testing.T, release string) (w *world, recording ledgertest.Recording) {
+	data, err := os.ReadFile("testdata/" + release + ".json")
+	if err == nil {
+		err = json.Unmarshal(data, &recording)
+	}
+	w = newWorld(t)
+	w.Catalog = ledgertest.NewUnderFirstRules(t, index.IPNI)
+	if err == nil {
+		err = w.Replay(recording)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return w, recording
+}
+
+// At an upgrade, one member has saved what the old program made of a step, and another applies that step again.
+func TestAMemberThatReplaysAnOldLogHasTheTableOfOneThatSavedIt(t *testing.T) {
+	replaying, recording := replayed(t, "202b94c")
+	saved, _ := replayed(t, "202b94c")
+	saved.Load(recording)
+	for _, w := range []*world{replaying, saved} {
+		w.Adopt(ledger.NewestRules())
+	}
+	got, want := replaying.Rows(), saved.Rows()
+	for key, value := range want {
+		if got[key] != value || len(got) != len(want) {
+			t.Errorf("row %q is\n%q, and was saved as\n%q", key, got[key], value)
+		}
+	}
+}
+
+func TestAnUpgradeKnowsWhichPublisherSpokeFirst(t *testing.T) {
+	w := newWorld(t)
+	w.Catalog = ledgertest.NewUnderFirstRules(t, index.IPNI)
+	id, revoked, earlier, present := peerID("p"), w.publisher("revoked"), w.publisher("earlier"), w.publisher("present")
+	revoked.publishFor(id, revoked.adding("kept", "m", 0))
+	earlier.publishFor(id, earlier.adding("gone", "m", 1))
+	present.publishFor(id, removing("gone"))
+	for _, s := range []*source{present, earlier, revoked} {
+		w.allowPublisher(id, s.id)
+	}
+	for _, s := range []*source{revoked, earlier, present} {
+		s.sync()
+	}
+	w.order(ledger.Order{Verb: ledger.RevokePublisher, Peer: id, Publisher: revoked.id})
+	w.Adopt(ledger.NewestRules())
+
+	w.order(ledger.Order{Verb: ledger.Reset, Peer: id})
+	revoked.sync()
+	w.wantFound(0, "kept=m@")
+	w.order(ledger.Order{Verb: ledger.Reset, Peer: id, Forget: true})
+	wantText(t, fmt.Sprint(present.try()), "is read after")
+}
+
 // Each file in testdata was recorded by the code of its release. Provider p has had an earlier publisher, which is revoked, and a context of
 // seven links with an extended provider. It has had an advertisement skipped, one superseded and one rejected. Provider q has removed a context, and was
 // reset. The ledger has swept some rows. Each addition has one hash, of a number below 40.
@@ -18,19 +74,8 @@ func TestTheLedgersOfEarlierReleasesOpenWhole(t *testing.T) {
 	for _, release := range []string{"1f2b03a", "202b94c"} {
 		for how, refill := range refills {
 			t.Run(release+"/"+how, func(t *testing.T) {
-				var recording ledgertest.Recording
-				data, err := os.ReadFile("testdata/" + release + ".json")
-				if err == nil {
-					err = json.Unmarshal(data, &recording)
-				}
-				w := newWorld(t)
-				w.Catalog = ledgertest.NewUnderFirstRules(t, index.IPNI)
-				if err == nil {
-					err = w.Replay(recording)
-				}
-				if err != nil {
-					t.Fatal(err)
-				}
+				w, recording := replayed(t, release)
+				w.Load(recording)
 				for n := range 40 {
 					w.link([]int{n})
 				}

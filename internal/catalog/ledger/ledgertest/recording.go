@@ -29,7 +29,17 @@ func hashOutcome(o control.Outcome) string {
 	return fmt.Sprintf("%x", sum[:6])
 }
 
-// Replay applies a recording's log to a Catalog from NewUnderFirstRules, and fails if any step has another outcome. It then takes the recorded table.
+// Rows returns the table, with each value without the version of its encoding.
+func (c *Catalog) Rows() map[string]string {
+	rows := map[string]string{}
+	c.table.Scan(nil, nil, func(key, value []byte) bool {
+		rows[string(key)] = string(value[1:])
+		return true
+	})
+	return rows
+}
+
+// Replay applies a recording's log to a Catalog from NewUnderFirstRules, and fails if any step has another outcome.
 func (c *Catalog) Replay(r Recording) error {
 	for i, e := range r.Log {
 		if e.Rules != nil {
@@ -40,9 +50,13 @@ func (c *Catalog) Replay(r Recording) error {
 			return fmt.Errorf("entry %d of the log has another outcome than it had: %q, %+v", i, c.lastOutcome.Reply, c.lastOutcome.Change)
 		}
 	}
+	return nil
+}
+
+// Load puts a recording's table in place of the Catalog's own.
+func (c *Catalog) Load(r Recording) {
 	c.table.DeleteRange([]byte{0}, []byte{0xff})
 	for _, row := range r.Rows {
 		c.table.Set(row[0], row[1])
 	}
-	return nil
 }

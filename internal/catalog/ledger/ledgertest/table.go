@@ -11,7 +11,7 @@ type memTable struct {
 	db *pebble.DB
 	// writes counts the calls that change it.
 	writes int
-	// read counts the bytes of the values that it has given.
+	// read counts the bytes that it has given.
 	read int
 }
 
@@ -35,7 +35,7 @@ func (t *memTable) Scan(first, end []byte, visit func(key, value []byte) bool) {
 	it, err := t.db.NewIter(&pebble.IterOptions{LowerBound: first, UpperBound: end})
 	must(err)
 	for ok := it.First(); ok && visit(it.Key(), it.Value()); {
-		t.read += len(it.Value())
+		t.read += len(it.Key()) + len(it.Value())
 		ok = it.Next()
 	}
 	must(it.Close())
