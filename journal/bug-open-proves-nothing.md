@@ -9,3 +9,5 @@
 **Fix.** `open` needs every entries link of the backup. The kept orders also hold each publisher's address and cursor, which its chain must reach. `open` lists what is missing, and what it cannot rule out, such as a fork since the backup, and refuses. `allow` waits for what the reindex left out.
 
 **Test.** `TestAnIndexIsOpenedOnlyWithWhatCameAfterTheBackup`, `TestNothingShowsUntilARefillEnds`, `TestADeniedProviderIsRefilledOnceItIsAllowed`.
+
+**A regression,** found by a model that did not write the code (`operator/upgrade-in-reindex-opens-early`). After an upgrade during a reindex by release 92966d8, `open` listed nothing, since that release leaves a chain only its addresses. A chain that has addresses, and has not reached a head, counts as behind. `TestChainOfTheFirstReleasesReindexIsBehindUntilItReachesItsHead` shows it.

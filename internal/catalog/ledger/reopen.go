@@ -45,7 +45,8 @@ func (s *state) providerShortfall(id peer.ID) *Shortfall {
 // behind reports whether a chain has yet to be read to its head, and would be: its workers do not find it barred, and it is not hidden for silence.
 func (s *state) behind(publisher peer.ID) bool {
 	ch, barred := s.chain(publisher), s.barred(publisher, false)
-	unread := ch.CatchUp.Behind || (ch.Rewound || ch.Rereading) && ch.known()
+	// A restore by release 92966d8 leaves a chain nothing but the addresses that have served it.
+	unread := ch.CatchUp.Behind || (ch.Rewound || ch.Rereading) && ch.known() || len(ch.Addrs) > 0 && (ch.Drained == 0 || !ch.known())
 	return unread && ch.Presence != Silent && (barred == "" || ch.Waiting != barred)
 }
 
