@@ -6,3 +6,5 @@ Found by a model that did not write the code.
 - **Cause:** Each machine's `admin/orders` has only what was so at its own last command.
 - **Fix:** Workers keep [a note of the last order](witness-of-orders.md), and an index without that order stays closed. `--keep` can be repeated. `tools/way-back-undoes-takedowns` is still open: every program on that way is release 1f2b03a, which has no takedowns.
 - **Test:** `TestRestoreThatUndoesAnOrderStaysClosed`, `TestMemoOutlastsAPowerCutAndAFailedHeartbeat`, `TestNewestOfSeveralMachinesOrdersCounts`.
+
+A model that did not write the code found that a note was erased if its worker came after `open`, and that an election made the catalog forget one (`operator/late-worker-note-dropped`). The leader logs such a note, and status reports it, also on an open index, until `open --accept-rollback`. The index does not close again: one stray folder would end all lookups. `TestLateNoteIsToldUntilTheOperatorAcceptsIt` shows it.

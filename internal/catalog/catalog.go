@@ -79,13 +79,15 @@ type Catalog struct {
 	expectedWorkers expectedWorkers
 	// restoredKeys are those of the cluster that a restore replaced. They go into the first shard map.
 	restoredKeys index.OHTTPKeys
-	// restored is the table's vintage when it was loaded.
+	// restored is the table's vintage when it was loaded, with the orders given since.
 	restored Vintage
 	// resuming is set from a restore without a reindex until the first resumption.
 	resuming bool
 	// rolledBack is set if the operator accepted that the restore undid orders.
 	rolledBack bool
 	lastNote   orderNote
+	// undoing is the note of the last such record.
+	undoing orderNote
 	// committed and applied are the newest records that state and the table reflect.
 	committed, applied index.Position
 	// afterApply holds what waits for the table, by rising position.

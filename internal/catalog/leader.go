@@ -33,7 +33,8 @@ type leader struct {
 	vouched   bool
 	witnesses witnesses
 	// undone is the newest note that a worker has shown, of an order that the catalog lacks.
-	undone orderNote
+	undone      orderNote
+	ordersNoted uint64
 	// lookups and slowLookups sum the nodes' reports, for workers to pace themselves by.
 	lookups, slowLookups uint64
 

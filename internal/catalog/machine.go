@@ -135,7 +135,11 @@ func (m machine) Commit(e raftlog.Entry) {
 	case expectedWorkers:
 		m.expectedWorkers = record
 	case orderNote:
-		m.lastNote = record
+		m.lastNote, m.restored.given = record, m.restored.given.with(record.ID)
+	case undoing:
+		m.undoing = record.orderNote
+	case acceptance:
+		m.rolledBack = true
 	case resumption:
 		m.resuming = false
 	}
@@ -185,7 +189,13 @@ func (m machine) Apply(e raftlog.Entry, t table.Writer) (done func()) {
 	case expectedWorkers:
 		t.Set(expectedWorkersKey, record.append(nil))
 	case orderNote:
-		t.Set(lastNoteKey, record.append(nil))
+		if err := record.apply(t); err != nil {
+			return func() { m.env.Halt(err) }
+		}
+	case undoing:
+		t.Set(undoingKey, record.append(nil))
+	case acceptance:
+		t.Set(rollbackKey, nil)
 	case resumption:
 		record.apply(t)
 	case remap:

@@ -30,6 +30,8 @@ const (
 	kindCrew
 	kindExpectedWorkers
 	kindKnownFronts
+	kindUndoing
+	kindAcceptance
 )
 
 // A founding gives a cluster its identity. Only the first one counts.
@@ -139,6 +141,10 @@ func decodeRecord(data []byte) (record any, err error) {
 		record = readPairs(r)
 	case kindResumption:
 		record = codec.Uint[resumption](r)
+	case kindUndoing:
+		record = undoing{readOrderNote(r)}
+	case kindAcceptance:
+		record = acceptance{}
 	case kindOrderNote:
 		record = readOrderNote(r)
 	case kindKnownFronts:

@@ -108,18 +108,28 @@ func (l *leader) onOpen(from caller, acceptRollback bool) {
 	switch wait := l.since + workerJoinWindow - l.env.Now(); {
 	case !l.current():
 		l.reply(from, control.Unavailable, nil)
-	case !l.state.Closed && l.restored.Refoundings == 0:
+	case !l.state.Closed && l.restored.Refoundings == 0 && l.undoneOrders() == "":
 		l.refuse(from, "this index was never restored with --reindex, so there is nothing to open. If you did restore it so, "+
 			"the members have not found that folder, and have founded an empty index: stop everything, check --dir, and restore again")
 	case wait > 0: // for the workers' notes
 		l.env.After(wait, func() { l.onOpen(from, acceptRollback) })
 	case l.undoneOrders() != "" && !acceptRollback:
 		l.refuse(from, l.undoneOrders())
-	default:
-		if at, ok := l.propose(recordOf(kindOpening)); ok {
-			l.replyWhenApplied(from, at, "the index is open for lookups")
+	case l.undoneOrders() != "":
+		if at, ok := l.propose(recordOf(kindAcceptance)); ok {
+			l.onceApplied(from, at, func() { l.proposeOpening(from) })
 		} else {
 			l.reply(from, control.Unavailable, nil)
 		}
+	default:
+		l.proposeOpening(from)
+	}
+}
+
+func (l *leader) proposeOpening(from caller) {
+	if at, ok := l.propose(recordOf(kindOpening)); ok {
+		l.replyWhenApplied(from, at, "the index is open for lookups")
+	} else {
+		l.reply(from, control.Unavailable, nil)
 	}
 }

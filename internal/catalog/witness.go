@@ -26,26 +26,48 @@ var (
 	lastNoteKey = []byte{table.CatalogSpace, 'N'}
 	// rollbackKey is there if the operator has accepted that the restore undoes orders.
 	rollbackKey = []byte{table.CatalogSpace, 'R'}
+	undoingKey  = []byte{table.CatalogSpace, 'U'}
 )
 
 // An orderNote is a record that says that the keys or the policy had changed by a vintage.
 type orderNote struct {
 	Vintage
+	ID orderID
 	// Text says when and from which machine. It comes from outside.
 	Text string
 }
 
 func (n orderNote) append(dst []byte) []byte {
-	return codec.AppendBytes(n.Vintage.append(dst), n.Text)
+	return codec.AppendBytes(n.ID.append(n.Vintage.append(dst)), n.Text)
 }
 
-func readOrderNote(r *codec.Reader) orderNote { return orderNote{readVintage(r), r.Text()} }
+func readOrderNote(r *codec.Reader) orderNote {
+	n := orderNote{readVintage(r), readOrderID(r), r.Text()}
+	n.given = givenOrders{n.ID}
+	return n
+}
+
+func (n orderNote) apply(t table.Writer) error {
+	var given givenOrders
+	if err := loadRow(t, givenKey, &given, readGivenOrders); err != nil {
+		return err
+	}
+	t.Set(givenKey, given.with(n.ID).encode())
+	t.Set(lastNoteKey, n.append(nil))
+	return nil
+}
+
+// An undoing is a record of a note that a worker has shown, of an order that the catalog lacks. The worker may be gone by the next election.
+type undoing struct{ orderNote }
+
+// An acceptance is a record of the operator's word that the restore may undo orders.
+type acceptance struct{}
 
 // loadOrders reads what a table says of its restore, and the last note.
 func (c *Catalog) loadOrders(t table.Reader) (err error) {
 	c.restored, err = ReadVintage(t)
 	_, c.rolledBack = t.Get(rollbackKey)
-	return cmp.Or(err, loadRow(t, lastNoteKey, &c.lastNote, readOrderNote))
+	return cmp.Or(err, loadRow(t, lastNoteKey, &c.lastNote, readOrderNote), loadRow(t, undoingKey, &c.undoing, readOrderNote))
 }
 
 // reviewMemo returns what a worker should keep, given what it does.
@@ -58,9 +80,10 @@ func (l *leader) reviewMemo(memo []byte) []byte {
 	own := l.vintage()
 	if i := slices.IndexFunc(notes, func(n orderNote) bool { return n.Origin == own.Origin }); i >= 0 {
 		lacked := own.Succeeds(notes[i].Vintage) != nil
-		if lacked && !l.rolledBack && !l.answering() {
-			if l.undone.Succeeds(notes[i].Vintage) != nil {
-				l.undone = notes[i]
+		undone := l.state.Closed || notes[i].Cluster != own.Cluster
+		if lacked && !l.rolledBack && (undone || !l.answering()) {
+			if undone {
+				l.noteUndone(notes[i])
 			}
 			return memo
 		}
@@ -74,18 +97,37 @@ func (l *leader) reviewMemo(memo []byte) []byte {
 	return codec.AppendList(nil, notes[:min(len(notes), memoNotes)], orderNote.append)
 }
 
-// undoneOrders tells the operator of orders that a closed index is without, or returns "".
+// noteUndone logs a note that the catalog lacks, if it knows of no later one.
+func (l *leader) noteUndone(n orderNote) {
+	known := l.newestUndone()
+	if !l.current() || known.Origin != 0 && cmp.Or(cmp.Compare(n.Refoundings, known.Refoundings), cmp.Compare(n.Head, known.Head)) <= 0 {
+		return
+	}
+	l.undone = n
+	l.propose(n.append(recordOf(kindUndoing))) // If that fails, the worker shows it to the next leader.
+}
+
+func (l *leader) newestUndone() orderNote {
+	if l.undone.Origin != 0 {
+		return l.undone
+	}
+	return l.undoing
+}
+
+// undoneOrders tells the operator of orders that a restored index is without, or returns "". It may be open: the worker may have come late.
 func (l *leader) undoneOrders() string {
-	if !l.state.Closed || l.undone.Origin == 0 {
+	note := l.newestUndone()
+	if l.rolledBack || note.Origin == 0 {
 		return ""
 	}
 	return fmt.Sprintf("the restore has undone changes of keys or policy, such as takedowns. The last was made %q. "+
-		"Restore again with --keep and that machine's admin/orders, or repeat the orders and run `hushdex catalog open --accept-rollback`", l.undone.Text)
+		"Restore again with --keep and that machine's admin/orders, or repeat the orders and run `hushdex catalog open --accept-rollback`", note.Text)
 }
 
 // noteOrder logs a note, and replies once the workers have stored it.
 func (l *leader) noteOrder(from caller, text string) {
-	note := orderNote{l.vintage(), text[:min(len(text), maxNoteText)]}
+	l.ordersNoted++
+	note := orderNote{l.vintage(), orderID{l.epoch, l.ordersNoted}, text[:min(len(text), maxNoteText)]}
 	at, ok := l.propose(note.append(recordOf(kindOrderNote)))
 	if !ok {
 		l.refuse(from, "the catalog's leader cannot write")

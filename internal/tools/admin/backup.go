@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -56,32 +57,33 @@ func Backup(ctx context.Context, client *control.Client, path string) error {
 func backupTo(path string, read pageReader) error {
 	write := func(w io.Writer) error { return raftlog.WriteBackup(w, read) }
 	return replaceFile(path, write, func(draft string) error {
-		vintage, err := vintageOf(draft)
+		rows, err := readRows(draft, catalog.KeyPrefixes())
 		if err != nil {
 			return err
 		}
-		return checkReplaceable(path, vintage)
+		return checkReplaceable(path, rows)
 	})
 }
 
-func vintageOf(path string) (catalog.Vintage, error) {
-	rows, err := readRows(path, catalog.KeyPrefixes())
+// checkReplaceable returns nil if a file holds nothing that the running catalog lacks, and is not of a cluster that may go on beside it.
+func checkReplaceable(path string, running table.Rows) error {
+	by, err := catalog.ReadVintage(running)
 	if err != nil {
-		return catalog.Vintage{}, err
+		return err
 	}
-	return catalog.ReadVintage(rows)
-}
-
-// checkReplaceable returns nil if a file holds nothing that a state of the given vintage lacks.
-func checkReplaceable(path string, by catalog.Vintage) error {
-	old, err := vintageOf(path)
-	switch {
+	saved, err := readRows(path, catalog.KeyPrefixes())
+	old, vintageErr := catalog.ReadVintage(saved)
+	elsewhere, mapErr := catalog.RestoredElsewhere(running, saved)
+	switch err = cmp.Or(err, vintageErr, mapErr); {
 	case errors.Is(err, os.ErrNotExist), errors.Is(err, raftlog.ErrNoBackup), err == nil && old.Origin == 0:
 		return nil
 	case err != nil:
 		return fmt.Errorf("%s %w, since it cannot be read: %w", path, ErrKept, err)
 	}
-	if err := by.Succeeds(old); err != nil {
+	if err = by.Succeeds(old); err == nil && elsewhere {
+		err = errors.New("is a restore with none of its nodes' addresses, as in a drill")
+	}
+	if err != nil {
 		return fmt.Errorf("%s %w: compared with it, the running catalog %w. If the file is no longer needed, move it away", path, ErrKept, err)
 	}
 	return nil
@@ -113,13 +115,14 @@ func saveOrdersTo(path string, read pageReader) (saved string, err error) {
 	if err != nil {
 		return "", err
 	}
+	running := maps.Clone(rows)
 	vintage, err := catalog.ReadVintage(rows)
 	if err := cmp.Or(err, catalog.DropSecret(rows)); err != nil {
 		return "", err
 	}
 	save := func(path string) error {
 		write := func(w io.Writer) error { return raftlog.WriteExcerpt(w, rows) }
-		return replaceFile(path, write, func(string) error { return checkReplaceable(path, vintage) })
+		return replaceFile(path, write, func(string) error { return checkReplaceable(path, running) })
 	}
 	var kept error
 	if err = save(path); errors.Is(err, ErrKept) {
@@ -217,7 +220,7 @@ func (o *Orders) checkAgainst(backup table.Reader, reindex bool) error {
 	if err := cmp.Or(err, oldErr, keysErr, ledger.New().Check(backup)); err != nil {
 		return err
 	}
-	if err := o.vintage.Succeeds(vintage); err != nil {
+	if err := o.vintage.Succeeds(vintage); err != nil && (!reindex || !o.vintage.Amends(vintage)) {
 		return fmt.Errorf("compared with the backup, the file of --keep %w", err)
 	}
 	if !reindex && (!slices.Equal(keys.Accepted(), oldKeys.Accepted()) || !ledger.SamePolicy(o.rows, backup)) {

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hushdex/hushdex/internal/catalog/table"
+	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/codec"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
@@ -94,5 +96,62 @@ func TestPagesOfTwoLeadersMakeNoBackup(t *testing.T) {
 	err := backupTo(filepath.Join(t.TempDir(), "backup"), fromOneLeader(func(first []byte) (control.BackupPage, error) { return served[len(first)], nil }))
 	if err == nil || !strings.Contains(err.Error(), "leader has changed") {
 		t.Fatal(err)
+	}
+}
+
+// with adds a row of the catalog's own to what read serves.
+func with(read pageReader, key byte, row []byte) pageReader {
+	pairs, _, _ := read(nil)
+	pairs = codec.AppendBytes(codec.AppendBytes(pairs, []byte{table.CatalogSpace, key}), row)
+	return func([]byte) ([]byte, []byte, error) { return pairs, nil, nil }
+}
+
+// withNodeAt adds a shard map of one node, and a state in the first format that counts it.
+func withNodeAt(read pageReader, mesh string) pageReader {
+	m := index.Map{Version: 1, Format: index.Compact, Groups: []index.Group{{ID: 1, Nodes: []index.Node{{Name: "n", Mesh: mesh}}}},
+		Shards: []index.Shard{{Span: index.Everything, Owner: 1}}}
+	state := slices.Concat([]byte{1, 0, 0}, make([]byte, len(control.Sealing{}.Secret)), []byte{0, 0, 0, 1, 0}, make([]byte, 2*16))
+	return with(with(read, 'm', m.Append(nil)), 's', state)
+}
+
+func TestDrillReplacesNoFileOfTheClusterThatItCameFrom(t *testing.T) {
+	refounded, resumed := catalogAt(1, 1, 3, 7), with(catalogAt(1, 0, 900, 1), 'I', []byte{9})
+	for name, c := range map[string]struct {
+		running pageReader
+		kept    bool
+	}{
+		"a drill":                    {withNodeAt(refounded, "elsewhere:1"), true},
+		"a drill without a reindex":  {withNodeAt(resumed, "elsewhere:1"), true},
+		"a restore with no map yet":  {refounded, true},
+		"a restore in place":         {withNodeAt(refounded, "here:1"), false},
+		"the cluster with new nodes": {withNodeAt(catalogAt(1, 0, 900, 1), "elsewhere:1"), false},
+	} {
+		orders, backup, production := filepath.Join(t.TempDir(), "orders"), filepath.Join(t.TempDir(), "backup"), withNodeAt(catalogAt(1, 0, 500, 1), "here:1")
+		_, err := saveOrdersTo(orders, production)
+		if err := errors.Join(err, backupTo(backup, production)); err != nil {
+			t.Fatal(err)
+		}
+		saved, err := saveOrdersTo(orders, c.running)
+		backupErr := backupTo(backup, c.running)
+		if saved == "" || (saved != orders) != c.kept || errors.Is(backupErr, ErrKept) != c.kept {
+			t.Errorf("%s saved its orders in %q with %v, and its backup with %v", name, saved, err, backupErr)
+		}
+	}
+}
+
+func TestBackupOfARestoreTakesTheOrdersThatWereLeftOut(t *testing.T) {
+	read := func(from pageReader) *Orders {
+		path, err := saveOrdersTo(filepath.Join(t.TempDir(), "orders"), from)
+		o, readErr := ReadOrders(path)
+		if err := errors.Join(err, readErr); err != nil {
+			t.Fatal(err)
+		}
+		return o
+	}
+	backup := read(with(catalogAt(1, 1, 3, 7), 'K', []byte{1, 1, 0, 50, 1})).rows // It kept cluster 1 as of position 50.
+	for head, taken := range map[uint64]bool{40: false, 60: true} {
+		if err := read(catalogAt(1, 0, head, 1)).checkAgainst(backup, true); (err == nil) != taken {
+			t.Errorf("orders of position %d gave %v", head, err)
+		}
 	}
 }

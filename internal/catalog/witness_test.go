@@ -1,0 +1,99 @@
+package catalog
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/proto/control"
+)
+
+// giveOrder notes an order, and returns the backup that follows it.
+func (s *stage) giveOrder(operator *stagedClient, machine string) []byte {
+	s.Helper()
+	s.commit()
+	s.w.Run(soon)
+	if err := s.order(operator, control.Order{NoteOrder: machine}); err != nil {
+		s.Fatal(err)
+	}
+	return s.mustBackUp(operator)
+}
+
+func (s *stage) vintageOf(backup []byte) Vintage {
+	s.Helper()
+	v, err := ReadVintage(s.rowsOf(backup))
+	if err != nil {
+		s.Fatal(err)
+	}
+	return v
+}
+
+func TestForkThatPassesAnOrderDoesNotSucceedIt(t *testing.T) {
+	s := newStage(t)
+	operator := s.startClient("operator", auth.Admin, s.members...)
+	night := s.giveOrder(operator, "before the fork")
+	production := s.vintageOf(s.giveOrder(operator, "the takedown"))
+	if err := s.restore(night, Resume); err != nil {
+		t.Fatal(err)
+	}
+	s.emptyNodes()
+	var fork Vintage
+	for fork.Head <= production.Head {
+		fork = s.vintageOf(s.giveOrder(operator, "in the fork"))
+	}
+	if before, after := fork.Succeeds(s.vintageOf(night)), fork.Succeeds(production); before != nil || after == nil {
+		t.Errorf("against what it was restored from: %v; against the takedown: %v", before, after)
+	}
+}
+
+func TestLateNoteIsToldUntilTheOperatorAcceptsIt(t *testing.T) {
+	s := newStage(t)
+	operator, worker := s.startClient("operator", auth.Admin, s.members...), s.startClient("worker", auth.Ingest, s.members...)
+	first := s.giveOrder(operator, "on the first machine")
+	s.giveOrder(operator, "on the second machine")
+	memo := s.join(worker, nil)
+	s.reindex(first, s.rowsOf(first))
+	if err := s.order(operator, control.Order{Open: true}); err != nil {
+		t.Fatal(err)
+	}
+	s.w.Run(soon)
+	told := func() bool {
+		_, l := s.leader()
+		return strings.Contains(l.status().Undone, "second machine")
+	}
+	restart := func() {
+		s.w.Run(soon)
+		for _, m := range s.members {
+			m.Crash(true)
+			m.Start()
+		}
+		s.mustBackUp(operator)
+	}
+	if held := s.join(worker, memo); string(held) != string(memo) || !told() {
+		t.Fatalf("the worker is to keep %q, and the operator is told: %v", held, told())
+	}
+	if restart(); !told() {
+		t.Fatal("the next leader does not know of the order")
+	}
+	if err := s.order(operator, control.Order{Open: true, AcceptRollback: true}); err != nil {
+		t.Fatal(err)
+	}
+	restart()
+	if s.join(worker, memo); told() {
+		t.Error("the operator's word is forgotten")
+	}
+}
+
+func TestOrdersThatARestoreLeftOutAmendItsBackup(t *testing.T) {
+	s := newStage(t)
+	operator := s.startClient("operator", auth.Admin, s.members...)
+	first, second := s.giveOrder(operator, "on the first machine"), s.giveOrder(operator, "on the second machine")
+	s.reindex(first, s.rowsOf(first))
+	closed := s.vintageOf(s.mustBackUp(operator))
+	if !s.vintageOf(second).Amends(closed) || s.vintageOf(first).Amends(closed) {
+		t.Error("only the orders that were left out amend the backup")
+	}
+	if s.vintageOf(second).Amends(s.vintageOf(s.giveOrder(operator, "while closed"))) {
+		t.Error("an order since the restore would be undone")
+	}
+}
