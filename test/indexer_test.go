@@ -35,7 +35,13 @@ type indexer struct {
 	// plain makes it answer as an indexer that knows only IPNI's requests.
 	plain bool
 	// stays, if set, must be held after every advertisement.
-	stays     string
+	stays string
+	// reason is given for the advertisement that it waits at, which is blocked unless it is refilling. Backlog is what it has yet to apply.
+	reason    string
+	refilling bool
+	blocked   cid.Cid
+	backlog   []*fetch.Advertisement
+	addr      string
 	head      cid.Cid
 	client    *fetch.Client
 	announces int
@@ -97,7 +103,7 @@ func (x *indexer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 		answer = page
 	case x.head.Defined():
-		answer = struct{ Head cid.Cid }{x.head}
+		answer = map[string]any{"Head": x.head, "Blocked": x.blocked, "Reason": x.reason}
 	}
 	if answer == nil {
 		w.WriteHeader(http.StatusNoContent)
@@ -118,6 +124,7 @@ func (x *indexer) read() (err error) {
 		}
 		ads = slices.Insert(ads, 0, ad)
 	}
+	x.backlog, x.blocked = ads, cid.Undef
 	for _, ad := range ads {
 		state := ""
 		if x.judge != nil {
@@ -129,6 +136,9 @@ func (x *indexer) read() (err error) {
 			}
 		}
 		if x.states[ad.CID.String()] = state; state == "waiting" {
+			if !x.refilling {
+				x.blocked = ad.CID
+			}
 			break
 		}
 	}
@@ -147,6 +157,9 @@ func (x *indexer) apply(ad *fetch.Advertisement) error {
 			x.contexts[id] = append(x.contexts[id], string(must(multihash.Decode(hash)).Digest[:1]))
 		}
 		x.metadata[id] = ad.Metadata
+	}
+	if len(ad.Addrs) > 0 {
+		x.addr = ad.Addrs[0].String()
 	}
 	if x.stays != "" && !slices.Contains(slices.Concat(slices.Collect(maps.Values(x.contexts))...), x.stays) {
 		x.t.Errorf("%q was withdrawn, by an advertisement for %q", x.stays, ad.ContextID)

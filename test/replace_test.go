@@ -1,8 +1,10 @@
 package test
 
 import (
+	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -127,6 +129,26 @@ func TestAReplacementAtAnIndexerWithOnlyIPNIsRequests(t *testing.T) {
 	x, dir := newIndexer(t), t.TempDir()
 	x.with(func() { x.plain = true })
 	x.publish(0, "", dir, "--context site --timeout 20s", "ab")
+	x.with(func() { x.stays = "a" })
+	x.cutReplacement(dir, "replacing-")
+	x.publish(0, "", dir, "", "")
+	x.expect("site:ac")
+	x.with(x.forget)
+	x.publish(2, "would also get", dir, "", "")
+}
+
+func TestAReplacementAtAnIndexerThatAnswers404(t *testing.T) {
+	t.Parallel()
+	x, dir := newIndexer(t), t.TempDir()
+	x.with(func() {
+		x.refuse = func(r *http.Request) int {
+			if r.URL.Path == "/announce" || strings.HasPrefix(r.URL.Path, "/sync/status/ad/") {
+				return 0
+			}
+			return http.StatusNotFound
+		}
+	})
+	x.publish(0, "", dir, "--context site", "ab")
 	x.with(func() { x.stays = "a" })
 	x.cutReplacement(dir, "replacing-")
 	x.publish(0, "", dir, "", "")

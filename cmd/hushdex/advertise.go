@@ -47,7 +47,7 @@ func (f *publishFlags) advertise(cmd *cobra.Command, chain *publish.Chain, index
 		return added, nil
 	}
 	change := publish.Change{ContextID: []byte(f.context), Addrs: f.addrs, Replace: f.replace}
-	if f.replace {
+	if f.replace || f.remove {
 		change.Temporaries, _ = index.Temporaries(cmd.Context(), chain.ID) // without them, less is withdrawn
 	}
 	if _, err := encodeProtocols(f.protocols); err != nil {

@@ -148,7 +148,7 @@ func (f *publishFlags) run(cmd *cobra.Command, args []string) error {
 		cancel(web.ServeStandard(ctx, listener, process.RefuseLookups("a publisher's URL", chain.Handler(progress.Sent))))
 	})
 
-	err = f.settle(ctx, cmd, chain, index, addr, progress)
+	err = f.settle(ctx, cmd, chain, index, addr, added, progress)
 	if !f.serve {
 		return err
 	}
@@ -168,7 +168,7 @@ func (f *publishFlags) run(cmd *cobra.Command, args []string) error {
 		select {
 		case <-ctx.Done():
 		case <-again:
-			err = f.settle(ctx, cmd, chain, index, addr, progress)
+			err = f.settle(ctx, cmd, chain, index, addr, added, progress)
 		}
 	}
 	if cmd.Context().Err() != nil {
@@ -178,10 +178,10 @@ func (f *publishFlags) run(cmd *cobra.Command, args []string) error {
 }
 
 // settle waits until all that the folder has advertised is in force, and says so.
-func (f *publishFlags) settle(ctx context.Context, cmd *cobra.Command, chain *publish.Chain, index publish.Index, addr multiaddr.Multiaddr, progress *publish.Progress) error {
+func (f *publishFlags) settle(ctx context.Context, cmd *cobra.Command, chain *publish.Chain, index publish.Index, addr multiaddr.Multiaddr, added publish.Appended, progress *publish.Progress) error {
 	ctx, stop := context.WithTimeoutCause(ctx, f.timeout, fmt.Errorf("no acknowledgement within %s", f.timeout))
 	defer stop()
-	settled, err := chain.Settle(ctx, index, addr, f.context == "", progress.Report)
+	settled, err := chain.Settle(ctx, index, addr, added, f.context == "", progress.Report)
 	progress.Clear()
 	if _, final := errors.AsType[*publish.NotAppliedError](err); final {
 		return err

@@ -26,6 +26,27 @@ type Status struct {
 // listed reports an acknowledgement by an index that can also list contexts. Others answer that request in many ways.
 func (s Status) listed() bool { return s.Indexed && s.State != "" }
 
+// passedOver reports that the index has gone on without the advertisement, for good.
+func (s Status) passedOver() bool {
+	return s.State == "rejected" || s.State == "skipped" || s.State == "superseded"
+}
+
+// firstStatus returns the status of ads[0]. The skip of a missing advertisement loses the unread ones before
+// it, which stay unknown. So one that is unknown after the index has finished with the last counts as skipped.
+func (x Index) firstStatus(ctx context.Context, ads []cid.Cid) (Status, error) {
+	status, err := x.status(ctx, ads[0])
+	if err != nil || status.State != "unknown" || len(ads) == 1 {
+		return status, err
+	}
+	if last, err := x.status(ctx, ads[len(ads)-1]); err != nil || !last.Indexed && !last.passedOver() {
+		return status, err
+	}
+	if status, err = x.status(ctx, ads[0]); err == nil && status.State == "unknown" {
+		status = Status{State: "skipped", Reason: "the index has gone past it, and does not know it"}
+	}
+	return status, err
+}
+
 // Await announces that the chain is served at addr, and returns once the index
 // has acknowledged each of ads, which end in the head. If the first announce is accepted, it rides
 // out errors until ctx ends. It reports each status that it sees.
@@ -36,7 +57,7 @@ func (c *Chain) Await(ctx context.Context, index Index, addr multiaddr.Multiaddr
 	}
 	announced := time.Now()
 	for {
-		status, err := index.status(ctx, ads[0])
+		status, err := index.firstStatus(ctx, ads)
 		if err != nil {
 			status = Status{State: "no status", Reason: err.Error()}
 		}
@@ -48,9 +69,10 @@ func (c *Chain) Await(ctx context.Context, index Index, addr multiaddr.Multiaddr
 			continue
 		}
 		report(status)
-		switch status.State {
-		case "rejected", "skipped", "superseded":
+		if status.passedOver() {
 			return &NotAppliedError{status, ads[0]}
+		}
+		switch status.State {
 		case "queued", "in-progress":
 		default: // the announce may have been lost, or the index may be waiting to retry
 			if !status.Indexed && time.Since(announced) >= announceInterval {

@@ -184,6 +184,8 @@ type Appended struct {
 	Ads    []cid.Cid
 	Hashes int
 	Chunks []cid.Cid
+	// Obsolete are the temporary contexts that the index held for a context before the change replaced or removed it.
+	Obsolete []Context
 }
 
 // Append adds the advertisements of a change. If it fails, the chain is as it was.
@@ -221,6 +223,13 @@ func (c *Chain) Append(ctx context.Context, change Change) (added Appended, err 
 	if err := cmp.Or(err, context.Cause(ctx)); err != nil {
 		return Appended{}, err
 	}
+	if change.Replace || change.Hashes == nil {
+		for _, held := range change.Temporaries {
+			if bytes.HasPrefix(held.ContextID, []byte(temporaryPrefix+tag(change.ContextID))) {
+				added.Obsolete = append(added.Obsolete, held)
+			}
+		}
+	}
 	added.Ads, err = c.commit(t.drafts(change, entries, lastID), change.Addrs)
 	return added, err
 }
@@ -231,17 +240,28 @@ func (c *Chain) commit(ads []draft, addrs []string) (ids []cid.Cid, err error) {
 	if err != nil {
 		return nil, err
 	}
+	var written []cid.Cid
+	defer func(before cid.Cid) {
+		// Repair could take what a failed run has left for the end of the chain.
+		if now, unread := c.Head(); err != nil && unread == nil && now == before {
+			for _, id := range written {
+				_ = os.Remove(filepath.Join(c.dir, id.String()))
+			}
+		}
+	}(head)
 	for _, ad := range ads {
 		ad.Provider, ad.Addresses = c.ID.String(), addrs
 		if head.Defined() {
 			ad.PreviousID = cidlink.Link{Cid: head}
 		}
-		if head, err = c.putAdvertisement(&ad); err != nil {
+		if head, err = c.putAdvertisement(&ad); head.Defined() {
+			written = append(written, head)
+		}
+		if err != nil {
 			return nil, err
 		}
-		ids = append(ids, head)
 	}
-	return ids, c.setHead(head)
+	return written, c.setHead(head)
 }
 
 // putEntries links each chunk to the one written before it, so it holds only one in memory.
@@ -269,7 +289,7 @@ func (c *Chain) putEntries(ctx context.Context, hashes iter.Seq2[multihash.Multi
 	return flush()
 }
 
-// putAdvertisement refuses one that the index would reject, since a chain cannot take it back.
+// putAdvertisement refuses one that the index would reject, since a chain cannot take it back. Even then it names what it may have written.
 func (c *Chain) putAdvertisement(ad *draft) (cid.Cid, error) {
 	if err := ad.Sign(c.key); err != nil {
 		return cid.Undef, err
@@ -284,14 +304,16 @@ func (c *Chain) putAdvertisement(ad *draft) (cid.Cid, error) {
 	}
 	link, block, err := c.put(ad, cid.DagJSON, dagjson.Encode)
 	if err != nil {
-		return cid.Undef, err
+		return link, err
 	}
 	seen, err := fetch.DecodeAdvertisement(link, block)
 	if err != nil {
-		return cid.Undef, err
+		return link, err
 	}
-	return link, errors.Join(seen.Verify(), seen.Dropped)
+	return link, flaws(seen)
 }
+
+func flaws(ad *fetch.Advertisement) error { return errors.Join(ad.Verify(), ad.Dropped) }
 
 func (c *Chain) put(value interface{ ToNode() (ipld.Node, error) }, codec uint64, encode ipld.Encoder) (cid.Cid, []byte, error) {
 	node, err := value.ToNode()

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"time"
 
 	"github.com/ipfs/go-cid"
 	"github.com/ipni/go-libipni/announce/message"
@@ -71,11 +72,24 @@ func (x Index) Head(ctx context.Context, publisher peer.ID) (cid.Cid, error) {
 
 // follows is Head, and also reports whether the index knows the publisher. After a restore it does, and has no head.
 func (x Index) follows(ctx context.Context, publisher peer.ID) (head cid.Cid, known bool, err error) {
-	var chain *struct{ Head cid.Cid }
-	if err := x.get(ctx, &chain, nil, "sync/status", publisher.String()); err != nil || chain == nil {
+	chain, err := x.reading(ctx, publisher)
+	if err != nil || chain == nil {
 		return cid.Undef, false, err
 	}
 	return chain.Head, true, nil
+}
+
+// A reading says how an index gets on with a chain. It waits at Blocked, if that is set, for Reason.
+type reading struct {
+	Head, Blocked cid.Cid
+	Reason        string
+	Forked        time.Time
+}
+
+// reading returns nil for a publisher that the index does not know.
+func (x Index) reading(ctx context.Context, publisher peer.ID) (chain *reading, err error) {
+	err = x.get(ctx, &chain, nil, "sync/status", publisher.String())
+	return chain, err
 }
 
 // A Context is one that an index holds.

@@ -3,12 +3,13 @@ package publish
 import (
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/ipfs/go-cid"
 )
 
 // Repair mends a folder that was copied during a run, and so has a head without its block. The chain
-// goes back to the longest that the folder holds whole. It returns the head that was given up, if any.
+// goes back to the longest that the folder holds, unless two are as long or one has a gap. It returns the head that was given up, if any.
 func (c *Chain) Repair() (lost cid.Cid, err error) {
 	if head, err := c.Head(); err != nil || !head.Defined() || c.Has(head) {
 		return cid.Undef, err
@@ -35,18 +36,33 @@ func (c *Chain) Repair() (lost cid.Cid, err error) {
 		if err != nil {
 			return cid.Undef, err
 		}
-		if !ad.Entries.Defined() || c.Has(ad.Entries) {
-			next[ad.Previous] = append(next[ad.Previous], id)
+		if ad.Previous.Defined() && !c.Has(ad.Previous) {
+			return cid.Undef, fmt.Errorf("%s lacks its newest advertisement, and %s too: restore that file, or move the folder's chain away to start a new one", c.dir, ad.Previous)
+		}
+		next[ad.Previous] = append(next[ad.Previous], id)
+	}
+	// A chain does not end in a block without its entries, or in that of a refused run, which earlier releases keep.
+	unfit := func(id cid.Cid) bool {
+		if len(next[id]) > 0 {
+			return false
+		}
+		ad, err := c.advertisement(id)
+		return err != nil || flaws(ad) != nil || ad.Entries.Defined() && !c.Has(ad.Entries)
+	}
+	var ends []cid.Cid
+	for level := slices.DeleteFunc(next[cid.Undef], unfit); len(level) > 0; level = slices.DeleteFunc(level, unfit) {
+		ends, level = level, nil
+		for _, id := range ends {
+			level = append(level, next[id]...)
 		}
 	}
-	head := cid.Undef
-	for queue := next[cid.Undef]; len(queue) > 0; queue = append(queue[1:], next[head]...) {
-		head = queue[0]
-	}
-	if !head.Defined() {
+	switch len(ends) {
+	case 0:
 		return lost, os.Remove(c.headPath())
+	case 1:
+		return lost, c.setHead(ends[0])
 	}
-	return lost, c.setHead(head)
+	return cid.Undef, fmt.Errorf("%s names advertisement %s, which the folder lacks, and the chain could end in any of %s: restore that file, or write the right one there", c.headPath(), lost, ends)
 }
 
 // Check returns an error if the folder lacks an advertisement of the chain, or the start of entries that are live.

@@ -90,8 +90,8 @@ type tail struct {
 	ads []*fetch.Advertisement // oldest first
 	// live has each context's last removal and the additions since. Under "" is the last change of addresses alone.
 	live         map[string][]*fetch.Advertisement
-	replacements []*replacement // oldest first
-	addrs        []string       // the last that were given
+	replacements []*replacement       // oldest first
+	addressed    *fetch.Advertisement // the last that gave addresses
 }
 
 // tailAfter reads the whole chain if mark is not in it. No replacement may be under way at mark.
@@ -121,10 +121,7 @@ func (c *Chain) tailAfter(mark cid.Cid) (*tail, error) {
 func (t *tail) apply(ad *fetch.Advertisement) {
 	id := string(ad.ContextID)
 	if len(ad.Addrs) > 0 {
-		t.addrs = nil
-		for _, addr := range ad.Addrs {
-			t.addrs = append(t.addrs, addr.String())
-		}
+		t.addressed = ad
 	}
 	if ad.Remove {
 		t.replacements = slices.DeleteFunc(t.replacements, func(r *replacement) bool { return string(r.temporary) == id })
@@ -169,7 +166,7 @@ func (t *tail) drafts(change Change, entries, last cid.Cid) (ads []draft) {
 	for _, r := range t.replacing(id) {
 		if !r.emptied {
 			ads = append(ads, removal(r.temporary))
-		} else if lists(change.Temporaries, r.temporary) {
+		} else if live := t.live[string(id)]; lists(change.Temporaries, r.temporary) && (len(live) != 1 || !live[0].Remove) {
 			ads = append(ads, removal(id))
 		}
 	}
@@ -178,6 +175,16 @@ func (t *tail) drafts(change Change, entries, last cid.Cid) (ads []draft) {
 
 func lists(contexts []Context, id []byte) bool {
 	return slices.ContainsFunc(contexts, func(c Context) bool { return bytes.Equal(c.ContextID, id) })
+}
+
+// emptying returns the removals that start the second stage of a context's newest replacement.
+func (t *tail) emptying(r *replacement) (ads []draft) {
+	for _, earlier := range t.replacing(r.target) {
+		if earlier != r {
+			ads = append(ads, removal(earlier.temporary))
+		}
+	}
+	return append(ads, removal(r.target))
 }
 
 // nextStage returns what follows in a context's newest replacement, once all that the chain says of both contexts is
@@ -195,12 +202,7 @@ func (t *tail) nextStage(r *replacement, held bool) (ads []draft) {
 	case !held:
 		to, target = r.temporary, r.target
 	default:
-		for _, earlier := range t.replacing(r.target) {
-			if earlier != r {
-				ads = append(ads, removal(earlier.temporary))
-			}
-		}
-		ads = append(ads, removal(r.target))
+		ads = t.emptying(r)
 	}
 	for _, ad := range sent {
 		ads = append(ads, addition(to, ad.Entries, ad.Metadata, target))

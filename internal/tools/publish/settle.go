@@ -29,8 +29,10 @@ type settling struct {
 	index  Index
 	addr   multiaddr.Multiaddr
 	report func(Status)
-	// mark is where the check starts, and settled is what the folder had noted for the index.
-	mark, settled cid.Cid
+	// mark is where the check starts.
+	mark cid.Cid
+	// obsolete is the Obsolete of the run's own change.
+	obsolete []Context
 	// verdicts has nil for an advertisement that is in force, and the error of one that was passed over.
 	verdicts map[cid.Cid]error
 	// resent has the temporary contexts that were filled again, or whose targets were.
@@ -41,18 +43,18 @@ type settling struct {
 
 // Settle announces the chain, which is served at addr, takes its replacements to their end, and returns once all that it had
 // advertised by the call is in force, or overtaken by a change that is. With whole, it also checks what earlier
-// runs saw in force, which an index that reads the chain again may have lost. It reports each status that it sees.
-func (c *Chain) Settle(ctx context.Context, index Index, addr multiaddr.Multiaddr, whole bool, report func(Status)) (Settled, error) {
+// runs saw in force, which an index that reads the chain again may have lost. Own is what the run has appended. It reports each status that it sees.
+func (c *Chain) Settle(ctx context.Context, index Index, addr multiaddr.Multiaddr, own Appended, whole bool, report func(Status)) (Settled, error) {
 	entry, err := c.admit(ctx, index)
 	if err != nil {
 		return Settled{}, err
 	}
 	s := &settling{
-		Chain: c, index: index, addr: addr, report: report, settled: entry.Settled, confirmed: entry.Confirmed,
+		Chain: c, index: index, addr: addr, report: report, obsolete: own.Obsolete, confirmed: entry.Confirmed,
 		verdicts: map[cid.Cid]error{}, resent: map[string]bool{},
 	}
 	if !whole {
-		s.mark = s.settled
+		s.mark = entry.Settled
 	}
 	t, err := c.tailAfter(s.mark)
 	if err != nil {
@@ -62,6 +64,11 @@ func (c *Chain) Settle(ctx context.Context, index Index, addr multiaddr.Multiadd
 	mine := slices.Clone(t.replacements)
 	for {
 		head, err := s.await(ctx, t)
+		if errors.Is(err, errUnblocked) {
+			if t, err = c.tailAfter(s.mark); err == nil {
+				continue
+			}
+		}
 		if err != nil {
 			return Settled{}, err
 		}
@@ -76,7 +83,7 @@ func (c *Chain) Settle(ctx context.Context, index Index, addr multiaddr.Multiadd
 			time.Sleep(pollInterval)
 			continue
 		}
-		next, strays, appended, err := s.advance(temporaries, err == nil)
+		next, strays, appended, err := s.advance(ctx, temporaries, err == nil)
 		if err != nil {
 			return Settled{}, err
 		}
@@ -122,8 +129,19 @@ func (s *settling) await(ctx context.Context, t *tail) (head cid.Cid, err error)
 	if len(t.ads) == 0 {
 		ads = []cid.Cid{head}
 	}
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	looked := time.Now()
 	for len(ads) > 0 {
-		err := s.Await(ctx, s.index, s.addr, ads, func(status Status) { s.observe(ctx, status) })
+		err := s.Await(ctx, s.index, s.addr, ads, func(status Status) {
+			s.observe(ctx, status)
+			if len(t.replacements) > 0 && !status.Indexed && status.State != "" && time.Since(looked) >= blockInterval {
+				if err := s.unblock(ctx); err != nil {
+					stop(err)
+				}
+				looked = time.Now()
+			}
+		})
 		done := len(ads)
 		passed, final := errors.AsType[*NotAppliedError](err)
 		if final {
@@ -187,7 +205,7 @@ func (s *settling) failure(t, next *tail) (failure error, overtaken bool) {
 
 // advance appends each stage that is due. Temporaries were listed after the verdicts came, if the index lists any.
 // It returns the chain as it found it.
-func (s *settling) advance(temporaries []Context, listed bool) (t *tail, strays [][]byte, appended bool, err error) {
+func (s *settling) advance(ctx context.Context, temporaries []Context, listed bool) (t *tail, strays [][]byte, appended bool, err error) {
 	lock, err := s.lock()
 	if err != nil {
 		return nil, nil, false, err
@@ -209,7 +227,7 @@ func (s *settling) advance(temporaries []Context, listed bool) (t *tail, strays 
 		if len(t.live[string(stray.ContextID)]) > 0 {
 			continue
 		}
-		more, err := s.clear(t, stray)
+		more, err := s.clear(ctx, t, stray)
 		if err != nil {
 			return nil, nil, false, err
 		}
@@ -218,24 +236,37 @@ func (s *settling) advance(temporaries []Context, listed bool) (t *tail, strays 
 		}
 	}
 	if len(ads) > 0 {
-		// The advertisement that gave the addresses may be one that the index has passed over.
-		_, err = s.commit(ads, t.addrs)
+		_, err = s.commit(ads, s.missedAddrs(ctx, t))
 	}
 	return t, strays, len(ads) > 0, err
 }
 
+// missedAddrs returns t's last addresses if the index has passed over them, and has seen no other branch, which may have given newer ones.
+func (s *settling) missedAddrs(ctx context.Context, t *tail) (addrs []string) {
+	if t.addressed == nil {
+		return nil
+	}
+	if status, _ := s.index.firstStatus(ctx, []cid.Cid{t.addressed.CID, t.ads[len(t.ads)-1].CID}); !status.passedOver() {
+		return nil
+	}
+	if chain, err := s.index.reading(ctx, s.ID); err != nil || chain == nil || !chain.Forked.IsZero() || !s.Has(chain.Head) {
+		return nil
+	}
+	for _, addr := range t.addressed.Addrs {
+		addrs = append(addrs, addr.String())
+	}
+	return addrs
+}
+
 // clear returns the next step in removing a temporary context that a lost branch has left. That branch may have emptied
-// the target. So it goes only once the target was removed or replaced, or has been given again all that it held before.
-func (s *settling) clear(t *tail, stray Context) (ads []draft, err error) {
+// the target. So it goes only once this run has removed or replaced the target, or given it again all that it held before.
+// No other removal in the chain counts, since it may be older than the lost branch.
+func (s *settling) clear(ctx context.Context, t *tail, stray Context) (ads []draft, err error) {
 	tags := temporaryID.FindStringSubmatch(string(stray.ContextID))
 	if tags == nil {
 		return nil, nil
 	}
 	whole, err := s.tailAfter(cid.Undef)
-	if err != nil {
-		return nil, err
-	}
-	recent, err := s.tailAfter(s.settled)
 	if err != nil {
 		return nil, err
 	}
@@ -250,14 +281,21 @@ func (s *settling) clear(t *tail, stray Context) (ads []draft, err error) {
 			}
 		}
 		if knowsOld && !s.resent[string(stray.ContextID)] {
+			// The stray's metadata counts only while the index holds none for the target.
+			metadata, err := s.index.Metadata(ctx, s.ID, []byte(id))
+			if err != nil {
+				return nil, err
+			} else if len(metadata) == 0 {
+				metadata = stray.Metadata
+			}
 			s.resent[string(stray.ContextID)] = true
 			for _, ad := range live {
 				if ad.Entries.Defined() {
-					ads = append(ads, addition(ad.ContextID, ad.Entries, stray.Metadata, nil))
+					ads = append(ads, addition(ad.ContextID, ad.Entries, metadata, nil))
 				}
 			}
 		}
-		if len(ads) == 0 && (knowsOld || len(recent.live[id]) > 0 && recent.live[id][0].Remove) {
+		if len(ads) == 0 && (knowsOld || live[0].Remove && lists(s.obsolete, stray.ContextID)) {
 			ads = []draft{removal(stray.ContextID)}
 		}
 	}

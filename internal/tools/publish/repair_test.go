@@ -1,0 +1,55 @@
+package publish
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/ipfs/go-cid"
+	cidlink "github.com/ipld/go-ipld-prime/linking/cid"
+)
+
+// headless returns a chain of three advertisements whose head names a fourth.
+func headless(t *testing.T) (c *Chain, added []Appended) {
+	c = open(t.TempDir())
+	for i := range 3 {
+		added = append(added, must(c.Append(t.Context(), adding(i+1))))
+	}
+	must(0, c.setHead(cid.NewCidV1(cid.DagJSON, hashOf(0))))
+	return c, added
+}
+
+func TestRepairLeavesOutARefusedBlockThatAnEarlierReleaseKept(t *testing.T) {
+	c, added := headless(t)
+	ad := removal([]byte("context"))
+	ad.Provider, ad.Addresses, ad.PreviousID = c.ID.String(), []string{"/ip4/0.0.0.0/tcp/1"}, cidlink.Link{Cid: added[2].Ads[0]}
+	if id, err := c.putAdvertisement(&ad); err == nil || !c.Has(id) {
+		t.Fatalf("no refused block was left: %v", err)
+	}
+	if _, err := c.Repair(); err != nil || must(c.Head()) != added[2].Ads[0] {
+		t.Errorf("the head is %s: %v", must(c.Head()), err)
+	}
+}
+
+func TestRepairCutsNoChainAtAGap(t *testing.T) {
+	c, added := headless(t)
+	must(0, os.Remove(filepath.Join(c.dir, added[1].Ads[0].String())))
+	before := must(c.Head())
+	if _, err := c.Repair(); err == nil || !strings.Contains(err.Error(), added[1].Ads[0].String()) || must(c.Head()) != before {
+		t.Errorf("without an advertisement: %v", err)
+	}
+	c, added = headless(t)
+	must(0, os.Remove(filepath.Join(c.dir, added[1].Chunks[0].String())))
+	if _, err := c.Repair(); err != nil || must(c.Head()) != added[2].Ads[0] {
+		t.Errorf("without entries, the head is %s: %v", must(c.Head()), err)
+	}
+}
+
+func TestARefusedRunLeavesNoAdvertisement(t *testing.T) {
+	c := open(t.TempDir())
+	_, err := c.Append(t.Context(), Change{ContextID: []byte("context"), Addrs: []string{"/ip4/0.0.0.0/tcp/1"}})
+	if left := must(filepath.Glob(filepath.Join(c.dir, "bagu*"))); err == nil || len(left) > 0 {
+		t.Errorf("left %v: %v", left, err)
+	}
+}

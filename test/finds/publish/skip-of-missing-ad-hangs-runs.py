@@ -1,0 +1,45 @@
+#!/usr/bin/env python3
+"""Shows that after `provider skip` of a missing advertisement, every later run waits until its timeout, and --replace never finishes (I22, I24).
+
+A proxy answers 404 for one advertisement, and the operator skips it, which loses the unapplied one before it.
+That one stays `unknown`, which publish takes for "not yet". No run names its context, and each --replace leaves a `replacing-...` context.
+CONTROL=1 mends the proxy in place of the skip.
+"""
+
+import hx
+
+
+def scenario(w):
+    index, inner, outer, hidden, down = w.up(), hx.PORT + 30, hx.PORT + 31, [], []
+
+    def forward(request):
+        try:
+            status, body = (502, b"") if down else hx.http_call("http://127.0.0.1:%d%s" % (inner, request.path))
+        except OSError:
+            status, body = 502, b""
+        request.reply(*((404, b"") if any(h in request.path for h in hidden) else (status, body)))
+
+    w.serve(outer, forward)
+
+    def publish(seconds, *args):
+        return index.publish("chain", "--listen", "127.0.0.1:%d" % inner, "--url", "http://127.0.0.1:%d" % outer, "--timeout", "%ds" % seconds, *args)
+
+    provider = hx.provider_of(publish(30, "--context", "site", "--addr", hx.ADDR, hx.cid("site")))
+    down.append(1)
+    for name in "ab":
+        hx.need(publish(1, "--context", name, hx.cid(name)).returncode == 2, "the run was not cut short")
+    hidden.append(open(w.path("chain", "v1", provider, "head")).read().strip())
+    down.clear()
+    publish(12, "--context", "c", hx.cid("c"))
+    print(index.get("/sync/status/" + provider))
+    if not hx.CONTROL:
+        r = index.admin("provider", "skip", provider)
+        hx.need(r.returncode == 0, r.stderr)
+        publish(8)
+    hidden.clear()
+    runs = [publish(12, "--context", name, "--replace", hx.cid(name)) for name in ("b", "a", "site")] + [publish(12)]
+    print("".join(r.stderr for r in runs), index.publish("chain", "--list").stdout)
+    return runs[-1].returncode != 0, "--replace of b, a and site, and a bare run, exit %s" % [r.returncode for r in runs]
+
+
+hx.main(scenario)
