@@ -1,0 +1,31 @@
+#!/usr/bin/env python3
+# Shows that a relay with the URLs of two fronts refuses every lookup, for as long as one front is stopped, although the other is
+# healthy and status says Healthy. One front is stopped in good order, and the other and the relay are later restarted, as in an
+# upgrade. The index then no longer vouches for the stopped one. CONTROL=1 does not restart the other front.
+from common import *
+import collections
+
+
+def test(w):
+    c = w.up("cluster", PORT, "--nodes", "3", "--fronts", "2")
+    c.publish("alice", "site", [cid_of("a")])
+    time.sleep(4)
+    for i, front in enumerate(c.role("front")[: 1 if CONTROL else 2]):
+        os.kill(front["pid"], signal.SIGTERM)
+        until("the front to stop", lambda: get(c.front[i] + "/health")[0] == 0)
+        time.sleep(4)
+    if not CONTROL:
+        w.start(front["argv"], "front.log")
+    until("the front", lambda: get(c.front[1] + "/ready")[0] == 200)
+    time.sleep(4)
+    relay = w.serve("relay", PORT + 80, "--index", c.front[0], "--index", c.front[1])
+    seen, end = collections.Counter(), time.time() + 20
+    while time.time() < end:
+        seen[("found", "nobody has it", "error")[w.run("find", "--relay", relay, cid_of("a"), check=False).returncode]] += 1
+        time.sleep(0.3)
+    print("status:", c.admin("status", check=False).stdout.splitlines()[0], "\nthe relay's /ready:", get(relay + "/ready"))
+    print("find with the same URLs exits with", w.run("find", "--index", ",".join(c.front), cid_of("a"), check=False).returncode)
+    return seen["error"] > seen["found"], "with one of two fronts healthy, through the relay: %s" % dict(seen)
+
+
+main(test)
