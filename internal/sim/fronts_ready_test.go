@@ -36,6 +36,29 @@ func TestAFrontThatMissesANewKeyIsUnreadyWithinALease(t *testing.T) {
 	})
 }
 
+func TestAFrontOrSpareThatCannotStoreNewKeysIsUnreadyWithinALease(t *testing.T) {
+	forFronts(t, func(c *cluster, a, b *world.Process) {
+		serving := slices.Clone(c.nodes)
+		c.startSpares()
+		stuck, sound := c.nodes[len(serving)], c.nodes[len(serving)+1]
+		c.await("the spares", c.allReady)
+		a.Slowness, stuck.Slowness = time.Hour, time.Hour
+		c.w.Run(5 * time.Second)
+		old := c.status.Map.Version
+		c.give(control.Order{RotateKey: true})
+		c.await("the nodes to have the key", func() bool {
+			return !slices.ContainsFunc(serving, func(p *world.Process) bool { return p.Program().(node).Map().Version == old })
+		})
+		c.w.Run(replication.Lease + 200*time.Millisecond)
+		c.holds("only those with the key are ready", 10*time.Second, func() bool {
+			return ready(a) != nil && ready(stuck) != nil && ready(b) == nil && ready(sound) == nil
+		})
+		if !c.listed(b) {
+			c.Errorf("status has %+v", c.status.Fronts)
+		}
+	})
+}
+
 func TestAWipedFrontIsReadyOnlyWithAllThatWasPublished(t *testing.T) {
 	forFronts(t, func(c *cluster, a, _ *world.Process) {
 		for range 20 {

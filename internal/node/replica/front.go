@@ -32,6 +32,8 @@ type frontRole struct {
 	reachedUntil atomic.Int64
 	probed       int
 	probeAt      time.Duration
+	// newKeys is the last change of keys that a node was seen to have first.
+	newKeys atomic.Pointer[keyChange]
 }
 
 // knownFronts is the last list that any leader sent.
@@ -73,7 +75,7 @@ func (r *Replica) onFrontList(m replication.FrontList) {
 // sendReport sends the leader a node's report, or a front's.
 func (r *Replica) sendReport(m replication.Report) {
 	m.Fronts = r.fronts.digest
-	if r.cfg.Front || r.contact.leader == "" && len(r.disk.note.owned) == 0 {
+	if r.cfg.Front || len(r.disk.note.owned) == 0 {
 		r.probeNodes()
 	}
 	if !r.cfg.Front {
@@ -87,7 +89,7 @@ func (r *Replica) sendReport(m replication.Report) {
 	state := replication.FrontCatchingUp
 	if r.front.stopping {
 		state = replication.FrontStopping
-	} else if r.front.caughtUp.Load() == r.disk && !r.disk.unfit() && r.front.answering != "" {
+	} else if r.front.caughtUp.Load() == r.disk && !r.disk.unfit() && r.front.answering != "" && !r.missesKeys(r.Map()) {
 		if state = replication.FrontServing; !r.reachesNode() {
 			state, m.Trouble = replication.FrontCutOff, cmp.Or(m.Trouble, errNoNode.Error())
 		}
@@ -120,8 +122,8 @@ func (r *Replica) noteCaughtUp() {
 // probeWidth is how many more nodes are probed while the one that answered last does not.
 const probeWidth = 6
 
-// probeNodes finds out whether a node that is ready is within reach. Without
-// the catalog, that tells whether it is away or this process is cut off.
+// probeNodes finds out whether a node that is ready is within reach, and which keys it has.
+// Without the catalog, that tells whether it is away or this process is cut off.
 func (r *Replica) probeNodes() {
 	f, m, now := &r.front, r.disk.note.Map, r.env.Now()
 	if m == nil || now < f.probeAt {
@@ -153,13 +155,14 @@ func (r *Replica) onReadyProbe(from loop.Addr, m replication.ReadyProbe) {
 		if m.MapVersion <= own.Version {
 			r.nodeHeardUntil.Store(until)
 		}
+		r.compareKeys(own, m)
 		reached := r.reachesNode()
 		f.reachedUntil.Store(until)
 		if f.answering, f.probed = from, 0; r.cfg.Front && !reached {
 			r.report(replication.RequestNotice)
 		}
 	case len(r.disk.note.owned) > 0 && r.Ready() == nil:
-		r.send(from, loop.Control, replication.ReadyProbe{Cluster: r.cluster, Reply: true, MapVersion: own.Version})
+		r.send(from, loop.Control, replication.ReadyProbe{Cluster: r.cluster, Reply: true, MapVersion: own.Version, KeyIDs: keyIDs(own)})
 	}
 }
 

@@ -127,6 +127,8 @@ func (r *Replica) Ready() error {
 		return errors.New("the catalog's log contradicts this node's")
 	case at.suspecting:
 		return errors.New("some of this node's files are damaged, or cannot be read")
+	case (r.cfg.Front || len(at.owned) == 0) && r.missesKeys(at.Map):
+		return errors.New("the keys of Oblivious HTTP have changed, and this server has yet to store that; check its disk")
 	case r.cfg.Front:
 		return r.frontReady(at)
 	case at.disputed:

@@ -67,18 +67,21 @@ func readFrontList(r *codec.Reader) Message {
 	return FrontList{codec.Uint[ClusterID](r), codec.List(r, index.ReadNode), codec.List(r, (*codec.Reader).Text)}
 }
 
-// A ReadyProbe comes from a front, or from a spare that does not hear from the catalog. A node of
-// its cluster that answers for its shards sends it back with Reply set, and the version of its shard map.
+// A ReadyProbe comes from a front, or from a spare. A node of its cluster that
+// answers for its shards sends it back with Reply set, and the version of its shard map.
 type ReadyProbe struct {
 	Cluster    ClusterID
 	Reply      bool
 	MapVersion uint64
+	// KeyIDs has a byte for each of that map's keys of Oblivious HTTP.
+	KeyIDs string
 }
 
 func (m ReadyProbe) append(dst []byte) []byte {
-	return codec.AppendUint(codec.AppendBool(codec.AppendUint(append(dst, kindReadyProbe), m.Cluster), m.Reply), m.MapVersion)
+	dst = codec.AppendBool(codec.AppendUint(append(dst, kindReadyProbe), m.Cluster), m.Reply)
+	return codec.AppendBytes(codec.AppendUint(dst, m.MapVersion), m.KeyIDs)
 }
 
 func readReadyProbe(r *codec.Reader) Message {
-	return ReadyProbe{codec.Uint[ClusterID](r), r.Bool(), codec.Uint[uint64](r)}
+	return ReadyProbe{codec.Uint[ClusterID](r), r.Bool(), codec.Uint[uint64](r), r.Text()}
 }

@@ -48,7 +48,7 @@ var (
 		Decline{1},
 		FrontReport{Report{Node: someNode, Serial: 1}, FrontServing},
 		FrontList{1, []index.Node{someNode}, []string{"http://a"}},
-		ReadyProbe{1, true, 2},
+		ReadyProbe{1, true, 2, "\x03\x04"},
 		PeerRequest{1, 2, -3, []string{"a", "b"}},
 		PeerGrant{PeerRequest{1, 2, 3, []string{"a"}}, "a", "a:1", 3, Pair{6, "b"}, 2, 4, 5},
 	}
