@@ -8,3 +8,5 @@ Found by a model that did not write the code.
 - **Test:** `TestRestoreThatUndoesAnOrderStaysClosed`, `TestMemoOutlastsAPowerCutAndAFailedHeartbeat`, `TestNewestOfSeveralMachinesOrdersCounts`.
 
 A model that did not write the code found that a note was erased if its worker came after `open`, and that an election made the catalog forget one (`operator/late-worker-note-dropped`). The leader logs such a note, and status reports it, also on an open index, until `open --accept-rollback`. The index does not close again: one stray folder would end all lookups. `TestLateNoteIsToldUntilTheOperatorAcceptsIt` shows it.
+
+It also gave two leads, and both were bugs. A worker that could not read its note at start-up replaced it; it reads again until it can (`TestMemoThatCannotBeReadIsNotReplaced`). `open --force` skipped what was missing before the catalog refused over undone orders; the command checks that first (`TestForcedOpenThatIsRefusedSkipsNothing`).

@@ -114,7 +114,7 @@ func openCommand() *cobra.Command {
 	addReasonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *control.Client) error {
-			through, err := admin.CheckReindexed(ctx, client, *force, cmd.ErrOrStderr())
+			through, err := admin.CheckReindexed(ctx, client, *force, *rollback, cmd.ErrOrStderr())
 			if err != nil {
 				return err
 			}

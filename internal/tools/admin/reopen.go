@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -12,9 +13,13 @@ import (
 )
 
 // CheckReindexed lists what a closed index lacks, and then fails unless forced. It returns the position by which the rest is back.
-func CheckReindexed(ctx context.Context, catalog *control.Client, force bool, out io.Writer) (index.Position, error) {
-	if status, err := ledger.Promise(catalog.Status)(ctx); err != nil || !status.Closed {
+func CheckReindexed(ctx context.Context, catalog *control.Client, force, acceptRollback bool, out io.Writer) (index.Position, error) {
+	status, err := ledger.Promise(catalog.Status)(ctx)
+	if err != nil || !status.Closed {
 		return 0, err
+	}
+	if status.Undone != "" && !acceptRollback { // The catalog would refuse too, but only after force has skipped what is missing.
+		return 0, errors.New(status.Undone)
 	}
 	c := ledger.Client{Catalog: ledger.Blocking(catalog)}
 	missing, through, err := c.Shortfalls(ctx)

@@ -22,7 +22,7 @@ def test():
             p.url, p.mesh = "http://127.0.0.1:%d" % c.port(), "127.0.0.1:%d" % c.port()
         drill.credentials = c.credentials
         drill.restore(c.path("backup"), "--reindex", "--keep", c.orders())
-        if not drill.open():
+        if not drill.open(90):  # it waits 40 s for production's nodes
             raise Setup("the drill did not open")
     c.admin("content", "deny", *cids(content))
     c.admin("provider", "deny", bad.id)

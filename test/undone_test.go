@@ -1,0 +1,34 @@
+package test
+
+import (
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/tools/local"
+	"github.com/hushdex/hushdex/internal/tools/local/localtest"
+)
+
+func TestForcedOpenThatIsRefusedSkipsNothing(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 3})
+	backup := filepath.Join(t.TempDir(), "backup")
+	unheard := newProvider(t, "unheard", "")
+	succeed(t, "provider", "allow", unheard.id.String(), "--dir", c.Dir)
+	succeed(t, "catalog", "backup", backup, "--dir", c.Dir)
+	succeed(t, "content", "deny", exampleCID, "--dir", c.Dir)
+
+	destroy(slices.Concat(c.Role(auth.Catalog), c.Role(auth.Node))...)
+	succeed(t, "catalog", "restore", backup, "--dir", c.Role(auth.Catalog)[0].Dir, "--reindex", "--keep", backup)
+	for _, p := range slices.Concat(c.Role(auth.Catalog), c.Role(auth.Node)) {
+		check(p.Start())
+	}
+	localtest.Eventually(t, func() error { return hushdex(t, "status", "--dir", c.Dir).differs(1, "has undone") })
+	// What is missing is listed as it is skipped.
+	if r := hushdex(t, "catalog", "open", "--force", "--dir", c.Dir); r.differs(2, "has undone") != nil || strings.Contains(r.stderr, "Not back") {
+		t.Fatalf("%+v", r)
+	}
+	ends(t, 0, "is open", "catalog", "open", "--force", "--accept-rollback", "--dir", c.Dir)
+}
