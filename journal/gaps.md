@@ -8,6 +8,6 @@ Leaving out an addition whose context is removed later is harmless, until the co
 | Commit the whole stretch as one step | Exact, but a step has 2 MiB, and the stretch may be the whole chain. |
 | **Apply the removal in the ledger, and let nodes keep the context until the gap is closed** | Chosen. |
 
-A later addition can then show before the removal does, though neither is acknowledged. That is a provider too many, where the gap was "nobody has it".
+A later addition can then show before the removal does, though neither is acknowledged. That breaks chain order (`chains/removal-held-behind-addition`), but is a provider too many, where the gap was "nobody has it".
 
 Two cases are left. If the removed context is used again within the stretch, its old entries must go with the first new piece, so a long advertisement still leaves a gap while it is read. The worker avoids the usual form of that, `publish --replace`, by never superseding entries that another context takes over. And a provider keeps at most 4,096 removals back.

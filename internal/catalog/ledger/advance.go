@@ -212,6 +212,11 @@ func (a *Advance) apply(x *tx) *Refusal {
 			x.review(id, true)
 		}
 	}
+	if a.AtHead || ch.Waiting != "" {
+		for _, d := range x.debtors(a.Publisher) {
+			x.noteCaughtUp(d.Provider)
+		}
+	}
 	if a.Forget {
 		x.forget(a.Publisher)
 	}

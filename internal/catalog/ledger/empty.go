@@ -17,7 +17,7 @@ func (x *tx) startEmptying(p *provider) {
 	x.deleteAll(key(sampleSpace, ordered(p.Number)))
 	p.Spread, p.Levelled, p.Crowding, p.Recent, p.Sampled = nil, 0, 0, nil, sampleUsage{}
 	x.dropKept(p, len(p.Gaps.Kept))
-	p.Refill = refill{Emptying: true, Moved: p.Refill.Moved, Unsent: p.Refill.Unsent, Owed: p.Refill.Owed}
+	p.Refill = refill{Emptying: true, Moved: p.Refill.Moved, Unsent: p.Refill.Unsent, Owed: p.Refill.Owed, Behind: p.Refill.Behind}
 }
 
 // empty takes the emptying of the refresh's provider a step further.
@@ -36,6 +36,7 @@ func (x *tx) empty(r *refresh, left *allowance) (finished bool) {
 	}
 	r.Context, left.bytes = "", left.bytes-len(encode(&p.listing))
 	p.Refill.Emptying, p.Refill.Unsent = false, false
+	p.Refill.Behind = p.Refill.Behind || p.Refill.Restored && p.Hidden
 	if !p.Refill.pending() {
 		x.endRefill(r.Provider)
 	}

@@ -226,6 +226,7 @@ func (o *Order) changePolicy(x *tx) *Refusal {
 	}
 	// A publisher that went long ago may be all that a change of rights leaves, and that is no order to delete.
 	x.review(o.Peer, x.rules().Version <= secondVersion)
+	x.noteCaughtUp(o.Peer)
 	if denied != (policy.Standing == Denied) && x.rules().Version > firstVersion {
 		x.global.Refresh.restart(x.at) // others may list it as an extended provider
 		x.refresh()

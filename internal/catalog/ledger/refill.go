@@ -24,6 +24,8 @@ type refill struct {
 	Unsent bool
 	// Owed counts its debts.
 	Owed uint64
+	// Behind is set for a provider that was hidden at a reindex, until its chain has caught up. Opening the index did not wait for that.
+	Behind bool
 	// Lacking are the publishers that have none of what is owed, and need not.
 	Lacking []peer.ID
 	// GivenUp lets the provider into answers although something is owed.
@@ -38,13 +40,14 @@ func (r *refill) code(c *coder) {
 	text(c, &r.Moved)
 	c.flag(&r.Unsent)
 	number(c, &r.Owed)
+	c.flag(&r.Behind)
 	list(c, &r.Lacking, text)
 	c.flag(&r.GivenUp)
 	number(c, &r.WholeAt)
 }
 
 // pending reports whether the provider is out of every answer. Debts are paid in any order, so it would show states that its chain never had.
-func (r *refill) pending() bool { return r.Emptying || r.Owed > 0 && !r.GivenUp }
+func (r *refill) pending() bool { return r.Emptying || (r.Owed > 0 || r.Behind) && !r.GivenUp }
 
 // lacks reports whether lookups at a position lack entries that the context has ingested.
 func (c *contextRecord) lacks(published index.Position) bool {
@@ -158,7 +161,7 @@ func (s *state) excusable(publisher, id peer.ID) bool {
 // noteLacking notes that publisher has none of what a provider is owed. The refill is given up once that is so, and excusable, for all its publishers.
 func (x *tx) noteLacking(publisher, id peer.ID) {
 	r := &x.provider(id).Refill
-	if !r.pending() || r.Emptying || !x.excusable(publisher, id) {
+	if !r.pending() || r.Emptying || r.Behind || !x.excusable(publisher, id) {
 		return
 	}
 	if !slices.Contains(r.Lacking, publisher) {
@@ -177,7 +180,7 @@ func (x *tx) giveUp(id peer.ID) {
 // skipDebts is the operator's order to wait no longer for what publisher cannot give again.
 func (x *tx) skipDebts(publisher peer.ID) *Refusal {
 	refusal := refuse(Invalid, "the chain of publisher %s is not waiting for entries that are to be fetched again", publisher)
-	if ch := x.chain(publisher); ch.Waiting == "" && ch.Unfilled == "" {
+	if ch := x.chain(publisher); ch.Waiting == "" && ch.Unfilled == "" && ch.Unfollowed == "" {
 		return refusal
 	}
 	for _, d := range x.debtors(publisher) {
@@ -225,7 +228,7 @@ func (s *state) debtors(publisher peer.ID) (debtors []Debtor) {
 	})
 	slices.Sort(providers)
 	for _, id := range slices.Compact(providers) {
-		if r := &s.provider(id).Refill; (r.Emptying || r.Owed > 0) && s.policy(id).Standing != Denied {
+		if r := &s.provider(id).Refill; (r.pending() || r.Owed > 0) && s.policy(id).Standing != Denied {
 			debtors = append(debtors, Debtor{id, r.Emptying, r.GivenUp, s.excusable(publisher, id) && !slices.Contains(r.Lacking, publisher)})
 		}
 	}
@@ -236,6 +239,9 @@ func (s *state) debtors(publisher peer.ID) (debtors []Debtor) {
 func (s *state) refillProblem(id peer.ID) (problem Problem) {
 	if r := &s.provider(id).Refill; !r.pending() || r.Emptying {
 		return Problem{}
+	}
+	if p := s.provider(id); p.Refill.Owed == 0 {
+		return s.chain(p.Publisher).Problem()
 	}
 	problem = Problem{State: Waiting, Reason: "no publisher is followed that could give them"}
 	for _, publisher := range s.served(id) {
@@ -256,7 +262,7 @@ func (s *state) refillStatus(row *applied, status *AdStatus, published index.Pos
 	case r.pending() || r.WholeAt > published:
 		status.State, status.Reason = InProgress, "its provider's entries are being fetched again"
 		if problem := s.refillProblem(row.Provider); problem.State != "" {
-			status.State, status.Reason = problem.State, problem.Reason
+			status.State, status.Reason = Waiting, problem.Reason
 		}
 	case !r.GivenUp || row.Position > r.WholeAt:
 	case row.Sequence == 0 && r.Owed > 0, row.Generation != 0 && s.context(p.Number, row.ContextID).lacks(published):

@@ -131,6 +131,21 @@ func (x *tx) noteNarrowed(id peer.ID, old, now *Policy) {
 	}
 }
 
+// noteCaughtUp lets a provider that was hidden at a reindex into answers, once its last publisher has caught up, and the others have come as far as they had.
+func (x *tx) noteCaughtUp(id peer.ID) {
+	p := x.provider(id)
+	if !p.Refill.Behind || p.Hidden {
+		return
+	}
+	short := slices.ContainsFunc(x.served(id), func(publisher peer.ID) bool {
+		return publisher == p.Publisher && x.behind(publisher) || !x.passed(x.chain(publisher).CatchUp.Expected, publisher)
+	})
+	if !short {
+		x.editProvider(id).Refill.Behind = false
+		x.endRefill(id)
+	}
+}
+
 // acceptCatchUps is for the operator's order to open all the same. The next restore then starts without doubts.
 func (x *tx) acceptCatchUps() {
 	x.scan(key(chainSpace), "", func(id string, _ []byte) bool {

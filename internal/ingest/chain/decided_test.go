@@ -168,6 +168,11 @@ func TestWhatWasDecidedStaysSo(t *testing.T) {
 			changing, p.denied = p, false
 			w.setStanding(p.id, ledger.Allowed)
 			shared.sync()
+			p.own.sync()
+			if mirror.head.Defined() {
+				mirror.head = shared.head
+				mirror.sync()
+			}
 			changing = nil
 			if check(); w.provider(p.id).Refilling {
 				t.Fatalf("the provider ends as %+v", w.provider(p.id))

@@ -421,3 +421,30 @@ func TestADoubtThatWasAcceptedDoesNotHoldUpTheNextReindex(t *testing.T) {
 	p.sync()
 	w.wantWhole()
 }
+
+func TestAProviderThatWasDeniedAtAReindexShowsOnlyOnceItHasCaughtUp(t *testing.T) {
+	for _, skip := range []bool{false, true} {
+		w := newWorld(t)
+		p := w.publisher("p")
+		p.add("gone", "m", 1)
+		p.add("kept", "m", 2)
+		p.sync()
+		w.setStanding(p.id, ledger.Denied)
+		w.Reindex()
+		_ = p.settle()
+		w.wantWhole()
+		w.failing[p.remove("gone")] = fetch.ErrUnreachable
+		w.setStanding(p.id, ledger.Allowed)
+		_ = p.settle()
+		w.wantFound(1)
+		if p.down = skip; skip {
+			_ = p.settle()
+			w.order(ledger.Order{Verb: ledger.Skip, Peer: p.id})
+		} else {
+			clear(w.failing)
+			p.sync()
+			w.wantFound(1)
+		}
+		w.wantFound(2, "kept=m@")
+	}
+}

@@ -15,7 +15,12 @@ def test():
     c.announce(s)
     until(lambda: c.state(ad) == "acknowledged", 30)
     left, status = c.found(hs, p.id), c.status(big)
-    return left > 0, "the large one is %s (%s); the removal is %s, and %d of 50 removed hashes are found" % (status["State"], status.get("Reason"), c.state(ad), left)
+    return left > 0, "the large one is %s (%s); the removal is %s, and %d of 50 removed hashes are found" % (
+        status["State"],
+        status.get("Reason"),
+        c.state(ad),
+        left,
+    )
 
 
 main(test)

@@ -11,7 +11,11 @@ from ipni import *
 def import_with_earlier(c, provider, earlier, present):
     """Imports one provider from a stand-in for another indexer. earlier and present are Servers."""
     address = lambda s: "/ip4/127.0.0.1/tcp/%d/http" % s.port
-    info = {"AddrInfo": {"ID": provider}, "Publisher": {"ID": present.chain.id, "Addrs": [address(present)]}, "LastAdvertisement": {"/": str(present.chain.head)}}
+    info = {
+        "AddrInfo": {"ID": provider},
+        "Publisher": {"ID": present.chain.id, "Addrs": [address(present)]},
+        "LastAdvertisement": {"/": str(present.chain.head)},
+    }
 
     class Indexer(http.server.BaseHTTPRequestHandler):
         def log_message(self, *a):

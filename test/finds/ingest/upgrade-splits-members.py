@@ -54,7 +54,11 @@ def test():
     acknowledged = until(lambda: c.state(other.head) == "acknowledged", 30)
     status = c.admin("status", check=False)
     print(status.stdout + reset.stderr)
-    return not acknowledged, "`reset` exits %d and `status` %d; another provider's advertisement is %s" % (reset.returncode, status.returncode, c.state(other.head))
+    return not acknowledged, "`reset` exits %d and `status` %d; another provider's advertisement is %s" % (
+        reset.returncode,
+        status.returncode,
+        c.state(other.head),
+    )
 
 
 main(test)
