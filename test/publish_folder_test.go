@@ -190,3 +190,25 @@ func TestARunWithNothingNewWritesNothing(t *testing.T) {
 		t.Error("the audience was written again, which fails on a full disk")
 	}
 }
+
+func TestServeOutlastsA404AtItsStart(t *testing.T) {
+	x, dir := startSite(t)
+	x.with(func() {
+		x.announces = 0
+		x.refuse = func(r *http.Request) int {
+			if r.URL.Path == "/announce" {
+				return 0
+			}
+			return http.StatusNotFound
+		}
+	})
+	serve := startDaemon(t, append([]string{localtest.Binary(t)}, x.argv(dir, "--serve", "")...)...)
+	serve.await("still served")
+	x.with(func() {
+		if x.refuse = nil; x.announces > 0 {
+			t.Error("an index that may be another got an announce")
+		}
+	})
+	serve.await("Acknowledged")
+	check(serve.stop(syscall.SIGTERM))
+}

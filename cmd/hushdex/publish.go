@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -25,6 +26,9 @@ import (
 
 // retryInterval is how long --serve waits after a failure.
 const retryInterval = 5 * time.Second
+
+// changeFlags ask for a change of the chain.
+var changeFlags = []string{"context", "car", "file", "remove", "replace", "addr", "protocol"}
 
 type publishFlags struct {
 	ingest, dir, key, context, listen, url      string
@@ -77,7 +81,7 @@ one "hushdex publish --serve" running for as long as you provide the content.`,
 	flags.DurationVar(&f.timeout, "timeout", 10*time.Minute, "give up waiting for the acknowledgement after this long")
 	cobra.CheckErr(cmd.MarkFlagRequired("ingest"))
 	cmd.MarkFlagsMutuallyExclusive("replace", "remove")
-	for _, change := range []string{"context", "car", "file", "remove", "replace", "addr", "protocol", "serve", "share-chain"} {
+	for _, change := range append([]string{"serve", "share-chain"}, changeFlags...) {
 		cmd.MarkFlagsMutuallyExclusive("list", change)
 	}
 	root.AddCommand(cmd)
@@ -122,7 +126,10 @@ func (f *publishFlags) run(cmd *cobra.Command, args []string) error {
 		return err
 	})
 	if disclosure, ok := errors.AsType[*publish.Disclosure](err); ok {
-		return f.refuseDisclosure(cmd, index, disclosure)
+		// With nothing to add, the chain is served meanwhile. Settle announces nothing until the index shows that it is the same.
+		if err := f.refuseDisclosure(cmd, index, disclosure); !disclosure.Doubtful || !f.onlyServes(cmd, args) {
+			return err
+		}
 	} else if err != nil {
 		return err
 	}
@@ -175,6 +182,11 @@ func (f *publishFlags) run(cmd *cobra.Command, args []string) error {
 		return err
 	}
 	return context.Cause(ctx)
+}
+
+// onlyServes reports whether the run has --serve and asks for no change.
+func (f *publishFlags) onlyServes(cmd *cobra.Command, args []string) bool {
+	return f.serve && len(args) == 0 && !slices.ContainsFunc(changeFlags, cmd.Flags().Changed)
 }
 
 // settle waits until all that the folder has advertised is in force, and says so.

@@ -43,6 +43,8 @@ type Disclosure struct {
 	Addrs    []string
 	// Unasked is why the index could not say what it has already, if it could not.
 	Unasked error
+	// Doubtful is set if the index is of the audience, and only a 404, as from a proxy, suggests that another has its URL.
+	Doubtful bool
 }
 
 // A DisclosedContext is a context that would go along. A withdrawn one is not listed there, but its hashes can be fetched.
@@ -84,7 +86,7 @@ func (c *Chain) Address(ctx context.Context, index Index, agreed bool, change fu
 	before, listed := known[index.name()]
 	replaced, doubt := before.replaced(ctx, index, follows, unasked)
 	if (!listed || replaced) && !agreed && seen != head && !index.acknowledged(ctx, head) {
-		d := &Disclosure{Others: slices.Sorted(maps.Keys(known))}
+		d := &Disclosure{Others: slices.Sorted(maps.Keys(known)), Doubtful: listed && errors.Is(unasked, ErrNotSupported)}
 		if !errors.Is(unasked, ErrNotSupported) {
 			d.Unasked = unasked
 		}
