@@ -6,6 +6,6 @@
 
 **Cause.** Both dropped all that the ledger knew of a provider, and read its chains again: under the policy of the day, in whatever order the publishers answered, up to whatever head was served, and guarded by rows that the sweep could drop.
 
-**Fix.** They keep all that was decided, and [only fetch entries again](refilling.md).
+**Fix.** They keep all that was decided, and [only fetch entries again](refilling.md). Where a chain is still read anew, an advertisement that had no effect gives no addresses when it is superseded.
 
-**Test.** `TestARefillGivesTheAnswersFromBefore`, `TestNothingShowsUntilARefillEnds`, `TestADeniedProviderIsRefilledOnceItIsAllowed`, `TestWhatWasDecidedStaysSo`, `TestTheLedgersOfEarlierReleasesOpenWhole`.
+**Test.** `TestARefillGivesTheAnswersFromBefore`, `TestNothingShowsUntilARefillEnds`, `TestADeniedProviderIsRefilledOnceItIsAllowed`, `TestAnAdvertisementThatHadNoEffectGivesNoAddressWhenItIsSuperseded`, `TestWhatWasDecidedStaysSo`, `TestTheLedgersOfEarlierReleasesOpenWhole`.

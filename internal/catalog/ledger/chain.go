@@ -238,6 +238,8 @@ type mark struct {
 	Distance uint64
 	// Sequence was the chain's.
 	Sequence uint64
+	// Failed is that of the mark that this one has replaced.
+	Failed bool
 }
 
 func (m *mark) code(c *coder) {
@@ -250,6 +252,14 @@ func (m *mark) code(c *coder) {
 	if c.has(secondEncoding) {
 		number(c, &m.Sequence)
 	}
+	if c.has(fourthEncoding) {
+		c.flag(&m.Failed)
+	}
+}
+
+// failed reports whether a chain that is read anew found the advertisement invalid, or skipped it, the last time.
+func (m *mark) failed(ch *Chain) bool {
+	return ch.Rewound && (m.Failed || m.Kind >= markSkipped && !m.holds(ch))
 }
 
 // holds reports whether m is still true of its chain.
@@ -267,8 +277,9 @@ func (m *mark) holds(ch *Chain) bool {
 func (x *tx) mark(ad cid.Cid, publisher peer.ID, m mark) {
 	ch := x.chain(publisher)
 	m.Epoch, m.Sequence, m.Position, m.Time = ch.Epoch, ch.Sequence, x.at, x.now
-	if earlier, found := x.earlierMark(ad, publisher); found {
-		m.Sequence = earlier.Sequence // which keeps its place in the chain
+	old, judgedBefore := x.earlierMark(ad, publisher)
+	if m.Failed = old.failed(ch); judgedBefore {
+		m.Sequence = old.Sequence // which keeps its place in the chain
 	}
 	x.set(markKey(ad, publisher), &m)
 	x.noteRows(1)

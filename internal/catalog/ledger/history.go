@@ -32,6 +32,8 @@ type applied struct {
 	// Generation is the life of the context that it was for, or 0.
 	ContextID  []byte
 	Generation index.Generation
+	// Failed means that it is superseded, and was invalid or skipped when its chain was read before.
+	Failed bool
 }
 
 func (a *applied) code(c *coder) {
@@ -46,6 +48,9 @@ func (a *applied) code(c *coder) {
 		c.flag(&a.First)
 		c.bytes(&a.ContextID)
 		number(c, &a.Generation)
+	}
+	if c.has(fourthEncoding) {
+		c.flag(&a.Failed)
 	}
 }
 
@@ -272,7 +277,8 @@ func (x *tx) recordApplied(publisher peer.ID, p *provider, op *Op, old *applied)
 		if row.Generation != 0 || ad.Extends {
 			row.ContextID = ad.ContextID
 		}
-		if m, late := x.earlierMark(ad.CID, publisher); late {
+		m, late := x.earlierMark(ad.CID, publisher)
+		if row.Failed = op.Action == Supersede && (old.Failed || m.failed(ch)); late {
 			p.noteFurthest(lastAd{publisher, ad.CID, m.Sequence})
 		} else {
 			p.noteFurthest(lastAd{publisher, ad.CID, ch.Sequence})

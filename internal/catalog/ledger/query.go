@@ -251,6 +251,8 @@ type Verdict struct {
 	Undone bool
 	// Passed means that this chain, which judges some advertisements again, went past this one before. Reopened means that this is one of those.
 	Passed, Reopened bool
+	// Failed means that the chain, which is read anew, found it invalid or skipped it the last time.
+	Failed bool
 	// By is the chain that applied it. Without one, ForgottenBy are the chains that may have: if it lies before one that they applied, they did.
 	By          peer.ID
 	ForgottenBy []peer.ID
@@ -267,6 +269,7 @@ func (v *Verdict) code(c *coder) {
 	c.flag(&v.Undone)
 	c.flag(&v.Passed)
 	c.flag(&v.Reopened)
+	c.flag(&v.Failed)
 	text(c, &v.By)
 	list(c, &v.ForgottenBy, text)
 	number(c, &v.Action)
@@ -282,6 +285,7 @@ func (s *state) verdict(publisher peer.ID, ad *Ad, open bool) *Verdict {
 		row, found = applied{}, false
 	}
 	m, judgedBefore := s.earlierMark(ad.CID, publisher)
+	v.Failed = m.failed(ch) || row.Failed
 	v.Reopened = judgedBefore && m.Kind == markRejected
 	v.Passed = ch.Rejudging.Left.Defined() && (judgedBefore || ad.CID == ch.Rejudging.Left || found && row.Publisher == publisher)
 	switch {

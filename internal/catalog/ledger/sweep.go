@@ -138,7 +138,7 @@ func (s *state) needed(ad string, row *applied, settled index.Position) bool {
 func (s *state) stillNeeded(ad string, row *applied) bool {
 	p := s.provider(row.Provider)
 	if s.void(row) {
-		return false
+		return row.Failed && s.chain(row.Publisher).Rewound
 	}
 	inForce := ad == p.AddrsBy.KeyString() || ad == p.ExtendedBy.KeyString() ||
 		row.Generation == 0 && len(row.ContextID) > 0 && s.context(p.Number, row.ContextID).ExtendedBy.KeyString() == ad
@@ -157,7 +157,11 @@ func (x *tx) sweepMark(rest string, value []byte) (dropped bool) {
 		panic("the ledger holds a mark whose key is not a CID: " + err.Error())
 	}
 	publisher := peer.ID(rest[size:])
-	if ch := x.chain(publisher); m.holds(ch) && (x.followed(publisher) || ad == ch.Cursor || m.Kind >= markRejected && !x.disposable(publisher)) {
+	ch := x.chain(publisher)
+	if m.failed(ch) && (ch.Retracts || x.followed(publisher)) && x.rules().Version > thirdVersion {
+		return false // the chain is being read anew, and its verdict needs the mark
+	}
+	if m.holds(ch) && (x.followed(publisher) || ad == ch.Cursor || m.Kind >= markRejected && !x.disposable(publisher)) {
 		return false
 	}
 	x.delete(key(markSpace, rest))

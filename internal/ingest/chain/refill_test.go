@@ -448,3 +448,22 @@ func TestAProviderThatWasDeniedAtAReindexShowsOnlyOnceItHasCaughtUp(t *testing.T
 		w.wantFound(2, "kept=m@")
 	}
 }
+
+func TestAnAdvertisementThatHadNoEffectGivesNoAddressWhenItIsSuperseded(t *testing.T) {
+	for how, reread := range map[string]func(*source){
+		"expiry": (*source).expire,
+		"forget": func(p *source) { p.order(ledger.Order{Verb: ledger.Reset, Peer: p.id, Forget: true}) },
+	} {
+		t.Run(how, func(t *testing.T) {
+			w := newWorld(t)
+			p := w.publisher("p")
+			pasts["a rejected address"](p)
+			for range 2 {
+				reread(p)
+				w.sweep()
+				p.sync()
+				w.wantFound(1, "a=m@/dns4/good/tcp/1")
+			}
+		})
+	}
+}

@@ -94,6 +94,9 @@ func (a *applier) leaveOutRetracted(b *batch) (err error) {
 		}
 		if (ad.Entries.Defined() || ad.Extends && len(ad.ContextID) > 0) && retracted(keyOf(ad)) {
 			verdict.Action = ledger.Supersede
+			if verdict.Failed { // without its entries, nothing shows that it would have an effect this time
+				ad.Addrs, ad.Extends, ad.Extension, ad.ExtendedSigners = nil, false, ledger.Extension{}, nil
+			}
 		}
 		if retracts {
 			inBatch[key] = true
