@@ -131,14 +131,18 @@ func (x *tx) noteNarrowed(id peer.ID, old, now *Policy) {
 	}
 }
 
-// noteCaughtUp lets a provider that was hidden at a reindex into answers, once its last publisher has caught up, and the others have come as far as they had.
+// noteCaughtUp lets a provider that was hidden at a reindex into answers, once its last publisher, or a mirror
+// of that, has caught up, and the others have come as far as they had.
 func (x *tx) noteCaughtUp(id peer.ID) {
 	p := x.provider(id)
 	if !p.Refill.Behind || p.Hidden {
 		return
 	}
+	caughtUp := slices.ContainsFunc(x.served(id), func(publisher peer.ID) bool {
+		return x.chain(publisher).Head == x.chain(p.Publisher).Head && !x.behind(publisher)
+	})
 	short := slices.ContainsFunc(x.served(id), func(publisher peer.ID) bool {
-		return publisher == p.Publisher && x.behind(publisher) || !x.passed(x.chain(publisher).CatchUp.Expected, publisher)
+		return publisher == p.Publisher && !caughtUp || !x.passed(x.chain(publisher).CatchUp.Expected, publisher)
 	})
 	if !short {
 		x.editProvider(id).Refill.Behind = false

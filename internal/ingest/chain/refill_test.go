@@ -467,3 +467,17 @@ func TestAnAdvertisementThatHadNoEffectGivesNoAddressWhenItIsSuperseded(t *testi
 		})
 	}
 }
+
+func TestAProviderDoesNotWaitForAMirrorOfAChainThatHasCaughtUp(t *testing.T) {
+	w := newWorld(t)
+	p, mirror := w.publisher("p"), w.publisher("mirror")
+	w.allowPublisher(p.id, mirror.id)
+	mirror.head = p.add("a", "m", 1)
+	mirror.sync()
+	w.setStanding(p.id, ledger.Denied)
+	w.Reindex()
+	w.Refresh()
+	w.setStanding(p.id, ledger.Allowed)
+	p.sync()
+	w.wantFound(1, "a=m@")
+}
