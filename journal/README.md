@@ -198,6 +198,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [allow-rereads-everything](bug-allow-rereads-everything.md) | Widening the policy for one provider read a whole chain anew. |
 | [announce-sets-status](bug-announce-sets-status.md) | A stranger's announce changed the status of another's advertisement. |
 | [another-index](bug-another-index.md) | Readers took answers from another index. |
+| [backlog-eats-reserve](bug-backlog-eats-reserve.md) | Advertisements that waited used up a full group's reserve before `group add` could relieve it. |
 | [backup-drops-error](bug-backup-drops-error.md) | A backup could take a refusal for its last page. |
 | [backup-replaced](bug-backup-replaced.md) | A backup of another or an older catalog replaced the only good one. |
 | [bare-line-feed](bug-bare-line-feed.md) | A bare line feed could frame a request. |
@@ -214,6 +215,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [diluted-sample](bug-diluted-sample.md) | A run of repeats was judged new by a sample that read nothing. |
 | [drain-ends-pair](bug-drain-ends-pair.md) | A drain ended its group's pair. |
 | [dropped-rows](bug-dropped-rows.md) | Lists lost rows without a word. |
+| [empty-member-ends-terms](bug-empty-member-ends-terms.md) | Lookups stop 35 s after the leader is lost if a majority of the members runs only with an empty one. |
 | [empty-override](bug-empty-override.md) | An `Override` without providers did not hide the provider's extended providers. |
 | [empty-spare-counted](bug-empty-spare-counted.md) | An empty spare counted as a complete node. |
 | [endless-peer-leases](bug-endless-peer-leases.md) | A pair or group that was cut off answered from the past without end. |
@@ -253,6 +255,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [member-cannot-start-full](bug-member-cannot-start-full.md) | A member could not start on a full disk. |
 | [mirror-repeats-forgotten](bug-mirror-repeats-forgotten.md) | A mirror applied an old removal that the ledger had forgotten. |
 | [missing-log-file](bug-missing-log-file.md) | A missing log file stopped all trimming. |
+| [newer-disk-cure-fails](bug-newer-disk-cure-fails.md) | The cure that status named for rolled-back members did not work. |
 | [old-epoch-accepts-rollback](bug-old-epoch-accepts-rollback.md) | After 16 leaders, every node accepted a catalog that was rolled back. |
 | [one-key-estimate](bug-one-key-estimate.md) | A node that had begun to copy said that the index had one key. |
 | [open-proves-nothing](bug-open-proves-nothing.md) | `catalog open` and `provider allow` succeeded after a reindex although content was not back. |
@@ -271,18 +274,25 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [refusing-front-keeps-readers](bug-refusing-front-keeps-readers.md) | A front that could not serve kept its readers. |
 | [reindex-changes-format](bug-reindex-changes-format.md) | A reindex changed the index's format. |
 | [relay-mixes-indexes](bug-relay-mixes-indexes.md) | A relay with the URLs of two indexes made readers say "nobody has it". |
+| [repair-publishes-refused-run](bug-repair-publishes-refused-run.md) | Mending a copied `publish` folder carried out a refused command. |
 | [repeated-allow](bug-repeated-allow.md) | A repeated `provider allow` succeeded before lookups showed it. |
+| [replace-cannot-mend-stuck-context](bug-replace-cannot-mend-stuck-context.md) | `publish --replace` waited for ever behind the content that it replaced. |
 | [replace-leader-fails](bug-replace-leader-fails.md) | Replacing the leader often failed at once. |
 | [replace-withdraws](bug-replace-withdraws.md) | `publish --replace` withdrew content that was to stay. |
 | [rereading-decides-anew](bug-rereading-decides-anew.md) | A reset or a reindex decided a provider's history anew. |
 | [rerun-success](bug-rerun-success.md) | `publish` exited 0 although earlier content of its folder was not in force. |
 | [restarted-chain-repeats](bug-restarted-chain-repeats.md) | A restarted chain that repeated its old advertisements was acknowledged with no effect. |
 | [restore-lacks-log](bug-restore-lacks-log.md) | A restore without a reindex promised nodes a log that it did not have. |
+| [restore-misses-latecomers](bug-restore-misses-latecomers.md) | A restore did not wait for nodes that joined after its backup. |
 | [restore-undoes-orders](bug-restore-undoes-orders.md) | A restore undid orders from a second machine in silence. |
+| [restored-folder-removes-last-copy](bug-restored-folder-removes-last-copy.md) | A restored `publish` folder removed the only copy of acknowledged content. |
+| [restored-folder-undoes-settings](bug-restored-folder-undoes-settings.md) | A restored `publish` folder undid `--protocol` and `--addr`. |
 | [rolling-moves-stall](bug-rolling-moves-stall.md) | One death stopped acknowledgements for 36 s after the node's peers had been moved. |
 | [scrub-never-wraps](bug-scrub-never-wraps.md) | Under steady ingestion the scrub never came back to older files. |
 | [second-denial-ends-wait](bug-second-denial-ends-wait.md) | A denial succeeded early if another followed it closely. |
 | [serve-gives-up](bug-serve-gives-up.md) | `publish --serve` ended by itself. |
+| [skip-of-missing-ad-hangs-runs](bug-skip-of-missing-ad-hangs-runs.md) | After `provider skip` of a missing advertisement, every `publish` run hung. |
+| [slow-follower-copies](bug-slow-follower-copies.md) | A member whose link is slower than the log grows copies the table again and again. |
 | [slow-link-hedges](bug-slow-link-hedges.md) | On a slow link, clients crowded out their own answer. |
 | [slow-stranger](bug-slow-stranger.md) | A stranger who replayed old heads slowly stalled chains. |
 | [sni-vouching](bug-sni-vouching.md) | A stranger's host passed for an address that the provider had listed. |
@@ -301,6 +311,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [unlisted-provider-returns](bug-unlisted-provider-returns.md) | An extended provider that was taken off a list returned when a forked chain was read anew. |
 | [unreadable-log-stops-start](bug-unreadable-log-stops-start.md) | A node or member whose log had one unreadable block never started again. |
 | [unsynced-folder](bug-unsynced-folder.md) | A power cut could take a whole new folder. |
+| [upgrade-splits-members](bug-upgrade-splits-members.md) | After an upgrade, members held different ledgers. |
 | [upkeep-passes-backup](bug-upkeep-passes-backup.md) | The leader's sweep moved the nodes past a backup. |
 | [wait-for-silent-node](bug-wait-for-silent-node.md) | `--wait` ended when the new node was silent for a moment. |
 | [wrong-folder](bug-wrong-folder.md) | A wrong --dir deleted other programs' files. |

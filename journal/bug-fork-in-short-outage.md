@@ -8,4 +8,6 @@
 
 **Fix.** Only home forks unannounced. A head that leaves out the last one followed is a fork, with or without a cursor. A declined head is not recorded.
 
-**Tests.** `TestVouchedAddressThatIsNotHomeForksOnlyIfAnnounced`, `TestForkAtAFallbackAddressMustLeadThroughTheAnnouncedHead`, `TestStrangerCannotReplaceAChainThatIsReadAnew`, `TestDeclinedHeadIsNotRecordedAsTheChains`.
+**What that fix broke,** as another model that did not write it showed. A stale head that was recorded as the last one followed made every later one a fork (`chains/stale-home-stops-moved-chain`), so one that is applied no longer counts. A declined head was not walked again when an earlier announce came late (`chains/late-announce-blocks-new-chain`), so a new announce now clears the list.
+
+**Tests.** `TestALateAnnounceDoesNotHoldUpANewChain`, `TestVouchedAddressThatIsNotHomeForksOnlyIfAnnounced`, `TestForkAtAFallbackAddressMustLeadThroughTheAnnouncedHead`, `TestStrangerCannotReplaceAChainThatIsReadAnew`, `TestDeclinedHeadIsNotRecordedAsTheChains`.

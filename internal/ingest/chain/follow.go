@@ -121,6 +121,8 @@ type Follower struct {
 	aside *walk
 	// declined holds heads that other addresses served, and that added nothing. unvouched holds those that would have replaced the chain.
 	declined, unvouched []cid.Cid
+	// unvouchedBy was the head last announced when those were judged.
+	unvouchedBy cid.Cid
 	// overAnnounced is the last head whose walk passed an announced one, and that one.
 	overAnnounced [2]cid.Cid
 	// oldHead is the last head that was given up with errOldHead.

@@ -64,6 +64,9 @@ func (f *Follower) dropWalk() {
 
 // discover adds to the backlog what head leads to.
 func (r *round) discover(head cid.Cid) error {
+	if announced := lastAnnounced(&r.chain); announced != r.unvouchedBy { // only another walk shows whether they add to this one
+		r.unvouched, r.unvouchedBy = nil, announced
+	}
 	if w := r.unfinished; w != nil {
 		same, before := w.found.head == head, w.found.ads
 		_, err := r.finish(w, true)
@@ -88,7 +91,11 @@ func (r *round) discover(head cid.Cid) error {
 	}
 	others := r.Source.OtherHeads(r.ctx, lastAnnounced(&r.chain))
 	if slices.ContainsFunc(others, func(other cid.Cid) bool { return other.Defined() && r.known(other) }) {
+		// The publisher has moved, and left an old head behind. One that it announces is a repeat.
 		unfollowed = nil
+		if r.unfollowed != "" && !r.progress.Repeat.Undone {
+			r.unfollowed, r.headDeclined = "", true
+		}
 	}
 	others, err := r.untriedHeads(others)
 	if err != nil {

@@ -12,9 +12,9 @@ import (
 )
 
 // mostHashed returns how much of an answer is hashed, and not kept, to tell a block that is too large from a wrong answer.
-// For a chunk that is 1 GiB, or 32 MiB from a stranger.
+// That is 1 GiB, or four times the limit from a stranger.
 func (r request) mostHashed() int64 {
-	if r.toStranger || r.limit < MaxChunkSize {
+	if r.toStranger || !r.link.Defined() {
 		return 4 * int64(r.limit)
 	}
 	return 1 << 30

@@ -304,6 +304,8 @@ func TestChunkFarPastItsLimitIsStillChecked(t *testing.T) {
 		s := newSites(t, c, 1)
 		_, err := s.Entries(id, Once).Read(t.Context(), nil)
 		wantKind(t, err, ErrLimit)
+		_, err = s.block(t.Context(), request{link: id, limit: MaxNodeSize, effort: Once}) // as for a node of a HAMT
+		wantKind(t, err, ErrLimit)
 		block[len(block)-1]++
 		_, err = s.Entries(id, Once).Read(t.Context(), nil)
 		wantKind(t, err, ErrCorrupt)

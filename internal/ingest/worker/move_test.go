@@ -26,6 +26,11 @@ func (p *provider) overLibp2p(t *testing.T) {
 	t.Cleanup(func() { _, _ = p.stock.Close(), h.Close() })
 }
 
+func impatient(cfg *worker.Config) {
+	cfg.Publishers.Close()
+	cfg.Publishers = fetch.NewNetwork(fetch.Options{AllowPrivate: true, Timeout: time.Second})
+}
+
 func TestReplayAtAnotherAddressDoesNotReplaceTheChain(t *testing.T) {
 	c := ledgertest.New(t, index.Compact)
 	w, p, replay := startWorker(t, c, "w"), newProvider(t, 1), newProvider(t, 1)
@@ -38,12 +43,7 @@ func TestReplayAtAnotherAddressDoesNotReplaceTheChain(t *testing.T) {
 	removal.IsRm = true
 	replay.publish(removal)
 	must(0, replay.announce(w))
-	localtest.Eventually(t, func() error {
-		if _, status := w.request(http.MethodGet, "/sync/status/"+p.id.String(), ""); !strings.Contains(status, "only at another address") {
-			return fmt.Errorf("the chain is %s", status)
-		}
-		return nil
-	})
+	w.awaitChain(t, p, "only at another address")
 	for n := range 3 { // each takes a round, in which the replay is tried again
 		p.publish(p.draft("later", 10+n))
 		must(0, p.announce(w))
@@ -65,10 +65,7 @@ func TestProviderThatMovesIsFollowed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := ledgertest.New(t, index.Compact)
-			w := startWorker(t, c, "w", func(cfg *worker.Config) {
-				cfg.Publishers.Close()
-				cfg.Publishers = fetch.NewNetwork(fetch.Options{AllowPrivate: true, Timeout: time.Second})
-			})
+			w := startWorker(t, c, "w", impatient)
 			old, moved := newProvider(t, 1), newProvider(t, 1)
 			if move.libp2p {
 				old.overLibp2p(t)
@@ -95,4 +92,55 @@ func TestProviderThatMovesIsFollowed(t *testing.T) {
 			}
 		})
 	}
+}
+
+// awaitChain waits until the status of p's chain has a text.
+func (w *runningWorker) awaitChain(t *testing.T, p *provider, text string) {
+	t.Helper()
+	localtest.Eventually(t, func() error {
+		if _, status := w.request(http.MethodGet, "/sync/status/"+p.id.String(), ""); !strings.Contains(status, text) {
+			return fmt.Errorf("the chain is %s", status)
+		}
+		return nil
+	})
+}
+
+func TestAnOldServerThatStaysUpLeavesTheChainFollowed(t *testing.T) {
+	c := ledgertest.New(t, index.Compact)
+	w, old, moved := startWorker(t, c, "w", impatient), newProvider(t, 1), newProvider(t, 1)
+	old.publish(old.draft("a", 1))
+	moved.publish(moved.draft("a", 1))
+	must(0, old.announce(w))
+	w.await(old.head, ledger.Acknowledged)
+	moved.publish(moved.draft("b", 2))
+	must(0, moved.announce(w))
+	w.await(moved.head, ledger.Acknowledged)
+
+	moved.hangs.Store("head")
+	must(0, moved.announce(w))
+	w.awaitChain(t, old, `"unfollowed"`)
+	moved.hangs.Store("")
+	must(0, moved.announce(w))
+	w.awaitChain(t, old, `"idle"`)
+	w.awaitChain(t, old, `"Head":{"/":"`+moved.head.String())
+}
+
+func TestALateAnnounceDoesNotHoldUpANewChain(t *testing.T) {
+	c := ledgertest.New(t, index.Compact)
+	w := startWorker(t, c, "w", impatient)
+	old, moved := newProvider(t, 1), newProvider(t, 1)
+	old.publish(old.draft("a", 1))
+	must(0, old.announce(w))
+	w.await(old.head, ledger.Acknowledged)
+	moved.publish(moved.draft("b", 2))
+	first := moved.head
+	moved.publish(moved.draft("b", 3))
+	must(0, moved.announce(w))
+	w.awaitChain(t, old, "only at another address")
+
+	late := newProvider(t, 1)
+	late.addr, late.head = moved.addr, first
+	must(0, late.announce(w))
+	old.hangs.Store("head")
+	w.await(moved.head, ledger.Acknowledged)
 }

@@ -1,0 +1,30 @@
+#!/usr/bin/env python3
+"""A provider stops its server, and starts a new chain of two advertisements at a new HTTP address. The announce of the first arrives after that of the
+second. The head adds to the one last announced, which ingestion.md says is enough after 30 s. It is never followed.
+CONTROL=1: only the first is announced."""
+
+from ipni import *
+
+
+def test():
+    c, old, hs = Cluster(), Chain(), hashes("new", 50)
+    for n in c.named("ingest"):
+        c.kill(n)
+        c.start(n, "--poll", "2s")
+    old.ad(b"a", hashes("a", 5))
+    s = c.serve(old)
+    c.publish(s)
+    s.stop()
+    new = Chain(old.key)
+    first, second, t = new.ad(b"m", hs[:25]), new.ad(b"n", hs[25:]), c.serve(new)
+    if not CONTROL:
+        c.announce(t, second)
+        time.sleep(4)
+    c.announce(t, first)
+    until(lambda: c.state(second) == "acknowledged", 55, 0.5)
+    print(c.chain_status(new))
+    got = c.found(hs, old.id)
+    return got != 50, "the new head is %s, with %d of 50 found" % (c.state(second), got)
+
+
+main(test)
