@@ -165,6 +165,7 @@ A run's figures are those of the commit that it names. [Performance](../docs/per
 | [final-figures](final-figures.md) | The runs of c754e27, behind the figures of 1f2b03a: 91,719 a second per core from gateways, and 8,906 from apps. | By [second-figures](second-figures.md), which measures the rebuilt read path on a smaller index. |
 | [second-figures](second-figures.md) | Every run behind the figures of 9a84e7c, in turn with 1f2b03a: 7,054 cold lookups a second per core against 2,245. Apps fell from 8,522 to 7,143. | Mostly, by [third-figures](third-figures.md). |
 | [third-figures](third-figures.md) | Every run behind the figures of def3fb5: 8,664 cold lookups a second per core against 1f2b03a's 2,093, and 14,816 with nice 10. Its events ran at a quarter of the size. | |
+| [cost-of-fixes](cost-of-fixes.md) | In turn with 202b94c, lookups are as fast, and ingestion takes 8 to 14% more CPU. | |
 | [first-scale-runs](first-scale-runs.md) | 92966d8 served 250,000 lookups a second from 2 billion hashes on 72 machines, at a p99 of 25 to 30 ms. 249 held 44% of what 12 did, for each node. | By [real-readers-at-scale](real-readers-at-scale.md), which has harder readers. |
 | [real-readers-at-scale](real-readers-at-scale.md) | With gateways, apps and fronts on 72 machines, 250,000 lookups a second missed 40 ms: p99 was 45 to 86. Packets were what was scarce. | The read path that it measures was replaced, see [one-hop](one-hop.md). |
 | [one-hop-at-scale](one-hop-at-scale.md) | On a small cold index, p99 was 13 ms on 12 nodes for ten minutes with faults, and 19 ms on 249 at 250,000 lookups a second, with 6% of the records lost. | By [thousand-machines](thousand-machines.md), on 2 billion hashes. |
@@ -187,6 +188,7 @@ A run's figures are those of the commit that it names. [Performance](../docs/per
 | [planted-faults](planted-faults.md) | 22 planted faults showed which tests could not fail. With every read refused, 18 of the simulation's 55 had passed. | |
 | [one-queue-check](one-queue-check.md) | The rebuilt read path under faults, cold: no wrong answer in over 4 million lookups. It found four faults. | Partly: the one that it left open, by [election-reserve](election-reserve.md). |
 | [fifth-check](fifth-check.md) | Takedowns under faults, power cuts on one machine, and upgrades under load: no wrong answer, loss or leak. One refusal had the wrong status. | |
+| [open-leads](open-leads.md) | Suspected bugs that have no script yet. | |
 
 ## Bugs
 
@@ -227,6 +229,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [foreign-member](bug-foreign-member.md) | A member of another catalog could be added, win an election and overwrite the others' tables. |
 | [fork-in-short-outage](bug-fork-in-short-outage.md) | A short outage of home let another address replace the chain. |
 | [front-ready-while-useless](bug-front-ready-while-useless.md) | A front stayed ready with old keys, an old map, or no way to any node. |
+| [frozen-worker-disk](bug-frozen-worker-disk.md) | A worker whose disk hangs keeps its chains. |
 | [full-disk-hides-acknowledged](bug-full-disk-hides-acknowledged.md) | Nodes that could not flush acknowledged what they never stored, and lookups failed. |
 | [full-group-has-no-cure](bug-full-group-has-no-cure.md) | A group with full disks could not log the very orders that would relieve it. |
 | [gateway-cut-looks-whole](bug-gateway-cut-looks-whole.md) | A gateway's cut answer looked whole in HTTP/1.0. |
@@ -237,6 +240,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [history-lacks-forget](bug-history-lacks-forget.md) | The history lacked `front forget`. |
 | [http2-header-limits](bug-http2-header-limits.md) | HTTP/2 did not keep the stated limits on a request's header and time. |
 | [huge-chain-rows](bug-huge-chain-rows.md) | A publisher could store megabytes with its chain, and the sweep then ended every member. |
+| [huge-hamt-node](bug-huge-hamt-node.md) | A HAMT node far past its limit stopped its chain. |
 | [hung-disk-stays-ready](bug-hung-disk-stays-ready.md) | A node whose disk hung stayed ready, and status did not name it. |
 | [import-reads-out-of-order](bug-import-reads-out-of-order.md) | An import read a provider's publishers out of order. |
 | [import-ready-too-soon](bug-import-ready-too-soon.md) | An import said that it was ready although content was missing. |
@@ -314,5 +318,6 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [upgrade-splits-members](bug-upgrade-splits-members.md) | After an upgrade, members held different ledgers. |
 | [upkeep-passes-backup](bug-upkeep-passes-backup.md) | The leader's sweep moved the nodes past a backup. |
 | [wait-for-silent-node](bug-wait-for-silent-node.md) | `--wait` ended when the new node was silent for a moment. |
+| [workers-undo-walks](bug-workers-undo-walks.md) | Workers undo each other's walks of long, flaky chains. |
 | [wrong-folder](bug-wrong-folder.md) | A wrong --dir deleted other programs' files. |
 | [zero-prefix-cap](bug-zero-prefix-cap.md) | `--max-prefix-bits 0` sent 32 bits. |

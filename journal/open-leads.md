@@ -1,0 +1,36 @@
+# Suspected bugs that have no script
+
+Most come from reading the code, and none is in CI. Those with a script are [the known issues](../README.md#known-issues).
+
+## Lost content or wrong answers
+
+- `reset --forget`, `--delete-after` and a reset after a fork still read a chain anew, so the present policy judges it.
+- A held-back removal leaves a gap if its context is filled again by an advertisement of several pieces, or past 4,096 such removals.
+- The committed pieces of a skipped advertisement do not come back after a reset.
+- A lagging mirror can apply advertisements that its provider's chain skipped.
+- On an open index, `catalog open` does not know a publisher that first announced after the last saved orders.
+- A restore that undoes an order goes unseen if every worker's folder is lost. If the only worker that knows returns after `open`, status says so, but the content is served.
+- A drill at production's addresses, or on copies of the members' folders, can replace `admin/orders`.
+- A restore into a wrong `--dir` lets empty members found an empty index that answers. Only `catalog open` fails.
+- The first address to serve an index a head is trusted, even a stranger's.
+- A new chain at an HTTP address that the key does not vouch for is not followed while the old server answers. It cannot be told from a replay.
+- Two `publish` folders of earlier releases that share a key and a URL answer each other's index.
+- `publish --replace` empties a context if the index was stuck at its old content, and the operator then skips the new.
+- A copy of a `publish` folder can adopt the advertisement of a run that was killed before it moved the head.
+- One URL whose balancer has two indexes behind it is followed to either.
+- Store files that earlier releases wrote have no salt until they are merged.
+- A spare whose disk hangs, and that reaches no node, keeps retired keys.
+- The chain generator's world 72001 (`SEED=72 F=multi,ext,bad,reset,replay,flaky,fork,deny,faults`) once lacked a context.
+
+## Waits and errors
+
+- The generator's world 51011 (`SEED=51 F=multi,mirror,ext,bad,reset,replay,flaky,deny,quota,move`) once stayed `unfollowed`.
+- A chain that waits for an earlier publisher has its announces refused.
+- After an HTTP move that the key does not vouch for, `skip-missing` may wait for good. `provider skip` ends that.
+- Each election restarts the wait of 40 s for dead processes.
+- A new leader may trim what a slow member needs before it has heard from it.
+- A front that is cut off from only one group stays ready.
+- Loss of large packets between the leader and only the nodes or workers goes unnoticed.
+- Under lasting overload, all of the TypeScript client's large answers may be opened too late.
+- `publish` knows that a chain is stuck at a quota by the wording of its `Reason`.
+- `record/rig/chaos.py` takes `rejected` for a fault, which is now the state of a denied provider's advertisements once their entries are dropped.
