@@ -18,6 +18,7 @@ Most come from reading the code, and none is in CI. Those with a script are [the
 - `publish --replace` empties a context if the index was stuck at its old content, and the operator then skips the new.
 - A copy of a `publish` folder can adopt the advertisement of a run that was killed before it moved the head.
 - One URL whose balancer has two indexes behind it is followed to either.
+- A chain that 92966d8's reindex had not read again can follow a replayed head.
 - Store files that earlier releases wrote have no salt until they are merged.
 - A spare whose disk hangs, and that reaches no node, keeps retired keys.
 - The chain generator's world 72001 (`SEED=72 F=multi,ext,bad,reset,replay,flaky,fork,deny,faults`) once lacked a context.
@@ -33,4 +34,6 @@ Most come from reading the code, and none is in CI. Those with a script are [the
 - Loss of large packets between the leader and only the nodes or workers goes unnoticed.
 - Under lasting overload, all of the TypeScript client's large answers may be opened too late.
 - `publish` knows that a chain is stuck at a quota by the wording of its `Reason`.
+- The lab's `crowded-hash` and `group-minority` have each failed on cold nodes, and `remove` at the standard size. No cause is known.
+- Overload can give late answers in place of refusals, and a flood of cold repeats can stall acknowledgements for 45 s.
 - `record/rig/chaos.py` takes `rejected` for a fault, which is now the state of a denied provider's advertisements once their entries are dropped.
