@@ -53,6 +53,7 @@ func TestGatheredLookupsShareOneRequest(t *testing.T) {
 		x := newFakeIndex(t)
 		c := x.client(0, Options{Candidates: stored})
 		x.wantTruth(c, 0)
+		synctest.Wait() // for the first request to end, which sends whatever waits
 		x.take()
 		var lookups sync.WaitGroup
 		flush := c.Gather()
