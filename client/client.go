@@ -81,7 +81,8 @@ type Options struct {
 	// Exact sends the whole key. That is cheaper, and hides the content only from
 	// an index that does not know its hash.
 	Exact bool
-	// AllContexts asks for every context of a provider, instead of its newest 64.
+	// AllContexts asks for every context of a provider, instead of at most its newest 64 and the
+	// newest for each set of protocols and extended providers. A large default answer keeps only the latter.
 	AllContexts bool
 	// RecordsBytes, if not 0, is how much memory the client may fill with a copy of the index's sealed records, which it
 	// downloads and follows in the background. Answers are then a tenth of the size. It is worth it from some

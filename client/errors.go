@@ -17,7 +17,8 @@ var (
 	// ErrUnavailable means that no replica that could vouch for an answer was reached in time.
 	ErrUnavailable = route.ErrUnavailable
 	// ErrTooLarge means that the answer is past the protocol's limits. Ask for
-	// fewer candidates, allow a longer prefix, or leave AllContexts off.
+	// fewer candidates, allow a longer prefix, or leave AllContexts off. It also
+	// means that the index withheld a hash that crowds its bucket, which an exact lookup finds.
 	ErrTooLarge = fmt.Errorf("the answer would exceed %d MiB, or is meant for over %d candidates", lookup.MaxFrameSize>>20, lookup.MaxCandidates)
 	// ErrDenied means that the index's operator has taken the content down. Asking again, or elsewhere, shows which hash was wanted.
 	ErrDenied = errors.New("the index's operator has denied this content")

@@ -24,7 +24,8 @@ func init() {
 		Short: "Run a front, which faces readers so that nodes need not",
 		Long: `Run a front. It serves all that a node's find URL does, and holds every sealed
 record but no shard. It takes a node's flags and credential. Start, stop and
-replace fronts at will: ingestion never waits for one.`,
+replace fronts at will: ingestion never waits for one. Status names one that
+died without leaving, until it returns or you run "front forget".`,
 	}
 	addNodeCommand(command, true)
 	addForgetCommand(command, "front", func(name string) control.Order { return control.Order{ForgetFront: name} })
