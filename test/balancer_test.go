@@ -215,7 +215,6 @@ func (s strictTransport) RoundTrip(request *http.Request) (*http.Response, error
 
 // The test is not parallel, so that no lookup fails for want of a core.
 func TestARollingRestartBehindTheShippedBalancersFailsNoLookup(t *testing.T) {
-	localtest.NeedsSpareCPU(t)
 	c := localtest.Start(t, local.Options{Fronts: 2, TLS: true, Prepare: func(p *local.Process) {
 		if p.Role == auth.Node || p.Role == local.Front {
 			p.Argv = append(p.Argv, "--trusted-proxy", "127.0.0.1/32")

@@ -16,7 +16,6 @@ func TestMain(m *testing.M) { localtest.Main(m) }
 
 // One small cluster is loaded, refuses to be measured loading again, and is then reopened and read.
 func TestBenchmarksShareAFolder(t *testing.T) {
-	localtest.NeedsSpareCPU(t)
 	o := Options{
 		Quick: true, Hashes: 5000, Contexts: 500, Plain: true, Format: index.IPNI, Rate: 100, Gateways: 2, Apps: 10, RecordsMiB: 1, Nodes: 3, Ads: 60, Duration: time.Second, Idle: true, Cached: 1,
 		Dir: t.TempDir(), Binary: localtest.Binary(t), Log: slog.New(slog.NewTextHandler(t.Output(), nil)),

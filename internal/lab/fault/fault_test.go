@@ -6,12 +6,10 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"runtime"
 	"testing"
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/lab/check"
-	"github.com/hushdex/hushdex/internal/platform/race"
 	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 )
 
@@ -59,13 +57,9 @@ func TestThroughFrontsWithRecordsAndFiveMembers(t *testing.T) {
 }
 
 func TestEveryKindOfReaderOnColdNodes(t *testing.T) {
-	rate := 200
-	if race.Enabled { // under which that rate overloads two cores, and is rightly refused
-		rate = min(rate, 25*runtime.NumCPU())
-	}
 	o := Options{
 		Binary: localtest.Binary(t), Dir: t.TempDir(), Seed: 1, Nodes: 3, Fronts: 2, AllReaders: true, CacheMiB: 1, Format: index.DefaultFormat,
-		Hashes: 40_000, IngestRate: 500, LookupRate: float64(rate), Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		Hashes: 40_000, IngestRate: 500, LookupRate: 200, Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	}
 	var err error
 	o.Schedule, err = o.Named("wipe-front")

@@ -31,15 +31,6 @@ func unlessRace[T any](usual, slowed T) T {
 	return usual
 }
 
-// NeedsSpareCPU skips a test that may miss no deadline, where the race detector would leave its
-// processes short of cores. The run without the detector still has it.
-func NeedsSpareCPU(t testing.TB) {
-	t.Helper()
-	if race.Enabled && runtime.NumCPU() < 8 {
-		t.Skip("with the race detector, this takes 8 cores")
-	}
-}
-
 const command = "github.com/hushdex/hushdex/cmd/hushdex"
 
 var (
