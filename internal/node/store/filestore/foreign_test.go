@@ -87,3 +87,27 @@ func TestAFileWithAnotherIndexIsGivenUpWhole(t *testing.T) {
 		t.Fatalf("error %#v", err)
 	}
 }
+
+// Nothing else would ever merge the bulk of an upgraded store.
+func TestFilesWithoutASaltAreRewritten(t *testing.T) {
+	z := sizes{piece: 1 << 20, unsavedLimit: 1 << 20, filterWords: 1 << 10}
+	unsalted := z
+	unsalted.salt = func() uint32 { return 0 }
+	fs, u := vfs.NewMem(), uniform(1, 20)
+	s := storetest.Opener(unsalted.open).Open(t, fs)
+	must(t, errors.Join(s.Apply(u), s.Flush(), s.Close()))
+
+	s = storetest.Opener(z.open).Open(t, fs)
+	defer func() { must(t, s.Close()) }()
+	storetest.Settle(t, s)
+	must(t, check(s, storetest.Model{}.After(u)))
+	l := s.(*fileStore).layout()
+	for tree, set := range l.fileSets {
+		if slices.ContainsFunc(set.parts, func(p part) bool { return p.salt == 0 }) {
+			t.Errorf("tree %d has a file without a salt", tree)
+		}
+	}
+	if slices.ContainsFunc(l.records, func(p recordPart) bool { return p.recordFile != nil && p.salt == 0 }) {
+		t.Error("a record file has no salt")
+	}
+}

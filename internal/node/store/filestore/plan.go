@@ -104,6 +104,9 @@ type survey struct {
 	muchDead bool
 }
 
+// outdated reports whether a file is due for its format alone: without a salt, another store's blocks can pass for its own.
+func (f fileInfo) outdated() bool { return f.salt == 0 }
+
 func supersededShare(p *part) float64 { return 1 - float64(p.count)/float64(max(p.entries, 1)) }
 
 func (pl *planner) survey(l *layout, fileSet *fileSet, rules policy, piece int) *survey {
@@ -203,7 +206,7 @@ func (s *survey) due(parts []*part, span index.Span, sweeping bool) []*part {
 	lighter := 0.0
 	for i, p := range slices.Backward(parts) {
 		wasteful := s.dead[p.number] >= s.waste || (s.tooMuchSuperseded && supersededShare(p) > s.superseded)
-		if wasteful || (i < len(parts)-1 && lighter*ratio >= weight(p)) {
+		if wasteful || p.outdated() || (i < len(parts)-1 && lighter*ratio >= weight(p)) {
 			due = parts[i:]
 		}
 		lighter += weight(p)
@@ -228,7 +231,7 @@ func planRecords(l *layout, rules policy, piece int) (places []uint16) {
 	for place, p := range l.records {
 		switch {
 		case p.recordFile == nil:
-		case float64(p.deadBytes) > float64(p.body)*2*rules.waste:
+		case float64(p.deadBytes) > float64(p.body)*2*rules.waste || p.outdated():
 			wasteful = append(wasteful, uint16(place))
 		case int(p.body) < piece/2:
 			small = append(small, uint16(place))
