@@ -176,8 +176,8 @@ func TestShortcutsAreCaught(t *testing.T) {
 			seeds := "3000"
 			if strings.HasPrefix(s.run, outageTests) { // they are scripted, and leave little to chance
 				seeds = "12"
-			} else if s.pkg == readPath {
-				seeds = "6"
+			} else if s.pkg == readPath { // each must fail on the seeds that it always runs
+				seeds = "0"
 			}
 			output, err := b.test(t, s.pkg, "-run", s.run, "-failfast", "-seeds", seeds)
 			found := regexp.MustCompile(`--- FAIL: \S+.*\n(?: {8}.*\n)*?.*(` + s.caught + `).*`).Find(output)
