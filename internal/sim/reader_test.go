@@ -68,27 +68,36 @@ func (c *cluster) answer(reading *replica.Reading, l lookup) error {
 
 // try reads and checks. The fetch may be nil.
 func (c *cluster) try(reading *replica.Reading, l lookup, fetch *store.Fetch) error {
-	c.buffer.Fetch = fetch
-	defer func() { c.buffer.Fetch = nil }()
-	_, err := reading.Scan(l.keys, noLimit, &c.buffer)
-	if err == nil {
-		_, err = reading.Records().Read(c.buffer.Matches, func(*store.Match) bool { return true }, math.MaxInt, &c.buffer)
-	}
+	right, err := c.read(reading, l, fetch)
 	if err != nil {
 		return err
 	}
 	if c.closed {
 		c.Fatalf("WRONG ANSWER at %v: %s answered for an index that is not open", c.w.Now(), l.node.Addr)
 	}
+	if !right {
+		c.Fatalf("WRONG ANSWER at %v: %s gave %d entries, which is not the truth at any position from %d to %d\nshape: %+v",
+			c.w.Now(), l.node.Addr, len(c.buffer.Matches), l.since, c.published(), c.shape)
+	}
+	return nil
+}
+
+// read reports whether the answer is the truth at some position since the lookup arrived.
+func (c *cluster) read(reading *replica.Reading, l lookup, fetch *store.Fetch) (right bool, err error) {
+	c.buffer.Fetch = fetch
+	defer func() { c.buffer.Fetch = nil }()
+	_, err = reading.Scan(l.keys, noLimit, &c.buffer)
+	if err == nil {
+		_, err = reading.Records().Read(c.buffer.Matches, func(*store.Match) bool { return true }, math.MaxInt, &c.buffer)
+	}
+	if err != nil {
+		return false, err
+	}
 	provider := func(n index.ProviderNumber) []byte {
 		p, _ := reading.Records().Provider(n)
 		return p.Sealed
 	}
-	if rows := rowsOf(c.buffer.Matches, provider); !c.history.allows(l.keys, rows, l.since, c.published()) {
-		c.Fatalf("WRONG ANSWER at %v: %s gave %d entries, which is not the truth at any position from %d to %d\nshape: %+v",
-			c.w.Now(), l.node.Addr, len(rows), l.since, c.published(), c.shape)
-	}
-	return nil
+	return c.history.allows(l.keys, rowsOf(c.buffer.Matches, provider), l.since, c.published()), nil
 }
 
 // answersAll reports whether a node answers at once for every key that its group owns.

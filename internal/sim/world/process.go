@@ -120,6 +120,11 @@ func (p *Process) Freeze() (thaw func()) {
 	}
 }
 
+// SetClockBack is what a hypervisor does to a frozen machine whose clocks it stops too.
+func (p *Process) SetClockBack(d time.Duration) {
+	p.incarnation.offset -= time.Duration(float64(d) * p.incarnation.rate)
+}
+
 // An incarnation is the Env of one run of a program.
 type incarnation struct {
 	*Process
