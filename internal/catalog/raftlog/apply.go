@@ -29,6 +29,9 @@ type applier struct {
 	applied   entryID // View shows those up to here
 	flushed   uint64  // and a crash keeps those up to here
 	leadTerm  uint64  // the term of the last Lead(true), or 0 after Lead(false)
+	// termStarts has the first entry of each term, up to delivered. deliveredTerm is the term of that one.
+	termStarts    []entryID
+	deliveredTerm uint64
 
 	waiting []logEntry // for Apply
 	backlog int64      // their bytes, with those of the batch being applied
@@ -50,13 +53,14 @@ func (m *Member) load() {
 		if members := r.members(); members.index > m.members.index {
 			m.adopt(members)
 		}
+		a.termStarts = readTermStarts(r)
 		m.machine.Load(r, a.applied.index)
 	})
 	if err != nil {
-		a.applied = entryID{}
+		a.applied, a.termStarts = entryID{}, nil
 		m.machine.Load(emptyTable{}, 0)
 	}
-	a.delivered, a.flushed = a.applied.index, a.applied.index
+	a.delivered, a.deliveredTerm, a.flushed = a.applied.index, a.applied.term, a.applied.index
 }
 
 // needsTable reports whether only a copy of another member's table can move this one on.
@@ -86,6 +90,9 @@ func (m *Member) deliver() {
 func (m *Member) commit(s logEntry) {
 	a := &m.applier
 	a.delivered, a.waiting, a.backlog = s.index, append(a.waiting, s), a.backlog+s.cost()
+	if s.term != a.deliveredTerm {
+		a.termStarts, a.deliveredTerm = append(a.termStarts, s.entryID), s.term
+	}
 	m.identifyBy(s.entry())
 	m.machine.Commit(s.entry())
 	if m.role == raft.StateLeader && s.term == m.term && a.leadTerm == 0 {
@@ -123,13 +130,17 @@ func (m *Member) apply() {
 	for ; n < len(a.waiting) && bytes < applyBytes; n++ {
 		bytes += a.waiting[n].cost()
 	}
-	entries := a.waiting[:n:n]
+	entries, term := a.waiting[:n:n], a.applied.term
 	var dones []func()
 	var err error
 	a.waiting, a.applying, a.since = a.waiting[n:], true, m.env.Now()
 	m.env.Work(applyQueue, func() {
 		err = m.tables.update(func(w *tableWriter) {
 			for _, s := range entries {
+				if s.term != term {
+					writeTermStart(w, s.entryID)
+					term = s.term
+				}
 				if s.members {
 					w.Set(membersKey, s.membership().append(nil))
 				}

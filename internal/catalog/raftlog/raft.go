@@ -76,6 +76,10 @@ func (m *Member) admit(p *peer, msg *pb.Message) bool {
 	case pb.MsgTransferLeader:
 		return m.role == raft.StateLeader // A follower would pass it on, with a term that Raft forbids.
 	case pb.MsgApp:
+		if m.rewrites(msg) {
+			p.rewriter = p.incarnation
+			return false
+		}
 		return !m.backlogged()
 	case pb.MsgAppResp:
 		p.lapsed = p.lapsed && !m.alive(p)

@@ -55,7 +55,12 @@ func (m *Member) trouble() string {
 	}
 	const checkFolders = "hold different catalogs, or do not come from the same restore: check each one's --dir, and empty only a folder that is not needed"
 	for _, addr := range slices.Concat(m.members.addrs, m.seating.listed) {
-		if m.incarnation.abstaining && m.peer(addr).foreign {
+		switch p := m.peer(addr); {
+		case !m.incarnation.abstaining || !p.foreign:
+		case !p.identity.conflicts(m.identity):
+			return fmt.Sprintf("the logs of this member and %s have parted, as after a rollback of some members' disks, so they ignore each other. "+
+				"Keep the folder that has the changes which the nodes hold: stop all members, move the folders of the other log away, and start them", addr)
+		default:
 			return fmt.Sprintf("this member and %s %s", addr, checkFolders)
 		}
 	}

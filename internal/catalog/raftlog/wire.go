@@ -12,7 +12,7 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/loop"
 )
 
-const wireVersion = 3
+const wireVersion = 4
 
 type kind byte
 
@@ -37,6 +37,9 @@ type envelope struct {
 	// wanted is the index after which some member lacks entries, if the sender leads.
 	wanted   uint64
 	identity identity
+	// settled is the sender's newest committed entry. parted says that it has found the receiver's log to differ from its own.
+	settled entryID
+	parted  bool
 }
 
 func (e envelope) encode() []byte {
@@ -44,7 +47,7 @@ func (e envelope) encode() []byte {
 	for _, v := range []uint64{e.fromIncarnation, e.toIncarnation, uint64(e.sent), uint64(e.echo), e.wanted, e.identity.lineage, e.identity.founding} {
 		dst = codec.AppendUint(dst, v)
 	}
-	return dst
+	return codec.AppendBool(e.settled.append(dst), e.parted)
 }
 
 func readEnvelope(r *codec.Reader) envelope {
@@ -54,6 +57,7 @@ func readEnvelope(r *codec.Reader) envelope {
 	return envelope{
 		kind: codec.Uint[kind](r), from: loop.Addr(r.Text()), fromIncarnation: r.Uint64(), toIncarnation: r.Uint64(),
 		sent: time.Duration(r.Uint64()), echo: time.Duration(r.Uint64()), wanted: r.Uint64(), identity: identity{r.Uint64(), r.Uint64()},
+		settled: readEntryID(r), parted: r.Bool(),
 	}
 }
 
@@ -63,10 +67,14 @@ type peer struct {
 	addr loop.Addr
 	// loading counts the messages to it that wait for the disk.
 	loading int
-	// identity is that of its last message, and heard this member's age then. foreign is set if it conflicts with this member's.
+	// identity is that of its last message, and heard this member's age then. foreign is set if it holds another log than this member.
 	identity identity
 	heard    time.Duration
 	foreign  bool
+	// parted is set if this member has found that their logs differ, although their identities agree.
+	parted bool
+	// rewriter is an incarnation of it that has tried to replace committed entries.
+	rewriter uint64
 	contact
 }
 
@@ -95,7 +103,7 @@ func (m *Member) peer(addr loop.Addr) *peer {
 // head returns the start of a message to p.
 func (m *Member) head(p *peer, k kind) []byte {
 	m.incarnation.stamp = max(m.incarnation.stamp+1, m.age())
-	return envelope{k, m.cfg.Self, m.incarnation.id, p.incarnation, m.incarnation.stamp, p.sent, m.writer.wanted, m.identity}.encode()
+	return envelope{k, m.cfg.Self, m.incarnation.id, p.incarnation, m.incarnation.stamp, p.sent, m.writer.wanted, m.identity, m.settled(), p.parted}.encode()
 }
 
 // Receive takes a message of loop.ConsensusProtocol.
@@ -117,7 +125,9 @@ func (m *Member) Receive(msg loop.Message) {
 
 func (m *Member) dispatch(e envelope, r *codec.Reader) error {
 	p := m.peer(e.from)
-	p.identity, p.heard, p.foreign = e.identity, m.age(), e.identity.conflicts(m.identity)
+	p.identity, p.heard = e.identity, m.age()
+	p.parted = !e.identity.conflicts(m.identity) && (m.rulesOut(e.settled) || p.rewriter == e.fromIncarnation)
+	p.foreign = e.identity.conflicts(m.identity) || p.parted || e.parted
 	if !m.heeds(p) {
 		if p.contact != (contact{}) {
 			p.contact = contact{}

@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
 """After all members were rolled back, the cure that status names must work (O17, O19).
 
-The script empties the other members only if status says so. Otherwise, or with MIX=1, the newer disk joins
-the two rolled-back members, although their logs have parted. By MODE:
-  long   the newer log is the longer (the default): it may lead, and status then says to empty that very member's folder;
-  short  the newer log is the shorter: the other history's records are appended to it, and the cluster stays down;
-  terms  both histories have had elections: the two other members panic in turn ("need non-empty snapshot").
+The script empties the other members only if status says so. Otherwise, or with MIX=1, the newer disk is started beside
+the two rolled-back members, although their logs have parted. It must then be refused, with nothing answered and
+its log whole, so that the cure still works afterwards. By MODE:
+  long   the newer log is the longer (the default);
+  short  the newer log is the shorter;
+  terms  both histories have had elections.
 CONTROL=1 stops and empties the two rolled-back members in any case.
 """
 
@@ -53,6 +54,13 @@ def scenario(c):
     os.rename(good.dir + ".new", good.dir)
     [m.start() for m in c.members if not m.running()]
     time.sleep(15)
+    if not (hx.CONTROL or emptied):
+        why, (_, absent, _) = good.why(), c.count(new)
+        if "have parted" not in why or absent:
+            return True, "%s: beside the others, %d of 5 are absent, and the newer disk's member says: %s" % (MODE, absent, why)
+        [m.stop() for m in c.members[1:]]
+        [(m.wipe(), m.start()) for m in c.members[1:]]
+        time.sleep(15)
     acknowledged = c.publish("z", hx.cids("z", 5), timeout=10)
     found, panics = c.count(new)[0], sum(m.logged("panic:") for m in c.members)
     hx.say("the newer disk is at", good.mesh, "; status:", *(c.problems() or ["Healthy"])[:3])

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A member's newer disk that is started beside two rolled-back ones is not refused, although their logs have parted.
+"""A member's newer disk that is started beside two rolled-back ones must be refused and left whole, since their logs have parted.
 
 It is newer-disk-cure-fails.py with MIX=1, which goes against the advice of status.
 """
