@@ -14,4 +14,4 @@
 
 **Test.** `TestAFrontThatReachesNoNodeIsNeitherReadyNorListed`, `TestAFrontThatMissesANewKeyIsUnreadyWithinALease` and `TestAWipedFrontIsReadyOnlyWithAllThatWasPublished`, in the simulation, and `TestRetiringKeysWaitsForALeaseAndForEveryFrontThatServes`.
 
-**The fix had a gap**, found by a model that did not write the code (`clients/retired-key-outlives-hung-disk`). A front or spare whose disk hung still heard the catalog, so it stayed ready with a retired key, and such a front kept `key retire` from returning. Spares probe the nodes always, as fronts do, and a reply names the node's keys. A server that has not stored them 2 s later is not ready, and a front reports that it is catching up. Only keys count, or fronts that lag under load would all leave at each move of a shard. A spare that hears the catalog, reaches no node and has a hung disk is still not caught. `TestAFrontOrSpareThatCannotStoreNewKeysIsUnreadyWithinALease` shows it.
+**The fix had a gap**, found by a model that did not write the code (`clients/retired-key-outlives-hung-disk`). A front or spare whose disk hung still heard the catalog, so it stayed ready with a retired key, and such a front kept `key retire` from returning. Spares probe the nodes always, as fronts do, and a reply names the node's keys. A server that has not stored them 2 s later is not ready, and a front reports that it is catching up. Only keys count, or fronts that lag under load would all leave at each move of a shard. The catalog's replies name the published keys too, for a spare that reaches no node. `TestAFrontOrSpareThatCannotStoreNewKeysIsUnreadyWithinALease` and `TestASpareThatHearsOnlyTheCatalogAndCannotStoreNewKeysIsUnready` show it.

@@ -8,6 +8,15 @@
 
 **Fix.** A node answers `/metadata` for a removed context for 10 s more, unless its provider is denied. It keeps 32 MiB of them, and reads at most 1,024 for one write. A server that is stopping refuses `/encrypted/`, which the reader reports, and stays up until the later requests have paused for a second.
 
-**What remains.** If the providers URL or a find URL fails after the first request, the reader leaves providers out. It treats a 5xx, a broken connection and a 404 alike, and its cache of providers keeps the failure as absence until its next refresh. So no response of ours can become its error. Nor can the first request be refused beforehand: the read side does not know which providers a reader has cached, or whether it reaches its providers URL. Only its code can mend that. `hushdex gateway` gives such programs whole answers or errors.
+For the worker and the catalog, the first request is the only one whose failure the reader reports. So a hash that has providers is answered only if the leader, confirmed by a majority, has said within 0.1 s that a worker is up and not stopping. Otherwise it waits 2.5 s for that, and gets 503. The reader then never caches a failure as absence. A worker that is told to stop says so, and serves on for 1.25 s. We had thought that the first request could not be refused, since the read side does not know what a reader has cached. It need not know: it refuses for all.
 
-**Test.** `TestARemovedContextIsStillFoundByItsAlias`, `TestRemovedContextsAreKeptWithinTheirTimeAndMemory` and `TestAServerThatStopsLetsStockLookupsEndAndBeginsNone`.
+**Cost.** In format `ipni`, this reader finds no providers while the catalog or every worker is down, even one with a full cache. It gets errors. Each server that it asks sends the leader up to ten requests a second.
+
+**What remains, and only its code can mend.** In go-libipni v0.10.0:
+
+- `FindAsync` (find/client/dhash_client.go) returns the error of `FindMultihash`. Those of `fetchMetadata` and `GetResults` are logged and followed by `continue`. Its only other error is the caller's context ending while a result is handed over.
+- `httpSource.Fetch` (pcache/http_source.go) returns no provider and no error for any status but 200 and 404. `fetchMissing` (pcache/provider_cache.go) goes on after every error but a cancellation, a timeout too, and then stores the provider as absent until the next refresh.
+
+So no status, body, delay or broken connection of a later request can become its error. A server that dies after the first response, or a link that fails only between the reader and the workers, cannot be foreseen by that response. A killed worker also counts as up for 2 s. `hushdex gateway` gives such programs whole answers or errors.
+
+**Test.** `TestARemovedContextIsStillFoundByItsAlias`, `TestRemovedContextsAreKeptWithinTheirTimeAndMemory`, `TestAServerThatStopsLetsStockLookupsEndAndBeginsNone`, `TestAStockLookupThatFindsProvidersBeginsOnlyWhileAWorkerCanDescribeThem` and `TestANodeLearnsWhetherAWorkerCanDescribeProviders`.

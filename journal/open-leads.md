@@ -19,7 +19,6 @@ Most come from reading the code, and none is in CI. Those with a script are [the
 - A copy of a `publish` folder can adopt the advertisement of a run that was killed before it moved the head.
 - One URL whose balancer has two indexes behind it is followed to either.
 - A chain that 92966d8's reindex had not read again can follow a replayed head.
-- A spare whose disk hangs, and that reaches no node, keeps retired keys.
 - The chain generator's world 72001 (`SEED=72 F=multi,ext,bad,reset,replay,flaky,fork,deny,faults`) once lacked a context.
 
 ## Waits and errors

@@ -128,7 +128,7 @@ func (l *leader) onReadIndexRequest(from loop.Addr, q replication.ReadIndexReque
 		return
 	}
 	l.confirm(func() {
-		l.tell(from, replication.ReadIndexReply{ID: q.ID, Cluster: l.state.Cluster, Published: l.state.Published, Digest: l.state.Digest})
+		l.tell(from, replication.ReadIndexReply{ID: q.ID, Cluster: l.state.Cluster, Published: l.state.Published, Digest: l.state.Digest, WorkerUp: l.workerUp()})
 	})
 }
 

@@ -82,6 +82,9 @@ func (l *leader) answerReport(s *session, decision replication.LeaseDecision) {
 		notice.Authoritative = l.answering()
 		notice.Unlisted = notice.Authoritative && !l.renewTerm(s)
 		notice.Pair = l.pairNotice(s)
+		if m := l.mapAt(l.state.Published); m != nil {
+			notice.MapVersion, notice.KeyIDs = m.Version, m.OHTTP.IDs()
+		}
 		if decision == replication.Contradicted {
 			notice = replication.Notice{Cluster: l.state.Cluster}
 		}

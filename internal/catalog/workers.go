@@ -88,3 +88,8 @@ func (l *leader) unfetched() map[string]int {
 	}
 	return chains
 }
+
+// workerUp reports whether any worker is there to describe providers.
+func (l *leader) workerUp() bool {
+	return slices.ContainsFunc(l.workers, func(w joinedWorker) bool { return !w.Stopping && l.env.Now()-w.heardAt < workerTimeout })
+}

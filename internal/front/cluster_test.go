@@ -66,7 +66,7 @@ type testNode struct {
 	// real, if set, takes the fake replica's place.
 	real *replica.Replica
 
-	noMap, noLease, inDoubt, cutOff, noEstimate, notReady atomic.Bool
+	noMap, noLease, inDoubt, cutOff, noEstimate, notReady, noWorker atomic.Bool
 	// oldMap, if set, is the map that it has.
 	oldMap atomic.Pointer[index.Map]
 	// fronts makes this a front.
@@ -243,6 +243,12 @@ func (n *testNode) Ready() error {
 		return replica.ErrUnavailable
 	}
 	return nil
+}
+
+func (n *testNode) WorkerUp() bool { return !n.noWorker.Load() }
+
+func (n *testNode) AwaitWorker(done func(bool)) {
+	time.AfterFunc(time.Second, func() { done(n.WorkerUp()) })
 }
 
 func (n *testNode) IsFront() bool        { return n.fronts != nil }

@@ -34,6 +34,7 @@ func (s *Server) layout() response {
 			fronts = []index.Node{{URL: s.url}}
 		}
 		layout.Groups, layout.Shards = frontLayout(fronts)
+		layout.Away = slices.Clone(p.nodeDigests())
 	}
 	listed := slices.Concat(layout.Groups...)
 	for _, url := range s.replica.FrontURLs() {
@@ -43,6 +44,13 @@ func (s *Server) layout() response {
 	}
 	body, _ := json.Marshal(layout) // it holds only numbers and strings
 	return response{newHead(http.StatusOK, jsonType, p.identity.fields()...), body}
+}
+
+func nodeDigests(m *index.Map) (digests []string) {
+	for _, url := range slices.Concat(lookup.NewLayout(m, 0).Groups...) {
+		digests = append(digests, lookup.URLDigest(url))
+	}
+	return slices.Compact(digests)
 }
 
 // frontLayout gives each front an equal span of slots, which it shares with the next two. A reader that

@@ -3,7 +3,9 @@ package front
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -124,6 +126,19 @@ func TestAPrefixIsCalledTooShortOnlyWithAnEstimateForALongerOne(t *testing.T) {
 		c.frame(c.nodes[0].post(high).Body)
 		if answers, header, _ := c.frame(c.nodes[0].post(everything).Body); answers[0].Status != lookup.TooLarge || header.Keys != 100_001 {
 			t.Errorf("after one, it said %v and %d keys", answers[0].Status, header.Keys)
+		}
+	})
+}
+
+func TestAFrontVouchesForTheNodesWithoutNamingThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, index.Compact)
+		front := c.start(&testNode{fronts: []index.Node{{URL: "http://front"}}}, false)
+		layout := front.layout()
+		urls := []string{"http://front", c.nodes[4].url}
+		sure, err := lookup.CompareURLs(urls, make([]string, 2), layout, urls[0], func(string) (string, error) { return "", io.EOF })
+		if !sure || err != nil || slices.Contains(slices.Concat(layout.Groups...), urls[1]) {
+			t.Errorf("got %v, %v from %+v", sure, err, layout)
 		}
 	})
 }

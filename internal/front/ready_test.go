@@ -118,3 +118,24 @@ func TestAServerThatStopsLetsStockLookupsEndAndBeginsNone(t *testing.T) {
 		}
 	})
 }
+
+func TestAStockLookupThatFindsProvidersBeginsOnlyWhileAWorkerCanDescribeThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, index.IPNI)
+		c.add(match(index.Key(bytes.Repeat([]byte{7}, index.KeySize)), 1, 1))
+		n := c.nodes[0]
+		want := func(path string, code int) {
+			t.Helper()
+			if r := c.do(http.MethodGet, n.url+path, "", nil); r.StatusCode != code {
+				t.Errorf("%s got %s, not %d", path, r.Status, code)
+			}
+		}
+		stored := encryptedPath + "multihash/5620" + strings.Repeat("07", 32)
+		n.noWorker.Store(true)
+		want(stored, http.StatusServiceUnavailable)
+		want(encryptedPath+"multihash/5620"+strings.Repeat("08", 32), http.StatusNotFound)
+		want(metadataPath+strings.Repeat("1", 32), http.StatusOK)
+		time.AfterFunc(time.Second/2, func() { n.noWorker.Store(false) })
+		want(stored, http.StatusOK)
+	})
+}

@@ -25,13 +25,14 @@ const (
 	readerGone
 	prefixTooShort
 	answerTooLarge
+	workersDown
 	causes
 )
 
 func (c cause) String() string {
 	return [causes]string{
 		"", "cpu", "disk", "large_slots", "memory", "nodes_overloaded", "not_serving", "nodes_unavailable", "nodes_silent",
-		"records_unreadable", "reader_gone", "prefix_too_short", "answer_too_large",
+		"records_unreadable", "reader_gone", "prefix_too_short", "answer_too_large", "workers_down",
 	}[c]
 }
 

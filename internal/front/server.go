@@ -35,6 +35,8 @@ type Replica interface {
 	Fronts() []index.Node
 	FrontURLs() []string
 	Ready() error
+	WorkerUp() bool
+	AwaitWorker(done func(up bool))
 }
 
 // Config is what a Server needs of its process.
@@ -160,6 +162,8 @@ type placement struct {
 	grouped  bool
 	group    index.GroupID
 	identity *identity
+	// nodeDigests has the lookup.URLDigest of each node.
+	nodeDigests func() []string
 	// keyring is nil if the Oblivious HTTP keys cannot be derived.
 	keyring func() *ohttp.Keyring
 }
@@ -184,6 +188,7 @@ func (s *Server) place() *placement {
 		}
 		return keys
 	})}
+	next.nodeDigests = sync.OnceValue(func() []string { return nodeDigests(m) })
 	next.grouped = !s.replica.IsFront() && next.group != 0
 	s.placement.Store(next)
 	return next

@@ -1,6 +1,7 @@
 package front
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/hex"
@@ -38,6 +39,7 @@ var (
 	unreadable = failure(http.StatusInternalServerError, "A stored record has a layout that this version cannot read.")
 	notIPNI    = failure(http.StatusNotImplemented, "IPNI's encrypted endpoints need a cluster made with --format ipni. "+
 		"For this one, use `hushdex find`, the Go client, or `hushdex gateway` on your own machine.")
+	noWorker   = failure(http.StatusServiceUnavailable, "No ingest URL can describe this content's providers now.")
 	stockHeads = map[string]*web.Head{jsonType: newHead(http.StatusOK, jsonType), ndjsonType: newHead(http.StatusOK, ndjsonType)}
 )
 
@@ -162,38 +164,70 @@ func (l *stockLookup) add(_ *admission.Pass, sc *serve.Scratch, x *exchange, r *
 	if err != nil {
 		return err
 	}
-	sendBuilt(l.response, func(dst []byte) response {
-		if len(entries) == 0 {
-			return notStored
-		}
-		if entries[0].IsDenied() {
-			return takenDown
-		}
-		dst = l.encode(dst, func(yield func([]byte, envelope.Context) bool) {
-			for _, e := range entries {
-				var outside envelope.Context
-				if outside, err = envelope.Parse(e.Context); err != nil || !yield(e.Value, outside) {
-					return
-				}
-			}
-		})
-		if err != nil {
-			return unreadable
-		}
-		return response{l.head, dst}
-	})
-	l.end(x, r)
+	if len(entries) > 0 && !entries[0].IsDenied() && !x.Queries[0].ByAlias && !x.server.replica.WorkerUp() {
+		l.sendOnceWorkerUp(x, r.room, l.answer(nil, entries))
+		return nil
+	}
+	sendBuilt(l.response, func(dst []byte) response { return l.answer(dst, entries) })
+	l.end(x, r.Status, r.room)
 	return nil
+}
+
+func (l *stockLookup) answer(dst []byte, entries []lookup.Entry) response {
+	if len(entries) == 0 {
+		return notStored
+	}
+	if entries[0].IsDenied() {
+		return takenDown
+	}
+	var err error
+	dst = l.encode(dst, func(yield func([]byte, envelope.Context) bool) {
+		for _, e := range entries {
+			var outside envelope.Context
+			if outside, err = envelope.Parse(e.Context); err != nil || !yield(e.Value, outside) {
+				return
+			}
+		}
+	})
+	if err != nil {
+		return unreadable
+	}
+	return response{l.head, dst}
+}
+
+// sendOnceWorkerUp holds back an answer that sends its reader on to an ingest URL. If that
+// failed, the reader would leave out the provider without an error, and go on doing so for minutes.
+func (l *stockLookup) sendOnceWorkerUp(x *exchange, room int, answer response) {
+	up := make(chan bool, 1)
+	x.conn.Hold(len(answer.body))
+	x.server.replica.AwaitWorker(func(is bool) { up <- is })
+	x.conn.Go(func(server context.Context) {
+		status := lookup.Unavailable
+		select {
+		case is := <-up:
+			if is {
+				status = lookup.OK
+			}
+		case <-server.Done():
+		}
+		x.conn.Hold(-len(answer.body))
+		if status != lookup.OK {
+			answer = noWorker
+			x.server.metrics.refusals[workersDown].Inc()
+		}
+		answer.send(l.response)
+		l.end(x, status, room)
+	})
 }
 
 func (l *stockLookup) refuse(_ *admission.Pass, x *exchange, r *result) {
 	if r.Status != lookup.Later {
 		refusals[r.Status].send(l.response)
-		l.end(x, r)
+		l.end(x, r.Status, r.room)
 	}
 }
 
-func (l *stockLookup) end(x *exchange, r *result) {
-	x.server.metrics.results[r.Status].Inc()
-	x.conn.Release(r.room)
+func (l *stockLookup) end(x *exchange, status lookup.Status, room int) {
+	x.server.metrics.results[status].Inc()
+	x.conn.Release(room)
 }

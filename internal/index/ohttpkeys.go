@@ -35,6 +35,15 @@ func (k OHTTPKeys) Accepted() []OHTTPKey {
 	return k.Keys
 }
 
+// IDs has a byte for each key that opens requests.
+func (k OHTTPKeys) IDs() string {
+	var ids []byte
+	for _, key := range k.Accepted() {
+		ids = append(ids, key.ID)
+	}
+	return string(ids)
+}
+
 // Offered returns the key that new readers are given.
 func (k OHTTPKeys) Offered() OHTTPKey {
 	keys := k.Accepted()

@@ -37,3 +37,38 @@ func TestAWorkerThatDiesIsMissedUntilItIsForgotten(t *testing.T) {
 		expect()
 	})
 }
+
+func TestANodeLearnsWhetherAWorkerCanDescribeProviders(t *testing.T) {
+	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
+		c := quietCluster(t, w, 3, 0)
+		n, stopping := c.nodes[0].Program().(node), false
+		var beat func()
+		beat = func() {
+			w.After(250*time.Millisecond, beat)
+			c.workers[0].Program().(*worker).client.Join(control.Joining{Worker: control.Worker{Name: "w"}, Stopping: stopping}, func(control.Roster, error) {})
+		}
+		expect := func(when string, want bool) {
+			t.Helper()
+			var got []bool
+			w.Run(100 * time.Millisecond)
+			if n.WorkerUp() {
+				t.Errorf("%s it goes by an old word", when)
+			}
+			n.AwaitWorker(func(up bool) { got = append(got, up) })
+			if w.Run(3 * time.Second); !slices.Equal(got, []bool{want}) {
+				t.Errorf("%s it got %v", when, got)
+			}
+		}
+		expect("before any worker", false)
+		beat()
+		expect("with a worker", true)
+		stopping = true
+		w.Run(time.Second)
+		expect("with one that is stopping", false)
+		stopping = false
+		crash(c.leader())
+		expect("through an election", true)
+		crash(c.leader())
+		expect("without a majority", false)
+	})
+}

@@ -82,3 +82,22 @@ func TestAWipedFrontIsReadyOnlyWithAllThatWasPublished(t *testing.T) {
 		}
 	})
 }
+
+func TestASpareThatHearsOnlyTheCatalogAndCannotStoreNewKeysIsUnready(t *testing.T) {
+	forFronts(t, func(c *cluster, _, _ *world.Process) {
+		serving := slices.Clone(c.nodes)
+		c.startSpares()
+		stuck, sound := c.nodes[len(serving)], c.nodes[len(serving)+1]
+		c.await("the spares", c.allReady)
+		c.w.Split([]*world.Process{stuck, sound}, serving)
+		stuck.Slowness = time.Hour
+		c.w.Run(5 * time.Second)
+		old := c.status.Map.Version
+		c.give(control.Order{RotateKey: true})
+		c.await("the nodes to have the key", func() bool {
+			return !slices.ContainsFunc(serving, func(p *world.Process) bool { return p.Program().(node).Map().Version == old })
+		})
+		c.w.Run(replication.Lease + 200*time.Millisecond)
+		c.holds("only the spare with the key is ready", 10*time.Second, func() bool { return ready(stuck) != nil && ready(sound) == nil })
+	})
+}

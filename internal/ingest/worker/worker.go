@@ -26,6 +26,8 @@ import (
 
 const (
 	heartbeat = 250 * time.Millisecond
+	// stockLookupTakes is about the longest that IPNI's own reader takes from a node's answer to its last request here.
+	stockLookupTakes = time.Second
 	// turns is how many chains read and seal entries at once. Each may hold about 20 MiB.
 	turns = 16
 	// leftoversKept is how long after a start the chains that come back to a worker can use what it had spooled.
@@ -75,6 +77,7 @@ type Worker struct {
 	linkInDoubt chan struct{}
 	// nudged holds a token when the ledger may have a notice for this worker.
 	nudged    chan struct{}
+	stopping  atomic.Bool
 	inquiries chan inquiry
 	polled    polledAds
 
@@ -192,7 +195,7 @@ func (w *Worker) beat(ctx context.Context) {
 	memo, unwritable := w.readMemo(), false
 	for {
 		joining := w.joining()
-		joining.Memo = memo
+		joining.Memo, joining.Stopping = memo, w.stopping.Load()
 		roster, err := ledger.Promise(func(done func(control.Roster, error)) { w.Catalog.Join(joining, done) })(ctx)
 		var memoErr error
 		if memo, memoErr = w.keepMemo(memo, roster.Memo); memoErr != nil && !unwritable {
@@ -214,6 +217,18 @@ func (w *Worker) beat(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
+	}
+}
+
+// Drain lets IPNI's own reader finish its lookups, which end at an ingest URL. Nodes begin none once every worker is stopping.
+func (w *Worker) Drain(ctx context.Context) {
+	if w.roster.Load().Sealing.Format != index.IPNI {
+		return
+	}
+	w.stopping.Store(true)
+	select {
+	case <-ctx.Done():
+	case <-time.After(heartbeat + stockLookupTakes):
 	}
 }
 

@@ -32,7 +32,7 @@ type frontRole struct {
 	reachedUntil atomic.Int64
 	probed       int
 	probeAt      time.Duration
-	// newKeys is the last change of keys that a node was seen to have first.
+	// newKeys is the last change of keys that a node or the catalog was seen to have first.
 	newKeys atomic.Pointer[keyChange]
 }
 
@@ -155,14 +155,14 @@ func (r *Replica) onReadyProbe(from loop.Addr, m replication.ReadyProbe) {
 		if m.MapVersion <= own.Version {
 			r.nodeHeardUntil.Store(until)
 		}
-		r.compareKeys(own, m)
+		r.compareKeys(m.MapVersion, m.KeyIDs)
 		reached := r.reachesNode()
 		f.reachedUntil.Store(until)
 		if f.answering, f.probed = from, 0; r.cfg.Front && !reached {
 			r.report(replication.RequestNotice)
 		}
 	case len(r.disk.note.owned) > 0 && r.Ready() == nil:
-		r.send(from, loop.Control, replication.ReadyProbe{Cluster: r.cluster, Reply: true, MapVersion: own.Version, KeyIDs: keyIDs(own)})
+		r.send(from, loop.Control, replication.ReadyProbe{Cluster: r.cluster, Reply: true, MapVersion: own.Version, KeyIDs: own.OHTTP.IDs()})
 	}
 }
 

@@ -14,19 +14,11 @@ type keyChange struct {
 	due        time.Duration
 }
 
-func keyIDs(m *index.Map) string {
-	var ids []byte
-	for _, key := range m.OHTTP.Accepted() {
-		ids = append(ids, key.ID)
-	}
-	return string(ids)
-}
-
-// compareKeys notes a node's newer keys. Probes are a RenewPeriod apart, so they are due a lease after the node got them.
-func (r *Replica) compareKeys(own *index.Map, reply replication.ReadyProbe) {
-	last := r.front.newKeys.Load()
-	if reply.MapVersion > own.Version && reply.KeyIDs != keyIDs(own) && (last == nil || own.Version >= last.mapVersion) {
-		r.front.newKeys.Store(&keyChange{reply.MapVersion, r.env.Now() + replication.Lease - replication.RenewPeriod})
+// compareKeys notes the newer keys of a node or the catalog. Their words are a RenewPeriod apart, so those are due a lease after their publication.
+func (r *Replica) compareKeys(mapVersion uint64, keyIDs string) {
+	own, last := r.disk.note.Map, r.front.newKeys.Load()
+	if own != nil && mapVersion > own.Version && keyIDs != own.OHTTP.IDs() && (last == nil || own.Version >= last.mapVersion) {
+		r.front.newKeys.Store(&keyChange{mapVersion, r.env.Now() + replication.Lease - replication.RenewPeriod})
 	}
 }
 

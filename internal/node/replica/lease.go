@@ -188,6 +188,7 @@ func (r *Replica) onNotice(from loop.Addr, m replication.Notice) {
 	r.cluster, r.contact.contradicted, r.contact.heardUntil = m.Cluster, false, now+replication.Lease
 	r.published = max(r.published, m.Published)
 	r.aimAt(m.Target, m.TargetDigest)
+	r.compareKeys(m.MapVersion, m.KeyIDs)
 	if m.Authoritative {
 		r.contact.answeredUntil = now + catalogSilence
 	}

@@ -65,6 +65,7 @@ type Replica struct {
 	lease      lease
 	prepared   prepared
 	readIndex  readIndexQueue
+	workers    workerWatch
 	peers      peerLeases
 	pacing     pacing
 	unreported lookupTally
@@ -147,6 +148,7 @@ func (r *Replica) receiveFromCatalog(from loop.Addr, m replication.Message) {
 		r.onRedirect(from, m)
 	case replication.ReadIndexReply:
 		r.onReadIndexReply(m)
+		r.noteWorkers(m)
 	case replication.Feed:
 		r.onFeed(m)
 	case replication.CutFeed:

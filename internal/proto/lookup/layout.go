@@ -24,7 +24,7 @@ type Layout struct {
 	// Groups holds the find URLs of each group's replicas.
 	Groups [][]string `json:"groups"`
 	Shards []Shard    `json:"shards"`
-	// Away has the URLDigest of each of the index's fronts that Groups lacks, such as one that is down.
+	// Away has the URLDigest of each of the index's fronts and nodes that Groups lacks, such as a front that is down.
 	Away []string `json:"away,omitempty"`
 }
 

@@ -140,9 +140,12 @@ type Notice struct {
 	// Wary shortens a grant's grace from Lease to ShortGrace. Once the grace of all its grants is over, a node doubts
 	// every change that it has on disk, so that a round need not wait for the rest of its lease if it has died.
 	Wary bool
-	// Pair and Members are set only in a reply.
+	// Pair, Members and the rest are set only in a reply.
 	Pair    Pair
 	Members []loop.Addr
+	// MapVersion is that of the published shard map, and KeyIDs is as in a ReadyProbe.
+	MapVersion uint64
+	KeyIDs     string
 }
 
 // Grace returns how long after Sent a grant lets the node go by Prepared.
@@ -159,7 +162,8 @@ func (m Notice) append(dst []byte) []byte {
 	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, m.Published), m.Target), m.TargetDigest)
 	dst = codec.AppendBool(codec.AppendUint(codec.AppendUint(dst, m.Prepared), m.Prepare), m.Authoritative)
 	dst = codec.AppendBool(dst, m.Unlisted)
-	return codec.AppendList(m.Pair.append(codec.AppendBool(dst, m.Wary)), m.Members, func(a loop.Addr, dst []byte) []byte { return codec.AppendBytes(dst, a) })
+	dst = codec.AppendList(m.Pair.append(codec.AppendBool(dst, m.Wary)), m.Members, func(a loop.Addr, dst []byte) []byte { return codec.AppendBytes(dst, a) })
+	return codec.AppendBytes(codec.AppendUint(dst, m.MapVersion), m.KeyIDs)
 }
 
 func readNotice(r *codec.Reader) Message {
@@ -167,7 +171,7 @@ func readNotice(r *codec.Reader) Message {
 		codec.Uint[ClusterID](r), codec.Uint[Incarnation](r), r.Uint64(), time.Duration(r.Uint64()), codec.Uint[LeaseDecision](r),
 		codec.Uint[index.Position](r), codec.Uint[index.Position](r), codec.Uint[Digest](r),
 		codec.Uint[index.Position](r), codec.Uint[PrepareID](r), r.Bool(), r.Bool(), r.Bool(), readPair(r),
-		codec.List(r, func(r *codec.Reader) loop.Addr { return loop.Addr(r.Text()) }),
+		codec.List(r, func(r *codec.Reader) loop.Addr { return loop.Addr(r.Text()) }), r.Uint64(), r.Text(),
 	}
 }
 
@@ -202,13 +206,15 @@ type ReadIndexReply struct {
 	Cluster   ClusterID
 	Published index.Position
 	Digest    Digest
+	// WorkerUp is set if the leader had lately heard from a worker that is not stopping.
+	WorkerUp bool
 }
 
 func (m ReadIndexReply) append(dst []byte) []byte {
 	dst = codec.AppendUint(codec.AppendUint(append(dst, kindReadIndexReply), m.ID), m.Cluster)
-	return codec.AppendUint(codec.AppendUint(dst, m.Published), m.Digest)
+	return codec.AppendBool(codec.AppendUint(codec.AppendUint(dst, m.Published), m.Digest), m.WorkerUp)
 }
 
 func readReadIndexReply(r *codec.Reader) Message {
-	return ReadIndexReply{r.Uint64(), codec.Uint[ClusterID](r), codec.Uint[index.Position](r), codec.Uint[Digest](r)}
+	return ReadIndexReply{r.Uint64(), codec.Uint[ClusterID](r), codec.Uint[index.Position](r), codec.Uint[Digest](r), r.Bool()}
 }
