@@ -1,9 +1,10 @@
 # A restore did not wait for nodes that joined after its backup
 
-Found by the model that built [terms](terms.md). It is fixed in part.
+Found by the model that built [terms](terms.md).
 
 - **Showed:** `rollback/latecomers-outlive-restore`. A group that was added after the backup was left running, against the manual's first step. It showed content whose removal the restored catalog had acknowledged, for up to 35 s from the old catalog's end.
-- **Cause:** The restored catalog waited out only the processes that the backup lists.
-- **Fix:** A restore with a reindex also waits 40 s on any sign that the nodes have changed: the map in the file of `--keep` has a node that the backup lacks, or such a process reports.
-- **Still open:** There is no sign if the restore runs on just the backup's processes and no later map was saved, nor if the backup is of release 202b94c or earlier. A restore without a reindex looks for none. The script's plain form shows the first case, and is expected to. Only a wait of 40 s in every restore would close it.
-- **Tests:** `TestWithoutTheCatalogARestoreWaitsOutNodesThatJoinedLater`, `TestARestoreSuspectsLatecomersByTheNewestMap`, and the script with `SIGN=orders` and `SIGN=nodes`.
+- **Cause:** The restored catalog waited out only the processes that the backup lists. A first fix also waited on any sign that the nodes had changed, but there may be none.
+- **Fix:** Every `catalog restore` lasts 40 s, so any term has ended before the restored folder is whole. One that is interrupted leaves a folder on which no member starts. The restored catalog still waits on a sign, which covers old members that were stopped only after the command.
+- **Why in the command:** There the wait overlaps the reading of the backup, is explained to whoever waits, and holds for both kinds of restore and backups of any release.
+- **Limit:** It counts from the command's start, so the old members must have been stopped by then, as the manual says.
+- **Tests:** `TestRestoreOutlastsATermFromItsStart`, `TestRestoreThatIsInterruptedAsItWaitsStartsNoMember`, `TestWithoutTheCatalogARestoreWaitsOutNodesThatJoinedLater`, `TestARestoreSuspectsLatecomersByTheNewestMap`, and the script in each variant.

@@ -34,12 +34,12 @@ One rule then replaced three guesses by address: when a pair has ended, when a p
 - With a majority of the members down or out of reach, lookups stop after 35 s. They had no limit.
 - After a whole group or pair is rebooted or moved at once, acknowledgements wait 40 s. Lookups do not. The same goes for a restore whose nodes have moved.
 - So they do if a group's three machines are rebooted or lost in turn within 40 s, for what is left of that time.
+- [Every restore takes 40 s](bug-restore-misses-latecomers.md).
 - A member with an empty folder [renews no term](bug-empty-member-ends-terms.md).
 - After all leases have run out, a new leader waits up to 2.75 s for a node that is down before any answers.
 
 ## What is left
 
-- A restore waits for nodes that joined after its backup only if it [sees a sign of them](bug-restore-misses-latecomers.md). They stop within 35 s of the old catalog, and a reindex usually takes longer.
 - A majority of the old members that is left running keeps its nodes answering, as any live catalog would.
 - A copy of a running machine with its memory has the same boot.
 

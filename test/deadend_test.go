@@ -175,7 +175,7 @@ func TestAnIndexThatLosesAWholeGroupIsRebuiltAsStatusSays(t *testing.T) {
 	backup := filepath.Join(t.TempDir(), "catalog.backup")
 	succeed(t, "catalog", "backup", backup, "--dir", c.Dir)
 	destroy(members...)
-	succeed(t, "catalog", "restore", "--accept-rollback", backup, "--dir", members[0].Dir, "--reindex")
+	succeed(t, "catalog", "restore", "--nodes-stopped", "--accept-rollback", backup, "--dir", members[0].Dir, "--reindex")
 	startAll(t, members...)
 	awaitStatus(t, c, 1, "waiting for the first 3 nodes; 0 have shown up: start the rest")
 	for _, node := range nodes {

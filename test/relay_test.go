@@ -252,7 +252,7 @@ func TestTheKeyRotatesWhileServing(t *testing.T) {
 	backup, member := t.TempDir()+"/backup", c.Role(auth.Catalog)[0]
 	succeed(t, "catalog", "backup", backup, "--dir", c.Dir)
 	destroy(c.Processes...)
-	succeed(t, "catalog", "restore", "--accept-rollback", backup, "--dir", member.Dir, "--reindex")
+	succeed(t, "catalog", "restore", "--nodes-stopped", "--accept-rollback", backup, "--dir", member.Dir, "--reindex")
 	for _, process := range c.Processes {
 		check(process.Start())
 	}

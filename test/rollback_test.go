@@ -5,9 +5,11 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/hushdex/hushdex/client"
 	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/proto/replication"
 	"github.com/hushdex/hushdex/internal/tools/local"
 	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 )
@@ -30,14 +32,18 @@ func TestARestoreKeepsLaterKeysAndPolicyOrNeedsTheOperatorsWord(t *testing.T) {
 	}
 	restores := func(code int, want string, flags ...string) {
 		t.Helper()
-		ends(t, code, want, append([]string{"catalog", "restore", backup, "--dir", c.Role(auth.Catalog)[0].Dir}, flags...)...)
+		ends(t, code, want, append([]string{"catalog", "restore", "--nodes-stopped", backup, "--dir", c.Role(auth.Catalog)[0].Dir}, flags...)...)
 	}
 	change("provider", "allow", bad.id.String())
 	check(os.WriteFile(stale, must(os.ReadFile(orders)), 0o600))
 	change("provider", "allow-publisher", good.id.String(), bad.id.String())
 	retired := pinOf(t, c)
 	succeed(t, "catalog", "backup", backup, "--dir", c.Dir)
+	began := time.Now()
 	succeed(t, "catalog", "restore", backup, "--dir", t.TempDir(), "--keep", orders) // nothing has changed yet
+	if took := time.Since(began); took < replication.Term {
+		t.Fatalf("the restore ended after %v, while nodes that it does not know may still answer", took)
+	}
 
 	change("provider", "revoke-publisher", good.id.String(), bad.id.String())
 	ends(t, 2, "takes --reindex", "catalog", "restore", backup, "--dir", t.TempDir(), "--keep", orders)
@@ -86,5 +92,5 @@ func TestARestoreKeepsLaterKeysAndPolicyOrNeedsTheOperatorsWord(t *testing.T) {
 	}
 	aside := must(filepath.Glob(orders + ".????????????????"))
 	ends(t, 2, "another cluster", "catalog", "restore", backup, "--dir", t.TempDir(), "--reindex", "--keep", aside[0])
-	succeed(t, "catalog", "restore", backup, "--dir", t.TempDir(), "--reindex", "--keep", orders)
+	succeed(t, "catalog", "restore", "--nodes-stopped", backup, "--dir", t.TempDir(), "--reindex", "--keep", orders)
 }

@@ -21,7 +21,7 @@ func TestForcedOpenThatIsRefusedSkipsNothing(t *testing.T) {
 	succeed(t, "content", "deny", exampleCID, "--dir", c.Dir)
 
 	destroy(slices.Concat(c.Role(auth.Catalog), c.Role(auth.Node))...)
-	succeed(t, "catalog", "restore", backup, "--dir", c.Role(auth.Catalog)[0].Dir, "--reindex", "--keep", backup)
+	succeed(t, "catalog", "restore", "--nodes-stopped", backup, "--dir", c.Role(auth.Catalog)[0].Dir, "--reindex", "--keep", backup)
 	for _, p := range slices.Concat(c.Role(auth.Catalog), c.Role(auth.Node)) {
 		check(p.Start())
 	}

@@ -205,7 +205,7 @@ func TestAFolderThatIsReindexedCanBeOpened(t *testing.T) {
 	check(up.stop(syscall.SIGTERM))
 	emptyFolders(dir, "catalog")
 	emptyFolders(dir, "node")
-	succeed(t, "catalog", "restore", "--accept-rollback", backup, "--dir", filepath.Join(dir, "catalog-1"), "--reindex")
+	succeed(t, "catalog", "restore", "--nodes-stopped", "--accept-rollback", backup, "--dir", filepath.Join(dir, "catalog-1"), "--reindex")
 
 	startDaemon(t, argv...)
 	localtest.Eventually(t, func() error {

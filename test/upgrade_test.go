@@ -286,7 +286,7 @@ func emptyFolders(dir, role string) {
 func upgradeBackup(t *testing.T, h *past, dir string) {
 	emptyFolders(dir, "catalog")
 	check(os.RemoveAll(filepath.Join(dir, "node-1", "data", "log"))) // this came after the backup
-	succeed(t, "catalog", "restore", "--accept-rollback", filepath.Join(dir, backupFile), "--dir", filepath.Join(dir, "catalog-1"))
+	succeed(t, "catalog", "restore", "--nodes-stopped", "--accept-rollback", filepath.Join(dir, backupFile), "--dir", filepath.Join(dir, "catalog-1"))
 	c := localtest.Start(t, local.Options{Dir: dir})
 	h.announceTo(c)
 	h.expectPublished(t, c)
@@ -296,7 +296,7 @@ func upgradeBackup(t *testing.T, h *past, dir string) {
 func upgradeBackupWithReindex(t *testing.T, h *past, dir string) {
 	emptyFolders(dir, "catalog")
 	emptyFolders(dir, "node")
-	succeed(t, "catalog", "restore", "--accept-rollback", filepath.Join(dir, backupFile), "--dir", filepath.Join(dir, "catalog-1"), "--reindex")
+	succeed(t, "catalog", "restore", "--nodes-stopped", "--accept-rollback", filepath.Join(dir, backupFile), "--dir", filepath.Join(dir, "catalog-1"), "--reindex")
 	c := stoppedCluster(t, h, dir)
 	for _, node := range c.Role(auth.Node) {
 		check(node.Start())

@@ -66,8 +66,8 @@ func restoreCommand() *cobra.Command {
 		Use:   "restore FILE --dir DIR (--keep ORDERS | --accept-rollback)",
 		Short: "Make a member's folder from a backup, when the whole catalog is lost",
 		Long: `Make one member's folder from a backup. Stop every member, node and front first:
-nodes that are left running go on answering without their catalog. Start the
-other members with empty folders.
+nodes that are left running go on answering without their catalog, so this
+command takes 40 s. Start the other members with empty folders.
 
 The nodes keep their data, if nothing has been ingested since the backup. Nodes
 that have moved on refuse the restored catalog. Then restore with --reindex, and
@@ -82,6 +82,7 @@ save the present ones in admin/orders, among the credentials that they used.`,
 	reindex := cmd.Flags().Bool("reindex", false, "start with empty nodes, and ingest every chain again")
 	keep := cmd.Flags().StringArray("keep", nil, "take the keys and the policy from this `file`: admin/orders, or a newer backup; of several, the newest counts")
 	rollback := cmd.Flags().Bool("accept-rollback", false, "take the keys and the policy from the backup, undoing any later change")
+	stopped := cmd.Flags().Bool("nodes-stopped", false, "do not wait 40 s: your word that no node is running, not even one that is cut off")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	cmd.MarkFlagsMutuallyExclusive("keep", "accept-rollback")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -106,7 +107,11 @@ save the present ones in admin/orders, among the credentials that they used.`,
 		if err := process.ClaimCatalogFolder(*dir); err != nil {
 			return err
 		}
-		if err := admin.Restore(vfs.Default, *dir, backup, *reindex, orders); err != nil {
+		ready := admin.OutlastOldNodes(cmd.Context(), cmd.ErrOrStderr())
+		if *stopped {
+			ready = func() error { return nil }
+		}
+		if err := admin.Restore(vfs.Default, *dir, backup, *reindex, orders, ready); err != nil {
 			return err
 		}
 		if info, err := os.Stat(source); err == nil {

@@ -19,6 +19,9 @@ import (
 // termWait is when a term and the last peer lease given in it have surely run out, on a clock that runs up to a tenth faster.
 const termWait = (replication.Term + replication.PeerLease) * 11 / 10
 
+// TermWait is how long after a catalog's end its nodes may still answer.
+const TermWait = termWait
+
 // A hand is a node's process, and any that has since been started on the same footing and at the same address.
 type hand struct {
 	Name, Mesh string

@@ -442,7 +442,7 @@ func refound(old *cluster, backup []byte) *cluster {
 	}
 	crash(append(c.servers(), c.operator)...)
 	restorer := w.Add("restorer", auth.Admin, func(_ loop.Env, fs vfs.FS, _ *slog.Logger) (world.Program, error) {
-		return nil, errors.Join(admin.Restore(fs, "catalog", bytes.NewReader(backup), true, nil), context.Canceled)
+		return nil, errors.Join(admin.Restore(fs, "catalog", bytes.NewReader(backup), true, nil, func() error { return nil }), context.Canceled)
 	})
 	restorer.Start()
 	for _, p := range c.servers() {

@@ -3,6 +3,7 @@ package raftlog
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -72,6 +73,7 @@ func writePages(w io.Writer, magic string, read func(first []byte) (pairs, next 
 // Restore makes a member's folder from a backup, changed by edit. Its catalog has
 // the members that it is configured with; the others may start empty. Restore
 // refuses a folder that has been used, but not one whose restore was cut short. It leaves no table behind if it fails.
+// If edit fails with context.Canceled, the restore counts as cut short, and no member starts on the folder.
 func Restore(files vfs.FS, dir string, backup io.Reader, edit func(table.Writer) error) (err error) {
 	lock, err := lockDir(files, dir)
 	if err != nil {
@@ -82,7 +84,12 @@ func Restore(files vfs.FS, dir string, backup io.Reader, edit func(table.Writer)
 	if used, _, err := folderUse(t); err != nil || used {
 		return errors.Join(fmt.Errorf("%s already holds a catalog", dir), err)
 	}
-	defer func() { err = errors.Join(err, t.abandon(), t.close()) }()
+	defer func() {
+		if !errors.Is(err, context.Canceled) {
+			err = errors.Join(err, t.abandon())
+		}
+		err = errors.Join(err, t.close())
+	}()
 	if err := t.begin(); err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/gofrs/flock"
@@ -188,29 +189,54 @@ func ReadOrders(path string) (*Orders, error) {
 
 // Restore makes a member's folder from a backup. With reindex it founds a new cluster for empty nodes. Without, the
 // catalog is exactly as it was, and suits only nodes that have not moved on. If keep is nil, keys and policy are the backup's.
-func Restore(fs vfs.FS, dir string, backup io.Reader, reindex bool, keep *Orders) error {
+// ready is called once nothing speaks against the restore, which is not whole until it has returned nil.
+func Restore(fs vfs.FS, dir string, backup io.Reader, reindex bool, keep *Orders, ready func() error) error {
 	return raftlog.Restore(fs, dir, backup, func(t table.Writer) error {
-		if v, err := catalog.ReadVintage(t); err != nil || v.Origin == 0 {
-			return cmp.Or(err, errors.New("the backup is of an empty catalog: use an earlier one"))
-		}
-		var newest table.Reader
-		if keep != nil {
-			if err := keep.checkAgainst(t, reindex); err != nil {
-				return err
-			}
-			newest = keep.rows
-		}
-		if !reindex {
-			return catalog.Resume(t)
-		}
-		if err := cmp.Or(catalog.Refound(t, newest), ledger.ForgetIngested(t)); err != nil {
+		if err := editRestored(t, reindex, keep); err != nil {
 			return err
 		}
-		if keep != nil {
-			ledger.KeepPolicy(t, newest)
-		}
-		return nil
+		return ready()
 	})
+}
+
+func editRestored(t table.Writer, reindex bool, keep *Orders) error {
+	if v, err := catalog.ReadVintage(t); err != nil || v.Origin == 0 {
+		return cmp.Or(err, errors.New("the backup is of an empty catalog: use an earlier one"))
+	}
+	var newest table.Reader
+	if keep != nil {
+		if err := keep.checkAgainst(t, reindex); err != nil {
+			return err
+		}
+		newest = keep.rows
+	}
+	if !reindex {
+		return catalog.Resume(t)
+	}
+	if err := cmp.Or(catalog.Refound(t, newest), ledger.ForgetIngested(t)); err != nil {
+		return err
+	}
+	if keep != nil {
+		ledger.KeepPolicy(t, newest)
+	}
+	return nil
+}
+
+// OutlastOldNodes returns a ready for Restore that waits until the nodes of a catalog which has ended by now have stopped
+// answering. No backup knows the nodes that joined after it, and they may be running where nothing reaches them.
+func OutlastOldNodes(ctx context.Context, out io.Writer) (ready func() error) {
+	until := time.Now().Add(catalog.TermWait)
+	return func() error {
+		if left := time.Until(until); left > 0 {
+			fmt.Fprintf(out, "Waiting %v, since a node that was left running may answer for that long without its catalog.\n", left.Round(time.Second))
+		}
+		select {
+		case <-time.After(time.Until(until)):
+			return nil
+		case <-ctx.Done():
+			return fmt.Errorf("the restore was cut short, so run it again: %w", ctx.Err())
+		}
+	}
 }
 
 func (o *Orders) checkAgainst(backup table.Reader, reindex bool) error {

@@ -3,7 +3,7 @@
 
 The restore is made on just the processes that the backup lists, and the members have new addresses. Then a removal is acknowledged.
 SIGN=orders makes a second backup after `group add`, so that admin/orders has the group. SIGN=nodes starts new nodes under its names.
-Both hold. CONTROL=1 stops the group first, as step 1 of the manual says.
+CONTROL=1 stops the group first, as step 1 of the manual says.
 """
 
 import os

@@ -1,0 +1,48 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hushdex/hushdex/internal/catalog/raftlog"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/proto/replication"
+)
+
+func TestRestoreOutlastsATermFromItsStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began, ready := time.Now(), OutlastOldNodes(t.Context(), io.Discard)
+		time.Sleep(replication.Term / 2) // as a large backup is read
+		if err, took := ready(), time.Since(began); err != nil || took < replication.Term+replication.PeerLease || took > 40*time.Second {
+			t.Fatalf("it took %v, with %v", took, err)
+		}
+	})
+}
+
+// Were the folder left empty, the members would found an empty index on it.
+func TestRestoreThatIsInterruptedAsItWaitsStartsNoMember(t *testing.T) {
+	var backup bytes.Buffer
+	if err := raftlog.WriteBackup(&backup, catalogAt(1, 0, 5, 1)); err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	disk := vfs.NewMem()
+	if err := Restore(disk, "catalog", bytes.NewReader(backup.Bytes()), false, nil, OutlastOldNodes(ctx, io.Discard)); !errors.Is(err, context.Canceled) {
+		t.Fatal(err)
+	}
+	if _, err := raftlog.Open(nil, raftlog.Config{Self: "a", Peers: []loop.Addr{"a"}, FS: disk, Dir: "catalog"}, nil); err == nil || !strings.Contains(err.Error(), "cut short") {
+		t.Fatal(err)
+	}
+	if err := Restore(disk, "catalog", &backup, false, nil, func() error { return nil }); err != nil {
+		t.Fatal(err)
+	}
+}
