@@ -126,6 +126,8 @@ type Client struct {
 
 	// identity is set before the router's first table.
 	identity atomic.Pointer[identity]
+	// alternation watches the given URLs.
+	alternation lookup.Alternation
 
 	mu sync.Mutex
 	// clusters has the cluster that each given URL was last seen to lead to, or "".

@@ -8,8 +8,6 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
-const compareWait = lookup.CompareWait
-
 var errUnsure = fmt.Errorf("%w: no provider was found, but too few of the find URLs have answered to show that they lead to one index", ErrUnavailable)
 
 // An identity is the cluster that a client's given URLs lead to. It never changes.
@@ -46,7 +44,7 @@ func (c *Client) identify(layout fetchedLayout) (*identity, error) {
 	if layout.Cluster == "" {
 		return &identity{mark: layout.mark, sure: true}, nil
 	}
-	before, wait := c.identity.Load(), min(compareWait, c.options.Timeout/4)
+	before, wait := c.identity.Load(), min(lookup.CompareWait, c.options.Timeout/4)
 	if c.routed.Load() && !before.sure { // no lookup waits for this, and a slow URL gets its chance
 		wait = c.options.Timeout
 	}

@@ -66,7 +66,7 @@ func TestAURLThatWasSilentIsComparedLater(t *testing.T) {
 		x, second, c := withSecondURL(t, "b", time.Hour)
 		start := time.Now()
 		x.wantTruth(c, 0)
-		if took := time.Since(start); took > compareWait+100*time.Millisecond {
+		if took := time.Since(start); took > lookup.CompareWait+100*time.Millisecond {
 			t.Errorf("the first lookup took %v", took)
 		}
 		second.takes.Store(0)
@@ -92,7 +92,7 @@ func TestASecondURLOfTheSameIndexOrOfAnOlderServerIsFine(t *testing.T) {
 }
 
 // movable serves URLs that lead to index "a", which is a fakeIndex, to "b", which has nothing, or nowhere.
-func movable(t *testing.T, leadsTo ...*atomic.Value) (x *fakeIndex, urls []string) {
+func movable(t *testing.T, leadsTo ...interface{ Load() any }) (x *fakeIndex, urls []string) {
 	x = newFakeIndex(t)
 	x.respond = func(w http.ResponseWriter, _ *http.Request, node int, queries []lookup.Query) {
 		answers := honest(queries)
@@ -191,5 +191,62 @@ func TestAbsenceNeedsMostURLsToBeKnownToAgree(t *testing.T) {
 		want(ofTwo, ErrUnavailable) // which starts the next fetch
 		time.Sleep(refreshEvery)
 		want(ofTwo, nil)
+	})
+}
+
+// A balancer leads to its clusters in turn.
+type balancer struct {
+	clusters atomic.Value
+	turn     atomic.Int64
+}
+
+func (b *balancer) Load() any {
+	clusters := b.clusters.Load().(string)
+	return string(clusters[int(b.turn.Add(1))%len(clusters)])
+}
+
+func TestOneURLThatAnswersForTwoIndexesInTurnIsAnError(t *testing.T) {
+	for _, order := range []string{"ab", "ba"} {
+		synctest.Test(t, func(t *testing.T) {
+			b := new(balancer)
+			b.clusters.Store(order)
+			x, urls := movable(t, b)
+			c := clientOf(t, x, urls...)
+			for i := range 500 {
+				if found, err := c.Find(t.Context(), hash(i%10)); !errors.Is(err, ErrMixedIndexes) && !errors.Is(err, ErrUnavailable) {
+					t.Fatalf("lookup %d got %v, %v", i, found, err)
+				}
+				time.Sleep(lookup.AlternationLasts / 100)
+			}
+			b.clusters.Store("a")
+			for range 40 {
+				_, _ = c.Find(t.Context(), hash(0)) // until the suspicion ends
+				time.Sleep(time.Second)
+			}
+			x.wantTruth(c, 0)
+		})
+	}
+}
+
+func TestOneURLThatMovesToAnotherIndexIsFollowedWhileItsStreamsStay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		place := leadingTo("a")
+		x, urls := movable(t, place)
+		c := clientOf(t, x, urls...)
+		for i := range 50 {
+			x.wantTruth(c, i)
+		}
+		place.Store("b")
+		var found []Record
+		var err error
+		for range 200 {
+			if found, err = c.Find(t.Context(), hash(1)); errors.Is(err, ErrMixedIndexes) {
+				t.Fatal(err)
+			}
+			time.Sleep(maxLayoutAge / 100)
+		}
+		if len(found) > 0 || err != nil || x.streamed.Load() == 0 {
+			t.Errorf("got %v, %v, with %d requests by stream", found, err, x.streamed.Load())
+		}
 	})
 }

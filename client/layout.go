@@ -98,7 +98,7 @@ func (c *Client) learn(h lookup.Header, from string, now time.Time) {
 		c.keys.Store(h.Keys)
 	}
 	age := now.Sub(c.refreshedAt())
-	if age.Abs() > maxLayoutAge || age > refreshEvery && (h.MapVersion > c.mapVersion.Load() || !c.identity.Load().sure) {
+	if age.Abs() > maxLayoutAge || age > refreshEvery && (h.MapVersion > c.mapVersion.Load() || !c.identity.Load().sure || c.alternation.Err() != nil) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.refresh([]string{from})

@@ -80,6 +80,9 @@ func (l *call) open(found *candidates, room *[]lookup.Entry) {
 	if err == nil && len(records) == 0 && !l.client.identity.Load().sure {
 		err = errUnsure
 	}
+	if mixed := l.client.alternation.Err(); mixed != nil {
+		records, err = nil, mixed
+	}
 	l.finish(records, err)
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -188,9 +189,13 @@ func (c *Client) roundTrip(ctx context.Context, method, url, path, contentType s
 	}
 	// An empty Idempotency-Key is not sent, but lets net/http retry on a connection that has gone stale.
 	r.Header = http.Header{"Content-Type": {contentType}, "User-Agent": {""}, "Idempotency-Key": nil}
+	asked := time.Now()
 	response, err := c.options.Transport.RoundTrip(r)
 	if err != nil {
 		return nil, unreachable(url, err)
+	}
+	if slices.Contains(c.given, url) {
+		c.alternation.Note(url, response.Header.Get(lookup.ClusterHeader), asked)
 	}
 	return response, nil
 }

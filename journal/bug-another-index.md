@@ -14,6 +14,6 @@
 
 **Cost.** A client that starts while half of its URLs are down, and unknown to the index, gets an error in place of "nobody has it" until one is back. That takes exactly the state in which it cannot tell an outage from a second index.
 
-**What remains.** One URL whose load balancer has servers of two indexes behind it is followed to either.
+One URL with two indexes behind it is [a bug of its own](bug-one-url-two-indexes.md).
 
 **Tests.** `TestANamedAddressThatAnotherIndexTookIsPassedOver`, `TestAClientMovesToAnotherIndexOnlyWithMostOfItsURLs` and `TestAbsenceNeedsMostURLsToBeKnownToAgree` in `client`, two like them in `js/test/client.test.ts`, and `TestANodeOfAnotherClusterIsNeverBelieved` in `front`.

@@ -17,7 +17,6 @@ Most come from reading the code, and none is in CI. Those with a script are [the
 - Two `publish` folders of earlier releases that share a key and a URL answer each other's index.
 - `publish --replace` empties a context if the index was stuck at its old content, and the operator then skips the new.
 - A copy of a `publish` folder can adopt the advertisement of a run that was killed before it moved the head.
-- One URL whose balancer has two indexes behind it is followed to either.
 - A chain that 92966d8's reindex had not read again can follow a replayed head.
 - The chain generator's world 72001 (`SEED=72 F=multi,ext,bad,reset,replay,flaky,fork,deny,faults`) once lacked a context.
 

@@ -1,8 +1,9 @@
+import { Alternation } from './alternation.js'
 import { Cached, Limiter, abortable, maxTries, withRetries } from './async.js'
 import { type Content, multihashOf } from './content.js'
 import { HushdexError, hasCode, statusError } from './errors.js'
 import { type Fetch, type Reply, request, whileInTime } from './http.js'
-import { fetchLayout, markOf } from './layout.js'
+import { type Layout, fetchLayout, markOf } from './layout.js'
 import { type ProviderRecord, keyOf, open } from './open.js'
 import { type Pin, parsePin } from './pin.js'
 import {
@@ -71,6 +72,7 @@ export class Hushdex {
   readonly #layoutKeys = new Cached(async () => ({ value: await this.#timed((signal) => this.#fetchKeys(signal)), expires: Infinity }))
   readonly #relayPin: Cached<Pin> | undefined
   readonly #sameIndex: SameIndex | undefined
+  readonly #alternation = new Alternation()
 
   /** Checks the options, and makes no request yet. */
   constructor(options: Options) {
@@ -90,7 +92,7 @@ export class Hushdex {
     if (relay !== undefined) {
       this.#relayPin = new Cached(() => this.#timed((signal) => withRetries(() => fetchPin(this.#fetch, relay, signal), signal)))
     } else if (this.#urls.length > 1) {
-      this.#sameIndex = new SameIndex(this.#urls, this.#timeout, (url, timeout) => this.#timed((signal) => fetchLayout(this.#fetch, url, signal), timeout))
+      this.#sameIndex = new SameIndex(this.#urls, this.#timeout, (url, timeout) => this.#timed((signal) => this.#layout(url, signal), timeout))
     }
   }
 
@@ -111,6 +113,7 @@ export class Hushdex {
       return this.#timed((deadline) => this.#lookUp(query, deadline, end))
     }))
     const records = await this.#timed((deadline) => unlessAborted(open(multihash, key, bucket, deadline)), Math.max(end - performance.now(), 0))
+    this.#alternation.check()
     if (records.length === 0) this.#sameIndex?.admitAbsence()
     return records
   }
@@ -168,7 +171,16 @@ export class Hushdex {
       return withRetries(async (_, heard) => this.#bucketOf(relay, await relayed(this.#fetch, relay, pin, lookup, signal, heard)), signal)
     }
     const init = { method: 'POST', body: lookup, signal }
-    return this.#anyURL(async (url, heard) => this.#bucketOf(url, await request(this.#fetch, url + lookupPath, init, maxResponseSize, whileInTime(heard, end))), signal)
+    return this.#anyURL(async (url, heard) => {
+      const asked = performance.now()
+      const reply = await request(this.#fetch, url + lookupPath, init, maxResponseSize, whileInTime(heard, end))
+      // The next try shows whether a lone URL has moved, or answers for two indexes in turn.
+      if (this.#alternation.note(url, markOf(reply), asked) && this.#sameIndex === undefined) {
+        this.#alternation.check()
+        throw new HushdexError('unavailable', `${url} answered for another index`)
+      }
+      return this.#bucketOf(url, reply)
+    }, signal)
   }
 
   /** Spreads its tries over the list, whose neighbours often fail together. After a failure the next call starts elsewhere. */
@@ -201,6 +213,13 @@ export class Hushdex {
   }
 
   #fetchKeys(signal: AbortSignal): Promise<number> {
-    return this.#anyURL(async (url) => (await fetchLayout(this.#fetch, url, signal)).keys, signal)
+    return this.#anyURL(async (url) => (await this.#layout(url, signal)).keys, signal)
+  }
+
+  async #layout(url: string, signal: AbortSignal): Promise<Layout> {
+    const asked = performance.now()
+    const layout = await fetchLayout(this.#fetch, url, signal)
+    this.#alternation.note(url, layout.mark, asked)
+    return layout
   }
 }

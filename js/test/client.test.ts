@@ -178,6 +178,17 @@ test('a URL that is pointed at another index gives no answer', async () => {
   assert.deepEqual(await index.find(cid), [])
 })
 
+test('one URL that answers for two indexes in turn is an error, and one that moves is followed', async () => {
+  let turn = 0
+  const inTurn = amongIndexes({ get balancer() { return turn++ % 2 === 0 ? 'a' : 'b' } })
+  for (let i = 0; i < 4; i++) await assert.rejects(inTurn.find(cid), { code: 'mixed-indexes' })
+  const leadsTo = { balancer: 'a' }
+  const moved = amongIndexes(leadsTo)
+  assert.equal((await moved.find(cid)).length, 1)
+  leadsTo.balancer = 'b'
+  assert.deepEqual(await moved.find(cid), [])
+})
+
 test('a slow URL does not keep a client from following a reindex', async () => {
   let cluster = 'a'
   const fetch = async (url: string): Promise<Response> => {

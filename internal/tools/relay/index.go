@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -26,9 +27,10 @@ var (
 // oneIndex keeps a relay of several URLs to the clients' rule. A relay cannot tell "nobody has it" from other
 // answers, so it passes on none until most URLs are known to lead to one index, and then only that index's.
 type oneIndex struct {
-	urls      []string
-	next      http.RoundTripper
-	comparing singleflight.Group
+	urls        []string
+	next        http.RoundTripper
+	comparing   singleflight.Group
+	alternation lookup.Alternation
 
 	mu sync.Mutex
 	// clusters is as in lookup.CompareURLs.
@@ -127,24 +129,32 @@ func (x *oneIndex) get(ctx context.Context, url string) (body []byte, mark strin
 
 // RoundTrip takes a request to a gateway, and fails if another index answers it. The URLs are then compared again.
 func (x *oneIndex) RoundTrip(request *http.Request) (*http.Response, error) {
+	asked := time.Now()
 	response, err := x.next.RoundTrip(request)
-	if err != nil || len(x.urls) == 1 {
+	if err != nil {
 		return response, err
 	}
 	// A reader believes an answer, and a refusal of its key. Other errors may be a proxy's.
 	if response.StatusCode != http.StatusOK && !ohttp.IsType(response.Header.Get("Content-Type"), ohttp.ProblemType) {
 		return response, nil
 	}
-	mark := response.Header.Get(lookup.ClusterHeader)
+	if err := x.admit(strings.TrimSuffix(request.URL.String(), ohttp.GatewayPath), response.Header.Get(lookup.ClusterHeader), asked); err != nil {
+		response.Body.Close()
+		return nil, err
+	}
+	return response, nil
+}
+
+func (x *oneIndex) admit(url, mark string, asked time.Time) error {
+	changed := x.alternation.Note(url, mark, asked)
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	if x.agreed && mark == x.mark {
-		return response, nil
+	if len(x.urls) == 1 && !changed || x.agreed && mark == x.mark {
+		return x.alternation.Err()
 	}
-	response.Body.Close()
-	if i := slices.Index(x.urls, strings.TrimSuffix(request.URL.String(), ohttp.GatewayPath)); i >= 0 {
+	if i := slices.Index(x.urls, url); i >= 0 {
 		x.clusters[i] = mark
 	}
 	x.agreed = false
-	return nil, errOtherIndex
+	return cmp.Or(x.alternation.Err(), errOtherIndex)
 }

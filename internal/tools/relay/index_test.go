@@ -98,3 +98,26 @@ func (cluster wrongKey) RoundTrip(*http.Request) (*http.Response, error) {
 	header := http.Header{"Content-Type": {ohttp.ProblemType}, lookup.ClusterHeader: {string(cluster)}}
 	return &http.Response{StatusCode: http.StatusBadRequest, Header: header, Body: io.NopCloser(strings.NewReader(ohttp.KeyProblem))}, nil
 }
+
+func TestARelayPassesOnNothingOfAURLThatAnswersForTwoIndexesInTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := new(hosts)
+		r := must(New([]string{"http://balancer"}, h, nil))
+		answeredAtOnce := asker(t, r)
+		for _, step := range []struct {
+			inTurn  string
+			answers int
+		}{{"a", 100}, {"b", 99}, {"ccd", 2}, {"d", 70}} {
+			answers := 0
+			for i := range 100 {
+				h.Store("balancer", string(step.inTurn[i%len(step.inTurn)]))
+				if time.Sleep(time.Second); answeredAtOnce() {
+					answers++
+				}
+			}
+			if err := r.Ready(t.Context()); answers > step.answers || answers < step.answers-2 || (err == nil) != (len(step.inTurn) == 1) {
+				t.Errorf("%+v: %d of 100 were answered, and /ready says %v", step, answers, err)
+			}
+		}
+	})
+}

@@ -5,6 +5,7 @@ package relay
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -209,7 +210,7 @@ func (r *Relay) Ready(ctx context.Context) error {
 	if _, _, err := r.pins.Get(ctx); err != nil {
 		return err
 	}
-	return r.index.check()
+	return cmp.Or(r.index.check(), r.index.alternation.Err())
 }
 
 func (r *Relay) servePin(w http.ResponseWriter, request *http.Request) {
