@@ -29,7 +29,6 @@ Most come from reading the code, and none is in CI. Those with a script are [the
 - A new leader may trim what a slow member needs before it has heard from it.
 - A front that is cut off from only one group stays ready.
 - Loss of large packets between the leader and only the nodes or workers goes unnoticed.
-- Under lasting overload, all of the TypeScript client's large answers may be opened too late.
 - `publish` knows that a chain is stuck at a quota by the wording of its `Reason`.
 - The lab's `crowded-hash` and `group-minority` have each failed on cold nodes, and `remove` at the standard size. No cause is known.
 - Overload can give late answers in place of refusals, and a flood of cold repeats can stall acknowledgements for 45 s.

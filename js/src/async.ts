@@ -78,25 +78,46 @@ export class Cached<T> {
   }
 }
 
-/** Runs a bounded number of jobs at once, in the order given. */
+/** How long a job may wait: until the signal ends it, and in order until `stale`, by `performance.now()`. */
+export interface Patience {
+  signal: AbortSignal
+  stale: number
+}
+
+/**
+ * Runs a bounded number of jobs at once, in the order given. While the oldest is stale the
+ * newest goes first, or under lasting overload each would start when its time is nearly up.
+ */
 export class Limiter {
-  readonly #waiting = new Set<() => void>()
+  readonly #waiting = new Set<{ start: () => void; stale: number }>()
 
   constructor(private free: number) {}
 
-  async run<T>(job: () => Promise<T>): Promise<T> {
+  async run<T>(job: () => Promise<T>, patience?: Patience): Promise<T> {
+    patience?.signal.throwIfAborted()
     if (this.free > 0) this.free--
-    else await new Promise<void>((resolve) => this.#waiting.add(resolve))
+    else await this.#turn(patience)
     try {
       return await job()
     } finally {
-      const [next] = this.#waiting
+      const [oldest] = this.#waiting
+      const next = oldest !== undefined && performance.now() >= oldest.stale ? [...this.#waiting].at(-1) : oldest
       if (next === undefined) {
         this.free++
       } else {
         this.#waiting.delete(next)
-        next()
+        next.start()
       }
     }
+  }
+
+  #turn(patience?: Patience): Promise<void> {
+    return new Promise((start, reject) => {
+      const waiter = { start, stale: patience?.stale ?? Infinity }
+      this.#waiting.add(waiter)
+      patience?.signal.addEventListener('abort', () => {
+        if (this.#waiting.delete(waiter)) reject(patience.signal.reason as Error)
+      })
+    })
   }
 }

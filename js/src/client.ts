@@ -112,7 +112,8 @@ export class Hushdex {
       end = performance.now() + this.#timeout
       return this.#timed((deadline) => this.#lookUp(query, deadline, end))
     }))
-    const records = await this.#timed((deadline) => unlessAborted(open(multihash, key, bucket, deadline)), Math.max(end - performance.now(), 0))
+    const left = Math.max(end - performance.now(), 0)
+    const records = await this.#timed((deadline) => unlessAborted(open(multihash, key, bucket, { signal: deadline, stale: end - left / 2 })), left)
     this.#alternation.check()
     if (records.length === 0) this.#sameIndex?.admitAbsence()
     return records

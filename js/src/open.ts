@@ -1,4 +1,4 @@
-import { Limiter } from './async.js'
+import { Limiter, type Patience } from './async.js'
 // The only code that sees a content hash or a whole key. It sends nothing.
 import { base58btc } from 'multiformats/bases/base58'
 import { equals } from 'multiformats/bytes'
@@ -158,10 +158,10 @@ function* batches(entries: Entry[]): Generator<Entry[]> {
 const largeOpenings = new Limiter(1)
 
 /** Returns the records of the entries that have a multihash's key, and leaves the other candidates sealed. */
-export async function open(multihash: Bytes, key: Bytes, { format, entries }: Bucket, signal?: AbortSignal): Promise<ProviderRecord[]> {
+export async function open(multihash: Bytes, key: Bytes, { format, entries }: Bucket, patience?: Patience): Promise<ProviderRecord[]> {
   const all = [...batches(entries.filter((candidate) => equals(candidate.key, key)))]
-  const work = (): Promise<ProviderRecord[]> => openBatches(format, multihash, all, signal)
-  return all.length > 1 ? largeOpenings.run(work) : work()
+  const work = (): Promise<ProviderRecord[]> => openBatches(format, multihash, all, patience?.signal)
+  return all.length > 1 ? largeOpenings.run(work, patience) : work()
 }
 
 async function openBatches(format: Format, multihash: Bytes, all: Entry[][], signal?: AbortSignal): Promise<ProviderRecord[]> {

@@ -356,3 +356,32 @@ test('large answers are opened one after another, and a small one does not wait 
   }))).sort((a, b) => a - b)
   assert.ok(small < first / 2 && first < last / 3, `they ended after ${small}, ${first} and ${last} decryptions`)
 })
+
+test('under lasting overload, large answers are still opened in time', async (t) => {
+  const key = await keyOf(multihash)
+  const bucket = decodeResponse(hex(compact('response')), 1)[0]?.outcome
+  assert.ok(bucket !== undefined && !(bucket instanceof HushdexError))
+  const large = { ...bucket, entries: Array.from({ length: 400 }, () => bucket.entries).flat() }
+  // The clock counts decryptions. Answers come at three times the rate at which they open, and may take four openings' time.
+  const decrypt = crypto.subtle.decrypt.bind(crypto.subtle)
+  const due = new Map<number, () => void>()
+  let now = 0
+  t.mock.method(performance, 'now', () => now)
+  t.mock.method(crypto.subtle, 'decrypt', (...args: Parameters<typeof decrypt>) => {
+    due.get(++now)?.()
+    return decrypt(...args)
+  })
+  await open(multihash, key, large)
+  const gap = Math.floor(now / 3)
+  const inTime: Promise<boolean>[] = []
+  const arrive = (): void => {
+    const timeout = new AbortController()
+    due.set(now + 12 * gap + 1, timeout.abort.bind(timeout))
+    if (inTime.length < 59) due.set(now + gap, arrive)
+    inTime.push(open(multihash, key, large, { signal: timeout.signal, stale: now + 6 * gap }).then(() => !timeout.signal.aborted, () => false))
+  }
+  arrive()
+  let late = 0
+  for (const [i, opened] of inTime.entries()) if ((await opened) && i >= 25 && i < 55) late++
+  assert.ok(late >= 7, `${late} of 30 were opened, where there was time for 10`)
+})
