@@ -75,6 +75,10 @@ func (o *ingestOptions) run(ctx context.Context) error {
 		return err
 	}
 	defer p.Close()
+	keysDir, err := worker.MoveKeyFiles(vfs.Default, p.Dir)
+	if err != nil {
+		return err
+	}
 	defer runtime.KeepAlive(make([]byte, workerBallast))
 	network := fetch.NewNetwork(o.network)
 	defer network.Close()
@@ -84,7 +88,7 @@ func (o *ingestOptions) run(ctx context.Context) error {
 		Self:    control.Worker{Name: p.Name, Mesh: p.Mesh, URL: p.URL},
 		Catalog: catalog, Mesh: p.Loop, Publishers: network,
 		Open: o.open, Timing: o.timing,
-		FS: vfs.Default, Dir: filepath.Join(p.Dir, "spool"), KeysDir: filepath.Join(p.Dir, "keys"), MemoFile: filepath.Join(p.Dir, "last-order"),
+		FS: vfs.Default, Dir: filepath.Join(p.Dir, "spool"), KeysDir: keysDir, MemoFile: filepath.Join(p.Dir, "last-order"),
 		Log: p.Log, Metrics: p.Metrics,
 	})
 	p.Handle(loop.CatalogProtocol, catalog.Receive)

@@ -42,20 +42,34 @@ func (w *Worker) keepMemo(memo, next []byte) ([]byte, error) {
 			return stored, err
 		}
 	}
-	if len(next) == 0 || bytes.Equal(memo, next) {
+	if len(next) == 0 {
 		return memo, nil
 	}
-	draft := w.MemoFile + ".new"
-	file, err := w.FS.Create(draft, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return memo, err
+	if !w.barred {
+		if err := w.barEarlierReleases(); err != nil {
+			return memo, err
+		}
+		w.barred = true
 	}
-	_, err = file.Write(bytes.Clone(next)) // a vfs.File may change what it is given
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = errors.Join(w.FS.Rename(draft, w.MemoFile), wal.SyncDir(w.FS, w.FS.PathDir(w.MemoFile)))
+	if bytes.Equal(memo, next) {
+		return memo, nil
 	}
-	if err != nil {
+	if err := w.replaceFile(w.MemoFile, next); err != nil {
 		return memo, err
 	}
 	return next, nil
+}
+
+// replaceFile writes a file durably, or leaves it as it was.
+func (w *Worker) replaceFile(name string, data []byte) error {
+	draft := name + ".new"
+	file, err := w.FS.Create(draft, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(bytes.Clone(data)) // a vfs.File may change what it is given
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return errors.Join(w.FS.Rename(draft, name), wal.SyncDir(w.FS, w.FS.PathDir(name)))
 }

@@ -80,6 +80,8 @@ type Worker struct {
 	stopping  atomic.Bool
 	inquiries chan inquiry
 	polled    polledAds
+	// barred is set once keepMemo has kept earlier releases out of the folder.
+	barred bool
 
 	mu sync.Mutex
 	// chains has every publisher that the ledger lists. Those of other workers are nil.
