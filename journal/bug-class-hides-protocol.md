@@ -1,11 +1,13 @@
-# A default answer could lack a protocol that only an old context had
+# A default answer lost a protocol or a host that only an old context had
 
 **Found by** a model that did not write the code (`chains/classes-hide-protocol`).
 
-**How it showed.** With eight classes in use, a context with Bitswap and an unknown protocol shared the class of Bitswap alone.
+**How it showed.** With eight classes in use, a context with Bitswap and an unknown protocol shared the class of Bitswap alone. With four, extended providers' hosts were merged.
 
-**Cause.** Past eight classes, every unknown code was taken for noise.
+**Cause.** Classes grew coarser as they ran out, so that no chain would stop. Our first fix only moved the limit from eight to twelve.
 
-**Fix.** Codes beside a known transport, in metadata that reads to its end, count up to twelve classes. Past that they still do not, and past four the hosts of extended providers do not: otherwise a provider's chain would stop at the limit of sixteen.
+**Fix.** A class never merges hosts, or the codes of metadata that reads to its end. The seventeenth offer waits, and is not acknowledged. That stops a provider whose live contexts list over sixteen different sets of extended providers' addresses, which went on before. The upgrade classes merged contexts again, and those without room are in every answer.
 
-**Test.** `TestAnUnknownProtocolBesideAKnownOneCountsAmongOpaqueMetadata`.
+One case has no exact answer: a provider with opaque metadata, which reads to its end by chance once in a few hundred contexts. For it, past eight classes, a code counts only beside a known transport (up to twelve) or if it is in the range for transports or private use.
+
+**Tests.** `TestAnOfferThatWouldShareAClassIsRefused`, `TestClassesThatTheThirdRulesMergedAreSplit`, `TestContextsShareAClassExactlyIfTheyOfferTheSame`.

@@ -33,7 +33,7 @@ func offerOf(d *description, protocols func(metadata []byte) []multicodec.Code, 
 			addrs[j] = describe(addr)
 		}
 		slices.Sort(addrs)
-		extended[i] = string(codec.AppendList(one, slices.Compact(addrs), func(addr string, dst []byte) []byte { return codec.AppendBytes(dst, addr) }))
+		extended[i] = string(codec.AppendTexts(one, slices.Compact(addrs)))
 	}
 	slices.Sort(extended)
 	message := codec.AppendBool(appendProtocols(nil, d.Metadata), d.Extension.Override)
@@ -67,12 +67,12 @@ var transports = []multicodec.Code{
 	multicodec.TransportIpfsGatewayHttp, multicodec.TransportFilecoinPieceHttp,
 }
 
-// certainProtocols returns the known transports in metadata and, if it can be read to its end, the codes of the private range.
+// certainProtocols returns the known transports in metadata and, if it can be read to its end, the codes of the ranges for transports and for private use.
 func (r *RuleSet) certainProtocols(metadata []byte) []multicodec.Code {
 	codes, whole := r.protocols(metadata)
 	return slices.DeleteFunc(codes, func(code multicodec.Code) bool {
-		private := multicodec.ReservedStart <= code && code <= multicodec.ReservedEnd
-		return !slices.Contains(transports, code) && (!whole || !private)
+		ranged := multicodec.ReservedStart <= code && code <= multicodec.ReservedEnd || r.Version > thirdVersion && code>>8 == multicodec.TransportBitswap>>8
+		return !slices.Contains(transports, code) && (!whole || !ranged)
 	})
 }
 
@@ -127,24 +127,51 @@ func (cs classes) leave(n index.Class) {
 	}
 }
 
-// classify puts a live context in the class of what it now offers, and reports whether the provider has room for that.
-// Whole addresses count only in a quarter of the classes, codes that may be noise in half, and unknown codes beside a known one in three quarters.
-// Otherwise addresses that keep changing, or opaque metadata, would use them up and stop the chain.
-func (x *tx) classify(p *provider, c *contextRecord) bool {
-	whole := offerOf(&c.description, x.rules().shownProtocols, wholeAddress)
-	if c.Class != index.Unclassed && p.Classes[c.Class-1].Offer == whole {
-		return true
-	}
-	p.Classes.leave(c.Class)
-	c.Class = p.Classes.join(whole, x.rules().Classes/4)
-	if c.Class == index.Unclassed {
-		c.Class = p.Classes.join(offerOf(&c.description, x.rules().shownProtocols, kindOfAddress), x.rules().Classes/2)
-	}
-	if c.Class == index.Unclassed && x.rules().Version > thirdVersion {
-		c.Class = p.Classes.join(offerOf(&c.description, x.rules().likelyProtocols, kindOfAddress), x.rules().Classes*3/4)
-	}
-	if c.Class == index.Unclassed {
-		c.Class = p.Classes.join(offerOf(&c.description, x.rules().certainProtocols, kindOfAddress), x.rules().Classes)
-	}
-	return c.Class != index.Unclassed
+// A grade is one way to tell offers apart, and the share of a provider's classes, in quarters, that may be in use for it to get another.
+type grade struct {
+	protocols func(metadata []byte) []multicodec.Code
+	address   func(addr string) string
+	quarters  uint64
 }
+
+// grades returns those for a provider, the finest first. No class hides a host or a protocol. But opaque metadata reads
+// as endless different codes, which would use the classes up and stop the chain. So for a provider that has any, codes
+// that may be noise count only while there is room.
+func (r *RuleSet) grades(p *provider) []grade {
+	switch {
+	case r.Version <= thirdVersion:
+		return []grade{{r.shownProtocols, wholeAddress, 1}, {r.shownProtocols, kindOfAddress, 2}, {r.certainProtocols, kindOfAddress, 4}}
+	case p.Opaque:
+		return []grade{{r.shownProtocols, wholeAddress, 2}, {r.likelyProtocols, wholeAddress, 3}, {r.certainProtocols, wholeAddress, 4}}
+	}
+	return []grade{{r.shownProtocols, wholeAddress, 4}}
+}
+
+// opaque reports whether any metadata of a context cannot be read to its end.
+func (r *RuleSet) opaque(d *description) bool {
+	_, whole := r.protocols(d.Metadata)
+	return !whole || slices.ContainsFunc(d.Extension.Providers, func(e seal.Extended) bool {
+		_, whole := r.protocols(e.Metadata)
+		return !whole
+	})
+}
+
+// classify puts a live context in the class of what it now offers, and reports whether the provider has room for that.
+func (x *tx) classify(p *provider, c *contextRecord) bool {
+	r := x.rules()
+	p.Opaque = p.Opaque || r.opaque(&c.description)
+	for i, g := range r.grades(p) {
+		o := offerOf(&c.description, g.protocols, g.address)
+		if i == 0 && c.Class != index.Unclassed && p.Classes[c.Class-1].Offer == o {
+			return true
+		}
+		p.Classes.leave(c.Class)
+		if c.Class = p.Classes.join(o, r.Classes*g.quarters/4); c.Class != index.Unclassed {
+			return true
+		}
+	}
+	return false
+}
+
+// mayBeMerged reports whether the third rules may have given one class to a provider's contexts with different offers.
+func (cs classes) mayBeMerged(r *RuleSet) bool { return uint64(len(cs)) > r.Classes/4 }

@@ -60,6 +60,10 @@ type provider struct {
 	Since index.Position
 	// CaughtUpBy is the last publisher that advertised for it while catching up after a restore.
 	CaughtUpBy peer.ID
+	// Opaque is set once a context of it has had metadata that cannot be read to its end.
+	Opaque bool
+	// Merged is set until a refresh has classed again the contexts that may share a class under the third rules only.
+	Merged bool
 }
 
 // sent returns the listing as nodes have it.
@@ -92,6 +96,8 @@ func (p *provider) code(c *coder) {
 		c.cid(&p.ExtendedBy)
 		number(c, &p.Since)
 		text(c, &p.CaughtUpBy)
+		c.flag(&p.Opaque)
+		c.flag(&p.Merged)
 	}
 }
 

@@ -87,13 +87,13 @@ const (
 func graphsync(deal string) string { return "\x90\x12" + string(rune(0x60+len(deal))) + deal }
 
 func TestContextsShareAClassExactlyIfTheyOfferTheSame(t *testing.T) {
-	offers := map[string][]string{
+	kinds := map[string][]string{
 		"bitswap": {bitswap}, "graphsync": {graphsync("a"), graphsync("bb")}, "both": {bitswap + gateway, gateway + bitswap},
 		"noise": {"noise", "no length"}, "unframed": {"\x81\x80\xc0\x01", "\x81\x80\xc0\x01\xa1\x61k\x01"},
 		"private": {"\x80\x80\xc0\x01\x01a", "\x80\x80\xc0\x01\x01b"},
 	}
 	offerOf := map[string]string{}
-	for offer, metadata := range offers {
+	for offer, metadata := range kinds {
 		for _, m := range metadata {
 			offerOf[m] = offer
 		}
@@ -102,7 +102,6 @@ func TestContextsShareAClassExactlyIfTheyOfferTheSame(t *testing.T) {
 	metadata, hash := rapid.SampledFrom(slices.Sorted(maps.Keys(offerOf))), name("content").Hash()
 	rapid.Check(t, func(t *rapid.T) {
 		c := &chain{Catalog: ledgertest.New(t, index.Compact)}
-		// Whole addresses count for as long as there is room, which four contexts always leave.
 		contexts := rapid.SampledFrom([]int{4, 8}).Draw(t, "contexts")
 		for range 60 {
 			ad := ledger.Ad{ContextID: []byte{byte(rapid.IntRange(0, contexts-1).Draw(t, "context"))}, Metadata: []byte(metadata.Draw(t, "metadata"))}
@@ -119,66 +118,86 @@ func TestContextsShareAClassExactlyIfTheyOfferTheSame(t *testing.T) {
 			if err := c.apply(ad, hashes...); err != nil {
 				t.Fatal(err) // eight contexts never need more than the limit, so classes must be reused
 			}
-			describe := func(r ledgertest.Record, whole bool) string {
+			describe := func(r ledgertest.Record) string {
 				text := fmt.Sprint(offerOf[string(r.Context.Metadata)], r.Context.Override)
 				for _, e := range r.Context.Extended {
-					text += e.ID.String() + offerOf[string(e.Metadata)] + strings.Split(e.Addrs[0], "/")[3]
-					if whole {
-						text += e.Addrs[0]
-					}
+					text += e.ID.String() + offerOf[string(e.Metadata)] + e.Addrs[0]
 				}
 				return text
 			}
-			records, classes := c.Find(hash), map[string]map[index.Class]bool{}
+			records := c.Find(hash)
 			for _, a := range records {
 				for _, b := range records {
-					same, together := describe(a, contexts == 4) == describe(b, contexts == 4), a.Class == b.Class
-					if a.Class == index.Unclassed || together && !same || same && !together && (contexts == 4 || len(a.Context.Extended) == 0) {
-						t.Fatalf("%s has class %d, and %s has class %d", describe(a, true), a.Class, describe(b, true), b.Class)
+					if a.Class == index.Unclassed || (describe(a) == describe(b)) != (a.Class == b.Class) {
+						t.Fatalf("%s has class %d, and %s has class %d", describe(a), a.Class, describe(b), b.Class)
 					}
-				}
-				offer := describe(a, true)
-				if classes[offer] == nil {
-					classes[offer] = map[index.Class]bool{}
-				}
-				classes[offer][a.Class] = true
-				if len(classes[offer]) > 2 {
-					t.Fatalf("%s has more classes than one for its addresses and one for their kind", offer)
 				}
 			}
 		}
 	})
 }
 
-func TestAnExtendedProvidersAddressesCountTowardAClass(t *testing.T) {
-	const quic, tcp = "/dns4/a.example/udp/1/quic-v1", "/dns4/a.example/tcp/%d"
-	for label, test := range map[string]struct {
-		// rare is the address of one context, at a place among 100 that have so many ports in all.
-		rare         string
-		place, ports int
-	}{
-		"another host":                       {"/dns4/b.example/tcp/1", 0, 1},
-		"another transport":                  {quic, 0, 1},
-		"another transport among many ports": {quic, 20, 100},
-	} {
-		c, hash := &chain{Catalog: ledgertest.New(t, index.Compact)}, name("content").Hash()
-		for n := range 100 {
-			addr := fmt.Sprintf(tcp, 1+n%test.ports)
-			if n == test.place {
-				addr = test.rare
+// offers gives a context the nth of many offers that differ in one way only.
+var offers = map[string]func(n int) ledger.Ad{
+	"host":                  func(n int) ledger.Ad { return extendedTo(fmt.Sprintf("/dns4/h%d.example/tcp/1", n)) },
+	"port":                  func(n int) ledger.Ad { return extendedTo(fmt.Sprint("/dns4/a.example/tcp/", 1+n)) },
+	"protocol":              func(n int) ledger.Ad { return ledger.Ad{Metadata: []byte{byte(n), 0}} },
+	"protocol beside known": func(n int) ledger.Ad { return ledger.Ad{Metadata: append([]byte(bitswap), byte(n), 0)} },
+}
+
+func extendedTo(addr string) ledger.Ad {
+	return ledger.Ad{Metadata: []byte(bitswap), Extension: ledger.Extension{Providers: []seal.Extended{{ID: stranger, Addrs: []string{addr}}}}}
+}
+
+// wantOwnClasses fails unless a hash has n contexts, of which no two share a class.
+func (c *chain) wantOwnClasses(t *testing.T, hash []byte, n int) {
+	t.Helper()
+	records, seen := c.Find(hash), map[index.Class]bool{}
+	for _, r := range records {
+		if r.Class != index.Unclassed && seen[r.Class] {
+			t.Fatalf("context %s shares class %d", r.Context.ID, r.Class)
+		}
+		seen[r.Class] = true
+	}
+	if len(records) != n {
+		t.Fatalf("%d contexts have the hash, want %d", len(records), n)
+	}
+}
+
+func TestAnOfferThatWouldShareAClassIsRefused(t *testing.T) {
+	for label, offer := range offers {
+		t.Run(label, func(t *testing.T) {
+			c, hash := &chain{Catalog: ledgertest.New(t, index.Compact)}, name("content").Hash()
+			for n := range index.MaxClasses + 1 {
+				ad := offer(n)
+				ad.ContextID = fmt.Append(nil, n)
+				if err := c.apply(ad, hash); (n == index.MaxClasses) != strings.Contains(fmt.Sprint(err), "limit of 16") {
+					t.Fatalf("offer %d: %v", n, err)
+				}
 			}
-			extension := ledger.Extension{Providers: []seal.Extended{{ID: stranger, Addrs: []string{addr}}}}
-			if err := c.apply(ledger.Ad{ContextID: fmt.Append(nil, n), Metadata: []byte(bitswap), Extension: extension}, hash); err != nil {
-				t.Fatal(label, err)
+			c.wantOwnClasses(t, hash, index.MaxClasses)
+		})
+	}
+}
+
+func TestClassesThatTheThirdRulesMergedAreSplit(t *testing.T) {
+	for label, offer := range offers {
+		t.Run(label, func(t *testing.T) {
+			c, hash := &chain{Catalog: ledgertest.NewUnderFirstRules(t, index.Compact)}, name("content").Hash()
+			third := ledger.NewestRules()
+			third.Version = 3
+			c.Adopt(third)
+			for n := range 30 {
+				ad := offer(n)
+				ad.ContextID = fmt.Append(nil, n)
+				if err := c.apply(ad, hash); err != nil {
+					t.Fatal(err)
+				}
 			}
-		}
-		records, classes := c.Find(hash), map[index.Class]int{}
-		for _, r := range records {
-			classes[r.Class]++
-		}
-		if sharing := classes[records[test.place].Class]; sharing != 1 || len(classes) > 6 {
-			t.Errorf("%s: its class has %d contexts, and there are %d classes", label, sharing, len(classes))
-		}
+			c.Adopt(ledger.NewestRules())
+			c.Refresh()
+			c.wantOwnClasses(t, hash, 30)
+		})
 	}
 }
 
@@ -247,7 +266,7 @@ func TestOpaqueMetadataLeavesClassesForProtocols(t *testing.T) {
 func TestAnUnknownProtocolBesideAKnownOneCountsAmongOpaqueMetadata(t *testing.T) {
 	c, hash := &chain{Catalog: ledgertest.New(t, index.Compact)}, name("content").Hash()
 	for n := range 50 {
-		if err := c.apply(ledger.Ad{ContextID: fmt.Append(nil, n), Metadata: []byte{byte(n), 0}}, name(n).Hash()); err != nil {
+		if err := c.apply(ledger.Ad{ContextID: fmt.Append(nil, n), Metadata: []byte{byte(n), byte(1 - n%2)}}, name(n).Hash()); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -40,6 +40,11 @@ func leaveThirdRules(t table.Writer, next *RuleSet) {
 		if row, found := s.row(last); found {
 			p.noteFurthest(lastAd{row.Publisher, last, row.Sequence})
 		}
+		if p.Merged = p.Classes.mayBeMerged(next); p.Merged {
+			g := s.globals()
+			g.Refresh.restart(1)
+			t.Set(key(globalsSpace), encode(&g))
+		}
 		t.Set(key(providerSpace, id), encode(&p))
 		return true
 	})

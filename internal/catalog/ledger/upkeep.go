@@ -109,7 +109,7 @@ func (x *tx) refreshProvider(r *refresh, left *allowance) (finished bool) {
 		r.ChangedAt, left.bytes = x.at, left.bytes-len(encode(&p.listing))
 	}
 	space := byte(extensionSpace)
-	if r.Classing {
+	if r.Classing || p.Merged {
 		space = contextSpace
 	}
 	finished = true
@@ -124,13 +124,16 @@ func (x *tx) refreshProvider(r *refresh, left *allowance) (finished bool) {
 		if relisted || trimmed {
 			x.editProvider(r.Provider).touch(x.at, x.now)
 		}
-		if relisted || c.Generation != 0 && r.Classing && c.Class == index.Unclassed {
+		if relisted || c.Generation != 0 && (p.Merged || r.Classing && c.Class == index.Unclassed) {
 			// A provider that already has too many classes keeps the rest of its contexts unclassed, and so in every answer.
 			x.classify(x.editProvider(r.Provider), x.editContext(r.Provider, []byte(id)))
 			r.ChangedAt, left.bytes = x.at, left.bytes-len(encode(&c.description))
 		}
 		return true
 	})
+	if finished && p.Merged {
+		x.editProvider(r.Provider).Merged = false
+	}
 	return finished
 }
 
