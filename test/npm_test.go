@@ -31,7 +31,6 @@ import (
 	"github.com/multiformats/go-multihash"
 
 	"github.com/hushdex/hushdex/client"
-	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/mesh"
@@ -265,8 +264,7 @@ func (c *capture) before(t *testing.T, server string) string {
 
 // openRequests returns the sealed requests in a capture as the cluster's operator reads them.
 func (c *capture) openRequests(cluster *local.Cluster) (opened [][]byte) {
-	secret := must(must(mesh.LoadCredential(cluster.Credentials(), auth.Node)).Secret(ohttp.SecretPurpose))
-	keys := must(ohttp.NewKeyring(secret, index.OHTTPKeys{}))
+	keys := must(cluster.Keyring(context.Background()))
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, stream := range c.streams {

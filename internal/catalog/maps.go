@@ -76,7 +76,8 @@ func (c *Catalog) loadMaps(t table.Reader) (err error) {
 	row, _ := t.Get(mapKey)
 	c.shards, c.superseded = decode(row), nil
 	if c.state.MapVersion == 0 && c.shards != nil {
-		c.shards, c.restoredKeys = nil, c.shards.OHTTP
+		c.restoredKeys = c.shards.OHTTP
+		c.shards, c.restoredKeys.Keys = nil, c.restoredKeys.Accepted()
 	}
 	t.Scan(supersededSpace, table.PrefixEnd(supersededSpace), func(key, row []byte) bool {
 		until := index.Position(binary.BigEndian.Uint64(key[len(supersededSpace):]))

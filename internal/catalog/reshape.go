@@ -51,10 +51,14 @@ func (l *leader) planFirst(count int, zoning placement.Zoning) (*index.Map, erro
 		return nil, errors.New(l.awaitedNodes())
 	}
 	first, err := placement.First(l.state.Sealing.Format, spares, count, zoning)
-	if err == nil {
-		first.OHTTP = l.restoredKeys
+	if err != nil {
+		return nil, err
 	}
-	return first, err
+	if first.OHTTP = l.restoredKeys; len(first.OHTTP.Keys) == 0 {
+		first.OHTTP.Keys = []index.OHTTPKey{{ID: 1}}
+		l.fillRandom(first.OHTTP.Keys[0].Salt[:])
+	}
+	return first, nil
 }
 
 // awaitedNodes says why there are no groups yet.

@@ -17,7 +17,7 @@ type OHTTPKey struct {
 	Salt [16]byte `json:"-"`
 }
 
-// OHTTPKeys says which keys the fronts accept. The zero value is a cluster that has never rotated.
+// OHTTPKeys says which keys the fronts accept. The zero value is a cluster of release 202b94c or earlier that has never rotated.
 type OHTTPKeys struct {
 	// Keys has the oldest first.
 	Keys []OHTTPKey `json:"keys,omitempty"`
@@ -27,7 +27,7 @@ type OHTTPKeys struct {
 	PlannedBits uint8 `json:"planned_bits,omitempty"`
 }
 
-// Accepted returns every key that opens requests. A cluster's first has no salt, so it needs no record in the log.
+// Accepted returns every key that opens requests. The first key of those releases has no salt.
 func (k OHTTPKeys) Accepted() []OHTTPKey {
 	if len(k.Keys) == 0 {
 		return []OHTTPKey{{ID: 1}}

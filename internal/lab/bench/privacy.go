@@ -4,11 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/lab/curious"
-	"github.com/hushdex/hushdex/internal/ohttp"
-	"github.com/hushdex/hushdex/internal/platform/auth"
-	"github.com/hushdex/hushdex/internal/platform/mesh"
 	"github.com/hushdex/hushdex/internal/synth"
 	"github.com/hushdex/hushdex/internal/tools/relay"
 )
@@ -24,15 +20,7 @@ func privacy(ctx context.Context, r *rig) (float64, error) {
 	if len(r.chains.Released(r.world.Stream)) > 0 {
 		return 0, errors.New("the cluster in --dir has ingested more than its base")
 	}
-	credential, err := mesh.LoadCredential(r.index.cluster.Credentials(), auth.Node)
-	if err != nil {
-		return 0, err
-	}
-	secret, err := credential.Secret(ohttp.SecretPurpose)
-	if err != nil {
-		return 0, err
-	}
-	keys, err := ohttp.NewKeyring(secret, index.OHTTPKeys{})
+	keys, err := r.index.cluster.Keyring(ctx)
 	if err != nil {
 		return 0, err
 	}
