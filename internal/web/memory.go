@@ -30,12 +30,13 @@ func (c *Conn) HasMemory() bool { return c.TryHold(0) }
 
 // TryHold is Hold for a large answer, unless memory is short even without the connections that have stalled. Large answers may
 // fill three quarters of it. An address gets no more once it holds as much as is free, so slow readers leave room for the next.
+// Enough of them would still fill it, so bytes that find no room take it from addresses that hold over twice what this one would.
 func (c *Conn) TryHold(bytes int) bool {
 	cs := &c.server.conns
 	cs.evicting.Lock()
 	defer cs.evicting.Unlock()
 	free := cs.maxHeld*3/4 - cs.held.Load() - int64(bytes)
-	if free < cs.maxHeld*3/8 && !c.makeRoom(free) {
+	if free < cs.maxHeld*3/8 && !c.makeRoom(free, int64(bytes)) {
 		return false
 	}
 	c.Hold(bytes)
@@ -43,30 +44,48 @@ func (c *Conn) TryHold(bytes int) bool {
 }
 
 // makeRoom needs evicting.
-func (c *Conn) makeRoom(free int64) bool {
+func (c *Conn) makeRoom(free, wanted int64) bool {
 	cs := &c.server.conns
 	holders, _ := cs.holders()
-	// A proxy's connections are many readers'.
-	shares := func(h holder) bool { return h.Conn == c || h.network == c.network && !c.proxy }
-	var own int64
+	held := map[any]int64{}
 	for _, h := range holders {
-		if shares(h) {
-			own += h.bytes
-		}
+		held[h.owner()] += h.bytes
 	}
+	var reading []holder
 	for _, h := range holders {
-		if own <= free {
-			break
+		if held[c.owner()] <= free {
+			return true
 		}
 		if h.stalled < stallAfter {
+			reading = append(reading, h)
 			continue
 		}
 		cs.evict(h.Conn)
-		if free += h.bytes; shares(h) {
-			own -= h.bytes
+		free, held[h.owner()] = free+h.bytes, held[h.owner()]-h.bytes
+	}
+	var yielding []*Conn
+	own := held[c.owner()]
+	for _, h := range reading {
+		if own > free && wanted > 0 && h.unsent.Load() > 0 && held[h.owner()] > 2*(own+wanted) {
+			yielding = append(yielding, h.Conn)
+			free, held[h.owner()] = free+h.bytes, held[h.owner()]-h.bytes
 		}
 	}
-	return own <= free
+	if own > free {
+		return false
+	}
+	for _, y := range yielding {
+		cs.evict(y)
+	}
+	return true
+}
+
+// owner returns whose share of the memory a connection draws on. A proxy's connections are many readers'.
+func (c *Conn) owner() any {
+	if c.proxy {
+		return c
+	}
+	return c.network
 }
 
 type holder struct {
