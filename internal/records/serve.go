@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/contain"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
@@ -31,7 +32,8 @@ type Source interface {
 
 // Respond appends the response to a request, of MaxResponseSize at most. A response stays true for ever,
 // so it needs no lease. The errors are ErrBadRequest, ErrNoVersion and those of the source.
-func Respond(dst []byte, source Source, body []byte) ([]byte, error) {
+func Respond(dst []byte, source Source, body []byte) (_ []byte, err error) {
+	defer contain.Panic(&err)
 	q, err := parseRequest(body)
 	if err != nil {
 		return dst, fmt.Errorf("%w: %w", ErrBadRequest, err)

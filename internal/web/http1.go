@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+
+	"github.com/hushdex/hushdex/internal/platform/contain"
 )
 
 var errFraming = errors.New("the request could be framed in more than one way")
@@ -145,7 +147,8 @@ func (c *http1Conn) refuse(err error) (answered bool) {
 	return true
 }
 
-func (r *http1Request) read() error {
+func (r *http1Request) read() (err error) {
+	defer contain.Panic(&err)
 	c, parsed, h := r.conn, &r.parsed, &r.parsed.Header
 	limit := c.server.config.MaxBody
 	parsed.Reset()

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
+	"github.com/hushdex/hushdex/internal/platform/contain"
 	"github.com/hushdex/hushdex/internal/platform/socket"
 )
 
@@ -109,7 +110,8 @@ func serveHTTP2(conn *Conn) {
 }
 
 // readFrames returns the error that ends the connection.
-func (c *http2Conn) readFrames() error {
+func (c *http2Conn) readFrames() (err error) {
+	defer contain.Panic(&err)
 	c.begun.Store(time.Now().UnixNano())
 	preface := make([]byte, len(http2.ClientPreface))
 	if _, err := io.ReadFull(c.stream, preface); err != nil {
@@ -401,14 +403,14 @@ func (c *http2Conn) dispatch(s *http2Stream) error {
 	if s.header.length >= 0 && s.header.length != len(s.body) {
 		return malformed(s.id)
 	}
-	defer c.endReading(s)
 	c.request = Request{Method: s.header.method, Body: s.body, Response: s, header: s.header}
-	if c.request.setTarget(s.header.path) {
-		c.handle(&c.request)
-	} else {
+	if !c.request.setTarget(s.header.path) {
 		c.server.failMalformed(s)
+	} else if !c.handle(&c.request) {
+		return contain.ErrBug // and the stream is dropped as one that was never passed on
 	}
 	c.request = Request{}
+	c.endReading(s)
 	return nil
 }
 

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/net/http2/hpack"
 
 	"github.com/hushdex/hushdex/internal/admission"
+	"github.com/hushdex/hushdex/internal/platform/contain"
 )
 
 // A Request is only lent to its Handler, with its body. Its Conn, Reader and Response last.
@@ -158,14 +159,24 @@ func (s *Server) failTooLarge(to Response) {
 	s.fail(to, http.StatusRequestEntityTooLarge, fmt.Sprintf("A request's body may take %d bytes.", s.config.MaxBody))
 }
 
-// handle completes a request that has been read, and passes it on.
-func (c *Conn) handle(r *Request) {
+// handle completes a request that has been read, and passes it on. If the handler panics, it ends the connection and returns false.
+func (c *Conn) handle(r *Request) bool {
 	s := c.server
 	r.Conn, r.Reader, r.Arrived = c, &c.reader, c.arrived
 	if c.proxy {
 		r.Reader = &s.networkOf(s.origin(c.address, r.Header("x-forwarded-for"))).Others
 	}
+	if s.call(r) != nil {
+		c.Abort() // some of a response may have been sent
+		return false
+	}
+	return true
+}
+
+func (s *Server) call(r *Request) (err error) {
+	defer contain.Panic(&err)
 	s.config.Handler(r)
+	return nil
 }
 
 // origin returns whose request a proxy passes on. Each proxy appends the address

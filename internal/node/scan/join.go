@@ -7,6 +7,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/node/replica"
 	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/platform/contain"
 	"github.com/hushdex/hushdex/internal/platform/yield"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
@@ -17,14 +18,16 @@ var ErrMissingRecord = errors.New("an answer names a record that is not held")
 // Entries returns the entries of a bucket that a node made for own.Held(), with every record whole. They last
 // until the scanner's next use, and as long as the bucket and own do. It fails with ErrOverBudget once the
 // context records come to more than budget × BytesPerEntry, or with ErrTooLarge once they could not fit in a frame.
-func (s *Scanner) Entries(own *replica.Records, bucket lookup.Bucket, budget int) ([]lookup.Entry, error) {
-	err := s.join(own, bucket, &lookup.Held{}, budget)
+func (s *Scanner) Entries(own *replica.Records, bucket lookup.Bucket, budget int) (_ []lookup.Entry, err error) {
+	defer contain.Panic(&err)
+	err = s.join(own, bucket, &lookup.Held{}, budget)
 	return s.entries, err
 }
 
 // Join appends a bucket that a node made for own.Held() and the query q, as a bucket for a reader that has held.
 // The budget is as in Append. On an error dst is unchanged.
-func (s *Scanner) Join(dst []byte, own *replica.Records, q lookup.Query, bucket lookup.Bucket, held *lookup.Held, budget int) ([]byte, error) {
+func (s *Scanner) Join(dst []byte, own *replica.Records, q lookup.Query, bucket lookup.Bucket, held *lookup.Held, budget int) (_ []byte, err error) {
+	defer contain.Panic(&err)
 	if err := s.join(own, bucket, held, budget); err != nil {
 		return dst, err
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica"
 	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/platform/contain"
 	"github.com/hushdex/hushdex/internal/platform/yield"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
@@ -98,7 +99,8 @@ func (s *Scanner) Use(fetch *store.Fetch) { s.buf.Fetch = fetch }
 //
 // The budget bounds both the entries read and the bucket's size divided by BytesPerEntry. On an error dst is
 // unchanged. The errors are ErrOverBudget, ErrTooLarge, and those of replica.Reading.Scan.
-func (s *Scanner) Append(dst []byte, v *replica.Reading, q lookup.Query, held *lookup.Held, budget int) ([]byte, error) {
+func (s *Scanner) Append(dst []byte, v *replica.Reading, q lookup.Query, held *lookup.Held, budget int) (_ []byte, err error) {
+	defer contain.Panic(&err)
 	budget = min(budget, MaxBudget)
 	s.naming.reset(v.Records(), held)
 	s.buf.Filter = &s.naming.filter

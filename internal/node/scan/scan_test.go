@@ -17,6 +17,7 @@ import (
 	"github.com/hushdex/hushdex/internal/node/replica/replicatest"
 	"github.com/hushdex/hushdex/internal/node/scan"
 	"github.com/hushdex/hushdex/internal/node/store/storetest"
+	"github.com/hushdex/hushdex/internal/platform/contain"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
@@ -361,5 +362,28 @@ func TestTheEstimateCountsWhatReadersCanSee(t *testing.T) {
 	check("after an expiry", 20_000)
 	if got := c.Start("spare").KeyEstimate(); got != 0 {
 		t.Errorf("a spare estimates %d", got)
+	}
+}
+
+func TestAPanicFailsOnlyItsLookup(t *testing.T) {
+	n := threeContexts(t).Start(replicatest.Owner)
+	q, s := lookup.Query{Key: hot, Bits: index.KeyBits}, new(scan.Scanner)
+	want, err := ask(t, n, q, lookup.Held{}, scan.MaxBudget)
+	must(t, err)
+	named, err := ask(t, n, q, heldBy(n), scan.MaxBudget)
+	must(t, err)
+	_, appendErr := s.Append(nil, nil, q, &lookup.Held{}, scan.MaxBudget)
+	_, joinErr := s.Join(nil, nil, q, named, &lookup.Held{}, scan.MaxBudget)
+	_, entriesErr := s.Entries(nil, named, scan.MaxBudget)
+	for _, err := range []error{appendErr, joinErr, entriesErr} {
+		if !errors.Is(err, contain.ErrBug) {
+			t.Errorf("got %v", err)
+		}
+	}
+	v, err := n.Begin()
+	must(t, err)
+	defer v.Release()
+	if got, err := s.Append(nil, v, q, &lookup.Held{}, scan.MaxBudget); err != nil || !bytes.Equal(got, want) {
+		t.Errorf("the next lookup got %x, %v", got, err)
 	}
 }

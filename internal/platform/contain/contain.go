@@ -1,0 +1,26 @@
+// Package contain keeps a bug that some input brings out from ending the process. Readers
+// repeat a failed request at other servers, so one input would otherwise end them all.
+package contain
+
+import (
+	"errors"
+	"log/slog"
+	"runtime/debug"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// ErrBug stands for a panic.
+var ErrBug = errors.New("the server has a bug, and has logged it")
+
+var logging = rate.Sometimes{First: 5, Interval: 10 * time.Second}
+
+// Panic, when deferred, turns a panic into ErrBug. It logs the stack and not the value, which can quote a
+// request. It suits work that leaves nothing shared half-changed, such as parsing and computing an answer.
+func Panic(err *error) {
+	if recover() != nil {
+		logging.Do(func() { slog.Error("a request caused a panic", "stack", string(debug.Stack())) })
+		*err = ErrBug
+	}
+}
