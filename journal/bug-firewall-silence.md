@@ -2,10 +2,10 @@
 
 **Found by** a model that did not write the code.
 
-**How it showed.** With `--delete-after`, a rule that rejected outgoing connections deleted every provider (`chains/firewall-deletes-providers`).
+**How it showed.** With `--delete-after`, a rule that rejected outgoing connections deleted every provider (`chains/firewall-deletes-providers`). After the first fix, a firewall that answered with a page still hid them (`chains/block-page-hides-providers`).
 
-**Cause.** A refused connection counted as an answer from the publisher's host.
+**Cause.** A refused connection, or an error page, counted as an answer from the publisher's host. Nobody signs either.
 
-**Fix.** It counts only while another publisher answers. A worker whose own are all silent asks one of another worker's. An index with a single publisher therefore never expires it for refusing.
+**Fix.** Silence counts only while another publisher serves a signed head. A worker whose own are all silent asks one of another worker's. An index with a single publisher therefore never expires it.
 
-**Tests.** `TestRefusedConnectionIsNoAnswer`, and `TestASilentProviderExpires` for the asking.
+**Tests.** `TestAnErrorPageForEveryPublisherHidesNone`, `TestChainsLeaveAWorkerThatReachesNoPublisher`, and `TestASilentProviderExpires` for the asking.

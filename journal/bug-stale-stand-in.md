@@ -8,6 +8,6 @@
 
 **Fix.** A stand-in is stored, and keeps others from forking, only once it has brought a new head, [at a price](addresses.md). A home that runs out of its short time is asked again with the full time and nobody waiting. A hurried request does not make an address in use silent.
 
-**What that fix broke,** as another model that did not write it showed. An address that only echoes is not stored, so a provider that moves and publishes nothing can be forgotten (`chains/moved-address-is-not-kept`, `chains/restore-forgets-moved-address`). That is open: the ledger needs to store such an address with a mark. We kept the fix, since without it any mirror stops a move for good. An old server that stayed up also left the chain `unfollowed`, which kept `catalog open` refusing (`chains/stale-home-blocks-open`). An old head no longer counts while another address serves the chain's own, unless it is announced.
+**What that fix broke,** as another model that did not write it showed. An address that only echoed was not stored, so a provider that moved and published nothing could be forgotten (`chains/moved-address-is-not-kept`, `chains/restore-forgets-moved-address`). The ledger therefore keeps up to eight *copies*: addresses that have served the head. They are asked like announced ones, earn no trust, and outlast announces and restores. An old server that stayed up also left the chain `unfollowed`, which kept `catalog open` refusing (`chains/stale-home-blocks-open`). An old head no longer counts while another address serves the chain's own, unless it is announced.
 
-**Tests.** `TestAnOldServerThatStaysUpLeavesTheChainFollowed`, `TestCopyOfTheLastHeadDoesNotKeepAPublisherFromMoving`, `TestSlowHomeIsHeardAgainAfterAnOutage`.
+**Tests.** `TestAnOldServerThatStaysUpLeavesTheChainFollowed`, `TestCopyOfTheLastHeadDoesNotKeepAPublisherFromMoving`, `TestSlowHomeIsHeardAgainAfterAnOutage`, `TestAMovedAddressOutlastsAnnouncesAndARestore`, `TestCopiesGiveWayOnlyToOneThatServesMore`.

@@ -12,8 +12,6 @@ Most come from reading the code, and none is in CI. Those with a script are [the
 - A restore that undoes an order goes unseen if every worker's folder is lost. If the only worker that knows returns after `open`, status says so, but the content is served.
 - A drill at production's addresses, or on copies of the members' folders, can replace `admin/orders`.
 - A restore into a wrong `--dir` lets empty members found an empty index that answers. Only `catalog open` fails.
-- The first address to serve an index a head is trusted, even a stranger's.
-- A new chain at an HTTP address that the key does not vouch for is not followed while the old server answers. It cannot be told from a replay.
 - Two `publish` folders of earlier releases that share a key and a URL answer each other's index.
 - `publish --replace` empties a context if the index was stuck at its old content, and the operator then skips the new.
 - A copy of a `publish` folder can adopt the advertisement of a run that was killed before it moved the head.
@@ -24,7 +22,6 @@ Most come from reading the code, and none is in CI. Those with a script are [the
 
 - The generator's world 51011 (`SEED=51 F=multi,mirror,ext,bad,reset,replay,flaky,deny,quota,move`) once stayed `unfollowed`.
 - A chain that waits for an earlier publisher has its announces refused.
-- After an HTTP move that the key does not vouch for, `skip-missing` may wait for good. `provider skip` ends that.
 - Each election restarts the wait of 40 s for dead processes.
 - A new leader may trim what a slow member needs before it has heard from it.
 - A front that is cut off from only one group stays ready.

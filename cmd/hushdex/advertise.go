@@ -18,7 +18,7 @@ import (
 
 var transferProtocols = map[string]metadata.Protocol{"bitswap": &metadata.Bitswap{}, "http": &metadata.IpfsGatewayHttp{}}
 
-// advertise appends what the flags of `hushdex publish` ask for., which may be nothing.
+// advertise appends what the flags of `hushdex publish` ask for, which may be nothing.
 func (f *publishFlags) advertise(cmd *cobra.Command, chain *publish.Chain, index publish.Index, args []string) (added publish.Appended, err error) {
 	head, err := chain.Head()
 	listed := len(args)+len(f.files) > 0

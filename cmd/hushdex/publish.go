@@ -152,7 +152,7 @@ func (f *publishFlags) run(cmd *cobra.Command, args []string) error {
 	defer serving.Wait()
 	defer cancel(nil)
 	serving.Go(func() {
-		cancel(web.ServeStandard(ctx, listener, process.RefuseLookups("a publisher's URL", chain.Handler(progress.Sent))))
+		cancel(web.ServeStandard(ctx, listener, process.RefuseLookups("a publisher's URL", chain.Handler(addr, progress.Sent))))
 	})
 
 	err = f.settle(ctx, cmd, chain, index, addr, added, progress)

@@ -155,6 +155,7 @@ func (a *Advance) apply(x *tx) *Refusal {
 	if ch.Token != a.From {
 		return refuse(Outdated, "the chain has been moved by another worker or by the operator")
 	}
+	x.noteProvisional(ch, &a.Progress)
 	if !a.Progress.Forked.Equal(ch.Forked) {
 		ch.noteBranch()
 		ch.ForkedAt = x.at

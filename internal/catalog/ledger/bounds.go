@@ -14,7 +14,7 @@ func (a *Advance) checkSizes(r *RuleSet) *Refusal {
 	if r.longName(len(a.Publisher)) || r.longLink(p.Head, p.Blocked, p.Repeat.Head, a.Restart) || r.longLink(a.Queued...) {
 		return refuse(OverLimit, "a link or a peer ID may take %d bytes", r.NameSize)
 	}
-	if r.longText(p.Waiting, p.Unfollowed, p.Unfilled) || r.longText(p.Addrs...) || uint64(len(p.Addrs)) > 2*r.Candidates {
+	if r.longText(p.Waiting, p.Unfollowed, p.Unfilled) || r.longText(p.Addrs...) || r.longText(p.Copies...) || uint64(len(p.Addrs)+len(p.Copies)) > 2*r.Candidates {
 		return refuse(OverLimit, "a reason or an address may take %d bytes, and a chain may have %d addresses", r.TextSize, 2*r.Candidates)
 	}
 	for i := range a.Ops {

@@ -40,6 +40,10 @@ const (
 type Progress struct {
 	// Addrs have served the publisher's head. The first is in use.
 	Addrs []string
+	// Copies have served it too, and are only worth asking.
+	Copies []string
+	// Provisional means that the chain is on a branch that only an untrusted address has served.
+	Provisional bool
 	// Head is the last signed head that was followed, or that another chain had applied.
 	Head cid.Cid
 	// Lag counts the advertisements found and not yet committed.
@@ -83,6 +87,8 @@ func (p *Progress) code(c *coder) {
 		text(c, &p.Unfilled)
 		c.flag(&p.Walking)
 		p.Repeat.code(c)
+		list(c, &p.Copies, text)
+		c.flag(&p.Provisional)
 	}
 }
 
@@ -152,6 +158,8 @@ type Chain struct {
 	Skips uint64
 	// RestartedAt is when the publisher was found to have started again with the same advertisements, or 0.
 	RestartedAt index.Position
+	// Inherited was the newest generation when its provisional branch began.
+	Inherited index.Generation
 }
 
 // known reports whether the publisher has ever served a chain.
@@ -177,6 +185,7 @@ func (ch *Chain) code(c *coder) {
 		ch.Rejudging.code(c)
 		number(c, &ch.Skips)
 		number(c, &ch.RestartedAt)
+		number(c, &ch.Inherited)
 	}
 }
 
@@ -206,6 +215,7 @@ func (x *tx) rewind(publisher peer.ID) {
 	}
 	ch.restart()
 	ch.Rejudging, ch.Skips, ch.RestartedAt = rejudging{}, 0, 0
+	ch.Provisional = false
 	ch.Epoch++
 }
 

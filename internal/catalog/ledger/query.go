@@ -260,7 +260,8 @@ type Verdict struct {
 	Action Action
 	Age    Age
 	// Stamp is that of the advertisement's context.
-	Stamp Token
+	Stamp  Token
+	Alters Alteration
 }
 
 func (v *Verdict) code(c *coder) {
@@ -275,6 +276,7 @@ func (v *Verdict) code(c *coder) {
 	number(c, &v.Action)
 	number(c, &v.Age)
 	v.Stamp.code(c)
+	number(c, &v.Alters)
 }
 
 func (s *state) verdict(publisher peer.ID, ad *Ad, open bool) *Verdict {
@@ -309,6 +311,9 @@ func (s *state) verdict(publisher peer.ID, ad *Ad, open bool) *Verdict {
 	}
 	if !found {
 		v.ForgottenBy = s.mayHaveForgotten(publisher, ad)
+	}
+	if !v.Done && ad.Provider != "" && v.Action != Pass && v.Action != Keep {
+		v.Alters = s.alteration(ch, ad)
 	}
 	if !v.Done && (ad.Entries.Defined() || ad.Remove) {
 		v.Stamp = s.context(s.provider(ad.Provider).Number, ad.ContextID).Stamp

@@ -58,7 +58,7 @@ func ForgetIngested(t table.Writer) error {
 		ch := x.editChain(peer.ID(publisher))
 		ch.CatchUp.Behind = ch.known() || len(ch.Addrs) > 0
 		ch.Token, ch.Partial, ch.Drained = Token{}, Partial{}, 0
-		ch.Progress = Progress{Addrs: ch.Addrs, Head: ch.Head, Forked: ch.Forked, Presence: ch.Presence, Silence: ch.Silence}
+		ch.Progress = Progress{Addrs: ch.Addrs, Copies: ch.Copies, Provisional: ch.Provisional, Head: ch.Head, Forked: ch.Forked, Presence: ch.Presence, Silence: ch.Silence}
 		return true
 	})
 	x.deleteAll(key(waypointSpace))
@@ -102,7 +102,7 @@ func (x *tx) keepChains(newer *state) {
 			ch.CatchUp.Doubt = "its chain was read anew after the backup, which the restore undoes"
 		}
 		if len(later.Addrs) > 0 {
-			ch.Addrs = later.Addrs
+			ch.Addrs, ch.Copies = later.Addrs, later.Copies
 		}
 		if last := cmp.Or(later.CatchUp.Expected, later.Former, later.Rejudging.Left, later.Cursor); last != ch.Former && !x.passed(last, publisher) {
 			ch.CatchUp.Expected = last

@@ -25,15 +25,15 @@ import (
 // A Source is one publisher. Its errors wrap those of package fetch.
 // Tasks call it at the same time.
 type Source interface {
-	// Addrs returns the addresses in use, which are recorded. Offer takes those back, and adds announced ones to try.
-	Addrs() []string
-	Offer(recorded, announced []string)
+	// Addrs returns the addresses in use, and others that have served the head. Offer takes those back from the record, and adds announced ones to try.
+	Addrs() (inUse, copies []string)
+	Offer(recorded *ledger.Progress, announced []string)
 	// Walk and Follow name the head that the next blocks are under. Follow's has been accepted, in this round if isNew.
 	Walk(head cid.Cid)
-	Follow(head cid.Cid, isNew bool)
+	Follow(head cid.Cid, isNew, provisional bool)
 	// MayFork reports whether a head comes from an address that may replace the chain.
-	// announced is whether it is the head last announced, or adds to that.
-	MayFork(ctx context.Context, head cid.Cid, announced bool) bool
+	// announced is whether it is the head last announced, or adds to that. onlyAdds is whether it takes nothing back.
+	MayFork(ctx context.Context, head cid.Cid, announced, onlyAdds bool) bool
 	// Head returns the head that the publisher signed, or cid.Undef if its chain is empty.
 	// announced is the head last announced, if any was.
 	Head(ctx context.Context, announced cid.Cid) (cid.Cid, error)
@@ -120,7 +120,8 @@ type Follower struct {
 	// aside is an interrupted walk from another address's head, which must not hold up the address in use.
 	aside *walk
 	// declined holds heads that other addresses served, and that added nothing. unvouched holds those that would have replaced the chain.
-	declined, unvouched []cid.Cid
+	// altering holds those of the latter that would have taken something back.
+	declined, unvouched, altering []cid.Cid
 	// unvouchedBy was the head last announced when those were judged.
 	unvouchedBy cid.Cid
 	// overAnnounced is the last head whose walk passed an announced one, and that one.
@@ -212,7 +213,7 @@ func (f *Follower) Hurry() { f.retryingSince = time.Time{} }
 
 // askHead returns the head that the publisher signed, or cid.Undef.
 func (f *Follower) askHead(ctx context.Context, chain *ledger.Publisher) (cid.Cid, error) {
-	f.Source.Offer(chain.Addrs, chain.Contact.Candidates)
+	f.Source.Offer(&chain.Progress, chain.Contact.Candidates)
 	head, err := f.Source.Head(ctx, lastAnnounced(chain))
 	if head.Defined() && f.Workers != nil {
 		f.Workers.Heard()

@@ -599,8 +599,7 @@ func TestSilenceCostsOnlyWhatIsOrderedAndConfirmed(t *testing.T) {
 	}{
 		"by default":                   {DefaultTiming, BlamePublisher, true},
 		"while another worker may get": {ordered, BlameOpen, false},
-		"with one worker that is deaf": {ordered, BlameEither, true},
-		"with all workers cut off":     {ordered, BlameShared, true},
+		"with all workers cut off":     {ordered, BlameEither, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)

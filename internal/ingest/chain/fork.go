@@ -13,19 +13,40 @@ import (
 const maxDeclined = 4 * ledger.MaxCandidates
 
 // Anyone can announce an address and replay a signed head there. So most addresses can only add to the chain, never replace it.
-var errUnvouched = errors.New("is served only at another address, and does not extend the chain; it is followed once the address in use " +
-	"serves it too, or if it is announced last and either its advertisement lists the new address or the one in use has stopped answering for 30 s")
+var errUnvouched = errors.New("is served only at another address")
 
-func declineFork(head cid.Cid) error {
-	return blockedAt(cid.Undef, "the head %s %w", head, errUnvouched)
+func (r *round) declineFork(head cid.Cid) error {
+	if slices.Contains(r.altering, head) {
+		return blockedAt(cid.Undef, "the head %s %w, and would take back what an earlier chain or branch has advertised; it is followed once the address in use "+
+			"serves it too, or if it is announced last and its advertisement lists the new address; or, once the one in use has stopped answering, "+
+			"the operator can drop what was advertised with `hushdex provider reset --forget`", head, errUnvouched)
+	}
+	return blockedAt(cid.Undef, "the head %s %w, and does not extend the chain; it is followed once the address in use serves it too, or if it is "+
+		"announced last and either its advertisement lists the new address or the one in use has stopped answering for 30 s", head, errUnvouched)
 }
 
 func isDeclined(err error) bool { return errors.Is(err, errOldHead) || errors.Is(err, errUnvouched) }
 
 // mayFork reports whether head may replace the chain.
-func (r *round) mayFork(head cid.Cid) bool {
+func (r *round) mayFork(head cid.Cid, onlyAdds bool) bool {
 	announced := lastAnnounced(&r.chain)
-	return r.Source.MayFork(r.ctx, head, head == announced || r.overAnnounced == [2]cid.Cid{head, announced})
+	return r.Source.MayFork(r.ctx, head, head == announced || r.overAnnounced == [2]cid.Cid{head, announced}, onlyAdds)
+}
+
+// admit decides on a finished walk that replaces the chain, or that goes on with a provisional branch. It returns whether the branch is then provisional.
+func (r *round) admit(w *walk, replaces, restarts bool) (provisional bool, err error) {
+	head := w.found.head
+	alters := restarts || w.alters == ledger.AltersInherited || replaces && w.alters != ledger.AltersNothing
+	switch {
+	case r.mayFork(head, false):
+		return false, nil
+	case alters:
+		r.altering = withHead(r.altering, head)
+	case !replaces || r.mayFork(head, true):
+		return true, nil
+	}
+	r.unvouched, r.progress.Lag = withHead(r.unvouched, head), r.backlog.ads
+	return r.progress.Provisional, r.declineFork(head)
 }
 
 // leavesFollowed reports whether a finished walk has missed the head that was last followed, which a chain that is

@@ -84,7 +84,7 @@ func (r *round) run() (err error) {
 	} else if r.token != r.basis {
 		// Another worker may have left this branch, the policy may be new, or the catalog may have lost steps.
 		r.Close()
-		r.declined, r.unvouched, r.oldHead, r.basis, r.basisSteps = nil, nil, cid.Undef, r.token, r.steps
+		r.declined, r.unvouched, r.altering, r.oldHead, r.basis, r.basisSteps = nil, nil, nil, cid.Undef, r.token, r.steps
 		r.recoverBacklog()
 	}
 
@@ -123,7 +123,7 @@ func (r *round) end() {
 }
 
 func (r *round) catchUp() error {
-	r.Source.Offer(r.chain.Addrs, nil) // which every step records, also one that asks for no head
+	r.Source.Offer(&r.chain.Progress, nil) // which every step records, also one that asks for no head
 	if err := r.unhide(); err != nil {
 		return err
 	}
@@ -136,7 +136,7 @@ func (r *round) catchUp() error {
 	if head.Defined() {
 		r.heard()
 	} else {
-		r.unheard(blame, err)
+		r.unheard(blame)
 	}
 	if err != nil {
 		return blockedAt(cid.Undef, "fetching the head: %w", err)
@@ -148,7 +148,7 @@ func (r *round) catchUp() error {
 	if err != nil && !isBlocking(err) {
 		return err
 	}
-	r.Source.Follow(r.accepted(), r.progress.Head != r.chain.Head)
+	r.Source.Follow(r.accepted(), r.progress.Head != r.chain.Head, r.progress.Provisional)
 	if failed := r.apply(); failed != nil {
 		return failed
 	}
@@ -189,7 +189,8 @@ func (r *round) report(atHead bool) error {
 	}
 	p, old := r.progress, r.chain.Progress
 	forget := p.Presence == ledger.Gone || r.abandons(p.Silence)
-	if !forget && r.token == r.chain.Token && slices.Equal(r.Source.Addrs(), old.Addrs) &&
+	inUse, copies := r.Source.Addrs()
+	if !forget && r.token == r.chain.Token && slices.Equal(inUse, old.Addrs) && slices.Equal(copies, old.Copies) &&
 		p.Waiting == old.Waiting && p.Blocked == old.Blocked && p.Lag == old.Lag && p.Head == old.Head && p.Unfollowed == old.Unfollowed && p.Repeat == old.Repeat &&
 		p.Served == old.Served && p.Presence == old.Presence && p.Silence == old.Silence {
 		return nil

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
-	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
 // unheardFor is how long a publisher that has never served a head is polled.
@@ -16,11 +15,9 @@ type Blame uint8
 const (
 	// BlameOpen means that another worker may get one.
 	BlameOpen Blame = iota
-	// BlameEither means that no other worker runs, and that no other publisher has answered this one.
+	// BlameEither means that every worker fails, and that no other publisher has answered this one.
+	// They may share a dead link, or a firewall: nobody signs an error page.
 	BlameEither
-	// BlameShared means that several workers all fail, and that no other publisher has answered this one.
-	// They may share a dead link, unless the failure is an answer from the publisher's machine.
-	BlameShared
 	// BlamePublisher means that every worker fails, and that another publisher has answered this one.
 	BlamePublisher
 )
@@ -49,11 +46,8 @@ func (r *round) heard() {
 }
 
 // unheard notes that it has not. Blame is as it stood before the publisher was asked.
-func (r *round) unheard(blame Blame, err error) {
+func (r *round) unheard(blame Blame) {
 	now, s, p := r.Runtime.Now(), &r.silence, &r.progress
-	if blame == BlameShared && (err == nil || fetch.Answered(err)) {
-		blame = BlamePublisher
-	}
 	if blame == BlamePublisher {
 		// Only time spent asking counts, so neither a paused worker nor a stepped clock expires anyone.
 		s.untold += min(max(now.Sub(s.counted), 0), 2*r.Timing.Poll)

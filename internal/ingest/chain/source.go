@@ -33,8 +33,9 @@ func (Goroutines) Start(task func()) (wait func()) {
 type Remote struct{ *fetch.Client }
 
 // Offer implements Source.
-func (r Remote) Offer(recorded, announced []string) {
-	r.Recall(parseAddrs(recorded)...)
+func (r Remote) Offer(recorded *ledger.Progress, announced []string) {
+	r.Recall(parseAddrs(recorded.Addrs)...)
+	r.RecallCopies(parseAddrs(recorded.Copies)...)
 	for _, addr := range parseAddrs(announced) {
 		r.Client.Offer(addr) // one at a time, which keeps their order
 	}
@@ -50,7 +51,7 @@ func parseAddrs(texts []string) (addrs []multiaddr.Multiaddr) {
 }
 
 // Addrs implements Source.
-func (r Remote) Addrs() []string { return Texts(r.Client.Addrs()) }
+func (r Remote) Addrs() (inUse, copies []string) { return Texts(r.Client.Addrs()), Texts(r.Copies()) }
 
 // Entries implements Source.
 func (r Remote) Entries(root cid.Cid, effort fetch.Effort) ReadEntries {

@@ -149,7 +149,7 @@ func (r *round) send(s *step) error {
 	s.Sealing = ledger.Fingerprint(r.Sealer)
 	s.From, s.To = r.token, ledger.Token{Session: r.Session, Step: r.steps}
 	s.Progress = r.progress
-	s.Progress.Addrs = r.Source.Addrs()
+	s.Progress.Addrs, s.Progress.Copies = r.Source.Addrs()
 	r.token = s.To
 
 	f, earlier := &pendingStep{step: s, sentAt: r.Runtime.Now()}, func() {}
@@ -223,6 +223,6 @@ func (r *round) aborted(s *step, err error) error {
 		r.overLimit = s.Ops[0].Ad.CID
 	}
 	r.progress.Head, r.progress.Forked, r.progress.Lag = s.Progress.Head, s.Progress.Forked, s.Progress.Lag+s.ads
-	r.progress.Presence, r.progress.Silence = ledger.Present, 0
+	r.progress.Presence, r.progress.Silence, r.progress.Provisional = ledger.Present, 0, s.Progress.Provisional
 	return blockedAt(s.Ops[0].Ad.CID, "advertisement %s: %w", s.Ops[0].Ad.CID, err)
 }

@@ -22,8 +22,80 @@ func (s *source) fallBack(vouched bool) {
 	s.follower = New(cfg)
 }
 
-func (f fallback) MayFork(_ context.Context, _ cid.Cid, announced bool) bool {
+func (f fallback) MayFork(_ context.Context, _ cid.Cid, announced, _ bool) bool {
 	return f.vouched && announced
+}
+
+// An heir is an address that nobody vouches for, once home has long been silent.
+type heir struct{ *source }
+
+func (heir) MayFork(_ context.Context, _ cid.Cid, _, onlyAdds bool) bool { return onlyAdds }
+
+func (s *source) inherit() {
+	cfg := s.follower.Config
+	cfg.Source, cfg.Session = heir{s}, cfg.Session+1000
+	s.follower = New(cfg)
+}
+
+func TestAProvisionalBranchTakesNothingBackThatItFound(t *testing.T) {
+	for name, takeBack := range map[string]ledger.Ad{
+		"removal":            {ContextID: []byte("a"), Remove: true},
+		"metadata":           {ContextID: []byte("a"), Metadata: []byte("other")},
+		"addresses":          {Addrs: []string{"/dns4/old.example/tcp/1"}},
+		"extended providers": {ContextID: []byte("a"), Extends: true, Extension: ledger.Extension{Override: true}},
+	} {
+		for _, stepwise := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " ", stepwise), func(t *testing.T) {
+				const at = "/dns4/true.example/tcp/1"
+				w := newWorld(t)
+				p := w.publisher("p")
+				first := p.adding("a", "m", 1)
+				first.Addrs = []string{at}
+				p.publish(first)
+				p.sync()
+
+				p.inherit()
+				p.head = cid.Undef
+				p.add("a", "m", 2)
+				if p.add("own", "m", 3); stepwise {
+					p.sync()
+					w.wantFound(3, "own=m@"+at)
+					w.Reindex()
+					p.inherit() // as another worker
+					p.sync()
+					p.remove("own")
+					p.sync()
+					w.wantFound(3)
+				}
+				ad := p.publish(takeBack)
+				wantText(t, fmt.Sprint(p.try()), "would take back")
+				w.wantFound(1, "a=m@"+at)
+
+				p.restart() // home serves it too
+				p.sync()
+				if w.wantState(ledger.Acknowledged, ad); p.chain().Provisional {
+					t.Fatal("the branch is still provisional")
+				}
+			})
+		}
+	}
+}
+
+func TestForgettingAcceptsAProvisionalBranch(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	p.add("a", "m", 1)
+	p.sync()
+	p.inherit()
+	p.head = cid.Undef
+	p.add("b", "m", 2)
+	ad := p.remove("a")
+	wantText(t, fmt.Sprint(p.try()), "reset --forget")
+	w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id, Forget: true})
+	p.sync()
+	w.wantState(ledger.Acknowledged, ad)
+	w.wantFound(1)
+	w.wantFound(2, "b=m@")
 }
 
 func TestForkAtAFallbackAddressMustLeadThroughTheAnnouncedHead(t *testing.T) {

@@ -57,7 +57,7 @@ func (r *round) checkFollowed() error {
 		r.unfollowed = "the publisher says that its chain is empty, and it had one before the restore"
 	case !r.awaitsAnnounced:
 	case slices.Contains(r.unvouched, announced):
-		r.unfollowed = declineFork(announced).Error()
+		r.unfollowed = r.declineFork(announced).Error()
 	case r.unfollowed != "":
 	case !r.head.Defined():
 		r.unfollowed = fmt.Sprintf("%s was announced, but the publisher says that its chain is empty", announced)

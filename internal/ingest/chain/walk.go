@@ -45,6 +45,8 @@ type walk struct {
 	atStart bool
 	// news is whether it has found anything that is not applied.
 	news bool
+	// alters is the most that any of those would take back.
+	alters ledger.Alteration
 	// passed is whether it has come to where a chain that judges some advertisements again had been.
 	passed bool
 	// followed is the chain's last followed head, if it has found that.
@@ -65,7 +67,7 @@ func (f *Follower) dropWalk() {
 // discover adds to the backlog what head leads to.
 func (r *round) discover(head cid.Cid) error {
 	if announced := lastAnnounced(&r.chain); announced != r.unvouchedBy { // only another walk shows whether they add to this one
-		r.unvouched, r.unvouchedBy = nil, announced
+		r.unvouched, r.altering, r.unvouchedBy = nil, nil, announced
 	}
 	if w := r.unfinished; w != nil {
 		same, before := w.found.head == head, w.found.ads
@@ -125,8 +127,8 @@ func (r *round) explore(head cid.Cid, inUse bool) (news bool, err error) {
 	if head == r.oldHead {
 		return false, r.declineOld(head)
 	}
-	if slices.Contains(r.unvouched, head) && !r.mayFork(head) {
-		return false, declineFork(head)
+	if slices.Contains(r.unvouched, head) && !r.mayFork(head, !slices.Contains(r.altering, head)) {
+		return false, r.declineFork(head)
 	}
 	r.unfinished = &walk{found: backlog{head: head, spool: r.newSpool()}, next: head, overtaken: map[peer.ID]bool{}, appliers: map[peer.ID]bool{}}
 	return r.finish(r.unfinished, inUse)
@@ -158,13 +160,14 @@ func (r *round) finish(w *walk, inUse bool) (news bool, err error) {
 	if w.found.ads == 0 || forks && !w.news || replacesBacklog && !forks && !inUse {
 		return false, nil
 	}
-	if (forks || replacesBacklog || !extends && r.leavesFollowed(w)) && !r.mayFork(w.found.head) {
-		r.unvouched, r.progress.Lag = withHead(r.unvouched, w.found.head), r.backlog.ads
-		return false, declineFork(w.found.head)
+	restarts := forks && w.next.Defined() && r.progress.Repeat.FromStart
+	if replaces := forks || replacesBacklog || !extends && r.leavesFollowed(w); replaces || r.progress.Provisional {
+		if r.progress.Provisional, err = r.admit(w, replaces, restarts); err != nil {
+			return false, err
+		}
 	}
 	r.dropAside()
 	slices.Reverse(w.found.segments)
-	restarts := forks && w.next.Defined() && r.progress.Repeat.FromStart
 	r.progress.Head, r.progress.Repeat, r.progress.Unfollowed = w.found.head, ledger.Repeat{}, ""
 	if forks {
 		r.progress.Forked = r.Runtime.Now()
@@ -247,6 +250,7 @@ func (r *round) settle(w *walk, c *stretch) error {
 	var removals []contextKey
 	for i := range ads {
 		w.news = w.news || c.verdicts[i].Action != ledger.Pass
+		w.alters = max(w.alters, c.verdicts[i].Alters)
 		w.passed = w.passed || c.verdicts[i].Passed
 		switch ad, action := &ads[i], c.verdicts[i].Action; {
 		case action == ledger.Pass:

@@ -247,10 +247,10 @@ func (s *source) Report(reach Reach)    { s.reach = reach }
 func (*source) Heard()                  {}
 func (s *source) Blame(time.Time) Blame { return s.blame }
 
-func (*source) Offer(_, _ []string)  {}
-func (*source) Walk(cid.Cid)         {}
-func (*source) Follow(cid.Cid, bool) {}
-func (*source) Addrs() []string      { return nil }
+func (*source) Offer(*ledger.Progress, []string) {}
+func (*source) Walk(cid.Cid)                     {}
+func (*source) Follow(cid.Cid, bool, bool)       {}
+func (*source) Addrs() (_, _ []string)           { return nil, nil }
 
 func (s *source) Head(context.Context, cid.Cid) (cid.Cid, error) {
 	if s.down {
@@ -259,7 +259,7 @@ func (s *source) Head(context.Context, cid.Cid) (cid.Cid, error) {
 	return s.head, nil
 }
 
-func (s *source) MayFork(_ context.Context, head cid.Cid, announced bool) bool {
+func (s *source) MayFork(_ context.Context, head cid.Cid, announced, _ bool) bool {
 	return head == s.head || announced && !slices.Contains(s.otherHeads, head)
 }
 

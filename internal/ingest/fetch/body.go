@@ -23,7 +23,7 @@ func (r request) mostHashed() int64 {
 // readBody reads an answer as far as the budget has room, and checks a block against its link.
 // Each wait for room is passed to waiting, which runs it.
 func readBody(ctx context.Context, resp *http.Response, r request, waiting func(func() error) error) (b body, err error) {
-	b.client = r.by
+	b.client, b.header = r.by, resp.Header
 	defer func() {
 		if err != nil {
 			b.release()

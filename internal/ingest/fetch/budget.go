@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"context"
+	"net/http"
 	"slices"
 	"sync"
 )
@@ -116,7 +117,8 @@ func (r *room) release() {
 
 // A body is an answer, which holds its room until it is released.
 type body struct {
-	data []byte
+	data   []byte
+	header http.Header
 	room
 }
 

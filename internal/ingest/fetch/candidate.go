@@ -21,7 +21,7 @@ import (
 const (
 	// maxCandidates bounds a client's addresses, and so the requests that one fetch can start.
 	// It leaves room, after any one announce, for addresses known before it.
-	maxCandidates = maxOffered + 16
+	maxCandidates = maxOffered + maxInUse + maxCopies
 	// adPath is both the usual path of a chain and the name of its protocol.
 	adPath = "/ipni/v1/ad"
 )

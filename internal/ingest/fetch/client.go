@@ -28,8 +28,11 @@ type Client struct {
 
 	mu sync.Mutex
 	// candidates holds every address, oldest first. It and inUse, which Addrs returns, are replaced and never changed.
-	candidates, inUse []*candidate
-	recalled          []multiaddr.Multiaddr
+	candidates, inUse        []*candidate
+	copies                   []*candidate
+	recalled, recalledCopies []multiaddr.Multiaddr
+	// listing is that of the last head whose advertisement was fetched.
+	listing listing
 	// walked and followed are the heads last given to Walk and Follow, and pursued is the later of the two.
 	walked, followed, pursued cid.Cid
 	// lead is asked first for blocks, and headFrom gave Head its last answer. Either may be nil.
@@ -55,14 +58,16 @@ func (c *Client) Offer(addrs ...multiaddr.Multiaddr) {
 	}
 }
 
-// add needs c.mu. To make room it forgets the oldest address that never worked or, failing that, the oldest that is not in use.
+// add needs c.mu. To make room it forgets the oldest address that never worked or, failing that, the oldest that is not stored.
 func (c *Client) add(addr multiaddr.Multiaddr) *candidate {
 	if i := slices.IndexFunc(c.candidates, func(a *candidate) bool { return a.addr.Equal(addr) }); i >= 0 {
 		return c.candidates[i]
 	}
 	list := slices.Clone(c.candidates)
 	if len(list) == maxCandidates {
-		spare := func(a *candidate) bool { return a != c.home() && !slices.Contains(c.inUse, a) }
+		spare := func(a *candidate) bool {
+			return a != c.home() && !slices.Contains(c.inUse, a) && !slices.Contains(c.copies, a)
+		}
 		drop := slices.IndexFunc(list, func(a *candidate) bool { return spare(a) && !a.proven() })
 		if drop < 0 {
 			drop = slices.IndexFunc(list, spare)
@@ -239,22 +244,29 @@ func (c *Client) getHead(ctx context.Context, from *candidate, r request) (cid.C
 	} else if err != nil {
 		return cid.Undef, err
 	}
-	return verifyHead(body.data, c.id)
+	id, key, err := verifyHead(body.data, c.id)
+	if err == nil && isHTTP(from.addr) && vouches(body.header, key, id, from.addr) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		from.named = true
+	}
+	return id, err
 }
 
-func verifyHead(body []byte, publisher peer.ID) (cid.Cid, error) {
+// verifyHead returns the head, and the publisher's marshaled key.
+func verifyHead(body []byte, publisher peer.ID) (cid.Cid, []byte, error) {
 	signed, err := outside.JSON(body, func(body []byte) (*head.SignedHead, error) { return head.Decode(bytes.NewReader(body)) })
 	if err != nil {
-		return cid.Undef, failure(ErrCorrupt, fmt.Errorf("head: %w", err))
+		return cid.Undef, nil, failure(ErrCorrupt, fmt.Errorf("head: %w", err))
 	}
 	signer, err := signed.Validate()
 	if err != nil {
-		return cid.Undef, failure(ErrCorrupt, fmt.Errorf("head: %w", err))
+		return cid.Undef, nil, failure(ErrCorrupt, fmt.Errorf("head: %w", err))
 	}
 	if signer != publisher {
-		return cid.Undef, fmt.Errorf("%w: the head is signed by %s", ErrCorrupt, signer)
+		return cid.Undef, nil, fmt.Errorf("%w: the head is signed by %s", ErrCorrupt, signer)
 	}
-	return cidOf(signed.Head), nil
+	return cidOf(signed.Head), signed.Pubkey, nil
 }
 
 // Advertisement fetches and decodes an advertisement. It does not Verify it.
@@ -269,7 +281,7 @@ func (c *Client) Advertisement(ctx context.Context, id cid.Cid) (*Advertisement,
 	}
 	ad, err := DecodeAdvertisement(id, bytes.Clone(block.data)) // which keeps it, without the buffer's slack
 	if err == nil {
-		c.noteNames(ad)
+		c.noteListing(ad)
 	}
 	return ad, err
 }
@@ -303,7 +315,8 @@ func (c *Client) block(ctx context.Context, r request) (body, error) {
 		c.lead = from
 		c.mu.Unlock()
 	case errors.Is(err, ErrMissing) && !c.speaks(first):
-		err = fmt.Errorf("%w: an address that does not speak for it lacks the block (%s)", ErrRefused, err.Error())
+		err = fmt.Errorf("%w: an address that does not speak for it lacks the block (%s); if that is where it has moved, it can list the address in its advertisements, "+
+			"or the operator can run `hushdex provider skip`", ErrRefused, err.Error())
 	}
 	return block, err
 }

@@ -104,7 +104,7 @@ func TestHeadMustBeSignedByThePublisher(t *testing.T) {
 	}
 	forged := string(c.signedHead())
 	forged = strings.Replace(forged, signed.String(), c.extend().String(), 1)
-	if _, err := verifyHead([]byte(forged), c.id); !errors.Is(err, ErrCorrupt) {
+	if _, _, err := verifyHead([]byte(forged), c.id); !errors.Is(err, ErrCorrupt) {
 		t.Errorf("a head with its CID replaced: %v", err)
 	}
 }
@@ -346,7 +346,7 @@ func TestAnnouncedAddressNeverReplacesOneThatWorks(t *testing.T) {
 
 	home.Close()
 	wantHead(t, client, c.head)
-	client.Follow(c.head, true)
+	client.Follow(c.head, true, false)
 	if addrs := client.Addrs(); len(addrs) != 2 || !addrs[1].Equal(spare) {
 		t.Fatalf("the address that delivered does not stand in: %v", addrs)
 	}
@@ -383,7 +383,7 @@ func FuzzHead(f *testing.F) {
 	f.Add(c.signedHead())
 	f.Fuzz(func(t *testing.T, body []byte) {
 		defer boundAllocation(t, body)()
-		if got, err := verifyHead(body, c.id); err == nil && got != c.head {
+		if got, _, err := verifyHead(body, c.id); err == nil && got != c.head {
 			t.Fatalf("accepted %v, which was never signed", got)
 		}
 	})

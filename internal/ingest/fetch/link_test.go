@@ -44,7 +44,7 @@ func boundAllocation(t *testing.T, input []byte) func() {
 }
 
 func TestLongLinkInAHeadIsNotDecoded(t *testing.T) {
-	_, err := verifyHead([]byte(`{"head":{"/":"k`+strings.Repeat("z", 60_000)+`"}}`), newIdentity(1).id)
+	_, _, err := verifyHead([]byte(`{"head":{"/":"k`+strings.Repeat("z", 60_000)+`"}}`), newIdentity(1).id)
 	if wantKind(t, err, ErrCorrupt); !strings.Contains(err.Error(), "512 characters") {
 		t.Fatal(err)
 	}

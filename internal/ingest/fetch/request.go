@@ -108,13 +108,6 @@ func MayCome(err error) bool {
 	return ok && status.rateLimited() || errors.Is(err, errPending) || errors.Is(err, errPaused)
 }
 
-// Answered reports whether err shows that the network leads to the publisher's address: there was a response.
-// A refused connection shows nothing, since the worker's own firewall may be what refuses it.
-func Answered(err error) bool {
-	_, status := errors.AsType[*statusError](err)
-	return status || errors.Is(err, ErrCorrupt)
-}
-
 func timedOut(kind error, r request, wait time.Duration) error {
 	return fmt.Errorf("%w in %v from %.300s", kind, wait, r.url)
 }

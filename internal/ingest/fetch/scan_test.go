@@ -115,7 +115,7 @@ func TestAnyValueInAnyPlaceGivesAtWorstAnError(t *testing.T) {
 		for i := 1; i < len(parts); i += 2 {
 			for _, value := range values {
 				text := []byte(strings.Join(slices.Concat(parts[:i], []string{value}, parts[i+1:]), ""))
-				if _, err := verifyHead(text, newIdentity(1).id); err == nil {
+				if _, _, err := verifyHead(text, newIdentity(1).id); err == nil {
 					t.Errorf("%s passed for a head", text)
 				}
 				for cbor, block := range map[bool][]byte{false: text, true: must(ipld.Encode(must(decodeAny(linkFor(false), text)), dagcbor.Encode))} {

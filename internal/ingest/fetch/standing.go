@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/ipfs/go-cid"
-	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multiaddr"
 )
 
@@ -15,9 +14,9 @@ import (
 // Only two kinds speak for the publisher, and may replace its chain or say that a block is missing:
 //
 //   - home, which is the first address that served a head, and
-//   - one that the publisher's key vouches for: by libp2p's handshake, or by naming it in the head's advertisement.
+//   - one that the publisher's key vouches for: by libp2p's handshake, by naming it in the head's advertisement, or with VouchHeader.
 //
-// Home passes at once to a vouched address that has the chain's head when home has not. It passes to any other slowly.
+// Home passes at once to a vouched address that has the chain's head when home has not, or is not named as that is. It passes to any other slowly.
 const (
 	// timeoutsToFork is how long the addresses in use must have served no head before another may replace the chain: 30 s.
 	timeoutsToFork = 3
@@ -33,10 +32,10 @@ type standing struct {
 	heads []cid.Cid
 	// silentSince is when it began to fail to serve one. It is zero if it did not fail last time.
 	silentSince time.Time
-	// named is whether the publisher has signed for the address.
-	named bool
+	// named is whether the publisher has signed for the address, and hostNamed whether for any on the same machine.
+	named, hostNamed bool
 	// echoes is whether it stands in with nothing but a head that the chain already had, as any stale copy could.
-	// It is then asked for heads, but is not stored, and keeps no other address from forking.
+	// It is then asked for heads, but is stored only as a copy, and keeps no other address from forking.
 	echoes bool
 	// It has stood in for home since standsInSince, starting with standsInFrom.
 	standsInSince time.Time
@@ -46,15 +45,13 @@ type standing struct {
 func (a *candidate) answers() bool            { return a.silentSince.IsZero() }
 func (a *candidate) vouched() bool            { return a.named || !isHTTP(a.addr) }
 func (a *candidate) served(head cid.Cid) bool { return slices.Contains(a.heads, head) }
+func (a *candidate) serves(head cid.Cid) bool { return a.served(head) && a.answers() }
 
 // Addrs returns the addresses in use, to be stored for Recall: home, and then those that have brought a new head in its place.
-func (c *Client) Addrs() (addrs []multiaddr.Multiaddr) {
+func (c *Client) Addrs() []multiaddr.Multiaddr {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, a := range withoutEchoes(c.inUse) {
-		addrs = append(addrs, a.addr)
-	}
-	return addrs
+	return addrsOf(withoutEchoes(c.inUse))
 }
 
 // withoutEchoes needs Client.mu.
@@ -120,38 +117,17 @@ func (c *Client) noteHead(a *candidate, head cid.Cid) {
 	}
 	kept := slices.DeleteFunc(a.heads, func(h cid.Cid) bool { return h == head || h != c.walked && h != c.followed })
 	a.heads, a.silentSince = append(kept, head), time.Time{}
+	c.listing.apply(a)
 	if len(c.inUse) == 0 {
 		c.inUse = []*candidate{a}
 	}
-}
-
-// noteNames lets a head's advertisement vouch for the addresses that served that head.
-// Another provider's addresses, on a shared chain, are not the publisher's word.
-func (c *Client) noteNames(ad *Advertisement) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, a := range c.candidates {
-		if ad.Provider == c.id && a.served(ad.CID) && !a.vouched() {
-			a.named = slices.ContainsFunc(ad.Addrs, func(addr multiaddr.Multiaddr) bool { return sameServer(addr, a.addr) })
-		}
-	}
-}
-
-// sameServer reports whether two addresses are spellings of one site.
-func sameServer(a, b multiaddr.Multiaddr) bool {
-	if a, _ = peer.SplitAddr(a); !isHTTP(a) {
-		return false
-	}
-	first, err := siteOf(a)
-	second, failed := siteOf(b)
-	return err == nil && failed == nil && first == second
 }
 
 // source needs c.mu. It returns the address with the best claim among those that serve head, or nil.
 func (c *Client) source(head cid.Cid) (best *candidate) {
 	for i, a := range c.bySeniority() {
 		switch {
-		case !a.served(head) || !a.silentSince.IsZero():
+		case !a.serves(head):
 		case i == 0 || a.vouched():
 			return a
 		case best == nil:
@@ -173,21 +149,28 @@ func (c *Client) Walk(head cid.Cid) {
 }
 
 // Follow is Walk for the head that the chain has accepted, just now if isNew. It alone changes the addresses in use.
-func (c *Client) Follow(head cid.Cid, isNew bool) {
+// No time counts toward becoming home while the chain's branch is provisional.
+func (c *Client) Follow(head cid.Cid, isNew, provisional bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	defer c.keepCopies(head)
 	a := c.source(head)
+	if i := slices.IndexFunc(c.candidates, func(b *candidate) bool { return b.named && b.serves(head) }); i >= 0 && !a.vouched() {
+		a = c.candidates[i] // the first address to serve a head may have been a stranger's relay
+	}
 	c.followed, c.pursued, c.lead = head, head, a
 	if a == nil {
 		return
 	}
 	place := slices.Index(c.inUse, a)
-	if place < 0 || a.standsInSince.IsZero() {
+	if provisional {
+		a.standsInSince = time.Time{}
+	} else if place < 0 || a.standsInSince.IsZero() {
 		a.standsInSince, a.standsInFrom = time.Now(), head
 	}
 	a.echoes = !isNew && (place < 0 || a.echoes)
 	switch {
-	case a.vouched(), head != a.standsInFrom && time.Since(a.standsInSince) >= timeoutsToSettle*c.network.timeout:
+	case a.vouched(), c.settles(a, head):
 		a.echoes, c.inUse = false, []*candidate{a}
 	case place >= 0:
 		c.inUse = c.inUse[:place+1]
@@ -195,6 +178,11 @@ func (c *Client) Follow(head cid.Cid, isNew bool) {
 		kept := withoutEchoes(c.inUse)
 		c.inUse = append(kept[:min(len(kept), maxInUse-1)], a)
 	}
+}
+
+// settles needs c.mu. It reports whether head would make a stand-in home.
+func (c *Client) settles(a *candidate, head cid.Cid) bool {
+	return !a.standsInSince.IsZero() && head != a.standsInFrom && time.Since(a.standsInSince) >= timeoutsToSettle*c.network.timeout
 }
 
 // speaks reports whether a's word counts for the blocks being asked for. A copy that was left behind lacks those under a newer head.
@@ -206,7 +194,8 @@ func (c *Client) speaks(a *candidate) bool {
 
 // MayFork reports whether head may replace the chain. Home's may. Any other address's must have been announced, since a process that
 // the publisher has left behind still holds its key. And the address must be vouched for, or all in use before it must have stopped answering.
-func (c *Client) MayFork(ctx context.Context, head cid.Cid, announced bool) bool {
+// Their silence alone is enough only for a head that onlyAdds, since a stranger's replay in an outage looks the same.
+func (c *Client) MayFork(ctx context.Context, head cid.Cid, announced, onlyAdds bool) bool {
 	c.mu.Lock()
 	a, seniors := c.source(head), c.inUse
 	if place := slices.Index(seniors, a); place >= 0 {
@@ -214,11 +203,12 @@ func (c *Client) MayFork(ctx context.Context, head cid.Cid, announced bool) bool
 	}
 	seniors = withoutEchoes(seniors)
 	speaks := a != nil && (len(seniors) == 0 || announced && a.vouched())
+	succeeds := a != nil && announced && (onlyAdds || a.hostNamed || c.established(a) && c.settles(a, head))
 	answers := slices.ContainsFunc(seniors, func(s *candidate) bool {
 		return s.silentSince.IsZero() || time.Since(s.silentSince) < timeoutsToFork*c.network.timeout
 	})
 	c.mu.Unlock()
-	if speaks || a == nil || !announced || answers {
+	if speaks || !succeeds || answers {
 		return speaks
 	}
 	// They may only have been slow: one that has failed is given little time.

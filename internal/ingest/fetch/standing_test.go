@@ -2,9 +2,9 @@ package fetch
 
 import (
 	"net/http"
-	"net/http/httptest"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -54,7 +54,7 @@ func (s *sites) poll() {
 
 func (s *sites) follow(head cid.Cid) {
 	s.poll()
-	s.Follow(head, head != s.followed)
+	s.Follow(head, head != s.followed, false)
 }
 
 // wantAbsence checks how a block is reported that no address has.
@@ -136,7 +136,7 @@ func TestAnotherAddressForksOnlyOnceThoseInUseAreSilent(t *testing.T) {
 			t.Helper()
 			s.poll()
 			time.Sleep(wait)
-			if got := s.MayFork(t.Context(), earlier.head, true); got != want {
+			if got := s.MayFork(t.Context(), earlier.head, true, true); got != want {
 				t.Fatalf("%s: %v", when, got)
 			}
 		}
@@ -145,7 +145,7 @@ func TestAnotherAddressForksOnlyOnceThoseInUseAreSilent(t *testing.T) {
 		wantAfter(10*time.Second, false, "in a short outage")
 		wantAfter(time.Minute, true, "in a long one")
 		s.set(0, c.at(adPath))
-		if s.MayFork(t.Context(), earlier.head, true) {
+		if s.MayFork(t.Context(), earlier.head, true, true) {
 			t.Fatal("home is back, and was not asked")
 		}
 		s.set(0, down)
@@ -153,15 +153,6 @@ func TestAnotherAddressForksOnlyOnceThoseInUseAreSilent(t *testing.T) {
 		s.follow(c.extend())
 		wantAfter(time.Minute, false, "while the address that the publisher has moved to answers")
 	})
-}
-
-func TestRefusedConnectionIsNoAnswer(t *testing.T) {
-	server := httptest.NewServer(status(http.StatusOK))
-	server.Close()
-	_, err := localNetwork(t).Client(newIdentity(1).id, addrOf(server)).Head(t.Context(), cid.Undef)
-	if err == nil || Answered(err) {
-		t.Fatalf("%v counts as an answer", err)
-	}
 }
 
 func TestOnlyTheBlockItselfIsPastALimit(t *testing.T) {
@@ -215,7 +206,7 @@ func TestVouchedAddressThatIsNotHomeForksOnlyIfAnnounced(t *testing.T) {
 		s.set(1, leftover.at(adPath))
 		s.set(0, down)
 		for range 2 {
-			if wantHead(t, s.Client, leftover.head); s.MayFork(t.Context(), leftover.head, false) || !s.MayFork(t.Context(), leftover.head, true) {
+			if wantHead(t, s.Client, leftover.head); s.MayFork(t.Context(), leftover.head, false, true) || !s.MayFork(t.Context(), leftover.head, true, false) {
 				t.Fatal("the announce does not decide")
 			}
 			time.Sleep(time.Hour)
@@ -237,12 +228,12 @@ func TestCopyOfTheLastHeadDoesNotKeepAPublisherFromMoving(t *testing.T) {
 		next.Recall(s.Addrs()...)
 		for _, worker := range []*sites{s, next} {
 			worker.poll()
-			worker.Follow(c.head, false)
+			worker.Follow(c.head, false, false)
 			time.Sleep(time.Minute)
-			if worker.poll(); !worker.MayFork(t.Context(), moved.head, true) {
+			if worker.poll(); !worker.MayFork(t.Context(), moved.head, true, true) {
 				t.Fatal("the copy holds the chain")
 			}
-			worker.Follow(moved.head, true)
+			worker.Follow(moved.head, true, false)
 			wantHead(t, worker.Client, moved.head)
 		}
 	})
@@ -309,5 +300,89 @@ func TestChunkFarPastItsLimitIsStillChecked(t *testing.T) {
 		block[len(block)-1]++
 		_, err = s.Entries(id, Once).Read(t.Context(), nil)
 		wantKind(t, err, ErrCorrupt)
+	})
+}
+
+func TestSilenceAloneLetsAForkOnlyAdd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, other := newChain(cid.DagJSON), newChain(cid.DagCBOR)
+		c.extend()
+		s := newSites(t, c, 2)
+		s.set(0, down)
+		s.set(1, other.at(adPath))
+		for range 3 { // however long the branch goes on
+			other.extend()
+			s.poll()
+			time.Sleep(24 * time.Hour)
+			if s.MayFork(t.Context(), other.head, true, false) || !s.MayFork(t.Context(), other.head, true, true) {
+				t.Fatal("it makes no difference whether the head only adds")
+			}
+			s.Follow(other.head, true, true)
+		}
+		s.listing = listing{other.head, []multiaddr.Multiaddr{s.addrs[1][:1].Encapsulate(multiaddr.StringCast("/udp/1/quic-v1"))}}
+		if s.poll(); !s.MayFork(t.Context(), other.head, true, false) {
+			t.Fatal("the machine that the head lists may not fork")
+		}
+		s.set(0, c.at(adPath))
+		if s.MayFork(t.Context(), other.head, true, false) {
+			t.Fatal("it may while home answers")
+		}
+	})
+}
+
+func TestASharedMachineIsNotThePublishers(t *testing.T) {
+	for _, tc := range []struct {
+		listed, announced string
+		want              bool
+	}{
+		{"/ip4/192.0.2.1/tcp/4001", "/ip4/192.0.2.1/tcp/3104/http", true},
+		{"/dns4/a.example/tcp/4001", "/dns/a.example/tcp/443/https", true},
+		{"/ip6/2001:db8::1/tcp/4001", "/ip6/2001:db8::1/tcp/80/http", true},
+		{"/ip4/192.0.2.1/tcp/4001", "/ip4/192.0.2.2/tcp/3104/http", false},
+		{"/ip4/192.0.2.1/tcp/4001/p2p-circuit", "/ip4/192.0.2.1/tcp/3104/http", false},
+		{"/dns4/a.example/tcp/443/https", "/dns4/a.example/tcp/443/https/http-path/stranger", false},
+		{"/ip4/192.0.2.1/tcp/443/https", "/ip4/192.0.2.1/tcp/443/tls/sni/b.example/http", false},
+		{"/ip4/192.0.2.1/tcp/443/tls/sni/a.example/http", "/ip4/192.0.2.1/tcp/443/https", false},
+	} {
+		if sameHost(multiaddr.StringCast(tc.listed), multiaddr.StringCast(tc.announced)) != tc.want {
+			t.Errorf("%+v", tc)
+		}
+	}
+}
+
+func TestListedAddressTakesOverFromARelayThatCameFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newChain(cid.DagJSON)
+		c.extend()
+		s := newSites(t, c, 2)
+		s.noteListing(&Advertisement{CID: c.head, Provider: c.id, Addrs: s.addrs[1:]})
+		s.set(1, c.at(adPath))
+		s.follow(c.head)
+		if got := s.Addrs(); len(got) != 1 || !got[0].Equal(s.addrs[1]) {
+			t.Fatalf("the addresses in use are %v", got)
+		}
+	})
+}
+
+func TestCopiesGiveWayOnlyToOneThatServesMore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newChain(cid.DagJSON)
+		c.extend()
+		s := newSites(t, c, maxCopies+2)
+		want := func(addrs ...multiaddr.Multiaddr) {
+			t.Helper()
+			s.follow(c.head)
+			if got := s.Copies(); !slices.EqualFunc(got, addrs, multiaddr.Multiaddr.Equal) {
+				t.Fatalf("the copies are %v, want %v", got, addrs)
+			}
+		}
+		for i := 1; i < len(s.addrs); i++ {
+			s.set(i, c.at(adPath))
+			want(s.addrs[1 : 1+min(i, maxCopies)]...)
+		}
+		s.set(1, down)
+		want(s.addrs[2:]...)
+		s.set(2, down)
+		want(s.addrs[2:]...)
 	})
 }

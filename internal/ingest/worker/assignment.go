@@ -142,8 +142,6 @@ func (p peers) Blame(since time.Time) chain.Blame {
 	case p.w.heardAt.Load().After(since):
 		return chain.BlamePublisher
 	}
-	if signal(p.w.linkInDoubt); len(p.c.ranking) > 1 {
-		return chain.BlameShared
-	}
+	signal(p.w.linkInDoubt)
 	return chain.BlameEither
 }

@@ -47,7 +47,7 @@ func (w *Worker) servesHead(ctx context.Context, id peer.ID) bool {
 		return false
 	}
 	source := chain.Remote{Client: w.Publishers.Client(id)}
-	source.Offer(p.Addrs, nil)
+	source.Offer(&p.Progress, nil)
 	head, _ := source.Head(ctx, cid.Undef) // why it fails is its own worker's to tell
 	return head.Defined()
 }

@@ -1,20 +1,29 @@
 package worker_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ipni/go-libipni/dagsync/ipnisync"
+	"github.com/ipni/go-libipni/maurl"
 	"github.com/libp2p/go-libp2p"
+	"github.com/multiformats/go-multiaddr"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/ingest/chain"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/ingest/worker"
+	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 )
 
@@ -143,4 +152,90 @@ func TestALateAnnounceDoesNotHoldUpANewChain(t *testing.T) {
 	must(0, late.announce(w))
 	old.hangs.Store("head")
 	w.await(moved.head, ledger.Acknowledged)
+}
+
+func TestReplayInAnOutageTakesNothingBack(t *testing.T) {
+	t.Parallel()
+	c := ledgertest.New(t, index.Compact)
+	w, p, replay := startWorker(t, c, "w", impatient), newProvider(t, 1), newProvider(t, 1)
+	p.publish(p.draft("a", 1))
+	must(0, p.announce(w))
+	w.await(p.head, ledger.Acknowledged)
+	p.hangs.Store("head")
+
+	replay.publish(replay.draft("b", 2))
+	must(0, replay.announce(w))
+	w.await(replay.head, ledger.Acknowledged) // which cannot be told from a move
+	removal := replay.draft("a")
+	removal.IsRm = true
+	replay.publish(removal)
+	must(0, replay.announce(w))
+	w.awaitChain(t, p, "would take back")
+	wantFound(t, c, 1, "a=m@/dns4/p.example/tcp/1")
+}
+
+func TestAMovedAddressOutlastsAnnouncesAndARestore(t *testing.T) {
+	c := ledgertest.New(t, index.Compact)
+	w, old, moved := startWorker(t, c, "w", impatient), newProvider(t, 1), newProvider(t, 1)
+	old.publish(old.draft("a", 1))
+	moved.publish(moved.draft("a", 1))
+	must(0, old.announce(w))
+	w.await(old.head, ledger.Acknowledged)
+	must(0, moved.announce(w))
+	localtest.Eventually(t, func() error {
+		if copies := must(c.Client(auth.Ingest).Publisher(t.Context(), old.id, true)).Copies; len(copies) != 1 {
+			return fmt.Errorf("the copies are %q", copies)
+		}
+		return nil
+	})
+	w.stop()
+
+	flood := &ledger.Announce{Publisher: old.id, Ad: old.head, Open: true}
+	for n := range ledger.MaxCandidates {
+		flood.Addrs = append(flood.Addrs, fmt.Sprintf("/ip4/127.0.0.1/tcp/%s/http/http-path/%d", must(old.addr.ValueForProtocol(multiaddr.P_TCP)), n))
+	}
+	must(c.Client(auth.Ingest).Send(time.Now(), flood)(t.Context()))
+	c.Reindex()
+	c.Refresh()
+	old.hangs.Store("head")
+	w = startWorker(t, c, "w", impatient)
+	w.await(moved.publish(moved.draft("b", 2)), ledger.Acknowledged)
+	wantFound(t, c, 1, "a=m@/dns4/p.example/tcp/1")
+}
+
+func TestAnErrorPageForEveryPublisherHidesNone(t *testing.T) {
+	t.Parallel()
+	c, p := ledgertest.New(t, index.Compact), newProvider(t, 1)
+	var blocked atomic.Int64
+	relay := httputil.NewSingleHostReverseProxy(must(maurl.ToURL(p.addr)))
+	firewall := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if blocked.Load() == 0 {
+			relay.ServeHTTP(w, r)
+			return
+		}
+		blocked.Add(1)
+		http.Error(w, "blocked by policy", http.StatusForbidden)
+	}))
+	t.Cleanup(firewall.Close)
+	p.addr = must(maurl.FromURL(must(url.Parse(firewall.URL))))
+	hasty := func(cfg *worker.Config) {
+		cfg.Timing = chain.Timing{Poll: 20 * time.Millisecond, Hide: time.Millisecond}
+	}
+	w := startWorker(t, c, "a", hasty)
+	startWorker(t, c, "b", hasty)
+	p.publish(p.draft("a", 1))
+	must(0, p.announce(w))
+	w.await(p.head, ledger.Acknowledged)
+
+	blocked.Store(1)
+	for _, asked := range []int64{0, 100} { // until all workers fail, and then for some polls more
+		asked += blocked.Load()
+		localtest.Eventually(t, func() error {
+			if len(must(c.Client(auth.Admin).Silent(t.Context()))) == 0 || blocked.Load() < asked {
+				return errors.New("the publisher is not yet silent")
+			}
+			return nil
+		})
+	}
+	wantFound(t, c, 1, "a=m@/dns4/p.example/tcp/1")
 }

@@ -57,11 +57,41 @@ func adding(n int) Change {
 }
 
 func fetcher(t *testing.T, c *Chain) *fetch.Client {
-	server := httptest.NewServer(c.Handler(func(cid.Cid) {}))
-	t.Cleanup(server.Close)
 	network := fetch.NewNetwork(fetch.Options{AllowPrivate: true})
 	t.Cleanup(network.Close)
-	return network.Client(c.ID, must(maurl.FromURL(must(url.Parse(server.URL)))))
+	return network.Client(c.ID, serve(t, c, nil))
+}
+
+// serve returns the address of a new server of c, which vouches for that one unless it is given another.
+func serve(t *testing.T, c *Chain, vouched multiaddr.Multiaddr) multiaddr.Multiaddr {
+	server := httptest.NewUnstartedServer(nil)
+	addr := must(maurl.FromURL(&url.URL{Scheme: "http", Host: server.Listener.Addr().String()}))
+	if vouched == nil {
+		vouched = addr
+	}
+	server.Config.Handler = c.Handler(vouched, func(cid.Cid) {})
+	server.Start()
+	t.Cleanup(server.Close)
+	return addr
+}
+
+func TestServerVouchesForItsOwnAddressOnly(t *testing.T) {
+	c, ctx := open(t.TempDir()), t.Context()
+	must(c.Append(ctx, adding(1)))
+	client := fetcher(t, c)
+	must(client.Head(ctx, cid.Undef))
+	home := client.Addrs()[0]
+
+	// A folder with the same key and another chain, at another port, need not wait for the first to fall silent.
+	again := must(Open(t.TempDir(), c.key))
+	must(again.Append(ctx, adding(2)))
+	for _, vouched := range []multiaddr.Multiaddr{home, nil} {
+		client.Offer(serve(t, again, vouched))
+		client.OtherHeads(ctx, cid.Undef)
+		if got := client.MayFork(ctx, must(again.Head()), true, false); got != (vouched == nil) {
+			t.Fatalf("a server that vouches for %v may fork: %v", vouched, got)
+		}
+	}
 }
 
 func TestChainSurvivesReopeningAndServesEveryHash(t *testing.T) {

@@ -1,16 +1,21 @@
 package publish
 
 import (
+	"errors"
 	"net/http"
 	"path/filepath"
 
 	"github.com/ipfs/go-cid"
 	"github.com/ipni/go-libipni/dagsync/ipnisync"
 	"github.com/ipni/go-libipni/dagsync/ipnisync/head"
+	"github.com/multiformats/go-multiaddr"
+
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
 // Handler serves the chain as it is on disk, and calls sent after each request for a block.
-func (c *Chain) Handler(sent func(cid.Cid)) http.Handler {
+// With each head it vouches for addr, at which it is announced.
+func (c *Chain) Handler(addr multiaddr.Multiaddr, sent func(cid.Cid)) http.Handler {
 	mux := http.NewServeMux()
 	handle := func(name string, handler http.HandlerFunc) {
 		mux.Handle("GET "+ipnisync.IPNIPath+name, handler)
@@ -19,7 +24,7 @@ func (c *Chain) Handler(sent func(cid.Cid)) http.Handler {
 	handle("/head", func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Cache-Control", "no-cache")
 		known, unread := c.readAudience()
-		switch signed, err := c.signedHead(); {
+		switch signed, vouch, err := c.signedHead(addr); {
 		case err != nil || unread != nil:
 			http.Error(w, "the head cannot be read", http.StatusInternalServerError)
 		case !known.serves(r.PathValue("index")):
@@ -27,6 +32,7 @@ func (c *Chain) Handler(sent func(cid.Cid)) http.Handler {
 		case signed == nil:
 			w.WriteHeader(http.StatusNoContent)
 		default:
+			w.Header().Set(fetch.VouchHeader, vouch)
 			w.Write(signed)
 		}
 	})
@@ -44,14 +50,16 @@ func (c *Chain) Handler(sent func(cid.Cid)) http.Handler {
 }
 
 // signedHead returns nil for an empty chain.
-func (c *Chain) signedHead() ([]byte, error) {
+func (c *Chain) signedHead(addr multiaddr.Multiaddr) (encoded []byte, vouch string, err error) {
 	id, err := c.Head()
 	if err != nil || !id.Defined() {
-		return nil, err
+		return nil, "", err
 	}
 	signed, err := head.NewSignedHead(id, "", c.key)
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
-	return signed.Encode()
+	vouch, unsigned := fetch.Vouch(c.key, id, addr)
+	encoded, err = signed.Encode()
+	return encoded, vouch, errors.Join(err, unsigned)
 }

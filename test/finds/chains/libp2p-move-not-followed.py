@@ -37,7 +37,8 @@ def test():
     got, state, asked = (c.found(a, old.id), c.found(b, old.id)), c.state(ad), inner(t).requests
     print(c.chain_status(new))
     s.stop()
-    c.wait(ad, seconds=60)
+    if not (CONTROL and MODE == "newchain"):  # which is chains/long-outage-lets-stranger-fork from here on
+        c.wait(ad, seconds=60)
     print("with the old process stopped:", c.found(a, old.id), "removed and", c.found(b, old.id), "new are found")
     return got != (0, 50), "%d of 50 removed and %d of 50 new hashes found; the advertisement is %s; the new address had %d requests" % (*got, state, asked)
 

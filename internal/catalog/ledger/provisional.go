@@ -1,0 +1,51 @@
+package ledger
+
+import (
+	"bytes"
+	"slices"
+)
+
+// A fork that comes from an address with no word of the publisher's key may be a stranger's replay.
+// Its branch is provisional: it may add, and alter what it has added, but must leave what it found.
+
+// An Alteration says what an advertisement would remove or overwrite of that which lookups show now.
+type Alteration uint8
+
+const (
+	// AltersNothing means that it only adds.
+	AltersNothing Alteration = iota
+	// AltersBranch means a context that the chain's provisional branch has added.
+	AltersBranch
+	// AltersInherited means any other context, or the provider's addresses or extended providers.
+	AltersInherited
+)
+
+func (s *state) alteration(ch *Chain, ad *Ad) Alteration {
+	p := s.provider(ad.Provider)
+	if len(p.Addrs) > 0 && !slices.Equal(ad.Addrs, p.Addrs) && s.readdresses(p, ad) || ad.Extends && len(ad.ContextID) == 0 && len(p.Extended) > 0 {
+		return AltersInherited
+	}
+	c := s.context(p.Number, ad.ContextID)
+	switch {
+	case c.life() == 0 && len(c.Extension.Providers) == 0:
+		return AltersNothing
+	case !ad.Remove && !ad.Extends && (len(ad.Metadata) == 0 || c.life() == 0 || bytes.Equal(ad.Metadata, c.Metadata)):
+		return AltersNothing
+	case ch.Provisional && c.life() > ch.Inherited:
+		return AltersBranch
+	}
+	return AltersInherited
+}
+
+// readdresses reports whether ad would give p other addresses.
+func (s *state) readdresses(p *provider, ad *Ad) bool {
+	addrs := fitAddrs(s.rules().dialable(ad.Addrs), s.rules().Addrs)
+	return len(addrs) > 0 && !slices.Equal(addrs, p.Addrs)
+}
+
+// noteProvisional marks where a provisional branch starts, before the ops of the step that reports it.
+func (x *tx) noteProvisional(ch *Chain, next *Progress) {
+	if next.Provisional && (!ch.Provisional || !next.Forked.Equal(ch.Forked)) {
+		ch.Inherited = x.global.LastGeneration
+	}
+}

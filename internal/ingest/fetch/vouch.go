@@ -1,0 +1,92 @@
+package fetch
+
+import (
+	"encoding/base64"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/crypto"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/multiformats/go-multiaddr"
+)
+
+// VouchHeader holds the result of Vouch, in the answer with a head.
+const VouchHeader = "Hushdex-Served-At"
+
+// Vouch returns a publisher's word that addr, an HTTP address, is where it serves head.
+func Vouch(key crypto.PrivKey, head cid.Cid, addr multiaddr.Multiaddr) (string, error) {
+	text, err := vouchedText(head, addr)
+	if err != nil {
+		return "", err
+	}
+	signature, err := key.Sign(text)
+	return base64.StdEncoding.EncodeToString(signature), err
+}
+
+func vouchedText(head cid.Cid, addr multiaddr.Multiaddr) ([]byte, error) {
+	s, err := siteOf(addr)
+	return fmt.Appendf(nil, "hushdex: %s is served at %s on %s", head, &s.root, s.dialed), err
+}
+
+// vouches reports whether header has the word of a marshaled key that addr is where it serves head.
+func vouches(header http.Header, publicKey []byte, head cid.Cid, addr multiaddr.Multiaddr) bool {
+	signature, err := base64.StdEncoding.DecodeString(header.Get(VouchHeader))
+	if err != nil || len(signature) == 0 {
+		return false
+	}
+	key, err := crypto.UnmarshalPublicKey(publicKey)
+	text, failed := vouchedText(head, addr)
+	if err != nil || failed != nil {
+		return false
+	}
+	signed, _ := key.Verify(text, signature) // which is false with any error
+	return signed
+}
+
+// A listing is the publisher's own addresses in a head's advertisement.
+type listing struct {
+	head  cid.Cid
+	addrs []multiaddr.Multiaddr
+}
+
+// noteListing lets a head's advertisement vouch for the addresses that serve that head.
+// Another provider's addresses, on a shared chain, are not the publisher's word.
+func (c *Client) noteListing(ad *Advertisement) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, a := range c.candidates {
+		if ad.Provider == c.id && a.served(ad.CID) {
+			c.listing = listing{ad.CID, ad.Addrs}
+			c.listing.apply(a)
+		}
+	}
+}
+
+// apply needs Client.mu.
+func (l listing) apply(a *candidate) {
+	if !a.served(l.head) || a.vouched() {
+		return
+	}
+	a.named = slices.ContainsFunc(l.addrs, func(addr multiaddr.Multiaddr) bool { return sameServer(addr, a.addr) })
+	a.hostNamed = a.hostNamed || slices.ContainsFunc(l.addrs, func(addr multiaddr.Multiaddr) bool { return sameHost(addr, a.addr) })
+}
+
+// sameServer reports whether two addresses are spellings of one site.
+func sameServer(a, b multiaddr.Multiaddr) bool {
+	if a, _ = peer.SplitAddr(a); !isHTTP(a) {
+		return false
+	}
+	first, err := siteOf(a)
+	second, failed := siteOf(b)
+	return err == nil && failed == nil && first == second
+}
+
+// sameHost reports whether an HTTP address is a port on the machine of a listed address, of any protocol.
+// A relay, a path or an SNI is a way to share a machine with strangers.
+func sameHost(listed, addr multiaddr.Multiaddr) bool {
+	s, err := siteOf(addr)
+	return err == nil && len(listed) > 0 && !has(listed, multiaddr.P_CIRCUIT, multiaddr.P_SNI) &&
+		(s.root.Path == "" || s.root.Path == "/") && s.root.Hostname() == s.dialed && s.dialed == listed[0].Value()
+}
