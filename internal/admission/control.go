@@ -5,7 +5,7 @@ import "time"
 const (
 	// MaxRoom lets lone lookups overlap without waiting, and still makes an asker that is short of CPU gather them.
 	MaxRoom = 4
-	// period is how often the depth may change, and the room by one step. No single lookup shows in that.
+	// period is how often the depth may change, and the room by one step unless its queue is long. No single lookup shows in that.
 	period = 100 * time.Millisecond
 
 	// Four reads at a time keep a slow disk busy, and 256 are more than one core can use.
@@ -27,7 +27,7 @@ type Room struct {
 func (r *Room) Waited(wait time.Duration, now time.Time) {
 	r.waits += wait
 	elapsed := now.Sub(r.since)
-	if elapsed < period {
+	if elapsed < period && r.waits/2 <= period { // or the period's outcome is certain
 		return
 	}
 	if r.waits/2 > elapsed && r.Requests() > 1 {

@@ -28,6 +28,17 @@ func TestRoomFollowsTheQueueOneStepAtATime(t *testing.T) {
 	}
 }
 
+func TestRoomShrinksAtOnceUnderALongQueue(t *testing.T) {
+	var room Room
+	room.Waited(0, opening)
+	for i := range time.Duration(50) {
+		room.Waited(10*ms, opening.Add(i*ms)) //nolint:durationcheck // it is a count
+	}
+	if room.Requests() != 1 {
+		t.Errorf("after half a period with ten requests waiting, the room is %d", room.Requests())
+	}
+}
+
 // keepBusy keeps every slot reading for some seconds, and returns the reads of the last and the slowest of those.
 // Each read takes the disk's time after those before it, and then a delay.
 func keepBusy(d *Depth, now *time.Time, each, delay time.Duration) (reads int, slowest time.Duration) {

@@ -24,6 +24,8 @@ const (
 	majority = 64
 	// Jobs that cost less than worthRefusing in all, or about 64 requests, are late for another reason, such as a storm of handshakes.
 	worthRefusing = time.Millisecond
+	// A reader that waits with fewer than fewReaders has its turn soon, however much they ask. If it is late, the process has stood still.
+	fewReaders = 8
 )
 
 // A Resource is a kind of slot.
@@ -235,7 +237,7 @@ func (q *Queue) Sweep(r Resource, now time.Time, refuse func(*Job, Verdict)) {
 }
 
 // judge takes a reader's oldest job. A reader with a standing backlog is refused by itself. A
-// network, or everyone, is refused only while most readers are late although they have no backlog.
+// network, or everyone, is refused only while many of its readers wait, and most are late although they have no backlog.
 func (q *Queue) judge(r Resource, j *Job, now time.Time) (_ Verdict, late bool) {
 	late = now.Sub(j.Arrived) > r.timely()
 	j.Reader.shares[r].noteLate(late, now)
@@ -252,7 +254,9 @@ func (q *Queue) judge(r Resource, j *Job, now time.Time) (_ Verdict, late bool) 
 			} else {
 				s.lateLeaves = max(s.lateLeaves-1, 0)
 			}
-			s.noteLate(s.lateLeaves > 0, now)
+			if s.noteLate(s.lateLeaves > 0, now); len(s.waiting.readers) > 1 { // that is a backlog to those above
+				break
+			}
 		}
 	}
 	j.counted = true
@@ -263,7 +267,11 @@ func (q *Queue) judge(r Resource, j *Job, now time.Time) (_ Verdict, late bool) 
 		if r == CPU && reader != j.Reader && q.refusable < worthRefusing {
 			break
 		}
-		if s := &reader.shares[r]; now.Before(s.sheddingUntil) || !s.lateSince.IsZero() && now.Sub(s.lateSince) > Patience {
+		s := &reader.shares[r]
+		if reader != j.Reader && len(s.waiting.readers) < fewReaders {
+			continue
+		}
+		if now.Before(s.sheddingUntil) || !s.lateSince.IsZero() && now.Sub(s.lateSince) > Patience {
 			s.sheddingUntil = now.Add(calm)
 			return Shed, late
 		}

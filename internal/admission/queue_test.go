@@ -325,3 +325,23 @@ func TestWhoSharesANetwork(t *testing.T) {
 		t.Errorf("200 addresses have %d networks", len(distinct))
 	}
 }
+
+func TestAFloodGetsNobodyRefusedWhoIsLateForAnotherReason(t *testing.T) {
+	for _, timely := range []int{0, 9} {
+		const count = 2000
+		d, other := newDesk(), &NewNetwork(1).Others
+		flood := connections(NewNetwork(1), count)
+		d.run(3*time.Second, func(tick int) {
+			d.add(flood[2*tick%count], ms)
+			if d.add(flood[(2*tick+1)%count], ms); tick%10 == 0 {
+				d.add(other, ms).Arrived = d.now.Add(-3 * Timely)
+				for range timely {
+					d.add(&NewNetwork(1).Others, ms/100)
+				}
+			}
+		})
+		if len(d.refused) == 0 || len(d.refused[other]) > 0 {
+			t.Errorf("beside %d timely readers, %d were refused, and the late one %d times", timely, len(d.refused), len(d.refused[other]))
+		}
+	}
+}

@@ -12,8 +12,9 @@ type Reader struct {
 	// Parent is nil at the top.
 	Parent *Reader
 	// Weight is how many shares it has, if more than one.
-	Weight int
-	shares [Resources]share
+	Weight  int
+	shares  [Resources]share
+	account account
 }
 
 // A Network is the readers behind one address. Its connections are its children.

@@ -21,7 +21,7 @@ const (
 	// A key adds about so many bytes to an answer, if its records are named and if they are whole.
 	namedKeySize, wholeKeySize = 64, 512
 	// exchangeSize and querySize are about the memory of a request that waits, and of each of its lookups.
-	exchangeSize, querySize = 640, 48
+	exchangeSize, querySize = 640, 64
 	// forwardCost is the time of a core that a lookup takes on its way to a node.
 	forwardCost = time.Microsecond
 )
@@ -46,6 +46,9 @@ type exchange struct {
 	job     admission.Job
 	place   *placement
 	started int
+	// name goes with the lookups that are passed on, and floods gives them streams of their own.
+	name   admission.Name
+	floods bool
 	// each is the room that a lookup takes in the window, and memory what the exchange holds until all are settled.
 	each, memory int
 
@@ -108,6 +111,8 @@ func (x *exchange) prepare() *admission.Job {
 	x.place, x.job = x.server.place(), admission.Job{Ticket: x.Ticket, Task: x, Cost: web.RequestCost}
 	x.unsettled.Store(int32(len(x.Queries)))
 	x.server.open.Add(int64(len(x.Queries)))
+	name, ofNetwork := x.Reader.Open(len(x.Queries))
+	x.name, x.floods = name, forward.Floods(name, ofNetwork)
 	if len(x.Queries) > 1 || x.choosesReplica { // the bounds on connections and streams cover other lone lookups
 		x.memory = exchangeSize + len(x.Queries)*querySize
 		x.conn.Hold(x.memory)
@@ -150,6 +155,7 @@ func (x *exchange) Run(p *admission.Pass) (cost time.Duration) {
 
 // Resume implements web.Waiter. The time that a reader takes over its answers is not the queue's.
 func (x *exchange) Resume() {
+	x.Extend(x.conn.HeldUpUntil())
 	x.job.Ticket = x.TicketAt(time.Now())
 	x.server.queue.Add(admission.CPU, &x.job, nil)
 }
@@ -283,6 +289,7 @@ func (x *exchange) count(p *admission.Pass) {
 		return
 	}
 	x.server.open.Add(-int64(len(x.Queries)))
+	x.Reader.Close(len(x.Queries))
 	x.end()
 	if !x.conn.Peer() {
 		x.server.metrics.seconds.Observe(p.Now.Sub(x.Arrived).Seconds())

@@ -169,7 +169,7 @@ func (x *exchange) forward(p *admission.Pass, id int, busy bool) {
 	c.set(x, id, p.Now)
 	// A process that is short of CPU saves itself and the nodes messages. Once half its readers are waiting, few more could join them.
 	c.Gathers = s.queue.Room() == 1 && 2*s.open.Load() < x.conn.Siblings()
-	l := s.forwarder.lane(busy)
+	l := s.forwarder.lane(busy || x.floods)
 	s.metrics.forwarded.Inc()
 	l.router.Start(&c.Call, p.Now)
 	p.Once(l)
@@ -178,6 +178,7 @@ func (x *exchange) forward(p *admission.Pass, id int, busy bool) {
 func (c *forwarded) set(x *exchange, id int, now time.Time) {
 	c.exchange, c.id = x, id
 	c.Query, c.Slot, c.Deadline, c.Caller = x.Queries[id], x.Queries[id].Key.Slot(), x.TicketAt(now).Deadline, c
+	c.Query.For = x.name
 }
 
 func (c *forwarded) answer(p *admission.Pass, r lookup.Reply, records *pin) {

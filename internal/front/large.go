@@ -53,6 +53,7 @@ func (l *largeLookups) Resume() {
 	if x.conn.Reserve(largeRoom, 1, l) == 0 {
 		return
 	}
+	x.Extend(x.conn.HeldUpUntil())
 	slot, bulk := admission.Large, admission.Bulk
 	if x.conn.Peer() {
 		slot, bulk = admission.PeerLarge, admission.PeerBulk
@@ -83,7 +84,9 @@ func (l *largeLookups) Run(p *admission.Pass) (cost time.Duration) {
 			cost = serve.Cost(len(r.Bucket)/lookup.NamedEntrySize, len(r.Bucket)*x.keySize()/namedKeySize)
 		}
 		x.server.queue.Charge(ticket, cost)
-		p.Now = time.Now()
+		if p.Now = time.Now(); r.Status == lookup.OK { // they are answered in turn, however many the reader wants
+			x.Extend(p.Now)
+		}
 		l.settle(p, sc, r)
 	})
 	return cost
@@ -136,7 +139,7 @@ func (x *exchange) resolve(sc *serve.Scratch, id int, deadline time.Time) (r res
 		r.Reply, cost = x.server.local.ReadLarge(sc, &q, &x.Held, deadline)
 	}
 	if r.Status == lookup.Unavailable && x.mayForward(id) {
-		r = <-x.server.forwarder.askLarge(q, deadline)
+		r = <-x.askLarge(q, deadline)
 	}
 	return r, cost
 }
@@ -173,7 +176,7 @@ func (x *exchange) gather(sc *serve.Scratch, q lookup.Query, budgeted bool, dead
 		asked := make([]<-chan result, len(parts))
 		for i, part := range parts {
 			if status == lookup.OK && !x.place.owns(part.Key.Slot()) {
-				asked[i] = x.server.forwarder.askLarge(part, deadline)
+				asked[i] = x.askLarge(part, deadline)
 			}
 		}
 		for i, part := range parts {
@@ -184,7 +187,7 @@ func (x *exchange) gather(sc *serve.Scratch, q lookup.Query, budgeted bool, dead
 			} else if own, _ := x.server.local.ReadLarge(sc, &part, new(lookup.Held), deadline); own.Status != lookup.Unavailable {
 				add(result{Reply: own})
 			} else {
-				add(<-x.server.forwarder.askLarge(part, deadline))
+				add(<-x.askLarge(part, deadline))
 			}
 		}
 	}
@@ -216,8 +219,9 @@ type largeCall struct {
 }
 
 // askLarge has the group that owns q answer it however much that takes. The result's records must be released.
-func (f *forwarder) askLarge(q forward.Query, deadline time.Time) <-chan result {
-	q.Large = true
+func (x *exchange) askLarge(q forward.Query, deadline time.Time) <-chan result {
+	f := x.server.forwarder
+	q.Large, q.For = true, x.name
 	c := &largeCall{done: make(chan result, 1)}
 	c.Query, c.Slot, c.Deadline, c.Caller = q, q.Key.Slot(), deadline, c
 	f.server.metrics.forwarded.Inc()

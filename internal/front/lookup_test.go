@@ -94,7 +94,7 @@ func TestHundredsOfLookupsThatWaitHoldUpNoOthers(t *testing.T) {
 			queries, began := append(distinct(route.MaxBatch-1, 16), other), time.Now()
 			body := c.nodes[3].post(queries...).Body
 			first, _, _ := c.frame(body)
-			if took := time.Since(began); len(first) != 1 || first[0].ID != len(queries)-1 || took > 60*time.Millisecond {
+			if took := time.Since(began); len(first) != 1 || first[0].ID != len(queries)-1 || took > 30*time.Millisecond {
 				t.Fatalf("%s: %d answers after %v", name, len(first), took)
 			}
 			for _, a := range c.allAnswers(len(queries), first, body) {

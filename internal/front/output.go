@@ -118,9 +118,7 @@ func (o *output) refuse(p *admission.Pass, x *exchange, r *result) {
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.touch(p); r.Status == lookup.Overloaded {
-		o.flood.Shed(p.Now)
-	}
+	o.touch(p)
 	// Without an estimate the reader cannot lengthen its prefix, and would take this for final.
 	if r.Status == lookup.TooLarge && !o.conn.Peer() && o.server.header(o.behind).Keys == 0 {
 		r.Status = lookup.Unavailable

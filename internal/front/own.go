@@ -25,7 +25,7 @@ func (x *exchange) Waits(p *admission.Pass, id int) serve.Sink {
 	if x.choosesReplica || x.Spare {
 		return x
 	}
-	c := &ownRead{lane: x.server.forwarder.lane(len(x.Queries) > forward.BusyFrom)}
+	c := &ownRead{lane: x.server.forwarder.lane(x.floods)}
 	c.set(x, id, p.Now)
 	c.Caller, c.Own = c, c.lane.own
 	p.Once(c.lane)

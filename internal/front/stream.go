@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/proto/forward"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/route"
@@ -21,7 +22,7 @@ func (c streamCarrier) carry(frame []byte, _, _ bool, _ lookup.Status) { c.Send(
 
 // stream serves protocol 3 until the connection ends.
 func (s *Server) stream(r *web.Request) {
-	conn, reader := r.Conn, r.Reader
+	conn, readers := r.Conn, admission.Names{Crowd: r.Reader}
 	// A balancer does not move a stream, so one that only refuses would keep its reader for good.
 	turnsAway := func() bool { return !conn.Peer() && s.unfit.Load() && s.replica.Ready() != nil }
 	if turnsAway() {
@@ -63,33 +64,39 @@ func (s *Server) stream(r *web.Request) {
 			in.Reject(badLookup(err))
 			return
 		}
-		begin := func(firstID, n int) *exchange {
-			x := s.newExchange(conn, reader, arrived, n)
+		begin := func(firstID, n int, name admission.Name) *exchange {
+			x := s.newExchange(conn, readers.Of(name, arrived), arrived, n)
 			x.out, x.firstID, x.choosesReplica = out, firstID, true
 			return x
 		}
 		if !conn.Peer() {
-			x := begin(firstID, n)
+			x := begin(firstID, n, admission.Name{})
 			x.setQueries(&public)
 			s.queue.Submit(x.prepare())
 			continue
 		}
-		for done := false; !done; done = len(inner.Queries) == 0 {
-			run := sameKind(inner.Queries)
-			x := begin(firstID, len(run))
+		for rest, done := inner.Queries, false; !done; done = len(rest) == 0 {
+			run, first := sameKind(rest)
+			x := begin(firstID, len(run), first.For)
 			copy(x.Queries, run)
 			x.Held, x.mapVersion, x.Deadline, x.Renewed = inner.Held, inner.MapVersion, arrived.Add(inner.TimeLeft), 0
-			x.Patient = len(run) > 0 && run[0].ByAlias
-			s.queue.Submit(x.prepare())
-			firstID, inner.Queries = firstID+len(run), slices.Delete(inner.Queries, 0, len(run))
+			if x.Patient = first.ByAlias; len(run) == n {
+				s.queue.Submit(x.prepare())
+			} else { // in the queue they share a pass, and so a frame
+				s.queue.Add(admission.CPU, x.prepare(), nil)
+			}
+			firstID, rest = firstID+len(run), rest[len(run):]
 		}
 	}
 }
 
-// sameKind returns the first queries that are all by alias, or all not. Only the former are never shed.
-func sameKind(queries []forward.Query) []forward.Query {
-	if other := slices.IndexFunc(queries, func(q forward.Query) bool { return q.ByAlias != queries[0].ByAlias }); other >= 0 {
-		return queries[:other]
+// sameKind returns the first queries that are for one reader, and all by alias or all not. Only the former are never shed.
+func sameKind(queries []forward.Query) (run []forward.Query, first forward.Query) {
+	if len(queries) > 0 {
+		first = queries[0]
 	}
-	return queries
+	if other := slices.IndexFunc(queries, func(q forward.Query) bool { return q.For != first.For || q.ByAlias != first.ByAlias }); other >= 0 {
+		return queries[:other], first
+	}
+	return queries, first
 }

@@ -57,8 +57,9 @@ type Conn struct {
 	mu       sync.Mutex
 	reserved int
 	waiters  []Waiter
-	// widening is set while widenUnlessWritten is due.
-	widening bool
+	// widening is set while widenUnlessWritten is due, and widenedTo is what that last made of written.
+	widening  bool
+	widenedTo int64
 
 	reader admission.Reader
 }

@@ -163,7 +163,7 @@ func (s *Server) accept(raw net.Conn) {
 // ServePeer serves a connection on which a process of the cluster has proved itself, until that ends. secure must lie on raw.
 func (s *Server) ServePeer(secure net.Conn, raw *socket.Conn) {
 	c := s.newConn(raw, admission.NewNetwork(peerWeight))
-	c.stream, c.peer = secure, true
+	c.stream, c.peer, c.reader.Weight = secure, true, peerWeight // among the readers that it names
 	if s.conns.add(c) {
 		c.serve()
 	}

@@ -7,7 +7,8 @@ const (
 	// firstWindow, and grows by a quarter of what the client has taken. So one that never reads gets little more than its own buffers hold.
 	firstWindow = 128 << 10
 	maxWindow   = 4 << 20
-	heldUpAfter = 10 * time.Millisecond
+	// A window that has been held up for heldUpAfter is doubled, and again every stillHeldUpAfter until an answer comes.
+	heldUpAfter, stillHeldUpAfter = 10 * time.Millisecond, 4 * time.Millisecond
 	// provenAfter is more than the buffers between a server and a client that does not read hold.
 	provenAfter = 1 << 20
 )
@@ -37,18 +38,31 @@ func (c *Conn) Reserve(each, most int, w Waiter) int {
 // widenSoon needs mu.
 func (c *Conn) widenSoon() {
 	if written := c.written.Load(); !c.widening && len(c.waiters) > 0 && c.unsent.Load() == 0 && written < 4*maxWindow && !c.peer {
-		c.widening = true
-		time.AfterFunc(heldUpAfter, func() { c.widenUnlessWritten(written) })
+		wait := heldUpAfter
+		if c.widening = true; written > 0 && written == c.widenedTo {
+			wait = stillHeldUpAfter
+		}
+		time.AfterFunc(wait, func() { c.widenUnlessWritten(written) })
 	}
 }
 
 // widenUnlessWritten doubles a window that is full of answers which do not come, as from a frozen group. They must not hold up the rest.
 func (c *Conn) widenUnlessWritten(written int64) {
 	c.mu.Lock()
-	c.written.CompareAndSwap(written, written+4*int64(c.reserved))
+	if to := written + 4*int64(c.reserved); c.written.CompareAndSwap(written, to) {
+		c.widenedTo = to
+	}
 	c.widening = false
 	c.mu.Unlock()
 	c.Release(0)
+}
+
+// HeldUpUntil returns about when answers last had to wait for the client.
+func (c *Conn) HeldUpUntil() time.Time {
+	if c.unsent.Load() > 0 {
+		return time.Now()
+	}
+	return time.Unix(0, c.progress.Load())
 }
 
 // AwaitRoom waits until the client has taken enough to be sent more, and returns false if the connection has closed.

@@ -3,6 +3,7 @@ package serve
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/admission"
@@ -18,6 +19,8 @@ const (
 	LargeAt = 2048
 	// Stride is the most lookups for one Read. Their waits for memory overlap.
 	Stride = 64
+	// allSteps ends a reader's request before a client's default timeout does.
+	allSteps = 4500 * time.Millisecond
 )
 
 // Cost returns about the time of a core that an answer takes, with its sending.
@@ -29,19 +32,27 @@ type Batch struct {
 	// Received is some time after the request had been read. A reading that begins later may answer it.
 	Received time.Time
 	// Renewed, unless it is 0, is the time that each step of the work has, in place of the ticket's deadline.
-	// A reader's request takes as long as the reader takes over its answers.
 	Renewed time.Duration
-	Queries []forward.Query
-	Held    lookup.Held
+	// extension is what Extend has added to the time for all steps together.
+	extension atomic.Int64
+	Queries   []forward.Query
+	Held      lookup.Held
 }
 
 // TicketAt returns the ticket for a step of the work that begins now. Each resource answers only for its own queue.
 func (b *Batch) TicketAt(now time.Time) admission.Ticket {
 	t := b.Ticket
 	if t.Arrived = now; b.Renewed > 0 {
-		t.Deadline = now.Add(b.Renewed)
+		t.Deadline = now.Add(min(b.Renewed, b.Arrived.Sub(now)+allSteps+time.Duration(b.extension.Load())))
 	}
 	return t
+}
+
+// Extend counts the time for all steps from some instant, unless it is counted from a later one.
+func (b *Batch) Extend(from time.Time) {
+	for was := b.extension.Load(); was < int64(from.Sub(b.Arrived)); was = b.extension.Load() {
+		b.extension.CompareAndSwap(was, int64(from.Sub(b.Arrived)))
+	}
 }
 
 // A Sink takes replies, whose IDs are places in Batch.Queries. Each lookup gets one, perhaps after a lookup.Later.

@@ -136,7 +136,7 @@ func (sc *Scratch) Await(p *admission.Pass, t admission.Ticket, from *Pin, again
 	sc.use(diskWaits.Get().(*diskWait))
 	from.Retain()
 	reads, _ := w.fetch.Lacks()
-	w.job, w.pin, w.again = admission.Job{Ticket: t, Task: w, Cost: time.Duration(reads) * readTime}, from, again
+	w.job, w.pin, w.again = admission.Job{Ticket: t, Task: w, Cost: time.Duration(max(reads, 1)) * readTime}, from, again
 	sc.server.queue.Add(admission.Disk, &w.job, p)
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/codec"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
@@ -23,6 +24,8 @@ type Query struct {
 	// ByAlias asks for one context's record, as an entry with nothing else. The prefix then only chooses the replica.
 	ByAlias bool
 	Alias   Alias
+	// For is whose share of the replica it comes out of.
+	For admission.Name
 }
 
 // ExpectedKeys returns how many keys q probably finds in an index of so many.
@@ -41,10 +44,15 @@ func (q *Query) Greedy(keys uint64) bool { return q.All || q.Wide(keys) }
 // A gateway with 10,000 a second has as many only if its nodes stand still for a tenth of a second.
 const BusyFrom = 1000
 
+// Floods reports whether lookups are those of a flood that is spread over connections, by what admission.Reader.Open says of them.
+func Floods(name admission.Name, ofNetwork int) bool {
+	return name.Connection != 0 && ofNetwork > BusyFrom
+}
+
 // floodMemory outlasts the time for which a node serves a new backlog before it refuses again.
 const floodMemory = 3 * time.Second
 
-// A Flood says whether a reader is one. Quick refusals leave it few lookups under way, so it stays one until they have ended.
+// A Flood says whether a reader is one. Quick refusals leave it few lookups under way, so it stays one for floodMemory.
 type Flood struct{ until time.Time }
 
 // Is takes how many of the reader's lookups are under way.
@@ -53,13 +61,6 @@ func (f *Flood) Is(underWay int, now time.Time) bool {
 		f.until = now.Add(floodMemory)
 	}
 	return now.Before(f.until)
-}
-
-// Shed notes that one of its lookups was refused because of load.
-func (f *Flood) Shed(now time.Time) {
-	if now.Before(f.until) {
-		f.until = now.Add(floodMemory)
-	}
 }
 
 // A Request asks one replica. One without queries only asks for a frame's header.
@@ -77,6 +78,7 @@ const (
 	flagNonces
 	flagLarge
 	flagAlias
+	flagNamed
 )
 
 // Append encodes m.
@@ -85,9 +87,13 @@ func (m *Request) Append(dst []byte) []byte {
 	dst = codec.AppendCount(m.Held.Append(dst), len(m.Queries))
 	for i := range m.Queries {
 		q := &m.Queries[i]
-		dst = append(append(dst, q.Key[:]...), q.Bits, flag(q.All, flagAll)|flag(q.Nonces, flagNonces)|flag(q.Large, flagLarge)|flag(q.ByAlias, flagAlias))
+		named := q.For != admission.Name{}
+		dst = append(append(dst, q.Key[:]...), q.Bits, flag(q.All, flagAll)|flag(q.Nonces, flagNonces)|flag(q.Large, flagLarge)|flag(q.ByAlias, flagAlias)|flag(named, flagNamed))
 		if q.ByAlias {
 			dst = append(dst, q.Alias[:]...)
+		}
+		if named {
+			dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, q.For.Network), q.For.Connection), q.For.Weight)
 		}
 	}
 	return dst
@@ -119,6 +125,9 @@ func (m *Request) Parse(request []byte) error {
 		q.Large, q.ByAlias = flags&flagLarge != 0, flags&flagAlias != 0
 		if q.ByAlias {
 			copy(q.Alias[:], r.Fixed(len(q.Alias)))
+		}
+		if flags&flagNamed != 0 {
+			q.For = admission.Name{Network: codec.Uint[uint32](r), Connection: codec.Uint[uint32](r), Weight: codec.Uint[uint32](r)}
 		}
 		m.Queries = append(m.Queries, q)
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
@@ -17,6 +18,7 @@ var example = Request{
 		{Query: lookup.Query{Key: index.Key{1}, Bits: 8}, Large: true},
 		{Query: lookup.Query{Key: index.Key{11: 2}, Bits: index.KeyBits}, ByAlias: true, Alias: Alias{31: 3}},
 		{Query: lookup.Query{All: true}},
+		{For: admission.Name{Network: 1 << 31, Connection: 2, Weight: 1000}},
 		{Query: lookup.Query{All: true, Nonces: true}},
 	},
 }

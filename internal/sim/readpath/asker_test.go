@@ -19,9 +19,15 @@ const hotKey query = 0x1234_5678
 
 func (q query) slot() index.Slot { return index.Slot(q >> 16) }
 
+// An ask is a query with the name of the reader that a server passes it on for.
+type ask struct {
+	query
+	name admission.Name
+}
+
 type (
-	request = route.Request[query]
-	target  = route.Target[query]
+	request = route.Request[ask]
+	target  = route.Target[ask]
 )
 
 var errNoStream = fmt.Errorf("%w: no connection", route.ErrUnavailable)
@@ -29,7 +35,7 @@ var errNoStream = fmt.Errorf("%w: no connection", route.ErrUnavailable)
 // An asker is a router with a stream to each of its targets.
 type asker struct {
 	*host
-	router *route.Router[query]
+	router *route.Router[ask]
 	peer   bool
 	own    *target
 	// silence is how long a target may say nothing before its stream is closed.
@@ -42,7 +48,7 @@ type asker struct {
 
 func (h *host) newAsker(silence time.Duration, room func() int) *asker {
 	a := &asker{host: h, silence: silence}
-	a.router = route.New(route.Config[query]{Send: a.send, Room: room, Hedged: a.hedged, Clock: h})
+	a.router = route.New(route.Config[ask]{Send: a.send, Room: room, Hedged: a.hedged, Clock: h})
 	return a
 }
 
@@ -57,8 +63,8 @@ func (s *server) newForwarder() *asker {
 	return a
 }
 
-func (a *asker) tableOfNodes() *route.Table[query] {
-	table := &route.Table[query]{Shards: a.shards}
+func (a *asker) tableOfNodes() *route.Table[ask] {
+	table := &route.Table[ask]{Shards: a.shards}
 	for group := range slices.Chunk(a.nodes, replicas) {
 		table.Groups = append(table.Groups, a.targets(group))
 	}
@@ -77,7 +83,7 @@ func (a *asker) targets(servers []*server) (targets []*target) {
 
 // A call is one lookup at one router.
 type call struct {
-	route.Call[query]
+	route.Call[ask]
 	asker *asker
 	began time.Duration
 	done  func(error)
@@ -86,12 +92,12 @@ type call struct {
 }
 
 // start leaves the router to be flushed.
-func (a *asker) start(q query, deadline time.Time, done func(error)) {
+func (a *asker) start(q ask, deadline time.Time, done func(error)) {
 	a.router.Start(&a.newCall(q, deadline, done).Call, a.Now())
 }
 
 // continueAtOwn is start for a lookup that needs the server's disk.
-func (a *asker) continueAtOwn(q query, deadline time.Time, done func(error), fetch func(*request)) {
+func (a *asker) continueAtOwn(q ask, deadline time.Time, done func(error), fetch func(*request)) {
 	c := a.newCall(q, deadline, done)
 	c.Own, c.fetch = a.own, fetch
 	if r := a.router.Continue(&c.Call, a.Now()); r != nil {
@@ -99,7 +105,7 @@ func (a *asker) continueAtOwn(q query, deadline time.Time, done func(error), fet
 	}
 }
 
-func (a *asker) newCall(q query, deadline time.Time, done func(error)) *call {
+func (a *asker) newCall(q ask, deadline time.Time, done func(error)) *call {
 	c := &call{asker: a, began: a.w.Now(), done: done}
 	c.Query, c.Slot, c.Deadline, c.Caller = q, q.slot(), deadline, c
 	a.started++
@@ -171,6 +177,7 @@ func (a *asker) dial(t *target) *openStream {
 		a.After(2*oneWay, s.close)
 	} else if a.peer {
 		l.server.accept(&s.connection, a.host, admission.NewNetwork(peerWeight))
+		s.reader.Weight = peerWeight
 	} else {
 		l.server.accept(&s.connection, a.host, admission.NewNetwork(1))
 	}

@@ -29,7 +29,7 @@ func (c *call) check(err error) {
 	if late := a.Now().Sub(c.Deadline); late > overrun && !a.stoodStillSince(c.began) {
 		a.t.Fatalf("PAST ITS DEADLINE: a lookup ended %v late, at %v", late, a.w.Now())
 	}
-	if at, refused := a.refusedAt[c.Query]; errors.Is(err, route.ErrOverloaded) && (!refused || at < c.began) {
+	if at, refused := a.refusedAt[c.Query.query]; errors.Is(err, route.ErrOverloaded) && (!refused || at < c.began) {
 		a.t.Fatalf("REFUSED ON A GUESS: no server refused a lookup that failed at %v", a.w.Now())
 	}
 }

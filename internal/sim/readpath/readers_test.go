@@ -46,7 +46,7 @@ func (c *cluster) newCrowd(name string, rate float64) *crowd {
 	return r
 }
 
-func (r *crowd) keepAsking(ask func(query, func(error))) {
+func (r *crowd) keepAsking(send func(query, func(error))) {
 	if r.rate == 0 {
 		return
 	}
@@ -57,7 +57,7 @@ func (r *crowd) keepAsking(ask func(query, func(error))) {
 		}
 		r.begun++
 		r.run(r.life, func() {
-			ask(q, func(err error) {
+			send(q, func(err error) {
 				if err == errCutOff { //nolint:errorlint // never wrapped
 					r.begun--
 				} else {
@@ -65,13 +65,13 @@ func (r *crowd) keepAsking(ask func(query, func(error))) {
 				}
 			})
 		})
-		r.keepAsking(ask)
+		r.keepAsking(send)
 	})
 }
 
 // gateways ask the nodes, and were each given the URLs of one group.
 func (c *cluster) gateways(name string, n int, rate float64) *crowd {
-	return c.routers(name, n, rate, func(a *asker) *route.Table[query] {
+	return c.routers(name, n, rate, func(a *asker) *route.Table[ask] {
 		table := a.tableOfNodes()
 		table.Forwarders = table.Groups[c.w.Rand.IntN(len(table.Groups))]
 		return table
@@ -79,13 +79,13 @@ func (c *cluster) gateways(name string, n int, rate float64) *crowd {
 }
 
 func (c *cluster) gatewaysAtFronts(n int, rate float64) *crowd {
-	return c.routers("gateways", n, rate, func(a *asker) *route.Table[query] {
+	return c.routers("gateways", n, rate, func(a *asker) *route.Table[ask] {
 		fronts := a.targets(c.fronts)
-		return &route.Table[query]{Shards: []lookup.Shard{{Last: index.Slots - 1}}, Groups: [][]*target{fronts}, Forwarders: fronts}
+		return &route.Table[ask]{Shards: []lookup.Shard{{Last: index.Slots - 1}}, Groups: [][]*target{fronts}, Forwarders: fronts}
 	})
 }
 
-func (c *cluster) routers(name string, n int, rate float64, table func(*asker) *route.Table[query]) *crowd {
+func (c *cluster) routers(name string, n int, rate float64, table func(*asker) *route.Table[ask]) *crowd {
 	r, askers := c.newCrowd(name, rate), make([]*asker, n)
 	for i := range askers {
 		askers[i] = r.newAsker(3200*time.Millisecond, nil)
@@ -93,7 +93,7 @@ func (c *cluster) routers(name string, n int, rate float64, table func(*asker) *
 	}
 	r.keepAsking(func(q query, done func(error)) {
 		a := askers[c.w.Rand.IntN(n)]
-		a.start(q, c.Now().Add(readerTimeout), done)
+		a.start(ask{query: q}, c.Now().Add(readerTimeout), done)
 		a.router.Flush()
 	})
 	return r
@@ -119,7 +119,9 @@ func (c *cluster) apps(n int, rate float64) *crowd {
 		}
 		a, front := apps[i], apps[i].front
 		a.open = append(a.open, &done)
-		a.out.send(func(arrived time.Time) { front.receive(&a.connection, &done, []query{q}, arrived, answerTimeout) })
+		a.out.send(func(arrived time.Time) {
+			front.receive(&a.connection, &done, []ask{{query: q}}, arrived, answerTimeout)
+		})
 	})
 	return r
 }

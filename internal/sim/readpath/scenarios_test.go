@@ -302,7 +302,7 @@ func TestAFloodFailsOnlyItself(t *testing.T) {
 	}
 }
 
-func TestAFloodOfNodesUnderACPUQuotaSoonFailsFewOthers(t *testing.T) {
+func TestAFloodOfNodesUnderACPUQuotaFailsNoOthers(t *testing.T) {
 	simulate(t, 6, 1, 2, func(c *cluster) {
 		readers := []*crowd{c.gatewaysAtFronts(1, 100), c.apps(2000, 20)}
 		c.w.Run(second)
@@ -313,10 +313,8 @@ func TestAFloodOfNodesUnderACPUQuotaSoonFailsFewOthers(t *testing.T) {
 		flood := c.gatewaysAtFronts(4, nodeRate)
 		c.during(8*second, all(stop...))
 		c.finish()
-		// A reader is no flood until it has a thousand under way, and until then others may be shed with it.
-		g, a := readers[0].tally(4*second, 9*second), readers[1].tally(4*second, 9*second)
-		if failed, all := g.failed+a.failed, g.lookups+a.lookups; failed > all/20 {
-			c.t.Errorf("FAILED LOOKUPS: %d of %d", failed, all)
+		for _, r := range readers {
+			r.wantNoFailure(0, 9*second)
 		}
 		if flood.tally(0, 9*second).failed == 0 {
 			c.t.Error("it was no flood")

@@ -75,6 +75,7 @@ type process struct {
 // A connection is a stream or an app's connection, as its server sees it.
 type connection struct {
 	reader admission.Reader
+	names  admission.Names
 	// An app has no router.
 	peer, app bool
 	back      wire
@@ -95,7 +96,7 @@ type reply struct {
 }
 
 func (s *server) accept(c *connection, from *host, network *admission.Network) {
-	c.reader.Parent, c.back = &network.Reader, newWire(&s.host, from)
+	c.reader.Parent, c.names.Crowd, c.back = &network.Reader, &c.reader, newWire(&s.host, from)
 	s.accepted = append(s.accepted, c)
 }
 
@@ -241,15 +242,26 @@ type exchange struct {
 	server  *server
 	conn    *connection
 	request any
-	queries []query
-	started int
+	// queries are the request's from firstID on.
+	queries                     []ask
+	firstID, started, unsettled int
+	name                        admission.Name
+	floods                      bool
 }
 
-func (s *server) receive(c *connection, request any, queries []query, arrived time.Time, timeLeft time.Duration) {
-	x := &exchange{server: s, conn: c, request: request, queries: queries}
-	x.job = admission.Job{Ticket: admission.Ticket{Reader: &c.reader, Arrived: arrived, Deadline: arrived.Add(timeLeft)}, Task: x, Cost: requestCost}
+func (s *server) receive(c *connection, request any, queries []ask, arrived time.Time, timeLeft time.Duration) {
 	s.spend(readingCost)
-	s.submit(&x.job)
+	for from, to := 0, 1; from < len(queries); from, to = to, to+1 {
+		for to < len(queries) && queries[to].name == queries[from].name {
+			to++
+		}
+		reader := c.names.Of(queries[from].name, arrived)
+		x := &exchange{server: s, conn: c, request: request, queries: queries[from:to], firstID: from, unsettled: to - from}
+		x.job = admission.Job{Ticket: admission.Ticket{Reader: reader, Arrived: arrived, Deadline: arrived.Add(timeLeft)}, Task: x, Cost: requestCost * time.Duration(to-from) / time.Duration(len(queries))}
+		name, ofNetwork := reader.Open(to - from)
+		x.name, x.floods = name, forward.Floods(name, ofNetwork)
+		s.submit(&x.job)
+	}
 }
 
 func (x *exchange) ticket() admission.Ticket {
@@ -265,7 +277,7 @@ func (x *exchange) Run(*admission.Pass) (cost time.Duration) {
 	for ; x.started < len(x.queries) && cost < admission.Stint; x.started++ {
 		x.conn.underWay++
 		switch id := x.started; {
-		case s.groupOf(x.queries[id]) != s.group:
+		case s.groupOf(x.queries[id].query) != s.group:
 			cost += forwardCost
 			x.forward(id)
 		case s.w.Chance(doubtShare):
@@ -295,9 +307,9 @@ func (x *exchange) Refuse(*admission.Pass, admission.Resource, admission.Verdict
 }
 
 func (x *exchange) read(id int) time.Duration {
-	if s := x.server; x.queries[id] != hotKey && s.w.Chance(s.missShare) {
+	if s := x.server; x.queries[id].query != hotKey && s.w.Chance(s.missShare) {
 		if x.conn.app {
-			x.lane().continueAtOwn(x.queries[id], x.ticket().Deadline, x.forwarded(id), func(r *request) { x.fetch(id, r) })
+			x.lane().continueAtOwn(ask{x.queries[id].query, x.name}, x.ticket().Deadline, x.forwarded(id), func(r *request) { x.fetch(id, r) })
 		} else {
 			x.fetch(id, nil)
 		}
@@ -320,7 +332,7 @@ func (x *exchange) refuse(id int) {
 
 func (x *exchange) countRefusal(id int) {
 	x.server.refused++
-	x.server.refusedAt[x.queries[id]] = x.server.w.Now()
+	x.server.refusedAt[x.queries[id].query] = x.server.w.Now()
 }
 
 func (x *exchange) reply(id int, status lookup.Status) {
@@ -328,8 +340,11 @@ func (x *exchange) reply(id int, status lookup.Status) {
 	if len(c.pending) == 0 {
 		s.touched = append(s.touched, c)
 	}
-	if c.pending = append(c.pending, reply{x.request, id, status}); status != lookup.Later {
+	if c.pending = append(c.pending, reply{x.request, x.firstID + id, status}); status != lookup.Later {
 		c.underWay--
+		if x.unsettled--; x.unsettled == 0 {
+			x.job.Reader.Close(len(x.queries))
+		}
 	}
 	if status == lookup.OK {
 		s.answered++
@@ -391,7 +406,7 @@ func (x *exchange) lane() *asker {
 	if s.usual == nil {
 		s.usual, s.bulk = s.newForwarder(), s.newForwarder()
 	}
-	if x.conn.flood.Is(x.conn.underWay, s.Now()) {
+	if x.conn.flood.Is(x.conn.underWay, s.Now()) || x.floods {
 		return s.bulk
 	}
 	return s.usual
@@ -399,7 +414,7 @@ func (x *exchange) lane() *asker {
 
 func (x *exchange) forward(id int) {
 	x.server.forwarded++
-	x.lane().start(x.queries[id], x.ticket().Deadline, x.forwarded(id))
+	x.lane().start(ask{x.queries[id].query, x.name}, x.ticket().Deadline, x.forwarded(id))
 }
 
 // forwarded returns the end of a lookup that a router has.
@@ -414,7 +429,6 @@ func (x *exchange) forwarded(id int) func(error) {
 			s.spend(lookupCost)
 			x.reply(id, lookup.OK)
 		case errors.Is(err, route.ErrOverloaded):
-			x.conn.flood.Shed(s.Now())
 			x.reply(id, lookup.Overloaded)
 		default:
 			x.reply(id, lookup.Unavailable)
