@@ -157,20 +157,40 @@ func (r *RuleSet) opaque(d *description) bool {
 }
 
 // classify puts a live context in the class of what it now offers, and reports whether the provider has room for that.
+// Hosts may differ from one context to the next, so those with extended providers leave a quarter of the classes to
+// protocols, for as long as they fit in RuleSet.UnclassedBytes. Without a class they are in every answer.
 func (x *tx) classify(p *provider, c *contextRecord) bool {
 	r := x.rules()
 	p.Opaque = p.Opaque || r.opaque(&c.description)
 	for i, g := range r.grades(p) {
-		o := offerOf(&c.description, g.protocols, g.address)
+		o, limit := offerOf(&c.description, g.protocols, g.address), r.Classes*g.quarters/4
 		if i == 0 && c.Class != index.Unclassed && p.Classes[c.Class-1].Offer == o {
 			return true
 		}
-		p.Classes.leave(c.Class)
-		if c.Class = p.Classes.join(o, r.Classes*g.quarters/4); c.Class != index.Unclassed {
+		p.declass(c)
+		size := uint64(len(encode(&c.description))) + recordOverhead
+		spare := g.quarters == 4 && len(c.Extension.Providers) > 0 && p.UnclassedBytes+size <= r.UnclassedBytes && r.Version > thirdVersion
+		if spare {
+			limit = limit * 3 / 4
+		}
+		if c.Class = p.Classes.join(o, limit); c.Class != index.Unclassed {
+			return true
+		} else if spare {
+			c.UnclassedBytes, p.UnclassedBytes = size, p.UnclassedBytes+size
 			return true
 		}
 	}
 	return false
+}
+
+// recordOverhead is about what a context's ID, its seal and an entry add to its description in an answer.
+const recordOverhead = 160
+
+// declass frees the room that classify gave a context.
+func (p *provider) declass(c *contextRecord) {
+	p.Classes.leave(c.Class)
+	p.UnclassedBytes -= c.UnclassedBytes
+	c.Class, c.UnclassedBytes = index.Unclassed, 0
 }
 
 // mayBeMerged reports whether the third rules may have given one class to a provider's contexts with different offers.

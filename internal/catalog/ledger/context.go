@@ -54,6 +54,8 @@ type contextRecord struct {
 	Peaks []peak
 	// ExtendedBy is the advertisement that gave Extension.
 	ExtendedBy cid.Cid
+	// UnclassedBytes is what it counts toward RuleSet.UnclassedBytes.
+	UnclassedBytes uint64
 }
 
 // life names the context from its first entries until its removal, also if it is emptied on the way. It is 0 before and after.
@@ -74,6 +76,7 @@ func (r *contextRecord) code(c *coder) {
 		number(c, &r.Gap)
 		list(c, &r.Peaks, record)
 		c.cid(&r.ExtendedBy)
+		number(c, &r.UnclassedBytes)
 	}
 }
 
@@ -113,13 +116,13 @@ func (x *tx) changeContext(p *provider, op *Op) *Refusal {
 			x.closeGap(p, c, ad.ContextID)
 			p.level(c)
 		}
-		p.Classes.leave(c.Class)
+		p.declass(c)
 		p.Sampled.Samples -= c.Samples
 		x.noteRows(c.Samples)
 		*c = contextRecord{}
 		return nil
 	}
-	before, inherited := p.usage, c.Generation != 0 && c.Class == index.Unclassed
+	before, inherited := p.usage, c.Generation != 0 && c.Class == index.Unclassed && c.UnclassedBytes == 0
 	if ad.Extends && len(ad.ContextID) > 0 {
 		extension := x.relist(ad, c.Extension.Providers)
 		if len(extension.Providers) == 0 && x.rules().Version <= thirdVersion {

@@ -4,8 +4,6 @@ import (
 	"slices"
 
 	"github.com/ipfs/go-cid"
-
-	"github.com/hushdex/hushdex/internal/index"
 )
 
 // A reset or a reindex drops a provider's entries, and nothing that was decided: its chains stay where they are, and its
@@ -73,8 +71,8 @@ func (x *tx) emptyContext(p *provider, c *contextRecord, id []byte, left *allowa
 		owe(link.KeyString())
 	}
 	p.Hashes -= c.Hashes
-	p.Classes.leave(c.Class)
-	c.Origin, c.Generation, c.Class = c.life(), 0, index.Unclassed
+	p.declass(c)
+	c.Origin, c.Generation = c.life(), 0
 	c.Hashes, c.Links, c.Stamp, c.Samples, c.Peaks = 0, nil, Token{}, 0, nil
 	return true
 }

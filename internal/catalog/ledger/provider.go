@@ -64,6 +64,8 @@ type provider struct {
 	Opaque bool
 	// Merged is set until a refresh has classed again the contexts that may share a class under the third rules only.
 	Merged bool
+	// UnclassedBytes is the sum of its contexts'.
+	UnclassedBytes uint64
 }
 
 // sent returns the listing as nodes have it.
@@ -98,6 +100,7 @@ func (p *provider) code(c *coder) {
 		text(c, &p.CaughtUpBy)
 		c.flag(&p.Opaque)
 		c.flag(&p.Merged)
+		number(c, &p.UnclassedBytes)
 	}
 }
 

@@ -67,6 +67,8 @@ type RuleSet struct {
 	SweepBytes uint64
 	// TextSize bounds an address, a reason or a place in an advertisement's entries.
 	TextSize uint64
+	// UnclassedBytes bounds the records of a provider's contexts that have extended providers and no class.
+	UnclassedBytes uint64
 }
 
 // firstRules are those of release 92966d8, which wrote none to its log. They never change.
@@ -91,7 +93,7 @@ func NewestRules() RuleSet {
 		// Twice the default crowding quota gives 20 samples, just over DenseKeys. A node reads that many entries in 7 ms.
 		SampleBits: 12,
 		RecentAds:  10_000, SweepShare: 8, SweepRows: 1024, RefreshRows: 4096, RefreshBytes: 1 << 20,
-		SweepBytes: 4 << 20, TextSize: maxTextSize,
+		SweepBytes: 4 << 20, TextSize: maxTextSize, UnclassedBytes: 48 << 10,
 	}
 }
 
@@ -111,6 +113,7 @@ func (r *RuleSet) code(c *coder) {
 	if c.has(fourthEncoding) {
 		number(c, &r.SweepBytes)
 		number(c, &r.TextSize)
+		number(c, &r.UnclassedBytes)
 	}
 }
 

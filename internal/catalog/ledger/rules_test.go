@@ -24,7 +24,7 @@ import (
 
 // A cluster that has a version of the rules never takes other limits under the same number.
 func TestLimitsChangeOnlyWithTheVersion(t *testing.T) {
-	const want = "070480c0caf384a3028084af5fc0b80280c2d72f904e2010800280088080800280808020802080208010101040904e08800880208080400c808080028010"
+	const want = "070480c0caf384a3028084af5fc0b80280c2d72f904e2010800280088080800280808020802080208010101040904e08800880208080400c808080028010808003"
 	if got := hex.EncodeToString(ledger.New().Rules().Limits); got != want {
 		t.Fatalf("the rules are now %s: if a release has their version, raise it", got)
 	}
@@ -168,14 +168,25 @@ func TestAnOfferThatWouldShareAClassIsRefused(t *testing.T) {
 	for label, offer := range offers {
 		t.Run(label, func(t *testing.T) {
 			c, hash := &chain{Catalog: ledgertest.New(t, index.Compact)}, name("content").Hash()
-			for n := range index.MaxClasses + 1 {
+			add := func(n int) error {
 				ad := offer(n)
 				ad.ContextID = fmt.Append(nil, n)
-				if err := c.apply(ad, hash); (n == index.MaxClasses) != strings.Contains(fmt.Sprint(err), "limit of 16") {
-					t.Fatalf("offer %d: %v", n, err)
-				}
+				return c.apply(ad, hash)
 			}
-			c.wantOwnClasses(t, hash, index.MaxClasses)
+			var n int
+			for n < 300 && add(n) == nil {
+				n++
+			}
+			if err := add(n); !strings.Contains(fmt.Sprint(err), "limit of 16") || n != index.MaxClasses && n < 200 {
+				t.Fatalf("offer %d: %v", n, err)
+			}
+			c.wantOwnClasses(t, hash, n)
+			if err := c.apply(ledger.Ad{ContextID: []byte("15"), Remove: true}); err != nil {
+				t.Fatal(err)
+			}
+			if err := add(15); err != nil {
+				t.Fatalf("a removal has freed no room: %v", err)
+			}
 		})
 	}
 }
