@@ -16,11 +16,8 @@ import (
 // takes part in peer leases only for a term that the catalog renews, and the log lists it first. Before the cluster goes on without
 // a whole group or a pair, one of its names must be accounted for: each process listed under it has answered, has ended, or is past its term.
 
-// termWait is when a term and the last peer lease given in it have surely run out, on a clock that runs up to a tenth faster.
-const termWait = (replication.Term + replication.PeerLease) * 11 / 10
-
-// TermWait is how long after a catalog's end its nodes may still answer.
-const TermWait = termWait
+// TermWait is when a term and the last peer lease given in it have surely run out, on a clock that runs up to a tenth faster.
+const TermWait = (replication.Term + replication.PeerLease) * 11 / 10
 
 // A hand is a node's process, and any that has since been started on the same footing and at the same address.
 type hand struct {
@@ -75,7 +72,7 @@ type crewing struct {
 func (l *leader) inheritTerms() {
 	l.terms = map[string][]*term{}
 	for _, h := range l.crew.Hands {
-		l.terms[h.Name] = append(l.terms[h.Name], &term{hand: h, listedAt: l.committed, until: l.since + termWait})
+		l.terms[h.Name] = append(l.terms[h.Name], &term{hand: h, listedAt: l.committed, until: l.since + TermWait})
 	}
 	for _, name := range l.crew.Witnesses {
 		l.witnesses[name] = &session{heardAt: l.since - silentAfter}
@@ -123,7 +120,7 @@ func (l *leader) awaitsLatecomers() bool {
 }
 
 func describeLatecomers() string {
-	return fmt.Sprintf("waiting up to %v for nodes that joined after the backup, which may still be answering", termWait.Round(time.Second))
+	return fmt.Sprintf("waiting up to %v for nodes that joined after the backup, which may still be answering", TermWait.Round(time.Second))
 }
 
 // renewTerm reports whether the reply to s renews its term, which every later leader must know of.
@@ -132,7 +129,7 @@ func (l *leader) renewTerm(s *session) bool {
 	if t == nil || t.listedAt == 0 || t.listedAt > l.committed || !l.up(s) {
 		return false
 	}
-	t.until, t.renewedFor = l.env.Now()+termWait, s.Incarnation
+	t.until, t.renewedFor = l.env.Now()+TermWait, s.Incarnation
 	return true
 }
 
@@ -140,7 +137,7 @@ func (l *leader) renewTerm(s *session) bool {
 func (l *leader) prolongTerms() {
 	for _, terms := range l.terms {
 		for _, t := range terms {
-			t.until = l.env.Now() + termWait
+			t.until = l.env.Now() + TermWait
 		}
 	}
 }
@@ -219,5 +216,5 @@ func (l *leader) stranded() string {
 }
 
 func describeStranded(name string) string {
-	return fmt.Sprintf("waiting up to %v for an earlier process of node %q, which may be cut off and still answering with its group", termWait.Round(time.Second), name)
+	return fmt.Sprintf("waiting up to %v for an earlier process of node %q, which may be cut off and still answering with its group", TermWait.Round(time.Second), name)
 }

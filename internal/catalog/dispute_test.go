@@ -32,7 +32,7 @@ func TestALaterLeaderKnowsOfAWitnessThatHasStopped(t *testing.T) {
 	s.nodes[0].report.Durable.Position += 1000
 	s.w.Run(2 * soon)
 	s.nodes[0].Crash(false)
-	s.w.Run(termWait + soon)
+	s.w.Run(TermWait + soon)
 	s.replaceLeader()
 	s.w.Run(witnessWait)
 	s.expectDecision(s.nodes[1], replication.Disputed)

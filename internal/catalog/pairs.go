@@ -151,5 +151,5 @@ func (l *leader) pairHasTarget(p pair) bool {
 
 func (p pair) describe() string {
 	return fmt.Sprintf("waiting up to %v for node %q or %q, which were all that was left of group %d and may still be answering together",
-		termWait.Round(time.Second), p.Holders[0].Name, p.Holders[1].Name, p.Group)
+		TermWait.Round(time.Second), p.Holders[0].Name, p.Holders[1].Name, p.Group)
 }

@@ -18,7 +18,7 @@ func (c *Catalog) localStatus() control.Status {
 	}
 	consensus := c.member.Status()
 	for _, member := range consensus.Members {
-		status.Members = append(status.Members, control.MemberStatus{Addr: member, Up: !slices.Contains(consensus.Silent, member)})
+		status.Members = append(status.Members, control.MemberStatus{Addr: member, Up: !slices.Contains(consensus.Silent, member), Slow: slices.Contains(consensus.Slow, member)})
 	}
 	return status
 }

@@ -116,7 +116,7 @@ var shortcuts = []shortcut{
 	wrongInOutage("publish behind a pair's back", "catalog/round.go", "if !l.pairHasTarget(p) {", "if false {", "APairIsNot"),
 	wrongInOutage("take a twin for a restart in place", "catalog/crew.go", "if t.Footing.Shares(s.Footing)", "if true", "APairIsOutlived"),
 	wrongInOutage("answer past the term", "node/replica/peers.go", " && r.env.Now() < r.peers.term.until", "", "APairIsOutlived"),
-	wrongInOutage("forget an earlier leader's terms", "catalog/crew.go", "until: l.since + termWait", "until: l.since", "AWholeGroupIsOutlived"),
+	wrongInOutage("forget an earlier leader's terms", "catalog/crew.go", "until: l.since + TermWait", "until: l.since", "AWholeGroupIsOutlived"),
 	wrongInOutage("pair with a node that has left", "node/replica/peers.go",
 		" && p.held[p.pair.Partner].Pair.At == p.pair.At", "", "APairNeeds"),
 	{"dissolve a group behind its back", "catalog/round.go", "if !l.groupKnowsTarget(group) {", "if false {",

@@ -25,10 +25,11 @@ const (
 // An applier hands committed entries to the machine. The table may be ahead of
 // the log, after a copy or a repair: those entries are then not handed over again.
 type applier struct {
-	delivered uint64  // Commit has seen the entries up to here
-	applied   entryID // View shows those up to here
-	flushed   uint64  // and a crash keeps those up to here
-	leadTerm  uint64  // the term of the last Lead(true), or 0 after Lead(false)
+	delivered uint64        // Commit has seen the entries up to here
+	applied   entryID       // View shows those up to here
+	flushed   uint64        // and a crash keeps those up to here
+	leadTerm  uint64        // the term of the last Lead(true), or 0 after Lead(false)
+	ledSince  time.Duration // when that was
 	// termStarts has the first entry of each term, up to delivered. deliveredTerm is the term of that one.
 	termStarts    []entryID
 	deliveredTerm uint64
@@ -45,7 +46,7 @@ type applier struct {
 // load starts the machine afresh from the table.
 func (m *Member) load() {
 	a := &m.applier
-	*a = applier{loads: a.loads + 1, leadTerm: a.leadTerm}
+	*a = applier{loads: a.loads + 1, leadTerm: a.leadTerm, ledSince: a.ledSince}
 	err := m.tables.view(func(r *reader) {
 		if a.applied = r.applied(); a.applied.index > 0 {
 			m.identity = m.identity.or(identity{r.lineage(), m.machine.Founding(r)})
@@ -96,7 +97,7 @@ func (m *Member) commit(s logEntry) {
 	m.identifyBy(s.entry())
 	m.machine.Commit(s.entry())
 	if m.role == raft.StateLeader && s.term == m.term && a.leadTerm == 0 {
-		a.leadTerm = m.term
+		a.leadTerm, a.ledSince = m.term, m.env.Now()
 		m.machine.Lead(true)
 	}
 }

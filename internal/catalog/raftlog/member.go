@@ -199,6 +199,7 @@ func (m *Member) tick() {
 	}
 	m.conclude()
 	m.tickElection()
+	m.tickPaces()
 	m.tickRepair()
 	m.tickCopy()
 	if m.ticks%secondTicks == 0 {
@@ -288,6 +289,8 @@ type Status struct {
 	Members []loop.Addr `json:"members"`
 	// Silent lists the members not heard from lately. A follower hears only from its leader, and lists none.
 	Silent []loop.Addr `json:"silent,omitempty"`
+	// Slow lists those that a leader has lately held back bulk data for.
+	Slow []loop.Addr `json:"slow,omitempty"`
 	// Abstaining is true from a start until the member knows that it has lost nothing.
 	Abstaining bool   `json:"abstaining"`
 	Term       uint64 `json:"term"`
@@ -316,6 +319,8 @@ func (m *Member) Status() Status {
 		for p := range m.others() {
 			if !m.alive(p) {
 				s.Silent = append(s.Silent, p.addr)
+			} else if m.slows(p) {
+				s.Slow = append(s.Slow, p.addr)
 			}
 		}
 	}

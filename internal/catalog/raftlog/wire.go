@@ -90,6 +90,7 @@ type contact struct {
 	wroteAt time.Duration
 	// awaitedSince is this member's age at its first question since the last answer, or 0. took is how long that answer took.
 	awaitedSince, took time.Duration
+	pace
 }
 
 func (m *Member) peer(addr loop.Addr) *peer {

@@ -155,11 +155,18 @@ func (l *entryLog) write(b batch, state hardState, fromReserve bool) ([]wal.Loca
 // wantedByMembers returns the index after which every member should keep the log for the others. A member that is down gets only
 // the slack. One that follows gets more: had it to copy the table from the next leader, that one might commit nothing meanwhile.
 func (m *Member) wantedByMembers() uint64 {
-	wanted, slack := m.log.durable, m.log.keeping(m.cfg.Slack)
+	wanted := m.log.durable
 	for p := range m.others() {
 		match := m.progress(p).Match
-		if follows := m.age()-p.wroteAt <= promiseTTL && match >= m.log.base.index; !follows {
-			match = max(match, slack)
+		switch {
+		case p.mostLag != 0: // which bounds what it lacks
+		case m.age()-p.wroteAt <= promiseTTL && match >= m.log.base.index:
+			match = max(match, m.log.keeping(m.mostSlack()))
+		case m.env.Now()-m.applier.ledSince < steadyWithin:
+			// A new leader has yet to learn what it needs, and goes by the last one's word.
+			match = max(match, m.writer.wanted, m.log.keeping(m.mostSlack()))
+		default:
+			match = max(match, m.log.keeping(m.cfg.Slack))
 		}
 		wanted = min(wanted, match)
 	}
@@ -183,8 +190,7 @@ func (m *Member) trim() {
 	}
 	// Raft's own applied index can trail the table's, and Raft still reads the entries after it.
 	limit := min(w.retain-1, m.applier.flushed, w.saved.commit, m.node.BasicStatus().Applied, l.durable-1, m.oldestSnapshot())
-	mostSlack := max(m.cfg.Slack, slackSegments*m.cfg.SegmentSize)
-	through := max(l.base.index, min(limit, max(w.wanted, l.keeping(mostSlack))))
+	through := max(l.base.index, min(limit, w.wanted))
 	if through == l.base.index {
 		return
 	}

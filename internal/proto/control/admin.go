@@ -49,6 +49,8 @@ type MemberStatus struct {
 	Addr loop.Addr `json:"addr"`
 	// Up is set if the leader has heard from the member lately.
 	Up bool `json:"up"`
+	// Slow is set if the leader has lately held back ingestion for it.
+	Slow bool `json:"slow,omitempty"`
 	// URL and Trouble come from a Probe.
 	URL     string `json:"url,omitempty"`
 	Trouble string `json:"trouble,omitempty"`

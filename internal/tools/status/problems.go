@@ -97,6 +97,8 @@ func (l *problemList) addMembers(s control.Status) {
 			l.add("catalog member %s is down: start it, with an empty folder if its disk is lost, or run `hushdex catalog replace %[1]s NEW`", m.Addr)
 		} else if m.Trouble != "" {
 			l.add("catalog member %s: %s", m.Addr, m.Trouble)
+		} else if m.Slow {
+			l.add("catalog member %s is far behind, so ingestion goes at its pace: mend its link or disk, or replace it", m.Addr)
 		}
 	}
 }

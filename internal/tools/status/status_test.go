@@ -47,7 +47,7 @@ func TestAChartLeavesGapsAndSurvivesZero(t *testing.T) {
 func TestProblems(t *testing.T) {
 	a, b := index.Node{Name: "a"}, index.Node{Name: "b"}
 	got := problems(control.Status{
-		Leader: "m:1", Members: []control.MemberStatus{{Addr: "m:1", Up: true}, {Addr: "m:2"}, {Addr: "m:3", Up: true}},
+		Leader: "m:1", Members: []control.MemberStatus{{Addr: "m:1", Up: true}, {Addr: "m:2"}, {Addr: "m:3", Up: true, Slow: true}},
 		Map: &index.Map{
 			Groups: []index.Group{{ID: 1, Nodes: []index.Node{a}}, {ID: 2, Nodes: []index.Node{b}}},
 			Shards: []index.Shard{{Span: index.Span{Last: 9}, Owner: 1}, {Span: index.Span{First: 10, Last: index.Slots - 1}, Owner: 2}},
@@ -60,7 +60,7 @@ func TestProblems(t *testing.T) {
 	})
 	want := []string{
 		"no node of group 2 is serving.*--reindex", "no worker is running.*start one",
-		"catalog member m:2 is down.*catalog replace m:2", "node a: disk full", "node b is down.*group replace b",
+		"catalog member m:2 is down.*catalog replace m:2", "m:3 is far behind", "node a: disk full", "node b is down.*group replace b",
 	}
 	if !slices.EqualFunc(got, want, func(problem, pattern string) bool { return regexp.MustCompile(pattern).MatchString(problem) }) {
 		t.Errorf("the problems are %q", got)
