@@ -83,6 +83,13 @@ func (g *Progress) World() *World { return g.world }
 // Now returns a moment that follows every finished call of RaiseFloor.
 func (g *Progress) Now() Moment { return Moment(g.now.Load()) }
 
+// Tick returns a new moment, which no earlier call of Now has reached.
+func (g *Progress) Tick() Moment {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return Moment(g.now.Add(1))
+}
+
 // Ceiling returns the stage that p has released.
 func (g *Progress) Ceiling(p *Provider) Stage { return Stage(g.chains[p.Number].ceiling.Load()) }
 

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/bits"
+	"slices"
 	"strings"
 
 	"github.com/hushdex/hushdex/internal/seal"
@@ -27,6 +28,9 @@ func (w *World) planSpecial() {
 	w.Churn = w.planSeries(w.role("churn"), 1, c.Churn, w.own(churnHashes), 1, 1, true)
 	w.Fresh = w.planSeries(w.role("fresh"), 1, c.Fresh, w.own(freshHashes), 10_000, 10_000, false)
 	w.Crowd = w.planSeries("crowd", 4, c.Crowd, Crowded, 1, 0, false)
+	for _, ad := range w.Crowd[:min(c.OddOffers, len(w.Crowd))] {
+		ad.Metadata = keep(&w.arena, slices.Concat(httpMetadata, ad.Metadata[2:])...)
+	}
 	w.Hanging = w.planSeries(w.role("hanging"), c.Hanging, c.Hanging, w.own(hangingHashes), 1, 1, false)
 	for _, ad := range w.Hanging {
 		ad.Provider.hangs = true

@@ -52,12 +52,14 @@ type Config struct {
 	// An index that has had them can then have them again.
 	Take uint16 `json:"take,omitempty"`
 	// These are the lengths of those scripts, in advertisements that add hashes.
-	Replay  int `json:"replay,omitempty"`
-	Churn   int `json:"churn,omitempty"`
-	Fresh   int `json:"fresh,omitempty"`
-	Crowd   int `json:"crowd,omitempty"`
-	Far     int `json:"far,omitempty"`
-	Hanging int `json:"hanging,omitempty"`
+	Replay int `json:"replay,omitempty"`
+	Churn  int `json:"churn,omitempty"`
+	Fresh  int `json:"fresh,omitempty"`
+	Crowd  int `json:"crowd,omitempty"`
+	// OddOffers is how many of Crowd's first contexts offer HTTP in place of Bitswap.
+	OddOffers int `json:"odd_offers,omitempty"`
+	Far       int `json:"far,omitempty"`
+	Hanging   int `json:"hanging,omitempty"`
 }
 
 // A World is providers and their whole chains. It never changes after New.
@@ -185,6 +187,9 @@ type Ad struct {
 
 // Removes reports whether a removes its context.
 func (a *Ad) Removes() bool { return a.Context != nil && a.Metadata == nil }
+
+// Offer returns the protocols of a's metadata, which is all but the bytes that tell versions apart.
+func (a *Ad) Offer() []byte { return a.Metadata[:len(a.Metadata)-8] }
 
 // Subject returns the hashes whose answers a bears on. It may be empty.
 func (a *Ad) Subject() Entries {

@@ -21,7 +21,7 @@ const (
 	// contextCap is how many contexts of one provider a capped answer must carry.
 	contextCap = 64
 	// A hash may not fit in an answer if it has crowdingContexts, and providers enough to keep as many within the cap.
-	// It then needs only each provider's newest, since all of a provider's contexts have the same protocols.
+	// It then needs only each provider's newest of each offer.
 	crowdingContexts = 2000
 )
 
@@ -31,14 +31,14 @@ type Record struct {
 	ContextID []byte   `json:"context"`
 	Metadata  []byte   `json:"metadata"`
 	Addrs     []string `json:"addrs"`
+	// More is set if the index said that it left out older contexts of the provider.
+	More bool `json:"more,omitempty"`
 }
 
 // An Answer is the result of a lookup that did not fail, in any order. The zero
 // Answer is "not found".
 type Answer struct {
 	Records []Record `json:"records,omitempty"`
-	// Capped is set if the index said that it left out older contexts.
-	Capped bool `json:"capped,omitempty"`
 }
 
 // Options adapt a Checker to how answers are got.
@@ -53,12 +53,13 @@ type Options struct {
 }
 
 // A Checker judges answers. It is safe for concurrent use, and takes a lock only to
-// count a fault or raise a floor.
+// count a fault, to raise a floor, or for an advertisement that is half applied.
 type Checker struct {
 	crowding int // crowdingContexts, but in tests
 	model
 	progress *synth.Progress
 	options  Options
+	shown    shownParts
 
 	mu    sync.Mutex
 	tally Tally
@@ -148,14 +149,19 @@ func (c *Checker) judge(began synth.Moment, h synth.Hash, answer Answer) (faults
 		for n < len(claims) && claims[n].adders[0].Provider == provider {
 			n++
 		}
-		chain := verdict{provider: provider, floor: c.progress.Floor(provider, began), ceiling: c.progress.Ceiling(provider)}
-		if answer.Capped {
-			excuseOlder(claims[:n], fewest)
-		}
+		chain := verdict{provider: provider, hash: h, began: began, shown: &c.shown, floor: c.progress.Floor(provider, began), ceiling: c.progress.Ceiling(provider)}
+		excuseOlder(claims[:n], fewest)
 		if stage := chain.fit(claims[:n], c.options.Lenient); len(chain.faults) > 0 {
 			faults = append(faults, chain.faults...)
-		} else if stage > chain.floor && !c.options.Lenient {
-			c.progress.RaiseFloor(provider, stage)
+		} else if !c.options.Lenient {
+			if stage > chain.floor {
+				c.progress.RaiseFloor(provider, stage)
+			}
+			for _, p := range chain.undone {
+				if p.ad.Done() > stage {
+					c.shown.note(p, c.progress)
+				}
+			}
 		}
 		claims = claims[n:]
 	}
@@ -169,26 +175,6 @@ func countProviders(claims []claim) (n int) {
 		}
 	}
 	return n
-}
-
-// excuseOlder lets one provider's claims leave out the generations that are older
-// than all those listed, if at least so many are listed.
-func excuseOlder(claims []claim, fewest int) {
-	listed, oldest := 0, int(synth.Never)
-	for _, c := range claims {
-		if c.record == nil {
-			continue
-		}
-		if versions := c.versions(); len(versions) > 0 {
-			listed, oldest = listed+1, min(oldest, versions[0].Generation.Seq)
-		}
-	}
-	for i := range claims {
-		c := &claims[i]
-		for listed >= fewest && c.record == nil && len(c.adders) > 0 && c.adders[0].Generation.Seq < oldest {
-			c.adders = c.adders[1:]
-		}
-	}
 }
 
 // versions returns the context's versions from the listed one on, or none.

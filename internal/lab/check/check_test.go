@@ -58,7 +58,7 @@ func (x *plainIndex) lookup(h synth.Hash) (a Answer) {
 	}
 	slices.SortFunc(holders, func(a, b *synth.Context) int { return x.contexts[b].born - x.contexts[a].born })
 	for _, c := range holders {
-		a.Records = append(a.Records, Record{c.Provider.ID, c.ID, x.contexts[c].metadata, x.addrs[c.Provider]})
+		a.Records = append(a.Records, Record{c.Provider.ID, c.ID, x.contexts[c].metadata, x.addrs[c.Provider], false})
 	}
 	return a
 }
@@ -160,7 +160,7 @@ func TestAlteredAnswersAreCaught(t *testing.T) {
 		"untouched":         {"", func(*Answer) {}},
 		"falsely empty":     {Missing, func(a *Answer) { a.Records = nil }},
 		"partial":           {Missing, func(a *Answer) { a.Records = a.Records[1:] }},
-		"capped too soon":   {Missing, func(a *Answer) { a.Records, a.Capped = a.Records[:len(a.Records)-1], true }},
+		"capped too soon":   {Missing, func(a *Answer) { *a = capped(a.Records[:len(a.Records)-1]) }},
 		"twice":             {Duplicate, func(a *Answer) { a.Records = append(a.Records, a.Records[0]) }},
 		"another's record":  {Foreign, func(a *Answer) { a.Records = append(a.Records, other) }},
 		"unknown provider":  {Foreign, func(a *Answer) { a.Records[0].Provider = "nobody" }},
@@ -256,10 +256,10 @@ func TestCappedAnswersKeepTheNewest(t *testing.T) {
 	r := newRig(t, synth.Config{Providers: 1, Crowd: 4 * 70}, Options{})
 	r.ingest(r.world.Crowd...)
 	all := r.lookup(synth.Crowded).Records
-	r.expect("", synth.Crowded, Answer{all[:4*contextCap], true})
-	r.expect(Missing, synth.Crowded, Answer{all[:4*contextCap], false})
-	r.expect(Missing, synth.Crowded, Answer{all[:4*contextCap-1], true})
-	r.expect(Missing, synth.Crowded, Answer{all[4 : 4+4*contextCap], true})
+	r.expect("", synth.Crowded, capped(all[:4*contextCap]))
+	r.expect(Missing, synth.Crowded, Answer{all[:4*contextCap]})
+	r.expect(Missing, synth.Crowded, capped(all[:4*contextCap-1]))
+	r.expect(Missing, synth.Crowded, capped(all[4:4+4*contextCap]))
 }
 
 func TestOnlyAHashOfManyProvidersMayKeepJustTheNewestOfEach(t *testing.T) {
@@ -267,12 +267,73 @@ func TestOnlyAHashOfManyProvidersMayKeepJustTheNewestOfEach(t *testing.T) {
 	r.ingest(r.world.Crowd...)
 	all := r.lookup(synth.Crowded).Records
 	r.checker.crowding = 4*contextCap + 1
-	r.expect(Missing, synth.Crowded, Answer{all[:4], true})
+	r.expect(Missing, synth.Crowded, capped(all[:4]))
 	r.checker.crowding--
-	r.expect("", synth.Crowded, Answer{all[:4], true})
-	r.expect(Missing, synth.Crowded, Answer{all[:4], false})
-	r.expect(Missing, synth.Crowded, Answer{all[:3], true})
-	r.expect(Missing, synth.Crowded, Answer{all[1:5], true})
+	r.expect("", synth.Crowded, capped(all[:4]))
+	r.expect(Missing, synth.Crowded, Answer{all[:4]})
+	r.expect(Missing, synth.Crowded, capped(all[:3]))
+	r.expect(Missing, synth.Crowded, capped(all[1:5]))
+}
+
+// capped returns an answer which says of every provider that older contexts were left out.
+func capped(records ...[]Record) Answer {
+	a := Answer{slices.Concat(records...)}
+	for i := range a.Records {
+		a.Records[i].More = true
+	}
+	return a
+}
+
+func TestEachProviderMustSayThatItsContextsWereLeftOut(t *testing.T) {
+	r := newRig(t, synth.Config{Providers: 1, Crowd: 4 * 70}, Options{})
+	r.ingest(r.world.Crowd...)
+	answer := capped(r.lookup(synth.Crowded).Records[:4*contextCap])
+	for i := range answer.Records {
+		answer.Records[i].More = answer.Records[i].Provider != answer.Records[0].Provider
+	}
+	r.expect(Missing, synth.Crowded, answer)
+}
+
+func TestTheNewestContextOfEveryOfferIsKept(t *testing.T) {
+	r := newRig(t, synth.Config{Providers: 1, Crowd: 4 * 70, OddOffers: 8}, Options{})
+	r.ingest(r.world.Crowd...)
+	all := r.lookup(synth.Crowded).Records
+	newest, odd, olderOdd := all[:4*contextCap], all[4*68:4*69], all[4*69:]
+	r.expect("", synth.Crowded, capped(newest, odd))
+	r.expect(Missing, synth.Crowded, capped(newest))
+	r.expect(Missing, synth.Crowded, capped(newest, olderOdd))
+	r.expect(Missing, synth.Crowded, capped(newest[:4*contextCap-4], odd))
+	r.checker.crowding = 1
+	r.expect("", synth.Crowded, capped(all[:4], odd))
+	r.expect(Missing, synth.Crowded, capped(all[:4]))
+	r.expect(Missing, synth.Crowded, capped(all[:4], all[8:12], odd))
+}
+
+func TestWhatAHalfAppliedAdvertisementHasShownStays(t *testing.T) {
+	for want, fits := range map[Kind]func(*synth.Ad) bool{
+		Missing: func(ad *synth.Ad) bool { return ad.New.Len() > 1 },
+		OldMetadata: func(ad *synth.Ad) bool {
+			return len(ad.Entries) > 0 && ad.Generation != ad && slices.Contains(ad.Context.Versions, ad)
+		},
+	} {
+		r := newRig(t, synth.Config{Seed: 1, Hashes: 20_000, Providers: 5, Contexts: 2000}, Options{})
+		ad := r.until(fits)
+		h := own(ad)
+		old, began := r.lookup(h), r.checker.Begin()
+		r.release(ad)
+		r.progress.RaiseFloor(ad.Provider, ad.Begun())
+		r.expect("", h, old)
+		other := r.lookup(h - 1)
+		r.apply(ad, ad.Entries.Len())
+		r.expect("", h, r.lookup(h))
+		r.expect(want, h, old)
+		if want == Missing {
+			r.expect("", h-1, other)
+		}
+		if err := r.checker.Check(began, h, old); err != nil {
+			t.Fatalf("a lookup that began earlier may be older: %v", err)
+		}
+	}
 }
 
 func TestRefreshComesBeforeBlame(t *testing.T) {
@@ -296,7 +357,7 @@ func BenchmarkCheck(b *testing.B) {
 		hashes[i] = mix.Next(0)
 		for _, ad := range c.appendAdders(nil, hashes[i]) {
 			if p, versions := ad.Provider, ad.Context.Versions; ad.Ends() == synth.Never {
-				record := Record{p.ID, ad.Context.ID, bytes.Clone(versions[len(versions)-1].Metadata), p.Addresses[len(p.Addresses)-1].Addrs}
+				record := Record{p.ID, ad.Context.ID, bytes.Clone(versions[len(versions)-1].Metadata), p.Addresses[len(p.Addresses)-1].Addrs, false}
 				answers[i].Records = append(answers[i].Records, record)
 			}
 		}

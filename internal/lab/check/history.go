@@ -29,14 +29,20 @@ type event struct {
 	// Type is "released" or "acknowledged", with Provider and Seq; "asked", with Lookup,
 	// Reader and Hash; "answered", with Lookup and Answer; "failed", with Lookup and
 	// Text; or "note", with Text.
-	Type     string     `json:"type"`
-	Provider int        `json:"provider,omitempty"`
-	Seq      int        `json:"seq,omitempty"`
-	Lookup   uint64     `json:"lookup,omitempty"`
-	Reader   string     `json:"reader,omitempty"`
-	Hash     synth.Hash `json:"hash,omitempty"`
-	Answer   Answer     `json:"answer,omitzero"`
-	Text     string     `json:"text,omitempty"`
+	Type     string       `json:"type"`
+	Provider int          `json:"provider,omitempty"`
+	Seq      int          `json:"seq,omitempty"`
+	Lookup   uint64       `json:"lookup,omitempty"`
+	Reader   string       `json:"reader,omitempty"`
+	Hash     synth.Hash   `json:"hash,omitempty"`
+	Answer   storedAnswer `json:"answer,omitzero"`
+	Text     string       `json:"text,omitempty"`
+}
+
+type storedAnswer struct {
+	Answer
+	// Capped is how releases up to 202b94c wrote Record.More, for all providers together.
+	Capped bool `json:"capped,omitempty"`
 }
 
 // A History records what clients sent and got, for Replay. It is a synth.Witness,
@@ -103,7 +109,7 @@ func (h *History) Asked(reader string, hash synth.Hash) func(Answer, error) {
 		if err != nil {
 			h.write(event{Type: "failed", Lookup: lookup, Text: err.Error()})
 		} else {
-			h.write(event{Type: "answered", Lookup: lookup, Answer: answer})
+			h.write(event{Type: "answered", Lookup: lookup, Answer: storedAnswer{Answer: answer}})
 		}
 	}
 }
@@ -183,7 +189,10 @@ func (p *replay) take(e event) error {
 		}
 		delete(p.open, e.Lookup)
 		p.Answered++
-		if err := p.checker.Check(question.began, question.Hash, e.Answer); err != nil && p.First == "" {
+		for i := range e.Answer.Records {
+			e.Answer.Records[i].More = e.Answer.Records[i].More || e.Answer.Capped
+		}
+		if err := p.checker.Check(question.began, question.Hash, e.Answer.Answer); err != nil && p.First == "" {
 			p.First = fmt.Sprintf("lookup %d by %s, from %d to %d ms: %v", e.Lookup, question.Reader, question.Millis, e.Millis, err)
 		}
 	case "failed":

@@ -57,3 +57,16 @@ func FuzzReplay(f *testing.F) {
 		}
 	})
 }
+
+func TestAHistoryThatCapsWholeAnswersIsStillRead(t *testing.T) {
+	r := newRig(t, synth.Config{Providers: 1, Crowd: 4 * 70}, Options{})
+	r.ingest(r.world.Crowd...)
+	records, _ := json.Marshal(r.lookup(synth.Crowded).Records[:4*contextCap])
+	p, e := replay{checker: r.checker, open: map[uint64]asked{1: {event{Hash: synth.Crowded}, r.checker.Begin()}}}, event{}
+	if err := json.Unmarshal([]byte(`{"type":"answered","lookup":1,"answer":{"capped":true,"records":`+string(records)+`}}`), &e); err != nil {
+		t.Fatal(err)
+	}
+	if err := p.take(e); err != nil || p.First != "" {
+		t.Fatal(err, p.First)
+	}
+}

@@ -10,10 +10,31 @@ import (
 // A verdict weighs what one answer says of one provider.
 type verdict struct {
 	provider       *synth.Provider
+	hash           synth.Hash
+	began          synth.Moment
+	shown          *shownParts
 	floor, ceiling synth.Stage
 	// The listed records are all true from stage from up to, but not including, until.
 	from, until synth.Stage
 	faults      []Fault
+	// undone holds the parts that the answer has, of advertisements that are not known to be applied.
+	undone []part
+}
+
+// due returns the first stage at which a part must show.
+func (v *verdict) due(p part) synth.Stage {
+	if p.ad.Done() == v.floor+1 && v.shown.by(p, v.began) {
+		return v.floor
+	}
+	return p.ad.Done()
+}
+
+// has takes in that the answer has a part, and returns the first stage at which it can.
+func (v *verdict) has(p part) synth.Stage {
+	if p.ad.Done() > v.floor {
+		v.undone = append(v.undone, p)
+	}
+	return p.ad.Begun()
 }
 
 // fit returns the earliest stage at which all claims are true, unless it finds faults.
@@ -21,7 +42,7 @@ func (v *verdict) fit(claims []claim, addressesOptional bool) synth.Stage {
 	v.from, v.until = v.floor, v.ceiling+1
 	for _, c := range claims {
 		if c.record == nil {
-			if c.absentFrom(v.floor) > v.ceiling {
+			if v.absentFrom(c, v.floor) > v.ceiling {
 				v.blame(Missing, c)
 			}
 			continue
@@ -39,7 +60,7 @@ func (v *verdict) fit(claims []claim, addressesOptional bool) synth.Stage {
 		tried := stage
 		for _, c := range claims {
 			if c.record == nil {
-				stage = c.absentFrom(stage)
+				stage = v.absentFrom(c, stage)
 			}
 		}
 		if stage == tried {
@@ -52,9 +73,9 @@ func (v *verdict) fit(claims []claim, addressesOptional bool) synth.Stage {
 
 // absentFrom returns the first stage, from the given one on, at which the context
 // may lack the hash.
-func (c claim) absentFrom(stage synth.Stage) synth.Stage {
+func (v *verdict) absentFrom(c claim, stage synth.Stage) synth.Stage {
 	for _, ad := range c.adders {
-		if ad.Done() <= stage {
+		if v.due(part{ad, Missing, v.hash}) <= stage {
 			stage = max(stage, ad.Ends())
 		}
 	}
@@ -75,12 +96,16 @@ func (v *verdict) weighEntry(c claim) {
 	case i < 0:
 		v.blame(Foreign, c)
 	case len(versions) == 1:
-		v.narrow(max(listed.Begun(), c.adders[i].Begun()), synth.Never, "", c)
+		v.narrow(v.hasEntry(listed, c.adders[i]), synth.Never, "", c)
 	case listed.Ends() <= v.floor:
 		v.blame(Unremoved, c)
 	default:
-		v.narrow(max(listed.Begun(), c.adders[i].Begun()), versions[1].Done(), OldMetadata, c)
+		v.narrow(v.hasEntry(listed, c.adders[i]), v.due(part{ad: versions[1], lack: OldMetadata}), OldMetadata, c)
 	}
+}
+
+func (v *verdict) hasEntry(version, adder *synth.Ad) synth.Stage {
+	return max(v.has(part{ad: version, lack: OldMetadata}), v.has(part{adder, Missing, v.hash}))
 }
 
 func (v *verdict) weighAddresses(c claim) {
@@ -92,9 +117,9 @@ func (v *verdict) weighAddresses(c claim) {
 		if addresses := &p.Addresses[i]; slices.Equal(addresses.Addrs, c.record.Addrs) {
 			until := synth.Never
 			if i+1 < len(p.Addresses) {
-				until = p.Chain[p.Addresses[i+1].Since].Done()
+				until = v.due(part{ad: p.Chain[p.Addresses[i+1].Since], lack: OldAddresses})
 			}
-			v.narrow(p.Chain[addresses.Since].Begun(), until, OldAddresses, c)
+			v.narrow(v.has(part{ad: p.Chain[addresses.Since], lack: OldAddresses}), until, OldAddresses, c)
 			return
 		}
 	}

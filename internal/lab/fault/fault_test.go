@@ -10,6 +10,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/lab/check"
+	"github.com/hushdex/hushdex/internal/synth"
 	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 )
 
@@ -67,6 +68,21 @@ func TestEveryKindOfReaderOnColdNodes(t *testing.T) {
 		t.Fatal(err)
 	}
 	if report, err := Run(t.Context(), o); err != nil || len(report.Scenarios) != len(o.Schedule) {
+		t.Fatalf("%+v: %v", report, err)
+	}
+}
+
+func TestAProtocolThatOnlyOldContextsOfferStaysInAnswers(t *testing.T) {
+	o := Options{
+		Binary: localtest.Binary(t), Dir: t.TempDir(), Seed: 1, Nodes: 3, Format: index.DefaultFormat,
+		Hashes: 20_000, IngestRate: 500, LookupRate: 200, Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
+	}
+	var err error
+	if o.Schedule, err = o.Named("crowded-hash"); err != nil {
+		t.Fatal(err)
+	}
+	o.Schedule[0].needs = func(c *synth.Config) { c.Crowd, c.OddOffers = 400, 6 }
+	if report, err := Run(t.Context(), o); err != nil || len(report.Scenarios) != 1 {
 		t.Fatalf("%+v: %v", report, err)
 	}
 }

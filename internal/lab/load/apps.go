@@ -346,7 +346,7 @@ func open(format index.Format, hash seal.ContentHash, key index.Key, entries []l
 			if err != nil {
 				return answer, fmt.Errorf("%w: %w", ErrWrong, err)
 			}
-			answer.Records, answer.Capped = append(answer.Records, record), answer.Capped || e.More
+			answer.Records = append(answer.Records, record)
 		}
 	}
 	return answer, nil
@@ -362,5 +362,5 @@ func openEntry(format index.Format, hash seal.ContentHash, e *lookup.Entry) (che
 		return check.Record{}, err
 	}
 	p, err := providerSecret.Open(e.Provider)
-	return check.Record{Provider: p.ID, ContextID: c.ID, Metadata: c.Metadata, Addrs: p.Addrs}, err
+	return check.Record{Provider: p.ID, ContextID: c.ID, Metadata: c.Metadata, Addrs: p.Addrs, More: e.More}, err
 }

@@ -201,8 +201,7 @@ func (r nativeReader) Find(hash []byte, done func(check.Answer, error)) {
 		answer := check.Answer{Records: make([]check.Record, len(records))}
 		for i := range records {
 			from := &records[i]
-			answer.Records[i] = check.Record{Provider: from.Provider, ContextID: from.ContextID, Metadata: from.Metadata, Addrs: from.Addrs}
-			answer.Capped = answer.Capped || from.MoreContexts
+			answer.Records[i] = check.Record{Provider: from.Provider, ContextID: from.ContextID, Metadata: from.Metadata, Addrs: from.Addrs, More: from.MoreContexts}
 		}
 		done(answer, err)
 	})
