@@ -8,6 +8,8 @@
 
 **Fix.** The configuration lists the servers again as unchecked backups, as that of nginx does.
 
-**What remains.** HAProxy no longer runs out of servers, but about 2% of the other reader's lookups still fail, and the script still shows that. They need a new connection, whose handshake waits behind those that HAProxy opens for the busy reader. A front cannot tell whose a proxy's handshake is, so the balancer would have to limit each address.
+That left about 2% failing. They needed a new connection, whose handshake waited behind those that HAProxy opened for the busy reader. A front cannot tell whose a proxy's handshake is, so the configuration bounds them: an address with over 256 requests under way queues for 64 kept connections to each server. A refusal with 429 would have been simpler, and would have failed a busy NAT's readers while the fronts had room.
 
-**Test.** The script, which is expected to fail.
+**Cost.** Such addresses share those connections, so a large relay must be listed in the configuration.
+
+**Test.** `TestHAProxyBoundsWhatOneAddressHasAtTheServers`. With the script, none of about 600 lookups failed in three runs.
