@@ -10,7 +10,7 @@
 
 **Cost.** `key retire` takes 3 s longer. Each front sends a few probes a second.
 
-**What remains.** A front that is cut from one group only stays ready. It cannot tell that from a dead group, which must not make every front unready. That needs the catalog to compare the fronts' reports.
+A cut from only one group is [a bug of its own](bug-front-cut-from-one-group.md).
 
 **Test.** `TestAFrontThatReachesNoNodeIsNeitherReadyNorListed`, `TestAFrontThatMissesANewKeyIsUnreadyWithinALease` and `TestAWipedFrontIsReadyOnlyWithAllThatWasPublished`, in the simulation, and `TestRetiringKeysWaitsForALeaseAndForEveryFrontThatServes`.
 

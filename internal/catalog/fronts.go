@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/hushdex/hushdex/internal/index"
@@ -14,7 +15,8 @@ import (
 // from the nodes' sessions, so that no rule about groups, spares, leases or rounds can see one.
 type front struct {
 	session
-	state replication.FrontState
+	state     replication.FrontState
+	unreached []index.GroupID
 }
 
 // frontRoster is what a leader knows of the fronts. None of it is in the log.
@@ -43,6 +45,7 @@ func (l *leader) onFrontReport(from loop.Addr, report replication.FrontReport) {
 		return
 	}
 	f.Report, f.state, f.from, f.heardAt = report.Report, report.State, from, l.env.Now()
+	f.unreached = report.Unreached
 	f.contradicted = l.state.contradicts(report.Cluster, report.Durable) || l.checkpoints.contradict(checkpoint{report.Durable.Position, report.Digest})
 	if report.LeaseRequest == replication.RequestNotice {
 		decision := replication.NoDecision
@@ -67,7 +70,7 @@ func (l *leader) listFronts() {
 	}
 	list := replication.FrontList{Cluster: l.state.Cluster, Known: l.knownFronts}
 	for _, f := range l.fronts {
-		if f.state == replication.FrontServing && l.up(&f.session) {
+		if l.offers(f) && !l.outdone(f) {
 			list.Fronts = append(list.Fronts, f.Node)
 		}
 	}
@@ -81,6 +84,40 @@ func (l *leader) listFronts() {
 			l.tellFronts(s)
 		}
 	})
+}
+
+func (l *leader) offers(f *front) bool {
+	return f.state == replication.FrontServing && l.up(&f.session)
+}
+
+// outdone reports whether a front's readers are better off elsewhere: at least half of the fronts reach more of the groups that are up.
+func (l *leader) outdone(f *front) bool {
+	if len(f.unreached) == 0 {
+		return false
+	}
+	missed, better, all := len(l.missedGroups(f)), 0, 0
+	for _, other := range l.fronts {
+		if l.offers(other) {
+			if all++; len(l.missedGroups(other)) < missed {
+				better++
+			}
+		}
+	}
+	return better > 0 && 2*better >= all
+}
+
+// missedGroups returns those that a front cannot reach, although a node of theirs has just reported that it has a lease and all its shards.
+func (l *leader) missedGroups(f *front) (missed []index.GroupID) {
+	answers := func(n index.Node) bool {
+		s := l.latest[n.Name]
+		return l.leased(s) && s.HoldsOwned && l.env.Now()-s.heardAt < 2*replication.RenewPeriod
+	}
+	for _, g := range l.groups() {
+		if slices.Contains(f.unreached, g.ID) && slices.ContainsFunc(g.Nodes, answers) {
+			missed = append(missed, g.ID)
+		}
+	}
+	return missed
 }
 
 // tellFronts sends s the list of fronts, unless its last report shows that it has it.
@@ -104,6 +141,12 @@ func (l *leader) frontStatuses() []control.FrontStatus {
 	for i, f := range l.fronts {
 		statuses[i] = control.FrontStatus{
 			Node: f.Node, State: string(f.state), Position: f.Durable.Position, DiskBytes: f.DiskBytes, Trouble: f.trouble(), Vitals: f.Vitals,
+		}
+		if missed := l.missedGroups(f); len(missed) > 0 {
+			statuses[i].Trouble = cmp.Or(statuses[i].Trouble, fmt.Sprintf("it reaches no node of group %d, which is up: check the network between them", missed[0]))
+		}
+		if l.offers(f) && l.outdone(f) {
+			statuses[i].State = string(replication.FrontCutOff)
 		}
 	}
 	return statuses

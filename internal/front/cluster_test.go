@@ -85,6 +85,8 @@ type testNode struct {
 	beforeFind, beforeLarge atomic.Pointer[func(index.Range)]
 	// dialed holds the addresses that it has connected to.
 	dialed sync.Map
+	// suspected holds the slots whose nodes it has failed to reach.
+	suspected sync.Map
 }
 
 // newTestCluster returns a cluster whose nodes serve HTTP in memory. Like every
@@ -244,6 +246,8 @@ func (n *testNode) Ready() error {
 	}
 	return nil
 }
+
+func (n *testNode) Suspect(slot index.Slot) { n.suspected.Store(slot, true) }
 
 func (n *testNode) WorkerUp() bool { return !n.noWorker.Load() }
 

@@ -22,6 +22,10 @@ const (
 		"Use `hushdex find`, the Go client, or `hushdex gateway` on your own machine."
 )
 
+// repeatsHeader comes from a balancer that repeats every 503 at another server, and drops its connection. A
+// server that is ready gives it 504 for the nodes' failure, or one dead group would cause a storm of handshakes.
+const repeatsHeader = "hushdex-repeats-503"
+
 // commonFields go with every response.
 var commonFields = []web.Field{{Name: "Access-Control-Allow-Origin", Value: "*"}, {Name: "Cache-Control", Value: "no-store"}}
 
@@ -41,7 +45,7 @@ func newHead(code int, contentType string, more ...string) *web.Head {
 }
 
 func retries(code int) bool {
-	return code == http.StatusTooManyRequests || code == http.StatusServiceUnavailable
+	return code == http.StatusTooManyRequests || code == http.StatusServiceUnavailable || code == http.StatusGatewayTimeout
 }
 
 // A response is one that is sent whole.
@@ -76,6 +80,7 @@ var (
 		lookup.Unavailable: failure(codes[lookup.Unavailable], "No replica can answer now."),
 		lookup.TooLarge:    failure(codes[lookup.TooLarge], fmt.Sprintf("The answer would exceed %d MiB.", lookup.MaxFrameSize>>20)),
 	}
+	deadEnd   = failure(http.StatusGatewayTimeout, "No replica can answer now.")
 	preflight = response{head: newHead(http.StatusNoContent, "", "Access-Control-Allow-Headers", "*", "Access-Control-Max-Age", "86400")}
 )
 
@@ -146,6 +151,8 @@ type post struct {
 	output
 	response web.Response
 	begun    bool
+	// repeated is set if the request has repeatsHeader.
+	repeated bool
 }
 
 // pageful is about the most lookups that an app makes at once.
@@ -160,7 +167,7 @@ func (s *Server) native(r *web.Request) {
 		reject(r, failure(http.StatusBadRequest, badLookup(err)))
 		return
 	}
-	x, out := s.newExchange(r.Conn, r.Reader, r.Arrived, len(parsed.Queries)), &post{response: r.Response}
+	x, out := s.newExchange(r.Conn, r.Reader, r.Arrived, len(parsed.Queries)), &post{response: r.Response, repeated: r.Header(repeatsHeader) != ""}
 	out.output = output{server: s, conn: r.Conn, protocol: parsed.Protocol, carrier: out, open: len(parsed.Queries)}
 	x.setQueries(parsed)
 	x.out = &out.output
@@ -172,12 +179,15 @@ func (s *Server) native(r *web.Request) {
 type headKind struct {
 	refusal      lookup.Status
 	behind, last bool
+	// deadEnd is set for a refusal that no other server would spare the reader.
+	deadEnd bool
 }
 
 func (p *post) carry(frame []byte, behind, last bool, refusal lookup.Status) {
 	var head *web.Head
 	if !p.begun {
-		head, p.begun = p.server.identity().lookupHeads[headKind{refusal, behind, last}], true
+		final := refusal == lookup.Unavailable && p.repeated && !behind && p.server.replica.Ready() == nil
+		head, p.begun = p.server.identity().lookupHeads[headKind{refusal, behind, last, final}], true
 	}
 	p.response.Send(head, frame, last)
 }

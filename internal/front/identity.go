@@ -29,16 +29,19 @@ func newIdentity(cluster replication.ClusterID) *identity {
 	}
 	id.sealedHead = newHead(http.StatusOK, ohttp.ResponseType, id.fields()...)
 	id.wrongKey = response{newHead(http.StatusBadRequest, ohttp.ProblemType, id.fields()...), []byte(ohttp.KeyProblem)}
-	for i := range 4 * len(codes) {
-		kind := headKind{lookup.Status(i / 4), i&1 != 0, i&2 != 0}
-		more := id.fields()
+	for i := range 8 * len(codes) {
+		kind := headKind{lookup.Status(i / 8), i&1 != 0, i&2 != 0, i&4 != 0}
+		code, more := codes[kind.refusal], id.fields()
+		if kind.deadEnd {
+			code = http.StatusGatewayTimeout
+		}
 		if kind.behind {
 			more = append(more, lookup.BehindHeader, "1")
 		}
 		if !kind.last {
 			more = append(more, "X-Accel-Buffering", "no") // or nginx holds early answers back for late ones
 		}
-		id.lookupHeads[kind] = newHead(codes[kind.refusal], lookup.ContentType, more...)
+		id.lookupHeads[kind] = newHead(code, lookup.ContentType, more...)
 	}
 	return id
 }

@@ -139,3 +139,36 @@ func TestAStockLookupThatFindsProvidersBeginsOnlyWhileAWorkerCanDescribeThem(t *
 		want(stored, http.StatusOK)
 	})
 }
+
+func TestOnlyAReadyServerTellsABalancerNotToRepeatALookupOfADeadGroup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, index.IPNI)
+		front := c.start(&testNode{fronts: []index.Node{}}, false)
+		for _, n := range c.nodes[:3] {
+			n.cutOff.Store(true)
+		}
+		want := func(header string, code int) {
+			t.Helper()
+			time.Sleep(time.Second)
+			native, _ := http.NewRequest(http.MethodPost, front.url+lookup.LookupPath, bytes.NewReader(lookup.AppendRequest(nil, []lookup.Query{low})))
+			stock, _ := http.NewRequest(http.MethodGet, front.url+encryptedPath+"multihash/5620"+strings.Repeat("00", 32), nil)
+			for _, request := range []*http.Request{native, stock} {
+				request.Header.Set(header, "1")
+				r, err := c.client.Do(request)
+				if err != nil {
+					t.Fatal(err)
+				}
+				if r.Body.Close(); r.StatusCode != code {
+					t.Errorf("with %s, %s got %s", header, request.Method, r.Status)
+				}
+			}
+		}
+		want("Other", http.StatusServiceUnavailable)
+		want(repeatsHeader, http.StatusGatewayTimeout)
+		front.notReady.Store(true)
+		want(repeatsHeader, http.StatusServiceUnavailable)
+		if _, suspected := front.suspected.Load(low.Key.Slot()); !suspected {
+			t.Error("the replica has not heard of the failures")
+		}
+	})
+}

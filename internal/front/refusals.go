@@ -54,6 +54,9 @@ func failedResult(err error) result {
 // countRefusal takes any result that is not OK. One whose cause is unstated is from the replica, or too large.
 func (x *exchange) countRefusal(r *result) {
 	why := r.cause
+	if why == nodesSilent {
+		x.server.replica.Suspect(x.Queries[r.ID].Key.Slot())
+	}
 	switch {
 	case r.Status == lookup.Later, r.Status == lookup.OverBudget:
 		return

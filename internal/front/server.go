@@ -35,6 +35,7 @@ type Replica interface {
 	Fronts() []index.Node
 	FrontURLs() []string
 	Ready() error
+	Suspect(index.Slot)
 	WorkerUp() bool
 	AwaitWorker(done func(up bool))
 }

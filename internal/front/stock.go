@@ -29,6 +29,8 @@ const (
 	encryptedPath = "/encrypted/"
 	metadataPath  = "/metadata/"
 
+	noWorker = "No ingest URL can describe this content's providers now.\n"
+
 	// maxHashText is longer than a second hash in any base but 2. Decoding base58 takes quadratic time.
 	maxHashText = 128
 )
@@ -39,7 +41,6 @@ var (
 	unreadable = failure(http.StatusInternalServerError, "A stored record has a layout that this version cannot read.")
 	notIPNI    = failure(http.StatusNotImplemented, "IPNI's encrypted endpoints need a cluster made with --format ipni. "+
 		"For this one, use `hushdex find`, the Go client, or `hushdex gateway` on your own machine.")
-	noWorker   = failure(http.StatusServiceUnavailable, "No ingest URL can describe this content's providers now.")
 	stockHeads = map[string]*web.Head{jsonType: newHead(http.StatusOK, jsonType), ndjsonType: newHead(http.StatusOK, ndjsonType)}
 )
 
@@ -108,6 +109,7 @@ func (s *Server) stock(r *web.Request) {
 	x := s.newExchange(r.Conn, r.Reader, r.Arrived, 1)
 	// The stock reader would take the refusal of its request for metadata for a removal.
 	x.Queries[0], x.Patient, x.out, l.response = q, q.ByAlias, l, r.Response
+	l.repeated = r.Header(repeatsHeader) != ""
 	s.queue.Submit(x.prepare())
 }
 
@@ -152,6 +154,8 @@ func stockMetadata(text string) (_ *stockLookup, q forward.Query, problem string
 // A stockLookup is the receiver of a request to either endpoint.
 type stockLookup struct {
 	response web.Response
+	// repeated is set if the request has repeatsHeader.
+	repeated bool
 	head     *web.Head
 	// encode appends the body for the lookup's entries, each a value and the outside of its context's record.
 	encode func([]byte, iter.Seq2[[]byte, envelope.Context]) []byte
@@ -212,7 +216,8 @@ func (l *stockLookup) sendOnceWorkerUp(x *exchange, room int, answer response) {
 		}
 		x.conn.Hold(-len(answer.body))
 		if status != lookup.OK {
-			answer = noWorker
+			answer = l.refusal(x.server, status)
+			answer.body = []byte(noWorker)
 			x.server.metrics.refusals[workersDown].Inc()
 		}
 		answer.send(l.response)
@@ -222,9 +227,16 @@ func (l *stockLookup) sendOnceWorkerUp(x *exchange, room int, answer response) {
 
 func (l *stockLookup) refuse(_ *admission.Pass, x *exchange, r *result) {
 	if r.Status != lookup.Later {
-		refusals[r.Status].send(l.response)
+		l.refusal(x.server, r.Status).send(l.response)
 		l.end(x, r.Status, r.room)
 	}
+}
+
+func (l *stockLookup) refusal(s *Server, status lookup.Status) response {
+	if status == lookup.Unavailable && l.repeated && s.replica.Ready() == nil {
+		return deadEnd
+	}
+	return refusals[status]
 }
 
 func (l *stockLookup) end(x *exchange, status lookup.Status, room int) {

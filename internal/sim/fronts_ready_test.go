@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/proto/replication"
 	"github.com/hushdex/hushdex/internal/sim/world"
@@ -99,5 +100,38 @@ func TestASpareThatHearsOnlyTheCatalogAndCannotStoreNewKeysIsUnready(t *testing.
 		})
 		c.w.Run(replication.Lease + 200*time.Millisecond)
 		c.holds("only the spare with the key is ready", 10*time.Second, func() bool { return ready(stuck) != nil && ready(sound) == nil })
+	})
+}
+
+func TestAFrontThatIsCutFromOneGroupYieldsOnlyToOneThatIsNot(t *testing.T) {
+	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
+		c := quietCluster(t, w, 6, 0)
+		a, b := c.startFront("front1", "front1"), c.startFront("front2", "front2")
+		both := func() bool { return c.listed(a, b) && ready(a) == nil && ready(b) == nil }
+		c.await("the fronts to be listed", both)
+		group := slices.DeleteFunc(slices.Clone(c.nodes), func(p *world.Process) bool {
+			return !slices.ContainsFunc(c.status.Map.Group(c.status.Map.Shards[0].Owner).Nodes, func(n index.Node) bool { return n.Mesh == string(p.Addr) })
+		})
+		fails := func(front *world.Process) { front.Program().(node).Suspect(0) }
+
+		fails(a)
+		c.holds("a failure alone changes nothing", 5*time.Second, both)
+		mendA := w.Split([]*world.Process{a}, group)
+		fails(a)
+		w.Run(replication.Lease + 2*time.Second)
+		c.holds("only the front that reaches all serves", 5*time.Second, func() bool { return ready(a) != nil && ready(b) == nil && c.listed(b) })
+		if f := c.status.Fronts[0]; f.State != string(replication.FrontCutOff) || f.Trouble == "" {
+			t.Errorf("status has %+v", f)
+		}
+		mendB := w.Split([]*world.Process{b}, group)
+		fails(b)
+		w.Run(replication.Lease + 2*time.Second)
+		c.holds("both serve if both are cut off", 5*time.Second, both)
+		mendA()
+		mendB()
+		w.Run(3 * time.Second)
+		crash(group...)
+		fails(a)
+		c.holds("a group that is down makes no front yield", 10*time.Second, func() bool { return ready(a) == nil && ready(b) == nil })
 	})
 }

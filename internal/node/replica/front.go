@@ -33,7 +33,8 @@ type frontRole struct {
 	probed       int
 	probeAt      time.Duration
 	// newKeys is the last change of keys that a node or the catalog was seen to have first.
-	newKeys atomic.Pointer[keyChange]
+	newKeys  atomic.Pointer[keyChange]
+	suspects suspects
 }
 
 // knownFronts is the last list that any leader sent.
@@ -94,7 +95,7 @@ func (r *Replica) sendReport(m replication.Report) {
 			state, m.Trouble = replication.FrontCutOff, cmp.Or(m.Trouble, errNoNode.Error())
 		}
 	}
-	r.sendToLeader(replication.FrontReport{Report: m, State: state})
+	r.sendToLeader(replication.FrontReport{Report: m, State: state, Unreached: r.unreached()})
 }
 
 // leave takes a front off the list. It goes on following the log, for the requests that it still has.
@@ -131,6 +132,7 @@ func (r *Replica) probeNodes() {
 	}
 	f.probeAt = now + replication.RenewPeriod/2
 	probe := replication.ReadyProbe{Cluster: r.cluster}
+	r.probeSuspects(m, probe)
 	if f.answering != "" {
 		r.send(f.answering, loop.Control, probe)
 	}
@@ -156,6 +158,7 @@ func (r *Replica) onReadyProbe(from loop.Addr, m replication.ReadyProbe) {
 			r.nodeHeardUntil.Store(until)
 		}
 		r.compareKeys(m.MapVersion, m.KeyIDs)
+		r.clearSuspects(own, from)
 		reached := r.reachesNode()
 		f.reachedUntil.Store(until)
 		if f.answering, f.probed = from, 0; r.cfg.Front && !reached {
@@ -185,6 +188,9 @@ func (r *Replica) frontReady(at snapshot) error {
 	}
 	if !r.reachesNode() {
 		return errNoNode
+	}
+	if r.outdone(at.heardUntil) {
+		return errOutdone
 	}
 	return nil
 }

@@ -12,6 +12,8 @@ import (
 type FrontReport struct {
 	Report
 	State FrontState
+	// Unreached has the groups for which its lookups have failed, and whose nodes have answered no probe for a lease since.
+	Unreached []index.GroupID
 }
 
 // A FrontState says whether a front wants readers.
@@ -26,11 +28,11 @@ const (
 )
 
 func (m FrontReport) append(dst []byte) []byte {
-	return codec.AppendBytes(m.appendFields(append(dst, kindFrontReport)), m.State)
+	return codec.AppendUints(codec.AppendBytes(m.appendFields(append(dst, kindFrontReport)), m.State), m.Unreached)
 }
 
 func readFrontReport(r *codec.Reader) Message {
-	return FrontReport{readReport(r).(Report), FrontState(r.Text())}
+	return FrontReport{readReport(r).(Report), FrontState(r.Text()), codec.List(r, codec.Uint[index.GroupID])}
 }
 
 // A FrontList names the fronts that are serving, by name. The leader sends it to

@@ -46,7 +46,7 @@ var (
 		EntriesRequest{Request{1, 2, 3}, index.Cursor{Key: index.Key{0, 1, 2}, Generation: 4}, 5, true},
 		EntriesPage{1, Mark{2, 4}, 3, index.Page{Data: []byte("entries"), Next: index.Cursor{Key: index.Key{9}, Generation: 2}, Done: true}},
 		Decline{1},
-		FrontReport{Report{Node: someNode, Serial: 1}, FrontServing},
+		FrontReport{Report{Node: someNode, Serial: 1}, FrontServing, []index.GroupID{2, 3}},
 		FrontList{1, []index.Node{someNode}, []string{"http://a"}},
 		ReadyProbe{1, true, 2, "\x03\x04"},
 		PeerRequest{1, 2, -3, []string{"a", "b"}},
