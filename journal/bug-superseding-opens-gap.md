@@ -6,6 +6,6 @@
 
 **Cause.** A superseded addition was left out, and the removal after it took effect at once.
 
-**Fix.** Nodes [keep a removed context](gaps.md) until the superseded one is removed too, and nothing is acknowledged meanwhile. Entries that another context takes over are not superseded. A superseded advertisement is never the provider's last.
+**Fix.** Such a stretch is [committed as one step](gaps.md), or the chain waits before it. A superseded advertisement is never the provider's last.
 
 **Test.** `TestContentThatMovesThroughASupersededContextIsAlwaysFound`, `TestEntriesOnTheirWayToAnotherContextAreNotSuperseded`, `TestARemovalDoesNotWaitForAGapThatAForkLeavesOpen`.

@@ -5,7 +5,6 @@ Most come from reading the code, and none is in CI. Those with a script are [the
 ## Lost content or wrong answers
 
 - `reset --forget`, `--delete-after` and a reset after a fork still read a chain anew, so the present policy judges it.
-- A held-back removal leaves a gap if its context is filled again by an advertisement of several pieces, or past 4,096 such removals.
 - The committed pieces of a skipped advertisement do not come back after a reset.
 - A lagging mirror can apply advertisements that its provider's chain skipped.
 - On an open index, `catalog open` does not know a publisher that first announced after the last saved orders.

@@ -199,11 +199,6 @@ func (a *Advance) apply(x *tx) *Refusal {
 		if u := &ch.CatchUp; u.Behind {
 			u.Behind, u.Narrowed, u.At = false, false, x.at
 		}
-		for _, id := range x.spokenFor(a.Publisher) {
-			if p := x.provider(id); p.Gaps.Open > 0 && p.Publisher == a.Publisher { // it has forked since it superseded something
-				x.forgetGaps(x.editProvider(id))
-			}
-		}
 	}
 	if a.Lacks != "" {
 		x.noteLacking(a.Publisher, a.Lacks)
@@ -312,8 +307,10 @@ func (a *Advance) applyOp(x *tx, op *Op) *Refusal {
 			}
 			return nil
 		}
-		if refusal := x.noteLast(p, op, &row); refusal != nil {
-			return refusal
+		if op.Action != Supersede || x.rules().Version <= thirdVersion {
+			if refusal := p.note(ad.CID, x.at, x.now, x.published, x.rules().History); refusal != nil {
+				return refusal
+			}
 		}
 		x.recordApplied(a.Publisher, p, op, &row)
 	}
@@ -324,21 +321,6 @@ func (a *Advance) applyOp(x *tx, op *Op) *Refusal {
 	ch.Cursor, ch.Partial = ad.CID, Partial{}
 	ch.Walked = x.rules().Version > firstVersion
 	ch.Ads++
-	return nil
-}
-
-// noteLast makes an advertisement its provider's last, as soon as it has its effect. Old is its void row, or zero.
-func (x *tx) noteLast(p *provider, op *Op, old *applied) *Refusal {
-	switch {
-	case op.Action == Supersede && x.rules().Version > thirdVersion:
-		if op.Ad.Entries.Defined() && !x.withdrawn(old) {
-			x.openGap(p, &op.Ad)
-		}
-	case len(p.Gaps.Kept) > 0:
-		p.Gaps.Last = op.Ad.CID
-	default:
-		return p.note(op.Ad.CID, x.at, x.now, x.published, x.rules().History)
-	}
 	return nil
 }
 

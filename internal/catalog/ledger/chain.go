@@ -67,6 +67,8 @@ type Progress struct {
 	// Unfilled says why the publisher has not given entries that are to be fetched again, or is empty.
 	Unfilled string
 	Repeat   Repeat
+	// Gap names, in the worker's own terms, the context whose removal makes up for all that was superseded, or is 0.
+	Gap uint64
 }
 
 func (p *Progress) code(c *coder) {
@@ -87,6 +89,7 @@ func (p *Progress) code(c *coder) {
 		text(c, &p.Unfilled)
 		c.flag(&p.Walking)
 		p.Repeat.code(c)
+		number(c, &p.Gap)
 		list(c, &p.Copies, text)
 		c.flag(&p.Provisional)
 	}

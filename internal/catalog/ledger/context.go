@@ -49,9 +49,7 @@ type contextRecord struct {
 	Owed   uint64
 	// PaidAt is when a debt that had been given up was last paid.
 	PaidAt index.Position
-	// Gap says whether an advertisement of it was superseded, as gaps explains.
-	Gap   uint64
-	Peaks []peak
+	Peaks  []peak
 	// ExtendedBy is the advertisement that gave Extension.
 	ExtendedBy cid.Cid
 	// UnclassedBytes is what it counts toward RuleSet.UnclassedBytes.
@@ -73,7 +71,6 @@ func (r *contextRecord) code(c *coder) {
 		number(c, &r.Origin)
 		number(c, &r.Owed)
 		number(c, &r.PaidAt)
-		number(c, &r.Gap)
 		list(c, &r.Peaks, record)
 		c.cid(&r.ExtendedBy)
 		number(c, &r.UnclassedBytes)
@@ -113,7 +110,6 @@ func (x *tx) changeContext(p *provider, op *Op) *Refusal {
 		x.cancelDebts(ad.Provider, c)
 		p.release(c)
 		if x.rules().Version > thirdVersion {
-			x.closeGap(p, c, ad.ContextID)
 			p.level(c)
 		}
 		p.declass(c)
@@ -151,7 +147,6 @@ func (x *tx) addEntries(p *provider, c *contextRecord, op *Op) *Refusal {
 		p.Contexts++
 	}
 	if c.Generation == 0 {
-		x.reuseKept(p, ad.ContextID)
 		x.global.LastGeneration++
 		c.Generation = x.global.LastGeneration
 	}

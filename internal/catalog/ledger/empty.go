@@ -14,7 +14,6 @@ import (
 func (x *tx) startEmptying(p *provider) {
 	x.deleteAll(key(sampleSpace, ordered(p.Number)))
 	p.Spread, p.Levelled, p.Crowding, p.Recent, p.Sampled = nil, 0, 0, nil, sampleUsage{}
-	x.dropKept(p, len(p.Gaps.Kept))
 	p.Refill = refill{Emptying: true, Moved: p.Refill.Moved, Unsent: p.Refill.Unsent, Owed: p.Refill.Owed, Behind: p.Refill.Behind}
 }
 

@@ -50,7 +50,6 @@ type provider struct {
 	Recent   recentKeys
 	Sampled  sampleUsage
 	Refill   refill
-	Gaps     gaps
 	// Furthest lists the publishers that have advertised for it, the latest last. Succession is their order when it was last erased.
 	Furthest   []lastAd
 	Succession []peer.ID
@@ -91,7 +90,6 @@ func (p *provider) code(c *coder) {
 	}
 	if c.has(fourthEncoding) {
 		p.Refill.code(c)
-		p.Gaps.code(c)
 		list(c, &p.Furthest, record)
 		list(c, &p.Succession, text)
 		c.cid(&p.AddrsBy)

@@ -260,7 +260,9 @@ type Verdict struct {
 	Action Action
 	Age    Age
 	// Stamp is that of the advertisement's context.
-	Stamp  Token
+	Stamp Token
+	// Stored is whether that context has entries.
+	Stored bool
 	Alters Alteration
 }
 
@@ -276,6 +278,7 @@ func (v *Verdict) code(c *coder) {
 	number(c, &v.Action)
 	number(c, &v.Age)
 	v.Stamp.code(c)
+	c.flag(&v.Stored)
 	number(c, &v.Alters)
 }
 
@@ -316,7 +319,8 @@ func (s *state) verdict(publisher peer.ID, ad *Ad, open bool) *Verdict {
 		v.Alters = s.alteration(ch, ad)
 	}
 	if !v.Done && (ad.Entries.Defined() || ad.Remove) {
-		v.Stamp = s.context(s.provider(ad.Provider).Number, ad.ContextID).Stamp
+		c := s.context(s.provider(ad.Provider).Number, ad.ContextID)
+		v.Stamp, v.Stored = c.Stamp, c.life() != 0
 	}
 	return v
 }

@@ -89,11 +89,6 @@ func (s *state) adStatus(ad cid.Cid, published index.Position) *AdStatus {
 			status.State, status.Reason = Waiting, ch.Unfollowed
 		case s.removedOffChain(&a):
 			status.State, status.Reason = Superseded, "its context was removed before the chain forked, and a fork undoes no removal"
-		case p.Gaps.delay(a.Position, published):
-			status.State, status.Reason = InProgress, "a removal waits until the chain has made up for a superseded advertisement"
-			if ch := s.chain(p.Publisher); ch.Waiting != "" && len(p.Gaps.Kept) > 0 {
-				status.State, status.Reason = Waiting, status.Reason+": "+ch.Waiting
-			}
 		default:
 			s.refillStatus(&a, status, published)
 		}

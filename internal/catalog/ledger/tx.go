@@ -44,8 +44,6 @@ type tx struct {
 	newLinks map[string]bool
 	// paid holds those that it takes from debtSpace.
 	paid map[string]bool
-	// kept holds the generations that it removes from contexts, and that nodes keep for a gap.
-	kept map[index.Generation]bool
 	// readBefore is whether the present op's advertisement was applied before its provider was erased.
 	readBefore bool
 }
@@ -67,7 +65,6 @@ func newTx(t table.Reader, sealer seal.Sealer, at index.Position, now time.Time,
 		oldContexts:  map[string]oldContext{},
 		editedChains: map[peer.ID]bool{},
 		newLinks:     map[string]bool{},
-		kept:         map[index.Generation]bool{},
 		paid:         map[string]bool{},
 	}
 }
@@ -158,7 +155,7 @@ func (x *tx) commitContext(name string, change *index.Change) {
 	old, c := x.oldContexts[name], x.contexts[name]
 	c.Withheld = x.denied(c.Extension.Providers)
 	extended := !c.Extension.empty()
-	if c.life() != 0 || c.Gap != 0 || extended {
+	if c.life() != 0 || extended {
 		x.set(key(contextSpace, name), c)
 	} else {
 		x.delete(key(contextSpace, name))
@@ -168,7 +165,7 @@ func (x *tx) commitContext(name string, change *index.Change) {
 	} else if !old.Extension.empty() {
 		x.delete(key(extensionSpace, name))
 	}
-	if old.Generation != 0 && old.Generation != c.Generation && !x.kept[old.Generation] && !x.oldProviders[old.provider].Refill.Unsent {
+	if old.Generation != 0 && old.Generation != c.Generation && !x.oldProviders[old.provider].Refill.Unsent {
 		change.Removed = append(change.Removed, old.Generation)
 	}
 	if c.Generation != 0 && !bytes.Equal(encode(&old.description), encode(&c.description)) {

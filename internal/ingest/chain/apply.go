@@ -21,6 +21,8 @@ const batchesAhead = 3
 type job struct {
 	op      ledger.Op
 	context contextKey
+	// place counts the round's advertisements up to this one.
+	place uint32
 	// stamp is the context's, by the verdict.
 	stamp ledger.Token
 	// The next piece to use is the one at cursor, less its first used hashes.
@@ -67,6 +69,11 @@ type applier struct {
 	kept map[contextKey]bool
 	// retractions is nil unless the chain is being read again.
 	retractions retractions
+	// placed is the place of the last advertisement that was planned. outlook is nil until needed.
+	placed  uint32
+	outlook *outlook
+	// span is set while the draft may not be sent.
+	span *span
 }
 
 // A forecast is what a context will have once the steps planned so far are committed.
@@ -106,12 +113,15 @@ func (r *round) apply() error {
 		}
 	}()
 	for len(a.later) > 0 {
-		if err := a.applyBatch(); isBlocking(err) && len(a.draft.Ops) > 0 {
+		if err := a.applyBatch(); isBlocking(err) && a.span != nil {
+			return a.giveUpSpan(err)
+		} else if isBlocking(err) && len(a.draft.Ops) > 0 {
 			return cmp.Or(a.flush(), err)
 		} else if err != nil {
 			return err
 		}
 	}
+	r.tooWide, r.progress.Gap = cid.Undef, 0
 	if r.unfinished == nil {
 		r.reachHead()
 		a.draft.AtHead, r.settled = true, true
@@ -167,8 +177,8 @@ func (a *applier) applyBatch() error {
 		}
 	}
 	for a.plan(present.ads, present.verdicts); len(a.jobs) > 0; a.jobs = a.jobs[1:] {
-		if a.jobs[0].op.Ad.CID == a.barrier && len(a.draft.Ops) > 0 {
-			if err := a.flush(); err != nil {
+		if a.jobs[0].op.Ad.CID == a.barrier {
+			if err := a.flushOps(); err != nil {
 				return err
 			}
 		}
@@ -178,6 +188,9 @@ func (a *applier) applyBatch() error {
 			} else if !skips {
 				return a.discardBacklog(errors.New("the order to skip a missing advertisement was withdrawn"))
 			}
+		}
+		if err := a.leaveOutOfGap(a.jobs[0]); err != nil {
+			return err
 		}
 		if err := a.ingest(a.jobs[0]); err != nil {
 			return err
@@ -192,7 +205,7 @@ func (a *applier) applyBatch() error {
 func (a *applier) discardBacklog(err error) error {
 	failed := a.awaitSteps(0)
 	a.backlog.clear()
-	a.draft = a.newStep()
+	a.draft, a.span = a.newStep(), nil
 	return cmp.Or(failed, blockedAt(cid.Undef, "%w", err))
 }
 
@@ -203,11 +216,11 @@ func (a *applier) plan(ads ledger.Ads, verdicts []ledger.Verdict) {
 	// The ledger may have forgotten some of what the chain has gone past.
 	passed := slices.IndexFunc(ads, func(ad ledger.Ad) bool { return ad.CID == a.chain.Cursor })
 	for i, ad := range ads {
-		if verdicts[i].Done || i < passed {
+		if a.placed++; verdicts[i].Done || i < passed {
 			a.progress.Lag--
 			continue
 		}
-		j := &job{op: ledger.Op{Action: verdicts[i].Action, Ad: ad}, context: keyOf(&ad), stamp: verdicts[i].Stamp}
+		j := &job{op: ledger.Op{Action: verdicts[i].Action, Ad: ad}, context: keyOf(&ad), place: a.placed, stamp: verdicts[i].Stamp}
 		a.jobs = append(a.jobs, j)
 		if j.op.Action == ledger.Keep {
 			continue

@@ -1,7 +1,6 @@
 package chain
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -23,12 +22,14 @@ func (a *applier) open(j *job) error {
 		effort = fetch.Once
 	} else if j.op.Action != ledger.Refill && (a.givingUp || a.lasted(a.failedEntries)) {
 		// A publisher that has dropped one context's entries has often dropped thousands.
-		if removed, err := a.maySupersede(j); err == nil && removed { // failed meets the error again
+		removed, err := a.removedLater(j)
+		if removed = removed && err == nil; removed { // failed meets the error again
 			effort = fetch.Once
-		} else if skips, err := a.skipsMissing(j.op.Ad.Provider); err == nil {
-			d.confirms = skips
-		} else {
-			return err
+		}
+		if !removed || a.tooWide.Defined() {
+			if d.confirms, err = a.skipsMissing(j.op.Ad.Provider); err != nil {
+				return err
+			}
 		}
 	}
 	d.read, j.download = a.Source.Entries(j.op.Ad.Entries, effort), d
@@ -38,11 +39,8 @@ func (a *applier) open(j *job) error {
 // ingest adds all of one advertisement to steps.
 func (a *applier) ingest(j *job) error {
 	if j.op.Ad.CID == a.overLimit && j.op.Action == ledger.Apply && !j.op.Ad.Remove {
-		if removed, err := a.maySupersede(j); err != nil {
-			return a.discardBacklog(err)
-		} else if removed {
-			a.abandon(j)
-			return a.giveUp(j, ledger.Op{Action: ledger.Supersede, Ad: j.op.Ad, Reason: "it would pass a limit, and a later advertisement removes its context"})
+		if done, err := a.supersede(j, errors.New("it would pass a limit"), true); done || err != nil {
+			return err
 		}
 	}
 	if !j.fetches() {
@@ -102,10 +100,8 @@ func (a *applier) await(j *job) (*piece, error) {
 	if !a.turn.soon(p) {
 		// Neither other chains nor this one's earlier advertisements should wait for it.
 		a.turn.give()
-		if len(a.draft.Ops) > 0 {
-			if err := a.flush(); err != nil {
-				return nil, err
-			}
+		if err := a.flushOps(); err != nil {
+			return nil, err
 		}
 	}
 	p.wait()
@@ -121,13 +117,11 @@ func (a *applier) failed(j *job, p *piece) error {
 	case (errors.Is(err, fetch.ErrMalformed) || errors.Is(err, fetch.ErrLimit)) && !j.op.Continues:
 		return a.giveUp(j, ledger.Op{Action: ledger.Reject, Ad: ledger.Ad{CID: ad, Invalid: reason(fmt.Errorf("entries: %w", err))}})
 	case a.givingUp || a.failedEntries.is(ad, p.at) && a.lasted(a.failedEntries):
-		removed, unreadable := a.maySupersede(j)
-		if unreadable != nil {
-			return a.discardBacklog(unreadable)
-		} else if removed {
+		a.failedEntries.note(ad, p.at, p.asked)
+		why := fmt.Errorf("its entries cannot be had: %w", err)
+		if done, err := a.supersede(j, why, p.missing); done || err != nil {
 			a.givingUp = true
-			why := fmt.Errorf("a later advertisement removes its context, and its entries cannot be had: %w", err)
-			return a.giveUp(j, ledger.Op{Action: ledger.Supersede, Ad: j.op.Ad, Reason: reason(why)})
+			return err
 		} else if p.missing {
 			a.givingUp = true
 			return a.giveUp(j, ledger.Op{Action: ledger.SkipMissing, Ad: j.op.Ad, Reason: reason(fmt.Errorf("entries: %w", err))})
@@ -153,38 +147,6 @@ func (a *applier) unplan(j *job) {
 			next.op.Action = ledger.Apply
 		}
 	}
-}
-
-// maySupersede reports whether a later advertisement removes j's context, and j's entries are not needed all the same.
-func (a *applier) maySupersede(j *job) (bool, error) {
-	if removed, err := a.removedLater(j); err != nil || !removed {
-		return false, err
-	}
-	// Entries that another context takes over, and keeps, are on their way there. That context may be emptied first.
-	takers, removed, beyond := map[contextKey]bool{}, false, a.later
-	see := func(ad *ledger.Ad) {
-		switch {
-		case ad.Provider != j.op.Ad.Provider:
-		case ad.Remove:
-			delete(takers, keyOf(ad))
-			removed = removed || bytes.Equal(ad.ContextID, j.op.Ad.ContextID)
-		case !removed && ad.Entries == j.op.Ad.Entries:
-			takers[keyOf(ad)] = true
-		}
-	}
-	for _, next := range a.jobs[slices.Index(a.jobs, j)+1:] {
-		if next.op.Action != ledger.Reject && next.op.Action != ledger.Keep {
-			see(&next.op.Ad)
-		}
-	}
-	for _, b := range a.ahead {
-		beyond = beyond[b.segments:]
-		for i := range b.ads {
-			see(&b.ads[i])
-		}
-	}
-	err := a.backlog.findRemovals(beyond, takers)
-	return len(takers) == 0, err
 }
 
 // removedLater reports whether a sound advertisement after j removes its context.

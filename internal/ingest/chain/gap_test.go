@@ -10,61 +10,165 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
-// alwaysFound fails the test if hash n is absent after any step.
-func (w *world) alwaysFound(n int) {
+func (w *world) afterEachStep(check func()) {
 	w.Intercept = func(_ control.Step, apply func() control.Receipt) (control.Receipt, error) {
-		receipt := apply()
-		if len(w.find(n)) == 0 {
-			w.t.Errorf("nobody has hash %d at position %d", n, receipt.Position)
-		}
-		return receipt, nil
+		defer check()
+		return apply(), nil
 	}
 }
 
+// alwaysFound fails the test if hash n is absent after any step.
+func (w *world) alwaysFound(n int) {
+	w.afterEachStep(func() {
+		if len(w.find(n)) == 0 {
+			w.t.Errorf("nobody has hash %d", n)
+		}
+	})
+}
+
+// cutEveryStep makes each fetch so slow that a step ends after it.
+func (w *world) cutEveryStep() {
+	w.fault = func(cid.Cid) error {
+		w.now = w.now.Add(stepAge)
+		return nil
+	}
+}
+
+// TestContentThatMovesThroughASupersededContextIsAlwaysFound also checks that nothing shows before the removal that precedes it.
 func TestContentThatMovesThroughASupersededContextIsAlwaysFound(t *testing.T) {
-	for _, to := range []string{"c", "a"} {
+	for _, to := range []string{"c", "a", "kept"} {
 		w := newWorld(t)
 		p := w.publisher("p")
-		first := p.add("a", "m", 1)
+		p.add("kept", "m", 0)
+		first := p.add("a", "m", 1, 4)
 		p.sync()
-		w.alwaysFound(1)
+		w.afterEachStep(func() {
+			if len(w.find(1)) == 0 || len(w.find(4)) > 0 && len(w.find(5))+len(w.find(3)) > 0 {
+				t.Fatalf("the content is at %q, what was removed at %q, and what came after at %q", w.find(1), w.find(4), w.find(5))
+			}
+		})
 		through, removal := p.add("b", "m", 1, 2), p.remove("a")
-		p.add(to, "m", 1, 3)
+		p.add("new", "m", 5)
+		last := w.link([]int{3}, []int{1})
+		p.publish(ledger.Ad{ContextID: []byte(to), Metadata: []byte("m"), Entries: last})
 		p.remove("b")
-		w.failing[w.link([]int{1, 2})], w.failing[w.link([]int{1, 3})] = fetch.ErrMissing, fetch.ErrUnreachable
+		w.failing[w.link([]int{1, 2})], w.failing[name(last, byte(1))] = fetch.ErrMissing, fetch.ErrUnreachable
+		w.cutEveryStep()
 		_ = p.try()
-		w.wantState(ledger.Superseded, through)
-		w.wantState(ledger.Waiting, removal)
-		if last := w.provider(p.id).LastAd; last != first {
-			t.Fatalf("the last advertisement is %s, which is %s", last, w.status(last).State)
+		w.wantState(ledger.Waiting, through, removal)
+		if s := w.provider(p.id); s.LastAd != first || s.Lag != 5 || s.Progress.Blocked != through {
+			t.Fatalf("the provider waits as %+v", s)
 		}
 
-		delete(w.failing, w.link([]int{1, 3}))
+		delete(w.failing, name(last, byte(1)))
 		p.restart()
-		w.Hold(true)
 		p.sync()
-		w.wantState(ledger.InProgress, removal)
-		w.Hold(false)
+		w.wantState(ledger.Superseded, through)
 		w.wantState(ledger.Acknowledged, removal, p.head)
 		w.wantFound(1, to+"=m@")
+		w.wantFound(4)
 	}
+}
+
+func TestContentDoesNotComeAndGoWithinAGap(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	p.add("b", "m", 1, 2)
+	p.add("slow", "m", 5)
+	brief := p.add("a", "m", 1)
+	p.remove("a")
+	p.add("c", "m", 1, 3)
+	p.remove("b")
+	later := p.add("a", "m", 4)
+	var seen bool
+	w.afterEachStep(func() {
+		if seen = seen || len(w.find(1)) > 0; seen && len(w.find(1)) == 0 {
+			t.Fatal("nobody has the content any more")
+		}
+	})
+	w.cutEveryStep()
+	w.failing[w.link([]int{1, 2})], w.failing[w.link([]int{5})] = fetch.ErrMissing, fetch.ErrUnreachable
+	_ = p.try()
+	delete(w.failing, w.link([]int{5}))
+	p.restart() // in the middle of the gap
+	p.sync()
+	w.wantState(ledger.Superseded, brief)
+	w.wantState(ledger.Acknowledged, later)
+	w.wantFound(1, "c=m@")
+}
+
+func TestTheChainWaitsBeforeAGapThatIsTooWide(t *testing.T) {
+	large := make([]int, 60_000)
+	for i := range large {
+		large[i] = i + 10
+	}
+	for cure, end := range map[string]func(p *source, ad cid.Cid) ledger.State{
+		"the entries return": func(p *source, _ cid.Cid) ledger.State { clear(p.failing); return ledger.Acknowledged },
+		"skip": func(p *source, ad cid.Cid) ledger.State {
+			p.order(ledger.Order{Verb: ledger.Skip, Peer: p.id, Ad: ad})
+			return ledger.Skipped
+		},
+		"skip-missing": func(p *source, _ cid.Cid) ledger.State {
+			p.order(ledger.Order{Verb: ledger.SetOnMissing, OnMissing: ledger.MissingIsSkipped})
+			return ledger.Skipped
+		},
+	} {
+		t.Run(cure, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t)
+			p := w.publisher("p")
+			p.add("a", "m", 1)
+			p.sync()
+			through := p.add("b", "m", 1, 2)
+			p.remove("a")
+			wide := p.add("c", "m", large...)
+			p.remove("b")
+			w.failing[w.link([]int{1, 2})] = fetch.ErrMissing
+			_ = p.try()
+			wantText(t, w.status(through).Reason, "more than 2 MiB")
+			w.wantFound(1, "a=m@")
+			w.wantFound(10)
+			if n := w.fetched[w.ads[wide].Entries]; n > 20 {
+				t.Fatalf("its entries were fetched %d times", n)
+			}
+			want := end(p, through)
+			p.sync()
+			w.wantState(want, through)
+			w.wantFound(10, "c=m@")
+		})
+	}
+}
+
+func TestRemovalsAloneDoNotMakeAGapTooWide(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	p.add("a", "m", 1)
+	p.sync()
+	through := p.add("b", "m", 2)
+	for n := range 40 {
+		p.publish(ledger.Ad{ContextID: []byte("a"), Remove: true, Metadata: make([]byte, 60_000+n)})
+	}
+	p.remove("b")
+	w.failing[w.link([]int{2})] = fetch.ErrMissing
+	p.sync()
+	w.wantState(ledger.Superseded, through)
 }
 
 func TestARemovalDoesNotWaitForAGapThatAForkLeavesOpen(t *testing.T) {
 	w := newWorld(t)
 	p := w.publisher("p")
-	p.add("a", "m", 1)
-	p.sync()
 	p.add("b", "m", 2)
-	removal := p.remove("a")
+	branch := p.add("a", "m", 1)
 	p.add("c", "m", 3)
 	p.remove("b")
 	w.failing[w.link([]int{2})], w.failing[w.link([]int{3})] = fetch.ErrMissing, fetch.ErrUnreachable
 	_ = p.try()
-	p.head = removal
+	p.head = branch
+	removal, brief := p.remove("a"), p.add("e", "m", 5)
+	p.remove("e")
 	p.add("d", "m", 4)
 	p.sync()
-	w.wantState(ledger.Acknowledged, removal, p.head)
+	w.wantState(ledger.Acknowledged, removal, brief, p.head)
 	w.wantFound(1)
 	if last := w.provider(p.id).LastAd; last != p.head {
 		t.Fatalf("the last advertisement is %s", last)

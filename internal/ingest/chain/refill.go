@@ -176,10 +176,7 @@ func (r *round) refillPage(provider peer.ID, p *pass) (more bool, err error) {
 		}
 		a.jobs = a.jobs[1:]
 	}
-	if len(a.draft.Ops) > 0 {
-		err = a.flush()
-	}
-	if err := cmp.Or(err, r.awaitSteps(0)); err != nil {
+	if err := cmp.Or(a.flushOps(), r.awaitSteps(0)); err != nil {
 		return false, err
 	}
 	p.bookmark = debts[len(debts)-len(a.jobs)-1].Bookmark

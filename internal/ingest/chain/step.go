@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,6 +48,8 @@ type step struct {
 	// segments is how many of the backlog's the step finishes, and ads how many advertisements.
 	segments int
 	ads      uint64
+	// span is the one that it starts with, if any.
+	span *span
 }
 
 func (r *round) newStep() *step {
@@ -65,7 +68,7 @@ func (a *applier) add(j *job, entries index.Run, resume []byte) error {
 	s := a.draft
 	if s.last != j || s.Ops[len(s.Ops)-1].Action != j.op.Action {
 		s.Ops, s.last = append(s.Ops, j.op), j
-		s.size, s.work = s.size+j.op.Ad.Size(), s.work+adWork
+		s.size, s.work = s.size+j.op.Ad.Size()+len(j.op.Reason), s.work+adWork
 	}
 	op := &s.Ops[len(s.Ops)-1]
 	op.Resume, j.op.Continues = resume, true
@@ -75,6 +78,9 @@ func (a *applier) add(j *job, entries index.Run, resume []byte) error {
 	if op.Action == ledger.Apply && op.Ad.Remove {
 		delete(s.runOf, j.context)
 		s.removals = append(s.removals, removal{j.context, j.stamp})
+	}
+	if a.outlook != nil && j.fetches() {
+		a.outlook.noteStored(j.context.short(), j.place)
 	}
 	if len(entries.Data) > 0 {
 		if s.runOf[j.context] == 0 {
@@ -90,10 +96,21 @@ func (a *applier) add(j *job, entries index.Run, resume []byte) error {
 		s.ads++
 		a.progress.Lag--
 	}
-	if s.size >= stepBytes || s.work >= s.mostWork || len(s.Ops) >= a.Throttle.stepOps() || a.Runtime.Now().Sub(s.begun) >= stepAge {
-		return a.flush()
+	if a.span != nil && s.size >= stepBytes {
+		return blockedAt(op.Ad.CID, "%w", errTooWide)
+	}
+	if s.span != nil || s.size >= stepBytes || s.work >= s.mostWork || len(s.Ops) >= a.Throttle.stepOps() || a.Runtime.Now().Sub(s.begun) >= stepAge {
+		return a.flushOps()
 	}
 	return nil
+}
+
+// flushOps sends the draft, unless it is empty or in the middle of a span.
+func (a *applier) flushOps() error {
+	if len(a.draft.Ops) == 0 || a.span != nil {
+		return nil
+	}
+	return a.flush()
 }
 
 // flush sends the draft and starts another. If other chains are waiting for a turn, they go first.
@@ -204,7 +221,7 @@ func (r *round) aborted(s *step, err error) error {
 	if !ok || s.refills() {
 		return err
 	}
-	if refusal.Op > 0 || len(s.Ops) > 1 && refusal.Cause == ledger.OverLimit {
+	if s.span == nil && (refusal.Op > 0 || len(s.Ops) > 1 && refusal.Cause == ledger.OverLimit) {
 		// Ops share runs, so only one that is alone in its step can be blamed for crowding.
 		r.barrier = s.Ops[max(refusal.Op, 1)].Ad.CID
 		if r.barrier != s.Ops[0].Ad.CID {
@@ -224,5 +241,8 @@ func (r *round) aborted(s *step, err error) error {
 	}
 	r.progress.Head, r.progress.Forked, r.progress.Lag = s.Progress.Head, s.Progress.Forked, s.Progress.Lag+s.ads
 	r.progress.Presence, r.progress.Silence, r.progress.Provisional = ledger.Present, 0, s.Progress.Provisional
+	if r.progress.Gap = cmp.Or(s.Progress.Gap, r.reported.Gap); s.span != nil {
+		return r.blockedBy(s.span, err)
+	}
 	return blockedAt(s.Ops[0].Ad.CID, "advertisement %s: %w", s.Ops[0].Ad.CID, err)
 }

@@ -1,0 +1,11 @@
+# An addition showed before the removal that preceded it
+
+**Found by** a model that did not write the code (`chains/removal-held-behind-addition`).
+
+**How it showed.** After a superseded advertisement, a context stayed in answers although a later addition showed. Reading the code gave two more cases: content vanished if the kept context was filled again in several pieces, or past 4,096 kept removals.
+
+**Cause.** Our fix for [gaps](gaps.md) had nodes keep removed contexts, and let additions go on.
+
+**Fix.** Nothing is kept back. A gap that could expose anything is committed as one step, or the chain waits before it.
+
+**Tests.** `TestContentThatMovesThroughASupersededContextIsAlwaysFound`, `TestContentDoesNotComeAndGoWithinAGap`, `TestTheChainWaitsBeforeAGapThatIsTooWide`.
