@@ -35,7 +35,7 @@ One rule then replaced three guesses by address: when a pair has ended, when a p
 - After a whole group or pair is rebooted or moved at once, acknowledgements wait 40 s. Lookups do not. The same goes for a restore whose nodes have moved.
 - So they do if a group's three machines are rebooted or lost in turn within 40 s, for what is left of that time.
 - [Every restore takes 40 s](bug-restore-misses-latecomers.md).
-- A member with an empty folder [renews no term](bug-empty-member-ends-terms.md).
+- Members with empty folders [renew terms only beside one that has the log](bug-empty-member-ends-terms.md).
 - After all leases have run out, a new leader waits up to 2.75 s for a node that is down before any answers.
 
 ## What is left
@@ -46,5 +46,7 @@ One rule then replaced three guesses by address: when a pair has ended, when a p
 ## Checks
 
 `internal/sim/models/terms.pml` has 6.1 million states and no error, and each of its eight shortcuts fails. Its first two forms, with a full second process and peer leases of two ticks, did not finish in the minutes that we gave them.
+
+The model has no members, so only the simulation checks [empty ones](bug-empty-member-ends-terms.md) and [the count of a silent process's term across elections](bug-elections-restart-wait.md).
 
 A pair that has ended by time cannot just be dropped. A term renewed before the log drops the pair would revive it, so its processes are asked to leave as well. That is the model's `REVIVE`.

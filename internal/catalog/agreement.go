@@ -34,16 +34,21 @@ type memberReport struct {
 	newest checkpoint
 	// renewals is that of unreachableNodes.
 	renewals uint64
+	// testimony is as of committed.
+	committed index.Position
+	testimony testimony
 }
 
 func (m memberReport) encode() []byte {
 	dst := codec.AppendUint(codec.AppendBytes([]byte{loop.CatalogProtocol, outcomesReport}, m.from), m.rules)
-	return codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, m.newest.at), m.newest.digest), m.renewals)
+	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, m.newest.at), m.newest.digest), m.renewals)
+	return m.testimony.append(codec.AppendUint(dst, m.committed))
 }
 
 func decodeMemberReport(body []byte) (memberReport, error) {
 	r := codec.NewReader(body)
 	m := memberReport{from: loop.Addr(r.Text()), rules: r.Uint64(), newest: readCheckpoint(r), renewals: r.Uint64()}
+	m.committed, m.testimony = codec.Uint[index.Position](r), readTestimony(r)
 	return m, r.Close()
 }
 
@@ -51,7 +56,7 @@ func decodeMemberReport(body []byte) (memberReport, error) {
 func (c *Catalog) reportToLeader() {
 	c.reportDue = false
 	if leader := c.member.Leader(); leader != "" && leader != c.cfg.Self {
-		c.env.Send(leader, loop.Control, memberReport{c.cfg.Self, c.rules.Version, c.checkpoints.newest(), c.unreachable.renewals}.encode())
+		c.env.Send(leader, loop.Control, memberReport{c.cfg.Self, c.rules.Version, c.checkpoints.newest(), c.unreachable.renewals, c.committed, c.testimony()}.encode())
 	}
 }
 
@@ -104,6 +109,9 @@ type peerOutcomes struct {
 	unchecked checkpoint
 	// matched is the newest position at which the digests were equal. mismatched is the first at which they differ, or 0.
 	matched, mismatched index.Position
+	// forgotUntil is when the terms that it may have renewed before its start are over, if it has testified.
+	forgotUntil time.Duration
+	testified   bool
 }
 
 func (l *leader) onMemberReport(report memberReport) {
@@ -114,6 +122,9 @@ func (l *leader) onMemberReport(report memberReport) {
 	}
 	if report.renewals != p.renewals && report.renewals != 0 {
 		l.prolongTerms()
+	}
+	if report.committed >= l.inheritedAt {
+		l.hearTestimony(p, report.testimony)
 	}
 	moved := report.newest != p.newest
 	if report.newest.at < p.mismatched {

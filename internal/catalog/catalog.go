@@ -74,6 +74,7 @@ type Catalog struct {
 	holders         holders
 	pairs           pairs
 	crew            crew
+	silent          silentHands
 	expected        expectedFronts
 	knownFronts     knownFronts
 	expectedWorkers expectedWorkers
@@ -125,6 +126,7 @@ func Open(env loop.Env, cfg Config) (*Catalog, error) {
 	cfg.ReplaceAfter = cmp.Or(cfg.ReplaceAfter, DefaultReplaceAfter)
 	c := &Catalog{env: env, cfg: cfg, startedAt: env.Now(), metrics: newMetrics(cfg.Metrics), rules: cfg.Ledger.Rules()}
 	c.proxy.clients = map[loop.Addr]reportSpan{}
+	c.silent.toldAt = map[hand]time.Duration{}
 	c.readiness.set("starting")
 	member, err := raftlog.Open(env, raftlog.Config{
 		Self: cfg.Self, Peers: cfg.Members, Gone: cfg.Gone, FS: cfg.FS, Dir: cfg.Dir, Log: cfg.Log,

@@ -33,28 +33,34 @@ const latecomer = ""
 type crew struct {
 	Hands     []hand
 	Witnesses []string
+	// Silent are those of Hands whose terms no leader renews.
+	Silent []hand
 }
 
 var crewKey = []byte{table.CatalogSpace, 'c'}
 
+func (h hand) append(dst []byte) []byte {
+	return h.Footing.Append(codec.AppendBytes(codec.AppendBytes(dst, h.Name), h.Mesh))
+}
+
+func readHand(r *codec.Reader) hand { return hand{r.Text(), r.Text(), replication.ReadFooting(r)} }
+
 func (c crew) append(dst []byte) []byte {
-	dst = codec.AppendList(dst, c.Hands, func(h hand, dst []byte) []byte {
-		return h.Footing.Append(codec.AppendBytes(codec.AppendBytes(dst, h.Name), h.Mesh))
-	})
-	return appendNames(dst, c.Witnesses)
+	return codec.AppendList(appendNames(codec.AppendList(dst, c.Hands, hand.append), c.Witnesses), c.Silent, hand.append)
 }
 
 func readCrew(r *codec.Reader) crew {
-	hands := codec.List(r, func(r *codec.Reader) hand { return hand{r.Text(), r.Text(), replication.ReadFooting(r)} })
-	return crew{hands, codec.List(r, (*codec.Reader).Text)}
+	return crew{codec.List(r, readHand), codec.List(r, (*codec.Reader).Text), codec.List(r, readHand)}
 }
 
 // A term is what a leader knows of a hand.
 type term struct {
 	hand
-	// listedAt is the position of the first crew that has the hand, or 0 until that is proposed.
+	// listedAt is the position of the crew from which on the term may be renewed, or 0 until that is proposed.
 	listedAt index.Position
 	until    time.Duration
+	// silent is as in the last crew proposed. inheritedSilent is set while it has been so since before this leader.
+	silent, inheritedSilent bool
 	// renewedFor is the incarnation that this leader last renewed the term for.
 	renewedFor replication.Incarnation
 	// latest is the last session heard from the hand, or from a process whose footing shows that the hand has ended.
@@ -67,13 +73,22 @@ type crewing struct {
 	// crewAt is the position of the last crew proposed. No other is proposed until it is committed.
 	crewAt      index.Position
 	crewChanged bool
+	// inheritedAt is what was committed when the leader began. The terms of the hands that were silent then may have been
+	// renewed until toldUntil, by what members remember, and until untoldUntil, by what they do not or have not yet said.
+	inheritedAt            index.Position
+	toldUntil, untoldUntil time.Duration
 }
 
 func (l *leader) inheritTerms() {
 	l.terms = map[string][]*term{}
 	for _, h := range l.crew.Hands {
-		l.terms[h.Name] = append(l.terms[h.Name], &term{hand: h, listedAt: l.committed, until: l.since + TermWait})
+		t := &term{hand: h, listedAt: l.committed, until: l.since + TermWait}
+		if since, silent := l.silent.since[h]; silent {
+			t = &term{hand: h, until: since + TermWait, silent: true, inheritedSilent: true}
+		}
+		l.terms[h.Name] = append(l.terms[h.Name], t)
 	}
+	l.inheritedAt, l.toldUntil, l.untoldUntil = l.committed, l.since+l.testimony().told, l.since+TermWait
 	for _, name := range l.crew.Witnesses {
 		l.witnesses[name] = &session{heardAt: l.since - silentAfter}
 	}
@@ -116,7 +131,7 @@ func (l *leader) suspectLatecomers(s *session) {
 }
 
 func (l *leader) awaitsLatecomers() bool {
-	return slices.ContainsFunc(l.terms[latecomer], func(t *term) bool { return t.Mesh != "" && l.env.Now() < t.until })
+	return slices.ContainsFunc(l.terms[latecomer], func(t *term) bool { return t.Mesh != "" && l.runs(t) })
 }
 
 func describeLatecomers() string {
@@ -137,23 +152,26 @@ func (l *leader) renewTerm(s *session) bool {
 func (l *leader) prolongTerms() {
 	for _, terms := range l.terms {
 		for _, t := range terms {
-			t.until = l.env.Now() + TermWait
+			if !t.inheritedSilent { // The members' testimony says more of those.
+				t.until = l.env.Now() + TermWait
+			}
 		}
 	}
 }
 
 func (l *leader) hasTerm(s *session) bool {
 	t := l.termOf(s)
-	return t != nil && l.env.Now() < t.until
+	return t != nil && t.listedAt != 0 && l.runs(t)
 }
 
 // proposeCrew lists the new hands, and drops those that are gone and past their terms.
 func (l *leader) proposeCrew() {
 	for name, terms := range l.terms {
 		kept := slices.DeleteFunc(terms, func(t *term) bool {
-			return l.env.Now() >= t.until && (!l.up(t.latest) || t.latest.hand() != t.hand)
+			return !l.runs(t) && (!l.up(t.latest) || t.latest.hand() != t.hand)
 		})
-		l.terms[name], l.crewChanged = kept, l.crewChanged || len(kept) < len(terms)
+		l.terms[name], l.crewChanged = kept, l.crewChanged || len(kept) < len(terms) ||
+			slices.ContainsFunc(kept, func(t *term) bool { return t.silent != l.fallenSilent(t) })
 		if len(kept) == 0 {
 			delete(l.terms, name)
 		}
@@ -164,7 +182,9 @@ func (l *leader) proposeCrew() {
 	}
 	for _, name := range slices.Sorted(maps.Keys(l.terms)) {
 		for _, t := range l.terms[name] {
-			next.Hands = append(next.Hands, t.hand)
+			if next.Hands = append(next.Hands, t.hand); l.fallenSilent(t) {
+				next.Silent = append(next.Silent, t.hand)
+			}
 		}
 	}
 	at, ok := l.propose(next.append(recordOf(kindCrew)))
@@ -174,7 +194,12 @@ func (l *leader) proposeCrew() {
 	l.crewAt, l.crewChanged = at, false
 	for _, terms := range l.terms {
 		for _, t := range terms {
-			if t.listedAt == 0 {
+			switch t.silent = l.fallenSilent(t); {
+			case t.silent:
+				t.listedAt = 0
+			case t.inheritedSilent:
+				t.listedAt, t.until, t.inheritedSilent = at, l.env.Now()+TermWait, false
+			case t.listedAt == 0:
 				t.listedAt = at
 			}
 		}
@@ -187,7 +212,7 @@ func (l *leader) accounted(name string, passes func(*session) bool) bool {
 }
 
 func (l *leader) atLarge(t *term, passes func(*session) bool) bool {
-	return l.env.Now() < t.until && !passes(t.latest)
+	return l.runs(t) && !passes(t.latest)
 }
 
 // seatKnowsRound reports whether the round can count on each hand that may speak for a node of the published map. One at another

@@ -98,6 +98,8 @@ func (m machine) Load(t table.Reader, applied uint64) {
 	}
 	m.committed, m.checkpoints = index.Position(applied), loadCheckpoints(t, &m.state)
 	m.holders, m.state.earlier = loadHolders(t), loadEarlierEpochs(t)
+	m.silent.since = nil // The table may have skipped a crew in which a hand was not silent.
+	m.silent.commit(m.crew, m.env.Now())
 	m.feeder.forget(m.committed)
 	m.applied, m.resuming = m.committed, awaitsResumption(t)
 }
@@ -128,6 +130,7 @@ func (m machine) Commit(e raftlog.Entry) {
 		m.pairs = record
 	case crew:
 		m.crew = record
+		m.silent.commit(record, m.env.Now())
 	case knownFronts:
 		m.knownFronts = record
 	case expectedFronts:

@@ -43,7 +43,7 @@ var storedRecords = []struct {
 	{someRules, encodeRules(someRules), "010502016c"},
 	{opening{}, recordOf(kindOpening), "0104"},
 	{someEnrolment, someEnrolment.encode(), "01060107016e020809"},
-	{crew{[]hand{{"a", "m", [2]uint64{1, 2}}}, []string{"b"}}, crew{[]hand{{"a", "m", [2]uint64{1, 2}}}, []string{"b"}}.append(recordOf(kindCrew)), "010b010161016d0102010162"},
+	{crew{[]hand{{"a", "m", [2]uint64{1, 2}}}, []string{"b"}, []hand{{Name: "c"}}}, crew{[]hand{{"a", "m", [2]uint64{1, 2}}}, []string{"b"}, []hand{{Name: "c"}}}.append(recordOf(kindCrew)), "010b010161016d0102010162010163000000"},
 	{expectedWorkers{"w"}, expectedWorkers{"w"}.append(recordOf(kindExpectedWorkers)), "010c010177"},
 	{expectedFronts{{Name: "f"}}, expectedFronts{{Name: "f"}}.append(recordOf(kindExpectedFronts)), "0108010166000000"},
 	{remap{9, withKeys(0)}, remap{9, withKeys(0)}.encode(), "01020900020100000000000000000000000000000000020300000000000000000000000000000001010469706e69010101016e0000000100ffff030100"},
