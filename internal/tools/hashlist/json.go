@@ -167,11 +167,11 @@ func (v value) label() int {
 	return -1
 }
 
-// hashesAt reads one field of an object. Another may have a hash only if it is a name, or a column that other rows have too.
+// hashesAt reads one field of an object. Another may have a hash only if it is a name, or a column that other rows have too, beside an exactLabel.
 func (v value) hashesAt(label int, row fields) ([]Item, error) {
 	items, err := v.children[label].hashes(nil)
 	for i, key := range v.keys {
-		column := row[key] > 1 && row[v.keys[label]] > 1
+		column := row[key] > 1 && row[v.keys[label]] > 1 && exactLabel.MatchString(v.keys[label])
 		if err == nil && i != label && !column && !isNameField(key) && v.children[i].mentionsHash(items...) {
 			err = v.children[i].fail("%.100q has a hash beside that of %.100q: keep only the one to use", key, v.keys[label])
 		}

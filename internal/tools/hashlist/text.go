@@ -30,6 +30,8 @@ var (
 		regexp.MustCompile(`(^|[^[:alpha:]])(?i:cids?|multihash(es)?)([^[:alpha:]]|$)|[a-z](Cid|CID)`),
 		regexp.MustCompile(`(?i:hash(es)?)([^a-z]|$)|^(?i:refs?)$`),
 	}
+	// exactLabel matches a name that leaves no doubt which hash of several is meant, as `piece_cid` or a title would.
+	exactLabel = regexp.MustCompile(`^(?i:cid|(multi)?hash|ref|/)$`)
 	// sureHeader matches a line that is a header beyond doubt. Any other that is taken for one is reported.
 	sureHeader = regexp.MustCompile(`(?i)(^|[\s,;|"'_])(cids?|(multi)?hash(es)?|refs?)([\s,;|"']|$)`)
 	// headerWord matches a word by which a line is known for a header.
@@ -126,7 +128,7 @@ type layout struct {
 	// If delimiter is set, a row of width cells has its hash in cell number column, from 0.
 	delimiter     rune
 	width, column int
-	// named is set if the header names that column. Only then may the others have hashes too.
+	// named is set if the header gives that column an exactLabel. Only then may the others have hashes too.
 	named bool
 }
 
@@ -180,7 +182,7 @@ func findLayout(preamble []Line, first Line) (_ *layout, titles []Line, _ error)
 	}
 	names := splitCells(l.header, l.delimiter)
 	if column := findLabel(names); len(names) > 1 && column >= 0 {
-		l.width, l.column, l.named = len(names), column, true
+		l.width, l.column, l.named = len(names), column, exactLabel.MatchString(names[column])
 		return l, titles, nil
 	}
 	l.width, l.column = len(cells), findOnly(cells, isHash)
@@ -267,13 +269,17 @@ func (l *layout) parseCells(line Line, cells []string) (items []Item, err error)
 	return items, nil
 }
 
-// wordsAndPaths is words, but keeps a path whole whose first name starts with a separator. It would otherwise stand for its root.
+// wordsAndPaths is words, but keeps a path whole whose first name starts with a separator, or whose host is written as `a[.]b`. It would otherwise stand for its root.
 func wordsAndPaths(text string) (all []string) {
 	for field := range strings.FieldsSeq(text) {
 		parts := words(field)
 		for i, part := range parts[:max(len(parts)-1, 0)] {
-			if strings.HasSuffix(part, "/") && isHash(part) && !slices.ContainsFunc(parts[i+1:], isMention) {
-				parts = append(parts[:i], field[strings.LastIndex(field, part):])
+			if !strings.Contains(part, "/") || !isHash(part) || slices.ContainsFunc(parts[i+1:], isMention) {
+				continue
+			}
+			whole := field[strings.LastIndex(field, part):]
+			if rest := whole[len(part):]; strings.HasSuffix(part, "/") || strings.IndexAny(rest, "[{") == 0 && strings.Contains(rest, "/") {
+				parts = append(parts[:i], whole)
 				break
 			}
 		}
