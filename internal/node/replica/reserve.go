@@ -12,6 +12,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/node/store"
 	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/platform/wal"
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
@@ -105,7 +106,7 @@ func adjustReserve(files vfs.FS, name string, usage vfs.DiskUsage, full, remappi
 	}
 	held, spent := err == nil && info.Size() > 0, err == nil && info.Size() == 0
 	switch {
-	case held && full && remapping:
+	case (held || spent) && full && remapping: // after a power cut, an empty file may have blocks
 		return true, writeReserve(files, name, 0)
 	case held || remapping && spent || usage.AvailBytes < reserveAbove*size || !spent && usage.AvailBytes >= reserveBelow*size:
 		return spent, nil
@@ -125,6 +126,9 @@ func writeReserve(files vfs.FS, name string, size int64) error {
 	if size > 0 {
 		if err = file.Preallocate(0, size); err == nil || errors.Is(err, errors.ErrUnsupported) {
 			_, err = file.Write([]byte{1})
+		}
+		if err == nil {
+			err = errors.Join(file.Sync(), wal.SyncDir(files, files.PathDir(name)))
 		}
 	}
 	return errors.Join(err, file.Close())
