@@ -2,6 +2,7 @@ package front
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/ohttp"
+	"github.com/hushdex/hushdex/internal/platform/contain"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/web"
 )
@@ -77,8 +79,21 @@ func (l *sealedLookup) Run(p *admission.Pass) time.Duration {
 		refusals[lookup.Unavailable].send(l.response)
 		return 0
 	}
-	message, exchange, err := keys.Open(l.request)
-	if err != nil {
+	var exchange ohttp.Exchange
+	var request lookup.Request
+	var code int
+	var text string
+	err := contain.Call(func() (err error) {
+		var message []byte
+		if message, exchange, err = keys.Open(l.request); err == nil {
+			code, text = parseSealed(message, &request)
+		}
+		return err
+	})
+	if errors.Is(err, contain.ErrBug) {
+		refusals[lookup.Unavailable].send(l.response)
+		return 0
+	} else if err != nil {
 		s.metrics.unopened.Inc()
 		s.identity().wrongKey.send(l.response)
 		return 0
@@ -90,8 +105,7 @@ func (l *sealedLookup) Run(p *admission.Pass) time.Duration {
 	}
 	s.metrics.opened.Inc()
 	l.exchange = exchange
-	var request lookup.Request
-	if code, text := parseSealed(message, &request); code != 0 {
+	if code != 0 {
 		l.seal(ohttp.Response{Status: code, ContentType: web.TextType, Body: []byte(text + "\n")})
 		return 0
 	}

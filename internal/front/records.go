@@ -8,6 +8,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/node/serve"
+	"github.com/hushdex/hushdex/internal/platform/contain"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/records"
 	"github.com/hushdex/hushdex/internal/web"
@@ -60,7 +61,11 @@ func (d *download) respond() response {
 		return refusals[lookup.Unavailable]
 	}
 	defer own.Release()
-	body, err := records.Respond(nil, own, d.request)
+	var body []byte
+	err := contain.Call(func() (err error) {
+		body, err = records.Respond(nil, own, d.request)
+		return err
+	})
 	switch {
 	case errors.Is(err, records.ErrBadRequest):
 		return failure(http.StatusBadRequest, "This is a "+err.Error()+".")

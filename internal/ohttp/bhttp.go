@@ -7,8 +7,6 @@ import (
 	"strings"
 
 	"github.com/quic-go/quic-go/quicvarint"
-
-	"github.com/hushdex/hushdex/internal/platform/contain"
 )
 
 // The first number of a Binary HTTP message is one of these, plus indeterminate
@@ -144,8 +142,7 @@ func (d *decoder) finish() (body []byte, err error) {
 }
 
 // ParseRequest decodes what Keyring.Open returned. The body may alias message.
-func ParseRequest(message []byte) (_ Request, err error) {
-	defer contain.Panic(&err)
+func ParseRequest(message []byte) (Request, error) {
 	d := newDecoder(message, requestFraming)
 	method, _, _, target := d.sized(), d.sized(), d.sized(), d.sized()
 	d.fields(ignoreField)

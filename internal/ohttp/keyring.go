@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/hushdex/hushdex/internal/index"
-	"github.com/hushdex/hushdex/internal/platform/contain"
 )
 
 // ErrKey reports a request that none of the gateway's keys opens. Its answer is KeyProblem, and cannot be sealed.
@@ -54,7 +53,6 @@ func (k *Keyring) add(id uint8, private hpke.PrivateKey) KeyConfig {
 
 // Open returns the message in a sealed request, for ParseRequest. From then on, errors go into a sealed response.
 func (k *Keyring) Open(sealed []byte) (message []byte, x Exchange, err error) {
-	defer contain.Panic(&err)
 	i := slices.IndexFunc(k.keys, func(key privateKey) bool { return bytes.HasPrefix(sealed, key.header) })
 	if i < 0 || len(sealed) < headerSize+publicSize+tagSize {
 		return nil, Exchange{}, ErrKey

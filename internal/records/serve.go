@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/hushdex/hushdex/internal/index"
-	"github.com/hushdex/hushdex/internal/platform/contain"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
@@ -32,8 +31,7 @@ type Source interface {
 
 // Respond appends the response to a request, of MaxResponseSize at most. A response stays true for ever,
 // so it needs no lease. The errors are ErrBadRequest, ErrNoVersion and those of the source.
-func Respond(dst []byte, source Source, body []byte) (_ []byte, err error) {
-	defer contain.Panic(&err)
+func Respond(dst []byte, source Source, body []byte) ([]byte, error) {
 	q, err := parseRequest(body)
 	if err != nil {
 		return dst, fmt.Errorf("%w: %w", ErrBadRequest, err)

@@ -166,17 +166,11 @@ func (c *Conn) handle(r *Request) bool {
 	if c.proxy {
 		r.Reader = &s.networkOf(s.origin(c.address, r.Header("x-forwarded-for"))).Others
 	}
-	if s.call(r) != nil {
+	if contain.Call(func() error { s.config.Handler(r); return nil }) != nil {
 		c.Abort() // some of a response may have been sent
 		return false
 	}
 	return true
-}
-
-func (s *Server) call(r *Request) (err error) {
-	defer contain.Panic(&err)
-	s.config.Handler(r)
-	return nil
 }
 
 // origin returns whose request a proxy passes on. Each proxy appends the address

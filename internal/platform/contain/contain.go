@@ -16,6 +16,12 @@ var ErrBug = errors.New("the server has a bug, and has logged it")
 
 var logging = rate.Sometimes{First: 5, Interval: 10 * time.Second}
 
+// Call runs work under Panic.
+func Call(work func() error) (err error) {
+	defer Panic(&err)
+	return work()
+}
+
 // Panic, when deferred, turns a panic into ErrBug. It logs the stack and not the value, which can quote a
 // request. It suits work that leaves nothing shared half-changed, such as parsing and computing an answer.
 func Panic(err *error) {

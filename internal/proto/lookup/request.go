@@ -10,7 +10,6 @@ import (
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/codec"
-	"github.com/hushdex/hushdex/internal/platform/contain"
 )
 
 // A Protocol is the first byte of a request, and of the body of each frame that answers it.
@@ -93,8 +92,7 @@ func (q Query) Append(dst []byte) []byte {
 var errVersion = errors.New("unknown protocol version: this server speaks 1 and 2")
 
 // Parse replaces r with a decoded request, and reuses the memory of r.Queries.
-func (r *Request) Parse(request []byte) (err error) {
-	defer contain.Panic(&err)
+func (r *Request) Parse(request []byte) error {
 	in := codec.NewReader(request)
 	*r = Request{Protocol: codec.Uint[Protocol](in), Queries: r.Queries[:0]}
 	if r.Protocol == Protocol2 {
