@@ -32,3 +32,21 @@ func TestForcedOpenThatIsRefusedSkipsNothing(t *testing.T) {
 	}
 	ends(t, 0, "is open", "catalog", "open", "--force", "--accept-rollback", "--dir", c.Dir)
 }
+
+func TestARestoreDoesNotUndoAResetInSilence(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 3})
+	backup, p := filepath.Join(t.TempDir(), "backup"), newProvider(t, "", c.URLs(auth.Ingest)[0])
+	p.add("c", "m", p.hashes(10))
+	p.publish()
+	succeed(t, "catalog", "backup", backup, "--dir", c.Dir)
+	succeed(t, "provider", "reset", "--forget", p.id.String(), "--dir", c.Dir)
+
+	processes := slices.Concat(c.Role(auth.Catalog), c.Role(auth.Node))
+	destroy(processes...)
+	succeed(t, "catalog", "restore", "--nodes-stopped", backup, "--dir", processes[0].Dir, "--reindex", "--keep", filepath.Join(c.Dir, "credentials", "admin", "orders"))
+	for _, p := range processes {
+		check(p.Start())
+	}
+	localtest.Eventually(t, func() error { return hushdex(t, "catalog", "open", "--dir", c.Dir).differs(2, "was read anew") })
+}

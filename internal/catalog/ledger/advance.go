@@ -196,8 +196,8 @@ func (a *Advance) apply(x *tx) *Refusal {
 		}
 	}
 	if a.AtHead && ch.Unfollowed == "" {
-		if u := &ch.CatchUp; u.Behind {
-			u.Behind, u.Narrowed, u.At = false, false, x.at
+		if u := &ch.CatchUp; u.Behind || u.Unheard {
+			u.Behind, u.Unheard, u.Narrowed, u.At = false, false, false, x.at
 		}
 	}
 	if a.Lacks != "" {
@@ -348,6 +348,7 @@ func (x *tx) effect(publisher peer.ID, op *Op) (*provider, *Refusal) {
 	if p.Number == 0 {
 		x.global.LastProvider++
 		p.Number, p.Since = x.global.LastProvider, x.at
+		x.holdBack(ad.Provider)
 	}
 	if x.rules().Version > firstVersion {
 		x.noteRetraction(publisher, p, ad)

@@ -100,6 +100,20 @@ func newestFirst[T comparable](recent, earlier []T, limit uint64) (kept, dropped
 	return kept, dropped
 }
 
+// unspent returns contact without its announces, if the chain had moved on without them before this step.
+// Once the chain is disturbed, its worker could not tell them from new ones.
+func (x *tx) unspent(publisher peer.ID, contact Contact) Contact {
+	var ch Chain
+	if len(contact.Announced) == 0 || x.rules().Version <= thirdVersion || !x.load(key(chainSpace, string(publisher)), &ch) {
+		return contact
+	}
+	if ch.Served >= contact.Position && !ch.Rewound && ch.Unfollowed == "" && ch.Waiting == "" && contact.Announced[0] != ch.Head {
+		x.unmarkAnnounced(publisher, contact.Announced)
+		contact.Announced = nil
+	}
+	return contact
+}
+
 func (x *tx) unmarkAnnounced(publisher peer.ID, ads []cid.Cid) {
 	for _, ad := range ads {
 		var m mark

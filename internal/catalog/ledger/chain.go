@@ -165,8 +165,10 @@ type Chain struct {
 	Inherited index.Generation
 }
 
-// known reports whether the publisher has ever served a chain.
-func (ch *Chain) known() bool { return ch.Head.Defined() || ch.Cursor.Defined() || ch.Walked }
+// known reports whether the publisher has ever served a chain. A reset by release 92966d8 has left Walked on some that never did.
+func (ch *Chain) known() bool {
+	return ch.Head.Defined() || ch.Cursor.Defined() || ch.Walked && len(ch.Addrs) > 0
+}
 
 func (ch *Chain) code(c *coder) {
 	ch.Token.code(c)
@@ -206,7 +208,7 @@ func (x *tx) fence(publisher peer.ID) {
 // wake makes the chain's worker start a round.
 func (x *tx) wake(publisher peer.ID) {
 	if contact, found := x.contact(publisher); found {
-		x.notice(publisher, contact)
+		x.notice(publisher, x.unspent(publisher, contact))
 	}
 }
 

@@ -57,13 +57,19 @@ func KeepPolicy(t table.Writer, newer table.Reader) {
 	x, g := restoring(t), from.globals()
 	x.global.Quota, x.global.OnMissing = g.Quota, g.OnMissing
 	x.global.Denials.Count, x.global.LastOrder = g.Denials.Count, g.LastOrder
+	var widened []peer.ID
 	x.scan(key(policySpace), "", func(provider string, _ []byte) bool {
 		id := peer.ID(provider)
+		if before.policy(id).Widenings != x.policy(id).Widenings {
+			widened = append(widened, id)
+		}
 		x.shareFormer(id)
 		x.noteNarrowed(id, before.policy(id), x.policy(id))
 		x.review(id, false)
 		return true
 	})
+	x.rejudgeRestored(widened)
 	x.keepChains(from)
+	x.awaitUnheard()
 	x.commit(t)
 }

@@ -36,6 +36,8 @@ type Policy struct {
 	Revoked []peer.ID
 	// Succession is the order in which its publishers spoke, if the operator has named it.
 	Succession []peer.ID
+	// Widenings and Narrowings count the orders that have given and taken rights, since a restore sees only their sum.
+	Widenings, Narrowings uint64
 }
 
 func (p *Policy) code(c *coder) {
@@ -48,6 +50,8 @@ func (p *Policy) code(c *coder) {
 	}
 	if c.has(fourthEncoding) {
 		list(c, &p.Succession, text)
+		number(c, &p.Widenings)
+		number(c, &p.Narrowings)
 	}
 }
 
@@ -169,6 +173,7 @@ func (o *Order) changePolicy(x *tx) *Refusal {
 	right := key(rightSpace, string(o.Publisher), string(o.Peer))
 	listed := slices.Index(policy.Publishers, o.Publisher)
 	before, widened, denied := encode(policy), false, policy.Standing == Denied
+	allowed := policy.Standing == Allowed
 	switch {
 	case o.Verb == SetQuota:
 		policy.Quota = o.Quota
@@ -207,12 +212,19 @@ func (o *Order) changePolicy(x *tx) *Refusal {
 	if bytes.Equal(before, encode(policy)) {
 		return nil // a fence would cost the chain its walk
 	}
+	if x.rules().Version > thirdVersion {
+		if widened {
+			policy.Widenings++
+		}
+		if o.Verb == RevokePublisher && listed >= 0 || allowed && policy.Standing == Unlisted {
+			policy.Narrowings++
+		}
+	}
 	x.set(key(policySpace, string(o.Peer)), policy)
 	for _, publisher := range concerned {
 		// What the old policy rejected is judged again.
 		if widened && x.chain(publisher).Gaps {
-			x.rejudge(publisher)
-			x.chain(publisher).noteBranch() // without its cursor, a fork would go unnoticed
+			x.rejudge(publisher, x.at)
 		}
 		x.fence(publisher)
 	}

@@ -175,6 +175,9 @@ func (x *tx) review(id peer.ID, mayDelete bool) {
 	} else {
 		x.editProvider(id).Hidden = best == Silent || x.policy(id).Standing == Denied
 	}
+	if x.provider(id).Hidden {
+		x.holdBack(id)
+	}
 }
 
 // silent reports whether a provider that is stored and not denied has lost all the publishers that it had.

@@ -24,7 +24,7 @@ type refill struct {
 	Unsent bool
 	// Owed counts its debts.
 	Owed uint64
-	// Behind is set for a provider that was hidden at a reindex, until its chain has caught up. Opening the index did not wait for that.
+	// Behind is set for a provider that was hidden or new during a reindex, until its chain has caught up.
 	Behind bool
 	// Lacking are the publishers that have none of what is owed, and need not.
 	Lacking []peer.ID

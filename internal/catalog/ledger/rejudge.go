@@ -29,9 +29,10 @@ func (r *rejudging) code(c *coder) {
 	number(c, &r.At)
 }
 
-// rejudge has a chain judge again what the policy has rejected.
-func (x *tx) rejudge(publisher peer.ID) {
+// rejudge has a chain judge again what the policy has rejected before a position.
+func (x *tx) rejudge(publisher peer.ID, at index.Position) {
 	ch := x.editChain(publisher)
+	defer ch.noteBranch() // without its cursor, a fork would go unnoticed
 	r := &ch.Rejudging
 	switch {
 	case r.Left.Defined():
@@ -43,7 +44,7 @@ func (x *tx) rejudge(publisher peer.ID) {
 		ch.RestartedAt = restartedAt
 		return
 	}
-	r.At = x.at
+	r.At = at
 	ch.restart()
 	// What was rejected may have been applied, and removed, before its provider was erased.
 	ch.Rereading = ch.Rereading || ch.Restarted > 0

@@ -20,6 +20,7 @@ func TestChainOfTheFirstReleasesReindexIsBehindUntilItReachesItsHead(t *testing.
 		"an empty head":  {Chain{Progress: Progress{Addrs: addrs}, Drained: 5}, true},
 		"read":           {Chain{Progress: Progress{Addrs: addrs, Head: ad}, Cursor: ad, Drained: 5}, false},
 		"never answered": {Chain{}, false},
+		"only reset":     {Chain{Rewound: true, history: history{Walked: true}}, false},
 	} {
 		s := newState(table.Rows{string(key(chainSpace, "publisher")): encode(&c.chain)})
 		if f := s.chainShortfall("publisher"); (f.Reason != "") != c.behind {

@@ -20,6 +20,8 @@ const restoredAt index.Position = 1
 type catchUp struct {
 	// Behind is set until the chain has reached a head that it follows.
 	Behind bool
+	// Unheard stands in for Behind if the policy allows the chain, and nothing else is known of it. It may never come.
+	Unheard bool
 	// At is when it did.
 	At index.Position
 	// Expected is an advertisement that the chain is known to have gone past, until it has again.
@@ -34,6 +36,7 @@ type catchUp struct {
 
 func (u *catchUp) code(c *coder) {
 	c.flag(&u.Behind)
+	c.flag(&u.Unheard)
 	number(c, &u.At)
 	c.cid(&u.Expected)
 	c.flag(&u.Narrowed)
@@ -56,11 +59,16 @@ func ForgetIngested(t table.Writer) error {
 	x := restoring(t)
 	x.scan(key(chainSpace), "", func(publisher string, _ []byte) bool {
 		ch := x.editChain(peer.ID(publisher))
+		if contact, found := x.contact(peer.ID(publisher)); found {
+			contact = x.unspent(peer.ID(publisher), contact)
+			x.set(key(contactSpace, publisher), &contact)
+		}
 		ch.CatchUp.Behind = ch.known() || len(ch.Addrs) > 0
 		ch.Token, ch.Partial, ch.Drained = Token{}, Partial{}, 0
 		ch.Progress = Progress{Addrs: ch.Addrs, Copies: ch.Copies, Provisional: ch.Provisional, Head: ch.Head, Forked: ch.Forked, Presence: ch.Presence, Silence: ch.Silence}
 		return true
 	})
+	x.awaitUnheard()
 	x.deleteAll(key(waypointSpace))
 	x.scan(key(markSpace), "", func(rest string, value []byte) bool {
 		var m mark
@@ -99,7 +107,7 @@ func (x *tx) keepChains(newer *state) {
 		if !later.Forked.Equal(ch.Forked) && !later.Forked.IsZero() {
 			ch.CatchUp.Doubt = "its chain has forked since the backup, and its head does not lead to all that was applied"
 		} else if ch.known() && later.Epoch != ch.Epoch {
-			ch.CatchUp.Doubt = "its chain was read anew after the backup, which the restore undoes"
+			ch.CatchUp.Doubt = "its chain was read anew after the backup, which the restore undoes: repeat that `provider reset`"
 		}
 		if len(later.Addrs) > 0 {
 			ch.Addrs, ch.Copies = later.Addrs, later.Copies
@@ -115,6 +123,43 @@ func (x *tx) keepChains(newer *state) {
 	})
 }
 
+// awaitUnheard marks the publishers that the policy allows, and of which no chain is known.
+func (x *tx) awaitUnheard() {
+	x.scan(key(policySpace), "", func(id string, _ []byte) bool {
+		for _, publisher := range x.everSpeakers(peer.ID(id)) {
+			if !x.chain(publisher).CatchUp.Behind {
+				x.editChain(publisher).CatchUp.Unheard = true
+			}
+		}
+		return true
+	})
+}
+
+// rejudgeRestored has chains judge again what the backup's policy rejected, if that has widened for these providers.
+func (x *tx) rejudgeRestored(providers []peer.ID) {
+	var publishers []peer.ID
+	for _, id := range providers {
+		for _, speaker := range x.everSpeakers(id) {
+			publishers = append(append(publishers, speaker), x.sharingWith(speaker)...)
+		}
+	}
+	slices.Sort(publishers)
+	publishers = slices.DeleteFunc(slices.Compact(publishers), func(publisher peer.ID) bool { return !x.chain(publisher).Gaps })
+	if len(publishers) == 0 {
+		return
+	}
+	var lastMark index.Position
+	x.scan(key(markSpace), "", func(_ string, value []byte) bool {
+		var m mark
+		mustDecode(value, &m)
+		lastMark = max(lastMark, m.Position)
+		return true
+	})
+	for _, publisher := range publishers {
+		x.rejudge(publisher, lastMark+1)
+	}
+}
+
 // passed reports whether nothing is left to do for ad on publisher's chain.
 func (s *state) passed(ad cid.Cid, publisher peer.ID) bool {
 	_, applied := s.applied(ad)
@@ -124,14 +169,25 @@ func (s *state) passed(ad cid.Cid, publisher peer.ID) bool {
 // noteNarrowed marks the chains of a provider whose policy has lost something since the backup.
 func (x *tx) noteNarrowed(id peer.ID, old, now *Policy) {
 	revoked := slices.ContainsFunc(now.Revoked, func(publisher peer.ID) bool { return !slices.Contains(old.Revoked, publisher) })
-	if revoked || old.Standing == Allowed && now.Standing == Unlisted {
+	// The orders of earlier releases have no counts.
+	if old.Narrowings != now.Narrowings || revoked || old.Standing == Allowed && now.Standing == Unlisted {
 		for _, publisher := range x.everSpeakers(id) {
 			x.editChain(publisher).CatchUp.Narrowed = true
 		}
 	}
 }
 
-// noteCaughtUp lets a provider that was hidden at a reindex into answers, once its last publisher, or a mirror
+// holdBack keeps a provider that is hidden, or new, out of answers until its chains have caught up: opening the index need not have waited for them.
+func (x *tx) holdBack(id peer.ID) {
+	if slices.ContainsFunc(x.sources(id), func(publisher peer.ID) bool {
+		u := &x.chain(publisher).CatchUp
+		return u.Behind || !x.passed(u.Expected, publisher)
+	}) {
+		x.editProvider(id).Refill.Behind = true
+	}
+}
+
+// noteCaughtUp lets a provider that was held back into answers, once its last publisher, or a mirror
 // of that, has caught up, and the others have come as far as they had.
 func (x *tx) noteCaughtUp(id peer.ID) {
 	p := x.provider(id)
@@ -139,7 +195,8 @@ func (x *tx) noteCaughtUp(id peer.ID) {
 		return
 	}
 	caughtUp := slices.ContainsFunc(x.served(id), func(publisher peer.ID) bool {
-		return x.chain(publisher).Head == x.chain(p.Publisher).Head && !x.behind(publisher)
+		mirrors := x.speaksFor(publisher, id) && x.chain(publisher).Head == x.chain(p.Publisher).Head // a revoked one catches up by rejecting
+		return (publisher == p.Publisher || mirrors) && !x.behind(publisher)
 	})
 	short := slices.ContainsFunc(x.served(id), func(publisher peer.ID) bool {
 		return publisher == p.Publisher && !caughtUp || !x.passed(x.chain(publisher).CatchUp.Expected, publisher)
@@ -153,7 +210,7 @@ func (x *tx) noteCaughtUp(id peer.ID) {
 // acceptCatchUps is for the operator's order to open all the same. The next restore then starts without doubts.
 func (x *tx) acceptCatchUps() {
 	x.scan(key(chainSpace), "", func(id string, _ []byte) bool {
-		if u := x.chain(peer.ID(id)).CatchUp; u.Doubt != "" || u.Rejected != "" || u.Expected.Defined() {
+		if u := x.chain(peer.ID(id)).CatchUp; u.Doubt != "" || u.Rejected != "" || u.Expected.Defined() || u.Unheard {
 			x.editChain(peer.ID(id)).CatchUp = catchUp{Behind: u.Behind, At: u.At}
 		}
 		return true
@@ -166,7 +223,7 @@ func (x *tx) noteCatchingUp(publisher peer.ID, op *Op, reason string) {
 	if ad.CID == u.Expected {
 		u.Expected = cid.Undef
 	}
-	if !u.Behind || op.Action == Pass || op.Action == Keep || ad.Invalid != "" {
+	if !u.Behind && !u.Unheard || op.Action == Pass || op.Action == Keep || ad.Invalid != "" {
 		return
 	}
 	switch op.Action {

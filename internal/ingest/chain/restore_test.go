@@ -1,0 +1,169 @@
+package chain
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
+)
+
+// A restoral has a history twice. The second goes on after the backup, and the first is then restored with its orders.
+type restoral struct {
+	*world
+	backup   *world
+	p, other *source
+}
+
+func afterBackupOf(t *testing.T, history func(p, other *source)) *restoral {
+	r := &restoral{world: newWorld(t), backup: newWorld(t)}
+	for _, w := range []*world{r.backup, r.world} {
+		r.p, r.other = w.publisher("p"), w.publisher("other")
+		history(r.p, r.other)
+	}
+	return r
+}
+
+func (r *restoral) restore() {
+	r.backup.ReindexKeeping(r.Catalog)
+	r.Catalog = r.backup.Catalog
+	for _, s := range []*source{r.p, r.other} {
+		s.restart()
+		_ = s.settle()
+	}
+}
+
+func (r *restoral) revoke() {
+	r.order(ledger.Order{Verb: ledger.RevokePublisher, Peer: r.p.id, Publisher: r.other.id})
+}
+
+func TestARestoreKeepsWhatAWiderPolicyLetIn(t *testing.T) {
+	for _, remove := range []bool{false, true} {
+		r := afterBackupOf(t, func(p, other *source) {
+			p.add("a", "m", 1)
+			p.sync()
+			if remove {
+				other.publishFor(p.id, removing("a"))
+			} else {
+				other.publishFor(p.id, p.adding("b", "m", 2))
+			}
+			other.sync()
+		})
+		rejected := r.answers(3)
+		r.allowPublisher(r.p.id, r.other.id)
+		r.other.sync()
+		before := r.answers(3)
+		r.restore()
+		if r.wantWhole(); slices.Equal(rejected, before) || !slices.Equal(before, r.answers(3)) {
+			t.Fatalf("lookups gave %q, then %q, and now give %q", rejected, before, r.answers(3))
+		}
+	}
+}
+
+func TestARightThatCameAndWentSinceTheBackupIsADoubt(t *testing.T) {
+	for _, rejectedBefore := range []bool{false, true} {
+		r := afterBackupOf(t, func(p, other *source) {
+			p.add("a", "m", 1)
+			p.sync()
+			p.allowPublisher(p.id, other.id)
+			p.order(ledger.Order{Verb: ledger.RevokePublisher, Peer: p.id, Publisher: other.id})
+			if other.add("own", "m", 2); rejectedBefore {
+				other.publishFor(p.id, removing("a"))
+			}
+			other.sync()
+		})
+		r.allowPublisher(r.p.id, r.other.id)
+		if !rejectedBefore {
+			r.other.publishFor(r.p.id, removing("a"))
+		}
+		r.other.sync()
+		r.wantFound(1)
+		r.revoke()
+		r.restore()
+		wantText(t, r.shortfalls(), "before the policy changed")
+	}
+}
+
+func TestAPublisherThatTheOrdersOnlyAllowIsOrderedToo(t *testing.T) {
+	r := afterBackupOf(t, func(p, _ *source) { p.add("a", "m", 1); p.sync() })
+	r.allowPublisher(r.p.id, r.other.id)
+	r.p.remove("b") // after the addition below, which the index hears of late
+	r.restore()
+	r.other.publishFor(r.p.id, r.p.adding("b", "m", 2))
+	r.other.sync()
+	wantText(t, r.shortfalls(), "their order is not known")
+}
+
+func TestAProviderThatTheIndexOpenedWithoutShowsOnlyOnceItHasCaughtUp(t *testing.T) {
+	for _, inBackup := range []bool{true, false} {
+		first := func(p, _ *source) { p.add("gone", "m", 1); p.sync() }
+		r := afterBackupOf(t, map[bool]func(p, _ *source){true: first, false: func(_, _ *source) {}}[inBackup])
+		if !inBackup {
+			first(r.p, nil)
+		}
+		r.p.add("kept", "m", 2)
+		r.p.remove("gone")
+		if r.p.sync(); !inBackup {
+			r.setStanding(r.p.id, ledger.Denied)
+		}
+		r.failing[r.link([]int{2})] = fetch.ErrUnreachable
+		r.restore()
+		r.setStanding(r.p.id, ledger.Denied)
+		r.wantWhole()
+		r.setStanding(r.p.id, ledger.Allowed)
+		_ = r.p.settle()
+		r.wantFound(1)
+		clear(r.failing)
+		r.p.sync()
+		r.wantFound(1)
+		r.wantFound(2, "kept=m@")
+	}
+}
+
+func TestAnAnnounceThatTheChainHasOutlivedNeverCountsAgain(t *testing.T) {
+	for how, upset := range map[string]func(*source){
+		"an order":  func(p *source) { p.setStanding(p.id, ledger.Allowed) },
+		"a reindex": func(p *source) { p.Reindex() },
+		"a reset":   func(p *source) { p.order(ledger.Order{Verb: ledger.Reset, Peer: p.id, Forget: true}) },
+	} {
+		t.Run(how, func(t *testing.T) {
+			w := newWorld(t)
+			p := w.publisher("p")
+			served := p.add("a", "m", 1)
+			p.sync()
+			p.add("never served", "m", 2)
+			p.announce()
+			p.head = served
+			_ = p.settle()
+			p.add("b", "m", 3)
+			_ = p.settle()
+			upset(p)
+			if err := p.settle(); err != nil || p.chain().Unfollowed != "" {
+				t.Fatalf("%v, and the chain is unfollowed: %q", err, p.chain().Unfollowed)
+			}
+			w.wantWhole()
+		})
+	}
+}
+
+func TestARevokedMirrorDoesNotCatchUpForItsProvider(t *testing.T) {
+	id := peerID("provider")
+	r := afterBackupOf(t, func(p, mirror *source) {
+		p.allowPublisher(id, p.id)
+		p.allowPublisher(id, mirror.id)
+		p.publishFor(id, p.adding("gone", "m", 1))
+		mirror.head = p.head
+		p.sync()
+		mirror.sync()
+		p.order(ledger.Order{Verb: ledger.RevokePublisher, Peer: id, Publisher: mirror.id})
+	})
+	r.p.publishFor(id, removing("gone"))
+	r.other.head = r.p.head
+	r.p.sync()
+	r.setStanding(id, ledger.Denied)
+	r.restore()
+	r.p.down = true
+	r.setStanding(id, ledger.Allowed)
+	_, _ = r.p.settle(), r.other.settle()
+	r.wantFound(1)
+}
