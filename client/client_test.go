@@ -23,6 +23,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/fuzzing"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/seal"
 )
@@ -489,6 +490,7 @@ func TestProtocols(t *testing.T) {
 func FuzzProtocols(f *testing.F) {
 	f.Add(threeProtocols(f))
 	f.Fuzz(func(t *testing.T, metadata []byte) {
+		defer fuzzing.Bound(t, len(metadata))()
 		if names := (Record{Metadata: metadata}).Protocols(); len(names) > len(metadata) {
 			t.Errorf("%d protocols in %d bytes", len(names), len(metadata))
 		}
@@ -511,6 +513,7 @@ func FuzzLyingServer(f *testing.F) {
 	new(fakeIndex).send(&frames, honest([]lookup.Query{{Key: key(1), Bits: 11}}))
 	f.Add([]byte(`{"keys":9,"groups":[["http://a","http://b"]],"shards":[{"last":65535,"group":0}]}`), frames.Bytes())
 	f.Fuzz(func(t *testing.T, layout, frames []byte) {
+		defer fuzzing.Bound(t, len(layout)+len(frames))()
 		c, _ := New([]string{"http://a"}, Options{Transport: replay{layout, frames}})
 		defer c.Close()
 		records, _ := c.Find(t.Context(), hash(1))

@@ -18,6 +18,7 @@ import (
 	"github.com/mr-tron/base58"
 
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/fuzzing"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
@@ -171,6 +172,7 @@ func FuzzParseSecondHash(f *testing.F) {
 	f.Add(strings.TrimPrefix(hashPath, encryptedPath))
 	f.Add("cid/" + cid.NewCidV1(cid.Raw, plainHash).String())
 	f.Fuzz(func(t *testing.T, path string) {
+		defer fuzzing.Bound(t, len(path))()
 		if h := parseSecondHash(path); h != nil && (len(h) != len(storedHash) || h[0] != storedHash[0]) {
 			t.Errorf("accepted %x", h)
 		}

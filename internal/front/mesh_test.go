@@ -12,6 +12,7 @@ import (
 	"github.com/gorilla/websocket"
 
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/fuzzing"
 	"github.com/hushdex/hushdex/internal/proto/forward"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
@@ -127,6 +128,7 @@ func FuzzMeshRequest(f *testing.F) {
 		f.Add((&forward.Request{MapVersion: 9, Queries: queries}).Append(nil))
 	}
 	f.Fuzz(func(t *testing.T, request []byte) {
+		defer fuzzing.Bound(t, len(request))()
 		synctest.Test(t, func(t *testing.T) {
 			c := newTestCluster(t, index.Compact)
 			c.fill(50)

@@ -13,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/fuzzing"
 	_ "github.com/hushdex/hushdex/internal/platform/seeded"
 )
 
@@ -157,7 +158,12 @@ func FuzzDecoders(f *testing.F) {
 	f.Add(someLookup.append(nil))
 	f.Add(append(Response{200, "a", "1", []byte("b")}.appendHead(nil), 'b'))
 	f.Add(KeyConfig{ID: 1}.Keys())
+	keys := must(NewKeyring([32]byte{1}, index.OHTTPKeys{}))
+	sealed, _, _ := keys.Offered.Seal(someLookup)
+	f.Add(sealed)
+	f.Add([]byte(Pin{keys.Offered, 22}.String()))
 	f.Fuzz(func(t *testing.T, data []byte) {
+		defer fuzzing.Bound(t, len(data))()
 		if r, err := ParseRequest(data); err == nil {
 			if again := must(ParseRequest(r.append(nil))); again.Path != r.Path || !bytes.Equal(again.Body, r.Body) {
 				t.Fatal("the request changed")
@@ -170,6 +176,12 @@ func FuzzDecoders(f *testing.F) {
 		}
 		if key, err := ParseKeys(data); err == nil && must(ParseKeys(key.Keys())) != key {
 			t.Fatal("the key changed")
+		}
+		if pin, err := ParsePin(string(data)); err == nil && must(ParsePin(pin.String())) != pin {
+			t.Fatal("the pin changed")
+		}
+		if _, _, err := keys.Open(data); err != nil && !errors.Is(err, ErrKey) {
+			t.Fatal(err)
 		}
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica/replicatest"
 	"github.com/hushdex/hushdex/internal/node/store/storetest"
+	"github.com/hushdex/hushdex/internal/platform/fuzzing"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/records"
 )
@@ -293,6 +294,7 @@ func FuzzRespond(f *testing.F) {
 	f.Add(c.Request())
 	f.Add([]byte{2})
 	f.Fuzz(func(t *testing.T, request []byte) {
+		defer fuzzing.Bound(t, len(request))()
 		source := o.node.Records()
 		defer source.Release()
 		if response, err := records.Respond(nil, source, request); err != nil && !errors.Is(err, records.ErrBadRequest) || len(response) > records.MaxResponseSize {
@@ -309,6 +311,7 @@ func FuzzUpdate(f *testing.F) {
 	must(f, err)
 	f.Add(first)
 	f.Fuzz(func(t *testing.T, response []byte) {
+		defer fuzzing.Bound(t, len(response))()
 		c := records.NewCopy(limit)
 		_, err := c.Update(first)
 		must(t, err)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/index/envelope"
+	"github.com/hushdex/hushdex/internal/platform/fuzzing"
 	"github.com/hushdex/hushdex/internal/seal"
 )
 
@@ -202,6 +203,7 @@ func FuzzOpen(f *testing.F) {
 		f.Add(all.value, all.context, all.provider)
 	}
 	f.Fuzz(func(t *testing.T, value, sealedContext, sealedProvider []byte) {
+		defer fuzzing.Bound(t, len(value)+len(sealedContext)+len(sealedProvider))()
 		for _, format := range formats {
 			c, p, err := sealed{value, sealedContext, sealedProvider}.open(format, content)
 			if err == nil && (!reflect.DeepEqual(c, context) || !reflect.DeepEqual(p, provider)) {

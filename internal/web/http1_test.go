@@ -11,6 +11,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/hushdex/hushdex/internal/platform/fuzzing"
 )
 
 const post = "POST /p HTTP/1.1\r\nHost: a\r\n"
@@ -178,6 +180,7 @@ func FuzzHTTP1(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, sent []byte) {
+		defer fuzzing.Bound(t, len(sent))()
 		synctest.Test(t, func(t *testing.T) {
 			var methods, bodies []string
 			s := start(t, Config{Handler: func(r *Request) {

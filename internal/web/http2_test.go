@@ -18,6 +18,8 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"github.com/hushdex/hushdex/internal/platform/fuzzing"
 )
 
 // client returns Go's client, which speaks HTTP/2 if the server has TLS, and the server's URL.
@@ -356,6 +358,7 @@ func FuzzHTTP2(f *testing.F) {
 	must(0, c.WritePing(false, [8]byte{}))
 	f.Add(seed.Bytes())
 	f.Fuzz(func(t *testing.T, sent []byte) {
+		defer fuzzing.Bound(t, len(sent))()
 		synctest.Test(t, func(t *testing.T) {
 			s := start(t, Config{Handler: func(r *Request) { r.Response.Send(okHead, noise[:100], true) }}, true)
 			c := s.dialFrames()

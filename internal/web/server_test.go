@@ -19,6 +19,7 @@ import (
 	"github.com/gorilla/websocket"
 
 	"github.com/hushdex/hushdex/internal/admission"
+	"github.com/hushdex/hushdex/internal/platform/fuzzing"
 	"github.com/hushdex/hushdex/internal/platform/socket"
 )
 
@@ -339,6 +340,7 @@ func TestStreams(t *testing.T) {
 func FuzzStream(f *testing.F) {
 	f.Add([]byte("\x02\x81\x00\x00\x00\x00a\x89\x80\x00\x00\x00\x00\x80\x81\x00\x00\x00\x00b\x88\x80\x00\x00\x00\x00"))
 	f.Fuzz(func(t *testing.T, sent []byte) {
+		defer fuzzing.Bound(t, len(sent))()
 		run(t, false, func(t *testing.T, s *testServer) {
 			conn := s.dialStream("/stream?2").NetConn()
 			go conn.Write(sent) //nolint:errcheck // the server may close first

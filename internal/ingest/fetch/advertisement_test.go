@@ -9,6 +9,8 @@ import (
 	"github.com/ipfs/go-cid"
 	"github.com/ipni/go-libipni/ingest/schema"
 	"github.com/libp2p/go-libp2p/core/crypto"
+
+	"github.com/hushdex/hushdex/internal/platform/fuzzing"
 )
 
 type edit = func(*schema.Advertisement)
@@ -169,7 +171,7 @@ func FuzzAdvertisement(f *testing.F) {
 	}
 	signer := newIdentity(1).id
 	f.Fuzz(func(t *testing.T, cbor bool, block []byte) {
-		defer boundAllocation(t, block)()
+		defer fuzzing.Bound(t, len(block))()
 		agreeOnAdvertisement(t, linkFor(cbor), block)
 		if ad, err := DecodeAdvertisement(linkFor(cbor), block); err == nil && ad.Verify() == nil && ad.Signer != signer {
 			t.Fatalf("signed by %s", ad.Signer)

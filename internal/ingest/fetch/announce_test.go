@@ -24,6 +24,8 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/p2p/net/swarm"
 	"github.com/multiformats/go-multiaddr"
+
+	"github.com/hushdex/hushdex/internal/platform/fuzzing"
 )
 
 func announceOf(head cid.Cid, addrs ...string) message.Message {
@@ -156,7 +158,7 @@ func FuzzAnnounce(f *testing.F) {
 	f.Add(cborOf(msg))
 	f.Add(must(json.Marshal(msg)))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		defer boundAllocation(t, body)()
+		defer fuzzing.Bound(t, len(body))()
 		_, _ = decodeGossip(id, body)
 		for _, contentType := range []string{"", "application/json"} {
 			a, err := DecodeAnnounce(contentType, body)

@@ -21,6 +21,8 @@ import (
 	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/multiformats/go-multiaddr"
 	"github.com/multiformats/go-multihash"
+
+	"github.com/hushdex/hushdex/internal/platform/fuzzing"
 )
 
 // stock serves c with go-libipni's publisher.
@@ -382,7 +384,7 @@ func FuzzHead(f *testing.F) {
 	c.extend()
 	f.Add(c.signedHead())
 	f.Fuzz(func(t *testing.T, body []byte) {
-		defer boundAllocation(t, body)()
+		defer fuzzing.Bound(t, len(body))()
 		if got, _, err := verifyHead(body, c.id); err == nil && got != c.head {
 			t.Fatalf("accepted %v, which was never signed", got)
 		}

@@ -15,6 +15,8 @@ import (
 	hamt "github.com/ipld/go-ipld-adl-hamt"
 	ipldschema "github.com/ipld/go-ipld-prime/schema"
 	"github.com/multiformats/go-multihash"
+
+	"github.com/hushdex/hushdex/internal/platform/fuzzing"
 )
 
 // hamt stores a set with the library that providers use for it.
@@ -145,7 +147,7 @@ func FuzzHAMT(f *testing.F) {
 	}
 	client := localNetwork(f).Client(newIdentity(1).id)
 	f.Fuzz(func(t *testing.T, cbor bool, root, cursor []byte) {
-		defer boundAllocation(t, root)()
+		defer fuzzing.Bound(t, len(root))()
 		reader := client.Entries(linkFor(cbor), Retry)
 		_, _ = reader.startHAMT(t.Context(), body{data: root})
 		if piece, err := reader.Read(t.Context(), cursor); err == nil && len(piece.Next) > 0 {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"runtime"
-	"runtime/metrics"
 	"strings"
 	"testing"
 
@@ -25,22 +24,6 @@ func allocatedBy(f func()) uint64 {
 	f()
 	runtime.ReadMemStats(&after)
 	return after.TotalAlloc - before.TotalAlloc
-}
-
-// boundAllocation returns a check that the rest of a fuzzer's run took memory in proportion to its input.
-// The fixed part is for a length that is claimed and never sent, which the libraries allocate up to a bound.
-func boundAllocation(t *testing.T, input []byte) func() {
-	allocated := func() uint64 {
-		sample := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
-		metrics.Read(sample)
-		return sample[0].Value.Uint64()
-	}
-	before := allocated()
-	return func() {
-		if took := allocated() - before; took > 16<<20+1000*uint64(len(input)) {
-			t.Fatalf("%d bytes took %d MiB", len(input), took>>20)
-		}
-	}
 }
 
 func TestLongLinkInAHeadIsNotDecoded(t *testing.T) {

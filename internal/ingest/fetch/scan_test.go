@@ -16,6 +16,8 @@ import (
 	"pgregory.net/rapid"
 
 	_ "github.com/hushdex/hushdex/internal/platform/seeded"
+
+	"github.com/hushdex/hushdex/internal/platform/fuzzing"
 )
 
 // agree fails unless ours and go-libipni both refuse a block or both give the
@@ -151,7 +153,7 @@ func FuzzChunk(f *testing.F) {
 		f.Add(codec == cid.DagCBOR, c.get(c.chunks([]multihash.Multihash{{}, {0, 1, 2}}, 2)))
 	}
 	f.Fuzz(func(t *testing.T, cbor bool, block []byte) {
-		defer boundAllocation(t, block)()
+		defer fuzzing.Bound(t, len(block))()
 		agreeOnChunk(t, linkFor(cbor), block)
 		if _, err := multihash.Cast(block); notMultihash(block) != (err != nil) {
 			t.Fatalf("as a multihash: %v", err)

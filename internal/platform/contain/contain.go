@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"runtime/debug"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -15,6 +16,11 @@ import (
 var ErrBug = errors.New("the server has a bug, and has logged it")
 
 var logging = rate.Sometimes{First: 5, Interval: 10 * time.Second}
+
+var panics atomic.Uint64
+
+// Panics counts those that have been contained.
+func Panics() uint64 { return panics.Load() }
 
 // Call runs work under Panic.
 func Call(work func() error) (err error) {
@@ -27,6 +33,7 @@ func Call(work func() error) (err error) {
 func Panic(err *error) {
 	if recover() != nil {
 		logging.Do(func() { slog.Error("a request caused a panic", "stack", string(debug.Stack())) })
+		panics.Add(1)
 		*err = ErrBug
 	}
 }

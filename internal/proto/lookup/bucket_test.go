@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/fuzzing"
 	_ "github.com/hushdex/hushdex/internal/platform/seeded"
 )
 
@@ -107,6 +108,7 @@ func TestRequestCarriesWhatIsHeld(t *testing.T) {
 func FuzzBucket(f *testing.F) {
 	f.Add(bucketOf(new(BucketWriter), nil, 0, slices.Concat(sample(2)[4].Entries, []Entry{{Key: index.Key{9}, Generation: 5, Value: []byte("v")}})))
 	f.Fuzz(func(t *testing.T, bucket []byte) {
+		defer fuzzing.Bound(t, len(bucket))()
 		entries, err := Bucket(bucket).AppendEntries(nil)
 		if err != nil {
 			return

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"testing"
+
+	"github.com/hushdex/hushdex/internal/platform/fuzzing"
 )
 
 func streamFrame(g Grant, h Header, replies ...Reply) []byte {
@@ -63,6 +65,7 @@ func FuzzStreamRequest(f *testing.F) {
 	f.Add(AppendRequest(AppendStreamRequest(nil, 256), []Query{{Bits: 9}}))
 	f.Add(AppendStreamRequest(nil, MaxFirstID))
 	f.Fuzz(func(t *testing.T, message []byte) {
+		defer fuzzing.Bound(t, len(message))()
 		firstID, request, err := CutStreamRequest(message)
 		if err != nil {
 			return
@@ -77,6 +80,7 @@ func FuzzStreamRequest(f *testing.F) {
 func FuzzStreamFrame(f *testing.F) {
 	f.Add(streamFrame(Grant{4, true}, Header{"compact", 3, 1 << 30}, Reply{ID: 256, Bucket: Bucket{0, 0, 16}}, Reply{ID: MaxFirstID, Status: Later}))
 	f.Fuzz(func(t *testing.T, message []byte) {
+		defer fuzzing.Bound(t, len(message))()
 		g, h, replies, err := readStreamFrame(message, Later)
 		for _, r := range replies {
 			if r.ID < 0 || r.Status > Later || r.Status != OK && len(r.Bucket) > 0 {

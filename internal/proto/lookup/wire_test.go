@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/fuzzing"
 )
 
 func TestRequestHoldsOnlyThePrefix(t *testing.T) {
@@ -110,6 +111,7 @@ func TestBuildingDoesNotAllocate(t *testing.T) {
 func FuzzRequest(f *testing.F) {
 	f.Add(AppendRequest(nil, []Query{{Bits: 22}, {Bits: 96, All: true}}))
 	f.Fuzz(func(t *testing.T, request []byte) {
+		defer fuzzing.Bound(t, len(request))()
 		if queries, err := queriesOf(request); err == nil {
 			if again, err := queriesOf(AppendRequest(nil, queries)); err != nil || !slices.Equal(again, queries) {
 				t.Errorf("%v became %v, %v", queries, again, err)
@@ -121,6 +123,7 @@ func FuzzRequest(f *testing.F) {
 func FuzzFrame(f *testing.F) {
 	f.Add(build(new(Builder), Header{index.IPNI, 1, 2}, sample(2)[:4]))
 	f.Fuzz(func(t *testing.T, stream []byte) {
+		defer fuzzing.Bound(t, len(stream))()
 		var frame bytes.Buffer
 		if ReadFrame(bytes.NewReader(stream), &frame) != nil {
 			return

@@ -26,6 +26,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/hushdex/hushdex/client"
+	"github.com/hushdex/hushdex/internal/platform/fuzzing"
 	"github.com/hushdex/hushdex/internal/platform/memnet"
 	_ "github.com/hushdex/hushdex/internal/platform/seeded"
 	"github.com/hushdex/hushdex/internal/web"
@@ -302,6 +303,7 @@ func FuzzAnswer(f *testing.F) {
 	f.Add("/routing/v1/providers/"+content.String(), "application/json;q=1", "filter-protocols=unknown%2Ctransport-bitswap&filter-addrs=!tcp,https", hostileAddr, []byte(bitswap))
 	f.Add("/multihash/"+content.Hash().B58String(), ndjsonType, "", "/httpath/%", []byte(trustless))
 	f.Fuzz(func(t *testing.T, path, accept, rawQuery, addr string, metadata []byte) {
+		defer fuzzing.Bound(t, len(path)+len(accept)+len(rawQuery)+len(addr)+len(metadata))()
 		var e encoder
 		encodeAnswer(&e, request{"GET", path, rawQuery, accept}, []client.Record{{Provider: alice, Addrs: []string{addr}, Metadata: metadata}})
 		for line := range bytes.Lines(e.out) {

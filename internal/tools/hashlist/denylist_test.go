@@ -9,6 +9,7 @@ import (
 	"github.com/multiformats/go-multihash"
 	"golang.org/x/text/encoding/unicode"
 
+	"github.com/hushdex/hushdex/internal/platform/fuzzing"
 	"github.com/hushdex/hushdex/internal/tools/hashlist"
 )
 
@@ -117,6 +118,7 @@ func TestDenylistRules(t *testing.T) {
 func FuzzReadDenylist(f *testing.F) {
 	f.Add(cids.Replace(denylist))
 	f.Fuzz(func(t *testing.T, text string) {
+		defer fuzzing.Bound(t, len(text))()
 		d, err := hashlist.ReadDenylist(strings.NewReader(text))
 		for i := 0; err == nil && i < len(d.Items); i++ {
 			if hash, err := hashlist.Parse(d.Items[i].Text); err != nil || string(hash) != string(d.Items[i].Hash) {

@@ -12,6 +12,8 @@ import (
 	"github.com/multiformats/go-multibase"
 	"github.com/multiformats/go-multihash"
 	"golang.org/x/text/encoding/unicode"
+
+	"github.com/hushdex/hushdex/internal/platform/fuzzing"
 )
 
 var (
@@ -182,6 +184,7 @@ func FuzzRead(f *testing.F) {
 	f.Add(fill("name,cid\r\n\"a\n\",$A\n#b,ipfs://$B"))
 	f.Add(fill(`{"Keys":{"$A":{}}} [{"cid":"$B"}]`))
 	f.Fuzz(func(t *testing.T, text string) {
+		defer fuzzing.Bound(t, len(text))()
 		list, _ := Read(strings.NewReader(text))
 		for _, item := range list.Items {
 			if _, err := multihash.Cast(item.Hash); err != nil {

@@ -15,6 +15,8 @@ import (
 	"github.com/ipld/go-car/v2/storage"
 	"github.com/multiformats/go-multicodec"
 	"github.com/multiformats/go-multihash"
+
+	"github.com/hushdex/hushdex/internal/platform/fuzzing"
 )
 
 type block struct {
@@ -145,6 +147,7 @@ func FuzzReadCAR(f *testing.F) {
 	f.Add(writeCAR(f, dag[0].id, dag))
 	f.Add(writeCAR(f, dag[0].id, dag, car.WriteAsCarV1(true)))
 	f.Fuzz(func(t *testing.T, data []byte) {
+		defer fuzzing.Bound(t, len(data))()
 		hashes, _ := hashesIn(data, false)
 		for _, hash := range hashes {
 			if !bytes.Contains(data, hash) {
