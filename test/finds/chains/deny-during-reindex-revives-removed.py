@@ -21,7 +21,7 @@ def test():
     if not NEW:
         c.admin("catalog", "backup", backup)
     added = a.ad(b"kept", hashes("kept", 50))
-    removal = a.ad(b"gone", remove=True)
+    a.ad(b"gone", remove=True)
     c.publish(s)
     if c.found(gone, a.id):
         raise SetupFailed("the removal did not work")
