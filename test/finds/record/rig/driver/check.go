@@ -314,7 +314,8 @@ func (j *judge) status(e *Event) {
 	steady := !hidden && !c.resetting(e)
 	if e.K == "state" {
 		j.counts["state-"+e.Text]++
-		if e.All != (e.Text == "acknowledged") || e.Text == "rejected" || e.Text == "skipped" {
+		dropped := hidden && c.resetting(e) // a denied provider's entries stay out after a reset
+		if e.All != (e.Text == "acknowledged") || e.Text == "rejected" && !dropped || e.Text == "skipped" {
 			j.fault("state(I6)", e, "")
 		}
 		if !e.All {
