@@ -25,4 +25,3 @@ Most come from reading the code, and none is in CI. Those with a script are [the
 - `publish` knows that a chain is stuck at a quota by the wording of its `Reason`.
 - The lab's `crowded-hash` and `group-minority` have each failed on cold nodes, and `remove` at the standard size. No cause is known.
 - A flood of cold repeats can stall acknowledgements for 45 s.
-- `record/rig/chaos.py` takes `rejected` for a fault, which is now the state of a denied provider's advertisements once their entries are dropped.
