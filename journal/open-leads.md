@@ -21,7 +21,6 @@ Most come from reading the code, and none is in CI. Those with a script are [the
 
 - The generator's world 51011 (`SEED=51 F=multi,mirror,ext,bad,reset,replay,flaky,deny,quota,move`) once stayed `unfollowed`.
 - A chain that waits for an earlier publisher has its announces refused.
-- Loss of large packets between the leader and only the nodes or workers goes unnoticed.
 - `publish` knows that a chain is stuck at a quota by the wording of its `Reason`.
 - The lab's `crowded-hash` and `group-minority` have each failed on cold nodes, and `remove` at the standard size. No cause is known.
 - A flood of cold repeats can stall acknowledgements for 45 s.

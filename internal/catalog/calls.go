@@ -60,6 +60,8 @@ func (c *Catalog) receiveCall(m loop.Message, via loop.Addr) {
 	switch {
 	case request.Kind == control.ProbeMember:
 		c.replyJSON(from, c.probe())
+	case request.Kind == control.BulkPing:
+		c.reply(from, control.Done, nil)
 	case request.Kind == control.LocalQuery && c.queries < maxQueries:
 		c.queries++
 		c.runQuery(from, request.Body)

@@ -48,6 +48,7 @@ type Client struct {
 	calls   []*call // by rising ID
 	// garbled is why the last message could not be read, or nil. Calls that fail meanwhile name it.
 	garbled error
+	detour  detour
 }
 
 type call struct {
@@ -205,6 +206,7 @@ func (c *Client) ping(members ...loop.Addr) {
 
 func (c *Client) tick() {
 	now := c.env.Now()
+	c.watchSteps()
 	c.failWhere(func(pending *call) bool { return now >= pending.deadline })
 	for _, pending := range c.calls {
 		if pending.to != "" && now-pending.sentAt >= resendAfter {
@@ -283,18 +285,23 @@ func (c *Client) Receive(m loop.Message) {
 		}
 		return
 	}
-	if reply.ID == 0 && m.From != c.leader && (c.leader == "" || c.env.Now()-c.heardAt >= searchAfter) {
+	if reply.ID == 0 && m.From != c.leader && !c.avoids(m.From) && (c.leader == "" || c.env.Now()-c.heardAt >= searchAfter) {
 		c.follow(m.From)
 	}
 	if m.From == c.leader {
 		c.heardAt = c.env.Now()
 		if reply.ID == 0 {
 			c.learn(reply.Body)
+		} else if reply.ID == bulkPingID {
+			c.detour.passedAt = c.heardAt
 		}
 	}
 	if i := slices.IndexFunc(c.calls, func(pending *call) bool { return pending.ID == reply.ID }); i >= 0 {
 		pending := c.calls[i]
 		c.calls = slices.Delete(c.calls, i, i+1)
+		if pending.Kind == Commit {
+			c.detour.passedAt = c.env.Now()
+		}
 		pending.done(reply.Body, reply.failure())
 	}
 }

@@ -20,9 +20,10 @@ const (
 	Backup
 	RollCall
 	AwaitPublication
-	// Any member answers ProbeMember and LocalQuery.
+	// Any member answers ProbeMember, LocalQuery and BulkPing, which is padding that takes the way of steps.
 	ProbeMember
 	LocalQuery
+	BulkPing
 
 	Done
 	// NotLeader carries the leader's address, if known. The request had no effect.
@@ -42,7 +43,7 @@ type Frame struct {
 
 // Lane returns the one that f travels on.
 func (f Frame) Lane() loop.Lane {
-	if f.Kind == Commit {
+	if f.Kind == Commit || f.Kind == BulkPing {
 		return loop.Bulk
 	}
 	return loop.Control

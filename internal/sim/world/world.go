@@ -32,6 +32,7 @@ type World struct {
 	count     uint64
 	processes map[loop.Addr]*Process
 	cut       map[link]int
+	narrow    map[link]bool
 	delays    map[link]time.Duration
 	arrivals  map[route]time.Duration
 	trace     hash.Hash64 // of every message so far, with its time and route
@@ -62,7 +63,8 @@ type route struct {
 func New(seed uint64) *World {
 	return &World{
 		seed: seed, Rand: rand.New(rand.NewPCG(seed, 0)), Weather: Calm, trace: fnv.New64a(),
-		processes: map[loop.Addr]*Process{}, cut: map[link]int{}, delays: map[link]time.Duration{}, arrivals: map[route]time.Duration{},
+		processes: map[loop.Addr]*Process{}, cut: map[link]int{}, narrow: map[link]bool{},
+		delays: map[link]time.Duration{}, arrivals: map[route]time.Duration{},
 	}
 }
 
@@ -129,6 +131,15 @@ func (w *World) Split(a, b []*Process) (mend func()) {
 	return func() { there(); back() }
 }
 
+// LoseBulk loses what the processes in from send to those in to on the bulk lane, as a link does that drops large packets.
+func (w *World) LoseBulk(from, to []*Process) {
+	for _, a := range from {
+		for _, b := range to {
+			w.narrow[link{a.Addr, b.Addr}] = true
+		}
+	}
+}
+
 // Delay adds d to all that the processes in from send to those in to.
 func (w *World) Delay(from, to []*Process, d time.Duration) {
 	for _, a := range from {
@@ -149,7 +160,7 @@ func (w *World) send(from *Process, to loop.Addr, lane loop.Lane, payload []byte
 	w.trace.Write(append(binary.AppendUvarint([]byte(from.Addr+to), uint64(w.now)), byte(lane)))
 	w.trace.Write(payload)
 	r, target := route{link{from.Addr, to}, lane}, w.processes[to]
-	if target == nil || w.cut[r.link] > 0 || len(payload) > loop.MaxMessageSize || w.Chance(w.Weather.Loss) {
+	if target == nil || w.cut[r.link] > 0 || lane == loop.Bulk && w.narrow[r.link] || len(payload) > loop.MaxMessageSize || w.Chance(w.Weather.Loss) {
 		return
 	}
 	at := max(w.arrivals[r], w.now+w.delays[r.link]+w.Upto(w.Weather.Delay))
