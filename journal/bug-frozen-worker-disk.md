@@ -1,9 +1,11 @@
-# A worker whose disk hangs keeps its chains
+# A worker whose disk hung kept its chains, and ingested nothing
 
-**Found by** a model that did not write the code (`store/frozen-worker-disk-stalls-chains`).
+**Found by** a model that did not write the code.
 
-**How it shows.** With one of two workers' disks frozen, 6 of 12 publishers had no acknowledgement after 70 s.
+**How it showed.** With one worker's file system frozen, its publishers got no acknowledgement, while `/ready` was 200 and status `Healthy` (`store/frozen-worker-disk-stalls-chains`).
 
-**Cause.** A step writes the file of keys with no deadline. The heartbeat knows nothing of the disk, and only an error hands a chain over.
+**Cause.** A step wrote the optional file of keys with no deadline. Only a disk's error handed a chain over, and the heartbeat knew nothing of the disk.
 
-**Open.** No fix has been tried. Nothing is lost, and no answer is wrong. CI runs the script, and expects it to fail.
+**Fix.** Every call of the disk has a deadline of 3 s, after which all fail at once until it returns. So a hang is an error, which the worker already handles: repeats go unfiltered, and a chain that needs a spool goes to another worker. `/ready` fails and status names the worker meanwhile. It costs a goroutine and a copy for each call.
+
+**Test.** `TestAHangingDiskStallsNoChain`.

@@ -1,9 +1,11 @@
-# Workers undo each other's walks of long, flaky chains
+# Two workers undid each other's walks at a publisher that was often down
 
-**Found by** a model that did not write the code (`ingest/workers-undo-each-others-walk`).
+**Found by** a model that did not write the code.
 
-**How it shows.** Six chains were not ingested, although their publishers had served over 1.5 times the requests needed.
+**How it showed.** A chain of 1,800 advertisements, up for 3 s in every 9, got through with one worker and never with two (`ingest/workers-undo-each-others-walk`).
 
-**Cause.** Whichever worker first notices that the publisher is back takes the chain, and the other drops its unfinished walk.
+**Cause.** After each outage, whichever worker noticed first took the chain. Its first step voided the other's unfinished walk.
 
-**Open.** No fix has been tried. Nothing is lost, and no answer is wrong. CI runs the script, and expects it to fail.
+**Fix.** A worker whose step would undo another's walk says so with its reach, and loses ties. If it gets the chain all the same, it first probes for 3 s, in which the other hears of the recovery and goes on. That delays a takeover in the middle of a backlog by as much, unless the other worker is gone.
+
+**Tests.** `TestAProbeYieldsToAWalkThatAnOutageHasInterrupted`, `TestAnOutageLeavesAChainWithTheWorkerThatWalksIt`. Only the script covers the 3 s.

@@ -40,6 +40,7 @@ func (l *leader) onJoin(from caller, worker control.Joining) {
 	roster.Lookups, roster.SlowLookups, roster.StepEntries = l.lookups, l.slowLookups, l.roundEntries
 	if from.role == auth.Ingest {
 		roster.Sealing, roster.Memo = l.state.Sealing, l.reviewMemo(worker.Memo)
+		roster.Origin = uint64(l.vintage().Origin)
 	}
 	if from.role == auth.Ingest && worker.Name != "" {
 		i, known := slices.BinarySearchFunc(l.workers, worker.Name, func(w joinedWorker, name string) int { return cmp.Compare(w.Name, name) })
@@ -76,6 +77,16 @@ func (l *leader) liveWorkers() []control.Worker {
 		live[i] = w.Worker
 	}
 	return live
+}
+
+func (l *leader) workersHung() (names []string) {
+	live := l.liveWorkers()
+	for _, w := range l.workers {
+		if w.DiskHangs && slices.Contains(live, w.Worker) {
+			names = append(names, w.Name)
+		}
+	}
+	return names
 }
 
 // unfetched counts, for each worker, the chains that another has taken because it cannot fetch them.

@@ -676,14 +676,38 @@ func TestProbeAsksForWhatTheChainWaitsAt(t *testing.T) {
 		}
 		other, before := w.publisher("p"), p.chain().Token
 		other.head = p.head
-		if _, _ = other.follower.Probe(t.Context()); other.reach != test.want || p.chain().Token != before {
+		if _, _, _ = other.follower.Probe(t.Context()); other.reach != test.want || p.chain().Token != before {
 			t.Fatalf("%v: a probe finds reach %d, or has moved the chain", test.failure, other.reach)
 		}
 	}
 	clear(w.failing)
-	if _, err := p.follower.Probe(t.Context()); err != nil || p.reach != Reaches {
+	if _, _, err := p.follower.Probe(t.Context()); err != nil || p.reach != Reaches {
 		t.Fatalf("once all is served, the reach is %d: %v", p.reach, err)
 	}
+}
+
+func TestAProbeYieldsToAWalkThatAnOutageHasInterrupted(t *testing.T) {
+	w := newWorld(t)
+	p, other := w.publisher("p"), w.publisher("p")
+	first := p.add("a", "m", 1)
+	for n := range 5 {
+		other.head = p.add("b", "m", 2+n)
+	}
+	w.failing[first], other.down = fetch.ErrUnreachable, true
+	_ = p.try()
+	probe := func(s *source, want Reach, wantBusy ledger.Token) {
+		t.Helper()
+		if _, busy, _ := s.follower.Probe(t.Context()); s.reach != want || busy != wantBusy {
+			t.Fatalf("a probe finds reach %d and %v, want %d and %v", s.reach, busy, want, wantBusy)
+		}
+	}
+	probe(other, NoHead, p.chain().Token)
+	clear(w.failing)
+	other.down = false
+	probe(other, Yields, p.chain().Token)
+	probe(p, Reaches, ledger.Token{})
+	p.sync()
+	probe(other, Reaches, ledger.Token{})
 }
 
 func TestAWorkerThatIsServedAnOldHeadLeavesTheChainToAnother(t *testing.T) {
@@ -699,7 +723,7 @@ func TestAWorkerThatIsServedAnOldHeadLeavesTheChainToAnother(t *testing.T) {
 	probe := func(s *source, head cid.Cid, want Reach) {
 		t.Helper()
 		s.head = head
-		if _, _ = s.follower.Probe(t.Context()); s.reach != want {
+		if _, _, _ = s.follower.Probe(t.Context()); s.reach != want {
 			t.Fatalf("a probe finds reach %d, want %d", s.reach, want)
 		}
 	}

@@ -80,32 +80,36 @@ func (r *round) noteReach(err error) {
 }
 
 // Probe finds out whether the follower could fetch what the chain needs, and changes nothing in the
-// ledger. It is for a worker that does not have the chain. It returns when to call it again.
-func (f *Follower) Probe(ctx context.Context) (again time.Duration, err error) {
+// ledger. It is for a worker that does not have the chain. It returns when to call it again and,
+// if another follower has a walk or a backlog that a step of this one would undo, that one's last token.
+func (f *Follower) Probe(ctx context.Context) (again time.Duration, busy ledger.Token, err error) {
 	f.silence = silence{}
 	chain, err := f.Ledger.Publisher(ctx, f.Publisher, f.Open)
 	if err != nil {
-		return f.retryAfter(f.Runtime.Now()), err
+		return f.retryAfter(f.Runtime.Now()), busy, err
 	} else if chain.Contact.Position == 0 {
-		return 0, ErrForgotten
+		return 0, busy, ErrForgotten
 	}
 	if chain.Token != f.basis && chain.Token.Session != f.Session {
 		f.Close()
 	}
+	if session := chain.Token.Session; chain.Lag > 1 && session != 0 && session != f.Session {
+		busy = chain.Token
+	}
 	reach, err := f.probe(ctx, &chain, f.reach == NoBlocks)
 	if ctx.Err() != nil {
-		return 0, ctx.Err()
+		return 0, busy, ctx.Err()
 	}
 	switch {
-	case reach != Reaches || f.reach == Reaches || chain.Lag == 0:
-	case f.diskFailed:
+	case reach != Reaches || chain.Lag == 0:
+	case f.diskFailed && f.reach != Reaches:
 		reach = NoBlocks // only the whole backlog would show whether there is room for it
-	case chain.Waiting == "":
+	case busy != ledger.Token{}, chain.Waiting == "" && f.reach != Reaches:
 		reach = Yields // a move would cost the chain its walk
 	}
 	f.setReach(reach)
 	f.probed = true
-	return f.retryAfter(f.Runtime.Now()), err
+	return f.retryAfter(f.Runtime.Now()), busy, err
 }
 
 // Probed reports whether any call of Probe has come to a result.

@@ -17,10 +17,22 @@ import (
 // Workers tell each other, through the roster, which publishers they fail to fetch from. It takes
 // the catalog's way because a worker that reaches no publisher may reach no other worker either.
 
-// A tag stands for a publisher in a list of failures. A record of that list is a tag and a chain.Reach.
+// A tag stands for a publisher in a list of failures. A record of that list is a tag and a claim.
 type tag [8]byte
 
 const recordSize = len(tag{}) + 1
+
+// A claim is a worker's on a chain, and the least is best. It is twice its reach, plus 1 if it would undo another's walk.
+type claim uint8
+
+func claimOf(reach chain.Reach, undoes bool) claim {
+	if undoes {
+		return claim(2*reach + 1)
+	}
+	return claim(2 * reach)
+}
+
+func (c claim) reach() chain.Reach { return chain.Reach(c / 2) }
 
 func tagOf(publisher peer.ID) tag {
 	sum := sha256.Sum256([]byte(publisher))
@@ -30,20 +42,20 @@ func tagOf(publisher peer.ID) tag {
 // A roster is the catalog's, with each worker's failures decoded.
 type roster struct {
 	control.Roster
-	reach map[string]map[tag]chain.Reach
+	claims map[string]map[tag]claim
 }
 
 // next returns the roster that follows r.
 func (r *roster) next(received control.Roster) *roster {
-	next := &roster{received, r.reach}
+	next := &roster{received, r.claims}
 	if received.FailuresVersion == r.FailuresVersion {
 		return next
 	}
-	next.reach = map[string]map[tag]chain.Reach{}
+	next.claims = map[string]map[tag]claim{}
 	for name, records := range received.Failures {
-		next.reach[name] = map[tag]chain.Reach{}
+		next.claims[name] = map[tag]claim{}
 		for ; len(records) >= recordSize; records = records[recordSize:] {
-			next.reach[name][tag(records)] = chain.Reach(records[recordSize-1])
+			next.claims[name][tag(records)] = claim(records[recordSize-1])
 		}
 	}
 	return next
@@ -53,10 +65,10 @@ func (r *roster) next(received control.Roster) *roster {
 type candidate struct {
 	control.Worker
 	score uint64
-	reach chain.Reach
+	claim
 }
 
-func (c candidate) lacksBlocks() bool { return c.reach == chain.NoBlocks }
+func (c candidate) lacksBlocks() bool { return c.reach() == chain.NoBlocks }
 
 // A ranking orders the workers for one chain by rendezvous hashing, so a change of workers moves only the chains that it must.
 type ranking []candidate
@@ -65,7 +77,7 @@ func (r *roster) rank(publisher peer.ID) ranking {
 	ranked, t := make(ranking, len(r.Workers)), tagOf(publisher)
 	for i, w := range r.Workers {
 		sum := sha256.Sum256(append([]byte(publisher), w.Name...))
-		ranked[i] = candidate{w, binary.BigEndian.Uint64(sum[:]), r.reach[w.Name][t]}
+		ranked[i] = candidate{w, binary.BigEndian.Uint64(sum[:]), r.claims[w.Name][t]}
 	}
 	slices.SortStableFunc(ranked, func(a, b candidate) int { return cmp.Compare(b.score, a.score) })
 	return ranked
@@ -76,21 +88,21 @@ func (r ranking) place(name string) int {
 	return slices.IndexFunc(r, func(c candidate) bool { return c.Name == name })
 }
 
-// owns reports whether a worker is the first of those with the best reach.
+// owns reports whether a worker is the first of those with the best claim.
 func (r ranking) owns(name string) bool {
-	return len(r) > 0 && slices.MinFunc(r, func(a, b candidate) int { return cmp.Compare(a.reach, b.reach) }).Name == name
+	return len(r) > 0 && slices.MinFunc(r, func(a, b candidate) int { return cmp.Compare(a.claim, b.claim) }).Name == name
 }
 
 // concerns reports whether a worker has the chain, or is trying to get over a failure.
 func (r ranking) concerns(name string) bool {
 	i := r.place(name)
-	return i >= 0 && (r[i].reach != chain.Reaches || r.owns(name))
+	return i >= 0 && (r[i].reach() != chain.Reaches || r.owns(name))
 }
 
 // failing returns the workers that cannot fetch.
 func (r ranking) failing() (names []string) {
 	for _, c := range r {
-		if c.reach > chain.Yields {
+		if c.reach() > chain.Yields {
 			names = append(names, c.Name)
 		}
 	}
@@ -108,7 +120,7 @@ func (w *Worker) joining() control.Joining {
 			continue
 		}
 		if c.reach != chain.Reaches {
-			records = append(records, slices.Concat(c.tag[:], []byte{byte(c.reach)}))
+			records = append(records, slices.Concat(c.tag[:], []byte{byte(claimOf(c.reach, c.undoes))}))
 		}
 		for _, name := range c.standsInFor {
 			j.StandsInFor[name]++
@@ -137,7 +149,7 @@ func (p peers) Blame(since time.Time) chain.Blame {
 	p.w.mu.Lock()
 	defer p.w.mu.Unlock()
 	switch {
-	case slices.ContainsFunc(p.c.ranking, func(c candidate) bool { return c.reach != chain.NoHead }):
+	case slices.ContainsFunc(p.c.ranking, func(c candidate) bool { return c.reach() != chain.NoHead }):
 		return chain.BlameOpen
 	case p.w.heardAt.Load().After(since):
 		return chain.BlamePublisher

@@ -24,6 +24,9 @@ const (
 	// blameAfter is how long a publisher must have served this worker before another that fails is named.
 	// One that is up for a moment, as `hushdex publish` is, may be gone when the other asks.
 	blameAfter = 3 * time.Second
+	// A worker that gets a chain in the middle of another's walk first probes courtesyProbes times, a heartbeat apart.
+	// If the publisher has just come back, the other notices meanwhile, and goes on where it was.
+	courtesyProbes = 12
 )
 
 // followed is the state of a publisher whose chain this worker has, or has failed to fetch.
@@ -41,6 +44,8 @@ type followed struct {
 	interrupt context.CancelFunc
 	// reach is this worker's. The ranking has it a heartbeat later.
 	reach chain.Reach
+	// undoes is whether a step of this worker would cost another its walk.
+	undoes bool
 	// standsInFor names the workers that cannot fetch what this one does.
 	standsInFor []string
 }
@@ -99,6 +104,8 @@ func (w *Worker) follow(ctx context.Context, sealing control.Sealing, id peer.ID
 	defer f.Close()
 	var last ranking
 	var served streak
+	var busy ledger.Token // the other worker's last, while undoes is set
+	courtesy := 0
 	for pace := rate.NewLimiter(roundsPerSecond, 4); pace.Wait(ctx) == nil; {
 		turn, interrupt := context.WithCancel(ctx)
 		w.mu.Lock()
@@ -114,12 +121,27 @@ func (w *Worker) follow(ctx context.Context, sealing control.Sealing, id peer.ID
 		var err error
 		// A worker that stands in for another probes first. A step of its own would cost the other its walk, for nothing if the publisher is down.
 		place := ranked.place(w.Self.Name)
-		ingests := ranked.owns(w.Self.Name) && (place == 0 || f.Probed() && ranked[place].reach == reach)
+		owns := ranked.owns(w.Self.Name)
+		waits := owns && courtesy > 0 && len(ranked) > 1
+		ingests := owns && !waits && (place == 0 || f.Probed() && ranked[place].reach() == reach)
 		if ingests {
+			busy, courtesy = ledger.Token{}, 0
+			w.noteUndoes(c, false)
 			again, err = f.Round(turn)
 			w.observe(id, c, f.Progress()) // a chain that was taken over may need no step
 		} else {
-			again, err = f.Probe(turn)
+			var now ledger.Token
+			again, now, err = f.Probe(turn)
+			if turn.Err() == nil && now != busy {
+				busy, courtesy = now, 0
+				if now != (ledger.Token{}) {
+					courtesy = courtesyProbes
+				}
+				w.noteUndoes(c, courtesy > 0)
+			}
+			if owns && (waits || courtesy > 0) {
+				again, courtesy = heartbeat, max(courtesy-1, 0)
+			}
 		}
 		// The others may fail at a block that this worker has not asked for either, such as one that was skipped.
 		succeeded := ingests && err == nil && (!slices.ContainsFunc(ranked, candidate.lacksBlocks) || f.CanFetch(turn))
@@ -140,6 +162,12 @@ func (w *Worker) follow(ctx context.Context, sealing control.Sealing, id peer.ID
 		case <-time.After(again):
 		}
 	}
+}
+
+func (w *Worker) noteUndoes(c *followed, undoes bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	c.undoes = undoes
 }
 
 // A streak is a series of rounds that reached the head while the same other workers failed.

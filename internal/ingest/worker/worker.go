@@ -63,6 +63,8 @@ type Config struct {
 // A Worker follows the chains that fall to it among the workers on the roster.
 type Worker struct {
 	Config
+	// disk is Config.FS, with deadlines.
+	disk     *disk
 	ledger   ledger.Client
 	turns    *chain.Turns
 	throttle *chain.Throttle
@@ -92,8 +94,11 @@ type Worker struct {
 
 // New returns a worker that is not yet running.
 func New(cfg Config) *Worker {
+	disk := &disk{FS: cfg.FS}
+	cfg.FS = disk
 	w := &Worker{
 		Config:      cfg,
+		disk:        disk,
 		ledger:      ledger.Client{Catalog: ledger.Blocking(cfg.Catalog)},
 		turns:       chain.NewTurns(turns),
 		throttle:    chain.NewThrottle(),
@@ -110,8 +115,13 @@ func New(cfg Config) *Worker {
 	return w
 }
 
-// Ready says why the worker cannot reach the catalog, or returns nil.
-func (w *Worker) Ready() error { return *w.joinErr.Load() }
+// Ready says why the worker cannot reach the catalog or its disk, or returns nil.
+func (w *Worker) Ready() error {
+	if w.disk.hangs() {
+		return errDiskHangs
+	}
+	return *w.joinErr.Load()
+}
 
 // Receive takes a message from another worker. The only one there is says to read the ledger's notices now.
 func (w *Worker) Receive(loop.Message) { signal(w.nudged) }
@@ -129,7 +139,7 @@ func (w *Worker) leftovers() string { return w.Dir + ".old" }
 // Run follows chains until ctx ends.
 func (w *Worker) Run(ctx context.Context) error {
 	err := errors.Join(w.FS.RemoveAll(w.leftovers()), w.FS.MkdirAll(w.Dir, 0o700),
-		w.FS.Rename(w.Dir, w.leftovers()), w.FS.MkdirAll(w.Dir, 0o700))
+		w.disk.FS.Rename(w.Dir, w.leftovers()), w.FS.MkdirAll(w.Dir, 0o700))
 	if err != nil {
 		return fmt.Errorf("clearing the spool: %w", err)
 	}
@@ -138,13 +148,8 @@ func (w *Worker) Run(ctx context.Context) error {
 	}
 	defer w.running.Wait()
 	w.running.Go(func() { w.trimKeys(ctx) })
-	w.running.Go(func() {
-		select {
-		case <-ctx.Done():
-		case <-time.After(leftoversKept):
-			_ = w.FS.RemoveAll(w.leftovers()) // the next start tries again, and reports a failure
-		}
-	})
+	// The next start tries again, and reports a failure. No stop waits for it, since the disk may hang.
+	defer time.AfterFunc(leftoversKept, func() { _ = w.FS.RemoveAll(w.leftovers()) }).Stop()
 	w.running.Go(func() { w.beat(ctx) })
 	w.running.Go(func() { w.watchSilent(ctx) })
 	w.running.Go(func() { w.checkLink(ctx) })
@@ -197,7 +202,7 @@ func (w *Worker) beat(ctx context.Context) {
 	memo, unwritable := w.readMemo(), false
 	for {
 		joining := w.joining()
-		joining.Memo, joining.Stopping = memo, w.stopping.Load()
+		joining.Memo, joining.Stopping, joining.DiskHangs = memo, w.stopping.Load(), w.disk.hangs()
 		roster, err := ledger.Promise(func(done func(control.Roster, error)) { w.Catalog.Join(joining, done) })(ctx)
 		var memoErr error
 		if memo, memoErr = w.keepMemo(memo, roster.Memo); memoErr != nil && !unwritable {

@@ -70,6 +70,7 @@ type runningWorker struct {
 	url     string
 	metrics *prometheus.Registry
 	stop    func()
+	ready   func() error
 }
 
 func startWorker(t *testing.T, c *ledgertest.Catalog, name string, edit ...func(*worker.Config)) *runningWorker {
@@ -94,7 +95,7 @@ func startWorker(t *testing.T, c *ledgertest.Catalog, name string, edit ...func(
 	})
 	stop := sync.OnceFunc(func() { server.Close(); cancel(); running.Wait(); cfg.Publishers.Close(); c.Leave(name) })
 	t.Cleanup(stop)
-	return &runningWorker{t, server.URL, metrics, stop}
+	return &runningWorker{t, server.URL, metrics, stop, w.Ready}
 }
 
 func (w *runningWorker) request(method, path, body string) (code int, answer string) {
@@ -329,6 +330,46 @@ func TestChainsGoToTheOneWorkerThatCanIngestThem(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestAHangingDiskStallsNoChain(t *testing.T) {
+	t.Parallel()
+	c, thawed := ledgertest.New(t, index.Compact), make(chan struct{})
+	frozen := startWorker(t, c, "frozen", func(cfg *worker.Config) {
+		cfg.FS = errorfs.Wrap(cfg.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileWriteAt {
+				<-thawed
+			}
+			return nil
+		}))
+	})
+	thaw := sync.OnceFunc(func() { close(thawed) })
+	t.Cleanup(thaw)
+
+	// Alone, it does without its file of keys.
+	p, hashes := newProvider(t, 0), make([]int, 1000)
+	for n := range hashes {
+		hashes[n] = n
+	}
+	p.publish(p.draft("a", hashes...))
+	must(0, p.announce(frozen))
+	frozen.await(p.head, ledger.Acknowledged)
+	wantFound(t, c, 999, "a=m@/dns4/p.example/tcp/1")
+	if frozen.ready() == nil {
+		t.Fatal("it is ready")
+	}
+
+	// What needs a spool goes to another.
+	for range 40 {
+		ad := p.draft("long")
+		ad.Metadata = make([]byte, 1000)
+		p.publish(ad)
+	}
+	must(0, p.announce(frozen))
+	frozen.awaitChain(t, p, "the disk hangs")
+	startWorker(t, c, "sound").await(p.head, ledger.Acknowledged)
+	thaw()
+	localtest.Eventually(t, frozen.ready)
 }
 
 // The fetches that hang here never time out, so any wait for them fails the test.

@@ -36,6 +36,8 @@ type Status struct {
 	FrontsDown []index.Node `json:"fronts_down,omitempty"`
 	// WorkersDown names the workers that are expected, and have not reported lately.
 	WorkersDown []string `json:"workers_down,omitempty"`
+	// WorkersHung names those whose disks hang.
+	WorkersHung []string `json:"workers_hung,omitempty"`
 	// Unfetched counts, for each worker, the chains that another fetches while it cannot.
 	Unfetched map[string]int `json:"unfetched,omitempty"`
 	// TakingOver lists the new groups that own shards in Map, but none yet in the published map.

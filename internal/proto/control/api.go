@@ -71,12 +71,16 @@ type Joining struct {
 	FailuresVersion uint64
 	// StandsInFor counts, for each other worker, the chains that it fetches and that one cannot.
 	StandsInFor map[string]int `json:",omitempty"`
+	// DiskHangs is set while a call of its file system is overdue.
+	DiskHangs bool `json:",omitempty"`
 	// Memo is the last Roster's Memo that it has stored.
 	Memo []byte `json:",omitempty"`
 }
 
 // A Roster is what a worker needs to take its share of the publishers.
 type Roster struct {
+	// Origin is the ID that the cluster had before any restore.
+	Origin    uint64
 	Sealing   Sealing
 	Published index.Position
 	// Workers are those heard from lately, by name.

@@ -58,6 +58,9 @@ func problems(s control.Status) []string {
 		down.add("worker %s is down, so announces to its URL fail: start it or another, or do without it with `hushdex ingest forget %[1]s`", name)
 	}
 	found.addAlike(down, "workers are down")
+	for _, name := range s.WorkersHung {
+		found.add("worker %s has a disk that hangs, so it drops no repeats and leaves long chains to others: mend the disk, or start it with another folder", name)
+	}
 	for _, w := range s.Workers {
 		if n := s.Unfetched[w.Name]; n > 0 {
 			found.add("worker %s cannot fetch from %d publishers that answer other workers, which have taken their chains: check its network and its flags", w.Name, n)
