@@ -112,7 +112,7 @@ func (s *state) judge(publisher peer.ID, ad *Ad, open bool) string {
 			return fmt.Sprintf("extended provider %s is signed by %s, who is not allowed to sign for it", extended.ID, signer)
 		}
 	}
-	if reason := s.policy(ad.Provider).bars(ad.Provider, open); reason != "" || !s.overtaken(ad) {
+	if reason := s.policy(ad.Provider).bars(ad.Provider, open); reason != "" || !s.overtaken(ad) && !s.skippedAndLeft(publisher, ad) {
 		return reason
 	}
 	return Overtaken

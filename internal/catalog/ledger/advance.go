@@ -194,6 +194,11 @@ func (a *Advance) apply(x *tx) *Refusal {
 		if ch.Cursor.Defined() && !ch.Former.Defined() && !ch.Rejudging.Left.Defined() {
 			ch.Rewound, ch.Rereading = false, false
 		}
+		if ch.Cursor.Defined() && !ch.Rewound {
+			for _, id := range x.spokenFor(a.Publisher) {
+				x.leaveSuccession(id, a.Publisher)
+			}
+		}
 	}
 	if a.AtHead && ch.Unfollowed == "" {
 		if u := &ch.CatchUp; u.Behind || u.Unheard {
@@ -251,6 +256,7 @@ func (a *Advance) applyOp(x *tx, op *Op) *Refusal {
 	x.readBefore = hasRow && ch.Rereading && ch.Restarted > 0 || ad.CID == ch.Former
 	x.checkFormer(a.Publisher, ad, hasRow)
 	x.readBefore = (x.readBefore || ch.Former.Defined()) && !restarting
+	x.rank = x.rankOf(ch, &row, hasRow && !restarting)
 	if !ch.Former.Defined() {
 		ch.RestartedAt = 0
 	}
@@ -276,7 +282,7 @@ func (a *Advance) applyOp(x *tx, op *Op) *Refusal {
 	case op.Action == SkipMissing && !x.skipsMissing(a.Publisher, ad.Provider):
 		return refuse(Outdated, "the order to skip advertisement %s was withdrawn meanwhile", ad.CID)
 	case op.Action == SkipMissing:
-		x.mark(ad.CID, a.Publisher, mark{Kind: markSkipped, Reason: "skipped by the operator's standing order: " + op.Reason})
+		x.mark(ad.CID, a.Publisher, mark{Kind: markSkipped, Reason: "skipped by the operator's standing order: " + op.Reason, Foreign: ad.Provider == ""})
 		if x.rules().Version > thirdVersion {
 			ch.noteSkip(ad.Provider == "")
 		}
@@ -286,12 +292,15 @@ func (a *Advance) applyOp(x *tx, op *Op) *Refusal {
 		x.mark(ad.CID, a.Publisher, mark{Kind: markInvalid, Reason: reason})
 	case op.Action == Reject:
 		ch.Gaps = true
-		x.mark(ad.CID, a.Publisher, mark{Kind: markRejected, Reason: reason})
+		x.mark(ad.CID, a.Publisher, mark{Kind: markRejected, Reason: reason, Foreign: !x.speaksFor(a.Publisher, ad.Provider)})
 	case op.Action != Supersede && x.withdrawn(&row):
 		return refuse(Outdated, "the context of advertisement %s was removed meanwhile", ad.CID)
 	case op.Continues && (ch.Partial.Ad != ad.CID || !x.resumable(ch.Partial)):
 		return refuse(Outdated, "the first pieces of advertisement %s were removed meanwhile", ad.CID)
 	default:
+		if refusal := x.leaveOutRemoved(op); refusal != nil {
+			return refusal
+		}
 		firstOfRun := x.startsRun(op)
 		p, refusal := x.effect(a.Publisher, op)
 		if refusal == nil && firstOfRun {
@@ -301,7 +310,14 @@ func (a *Advance) applyOp(x *tx, op *Op) *Refusal {
 			return refusal
 		}
 		if op.Resume != nil {
-			ch.Partial = Partial{ad.CID, op.Resume, ad.Provider, ad.ContextID, x.context(p.Number, ad.ContextID).Generation}
+			c, hashes := x.context(p.Number, ad.ContextID), op.Hashes
+			if op.Continues {
+				hashes += ch.Partial.Hashes
+			}
+			ch.Partial = Partial{ad.CID, op.Resume, ad.Provider, ad.ContextID, c.Generation, hashes}
+			if op.Action == Apply && x.rules().Version > thirdVersion {
+				x.notePieces(ad, c, hashes)
+			}
 			if !judgedBefore {
 				x.mark(ad.CID, a.Publisher, mark{Kind: markQueued, Distance: max(a.Progress.Lag, 1) - 1})
 			}
@@ -358,13 +374,13 @@ func (x *tx) effect(publisher peer.ID, op *Op) (*provider, *Refusal) {
 	if !slices.Equal(addrs, p.Addrs) { // they rarely change, and parsing them takes microseconds
 		addrs = x.rules().dialable(addrs)
 	}
-	if len(addrs) > 0 {
+	if len(addrs) > 0 && x.outranks(&p.Ranks.Value) {
 		p.Addrs, p.AddrsBy = fitAddrs(addrs, x.rules().Addrs), ad.CID
 	}
-	if ad.Extends && len(ad.ContextID) == 0 {
+	if ad.Extends && len(ad.ContextID) == 0 && x.outranks(&p.Ranks.Extended) {
 		p.Extended, p.ExtendedBy = x.relist(ad, p.Extended).Providers, ad.CID
 	}
-	if op.Action == Supersede {
+	if op.Action == Supersede || x.outranked(p, ad) {
 		return p, nil
 	}
 	return p, x.changeContext(p, op)

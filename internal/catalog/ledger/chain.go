@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"strings"
 	"time"
 
 	"github.com/ipfs/go-cid"
@@ -104,6 +105,8 @@ type Partial struct {
 	Provider   peer.ID
 	ContextID  []byte
 	Generation index.Generation
+	// Hashes counts those of the pieces.
+	Hashes uint64
 }
 
 func (p *Partial) code(c *coder) {
@@ -112,6 +115,9 @@ func (p *Partial) code(c *coder) {
 	text(c, &p.Provider)
 	c.bytes(&p.ContextID)
 	number(c, &p.Generation)
+	if c.has(fourthEncoding) {
+		number(c, &p.Hashes)
+	}
 }
 
 // Rejections counts a chain's rejected advertisements since it was last rewound, and describes the last.
@@ -161,6 +167,10 @@ type Chain struct {
 	Skips uint64
 	// RestartedAt is when the publisher was found to have started again with the same advertisements, or 0.
 	RestartedAt index.Position
+	// Rank is that of the last advertisement that it has read again.
+	Rank index.Position
+	// Continued means that another chain had gone on from its last advertisement, when their provider was last erased.
+	Continued bool
 	// Inherited was the newest generation when its provisional branch began.
 	Inherited index.Generation
 }
@@ -190,6 +200,8 @@ func (ch *Chain) code(c *coder) {
 		ch.Rejudging.code(c)
 		number(c, &ch.Skips)
 		number(c, &ch.RestartedAt)
+		number(c, &ch.Rank)
+		c.flag(&ch.Continued)
 		number(c, &ch.Inherited)
 	}
 }
@@ -225,6 +237,7 @@ func (x *tx) rewind(publisher peer.ID) {
 }
 
 func (ch *Chain) restart() {
+	ch.Rank = 0
 	ch.Cursor, ch.Partial, ch.Ads, ch.Rewound = cid.Undef, Partial{}, 0, true
 	ch.Rejections, ch.CatchUp.Rejected, ch.Unfollowed, ch.Repeat = Rejections{}, "", "", Repeat{}
 }
@@ -253,8 +266,10 @@ type mark struct {
 	Distance uint64
 	// Sequence was the chain's.
 	Sequence uint64
-	// Failed is that of the mark that this one has replaced.
-	Failed bool
+	// FailedAt is what failedAt gave for the mark that this one has replaced.
+	FailedAt index.Position
+	// Foreign means that the chain had neither the right to speak for its provider, nor the operator's word for this one.
+	Foreign bool
 }
 
 func (m *mark) code(c *coder) {
@@ -268,14 +283,25 @@ func (m *mark) code(c *coder) {
 		number(c, &m.Sequence)
 	}
 	if c.has(fourthEncoding) {
-		c.flag(&m.Failed)
+		number(c, &m.FailedAt)
+		c.flag(&m.Foreign)
+	} else if c.in != nil { // the releases kept only the words
+		m.Foreign = strings.HasPrefix(m.Reason, "publisher ") || strings.HasSuffix(m.Reason, "nothing leads to the advertisements before it")
 	}
 }
 
-// failed reports whether a chain that is read anew found the advertisement invalid, or skipped it, the last time.
-func (m *mark) failed(ch *Chain) bool {
-	return ch.Rewound && (m.Failed || m.Kind >= markSkipped && !m.holds(ch))
+// failedAt returns when a chain that is read anew found the advertisement invalid, or skipped it, the last time, or 0.
+func (m *mark) failedAt(ch *Chain) index.Position {
+	switch {
+	case !ch.Rewound:
+		return 0
+	case m.Kind >= markSkipped && !m.holds(ch):
+		return m.Position
+	}
+	return m.FailedAt
 }
+
+func (m *mark) failed(ch *Chain) bool { return m.failedAt(ch) != 0 }
 
 // holds reports whether m is still true of its chain.
 func (m *mark) holds(ch *Chain) bool {
@@ -293,7 +319,7 @@ func (x *tx) mark(ad cid.Cid, publisher peer.ID, m mark) {
 	ch := x.chain(publisher)
 	m.Epoch, m.Sequence, m.Position, m.Time = ch.Epoch, ch.Sequence, x.at, x.now
 	old, judgedBefore := x.earlierMark(ad, publisher)
-	if m.Failed = old.failed(ch); judgedBefore {
+	if m.FailedAt = old.failedAt(ch); judgedBefore {
 		m.Sequence = old.Sequence // which keeps its place in the chain
 	}
 	x.set(markKey(ad, publisher), &m)

@@ -47,6 +47,8 @@ type contextRecord struct {
 	// Origin is the generation that it had before it was first emptied, or 0. Owed counts its debts.
 	Origin index.Generation
 	Owed   uint64
+	// Cuts counts the links of which this generation has only the first pieces, and all that it should.
+	Cuts uint64
 	// PaidAt is when a debt that had been given up was last paid.
 	PaidAt index.Position
 	Peaks  []peak
@@ -54,6 +56,7 @@ type contextRecord struct {
 	ExtendedBy cid.Cid
 	// UnclassedBytes is what it counts toward RuleSet.UnclassedBytes.
 	UnclassedBytes uint64
+	Ranks          ranks
 }
 
 // life names the context from its first entries until its removal, also if it is emptied on the way. It is 0 before and after.
@@ -70,10 +73,12 @@ func (r *contextRecord) code(c *coder) {
 	if c.has(fourthEncoding) {
 		number(c, &r.Origin)
 		number(c, &r.Owed)
+		number(c, &r.Cuts)
 		number(c, &r.PaidAt)
 		list(c, &r.Peaks, record)
 		c.cid(&r.ExtendedBy)
 		number(c, &r.UnclassedBytes)
+		r.Ranks.code(c)
 	}
 }
 
@@ -86,6 +91,12 @@ func linkKey(number index.ProviderNumber, generation index.Generation, link cid.
 func (s *state) ingested(ad *Ad) bool {
 	number := s.provider(ad.Provider).Number
 	return s.hasLink(number, s.context(number, ad.ContextID), ad.Entries)
+}
+
+// hasIngested is ingested, with what this step has added.
+func (x *tx) hasIngested(ad *Ad) bool {
+	number := x.provider(ad.Provider).Number
+	return x.newLinks[string(linkKey(number, x.context(number, ad.ContextID).Generation, ad.Entries))] || x.ingested(ad)
 }
 
 func (s *state) hasLink(number index.ProviderNumber, c *contextRecord, link cid.Cid) bool {
@@ -115,11 +126,14 @@ func (x *tx) changeContext(p *provider, op *Op) *Refusal {
 		p.declass(c)
 		p.Sampled.Samples -= c.Samples
 		x.noteRows(c.Samples)
-		*c = contextRecord{}
+		*c = contextRecord{Ranks: ranks{Removed: c.Ranks.Removed}}
+		if slices.ContainsFunc(x.unread(ad.Provider), func(other peer.ID) bool { return other != p.Publisher }) {
+			c.Ranks.Removed = max(c.Ranks.Removed, x.rank)
+		}
 		return nil
 	}
 	before, inherited := p.usage, c.Generation != 0 && c.Class == index.Unclassed && c.UnclassedBytes == 0
-	if ad.Extends && len(ad.ContextID) > 0 {
+	if ad.Extends && len(ad.ContextID) > 0 && x.outranks(&c.Ranks.Extended) {
 		extension := x.relist(ad, c.Extension.Providers)
 		if len(extension.Providers) == 0 && x.rules().Version <= thirdVersion {
 			extension = Extension{}
@@ -128,11 +142,11 @@ func (x *tx) changeContext(p *provider, op *Op) *Refusal {
 		c.Extension, c.ExtendedBy = extension, ad.CID
 	}
 	if ad.Entries.Defined() {
-		if refusal := x.addEntries(p, c, op); refusal != nil {
+		if refusal := x.addEntries(p, c, op, op.Resume == nil); refusal != nil {
 			return refusal
 		}
 	}
-	if c.life() != 0 && len(ad.Metadata) > 0 {
+	if c.life() != 0 && len(ad.Metadata) > 0 && x.outranks(&c.Ranks.Value) {
 		c.Metadata = ad.Metadata
 	}
 	if c.Generation != 0 && x.rules().Version > firstVersion && !x.classify(p, c) && !inherited {
@@ -141,7 +155,8 @@ func (x *tx) changeContext(p *provider, op *Op) *Refusal {
 	return p.check(before, x.quota(ad.Provider), x.rules())
 }
 
-func (x *tx) addEntries(p *provider, c *contextRecord, op *Op) *Refusal {
+// addEntries adds those of an op. Whole is whether the context then has all that its link names.
+func (x *tx) addEntries(p *provider, c *contextRecord, op *Op, whole bool) *Refusal {
 	ad := &op.Ad
 	if c.life() == 0 {
 		p.Contexts++
@@ -151,18 +166,18 @@ func (x *tx) addEntries(p *provider, c *contextRecord, op *Op) *Refusal {
 		c.Generation = x.global.LastGeneration
 	}
 	link := linkKey(p.Number, c.Generation, ad.Entries)
-	known := x.newLinks[string(link)] || x.ingested(ad)
+	known := x.hasIngested(ad)
 	switch {
 	case op.Action == Reuse && !known:
 		return refuse(Outdated, "the context of advertisement %s no longer has its entries", ad.CID)
-	case known || op.Resume != nil:
+	case known || !whole:
 	case len(c.Links) < inlineLinks:
 		c.Links = append(c.Links, ad.Entries)
 	default:
 		x.newLinks[string(link)] = true
 		x.set(link)
 	}
-	if op.Resume == nil {
+	if whole {
 		x.pay(ad.Provider, c, ad.Entries)
 	}
 	c.Hashes += op.Hashes

@@ -69,6 +69,7 @@ func (x *tx) emptyContext(p *provider, c *contextRecord, id []byte, left *allowa
 	for _, link := range c.Links {
 		owe(link.KeyString())
 	}
+	c.Owed, p.Refill.Owed, c.Cuts = c.Owed+c.Cuts, p.Refill.Owed+c.Cuts, 0
 	p.Hashes -= c.Hashes
 	p.declass(c)
 	c.Origin, c.Generation = c.life(), 0

@@ -34,6 +34,8 @@ type applied struct {
 	Generation index.Generation
 	// Failed means that it is superseded, and was invalid or skipped when its chain was read before.
 	Failed bool
+	// Rank is the position at which it was first applied, or one before that. It is 0 if that is Position.
+	Rank index.Position
 }
 
 func (a *applied) code(c *coder) {
@@ -51,6 +53,7 @@ func (a *applied) code(c *coder) {
 	}
 	if c.has(fourthEncoding) {
 		c.flag(&a.Failed)
+		number(c, &a.Rank)
 	}
 }
 
@@ -161,7 +164,7 @@ func (s *state) age(publisher peer.ID, ad cid.Cid, row applied, found bool) Age 
 
 // passedLongAgo reports whether publisher's chain went past ad without applying it, and a fork may no longer start there.
 func (s *state) passedLongAgo(ad cid.Cid, publisher peer.ID) bool {
-	if m, _ := s.markOf(ad, publisher); m.Reason == Overtaken && ad != s.chain(publisher).Cursor {
+	if m, _ := s.markOf(ad, publisher); m.Reason == Overtaken && s.settled(ad, publisher) && ad != s.chain(publisher).Cursor {
 		return true
 	}
 	return s.settled(ad, publisher) && slices.ContainsFunc(s.sharingWith(publisher), func(other peer.ID) bool {
@@ -184,6 +187,7 @@ func (ch *Chain) reread() {
 // taken anything back, every head is harmless, and they are read as if for the first time.
 func (x *tx) rereadChains(id peer.ID) {
 	retracts := slices.ContainsFunc(x.everSpeakers(id), func(publisher peer.ID) bool { return x.chain(publisher).retracts() })
+	retracts = retracts || x.rules().Version > thirdVersion && len(x.unread(id)) > 1 // one replaces the other's metadata and addresses
 	for _, publisher := range x.everSpeakers(id) {
 		if ch := x.editChain(publisher); retracts {
 			ch.reread()
@@ -269,6 +273,9 @@ func (x *tx) recordApplied(publisher peer.ID, p *provider, op *Op, old *applied)
 		row.First = ch.Sequence == 0 || !ad.Previous.Defined() || ad.Previous != ch.Tip
 		ch.Sequence, ch.Tip = ch.Sequence+1, ad.CID
 		row.Sequence = ch.Sequence
+		if x.rank != x.at {
+			row.Rank = x.rank
+		}
 		x.tellOtherChains(publisher, ad)
 		row.Generation = x.context(p.Number, ad.ContextID).life()
 		if x.withdrawn(old) {
@@ -279,9 +286,9 @@ func (x *tx) recordApplied(publisher peer.ID, p *provider, op *Op, old *applied)
 		}
 		m, late := x.earlierMark(ad.CID, publisher)
 		if row.Failed = op.Action == Supersede && (old.Failed || m.failed(ch)); late {
-			p.noteFurthest(lastAd{publisher, ad.CID, m.Sequence})
+			p.noteFurthest(lastAd{publisher, ad.CID, m.Sequence, x.at})
 		} else {
-			p.noteFurthest(lastAd{publisher, ad.CID, ch.Sequence})
+			p.noteFurthest(lastAd{publisher, ad.CID, ch.Sequence, x.at})
 		}
 		x.noteRows(1)
 	}

@@ -196,6 +196,7 @@ func (o *Order) changePolicy(x *tx) *Refusal {
 	case o.Verb == RevokePublisher:
 		// The provider's own key keeps its right, but nothing waits for its chain any more.
 		policy.Succession = slices.DeleteFunc(policy.Succession, func(id peer.ID) bool { return id == o.Publisher })
+		x.leaveSuccession(o.Peer, o.Publisher)
 		if listed >= 0 {
 			policy.Publishers = slices.Delete(policy.Publishers, listed, listed+1)
 			x.delete(right)

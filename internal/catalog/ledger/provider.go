@@ -57,10 +57,14 @@ type provider struct {
 	AddrsBy, ExtendedBy cid.Cid
 	// Since is the position at which it got its Number, or 0 if release 202b94c gave it.
 	Since index.Position
+	// ErasedAt is when it last lost a Number, or 0.
+	ErasedAt index.Position
 	// CaughtUpBy is the last publisher that advertised for it while catching up after a restore.
 	CaughtUpBy peer.ID
 	// Opaque is set once a context of it has had metadata that cannot be read to its end.
 	Opaque bool
+	// Ranks are those of the advertisements that gave Addrs and Extended.
+	Ranks ranks
 	// Merged is set until a refresh has classed again the contexts that may share a class under the third rules only.
 	Merged bool
 	// UnclassedBytes is the sum of its contexts'.
@@ -95,8 +99,10 @@ func (p *provider) code(c *coder) {
 		c.cid(&p.AddrsBy)
 		c.cid(&p.ExtendedBy)
 		number(c, &p.Since)
+		number(c, &p.ErasedAt)
 		text(c, &p.CaughtUpBy)
 		c.flag(&p.Opaque)
+		p.Ranks.code(c)
 		c.flag(&p.Merged)
 		number(c, &p.UnclassedBytes)
 	}
@@ -201,9 +207,10 @@ func (s *state) hasAbandonedBranch(id peer.ID) bool {
 	return s.speaksAlone(p.Publisher, id) && !ch.Forked.IsZero() && (p.Since == 0 || ch.ForkedAt > p.Since)
 }
 
-// reset drops a provider's entries, and has them fetched again. Only reading its chain anew can leave out what a fork has abandoned.
+// reset drops a provider's entries, and has them fetched again. Only reading its chain anew can leave out what a fork
+// has abandoned, but that would also drop whatever relied on a right that the operator has since taken.
 func (x *tx) reset(id peer.ID) {
-	if x.hasAbandonedBranch(id) {
+	if policy := x.policy(id); x.hasAbandonedBranch(id) && policy.Narrowings == 0 && len(policy.Revoked) == 0 {
 		x.erase(id)
 		return
 	}
@@ -226,9 +233,12 @@ func (x *tx) erase(id peer.ID) {
 		for _, publisher := range x.sources(id) {
 			x.delete(key(formerSpace, string(publisher), string(id)))
 		}
-		*x.editProvider(id) = provider{Clock: p.Clock, Succession: p.succession()}
+		*x.editProvider(id) = provider{Clock: p.Clock, Succession: p.succession(), ErasedAt: x.at}
 	}
 	for _, publisher := range x.everSpeakers(id) {
+		if ch := x.editChain(publisher); !ch.Rewound {
+			ch.Continued = !ch.Tip.Defined() && !ch.Former.Defined()
+		}
 		x.rewind(publisher)
 		x.fence(publisher)
 	}

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -198,6 +197,8 @@ type Publisher struct {
 	ID peer.ID
 	// Barred says why the publisher is not followed, or is empty.
 	Barred string
+	// Awaits means that it is barred only until an earlier publisher has been read, and may announce meanwhile.
+	Awaits bool
 	// Contact has Position 0 if the publisher is unknown or forgotten.
 	Contact Contact
 	Chain
@@ -217,6 +218,7 @@ func (p *Publisher) Refilling() bool {
 func (p *Publisher) code(c *coder) {
 	text(c, &p.ID)
 	text(c, &p.Barred)
+	c.flag(&p.Awaits)
 	p.Contact.code(c)
 	p.Chain.code(c)
 	number(c, &p.CursorAge)
@@ -225,7 +227,11 @@ func (p *Publisher) code(c *coder) {
 }
 
 func (s *state) publisher(id peer.ID, open bool, published index.Position) *Publisher {
-	p := &Publisher{ID: id, Barred: cmp.Or(s.barred(id, open), s.awaited(id)), Chain: *s.chain(id)}
+	p := &Publisher{ID: id, Barred: s.barred(id, open), Chain: *s.chain(id)}
+	if p.Barred == "" {
+		p.Barred = s.awaited(id)
+		p.Awaits = p.Barred != ""
+	}
 	p.Contact, _ = s.contact(id)
 	p.Debtors = s.debtors(id)
 	if !p.Refilling() {

@@ -54,26 +54,70 @@ func (c *contextRecord) lacks(published index.Position) bool {
 	return c.Owed > 0 || c.PaidAt > published
 }
 
-// A debt is an entries link that a context has ingested, and whose entries nodes lack.
+// A debt is an entries link that a context has ingested, and whose entries nodes lack. If it has ingested only
+// the first pieces, no list of links has it. Its debt then stays on record, paid, for when the context is next emptied.
 type debt struct {
 	ContextID []byte
-	// The pieces before Resume are back in this generation of the context.
+	// Cut is how many hashes those pieces have, or 0 for the whole link.
+	Cut uint64
+	// The pieces before Resume, with Back hashes, are in this generation of the context.
 	Generation index.Generation
 	Resume     []byte
+	Back       uint64
 }
 
 func (d *debt) code(c *coder) {
 	c.bytes(&d.ContextID)
+	number(c, &d.Cut)
 	number(c, &d.Generation)
 	c.bytes(&d.Resume)
+	number(c, &d.Back)
 }
 
-// from returns where the next piece starts.
-func (d *debt) from(c *contextRecord) []byte {
+// from returns where the next piece starts, and how many hashes come before it.
+func (d *debt) from(c *contextRecord) (resume []byte, back uint64) {
 	if d.Generation != c.Generation {
-		return nil
+		return nil, 0
 	}
-	return d.Resume
+	return d.Resume, d.Back
+}
+
+func (d *debt) paid(c *contextRecord) bool {
+	return d.Cut > 0 && c.Generation != 0 && d.Generation == c.Generation && len(d.Resume) == 0
+}
+
+// debt returns the one under a key as this step has left it, or nil.
+func (x *tx) debt(k []byte) *debt {
+	d, written := x.debts[string(k)]
+	if stored := new(debt); !written && x.load(k, stored) {
+		return stored
+	}
+	return d
+}
+
+// setDebt deletes it if d is nil.
+func (x *tx) setDebt(k []byte, d *debt) {
+	if x.debts[string(k)] = d; d == nil {
+		x.delete(k)
+	} else {
+		x.set(k, d)
+	}
+}
+
+// notePieces records that a context has the first hashes of an advertisement, which may never get further.
+func (x *tx) notePieces(ad *Ad, c *contextRecord, hashes uint64) {
+	k := debtKey(x.provider(ad.Provider).Number, c.life(), ad.Entries.KeyString())
+	d := x.debt(k)
+	if hashes == 0 || d != nil && (d.Cut == 0 || d.Cut > hashes) || x.hasIngested(ad) {
+		return
+	}
+	if d == nil || !d.paid(c) {
+		c.Cuts++
+	}
+	if d != nil && !d.paid(c) {
+		x.release(ad.Provider, c, 1)
+	}
+	x.setDebt(k, &debt{ContextID: ad.ContextID, Cut: hashes, Generation: c.Generation})
 }
 
 // debtKey sorts a provider's debts by the age of their contexts, so that new generations mostly keep that order.
@@ -81,11 +125,10 @@ func debtKey(number index.ProviderNumber, life index.Generation, link string) []
 	return key(debtSpace, ordered(number), ordered(life), link)
 }
 
-func (s *state) owes(number index.ProviderNumber, c *contextRecord, link cid.Cid) (found bool) {
-	if c.Owed > 0 {
-		_, found = s.t.Get(debtKey(number, c.life(), link.KeyString()))
-	}
-	return found
+// owes reports whether a context is owed the whole of a link.
+func (s *state) owes(number index.ProviderNumber, c *contextRecord, link cid.Cid) bool {
+	var d debt
+	return c.Owed > 0 && s.load(debtKey(number, c.life(), link.KeyString()), &d) && d.Cut == 0
 }
 
 // sources returns the publishers that may have a provider's entries. Some may repeat.
@@ -102,37 +145,51 @@ func (s *state) served(id peer.ID) []peer.ID {
 func (a *Advance) refill(x *tx, op *Op) *Refusal {
 	ad := &op.Ad
 	p, c := x.editProvider(ad.Provider), x.editContext(ad.Provider, ad.ContextID)
-	var d debt
 	k := debtKey(p.Number, c.life(), ad.Entries.KeyString())
-	if p.Refill.Emptying || x.paid[string(k)] || !x.load(k, &d) || !bytes.Equal(d.from(c), op.From) {
+	d := x.debt(k)
+	from, back := cmp.Or(d, &debt{}).from(c)
+	if p.Refill.Emptying || d == nil || d.paid(c) || !bytes.Equal(from, op.From) {
 		return refuse(Outdated, "entries %s were removed or fetched again meanwhile", ad.Entries)
 	}
 	firstOfRun := x.startsRun(op)
-	refusal := x.addEntries(p, c, op)
+	refusal := x.addEntries(p, c, op, op.Resume == nil && d.Cut == 0)
 	if refusal == nil && firstOfRun {
 		refusal = a.checkFilter(x, op)
 	}
 	x.classify(p, c) // without room for a class, it is in every answer
-	if op.Resume != nil {
-		x.set(k, &debt{ad.ContextID, c.Generation, op.Resume})
+	if op.Resume != nil || d.Cut > 0 {
+		x.setDebt(k, &debt{ad.ContextID, d.Cut, c.Generation, op.Resume, back + op.Hashes})
+	}
+	if op.Resume == nil && d.Cut > 0 {
+		c.Cuts++
+		x.release(ad.Provider, c, 1)
 	}
 	return refusal
 }
 
 // pay ends the debt for a link that a context has just ingested, if there is one.
 func (x *tx) pay(id peer.ID, c *contextRecord, link cid.Cid) {
-	number := x.provider(id).Number
-	if k := debtKey(number, c.life(), link.KeyString()); x.owes(number, c, link) && !x.paid[string(k)] {
-		x.paid[string(k)] = true
-		x.delete(k)
+	if c.Owed+c.Cuts == 0 {
+		return
+	}
+	k := debtKey(x.provider(id).Number, c.life(), link.KeyString())
+	switch d := x.debt(k); {
+	case d == nil:
+		return
+	case d.paid(c):
+		c.Cuts--
+	default:
 		x.release(id, c, 1)
 	}
+	x.setDebt(k, nil)
 }
 
 // cancelDebts ends those of a context that is removed.
 func (x *tx) cancelDebts(id peer.ID, c *contextRecord) {
-	if c.Owed > 0 {
+	if c.Owed+c.Cuts > 0 {
 		x.deleteAll(debtKey(x.provider(id).Number, c.life(), ""))
+	}
+	if c.Owed > 0 {
 		x.release(id, c, c.Owed)
 	}
 }
@@ -280,6 +337,8 @@ type Debt struct {
 	// From is the Resume of the last piece that is back, and Stamp is the context's.
 	From  []byte
 	Stamp Token
+	// Left is how many hashes are owed from there on, or 0 for all.
+	Left uint64
 	// Bookmark asks for the debts after this one.
 	Bookmark string
 }
@@ -289,6 +348,7 @@ func (d *Debt) code(c *coder) {
 	c.cid(&d.Entries)
 	c.bytes(&d.From)
 	d.Stamp.code(c)
+	number(c, &d.Left)
 	text(c, &d.Bookmark)
 }
 
@@ -301,8 +361,10 @@ func (p *page) listDebts(s *state, id peer.ID, after string) {
 		if err != nil {
 			panic(fmt.Sprint("the ledger holds a debt whose key is not a CID: ", err))
 		}
-		c := s.context(number, d.ContextID)
-		p.add(&Debt{d.ContextID, link, d.from(c), c.Stamp, rest})
+		if c := s.context(number, d.ContextID); !d.paid(c) {
+			from, back := d.from(c)
+			p.add(&Debt{d.ContextID, link, from, c.Stamp, d.Cut - min(back, d.Cut), rest})
+		}
 		return len(p.Items) < debtsPerPage
 	})
 }

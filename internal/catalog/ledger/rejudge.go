@@ -85,12 +85,15 @@ type lastAd struct {
 	Ad        cid.Cid
 	// Sequence is the chain's. For an advertisement that was rejected at first, it is that of its mark.
 	Sequence uint64
+	// At is when it was applied, or 0 if an earlier release did that.
+	At index.Position
 }
 
 func (l *lastAd) code(c *coder) {
 	text(c, &l.Publisher)
 	c.cid(&l.Ad)
 	number(c, &l.Sequence)
+	number(c, &l.At)
 }
 
 // noteFurthest moves last's publisher to the end of the provider's list.
@@ -108,6 +111,25 @@ func (s *state) overtaken(ad *Ad) bool {
 	return s.rules().Version > thirdVersion && slices.ContainsFunc(p.Furthest, func(l lastAd) bool {
 		m, found := s.markOf(ad.CID, l.Publisher)
 		return found && m.Kind >= markRejected && m.holds(s.chain(l.Publisher)) && m.Sequence < l.Sequence
+	})
+}
+
+// skippedAndLeft reports whether some chain has skipped ad, and its provider has since gone on through another than publisher.
+func (s *state) skippedAndLeft(publisher peer.ID, ad *Ad) bool {
+	p := s.provider(ad.Provider)
+	var last index.Position
+	for _, l := range p.Furthest {
+		if l.Publisher != publisher {
+			last = max(last, l.At)
+		}
+	}
+	return last != 0 && slices.ContainsFunc(s.everSpeakers(ad.Provider), func(speaker peer.ID) bool {
+		m, _ := s.markOf(ad.CID, speaker)
+		at := m.failedAt(s.chain(speaker))
+		if m.Kind == markSkipped {
+			at = m.Position
+		}
+		return p.ErasedAt < at && at < last
 	})
 }
 

@@ -59,6 +59,16 @@ func (s *state) undone(ad *Ad, row *applied) bool {
 	return c.life() != 0 && len(ad.Metadata) > 0 && !bytes.Equal(ad.Metadata, c.Metadata)
 }
 
+// mirrored reports whether another of a provider's publishers still serves publisher's chain, as far as that had come or further.
+func (s *state) mirrored(publisher, id peer.ID) bool {
+	own := s.chain(publisher)
+	return slices.ContainsFunc(s.speakers(id), func(other peer.ID) bool {
+		ch := s.chain(other)
+		further := !own.Tip.Defined() && ch.Tip.Defined()
+		return other != publisher && s.followed(other) && ch.Silence == 0 && !ch.Repeat.Undone && (further || ch.Head == own.Cursor)
+	})
+}
+
 // removedOffChain reports whether a row's context was removed before its chain forked. The present branch may have it and lack the removal.
 func (s *state) removedOffChain(row *applied) bool {
 	ch := s.chain(row.Publisher)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/ipfs/go-cid"
@@ -85,7 +84,7 @@ func (s *state) adStatus(ad cid.Cid, published index.Position) *AdStatus {
 			status.State, status.Reason = Hidden, "its provider is denied by the operator"
 		case p.Hidden:
 			status.State, status.Reason = Hidden, "the operator hides silent providers, and its provider returns once its publisher serves a head"
-		case ch.Repeat.Head == ad && ch.Repeat.Undone && ch.Unfollowed != "" && s.speaksAlone(a.Publisher, a.Provider): // or it may be a mirror that lags
+		case ch.Repeat.Head == ad && ch.Repeat.Undone && ch.Unfollowed != "" && !s.mirrored(a.Publisher, a.Provider):
 			status.State, status.Reason = Waiting, ch.Unfollowed
 		case s.removedOffChain(&a):
 			status.State, status.Reason = Superseded, "its context was removed before the chain forked, and a fork undoes no removal"
@@ -112,7 +111,7 @@ func (s *state) markedStatus(ad cid.Cid) *AdStatus {
 			statuses, decided, waiting = []*AdStatus{status}, nil, nil
 			return false
 		}
-		if (status.State == Rejected || status.State == Skipped) && m.byRight() {
+		if (status.State == Rejected || status.State == Skipped) && !m.Foreign {
 			decided = status
 		}
 		if announced[status] = m.Kind == markAnnounced; status.State == Waiting && !announced[status] {
@@ -138,11 +137,6 @@ func (s *state) markedStatus(ad cid.Cid) *AdStatus {
 
 // NoSuchAd is why an advertisement that is missing itself is skipped.
 const NoSuchAd = "the publisher does not have it, and nothing leads to the advertisements before it"
-
-// byRight reports whether the chain that went past the advertisement spoke for its provider, or had the operator's word for this one. A mark keeps only the words.
-func (m *mark) byRight() bool {
-	return !strings.HasPrefix(m.Reason, "publisher ") && !strings.HasSuffix(m.Reason, NoSuchAd)
-}
 
 func (m *mark) status(ad cid.Cid, ch *Chain) *AdStatus {
 	status := &AdStatus{State: Queued, Reason: m.Reason, Since: m.Time, Distance: m.Distance, Lag: ch.Lag}

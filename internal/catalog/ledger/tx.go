@@ -42,10 +42,14 @@ type tx struct {
 	editedChains map[peer.ID]bool
 	// newLinks holds the keys that this step adds to linkSpace.
 	newLinks map[string]bool
-	// paid holds those that it takes from debtSpace.
-	paid map[string]bool
+	// debts holds what it writes to debtSpace, and nil for what it deletes.
+	debts map[string]*debt
 	// readBefore is whether the present op's advertisement was applied before its provider was erased.
 	readBefore bool
+	// rank is its place in the order in which its provider's publishers spoke.
+	rank index.Position
+	// leftOut holds the runs, counted from 1, with entries that the ledger has left out.
+	leftOut map[uint32]bool
 }
 
 type oldContext struct {
@@ -65,7 +69,8 @@ func newTx(t table.Reader, sealer seal.Sealer, at index.Position, now time.Time,
 		oldContexts:  map[string]oldContext{},
 		editedChains: map[peer.ID]bool{},
 		newLinks:     map[string]bool{},
-		paid:         map[string]bool{},
+		leftOut:      map[uint32]bool{},
+		debts:        map[string]*debt{},
 	}
 }
 
@@ -155,7 +160,7 @@ func (x *tx) commitContext(name string, change *index.Change) {
 	old, c := x.oldContexts[name], x.contexts[name]
 	c.Withheld = x.denied(c.Extension.Providers)
 	extended := !c.Extension.empty()
-	if c.life() != 0 || extended {
+	if c.life() != 0 || c.Ranks.Removed != 0 || extended {
 		x.set(key(contextSpace, name), c)
 	} else {
 		x.delete(key(contextSpace, name))

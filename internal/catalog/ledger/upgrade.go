@@ -38,7 +38,7 @@ func leaveThirdRules(t table.Writer, next *RuleSet) {
 		}
 		last := p.milestoneAt(math.MaxUint64).Ad
 		if row, found := s.row(last); found {
-			p.noteFurthest(lastAd{row.Publisher, last, row.Sequence})
+			p.noteFurthest(lastAd{Publisher: row.Publisher, Ad: last, Sequence: row.Sequence})
 		}
 		if p.Merged = p.Classes.mayBeMerged(next); p.Merged {
 			g := s.globals()

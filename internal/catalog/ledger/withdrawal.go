@@ -58,7 +58,7 @@ func (x *tx) noteRetraction(publisher peer.ID, p *provider, ad *Ad) {
 			other.Horizon = other.Sequence
 		}
 	}
-	if c.life() == 0 {
+	if c.life() == 0 || x.outranked(p, ad) {
 		return
 	}
 	x.set(withdrawnKey(ad.Provider, c.life()), &withdrawal{Own: c.life() > max(p.Handover, x.global.Inherited), Sequence: ch.Sequence + 1})

@@ -28,6 +28,8 @@ type job struct {
 	// The next piece to use is the one at cursor, less its first used hashes.
 	cursor fetch.Cursor
 	used   int
+	// left is how many hashes to take from there, or 0 for all.
+	left int
 	// download is nil until the job comes into the window.
 	download *download
 }

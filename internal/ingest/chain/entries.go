@@ -2,6 +2,7 @@ package chain
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -33,7 +34,22 @@ func (a *applier) open(j *job) error {
 		}
 	}
 	d.read, j.download = a.Source.Entries(j.op.Ad.Entries, effort), d
+	if j.left > 0 {
+		d.read = firstHashes(d.read, j.used+j.left)
+	}
 	return nil
+}
+
+// firstHashes ends the entries after n hashes. Each piece is to be read once, in order.
+func firstHashes(read ReadEntries, n int) ReadEntries {
+	return func(ctx context.Context, at fetch.Cursor) (fetch.Piece, error) {
+		piece, err := read(ctx, at)
+		if err == nil && len(piece.Hashes) >= n {
+			piece.Hashes, piece.Next = piece.Hashes[:n], nil
+		}
+		n -= len(piece.Hashes)
+		return piece, err
+	}
 }
 
 // ingest adds all of one advertisement to steps.

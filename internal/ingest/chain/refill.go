@@ -147,7 +147,7 @@ func (r *round) refillPage(provider peer.ID, p *pass) (more bool, err error) {
 	a := r.newApplier(fetching)
 	for _, d := range debts {
 		ad := ledger.Ad{CID: d.Entries, Provider: provider, ContextID: d.ContextID, Entries: d.Entries}
-		j := &job{op: ledger.Op{Action: ledger.Refill, Ad: ad, From: d.From}, context: keyOf(&ad), stamp: d.Stamp}
+		j := &job{op: ledger.Op{Action: ledger.Refill, Ad: ad, From: d.From}, context: keyOf(&ad), stamp: d.Stamp, left: int(d.Left)}
 		if len(d.From) > 0 {
 			j.op.Continues = true
 			j.used, j.cursor = readResume(d.From)

@@ -77,3 +77,21 @@ func TestAChainThatStartsAgainWithTheSameBytesIsAppliedOnceItGoesOn(t *testing.T
 		}
 	}
 }
+
+func TestARepeatIsAcknowledgedOnlyWhileAMirrorServesTheNewest(t *testing.T) {
+	for _, mirrors := range []bool{true, false} {
+		w := newWorld(t)
+		p := w.publisher("p")
+		other := w.publishersOf(p.id, "other")[0]
+		repeat := p.add("a", "m", 1)
+		if other.head = p.remove("a"); !mirrors {
+			other.head = cid.Undef
+			other.publishFor(p.id, other.adding("own", "m", 2))
+		}
+		p.sync()
+		other.sync()
+		p.head = repeat
+		p.sync()
+		w.wantState(map[bool]ledger.State{true: ledger.Acknowledged, false: ledger.Waiting}[mirrors], repeat)
+	}
+}

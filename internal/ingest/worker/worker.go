@@ -253,7 +253,7 @@ func (w *Worker) Announce(ctx context.Context, a fetch.Announce) error {
 	// The ledger would refuse it too, but only from its place in the log, which strangers could so fill.
 	if p, err := w.ledger.Publisher(ctx, a.Publisher, w.Open); err != nil {
 		return err
-	} else if p.Barred != "" {
+	} else if p.Barred != "" && !p.Awaits {
 		return &ledger.Refusal{Cause: ledger.Forbidden, Reason: p.Barred}
 	}
 	command := &ledger.Announce{Publisher: a.Publisher, Ad: a.Head, Addrs: chain.Texts(a.Addrs), Open: w.Open}

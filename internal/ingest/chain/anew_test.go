@@ -1,0 +1,207 @@
+package chain
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
+)
+
+func (w *world) forget(id peer.ID) { w.order(ledger.Order{Verb: ledger.Reset, Peer: id, Forget: true}) }
+
+// publishersOf returns new publishers that may speak for a provider.
+func (w *world) publishersOf(id peer.ID, names ...string) (all []*source) {
+	for _, name := range names {
+		all = append(all, w.publisher(name))
+		w.allowPublisher(id, peerID(name))
+	}
+	return all
+}
+
+func TestPublishersMayReturnFromDeletionInAnyOrder(t *testing.T) {
+	for _, removes := range []bool{true, false} {
+		for _, swept := range []bool{true, false} {
+			for _, order := range [][]int{{0, 1}, {1, 0}} {
+				t.Run(fmt.Sprint(removes, swept, order), func(t *testing.T) {
+					w, id := newWorld(t), peerID("p")
+					w.forgetful(2)
+					all := w.publishersOf(id, "earlier", "later")
+					earlier, later := all[0], all[1]
+					earlier.publishFor(id, earlier.adding("shared", "old", 0), "/dns4/old/tcp/1")
+					earlier.publishFor(id, listing(earlier.adding("deal", "old", 1), id))
+					if removes {
+						earlier.publishFor(id, removing("deal"))
+					}
+					earlier.publishFor(id, earlier.adding("own", "old", 2))
+					earlier.sync()
+					later.publishFor(id, later.adding("deal", "new", 3), "/dns4/new/tcp/1")
+					later.publishFor(id, ledger.Ad{ContextID: []byte("shared"), Metadata: []byte("new"), Entries: w.link([]int{4})})
+					later.sync()
+					before := w.answers(5)
+					earlier.expire()
+					later.expire()
+					if swept {
+						w.sweep()
+					}
+					for _, i := range order {
+						all[i].sync()
+					}
+					if after := w.answers(5); !slices.Equal(after, before) {
+						t.Fatalf("got %q, want %q", after, before)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestAPublisherThatReturnsLateRevivesNothingThatWasRemovedMeanwhile(t *testing.T) {
+	w, id := newWorld(t), peerID("p")
+	all := w.publishersOf(id, "earlier", "later")
+	earlier, later := all[0], all[1]
+	earlier.publishFor(id, earlier.adding("deal", "m", 1))
+	old := earlier.head
+	earlier.sync()
+	later.publishFor(id, later.adding("own", "m", 2))
+	later.sync()
+	earlier.expire()
+	later.expire()
+	w.sweep()
+	later.publishFor(id, removing("deal"))
+	later.sync()
+	earlier.publishFor(id, earlier.adding("deal", "m", 3)) // which is new, and so the latest
+	earlier.publishFor(id, removing("own"))
+	earlier.sync()
+	w.wantState(ledger.Superseded, old)
+	w.wantFound(1)
+	w.wantFound(2)
+	w.wantFound(3, "deal=m@")
+}
+
+func TestAfterForgettingAChainWaitsForAnEarlierOneThatHasContentOfItsOwn(t *testing.T) {
+	for _, end := range []string{"returns", "is empty", "is revoked"} {
+		t.Run(end, func(t *testing.T) {
+			w := newWorld(t)
+			own := w.publisher("p")
+			later := w.publishersOf(own.id, "later")[0]
+			own.add("deal", "m", 1)
+			own.remove("deal")
+			own.sync()
+			later.publishFor(own.id, later.adding("deal", "m", 2))
+			later.sync()
+			w.forget(own.id)
+			own.down = true
+			_ = own.try()
+			wantText(t, fmt.Sprint(later.try()), "is read after")
+			if !later.chain().Awaits {
+				t.Fatal("its announces would be refused")
+			}
+			switch own.down = false; end {
+			case "returns":
+				own.sync()
+			case "is empty":
+				own.head = ledger.Ad{}.CID
+				_ = own.settle()
+			default:
+				w.order(ledger.Order{Verb: ledger.RevokePublisher, Peer: own.id, Publisher: own.id})
+			}
+			later.sync()
+			w.wantFound(2, "deal=m@")
+		})
+	}
+}
+
+func TestMirrorsNeverWaitForEachOtherInACircle(t *testing.T) {
+	for _, between := range []bool{true, false} {
+		w, providers := newWorld(t), []peer.ID{peerID("p"), peerID("q")}
+		all := w.publishersOf(providers[0], "a", "b")
+		a, b := all[0], all[1]
+		w.publishersOf(providers[1], "a", "b")
+		for n, s := range []*source{a, b, b, a} {
+			s.publishFor(providers[n/2], s.adding(fmt.Sprint(n), "m", n))
+			s.sync()
+			a.head, b.head = s.head, s.head
+		}
+		before := w.answers(4)
+		for i, id := range providers {
+			if w.forget(id); between || i == 1 {
+				_, _, _ = a.try(), b.try(), a.try()
+			}
+		}
+		if after := w.answers(4); !slices.Equal(after, before) {
+			t.Fatalf("got %q, want %q", after, before)
+		}
+	}
+}
+
+// skipped publishes an advertisement whose entries fail until the operator has skipped it.
+func (s *source) skipped(id peer.ID, ad ledger.Ad) {
+	s.publishFor(id, ad)
+	s.failing[ad.Entries] = fetch.ErrMissing
+	_ = s.try()
+	s.order(ledger.Order{Verb: ledger.Skip, Peer: s.id, Ad: s.head})
+	s.sync()
+	clear(s.failing)
+}
+
+func TestASkipStandsOnceAnotherChainOfItsProviderHasGoneOn(t *testing.T) {
+	for _, by := range []string{"a mirror", "forgetting another provider"} {
+		t.Run(by, func(t *testing.T) {
+			w, id, other := newWorld(t), peerID("p"), peerID("q")
+			all := w.publishersOf(id, "first", "second", "mirror")
+			first, second, mirror := all[0], all[1], all[2]
+			w.allowPublisher(other, first.id)
+			first.publishFor(other, first.adding("kept", "m", 0))
+			first.skipped(id, first.adding("deal", "m", 1))
+			second.publishFor(id, removing("deal"))
+			second.sync()
+			if mirror.head = first.head; by == "a mirror" {
+				mirror.sync()
+			} else {
+				w.forget(other)
+				first.sync()
+			}
+			w.wantFound(1)
+			w.wantFound(0, "kept=m@")
+		})
+	}
+}
+
+func TestForgettingAlsoForgetsWhatWasOvertaken(t *testing.T) {
+	w, id, other := newWorld(t), peerID("p"), peerID("q")
+	all := w.publishersOf(id, "first", "second")
+	first, second := all[0], all[1]
+	w.allowPublisher(other, first.id)
+	first.publishFor(other, first.adding("kept", "m", 0))
+	first.skipped(id, first.adding("deal", "m", 1))
+	second.publishFor(id, second.adding("own", "m", 2))
+	second.sync()
+	w.forget(other)
+	first.sync()
+	w.forget(id)
+	first.sync()
+	w.wantFound(1, "deal=m@")
+}
+
+func TestAResetAfterAForkKeepsWhatARevokedSignerAdvertised(t *testing.T) {
+	w := newWorld(t)
+	p, signer := w.publisher("p"), peerID("signer")
+	w.allowPublisher(p.id, signer)
+	ad := p.adding("signed", "m", 1)
+	ad.Signer = signer
+	branch := p.publish(ad)
+	p.add("abandoned", "m", 2)
+	p.sync()
+	p.head = branch
+	p.add("present", "m", 3)
+	p.sync()
+	w.order(ledger.Order{Verb: ledger.RevokePublisher, Peer: p.id, Publisher: signer})
+	w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id})
+	p.sync()
+	w.wantFound(1, "signed=m@")
+	w.wantFound(3, "present=m@")
+}

@@ -1,0 +1,47 @@
+package chain
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
+)
+
+func TestTheCommittedPiecesOfASkippedAdvertisementAreFetchedAgain(t *testing.T) {
+	for how, refill := range refills {
+		for _, order := range []ledger.Verb{ledger.Skip, ledger.SetOnMissing} {
+			t.Run(how, func(t *testing.T) {
+				w := newWorld(t)
+				p, link := w.publisher("p"), w.link([]int{1, 2}, []int{3}, []int{4})
+				ad := ledger.Ad{ContextID: []byte("a"), Metadata: []byte("m"), Entries: link}
+				skipped := p.publish(ad)
+				w.cutEveryStep()
+				w.failing[name(link, byte(2))] = fetch.ErrMissing
+				_ = p.try()
+				w.order(ledger.Order{Verb: order, Peer: p.id, Ad: skipped, OnMissing: ledger.MissingIsSkipped})
+				p.sync()
+				w.wantFound(3, "a=m@")
+				same := func() {
+					t.Helper()
+					before := w.answers(5)
+					refill(w, p.id)
+					p.sync()
+					if after, s := w.answers(5), w.provider(p.id); !slices.Equal(after, before) || s.Owed != 0 || s.Refilling {
+						t.Fatalf("got %q, want %q; %d are owed", after, before, s.Owed)
+					}
+				}
+				same()
+				clear(w.failing) // the rest stays out all the same
+				same()
+				p.publish(ad)
+				p.sync()
+				w.wantFound(4, "a=m@")
+				same()
+				p.remove("a")
+				p.sync()
+				same()
+			})
+		}
+	}
+}
