@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -109,7 +110,8 @@ func runNode(ctx context.Context, common *process.Flags, cache cacheSize, zone s
 	p.Handle(loop.FollowProtocol, shards.Receive)
 	public := server.Web()
 	public.TrustedProxies, public.Shares = trusted, relayShares
-	err = p.Serve(ctx, process.Service{Public: public, MetricsFor: audience, Ready: shards.Ready, Work: process.LimitGarbage, Drain: func(ctx context.Context) {
+	ready := func() error { return cmp.Or(shards.Ready(), shards.Warm()) }
+	err = p.Serve(ctx, process.Service{Public: public, MetricsFor: audience, Ready: ready, Work: process.LimitGarbage, Drain: func(ctx context.Context) {
 		p.Loop.Post(shards.Resign)
 		awaitUnlisted(ctx, shards)
 		time.Sleep(resignGrace)

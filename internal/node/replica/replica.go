@@ -82,7 +82,9 @@ type Replica struct {
 	readers atomic.Int64
 	// nodeHeardUntil is one lease past the last reply to a probe.
 	nodeHeardUntil atomic.Int64
-	vitals         atomic.Pointer[replication.Vitals]
+	// warmAt is when Warm stops waiting for the cache, or 0 once that has been filled.
+	warmAt atomic.Int64
+	vitals atomic.Pointer[replication.Vitals]
 }
 
 // Open loads a node's data and starts to follow the catalog.
@@ -104,6 +106,7 @@ func Open(env loop.Env, cfg Config) (*Replica, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the node's data: %w", err)
 	}
+	r.warmAt.Store(int64(env.Now() + longestWarming))
 	r.waitOutEarlierGrants()
 	r.adopt(d)
 	env.Post(r.tick)

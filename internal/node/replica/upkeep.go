@@ -90,7 +90,7 @@ func (r *Replica) maintain(d *disk) {
 	})
 }
 
-// cache keeps in memory what lookups need most, for as long as d is in use. Filling it gets half of the time.
+// cache keeps in memory what lookups need most, for as long as d is in use. Filling it gets half of the time, or all while the process warms up without lookups.
 func (r *Replica) cache(d *disk) {
 	if r.disk != d {
 		return
@@ -101,8 +101,13 @@ func (r *Replica) cache(d *disk) {
 		return err
 	}, func(error) {
 		rest := maintainPoll
-		if more {
-			rest = r.env.Now() - start
+		switch now := r.env.Now(); {
+		case !more:
+			r.warmAt.Store(0)
+		case r.Warm() != nil && r.pacing.unasked(now):
+			rest = 0
+		default:
+			rest = now - start
 		}
 		r.env.After(rest, func() { r.cache(d) })
 	})
