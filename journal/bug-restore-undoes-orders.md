@@ -4,9 +4,9 @@ Found by a model that did not write the code.
 
 - **Showed:** `tools/older-orders-undo-takedown`: a takedown, a denial and a key retirement were undone, and the index opened.
 - **Cause:** Each machine's `admin/orders` has only what was so at its own last command.
-- **Fix:** Workers keep [a note of the last order](witness-of-orders.md), and an index without that order stays closed. `--keep` can be repeated. `tools/way-back-undoes-takedowns` is still open: every program on that way is release 1f2b03a, which has no takedowns.
+- **Fix:** Workers keep [a note of the last order](witness-of-orders.md), and an index without that order stays closed. `--keep` can be repeated.
 - **Test:** `TestRestoreThatUndoesAnOrderStaysClosed`, `TestMemoOutlastsAPowerCutAndAFailedHeartbeat`, `TestNewestOfSeveralMachinesOrdersCounts`.
 
-A model that did not write the code found that a note was erased if its worker came after `open`, and that an election made the catalog forget one (`operator/late-worker-note-dropped`). The leader logs such a note, and status reports it, also on an open index, until `open --accept-rollback`. The index does not close again: one stray folder would end all lookups. `TestLateNoteIsToldUntilTheOperatorAcceptsIt` shows it.
+A model that did not write the code found that a note was erased if its worker came after `open`, and that an election made the catalog forget one (`operator/late-worker-note-dropped`). The leader logs such a note, and status reports it, also on an open index, until `open --accept-rollback`. If the note is of the very cluster that was restored from, lookups stop as well. At first they went on, for fear of a stray folder, but that served what had been taken down. The note of a drill or of an earlier cluster is only reported. `TestLateNoteIsToldUntilTheOperatorAcceptsIt` shows it.
 
 It also gave two leads, and both were bugs. A worker that could not read its note at start-up replaced it; it reads again until it can (`TestMemoThatCannotBeReadIsNotReplaced`). `open --force` skipped what was missing before the catalog refused over undone orders; the command checks that first (`TestForcedOpenThatIsRefusedSkipsNothing`).

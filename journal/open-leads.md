@@ -8,9 +8,6 @@ Most come from reading the code, and none is in CI. Those with a script are [the
 - The committed pieces of a skipped advertisement do not come back after a reset.
 - A lagging mirror can apply advertisements that its provider's chain skipped.
 - On an open index, `catalog open` does not know a publisher that first announced after the last saved orders.
-- A restore that undoes an order goes unseen if every worker's folder is lost. If the only worker that knows returns after `open`, status says so, but the content is served.
-- A drill at production's addresses, or on copies of the members' folders, can replace `admin/orders`.
-- A restore into a wrong `--dir` lets empty members found an empty index that answers. Only `catalog open` fails.
 - Two `publish` folders of earlier releases that share a key and a URL answer each other's index.
 - `publish --replace` empties a context if the index was stuck at its old content, and the operator then skips the new.
 - A copy of a `publish` folder can adopt the advertisement of a run that was killed before it moved the head.

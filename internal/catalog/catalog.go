@@ -84,6 +84,8 @@ type Catalog struct {
 	restored Vintage
 	// resuming is set from a restore without a reindex until the first resumption.
 	resuming bool
+	// resumedHead is the row of resumedHeadKey, or 0.
+	resumedHead index.Position
 	// rolledBack is set if the operator accepted that the restore undid orders.
 	rolledBack bool
 	lastNote   orderNote

@@ -127,7 +127,9 @@ func (l *leader) vouchesFor(s *session) bool {
 }
 
 // answering reports whether this leader may grant leases and give out the published position.
-func (l *leader) answering() bool { return l.vouched && !l.state.Closed && !l.disputed() }
+func (l *leader) answering() bool {
+	return l.vouched && !l.state.Closed && l.state.Published >= l.resumedHead && !l.disputed() && !l.openedUnawares()
+}
 
 // decideLease decides on a session's newest report. From the moment of a grant,
 // before the node can know of it, publication waits for the session.
@@ -135,7 +137,7 @@ func (l *leader) decideLease(s *session) replication.LeaseDecision {
 	switch {
 	case s.contradicted:
 		return replication.Contradicted
-	case l.disputed():
+	case l.disputed(), l.openedUnawares():
 		return replication.Disputed
 	case !l.answering() || s.LeaseRequest != replication.RequestLease || s.Durable.Position < l.proposed:
 		return replication.NoDecision

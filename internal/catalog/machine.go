@@ -88,7 +88,7 @@ func (m machine) Load(t table.Reader, applied uint64) {
 	if err = cmp.Or(err, m.checkRules(), m.loadMaps(t), loadRow(t, pairsKey, &m.pairs, readPairs), loadRow(t, crewKey, &m.crew, readCrew),
 		loadRow(t, knownFrontsKey, &m.knownFronts, readKnownFronts),
 		loadRow(t, expectedFrontsKey, &m.expected, readExpectedFronts), loadRow(t, expectedWorkersKey, &m.expectedWorkers, readExpectedWorkers),
-		m.cfg.Ledger.Check(t)); err != nil {
+		loadRow(t, resumedHeadKey, &m.resumedHead, codec.Uint[index.Position]), m.cfg.Ledger.Check(t)); err != nil {
 		m.env.Halt(err)
 		return
 	}

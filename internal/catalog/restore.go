@@ -75,6 +75,9 @@ func crewToOutlast(backup, newest table.Reader) (old crew, err error) {
 	return old, nil
 }
 
+// resumedHeadKey has the head of the backup. The old catalog may have gone on to publish all of it, so nothing is answered until this one has.
+var resumedHeadKey = []byte{table.CatalogSpace, 'H'}
+
 // Resume makes a restored table go on with the nodes that it had. The log is gone, so they can follow
 // only from the last step whose entries were left there. A node that is further behind copies from its group.
 func Resume(t table.Writer) error {
@@ -99,6 +102,7 @@ func Resume(t table.Writer) error {
 	dropOutcomes(t, s.Oldest, oldest)
 	s.Oldest = oldest
 	t.Set(resumptionKey, resumption(0).append(nil))
+	t.Set(resumedHeadKey, codec.AppendUint(nil, s.Head))
 	t.Set(stateKey, s.encode())
 	return nil
 }

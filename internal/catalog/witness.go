@@ -114,14 +114,25 @@ func (l *leader) newestUndone() orderNote {
 	return l.undoing
 }
 
+// openedUnawares reports whether the index was opened without an order of the very cluster that it was restored
+// from, as a worker has shown since. Nothing is answered then. A note of a drill or an earlier cluster is only reported.
+func (l *leader) openedUnawares() bool {
+	kept, note := l.restored.kept, l.newestUndone()
+	return !l.state.Closed && !l.rolledBack && note.Origin != 0 && len(kept) > 0 && kept[len(kept)-1].Cluster == note.Cluster
+}
+
 // undoneOrders tells the operator of orders that a restored index is without, or returns "". It may be open: the worker may have come late.
 func (l *leader) undoneOrders() string {
 	note := l.newestUndone()
 	if l.rolledBack || note.Origin == 0 {
 		return ""
 	}
-	return fmt.Sprintf("the restore has undone changes of keys or policy, such as takedowns. The last was made %q. "+
-		"Restore again with --keep and that machine's admin/orders, or repeat the orders and run `hushdex catalog open --accept-rollback`", note.Text)
+	effect := ""
+	if l.openedUnawares() {
+		effect = ", so no node answers"
+	}
+	return fmt.Sprintf("the restore has undone changes of keys or policy, such as takedowns%s. The last was made %q. "+
+		"Restore again with --keep and that machine's admin/orders, or repeat the orders and run `hushdex catalog open --accept-rollback`", effect, note.Text)
 }
 
 // noteOrder logs a note, and replies once the workers have stored it.

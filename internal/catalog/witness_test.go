@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -72,14 +73,22 @@ func TestLateNoteIsToldUntilTheOperatorAcceptsIt(t *testing.T) {
 	if held := s.join(worker, memo); string(held) != string(memo) || !told() {
 		t.Fatalf("the worker is to keep %q, and the operator is told: %v", held, told())
 	}
-	if restart(); !told() {
+	answers := func() bool {
+		s.w.Run(2 * witnessWait)
+		_, l := s.leader()
+		return slices.ContainsFunc(l.sessions, l.leased)
+	}
+	if answers() {
+		t.Fatal("what was taken down is served")
+	}
+	if restart(); !told() || answers() {
 		t.Fatal("the next leader does not know of the order")
 	}
 	if err := s.order(operator, control.Order{Open: true, AcceptRollback: true}); err != nil {
 		t.Fatal(err)
 	}
 	restart()
-	if s.join(worker, memo); told() {
+	if s.join(worker, memo); told() || !answers() {
 		t.Error("the operator's word is forgotten")
 	}
 }

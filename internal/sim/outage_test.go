@@ -4,22 +4,17 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"log/slog"
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hushdex/hushdex/internal/catalog/raftlog"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica"
 	"github.com/hushdex/hushdex/internal/platform/auth"
-	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/proto/replication"
 	"github.com/hushdex/hushdex/internal/sim/world"
-	"github.com/hushdex/hushdex/internal/tools/admin"
 )
 
 // These tests take the catalog away from some nodes or all. Readers check every answer throughout.
@@ -441,14 +436,10 @@ func refound(old *cluster, backup []byte) *cluster {
 		p.reset = true
 	}
 	crash(append(c.servers(), c.operator)...)
-	restorer := w.Add("restorer", auth.Admin, func(_ loop.Env, fs vfs.FS, _ *slog.Logger) (world.Program, error) {
-		return nil, errors.Join(admin.Restore(fs, "catalog", bytes.NewReader(backup), true, nil, func() error { return nil }), context.Canceled)
-	})
-	restorer.Start()
 	for _, p := range c.servers() {
 		p.Disk.Restore(world.Image{})
 	}
-	c.members[0].Disk.Restore(restorer.Disk.Image())
+	c.members[0].Disk.Restore(c.restored(backup, true))
 	start(append(c.servers(), c.operator)...)
 	return c
 }

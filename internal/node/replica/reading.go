@@ -132,7 +132,7 @@ func (r *Replica) Ready() error {
 	case r.cfg.Front:
 		return r.frontReady(at)
 	case at.disputed:
-		return errors.New("another node holds changes that the catalog lacks, so none answers; `hushdex status` says what to do")
+		return errors.New("another node, or a worker, holds changes that the catalog lacks, so none answers; `hushdex status` says what to do")
 	case len(at.owned) == 0 && !r.inTouch(at.heardUntil):
 		return errors.New("this node is out of touch with the catalog, and reaches no node that is ready")
 	case len(at.owned) > 0 && now >= max(at.heardUntil, at.leasedUntil):
