@@ -97,7 +97,7 @@ func TestAnOldHeadDoesNotEndAChainsSecondReading(t *testing.T) {
 	newest := shared.head
 	w.setStanding(a, ledger.Allowed)
 	shared.head = old
-	shared.sync()
+	wantText(t, fmt.Sprint(shared.try()), "is not followed")
 	shared.head = newest
 	shared.sync()
 	w.wantFound(1, "late=m@")
@@ -411,4 +411,27 @@ func TestAMovedChainIsFollowedPastAStaleHeadThatAMirrorApplied(t *testing.T) {
 	p.otherHeads = []cid.Cid{newest}
 	p.sync()
 	w.wantFound(3, "c=m@")
+}
+
+func TestStaleAddressesDoNotHoldUpAChainThatIsJudgedAgain(t *testing.T) {
+	w, denied := newWorld(t), peerID("denied")
+	p := w.publisher("p")
+	w.allowPublisher(denied, p.id)
+	w.setStanding(denied, ledger.Denied)
+	var heads []cid.Cid
+	for n := range 3 {
+		p.publish(ledger.Ad{Invalid: fmt.Sprint("flaw ", n)})
+		p.publishFor(denied, removing("a"))
+		p.publishFor(denied, p.adding("a", "m", n))
+		heads = append(heads, p.add("own", "m", 9))
+	}
+	p.sync()
+	p.head, p.otherHeads = heads[0], heads[1:]
+	w.setStanding(denied, ledger.Allowed)
+	w.afterEachStep(func() { w.wantFound(0) })
+	_ = p.settle()
+	w.wantFound(2, "a=m@")
+	if forked := p.chain().Forked; !forked.IsZero() {
+		t.Fatal("the chain has forked")
+	}
 }

@@ -243,13 +243,17 @@ func (r *round) settle(w *walk, c *stretch) error {
 		w.end, w.atStart = c.verdicts[i], !ads[i].Previous.Defined()
 		ads, next, over, forks = ads[:i], ads[i].CID, true, c.verdicts[i].Own
 	}
+	// A chain that judges some advertisements again has no cursor to tell an old head by.
+	if w.found.ads == 0 && len(ads) > 0 && c.verdicts[0].Passed && ads[0].CID != r.chain.Rejudging.Left {
+		w.age, over = ledger.Old, true
+	}
 	for _, v := range c.verdicts[:min(len(ads)+1, len(c.verdicts))] {
 		w.meet(v.Age)
 	}
 	queue := &step{Advance: ledger.Advance{Distance: w.found.ads, Waypoint: c.long}, work: walkWork * Work(len(ads))}
 	var removals []contextKey
 	for i := range ads {
-		w.news = w.news || c.verdicts[i].Action != ledger.Pass
+		w.news = w.news || c.verdicts[i].Action != ledger.Pass && c.verdicts[i].Action != ledger.Keep
 		w.alters = max(w.alters, c.verdicts[i].Alters)
 		w.passed = w.passed || c.verdicts[i].Passed
 		switch ad, action := &ads[i], c.verdicts[i].Action; {
