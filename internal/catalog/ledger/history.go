@@ -36,6 +36,9 @@ type applied struct {
 	Failed bool
 	// Rank is the position at which it was first applied, or one before that. It is 0 if that is Position.
 	Rank index.Position
+	// Opening is its place in its chain's opening, from 1, or 0. Retired means that nothing else keeps it.
+	Opening uint64
+	Retired bool
 }
 
 func (a *applied) code(c *coder) {
@@ -54,6 +57,8 @@ func (a *applied) code(c *coder) {
 	if c.has(fourthEncoding) {
 		c.flag(&a.Failed)
 		number(c, &a.Rank)
+		number(c, &a.Opening)
+		c.flag(&a.Retired)
 	}
 }
 
@@ -81,6 +86,8 @@ type history struct {
 	// that leads to an earlier row may be one that was never seen. BlindStart says the same of a head that leads to none.
 	Blind      uint64
 	BlindStart bool
+	// Opened is the newest generation that a row of its opening names.
+	Opened index.Generation
 }
 
 func (h *history) code(c *coder) {
@@ -99,6 +106,7 @@ func (h *history) code(c *coder) {
 		number(c, &h.ForkedAt)
 		number(c, &h.Blind)
 		c.flag(&h.BlindStart)
+		number(c, &h.Opened)
 	}
 }
 
@@ -154,7 +162,7 @@ func (s *state) age(publisher peer.ID, ad cid.Cid, row applied, found bool) Age 
 		return Orphaned
 	case ch.Rewound && ch.Restarted == 0 && s.void(&row):
 		return Recent // it is read as if for the first time
-	case ch.Former.Defined(), s.void(&row) && ch.Harmless <= row.Sequence && row.Sequence < ch.Restarted, ch.Horizon > 0 && row.Sequence <= ch.Horizon:
+	case ch.Former.Defined(), s.void(&row) && ch.Harmless <= row.Sequence && row.Sequence < ch.Restarted, ch.Horizon > 0 && row.Sequence <= ch.Horizon && !s.opens(&row):
 		return Old
 	case row.Sequence < ch.Blind && ch.Retracts && !s.void(&row):
 		return Old
@@ -281,6 +289,7 @@ func (x *tx) recordApplied(publisher peer.ID, p *provider, op *Op, old *applied)
 		if x.withdrawn(old) {
 			row.Generation = old.Generation
 		}
+		x.noteOpening(ch, ad, &row)
 		if row.Generation != 0 || ad.Extends {
 			row.ContextID = ad.ContextID
 		}

@@ -78,3 +78,28 @@ func (s *state) removedOffChain(row *applied) bool {
 	w, found := s.withdrawal(row)
 	return found && w.Own && w.Sequence <= ch.Branched
 }
+
+// A restarted chain parts from the old one early, and a walk can tell a new advertisement from a forgotten one only if
+// the ledger remembers what came next there. So it keeps the rows of a chain's opening.
+
+// opening is their number. Later rules may lower it, but not raise it.
+func (r *RuleSet) opening() uint64 { return r.RecentAds / 10 }
+
+// noteOpening says in the new row of an advertisement whether it is part of its chain's opening.
+func (x *tx) noteOpening(ch *Chain, ad *Ad, row *applied) {
+	switch old, found := x.row(ad.CID); {
+	case x.rules().Version <= thirdVersion || ch.Restarted > 0 || ch.Rejudging.Left.Defined():
+	case found && !x.void(&old): // a repeat, after which the old chain may have gone on
+		row.Opening = old.Opening
+	case ch.Ads < x.rules().opening():
+		row.Opening = ch.Ads + 1
+	}
+	if row.Opening > 0 {
+		ch.Opened = max(ch.Opened, row.Generation)
+	}
+}
+
+// opens reports whether every advertisement that has ever followed a row's own is remembered.
+func (s *state) opens(row *applied) bool {
+	return row.Opening > 0 && row.Opening < s.rules().opening() && !s.void(row) && s.chain(row.Publisher).Restarted == 0
+}

@@ -69,7 +69,9 @@ func (a *AdStatus) code(c *coder) {
 }
 
 func (s *state) adStatus(ad cid.Cid, published index.Position) *AdStatus {
-	if a, ok := s.applied(ad); ok {
+	if a, ok := s.applied(ad); ok && a.Retired {
+		return &AdStatus{State: Unknown}
+	} else if ok {
 		status := &AdStatus{State: Acknowledged, Publisher: a.Publisher, Provider: a.Provider, Since: a.Time, Lag: s.chain(a.Publisher).Lag}
 		switch p, ch := s.provider(a.Provider), s.chain(a.Publisher); {
 		case a.Position > published:
@@ -247,6 +249,9 @@ func (s *state) providerStatus(id peer.ID, published index.Position) *ProviderSt
 	if status.Refilling {
 		status.LastAd, status.LastAdTime, status.Lag = cid.Undef, time.Time{}, status.Lag+r.Owed
 		status.Problem = cmp.Or(s.refillProblem(id), status.Problem)
+	}
+	if status.LastAd.Defined() && slices.Contains([]State{Skipped, Superseded}, s.adStatus(status.LastAd, published).State) {
+		status.LastAd = cid.Undef // its entries were given up, or release 202b94c noted one that it superseded
 	}
 	if p.ExtendedBytes > 0 {
 		s.scan(key(extensionSpace, ordered(p.Number)), "", func(contextID string, _ []byte) bool {

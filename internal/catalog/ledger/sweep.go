@@ -89,9 +89,16 @@ func (x *tx) sweepApplied(ad string, value []byte, settled index.Position) (drop
 	if x.needed(ad, &row, settled) || x.rules().Version > thirdVersion && x.stillNeeded(ad, &row) {
 		return false
 	}
+	if row.Opening > 0 && row.Opening <= x.rules().opening() && !x.void(&row) {
+		if !row.Retired {
+			row.Retired = true
+			x.set(key(appliedSpace, ad), &row)
+		}
+		return false
+	}
 	x.delete(key(appliedSpace, ad))
 	w, withdrawn := x.withdrawal(&row)
-	if withdrawn {
+	if withdrawn && (row.Generation > x.chain(row.Publisher).Opened || x.void(&row)) {
 		x.delete(withdrawnKey(row.Provider, row.Generation))
 	}
 	if x.void(&row) {

@@ -45,3 +45,21 @@ func TestTheCommittedPiecesOfASkippedAdvertisementAreFetchedAgain(t *testing.T) 
 		}
 	}
 }
+
+func TestTheLastAdvertisementIsNeverOneWhoseEntriesWereGivenUp(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	last := p.add("a", "m", 1)
+	p.sync()
+	w.failing[w.link([]int{1})] = fetch.ErrUnreachable
+	w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id})
+	_ = p.try()
+	w.order(ledger.Order{Verb: ledger.Skip, Peer: p.id})
+	if w.wantState(ledger.Skipped, last); w.provider(p.id).LastAd.Defined() {
+		t.Fatal("it is the last advertisement")
+	}
+	clear(w.failing)
+	if p.sync(); w.provider(p.id).LastAd != last {
+		t.Fatal("it is not the last advertisement once it is back")
+	}
+}

@@ -1,11 +1,13 @@
 package chain
 
 import (
+	"math"
 	"testing"
 
 	"github.com/ipfs/go-cid"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/index"
 )
 
 func TestARepeatThatHasNoEffectIsNotAcknowledged(t *testing.T) {
@@ -93,5 +95,51 @@ func TestARepeatIsAcknowledgedOnlyWhileAMirrorServesTheNewest(t *testing.T) {
 		p.head = repeat
 		p.sync()
 		w.wantState(map[bool]ledger.State{true: ledger.Acknowledged, false: ledger.Waiting}[mirrors], repeat)
+	}
+}
+
+func TestALongChainMayStartAgain(t *testing.T) {
+	for _, seenAtStart := range []bool{true, false} {
+		w := newWorld(t)
+		w.forgetful(40)
+		p := w.publisher("p")
+		p.follower.Published = func() index.Position { return math.MaxUint64 }
+		first, second := p.add("a", "m", 1), p.add("b", "m", 2)
+		var heads []cid.Cid
+		for n := range 100 {
+			heads = append(heads, p.add("b", "m", 10+n))
+		}
+		p.remove("b")
+		for range 50 {
+			p.add("a", "m", 1)
+		}
+		p.sync()
+		w.sweep()
+		w.wantState(ledger.Unknown, second, heads[50])
+		replay := func() {
+			newest := p.head
+			for _, p.head = range heads[:10] {
+				_ = p.try()
+				w.wantFound(19)
+			}
+			p.head = newest
+			p.sync()
+		}
+		replay()
+		if p.head = first; seenAtStart {
+			p.sync()
+		}
+		p.head = second
+		p.add("c", "m", 3)
+		p.sync()
+		w.wantFound(3, "c=m@")
+		for range 2 {
+			if replay(); (len(w.find(2)) > 0) != seenAtStart { // a fork undoes no removal
+				t.Fatalf("the repeat is at %q", w.find(2))
+			}
+			w.sweep()
+			w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id})
+			p.sync()
+		}
 	}
 }

@@ -3,6 +3,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -53,7 +54,8 @@ type providerInfo struct {
 		ID    string
 		Addrs []string
 	}
-	LastAdvertisement struct {
+	// Head is Hushdex's own. It names no last advertisement while it lacks the entries of that.
+	LastAdvertisement, Head struct {
 		CID string `json:"/"`
 	}
 	Inactive bool
@@ -169,8 +171,8 @@ func (info providerInfo) provider() (p Provider, err error) {
 	if err == nil && info.Publisher.ID != "" {
 		p.Publisher, err = decodeID("its publisher", info.Publisher.ID, outside.Peer)
 	}
-	if err == nil && info.LastAdvertisement.CID != "" {
-		p.LastAd, err = decodeID("its last advertisement", info.LastAdvertisement.CID, outside.Link)
+	if last := cmp.Or(info.LastAdvertisement.CID, info.Head.CID); err == nil && last != "" {
+		p.LastAd, err = decodeID("its last advertisement", last, outside.Link)
 	}
 	for _, text := range info.Publisher.Addrs {
 		// An address that does not parse is dropped. If none is left, the import says so.

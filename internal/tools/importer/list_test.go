@@ -38,6 +38,14 @@ func TestAListIsReadAsGoLibipniWritesIt(t *testing.T) {
 	}
 }
 
+func TestAProviderWithoutALastAdvertisementIsImportedUpToItsHead(t *testing.T) {
+	head := cid.NewCidV1(cid.DagJSON, hashOf("head"))
+	got, err := decodeList(strings.NewReader(fmt.Sprintf(`[{"AddrInfo":{"ID":%q},"LastAdvertisement":null,"Head":{"/":%q}}]`, peer.ID(hashOf("provider")), head)))
+	if err != nil || got[0].LastAd != head {
+		t.Errorf("got %v, %v", got, err)
+	}
+}
+
 func TestABadListIsRefusedWhole(t *testing.T) {
 	good := fmt.Sprintf(`{"AddrInfo":{"ID":%q}`, peer.ID(hashOf("provider")))
 	for list, want := range map[string]string{

@@ -1,0 +1,11 @@
+# A skipped advertisement came back after another of its provider's chains had gone on
+
+**Found by** reading the code, and by the chain generator.
+
+**How it showed.** A mirror applied it, or its own chain did after `reset --forget` of another provider. Content that the other chain had removed was then found. A later `--forget` left the chain waiting at "an old head".
+
+**Cause.** A skip stood only once its own chain had gone on, and only until that chain was read anew. A void mark of having been overtaken still made a head old.
+
+**Fix.** A skip stands once any other publisher has applied something for the provider, until the provider is erased. Void marks count for nothing.
+
+**Test.** `TestASkipStandsOnceAnotherChainOfItsProviderHasGoneOn`, `TestForgettingAlsoForgetsWhatWasOvertaken`.
