@@ -195,3 +195,32 @@ func TestASmallDiskIsFlushedWhileItsReserveCouldTakeThat(t *testing.T) {
 		t.Fatalf("%d bytes wait for a flush", d.unflushed)
 	}
 }
+
+// A mergingStore counts the merges that may take room.
+type mergingStore struct {
+	store.Store
+	merges *int
+}
+
+func (s mergingStore) Maintain(idle bool) (bool, error) {
+	*s.merges++
+	return s.Store.Maintain(idle)
+}
+
+func TestASpentReserveIsNotLeftToMerges(t *testing.T) {
+	s := newStage(t)
+	d, merges := s.replica().disk, 0
+	s.setRoom(90)
+	if err := writeReserve(s.node.Disk.Files(), "node/data/"+reserveFile, 0); err != nil {
+		t.Fatal(err)
+	}
+	s.w.Run(2 * reservePoll)
+	d.store = mergingStore{d.store, &merges}
+	if s.w.Run(3 * maintainPoll); merges > 0 {
+		t.Fatalf("the store was asked for %d merges", merges)
+	}
+	s.setRoom(500)
+	if s.w.Run(3 * maintainPoll); merges == 0 {
+		t.Fatal("with room, it is asked for none")
+	}
+}

@@ -66,8 +66,13 @@ func (r *Replica) maintain(d *disk) {
 	// An idle store is merged four times as often. So a stream's gaps do not count, and the end of a load does only without lookups.
 	unasked := r.pacing.unasked(start)
 	idle := d.quiet(start) && (start-d.grewAt >= idleAfter || unasked && d.loadingAt > d.grewAt)
+	spent := d.spent // its room is for following the log
 	r.job(maintainQueue, func(store.View) (err error) {
-		more, err = d.store.Maintain(idle)
+		if spent {
+			more, err = d.store.Reclaim()
+		} else {
+			more, err = d.store.Maintain(idle)
+		}
 		return err
 	}, func(err error) {
 		if !d.busy { // the old view pins the files that a merge replaced

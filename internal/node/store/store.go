@@ -58,6 +58,8 @@ type Store interface {
 	// more is due. The caller sets the pace. With idle set, the store also does
 	// work that it would put off while changes keep coming.
 	Maintain(idle bool) (more bool, err error)
+	// Reclaim is Maintain for a disk with no room to spare. It merges only where that frees some.
+	Reclaim() (more bool, err error)
 	// Cache brings one more piece of what lookups need most into memory, drops what must make way, and reports whether more is due.
 	Cache() (more bool, err error)
 	// Scrub verifies the next piece of what is on disk, going round for ever, and returns its size,
@@ -179,7 +181,7 @@ type Pressure struct {
 	Flush bool
 	// Merge asks that merging keep up, since twins or a bulk load are coming in, or much has been removed. Other merges only tidy, and can wait.
 	Merge bool
-	// Wait asks that nothing more be deduped. Calls of Maintain that succeed end it.
+	// Wait asks that nothing more be deduped. Calls of Maintain or Reclaim that succeed end it.
 	Wait bool
 }
 

@@ -39,6 +39,15 @@ func (s *fileStore) Maintain(idle bool) (more bool, err error) {
 	if backlog > 0 {
 		rules = droppingTwins
 	}
+	return s.maintainBy(rules, backlog)
+}
+
+func (s *fileStore) Reclaim() (more bool, err error) {
+	return s.maintainBy(cramped, s.probing.backlog.Load())
+}
+
+// maintainBy does one piece of work. If none is due, that ends the backlog of twins that there was.
+func (s *fileStore) maintainBy(rules policy, backlog int64) (more bool, err error) {
 	s.mergeMemtable(rules.segmentRatio)
 	more, err = s.maintain(rules)
 	if backlog > 0 && !more && err == nil {

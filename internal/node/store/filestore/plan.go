@@ -2,6 +2,7 @@ package filestore
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 
@@ -19,6 +20,8 @@ type policy struct {
 	smallFiles int
 	// segmentRatio is ratio for the segments in memory, each of which a lookup reads.
 	segmentRatio int
+	// keepsOutdated leaves files of earlier formats as they are.
+	keepsOutdated bool
 }
 
 var (
@@ -27,6 +30,8 @@ var (
 	// serving keeps all but the heaviest file of a slot light enough to stay cached.
 	serving = policy{ratio: 16, waste: 1. / 16, superseded: 1. / 16, smallFiles: 4, segmentRatio: 8}
 	resting = policy{ratio: 64, waste: 1. / 64, superseded: 1. / 64, smallFiles: 2}
+	// cramped starts no sweep that frees nothing: one keeps its inputs until it has passed their last slots.
+	cramped = policy{waste: 1. / 64, superseded: 1. / 64, smallFiles: math.MaxInt, segmentRatio: 8, keepsOutdated: true}
 	// droppingTwins is for while twins call for merging. Their backlog sets the pace, so nearly any slot is due.
 	droppingTwins = policy{ratio: floodRatio, waste: 1. / 16, superseded: 1. / 64, smallFiles: 4, segmentRatio: 8}
 )
@@ -105,7 +110,7 @@ type survey struct {
 }
 
 // outdated reports whether a file is due for its format alone: without a salt, another store's blocks can pass for its own.
-func (f fileInfo) outdated() bool { return f.salt == 0 }
+func (rules policy) outdated(f fileInfo) bool { return f.salt == 0 && !rules.keepsOutdated }
 
 func supersededShare(p *part) float64 { return 1 - float64(p.count)/float64(max(p.entries, 1)) }
 
@@ -206,7 +211,7 @@ func (s *survey) due(parts []*part, span index.Span, sweeping bool) []*part {
 	lighter := 0.0
 	for i, p := range slices.Backward(parts) {
 		wasteful := s.dead[p.number] >= s.waste || (s.tooMuchSuperseded && supersededShare(p) > s.superseded)
-		if wasteful || p.outdated() || (i < len(parts)-1 && lighter*ratio >= weight(p)) {
+		if wasteful || s.outdated(p.fileInfo) || (i < len(parts)-1 && lighter*ratio >= weight(p)) {
 			due = parts[i:]
 		}
 		lighter += weight(p)
@@ -231,7 +236,7 @@ func planRecords(l *layout, rules policy, piece int) (places []uint16) {
 	for place, p := range l.records {
 		switch {
 		case p.recordFile == nil:
-		case float64(p.deadBytes) > float64(p.body)*2*rules.waste || p.outdated():
+		case float64(p.deadBytes) > float64(p.body)*2*rules.waste || rules.outdated(p.fileInfo):
 			wasteful = append(wasteful, uint16(place))
 		case int(p.body) < piece/2:
 			small = append(small, uint16(place))

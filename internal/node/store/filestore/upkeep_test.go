@@ -88,3 +88,25 @@ func TestRepeatsBehindNewEntriesAreDropped(t *testing.T) {
 		t.Fatalf("%d entries are left, want %d; error %v", rest.Len(), len(fresh), err)
 	}
 }
+
+func TestReclaimingMergesOnlyWhatFreesRoom(t *testing.T) {
+	s, _ := metered(t, sizes{piece: 1 << 20, unsavedLimit: 1 << 20, filterWords: 64})
+	for g := range index.Generation(8) {
+		must(t, errors.Join(s.Apply(uniform(g+1, 2000)), s.Flush()))
+	}
+	reclaim := func() (merges int) {
+		for more, err := s.Reclaim(); more || err != nil; more, err = s.Reclaim() {
+			must(t, err)
+			merges++
+		}
+		return merges
+	}
+	before := s.Stats().DiskBytes
+	if merges := reclaim(); merges > 1 { // that of the records
+		t.Fatalf("it made %d merges with nothing to free", merges)
+	}
+	must(t, errors.Join(s.Apply(store.Update{Drop: index.Spans{{Last: index.Slots / 2}}}), s.Flush()))
+	if reclaim(); s.Stats().DiskBytes > before*6/10 {
+		t.Fatalf("with half of the slots dropped, %d of %d bytes are left", s.Stats().DiskBytes, before)
+	}
+}
