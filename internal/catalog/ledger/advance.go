@@ -201,7 +201,7 @@ func (a *Advance) apply(x *tx) *Refusal {
 		}
 	}
 	if a.AtHead && ch.Unfollowed == "" {
-		if u := &ch.CatchUp; u.Behind || u.Unheard {
+		if u := &ch.CatchUp; u.underWay() {
 			u.Behind, u.Unheard, u.Narrowed, u.At = false, false, false, x.at
 		}
 	}

@@ -44,6 +44,14 @@ func (u *catchUp) code(c *coder) {
 	text(c, &u.Rejected)
 }
 
+func (u *catchUp) underWay() bool { return u.Behind || u.Unheard }
+
+func (u *catchUp) noteSkip(ad cid.Cid) {
+	if u.underWay() {
+		u.Doubt = "advertisement " + ad.String() + " is now skipped, and it or others before it may have been applied after the backup"
+	}
+}
+
 func restoring(t table.Reader) *tx { return newTx(t, seal.Sealer{}, restoredAt, time.Time{}, nil) }
 
 // ForgetIngested makes a restored table fetch all entries again, for empty nodes. It keeps all that was decided.
@@ -223,7 +231,7 @@ func (x *tx) noteCatchingUp(publisher peer.ID, op *Op, reason string) {
 	if ad.CID == u.Expected {
 		u.Expected = cid.Undef
 	}
-	if !u.Behind && !u.Unheard || op.Action == Pass || op.Action == Keep || ad.Invalid != "" {
+	if !u.underWay() || op.Action == Pass || op.Action == Keep || ad.Invalid != "" {
 		return
 	}
 	switch op.Action {
@@ -232,7 +240,7 @@ func (x *tx) noteCatchingUp(publisher peer.ID, op *Op, reason string) {
 			u.Rejected = "advertisement " + ad.CID.String() + " may have been applied before the policy changed, and is now rejected: " + reason
 		}
 	case SkipMissing:
-		u.Doubt = "advertisement " + ad.CID.String() + " may have been applied after the backup, and is now skipped as missing"
+		u.noteSkip(ad.CID)
 	default:
 		p := x.editProvider(ad.Provider)
 		if previous, _ := x.row(ad.Previous); p.CaughtUpBy != "" && p.CaughtUpBy != publisher && previous.Publisher != p.CaughtUpBy {

@@ -167,3 +167,15 @@ func TestARevokedMirrorDoesNotCatchUpForItsProvider(t *testing.T) {
 	_, _ = r.p.settle(), r.other.settle()
 	r.wantFound(1)
 }
+
+func TestASkipByHandWhileCatchingUpIsADoubt(t *testing.T) {
+	r := afterBackupOf(t, func(p, _ *source) { p.add("gone", "m", 1); p.sync() })
+	r.p.remove("gone")
+	missing := r.p.add("missing", "m", 2)
+	r.p.add("last", "m", 3)
+	r.failing[missing] = fetch.ErrMissing
+	r.restore()
+	r.order(ledger.Order{Verb: ledger.Skip, Peer: r.p.id, Ad: missing})
+	r.p.sync()
+	wantText(t, r.shortfalls(), "is now skipped")
+}
