@@ -4,7 +4,6 @@ Most come from reading the code, and none is in CI. Those with a script are [the
 
 ## Lost content or wrong answers
 
-- On an open index, `catalog open` does not know a publisher that first announced after the last saved orders.
 - Two `publish` folders of earlier releases that share a key and a URL answer each other's index.
 - `publish --replace` empties a context if the index was stuck at its old content, and the operator then skips the new.
 - A copy of a `publish` folder can adopt the advertisement of a run that was killed before it moved the head.

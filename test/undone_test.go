@@ -1,6 +1,8 @@
 package test
 
 import (
+	"errors"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -49,4 +51,37 @@ func TestARestoreDoesNotUndoAResetInSilence(t *testing.T) {
 		check(p.Start())
 	}
 	localtest.Eventually(t, func() error { return hushdex(t, "catalog", "open", "--dir", c.Dir).differs(2, "was read anew") })
+}
+
+func TestOpenWaitsForAPublisherThatOnlyAWorkerRemembers(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 3})
+	backup := filepath.Join(t.TempDir(), "backup")
+	succeed(t, "catalog", "backup", backup, "--dir", c.Dir)
+	late := newProvider(t, "late", c.URLs(auth.Ingest)[0])
+	hashes := late.hashes(10)
+	late.add("c", "m", hashes)
+	late.publish()
+
+	for _, worker := range c.Role(auth.Ingest) {
+		worker.Stop()
+	}
+	destroy(slices.Concat(c.Role(auth.Catalog), c.Role(auth.Node))...)
+	succeed(t, "catalog", "restore", "--nodes-stopped", backup, "--dir", c.Role(auth.Catalog)[0].Dir, "--reindex", "--keep", backup)
+	for _, p := range c.Processes {
+		check(p.Start())
+	}
+	for _, url := range c.URLs(auth.Ingest) {
+		localtest.Eventually(t, func() error {
+			r, err := get(url + "/ready")
+			if err == nil && r.StatusCode != http.StatusOK {
+				err = errors.New(string(r.body))
+			}
+			return err
+		})
+	}
+	ends(t, 2, late.id.String()+".*must announce again", "catalog", "open", "--dir", c.Dir)
+	late.publish()
+	localtest.Eventually(t, func() error { return hushdex(t, "catalog", "open", "--dir", c.Dir).differs(0, "is open") })
+	readerOf(t, c).expect(hashes, late.record("c", "m"))
 }

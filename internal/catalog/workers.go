@@ -40,7 +40,7 @@ func (l *leader) onJoin(from caller, worker control.Joining) {
 	roster.Lookups, roster.SlowLookups, roster.StepEntries = l.lookups, l.slowLookups, l.roundEntries
 	if from.role == auth.Ingest {
 		roster.Sealing, roster.Memo = l.state.Sealing, l.reviewMemo(worker.Memo)
-		roster.Origin = uint64(l.vintage().Origin)
+		roster.Origin, roster.Closed = uint64(l.vintage().Origin), l.state.Closed
 	}
 	if from.role == auth.Ingest && worker.Name != "" {
 		i, known := slices.BinarySearchFunc(l.workers, worker.Name, func(w joinedWorker, name string) int { return cmp.Compare(w.Name, name) })
@@ -64,6 +64,11 @@ func (l *leader) onJoin(from caller, worker control.Joining) {
 			roster.Failures = map[string][]byte{}
 			for _, w := range l.workers {
 				roster.Failures[w.Name] = w.Failures
+			}
+		}
+		if from.role == auth.Admin {
+			for _, w := range l.workers {
+				roster.Ingested = append(roster.Ingested, w.Ingested...)
 			}
 		}
 		l.replyJSON(from, roster)

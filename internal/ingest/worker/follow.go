@@ -150,6 +150,7 @@ func (w *Worker) follow(ctx context.Context, sealing control.Sealing, id peer.ID
 		interrupt()
 
 		if errors.Is(err, chain.ErrForgotten) && w.drop(id, c) {
+			w.ingested.note(id, false)
 			return
 		}
 		if err != nil && ingests && !interrupted {
@@ -209,6 +210,9 @@ func (w *Worker) drop(id peer.ID, c *followed) bool {
 
 func (w *Worker) observe(id peer.ID, c *followed, progress ledger.Progress) {
 	c.lag.Store(progress.Lag)
+	if progress.Head.Defined() {
+		w.ingested.note(id, true)
+	}
 	switch waiting := progress.Waiting != ""; {
 	case c.waiting.Swap(waiting) == waiting:
 	case waiting:

@@ -13,32 +13,32 @@ import (
 
 // readMemo returns what the catalog has last asked this worker to keep.
 func (w *Worker) readMemo() []byte {
-	memo, err := w.loadMemo()
+	memo, err := w.readFile(w.MemoFile)
 	if err != nil {
 		w.Log.Warn("cannot read the note of the operator's last order", "error", err)
 	}
 	return memo
 }
 
-// loadMemo returns nil if there is none, or with an error.
-func (w *Worker) loadMemo() ([]byte, error) {
-	file, err := w.FS.Open(w.MemoFile)
+// readFile returns nil if there is none, or with an error.
+func (w *Worker) readFile(name string) ([]byte, error) {
+	file, err := w.FS.Open(name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
-	memo, err := io.ReadAll(file)
+	data, err := io.ReadAll(file)
 	if err = errors.Join(err, file.Close()); err != nil {
 		return nil, err
 	}
-	return memo, nil
+	return data, nil
 }
 
 // keepMemo stores next in place of memo, and returns the one that is then on the disk.
 func (w *Worker) keepMemo(memo, next []byte) ([]byte, error) {
 	if len(memo) == 0 { // The file may have been unreadable, and the catalog must see it before it is replaced.
-		if stored, err := w.loadMemo(); err != nil || len(stored) > 0 {
+		if stored, err := w.readFile(w.MemoFile); err != nil || len(stored) > 0 {
 			return stored, err
 		}
 	}

@@ -83,7 +83,8 @@ type Worker struct {
 	inquiries chan inquiry
 	polled    polledAds
 	// barred is set once keepMemo has kept earlier releases out of the folder.
-	barred bool
+	barred   bool
+	ingested ingested
 
 	mu sync.Mutex
 	// chains has every publisher that the ledger lists. Those of other workers are nil.
@@ -107,6 +108,7 @@ func New(cfg Config) *Worker {
 		inquiries:   make(chan inquiry, maxQueries),
 		chains:      map[peer.ID]*followed{},
 	}
+	w.ingested.ids = map[string]bool{}
 	w.roster.Store(&roster{})
 	w.heardAt.Store(&time.Time{})
 	w.joinErr.Store(new(errors.New("the catalog has not answered yet")))
@@ -203,12 +205,17 @@ func (w *Worker) beat(ctx context.Context) {
 	for {
 		joining := w.joining()
 		joining.Memo, joining.Stopping, joining.DiskHangs = memo, w.stopping.Load(), w.disk.hangs()
+		joining.Ingested = w.ingested.shown()
 		roster, err := ledger.Promise(func(done func(control.Roster, error)) { w.Catalog.Join(joining, done) })(ctx)
 		var memoErr error
-		if memo, memoErr = w.keepMemo(memo, roster.Memo); memoErr != nil && !unwritable {
-			w.Log.Warn("cannot store the note of the operator's last order", "error", memoErr)
+		memo, memoErr = w.keepMemo(memo, roster.Memo)
+		if memoErr = errors.Join(memoErr, w.keepIngested(roster)); memoErr != nil && !unwritable {
+			w.Log.Warn("cannot store the notes that a restore needs", "error", memoErr)
 		}
 		unwritable = memoErr != nil
+		if roster.Closed && len(joining.Ingested) == 0 && len(w.ingested.shown()) > 0 {
+			continue // The catalog must have them before this worker helps it to open.
+		}
 		if was := w.joinErr.Swap(&err); err == nil {
 			if last := w.roster.Swap(w.roster.Load().next(roster)); last.Workers != nil && roster.Lookups >= last.Lookups && roster.SlowLookups >= last.SlowLookups {
 				w.throttle.Observe(roster.Lookups-last.Lookups, roster.SlowLookups-last.SlowLookups)
@@ -221,6 +228,7 @@ func (w *Worker) beat(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			w.leave()
+			_ = w.saveIngested() // It has said so if it cannot write.
 			return
 		case <-ticker.C:
 		}

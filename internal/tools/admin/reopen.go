@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
+
+	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/index"
@@ -22,8 +25,12 @@ func CheckReindexed(ctx context.Context, catalog *control.Client, force, acceptR
 		return 0, errors.New(status.Undone)
 	}
 	c := ledger.Client{Catalog: ledger.Blocking(catalog)}
+	unknown, err := unknownPublishers(ctx, catalog) // first, since one that turns up meanwhile is then among the shortfalls
+	if err != nil {
+		return 0, err
+	}
 	missing, through, err := c.Shortfalls(ctx)
-	if err != nil || len(missing) == 0 {
+	if missing = append(missing, unknown...); err != nil || len(missing) == 0 {
 		return through, err
 	}
 	for _, f := range missing {
@@ -33,4 +40,26 @@ func CheckReindexed(ctx context.Context, catalog *control.Client, force, acceptR
 		return 0, fmt.Errorf("the content of some providers is not back yet, as listed above, such as that of %s; wait, or open without it with --force", missing[0].Peer)
 	}
 	return c.Send(time.Now(), &ledger.Order{Verb: ledger.Skip})(ctx) // or what is back of such a provider would stay out too
+}
+
+// unknownPublishers returns those whose chains some worker has read, and that came after the restored files were saved.
+func unknownPublishers(ctx context.Context, catalog *control.Client) (unknown []ledger.Shortfall, err error) {
+	roster, err := ledger.Promise(func(done func(control.Roster, error)) { catalog.Join(control.Joining{}, done) })(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(roster.Ingested))) {
+		id, err := peer.Decode(name)
+		if err != nil {
+			continue // A worker's file is damaged.
+		}
+		p, err := ledger.Client{Catalog: ledger.Blocking(catalog)}.Publisher(ctx, id, true)
+		if err != nil {
+			return nil, err
+		}
+		if p.Barred == "" && !p.Head.Defined() && !p.Cursor.Defined() {
+			unknown = append(unknown, ledger.Shortfall{Peer: id, Reason: "a worker has read its chain, and the restored catalog knows none: it must announce again"})
+		}
+	}
+	return unknown, nil
 }
