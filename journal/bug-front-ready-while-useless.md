@@ -15,3 +15,5 @@ A cut from only one group is [a bug of its own](bug-front-cut-from-one-group.md)
 **Test.** `TestAFrontThatReachesNoNodeIsNeitherReadyNorListed`, `TestAFrontThatMissesANewKeyIsUnreadyWithinALease` and `TestAWipedFrontIsReadyOnlyWithAllThatWasPublished`, in the simulation, and `TestRetiringKeysWaitsForALeaseAndForEveryFrontThatServes`.
 
 **The fix had a gap**, found by a model that did not write the code (`clients/retired-key-outlives-hung-disk`). A front or spare whose disk hung still heard the catalog, so it stayed ready with a retired key, and such a front kept `key retire` from returning. Spares probe the nodes always, as fronts do, and a reply names the node's keys. A server that has not stored them 2 s later is not ready, and a front reports that it is catching up. Only keys count, or fronts that lag under load would all leave at each move of a shard. The catalog's replies name the published keys too, for a spare that reaches no node. `TestAFrontOrSpareThatCannotStoreNewKeysIsUnreadyWithinALease` and `TestASpareThatHearsOnlyTheCatalogAndCannotStoreNewKeysIsUnready` show it.
+
+**A server that was away** still took a retired key for some milliseconds after a restart or a pause. A model that did not write the code found that (`clients/returning-spare-takes-retired-key`). The 2 s ran from when it first heard of the change. It is now ready only within a lease of a request whose reply agreed with its keys, so a reply that waited through a pause counts for nothing. `TestASpareThatReturnsIsReadyOnlyWithTheKeysThatChangedMeanwhile` shows it.

@@ -15,9 +15,13 @@ func withCatalog(ctx context.Context, flags *process.AdminFlags, run func(contex
 	if err != nil {
 		return err
 	}
+	return withCatalogAt(ctx, endpoint, run)
+}
+
+func withCatalogAt(ctx context.Context, endpoint *process.Endpoint, run func(context.Context, *control.Client) error) error {
 	client := control.NewClient(endpoint.Loop, endpoint.Catalog)
 	endpoint.Handle(loop.CatalogProtocol, client.Receive)
-	err = endpoint.Run(ctx, func(ctx context.Context) error { return run(ctx, client) })
+	err := endpoint.Run(ctx, func(ctx context.Context) error { return run(ctx, client) })
 	if errors.Is(err, control.ErrUnavailable) {
 		return endpoint.Explain(err)
 	}

@@ -108,6 +108,7 @@ func runNode(ctx context.Context, common *process.Flags, cache cacheSize, zone s
 		},
 	})
 	p.Handle(loop.FollowProtocol, shards.Receive)
+	p.Handle(loop.OperatorProtocol, shards.ReceiveFromOperator)
 	public := server.Web()
 	public.TrustedProxies, public.Shares = trusted, relayShares
 	ready := func() error { return cmp.Or(shards.Ready(), shards.Warm()) }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/tools/status"
@@ -39,8 +40,8 @@ catalog does not answer or has no leader. A provider that waits is not the clust
 			fmt.Fprintf(out, "http://%s/\n", listener.Addr())
 			return serveStatus(cmd.Context(), cluster, listener)
 		}
-		return withCatalog(cmd.Context(), cluster, func(ctx context.Context, catalog *control.Client) error {
-			report, err := status.Gather(ctx, catalog)
+		return withStatus(cmd.Context(), cluster, func(ctx context.Context, gather gatherer) error {
+			report, err := gather(ctx)
 			if err != nil {
 				return err
 			}
@@ -64,7 +65,19 @@ catalog does not answer or has no leader. A provider that waits is not the clust
 }
 
 func serveStatus(ctx context.Context, cluster *process.AdminFlags, listener net.Listener) error {
-	return withCatalog(ctx, cluster, func(ctx context.Context, catalog *control.Client) error {
-		return status.Serve(ctx, listener, func(ctx context.Context) (status.Report, error) { return status.Gather(ctx, catalog) })
+	return withStatus(ctx, cluster, func(ctx context.Context, gather gatherer) error { return status.Serve(ctx, listener, gather) })
+}
+
+type gatherer = func(context.Context) (status.Report, error)
+
+func withStatus(ctx context.Context, cluster *process.AdminFlags, run func(context.Context, gatherer) error) error {
+	endpoint, err := cluster.Connect()
+	if err != nil {
+		return err
+	}
+	nodes := &status.Nodes{Send: endpoint.Loop.Send}
+	endpoint.HandleDirect(loop.OperatorProtocol, nodes.Receive)
+	return withCatalogAt(ctx, endpoint, func(ctx context.Context, catalog *control.Client) error {
+		return run(ctx, func(ctx context.Context) (status.Report, error) { return status.Gather(ctx, catalog, nodes) })
 	})
 }

@@ -79,7 +79,7 @@ func (l *leader) nodeStatus(node index.Node, group index.GroupID) control.NodeSt
 	if s := l.latest[node.Name]; s != nil {
 		status.Up, status.Leased, status.Complete = l.up(s), l.leased(s), l.complete(s, l.shards)
 		status.Position, status.Entries, status.DiskBytes, status.Trouble = s.Durable.Position, s.Entries, s.DiskBytes, s.trouble()
-		status.WriteTime, status.Crowding, status.Vitals = s.WriteTime, s.Crowding, s.Vitals
+		status.WriteTime, status.Vitals = s.WriteTime, s.Vitals
 		status.Foreign = s.contradicted && status.Silent < silentAfter
 		if status.Trouble == "" && s.slowDisk {
 			status.Trouble = l.describeSlow(s)

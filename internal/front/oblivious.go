@@ -23,7 +23,10 @@ var replayed = failure(http.StatusConflict, "This request has been opened before
 // keyring returns nil unless the process is ready. Otherwise it may have missed a change
 // of keys, and its refusals would be sealed, where no relay or balancer can act on them.
 func (s *Server) keyring() *ohttp.Keyring {
-	if p := s.place(); p != nil && s.replica.Ready() == nil {
+	if s.replica.Ready() != nil { // first, or the map could be the one from before it became ready
+		return nil
+	}
+	if p := s.place(); p != nil {
 		return p.keyring()
 	}
 	return nil

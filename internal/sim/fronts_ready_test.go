@@ -135,3 +135,21 @@ func TestAFrontThatIsCutFromOneGroupYieldsOnlyToOneThatIsNot(t *testing.T) {
 		c.holds("a group that is down makes no front yield", 10*time.Second, func() bool { return ready(a) == nil && ready(b) == nil })
 	})
 }
+
+func TestASpareThatReturnsIsReadyOnlyWithTheKeysThatChangedMeanwhile(t *testing.T) {
+	forFronts(t, func(c *cluster, _, _ *world.Process) {
+		c.startSpares()
+		c.await("the spares", c.allReady)
+		spare, old := c.nodes[len(c.nodes)-1], c.status.Map.OHTTP.IDs()
+		spare.Crash(false)
+		c.give(control.Order{RotateKey: true})
+		c.w.Run(5 * time.Second)
+		spare.Start()
+		if !c.w.RunUntil(recoveryTimeout, func() bool { return ready(spare) == nil }) {
+			c.Fatal("it never became ready")
+		}
+		if spare.Program().(node).Map().OHTTP.IDs() == old {
+			c.Error("it is ready with the old keys")
+		}
+	})
+}

@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
 const (
@@ -30,8 +33,16 @@ func (v *Reading) NoteCrowding(n index.ProviderNumber) {
 	if c.found == nil {
 		c.found = map[index.ProviderNumber]time.Duration{}
 	}
+	maps.DeleteFunc(c.found, func(_ index.ProviderNumber, at time.Duration) bool { return v.replica.env.Now()-at > crowdingLasts })
 	if _, known := c.found[n]; known || len(c.found) < maxCrowding {
 		c.found[n] = v.replica.env.Now()
+	}
+}
+
+// ReceiveFromOperator handles a message of loop.OperatorProtocol, on the loop.
+func (r *Replica) ReceiveFromOperator(m loop.Message) {
+	if m.Role == auth.Admin && r.disk != nil {
+		r.env.Send(m.From, loop.Control, replication.EncodeCrowding(r.crowdingProviders()))
 	}
 }
 

@@ -34,6 +34,7 @@ type frontRole struct {
 	probeAt      time.Duration
 	// newKeys is the last change of keys that a node or the catalog was seen to have first.
 	newKeys  atomic.Pointer[keyChange]
+	keyWord  atomic.Pointer[keyWord]
 	suspects suspects
 }
 
@@ -131,7 +132,7 @@ func (r *Replica) probeNodes() {
 		return
 	}
 	f.probeAt = now + replication.RenewPeriod/2
-	probe := replication.ReadyProbe{Cluster: r.cluster}
+	probe := replication.ReadyProbe{Cluster: r.cluster, Sent: now}
 	r.probeSuspects(m, probe)
 	if f.answering != "" {
 		r.send(f.answering, loop.Control, probe)
@@ -157,7 +158,7 @@ func (r *Replica) onReadyProbe(from loop.Addr, m replication.ReadyProbe) {
 		if m.MapVersion <= own.Version {
 			r.nodeHeardUntil.Store(until)
 		}
-		r.compareKeys(m.MapVersion, m.KeyIDs)
+		r.compareKeys(m.MapVersion, m.KeyIDs, m.Sent)
 		r.clearSuspects(own, from)
 		reached := r.reachesNode()
 		f.reachedUntil.Store(until)
@@ -165,7 +166,7 @@ func (r *Replica) onReadyProbe(from loop.Addr, m replication.ReadyProbe) {
 			r.report(replication.RequestNotice)
 		}
 	case len(r.disk.note.owned) > 0 && r.Ready() == nil:
-		r.send(from, loop.Control, replication.ReadyProbe{Cluster: r.cluster, Reply: true, MapVersion: own.Version, KeyIDs: own.OHTTP.IDs()})
+		r.send(from, loop.Control, replication.ReadyProbe{Cluster: r.cluster, Reply: true, MapVersion: own.Version, KeyIDs: own.OHTTP.IDs(), Sent: m.Sent})
 	}
 }
 
@@ -188,6 +189,9 @@ func (r *Replica) frontReady(at snapshot) error {
 	}
 	if !r.reachesNode() {
 		return errNoNode
+	}
+	if r.missesKeys(at.Map) {
+		return errOldKeys
 	}
 	if r.outdone(at.heardUntil) {
 		return errOutdone

@@ -130,7 +130,6 @@ func (r *Replica) report(request replication.LeaseRequest) {
 	}
 	m.Footing, m.Full, m.Backlog = r.cfg.Footing, d.spent, d.backlogLimit()
 	m.Lookups, m.SlowLookups = r.unreported.lookups.Swap(0), r.unreported.slow.Swap(0)
-	m.Crowding = r.crowdingProviders()
 	if v := r.vitals.Load(); v != nil {
 		m.Vitals = *v
 	}
@@ -188,7 +187,9 @@ func (r *Replica) onNotice(from loop.Addr, m replication.Notice) {
 	r.cluster, r.contact.contradicted, r.contact.heardUntil = m.Cluster, false, now+replication.Lease
 	r.published = max(r.published, m.Published)
 	r.aimAt(m.Target, m.TargetDigest)
-	r.compareKeys(m.MapVersion, m.KeyIDs)
+	if len(m.Members) > 0 {
+		r.compareKeys(m.MapVersion, m.KeyIDs, m.Sent)
+	}
 	if m.Authoritative {
 		r.contact.answeredUntil = now + catalogSilence
 	}

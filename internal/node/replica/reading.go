@@ -127,14 +127,14 @@ func (r *Replica) Ready() error {
 		return errors.New("the catalog's log contradicts this node's")
 	case at.suspecting:
 		return errors.New("some of this node's files are damaged, or cannot be read")
-	case (r.cfg.Front || len(at.owned) == 0) && r.missesKeys(at.Map):
-		return errors.New("the keys of Oblivious HTTP have changed, and this server has yet to store that; check its disk")
 	case r.cfg.Front:
 		return r.frontReady(at)
 	case at.disputed:
 		return errors.New("another node, or a worker, holds changes that the catalog lacks, so none answers; `hushdex status` says what to do")
 	case len(at.owned) == 0 && !r.inTouch(at.heardUntil):
 		return errors.New("this node is out of touch with the catalog, and reaches no node that is ready")
+	case len(at.owned) == 0 && r.missesKeys(at.Map):
+		return errOldKeys
 	case len(at.owned) > 0 && now >= max(at.heardUntil, at.leasedUntil):
 		return errors.New("this node is out of touch with the catalog, and cannot answer without it: that needs every node of its group that was up when the catalog was last heard, none restarted since and none ahead of this one, and after 35 s a majority of the members with their data too")
 	case at.Map == nil:

@@ -31,6 +31,7 @@ const (
 	FollowProtocol                    // between nodes and the catalog, and between nodes for repair
 	CatalogProtocol                   // from workers, operators and followers to the catalog's leader
 	WorkerProtocol                    // between workers
+	OperatorProtocol                  // between operators and nodes
 )
 
 // MaxMessageSize bounds a message's payload.

@@ -59,6 +59,7 @@ var parties = map[byte][]auth.Role{
 	loop.FollowProtocol:    {auth.Catalog, auth.Node},
 	loop.CatalogProtocol:   {auth.Catalog, auth.Ingest, auth.Admin},
 	loop.WorkerProtocol:    {auth.Ingest, auth.Admin},
+	loop.OperatorProtocol:  {auth.Node, auth.Admin},
 }
 
 func isParty(role auth.Role, payload []byte) bool { return slices.Contains(parties[payload[0]], role) }

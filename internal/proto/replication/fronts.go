@@ -2,6 +2,7 @@ package replication
 
 import (
 	"hash/fnv"
+	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/codec"
@@ -77,13 +78,15 @@ type ReadyProbe struct {
 	MapVersion uint64
 	// KeyIDs has a byte for each of that map's keys of Oblivious HTTP.
 	KeyIDs string
+	// Sent is the prober's clock, which the reply echoes.
+	Sent time.Duration
 }
 
 func (m ReadyProbe) append(dst []byte) []byte {
 	dst = codec.AppendBool(codec.AppendUint(append(dst, kindReadyProbe), m.Cluster), m.Reply)
-	return codec.AppendBytes(codec.AppendUint(dst, m.MapVersion), m.KeyIDs)
+	return codec.AppendUint(codec.AppendBytes(codec.AppendUint(dst, m.MapVersion), m.KeyIDs), uint64(m.Sent))
 }
 
 func readReadyProbe(r *codec.Reader) Message {
-	return ReadyProbe{codec.Uint[ClusterID](r), r.Bool(), codec.Uint[uint64](r), r.Text()}
+	return ReadyProbe{codec.Uint[ClusterID](r), r.Bool(), codec.Uint[uint64](r), r.Text(), time.Duration(r.Uint64())}
 }

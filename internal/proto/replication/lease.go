@@ -63,9 +63,7 @@ type Report struct {
 	// LeftPairs is the newest Pair that the process will never be in again.
 	LeftPairs index.Position
 	Footing   Footing
-	// Crowding lists the providers that lookups have lately found past their share of a bucket.
-	Crowding []index.ProviderNumber
-	Vitals   Vitals
+	Vitals    Vitals
 	// Full is set while the node lives on its disk's reserve, which must last through the shard maps that relieve it.
 	Full bool
 	// Backlog is the most unpublished bytes that a small disk's reserve could take, or 0 if it could take any.
@@ -84,7 +82,7 @@ func (m Report) appendFields(dst []byte) []byte {
 	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, m.Fronts), m.Digest), uint64(m.WriteTime))
 	dst = codec.AppendUint(codec.AppendUint(dst, m.Lookups), m.SlowLookups)
 	dst = m.Footing.Append(codec.AppendUint(codec.AppendBool(dst, m.Granting), m.LeftPairs))
-	return codec.AppendUint(codec.AppendBool(m.Vitals.append(codec.AppendUints(dst, m.Crowding)), m.Full), m.Backlog)
+	return codec.AppendUint(codec.AppendBool(m.Vitals.append(dst), m.Full), m.Backlog)
 }
 
 func readReport(r *codec.Reader) Message {
@@ -92,7 +90,7 @@ func readReport(r *codec.Reader) Message {
 		index.ReadNode(r), codec.Uint[ClusterID](r), codec.Uint[Incarnation](r), r.Uint64(),
 		codec.Uint[LeaseRequest](r), time.Duration(r.Uint64()), ReadMark(r), codec.Uint[PrepareID](r), r.Bool(), r.Bool(),
 		r.Uint64(), r.Bool(), r.Bool(), r.Uint64(), r.Uint64(), r.Text(), codec.Uint[FrontsDigest](r), codec.Uint[Digest](r), time.Duration(r.Uint64()),
-		r.Uint64(), r.Uint64(), r.Bool(), codec.Uint[index.Position](r), ReadFooting(r), codec.List(r, codec.Uint[index.ProviderNumber]), readVitals(r),
+		r.Uint64(), r.Uint64(), r.Bool(), codec.Uint[index.Position](r), ReadFooting(r), readVitals(r),
 		r.Bool(), r.Uint64(),
 	}
 }

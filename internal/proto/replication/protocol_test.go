@@ -30,7 +30,7 @@ var (
 
 	// samples holds one message of each kind, with every field set.
 	samples = []Message{
-		Report{someNode, 1, 2, 3, RequestLease, -4, Mark{5, 6}, 11, true, true, 7, true, true, 8, 9, "full", 10, 12, 13, 14, 15, true, 17, Footing{18, 19}, []index.ProviderNumber{16},
+		Report{someNode, 1, 2, 3, RequestLease, -4, Mark{5, 6}, 11, true, true, 7, true, true, 8, 9, "full", 10, 12, 13, 14, 15, true, 17, Footing{18, 19},
 			Vitals{SlowDisk, 18, []string{"n"}, []Outgrown{{19, 20}}, 21}, true, 22},
 		Notice{1, 2, 6, 3, Lagging, 4, 5, 9, 7, 8, true, true, false, Pair{10, "b"}, []loop.Addr{"a:1", "b:2"}, 11, "\x01\x02"},
 		CutFeed{index.Spans{{First: 7, Last: 8}}, someFeed},
@@ -48,7 +48,7 @@ var (
 		Decline{1},
 		FrontReport{Report{Node: someNode, Serial: 1}, FrontServing, []index.GroupID{2, 3}},
 		FrontList{1, []index.Node{someNode}, []string{"http://a"}},
-		ReadyProbe{1, true, 2, "\x03\x04"},
+		ReadyProbe{1, true, 2, "\x03\x04", 4},
 		PeerRequest{1, 2, -3, []string{"a", "b"}},
 		PeerGrant{PeerRequest{1, 2, 3, []string{"a"}}, "a", "a:1", 3, Pair{6, "b"}, 2, 4, 5},
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -19,7 +20,7 @@ const electionTimeout = 4 * time.Second
 
 // Gather asks the catalog for a Report. Without a leader it reports what the
 // other members know, and leaves Leader empty. It fails if no member answers.
-func Gather(ctx context.Context, catalog *control.Client) (Report, error) {
+func Gather(ctx context.Context, catalog *control.Client, nodes *Nodes) (Report, error) {
 	known, err := ledger.Promise(catalog.Members)(ctx)
 	if err != nil {
 		return Report{}, err
@@ -42,11 +43,15 @@ func Gather(ctx context.Context, catalog *control.Client) (Report, error) {
 		cluster, queries = leaderless(members[newest].Status), ledger.Blocking(memberQueries{catalog, newest})
 	}
 	members.describe(ctx, catalog, &cluster)
+	silent := nodes.describe(ctx, cluster.Nodes)
 
 	providers, err := admin.Summaries(ctx, ledger.Client{Catalog: queries})
 	report := newReport(cluster, providers)
 	if err != nil {
 		report.Problems = append(report.Problems, "the providers cannot be listed: "+err.Error())
+	}
+	if silent > 0 {
+		report.Notices = append(report.Notices, fmt.Sprintf("%d of the nodes did not answer at their mesh address, so a provider that crowds their buckets is not named", silent))
 	}
 	report.Pin, err = Pin(ctx, cluster)
 	if err != nil {

@@ -105,6 +105,7 @@ func (c *Catalog) await() {
 
 // A Node is a replica that follows a Catalog.
 type Node struct {
+	toOperator chan []byte
 	*replica.Replica
 	catalog *Catalog
 	loop    *loop.Loop
@@ -121,7 +122,7 @@ func (c *Catalog) Start(name string) *Node { return c.StartOn(name, vfs.NewMem()
 // StartOn runs a node on the given files, and returns once it is ready.
 func (c *Catalog) StartOn(name string, fs vfs.FS, dir string) *Node {
 	c.t.Helper()
-	n := &Node{catalog: c, loop: loop.New()}
+	n := &Node{catalog: c, loop: loop.New(), toOperator: make(chan []byte, 1)}
 	var err error
 	n.Replica, err = replica.Open(env{n.loop, n}, replica.Config{
 		Node: index.Node{Name: name}, Catalog: []loop.Addr{address},
@@ -158,11 +159,16 @@ func (n *Node) Lag() {
 	n.shown = n.catalog.published
 }
 
-// Crowding returns the providers that the node last reported as crowding a bucket.
+const operator loop.Addr = "operator"
+
+// Crowding returns the providers that the node names to an operator as crowding a bucket.
 func (n *Node) Crowding() []index.ProviderNumber {
-	n.catalog.mu.Lock()
-	defer n.catalog.mu.Unlock()
-	return n.last.Crowding
+	n.loop.Post(func() { n.ReceiveFromOperator(loop.Message{From: operator, Role: auth.Admin}) })
+	providers, err := replication.DecodeCrowding(<-n.toOperator)
+	if err != nil {
+		n.catalog.t.Error(err)
+	}
+	return providers
 }
 
 func (n *Node) published() index.Position {
@@ -206,6 +212,10 @@ type env struct {
 // Send is where the catalog receives a node's messages.
 func (e env) Send(to loop.Addr, _ loop.Lane, payload []byte) {
 	n, c := e.node, e.node.catalog
+	if to == operator {
+		n.toOperator <- payload
+		return
+	}
 	m, err := replication.Decode(payload)
 	if err != nil {
 		c.t.Error(err)
