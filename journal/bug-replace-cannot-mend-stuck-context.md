@@ -6,6 +6,8 @@ Found by a model that did not write the code.
 
 **Cause.** The index gives up such an advertisement only when it sees a removal, and the removal waited for the first stage, which waited behind that advertisement.
 
-**Fix.** In those two cases alone, the second stage's removals are appended at once. The temporary context's is not, so the index cannot supersede it. The cost: if the operator then skips the first stage too, the context is empty, as it would be after `--remove`, the only other way out. Both cases are read from the text of the chain's `Reason`, so at other indexers the run still waits.
+**A first fix** appended the second stage's removals at once, for two causes that it read from the text of the chain's `Reason`. It missed a block that was damaged and not lost (`publish/replace-stuck-at-damaged-block`). And if the operator then skipped the first stage, the context was empty.
 
-**Test.** `TestAReplacementFreesAChainThatIsStuckAtItsContext`.
+**Fix.** The first stage ends with the removal of a context that holds nothing, and whose ID names the target. The worker takes that as notice of the target's removal, and so may supersede its stuck advertisements, whatever the cause. Nothing is withdrawn before the first stage is acknowledged. An index that is fetching the old entries again acknowledges nothing, and shows nothing of the provider. There the second stage waits until the first is committed, which the field `Provider` of its status says, and after which nothing can skip it. At other indexers the run still waits.
+
+**Tests.** `TestAReplacementFreesAChainThatIsStuckAtItsContext`, `TestNoticeOfAReplacementFreesAChainAndRemovesNothing`.

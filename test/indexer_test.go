@@ -36,10 +36,11 @@ type indexer struct {
 	plain bool
 	// stays, if set, must be held after every advertisement.
 	stays string
-	// reason is given for the advertisement that it waits at, which is blocked unless it is refilling. Backlog is what it has yet to apply.
-	reason    string
-	refilling bool
-	blocked   cid.Cid
+	// refilling is a context whose entries it must fetch again, or see removed, before it acknowledges anything.
+	refilling string
+	// name is given with a chain's status.
+	name string
+	// backlog is what it has yet to apply.
 	backlog   []*fetch.Advertisement
 	addr      string
 	head      cid.Cid
@@ -92,6 +93,8 @@ func (x *indexer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "not a peer ID", http.StatusBadRequest)
 		return
 	case x.plain: // no sync is under way
+	case isAd && x.states[ad] == "acknowledged" && x.refilling != "":
+		answer = publish.Status{State: "waiting", Provider: "p"}
 	case isAd:
 		answer = publish.Status{Indexed: x.states[ad] == "acknowledged", State: x.states[ad]}
 	case strings.HasSuffix(r.URL.Path, "/contexts"):
@@ -103,8 +106,9 @@ func (x *indexer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 		answer = page
 	case x.head.Defined():
-		answer = map[string]any{"Head": x.head, "Blocked": x.blocked, "Reason": x.reason}
+		answer = map[string]any{"Head": x.head}
 	}
+	w.Header().Set(fetch.IndexHeader, x.name)
 	if answer == nil {
 		w.WriteHeader(http.StatusNoContent)
 		return
@@ -124,7 +128,7 @@ func (x *indexer) read() (err error) {
 		}
 		ads = slices.Insert(ads, 0, ad)
 	}
-	x.backlog, x.blocked = ads, cid.Undef
+	x.backlog = ads
 	for _, ad := range ads {
 		state := ""
 		if x.judge != nil {
@@ -136,9 +140,6 @@ func (x *indexer) read() (err error) {
 			}
 		}
 		if x.states[ad.CID.String()] = state; state == "waiting" {
-			if !x.refilling {
-				x.blocked = ad.CID
-			}
 			break
 		}
 	}
@@ -148,6 +149,9 @@ func (x *indexer) read() (err error) {
 func (x *indexer) apply(ad *fetch.Advertisement) error {
 	if id := string(ad.ContextID); ad.Remove {
 		delete(x.contexts, id)
+		if id == x.refilling {
+			x.refilling = ""
+		}
 	} else if ad.Entries.Defined() {
 		piece, err := x.client.Entries(ad.Entries, fetch.Retry).Read(x.t.Context(), nil)
 		if err != nil {

@@ -3,9 +3,12 @@ package test
 import (
 	"os"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
+	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 )
 
 const firstAddr, secondAddr = "/dns4/first.invalid/tcp/1", "/dns4/second.invalid/tcp/1"
@@ -39,7 +42,13 @@ func TestRepairTakesNoBlockThatWasNeverTheHead(t *testing.T) {
 		check(os.WriteFile(chainFile(dir, "head"), head, 0o600))
 		x.publish(0, "", dir, "--context new", "n")
 		lose(dir)
-		x.publish(2, "could end in", dir, "", "")
+		earlier := copyOf(t, dir)
+		check(os.Remove(chainFile(earlier, "heads"))) // which earlier releases do not write
+		x.publish(2, "could end in", earlier, "", "")
+		x.publish(0, "lacks its newest", dir, "", "")
+		x.with(x.forget)
+		x.publish(0, "", dir, "--share-chain", "")
+		x.expect("new:n site:ab")
 	})
 }
 
@@ -87,40 +96,87 @@ func TestAReplacementRepeatsAnAddressThatWasPassedOver(t *testing.T) {
 }
 
 func TestAReplacementFreesAChainThatIsStuckAtItsContext(t *testing.T) {
-	for _, reason := range []string{"the provider would pass its quota of 2 hashes", "404", "404 again", "connection refused"} {
-		t.Run(reason, func(t *testing.T) {
-			x, dir := startSite(t)
-			var stuck *fetch.Advertisement
-			x.with(func() {
-				x.reason = reason
-				x.judge = func(ad *fetch.Advertisement) string {
-					if stuck == nil {
-						stuck = ad
+	for _, refilling := range []string{"", "site"} {
+		for _, firstStage := range []string{"", "skipped", "waiting"} {
+			t.Run(refilling+" "+firstStage, func(t *testing.T) {
+				x, dir := startSite(t)
+				var stuck *fetch.Advertisement
+				frees := func(later *fetch.Advertisement) bool {
+					return later.Remove && slices.Contains([]string{"site", string(fetch.Replacement([]byte("site")))}, string(later.ContextID))
+				}
+				x.with(func() {
+					x.refilling = refilling
+					x.judge = func(ad *fetch.Advertisement) string {
+						if stuck == nil {
+							stuck = ad
+						}
+						switch {
+						case !ad.Remove && strings.HasPrefix(string(ad.ContextID), "replacing-"):
+							return firstStage
+						case ad.CID != stuck.CID || refilling != "":
+							return ""
+						case slices.ContainsFunc(x.backlog, frees):
+							return "superseded"
+						}
+						return "waiting"
 					}
-					if ad.CID != stuck.CID {
-						return ""
-					} else if slices.ContainsFunc(x.backlog, func(later *fetch.Advertisement) bool { return later.Remove }) {
-						return "superseded"
-					}
-					return "waiting"
+				})
+				x.publish(2, "no acknowledgement", dir, "--context site --timeout 3s", "b")
+				if firstStage == "" {
+					x.publish(0, "", dir, "--context site --replace --timeout 20s", "ad")
+					x.expect("site:ad")
+				} else {
+					x.publish(2, "", dir, "--context site --replace --timeout 3s", "ad")
+					x.expect("site:ab")
 				}
 			})
-			x.publish(2, "no acknowledgement", dir, "--context site --timeout 3s", "c")
-			switch reason {
-			case "connection refused": // that may pass, so nothing is withdrawn ahead of time
-				x.publish(2, "no acknowledgement", dir, "--context site --replace --timeout 3s", "ad")
-				x.expect("site:ab")
-				return
-			case "404", "404 again":
-				x.with(func() {
-					x.reason, x.refilling = "status 404 for "+stuck.Entries.String(), reason == "404 again"
-					check(os.Remove(chainFile(dir, stuck.Entries.String())))
-				})
-			}
-			x.publish(0, "", dir, "--context site --replace --timeout 20s", "ad")
-			x.expect("site:ad")
+		}
+	}
+}
+
+func TestACopyFromDuringAReplacementUndoesNothingLater(t *testing.T) {
+	for _, c := range []struct{ later, laterContent, flags, content, want string }{
+		{"--context site", "d", "", "", "site:acd"},
+		{"--context site --remove", "", "", "", ""},
+		{"--context site", "d", "--context site", "e", "site:acde"},
+	} {
+		t.Run(c.later+c.flags, func(t *testing.T) {
+			x, dir := startSite(t)
+			x.cutReplacement(dir, "replacing-")
+			backup := copyOf(t, dir)
+			x.publish(0, "", dir, "", "")
+			x.with(func() { x.stays = "" })
+			x.publish(0, "", dir, c.later, c.laterContent)
+			x.with(func() { // as Hushdex says of a context that was removed before a fork
+				x.judge = func(ad *fetch.Advertisement) string {
+					if ad.CID == x.backlog[0].CID && !ad.Remove && strings.HasPrefix(string(ad.ContextID), "replacing-") {
+						x.states[must(x.client.Advertisement(t.Context(), ad.Previous)).Previous.String()] = "superseded"
+					}
+					return ""
+				}
+			})
+			x.publish(0, "has since ended", backup, c.flags, c.content)
+			x.expect(c.want)
 		})
 	}
+}
+
+func TestAProviderThatTheIndexHasDeletedReturns(t *testing.T) {
+	t.Parallel()
+	x, dir := newIndexer(t), t.TempDir()
+	x.with(func() { x.name = "first" })
+	x.publish(0, "", dir, "--context site", "ab")
+	x.with(x.forget)
+	serve := startDaemon(t, append([]string{localtest.Binary(t)}, x.argv(dir, "--serve", "")...)...)
+	serve.await("Acknowledged")
+	x.expect("site:ab")
+	x.with(x.forget)
+	serve.await("(?s)Acknowledged.*Acknowledged")
+	x.expect("site:ab")
+	check(serve.stop(syscall.SIGTERM))
+
+	x.with(func() { x.forget(); x.name = "second" })
+	x.publish(2, "would also get", dir, "", "")
 }
 
 func TestAnAdvertisementThatTheIndexWentPastUnreadIsNamed(t *testing.T) {

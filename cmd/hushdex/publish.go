@@ -161,9 +161,8 @@ func (f *publishFlags) run(cmd *cobra.Command, args []string) error {
 	}
 	// Whatever has failed, an index that cannot fetch the chain may hide all of its content.
 	for said := ""; ctx.Err() == nil; {
-		var again <-chan time.Time
+		again := time.After(retryInterval)
 		if err != nil {
-			again = time.After(retryInterval)
 			if _, final := errors.AsType[*publish.NotAppliedError](err); final {
 				again = time.After(time.Minute) // only another run can mend that
 			}
@@ -175,7 +174,9 @@ func (f *publishFlags) run(cmd *cobra.Command, args []string) error {
 		select {
 		case <-ctx.Done():
 		case <-again:
-			err = f.settle(ctx, cmd, chain, index, addr, added, progress)
+			if err != nil || chain.DeletedBy(ctx, index) {
+				err = f.settle(ctx, cmd, chain, index, addr, added, progress)
+			}
 		}
 	}
 	if cmd.Context().Err() != nil {
@@ -191,9 +192,16 @@ func (f *publishFlags) onlyServes(cmd *cobra.Command, args []string) bool {
 
 // settle waits until all that the folder has advertised is in force, and says so.
 func (f *publishFlags) settle(ctx context.Context, cmd *cobra.Command, chain *publish.Chain, index publish.Index, addr multiaddr.Multiaddr, added publish.Appended, progress *publish.Progress) error {
-	ctx, stop := context.WithTimeoutCause(ctx, f.timeout, fmt.Errorf("no acknowledgement within %s", f.timeout))
-	defer stop()
-	settled, err := chain.Settle(ctx, index, addr, added, f.context == "", progress.Report)
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	timeout := time.AfterFunc(f.timeout, func() { stop(fmt.Errorf("no acknowledgement within %s", f.timeout)) })
+	defer timeout.Stop()
+	settled, err := chain.Settle(ctx, index, addr, added, f.context == "", func(status publish.Status) {
+		if status.Checking { // which is no wait, and takes as long as the chain is
+			timeout.Reset(f.timeout)
+		}
+		progress.Report(status)
+	})
 	progress.Clear()
 	if _, final := errors.AsType[*publish.NotAppliedError](err); final {
 		return err
@@ -204,6 +212,9 @@ func (f *publishFlags) settle(ctx context.Context, cmd *cobra.Command, chain *pu
 	}
 	for _, stray := range settled.Strays {
 		cmd.PrintErrf("Context %q is from a replacement that this folder lacks, and may be all that holds its content. Publish that again with --replace, or --remove it.\n", stray)
+	}
+	for _, target := range settled.Lapsed {
+		cmd.PrintErrf("This folder is an older copy, from during a replacement of context %q that has since ended. That context stays as the index has it.\n", target)
 	}
 	if f.serve {
 		if err := chain.Check(); err != nil {
@@ -229,6 +240,9 @@ func (f *publishFlags) refuseDisclosure(cmd *cobra.Command, index publish.Index,
 		cmd.PrintErrf("  address %s\n", asText(addr))
 	}
 	cmd.PrintErrln("And what you publish here, from this run on, would go to the earlier index too.")
+	if slices.Equal(d.Others, []string{index.URL.String()}) && d.Unasked == nil {
+		cmd.PrintErrln("If it is the same index, which has deleted the provider, --share-chain gives it nothing new.")
+	}
 	if d.Unasked != nil {
 		cmd.PrintErrf("This index could not be asked what it has already: %s\n", asText(d.Unasked.Error()))
 	}

@@ -165,21 +165,27 @@ func (a *applier) unplan(j *job) {
 	}
 }
 
-// removedLater reports whether a sound advertisement after j removes its context.
+// removedLater reports whether a sound advertisement after j removes its context, or gives notice of that.
 func (a *applier) removedLater(j *job) (bool, error) {
+	notice := noticeKeyOf(&j.op.Ad)
 	for _, next := range a.jobs[slices.Index(a.jobs, j)+1:] {
-		if next.context == j.context && next.op.Action == ledger.Apply && next.op.Ad.Remove {
+		if (next.context == j.context || next.context == notice) && next.op.Action == ledger.Apply && next.op.Ad.Remove {
 			return true, nil
 		}
 	}
 	if a.kept == nil {
 		a.kept = map[contextKey]bool{}
 		for _, next := range a.jobs {
-			a.kept[next.context] = true
+			a.kept[next.context], a.kept[noticeKeyOf(&next.op.Ad)] = true, true
 		}
 		if err := a.backlog.findRemovals(a.later, a.kept); err != nil {
 			return false, err
 		}
 	}
-	return !a.kept[j.context], nil
+	return !a.kept[j.context] || !a.kept[notice], nil
+}
+
+// noticeKeyOf stands for the removal with which `hushdex publish` says that it is replacing ad's context.
+func noticeKeyOf(ad *ledger.Ad) contextKey {
+	return keyOf(&ledger.Ad{Provider: ad.Provider, ContextID: fetch.Replacement(ad.ContextID)})
 }

@@ -139,7 +139,7 @@ type span struct {
 	failure  failure
 }
 
-// supersede passes over j for a reason, if a later advertisement removes its context and the gap can be crossed.
+// supersede passes over j for a reason, if a later advertisement removes its context, or gives notice of that, and the gap can be crossed.
 // With otherwise set, j has another way to go, which it takes in place of a span once one has been too wide.
 func (a *applier) supersede(j *job, why error, otherwise bool) (done bool, err error) {
 	if removed, err := a.removedLater(j); err != nil {
@@ -151,7 +151,11 @@ func (a *applier) supersede(j *job, why error, otherwise bool) (done bool, err e
 		return false, err
 	}
 	o := a.outlook
-	end, found := o.next(j.context.short(), j.place)
+	closer := j.context.short()
+	if _, found := o.next(closer, j.place); !found {
+		closer = noticeKeyOf(&j.op.Ad).short()
+	}
+	end, found := o.next(closer, j.place)
 	if !found {
 		return false, nil
 	}
@@ -168,7 +172,7 @@ func (a *applier) supersede(j *job, why error, otherwise bool) (done bool, err e
 		a.span, a.draft.span, a.draft.mostWork = s, s, math.MaxInt
 	}
 	if last, open := o.next(a.progress.Gap, j.place); !open || last < end {
-		a.progress.Gap = j.context.short()
+		a.progress.Gap = closer
 	}
 	a.abandon(j)
 	why = fmt.Errorf("a later advertisement removes its context, and %w", why)

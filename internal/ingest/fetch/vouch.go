@@ -15,6 +15,9 @@ import (
 // VouchHeader holds the result of Vouch, in the answer with a head.
 const VouchHeader = "Hushdex-Served-At"
 
+// IndexHeader tells a publisher which index answers with its chain's status.
+const IndexHeader = "Hushdex-Index"
+
 // Vouch returns a publisher's word that addr, an HTTP address, is where it serves head.
 func Vouch(key crypto.PrivKey, head cid.Cid, addr multiaddr.Multiaddr) (string, error) {
 	text, err := vouchedText(head, addr)

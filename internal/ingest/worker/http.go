@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/netip"
+	"strconv"
 	"time"
 
 	"github.com/ipfs/go-cid"
@@ -125,9 +126,19 @@ func (w *Worker) Handler() http.Handler {
 	mux.Handle("GET /providers/{id}", gated(queries, w.getProvider))
 	mux.Handle("GET /providers/{id}/contexts", gated(lists, w.getContexts))
 	mux.Handle("GET /sync/status", gated(lists, w.getChains))
-	mux.Handle("GET /sync/status/{id}", gated(queries, w.getChain))
+	mux.Handle("GET /sync/status/{id}", w.named(gated(queries, w.getChain)))
 	mux.Handle("GET /sync/status/ad/{cid}", gated(queries, w.getAd))
 	return mux
+}
+
+// named adds a name that only this index has, so that a provider which it has deleted does not take it for another.
+func (w *Worker) named(h http.Handler) http.Handler {
+	return http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		if origin := w.roster.Load().Origin; origin != 0 {
+			out.Header().Set(fetch.IndexHeader, strconv.FormatUint(origin, 16))
+		}
+		h.ServeHTTP(out, r)
+	})
 }
 
 var refusalCodes = map[ledger.Cause]int{

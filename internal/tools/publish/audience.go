@@ -23,8 +23,10 @@ import (
 type audience map[string]member
 
 type member struct {
-	// Confirmed is set once the index has shown that it has the chain. If it later knows no such publisher, another index has its URL.
-	Confirmed bool `json:"confirmed"`
+	// Confirmed is set once the index has shown that it has the chain. If it later knows no such publisher,
+	// another index has its URL, unless it gives the same Name: it has then deleted the provider.
+	Confirmed bool   `json:"confirmed"`
+	Name      string `json:"name,omitzero"`
 	// Settled is the last head up to which all was in force there, with no replacement under way.
 	Settled cid.Cid `json:"settled,omitzero"`
 	// OwnPath is set if the index is sent to a path of its own, so that it never takes the chain of another folder
@@ -82,9 +84,10 @@ func (c *Chain) Address(ctx context.Context, index Index, agreed bool, change fu
 		return change()
 	}
 
-	seen, follows, unasked := index.follows(ctx, c.ID)
+	chain, unasked := index.reading(ctx, c.ID)
+	seen := chain.Head
 	before, listed := known[index.name()]
-	replaced, doubt := before.replaced(ctx, index, follows, unasked)
+	replaced, doubt := before.replaced(ctx, index, chain, unasked)
 	if (!listed || replaced) && !agreed && seen != head && !index.acknowledged(ctx, head) {
 		d := &Disclosure{Others: slices.Sorted(maps.Keys(known)), Doubtful: listed && errors.Is(unasked, ErrNotSupported)}
 		if !errors.Is(unasked, ErrNotSupported) {
@@ -99,7 +102,9 @@ func (c *Chain) Address(ctx context.Context, index Index, agreed bool, change fu
 	if !listed || replaced || agreed && doubt != nil {
 		entry = member{OwnPath: before.OwnPath || !listed && !known.bare()}
 	}
-	entry.Confirmed = entry.Confirmed || seen.Defined() && c.Has(seen)
+	if seen.Defined() && c.Has(seen) {
+		entry.Confirmed, entry.Name = true, cmp.Or(chain.name, entry.Name)
+	}
 	if known[index.name()] = entry; !listed || entry != before {
 		// A full disk must not stop a run that has the user's word already.
 		if err := c.saveAudience(known); err != nil && (!listed || replaced) {
@@ -112,13 +117,13 @@ func (c *Chain) Address(ctx context.Context, index Index, agreed bool, change fu
 	return change()
 }
 
-// replaced reports whether another index has taken the member's URL, from what follows returned. It fails if that cannot be told.
-func (m member) replaced(ctx context.Context, index Index, follows bool, unasked error) (bool, error) {
+// replaced reports whether another index has taken the member's URL, from what reading returned. It fails if that cannot be told.
+func (m member) replaced(ctx context.Context, index Index, chain reading, unasked error) (bool, error) {
 	switch {
 	case m.Confirmed && errors.Is(unasked, ErrNotSupported): // the member could answer that
 		return true, nil
 	case m.Confirmed:
-		return unasked == nil && !follows, unasked
+		return unasked == nil && !chain.known && !m.deleted(chain), unasked
 	case !m.Settled.Defined():
 		return false, nil
 	}
@@ -130,6 +135,17 @@ func (m member) replaced(ctx context.Context, index Index, follows bool, unasked
 	return err == nil && !status.Indexed, err
 }
 
+func (m member) deleted(chain reading) bool {
+	return !chain.known && m.Name != "" && m.Name == chain.name
+}
+
+// DeletedBy reports whether an index that has had the chain says that it has it no more, and so needs an announce.
+func (c *Chain) DeletedBy(ctx context.Context, index Index) bool {
+	known, _ := c.readAudience() // the caller asks again, also if the index fails
+	chain, _ := index.reading(ctx, c.ID)
+	return known[index.name()].deleted(chain)
+}
+
 // admit returns the member that an announce would go to. Address lets a change be saved while the index cannot
 // be asked, but nothing may be announced until it has shown that it is the same one.
 func (c *Chain) admit(ctx context.Context, index Index) (member, error) {
@@ -138,8 +154,8 @@ func (c *Chain) admit(ctx context.Context, index Index) (member, error) {
 		return member{}, err
 	}
 	m := known[index.name()]
-	_, follows, unasked := index.follows(ctx, c.ID)
-	replaced, err := m.replaced(ctx, index, follows, unasked)
+	chain, unasked := index.reading(ctx, c.ID)
+	replaced, err := m.replaced(ctx, index, chain, unasked)
 	if replaced {
 		err = &Disclosure{}
 	}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/ipfs/go-cid"
@@ -14,17 +16,26 @@ const (
 	pollInterval     = 100 * time.Millisecond
 	announceInterval = 5 * time.Second
 	requestTimeout   = 10 * time.Second
+	// checksAtOnce is how many earlier advertisements are asked after at the same time.
+	checksAtOnce = 32
 )
 
 // A Status is what an index says about an advertisement.
 type Status struct {
 	Indexed bool
+	// Provider is set once the index has committed all of it.
+	Provider string `json:",omitempty"`
 	// State and Reason are text from the index. Other indexers send neither.
 	State, Reason string
+	// Checking is set by Await itself, when it has found many earlier advertisements acknowledged, and has more to ask after.
+	Checking bool `json:"-"`
 }
 
 // listed reports an acknowledgement by an index that can also list contexts. Others answer that request in many ways.
 func (s Status) listed() bool { return s.Indexed && s.State != "" }
+
+// heldBack reports that the index has committed the advertisement, and waits for something earlier before lookups show it.
+func (s Status) heldBack() bool { return s.State == "waiting" && s.Provider != "" }
 
 // passedOver reports that the index has gone on without the advertisement, for good.
 func (s Status) passedOver() bool {
@@ -47,6 +58,26 @@ func (x Index) firstStatus(ctx context.Context, ads []cid.Cid) (Status, error) {
 	return status, err
 }
 
+// pastIndexed leaves out the first of ads for as long as the index says that they are acknowledged, but not the last.
+func (x Index) pastIndexed(ctx context.Context, ads []cid.Cid, report func(Status)) []cid.Cid {
+	for {
+		indexed := make([]bool, min(len(ads)-1, checksAtOnce)+1)
+		var asking sync.WaitGroup
+		for i := range len(indexed) - 1 {
+			asking.Go(func() {
+				status, _ := x.status(ctx, ads[i]) // the caller asks again
+				indexed[i] = status.Indexed
+			})
+		}
+		asking.Wait()
+		passed := slices.Index(indexed, false)
+		if ads = ads[passed:]; passed < checksAtOnce {
+			return ads
+		}
+		report(Status{State: "checking earlier advertisements", Checking: true})
+	}
+}
+
 // Await announces that the chain is served at addr, and returns once the index
 // has acknowledged each of ads, which end in the head. If the first announce is accepted, it rides
 // out errors until ctx ends. It reports each status that it sees.
@@ -65,7 +96,7 @@ func (c *Chain) Await(ctx context.Context, index Index, addr multiaddr.Multiaddr
 			return context.Cause(ctx)
 		}
 		if status.Indexed && len(ads) > 1 {
-			ads = ads[1:]
+			ads = index.pastIndexed(ctx, ads[1:], report)
 			continue
 		}
 		report(status)

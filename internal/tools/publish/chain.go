@@ -43,7 +43,7 @@ const (
 )
 
 // A Chain is one key's advertisements. Its folder holds each block in a file
-// named by its CID, the newest advertisement's CID in "head", and its audience. Any number of
+// named by its CID, the newest advertisement's CID in "head", those that have been there in "heads", and its audience. Any number of
 // processes may use it at once.
 type Chain struct {
 	ID  peer.ID
@@ -119,7 +119,7 @@ func (c *Chain) Metadata(ctx context.Context, index Index, contextID []byte) (me
 
 // last returns the newest advertisement of a context or, with replacing, of a replacement of it that is under way. It may be nil.
 func (c *Chain) last(contextID []byte, replacing bool) (*fetch.Advertisement, error) {
-	removed, prefix := map[string]bool{}, []byte(temporaryPrefix+tag(contextID))
+	removed, prefix := map[string]bool{}, fetch.Replacement(contextID)
 	for ad, err := range c.advertisements() {
 		if err != nil || bytes.Equal(ad.ContextID, contextID) {
 			return ad, err
@@ -225,7 +225,7 @@ func (c *Chain) Append(ctx context.Context, change Change) (added Appended, err 
 	}
 	if change.Replace || change.Hashes == nil {
 		for _, held := range change.Temporaries {
-			if bytes.HasPrefix(held.ContextID, []byte(temporaryPrefix+tag(change.ContextID))) {
+			if bytes.HasPrefix(held.ContextID, fetch.Replacement(change.ContextID)) {
 				added.Obsolete = append(added.Obsolete, held)
 			}
 		}
@@ -242,6 +242,9 @@ func (c *Chain) commit(ads []draft, addrs []string) (ids []cid.Cid, err error) {
 	}
 	var written []cid.Cid
 	defer func(before cid.Cid) {
+		if err == nil {
+			c.noteHeads(before, head)
+		}
 		// Repair could take what a failed run has left for the end of the chain.
 		if now, unread := c.Head(); err != nil && unread == nil && now == before {
 			for _, id := range written {

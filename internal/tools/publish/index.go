@@ -16,10 +16,19 @@ import (
 	"github.com/ipni/go-libipni/announce/message"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multiaddr"
+
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
 // maxAnswer is above a page of contexts that all have the largest metadata.
 const maxAnswer = 4 << 20
+
+// client keeps a connection for each of the requests that go at once.
+var client = func() *http.Client {
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.MaxIdleConnsPerHost = checksAtOnce
+	return &http.Client{Transport: transport}
+}()
 
 // An Index is an indexer's ingest URL.
 type Index struct{ URL *url.URL }
@@ -27,30 +36,35 @@ type Index struct{ URL *url.URL }
 // ErrNotSupported is how indexers other than Hushdex answer a request that IPNI does not define.
 var ErrNotSupported = errors.New("the index answered with status 404")
 
-// get leaves v alone if the answer is empty.
 func (x Index) get(ctx context.Context, v any, query url.Values, path ...string) error {
+	_, err := x.ask(ctx, v, query, path...)
+	return err
+}
+
+// ask leaves v alone if the answer is empty.
+func (x Index) ask(ctx context.Context, v any, query url.Values, path ...string) (http.Header, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	u := x.URL.JoinPath(path...)
 	u.RawQuery = query.Encode()
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, u.String(), nil)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	resp, err := http.DefaultClient.Do(req)
+	resp, err := client.Do(req)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer resp.Body.Close()
 	switch resp.StatusCode {
 	case http.StatusOK:
-		return json.NewDecoder(io.LimitReader(resp.Body, maxAnswer)).Decode(v)
+		return resp.Header, json.NewDecoder(io.LimitReader(resp.Body, maxAnswer)).Decode(v)
 	case http.StatusNoContent:
-		return nil
+		return resp.Header, nil
 	case http.StatusNotFound:
-		return ErrNotSupported
+		return nil, ErrNotSupported
 	}
-	return refusal(resp)
+	return nil, refusal(resp)
 }
 
 // refusal quotes the start of an answer's body, which is outside text.
@@ -66,30 +80,32 @@ func (x Index) status(ctx context.Context, ad cid.Cid) (status Status, err error
 
 // Head returns the newest advertisement that the index has seen in a publisher's chain, or cid.Undef.
 func (x Index) Head(ctx context.Context, publisher peer.ID) (cid.Cid, error) {
-	head, _, err := x.follows(ctx, publisher)
-	return head, err
-}
-
-// follows is Head, and also reports whether the index knows the publisher. After a restore it does, and has no head.
-func (x Index) follows(ctx context.Context, publisher peer.ID) (head cid.Cid, known bool, err error) {
 	chain, err := x.reading(ctx, publisher)
-	if err != nil || chain == nil {
-		return cid.Undef, false, err
-	}
-	return chain.Head, true, nil
+	return chain.Head, err
 }
 
-// A reading says how an index gets on with a chain. It waits at Blocked, if that is set, for Reason.
+// A reading says how an index gets on with a chain.
 type reading struct {
-	Head, Blocked cid.Cid
-	Reason        string
-	Forked        time.Time
+	Head   cid.Cid
+	Forked time.Time
+	// known is whether the index knows the publisher. After a restore it does, and has no head.
+	known bool
+	// name tells the index from others, if it gives one.
+	name string
 }
 
-// reading returns nil for a publisher that the index does not know.
-func (x Index) reading(ctx context.Context, publisher peer.ID) (chain *reading, err error) {
-	err = x.get(ctx, &chain, nil, "sync/status", publisher.String())
-	return chain, err
+func (x Index) reading(ctx context.Context, publisher peer.ID) (reading, error) {
+	var chain *reading
+	header, err := x.ask(ctx, &chain, nil, "sync/status", publisher.String())
+	if err != nil {
+		return reading{}, err
+	}
+	name := header.Get(fetch.IndexHeader)
+	if chain == nil {
+		return reading{name: name}, nil
+	}
+	chain.known, chain.name = true, name
+	return *chain, nil
 }
 
 // A Context is one that an index holds.
@@ -155,7 +171,7 @@ func (x Index) announce(ctx context.Context, publisher peer.ID, head cid.Cid, ad
 		return err
 	}
 	req.Header.Set("Content-Type", "application/octet-stream")
-	resp, err := http.DefaultClient.Do(req)
+	resp, err := client.Do(req)
 	if err != nil {
 		return err
 	}

@@ -11,11 +11,14 @@ import (
 	"net/http/httptest"
 	"net/url"
 	"os"
+	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ipfs/go-cid"
 	"github.com/ipni/go-libipni/maurl"
@@ -73,6 +76,39 @@ func serve(t *testing.T, c *Chain, vouched multiaddr.Multiaddr) multiaddr.Multia
 	server.Start()
 	t.Cleanup(server.Close)
 	return addr
+}
+
+func TestEarlierAdvertisementsAreCheckedManyAtOnce(t *testing.T) {
+	ads := make([]cid.Cid, 2*checksAtOnce+3)
+	for n := range ads {
+		ads[n] = cid.NewCidV1(cid.DagJSON, hashOf(n))
+	}
+	skipped := ads[checksAtOnce+5]
+	var together sync.WaitGroup
+	together.Add(checksAtOnce)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	all := make(chan struct{})
+	go func() { together.Wait(); close(all) }()
+	index := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		ad, _ := cid.Decode(path.Base(r.URL.Path)) // an announce names none
+		if slices.Contains(ads[1:1+checksAtOnce], ad) {
+			together.Done()
+			select {
+			case <-all:
+			case <-r.Context().Done():
+				cancel()
+			}
+		}
+		_ = json.NewEncoder(w).Encode(Status{Indexed: ad != skipped, State: map[bool]string{true: "skipped"}[ad == skipped]})
+	}))
+	defer index.Close()
+	checking := false
+	err := open(t.TempDir()).Await(ctx, Index{must(url.Parse(index.URL))}, multiaddr.StringCast("/ip4/127.0.0.1/tcp/1/http"), ads,
+		func(s Status) { checking = checking || s.Checking })
+	if passed, ok := errors.AsType[*NotAppliedError](err); !ok || passed.Ad != skipped || !checking {
+		t.Fatalf("it reported progress: %v, and ended with %v", checking, err)
+	}
 }
 
 func TestServerVouchesForItsOwnAddressOnly(t *testing.T) {

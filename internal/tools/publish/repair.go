@@ -1,15 +1,34 @@
 package publish
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/ipfs/go-cid"
 )
 
-// Repair mends a folder that was copied during a run, and so has a head without its block. The chain
-// goes back to the longest that the folder holds, unless two are as long or one has a gap. It returns the head that was given up, if any.
+const headsFile = "heads"
+
+// noteHeads lists a new head for Repair, after the one before, whose run may not have got to that. If it fails, Repair goes further back.
+func (c *Chain) noteHeads(before, head cid.Cid) {
+	line := "\n" + head.String()
+	if before.Defined() {
+		line = "\n" + before.String() + line
+	}
+	if file, err := os.OpenFile(filepath.Join(c.dir, headsFile), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600); err == nil {
+		_, _ = file.WriteString(line)
+		_ = file.Close()
+	}
+}
+
+// Repair mends a folder that was copied during a run, and so has a head without its block. The chain goes back to the last
+// head that the folder holds or, if it has no list of them, to the longest chain, unless two are as long. It refuses a chain with a gap.
+// It returns the head that was given up, if any.
 func (c *Chain) Repair() (lost cid.Cid, err error) {
 	if head, err := c.Head(); err != nil || !head.Defined() || c.Has(head) {
 		return cid.Undef, err
@@ -55,6 +74,17 @@ func (c *Chain) Repair() (lost cid.Cid, err error) {
 		for _, id := range ends {
 			level = append(level, next[id]...)
 		}
+	}
+	// A run that is killed may leave an advertisement that never was the head.
+	if heads, err := os.ReadFile(filepath.Join(c.dir, headsFile)); err == nil {
+		ends = nil
+		for text := range strings.FieldsSeq(string(heads)) {
+			if id, err := cid.Decode(text); err == nil && c.Has(id) && !unfit(id) {
+				ends = []cid.Cid{id}
+			}
+		}
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return cid.Undef, err
 	}
 	switch len(ends) {
 	case 0:

@@ -22,11 +22,22 @@ func headless(t *testing.T) (c *Chain, added []Appended) {
 
 func TestRepairLeavesOutARefusedBlockThatAnEarlierReleaseKept(t *testing.T) {
 	c, added := headless(t)
+	must(0, os.Remove(filepath.Join(c.dir, headsFile)))
 	ad := removal([]byte("context"))
 	ad.Provider, ad.Addresses, ad.PreviousID = c.ID.String(), []string{"/ip4/0.0.0.0/tcp/1"}, cidlink.Link{Cid: added[2].Ads[0]}
 	if id, err := c.putAdvertisement(&ad); err == nil || !c.Has(id) {
 		t.Fatalf("no refused block was left: %v", err)
 	}
+	if _, err := c.Repair(); err != nil || must(c.Head()) != added[2].Ads[0] {
+		t.Errorf("the head is %s: %v", must(c.Head()), err)
+	}
+}
+
+func TestRepairLeavesOutTheBlockOfARunThatWasKilled(t *testing.T) {
+	c, added := headless(t)
+	ad := removal([]byte("context"))
+	ad.Provider, ad.PreviousID = c.ID.String(), cidlink.Link{Cid: added[2].Ads[0]}
+	must(c.putAdvertisement(&ad))
 	if _, err := c.Repair(); err != nil || must(c.Head()) != added[2].Ads[0] {
 		t.Errorf("the head is %s: %v", must(c.Head()), err)
 	}

@@ -19,18 +19,20 @@ import (
 // IPNI can only remove a whole context, and an index may pass over any advertisement. So a replacement
 // has three stages, each appended once the one before is acknowledged:
 //
-//  1. A temporary context gets the new entries.
+//  1. A temporary context gets the new entries. A notice follows, which lets an index go past old ones at which it is stuck.
 //  2. The target is removed, and gets the same entries.
 //  3. The temporary context is removed.
 //
 // The chain alone says how far it has come, so any run can continue it.
 
-// temporaryPrefix starts the ID of a context that holds content while another is replaced.
-const temporaryPrefix = "replacing-"
+const temporaryPrefix = fetch.ReplacementPrefix
 
 // temporaryID captures the tags of the target's ID and of the target's last advertisement. They
 // tell a folder that was restored without the replacement what it was for.
 var temporaryID = regexp.MustCompile(`^` + temporaryPrefix + `([0-9a-f]{16})([0-9a-f]{16})[A-Z2-7]{16}$`)
+
+// noticeID is that of a removal which gives notice. It is no context.
+var noticeID = regexp.MustCompile(`^` + temporaryPrefix + `[0-9a-f]{16}$`)
 
 // earlierTemporaryID is the form that earlier releases gave. It does not name the target.
 var earlierTemporaryID = regexp.MustCompile(`^` + temporaryPrefix + `[A-Z2-7]{26}$`)
@@ -41,7 +43,7 @@ func tag(data []byte) string {
 }
 
 func newTemporaryID(target []byte, last cid.Cid) []byte {
-	return []byte(temporaryPrefix + tag(target) + tag(last.Bytes()) + rand.Text()[:16])
+	return append(fetch.Replacement(target), tag(last.Bytes())+rand.Text()[:16]...)
 }
 
 // A draft is an advertisement before it is linked and signed. Target is set if it adds to a temporary context.
@@ -123,10 +125,13 @@ func (t *tail) apply(ad *fetch.Advertisement) {
 	if len(ad.Addrs) > 0 {
 		t.addressed = ad
 	}
+	if ad.Remove && noticeID.MatchString(id) {
+		return
+	}
 	if ad.Remove {
 		t.replacements = slices.DeleteFunc(t.replacements, func(r *replacement) bool { return string(r.temporary) == id })
 		for _, r := range t.replacements {
-			r.emptied = r.emptied || bytes.HasPrefix(r.temporary, []byte(temporaryPrefix+tag(ad.ContextID)))
+			r.emptied = r.emptied || bytes.HasPrefix(r.temporary, fetch.Replacement(ad.ContextID))
 		}
 	} else if len(t.live[id]) == 0 && temporaryID.MatchString(id) {
 		t.replacements = append(t.replacements, &replacement{temporary: ad.ContextID})
@@ -142,6 +147,11 @@ func (t *tail) apply(ad *fetch.Advertisement) {
 // replacing returns the replacements of a context that are under way, oldest first. All but the last have emptied it.
 func (t *tail) replacing(target []byte) []*replacement {
 	return slices.DeleteFunc(slices.Clone(t.replacements), func(r *replacement) bool { return !bytes.Equal(r.target, target) })
+}
+
+func (t *tail) isNewest(r *replacement) bool {
+	all := t.replacing(r.target)
+	return r == all[len(all)-1]
 }
 
 // drafts returns the advertisements that start a change. Last is the context's last advertisement.
@@ -163,49 +173,44 @@ func (t *tail) drafts(change Change, entries, last cid.Cid) (ads []draft) {
 		return append(ads, addition(id, entries, change.Metadata, nil))
 	}
 	// The index may be waiting at an earlier replacement's entries, and goes on if they are withdrawn.
+	notices := []draft{removal(fetch.Replacement(id))}
 	for _, r := range t.replacing(id) {
 		if !r.emptied {
 			ads = append(ads, removal(r.temporary))
-		} else if live := t.live[string(id)]; lists(change.Temporaries, r.temporary) && (len(live) != 1 || !live[0].Remove) {
+			continue
+		}
+		notices = append(notices, removal(fetch.Replacement(r.temporary)))
+		if live := t.live[string(id)]; lists(change.Temporaries, r.temporary) && (len(live) != 1 || !live[0].Remove) {
 			ads = append(ads, removal(id))
 		}
 	}
-	return append(ads, addition(newTemporaryID(id, last), entries, change.Metadata, id))
+	return slices.Concat(ads, []draft{addition(newTemporaryID(id, last), entries, change.Metadata, id)}, notices)
 }
 
 func lists(contexts []Context, id []byte) bool {
 	return slices.ContainsFunc(contexts, func(c Context) bool { return bytes.Equal(c.ContextID, id) })
 }
 
-// emptying returns the removals that start the second stage of a context's newest replacement.
-func (t *tail) emptying(r *replacement) (ads []draft) {
-	for _, earlier := range t.replacing(r.target) {
-		if earlier != r {
-			ads = append(ads, removal(earlier.temporary))
-		}
-	}
-	return append(ads, removal(r.target))
-}
-
-// nextStage returns what follows in a context's newest replacement, once all that the chain says of both contexts is
-// acknowledged. Held is whether the index has the temporary context, which a lost branch may have removed.
-func (t *tail) nextStage(r *replacement, held bool) (ads []draft) {
+// nextStage returns what follows in a context's newest replacement, once all that the chain says of both contexts is acknowledged.
+func (t *tail) nextStage(r *replacement) (ads []draft) {
 	sent := t.live[string(r.temporary)]
 	missing := slices.ContainsFunc(sent, func(ad *fetch.Advertisement) bool {
 		return !slices.ContainsFunc(t.live[string(r.target)], func(other *fetch.Advertisement) bool { return other.Entries == ad.Entries })
 	})
-	to, target := r.target, []byte(nil)
 	switch {
 	case r.emptied && !missing:
 		return []draft{removal(r.temporary)}
 	case r.emptied: // a copy of the folder has only a part of the second stage
-	case !held:
-		to, target = r.temporary, r.target
 	default:
-		ads = t.emptying(r)
+		for _, earlier := range t.replacing(r.target) {
+			if earlier != r {
+				ads = append(ads, removal(earlier.temporary))
+			}
+		}
+		ads = append(ads, removal(r.target))
 	}
 	for _, ad := range sent {
-		ads = append(ads, addition(to, ad.Entries, ad.Metadata, target))
+		ads = append(ads, addition(r.target, ad.Entries, ad.Metadata, nil))
 	}
 	return ads
 }

@@ -21,6 +21,8 @@ type Settled struct {
 	Head cid.Cid
 	// Strays are temporary contexts from a lost branch that may be all that holds some content, and so were left.
 	Strays [][]byte
+	// Lapsed are the contexts whose replacements a lost branch has ended, and that were left as the index has them.
+	Lapsed [][]byte
 }
 
 // A settling is one call of Settle.
@@ -35,8 +37,9 @@ type settling struct {
 	obsolete []Context
 	// verdicts has nil for an advertisement that is in force, and the error of one that was passed over.
 	verdicts map[cid.Cid]error
-	// resent has the temporary contexts that were filled again, or whose targets were.
-	resent map[string]bool
+	// resent has the temporary contexts whose targets were filled again, and withdrawn those that a lost branch has removed.
+	resent, withdrawn map[string]bool
+	lapsed            [][]byte
 	// lists is whether the index lists contexts.
 	lists, confirmed bool
 }
@@ -51,7 +54,7 @@ func (c *Chain) Settle(ctx context.Context, index Index, addr multiaddr.Multiadd
 	}
 	s := &settling{
 		Chain: c, index: index, addr: addr, report: report, obsolete: own.Obsolete, confirmed: entry.Confirmed,
-		verdicts: map[cid.Cid]error{}, resent: map[string]bool{},
+		verdicts: map[cid.Cid]error{}, resent: map[string]bool{}, withdrawn: map[string]bool{},
 	}
 	if !whole {
 		s.mark = entry.Settled
@@ -73,7 +76,9 @@ func (c *Chain) Settle(ctx context.Context, index Index, addr multiaddr.Multiadd
 			return Settled{}, err
 		}
 		temporaries, err := []Context(nil), ErrNotSupported
-		if s.lists {
+		if failed := s.recheck(ctx, t); failed != nil {
+			err = fmt.Errorf("asking after a replacement: %s", failed.Error())
+		} else if s.lists {
 			temporaries, err = index.Temporaries(ctx, c.ID)
 		}
 		if ctx.Err() != nil {
@@ -97,7 +102,7 @@ func (c *Chain) Settle(ctx context.Context, index Index, addr multiaddr.Multiadd
 			if len(t.replacements) == 0 {
 				_ = c.note(index, func(m *member) { m.Settled = head }) // without it the next run checks more
 			}
-			return Settled{head, strays}, nil
+			return Settled{head, strays, s.lapsed}, nil
 		}
 		if t, err = c.tailAfter(s.mark); err != nil {
 			return Settled{}, err
@@ -126,8 +131,8 @@ func (s *settling) await(ctx context.Context, t *tail) (head cid.Cid, err error)
 			ads = append(ads, head)
 		}
 	}
-	if len(t.ads) == 0 {
-		ads = []cid.Cid{head}
+	if len(t.ads) == 0 || len(ads) > 0 && !live[head] { // which is a notice, and is what must be announced
+		ads = append(ads, head)
 	}
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -135,7 +140,7 @@ func (s *settling) await(ctx context.Context, t *tail) (head cid.Cid, err error)
 	for len(ads) > 0 {
 		err := s.Await(ctx, s.index, s.addr, ads, func(status Status) {
 			s.observe(ctx, status)
-			if len(t.replacements) > 0 && !status.Indexed && status.State != "" && time.Since(looked) >= blockInterval {
+			if len(t.replacements) > 0 && status.heldBack() && time.Since(looked) >= blockInterval {
 				if err := s.unblock(ctx); err != nil {
 					stop(err)
 				}
@@ -162,8 +167,8 @@ func (s *settling) observe(ctx context.Context, status Status) {
 	s.report(status)
 	s.lists = s.lists || status.listed()
 	if !s.confirmed && (status.Indexed || !slices.Contains([]string{"", "unknown", "no status"}, status.State)) {
-		if seen, _ := s.index.Head(ctx, s.ID); seen.Defined() {
-			s.confirmed = s.note(s.index, func(m *member) { m.Confirmed = true }) == nil
+		if seen, _ := s.index.reading(ctx, s.ID); seen.Head.Defined() {
+			s.confirmed = s.note(s.index, func(m *member) { m.Confirmed, m.Name = true, seen.name }) == nil
 		}
 	}
 }
@@ -216,11 +221,16 @@ func (s *settling) advance(ctx context.Context, temporaries []Context, listed bo
 	}
 	var ads []draft
 	for _, r := range t.replacements {
-		all := t.replacing(r.target)
-		if r == all[len(all)-1] && s.inForce(t.live[string(r.temporary)]) && (!r.emptied || s.inForce(t.live[string(r.target)])) {
-			held := !listed || lists(temporaries, r.temporary) || s.resent[string(r.temporary)]
-			s.resent[string(r.temporary)] = !held
-			ads = append(ads, t.nextStage(r, held)...)
+		if !t.isNewest(r) {
+			continue
+		}
+		sent := t.live[string(r.temporary)]
+		switch {
+		case s.withdrawn[string(r.temporary)], listed && s.inForce(sent) && !lists(temporaries, r.temporary):
+			// A lost branch has ended the replacement, and may have changed the target since.
+			ads, s.lapsed = append(ads, removal(r.temporary)), append(s.lapsed, r.target)
+		case s.inForce(sent) && (!r.emptied || s.inForce(t.live[string(r.target)])):
+			ads = append(ads, t.nextStage(r)...)
 		}
 	}
 	for _, stray := range temporaries {
@@ -241,6 +251,20 @@ func (s *settling) advance(ctx context.Context, temporaries []Context, listed bo
 	return t, strays, len(ads) > 0, err
 }
 
+// recheck asks again after the first stages of t. A lost branch may have removed a temporary context that an addition on this
+// branch has brought back. The index tells that only once it has seen the fork, which may be after its first verdict.
+func (s *settling) recheck(ctx context.Context, t *tail) error {
+	for _, r := range t.replacements {
+		first := t.live[string(r.temporary)][0].CID
+		status, err := s.index.status(ctx, first)
+		if err != nil {
+			return err
+		}
+		s.withdrawn[string(r.temporary)] = status.State == "superseded"
+	}
+	return nil
+}
+
 // missedAddrs returns t's last addresses if the index has passed over them, and has seen no other branch, which may have given newer ones.
 func (s *settling) missedAddrs(ctx context.Context, t *tail) (addrs []string) {
 	if t.addressed == nil {
@@ -249,7 +273,7 @@ func (s *settling) missedAddrs(ctx context.Context, t *tail) (addrs []string) {
 	if status, _ := s.index.firstStatus(ctx, []cid.Cid{t.addressed.CID, t.ads[len(t.ads)-1].CID}); !status.passedOver() {
 		return nil
 	}
-	if chain, err := s.index.reading(ctx, s.ID); err != nil || chain == nil || !chain.Forked.IsZero() || !s.Has(chain.Head) {
+	if chain, err := s.index.reading(ctx, s.ID); err != nil || !chain.known || !chain.Forked.IsZero() || !s.Has(chain.Head) {
 		return nil
 	}
 	for _, addr := range t.addressed.Addrs {

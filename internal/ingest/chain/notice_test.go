@@ -1,0 +1,33 @@
+package chain
+
+import (
+	"testing"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
+)
+
+func TestNoticeOfAReplacementFreesAChainAndRemovesNothing(t *testing.T) {
+	for _, between := range []int{0, 2 * segmentAds} {
+		w := newWorld(t)
+		p := w.publisher("p")
+		p.add("site", "m", 1)
+		p.sync()
+		lost := p.adding("site", "m", 2)
+		w.failing[lost.Entries] = fetch.ErrCorrupt
+		stuck := p.publish(lost)
+		for n := range between {
+			p.add("other", "m", 10+n)
+		}
+		first := p.add("replacing", "m", 3)
+		p.remove(string(fetch.Replacement([]byte("another"))))
+		_ = p.try()
+		w.wantState(ledger.Waiting, stuck)
+
+		p.remove(string(fetch.Replacement([]byte("site"))))
+		p.sync()
+		w.wantState(ledger.Superseded, stuck)
+		w.wantState(ledger.Acknowledged, first)
+		w.wantFound(1, "site=m@")
+	}
+}
