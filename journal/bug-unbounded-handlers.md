@@ -9,3 +9,5 @@
 **Fix.** Running handlers are bounded by address. Large announces cost more of the allowance, and four are decoded at a time. A request keeps its place for 2 s after a hang-up. The worker asks for the policy before it sends an announce, which costs each one a query.
 
 **Tests.** `TestHandlersThatOutliveTheirConnectionsAreBoundedByAddress`, `TestLargeAnnouncesUseUpMoreOfTheAllowance`, `TestHangingUpFreesNoPlaceWhileTheCatalogIsAsked`, `TestAnnounceThatThePolicyRefusesNeverReachesTheLog`.
+
+**Announces past the limit of publishers** still reached the log of an open index that was full, as a model that did not write the code saw by reading. The query that comes first tells the worker of that refusal too. The others, for lengths, are made while decoding. `TestAnnouncePastTheLimitOfPublishersNeverReachesTheLog` shows it.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/ipfs/go-cid"
@@ -67,8 +68,8 @@ func (a *Announce) apply(x *tx) *Refusal {
 	}
 	contact, known := x.contact(a.Publisher)
 	if !known {
-		if x.global.Contacts >= rules.Publishers && x.barred(a.Publisher, false) != "" {
-			return refuse(OverLimit, "this index follows its limit of %d publishers, and takes more only from its allow list", rules.Publishers)
+		if reason := x.noRoom(a.Publisher, x.global.Contacts); reason != "" {
+			return refuse(OverLimit, "%s", reason)
 		}
 		x.global.Contacts++
 		ch := x.editChain(a.Publisher)
@@ -84,6 +85,14 @@ func (a *Announce) apply(x *tx) *Refusal {
 	x.markOpen(a.Ad, a.Publisher, mark{Kind: markAnnounced})
 	x.notice(a.Publisher, contact)
 	return nil
+}
+
+// noRoom says why a new publisher cannot be followed beside so many others, or returns "".
+func (s *state) noRoom(publisher peer.ID, contacts uint64) string {
+	if limit := s.rules().Publishers; contacts >= limit && s.barred(publisher, false) != "" {
+		return fmt.Sprintf("this index follows its limit of %d publishers, and takes more only from its allow list", limit)
+	}
+	return ""
 }
 
 // newestFirst puts recent before earlier, drops repeats, and splits the result at limit.

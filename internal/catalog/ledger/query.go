@@ -199,6 +199,8 @@ type Publisher struct {
 	Barred string
 	// Awaits means that it is barred only until an earlier publisher has been read, and may announce meanwhile.
 	Awaits bool
+	// NoRoom says why the announce of a publisher that is not yet known would be past a limit, or is empty.
+	NoRoom string
 	// Contact has Position 0 if the publisher is unknown or forgotten.
 	Contact Contact
 	Chain
@@ -219,6 +221,7 @@ func (p *Publisher) code(c *coder) {
 	text(c, &p.ID)
 	text(c, &p.Barred)
 	c.flag(&p.Awaits)
+	text(c, &p.NoRoom)
 	p.Contact.code(c)
 	p.Chain.code(c)
 	number(c, &p.CursorAge)
@@ -232,7 +235,10 @@ func (s *state) publisher(id peer.ID, open bool, published index.Position) *Publ
 		p.Barred = s.awaited(id)
 		p.Awaits = p.Barred != ""
 	}
-	p.Contact, _ = s.contact(id)
+	var known bool
+	if p.Contact, known = s.contact(id); !known {
+		p.NoRoom = s.noRoom(id, s.globals().Contacts)
+	}
 	p.Debtors = s.debtors(id)
 	if !p.Refilling() {
 		p.Unfilled = ""

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/ingest/worker"
@@ -29,6 +30,19 @@ func TestAnnounceThatThePolicyRefusesNeverReachesTheLog(t *testing.T) {
 	p := newProvider(t, 1)
 	p.publish(p.draft("a", 1))
 	if err := p.announce(w); err == nil || !strings.Contains(err.Error(), "403") || counted.commits.Load() > 0 {
+		t.Fatalf("after %d commits: %v", counted.commits.Load(), err)
+	}
+}
+
+func TestAnnouncePastTheLimitOfPublishersNeverReachesTheLog(t *testing.T) {
+	var counted countingCatalog
+	catalog, rules := ledgertest.NewUnderFirstRules(t, index.Compact), ledger.NewestRules()
+	rules.Publishers = 0
+	catalog.Adopt(rules)
+	w := startWorker(t, catalog, "w", func(cfg *worker.Config) { counted.Catalog, cfg.Catalog = cfg.Catalog, &counted })
+	p := newProvider(t, 1)
+	p.publish(p.draft("a", 1))
+	if err := p.announce(w); err == nil || !strings.Contains(err.Error(), "429") || counted.commits.Load() > 0 {
 		t.Fatalf("after %d commits: %v", counted.commits.Load(), err)
 	}
 }

@@ -263,6 +263,8 @@ func (w *Worker) Announce(ctx context.Context, a fetch.Announce) error {
 		return err
 	} else if p.Barred != "" && !p.Awaits {
 		return &ledger.Refusal{Cause: ledger.Forbidden, Reason: p.Barred}
+	} else if p.NoRoom != "" {
+		return &ledger.Refusal{Cause: ledger.OverLimit, Reason: p.NoRoom}
 	}
 	command := &ledger.Announce{Publisher: a.Publisher, Ad: a.Head, Addrs: chain.Texts(a.Addrs), Open: w.Open}
 	if _, err := w.ledger.Send(time.Now(), command)(ctx); err != nil {
