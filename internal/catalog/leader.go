@@ -32,6 +32,8 @@ type leader struct {
 	// vouched is set once nodes have shown that the log holds all that was ever published.
 	vouched   bool
 	witnesses witnesses
+	// shownPublished is the newest position that a node knows to be published. Members that were rolled back may have only its steps.
+	shownPublished index.Position
 	// undone is the newest note that a worker has shown, of an order that the catalog lacks.
 	undone      orderNote
 	ordersNoted uint64

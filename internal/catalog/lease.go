@@ -57,6 +57,9 @@ func (l *leader) onReport(from loop.Addr, report replication.Report) {
 	// Nodes get only what is committed, and the current leader has all of that. A deposed leader
 	// may see a false contradiction, but never tells the node, since it cannot confirm its lead.
 	s.contradicted = l.state.contradicts(report.Cluster, report.Durable) || l.diverged(s)
+	if !s.contradicted {
+		l.shownPublished = max(l.shownPublished, min(report.Published, l.state.Head))
+	}
 	l.noteAnswer(s)
 	l.latest[report.Node.Name] = s
 	l.noteWitness(s)
@@ -128,7 +131,7 @@ func (l *leader) vouchesFor(s *session) bool {
 
 // answering reports whether this leader may grant leases and give out the published position.
 func (l *leader) answering() bool {
-	return l.vouched && !l.state.Closed && l.state.Published >= l.resumedHead && !l.disputed() && !l.openedUnawares()
+	return l.vouched && !l.state.Closed && l.state.Published >= max(l.resumedHead, l.shownPublished) && !l.disputed() && !l.openedUnawares()
 }
 
 // decideLease decides on a session's newest report. From the moment of a grant,

@@ -149,3 +149,35 @@ func TestRollbackOfTheCatalogAmidFaults(t *testing.T) {
 		c.awaitRecovery()
 	})
 }
+
+// The members are rolled back to when the last steps awaited publication, so no node has a step that they lack.
+func TestRollbackOfOnlyAPublicationShowsNoPast(t *testing.T) {
+	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
+		c := quietCluster(t, w, 3, 0)
+		behind := c.nodes[0]
+		crash(behind)
+		mend := w.Split(c.nodes, c.members)
+		for range 6 {
+			c.change()
+		}
+		w.Run(10 * time.Second)
+		crash(c.workers...)
+		w.Run(time.Second)
+		var older []world.Image
+		for _, p := range c.members {
+			older = append(older, p.Disk.Image())
+		}
+		mend()
+		c.await("the publication", func() bool { return c.status.Published == c.status.Committed })
+		w.Run(10 * time.Second)
+		crash(c.members...)
+		for i, p := range c.members {
+			p.Disk.Restore(older[i])
+		}
+		if w.Chance(0.5) {
+			crash(c.nodes...)
+		}
+		start(c.servers()...)
+		c.awaitRecovery()
+	})
+}

@@ -128,7 +128,7 @@ func (r *Replica) report(request replication.LeaseRequest) {
 		Leased: now < r.lease.until, Paced: now < d.pacedUntil, Granting: now < r.peers.grantedUntil, LeftPairs: r.peers.leftPairs,
 		Entries: uint64(stats.Entries), DiskBytes: uint64(stats.DiskBytes), Trouble: d.troubleText(), WriteTime: d.writeTimes.median(now),
 	}
-	m.Footing, m.Full, m.Backlog = r.cfg.Footing, d.spent, d.backlogLimit()
+	m.Footing, m.Full, m.Backlog, m.Published = r.cfg.Footing, d.spent, d.backlogLimit(), max(r.published, d.position())
 	m.Lookups, m.SlowLookups = r.unreported.lookups.Swap(0), r.unreported.slow.Swap(0)
 	if v := r.vitals.Load(); v != nil {
 		m.Vitals = *v

@@ -68,6 +68,8 @@ type Report struct {
 	Full bool
 	// Backlog is the most unpublished bytes that a small disk's reserve could take, or 0 if it could take any.
 	Backlog uint64
+	// Published is the newest position that the node knows to be published.
+	Published index.Position
 }
 
 func (m Report) append(dst []byte) []byte { return m.appendFields(append(dst, kindReport)) }
@@ -82,7 +84,7 @@ func (m Report) appendFields(dst []byte) []byte {
 	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, m.Fronts), m.Digest), uint64(m.WriteTime))
 	dst = codec.AppendUint(codec.AppendUint(dst, m.Lookups), m.SlowLookups)
 	dst = m.Footing.Append(codec.AppendUint(codec.AppendBool(dst, m.Granting), m.LeftPairs))
-	return codec.AppendUint(codec.AppendBool(m.Vitals.append(dst), m.Full), m.Backlog)
+	return codec.AppendUint(codec.AppendUint(codec.AppendBool(m.Vitals.append(dst), m.Full), m.Backlog), m.Published)
 }
 
 func readReport(r *codec.Reader) Message {
@@ -91,7 +93,7 @@ func readReport(r *codec.Reader) Message {
 		codec.Uint[LeaseRequest](r), time.Duration(r.Uint64()), ReadMark(r), codec.Uint[PrepareID](r), r.Bool(), r.Bool(),
 		r.Uint64(), r.Bool(), r.Bool(), r.Uint64(), r.Uint64(), r.Text(), codec.Uint[FrontsDigest](r), codec.Uint[Digest](r), time.Duration(r.Uint64()),
 		r.Uint64(), r.Uint64(), r.Bool(), codec.Uint[index.Position](r), ReadFooting(r), readVitals(r),
-		r.Bool(), r.Uint64(),
+		r.Bool(), r.Uint64(), codec.Uint[index.Position](r),
 	}
 }
 
@@ -109,7 +111,7 @@ const (
 	Lagging
 	// Contradicted says that the node has followed another log. The notice's positions are left out.
 	Contradicted
-	// Disputed says that another node contradicts the log, so that this one may be in the past too. It must not answer.
+	// Disputed says that another node, or a worker, contradicts the log, so that this one may be in the past too. It must not answer.
 	Disputed
 )
 
