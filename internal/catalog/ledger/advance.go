@@ -284,7 +284,7 @@ func (a *Advance) applyOp(x *tx, op *Op) *Refusal {
 	case op.Action == SkipMissing:
 		x.mark(ad.CID, a.Publisher, mark{Kind: markSkipped, Reason: "skipped by the operator's standing order: " + op.Reason, Foreign: ad.Provider == ""})
 		if x.rules().Version > thirdVersion {
-			ch.noteSkip(ad.Provider == "")
+			ch.noteSkip(ad.Provider == "", x.at)
 		}
 	case (reason != "") != (op.Action == Reject):
 		return refuse(Outdated, "the policy for advertisement %s changed meanwhile", ad.CID)

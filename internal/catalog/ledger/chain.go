@@ -165,6 +165,8 @@ type Chain struct {
 	Rejudging rejudging
 	// Skips counts the advertisements that it has skipped since it was last rewound.
 	Skips uint64
+	// SkippedAt is when it last skipped one, or 0.
+	SkippedAt index.Position
 	// RestartedAt is when the publisher was found to have started again with the same advertisements, or 0.
 	RestartedAt index.Position
 	// Rank is that of the last advertisement that it has read again.
@@ -199,6 +201,7 @@ func (ch *Chain) code(c *coder) {
 		ch.CatchUp.code(c)
 		ch.Rejudging.code(c)
 		number(c, &ch.Skips)
+		number(c, &ch.SkippedAt)
 		number(c, &ch.RestartedAt)
 		number(c, &ch.Rank)
 		c.flag(&ch.Continued)

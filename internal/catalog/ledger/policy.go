@@ -254,7 +254,7 @@ func (x *tx) skip(publisher peer.ID, ad cid.Cid) *Refusal {
 	}
 	x.mark(ad, publisher, mark{Kind: markSkipped, Reason: "skipped by the operator while waiting: " + ch.Waiting})
 	if x.rules().Version > thirdVersion {
-		ch.noteSkip(ch.Walking)
+		ch.noteSkip(ch.Walking, x.at)
 		ch.CatchUp.noteSkip(ad)
 		ch.noteRejudged(ad, false)
 	}

@@ -207,10 +207,15 @@ func (s *state) hasAbandonedBranch(id peer.ID) bool {
 	return s.speaksAlone(p.Publisher, id) && !ch.Forked.IsZero() && (p.Since == 0 || ch.ForkedAt > p.Since)
 }
 
-// reset drops a provider's entries, and has them fetched again. Only reading its chain anew can leave out what a fork
-// has abandoned, but that would also drop whatever relied on a right that the operator has since taken.
+// decidesAlike reports whether reading a provider's chain anew would decide as before: no right has been taken, and nothing skipped.
+func (s *state) decidesAlike(id peer.ID) bool {
+	p, policy := s.provider(id), s.policy(id)
+	return policy.Narrowings == 0 && len(policy.Revoked) == 0 && s.chain(p.Publisher).SkippedAt <= p.ErasedAt
+}
+
+// reset drops a provider's entries, and has them fetched again. Only reading its chain anew can leave out what a fork has abandoned.
 func (x *tx) reset(id peer.ID) {
-	if policy := x.policy(id); x.hasAbandonedBranch(id) && policy.Narrowings == 0 && len(policy.Revoked) == 0 {
+	if x.hasAbandonedBranch(id) && x.decidesAlike(id) {
 		x.erase(id)
 		return
 	}

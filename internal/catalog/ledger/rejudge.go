@@ -142,8 +142,8 @@ func (s *state) mayHaveForgotten(publisher peer.ID, ad *Ad) []peer.ID {
 }
 
 // noteSkip counts an advertisement that a chain skips. If it is missing itself, so are all between it and the cursor.
-func (ch *Chain) noteSkip(missing bool) {
-	ch.Skips++
+func (ch *Chain) noteSkip(missing bool, at index.Position) {
+	ch.Skips, ch.SkippedAt = ch.Skips+1, at
 	if missing {
 		ch.Blind, ch.BlindStart = ch.Sequence+1, ch.BlindStart || !ch.Cursor.Defined() && !ch.Rejudging.Left.Defined()
 	}

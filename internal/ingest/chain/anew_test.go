@@ -205,3 +205,20 @@ func TestAResetAfterAForkKeepsWhatARevokedSignerAdvertised(t *testing.T) {
 	w.wantFound(1, "signed=m@")
 	w.wantFound(3, "present=m@")
 }
+
+func TestAResetAfterAForkLeavesASkipAsItWas(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	p.add("kept", "m", 0)
+	p.skipped(p.id, p.adding("deal", "m", 1))
+	branch := p.head
+	p.remove("deal")
+	p.sync()
+	p.head = branch
+	p.add("present", "m", 2)
+	p.sync()
+	w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id})
+	p.sync()
+	w.wantFound(1)
+	w.wantFound(2, "present=m@")
+}
