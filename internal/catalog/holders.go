@@ -120,6 +120,9 @@ func (l *leader) proposeEnrolment() {
 	if len(e.Added)+len(e.Removed) == 0 {
 		return
 	}
+	if len(e.Added) > 0 {
+		l.proposeCrew() // first, so that the lease of a process that is new or was silent comes with a term
+	}
 	slices.Sort(e.Removed)
 	if at, ok := l.propose(e.encode()); ok {
 		l.enrolmentAt, l.removing = at, e.Removed
