@@ -179,7 +179,7 @@ func (r *Replica) adopt(d *disk) {
 		r.cluster = d.pending[0].Cluster
 	}
 	d.changedAt, d.quietAfter = r.env.Now(), quietAfter+time.Duration(r.env.Rand().Int64N(int64(quietSpread)))
-	r.estimator.update(d.view, d.note.duties)
+	r.estimator.update(d.view, d.store.Stats().Entries, d.note.duties)
 	r.show()
 	r.maintain(d)
 	r.cache(d)

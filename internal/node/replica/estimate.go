@@ -21,6 +21,9 @@ const (
 	// maxSkippedPerKey keeps the estimate up while nearly all that is stored is hidden or dead.
 	// Prefixes would otherwise get so short that a lookup had to pass millions of entries.
 	maxSkippedPerKey = 64
+	// The median also ignores a large part of a small index, if all of that is in one place. From manyEntries on, a bucket
+	// could then hold more than an answer can. So there is taken to be a key for every maxEntriesPerKey.
+	manyEntries, maxEntriesPerKey = 1 << 18, 256
 	// A node that has copied under an eighth of its slots goes only by samples of at least minSampleEntries.
 	minSampleEntries = 32
 	// An estimate stands until an entry has been added for every keysPerResample keys, which is within its error.
@@ -66,7 +69,7 @@ func (e *keyEstimator) outdatedBy(u store.Update, held index.Spans) bool {
 }
 
 // update takes 0.1 to 0.5 ms, and may wait for the disk. Only the store's one writer calls it.
-func (e *keyEstimator) update(view store.View, d duties) {
+func (e *keyEstimator) update(view store.View, entries int64, d duties) {
 	held := d.Held
 	e.held, e.added = held, 0
 	if len(held) == 0 {
@@ -88,7 +91,11 @@ func (e *keyEstimator) update(view store.View, d duties) {
 	}
 	if len(estimates) > 0 {
 		slices.Sort(estimates)
-		e.keys.Store(uint64(min(estimates[len(estimates)/2], 1<<62)) + 1)
+		keys := estimates[len(estimates)/2]
+		if entries >= manyEntries {
+			keys = max(keys, float64(entries)/maxEntriesPerKey*index.Slots/float64(max(held.Len(), d.wanted.Len())))
+		}
+		e.keys.Store(uint64(min(keys, 1<<62)) + 1)
 	} else if sparse {
 		e.keys.Store(0)
 	}

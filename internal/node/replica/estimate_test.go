@@ -59,6 +59,20 @@ func TestANodeGivesNoEstimateUntilItHasReplayedWhatItMissed(t *testing.T) {
 	expect("once it hears that it is behind", false)
 }
 
+func TestKeysThatAreAllInOnePlaceStillLengthenPrefixes(t *testing.T) {
+	s := newStage(t)
+	crowd := make([]index.Key, manyEntries)
+	for i := range crowd {
+		binary.BigEndian.PutUint64(crowd[i][:], 7<<61+uint64(i)*(1<<61/manyEntries))
+	}
+	s.log = append(s.log, index.Change{Position: 4, Runs: []index.Run{storetest.MakeRun(1, 16, crowd)}})
+	s.broadcast(replication.Notice{Published: 4, Prepared: 4, Target: 4})
+	s.w.Run(10 * moment)
+	if keys := s.replica().estimator.keys.Load(); keys < manyEntries/256 {
+		t.Errorf("with %d keys in the last eighth, the estimate is %d", len(crowd), keys)
+	}
+}
+
 // A copy begins with single slots, most of which are empty in a small index.
 func TestAFewCopiedSlotsDoNotSayThatTheIndexIsEmpty(t *testing.T) {
 	const keys = 20_000
@@ -79,7 +93,7 @@ func TestAFewCopiedSlotsDoNotSayThatTheIndexIsEmpty(t *testing.T) {
 	for seed := range uint64(8) {
 		estimate := func(held index.Spans) uint64 {
 			e := keyEstimator{seed: seed}
-			e.update(s.replica().disk.view, duties{Held: held, wanted: index.Spans{index.Everything}})
+			e.update(s.replica().disk.view, keys/2, duties{Held: held, wanted: index.Spans{index.Everything}})
 			return e.keys.Load()
 		}
 		if got := estimate(singles); got != 0 {

@@ -97,7 +97,7 @@ func (r *Replica) apply(u store.Update, next note, done func()) {
 		if r.estimator.outdatedBy(u, next.Held) {
 			applied := d.store.View()
 			defer applied.Release()
-			r.estimator.update(applied, next.duties)
+			r.estimator.update(applied, d.store.Stats().Entries, next.duties)
 		}
 		return nil
 	}, func(err error) {

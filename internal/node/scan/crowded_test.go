@@ -380,3 +380,16 @@ func BenchmarkCrowdedBuckets(b *testing.B) {
 		n.Stop()
 	}
 }
+
+// This shows an open bug. See journal/colluding-providers.md.
+func TestThirteenProvidersAreExpectedToFailABucket(t *testing.T) {
+	const providers, each = 13, 81_000
+	_, _, n := start(t, func(c *crowd) {
+		for own := range slices.Chunk(crowdOf(providers*each), each) {
+			c.context(c.provider(), 1, 150, own...)
+		}
+	})
+	if _, err := ask(t, n, crowdedBucket, lookup.Held{}, scan.MaxBudget); !errors.Is(err, scan.ErrTooLarge) {
+		t.Errorf("got %v: if the bug is gone, check the answer here, and take it out of the README's known issues", err)
+	}
+}
