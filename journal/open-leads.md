@@ -4,5 +4,4 @@ Most come from reading the code, and none is in CI. Those with a script are [the
 
 ## Waits and errors
 
-- The lab's `crowded-hash` and `group-minority` have each failed on cold nodes, and `remove` at the standard size. No cause is known.
-- A flood of cold repeats can stall acknowledgements for 45 s.
+- The lab's `group-minority` once failed on cold nodes beside a busy disk, and `remove` at the standard size under nice 10. Neither has repeated.

@@ -23,6 +23,10 @@ const (
 	shareOfFree = 3
 	// sharePerGroup lowers that in a small cluster, where a small advertisement would wait over a second behind a large one.
 	sharePerGroup = 4 * roundSizePerGroup
+	// Bulk data has only twice the room of what was published in about the last paceWindow, or leastPerGroup. Steps are
+	// published in order, so whatever the nodes' pace, a new one then waits a few seconds behind those of a flood.
+	paceWindow    = 2 * time.Second
+	leastPerGroup = 2 * sharePerGroup
 	// maxHeld bounds the steps that wait for room.
 	maxHeld = 128 << 20
 	// minCharge makes the bounds hold for the number of steps too.
@@ -47,6 +51,13 @@ type admission struct {
 	fullGroup index.GroupID
 	// diskRoom is how much may be unpublished for the sake of the smallest such reserve, or 0 for no limit.
 	diskRoom int
+	// pace is the bytes that had been published at paceAt, each fading with its age.
+	pace   float64
+	paceAt time.Duration
+}
+
+func (a *admission) paceNow(now time.Duration) float64 {
+	return a.pace * math.Exp(-float64(now-a.paceAt)/float64(paceWindow))
 }
 
 type source struct {
@@ -129,8 +140,11 @@ func (l *leader) admit() {
 	for passed := 0; passed < len(l.turns) && l.shards != nil && l.state.Rules > 0 && l.member.HasRoom(); {
 		s := l.turns[0]
 		l.turns = l.turns[1:]
-		noDisk := l.fullGroup != 0 && s.held[0].size > minCharge
-		if noDisk || s.unpublished >= min(shareOfFree*(s.held[0].room-l.unpublished), sharePerGroup*len(l.shards.Groups)) {
+		bulk, room := s.held[0].size > minCharge, s.held[0].room
+		if bulk {
+			room = min(room, max(2*int(l.paceNow(l.env.Now())), leastPerGroup*len(l.shards.Groups)))
+		}
+		if bulk && l.fullGroup != 0 || s.unpublished >= min(shareOfFree*(room-l.unpublished), sharePerGroup*len(l.shards.Groups)) {
 			l.turns, passed = append(l.turns, s), passed+1
 			continue
 		}
@@ -204,6 +218,7 @@ func (l *leader) discharge() {
 		c := l.charges[0]
 		l.charges = l.charges[1:]
 		l.unpublished, c.source.unpublished = l.unpublished-c.size, c.source.unpublished-c.size
+		l.pace, l.paceAt = l.paceNow(l.env.Now())+float64(c.size), l.env.Now()
 		l.forgetIfIdle(c.source)
 		l.metrics.acknowledgeTime.Observe((l.env.Now() - c.receivedAt).Seconds())
 	}

@@ -68,3 +68,20 @@ func TestNoMoreIsUnpublishedThanTheSmallestReserveTakes(t *testing.T) {
 		t.Fatalf("%d bytes were admitted", l.unpublished)
 	}
 }
+
+func TestLittleIsUnpublishedWhileLittleIsPublished(t *testing.T) {
+	const stepSize = 1 << 20
+	s := newStage(t)
+	_, l := s.leader()
+	offer := func(source, size int) (admitted bool) {
+		l.onStep(caller{role: auth.Ingest}, control.Step{Source: fmt.Sprint(source), Command: make([]byte, size-64)}.Append(nil))
+		return len(l.sources[fmt.Sprint(source)].held) == 0
+	}
+	for source := range 48 {
+		offer(source, stepSize)
+	}
+	if l.unpublished > 9*stepSize || !offer(48, 100) {
+		t.Fatalf("%d bytes were admitted at once, or a small step was not", l.unpublished)
+	}
+	s.within(2*time.Second, "quick nodes have more room", func() bool { return l.unpublished > 16*stepSize })
+}

@@ -40,7 +40,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		published:       gauge("published_position", "The newest acknowledged position."),
 		oldest:          gauge("log_first", "The oldest position from which a node can follow the log."),
 		logBytes:        gauge("log_bytes", "Size of the log that is kept for nodes."),
-		unpublished:     gauge("unpublished_bytes", "Steps in the log and not yet acknowledged. The limit is 4 MiB a group, from 64 to 192 MiB. Leader only."),
+		unpublished:     gauge("unpublished_bytes", "Steps in the log and not yet acknowledged. The limit is 4 MiB a group, from 64 to 192 MiB, and less while nodes are slow. Leader only."),
 		held:            gauge("held_bytes", "Steps waiting for room in the log. The limit is 128 MiB. Leader only."),
 		nodesDown:       gauge("nodes_down", "Nodes in groups that are silent. Leader only."),
 		nodesSlow:       gauge("nodes_slow", "Nodes that take much longer than the rest to write a round to disk. Leader only."),
