@@ -136,7 +136,7 @@ func (x *exchange) resolve(sc *serve.Scratch, id int, deadline time.Time) (r res
 	}
 	r.Status = lookup.Unavailable
 	if x.place.owns(q.Key.Slot()) {
-		r.Reply, cost = x.server.local.ReadLarge(sc, &q, &x.Held, deadline)
+		r.Reply, cost = x.server.local.ReadLarge(sc, &q, &x.Held, x.Received, deadline)
 	}
 	if r.Status == lookup.Unavailable && x.mayForward(id) {
 		r = <-x.askLarge(q, deadline)
@@ -184,7 +184,7 @@ func (x *exchange) gather(sc *serve.Scratch, q lookup.Query, budgeted bool, dead
 				add(<-asked[i])
 			} else if status != lookup.OK {
 				continue
-			} else if own, _ := x.server.local.ReadLarge(sc, &part, new(lookup.Held), deadline); own.Status != lookup.Unavailable {
+			} else if own, _ := x.server.local.ReadLarge(sc, &part, new(lookup.Held), x.Received, deadline); own.Status != lookup.Unavailable {
 				add(result{Reply: own})
 			} else {
 				add(<-x.askLarge(part, deadline))

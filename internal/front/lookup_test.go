@@ -1,6 +1,7 @@
 package front
 
 import (
+	"fmt"
 	"net/http"
 	"runtime"
 	"slices"
@@ -367,6 +368,29 @@ func TestLookupsOfALongBucketWaitForItsFirstReading(t *testing.T) {
 			t.Errorf("%d scans began at once", scans.Load())
 		}
 		readers.Wait()
+	})
+}
+
+func TestLookupsOfALongBucketShareReadingsThatBeganAfterThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, index.Compact)
+		c.fill(500)
+		c.crowdOut(serve.LargeAt)
+		node, q := c.nodes[0], distinct(1, 8)[0]
+		node.inDoubt.Store(true)
+		node.readIndexTakes.Store(int64(500 * time.Millisecond))
+		var readers sync.WaitGroup
+		for i := range 200 {
+			readers.Go(func() {
+				time.Sleep(time.Duration(i) * time.Millisecond)
+				if asked := time.Now(); node.lookUpAs(fmt.Sprint("192.0.2.", i), q) != lookup.OK || time.Since(asked) > 1600*time.Millisecond {
+					t.Errorf("reader %d was refused, or waited for %v", i, time.Since(asked))
+				}
+			})
+		}
+		readers.Wait()
+		c.add(match(index.Key{11: 1}, 1, 1))
+		node.wantTruth(q)
 	})
 }
 

@@ -157,8 +157,7 @@ func (v *Reading) Recall(keys index.Range) any {
 		return nil
 	}
 	if at > m.last && !v.at.recent.leave(m.Footprint, m.last, at) {
-		ms.forget(m)
-		return nil
+		return nil // and earlier readings may still use it
 	}
 	ms.uses++
 	m.last, m.used = max(m.last, at), ms.uses

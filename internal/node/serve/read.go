@@ -2,7 +2,6 @@ package serve
 
 import (
 	"errors"
-	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -248,58 +247,6 @@ func (s *Server) readIndex(lookups int, then func(*pinnedReading)) {
 			then(s.pinned(v))
 		}
 	})
-}
-
-// ReadLarge answers a query however much that takes, with a scratch for large work, which has the bucket until its next use.
-// It waits for the disk and the catalog.
-func (s *Server) ReadLarge(sc *Scratch, q *forward.Query, held *lookup.Held, deadline time.Time) (_ lookup.Reply, cost time.Duration) {
-	s.large.Inc()
-	answer := func(v *pinnedReading) error {
-		defer v.Release()
-		err := sc.answer(v.view, q, held, scan.MaxBudget)
-		cost += Cost(sc.Scanner.Cost(), len(sc.bucket))
-		return err
-	}
-	read := func() (_ any, err error) {
-		v, err := s.replica.Begin()
-		if err == nil {
-			err = answer(s.pinned(v))
-		}
-		return nil, err
-	}
-	// A long bucket is remembered once it has been read. So those who ask meanwhile wait for that, and only then read.
-	first := false
-	_, err, _ := s.largeReads.Do(fmt.Sprint(q.Range(), q.All), func() (any, error) { first = true; return read() })
-	if !first {
-		_, err = read()
-	}
-	if errors.Is(err, replica.ErrInDoubt) { // as a key that keeps gaining contexts often is
-		if v := s.awaitReadIndex(deadline); v != nil {
-			err = answer(v)
-		}
-	}
-	if err != nil {
-		return lookup.Reply{Status: StatusOf(err)}, cost
-	}
-	s.read.Inc()
-	return lookup.Reply{Bucket: sc.bucket}, cost
-}
-
-// awaitReadIndex gives up at a deadline, since the replica of a process that is stopping may never reply.
-func (s *Server) awaitReadIndex(deadline time.Time) *pinnedReading {
-	certain := make(chan *pinnedReading, 1)
-	s.readIndex(1, func(v *pinnedReading) { certain <- v })
-	select {
-	case v := <-certain:
-		return v
-	case <-time.After(time.Until(deadline)):
-		go func() {
-			if v := <-certain; v != nil {
-				v.Release()
-			}
-		}()
-		return nil
-	}
 }
 
 // answer puts a query's bucket into sc.bucket. It takes a budget as scan.Scanner.Append does.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sync/singleflight"
 
 	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/index"
@@ -60,8 +59,8 @@ type Server struct {
 	replica Replica
 	queue   *admission.Scheduler
 	// pins counts the views that lookups hold.
-	pins       atomic.Int64
-	largeReads singleflight.Group
+	pins        atomic.Int64
+	longBuckets longBuckets
 
 	read, asked, large prometheus.Counter
 	askingSeconds      prometheus.Histogram
@@ -74,7 +73,7 @@ func New(r Replica, queue *admission.Scheduler, metrics prometheus.Registerer) *
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	return &Server{
-		replica: r, queue: queue,
+		replica: r, queue: queue, longBuckets: longBuckets{of: map[index.Range]*longBucket{}},
 		read:  counter("hushdex_lookups_read_total", "Lookups answered from this node's replica, for readers and peers."),
 		asked: counter("hushdex_lookups_asked_total", "Lookups that had to ask the catalog. Divide by hushdex_lookups_read_total for their share."),
 		large: counter("hushdex_lookups_crowded_total", "Lookups that read thousands of entries, and so had a slot for large work."),
