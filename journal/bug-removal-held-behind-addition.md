@@ -8,4 +8,6 @@
 
 **Fix.** Nothing is kept back. A gap that could expose anything is committed as one step, or the chain waits before it.
 
-**Tests.** `TestContentThatMovesThroughASupersededContextIsAlwaysFound`, `TestContentDoesNotComeAndGoWithinAGap`, `TestTheChainWaitsBeforeAGapThatIsTooWide`.
+A check of that (`chains/long-span-never-commits`) found that a step of over 1,000 advertisements outlasted the worker's memory of what it had planned, and was refused for ever. The memory now lasts as long as the step, and a step that is refused twice counts as too wide.
+
+**Tests.** `TestAGapOfManyBatchesMayFillARemovedContextWithItsOldEntries`, `TestContentThatMovesThroughASupersededContextIsAlwaysFound`, `TestContentDoesNotComeAndGoWithinAGap`, `TestTheChainWaitsBeforeAGapThatIsTooWide`.

@@ -112,10 +112,15 @@ func (s *state) judge(publisher peer.ID, ad *Ad, open bool) string {
 			return fmt.Sprintf("extended provider %s is signed by %s, who is not allowed to sign for it", extended.ID, signer)
 		}
 	}
-	if reason := s.policy(ad.Provider).bars(ad.Provider, open); reason != "" || !s.overtaken(ad) && !s.skippedAndLeft(publisher, ad) {
+	switch reason := s.policy(ad.Provider).bars(ad.Provider, open); {
+	case reason != "":
 		return reason
+	case s.overtaken(ad) || s.skippedAndLeft(publisher, ad):
+		return Overtaken
+	case s.stoodFailed(ad):
+		return failedBefore
 	}
-	return Overtaken
+	return ""
 }
 
 func (s *state) speaksFor(speaker, provider peer.ID) bool {

@@ -267,6 +267,9 @@ func (a *Advance) applyOp(x *tx, op *Op) *Refusal {
 	case done != (op.Action == Pass):
 		return refuse(Outdated, "advertisement %s was applied or reset meanwhile", ad.CID)
 	case done:
+		if row.Publisher == a.Publisher && ch.unreached(&row) {
+			ch.Reached = row.Sequence
+		}
 		if ad.Previous.Defined() && ad.Previous == ch.Tip && row.Publisher != a.Publisher {
 			ch.Tip = cid.Undef
 		}

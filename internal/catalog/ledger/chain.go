@@ -173,6 +173,9 @@ type Chain struct {
 	Rank index.Position
 	// Continued means that another chain had gone on from its last advertisement, when their provider was last erased.
 	Continued bool
+	// Its rows with a Sequence after Reached, up to Left, are of other providers than the one that was last erased, and
+	// it has not come to them again. An old head may have ended its reading before them.
+	Reached, Left uint64
 	// Inherited was the newest generation when its provisional branch began.
 	Inherited index.Generation
 }
@@ -205,6 +208,8 @@ func (ch *Chain) code(c *coder) {
 		number(c, &ch.RestartedAt)
 		number(c, &ch.Rank)
 		c.flag(&ch.Continued)
+		number(c, &ch.Reached)
+		number(c, &ch.Left)
 		number(c, &ch.Inherited)
 	}
 }
@@ -338,4 +343,9 @@ func (x *tx) markOpen(ad cid.Cid, publisher peer.ID, m mark) {
 	if _, done := x.applied(ad); !done {
 		x.mark(ad, publisher, m)
 	}
+}
+
+// unreached reports whether the chain, which wrote a row, may have left out what came before it.
+func (ch *Chain) unreached(row *applied) bool {
+	return ch.Reached < row.Sequence && row.Sequence <= ch.Left
 }

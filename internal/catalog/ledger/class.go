@@ -162,11 +162,11 @@ func (r *RuleSet) opaque(d *description) bool {
 func (x *tx) classify(p *provider, c *contextRecord) bool {
 	r := x.rules()
 	p.Opaque = p.Opaque || r.opaque(&c.description)
-	for i, g := range r.grades(p) {
+	if r.inOwnClass(p, c) {
+		return true
+	}
+	for _, g := range r.grades(p) {
 		o, limit := offerOf(&c.description, g.protocols, g.address), r.Classes*g.quarters/4
-		if i == 0 && c.Class != index.Unclassed && p.Classes[c.Class-1].Offer == o {
-			return true
-		}
 		p.declass(c)
 		size := uint64(len(encode(&c.description))) + recordOverhead
 		spare := g.quarters == 4 && len(c.Extension.Providers) > 0 && p.UnclassedBytes+size <= r.UnclassedBytes && r.Version > thirdVersion
@@ -193,5 +193,7 @@ func (p *provider) declass(c *contextRecord) {
 	c.Class, c.UnclassedBytes = index.Unclassed, 0
 }
 
-// mayBeMerged reports whether the third rules may have given one class to a provider's contexts with different offers.
-func (cs classes) mayBeMerged(r *RuleSet) bool { return uint64(len(cs)) > r.Classes/4 }
+// inOwnClass reports whether a context is in the class of exactly what it offers.
+func (r *RuleSet) inOwnClass(p *provider, c *contextRecord) bool {
+	return c.Class != index.Unclassed && p.Classes[c.Class-1].Offer == offerOf(&c.description, r.shownProtocols, wholeAddress)
+}

@@ -126,9 +126,9 @@ func (x *tx) changeContext(p *provider, op *Op) *Refusal {
 		p.declass(c)
 		p.Sampled.Samples -= c.Samples
 		x.noteRows(c.Samples)
-		*c = contextRecord{Ranks: ranks{Removed: c.Ranks.Removed}}
-		if slices.ContainsFunc(x.unread(ad.Provider), func(other peer.ID) bool { return other != p.Publisher }) {
-			c.Ranks.Removed = max(c.Ranks.Removed, x.rank)
+		removed := max(c.Ranks.Removed, x.rank)
+		if *c = (contextRecord{}); x.othersUnread(ad.Provider) {
+			c.Ranks = ranks{Removed: removed, Kept: true}
 		}
 		return nil
 	}
@@ -146,7 +146,8 @@ func (x *tx) changeContext(p *provider, op *Op) *Refusal {
 			return refusal
 		}
 	}
-	if c.life() != 0 && len(ad.Metadata) > 0 && x.outranks(&c.Ranks.Value) {
+	c.Ranks.Kept = c.Ranks.Kept || c.life() == 0 && x.othersUnread(ad.Provider)
+	if (c.life() != 0 || c.Ranks.Kept) && len(ad.Metadata) > 0 && x.outranks(&c.Ranks.Value) {
 		c.Metadata = ad.Metadata
 	}
 	if c.Generation != 0 && x.rules().Version > firstVersion && !x.classify(p, c) && !inherited {

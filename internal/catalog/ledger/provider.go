@@ -244,6 +244,7 @@ func (x *tx) erase(id peer.ID) {
 		if ch := x.editChain(publisher); !ch.Rewound {
 			ch.Continued = !ch.Tip.Defined() && !ch.Former.Defined()
 		}
+		x.chain(publisher).Reached, x.chain(publisher).Left = 0, x.chain(publisher).Sequence
 		x.rewind(publisher)
 		x.fence(publisher)
 	}

@@ -312,7 +312,7 @@ func (s *state) verdict(publisher peer.ID, ad *Ad, open bool) *Verdict {
 		// A publisher that speaks for only some providers of a chain must not be
 		// able to end other walks, by applying its own advertisement first.
 		own := row.Publisher == publisher
-		v.Done = !ch.Rewound && (own || !s.chain(row.Publisher).mayHaveHoles())
+		v.Done = !ch.Rewound && !s.chain(row.Publisher).unreached(&row) && (own || !s.chain(row.Publisher).mayHaveHoles())
 		v.Own, v.Action, v.By = v.Done && own, Pass, row.Publisher
 		v.Undone = v.Own && ad.Provider != "" && s.undone(ad, &row)
 	case s.keeps(publisher, ad):

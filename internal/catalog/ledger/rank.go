@@ -2,6 +2,9 @@ package ledger
 
 import (
 	"cmp"
+	"slices"
+
+	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/index"
 )
@@ -12,15 +15,21 @@ import (
 // ranks are those of the advertisements that last changed a provider or a context.
 type ranks struct {
 	// Value is for a provider's addresses, or a context's metadata.
-	Value, Extended index.Position
-	// Removed is kept only if another of the provider's chains had yet to be read again.
-	Removed index.Position
+	Value, Extended, Removed index.Position
+	// Kept keeps the record of a context without entries, since a chain that had yet to be read again may bring some.
+	Kept bool
 }
 
 func (r *ranks) code(c *coder) {
 	number(c, &r.Value)
 	number(c, &r.Extended)
 	number(c, &r.Removed)
+	c.flag(&r.Kept)
+}
+
+// othersUnread reports whether a chain has yet to be read again, other than the one that speaks for a provider now.
+func (x *tx) othersUnread(id peer.ID) bool {
+	return slices.ContainsFunc(x.unread(id), func(other peer.ID) bool { return other != x.provider(id).Publisher })
 }
 
 // rankOf returns that of the next advertisement of a chain. It never falls along the chain, and one whose row is forgotten

@@ -133,6 +133,22 @@ func (s *state) skippedAndLeft(publisher peer.ID, ad *Ad) bool {
 	})
 }
 
+// failedBefore is why an advertisement is rejected that stoodFailed reports.
+const failedBefore = "it was skipped or invalid before its chain was read again"
+
+// stoodFailed reports whether a chain that is read again, and has not been made to forget, had skipped ad or found it invalid.
+// It has no row, so nothing would tell whether its context was removed.
+func (s *state) stoodFailed(ad *Ad) bool {
+	return s.rules().Version > thirdVersion && slices.ContainsFunc(s.everSpeakers(ad.Provider), func(speaker peer.ID) bool {
+		ch := s.chain(speaker)
+		if ch.Restarted == 0 || ch.restarting() {
+			return false
+		}
+		m, _ := s.markOf(ad.CID, speaker)
+		return m.failed(ch) || m.Reason == failedBefore && m.holds(ch)
+	})
+}
+
 // mayHaveForgotten returns the other publishers of ad's provider whose chains have dropped rows, and have no mark of ad, which has no row.
 func (s *state) mayHaveForgotten(publisher peer.ID, ad *Ad) []peer.ID {
 	return slices.DeleteFunc(s.everSpeakers(ad.Provider), func(other peer.ID) bool {

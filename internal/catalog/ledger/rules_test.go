@@ -192,6 +192,8 @@ func TestAnOfferThatWouldShareAClassIsRefused(t *testing.T) {
 }
 
 func TestClassesThatTheThirdRulesMergedAreSplit(t *testing.T) {
+	offers := maps.Clone(offers)
+	offers["protocol after bare HTTP"] = func(n int) ledger.Ad { return ledger.Ad{Metadata: []byte{0xa0, 0x12, byte(0xb1 + n), 0x12, 0}} }
 	for label, offer := range offers {
 		t.Run(label, func(t *testing.T) {
 			c, hash := &chain{Catalog: ledgertest.NewUnderFirstRules(t, index.Compact)}, name("content").Hash()

@@ -160,7 +160,7 @@ func (x *tx) commitContext(name string, change *index.Change) {
 	old, c := x.oldContexts[name], x.contexts[name]
 	c.Withheld = x.denied(c.Extension.Providers)
 	extended := !c.Extension.empty()
-	if c.life() != 0 || c.Ranks.Removed != 0 || extended {
+	if c.life() != 0 || c.Ranks.Kept || extended {
 		x.set(key(contextSpace, name), c)
 	} else {
 		x.delete(key(contextSpace, name))

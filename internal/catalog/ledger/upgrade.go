@@ -40,7 +40,7 @@ func leaveThirdRules(t table.Writer, next *RuleSet) {
 		if row, found := s.row(last); found {
 			p.noteFurthest(lastAd{Publisher: row.Publisher, Ad: last, Sequence: row.Sequence})
 		}
-		if p.Merged = p.Classes.mayBeMerged(next); p.Merged {
+		if p.Merged = p.Classes.live() > 0; p.Merged {
 			g := s.globals()
 			g.Refresh.restart(1)
 			t.Set(key(globalsSpace), encode(&g))

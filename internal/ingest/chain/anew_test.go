@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
@@ -37,11 +38,13 @@ func TestPublishersMayReturnFromDeletionInAnyOrder(t *testing.T) {
 						earlier.publishFor(id, removing("deal"))
 					}
 					earlier.publishFor(id, earlier.adding("own", "old", 2))
+					earlier.publishFor(id, earlier.adding("updated", "old", 5))
 					earlier.sync()
+					later.publishFor(id, ledger.Ad{ContextID: []byte("updated"), Metadata: []byte("new")})
 					later.publishFor(id, later.adding("deal", "new", 3), "/dns4/new/tcp/1")
 					later.publishFor(id, ledger.Ad{ContextID: []byte("shared"), Metadata: []byte("new"), Entries: w.link([]int{4})})
 					later.sync()
-					before := w.answers(5)
+					before := w.answers(6)
 					earlier.expire()
 					later.expire()
 					if swept {
@@ -50,7 +53,7 @@ func TestPublishersMayReturnFromDeletionInAnyOrder(t *testing.T) {
 					for _, i := range order {
 						all[i].sync()
 					}
-					if after := w.answers(5); !slices.Equal(after, before) {
+					if after := w.answers(6); !slices.Equal(after, before) {
 						t.Fatalf("got %q, want %q", after, before)
 					}
 				})
@@ -104,7 +107,7 @@ func TestAfterForgettingAChainWaitsForAnEarlierOneThatHasContentOfItsOwn(t *test
 			case "returns":
 				own.sync()
 			case "is empty":
-				own.head = ledger.Ad{}.CID
+				own.head = cid.Undef
 				_ = own.settle()
 			default:
 				w.order(ledger.Order{Verb: ledger.RevokePublisher, Peer: own.id, Publisher: own.id})
@@ -221,4 +224,38 @@ func TestAResetAfterAForkLeavesASkipAsItWas(t *testing.T) {
 	p.sync()
 	w.wantFound(1)
 	w.wantFound(2, "present=m@")
+}
+
+func TestASkipOutlastsDeletion(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	p.add("kept", "m", 0)
+	p.skipped(p.id, p.adding("deal", "m", 1))
+	branch := p.head
+	p.remove("deal")
+	p.sync()
+	p.head = branch
+	p.add("present", "m", 2)
+	p.sync()
+	p.expire()
+	w.sweep()
+	p.sync()
+	w.wantFound(1)
+	w.wantFound(2, "present=m@")
+}
+
+func TestAnOldHeadDoesNotCutShortTheReadingOfASharedChain(t *testing.T) {
+	w, id := newWorld(t), peerID("forgotten")
+	p := w.publisher("p")
+	w.allowPublisher(id, p.id)
+	p.publishFor(id, p.adding("first", "m", 0))
+	old := p.add("own", "m", 1)
+	p.publishFor(id, p.adding("second", "m", 2))
+	newest := p.add("own", "m", 3)
+	p.sync()
+	w.forget(id)
+	for _, p.head = range []cid.Cid{old, newest} {
+		p.sync()
+	}
+	w.wantFound(2, "second=m@")
 }

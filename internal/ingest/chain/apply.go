@@ -123,7 +123,7 @@ func (r *round) apply() error {
 			return err
 		}
 	}
-	r.tooWide, r.progress.Gap = cid.Undef, 0
+	r.unfit, r.progress.Gap = nil, 0
 	if r.unfinished == nil {
 		r.reachHead()
 		a.draft.AtHead, r.settled = true, true
@@ -213,8 +213,10 @@ func (a *applier) discardBacklog(err error) error {
 
 // plan makes a job of each advertisement that an earlier round has not committed.
 func (a *applier) plan(ads ledger.Ads, verdicts []ledger.Verdict) {
-	copy(a.planned[1:], a.planned[:])
-	a.planned[0] = map[contextKey]forecast{}
+	if a.span == nil { // or the ledger has yet to see all of it
+		copy(a.planned[1:], a.planned[:])
+		a.planned[0] = map[contextKey]forecast{}
+	}
 	// The ledger may have forgotten some of what the chain has gone past.
 	passed := slices.IndexFunc(ads, func(ad ledger.Ad) bool { return ad.CID == a.chain.Cursor })
 	for i, ad := range ads {

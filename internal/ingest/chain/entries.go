@@ -27,7 +27,7 @@ func (a *applier) open(j *job) error {
 		if removed = removed && err == nil; removed { // failed meets the error again
 			effort = fetch.Once
 		}
-		if !removed || a.tooWide.Defined() {
+		if !removed || a.unfit != nil {
 			if d.confirms, err = a.skipsMissing(j.op.Ad.Provider); err != nil {
 				return err
 			}

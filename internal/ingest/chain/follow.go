@@ -133,8 +133,8 @@ type Follower struct {
 	barrier cid.Cid
 	// overLimit is the last advertisement that the ledger refused for passing a limit.
 	overLimit cid.Cid
-	// tooWide is the last advertisement of the backlog whose span did not fit in a step.
-	tooWide cid.Cid
+	// unfit is the last span of the backlog that cannot be one step.
+	unfit *span
 	// failedEntries and missingAd are where the backlog and the walk last failed.
 	failedEntries, missingAd failure
 

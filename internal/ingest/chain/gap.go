@@ -137,10 +137,12 @@ type span struct {
 	// lag, gap and failure are the chain's before it.
 	lag, gap uint64
 	failure  failure
+	// flaw is why it cannot be one step, or nil.
+	flaw error
 }
 
 // supersede passes over j for a reason, if a later advertisement removes its context, or gives notice of that, and the gap can be crossed.
-// With otherwise set, j has another way to go, which it takes in place of a span once one has been too wide.
+// With otherwise set, j has another way to go, which it takes in place of a span once one has been unfit.
 func (a *applier) supersede(j *job, why error, otherwise bool) (done bool, err error) {
 	if removed, err := a.removedLater(j); err != nil {
 		return false, a.discardBacklog(err)
@@ -160,11 +162,11 @@ func (a *applier) supersede(j *job, why error, otherwise bool) (done bool, err e
 		return false, nil
 	}
 	if a.span == nil && o.exposes(j.place, end) {
-		s := &span{j.op.Ad.CID, why, a.progress.Lag, a.progress.Gap, a.failedEntries}
-		if otherwise && a.tooWide.Defined() {
+		s := &span{j.op.Ad.CID, why, a.progress.Lag, a.progress.Gap, a.failedEntries, nil}
+		if otherwise && a.unfit != nil {
 			return false, nil
-		} else if a.tooWide == s.first {
-			return false, a.blockedBy(s, errTooWide)
+		} else if a.unfit != nil && a.unfit.first == s.first {
+			return false, a.blockedBy(s, a.unfit.flaw)
 		}
 		if err := cmp.Or(a.flushOps(), a.awaitSteps(0)); err != nil {
 			return false, err
@@ -205,6 +207,9 @@ func (a *applier) leaveOutOfGap(j *job) error {
 // errTooWide means that a span does not fit in a step.
 var errTooWide = fmt.Errorf("they take more than %d MiB", stepBytes>>20)
 
+// errUncut means that the ledger keeps refusing a span for one of its ops, which would have to start a step.
+var errUncut = errors.New("the catalog does not take them as one step")
+
 // giveUpSpan drops the draft, which err has kept from holding its span. The chain waits before that.
 func (a *applier) giveUpSpan(err error) error {
 	s := a.span
@@ -214,8 +219,8 @@ func (a *applier) giveUpSpan(err error) error {
 }
 
 func (r *round) blockedBy(s *span, err error) error {
-	if errors.Is(err, errTooWide) {
-		r.tooWide = s.first
+	if errors.Is(err, errTooWide) || errors.Is(err, errUncut) {
+		r.unfit, s.flaw = s, err
 	}
 	if r.overLimit = cid.Undef; s.failure.ad == s.first { // either way, the next round tries it first
 		r.failedEntries = s.failure

@@ -208,3 +208,20 @@ func TestEntriesOnTheirWayToAnotherContextAreNotSuperseded(t *testing.T) {
 		})
 	}
 }
+
+func TestAGapOfManyBatchesMayFillARemovedContextWithItsOldEntries(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	p.add("a", "m", 1)
+	p.sync()
+	p.add("b", "m", 2)
+	p.remove("a")
+	for range (2 + batchesAhead) * segmentAds {
+		p.publish(ledger.Ad{})
+	}
+	p.add("a", "m", 1)
+	p.remove("b")
+	w.failing[w.link([]int{2})] = fetch.ErrMissing
+	p.sync()
+	w.wantFound(1, "a=m@")
+}

@@ -229,7 +229,14 @@ func (r *round) aborted(s *step, err error) error {
 		}
 	}
 	if refusal.Cause == ledger.Outdated {
-		return err
+		if s.span == nil || refusal.Op == 0 {
+			return err
+		}
+		if ad := s.Ops[refusal.Op].Ad.CID; r.barrier != ad {
+			r.barrier = ad
+			return err
+		}
+		err = fmt.Errorf("%w: %w", errUncut, err)
 	}
 	// The same step would be refused again, so the chain waits.
 	r.token, r.progress = s.From, r.chain.Progress

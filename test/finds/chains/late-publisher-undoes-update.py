@@ -1,0 +1,42 @@
+#!/usr/bin/env python3
+"""After --delete-after, an earlier publisher that returns late undoes an acknowledged update by the later one (C1).
+
+Publisher A adds a context with Bitswap and an extended provider. Later, publisher B updates that context without entries.
+Both are down for longer than --delete-after. B announces first, then A. Lookups give what A said, for good.
+MODE=metadata (default): B changes the metadata to HTTP. MODE=extended, in which B clears the extended providers, holds. CONTROL=1: A announces first."""
+
+from ipni import *
+
+MODE = os.environ.get("MODE", "metadata")
+
+
+def test():
+    c, p, e, a, b, other = Cluster(), Key(), Key(), Chain(), Chain(), Chain()
+    for name in c.named("ingest"):
+        c.kill(name)
+        c.start(name, "--poll", "1s", "--delete-after", "4s")
+    sa, sb, so, content = c.serve(a), c.serve(b), c.serve(other), hashes("content", 5)
+    other.ad(b"other", hashes("other", 5))
+    c.publish(so)
+    for k in a, b:
+        c.admin("provider", "allow-publisher", p.id, k.id)
+    a.ad(b"deal", content, provider=p.id, extended=[(p, [], b""), (e, ["/dns4/e.example/tcp/1"], BITSWAP)] if MODE == "extended" else None)
+    c.publish(sa)
+    first = c.find(content)[0]
+    b.ad(b"deal", provider=p.id, **({"extended": []} if MODE == "extended" else {"metadata": HTTP}))
+    c.publish(sb)
+    before = c.find(content)[0]
+    if before == first:
+        raise SetupFailed("the update changed nothing")
+    sa.stop(), sb.stop()
+    need(lambda: not c.get("/providers/" + p.id) and not c.chain_status(a) and not c.chain_status(b), 60, "the deletion")
+    for s in (sa, sb) if CONTROL else (sb, sa):
+        s.start()
+        c.publish(s)
+    time.sleep(5)
+    after = c.find(content)[0]
+    print("before the deletion:", before, "\nafter:", after)
+    return after != before, "B's update is %s, and lookups give %s" % (c.state(b.head), "it" if after == before else "what it replaced" if after == first else after)
+
+
+main(test)
