@@ -10,6 +10,8 @@
 
 For the worker and the catalog, the first request is the only one whose failure the reader reports. So a hash that has providers is answered only if the leader, confirmed by a majority, has said within 0.1 s that a worker is up and not stopping. Otherwise it waits 2.5 s for that, and gets 503. The reader then never caches a failure as absence. A worker that is told to stop says so, and serves on for 1.25 s. We had thought that the first request could not be refused, since the read side does not know what a reader has cached. It need not know: it refuses for all.
 
+That fix had a bug, found by a model that did not write the code (`clients/front-without-catalog-fails-stock`): a front that had lost only its own way to the catalog refused all such lookups. A server that gets no word asks nodes to ask for it.
+
 **Cost.** In format `ipni`, this reader finds no providers while the catalog or every worker is down, even one with a full cache. It gets errors. Each server that it asks sends the leader up to ten requests a second.
 
 **What remains, and only its code can mend.** In go-libipni v0.10.0:

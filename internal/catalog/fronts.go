@@ -69,12 +69,17 @@ func (l *leader) listFronts() {
 		return
 	}
 	list := replication.FrontList{Cluster: l.state.Cluster, Known: l.knownFronts}
+	for _, g := range l.groups() {
+		if !l.serves(g) {
+			list.Down = append(list.Down, g.ID)
+		}
+	}
 	for _, f := range l.fronts {
 		if l.offers(f) && !l.outdone(f) {
 			list.Fronts = append(list.Fronts, f.Node)
 		}
 	}
-	if l.frontList != nil && slices.Equal(list.Fronts, l.frontList.Fronts) && slices.Equal(list.Known, l.frontList.Known) {
+	if l.frontList != nil && slices.Equal(list.Fronts, l.frontList.Fronts) && slices.Equal(list.Known, l.frontList.Known) && slices.Equal(list.Down, l.frontList.Down) {
 		return
 	}
 	l.frontList, l.frontsDigest = &list, list.Digest()
@@ -106,18 +111,22 @@ func (l *leader) outdone(f *front) bool {
 	return better > 0 && 2*better >= all
 }
 
-// missedGroups returns those that a front cannot reach, although a node of theirs has just reported that it has a lease and all its shards.
+// missedGroups returns those that a front cannot reach, although they serve.
 func (l *leader) missedGroups(f *front) (missed []index.GroupID) {
-	answers := func(n index.Node) bool {
-		s := l.latest[n.Name]
-		return l.leased(s) && s.HoldsOwned && l.env.Now()-s.heardAt < 2*replication.RenewPeriod
-	}
 	for _, g := range l.groups() {
-		if slices.Contains(f.unreached, g.ID) && slices.ContainsFunc(g.Nodes, answers) {
+		if slices.Contains(f.unreached, g.ID) && l.serves(g) {
 			missed = append(missed, g.ID)
 		}
 	}
 	return missed
+}
+
+// serves reports whether a node of a group has just reported that it has a lease and all its shards.
+func (l *leader) serves(g index.Group) bool {
+	return slices.ContainsFunc(g.Nodes, func(n index.Node) bool {
+		s := l.latest[n.Name]
+		return l.leased(s) && s.HoldsOwned && l.env.Now()-s.heardAt < 2*replication.RenewPeriod
+	})
 }
 
 // tellFronts sends s the list of fronts, unless its last report shows that it has it.

@@ -66,7 +66,7 @@ type testNode struct {
 	// real, if set, takes the fake replica's place.
 	real *replica.Replica
 
-	noMap, noLease, inDoubt, cutOff, noEstimate, notReady, noWorker atomic.Bool
+	noMap, noLease, inDoubt, cutOff, noEstimate, notReady, noWorker, hearsOfDown atomic.Bool
 	// oldMap, if set, is the map that it has.
 	oldMap atomic.Pointer[index.Map]
 	// fronts makes this a front.
@@ -248,6 +248,8 @@ func (n *testNode) Ready() error {
 }
 
 func (n *testNode) Suspect(slot index.Slot) { n.suspected.Store(slot, true) }
+
+func (n *testNode) Down(index.Slot) bool { return n.hearsOfDown.Load() }
 
 func (n *testNode) WorkerUp() bool { return !n.noWorker.Load() }
 

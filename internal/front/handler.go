@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/ohttp"
+	"github.com/hushdex/hushdex/internal/proto/forward"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/records"
 	"github.com/hushdex/hushdex/internal/web"
@@ -22,8 +23,8 @@ const (
 		"Use `hushdex find`, the Go client, or `hushdex gateway` on your own machine."
 )
 
-// repeatsHeader comes from a balancer that repeats every 503 at another server, and drops its connection. A
-// server that is ready gives it 504 for the nodes' failure, or one dead group would cause a storm of handshakes.
+// repeatsHeader comes from a balancer that repeats every 503 at another server, and drops its connection. It gets
+// 504 where the catalog says that no other would do better, or one dead group would cause a storm of handshakes.
 const repeatsHeader = "hushdex-repeats-503"
 
 // commonFields go with every response.
@@ -151,8 +152,8 @@ type post struct {
 	output
 	response web.Response
 	begun    bool
-	// repeated is set if the request has repeatsHeader.
-	repeated bool
+	// repeated has the lookups of a request with repeatsHeader.
+	repeated []forward.Query
 }
 
 // pageful is about the most lookups that an app makes at once.
@@ -167,13 +168,21 @@ func (s *Server) native(r *web.Request) {
 		reject(r, failure(http.StatusBadRequest, badLookup(err)))
 		return
 	}
-	x, out := s.newExchange(r.Conn, r.Reader, r.Arrived, len(parsed.Queries)), &post{response: r.Response, repeated: r.Header(repeatsHeader) != ""}
+	x, out := s.newExchange(r.Conn, r.Reader, r.Arrived, len(parsed.Queries)), &post{response: r.Response}
+	if r.Header(repeatsHeader) != "" {
+		out.repeated = x.Queries
+	}
 	out.output = output{server: s, conn: r.Conn, protocol: parsed.Protocol, carrier: out, open: len(parsed.Queries)}
 	x.setQueries(parsed)
 	x.out = &out.output
 	x.Spare = len(parsed.Queries) > pageful && r.Unproven()
 	x.Patient = x.Spare
 	s.queue.Submit(x.prepare())
+}
+
+// allDown reports whether there are queries, and the catalog says of each that its group is down.
+func (s *Server) allDown(queries []forward.Query) bool {
+	return len(queries) > 0 && !slices.ContainsFunc(queries, func(q forward.Query) bool { return !s.replica.Down(q.Key.Slot()) })
 }
 
 type headKind struct {
@@ -186,7 +195,7 @@ type headKind struct {
 func (p *post) carry(frame []byte, behind, last bool, refusal lookup.Status) {
 	var head *web.Head
 	if !p.begun {
-		final := refusal == lookup.Unavailable && p.repeated && !behind && p.server.replica.Ready() == nil
+		final := refusal == lookup.Unavailable && p.server.allDown(p.repeated)
 		head, p.begun = p.server.identity().lookupHeads[headKind{refusal, behind, last, final}], true
 	}
 	p.response.Send(head, frame, last)

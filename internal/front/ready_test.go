@@ -140,7 +140,7 @@ func TestAStockLookupThatFindsProvidersBeginsOnlyWhileAWorkerCanDescribeThem(t *
 	})
 }
 
-func TestOnlyAReadyServerTellsABalancerNotToRepeatALookupOfADeadGroup(t *testing.T) {
+func TestABalancerIsToldNotToRepeatOnlyALookupOfAGroupThatIsKnownToBeDown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, index.IPNI)
 		front := c.start(&testNode{fronts: []index.Node{}}, false)
@@ -163,10 +163,10 @@ func TestOnlyAReadyServerTellsABalancerNotToRepeatALookupOfADeadGroup(t *testing
 				}
 			}
 		}
+		want(repeatsHeader, http.StatusServiceUnavailable)
+		front.hearsOfDown.Store(true)
 		want("Other", http.StatusServiceUnavailable)
 		want(repeatsHeader, http.StatusGatewayTimeout)
-		front.notReady.Store(true)
-		want(repeatsHeader, http.StatusServiceUnavailable)
 		if _, suspected := front.suspected.Load(low.Key.Slot()); !suspected {
 			t.Error("the replica has not heard of the failures")
 		}

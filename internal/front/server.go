@@ -36,6 +36,7 @@ type Replica interface {
 	FrontURLs() []string
 	Ready() error
 	Suspect(index.Slot)
+	Down(index.Slot) bool
 	WorkerUp() bool
 	AwaitWorker(done func(up bool))
 }

@@ -216,7 +216,7 @@ func (l *stockLookup) sendOnceWorkerUp(x *exchange, room int, answer response) {
 		}
 		x.conn.Hold(-len(answer.body))
 		if status != lookup.OK {
-			answer = l.refusal(x.server, status)
+			answer = l.refusal(status, x.server.replica.Ready() == nil)
 			answer.body = []byte(noWorker)
 			x.server.metrics.refusals[workersDown].Inc()
 		}
@@ -227,13 +227,13 @@ func (l *stockLookup) sendOnceWorkerUp(x *exchange, room int, answer response) {
 
 func (l *stockLookup) refuse(_ *admission.Pass, x *exchange, r *result) {
 	if r.Status != lookup.Later {
-		l.refusal(x.server, r.Status).send(l.response)
+		l.refusal(r.Status, x.server.allDown(x.Queries)).send(l.response)
 		l.end(x, r.Status, r.room)
 	}
 }
 
-func (l *stockLookup) refusal(s *Server, status lookup.Status) response {
-	if status == lookup.Unavailable && l.repeated && s.replica.Ready() == nil {
+func (l *stockLookup) refusal(status lookup.Status, everywhere bool) response {
+	if status == lookup.Unavailable && l.repeated && everywhere {
 		return deadEnd
 	}
 	return refusals[status]

@@ -62,6 +62,9 @@ func TestANodeLearnsWhetherAWorkerCanDescribeProviders(t *testing.T) {
 		expect("before any worker", false)
 		beat()
 		expect("with a worker", true)
+		mend := w.Split(c.nodes[:1], c.members)
+		expect("cut from the catalog", true)
+		mend()
 		stopping = true
 		w.Run(time.Second)
 		expect("with one that is stopping", false)

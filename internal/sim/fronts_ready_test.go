@@ -127,12 +127,18 @@ func TestAFrontThatIsCutFromOneGroupYieldsOnlyToOneThatIsNot(t *testing.T) {
 		fails(b)
 		w.Run(replication.Lease + 2*time.Second)
 		c.holds("both serve if both are cut off", 5*time.Second, both)
+		if a.Program().(node).Down(0) {
+			t.Error("a group that is only out of reach is said to be down")
+		}
 		mendA()
 		mendB()
 		w.Run(3 * time.Second)
 		crash(group...)
 		fails(a)
 		c.holds("a group that is down makes no front yield", 10*time.Second, func() bool { return ready(a) == nil && ready(b) == nil })
+		if n := a.Program().(node); !n.Down(0) || n.Down(index.Slots-1) {
+			t.Error("the front does not know which group is down")
+		}
 	})
 }
 

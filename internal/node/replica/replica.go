@@ -183,6 +183,10 @@ func (r *Replica) receiveFromNode(from loop.Addr, m replication.Message) {
 		r.onPeerGrant(m)
 	case replication.ReadyProbe:
 		r.onReadyProbe(from, m)
+	case replication.ReadIndexRequest:
+		r.relayWorkerWord(from, m)
+	case replication.ReadIndexReply:
+		r.noteWorkers(m)
 	}
 }
 

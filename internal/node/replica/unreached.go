@@ -27,7 +27,7 @@ func (r *Replica) Suspect(slot index.Slot) {
 	if m == nil || !r.cfg.Front {
 		return
 	}
-	group := m.Overlapping(index.Span{First: slot, Last: slot})[0].Owner
+	group := ownerOf(m, slot)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.since == nil {
@@ -79,4 +79,14 @@ func (r *Replica) unreached() []index.GroupID { return r.suspectedFor(replicatio
 // outdone reports whether the catalog has given this front's readers to fronts that reach more. Any goroutine may call it.
 func (r *Replica) outdone(catalogHeardUntil time.Duration) bool {
 	return r.env.Now() < catalogHeardUntil && len(r.unreached()) > 0 && len(r.Fronts()) > 0 && !r.Listed()
+}
+
+// Down reports whether the catalog is heard, and says that no node of a slot's group answers. Any goroutine may call it.
+func (r *Replica) Down(slot index.Slot) bool {
+	at, list := r.snapshot(), r.fronts.list.Load()
+	return at.Map != nil && list != nil && r.env.Now() < at.heardUntil && slices.Contains(list.Down, ownerOf(at.Map, slot))
+}
+
+func ownerOf(m *index.Map, slot index.Slot) index.GroupID {
+	return m.Overlapping(index.Span{First: slot, Last: slot})[0].Owner
 }

@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
@@ -27,21 +29,47 @@ type workerWatch struct {
 type workerWaiter struct {
 	done     func(up bool)
 	deadline time.Duration
+	// relayed is set if it waits for another server. That is never passed on, or the asking would not end.
+	relayed bool
 }
 
 // WorkerUp reports whether the catalog has just said that a worker is up. Any goroutine may call it.
 func (r *Replica) WorkerUp() bool { return r.env.Now() < time.Duration(r.workers.upUntil.Load()) }
 
-// AwaitWorker asks the catalog until it says that a worker is up, or gives up. Any goroutine may call it. done runs on the loop.
+// AwaitWorker asks until the catalog says that a worker is up, itself or through a node, or gives up. Any goroutine may call it. done runs on the loop.
 func (r *Replica) AwaitWorker(done func(up bool)) {
-	r.env.Post(func() {
-		w, now := &r.workers, r.env.Now()
-		if w.waiting = append(w.waiting, workerWaiter{done, now + workerWait}); len(w.waiting) == 1 {
-			w.request, w.askedAt = replication.ReadIndexRequest{ID: r.env.Rand().Uint64()}, now
-			r.sendToLeader(w.request)
-			r.repeatForWorker()
+	r.env.Post(func() { r.awaitWorker(done, false) })
+}
+
+func (r *Replica) awaitWorker(done func(up bool), relayed bool) {
+	w, now := &r.workers, r.env.Now()
+	if w.waiting = append(w.waiting, workerWaiter{done, now + workerWait, relayed}); len(w.waiting) == 1 {
+		w.request, w.askedAt = replication.ReadIndexRequest{ID: r.env.Rand().Uint64()}, now
+		r.sendToLeader(w.request)
+		if now >= r.contact.heardUntil {
+			r.askNodeForWorker()
 		}
-	})
+		r.repeatForWorker()
+	}
+}
+
+// askNodeForWorker is for a server that has lost only its own way to the leader.
+func (r *Replica) askNodeForWorker() {
+	m := r.Map()
+	if m == nil || !slices.ContainsFunc(r.workers.waiting, func(w workerWaiter) bool { return !w.relayed }) {
+		return
+	}
+	nodes := m.Groups[r.env.Rand().IntN(len(m.Groups))].Nodes
+	r.send(loop.Addr(nodes[r.env.Rand().IntN(len(nodes))].Mesh), loop.Control, r.workers.request)
+}
+
+// relayWorkerWord answers another server's request, with only the WorkerUp of a reply.
+func (r *Replica) relayWorkerWord(from loop.Addr, m replication.ReadIndexRequest) {
+	r.awaitWorker(func(up bool) {
+		if up {
+			r.send(from, loop.Control, replication.ReadIndexReply{ID: m.ID, Cluster: r.cluster, WorkerUp: true})
+		}
+	}, true)
 }
 
 func (r *Replica) repeatForWorker() {
@@ -56,6 +84,7 @@ func (r *Replica) repeatForWorker() {
 		}
 		if len(w.waiting) > 0 {
 			r.sendToLeader(w.request)
+			r.askNodeForWorker()
 			r.repeatForWorker()
 		}
 	})

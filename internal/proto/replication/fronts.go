@@ -43,6 +43,8 @@ type FrontList struct {
 	Fronts  []index.Node
 	// Known has the URLs of all that have lately served, whether they still do or not.
 	Known []string
+	// Down has the groups of which no node answers, as far as the leader knows.
+	Down []index.GroupID
 }
 
 // A FrontsDigest tells lists of fronts apart. That of the empty list is 0.
@@ -50,7 +52,7 @@ type FrontsDigest uint64
 
 // Digest returns the digest of the list's fronts.
 func (m FrontList) Digest() FrontsDigest {
-	if len(m.Fronts)+len(m.Known) == 0 {
+	if len(m.Fronts)+len(m.Known)+len(m.Down) == 0 {
 		return 0
 	}
 	sum := fnv.New64a()
@@ -63,11 +65,11 @@ func (m FrontList) append(dst []byte) []byte {
 }
 
 func (m FrontList) appendLists(dst []byte) []byte {
-	return codec.AppendTexts(codec.AppendList(dst, m.Fronts, index.Node.Append), m.Known)
+	return codec.AppendUints(codec.AppendTexts(codec.AppendList(dst, m.Fronts, index.Node.Append), m.Known), m.Down)
 }
 
 func readFrontList(r *codec.Reader) Message {
-	return FrontList{codec.Uint[ClusterID](r), codec.List(r, index.ReadNode), codec.List(r, (*codec.Reader).Text)}
+	return FrontList{codec.Uint[ClusterID](r), codec.List(r, index.ReadNode), codec.List(r, (*codec.Reader).Text), codec.List(r, codec.Uint[index.GroupID])}
 }
 
 // A ReadyProbe comes from a front, or from a spare. A node of its cluster that

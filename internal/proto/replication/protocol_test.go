@@ -47,7 +47,7 @@ var (
 		EntriesPage{1, Mark{2, 4}, 3, index.Page{Data: []byte("entries"), Next: index.Cursor{Key: index.Key{9}, Generation: 2}, Done: true}},
 		Decline{1},
 		FrontReport{Report{Node: someNode, Serial: 1}, FrontServing, []index.GroupID{2, 3}},
-		FrontList{1, []index.Node{someNode}, []string{"http://a"}},
+		FrontList{1, []index.Node{someNode}, []string{"http://a"}, []index.GroupID{4}},
 		ReadyProbe{1, true, 2, "\x03\x04", 4},
 		PeerRequest{1, 2, -3, []string{"a", "b"}},
 		PeerGrant{PeerRequest{1, 2, 3, []string{"a"}}, "a", "a:1", 3, Pair{6, "b"}, 2, 4, 5},
