@@ -200,11 +200,11 @@ func (s *state) speaksAlone(publisher, id peer.ID) bool {
 	return !slices.ContainsFunc(s.everSpeakers(id), func(other peer.ID) bool { return other != publisher && s.chain(other).known() })
 }
 
-// hasAbandonedBranch reports whether a provider has one chain, which has forked while the provider was stored.
+// hasAbandonedBranch reports whether a provider has one chain, which has forked while the provider was stored. A provisional branch abandons nothing.
 func (s *state) hasAbandonedBranch(id peer.ID) bool {
 	p := s.provider(id)
 	ch := s.chain(p.Publisher)
-	return s.speaksAlone(p.Publisher, id) && !ch.Forked.IsZero() && (p.Since == 0 || ch.ForkedAt > p.Since)
+	return s.speaksAlone(p.Publisher, id) && !ch.Forked.IsZero() && !ch.Provisional && (p.Since == 0 || ch.ForkedAt > p.Since)
 }
 
 // decidesAlike reports whether reading a provider's chain anew would decide as before: no right has been taken, and nothing skipped.

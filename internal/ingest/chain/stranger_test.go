@@ -81,6 +81,22 @@ func TestAProvisionalBranchTakesNothingBackThatItFound(t *testing.T) {
 	}
 }
 
+func TestAResetKeepsWhatAProvisionalBranchFound(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	p.add("a", "m", 1)
+	p.sync()
+	p.inherit()
+	p.head = cid.Undef
+	p.add("stale", "m", 2)
+	p.sync()
+	w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id})
+	p.sync()
+	w.wantFound(1, "a=m@")
+	p.remove("a")
+	wantText(t, fmt.Sprint(p.try()), "would take back")
+}
+
 func TestForgettingAcceptsAProvisionalBranch(t *testing.T) {
 	w := newWorld(t)
 	p := w.publisher("p")
