@@ -8,4 +8,6 @@
 
 **Fix.** A provider is held back whenever it is hidden, or first stored, while a chain of it has yet to catch up.
 
-**Test.** `TestAProviderThatTheIndexOpenedWithoutShowsOnlyOnceItHasCaughtUp`.
+Its next tester found that `open` does not list a denied provider's doubts either, such as a fork since the backup, and that `allow` ignored them (`chains/allow-after-restore-drops-doubt`). A doubt holds the provider back too, until `provider skip`.
+
+**Tests.** `TestAProviderThatTheIndexOpenedWithoutShowsOnlyOnceItHasCaughtUp` and `TestADoubtAboutADeniedProviderIsToldWhenItIsAllowed`.

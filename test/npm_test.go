@@ -33,7 +33,6 @@ import (
 	"github.com/hushdex/hushdex/client"
 	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/platform/auth"
-	"github.com/hushdex/hushdex/internal/platform/mesh"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 	"github.com/hushdex/hushdex/internal/tools/local"
 	"github.com/hushdex/hushdex/internal/tools/local/localtest"

@@ -238,6 +238,9 @@ func (x *tx) giveUp(id peer.ID) {
 func (x *tx) skipDebts(publisher peer.ID) *Refusal {
 	refusal := refuse(Invalid, "the chain of publisher %s is not waiting for entries that are to be fetched again", publisher)
 	if ch := x.chain(publisher); ch.Waiting == "" && ch.Unfilled == "" && ch.Unfollowed == "" {
+		if x.acceptDoubt(publisher) {
+			return nil
+		}
 		return refusal
 	}
 	for _, d := range x.debtors(publisher) {
@@ -297,8 +300,8 @@ func (s *state) refillProblem(id peer.ID) (problem Problem) {
 	if r := &s.provider(id).Refill; !r.pending() || r.Emptying {
 		return Problem{}
 	}
-	if p := s.provider(id); p.Refill.Owed == 0 {
-		return s.chain(p.Publisher).Problem()
+	if s.provider(id).Refill.Owed == 0 {
+		return s.heldProblem(id)
 	}
 	problem = Problem{State: Waiting, Reason: "no publisher is followed that could give them"}
 	for _, publisher := range s.served(id) {

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -50,19 +49,23 @@ func (s *state) behind(publisher peer.ID) bool {
 	return unread && ch.Presence != Silent && (barred == "" || ch.Waiting != barred)
 }
 
+// showsAny reports whether a publisher speaks for a provider that is not denied.
+func (s *state) showsAny(publisher peer.ID) bool {
+	return slices.ContainsFunc(s.spokenFor(publisher), func(id peer.ID) bool { return s.policy(id).Standing != Denied })
+}
+
 // chainShortfall tells whether a chain has caught up with what it advertised after the backup.
 func (s *state) chainShortfall(publisher peer.ID) *Shortfall {
 	ch := s.chain(publisher)
 	f := &Shortfall{Peer: publisher, At: ch.Drained}
-	shown := slices.ContainsFunc(s.spokenFor(publisher), func(id peer.ID) bool { return s.policy(id).Standing != Denied })
 	switch u := ch.CatchUp; {
-	case !shown:
+	case !s.showsAny(publisher):
 	case s.behind(publisher):
 		f.Reason = "its chain has not been read to its head"
 	case !s.passed(u.Expected, publisher):
 		f.Reason = fmt.Sprintf("its chain had reached %s, and has not again", u.Expected)
 	default:
-		f.Reason = cmp.Or(u.Doubt, u.Rejected)
+		f.Reason = u.Doubted()
 		return f
 	}
 	if problem := ch.Problem(); f.Reason != "" && problem.State != "" {

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/ipfs/go-cid"
+
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
@@ -178,4 +180,27 @@ func TestASkipByHandWhileCatchingUpIsADoubt(t *testing.T) {
 	r.order(ledger.Order{Verb: ledger.Skip, Peer: r.p.id, Ad: missing})
 	r.p.sync()
 	wantText(t, r.shortfalls(), "is now skipped")
+}
+
+func TestADoubtAboutADeniedProviderIsToldWhenItIsAllowed(t *testing.T) {
+	for _, forced := range []bool{false, true} {
+		r := afterBackupOf(t, func(p, _ *source) { p.add("gone", "m", 1); p.sync() })
+		r.p.remove("gone")
+		r.p.sync()
+		r.p.head = cid.Undef
+		r.p.add("new", "m", 2)
+		r.p.sync()
+		r.setStanding(r.p.id, ledger.Denied)
+		r.restore()
+		if r.wantWhole(); forced { // for some other provider's sake
+			r.order(ledger.Order{Verb: ledger.Skip})
+		}
+		r.setStanding(r.p.id, ledger.Allowed)
+		r.p.sync()
+		r.wantFound(1)
+		wantText(t, r.status(r.p.head).Reason, "has forked since the backup")
+		r.order(ledger.Order{Verb: ledger.Skip, Peer: r.p.id})
+		r.wantFound(2, "new=m@")
+		r.wantWhole()
+	}
 }
