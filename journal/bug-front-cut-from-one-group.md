@@ -1,6 +1,6 @@
 # A front that was cut off from one group kept its readers
 
-**Found by** a model that did not write the code, by reading it. `record/front-cut-from-one-group` reproduces it.
+**Found by** a model that did not write the code, by reading it. `record/relay-cut-front` with `MODE=group` reproduces it.
 
 **How it showed.** For as long as the cut lasted, 24 of 708 relayed lookups failed, although the other front reached every node.
 

@@ -2,7 +2,7 @@
 
 ## A real limit
 
-The scripts of the guards watch resident memory and kill the process themselves. Here the kernel did it: every server ran under an `RLIMIT_DATA` of 1 GiB, which counts all private writable memory, touched or not. A control group was not used. The servers size their bounds from the machine or its control group and do not see an rlimit, so they ran with their largest ones. All twelve scripts held in one run each, in their default variants, and no server ran out of memory.
+The scripts of the guards watch resident memory and kill the process themselves. Here the kernel did it: every server ran under an `RLIMIT_DATA` of 1 GiB, which counts all private writable memory, touched or not. A control group was not used. The servers size their bounds from the machine or its control group and do not see an rlimit, so they ran with their largest ones. All twelve scripts held in one run each, and so did `MODE=swell` and `MODE=load` of the last two below; no server ran out of memory.
 
 | Script | Peak that it reports |
 |---|---|

@@ -28,7 +28,7 @@ func Call(work func() error) (err error) {
 	return work()
 }
 
-// Panic, when deferred, turns a panic into ErrBug. It logs the stack and not the value, which can quote a
+// Panic must be deferred, and turns a panic into ErrBug. It logs the stack and not the value, which can quote a
 // request. It suits work that leaves nothing shared half-changed, such as parsing and computing an answer.
 func Panic(err *error) {
 	if recover() != nil {

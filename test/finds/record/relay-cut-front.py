@@ -3,7 +3,7 @@
 relay gives it half of all tries. For as long as the cut lasts, about one relayed lookup in sixteen fails,
 and status says Healthy. Readers that ask the same two fronts directly lose nothing.
 
-CONTROL=1 cuts the front from the catalog as well.
+MODE=group cuts it from only one of two groups. CONTROL=1 cuts the front from the catalog as well.
 """
 
 import os
@@ -12,7 +12,9 @@ import sys
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "rig"))
 from rig import *
 
-with Cluster(nodes=3, fronts=2, workers=1) as c:
+ONE_GROUP = os.environ.get("MODE") == "group"
+
+with Cluster(nodes=6 if ONE_GROUP else 3, fronts=2, workers=1) as c:
     load = Load(c)
     load.do("add", P=6, C=20, N=5000)
     assert load.caught_up(60) is not None
@@ -22,7 +24,8 @@ with Cluster(nodes=3, fronts=2, workers=1) as c:
     load.do("rate", N=80)
     time.sleep(2)
     load.note("cut")
-    c.cut(c.fronts[:1], c.nodes + c.members * CONTROL)
+    first = json.loads(get(c.nodes[0].url + "/hushdex/v1/layout")[1])["groups"][0]
+    c.cut(c.fronts[:1], c.nodes + c.members if CONTROL else [n for n in c.nodes if n.url in first])
     time.sleep(6)
     load.note("from 6 s after the cut")
     since = now()
