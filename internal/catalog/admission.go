@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/codec"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
@@ -144,7 +145,7 @@ func (l *leader) admit() {
 		if bulk {
 			room = min(room, max(2*int(l.paceNow(l.env.Now())), leastPerGroup*len(l.shards.Groups)))
 		}
-		if bulk && l.fullGroup != 0 || s.unpublished >= min(shareOfFree*(room-l.unpublished), sharePerGroup*len(l.shards.Groups)) {
+		if bulk && l.fullGroup != 0 || s.held[0].waitsFor(l.member.Overrun()) || s.unpublished >= min(shareOfFree*(room-l.unpublished), sharePerGroup*len(l.shards.Groups)) {
 			l.turns, passed = append(l.turns, s), passed+1
 			continue
 		}
@@ -166,6 +167,14 @@ func (l *leader) admit() {
 		l.unpublished, s.unpublished = l.unpublished+step.size, s.unpublished+step.size
 		l.metrics.stepBytes.Add(float64(step.size))
 	}
+}
+
+// waitsFor reports whether a step must wait for a slow member. Announces and orders do not queue behind bulk data.
+func (h *heldStep) waitsFor(overrun int64) bool {
+	if h.size == minCharge || h.role == auth.Admin {
+		return overrun > smallStepReserve
+	}
+	return overrun > 0
 }
 
 func (l *leader) reviewDisks() {

@@ -2,13 +2,19 @@ package catalog
 
 import (
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/sim/world"
 )
 
 func TestOneSourceGetsMostOfTheRoomAndLeavesSomeForOthers(t *testing.T) {
@@ -84,4 +90,29 @@ func TestLittleIsUnpublishedWhileLittleIsPublished(t *testing.T) {
 		t.Fatalf("%d bytes were admitted at once, or a small step was not", l.unpublished)
 	}
 	s.within(2*time.Second, "quick nodes have more room", func() bool { return l.unpublished > 16*stepSize })
+}
+
+func TestOrdersAndSmallStepsDoNotWaitForASlowMember(t *testing.T) {
+	s := newStage(t)
+	for i, m := range s.members {
+		m.Crash(false)
+		s.members[i] = s.w.Add(m.Addr, auth.Catalog, func(env loop.Env, fs vfs.FS, log *slog.Logger) (world.Program, error) {
+			return Open(env, Config{Self: m.Addr, Members: []loop.Addr{"m1", "m2", "m3"}, FS: fs, Dir: "catalog", Ledger: ledger.New(), Log: log, Retention: 64 << 10})
+		})
+		s.members[i].Disk.Restore(m.Disk.Image())
+		s.members[i].Start()
+	}
+	s.w.Run(5 * time.Second)
+	_, l := s.leader()
+	// The clock stands still, so no member takes anything.
+	admitted := func(role auth.Role, source string, size int) bool {
+		l.onStep(caller{role: role}, control.Step{Source: source, Command: make([]byte, size)}.Append(nil))
+		return len(l.sources[source].held) == 0
+	}
+	if !admitted(auth.Ingest, "first", 512<<10) || admitted(auth.Ingest, "second", 2*minCharge) {
+		t.Fatalf("bulk data does not wait, with an overrun of %d", l.member.Overrun())
+	}
+	if !admitted(auth.Ingest, "announce", 100) || !admitted(auth.Admin, "takedowns", 2*minCharge) {
+		t.Fatal("they wait behind it")
+	}
 }

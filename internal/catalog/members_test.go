@@ -108,3 +108,35 @@ func TestStallOfTheMembersShowsInTheRoundsAge(t *testing.T) {
 		t.Fatalf("the gauge shows %v s", age)
 	}
 }
+
+func TestWorkerWhoseStepsReachNoMemberLeavesItsChainsToOthers(t *testing.T) {
+	s := newStage(t)
+	workers := map[string]*stagedClient{}
+	for _, name := range []string{"harmed", "sound"} {
+		workers[name] = s.startClient(loop.Addr(name), auth.Ingest, s.members...)
+	}
+	join := func(names ...string) (last control.Roster) {
+		for _, name := range names {
+			last, _ = outcomeOf(s, func(done func(control.Roster, error)) {
+				workers[name].Join(control.Joining{Worker: control.Worker{Name: name}}, done)
+			})
+		}
+		return last
+	}
+	s.w.LoseBulk([]*world.Process{workers["harmed"].process}, s.members)
+	if _, err := outcomeOf(s, func(done func(control.Receipt, error)) { workers["harmed"].Commit(control.Step{}, done) }); err == nil {
+		t.Fatal("the step was taken")
+	}
+	if r := join("harmed"); len(r.Workers) != 1 || !r.StepsLost {
+		t.Fatalf("alone, it is told %+v", r)
+	}
+	_, l := s.leader()
+	if r := join("sound", "harmed"); len(r.Workers) != 1 || r.Workers[0].Name != "sound" || len(l.status().WorkersStuck) != 1 {
+		t.Fatalf("it is told %+v, and status names %v", r, l.status().WorkersStuck)
+	}
+	s.w.MendBulk()
+	s.w.Run(2 * time.Second)
+	if r := join("sound", "harmed"); len(r.Workers) != 2 || r.StepsLost {
+		t.Fatalf("once its link is mended, it is told %+v", r)
+	}
+}

@@ -49,7 +49,8 @@ func (l *leader) status() control.Status {
 	status.Leader, status.LeaderURL, status.Stalled = l.cfg.Self, l.cfg.URL, l.stalled()
 	status.Fronts, status.Workers, status.Clashes = l.frontStatuses(), l.liveWorkers(), l.clashes()
 	status.Undone = l.undoneOrders()
-	status.WorkersDown, status.WorkersHung = l.workersDown(), l.workersHung()
+	status.WorkersDown, status.WorkersHung = l.workersDown(), l.workersWhere(func(w joinedWorker) bool { return w.DiskHangs })
+	status.WorkersStuck = l.workersStuck()
 	status.TakingOver, status.Unfetched, status.FrontsDown = l.takingOver(), l.unfetched(), l.frontsDown()
 	for _, g := range l.groups() {
 		for _, node := range g.Nodes {

@@ -58,7 +58,10 @@ func (l *leader) onJoin(from caller, worker control.Joining) {
 	}
 	// A new leader first lets every worker show up, so that an election moves no chain.
 	l.env.After(max(l.since+workerJoinWindow-l.env.Now(), 0), func() {
-		roster.Workers = l.liveWorkers()
+		roster.Workers, roster.StepsLost = l.liveWorkers(), worker.StepsLost
+		if stuck := l.workersStuck(); len(stuck) < len(roster.Workers) {
+			roster.Workers = slices.DeleteFunc(roster.Workers, func(w control.Worker) bool { return slices.Contains(stuck, w.Name) })
+		}
 		roster.FailuresVersion = uint64(l.epoch) + l.failuresChanges // epochs are random, so no other leader's is the same
 		if roster.FailuresVersion != worker.FailuresVersion {
 			roster.Failures = map[string][]byte{}
@@ -84,10 +87,14 @@ func (l *leader) liveWorkers() []control.Worker {
 	return live
 }
 
-func (l *leader) workersHung() (names []string) {
+func (l *leader) workersStuck() []string {
+	return l.workersWhere(func(w joinedWorker) bool { return w.StepsLost })
+}
+
+func (l *leader) workersWhere(test func(joinedWorker) bool) (names []string) {
 	live := l.liveWorkers()
 	for _, w := range l.workers {
-		if w.DiskHangs && slices.Contains(live, w.Worker) {
+		if test(w) && slices.Contains(live, w.Worker) {
 			names = append(names, w.Name)
 		}
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -26,4 +27,16 @@ func TestAcknowledgementsGoOnWhereLargeMessagesToTheLeaderAreLost(t *testing.T) 
 			})
 		})
 	}
+}
+
+func TestAWorkerFindsTheOneMemberThatItsLargeMessagesReach(t *testing.T) {
+	world.ForSeeds(t, 3, func(t *testing.T, w *world.World) {
+		c := quietCluster(t, w, 3, 0)
+		sound := c.members[(slices.Index(c.members, c.leader())+1)%len(c.members)]
+		w.LoseBulk(c.workers, slices.DeleteFunc(slices.Clone(c.members), func(p *world.Process) bool { return p == sound }))
+		began := w.Now()
+		if c.publishChanges(); w.Now()-began > 20*time.Second {
+			t.Fatalf("it took %v", w.Now()-began)
+		}
+	})
 }

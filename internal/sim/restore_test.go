@@ -99,7 +99,11 @@ func TestRestoreWithAReindexAmidFaults(t *testing.T) {
 		chaos.MayForget = func(p *world.Process) bool { return p.Role != auth.Node && c.mayForget(p) } // No node can show that it is whole.
 		chaos.Run(10*time.Second, t.Failed)
 		c.awaitAcknowledged()
-		c.closed, c.orders = false, []control.Order{{Open: true}}
+		c.closed = false
+		c.await("the opening", func() bool { // As the command does, it asks again if the lead changes.
+			c.orders = []control.Order{{Open: true}}
+			return c.status.Map != nil && !c.status.Closed
+		})
 		c.awaitRecovery()
 		w.Run(time.Second)
 	})
@@ -118,7 +122,7 @@ func TestRollbackOfTheCatalogAmidFaults(t *testing.T) {
 		c.awaitRecovery()
 		w.Run(time.Second)
 		crash(c.servers()...)
-		kept := c.members[0]
+		kept := c.leader() // A follower may be so far behind that its disk is no newer.
 		newer := kept.Disk.Image()
 		for i, p := range rolledBack {
 			p.Disk.Restore(older[i])

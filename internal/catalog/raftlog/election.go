@@ -71,13 +71,7 @@ func (m *Member) electing() bool {
 
 // HasRoom reports whether a leader should propose more bulk data. One that cannot write proposes
 // only enough to see whether the others can, since the next election would have to store it all.
-// It also waits for a steady member that is far behind.
 func (m *Member) HasRoom() bool {
-	for p := range m.others() {
-		if m.waitsFor(p) {
-			return false
-		}
-	}
 	return m.writer.err == nil || m.log.last().index <= max(m.log.commit, m.election.stalledAt)
 }
 

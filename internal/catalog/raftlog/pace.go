@@ -45,14 +45,25 @@ func (m *Member) tickPaces() {
 			// One that starts further behind, as after a copy, gets half of its speed to catch up with.
 			p.mostLag = max(p.mostLag-(m.log.bytesSince(p.seen)-lag)/2, m.mostSlack()/2)
 		}
-		if p.seen = match; m.waitsFor(p) {
+		if p.seen = match; m.overrun(p) > 0 {
 			p.slowedAt = m.age()
 		}
 	}
 }
 
-func (m *Member) waitsFor(p *peer) bool {
-	return p.mostLag != 0 && m.log.bytesSince(p.seen) > p.mostLag
+func (m *Member) overrun(p *peer) int64 {
+	if p.mostLag == 0 {
+		return 0
+	}
+	return m.log.bytesSince(p.seen) - p.mostLag
+}
+
+// Overrun returns by how many bytes a steady member is too far behind. A leader should propose no bulk data until it is 0.
+func (m *Member) Overrun() (most int64) {
+	for p := range m.others() {
+		most = max(most, m.overrun(p))
+	}
+	return most
 }
 
 // slows reports whether this leader has lately held back bulk data for p.

@@ -43,7 +43,7 @@ func (c *cluster) narrow(rate time.Duration) (leader *machine, slow *world.Proce
 
 // load proposes while the leader has room, as the catalog does.
 func (c *cluster) load(leader *machine, d time.Duration) {
-	c.w.RunUntil(d, func() bool { c.idle = !leader.HasRoom(); return false })
+	c.w.RunUntil(d, func() bool { c.idle = leader.Overrun() > 0; return false })
 }
 
 func TestLeaderWaitsForAMemberThatWouldFallOffTheLog(t *testing.T) {
@@ -59,7 +59,7 @@ func TestLeaderWaitsForAMemberThatWouldFallOffTheLog(t *testing.T) {
 		t.Errorf("%d entries were committed in a minute, and the status is %+v", c.last()-before, status)
 	}
 	slow.Crash(true)
-	if !c.w.RunUntil(time.Second, leader.HasRoom) {
+	if !c.w.RunUntil(time.Second, func() bool { return leader.Overrun() == 0 }) {
 		t.Error("the leader waits for a dead member")
 	}
 }

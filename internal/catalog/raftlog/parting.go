@@ -33,16 +33,18 @@ func readTermStarts(t table.Reader) (starts []entryID) {
 	return starts
 }
 
-// leap returns the least term for a member to join in, given one that it has found on the disks. If those that have
+// leap returns the least term for a member to join in. If those that have
 // joined meet every majority, they remember all terms. Otherwise there is no leader to depose, and members
 // that survey each other draw the same number, so that their first election succeeds.
-func (m *Member) leap(term uint64) uint64 {
-	joined, random := 0, m.incarnation.id
+func (m *Member) leap() uint64 {
+	joined, random, term := 0, m.incarnation.id, max(m.term, m.applier.applied.term)
 	for p := range m.others() {
 		if p.answer != nil {
 			random ^= p.incarnation
 			if p.answer.surveyed {
 				joined++
+			} else { // One that has joined has leapt already.
+				term = max(term, p.answer.term, p.answer.applied.term)
 			}
 		}
 	}

@@ -199,7 +199,7 @@ func (m *Member) conclude() {
 			m.incarnation.floor = floor
 		}
 		if m.node == nil {
-			m.join(max(term, m.leap(max(m.term, logs.term, tables.term))), logs)
+			m.join(max(term, tables.term, m.leap()), logs)
 		}
 	}
 	durableTerm, _ := m.log.term(m.log.durable)

@@ -122,6 +122,9 @@ func (w *Worker) Ready() error {
 	if w.disk.hangs() {
 		return errDiskHangs
 	}
+	if w.roster.Load().StepsLost {
+		return errors.New("large messages reach no member of the catalog: check the network for a loss of large packets")
+	}
 	return *w.joinErr.Load()
 }
 

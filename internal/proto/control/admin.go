@@ -38,6 +38,8 @@ type Status struct {
 	WorkersDown []string `json:"workers_down,omitempty"`
 	// WorkersHung names those whose disks hang.
 	WorkersHung []string `json:"workers_hung,omitempty"`
+	// WorkersStuck names those whose large messages reach no member.
+	WorkersStuck []string `json:"workers_stuck,omitempty"`
 	// Unfetched counts, for each worker, the chains that another fetches while it cannot.
 	Unfetched map[string]int `json:"unfetched,omitempty"`
 	// TakingOver lists the new groups that own shards in Map, but none yet in the published map.

@@ -73,6 +73,8 @@ type Joining struct {
 	StandsInFor map[string]int `json:",omitempty"`
 	// DiskHangs is set while a call of its file system is overdue.
 	DiskHangs bool `json:",omitempty"`
+	// StepsLost is set by the Client while large messages reach no member.
+	StepsLost bool `json:",omitempty"`
 	// Memo is the last Roster's Memo that it has stored.
 	Memo []byte `json:",omitempty"`
 	// Ingested lists, while the index is closed, the publishers whose chains it has ever read for that index.
@@ -85,8 +87,10 @@ type Roster struct {
 	Origin    uint64
 	Sealing   Sealing
 	Published index.Position
-	// Workers are those heard from lately, by name.
+	// Workers are those heard from lately, by name. One whose steps are lost is left out, unless that is so of all.
 	Workers []Worker
+	// StepsLost echoes the Joining.
+	StepsLost bool `json:",omitempty"`
 	// Failures has each worker's, by name. It is left out if the worker that asks has had this FailuresVersion.
 	Failures        map[string][]byte `json:",omitempty"`
 	FailuresVersion uint64

@@ -67,6 +67,7 @@ func (c *call) repeatable() bool { return c.Kind != Commit && c.Kind != Administ
 // NewClient returns a client that knows some or all of the catalog's members.
 func NewClient(env loop.Env, members []loop.Addr) *Client {
 	c := &Client{env: env, given: slices.Clone(members), members: slices.Clone(members)}
+	c.detour.passedAt = map[loop.Addr]time.Duration{}
 	env.Post(func() {
 		// A reply meant for an earlier incarnation of this process must match no call.
 		c.lastID = env.Rand().Uint64() >> 8
@@ -111,7 +112,10 @@ func asAnswer(done func(Answer, error)) func([]byte, error) {
 
 // Join keeps a worker on the roster for the next few seconds. The zero Joining only reads
 // the roster. Only a worker's credential gets the sealing secret.
-func (c *Client) Join(j Joining, done func(Roster, error)) { callJSON(c, Join, j, done) }
+func (c *Client) Join(j Joining, done func(Roster, error)) {
+	j.StepsLost = c.detour.stuck.Load()
+	callJSON(c, Join, j, done)
+}
 
 // Status describes the cluster.
 func (c *Client) Status(done func(Status, error)) { callJSON(c, Inspect, struct{}{}, done) }
@@ -292,15 +296,16 @@ func (c *Client) Receive(m loop.Message) {
 		c.heardAt = c.env.Now()
 		if reply.ID == 0 {
 			c.learn(reply.Body)
-		} else if reply.ID == bulkPingID {
-			c.detour.passedAt = c.heardAt
 		}
+	}
+	if reply.ID == bulkPingID {
+		c.detour.passedAt[m.From] = c.env.Now()
 	}
 	if i := slices.IndexFunc(c.calls, func(pending *call) bool { return pending.ID == reply.ID }); i >= 0 {
 		pending := c.calls[i]
 		c.calls = slices.Delete(c.calls, i, i+1)
 		if pending.Kind == Commit {
-			c.detour.passedAt = c.env.Now()
+			c.detour.passedAt[m.From] = c.env.Now()
 		}
 		pending.done(reply.Body, reply.failure())
 	}

@@ -2,44 +2,68 @@ package control
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/platform/loop"
 )
 
-// A link that drops large packets passes pings, and no step. So while a step has no reply, the client sends large pings
-// after it. If it times out and none of those was answered either, the client goes through another member.
+// A link that drops large packets passes pings, and no step. So while a step has no reply, the client sends large pings to
+// every member. If it times out and the leader has answered none, the client goes through a member that has.
 const (
 	// bulkPingID is that of no call.
 	bulkPingID = 1 << 63
 	// bulkPingSize is more than a jumbo frame.
 	bulkPingSize = 10_000
-	// avoidFor is longer than a follower takes to pass calls on. If none does, the client goes back.
-	avoidFor = 2 * time.Second
+	// passesFor is how long an answer to a large ping counts.
+	passesFor = 3 * resendAfter
+	// chooseFor is longer than a follower takes to pass calls on. If none does, the client goes back.
+	chooseFor = 2 * time.Second
 )
 
 type detour struct {
-	// pingedAt is when a large ping was last sent, and passedAt when one, or a step, was last answered.
-	pingedAt, passedAt time.Duration
-	avoided            loop.Addr
-	avoidedUntil       time.Duration
+	// passedAt is when each member last answered a large ping or a step.
+	passedAt map[loop.Addr]time.Duration
+	pingedAt time.Duration
+	// failedAt is when a step was lost, until a large message passes to the member that calls go to. Otherwise it is 0.
+	failedAt time.Duration
+	// Until choosingUntil, calls go only to a member that large messages pass to.
+	choosingUntil time.Duration
+	// stuck is set while steps are lost and there is no such member.
+	stuck atomic.Bool
+}
+
+func (c *Client) passes(member loop.Addr) bool {
+	at, answered := c.detour.passedAt[member]
+	return answered && c.env.Now()-at < passesFor
 }
 
 func (c *Client) avoids(member loop.Addr) bool {
-	return member == c.detour.avoided && c.env.Now() < c.detour.avoidedUntil
+	return c.env.Now() < c.detour.choosingUntil && !c.passes(member)
 }
 
 func (c *Client) watchSteps() {
 	d, now := &c.detour, c.env.Now()
-	i := slices.IndexFunc(c.calls, func(pending *call) bool { return pending.Kind == Commit && pending.sent && pending.sentAt > d.passedAt })
-	switch {
-	case i < 0 || now-c.calls[i].sentAt < resendAfter:
-	case now >= c.calls[i].deadline && now-c.calls[i].sentAt >= MaxHold:
-		d.avoided, d.avoidedUntil = c.leader, now+avoidFor
-		c.follow("")
-	case now-d.pingedAt >= resendAfter:
+	passedAt := d.passedAt[c.leader]
+	i := slices.IndexFunc(c.calls, func(pending *call) bool { return pending.Kind == Commit && pending.sent && pending.sentAt > passedAt })
+	overdue := i >= 0 && now-c.calls[i].sentAt >= resendAfter
+	// A leader that answers no small ping either is down or cut off, which is no fault of this link.
+	if overdue && now >= c.calls[i].deadline && now-c.calls[i].sentAt >= MaxHold && now-c.heardAt < searchAfter {
+		d.failedAt = now
+	} else if passedAt >= d.failedAt {
+		d.failedAt = 0
+	}
+	if (overdue || d.failedAt != 0) && now-d.pingedAt >= resendAfter {
 		d.pingedAt = now
 		ping := Frame{Kind: BulkPing, ID: bulkPingID, Body: make([]byte, bulkPingSize)}
-		c.env.Send(c.leader, ping.Lane(), ping.Payload())
+		for _, member := range c.members {
+			c.env.Send(member, ping.Lane(), ping.Payload())
+		}
+	}
+	hasWay := d.failedAt != 0 && slices.ContainsFunc(c.members, c.passes)
+	d.stuck.Store(d.failedAt != 0 && !hasWay)
+	if hasWay && c.leader != "" && !c.passes(c.leader) && now >= d.choosingUntil+passesFor {
+		d.choosingUntil = now + chooseFor
+		c.follow("")
 	}
 }

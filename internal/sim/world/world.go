@@ -140,6 +140,9 @@ func (w *World) LoseBulk(from, to []*Process) {
 	}
 }
 
+// MendBulk ends every such loss.
+func (w *World) MendBulk() { clear(w.narrow) }
+
 // Delay adds d to all that the processes in from send to those in to.
 func (w *World) Delay(from, to []*Process, d time.Duration) {
 	for _, a := range from {

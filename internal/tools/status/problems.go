@@ -58,6 +58,9 @@ func problems(s control.Status) []string {
 		down.add("worker %s is down, so announces to its URL fail: start it or another, or do without it with `hushdex ingest forget %[1]s`", name)
 	}
 	found.addAlike(down, "workers are down")
+	for _, name := range s.WorkersStuck {
+		found.add("large messages of worker %s reach no catalog member, so it leaves its chains to others: check its network for a loss of large packets", name)
+	}
 	for _, name := range s.WorkersHung {
 		found.add("worker %s has a disk that hangs, so it drops no repeats and leaves long chains to others: mend the disk, or start it with another folder", name)
 	}
