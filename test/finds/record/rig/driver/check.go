@@ -37,6 +37,7 @@ type chain struct {
 	loose   []stay // from a superseded advertisement to the removal of its context
 	hidden  []window
 	resets  []window
+	wholeAt int64 // when an advertisement was last seen to be acknowledged
 }
 
 // A window is an order that began at t0 and had succeeded at t1.
@@ -314,7 +315,13 @@ func (j *judge) status(e *Event) {
 	steady := !hidden && !c.resetting(e)
 	if e.K == "state" {
 		j.counts["state-"+e.Text]++
-		dropped := hidden && c.resetting(e) // a denied provider's entries stay out after a reset
+		// A denied provider's entries stay out after a reset, unless they were seen to be back.
+		dropped := hidden && slices.ContainsFunc(c.resets, func(w window) bool {
+			return w.t0 < e.T1 && c.ads[e.Seq-1].T0 < w.t1 && c.wholeAt < w.t1
+		})
+		if e.All {
+			c.wholeAt = max(c.wholeAt, e.T0)
+		}
 		if e.All != (e.Text == "acknowledged") || e.Text == "rejected" && !dropped || e.Text == "skipped" {
 			j.fault("state(I6)", e, "")
 		}
