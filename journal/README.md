@@ -13,6 +13,7 @@ A new entry needs a row here. An empty last column means that the decision still
 | [main-job](main-job.md) | The number to raise is correct lookups a second per server core, at a p99 under 40 ms, during ingestion. Lookups outnumber new entries 30 to 1. | |
 | [one-queue](one-queue.md) | All work waits in one fair queue, and only 1.5 s of lateness is an overload. It replaced ten mechanisms and the event loops. Beside bad neighbours, refusals went from 9,741 of 15,000 in its first version to 283, and 40 ms is still missed. The four packages have 12% fewer lines, and not a third. | Partly: floods, by [spare-work](spare-work.md). |
 | [spare-work](spare-work.md) | Handshakes, other paths and bulk work rest while lookups wait. Beside bad neighbours none is refused, at a p99 of 58 to 121 ms. It met 40 only while a fault kept new readers out. | |
+| [naming-readers](naming-readers.md) | A front names a reader to the nodes while it has over 4 lookups open, so that a flood fails only itself. | |
 | [read-path-profiles](read-path-profiles.md) | Why apps, relayed and lone lookups miss their targets: sockets, TLS and waking take most of each budget. A refusal costs half an answer, which bounds an overload. | |
 | [one-server](one-server.md) | One bounded HTTP server behind every listener. Beside 8,000 handshakes, readers' p99 went from 761 to 14 ms. | |
 | [native-protocol](native-protocol.md) | Lookups travel in batches, and answers in frames: 259,000 exact lookups a second per core, against 10,400 stock ones. Only a POST was built. | Partly: streams and the rule for batching, by [one-hop](one-hop.md); the sharing of records, by [named-records](named-records.md). |
@@ -88,6 +89,8 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [silence](silence.md) | Silence hides and deletes nothing by default, where it did after 7 and 14 days. A chain moves to a worker that can fetch it. | |
 | [addresses](addresses.md) | Only a publisher's first address, or one that its key vouches for, can call a block missing or replace a chain. A move with a new chain cannot be told from a replay. | |
 | [refilling](refilling.md) | A reset or a reindex keeps every decision and fetches only entries, and the provider returns all at once. One missing block hides it until the operator gives that up. | |
+| [shared-bare-url](shared-bare-url.md) | Two old `publish` folders at one URL answer each other's index, and each fix would lose some provider. | |
+| [heads-that-cannot-be-told](heads-that-cannot-be-told.md) | An old signed head is harmless only if the ledger knows something after it. In three cases it does not. | |
 | [gaps](gaps.md) | Nodes keep a removed context until the chain has made up for a superseded advertisement. A later addition can show before that removal. | |
 | [reading-lists](reading-lists.md) | A list or a CAR file is read whole, or refused with its cause. `--replace` takes four advertisements, and leaves no gap. | |
 
@@ -104,6 +107,7 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [grace](grace.md) | A grace of 0.75 s lets a dead node's silence stand for a prepare. At 999 simulated nodes with a death every 2 s, 0.42% of lookups ask the leader, and not 58%. | |
 | [peers](peers.md) | Without the catalog a group answers under peer leases, and two of three as a pair. It refuses 0.39% during additions. A question for each batch came first, and was too slow. | Partly: leases now end, see [terms](terms.md). |
 | [terms](terms.md) | Peer leases end after 35 s, which the catalog waits out. Endless answers without a catalog, unaided recovery and true answers cannot all be had. | |
+| [restores-that-cannot-be-told](restores-that-cannot-be-told.md) | Three harmful restores look just like sound ones, so the manual names them. | |
 | [marks](marks.md) | New epochs are even, so only what an older release wrote is excused for lacking one. | |
 | [identity-of-a-log](identity-of-a-log.md) | A log is known by its founding entry, which every release has. Each restore adds a random number. | |
 | [thousand-nodes](thousand-nodes.md) | Shared confirmations, and rounds spaced by the square root of the nodes, halve the leader's messages at 999. The simulated median acknowledgement rose from 0.28 to 0.46 s. | |
@@ -112,7 +116,7 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [forgetting](forgetting.md) | Dead rows are dropped, but for the first of each stretch: 0.8 bytes an advertisement against 219 to 337. An old head still cannot bring content back. | Partly: how long a removal is kept, by [forks](forks.md). |
 | [forks](forks.md) | A context's rows stay until its removal is 10,000 advertisements old, so a fork either keeps the removal or is declined. | |
 | [classes-and-limits](classes-and-limits.md) | The ledger numbers a provider's offers from 1 to 16, so that a cut loses no protocol. It refuses 16 keys that lie 64 times too close. | Partly: classes, by [address-classes](address-classes.md); large buckets, by [bounded-buckets](bounded-buckets.md). |
-| [address-classes](address-classes.md) | Whole addresses count toward a class while under 4 are in use, and then their protocols, so that no filter loses a provider. | |
+| [address-classes](address-classes.md) | Whole addresses count toward a class while under 4 are in use, and then their protocols, so that no filter loses a provider. | Yes: [whole addresses always count](bug-class-hides-protocol.md). |
 
 ## Privacy and formats
 
@@ -188,6 +192,8 @@ A run's figures are those of the commit that it names. [Performance](../docs/per
 | [planted-faults](planted-faults.md) | 22 planted faults showed which tests could not fail. With every read refused, 18 of the simulation's 55 had passed. | |
 | [one-queue-check](one-queue-check.md) | The rebuilt read path under faults, cold: no wrong answer in over 4 million lookups. It found four faults. | Partly: the one that it left open, by [election-reserve](election-reserve.md). |
 | [fifth-check](fifth-check.md) | Takedowns under faults, power cuts on one machine, and upgrades under load: no wrong answer, loss or leak. One refusal had the wrong status. | |
+| [hostile-input-runs](hostile-input-runs.md) | The guards held under a limit of 1 GiB, and a minute of fuzzing for each parser found nothing. | |
+| [stated-limits](stated-limits.md) | Why each exception to the promises stays. A node that is paused with its clocks can be mended only by a question for each lookup. | |
 | [open-leads](open-leads.md) | Suspected bugs that have no script yet. | |
 
 ## Bugs
@@ -206,18 +212,24 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [bare-line-feed](bug-bare-line-feed.md) | A bare line feed could frame a request. |
 | [busy-reader-downs-haproxy](bug-busy-reader-downs-haproxy.md) | One busy reader made the supplied HAProxy refuse everyone. |
 | [car-ends](bug-car-ends.md) | `publish` took a part of a CAR stream for the whole. |
+| [catalog-learns-crowded-bucket](bug-catalog-learns-crowded-bucket.md) | The catalog learnt that a crowded bucket had been asked for. |
+| [chains-await-each-other](bug-chains-await-each-other.md) | Chains that were read anew waited for each other, or for an empty one, for good. |
 | [change-counts-the-dead](bug-change-counts-the-dead.md) | A change of members could leave no working majority. |
-| [class-hides-protocol](bug-class-hides-protocol.md) | A default answer could lack a protocol that only an old context had. |
+| [checker-blind-spots](bug-checker-blind-spots.md) | The lab's checker passed three kinds of wrong answer. |
+| [class-hides-protocol](bug-class-hides-protocol.md) | A default answer lost a protocol or a host that only an old context had. |
 | [client-forgets-members](bug-client-forgets-members.md) | Workers never learnt of new members. |
 | [clients-stay-on-dead-fronts](bug-clients-stay-on-dead-fronts.md) | Clients spent all their tries on dead fronts, again and again. |
 | [crowding-counts-removed](bug-crowding-counts-removed.md) | The crowding quota counted removed entries, and stopped honest providers. |
 | [dead-group-storms-nginx](bug-dead-group-storms-nginx.md) | Behind the supplied nginx, one dead group slows the lookups of the others. |
 | [deaf-leader](bug-deaf-leader.md) | A leader that could not hear put off the election for up to 2 s. |
+| [deleted-provider-cannot-return](bug-deleted-provider-cannot-return.md) | `publish` took an index that had deleted it for another index. |
+| [deny-during-reindex](bug-deny-during-reindex.md) | A provider that was denied during a reindex came back with removed content. |
 | [denylist-wrong-content](bug-denylist-wrong-content.md) | Denylists took down the wrong content. |
 | [diluted-sample](bug-diluted-sample.md) | A run of repeats was judged new by a sample that read nothing. |
 | [drain-ends-pair](bug-drain-ends-pair.md) | A drain ended its group's pair. |
 | [dropped-rows](bug-dropped-rows.md) | Lists lost rows without a word. |
-| [empty-member-ends-terms](bug-empty-member-ends-terms.md) | Lookups stop 35 s after the leader is lost if a majority of the members runs only with an empty one. |
+| [elections-restart-wait](bug-elections-restart-wait.md) | Each election started the wait of 40 s for dead processes again. |
+| [empty-member-ends-terms](bug-empty-member-ends-terms.md) | Lookups stopped 35 s after the leader was lost if a majority of the members ran only with an empty one. |
 | [empty-override](bug-empty-override.md) | An `Override` without providers did not hide the provider's extended providers. |
 | [empty-spare-counted](bug-empty-spare-counted.md) | An empty spare counted as a complete node. |
 | [endless-peer-leases](bug-endless-peer-leases.md) | A pair or group that was cut off answered from the past without end. |
@@ -225,11 +237,17 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [failed-rename](bug-failed-rename.md) | Each failed rename left a whole flush on the disk. |
 | [fetch-budget](bug-fetch-budget.md) | One chain could take gigabytes of a worker's memory. |
 | [firewall-silence](bug-firewall-silence.md) | The workers' own firewall got healthy providers hidden and deleted. |
+| [first-key-unsalted](bug-first-key-unsalted.md) | The first key of Oblivious HTTP could never be forgotten. |
+| [first-release-reset-blocks-open](bug-first-release-reset-blocks-open.md) | A reset by release 92966d8 made every later `catalog open` refuse. |
+| [flood-through-front](bug-flood-through-front.md) | One address that flooded a front got others' lookups refused. |
 | [foreign-blocks](bug-foreign-blocks.md) | Blocks of another node's file passed their checksums, and read as absence. |
 | [foreign-member](bug-foreign-member.md) | A member of another catalog could be added, win an election and overwrite the others' tables. |
+| [fork-in-long-outage](bug-fork-in-long-outage.md) | In a provider's outage, a stranger could remove its content by replaying an earlier chain. |
 | [fork-in-short-outage](bug-fork-in-short-outage.md) | A short outage of home let another address replace the chain. |
+| [front-and-dead-node](bug-front-and-dead-node.md) | A client of a front and a dead node got errors in place of "nobody has it". |
+| [front-cut-from-one-group](bug-front-cut-from-one-group.md) | A front that was cut off from one group kept its readers. |
 | [front-ready-while-useless](bug-front-ready-while-useless.md) | A front stayed ready with old keys, an old map, or no way to any node. |
-| [frozen-worker-disk](bug-frozen-worker-disk.md) | A worker whose disk hangs keeps its chains. |
+| [frozen-worker-disk](bug-frozen-worker-disk.md) | A worker whose disk hung kept its chains, and ingested nothing. |
 | [full-disk-hides-acknowledged](bug-full-disk-hides-acknowledged.md) | Nodes that could not flush acknowledged what they never stored, and lookups failed. |
 | [full-group-has-no-cure](bug-full-group-has-no-cure.md) | A group with full disks could not log the very orders that would relieve it. |
 | [gateway-cut-looks-whole](bug-gateway-cut-looks-whole.md) | A gateway's cut answer looked whole in HTTP/1.0. |
@@ -249,58 +267,91 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [ipni-readers](bug-ipni-readers.md) | Readers listed an extended provider without addresses, and lost a protocol behind a bare HTTP one. |
 | [large-lookups-outlive-reader](bug-large-lookups-outlive-reader.md) | Large lookups that waited took memory without bound, and outlived their reader. |
 | [large-slot-deadlock](bug-large-slot-deadlock.md) | Nodes waited for each other's slots for large lookups. |
+| [last-advertisement-vouches](bug-last-advertisement-vouches.md) | `LastAdvertisement` seemed to vouch for advertisements that had no effect. |
+| [late-instead-of-refused](bug-late-instead-of-refused.md) | In overload, a request could outlast its reader's timeout with neither an answer nor a refusal. |
 | [late-pages](bug-late-pages.md) | A copy over a slow link never ended. |
+| [late-publisher-undoes-later](bug-late-publisher-undoes-later.md) | An earlier publisher that was read again late undid what a later one had done. |
 | [leader-cut-from-one-node](bug-leader-cut-from-one-node.md) | A leader that one needed node could not reach kept the lead. |
 | [leader-without-progress](bug-leader-without-progress.md) | A leader that could make no progress kept the lead. |
 | [libp2p-move](bug-libp2p-move.md) | A libp2p publisher that moved was not followed while its old process ran. |
+| [lists-read-wrong-part](bug-lists-read-wrong-part.md) | A title, a column named `piece_cid` or a defanged URL made a list mean other content. |
 | [log-outgrows-retention](bug-log-outgrows-retention.md) | One dead member made the others' logs grow to eight times the retention. |
+| [long-bucket-read-by-each](bug-long-bucket-read-by-each.md) | Each lookup of a long bucket that kept changing read it all, and waited for a round, in its slot. |
+| [long-chain-never-checked](bug-long-chain-never-checked.md) | `publish` never finished checking a long chain at a distant index. |
 | [long-ids](bug-long-ids.md) | A long CID, peer ID or address from outside took a worker's cores or memory, or stopped a chain unseen. |
 | [member-cannot-find-members](bug-member-cannot-find-members.md) | A member whose disk knew other members than its list never joined. |
 | [member-cannot-start-full](bug-member-cannot-start-full.md) | A member could not start on a full disk. |
+| [merges-eat-reserve](bug-merges-eat-reserve.md) | Merges used up a full node's reserve, so `group add` never relieved it. |
 | [mirror-repeats-forgotten](bug-mirror-repeats-forgotten.md) | A mirror applied an old removal that the ledger had forgotten. |
 | [missing-log-file](bug-missing-log-file.md) | A missing log file stopped all trimming. |
 | [newer-disk-cure-fails](bug-newer-disk-cure-fails.md) | The cure that status named for rolled-back members did not work. |
+| [old-announce-counts-again](bug-old-announce-counts-again.md) | An announce from long ago counted again, and kept the index closed. |
 | [old-epoch-accepts-rollback](bug-old-epoch-accepts-rollback.md) | After 16 leaders, every node accepted a catalog that was rolled back. |
+| [old-head-cuts-reading-short](bug-old-head-cuts-reading-short.md) | An old head cut short the reading of a shared chain after `reset --forget`. |
 | [one-key-estimate](bug-one-key-estimate.md) | A node that had begun to copy said that the index had one key. |
+| [one-url-two-indexes](bug-one-url-two-indexes.md) | One URL with two indexes behind it was followed to either. |
+| [open-ignores-skip](bug-open-ignores-skip.md) | `catalog open` succeeded after a skip by hand had lost acknowledged advertisements. |
+| [open-misses-late-publisher](bug-open-misses-late-publisher.md) | `catalog open` missed that a later publisher's order was unknown. |
+| [open-misses-new-publisher](bug-open-misses-new-publisher.md) | `catalog open` succeeded without a publisher that had first announced after the last saved orders. |
 | [open-proves-nothing](bug-open-proves-nothing.md) | `catalog open` and `provider allow` succeeded after a reindex although content was not back. |
 | [opening-past-timeout](bug-opening-past-timeout.md) | Both clients went far past their timeout while they opened answers. |
 | [other-index-gets-chain](bug-other-index-gets-chain.md) | One index could get the chain that was meant for another. |
 | [outage-evicts-nodes](bug-outage-evicts-nodes.md) | The end of a long outage cost sound nodes their places. |
 | [outvoted-witnesses](bug-outvoted-witnesses.md) | Two rolled-back nodes outvoted four that contradicted the catalog. |
+| [panic-ends-process](bug-panic-ends-process.md) | A panic on the lookup path ended the process. |
+| [parted-logs-mix](bug-parted-logs-mix.md) | Members whose disks were rolled back to different times mixed their logs. |
 | [passed-over-applied-later](bug-passed-over-applied-later.md) | What one chain had skipped was applied out of order, or ended another's walk. |
 | [passing-read-error](bug-passing-read-error.md) | A read error that passed made a group delete its only copies. |
 | [pin-at-shard-boundary](bug-pin-at-shard-boundary.md) | A short pin failed for the buckets that lie across two shards. |
+| [power-cut-loses-reserve](bug-power-cut-loses-reserve.md) | After a power cut, a full node's reserve could not be spent. |
 | [protocol-reverts](bug-protocol-reverts.md) | A run without `--protocol` could undo a context's last protocol. |
 | [publish-copy-lacks-head](bug-publish-copy-lacks-head.md) | A copy of a `publish` folder made during a run was unusable. |
 | [publish-half-a-list](bug-publish-half-a-list.md) | Ctrl-C could make `publish` commit half a list, and was ignored during a wait for input. |
+| [ready-before-cache](bug-ready-before-cache.md) | A restarted process was ready while it still had a fifth of its capacity. |
 | [records-copy-never-ends](bug-records-copy-never-ends.md) | A node whose records took longer to copy than the log was retained started again without end. |
 | [refilled-nodes-accept-rollback](bug-refilled-nodes-accept-rollback.md) | Nodes whose mark had no epoch accepted a catalog that was rolled back. |
 | [refusing-front-keeps-readers](bug-refusing-front-keeps-readers.md) | A front that could not serve kept its readers. |
 | [reindex-changes-format](bug-reindex-changes-format.md) | A reindex changed the index's format. |
 | [relay-mixes-indexes](bug-relay-mixes-indexes.md) | A relay with the URLs of two indexes made readers say "nobody has it". |
+| [removal-held-behind-addition](bug-removal-held-behind-addition.md) | An addition showed before the removal that preceded it. |
+| [repair-adopts-killed-run](bug-repair-adopts-killed-run.md) | A copy of a `publish` folder could adopt the advertisement of a killed run. |
 | [repair-publishes-refused-run](bug-repair-publishes-refused-run.md) | Mending a copied `publish` folder carried out a refused command. |
 | [repeated-allow](bug-repeated-allow.md) | A repeated `provider allow` succeeded before lookups showed it. |
+| [repeats-hold-up-others](bug-repeats-hold-up-others.md) | A flood of repeats on cold nodes held up everyone's acknowledgements for 45 s. |
 | [replace-cannot-mend-stuck-context](bug-replace-cannot-mend-stuck-context.md) | `publish --replace` waited for ever behind the content that it replaced. |
 | [replace-leader-fails](bug-replace-leader-fails.md) | Replacing the leader often failed at once. |
 | [replace-withdraws](bug-replace-withdraws.md) | `publish --replace` withdrew content that was to stay. |
 | [rereading-decides-anew](bug-rereading-decides-anew.md) | A reset or a reindex decided a provider's history anew. |
 | [rerun-success](bug-rerun-success.md) | `publish` exited 0 although earlier content of its folder was not in force. |
+| [reset-after-fork-rejudges](bug-reset-after-fork-rejudges.md) | A reset after a fork decided rights and skips anew. |
 | [restarted-chain-repeats](bug-restarted-chain-repeats.md) | A restarted chain that repeated its old advertisements was acknowledged with no effect. |
+| [restore-drops-rejudged](bug-restore-drops-rejudged.md) | A restore lost what a wider policy had let in since the backup. |
 | [restore-lacks-log](bug-restore-lacks-log.md) | A restore without a reindex promised nodes a log that it did not have. |
 | [restore-misses-latecomers](bug-restore-misses-latecomers.md) | A restore did not wait for nodes that joined after its backup. |
+| [restore-shows-unpublished-past](bug-restore-shows-unpublished-past.md) | A restore without a reindex answered for a few seconds from before the last acknowledgements. |
+| [restore-undoes-forget](bug-restore-undoes-forget.md) | A restore undid `provider reset --forget` in silence. |
 | [restore-undoes-orders](bug-restore-undoes-orders.md) | A restore undid orders from a second machine in silence. |
 | [restored-folder-removes-last-copy](bug-restored-folder-removes-last-copy.md) | A restored `publish` folder removed the only copy of acknowledged content. |
+| [restored-folder-replays-replace](bug-restored-folder-replays-replace.md) | A folder that was copied during a replacement did it again. |
 | [restored-folder-undoes-settings](bug-restored-folder-undoes-settings.md) | A restored `publish` folder undid `--protocol` and `--addr`. |
+| [revoked-mirror-catches-up](bug-revoked-mirror-catches-up.md) | A revoked mirror counted as caught up for its provider. |
 | [rolling-moves-stall](bug-rolling-moves-stall.md) | One death stopped acknowledgements for 36 s after the node's peers had been moved. |
+| [room-shrinks-slowly](bug-room-shrinks-slowly.md) | After the loss of a zone, the nodes that were left took 200 ms to ask for larger requests. |
 | [scrub-never-wraps](bug-scrub-never-wraps.md) | Under steady ingestion the scrub never came back to older files. |
 | [second-denial-ends-wait](bug-second-denial-ends-wait.md) | A denial succeeded early if another followed it closely. |
 | [serve-gives-up](bug-serve-gives-up.md) | `publish --serve` ended by itself. |
 | [skip-of-missing-ad-hangs-runs](bug-skip-of-missing-ad-hangs-runs.md) | After `provider skip` of a missing advertisement, every `publish` run hung. |
-| [slow-follower-copies](bug-slow-follower-copies.md) | A member whose link is slower than the log grows copies the table again and again. |
+| [skip-undone-after-handover](bug-skip-undone-after-handover.md) | A skipped advertisement came back after another of its provider's chains had gone on. |
+| [skipped-pieces-lost-at-reset](bug-skipped-pieces-lost-at-reset.md) | The committed pieces of a skipped advertisement were lost at a reset or a reindex. |
+| [slow-follower-copies](bug-slow-follower-copies.md) | A member whose link is slower than the log grows copied the table again and again. |
 | [slow-link-hedges](bug-slow-link-hedges.md) | On a slow link, clients crowded out their own answer. |
+| [slow-member-refuses-takedowns](bug-slow-member-refuses-takedowns.md) | While ingestion went at a slow member's pace, takedowns and announces were refused. |
+| [slow-readers-fill-relay](bug-slow-readers-fill-relay.md) | Twenty addresses that read slowly could fill a relay. |
 | [slow-stranger](bug-slow-stranger.md) | A stranger who replayed old heads slowly stalled chains. |
+| [small-index-bucket-filled](bug-small-index-bucket-filled.md) | In a small index, one provider could fail every default lookup of a bucket. |
 | [sni-vouching](bug-sni-vouching.md) | A stranger's host passed for an address that the provider had listed. |
 | [stale-backup](bug-stale-backup.md) | A backup could lack confirmed orders, or be empty. |
+| [stale-heads-stall-rejudging](bug-stale-heads-stall-rejudging.md) | After `provider allow`, a chain went back and forth between two stale heads for good. |
 | [stale-stand-in](bug-stale-stand-in.md) | A copy of the last head could stand in for a publisher for good. |
 | [stall-alert-silent](bug-stall-alert-silent.md) | The alert for stalled acknowledgements stayed silent while the members could not write. |
 | [status-of-what-is-in-force](bug-status-of-what-is-in-force.md) | Some advertisements had a status that was not true of them. |
@@ -318,6 +369,9 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [upgrade-splits-members](bug-upgrade-splits-members.md) | After an upgrade, members held different ledgers. |
 | [upkeep-passes-backup](bug-upkeep-passes-backup.md) | The leader's sweep moved the nodes past a backup. |
 | [wait-for-silent-node](bug-wait-for-silent-node.md) | `--wait` ended when the new node was silent for a moment. |
-| [workers-undo-walks](bug-workers-undo-walks.md) | Workers undo each other's walks of long, flaky chains. |
+| [way-back-undoes-takedowns](bug-way-back-undoes-takedowns.md) | Going back to an earlier release undid takedowns in silence. |
+| [window-widens-slowly](bug-window-widens-slowly.md) | A lookup behind 255 that wait was held up for 42 ms, and its test had been loosened. |
+| [workers-lose-large-packets](bug-workers-lose-large-packets.md) | Nothing was acknowledged while large packets were lost between a worker and the leader. |
+| [workers-undo-walks](bug-workers-undo-walks.md) | Two workers undid each other's walks at a publisher that was often down. |
 | [wrong-folder](bug-wrong-folder.md) | A wrong --dir deleted other programs' files. |
 | [zero-prefix-cap](bug-zero-prefix-cap.md) | `--max-prefix-bits 0` sent 32 bits. |

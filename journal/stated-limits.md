@@ -11,7 +11,7 @@ A node that wakes with its clock where it stopped believes its lease. `TestKnown
 | Option | Verdict |
 |---|---|
 | Ask the catalog's leader for every batch of lookups | Built, in three lines. With the members frozen, the demo cluster then answered 0 of 5 lookups, where it answers all. Every election would stop every lookup, and all 250,000 a second would wait on one process. It breaks two promises to mend one, so we undid it. |
-| Ask a peer of the group for every batch | Not built. It would keep lookups going without the catalog. But each would wait for two machines, at a p99 that is missed already, and a group's last node would still need the leader. |
+| Ask a peer of the group for every batch | It would keep lookups going without the catalog. [We once did that](peers.md#peer-leases-in-place-of-a-question-for-each-batch) while the catalog was away, with both peers, and 72% of lookups took over 40 ms. One peer was not tried, and a group's last node would still need the leader. |
 | Have askers compare their clocks with the node's, and demand a fresh lease of a new connection | Not built. It needs a new lookup protocol, so the released clients would stay exposed. |
 | Count the wall clock too | Not built. It is set right only seconds after the pause, if at all. |
 
