@@ -274,7 +274,7 @@ func wordsAndPaths(text string) (all []string) {
 	for field := range strings.FieldsSeq(text) {
 		parts := words(field)
 		for i, part := range parts[:max(len(parts)-1, 0)] {
-			if !strings.Contains(part, "/") || !isHash(part) || slices.ContainsFunc(parts[i+1:], isMention) {
+			if !isHash(part) || slices.ContainsFunc(parts[i+1:], isMention) {
 				continue
 			}
 			whole := field[strings.LastIndex(field, part):]
