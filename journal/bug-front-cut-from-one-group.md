@@ -8,6 +8,8 @@
 
 **Fix.** When a lookup finds a group silent, the front probes that group's nodes, and after a lease without a reply reports it. The catalog counts only groups that it hears to be serving. It unlists a front if at least half of the fronts miss fewer, and such a front is not ready. So some front always serves, and none gets over twice its load. Status names the front and the group. Probing every group always would have taken a connection from each front to each.
 
-**Cost.** Lookups still fail for about 3 s after the cut. Without the catalog no front yields.
+**The first fix had a bug**, found by a model that did not write the code (`record/idle-fronts-outdo-busy-ones`). An idle front has no failures, so it counted as doing better, and a relay's fronts yielded to others that were just as cut off. The catalog passes a reported group on to all fronts, and counts only those whose probes it answers.
 
-**Test.** `TestAFrontThatIsCutFromOneGroupYieldsOnlyToOneThatIsNot`, in the simulation.
+**Cost.** Lookups still fail for up to 7 s after the cut. Without the catalog no front yields.
+
+**Test.** `TestAFrontThatIsCutFromOneGroupYieldsOnlyToOneThatIsNot` and `TestAFrontDoesNotYieldToOneThatIsOnlyIdle`, in the simulation.

@@ -15,8 +15,9 @@ import (
 // from the nodes' sessions, so that no rule about groups, spares, leases or rounds can see one.
 type front struct {
 	session
-	state     replication.FrontState
-	unreached []index.GroupID
+	state replication.FrontState
+	// unreached and reached are as in its last report.
+	unreached, reached []index.GroupID
 }
 
 // frontRoster is what a leader knows of the fronts. None of it is in the log.
@@ -45,7 +46,7 @@ func (l *leader) onFrontReport(from loop.Addr, report replication.FrontReport) {
 		return
 	}
 	f.Report, f.state, f.from, f.heardAt = report.Report, report.State, from, l.env.Now()
-	f.unreached = report.Unreached
+	f.unreached, f.reached = report.Unreached, report.Reached
 	f.contradicted = l.state.contradicts(report.Cluster, report.Durable) || l.checkpoints.contradict(checkpoint{report.Durable.Position, report.Digest})
 	if report.LeaseRequest == replication.RequestNotice {
 		decision := replication.NoDecision
@@ -68,7 +69,7 @@ func (l *leader) listFronts() {
 	if !l.leading() || !l.founder && now-l.since < silentAfter {
 		return
 	}
-	list := replication.FrontList{Cluster: l.state.Cluster, Known: l.knownFronts}
+	list := replication.FrontList{Cluster: l.state.Cluster, Known: l.knownFronts, Doubted: l.doubtedGroups()}
 	for _, g := range l.groups() {
 		if !l.serves(g) {
 			list.Down = append(list.Down, g.ID)
@@ -79,7 +80,7 @@ func (l *leader) listFronts() {
 			list.Fronts = append(list.Fronts, f.Node)
 		}
 	}
-	if l.frontList != nil && slices.Equal(list.Fronts, l.frontList.Fronts) && slices.Equal(list.Known, l.frontList.Known) && slices.Equal(list.Down, l.frontList.Down) {
+	if l.frontList != nil && list.Digest() == l.frontsDigest {
 		return
 	}
 	l.frontList, l.frontsDigest = &list, list.Digest()
@@ -95,20 +96,35 @@ func (l *leader) offers(f *front) bool {
 	return f.state == replication.FrontServing && l.up(&f.session)
 }
 
-// outdone reports whether a front's readers are better off elsewhere: at least half of the fronts reach more of the groups that are up.
+// outdone reports whether a front's readers are better off elsewhere: at least half of the fronts have shown that they
+// reach more of the groups that are up. An idle one has no failures to report, so only its probes count.
 func (l *leader) outdone(f *front) bool {
 	if len(f.unreached) == 0 {
 		return false
 	}
-	missed, better, all := len(l.missedGroups(f)), 0, 0
+	missed, doubted, better, all := len(l.missedGroups(f)), l.doubtedGroups(), 0, 0
 	for _, other := range l.fronts {
 		if l.offers(other) {
-			if all++; len(l.missedGroups(other)) < missed {
+			unproven := slices.DeleteFunc(slices.Clone(doubted), func(g index.GroupID) bool {
+				return slices.Contains(other.reached, g) && !slices.Contains(other.unreached, g)
+			})
+			if all++; len(unproven) < missed {
 				better++
 			}
 		}
 	}
 	return better > 0 && 2*better >= all
+}
+
+// doubtedGroups returns those that any front misses, in order.
+func (l *leader) doubtedGroups() (doubted []index.GroupID) {
+	for _, f := range l.fronts {
+		if len(f.unreached) > 0 {
+			doubted = append(doubted, l.missedGroups(f)...)
+		}
+	}
+	slices.Sort(doubted)
+	return slices.Compact(doubted)
 }
 
 // missedGroups returns those that a front cannot reach, although they serve.

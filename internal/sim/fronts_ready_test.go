@@ -103,15 +103,20 @@ func TestASpareThatHearsOnlyTheCatalogAndCannotStoreNewKeysIsUnready(t *testing.
 	})
 }
 
+// frontsAndAGroup returns a cluster of two groups, two fronts that serve, and the nodes that own slot 0.
+func frontsAndAGroup(t *testing.T, w *world.World) (c *cluster, a, b *world.Process, group []*world.Process) {
+	c = quietCluster(t, w, 6, 0)
+	a, b = c.startFront("front1", "front1"), c.startFront("front2", "front2")
+	c.await("the fronts to be listed", func() bool { return c.listed(a, b) && ready(a) == nil && ready(b) == nil })
+	return c, a, b, slices.DeleteFunc(slices.Clone(c.nodes), func(p *world.Process) bool {
+		return !slices.ContainsFunc(c.status.Map.Group(c.status.Map.Shards[0].Owner).Nodes, func(n index.Node) bool { return n.Mesh == string(p.Addr) })
+	})
+}
+
 func TestAFrontThatIsCutFromOneGroupYieldsOnlyToOneThatIsNot(t *testing.T) {
 	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
-		c := quietCluster(t, w, 6, 0)
-		a, b := c.startFront("front1", "front1"), c.startFront("front2", "front2")
+		c, a, b, group := frontsAndAGroup(t, w)
 		both := func() bool { return c.listed(a, b) && ready(a) == nil && ready(b) == nil }
-		c.await("the fronts to be listed", both)
-		group := slices.DeleteFunc(slices.Clone(c.nodes), func(p *world.Process) bool {
-			return !slices.ContainsFunc(c.status.Map.Group(c.status.Map.Shards[0].Owner).Nodes, func(n index.Node) bool { return n.Mesh == string(p.Addr) })
-		})
 		fails := func(front *world.Process) { front.Program().(node).Suspect(0) }
 
 		fails(a)
@@ -157,5 +162,14 @@ func TestASpareThatReturnsIsReadyOnlyWithTheKeysThatChangedMeanwhile(t *testing.
 		if spare.Program().(node).Map().OHTTP.IDs() == old {
 			c.Error("it is ready with the old keys")
 		}
+	})
+}
+
+func TestAFrontDoesNotYieldToOneThatIsOnlyIdle(t *testing.T) {
+	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
+		c, busy, idle, group := frontsAndAGroup(t, w)
+		w.Split([]*world.Process{busy, idle}, group)
+		busy.Program().(node).Suspect(0)
+		c.holds("both serve", 10*time.Second, func() bool { return c.listed(busy, idle) && ready(busy) == nil && ready(idle) == nil })
 	})
 }

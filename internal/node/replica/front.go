@@ -96,7 +96,7 @@ func (r *Replica) sendReport(m replication.Report) {
 			state, m.Trouble = replication.FrontCutOff, cmp.Or(m.Trouble, errNoNode.Error())
 		}
 	}
-	r.sendToLeader(replication.FrontReport{Report: m, State: state, Unreached: r.unreached()})
+	r.sendToLeader(replication.FrontReport{Report: m, State: state, Unreached: r.unreached(), Reached: r.reached()})
 }
 
 // leave takes a front off the list. It goes on following the log, for the requests that it still has.

@@ -17,6 +17,8 @@ import (
 type suspects struct {
 	mu    sync.Mutex
 	since map[index.GroupID]time.Duration
+	// reachedUntil is a lease past the last reply of each group that the catalog doubts. It belongs to the loop.
+	reachedUntil map[index.GroupID]time.Duration
 }
 
 var errOutdone = errors.New("this front cannot reach a group of nodes that other fronts can")
@@ -47,22 +49,43 @@ func (r *Replica) suspectedFor(d time.Duration) []index.GroupID {
 }
 
 func (r *Replica) probeSuspects(m *index.Map, probe replication.ReadyProbe) {
-	for _, id := range r.suspectedFor(0) {
+	groups := append(r.suspectedFor(0), r.doubted()...)
+	slices.Sort(groups)
+	for _, id := range slices.Compact(groups) {
 		for _, n := range nodesOwning(m, id) {
 			r.send(loop.Addr(n.Mesh), loop.Control, probe)
 		}
 	}
 }
 
+// doubted returns the groups that the catalog wants every front to probe.
+func (r *Replica) doubted() []index.GroupID {
+	if list := r.fronts.list.Load(); list != nil && r.cfg.Front {
+		return list.Doubted
+	}
+	return nil
+}
+
+// reached returns those of them that have answered lately.
+func (r *Replica) reached() []index.GroupID {
+	return slices.DeleteFunc(slices.Clone(r.doubted()), func(g index.GroupID) bool { return r.env.Now() >= r.front.suspects.reachedUntil[g] })
+}
+
 // clearSuspects forgets the group of a node that has answered, and those that own nothing.
 func (r *Replica) clearSuspects(m *index.Map, answered loop.Addr) {
 	s := &r.front.suspects
+	has := func(id index.GroupID) bool {
+		return slices.ContainsFunc(nodesOwning(m, id), func(n index.Node) bool { return n.Mesh == string(answered) })
+	}
+	if i := slices.IndexFunc(r.doubted(), has); i >= 0 {
+		if s.reachedUntil == nil {
+			s.reachedUntil = map[index.GroupID]time.Duration{}
+		}
+		s.reachedUntil[r.doubted()[i]] = r.env.Now() + replication.Lease
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	maps.DeleteFunc(s.since, func(id index.GroupID, _ time.Duration) bool {
-		nodes := nodesOwning(m, id)
-		return len(nodes) == 0 || slices.ContainsFunc(nodes, func(n index.Node) bool { return n.Mesh == string(answered) })
-	})
+	maps.DeleteFunc(s.since, func(id index.GroupID, _ time.Duration) bool { return has(id) || len(nodesOwning(m, id)) == 0 })
 }
 
 // nodesOwning returns the nodes of a group that has shards.

@@ -15,6 +15,8 @@ type FrontReport struct {
 	State FrontState
 	// Unreached has the groups for which its lookups have failed, and whose nodes have answered no probe for a lease since.
 	Unreached []index.GroupID
+	// Reached has those of FrontList.Doubted that have answered a probe within a lease.
+	Reached []index.GroupID
 }
 
 // A FrontState says whether a front wants readers.
@@ -29,12 +31,15 @@ const (
 )
 
 func (m FrontReport) append(dst []byte) []byte {
-	return codec.AppendUints(codec.AppendBytes(m.appendFields(append(dst, kindFrontReport)), m.State), m.Unreached)
+	dst = codec.AppendBytes(m.appendFields(append(dst, kindFrontReport)), m.State)
+	return codec.AppendUints(codec.AppendUints(dst, m.Unreached), m.Reached)
 }
 
 func readFrontReport(r *codec.Reader) Message {
-	return FrontReport{readReport(r).(Report), FrontState(r.Text()), codec.List(r, codec.Uint[index.GroupID])}
+	return FrontReport{readReport(r).(Report), FrontState(r.Text()), readGroups(r), readGroups(r)}
 }
+
+func readGroups(r *codec.Reader) []index.GroupID { return codec.List(r, codec.Uint[index.GroupID]) }
 
 // A FrontList names the fronts that are serving, by name. The leader sends it to
 // everyone when it changes, and in reply to a report that has another list's digest.
@@ -45,6 +50,8 @@ type FrontList struct {
 	Known []string
 	// Down has the groups of which no node answers, as far as the leader knows.
 	Down []index.GroupID
+	// Doubted has the other groups that some front cannot reach. Every front probes them.
+	Doubted []index.GroupID
 }
 
 // A FrontsDigest tells lists of fronts apart. That of the empty list is 0.
@@ -52,7 +59,7 @@ type FrontsDigest uint64
 
 // Digest returns the digest of the list's fronts.
 func (m FrontList) Digest() FrontsDigest {
-	if len(m.Fronts)+len(m.Known)+len(m.Down) == 0 {
+	if len(m.Fronts)+len(m.Known)+len(m.Down)+len(m.Doubted) == 0 {
 		return 0
 	}
 	sum := fnv.New64a()
@@ -65,11 +72,12 @@ func (m FrontList) append(dst []byte) []byte {
 }
 
 func (m FrontList) appendLists(dst []byte) []byte {
-	return codec.AppendUints(codec.AppendTexts(codec.AppendList(dst, m.Fronts, index.Node.Append), m.Known), m.Down)
+	dst = codec.AppendTexts(codec.AppendList(dst, m.Fronts, index.Node.Append), m.Known)
+	return codec.AppendUints(codec.AppendUints(dst, m.Down), m.Doubted)
 }
 
 func readFrontList(r *codec.Reader) Message {
-	return FrontList{codec.Uint[ClusterID](r), codec.List(r, index.ReadNode), codec.List(r, (*codec.Reader).Text), codec.List(r, codec.Uint[index.GroupID])}
+	return FrontList{codec.Uint[ClusterID](r), codec.List(r, index.ReadNode), codec.List(r, (*codec.Reader).Text), readGroups(r), readGroups(r)}
 }
 
 // A ReadyProbe comes from a front, or from a spare. A node of its cluster that
