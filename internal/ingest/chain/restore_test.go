@@ -134,7 +134,7 @@ func TestAnAnnounceThatTheChainHasOutlivedNeverCountsAgain(t *testing.T) {
 			served := p.add("a", "m", 1)
 			p.sync()
 			p.add("never served", "m", 2)
-			p.announce()
+			_ = p.announce()
 			p.head = served
 			_ = p.settle()
 			p.add("b", "m", 3)
