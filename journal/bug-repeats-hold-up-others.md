@@ -6,6 +6,8 @@
 
 **Fix.** Bulk data has twice the room of what was published in the last 2 s, and at least 8 MiB a group. A bulk load doubles that with each round. Small steps, such as removals and orders, keep their room.
 
+One run each of `repeats-cold --hashes 10000000 --contexts 3000 --cores 2`, with the workers' record of repeats deleted: in the worst ten seconds a step waited 24 s on average before, and 7 s after. The flood took 215 and 212 s.
+
 **Cost.** A burst that meets a dead node's lease waits at the leader and the workers, and not in the log.
 
 **Test.** `TestLittleIsUnpublishedWhileLittleIsPublished`.

@@ -107,7 +107,7 @@ We feared for ingestion, but `replay --quick --rate 28000` took 41 s with a wors
 
 No leader changed, and no node logged a lost lease. Lookups probably suffer because those in doubt wait for the starved leader. It is gone from both.
 
-One more run was discarded, in which the checker called 1,501 answers garbled. An earlier lab was probably still announcing to the same ports, as the same providers. Two labs on one cluster do make the slower one report wrong answers, 19,000 in our trial. But those were premature or missing, so **the garbled ones are not reproduced,** and their record was not kept. No other run has had any.
+One more run was discarded, in which the checker called 1,501 answers garbled. An earlier lab was probably still announcing to the same ports, as the same providers. Two labs on one cluster do make the slower one report wrong answers, 19,000 in our trial. But those were premature or missing, and their record was not kept. [A later try](garbled-answers.md) gave garbled ones too.
 
 ## The profile, and the floor
 

@@ -88,7 +88,7 @@ ten-second p99 of 18 ms (49 ms in the worst second). What nodes do at 1,000 a se
 
 ## Two failures on cold nodes
 
-These runs had `--fronts 2 --records --members 5 --cache-mib 2`, on 4 cores of a machine whose disk other work shared. No answer was wrong. **Neither failure is mended.**
+These runs had `--fronts 2 --records --members 5 --cache-mib 2`, on 4 cores of a machine whose disk other work shared. No answer was wrong. [A later round](fault-runs-again.md) mended the likely cause of one, and could repeat neither.
 
 | Build | Machine | Scenarios | Failed |
 |---|---|---|---|

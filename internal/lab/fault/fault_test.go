@@ -67,6 +67,7 @@ func TestEveryKindOfReaderOnColdNodes(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	o.Schedule = append(o.Schedule, Scenario{Name: "nodes beside the relay", run: func(t *trial) { t.needSpares(1) }})
 	if report, err := Run(t.Context(), o); err != nil || len(report.Scenarios) != len(o.Schedule) {
 		t.Fatalf("%+v: %v", report, err)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/lab/load"
 	"github.com/hushdex/hushdex/internal/synth"
+	"github.com/hushdex/hushdex/internal/tools/local"
 )
 
 // fewApps is how many connections a reader of apps has, and how many lookups any of the other readers has under way.
@@ -30,7 +31,12 @@ func atMost(n int, find load.Find) load.Find {
 
 // connectOthers starts a relay, and a reader for each way to look up that the usual readers do not take.
 func (r *rig) connectOthers(ctx context.Context) error {
-	public, nodes, addr := r.cluster.PublicURLs(), r.cluster.URLs(node), r.cluster.SpareAddr(0)
+	ports, err := local.ReservePorts(1) // the cluster's spare ones go to the first node that is added
+	if err != nil {
+		return err
+	}
+	r.undo = append(r.undo, ports.Release)
+	public, nodes, addr := r.cluster.PublicURLs(), r.cluster.URLs(node), fmt.Sprint("127.0.0.1:", ports.Base)
 	relay := r.cluster.Companion("relay", "https://"+addr, []string{
 		r.Binary, "relay", "--listen", addr, "--index", strings.Join(public, ","), "--tls-cert", r.cluster.CertificateFile(), "--tls-key", r.cluster.KeyFile(),
 	})
