@@ -53,7 +53,9 @@ type exchange struct {
 	each, memory int
 
 	unsettled atomic.Int32
-	large     atomic.Pointer[largeLookups]
+	// heldUp is as much of the connection's HeldUp as has been allowed for, or came before.
+	heldUp atomic.Int64
+	large  atomic.Pointer[largeLookups]
 	// These spare a lone lookup some allocations.
 	loneQuery [1]forward.Query
 	loneCall  [1]forwarded
@@ -83,6 +85,7 @@ type result struct {
 // newExchange returns an exchange with room for n queries. The caller fills them in, sets out and submits it.
 func (s *Server) newExchange(conn *web.Conn, reader *admission.Reader, arrived time.Time, n int) *exchange {
 	x := &exchange{server: s, conn: conn}
+	x.heldUp.Store(int64(conn.HeldUp()))
 	x.Ticket = admission.Ticket{Reader: reader, Arrived: arrived, Deadline: arrived.Add(answerTimeout)}
 	x.Received, x.Renewed, x.Queries = time.Now(), answerTimeout, x.loneQuery[:min(n, 1)]
 	if n > 1 {
@@ -153,9 +156,15 @@ func (x *exchange) Run(p *admission.Pass) (cost time.Duration) {
 	return cost
 }
 
+// allowForReader makes up for the time that the reader has taken over its answers.
+func (x *exchange) allowForReader() {
+	total := x.conn.HeldUp()
+	x.Allow(total - time.Duration(x.heldUp.Swap(int64(total))))
+}
+
 // Resume implements web.Waiter. The time that a reader takes over its answers is not the queue's.
 func (x *exchange) Resume() {
-	x.Extend(x.conn.HeldUpUntil())
+	x.allowForReader()
 	x.job.Ticket = x.TicketAt(time.Now())
 	x.server.queue.Add(admission.CPU, &x.job, nil)
 }

@@ -2,6 +2,7 @@ package front
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -63,4 +64,33 @@ func TestARequestThatNodesServeSlowlyEndsWithinAReadersTimeout(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 	})
+}
+
+func TestARequestIsGivenTheTimeThatItsReaderTakesAndNoMore(t *testing.T) {
+	for _, test := range []struct{ read, pause, within time.Duration }{{0, 6 * time.Second, 8 * time.Second}, {900 * time.Millisecond, 0, 5 * time.Second}} {
+		synctest.Test(t, func(t *testing.T) {
+			front, began := slowLowerGroup(t, test.read, false), time.Now()
+			c := front.cluster
+			c.keys.Store(200 << 16)
+			for i := range index.Generation(300) {
+				c.add(match(index.Key{}, 1, i)) // so that answers fill the buffers
+			}
+			queries := distinct(lookup.MaxQueries, 16)
+			for i := 0; i < len(queries); i += 2 {
+				queries[i] = queries[0]
+			}
+			body := front.post(queries...).Body
+			time.Sleep(test.pause)
+			var answers []lookup.Answer
+			for more, _, ok := c.frame(body); ok; more, _, ok = c.frame(body) {
+				answers = append(answers, more...)
+				time.Sleep(time.Millisecond)
+			}
+			refused := slices.ContainsFunc(answers, func(a lookup.Answer) bool { return a.Status != lookup.OK })
+			if took := time.Since(began); len(answers) != len(queries) || refused && test.read == 0 || took > test.within {
+				t.Errorf("%+v: %d answers after %v, with refusals: %v", test, len(answers), took, refused)
+			}
+			time.Sleep(time.Minute)
+		})
+	}
 }

@@ -53,7 +53,7 @@ func (l *largeLookups) Resume() {
 	if x.conn.Reserve(largeRoom, 1, l) == 0 {
 		return
 	}
-	x.Extend(x.conn.HeldUpUntil())
+	x.allowForReader()
 	slot, bulk := admission.Large, admission.Bulk
 	if x.conn.Peer() {
 		slot, bulk = admission.PeerLarge, admission.PeerBulk

@@ -48,6 +48,7 @@ type Conn struct {
 	// held is all the memory that the connection accounts for. Of that, unsent is answers.
 	// written counts all that was ever given to the socket, and taken all that has left unsent.
 	held, unsent, written, taken atomic.Int64
+	backlogged                   backlogClock
 	// onStop, if set, tells the client that the server is stopping, and onClose that an unused connection is about to be closed.
 	onStop, onClose atomic.Pointer[func()]
 
@@ -207,6 +208,7 @@ func (c *Conn) keep(bytes int) {
 		c.progress.Store(time.Now().UnixNano())
 	}
 	c.unsent.Add(int64(bytes))
+	c.backlogged.add(bytes)
 	c.Hold(bytes)
 }
 
@@ -221,6 +223,7 @@ func (c *Conn) sent(bytes int) {
 // dropped undoes keep. The caller must not hold writing.
 func (c *Conn) dropped(bytes int) {
 	c.unsent.Add(-int64(bytes))
+	c.backlogged.add(-bytes)
 	c.Hold(-bytes)
 	c.Release(0)
 }

@@ -1,6 +1,9 @@
 package web
 
-import "time"
+import (
+	"sync"
+	"time"
+)
 
 const (
 	// A connection's window bounds its answers, both those that are being made and those that wait for the client. It starts at
@@ -57,13 +60,31 @@ func (c *Conn) widenUnlessWritten(written int64) {
 	c.Release(0)
 }
 
-// HeldUpUntil returns about when answers last had to wait for the client.
-func (c *Conn) HeldUpUntil() time.Time {
-	if c.unsent.Load() > 0 {
-		return time.Now()
-	}
-	return time.Unix(0, c.progress.Load())
+// A backlogClock adds up the time in which some answers have waited for the client.
+type backlogClock struct {
+	mu    sync.Mutex
+	bytes int
+	total time.Duration
+	at    time.Time
 }
+
+// add takes a change of the bytes that wait, and returns the time so far.
+func (b *backlogClock) add(bytes int) time.Duration {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.bytes > 0 || bytes > 0 {
+		now := time.Now()
+		if b.bytes > 0 {
+			b.total += now.Sub(b.at)
+		}
+		b.at = now
+	}
+	b.bytes += bytes
+	return b.total
+}
+
+// HeldUp returns for how long in all answers have had to wait for the client.
+func (c *Conn) HeldUp() time.Duration { return c.backlogged.add(0) }
 
 // AwaitRoom waits until the client has taken enough to be sent more, and returns false if the connection has closed.
 func (c *Conn) AwaitRoom() bool {

@@ -32,7 +32,7 @@ type Batch struct {
 	Received time.Time
 	// Renewed, unless it is 0, is the time that each step of the work has, in place of the ticket's deadline.
 	Renewed time.Duration
-	// extension is what Extend has added to the time for all steps together.
+	// extension is what Allow and Extend have added to the time for all steps together.
 	extension atomic.Int64
 	Queries   []forward.Query
 	Held      lookup.Held
@@ -46,6 +46,9 @@ func (b *Batch) TicketAt(now time.Time) admission.Ticket {
 	}
 	return t
 }
+
+// Allow adds to the time for all steps.
+func (b *Batch) Allow(more time.Duration) { b.extension.Add(int64(more)) }
 
 // Extend counts the time for all steps from some instant, unless it is counted from a later one.
 func (b *Batch) Extend(from time.Time) {
