@@ -133,6 +133,7 @@ func (r *Replica) report(request replication.LeaseRequest) {
 	if v := r.vitals.Load(); v != nil {
 		m.Vitals = *v
 	}
+	m.Vitals.Warming = r.Warm() != nil
 	if ahead.Map != nil {
 		m.MapVersion, m.HoldsOwned, m.HoldsAll = ahead.Map.Version, safe.Includes(ahead.owned), safe.Includes(ahead.wanted)
 	}

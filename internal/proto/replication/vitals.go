@@ -13,6 +13,8 @@ type Vitals struct {
 	Outgrown []Outgrown `json:"outgrown,omitempty"`
 	// CertificateExpiry is in Unix seconds, or 0 without TLS.
 	CertificateExpiry uint64 `json:"certificate_expiry,omitempty"`
+	// Warming is set while a process that has just started is not ready for want of its cache.
+	Warming bool `json:"warming,omitempty"`
 }
 
 // A Slowness is why a process is slow.
@@ -37,12 +39,12 @@ func (v Vitals) append(dst []byte) []byte {
 	dst = codec.AppendUint(codec.AppendBytes(dst, v.Slowness), v.SlowPercent)
 	dst = codec.AppendTexts(dst, v.SlowNodes)
 	dst = codec.AppendList(dst, v.Outgrown, func(o Outgrown, dst []byte) []byte { return codec.AppendUint(codec.AppendUint(dst, o.Bits), o.Percent) })
-	return codec.AppendUint(dst, v.CertificateExpiry)
+	return codec.AppendBool(codec.AppendUint(dst, v.CertificateExpiry), v.Warming)
 }
 
 func readVitals(r *codec.Reader) Vitals {
 	return Vitals{
 		Slowness(r.Text()), codec.Uint[uint8](r), codec.List(r, (*codec.Reader).Text),
-		codec.List(r, func(r *codec.Reader) Outgrown { return Outgrown{codec.Uint[uint8](r), codec.Uint[uint8](r)} }), r.Uint64(),
+		codec.List(r, func(r *codec.Reader) Outgrown { return Outgrown{codec.Uint[uint8](r), codec.Uint[uint8](r)} }), r.Uint64(), r.Bool(),
 	}
 }

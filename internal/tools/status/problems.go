@@ -14,6 +14,8 @@ import (
 // maxAlike is how many problems of one kind are spelt out. A zone that is down has hundreds.
 const maxAlike = 3
 
+const warming = "has just started, and is filling its cache for up to 30 s"
+
 // A problemList holds problems, each of which says what ends it.
 type problemList []string
 
@@ -88,6 +90,8 @@ func (l *problemList) addFronts(s control.Status) {
 			troubled.add("front %s: %s", f.Name, f.Trouble)
 		} else if f.State == string(replication.FrontCatchingUp) {
 			troubled.add("front %s is catching up; if that lasts, its /ready says why", f.Name)
+		} else if f.Vitals.Warming {
+			troubled.add("front %s "+warming, f.Name)
 		}
 	}
 	for _, f := range s.FrontsDown {
@@ -187,6 +191,8 @@ func (l *problemList) addNodes(s control.Status) {
 			down.add("node %s is down: start it, or give its place to a spare with `hushdex group replace %[1]s`", n.Name)
 		case (!n.Leased || !n.Complete) && !s.Closed && s.Map.Owns(n.Group):
 			behind.add("node %s is catching up; if that lasts, its /ready says why", n.Name)
+		case n.Vitals.Warming:
+			behind.add("node %s "+warming, n.Name)
 		}
 	}
 	l.addAlike(troubled, "nodes are copying or in trouble")

@@ -108,3 +108,16 @@ func TestFewMembersAndDeadWorkersAreProblems(t *testing.T) {
 		}
 	}
 }
+
+func TestAProcessThatFillsItsCacheIsAProblem(t *testing.T) {
+	a, cold := index.Node{Name: "a"}, replication.Vitals{Warming: true}
+	got := problems(control.Status{
+		Leader: "m:1", Workers: []control.Worker{{}},
+		Map:    &index.Map{Groups: []index.Group{{ID: 1, Nodes: []index.Node{a}}}, Shards: []index.Shard{{Span: index.Everything, Owner: 1}}},
+		Nodes:  []control.NodeStatus{{Node: a, Group: 1, Up: true, Leased: true, Complete: true, Vitals: cold}},
+		Fronts: []control.FrontStatus{{Node: index.Node{Name: "f"}, State: "serving", Vitals: cold}},
+	})
+	if !slices.Contains(got, "node a "+warming) || !slices.Contains(got, "front f "+warming) {
+		t.Errorf("the problems are %q", got)
+	}
+}
