@@ -267,6 +267,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [inlined-entries](bug-inlined-entries.md) | Content hashes that were inlined in a link reached the catalog in the clear. |
 | [interrupted-restore](bug-interrupted-restore.md) | An interrupted restore ended in an empty index that was open. |
 | [ipni-readers](bug-ipni-readers.md) | Readers listed an extended provider without addresses, and lost a protocol behind a bare HTTP one. |
+| [lab-relay-takes-node-port](bug-lab-relay-takes-node-port.md) | The lab's relay had the port of the first node that a scenario added. |
 | [large-lookups-outlive-reader](bug-large-lookups-outlive-reader.md) | Large lookups that waited took memory without bound, and outlived their reader. |
 | [large-slot-deadlock](bug-large-slot-deadlock.md) | Nodes waited for each other's slots for large lookups. |
 | [last-advertisement-vouches](bug-last-advertisement-vouches.md) | `LastAdvertisement` seemed to vouch for advertisements that had no effect. |
