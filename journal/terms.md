@@ -40,7 +40,7 @@ One rule then replaced three guesses by address: when a pair has ended, when a p
 
 ## What is left
 
-- A majority of the old members that is left running keeps its nodes answering, as any live catalog would.
+- A majority of the old members that is left running keeps its nodes answering, as any live catalog would. That is so even if all but one of them are empty: to a node, it is the outage that [it must answer through](bug-empty-member-ends-terms.md).
 - A copy of a running machine with its memory has the same boot.
 
 ## Checks

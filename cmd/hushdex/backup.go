@@ -5,8 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,7 +22,12 @@ func noteOrders(ctx context.Context, cmd *cobra.Command, flags *process.AdminFla
 	const outdated = "The last backup is now out of date: run `hushdex catalog backup`."
 	host, _ := os.Hostname() // it only helps to find the file
 	note := control.Order{NoteOrder: fmt.Sprintf("at %s on %s", time.Now().Format(time.RFC3339), cmp.Or(host, "an unknown machine"))}
-	if err := insist(ctx, client, note, io.Discard); err != nil {
+	var untold strings.Builder
+	err := insist(ctx, client, note, &untold)
+	if why := strings.TrimSpace(untold.String()); why != "" {
+		err = errors.New(why)
+	}
+	if err != nil {
 		cmd.PrintErrf("The workers could not be told of this change, so a restore that undoes it may go unnoticed: %v\n", err)
 	}
 	saved, err := admin.SaveOrders(ctx, client, flags.OrdersFile())

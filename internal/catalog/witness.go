@@ -114,11 +114,11 @@ func (l *leader) newestUndone() orderNote {
 	return l.undoing
 }
 
-// openedUnawares reports whether the index was opened without an order of the very cluster that it was restored
-// from, as a worker has shown since. Nothing is answered then. A note of a drill or an earlier cluster is only reported.
+// openedUnawares reports whether the index was opened without an order of a cluster that it descends from,
+// as a worker has shown since. Nothing is answered then. A note of a drill is only reported.
 func (l *leader) openedUnawares() bool {
 	kept, note := l.restored.kept, l.newestUndone()
-	return !l.state.Closed && !l.rolledBack && note.Origin != 0 && len(kept) > 0 && kept[len(kept)-1].Cluster == note.Cluster
+	return !l.state.Closed && !l.rolledBack && note.Origin != 0 && slices.ContainsFunc(kept, func(k Vintage) bool { return k.Cluster == note.Cluster })
 }
 
 // undoneOrders tells the operator of orders that a restored index is without, or returns "". It may be open: the worker may have come late.
@@ -135,7 +135,7 @@ func (l *leader) undoneOrders() string {
 		"Restore again with --keep and that machine's admin/orders, or repeat the orders and run `hushdex catalog open --accept-rollback`", effect, note.Text)
 }
 
-// noteOrder logs a note, and replies once the workers have stored it.
+// noteOrder logs a note, and replies once the workers have stored it. The reply is empty, or says why none has.
 func (l *leader) noteOrder(from caller, text string) {
 	l.ordersNoted++
 	note := orderNote{l.vintage(), orderID{l.epoch, l.ordersNoted}, text[:min(len(text), maxNoteText)]}
@@ -153,5 +153,9 @@ func (l *leader) awaitWitnesses(from caller, deadline time.Duration) {
 		l.env.After(tickPeriod/4, func() { l.awaitWitnesses(from, deadline) })
 		return
 	}
-	l.replyJSON(from, "the order is noted")
+	if slices.ContainsFunc(l.workers, func(w joinedWorker) bool { return !behind(w) }) {
+		l.replyJSON(from, "")
+	} else {
+		l.replyJSON(from, "no worker is running, or none can write")
+	}
 }

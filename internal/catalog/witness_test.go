@@ -7,6 +7,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
 // giveOrder notes an order, and returns the backup that follows it.
@@ -104,5 +105,42 @@ func TestOrdersThatARestoreLeftOutAmendItsBackup(t *testing.T) {
 	}
 	if s.vintageOf(second).Amends(s.vintageOf(s.giveOrder(operator, "while closed"))) {
 		t.Error("an order since the restore would be undone")
+	}
+}
+
+func TestLateNoteStopsLookupsAlsoAfterASecondRestore(t *testing.T) {
+	s := newStage(t)
+	operator, worker := s.startClient("operator", auth.Admin, s.members...), s.startClient("worker", auth.Ingest, s.members...)
+	backup := s.giveOrder(operator, "on the first machine")
+	s.giveOrder(operator, "on the second machine")
+	memo := s.join(worker, nil)
+	for range 2 {
+		s.reindex(backup, s.rowsOf(backup))
+		if err := s.order(operator, control.Order{Open: true}); err != nil {
+			t.Fatal(err)
+		}
+		backup = s.mustBackUp(operator)
+	}
+	s.w.Run(witnessWait)
+	s.expectDecision(s.nodes[len(s.nodes)-1], replication.Granted)
+	s.join(worker, memo)
+	s.expectDecision(s.nodes[len(s.nodes)-1], replication.Disputed)
+}
+
+func TestAnOrderThatNoWorkerHasNotedSaysSo(t *testing.T) {
+	s := newStage(t)
+	operator, worker := s.startClient("operator", auth.Admin, s.members...), s.startClient("worker", auth.Ingest, s.members...)
+	s.mustBackUp(operator)
+	for _, running := range []bool{false, true} {
+		var untold *string
+		operator.Administer(control.Order{NoteOrder: "here"}, func(effect string, _ error) { untold = &effect })
+		for memo := []byte(nil); untold == nil; s.w.Run(tickPeriod) {
+			if running {
+				memo = s.join(worker, memo)
+			}
+		}
+		if (*untold == "") != running {
+			t.Errorf("with a worker running %v, the reply is %q", running, *untold)
+		}
 	}
 }
