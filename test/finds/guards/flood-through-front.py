@@ -8,7 +8,7 @@ for 16 candidates at a time, 80 times a second in all. Every lookup of the flood
   singles          400 connections with one each
   large            32 connections with 16 each, for a hash in 3,000 contexts. Now one of the eight asks for that hash too.
 SAME=1 sends the flood from the first reader's address. QUOTA=0 leaves the nodes their whole core. CONTROL=1 leaves the flood out.
-The flood's own POSTs of up to 64 lookups must get their answer or refusal within 5 s.
+The flood's own POSTs must get their answer or refusal within 5 s.
 """
 
 import collections
@@ -96,7 +96,7 @@ def test(cluster):
     flooded, flood_slowest = out.get()
     for name in ("front", "node-0"):
         print(name, [l for l in call(cluster.ports[name], "GET", "/metrics")[1].decode().splitlines() if "refusals_total{" in l and not l.endswith(" 0")])
-    return set(honest) != {200} or EACH <= 64 and flood_slowest > 5, "others' statuses were %s, the slowest in %.2f s; the flood's %s, in %.2f s" % (
+    return set(honest) != {200} or flood_slowest > 5, "others' statuses were %s, the slowest in %.2f s; the flood's %s, in %.2f s" % (
         dict(honest),
         slowest,
         dict(flooded),
