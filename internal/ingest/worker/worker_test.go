@@ -347,11 +347,13 @@ func TestAHangingDiskStallsNoChain(t *testing.T) {
 	t.Cleanup(thaw)
 
 	// Alone, it does without its file of keys.
-	p, hashes := newProvider(t, 0), make([]int, 1000)
+	p, hashes := newProvider(t, 0), make([]multihash.Multihash, 1000)
 	for n := range hashes {
-		hashes[n] = n
+		hashes[n] = hash(n)
 	}
-	p.publish(p.draft("a", hashes...))
+	large := p.draft("a")
+	large.Entries = p.put(schema.EntryChunk{Entries: hashes}.ToNode()) // in one chunk, so that one step has enough for a file
+	p.publish(large)
 	must(0, p.announce(frozen))
 	frozen.await(p.head, ledger.Acknowledged)
 	wantFound(t, c, 999, "a=m@/dns4/p.example/tcp/1")
