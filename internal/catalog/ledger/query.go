@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -240,6 +241,9 @@ func (s *state) publisher(id peer.ID, open bool, published index.Position) *Publ
 		p.NoRoom = s.noRoom(id, s.globals().Contacts)
 	}
 	p.Debtors = s.debtors(id)
+	for _, other := range s.sharingWith(id) { // which may have opened one in the same chain
+		p.Gap = cmp.Or(p.Gap, s.chain(other).Gap)
+	}
 	if !p.Refilling() {
 		p.Unfilled = ""
 	}

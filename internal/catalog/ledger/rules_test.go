@@ -173,11 +173,14 @@ func TestAnOfferThatWouldShareAClassIsRefused(t *testing.T) {
 				ad.ContextID = fmt.Append(nil, n)
 				return c.apply(ad, hash)
 			}
-			var n int
+			n, least, most := 0, index.MaxClasses, index.MaxClasses
+			if len(offer(0).Extension.Providers) > 0 { // which may go without a class
+				least, most = 200, 260
+			}
 			for n < 300 && add(n) == nil {
 				n++
 			}
-			if err := add(n); !strings.Contains(fmt.Sprint(err), "limit of 16") || n != index.MaxClasses && n < 200 {
+			if err := add(n); !strings.Contains(fmt.Sprint(err), "limit of 16") || n < least || n > most {
 				t.Fatalf("offer %d: %v", n, err)
 			}
 			c.wantOwnClasses(t, hash, n)

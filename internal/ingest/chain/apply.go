@@ -123,7 +123,7 @@ func (r *round) apply() error {
 			return err
 		}
 	}
-	r.unfit, r.progress.Gap = nil, 0
+	r.unfit, r.overLimit, r.progress.Gap = nil, nil, 0
 	if r.unfinished == nil {
 		r.reachHead()
 		a.draft.AtHead, r.settled = true, true

@@ -54,7 +54,7 @@ func firstHashes(read ReadEntries, n int) ReadEntries {
 
 // ingest adds all of one advertisement to steps.
 func (a *applier) ingest(j *job) error {
-	if j.op.Ad.CID == a.overLimit && j.op.Action == ledger.Apply && !j.op.Ad.Remove {
+	if slices.Contains(a.overLimit, j.op.Ad.CID) && j.op.Action == ledger.Apply && !j.op.Ad.Remove {
 		if done, err := a.supersede(j, errors.New("it would pass a limit"), true); done || err != nil {
 			return err
 		}

@@ -131,8 +131,8 @@ type Follower struct {
 	refilling refilling
 	// barrier is an advertisement that must start a step, because the ledger refused it in the middle of one.
 	barrier cid.Cid
-	// overLimit is the last advertisement that the ledger refused for passing a limit.
-	overLimit cid.Cid
+	// overLimit holds the last advertisements that the ledger refused for passing a limit.
+	overLimit []cid.Cid
 	// unfit is the last span of the backlog that cannot be one step.
 	unfit *span
 	// failedEntries and missingAd are where the backlog and the walk last failed.

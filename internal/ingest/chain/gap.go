@@ -196,10 +196,14 @@ func (a *applier) leaveOutOfGap(j *job) error {
 		return nil
 	}
 	i, removed := o.next(j.context.short(), j.place)
-	if j.fetches() && a.span == nil && removed && o.removals[i].additions < o.removals[end].additions && !o.exposes(j.place, i) {
+	if !j.fetches() || !removed || i > end {
+		return nil
+	}
+	// No reader would see them in a span, where they could only fail, or pass a limit.
+	if a.span != nil || o.removals[i].additions < o.removals[end].additions && !o.exposes(j.place, i) {
 		a.abandon(j)
 		a.unplan(j)
-		j.op = ledger.Op{Action: ledger.Supersede, Ad: j.op.Ad, Reason: "its context is removed before that of an earlier advertisement, which was superseded"}
+		j.op = ledger.Op{Action: ledger.Supersede, Ad: j.op.Ad, Reason: "its context is removed no later than that of an earlier advertisement, which was superseded"}
 	}
 	return nil
 }
@@ -222,7 +226,9 @@ func (r *round) blockedBy(s *span, err error) error {
 	if errors.Is(err, errTooWide) || errors.Is(err, errUncut) {
 		r.unfit, s.flaw = s, err
 	}
-	if r.overLimit = cid.Undef; s.failure.ad == s.first { // either way, the next round tries it first
+	// Either way, the next round tries it first.
+	r.overLimit = slices.DeleteFunc(r.overLimit, func(ad cid.Cid) bool { return ad == s.first })
+	if s.failure.ad == s.first {
 		r.failedEntries = s.failure
 	}
 	return blockedAt(s.first, "advertisement %s is passed over only in one step with all up to the removal of its context, since content may move through that, "+

@@ -71,30 +71,36 @@ func TestContentThatMovesThroughASupersededContextIsAlwaysFound(t *testing.T) {
 }
 
 func TestContentDoesNotComeAndGoWithinAGap(t *testing.T) {
-	w := newWorld(t)
-	p := w.publisher("p")
-	p.add("b", "m", 1, 2)
-	p.add("slow", "m", 5)
-	brief := p.add("a", "m", 1)
-	p.remove("a")
-	p.add("c", "m", 1, 3)
-	p.remove("b")
-	later := p.add("a", "m", 4)
-	var seen bool
-	w.afterEachStep(func() {
-		if seen = seen || len(w.find(1)) > 0; seen && len(w.find(1)) == 0 {
-			t.Fatal("nobody has the content any more")
+	for _, mirrors := range []bool{false, true} {
+		w := newWorld(t)
+		p := w.publisher("p")
+		p.add("b", "m", 1, 2)
+		p.add("slow", "m", 5)
+		brief := p.add("a", "m", 1)
+		p.remove("a")
+		p.add("c", "m", 1, 3)
+		p.remove("b")
+		later := p.add("a", "m", 4)
+		var seen bool
+		w.afterEachStep(func() {
+			if seen = seen || len(w.find(1)) > 0; seen && len(w.find(1)) == 0 {
+				t.Fatal("nobody has the content any more")
+			}
+		})
+		w.cutEveryStep()
+		w.failing[w.link([]int{1, 2})], w.failing[w.link([]int{5})] = fetch.ErrMissing, fetch.ErrUnreachable
+		_ = p.try()
+		delete(w.failing, w.link([]int{5}))
+		if p.restart(); mirrors { // either takes over in the middle of the gap
+			mirror := w.publishersOf(p.id, "mirror")[0]
+			mirror.head = p.head
+			mirror.sync()
 		}
-	})
-	w.cutEveryStep()
-	w.failing[w.link([]int{1, 2})], w.failing[w.link([]int{5})] = fetch.ErrMissing, fetch.ErrUnreachable
-	_ = p.try()
-	delete(w.failing, w.link([]int{5}))
-	p.restart() // in the middle of the gap
-	p.sync()
-	w.wantState(ledger.Superseded, brief)
-	w.wantState(ledger.Acknowledged, later)
-	w.wantFound(1, "c=m@")
+		p.sync()
+		w.wantState(ledger.Superseded, brief)
+		w.wantState(ledger.Acknowledged, later)
+		w.wantFound(1, "c=m@")
+	}
 }
 
 func TestTheChainWaitsBeforeAGapThatIsTooWide(t *testing.T) {
@@ -224,4 +230,23 @@ func TestAGapOfManyBatchesMayFillARemovedContextWithItsOldEntries(t *testing.T) 
 	w.failing[w.link([]int{2})] = fetch.ErrMissing
 	p.sync()
 	w.wantFound(1, "a=m@")
+}
+
+func TestRemovalsFreeAChainThatHasPassedItsQuotaTwiceInOneGap(t *testing.T) {
+	for _, second := range []string{"big", "other"} {
+		w := newWorld(t)
+		p := w.publisher("p")
+		p.add("old", "m", 1)
+		p.sync()
+		w.order(ledger.Order{Verb: ledger.SetQuota, Peer: p.id, Quota: ledger.Quota{Hashes: 2}})
+		p.add("big", "m", 2, 3, 4)
+		p.remove("old")
+		p.add(second, "m", 2, 3, 4)
+		p.add("small", "m", 5)
+		p.remove("big")
+		p.remove(second)
+		p.sync()
+		w.wantFound(1)
+		w.wantFound(5, "small=m@")
+	}
 }

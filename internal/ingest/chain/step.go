@@ -244,7 +244,7 @@ func (r *round) aborted(s *step, err error) error {
 		return blockedAt(cid.Undef, "the catalog does not take the chain's next step: %w", err)
 	}
 	if refusal.Cause == ledger.OverLimit {
-		r.overLimit = s.Ops[0].Ad.CID
+		r.overLimit = withHead(r.overLimit, s.Ops[refusal.Op].Ad.CID)
 	}
 	r.progress.Head, r.progress.Forked, r.progress.Lag = s.Progress.Head, s.Progress.Forked, s.Progress.Lag+s.ads
 	r.progress.Presence, r.progress.Silence, r.progress.Provisional = ledger.Present, 0, s.Progress.Provisional
