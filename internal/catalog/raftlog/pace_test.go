@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/platform/race"
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
 
@@ -28,8 +29,16 @@ func (e *narrowEnv) Send(to loop.Addr, lane loop.Lane, payload []byte) {
 	e.w.After(e.free-e.w.Now(), func() { e.Env.Send(to, lane, payload) })
 }
 
+// skipUnderRace is for long runs. A world runs one goroutine at a time, so they show the detector nothing that short ones do not.
+func skipUnderRace(t *testing.T) {
+	if race.Enabled {
+		t.Skip("it runs without the race detector")
+	}
+}
+
 // narrow slows the links to a follower, and returns it and the leader.
 func (c *cluster) narrow(rate time.Duration) (leader *machine, slow *world.Process) {
+	skipUnderRace(c.T)
 	p, followers := c.roles()
 	for _, from := range []*world.Process{p, followers[1]} {
 		machineOf(from).env = &narrowEnv{Env: machineOf(from).env, w: c.w, to: followers[0].Addr, rate: rate}

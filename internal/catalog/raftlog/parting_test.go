@@ -47,6 +47,7 @@ func (c *cluster) runWithElections(elections int, each time.Duration) {
 }
 
 func TestLogsThatHavePartedDoNotMix(t *testing.T) {
+	skipUnderRace(t)
 	const trimmed = 4 * flushSeconds * time.Second
 	for name, run := range map[string]struct {
 		keptFor, othersFor     time.Duration
