@@ -30,5 +30,5 @@ A suspension that the kernel knows of is counted, and so is a process that is st
 | During `provider import`, content reads as absent | None of it has been acknowledged here. The command says when the index is ready for readers. |
 | An operator can forge a record | Providers sign advertisements, and a reader of one entry cannot check that signature without the chain. The promises are for honest processes. |
 | An answer leaves out older contexts | It says so, keeps every provider, and gives them all on request. |
-| A fork undoes nothing | The abandoned branch was acknowledged, and the provider has not removed it. `provider reset` drops it. |
+| A fork undoes nothing | The abandoned branch was acknowledged, and the provider has not removed it. `provider reset --forget` drops it. |
 | Helia and go-libipni's reader hide some errors | Only their code can mend that: see the bugs of [the journal's index](README.md#bugs). |

@@ -316,7 +316,7 @@ func (j *judge) status(e *Event) {
 	if e.K == "state" {
 		j.counts["state-"+e.Text]++
 		// A denied provider's entries stay out after a reset, unless they were seen to be back.
-		dropped := hidden && slices.ContainsFunc(c.resets, func(w window) bool {
+		dropped := hidden && c.resetting(e) && slices.ContainsFunc(c.resets, func(w window) bool {
 			return w.t0 < e.T1 && c.ads[e.Seq-1].T0 < w.t1 && c.wholeAt < w.t1
 		})
 		if e.All {
