@@ -280,6 +280,8 @@ type Verdict struct {
 	// Stored is whether that context has entries.
 	Stored bool
 	Alters Alteration
+	// Voided means that it was applied, and that its provider's content has been dropped since.
+	Voided bool
 }
 
 func (v *Verdict) code(c *coder) {
@@ -296,6 +298,7 @@ func (v *Verdict) code(c *coder) {
 	v.Stamp.code(c)
 	c.flag(&v.Stored)
 	number(c, &v.Alters)
+	c.flag(&v.Voided)
 }
 
 func (s *state) verdict(publisher peer.ID, ad *Ad, open bool) *Verdict {
@@ -307,6 +310,7 @@ func (s *state) verdict(publisher peer.ID, ad *Ad, open bool) *Verdict {
 	}
 	m, judgedBefore := s.earlierMark(ad.CID, publisher)
 	v.Failed = m.failed(ch) || row.Failed
+	v.Voided = found && s.void(&row) && row.Superseded == ""
 	v.Reopened = judgedBefore && m.Kind == markRejected
 	v.Passed = ch.Rejudging.Left.Defined() && (judgedBefore || ad.CID == ch.Rejudging.Left || found && row.Publisher == publisher)
 	switch {

@@ -25,6 +25,8 @@ type job struct {
 	place uint32
 	// stamp is the context's, by the verdict.
 	stamp ledger.Token
+	// voided is whether it was applied before the chain was read anew.
+	voided bool
 	// The next piece to use is the one at cursor, less its first used hashes.
 	cursor fetch.Cursor
 	used   int
@@ -224,7 +226,7 @@ func (a *applier) plan(ads ledger.Ads, verdicts []ledger.Verdict) {
 			a.progress.Lag--
 			continue
 		}
-		j := &job{op: ledger.Op{Action: verdicts[i].Action, Ad: ad}, context: keyOf(&ad), place: a.placed, stamp: verdicts[i].Stamp}
+		j := &job{op: ledger.Op{Action: verdicts[i].Action, Ad: ad}, context: keyOf(&ad), place: a.placed, stamp: verdicts[i].Stamp, voided: verdicts[i].Voided}
 		a.jobs = append(a.jobs, j)
 		if j.op.Action == ledger.Keep {
 			continue

@@ -23,7 +23,7 @@ func (a *applier) open(j *job) error {
 		effort = fetch.Once
 	} else if j.op.Action != ledger.Refill && (a.givingUp || a.lasted(a.failedEntries)) {
 		// A publisher that has dropped one context's entries has often dropped thousands.
-		removed, err := a.removedLater(j)
+		removed, err := a.removedLater(j, j.context)
 		if removed = removed && err == nil; removed { // failed meets the error again
 			effort = fetch.Once
 		}
@@ -165,11 +165,10 @@ func (a *applier) unplan(j *job) {
 	}
 }
 
-// removedLater reports whether a sound advertisement after j removes its context, or gives notice of that.
-func (a *applier) removedLater(j *job) (bool, error) {
-	notice := noticeKeyOf(&j.op.Ad)
+// removedLater reports whether a sound advertisement after j removes a context: its own, or that of its notice.
+func (a *applier) removedLater(j *job, context contextKey) (bool, error) {
 	for _, next := range a.jobs[slices.Index(a.jobs, j)+1:] {
-		if (next.context == j.context || next.context == notice) && next.op.Action == ledger.Apply && next.op.Ad.Remove {
+		if next.context == context && next.op.Action == ledger.Apply && next.op.Ad.Remove {
 			return true, nil
 		}
 	}
@@ -182,7 +181,14 @@ func (a *applier) removedLater(j *job) (bool, error) {
 			return false, err
 		}
 	}
-	return !a.kept[j.context] || !a.kept[notice], nil
+	return !a.kept[context], nil
+}
+
+// heedsNotice reports whether a notice is enough to give up j for a reason. The removal may never follow,
+// so j must never have been applied, and its failure must be none that passes by itself.
+func (j *job) heedsNotice(why error) bool {
+	passes := errors.Is(why, fetch.ErrUnreachable) || errors.Is(why, fetch.ErrRefused) && !errors.Is(why, fetch.ErrMissing)
+	return !j.voided && !passes
 }
 
 // noticeKeyOf stands for the removal with which `hushdex publish` says that it is replacing ad's context.

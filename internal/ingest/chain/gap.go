@@ -144,7 +144,13 @@ type span struct {
 // supersede passes over j for a reason, if a later advertisement removes its context, or gives notice of that, and the gap can be crossed.
 // With otherwise set, j has another way to go, which it takes in place of a span once one has been unfit.
 func (a *applier) supersede(j *job, why error, otherwise bool) (done bool, err error) {
-	if removed, err := a.removedLater(j); err != nil {
+	key := j.context
+	removed, err := a.removedLater(j, key)
+	if err == nil && !removed && j.heedsNotice(why) {
+		key = noticeKeyOf(&j.op.Ad)
+		removed, err = a.removedLater(j, key)
+	}
+	if err != nil {
 		return false, a.discardBacklog(err)
 	} else if !removed {
 		return false, nil
@@ -153,10 +159,7 @@ func (a *applier) supersede(j *job, why error, otherwise bool) (done bool, err e
 		return false, err
 	}
 	o := a.outlook
-	closer := j.context.short()
-	if _, found := o.next(closer, j.place); !found {
-		closer = noticeKeyOf(&j.op.Ad).short()
-	}
+	closer := key.short()
 	end, found := o.next(closer, j.place)
 	if !found {
 		return false, nil

@@ -31,3 +31,29 @@ func TestNoticeOfAReplacementFreesAChainAndRemovesNothing(t *testing.T) {
 		w.wantFound(1, "site=m@")
 	}
 }
+
+func TestANoticeGivesUpNothingThatMayComeOrWasApplied(t *testing.T) {
+	for _, c := range []struct {
+		failure error
+		applied bool
+	}{{fetch.ErrUnreachable, false}, {fetch.ErrRefused, false}, {fetch.ErrMissing, true}, {fetch.ErrCorrupt, true}} {
+		t.Run(c.failure.Error(), func(t *testing.T) {
+			w := newWorld(t)
+			p := w.publisher("p")
+			live := p.adding("site", "m", 1)
+			ad := p.publish(live)
+			p.add("replacing", "m", 2)
+			p.remove(string(fetch.Replacement([]byte("site"))))
+			if c.applied {
+				p.sync()
+				w.order(ledger.Order{Verb: ledger.Reset, Peer: p.id, Forget: true})
+			}
+			w.failing[live.Entries] = c.failure
+			_ = p.try()
+			w.wantState(ledger.Waiting, ad)
+			clear(w.failing)
+			p.sync()
+			w.wantFound(1, "site=m@")
+		})
+	}
+}

@@ -1,0 +1,34 @@
+#!/usr/bin/env python3
+"""A chain ends in stage 1 of a `publish --replace` (temporary context, notice), as after a run that was cut short. The context is live and acknowledged.
+The operator runs `provider reset --forget`, and the server answers 500 for the context's entries for 8 s. The notice, which "removes nothing",
+gets the context superseded for good: the head is acknowledged, and its hashes read as nobody's. CONTROL=1 leaves the notice out."""
+
+from ipni import *
+
+
+def test():
+    c, p, old, new = Cluster(), Chain(), hashes("old", 50), hashes("new", 50)
+    ad = p.ad(b"site", old)
+    s = c.serve(p)
+    c.publish(s)
+    notice = b"replacing-" + hashlib.sha256(b"site").hexdigest()[:16].encode()
+    p.ad(notice + b"0" * 16 + b"A" * 16, new)
+    if not CONTROL:
+        p.ad(notice, remove=True)
+    c.publish(s)
+    need(lambda: c.found(old, p.id) == 50, 5, "the content before the reset")
+    s.hook = lambda name, h: name == str(p.entries_of[ad]) and h.answer(500)
+    c.admin("provider", "reset", p.id, "--forget")
+    for _ in range(4):
+        c.announce(s)
+        time.sleep(2)
+    s.hook = None
+    for _ in range(6):
+        c.announce(s)
+        if until(lambda: c.found(old, p.id) == 50, 2, 0.3):
+            break
+    got = c.found(old, p.id)
+    return got != 50, "%d of 50 hashes that nothing removed are found; their advertisement is %s, the head %s" % (got, c.state(ad), c.state(p.head))
+
+
+main(test)
