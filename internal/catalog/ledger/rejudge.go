@@ -137,11 +137,14 @@ func (s *state) skippedAndLeft(publisher peer.ID, ad *Ad) bool {
 const failedBefore = "it was skipped or invalid before its chain was read again"
 
 // stoodFailed reports whether a chain that is read again, and has not been made to forget, had skipped ad or found it invalid.
-// It has no row, so nothing would tell whether its context was removed.
+// If no chain has applied it, no row tells whether another branch or chain has removed its context.
 func (s *state) stoodFailed(ad *Ad) bool {
 	return s.rules().Version > thirdVersion && slices.ContainsFunc(s.everSpeakers(ad.Provider), func(speaker peer.ID) bool {
 		ch := s.chain(speaker)
-		if ch.Restarted == 0 || ch.restarting() {
+		if ch.Restarted == 0 || ch.restarting() || ch.Branched == 0 && s.speaksAlone(speaker, ad.Provider) {
+			return false
+		}
+		if _, applied := s.row(ad.CID); applied {
 			return false
 		}
 		m, _ := s.markOf(ad.CID, speaker)

@@ -102,6 +102,9 @@ func (x *tx) sweepApplied(ad string, value []byte, settled index.Position) (drop
 		x.delete(withdrawnKey(row.Provider, row.Generation))
 	}
 	if x.void(&row) {
+		if x.rules().Version > thirdVersion && !row.Failed {
+			x.dropFailures(ad)
+		}
 		return true
 	}
 	if x.rules().Version > thirdVersion { // a chain that had rejected it could otherwise apply it once more
@@ -122,6 +125,17 @@ func (x *tx) sweepApplied(ad string, value []byte, settled index.Position) (drop
 		}
 	}
 	return true
+}
+
+// dropFailures is for an advertisement whose row goes. That some chain failed at it must not outlast that another applied it.
+func (x *tx) dropFailures(ad string) {
+	x.scan(key(markSpace, ad), "", func(publisher string, value []byte) bool {
+		var m mark
+		if mustDecode(value, &m); m.failed(x.chain(peer.ID(publisher))) {
+			x.delete(key(markSpace, ad, publisher))
+		}
+		return true
+	})
 }
 
 // needed reports whether an advertisement's row must stay. The cases that need no further read come first.

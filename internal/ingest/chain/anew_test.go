@@ -259,3 +259,41 @@ func TestAnOldHeadDoesNotCutShortTheReadingOfASharedChain(t *testing.T) {
 	}
 	w.wantFound(2, "second=m@")
 }
+
+func TestAMirrorsSkipDoesNotOutlastWhatWasAcknowledged(t *testing.T) {
+	for _, swept := range []bool{true, false} {
+		for _, order := range [][]int{{0, 1}, {1, 0}} {
+			w, id := newWorld(t), peerID("p")
+			all := w.publishersOf(id, "main", "mirror")
+			main, mirror := all[0], all[1]
+			mirror.publishFor(id, removing("other"))
+			mirror.skipped(id, mirror.adding("deal", "m", 1))
+			main.head = mirror.head
+			main.publishFor(id, main.adding("later", "m", 2))
+			main.publishFor(id, main.adding("last", "m", 3))
+			main.sync()
+			mirror.head = main.head
+			mirror.sync()
+			w.wantFound(1, "deal=m@")
+			main.expire()
+			mirror.expire()
+			if swept {
+				w.sweep()
+			}
+			for _, i := range order {
+				all[i].sync()
+			}
+			w.wantFound(1, "deal=m@")
+		}
+	}
+}
+
+func TestASkipOnAChainWithoutForksIsTriedAgainAfterDeletion(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	p.remove("other")
+	p.skipped(p.id, p.adding("deal", "m", 1))
+	p.expire()
+	p.sync()
+	w.wantFound(1, "deal=m@")
+}
