@@ -6,6 +6,6 @@
 
 **Cause.** A skip stood only once its own chain had gone on, and only until that chain was read anew. A void mark of having been overtaken still made a head old.
 
-**Fix.** A skip stands once any other publisher has applied something for the provider, until the provider is erased. It also outlasts deletion for silence, if the provider has forked or has several publishers: a skipped advertisement has no row to tell whether its context was removed elsewhere. At first that also held for a mirror's skip of what another chain had acknowledged (`chains/mirror-skip-outlasts-acknowledgement`), and cost every provider its committed pieces (`chains/deletion-drops-skipped-pieces`). Void marks count for nothing.
+**Fix.** A skip stands once any other publisher has applied something for the provider, until the provider is erased. It also outlasts deletion for silence, if the provider has forked or has several publishers: a skipped advertisement has no row to tell whether its context was removed elsewhere. At first that also held for a mirror's skip of what another chain had acknowledged (`chains/mirror-skip-outlasts-acknowledgement`), and cost every provider its committed pieces (`chains/deletion-drops-skipped-pieces`), and rejected a removal that had been missing (`chains/deletion-rejects-skipped-removal`). Void marks count for nothing.
 
-**Test.** `TestASkipStandsOnceAnotherChainOfItsProviderHasGoneOn`, `TestForgettingAlsoForgetsWhatWasOvertaken`, `TestASkipOutlastsDeletion`, `TestAMirrorsSkipDoesNotOutlastWhatWasAcknowledged`, `TestASkipOnAChainWithoutForksIsTriedAgainAfterDeletion`.
+**Test.** `TestASkipStandsOnceAnotherChainOfItsProviderHasGoneOn`, `TestForgettingAlsoForgetsWhatWasOvertaken`, `TestASkipOutlastsDeletion`, `TestAMirrorsSkipDoesNotOutlastWhatWasAcknowledged`, `TestASkipOnAChainWithoutForksIsTriedAgainAfterDeletion`, `TestARemovalThatWasSkippedAsMissingCountsOnceItsAdditionDoes`.

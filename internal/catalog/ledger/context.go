@@ -127,7 +127,7 @@ func (x *tx) changeContext(p *provider, op *Op) *Refusal {
 		p.Sampled.Samples -= c.Samples
 		x.noteRows(c.Samples)
 		removed := max(c.Ranks.Removed, x.rank)
-		if *c = (contextRecord{}); x.othersUnread(ad.Provider) {
+		if *c = (contextRecord{}); x.othersUnread(ad.Provider) || x.below(removed) {
 			c.Ranks = ranks{Removed: removed, Kept: true}
 		}
 		return nil

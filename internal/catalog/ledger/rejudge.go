@@ -138,8 +138,9 @@ const failedBefore = "it was skipped or invalid before its chain was read again"
 
 // stoodFailed reports whether a chain that is read again, and has not been made to forget, had skipped ad or found it invalid.
 // If no chain has applied it, no row tells whether another branch or chain has removed its context.
+// Only one with entries could bring anything back.
 func (s *state) stoodFailed(ad *Ad) bool {
-	return s.rules().Version > thirdVersion && slices.ContainsFunc(s.everSpeakers(ad.Provider), func(speaker peer.ID) bool {
+	return s.rules().Version > thirdVersion && ad.Entries.Defined() && !ad.Remove && slices.ContainsFunc(s.everSpeakers(ad.Provider), func(speaker peer.ID) bool {
 		ch := s.chain(speaker)
 		if ch.Restarted == 0 || ch.restarting() || ch.Branched == 0 && s.speaksAlone(speaker, ad.Provider) {
 			return false

@@ -297,3 +297,43 @@ func TestASkipOnAChainWithoutForksIsTriedAgainAfterDeletion(t *testing.T) {
 	p.sync()
 	w.wantFound(1, "deal=m@")
 }
+
+func TestAnOldRemovalDoesNotEraseALaterOne(t *testing.T) {
+	w, id := newWorld(t), peerID("p")
+	all := w.publishersOf(id, "earlier", "later")
+	earlier, later := all[0], all[1]
+	earlier.publishFor(id, removing("deal"))
+	earlier.publishFor(id, earlier.adding("deal", "m", 1))
+	earlier.sync()
+	later.publishFor(id, later.adding("own", "m", 2))
+	later.sync()
+	earlier.expire()
+	later.expire()
+	later.publishFor(id, removing("deal"))
+	later.sync()
+	earlier.sync()
+	w.wantFound(1)
+}
+
+func TestARemovalThatWasSkippedAsMissingCountsOnceItsAdditionDoes(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	other := w.publishersOf(p.id, "other")[0]
+	other.publishFor(p.id, other.adding("own", "m", 0))
+	other.sync()
+	p.remove("first")
+	p.sync()
+	p.add("deal", "m", 1)
+	removal := p.remove("deal")
+	p.add("later", "m", 2)
+	w.failing[removal] = fetch.ErrMissing
+	_ = p.try()
+	w.order(ledger.Order{Verb: ledger.Skip, Peer: p.id, Ad: removal})
+	p.sync()
+	clear(w.failing)
+	p.expire()
+	other.expire()
+	p.sync()
+	w.wantFound(1)
+	w.wantFound(2, "later=m@")
+}

@@ -1,0 +1,53 @@
+#!/usr/bin/env python3
+"""After --delete-after, a removal that was once skipped as missing is rejected, and the addition before it is applied: removed content appears (I13, C5).
+
+The provider adds a context and removes it. The removal's block is missing for a while, and the operator skips it, so neither is applied.
+The provider is down for longer than --delete-after, and returns with every block. CONTROL=1: it has never removed another, unrelated context.
+MODE=mirror: a second publisher is allowed, and never speaks. MODE=fork: the chain has forked once before."""
+
+from ipni import *
+
+MODE = os.environ.get("MODE", "")
+
+
+def test():
+    c, ch, other, content = Cluster(), Chain(), Chain(), hashes("content", 20)
+    for name in c.named("ingest"):
+        c.kill(name)
+        c.start(name, "--poll", "1s", "--delete-after", "4s")
+    s = c.serve(ch)
+    other.ad(b"other", hashes("other", 5))
+    c.publish(c.serve(other))
+    ch.ad(b"first", hashes("first", 5))
+    ch.ad(b"old", hashes("old", 5))
+    if not CONTROL:
+        ch.ad(b"old", remove=True)
+    c.publish(s)
+    if MODE == "mirror":
+        c.admin("provider", "allow-publisher", ch.id, Key().id)
+    if MODE == "fork":
+        branch = ch.head
+        for name in "abandoned", "present":
+            ch.head = branch
+            ch.ad(name.encode(), hashes(name, 5))
+            c.publish(s)
+    s.frozen_head = ch.signed_head()
+    ch.ad(b"deal", content)
+    removal = ch.ad(b"deal", remove=True)
+    ch.ad(b"last", hashes("last", 5))
+    s.missing, s.frozen_head = {str(removal)}, None
+    c.announce(s)
+    need(lambda: c.chain_status(ch).get("State") == "waiting", 30, "the chain to wait")
+    c.admin("provider", "skip", ch.id)
+    c.wait(ch.head)
+    before, s.missing = c.found(content, ch.id), set()
+    s.stop()
+    need(lambda: not c.get("/providers/" + ch.id) and not c.chain_status(ch), 60, "the deletion")
+    s.start()
+    c.publish(s)
+    time.sleep(3)
+    after, status = c.found(content, ch.id), c.status(removal)
+    return after, "%d removed hashes are found before the deletion and %d after; the removal is %s: %s" % (before, after, status.get("State"), status.get("Reason"))
+
+
+main(test)
