@@ -99,6 +99,7 @@ func TestDenylistRules(t *testing.T) {
 		"ipfs://$A/[id].html\nipfs://$B\n":                                   "[$B] 1 0 0 0",
 		"https://h.example/ipfs/$A?from=/x\n":                                "[$A] 0 0 0 0",
 		"https://$A.ipfs.h[.]example/x.html\nhttps://$B.ipfs.h[.]example/\n": "[$B] 1 0 0 0",
+		"https://$A.ipfs.h (.) example/x.html\n$B\n":                         "[$B] 1 0 0 0",
 		"notice-1: $A\n---\n$B\n":                                            "[$A $B] 0 0 0 0",
 		"ticket,url\n\"#1\",/ipfs/$A\n,/ipfs/$B\n":                           "[$A $B] 0 0 0 0",
 		"name: x\n---\n#see /ipfs/$B\n/ipfs/$A\n":                            "[$A] 0 0 0 0",

@@ -142,6 +142,7 @@ func TestReadNamesTheRowThatItCannotUse(t *testing.T) {
 		"root,piece_cid\n$A,$B":                   "keep only the column",
 		`[{"piece_cid":"$A","root":"$B"},{"piece_cid":"$C","root":"$B"}]`: "beside",
 		"$B[.]ipfs[.]h[.]example/x.html":                                  "has a CID in it",
+		"$B [.] ipfs [.] h [dot] example/x.html":                          "has a CID in it",
 		"a,$A,x\nb,$B,$C":                                                 "line 2",
 		"name,note,cid\na,\",$A\nb,\",$B":                                 "line 2",
 		`[{"cid":"$A","parent":"$B"}]`:                                    "beside",

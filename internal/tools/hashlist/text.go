@@ -21,6 +21,8 @@ var (
 	damagedCID = regexp.MustCompile(`^((Qm|baf[ykg])[[:alnum:]]{10,}$|/?ip[fn]s(://|/(Qm|baf|k51)))`)
 	// rule matches the line under the header of a Markdown or SQL table.
 	rule = regexp.MustCompile(`^[-=+|: ]*(---|===)[-=+|: ]*$`)
+	// defangedDot matches the ways in which an abuse report writes a host's dot.
+	defangedDot = regexp.MustCompile(` *[\[({](\.|(?i:dot))[\])}] *`)
 	// formulaError matches what a spreadsheet leaves in place of a value.
 	formulaError = regexp.MustCompile(`^#(N/A|[A-Z/0]+[!?])`)
 
@@ -271,6 +273,9 @@ func (l *layout) parseCells(line Line, cells []string) (items []Item, err error)
 
 // wordsAndPaths is words, but keeps a path whole whose first name starts with a separator, or whose host is written as `a[.]b`. It would otherwise stand for its root.
 func wordsAndPaths(text string) (all []string) {
+	if strings.ContainsAny(text, "[({") {
+		text = defangedDot.ReplaceAllString(text, "[.]")
+	}
 	for field := range strings.FieldsSeq(text) {
 		parts := words(field)
 		for i, part := range parts[:max(len(parts)-1, 0)] {
