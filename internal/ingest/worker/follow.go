@@ -90,6 +90,8 @@ func (w *Worker) assign(ctx context.Context, r *roster, id peer.ID) *followed {
 
 func (w *Worker) follow(ctx context.Context, sealing control.Sealing, id peer.ID, c *followed) {
 	defer c.stop()
+	// A restored catalog does not list the publisher either, so only a step of its own strikes it from those ingested.
+	givenUp := false
 	f := chain.New(chain.Config{
 		Publisher: id, Session: rand.Uint64() | 1<<63, Open: w.Open, Timing: w.Timing,
 		Sealer: seal.New(sealing.Format, sealing.Secret), Ledger: w.ledger,
@@ -97,6 +99,7 @@ func (w *Worker) follow(ctx context.Context, sealing control.Sealing, id peer.ID
 		Published: func() index.Position { return w.roster.Load().Published },
 		FS:        w.FS, Dir: w.Dir, Leftovers: w.leftovers(), Turns: w.turns, Throttle: w.throttle, Keys: w.keys,
 		Committed: func(step *ledger.Advance) {
+			givenUp = step.Forget
 			w.metrics.count(step)
 			w.observe(id, c, step.Progress)
 		},
@@ -150,7 +153,9 @@ func (w *Worker) follow(ctx context.Context, sealing control.Sealing, id peer.ID
 		interrupt()
 
 		if errors.Is(err, chain.ErrForgotten) && w.drop(id, c) {
-			w.ingested.note(id, false)
+			if givenUp {
+				w.ingested.note(id, false)
+			}
 			return
 		}
 		if err != nil && ingests && !interrupted {

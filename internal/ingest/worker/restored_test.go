@@ -1,0 +1,36 @@
+package worker
+
+import (
+	"log/slog"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger/ledgertest"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/ingest/chain"
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
+	"github.com/hushdex/hushdex/internal/platform/auth"
+	"github.com/hushdex/hushdex/internal/proto/control"
+)
+
+// A round can be answered by a restored catalog before the heartbeat has told of the restore.
+func TestAPublisherThatTheCatalogLacksStaysIngested(t *testing.T) {
+	self, network := control.Worker{Name: "w"}, fetch.NewNetwork(fetch.Options{})
+	defer network.Close()
+	w := New(Config{
+		Self: self, Catalog: ledgertest.Conn{Catalog: ledgertest.New(t, index.Compact), Role: auth.Ingest}, Publishers: network, Open: true,
+		Timing: chain.DefaultTiming, FS: vfs.NewMem(), Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+	})
+	late := peer.ID("late")
+	w.ingested.note(late, true)
+	w.mu.Lock()
+	w.assign(t.Context(), &roster{Roster: control.Roster{Sealing: control.Sealing{Format: index.Compact}, Workers: []control.Worker{self}}}, late)
+	w.mu.Unlock()
+	w.running.Wait()
+	if _, followed := w.chains[late]; followed || !w.ingested.ids[late.String()] {
+		t.Fatalf("it is followed: %v, and the ingested are %v", followed, w.ingested.ids)
+	}
+}
