@@ -14,7 +14,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ipni/go-libipni/maurl"
 	"github.com/multiformats/go-multiaddr"
 	"github.com/spf13/cobra"
 
@@ -137,10 +136,7 @@ func (f *publishFlags) run(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return err
 	}
-	if path != "" {
-		base.Path = strings.TrimSuffix(base.Path, "/") + "/" + path
-	}
-	addr, err := maurl.FromURL(base)
+	addr, err := publish.AddrUnder(*base, path)
 	if err != nil {
 		return err
 	}
@@ -152,7 +148,7 @@ func (f *publishFlags) run(cmd *cobra.Command, args []string) error {
 	defer serving.Wait()
 	defer cancel(nil)
 	serving.Go(func() {
-		cancel(web.ServeStandard(ctx, listener, process.RefuseLookups("a publisher's URL", chain.Handler(addr, progress.Sent))))
+		cancel(web.ServeStandard(ctx, listener, process.RefuseLookups("a publisher's URL", chain.Handler(*base, progress.Sent))))
 	})
 
 	err = f.settle(ctx, cmd, chain, index, addr, added, progress)

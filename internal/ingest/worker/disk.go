@@ -17,7 +17,8 @@ const diskDeadline = 3 * time.Second
 var errDiskHangs = errors.New("the disk hangs: a call has not returned in " + diskDeadline.String())
 
 // A disk turns a hang into an error, with which a worker can go on or hand a chain over. From then on each
-// call fails at once, until those that hang have returned. Calls that a worker makes only at its start have no deadline.
+// call fails at once, until those that hang have returned. Syncs, which no chain waits for,
+// and calls that a worker makes only at its start have no deadline.
 type disk struct {
 	vfs.FS
 	hanging atomic.Int64
@@ -141,11 +142,6 @@ func (f *diskFile) WriteAt(data []byte, at int64) (int, error) {
 }
 
 func (f *diskFile) Stat() (vfs.FileInfo, error) { return use(f, f.File.Stat) }
-
-func (f *diskFile) Sync() error {
-	_, err := use(f, func() (struct{}, error) { return struct{}{}, f.File.Sync() })
-	return err
-}
 
 // Close takes effect also while the disk hangs, with nobody waiting.
 func (f *diskFile) Close() error {

@@ -18,10 +18,10 @@ type ingested struct {
 	mu      sync.Mutex
 	ids     map[string]bool
 	unsaved bool
+	closed  bool
 
-	// The rest is for the heartbeat alone. origin is that of the index, once its file has been read.
+	// origin is that of the index, once its file has been read. It is for the noteKeeper alone.
 	origin uint64
-	closed bool
 }
 
 func (in *ingested) note(id peer.ID, read bool) {
@@ -71,7 +71,9 @@ func (w *Worker) keepIngested(r control.Roster) error {
 		in.origin = r.Origin
 	}
 	if r.Origin != 0 {
+		in.mu.Lock()
 		in.closed = r.Closed
+		in.mu.Unlock()
 	}
 	return err
 }

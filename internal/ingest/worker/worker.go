@@ -204,18 +204,13 @@ func (w *Worker) Run(ctx context.Context) error {
 func (w *Worker) beat(ctx context.Context) {
 	ticker := time.NewTicker(heartbeat)
 	defer ticker.Stop()
-	memo, unwritable := w.readMemo(), false
+	notes := &noteKeeper{w: w, memo: w.readMemo()}
 	for {
 		joining := w.joining()
-		joining.Memo, joining.Stopping, joining.DiskHangs = memo, w.stopping.Load(), w.disk.hangs()
+		joining.Memo, joining.Stopping, joining.DiskHangs = notes.memo, w.stopping.Load(), w.disk.hangs()
 		joining.Ingested = w.ingested.shown()
 		roster, err := ledger.Promise(func(done func(control.Roster, error)) { w.Catalog.Join(joining, done) })(ctx)
-		var memoErr error
-		memo, memoErr = w.keepMemo(memo, roster.Memo)
-		if memoErr = errors.Join(memoErr, w.keepIngested(roster)); memoErr != nil && !unwritable {
-			w.Log.Warn("cannot store the notes that a restore needs", "error", memoErr)
-		}
-		unwritable = memoErr != nil
+		notes.keep(ctx, roster)
 		if roster.Closed && len(joining.Ingested) == 0 && len(w.ingested.shown()) > 0 {
 			continue // The catalog must have them before this worker helps it to open.
 		}
@@ -231,7 +226,7 @@ func (w *Worker) beat(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			w.leave()
-			_ = w.saveIngested() // It has said so if it cannot write.
+			notes.close()
 			return
 		case <-ticker.C:
 		}

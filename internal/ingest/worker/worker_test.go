@@ -374,6 +374,49 @@ func TestAHangingDiskStallsNoChain(t *testing.T) {
 	localtest.Eventually(t, frozen.ready)
 }
 
+// A memoGiver is a catalog that wants a memo kept, and passes on each heartbeat.
+type memoGiver struct {
+	ledgertest.Conn
+	heard func(control.Joining)
+}
+
+func (g memoGiver) Join(j control.Joining, done func(control.Roster, error)) {
+	g.heard(j)
+	g.Conn.Join(j, func(r control.Roster, err error) { r.Memo = []byte("memo"); done(r, err) })
+}
+
+func TestASlowSyncDelaysNoHeartbeat(t *testing.T) {
+	t.Parallel()
+	c, synced := ledgertest.New(t, index.Compact), make(chan struct{})
+	release := sync.OnceFunc(func() { close(synced) })
+	var beats atomic.Int64
+	var stored atomic.Bool
+	startWorker(t, c, "slow", func(cfg *worker.Config) {
+		cfg.MemoFile = "memo"
+		cfg.FS = errorfs.Wrap(cfg.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileSync {
+				<-synced
+			}
+			return nil
+		}))
+		cfg.Catalog = memoGiver{ledgertest.Conn{Catalog: c, Role: auth.Ingest}, func(j control.Joining) {
+			if j.DiskHangs {
+				t.Error("a heartbeat has waited for the sync until its deadline")
+			}
+			if stored.Store(string(j.Memo) == "memo"); beats.Add(1) == 4 {
+				release()
+			}
+		}}
+	})
+	t.Cleanup(release)
+	localtest.Eventually(t, func() error {
+		if !stored.Load() {
+			return fmt.Errorf("the memo is not stored after %d heartbeats", beats.Load())
+		}
+		return nil
+	})
+}
+
 // The fetches that hang here never time out, so any wait for them fails the test.
 func TestHangingPublishersDelayNobody(t *testing.T) {
 	c := ledgertest.New(t, index.Compact)

@@ -72,10 +72,25 @@ func serve(t *testing.T, c *Chain, vouched multiaddr.Multiaddr) multiaddr.Multia
 	if vouched == nil {
 		vouched = addr
 	}
-	server.Config.Handler = c.Handler(vouched, func(cid.Cid) {})
+	server.Config.Handler = c.Handler(*must(maurl.ToURL(vouched)), func(cid.Cid) {})
 	server.Start()
 	t.Cleanup(server.Close)
 	return addr
+}
+
+func TestServerVouchesForEachIndexsOwnPath(t *testing.T) {
+	c := open(t.TempDir())
+	must(c.Append(t.Context(), adding(1)))
+	must(0, c.saveAudience(audience{"a": {OwnPath: true}, "b": {OwnPath: true}}))
+	base := url.URL{Scheme: "http", Host: "p.example:3104", Path: "/under"}
+	for _, index := range []string{"a", "b"} {
+		answer, own := httptest.NewRecorder(), tag([]byte(index))
+		c.Handler(base, nil).ServeHTTP(answer, httptest.NewRequest(http.MethodGet, "/"+own+"/ipni/v1/ad/head", nil))
+		given := must(maurl.FromURL(must(url.Parse("http://p.example:3104/under/" + own))))
+		if answer.Header().Get(fetch.VouchHeader) != must(fetch.Vouch(c.key, must(c.Head()), given)) {
+			t.Errorf("index %s gets no word for %s", index, given)
+		}
+	}
 }
 
 func TestEarlierAdvertisementsAreCheckedManyAtOnce(t *testing.T) {

@@ -3,19 +3,22 @@ package publish
 import (
 	"errors"
 	"net/http"
+	"net/url"
 	"path/filepath"
+	"strings"
 
 	"github.com/ipfs/go-cid"
 	"github.com/ipni/go-libipni/dagsync/ipnisync"
 	"github.com/ipni/go-libipni/dagsync/ipnisync/head"
+	"github.com/ipni/go-libipni/maurl"
 	"github.com/multiformats/go-multiaddr"
 
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
 // Handler serves the chain as it is on disk, and calls sent after each request for a block.
-// With each head it vouches for addr, at which it is announced.
-func (c *Chain) Handler(addr multiaddr.Multiaddr, sent func(cid.Cid)) http.Handler {
+// With each head it vouches for the address that the index which asks was given under base.
+func (c *Chain) Handler(base url.URL, sent func(cid.Cid)) http.Handler {
 	mux := http.NewServeMux()
 	handle := func(name string, handler http.HandlerFunc) {
 		mux.Handle("GET "+ipnisync.IPNIPath+name, handler)
@@ -24,7 +27,7 @@ func (c *Chain) Handler(addr multiaddr.Multiaddr, sent func(cid.Cid)) http.Handl
 	handle("/head", func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Cache-Control", "no-cache")
 		known, unread := c.readAudience()
-		switch signed, vouch, err := c.signedHead(addr); {
+		switch signed, vouch, err := c.signedHead(base, r.PathValue("index")); {
 		case err != nil || unread != nil:
 			http.Error(w, "the head cannot be read", http.StatusInternalServerError)
 		case !known.serves(r.PathValue("index")):
@@ -49,13 +52,25 @@ func (c *Chain) Handler(addr multiaddr.Multiaddr, sent func(cid.Cid)) http.Handl
 	return mux
 }
 
+// AddrUnder returns the address of a path, which may be empty, below the publisher's URL.
+func AddrUnder(base url.URL, path string) (multiaddr.Multiaddr, error) {
+	if path != "" {
+		base.Path = strings.TrimSuffix(base.Path, "/") + "/" + path
+	}
+	return maurl.FromURL(&base)
+}
+
 // signedHead returns nil for an empty chain.
-func (c *Chain) signedHead(addr multiaddr.Multiaddr) (encoded []byte, vouch string, err error) {
+func (c *Chain) signedHead(base url.URL, path string) (encoded []byte, vouch string, err error) {
 	id, err := c.Head()
 	if err != nil || !id.Defined() {
 		return nil, "", err
 	}
 	signed, err := head.NewSignedHead(id, "", c.key)
+	if err != nil {
+		return nil, "", err
+	}
+	addr, err := AddrUnder(base, path)
 	if err != nil {
 		return nil, "", err
 	}

@@ -1,0 +1,37 @@
+#!/usr/bin/env python3
+"""A provider publishes one folder to two indexes, with one `--serve` as providers.md says. Its machine dies, and it goes on
+at a new address from a backup that lacks its last run. `--serve` vouches only for the path of the index in its own --ingest,
+so the other index takes the provider for a stranger, and never follows a removal, nor anything after it.
+CONTROL=1: `--serve` names the same index as the runs."""
+
+import shutil
+import hx
+
+
+def scenario(w):
+    index, site = w.up(), hx.cids("site", 5)
+    mine = index.ingest
+    other = w.up("other", hx.PORT + 40).ingest
+
+    def argv(ingest, folder, *args):
+        return ["publish", "--ingest", ingest, "--dir", w.path(folder), "--share-chain", *args]
+
+    def publish_to_both(*args):
+        for ingest, change in ((mine, args), (other, ())):
+            r = hx.run(*argv(ingest, "chain", "--listen", "127.0.0.1:%d" % (hx.PORT + 30), *change))
+            hx.need(r.returncode == 0, r.stderr)
+
+    publish_to_both("--context", "site", "--addr", hx.ADDR, *site)
+    shutil.copytree(w.path("chain"), w.path("backup"))
+    publish_to_both("--context", "later", hx.cid("later"))
+
+    moved = "127.0.0.1:%d" % (hx.PORT + 31)
+    w.start([hx.HUSHDEX, *argv(mine if hx.CONTROL else other, "backup", "--serve", "--listen", moved)], "serve.log")
+    hx.need(hx.until(lambda: "serving its chain" in open(w.path("serve.log")).read(), 20), "--serve did not start")
+    r = hx.run(*argv(mine, "backup", "--url", "http://" + moved, "--context", "site", "--remove", "--timeout", "70s"))
+    print(r.stderr)
+    left = 5 - index.absent(site)
+    return left > 0, "the removal exits %d, and %d of its 5 hashes are still found" % (r.returncode, left)
+
+
+hx.main(scenario)
