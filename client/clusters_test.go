@@ -1,9 +1,12 @@
 package client
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
+	"net"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -247,6 +250,30 @@ func TestOneURLThatMovesToAnotherIndexIsFollowedWhileItsStreamsStay(t *testing.T
 		}
 		if len(found) > 0 || err != nil || x.streamed.Load() == 0 {
 			t.Errorf("got %v, %v, with %d requests by stream", found, err, x.streamed.Load())
+		}
+	})
+}
+
+// A balancer of TCP keeps each connection to one index.
+func TestOneURLThatGivesItsConnectionsToTwoIndexesInTurnIsAnError(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		x, urls := movable(t, leadingTo("b"), leadingTo("a"))
+		var dials atomic.Int64
+		transport := &http.Transport{DialContext: func(ctx context.Context, network, _ string) (net.Conn, error) {
+			return x.network.Dial(ctx, network, strings.TrimPrefix(urls[(dials.Add(1)-1)%2], "http://"))
+		}}
+		defer transport.CloseIdleConnections()
+		c, err := New([]string{"http://balancer"}, Options{Transport: transport})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer c.Close()
+		for i := range 1000 {
+			found, err := c.Find(t.Context(), hash(i%10))
+			if i > 100 && !errors.Is(err, ErrMixedIndexes) && !errors.Is(err, ErrUnavailable) {
+				t.Fatalf("lookup %d got %v, %v", i, found, err)
+			}
+			time.Sleep(lookup.AlternationLasts / 200)
 		}
 	})
 }

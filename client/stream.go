@@ -31,7 +31,7 @@ func (c *Client) connect() {
 	}})
 	config := stream.Config[lookup.Query, *records.Version]{
 		User: streamUser{c}, Router: c.router, Dial: new(net.Dialer).DialContext, TLS: new(tls.Config), Silence: serverSilence, LastStatus: lookup.Later,
-		Fallback: true, Admit: c.admit,
+		Fallback: true, Admit: c.admit, Opened: c.noteMark,
 	}
 	c.requests.Store(math.MaxInt64)
 	if t, ok := c.options.Transport.(*http.Transport); ok && !dialsOtherwise(t) {

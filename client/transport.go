@@ -189,15 +189,21 @@ func (c *Client) roundTrip(ctx context.Context, method, url, path, contentType s
 	}
 	// An empty Idempotency-Key is not sent, but lets net/http retry on a connection that has gone stale.
 	r.Header = http.Header{"Content-Type": {contentType}, "User-Agent": {""}, "Idempotency-Key": nil}
+	// Behind a balancer of TCP, only new connections show whether two indexes are still there.
+	r.Close = path == lookup.LayoutPath && c.alternation.Err() != nil
 	asked := time.Now()
 	response, err := c.options.Transport.RoundTrip(r)
 	if err != nil {
 		return nil, unreachable(url, err)
 	}
-	if slices.Contains(c.given, url) {
-		c.alternation.Note(url, response.Header.Get(lookup.ClusterHeader), asked)
-	}
+	c.noteMark(url, response.Header.Get(lookup.ClusterHeader), asked)
 	return response, nil
+}
+
+func (c *Client) noteMark(url, mark string, asked time.Time) {
+	if slices.Contains(c.given, url) {
+		c.alternation.Note(url, mark, asked)
+	}
 }
 
 // unreachable hides the cause from errors.Is: a timeout here is not the caller's context ending.

@@ -6,10 +6,12 @@
 
 **Cause.** Each change of cluster looked like a move, as after a reindex. With a single URL, the TypeScript client and the relay compared nothing.
 
-**Fix.** A URL that has moved does not go back. One that returns to a cluster within 30 s of leaving it makes every lookup an error for 30 s, and a relay unready. The first response of a new cluster is never used, so the next try can show which case it is. Only requests that began after the move count, and no stream does: a balancer keeps old streams through a reload.
+**Fix.** A URL that has moved does not go back. One that returns to a cluster within 30 s of leaving it makes every lookup an error for 30 s, and a relay unready. The first response of a new cluster is never used, so the next try can show which case it is. Only requests that began after the move count, and of a stream only its opening: a balancer keeps old streams through a reload.
+
+The first fix left out those openings too, so behind a balancer of TCP the Go client settled on one index. A model that did not write the code found that (`clients/streams-hide-second-index`). While a URL is suspect, the Go client also fetches the layout on new connections.
 
 **Cost.** A move that is undone within 30 s stops lookups for 30 s. A move costs one try.
 
 **What no fix can reach.** A reader whose every request happens to go to one of the two sees the same bytes as a reader of a URL that has only that index, whose "nobody" is right. The servers cannot know either, since they see only what is sent to them.
 
-**Test.** `TestOneURLThatAnswersForTwoIndexesInTurnIsAnError`, `TestOneURLThatMovesToAnotherIndexIsFollowedWhileItsStreamsStay`, `TestARelayPassesOnNothingOfAURLThatAnswersForTwoIndexesInTurn`, and one like them in `js/test/client.test.ts`.
+**Test.** `TestOneURLThatGivesItsConnectionsToTwoIndexesInTurnIsAnError`, `TestOneURLThatAnswersForTwoIndexesInTurnIsAnError`, `TestOneURLThatMovesToAnotherIndexIsFollowedWhileItsStreamsStay`, `TestARelayPassesOnNothingOfAURLThatAnswersForTwoIndexesInTurn`, and one like them in `js/test/client.test.ts`.

@@ -61,6 +61,8 @@ type Config[Q comparable, K any] struct {
 	Fallback bool
 	// Admit, if set, is asked before each frame whether a stream that was opened with this lookup.ClusterHeader may go on.
 	Admit func(url, cluster string) error
+	// Opened, if set, is told that header of each new stream, and when its dial began.
+	Opened func(url, cluster string, asked time.Time)
 	// LastStatus is the highest that targets may send.
 	LastStatus lookup.Status
 }
@@ -262,6 +264,7 @@ func (l *link[Q, K]) dial() (*conn[Q, K], error) {
 			return c.socket, nil
 		},
 	}
+	asked := time.Now()
 	ws, response, err := dialer.DialContext(ctx, "ws"+l.target.Addr[len("http"):]+lookup.StreamPath, http.Header{"User-Agent": {""}})
 	if response != nil {
 		response.Body.Close()
@@ -270,6 +273,9 @@ func (l *link[Q, K]) dial() (*conn[Q, K], error) {
 	if err == nil {
 		ws.SetReadLimit(lookup.MaxFrameSize + 2*lookup.StreamOverhead)
 		c.ws, c.cluster = ws, response.Header.Get(lookup.ClusterHeader)
+		if config.Opened != nil {
+			config.Opened(l.target.Addr, c.cluster, asked)
+		}
 		err = c.probe()
 	}
 	if c.timedOut = err != nil && time.Until(deadline) <= 0; !stop() {
