@@ -3,6 +3,8 @@ package ledger
 import (
 	"bytes"
 	"slices"
+
+	"github.com/libp2p/go-libp2p/core/peer"
 )
 
 // A fork that comes from an address with no word of the publisher's key may be a stranger's replay.
@@ -14,15 +16,16 @@ type Alteration uint8
 const (
 	// AltersNothing means that it only adds.
 	AltersNothing Alteration = iota
-	// AltersBranch means a context that the chain's provisional branch has added.
+	// AltersBranch means a context that the chain's provisional branch has added, with no other publisher since.
 	AltersBranch
 	// AltersInherited means any other context, or the provider's addresses or extended providers.
 	AltersInherited
 )
 
-func (s *state) alteration(ch *Chain, ad *Ad) Alteration {
-	p := s.provider(ad.Provider)
-	if len(p.Addrs) > 0 && !slices.Equal(ad.Addrs, p.Addrs) && s.readdresses(p, ad) || ad.Extends && len(ad.ContextID) == 0 && len(p.Extended) > 0 {
+func (s *state) alteration(publisher peer.ID, ad *Ad) Alteration {
+	ch, p := s.chain(publisher), s.provider(ad.Provider)
+	extendsAll := ad.Extends && len(ad.ContextID) == 0 && (len(p.Extended) > 0 || p.Number != 0 && len(ad.Extension.Providers) > 0)
+	if len(p.Addrs) > 0 && !slices.Equal(ad.Addrs, p.Addrs) && s.readdresses(p, ad) || extendsAll {
 		return AltersInherited
 	}
 	c := s.context(p.Number, ad.ContextID)
@@ -31,7 +34,7 @@ func (s *state) alteration(ch *Chain, ad *Ad) Alteration {
 		return AltersNothing
 	case !ad.Remove && !ad.Extends && (len(ad.Metadata) == 0 || c.life() == 0 || bytes.Equal(ad.Metadata, c.Metadata)):
 		return AltersNothing
-	case ch.Provisional && c.life() > ch.Inherited:
+	case ch.Provisional && p.Publisher == publisher && c.life() > max(ch.Inherited, p.Handover):
 		return AltersBranch
 	}
 	return AltersInherited

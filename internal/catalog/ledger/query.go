@@ -336,7 +336,7 @@ func (s *state) verdict(publisher peer.ID, ad *Ad, open bool) *Verdict {
 		v.ForgottenBy = s.mayHaveForgotten(publisher, ad)
 	}
 	if !v.Done && ad.Provider != "" && v.Action != Pass && v.Action != Keep {
-		v.Alters = s.alteration(ch, ad)
+		v.Alters = s.alteration(publisher, ad)
 	}
 	if !v.Done && (ad.Entries.Defined() || ad.Remove) {
 		c := s.context(s.provider(ad.Provider).Number, ad.ContextID)

@@ -6,8 +6,10 @@ import (
 	"testing"
 
 	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/seal"
 )
 
 // A fallback is a source whose home is down, so that Head comes from another address.
@@ -39,10 +41,11 @@ func (s *source) inherit() {
 
 func TestAProvisionalBranchTakesNothingBackThatItFound(t *testing.T) {
 	for name, takeBack := range map[string]ledger.Ad{
-		"removal":            {ContextID: []byte("a"), Remove: true},
-		"metadata":           {ContextID: []byte("a"), Metadata: []byte("other")},
-		"addresses":          {Addrs: []string{"/dns4/old.example/tcp/1"}},
-		"extended providers": {ContextID: []byte("a"), Extends: true, Extension: ledger.Extension{Override: true}},
+		"removal":                   {ContextID: []byte("a"), Remove: true},
+		"metadata":                  {ContextID: []byte("a"), Metadata: []byte("other")},
+		"a first extended provider": {Extends: true, ExtendedSigners: []peer.ID{peerID("former")}, Extension: ledger.Extension{Providers: []seal.Extended{{ID: peerID("former")}}}},
+		"addresses":                 {Addrs: []string{"/dns4/old.example/tcp/1"}},
+		"extended providers":        {ContextID: []byte("a"), Extends: true, Extension: ledger.Extension{Override: true}},
 	} {
 		for _, stepwise := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, " ", stepwise), func(t *testing.T) {
@@ -78,6 +81,30 @@ func TestAProvisionalBranchTakesNothingBackThatItFound(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestAProvisionalBranchLeavesWhatAnotherPublisherAdds(t *testing.T) {
+	for _, addsFirst := range []bool{false, true} {
+		w := newWorld(t)
+		p, successor := w.publisher("p"), w.publisher("successor")
+		w.order(ledger.Order{Verb: ledger.AllowPublisher, Peer: p.id, Publisher: successor.id})
+		p.add("a", "m", 1)
+		p.sync()
+		p.inherit()
+		p.head = cid.Undef
+		p.add("stale", "m", 2)
+		p.sync()
+		site := successor.adding("site", "m", 3)
+		site.Provider = p.id
+		successor.publish(site)
+		if successor.sync(); addsFirst {
+			p.add("more", "m", 4)
+			p.sync()
+		}
+		p.remove("site")
+		wantText(t, fmt.Sprint(p.try()), "would take back")
+		w.wantFound(3, "site=m@")
 	}
 }
 

@@ -245,7 +245,7 @@ func (c *Client) getHead(ctx context.Context, from *candidate, r request) (cid.C
 		return cid.Undef, err
 	}
 	id, key, err := verifyHead(body.data, c.id)
-	if err == nil && isHTTP(from.addr) && vouches(body.header, key, id, from.addr) {
+	if err == nil && isHTTP(from.addr) && c.network.vouches(body.header, key, id, from.addr) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		from.named = true

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -37,6 +38,8 @@ type Options struct {
 
 // A Network holds the connections to all publishers. It is safe for concurrent use.
 type Network struct {
+	// index is as given to FetchFor.
+	index   atomic.Pointer[string]
 	timeout time.Duration
 	guard   guard
 	dialer  net.Dialer

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/crypto"
@@ -12,15 +13,19 @@ import (
 	"github.com/multiformats/go-multiaddr"
 )
 
-// VouchHeader holds the result of Vouch, in the answer with a head.
+// VouchHeader holds results of Vouch, between spaces, in the answer with a head.
 const VouchHeader = "Hushdex-Served-At"
+
+// maxWords bounds those that are checked. There are several where indexes share an address.
+const maxWords = 8
 
 // IndexHeader tells a publisher which index answers with its chain's status.
 const IndexHeader = "Hushdex-Index"
 
-// Vouch returns a publisher's word that addr, an HTTP address, is where it serves head.
-func Vouch(key crypto.PrivKey, head cid.Cid, addr multiaddr.Multiaddr) (string, error) {
-	text, err := vouchedText(head, addr)
+// Vouch returns a publisher's word that addr, an HTTP address, is where it serves head to the index of that name.
+// One key may have a chain for each of several indexes.
+func Vouch(key crypto.PrivKey, index string, head cid.Cid, addr multiaddr.Multiaddr) (string, error) {
+	text, err := vouchedText(index, head, addr)
 	if err != nil {
 		return "", err
 	}
@@ -28,24 +33,27 @@ func Vouch(key crypto.PrivKey, head cid.Cid, addr multiaddr.Multiaddr) (string, 
 	return base64.StdEncoding.EncodeToString(signature), err
 }
 
-func vouchedText(head cid.Cid, addr multiaddr.Multiaddr) ([]byte, error) {
+// FetchFor gives the name of the index, as in IndexHeader, for which a publisher's word counts.
+func (n *Network) FetchFor(index string) { n.index.Store(&index) }
+
+func vouchedText(index string, head cid.Cid, addr multiaddr.Multiaddr) ([]byte, error) {
 	s, err := siteOf(addr)
-	return fmt.Appendf(nil, "hushdex: %s is served at %s on %s", head, &s.root, s.dialed), err
+	return fmt.Appendf(nil, "hushdex: %s is served at %s on %s to %q", head, &s.root, s.dialed, index), err
 }
 
-// vouches reports whether header has the word of a marshaled key that addr is where it serves head.
-func vouches(header http.Header, publicKey []byte, head cid.Cid, addr multiaddr.Multiaddr) bool {
-	signature, err := base64.StdEncoding.DecodeString(header.Get(VouchHeader))
-	if err != nil || len(signature) == 0 {
+// vouches reports whether header has the word of a marshaled key that addr is where it serves head to this index.
+func (n *Network) vouches(header http.Header, publicKey []byte, head cid.Cid, addr multiaddr.Multiaddr) bool {
+	index, words := n.index.Load(), strings.Fields(header.Get(VouchHeader))
+	if index == nil || len(words) == 0 {
 		return false
 	}
 	key, err := crypto.UnmarshalPublicKey(publicKey)
-	text, failed := vouchedText(head, addr)
-	if err != nil || failed != nil {
-		return false
-	}
-	signed, _ := key.Verify(text, signature) // which is false with any error
-	return signed
+	text, failed := vouchedText(*index, head, addr)
+	return err == nil && failed == nil && slices.ContainsFunc(words[:min(len(words), maxWords)], func(word string) bool {
+		signature, err := base64.StdEncoding.DecodeString(word)
+		signed, _ := key.Verify(text, signature) // which is false with any error
+		return err == nil && signed
+	})
 }
 
 // A listing is the publisher's own addresses in a head's advertisement.

@@ -131,11 +131,13 @@ func (w *Worker) Handler() http.Handler {
 	return mux
 }
 
+func indexName(origin uint64) string { return strconv.FormatUint(origin, 16) }
+
 // named adds a name that only this index has, so that a provider which it has deleted does not take it for another.
 func (w *Worker) named(h http.Handler) http.Handler {
 	return http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
 		if origin := w.roster.Load().Origin; origin != 0 {
-			out.Header().Set(fetch.IndexHeader, strconv.FormatUint(origin, 16))
+			out.Header().Set(fetch.IndexHeader, indexName(origin))
 		}
 		h.ServeHTTP(out, r)
 	})

@@ -215,6 +215,7 @@ func (w *Worker) beat(ctx context.Context) {
 			continue // The catalog must have them before this worker helps it to open.
 		}
 		if was := w.joinErr.Swap(&err); err == nil {
+			w.Publishers.FetchFor(indexName(roster.Origin))
 			if last := w.roster.Swap(w.roster.Load().next(roster)); last.Workers != nil && roster.Lookups >= last.Lookups && roster.SlowLookups >= last.SlowLookups {
 				w.throttle.Observe(roster.Lookups-last.Lookups, roster.SlowLookups-last.SlowLookups)
 			}

@@ -159,6 +159,9 @@ func (c *Chain) admit(ctx context.Context, index Index) (member, error) {
 	if replaced {
 		err = &Disclosure{}
 	}
+	if err == nil && chain.name != "" && chain.name != m.Name {
+		_ = c.note(index, func(m *member) { m.Name = chain.name }) // without it the server vouches for no address there
+	}
 	return m, cmp.Or(context.Cause(ctx), err)
 }
 
@@ -202,6 +205,17 @@ func (a audience) serves(path string) bool {
 		}
 	}
 	return path == "" && a.bare()
+}
+
+// askingUnder returns the names that the indexes which were sent to a path have given.
+func (a audience) askingUnder(path string) (names []string) {
+	for url, m := range a {
+		if m.Name != "" && (m.OwnPath && path == tag([]byte(url)) || !m.OwnPath && path == "") {
+			names = append(names, m.Name)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // PathFor returns the path under the publisher's URL at which an index of the audience is to fetch the chain. It may be empty.

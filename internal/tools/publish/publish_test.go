@@ -61,6 +61,7 @@ func adding(n int) Change {
 
 func fetcher(t *testing.T, c *Chain) *fetch.Client {
 	network := fetch.NewNetwork(fetch.Options{AllowPrivate: true})
+	network.FetchFor("mine")
 	t.Cleanup(network.Close)
 	return network.Client(c.ID, serve(t, c, nil))
 }
@@ -81,13 +82,13 @@ func serve(t *testing.T, c *Chain, vouched multiaddr.Multiaddr) multiaddr.Multia
 func TestServerVouchesForEachIndexsOwnPath(t *testing.T) {
 	c := open(t.TempDir())
 	must(c.Append(t.Context(), adding(1)))
-	must(0, c.saveAudience(audience{"a": {OwnPath: true}, "b": {OwnPath: true}}))
+	must(0, c.saveAudience(audience{"a": {OwnPath: true, Name: "a"}, "b": {OwnPath: true, Name: "b"}}))
 	base := url.URL{Scheme: "http", Host: "p.example:3104", Path: "/under"}
 	for _, index := range []string{"a", "b"} {
 		answer, own := httptest.NewRecorder(), tag([]byte(index))
 		c.Handler(base, nil).ServeHTTP(answer, httptest.NewRequest(http.MethodGet, "/"+own+"/ipni/v1/ad/head", nil))
 		given := must(maurl.FromURL(must(url.Parse("http://p.example:3104/under/" + own))))
-		if answer.Header().Get(fetch.VouchHeader) != must(fetch.Vouch(c.key, must(c.Head()), given)) {
+		if answer.Header().Get(fetch.VouchHeader) != must(fetch.Vouch(c.key, index, must(c.Head()), given)) {
 			t.Errorf("index %s gets no word for %s", index, given)
 		}
 	}
@@ -136,11 +137,16 @@ func TestServerVouchesForItsOwnAddressOnly(t *testing.T) {
 	// A folder with the same key and another chain, at another port, need not wait for the first to fall silent.
 	again := must(Open(t.TempDir(), c.key))
 	must(again.Append(ctx, adding(2)))
-	for _, vouched := range []multiaddr.Multiaddr{home, nil} {
-		client.Offer(serve(t, again, vouched))
+	for _, test := range []struct {
+		index   string
+		vouched multiaddr.Multiaddr
+		want    bool
+	}{{"mine", home, false}, {"another", nil, false}, {"mine", nil, true}} {
+		must(0, again.saveAudience(audience{"url": {Name: test.index}}))
+		client.Offer(serve(t, again, test.vouched))
 		client.OtherHeads(ctx, cid.Undef)
-		if got := client.MayFork(ctx, must(again.Head()), true, false); got != (vouched == nil) {
-			t.Fatalf("a server that vouches for %v may fork: %v", vouched, got)
+		if got := client.MayFork(ctx, must(again.Head()), true, false); got != test.want {
+			t.Fatalf("a server that vouches for %v to %s may fork: %v", test.vouched, test.index, got)
 		}
 	}
 }

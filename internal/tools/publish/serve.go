@@ -1,7 +1,6 @@
 package publish
 
 import (
-	"errors"
 	"net/http"
 	"net/url"
 	"path/filepath"
@@ -27,7 +26,7 @@ func (c *Chain) Handler(base url.URL, sent func(cid.Cid)) http.Handler {
 	handle("/head", func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Cache-Control", "no-cache")
 		known, unread := c.readAudience()
-		switch signed, vouch, err := c.signedHead(base, r.PathValue("index")); {
+		switch signed, vouch, err := c.signedHead(base, r.PathValue("index"), known); {
 		case err != nil || unread != nil:
 			http.Error(w, "the head cannot be read", http.StatusInternalServerError)
 		case !known.serves(r.PathValue("index")):
@@ -61,7 +60,7 @@ func AddrUnder(base url.URL, path string) (multiaddr.Multiaddr, error) {
 }
 
 // signedHead returns nil for an empty chain.
-func (c *Chain) signedHead(base url.URL, path string) (encoded []byte, vouch string, err error) {
+func (c *Chain) signedHead(base url.URL, path string, known audience) (encoded []byte, vouch string, err error) {
 	id, err := c.Head()
 	if err != nil || !id.Defined() {
 		return nil, "", err
@@ -74,7 +73,14 @@ func (c *Chain) signedHead(base url.URL, path string) (encoded []byte, vouch str
 	if err != nil {
 		return nil, "", err
 	}
-	vouch, unsigned := fetch.Vouch(c.key, id, addr)
+	var words []string
+	for _, index := range known.askingUnder(path) {
+		word, err := fetch.Vouch(c.key, index, id, addr)
+		if err != nil {
+			return nil, "", err
+		}
+		words = append(words, word)
+	}
 	encoded, err = signed.Encode()
-	return encoded, vouch, errors.Join(err, unsigned)
+	return encoded, strings.Join(words, " "), err
 }
