@@ -452,7 +452,7 @@ func TestOpenerFollowsRecordsAndExtendedProviders(t *testing.T) {
 			{p, seal.Context{Metadata: []byte("n"), Extended: []seal.Extended{contextual}, Override: true}, "main[] n;contextual[b] its own;"},
 		} {
 			e := entry(format, 1, test.p, test.c)
-			records, err := o.open(format, seal.ContentHash(hash(1)), key(1), []lookup.Entry{e})
+			records, err := o.open(format, seal.ContentHash(hash(1)), key(1), []lookup.Entry{e}, time.Time{})
 			var got strings.Builder
 			for i, r := range records {
 				if r.Advertiser == peer.ID("main") && r.Extended == (i > 0) {
@@ -464,7 +464,7 @@ func TestOpenerFollowsRecordsAndExtendedProviders(t *testing.T) {
 			}
 			// A server that moves an entry to another key must not get past the remembered record.
 			e.Key = key(2)
-			if _, err := o.open(format, seal.ContentHash(hash(2)), key(2), []lookup.Entry{e}); !errors.Is(err, ErrBadAnswer) {
+			if _, err := o.open(format, seal.ContentHash(hash(2)), key(2), []lookup.Entry{e}, time.Time{}); !errors.Is(err, ErrBadAnswer) {
 				t.Errorf("a moved entry gave %v", err)
 			}
 		}

@@ -94,7 +94,7 @@ func (l *call) records(found *candidates, room *[]lookup.Entry) ([]Record, error
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrBadAnswer, err)
 	}
-	records, err := l.client.opener.open(found.format, l.hash, l.key, entries)
+	records, err := l.client.opener.open(found.format, l.hash, l.key, entries, l.deadline)
 	if err == nil && found.opened != nil {
 		clear(found.opened) // one at a time, since each may be vast
 		found.opened[string(l.hash)] = slices.Clone(records)

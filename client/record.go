@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
@@ -46,16 +47,19 @@ type openedContext struct {
 const (
 	// recordSize is about what a Record takes besides what it shares with others.
 	recordSize = 128
-	// openWeight is how many entries take as long to copy as one does to open.
-	openWeight = 8
+	// openStride entries take about half a millisecond to open, and are more than any usual answer has.
+	openStride = 256
+	// maxYielding bounds how long an opening makes way for other goroutines. In a busy program each turn takes as long as all of theirs.
+	maxYielding = 100 * time.Millisecond
 	// maxOpened bounds the cost of one answer. Entries share records, so a small answer can open to a vast one.
 	maxOpened = 256 << 20
 )
 
-// open returns the records of the entries that have h's key, and leaves the other candidates sealed.
-func (o *opener) open(format index.Format, h seal.ContentHash, key index.Key, entries []lookup.Entry) ([]Record, error) {
+// open returns the records of the entries that have h's key, and leaves the other candidates sealed. A zero deadline is none.
+func (o *opener) open(format index.Format, h seal.ContentHash, key index.Key, entries []lookup.Entry, deadline time.Time) ([]Record, error) {
 	var records []Record
-	var done yield.Counter
+	var opened int
+	var yielded time.Duration
 	secret, spent := seal.ContextSecret(nil), 0
 	for i := range entries {
 		e := &entries[i]
@@ -81,7 +85,16 @@ func (o *opener) open(format index.Format, h seal.ContentHash, key index.Key, en
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrBadAnswer, err)
 		}
-		done.Add(openWeight)
+		if opened++; opened%openStride == 0 {
+			now := time.Now()
+			if !deadline.IsZero() && now.After(deadline) {
+				return nil, errUnopened
+			}
+			if yielded < maxYielding {
+				yield.ToNetwork()
+				yielded += time.Since(now)
+			}
+		}
 		spent += len(e.Context) + len(e.Provider) + recordSize*(len(records)-before)
 		if spent > maxOpened {
 			return nil, ErrTooLarge

@@ -70,7 +70,7 @@ func (l *call) viaRelay() {
 		l.Fail(err)
 		return
 	}
-	l.finish(c.opener.open(b.format, l.hash, l.key, b.entries))
+	l.finish(c.opener.open(b.format, l.hash, l.key, b.entries, l.deadline))
 }
 
 // withPin calls ask with the reader's pin, or else with the relay's. That one may have just gone out

@@ -5,6 +5,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multihash"
@@ -25,7 +26,7 @@ func (b *vectorBlock) line(name string, value []byte) { fmt.Fprintf(b, "%-16s%x\
 
 // results opens entries as the client does, and lists what it finds.
 func (b *vectorBlock) results(t *testing.T, h seal.ContentHash, entries []lookup.Entry) {
-	found, err := new(opener).open(index.Compact, h, h.Second().Key(), entries)
+	found, err := new(opener).open(index.Compact, h, h.Second().Key(), entries, time.Time{})
 	storetest.Must(t, err)
 	for _, r := range found {
 		fmt.Fprintf(b, "%-16s%x %s %x\n", "result", []byte(r.Provider), strings.Join(r.Addrs, ","), r.Metadata)
