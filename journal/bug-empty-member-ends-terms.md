@@ -1,8 +1,9 @@
-# Lookups stopped 35 s after the leader was lost if a majority of the members ran only with an empty one
+# Lookups stop 35 s after the leader is lost if a majority of the members runs only with an empty one
 
-Found by a model that did not write the code. [Terms](terms.md) caused it.
+Found by a model that did not write the code. It is a cost of [terms](terms.md), and is open.
 
 - **Showed:** `rollback/empty-member-ends-terms`. One of three members died, and another started with an empty folder. From 35 s on, every lookup was refused. None was wrong.
-- **Cause:** Only a member with this cluster's log said that it had no leader, and a term needs a majority that says so. We feared that a restore, which begins by emptying members, would otherwise keep the old nodes answering.
-- **Fix:** An empty member says so too, and counts if another of that majority has the log. Every [restore waits](bug-restore-misses-latecomers.md) until all terms are over, and only a leader starts a term again. So it still takes a majority of the old members, left running through a restore, to keep old nodes answering.
-- **Tests:** `TestWithoutTheCatalogAnEmptyMemberCountsBesideOneWithTheLog`, and the script.
+- **Cause:** Only a member that holds this cluster's log says that it has no leader, and a term needs a majority that says so.
+- **Why it stays:** A restore begins by emptying the members, and may go on at other addresses. To a node, one old member and an emptied one look the same then as in this script. Were the empty one's word to count, the old nodes would answer from the past without end. The manual says that members count only with their data.
+- **What we tried:** We let an empty member count beside one with the log, since every restore waits 40 s. The script then held. But a model that did not write the code saw that one missed member and one emptied one, restarted by its supervisor, renew terms throughout that wait. A wrong answer is worse than this error, so we undid it.
+- **Tests:** the script, which is expected to show it, and `TestWithoutTheCatalogAnEmptyMemberRenewsNoTerm`.

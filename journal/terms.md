@@ -35,12 +35,12 @@ One rule then replaced three guesses by address: when a pair has ended, when a p
 - After a whole group or pair is rebooted or moved at once, acknowledgements wait 40 s. Lookups do not. The same goes for a restore whose nodes have moved.
 - So they do if a group's three machines are rebooted or lost in turn within 40 s, for what is left of that time.
 - [Every restore takes 40 s](bug-restore-misses-latecomers.md).
-- Members with empty folders [renew terms only beside one that has the log](bug-empty-member-ends-terms.md).
+- A member with an empty folder [renews no term](bug-empty-member-ends-terms.md).
 - After all leases have run out, a new leader waits up to 2.75 s for a node that is down before any answers.
 
 ## What is left
 
-- A majority of the old members that is left running keeps its nodes answering, as any live catalog would. That is so even if all but one of them are empty: to a node, it is the outage that [it must answer through](bug-empty-member-ends-terms.md).
+- A majority of the old members that is left running keeps its nodes answering, as any live catalog would.
 - A copy of a running machine with its memory has the same boot.
 
 ## Checks

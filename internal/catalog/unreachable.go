@@ -48,9 +48,8 @@ func (c *Catalog) noteUnreachable(name string) {
 func (c *Catalog) redirect(report replication.Report) replication.Redirect {
 	c.noteUnreachable(report.Node.Name)
 	reply := replication.Redirect{Leader: c.member.Leader()}
-	empty := c.committed == 0
-	if reply.Leader == "" && (report.Cluster == c.state.Cluster || empty) && slices.Contains(c.member.Status().Members, c.cfg.Self) {
-		reply.Incarnation, reply.Sent, reply.Empty = report.Incarnation, report.Sent, empty
+	if reply.Leader == "" && report.Cluster == c.state.Cluster && slices.Contains(c.member.Status().Members, c.cfg.Self) {
+		reply.Incarnation, reply.Sent = report.Incarnation, report.Sent
 		c.silent.toldAt[hand{report.Node.Name, report.Node.Mesh, report.Footing}] = c.env.Now()
 		c.unreachable.renewals++
 	}

@@ -17,17 +17,14 @@ func empty(processes ...*world.Process) {
 	}
 }
 
-func TestWithoutTheCatalogAnEmptyMemberCountsBesideOneWithTheLog(t *testing.T) {
+// A restore begins by emptying the members, and may miss one that is cut off.
+func TestWithoutTheCatalogAnEmptyMemberRenewsNoTerm(t *testing.T) {
 	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
 		c := quietCluster(t, w, 3, 0)
 		majority := len(c.members)/2 + 1
 		crash(c.members[majority:]...)
 		empty(c.members[1:majority]...)
-		for end := w.Now() + 2*replication.Term; w.Now() < end; w.Run(w.Upto(3 * time.Second)) {
-			c.expectAnswering(c.nodes...)
-		}
-		empty(c.members[0])
-		w.Run(replication.Term * 11 / 10)
+		w.Run(replication.Term * 12 / 10)
 		c.expectRefusing(c.nodes...)
 	})
 }

@@ -17,8 +17,6 @@ type term struct {
 	// leaderless are those that had no leader when they got the report that was sent at asked.
 	leaderless []loop.Addr
 	asked      time.Duration
-	// logged is set if one of those has the cluster's log. Without any, the catalog can go on only by a restore.
-	logged bool
 }
 
 func (t *term) noteNotice(m replication.Notice) {
@@ -28,16 +26,15 @@ func (t *term) noteNotice(m replication.Notice) {
 }
 
 // noteLeaderless renews only a term that still runs, since the catalog forgets a process whose term is over.
-func (t *term) noteLeaderless(member loop.Addr, m replication.Redirect, now time.Duration) {
-	asked := m.Sent
+func (t *term) noteLeaderless(member loop.Addr, asked, now time.Duration) {
 	if asked > t.asked {
-		t.asked, t.leaderless, t.logged = asked, nil, false
+		t.asked, t.leaderless = asked, nil
 	}
 	if asked < t.asked || asked > now || now >= t.until || !slices.Contains(t.voters, member) || slices.Contains(t.leaderless, member) {
 		return
 	}
-	t.leaderless, t.logged = append(t.leaderless, member), t.logged || !m.Empty
-	if len(t.leaderless) > len(t.voters)/2 && t.logged {
+	t.leaderless = append(t.leaderless, member)
+	if len(t.leaderless) > len(t.voters)/2 {
 		t.until = max(t.until, asked+replication.Term)
 	}
 }

@@ -178,20 +178,17 @@ func readNotice(r *codec.Reader) Message {
 // A Redirect is a follower's reply to what only the leader can answer. Leader is empty if it knows of none.
 type Redirect struct {
 	Leader loop.Addr
-	// Incarnation and Sent echo a report if the member is of the node's cluster or is Empty, and knows of no leader.
-	// A majority of such replies renews a Term, unless all are Empty.
+	// Incarnation and Sent echo a report if the member is of the node's cluster and knows of no leader. A majority of such replies renews a Term.
 	Incarnation Incarnation
 	Sent        time.Duration
-	Empty       bool
 }
 
 func (m Redirect) append(dst []byte) []byte {
-	dst = codec.AppendUint(codec.AppendBytes(append(dst, kindRedirect), m.Leader), m.Incarnation)
-	return codec.AppendBool(codec.AppendUint(dst, uint64(m.Sent)), m.Empty)
+	return codec.AppendUint(codec.AppendUint(codec.AppendBytes(append(dst, kindRedirect), m.Leader), m.Incarnation), uint64(m.Sent))
 }
 
 func readRedirect(r *codec.Reader) Message {
-	return Redirect{loop.Addr(r.Text()), codec.Uint[Incarnation](r), time.Duration(r.Uint64()), r.Bool()}
+	return Redirect{loop.Addr(r.Text()), codec.Uint[Incarnation](r), time.Duration(r.Uint64())}
 }
 
 // A ReadIndexRequest asks the leader for the published position. Its ID is random.
