@@ -231,7 +231,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [drain-ends-pair](bug-drain-ends-pair.md) | A drain ended its group's pair. |
 | [dropped-rows](bug-dropped-rows.md) | Lists lost rows without a word. |
 | [elections-restart-wait](bug-elections-restart-wait.md) | Each election started the wait of 40 s for dead processes again. |
-| [empty-member-ends-terms](bug-empty-member-ends-terms.md) | Lookups stopped 35 s after the leader was lost if a majority of the members ran only with an empty one. |
+| [empty-member-ends-terms](bug-empty-member-ends-terms.md) | Lookups stop 35 s after the leader is lost if a majority of the members runs only with an empty one. |
 | [empty-override](bug-empty-override.md) | An `Override` without providers did not hide the provider's extended providers. |
 | [empty-spare-counted](bug-empty-spare-counted.md) | An empty spare counted as a complete node. |
 | [endless-peer-leases](bug-endless-peer-leases.md) | A pair or group that was cut off answered from the past without end. |
