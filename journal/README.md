@@ -312,6 +312,7 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 | [publish-half-a-list](bug-publish-half-a-list.md) | Ctrl-C could make `publish` commit half a list, and was ignored during a wait for input. |
 | [ready-before-cache](bug-ready-before-cache.md) | A restarted process was ready while it still had a fifth of its capacity. |
 | [records-copy-never-ends](bug-records-copy-never-ends.md) | A node whose records took longer to copy than the log was retained started again without end. |
+| [refill-reorders-contexts](bug-refill-reorders-contexts.md) | After a reset, a shortened answer keeps older contexts in place of the newest. |
 | [refilled-nodes-accept-rollback](bug-refilled-nodes-accept-rollback.md) | Nodes whose mark had no epoch accepted a catalog that was rolled back. |
 | [refusing-front-keeps-readers](bug-refusing-front-keeps-readers.md) | A front that could not serve kept its readers. |
 | [reindex-changes-format](bug-reindex-changes-format.md) | A reindex changed the index's format. |
