@@ -32,6 +32,14 @@ The worker does likewise: a list or a rebuild is read by a second `Follower` wit
 
 **Order on a shared chain.** Rebuilt rows get new sequence numbers, while the other providers' rows keep theirs. An old head could then end its walk at a rebuilt row that looks recent. So once such a chain forgets any row, no fork may start from before the swap. We also considered reusing the live numbers. Swept rows have none, and the ties would collide in lists.
 
+**What a rebuild leaves out.** At first a swap voided the old rows, and reset the chain's horizon. A stale head of an abandoned branch then looked new, and its removals wiped content that had been added since. The same held for the middle of that branch, for a mirror that served it, and for a publisher that was revoked and allowed again. Now a swap forgets nothing about replays. A void row marks its advertisement as left out, and is swept like any other dead row: not while it is recent, and never if it starts a stretch. Sweeping one raises the horizon to the swap, as on a shared chain, since rows do not say what they followed. A deletion and a reindex keep all rows, so they needed no change.
+
+| Option | Verdict |
+|---|---|
+| Refuse every fork from before a swap | Simplest, but a short chain would need another rebuild for each real fork. |
+| Never follow a void row | A rebuild that went back to a stale head could not go forward to the true one. |
+| **Follow one only from where its provider last spoke** | Chosen. Nothing was then advertised in its place, so it undoes nothing newer. |
+
 **Publishers that took turns.** A pass that compares the two providers would never end under steady ingestion. So each step of the draft compares the contexts that it touches, and the swap looks for a row of differences. Only touched contexts can be misordered. We first inferred that publishers had taken turns from the order of their live rows. The sweep can drop just those, so the live provider now records it.
 
 ## The refill

@@ -13,7 +13,7 @@ A model that did not write [the new rules](one-way-to-read-again.md) wrote these
 | `chains/*-cases`, `swept-turns-escape-rebuild` | About 90 short cases, side by side on one cluster, each aimed at one rule or at one line of the code | 10: lists across forks and across chains, a stale home, a stranger after a deletion, turns whose rows were swept |
 | `operator/upgrade-while-reading-again`, `upgrade-cases` | Each of four releases is killed in up to 35 half-finished resets. Its folders, or its backup, are opened. | 6, all in the conversion. One of them came with the fix for another. |
 | The older scripts | They now wait for a reset to end, and some also run with `RESET=forget`. | 1: `allow` after a reindex showed removed content. |
-| The generator | A model of 150 lines with no exceptions, every feature together, and a reader during each round | 2: a stale home that passed for a restart, and an abandoned head that is followed after a rebuild, which is open. It also showed that a mirror made `--forget` ask needlessly, and that a skip meant for a rebuild could hit the live chain. |
+| The generator | A model of 150 lines with no exceptions, every feature together, and a reader during each round | 2: a stale home that passed for a restart, and an abandoned head that is followed after a rebuild. It also showed that a mirror made `--forget` ask needlessly, and that a skip meant for a rebuild could hit the live chain. |
 | The lab's `reset*` and `reindex` | The standard checker, with no allowance for a reset. `reset` fails on f9691e9 within two seconds. | None |
 
 Again the aimed cases found the bugs, and nearly all came from reading the code for what it assumes: that a row is still there, that a Sequence keeps its order, that a failed request means no head.

@@ -13,8 +13,8 @@ import (
 
 // Anyone can replay a signed head, and an old one leads to content without its later removal. While
 // the ledger has a row for each applied advertisement, such a head is simply known. Rows are dropped
-// once their content is gone, and all of a provider's are void once it is rebuilt. So the ledger also keeps
-// the first row of each stretch of a chain. A walk from an old head must come to one, and is given up there.
+// once their content is gone. So the ledger also keeps the first row of each stretch of a chain. A walk from an old
+// head must come to one, and is given up there. A rebuild voids the rows that it does not write again, but they still serve for this.
 
 // An applied records that an advertisement has had its effect, through whichever publisher.
 type applied struct {
@@ -97,7 +97,7 @@ type history struct {
 	Tip      cid.Cid
 	// Horizon is the highest Sequence that a fork may not start from: that of a row which was dropped, or the last before that row's removal.
 	Horizon uint64
-	// Unordered is the Sequence up to which rows may be out of chain order, because some of the chain's providers were rebuilt.
+	// Unordered is the Sequence up to which rows may be out of chain order, because a rebuild has numbered some of them afresh.
 	Unordered uint64
 	// Branched is the Sequence when the chain last went on from somewhere other than where it was.
 	Branched uint64
@@ -139,6 +139,15 @@ func (h *history) raiseHorizon(sequence uint64) {
 	}
 }
 
+// forgetBeforeSwap is for a provider that has lost a row from before its last rebuild. Any rebuilt row may be the one that it followed.
+func (x *tx) forgetBeforeSwap(id peer.ID) {
+	for _, publisher := range x.everSpeakers(id) {
+		if ch := x.chain(publisher); ch.Horizon < ch.Unordered {
+			x.editChain(publisher).Horizon = ch.Unordered
+		}
+	}
+}
+
 // An Age says what a walk may conclude from meeting an advertisement.
 type Age uint8
 
@@ -161,14 +170,28 @@ func (s *state) row(ad cid.Cid) (a applied, found bool) {
 
 func (s *state) void(a *applied) bool { return s.provider(a.Provider).Number != a.Number }
 
+// leftOut reports whether a row is from before its provider's last rebuild, which did not come to its advertisement, not even to skip or reject it.
+func (s *state) leftOut(ad cid.Cid, row *applied) bool {
+	return s.swappedOut(row) && !slices.ContainsFunc(s.speakers(row.Provider), func(publisher peer.ID) bool {
+		m, _ := s.markOf(ad, publisher)
+		return s.settled(ad, publisher) && m.Position > row.Position && !m.Foreign
+	})
+}
+
+// swappedOut reports whether a row is void, and not just because an earlier release has erased its provider.
+func (s *state) swappedOut(row *applied) bool {
+	return s.void(row) && s.provider(row.Provider).SwappedAt != 0
+}
+
 // age returns that of ad for a walk of publisher's chain.
 func (s *state) age(publisher peer.ID, ad cid.Cid, row applied, found bool) Age {
 	own := s.chain(publisher)
 	switch {
 	case own.restarting() && ad == own.Restart.Head:
 		return Latest
-	case ad == own.Cursor && (ad == own.Tip || found && s.void(&row)):
+	case ad == own.Cursor && (ad == own.Tip || found && s.void(&row) && !s.swappedOut(&row)):
 		return Recent
+	case ad == own.Cursor && found:
 	case found && s.void(&row) && s.chain(row.Publisher).Erased && ad != s.chain(row.Publisher).Tip:
 		return Old
 	case found && !s.void(&row):

@@ -38,6 +38,9 @@ func (x *tx) swapIfReady(r *rebuild) {
 	for _, id := range r.Providers {
 		x.noteRebuiltAgain(id)
 		x.swapProvider(id, d)
+		if slices.ContainsFunc(x.everSpeakers(id), func(publisher peer.ID) bool { return x.chain(publisher).Horizon > 0 }) {
+			x.forgetBeforeSwap(id)
+		}
 	}
 	for _, space := range scratchSpaces {
 		x.deleteAll(draftKey(r.ID, key(space)))
@@ -111,17 +114,17 @@ func (x *tx) swapChain(d draft, p *part) {
 			x.readList(publisher, id, false)
 		}
 	}
-	sequence := max(ch.Sequence, read.Sequence)
+	// Rows that were left out, and other providers', keep their Sequences, which no longer tell whether they come before or after the new ones.
+	ch.Sequence = max(ch.Sequence, read.Sequence)
+	ch.Unordered, ch.Retracts = ch.Sequence, ch.Retracts || read.Retracts
 	if p.Goal.Replaces || read.Cursor == ch.Cursor && x.onlyOf(d.rebuild, publisher) {
-		erased := ch.Erased
+		old := ch.history
 		ch.history, ch.Rejections, ch.Skips = read.history, read.Rejections, read.Skips
-		ch.Sequence, ch.Erased, ch.Walked, ch.Forked, ch.Provisional = sequence, erased, true, read.Forked, false
+		ch.Sequence, ch.Unordered, ch.Horizon, ch.Retracts, ch.Erased = old.Sequence, old.Unordered, old.Horizon, old.Retracts, old.Erased
+		ch.Walked, ch.Forked, ch.Provisional = true, read.Forked, false
 		return
 	}
-	// Other providers' rows keep their Sequences, which no longer tell whether they come before or after the new ones.
-	ch.Sequence, ch.Unordered = sequence, sequence
-	ch.raiseHorizon(ch.Horizon)
-	ch.Retracts, ch.Blind, ch.BlindStart = ch.Retracts || read.Retracts, max(ch.Blind, read.Blind), ch.BlindStart || read.BlindStart
+	ch.Blind, ch.BlindStart = max(ch.Blind, read.Blind), ch.BlindStart || read.BlindStart
 	if ch.MissedAt = max(ch.MissedAt, read.MissedAt); read.Tip == ch.Cursor {
 		ch.Tip = ch.Cursor
 	}

@@ -103,6 +103,7 @@ func (x *tx) sweepApplied(ad string, value []byte, settled index.Position) (drop
 		x.delete(removalKey(row.Provider, row.Generation))
 	}
 	if x.void(&row) {
+		x.forgetBeforeSwap(row.Provider)
 		return true
 	}
 	x.scan(key(markSpace, ad), "", func(publisher string, _ []byte) bool {
@@ -125,12 +126,13 @@ func (x *tx) sweepApplied(ad string, value []byte, settled index.Position) (drop
 // needed reports whether an advertisement's row must stay. The cases that need no further read come first.
 func (s *state) needed(ad string, row *applied, settled index.Position) bool {
 	ch, p := s.chain(row.Publisher), s.provider(row.Provider)
-	switch {
+	switch recent := row.Sequence+s.rules().RecentAds > ch.Sequence; {
 	case row.Sequence == 0 || ad == ch.Cursor.KeyString():
 		return true
 	case s.void(row):
-		return row.First && ch.Erased || p.Erased || p.Rebuild != 0
-	case row.First || row.Position > settled || row.Sequence+s.rules().RecentAds > ch.Sequence:
+		stopsReplays := s.swappedOut(row) && ch.Walked && (row.First || recent && s.followed(row.Publisher))
+		return stopsReplays || row.First && ch.Erased || p.Erased || p.Rebuild != 0
+	case row.First || row.Position > settled || recent:
 		return true
 	case slices.ContainsFunc(p.History, func(m milestone) bool { return m.Ad.KeyString() == ad }):
 		return true // on a chain of several providers, this shows that all of this one's earlier advertisements were applied

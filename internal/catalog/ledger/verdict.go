@@ -1,6 +1,9 @@
 package ledger
 
 import (
+	"cmp"
+
+	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 )
 
@@ -29,6 +32,10 @@ type Verdict struct {
 	Gap uint64
 	// Queued means that an earlier walk of this chain has found it.
 	Queued bool
+	// LeftOut means that it was applied once, and that a rebuild has left it out. It would undo whatever its provider has advertised
+	// in its place. So only a walk that ends at Present may go through it: the cursor of the chain that last spoke for that provider.
+	LeftOut bool
+	Present cid.Cid
 }
 
 func (v *Verdict) code(c *coder) {
@@ -45,12 +52,17 @@ func (v *Verdict) code(c *coder) {
 	c.flag(&v.Live)
 	number(c, &v.Gap)
 	c.flag(&v.Queued)
+	c.flag(&v.LeftOut)
+	c.cid(&v.Present)
 }
 
 func (s *state) verdict(publisher peer.ID, ad *Ad, open bool) *Verdict {
 	ch, v := s.chain(publisher), &Verdict{}
 	row, found := s.row(ad.CID)
 	v.Age = s.age(publisher, ad.CID, row, found)
+	if v.LeftOut = found && s.leftOut(ad.CID, &row); v.LeftOut {
+		v.Present = s.chain(cmp.Or(s.provider(row.Provider).Publisher, publisher)).Cursor
+	}
 	if found = found && !s.void(&row) && !s.repeats(publisher, &row); found {
 		v.By = row.Publisher
 	} else {

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/ipfs/go-cid"
 
@@ -18,6 +19,11 @@ func (r *round) declineOld(head cid.Cid) error {
 		cure = "if the provider confirms that this is its newest"
 	}
 	return blockedAt(cid.Undef, "head %s is not followed: %s, so %w; %s, run `hushdex provider reset --forget`", head, why, errOldHead, cure)
+}
+
+// mayBeReplay reports whether a finished walk may have found advertisements that are older than some which are applied.
+func (w *walk) mayBeReplay() bool {
+	return w.age == ledger.Old || w.age != ledger.Latest && slices.ContainsFunc(w.mustEndAt, func(end cid.Cid) bool { return end != w.next })
 }
 
 // meet notes the age of an advertisement that the walk has come to.

@@ -51,6 +51,8 @@ type walk struct {
 	followed cid.Cid
 	// age is that of the first advertisement met that the ledger remembers.
 	age ledger.Age
+	// mustEndAt holds the Present of each advertisement found that a rebuild has left out.
+	mustEndAt []cid.Cid
 }
 
 func (f *Follower) newWalk(head cid.Cid) *walk {
@@ -153,7 +155,7 @@ func (r *round) finish(w *walk, inUse bool) (news bool, err error) {
 	if forks && !w.next.Defined() && r.chain.BlindStart && r.chain.Retracts {
 		w.meet(ledger.Old)
 	}
-	if w.age == ledger.Old && w.found.ads > 0 && !extends {
+	if w.mayBeReplay() && w.found.ads > 0 && !extends {
 		r.oldHead, r.progress.Lag = w.found.head, r.backlog.ads
 		return false, r.declineOld(w.found.head)
 	}
@@ -273,6 +275,9 @@ func (r *round) settle(w *walk, c *stretch) error {
 			*ad = ledger.Ad{CID: ad.CID, Previous: ad.Previous, Invalid: ledger.Overtaken}
 		case action != ledger.Reject && ad.Remove:
 			removals = append(removals, keyOf(ad))
+		}
+		if v := c.verdicts[i]; v.LeftOut && ads[i].Invalid == "" && !slices.Contains(w.mustEndAt, v.Present) {
+			w.mustEndAt = append(w.mustEndAt, v.Present)
 		}
 		if ads[i].CID == r.progress.Head {
 			w.followed = ads[i].CID

@@ -1,0 +1,136 @@
+package chain
+
+import (
+	"fmt"
+	"math"
+	"testing"
+
+	"github.com/ipfs/go-cid"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
+)
+
+// doomedBranch returns the heads of a stretch that would remove the context "site", or bring back hash 9, if it were applied again.
+func (s *source) doomedBranch() []cid.Cid {
+	heads := []cid.Cid{s.remove("site"), s.add("brief", "m", 9), s.remove("brief")}
+	s.sync()
+	return heads
+}
+
+func TestNoHeadThatARebuildLeftOutIsFollowed(t *testing.T) {
+	rebuild := func(p *source) {
+		p.forget(p.id)
+		p.syncAll()
+		p.wantNoRebuild()
+		p.sweep()
+	}
+	outlive := func(p *source) {
+		for range 3 {
+			p.fill(p.id, 15)
+		}
+	}
+	for name, events := range map[string][]func(*source){
+		"rebuilt":               {rebuild},
+		"rebuilt twice":         {rebuild, rebuild},
+		"rebuilt and swept":     {rebuild, outlive},
+		"swept and rebuilt":     {outlive, rebuild},
+		"swept between two":     {rebuild, outlive, rebuild},
+		"rebuilt and deleted":   {rebuild, rereadings["expiry"]},
+		"rebuilt and reindexed": {rebuild, rereadings["reindex"]},
+	} {
+		for _, left := range []string{"fork", "new chain", "gone back"} {
+			for _, through := range []string{"p", "mirror"} {
+				t.Run(fmt.Sprint(name, "/", left, "/", through), func(t *testing.T) {
+					w := newWorld(t)
+					w.forgetful(20)
+					p := w.publisher("p")
+					p.follower.Published = func() index.Position { return math.MaxUint64 }
+					mirror := w.publishersOf(p.id, "mirror")[0]
+					trunk := p.add("trunk", "m", 0)
+					if left != "new chain" {
+						mirror.head = trunk
+						mirror.sync()
+					}
+					heads := p.doomedBranch()
+					switch p.head = trunk; left {
+					case "new chain":
+						p.head = cid.Undef
+						p.add("trunk", "n", 0)
+					case "gone back":
+						rebuild(p)
+					}
+					p.add("site", "m", 1)
+					p.sync()
+					for _, event := range events {
+						event(p)
+						w.syncAll()
+					}
+
+					newest, replaying := p.head, w.sources[through]
+					for _, replaying.head = range heads {
+						_ = replaying.try()
+						w.wantShown(0, 1)
+					}
+					p.head = newest
+					p.add("next", "m", 2)
+					p.sync()
+					w.wantShown(0, 1, 2)
+				})
+			}
+		}
+	}
+}
+
+func TestABranchThatARebuildLeftOutReturnsOnlyWithAnother(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	w.skipMissing(p.id)
+	trunk := p.add("trunk", "m", 0)
+	heads := p.doomedBranch()
+	p.head = trunk
+	p.add("site", "m", 1)
+	p.sync()
+	w.forget(p.id)
+	p.sync()
+	w.sweep()
+
+	t.Log("a new fork is still followed")
+	p.head = trunk
+	p.add("fork", "m", 2)
+	p.sync()
+
+	p.head, w.failing[heads[0]] = heads[1], fetch.ErrMissing
+	_ = p.try()
+	w.wantShown(0, 1, 2)
+	clear(w.failing)
+	p.add("returned", "m", 3)
+	wantText(t, fmt.Sprint(p.try()), "reset --forget")
+	w.wantShown(0, 1, 2)
+	w.forget(p.id)
+	p.sync()
+	w.wantShown(0, 3, 9)
+}
+
+func TestAPublisherThatARebuildLeftOutCannotReplayItsChain(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	earlier := p.twoPublishers()
+	old := earlier.head
+	earlier.publishFor(p.id, p.adding("last", "m", 4))
+	earlier.sync()
+	w.order(ledger.Order{Verb: ledger.RevokePublisher, Peer: p.id, Publisher: earlier.id})
+	w.forget(p.id)
+	p.sync()
+	w.sweep()
+	w.allowPublisher(p.id, earlier.id)
+	newest := earlier.head
+	earlier.head = old
+	_ = earlier.try()
+	w.wantShown(2, 3)
+	earlier.head = newest
+	earlier.publishFor(p.id, p.adding("next", "m", 5))
+	earlier.sync()
+	w.wantShown(2, 3, 5)
+}
