@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"sort"
 
 	"github.com/hushdex/hushdex/internal/platform/codec"
@@ -12,6 +13,9 @@ type Position uint64
 // A Generation numbers one life of a context, from 1, in log order. A removed
 // generation never returns.
 type Generation uint64
+
+// MaxGeneration is the highest that a store can hold.
+const MaxGeneration Generation = 1<<56 - 1
 
 // A ProviderNumber stands for a provider on the read side, from 1, in log
 // order. A provider that is reset gets a new one.
@@ -40,6 +44,15 @@ type Context struct {
 	Alias  []byte
 	Sealed []byte
 }
+
+// AliasKey returns the key under which a small context is found by its alias. Lookups by alias are routed by it.
+func AliasKey(alias []byte) (k Key) {
+	copy(k[:], alias)
+	return k
+}
+
+// MaxSmallRecordSize bounds the sealed record of a small context.
+const MaxSmallRecordSize = 4096
 
 // A Provider is the sealed record of one provider.
 type Provider struct {
@@ -89,6 +102,27 @@ func (r Run) Slice(s Span) Run {
 	return r
 }
 
+// Within returns the entries inside some slots. It may share r's memory.
+func (r Run) Within(slots Spans) Run {
+	if len(slots) == 1 {
+		return r.Slice(slots[0])
+	}
+	part := r
+	part.Data = nil
+	if r.Len() < len(slots) {
+		for i := range r.Len() {
+			if slot := r.Key(i).Slot(); slots.Covers(Span{slot, slot}) {
+				part.Data = append(part.Data, r.Entry(i)...)
+			}
+		}
+		return part
+	}
+	for _, span := range slots {
+		part.Data = append(part.Data, r.Slice(span).Data...)
+	}
+	return part
+}
+
 // Sorted reports whether the keys strictly rise.
 func (r Run) Sorted() bool {
 	for i := 1; i < r.Len(); i++ {
@@ -130,11 +164,21 @@ type Page struct {
 // A Change is the net effect of one log record on the read side. It is atomic,
 // and its fields apply in the order in which they are declared. A record that is
 // listed replaces the one before it. Removing what is absent does nothing.
+//
+// A live generation is large or small. Every node keeps the record of a large one. That of a
+// small one is stored beside each of its entries. See journal/small-contexts.md.
 type Change struct {
 	Position  Position
 	Providers []Provider
-	Contexts  []Context
-	Runs      []Run
+	// Contexts go to every node. Each makes its generation live and large, and overrides any record beside its entries.
+	Contexts []Context
+	// Small goes to every node, and makes these generations live and small. If a node has a record for one, from Contexts
+	// of this change or an earlier one, that becomes an override. The node keeps it until it stands beside all its entries.
+	Small GenerationSet
+	// Inline has, in order, the record of each small generation in Runs. One with an alias also stands for an entry
+	// at its AliasKey, and may come for that alone. It also comes with the removal of a generation that has an alias.
+	Inline []Context
+	Runs   []Run
 	// Removed generations lose their record and their entries.
 	Removed []Generation
 	// RemovedProviders lose their record and all their generations.
@@ -144,25 +188,73 @@ type Change struct {
 }
 
 // Empty reports whether c changes nothing.
-func (c *Change) Empty() bool {
-	return len(c.Providers)+len(c.Contexts)+len(c.Runs)+len(c.Removed)+len(c.RemovedProviders) == 0 && c.Map == nil
+func (c *Change) Empty() bool { return c.items() == 0 && c.Map == nil }
+
+func (c *Change) items() int {
+	return len(c.Providers) + len(c.Contexts) + len(c.Small) + len(c.Inline) + len(c.Runs) + len(c.Removed) + len(c.RemovedProviders)
+}
+
+// Newest returns the highest generation that c makes live, or 0.
+func (c *Change) Newest() Generation {
+	newest := c.Small.Last()
+	for i := range c.Contexts {
+		newest = max(newest, c.Contexts[i].Generation)
+	}
+	return newest
+}
+
+// FindInline returns the place in c.Inline of a generation's record.
+func (c *Change) FindInline(g Generation) (place int, found bool) {
+	return sort.Find(len(c.Inline), func(i int) int { return cmp.Compare(g, c.Inline[i].Generation) })
+}
+
+// Within returns what a node needs of c for some slots. An inline record keeps its alias only if that lies in them.
+func (c Change) Within(slots Spans) Change {
+	cut, needed := c, make([]bool, len(c.Inline))
+	cut.Inline, cut.Runs = nil, nil
+	for _, run := range c.Runs {
+		if part := run.Within(slots); len(part.Data) > 0 {
+			cut.Runs = append(cut.Runs, part)
+			if i, found := c.FindInline(run.Generation); found {
+				needed[i] = true
+			}
+		}
+	}
+	for i, record := range c.Inline {
+		if slot := AliasKey(record.Alias).Slot(); len(record.Alias) > 0 && !slots.Covers(Span{slot, slot}) {
+			record.Alias = nil
+		}
+		if needed[i] || len(record.Alias) > 0 {
+			cut.Inline = append(cut.Inline, record)
+		}
+	}
+	return cut
 }
 
 // Size estimates the bytes that c takes, encoded or in memory.
 func (c *Change) Size() int {
 	const itemOverhead = 16
-	size := itemOverhead * (1 + len(c.Providers) + len(c.Contexts) + len(c.Runs) + len(c.Removed) + len(c.RemovedProviders))
+	size := itemOverhead * (1 + c.items())
 	for _, p := range c.Providers {
 		size += len(p.Sealed)
 	}
-	for _, context := range c.Contexts {
-		size += len(context.Alias) + len(context.Sealed)
+	for _, records := range [][]Context{c.Contexts, c.Inline} {
+		for _, context := range records {
+			size += len(context.Alias) + len(context.Sealed)
+		}
 	}
 	for _, run := range c.Runs {
 		size += len(run.Data)
 	}
 	return size
 }
+
+// After its fixed fields, an encoded change has a tag before each optional part. Either of the first two ends it.
+const (
+	endTag uint8 = iota
+	mapTag
+	smallTag
+)
 
 // Append encodes c.
 func (c Change) Append(dst []byte) []byte {
@@ -172,20 +264,36 @@ func (c Change) Append(dst []byte) []byte {
 	dst = codec.AppendList(dst, c.Runs, Run.Append)
 	dst = codec.AppendUints(dst, c.Removed)
 	dst = codec.AppendUints(dst, c.RemovedProviders)
-	return AppendOptionalMap(dst, c.Map)
+	if len(c.Small)+len(c.Inline) > 0 {
+		dst = codec.AppendList(c.Small.Append(append(dst, smallTag)), c.Inline, Context.Append)
+	}
+	if c.Map != nil {
+		return c.Map.Append(append(dst, mapTag))
+	}
+	return append(dst, endTag)
 }
 
 // ReadChange decodes a Change that aliases the reader's buffer.
 func ReadChange(r *codec.Reader) Change {
-	return Change{
+	c := Change{
 		Position:         codec.Uint[Position](r),
 		Providers:        codec.List(r, ReadProvider),
 		Contexts:         codec.List(r, ReadContext),
 		Runs:             codec.List(r, ReadRun),
 		Removed:          codec.List(r, codec.Uint[Generation]),
 		RemovedProviders: codec.List(r, codec.Uint[ProviderNumber]),
-		Map:              ReadOptionalMap(r),
 	}
+	tag := codec.Uint[uint8](r)
+	if tag == smallTag {
+		c.Small, c.Inline = ReadGenerationSet(r), codec.List(r, ReadContext)
+		tag = codec.Uint[uint8](r)
+	}
+	if tag == mapTag {
+		c.Map = ReadMap(r)
+	} else if tag != endTag {
+		r.Fail()
+	}
+	return c
 }
 
 // Append encodes p.

@@ -23,13 +23,7 @@ func (s *slicer) message() replication.Message {
 
 // add takes the next change, and reports whether there is room for more.
 func (s *slicer) add(change index.Change) bool {
-	runs := change.Runs
-	change.Runs = nil
-	for _, run := range runs {
-		if part := s.slice(run); len(part.Data) > 0 {
-			change.Runs = append(change.Runs, part)
-		}
-	}
+	change = change.Within(s.slots)
 	if !change.Empty() {
 		s.feed.Changes = append(s.feed.Changes, change)
 		s.size += change.Size()
@@ -39,18 +33,6 @@ func (s *slicer) add(change index.Change) bool {
 		return false
 	}
 	return true
-}
-
-func (s *slicer) slice(run index.Run) index.Run {
-	if len(s.slots) == 1 {
-		return run.Slice(s.slots[0])
-	}
-	part := run
-	part.Data = nil
-	for _, span := range s.slots {
-		part.Data = append(part.Data, run.Slice(span).Data...)
-	}
-	return part
 }
 
 func (s *slicer) sliceRecent(recent []index.Change) {

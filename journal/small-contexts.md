@@ -1,0 +1,58 @@
+# Small contexts live with their entries
+
+## The problem
+
+Newer providers publish one advertisement for each upload. At f9691e9 every node, front and gateway held every context's record, about 150 bytes. Two billion would take 300 GB on each, however many machines there were.
+
+So the record of a *small* context is now stored beside each of its entries, and other nodes keep one bit for it. A *large* context is as before.
+
+## What a node keeps
+
+For each generation a node has a bit, and perhaps a record in its table.
+
+| Bit | Record in the table | The generation is | An answer has |
+|---|---|---|---|
+| 0 | No | Dead, or not yet born | Nothing |
+| 0 | Yes | Large | The table's record, which it may name |
+| 1 | No | Small | The record beside the entry, whole |
+| 1 | Yes | Small, with an *override* | The table's record, whole |
+
+The record beside an entry includes its provider's number and its class. An entry whose provider has no record is dead, whatever its bit says.
+
+**The invariant:** while a small generation has no override, every stored entry of it has the present record. So twins with different records exist only under a record in the table, which outranks both. Records need no version, and a merge may keep either twin.
+
+## Transitions
+
+`index.Change` has three fields for contexts. `Contexts` puts a record in the table and clears the bit. `Small` then sets the bit. Both go to every node. `Inline` has the records of the change's small runs, and goes only where those go.
+
+| Event | `Contexts` | `Small` | `Inline` | `Removed` |
+|---|---|---|---|---|
+| A small context is added | | Yes | Yes | |
+| It gets more entries, or a reset sends them again | | | Yes | |
+| Its metadata or class changes | Yes | Yes | With new entries | |
+| It outgrows the limit, or gets extended providers | Yes | | | |
+| A large one becomes small, as after an upgrade | Yes | Yes | For its alias | |
+| It is removed, or deleted for silence | | | For its alias | Yes |
+| A refill gives it a new generation, before any entries | | Yes | For its alias | |
+
+Hiding a provider changes only the provider's record. A rebuild fills a new provider number with new generations, and its swap removes the old number. The old bits then stay set and mean nothing, since numbers are never used again.
+
+A run is ignored unless its generation is live, and has a record in the table or in `Inline`. Only a node that is still copying gets any other, and its pages bring those entries.
+
+## Overrides end without the log
+
+A merge writes an override beside the entries that it copies, and so does a page for another node. A node drops the override once none of its files or memory can hold an entry without it. A front has no entries, and drops it at once.
+
+We had planned that new metadata would make a context large, and that a later step would make it small again. That takes a queue in the ledger and a second write for each change. But only a node knows when its files are rewritten, so the second step would tell it nothing.
+
+**The trap is a page in flight.** It was read at an earlier position, and may have an older record. So a node keeps every override that is newer than a page which it may still import. For the same reason a node that copies the records needs only the bits and the large records: its pages are read later, and have the overrides in them.
+
+A page from the archive may be a week older than the node's store, which has long dropped that week's overrides. The node must then take them from the archived log again, newest first, and only for small generations that have none. That is why a context that becomes small comes with its record, though every node has it.
+
+Readers' copies have only large records. So the history of changes that serves them has a context that becomes small as a removal, one that becomes large as a change, and nothing else of small contexts.
+
+## Format `ipni`
+
+The stock reader asks for a record by its *alias*, the metadata key, and that lookup was already routed by the alias's first bytes. A small context has one more entry there, which no bucket shows. It moves and is repaired with its slot.
+
+A removed context's metadata answers for 10 s more. A node cannot find an alias from a generation, so the removal brings the record along, to the alias's group alone.
