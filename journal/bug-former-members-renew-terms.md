@@ -19,19 +19,23 @@ The leader also takes every term for renewed when the members change. It learns 
 | Drop renewal by members | Not built. Lookups would stop after 35 s whenever the members are cut apart. |
 | Name the list | Built. It changes a message, so the mesh has a new version. |
 
-## What it costs, and what is left
+## What it costs
 
 If the catalog loses its leader for good while a change is under way, or before a node has heard of it, that node's lookups stop after 35 s. They can also stop if the members restart soon after a change and stay cut apart, probably since their disks do not yet show that it was committed. A quiet simulated cluster did that on one seed of three, with the restart 3 s after the change, where f9691e9 went on.
 
-A member that holds the change can be restarted from a disk that is older than it, and cut off from all who know better. If that happens within 35 s of the change, it and the members that never heard of the change renew terms again. `TestKnownIssueAMemberRolledBackPastAChangeOfMembersRenewsTerms` shows the wrong answer.
+## A member that forgets the change
 
-Nothing on the cut-off side can tell. Its disks, memories and messages are the same as if one member had been lost and another restarted, with no change at all, and there lookups are promised to go on. Two ways would close it, each at a price:
+A member that holds the change can be restarted from a disk that is older than it, and cut off from all who know better. If that happened within 35 s of the change, it and the members that never heard of the change renewed terms again.
 
-| Option | Price |
+Nothing on the cut-off side can tell. Its disks, memories and messages are the same as if one member had been lost and another restarted, with no change at all, and there lookups are promised to go on. So the leader must act before the change.
+
+| Option | Verdict |
 |---|---|
-| A restarted member renews no term until it has surveyed the others | One line. With one of three members lost, a plain restart of another would stop all lookups after 35 s. That breaks a promise in a common case, to mend one that takes a change of members, a rollback and two cuts within 35 s. |
-| A change of members waits until every process with a term has heard of it, or is past its term | Sound, and not built. It needs a new exchange with every node, and would hold up `catalog replace` for 40 s after any node has died. It belongs in whatever replaces terms. |
+| A restarted member renews no term until it has surveyed the others | Not built. With one of three members lost, a plain restart of another would stop all lookups after 35 s. That breaks a promise in a common case, to mend a rare one. |
+| The leader tells the nodes, and always waits 40 s | Not built. It needs no reply, but slows every change. |
+| The change waits only until one process of each group has heard | Not built. Two cut-off processes that are renewed for ever could still give the third a peer lease, after the catalog has forgotten them. |
+| The change waits until every process with a term has heard of it, or is past its term | Built. Notices name the coming change, and reports echo it. It holds up `catalog replace` for up to 40 s after a node has died. |
 
 ## Checks
 
-`TestWithoutTheCatalogFormerMembersRenewNoTerm` gave wrong answers at 46 s in both ways, on every seed, before the change.
+`TestWithoutTheCatalogFormerMembersRenewNoTerm` gave wrong answers at 46 s in both ways, on every seed, before the first change. `TestAMemberRolledBackPastAChangeOfMembersRenewsNoTerm` did so before the second.

@@ -21,15 +21,15 @@ import (
 )
 
 const (
-	// insistFor covers several elections. A hand-over refuses orders at once, so attempts are insistPause apart.
-	insistFor   = 25 * time.Second
+	// insistFor covers several elections, and the term of a node that has just died. A hand-over refuses orders at once, so attempts are insistPause apart.
+	insistFor   = 65 * time.Second
 	insistPause = 200 * time.Millisecond
 )
 
 func init() {
 	const startFirst = "Start the new member first, with an empty --dir and the list as it is after this one change in --catalog.\n" +
 		"Change one member at a time: new members that list only each other found a catalog of their own, and are refused.\n"
-	const updateAfter = "Afterwards give every process the new list, for its next start."
+	const updateAfter = "The change waits up to 40 s if a node has just stopped answering. Afterwards give every process the new list, for its next start."
 	catalogCommand.AddCommand(
 		memberCommand("replace OLD NEW", "Give a member's place to one at a new address", 2,
 			startFirst+updateAfter+"\nAt the same address, no command is needed: just start it with an empty --dir.",

@@ -13,6 +13,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/reshape"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/control"
+	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
 // This file is the leader's side of operators' orders.
@@ -23,7 +24,7 @@ const noteTimeout = 2 * time.Second
 func (l *leader) onOrder(from caller, order control.Order) {
 	switch {
 	case order.RemoveMember != "" || order.AddMember != "":
-		l.changeMembers(from, order)
+		l.changeMembers(from, order, l.env.Now()+3*replication.RenewPeriod)
 	case order.Open:
 		l.onOpen(from, order.AcceptRollback)
 	case order.NoteOrder != "":
@@ -128,8 +129,18 @@ func (l *leader) verifyArchive(from caller, id uint64) {
 	}
 }
 
-func (l *leader) changeMembers(from caller, order control.Order) {
+// changeMembers waits until a deadline for the nodes to hear of the change. After that the caller asks again.
+func (l *leader) changeMembers(from caller, order control.Order, deadline time.Duration) {
+	if !l.leases.BeginMembersChange(replication.MembersChange(l.env.Rand().Uint64() | 1)) {
+		if l.current() && l.env.Now() < deadline {
+			l.env.After(tickPeriod, func() { l.changeMembers(from, order, deadline) })
+		} else {
+			l.reply(from, control.Unavailable, nil)
+		}
+		return
+	}
 	l.member.Replace(order.RemoveMember, order.AddMember, func(err error) {
+		l.leases.EndMembersChange()
 		switch {
 		case errors.Is(err, raftlog.ErrNotLeader):
 			l.reply(from, control.Unavailable, nil)

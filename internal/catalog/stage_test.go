@@ -112,6 +112,7 @@ func (n *fakeNode) Receive(m loop.Message) {
 	n.notice = notice
 	if len(notice.Members) > 0 {
 		n.decision, n.leader, n.repliedAt = notice.LeaseDecision, m.From, n.env.Now()
+		n.report.MembersChange = notice.MembersChange
 	}
 	if !n.stuck && notice.Target > n.report.Durable.Position {
 		n.report.Durable, n.report.MapVersion = n.stage.mark(notice.Target), n.stage.mapVersion(notice.Target)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"time"
 
@@ -39,7 +40,12 @@ func (w *worker) inspect(status control.Status, err error) {
 		c.orders = append(c.orders, order)
 	}
 	for _, order := range c.orders {
-		w.client.Administer(order, func(effect string, err error) { w.log.Info("ordered", "effect", effect, "error", err) })
+		w.client.Administer(order, func(effect string, err error) {
+			w.log.Info("ordered", "effect", effect, "error", err)
+			if errors.Is(err, control.ErrUnavailable) && order.AddMember+order.RemoveMember != "" {
+				c.orders = append(c.orders, order) // as the command does
+			}
+		})
 	}
 	c.orders = nil
 }

@@ -154,16 +154,13 @@ func TestWithoutTheCatalogFormerMembersRenewNoTerm(t *testing.T) {
 	}
 }
 
-// Expected to fail: this shows a known issue, and reports when that is gone.
-func TestKnownIssueAMemberRolledBackPastAChangeOfMembersRenewsTerms(t *testing.T) {
+func TestAMemberRolledBackPastAChangeOfMembersRenewsNoTerm(t *testing.T) {
 	world.ForSeeds(t, 1, func(t *testing.T, w *world.World) {
 		c := quietCluster(t, w, 3, 0)
 		group := c.cutOffWhileMembersChange(true, true)
-		c.nodes, c.twins = c.twins, nil // so that readers, who stop at a wrong answer, leave the group alone
 		c.publishChanges()
-		if !c.answersFromThePast(group[0]) {
-			t.Fatal("the bug is gone: take it off the README's known issues, and have this test expect no wrong answer")
-		}
+		w.Run(time.Second)
+		c.expectRefusing(group...)
 	})
 }
 

@@ -1,7 +1,7 @@
 // Package lease keeps track of every node that may be answering lookups, so that nothing is published behind its back.
 //
 // A node answers under the leader's lease (this file, and holders.go). While the catalog is away, it
-// answers under leases from its peers, which only a term bounds (terms.go, renewals.go and pairs.go).
+// answers under leases from its peers, which only a term bounds (terms.go, renewals.go, members.go and pairs.go).
 package lease
 
 import (
@@ -33,6 +33,8 @@ type Manager struct {
 	holders holderKeeper
 	terms   termKeeper
 	pairs   pairKeeper
+
+	membersChange membersChange
 	// unlistedUntil is when the leases granted before this member started have surely run out.
 	// If every member has just started, from a backup or an older disk, the log may lack some holders.
 	unlistedUntil time.Duration
@@ -98,7 +100,7 @@ func (m *Manager) Overdue(s *session.Session) bool { return m.log.Now()-s.HeardA
 // Renew fills in what a reply to s says of its term and its pair. An authoritative reply renews the term.
 func (m *Manager) Renew(s *session.Session, reply *replication.Notice) {
 	reply.Unlisted = reply.Authoritative && !m.terms.renew(s)
-	reply.Pair = m.pairNotice(s)
+	reply.Pair, reply.MembersChange = m.pairNotice(s), m.membersChange.announced(m.log.Now())
 }
 
 // Tick logs the changes to the holders, terms and pairs.

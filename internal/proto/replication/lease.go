@@ -72,7 +72,12 @@ type Report struct {
 	Published index.Position
 	// Prepared is the newest position that can have been published on the word of this node. A process that has not been told gives Durable.
 	Prepared index.Position
+	// MembersChange echoes the newest reply.
+	MembersChange MembersChange
 }
+
+// A MembersChange names a change of the catalog's members that is about to be made. 0 is none.
+type MembersChange uint64
 
 func (m Report) append(dst []byte) []byte { return m.appendFields(append(dst, kindReport)) }
 
@@ -87,7 +92,7 @@ func (m Report) appendFields(dst []byte) []byte {
 	dst = codec.AppendUint(codec.AppendUint(dst, m.Lookups), m.SlowLookups)
 	dst = m.Footing.Append(codec.AppendUint(codec.AppendBool(dst, m.Granting), m.LeftPairs))
 	dst = codec.AppendUint(codec.AppendBool(m.Vitals.append(dst), m.Full), m.Backlog)
-	return codec.AppendUint(codec.AppendUint(dst, m.Published), m.Prepared)
+	return codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, m.Published), m.Prepared), m.MembersChange)
 }
 
 func readReport(r *codec.Reader) Message {
@@ -96,7 +101,7 @@ func readReport(r *codec.Reader) Message {
 		codec.Uint[LeaseRequest](r), time.Duration(r.Uint64()), ReadMark(r), codec.Uint[PrepareID](r), r.Bool(), r.Bool(),
 		r.Uint64(), r.Bool(), r.Bool(), r.Uint64(), r.Uint64(), r.Text(), codec.Uint[FrontsDigest](r), codec.Uint[Digest](r), time.Duration(r.Uint64()),
 		r.Uint64(), r.Uint64(), r.Bool(), codec.Uint[index.Position](r), ReadFooting(r), readVitals(r),
-		r.Bool(), r.Uint64(), codec.Uint[index.Position](r), codec.Uint[index.Position](r),
+		r.Bool(), r.Uint64(), codec.Uint[index.Position](r), codec.Uint[index.Position](r), codec.Uint[MembersChange](r),
 	}
 }
 
@@ -149,6 +154,8 @@ type Notice struct {
 	// MapVersion is that of the published shard map, and KeyIDs is as in a ReadyProbe.
 	MapVersion uint64
 	KeyIDs     string
+	// MembersChange, unless 0, stops the members from renewing the node's Term until a later reply lists them.
+	MembersChange MembersChange
 }
 
 // Grace returns how long after Sent a grant lets the node go by Prepared.
@@ -166,7 +173,7 @@ func (m Notice) append(dst []byte) []byte {
 	dst = codec.AppendBool(codec.AppendUint(codec.AppendUint(dst, m.Prepared), m.Prepare), m.Authoritative)
 	dst = codec.AppendBool(dst, m.Unlisted)
 	dst = codec.AppendList(m.Pair.append(codec.AppendBool(dst, m.Wary)), m.Members, func(a loop.Addr, dst []byte) []byte { return codec.AppendBytes(dst, a) })
-	return codec.AppendBytes(codec.AppendUint(dst, m.MapVersion), m.KeyIDs)
+	return codec.AppendUint(codec.AppendBytes(codec.AppendUint(dst, m.MapVersion), m.KeyIDs), m.MembersChange)
 }
 
 func readNotice(r *codec.Reader) Message {
@@ -174,7 +181,7 @@ func readNotice(r *codec.Reader) Message {
 		codec.Uint[ClusterID](r), codec.Uint[Incarnation](r), r.Uint64(), time.Duration(r.Uint64()), codec.Uint[LeaseDecision](r),
 		codec.Uint[index.Position](r), codec.Uint[index.Position](r), codec.Uint[Digest](r),
 		codec.Uint[index.Position](r), codec.Uint[PrepareID](r), r.Bool(), r.Bool(), r.Bool(), readPair(r),
-		codec.List(r, func(r *codec.Reader) loop.Addr { return loop.Addr(r.Text()) }), r.Uint64(), r.Text(),
+		codec.List(r, func(r *codec.Reader) loop.Addr { return loop.Addr(r.Text()) }), r.Uint64(), r.Text(), codec.Uint[MembersChange](r),
 	}
 }
 

@@ -31,8 +31,8 @@ var (
 	// samples holds one message of each kind, with every field set.
 	samples = []Message{
 		Report{someNode, 1, 2, 3, RequestLease, -4, Mark{5, 6}, 11, true, true, 7, true, true, 8, 9, "full", 10, 12, 13, 14, 15, true, 17, Footing{18, 19},
-			Vitals{SlowDisk, 18, []string{"n"}, []Outgrown{{19, 20}}, 21, true}, true, 22, 23, 24},
-		Notice{1, 2, 6, 3, Lagging, 4, 5, 9, 7, 8, true, true, false, Pair{10, "b"}, []loop.Addr{"a:1", "b:2"}, 11, "\x01\x02"},
+			Vitals{SlowDisk, 18, []string{"n"}, []Outgrown{{19, 20}}, 21, true}, true, 22, 23, 24, 25},
+		Notice{1, 2, 6, 3, Lagging, 4, 5, 9, 7, 8, true, true, false, Pair{10, "b"}, []loop.Addr{"a:1", "b:2"}, 11, "\x01\x02", 12},
 		CutFeed{index.Spans{{First: 7, Last: 8}}, someFeed},
 		Redirect{"a:1", 2, 3, []loop.Addr{"a:1", "b:1"}},
 		ReadIndexRequest{1, true},

@@ -110,6 +110,7 @@ func (h *Holder) NextReport(request replication.LeaseRequest, holdsSlots bool) r
 	m := replication.Report{
 		Incarnation: h.incarnation, Serial: h.serial, LeaseRequest: request, Sent: now, Durable: durable, Leased: h.Granted(),
 		Prepare: h.prepared.id, Prepared: durable.Position, Granting: now < h.peers.grantedUntil, LeftPairs: h.peers.leftPairs,
+		MembersChange: h.peers.term.change,
 	}
 	if h.prepared.known {
 		m.Prepared = min(m.Prepared, h.prepared.position)

@@ -12,16 +12,29 @@ import (
 // going on without it, so the term ends, and the catalog waits that out. A leader renews it, as does a majority that has none.
 type term struct {
 	until time.Duration
-	// voters are the catalog's members, as the leader that last renewed the term listed them.
+	// voters are the catalog's members, as the leader that last renewed the term listed them. There are none while they change.
 	voters []loop.Addr
 	// leaderless are those that had no leader when they got the report that was sent at asked.
 	leaderless []loop.Addr
 	asked      time.Duration
+	// replied is the serial of the newest report that a leader has answered, and change is from that reply.
+	replied uint64
+	change  replication.MembersChange
 }
 
 func (t *term) onNotice(m replication.Notice) {
-	if m.Authoritative && !m.Unlisted {
-		t.until, t.voters = max(t.until, m.Sent+replication.Term), m.Members
+	renews := m.Authoritative && !m.Unlisted
+	if renews {
+		t.until = max(t.until, m.Sent+replication.Term)
+	}
+	if len(m.Members) == 0 || m.Serial <= t.replied {
+		return
+	}
+	switch t.replied, t.change = m.Serial, m.MembersChange; {
+	case t.change != 0:
+		t.voters = nil
+	case renews:
+		t.voters = m.Members
 	}
 }
 
