@@ -16,6 +16,16 @@ The argument needs the kept record to be the last that the alias had, and it was
 
 A write to an alias that is kept now replaces what is kept, and the kept records go with their store. `TestAnAliasNeverLeadsToAnOlderRecordThanItsLast` failed before that. Forgetting the alias at such a write was the other option, but a reading that had begun just before would then find nothing, and the reader would drop the provider.
 
+## A rebuild's swap
+
+A swap removes the old provider by its number, so none of its contexts was kept. A lookup that found one just before lost the provider, if the rebuilt one held the hash in another context (`clients/swap-drops-metadata`).
+
+| Option | Verdict |
+|---|---|
+| Copy the provider's contexts, as for a removal | Not built. There may be a hundred million. |
+| The ledger hides the old number, and removes it in a later step | Not built. It needs a third state of a provider in every format, and the ledger's own steps know time only to a minute. |
+| The node keeps its view from just before the swap for 10 s | Built. A view is immutable and shares its files, so this costs only the space that merges would have freed meanwhile. The swap starts a write of its own, so that such a view exists. |
+
 ## What no server can mend
 
 - Advertisements that are published between the reader's requests can show in the metadata and not in the set of contexts. A context that is removed and used again in that time gives its new metadata for an old hash. The request for metadata names only the provider and the context ID, so the server cannot tell which state its reader began with. Keeping nothing would not help, and would lose providers whose content moves between contexts.

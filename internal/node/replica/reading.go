@@ -83,6 +83,9 @@ func (l *lookups) reading() (*Reading, lease.Limits) {
 	l.readers.Add(1)
 	reading := &Reading{from: l, disk: l.shown.disk, at: l.shown.Snapshot, doubt: ErrInDoubt}
 	reading.at.View = l.shown.View.Retain()
+	for _, view := range reading.at.BeforeSwaps {
+		view.Retain()
+	}
 	return reading, l.shown.limits
 }
 
@@ -102,6 +105,9 @@ type Reading struct {
 // Release ends the reading.
 func (v *Reading) Release() {
 	v.at.View.Release()
+	for _, view := range v.at.BeforeSwaps {
+		view.Release()
+	}
 	v.from.readers.Add(-1)
 }
 
@@ -165,20 +171,43 @@ func (v *Reading) Alias(alias []byte, fetch *store.Fetch) (c index.Context, foun
 		return c, false, v.failed(err)
 	}
 	// Several hidden providers may have the alias, and any of them may be the one that is being shown.
-	hidden := found && !v.shows(c.Provider)
+	hidden := found && !shows(v.at.View, c.Provider)
 	if !found || hidden {
-		c, found = v.disk.Removed(alias, v.from.env.Now())
+		if c, found, err = v.formerAlias(alias, fetch); err != nil {
+			return c, false, v.failed(err)
+		}
 	}
 	for _, d := range v.at.Doubted {
 		if d.TouchesAlias(alias) || found && d.TouchesRecords(c.Generation, c.Provider) || hidden && len(d.Providers) > 0 {
 			return c, false, v.doubt
 		}
 	}
-	return c, found && v.shows(c.Provider), nil
+	return c, found, nil
 }
 
-func (v *Reading) shows(n index.ProviderNumber) bool {
-	p, found := v.at.View.Provider(n)
+// formerAlias returns the context that had an alias until a recent removal or swap.
+func (v *Reading) formerAlias(alias []byte, fetch *store.Fetch) (_ index.Context, found bool, _ error) {
+	removed, wasRemoved := v.disk.Removed(alias, v.from.env.Now())
+	if wasRemoved && shows(v.at.View, removed.Provider) {
+		return removed, true, nil
+	}
+	for _, view := range v.at.BeforeSwaps {
+		swappedOut := func(n index.ProviderNumber) bool {
+			_, remains := v.at.View.Provider(n)
+			return !remains && shows(view, n)
+		}
+		if c, found, err := view.Alias(alias, fetch); err != nil || found && swappedOut(c.Provider) {
+			return c, found, err
+		}
+		if wasRemoved && swappedOut(removed.Provider) {
+			return removed, true, nil
+		}
+	}
+	return index.Context{}, false, nil
+}
+
+func shows(view store.View, n index.ProviderNumber) bool {
+	p, found := view.Provider(n)
 	return found && !p.Hidden
 }
 

@@ -91,7 +91,7 @@ func TestAnAliasNeverLeadsToAHiddenProvider(t *testing.T) {
 	want("live", nil)
 	c.Publish(index.Change{Removed: []index.Generation{1}}, write(4, 2, "hidden again"))
 	want("live", nil)
-	c.Publish(index.Change{RemovedProviders: []index.ProviderNumber{1}})
+	c.Publish(provider(1, true), index.Change{RemovedProviders: []index.ProviderNumber{1}})
 	want("", nil)
 	for _, next := range []struct {
 		provider index.ProviderNumber
@@ -102,5 +102,31 @@ func TestAnAliasNeverLeadsToAHiddenProvider(t *testing.T) {
 		c.Publish()
 		want(next.sealed, nil)
 		c.Publish(provider(next.provider, true))
+	}
+}
+
+// A rebuild's swap removes the old provider whole, and a lookup may have found its entries just before.
+func TestAReplacedProvidersContextsAreStillFoundByTheirAliases(t *testing.T) {
+	c := replicatest.New(t, index.IPNI)
+	n := c.Start(replicatest.Owner)
+	write := func(g index.Generation, p index.ProviderNumber, alias, sealed string) index.Change {
+		return index.Change{Contexts: []index.Context{{Generation: g, Provider: p, Class: 1, Alias: []byte(alias), Sealed: []byte(sealed)}}}
+	}
+	provider := func(n index.ProviderNumber, hidden bool) []index.Provider {
+		return []index.Provider{{Number: n, Sealed: []byte("provider"), Hidden: hidden}}
+	}
+	c.Publish(index.Change{Providers: provider(1, false)}, index.Change{Providers: provider(2, true)}, index.Change{Providers: provider(3, true)})
+	c.Publish(write(1, 1, "dropped", "stale"), write(2, 1, "kept", "old"), write(3, 1, "removed", "last"), write(4, 2, "kept", "new"), write(5, 3, "unseen", "draft"))
+	c.Publish(write(1, 1, "dropped", "updated"), index.Change{Removed: []index.Generation{3}},
+		index.Change{Providers: provider(2, false), RemovedProviders: []index.ProviderNumber{1, 3}})
+	reading, err := n.Begin()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer reading.Release()
+	for alias, want := range map[string]string{"dropped": "updated", "kept": "new", "removed": "last", "unseen": ""} {
+		if got, found, err := reading.Alias([]byte(alias), nil); err != nil || found != (want != "") || found && string(got.Sealed) != want {
+			t.Errorf("%s leads to %q (%v, %v), want %q", alias, got.Sealed, found, err, want)
+		}
 	}
 }

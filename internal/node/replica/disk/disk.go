@@ -97,7 +97,10 @@ func (d *Disk) Retire() { d.jobs.retired = true }
 func (d *Disk) Busy() bool { return d.jobs.running > 0 }
 
 // Close releases the files, which no work or reading may use any more. It need not run on the loop.
-func (d *Disk) Close() error { return d.close() }
+func (d *Disk) Close() error {
+	releaseAll(d.writer.swapped.views)
+	return d.close()
+}
 
 // ReceiveFromCatalog takes a member's message, if that is about fetching the log.
 func (d *Disk) ReceiveFromCatalog(from loop.Addr, m replication.Message) {

@@ -33,9 +33,10 @@ type writer struct {
 	repairer *repair.Repairer
 	reserve  *health.Reserve
 
-	// recent and removed keep what lookups need of the last writes.
+	// recent, removed and swapped keep what lookups need of the last writes.
 	recent  changeset.Recent
 	removed removedContexts
+	swapped viewsBeforeSwaps
 
 	busy bool
 	// retryAt is when to repeat a write to memory that failed, and saveAt one to the disk. They
@@ -64,6 +65,7 @@ func (w *writer) start() {
 
 // write starts the most urgent write to the store, if there is one.
 func (w *writer) write() {
+	w.expireViews()
 	now := w.cfg.Env.Now()
 	if w.busy || now < w.retryAt {
 		return
@@ -197,6 +199,9 @@ func (w *writer) apply(write repair.Write) {
 			w.jobs.failed[storeQueue] = w.saveErr
 		}
 		if err == nil {
+			if len(u.Changes) > 0 && next.Map != nil && next.Map.Format == index.IPNI && len(w.manifest.Held) > 0 {
+				w.swapped.note(w.view, &u.Changes[0], w.cfg.Env.Now())
+			}
 			w.countUnflushed(u)
 			w.manifest = next
 			w.takeView(write.Stored)
@@ -254,6 +259,14 @@ func (w *writer) takeView(prepare func()) {
 	prepare()
 	w.cfg.Node.Show()
 	old.Release()
+}
+
+// expireViews lets go of those from before swaps, once lookups can no longer take them.
+func (w *writer) expireViews() {
+	if expired := w.swapped.expire(w.cfg.Env.Now()); len(expired) > 0 {
+		w.cfg.Node.Show()
+		releaseAll(expired)
+	}
 }
 
 // startAgain has the node replace its data with an empty store, which then fills as a new node's does.
