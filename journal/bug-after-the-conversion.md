@@ -12,6 +12,12 @@ A tester read [the new ways to read a chain again](one-way-to-read-again.md) fro
 | It also refused after an undone rebuild was repeated. | The doubt is set on revoked publishers' chains too, and the swap cleared only those that it had read. | It clears all. |
 | Every step read every waiting rebuild: 95,496 bytes beside 200 of them, and 3,795 alone. | An upgrade leaves one for each deleted provider, and they were found by a scan. | A chain reaches them through its providers. |
 | An erased provider waited at each missing block, even under `skip-missing`. | Rebuilds ignore that order, so as not to drop what lookups show. | A rebuild of erased providers heeds it, since they show nothing. |
+| An erased provider whose publishers had taken turns came back without some content. | Its rebuild counted as accepted, since there was nothing to compare with. One that was partly back compared only the contexts that it had. | It asks, unless the old rows show that each publisher had stopped before the next began. A missing row counts as doubt. |
+| A removal was passed over, and later advertisements were acknowledged. | A chain that was rewound before f9691e9 got its last head as its cursor. That head may never have been applied. | The chain waits until the providers that show are rebuilt, and those rebuilds cannot be cancelled. |
+| Removed content showed. | That head may also be stale, and a hidden provider was rebuilt only up to it. | The rebuild must pass the last advertisement of every provider on the chain. |
+| What had been rejected was never applied. | A chain that had once been reset took a later `allow-publisher` for that reset, and was not read again. | A chain that has rejected anything does not trust that record. |
+
+The last four are cases of `operator/upgrade-cases`. For a guessed cursor, we considered always waiting for `reset --forget`, as after 92966d8. That would stop each such chain until an operator came, though the guess is nearly always right.
 
 ## Left as it is
 

@@ -193,6 +193,8 @@ type Chain struct {
 	Forgets uint64
 	// Accepted is the operator's last Accept order for it.
 	Accepted Acceptance
+	// Guess is the cursor that an upgrade gave it, if the earlier release had kept none.
+	Guess cid.Cid
 
 	// old is set if the row was an earlier release's. It is not stored.
 	old *oldChain
@@ -223,6 +225,7 @@ func (ch *Chain) code(c *coder) {
 	number(c, &ch.Inherited)
 	number(c, &ch.Forgets)
 	ch.Accepted.code(c)
+	c.cid(&ch.Guess)
 }
 
 // resumable reports whether the generation that took p's pieces still lives.

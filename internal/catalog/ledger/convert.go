@@ -176,6 +176,9 @@ func convert(t table.Writer, rules *RuleSet) error {
 	var providers []peer.ID
 	x.scan(key(chainSpace), "", func(publisher string, _ []byte) bool {
 		for _, id := range x.convertChain(peer.ID(publisher)) {
+			if x.chain(peer.ID(publisher)).Guess.Defined() {
+				x.editProvider(id).Guessed = append(x.provider(id).Guessed, peer.ID(publisher))
+			}
 			if !unfinished[id] {
 				unfinished[id], providers = true, append(providers, id)
 			}
@@ -248,7 +251,7 @@ func (x *tx) convertChain(publisher peer.ID) (unfinished []peer.ID) {
 		ch.Horizon, ch.Unordered = ch.Sequence, ch.Sequence
 	}
 	// Only release f9691e9 says which provider of a chain it has erased.
-	unsure := !slices.ContainsFunc(x.spokenFor(publisher), func(id peer.ID) bool { return x.oldOf(id).ErasedAt != 0 })
+	unsure := ch.Guess.Defined() || !slices.ContainsFunc(x.spokenFor(publisher), func(id peer.ID) bool { return x.oldOf(id).ErasedAt != 0 })
 	return slices.DeleteFunc(x.spokenFor(publisher), func(id peer.ID) bool {
 		p, erasure := x.provider(id), x.oldOf(id)
 		switch {
@@ -293,6 +296,9 @@ func (s *state) oldOf(id peer.ID) *oldProvider { return cmp.Or(s.provider(id).ol
 // passOthers takes a rewound chain that kept no former tip past the advertisements that are still applied. It reports whether there are any.
 func (x *tx) passOthers(publisher peer.ID, old *oldChain) bool {
 	ch, rewoundAt := x.chain(publisher), max(old.Restarted, old.Harmless)
+	if ch.Gaps { // a wider policy may have rewound it since, which left no record
+		rewoundAt = 0
+	}
 	var furthest cid.Cid
 	var last applied
 	for _, id := range x.spokenFor(publisher) {
@@ -311,7 +317,11 @@ func (x *tx) passOthers(publisher peer.ID, old *oldChain) bool {
 	}
 	// If nothing says which rows are from before it was rewound, its head is the best guess. All its providers are then rebuilt.
 	row, found := x.row(ch.Head)
-	if old.Rewound && ch.Head.Defined() && (rewoundAt+old.Unreached == 0 || found && row.Publisher == publisher && row.Position >= last.Position) {
+	switch {
+	case !old.Rewound || !ch.Head.Defined():
+	case rewoundAt+old.Unreached == 0:
+		furthest, ch.Guess = ch.Head, ch.Head
+	case found && row.Publisher == publisher && row.Position >= last.Position && row.Sequence >= last.Sequence:
 		furthest = ch.Head
 	}
 	ch.jumpTo(furthest, furthest)
@@ -320,7 +330,7 @@ func (x *tx) passOthers(publisher peer.ID, old *oldChain) bool {
 
 // finishErasure has a rebuild read what an earlier release had yet to read again, in the order that it would have.
 func (x *tx) finishErasure(id peer.ID) {
-	r := &rebuild{Providers: []peer.ID{id}, Converted: true, Accepted: x.provider(id).Erased}
+	r := &rebuild{Providers: []peer.ID{id}, Converted: true}
 	unread := x.oldOf(id).Unread
 	for _, l := range x.provider(id).Furthest {
 		if !slices.Contains(unread, l.Publisher) {
@@ -330,6 +340,11 @@ func (x *tx) finishErasure(id peer.ID) {
 	for _, publisher := range unread {
 		r.Parts = append(r.Parts, part{Publisher: publisher})
 	}
+	// Release f9691e9's `reset --forget`, which cleared its chains' histories, was the operator's order to read each one whole.
+	r.Accepted = x.provider(id).Erased && x.oldOf(id).ErasedAt != 0 && !slices.ContainsFunc(r.Parts, func(p part) bool {
+		old := cmp.Or(x.chain(p.Publisher).old, &oldChain{})
+		return old.Restarted+old.Harmless > 0
+	})
 	// After a deletion, publishers were read as they returned.
 	if !slices.ContainsFunc(r.Parts, func(p part) bool { return x.firstSpoke(p.Publisher) == 0 }) {
 		slices.SortStableFunc(r.Parts, func(a, b part) int { return cmp.Compare(x.firstSpoke(a.Publisher), x.firstSpoke(b.Publisher)) })

@@ -83,6 +83,9 @@ func (d *difference) describe(live, next *contextRecord) string {
 
 // differences describes up to limit of the ways in which the swap would change what the rebuild has touched, of the providers whose publishers took turns.
 func (d draft) differences(limit int) (found []string) {
+	if d.rebuild.OrderInDoubt {
+		found = append(found, fmt.Sprintf("%s may differ in any context: an earlier release has left too little to compare with", d.rebuild.Providers[0]))
+	}
 	for _, id := range d.rebuild.TookTurns {
 		live, next := d.live.provider(id), d.provider(id)
 		if len(next.Addrs) > 0 && !slices.Equal(live.Addrs, next.Addrs) {

@@ -198,7 +198,11 @@ func (d draft) compareRow(ad cid.Cid, row *applied) {
 	if found && live.Superseded == "" {
 		row.ShownAt, row.Time = live.shownAt(d.live.provider(live.Provider)), live.Time
 	}
-	if found {
+	if d.rebuild.Converted {
+		if d.checkOldOrder(ad, p, row.Provider); d.live.provider(row.Provider).Erased {
+			return // it has no answers to compare with
+		}
+	} else if found {
 		p.Latest = max(p.Latest, live.Position)
 	}
 	// The rows that would show it may have been swept, so publishers that have ever taken turns count as misordered.

@@ -1,10 +1,13 @@
 package ledger
 
 import (
+	"cmp"
 	"encoding/binary"
+	"fmt"
 	"math"
 	"slices"
 
+	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/index"
@@ -64,14 +67,54 @@ func (s *state) withoutTakenBack(ad *Ad, e Extension) Extension {
 	return e
 }
 
+// checkOldOrder is for an advertisement that part p of such a rebuild applies. It notes if one that another part has applied may have come later.
+func (d draft) checkOldOrder(ad cid.Cid, p *part, id peer.ID) {
+	row, found := d.live.row(ad)
+	p.Latest, p.Undated = max(p.Latest, cmp.Or(row.rank, row.Position)), !found
+	for _, l := range d.provider(id).Furthest {
+		if other := d.rebuild.part(l.Publisher); other != p && (!p.Named || !other.Named) && (other.Undated || other.Latest > p.Latest) {
+			d.rebuild.OrderInDoubt = true
+		}
+	}
+}
+
+// awaitsRebuild returns why a chain must wait for such a rebuild, or "". A guessed cursor without
+// a row may lie past advertisements that were never applied, and later ones must not show before those.
+func (s *state) awaitsRebuild(publisher peer.ID) string {
+	ch := s.chain(publisher)
+	if !ch.Guess.Defined() || ch.Guess != ch.Cursor {
+		return ""
+	}
+	if _, passed := s.row(ch.Guess); passed {
+		return ""
+	}
+	for _, r := range s.rebuildsReading(publisher) {
+		for _, id := range r.Providers {
+			if p := s.provider(id); !p.Erased && slices.Contains(p.Guessed, publisher) {
+				return fmt.Sprintf("an earlier release was reading this chain again, so it goes on once provider %s is rebuilt", id)
+			}
+		}
+	}
+	return ""
+}
+
 // fallsShort reports whether such a rebuild has yet to come to an advertisement that lookups show. The
 // earliest releases kept too little to tell for sure how far a chain had been, and nobody has ordered to drop anything.
 func (d draft) fallsShort() bool {
 	return d.rebuild.Converted && slices.ContainsFunc(d.rebuild.Providers, func(id peer.ID) bool {
 		p := d.live.provider(id)
-		return !p.Erased && slices.ContainsFunc(p.Furthest, func(l lastAd) bool {
+		return slices.ContainsFunc(p.Guessed, d.shortOfAnyProvider) || !p.Erased && slices.ContainsFunc(p.Furthest, func(l lastAd) bool {
 			return l.Ad.Defined() && d.rebuild.part(l.Publisher) != nil && !d.contains(l.Publisher, l.Ad)
 		})
+	})
+}
+
+// shortOfAnyProvider reports whether the draft has yet to pass the last advertisement of some provider
+// on publisher's chain. That shows that the chain's cursor was guessed from a stale head.
+func (d draft) shortOfAnyProvider(publisher peer.ID) bool {
+	return d.rebuild.part(publisher) != nil && slices.ContainsFunc(d.spokenFor(publisher), func(id peer.ID) bool {
+		last := d.live.provider(id).furthestOn(publisher).Ad
+		return last.Defined() && !d.contains(publisher, last)
 	})
 }
 

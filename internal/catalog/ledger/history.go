@@ -43,8 +43,9 @@ type applied struct {
 	// Place is then the Sequence that the live chain had there, for the sake of other providers' lists.
 	Place uint64
 
-	// old is set if the row was an earlier release's. It is not stored.
-	old bool
+	// old is set if the row was an earlier release's, and rank to when release f9691e9 first applied the advertisement. Neither is stored.
+	old  bool
+	rank index.Position
 }
 
 func (a *applied) code(c *coder) {
@@ -66,7 +67,8 @@ func (a *applied) code(c *coder) {
 		number(c, &a.ShownAt)
 		number(c, &a.Place)
 	} else if c.has(fourthEncoding) {
-		c.skipNumbers(2)
+		c.skipNumbers(1)
+		number(c, &a.rank)
 	}
 	if c.has(fourthEncoding) {
 		number(c, &a.Opening)

@@ -73,6 +73,8 @@ type provider struct {
 	// Erased means that an earlier release has dropped its content, and that it is out of answers until it is rebuilt.
 	// StillShown is set until a refresh has told nodes so.
 	Erased, StillShown bool
+	// Guessed are its publishers whose cursors an upgrade had to guess, until it is rebuilt.
+	Guessed []peer.ID
 
 	// old is set if the row was an earlier release's. It is not stored.
 	old *oldProvider
@@ -119,6 +121,7 @@ func (p *provider) code(c *coder) {
 	c.flag(&p.Draft)
 	c.flag(&p.Erased)
 	c.flag(&p.StillShown)
+	list(c, &p.Guessed, text)
 }
 
 // A milestone becomes a provider's last advertisement once its position is published.

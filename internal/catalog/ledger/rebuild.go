@@ -30,6 +30,8 @@ type rebuild struct {
 	Accepted bool
 	// Converted means that it finishes what an earlier release began, and that no operator has ordered it.
 	Converted bool
+	// OrderInDoubt means that such a rebuild cannot show that each publisher had stopped before the next began.
+	OrderInDoubt bool
 }
 
 func (r *rebuild) code(c *coder) {
@@ -40,6 +42,7 @@ func (r *rebuild) code(c *coder) {
 	list(c, &r.TookTurns, text)
 	c.flag(&r.Accepted)
 	c.flag(&r.Converted)
+	c.flag(&r.OrderInDoubt)
 }
 
 // A part is one publisher's chain in a rebuild.
@@ -50,6 +53,8 @@ type part struct {
 	Goal  Goal
 	// Latest is the last position at which a live chain applied something that this part has applied.
 	Latest index.Position
+	// Undated means that no row says so of the last that it has applied. Only a Converted rebuild sets it.
+	Undated bool
 	// Place is the Sequence that the live chain had where this part is now.
 	Place uint64
 }
@@ -59,6 +64,7 @@ func (p *part) code(c *coder) {
 	c.flag(&p.Named)
 	p.Goal.code(c)
 	number(c, &p.Latest)
+	c.flag(&p.Undated)
 	number(c, &p.Place)
 }
 
@@ -137,7 +143,7 @@ func (x *tx) saveRebuild(r *rebuild) { x.set(key(rebuildSpace, ordered(r.ID)), r
 // orderRebuild is the operator's order. It takes over any other rebuild of those providers.
 func (x *tx) orderRebuild(providers []peer.ID, accepted bool) *Refusal {
 	r := x.rebuildOf(providers[0])
-	if r == nil || r.Converted || slices.ContainsFunc(providers, func(id peer.ID) bool { return !r.names(id) }) {
+	if r == nil || r.Converted && (!accepted || !x.draftOf(r).needsAcceptance()) || slices.ContainsFunc(providers, func(id peer.ID) bool { return !r.names(id) }) {
 		r = &rebuild{}
 		for _, id := range providers {
 			if earlier := x.rebuildOf(id); earlier != nil {
@@ -164,15 +170,15 @@ func (x *tx) orderCancel(id peer.ID) *Refusal {
 	case r == nil:
 		return refuse(Invalid, "provider %s is not being rebuilt", id)
 	case x.restoresErased(r):
-		return refuse(Invalid, "an earlier release dropped the content of a provider of this rebuild, and only the rebuild brings it back")
+		return refuse(Invalid, "an earlier release dropped or had yet to read content of a provider of this rebuild, and only the rebuild brings it back")
 	default:
 		x.cancelRebuild(r)
 		return nil
 	}
 }
 
-func (x *tx) restoresErased(r *rebuild) bool {
-	return slices.ContainsFunc(r.Providers, func(id peer.ID) bool { return x.provider(id).Erased })
+func (s *state) restoresErased(r *rebuild) bool {
+	return slices.ContainsFunc(r.Providers, func(id peer.ID) bool { return s.provider(id).Erased || len(s.provider(id).Guessed) > 0 })
 }
 
 func (x *tx) cancelRebuild(r *rebuild) {

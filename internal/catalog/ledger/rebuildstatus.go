@@ -55,10 +55,20 @@ func (s *state) rebuildStatus(id peer.ID, published index.Position) *RebuildStat
 	status.State, status.Reason = d.progress()
 	if d.complete() && d.needsAcceptance() {
 		status.State, status.Differences = NeedsAcceptance, d.differences(MaxDifferences)
-		status.Reason = "its publishers took turns, and reading each chain whole gives other answers than the live ones; " +
-			"`hushdex provider reset --forget --accept` swaps all the same, and `hushdex provider reset --cancel` keeps the live ones"
+		status.Reason = "its publishers took turns, and reading each chain whole gives other answers than the live ones"
+		if r.OrderInDoubt {
+			status.Reason = "its publishers may have taken turns, so reading each chain whole may give other answers than it once had"
+		}
+		status.Reason += "; `hushdex provider reset --forget --accept` swaps all the same" + s.adviseCancel(r)
 	}
 	return status
+}
+
+func (s *state) adviseCancel(r *rebuild) string {
+	if s.restoresErased(r) {
+		return ""
+	}
+	return ", and `hushdex provider reset --cancel` keeps what lookups show"
 }
 
 // progress tells of a part that is being read, or else of the first that is stuck.
@@ -89,7 +99,8 @@ func (d draft) progress() (State, string) {
 		stuck = cmp.Or(stuck, fmt.Sprintf("publisher %s: %s; %s", p.Publisher, why, cure))
 	}
 	if stuck == "" && d.fallsShort() {
-		stuck = "no head leads through the last advertisement that was applied; `hushdex provider reset --cancel` keeps what lookups show"
+		stuck = "no head leads through the last advertisement that was applied; " +
+			"if the provider confirms that it serves its newest, `hushdex provider reset --forget` reads up to that" + d.live.adviseCancel(d.rebuild)
 	}
 	if stuck != "" {
 		return Waiting, stuck

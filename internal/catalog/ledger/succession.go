@@ -10,10 +10,10 @@ import (
 // A provider's later publisher may remove what an earlier one added, or use its context IDs again.
 // So if the operator has named their order, a chain that has yet to start waits for the earlier ones.
 
-// awaited returns why a publisher's chain must wait for an earlier one, or "".
+// awaited returns why a publisher's chain must wait for an earlier one or for a rebuild, or "".
 func (s *state) awaited(publisher peer.ID) string {
 	if s.chain(publisher).Walked {
-		return ""
+		return s.awaitsRebuild(publisher)
 	}
 	for _, id := range s.spokenFor(publisher) {
 		policy := s.policy(id)

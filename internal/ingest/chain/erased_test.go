@@ -2,6 +2,7 @@ package chain
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
@@ -19,11 +20,14 @@ type borrowing struct {
 func (b borrowing) Name() string { return b.name }
 
 // erasedForSilence returns publisher p of a world in which release f9691e9 has deleted it. Its chain has hashes 0, 2 and 3.
-func erasedForSilence(t *testing.T) *source {
-	w := newWorld(t)
-	w.Catalog, w.recalling = ledgertest.Replayed(borrowing{t, "TestAnUpgradeFinishesWhatAnEarlierReleaseBegan/a_deletion/4"}, index.IPNI), true
+func erasedForSilence(t *testing.T) *source { return afterStory(t, "a deletion", 4) }
+
+// afterStory returns publisher p of a world in which a story was told under a version of the rules.
+func afterStory(t *testing.T, story string, version int) *source {
+	w, recording := newWorld(t), fmt.Sprint("TestAnUpgradeFinishesWhatAnEarlierReleaseBegan/", strings.ReplaceAll(story, " ", "_"), "/", version)
+	w.Catalog, w.recalling = ledgertest.Replayed(borrowing{t, recording}, index.IPNI), true
 	p := w.publisher("p")
-	stories["a deletion"].tell(p)
+	stories[story].tell(p)
 	w.recalling = false
 	return p
 }

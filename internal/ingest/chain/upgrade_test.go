@@ -205,3 +205,28 @@ func TestAProviderThatWasErasedWhileDeniedShowsNothingRemoved(t *testing.T) {
 		})
 	}
 }
+
+func TestAForkAfterAnUpgradeUndoesNoEarlierRemoval(t *testing.T) {
+	for version := 1; version <= 4; version++ {
+		for how, refill := range rereadings {
+			t.Run(fmt.Sprint(version, "/", how), func(t *testing.T) {
+				p := afterStory(t, "nothing unfinished", version)
+				p.Adopt(ledger.NewestRules())
+				removal := p.ads[p.head].previous
+				base := p.ads[removal].previous
+				p.head = base
+				p.add("fork", "m", 4)
+				for range 2 {
+					p.sync()
+					p.sweep()
+					p.wantShown(0, 2, 3, 4)
+					p.wantState(ledger.Acknowledged, base, p.head)
+					if version > 1 { // the first release's rows do not name their contexts
+						p.wantState(ledger.Superseded, p.ads[base].previous)
+					}
+					refill(p)
+				}
+			})
+		}
+	}
+}

@@ -11,6 +11,8 @@ cases = []
 case = cases.append
 # The releases before it read a provider's publishers again in any order.
 ordered_case = case if RELEASE == "f9691e9" else lambda _: None
+# These kept no record of how far a chain had come when a wider policy made it start again.
+guessed_case = case if RELEASE in ("1f2b03a", "202b94c") else lambda _: None
 
 
 def guest(c):
@@ -177,6 +179,86 @@ def neither_publisher_had_returned(c):
         later.start(), c.announce(later), time.sleep(4)
         p.server.start(), c.announce(p.server)
         p.shows("first site last", 40)
+
+
+def deleted_after_turns(c):
+    """Returns a provider that showed "site last", and its other publisher. Read whole and last, the provider's own chain removes "site"."""
+    p = Provider(c)
+    other = p.another_publisher()
+    p.remove("site"), p.publish()
+    p.add("site", via=other), p.publish(other)
+    p.add("last"), p.publish()
+    delete(p, p.server, other)
+    return p, other
+
+
+@ordered_case
+def turns_before_a_deletion(c):
+    p, other = deleted_after_turns(c)
+    yield
+    for server in p.server, other:
+        server.start(), c.announce(server)
+    p.rebuild_is("needs-acceptance"), p.shows("")
+    p.forget("--accept"), p.shows("last")
+
+
+@ordered_case
+def turns_before_a_deletion_and_one_return(c):
+    p, other = deleted_after_turns(c)
+    p.server.start(), p.publish()
+    yield
+    other.start(), c.announce(other)
+    p.rebuild_is("needs-acceptance"), p.shows("last")
+
+
+@guessed_case
+def judged_again_from_a_stale_head(c):
+    host, p = guest(c)
+    stale = p.add("gone")
+    p.remove("gone"), p.add("kept")
+    newest = host.add("more")
+    host.publish()
+    p.chain.head = stale
+    _, release = p.hold_entries(stale)
+    p.allow().publish(state="waiting")
+    yield
+    with p.throughout(never="gone"), host.throughout("own more"):
+        p.chain.head = newest
+        release(), time.sleep(8)
+        p.forget(host.id), p.shows("kept")
+
+
+@guessed_case
+def judged_again_from_a_new_head(c):
+    host, p = guest(c)
+    own, slow = host.chain.head, p.add("kept")
+    host.add("gone"), host.publish()
+    asked, _ = p.hold_entries(slow)
+    p.allow(), expect(asked.is_set, "the entries are not asked for", 20)
+    host.remove("gone"), host.publish(state="waiting")
+    expect(lambda: c.chain_status(host.chain)["Head"]["/"] == str(host.chain.head), "the new head is not followed", 30)
+    host.server.hook = lambda name, handler: name in (str(p.chain.entries_of[ad]) for ad in (own, slow)) and handler.answer(503)
+    yield
+    last = host.add("last")
+    c.announce(host.server)
+    if until(lambda: c.state(last) == "acknowledged", 8, 0.2):
+        host.shows("own last")
+    c.admin("provider", "reset", "--cancel", host.id, check=False)
+    host.server.hook = None
+    host.publish(), host.shows("own last"), p.shows("kept", 30)
+
+
+@guessed_case
+def judged_again_long_after_a_reset(c):
+    host, p = guest(c)
+    host.order("reset"), time.sleep(2), host.publish()
+    slow = p.add("kept")
+    host.add("more"), host.publish()
+    asked, release = p.hold_entries(slow)
+    p.allow(), expect(asked.is_set, "the entries are not asked for", 20)
+    yield
+    with host.throughout("own more"):
+        release(), p.shows("kept", 30)
 
 
 def cluster():
