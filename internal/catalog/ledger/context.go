@@ -58,6 +58,10 @@ type contextRecord struct {
 	UnclassedBytes uint64
 	// Resends counts its links that a reset has yet to send again.
 	Resends uint64
+	// Distinct counts its keys, also those that a refill has yet to bring back.
+	Distinct distinctCount
+	// WithinLimit is whether they were few enough for a small context when they were last judged. Small is whether nodes have it as one.
+	WithinLimit, Small bool
 }
 
 // life names the context from its first entries until its removal, also if it is emptied on the way. It is 0 before and after.
@@ -82,9 +86,15 @@ func (r *contextRecord) code(c *coder) {
 	}
 	if c.has(fifthEncoding) {
 		number(c, &r.Resends)
-	} else if c.has(fourthEncoding) {
+		r.Distinct.code(c)
+		c.flag(&r.WithinLimit)
+		c.flag(&r.Small)
+		return
+	}
+	if c.has(fourthEncoding) {
 		c.skipNumbers(4)
 	}
+	r.Distinct.Count = r.Hashes // which includes repeats
 }
 
 // linkKey returns the key of one link of a generation or, for cid.Undef, the prefix of all.
@@ -155,6 +165,7 @@ func (x *tx) addEntries(p *provider, c *contextRecord, op *Op, whole bool) *Refu
 	ad := &op.Ad
 	if c.life() == 0 {
 		p.Contexts++
+		c.WithinLimit = x.smallLimit(&x.global) > 0
 	}
 	if c.Generation == 0 {
 		x.global.LastGeneration++
@@ -185,7 +196,8 @@ func (x *tx) addEntries(p *provider, c *contextRecord, op *Op, whole bool) *Refu
 	case i >= len(x.runs):
 		return refuse(Invalid, "advertisement %s names a run that the step lacks", ad.CID)
 	case x.generations[i] == 0:
-		x.owners[i], x.generations[i] = c, c.Generation
+		x.owners[i], x.generations[i], x.filled[c.Generation] = c, c.Generation, true
+		x.countEntries(c, x.runs[i])
 		p.spread(x.runs[i], c, x.rules())
 		if r := x.rules(); op.Action != Refill && p.Recent.crowdedBy(x.runs[i], r) {
 			return refuse(OverLimit, "its hashes were chosen to crowd a bucket: %d second hashes lie over %d times closer together than the rest", r.DenseKeys, r.DenseFactor)

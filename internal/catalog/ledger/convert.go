@@ -164,6 +164,7 @@ func convert(t table.Writer, rules *RuleSet) error {
 	x := restoring(t)
 	x.inForce = rules
 	x.scan(key(providerSpace), "", func(id string, _ []byte) bool {
+		x.global.Contexts += x.provider(peer.ID(id)).Contexts
 		x.convertRefill(peer.ID(id))
 		x.guardEarlierSkips(peer.ID(id))
 		if p := x.editProvider(peer.ID(id)); p.Opaque { // its classes may hide protocols
@@ -172,6 +173,7 @@ func convert(t table.Writer, rules *RuleSet) error {
 		}
 		return true
 	})
+	x.global.Sizing.Pending = x.global.Contexts > 0
 	unfinished := map[peer.ID]bool{}
 	var providers []peer.ID
 	x.scan(key(chainSpace), "", func(publisher string, _ []byte) bool {

@@ -31,7 +31,7 @@ func policyRows(t table.Reader) table.Rows {
 		})
 	}
 	g := s.globals()
-	rows[string(key(policySpace))] = encode(&Policy{Quota: g.Quota, OnMissing: g.OnMissing})
+	rows[string(key(policySpace))] = encode(&Policy{Quota: g.Quota, OnMissing: g.OnMissing}, &g.SmallLimit)
 	return rows
 }
 
@@ -56,6 +56,9 @@ func KeepPolicy(t table.Writer, newer table.Reader) {
 	}
 	x, g := restoring(t), from.globals()
 	x.global.Quota, x.global.OnMissing = g.Quota, g.OnMissing
+	if x.global.SmallLimit != g.SmallLimit {
+		x.global.SmallLimit, x.global.Sizing = g.SmallLimit, sizing{Pending: true}
+	}
 	x.global.Denials.Count, x.global.LastOrder = g.Denials.Count, g.LastOrder
 	var widened []peer.ID
 	x.scan(key(policySpace), "", func(provider string, _ []byte) bool {

@@ -94,6 +94,11 @@ func (o *Order) String() string {
 		text = "accept-rollback " + id
 	case Await:
 		return "catalog open --force without publisher " + id
+	case SetSmallLimit:
+		if o.SmallLimit.Fixed {
+			return fmt.Sprint("catalog small-contexts ", o.SmallLimit.Entries)
+		}
+		return "catalog small-contexts auto"
 	case Reset:
 		text = "reset " + id
 		for _, other := range o.Others {

@@ -122,6 +122,8 @@ const (
 	Await
 	// CancelRebuild discards the rebuild of Peer.
 	CancelRebuild
+	// SetSmallLimit sets SmallLimit, and judges every context by it.
+	SetSmallLimit
 )
 
 // An Order is the operator's. Each Verb reads only the fields that it names.
@@ -138,6 +140,7 @@ type Order struct {
 	Forget, Accept bool
 	Others         []peer.ID
 	Succession     []peer.ID
+	SmallLimit     SmallLimit
 }
 
 func (*Order) kind() uint8 { return orderKind }
@@ -155,6 +158,7 @@ func (o *Order) code(c *coder) {
 	c.flag(&o.Accept)
 	list(c, &o.Others, text)
 	list(c, &o.Succession, text)
+	o.SmallLimit.code(c)
 }
 
 func (o *Order) apply(x *tx) *Refusal {
@@ -162,6 +166,8 @@ func (o *Order) apply(x *tx) *Refusal {
 	case o.Verb == SetQuota && o.Peer == "":
 		x.global.Quota = o.Quota
 		return nil
+	case o.Verb == SetSmallLimit:
+		return x.setSmallLimit(o.SmallLimit)
 	case o.Verb == SetOnMissing:
 		return x.setOnMissing(o.Peer, o.OnMissing)
 	case o.Verb == Skip && o.Peer == "":

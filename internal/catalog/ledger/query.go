@@ -38,6 +38,7 @@ const (
 	listedQuery
 	rebuildQuery
 	rebuildsQuery
+	smallQuery
 )
 
 // A query holds the arguments of every kind of query.
@@ -187,6 +188,8 @@ func (Ledger) Query(t table.Reader, published index.Position, data []byte) ([]by
 				p.add(status)
 			}
 		})
+	case smallQuery:
+		p.add(s.smallStatus())
 	case shownQuery:
 		p.add(s.shown(published))
 	case waypointsQuery:

@@ -62,6 +62,9 @@ type RuleSet struct {
 	TextSize uint64
 	// UnclassedBytes bounds the records of a provider's contexts that have extended providers and no class.
 	UnclassedBytes uint64
+	// SmallTiers, in rising order, bound the entries of a small context unless the operator does. SmallRecord bounds its sealed record.
+	SmallTiers  []SmallTier
+	SmallRecord uint64
 }
 
 // NewestRules are what this program proposes when it leads. They decide nothing until they are in the log.
@@ -78,6 +81,7 @@ func NewestRules() RuleSet {
 		SampleBits: 12,
 		RecentAds:  10_000, SweepShare: 8, SweepRows: 1024, RefreshRows: 4096, RefreshBytes: 1 << 20,
 		SweepBytes: 4 << 20, TextSize: maxTextSize, UnclassedBytes: 48 << 10,
+		SmallRecord: 1024,
 	}
 }
 
@@ -98,6 +102,10 @@ func (r *RuleSet) code(c *coder) {
 		number(c, &r.SweepBytes)
 		number(c, &r.TextSize)
 		number(c, &r.UnclassedBytes)
+	}
+	if c.has(fifthEncoding) {
+		list(c, &r.SmallTiers, record)
+		number(c, &r.SmallRecord)
 	}
 }
 

@@ -260,6 +260,10 @@ type globals struct {
 	LastOrder          uint64
 	// Merging is the rebuild whose draft has been swapped in and still has rows, or 0.
 	LastRebuild, Merging RebuildID
+	// Contexts counts the live ones of all providers, but not those of drafts.
+	Contexts   uint64
+	SmallLimit SmallLimit
+	Sizing     sizing
 }
 
 func (g *globals) code(c *coder) {
@@ -281,6 +285,9 @@ func (g *globals) code(c *coder) {
 	if c.has(fifthEncoding) {
 		number(c, &g.LastRebuild)
 		number(c, &g.Merging)
+		number(c, &g.Contexts)
+		g.SmallLimit.code(c)
+		g.Sizing.code(c)
 	}
 }
 

@@ -61,6 +61,7 @@ func (x *tx) swapProvider(id peer.ID, d draft) {
 	x.dropRecordsOfErasure(id)
 	old, last := *p, next.milestoneAt(x.at)
 	*p = *next
+	x.global.Contexts += p.Contexts - x.oldProviders[id].Contexts
 	p.Hidden, p.HiddenAt = old.Hidden, old.HiddenAt
 	x.oldProviders[id] = *p // which is what nodes have under its number
 	p.Draft, p.SwappedAt = false, x.at

@@ -32,6 +32,8 @@ type tx struct {
 	// owners[i] is the context that runs[i] is for, and generations[i] was then its generation.
 	owners      []*contextRecord
 	generations []index.Generation
+	// filled holds those generations.
+	filled map[index.Generation]bool
 
 	writes []func(table.Writer)
 	// change is what the step sends nodes besides the records that it edits.
@@ -62,6 +64,7 @@ func newTx(s *state, sealer seal.Sealer, at index.Position, now time.Time, runs 
 		runs:         runs,
 		owners:       make([]*contextRecord, len(runs)),
 		generations:  make([]index.Generation, len(runs)),
+		filled:       map[index.Generation]bool{},
 		oldProviders: map[peer.ID]provider{},
 		oldContexts:  map[string]oldContext{},
 		editedChains: map[peer.ID]bool{},
@@ -122,9 +125,7 @@ func (x *tx) commit() control.Outcome {
 	for _, id := range slices.Sorted(maps.Keys(x.oldProviders)) {
 		x.commitProvider(id, &change)
 	}
-	for _, name := range slices.Sorted(maps.Keys(x.oldContexts)) {
-		x.commitContext(name, &change)
-	}
+	x.commitContexts(&change)
 	x.set(key(globalsSpace), &x.global)
 	for _, write := range x.writes {
 		write(t)
@@ -134,7 +135,6 @@ func (x *tx) commit() control.Outcome {
 			x.generations[i] = 0
 		}
 	}
-	slices.SortFunc(change.Contexts, func(a, b index.Context) int { return cmp.Compare(a.Generation, b.Generation) })
 	return control.Outcome{Change: change, Generations: x.generations}
 }
 
@@ -146,6 +146,9 @@ func (x *tx) commitProvider(id peer.ID, change *index.Change) {
 	if p.Hidden != old.Hidden {
 		p.HiddenAt = x.at
 	}
+	if x.rebuild == nil {
+		x.global.Contexts += p.Contexts - old.Contexts
+	}
 	x.set(key(providerSpace, string(id)), p)
 	if sent := p.sent(); p.Number != 0 && !p.Refill.Unsent && (old.Refill.Unsent || !bytes.Equal(encode(old.sent()), encode(sent))) {
 		sealed := x.sealer.Provider(seal.Provider{ID: id, Addrs: p.Addrs, Extended: without(p.Extended, p.Withheld)})
@@ -153,9 +156,28 @@ func (x *tx) commitProvider(id peer.ID, change *index.Change) {
 	}
 }
 
-func (x *tx) commitContext(name string, change *index.Change) {
+func (x *tx) commitContexts(change *index.Change) {
+	var small []index.Generation
+	for _, name := range slices.Sorted(maps.Keys(x.oldContexts)) {
+		if x.commitContext(name, change) {
+			small = append(small, x.contexts[name].Generation)
+		}
+	}
+	slices.Sort(small)
+	for _, g := range small {
+		change.Small.Add(g)
+	}
+	for _, records := range [][]index.Context{change.Contexts, change.Inline} {
+		slices.SortFunc(records, func(a, b index.Context) int { return cmp.Compare(a.Generation, b.Generation) })
+	}
+}
+
+// commitContext reports whether the change must list the context as small.
+func (x *tx) commitContext(name string, change *index.Change) (small bool) {
 	old, c := x.oldContexts[name], x.contexts[name]
 	c.Withheld = x.denied(c.Extension.Providers)
+	// A restore or a conversion has no sealer, and sends nothing.
+	small = c.Generation != 0 && x.sealer != seal.Sealer{} && x.sendContext(&old, c, change)
 	extended := !c.Extension.empty()
 	x.compareContext(old.provider, old.id, c)
 	if c.life() != 0 || extended {
@@ -169,16 +191,7 @@ func (x *tx) commitContext(name string, change *index.Change) {
 		x.delete(key(extensionSpace, name))
 	}
 	if old.Generation != 0 && old.Generation != c.Generation && !x.oldProviders[old.provider].Refill.Unsent {
-		change.Removed = append(change.Removed, old.Generation)
+		x.sendRemoval(&old, change)
 	}
-	if c.Generation != 0 && !bytes.Equal(encode(&old.description), encode(&c.description)) {
-		plain := seal.Context{ID: old.id, Metadata: c.Metadata, Extended: without(c.Extension.Providers, c.Withheld), Override: c.Extension.Override}
-		change.Contexts = append(change.Contexts, index.Context{
-			Generation: c.Generation,
-			Provider:   x.provider(old.provider).Number,
-			Class:      c.Class,
-			Alias:      x.sealer.Alias(old.provider, old.id),
-			Sealed:     x.sealer.Context(old.provider, plain),
-		})
-	}
+	return small
 }

@@ -4,6 +4,7 @@ package ledgertest
 import (
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -37,6 +38,7 @@ type Catalog struct {
 	contexts  map[index.Generation]index.Context
 	entries   map[index.Key]map[index.Generation][]byte
 	removed   map[index.ProviderNumber]bool
+	small     map[index.Generation]bool
 	// lastGeneration is the highest so far. A lower one that has no record has been removed.
 	lastGeneration index.Generation
 }
@@ -60,6 +62,7 @@ func NewUnderFirstRules(t interface{ Cleanup(func()) }, format index.Format) *Ca
 		providers: map[index.ProviderNumber]index.Provider{},
 		removed:   map[index.ProviderNumber]bool{},
 		contexts:  map[index.Generation]index.Context{},
+		small:     map[index.Generation]bool{},
 		entries:   map[index.Key]map[index.Generation][]byte{},
 	}
 }
@@ -229,16 +232,12 @@ func (c *Catalog) follow(change index.Change) {
 		ensure(old.Hidden != p.Hidden || !slices.Equal(old.Sealed, p.Sealed), "an unchanged provider makes no change")
 		c.providers[p.Number] = p
 	}
-	for _, context := range change.Contexts {
-		old, live := c.contexts[context.Generation]
-		ensure(live || context.Generation > c.lastGeneration, "a removed generation never returns")
-		ensure(old.Class != context.Class || !slices.Equal(old.Sealed, context.Sealed), "an unchanged context makes no change")
-		ensure(c.providers[context.Provider].Number != 0, "a context has a provider")
-		c.contexts[context.Generation], c.lastGeneration = context, max(c.lastGeneration, context.Generation)
-	}
+	c.followContexts(&change)
 	for _, run := range change.Runs {
 		ensure(run.Sorted(), "a run is sorted")
 		ensure(c.contexts[run.Generation].Generation != 0 && !slices.Contains(change.Removed, run.Generation), "a run's generation lives")
+		_, inline := change.FindInline(run.Generation)
+		ensure(inline == c.small[run.Generation], "a run comes with its record if, and only if, it is small")
 		for i := range run.Len() {
 			if c.entries[run.Key(i)] == nil {
 				c.entries[run.Key(i)] = map[index.Generation][]byte{}
@@ -254,6 +253,48 @@ func (c *Catalog) follow(change index.Change) {
 		c.removed[number] = true
 		maps.DeleteFunc(c.contexts, func(_ index.Generation, context index.Context) bool { return context.Provider == number })
 	}
+}
+
+func (c *Catalog) followContexts(change *index.Change) {
+	written, becameSmall := map[index.Generation]index.Context{}, []index.Generation{}
+	for _, context := range change.Contexts {
+		written[context.Generation] = context
+	}
+	for g := range change.Small.All() {
+		_, everywhere := written[g]
+		ensure(everywhere == (g <= c.lastGeneration), "a small record goes to every node if, and only if, it may have entries")
+		if !c.small[g] {
+			becameSmall = append(becameSmall, g)
+		}
+		if !everywhere {
+			c.contexts[g], c.small[g] = index.Context{Generation: g}, true
+		}
+	}
+	for g, context := range written {
+		old, live := c.contexts[g]
+		ensure(live || g > c.lastGeneration, "a removed generation never returns")
+		ensure(!reflect.DeepEqual(old, context) || c.small[g] != change.Small.Has(g), "an unchanged context makes no change")
+		ensure(c.providers[context.Provider].Number != 0, "a context has a provider")
+		c.contexts[g], c.small[g] = context, change.Small.Has(g)
+	}
+	for _, context := range change.Inline {
+		old, live := c.contexts[context.Generation]
+		ensure(live && c.small[context.Generation] && c.providers[context.Provider].Number != 0, "an inline record is of a live, small context")
+		ensure(old.Sealed == nil || reflect.DeepEqual(old, context), "a small record changes only by an override")
+		c.contexts[context.Generation] = context
+	}
+	for _, g := range becameSmall {
+		i, inline := change.FindInline(g)
+		ensure(c.Sealing.Format != index.IPNI || inline && len(change.Inline[i].Alias) > 0, "a small context has an entry for its alias")
+	}
+	c.lastGeneration = max(c.lastGeneration, change.Newest())
+}
+
+// LastChange returns what the last step has sent nodes, without its runs.
+func (c *Catalog) LastChange() index.Change {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.lastOutcome.Change
 }
 
 // Denied returns a key for each live entry without a value, in order.
