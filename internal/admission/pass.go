@@ -11,7 +11,9 @@ type Pass struct {
 	// Now is when the present job began.
 	Now time.Time
 	// Scratch is the jobs' own, until the pass ends.
-	Scratch   any
+	Scratch any
+	// Rounds is nil unless the goroutine will soon begin another pass.
+	Rounds    *Rounds
 	finishers []Finisher
 	finished  int
 }
@@ -45,6 +47,6 @@ func (p *Pass) End() {
 		p.finishers[p.finished-1].Finish(p)
 	}
 	clear(p.finishers)
-	p.finishers, p.finished, p.Scratch = p.finishers[:0], 0, nil
+	p.finishers, p.finished, p.Scratch, p.Rounds = p.finishers[:0], 0, nil, nil
 	passes.Put(p)
 }

@@ -104,7 +104,7 @@ func (sc *Scratch) use(w *diskWait) {
 
 // Finish implements admission.Finisher.
 func (sc *Scratch) Finish(p *admission.Pass) {
-	sc.submit()
+	sc.submit(p)
 	if sc.reading != nil {
 		sc.reading.Release()
 	}
@@ -144,7 +144,7 @@ func (sc *Scratch) Await(p *admission.Pass, t admission.Ticket, from *Pin, again
 func (w *diskWait) Run(p *admission.Pass) time.Duration {
 	sc := w.pin.server.Scratch(p)
 	if sc.from != w.pin {
-		sc.submit()
+		sc.submit(p)
 	}
 	w.began, sc.from, sc.fetches = p.Now, w.pin, append(sc.fetches, &w.fetch)
 	return 0
@@ -163,18 +163,49 @@ func (w *diskWait) reset() {
 	w.job, w.pin, w.again = admission.Job{}, nil, nil
 }
 
-func (sc *Scratch) submit() {
+func (sc *Scratch) submit(p *admission.Pass) {
 	if len(sc.fetches) > 0 {
+		collector := collectorOf(p)
+		for _, f := range sc.fetches {
+			f.Collector = collector
+		}
 		sc.from.source.Fetch(sc.fetches, fetched)
 	}
 	clear(sc.fetches)
 	sc.fetches, sc.from = sc.fetches[:0], nil
 }
 
-// fetched finishes lookups on the goroutine that learnt of their reads. They have had their turn, and the disk's slots bound them.
+// ownReads are those that a goroutine takes in its next rounds. It is their admission.Awaited.
+type ownReads struct {
+	store.Collector
+	finished []*store.Fetch
+}
+
+// collectorOf returns nil unless p's goroutine will soon be back.
+func collectorOf(p *admission.Pass) *store.Collector {
+	if p.Rounds == nil {
+		return nil
+	}
+	if p.Rounds.Awaited == nil {
+		p.Rounds.Awaited = new(ownReads)
+	}
+	return &p.Rounds.Awaited.(*ownReads).Collector
+}
+
+func (o *ownReads) Resume(p *admission.Pass) {
+	o.finished = o.Collect(o.finished[:0])
+	retry(p, o.finished)
+	clear(o.finished)
+}
+
 func fetched(fetches []*store.Fetch) {
 	p := admission.Begin(time.Now())
 	defer p.End()
+	retry(p, fetches)
+}
+
+// retry finishes lookups on the goroutine that learnt of their reads. They have had their turn, and the disk's slots bound them.
+func retry(p *admission.Pass, fetches []*store.Fetch) {
 	for _, f := range fetches {
 		w := f.Owner.(*diskWait)
 		pin, s := w.pin, w.pin.server

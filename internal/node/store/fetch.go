@@ -14,6 +14,8 @@ var ErrNotFetched = errors.New("the answer needs a read from the disk")
 type Fetch struct {
 	// Owner is the caller's.
 	Owner any
+	// Collector may be set by the caller, to the same for all the fetches of one View.Fetch. Each then comes either from its Collect or to done.
+	Collector *Collector
 	// Work is the store's.
 	Work FetchWork
 }
@@ -37,4 +39,28 @@ func (f *Fetch) Release() {
 	if f.Work != nil {
 		f.Work.Release()
 	}
+}
+
+// A Collector holds finished fetches for a goroutine that comes back for them anyway, which spares waking
+// another. It is not safe for concurrent use. The zero value is ready.
+type Collector struct {
+	// Work is the store's.
+	Work CollectorWork
+}
+
+// CollectorWork is a store's side of a Collector.
+type CollectorWork interface {
+	Collect(finished []*Fetch) []*Fetch
+	Pending() bool
+}
+
+// Pending reports whether Collect has to be called again.
+func (c *Collector) Pending() bool { return c.Work != nil && c.Work.Pending() }
+
+// Collect appends the fetches whose reads are in, and does not wait.
+func (c *Collector) Collect(finished []*Fetch) []*Fetch {
+	if c.Work == nil {
+		return finished
+	}
+	return c.Work.Collect(finished)
 }

@@ -17,8 +17,11 @@ func bypassCache(uintptr) (sector int) { return 1 }
 func readDirect(uintptr, []byte, int64) (int, error) { return 0, errors.ErrUnsupported }
 func truncate(uintptr, int64) error                  { return errors.ErrUnsupported }
 
-type ring struct{}
+type ring struct{ queue *Queue }
 
-func newRing(*Queue) (*ring, error) { return nil, errors.ErrUnsupported }
-func (*ring) submit([]*Read)        {}
-func (*ring) close()                {}
+func newRing(*Queue) (*ring, error)                 { return nil, errors.ErrUnsupported }
+func newRingWithBell(*Queue) (*ring, error)         { return nil, errors.ErrUnsupported }
+func (*ring) submit([]*Read)                        {}
+func (*ring) take(finished []*Read) ([]*Read, bool) { return finished, false }
+func (*ring) idle() bool                            { return true }
+func (*ring) close()                                {}

@@ -50,7 +50,11 @@ func TestEveryPathReadsTheSame(t *testing.T) {
 	for name, path := range map[string]struct {
 		fs     vfs.FS
 		noRing bool
-	}{"disk": {Disk, false}, "disk without AIO": {Disk, true}, "memory": {vfs.NewMem(), false}} {
+		poller *Poller
+	}{
+		"disk": {Disk, false, nil}, "disk without AIO": {Disk, true, nil}, "memory": {vfs.NewMem(), false, nil},
+		"polled disk": {Disk, false, new(Poller)}, "polled disk without AIO": {Disk, true, new(Poller)},
+	} {
 		t.Run(name, func(t *testing.T) {
 			for _, size := range []int{1, maxTransfer, 3*maxTransfer + 77} {
 				f, data := written(t, path.fs, size)
@@ -64,7 +68,10 @@ func TestEveryPathReadsTheSame(t *testing.T) {
 					reads = append(reads, &Read{File: f, Offset: random.Int64N(int64(size) + 600), Size: 1 + random.IntN(1<<random.IntN(14))})
 				}
 				waiting.Add(len(reads))
-				q.Submit(append([]*Read(nil), reads...))
+				q.Submit(append([]*Read(nil), reads...), path.poller)
+				for path.poller != nil && path.poller.Pending() {
+					waiting.Add(-len(path.poller.Poll(nil)))
+				}
 				waiting.Wait()
 				q.Close()
 				for _, r := range reads {

@@ -34,6 +34,7 @@ type Queue struct {
 	// ring is made on first use, since the kernel has few to give. It is nil if that failed.
 	ring     *ring
 	makeRing sync.Once
+	lent     ringPool
 	log      *slog.Logger
 }
 
@@ -42,7 +43,8 @@ type Queue struct {
 func NewQueue(done func([]*Read), log *slog.Logger) *Queue { return &Queue{done: done, log: log} }
 
 // Submit starts reads, and does not wait for the disk. It overwrites the slice, and does not keep it.
-func (q *Queue) Submit(reads []*Read) {
+// With a poller, each read comes either from its Poll or, as one that fails does, to done.
+func (q *Queue) Submit(reads []*Read, by *Poller) {
 	direct := reads[:0]
 	for _, r := range reads {
 		_, skip, length := r.File.span(r.Offset, r.Size)
@@ -54,15 +56,22 @@ func (q *Queue) Submit(reads []*Read) {
 			q.readPlainly(r)
 		}
 	}
-	if len(direct) > 0 {
-		q.ring.submit(direct)
+	if len(direct) == 0 {
+		return
 	}
+	if by != nil {
+		if own := by.ringOf(q); own != nil {
+			own.submit(direct)
+			return
+		}
+	}
+	q.ring.submit(direct)
 }
 
 func (q *Queue) hasRing() bool {
 	q.makeRing.Do(func() {
 		var err error
-		if q.ring, err = newRing(q); err != nil {
+		if q.ring, err = newRingWithBell(q); err != nil {
 			q.log.Warn("Linux AIO is not to be had, so disk reads cost several times the CPU; allow io_setup, or raise fs.aio-max-nr", "error", err)
 		}
 	})
@@ -86,5 +95,6 @@ func (q *Queue) Close() {
 	if q.ring != nil {
 		q.ring.close()
 	}
+	q.lent.close()
 	q.threads.Wait()
 }

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// ringSize is the most reads that the kernel has at once. By default it allows 65,536 to a whole machine.
-	ringSize = 512
+	// ringSize is the most reads that a ring has at once. By default it allows 65,536 to a whole machine.
+	ringSize = 256
 	// batchSize is how many reads one system call starts or collects.
 	batchSize = 64
 )
@@ -37,8 +37,8 @@ type (
 // ringBell is IOCB_FLAG_RESFD.
 const ringBell = 1
 
-// A ring is a context of Linux AIO. The kernel tells of finished reads by an eventfd, for which
-// one goroutine waits in Go's poller. So no thread waits for the disk, and none is woken but to work.
+// A ring is a context of Linux AIO. Unless it is for a Poller, the kernel tells of finished reads by an eventfd, the
+// bell, for which one goroutine waits in Go's poller. So no thread waits for the disk, and none is woken but to work.
 type ring struct {
 	queue   *Queue
 	context uintptr
@@ -57,18 +57,26 @@ type ring struct {
 
 func newRing(q *Queue) (*ring, error) {
 	r := &ring{queue: q}
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, ringSize, uintptr(unsafe.Pointer(&r.context)), 0); errno != 0 {
+		return nil, os.NewSyscallError("io_setup", errno)
+	}
+	for slot := range uint64(ringSize) {
+		r.free = append(r.free, slot)
+	}
+	return r, nil
+}
+
+func newRingWithBell(q *Queue) (*ring, error) {
 	fd, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("eventfd", err)
 	}
-	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, ringSize, uintptr(unsafe.Pointer(&r.context)), 0); errno != 0 {
+	r, err := newRing(q)
+	if err != nil {
 		_ = unix.Close(fd)
-		return nil, os.NewSyscallError("io_setup", errno)
+		return nil, err
 	}
 	r.bell, r.bellFD = os.NewFile(uintptr(fd), "aio"), uint32(fd)
-	for slot := range uint64(ringSize) {
-		r.free = append(r.free, slot)
-	}
 	r.reaper.Go(r.reap)
 	return r, nil
 }
@@ -97,8 +105,11 @@ func (r *ring) claim(blocks []*iocb, reads []*Read) []*iocb {
 		r.free, r.reads[slot] = r.free[:len(r.free)-1], read
 		start, _, length := read.File.span(read.Offset, read.Size)
 		r.blocks[slot] = iocb{
-			slot: slot, fd: uint32(read.File.fd), offset: start, length: uint64(length), flags: ringBell, bell: r.bellFD,
+			slot: slot, fd: uint32(read.File.fd), offset: start, length: uint64(length),
 			buffer: uint64(uintptr(unsafe.Pointer(&(*read.buffer)[0]))), // which r.reads keeps alive
+		}
+		if r.bell != nil {
+			r.blocks[slot].flags, r.blocks[slot].bell = ringBell, r.bellFD
 		}
 		if !r.mayBlock.Load() {
 			r.blocks[slot].readFlags = unix.RWF_NOWAIT
@@ -136,27 +147,36 @@ func (r *ring) start(blocks []*iocb) {
 
 // reap never reads the bell: Go's poller is edge-triggered, and hears each ring whatever the count.
 func (r *ring) reap() {
-	var events [batchSize]ioEvent
 	finished := make([]*Read, 0, batchSize)
 	bell, _ := r.bell.SyscallConn()    // fails only for a nil file
 	_ = bell.Read(func(uintptr) bool { // ends when the bell is closed
-		for {
-			var noWait unix.Timespec
-			n, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, r.context, 0, batchSize, uintptr(unsafe.Pointer(&events)), uintptr(unsafe.Pointer(&noWait)), 0)
-			if errno == unix.EINTR {
-				continue
-			} else if errno != 0 {
-				panic(os.NewSyscallError("io_getevents", errno))
-			}
-			if finished = r.collect(finished[:0], events[:n]); len(finished) > 0 {
+		for more := true; more; {
+			if finished, more = r.take(finished[:0]); len(finished) > 0 {
 				r.queue.done(finished)
 				clear(finished)
 			}
-			if n < batchSize {
-				return false
-			}
 		}
+		return false
 	})
+}
+
+// take appends up to a batch of finished reads, and reports whether there may be more.
+func (r *ring) take(finished []*Read) (_ []*Read, more bool) {
+	var events [batchSize]ioEvent
+	var noWait unix.Timespec
+	n, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS, r.context, 0, batchSize, uintptr(unsafe.Pointer(&events)), uintptr(unsafe.Pointer(&noWait)), 0)
+	if errno == unix.EINTR {
+		return finished, true
+	} else if errno != 0 {
+		panic(os.NewSyscallError("io_getevents", errno))
+	}
+	return r.collect(finished, events[:n]), n == batchSize
+}
+
+func (r *ring) idle() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.free) == ringSize
 }
 
 func (r *ring) collect(finished []*Read, events []ioEvent) []*Read {
@@ -174,7 +194,9 @@ func (r *ring) collect(finished []*Read, events []ioEvent) []*Read {
 }
 
 func (r *ring) close() {
-	_ = r.bell.Close()
-	r.reaper.Wait()
+	if r.bell != nil {
+		_ = r.bell.Close()
+		r.reaper.Wait()
+	}
 	_, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, r.context, 0, 0)
 }

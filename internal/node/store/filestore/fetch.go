@@ -131,7 +131,7 @@ func (f *fetch) lack(at place) *piece {
 
 func (v *view) Fetch(fetches []*store.Fetch, done func([]*store.Fetch)) {
 	call, list := &fetchCall{done, time.Now()}, readLists.Get().(*[]*diskio.Read)
-	reads := *list
+	reads, poller := *list, pollerOf(fetches)
 	for _, owner := range fetches {
 		f := fetchOf(owner)
 		lacking := f.pieces[f.held:]
@@ -155,7 +155,7 @@ func (v *view) Fetch(fetches []*store.Fetch, done func([]*store.Fetch)) {
 		}
 	}
 	v.store.waiting.Add(int64(len(reads)))
-	v.store.queue.Submit(reads)
+	v.store.queue.Submit(reads, poller)
 	clear(reads)
 	*list = reads[:0]
 	readLists.Put(list)
@@ -173,11 +173,8 @@ func finishReads(reads []*diskio.Read) {
 		}
 	}
 	for _, r := range reads {
-		p := r.Owner.(*piece)
-		f := p.fetch
-		p.file.waiting.Add(-1)
-		p.file.meterFor(p.purpose).add(1, p.File.Transfer(p.Offset, p.Size), now.Sub(f.call.began))
-		if f.waiting.Add(-1) > 0 {
+		f := completedBy(r, now)
+		if f == nil {
 			continue
 		}
 		if f.call != call {
@@ -188,6 +185,48 @@ func finishReads(reads []*diskio.Read) {
 	}
 	pass()
 	doneLists.Put(list)
+}
+
+// completedBy counts a finished read, and returns its fetch if that waits for no other.
+func completedBy(r *diskio.Read, now time.Time) *fetch {
+	p := r.Owner.(*piece)
+	f := p.fetch
+	p.file.waiting.Add(-1)
+	p.file.meterFor(p.purpose).add(1, p.File.Transfer(p.Offset, p.Size), now.Sub(f.call.began))
+	if f.waiting.Add(-1) > 0 {
+		return nil
+	}
+	return f
+}
+
+// A collector is a store.Collector's Work.
+type collector struct {
+	diskio.Poller
+	reads []*diskio.Read
+}
+
+// pollerOf returns nil for fetches without a collector.
+func pollerOf(fetches []*store.Fetch) *diskio.Poller {
+	if len(fetches) == 0 || fetches[0].Collector == nil {
+		return nil
+	}
+	c := fetches[0].Collector
+	if c.Work == nil {
+		c.Work = new(collector)
+	}
+	return &c.Work.(*collector).Poller
+}
+
+func (c *collector) Collect(finished []*store.Fetch) []*store.Fetch {
+	c.reads = c.Poll(c.reads[:0])
+	now := time.Now()
+	for _, r := range c.reads {
+		if f := completedBy(r, now); f != nil {
+			finished = append(finished, f.owner)
+		}
+	}
+	clear(c.reads)
+	return finished
 }
 
 // together repeats a call until it has what it needs, and waits for the disk meanwhile. So the call's reads overlap.
