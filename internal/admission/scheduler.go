@@ -125,9 +125,9 @@ func (s *Scheduler) publishRoom() {
 	}
 }
 
-// Add queues a job. One for the Disk may run in p at once, and other resources need no pass.
+// Add queues a job for any resource but the Disk, which has Read.
 // The caller must hold no lock that the job takes.
-func (s *Scheduler) Add(r Resource, j *Job, p *Pass) {
+func (s *Scheduler) Add(r Resource, j *Job, _ *Pass) {
 	s.mu.Lock()
 	if s.closed {
 		s.mu.Unlock()
@@ -149,9 +149,6 @@ func (s *Scheduler) Add(r Resource, j *Job, p *Pass) {
 	case r >= Large:
 		s.queue.busy[r]++
 		s.running.Go(func() { s.workOn(r) })
-	}
-	if r == Disk {
-		s.startReads(p)
 	}
 	s.mu.Unlock()
 }
@@ -246,24 +243,6 @@ func (s *Scheduler) stint(length time.Duration) (awake bool) {
 		j, verdict := s.next(r, p.Now)
 		s.mu.Unlock()
 		cost += s.run(r, j, verdict, p)
-	}
-}
-
-// Fetched frees a Disk slot that was taken at some time, and may run other jobs for the Disk in p.
-func (s *Scheduler) Fetched(began time.Time, p *Pass) {
-	s.metrics.reads.Observe(p.Now.Sub(began).Seconds())
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.queue.Fetched(began, p.Now)
-	s.startReads(p)
-}
-
-// startReads needs mu, and releases it while a job runs.
-func (s *Scheduler) startReads(p *Pass) {
-	for j, verdict := s.next(Disk, p.Now); j != nil; j, verdict = s.next(Disk, p.Now) {
-		s.mu.Unlock()
-		s.run(Disk, j, verdict, p)
-		s.mu.Lock()
 	}
 }
 

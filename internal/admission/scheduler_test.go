@@ -46,7 +46,11 @@ func job(r *Reader, task Task, timeLeft time.Duration) *Job {
 func addInPass(s *Scheduler, r Resource, j *Job) {
 	p := Begin(time.Now())
 	defer p.End()
-	s.Add(r, j, p)
+	if r == Disk {
+		s.Read(p, j)
+	} else {
+		s.Add(r, j, p)
+	}
 }
 
 func TestOnlyWorkThatHasNotWaitedRunsOnItsCallersGoroutine(t *testing.T) {
@@ -139,7 +143,8 @@ func TestEveryJobEndsOnceAlthoughTheSchedulerCloses(t *testing.T) {
 				time.Sleep(50 * ms)
 				p := Begin(time.Now())
 				defer p.End()
-				s.Fetched(began, p)
+				s.Fetched(p, began)
+				s.Read(p)
 			})
 			return 0
 		}

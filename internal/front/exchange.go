@@ -261,7 +261,7 @@ func (x *exchange) settle(p *admission.Pass, sc *serve.Scratch, r *result) {
 		if errors.Is(err, store.ErrNotFetched) {
 			again := &incomplete{x, *r}
 			again.Bucket = bytes.Clone(r.Bucket)
-			sc.Await(p, x.TicketAt(p.Now), &r.records.Pin, again)
+			sc.Await(x.TicketAt(p.Now), &r.records.Pin, again)
 			return
 		}
 		if r.Status = serve.StatusOf(err); r.Status == lookup.Unavailable {

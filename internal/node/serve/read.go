@@ -146,7 +146,8 @@ func (r *round) try(p *admission.Pass, sc *Scratch, id int) {
 		r.sink.Take(p, lookup.Reply{ID: id, Bucket: sc.bucket})
 	case errors.Is(err, store.ErrNotFetched):
 		if sink := r.sink.Waits(p, id); sink != nil {
-			sc.Await(p, b.TicketAt(p.Now), &r.reading.Pin, &missed{b, sink, r.reading, id})
+			sc.next.missed = missed{b, sink, r.reading, id}
+			sc.Await(b.TicketAt(p.Now), &r.reading.Pin, &sc.next.missed)
 		} else {
 			sc.next.fetch.Release()
 		}

@@ -12,9 +12,6 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
-// readTime is what one read from the disk counts for in a reader's share of it.
-const readTime = 100 * time.Microsecond
-
 // A Source is a view of the replica, or of a front's records.
 type Source interface {
 	Fetch(fetches []*store.Fetch, done func([]*store.Fetch))
@@ -63,16 +60,13 @@ type Scratch struct {
 	writer    lookup.BucketWriter
 	bucket    []byte
 	ranges    [Stride]index.Range
-	// fetches are all from one source.
-	fetches []*store.Fetch
-	from    *Pin
+	reads     passReads
 }
 
 // Scratches for large work grow to megabytes, which the usual ones would then all do in turn.
 var (
 	scratches      = sync.Pool{New: func() any { return new(Scratch) }}
 	largeScratches = sync.Pool{New: scratches.New}
-	diskWaits      = sync.Pool{New: func() any { return new(diskWait) }}
 )
 
 // Scratch returns p's scratch.
@@ -104,119 +98,11 @@ func (sc *Scratch) use(w *diskWait) {
 
 // Finish implements admission.Finisher.
 func (sc *Scratch) Finish(p *admission.Pass) {
-	sc.submit(p)
+	sc.reads.submit(p, sc.server.queue)
 	if sc.reading != nil {
 		sc.reading.Release()
 	}
 	clear(sc.Entries)
 	sc.reading, p.Scratch = nil, nil
 	scratches.Put(sc)
-}
-
-// A Retrier is work that has found something missing from memory.
-type Retrier interface {
-	// Retry repeats the work, on the same source and with the pass's scratch.
-	Retry(*admission.Pass, *Scratch)
-	// Refuse says that the disk is overloaded.
-	Refuse(*admission.Pass)
-}
-
-// A diskWait is one lookup's wait for the disk: first in the queue, and then for its reads.
-type diskWait struct {
-	job   admission.Job
-	fetch store.Fetch
-	pin   *Pin
-	again Retrier
-	began time.Time
-}
-
-// Await reads what the Scanner has just found missing from a source, and then has the work retried.
-func (sc *Scratch) Await(p *admission.Pass, t admission.Ticket, from *Pin, again Retrier) {
-	w := sc.next
-	sc.use(diskWaits.Get().(*diskWait))
-	from.Retain()
-	reads, _ := w.fetch.Lacks()
-	w.job, w.pin, w.again = admission.Job{Ticket: t, Task: w, Cost: time.Duration(max(reads, 1)) * readTime}, from, again
-	sc.server.queue.Add(admission.Disk, &w.job, p)
-}
-
-// Run implements admission.Task.
-func (w *diskWait) Run(p *admission.Pass) time.Duration {
-	sc := w.pin.server.Scratch(p)
-	if sc.from != w.pin {
-		sc.submit(p)
-	}
-	w.began, sc.from, sc.fetches = p.Now, w.pin, append(sc.fetches, &w.fetch)
-	return 0
-}
-
-// Refuse implements admission.Task.
-func (w *diskWait) Refuse(p *admission.Pass, _ admission.Resource, _ admission.Verdict) {
-	w.again.Refuse(p)
-	w.pin.Release()
-	w.reset()
-	diskWaits.Put(w)
-}
-
-func (w *diskWait) reset() {
-	w.fetch.Release()
-	w.job, w.pin, w.again = admission.Job{}, nil, nil
-}
-
-func (sc *Scratch) submit(p *admission.Pass) {
-	if len(sc.fetches) > 0 {
-		collector := collectorOf(p)
-		for _, f := range sc.fetches {
-			f.Collector = collector
-		}
-		sc.from.source.Fetch(sc.fetches, fetched)
-	}
-	clear(sc.fetches)
-	sc.fetches, sc.from = sc.fetches[:0], nil
-}
-
-// ownReads are those that a goroutine takes in its next rounds. It is their admission.Awaited.
-type ownReads struct {
-	store.Collector
-	finished []*store.Fetch
-}
-
-// collectorOf returns nil unless p's goroutine will soon be back.
-func collectorOf(p *admission.Pass) *store.Collector {
-	if p.Rounds == nil {
-		return nil
-	}
-	if p.Rounds.Awaited == nil {
-		p.Rounds.Awaited = new(ownReads)
-	}
-	return &p.Rounds.Awaited.(*ownReads).Collector
-}
-
-func (o *ownReads) Resume(p *admission.Pass) {
-	o.finished = o.Collect(o.finished[:0])
-	retry(p, o.finished)
-	clear(o.finished)
-}
-
-func fetched(fetches []*store.Fetch) {
-	p := admission.Begin(time.Now())
-	defer p.End()
-	retry(p, fetches)
-}
-
-// retry finishes lookups on the goroutine that learnt of their reads. They have had their turn, and the disk's slots bound them.
-func retry(p *admission.Pass, fetches []*store.Fetch) {
-	for _, f := range fetches {
-		w := f.Owner.(*diskWait)
-		pin, s := w.pin, w.pin.server
-		s.queue.Fetched(w.began, p)
-		sc := s.Scratch(p)
-		diskWaits.Put(sc.next)
-		sc.use(w)
-		w.again.Retry(p, sc)
-		if sc.next == w { // or it has missed again
-			w.reset()
-		}
-		pin.Release()
-	}
 }

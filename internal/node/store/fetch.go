@@ -10,6 +10,8 @@ var ErrNotFetched = errors.New("the answer needs a read from the disk")
 // and repeats the call on the same view once the reads are in. That may fail in the same way, as when entries lead
 // to records, but it never asks for the same bytes twice. A call that ends in any other way leaves nothing to read.
 //
+// One View.Fetch may take the fetches of several views, and even of several stores.
+//
 // The zero value is ready. A Fetch must not be copied, nor used between View.Fetch and its done.
 type Fetch struct {
 	// Owner is the caller's.
@@ -23,6 +25,7 @@ type Fetch struct {
 // FetchWork is a store's side of a Fetch.
 type FetchWork interface {
 	Lacks() (reads, bytes int)
+	Prefetch()
 	Release()
 }
 
@@ -32,6 +35,13 @@ func (f *Fetch) Lacks() (reads, bytes int) {
 		return 0, 0
 	}
 	return f.Work.Lacks()
+}
+
+// Prefetch hints that f's call is about to be repeated. What the disk has delivered is in no processor's cache.
+func (f *Fetch) Prefetch() {
+	if f.Work != nil {
+		f.Work.Prefetch()
+	}
 }
 
 // Release drops what f holds and lacks, which readies it for another lookup. Results never point into a Fetch.

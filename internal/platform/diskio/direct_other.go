@@ -24,4 +24,5 @@ func newRingWithBell(*Queue) (*ring, error)         { return nil, errors.ErrUnsu
 func (*ring) submit([]*Read)                        {}
 func (*ring) take(finished []*Read) ([]*Read, bool) { return finished, false }
 func (*ring) idle() bool                            { return true }
+func (*ring) resubmit()                             {}
 func (*ring) close()                                {}

@@ -18,6 +18,7 @@ func (p *Poller) Poll(finished []*Read) []*Read {
 		for more := true; more; {
 			finished, more = r.take(finished)
 		}
+		r.resubmit()
 	}
 	p.returnIdle()
 	return finished

@@ -17,6 +17,8 @@ type Read struct {
 	Err  error
 
 	buffer *[]byte
+	// tries counts the times that a ring has failed it.
+	tries int
 }
 
 // Release gives back the memory of a read that is not under way.
@@ -48,7 +50,7 @@ func (q *Queue) Submit(reads []*Read, by *Poller) {
 	direct := reads[:0]
 	for _, r := range reads {
 		_, skip, length := r.File.span(r.Offset, r.Size)
-		r.buffer = newBuffer(length)
+		r.buffer, r.tries = newBuffer(length), 0
 		r.Data = (*r.buffer)[skip:][:r.Size]
 		if r.File.sector > 1 && length <= maxTransfer && q.hasRing() {
 			direct = append(direct, r)

@@ -14,6 +14,8 @@ const (
 	ringSize = 256
 	// batchSize is how many reads one system call starts or collects.
 	batchSize = 64
+	// maxTries bounds the rounds for which a read waits for room at the device. EAGAIN has other causes too.
+	maxTries = 8
 )
 
 // An iocb and an ioEvent are those of linux/aio_abi.h, on a little-endian machine.
@@ -53,6 +55,10 @@ type ring struct {
 	reads  [ringSize]*Read
 	blocks [ringSize]iocb
 	free   []uint64 // slots of those two
+	// refused are a poller's reads for which the device had no room. A thread for each would cost most just when the CPU is short.
+	refused []*Read
+	// served is set by the first read that succeeds. Some devices refuse all that may not wait.
+	served bool
 }
 
 func newRing(q *Queue) (*ring, error) {
@@ -173,6 +179,13 @@ func (r *ring) take(finished []*Read) (_ []*Read, more bool) {
 	return r.collect(finished, events[:n]), n == batchSize
 }
 
+// resubmit tries the refused reads again. It is for a poller's ring.
+func (r *ring) resubmit() {
+	r.submit(r.refused)
+	clear(r.refused)
+	r.refused = r.refused[:0]
+}
+
 func (r *ring) idle() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -185,7 +198,9 @@ func (r *ring) collect(finished []*Read, events []ioEvent) []*Read {
 	for _, e := range events {
 		read := r.release(e.slot)
 		if _, skip, _ := read.File.span(read.Offset, read.Size); e.result >= int64(skip+read.Size) {
-			finished = append(finished, read)
+			finished, r.served = append(finished, read), true
+		} else if read.tries++; e.result == -int64(unix.EAGAIN) && r.bell == nil && r.served && read.tries < maxTries {
+			r.refused = append(r.refused, read)
 		} else {
 			r.queue.readPlainly(read)
 		}

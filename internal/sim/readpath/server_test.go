@@ -126,6 +126,11 @@ func (s *server) submit(j *admission.Job) {
 func (s *server) add(r admission.Resource, j *admission.Job) {
 	r = s.state.Place(r, &j.Ticket, s.Now())
 	s.watchers[r].added(j, s.w.Now())
+	if r == admission.Disk && s.state.PassesToDisk(j, s.Now()) {
+		s.left(r, j, admission.Start)
+		j.Task.Run(nil)
+		return
+	}
 	s.state.Add(r, j)
 	if r == admission.Disk {
 		s.startReads()

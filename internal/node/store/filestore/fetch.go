@@ -8,6 +8,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/platform/cpucache"
 	"github.com/hushdex/hushdex/internal/platform/diskio"
 )
 
@@ -74,6 +75,12 @@ func (f *fetch) Lacks() (reads, bytes int) {
 		bytes += p.File.Transfer(p.Offset, p.Size)
 	}
 	return len(f.pieces) - f.held, bytes
+}
+
+func (f *fetch) Prefetch() {
+	if f.held > 0 {
+		cpucache.Prefetch(f.pieces[0].Data)
+	}
 }
 
 func (f *fetch) Release() {
@@ -146,7 +153,7 @@ func (v *view) Fetch(fetches []*store.Fetch, done func([]*store.Fetch)) {
 				reads = append(reads, &p.Read)
 				continue
 			}
-			v.store.queue.Go(func() {
+			p.file.queue.Go(func() {
 				p.lost = p.survey.damageAround(p.from)
 				if f.waiting.Add(-1) == 0 {
 					done([]*store.Fetch{owner})
@@ -154,11 +161,23 @@ func (v *view) Fetch(fetches []*store.Fetch, done func([]*store.Fetch)) {
 			})
 		}
 	}
-	v.store.waiting.Add(int64(len(reads)))
-	v.store.queue.Submit(reads, poller)
+	submit(reads, poller)
 	clear(reads)
 	*list = reads[:0]
 	readLists.Put(list)
+}
+
+// submit gives each run of one store's reads to its queue. A node has two stores while it replaces its data.
+func submit(reads []*diskio.Read, poller *diskio.Poller) {
+	for len(reads) > 0 {
+		from, n := reads[0].Owner.(*piece).file.folder, 1
+		for n < len(reads) && reads[n].Owner.(*piece).file.folder == from {
+			n++
+		}
+		from.waiting.Add(int64(n))
+		from.queue.Submit(reads[:n], poller)
+		reads = reads[n:]
+	}
 }
 
 // finishReads takes reads from the queue, and passes on the fetches that they complete.

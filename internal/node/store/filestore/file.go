@@ -101,6 +101,7 @@ func (f *file) close() error {
 type folder struct {
 	memory     *memory
 	fs         vfs.FS
+	queue      *diskio.Queue
 	dir        string
 	lastNumber atomic.Uint64
 	newSalt    func() uint32

@@ -49,7 +49,6 @@ type fileStore struct {
 	log     *slog.Logger
 	lock    io.Closer
 	probing probeBudget
-	queue   *diskio.Queue
 
 	// saving is held to replace the layout, and is taken before writing. A merge waits for the
 	// disk under it alone, so that an Apply, which lookups in doubt wait for, can go on meanwhile.
@@ -104,7 +103,7 @@ func (o Options) Open(fs vfs.FS, dir string, log *slog.Logger) (store.Store, err
 }
 
 func (z sizes) open(fs vfs.FS, dir string, log *slog.Logger) (_ store.Store, err error) {
-	s := &fileStore{folder: folder{memory: newMemory(z.Options), fs: fs, dir: dir}, sizes: z, log: log, queue: diskio.NewQueue(finishReads, log)}
+	s := &fileStore{folder: folder{memory: newMemory(z.Options), fs: fs, dir: dir, queue: diskio.NewQueue(finishReads, log)}, sizes: z, log: log}
 	if s.newSalt = z.salt; z.salt == nil {
 		s.newSalt = func() uint32 { return rand.Uint32() | 1 }
 	}
