@@ -18,6 +18,15 @@ A model that did not write [the new rules](one-way-to-read-again.md) wrote these
 
 Again the aimed cases found the bugs, and nearly all came from reading the code for what it assumes: that a row is still there, that a Sequence keeps its order, that a failed request means no head.
 
+## Failures of the generator that were traced
+
+| World | What was seen | Cause |
+|---|---|---|
+| 513004 | A rebuild of two providers asked, though nobody had taken turns. | The ledger compared the positions of two providers' rows, and an earlier rebuild had renewed those of one. It now compares each provider's own. |
+| 513004, one run in 14 | A skipped advertisement lacked its first pieces. | The swap had dropped them, and the skip came before they were fetched again. A swap now ends that wait. |
+| 501004 | A rebuild wanted more providers named. | The generator. Its mirror had gone over to another publisher's chain, so the demand was right. It now names them, in that case only. |
+| 502002 | A chain waited at a 404. | The generator. It served pruned entries again on request, but not those that also had a lost chunk. |
+
 ## Wrong guesses
 
 - **"After turns, a rebuild must change nothing or ask."** It also drops an abandoned branch, unasked. The model now applies the present chains in the order in which their advertisements were made, which is right with or without turns.

@@ -202,13 +202,13 @@ func (d draft) compareRow(ad cid.Cid, row *applied) {
 		if d.checkOldOrder(ad, p, row.Provider); d.live.provider(row.Provider).Erased {
 			return // it has no answers to compare with
 		}
-	} else if found {
-		p.Latest = max(p.Latest, live.Position)
+	} else if latest := d.rebuild.latest(p, row.Provider); found {
+		*latest = max(*latest, live.Position)
 	}
 	// The rows that would show it may have been swept, so publishers that have ever taken turns count as misordered.
 	misordered := slices.ContainsFunc(d.provider(row.Provider).Furthest, func(l lastAd) bool {
 		other := d.rebuild.part(l.Publisher)
-		return other != p && (!p.Named || !other.Named) && (d.live.provider(row.Provider).TookTurns || found && other.Latest > live.Position)
+		return other != p && (!p.Named || !other.Named) && (d.live.provider(row.Provider).TookTurns || found && *d.rebuild.latest(other, row.Provider) > live.Position)
 	})
 	if misordered && !slices.Contains(d.rebuild.TookTurns, row.Provider) {
 		d.rebuild.TookTurns = append(d.rebuild.TookTurns, row.Provider)

@@ -70,9 +70,10 @@ func (s *state) withoutTakenBack(ad *Ad, e Extension) Extension {
 // checkOldOrder is for an advertisement that part p of such a rebuild applies. It notes if one that another part has applied may have come later.
 func (d draft) checkOldOrder(ad cid.Cid, p *part, id peer.ID) {
 	row, found := d.live.row(ad)
-	p.Latest, p.Undated = max(p.Latest, cmp.Or(row.rank, row.Position)), !found
+	latest := d.rebuild.latest(p, id)
+	*latest, p.Undated = max(*latest, cmp.Or(row.rank, row.Position)), !found
 	for _, l := range d.provider(id).Furthest {
-		if other := d.rebuild.part(l.Publisher); other != p && (!p.Named || !other.Named) && (other.Undated || other.Latest > p.Latest) {
+		if other := d.rebuild.part(l.Publisher); other != p && (!p.Named || !other.Named) && (other.Undated || *d.rebuild.latest(other, id) > *latest) {
 			d.rebuild.OrderInDoubt = true
 		}
 	}

@@ -51,8 +51,8 @@ type part struct {
 	// Named means that the operator has given it its place in the order.
 	Named bool
 	Goal  Goal
-	// Latest is the last position at which a live chain applied something that this part has applied.
-	Latest index.Position
+	// Latest is, for each of the rebuild's Providers, the last position at which a live chain applied something of it that this part has applied.
+	Latest []index.Position
 	// Undated means that no row says so of the last that it has applied. Only a Converted rebuild sets it.
 	Undated bool
 	// Place is the Sequence that the live chain had where this part is now.
@@ -63,7 +63,7 @@ func (p *part) code(c *coder) {
 	text(c, &p.Publisher)
 	c.flag(&p.Named)
 	p.Goal.code(c)
-	number(c, &p.Latest)
+	list(c, &p.Latest, number)
 	c.flag(&p.Undated)
 	number(c, &p.Place)
 }
@@ -95,6 +95,14 @@ func (r *rebuild) part(publisher peer.ID) *part {
 		return &r.Parts[i]
 	}
 	return nil
+}
+
+// latest returns a provider's item of a part's Latest. Two providers' cannot be compared, since one may have been rebuilt.
+func (r *rebuild) latest(p *part, provider peer.ID) *index.Position {
+	if len(p.Latest) == 0 {
+		p.Latest = make([]index.Position, len(r.Providers))
+	}
+	return &p.Latest[slices.Index(r.Providers, provider)]
 }
 
 // rebuildByID returns nil for one that is over. s is the live state.

@@ -480,3 +480,40 @@ func TestTheSkipThatARebuildAdvisesGivesUpNothingLive(t *testing.T) {
 	p.sync()
 	w.wantShown(0, 2)
 }
+
+func TestAnEarlierRebuildOfAnotherProviderIsNoTurn(t *testing.T) {
+	w := newWorld(t)
+	first, a, b := w.sharedChain()
+	second := w.publishersOf(a, "second")[0]
+	first.publishFor(a, first.adding("first", "m", 0))
+	first.publishFor(b, first.adding("first", "m", 1))
+	first.sync()
+	second.skipped(a, second.adding("skipped", "m", 2))
+	second.publishFor(a, second.adding("second", "m", 3))
+	second.sync()
+	w.forget(b)
+	w.syncAll()
+	w.forget(a, b)
+	w.syncAll()
+	w.wantNoRebuild()
+	w.wantShown(0, 1, 2, 3)
+}
+
+func TestASkipJustAfterASwapLosesNoPieceThatHadShown(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	p.add("kept", "m", 0)
+	entries := w.link([]int{1}, []int{2})
+	w.failing[name(entries, byte(1))] = fetch.ErrMissing
+	cut := p.publish(ledger.Ad{ContextID: []byte("cut"), Metadata: []byte("m"), Entries: entries})
+	_ = p.try()
+	w.wantShown(0, 1)
+	for w.forget(p.id); w.rebuild(p.id).State != ""; {
+		_ = p.round()
+	}
+	if w.tryOrder(ledger.Order{Verb: ledger.Skip, Peer: p.id, Ad: cut}) != nil {
+		_ = p.try()
+		p.skipStuck()
+	}
+	w.wantShown(0, 1)
+}

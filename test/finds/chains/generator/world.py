@@ -194,6 +194,14 @@ class World:
         self.note("forget", *ids)
         self.rebuild = self.c.forget(*ids), ids
 
+    def widen_rebuild(self):
+        """Names the chain's other providers too, as status advises."""
+        command, ids = self.rebuild
+        if others := [id for id in self.stored() if id not in ids]:
+            command.kill()
+            command.wait()
+            self.begin_rebuild(ids + others)
+
     def rebuild_has_ended(self):
         command, ids = self.rebuild
         if command.poll() is None:
@@ -246,7 +254,7 @@ class World:
         by_cid = {str(ad.cid): ad for ad in self.pub.made}
         for reason in live + orders:
             ad = by_cid.get((re.findall(r"advertisement (ba\w+)", reason) or [""])[0])
-            if ad and not ad.lost and "passed over only in one step" in reason:
+            if ad and ad.link != ad.lost and (not ad.lost or ad.link in reason) and "passed over only in one step" in reason:
                 # A skip would lose its addresses too, so the publisher serves its entries again.
                 stats["restored"] += ad.link not in self.pub.restored
                 self.pub.restored.add(ad.link)
@@ -289,6 +297,9 @@ class World:
             # A real fork from far back may look like a replay.
             if "--forget" in own.get("Reason", "") and self.forked and self.swept and not self.rebuild:
                 self.begin_rebuild(self.stored())
+            # A mirror that has gone over to another publisher's chain no longer serves the one that it applied.
+            if self.rebuild and pub.mirror and pub.earlier and any(pub.mirror.chain.id + " no longer serves" in line for line in orders):
+                self.widen_rebuild()
             if time.time() > end:
                 states = {id: (st.get("State"), st.get("LastError")) for id, st in providers.items()}
                 raise Mismatch("stuck: %s\n head %s\n chains %s\n providers %s" % (orders, c.status(pub.chain.head), chains, states))
