@@ -76,7 +76,7 @@ type Options struct {
 	// Candidates is about how many stored hashes a lookup hides among.
 	Candidates int
 	// MaxPrefixBits caps the prefix. The index says how large it is, and one that
-	// overstates this gets longer prefixes, but never longer than the cap.
+	// overstates this gets longer prefixes, but never longer than the cap. With a Pin, the default is no cap.
 	MaxPrefixBits int
 	// Exact sends the whole key. That is cheaper, and hides the content only from
 	// an index that does not know its hash.
@@ -167,6 +167,9 @@ func New(urls []string, o Options) (*Client, error) {
 		return nil, errors.New("the timeout must be positive")
 	}
 	o.Candidates = cmp.Or(o.Candidates, DefaultCandidates)
+	if o.Pin != "" {
+		o.MaxPrefixBits = cmp.Or(o.MaxPrefixBits, index.KeyBits)
+	}
 	o.MaxPrefixBits = cmp.Or(o.MaxPrefixBits, DefaultMaxPrefixBits)
 	maxTimeout := cmp.Or(o.Timeout, MaxDefaultTimeout)
 	o.Timeout = cmp.Or(o.Timeout, DefaultTimeout)

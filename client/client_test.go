@@ -134,6 +134,8 @@ func TestPrefixLength(t *testing.T) {
 			{60e9, Options{}, 32},
 			{1<<64 - 1, Options{}, 32},
 			{1<<64 - 1, Options{MaxPrefixBits: 10}, 10},
+			{1<<64 - 1, Options{Pin: "hdx1.36." + strings.Repeat("A", 44)}, 36},
+			{1<<64 - 1, Options{Pin: "hdx1.36." + strings.Repeat("A", 44), MaxPrefixBits: 32}, 32},
 		} {
 			x := newFakeIndex(t)
 			x.layout.Keys = test.claimed
@@ -295,7 +297,7 @@ func TestAnyShareOfTheRecordsGivesTheSameAnswers(t *testing.T) {
 
 func TestFrozenReplicaCostsOneHedgeAndIsUsedAgainLater(t *testing.T) {
 	overBoth(t, func(t *testing.T, x *fakeIndex) {
-		preferred := lookup.Preferred(index.Bucket(key(1), 8).First.Slot(), 3)
+		preferred := lookup.Preferred(index.Bucket(key(1), 8).First.Slot(), 3, 1)
 		c := x.client(0, Options{})
 		took := func() time.Duration {
 			start := time.Now()
@@ -327,7 +329,7 @@ func TestFrozenReplicaCostsOneHedgeAndIsUsedAgainLater(t *testing.T) {
 
 func TestReplicaThatIsBehindIsPassedOver(t *testing.T) {
 	overBoth(t, func(t *testing.T, x *fakeIndex) {
-		preferred := lookup.Preferred(index.Bucket(key(1), 8).First.Slot(), 3)
+		preferred := lookup.Preferred(index.Bucket(key(1), 8).First.Slot(), 3, 1)
 		x.fail(func(x *fakeIndex, w http.ResponseWriter, _ *http.Request, q []lookup.Query) {
 			w.Header().Set(lookup.BehindHeader, "1")
 			x.send(w, honest(q))

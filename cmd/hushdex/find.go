@@ -76,7 +76,8 @@ func (f *indexFlags) add(cmd *cobra.Command) {
 	flags.StringSliceVar(&f.urls, "index", nil, "find `URL` of the index; give several to survive the loss of one")
 	flags.BoolVar(&f.options.Exact, "exact", false, "send the whole second hash: cheaper, but an index that knows the CID can recognise it")
 	flags.IntVar(&f.options.Candidates, "candidates", client.DefaultCandidates, "hide each lookup among about this many stored hashes")
-	flags.IntVar(&f.options.MaxPrefixBits, "max-prefix-bits", client.DefaultMaxPrefixBits, "never send a longer prefix, however large the index says it is")
+	flags.IntVar(&f.options.MaxPrefixBits, "max-prefix-bits", 0,
+		fmt.Sprintf("never send a longer prefix, however large the index says it is (default: %d, or with --pin no cap)", client.DefaultMaxPrefixBits))
 	flags.BoolVar(&f.options.OnlyGivenURLs, "only-given-urls", false, "never connect to other nodes that the index names")
 	cmd.MarkFlagsMutuallyExclusive("exact", "candidates")
 	cmd.MarkFlagsMutuallyExclusive("exact", "max-prefix-bits")
@@ -88,7 +89,7 @@ func (f *indexFlags) add(cmd *cobra.Command) {
 	// An unset shell variable must not send lookups past the relay, or under a key that the relay chooses.
 	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error {
 		switch o := f.options; { // the client would take 0 for its default
-		case o.MaxPrefixBits == 0:
+		case o.MaxPrefixBits == 0 && cmd.Flags().Changed("max-prefix-bits"):
 			return errors.New("--max-prefix-bits must be at least 1")
 		case o.Candidates == 0:
 			return errors.New("--candidates must be at least 1")

@@ -82,8 +82,8 @@ func TestEachNodeHearsFromOneFront(t *testing.T) {
 				shard++
 			}
 			urls := layout.Groups[layout.Shards[shard].Group]
-			front := urls[lookup.Preferred(index.Slot(slot), len(urls))]
-			pairs[[2]any{front, node{slot * groups / index.Slots, lookup.Preferred(index.Slot(slot), 3)}}] = true
+			front := urls[lookup.Preferred(index.Slot(slot), len(urls), 1)]
+			pairs[[2]any{front, node{slot * groups / index.Slots, lookup.Preferred(index.Slot(slot), 3, 1)}}] = true
 			slots[front]++
 		}
 		// A group that lies across the end of a span hears from more.

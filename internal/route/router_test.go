@@ -17,7 +17,7 @@ var errReset = errors.New("connection reset")
 func TestALoneLookupGoesAtOnceToItsPreferredReplica(t *testing.T) {
 	r := newRig(t, 2)
 	for slot := 0; slot < index.Slots; slot += 61 {
-		want := r.peers[slot/(index.Slots/2)*3+lookup.Preferred(index.Slot(slot), 3)]
+		want := r.peers[slot/(index.Slots/2)*3+lookup.Preferred(index.Slot(slot), 3, 1)]
 		if l := r.find(slot); l.by != want || l.took != ms {
 			t.Fatalf("slot %d: %v after %v, not from peer %s", slot, l.outcome, l.took, want.Addr)
 		}
@@ -190,7 +190,7 @@ func TestHedgesKeepToTheirBudgetUntilATargetIsLost(t *testing.T) {
 	const lookups = 3000
 	var all []*asked
 	for i := 0; len(all) < lookups; i += 7 {
-		if l := r.start(i, timeout); lookup.Preferred(l.Slot, 3) == 0 {
+		if l := r.start(i, timeout); lookup.Preferred(l.Slot, 3, 1) == 0 {
 			all = append(all, l)
 		}
 	}

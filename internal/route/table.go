@@ -82,7 +82,7 @@ func (r *Router[Q]) chooseKept(c *Call[Q], now time.Duration) (best *Target[Q]) 
 		return best
 	}
 	// The slots of a replica that is left go to the others in equal parts.
-	first, step := lookup.Preferred(c.Slot, len(replicas)), 1+int(c.Slot%2)*(len(replicas)-2)
+	first, step := lookup.Preferred(c.Slot, len(replicas), len(r.table.Groups)), 1+int(c.Slot%2)*(len(replicas)-2)
 	for i := range replicas {
 		consider(replicas[(first+i*step)%len(replicas)])
 	}

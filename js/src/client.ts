@@ -27,7 +27,7 @@ export interface Options {
   pin?: string
   /** About how many stored hashes a lookup hides among, up to 4,096. The default is 16. */
   candidates?: number
-  /** The longest prefix, whatever size the index claims. The default is 32. */
+  /** The longest prefix, whatever size the index claims. The default is 32, or with a `pin` no cap. */
   maxPrefixBits?: number
   /** Send the whole key, which hides the content only from an index that does not know its hash. */
   exact?: boolean
@@ -112,7 +112,7 @@ export class Hushdex {
     this.#relay = relay
     this.#pin = options.pin === undefined ? undefined : parsePin(options.pin)
     this.#candidates = checkRange('candidates', options.candidates ?? defaultCandidates, 4096)
-    this.#maxPrefixBits = checkRange('maxPrefixBits', options.maxPrefixBits ?? 32, keyBits)
+    this.#maxPrefixBits = checkRange('maxPrefixBits', options.maxPrefixBits ?? (this.#pin === undefined ? 32 : keyBits), keyBits)
     this.#timeout = checkRange('timeout', options.timeout ?? defaultTimeoutMs, 2 ** 31 - 1)
     this.#maxLag = options.timeout === undefined ? maxDefaultTimeoutMs - defaultTimeoutMs : 0
     this.#relayLink = new RelayLink(this.#lag, this.#timeout)

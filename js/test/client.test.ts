@@ -253,6 +253,7 @@ test('the options choose the prefix', async () => {
   const requests: [Options, string][] = [
     [{ exact: true }, `010160${key}`], [{ allContexts: true }, '01019627ca04'], [{ maxPrefixBits: 9 }, '0101092780'],
     [{ candidates: 4096 }, '01010e27c8'], [{ pin }, '01010a27c0'], [{ pin, candidates: 64 }, '01010827'],
+    [{ pin: pin.replace('.10.', '.40.') }, `010128${key.slice(0, 10)}`], [{ pin: pin.replace('.10.', '.40.'), maxPrefixBits: 9 }, '0101092780'],
   ]
   for (const [options, request] of requests) {
     const { index, sent } = client(honest, options)

@@ -46,7 +46,7 @@ func standardKey(random *rand.Rand) (k index.Key, present bool) {
 		case draw < 7:
 			i = int(math.Pow(float64(hot), random.Float64()))
 		}
-		if k = keyOf(i); lookup.Preferred(k.Slot(), *replicas) == 0 {
+		if k = keyOf(i); lookup.Preferred(k.Slot(), *replicas, 1) == 0 {
 			return k, i < *entries
 		}
 	}

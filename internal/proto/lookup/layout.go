@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"math"
+	"math/bits"
 
 	"github.com/hushdex/hushdex/internal/index"
 )
@@ -83,8 +84,12 @@ func PrefixBits(keys float64, candidates int) int {
 
 // Preferred returns which of a group's n replicas to ask first for a slot. If
 // everyone keeps to it, each replica needs only a third of its data in memory.
-// Runs of 64 slots keep what a replica reads together on its disk.
-func Preferred(slot index.Slot, n int) int { return int(slot/64) % n }
+// Runs of 64 slots keep what a replica reads together on its disk. Past 128
+// groups they are shorter, so that each group still has eight to share out.
+func Preferred(slot index.Slot, n, groups int) int {
+	shift := min(max(13-bits.Len(uint(groups-1)), 0), 6)
+	return int(slot>>shift) % n
+}
 
 // MaxLayoutSize is five times the layout of 1,000 nodes with a shard for every slot.
 const MaxLayoutSize = 8 << 20

@@ -57,6 +57,7 @@ func Gather(ctx context.Context, catalog *control.Client, nodes *Nodes) (Report,
 	if err != nil {
 		report.NoPin = err.Error()
 	}
+	report.Notices = append(report.Notices, outgrownCap(report.Pin)...)
 	report.PinWarning = unsizedPin(report.Pin, cluster)
 	return report, nil
 }

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/text/language"
 	"golang.org/x/text/message"
 
+	"github.com/hushdex/hushdex/client"
 	"github.com/hushdex/hushdex/internal/ohttp"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
@@ -54,4 +55,14 @@ func unsizedPin(text string, cluster control.Status) string {
 		return "It is for the index's present size, and fails at " + pinCapacity(pin.PrefixBits) + ". Run `hushdex key size HASHES` before you publish one."
 	}
 	return ""
+}
+
+// outgrownCap tells of a pin that is longer than readers without one will go.
+func outgrownCap(text string) (notices []string) {
+	pin, err := ohttp.ParsePin(text)
+	if err != nil || pin.PrefixBits <= client.DefaultMaxPrefixBits {
+		return nil
+	}
+	return []string{fmt.Sprintf("at the size that the pin is for, readers without it get answers %.0f times as large, since they cap prefixes at %d bits: "+
+		"give them the pin, or have them set --max-prefix-bits %d", math.Exp2(float64(pin.PrefixBits-client.DefaultMaxPrefixBits)), client.DefaultMaxPrefixBits, pin.PrefixBits)}
 }

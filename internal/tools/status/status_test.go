@@ -121,3 +121,13 @@ func TestAProcessThatFillsItsCacheIsAProblem(t *testing.T) {
 		t.Errorf("the problems are %q", got)
 	}
 }
+
+func TestStatusSaysWhenReadersCapsAreOutgrown(t *testing.T) {
+	key := strings.Repeat("A", 44)
+	if notices := slices.Concat(outgrownCap(""), outgrownCap("hdx1.32."+key)); len(notices) > 0 {
+		t.Errorf("within the cap: %q", notices)
+	}
+	if notices := outgrownCap("hdx1.34." + key); len(notices) != 1 || !regexp.MustCompile("4 times.*--max-prefix-bits 34").MatchString(notices[0]) {
+		t.Errorf("past the cap: %q", notices)
+	}
+}
