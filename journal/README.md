@@ -103,6 +103,7 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [reading-lists](reading-lists.md) | A list or a CAR file is read whole, or refused with its cause. `--replace` takes four advertisements, and leaves no gap. | |
 | [after-a-skip](after-a-skip.md) | After a missing advertisement is skipped, a chain changes that provider only once it is known to be past the skip, or by `provider accept`. | |
 | [mirrors-in-gaps](mirrors-in-gaps.md) | Rows name the open gap, so a mirror that takes over inside one commits a removal only with the rest of it. | |
+| [publishing-package](publishing-package.md) | Append-only packs and shared writes let a service save 7,000 advertisements a second, in a folder that can still be copied and shared. | |
 
 ## Catalog
 

@@ -17,7 +17,6 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/tools/local"
 	"github.com/hushdex/hushdex/internal/tools/local/localtest"
-	"github.com/hushdex/hushdex/internal/tools/publish"
 )
 
 func listFile(t *testing.T, hashes []multihash.Multihash) string {
@@ -87,7 +86,7 @@ func TestPublishSaysWhatItDoesWithAMistake(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, local.Options{Nodes: 3})
 	keys, first, second := t.TempDir(), t.TempDir(), t.TempDir()
-	must(publish.OwnKey(keys))
+	makeKey(keys)
 	key, table := filepath.Join(keys, "key"), filepath.Join(keys, "table.csv")
 	check(os.WriteFile(table, []byte("name,cid\na.txt,n/a\nb.txt,\nc.txt,"+exampleCID+"\n"), 0o600))
 	for _, step := range []struct {

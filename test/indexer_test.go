@@ -18,7 +18,7 @@ import (
 	"github.com/multiformats/go-multihash"
 
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
-	"github.com/hushdex/hushdex/internal/tools/publish"
+	"github.com/hushdex/hushdex/publisher"
 )
 
 // An indexer stands in for any IPNI index with one publisher. It applies a chain as it is announced, and a test decides what it passes over.
@@ -99,14 +99,14 @@ func (x *indexer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	case x.plain: // no sync is under way
 	case isAd && x.states[ad] == "acknowledged" && x.refilling != "":
-		answer = publish.Status{State: "waiting", Provider: "p"}
+		answer = publisher.Status{State: "waiting", Provider: "p"}
 	case isAd:
-		answer = publish.Status{Indexed: x.states[ad] == "acknowledged", State: x.states[ad]}
+		answer = publisher.Status{Indexed: x.states[ad] == "acknowledged", State: x.states[ad]}
 	case strings.HasSuffix(r.URL.Path, "/contexts"):
-		var page publish.ContextPage
+		var page publisher.ContextPage
 		for _, id := range slices.Sorted(maps.Keys(x.contexts)) {
 			if hex.EncodeToString([]byte(id)) >= r.FormValue("from") {
-				page.Contexts = append(page.Contexts, publish.Context{ContextID: []byte(id), Metadata: x.metadata[id]})
+				page.Contexts = append(page.Contexts, publisher.Context{ContextID: []byte(id), Metadata: x.metadata[id]})
 			}
 		}
 		answer = page

@@ -9,7 +9,6 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/tools/local"
 	"github.com/hushdex/hushdex/internal/tools/local/localtest"
-	"github.com/hushdex/hushdex/internal/tools/publish"
 )
 
 const exampleCID = "bafkreigh2akiscaildcqabsyg3dfr6chu3fgpregiymsck7e7aqa4s52zy"
@@ -40,7 +39,7 @@ func TestAChangeRepeatedFromALostFolderIsApplied(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, local.Options{Nodes: 3})
 	keys := t.TempDir()
-	must(publish.OwnKey(keys))
+	makeKey(keys)
 	for range 2 {
 		for _, step := range []struct {
 			change string

@@ -14,12 +14,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hushdex/hushdex/internal/tools/publish"
+	"github.com/hushdex/hushdex/publisher"
 )
 
 var transferProtocols = map[string]metadata.Protocol{"bitswap": &metadata.Bitswap{}, "http": &metadata.IpfsGatewayHttp{}}
 
 // advertise appends what the flags of `hushdex publish` ask for, which may be nothing.
-func (f *publishFlags) advertise(cmd *cobra.Command, chain *publish.Chain, index publish.Index, args []string) (added publish.Appended, err error) {
+func (f *publishFlags) advertise(cmd *cobra.Command, chain *publisher.Publisher, index publisher.Index, args []string) (added publisher.Receipt, err error) {
 	head, err := chain.Head()
 	listed := len(args)+len(f.files) > 0
 	adding := listed || len(f.cars) > 0
@@ -39,22 +40,20 @@ func (f *publishFlags) advertise(cmd *cobra.Command, chain *publish.Chain, index
 		}
 	}
 	// An index that cannot say this fails the announce too, which is reported.
-	if seen, _ := index.Head(cmd.Context(), chain.ID); seen.Defined() && !chain.Has(seen) {
+	if seen, _ := index.Head(cmd.Context(), chain.ID()); seen.Defined() && !chain.Has(seen) {
 		cmd.PrintErrf("This chain forks from the one that the index has: %s lacks advertisement %s, so it is new or an older copy.\n"+
 			"What the other chain published stays listed, and --list shows it.\n", f.dir, seen)
 	}
 	if f.context == "" && len(f.addrs) == 0 {
-		return added, nil
+		_, err := chain.Publish(cmd.Context())
+		return added, err
 	}
-	change := publish.Change{ContextID: []byte(f.context), Addrs: f.addrs, Replace: f.replace}
-	if f.replace || f.remove {
-		change.Temporaries, _ = index.Temporaries(cmd.Context(), chain.ID) // without them, less is withdrawn
-	}
+	change := publisher.Change{ContextID: []byte(f.context), Addrs: f.addrs, Remove: f.remove, Replace: f.replace}
 	if _, err := encodeProtocols(f.protocols); err != nil {
 		return added, err
 	}
 	interrupted := watchInterrupts()
-	change.Decide = func(change *publish.Change) (err error) {
+	change.Decide = func(change *publisher.Change) (err error) {
 		if f.context != "" {
 			change.Metadata, err = f.metadata(cmd, chain, index)
 		}
@@ -65,7 +64,10 @@ func (f *publishFlags) advertise(cmd *cobra.Command, chain *publish.Chain, index
 	} else if adding {
 		change.Hashes = carHashes(cmd.Context(), f.cars, f.partial)
 	}
-	added, err = chain.Append(cmd.Context(), change)
+	receipts, err := chain.Publish(cmd.Context(), change)
+	if err == nil {
+		added = receipts[0]
+	}
 	switch {
 	case errors.Is(err, publish.ErrIncomplete):
 		return added, fmt.Errorf("%w. If it is meant to be a part, give --partial", err)
@@ -84,11 +86,11 @@ func (f *publishFlags) advertise(cmd *cobra.Command, chain *publish.Chain, index
 
 // metadata returns what the context is to have. That holds for all its content, so the
 // default must not replace an earlier choice. It refuses to remove a context that never was.
-func (f *publishFlags) metadata(cmd *cobra.Command, chain *publish.Chain, index publish.Index) ([]byte, error) {
+func (f *publishFlags) metadata(cmd *cobra.Command, chain *publisher.Publisher, index publisher.Index) ([]byte, error) {
 	if cmd.Flags().Changed("protocol") && !f.remove {
 		return encodeProtocols(f.protocols)
 	}
-	held, known, err := chain.Metadata(cmd.Context(), index, []byte(f.context))
+	held, known, err := chain.Metadata(cmd.Context(), []byte(f.context))
 	if known && err != nil && !f.remove {
 		return nil, fmt.Errorf("nothing was published: finding the protocols of context %q: %w", f.context, err)
 	}
@@ -96,12 +98,12 @@ func (f *publishFlags) metadata(cmd *cobra.Command, chain *publish.Chain, index 
 	case known || !f.remove: // an addition is saved even if the index cannot be asked
 	case len(held) > 0:
 		cmd.PrintErrf("Removing context %q, which the index has from another chain of this provider.\n", f.context)
-	case errors.Is(err, publish.ErrNotSupported):
+	case errors.Is(err, publisher.ErrNotSupported):
 		cmd.PrintErrf("Removing context %q, in case the index has it from another chain of this provider.\n", f.context)
 	case err != nil:
 		return nil, fmt.Errorf("nothing was removed: this chain has no context %q, and asking the index failed: %w", f.context, err)
 	default:
-		return nil, fmt.Errorf("nothing was removed: provider %s has no context %q, in this chain or in the index. See --list, and check --key and --dir", chain.ID, f.context)
+		return nil, fmt.Errorf("nothing was removed: provider %s has no context %q, in this chain or in the index. See --list, and check --key and --dir", chain.ID(), f.context)
 	}
 	if len(held) > 0 {
 		return held, nil

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hushdex/hushdex/client"
-	"github.com/hushdex/hushdex/internal/tools/publish"
+	"github.com/hushdex/hushdex/publisher"
 )
 
 // A listedContext is one line of `hushdex publish --list --json`.
@@ -23,7 +23,7 @@ type listedContext struct {
 	Hashes    uint64   `json:"hashes"`
 }
 
-func (f *publishFlags) listContexts(cmd *cobra.Command, index publish.Index, args []string) error {
+func (f *publishFlags) listContexts(cmd *cobra.Command, index publisher.Index, args []string) error {
 	provider, err := f.listedProvider(cmd, args)
 	if err != nil {
 		return err
@@ -32,7 +32,7 @@ func (f *publishFlags) listContexts(cmd *cobra.Command, index publish.Index, arg
 	if !f.json {
 		fmt.Fprintln(table, "CONTEXT\tHASHES\tPROTOCOLS")
 	}
-	var page publish.ContextPage
+	var page publisher.ContextPage
 	count := 0
 	for more := true; more; more = page.Next != "" {
 		page, err = index.Contexts(cmd.Context(), provider, page.Next)
@@ -65,11 +65,11 @@ func (f *publishFlags) listContexts(cmd *cobra.Command, index publish.Index, arg
 func (f *publishFlags) listedProvider(cmd *cobra.Command, args []string) (peer.ID, error) {
 	switch len(args) {
 	case 0:
-		chain, err := f.openChain(cmd)
+		key, err := f.readKey(cmd)
 		if err != nil {
 			return "", err
 		}
-		return chain.ID, nil
+		return peer.IDFromPrivateKey(key)
 	case 1:
 		id, err := peer.Decode(args[0])
 		if err != nil {

@@ -14,13 +14,14 @@ import (
 	"sync"
 	"time"
 
-	"github.com/multiformats/go-multiaddr"
+	"github.com/libp2p/go-libp2p/core/crypto"
 	"github.com/spf13/cobra"
 
 	"github.com/hushdex/hushdex/internal/platform/cli"
 	"github.com/hushdex/hushdex/internal/platform/process"
 	"github.com/hushdex/hushdex/internal/tools/publish"
 	"github.com/hushdex/hushdex/internal/web"
+	"github.com/hushdex/hushdex/publisher"
 )
 
 // retryInterval is how long --serve waits after a failure.
@@ -91,13 +92,10 @@ func (f *publishFlags) run(cmd *cobra.Command, args []string) error {
 	if err := cli.RefuseEmpty(cmd, "dir", "key", "context"); err != nil {
 		return err
 	}
-	ingest, err := parseHTTPURL("--ingest", f.ingest)
+	index, err := publisher.NewIndex(f.ingest)
 	if err != nil {
-		return err
+		return fmt.Errorf("--ingest: %w", err)
 	}
-	// Other publishers are configured with the announce endpoint, so that is what people have at hand.
-	ingest.Path = strings.TrimSuffix(strings.TrimSuffix(ingest.Path, "/ingest/announce"), "/announce")
-	index := publish.Index{URL: ingest}
 	if f.list {
 		return f.listContexts(cmd, index, args)
 	}
@@ -110,21 +108,18 @@ func (f *publishFlags) run(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return err
 	}
-	chain, err := f.openChain(cmd)
+	key, err := f.readKey(cmd)
 	if err != nil {
 		return err
 	}
-	if lost, err := chain.Repair(); err != nil {
+	chain, err := publisher.Open(publisher.Config{Dir: f.dir, Key: key, Ingest: f.ingest, URL: base.String(), ShareChain: f.shareChain})
+	if err != nil {
 		return err
-	} else if lost.Defined() {
+	} else if lost := chain.LostHead(); lost.Defined() {
 		cmd.PrintErrf("%s lacks its newest advertisement, %s, like a copy made during a run. It goes on from the last that it has.\n", f.dir, lost)
 	}
-	var added publish.Appended
-	err = chain.Address(cmd.Context(), index, f.shareChain, func() (err error) {
-		added, err = f.advertise(cmd, chain, index, args)
-		return err
-	})
-	if disclosure, ok := errors.AsType[*publish.Disclosure](err); ok {
+	added, err := f.advertise(cmd, chain, index, args)
+	if disclosure, ok := errors.AsType[*publisher.Disclosure](err); ok {
 		// With nothing to add, the chain is served meanwhile. Settle announces nothing until the index shows that it is the same.
 		if err := f.refuseDisclosure(cmd, index, disclosure); !disclosure.Doubtful || !f.onlyServes(cmd, args) {
 			return err
@@ -132,15 +127,11 @@ func (f *publishFlags) run(cmd *cobra.Command, args []string) error {
 	} else if err != nil {
 		return err
 	}
-	path, err := chain.PathFor(index)
+	addr, err := chain.Addr()
 	if err != nil {
 		return err
 	}
-	addr, err := publish.AddrUnder(*base, path)
-	if err != nil {
-		return err
-	}
-	cmd.PrintErrf("Provider %s, serving its chain at %s\n", chain.ID, addr)
+	cmd.PrintErrf("Provider %s, serving its chain at %s\n", chain.ID(), addr)
 
 	progress := publish.NewProgress(cmd.ErrOrStderr(), added.Chunks)
 	ctx, cancel := context.WithCancelCause(cmd.Context())
@@ -148,10 +139,10 @@ func (f *publishFlags) run(cmd *cobra.Command, args []string) error {
 	defer serving.Wait()
 	defer cancel(nil)
 	serving.Go(func() {
-		cancel(web.ServeStandard(ctx, listener, process.RefuseLookups("a publisher's URL", chain.Handler(*base, progress.Sent))))
+		cancel(web.ServeStandard(ctx, listener, process.RefuseLookups("a publisher's URL", progress.Watch(chain.Handler()))))
 	})
 
-	err = f.settle(ctx, cmd, chain, index, addr, added, progress)
+	err = f.settle(ctx, cmd, chain, progress)
 	if !f.serve {
 		return err
 	}
@@ -159,7 +150,7 @@ func (f *publishFlags) run(cmd *cobra.Command, args []string) error {
 	for said := ""; ctx.Err() == nil; {
 		again := time.After(retryInterval)
 		if err != nil {
-			if _, final := errors.AsType[*publish.NotAppliedError](err); final {
+			if _, final := errors.AsType[*publisher.NotAppliedError](err); final {
 				again = time.After(time.Minute) // only another run can mend that
 			}
 			if err.Error() != said {
@@ -170,8 +161,8 @@ func (f *publishFlags) run(cmd *cobra.Command, args []string) error {
 		select {
 		case <-ctx.Done():
 		case <-again:
-			if err != nil || chain.DeletedBy(ctx, index) {
-				err = f.settle(ctx, cmd, chain, index, addr, added, progress)
+			if err != nil || chain.Deleted(ctx) {
+				err = f.settle(ctx, cmd, chain, progress)
 			}
 		}
 	}
@@ -187,19 +178,19 @@ func (f *publishFlags) onlyServes(cmd *cobra.Command, args []string) bool {
 }
 
 // settle waits until all that the folder has advertised is in force, and says so.
-func (f *publishFlags) settle(ctx context.Context, cmd *cobra.Command, chain *publish.Chain, index publish.Index, addr multiaddr.Multiaddr, added publish.Appended, progress *publish.Progress) error {
+func (f *publishFlags) settle(ctx context.Context, cmd *cobra.Command, chain *publisher.Publisher, progress *publish.Progress) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	timeout := time.AfterFunc(f.timeout, func() { stop(fmt.Errorf("no acknowledgement within %s", f.timeout)) })
 	defer timeout.Stop()
-	settled, err := chain.Settle(ctx, index, addr, added, f.context == "", func(status publish.Status) {
+	settled, err := chain.Settle(ctx, f.context == "", func(status publisher.Status) {
 		if status.Checking { // which is no wait, and takes as long as the chain is
 			timeout.Reset(f.timeout)
 		}
 		progress.Report(status)
 	})
 	progress.Clear()
-	if _, final := errors.AsType[*publish.NotAppliedError](err); final {
+	if _, final := errors.AsType[*publisher.NotAppliedError](err); final {
 		return err
 	} else if err != nil && f.serve {
 		return errors.New(asText(err.Error()))
@@ -222,7 +213,7 @@ func (f *publishFlags) settle(ctx context.Context, cmd *cobra.Command, chain *pu
 }
 
 // refuseDisclosure lists what would go to an index that it was not meant for.
-func (f *publishFlags) refuseDisclosure(cmd *cobra.Command, index publish.Index, d *publish.Disclosure) error {
+func (f *publishFlags) refuseDisclosure(cmd *cobra.Command, index publisher.Index, d *publisher.Disclosure) error {
 	others := cmp.Or(strings.Join(d.Others, " and "), "an index that the folder does not name")
 	cmd.PrintErrf("The chain in %s was published to %s.\nAn index reads a chain from its start, so the one now at %s would also get:\n", f.dir, asText(others), index.URL.Redacted())
 	for _, c := range d.Contexts {
@@ -260,7 +251,7 @@ func (f *publishFlags) announcedURL(listener net.Listener) (*url.URL, error) {
 	return parseHTTPURL("--url", cmp.Or(f.url, "http://"+listener.Addr().String()))
 }
 
-func (f *publishFlags) openChain(cmd *cobra.Command) (*publish.Chain, error) {
+func (f *publishFlags) readKey(cmd *cobra.Command) (crypto.PrivKey, error) {
 	if f.dir == "" {
 		config, err := os.UserConfigDir()
 		if err != nil {
@@ -269,15 +260,11 @@ func (f *publishFlags) openChain(cmd *cobra.Command) (*publish.Chain, error) {
 		f.dir = filepath.Join(config, "hushdex", "publish")
 	}
 	if f.key != "" {
-		key, err := publish.ReadKey(f.key)
-		if err != nil {
-			return nil, err
-		}
-		return publish.Open(f.dir, key)
+		return publisher.ReadKey(f.key)
 	}
-	chain, others, err := publish.OpenOwn(f.dir)
+	key, others, err := publisher.FolderKey(f.dir)
 	for _, other := range others {
 		cmd.PrintErrf("%s also holds the chain of provider %s, which needs its --key.\n", f.dir, other)
 	}
-	return chain, err
+	return key, err
 }

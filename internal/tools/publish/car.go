@@ -1,3 +1,4 @@
+// Package publish is what `hushdex publish` needs beside package publisher: it reads CAR files, and shows progress.
 package publish
 
 import (

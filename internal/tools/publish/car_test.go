@@ -19,6 +19,13 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/fuzzing"
 )
 
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
 type block struct {
 	id   cid.Cid
 	data []byte

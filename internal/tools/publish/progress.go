@@ -4,13 +4,18 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
+	"path"
 	"strconv"
 	"strings"
 	"sync"
 
 	"github.com/ipfs/go-cid"
 	"golang.org/x/term"
+
+	"github.com/hushdex/hushdex/internal/outside"
+	"github.com/hushdex/hushdex/publisher"
 )
 
 const barWidth = 24
@@ -39,15 +44,24 @@ func NewProgress(out io.Writer, chunks []cid.Cid) *Progress {
 	return p
 }
 
-// Sent notes that a block was fetched. Any goroutine may call it.
-func (p *Progress) Sent(block cid.Cid) {
+// Watch wraps the chain's handler, and notes each block that is fetched from it.
+func (p *Progress) Watch(chain http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		chain.ServeHTTP(w, r)
+		if block, err := outside.Link(path.Base(r.URL.Path)); err == nil {
+			p.sent(block)
+		}
+	})
+}
+
+func (p *Progress) sent(block cid.Cid) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	delete(p.unsent, block)
 }
 
 // Report shows a status.
-func (p *Progress) Report(s Status) {
+func (p *Progress) Report(s publisher.Status) {
 	state := cmp.Or(s.State, "waiting")
 	if s.Indexed {
 		state = "acknowledged"

@@ -1,4 +1,4 @@
-package publish
+package publisher
 
 import (
 	"context"
@@ -53,13 +53,21 @@ func counting(n int, err error) iter.Seq2[multihash.Multihash, error] {
 	}
 }
 
-func open(dir string) *Chain { return must(Open(dir, must(OwnKey(dir)))) }
+func open(dir string) *chain { return must(openChain(dir, must(ownKey(dir)))) }
+
+func (c *chain) appendOne(ctx context.Context, change Change) (Receipt, error) {
+	receipts, err := c.Append(ctx, nil, change)
+	if err != nil {
+		return Receipt{}, err
+	}
+	return receipts[0], nil
+}
 
 func adding(n int) Change {
 	return Change{ContextID: []byte("context"), Metadata: []byte{0x80, 0x12}, Hashes: counting(n, nil)}
 }
 
-func fetcher(t *testing.T, c *Chain) *fetch.Client {
+func fetcher(t *testing.T, c *chain) *fetch.Client {
 	network := fetch.NewNetwork(fetch.Options{AllowPrivate: true})
 	network.FetchFor("mine")
 	must(0, c.saveAudience(audience{"url": {Name: "mine"}}))
@@ -68,13 +76,13 @@ func fetcher(t *testing.T, c *Chain) *fetch.Client {
 }
 
 // serve returns the address of a new server of c, which vouches for that one unless it is given another.
-func serve(t *testing.T, c *Chain, vouched multiaddr.Multiaddr) multiaddr.Multiaddr {
+func serve(t *testing.T, c *chain, vouched multiaddr.Multiaddr) multiaddr.Multiaddr {
 	server := httptest.NewUnstartedServer(nil)
 	addr := must(maurl.FromURL(&url.URL{Scheme: "http", Host: server.Listener.Addr().String()}))
 	if vouched == nil {
 		vouched = addr
 	}
-	server.Config.Handler = c.Handler(*must(maurl.ToURL(vouched)), func(cid.Cid) {})
+	server.Config.Handler = c.Handler(*must(maurl.ToURL(vouched)))
 	server.Start()
 	t.Cleanup(server.Close)
 	return addr
@@ -82,12 +90,12 @@ func serve(t *testing.T, c *Chain, vouched multiaddr.Multiaddr) multiaddr.Multia
 
 func TestServerVouchesForEachIndexsOwnPath(t *testing.T) {
 	c := open(t.TempDir())
-	must(c.Append(t.Context(), adding(1)))
+	must(c.appendOne(t.Context(), adding(1)))
 	must(0, c.saveAudience(audience{"a": {OwnPath: true, Name: "a"}, "b": {OwnPath: true, Name: "b"}}))
 	base := url.URL{Scheme: "http", Host: "p.example:3104", Path: "/under"}
 	for _, index := range []string{"a", "b"} {
 		answer, own := httptest.NewRecorder(), tag([]byte(index))
-		c.Handler(base, nil).ServeHTTP(answer, httptest.NewRequest(http.MethodGet, "/"+own+"/ipni/v1/ad/head", nil))
+		c.Handler(base).ServeHTTP(answer, httptest.NewRequest(http.MethodGet, "/"+own+"/ipni/v1/ad/head", nil))
 		given := must(maurl.FromURL(must(url.Parse("http://p.example:3104/under/" + own))))
 		if answer.Header().Get(fetch.VouchHeader) != must(fetch.Vouch(c.key, index, must(c.Head()), given)) {
 			t.Errorf("index %s gets no word for %s", index, given)
@@ -130,14 +138,14 @@ func TestEarlierAdvertisementsAreCheckedManyAtOnce(t *testing.T) {
 
 func TestServerVouchesForItsOwnAddressOnly(t *testing.T) {
 	c, ctx := open(t.TempDir()), t.Context()
-	must(c.Append(ctx, adding(1)))
+	must(c.appendOne(ctx, adding(1)))
 	client := fetcher(t, c)
 	must(client.Head(ctx, cid.Undef))
 	home := client.Addrs()[0]
 
 	// A folder with the same key and another chain, at another port, need not wait for the first to fall silent.
-	again := must(Open(t.TempDir(), c.key))
-	must(again.Append(ctx, adding(2)))
+	again := must(openChain(t.TempDir(), c.key))
+	must(again.appendOne(ctx, adding(2)))
 	for _, test := range []struct {
 		index   string
 		vouched multiaddr.Multiaddr
@@ -159,14 +167,14 @@ func TestChainSurvivesReopeningAndServesEveryHash(t *testing.T) {
 	if head := must(client.Head(ctx, cid.Undef)); head.Defined() {
 		t.Fatalf("an empty chain has head %s", head)
 	}
-	added := must(open(dir).Append(ctx, adding(n)))
+	added := must(open(dir).appendOne(ctx, adding(n)))
 	index := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) }))
 	defer index.Close()
 	knowledge := func(contextID string) string {
 		return fmt.Sprint(open(dir).Metadata(ctx, Index{must(url.Parse(index.URL))}, []byte(contextID)))
 	}
 	held, stranger := knowledge("context"), knowledge("other")
-	removed := must(open(dir).Append(ctx, Change{ContextID: []byte("context")}))
+	removed := must(open(dir).appendOne(ctx, Change{ContextID: []byte("context"), Remove: true}))
 	if held != "[128 18] true <nil>" || stranger != "[] false <nil>" || knowledge("context") != "[] true <nil>" {
 		t.Error("the chain is wrong about which contexts it holds")
 	}
@@ -195,7 +203,7 @@ func TestRunsAtOnceMakeOneChain(t *testing.T) {
 	dir := t.TempDir()
 	var wg sync.WaitGroup
 	for range runs {
-		wg.Go(func() { must(open(dir).Append(t.Context(), adding(1))) })
+		wg.Go(func() { must(open(dir).appendOne(t.Context(), adding(1))) })
 	}
 	wg.Wait()
 	client, length := fetcher(t, open(dir)), 0
@@ -209,16 +217,20 @@ func TestRunsAtOnceMakeOneChain(t *testing.T) {
 
 func TestBadInputLeavesTheChainAsItWas(t *testing.T) {
 	c := open(t.TempDir())
-	head := must(c.Append(t.Context(), adding(1))).Ads[0]
+	head := must(c.appendOne(t.Context(), adding(1))).Ads[0]
 	for reason, spoil := range map[string]func(*Change){
 		"no blocks":       func(c *Change) { c.Hashes = counting(0, nil) },
 		"bad line":        func(c *Change) { c.Hashes = counting(chunkHashes+1, errors.New("bad line")) },
+		"not a multihash": func(c *Change) { c.Hashes = Hashes([]byte("text")) },
+		"needs metadata":  func(c *Change) { c.Metadata = nil },
+		"takes no hashes": func(c *Change) { c.Remove = true },
+		"needs a context": func(c *Change) { c.ContextID = nil },
 		"64 bytes":        func(c *Change) { c.ContextID = make([]byte, 65) },
 		"not a multiaddr": func(c *Change) { c.Addrs = []string{"example.org"} },
 	} {
 		change := adding(1)
 		spoil(&change)
-		if _, err := c.Append(t.Context(), change); err == nil || !strings.Contains(err.Error(), reason) || must(c.Head()) != head {
+		if _, err := c.appendOne(t.Context(), change); err == nil || !strings.Contains(err.Error(), reason) || must(c.Head()) != head {
 			t.Errorf("%s: got %v", reason, err)
 		}
 	}
@@ -226,29 +238,29 @@ func TestBadInputLeavesTheChainAsItWas(t *testing.T) {
 
 func TestReadKeyTakesAKuboConfig(t *testing.T) {
 	dir := t.TempDir()
-	key, config := must(OwnKey(dir)), filepath.Join(dir, "config")
+	key, config := must(ownKey(dir)), filepath.Join(dir, "config")
 	must(0, os.WriteFile(config, must(json.Marshal(map[string]any{"Identity": map[string]any{"PrivKey": must(os.ReadFile(filepath.Join(dir, "key")))}})), 0o600))
 	if !must(ReadKey(config)).Equals(key) {
 		t.Error("the key differs")
 	}
 	must(0, os.WriteFile(filepath.Join(dir, "key"), []byte("damaged"), 0o600))
-	if _, err := OwnKey(dir); err == nil {
+	if _, err := ownKey(dir); err == nil {
 		t.Error("a damaged key was replaced")
 	}
 }
 
 func TestAFolderGetsNoSecondProviderUnasked(t *testing.T) {
 	dir := t.TempDir()
-	given := must(Open(dir, must(OwnKey(t.TempDir()))))
-	must(given.Append(t.Context(), adding(1)))
-	if _, _, err := OpenOwn(dir); err == nil || !strings.Contains(err.Error(), given.ID.String()) {
+	given := must(openChain(dir, must(ownKey(t.TempDir()))))
+	must(given.appendOne(t.Context(), adding(1)))
+	if _, _, err := FolderKey(dir); err == nil || !strings.Contains(err.Error(), given.ID.String()) {
 		t.Errorf("beside another's chain: %v", err)
 	}
 	if _, err := os.Stat(filepath.Join(dir, "key")); err == nil {
 		t.Error("a key was made")
 	}
-	must(open(dir).Append(t.Context(), adding(1)))
-	if own, others, err := OpenOwn(dir); err != nil || own.ID != open(dir).ID || len(others) != 1 || others[0] != given.ID.String() {
+	must(open(dir).appendOne(t.Context(), adding(1)))
+	if own, others, err := FolderKey(dir); err != nil || !own.Equals(open(dir).key) || len(others) != 1 || others[0] != given.ID.String() {
 		t.Errorf("with both chains: %v, %v", others, err)
 	}
 }
@@ -261,9 +273,9 @@ func TestAwait(t *testing.T) {
 		shown    string
 		err      string
 	}{
-		"acknowledged":  {204, []string{`{"State":"queued"}`, `{"State":"queued"}`, `{"State":"acknowledged","Indexed":true}`}, "queued\nacknowledged\n", ""},
-		"after a fault": {204, []string{``, `{"Indexed":true}`}, "no status: EOF\nacknowledged\n", ""},
-		"rejected":      {204, []string{`{"State":"rejected","Reason":"\u001b[2J"}`}, `rejected: \x1b[2J` + "\n", "was rejected"},
+		"acknowledged":  {204, []string{`{"State":"queued"}`, `{"State":"queued"}`, `{"State":"acknowledged","Indexed":true}`}, "queued  false\nqueued  false\nacknowledged  true\n", ""},
+		"after a fault": {204, []string{``, `{"Indexed":true}`}, "no status EOF false\n  true\n", ""},
+		"rejected":      {204, []string{`{"State":"rejected","Reason":"\u001b[2J"}`}, "rejected \x1b[2J false\n", "was rejected"},
 		"not allowed":   {403, nil, "", "403"},
 	} {
 		var asked atomic.Int32
@@ -275,7 +287,7 @@ func TestAwait(t *testing.T) {
 			}
 		}))
 		var shown strings.Builder
-		err := c.Await(context.Background(), Index{must(url.Parse(index.URL))}, multiaddr.StringCast("/dns4/a.example/https"), []cid.Cid{ad}, NewProgress(&shown, nil).Report)
+		err := c.Await(context.Background(), Index{must(url.Parse(index.URL))}, multiaddr.StringCast("/dns4/a.example/https"), []cid.Cid{ad}, func(s Status) { fmt.Fprintln(&shown, s.State, s.Reason, s.Indexed) })
 		index.Close()
 		if shown.String() != tc.shown || (err == nil) != (tc.err == "") || !strings.Contains(fmt.Sprint(err), tc.err) {
 			t.Errorf("%s: showed %q and returned %v", name, &shown, err)
@@ -283,24 +295,11 @@ func TestAwait(t *testing.T) {
 	}
 }
 
-func TestProgressOnATerminal(t *testing.T) {
-	var shown strings.Builder
-	chunk := cid.NewCidV0(hashOf(0))
-	p := NewProgress(&shown, []cid.Cid{chunk})
-	p.columns = 80
-	p.Sent(chunk)
-	p.Sent(chunk)
-	p.Report(Status{State: "in-progress"})
-	if want := "\r[============            ]  50% in-progress\x1b[K"; shown.String() != want {
-		t.Errorf("showed %q", &shown)
-	}
-}
-
 func TestTheBareURLAnswersOnlyIndexesThatTheChainIsFor(t *testing.T) {
 	c := open(t.TempDir())
-	first := must(c.Append(t.Context(), adding(1))).Ads[0]
-	head := must(c.Append(t.Context(), adding(2))).Ads[0]
-	another := must(must(Open(t.TempDir(), c.key)).Append(t.Context(), adding(3))).Ads[0]
+	first := must(c.appendOne(t.Context(), adding(1))).Ads[0]
+	head := must(c.appendOne(t.Context(), adding(2))).Ads[0]
+	another := must(must(openChain(t.TempDir(), c.key)).appendOne(t.Context(), adding(3))).Ads[0]
 	must(0, c.saveAudience(audience{"url": {Name: "listed"}}))
 	addr := serve(t, c, nil)
 	for _, test := range []struct {

@@ -1,4 +1,4 @@
-package publish
+package publisher
 
 import (
 	"bytes"
@@ -53,6 +53,9 @@ type draft struct {
 }
 
 func addition(contextID []byte, entries cid.Cid, metadata, target []byte) draft {
+	if !entries.Defined() {
+		entries = schema.NoEntries.Cid
+	}
 	return draft{schema.Advertisement{ContextID: contextID, Entries: cidlink.Link{Cid: entries}, Metadata: metadata}, target}
 }
 
@@ -97,7 +100,7 @@ type tail struct {
 }
 
 // tailAfter reads the whole chain if mark is not in it. No replacement may be under way at mark.
-func (c *Chain) tailAfter(mark cid.Cid) (*tail, error) {
+func (c *chain) tailAfter(mark cid.Cid) (*tail, error) {
 	t := &tail{live: map[string][]*fetch.Advertisement{}}
 	for ad, err := range c.advertisements() {
 		if err != nil {
@@ -154,13 +157,13 @@ func (t *tail) isNewest(r *replacement) bool {
 	return r == all[len(all)-1]
 }
 
-// drafts returns the advertisements that start a change. Last is the context's last advertisement.
-func (t *tail) drafts(change Change, entries, last cid.Cid) (ads []draft) {
+// drafts returns the advertisements that start a change. Last is the context's last advertisement, and temporaries are those that the index holds.
+func (t *tail) drafts(change Change, entries, last cid.Cid, temporaries []Context) (ads []draft) {
 	id := change.ContextID
 	switch {
 	case len(id) == 0:
 		return []draft{{Advertisement: schema.Advertisement{Entries: schema.NoEntries}}}
-	case !entries.Defined():
+	case change.Remove:
 		for _, r := range t.replacing(id) {
 			ads = append(ads, removal(r.temporary))
 		}
@@ -180,11 +183,16 @@ func (t *tail) drafts(change Change, entries, last cid.Cid) (ads []draft) {
 			continue
 		}
 		notices = append(notices, removal(fetch.Replacement(r.temporary)))
-		if live := t.live[string(id)]; lists(change.Temporaries, r.temporary) && (len(live) != 1 || !live[0].Remove) {
+		if live := t.live[string(id)]; lists(temporaries, r.temporary) && (len(live) != 1 || !live[0].Remove) {
 			ads = append(ads, removal(id))
 		}
 	}
 	return slices.Concat(ads, []draft{addition(newTemporaryID(id, last), entries, change.Metadata, id)}, notices)
+}
+
+// temporariesOf returns those of some temporary contexts that are for a target.
+func temporariesOf(target []byte, temporaries []Context) []Context {
+	return slices.DeleteFunc(slices.Clone(temporaries), func(c Context) bool { return !bytes.HasPrefix(c.ContextID, fetch.Replacement(target)) })
 }
 
 func lists(contexts []Context, id []byte) bool {

@@ -1,4 +1,4 @@
-package publish
+package publisher
 
 import (
 	"cmp"
@@ -28,7 +28,7 @@ type Status struct {
 	// State and Reason are text from the index. Other indexers send IPNI's states or none, and a reason only as SkipReason.
 	State, Reason string
 	SkipReason    string `json:",omitempty"`
-	// Checking is set by Await itself, when it has found many earlier advertisements acknowledged, and has more to ask after.
+	// Checking is set by Settle itself, when it has found many earlier advertisements acknowledged, and has more to ask after.
 	Checking bool `json:"-"`
 }
 
@@ -43,6 +43,14 @@ func (s Status) passedOver() bool {
 	return s.State == "rejected" || s.State == "skipped" || s.State == "superseded"
 }
 
+// verdict reports that the index has finished with the advertisement.
+func (s Status) verdict() bool { return s.Indexed || s.passedOver() }
+
+// underWay reports that the index is getting to the advertisement, and needs no further announce.
+func (s Status) underWay() bool { return s.State == "queued" || s.State == "in-progress" }
+
+var gonePast = Status{State: "skipped", Reason: "the index has gone past it, and does not know it"}
+
 // firstStatus returns the status of ads[0]. The skip of a missing advertisement loses the unread ones before
 // it, which stay unknown. So one that is unknown after the index has finished with the last counts as skipped.
 func (x Index) firstStatus(ctx context.Context, ads []cid.Cid) (Status, error) {
@@ -50,11 +58,11 @@ func (x Index) firstStatus(ctx context.Context, ads []cid.Cid) (Status, error) {
 	if err != nil || status.State != "unknown" || len(ads) == 1 {
 		return status, err
 	}
-	if last, err := x.status(ctx, ads[len(ads)-1]); err != nil || !last.Indexed && !last.passedOver() {
+	if last, err := x.status(ctx, ads[len(ads)-1]); err != nil || !last.verdict() {
 		return status, err
 	}
 	if status, err = x.status(ctx, ads[0]); err == nil && status.State == "unknown" {
-		status = Status{State: "skipped", Reason: "the index has gone past it, and does not know it"}
+		status = gonePast
 	}
 	return status, err
 }
@@ -82,7 +90,7 @@ func (x Index) pastIndexed(ctx context.Context, ads []cid.Cid, report func(Statu
 // Await announces that the chain is served at addr, and returns once the index
 // has acknowledged each of ads, which end in the head. If the first announce is accepted, it rides
 // out errors until ctx ends. It reports each status that it sees.
-func (c *Chain) Await(ctx context.Context, index Index, addr multiaddr.Multiaddr, ads []cid.Cid, report func(Status)) error {
+func (c *chain) Await(ctx context.Context, index Index, addr multiaddr.Multiaddr, ads []cid.Cid, report func(Status)) error {
 	send := func() error { return index.announce(ctx, c.ID, ads[len(ads)-1], addr) }
 	if err := send(); err != nil {
 		return cmp.Or(context.Cause(ctx), err)
@@ -104,16 +112,12 @@ func (c *Chain) Await(ctx context.Context, index Index, addr multiaddr.Multiaddr
 		if status.passedOver() {
 			return &NotAppliedError{status, ads[0]}
 		}
-		switch status.State {
-		case "queued", "in-progress":
-		default: // the announce may have been lost, or the index may be waiting to retry
-			if !status.Indexed && time.Since(announced) >= announceInterval {
-				_ = send() // the status shows whether the index has heard
-				announced = time.Now()
-			}
-		}
 		if status.Indexed {
 			return nil
+		}
+		if !status.underWay() && time.Since(announced) >= announceInterval { // the announce may have been lost, or the index may be waiting to retry
+			_ = send() // the status shows whether the index has heard
+			announced = time.Now()
 		}
 		time.Sleep(pollInterval)
 	}

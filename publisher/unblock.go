@@ -1,4 +1,4 @@
-package publish
+package publisher
 
 import (
 	"context"
@@ -33,7 +33,7 @@ func (s *settling) unblock(ctx context.Context) error {
 	if len(ads) == 0 {
 		return nil
 	}
-	if _, err := s.commit(ads, nil); err != nil {
+	if err := s.commit(ads, nil); err != nil {
 		return err
 	}
 	return errUnblocked
@@ -46,6 +46,6 @@ func (s *settling) committed(ctx context.Context, t *tail, r *replacement) bool 
 			return false
 		}
 	}
-	temporaries, _ := s.index.Temporaries(ctx, s.ID)
+	temporaries, _ := s.index.temporaries(ctx, s.ID)
 	return lists(temporaries, r.temporary)
 }

@@ -1,4 +1,4 @@
-package publish
+package publisher
 
 import (
 	"context"
@@ -11,7 +11,7 @@ import (
 // outrun returns the temporary contexts of t's replacements that a lost branch of the chain may have taken further,
 // at an indexer that cannot list contexts. To repeat their later stages would undo what that branch did next.
 // It must be called before an announce, which makes the folder's own head the indexer's last advertisement.
-func (c *Chain) outrun(ctx context.Context, index Index, t *tail) (map[string]bool, error) {
+func (c *chain) outrun(ctx context.Context, index Index, t *tail) (map[string]bool, error) {
 	begun := map[string]bool{}
 	for _, r := range t.replacements {
 		status, err := index.status(ctx, t.live[string(r.temporary)][0].CID)

@@ -1,4 +1,4 @@
-package publish
+package publisher
 
 import (
 	"errors"
@@ -15,19 +15,19 @@ import (
 const headsFile = "heads"
 
 // noteHeads lists a new head for Repair, after the one before, whose run may not have got to that. If it fails, Repair goes further back.
-func (c *Chain) noteHeads(before, head cid.Cid) {
+func (f *folder) noteHeads(before, head cid.Cid) {
 	line := "\n" + head.String()
 	if before.Defined() {
 		line = "\n" + before.String() + line
 	}
-	if file, err := os.OpenFile(filepath.Join(c.dir, headsFile), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600); err == nil {
+	if file, err := os.OpenFile(filepath.Join(f.dir, headsFile), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600); err == nil {
 		_, _ = file.WriteString(line)
 		_ = file.Close()
 	}
 }
 
 // listedHeads returns those that noteHeads has listed, oldest first. A crash or a copy may have cut the list anywhere.
-func (c *Chain) listedHeads() (heads []cid.Cid, err error) {
+func (c *chain) listedHeads() (heads []cid.Cid, err error) {
 	list, err := os.ReadFile(filepath.Join(c.dir, headsFile))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -43,9 +43,9 @@ func (c *Chain) listedHeads() (heads []cid.Cid, err error) {
 // Repair mends a folder that was copied during a run, and so has a head without its block. The chain goes back to the last
 // head that the folder holds or, if it lists none, to the longest chain, unless two are as long. It refuses a chain with a gap,
 // and starts a new chain only if the folder holds none.
-// It returns the head that was given up, if any.
-func (c *Chain) Repair() (lost cid.Cid, err error) {
-	if head, err := c.Head(); err != nil || !head.Defined() || c.Has(head) {
+// It returns the head that was given up, if any. Packs need no repair, since they save a head with its block.
+func (c *chain) Repair() (lost cid.Cid, err error) {
+	if t, packed, err := c.tip(); err != nil || packed || !t.head.Defined() || c.Has(t.head) {
 		return cid.Undef, err
 	}
 	lock, err := c.lock()
@@ -110,7 +110,7 @@ func (c *Chain) Repair() (lost cid.Cid, err error) {
 }
 
 // Check returns an error if the folder lacks an advertisement of the chain, or the start of entries that are live.
-func (c *Chain) Check() error {
+func (c *chain) Check() error {
 	t, err := c.tailAfter(cid.Undef)
 	if err != nil {
 		return err

@@ -1,4 +1,4 @@
-package publish
+package publisher
 
 import (
 	"cmp"
@@ -16,6 +16,8 @@ import (
 
 	"github.com/gofrs/flock"
 	"github.com/ipfs/go-cid"
+
+	"github.com/hushdex/hushdex/publisher/internal/pack"
 )
 
 // An index reads a chain from its start, so it gets whatever was published to any other. The
@@ -66,7 +68,7 @@ func (x Index) name() string {
 
 // Address makes index one of the chain's audience, and then calls change. Unless the user has
 // agreed, it does neither and returns a *Disclosure if the index would get what was meant for another.
-func (c *Chain) Address(ctx context.Context, index Index, agreed bool, change func() error) error {
+func (c *chain) Address(ctx context.Context, index Index, agreed bool, change func() error) error {
 	known, lock, err := c.lockAudience()
 	if err != nil {
 		return err
@@ -140,7 +142,7 @@ func (m member) deleted(chain reading) bool {
 }
 
 // DeletedBy reports whether an index that has had the chain says that it has it no more, and so needs an announce.
-func (c *Chain) DeletedBy(ctx context.Context, index Index) bool {
+func (c *chain) DeletedBy(ctx context.Context, index Index) bool {
 	known, _ := c.readAudience() // the caller asks again, also if the index fails
 	chain, _ := index.reading(ctx, c.ID)
 	return known[index.name()].deleted(chain)
@@ -148,7 +150,7 @@ func (c *Chain) DeletedBy(ctx context.Context, index Index) bool {
 
 // admit returns the member that an announce would go to. Address lets a change be saved while the index cannot
 // be asked, but nothing may be announced until it has shown that it is the same one.
-func (c *Chain) admit(ctx context.Context, index Index) (member, error) {
+func (c *chain) admit(ctx context.Context, index Index) (member, error) {
 	known, err := c.readAudience()
 	if err != nil {
 		return member{}, err
@@ -165,8 +167,19 @@ func (c *Chain) admit(ctx context.Context, index Index) (member, error) {
 	return m, cmp.Or(context.Cause(ctx), err)
 }
 
+// confirm notes that the index has the chain, and reports whether it has. Until then it notes the index's name, by which the server knows it.
+func (c *chain) confirm(ctx context.Context, index Index) bool {
+	seen, _ := index.reading(ctx, c.ID) // the caller tries again
+	if seen.Head.Defined() {
+		return c.note(index, func(m *member) { m.Confirmed, m.Name = true, seen.name }) == nil
+	} else if seen.name != "" {
+		_ = c.note(index, func(m *member) { m.Name = seen.name })
+	}
+	return false
+}
+
 // note amends what the folder knows of an index.
-func (c *Chain) note(index Index, amend func(*member)) error {
+func (c *chain) note(index Index, amend func(*member)) error {
 	known, lock, err := c.lockAudience()
 	if err != nil {
 		return err
@@ -182,7 +195,7 @@ func (c *Chain) note(index Index, amend func(*member)) error {
 }
 
 // anySettled returns an advertisement at which no replacement was under way, or cid.Undef.
-func (c *Chain) anySettled() cid.Cid {
+func (c *chain) anySettled() cid.Cid {
 	known, _ := c.readAudience() // without it, the whole chain is read
 	for _, m := range known {
 		if m.Settled.Defined() {
@@ -224,7 +237,7 @@ func (a audience) askingUnder(path string) (names []string) {
 }
 
 // PathFor returns the path under the publisher's URL at which an index of the audience is to fetch the chain. It may be empty.
-func (c *Chain) PathFor(index Index) (string, error) {
+func (c *chain) PathFor(index Index) (string, error) {
 	known, err := c.readAudience()
 	if err != nil || !known[index.name()].OwnPath {
 		return "", err
@@ -238,7 +251,7 @@ func (x Index) acknowledged(ctx context.Context, ad cid.Cid) bool {
 }
 
 // disclose fills in what the advertisements after seen name.
-func (c *Chain) disclose(d *Disclosure, seen cid.Cid) error {
+func (c *chain) disclose(d *Disclosure, seen cid.Cid) error {
 	named := map[string]bool{}
 	for ad, err := range c.advertisements() {
 		if err != nil || ad.CID == seen {
@@ -260,7 +273,7 @@ func (c *Chain) disclose(d *Disclosure, seen cid.Cid) error {
 	return nil
 }
 
-func (c *Chain) lockAudience() (audience, *flock.Flock, error) {
+func (c *chain) lockAudience() (audience, *flock.Flock, error) {
 	lock := flock.New(filepath.Join(c.dir, audienceFile+".lock"))
 	if err := lock.Lock(); err != nil {
 		return nil, nil, err
@@ -273,7 +286,7 @@ func (c *Chain) lockAudience() (audience, *flock.Flock, error) {
 	return stored, lock, nil
 }
 
-func (c *Chain) readAudience() (stored audience, err error) {
+func (c *chain) readAudience() (stored audience, err error) {
 	path := filepath.Join(c.dir, audienceFile)
 	data, err := os.ReadFile(path)
 	if err == nil {
@@ -288,10 +301,10 @@ func (c *Chain) readAudience() (stored audience, err error) {
 	return stored, nil
 }
 
-func (c *Chain) saveAudience(a audience) error {
+func (c *chain) saveAudience(a audience) error {
 	data, err := json.Marshal(a)
 	if err != nil {
 		return err
 	}
-	return writeFile(filepath.Join(c.dir, audienceFile), append(data, '\n'))
+	return pack.WriteFile(filepath.Join(c.dir, audienceFile), append(data, '\n'))
 }

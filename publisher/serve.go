@@ -1,10 +1,15 @@
-package publish
+package publisher
 
 import (
+	"bytes"
+	"context"
+	"errors"
+	"io/fs"
+	"iter"
 	"net/http"
 	"net/url"
-	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/ipfs/go-cid"
 	"github.com/ipni/go-libipni/dagsync/ipnisync"
@@ -14,11 +19,12 @@ import (
 
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/outside"
+	"github.com/hushdex/hushdex/ipnibatch"
 )
 
-// Handler serves the chain as it is on disk, and calls sent after each request for a block.
+// Handler serves the chain as it is on disk.
 // With each head it vouches for the address that the index which asks was given under base.
-func (c *Chain) Handler(base url.URL, sent func(cid.Cid)) http.Handler {
+func (c *chain) Handler(base url.URL) http.Handler {
 	mux := http.NewServeMux()
 	handle := func(name string, handler http.HandlerFunc) {
 		mux.Handle("GET "+ipnisync.IPNIPath+name, handler)
@@ -45,17 +51,43 @@ func (c *Chain) Handler(base url.URL, sent func(cid.Cid)) http.Handler {
 			http.Error(w, "not a CID", http.StatusBadRequest)
 			return
 		}
-		w.Header().Set("Content-Type", "application/octet-stream")
-		http.ServeFile(w, r, filepath.Join(c.dir, link.String()))
-		sent(link)
+		switch data, err := c.get(link); {
+		case errors.Is(err, fs.ErrNotExist):
+			http.NotFound(w, r)
+		case err != nil:
+			http.Error(w, "the block cannot be read", http.StatusInternalServerError)
+		default:
+			w.Header().Set("Content-Type", "application/octet-stream")
+			http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(data))
+		}
 	})
-	return mux
+	return ipnibatch.WrapSource(mux, batchSource{c})
+}
+
+// A batchSource gives a chain's blocks to package ipnibatch. It leaves out what it cannot read, which an index then asks for by itself.
+type batchSource struct{ *chain }
+
+func (s batchSource) Advertisements(_ context.Context, newest cid.Cid) iter.Seq2[cid.Cid, []byte] {
+	return func(yield func(cid.Cid, []byte) bool) {
+		for id := newest; id.Defined(); {
+			ad, err := s.advertisement(id)
+			if err != nil || !yield(id, ad.Block) {
+				return
+			}
+			id = ad.Previous
+		}
+	}
+}
+
+func (s batchSource) Entries(_ context.Context, id cid.Cid) []byte {
+	data, _ := s.get(id)
+	return data
 }
 
 // isForAnother reports whether a request for the head comes from an index that this chain is not known to be for. Folders of
 // earlier releases are served at the bare URL, which another folder with the same key may have given to that index.
 // They need not list every index that reads them, so one that follows this chain already is served too.
-func (c *Chain) isForAnother(header http.Header, known audience) bool {
+func (c *chain) isForAnother(header http.Header, known audience) bool {
 	name := header.Get(fetch.IndexHeader)
 	if name == "" || known.includes(name) {
 		return false
@@ -64,8 +96,8 @@ func (c *Chain) isForAnother(header http.Header, known audience) bool {
 	return err != nil || !c.Has(followed)
 }
 
-// AddrUnder returns the address of a path, which may be empty, below the publisher's URL.
-func AddrUnder(base url.URL, path string) (multiaddr.Multiaddr, error) {
+// addrUnder returns the address of a path, which may be empty, below the publisher's URL.
+func addrUnder(base url.URL, path string) (multiaddr.Multiaddr, error) {
 	if path != "" {
 		base.Path = strings.TrimSuffix(base.Path, "/") + "/" + path
 	}
@@ -73,7 +105,7 @@ func AddrUnder(base url.URL, path string) (multiaddr.Multiaddr, error) {
 }
 
 // signedHead returns nil for an empty chain.
-func (c *Chain) signedHead(base url.URL, path string, known audience) (encoded []byte, vouch string, err error) {
+func (c *chain) signedHead(base url.URL, path string, known audience) (encoded []byte, vouch string, err error) {
 	id, err := c.Head()
 	if err != nil || !id.Defined() {
 		return nil, "", err
@@ -82,7 +114,7 @@ func (c *Chain) signedHead(base url.URL, path string, known audience) (encoded [
 	if err != nil {
 		return nil, "", err
 	}
-	addr, err := AddrUnder(base, path)
+	addr, err := addrUnder(base, path)
 	if err != nil {
 		return nil, "", err
 	}

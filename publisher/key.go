@@ -1,4 +1,4 @@
-package publish
+package publisher
 
 import (
 	"encoding/json"
@@ -16,6 +16,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/platform/wal"
+	"github.com/hushdex/hushdex/publisher/internal/pack"
 )
 
 // ReadKey reads a libp2p private key in its protobuf encoding, or from a Kubo node's config file.
@@ -35,8 +36,8 @@ func ReadKey(path string) (crypto.PrivKey, error) {
 	return key, nil
 }
 
-// OwnKey returns the key that dir keeps, which it makes the first time.
-func OwnKey(dir string) (crypto.PrivKey, error) {
+// ownKey returns the key that dir keeps, which it makes the first time.
+func ownKey(dir string) (crypto.PrivKey, error) {
 	if err := wal.MakeDir(vfs.Default, dir); err != nil {
 		return nil, err
 	}
@@ -57,13 +58,13 @@ func OwnKey(dir string) (crypto.PrivKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	return key, writeFile(path, data)
+	return key, pack.WriteFile(path, data)
 }
 
-// OpenOwn returns the chain of the key that dir keeps, and the other providers
-// that have a chain there. It starts no chain beside another, since whoever
+// FolderKey returns the key that dir keeps, which it makes the first time, and the other providers
+// that have a chain there. It refuses a folder that holds only others' chains, since whoever
 // asks for that has most likely forgotten to name their key.
-func OpenOwn(dir string) (_ *Chain, others []string, err error) {
+func FolderKey(dir string) (_ crypto.PrivKey, others []string, err error) {
 	var own peer.ID
 	// The chains are listed first: another run writes its key before its head.
 	heads, err := fs.Glob(os.DirFS(dir), "v1/*/head")
@@ -86,10 +87,6 @@ func OpenOwn(dir string) (_ *Chain, others []string, err error) {
 		return nil, nil, fmt.Errorf("%s holds the chain of provider %s: give its --key again, or another --dir to publish as a new provider",
 			dir, strings.Join(others, " and "))
 	}
-	key, err = OwnKey(dir)
-	if err != nil {
-		return nil, nil, err
-	}
-	chain, err := Open(dir, key)
-	return chain, others, err
+	key, err = ownKey(dir)
+	return key, others, err
 }

@@ -1,4 +1,4 @@
-package publish
+package publisher
 
 import (
 	"os"
@@ -11,13 +11,20 @@ import (
 )
 
 // headless returns a chain of three advertisements whose head names a fourth.
-func headless(t *testing.T) (c *Chain, added []Appended) {
+func headless(t *testing.T) (c *chain, added []Receipt) {
 	c = open(t.TempDir())
 	for i := range 3 {
-		added = append(added, must(c.Append(t.Context(), adding(i+1))))
+		added = append(added, must(c.appendOne(t.Context(), adding(i+1))))
 	}
 	must(0, c.setHead(cid.NewCidV1(cid.DagJSON, hashOf(0))))
 	return c, added
+}
+
+// putAdvertisement leaves a block behind, as a run that was cut short does. It does so even if it returns an error.
+func (c *chain) putAdvertisement(ad *draft) (cid.Cid, error) {
+	b, err := c.sign(ad)
+	must(0, c.put(b))
+	return b.id, err
 }
 
 func TestRepairLeavesOutARefusedBlockThatAnEarlierReleaseKept(t *testing.T) {
@@ -59,7 +66,7 @@ func TestRepairCutsNoChainAtAGap(t *testing.T) {
 
 func TestARefusedRunLeavesNoAdvertisement(t *testing.T) {
 	c := open(t.TempDir())
-	_, err := c.Append(t.Context(), Change{ContextID: []byte("context"), Addrs: []string{"/ip4/0.0.0.0/tcp/1"}})
+	_, err := c.appendOne(t.Context(), Change{ContextID: []byte("context"), Remove: true, Addrs: []string{"/ip4/0.0.0.0/tcp/1"}})
 	if left := must(filepath.Glob(filepath.Join(c.dir, "bagu*"))); err == nil || len(left) > 0 {
 		t.Errorf("left %v: %v", left, err)
 	}

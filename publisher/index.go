@@ -1,4 +1,4 @@
-package publish
+package publisher
 
 import (
 	"bytes"
@@ -38,19 +38,23 @@ type Index struct{ URL *url.URL }
 var ErrNotSupported = errors.New("the index answered with status 404")
 
 func (x Index) get(ctx context.Context, v any, query url.Values, path ...string) error {
-	_, err := x.ask(ctx, v, query, path...)
+	_, err := x.ask(ctx, nil, v, query, path...)
 	return err
 }
 
-// ask leaves v alone if the answer is empty.
-func (x Index) ask(ctx context.Context, v any, query url.Values, path ...string) (http.Header, error) {
+// ask posts a body, or gets if that is nil. It leaves v alone if the answer is empty.
+func (x Index) ask(ctx context.Context, body []byte, v any, query url.Values, path ...string) (http.Header, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	u := x.URL.JoinPath(path...)
 	u.RawQuery = query.Encode()
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, u.String(), nil)
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, u.String(), bytes.NewReader(body))
 	if err != nil {
 		return nil, err
+	}
+	if body != nil {
+		req.Method = http.MethodPost
+		req.Header.Set("Content-Type", "application/json")
 	}
 	resp, err := client.Do(req)
 	if err != nil {
@@ -80,6 +84,30 @@ func (x Index) status(ctx context.Context, ad cid.Cid) (status Status, err error
 	return status, err
 }
 
+// statusesAtOnce is how many advertisements one request may ask after.
+const statusesAtOnce = 128
+
+func (x Index) statuses(ctx context.Context, ads []cid.Cid) ([]Status, error) {
+	var request struct{ Ads []string }
+	for _, ad := range ads {
+		request.Ads = append(request.Ads, ad.String())
+	}
+	body, err := json.Marshal(request)
+	if err != nil {
+		return nil, err
+	}
+	var answer struct{ Statuses []Status }
+	if _, err := x.ask(ctx, body, &answer, nil, "sync/status/ad"); err != nil {
+		return nil, fmt.Errorf("asking after advertisements: %w", err)
+	} else if len(answer.Statuses) != len(ads) {
+		return nil, fmt.Errorf("the index gave %d statuses for %d advertisements", len(answer.Statuses), len(ads))
+	}
+	for i, status := range answer.Statuses {
+		answer.Statuses[i].Reason = cmp.Or(status.Reason, status.SkipReason)
+	}
+	return answer.Statuses, nil
+}
+
 // Head returns the newest advertisement that the index has seen in a publisher's chain, or cid.Undef.
 func (x Index) Head(ctx context.Context, publisher peer.ID) (cid.Cid, error) {
 	chain, err := x.reading(ctx, publisher)
@@ -98,7 +126,7 @@ type reading struct {
 
 func (x Index) reading(ctx context.Context, publisher peer.ID) (reading, error) {
 	var chain *reading
-	header, err := x.ask(ctx, &chain, nil, "sync/status", publisher.String())
+	header, err := x.ask(ctx, nil, &chain, nil, "sync/status", publisher.String())
 	if err != nil {
 		return reading{}, err
 	}
@@ -134,8 +162,8 @@ func (x Index) Contexts(ctx context.Context, provider peer.ID, next string) (pag
 	return page, err
 }
 
-// Temporaries returns the contexts of a provider that are named as those of a replacement.
-func (x Index) Temporaries(ctx context.Context, provider peer.ID) (found []Context, err error) {
+// temporaries returns the contexts of a provider that are named as those of a replacement.
+func (x Index) temporaries(ctx context.Context, provider peer.ID) (found []Context, err error) {
 	for next := hex.EncodeToString([]byte(temporaryPrefix)); next != ""; {
 		page, err := x.Contexts(ctx, provider, next)
 		if err != nil {

@@ -1,4 +1,4 @@
-package publish
+package publisher
 
 import (
 	"context"
@@ -27,35 +27,33 @@ type Settled struct {
 
 // A settling is one call of Settle.
 type settling struct {
-	*Chain
+	*chain
 	index  Index
 	addr   multiaddr.Multiaddr
 	report func(Status)
 	// mark is where the check starts.
 	mark cid.Cid
-	// obsolete is the Obsolete of the run's own change.
+	// obsolete is that of the Publisher.
 	obsolete []Context
 	// verdicts has nil for an advertisement that is in force, and the error of one that was passed over.
 	verdicts map[cid.Cid]error
 	// resent has the temporary contexts whose targets were filled again, and withdrawn those that a lost branch has removed.
 	resent, withdrawn map[string]bool
-	// outrun has those that Chain.outrun returned.
+	// outrun has those that chain.outrun returned.
 	outrun map[string]bool
 	lapsed [][]byte
 	// lists is whether the index lists contexts.
 	lists, confirmed bool
 }
 
-// Settle announces the chain, which is served at addr, takes its replacements to their end, and returns once all that it had
-// advertised by the call is in force, or overtaken by a change that is. With whole, it also checks what earlier
-// runs saw in force, which an index that reads the chain again may have lost. Own is what the run has appended. It reports each status that it sees.
-func (c *Chain) Settle(ctx context.Context, index Index, addr multiaddr.Multiaddr, own Appended, whole bool, report func(Status)) (Settled, error) {
+// Settle is Publisher.Settle, for a chain that is served at addr.
+func (c *chain) Settle(ctx context.Context, index Index, addr multiaddr.Multiaddr, obsolete []Context, whole bool, report func(Status)) (Settled, error) {
 	entry, err := c.admit(ctx, index)
 	if err != nil {
 		return Settled{}, err
 	}
 	s := &settling{
-		Chain: c, index: index, addr: addr, report: report, obsolete: own.Obsolete, confirmed: entry.Confirmed,
+		chain: c, index: index, addr: addr, report: report, obsolete: obsolete, confirmed: entry.Confirmed,
 		verdicts: map[cid.Cid]error{}, resent: map[string]bool{}, withdrawn: map[string]bool{},
 	}
 	if !whole {
@@ -84,7 +82,7 @@ func (c *Chain) Settle(ctx context.Context, index Index, addr multiaddr.Multiadd
 		if failed := s.recheck(ctx, t); failed != nil {
 			err = fmt.Errorf("asking after a replacement: %s", failed.Error())
 		} else if s.lists {
-			temporaries, err = index.Temporaries(ctx, c.ID)
+			temporaries, err = index.temporaries(ctx, c.ID)
 		}
 		if ctx.Err() != nil {
 			return Settled{}, context.Cause(ctx)
@@ -93,7 +91,7 @@ func (c *Chain) Settle(ctx context.Context, index Index, addr multiaddr.Multiadd
 			time.Sleep(pollInterval)
 			continue
 		}
-		next, strays, appended, err := s.advance(ctx, temporaries, err == nil)
+		next, strays, appended, err := s.appendStages(ctx, temporaries, err == nil)
 		if err != nil {
 			return Settled{}, err
 		}
@@ -168,16 +166,11 @@ func (s *settling) await(ctx context.Context, t *tail) (head cid.Cid, err error)
 }
 
 // observe notes that the index has the chain as soon as it shows that, since the run may not get to its end.
-// Until then it notes the index's name, by which the server knows it.
 func (s *settling) observe(ctx context.Context, status Status) {
 	s.report(status)
 	s.lists = s.lists || status.listed()
 	if !s.confirmed && (status.Indexed || !slices.Contains([]string{"", "unknown", "no status"}, status.State)) {
-		if seen, _ := s.index.reading(ctx, s.ID); seen.Head.Defined() {
-			s.confirmed = s.note(s.index, func(m *member) { m.Confirmed, m.Name = true, seen.name }) == nil
-		} else if seen.name != "" {
-			_ = s.note(s.index, func(m *member) { m.Name = seen.name }) // the next status brings another try
-		}
+		s.confirmed = s.confirm(ctx, s.index)
 	}
 }
 
@@ -216,9 +209,9 @@ func (s *settling) failure(t, next *tail) (failure error, overtaken bool) {
 	return failure, overtaken
 }
 
-// advance appends each stage that is due. Temporaries were listed after the verdicts came, if the index lists any.
+// appendStages appends each stage that is due. Temporaries were listed after the verdicts came, if the index lists any.
 // It returns the chain as it found it.
-func (s *settling) advance(ctx context.Context, temporaries []Context, listed bool) (t *tail, strays [][]byte, appended bool, err error) {
+func (s *settling) appendStages(ctx context.Context, temporaries []Context, listed bool) (t *tail, strays [][]byte, appended bool, err error) {
 	lock, err := s.lock()
 	if err != nil {
 		return nil, nil, false, err
@@ -254,7 +247,7 @@ func (s *settling) advance(ctx context.Context, temporaries []Context, listed bo
 		}
 	}
 	if len(ads) > 0 {
-		_, err = s.commit(ads, s.missedAddrs(ctx, t))
+		err = s.commit(ads, s.missedAddrs(ctx, t))
 	}
 	return t, strays, len(ads) > 0, err
 }

@@ -1,0 +1,204 @@
+package publisher
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+
+	"github.com/gofrs/flock"
+	"github.com/ipfs/go-cid"
+	"github.com/multiformats/go-multihash"
+
+	"github.com/hushdex/hushdex/internal/platform/codec"
+	"github.com/hushdex/hushdex/publisher/internal/pack"
+)
+
+const (
+	// packAfter is how many advertisements one process saves as files before it turns the folder to packs.
+	packAfter = 64
+	// packedHead is what the file "head" holds from then on.
+	packedHead = "packed"
+)
+
+// A folder stores one chain's blocks and its head. It starts with a file for each block, named by its CID, the newest
+// advertisement's CID in "head", and those that have been there in "heads". That costs several syncs for each advertisement,
+// so a busy publisher turns it to packs for good: new blocks and the head are then saved together, in "packs".
+// Any number of processes may use a folder at once.
+type folder struct {
+	dir   string
+	packs *pack.Store
+	// unpacked counts the advertisements that this process has saved as files.
+	unpacked atomic.Int64
+}
+
+// A block is an advertisement or a chunk of entries.
+type block struct {
+	id   cid.Cid
+	data []byte
+}
+
+// A tip is where a chain stands.
+type tip struct {
+	head cid.Cid
+	// quiet is an advertisement at which no replacement was under way, or cid.Undef. Only packs keep it.
+	quiet cid.Cid
+}
+
+func (t tip) encode() []byte {
+	return codec.AppendBytes(codec.AppendBytes(nil, t.head.Bytes()), t.quiet.Bytes())
+}
+
+func decodeTip(state []byte) (t tip, err error) {
+	r := codec.NewReader(state)
+	if t.head, err = cid.Cast(r.Bytes()); err != nil {
+		return tip{}, err
+	}
+	if quiet := r.Bytes(); len(quiet) > 0 {
+		t.quiet, err = cid.Cast(quiet)
+	}
+	return t, errors.Join(err, r.Close())
+}
+
+// Head returns the newest advertisement, or cid.Undef.
+func (f *folder) Head() (cid.Cid, error) {
+	t, _, err := f.tip()
+	return t.head, err
+}
+
+func (f *folder) tip() (t tip, packed bool, err error) {
+	path := f.headPath()
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return tip{}, false, nil
+	} else if err != nil {
+		return tip{}, false, err
+	}
+	if text := strings.TrimSpace(string(data)); text != packedHead {
+		if t.head, err = cid.Decode(text); err != nil {
+			return tip{}, false, fmt.Errorf("%s: %w", path, err)
+		}
+		return t, false, nil
+	}
+	state, err := f.packs.State()
+	if err == nil && state == nil {
+		err = fmt.Errorf("%s lacks its packs: restore them, or move the folder's chain away to start a new one", f.dir)
+	} else if err == nil {
+		t, err = decodeTip(state)
+	}
+	return t, true, err
+}
+
+func (f *folder) headPath() string { return filepath.Join(f.dir, "head") }
+
+func (f *folder) blockPath(id cid.Cid) string { return filepath.Join(f.dir, id.String()) }
+
+func (f *folder) setHead(head cid.Cid) error {
+	return pack.WriteFile(f.headPath(), []byte(head.String()+"\n"))
+}
+
+// lock keeps others from moving the head.
+func (f *folder) lock() (*flock.Flock, error) {
+	lock := flock.New(filepath.Join(f.dir, "lock"))
+	return lock, lock.Lock()
+}
+
+// Has reports whether the folder holds a block.
+func (f *folder) Has(id cid.Cid) bool {
+	_, err := os.Stat(f.blockPath(id))
+	if digest, ours := digestOf(id); err != nil && ours {
+		_, err = f.packs.Get(digest)
+	}
+	return err == nil
+}
+
+// get returns a block, or an error that wraps fs.ErrNotExist if the folder lacks it.
+func (f *folder) get(id cid.Cid) ([]byte, error) {
+	digest, ours := digestOf(id)
+	if !ours {
+		return nil, fs.ErrNotExist
+	}
+	data, err := os.ReadFile(f.blockPath(id))
+	if errors.Is(err, fs.ErrNotExist) {
+		if data, err := f.packs.Get(digest); !errors.Is(err, fs.ErrNotExist) {
+			return data, err
+		}
+	}
+	return data, err
+}
+
+// digestOf fails for a CID of a kind that no folder makes.
+func digestOf(id cid.Cid) (_ pack.Digest, ours bool) {
+	if !id.Defined() {
+		return pack.Digest{}, false
+	}
+	hash, err := multihash.Decode(id.Hash())
+	if err != nil || hash.Code != multihash.SHA2_256 || hash.Length != sha256.Size {
+		return pack.Digest{}, false
+	}
+	return pack.Digest(hash.Digest), true
+}
+
+// put saves a block that no advertisement names yet.
+func (f *folder) put(b block) error {
+	if _, packed, err := f.tip(); err != nil {
+		return err
+	} else if packed {
+		return f.pack(nil, []block{b})
+	}
+	return pack.WriteFile(f.blockPath(b.id), b.data)
+}
+
+func (f *folder) pack(state []byte, blocks []block) error {
+	list := make([]pack.Block, len(blocks))
+	for i, b := range blocks {
+		digest, _ := digestOf(b.id)
+		list[i] = pack.Block{Digest: digest, Data: b.data}
+	}
+	return f.packs.Append(state, list)
+}
+
+// advance saves some chunks and advertisements, and moves the head to the last of those. If it fails, the chain is as it was.
+// The caller holds the lock.
+func (f *folder) advance(chunks, ads []block, quiet bool) error {
+	before, packed, err := f.tip()
+	if err != nil {
+		return err
+	}
+	if !packed && f.unpacked.Add(int64(len(ads))) <= packAfter {
+		return f.advanceInFiles(before.head, chunks, ads)
+	}
+	next := tip{ads[len(ads)-1].id, before.quiet}
+	if quiet {
+		next.quiet = next.head
+	}
+	if err := f.pack(next.encode(), append(chunks, ads...)); err != nil || packed {
+		return err
+	}
+	return pack.WriteFile(f.headPath(), []byte(packedHead+"\n"))
+}
+
+func (f *folder) advanceInFiles(before cid.Cid, chunks, ads []block) (err error) {
+	head := ads[len(ads)-1].id
+	defer func() {
+		if err == nil {
+			f.noteHeads(before, head)
+		}
+		// Repair could take what a failed run has left for the end of the chain.
+		if now, unread := f.Head(); err != nil && unread == nil && now == before {
+			for _, ad := range ads {
+				_ = os.Remove(f.blockPath(ad.id))
+			}
+		}
+	}()
+	for _, b := range append(chunks, ads...) {
+		if err := pack.WriteFile(f.blockPath(b.id), b.data); err != nil {
+			return err
+		}
+	}
+	return f.setHead(head)
+}

@@ -1,0 +1,242 @@
+// Package publisher is the provider's side of IPNI. It keeps a chain of signed advertisements in a
+// folder, serves it, announces it to an index, and tells when each advertisement is acknowledged.
+//
+// A service opens a Publisher, serves its Handler, and keeps Run going. It then calls Add and Remove
+// from any goroutine, and Wait where it needs to know that lookups show the change. A program that
+// makes one change and ends, as `hushdex publish` does, calls Settle in place of Run and Wait.
+package publisher
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/crypto"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/multiformats/go-multiaddr"
+	"github.com/multiformats/go-multihash"
+)
+
+// Config describes a Publisher.
+type Config struct {
+	// Dir is the folder that keeps the chain. Several processes may share it, and so may `hushdex publish --dir`.
+	Dir string
+	// Key is the provider's. With nil, it is FolderKey(Dir).
+	Key crypto.PrivKey
+	// Ingest is the index's ingest URL.
+	Ingest string
+	// URL is where the index reaches Handler. All paths below it must be passed on, without URL's own path.
+	URL string
+	// Addrs are the multiaddrs at which readers get the content. They go into each change that has none of its own.
+	Addrs []string
+	// ShareChain agrees that this index gets all that Dir has published to others. Without it, that is refused with a *Disclosure.
+	ShareChain bool
+	// Log gets the failures that Run rides out. With nil, it is slog.Default().
+	Log *slog.Logger
+}
+
+// A Publisher publishes one provider's content to one index. It is safe for concurrent use, and holds nothing that must be closed.
+type Publisher struct {
+	cfg     Config
+	chain   *chain
+	index   Index
+	base    url.URL
+	lost    cid.Cid
+	waiters waiters
+
+	addressing sync.Mutex
+	// addressed is set once the index is known to be one that the chain is for.
+	addressed bool
+
+	mu sync.Mutex
+	// obsolete are the temporary contexts that the index held for a context before this Publisher replaced or removed it.
+	obsolete []Context
+}
+
+// Open opens or starts the chain in cfg.Dir. It asks nothing of the index.
+func Open(cfg Config) (*Publisher, error) {
+	index, err := NewIndex(cfg.Ingest)
+	if err != nil {
+		return nil, fmt.Errorf("the ingest URL: %w", err)
+	}
+	base, err := parseURL(cfg.URL)
+	if err != nil {
+		return nil, fmt.Errorf("the publisher's URL: %w", err)
+	}
+	if cfg.Dir == "" {
+		return nil, errors.New("a publisher needs a folder")
+	}
+	if cfg.Key == nil {
+		if cfg.Key, _, err = FolderKey(cfg.Dir); err != nil {
+			return nil, err
+		}
+	}
+	cfg.Log = cmp.Or(cfg.Log, slog.Default())
+	p := &Publisher{cfg: cfg, index: index, base: *base}
+	if p.chain, err = openChain(cfg.Dir, cfg.Key); err != nil {
+		return nil, err
+	}
+	if p.lost, err = p.chain.Repair(); err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+func parseURL(text string) (*url.URL, error) {
+	u, err := url.Parse(text)
+	if err != nil || u.Hostname() == "" || u.Scheme != "http" && u.Scheme != "https" {
+		return nil, fmt.Errorf("%q is not an http or https URL", text)
+	}
+	return u, nil
+}
+
+// NewIndex returns the index at an ingest URL. That may end in the announce endpoint, which other publishers are configured with.
+func NewIndex(ingest string) (Index, error) {
+	u, err := parseURL(ingest)
+	if err == nil {
+		u.Path = strings.TrimSuffix(strings.TrimSuffix(u.Path, "/ingest/announce"), "/announce")
+	}
+	return Index{u}, err
+}
+
+// ID returns the provider's peer ID, which the index's operator may have to allow.
+func (p *Publisher) ID() peer.ID { return p.chain.ID }
+
+// Head returns the newest advertisement, or cid.Undef.
+func (p *Publisher) Head() (cid.Cid, error) { return p.chain.Head() }
+
+// LostHead returns the head that Open gave up because the folder lacks its block, as a copy made during a run may. It is usually cid.Undef.
+func (p *Publisher) LostHead() cid.Cid { return p.lost }
+
+// Has reports whether the folder holds a block.
+func (p *Publisher) Has(block cid.Cid) bool { return p.chain.Has(block) }
+
+// Check reads the whole chain. It fails if the folder lacks an advertisement, or the start of entries that are live.
+func (p *Publisher) Check() error { return p.chain.Check() }
+
+// Handler serves the chain to indexes, with batches.
+func (p *Publisher) Handler() http.Handler { return p.chain.Handler(p.base) }
+
+// Metadata returns a context's metadata, or nothing if it was removed. It may read the whole chain. Known is whether that names the context.
+// The index has the last word on what it has acknowledged, since the folder may be an older copy. An error with known unset is the index's.
+func (p *Publisher) Metadata(ctx context.Context, contextID []byte) (metadata []byte, known bool, err error) {
+	return p.chain.Metadata(ctx, p.index, contextID)
+}
+
+// Deleted reports whether the index has had the chain and says that it has it no more, so that Settle must announce it again.
+func (p *Publisher) Deleted(ctx context.Context) bool { return p.chain.DeletedBy(ctx, p.index) }
+
+// Add publishes some hashes in a context, and returns the advertisement once it is on disk.
+func (p *Publisher) Add(ctx context.Context, contextID, metadata []byte, hashes ...multihash.Multihash) (ad cid.Cid, err error) {
+	return onlyAd(p.Publish(ctx, Change{ContextID: contextID, Metadata: metadata, Hashes: Hashes(hashes...)}))
+}
+
+// Remove withdraws a context, and returns the advertisement once it is on disk.
+func (p *Publisher) Remove(ctx context.Context, contextID []byte) (ad cid.Cid, err error) {
+	return onlyAd(p.Publish(ctx, Change{ContextID: contextID, Remove: true}))
+}
+
+func onlyAd(receipts []Receipt, err error) (cid.Cid, error) {
+	if err != nil {
+		return cid.Undef, err
+	}
+	return receipts[0].Ad(), nil
+}
+
+// Publish adds up to 10,000 changes to the chain, in order, and returns a receipt for each once all would outlast a power cut.
+// If it fails, it has added none. Calls that overlap share their writes, and none needs the index to be up.
+// Without changes, it only checks that the chain may go to this index.
+func (p *Publisher) Publish(ctx context.Context, changes ...Change) (receipts []Receipt, err error) {
+	add := func() (err error) {
+		if len(changes) > 0 {
+			receipts, err = p.append(ctx, slices.Clone(changes))
+		}
+		return err
+	}
+	err = p.onceAddressed(ctx, add)
+	return receipts, err
+}
+
+// onceAddressed calls change if the chain may go to this index.
+func (p *Publisher) onceAddressed(ctx context.Context, change func() error) error {
+	if p.addressing.Lock(); p.addressed {
+		p.addressing.Unlock()
+		return change()
+	}
+	defer p.addressing.Unlock()
+	if err := p.chain.Address(ctx, p.index, p.cfg.ShareChain, change); err != nil {
+		return err
+	}
+	// Another process may yet take an empty chain for another index. After a failure here, the next call checks again.
+	head, _ := p.Head()
+	known, _ := p.chain.readAudience()
+	_, listed := known[p.index.name()]
+	p.addressed = head.Defined() && listed
+	return nil
+}
+
+func (p *Publisher) append(ctx context.Context, changes []Change) ([]Receipt, error) {
+	for i := range changes {
+		if len(changes[i].Addrs) == 0 {
+			changes[i].Addrs = p.cfg.Addrs
+		}
+	}
+	// Changes that share a write do not wait for the index.
+	first := changes[0]
+	if !first.readsChain() || !first.Replace && !first.Remove {
+		return p.chain.Append(ctx, nil, changes...)
+	}
+	temporaries, _ := p.index.temporaries(ctx, p.ID()) // without them, less is withdrawn
+	receipts, err := p.chain.Append(ctx, temporaries, changes...)
+	if err == nil {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.obsolete = append(p.obsolete, temporariesOf(first.ContextID, temporaries)...)
+	}
+	return receipts, err
+}
+
+// Settle announces the chain, takes its replacements to their end, and returns once all that it had advertised by the call is in force, or
+// overtaken by a change that is. It reads the chain from where the last Settle of any process ended. With whole, it reads all of it, since an index
+// that has read the chain again may have lost something. It gives each status that it sees to report, which may be nil. Handler must be served meanwhile.
+func (p *Publisher) Settle(ctx context.Context, whole bool, report func(Status)) (Settled, error) {
+	addr, err := p.address(ctx)
+	if err != nil {
+		return Settled{}, err
+	}
+	if head, err := p.Head(); err != nil || !head.Defined() {
+		return Settled{}, err
+	}
+	if report == nil {
+		report = func(Status) {}
+	}
+	p.mu.Lock()
+	obsolete := p.obsolete
+	p.mu.Unlock()
+	return p.chain.Settle(ctx, p.index, addr, obsolete, whole, report)
+}
+
+// address returns Addr, once the chain is known to be for this index.
+func (p *Publisher) address(ctx context.Context) (multiaddr.Multiaddr, error) {
+	if _, err := p.Publish(ctx); err != nil {
+		return nil, err
+	}
+	return p.Addr()
+}
+
+// Addr returns the address that is announced to the index. It is known once Publish has been called.
+func (p *Publisher) Addr() (multiaddr.Multiaddr, error) {
+	path, err := p.chain.PathFor(p.index)
+	if err != nil {
+		return nil, err
+	}
+	return addrUnder(p.base, path)
+}
