@@ -56,9 +56,9 @@ type exchange struct {
 	// heldUp is as much of the connection's HeldUp as has been allowed for, or came before.
 	heldUp atomic.Int64
 	large  atomic.Pointer[largeLookups]
-	// These spare a lone lookup some allocations.
-	loneQuery [1]forward.Query
-	loneCall  [1]forwarded
+	life   lifetime
+	// lonePost spares a POST of one lookup an allocation.
+	lonePost post
 }
 
 // A receiver takes an exchange's answers in the form that its reader wants.
@@ -84,13 +84,11 @@ type result struct {
 
 // newExchange returns an exchange with room for n queries. The caller fills them in, sets out and submits it.
 func (s *Server) newExchange(conn *web.Conn, reader *admission.Reader, arrived time.Time, n int) *exchange {
-	x := &exchange{server: s, conn: conn}
+	x := exchanges.Get().(*exchange)
+	x.server, x.conn = s, conn
 	x.heldUp.Store(int64(conn.HeldUp()))
 	x.Ticket = admission.Ticket{Reader: reader, Arrived: arrived, Deadline: arrived.Add(answerTimeout)}
-	x.Received, x.Renewed, x.Queries = time.Now(), answerTimeout, x.loneQuery[:min(n, 1)]
-	if n > 1 {
-		x.Queries = make([]forward.Query, n)
-	}
+	x.Received, x.Renewed, x.Queries = time.Now(), answerTimeout, append(x.Queries, make([]forward.Query, n)...)
 	return x
 }
 
@@ -152,6 +150,8 @@ func (x *exchange) Run(p *admission.Pass) (cost time.Duration) {
 	}
 	if x.started < len(x.Queries) {
 		s.queue.Add(admission.CPU, &x.job, nil)
+	} else {
+		x.release()
 	}
 	return cost
 }
@@ -182,6 +182,7 @@ func (x *exchange) refuseRest(p *admission.Pass, r result) {
 	if len(x.Queries) == 0 {
 		x.end()
 	}
+	x.release()
 }
 
 func (x *exchange) end() {
@@ -303,6 +304,7 @@ func (x *exchange) count(p *admission.Pass) {
 	if !x.conn.Peer() {
 		x.server.metrics.seconds.Observe(p.Now.Sub(x.Arrived).Seconds())
 	}
+	p.Finally(x)
 }
 
 // An incomplete result waits for records from the disk.

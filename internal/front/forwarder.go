@@ -101,7 +101,7 @@ func (f *forwarder) lane(busy bool) *lane {
 
 func (l *lane) send(r *route.Request[forward.Query]) {
 	if r.To == l.own {
-		r.Caller().(*ownRead).comeBack(r)
+		(*ownRead)(r.Caller().(*forwarded)).comeBack(r)
 	} else {
 		l.streams.Send(r)
 	}
@@ -166,15 +166,14 @@ type forwarded struct {
 	route.Call[forward.Query]
 	exchange *exchange
 	id       int
+	// lane and request, its try at this node, are for an ownRead.
+	lane    *lane
+	request *route.Request[forward.Query]
 }
 
 // forward sends a lookup of the usual size to the group that owns it.
 func (x *exchange) forward(p *admission.Pass, id int, busy bool) {
-	s, c := x.server, &x.loneCall[0]
-	if len(x.Queries) > 1 {
-		c = new(forwarded)
-	}
-	c.set(x, id, p.Now)
+	s, c := x.server, x.newCall(id, p.Now)
 	// A process that is short of CPU saves itself and the nodes messages. Once half its readers are waiting, few more could join them.
 	c.Gathers = s.queue.Room() == 1 && 2*s.open.Load() < x.conn.Siblings()
 	l := s.forwarder.lane(busy || x.floods)
@@ -183,9 +182,11 @@ func (x *exchange) forward(p *admission.Pass, id int, busy bool) {
 	p.Once(l)
 }
 
-func (c *forwarded) set(x *exchange, id int, now time.Time) {
+func (x *exchange) newCall(id int, now time.Time) *forwarded {
+	c := calls.Get().(*forwarded)
 	c.exchange, c.id = x, id
 	c.Query, c.Slot, c.Deadline, c.Caller = x.passedOn(x.Queries[id]), x.Queries[id].Key.Slot(), x.TicketAt(now).Deadline, c
+	return c
 }
 
 // passedOn returns q as another node is to get it. A position that the request will state anyway would only keep lookups from sharing a query.
@@ -197,6 +198,11 @@ func (x *exchange) passedOn(q forward.Query) forward.Query {
 }
 
 func (c *forwarded) answer(p *admission.Pass, r lookup.Reply, records *pin) {
+	if c.Reusable() {
+		p.Finally(c)
+	} else {
+		c.exchange.life.usual.Store(false)
+	}
 	r.ID = c.id
 	c.exchange.take(p, r, records)
 }
@@ -205,6 +211,7 @@ func (c *forwarded) answer(p *admission.Pass, r lookup.Reply, records *pin) {
 func (c *forwarded) Fail(err error) {
 	p := admission.Begin(time.Now())
 	defer p.End()
+	c.exchange.life.usual.Store(false)
 	r := failedResult(err)
 	r.ID, r.room = c.id, c.exchange.each
 	c.exchange.settle(p, nil, &r)

@@ -168,7 +168,10 @@ func (s *Server) native(r *web.Request) {
 		reject(r, failure(http.StatusBadRequest, badLookup(err)))
 		return
 	}
-	x, out := s.newExchange(r.Conn, r.Reader, r.Arrived, len(parsed.Queries)), &post{response: r.Response}
+	x := s.newExchange(r.Conn, r.Reader, r.Arrived, len(parsed.Queries))
+	out := &x.lonePost
+	out.response = r.Response
+	x.life.usual.Store(len(x.Queries) == 1) // the answers of several may linger
 	if r.Header(repeatsHeader) != "" {
 		out.repeated = x.Queries
 	}

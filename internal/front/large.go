@@ -30,6 +30,7 @@ type largeLookups struct {
 }
 
 func (x *exchange) addLarge(id int) {
+	x.life.usual.Store(false)
 	x.large.CompareAndSwap(nil, &largeLookups{exchange: x})
 	l := x.large.Load()
 	l.mu.Lock()

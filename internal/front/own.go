@@ -13,21 +13,16 @@ import (
 
 // An ownRead is a lookup that needs this node's disk, of a reader that has no router. The node's
 // router stands in for one, and leaves or hedges the disk as it would any other target.
-type ownRead struct {
-	forwarded
-	lane *lane
-	// request is its try at this node.
-	request *route.Request[forward.Query]
-}
+type ownRead forwarded
 
 // Waits implements serve.Sink.
 func (x *exchange) Waits(p *admission.Pass, id int) serve.Sink {
 	if x.choosesReplica || x.Spare {
 		return x
 	}
-	c := &ownRead{lane: x.server.forwarder.lane(x.floods)}
-	c.set(x, id, p.Now)
-	c.Caller, c.Own = c, c.lane.own
+	c := x.newCall(id, p.Now)
+	c.lane = x.server.forwarder.lane(x.floods)
+	c.Own = c.lane.own
 	p.Once(c.lane)
 	request := c.lane.router.Continue(&c.Call, p.Now)
 	if request == nil {
@@ -35,7 +30,7 @@ func (x *exchange) Waits(p *admission.Pass, id int) serve.Sink {
 		return nil
 	}
 	c.request = request
-	return c
+	return (*ownRead)(c)
 }
 
 // comeBack reads here after all, since the others have done no better.
@@ -54,11 +49,11 @@ func (c *ownRead) Take(p *admission.Pass, r lookup.Reply) {
 	c.Own.Hear(route.Word{Arrived: p.Now})
 	if !stream.Refuse(c.request, 0, r.Status) {
 		for range c.request.Answered(0) {
-			c.exchange.take(p, r, nil)
+			(*forwarded)(c).answer(p, r, nil)
 		}
 	}
 	if c.request.Done() {
-		c.request.End(nil)
+		c.request.Release()
 	}
 	p.Once(c.lane)
 }

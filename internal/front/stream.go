@@ -71,6 +71,7 @@ func (s *Server) stream(r *web.Request) {
 		begin := func(firstID, n int, name admission.Name) *exchange {
 			x := s.newExchange(conn, readers.Of(name, arrived), arrived, n)
 			x.out, x.firstID, x.choosesReplica = out, firstID, true
+			x.life.usual.Store(true)
 			return x
 		}
 		if !conn.Peer() {

@@ -25,11 +25,6 @@ type Request[Q comparable] struct {
 	watch       watch
 	// arrivedAt is when more of a large answer was last read.
 	arrivedAt time.Duration
-	// lone spares a request of one lookup two allocations.
-	lone struct {
-		query [1]Q
-		asker [1]askers[Q]
-	}
 }
 
 // askers is the calls that share a query. It has none once that is settled.
@@ -140,12 +135,26 @@ func (r *Request[Q]) End(err error) {
 			}
 		}
 	}
+	r.leave()
+}
+
+// Release is End for a request that is done, and of which nobody keeps any part. The router uses its memory again.
+func (r *Request[Q]) Release() {
+	router := r.To.router
+	router.mu.Lock()
+	defer router.mu.Unlock()
+	r.leave()
+	router.spare.Put(r)
+}
+
+// The methods from here on need the router's mu.
+
+func (r *Request[Q]) leave() {
+	t := r.To
 	at := slices.Index(t.underWay, r)
 	t.underWay = slices.Delete(t.underWay, at, at+1)
 	t.stir()
 }
-
-// The methods from here on need the router's mu.
 
 func (r *Request[Q]) refuse(id int, why error, now time.Duration) {
 	t := r.To

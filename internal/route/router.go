@@ -105,6 +105,10 @@ type try[Q comparable] struct {
 	twin *Call[Q]
 }
 
+// Reusable reports, of a call that has just been answered, whether no other request has it. Its memory
+// is then its caller's again, once the loop over Request.Answered has ended.
+func (c *Call[Q]) Reusable() bool { return c.tried == 1 }
+
 // tryAt returns c's latest try at t, or nil.
 func (c *Call[Q]) tryAt(t *Target[Q]) *try[Q] {
 	for i := int(c.tried) - 1; i >= 0; i-- {
@@ -133,6 +137,8 @@ type Router[Q comparable] struct {
 	// active holds the targets that have lookups, and stirred those that may have a request to send.
 	active, stirred []*Target[Q]
 	failed          []*Call[Q]
+	// spare has requests that were released.
+	spare sync.Pool
 	// tickAt is when the next tick is due, or 0.
 	tickAt time.Duration
 }

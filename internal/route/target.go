@@ -189,15 +189,18 @@ func (t *Target[Q]) gathers(now time.Duration) bool {
 // launch makes a request of the lookups that wait, unless none of them is still wanted. Those for one bucket
 // share a query, so a hot key costs a node one scan for each request. That is sound because none has been sent yet.
 func (t *Target[Q]) launch(now time.Duration) *Request[Q] {
-	r := &Request[Q]{To: t, serial: t.launched + 1, begun: min(t.waitingSince, now), sent: now, watch: watch{deadline: t.waitingWatch.deadline}}
-	r.Queries, r.askers = r.lone.query[:0], r.lone.asker[:0]
 	from, to := 0, min(len(t.waiting), MaxBatch)
 	if t.own {
 		from, to = len(t.waiting)-1, len(t.waiting)
 	}
 	calls := t.waiting[from:to]
-	if len(calls) > 1 {
-		r.Queries, r.askers = make([]Q, 0, len(calls)), make([]askers[Q], 0, len(calls))
+	r, found := t.router.spare.Get().(*Request[Q])
+	if !found {
+		r = new(Request[Q])
+	}
+	*r = Request[Q]{
+		To: t, serial: t.launched + 1, begun: min(t.waitingSince, now), sent: now, watch: watch{deadline: t.waitingWatch.deadline},
+		Queries: slices.Grow(r.Queries[:0], len(calls)), askers: slices.Grow(r.askers[:0], len(calls)),
 	}
 	var recent [256]uint8 // guesses a query's place from its slot
 	for _, c := range calls {

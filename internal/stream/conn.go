@@ -226,7 +226,7 @@ func (f *Frame[Q, K]) endIfDone() {
 	l.mu.Lock()
 	delete(f.conn.flights, f.lastID)
 	l.mu.Unlock()
-	f.last.End(nil)
+	f.last.Release()
 	l.pool.config.User.Forget(f.last.kept)
 	f.last = flight[Q, K]{}
 }

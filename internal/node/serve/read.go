@@ -118,7 +118,7 @@ func (s *Server) Read(p *admission.Pass, b *Batch, sink Sink, from, to int) (nex
 		}
 		v.view.Prefetch(sc.ranges[:to-from])
 	}
-	r := round{batch: b, sink: sink, reading: v}
+	r := newAttempt(b, sink, v)
 	for next = from; next < to && r.cost < admission.Stint; next++ {
 		r.try(p, sc, next)
 	}
@@ -126,17 +126,23 @@ func (s *Server) Read(p *admission.Pass, b *Batch, sink Sink, from, to int) (nex
 	return next, r.cost
 }
 
-// A round is one try at some of a batch's lookups, on one reading.
-type round struct {
+// An attempt is one try at some of a batch's lookups, on one reading.
+type attempt struct {
 	batch    *Batch
 	sink     Sink
 	reading  *pinnedReading
 	answered int
 	inDoubt  []int
 	cost     time.Duration
+	// arrived is the batch's, which may be in other use once its last lookup has its reply.
+	arrived time.Time
 }
 
-func (r *round) try(p *admission.Pass, sc *Scratch, id int) {
+func newAttempt(b *Batch, sink Sink, v *pinnedReading) attempt {
+	return attempt{batch: b, sink: sink, reading: v, arrived: b.Arrived}
+}
+
+func (r *attempt) try(p *admission.Pass, sc *Scratch, id int) {
 	b := r.batch
 	err := sc.answer(r.reading, &b.Queries[id], &b.Held, LargeAt)
 	r.cost += Cost(sc.Scanner.Cost(), len(sc.bucket))
@@ -159,11 +165,11 @@ func (r *round) try(p *admission.Pass, sc *Scratch, id int) {
 	}
 }
 
-func (r *round) end(p *admission.Pass) {
+func (r *attempt) end(p *admission.Pass) {
 	s := r.reading.server
 	if r.answered > 0 {
 		s.read.Add(float64(r.answered))
-		r.reading.view.Answered(r.answered, p.Now.Sub(r.batch.Arrived), s.queue.Shedding(p.Now))
+		r.reading.view.Answered(r.answered, p.Now.Sub(r.arrived), s.queue.Shedding(p.Now))
 	}
 	if len(r.inDoubt) > 0 {
 		d := &doubted{batch: r.batch, sink: r.sink, ids: r.inDoubt}
@@ -197,7 +203,7 @@ type missed struct {
 }
 
 func (m *missed) Retry(p *admission.Pass, sc *Scratch) {
-	r := round{batch: m.batch, sink: m.sink, reading: m.reading}
+	r := newAttempt(m.batch, m.sink, m.reading)
 	r.try(p, sc, m.id)
 	r.end(p)
 }
@@ -221,7 +227,7 @@ func (d *doubted) Run(p *admission.Pass) time.Duration {
 		return 0
 	}
 	defer d.reading.Release()
-	r := round{batch: d.batch, sink: d.sink, reading: d.reading}
+	r := newAttempt(d.batch, d.sink, d.reading)
 	for _, id := range d.ids {
 		r.try(p, d.reading.server.Scratch(p), id)
 	}
