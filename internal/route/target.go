@@ -40,6 +40,8 @@ type Target[Q comparable] struct {
 	waitingWatch watch
 	// hurried is set if one of those may not wait for others, and gathering while a timer is due to send them.
 	hurried, gathering bool
+	// overlappedAt is when a lookup last came while another was here.
+	overlappedAt time.Duration
 	// underWay is in the order of sending, and open counts its unsettled queries.
 	underWay []*Request[Q]
 	open     int
@@ -135,7 +137,10 @@ func (t *Target[Q]) enqueue(c *Call[Q], now time.Duration) {
 	if len(t.waiting) == 0 {
 		t.waitingSince, t.waitingWatch, t.hurried = now, watch{}, false
 	}
-	t.hurried = t.hurried || !c.Gathers || c.tried > 1
+	if len(t.waiting)+t.open > 0 {
+		t.overlappedAt = now
+	}
+	t.hurried = t.hurried || !c.Gathers && !t.wantsFewer(now) || c.tried > 1
 	t.waitingWatch.include(c.Deadline.Sub(t.router.epoch))
 	t.lookAt = min(t.lookAt, t.waitingWatch.deadline)
 	t.waiting = append(t.waiting, c)
@@ -143,6 +148,12 @@ func (t *Target[Q]) enqueue(c *Call[Q], now time.Duration) {
 		t.active, t.router.active = true, append(t.router.active, t)
 	}
 	t.stir()
+}
+
+// wantsFewer reports whether requests to the target are to be spaced, because it is short of CPU.
+// A caller that awaits each answer before its next lookup would wait for nothing, and is spared that.
+func (t *Target[Q]) wantsFewer(now time.Duration) bool {
+	return t.room == 1 && now-t.overlappedAt < fadeEvery
 }
 
 func (t *Target[Q]) stir() {
