@@ -143,6 +143,7 @@ func (c *Client) refresh(sources []string) {
 			c.mapVersion.Store(layout.MapVersion)
 			c.router.SetTable(c.newTable(layout.Layout))
 			c.routed.Store(true)
+			c.streams.ConnectAhead()
 		} else if errors.Is(err, ErrMixedIndexes) {
 			c.routed.Store(false)
 		}

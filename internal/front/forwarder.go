@@ -90,6 +90,7 @@ func (f *forwarder) follow(m *index.Map) {
 		}
 		l.router.SetTable(table)
 	}
+	f.usual.streams.ConnectAhead()
 }
 
 func (f *forwarder) lane(busy bool) *lane {

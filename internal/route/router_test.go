@@ -427,3 +427,23 @@ func TestLookupsThatMayGatherShareARequestEveryFewMilliseconds(t *testing.T) {
 		t.Error("a second try waited for others")
 	}
 }
+
+func TestRequestsAreSpacedOnlyForATargetThatIsShortOfCPUAndLookupsThatOverlap(t *testing.T) {
+	for room, spaced := range map[int]bool{1: true, 2: false} {
+		r := newRig(t, 1)
+		p := r.peers[0]
+		p.word.Room = room
+		for range 50 {
+			if l := r.find(0); l.took != p.delay {
+				t.Fatalf("with room %d, a caller that awaits each answer waited for %v", room, l.took)
+			}
+		}
+		for i := range 400 {
+			r.ask(i << 16)
+			r.wait(gatherFor / 10)
+		}
+		if r.wait(2 * gatherFor); len(p.got)-50 <= 42 != spaced || p.queries != 450 {
+			t.Errorf("with room %d, %d lookups made %d requests", room, p.queries-50, len(p.got)-50)
+		}
+	}
+}

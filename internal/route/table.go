@@ -28,6 +28,15 @@ func (t *Table[Q]) group(slot index.Slot) int {
 // Replicas returns the targets of a slot's own group.
 func (t *Table[Q]) Replicas(slot index.Slot) []*Target[Q] { return t.Groups[t.group(slot)] }
 
+// Joining returns the targets of the groups that own no shard. Most such groups are copying their first.
+func (t *Table[Q]) Joining() []*Target[Q] {
+	groups := slices.Clone(t.Groups)
+	for _, s := range t.Shards {
+		groups[s.Group] = nil
+	}
+	return slices.Concat(groups...)
+}
+
 // clearlyBetter reports whether a slot's lookups should leave a target for another, which costs cache. The margin
 // depends on the slot, so that a slow machine loses load by degrees, and all askers move the same slots.
 func clearlyBetter(other, preferred time.Duration, slot index.Slot) bool {

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gorilla/websocket"
@@ -74,6 +75,8 @@ type Pool[Q comparable, K any] struct {
 	config Config[Q, K]
 	life   context.Context
 	end    context.CancelFunc
+	// used is set by each request, and connectingAhead while ConnectAhead has a goroutine.
+	used, connectingAhead atomic.Bool
 	// mu keeps goroutines from starting once life has ended.
 	mu      sync.Mutex
 	running sync.WaitGroup
@@ -101,7 +104,12 @@ func (p *Pool[Q, K]) NewFresh(url string) *route.Target[Q] {
 }
 
 // Send is a route.Config's Send.
-func (p *Pool[Q, K]) Send(r *route.Request[Q]) { r.To.Link.(*link[Q, K]).send(r) }
+func (p *Pool[Q, K]) Send(r *route.Request[Q]) {
+	if !p.used.Load() {
+		p.used.Store(true)
+	}
+	r.To.Link.(*link[Q, K]).send(r)
+}
 
 // Ask sends a target a request without queries, whose frame goes to the User like any other.
 func (p *Pool[Q, K]) Ask(t *route.Target[Q]) { t.Link.(*link[Q, K]).send(nil) }

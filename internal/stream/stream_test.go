@@ -389,3 +389,27 @@ func TestCloseEndsAllThatIsUnderWay(t *testing.T) {
 		})
 	}
 }
+
+func TestAPoolInUseConnectsToAGroupBeforeThatOwnsAShard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, false)
+		groups := [][]*route.Target[byte]{{r.target}, {r.pool.NewTarget(r.target.Addr)}}
+		giveTo := func(owner int) {
+			r.router.SetTable(&route.Table[byte]{Shards: []lookup.Shard{{Last: index.Slots - 1, Group: owner}}, Groups: groups})
+			r.pool.ConnectAhead()
+		}
+		wantDials := func(when string, want int64) {
+			t.Helper()
+			if time.Sleep(2 * aheadEvery); r.dials.Load() != want {
+				t.Fatalf("%s there were %d dials, want %d", when, r.dials.Load(), want)
+			}
+		}
+		giveTo(0)
+		wantDials("without lookups", 0)
+		r.want(nil, ms)
+		wantDials("after a lookup at the owner", 2)
+		giveTo(1)
+		r.want(nil, 0)
+		wantDials("after the hand-over", 2)
+	})
+}
