@@ -32,7 +32,7 @@ func TestLookupsGatherWhileThereIsNoRoom(t *testing.T) {
 		granted, own int
 		delay        time.Duration
 		want         int
-	}{{1, 4, ms, 1}, {4, 4, ms, 4}, {4, 2, ms, 2}, {1, 4, 20 * ms, 5}} {
+	}{{2, 4, ms, 2}, {4, 4, ms, 4}, {4, 1, ms, 1}, {2, 4, 20 * ms, 10}} {
 		r := newRig(t, 1)
 		r.config.Room = func() int { return test.own }
 		for _, p := range r.peers {
