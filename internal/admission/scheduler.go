@@ -74,25 +74,73 @@ func (s *Scheduler) use(r Resource) (waiting, busy, slots int) {
 
 // Submit runs a job for the CPU on the caller's goroutine if the process is keeping up, and otherwise adds it.
 func (s *Scheduler) Submit(j *Job) {
-	now := time.Now()
-	if !s.passes(&j.Ticket, j.Cost, now) {
+	p := Begin(time.Now())
+	if len(s.runPassing(p, p.Now, []*Job{j})) > 0 {
 		s.Add(CPU, j, nil)
-		return
-	}
-	p := Begin(now)
-	ticket := j.Ticket
-	if extra := j.Task.Run(p); ticket.Spare {
-		s.Charge(ticket, extra)
 	}
 	p.End()
 }
 
+// SubmitRound is Submit for all the jobs that one look at the network has found. Those
+// that it adds need no second look, so the caller does a worker's first stint, in p.
+func (s *Scheduler) SubmitRound(p *Pass, found time.Time, jobs []*Job) {
+	if len(jobs) == 0 {
+		return
+	}
+	if jobs = s.runPassing(p, found, jobs); len(jobs) > 0 && s.addAll(jobs) && s.stint(p, Round) {
+		s.wake <- struct{}{} // a worker takes the slot over
+	}
+}
+
+// runPassing runs the first jobs that need not queue, for a Round at most, and returns the rest.
+func (s *Scheduler) runPassing(p *Pass, found time.Time, jobs []*Job) (rest []*Job) {
+	passed := 0
+	s.mu.Lock()
+	for passed < len(jobs) && s.passes(&jobs[passed].Ticket, jobs[passed].Cost, found) {
+		passed++
+	}
+	s.mu.Unlock()
+	for began := p.Now; passed > 0 && p.Now.Sub(began) < Round; passed-- {
+		ticket := jobs[0].Ticket // the job may be reused once it has run
+		if extra := jobs[0].Task.Run(p); ticket.Spare {
+			s.Charge(ticket, extra)
+		}
+		if jobs = jobs[1:]; len(jobs) > 0 {
+			p.Now = time.Now()
+		}
+	}
+	for _, j := range jobs[:passed] {
+		j.taken = true // its wait has been counted
+	}
+	return jobs
+}
+
+// addAll queues jobs for the CPU, and reports whether it has given the caller a worker's slot.
+func (s *Scheduler) addAll(jobs []*Job) (works bool) {
+	s.mu.Lock()
+	if works = s.queue.busy[CPU] < s.queue.Cores; works {
+		s.queue.busy[CPU]++
+	}
+	for ; len(jobs) > 0 && !jobs[0].Spare && !s.closed; jobs = jobs[1:] {
+		s.queue.Add(CPU, jobs[0])
+	}
+	s.mu.Unlock()
+	for _, j := range jobs {
+		s.Add(CPU, j, nil)
+	}
+	return works
+}
+
+// Passes reports whether the caller's goroutine may do some work at once. If not, it must Wait.
+func (s *Scheduler) Passes(t Ticket, cost time.Duration) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.passes(&t, cost, time.Now())
+}
+
 // Turn waits until the caller's goroutine may do some work, and returns false if that is refused.
 func (s *Scheduler) Turn(t Ticket, cost time.Duration) bool {
-	if s.passes(&t, cost, time.Now()) {
-		return true
-	}
-	return s.Wait(t, cost)
+	return s.Passes(t, cost) || s.Wait(t, cost)
 }
 
 // Wait is Turn for a goroutine that has been working, and so lets all that has arrived meanwhile go first.
@@ -107,13 +155,11 @@ type turn chan bool
 func (t turn) Run(*Pass) time.Duration         { t <- true; return 0 }
 func (t turn) Refuse(*Pass, Resource, Verdict) { t <- false }
 
+// passes needs mu.
 func (s *Scheduler) passes(t *Ticket, cost time.Duration, now time.Time) bool {
-	s.mu.Lock()
 	idle := !s.closed && s.queue.Passes(t, cost, now)
-	s.publishRoom()
-	s.mu.Unlock()
-	if idle {
-		s.metrics.waits[CPU].Observe(now.Sub(t.Arrived).Seconds())
+	if s.publishRoom(); idle {
+		s.metrics.waits[CPU].Observe(max(now.Sub(t.Arrived), 0).Seconds())
 	}
 	return idle
 }
@@ -216,15 +262,15 @@ func (s *Scheduler) work() {
 		for awake := true; awake; {
 			yielded := time.Now()
 			yield.ToNetwork() // so that all that has arrived is in the queue, and none of it behind this goroutine
-			awake = s.stint(min(max(time.Since(yielded), Stint), maxStint))
+			p := Begin(time.Now())
+			awake = s.stint(p, min(max(p.Now.Sub(yielded), Stint), maxStint))
+			p.End()
 		}
 	}
 }
 
 // stint does some jobs for the CPU, and reports whether the worker stays awake. If work is left, it wakes another.
-func (s *Scheduler) stint(length time.Duration) (awake bool) {
-	p := Begin(time.Now())
-	defer p.End()
+func (s *Scheduler) stint(p *Pass, length time.Duration) (awake bool) {
 	for began, cost := p.Now, time.Duration(0); ; p.Now = time.Now() {
 		s.mu.Lock()
 		r, due := s.queue.Turn(p.Now)

@@ -73,6 +73,34 @@ func TestOnlyWorkThatHasNotWaitedRunsOnItsCallersGoroutine(t *testing.T) {
 	})
 }
 
+func TestARoundsJobsShareItsPassUntilItHasTakenLongEnough(t *testing.T) {
+	for _, waited := range []time.Duration{0, 2 * Stint} {
+		synctest.Test(t, func(t *testing.T) {
+			s := NewScheduler(nil)
+			defer s.Close()
+			var task counter
+			var jobs []*Job
+			for range 100 {
+				jobs = append(jobs, job(new(Reader), &task, time.Second))
+			}
+			time.Sleep(waited)
+			var shared atomic.Int64
+			round := Begin(time.Now())
+			task.work = func(p *Pass) time.Duration {
+				if time.Sleep(Round / 10); p == round {
+					shared.Add(1)
+				}
+				return 0
+			}
+			s.SubmitRound(round, round.Now, jobs)
+			time.Sleep(time.Second)
+			if _, busy, _ := s.use(CPU); task.ran.Load() != 100 || shared.Load() < 10 || shared.Load() > 20 || busy != 0 {
+				t.Errorf("after %s: %d jobs ran, %d of them in the round, and %d slots are still busy", waited, task.ran.Load(), shared.Load(), busy)
+			}
+		})
+	}
+}
+
 func TestJobsWhoseTurnNeverComesAreRefusedInTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := NewScheduler(nil)

@@ -45,7 +45,7 @@ func (s *State) Turn(now time.Time) (Resource, bool) {
 // Passes reports whether work for the CPU may be done at once, without a job.
 // A request that has been waiting shows that others may be too, and only in the queue can they be ordered.
 func (s *State) Passes(t *Ticket, cost time.Duration, now time.Time) bool {
-	r, waited := s.Place(CPU, t, now), now.Sub(t.Arrived)
+	r, waited := s.Place(CPU, t, now), max(now.Sub(t.Arrived), 0)
 	if waited > Stint || s.Len(CPU) > 0 || r == Spare && (s.Len(Spare) > 0 || !s.rest.over(false, now)) {
 		return false
 	}

@@ -180,7 +180,7 @@ func (s *Server) native(r *web.Request) {
 	x.out = &out.output
 	x.Spare = len(parsed.Queries) > pageful && r.Unproven()
 	x.Patient = x.Spare
-	s.queue.Submit(x.prepare())
+	r.Conn.Submit(x.prepare())
 }
 
 // allDown reports whether there are queries, and the catalog says of each that its group is down.

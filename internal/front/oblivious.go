@@ -61,7 +61,7 @@ func (s *Server) sealed(r *web.Request) {
 	l.output = output{server: s, conn: r.Conn, protocol: lookup.Protocol1, carrier: l, open: 1}
 	l.job = admission.Job{Ticket: admission.Ticket{Reader: r.Reader, Arrived: r.Arrived, Deadline: r.Arrived.Add(answerTimeout)}, Task: l, Cost: sealingCost}
 	r.Conn.Hold(len(l.request))
-	s.queue.Submit(&l.job)
+	r.Conn.Submit(&l.job)
 }
 
 // Refuse implements admission.Task.

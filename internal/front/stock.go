@@ -110,7 +110,7 @@ func (s *Server) stock(r *web.Request) {
 	// The stock reader would take the refusal of its request for metadata for a removal.
 	x.Queries[0], x.Patient, x.out, l.response = q, q.ByAlias, l, r.Response
 	l.repeated = r.Header(repeatsHeader) != ""
-	s.queue.Submit(x.prepare())
+	r.Conn.Submit(x.prepare())
 }
 
 func stockEntries(text, contentType string) (_ *stockLookup, q forward.Query, problem string) {

@@ -1,10 +1,10 @@
 package front
 
 import (
-	"bytes"
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/hushdex/hushdex/internal/admission"
 	"github.com/hushdex/hushdex/internal/proto/forward"
@@ -16,82 +16,97 @@ import (
 // maxOpen bounds a stream's lookups that have no answer. Our own askers keep to half of it.
 const maxOpen = 2 * route.MaxOpen
 
-type streamCarrier struct{ *web.Stream }
+// A readerStream serves protocol 3 on one connection.
+type readerStream struct {
+	output
+	socket *web.Stream
+	// cluster is the one that was named when the stream opened.
+	cluster string
+	readers admission.Names
+	// Each request is parsed into inner if the asker is of the cluster, and otherwise into public.
+	public lookup.Request
+	inner  forward.Request
+}
 
-func (c streamCarrier) carry(frame []byte, _, _ bool, _ lookup.Status) { c.Send(frame) }
+func (st *readerStream) carry(frame []byte, _, _ bool, _ lookup.Status) { st.socket.Send(frame) }
 
-// stream serves protocol 3 until the connection ends.
+// turnsAway reports whether a connection may have no stream. A balancer does not move one, so one that only refuses would keep its reader for good.
+func (s *Server) turnsAway(conn *web.Conn) bool {
+	return !conn.Peer() && s.unfit.Load() && s.replica.Ready() != nil
+}
+
 func (s *Server) stream(r *web.Request) {
-	conn, readers := r.Conn, admission.Names{Crowd: r.Reader}
-	// A balancer does not move a stream, so one that only refuses would keep its reader for good.
-	turnsAway := func() bool { return !conn.Peer() && s.unfit.Load() && s.replica.Ready() != nil }
-	if turnsAway() {
+	conn := r.Conn
+	if s.turnsAway(conn) {
 		refusals[lookup.Unavailable].send(r.Response)
 		return
 	}
 	s.place()
-	cluster, header := s.identity().cluster, http.Header{}
-	if cluster != "" {
-		header.Set(lookup.ClusterHeader, cluster)
+	st, header := &readerStream{cluster: s.identity().cluster, readers: admission.Names{Crowd: r.Reader}}, http.Header{}
+	st.output = output{server: s, conn: conn, protocol: lookup.Protocol3, carrier: st}
+	if st.cluster != "" {
+		header.Set(lookup.ClusterHeader, st.cluster)
 	}
 	limit := lookup.StreamOverhead + lookup.MaxRequestSize
 	if conn.Peer() {
 		limit += route.MaxBatch * forward.MaxQuerySize
 	}
-	in := r.Upgrade(limit, header)
-	if in == nil {
-		return
-	}
-	if !conn.Peer() {
+	st.socket = r.Upgrade(limit, header, st.receive)
+	if st.socket != nil && !conn.Peer() {
 		s.metrics.streams.Inc()
-		defer s.metrics.streams.Dec()
+		conn.AfterHangUp(s.metrics.streams.Dec)
 	}
-	out := &output{server: s, conn: conn, protocol: lookup.Protocol3, carrier: streamCarrier{in}}
-	var message bytes.Buffer
-	var public lookup.Request
-	var inner forward.Request
-	for arrived, ok := in.Receive(&message); ok; arrived, ok = in.Receive(&message) {
-		if s.place(); s.identity().cluster != cluster || turnsAway() {
-			return // the asker opens another, and learns whose answers those are
+}
+
+// receive is a web.Receiver.
+func (st *readerStream) receive(message []byte, arrived time.Time) (open bool) {
+	s, conn, public, inner := st.server, st.conn, &st.public, &st.inner
+	if s.place(); s.identity().cluster != st.cluster || s.turnsAway(conn) {
+		return false // the asker opens another, and learns whose answers those are
+	}
+	firstID, request, err := lookup.CutStreamRequest(message)
+	if err == nil && conn.Peer() {
+		err = inner.Parse(request)
+	} else if err == nil {
+		err = public.Parse(request)
+	}
+	n := len(public.Queries) + len(inner.Queries)
+	if err == nil && st.expect(n, conn.Peer() || public.Protocol == lookup.Protocol4) > maxOpen {
+		err = fmt.Errorf("over %d lookups have no answer yet", maxOpen)
+	}
+	switch {
+	case err != nil:
+		st.socket.Reject(badLookup(err))
+	case conn.Peer():
+		st.submitInner(firstID, arrived)
+	default:
+		x := st.newExchange(firstID, n, admission.Name{}, arrived)
+		x.setQueries(public)
+		conn.Submit(x.prepare())
+	}
+	return err == nil
+}
+
+func (st *readerStream) newExchange(firstID, n int, name admission.Name, arrived time.Time) *exchange {
+	x := st.server.newExchange(st.conn, st.readers.Of(name, arrived), arrived, n)
+	x.out, x.firstID, x.choosesReplica = &st.output, firstID, true
+	x.life.usual.Store(true)
+	return x
+}
+
+func (st *readerStream) submitInner(firstID int, arrived time.Time) {
+	inner := &st.inner
+	for rest, done := inner.Queries, false; !done; done = len(rest) == 0 {
+		run, first := sameKind(rest)
+		x := st.newExchange(firstID, len(run), first.For, arrived)
+		copy(x.Queries, run)
+		x.Held, x.mapVersion, x.Deadline, x.Renewed = inner.Held, inner.MapVersion, arrived.Add(inner.TimeLeft), 0
+		if x.Patient = first.ByAlias; len(run) == len(inner.Queries) {
+			st.conn.Submit(x.prepare())
+		} else { // in the queue they share a pass, and so a frame
+			st.server.queue.Add(admission.CPU, x.prepare(), nil)
 		}
-		firstID, request, err := lookup.CutStreamRequest(message.Bytes())
-		if err == nil && conn.Peer() {
-			err = inner.Parse(request)
-		} else if err == nil {
-			err = public.Parse(request)
-		}
-		n := len(public.Queries) + len(inner.Queries)
-		if err == nil && out.expect(n, conn.Peer() || public.Protocol == lookup.Protocol4) > maxOpen {
-			err = fmt.Errorf("over %d lookups have no answer yet", maxOpen)
-		}
-		if err != nil {
-			in.Reject(badLookup(err))
-			return
-		}
-		begin := func(firstID, n int, name admission.Name) *exchange {
-			x := s.newExchange(conn, readers.Of(name, arrived), arrived, n)
-			x.out, x.firstID, x.choosesReplica = out, firstID, true
-			x.life.usual.Store(true)
-			return x
-		}
-		if !conn.Peer() {
-			x := begin(firstID, n, admission.Name{})
-			x.setQueries(&public)
-			s.queue.Submit(x.prepare())
-			continue
-		}
-		for rest, done := inner.Queries, false; !done; done = len(rest) == 0 {
-			run, first := sameKind(rest)
-			x := begin(firstID, len(run), first.For)
-			copy(x.Queries, run)
-			x.Held, x.mapVersion, x.Deadline, x.Renewed = inner.Held, inner.MapVersion, arrived.Add(inner.TimeLeft), 0
-			if x.Patient = first.ByAlias; len(run) == n {
-				s.queue.Submit(x.prepare())
-			} else { // in the queue they share a pass, and so a frame
-				s.queue.Add(admission.CPU, x.prepare(), nil)
-			}
-			firstID, rest = firstID+len(run), rest[len(run):]
-		}
+		firstID, rest = firstID+len(run), rest[len(run):]
 	}
 }
 

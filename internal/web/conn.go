@@ -2,9 +2,6 @@ package web
 
 import (
 	"context"
-	"crypto/tls"
-	"errors"
-	"io"
 	"net"
 	"net/netip"
 	"sync"
@@ -15,12 +12,8 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/socket"
 )
 
-const (
-	// maxRecord is the most plaintext that a TLS record holds.
-	maxRecord = 16 << 10
-	// lingerTimeout is how long a client is still read after its last answer. Closing on unread bytes would reset the connection, and could lose that answer.
-	lingerTimeout = 500 * time.Millisecond
-)
+// maxRecord is the most plaintext that a TLS record holds.
+const maxRecord = 16 << 10
 
 // A Conn is one client's connection.
 type Conn struct {
@@ -31,14 +24,12 @@ type Conn struct {
 	address     netip.Addr
 	proxy, peer bool
 	network     *admission.Network
-	// life ends with the connection.
-	life context.Context
-	end  context.CancelFunc
-	// input ends with life, or before that when a client of HTTP/1.1 has closed its side.
-	input    context.Context
-	endInput context.CancelFunc
+	lifetime
 
-	// arrived is when the kernel got the last bytes read, and working since when the connection's goroutine has not had to wait.
+	// protocol reads what arrives, and first what is unread.
+	protocol protocol
+	unread   []byte
+	// arrived is when the kernel got the last bytes read, and working since when the connection has not had to wait.
 	arrived, working time.Time
 	// steps counts the frames or requests that have been taken from those bytes.
 	steps int
@@ -52,8 +43,9 @@ type Conn struct {
 	// written counts all that was ever given to the socket, and taken all that has left unsent.
 	held, unsent, written, taken atomic.Int64
 	backlogged                   backlogClock
-	// onStop, if set, tells the client that the server is stopping, and onClose that an unused connection is about to be closed.
-	onStop, onClose atomic.Pointer[func()]
+	// farewell is set once the protocol has a way to say that the connection will end, and the flags once it has been used.
+	farewell                atomic.Value
+	toldOfStop, toldOfClose atomic.Bool
 
 	// writing keeps messages whole and in order. HTTP/2 has its state under it too.
 	writing sync.Mutex
@@ -72,35 +64,10 @@ func (s *Server) newConn(raw *socket.Conn, network *admission.Network) *Conn {
 	now := time.Now()
 	c := &Conn{server: s, socket: raw, stream: raw, network: network, arrived: now, working: now}
 	c.reader.Parent = &network.Reader
-	c.life, c.end = context.WithCancel(context.WithValue(context.Background(), connKey{}, c))
-	c.input, c.endInput = context.WithCancel(c.life)
 	c.used.Store(now.UnixNano())
+	s.poller.Add(raw)
 	raw.Adopt((*socketOwner)(c))
 	return c
-}
-
-func (c *Conn) serve() {
-	defer c.server.conns.remove(c)
-	c.working = time.Now()
-	if config := c.server.config.TLS; config != nil && !c.peer {
-		secure := tls.Server(c.socket, config)
-		c.begun.Store(c.arrived.UnixNano())
-		c.shaking = true
-		if err := secure.HandshakeContext(context.WithoutCancel(c.life)); err != nil { // which can name the client, and is not logged
-			if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
-				_, _ = io.WriteString(c.socket, "HTTP/1.0 400 Bad Request\r\n\r\nThis port speaks HTTPS.\n")
-				c.finish()
-			}
-			return
-		}
-		c.begun.Store(0)
-		c.stream, c.shaking = secure, false
-		if secure.ConnectionState().NegotiatedProtocol == http2Name {
-			serveHTTP2(c)
-			return
-		}
-	}
-	serveHTTP1(c)
 }
 
 // Peer reports whether the client is a process of the cluster.
@@ -108,12 +75,6 @@ func (c *Conn) Peer() bool { return c.peer }
 
 // Siblings returns how many connections the server has, with this one.
 func (c *Conn) Siblings() int64 { return c.server.conns.count.Load() }
-
-// Closed reports whether the connection has ended, so that work for it is in vain.
-func (c *Conn) Closed() bool { return c.life.Err() != nil }
-
-// AfterHangUp is context.AfterFunc for the end of the connection, or of the client's side of it. Only a write could tell those apart.
-func (c *Conn) AfterHangUp(f func()) (stop func() bool) { return context.AfterFunc(c.input, f) }
 
 // Abort ends the connection at once. It never blocks.
 func (c *Conn) Abort() {
@@ -136,24 +97,16 @@ func (c *Conn) Go(f func(context.Context)) {
 	}
 }
 
-// finish waits until the client has taken all, and has closed the connection or had its time to.
-func (c *Conn) finish() {
-	for c.unsent.Load() > 0 && !c.Closed() {
-		time.Sleep(stallAfter / 10)
-	}
-	if secure, ok := c.stream.(*tls.Conn); ok {
-		_ = secure.CloseWrite() // the connection is closed next, whatever happens
-	} else if tcp, ok := c.socket.Conn.(*net.TCPConn); ok {
-		_ = tcp.CloseWrite()
-	}
-	_ = c.socket.SetReadDeadline(time.Now().Add(lingerTimeout))
-	_, _ = io.Copy(io.Discard, c.socket)
+// A farewell tells a client that the server is stopping, or that its unused connection is about to be closed.
+type farewell interface {
+	stopping()
+	closingUnused()
 }
 
 // stop closes the connection of a stopping server if it is not in use.
 func (c *Conn) stop() {
-	if tell := c.onStop.Swap(nil); tell != nil {
-		(*tell)()
+	if f, ok := c.farewell.Load().(farewell); ok && !c.toldOfStop.Swap(true) {
+		f.stopping()
 	}
 	c.closeIfUnused(quietAfter)
 }
@@ -162,8 +115,8 @@ func (c *Conn) closeIfUnused(quiet time.Duration) {
 	if c.requests.Load() > 0 || time.Since(time.Unix(0, c.used.Load())) <= quiet {
 		return
 	}
-	if tell := c.onClose.Swap(nil); tell != nil {
-		(*tell)()
+	if f, ok := c.farewell.Load().(farewell); ok && !c.toldOfClose.Swap(true) {
+		f.closingUnused()
 	}
 	if c.requests.Load() == 0 { // one may have begun before the client was told
 		c.socket.CloseWhenSent()
@@ -247,25 +200,5 @@ func (o *socketOwner) Received(arrived, now time.Time, waited bool) {
 		c.working = now
 	} else {
 		c.pace(now)
-	}
-}
-
-// step follows each frame or request. One read may hold thousands, and each may cost a system call.
-func (c *Conn) step() {
-	if c.steps++; c.steps%32 == 0 {
-		c.pace(time.Now())
-	}
-}
-
-// pace makes a connection that always has more to read take turns, whatever it is that it sends.
-func (c *Conn) pace(now time.Time) {
-	if worked := now.Sub(c.working); worked > admission.Stint && !c.peer {
-		// It may have spent some of that time waiting for a core or an answer.
-		ticket := patiently(&c.reader, now)
-		if c.shaking { // with a new share each, a storm of connections would keep the older ones from their turns
-			ticket = sparingly(&c.network.Handshakes, time.Unix(0, c.begun.Load()))
-		}
-		c.server.config.Queue.Wait(ticket, min(worked, 2*admission.Stint))
-		c.working = time.Now()
 	}
 }

@@ -64,14 +64,16 @@ func answer(r *Request) {
 	case "/field":
 		to.Send(okHead, []byte(r.Header(r.RawQuery)), true)
 	case "/stream":
-		if s := r.Upgrade(1<<10, nil); s != nil {
-			var message bytes.Buffer
-			for _, ok := s.Receive(&message); ok && message.String() != "bad"; _, ok = s.Receive(&message) {
-				s.Send(bytes.Repeat(message.Bytes(), n))
+		var s *Stream
+		s = r.Upgrade(1<<10, nil, func(message []byte, _ time.Time) bool {
+			if string(message) != "bad" {
+				s.Send(bytes.Repeat(message, n))
+				return true
 			}
 			s.Reject("bad message")
 			s.Send([]byte("an answer that was under way"))
-		}
+			return false
+		})
 	default:
 		to.Send(okHead, fmt.Appendf(nil, "%s %s?%s %s", r.Method, r.Path, r.RawQuery, r.Body), true)
 	}

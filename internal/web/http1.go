@@ -9,6 +9,7 @@ import (
 	"net"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -21,11 +22,8 @@ var errFraming = errors.New("the request could be framed in more than one way")
 // An http1Conn serves HTTP/1.1, and is the Response to its one request at a time.
 type http1Conn struct {
 	*Conn
-	// first holds the start of a request, and all of a usual one, so that an idle connection needs no larger buffer.
-	first  [512]byte
-	unread []byte
-	// answered has a value unless a request is under way.
-	answered chan struct{}
+	// answered is nil unless a request is under way. It is then unawaited, or a signal to resume with the answer.
+	answered atomic.Pointer[signal]
 	// These describe that request. Without chunks, the end of the connection ends a body of unknown length.
 	bodiless, chunks, closes bool
 	// served is set once a request has been read, and upgraded once the connection no longer speaks HTTP.
@@ -44,37 +42,26 @@ type http1Request struct {
 
 var http1Requests = sync.Pool{New: func() any { return &http1Request{in: bufio.NewReaderSize(nil, maxHeader)} }}
 
-func serveHTTP1(conn *Conn) {
-	c := &http1Conn{Conn: conn, answered: make(chan struct{}, 1)}
-	c.answered <- struct{}{}
-	for open := true; open; {
-		n, err := io.ReadAtLeast(c.stream, c.first[:], 1)
-		if err != nil {
-			if c.endInput(); errors.Is(err, io.EOF) && c.awaitAnswer() { // a client may close its side after its request
-				c.finish()
-			}
-			return
-		}
-		r := http1Requests.Get().(*http1Request)
-		c.unread, r.conn = c.first[:n], c
-		r.in.Reset(c)
-		for open = c.serveRequest(r); open && r.pipelined(); {
-			c.step()
-			open = c.serveRequest(r)
-		}
-		r.in.Reset(nil)
-		r.conn, r.Request = nil, Request{}
-		http1Requests.Put(r)
+var unawaited = new(signal)
+
+func (c *http1Conn) serve() (open bool) {
+	r := http1Requests.Get().(*http1Request)
+	r.conn = c
+	r.in.Reset((*input)(c.Conn))
+	for open = c.serveRequest(r); open && r.pipelined(); {
+		c.step()
+		open = c.serveRequest(r)
 	}
+	r.in.Reset(nil)
+	r.conn, r.Request = nil, Request{}
+	http1Requests.Put(r)
+	return open
 }
 
-func (c *http1Conn) Read(p []byte) (n int, err error) {
-	if len(c.unread) == 0 {
-		return c.stream.Read(p)
+func (c *http1Conn) hangUp(why error) {
+	if c.endInput(); errors.Is(why, io.EOF) && c.awaitAnswer() { // a client may close its side after its request
+		c.finish()
 	}
-	n = copy(p, c.unread)
-	c.unread = c.unread[n:]
-	return n, nil
 }
 
 // pipelined reports whether another request has begun. Some clients put an empty line after a body.
@@ -85,12 +72,14 @@ func (r *http1Request) pipelined() bool {
 
 // awaitAnswer waits until the last request is answered, and the client has taken enough to be sent more.
 func (c *http1Conn) awaitAnswer() bool {
-	select {
-	case <-c.answered:
-	default:
+	if c.answered.Load() == nil && c.unsent.Load() == 0 {
+		return !c.Closed()
+	}
+	c.socket.Detach()
+	if answered := make(signal); c.answered.CompareAndSwap(unawaited, &answered) {
 		select {
-		case <-c.answered:
-		case <-c.life.Done():
+		case <-answered:
+		case <-c.life().Done():
 			return false
 		}
 	}
@@ -106,6 +95,7 @@ func (c *http1Conn) serveRequest(r *http1Request) bool {
 		c.finish()
 		return false
 	}
+	c.answered.Store(unawaited)
 	c.requests.Add(1)
 	now := time.Now()
 	c.begun.Store(now.UnixNano())
@@ -124,6 +114,9 @@ func (c *http1Conn) serveRequest(r *http1Request) bool {
 		c.handle(&r.Request)
 	} else if !c.refuse(err) {
 		return false
+	}
+	if c.protocol != c {
+		return true
 	}
 	if c.upgraded || closes && c.awaitAnswer() {
 		c.finish()
@@ -285,7 +278,9 @@ func (c *http1Conn) Send(head *Head, body []byte, last bool) {
 			c.socket.CloseWhenSent()
 		}
 		c.endRequest()
-		c.answered <- struct{}{}
+		if answered := c.answered.Swap(nil); answered != unawaited {
+			answered.Resume()
+		}
 	}
 }
 

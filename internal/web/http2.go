@@ -43,8 +43,8 @@ type http2Conn struct {
 	// lastRefused is the highest stream that the server has reset. Frames up to it may have been on their way.
 	lastRefused uint32
 	request     Request
-	// continued is set once continuedMemory is held.
-	continued bool
+	// greeted is set once the preface has been read, and continued once continuedMemory is held.
+	greeted, continued bool
 	// headerBegun is when the last header began, in Unix nanoseconds.
 	headerBegun int64
 
@@ -76,9 +76,9 @@ type http2Stream struct {
 	bodiless, discarding, answered, gone bool
 }
 
-func serveHTTP2(conn *Conn) {
+func newHTTP2(conn *Conn) *http2Conn {
 	c := &http2Conn{Conn: conn, streams: map[uint32]*http2Stream{}, flow: initialWindow, streamFlow: initialWindow}
-	c.in.stream = c.stream
+	c.in.stream = (*input)(conn)
 	c.framer = http2.NewFramer(frameWriter{conn}, &c.in)
 	c.framer.SetReuseFrames()
 	c.framer.SetMaxReadFrameSize(maxFrame)
@@ -86,17 +86,32 @@ func serveHTTP2(conn *Conn) {
 	c.control(func() error {
 		return c.framer.WriteSettings(http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: maxStreams}, http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: maxHeader})
 	})
-	// Requests that are on their way are still served.
-	c.onStop.Store(new(func() {
-		c.control(func() error {
-			if c.closing {
-				return nil
-			}
-			return c.framer.WriteGoAway(maxFlow, http2.ErrCodeNo, nil)
-		})
-	}))
-	c.onClose.Store(new(func() { c.goAway(http2.ErrCodeNo) }))
+	c.farewell.Store(c)
+	c.begun.Store(time.Now().UnixNano())
+	return c
+}
+
+// stopping implements farewell. Requests that are on their way are still served.
+func (c *http2Conn) stopping() {
+	c.control(func() error {
+		if c.closing {
+			return nil
+		}
+		return c.framer.WriteGoAway(maxFlow, http2.ErrCodeNo, nil)
+	})
+}
+
+func (c *http2Conn) closingUnused() { c.goAway(http2.ErrCodeNo) }
+
+func (c *http2Conn) serve() (open bool) {
 	err := c.readFrames()
+	if open = err == nil && !c.Closed(); !open {
+		c.hangUp(err)
+	}
+	return open
+}
+
+func (c *http2Conn) hangUp(err error) {
 	if c.dropAll(); c.continued {
 		c.Hold(-continuedMemory)
 	}
@@ -109,39 +124,51 @@ func serveHTTP2(conn *Conn) {
 	}
 }
 
-// readFrames returns the error that ends the connection.
+// readFrames returns any error that ends the connection.
 func (c *http2Conn) readFrames() (err error) {
 	defer contain.Panic(&err)
-	c.begun.Store(time.Now().UnixNano())
+	for ; err == nil && len(c.unread) > 0 && !c.Closed(); c.step() {
+		if err = c.takeNext(); err != nil {
+			err = c.resetIfOfStream(err)
+		}
+	}
+	return err
+}
+
+// resetIfOfStream returns err unless that ends only one stream.
+func (c *http2Conn) resetIfOfStream(err error) error {
+	bad, ok := errors.AsType[http2.StreamError](err)
+	if !ok {
+		return err
+	}
+	c.reset(bad.StreamID)
+	c.lastRefused = max(c.lastRefused, bad.StreamID)
+	c.control(func() error {
+		if bad.Cause != nil { // a header that the framer has refused, which has used up its stream
+			c.lastID = max(c.lastID, bad.StreamID)
+		}
+		return c.framer.WriteRSTStream(bad.StreamID, bad.Code)
+	})
+	return nil
+}
+
+// takePreface takes the client's first bytes, and the settings that must follow them.
+func (c *http2Conn) takePreface() error {
 	preface := make([]byte, len(http2.ClientPreface))
-	if _, err := io.ReadFull(c.stream, preface); err != nil {
+	if _, err := io.ReadFull(&c.in, preface); err != nil {
 		return err
 	} else if string(preface) != http2.ClientPreface {
 		return errProtocol
 	}
 	frame, err := c.framer.ReadFrame()
-	if _, ok := frame.(*http2.SettingsFrame); !ok {
+	if _, ofStream := errors.AsType[http2.StreamError](err); ofStream {
+		return errProtocol
+	} else if _, ok := frame.(*http2.SettingsFrame); !ok {
 		return errors.Join(err, errProtocol)
 	}
 	c.begun.Store(0)
-	for err = c.take(frame); !c.Closed(); err = c.takeNext() {
-		if err != nil {
-			bad, ok := errors.AsType[http2.StreamError](err)
-			if !ok {
-				return err
-			}
-			c.reset(bad.StreamID)
-			c.lastRefused = max(c.lastRefused, bad.StreamID)
-			c.control(func() error {
-				if bad.Cause != nil { // a header that the framer has refused, which has used up its stream
-					c.lastID = max(c.lastID, bad.StreamID)
-				}
-				return c.framer.WriteRSTStream(bad.StreamID, bad.Code)
-			})
-		}
-		c.step()
-	}
-	return nil
+	c.greeted = true
+	return c.take(frame)
 }
 
 // goAway tells the client which streams have been taken, so that it may send the others again elsewhere.
@@ -169,6 +196,9 @@ func (c *http2Conn) control(write func() error) {
 }
 
 func (c *http2Conn) takeNext() error {
+	if !c.greeted {
+		return c.takePreface()
+	}
 	h, err := c.framer.ReadFrameHeader()
 	if err != nil {
 		return err

@@ -60,7 +60,12 @@ func (r *Request) Header(name string) string { return r.header.values(name) }
 
 // Turn waits for the request's turn to have some time of a core. If that is refused, it answers the request and returns false.
 func (r *Request) Turn(cost time.Duration) bool {
-	granted := r.Conn.server.config.Queue.Turn(sparingly(r.Reader, r.Arrived), cost)
+	queue, ticket := r.Conn.server.config.Queue, sparingly(r.Reader, r.Arrived)
+	if queue.Passes(ticket, cost) {
+		return true
+	}
+	r.Conn.socket.Detach()
+	granted := queue.Wait(ticket, cost)
 	if !granted {
 		r.Conn.server.fail(r.Response, http.StatusTooManyRequests, "The server is overloaded.")
 	}
@@ -70,7 +75,7 @@ func (r *Request) Turn(cost time.Duration) bool {
 // Submit runs a task in the request's turn, on this goroutine or another. It is refused only if that does not come for seconds.
 func (r *Request) Submit(job *admission.Job, task admission.Task, cost time.Duration) {
 	*job = admission.Job{Ticket: patiently(r.Reader, r.Arrived), Task: task, Cost: cost}
-	r.Conn.server.config.Queue.Submit(job)
+	r.Conn.Submit(job)
 }
 
 // setTarget sets Path and RawQuery, and reports whether the target is well formed.

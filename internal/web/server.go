@@ -1,5 +1,6 @@
-// Package web is the HTTP server behind every public listener. It speaks HTTP/1.1, HTTP/2 and WebSocket with one
-// goroutine for each connection, and any goroutine may answer a request without waiting for the reader.
+// Package web is the HTTP server behind every public listener. It speaks HTTP/1.1, HTTP/2 and WebSocket, and any goroutine
+// may answer a request without waiting for the reader. On Linux, a connection has a goroutine only while it must wait
+// for something other than its next request. Otherwise a socket.Poller runs the same code, for many in one round.
 //
 // It bounds all that a client can use up. Connections and memory are taken back from those who hold
 // the most, and handshakes, requests and floods of frames wait their turn in the process's queue.
@@ -44,9 +45,8 @@ const (
 	quietAfter = time.Second
 )
 
-// A Handler answers a request, at once or later. It runs on the connection's goroutine, which reads nothing
-// meanwhile. Before any work it must take its turn in the queue, by Request.Turn or a job.
-// Its panic stops the process, since it may have left the queue or a lock in any state.
+// A Handler answers a request, at once or later. Other connections wait for it, so it may block only in Request.Turn.
+// Before any work it must take its turn in the queue, by that or a job. Its panic ends the connection.
 type Handler func(*Request)
 
 // A Share makes some addresses count as one reader, with the share of many.
@@ -79,6 +79,7 @@ type Server struct {
 	networks *admission.Networks
 	shared   []*admission.Network // by config.Shares
 	conns    connections
+	poller   *socket.Poller
 	stopping atomic.Bool
 
 	// life ends when the listener is to close, and work when the connections are.
@@ -89,7 +90,7 @@ type Server struct {
 
 // NewServer returns a server, which must be closed.
 func NewServer(c Config) *Server {
-	s := &Server{config: c, networks: admission.NewNetworks()}
+	s := &Server{config: c, networks: admission.NewNetworks(), poller: socket.NewPoller(func() socket.Round { return &round{queue: c.Queue} })}
 	for _, share := range c.Shares {
 		s.shared = append(s.shared, admission.NewNetwork(share.Readers))
 	}
@@ -156,16 +157,16 @@ func (s *Server) accept(raw net.Conn) {
 	c := s.newConn(socket.New(raw), s.networkOf(address))
 	c.address, c.proxy = address, s.trusts(address)
 	if s.conns.add(c) { // before the next is accepted, or a flood would outrun the limit
-		go c.serve()
+		go c.begin()
 	}
 }
 
-// ServePeer serves a connection on which a process of the cluster has proved itself, until that ends. secure must lie on raw.
+// ServePeer serves a connection on which a process of the cluster has proved itself. It may return before that ends. secure must lie on raw.
 func (s *Server) ServePeer(secure net.Conn, raw *socket.Conn) {
 	c := s.newConn(raw, admission.NewNetwork(peerWeight))
 	c.stream, c.peer, c.reader.Weight = secure, true, peerWeight // among the readers that it names
 	if s.conns.add(c) {
-		c.serve()
+		c.begin()
 	}
 }
 
@@ -214,6 +215,7 @@ func (s *Server) Close() error {
 	s.end()
 	s.endWork()
 	s.conns.close()
+	s.poller.Close()
 	s.serving.Wait()
 	return nil
 }

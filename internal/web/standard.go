@@ -86,7 +86,7 @@ func (r *Request) standard() *http.Request {
 	}
 	request.Host, request.RequestURI = request.Header.Get("Host"), request.URL.RequestURI()
 	request.Header.Del("Host")
-	return request.WithContext(context.WithValue(r.Conn.life, networkKey{}, r.Network()))
+	return request.WithContext(context.WithValue(r.Conn.life(), networkKey{}, r.Network()))
 }
 
 type networkKey struct{}

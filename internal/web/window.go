@@ -96,7 +96,7 @@ func (c *Conn) AwaitRoom() bool {
 		}
 		select {
 		case <-resumed:
-		case <-c.life.Done():
+		case <-c.life().Done():
 		}
 	}
 	return !c.Closed()

@@ -1,5 +1,6 @@
 // Package socket is a TCP connection for servers and clients that keep thousands. Any goroutine may write
 // to it without waiting for the peer, and a read tells how long its bytes had been waiting for the process.
+// With a Poller, an idle connection needs no goroutine.
 package socket
 
 import (
@@ -26,7 +27,8 @@ type Owner interface {
 // A Conn is an ordinary connection until Adopt, but cheaper for an idle process. Reads must not overlap, nor may writes.
 type Conn struct {
 	net.Conn
-	system systemCalls
+	system transport
+	parker parker // nil unless a Poller has the connection
 	owner  Owner
 
 	mu       sync.Mutex
@@ -40,9 +42,7 @@ type Conn struct {
 
 // New wraps c.
 func New(c net.Conn) *Conn {
-	s := &Conn{Conn: c}
-	s.system.init(c)
-	return s
+	return &Conn{Conn: c, system: newTransport(c)}
 }
 
 // Adopt makes every later Write return at once, and keep what the kernel does not take.
@@ -53,13 +53,15 @@ func (c *Conn) Adopt(o Owner) {
 }
 
 func (c *Conn) Read(p []byte) (int, error) {
+	if len(p) == 0 {
+		return 0, nil
+	}
 	if c.owner == nil && race.Enabled { // the detector knows only of ordinary calls that a read follows a write
 		return c.Conn.Read(p)
 	}
-	n, stamp, waited, err := c.system.read(c.Conn, p)
+	n, r, err := c.system.read(p)
 	if n > 0 && c.owner != nil {
-		now := time.Now()
-		c.owner.Received(c.system.arrival(stamp, now), now, waited)
+		c.owner.Received(r.arrived, r.now, r.waited)
 	}
 	return n, err
 }
@@ -181,11 +183,12 @@ func (c *Conn) CloseWhenSent() {
 	}
 }
 
+// CloseWrite tells the peer that no more will be sent. The backlog must be empty.
+func (c *Conn) CloseWrite() { c.system.closeWrite() }
+
 // Abort closes the connection at once, and frees what the kernel still holds for it.
 func (c *Conn) Abort() {
-	if tcp, ok := c.Conn.(*net.TCPConn); ok {
-		_ = tcp.SetLinger(0) // fails only if it is closed already
-	}
+	c.system.discardUnsent()
 	c.Close()
 }
 

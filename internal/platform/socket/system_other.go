@@ -2,21 +2,18 @@
 
 package socket
 
-import (
-	"net"
-	"time"
-)
+import "net"
 
-// Here every write goes through the backlog, and bytes arrive when they are read.
-type systemCalls struct{}
+func newTransport(c net.Conn) transport { return plainCalls{c} }
 
-func (*systemCalls) init(net.Conn) {}
-func (*systemCalls) tune()         {}
+// A Poller takes no connection on this system, so each keeps its goroutine.
+type Poller struct{}
 
-func (*systemCalls) read(c net.Conn, p []byte) (n int, stamp int64, waited bool, err error) {
-	n, err = c.Read(p)
-	return n, 0, true, err
-}
+// NewPoller returns one.
+func NewPoller(func() Round) *Poller { return new(Poller) }
 
-func (*systemCalls) arrival(_ int64, now time.Time) time.Time { return now }
-func (*systemCalls) write([]byte) (int, error)                { return 0, nil }
+// Add does nothing.
+func (*Poller) Add(*Conn) {}
+
+// Close does nothing.
+func (*Poller) Close() {}

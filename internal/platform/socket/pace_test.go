@@ -1,0 +1,34 @@
+package socket
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAPollerRestsOnlyWhereThatGathersRequestsAndThrottlesNobody(t *testing.T) {
+	for _, c := range []struct {
+		name              string
+		perSecond, askers int
+		rests             bool
+	}{
+		{"thousands of apps", 20_000, 5000, true},
+		{"gateways", 6000, 32, true},
+		{"too few to share a round", 1000, 5000, false},
+		{"one caller that awaits each answer", 20_000, 1, false},
+		{"sixteen of those, once rests have slowed them", 16_000, 16, false},
+		{"the same through a front that rests too", 8000, 16, false},
+	} {
+		var p pace
+		now, periods := time.Now(), make([]uint32, c.askers)
+		for i := range c.perSecond {
+			now = now.Add(time.Second / time.Duration(c.perSecond))
+			if rests := p.rests(now); i > c.perSecond/10 && rests != c.rests {
+				t.Fatalf("%s: rests is %t", c.name, rests)
+			}
+			p.count(&periods[i%c.askers])
+		}
+		if p.rests(now.Add(time.Second)) {
+			t.Errorf("%s: it still rests after they have left", c.name)
+		}
+	}
+}
