@@ -142,6 +142,11 @@ groups:
         for: 6h
         labels: {severity: ticket}
         annotations: {summary: "Some providers' chains cannot go on"}
+      - alert: HushdexChainsBehind
+        expr: sum(max_over_time(hushdex_ingest_chains_behind[2m])) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Some providers advertise faster than their chains are read. hushdex status names them."}
       - alert: HushdexProviderSilent
         expr: max by (provider) (hushdex_ingest_provider_silent) == 1
         for: 1h

@@ -85,6 +85,7 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [long-chains](long-chains.md) | Waypoints let a successor walk in parallel (2.9 s against 8.2), and 16 turns bound a worker's memory. | Partly: by [replay](replay.md) and [far-chains](far-chains.md). |
 | [replay](replay.md) | A restarted worker reuses its spool. With busy-polling 100,000 advertisements took 34 s, and missed 30. A lower priority starved ingestion, and was taken out. | Partly: polling is gone, see [untidy-publishers](untidy-publishers.md). [yielding](yielding.md) has the pace that was wanted. |
 | [untidy-publishers](untidy-publishers.md) | Retry inside the fetch, behind one pacer for each address, and ask past caches. A chain that had nothing after 120 s takes 1.1 s. | |
+| [reading-ahead](reading-ahead.md) | Stretches are fetched from every sampled head and announce, or in batches, and the one walk that decides takes them by CID. | |
 | [far-chains](far-chains.md) | Up to 32 advertisements of a chain are fetched at once: 1.1 million hashes a second from 20 ms away, against 640,000. | |
 | [repeats-at-the-worker](repeats-at-the-worker.md) | A file of keys for each large context, vouched for by a stamp in the ledger. Cold growth went from 31% to 0.002%, for 14% more disk. | |
 | [yielding](yielding.md) | Workers slow down while lookups are slow, to no less than 120,000 hashes a second. The runs do not show that it saves a rate. | Partly: an advertisement's charge, and when a lookup is slow, by [loading-limits](loading-limits.md). |

@@ -1,6 +1,8 @@
 package synth
 
 import (
+	"context"
+	"iter"
 	"maps"
 	"slices"
 	"sync"
@@ -26,12 +28,17 @@ type chain struct {
 	mu     sync.RWMutex
 	first  int // the Seq of cids[0]
 	cids   []cid.Cid
-	ads    map[cid.Cid][]byte
+	ads    map[cid.Cid]builtAd
 	chunks map[cid.Cid]chunk
 }
 
+type builtAd struct {
+	block    []byte
+	previous cid.Cid
+}
+
 func newChain(w *World, p *Provider) *chain {
-	return &chain{world: w, provider: p, ads: map[cid.Cid][]byte{}, chunks: map[cid.Cid]chunk{}}
+	return &chain{world: w, provider: p, ads: map[cid.Cid]builtAd{}, chunks: map[cid.Cid]chunk{}}
 }
 
 // startAt forgets all blocks, and goes on from advertisement seq, which has that CID.
@@ -41,7 +48,7 @@ func (c *chain) startAt(seq int, id cid.Cid) {
 	defer c.building.Unlock()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.first, c.cids, c.ads, c.chunks = seq, []cid.Cid{id}, map[cid.Cid][]byte{}, map[cid.Cid]chunk{}
+	c.first, c.cids, c.ads, c.chunks = seq, []cid.Cid{id}, map[cid.Cid]builtAd{}, map[cid.Cid]chunk{}
 }
 
 // forgetBefore frees the blocks before advertisement seq, once they are half of all that are kept.
@@ -98,7 +105,7 @@ func (c *chain) build(ad *Ad) {
 	id := c.provider.cidOf(block)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.ads[id] = block
+	c.ads[id] = builtAd{block, previous}
 	c.cids = append(c.cids, id)
 }
 
@@ -117,10 +124,34 @@ func (c *chain) withBlock(id cid.Cid, use func(block []byte)) bool {
 	c.mu.RUnlock()
 	if isAd {
 		c.adsServed.Add(1)
-		use(ad)
+		use(ad.block)
 	} else if isChunk {
 		c.chunksServed.Add(1)
 		c.withChunk(recipe, use)
 	}
 	return isAd || isChunk
+}
+
+// Advertisements implements ipnibatch.Source.
+func (c *chain) Advertisements(_ context.Context, newest cid.Cid) iter.Seq2[cid.Cid, []byte] {
+	return func(yield func(cid.Cid, []byte) bool) {
+		for id := newest; ; {
+			c.mu.RLock()
+			ad, found := c.ads[id]
+			c.mu.RUnlock()
+			if !found {
+				return
+			}
+			if c.adsServed.Add(1); !yield(id, ad.block) {
+				return
+			}
+			id = ad.previous
+		}
+	}
+}
+
+// Entries implements ipnibatch.Source.
+func (c *chain) Entries(_ context.Context, id cid.Cid) (block []byte) {
+	c.withBlock(id, func(lent []byte) { block = slices.Clone(lent) })
+	return block
 }

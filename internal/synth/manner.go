@@ -21,6 +21,8 @@ const (
 type manner struct {
 	roundTrip    time.Duration
 	flaky, hangs bool
+	// batches is whether it offers them.
+	batches bool
 	// ownHost gives it an address of its own on loopback, since an index limits the announces from one address.
 	ownHost bool
 }

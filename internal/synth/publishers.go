@@ -18,6 +18,8 @@ import (
 	"github.com/ipni/go-libipni/dagsync/ipnisync/head"
 	"github.com/ipni/go-libipni/maurl"
 	"github.com/multiformats/go-multiaddr"
+
+	"github.com/hushdex/hushdex/ipnibatch"
 )
 
 // Options say where publishers listen and whom they tell.
@@ -249,6 +251,15 @@ func (s *Publishers) serveBlock(w http.ResponseWriter, r *http.Request) {
 	if !p.travel(w, r) {
 		return
 	}
+	var chain http.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { s.serveChain(w, r, p) })
+	if p.provider.batches {
+		chain = ipnibatch.WrapSource(chain, p.chain)
+	}
+	chain.ServeHTTP(w, r)
+}
+
+// serveChain answers the requests of IPNI.
+func (s *Publishers) serveChain(w http.ResponseWriter, r *http.Request, p *publisher) {
 	send := func(block []byte) {
 		w.Header().Set("Content-Type", "application/octet-stream")
 		w.Header().Set("Content-Length", strconv.Itoa(len(block)))

@@ -48,7 +48,7 @@ func (w *World) planUploads() {
 	}
 	if c.LoneUploads > 0 {
 		w.LoneUploader = w.addUploader(c.LoneUploads)
-		w.LoneUploader.roundTrip = c.LoneRoundTrip
+		w.LoneUploader.manner = manner{roundTrip: c.LoneRoundTrip, batches: c.LoneBatches}
 	}
 }
 

@@ -70,6 +70,8 @@ type Config struct {
 	Uploaders     int           `json:"uploaders,omitempty"`
 	LoneUploads   int           `json:"lone_uploads,omitempty"`
 	LoneRoundTrip time.Duration `json:"lone_round_trip,omitempty"`
+	// LoneBatches makes LoneUploader offer batches. All others serve only the requests of IPNI.
+	LoneBatches bool `json:"lone_batches,omitempty"`
 }
 
 // A World is providers and their whole chains. It never changes after New.

@@ -159,7 +159,7 @@ func TestBlocksAreWhatGoLibipniReads(t *testing.T) {
 		c, previous := newChain(w, p), cid.Undef
 		for _, want := range p.Chain {
 			id := c.cid(want.Seq)
-			ad := must(schema.BytesToAdvertisement(id, c.ads[id]))
+			ad := must(schema.BytesToAdvertisement(id, c.ads[id].block))
 			if must(ad.VerifySignature()) != p.ID || ad.Validate() != nil || ad.PreviousCid() != previous || ad.IsRm != want.Removes() {
 				t.Fatalf("advertisement %d of provider %d is wrong: %+v", want.Seq, p.Number, ad)
 			}

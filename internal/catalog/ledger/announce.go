@@ -29,12 +29,17 @@ type Contact struct {
 	Candidates []string
 	// Announced are advertisements, newest first.
 	Announced []cid.Cid
+	// Overflowed counts those that have left Announced before the chain had come to them.
+	Overflowed uint64
 }
 
 func (ct *Contact) code(c *coder) {
 	number(c, &ct.Position)
 	list(c, &ct.Candidates, text)
 	list(c, &ct.Announced, (*coder).cid)
+	if c.has(fifthEncoding) {
+		number(c, &ct.Overflowed)
+	}
 }
 
 // An Announce says that a publisher may have something new.
@@ -85,6 +90,7 @@ func (a *Announce) apply(x *tx) *Refusal {
 	contact.Candidates, _ = newestFirst(a.Addrs, contact.Candidates, rules.Candidates)
 	var dropped []cid.Cid
 	contact.Announced, dropped = newestFirst([]cid.Cid{a.Ad}, contact.Announced, rules.Announced)
+	x.keepOverflow(a.Publisher, &contact, dropped)
 	x.unmarkAnnounced(a.Publisher, dropped)
 	x.markOpen(a.Ad, a.Publisher, mark{Kind: markAnnounced})
 	x.notice(a.Publisher, contact)
@@ -150,6 +156,7 @@ func (x *tx) forget(publisher peer.ID) {
 		x.delete(key(noticeSpace, ordered(contact.Position), string(publisher)))
 		x.delete(key(noticeSpace, ordered(x.at), string(publisher))) // if this same step fenced it
 		x.delete(key(contactSpace, string(publisher)))
+		x.dropOverflow(publisher, &contact)
 		x.global.Contacts--
 		x.noteRows(1)
 	}

@@ -47,8 +47,12 @@ type Progress struct {
 	Provisional bool
 	// Head is the last signed head that was followed, or that another chain had applied.
 	Head cid.Cid
-	// Lag counts the advertisements found and not yet committed.
+	// Lag counts the advertisements that walks have found, and that are not yet committed.
 	Lag uint64
+	// Unwalked counts the others that are known to lie under a signed head.
+	Unwalked uint64
+	// FallsBehind means that the publisher keeps advertising, while what it advertised a while ago is not committed.
+	FallsBehind bool
 	// Waiting says why the chain cannot go on, or is empty.
 	Waiting      string
 	WaitingSince time.Time
@@ -106,8 +110,13 @@ func (p *Progress) code(c *coder) {
 	if c.has(fifthEncoding) {
 		c.flag(&p.Gap.EndUnseen)
 		number(c, &p.Doubt)
+		number(c, &p.Unwalked)
+		c.flag(&p.FallsBehind)
 	}
 }
+
+// Outstanding counts all advertisements that are known and not yet committed.
+func (p *Progress) Outstanding() uint64 { return p.Lag + p.Unwalked }
 
 // A Partial is an advertisement of which only the first pieces are committed.
 type Partial struct {

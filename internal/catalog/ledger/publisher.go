@@ -38,6 +38,8 @@ type Publisher struct {
 	Goal Goal
 	// MustPass means that the rebuild may not replace the chain.
 	MustPass bool
+	// MostAds is the Quota.Ads of its chain.
+	MostAds uint64
 }
 
 // Refilling reports whether a provider waits for entries that the publisher may have.
@@ -61,6 +63,7 @@ func (p *Publisher) code(c *coder) {
 	list(c, &p.Rebuilds, record)
 	p.Goal.code(c)
 	c.flag(&p.MustPass)
+	number(c, &p.MostAds)
 }
 
 func (s *state) publisher(id peer.ID, open bool, published index.Position) *Publisher {
@@ -73,6 +76,7 @@ func (s *state) publisher(id peer.ID, open bool, published index.Position) *Publ
 	if !s.resumable(p.Partial) || p.Partial.Resume == nil {
 		p.Partial = Partial{}
 	}
+	p.MostAds = s.quotaUnder(id, s.globals()).Ads
 	return p
 }
 

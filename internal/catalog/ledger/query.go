@@ -39,6 +39,7 @@ const (
 	rebuildQuery
 	rebuildsQuery
 	smallQuery
+	announcesQuery
 )
 
 // A query holds the arguments of every kind of query.
@@ -190,6 +191,8 @@ func (Ledger) Query(t table.Reader, published index.Position, data []byte) ([]by
 		})
 	case smallQuery:
 		p.add(s.smallStatus())
+	case announcesQuery:
+		p.listAnnounces(s, q.Peer, q.After)
 	case shownQuery:
 		p.add(s.shown(published))
 	case waypointsQuery:

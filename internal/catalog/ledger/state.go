@@ -23,6 +23,7 @@ const (
 	rightSpace     = 's' // publisher, provider: nothing; mirrors Policy.Publishers
 	contactSpace   = 't' // publisher: Contact
 	noticeSpace    = 'n' // Contact.Position, publisher: nothing
+	overflowSpace  = 'v' // publisher, place in a ring: overflow
 	chainSpace     = 'c' // publisher: Chain
 	waypointSpace  = 'w' // publisher, position, advertisement: nothing
 	markSpace      = 'm' // advertisement, publisher: mark

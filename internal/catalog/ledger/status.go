@@ -72,7 +72,7 @@ func (s *state) adStatus(ad cid.Cid, published index.Position) *AdStatus {
 	if a, ok := s.applied(ad); ok && a.Retired {
 		return &AdStatus{State: Unknown}
 	} else if ok {
-		status := &AdStatus{State: Acknowledged, Publisher: a.Publisher, Provider: a.Provider, Since: a.Time, Lag: s.chain(a.Publisher).Lag}
+		status := &AdStatus{State: Acknowledged, Publisher: a.Publisher, Provider: a.Provider, Since: a.Time, Lag: s.chain(a.Publisher).Outstanding()}
 		switch p, ch := s.provider(a.Provider), s.chain(a.Publisher); {
 		case a.shownAt(p) > published:
 			status.State = InProgress
@@ -144,10 +144,10 @@ const NoSuchAd = "the publisher does not have it, and nothing leads to the adver
 
 func (s *state) markStatus(ad cid.Cid, publisher peer.ID, m *mark) *AdStatus {
 	ch := s.chain(publisher)
-	reading, status := &ch.Reading, &AdStatus{State: Queued, Reason: m.Reason, Since: m.Time, Distance: m.Distance, Lag: ch.Lag}
+	reading, status := &ch.Reading, &AdStatus{State: Queued, Reason: m.Reason, Since: m.Time, Distance: m.Distance, Lag: ch.Outstanding()}
 	list := s.listAwaited(ad, publisher, m)
 	if list != nil {
-		reading, status.Lag = &list.Reading, ch.Lag+list.Lag
+		reading, status.Lag = &list.Reading, status.Lag+list.Lag
 		status.Reason = "it is on the list of its provider's advertisements that are judged again, since the policy has changed"
 	}
 	switch {
@@ -261,7 +261,7 @@ func (s *state) providerStatus(id peer.ID, published index.Position) *ProviderSt
 	status := &ProviderStatus{
 		ID: id, Number: p.Number, Addrs: p.Addrs, Extended: without(p.Extended, p.Withheld), Hidden: p.Hidden && !changing, Changing: changing,
 		LastAd: acknowledged.Ad, LastAdTime: acknowledged.Time,
-		Lag:    progress.Lag + committed.Count - acknowledged.Count,
+		Lag:    progress.Outstanding() + committed.Count - acknowledged.Count,
 		Hashes: p.Hashes, Contexts: p.Contexts, Quota: s.quotaUnder(id, s.globals()),
 		Publisher: p.Publisher, Progress: progress,
 	}
@@ -384,7 +384,7 @@ func (p *Publisher) State() State {
 	switch {
 	case p.Problem().State == Waiting:
 		return Waiting
-	case p.Lag > 0 || p.Refilling() || len(p.Lists) > 0:
+	case p.Outstanding() > 0 || p.Refilling() || len(p.Lists) > 0:
 		return InProgress
 	case p.Served < p.Contact.Position:
 		return Queued

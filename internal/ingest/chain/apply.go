@@ -54,8 +54,12 @@ type applier struct {
 	*round
 	draft *step
 	// fetching ends when the applier does, and with it the downloads.
-	fetching context.Context
-	budget   budget
+	fetching     context.Context
+	stopFetching context.CancelFunc
+	budget       budget
+	// stepsCharged is the part of the budget that is for steps. bundled are the bundles of jobs.
+	stepsCharged int
+	bundled      []*bundle
 	// window is how many advertisements may be downloaded at once. adSize is the mean of the last few, sealed.
 	window, adSize int
 	// givingUp is set once entries have failed for failureGrace and been given up. Later ones that may be are given up at once.
@@ -85,11 +89,25 @@ type forecast struct {
 	links   []cid.Cid
 }
 
-func (r *round) newApplier(fetching context.Context) *applier {
-	return &applier{
-		round: r, draft: r.newStep(),
-		fetching: fetching, budget: budget{turns: r.Turns, throttle: r.Throttle, pieceSize: usualPiece}, window: firstWindow,
+// newApplier returns an applier, which must be closed.
+func (r *round) newApplier() *applier {
+	a := &applier{round: r, draft: r.newStep(), budget: budget{turns: r.Turns, throttle: r.Throttle, hasTurn: r.turn.isHeld()}, window: firstWindow}
+	a.fetching, a.stopFetching = context.WithCancel(r.ctx)
+	return a
+}
+
+// close ends the applier's tasks, and gives back what it has of the budget.
+func (a *applier) close() {
+	a.stopFetching()
+	for _, j := range a.jobs {
+		a.abandon(j)
 	}
+	for _, b := range a.ahead {
+		b.loaded()
+		a.release(b.bundles)
+	}
+	a.release(a.bundled)
+	a.budget.charge(-a.stepsCharged)
 }
 
 // apply commits the backlog, oldest first.
@@ -100,23 +118,14 @@ func (r *round) applyBacklog(atHead bool) error {
 	if r.backlog.ads == 0 {
 		return nil
 	}
-	fetching, stopFetching := context.WithCancel(r.ctx)
-	a := r.newApplier(fetching)
+	a := r.newApplier()
+	defer a.close()
 	a.later = r.backlog.segments
 	r.progress.Lag = r.backlog.ads
 	if r.unfinished != nil {
 		r.progress.Lag += r.unfinished.found.ads
 	}
 	a.loadAhead()
-	defer func() {
-		stopFetching()
-		for _, j := range a.jobs {
-			a.abandon(j)
-		}
-		for _, b := range a.ahead {
-			b.loaded()
-		}
-	}()
 	for len(a.later) > 0 {
 		if err := a.applyBatch(); isBlocking(err) && a.span != nil {
 			return a.giveUpSpan(err)
@@ -145,6 +154,17 @@ type batch struct {
 	loaded   func()
 	verdicts []ledger.Verdict
 	askErr   error
+	bundles  []*bundle
+}
+
+// wanted returns the entries that the verdicts say are to be fetched.
+func (b *batch) wanted() (roots []cid.Cid) {
+	for i, v := range b.verdicts {
+		if !v.Done && v.Action == ledger.Apply && b.ads[i].Entries.Defined() {
+			roots = append(roots, b.ads[i].Entries)
+		}
+	}
+	return roots
 }
 
 func (a *applier) loadAhead() {
@@ -155,15 +175,22 @@ func (a *applier) loadAhead() {
 	for len(a.ahead) < batchesAhead && len(rest) > 0 {
 		b := &batch{}
 		for size := 0; len(rest) > 0 && b.readErr == nil; rest = rest[1:] {
-			size += int(rest[0].ads.size)
-			if b.segments > 0 && (len(b.ads)+int(rest[0].count) > segmentAds || size > segmentBytes) {
+			if b.segments > 0 && (len(b.ads)+int(rest[0].count) > segmentAds || size >= segmentBytes/2) {
 				break
 			}
 			var ads ledger.Ads
 			ads, b.readErr = a.backlog.read(rest[0])
 			b.ads, b.segments = append(b.ads, ads...), b.segments+1
+			for i := range ads {
+				size += ads[i].Size()
+			}
 		}
-		b.loaded = a.Runtime.Start(func() { b.verdicts, b.askErr = a.Ledger.Verdicts(a.ctx, a.Publisher, a.Open, b.ads) })
+		bundles := a.bundles()
+		b.loaded = a.Runtime.Start(func() {
+			if b.verdicts, b.askErr = a.Ledger.Verdicts(a.ctx, a.Publisher, a.Open, b.ads); bundles {
+				b.bundles = a.startBundles(b.wanted())
+			}
+		})
 		a.ahead = append(a.ahead, b)
 	}
 }
@@ -182,6 +209,9 @@ func (a *applier) applyBatch() error {
 	}
 	a.later, a.ahead, a.kept = a.later[present.segments:], slices.Delete(a.ahead, 0, 1), nil
 	a.loadAhead()
+	if err := a.useBundles(present.bundles); err != nil {
+		return err
+	}
 	for a.plan(present.ads, present.verdicts); len(a.jobs) > 0; a.jobs = a.jobs[1:] {
 		if err := a.pause(); err != nil {
 			return err

@@ -34,10 +34,22 @@ func (a *applier) open(j *job) error {
 		}
 	}
 	d.read, j.download = a.Source.Entries(j.op.Ad.Entries, effort), d
+	if first, ok := a.bundledPiece(j.op.Ad.Entries); ok {
+		d.read = startingWith(first, d.read)
+	}
 	if j.left > 0 {
-		d.read = firstHashes(d.read, j.used+j.left)
+		d.read, d.readsOnce = firstHashes(d.read, j.used+j.left), true
 	}
 	return nil
+}
+
+func startingWith(first fetch.Piece, read ReadEntries) ReadEntries {
+	return func(ctx context.Context, at fetch.Cursor) (fetch.Piece, error) {
+		if len(at) == 0 {
+			return first, nil
+		}
+		return read(ctx, at)
+	}
 }
 
 // firstHashes ends the entries after n hashes. Each piece is to be read once, in order.
@@ -79,7 +91,7 @@ func (a *applier) ingest(j *job) error {
 		a.consume(j)
 		if !p.continues() {
 			a.adSize = (3*cmp.Or(a.adSize, size) + size) / 4
-			a.window = min(2*a.window, maxWindow)
+			a.widen()
 			return nil
 		}
 		if err := a.pause(); err != nil {
@@ -107,24 +119,32 @@ func (a *applier) addPiece(j *job, p *piece) error {
 	}
 }
 
-// await returns j's next piece once it is done. It keeps the fetches for the jobs after j going.
+// await returns j's next piece once it is done, and the chain may use it. It keeps the fetches for the jobs after j going.
 func (a *applier) await(j *job) (*piece, error) {
-	if err := a.turn.prepare(a.ctx); err != nil {
-		return nil, err
-	}
-	if err := a.prefetch(); err != nil {
-		return nil, err
-	}
-	p := j.download.first
-	if !a.turn.soon(p) {
-		// Neither other chains nor this one's earlier advertisements should wait for it.
-		a.turn.give()
-		if err := a.flushOps(); err != nil {
+	a.turn.takeIfFree()
+	for a.noteTurn(); ; {
+		if err := a.prefetch(); err != nil {
+			return nil, err
+		}
+		p := j.download.first
+		if p != nil && !p.done.Load() {
+			if err := a.awaitPublisher(p.wait); err != nil {
+				return nil, err
+			}
+		}
+		switch {
+		case p == nil:
+		case errors.Is(p.err, errNoRoom):
+			a.consume(j)
+		case a.draft.size+p.charge <= lightWork:
+			return p, nil
+		default:
+			return p, a.takeTurn()
+		}
+		if err := a.takeTurn(); err != nil {
 			return nil, err
 		}
 	}
-	p.wait()
-	return p, a.turn.take(a.ctx)
 }
 
 // failed decides what becomes of an advertisement whose next piece could not be read.
@@ -154,7 +174,8 @@ func (a *applier) failed(j *job, p *piece) error {
 func (a *applier) giveUp(j *job, op ledger.Op) error {
 	a.unplan(j)
 	a.failedEntries.clear(j.op.Ad.CID)
-	j.op, a.window = op, min(2*a.window, maxWindow)
+	j.op = op
+	a.widen()
 	return a.add(j, index.Run{}, nil)
 }
 

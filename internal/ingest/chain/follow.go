@@ -18,6 +18,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/ingest/ahead"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/seal"
 )
@@ -45,19 +46,16 @@ type Source interface {
 	Entries(root cid.Cid, effort fetch.Effort) ReadEntries
 }
 
-// A Link is an advertisement that has been fetched but not yet verified.
-type Link struct {
-	Previous cid.Cid
-	// Size is about how many bytes Verify holds on to.
-	Size   int
-	Verify func() ledger.Ad
+// Shortcuts are quicker ways to a Source's blocks. No decision rests on them: what they do not give is asked of the Source.
+type Shortcuts interface {
+	ahead.Publisher
+	SendsEntryBatches() bool
+	// PeekEntries returns the first piece under some of roots.
+	PeekEntries(ctx context.Context, roots []cid.Cid) map[cid.Cid]fetch.Piece
 }
 
-func (l Link) ad() ledger.Ad {
-	ad := l.Verify()
-	ad.Previous = l.Previous
-	return ad
-}
+// A Link is an advertisement that has been fetched but not yet verified.
+type Link = ahead.Link
 
 // ReadEntries returns the piece at a cursor, and the same one every time. Calls do not overlap.
 type ReadEntries func(ctx context.Context, at fetch.Cursor) (fetch.Piece, error)
@@ -92,6 +90,9 @@ type Config struct {
 	Ledger  ledger.Client
 	Source  Source
 	Runtime Runtime
+	// Shortcuts, if set, are used in goroutines and on the real clock. They need AheadMemory, which all followers of a process share.
+	Shortcuts   Shortcuts
+	AheadMemory *ahead.Memory
 	// Without Workers, no silence is counted.
 	Workers Workers
 	// Published returns any position that is known to be published.
@@ -114,8 +115,12 @@ var ErrForgotten = errors.New("the publisher is forgotten")
 type Follower struct {
 	Config
 	turn turn
+	// early fetches advertisements before a walk needs them. It may be nil.
+	early *ahead.Reader
 	// steps and spools count those made, to name the next.
 	steps, spools uint64
+	// mostAds is the chain's quota, as of the last round.
+	mostAds uint64
 	// The backlog goes on from where the chain was at token basis, and from
 	// there only steps numbered after basisSteps can have moved it.
 	basis      ledger.Token
@@ -173,11 +178,22 @@ type Follower struct {
 
 // New returns a Follower, which must be closed.
 func New(cfg Config) *Follower {
-	return &Follower{Config: cfg, turn: turn{turns: cfg.Turns}, sides: map[ledger.Scope]*Follower{}}
+	f := &Follower{Config: cfg, turn: turn{turns: cfg.Turns}, sides: map[ledger.Scope]*Follower{}}
+	switch {
+	case cfg.Shortcuts == nil:
+	case cfg.Ledger.Scope != ledger.Scope{}:
+		f.early = ahead.New(cfg.Shortcuts, nil, cfg.AheadMemory)
+	default:
+		f.early = ahead.New(cfg.Shortcuts, func(ctx context.Context, bookmark string) ([]cid.Cid, string, error) {
+			return cfg.Ledger.Announces(ctx, cfg.Publisher, bookmark)
+		}, cfg.AheadMemory)
+	}
+	return f
 }
 
-// Close deletes the follower's spools.
+// Close ends the follower's fetches, and deletes its spools.
 func (f *Follower) Close() {
+	f.early.Stop()
 	f.closeSides(nil)
 	f.startOver()
 }
@@ -195,16 +211,18 @@ const firstRetry = 200 * time.Millisecond
 
 // Round brings the chain up to its present head, or as far as it can go. It
 // returns when to call it again if nothing is announced first, and why it fell short.
-// No task is left running.
+// No task is left running, but advertisements may go on being fetched for the next round.
 func (f *Follower) Round(ctx context.Context) (again time.Duration, err error) {
 	r := f.newRound(ctx)
 	err = r.run(r.followChain)
+	caughtUp := err == nil
 	if ctx.Err() == nil && (err == nil || isBlocking(err)) {
 		r.noteReach(err)
 		f.reported = r.progress
 		err = r.readOnTheSide(r.refill(err))
 	}
 	r.end()
+	newer := f.early.End(caughtUp)
 	now := f.Runtime.Now()
 	complete := err == nil && !r.awaitsAnnounced
 	// A walk is lost if another worker moves the chain meanwhile. Two that did not back off could outdate each other for ever.
@@ -214,6 +232,9 @@ func (f *Follower) Round(ctx context.Context) (again time.Duration, err error) {
 		f.retryingSince = now
 	}
 	switch {
+	case err == nil && newer:
+		f.retryingSince = time.Time{}
+		return 0, nil
 	case complete:
 		f.retryingSince = time.Time{}
 		// Sessions are random, which keeps publishers from being polled all at once.

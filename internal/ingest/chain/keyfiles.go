@@ -14,7 +14,7 @@ import (
 
 const (
 	// Keys give way once less than a quarter of the disk is free, and less than mostReserved.
-	mostReserved = 2 * MaxSpoolSize
+	mostReserved = 16 << 30
 	// keysKept is how long the file of a context that gets no new entries stays. A reset, an expiry or
 	// a chain's move to another worker leaves files that nothing else would delete.
 	keysKept = 90 * 24 * time.Hour

@@ -99,7 +99,7 @@ func (r *round) fetchAd(id cid.Cid) (ledger.Ad, error) {
 	if err != nil {
 		return ledger.Ad{}, err
 	}
-	return link.ad(), nil
+	return link.Ad(), nil
 }
 
 // addListed adds advertisements to the backlog. One that another chain has applied has overtaken all before it.

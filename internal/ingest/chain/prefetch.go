@@ -19,20 +19,15 @@ import (
 // advertisements after the current one, and holding them until their turn.
 const (
 	// The window, in advertisements, starts at firstWindow and doubles with each that is finished.
+	// It ends at usualWindow, unless the publisher is far enough to be allowed more requests at once.
 	firstWindow = 4
-	maxWindow   = 32
-	// ownPrefetch is the bytes that any chain may hold. More comes out of SharedPrefetch, which is for the whole worker.
-	ownPrefetch    = 2 << 20
-	SharedPrefetch = 128 << 20
-	// currentPieces is how many the current advertisement may hold even so: one in use and two on their way.
+	usualWindow = 32
+	// currentPieces is how many the current advertisement needs: one in use and two on their way.
 	currentPieces = 3
-	// usualPiece is 16,384 entries in format compact.
-	usualPiece = 448 << 10
-	// leastPiece is what any counts for, so that chunks without hashes cannot pile up.
-	leastPiece = 2 << 10
-	// fetchOverhead is the memory that a piece takes while it is fetched and decoded, as a multiple of its sealed size.
-	fetchOverhead = 4
 )
+
+// errNoRoom is for a piece that was larger than expected, and must be fetched again.
+var errNoRoom = errors.New("there is no room for it")
 
 // A piece is one chunk of an advertisement's entries, fetched and sealed by a task.
 type piece struct {
@@ -53,55 +48,6 @@ type piece struct {
 	charge int
 }
 
-// A budget counts the bytes of one chain's pieces.
-type budget struct {
-	turns    *Turns // may be nil
-	throttle *Throttle
-	mu       sync.Mutex
-	held     int
-	// pieceSize is about the largest of the recent pieces.
-	pieceSize int
-}
-
-// most is the bytes worth holding. Sealing far ahead of a throttled chain would be the very burst that is to be avoided.
-func (b *budget) most() int {
-	return max(SharedPrefetch/maxRate*b.throttle.Rate(), ownPrefetch)
-}
-
-// reserve charges for a piece that is about to be fetched. It fails if there is no room, unless forced.
-func (b *budget) reserve(force bool) (charge int, ok bool) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	charge = fetchOverhead * b.pieceSize
-	if !force && b.held+charge > ownPrefetch && (b.held+charge > b.most() || !b.turns.canLend(charge)) {
-		return 0, false
-	}
-	b.add(charge)
-	return charge, true
-}
-
-// settle replaces a reservation with the piece's real size.
-func (b *budget) settle(charge, size int) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.pieceSize = max(size, b.pieceSize/2)
-	b.add(size - charge)
-}
-
-func (b *budget) release(charge int) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.add(-charge)
-}
-
-// add needs b.mu.
-func (b *budget) add(n int) {
-	if b.turns != nil {
-		b.turns.lent.Add(int64(max(b.held+n, ownPrefetch) - max(b.held, ownPrefetch)))
-	}
-	b.held += n
-}
-
 // A download is the reading of one advertisement's entries. A piece's task starts the
 // next piece while the budget has room. If it has none, the applier does so later.
 type download struct {
@@ -110,6 +56,8 @@ type download struct {
 	sealer seal.EntrySealer
 	// confirms is whether a missing piece could be skipped, and so is worth confirming.
 	confirms bool
+	// readsOnce is whether no piece may be read again.
+	readsOnce bool
 	// first is the piece to use next, and last is the newest that the applier has seen. Both are nil if none is started.
 	first, last *piece
 	current     atomic.Bool
@@ -118,11 +66,12 @@ type download struct {
 
 // startPiece returns nil if the budget has no room.
 func (a *applier) startPiece(d *download, at fetch.Cursor) *piece {
-	charge, ok := a.budget.reserve(d.current.Load() && d.pieces.Load() < currentPieces)
+	room, ok := a.budget.reserve(d.current.Load() && d.pieces.Load() < currentPieces)
 	if !ok {
 		return nil
 	}
 	d.pieces.Add(1)
+	room.sure = room.sure || d.readsOnce
 	p := &piece{at: at, asked: a.Runtime.Now()}
 	p.wait = a.Runtime.Start(func() {
 		defer p.done.Store(true)
@@ -133,7 +82,10 @@ func (a *applier) startPiece(d *download, at fetch.Cursor) *piece {
 		}
 		p.next, p.err = got.Next, err
 		p.charge = max(len(got.Hashes)*(index.KeySize+int(d.sealer.ValueSize())), leastPiece)
-		a.budget.settle(charge, p.charge)
+		if !a.budget.settle(room, p.charge) {
+			p.err, p.charge = errNoRoom, 0
+			return
+		}
 		if p.continues() && a.fetching.Err() == nil {
 			p.following = a.startPiece(d, p.next)
 		}
@@ -156,7 +108,7 @@ func sealAll(sealer seal.EntrySealer, hashes []multihash.Multihash) index.Run {
 	return run
 }
 
-// prefetch starts what the window and the budget allow, nearest first. The current job always gets a piece.
+// prefetch starts what the window and the budget allow, nearest first. With a turn, the current job always gets a piece.
 func (a *applier) prefetch() error {
 	// Many large advertisements would each get a little of the budget, and none would be ready in time.
 	window := min(a.window, 1+a.budget.most()/max(a.adSize, 1))
@@ -178,6 +130,15 @@ func (a *applier) prefetch() error {
 		}
 	}
 	return nil
+}
+
+// widen is for when an advertisement is finished.
+func (a *applier) widen() {
+	most := usualWindow
+	if a.Shortcuts != nil {
+		most = max(most, a.Shortcuts.Pace().Most)
+	}
+	a.window = min(2*a.window, most)
 }
 
 // extend starts j's next piece, unless one is under way or none is left. It reports false if the budget has no room.
@@ -205,9 +166,12 @@ func (a *applier) extend(j *job) bool {
 func (a *applier) consume(j *job) {
 	d := j.download
 	p := d.first
-	a.budget.release(p.charge)
+	a.budget.charge(-p.charge)
 	d.pieces.Add(-1)
-	j.cursor, j.used, d.first = p.next, 0, p.following
+	if !errors.Is(p.err, errNoRoom) {
+		j.cursor, j.used = p.next, 0
+	}
+	d.first = p.following
 	if d.last == p {
 		d.last = p.following
 	}

@@ -15,7 +15,11 @@ import (
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 )
 
-const roundTrip = 20 * time.Millisecond
+const (
+	roundTrip = 20 * time.Millisecond
+	// usualPiece is 16,384 entries in format compact.
+	usualPiece = 448 << 10
+)
 
 // A farSource takes a round trip for each request.
 type farSource struct {

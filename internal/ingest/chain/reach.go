@@ -84,6 +84,7 @@ func (r *round) noteReach(err error) {
 // if another follower has a walk or a backlog that a step of this one would undo, that one's last token.
 func (f *Follower) Probe(ctx context.Context) (again time.Duration, busy ledger.Token, err error) {
 	f.silence = silence{}
+	f.early.Stop()
 	chain, err := f.Ledger.Publisher(ctx, f.Publisher, f.Open)
 	if err != nil {
 		return f.retryAfter(f.Runtime.Now()), busy, err

@@ -3,19 +3,26 @@ package chain
 import (
 	"context"
 	"maps"
+	"time"
 
 	"github.com/ipfs/go-cid"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 )
 
-// stretchesAhead is how many stretches are fetched at the same time, where waypoints say how they start.
-const stretchesAhead = 8
+const (
+	// stretchesAhead is how many stretches are fetched at the same time, where waypoints say how they start.
+	stretchesAhead = 8
+	// slowStretch is when a stretch is cut short, so that status shows what a slow walk has found.
+	slowStretch = 2 * time.Second
+)
 
 // A stretch is consecutive advertisements of a walk, at most a segment of them.
 type stretch struct {
 	// long is whether the walk had grown to whole segments.
 	long bool
+	// slow is whether it was cut short for taking slowStretch.
+	slow bool
 	// marked is whether an earlier walk has marked these as queued.
 	marked bool
 	// previous comes before the oldest. If fetchErr is set, it could not be fetched.
@@ -31,8 +38,8 @@ type stretch struct {
 }
 
 // A reader fetches a walk's stretches. Each advertisement names the next to
-// fetch, so a first walk goes one round trip at a time, while tasks verify
-// what it has. It leaves waypoints in the ledger, and a walk that
+// fetch, so a first walk goes one round trip at a time, unless package ahead has
+// been there before it. Tasks verify what it has. It leaves waypoints in the ledger, and a walk that
 // follows a crash fetches from several at once. They are only guesses: a
 // stretch is used when the chain itself leads to its start.
 type reader struct {
@@ -86,13 +93,14 @@ func (rd *reader) read(from cid.Cid) (_ *stretch, err error) {
 	}
 	place, ok := rd.places[from]
 	if !ok {
-		s := rd.fetch(&stretch{long: size == segmentAds}, from, size)
-		s.checked = rd.start(func() { rd.check(s) })
-		return s, nil
+		return rd.readInTurn(&stretch{long: size == segmentAds}, from, size), nil
 	}
 	maps.DeleteFunc(rd.guessed, func(ad cid.Cid, _ *stretch) bool {
 		return rd.places[ad] < place || rd.places[ad] >= place+stretchesAhead
 	})
+	if rd.Shortcuts != nil && rd.Shortcuts.SendsAdBatches() && rd.guessed[from] == nil { // batches from several waypoints would overlap
+		return rd.readInTurn(&stretch{long: true, marked: true}, from, segmentAds), nil
+	}
 	for _, ad := range rd.waypoints[place:min(place+stretchesAhead, len(rd.waypoints))] {
 		if rd.guessed[ad] == nil {
 			s := &stretch{long: true, marked: true}
@@ -103,17 +111,27 @@ func (rd *reader) read(from cid.Cid) (_ *stretch, err error) {
 	return rd.guessed[from], nil
 }
 
+func (rd *reader) readInTurn(s *stretch, from cid.Cid, n int) *stretch {
+	rd.fetch(s, from, n)
+	s.checked = rd.start(func() { rd.check(s) })
+	return s
+}
+
 // fetch fills s with up to n advertisements. It stops before a waypoint.
 func (rd *reader) fetch(s *stretch, from cid.Cid, n int) *stretch {
 	s.previous = from
+	began := rd.Runtime.Now()
 	for size := 0; len(s.links) < n && size < segmentBytes && !rd.known(s.previous); {
-		var link Link
-		link, s.fetchErr = rd.Source.Advertisement(rd.ctx, s.previous)
+		link, taken := rd.early.Take(rd.ctx, s.previous)
+		if !taken {
+			link, s.fetchErr = rd.Source.Advertisement(rd.ctx, s.previous)
+		}
 		if s.fetchErr != nil {
 			break
 		}
 		s.links, s.previous, size = append(s.links, link), link.Previous, size+link.Size
-		if _, ok := rd.places[s.previous]; ok || rd.timeIsUp() {
+		s.slow = !s.marked && rd.Runtime.Now().Sub(began) >= slowStretch
+		if _, ok := rd.places[s.previous]; ok || s.slow || rd.timeIsUp() {
 			break
 		}
 	}
@@ -122,7 +140,7 @@ func (rd *reader) fetch(s *stretch, from cid.Cid, n int) *stretch {
 
 func (rd *reader) check(s *stretch) {
 	for _, link := range s.links {
-		s.ads = append(s.ads, link.ad())
+		s.ads = append(s.ads, link.Ad())
 	}
 	s.links = nil
 	if len(s.ads) > 0 {

@@ -15,7 +15,7 @@ import (
 // A long walk ends its spool with a manifest, so that a worker which crashes and
 // starts again need not walk again. The file's last bytes are the manifest's extent.
 const (
-	manifestVersion = 1
+	manifestVersion = 2
 	extentSize      = 16
 )
 

@@ -113,7 +113,7 @@ func FuzzInventory(f *testing.F) {
 	header := []byte("header")
 	f.Add([]byte("\x06header\x01\x01" + string(extent{size: 4}.append(extent{size: 4}.append(nil)))))
 	f.Fuzz(func(t *testing.T, manifest []byte) {
-		s := &spool{}
+		s := &spool{mostAds: new(uint64)}
 		e, _ := s.put(manifest[:min(len(manifest), spoolMemory)])
 		for _, data := range [][]byte{manifest, e.append(s.tail)} {
 			left, err := readManifest(writeFile(vfs.NewMem(), "spool", data), header)

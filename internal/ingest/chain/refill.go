@@ -2,12 +2,12 @@ package chain
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
@@ -157,8 +157,9 @@ func (r *round) refillPage(provider peer.ID, p *pass) (more bool, err error) {
 	if err != nil || len(debts) == 0 {
 		return false, err
 	}
-	fetching, stopFetching := context.WithCancel(r.ctx)
-	a := r.newApplier(fetching)
+	a := r.newApplier()
+	defer a.close()
+	var roots []cid.Cid
 	for _, d := range debts {
 		ad := ledger.Ad{CID: d.Entries, Provider: provider, ContextID: d.ContextID, Entries: d.Entries}
 		j := &job{op: ledger.Op{Action: ledger.Refill, Ad: ad, From: d.From}, context: keyOf(&ad), left: int(d.Left)}
@@ -166,14 +167,13 @@ func (r *round) refillPage(provider peer.ID, p *pass) (more bool, err error) {
 			j.op.Continues = true
 			j.used, j.cursor = readResume(d.From)
 		}
-		a.jobs = append(a.jobs, j)
+		a.jobs, roots = append(a.jobs, j), append(roots, d.Entries)
 	}
-	defer func() {
-		stopFetching()
-		for _, j := range a.jobs {
-			a.abandon(j)
+	if a.bundles() {
+		if err := a.useBundles(a.startBundles(roots)); err != nil {
+			return false, err
 		}
-	}()
+	}
 	failures, began := 0, r.Runtime.Now()
 	for more = true; more; more = len(a.jobs) > 0 && failures < mostFailures && r.Runtime.Now().Sub(began) <= refillTurn {
 		err := a.ingest(a.jobs[0])
@@ -184,7 +184,7 @@ func (r *round) refillPage(provider peer.ID, p *pass) (more bool, err error) {
 			return false, err
 		case errors.Is(err, fetch.ErrMissing):
 			// The rest may well be another publisher's too.
-			p.failure, a.window, a.givingUp = cmp.Or(p.failure, err), maxWindow, true
+			p.failure, a.window, a.givingUp = cmp.Or(p.failure, err), usualWindow, true
 		default:
 			p.failure, p.unsure, failures = cmp.Or(p.failure, err), true, failures+1
 		}

@@ -88,7 +88,7 @@ func (r *round) run(read func() error) (err error) {
 	if r.chain.Contact.Position == 0 {
 		return ErrForgotten
 	}
-	r.token, r.progress = r.chain.Token, r.chain.Progress
+	r.token, r.progress, r.mostAds = r.chain.Token, r.chain.Progress, r.chain.MostAds
 	r.advanced, r.announces = r.announces != r.chain.Contact.Position, r.chain.Contact.Position
 	if r.token.Session == r.Session && r.token.Step > r.basisSteps {
 		r.basis, r.basisSteps = r.token, r.token.Step
@@ -98,6 +98,7 @@ func (r *round) run(read func() error) (err error) {
 		r.declined, r.unvouched, r.altering, r.oldHead, r.basis, r.basisSteps = nil, nil, nil, cid.Undef, r.token, r.steps
 		r.recoverBacklog()
 	}
+	r.early.Begin(r.backlog.head, r.chain.Cursor)
 
 	err = r.drain(read())
 	h, waits := errors.AsType[*blockingError](err)
@@ -170,6 +171,9 @@ func (r *round) catchUp() error {
 	if err != nil && !isBlocking(err) {
 		return err
 	}
+	if r.unfinished == nil {
+		r.early.Walked()
+	}
 	r.Source.Follow(r.accepted(), r.progress.Head != r.chain.Head, r.progress.Provisional)
 	if failed := r.apply(); failed != nil {
 		return failed
@@ -213,9 +217,10 @@ func (r *round) report(atHead bool) error {
 	p, old := r.progress, r.chain.Progress
 	forget := p.Presence == ledger.Gone || r.abandons(p.Silence)
 	inUse, copies := r.Source.Addrs()
+	unwalked, behind := r.early.Lag(atHead)
 	if !forget && r.token == r.chain.Token && slices.Equal(inUse, old.Addrs) && slices.Equal(copies, old.Copies) &&
 		p.Waiting == old.Waiting && p.Blocked == old.Blocked && p.Lag == old.Lag && p.Head == old.Head && p.Unfollowed == old.Unfollowed && p.Repeat == old.Repeat &&
-		p.Served == old.Served && p.Presence == old.Presence && p.Silence == old.Silence {
+		p.Served == old.Served && p.Presence == old.Presence && p.Silence == old.Silence && unwalked == old.Unwalked && behind == old.FallsBehind {
 		return nil
 	}
 	if err := r.send(&step{Advance: ledger.Advance{AtHead: atHead, Forget: forget}}); err != nil {

@@ -73,6 +73,7 @@ func (r *round) readInScope(scope ledger.Scope, sharing int) error {
 		read = func() error { return side.readForRebuild(r) }
 	}
 	err := side.run(read)
+	side.early.End(err == nil)
 	if r.applied = r.applied || side.applied; errors.Is(err, ErrForgotten) || errors.Is(err, errReplan) {
 		return errPaused
 	}

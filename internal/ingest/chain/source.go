@@ -29,7 +29,7 @@ func (Goroutines) Start(task func()) (wait func()) {
 	return done.Wait
 }
 
-// Remote is the Source for a real publisher.
+// Remote is the Source and the Shortcuts for a real publisher.
 type Remote struct{ *fetch.Client }
 
 // Offer implements Source.
@@ -65,13 +65,36 @@ func (r Remote) Advertisement(ctx context.Context, id cid.Cid) (Link, error) {
 	if err != nil {
 		return Link{}, err
 	}
+	return linkOf(ad, func() {}), nil
+}
+
+// PeekLinks implements Shortcuts.
+func (r Remote) PeekLinks(ctx context.Context, from, until cid.Cid, limit int) (links []Link, err error) {
+	ads := make([]*fetch.Advertisement, 1)
+	if limit > 1 && r.SendsAdBatches() {
+		ads, err = r.PeekBatch(ctx, from, until, limit)
+	} else {
+		ads[0], err = r.PeekAdvertisement(ctx, from)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, ad := range ads {
+		links = append(links, linkOf(ad, func() { r.Use(ad) }))
+	}
+	return links, nil
+}
+
+// linkOf returns a Link that calls use when it is verified.
+func linkOf(ad *fetch.Advertisement, use func()) Link {
 	return Link{Previous: ad.Previous, Size: len(ad.Block), Verify: func() ledger.Ad {
+		use()
 		verified, err := verify(ad)
 		if err != nil {
-			return ledger.Ad{CID: id, Invalid: reason(err)}
+			return ledger.Ad{CID: ad.CID, Invalid: reason(err)}
 		}
 		return verified
-	}}, nil
+	}}
 }
 
 func verify(from *fetch.Advertisement) (ledger.Ad, error) {

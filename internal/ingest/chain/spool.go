@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ipfs/go-cid"
+	"github.com/klauspost/compress/s2"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 )
@@ -17,9 +19,15 @@ import (
 const (
 	// spoolMemory is how much a spool holds before it needs a file. Most rounds find a few advertisements.
 	spoolMemory = 32 << 10
-	// MaxSpoolSize bounds one chain's unapplied advertisements, which usually take 300 bytes each.
-	MaxSpoolSize = 8 << 30
+	// A spool may take spoolPerAd for each advertisement of its chain's quota, and leastSpoolLimit in any case.
+	// That is more than the longest context ID, metadata and links take. Addresses that repeat are compressed.
+	spoolPerAd      = 2 << 10
+	leastSpoolLimit = 8 << 30
 )
+
+func spoolLimit(mostAds uint64) int64 {
+	return max(int64(min(mostAds, math.MaxInt64/spoolPerAd))*spoolPerAd, leastSpoolLimit)
+}
 
 var errDisk = errors.New("the worker's disk fails")
 
@@ -27,6 +35,8 @@ var errDisk = errors.New("the worker's disk fails")
 type spool struct {
 	fs   vfs.FS
 	name string
+	// mostAds is the chain's quota, which may change.
+	mostAds *uint64
 	// The contents are what is in file, and then tail.
 	file   vfs.File
 	onDisk int64
@@ -41,15 +51,15 @@ type extent struct {
 
 func (f *Follower) newSpool() *spool {
 	f.spools++
-	return &spool{fs: f.FS, name: f.FS.PathJoin(f.Dir, fmt.Sprint(spoolPrefix(f.Session), f.spools))}
+	return &spool{fs: f.FS, name: f.FS.PathJoin(f.Dir, fmt.Sprint(spoolPrefix(f.Session), f.spools)), mostAds: &f.mostAds}
 }
 
 func spoolPrefix(session uint64) string { return fmt.Sprintf("%016x-", session) }
 
 func (s *spool) put(data []byte) (e extent, err error) {
 	e = extent{s.onDisk + int64(len(s.tail)), uint32(len(data)), crc32.ChecksumIEEE(data)}
-	if e.offset+int64(len(data)) > MaxSpoolSize {
-		return e, fmt.Errorf("the chain's unapplied advertisements are past the limit of %d GiB", MaxSpoolSize>>30)
+	if limit := spoolLimit(*s.mostAds); e.offset+int64(len(data)) > limit {
+		return e, fmt.Errorf("the chain's unapplied advertisements are past the limit of %d GiB, which rises with its quota of advertisements", limit>>30)
 	}
 	s.tail = append(s.tail, data...)
 	if len(s.tail) > spoolMemory {
@@ -109,7 +119,8 @@ func (k contextKey) short() uint64 { return binary.BigEndian.Uint64(k[:]) }
 // A segment is consecutive advertisements, oldest first.
 type segment struct {
 	count uint64
-	ads   extent
+	// ads is compressed.
+	ads extent
 	// removals holds the key of each context that a sound one of them removes.
 	removals extent
 }
@@ -134,7 +145,7 @@ func (b *backlog) add(ads ledger.Ads, removals []contextKey) error {
 	for _, key := range removals {
 		keys = append(keys, key[:]...)
 	}
-	return b.put(uint64(len(ads)), ads.Encode(), keys)
+	return b.put(uint64(len(ads)), s2.Encode(nil, ads.Encode()), keys)
 }
 
 func (b *backlog) put(count uint64, ads, removals []byte) (err error) {
@@ -185,6 +196,9 @@ func (b *backlog) read(s segment) (ledger.Ads, error) {
 	data, err := b.spool.get(s.ads)
 	if err != nil {
 		return nil, err
+	}
+	if data, err = s2.Decode(nil, data); err != nil {
+		return nil, fmt.Errorf("%w: reading the spool: %w", errDisk, err)
 	}
 	return ledger.DecodeAds(data)
 }

@@ -125,10 +125,10 @@ func (a *applier) flush() error {
 	err := a.send(s)
 	a.turn.busy = a.turn.busy || len(s.Ops) > 0
 	if err == nil && a.turn.wanted() {
-		err = a.awaitSteps(0)
-		a.turn.give()
-		if err == nil && !s.AtHead {
-			err = a.turn.take(a.ctx)
+		a.draft, err = &step{}, a.awaitSteps(0)
+		a.giveTurn()
+		if err == nil && !s.AtHead && s.size > lightWork {
+			err = a.takeTurn()
 		}
 	}
 	a.draft = a.newStep()
@@ -168,6 +168,7 @@ func (r *round) send(s *step) error {
 	s.From, s.To = r.token, ledger.Token{Session: r.Session, Step: r.steps}
 	s.Progress = r.progress
 	s.Progress.Addrs, s.Progress.Copies = r.Source.Addrs()
+	s.Progress.Unwalked, s.Progress.FallsBehind = r.early.Lag(s.AtHead)
 	r.token = s.To
 
 	f, earlier := &pendingStep{step: s, sentAt: r.Runtime.Now()}, func() {}

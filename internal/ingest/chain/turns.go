@@ -3,15 +3,11 @@ package chain
 import (
 	"context"
 	"sync/atomic"
-	"time"
 )
 
-// slowFetch is how long a chain keeps its turn while its publisher sends nothing usable.
-const slowFetch = 200 * time.Millisecond
-
-// Turns bounds how many chains read, seal and commit entries at the same time,
-// and so the memory that they take. Chains get turns in the order they ask,
-// and give them up after a step if another is waiting.
+// Turns bounds how many chains hold more than lightWork of entries at the same time, and so
+// the memory that they take. Chains get turns in the order they ask. If another is waiting, they give
+// them up after a step, or while they wait for their publisher. Small advertisements need no turn.
 //
 // A quarter of the turns are only for a round's first step, so that a new
 // advertisement does not queue behind every chain that has a backlog.
@@ -44,11 +40,16 @@ func (t *Turns) share() int {
 // Prefetched returns how much of SharedPrefetch is in use.
 func (t *Turns) Prefetched() int { return int(t.lent.Load()) }
 
+// canKeep reports whether SharedPrefetch has room for n more bytes.
+func (t *Turns) canKeep(n int) bool { return t == nil || t.Prefetched()+n <= SharedPrefetch }
+
 // canLend reports whether a chain may fetch n more bytes ahead. While chains
 // wait for turns, no publisher is the bottleneck, so that would gain nothing.
-func (t *Turns) canLend(n int) bool {
-	return t != nil && t.waiting.Load() == 0 && t.Prefetched()+n <= SharedPrefetch
-}
+func (t *Turns) canLend(n int) bool { return t != nil && t.waiting.Load() == 0 && t.canKeep(n) }
+
+// canSpare reports whether a chain may hold n more bytes while it waits for its publisher without a turn.
+// The other half of SharedPrefetch is for pieces that turn out larger than expected.
+func (t *Turns) canSpare(n int) bool { return t.canKeep(n + SharedPrefetch/2) }
 
 // A turn is one follower's claim on Turns. With no Turns it does nothing.
 type turn struct {
@@ -57,12 +58,12 @@ type turn struct {
 	held chan struct{}
 	// busy is whether this round has sent a step with advertisements.
 	busy bool
-	// slow is whether the last fetch outlasted slowFetch.
-	slow bool
 }
 
+func (t *turn) isHeld() bool { return t.turns == nil || t.held != nil }
+
 func (t *turn) take(ctx context.Context) error {
-	if t.turns == nil || t.held != nil {
+	if t.isHeld() {
 		return nil
 	}
 	reserved := t.turns.reserved
@@ -82,37 +83,23 @@ func (t *turn) take(ctx context.Context) error {
 	return nil
 }
 
-// prepare takes a turn before a fetch, unless the publisher is known to make others wait.
-func (t *turn) prepare(ctx context.Context) error {
-	if t.slow {
-		return nil
+// takeIfFree takes a turn if that needs no wait.
+func (t *turn) takeIfFree() {
+	if t.isHeld() {
+		return
 	}
-	return t.take(ctx)
+	select {
+	case t.turns.common <- struct{}{}:
+		t.held = t.turns.common
+	default:
+	}
 }
 
-// soon waits for a fetch, and reports false if that takes longer than slowFetch.
-func (t *turn) soon(p *piece) bool {
-	if t.turns == nil || p.done.Load() {
-		t.slow = false
-		return true
-	}
-	done := make(chan struct{})
-	go func() { p.wait(); close(done) }()
-	timer := time.NewTimer(slowFetch)
-	defer timer.Stop()
-	select {
-	case <-done:
-		t.slow = false
-	case <-timer.C:
-		t.slow = true
-	}
-	return !t.slow
-}
+// contested reports whether it is held while another chain waits.
+func (t *turn) contested() bool { return t.held != nil && t.turns.waiting.Load() > 0 }
 
 // wanted reports whether the turn should end with the step just sent.
-func (t *turn) wanted() bool {
-	return t.held != nil && (t.held == t.turns.reserved || t.turns.waiting.Load() > 0)
-}
+func (t *turn) wanted() bool { return t.contested() || t.held != nil && t.held == t.turns.reserved }
 
 func (t *turn) give() {
 	if t.held != nil {

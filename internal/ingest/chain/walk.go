@@ -213,7 +213,7 @@ func (r *round) walk(w *walk) error {
 		next, unsettled = s.previous, append(unsettled, s)
 		// Short stretches are settled at once: a walk that ends soon should not run past its end.
 		ahead := checksInFlight
-		if !s.long || s.fetchErr != nil || r.known(next) || r.timeIsUp() {
+		if !s.long || s.slow || s.fetchErr != nil || r.known(next) || r.timeIsUp() {
 			ahead = 0
 		}
 		for ; len(unsettled) > ahead; unsettled = unsettled[1:] {

@@ -41,6 +41,8 @@ type candidate struct {
 	// awaited is set while the address is asked for its head with no caller waiting.
 	awaited atomic.Bool
 
+	adBatches, entryBatches batchOffer
+
 	pacer pacer
 	// slowest is about the longest that a recent answer took to start, in nanoseconds.
 	slowest atomic.Int64

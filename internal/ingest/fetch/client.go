@@ -2,7 +2,6 @@ package fetch
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +16,7 @@ import (
 	"github.com/multiformats/go-multiaddr"
 
 	"github.com/hushdex/hushdex/internal/outside"
+	"github.com/hushdex/hushdex/internal/proto/batch"
 )
 
 // A Client fetches from one publisher. It asks one address, and the others only when that fails. It is safe for concurrent use.
@@ -246,6 +246,8 @@ func (c *Client) getHead(ctx context.Context, from *candidate, r request) (cid.C
 	} else if err != nil {
 		return cid.Undef, err
 	}
+	from.adBatches.note(body.header.Get(batch.Header) == batch.Version)
+	from.entryBatches.note(body.header.Get(batch.Header) == batch.Version)
 	id, key, err := verifyHead(body.data, c.id)
 	if err == nil && isHTTP(from.addr) && c.network.vouches(body.header, key, id, from.addr) {
 		c.mu.Lock()
@@ -277,15 +279,20 @@ func (c *Client) Advertisement(ctx context.Context, id cid.Cid) (*Advertisement,
 	if err != nil {
 		return nil, err
 	}
-	defer block.release()
-	if err := block.forTree(ctx); err != nil {
-		return nil, err
-	}
-	ad, err := DecodeAdvertisement(id, bytes.Clone(block.data)) // which keeps it, without the buffer's slack
+	ad, err := block.advertisement(ctx, id)
 	if err == nil {
 		c.noteListing(ad)
 	}
 	return ad, err
+}
+
+// advertisement decodes and releases b.
+func (b *body) advertisement(ctx context.Context, id cid.Cid) (*Advertisement, error) {
+	defer b.release()
+	if err := b.forTree(ctx); err != nil {
+		return nil, err
+	}
+	return DecodeAdvertisement(id, bytes.Clone(b.data)) // which keeps it, without the buffer's slack
 }
 
 // block returns what r.link names, to be released once it is decoded.
@@ -297,9 +304,7 @@ func (c *Client) block(ctx context.Context, r request) (body, error) {
 	if isInline(link) {
 		return body{data: link.Bytes()[link.ByteLen()-link.Prefix().MhLength:]}, nil
 	}
-	c.mu.Lock()
-	first := cmp.Or(c.lead, c.home())
-	c.mu.Unlock()
+	first := c.first()
 	var taken atomic.Bool
 	block, from, err := fetch(ctx, c, first, false, func(ctx context.Context, from *candidate, client *http.Client, base string) (body, error) {
 		r := r

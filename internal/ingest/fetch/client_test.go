@@ -280,18 +280,18 @@ func TestPublishersOnOneHostKeepTheirConnections(t *testing.T) {
 	n := NewNetwork(Options{AllowPrivate: true, Timeout: time.Hour})
 	defer n.Close()
 	for range waves {
-		together.Add(publishers * maxConcurrent)
+		together.Add(publishers * usualConcurrent)
 		var wg sync.WaitGroup
 		for range publishers {
 			client := n.Client(c.id, addrOf(server))
-			for range maxConcurrent {
+			for range usualConcurrent {
 				wg.Go(func() { must(client.Advertisement(t.Context(), c.head)) })
 			}
 		}
 		wg.Wait()
 	}
-	if opened.Load() > 2*publishers*maxConcurrent {
-		t.Errorf("%d requests at once opened %d connections", publishers*maxConcurrent, opened.Load())
+	if opened.Load() > 2*publishers*usualConcurrent {
+		t.Errorf("%d requests at once opened %d connections", publishers*usualConcurrent, opened.Load())
 	}
 }
 

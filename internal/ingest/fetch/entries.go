@@ -96,7 +96,7 @@ func (r *EntryReader) Read(ctx context.Context, at Cursor) (piece Piece, err err
 	} else {
 		piece, err = r.readChunk(ctx, p)
 	}
-	piece.Hashes = slices.DeleteFunc(piece.Hashes, notMultihash)
+	piece.Hashes = wellFormed(piece.Hashes)
 	return piece, err
 }
 
@@ -120,18 +120,27 @@ func (r *EntryReader) readChunk(ctx context.Context, p place) (Piece, error) {
 		return Piece{}, err
 	}
 	block.release()
-	piece := Piece{Hashes: chunk.Entries}
-	switch next := (place{blocks: p.blocks + 1, chunk: cidOf(chunk.Next)}); {
-	case isInline(next.chunk): // a cursor is stored, and must show no content hash
-		rest, err := r.readChunk(ctx, next)
-		if err != nil {
-			return Piece{}, err
-		}
-		piece.Hashes, piece.Next = append(piece.Hashes, rest.Hashes...), rest.Next
-	case next.chunk.Defined() && !next.chunk.Equals(schema.NoEntries.Cid):
-		piece.Next = next.cursor()
+	next := place{blocks: p.blocks + 1, chunk: cidOf(chunk.Next)}
+	if !isInline(next.chunk) { // a cursor is stored, and must show no content hash
+		return Piece{Hashes: chunk.Entries, Next: next.chunkCursor()}, nil
 	}
-	return piece, nil
+	rest, err := r.readChunk(ctx, next)
+	if err != nil {
+		return Piece{}, err
+	}
+	return Piece{Hashes: append(chunk.Entries, rest.Hashes...), Next: rest.Next}, nil
+}
+
+// chunkCursor returns the cursor of a place in a list, or nil if that is past its end.
+func (p place) chunkCursor() Cursor {
+	if !p.chunk.Defined() || p.chunk.Equals(schema.NoEntries.Cid) {
+		return nil
+	}
+	return p.cursor()
+}
+
+func wellFormed(hashes []multihash.Multihash) []multihash.Multihash {
+	return slices.DeleteFunc(hashes, notMultihash)
 }
 
 func notMultihash(h multihash.Multihash) bool {

@@ -47,6 +47,8 @@ type Network struct {
 	web     *http.Client
 	streams *http.Client // HTTP over libp2p, where a URL's host is a peer ID
 	budget  *budget
+	// requests counts those that are under way.
+	requests atomic.Int64
 
 	// open ends at Close, and with it the detached requests.
 	open     context.Context

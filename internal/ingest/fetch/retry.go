@@ -98,12 +98,15 @@ func (a *candidate) try(ctx context.Context, r request, wait time.Duration, prov
 
 // send is Network.send, and learns how long the address needs. One slow answer is forgotten over some dozens.
 func (a *candidate) send(ctx context.Context, r request, wait time.Duration, progress func()) (body, error) {
-	began := time.Now()
+	n, began := a.client.network, time.Now()
+	inAll := n.requests.Add(1)
+	defer n.requests.Add(-1)
 	started := sync.OnceFunc(func() {
-		slowest := a.slowest.Load()
-		a.slowest.Store(max(slowest-slowest/32, int64(time.Since(began))))
+		slowest, took := a.slowest.Load(), time.Since(began)
+		a.slowest.Store(max(slowest-slowest/32, int64(took)))
+		a.pacer.answered(took, inAll)
 	})
-	return a.client.network.send(ctx, r, wait, func() { started(); progress() })
+	return n.send(ctx, r, wait, func() { started(); progress() })
 }
 
 // A detachedRequest goes on when its caller gives up, for the next caller to take over.

@@ -79,7 +79,7 @@ func TestPublisherThatTakesFewRequestsAtOnceGetsThrough(t *testing.T) {
 	})
 	const each = 10
 	var wg sync.WaitGroup
-	for range maxConcurrent {
+	for range usualConcurrent {
 		wg.Go(func() {
 			for range each {
 				if _, err := client.Advertisement(t.Context(), c.head); err != nil {
@@ -89,8 +89,8 @@ func TestPublisherThatTakesFewRequestsAtOnceGetsThrough(t *testing.T) {
 		})
 	}
 	wg.Wait()
-	if refused.Load() > 3*each*maxConcurrent {
-		t.Errorf("%d requests were refused for %d blocks", refused.Load(), each*maxConcurrent)
+	if refused.Load() > 3*each*usualConcurrent {
+		t.Errorf("%d requests were refused for %d blocks", refused.Load(), each*usualConcurrent)
 	}
 }
 
@@ -165,7 +165,7 @@ func TestPacerFindsARateLimit(t *testing.T) {
 			next = time.Now().Add(interval)
 			return true
 		}
-		for range maxConcurrent {
+		for range usualConcurrent {
 			wg.Go(func() {
 				for range each {
 					place := p.ticket()
@@ -177,7 +177,7 @@ func TestPacerFindsARateLimit(t *testing.T) {
 			})
 		}
 		wg.Wait()
-		const blocks = each * maxConcurrent
+		const blocks = each * usualConcurrent
 		t.Logf("%v and %.1f refusals for each block", time.Since(began)/blocks, float64(refused)/blocks)
 		if took := time.Since(began); took > 2*blocks*interval || refused > 4*blocks {
 			t.Fatalf("%d blocks took %v and %d refusals", blocks, took, refused)

@@ -36,6 +36,7 @@ type followed struct {
 	// wake holds a token when the next round should not wait.
 	wake    chan struct{}
 	waiting atomic.Bool
+	behind  atomic.Bool
 	lag     atomic.Uint64
 
 	// Worker.mu covers the rest.
@@ -92,10 +93,11 @@ func (w *Worker) follow(ctx context.Context, sealing control.Sealing, id peer.ID
 	defer c.stop()
 	// A restored catalog does not list the publisher either, so only a step of its own strikes it from those ingested.
 	givenUp := false
+	remote := chain.Remote{Client: w.Publishers.Client(id)}
 	f := chain.New(chain.Config{
 		Publisher: id, Session: rand.Uint64() | 1<<63, Open: w.Open, Timing: w.Timing,
 		Sealer: seal.New(sealing.Format, sealing.Secret), Ledger: w.ledger,
-		Source: chain.Remote{Client: w.Publishers.Client(id)}, Runtime: chain.Goroutines{}, Workers: peers{w, c},
+		Source: remote, Shortcuts: remote, AheadMemory: &w.aheadMemory, Runtime: chain.Goroutines{}, Workers: peers{w, c},
 		Published: func() index.Position { return w.roster.Load().Published },
 		FS:        w.FS, Dir: w.Dir, Leftovers: w.leftovers(), Turns: w.turns, Throttle: w.throttle, Keys: w.keys,
 		Committed: func(step *ledger.Advance) {
@@ -214,7 +216,8 @@ func (w *Worker) drop(id peer.ID, c *followed) bool {
 }
 
 func (w *Worker) observe(id peer.ID, c *followed, progress ledger.Progress) {
-	c.lag.Store(progress.Lag)
+	c.lag.Store(progress.Outstanding())
+	c.behind.Store(progress.FallsBehind)
 	if progress.Head.Defined() {
 		w.ingested.note(id, true)
 	}

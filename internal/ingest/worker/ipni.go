@@ -79,7 +79,7 @@ func describeChainForIPNI(p ledger.Publisher) (status ipniChain) {
 	status.Provider = p.Provider
 	state, reason := p.State(), p.Problem().Reason
 	done := p.Ads + p.Skips
-	run := processingRun{AdsProcessed: done, AdsTotal: done + p.Lag, AdsLeft: p.Lag, ErrorCount: p.Rejections.Count + p.Skips}
+	run := processingRun{AdsProcessed: done, AdsTotal: done + p.Outstanding(), AdsLeft: p.Outstanding(), ErrorCount: p.Rejections.Count + p.Skips}
 	switch {
 	case state == ledger.Queued, state == ledger.Waiting && p.Waiting != "" && (p.Walking || p.Lag == 0):
 		status.Scan = &scanRun{Ongoing: true, CurrentAd: linkText(p.Blocked)}

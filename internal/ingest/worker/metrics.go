@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/ingest/ahead"
 	"github.com/hushdex/hushdex/internal/ingest/chain"
 )
 
@@ -45,12 +46,10 @@ func newMetrics(w *Worker) *metrics {
 		})
 	}
 	sum("chains", "Chains that this worker follows.", func(*followed) int { return 1 })
-	sum("lag_advertisements", "Advertisements found and not yet committed.", func(c *followed) int { return int(c.lag.Load()) })
-	sum("chains_waiting", "Chains that cannot go on. `hushdex provider list` says why.", func(c *followed) int {
-		if c.waiting.Load() {
-			return 1
-		}
-		return 0
+	sum("lag_advertisements", "Advertisements known and not yet committed.", func(c *followed) int { return int(c.lag.Load()) })
+	sum("chains_waiting", "Chains that cannot go on. `hushdex provider list` says why.", func(c *followed) int { return oneIf(c.waiting.Load()) })
+	sum("chains_behind", "Chains whose publisher keeps advertising while what it advertised 30 s ago is not applied.", func(c *followed) int {
+		return oneIf(c.behind.Load())
 	})
 	sum("chains_taken_over", "Chains that this worker fetches while another cannot. `hushdex status` names that one.", func(c *followed) int {
 		return min(len(c.standsInFor), 1)
@@ -60,13 +59,12 @@ func newMetrics(w *Worker) *metrics {
 	gauge("turns_wanted", "Chains that wait for a turn.", func() int { _, n := w.turns.Load(); return n })
 	gauge("rate_limit", "Hashes a second that the worker may send while it yields to lookups. An advertisement counts as 135.", w.throttle.Rate)
 	gauge("keys_disk_full", "1 while the disk has no room for more of the keys by which repeats are dropped.", func() int {
-		if w.keys.Full() {
-			return 1
-		}
-		return 0
+		return oneIf(w.keys.Full())
 	})
 	gauge("prefetch_limit_bytes", "Memory that chains may share for entries fetched ahead of their turn.", func() int { return chain.SharedPrefetch })
 	gauge("prefetch_bytes", "How much of that is in use.", w.turns.Prefetched)
+	gauge("read_ahead_limit_bytes", "Memory that chains may share for advertisements fetched ahead of their walks.", func() int { return ahead.SharedMemory })
+	gauge("read_ahead_bytes", "How much of that is in use.", w.aheadMemory.Used)
 
 	ads := counters("advertisements_total", "Advertisements committed, by outcome.", "outcome")
 	return &metrics{
@@ -87,6 +85,13 @@ func newMetrics(w *Worker) *metrics {
 			ledger.Pass:        ads.WithLabelValues("passed"),
 		},
 	}
+}
+
+func oneIf(yes bool) int {
+	if yes {
+		return 1
+	}
+	return 0
 }
 
 func (m *metrics) count(step *ledger.Advance) {

@@ -113,7 +113,7 @@ type ChainStatus struct {
 }
 
 func describeChain(p ledger.Publisher) ChainStatus {
-	problem, blocked, lag := p.Problem(), p.Blocked, p.Lag
+	problem, blocked, lag := p.Problem(), p.Blocked, p.Outstanding()
 	for _, l := range p.Lists {
 		blocked, lag = cmp.Or(blocked, l.Blocked), lag+l.Lag
 	}

@@ -18,6 +18,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/ingest/ahead"
 	"github.com/hushdex/hushdex/internal/ingest/chain"
 	"github.com/hushdex/hushdex/internal/ingest/fetch"
 	"github.com/hushdex/hushdex/internal/platform/loop"
@@ -70,6 +71,8 @@ type Worker struct {
 	throttle *chain.Throttle
 	keys     *chain.KeyFiles
 	metrics  *metrics
+	// aheadMemory counts the advertisements that chains have fetched before their walks.
+	aheadMemory ahead.Memory
 	// roster is the last one received, and joinErr is why the last heartbeat failed, if it did.
 	roster  atomic.Pointer[roster]
 	joinErr atomic.Pointer[error]

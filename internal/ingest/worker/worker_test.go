@@ -362,9 +362,11 @@ func TestAHangingDiskStallsNoChain(t *testing.T) {
 	}
 
 	// What needs a spool goes to another.
-	for range 40 {
+	for n := range 40 {
 		ad := p.draft("long")
-		ad.Metadata = make([]byte, 1000)
+		for len(ad.Metadata) < 990 {
+			ad.Metadata = append(ad.Metadata, hash(n*1000+len(ad.Metadata))...) // which cannot be compressed
+		}
 		p.publish(ad)
 	}
 	must(0, p.announce(frozen))

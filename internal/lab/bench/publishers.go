@@ -70,10 +70,10 @@ func farUploads(ctx context.Context, r *rig) (float64, error) {
 	return farDelays.Delay(0.99).Seconds(), r.sampleOf(ctx, anyUploads)
 }
 
-// farBacklog counts only what is acknowledged in the time allowed. The publisher serves only the requests of IPNI.
+// farBacklog counts only what is acknowledged in the time allowed. The publisher offers batches.
 func farBacklog(ctx context.Context, r *rig) (perSecond float64, err error) {
 	uploads := synth.Uploads(cmp.Or(r.Ads, sized(r, 1_000_000, 20_000)))
-	if err := r.startLoaded(ctx, synth.Config{LoneUploads: uploads, LoneRoundTrip: farRoundTrip}); err != nil {
+	if err := r.startLoaded(ctx, synth.Config{LoneUploads: uploads, LoneRoundTrip: farRoundTrip, LoneBatches: true}); err != nil {
 		return 0, err
 	}
 	far := r.world.LoneUploader

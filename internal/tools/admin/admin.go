@@ -74,7 +74,7 @@ func (v *view) summary() (state string, lag uint64, progress ledger.Progress) {
 	case v.provider.ID != "":
 		return string(v.provider.State()), v.provider.Lag, v.provider.Progress
 	case v.publisher.ID != "":
-		return string(v.publisher.State()), v.publisher.Lag, v.publisher.Progress
+		return string(v.publisher.State()), v.publisher.Outstanding(), v.publisher.Progress
 	}
 	return "not announced", 0, progress
 }
@@ -96,6 +96,8 @@ type Summary struct {
 	State  string               `json:"state"`
 	// Silent is set if no publisher serves a head for the provider any more.
 	Silent bool `json:"silent,omitempty"`
+	// FallsBehind is set while its publisher keeps advertising, and what it advertised 30 s ago is not applied.
+	FallsBehind bool `json:"falls_behind,omitempty"`
 	// Lag counts the advertisements that are known and not yet acknowledged.
 	Lag      uint64 `json:"lag"`
 	Contexts uint64 `json:"contexts"`
@@ -121,7 +123,7 @@ func Summaries(ctx context.Context, c ledger.Client) ([]Summary, error) {
 		state, lag, progress := v.summary()
 		summaries = append(summaries, Summary{
 			ID: id, Number: v.provider.Number, Policy: v.policy.Standing.String(), State: state, Silent: v.silent, Lag: lag, Contexts: v.provider.Contexts, Hashes: v.provider.Hashes,
-			Addrs: v.provider.Addrs, LastError: v.problem().Reason, Forked: progress.Forked,
+			Addrs: v.provider.Addrs, LastError: v.problem().Reason, Forked: progress.Forked, FallsBehind: progress.FallsBehind,
 			Rebuild: v.rebuild.State, RebuildReason: v.rebuild.Reason,
 		})
 	}
@@ -142,6 +144,9 @@ func List(ctx context.Context, c ledger.Client, out io.Writer, _ []peer.ID) erro
 			note = fmt.Sprintf("%q", s.LastError)
 		} else if !s.Forked.IsZero() {
 			note = "forked " + s.Forked.Format(time.RFC3339)
+		}
+		if s.FallsBehind {
+			note = "falls behind " + note
 		}
 		if s.Silent {
 			note = "silent " + note

@@ -38,7 +38,7 @@ func newReport(cluster control.Status, providers []admin.Summary) Report {
 	expired, expiring := certificates(cluster, time.Now())
 	return Report{
 		Status: cluster, Providers: providers,
-		Problems: append(problems(cluster), slices.Concat(expired, allSlow, crowding(cluster, providers))...),
+		Problems: append(problems(cluster), slices.Concat(expired, allSlow, crowding(cluster, providers), fallingBehind(providers))...),
 		Notices:  slices.Concat(slow, outgrownPins(cluster), expiring, silence(providers)),
 	}
 }

@@ -52,7 +52,8 @@ func New(t interface{ Cleanup(func()) }, format index.Format) *Catalog {
 
 // NewUnderFirstRules is New for a catalog that is under the rules of release 92966d8. It takes only steps of that release, until Adopt.
 func NewUnderFirstRules(t interface{ Cleanup(func()) }, format index.Format) *Catalog {
-	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), DisableWAL: true, Logger: quiet{pebble.DefaultLogger}})
+	// No test fills such a memtable. A flush would pass pooled channels from one synctest bubble to another, which is fatal.
+	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), DisableWAL: true, MemTableSize: 256 << 20, Logger: quiet{pebble.DefaultLogger}})
 	must(err)
 	t.Cleanup(func() { must(db.Close()) })
 	return &Catalog{

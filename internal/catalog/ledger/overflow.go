@@ -1,0 +1,89 @@
+package ledger
+
+import (
+	"context"
+	"slices"
+	"strconv"
+
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/hushdex/hushdex/internal/index"
+)
+
+// Each announce is a place from which a worker can fetch a chain, beside its walk. A Contact has room for only a few.
+// Those that it drops before the chain has come to them go into a ring of rows, where a worker that takes over finds them too.
+// A chain that keeps up writes none.
+const overflowRows = 4096
+
+// An overflow is an announce in that ring.
+type overflow struct {
+	Ad cid.Cid
+	// Position is that at which it was put there.
+	Position index.Position
+}
+
+func (o *overflow) code(c *coder) {
+	c.cid(&o.Ad)
+	number(c, &o.Position)
+}
+
+func overflowKey(publisher peer.ID, n uint64) []byte {
+	return key(overflowSpace, string(publisher), ordered(n%overflowRows))
+}
+
+// isAhead reports whether a chain has yet to come to an advertisement that was announced.
+func (s *state) isAhead(publisher peer.ID, ad cid.Cid) bool {
+	m, marked := s.markOf(ad, publisher)
+	if !marked || m.Kind > markQueued || !m.holds(s.chain(publisher)) {
+		return false
+	}
+	_, applied := s.applied(ad)
+	return !applied
+}
+
+func (x *tx) keepOverflow(publisher peer.ID, contact *Contact, dropped []cid.Cid) {
+	for _, ad := range dropped {
+		if x.chain(publisher).Presence != Unheard && x.isAhead(publisher, ad) {
+			x.set(overflowKey(publisher, contact.Overflowed), &overflow{ad, x.at})
+			contact.Overflowed++
+		}
+	}
+}
+
+func (x *tx) dropOverflow(publisher peer.ID, contact *Contact) {
+	if contact.Overflowed > 0 { // only if needed: range deletions slow reads
+		x.deleteAll(key(overflowSpace, string(publisher)))
+	}
+}
+
+// listAnnounces takes a bookmark, which is an earlier Contact.Overflowed.
+func (p *page) listAnnounces(s *state, publisher peer.ID, bookmark string) {
+	contact, _ := s.contact(publisher)
+	listed, _ := strconv.ParseUint(bookmark, 10, 64) // the empty one gives 0
+	ads := slices.Clone(contact.Announced)
+	for n := contact.Overflowed; n > listed && contact.Overflowed-n < overflowRows; n-- {
+		var row overflow
+		if !s.load(overflowKey(publisher, n-1), &row) || row.Position <= s.chain(publisher).Served {
+			break
+		}
+		ads = append(ads, row.Ad)
+	}
+	for _, ad := range slices.Backward(ads) {
+		if _, applied := s.applied(ad); !applied && (!slices.Contains(contact.Announced, ad) || s.isAhead(publisher, ad)) {
+			p.add(&waypoint{ad})
+		}
+	}
+	p.Next = strconv.FormatUint(contact.Overflowed, 10)
+}
+
+// Announces returns, oldest first, announced advertisements that a chain has yet to come to: the newest few,
+// and all others since the call that returned bookmark. The empty bookmark gives all that are kept.
+func (c Client) Announces(ctx context.Context, publisher peer.ID, bookmark string) (ads []cid.Cid, next string, err error) {
+	q := query{Kind: announcesQuery, Peer: publisher, After: bookmark}
+	points, err := ask[waypoint](ctx, c, &q)
+	for _, point := range points {
+		ads = append(ads, point.Ad)
+	}
+	return ads, q.After, err
+}

@@ -1,0 +1,223 @@
+// Package ahead fetches a chain's advertisements before its walk needs them.
+//
+// Each advertisement names the one before it, so a walk by itself finds one for each round trip. A Reader
+// fetches many stretches of the chain at once, each from a head that it has sampled or that was announced.
+// From a publisher that offers batches, it fetches those.
+//
+// It decides nothing. The walk asks for each advertisement by the CID that the chain gives, and fetches for itself
+// whatever the Reader lacks. So a wrong starting point, a wrong batch or a fork can only cost time.
+package ahead
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ipfs/go-cid"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
+)
+
+// keptUnused is how long a Reader keeps what it has for a walk that gets nowhere, or that has not come to it.
+const keptUnused = time.Minute
+
+// A Link is an advertisement that has been fetched but not yet verified.
+type Link struct {
+	Previous cid.Cid
+	// Size is that of its block.
+	Size   int
+	Verify func() ledger.Ad
+}
+
+// Ad verifies the advertisement.
+func (l Link) Ad() ledger.Ad {
+	ad := l.Verify()
+	ad.Previous = l.Previous
+	return ad
+}
+
+// A Publisher is asked from many goroutines, and only as a shortcut.
+type Publisher interface {
+	Pace() fetch.Pace
+	SendsAdBatches() bool
+	// PeekHead returns the signed head.
+	PeekHead(ctx context.Context) (cid.Cid, error)
+	// PeekLinks returns advertisement from and perhaps some before it: up to limit in all, and none from until on. Each matches its CID.
+	PeekLinks(ctx context.Context, from, until cid.Cid, limit int) ([]Link, error)
+}
+
+// Announces returns, oldest first, the advertisements that were announced since the call that returned bookmark, and are not applied.
+// The first bookmark is empty. It may repeat some.
+type Announces func(ctx context.Context, bookmark string) (ads []cid.Cid, next string, err error)
+
+// A Reader reads ahead of one chain's rounds. A nil Reader does nothing.
+// Take may be called from several goroutines between Begin and End.
+type Reader struct {
+	publisher Publisher
+	announces Announces
+	running   sync.WaitGroup
+
+	mu     sync.Mutex
+	memory allowance
+	// credit is what announced stretches may still fetch on nobody's word.
+	credit bucket
+	*run   // nil from Stop until Begin
+}
+
+// A run is all that a Reader knows while its chain stays busy.
+type run struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+	// slots holds each advertisement that a stretch has fetched or is about to, until the walk takes it.
+	slots map[cid.Cid]slot
+	// unconfirmed counts those of announced stretches.
+	unconfirmed int
+	// passed holds those that walks have lately passed, and ends those at which the present round's will end.
+	passed recentSet
+	ends   []cid.Cid
+	queue  queue
+	// heads are the last that were sampled, oldest first.
+	heads []cid.Cid
+	// taken counts the calls of Take in this round. usedAt is the end of the last round that had several.
+	taken  int
+	usedAt time.Time
+	watch  watch
+	delay  delay
+}
+
+// A slot is one advertisement of a stretch. Its link is zero until it is fetched.
+type slot struct {
+	stretch *stretch
+	link    Link
+}
+
+func (s slot) fetched() bool { return s.link.Verify != nil }
+
+// New returns a Reader, which must be stopped. Without announces it looks for no newer heads, and only fetches batches.
+func New(publisher Publisher, announces Announces, memory *Memory) *Reader {
+	return &Reader{publisher: publisher, announces: announces, memory: allowance{shared: memory}, credit: newBucket(mostCredit, creditPerSecond)}
+}
+
+// Begin starts a round, before that asks for the head. Its walks will go back no further than ends, of which the newest comes first.
+func (r *Reader) Begin(ends ...cid.Cid) {
+	if r == nil {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.run == nil {
+		r.run = &run{slots: map[cid.Cid]slot{}, usedAt: time.Now(), watch: newWatch()}
+		r.ctx, r.cancel = context.WithCancel(context.Background())
+	}
+	r.ends, r.taken = slices.DeleteFunc(slices.Clone(ends), func(id cid.Cid) bool { return !id.Defined() }), 0
+	for _, id := range r.ends {
+		r.passed.add(id)
+	}
+	r.queue.makeAllDue()
+	r.delay.begin()
+	r.schedule()
+}
+
+// Take returns an advertisement for a walk, and waits for it if it is on its way. If it reports false, the walk must fetch it.
+func (r *Reader) Take(ctx context.Context, id cid.Cid) (Link, bool) {
+	if r == nil {
+		return Link{}, false
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	defer r.passed.add(id)
+	if r.taken++; r.taken == 2 {
+		r.startWatching()
+	}
+	r.watch.samples.add(samplesPerAd)
+	r.queue.halted = r.queue.halted && r.taken == 1 // a walk that goes on shows that the publisher answers
+	defer r.schedule()
+	if _, known := r.slots[id]; !known && r.taken > 1 && r.publisher.SendsAdBatches() {
+		r.open(r.newStretch(id, walked))
+	}
+	for ctx.Err() == nil {
+		s, known := r.slots[id]
+		if !known {
+			break
+		}
+		if r.confirm(s.stretch); s.fetched() {
+			r.free(id)
+			return s.link, true
+		}
+		r.await(ctx, s.stretch)
+	}
+	return Link{}, false
+}
+
+// await waits for a stretch's next fetch, which it starts out of turn if need be. It needs r.mu, and releases it meanwhile.
+func (r *Reader) await(ctx context.Context, s *stretch) {
+	if s.fetching == nil {
+		r.queue.remove(s)
+		r.start(s)
+	}
+	done := s.fetching
+	s.awaited = true
+	r.mu.Unlock()
+	defer r.mu.Lock()
+	select {
+	case <-done:
+	case <-ctx.Done():
+	}
+}
+
+// Walked says that the round's walks are over. A stretch from before the round that they have not taken is off the
+// chain, or else the round was served a stale head. So it is kept for a while, but counts for no more than an announce.
+func (r *Reader) Walked() {
+	if r == nil {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for id, s := range r.slots {
+		switch {
+		case !r.queue.isDue(s.stretch):
+		case s.stretch.origin == walked, time.Since(s.stretch.made) > keptUnused:
+			r.free(id)
+		case s.stretch.origin == sampled:
+			s.stretch.origin = announced
+			r.unconfirmed += s.stretch.slots
+		}
+	}
+	r.queue.keep(r.isOpen)
+	r.schedule()
+}
+
+// End ends a round, which has applied all under its head if it is complete. It reports whether a newer head was seen.
+// Fetching goes on if the next round has a use for it.
+func (r *Reader) End(complete bool) (newer bool) {
+	if r == nil || r.run == nil {
+		return false
+	}
+	r.mu.Lock()
+	if r.taken > 1 {
+		r.usedAt = time.Now()
+	}
+	newer = r.delay.end(complete)
+	if !complete {
+		r.stopWatching()
+	}
+	keeps := (newer || !complete) && time.Since(r.usedAt) < keptUnused
+	r.mu.Unlock()
+	if !keeps {
+		r.Stop()
+	}
+	return newer
+}
+
+// Stop ends all fetching, and drops what was fetched.
+func (r *Reader) Stop() {
+	if r == nil || r.run == nil {
+		return
+	}
+	r.cancel()
+	r.running.Wait()
+	r.memory.add(-r.memory.held)
+	r.run = nil
+}

@@ -1,0 +1,266 @@
+package ahead
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/ipfs/go-cid"
+
+	"github.com/hushdex/hushdex/internal/ingest/fetch"
+	"github.com/hushdex/hushdex/internal/proto/batch"
+)
+
+const (
+	// A stretch's batches grow by batchGrowth, since a walk may end long before any advertisement that the Reader knows.
+	firstBatch  = 64
+	batchGrowth = 8
+	// batchesAtOnce bounds what may arrive after the memory has run out.
+	batchesAtOnce = 2
+
+	// Anyone can announce anything. So an announced stretch pays a credit for each fetch, and gets those back once a signed head
+	// leads to it, or it leads to the chain. That bounds what strangers can make a worker ask of a publisher.
+	mostCredit      = 2048
+	creditPerSecond = 4
+	// missCost is what it pays for a CID that the publisher does not serve.
+	missCost = 64
+)
+
+// An origin is where a stretch's first CID came from.
+type origin uint8
+
+const (
+	announced origin = iota
+	// sampled is a signed head, or an announce that one has since led to.
+	sampled
+	// walked is where a walk has come to.
+	walked
+)
+
+// A stretch is consecutive advertisements that are fetched in turn, newest first. It ends where it meets another, or what a walk has passed.
+// Reader.mu covers it.
+type stretch struct {
+	origin origin
+	// number rises with made.
+	number uint64
+	made   time.Time
+	// next is the advertisement to fetch. The stretch is over once that has no slot of this stretch.
+	next cid.Cid
+	// until is a guess at its end, and limit is the size of its next batch.
+	until cid.Cid
+	limit int
+	// length counts what it has fetched, slots those that it has now, and owed the credits that it has paid.
+	length, slots, owed int
+	// older is the stretch that it has met, and newer the last that has met it. They are kept only for announced ones.
+	older, newer *stretch
+	// extends is whether it is known to add to the chain that is followed.
+	extends bool
+	// fetching is closed when the present fetch ends, and is nil if there is none. awaited is whether a walk waits for that.
+	fetching chan struct{}
+	awaited  bool
+}
+
+// The methods below need r.mu, apart from follow.
+
+func (r *Reader) newStretch(from cid.Cid, origin origin) *stretch {
+	s := &stretch{origin: origin, extends: origin != announced, made: time.Now(), next: from, limit: firstBatch}
+	if origin != walked {
+		s.number = r.queue.nextNumber()
+	}
+	r.heads = slices.DeleteFunc(r.heads, r.passed.has)
+	if n := len(r.heads); n > 0 {
+		s.until = r.heads[n-1]
+	} else if len(r.ends) > 0 {
+		s.until = r.ends[0]
+	}
+	return s
+}
+
+// offer adds a stretch that starts at id, and reports whether that was new.
+func (r *Reader) offer(id cid.Cid, origin origin) bool {
+	s, known := r.slots[id]
+	if known && origin == sampled && s.stretch.origin == announced {
+		r.confirm(s.stretch)
+		return true
+	}
+	if known || !id.Defined() || r.passed.has(id) {
+		return false
+	}
+	if r.queue.admits() {
+		stretch := r.newStretch(id, origin)
+		r.open(stretch)
+		r.queue.put(stretch)
+		for _, dropped := range r.queue.thin() {
+			r.free(dropped.next)
+		}
+	}
+	return true
+}
+
+// confirm is for a stretch that a signed head leads to.
+func (r *Reader) confirm(s *stretch) {
+	for s != nil && s.origin == announced {
+		r.refund(s)
+		r.unconfirmed -= s.slots
+		s.origin, s.older, s = sampled, nil, s.older
+	}
+}
+
+// refund is for a stretch that adds to the chain, as do those that have met it.
+func (r *Reader) refund(s *stretch) {
+	for s != nil {
+		r.credit.add(float64(s.owed))
+		s.extends, s.owed, s.newer, s = true, 0, nil, s.newer
+	}
+}
+
+// open gives a stretch the slot for its next advertisement.
+func (r *Reader) open(s *stretch) {
+	r.slots[s.next] = slot{stretch: s}
+	r.count(s, 1)
+}
+
+// free drops a slot.
+func (r *Reader) free(id cid.Cid) {
+	s := r.slots[id]
+	if s.fetched() {
+		r.memory.add(-cost(s.link))
+	}
+	r.count(s.stretch, -1)
+	delete(r.slots, id)
+}
+
+func (r *Reader) count(s *stretch, slots int) {
+	if s.slots += slots; s.origin == announced {
+		r.unconfirmed += slots
+	}
+}
+
+func (r *Reader) isOpen(s *stretch) bool {
+	slot := r.slots[s.next]
+	return slot.stretch == s && !slot.fetched()
+}
+
+// schedule starts the stretches that there is room for. A quarter of the requests that the publisher takes are left for entries.
+func (r *Reader) schedule() {
+	if r.queue.isEmpty() {
+		return
+	}
+	most := r.publisher.Pace().Allowed * 3 / 4
+	if r.publisher.SendsAdBatches() {
+		most = min(most, batchesAtOnce)
+	}
+	// More stretches than fit whole would each get a part of the memory, and the walk would have to finish them one by one.
+	most = min(most, r.memory.fitting(r.queue.meanLength))
+	for r.queue.running < most {
+		s := r.queue.first()
+		if s == nil || !r.hasRoom(s) {
+			return
+		}
+		if r.queue.remove(s); r.pay(s) {
+			r.start(s)
+		}
+	}
+}
+
+func (r *Reader) hasRoom(s *stretch) bool {
+	return r.ctx.Err() == nil && !r.queue.halted && r.memory.hasRoom(r.queue.isDue(s))
+}
+
+// pay takes the credit for a fetch. It ends a stretch that cannot pay.
+func (r *Reader) pay(s *stretch) bool {
+	if s.origin != announced {
+		return true
+	}
+	if !r.credit.take() {
+		r.free(s.next)
+		return false
+	}
+	s.owed++
+	return true
+}
+
+func (r *Reader) start(s *stretch) {
+	s.fetching = make(chan struct{})
+	r.queue.running++
+	r.running.Go(func() { r.follow(s) })
+}
+
+// follow fetches a stretch until it is over or must wait.
+func (r *Reader) follow(s *stretch) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for s.fetching != nil {
+		from, until, limit := s.next, s.until, s.limit
+		if s.origin == announced {
+			limit = 1
+		} else if !r.memory.hasRoom(true) {
+			limit = firstBatch
+		}
+		r.mu.Unlock()
+		links, err := r.publisher.PeekLinks(r.ctx, from, until, limit)
+		r.mu.Lock()
+		if r.isOpen(s) && err != nil {
+			r.fail(s, err)
+		} else if r.isOpen(s) {
+			r.extend(s, links)
+		}
+		close(s.fetching)
+		s.fetching, s.awaited = nil, false
+		switch {
+		case !r.isOpen(s):
+		case !r.hasRoom(s):
+			r.queue.put(s)
+		case r.pay(s):
+			s.fetching = make(chan struct{})
+		}
+	}
+	r.queue.running--
+	r.schedule()
+}
+
+// fail ends a stretch, unless the publisher is just away. All then wait for a walk to get through, or an outage would use up every starting point.
+func (r *Reader) fail(s *stretch, err error) {
+	away := errors.Is(err, fetch.ErrUnreachable)
+	if s.origin == announced && !away {
+		r.credit.add(-missCost)
+	}
+	if r.queue.halted = r.queue.halted || away; !away || s.awaited {
+		r.free(s.next)
+	}
+}
+
+// extend keeps what a stretch has fetched, up to where that ends.
+func (r *Reader) extend(s *stretch, links []Link) {
+	s.limit = min(batchGrowth*s.limit, batch.MaxAds)
+	for _, link := range links {
+		r.slots[s.next] = slot{s, link}
+		r.memory.add(cost(link))
+		r.watch.samples.add(samplesPerAd)
+		s.next, s.length = link.Previous, s.length+1
+		met, known := r.slots[s.next]
+		// A walk may go where an earlier one has been.
+		if known || !s.next.Defined() || slices.Contains(r.ends, s.next) || s.origin != walked && r.passed.has(s.next) {
+			r.finish(s, met.stretch)
+			return
+		}
+		r.open(s)
+	}
+}
+
+// finish is for a stretch that has come to its end, where it has met another or nil.
+func (r *Reader) finish(s, met *stretch) {
+	switch {
+	case s.origin != announced:
+		r.confirm(met)
+	case met == nil && r.passed.has(s.next):
+		r.refund(s)
+	case met != nil:
+		if s.older, met.newer = met, s; met.extends {
+			r.refund(met)
+		}
+	}
+	if s.origin != walked {
+		r.queue.noteLength(s.length)
+	}
+}

@@ -1,0 +1,121 @@
+package ahead
+
+import (
+	"context"
+	"time"
+)
+
+const (
+	// The head is sampled as often as leaves a stretch of stretchTime between two samples, if busiestRate advertisements come each second.
+	stretchTime = 2 * time.Second
+	busiestRate = 1000
+	// The pause between samples stays within these, and doubles while the head stands still.
+	shortestPause = 50 * time.Millisecond
+	longestPause  = 2 * time.Second
+	// Samples must not crowd out blocks at a publisher that limits its rate. So past a burst they are earned: samplesPerAd for
+	// each advertisement that is fetched ahead, and as much for each that is walked. One comes free each longestPause.
+	sampleBurst  = 16
+	samplesPerAd = 1.0 / 16
+	// announcesPause is the least time between two questions to the catalog.
+	announcesPause = 250 * time.Millisecond
+	// headsKept is how many sampled heads are remembered as ends for batches.
+	headsKept = 4
+)
+
+// A watch looks for starting points, from when a walk has gone past its head until the chain is idle or stuck.
+type watch struct {
+	// stop is nil unless it is running.
+	stop    context.CancelFunc
+	samples bucket
+	// unchanged counts the samples since the last new head.
+	unchanged int
+	// bookmark is that of the announces.
+	bookmark string
+}
+
+func newWatch() watch { return watch{samples: newBucket(sampleBurst, 1/longestPause.Seconds())} }
+
+// startWatching and stopWatching need r.mu.
+func (r *Reader) startWatching() {
+	if r.announces == nil || r.watch.stop != nil {
+		return
+	}
+	ctx, stop := context.WithCancel(r.ctx)
+	r.watch.stop = stop
+	r.running.Go(func() { r.sampleHeads(ctx) })
+	r.running.Go(func() { r.collectAnnounces(ctx) })
+}
+
+func (r *Reader) stopWatching() {
+	if r.watch.stop != nil {
+		r.watch.stop()
+		r.watch.stop = nil
+	}
+}
+
+// pause returns the time between two samples of a head that keeps moving.
+func (r *Reader) pause() time.Duration {
+	walkPerSecond := max(busiestRate*r.publisher.Pace().RoundTrip.Seconds(), 1)
+	if r.publisher.SendsAdBatches() {
+		return longestPause
+	}
+	return min(max(time.Duration(float64(stretchTime)/walkPerSecond), shortestPause), longestPause)
+}
+
+// firstPause allows for the round's own head, which is two round trips old by the time that the first sample is served.
+func (r *Reader) firstPause() time.Duration { return r.pause() - 2*r.publisher.Pace().RoundTrip }
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// sampleHeads does not wait for one answer before it asks again: the pause may be shorter than a round trip.
+func (r *Reader) sampleHeads(ctx context.Context) {
+	for pause := r.firstPause(); sleep(ctx, pause); {
+		r.mu.Lock()
+		if r.watch.samples.take() {
+			r.running.Go(func() { r.sampleHead(ctx) })
+		}
+		pause = min(r.pause()<<min(r.watch.unchanged/2, 8), longestPause)
+		r.mu.Unlock()
+	}
+}
+
+func (r *Reader) sampleHead(ctx context.Context) {
+	head, err := r.publisher.PeekHead(ctx)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if err != nil || !r.offer(head, sampled) {
+		r.watch.unchanged++
+		return
+	}
+	r.watch.unchanged, r.heads = 0, append(r.heads[max(len(r.heads)-headsKept, 0):], head)
+	r.delay.noteHead()
+	r.schedule()
+}
+
+func (r *Reader) collectAnnounces(ctx context.Context) {
+	for pause := r.firstPause(); sleep(ctx, pause); pause = max(r.pause(), announcesPause) {
+		r.mu.Lock()
+		bookmark, wanted := r.watch.bookmark, r.credit.level() >= 1 && !r.publisher.SendsAdBatches()
+		r.mu.Unlock()
+		if !wanted {
+			continue
+		}
+		ads, bookmark, err := r.announces(ctx, bookmark)
+		if err != nil {
+			continue // the round meets a catalog that is down too
+		}
+		r.mu.Lock()
+		for _, id := range ads {
+			r.offer(id, announced)
+		}
+		r.watch.bookmark = bookmark
+		r.schedule()
+		r.mu.Unlock()
+	}
+}

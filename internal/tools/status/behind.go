@@ -1,0 +1,19 @@
+package status
+
+import (
+	"github.com/hushdex/hushdex/internal/ingest/ahead"
+	"github.com/hushdex/hushdex/internal/tools/admin"
+)
+
+// fallingBehind names the providers whose advertisements, and so their removals, take long to show.
+func fallingBehind(providers []admin.Summary) (few problemList) {
+	var found problemList
+	for _, p := range providers {
+		if p.FallsBehind {
+			found.add("provider %s is falling behind: it keeps advertising, and at least %d advertisements wait, some for over %v; "+
+				"unless the workers or the catalog are short of CPU, its publisher should offer batches or allow more requests", p.ID, p.Lag, ahead.BehindAfter)
+		}
+	}
+	few.addAlike(found, "providers are falling behind: `hushdex provider list` names all")
+	return few
+}

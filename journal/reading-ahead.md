@@ -1,0 +1,53 @@
+# Keeping up with busy and distant publishers
+
+## The problem
+
+Each advertisement names the one before it, so a walk found one for each round trip. A publisher 80 ms away that added over 12 a second fell behind for ever, and status said Healthy.
+
+## Only fetching runs ahead
+
+| Option | Verdict |
+|---|---|
+| Walk many stretches at once, and let each judge and apply its own part | Not built. The rules about forks, old heads, mirrors and gaps all assume one walk from one signed head, and took several rounds of tests to get right. |
+| A cache of blocks under the HTTP client | A prototype held 150 a second. But a probe, and the check that a server is not answering 404 to everything, must really ask. And a request for the head changes which address may fork. |
+| **A reader beside the walk, which the walk asks by CID** | Chosen. Package `ahead` decides nothing, and its requests change no address's standing. |
+
+A stretch is not applied by itself when it joins the chain. Rounds simply follow each other, and each finds its advertisements already there.
+
+**Samples.** A stretch between two samples takes the publisher's rate, times the pause, times the round trip: 1.2 s at 300 a second, 50 ms and 80 ms. The first stretch is the worst, since two round trips pass before the worker knows that the chain is busy. In simulated time, the slowest advertisement took 7.2 s with a pause before the first sample, and 6.4 s without. Sampling in every round would cut that further, but doubles the requests to thousands of quiet providers.
+
+**Announces.** Samples miss a burst, and all that comes while no worker runs. A Contact keeps 16 announces, which is 1.6 s at 10 a second.
+
+| Option | Verdict |
+|---|---|
+| Pass each announce to the chain's worker over the mesh | Lost in the very case that needs it: that worker's death. |
+| A longer list in the Contact | That row is written at each announce, and read at each round. |
+| **A ring of rows, for those that leave the Contact before the chain has reached them** | Chosen. A chain that keeps up writes none. |
+
+Anyone can announce, so those stretches fetch on credit. At first only a signed head paid it back. A burst of 2,400 advertisements then spent all of it on the oldest, and the walk had to fetch the rest one by one. Now a stretch that leads to the chain is paid back too.
+
+**Requests at once.** 300 uploads a second are 560 requests, or 45 at once from 80 ms away, so the limit of 32 could never keep up. It now grows with the shortest round trip, and only while answers stay about that quick, which tells a distant server from a slow one.
+
+## Batches
+
+| Option | Verdict |
+|---|---|
+| The publisher lists its CIDs, and each block is fetched by itself | 2,000 advertisements a second would be 3,700 requests, and 300 at once. Not built. |
+| Batches of advertisements, with their entries | A long walk would have to keep the entries, and no content hash may reach a worker's disk. It would also fetch those that are never needed. |
+| **Batches of advertisements, and batches of entries blocks named by CID** | Chosen. The second also serves refills. |
+
+The answer is not a CAR, since the worker knows each CID already, and would only have to parse and distrust it. The head's answer offers batches in a header, so that no other publisher ever sees an unknown request.
+
+## Turns
+
+A chain took one of 16 turns before it asked for entries, and kept it until its step was committed. So 4,000 providers 100 ms away needed at least 12 s on two workers.
+
+Turns bound memory, and the size of a block is unknown until it comes. Now a chain may fetch without a turn. A piece that turns out large is kept if the shared 128 MiB has room, and is otherwise dropped and fetched again with a turn. We weighed leaving the answer half read until a turn is free, but publishers' servers time out.
+
+## The spool
+
+8 GiB held about 32 million advertisements. Keeping only every 256th CID and fetching the rest again would need no disk, but the rules about gaps read the whole backlog, and a block could go missing between the two passes. So the limit now follows the quota, and segments are compressed: an upload takes 196 bytes, and the largest usual fields 1,285.
+
+## Falling behind
+
+We wanted to compare the publisher's rate with ours. But a publisher that limits our requests also limits what we can learn of its rate. The age of the oldest head that is not applied needs no counting, and is what matters for a removal.
