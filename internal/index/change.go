@@ -15,7 +15,7 @@ type Position uint64
 type Generation uint64
 
 // MaxGeneration is the highest that a store can hold.
-const MaxGeneration Generation = 1<<56 - 1
+const MaxGeneration Generation = 1<<55 - 1
 
 // A ProviderNumber stands for a provider on the read side, from 1, in log
 // order. A provider that is reset gets a new one.

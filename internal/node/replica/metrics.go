@@ -10,8 +10,8 @@ import (
 )
 
 type metrics struct {
-	readIndexRequests, peerRequests                                                                 prometheus.Counter
-	leased, fromPeers, paired, group, position, behind, missing, entries, contexts, bytes, troubled prometheus.Gauge
+	readIndexRequests, peerRequests                                                                            prometheus.Counter
+	leased, fromPeers, paired, group, position, behind, missing, entries, contexts, overrides, bytes, troubled prometheus.Gauge
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {
@@ -33,7 +33,8 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		behind:            gauge("positions_behind", "Published log records that the node has not stored."),
 		missing:           gauge("missing_slots", "Slots that the node has still to copy."),
 		entries:           gauge("entries", "Entries stored, with removed ones until they are reclaimed."),
-		contexts:          gauge("contexts", "Live contexts."),
+		contexts:          gauge("contexts", "Live, large contexts."),
+		overrides:         gauge("overrides", "Records of small contexts that merges have yet to write beside their entries."),
 		bytes:             gauge("disk_bytes", "Size of the store."),
 		troubled:          gauge("disk_failing", "1 if the last write to the disk failed, or a file is damaged or cannot be read."),
 	}
@@ -50,6 +51,7 @@ func (m *metrics) observe(d *disk.Disk, holder *lease.Holder, published index.Po
 	m.missing.Set(float64(stored.Missing().Len()))
 	m.entries.Set(float64(stats.Entries))
 	m.contexts.Set(float64(stats.Contexts))
+	m.overrides.Set(float64(stats.Overrides))
 	m.bytes.Set(float64(stats.DiskBytes))
 	m.troubled.Set(oneIf(d.Failing()))
 }

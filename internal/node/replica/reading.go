@@ -160,7 +160,7 @@ func (v *Reading) Fetch(fetches []*store.Fetch, done func([]*store.Fetch)) {
 
 // Alias returns the visible context that has this alias, or had it until just now. It fails as Scan does.
 func (v *Reading) Alias(alias []byte, fetch *store.Fetch) (c index.Context, found bool, err error) {
-	if len(v.at.Held) == 0 { // the records may be only partly copied
+	if !v.at.Held.Covers(index.Exact(index.AliasKey(alias)).Span()) { // where a small context would be
 		return c, false, ErrNotHeld
 	}
 	if v.unbounded {
@@ -221,7 +221,7 @@ func (v *Reading) failed(err error) error {
 
 // Footprint returns an empty one for some keys.
 func (v *Reading) Footprint(keys index.Range) *changeset.Footprint {
-	return changeset.NewFootprint(keys, v.at.Records.Newest)
+	return changeset.NewFootprint(keys)
 }
 
 // Remember keeps a value of about so many bytes, which was made from this reading's scans and must not change.

@@ -106,10 +106,12 @@ func (v *Records) Provider(n index.ProviderNumber) (p index.Provider, found bool
 	return v.at.View.Provider(n)
 }
 
-// ContextChanged returns what a store.Match tells by that name, or 0 if the generation is not live.
+// ContextChanged returns what a store.Match tells by that name, or 0 unless the generation is live and large.
 func (v *Records) ContextChanged(g index.Generation) index.Position {
 	m := []store.Match{{Generation: g}}
-	v.Describe(m, nil)
+	if v.Describe(m, nil); m[0].ContextChanged == store.NeverHeld {
+		return 0
+	}
 	return m[0].ContextChanged
 }
 

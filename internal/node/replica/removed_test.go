@@ -130,3 +130,47 @@ func TestAReplacedProvidersContextsAreStillFoundByTheirAliases(t *testing.T) {
 		}
 	}
 }
+
+func TestASmallContextIsFoundByItsAliasThroughEveryChange(t *testing.T) {
+	c := replicatest.New(t, index.IPNI)
+	n := c.Start(replicatest.Owner)
+	record := func(g index.Generation, p index.ProviderNumber, sealed string) []index.Context {
+		return []index.Context{{Generation: g, Provider: p, Class: 1, Alias: []byte("a"), Sealed: []byte(sealed)}}
+	}
+	only := func(g index.Generation) index.GenerationSet { return index.GenerationSet{{First: g, Last: g}} }
+	provider := func(n index.ProviderNumber, hidden bool) []index.Provider {
+		return []index.Provider{{Number: n, Sealed: []byte("provider"), Hidden: hidden}}
+	}
+	find := func() (string, error) {
+		reading, err := n.Begin()
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer reading.Release()
+		got, _, err := reading.Alias([]byte("a"), nil)
+		return string(got.Sealed), err
+	}
+	c.Publish(index.Change{Providers: provider(1, false)}, index.Change{Providers: provider(2, true)})
+	for _, step := range []struct {
+		change index.Change
+		want   string
+	}{
+		{index.Change{Small: only(1), Inline: record(1, 1, "born")}, "born"},
+		{index.Change{Contexts: record(1, 1, "renewed"), Small: only(1)}, "renewed"},
+		{index.Change{Contexts: record(1, 1, "grown")}, "grown"},
+		{index.Change{Contexts: record(1, 1, "shrunk"), Small: only(1), Inline: record(1, 1, "shrunk")}, "shrunk"},
+		{index.Change{Small: only(2), Inline: record(2, 2, "rebuilt")}, "shrunk"},
+		{index.Change{Inline: record(1, 1, "shrunk"), Removed: []index.Generation{1}}, "shrunk"},
+		{index.Change{Providers: provider(2, false), RemovedProviders: []index.ProviderNumber{1}}, "rebuilt"},
+		{index.Change{Providers: provider(3, false), RemovedProviders: []index.ProviderNumber{2}}, "rebuilt"},
+	} {
+		c.Commit(step.change)
+		if _, err := find(); !errors.Is(err, replica.ErrInDoubt) {
+			t.Errorf("before %+v is published: %v", step.change, err)
+		}
+		c.Publish()
+		if got, err := find(); got != step.want || err != nil {
+			t.Errorf("the alias leads to %q (%v), want %q", got, err, step.want)
+		}
+	}
+}

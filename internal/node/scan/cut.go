@@ -25,8 +25,9 @@ const (
 // It goes by the sizes of whole records, so that holding records never changes an answer.
 type shortlist struct {
 	limits
-	keys   []listedKey
-	picks  []pick
+	keys  []listedKey
+	picks []pick
+	// values holds the picks' values and inline records, since a page's memory is used again.
 	values []byte
 	// briefPicks counts those that the brief forms need.
 	briefPicks int
@@ -151,6 +152,10 @@ func (l *shortlist) addKey(matches []store.Match) {
 		p := &picks[i]
 		l.values = append(l.values, p.Value...)
 		p.Value, p.more = l.values[len(l.values)-len(p.Value):], l.tallies[p.Provider].cut
+		if p.Inline {
+			l.values = append(l.values, p.Context...)
+			p.Context = l.values[len(l.values)-len(p.Context):]
+		}
 		if p.from == brief {
 			l.briefPicks++
 		}

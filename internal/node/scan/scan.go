@@ -68,8 +68,8 @@ func (a *selection) clone() (_ *selection, size int) {
 	c := &selection{slices.Clone(a.matches), slices.Clone(a.more), slices.Clone(a.withheld), slices.Clone(a.denied), slices.Clone(a.crowding)}
 	for i := range c.matches {
 		m := &c.matches[i]
-		m.Value = bytes.Clone(m.Value)
-		size += int(unsafe.Sizeof(*m)) + len(m.Value)
+		m.Value, m.Context = bytes.Clone(m.Value), bytes.Clone(m.Context)
+		size += int(unsafe.Sizeof(*m)) + len(m.Value) + len(m.Context)
 	}
 	return c, size + index.KeySize*(len(c.withheld)+len(c.denied)) + 1<<10
 }
@@ -188,7 +188,7 @@ func (s *Scanner) choose(v *replica.Reading) *selection {
 
 // chooseFromLong reads a bucket of over a page, unless nothing has touched it since it was last read.
 func (s *Scanner) chooseFromLong(v *replica.Reading, keys index.Range, expected uint64, budget int) (*selection, error) {
-	if kept, found := v.Recall(keys).(*selection); found {
+	if kept, found := v.Recall(keys).(*selection); found && s.stillDescribed(v.Records(), kept) {
 		return kept, nil
 	}
 	if budget < MaxBudget {
@@ -218,6 +218,17 @@ func (s *Scanner) chooseFromLong(v *replica.Reading, keys index.Range, expected 
 		v.Remember(footprint, kept, size)
 	}
 	return chosen, nil
+}
+
+// stillDescribed reports whether the store still has the overrides that a selection needs. Merges drop them without any change in the log.
+func (s *Scanner) stillDescribed(records *replica.Records, kept *selection) bool {
+	s.buf.Matches = s.buf.Matches[:0]
+	for i := range kept.matches {
+		if m := &kept.matches[i]; m.ContextChanged == store.NeverHeld && !m.Inline {
+			s.buf.Matches = append(s.buf.Matches, *m)
+		}
+	}
+	return records.Describe(s.buf.Matches, nil)
 }
 
 // Cost returns how much of a budget the last call used, also if it failed.

@@ -6,17 +6,17 @@ import "github.com/hushdex/hushdex/internal/index"
 type Tag uint8
 
 const (
-	// NoTag is for generations that are not live, or that a store has no tag for.
+	// NoTag is for generations that have no record, or that a store has no tag for.
 	NoTag Tag = iota
-	// LargeTag is for contexts whose sealed record has over SmallRecord bytes.
-	LargeTag
+	// StoppedTag is for records that pass no filter: overrides, and those of over SmallRecord bytes.
+	StoppedTag
 	firstProviderTag
 )
 
 // SmallRecord is the size of the largest sealed record that can pass a filter.
 const SmallRecord = 512
 
-// TagOf returns the tag of a provider's small contexts. Providers share the 254 tags.
+// TagOf returns the tag of a provider's other records. Providers share the 254 tags.
 func TagOf(n index.ProviderNumber) Tag { return firstProviderTag + Tag(n%254) }
 
 // A TagSet has a bit for each tag.

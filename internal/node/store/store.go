@@ -1,10 +1,14 @@
 // Package store defines how a node keeps the published index. A store holds
 // no versions and nothing unpublished: the node gives it a change only once
 // that change is published, and keeps its own log of what is not yet durable here.
+//
+// A large context has one record in every store. A small one has an inline record beside each entry. When that
+// changes, the store keeps the new record as an override, until merges have written it beside them all.
 package store
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
@@ -15,19 +19,21 @@ type State struct {
 	Position index.Position
 	// Note is the node's own bookkeeping, opaque here. It is empty in a new store.
 	Note []byte
+	// Copying says that imports are expected. The store then keeps every override, since their pages may be older.
+	Copying bool
 }
 
 // An Update is applied atomically: first Imports, then Drop, then Changes in order.
 type Update struct {
-	// Imports are used up, also by an Apply that fails. The store must have
-	// heard of every generation in them. Their entries may have twins.
+	// Imports are used up, also by an Apply that fails. The store must have had every change since
+	// their pages were read, while it was Copying, or it may refuse them. Their entries may have twins.
 	Imports []Import
 	// Drop forgets the entries in these slots, readable or not.
 	Drop index.Spans
 	// Changes should be deduped: a twin never shows, but takes space until it is
 	// merged away. Their Map is not the store's concern.
-	// A context whose provider has no record, and a run whose generation has
-	// none, are ignored. The store copies what it keeps.
+	// A context whose provider has no record, and a run whose generation is
+	// not live, are ignored. The store copies what it keeps.
 	Changes []index.Change
 	State   State
 }
@@ -82,22 +88,22 @@ type Store interface {
 type View interface {
 	State() State
 	// Scan replaces buf.Matches with the entries in r whose generation is live and whose provider is
-	// not hidden, by key and then generation. It reads no record, and so leaves Context nil. It stops
+	// not hidden, by key and then generation. It sets Context only where that is Inline. It stops
 	// early, at the end of a key, once it has reached the limit, and then reports whether r may hold more.
 	Scan(r index.Range, limit Limit, buf *Buffer) (more bool, err error)
-	// Describe sets what Scan tells of each match's records, given its Generation.
-	// It reports whether all those generations are live. The filter, which may be nil, is as in a Buffer.
+	// Describe sets what Scan tells of each match's records, given its Generation, but passes those that are Inline.
+	// It reports whether the store has a record of all the others. The filter, which may be nil, is as in a Buffer.
 	Describe(matches []Match, f *Filter) (allLive bool)
 	// StopChanged keeps f from passing the entries of hidden providers, and those with a record that was replaced past a position.
 	StopChanged(f *Filter, since index.Position)
-	// ReadContexts sets Context in the matches that wanted picks, whose generations must be live.
+	// ReadContexts sets Context in the matches that wanted picks, which must be Inline or have a record.
 	// It returns about the size of the distinct records, and stops once that is past limit.
 	// The records last until buf's next ReadContexts.
 	ReadContexts(matches []Match, wanted func(*Match) bool, limit int, buf *Buffer) (size int, err error)
-	// Changed lists in order the contexts that were replaced or removed, and the providers that were written
+	// Changed lists in order the large contexts that were replaced or removed, the contexts that became large or small, and the providers that were written
 	// or removed, past a position. A store remembers a bounded number of changes, and none from before it was opened.
 	Changed(since index.Position) (contexts []index.Generation, providers []index.ProviderNumber, known bool)
-	// Export returns about size bytes of the live entries from a cursor to the end of a slot.
+	// Export returns about size bytes of the live entries from a cursor to the end of a slot. Those of small contexts have their present record.
 	Export(from index.Cursor, last index.Slot, size int) (index.Page, error)
 	// Prefetch hints that these ranges are about to be scanned. It lets the waits
 	// for memory overlap, for up to some hundred ranges at a time.
@@ -110,11 +116,14 @@ type View interface {
 	// It may leave in twins that are not in memory, if they are a small part of the run or too many to read.
 	Dedup(run index.Run) (index.Run, error)
 	// Alias returns a live context that has this alias: one whose provider is not hidden, if there is such.
-	// The fetch, which may be nil, is as in a Buffer.
+	// It finds a small context only if the store has the alias's slot. The fetch, which may be nil, is as in a Buffer.
 	Alias(alias []byte, fetch *Fetch) (c index.Context, found bool, err error)
-	// Contexts returns up to limit live contexts that follow a generation, in order.
+	// Contexts returns up to limit live, large contexts that follow a generation, in order.
 	// It returns fewer only at the end.
 	Contexts(after index.Generation, limit int) ([]index.Context, error)
+	// Small returns up to maxRanges of the small generations that follow one. It returns fewer only at the end.
+	// Those of a removed provider may be among them.
+	Small(after index.Generation, maxRanges int) index.GenerationSet
 	// Provider returns a provider's record, from memory. Every live context has one.
 	Provider(n index.ProviderNumber) (p index.Provider, found bool)
 	// Providers returns every provider's record, in order.
@@ -134,13 +143,18 @@ type Match struct {
 	Provider   index.ProviderNumber
 	Generation index.Generation
 	// ContextChanged and ProviderChanged are the positions at which the two
-	// records were last written, or 0 if that was before the store was opened.
+	// records were last written, or 0 if that was before the store was opened. A small context has NeverHeld.
 	ContextChanged, ProviderChanged index.Position
 	Class                           index.Class
-	ContextSize                     uint32 // of the sealed record
-	Value                           []byte
-	Context                         []byte // the context's sealed record, if it has been read
+	// Inline is set if Context came with the entry. It then lasts as long as Value does.
+	Inline      bool
+	ContextSize uint32 // of the sealed record
+	Value       []byte
+	Context     []byte // the context's sealed record, if it has been read
 }
+
+// NeverHeld is later than any copy of the records, so an answer never names a record that changed then.
+const NeverHeld index.Position = math.MaxUint64
 
 // A Limit bounds a scan.
 type Limit struct {
@@ -188,9 +202,10 @@ type Pressure struct {
 
 // Stats describes a store for operators.
 type Stats struct {
-	Entries   int64 // an estimate, which counts removed entries until they are reclaimed
-	Contexts  int64
-	DiskBytes int64
+	Entries int64 // an estimate, which counts removed entries until they are reclaimed
+	// Contexts counts the large ones. Overrides counts the records of small ones that merges have yet to write beside their entries.
+	Contexts, Overrides int64
+	DiskBytes           int64
 }
 
 // Activity describes a store's reads since it was opened, and its memory.

@@ -1,7 +1,6 @@
 package changeset
 
 import (
-	"math/bits"
 	"slices"
 	"sync"
 
@@ -19,31 +18,24 @@ const (
 	// for that: 8 s of rounds, and in a bulk load 4 MiB of keys. Past them the bucket is read again.
 	maxRecentSlices = 64
 	maxRecentItems  = 1 << 19
-	// maxFootprintBits bounds a footprint. Generations that share a bit only cause a needless reading.
-	maxFootprintBits = 1 << 24
 )
 
 // A Footprint is what the scans of one range have met. Changes that touch none of it leave their result as it is.
 type Footprint struct {
 	keys index.Range
-	// generations has a bit for each, modulo its size. None is past newest.
-	generations []uint64
-	newest      index.Generation
+	// generations has the low bits of each, and is sorted once the footprint is remembered. Those that share them only cause a needless reading.
+	generations []uint32
 	providers   residues
 }
 
-// NewFootprint returns an empty one for some keys, in a store whose newest generation is given.
-func NewFootprint(keys index.Range, newest index.Generation) *Footprint {
-	size := min(uint64(1)<<bits.Len64(uint64(newest)|63), maxFootprintBits)
-	return &Footprint{keys: keys, generations: make([]uint64, size/64)}
-}
+// NewFootprint returns an empty one for some keys.
+func NewFootprint(keys index.Range) *Footprint { return &Footprint{keys: keys} }
 
 // Add notes the result of a scan without a filter.
 func (f *Footprint) Add(buf *store.Buffer) {
 	for i := range buf.Matches {
 		m := &buf.Matches[i]
-		*f.word(m.Generation) |= 1 << (m.Generation % 64)
-		f.newest = max(f.newest, m.Generation)
+		f.generations = append(f.generations, uint32(m.Generation))
 		f.providers.add(uint64(m.Provider))
 	}
 	for _, n := range buf.Hidden {
@@ -51,14 +43,15 @@ func (f *Footprint) Add(buf *store.Buffer) {
 	}
 }
 
-func (f *Footprint) word(g index.Generation) *uint64 {
-	return &f.generations[uint64(g/64)&uint64(len(f.generations)-1)]
+func (f *Footprint) has(g index.Generation) bool {
+	_, found := slices.BinarySearch(f.generations, uint32(g))
+	return found
 }
 
 func (f *Footprint) touchedBy(s *Set) bool {
 	return s.TouchesAnswer(f.keys, nil) ||
 		slices.ContainsFunc(s.Providers, func(n index.ProviderNumber) bool { return f.providers.has(uint64(n)) }) ||
-		slices.ContainsFunc(s.Generations, func(g index.Generation) bool { return g <= f.newest && *f.word(g)>>(g%64)&1 != 0 })
+		slices.ContainsFunc(s.Generations, f.has)
 }
 
 // Recent covers all that the store got past one position and through another. Snapshots share its list, so that is never changed.
@@ -117,6 +110,8 @@ type memo struct {
 
 // Remember keeps a value of about so many bytes, which was made from scans at a position and must not change.
 func (ms *Memos) Remember(f *Footprint, at index.Position, value any, bytes int) {
+	slices.Sort(f.generations)
+	f.generations = slices.Clone(slices.Compact(f.generations))
 	ms.mu.Lock()
 	defer ms.mu.Unlock()
 	if ms.of == nil {
@@ -126,9 +121,9 @@ func (ms *Memos) Remember(f *Footprint, at index.Position, value any, bytes int)
 		ms.forget(old)
 	}
 	ms.uses++
-	m := &memo{Footprint: f, value: value, bytes: bytes + 8*len(f.generations), first: at, last: at, used: ms.uses}
+	m := &memo{Footprint: f, value: value, bytes: bytes + 4*len(f.generations), first: at, last: at, used: ms.uses}
 	ms.of[f.keys], ms.bytes = m, ms.bytes+m.bytes
-	for ms.bytes > maxMemoBytes {
+	for ms.bytes > maxMemoBytes && len(ms.of) > 1 {
 		oldest := m
 		for _, other := range ms.of {
 			if other.used < oldest.used {

@@ -39,6 +39,12 @@ func New(changes []index.Change) *Set {
 				s.aliases[string(context.Alias)] = true
 			}
 		}
+		// A small context that is born has no entries yet, and any other in c.Small is in c.Contexts too.
+		for _, context := range c.Inline {
+			if len(context.Alias) > 0 {
+				s.aliases[string(context.Alias)] = true
+			}
+		}
 		for _, p := range c.Providers {
 			s.Providers = append(s.Providers, p.Number)
 		}

@@ -114,6 +114,9 @@ func (j *jobs) withoutRepeats(view store.View, changes []index.Change) []index.C
 			runs[k] = fresh
 		}
 		changes[i].Runs = slices.DeleteFunc(runs, func(run index.Run) bool { return run.Len() == 0 })
+		if len(changes[i].Inline) > 0 { // which leaves out the records of the runs that are gone
+			changes[i] = changes[i].Within(index.Spans{index.Everything})
+		}
 	}
 	return slices.DeleteFunc(changes, func(c index.Change) bool { return c.Empty() })
 }

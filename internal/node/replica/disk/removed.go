@@ -56,8 +56,13 @@ func (rc *removedContexts) note(view store.View, changes []index.Change, now tim
 		for _, p := range change.Providers {
 			hidden[p.Number] = p.Hidden
 		}
-		for i := range change.Contexts {
-			c := &change.Contexts[i]
+		// A small context's removal brings its record to the nodes that have its alias.
+		records := slices.Concat(change.Contexts, change.Inline)
+		for i := range records {
+			c := &records[i]
+			if len(c.Alias) == 0 {
+				continue
+			}
 			written[c.Generation] = c
 			if old, kept := rc.find(c.Alias, now); kept && old.Provider == c.Provider { // its next removal may be one that is not read
 				rc.add(c, now)
@@ -66,6 +71,8 @@ func (rc *removedContexts) note(view store.View, changes []index.Change, now tim
 		for _, g := range change.Removed {
 			if c := written[g]; c != nil {
 				keep(c)
+			} else if !isLarge(view, g) {
+				continue
 			} else if reads++; reads <= maxRemovedReads {
 				if next, err := view.Contexts(g-1, 1); err == nil && len(next) == 1 && next[0].Generation == g {
 					keep(&next[0])
@@ -73,6 +80,11 @@ func (rc *removedContexts) note(view store.View, changes []index.Change, now tim
 			}
 		}
 	}
+}
+
+func isLarge(view store.View, g index.Generation) bool {
+	m := []store.Match{{Generation: g}}
+	return view.Describe(m, nil) && m[0].ContextChanged != store.NeverHeld
 }
 
 // add copies a context, which may be nil, and forgets those that are too old or too many.

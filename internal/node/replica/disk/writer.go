@@ -116,9 +116,7 @@ func (w *writer) storePublished() {
 	u.Changes, next.Mark = w.log.Next(w.cfg.Catalog.Published())
 	for i := range u.Changes {
 		next.Assignment = next.After(&u.Changes[i], next.Name)
-		for _, context := range u.Changes[i].Contexts {
-			next.Newest = max(next.Newest, context.Generation)
-		}
+		next.Newest = max(next.Newest, u.Changes[i].Newest())
 	}
 	w.repairer.OnLogWrite(u.Changes)
 	taken := before.Wanted.Without(next.Wanted)
@@ -223,8 +221,19 @@ func (w *writer) countUnflushed(u store.Update) {
 	}
 	w.unflushed++
 	for i := range u.Changes {
-		w.unflushed += u.Changes[i].Size()
+		w.unflushed += storedSize(&u.Changes[i])
 	}
+}
+
+// storedSize estimates what a change takes in the store's files, where an inline record is repeated for each entry.
+func storedSize(c *index.Change) int {
+	size := c.Size()
+	for _, run := range c.Runs {
+		if i, found := c.FindInline(run.Generation); found {
+			size += max(run.Len()-1, 0) * len(c.Inline[i].Sealed)
+		}
+	}
+	return size
 }
 
 func (w *writer) flush() {

@@ -97,7 +97,7 @@ func (m *Manifest) State() store.State {
 	buf = codec.AppendUint(codec.AppendBool(buf, m.CopyingRecords), m.ExactFrom)
 	buf = append(codec.AppendBool(buf, m.Map != nil), m.encodedMap...)
 	buf = m.Surplus.Append(m.Held.Append(codec.AppendUint(buf, m.Group)))
-	return store.State{Position: m.Mark.Position, Note: buf}
+	return store.State{Position: m.Mark.Position, Note: buf, Copying: !m.Exact() || len(m.Missing()) > 0}
 }
 
 // Decode undoes State. A new store has the zero Manifest.

@@ -2,7 +2,6 @@ package filestore
 
 import (
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 
@@ -22,7 +21,7 @@ const (
 func (s *fileStore) mustSave(u store.Update) bool {
 	v := s.view()
 	defer v.Release()
-	unsaved := v.trees[entryTree].mem.bytes() + len(v.records) + 8*len(v.touched)
+	unsaved := v.trees[entryTree].mem.bytes() + len(v.records) + 8*len(v.touched) + len(v.liveness)
 	for i := range u.Changes {
 		unsaved += u.Changes[i].Size()
 	}
@@ -52,12 +51,11 @@ func (s *fileStore) Apply(u store.Update) error {
 		a.filters.renew(&a.trees[entryTree], s.filterWords)
 	}
 	a.staged[entryTree] = make([]row, 0, entries)
-	for i := range u.Changes {
-		if err := a.change(&u.Changes[i]); err != nil {
-			return err
-		}
+	if err := a.update(&u); err != nil {
+		s.removeImports(u.Imports)
+		return err
 	}
-	a.tags.hide(a.edit, a.hidden)
+	a.tagHidden(a.edit)
 	// Twins are no bulk load: merged as one, they would double the store.
 	twins := s.probing.refill(s.lookups.reads.Load())
 	fresh := max(entries-twins, 0)
@@ -65,12 +63,13 @@ func (s *fileStore) Apply(u store.Update) error {
 	s.inflow.Add((int64(min(fresh, inflowCap)) - s.inflow.Load()) / inflowWindow)
 	a.trees[entryTree].mem.add(a.staged[entryTree], s.rules().segmentRatio, s.quickMerge)
 	a.trees[aliasTree].mem.add(a.staged[aliasTree], s.rules().segmentRatio, math.MaxInt)
-	a.state, a.dirty = store.State{Position: u.State.Position, Note: slices.Clone(u.State.Note)}, true
+	a.state, a.dirty = u.State, true
+	a.state.Note = slices.Clone(u.State.Note)
 	if len(u.Imports) > 0 {
 		a.filters = filters{} // which have not seen these entries
 	}
 	if len(u.Imports)+len(u.Drop) > 0 {
-		l, err := s.withImportsAndDrop(u)
+		l, err := s.withImportsAndDrop(u, a.overridesSince)
 		if err != nil {
 			return err
 		}
@@ -82,95 +81,6 @@ func (s *fileStore) Apply(u store.Update) error {
 		s.publish(a.snapshot)
 	}
 	return nil
-}
-
-// An applier builds the next snapshot.
-type applier struct {
-	snapshot
-	edit   *edit
-	staged [treeCount][]row
-	// position is that of the change being applied.
-	position index.Position
-}
-
-func (a *applier) change(c *index.Change) error {
-	a.position = c.Position
-	for _, p := range c.Providers {
-		p.Sealed = slices.Clone(p.Sealed)
-		a.providers.set(a.edit, p.Number, providerRecord{p, a.position})
-		a.providerHistory.add(a.position, p.Number)
-		a.setHidden(p.Number, p.Hidden)
-		a.lastProvider = max(a.lastProvider, p.Number)
-	}
-	for i := range c.Contexts {
-		if err := a.put(&c.Contexts[i]); err != nil {
-			return err
-		}
-	}
-	for _, run := range c.Runs {
-		if a.contexts.get(run.Generation) == nil {
-			continue
-		}
-		if !run.Sorted() {
-			return fmt.Errorf("the entries of generation %d are out of order", run.Generation)
-		}
-		a.staged[entryTree] = a.trees[entryTree].mem.stage(a.staged[entryTree], run)
-		if f := a.filters.of(run.Generation); f != nil {
-			f.add(run)
-		}
-	}
-	a.remove(c.Removed)
-	for _, n := range c.RemovedProviders {
-		a.removeProvider(n)
-	}
-	return nil
-}
-
-func (a *applier) put(c *index.Context) error {
-	if c.Generation == 0 || c.Generation > maxGeneration || len(c.Alias) > math.MaxUint8 {
-		return fmt.Errorf("generation %d is not from 1 to 2^56-1, or has an alias of over 255 bytes", c.Generation)
-	}
-	if a.providers.get(c.Provider) == nil {
-		return nil
-	}
-	if a.contexts.get(c.Generation) != nil {
-		a.contextHistory.add(a.position, c.Generation)
-	} else if len(c.Alias) > 0 {
-		a.staged[aliasTree] = a.trees[aliasTree].mem.stage(a.staged[aliasTree], index.Run{Generation: c.Generation, Data: aliasKey(c.Alias)})
-	}
-	var l locator
-	a.records, l = appendRecord(a.records, c, a.position)
-	a.contexts.set(a.edit, c.Generation, l)
-	a.tags.set(a.edit, c.Generation, l.tag())
-	a.touched = append(a.touched, c.Generation)
-	return nil
-}
-
-func (a *applier) remove(generations []index.Generation) {
-	for _, g := range generations {
-		if a.contexts.delete(a.edit, g) {
-			a.touched = append(a.touched, g)
-			a.contextHistory.add(a.position, g)
-			a.tags.set(a.edit, g, store.NoTag)
-			a.removals++
-		}
-	}
-}
-
-// removeProvider is the one change that reads every locator. It is rare, and 5 million take 20 ms.
-func (a *applier) removeProvider(n index.ProviderNumber) {
-	if !a.providers.delete(a.edit, n) {
-		return
-	}
-	a.providerHistory.add(a.position, n)
-	a.setHidden(n, false)
-	var owned []index.Generation
-	for g, l := range a.contexts.from(0) {
-		if l.provider == n {
-			owned = append(owned, g)
-		}
-	}
-	a.remove(owned)
 }
 
 func (s *fileStore) Flush() error {
@@ -209,20 +119,27 @@ func (s *fileStore) save(from *snapshot) error {
 }
 
 func (s *fileStore) saveRecords(from *snapshot, l *layout) error {
-	var fresh, dead []listing
+	var large, overrides, dead []listing
 	for _, g := range slices.Compact(slices.Sorted(slices.Values(from.touched))) {
 		if old := from.disk.contexts.get(g); old != nil {
 			dead = append(dead, listing{g, *old})
 		}
-		if now := from.contexts.get(g); now != nil {
-			fresh = append(fresh, listing{g, *now})
+		if now := from.contexts.get(g); now != nil && now.isOverride() {
+			overrides = append(overrides, listing{g, *now})
+		} else if now != nil {
+			large = append(large, listing{g, *now})
 		}
 	}
 	l.markDead(dead)
+	l.livenessLog.tail = append(l.livenessLog.tail, from.liveness...)
+	return errors.Join(s.saveRecordFile(from, l, large, 0), s.saveRecordFile(from, l, overrides, l.overridesPut))
+}
+
+func (s *fileStore) saveRecordFile(from *snapshot, l *layout, fresh []listing, lastOverride uint64) error {
 	if len(fresh) == 0 {
 		return nil
 	}
-	f, written, err := s.writeRecords(fresh, func(at *locator) []byte { return at.in(from.records) }, true)
+	f, written, err := s.writeRecords(fresh, lastOverride, func(at *locator) []byte { return at.in(from.records) }, true)
 	if err != nil {
 		return err
 	}
@@ -231,11 +148,10 @@ func (s *fileStore) saveRecords(from *snapshot, l *layout) error {
 		s.discard(&f.file)
 		return err
 	}
-	e := new(edit)
-	for i, record := range written {
-		record.place, record.changed = place, fresh[i].changed
-		l.contexts.set(e, record.generation, record.locator)
+	for i := range written {
+		written[i].place, written[i].changed = place, fresh[i].changed
 	}
+	l.contexts.setAll(new(edit), written)
 	return nil
 }
 
@@ -247,36 +163,37 @@ func (s *fileStore) saveTree(from *snapshot, l *layout, i int) (err error) {
 		return nil
 	}
 	parts, whole := slices.Clone(l.fileSets[i].parts), t.mem.span()
-	entrySize := index.KeySize + len(t.mem.values)/t.mem.rows
+	entrySize := index.KeySize + t.mem.fileBytes/t.mem.rows
 	n := min(1+t.mem.rows*entrySize/s.piece, whole.Len())
 	for j := 0; j < n && err == nil; j++ {
 		span := index.Span{First: whole.First + index.Slot(j*whole.Len()/n), Last: whole.First + index.Slot((j+1)*whole.Len()/n-1)}
 		var written []part
-		written, err = s.writeEntries(t, &l.summary, forecast{span, float64(t.mem.count(span) * entrySize), l.fileSets[i].depth(span) > 0, true})
+		expected := forecast{rangeOf(span), float64(t.mem.count(span) * entrySize), l.fileSets[i].depth(span) > 0, true, origin{overridesSeen: from.overridesPut}}
+		written, err = s.writeEntries(t, s.rewriterFor(from, i), expected)
 		parts = append(parts, written...)
 	}
 	l.fileSets[i] = newFileSet(parts)
 	return err
 }
 
-// keepLive returns the sorted rows that are live, one of each twin, in the same memory.
-func (s *summary) keepLive(rows []row) []row {
-	kept := rows[:0]
-	for _, r := range rows {
-		if s.isLive(r.generation()) && (len(kept) == 0 || !r.twin(&kept[len(kept)-1])) {
-			kept = append(kept, r)
-		}
+// rewriterFor returns what brings a tree's rows up to date with a snapshot, whose files the caller keeps open.
+func (s *fileStore) rewriterFor(at *snapshot, tree int) func(*batch) error {
+	if tree == aliasTree {
+		return at.keepAliases
 	}
-	return kept
+	return (&rewriter{view: &view{snapshot: *at, store: s}}).rewrite
 }
 
-// writeEntries writes t's live entries to one part, or none.
-func (s *fileStore) writeEntries(t *tree, live *summary, expected forecast) ([]part, error) {
+// writeEntries writes what rewrite makes of t's entries to one part, or none.
+func (s *fileStore) writeEntries(t *tree, rewrite func(*batch) error, expected forecast) ([]part, error) {
 	w := s.createEntries(expected)
 	var b batch
-	err := t.walk(&b, rangeOf(expected.span), min(chunkBytes, s.piece), func() (bool, error) {
+	err := t.walk(&b, expected.keys, min(chunkBytes, s.piece), func() (bool, error) {
 		yield.ToNetwork()
-		return true, w.write(live.keepLive(b.rows), b.data)
+		if err := rewrite(&b); err != nil {
+			return false, err
+		}
+		return true, w.write(b.rows, b.data)
 	})
 	if err == nil && w.entries == 0 {
 		w.abandon()

@@ -15,7 +15,11 @@ import (
 //
 // and an entry is: the rest of its key | generation | value size, if mixed | value.
 // The shape holds the prefix's length, the generations' width and whether sizes are mixed.
+//
+// A block in which some entries have an inline record has inlineBlock in place of its shape, and its shape in place of the
+// value size. Sizes are then mixed, and each generation is doubled, with 1 added if an inline record follows the value.
 const (
+	inlineBlock  = 0xf0 // no prefix is that long
 	checksumSize = 4
 	blockHeader  = checksumSize + 4
 )
@@ -58,18 +62,24 @@ func appendBlock(dst []byte, seed uint64, rows []row, data []byte) []byte {
 	mixed, length := 0, blockHeader+prefix
 	for i := range rows {
 		tags |= rows[i].tag
-		length += int(rows[i].size())
+		length += rows[i].dataSize(data)
 		if rows[i].size() != first.size() {
 			mixed = 1
 		}
 	}
-	width := (bits.Len64(tags>>8) + 7) / 8
+	hasInline, width := tags&inlineFlag != 0, (bits.Len64(tags>>generationShift)+7)/8
+	if hasInline {
+		mixed, width = 1, (bits.Len64(tags>>8)+7)/8
+	}
 	length += len(rows) * (index.KeySize - prefix + width + mixed)
 
 	// Fields are written as whole words, each over the excess of the one before.
 	dst, b := extend(dst, length+index.KeySize)
 	binary.BigEndian.PutUint16(b[checksumSize:], uint16(length))
 	b[6], b[7] = byte(prefix<<4|width<<1|mixed), first.size()
+	if hasInline {
+		b[6], b[7] = inlineBlock, b[6]
+	}
 	first.key().put((*index.Key)(b[blockHeader:]))
 	at, skip := blockHeader+prefix, uint(8*prefix)
 	for i := range rows {
@@ -78,9 +88,16 @@ func appendBlock(dst []byte, seed uint64, rows []row, data []byte) []byte {
 		binary.BigEndian.PutUint64(b[at:], r.head<<skip|tail>>(64-skip)|tail<<(skip-64))
 		binary.BigEndian.PutUint32(b[at+8:], r.tail<<skip)
 		at += index.KeySize - prefix
-		binary.BigEndian.PutUint64(b[at:], r.tag<<(56-8*uint(width)))
+		tag := r.tag
+		if !hasInline {
+			tag = tag>>generationShift<<8 | tag&0xff
+		}
+		binary.BigEndian.PutUint64(b[at:], tag<<(56-8*uint(width)))
 		at += width + mixed
 		at += copyValue(b[at:], r.value(data))
+		if r.hasInline() {
+			at += copy(b[at:], r.inline(data))
+		}
 	}
 	putChecksum(seed, b[:length])
 	return dst[:len(dst)-index.KeySize]
@@ -94,7 +111,11 @@ func (b *batch) decodeBlock(start int, seed uint64, r keyRange) int {
 		return 0
 	}
 	length := int(binary.BigEndian.Uint16(block[checksumSize:]))
-	prefix, width, mixed := int(block[6]>>4), int(block[6]>>1&7), int(block[6]&1)
+	shape, hasInline := block[6], block[6] == inlineBlock
+	if hasInline {
+		shape = block[7] | 1
+	}
+	prefix, width, mixed := int(shape>>4), int(shape>>1&7), int(shape&1)
 	if length < blockHeader+index.KeySize || length > len(block) || prefix > index.KeySize || !checksumMatches(seed, block[:length]) {
 		return 0
 	}
@@ -126,10 +147,16 @@ func (b *batch) decodeBlock(start int, seed uint64, r keyRange) int {
 		tag := binary.BigEndian.Uint64(block[at-8:]) & tagMask
 		valueAt := at
 		if mixed == 0 {
-			tag = tag<<8 | size
-			at += int(size)
-		} else {
-			at += int(uint8(tag))
+			tag = tag<<generationShift | size
+		} else if !hasInline {
+			tag = tag>>8<<generationShift | tag&0xff
+		}
+		at += int(uint8(tag))
+		if tag&inlineFlag != 0 {
+			if at+inlineHeader > length {
+				return 0
+			}
+			at += inlineSize(block[at:])
 		}
 		if k.less(r.first) {
 			continue
@@ -165,7 +192,7 @@ func (b *batch) decodeUniform(at, count int, u blockShape, r keyRange) {
 			break
 		}
 		generation := binary.BigEndian.Uint64(data[valueAt-8:valueAt]) & generationMask
-		added[n] = row{head, binary.BigEndian.Uint32(k[8:]), uint32(valueAt), generation<<8 | u.size}
+		added[n] = row{head, binary.BigEndian.Uint32(k[8:]), uint32(valueAt), generation<<generationShift | u.size}
 	}
 	b.rows = rows[:len(b.rows)+n]
 }

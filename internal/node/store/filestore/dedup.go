@@ -11,7 +11,7 @@ import (
 )
 
 func (v *view) Dedup(run index.Run) (index.Run, error) {
-	if v.contexts.get(run.Generation) == nil {
+	if !v.mayBeLive(run.Generation) {
 		return run, nil
 	}
 	s := deduper{run: run, tree: &v.trees[entryTree]}

@@ -1,6 +1,7 @@
 package filestore
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"sort"
@@ -33,9 +34,18 @@ type entryIndex struct {
 	entries uint64
 	// oldest and newest bound the entries' generations.
 	oldest, newest index.Generation
-	// samples are the generations of about evenly spaced entries. They tell how much
-	// of the file is dead, at a cost that does not grow with the contexts.
-	samples []index.Generation
+	samples        []entrySample
+	// inlineBytes is how much of the body is inline records.
+	inlineBytes uint32
+	origin
+}
+
+// An origin says what wrote a file. It is zero for imports, and before format 4.
+type origin struct {
+	// overridesSeen is the summary's overridesPut.
+	overridesSeen uint64
+	// run, unless it is 0, is the first file of the same merge. They make one sorted run: their keys do not overlap.
+	run fileNumber
 }
 
 func (x *entryIndex) encode() []byte {
@@ -50,7 +60,12 @@ func (x *entryIndex) encode() []byte {
 		return codec.AppendUint(append(b, first[:]...), f.offset)
 	})
 	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, x.entries), x.oldest), x.newest)
-	return codec.AppendUints(b, x.samples)
+	b = codec.AppendList(b, x.samples, func(s entrySample, b []byte) []byte { return codec.AppendUint(b, s.generation) })
+	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, x.overridesSeen), x.run), x.inlineBytes)
+	for i := 0; i < len(x.samples) && x.inlineBytes > 0; i++ {
+		b = codec.AppendUint(codec.AppendUint(b, x.samples[i].provider), x.samples[i].inlineSize)
+	}
+	return b
 }
 
 func decodeEntryIndex(b []byte, body uint32) (x entryIndex, err error) {
@@ -74,7 +89,13 @@ func decodeEntryIndex(b []byte, body uint32) (x entryIndex, err error) {
 		return f
 	})
 	x.entries, x.oldest, x.newest = r.Uint64(), codec.Uint[index.Generation](r), codec.Uint[index.Generation](r)
-	x.samples = codec.List(r, codec.Uint[index.Generation])
+	x.samples = codec.List(r, func(r *codec.Reader) entrySample { return entrySample{generation: codec.Uint[index.Generation](r)} })
+	if r.Len() > 0 { // from format 4 on
+		x.overridesSeen, x.run, x.inlineBytes = r.Uint64(), codec.Uint[fileNumber](r), codec.Uint[uint32](r)
+	}
+	for i := 0; i < len(x.samples) && x.inlineBytes > 0; i++ {
+		x.samples[i].provider, x.samples[i].inlineSize = codec.Uint[index.ProviderNumber](r), codec.Uint[uint32](r)
+	}
 	if r.Close() != nil || x.shift > 63 || x.cells == 0 || end != uint64(body) || len(x.samples) == 0 {
 		return entryIndex{}, errDamaged
 	}
@@ -91,7 +112,7 @@ func (x *entryIndex) find(r keyRange) extent { return x.narrow(x.cellsOf(r), r) 
 
 func (x *entryIndex) cellsOf(r keyRange) extent {
 	e := extent{x.starts[x.cell(r.first.head)], x.starts[x.cell(r.last.head)+1]}
-	if x.bitsIn(&r) == 0 {
+	if x.bitsIn(&r) == 0 || x.misses(&r) {
 		e.to = e.from
 	}
 	return e
@@ -158,6 +179,9 @@ type entryFile struct {
 	seeded bool
 }
 
+// runNumber is the same for the files of one sorted run, and for no others.
+func (f *entryFile) runNumber() fileNumber { return cmp.Or(f.run, f.number) }
+
 // openEntries opens a file even if it is lost. Only its writer can tell what is occupied.
 func (d *folder) openEntries(info fileInfo, occupied []uint64) (*entryFile, error) {
 	f := &entryFile{file: file{fileInfo: info}}
@@ -188,13 +212,14 @@ type entryWriter struct {
 
 // A forecast describes an entry file before it is written.
 type forecast struct {
-	span  index.Span // holds all its entries
+	keys  keyRange // holds all its entries
 	bytes float64
 	// light is set if another file holds the bulk of its slots. Then, until the store
 	// closes, its grid says what is occupied, which would take too much memory for all files.
 	light bool
 	// resident is set if its entries come from memory, and so should stay there.
 	resident bool
+	origin
 }
 
 func (d *folder) createEntries(f forecast) *entryWriter {
@@ -203,7 +228,7 @@ func (d *folder) createEntries(f forecast) *entryWriter {
 		keep = int(f.bytes)*5/4 + 2*blockBytes
 	}
 	w := &entryWriter{fileWriter: d.create(keep), sampleEvery: 1}
-	w.grid, w.oldest = newGrid(rangeOf(f.span), int(f.bytes/cellBytes)), maxGeneration
+	w.grid, w.oldest, w.origin = newGrid(f.keys, int(f.bytes/cellBytes)), maxGeneration, f.origin
 	if f.light {
 		w.occupied = make([]uint64, w.cells)
 	}
@@ -218,11 +243,11 @@ func (w *entryWriter) write(rows []row, data []byte) error {
 		w.span.First = rows[0].key().slot()
 	}
 	w.span.Last = rows[len(rows)-1].key().slot()
-	w.describe(rows)
+	w.describe(rows, data)
 	for len(rows) > 0 {
 		cell, n := w.cell(rows[0].head), 0
 		for size := 0; n < len(rows) && size < blockBytes && rows[n].head>>w.shift == rows[0].head>>w.shift; n++ {
-			size += index.KeySize + int(rows[n].size())
+			size += index.KeySize + rows[n].dataSize(data)
 		}
 		if cell < len(w.starts) {
 			w.fences = append(w.fences, fence{rows[0].key(), w.offset()})
@@ -244,17 +269,20 @@ func (w *entryWriter) startCells(cell int) {
 // scatter picks a sample's place in its stretch. At a fixed stride, a file whose keys all have two entries would show only the older.
 func scatter(n uint64) uint64 { return (n + 1) * golden >> 32 }
 
-func (w *entryWriter) describe(rows []row) {
+func (w *entryWriter) describe(rows []row, data []byte) {
 	for i := range rows {
 		g := rows[i].generation()
 		w.oldest, w.newest = min(w.oldest, g), max(w.newest, g)
 		if w.occupied != nil {
 			w.occupy(rows[i].head)
 		}
+		if rows[i].hasInline() {
+			w.inlineBytes += uint32(len(rows[i].inline(data)))
+		}
 		if w.entries+uint64(i) != w.nextSample {
 			continue
 		}
-		w.samples = append(w.samples, g)
+		w.samples = append(w.samples, sampleOf(&rows[i], data))
 		if len(w.samples) == maxSamples {
 			for j := range maxSamples / 2 {
 				w.samples[j] = w.samples[2*j+int(scatter(w.nextSample+uint64(j))%2)]

@@ -45,6 +45,9 @@ func (p part) without(spans index.Spans) (part, bool) {
 
 // load adds the rows of an extent that lie in r.
 func (p *part) load(b *batch, e extent, r keyRange) error {
+	if err := b.checkRoom(e.size()); err != nil {
+		return err
+	}
 	start := len(b.data)
 	var dst []byte
 	b.data, dst = extend(b.data, e.size())
@@ -216,14 +219,18 @@ func (t *tree) gather(b *batch, r keyRange, budget int) (last key, err error) {
 			if b.most > 0 && len(b.rows) > b.most {
 				return last, errTooMany
 			}
-			value := found.value(t.mem.values)
-			found.at = uint32(len(b.data))
-			b.rows, b.data = append(b.rows, found), append(b.data, value...)
+			at := uint32(len(b.data))
+			b.data = append(b.data, found.value(t.mem.values)...)
+			if found.hasInline() {
+				b.data = append(b.data, t.mem.inlineOf(&found)...)
+			}
+			found.at = at
+			b.rows = append(b.rows, found)
 		}
 		b.endSequence(start)
 	}
 	b.sort()
-	return r.last, nil
+	return r.last, b.checkRoom(0)
 }
 
 // shorten ends r, and the extents that hold it, where the first source exceeds the budget.

@@ -20,8 +20,32 @@ import (
 var update = flag.Bool("update", false, "rewrite the golden file, which is right only with a new format version")
 
 // sample writes a store that uses every field of the format.
-func sample(t *testing.T) (vfs.FS, storetest.Model) { return sampleWith(t, index.MaxClasses) }
+func sample(t *testing.T) (vfs.FS, storetest.Model) {
+	fs, model := sampleWith(t, index.MaxClasses)
+	z := defaultSizes
+	z.salt = func() uint32 { return 0x05060708 }
+	s := storetest.Opener(z.open).Open(t, fs).(*fileStore)
+	small := index.Context{Generation: 290, Provider: 7, Class: 2, Alias: []byte("alias 2"), Sealed: []byte("small")}
+	renewed := small
+	renewed.Sealed = []byte("renewed")
+	for i, c := range []index.Change{
+		{Small: index.GenerationSet{{First: 288, Last: 290}}, Inline: []index.Context{small}, Runs: []index.Run{storetest.MakeRun(290, 2, []index.Key{{0x61}})}},
+		{Removed: []index.Generation{289}},
+		{Contexts: []index.Context{renewed}, Small: index.GenerationSet{{First: 290, Last: 290}}},
+	} {
+		u := store.Update{Changes: []index.Change{c}, State: store.State{Position: 9, Note: []byte("note"), Copying: true}}
+		model = model.After(u)
+		must(t, errors.Join(s.Apply(u), s.Flush()))
+		if s.piece = i * z.piece; i < 2 { // a checkpoint, and then a file after it
+			must(t, s.emptyLivenessTail(s.layout()))
+		}
+		s.piece = z.piece
+	}
+	must(t, s.Close())
+	return fs, model
+}
 
+// sampleWith writes a store that format 3 could hold.
 func sampleWith(t *testing.T, class index.Class) (vfs.FS, storetest.Model) {
 	fs := vfs.NewMem()
 	z, salt := defaultSizes, uint32(0)
@@ -73,11 +97,16 @@ func TestFormat1OpensWhole(t *testing.T) {
 }
 
 func TestFormat2OpensWhole(t *testing.T) {
-	_, model := sample(t)
+	_, model := sampleWith(t, index.MaxClasses)
 	opensAs(t, "testdata/format2.txt", model)
 }
 
-// opensAs also adds to the store, so that its files are opened under a new manifest, and then merged with new ones.
+func TestFormat3OpensWhole(t *testing.T) {
+	_, model := sampleWith(t, index.MaxClasses)
+	opensAs(t, "testdata/format3.txt", model)
+}
+
+// opensAs also adds to the store and makes a context small, so that its files are opened under a new manifest, and then merged with new ones.
 func opensAs(t *testing.T, golden string, model storetest.Model) {
 	want, err := os.ReadFile(golden)
 	must(t, err)
@@ -90,10 +119,18 @@ func opensAs(t *testing.T, golden string, model storetest.Model) {
 		writeFile(t, fs, fields[0], b)
 	}
 	s, more := openTiny(t, fs), uniform(301, 100)
+	converted := index.Context{Generation: 1, Provider: 7, Alias: []byte("alias 1"), Sealed: []byte("one")}
+	more.Changes = append(more.Changes, index.Change{
+		Providers: []index.Provider{{Number: 7, Sealed: []byte("provider")}},
+		Contexts:  []index.Context{converted}, Small: index.GenerationSet{{First: 1, Last: 1}}, Inline: []index.Context{converted},
+	})
 	must(t, errors.Join(check(s, model), s.Apply(more), s.Flush(), s.Close()))
 	s, model = openTiny(t, fs), model.After(more)
 	must(t, check(s, model))
 	storetest.Settle(t, s)
+	if n := s.Stats().Overrides; n != 0 {
+		t.Errorf("%d overrides are left", n)
+	}
 	must(t, errors.Join(check(s, model), s.Close()))
 }
 
@@ -117,13 +154,19 @@ func withChecksum(b []byte) []byte {
 	return b
 }
 
+func blockWithInline() []byte {
+	data := appendInline([]byte("ab"), &index.Context{Provider: 1, Sealed: []byte("record")}, false)
+	return appendBlock(nil, 0, []row{{1, 2, 0, 3<<9 | 1}, {4, 5, 0, 6<<9 | inlineFlag | 2}}, data)
+}
+
 func FuzzBlock(f *testing.F) {
-	f.Add(appendBlock(nil, 0, []row{{1, 2, 0, 3<<8 | 1}, {4, 5, 0, 6<<8 | 2}}, []byte("ab"))[checksumSize:])
+	f.Add(appendBlock(nil, 0, []row{{1, 2, 0, 3<<9 | 1}, {4, 5, 0, 6<<9 | 2}}, []byte("ab"))[checksumSize:])
+	f.Add(blockWithInline()[checksumSize:])
 	f.Fuzz(func(t *testing.T, input []byte) {
 		b, everything := batch{data: withChecksum(input)}, rangeOf(index.Everything)
 		b.decodeBlock(0, 0, everything)
 		for _, r := range b.rows {
-			if int(r.at)+int(r.size()) > len(b.data) {
+			if int(r.at)+r.dataSize(b.data) > len(b.data) {
 				t.Fatal("a value lies outside its block")
 			}
 		}
@@ -131,7 +174,7 @@ func FuzzBlock(f *testing.F) {
 }
 
 func FuzzIndexes(f *testing.F) {
-	x := entryIndex{grid: grid{shift: 60, base: 3, cells: 2}, starts: []uint32{0, 4000, 9000}, fences: []fence{{key{3 << 60, 1}, 2000}}, samples: []index.Generation{1}}
+	x := entryIndex{grid: grid{shift: 60, base: 3, cells: 2}, starts: []uint32{0, 4000, 9000}, fences: []fence{{key{3 << 60, 1}, 2000}}, samples: []entrySample{{generation: 1}}}
 	f.Add(x.encode(), uint32(9000), uint64(3<<60))
 	f.Add([]byte{1, 1, 1, 9, 2}, uint32(9), uint64(0))
 	f.Fuzz(func(t *testing.T, input []byte, body uint32, head uint64) {
@@ -140,7 +183,7 @@ func FuzzIndexes(f *testing.F) {
 				t.Fatalf("extent %v of %d bytes", e, body)
 			}
 		}
-		list, _ := decodeRecordIndex(input, body, 1)
+		list, _ := decodeRecordIndex(input, body, 1, false)
 		for _, l := range list {
 			if uint64(l.offset)+uint64(l.size) > uint64(body) {
 				t.Fatalf("record %v in %d bytes", l, body)
@@ -150,7 +193,7 @@ func FuzzIndexes(f *testing.F) {
 }
 
 func FuzzManifest(f *testing.F) {
-	m := manifest{records: []recordInfo{{fileInfo{1, 2, 3, 4, 5}, []index.Generation{5}}}}
+	m := manifest{records: []recordInfo{{fileInfo{1, 2, 3, 4, 5}, 5}}, livenessTail: appendDead(nil, 1, []index.Generation{5})}
 	m.parts[entryTree] = []partInfo{{fileInfo{2, 3, 4, 5, 6}, index.Spans{index.Everything}, 6}}
 	f.Add(m.encode()[checksumSize:])
 	f.Fuzz(func(t *testing.T, input []byte) {

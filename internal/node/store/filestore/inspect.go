@@ -44,14 +44,21 @@ func Inspect(fs vfs.FS, dir string, out io.Writer) error {
 			for finished := false; !finished; {
 				_, finished, err = s.scrubPart(&s.scrubber, p)
 			}
-			line(&p.file, holds, int(p.count), deadShare(p.entryFile, &l.summary), spansText(p.live), err)
+			line(&p.file, holds, int(p.count), l.effectOn(p.entryFile, i).dead, spansText(p.live), err)
 		}
 	}
 	for place, p := range l.records {
 		if p.recordFile != nil {
 			live, _, err := p.readAll(uint16(place), forScrub)
-			line(&p.file, "records", len(live), float64(p.deadBytes)/float64(p.body), "-", err)
+			holds := "records"
+			if p.lastOverride != 0 {
+				holds = "overrides"
+			}
+			line(&p.file, holds, len(live), float64(p.deadBytes)/float64(p.body), "-", err)
 		}
+	}
+	for _, f := range l.livenessLog.files { // which were verified as they were loaded
+		fmt.Fprintf(&table, "%v\tliveness\t%d\t-\t-\t-\tsound\n", f.number, f.size)
 	}
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	_, err = fmt.Fprintf(w, "format %d, position %d: %d providers, %d contexts, about %d entries, %d bytes\n\nFILE\tHOLDS\tBYTES\tCOUNT\tDEAD\tSLOTS\tSTATE\n%s",

@@ -70,13 +70,23 @@ func (s *fileStore) maintain(rules policy) (worked bool, err error) {
 			return false, p.explain(errDamaged, p.live)
 		}
 	}
-	if places := planRecords(v.disk, rules, s.piece); places != nil {
+	if len(v.disk.livenessLog.tail) > s.piece/tailShare && !rules.keepsOutdated {
+		return true, s.emptyLivenessTail(v.disk)
+	}
+	for place, p := range v.disk.records {
+		if !v.state.Copying && v.disk.mayDrop(p.recordFile) {
+			return true, s.dropOverrides(v.disk, uint16(place))
+		}
+	}
+	stale := s.sweep.plan(v.disk, rules, s.overrideWait)
+	if places := planRecords(v.disk, rules, s.piece, &s.sweep); places != nil {
 		return true, s.mergeRecords(v.disk, places)
 	}
 	// Aliases are few, so they go first: a long sweep of entries would starve them.
 	for _, tree := range [...]int{aliasTree, entryTree} {
 		planner := &s.planners[tree]
-		survey := planner.survey(v.disk, v.disk.fileSets[tree], rules, s.piece)
+		survey := planner.survey(v.disk, tree, rules, s.piece)
+		survey.stale = stale
 		if tree == entryTree && survey.muchDead {
 			s.reclaiming.Store(true)
 		}
@@ -91,20 +101,31 @@ func (s *fileStore) maintain(rules policy) (worked bool, err error) {
 	return false, nil
 }
 
-// merge rewrites a job's live entries as one file.
+// merge rewrites a job's live entries as one sorted run, which is one file unless that would be too large.
 func (s *fileStore) merge(from *layout, i int, j job, survey *survey) error {
 	var spans index.Spans
 	var bytes float64
-	resident := true
-	for _, p := range j {
-		resident = resident && p.inMemory() != nil
-		spans, bytes = spans.With(p.live...), bytes+p.liveWeight()*(1-survey.dead[p.number])
+	resident, scales := true, make([]float64, len(j))
+	for n, p := range j {
+		effect := from.effectOn(p.entryFile, i)
+		resident, scales[n] = resident && p.inMemory() != nil, 1-effect.dead+effect.added
+		spans, bytes = spans.With(p.live...), bytes+p.liveWeight()*scales[n]
 	}
 	hull := index.Span{First: spans[0].First, Last: spans[len(spans)-1].Last}
 	inputs := newFileSet(slices.Clone(j))
-	written, err := s.writeEntries(&tree{fileSet: inputs}, &from.summary, forecast{hull, bytes, survey.depth(hull) > inputs.depth(hull), resident})
-	if err != nil {
-		return err
+	whole := forecast{rangeOf(hull), bytes, survey.depth(hull) > inputs.depth(hull), resident, origin{overridesSeen: from.overridesPut}}
+	rewrite := s.rewriterFor(new(snapshotOf(from)), i)
+	var written job
+	for _, expected := range j.split(whole, scales, float64(s.largestFile)) {
+		if len(written) > 0 {
+			expected.run = written[0].number
+		}
+		parts, err := s.writeEntries(&tree{fileSet: inputs}, rewrite, expected)
+		if err != nil {
+			s.discard(written.files()...)
+			return err
+		}
+		written = append(written, parts...)
 	}
 
 	s.saving.Lock()
@@ -113,9 +134,7 @@ func (s *fileStore) merge(from *layout, i int, j job, survey *survey) error {
 	now := job(l.fileSets[i].parts)
 	if slices.ContainsFunc(j, func(p part) bool { return len(p.live.Without(now.spansOf(p.entryFile))) > 0 }) {
 		// A drop came between, and the new file would undo it.
-		for _, p := range written {
-			s.discard(&p.file)
-		}
+		s.discard(written.files()...)
 		return nil
 	}
 	parts := l.fileSets[i].without(j.spansOf)
@@ -124,15 +143,9 @@ func (s *fileStore) merge(from *layout, i int, j job, survey *survey) error {
 		parts = append(parts, p)
 	}
 	l.fileSets[i] = newFileSet(parts)
-	if err := s.persist(l); err != nil {
+	if err := s.commit(l, nil); err != nil {
 		return err
 	}
-
-	s.writing.Lock()
-	defer s.writing.Unlock()
-	next := s.current.snapshot
-	next.rebase(l)
-	s.install(next)
 	if s.probing.backlog.Load() > 0 {
 		s.probing.backlog.Add(-int64(bytes))
 	}
@@ -143,7 +156,7 @@ func (s *fileStore) merge(from *layout, i int, j job, survey *survey) error {
 func (s *fileStore) mergeRecords(from *layout, places []uint16) error {
 	var list []listing
 	bodies := map[uint16][]byte{}
-	resident, reads := false, int64(0)
+	resident, reads, lastOverride := false, int64(0), uint64(0)
 	for _, place := range places {
 		p := &from.records[place]
 		live, body, err := p.readAll(place, forUpkeep)
@@ -151,10 +164,11 @@ func (s *fileStore) mergeRecords(from *layout, places []uint16) error {
 			return err
 		}
 		resident, reads = resident || p.inMemory() != nil, reads+p.reads.Load()
+		lastOverride = max(lastOverride, p.lastOverride)
 		list, bodies[place] = append(live, list...), body // a large file mostly comes alone, and is then not copied
 	}
 	slices.SortFunc(list, func(a, b listing) int { return cmp.Compare(a.generation, b.generation) })
-	f, written, err := s.writeRecords(list, func(at *locator) []byte { return at.in(bodies[at.place]) }, resident)
+	f, written, err := s.writeRecords(list, lastOverride, func(at *locator) []byte { return at.in(bodies[at.place]) }, resident)
 	if err != nil {
 		return err
 	}
@@ -193,19 +207,5 @@ func (s *fileStore) mergeRecords(from *layout, places []uint16) error {
 	if l.records[place].recordFile == nil {
 		s.discard(&f.file)
 	}
-	if err := s.persist(l); err != nil {
-		return err
-	}
-
-	s.writing.Lock()
-	defer s.writing.Unlock()
-	next := s.current.snapshot
-	if len(next.touched) == 0 {
-		next.contexts = l.contexts
-	} else {
-		move(&next.contexts)
-	}
-	next.rebase(l)
-	s.install(next)
-	return nil
+	return s.commit(l, func(in *summary) { move(&in.contexts) })
 }

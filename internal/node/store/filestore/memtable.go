@@ -1,6 +1,7 @@
 package filestore
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 	"unsafe"
@@ -55,16 +56,32 @@ func (s *segment) from(k key) []row {
 // only the newest is added to, and that writes nothing that the others see.
 type memtable struct {
 	segments []*segment // from the oldest on
-	values   []byte
-	rows     int
+	// values holds a run's inline record once, and its offset after each of the run's values.
+	values []byte
+	rows   int
+	// fileBytes is what the values and inline records will take in files.
+	fileBytes int
 }
 
 func (m *memtable) bytes() int { return len(m.values) + m.rows*rowSize }
 
-// stage copies a run's values, and appends its rows to those that the next add will take.
-func (m *memtable) stage(staged []row, run index.Run) []row {
-	size := int(run.ValueSize)
-	tag, at := uint64(run.Generation)<<8|uint64(size), len(m.values)
+// offsetSize is that of an offset in values.
+const offsetSize = 4
+
+func (m *memtable) inlineOf(r *row) inline {
+	return inlineAt(m.values[binary.BigEndian.Uint32(m.values[r.at:][r.size():]):])
+}
+
+// stage copies a run's values and its inline record, which may be empty, and appends its rows to those that the next add will take.
+func (m *memtable) stage(staged []row, run index.Run, record inline) []row {
+	size, recordAt := int(run.ValueSize), len(m.values)
+	tag := uint64(run.Generation)<<generationShift | uint64(size)
+	if len(record) > 0 {
+		m.values = append(m.values, record...)
+		tag, size = tag|inlineFlag, size+offsetSize
+	}
+	at := len(m.values)
+	m.fileBytes += run.Len() * (int(run.ValueSize) + at - recordAt)
 	staged, rows := extend(staged, run.Len())
 	m.values, _ = extend(m.values, len(rows)*size)
 	for i := range rows {
@@ -72,6 +89,10 @@ func (m *memtable) stage(staged []row, run index.Run) []row {
 		k := keyOf(entry)
 		rows[i] = row{k.head, k.tail, uint32(at), tag}
 		at += copyValue(m.values[at:], entry[index.KeySize:])
+		if tag&inlineFlag != 0 {
+			binary.BigEndian.PutUint32(m.values[at:], uint32(recordAt))
+			at += offsetSize
+		}
 	}
 	return staged
 }

@@ -8,7 +8,7 @@ import (
 // maxPassed bounds the rows that a scan tries to return as Buffer.Passed. It is eight usual buckets.
 const maxPassed = 256
 
-// passAll puts b's live rows into buf.Passed, unless one of them needs its locator or a key has too many.
+// passAll puts b's live rows into buf.Passed, unless one of them needs its locator or has an inline record, or a key has too many.
 func (v *view) passAll(b *batch, buf *store.Buffer) (done bool) {
 	rows, f := b.rows, buf.Filter
 	for i := store.MaxPassedPerKey; i < len(rows); i++ {
@@ -32,15 +32,18 @@ func (v *view) passAll(b *batch, buf *store.Buffer) (done bool) {
 			}
 		}
 	}
+	if v.tags.incomplete {
+		v.passUntagged(rows, f, &usual)
+	}
 	list, _ := extend(buf.Passed.List[:0], len(rows))
 	n, previous := 0, &row{}
 	for i := range rows {
 		r := &rows[i]
 		g := r.generation()
-		twin := r.tag == previous.tag && r.key() == previous.key() // the tag first, since keys often repeat
+		twin := r.twin(previous)
 		previous = r
-		if usual[i%maxPassed] == 0 || !f.Allows(g) || twin {
-			if !twin && !dead(g, v.tags.get(g)) {
+		if usual[i%maxPassed] == 0 || !f.Allows(g) || twin || r.hasInline() {
+			if r.hasInline() || !twin && !dead(g, v.tags.get(g)) && (g < maxTagged || v.contexts.get(g) != nil) {
 				return false
 			}
 			continue
@@ -52,4 +55,29 @@ func (v *view) passAll(b *batch, buf *store.Buffer) (done bool) {
 	}
 	buf.Passed, buf.Skipped = index.Rows{List: list[:n], Data: b.data}, len(rows)-n
 	return true
+}
+
+// passUntagged marks as usual the rows that have no tag, and whose locators say that they pass.
+func (v *view) passUntagged(rows []row, f *store.Filter, usual *[maxPassed]uint8) {
+	var generations [window]index.Generation
+	var places [window]int
+	for i := 0; i < len(rows); {
+		n := 0
+		for ; i < len(rows) && n < window; i++ {
+			if g := rows[i].generation(); usual[i] == 0 && g >= maxTagged {
+				generations[n], places[n] = g, i
+				n++
+			}
+		}
+		if n == 0 {
+			return
+		}
+		var locators [window]locator
+		missing := v.contexts.getAll(generations[:n], &locators)
+		for j, g := range generations[:n] {
+			if missing>>j&1 == 0 && f.Passes(g, locators[j].tag()) {
+				usual[places[j]] = 1
+			}
+		}
+	}
 }

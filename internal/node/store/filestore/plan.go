@@ -3,6 +3,7 @@ package filestore
 import (
 	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 	"sort"
 
@@ -20,7 +21,7 @@ type policy struct {
 	smallFiles int
 	// segmentRatio is ratio for the segments in memory, each of which a lookup reads.
 	segmentRatio int
-	// keepsOutdated leaves files of earlier formats as they are.
+	// keepsOutdated leaves alone what a rewrite would not shrink: files of earlier formats, entries that need an override, and the liveness log.
 	keepsOutdated bool
 }
 
@@ -51,7 +52,7 @@ const (
 	smallShare = 32
 	// maxFiles makes pieces grow with the store, past 4 GiB, so that open files stay few.
 	maxFiles = 512
-	// maxPiece keeps a merged file's offsets in 32 bits, also if one slot holds more.
+	// maxPiece keeps a file's offsets in 32 bits. A merge that comes to more, as one slot may, writes several.
 	maxPiece = 1 << 30
 )
 
@@ -76,14 +77,42 @@ func (j job) spansOf(f *entryFile) index.Spans {
 	return nil
 }
 
-func deadShare(f *entryFile, live *summary) float64 {
-	dead := 0
-	for _, g := range f.samples {
-		if !live.isLive(g) {
-			dead++
+func (j job) files() (files []*file) {
+	for _, p := range j {
+		files = append(files, &p.file)
+	}
+	return files
+}
+
+// split halves the forecast of a job's result until each piece is within a limit, or all its keys start alike. Each part's bytes count by its scale.
+func (j job) split(whole forecast, scales []float64, limit float64) []forecast {
+	first, last := whole.keys.first, whole.keys.last
+	if whole.bytes <= limit || first.head == last.head {
+		return []forecast{whole}
+	}
+	// A cut at the highest bit that differs falls between slots if it can, and between cells.
+	middle := last.head &^ (1<<(bits.Len64(first.head^last.head)-1) - 1)
+	left, right := whole, whole
+	left.keys.last, right.keys.first = key{middle - 1, math.MaxUint32}, key{head: middle}
+	// A block across the cut counts on both sides. Unless the halves added up to the whole, the halving might not end.
+	before, after := j.bytesIn(left.keys, scales), j.bytesIn(right.keys, scales)
+	left.bytes *= before / max(before+after, 1)
+	right.bytes *= after / max(before+after, 1)
+	return append(j.split(left, scales, limit), j.split(right, scales, limit)...)
+}
+
+// bytesIn adds up the scaled sizes of the blocks that the job reads for some keys, which are whole slots or part of one.
+func (j job) bytesIn(keys keyRange, scales []float64) (bytes float64) {
+	for n, p := range j {
+		for _, span := range p.live.Within(index.Spans{{First: keys.first.slot(), Last: keys.last.slot()}}) {
+			r := rangeOf(span)
+			if keys.first.slot() == keys.last.slot() {
+				r = keys
+			}
+			bytes += float64(p.find(r).size()) * scales[n]
 		}
 	}
-	return float64(dead) / float64(max(len(f.samples), 1))
+	return bytes
 }
 
 // A planner chooses the merges of one tree. It sweeps the slots in order, so that
@@ -91,17 +120,20 @@ func deadShare(f *entryFile, live *summary) float64 {
 type planner struct {
 	cursor   index.Slot
 	sweeping bool // the last job ended just before the cursor
-	// dead remembers deadShare, while the layout's removals stay the same.
-	dead     map[fileNumber]float64
-	removals uint64
-	turn     int
+	// dead remembers each file's dead share, while the layout's removals and overrides add up to the same.
+	dead    map[fileNumber]float64
+	changes uint64
+	turn    int
 }
 
 // A survey is a planner's look at one tree's files.
 type survey struct {
 	policy
 	*fileSet
+	tree int
 	dead map[fileNumber]float64
+	// stale has the files that are to be rewritten for the sake of overrides.
+	stale map[fileNumber]bool
 	// tooMuchSuperseded is set if files that are partly merged away hold too much space.
 	tooMuchSuperseded bool
 	piece             float64
@@ -114,19 +146,20 @@ func (rules policy) outdated(f fileInfo) bool { return f.salt == 0 && !rules.kee
 
 func supersededShare(p *part) float64 { return 1 - float64(p.count)/float64(max(p.entries, 1)) }
 
-func (pl *planner) survey(l *layout, fileSet *fileSet, rules policy, piece int) *survey {
-	s := &survey{policy: rules, fileSet: fileSet, dead: make(map[fileNumber]float64, len(fileSet.parts))}
+func (pl *planner) survey(l *layout, tree int, rules policy, piece int) *survey {
+	fileSet := l.fileSets[tree]
+	s := &survey{policy: rules, fileSet: fileSet, tree: tree, dead: make(map[fileNumber]float64, len(fileSet.parts))}
 	var total, superseded, deadBytes float64
 	for i := range fileSet.parts {
 		p := &fileSet.parts[i]
 		dead, known := pl.dead[p.number]
-		if !known || pl.removals != l.removals {
-			dead = deadShare(p.entryFile, &l.summary)
+		if !known || pl.changes != l.removals+l.overridesPut {
+			dead = l.effectOn(p.entryFile, tree).dead
 		}
 		s.dead[p.number], deadBytes = dead, deadBytes+dead*float64(p.size)*(1-supersededShare(p))
 		total, superseded = total+float64(p.size), superseded+float64(p.size)*supersededShare(p)
 	}
-	pl.dead, pl.removals, s.muchDead = s.dead, l.removals, deadBytes > total*serving.waste
+	pl.dead, pl.changes, s.muchDead = s.dead, l.removals+l.overridesPut, deadBytes > total*serving.waste
 	s.tooMuchSuperseded, s.piece = superseded > total*rules.superseded, min(max(float64(piece), total/maxFiles), maxPiece/2)
 	return s
 }
@@ -173,7 +206,7 @@ func (s *survey) pieceFrom(slot index.Slot, sweeping bool) (j job, last index.Sl
 			}
 			return bytes
 		}
-		if due == nil || weight(span.First) > maxPiece || (j == nil && weight(span.Last) == 0) {
+		if due == nil || (j == nil && weight(span.Last) == 0) {
 			break
 		}
 		// A file that held the bulk of some slots and a little of others could not be resident, and would cost those a second read.
@@ -198,25 +231,50 @@ func (s *survey) pieceFrom(slot index.Slot, sweeping bool) (j job, last index.Sl
 	return j, last
 }
 
-// due returns the parts to merge in a span: the heaviest that calls for it, and all lighter ones.
+// due returns the parts to merge in a span: the heaviest sorted run that calls for it, and all lighter ones.
 func (s *survey) due(parts []*part, span index.Span, sweeping bool) []*part {
-	weight := func(p *part) float64 { return p.weight(span) * (1 - s.dead[p.number]) }
-	parts = slices.Clone(parts)
-	slices.SortStableFunc(parts, func(a, b *part) int { return cmp.Compare(weight(b), weight(a)) })
+	type weighed struct {
+		*part
+		run float64 // the weight of its whole run
+	}
+	list := make([]weighed, len(parts))
+	for i, p := range parts {
+		list[i] = weighed{p, runWeight(parts, p, func(q *part) float64 { return q.weight(span) * (1 - s.dead[q.number]) })}
+	}
+	slices.SortStableFunc(list, func(a, b weighed) int {
+		return cmp.Or(cmp.Compare(b.run, a.run), cmp.Compare(a.runNumber(), b.runNumber()))
+	})
 	ratio := s.ratio
 	if sweeping {
 		ratio *= momentum
 	}
-	var due []*part
-	lighter := 0.0
-	for i, p := range slices.Backward(parts) {
-		wasteful := s.dead[p.number] >= s.waste || (s.tooMuchSuperseded && supersededShare(p) > s.superseded)
-		if wasteful || s.outdated(p.fileInfo) || (i < len(parts)-1 && lighter*ratio >= weight(p)) {
-			due = parts[i:]
+	first, lighter, wanted := len(list), 0.0, false
+	for i, p := range slices.Backward(list) {
+		wasteful := s.dead[p.number] >= s.waste || (s.tooMuchSuperseded && supersededShare(p.part) > s.superseded)
+		wanted = wanted || wasteful || s.outdated(p.fileInfo) || s.stale[p.number]
+		if i > 0 && list[i-1].runNumber() == p.runNumber() {
+			continue
 		}
-		lighter += weight(p)
+		if wanted || (p.runNumber() != list[len(list)-1].runNumber() && lighter*ratio >= p.run) {
+			first = i
+		}
+		lighter, wanted = lighter+p.run, false
+	}
+	var due []*part
+	for _, p := range list[first:] {
+		due = append(due, p.part)
 	}
 	return due
+}
+
+// runWeight adds up the weights of the parts that are of p's sorted run.
+func runWeight(parts []*part, p *part, weight func(*part) float64) (sum float64) {
+	for _, q := range parts {
+		if q.runNumber() == p.runNumber() && !q.lost {
+			sum += weight(q)
+		}
+	}
+	return sum
 }
 
 // removalPending reports whether much would be reclaimed if v's removals were
@@ -227,15 +285,23 @@ func (pl *planner) removalPending(v *view, s *survey) bool {
 	}
 	pl.turn++
 	p := &s.parts[pl.turn%len(s.parts)]
-	return float64(p.size) >= s.piece/smallShare && deadShare(p.entryFile, &v.summary)-s.dead[p.number] >= s.waste
+	return float64(p.size) >= s.piece/smallShare && v.effectOn(p.entryFile, s.tree).dead-s.dead[p.number] >= s.waste
 }
 
 // planRecords returns the places of the record files to rewrite as one, or nil.
-func planRecords(l *layout, rules policy, piece int) (places []uint16) {
+func planRecords(l *layout, rules policy, piece int, sweep *overrideSweep) []uint16 {
+	if places := planRecordsAmong(l, rules, piece, func(f *recordFile) bool { return f.lastOverride == 0 }); places != nil {
+		return places
+	}
+	// Joined with later ones, the overrides that a sweep is for would outlast it.
+	return planRecordsAmong(l, rules, piece, func(f *recordFile) bool { return f.lastOverride != 0 && !sweep.covers(f) })
+}
+
+func planRecordsAmong(l *layout, rules policy, piece int, among func(*recordFile) bool) (places []uint16) {
 	var wasteful, small []uint16
 	for place, p := range l.records {
 		switch {
-		case p.recordFile == nil:
+		case p.recordFile == nil || !among(p.recordFile):
 		case float64(p.deadBytes) > float64(p.body)*2*rules.waste || rules.outdated(p.fileInfo):
 			wasteful = append(wasteful, uint16(place))
 		case int(p.body) < piece/2:

@@ -69,7 +69,7 @@ type probe struct {
 // touch loads what each pointer points at. Like that of the other functions here, its result only keeps the loads alive.
 //
 //go:noinline
-func touch[T uint8 | uint32 | uint64](places []*T) (sum T) {
+func touch[T uint8 | uint16 | uint32 | uint64](places []*T) (sum T) {
 	for _, p := range places {
 		sum += *p
 	}

@@ -49,10 +49,26 @@ func (t *radix[K, V]) get(k K) *V {
 	}
 }
 
+// nodeOf returns the node at a shift on the way to k, or nil if no key is under it.
+func (t *radix[K, V]) nodeOf(k K, at uint) *radixNode[V] {
+	if t.len == 0 || at > t.shift || uint64(k)>>t.shift>>radixBits != 0 {
+		return nil
+	}
+	n := &t.root
+	for shift := t.shift; shift > at; shift -= radixBits {
+		bit, i := n.place(uint64(k), shift)
+		if n.present&bit == 0 {
+			return nil
+		}
+		n = &n.children[i]
+	}
+	return n
+}
+
 // getAll copies the values of up to a window of keys, and returns a bit for each key that has none. It
 // descends a level at a time, in loops that do little else, so that their misses in the processor's cache overlap.
 func (t *radix[K, V]) getAll(keys []K, values *[window]V) (missing uint64) {
-	if t.len == 0 {
+	if t.len == 0 || len(keys) == 0 {
 		return 1<<len(keys) - 1
 	}
 	// A key that is missing goes on down the first place of each node, which every node has.

@@ -2,6 +2,7 @@ package filestore
 
 import (
 	"errors"
+	"maps"
 	"math"
 	"slices"
 
@@ -10,22 +11,32 @@ import (
 )
 
 // A locator finds a context's record, which is: checksum | alias | sealed bytes.
-// These 24 bytes are all that a context costs in memory.
+// These 24 bytes are all that a large context costs in memory.
 type locator struct {
 	// changed is the position at which the record was last written, or 0 if that was before the store was opened.
 	changed      index.Position
 	provider     index.ProviderNumber
 	offset, size uint32
 	aliasSize    uint8
-	class        index.Class
+	// kind is the class, plus overrideKind for a small context.
+	kind uint8
 	// place indexes a layout's record files; unsaved means the view's own records.
 	place uint16
 }
 
 const unsaved = 0
 
-// A contextTable holds the live generations. Removing one from it hides all its entries.
-type contextTable = radix[index.Generation, locator]
+const overrideKind = 0x80
+
+func kindOf(class index.Class, override bool) uint8 {
+	if override {
+		return uint8(class) | overrideKind
+	}
+	return uint8(class)
+}
+
+func (l *locator) class() index.Class { return index.Class(l.kind &^ overrideKind) }
+func (l *locator) isOverride() bool   { return l.kind&overrideKind != 0 }
 
 // A listing is a locator with its generation.
 type listing struct {
@@ -33,12 +44,12 @@ type listing struct {
 	locator
 }
 
-func appendRecord(dst []byte, c *index.Context, at index.Position) ([]byte, locator) {
+func appendRecord(dst []byte, c *index.Context, override bool, at index.Position) ([]byte, locator) {
 	start := len(dst)
 	dst, _ = extend(dst, checksumSize)
 	dst = append(append(dst, c.Alias...), c.Sealed...)
 	putChecksum(recordSeed(c.Generation, 0), dst[start:])
-	return dst, locator{at, c.Provider, uint32(start), uint32(len(dst) - start), uint8(len(c.Alias)), c.Class, unsaved}
+	return dst, locator{at, c.Provider, uint32(start), uint32(len(dst) - start), uint8(len(c.Alias)), kindOf(c.Class, override), unsaved}
 }
 
 func (l *locator) in(records []byte) []byte   { return records[l.offset:][:l.size:l.size] }
@@ -48,7 +59,13 @@ func (l *locator) sealed(record []byte) []byte {
 }
 
 // A recordFile holds records in order of generation. They are verified as it becomes resident, and then lookups neither copy nor verify them.
-type recordFile struct{ file }
+type recordFile struct {
+	file
+	// lastOverride is 0 if the records are of large contexts. Otherwise they are overrides, and none came after that many.
+	lastOverride uint64
+	// oldest and newest bound their generations.
+	oldest, newest index.Generation
+}
 
 // A recordPart is a record file and what is known of its records' fate.
 type recordPart struct {
@@ -61,7 +78,7 @@ type recordPart struct {
 // classShift puts a context's class above its provider's 32 bits, where format 1 has zeros.
 const classShift = 32
 
-func decodeRecordIndex(b []byte, body uint32, place uint16) ([]listing, error) {
+func decodeRecordIndex(b []byte, body uint32, place uint16, overrides bool) ([]listing, error) {
 	r := codec.NewReader(b)
 	var g index.Generation
 	var end uint64
@@ -69,30 +86,31 @@ func decodeRecordIndex(b []byte, body uint32, place uint16) ([]listing, error) {
 	for i := range list {
 		g += codec.Uint[index.Generation](r)
 		owner := r.Uint64()
-		l := locator{0, index.ProviderNumber(owner), uint32(end), codec.Uint[uint32](r), codec.Uint[uint8](r), index.Class(owner >> classShift), place}
+		l := locator{0, index.ProviderNumber(owner), uint32(end), codec.Uint[uint32](r), codec.Uint[uint8](r), kindOf(index.Class(owner>>classShift), overrides), place}
 		end += uint64(l.size)
 		if l.size < checksumSize+uint32(l.aliasSize) || owner>>classShift > index.MaxClasses {
 			r.Fail()
 		}
 		list[i] = listing{g, l}
 	}
-	if r.Close() != nil || end != uint64(body) {
+	if r.Close() != nil || end != uint64(body) || len(list) == 0 {
 		return nil, errDamaged
 	}
 	return list, nil
 }
 
 // openRecords opens a file and lists its records, dead ones too.
-func (d *folder) openRecords(info fileInfo, place uint16) (*recordFile, []listing, error) {
-	f := &recordFile{file: file{fileInfo: info}}
+func (d *folder) openRecords(info recordInfo) (*recordFile, []listing, error) {
+	f := &recordFile{file: file{fileInfo: info.fileInfo}, lastOverride: info.lastOverride}
 	var list []listing
 	b, err := d.open(&f.file)
 	if err == nil {
-		list, err = decodeRecordIndex(b, f.body, place)
+		list, err = decodeRecordIndex(b, f.body, unsaved, f.lastOverride != 0)
 	}
 	if err != nil {
 		return nil, nil, errors.Join(f.explain(err, nil), f.close())
 	}
+	f.oldest, f.newest = list[0].generation, list[len(list)-1].generation
 	return f, list, nil
 }
 
@@ -122,7 +140,7 @@ func (f *recordFile) list(place uint16) ([]listing, error) {
 	if err != nil {
 		return nil, err
 	}
-	return decodeRecordIndex(b, f.body, place)
+	return decodeRecordIndex(b, f.body, place, f.lastOverride != 0)
 }
 
 // makeResident verifies dead records too, since older views may have them.
@@ -159,7 +177,7 @@ func (p *recordPart) readAll(place uint16, purpose purpose) (list []listing, bod
 }
 
 // writeRecords makes a file of records, which are in order, and lists them as it holds them.
-func (d *folder) writeRecords(list []listing, record func(*locator) []byte, resident bool) (f *recordFile, written []listing, err error) {
+func (d *folder) writeRecords(list []listing, lastOverride uint64, record func(*locator) []byte, resident bool) (f *recordFile, written []listing, err error) {
 	keep := 0
 	for i := 0; i < len(list) && resident; i++ {
 		keep += int(list[i].size)
@@ -172,7 +190,7 @@ func (d *folder) writeRecords(list []listing, record func(*locator) []byte, resi
 	}()
 	b, previous := codec.AppendCount(nil, len(list)), index.Generation(0)
 	for _, l := range list {
-		b = codec.AppendUint(codec.AppendUint(b, l.generation-previous), uint64(l.class)<<classShift|uint64(l.provider))
+		b = codec.AppendUint(codec.AppendUint(b, l.generation-previous), uint64(l.class())<<classShift|uint64(l.provider))
 		b, previous = codec.AppendUint(codec.AppendUint(b, l.size), l.aliasSize), l.generation
 		w.pending = append(w.pending, record(&l.locator)...)
 		putChecksum(recordSeed(l.generation, w.salt), w.pending)
@@ -184,7 +202,7 @@ func (d *folder) writeRecords(list []listing, record func(*locator) []byte, resi
 	if err != nil {
 		return nil, nil, err
 	}
-	f, written, err = d.openRecords(info, unsaved)
+	f, written, err = d.openRecords(recordInfo{info, lastOverride})
 	if err == nil {
 		w.handOver(&f.file)
 	}
@@ -205,21 +223,21 @@ func (l *layout) admit(f *recordFile) (place uint16, err error) {
 	return uint16(free), nil
 }
 
-// markDead notes that records in l's files are dead, and frees the place of a file that has no others.
+// markDead notes that records in l's files are dead, and frees the place of a file that has no others. They are in order of generation.
 func (l *layout) markDead(dead []listing) {
-	changed := map[uint16]bool{}
+	byPlace := map[uint16][]index.Generation{}
 	for _, d := range dead {
-		p := &l.records[d.place]
-		if !changed[d.place] {
-			changed[d.place], p.dead = true, slices.Clone(p.dead)
-		}
-		p.dead, p.deadBytes = append(p.dead, d.generation), p.deadBytes+d.size
+		byPlace[d.place] = append(byPlace[d.place], d.generation)
+		l.records[d.place].deadBytes += d.size
 	}
-	for place := range changed {
+	for _, place := range slices.Sorted(maps.Keys(byPlace)) {
 		p := &l.records[place]
-		slices.Sort(p.dead)
 		if p.deadBytes == p.body {
 			*p = recordPart{}
+			continue
 		}
+		l.livenessLog.tail = appendDead(l.livenessLog.tail, p.number, byPlace[place])
+		p.dead = slices.Concat(p.dead, byPlace[place])
+		slices.Sort(p.dead)
 	}
 }

@@ -64,7 +64,8 @@ func (s *fileStore) candidates(l *layout) (list []candidate, hot float64) {
 	}
 	for _, p := range entries.parts {
 		if !p.lost {
-			perSlot := max(p.liveWeight(), 1) / float64(p.live.Len())
+			beside := entries.stripes[entries.stripeOf(p.live[0].First)].parts
+			perSlot := runWeight(beside, &p, func(q *part) float64 { return max(q.liveWeight(), 1) / float64(q.live.Len()) })
 			lightness := min(weight/float64(entries.slots)/perSlot, bucketEntries)
 			list = append(list, candidate{&p.file, scans / weight * lightness, func() error { return p.explain(p.makeResident(nil), p.live) }})
 		}

@@ -2,6 +2,7 @@ package filestore
 
 import (
 	"encoding/binary"
+	"errors"
 	"math"
 	"slices"
 
@@ -53,21 +54,38 @@ func (r *keyRange) limit(last key) {
 	}
 }
 
-// maxGeneration leaves a row's tag a byte for the value's size.
-const maxGeneration = 1<<56 - 1
+// A row's tag is its generation, then inlineFlag if an inline record follows its value, and then a byte for the value's size.
+const (
+	inlineFlag      = 1 << 8
+	generationShift = 9
+	maxGeneration   = index.MaxGeneration
+)
+
+const _ = maxGeneration << generationShift // which must not overflow
 
 // A row is an entry whose value lies in a separate buffer, so that merging moves 24 bytes.
 type row struct {
 	head uint64
 	tail uint32
 	at   uint32 // where the value starts
-	tag  uint64 // the generation, then one byte of value size
+	tag  uint64
 }
 
 func (r *row) key() key                     { return key{r.head, r.tail} }
-func (r *row) generation() index.Generation { return index.Generation(r.tag >> 8) }
+func (r *row) generation() index.Generation { return index.Generation(r.tag >> generationShift) }
 func (r *row) size() uint8                  { return uint8(r.tag) }
 func (r *row) value(data []byte) []byte     { return data[r.at:][:r.size():r.size()] }
+func (r *row) hasInline() bool              { return r.tag&inlineFlag != 0 }
+func (r *row) inline(data []byte) inline    { return inlineAt(data[r.at:][r.size():]) }
+func (r *row) isAlias(data []byte) bool     { return r.hasInline() && r.inline(data).isAlias() }
+
+// dataSize returns the size of the value and of any inline record.
+func (r *row) dataSize(data []byte) int {
+	if r.hasInline() {
+		return int(r.size()) + inlineSize(data[r.at:][r.size():])
+	}
+	return int(r.size())
+}
 
 func (r *row) less(other *row) bool {
 	if r.head != other.head {
@@ -78,7 +96,9 @@ func (r *row) less(other *row) bool {
 
 // twin reports whether two rows are the same entry. Dedup removes most twins; one that
 // is stored costs space until the next merge, and never shows in an answer.
-func (r *row) twin(other *row) bool { return r.key() == other.key() && r.tag == other.tag }
+func (r *row) twin(other *row) bool {
+	return (r.tag^other.tag)>>generationShift == 0 && r.key() == other.key() // the tag first, since keys often repeat
+}
 
 // mergeRows fills dst with the rows of a and b. It works from the back, so dst may start with a.
 func mergeRows(dst, a, b []row) {
@@ -114,6 +134,16 @@ func (b *batch) reset() {
 	if !b.keepData {
 		b.data = b.data[:0]
 	}
+}
+
+var errLargeKey = errors.New("the entries of one key take over 4 GiB")
+
+// checkRoom fails unless a row could point at all of the data, and so many more bytes.
+func (b *batch) checkRoom(more int) error {
+	if uint64(len(b.data)+more) > math.MaxUint32 {
+		return errLargeKey
+	}
+	return nil
 }
 
 // endSequence notes that the rows from start on are in order. Sequences of like
@@ -182,6 +212,11 @@ func newGrid(r keyRange, cells int) grid {
 // cell returns the cell of a key's head, or the nearest one.
 func (g *grid) cell(head uint64) int {
 	return int(min(max(head>>(g.shift&63), g.base)-g.base, uint64(g.cells-1)))
+}
+
+// misses reports whether r lies outside all cells.
+func (g *grid) misses(r *keyRange) bool {
+	return r.last.head>>(g.shift&63) < g.base || r.first.head>>(g.shift&63) > g.base+uint64(g.cells-1)
 }
 
 // start returns the head of the first key of a cell.

@@ -102,13 +102,24 @@ func (v *view) match(b *batch, limit int, buf *store.Buffer) (more bool) {
 		matches, _ := extend(buf.Matches, len(rows))
 		for i := range rows {
 			found, m := &rows[i], &matches[n]
-			if gone>>i&1 != 0 || (start+i > 0 && found.twin(&b.rows[start+i-1])) {
+			noRecord := gone>>i&1 != 0
+			skip, hidden := noRecord, false
+			if found.hasInline() {
+				copied := found.inline(b.data)
+				skip = copied.isAlias() || noRecord && !v.inlineIsLive(generations[i], copied.provider())
+			}
+			switch {
+			case skip || (start+i > 0 && found.twin(&b.rows[start+i-1])):
 				buf.Skipped++
 				continue
-			}
-			if passed>>i&1 != 0 {
+			case passed>>i&1 != 0:
 				undescribe(m)
-			} else if hidden := v.describe(m, &locators[i]); hidden {
+			case noRecord:
+				hidden = v.describeInline(m, found.inline(b.data))
+			default:
+				hidden = v.describe(m, &locators[i])
+			}
+			if hidden {
 				buf.Skipped++
 				if !slices.Contains(buf.Hidden, m.Provider) {
 					buf.Hidden = append(buf.Hidden, m.Provider)
@@ -120,7 +131,10 @@ func (v *view) match(b *batch, limit int, buf *store.Buffer) (more bool) {
 				break
 			}
 			found.key().put(&m.Key)
-			m.Generation, m.Value, m.Context = generations[i], found.value(b.data), nil
+			m.Generation, m.Value, m.Context, m.Inline = generations[i], found.value(b.data), nil, noRecord
+			if noRecord {
+				m.Context = found.inline(b.data).sealed()
+			}
 			n++
 		}
 		buf.Matches = matches[:n]
@@ -129,7 +143,7 @@ func (v *view) match(b *batch, limit int, buf *store.Buffer) (more bool) {
 }
 
 // locate returns a bit for each of up to a window of generations that passes f,
-// and one for each that is dead. It sets the locators of the others.
+// and one for each that has no record. It sets the locators of the others.
 func (v *view) locate(generations []index.Generation, f *store.Filter, locators *[window]locator) (passed, gone uint64) {
 	if f == nil || f.End == 0 {
 		return 0, v.contexts.getAll(generations, locators)
@@ -147,6 +161,8 @@ func (v *view) locate(generations []index.Generation, f *store.Filter, locators 
 			passed |= 1 << i
 		case dead(g, tag):
 			gone |= 1 << i
+		case g >= maxTagged && v.tags.isUsual(g) != 0 && f.Providers == v.tags.hidden && f.Allows(g):
+			passed |= 1 << i
 		default:
 			rest[n], places[n] = g, uint8(i)
 			n++
@@ -168,8 +184,18 @@ func undescribe(m *store.Match) {
 
 func (v *view) describe(m *store.Match, l *locator) (hidden bool) {
 	p := v.providers.get(l.provider)
-	m.Provider, m.Class, m.ContextSize = l.provider, l.class, l.sealedSize()
+	m.Provider, m.Class, m.ContextSize = l.provider, l.class(), l.sealedSize()
 	m.ContextChanged, m.ProviderChanged = l.changed, p.changed
+	if l.isOverride() {
+		m.ContextChanged = store.NeverHeld
+	}
+	return p.Hidden
+}
+
+func (v *view) describeInline(m *store.Match, c inline) (hidden bool) {
+	p := v.providers.get(c.provider())
+	m.Provider, m.Class, m.ContextSize = c.provider(), c.class(), uint32(len(c.sealed()))
+	m.ContextChanged, m.ProviderChanged = store.NeverHeld, p.changed
 	return p.Hidden
 }
 
@@ -181,13 +207,14 @@ func (v *view) Describe(matches []store.Match, f *store.Filter) (allLive bool) {
 			generations[i] = some[i].Generation
 		}
 		passed, gone := v.locate(generations[:len(some)], f, &locators)
-		if gone != 0 {
-			return false
-		}
 		for i := range some {
-			if passed>>i&1 != 0 {
+			switch {
+			case some[i].Inline:
+			case gone>>i&1 != 0:
+				return false
+			case passed>>i&1 != 0:
 				undescribe(&some[i])
-			} else {
+			default:
 				v.describe(&some[i], &locators[i])
 			}
 		}
@@ -231,7 +258,14 @@ func (v *view) readContexts(matches []store.Match, wanted func(*store.Match) boo
 		for i := range some {
 			if m := &some[i]; !wanted(m) {
 				continue
-			} else if record, found := read[m.Generation]; found {
+			} else if record, found := read[m.Generation]; m.Inline {
+				if !found {
+					size += len(m.Context)
+				}
+				if !found && read != nil {
+					read[m.Generation] = m.Context
+				}
+			} else if found {
 				m.Context = record
 			} else {
 				picked[n], generations[n] = m, m.Generation

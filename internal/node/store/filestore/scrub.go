@@ -51,6 +51,10 @@ func (s *fileStore) scrubFile(c *scrubber, l *layout, f *file) (bytes int64, fin
 	if err := s.checkName(f); err != nil {
 		return 0, true, f.explain(err, nil)
 	}
+	if place < 0 { // it is of the liveness log
+		_, err = f.readIndex()
+		return int64(f.size), true, f.explain(err, nil)
+	}
 	_, _, err = l.records[place].readAll(uint16(place), forScrub)
 	return int64(f.size), true, err
 }

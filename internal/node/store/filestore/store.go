@@ -8,6 +8,7 @@
 package filestore
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"log/slog"
@@ -35,6 +36,8 @@ type sizes struct {
 	filterWords int
 	// quickMerge is the most rows that an Apply merges in memory: about a millisecond.
 	quickMerge int
+	// largestFile bounds the files that a merge writes, and overrideWait is as maxOverrideWait. With 0 they are the usual.
+	largestFile, overrideWait int
 	// salt, unless it is nil, gives the salts of new files in place of chance.
 	salt func() uint32
 }
@@ -78,6 +81,7 @@ type fileStore struct {
 	interest interest
 
 	planners [treeCount]planner // Maintain's
+	sweep    overrideSweep      // Maintain's
 	scrubber scrubber           // Scrub's
 }
 
@@ -103,6 +107,7 @@ func (o Options) Open(fs vfs.FS, dir string, log *slog.Logger) (store.Store, err
 }
 
 func (z sizes) open(fs vfs.FS, dir string, log *slog.Logger) (_ store.Store, err error) {
+	z.largestFile, z.overrideWait = cmp.Or(z.largestFile, maxPiece), cmp.Or(z.overrideWait, maxOverrideWait)
 	s := &fileStore{folder: folder{memory: newMemory(z.Options), fs: fs, dir: dir, queue: diskio.NewQueue(finishReads, log)}, sizes: z, log: log}
 	if s.newSalt = z.salt; z.salt == nil {
 		s.newSalt = func() uint32 { return rand.Uint32() | 1 }
@@ -181,7 +186,8 @@ func (s *fileStore) view() *view {
 func (s *fileStore) Stats() store.Stats {
 	v := s.view()
 	defer v.Release()
-	stats := store.Stats{Entries: int64(v.trees[entryTree].mem.rows), Contexts: int64(v.contexts.len), DiskBytes: s.pinned.Load()}
+	stats := store.Stats{Entries: int64(v.trees[entryTree].mem.rows), DiskBytes: s.pinned.Load()}
+	stats.Contexts, stats.Overrides = int64(v.contexts.len-v.contexts.overrides), int64(v.contexts.overrides)
 	for _, p := range v.trees[entryTree].parts {
 		stats.Entries += int64(p.count)
 	}
@@ -246,6 +252,26 @@ func (s *fileStore) install(next snapshot) {
 		s.pinned.Add(int64(f.size))
 	}
 	s.publish(next)
+}
+
+// commit persists and installs a layout that holds the same state as the present one. If its locators
+// differ, repeat makes the same change to a summary that also has unsaved records. The caller holds s.saving.
+func (s *fileStore) commit(l *layout, repeat func(*summary)) error {
+	if err := s.persist(l); err != nil {
+		return err
+	}
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	next := s.current.snapshot
+	if len(next.touched) == 0 && next.tags.hidden == l.tags.hidden {
+		next.contexts, next.tags = l.contexts, l.tags
+	} else if repeat != nil {
+		repeat(&next.summary)
+	}
+	next.overridesSince = max(next.overridesSince, l.overridesSince)
+	next.rebase(l)
+	s.install(next)
+	return nil
 }
 
 // except returns the files that are not among the others.

@@ -19,7 +19,7 @@ import (
 )
 
 // tiny makes a few hundred entries take many files and merges, and keeps only some of them in memory.
-var tiny = sizes{piece: 4 << 10, unsavedLimit: 32 << 10, Options: Options{CacheBytes: 64 << 10, LargestResident: 2 << 10}, filterWords: 40, quickMerge: 50}
+var tiny = sizes{piece: 4 << 10, unsavedLimit: 32 << 10, Options: Options{CacheBytes: 64 << 10, LargestResident: 2 << 10}, filterWords: 40, quickMerge: 50, largestFile: 6 << 10, overrideWait: 5}
 
 func TestConformance(t *testing.T) {
 	t.Parallel()

@@ -7,8 +7,12 @@ import (
 	"github.com/hushdex/hushdex/internal/node/store"
 )
 
-// maxTagged bounds the generations that have a tag. Later ones only take longer.
-const maxTagged = 1 << 30
+// Both tables take memory for small contexts too, which have no use for them, so they end somewhere. Later generations only take longer.
+const (
+	// Past maxTagged, a tag would miss the processor's cache as a locator does.
+	maxTagged = 1 << 23
+	maxUsual  = 1 << 30
+)
 
 // A tagTable spares most entries a look at their locator, which misses the processor's cache. A copy is a snapshot.
 type tagTable struct {
@@ -18,41 +22,50 @@ type tagTable struct {
 	usual byteTable
 	// hidden has the tags of hidden providers.
 	hidden store.TagSet
+	// incomplete is set once a generation past maxTagged has had a record.
+	incomplete bool
 }
 
 func (t *tagTable) get(g index.Generation) store.Tag { return store.Tag(t.tags.get(uint64(g))) }
 
-// dead reports whether g, which has this tag, is known not to be live.
+// dead reports whether g, which has this tag, is known to have no record.
 func dead(g index.Generation, tag store.Tag) bool { return tag == store.NoTag && g < maxTagged }
 
-// isUsual returns 1 if g is live, its record is small and its provider is not hidden. It errs only by returning 0.
+// isUsual returns 1 if g is a large context, its record is short and its provider is not hidden. It errs only by returning 0.
 func (t *tagTable) isUsual(g index.Generation) uint8 {
 	return t.usual.get(uint64(g/8)) >> (g % 8) & 1
 }
 
-// isLive asks the smallest table first. Merges call it for every entry, and a locator would be a miss in the processor's cache.
-func (s *summary) isLive(g index.Generation) bool {
-	return s.tags.isUsual(g) != 0 || s.tags.get(g) != store.NoTag || g >= maxTagged && s.contexts.get(g) != nil
+// isLarge reports whether g is a live, large context. It asks the smallest table first, since a locator would be a miss in the processor's cache.
+func (s *summary) isLarge(g index.Generation) bool {
+	if s.tags.isUsual(g) != 0 {
+		return true
+	}
+	l := s.contexts.get(g)
+	return l != nil && !l.isOverride()
 }
 
 func (t *tagTable) set(e *edit, g index.Generation, tag store.Tag) {
-	if g >= maxTagged {
+	t.incomplete = t.incomplete || g >= maxTagged
+	if g >= maxUsual {
 		return
 	}
-	t.tags.set(e, uint64(g), byte(tag))
+	if g < maxTagged {
+		t.tags.set(e, uint64(g), byte(tag))
+	}
 	bits := t.usual.get(uint64(g/8)) &^ (1 << (g % 8))
-	if tag != store.NoTag && tag != store.LargeTag && !t.hidden.Has(tag) {
+	if tag != store.NoTag && tag != store.StoppedTag && !t.hidden.Has(tag) {
 		bits |= 1 << (g % 8)
 	}
 	t.usual.set(e, uint64(g/8), bits)
 }
 
-// hide replaces the hidden providers.
-func (t *tagTable) hide(e *edit, providers []index.ProviderNumber) {
-	before := t.hidden
+// tagHidden brings the tags in step with s.hidden.
+func (s *summary) tagHidden(e *edit) {
+	t, before := &s.tags, s.tags.hidden
 	t.hidden = store.TagSet{}
-	for _, n := range providers {
-		t.hidden.Add(store.TagOf(n))
+	for i := range s.hidden {
+		t.hidden.Add(store.TagOf(s.hidden[i]))
 	}
 	if t.hidden == before {
 		return
@@ -64,13 +77,21 @@ func (t *tagTable) hide(e *edit, providers []index.ProviderNumber) {
 			}
 		}
 	}
+	for g, l := range s.contexts.from(maxTagged) {
+		if g >= maxUsual {
+			break
+		}
+		if tag := l.tag(); before.Has(tag) != t.hidden.Has(tag) {
+			t.set(e, g, tag)
+		}
+	}
 }
 
 func (l *locator) sealedSize() uint32 { return l.size - checksumSize - uint32(l.aliasSize) }
 
 func (l *locator) tag() store.Tag {
-	if l.sealedSize() > store.SmallRecord {
-		return store.LargeTag
+	if l.sealedSize() > store.SmallRecord || l.isOverride() {
+		return store.StoppedTag
 	}
 	return store.TagOf(l.provider)
 }

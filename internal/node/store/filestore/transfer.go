@@ -1,7 +1,10 @@
 package filestore
 
 import (
+	"encoding/binary"
 	"errors"
+	"fmt"
+	"math"
 	"slices"
 
 	"github.com/hushdex/hushdex/internal/index"
@@ -9,27 +12,33 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/yield"
 )
 
-// A page is its version and then blocks, whose checksums have seed 0.
+// A page is its version, a checksum, the position at which it was read, and then blocks, whose checksums have seed 0.
 const (
-	pageVersion = 1
-	// pageRows keeps a block of the largest values within its 16-bit length.
-	pageRows = 128
+	pageVersion = 2
+	pageHeader  = 1 + checksumSize + 8
+	// A block ends once its keys, values and records take pageBlockBytes, which keeps it within its 16-bit length.
+	pageBlockBytes = 4 << 10
 )
 
 var errBadPage = errors.New("a page of entries is malformed, or of another version")
 
 func (v *view) Export(from index.Cursor, last index.Slot, size int) (index.Page, error) {
-	page := index.Page{Data: append(make([]byte, 0, size+pageRows*(index.KeySize+index.MaxValueSize)), pageVersion), Next: from, Done: true}
-	start := rowAt(from)
+	page := index.Page{Data: appendPageHeader(make([]byte, 0, size+2*pageBlockBytes), v.state.Position), Next: from, Done: true}
+	start, rewriter := rowAt(from), rewriter{view: v}
 	var b batch
 	keys := keyRange{start.key(), rangeOf(index.Span{Last: last}).last}
 	err := v.trees[entryTree].walk(&b, keys, chunkBytes/2, func() (bool, error) {
 		yield.ToNetwork()
-		rows := v.keepLive(b.rows)
+		if err := rewriter.rewrite(&b); err != nil {
+			return false, err
+		}
+		rows := b.rows
 		for len(rows) > 0 && !start.less(&rows[0]) {
 			rows = rows[1:]
 		}
-		for block := range slices.Chunk(rows, min(pageRows, 1+size/64)) {
+		for len(rows) > 0 {
+			block := rows[:rowsFilling(rows, b.data, min(pageBlockBytes, size))]
+			rows = rows[len(block):]
 			page.Data = appendBlock(page.Data, 0, block, b.data)
 			end := &block[len(block)-1]
 			end.key().put(&page.Next.Key)
@@ -44,10 +53,32 @@ func (v *view) Export(from index.Cursor, last index.Slot, size int) (index.Page,
 	return page, err
 }
 
+// appendPageHeader starts a page. The header has a checksum of its own, since a wrong position could let in stale records.
+func appendPageHeader(dst []byte, at index.Position) []byte {
+	dst = binary.BigEndian.AppendUint64(append(dst, pageVersion, 0, 0, 0, 0), uint64(at))
+	putChecksum(pageVersion, dst[1:])
+	return dst
+}
+
+// rowsFilling returns how many of the rows, and at least one, come to a size.
+func rowsFilling(rows []row, data []byte, size int) (n int) {
+	for ; n < len(rows) && (n == 0 || size > 0); n++ {
+		size -= index.KeySize + rows[n].dataSize(data)
+	}
+	return n
+}
+
+// An imported is a store.Import.
+type imported struct {
+	partInfo
+	// oldest and newest bound the positions of its pages.
+	oldest, newest index.Position
+}
+
 // rowAt returns a row that only those past the cursor follow.
 func rowAt(c index.Cursor) row {
 	k := keyOf(c.Key[:])
-	return row{head: k.head, tail: k.tail, tag: uint64(min(c.Generation, maxGeneration))<<8 | 0xff}
+	return row{head: k.head, tail: k.tail, tag: uint64(min(c.Generation, maxGeneration))<<generationShift | inlineFlag | 0xff}
 }
 
 func (s *fileStore) Import(span index.Span, pages [][]byte) (_ store.Import, err error) {
@@ -55,19 +86,21 @@ func (s *fileStore) Import(span index.Span, pages [][]byte) (_ store.Import, err
 	for _, page := range pages {
 		size += len(page)
 	}
-	w := s.createEntries(forecast{span: span, bytes: float64(size)})
+	w := s.createEntries(forecast{keys: rangeOf(span), bytes: float64(size)})
 	defer func() {
 		if err != nil {
 			w.abandon()
 		}
 	}()
 	var b batch
-	previous := rowAt(index.Cursor{Key: span.Range().First})
+	previous, result := rowAt(index.Cursor{Key: span.Range().First}), imported{oldest: math.MaxUint64}
 	for _, page := range pages {
 		yield.ToNetwork()
-		if !b.decodePage(page) {
+		at, ok := b.decodePage(page)
+		if !ok {
 			return nil, errBadPage
 		}
+		result.oldest, result.newest = min(result.oldest, at), max(result.newest, at)
 		for i := range b.rows {
 			if r := &b.rows[i]; !previous.less(r) || r.key().slot() > span.Last {
 				return nil, errBadPage
@@ -85,38 +118,41 @@ func (s *fileStore) Import(span index.Span, pages [][]byte) (_ store.Import, err
 	if err != nil {
 		return nil, err
 	}
+	result.partInfo = partInfo{f.fileInfo, index.Spans{w.span}, f.entries}
 	// Holding no descriptor, an import that is never applied needs no owner.
-	return partInfo{f.fileInfo, index.Spans{w.span}, f.entries}, f.close()
+	return result, f.close()
 }
 
-// decodePage makes b the rows of a page, and reports whether it is well formed.
-func (b *batch) decodePage(page []byte) bool {
-	if len(page) == 0 || page[0] != pageVersion {
-		return false
+// decodePage makes b the rows of a page, and returns its position if it is well formed.
+func (b *batch) decodePage(page []byte) (_ index.Position, ok bool) {
+	if len(page) < pageHeader || page[0] != pageVersion || !checksumMatches(pageVersion, page[1:pageHeader]) {
+		return 0, false
 	}
 	b.rows, b.data = b.rows[:0], page
-	for at := 1; at < len(page); {
+	for at := pageHeader; at < len(page); {
 		n := b.decodeBlock(at, 0, rangeOf(index.Everything))
 		at += n
 		if n == 0 {
-			return false
+			return 0, false
 		}
 	}
-	return true
+	return index.Position(binary.BigEndian.Uint64(page[1+checksumSize:])), true
 }
 
 // withImportsAndDrop returns the present layout with u's imports, and without the slots that u drops.
-func (s *fileStore) withImportsAndDrop(u store.Update) (*layout, error) {
+func (s *fileStore) withImportsAndDrop(u store.Update, overridesSince index.Position) (*layout, error) {
 	l := s.current.disk.clone()
 	parts := slices.Clone(l.fileSets[entryTree].parts)
 	var opened []*file
-	for _, imported := range u.Imports {
-		info := imported.(partInfo)
-		f, err := s.openEntries(info.fileInfo, nil)
+	for _, each := range u.Imports {
+		info := each.(imported)
+		var f *entryFile
+		err := info.checkPositions(overridesSince, &u)
+		if err == nil {
+			f, err = s.openEntries(info.fileInfo, nil)
+		}
 		if err != nil {
-			for _, unused := range u.Imports {
-				s.remove(unused.(partInfo).number.String())
-			}
+			s.removeImports(u.Imports)
 			return nil, errors.Join(err, closeAll(opened))
 		}
 		opened, parts = append(opened, &f.file), append(parts, part{f, info.live, info.count})
@@ -124,4 +160,18 @@ func (s *fileStore) withImportsAndDrop(u store.Update) (*layout, error) {
 	l.fileSets[entryTree] = newFileSet((&fileSet{parts: parts}).without(func(*entryFile) index.Spans { return u.Drop }))
 	s.discard(except(opened, l.files())...)
 	return l, nil
+}
+
+func (s *fileStore) removeImports(imports []store.Import) {
+	for _, unused := range imports {
+		s.remove(unused.(imported).number.String())
+	}
+}
+
+// checkPositions refuses pages that might need an override which is dropped, or a record which is still to come.
+func (i *imported) checkPositions(oldest index.Position, u *store.Update) error {
+	if (i.oldest < oldest || i.newest > u.State.Position) && !u.Drop.Includes(i.live) {
+		return fmt.Errorf("pages were read at positions %d to %d, and the store takes only those of %d to %d", i.oldest, i.newest, oldest, u.State.Position)
+	}
+	return nil
 }

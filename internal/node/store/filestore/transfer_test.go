@@ -75,10 +75,11 @@ func TestImportRefusesBadPages(t *testing.T) {
 }
 
 func FuzzImport(f *testing.F) {
-	f.Add(appendBlock(nil, 0, []row{{1, 2, 0, 1<<8 | 1}, {4, 5, 0, 1<<8 | 2}}, []byte("ab"))[checksumSize:])
+	f.Add(appendBlock(nil, 0, []row{{1, 2, 0, 1<<9 | 1}, {4, 5, 0, 1<<9 | 2}}, []byte("ab"))[checksumSize:])
+	f.Add(blockWithInline()[checksumSize:])
 	f.Fuzz(func(t *testing.T, block []byte) {
 		s := openTiny(t, vfs.NewMem())
-		if imported, _ := s.Import(index.Everything, [][]byte{append([]byte{pageVersion}, withChecksum(block)...)}); imported != nil {
+		if imported, _ := s.Import(index.Everything, [][]byte{append(appendPageHeader(nil, 0), withChecksum(block)...)}); imported != nil {
 			must(t, errors.Join(s.Apply(store.Update{Imports: []store.Import{imported}}), scrubRound(s)))
 		}
 		must(t, s.Close())

@@ -1,12 +1,8 @@
 package filestore
 
 import (
-	"bytes"
 	"cmp"
-	"crypto/sha256"
-	"errors"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/hushdex/hushdex/internal/index"
@@ -18,11 +14,12 @@ type snapshot struct {
 	summary
 	disk  *layout
 	trees [treeCount]tree
-	// records holds the unsaved records, and touched the generations whose record
-	// changed. Like a memtable's values, they are only ever appended to.
-	records []byte
-	touched []index.Generation
-	filters filters
+	// records holds the unsaved records, touched the generations whose record changed, and liveness
+	// the items for that log. Like a memtable's values, they are only ever appended to.
+	records  []byte
+	touched  []index.Generation
+	liveness []byte
+	filters  filters
 	// dirty is set if anything was applied after disk.
 	dirty bool
 }
@@ -107,59 +104,15 @@ func (v *view) record(g index.Generation, l *locator, scratch *[]byte, r *reader
 }
 
 func (l *locator) context(g index.Generation, record []byte) index.Context {
-	return index.Context{Generation: g, Provider: l.provider, Class: l.class, Alias: l.alias(record), Sealed: l.sealed(record)}
+	return index.Context{Generation: g, Provider: l.provider, Class: l.class(), Alias: l.alias(record), Sealed: l.sealed(record)}
 }
 
-func aliasKey(alias []byte) []byte {
-	sum := sha256.Sum256(alias)
-	return sum[:index.KeySize]
-}
-
-// aboutTree corrects an error's claim that dropping slots would help, if it is about aliases.
-func aboutTree(tree int, err error) error {
-	if corrupt, ok := errors.AsType[*store.CorruptError](err); ok && tree == aliasTree {
-		return &store.CorruptError{File: corrupt.File, Refusal: corrupt.Refusal}
+func (v *view) readContext(g index.Generation, l *locator, r *reader) (index.Context, error) {
+	record, err := v.record(g, l, new([]byte), r)
+	if err != nil {
+		return index.Context{}, err
 	}
-	return err
-}
-
-var aliasBatches = sync.Pool{New: func() any { return new(batch) }}
-
-func (v *view) Alias(alias []byte, fetch *store.Fetch) (c index.Context, held bool, err error) {
-	b := aliasBatches.Get().(*batch)
-	defer aliasBatches.Put(b)
-	b.reader = reader{purpose: forLookup, fetch: fetchOf(fetch)}
-	defer func() { b.fetch.ended(err) }()
-	k, t := keyOf(aliasKey(alias)), &v.trees[aliasTree]
-	sampled := k.tail%sampleEvery == 0
-	for _, p := range t.stripes[t.stripeOf(k.slot())].parts {
-		if sampled {
-			p.reads.Add(1)
-		}
-	}
-	if _, err := t.gather(b, keyRange{k, k}, 0); err != nil {
-		return index.Context{}, false, aboutTree(aliasTree, err)
-	}
-	for _, found := range b.rows {
-		l := v.contexts.get(found.generation())
-		if l == nil {
-			continue
-		}
-		if sampled {
-			v.noteRead(l)
-		}
-		record, err := v.record(found.generation(), l, new([]byte), &b.reader)
-		if err != nil {
-			return index.Context{}, false, err
-		}
-		if bytes.Equal(l.alias(record), alias) {
-			c, held = l.context(found.generation(), record), true
-			if p, _ := v.Provider(c.Provider); !p.Hidden {
-				break
-			}
-		}
-	}
-	return c, held, nil
+	return l.context(g, record), nil
 }
 
 // noteRead counts a sampled lookup's read of a record.
@@ -175,7 +128,9 @@ func (v *view) Contexts(after index.Generation, limit int) ([]index.Context, err
 		if len(wanted) >= limit {
 			break
 		}
-		wanted = append(wanted, listing{g, *l})
+		if !l.isOverride() {
+			wanted = append(wanted, listing{g, *l})
+		}
 	}
 	slices.SortStableFunc(wanted, func(a, b listing) int { return cmp.Compare(a.place, b.place) })
 	list := make([]index.Context, 0, len(wanted))

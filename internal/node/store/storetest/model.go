@@ -3,6 +3,8 @@ package storetest
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -24,13 +26,18 @@ type Model struct {
 	providers map[index.ProviderNumber]index.Provider
 	contexts  map[index.Generation]index.Context
 	entries   map[twin][]byte
+	// small says which contexts are. It makes no difference to what a scan finds.
+	small map[index.Generation]bool
+	// aliasKeys has the key of each small context's alias, until its slot is dropped.
+	aliasKeys map[index.Generation]index.Key
 }
 
 func copyOf[K comparable, V any](m map[K]V) map[K]V { return maps.Collect(maps.All(m)) }
 
 // After returns the model that u leads to.
 func (m Model) After(u store.Update) Model {
-	m = Model{u.State, copyOf(m.providers), copyOf(m.contexts), copyOf(m.entries)}
+	m = Model{u.State, copyOf(m.providers), copyOf(m.contexts), copyOf(m.entries), copyOf(m.small), copyOf(m.aliasKeys)}
+	maps.DeleteFunc(m.aliasKeys, func(_ index.Generation, k index.Key) bool { return u.Drop.Covers(index.Exact(k).Span()) })
 	maps.DeleteFunc(m.entries, func(e twin, _ []byte) bool { return u.Drop.Covers(index.Exact(e.key).Span()) })
 	for _, c := range u.Changes {
 		for _, p := range c.Providers {
@@ -38,6 +45,17 @@ func (m Model) After(u store.Update) Model {
 		}
 		for _, record := range c.Contexts {
 			if _, ok := m.providers[record.Provider]; ok {
+				m.contexts[record.Generation], m.small[record.Generation] = record, false
+			}
+		}
+		for g := range c.Small.All() {
+			m.small[g] = true
+		}
+		for _, record := range c.Inline {
+			if len(record.Alias) > 0 {
+				m.aliasKeys[record.Generation] = index.AliasKey(record.Alias)
+			}
+			if _, ok := m.providers[record.Provider]; ok && c.Small.Has(record.Generation) {
 				m.contexts[record.Generation] = record
 			}
 		}
@@ -45,6 +63,9 @@ func (m Model) After(u store.Update) Model {
 			for i := range run.Len() {
 				m.entries[twin{run.Key(i), run.Generation}] = run.Value(i)
 			}
+		}
+		for _, g := range c.Removed {
+			delete(m.small, g)
 		}
 		for _, n := range c.RemovedProviders {
 			delete(m.providers, n)
@@ -60,6 +81,11 @@ func (m Model) After(u store.Update) Model {
 func (m Model) live(g index.Generation) bool {
 	_, ok := m.contexts[g]
 	return ok
+}
+
+// large lists the large contexts in order.
+func (m Model) large() []index.Generation {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.contexts)), func(g index.Generation) bool { return m.small[g] })
 }
 
 // Matches returns the entries in r, hidden ones too.
@@ -128,6 +154,11 @@ func (m Model) checkScan(v store.View, r index.Range, limit int, buf store.Buffe
 		if !slices.EqualFunc(buf.Matches, want, sameMatch) {
 			return fmt.Errorf("scan of %x: got %d matches, which differ from the %d wanted", r, len(buf.Matches), len(want))
 		}
+		for _, got := range buf.Matches {
+			if m.small[got.Generation] != (got.ContextChanged == store.NeverHeld) {
+				return fmt.Errorf("scan of %x: generation %d changed at %d, and small is %v", r, got.Generation, got.ContextChanged, m.small[got.Generation])
+			}
+		}
 		early, late := len(want) < limit && buf.Skipped <= limit, len(want) > limit && want[limit-1].Key != want[len(want)-1].Key
 		if more == (buf.Through == r.Last) || more && early || late {
 			return fmt.Errorf("scan of %x: more is %v after %d matches, with a limit of %d", r, more, len(want), limit)
@@ -141,7 +172,7 @@ func (m Model) checkScan(v store.View, r index.Range, limit int, buf store.Buffe
 
 // Check compares all of a view with the model.
 func (m Model) Check(v store.View) error {
-	if got := v.State(); got.Position != m.State.Position || !bytes.Equal(got.Note, m.State.Note) {
+	if got := v.State(); got.Position != m.State.Position || got.Copying != m.State.Copying || !bytes.Equal(got.Note, m.State.Note) {
 		return fmt.Errorf("state is %v, want %v", got, m.State)
 	}
 	var providers []index.Provider
@@ -155,7 +186,7 @@ func (m Model) Check(v store.View) error {
 	if got := v.Providers(); len(got)+len(providers) > 0 && !reflect.DeepEqual(got, providers) {
 		return fmt.Errorf("providers are %v, want %v", got, providers)
 	}
-	if err := m.checkContexts(v); err != nil {
+	if err := errors.Join(m.checkContexts(v), m.checkSmall(v)); err != nil {
 		return err
 	}
 	return m.CheckScan(v, index.Everything.Range(), 1+len(m.entries)/2)
@@ -164,7 +195,7 @@ func (m Model) Check(v store.View) error {
 func (m Model) checkContexts(v store.View) error {
 	const page = 5
 	after := index.Generation(0)
-	for want := slices.Sorted(maps.Keys(m.contexts)); ; want = want[page:] {
+	for want := m.large(); ; want = want[page:] {
 		got, err := v.Contexts(after, page)
 		if err != nil {
 			return err
@@ -179,6 +210,9 @@ func (m Model) checkContexts(v store.View) error {
 	}
 	for i := range aliases {
 		want, held := m.holder(alias(i))
+		if _, stored := m.aliasKeys[want.Generation]; m.small[want.Generation] && !stored {
+			held = false
+		}
 		var got index.Context
 		var found bool
 		fetch := []*store.Fetch{nil, {}}[i%2]
@@ -192,6 +226,47 @@ func (m Model) checkContexts(v store.View) error {
 		if found != held || (found && !sameContext(got, want)) {
 			return fmt.Errorf("alias %d leads to %v (%v), want %v (%v)", i, got, found, want, held)
 		}
+	}
+	return nil
+}
+
+func (m Model) checkSmall(v store.View) error {
+	const page = 3
+	listed := map[index.Generation]bool{}
+	for set := v.Small(0, page); ; set = v.Small(set.Last(), page) {
+		for g := range set.All() {
+			listed[g] = true
+		}
+		if len(set) < page {
+			break
+		}
+	}
+	want := copyOf(m.small)
+	maps.DeleteFunc(want, func(_ index.Generation, small bool) bool { return !small })
+	if !maps.Equal(listed, want) {
+		return fmt.Errorf("the small generations are %v, want %v", listed, want)
+	}
+	return nil
+}
+
+// CheckFiltered scans r for an asker who holds every record that can be held. Only entries of large contexts may come undescribed.
+func (m Model) CheckFiltered(v store.View, r index.Range) error {
+	buf := store.Buffer{Filter: new(store.Filter)}
+	buf.Filter.Reset(0, index.MaxGeneration)
+	v.StopChanged(buf.Filter, m.State.Position)
+	if more, err := v.Scan(r, store.Limit{Matches: 1 << 20, Skipped: 1 << 20, AllOrNothing: true}, &buf); err != nil || more {
+		return fmt.Errorf("filtered scan of %x: more is %v: %w", r, more, err)
+	}
+	got := buf.Matches
+	for _, row := range buf.Passed.List {
+		key := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, row.Head), row.Tail)
+		got = append(got, store.Match{Key: index.Key(key), Generation: row.Generation, Value: buf.Passed.Data[row.ValueAt:][:row.ValueSize]})
+	}
+	want := slices.DeleteFunc(m.Matches(r), func(e store.Match) bool { return m.providers[e.Provider].Hidden })
+	if !slices.EqualFunc(got, want, func(a, b store.Match) bool {
+		return a.Key == b.Key && a.Generation == b.Generation && bytes.Equal(a.Value, b.Value) && (a.Provider == b.Provider || a.Provider == 0 && !m.small[a.Generation])
+	}) {
+		return fmt.Errorf("filtered scan of %x: got %d entries, which differ from the %d wanted", r, len(got), len(want))
 	}
 	return nil
 }

@@ -14,7 +14,12 @@ import (
 // aliases is how many aliases there are: few, so that they are reused.
 const aliases = 12
 
-func alias(i int) []byte { return fmt.Appendf(nil, "alias %d", i) }
+func alias(i int) []byte {
+	if i < aliases/3 {
+		return fmt.Appendf(nil, "alias %d", i)
+	}
+	return fmt.Appendf(nil, "%c shares its key, alias %d", 'a'+i/2, i)
+}
 
 // A Source makes random updates that keep to the contract.
 type Source struct {
@@ -28,6 +33,7 @@ type Source struct {
 // NewSource returns a source over a pool of keys, most uniform and some crowded or extreme.
 func NewSource(seed uint64) *Source {
 	s := &Source{Rand: rand.New(rand.NewPCG(seed, 0))}
+	s.generation = []index.Generation{0, 0, 1<<23 - 2000, 1<<30 - 2000}[seed%4] // a store may keep later ones in other tables
 	all := index.Everything.Range()
 	s.keys = []index.Key{all.First, all.Last}
 	for range 400 {
@@ -106,7 +112,9 @@ func (s *Source) Update(m Model) store.Update {
 		u.Drop = u.Drop.With(s.Range().Span())
 	}
 	for range s.IntN(4) {
-		u.Changes = append(u.Changes, s.change(m.After(u)))
+		c := s.change(m.After(u))
+		c.Position = s.position
+		u.Changes = append(u.Changes, c)
 	}
 	return u
 }
@@ -133,15 +141,37 @@ func (s *Source) change(m Model) (c index.Change) {
 				replaced = append(replaced, old.Generation)
 			}
 		}
-		c.Contexts = append(c.Contexts, record)
+		if s.IntN(2) == 0 {
+			c.Small.Add(record.Generation)
+			c.Inline = append(c.Inline, record)
+		} else {
+			c.Contexts = append(c.Contexts, record)
+		}
 	}
 	if record, live := m.contexts[pick(s, m.contexts, s.generation)]; live && s.IntN(2) == 0 && !slices.Contains(replaced, record.Generation) {
 		record.Sealed, record.Class = s.bytes(s.IntN(150)), index.Class(s.IntN(index.MaxClasses+1))
 		c.Contexts = append(c.Contexts, record)
+		if s.IntN(3) > 0 { // it stays or becomes small
+			born := c.Small
+			c.Small = index.GenerationSet{{First: record.Generation, Last: record.Generation}}
+			for _, r := range born {
+				c.Small.AddRange(r)
+			}
+			if !m.small[record.Generation] {
+				addInline(&c, record)
+			}
+		}
 	}
 	for range s.IntN(4) {
 		m := now()
-		c.Runs = append(c.Runs, m.dedup(s.run(pick(s, m.contexts, s.generation))))
+		run := s.run(pick(s, m.contexts, s.generation))
+		record, live := m.contexts[run.Generation]
+		if live && m.small[run.Generation] {
+			addInline(&c, record) // and twins stay, with what may be another record
+		} else {
+			run = m.dedup(run)
+		}
+		c.Runs = append(c.Runs, run)
 	}
 	for c.Removed = replaced; s.IntN(4) == 0; {
 		c.Removed = append(c.Removed, pick(s, m.contexts, s.generation))
@@ -150,4 +180,10 @@ func (s *Source) change(m Model) (c index.Change) {
 		c.RemovedProviders = []index.ProviderNumber{pick(s, m.providers, s.provider)}
 	}
 	return c
+}
+
+func addInline(c *index.Change, record index.Context) {
+	if i, found := c.FindInline(record.Generation); !found {
+		c.Inline = slices.Insert(c.Inline, i, record)
+	}
 }

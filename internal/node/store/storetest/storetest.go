@@ -91,8 +91,9 @@ type machine struct {
 
 func (m *machine) model() Model { return m.history[len(m.history)-1] }
 
-func (m *machine) apply(t *rapid.T) {
-	u := m.source.Update(m.model())
+func (m *machine) apply(t *rapid.T) { m.lend(t, m.source.Update(m.model())) }
+
+func (m *machine) lend(t *rapid.T, u store.Update) {
 	m.history = append(m.history, m.model().After(u))
 	// The store gets memory that is then wiped, so it has to copy what it keeps.
 	lent := codec.AppendList(codec.AppendBytes(nil, u.State.Note), u.Changes, index.Change.Append)
@@ -102,7 +103,7 @@ func (m *machine) apply(t *rapid.T) {
 	clear(lent)
 }
 
-// copy exports some slots, drops them, and imports them again.
+// copy exports some slots, drops them, follows some changes with its upkeep, and imports them again.
 func (m *machine) copy(t *rapid.T) {
 	span, size := m.source.Range().Span(), rapid.IntRange(1, 3000).Draw(t, "page size")
 	v, model := m.store.View(), m.model()
@@ -114,12 +115,22 @@ func (m *machine) copy(t *rapid.T) {
 		Must(t, err)
 		pages = append(pages, page.Data)
 	}
+	model.State.Copying = true
 	Must(t, m.store.Apply(store.Update{Drop: index.Spans{span}, State: model.State}))
+	for range rapid.IntRange(0, 3).Draw(t, "changes meanwhile") {
+		u := m.source.Update(m.model())
+		u.Drop, u.State.Copying = nil, true
+		m.lend(t, u)
+		Settle(t, m.store)
+	}
+	last := store.Update{State: m.model().State}
+	last.State.Copying = false
 	imported, err := m.store.Import(span, pages)
 	Must(t, err)
 	if imported != nil {
-		Must(t, m.store.Apply(store.Update{Imports: []store.Import{imported}, State: model.State}))
+		last.Imports = []store.Import{imported}
 	}
+	m.lend(t, last)
 	m.flush(t)
 }
 
@@ -197,6 +208,7 @@ func (m *machine) check(t *rapid.T) {
 	v.Prefetch(ranges)
 	for _, r := range ranges {
 		Must(t, model.CheckScan(v, r, 1+m.source.IntN(100)))
+		Must(t, model.CheckFiltered(v, r))
 	}
 	if g := pick(m.source, model.contexts, 0); model.live(g) {
 		run := m.source.run(g)
@@ -211,8 +223,8 @@ func (m *machine) check(t *rapid.T) {
 			t.Fatalf("deduped %d entries to %d, want %d", run.Len(), got.Len(), model.dedup(run).Len())
 		}
 	}
-	if got := m.store.Stats().Contexts; got != int64(len(model.contexts)) {
-		t.Fatalf("counted %d contexts, want %d", got, len(model.contexts))
+	if got := m.store.Stats().Contexts; got != int64(len(model.large())) {
+		t.Fatalf("counted %d contexts, want %d", got, len(model.large()))
 	}
 }
 

@@ -1,0 +1,110 @@
+package scan_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/node/replica"
+	"github.com/hushdex/hushdex/internal/node/replica/replicatest"
+	"github.com/hushdex/hushdex/internal/node/scan"
+	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/proto/lookup"
+)
+
+// renewed makes the contexts of a change small, with their records as overrides.
+func renewed(c index.Change) index.Change {
+	for _, record := range c.Contexts {
+		c.Small.Add(record.Generation)
+	}
+	return c
+}
+
+// bornSmall makes them small from the start.
+func bornSmall(c index.Change) index.Change {
+	c = renewed(c)
+	c.Contexts, c.Inline = nil, c.Contexts
+	return c
+}
+
+func TestOnlyLargeContextsAreNamed(t *testing.T) {
+	c := threeContexts(t)
+	n, front := c.Start(replicatest.Owner), c.Start("front")
+	c.Publish(bornSmall(context(4, 1, 1, "", hot)), bornSmall(context(5, 2, 1, "", hot)))
+	for _, step := range []struct {
+		change          index.Change
+		before, present string
+	}{
+		{provider(3, ""), "cp cp cp Cp Cp", "cp cp cp Cp Cp"},
+		{renewed(context(4, 1, 1, "renewed")), "cp cp cp Cp Cp", "cp cp cp Cp Cp"},
+		{context(5, 2, 1, "grown"), "cp cp cp Cp Cp", "cp cp cp Cp cp"},
+		{renewed(context(1, 1, 1, "")), "Cp cp cp Cp cp", "Cp cp cp Cp cp"},
+		{deny(1), "cp cp", "cp cp"},
+	} {
+		before := heldBy(n)
+		c.Publish(step.change)
+		if got := [2]string{shape(answer(t, n, everything, before)), shape(answer(t, n, everything, heldBy(n)))}; got != [2]string{step.before, step.present} {
+			t.Errorf("got %q, want %q and %q", got, step.before, step.present)
+		}
+		own := front.Records()
+		bucket, err := ask(t, n, everything, own.Held(), scan.MaxBudget)
+		must(t, err)
+		if got, err := new(scan.Scanner).Entries(own, bucket, scan.MaxBudget); err != nil || !slices.EqualFunc(got, answer(t, n, everything, lookup.Held{}), sameContent) {
+			t.Errorf("the front joined %v, %v", got, err)
+		}
+		own.Release()
+	}
+}
+
+func TestChangesToASmallContextPutItsAnswersInDoubt(t *testing.T) {
+	for name, change := range map[string]index.Change{
+		"renewed":          renewed(context(4, 3, 1, "renewed")),
+		"grown":            context(4, 3, 1, "grown"),
+		"removed":          {Removed: []index.Generation{4}},
+		"hidden":           deny(3),
+		"provider removed": {RemovedProviders: []index.ProviderNumber{3}},
+	} {
+		c := threeContexts(t)
+		n := c.Start(replicatest.Owner)
+		c.Publish(provider(3, ""), bornSmall(context(4, 3, 1, "", hot)))
+		held := heldBy(n)
+		c.Commit(change)
+		if _, err := ask(t, n, everything, held, scan.MaxBudget); !errors.Is(err, replica.ErrInDoubt) {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
+// The bucket is read in pages and remembered: first with overrides, and then once merges have dropped them.
+func TestALongBucketHasTheSameAnswerWithSmallContexts(t *testing.T) {
+	t.Parallel()
+	crowd, converted, n := start(t, deep(3, 2, 1500))
+	want := answer(t, n, crowdedBucket, lookup.Held{})
+	same := func(n *replicatest.Node, when string) {
+		t.Helper()
+		for range 2 {
+			if got := answer(t, n, crowdedBucket, lookup.Held{}); !slices.EqualFunc(got, want, sameContent) {
+				t.Fatalf("%s, the answer differs", when)
+			}
+		}
+	}
+	var births, conversions []index.Change
+	for _, change := range crowd.changes {
+		births, conversions = append(births, bornSmall(change)), append(conversions, renewed(index.Change{Contexts: change.Contexts}))
+	}
+	fresh := replicatest.New(t, index.Compact)
+	fresh.Publish(births...)
+	same(fresh.Start(replicatest.Owner), "born small")
+
+	converted.Publish(conversions...)
+	for held, deadline := true, time.Now().Add(time.Minute); held; time.Sleep(50 * time.Millisecond) {
+		records := n.Records()
+		held = records.Describe([]store.Match{{Generation: crowd.newest}}, nil)
+		records.Release()
+		if same(n, "converted"); time.Now().After(deadline) {
+			t.Fatal("the overrides stay")
+		}
+	}
+}

@@ -1,0 +1,297 @@
+package filestore
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/node/store/storetest"
+)
+
+// A script applies changes to a store and to its model.
+type script struct {
+	store.Store
+	t       *testing.T
+	sizes   sizes
+	fs      vfs.FS
+	model   storetest.Model
+	copying bool
+}
+
+// uncached keeps no file in memory.
+var uncached = sizes{piece: 64 << 10, unsavedLimit: 8 << 20, filterWords: 1 << 10}
+
+func newScript(t *testing.T, z sizes) *script {
+	s := &script{t: t, sizes: z, fs: vfs.NewMem()}
+	s.Store = storetest.Opener(z.open).Open(t, s.fs)
+	t.Cleanup(func() { must(t, s.Close()) })
+	s.change(index.Change{Providers: []index.Provider{{Number: 1, Sealed: []byte("provider")}}})
+	return s
+}
+
+func (s *script) change(c index.Change) {
+	c.Position = s.model.State.Position + 1
+	u := store.Update{Changes: []index.Change{c}, State: store.State{Position: c.Position, Copying: s.copying}}
+	s.model = s.model.After(u)
+	must(s.t, s.Apply(u))
+}
+
+func (s *script) reopen() {
+	must(s.t, errors.Join(s.Flush(), s.Close()))
+	s.Store = storetest.Opener(s.sizes.open).Open(s.t, s.fs)
+}
+
+// settle does all upkeep, and checks the store before and after.
+func (s *script) settle() store.Stats {
+	s.t.Helper()
+	must(s.t, check(s, s.model))
+	storetest.Settle(s.t, s)
+	must(s.t, check(s, s.model))
+	return s.Stats()
+}
+
+// readsPerLookup scans the bucket of each key, and reads its records.
+func (s *script) readsPerLookup(keys []index.Key, bits int, records bool) float64 {
+	v, before := s.View(), s.Activity().Lookups.Reads
+	defer v.Release()
+	var buf store.Buffer
+	for _, k := range keys {
+		_, err := v.Scan(index.Bucket(k, bits), store.Limit{Matches: 1 << 20, Skipped: 1 << 20}, &buf)
+		must(s.t, err)
+		_, err = v.ReadContexts(buf.Matches, func(*store.Match) bool { return records }, math.MaxInt, &buf)
+		must(s.t, err)
+	}
+	return float64(s.Activity().Lookups.Reads-before) / float64(len(keys))
+}
+
+// recordsOf returns a version of the records of some generations.
+func recordsOf(first, last index.Generation, version byte) (list []index.Context) {
+	for g := first; g <= last; g++ {
+		list = append(list, index.Context{Generation: g, Provider: 1, Class: index.Class(version), Sealed: bytes.Repeat([]byte{version, byte(g)}, 65)})
+	}
+	return list
+}
+
+func runsOf(first, last index.Generation, each int) (runs []index.Run) {
+	for g := first; g <= last; g++ {
+		runs = append(runs, storetest.MakeRun(g, 16, randomKeys(uint64(g), each)))
+	}
+	return runs
+}
+
+func uploads(first, last index.Generation) index.Change {
+	return index.Change{Small: index.GenerationSet{{First: first, Last: last}}, Inline: recordsOf(first, last, 1), Runs: runsOf(first, last, 2)}
+}
+
+func renewal(first, last index.Generation, version byte) index.Change {
+	return index.Change{Contexts: recordsOf(first, last, version), Small: index.GenerationSet{{First: first, Last: last}}}
+}
+
+func TestConvertedAndRenewedContextsEndWithNoRecordAndOneRead(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, uncached)
+	s.change(index.Change{Contexts: recordsOf(1, 1000, 1), Runs: runsOf(1, 1000, 4)})
+	s.settle()
+	if reads := s.readsPerLookup(randomKeys(0, 100), 9, true); reads < 5 {
+		t.Fatalf("with large contexts a lookup takes only %.2f reads", reads)
+	}
+	for version := range byte(2) {
+		s.change(renewal(1, 1000, 1+version))
+		s.reopen()
+		stats := s.settle()
+		if reads := s.readsPerLookup(randomKeys(0, 100), 9, true); stats.Contexts+stats.Overrides > 0 || reads > 1.05 {
+			t.Errorf("a lookup takes %.2f reads, of %+v", reads, stats)
+		}
+	}
+}
+
+func TestAFewOverridesWaitButNotForEver(t *testing.T) {
+	t.Parallel()
+	z := uncached
+	z.overrideWait = 100
+	s := newScript(t, z)
+	s.change(uploads(1, 2000))
+	s.settle()
+	s.change(renewal(1000, 1000, 2))
+	if s.settle().Overrides != 1 {
+		t.Fatal("the store was rewritten for one override")
+	}
+	for range z.overrideWait {
+		storetest.Settle(t, s)
+	}
+	if s.settle().Overrides != 0 {
+		t.Error("the override stays")
+	}
+}
+
+func TestOverridesAreDroppedWhileMoreKeepComing(t *testing.T) {
+	t.Parallel()
+	s := newScript(t, uncached)
+	s.change(uploads(1, 1000))
+	s.settle()
+	for first := index.Generation(1); first < 1000; first += 10 {
+		s.change(renewal(first, first+9, 2))
+		must(t, s.Flush())
+		for range 3 { // which is less than a sweep
+			_, err := s.Maintain(false)
+			must(t, err)
+		}
+		if n := s.Stats().Overrides; n > 200 {
+			t.Fatalf("%d overrides are held", n)
+		}
+	}
+	s.settle()
+}
+
+func TestAPageMustBeWithinWhatTheStoreKnows(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ copying, ahead, taken bool }{
+		"older than an override that was kept":    {copying: true, taken: true},
+		"older than an override that was dropped": {},
+		"newer than the store":                    {copying: true, ahead: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			source, s := newScript(t, uncached), newScript(t, uncached)
+			source.change(uploads(1, 10))
+			for i := 0; c.ahead && i < 5; i++ {
+				source.change(index.Change{})
+			}
+			v := source.View()
+			page, err := v.Export(index.Cursor{}, index.Slots-1, 1<<20)
+			v.Release()
+			must(t, err)
+
+			s.copying = c.copying
+			s.change(uploads(1, 10).Within(nil))
+			later := renewal(1, 5, 2)
+			later.Removed = []index.Generation{7}
+			source.change(later)
+			s.change(later)
+			s.reopen()
+			storetest.Settle(t, s)
+			imported, err := s.Import(index.Everything, [][]byte{page.Data})
+			must(t, err)
+			err = s.Apply(store.Update{Imports: []store.Import{imported}, State: store.State{Position: s.model.State.Position}})
+			if c.taken != (err == nil) {
+				t.Fatalf("Apply returned %v", err)
+			}
+			if s.model = source.model; c.taken && s.settle().Overrides > 0 {
+				t.Error("the overrides outlast the copy")
+			}
+		})
+	}
+}
+
+func TestReadersHearOnlyOfContextsThatAreOrWereLarge(t *testing.T) {
+	s := newScript(t, uncached)
+	s.change(uploads(1, 10))
+	s.change(index.Change{Contexts: recordsOf(11, 12, 1)})
+	since := s.model.State.Position
+	s.change(renewal(1, 4, 2))
+	s.change(renewal(2, 2, 3))
+	s.change(index.Change{Contexts: recordsOf(4, 5, 3), Removed: []index.Generation{3, 6}})
+	s.change(renewal(11, 11, 1))
+	v := s.View()
+	defer v.Release()
+	if changed, _, _ := v.Changed(since); !slices.Equal(changed, []index.Generation{4, 5, 11}) {
+		t.Errorf("%v have changed", changed)
+	}
+}
+
+func TestSmallContextsSpaceIsReclaimed(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]index.Change{
+		"removed":          {Removed: slices.Collect(index.GenerationSet{{First: 1, Last: 900}}.All())},
+		"provider removed": {RemovedProviders: []index.ProviderNumber{1}},
+	} {
+		s := newScript(t, uncached)
+		s.change(uploads(1, 1000))
+		before := s.settle().DiskBytes
+		s.change(c)
+		if after := s.settle().DiskBytes; after > before/8 {
+			t.Errorf("%s: %d bytes are left of %d", name, after, before)
+		}
+	}
+}
+
+func TestTheManifestStaysSmallHoweverMuchIsRemoved(t *testing.T) {
+	t.Parallel()
+	const large, small = 40_000, 2_000_000
+	s := newScript(t, uncached)
+	apply := func(c index.Change) {
+		must(t, errors.Join(s.Apply(store.Update{Changes: []index.Change{c}}), s.Flush()))
+		_, err := s.Maintain(false)
+		must(t, err)
+	}
+	apply(index.Change{Contexts: recordsOf(1, large, 1), Small: index.GenerationSet{{First: large + 1, Last: large + small}}})
+	const rounds, stride = 200, 2000
+	for round := range index.Generation(rounds) {
+		var c index.Change
+		for g := 1 + 3*round; g <= large+small; g += stride {
+			c.Removed = append(c.Removed, g)
+		}
+		apply(c)
+		if size, files := len(readFile(t, s.fs, s.fs.PathJoin(storetest.Dir, manifestName))), len(storeFiles(t, s.fs)); size > 1500 || files > 50 {
+			t.Fatalf("round %d: the manifest has %d bytes, and there are %d files", round, size, files)
+		}
+	}
+	s.reopen()
+	v := s.View()
+	defer v.Release()
+	contexts, err := v.Contexts(0, large)
+	must(t, errors.Join(err, scrubRound(s.Store)))
+	var got, want []index.Generation
+	for _, c := range contexts {
+		got = append(got, c.Generation)
+	}
+	for g := range index.Generation(large + small) {
+		if g%stride >= 3*rounds || g%stride%3 != 0 {
+			want = append(want, g+1)
+		}
+	}
+	if got = slices.AppendSeq(got, v.Small(0, math.MaxInt).All()); !slices.Equal(got, want) {
+		t.Errorf("%d generations are live, want %d", len(got), len(want))
+	}
+}
+
+func TestASlotLargerThanAFileIsMergedAndReclaimed(t *testing.T) {
+	t.Parallel()
+	z := uncached
+	z.largestFile = 128 << 10
+	s := newScript(t, z)
+	inSlot := func(seed uint64, n int) []index.Key {
+		keys := randomKeys(seed, n)
+		for i := range keys {
+			keys[i][0], keys[i][1] = 7, 7
+		}
+		return keys
+	}
+	var half []index.Generation
+	for g := index.Generation(1); g <= 12; g++ {
+		s.change(index.Change{Contexts: recordsOf(g, g, 1), Runs: []index.Run{storetest.MakeRun(g, 16, inSlot(uint64(g), 2000))}})
+		storetest.Settle(t, s)
+		if g%2 == 0 {
+			half = append(half, g)
+		}
+	}
+	s.reopen()
+	before := s.settle().DiskBytes
+	if reads := s.readsPerLookup(inSlot(0, 200), 26, false); reads > 1 {
+		t.Errorf("a lookup takes %.2f reads", reads)
+	}
+	for _, path := range storeFiles(t, s.fs) {
+		if size := len(readFile(t, s.fs, path)); size > z.largestFile {
+			t.Errorf("%s has %d bytes", path, size)
+		}
+	}
+	s.change(index.Change{Removed: half})
+	if after := s.settle().DiskBytes; after > before*52/100 {
+		t.Errorf("removing half of %d bytes left %d", before, after)
+	}
+}

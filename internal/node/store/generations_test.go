@@ -1,0 +1,123 @@
+package store_test
+
+import (
+	"encoding/binary"
+	"errors"
+	"flag"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/node/store"
+	"github.com/hushdex/hushdex/internal/node/store/filestore"
+	"github.com/hushdex/hushdex/internal/node/store/storetest"
+	"github.com/hushdex/hushdex/internal/platform/diskio"
+)
+
+var generationCount = flag.Int("generations", 10_000_000, "generations in BenchmarkGenerations")
+
+// BenchmarkGenerations measures a store of an index with very many contexts. One in a hundred is large, and a tenth of the others
+// are removed. Like a node of a large cluster, it has entries of few of them: 4 million, of which 1.4% are in small contexts.
+// Large contexts' records are cut to a byte, so that the disk suffices. Neither opening nor a lookup that names them reads one.
+func BenchmarkGenerations(b *testing.B) {
+	const perStep, entries, providers = 1_000_000, 1 << 22, 420
+	dir, random := b.TempDir(), rand.New(rand.NewPCG(1, 1))
+	open := func() store.Store {
+		s, err := filestore.Options{}.Open(diskio.Disk, dir, slog.New(slog.DiscardHandler))
+		storetest.Must(b, err)
+		return s
+	}
+	anyKey := func() (k index.Key) {
+		binary.BigEndian.PutUint64(k[:], random.Uint64())
+		return k
+	}
+	s, position := open(), index.Position(0)
+	apply := func(c index.Change) {
+		position++
+		c.Position = position
+		storetest.Must(b, errors.Join(s.Apply(store.Update{Changes: []index.Change{c}, State: store.State{Position: position}}), s.Flush()))
+	}
+	var all index.Change
+	for n := range index.ProviderNumber(providers) {
+		all.Providers = append(all.Providers, index.Provider{Number: n + 1, Sealed: make([]byte, 150)})
+	}
+	apply(all)
+	perGeneration, sealed := entries/float64(*generationCount), make([]byte, 150)
+	for first := index.Generation(1); int(first) <= *generationCount; first += perStep {
+		var c index.Change
+		for g := first; g < first+perStep; g++ {
+			record := index.Context{Generation: g, Provider: 1 + index.ProviderNumber(g%providers), Class: 1, Sealed: sealed}
+			draw, mean := random.IntN(100), perGeneration*0.014/0.89
+			switch {
+			case draw == 0:
+				record.Sealed, mean = sealed[:1], perGeneration*98.6
+				c.Contexts = append(c.Contexts, record)
+			case draw <= 10:
+				c.Removed, mean = append(c.Removed, g), 0
+				fallthrough
+			default:
+				c.Small.Add(g)
+			}
+			var keys []index.Key
+			for range int(mean + random.Float64()) {
+				keys = append(keys, anyKey())
+			}
+			if len(keys) > 0 {
+				if c.Runs = append(c.Runs, storetest.MakeRun(g, 16, keys)); draw > 0 {
+					c.Inline = append(c.Inline, record)
+				}
+			}
+		}
+		apply(c)
+		for more := true; more; {
+			var err error
+			more, err = s.Maintain(false)
+			storetest.Must(b, err)
+		}
+	}
+	storetest.Settle(b, s)
+
+	for b.Loop() {
+		storetest.Must(b, s.Close())
+		s = nil
+		runtime.GC()
+		began := time.Now()
+		s = open()
+		b.ReportMetric(time.Since(began).Seconds(), "open-s")
+	}
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&memory)
+	b.ReportMetric(float64(memory.HeapAlloc>>20), "heap-MiB")
+
+	const lookups = 10_000
+	v, buf := s.View(), store.Buffer{Filter: new(store.Filter)}
+	buf.Filter.Reset(0, index.MaxGeneration)
+	v.StopChanged(buf.Filter, position)
+	for range lookups {
+		_, err := v.Scan(index.Bucket(anyKey(), 17), store.Limit{Matches: 2048, Skipped: 2048, AllOrNothing: true}, &buf)
+		storetest.Must(b, err)
+		_, err = v.ReadContexts(buf.Matches, func(m *store.Match) bool { return m.ContextChanged > position }, math.MaxInt, &buf)
+		storetest.Must(b, err)
+	}
+	v.Release()
+	b.ReportMetric(float64(s.Activity().Lookups.Reads)/lookups, "reads/lookup")
+
+	var removal index.Change
+	for range 1000 {
+		removal.Removed = append(removal.Removed, 1+index.Generation(random.IntN(*generationCount)))
+	}
+	began := time.Now()
+	apply(removal)
+	b.ReportMetric(time.Since(began).Seconds()*1000, "ms/1000-removals")
+	manifest, err := os.Stat(filepath.Join(dir, "MANIFEST"))
+	b.ReportMetric(float64(s.Stats().DiskBytes>>20), "disk-MiB")
+	storetest.Must(b, errors.Join(err, s.Close()))
+	b.ReportMetric(float64(manifest.Size()>>10), "manifest-KiB")
+}
