@@ -109,7 +109,7 @@ func (v *Records) Provider(n index.ProviderNumber) (p index.Provider, found bool
 // ContextChanged returns what a store.Match tells by that name, or 0 unless the generation is live and large.
 func (v *Records) ContextChanged(g index.Generation) index.Position {
 	m := []store.Match{{Generation: g}}
-	if v.Describe(m, nil); m[0].ContextChanged == store.NeverHeld {
+	if v.Describe(m, nil); m[0].Small {
 		return 0
 	}
 	return m[0].ContextChanged

@@ -64,7 +64,7 @@ func (s *Scanner) join(own *replica.Records, bucket lookup.Bucket, held *lookup.
 		if e := &s.entries[i]; e.Context == nil {
 			named = named[:len(named)+1]
 			m := &named[len(named)-1]
-			m.Generation, m.Context, m.Inline = e.Generation, nil, false
+			m.Generation, m.Context, m.Small, m.Inline = e.Generation, nil, false, false
 		}
 	}
 	s.buf.Matches = named

@@ -188,7 +188,7 @@ func (s *Scanner) choose(v *replica.Reading) *selection {
 
 // chooseFromLong reads a bucket of over a page, unless nothing has touched it since it was last read.
 func (s *Scanner) chooseFromLong(v *replica.Reading, keys index.Range, expected uint64, budget int) (*selection, error) {
-	if kept, found := v.Recall(keys).(*selection); found && s.stillDescribed(v.Records(), kept) {
+	if kept, found := v.Recall(keys).(*selection); found {
 		return kept, nil
 	}
 	if budget < MaxBudget {
@@ -218,17 +218,6 @@ func (s *Scanner) chooseFromLong(v *replica.Reading, keys index.Range, expected 
 		v.Remember(footprint, kept, size)
 	}
 	return chosen, nil
-}
-
-// stillDescribed reports whether the store still has the overrides that a selection needs. Merges drop them without any change in the log.
-func (s *Scanner) stillDescribed(records *replica.Records, kept *selection) bool {
-	s.buf.Matches = s.buf.Matches[:0]
-	for i := range kept.matches {
-		if m := &kept.matches[i]; m.ContextChanged == store.NeverHeld && !m.Inline {
-			s.buf.Matches = append(s.buf.Matches, *m)
-		}
-	}
-	return records.Describe(s.buf.Matches, nil)
 }
 
 // Cost returns how much of a budget the last call used, also if it failed.

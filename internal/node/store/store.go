@@ -91,12 +91,12 @@ type View interface {
 	// not hidden, by key and then generation. It sets Context only where that is Inline. It stops
 	// early, at the end of a key, once it has reached the limit, and then reports whether r may hold more.
 	Scan(r index.Range, limit Limit, buf *Buffer) (more bool, err error)
-	// Describe sets what Scan tells of each match's records, given its Generation, but passes those that are Inline.
+	// Describe sets what Scan tells of each match's records, given its Generation, but passes those that are Small.
 	// It reports whether the store has a record of all the others. The filter, which may be nil, is as in a Buffer.
 	Describe(matches []Match, f *Filter) (allLive bool)
 	// StopChanged keeps f from passing the entries of hidden providers, and those with a record that was replaced past a position.
 	StopChanged(f *Filter, since index.Position)
-	// ReadContexts sets Context in the matches that wanted picks, which must be Inline or have a record.
+	// ReadContexts sets Context in the matches that wanted picks, whose generations must be live.
 	// It returns about the size of the distinct records, and stops once that is past limit.
 	// The records last until buf's next ReadContexts.
 	ReadContexts(matches []Match, wanted func(*Match) bool, limit int, buf *Buffer) (size int, err error)
@@ -146,11 +146,11 @@ type Match struct {
 	// records were last written, or 0 if that was before the store was opened. A small context has NeverHeld.
 	ContextChanged, ProviderChanged index.Position
 	Class                           index.Class
-	// Inline is set if Context came with the entry. It then lasts as long as Value does.
-	Inline      bool
-	ContextSize uint32 // of the sealed record
-	Value       []byte
-	Context     []byte // the context's sealed record, if it has been read
+	// Small is set for a small context, and Inline if its Context came with the scan. That then lasts as long as Value does.
+	Small, Inline bool
+	ContextSize   uint32 // of the sealed record
+	Value         []byte
+	Context       []byte // the context's sealed record, if it has been read
 }
 
 // NeverHeld is later than any copy of the records, so an answer never names a record that changed then.

@@ -84,7 +84,7 @@ func (rc *removedContexts) note(view store.View, changes []index.Change, now tim
 
 func isLarge(view store.View, g index.Generation) bool {
 	m := []store.Match{{Generation: g}}
-	return view.Describe(m, nil) && m[0].ContextChanged != store.NeverHeld
+	return view.Describe(m, nil) && !m[0].Small
 }
 
 // add copies a context, which may be nil, and forgets those that are too old or too many.

@@ -34,16 +34,15 @@ func aboutTree(tree int, err error) error {
 	return err
 }
 
-// keepAliases drops the twins among b's sorted rows of the alias tree, and those that are not of a large context.
-func (s *summary) keepAliases(b *batch) error {
+// keepAliases is the alias tree's rewriteFunc. It drops twins, and the rows that are not of a large context.
+func (s *summary) keepAliases(b *batch, write func([]row, []byte) error) error {
 	kept := b.rows[:0]
 	for _, r := range b.rows {
 		if s.isLarge(r.generation()) && (len(kept) == 0 || !r.twin(&kept[len(kept)-1])) {
 			kept = append(kept, r)
 		}
 	}
-	b.rows = kept
-	return nil
+	return write(kept, b.data)
 }
 
 var aliasBatches = sync.Pool{New: func() any { return new(batch) }}
@@ -76,7 +75,8 @@ func (v *view) largeByAlias(b *batch, alias []byte, take func(index.Context) (mo
 			p.reads.Add(1)
 		}
 	}
-	if _, err := t.gather(b, keyRange{k, k}, 0); err != nil {
+	b.inlineOnly = false
+	if _, err := t.gather(b, allOf(keyRange{k, k}), 0); err != nil {
 		return aboutTree(aliasTree, err)
 	}
 	for _, found := range b.rows {
@@ -95,27 +95,31 @@ func (v *view) largeByAlias(b *batch, alias []byte, take func(index.Context) (mo
 	return nil
 }
 
-func (v *view) smallByAlias(b *batch, alias []byte, take func(index.Context) (more bool)) (err error) {
+func (v *view) smallByAlias(b *batch, alias []byte, take func(index.Context) (more bool)) error {
 	wanted := aliasEntry(0, alias)
-	if _, err := v.trees[entryTree].gather(b, keyRange{keyOf(wanted.Data), keyOf(wanted.Data)}, 0); err != nil {
-		return err
-	}
-	for _, found := range b.rows {
-		if !found.isAlias(b.data) || !bytes.Equal(found.value(b.data), wanted.Value(0)) {
-			continue
+	k := keyOf(wanted.Data)
+	b.inlineOnly = true
+	return v.trees[entryTree].walk(b, entryRange{keyRange{k, k}, 1, maxGeneration}, leastBudget, func() (more bool, err error) {
+		for _, found := range b.rows {
+			if !found.isAlias(b.data) {
+				return false, nil // it is the key of some content, which may have any number of entries
+			}
+			if !bytes.Equal(found.value(b.data), wanted.Value(0)) {
+				continue
+			}
+			g, copied := found.generation(), found.inline(b.data)
+			c := index.Context{Generation: g, Provider: copied.provider(), Class: copied.class()}
+			if l := v.contexts.get(g); l != nil {
+				c, err = v.readContext(g, l, &b.reader)
+			} else if v.inlineIsLive(g, c.Provider) {
+				c.Sealed = bytes.Clone(copied.sealed())
+			} else {
+				continue
+			}
+			if c.Alias = bytes.Clone(alias); err != nil || !take(c) {
+				return false, err
+			}
 		}
-		g, copied := found.generation(), found.inline(b.data)
-		c := index.Context{Generation: g, Provider: copied.provider(), Class: copied.class()}
-		if l := v.contexts.get(g); l != nil {
-			c, err = v.readContext(g, l, &b.reader)
-		} else if v.inlineIsLive(g, c.Provider) {
-			c.Sealed = bytes.Clone(copied.sealed())
-		} else {
-			continue
-		}
-		if c.Alias = bytes.Clone(alias); err != nil || !take(c) {
-			return err
-		}
-	}
-	return nil
+		return true, nil
+	})
 }

@@ -177,7 +177,7 @@ func (s *fileStore) saveTree(from *snapshot, l *layout, i int) (err error) {
 }
 
 // rewriterFor returns what brings a tree's rows up to date with a snapshot, whose files the caller keeps open.
-func (s *fileStore) rewriterFor(at *snapshot, tree int) func(*batch) error {
+func (s *fileStore) rewriterFor(at *snapshot, tree int) rewriteFunc {
 	if tree == aliasTree {
 		return at.keepAliases
 	}
@@ -185,15 +185,12 @@ func (s *fileStore) rewriterFor(at *snapshot, tree int) func(*batch) error {
 }
 
 // writeEntries writes what rewrite makes of t's entries to one part, or none.
-func (s *fileStore) writeEntries(t *tree, rewrite func(*batch) error, expected forecast) ([]part, error) {
+func (s *fileStore) writeEntries(t *tree, rewrite rewriteFunc, expected forecast) ([]part, error) {
 	w := s.createEntries(expected)
 	var b batch
-	err := t.walk(&b, expected.keys, min(chunkBytes, s.piece), func() (bool, error) {
+	err := t.walk(&b, allOf(expected.keys), min(chunkBytes, s.piece), func() (bool, error) {
 		yield.ToNetwork()
-		if err := rewrite(&b); err != nil {
-			return false, err
-		}
-		return true, w.write(b.rows, b.data)
+		return true, rewrite(&b, w.write)
 	})
 	if err == nil && w.entries == 0 {
 		w.abandon()

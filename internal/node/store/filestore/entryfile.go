@@ -24,6 +24,8 @@ const (
 type fence struct {
 	first  key
 	offset uint32
+	// generation is that of the first entry. Only a file with inline records has it.
+	generation index.Generation
 }
 
 // An entryIndex finds keys among the blocks of a file. No block crosses a cell.
@@ -65,6 +67,9 @@ func (x *entryIndex) encode() []byte {
 	for i := 0; i < len(x.samples) && x.inlineBytes > 0; i++ {
 		b = codec.AppendUint(codec.AppendUint(b, x.samples[i].provider), x.samples[i].inlineSize)
 	}
+	for i := 0; i < len(x.fences) && x.inlineBytes > 0; i++ {
+		b = codec.AppendUint(b, x.fences[i].generation)
+	}
 	return b
 }
 
@@ -81,7 +86,7 @@ func decodeEntryIndex(b []byte, body uint32) (x entryIndex, err error) {
 	x.fences = codec.List(r, func(r *codec.Reader) fence {
 		var first index.Key
 		copy(first[:], r.Fixed(index.KeySize))
-		f := fence{keyOf(first[:]), codec.Uint[uint32](r)}
+		f := fence{first: keyOf(first[:]), offset: codec.Uint[uint32](r)}
 		if f.offset <= previous || f.offset >= body {
 			r.Fail()
 		}
@@ -95,6 +100,9 @@ func decodeEntryIndex(b []byte, body uint32) (x entryIndex, err error) {
 	}
 	for i := 0; i < len(x.samples) && x.inlineBytes > 0; i++ {
 		x.samples[i].provider, x.samples[i].inlineSize = codec.Uint[index.ProviderNumber](r), codec.Uint[uint32](r)
+	}
+	for i := 0; i < len(x.fences) && x.inlineBytes > 0; i++ {
+		x.fences[i].generation = codec.Uint[index.Generation](r)
 	}
 	if r.Close() != nil || x.shift > 63 || x.cells == 0 || end != uint64(body) || len(x.samples) == 0 {
 		return entryIndex{}, errDamaged
@@ -130,6 +138,14 @@ func (x *entryIndex) narrow(e extent, r keyRange) extent {
 		e.to = min(e.to, x.fences[i].offset)
 	}
 	return extent{min(e.from, e.to), e.to}
+}
+
+// fencesBefore counts those whose block starts before an entry.
+func (x *entryIndex) fencesBefore(k key, g index.Generation) int {
+	return sort.Search(len(x.fences), func(i int) bool {
+		f := &x.fences[i]
+		return k.less(f.first) || k == f.first && g <= f.generation
+	})
 }
 
 func (x *entryIndex) cellAt(offset uint32) int {
@@ -250,7 +266,7 @@ func (w *entryWriter) write(rows []row, data []byte) error {
 			size += index.KeySize + rows[n].dataSize(data)
 		}
 		if cell < len(w.starts) {
-			w.fences = append(w.fences, fence{rows[0].key(), w.offset()})
+			w.fences = append(w.fences, fence{rows[0].key(), w.offset(), rows[0].generation()})
 		}
 		w.startCells(cell)
 		w.pending = appendBlock(w.pending, blockSeed(w.number, w.salt, w.offset()), rows[:n], data)

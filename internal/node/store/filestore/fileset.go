@@ -2,7 +2,6 @@ package filestore
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 
 	"github.com/hushdex/hushdex/internal/index"
@@ -163,111 +162,4 @@ func (s *fileSet) without(cut func(*entryFile) index.Spans) (parts []part) {
 		}
 	}
 	return parts
-}
-
-// A tree is entries in files and in memory.
-type tree struct {
-	*fileSet
-	mem memtable
-}
-
-var errTooMany = errors.New("more rows than were asked for")
-
-// gather fills b with the sorted rows, dead ones too, from the start of r to the
-// key that it returns. It takes about budget bytes from each source, but never part of a key.
-func (t *tree) gather(b *batch, r keyRange, budget int) (last key, err error) {
-	b.reset()
-	stripe := &t.stripes[t.stripeOf(r.first.slot())]
-	r.limit(rangeOf(stripe.Span).last)
-	b.extents = b.extents[:0]
-	for _, p := range stripe.parts {
-		if p.lost {
-			return last, p.explain(errDamaged, p.live)
-		}
-		b.extents = append(b.extents, p.find(r))
-	}
-	if r.first != r.last {
-		t.shorten(stripe, b.extents, &r, budget)
-	}
-	for i, p := range stripe.parts {
-		if start := len(b.rows); b.extents[i].size() > 0 && (err == nil || p.inMemory() == nil) {
-			if b.most > 0 && b.extents[i].size() > 2*blockBytes && start+p.rowsIn(b.extents[i]) > b.most {
-				return last, errTooMany
-			}
-			switch failure := p.load(b, b.extents[i], r); {
-			case failure == nil:
-				b.endSequence(start)
-			case errors.Is(failure, store.ErrNotFetched): // the others that are lacking are noted too
-				b.rows, err = b.rows[:start], failure
-			default:
-				return last, failure
-			}
-		}
-	}
-	if err != nil {
-		return last, err
-	}
-	for _, s := range t.mem.segments {
-		if s.bitsIn(&r) == 0 {
-			continue
-		}
-		start := len(b.rows)
-		for _, found := range s.from(r.first) {
-			if r.last.less(found.key()) {
-				break
-			}
-			if b.most > 0 && len(b.rows) > b.most {
-				return last, errTooMany
-			}
-			at := uint32(len(b.data))
-			b.data = append(b.data, found.value(t.mem.values)...)
-			if found.hasInline() {
-				b.data = append(b.data, t.mem.inlineOf(&found)...)
-			}
-			found.at = at
-			b.rows = append(b.rows, found)
-		}
-		b.endSequence(start)
-	}
-	b.sort()
-	return r.last, b.checkRoom(0)
-}
-
-// shorten ends r, and the extents that hold it, where the first source exceeds the budget.
-func (t *tree) shorten(stripe *stripe, extents []extent, r *keyRange, budget int) {
-	whole := *r
-	for i, p := range stripe.parts {
-		if extents[i].size() > budget {
-			r.limit(p.keyAt(extents[i].from + uint32(budget)))
-		}
-	}
-	for _, s := range t.mem.segments {
-		if n := budget / rowSize; s.bitsIn(r) != 0 && int(s.starts[s.cell(r.last.head)+1]-s.starts[s.cell(r.first.head)]) > n {
-			if rows := s.from(r.first); len(rows) > n {
-				r.limit(rows[n].key())
-			}
-		}
-	}
-	if *r != whole {
-		for i, p := range stripe.parts {
-			extents[i] = p.find(*r)
-		}
-	}
-}
-
-// chunkBytes is the budget for reading in bulk: a chunk's rows stay in the processor's cache.
-const chunkBytes = 128 << 10
-
-// walk calls visit with b holding each chunk of r in turn, until it returns false.
-func (t *tree) walk(b *batch, r keyRange, budget int, visit func() (more bool, err error)) error {
-	for {
-		last, err := t.gather(b, r, budget)
-		if err != nil {
-			return err
-		}
-		if more, err := visit(); !more || err != nil || last == r.last {
-			return err
-		}
-		r.first = last.next()
-	}
 }

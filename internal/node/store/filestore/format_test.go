@@ -174,7 +174,7 @@ func FuzzBlock(f *testing.F) {
 }
 
 func FuzzIndexes(f *testing.F) {
-	x := entryIndex{grid: grid{shift: 60, base: 3, cells: 2}, starts: []uint32{0, 4000, 9000}, fences: []fence{{key{3 << 60, 1}, 2000}}, samples: []entrySample{{generation: 1}}}
+	x := entryIndex{grid: grid{shift: 60, base: 3, cells: 2}, starts: []uint32{0, 4000, 9000}, fences: []fence{{key{3 << 60, 1}, 2000, 0}}, samples: []entrySample{{generation: 1}}}
 	f.Add(x.encode(), uint32(9000), uint64(3<<60))
 	f.Add([]byte{1, 1, 1, 9, 2}, uint32(9), uint64(0))
 	f.Fuzz(func(t *testing.T, input []byte, body uint32, head uint64) {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"sort"
 	"unsafe"
 
 	"github.com/hushdex/hushdex/internal/index"
@@ -50,6 +51,15 @@ func (s *segment) from(k key) []row {
 		}
 	}
 	return s.rows[low:]
+}
+
+// fromEntry also leaves out k's rows before a generation.
+func (s *segment) fromEntry(k key, g index.Generation) []row {
+	rows := s.from(k)
+	if g == 0 {
+		return rows
+	}
+	return rows[sort.Search(len(rows), func(i int) bool { return rows[i].key() != k || rows[i].generation() >= g }):]
 }
 
 // A memtable holds the entries that are in no file yet. Copies share memory:

@@ -26,9 +26,11 @@ type overriddenRow struct {
 	override *locator
 }
 
-// rewrite replaces b's rows, which are sorted, and appends to its data.
-func (w *rewriter) rewrite(b *batch) error {
-	v, kept := w.view, b.rows[:0]
+// A rewriteFunc passes what is to be kept of b's sorted rows to write, in one or more calls. It uses up the rows, and may append to the data.
+type rewriteFunc func(b *batch, write func(rows []row, data []byte) error) error
+
+func (w *rewriter) rewrite(b *batch, write func([]row, []byte) error) error {
+	v, kept, previous, size := w.view, b.rows[:0], row{}, len(b.data)
 	for some := range slices.Chunk(b.rows, window) {
 		unusual, n := uint64(0), 0
 		for i := range some {
@@ -50,10 +52,10 @@ func (w *rewriter) rewrite(b *batch) error {
 					continue
 				}
 			}
-			if len(kept) > 0 && r.twin(&kept[len(kept)-1]) {
+			if r.twin(&previous) {
 				continue
 			}
-			kept = append(kept, r)
+			kept, previous = append(kept, r), r
 			switch added := &kept[len(kept)-1]; {
 			case l == nil:
 			case l.isOverride():
@@ -64,12 +66,17 @@ func (w *rewriter) rewrite(b *batch) error {
 				added.tag &^= inlineFlag
 			}
 		}
-		if err := w.inlineOverrides(b); err != nil {
+		if err := errors.Join(w.inlineOverrides(b), b.checkRoom(0)); err != nil {
 			return err
 		}
+		if len(b.data) > size+chunkBytes { // records can make the rows a hundred times larger
+			if err := write(kept, b.data); err != nil {
+				return err
+			}
+			kept, b.data = kept[:0], b.data[:size]
+		}
 	}
-	b.rows = kept
-	return b.checkRoom(0)
+	return write(kept, b.data)
 }
 
 // inlineOverrides gives the overridden rows their records. Those that are only on disk are read together.

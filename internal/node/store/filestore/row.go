@@ -38,6 +38,13 @@ func (k key) next() key {
 	return k
 }
 
+func (k key) previous() key {
+	if k.tail--; k.tail == math.MaxUint32 {
+		k.head--
+	}
+	return k
+}
+
 // A keyRange includes both its ends.
 type keyRange struct{ first, last key }
 
@@ -126,6 +133,8 @@ type batch struct {
 	keepData bool
 	// most, unless it is 0, makes gather fail with errTooMany rather than read about that many rows.
 	most int
+	// inlineOnly lets gather leave out files that have no inline records. It is only for a single key.
+	inlineOnly bool
 	reader
 }
 

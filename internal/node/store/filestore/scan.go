@@ -2,6 +2,7 @@ package filestore
 
 import (
 	"errors"
+	"math/bits"
 	"slices"
 
 	"github.com/hushdex/hushdex/internal/index"
@@ -9,11 +10,23 @@ import (
 	"github.com/hushdex/hushdex/internal/platform/yield"
 )
 
+const (
+	// leastBudget takes any usual bucket at once.
+	leastBudget = 8 << 10
+	// bytesPerRow is how much a scan that is AllOrNothing reads for each entry of its limit.
+	bytesPerRow = 256
+	// A scan keeps inline records until it holds keptPieces pieces of them. Later ones are read again if they are wanted.
+	keptPieces = 2
+)
+
 // work is a store.Buffer's Work.
 type work struct {
 	batch
 	// records holds what a long list of matches has read, since thousands of them may share one large record.
 	records map[index.Generation][]byte
+	// single is for reading one entry again, and values for moving those of a chunk.
+	single batch
+	values []byte
 	// own is for a caller that has no fetch.
 	own store.Fetch
 	// scans and joins count calls, of which some are sampled.
@@ -52,13 +65,12 @@ func (v *view) Scan(r index.Range, limit store.Limit, buf *store.Buffer) (more b
 	if limit.AllOrNothing {
 		b.most = limit.Matches + limit.Skipped
 	}
-	// The least budget takes any usual bucket at once.
-	budget := max(min(limit.Matches, chunkBytes/32)*32, 8<<10)
+	budget := max(min(limit.Matches, chunkBytes/32)*32, leastBudget)
 	var done yield.Counter
 	whole, mayPass := keyRange{keyOf(r.First[:]), keyOf(r.Last[:])}, limit.AllOrNothing && buf.Filter != nil && buf.Filter.End != 0
-	for rest := whole; ; {
+	for rest, read := allOf(whole), 0; ; {
 		matches, data := len(buf.Matches), len(b.data)
-		last, err := v.trees[entryTree].gather(b, rest, budget)
+		start, err := v.trees[entryTree].gather(b, rest, budget)
 		if errors.Is(err, errTooMany) {
 			return true, nil
 		}
@@ -68,7 +80,7 @@ func (v *view) Scan(r index.Range, limit store.Limit, buf *store.Buffer) (more b
 		if err != nil {
 			return false, err
 		}
-		if mayPass && whole == (keyRange{rest.first, last}) && len(b.rows) <= min(limit.Matches, maxPassed) && v.passAll(b, buf) {
+		if mayPass && start == allOf(whole) && len(b.rows) <= min(limit.Matches, maxPassed) && v.passAll(b, buf) {
 			buf.Through = r.Last
 			return false, nil
 		}
@@ -76,15 +88,32 @@ func (v *view) Scan(r index.Range, limit store.Limit, buf *store.Buffer) (more b
 			buf.Through = buf.Matches[len(buf.Matches)-1].Key
 			return true, nil
 		}
+		read += len(b.data) - data
 		if len(buf.Matches) == matches { // what is skipped takes no memory, however much it is
 			b.data = b.data[:data]
+		} else if data > keptPieces*v.store.piece {
+			w.keepOnlyValues(buf.Matches[matches:], data)
 		}
-		if last == rest.last || buf.Skipped > limit.Skipped {
-			last.put(&buf.Through)
-			return last != rest.last, nil
+		more = rest.skip(start)
+		if !more || buf.Skipped > limit.Skipped && !start.endsInsideKey() || b.most > 0 && read/bytesPerRow > b.most {
+			start.last.put(&buf.Through)
+			return more, nil
 		}
-		rest.first = last.next()
 		done.Add(len(b.rows))
+	}
+}
+
+// keepOnlyValues cuts the data from an offset on down to the values of some matches.
+func (w *work) keepOnlyValues(matches []store.Match, from int) {
+	w.values = w.values[:0]
+	for i := range matches {
+		w.values = append(w.values, matches[i].Value...)
+	}
+	w.data = append(w.data[:from], w.values...)
+	for i := range matches {
+		m, size := &matches[i], len(matches[i].Value)
+		m.Value, m.Context, m.Inline = w.data[from:][:size:size], nil, false
+		from += size
 	}
 }
 
@@ -179,14 +208,14 @@ func (v *view) locate(generations []index.Generation, f *store.Filter, locators 
 }
 
 func undescribe(m *store.Match) {
-	m.Provider, m.Class, m.ContextSize, m.ContextChanged, m.ProviderChanged = 0, 0, 0, 0, 0
+	m.Provider, m.Class, m.ContextSize, m.ContextChanged, m.ProviderChanged, m.Small = 0, 0, 0, 0, 0, false
 }
 
 func (v *view) describe(m *store.Match, l *locator) (hidden bool) {
 	p := v.providers.get(l.provider)
 	m.Provider, m.Class, m.ContextSize = l.provider, l.class(), l.sealedSize()
 	m.ContextChanged, m.ProviderChanged = l.changed, p.changed
-	if l.isOverride() {
+	if m.Small = l.isOverride(); m.Small {
 		m.ContextChanged = store.NeverHeld
 	}
 	return p.Hidden
@@ -195,7 +224,7 @@ func (v *view) describe(m *store.Match, l *locator) (hidden bool) {
 func (v *view) describeInline(m *store.Match, c inline) (hidden bool) {
 	p := v.providers.get(c.provider())
 	m.Provider, m.Class, m.ContextSize = c.provider(), c.class(), uint32(len(c.sealed()))
-	m.ContextChanged, m.ProviderChanged = store.NeverHeld, p.changed
+	m.ContextChanged, m.ProviderChanged, m.Small = store.NeverHeld, p.changed, true
 	return p.Hidden
 }
 
@@ -209,7 +238,7 @@ func (v *view) Describe(matches []store.Match, f *store.Filter) (allLive bool) {
 		passed, gone := v.locate(generations[:len(some)], f, &locators)
 		for i := range some {
 			switch {
-			case some[i].Inline:
+			case some[i].Small:
 			case gone>>i&1 != 0:
 				return false
 			case passed>>i&1 != 0:
@@ -275,8 +304,10 @@ func (v *view) readContexts(matches []store.Match, wanted func(*store.Match) boo
 		if n == 0 {
 			continue
 		}
-		if v.contexts.getAll(generations[:n], &locators) != 0 {
-			return size, errors.New("a generation whose record is wanted is not live")
+		inline := v.contexts.getAll(generations[:n], &locators)
+		for rest := inline; rest != 0; rest &= rest - 1 {
+			i := bits.TrailingZeros64(rest)
+			locators[i] = locator{size: checksumSize + picked[i].ContextSize}
 		}
 		v.prefetchRecords(locators[:n])
 		for i := range n {
@@ -288,9 +319,15 @@ func (v *view) readContexts(matches []store.Match, wanted func(*store.Match) boo
 			if size > limit {
 				return size, nil
 			}
-			switch record, err := v.record(generations[i], l, &buf.Scratch, &w.reader); {
+			var record []byte
+			if inline>>i&1 != 0 {
+				record, err = v.readInline(picked[i], &buf.Scratch, w)
+			} else if record, err = v.record(generations[i], l, &buf.Scratch, &w.reader); err == nil {
+				record = l.sealed(record)
+			}
+			switch {
 			case err == nil:
-				picked[i].Context = l.sealed(record)
+				picked[i].Context = record
 			case errors.Is(err, store.ErrNotFetched): // the others that are lacking are noted too
 				lacking = err
 			default:
@@ -302,4 +339,20 @@ func (v *view) readContexts(matches []store.Match, wanted func(*store.Match) boo
 		}
 	}
 	return size, lacking
+}
+
+// readInline appends a match's inline record to scratch. The scan did not keep it, or found an override that has since been dropped.
+func (v *view) readInline(m *store.Match, scratch *[]byte, w *work) ([]byte, error) {
+	b, k := &w.single, keyOf(m.Key[:])
+	b.reader, b.inlineOnly = w.reader, true
+	if _, err := v.trees[entryTree].gather(b, entryRange{keyRange{k, k}, m.Generation, m.Generation}, 0); err != nil {
+		return nil, err
+	}
+	i := slices.IndexFunc(b.rows, func(r row) bool { return r.hasInline() })
+	if i < 0 || !v.small.has(m.Generation) {
+		return nil, errors.New("a generation whose record is wanted is not live")
+	}
+	start := len(*scratch)
+	*scratch = append(*scratch, b.rows[i].inline(b.data)...)
+	return inlineAt((*scratch)[start:]).sealed(), nil
 }

@@ -19,7 +19,7 @@ type scrubber struct {
 	last fileNumber
 	// at is where to go on in the file numbered current.
 	current fileNumber
-	at      key
+	rest    entryRange
 	batch   batch
 }
 
@@ -78,7 +78,7 @@ func (s *fileStore) scrubPart(c *scrubber, p part) (bytes int64, finished bool, 
 		return 0, true, p.explain(errDamaged, p.live)
 	}
 	if c.current != p.number {
-		c.current, c.at, bytes = p.number, key{}, int64(p.size-p.body)
+		c.current, c.rest, bytes = p.number, allOf(rangeOf(index.Everything)), int64(p.size-p.body)
 		if err = s.checkName(&p.file); err == nil {
 			_, err = p.readIndex()
 		}
@@ -87,11 +87,11 @@ func (s *fileStore) scrubPart(c *scrubber, p part) (bytes int64, finished bool, 
 		}
 	}
 	c.batch.purpose = forScrub
-	t, end := tree{fileSet: newFileSet([]part{p})}, rangeOf(index.Everything).last
+	t := tree{fileSet: newFileSet([]part{p})}
 	for bytes < int64(min(scrubBytes, s.piece)) {
-		last, err := t.gather(&c.batch, keyRange{c.at, end}, chunkBytes)
-		bytes, c.at = bytes+int64(len(c.batch.data)), last.next()
-		if err != nil || last == end {
+		start, err := t.gather(&c.batch, c.rest, chunkBytes)
+		bytes += int64(len(c.batch.data))
+		if err != nil || !c.rest.skip(start) {
 			return bytes, true, err
 		}
 	}

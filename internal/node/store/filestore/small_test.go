@@ -295,3 +295,66 @@ func TestASlotLargerThanAFileIsMergedAndReclaimed(t *testing.T) {
 		t.Errorf("removing half of %d bytes left %d", before, after)
 	}
 }
+
+// Half of the key's entries were stored while their contexts were large, so files with and without inline records share it.
+func TestAKeyOfManySmallContextsIsNeverInMemoryWhole(t *testing.T) {
+	t.Parallel()
+	const contexts, recordSize = 3000, 2000
+	s, hot := newScript(t, uncached), index.Key{0x80, 0, 0, 7}
+	next, _ := hot.Next()
+	var changes [4]index.Change
+	for g := index.Generation(1); g <= contexts; g++ {
+		c, record := &changes[g%4], index.Context{Generation: g, Provider: 1, Class: 1, Sealed: bytes.Repeat([]byte{byte(g)}, recordSize)}
+		c.Runs = append(c.Runs, storetest.MakeRun(g, 16, []index.Key{hot, {0x80}, next}[:1+2*(1/(1+g%500))]))
+		if g%2 == 0 {
+			c.Contexts = append(c.Contexts, record)
+		} else {
+			c.Small.Add(g)
+			c.Inline = append(c.Inline, record)
+		}
+	}
+	for _, c := range changes {
+		must(t, s.Flush())
+		s.change(c)
+	}
+	verify := func() {
+		t.Helper()
+		v := s.View()
+		defer v.Release()
+		must(t, errors.Join(s.model.Check(v), s.model.CheckScan(v, index.Exact(hot), 1), s.model.CheckFiltered(v, index.Bucket(hot, 8))))
+		var buf store.Buffer
+		_, err := v.Scan(index.Bucket(hot, 8), store.Limit{Matches: 100, Skipped: 100}, &buf)
+		if held := cap(workOf(&buf).data); err != nil || held > 1<<20 && !v.(*view).dirty {
+			t.Errorf("a scan held %d bytes, error %v", held, err)
+		}
+		before := s.Activity().Lookups.Bytes
+		if _, found, err := v.Alias(hot[:], nil); found || err != nil || s.Activity().Lookups.Bytes-before > 64<<10 {
+			t.Errorf("asking for the key as an alias read %d bytes: %v, %v", s.Activity().Lookups.Bytes-before, found, err)
+		}
+	}
+	verify()
+	s.reopen()
+	verify()
+	for _, c := range changes {
+		conversion := index.Change{Contexts: c.Contexts}
+		for _, record := range c.Contexts {
+			conversion.Small.Add(record.Generation)
+		}
+		s.change(conversion)
+	}
+
+	v := s.View()
+	var pages [][]byte
+	for page := (index.Page{}); !page.Done; pages = append(pages, page.Data) {
+		var err error
+		page, err = v.Export(page.Next, index.Slots-1, 100_000)
+		must(t, err)
+	}
+	v.Release()
+	s.settle()
+	verify()
+	imported, err := s.Import(index.Everything, pages)
+	must(t, errors.Join(err, s.Apply(store.Update{Drop: index.Spans{index.Everything}, State: s.model.State})))
+	must(t, errors.Join(s.Apply(store.Update{Imports: []store.Import{imported}, State: s.model.State}), scrubRound(s.Store)))
+	verify()
+}

@@ -20,36 +20,38 @@ const (
 	pageBlockBytes = 4 << 10
 )
 
-var errBadPage = errors.New("a page of entries is malformed, or of another version")
+var (
+	errBadPage  = errors.New("a page of entries is malformed, or of another version")
+	errPageFull = errors.New("the page is full")
+)
 
 func (v *view) Export(from index.Cursor, last index.Slot, size int) (index.Page, error) {
 	page := index.Page{Data: appendPageHeader(make([]byte, 0, size+2*pageBlockBytes), v.state.Position), Next: from, Done: true}
-	start, rewriter := rowAt(from), rewriter{view: v}
-	var b batch
-	keys := keyRange{start.key(), rangeOf(index.Span{Last: last}).last}
-	err := v.trees[entryTree].walk(&b, keys, chunkBytes/2, func() (bool, error) {
-		yield.ToNetwork()
-		if err := rewriter.rewrite(&b); err != nil {
-			return false, err
-		}
-		rows := b.rows
-		for len(rows) > 0 && !start.less(&rows[0]) {
-			rows = rows[1:]
-		}
+	add := func(rows []row, data []byte) error {
 		for len(rows) > 0 {
-			block := rows[:rowsFilling(rows, b.data, min(pageBlockBytes, size))]
-			rows = rows[len(block):]
-			page.Data = appendBlock(page.Data, 0, block, b.data)
+			block := rows[:rowsFilling(rows, data, min(pageBlockBytes, size))]
+			page.Data, rows = appendBlock(page.Data, 0, block, data), rows[len(block):]
 			end := &block[len(block)-1]
 			end.key().put(&page.Next.Key)
-			page.Next.Generation = end.generation()
-			if len(page.Data) >= size {
-				page.Done = false
-				break
+			if page.Next.Generation = end.generation(); len(page.Data) >= size {
+				return errPageFull
 			}
 		}
-		return page.Done, nil
+		return nil
+	}
+	rest := allOf(keyRange{keyOf(from.Key[:]), rangeOf(index.Span{Last: last}).last})
+	if !rest.skip(entryRange{keyRange{rest.first, rest.first}, 0, min(from.Generation, maxGeneration)}) {
+		return page, nil
+	}
+	var b batch
+	rewriter := rewriter{view: v}
+	err := v.trees[entryTree].walk(&b, rest, chunkBytes/2, func() (bool, error) {
+		yield.ToNetwork()
+		return true, rewriter.rewrite(&b, add)
 	})
+	if errors.Is(err, errPageFull) {
+		page.Done, err = false, nil
+	}
 	return page, err
 }
 
