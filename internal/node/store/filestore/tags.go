@@ -64,8 +64,8 @@ func (t *tagTable) set(e *edit, g index.Generation, tag store.Tag) {
 func (s *summary) tagHidden(e *edit) {
 	t, before := &s.tags, s.tags.hidden
 	t.hidden = store.TagSet{}
-	for i := range s.hidden {
-		t.hidden.Add(store.TagOf(s.hidden[i]))
+	for _, n := range s.hidden {
+		t.hidden.Add(store.TagOf(n))
 	}
 	if t.hidden == before {
 		return
