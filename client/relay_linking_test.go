@@ -41,7 +41,10 @@ func TestTheIndexCannotLinkRelayedLookupsByHowItAnswers(t *testing.T) {
 	for how, other := range map[string]struct {
 		held  time.Duration
 		large bool
-	}{"never": {held: never}, "at once": {}, "within a second": {held: 900 * time.Millisecond}, "late": {held: 4 * time.Second}, "at length": {large: true}} {
+	}{
+		"never": {held: never}, "at once": {}, "within a second": {held: 900 * time.Millisecond},
+		"between two tries": {held: 1900 * time.Millisecond}, "late": {held: 4 * time.Second}, "at length": {large: true},
+	} {
 		watch := func(t *testing.T) {
 			g, began := newFakeGateway(t), time.Now()
 			var mu sync.Mutex

@@ -49,4 +49,6 @@ Behind a relay that does not give the index's time, such as f9691e9's, a burst f
 
 Where 16 KiB really need a second from the relay to the reader, the index decides when that happens, and so can still link lookups. At f9691e9 such a reader gave itself away too: an answer that queued behind another was asked for again. The test is easier now, since a held lookup shows the delay as well. On a faster link the index must first cause such a jam with large answers, as then.
 
+Another relay may pass on the index's response headers. The index can then claim to have taken no time: with one answer held for 1.9 s, another lookup came at 0, 1, 4.8 and 5.8 s. A client cannot tell who wrote the header, so the manual requires other relays to drop it.
+
 **Tests.** `TestTheIndexCannotLinkRelayedLookupsByHowItAnswers`, `TestNoRelayedTryBeginsInTimeThatALargeAnswerGave`, and "the index moves no lookup's tries" in `js/test/narrow-link.test.ts`.
