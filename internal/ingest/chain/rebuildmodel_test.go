@@ -27,7 +27,7 @@ type guest struct {
 	rebuilt []cid.Cid
 }
 
-// TestOnlyASwapChangesWhatWasDecided runs two providers of one chain through forks, rebuilds, denials, resets, deletions, failures and a
+// TestOnlyASwapChangesWhatWasDecided runs two providers of one chain through forks, old heads, rebuilds, denials, resets, deletions, failures and a
 // ledger that forgets quickly. At every step a provider has all that was applied, or from its swap on exactly what the present branch gives.
 func TestOnlyASwapChangesWhatWasDecided(t *testing.T) {
 	t.Parallel()
@@ -120,6 +120,16 @@ func TestOnlyASwapChangesWhatWasDecided(t *testing.T) {
 				if v := verdicts[0]; v.Done && v.Age != ledger.Old {
 					shared.head = base
 					publish(t)
+				}
+			},
+			"replay": func(t *rapid.T) {
+				old, newest := rapid.SampledFrom(slices.SortedFunc(maps.Keys(w.ads), compareLinks)).Draw(t, "head"), shared.head
+				// A rebuild would go back to it, and a chain's first advertisement makes its next fork a restart.
+				if w.rebuild(a).State == "" && w.rebuild(b).State == "" && w.ads[old].previous.Defined() {
+					shared.head = old
+					_ = shared.try()
+					shared.head = newest
+					shared.sync()
 				}
 			},
 			"forget": func(t *rapid.T) { w.forget(pick(t).id) },
