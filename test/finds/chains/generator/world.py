@@ -325,8 +325,11 @@ class World:
         """Names records, and the last advertisements of any branch that bear on the first."""
         records = sorted(records)
         lines = [str([(self.names[r[0]], r[1][:3], *r[2:]) for r in records[:3]])]
-        for ad in [ad for ad in self.pub.made if ad.context == records[0][1] and (ad.remove or h in (ad.hashes or ()))][-12:]:
+        context, of_extended = records[0][1], records[0][0] not in self.ids
+        lists = lambda ad: of_extended and ad.extended is not None and ad.context in (context, b"")
+        for ad in [ad for ad in self.pub.made if lists(ad) or ad.context == context and (ad.remove or h in (ad.hashes or ()))][-12:]:
             marks = [k for k in ("remove", "bad", "lost") if getattr(ad, k)] + ["abandoned"] * (ad not in self.model.branch)
+            marks += ["lists", [self.names[e] for e in ad.extended], "for", ad.context[:3]] + ["override"] * ad.override if lists(ad) else []
             lines.append(" ".join(map(str, ["   after event", ad.event, self.names[ad.provider], ad.cid, self.c.state(ad.cid), *marks])))
         return "\n".join(lines)
 
