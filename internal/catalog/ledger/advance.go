@@ -114,6 +114,7 @@ func (a *Advance) apply(x *tx) *Refusal {
 func (a *Advance) advanceChain(x *tx) *Refusal {
 	ch := x.chain(a.Publisher)
 	was, forked := ch.Reading, !a.Progress.Forked.Equal(ch.Forked)
+	drained := ch.Drained
 	x.noteProvisional(ch, &a.Progress)
 	if forked {
 		ch.Branched = ch.Sequence
@@ -158,6 +159,9 @@ func (a *Advance) advanceChain(x *tx) *Refusal {
 	if x.global.LastRebuild > 0 {
 		x.noteMoved(a.Publisher, forked || a.Restart.Defined())
 		for _, r := range x.rebuildsReading(a.Publisher) {
+			if drained <= r.LookAfter && (a.AtHead || was.Waiting == "" && ch.Waiting != "") && !r.Converted {
+				x.wakeOtherParts(r, a.Publisher) // which may have waited for it to look again
+			}
 			if len(a.Ops) == 0 { // or the step's own changes would belong to the old providers
 				x.swapIfReady(r)
 			}

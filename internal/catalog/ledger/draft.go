@@ -93,7 +93,8 @@ func (d draft) awaited(p *part) peer.ID {
 		other := &d.rebuild.Parts[i]
 		earlier = earlier && other != p
 		before := earlier && d.comesLast(other) == d.comesLast(p) || d.comesLast(p) && !d.comesLast(other)
-		if before && d.live.chain(other.Publisher).Cursor != cursor && !d.caughtUp(other) {
+		looks := d.live.chain(other.Publisher).Waiting == "" && d.live.mustLookAgain(d.rebuild, other.Publisher)
+		if before && d.live.chain(other.Publisher).Cursor != cursor && (!d.caughtUp(other) || looks) {
 			return other.Publisher
 		}
 	}
@@ -130,8 +131,13 @@ func (a *Advance) advanceDraft(x *tx) *Refusal {
 		return refuse(Outdated, "the rebuild does not read this publisher's chain")
 	}
 	if a.Goal.Chosen {
+		first := !p.Goal.Chosen
 		if refusal := d.choose(p, a.Goal); refusal != nil {
 			return refusal
+		}
+		if first && a.Goal.Replaces {
+			x.rebuild.LookAfter = x.at
+			x.wakeOtherParts(x.rebuild, "")
 		}
 	}
 	if len(a.Ops) > 0 && (!p.Goal.Chosen || d.awaited(p) != "" || d.barred(p, a.Open) != "") {

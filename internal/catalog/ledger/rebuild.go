@@ -32,6 +32,8 @@ type rebuild struct {
 	Converted bool
 	// OrderInDoubt means that such a rebuild cannot show that each publisher had stopped before the next began.
 	OrderInDoubt bool
+	// LookAfter is when it last learnt that a chain may have left what it applied.
+	LookAfter index.Position
 }
 
 func (r *rebuild) code(c *coder) {
@@ -43,6 +45,7 @@ func (r *rebuild) code(c *coder) {
 	c.flag(&r.Accepted)
 	c.flag(&r.Converted)
 	c.flag(&r.OrderInDoubt)
+	number(c, &r.LookAfter)
 }
 
 // A part is one publisher's chain in a rebuild.
@@ -221,6 +224,7 @@ func (x *tx) startRebuild(r *rebuild) {
 	for _, id := range r.Providers {
 		x.editProvider(id).Rebuild = r.ID
 	}
+	r.LookAfter = x.at
 	x.addParts(r)
 }
 

@@ -80,6 +80,8 @@ func (d draft) progress() (State, string) {
 		switch {
 		case why != "":
 			return Waiting, why
+		case d.caughtUp(p) && d.mayBeShort(p):
+			why = d.live.chain(p.Publisher).Waiting
 		case d.caughtUp(p) || d.awaited(p) != "":
 			continue
 		case !d.followed(p.Publisher):

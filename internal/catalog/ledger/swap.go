@@ -10,7 +10,7 @@ import (
 // complete reports whether the draft has all that its live providers' chains have.
 func (d draft) complete() bool {
 	for i := range d.rebuild.Parts {
-		if p := &d.rebuild.Parts[i]; !d.caughtUp(p) || d.unnamed(p) != "" {
+		if p := &d.rebuild.Parts[i]; !d.caughtUp(p) || d.unnamed(p) != "" || d.mayBeShort(p) {
 			return false
 		}
 	}

@@ -84,7 +84,7 @@ func (s *state) verdict(publisher peer.ID, ad *Ad, open bool) *Verdict {
 		// A publisher that speaks for only some providers of a chain must not be
 		// able to end other walks, by applying its own advertisement first.
 		own := row.Publisher == publisher
-		v.Done = !ch.restarting() && (own || !s.chain(row.Publisher).mayHaveHoles())
+		v.Done = !ch.restarting() && (own || !s.chain(row.Publisher).mayHaveHoles() && !s.mayHaveLeft(s.rebuildOf(row.Provider), row.Publisher, row.Sequence))
 		if v.Own = v.Done && own; v.Done || s.speaksFor(publisher, row.Provider) {
 			v.Gap = row.Gap
 		}

@@ -134,3 +134,50 @@ func TestAPublisherThatARebuildLeftOutCannotReplayItsChain(t *testing.T) {
 	earlier.sync()
 	w.wantShown(2, 3, 5)
 }
+
+func TestARebuildKeepsWhatAPublisherServesAndOnlyItsMirrorApplied(t *testing.T) {
+	for how, leave := range map[string]func(p, mirror, successor *source){
+		"revoked": func(p, mirror, _ *source) {
+			p.order(ledger.Order{Verb: ledger.RevokePublisher, Peer: p.id, Publisher: mirror.id})
+		},
+		"emptied": func(_, mirror, _ *source) { mirror.head = cid.Undef },
+		"gone over": func(p, mirror, successor *source) {
+			successor.publishFor(p.id, removing("none"))
+			successor.sync()
+			successor.publishFor(p.id, removing("none"))
+			mirror.head = successor.head
+			mirror.sync()
+			successor.sync()
+		},
+	} {
+		for _, own := range []string{"applied nothing", "applied some", "has a stale home", "is stuck"} {
+			t.Run(how+"/"+own, func(t *testing.T) {
+				w := newWorld(t)
+				p := w.publisher("p")
+				others := w.publishersOf(p.id, "mirror", "successor")
+				stale := p.add("first", "m", 0)
+				if p.add("second", "m", 1); own != "applied nothing" {
+					p.sync()
+				}
+				p.add("third", "m", 2)
+				others[0].head = p.remove("first")
+				others[0].sync()
+				if own == "has a stale home" {
+					p.head, p.otherHeads = stale, []cid.Cid{p.head}
+				}
+				p.sync()
+				leave(p, others[0], others[1])
+				w.afterEachStep(func() { w.wantShown(1, 2) })
+				if own == "is stuck" {
+					p.add("later", "m", 30)
+					p.stuckAt(30)
+				}
+				w.forget(p.id)
+				w.syncAll()
+				clear(w.failing)
+				w.syncAll()
+				w.wantNoRebuild()
+			})
+		}
+	}
+}
