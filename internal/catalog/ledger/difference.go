@@ -83,8 +83,8 @@ func (d *difference) describe(live, next *contextRecord) string {
 
 // differences describes up to limit of the ways in which the swap would change what the rebuild has touched, of the providers whose publishers took turns.
 func (d draft) differences(limit int) (found []string) {
-	if d.rebuild.OrderInDoubt {
-		found = append(found, fmt.Sprintf("%s may differ in any context: an earlier release has left too little to compare with", d.rebuild.Providers[0]))
+	if d.rebuild.OrderInDoubt != "" {
+		found = append(found, fmt.Sprintf("%s may differ in any context: lookups show too little to compare with", d.rebuild.OrderInDoubt))
 	}
 	for _, id := range d.rebuild.TookTurns {
 		live, next := d.live.provider(id), d.provider(id)

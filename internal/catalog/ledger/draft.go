@@ -209,7 +209,15 @@ func (d draft) compareRow(ad cid.Cid, row *applied) {
 			return // it has no answers to compare with
 		}
 	} else if latest := d.rebuild.latest(p, row.Provider); found {
-		*latest = max(*latest, live.Position)
+		*latest, p.Undated = max(*latest, live.Position), false
+	} else {
+		_, once := d.live.row(ad)
+		p.Undated = p.Goal.Replaces && !once
+	}
+	for _, l := range d.provider(row.Provider).Furthest {
+		if other := d.rebuild.part(l.Publisher); other != p && other.Undated && (!p.Named || !other.Named) {
+			d.rebuild.OrderInDoubt = row.Provider
+		}
 	}
 	// The rows that would show it may have been swept, so publishers that have ever taken turns count as misordered.
 	misordered := slices.ContainsFunc(d.provider(row.Provider).Furthest, func(l lastAd) bool {

@@ -74,7 +74,7 @@ func (d draft) checkOldOrder(ad cid.Cid, p *part, id peer.ID) {
 	*latest, p.Undated = max(*latest, cmp.Or(row.rank, row.Position)), !found
 	for _, l := range d.provider(id).Furthest {
 		if other := d.rebuild.part(l.Publisher); other != p && (!p.Named || !other.Named) && (other.Undated || *d.rebuild.latest(other, id) > *latest) {
-			d.rebuild.OrderInDoubt = true
+			d.rebuild.OrderInDoubt = id
 		}
 	}
 }

@@ -30,8 +30,8 @@ type rebuild struct {
 	Accepted bool
 	// Converted means that it finishes what an earlier release began, and that no operator has ordered it.
 	Converted bool
-	// OrderInDoubt means that such a rebuild cannot show that each publisher had stopped before the next began.
-	OrderInDoubt bool
+	// OrderInDoubt is a provider whose publishers may have taken turns, with an effect that the live answers would not show. It may be empty.
+	OrderInDoubt peer.ID
 	// LookAfter is when it last learnt that a chain may have left what it applied.
 	LookAfter index.Position
 }
@@ -44,7 +44,7 @@ func (r *rebuild) code(c *coder) {
 	list(c, &r.TookTurns, text)
 	c.flag(&r.Accepted)
 	c.flag(&r.Converted)
-	c.flag(&r.OrderInDoubt)
+	text(c, &r.OrderInDoubt)
 	number(c, &r.LookAfter)
 }
 
@@ -56,7 +56,7 @@ type part struct {
 	Goal  Goal
 	// Latest is, for each of the rebuild's Providers, the last position at which a live chain applied something of it that this part has applied.
 	Latest []index.Position
-	// Undated means that no row says so of the last that it has applied. Only a Converted rebuild sets it.
+	// Undated means that the last that it has applied has no row, and may be newer than any other part's.
 	Undated bool
 	// Place is the Sequence that the live chain had where this part is now.
 	Place uint64

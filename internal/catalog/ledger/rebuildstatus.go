@@ -56,8 +56,8 @@ func (s *state) rebuildStatus(id peer.ID, published index.Position) *RebuildStat
 	if d.complete() && d.needsAcceptance() {
 		status.State, status.Differences = NeedsAcceptance, d.differences(MaxDifferences)
 		status.Reason = "its publishers took turns, and reading each chain whole gives other answers than the live ones"
-		if r.OrderInDoubt {
-			status.Reason = "its publishers may have taken turns, so reading each chain whole may give other answers than it once had"
+		if r.OrderInDoubt != "" {
+			status.Reason = "its publishers may have taken turns, so reading each chain whole may let an old advertisement undo a newer one"
 		}
 		status.Reason += "; `hushdex provider reset --forget --accept` swaps all the same" + s.adviseCancel(r)
 	}

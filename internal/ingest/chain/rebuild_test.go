@@ -517,3 +517,23 @@ func TestASkipJustAfterASwapLosesNoPieceThatHadShown(t *testing.T) {
 	}
 	w.wantShown(0, 1)
 }
+
+func TestANewHeadThatOnlyARebuildFollowsIsATurn(t *testing.T) {
+	w := newWorld(t)
+	w.forgetful(1)
+	p := w.publisher("p")
+	p.follower.Published = func() index.Position { return math.MaxUint64 }
+	later := w.publishersOf(p.id, "later")[0]
+	base := p.add("first", "m", 0)
+	for range 3 {
+		p.fill(p.id, 3)
+	}
+	later.publishFor(p.id, removing("site"))
+	later.sync()
+	p.head = base
+	p.add("site", "m", 1)
+	wantText(t, fmt.Sprint(p.try()), "reset --forget")
+	w.forget(p.id)
+	w.syncAll()
+	w.wantRebuild(p.id, ledger.NeedsAcceptance, "taken turns")
+}

@@ -297,8 +297,8 @@ class World:
             # A real fork from far back may look like a replay.
             if "--forget" in own.get("Reason", "") and self.forked and self.swept and not self.rebuild:
                 self.begin_rebuild(self.stored())
-            # A mirror that has gone over to another publisher's chain no longer serves the one that it applied.
-            if self.rebuild and pub.mirror and pub.earlier and any(pub.mirror.chain.id + " no longer serves" in line for line in orders):
+            # A mirror that has gone over to another chain or branch no longer serves the one that it applied.
+            if self.rebuild and pub.mirror and (pub.earlier or self.forked) and any(pub.mirror.chain.id + " no longer serves" in line for line in orders):
                 self.widen_rebuild()
             if time.time() > end:
                 states = {id: (st.get("State"), st.get("LastError")) for id, st in providers.items()}
@@ -317,6 +317,7 @@ class World:
             and ("move" in F or (own.get("Head") or {}).get("/") == str(pub.chain.head))
             # A mirror without the right may reject the head before its publisher has read it.
             and (self.c.state(pub.chain.head) != "rejected" or (own.get("Committed") or {}).get("/") == str(pub.chain.head) or self.c.status(pub.chain.head).get("Publisher") == pub.chain.id)
+            and not any(ad.lost in st.get("Reason", "") for ad in pub.made if ad.lost for st in chains.values())  # a mirror skips it too
             and not any(st.get("State") in busy(id) for id, st in chains.items())
             and all(st and st.get("State") not in ("in-progress", *["waiting"] * (not pub.mirror)) for st in providers.values())
         )
