@@ -103,6 +103,16 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "The archive has a problem, or no copy of the catalog's table from the last two days"}
+      - alert: HushdexNoPanel
+        expr: max(hushdex_catalog_panel_seats) < clamp_min(max(hushdex_catalog_panel_quorum), 1) and max(hushdex_catalog_leading) == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Lookups would stop at once if the catalog went away"}
+      - alert: HushdexWaitingForPanel
+        expr: max(hushdex_catalog_panel_wait_seconds) > 60
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "Changes wait for silent nodes that may still be answering. hushdex status names them."}
       - alert: HushdexNoWorker
         expr: absent(hushdex_ingest_chains)
         for: 5m

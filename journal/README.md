@@ -117,8 +117,9 @@ In the order in which the decisions came, and those from one-hop on are today's.
 | [publication](publication.md) | A store holds only what is published, so entries need no versions. Published and acknowledged are one position. | Partly: doubt and a new leader's 4.4 s, by [prepare](prepare.md); one chain's share, by [slow-load](slow-load.md). |
 | [prepare](prepare.md) | A second phase, and lease holders in the log. With the leader killed every 4 s, lookups in doubt went from 59% to 0.05%. | Partly: rounds that hurry, by [grace](grace.md). |
 | [grace](grace.md) | A grace of 0.75 s lets a dead node's silence stand for a prepare. At 999 simulated nodes with a death every 2 s, 0.42% of lookups ask the leader, and not 58%. | |
-| [peers](peers.md) | Without the catalog a group answers under peer leases, and two of three as a pair. It refuses 0.39% during additions. A question for each batch came first, and was too slow. | Partly: leases now end, see [terms](terms.md). |
-| [terms](terms.md) | Peer leases end after 35 s, which the catalog waits out. Endless answers without a catalog, unaided recovery and true answers cannot all be had. | |
+| [peers](peers.md) | Without the catalog a group answers under peer leases, and two of three as a pair. It refuses 0.39% during additions. A question for each batch came first, and was too slow. | By [panel](panel.md). |
+| [terms](terms.md) | Peer leases end after 35 s, which the catalog waits out. Endless answers without a catalog, unaided recovery and true answers cannot all be had. | By [panel](panel.md). |
+| [panel](panel.md) | One panel of up to nine processes bounds the published position without the catalog, for as long as the operator sets. A dead group waits for no term. | |
 | [restores-that-cannot-be-told](restores-that-cannot-be-told.md) | Three harmful restores look just like sound ones, so the manual names them. | |
 | [marks](marks.md) | New epochs are even, so only what an older release wrote is excused for lacking one. | |
 | [identity-of-a-log](identity-of-a-log.md) | A log is known by its founding entry, which every release has. Each restore adds a random number. | |

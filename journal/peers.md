@@ -1,6 +1,6 @@
 # Reading without the catalog
 
-Partly superseded by [terms](terms.md): peer leases end after 35 s.
+Superseded by [terms](terms.md), and then by [the panel](panel.md).
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Terms: peer leases that end
 
+Superseded by [the panel](panel.md).
+
 ## The problem
 
 [Peer leases](peers.md) renewed for ever. A pair or group that was cut off answered from the past once the cluster went on without it.

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -41,9 +43,7 @@ func TestLookupsOutlastTheCatalog(t *testing.T) {
 	shards := awaitFronts(t, c.Dir, front.Name).Map
 	group := slices.DeleteFunc(c.Role(auth.Node), func(n *local.Process) bool { return shards.GroupOf(n.Name) == 0 })
 
-	for _, node := range group { // on a busy machine, one may have seemed to be down
-		awaitPage(t, node, "/metrics", http.StatusOK, "hushdex_node_paired 0")
-	}
+	awaitSeats(t, c.Dir, 3)
 	for _, member := range members {
 		member.Kill()
 	}
@@ -56,9 +56,18 @@ func TestLookupsOutlastTheCatalog(t *testing.T) {
 	r.expect(kept, p.record("films", "m1"))
 	r.expect(removed)
 
-	t.Log("a node that restarts meanwhile cannot know what it had told the catalog, so its group stops")
+	t.Log("a node that restarts meanwhile answers again, but has lost its seat")
 	group[0].Kill()
 	check(group[0].Start())
+	awaitPage(t, group[0], "/ready", http.StatusOK, "")
+	awaitPage(t, group[0], "/metrics", http.StatusOK, "hushdex_node_seated 0")
+	restarted := newReader(t, []string{group[0].URL})
+	restarted.expect(kept, p.record("films", "m1"))
+	restarted.expect(removed)
+
+	t.Log("so after a second restart the panel has no quorum")
+	group[1].Kill()
+	check(group[1].Start())
 	for _, node := range group {
 		awaitPage(t, node, "/ready", http.StatusServiceUnavailable, "out of touch with the catalog")
 	}
@@ -87,8 +96,8 @@ func TestAGroupThatHasLostANodeOutlastsTheCatalog(t *testing.T) {
 	r := newReader(t, []string{pair[0].URL, pair[1].URL})
 	for _, node := range pair { // each has heard that the round is published
 		newReader(t, []string{node.URL}).expect(hashes, p.record("films", "m1"))
-		awaitPage(t, node, "/metrics", http.StatusOK, "hushdex_node_paired 1")
 	}
+	awaitSeats(t, c.Dir, 2)
 
 	for _, member := range c.Role(auth.Catalog) {
 		member.Kill()
@@ -102,7 +111,50 @@ func TestAGroupThatHasLostANodeOutlastsTheCatalog(t *testing.T) {
 	p.add("films", "m2", nil)
 	p.publish()
 	r.expect(hashes, p.record("films", "m2"))
-	for _, node := range pair {
-		awaitPage(t, node, "/metrics", http.StatusOK, "hushdex_node_paired 0")
+	awaitSeats(t, c.Dir, 3)
+}
+
+// awaitSeats waits until the panel has so many, and could do without the catalog.
+func awaitSeats(t *testing.T, dir string, seats int) {
+	t.Helper()
+	localtest.Eventually(t, func() error {
+		if status := hushdex(t, "status", "--dir", dir); !strings.Contains(status.stdout, fmt.Sprintf("of the panel's %d seats", seats)) {
+			return fmt.Errorf("the status is: %s", status.stdout)
+		}
+		return nil
+	})
+}
+
+func TestChangesWaitForSilentSeatsUntilTheOperatorSaysThatTheyHaveEnded(t *testing.T) {
+	t.Parallel()
+	c := localtest.Start(t, local.Options{Nodes: 3})
+	ends(t, 2, "--outlast must be from 10s", "catalog", "--outlast", "1s")
+	for _, member := range c.Role(auth.Catalog) {
+		member.Kill()
+		member.SetFlags("--outlast", "15m")
 	}
+	startAll(t, c.Processes...)
+	p := newProvider(t, "", c.URLs(auth.Ingest)[0])
+	localtest.Eventually(t, func() error { return hushdex(t, "status", "--dir", c.Dir).differs(0, "outlast the catalog by 15m") })
+
+	t.Log("new processes with other folders and ports cannot show that the old ones have ended")
+	for _, node := range c.Role(auth.Node) {
+		node.Kill()
+	}
+	for _, node := range c.Role(auth.Node) {
+		copied := filepath.Join(t.TempDir(), "copy")
+		check(os.CopyFS(copied, os.DirFS(node.Dir)))
+		node.SetFlags("--dir", copied, "--mesh", strings.Replace(node.Mesh, "127.0.0.1", "127.0.0.2", 1))
+	}
+	startAll(t, c.Processes...)
+	localtest.Eventually(t, func() error {
+		return hushdex(t, "status", "--dir", c.Dir).differs(1, "waiting about 16m.*hushdex catalog ended")
+	})
+	ends(t, 2, "names or --all", "catalog", "ended", "--dir", c.Dir)
+	ends(t, 2, "no node is named", "catalog", "ended", "typo", "--dir", c.Dir)
+	ends(t, 0, "no longer wait", "catalog", "ended", c.Role(auth.Node)[0].Name, c.Role(auth.Node)[1].Name, "--dir", c.Dir)
+	hashes := p.hashes(10)
+	p.add("films", "m1", hashes)
+	p.publish()
+	newReader(t, c.URLs(auth.Node)).expect(hashes, p.record("films", "m1"))
 }

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/client"
+	"github.com/hushdex/hushdex/internal/catalog/panel"
 	"github.com/hushdex/hushdex/internal/platform/auth"
-	"github.com/hushdex/hushdex/internal/proto/replication"
 	"github.com/hushdex/hushdex/internal/tools/local"
 	"github.com/hushdex/hushdex/internal/tools/local/localtest"
 )
@@ -41,7 +41,7 @@ func TestARestoreKeepsLaterKeysAndPolicyOrNeedsTheOperatorsWord(t *testing.T) {
 	succeed(t, "catalog", "backup", backup, "--dir", c.Dir)
 	began := time.Now()
 	succeed(t, "catalog", "restore", backup, "--dir", t.TempDir(), "--keep", orders) // nothing has changed yet
-	if took := time.Since(began); took < replication.Term {
+	if took := time.Since(began); took < panel.DefaultTerm {
 		t.Fatalf("the restore ended after %v, while nodes that it does not know may still answer", took)
 	}
 

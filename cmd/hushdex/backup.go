@@ -110,7 +110,7 @@ chain is ingested again. Lookups are refused until "hushdex catalog open".`,
 	set.BoolVar(&f.reindex, "reindex", false, "start with empty nodes, and ingest every chain again")
 	set.StringArrayVar(&f.keep, "keep", nil, "take the keys and the policy from this `file`: admin/orders, or a newer backup; of several, the newest counts")
 	set.BoolVar(&f.rollback, "accept-rollback", false, "take the keys and the policy from the backup, undoing any later change")
-	set.BoolVar(&f.nodesStopped, "nodes-stopped", false, "do not wait 40 s: your word that no node is running, not even one that is cut off")
+	set.BoolVar(&f.nodesStopped, "nodes-stopped", false, "wait neither 40 s nor for a longer --outlast: your word that no node is running, not even one that is cut off")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	cmd.MarkFlagsMutuallyExclusive("keep", "accept-rollback")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -149,7 +149,7 @@ func restoreFromBackup(cmd *cobra.Command, path string, f restoreFlags) error {
 	}
 	ready := admin.OutlastOldNodes(cmd.Context(), cmd.ErrOrStderr())
 	if f.nodesStopped {
-		ready = func() error { return nil }
+		ready = nil
 	}
 	if err := admin.Restore(vfs.Default, f.dir, backup, f.reindex, orders, ready); err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	"github.com/hushdex/hushdex/internal/archive/objects"
 	"github.com/hushdex/hushdex/internal/catalog"
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/catalog/panel"
 	"github.com/hushdex/hushdex/internal/catalog/placement"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/auth"
@@ -35,6 +36,8 @@ func init() {
 	set.IntVar(&cfg.Nodes, "nodes", placement.GroupSize, "how many nodes a new cluster waits for before it forms groups of three")
 	retention := set.Uint16("log-retention", catalog.DefaultRetention>>20, "`MiB` of log to keep for a node that is behind; past that it copies from its group")
 	set.DurationVar(&cfg.ReplaceAfter, "replace-after", catalog.DefaultReplaceAfter, "how long a node may be silent before a spare takes its place")
+	set.DurationVar(&cfg.Outlast, "outlast", 0, fmt.Sprintf("how long lookups go on without the catalog, and changes wait if most nodes of its panel are lost at once; "+
+		"the log keeps what a majority of the members was last given (at first %v)", panel.DefaultTerm))
 	gone := set.StringSlice("gone", nil, "`address` of a member that is lost for good, so that this one, whose disk was not rolled back, starts without it")
 	set.StringVar(&cfg.Archive.URL, "archive", "", "publish nothing until it is in the archive at this `URL`: "+archiveURLs)
 
@@ -49,6 +52,9 @@ func init() {
 		cfg.Retention = int64(*retention) << 20
 		if cfg.Retention == 0 || cfg.ReplaceAfter <= 0 {
 			return errors.New("--log-retention and --replace-after must be above 0")
+		}
+		if cmd.Flags().Changed("outlast") && (cfg.Outlast < panel.MinTerm || cfg.Outlast > panel.MaxTerm) {
+			return fmt.Errorf("--outlast must be from %v to %v", panel.MinTerm, panel.MaxTerm)
 		}
 		if _, err := objects.Parse(cfg.Archive.URL); err != nil && cmd.Flags().Changed("archive") {
 			return fmt.Errorf("--archive: %w", err)

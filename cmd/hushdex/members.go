@@ -29,7 +29,7 @@ const (
 func init() {
 	const startFirst = "Start the new member first, with an empty --dir and the list as it is after this one change in --catalog.\n" +
 		"Change one member at a time: new members that list only each other found a catalog of their own, and are refused.\n"
-	const updateAfter = "The change waits up to 40 s if a node has just stopped answering. Afterwards give every process the new list, for its next start."
+	const updateAfter = "The change waits if most nodes of the panel have just stopped answering. Afterwards give every process the new list, for its next start."
 	catalogCommand.AddCommand(
 		memberCommand("replace OLD NEW", "Give a member's place to one at a new address", 2,
 			startFirst+updateAfter+"\nAt the same address, no command is needed: just start it with an empty --dir.",
@@ -40,7 +40,7 @@ func init() {
 			func(addrs []string) control.Order { return control.Order{AddMember: loop.Addr(addrs[0])} }),
 		memberCommand("remove OLD", "Remove a member", 1, updateAfter,
 			func(addrs []string) control.Order { return control.Order{RemoveMember: loop.Addr(addrs[0])} }),
-		backupCommand(), restoreCommand(), openCommand(),
+		backupCommand(), restoreCommand(), openCommand(), endedCommand(),
 	)
 }
 

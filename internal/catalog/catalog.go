@@ -21,7 +21,9 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/lease"
 	"github.com/hushdex/hushdex/internal/catalog/lineage"
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
+	"github.com/hushdex/hushdex/internal/catalog/panel"
 	"github.com/hushdex/hushdex/internal/catalog/raftlog"
+	"github.com/hushdex/hushdex/internal/catalog/rollback"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/catalog/workers"
 	"github.com/hushdex/hushdex/internal/index"
@@ -62,6 +64,8 @@ type Config struct {
 	Retention int64
 	// ReplaceAfter is how long a node may be silent before a spare takes its place. 0 means DefaultReplaceAfter.
 	ReplaceAfter time.Duration
+	// Outlast is the panel's term: how long lookups outlast the catalog. The log takes it once a majority of the members has it. 0 keeps the log's.
+	Outlast time.Duration
 	// Archive is zero for a member that was started without one.
 	Archive archiving.Location
 
@@ -81,6 +85,8 @@ type Catalog struct {
 	// These are what the log says, as of the last record committed.
 	state        logstate.View
 	leaseState   lease.State
+	panelState   panel.State
+	disputers    rollback.Disputers
 	frontState   fronts.State
 	workerState  workers.State
 	orderState   lineage.State
@@ -223,11 +229,11 @@ func (c *Catalog) receiveFromNode(m loop.Message) {
 		return
 	}
 	if !c.leading() {
-		reply := replication.Redirect{Leader: c.member.Leader()}
 		if report, isReport := decoded.(replication.Report); isReport {
-			reply = c.redirect(report)
+			c.noteUnreachable(report.Node.Name)
+			c.vouch(m.From, &report)
 		}
-		c.tell(m.From, reply)
+		c.tell(m.From, replication.Redirect{Leader: c.member.Leader()})
 		return
 	}
 	switch request := decoded.(type) {
@@ -239,6 +245,16 @@ func (c *Catalog) receiveFromNode(m loop.Message) {
 		c.lead.onReadIndexRequest(m.From, request)
 	default:
 		c.drop(m, fmt.Errorf("a %T is not for the catalog", request))
+	}
+}
+
+// vouch tells a seat if this member has no leader, which can renew the panel's term.
+func (c *Catalog) vouch(to loop.Addr, report *replication.Report) {
+	if c.member.Leader() != "" || report.Cluster != c.state.Cluster || c.archiveState.Fenced {
+		return
+	}
+	if vouch, due := c.panelState.Vouch(report); due {
+		c.tell(to, vouch)
 	}
 }
 

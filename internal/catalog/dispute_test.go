@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/hushdex/hushdex/internal/catalog/lease"
+	"github.com/hushdex/hushdex/internal/catalog/panel"
 	"github.com/hushdex/hushdex/internal/catalog/rollback"
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
@@ -34,7 +35,7 @@ func TestALaterLeaderKnowsOfADisputerThatHasStopped(t *testing.T) {
 	s.nodes[0].report.Durable.Position += 1000
 	s.w.Run(2 * soon)
 	s.nodes[0].Crash(false)
-	s.w.Run(lease.TermWait + soon)
+	s.w.Run(panel.RestoreWait + soon)
 	s.replaceLeader()
 	s.w.Run(rollback.ReportWait)
 	s.expectDecision(s.nodes[1], replication.Disputed)

@@ -12,6 +12,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/lease"
 	"github.com/hushdex/hushdex/internal/catalog/lineage"
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
+	"github.com/hushdex/hushdex/internal/catalog/panel"
 	"github.com/hushdex/hushdex/internal/catalog/publish"
 	"github.com/hushdex/hushdex/internal/catalog/reshape"
 	"github.com/hushdex/hushdex/internal/catalog/rollback"
@@ -31,6 +32,7 @@ type leader struct {
 	nodes     *session.Table
 	rollback  *rollback.Detector
 	leases    *lease.Manager
+	panels    *panel.Keeper
 	steps     *admission.Queue
 	agreement *agreement.Tracker
 	rounds    *publish.Rounds
@@ -59,14 +61,21 @@ func newLeader(c *Catalog) *leader {
 		Now: c.env.Now, Random: c.env.Rand().Uint64, Propose: l.propose, Members: c.members, BytesSince: c.bytesSince, Log: c.cfg.Log,
 	}
 	l.log, l.nodes = log, session.NewTable(log)
-	l.rollback = rollback.NewDetector(log, l.nodes, c.leaseState.Disputers())
-	l.leases = lease.NewManager(log, l.nodes, &c.leaseState, l.rollback.Disputers)
+	l.rollback = rollback.NewDetector(log, l.nodes, c.disputers)
+	l.leases = lease.NewManager(log, l.nodes, &c.leaseState)
 	l.steps = admission.New(log, l.nodes, c.member, admission.Metrics{
 		Bytes: c.metrics.stepBytes, TurnedAway: c.metrics.busy, AcknowledgeTime: c.metrics.acknowledgeTime,
 	})
 	l.agreement = agreement.NewTracker(log, c.cfg.Self, c.rules)
+	l.archive = archiving.NewGate(log, c.archiveState, archiving.Config{
+		Self: c.cfg.Self, Log: c.member, Fetched: l.fetched, Wake: func() { c.env.Post(l.review) },
+	})
+	l.panels = panel.NewKeeper(log, l.nodes, &c.panelState, panel.Config{
+		Self: c.cfg.Self, Term: c.cfg.Outlast, Trusted: l.rollback.Trusted, Answering: l.answering, Unarchived: l.archive.Awaits, Ask: c.askAboutTerms,
+		MembersAt: func() index.Position { return index.Position(c.member.MembersChangedAt()) },
+	})
 	l.rounds = publish.New(log, l.nodes, publish.Config{
-		Leases: l.leases, Rollback: l.rollback, Backlog: l.steps, Followers: l.followers, Send: c.tell, Wake: l.reviewIn,
+		Leases: l.leases, Panels: l.panels, Rollback: l.rollback, Backlog: l.steps, Followers: l.followers, Send: c.tell, Wake: l.reviewIn,
 		Retention: c.cfg.Retention, RoundTime: c.metrics.roundTime, Withdrawn: c.metrics.withdrawn,
 	})
 	l.planner = reshape.New(log, l.nodes, reshape.Config{
@@ -76,9 +85,6 @@ func newLeader(c *Catalog) *leader {
 	l.workers = workers.NewRoster(log, &c.workerState)
 	l.orders = lineage.NewOrders(log, &c.orderState)
 	l.upkeep = upkeep.NewScheduler(log, c.env.Work, c.askUpkeep)
-	l.archive = archiving.NewGate(log, c.archiveState, archiving.Config{
-		Self: c.cfg.Self, Log: c.member, Fetched: l.fetched, Wake: func() { c.env.Post(l.review) },
-	})
 	c.cfg.Log.Info("leading the catalog", "position", c.state.Committed)
 	c.env.Post(l.start)
 	return l
@@ -137,6 +143,13 @@ func (l *leader) onCommit(record any) {
 		})
 		l.watchers.wake(math.MaxInt64)
 	}
+	if panel.Concerns(record) {
+		l.env.Post(func() {
+			if l.current() {
+				l.panels.Review()
+			}
+		})
+	}
 	for _, s := range l.leases.Committed(record) {
 		l.answerReport(s, l.decideLease(s))
 	}
@@ -152,6 +165,8 @@ func (l *leader) tick() {
 		l.rounds.Forget(s)
 	}
 	l.leases.Tick()
+	l.panels.Tick()
+	l.rollback.Tick()
 	l.fronts.Tick()
 	l.workers.Tick()
 	l.agreement.ProposeRules()
@@ -186,9 +201,7 @@ func (l *leader) reviewIn(wait time.Duration) {
 
 func (l *leader) advanceRounds() {
 	l.leases.Flush()
-	members := l.members()
-	l.leases.NoteMembers(members)
-	if agreed := l.agreement.Compare(members); l.mismatch() == "" {
+	if agreed := l.agreement.Compare(l.members()); l.mismatch() == "" {
 		l.rounds.Advance(l.archive.Limit(agreed))
 	}
 }

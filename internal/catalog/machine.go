@@ -5,11 +5,14 @@ import (
 	"fmt"
 
 	"github.com/hushdex/hushdex/internal/catalog/archiving"
+	"github.com/hushdex/hushdex/internal/catalog/former"
 	"github.com/hushdex/hushdex/internal/catalog/fronts"
 	"github.com/hushdex/hushdex/internal/catalog/lease"
 	"github.com/hushdex/hushdex/internal/catalog/lineage"
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
+	"github.com/hushdex/hushdex/internal/catalog/panel"
 	"github.com/hushdex/hushdex/internal/catalog/raftlog"
+	"github.com/hushdex/hushdex/internal/catalog/rollback"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/catalog/workers"
 	"github.com/hushdex/hushdex/internal/index"
@@ -20,18 +23,19 @@ import (
 type machine struct{ *Catalog }
 
 func decodeRecord(data []byte) (any, error) {
-	return logstate.Decode(data, lease.Readers, fronts.Readers, workers.Readers, lineage.Readers, archiving.Readers)
+	return logstate.Decode(data, lease.Readers, panel.Readers, rollback.Readers, former.Readers, fronts.Readers, workers.Readers, lineage.Readers, archiving.Readers)
 }
 
 func (m machine) Load(t table.Reader, applied uint64) {
 	if err := cmp.Or(
 		m.state.Load(t, index.Position(applied)), m.checkRules(),
-		m.leaseState.Load(t, m.env.Now()), m.frontState.Load(t), m.workerState.Load(t), m.orderState.Load(t), m.archiveState.Load(t),
+		m.panelState.Load(t, m.env.Now()), m.disputers.Load(t), m.frontState.Load(t), m.workerState.Load(t), m.orderState.Load(t), m.archiveState.Load(t),
 		logstate.LoadRow(t, resumedHeadKey, &m.resumedHead, codec.Uint[index.Position]), m.cfg.Ledger.Check(t),
 	); err != nil {
 		m.env.Halt(err)
 		return
 	}
+	m.leaseState.Load(t)
 	m.feeder.Reset()
 	m.resuming = logstate.AwaitsResumption(t)
 }
@@ -52,7 +56,9 @@ func (m machine) Commit(e raftlog.Entry) {
 		return
 	}
 	m.state.Commit(index.Position(e.Index), record)
-	m.leaseState.Commit(record, m.env.Now())
+	m.leaseState.Commit(record)
+	m.panelState.Commit(record, m.env.Now())
+	m.disputers.Commit(record)
 	m.frontState.Commit(record)
 	m.workerState.Commit(record)
 	m.orderState.Commit(record)

@@ -5,13 +5,13 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/catalog/agreement"
-	"github.com/hushdex/hushdex/internal/catalog/lease"
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
 	"github.com/hushdex/hushdex/internal/catalog/session"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/codec"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/replication"
+	"github.com/hushdex/hushdex/internal/proto/replication/panelpb"
 )
 
 // This file is what members tell each other, apart from Raft's messages and the calls that they pass on.
@@ -21,15 +21,16 @@ const (
 	outcomesReport byte = 1 + iota
 	proxiedRequest
 	proxiedReply
+	termQuestion
+	termAnswer
 )
 
 // A memberReport goes from a follower to the leader.
 type memberReport struct {
 	from     loop.Addr
 	outcomes agreement.Report
-	// renewals is as of committed.
-	committed index.Position
-	renewals  lease.Renewals
+	// outlast is the member's Config.Outlast.
+	outlast time.Duration
 	// hasArchive is set if the member was started with one.
 	hasArchive bool
 	// joinedAt is that of raftlog.Member.
@@ -39,16 +40,14 @@ type memberReport struct {
 func (m memberReport) encode() []byte {
 	dst := codec.AppendUint(codec.AppendBytes([]byte{loop.CatalogProtocol, outcomesReport}, m.from), m.outcomes.Rules)
 	dst = codec.AppendUint(codec.AppendUint(dst, m.outcomes.Newest.At), m.outcomes.Newest.Digest)
-	dst = codec.AppendUint(codec.AppendUint(dst, m.renewals.Count), m.committed)
-	dst = codec.AppendUint(codec.AppendUint(dst, uint64(m.renewals.Known)), uint64(m.renewals.Unknown))
+	dst = codec.AppendUint(dst, uint64(m.outlast))
 	return codec.AppendUint(codec.AppendBool(dst, m.hasArchive), m.joinedAt)
 }
 
 func decodeMemberReport(body []byte) (memberReport, error) {
 	r := codec.NewReader(body)
 	m := memberReport{from: loop.Addr(r.Text()), outcomes: agreement.Report{Rules: r.Uint64(), Newest: logstate.ReadCheckpoint(r)}}
-	m.renewals.Count, m.committed = r.Uint64(), codec.Uint[index.Position](r)
-	m.renewals.Known, m.renewals.Unknown = time.Duration(r.Uint64()), time.Duration(r.Uint64())
+	m.outlast = time.Duration(r.Uint64())
 	m.hasArchive, m.joinedAt = r.Bool(), codec.Uint[index.Position](r)
 	return m, r.Close()
 }
@@ -59,7 +58,7 @@ func (c *Catalog) reportToLeader() {
 	if leader := c.member.Leader(); leader != "" && leader != c.cfg.Self {
 		c.env.Send(leader, loop.Control, memberReport{
 			from: c.cfg.Self, outcomes: agreement.Report{Rules: c.rules.Version, Newest: c.state.Checkpoints.Newest()},
-			committed: c.state.Committed, renewals: c.leaseState.Renewals(c.members(), c.env.Now()), hasArchive: c.archiveState.Located(),
+			outlast: c.cfg.Outlast, hasArchive: c.archiveState.Located(),
 			joinedAt: index.Position(c.member.JoinedAt()),
 		}.encode())
 	}
@@ -77,26 +76,46 @@ func (c *Catalog) onCheckpoint(p logstate.Checkpoint, empty bool) {
 	}
 }
 
+func (c *Catalog) askAboutTerms(member loop.Addr, q *panelpb.TermQuestion) {
+	c.env.Send(member, loop.Control, codec.AppendProto([]byte{loop.CatalogProtocol, termQuestion}, q))
+}
+
 func (c *Catalog) receiveFromMember(m loop.Message) {
-	if len(m.Payload) < 2 || m.Payload[1] < outcomesReport || m.Payload[1] > proxiedReply {
+	if len(m.Payload) < 2 {
 		c.drop(m, codec.ErrMalformed)
 		return
 	}
-	kind, body := m.Payload[1], m.Payload[2:]
-	if kind != outcomesReport {
+	var err error
+	switch kind, body := m.Payload[1], m.Payload[2:]; kind {
+	case proxiedRequest, proxiedReply:
 		c.receiveProxied(m, kind, body)
-		return
+	case outcomesReport:
+		var report memberReport
+		if report, err = decodeMemberReport(body); err == nil && c.lead != nil {
+			c.lead.onMemberReport(report)
+		}
+	case termQuestion:
+		r := codec.NewReader(body)
+		q := codec.Proto(r, new(panelpb.TermQuestion))
+		if err = r.Close(); err == nil {
+			c.env.Send(m.From, loop.Control, codec.AppendProto([]byte{loop.CatalogProtocol, termAnswer}, c.panelState.Answer(q, c.cfg.Self, c.env.Now())))
+		}
+	case termAnswer:
+		r := codec.NewReader(body)
+		answer := codec.Proto(r, new(panelpb.TermAnswer))
+		if err = r.Close(); err == nil && c.lead != nil {
+			c.lead.panels.NoteAnswer(answer)
+		}
+	default:
+		err = codec.ErrMalformed
 	}
-	report, err := decodeMemberReport(body)
 	if err != nil {
 		c.drop(m, err)
-	} else if c.lead != nil {
-		c.lead.onMemberReport(report)
 	}
 }
 
 func (l *leader) onMemberReport(report memberReport) {
-	l.leases.NoteRenewals(report.from, report.committed, report.renewals)
+	l.panels.NoteMember(report.from, report.outlast)
 	l.archive.NoteMember(report.from, report.hasArchive)
 	if index.Position(l.member.MembersChangedAt()) <= l.state.Published { // or a publication may have been lost by members that have since left
 		l.rollback.NoteMember(l.cfg.Self, index.Position(l.member.JoinedAt()))

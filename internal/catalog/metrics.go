@@ -16,6 +16,7 @@ type metrics struct {
 	dropped                                                                              prometheus.Counter
 	rules, mismatch                                                                      prometheus.Gauge
 	awaited, groupsDown, frontsDown, nodesSlow                                           prometheus.Gauge
+	outlast, seats, quorum, panelWait                                                    prometheus.Gauge
 	roundTime, acknowledgeTime                                                           prometheus.Histogram
 }
 
@@ -52,6 +53,10 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		fronts:          gauge("fronts", "Fronts that are serving. Leader only."),
 		frontsDown:      gauge("fronts_down", "Fronts that are expected and silent. Leader only."),
 		roundAge:        gauge("round_age_seconds", "How long the open round has waited for nodes, or the next one for the members to write and apply. Leader only."),
+		outlast:         gauge("outlast_seconds", "How long lookups outlast the catalog, as the log has it."),
+		seats:           gauge("panel_seats", "Nodes that have a seat in the panel, and are up. Leader only."),
+		quorum:          gauge("panel_quorum", "Seats that lookups need while the catalog is away, or 0 if there is no panel. Leader only."),
+		panelWait:       gauge("panel_wait_seconds", "About how long changes will still wait for a panel that has lost most seats. Leader only."),
 		roundTime:       seconds("round_seconds", "From naming a round's target until the nodes have it."),
 		acknowledgeTime: seconds("acknowledge_seconds", "From a step's arrival until it is acknowledged."),
 	}
@@ -69,6 +74,7 @@ func (m *metrics) observe(c *Catalog) {
 	m.logBytes.Set(float64(c.member.BytesSince(uint64(c.state.Oldest))))
 	var leading, unpublished, held, down, groupsDown, slow, serving, frontsDown, roundAge float64
 	var archive control.ArchiveStatus
+	var panel control.PanelStatus
 	if l := c.lead; l != nil {
 		unpublishedBytes, heldBytes := l.steps.Bytes()
 		leading, unpublished, held = 1, float64(unpublishedBytes), float64(heldBytes)
@@ -87,7 +93,7 @@ func (m *metrics) observe(c *Catalog) {
 		if list := l.fronts.List(); list != nil {
 			serving, frontsDown = float64(len(list.Fronts)), float64(len(l.fronts.Down()))
 		}
-		roundAge, archive = l.waited().Seconds(), l.archive.Status()
+		roundAge, archive, panel = l.waited().Seconds(), l.archive.Status(), l.panels.Status()
 	}
 	c.archiveState.Observe(archive)
 	m.leading.Set(leading)
@@ -99,6 +105,10 @@ func (m *metrics) observe(c *Catalog) {
 	m.fronts.Set(serving)
 	m.frontsDown.Set(frontsDown)
 	m.roundAge.Set(roundAge)
+	m.outlast.Set(c.panelState.Term().Seconds())
+	m.seats.Set(float64(len(panel.Seats)))
+	m.quorum.Set(float64(panel.Quorum))
+	m.panelWait.Set(panel.Wait.Seconds())
 }
 
 // waited returns how long acknowledgements have been held up. No round opens while the members cannot commit or agree.

@@ -23,6 +23,7 @@ func (l *leader) onReport(from loop.Addr, report replication.Report) {
 	l.rollback.NoteReport(s)
 	l.rounds.NoteReport(s)
 	l.leases.NoteReport(s)
+	l.panels.NoteReport(s)
 	if report.LeaseRequest == replication.RequestLease || report.LeaseRequest == replication.RequestNotice {
 		l.answerReport(s, l.decideLease(s))
 	}
@@ -66,7 +67,7 @@ func (l *leader) answerReport(s *session.Session, decision replication.LeaseDeci
 	l.replies = append(l.replies, func() {
 		notice := l.rounds.Notice(s)
 		notice.Authoritative = l.answering()
-		l.leases.Renew(s, &notice)
+		l.panels.FillReply(s, &notice)
 		if m := l.state.PublishedMap(); m != nil {
 			notice.MapVersion, notice.KeyIDs = m.Version, m.OHTTP.IDs()
 		}

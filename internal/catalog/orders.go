@@ -11,9 +11,9 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
 	"github.com/hushdex/hushdex/internal/catalog/raftlog"
 	"github.com/hushdex/hushdex/internal/catalog/reshape"
+	"github.com/hushdex/hushdex/internal/catalog/session"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/control"
-	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
 // This file is the leader's side of operators' orders.
@@ -24,7 +24,9 @@ const noteTimeout = 2 * time.Second
 func (l *leader) onOrder(from caller, order control.Order) {
 	switch {
 	case order.RemoveMember != "" || order.AddMember != "":
-		l.changeMembers(from, order, l.env.Now()+3*replication.RenewPeriod)
+		l.changeMembers(from, order, l.env.Now())
+	case len(order.Ended) > 0 || order.AllEnded:
+		l.onEnded(from, order.Ended)
 	case order.Open:
 		l.onOpen(from, order.AcceptRollback)
 	case order.NoteOrder != "":
@@ -129,18 +131,46 @@ func (l *leader) verifyArchive(from caller, id uint64) {
 	}
 }
 
-// changeMembers waits until a deadline for the nodes to hear of the change. After that the caller asks again.
-func (l *leader) changeMembers(from caller, order control.Order, deadline time.Duration) {
-	if !l.leases.BeginMembersChange(replication.MembersChange(l.env.Rand().Uint64() | 1)) {
-		if l.current() && l.env.Now() < deadline {
-			l.env.After(tickPeriod, func() { l.changeMembers(from, order, deadline) })
+// once runs then as soon as a condition holds, or tells the caller that this member no longer leads.
+func (l *leader) once(from caller, condition func() bool, then func()) {
+	switch {
+	case !l.current():
+		l.reply(from, control.Unavailable, nil)
+	case condition():
+		then()
+	default:
+		l.env.After(tickPeriod, func() { l.once(from, condition, then) })
+	}
+}
+
+// onEnded takes the operator's word that some nodes' silent processes have ended, or all nodes' if names is empty.
+func (l *leader) onEnded(from caller, names []string) {
+	l.once(from, func() bool { return l.log.Age() >= session.SilentAfter }, func() {
+		if logged, err := l.panels.End(names); err != nil {
+			l.refuse(from, err.Error())
 		} else {
+			l.once(from, logged, func() { l.replyJSON(from, "changes no longer wait for those processes") })
+		}
+	})
+}
+
+// changeMembers first waits to hear from every panel, as Keeper.Unreached explains. The caller asks again, unless that would take long.
+func (l *leader) changeMembers(from caller, order control.Order, asked time.Duration) {
+	decided := func() bool { return l.panels.Unreached(asked) == "" || l.env.Now()-asked >= session.SilentAfter }
+	l.once(from, decided, func() {
+		switch reason := l.panels.Unreached(asked); {
+		case reason == "":
+			l.replaceMember(from, order)
+		case l.panels.Status().Wait > time.Minute:
+			l.refuse(from, "the members cannot change while the catalog is "+reason)
+		default:
 			l.reply(from, control.Unavailable, nil)
 		}
-		return
-	}
+	})
+}
+
+func (l *leader) replaceMember(from caller, order control.Order) {
 	l.member.Replace(order.RemoveMember, order.AddMember, func(err error) {
-		l.leases.EndMembersChange()
 		switch {
 		case errors.Is(err, raftlog.ErrNotLeader):
 			l.reply(from, control.Unavailable, nil)

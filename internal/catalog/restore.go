@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 
-	"github.com/hushdex/hushdex/internal/catalog/lease"
 	"github.com/hushdex/hushdex/internal/catalog/lineage"
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
 	"github.com/hushdex/hushdex/internal/catalog/table"
@@ -40,8 +39,6 @@ func Refound(t table.Writer, newest table.Reader) error {
 	old, stateErr := logstate.Read(t)
 	err = cmp.Or(err, stateErr)
 	lastMap, hadMap := newest.Get(logstate.MapKey)
-	terms, termsErr := lease.TermsToOutlast(t, newest)
-	err = cmp.Or(err, termsErr)
 	expected, hadWorkers := newest.Get(workers.ExpectedKey)
 	if !hadWorkers {
 		expected, hadWorkers = t.Get(workers.ExpectedKey)
@@ -50,9 +47,6 @@ func Refound(t table.Writer, newest table.Reader) error {
 	t.DeleteRange(space, table.PrefixEnd(space))
 	if hadWorkers {
 		t.Set(workers.ExpectedKey, expected)
-	}
-	for key, row := range terms {
-		t.Set([]byte(key), row)
 	}
 	if hadMap {
 		t.Set(logstate.MapKey, lastMap) // only for its keys, which readers have pinned

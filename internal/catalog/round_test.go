@@ -145,6 +145,7 @@ func (s *stage) remap(next func(*index.Map) *index.Map) index.Position {
 func TestEmptyNodesCountOnlyInTheRoundThatGivesThemAPlace(t *testing.T) {
 	s := newStage(t)
 	s.nodes[0].Crash(false)
+	s.w.Run(2 * lease.Wait) // Two that fall silent at once are a quorum of the panel.
 	s.nodes[1].Crash(false)
 	s.startNode("d").report.HoldsOwned = false
 	s.w.Run(lease.Wait)

@@ -75,6 +75,8 @@ func (s *stage) startNode(name string) *fakeNode {
 	n := &fakeNode{stage: s, report: replication.Report{
 		Node: index.Node{Name: name}, Incarnation: replication.Incarnation(len(s.nodes) + 1), HoldsOwned: true,
 	}}
+	id := uint64(n.report.Incarnation)
+	n.report.Panel.Process, n.report.Footing = replication.ProcessID(id), replication.Footing{id, uint64(name[0])}
 	for _, m := range s.members {
 		n.members = append(n.members, m.Addr)
 	}
@@ -112,13 +114,19 @@ func (n *fakeNode) Receive(m loop.Message) {
 	n.notice = notice
 	if len(notice.Members) > 0 {
 		n.decision, n.leader, n.repliedAt = notice.LeaseDecision, m.From, n.env.Now()
-		n.report.MembersChange = notice.MembersChange
+	}
+	if notice.Panel.Listed {
+		n.report.Panel.Roster, n.report.Panel.Panels = notice.Panel.Roster, nil
+		for _, p := range notice.Panel.Panels {
+			n.report.Panel.Panels = append(n.report.Panel.Panels, replication.KnownPanel{ID: p.ID, Number: p.Number, Term: p.Term, Seated: true})
+		}
 	}
 	if !n.stuck && notice.Target > n.report.Durable.Position {
 		n.report.Durable, n.report.MapVersion = n.stage.mark(notice.Target), n.stage.mapVersion(notice.Target)
 	}
 	if !n.unprepared && notice.Prepare != 0 {
 		n.report.Prepare, n.report.Prepared = notice.Prepare, notice.Prepared
+		n.report.Panel.Cleared = max(n.report.Panel.Cleared, notice.Prepared)
 	}
 	if n.report.Durable != before.Durable || n.report.Prepare != before.Prepare {
 		n.send(replication.RequestNothing)

@@ -27,6 +27,7 @@ func (c *Catalog) localStatus() control.Status {
 	status := control.Status{
 		Format: s.Sealing.Format, Committed: s.Head, Published: s.Published, Closed: s.Closed, Rules: s.Rules,
 		Map: s.Shards, Moving: s.Shards != nil && (placement.Moving(s.Shards) || s.MapAt > s.Published), Archive: c.archiveState.LocalStatus(),
+		Panel: control.PanelStatus{Term: c.panelState.Term()},
 	}
 	consensus := c.member.Status()
 	for _, member := range consensus.Members {
@@ -58,7 +59,7 @@ func (l *leader) status() control.Status {
 	status.Leader, status.LeaderURL, status.Stalled = l.cfg.Self, l.cfg.URL, l.stalled()
 	status.Nodes, status.TakingOver, status.Undone = l.nodes.Statuses(l.leases.Leased), l.planner.TakingOver(), l.orders.DescribeLost()
 	status.Fronts, status.FrontsDown = l.fronts.Statuses(), l.fronts.Down()
-	status.Archive = l.archive.Status()
+	status.Archive, status.Panel = l.archive.Status(), l.panels.Status()
 	clash := func(name, first, second string) {
 		status.Clashes = append(status.Clashes, fmt.Sprintf("%q is running at both %q and %q: give each its own --name", name, first, second))
 	}

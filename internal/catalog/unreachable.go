@@ -2,11 +2,9 @@ package catalog
 
 import (
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/hushdex/hushdex/internal/platform/loop"
-	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
 const (
@@ -40,20 +38,6 @@ func (c *Catalog) noteUnreachable(name string) {
 		s.first = s.last
 	}
 	c.unreachable.nodes[name] = s
-}
-
-// redirect is a follower's reply to a report. One that has no leader says so, which can renew the node's term.
-func (c *Catalog) redirect(report replication.Report) replication.Redirect {
-	c.noteUnreachable(report.Node.Name)
-	reply := replication.Redirect{Leader: c.member.Leader()}
-	if reply.Leader != "" || report.Cluster != c.state.Cluster || c.archiveState.Fenced {
-		return reply
-	}
-	if members := c.member.SettledMembers(); slices.Contains(members, c.cfg.Self) {
-		reply.Incarnation, reply.Sent, reply.Members = report.Incarnation, report.Sent, members
-		c.leaseState.NoteRenewal(&report, c.env.Now())
-	}
-	return reply
 }
 
 // claimLeadIfUnreachable asks for the lead if a group that owns slots has no majority at the leader, and a node that cannot reach it.

@@ -93,6 +93,8 @@ type shape struct {
 	Pace time.Duration
 	// Sluggish is the most that a healthy member's disk takes, which holds publications open for longer.
 	Sluggish time.Duration
+	// Outlast is what members are started with, or 0.
+	Outlast time.Duration
 }
 
 func randomShape(w *world.World) shape {
@@ -193,7 +195,7 @@ func (c *cluster) bootMember(_ int, self loop.Addr) world.Boot {
 	return func(env loop.Env, fs vfs.FS, log *slog.Logger) (world.Program, error) {
 		opened, err := catalog.Open(env, catalog.Config{
 			Self: self, Members: c.catalog, FS: fs, Dir: "catalog", Ledger: cmp.Or[control.Ledger](c.ledgers[self], c.history), Log: log,
-			Format: c.shape.Format, Nodes: c.shape.Nodes, Retention: c.shape.Retention, ReplaceAfter: 6 * time.Second,
+			Format: c.shape.Format, Nodes: c.shape.Nodes, Retention: c.shape.Retention, ReplaceAfter: 6 * time.Second, Outlast: c.shape.Outlast,
 		})
 		return member{opened, c}, err
 	}

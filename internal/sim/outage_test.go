@@ -209,19 +209,19 @@ func (h *history) changedSince(at index.Position) map[index.Key]bool {
 	return changed
 }
 
-func TestWithoutTheCatalogAGroupNeedsAllItsNodes(t *testing.T) {
+func TestWithoutTheCatalogNodesNeedAQuorumOfSeats(t *testing.T) {
 	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
 		c := quietCluster(t, w, 6, 0)
-		group, others := c.nodesOf(1), c.nodesOf(2)
-		crash(c.members...)
+		nodes := c.numbered(w.Rand.Perm(6))
+		crash(slices.Concat(c.members, nodes[:2])...)
 		w.Run(pastLease)
-		thaw := group[0].Freeze()
+		c.expectAnswering(nodes[2:]...)
+		thaw := nodes[2].Freeze()
 		w.Run(1500 * time.Millisecond)
-		c.expectRefusing(group[1:]...)
-		c.expectAnswering(others...)
+		c.expectRefusing(nodes[3:]...)
 		thaw()
 		w.Run(300 * time.Millisecond)
-		c.expectAnswering(group...)
+		c.expectAnswering(nodes[2:]...)
 	})
 }
 
@@ -278,8 +278,8 @@ func TestWithoutTheCatalogARestartedNodeStandsByItsLastPrepare(t *testing.T) {
 	})
 }
 
-// The catalog returns for two nodes only, while the third still holds their leases.
-func TestWithoutTheCatalogPublicationWaitsOutPeerLeases(t *testing.T) {
+// The catalog returns for two nodes only, while the third still holds their promises.
+func TestWithoutTheCatalogPublicationWaitsOutPromises(t *testing.T) {
 	world.ForSeeds(t, 3, func(t *testing.T, w *world.World) {
 		c := quietCluster(t, w, 3, 0)
 		peers := c.nodes[1:]
@@ -377,7 +377,9 @@ func TestWithoutTheCatalogADrainedGroupHoldsUpItsOwnEnd(t *testing.T) {
 			c.change()
 			w.Run(time.Second)
 		}
-		c.expectAnswering(drained...)
+		if c.published() >= c.status.Committed {
+			t.Fatal("the hand-over is published")
+		}
 		if w.Chance(0.5) {
 			mend()
 		} else { // they are lost, and the operator does what the status says
@@ -390,7 +392,6 @@ func TestWithoutTheCatalogADrainedGroupHoldsUpItsOwnEnd(t *testing.T) {
 	})
 }
 
-// A group that owns nothing is not waited for, so it can bound nothing.
 func TestWithoutTheCatalogAMoveTargetDoesNotAnswer(t *testing.T) {
 	world.ForSeeds(t, 3, func(t *testing.T, w *world.World) {
 		c := quietCluster(t, w, 3, 3)
@@ -462,5 +463,23 @@ func TestWithoutTheCatalogARestoreThatIsNotOpenStaysClosed(t *testing.T) {
 		crash(c.members...)
 		w.Run(pastLease)
 		c.expectAnswering(c.nodes...)
+	})
+}
+
+// The node has the round on disk, and has forgotten that it prepared for it.
+func TestWithoutTheCatalogARestartedNodeDoubtsWhatTheSeatsHavePrepared(t *testing.T) {
+	world.ForSeeds(t, 3, func(t *testing.T, w *world.World) {
+		c := quietCluster(t, w, 3, 0)
+		c.change()
+		if !w.RunUntil(recoveryTimeout, func() bool { return c.inDoubt(c.nodes[0]) && c.inDoubt(c.nodes[1]) && c.inDoubt(c.nodes[2]) }) {
+			t.Fatal("the nodes were never in doubt")
+		}
+		w.Cut(c.members, c.nodes)
+		w.Run(time.Second)
+		c.restartAfter(c.nodes[0], 0)
+		w.Run(2 * pastLease)
+		if !c.inDoubt(c.nodes[0]) {
+			t.Fatalf("the node is in no doubt, and its readiness is: %v", ready(c.nodes[0]))
+		}
 	})
 }

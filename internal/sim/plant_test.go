@@ -1,6 +1,9 @@
 package sim
 
 import (
+	"bufio"
+	"cmp"
+	"context"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -34,10 +37,12 @@ func wrongWhileARoundWaits(name, file, rule, broken string) shortcut {
 
 const outageTests = "WithoutTheCatalog"
 
-// wrongInOutage is caught by the test of that name in outage_test.go or pair_test.go.
+// wrongInOutage is caught by the test that has that name after that prefix.
 func wrongInOutage(name, file, rule, broken, test string) shortcut {
 	return shortcut{name, file, rule, broken, ".", outageTests + test, "WRONG ANSWER"}
 }
+
+const askerFile, seatFile = "node/replica/panel/asker.go", "node/replica/panel/seat.go"
 
 const oneNodeRule = "return complete > 0 && complete+joining >= group.Majority()"
 
@@ -102,39 +107,29 @@ var shortcuts = []shortcut{
 	wrongWhileARoundWaits("cut short the grace of an earlier grant", "catalog/lease/lease.go", "max(m.grants[s].graceUntil, s.HeardAt+ShortGraceWait)", "s.HeardAt + ShortGraceWait"),
 	wrongWhileARoundWaits("publish on a probe", "catalog/publish/prepare.go", "if p.everyone && !p.probe {", "if p.everyone {"),
 
-	wrongInOutage("ask one peer", "node/replica/lease/peers.go",
-		"for _, name := range needed {", "for _, name := range needed[:1] {", "ANodeThatRunsTwice"),
-	wrongInOutage("go by the peer that is less far", "node/replica/lease/peers.go",
-		"max(bound, grant.Prepared), min", "min(bound, grant.Prepared), min", "ANodeThatRunsTwice"),
-	wrongInOutage("take part without a leader's word", "node/replica/lease/lease.go",
-		"if h.prepared.known && h.env.Now() < h.peers.term.until && ", "if ", "ARestartedNodeSpeaks"),
-	wrongInOutage("take part from the published position", "catalog/publish/prepare.go",
-		"return max(r.proposed, ", "return max(r.log.Published, ", "ARestartedNodeStands"),
-	wrongInOutage("count a peer lease from its grant", "node/replica/lease/peers.go",
-		"if old, held := p.held[m.Name];", "m.Request.Sent = p.env.Now()\nif old, held := p.held[m.Name];", "PublicationWaits"),
-	wrongInOutage("publish on the word of a node that grants", "catalog/publish/quorum.go",
-		"r.reachedTarget(s) && !s.Granting", "r.reachedTarget(s)", "PublicationWaits"),
-	wrongInOutage("forget a predecessor's grants", "node/replica/replica.go", "r.lease.WaitOutEarlierGrants(func() { r.report(replication.RequestNothing) })", "", "PublicationWaits"),
+	wrongInOutage("make do with one promise less", askerFile, "a.panels = append(a.panels, &askedPanel{", "p.Quorum--\na.panels = append(a.panels, &askedPanel{", "ANodeThatIsBehind"),
+	wrongInOutage("use a promise without its log", askerFile, " && (s.bound.Position < log.Stored() || log.Includes(s.bound))", "", "AZoneIsLost"),
+	wrongInOutage("go by the store, and not by the promises", askerFile, "max(c.Bound, s.bound.Position)", "log.Stored()", "ARestartedNodeDoubts"),
+	wrongInOutage("count a promise from its arrival", askerFile, "until := m.Request.Sent + m.Lasts", "until := a.env.Now() + m.Lasts", "PublicationWaits"),
+	wrongInOutage("publish while a lower promise runs", seatFile, "m.Cleared = s.earlierBound", "", "PublicationWaits"),
+	wrongInOutage("take a seat without the published position", seatFile, "if p.termEnd == 0 {", "if false {", "NewSeatsKnow"),
+	wrongInOutage("promise past the term", seatFile, "max(p.termEnd, m.Sent+p.Term)", "m.Sent + 2*p.Term", "APairIsOutlived"),
+	wrongInOutage("let one member renew a term", seatFile, "len(p.Members)/2+1;", "1;", "OneMember"),
 	wrongInOutage("answer in doubt without the catalog", "node/replica/access.go",
 		"reading.doubt = ErrUnavailable", "reading.at.Doubted = nil", "OnlyLookupsInDoubt"),
-	wrongInOutage("publish behind a pair's back", "catalog/lease/lease.go", "range m.state.pairs {", "range m.state.pairs[:0] {", "APairIsNot"),
-	wrongInOutage("take a twin for a restart in place", "catalog/lease/terms.go", "if t.Footing.Shares(s.Footing)", "if true", "APairIsOutlived"),
-	wrongInOutage("answer past the term", "node/replica/lease/lease.go", " && h.env.Now() < h.peers.term.until", "", "APairIsOutlived"),
-	wrongInOutage("let former members renew a term", "node/replica/lease/term.go",
-		"if !slices.Equal(slices.Sorted(slices.Values(m.Members)), slices.Sorted(slices.Values(t.voters))) {", "if false {", "FormerMembers"),
-	wrongInOutage("forget an earlier leader's terms", "catalog/lease/terms.go", "until: log.Since + TermWait", "until: log.Since", "AWholeGroupIsOutlivedByANewLeader"),
-	wrongInOutage("pair with a node that has left", "node/replica/lease/peers.go",
-		" && p.held[p.pair.Partner].Pair.At == p.pair.At", "", "APairNeeds"),
+	wrongInOutage("publish with one seat less", "catalog/panel/obstacle.go", "len(rest) >= l.Quorum", "len(rest) > l.Quorum", "APairIsNot"),
+	wrongInOutage("pass over a closed panel", "catalog/panel/obstacle.go", "l.stage == named ||", "l.stage != open ||", "AWholeGroupIsOutlived"),
+	wrongInOutage("forget a predecessor's promises", "catalog/panel/seats.go", "since+replication.WithDrift(l.Promise)", "since", "PublicationWaits"),
+	wrongInOutage("take a twin for a restart in place", "catalog/panel/seats.go", "seat.Footing.Shares(s.Footing)", "seat.Name == s.Node.Name", "APairIsOutlived"),
+	wrongInOutage("ignore a panel that only nodes remember", "catalog/panel/keeper.go", "k.unlisted = append(k.unlisted, p)", "", "APanelThatARollbackLost"),
+	wrongInOutage("time a term by one member's clock", "catalog/panel/term.go", "2*len(c.witnesses[q]) >= len(c.renewers(l))", "true", "AMemberThatForgets"),
+	wrongInOutage("renew a closed panel's term", "catalog/panel/state.go", "l.stage < closed && ", "", "TermsThatMembersRenewed"),
 	{"acknowledge what one node of a group has", "catalog/publish/quorum.go", oneNodeRule, "return complete > 0", ".", "RandomFaults", "UNRECOVERABLE"},
 	{"trim what only one node of a group has", "catalog/publish/quorum.go", oneNodeRule, "return complete > 0", ".", "OutlivesTheLastNode", "UNRECOVERABLE"},
 	{"dissolve a group behind its back", "catalog/publish/quorum.go", "if !r.groupKnowsTarget(group) {", "if false {",
 		"../catalog", "AGroupMustLearn", "already so that the step is published"},
-	wrongInOutage("let a group that owns nothing bound the log", "node/replica/disk/status.go",
-		"if len(d.manifest.Owned) == 0 {", "if len(d.manifest.Wanted) == 0 {", "AMoveTarget"),
 	wrongInOutage("take part on the word of a closed catalog", "catalog/nodes.go",
 		"notice.Authoritative = l.answering()", "notice.Authoritative = l.rollback.Verified()", "ARestoreThat"),
-	wrongInOutage("go on without a group on its twins' word", "catalog/lease/lease.go",
-		`(published, aware); name != ""`, `(published, aware); name == "-"`, "AWholeGroupIsOutlived"),
 	wrongAnswer("name a context that has changed", "node/scan/scan.go", "m.ContextChanged <= n.held.Mark.Position && ", ""),
 	wrongAnswer("name a provider that has changed", "node/scan/scan.go", "m.ProviderChanged <= n.held.Mark.Position && ", ""),
 	wrongAnswer("name records for a holder from before a restart", "node/replica/records.go", " && m.Position >= version.Oldest", ""),
@@ -187,12 +182,11 @@ func TestShortcutsAreCaught(t *testing.T) {
 			} else if s.pkg == readPath { // each must fail on the seeds that it always runs
 				seeds = "0"
 			}
-			output, err := b.test(t, s.pkg, "-run", s.run, "-failfast", "-seeds", seeds)
-			found := regexp.MustCompile(`--- FAIL: \S+.*\n(?: {8}.*\n)*?.*(` + s.caught + `).*`).Find(output)
-			if found == nil && s.name == closeTooEarly {
-				found = readOfAClosedFile.Find(output)
+			found, output := b.search(t, s.pkg, regexp.MustCompile(".*("+s.caught+").*"), "-test.run", s.run, "-seeds", seeds)
+			if found == "" && s.name == closeTooEarly {
+				found = readOfAClosedFile.FindString(output)
 			}
-			if err == nil || found == nil {
+			if found == "" {
 				t.Fatalf("not caught:\n%s", output)
 			}
 			t.Logf("caught: %s", found)
@@ -255,6 +249,45 @@ func (b build) replace(t *testing.T, file, pattern, with string) {
 	}
 	b[file] = text.ReplaceAllLiteralString(b[file], with)
 }
+
+// search runs a package's tests until one fails with a message that matches, and returns that. Other failures do not
+// end the search, so the result does not depend on which seed is quickest. If none matches, it returns what the tests printed.
+func (b build) search(t *testing.T, pkg string, message *regexp.Regexp, args ...string) (found, output string) {
+	program := filepath.Join(t.TempDir(), "altered.test")
+	if compiled, err := b.test(t, "-c", "-o", program, pkg); err != nil {
+		return "", string(compiled)
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	cmd := exec.CommandContext(ctx, program, append(args, "-test.v=test2json")...) // which names each test as it speaks and ends
+	printed, err := cmd.StdoutPipe()
+	cmd.Dir, cmd.Stderr = pkg, cmd.Stdout
+	if err := cmp.Or(err, cmd.Start()); err != nil {
+		t.Fatal(err)
+	}
+	var all strings.Builder
+	speaker, matches := "", map[string]string{}
+	for lines := bufio.NewReader(printed); found == "" && err == nil; {
+		var line string
+		line, err = lines.ReadString('\n')
+		switch words := strings.Fields(line); {
+		case !strings.HasPrefix(line, framingMark):
+			all.WriteString(line)
+			matches[speaker] = cmp.Or(matches[speaker], message.FindString(line))
+		case len(words) < 3:
+		case words[1] == "FAIL:" && matches[words[2]] != "":
+			found = words[2] + matches[words[2]]
+		default:
+			speaker = words[2]
+		}
+	}
+	stop()
+	_ = cmd.Wait() // It has failed, or was stopped.
+	return found, all.String()
+}
+
+// framingMark starts the lines that package testing itself prints.
+const framingMark = "\x16"
 
 func (b build) test(t *testing.T, args ...string) ([]byte, error) {
 	write := func(data []byte) string {

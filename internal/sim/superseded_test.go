@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/catalog/panel"
 	"github.com/hushdex/hushdex/internal/proto/control"
-	"github.com/hushdex/hushdex/internal/proto/replication"
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
 
@@ -23,7 +23,7 @@ func (c *cluster) replaceLeaderSometimes() {
 
 func TestWithoutTheCatalogAPairIsOutlived(t *testing.T) {
 	world.ForSeeds(t, 6, func(t *testing.T, w *world.World) {
-		c, down, numbers := pairedCluster(t, w)
+		c, down, numbers := twoSeatCluster(t, w)
 		pair := c.numbered(numbers)
 		w.Split(pair, append(slices.Clone(c.members), down))
 		start(down)
@@ -101,21 +101,22 @@ func TestWithoutTheCatalogARestoreWaitsOutTheOldNodes(t *testing.T) {
 	})
 }
 
-// The backup's own nodes are all there again, so only the new ones show that the cluster had grown.
+// The backup's own nodes are all there again. It knows neither the nodes that took their shards, nor the longer term.
 func TestWithoutTheCatalogARestoreWaitsOutNodesThatJoinedLater(t *testing.T) {
 	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
 		old := quietCluster(t, w, 3, 0)
 		backup, first := old.backup(), slices.Clone(old.nodes)
-		for n := range 3 {
-			old.nodes = append(old.nodes, old.startTwin(3+n, world.Image{}))
-		}
+		old.outlast(70 * time.Second)
+		old.startSpares()
 		w.Run(time.Second)
 		old.give(control.Order{AddGroups: 1})
-		old.await("the move", func() bool { return len(old.status.Map.Groups) == 2 && old.status.Map.Owns(2) })
+		old.await("the move", func() bool { return !old.status.Moving })
+		old.give(control.Order{DrainGroup: 1})
+		old.await("the drain", func() bool { return !old.status.Moving })
 		w.Run(10 * time.Second)
 		late := old.nodes[3:]
 		crash(slices.Concat(old.members, old.workers, first, []*world.Process{old.operator})...)
-		old.shape.Spares = 3
+		w.Run(panel.RestoreWait) // as the command does
 		c := refound(old, backup)
 		w.Split(late, c.servers())
 		w.Run(pastLease)
@@ -134,11 +135,11 @@ func TestWithoutTheCatalogsLeaderLookupsOutlastATerm(t *testing.T) {
 		for _, m := range c.members {
 			w.Split([]*world.Process{m}, c.members)
 		}
-		for end := w.Now() + 3*replication.Term; w.Now() < end; w.Run(w.Upto(3 * time.Second)) {
+		for end := w.Now() + 3*panel.DefaultTerm; w.Now() < end; w.Run(w.Upto(3 * time.Second)) {
 			c.expectAnswering(c.nodes...)
 		}
 		crash(c.members[:len(c.members)/2+1]...)
-		w.Run(replication.Term * 11 / 10)
+		w.Run(panel.DefaultTerm * 11 / 10)
 		c.expectRefusing(c.nodes...)
 	})
 }
@@ -222,12 +223,13 @@ func TestWithoutTheCatalogAPairAnswersDuringADrain(t *testing.T) {
 	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
 		c := quietCluster(t, w, 6, 0)
 		drained := c.nodesOf(1)
-		w.Split(drained, c.nodesOf(2))
+		mend := w.Split(drained, c.nodesOf(2))
 		crash(drained[0])
 		w.Run(pastLease + time.Second)
 		c.give(control.Order{DrainGroup: 1})
 		w.Run(2 * pastLease)
 		crash(c.members...)
+		mend()
 		w.Run(pastLease)
 		c.expectAnswering(drained[1:]...)
 	})
@@ -235,7 +237,7 @@ func TestWithoutTheCatalogAPairAnswersDuringADrain(t *testing.T) {
 
 func TestALeaderThatOneNeededNodeCannotReachIsReplaced(t *testing.T) {
 	world.ForSeeds(t, 3, func(t *testing.T, w *world.World) {
-		c, _, numbers := pairedCluster(t, w)
+		c, _, numbers := twoSeatCluster(t, w)
 		w.Split(c.numbered(numbers[:1]), []*world.Process{c.leader()})
 		w.Run(pastLease)
 		c.publishChanges()

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/catalog/panel"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/control"
-	"github.com/hushdex/hushdex/internal/proto/replication"
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
 
@@ -27,8 +27,55 @@ func TestWithoutTheCatalogAnEmptyMemberRenewsNoTerm(t *testing.T) {
 		majority := len(c.members)/2 + 1
 		crash(c.members[majority:]...)
 		empty(c.members[1:majority]...)
-		w.Run(replication.Term * 12 / 10)
+		w.Run(panel.DefaultTerm * 12 / 10)
 		c.expectRefusing(c.nodes...)
+	})
+}
+
+// cutOffWithAMinority cuts a group off together with the members that are too few to lead, and has twins take its place.
+func (c *cluster) cutOffWithAMinority() (group, followers []*world.Process, mend func()) {
+	group = slices.Clone(c.nodes)
+	followers = slices.DeleteFunc(slices.Clone(c.members), func(p *world.Process) bool { return p == c.leader() })
+	island := slices.Concat(group, followers[:len(c.members)/2])
+	followers = followers[len(c.members)/2:]
+	c.w.Split(island, append([]*world.Process{c.leader()}, followers[1:]...))
+	for n, p := range group {
+		c.w.Split(island, []*world.Process{c.startTwin(n, p.Disk.Image())})
+	}
+	return group, followers, c.w.Split(island, followers[:1])
+}
+
+func TestWithoutTheCatalogOneMemberRenewsNoTerm(t *testing.T) {
+	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
+		c := quietCluster(t, w, 3, 0)
+		group, _, _ := c.cutOffWithAMinority()
+		c.publishChanges()
+		w.Run(time.Second)
+		c.expectRefusing(group...)
+	})
+}
+
+// For a while the member makes a majority with those that never heard of the close. It then restarts, and has forgotten that too.
+func TestWithoutTheCatalogAMemberThatForgetsACloseStartsTheWaitAgain(t *testing.T) {
+	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
+		c := quietCluster(t, w, 3, 0)
+		group, followers, mendIsland := c.cutOffWithAMinority()
+		older := followers[0].Disk.Image()
+		w.Run(20 * time.Second)
+		mend := w.Split(followers[:1], c.members)
+		c.restartAfter(followers[0], 0)
+		followers[0].Disk.Restore(older)
+		mendIsland()
+		w.Run(10 * time.Second)
+		w.Split(group, followers)
+		c.restartAfter(followers[0], 0)
+		mend()
+		c.change()
+		w.Run(20 * time.Second)
+		c.expectAnswering(group...)
+		c.publishChanges()
+		w.Run(time.Second)
+		c.expectRefusing(group...)
 	})
 }
 
@@ -57,7 +104,7 @@ func TestElectionsDoNotPutOffTheWaitForDeadProcesses(t *testing.T) {
 	})
 }
 
-// The leader has listed the old nodes as silent. They then reach all members but one, while those have no leader.
+// The leader has closed the old nodes' panel. They then reach all members but one, while those have no leader.
 func TestWithoutTheCatalogTermsThatMembersRenewedOutlastElections(t *testing.T) {
 	for name, forget := range map[string]bool{"they remember": false, "they restart": true} {
 		t.Run(name, func(t *testing.T) {

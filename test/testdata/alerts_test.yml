@@ -21,6 +21,26 @@ tests:
     alert_rule_test:
       - {alertname: HushdexLookupsUnavailable, eval_time: 5m}
       - {alertname: HushdexLookupsUnavailable, eval_time: 9m, exp_alerts: *unavailable}
+  - name: most seats of the panel lose power
+    interval: 1m
+    input_series:
+      - {series: 'hushdex_catalog_leading{instance="c"}', values: 1x15}
+      - {series: 'hushdex_catalog_panel_seats{instance="c"}', values: 9x6 0x8}
+      - {series: 'hushdex_catalog_panel_quorum{instance="c"}', values: 5x6 0x8}
+      - {series: 'hushdex_catalog_panel_wait_seconds{instance="c"}', values: 0x6 990-60x8}
+    alert_rule_test:
+      - {alertname: HushdexNoPanel, eval_time: 6m}
+      - {alertname: HushdexWaitingForPanel, eval_time: 6m}
+      - alertname: HushdexWaitingForPanel
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: Changes wait for silent nodes that may still be answering. hushdex status names them.}
+      - alertname: HushdexNoPanel
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: Lookups would stop at once if the catalog went away}
   - name: nodes refuse lookups
     interval: 1m
     input_series:

@@ -123,9 +123,6 @@ func (m *Manager) proposeHolders() {
 	if len(change.Added)+len(change.Removed) == 0 {
 		return
 	}
-	if len(change.Added) > 0 {
-		m.terms.propose() // first, so that the lease of a process that is new or was silent comes with a term
-	}
 	slices.Sort(change.Removed)
 	if at, ok := m.log.Propose(change.encode()); ok {
 		h.changedAt, h.removing = at, change.Removed

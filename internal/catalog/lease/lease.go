@@ -1,7 +1,4 @@
-// Package lease keeps track of every node that may be answering lookups, so that nothing is published behind its back.
-//
-// A node answers under the leader's lease (this file, and holders.go). While the catalog is away, it
-// answers under leases from its peers, which only a term bounds (terms.go, renewals.go, members.go and pairs.go).
+// Package lease keeps track of every node that may be answering under a leader's lease, so that nothing is published behind its back.
 package lease
 
 import (
@@ -12,7 +9,6 @@ import (
 
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
 	"github.com/hushdex/hushdex/internal/catalog/session"
-	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
@@ -23,7 +19,7 @@ const (
 	ShortGraceWait = replication.ShortGrace + replication.ShortGrace/10
 )
 
-// A Manager grants the leases and terms of one leader. It starts by assuming that its predecessor has just renewed all that the log lists.
+// A Manager grants the leases of one leader. It starts by assuming that its predecessor has just renewed all that the log lists.
 type Manager struct {
 	log   *logstate.Leader
 	nodes *session.Table
@@ -31,10 +27,6 @@ type Manager struct {
 
 	grants  map[*session.Session]grant
 	holders holderKeeper
-	terms   termKeeper
-	pairs   pairKeeper
-
-	membersChange membersChange
 	// unlistedUntil is when the leases granted before this member started have surely run out.
 	// If every member has just started, from a backup or an older disk, the log may lack some holders.
 	unlistedUntil time.Duration
@@ -43,11 +35,10 @@ type Manager struct {
 // Until a grant ends, nothing may be published that its node lacks. Until its grace ends, nothing that the node has not prepared for.
 type grant struct{ until, graceUntil time.Duration }
 
-// NewManager takes over from earlier leaders. disputers names the nodes that contradict the log, which are logged with the terms.
-func NewManager(log *logstate.Leader, nodes *session.Table, state *State, disputers func() []string) *Manager {
+// NewManager takes over from earlier leaders.
+func NewManager(log *logstate.Leader, nodes *session.Table, state *State) *Manager {
 	m := &Manager{log: log, nodes: nodes, state: state, grants: map[*session.Session]grant{}}
 	m.holders = holderKeeper{unheard: maps.Clone(state.holders), inheritedUntil: log.Since + Wait}
-	m.terms = newTermKeeper(log, nodes, state, disputers)
 	if log.Cluster != 0 {
 		m.unlistedUntil = log.StartedAt + Wait
 	}
@@ -63,7 +54,6 @@ func (m *Manager) NoteReport(s *session.Session) {
 	if s.LeaseRequest == replication.RequestRelease {
 		m.grants[s] = grant{graceUntil: m.grants[s].graceUntil}
 	}
-	m.terms.noteReport(s)
 }
 
 // Forget drops a session that has been silent for Wait.
@@ -97,41 +87,14 @@ func (m *Manager) Leased(s *session.Session) bool { return m.log.Now() < m.grant
 // that nodes which fall silent one after another cannot keep a round from asking the rest.
 func (m *Manager) Overdue(s *session.Session) bool { return m.log.Now()-s.HeardAt >= ShortGraceWait }
 
-// Renew fills in what a reply to s says of its term and its pair. An authoritative reply renews the term.
-func (m *Manager) Renew(s *session.Session, reply *replication.Notice) {
-	reply.Unlisted = reply.Authoritative && !m.terms.renew(s)
-	reply.Pair, reply.MembersChange = m.pairNotice(s), m.membersChange.announced(m.log.Now())
-}
-
-// Tick logs the changes to the holders, terms and pairs.
-func (m *Manager) Tick() {
-	m.proposeHolders()
-	m.terms.propose()
-	m.proposePairs()
-}
+// Tick logs the changes to the holders.
+func (m *Manager) Tick() { m.proposeHolders() }
 
 // Flush logs the holders now, if a first lease waits for that.
 func (m *Manager) Flush() {
 	if m.holders.due {
 		m.proposeHolders()
 	}
-}
-
-// PeerObstacle returns why some nodes may be answering under peer leases, unaware of a round, or nil.
-// aware reports whether the round can count on a session. The reason is built only when asked for.
-func (m *Manager) PeerObstacle(published *index.Map, aware func(*session.Session) bool) func() string {
-	for _, p := range m.state.pairs {
-		if !aware(m.nodes.ByIncarnation(p.Holders[0].Incarnation)) && !aware(m.nodes.ByIncarnation(p.Holders[1].Incarnation)) {
-			return p.describe
-		}
-	}
-	if name := m.terms.cutOffGroup(published, aware); name != "" {
-		return func() string { return describeCutOff(name) }
-	}
-	if m.terms.awaitsUnknown() {
-		return describeUnknown
-	}
-	return nil
 }
 
 // InheritedObstacle returns why a node that has not reported may have an earlier leader's lease, or nil.

@@ -38,6 +38,8 @@ const (
 	KindLostOrder
 	KindAcceptance
 	KindAttachment
+	KindRoster
+	KindDisputers
 )
 
 // A Founding gives a cluster its identity. Only the first one counts.

@@ -100,6 +100,11 @@ func (r *Rounds) advancePrepare() bool {
 	if r.proposed > r.log.Published { // or doubt would pile up, round after round, while the log cannot commit
 		return false
 	}
+	if !r.fetched {
+		if r.fetched = true; r.obstacle() != nil {
+			return false
+		}
+	}
 	if p.id == 0 || p.everyone {
 		due := r.shortGrace && !p.probe && r.failedProbes < maxProbes
 		*p = prepare{id: replication.PrepareID(r.log.Random() | 1), probe: due, first: map[string]bool{}}

@@ -17,9 +17,6 @@ func (r *Rounds) reachedTarget(s *session.Session) bool {
 	return s != nil && !s.Contradicted && s.Durable.Position >= r.target && (s.Prepare == r.prepare.id || !r.prepare.asks(s.Node.Name))
 }
 
-// counts reports whether s has reached the target, and no peer lease keeps the round from counting on its word.
-func (r *Rounds) counts(s *session.Session) bool { return r.reachedTarget(s) && !s.Granting }
-
 func (r *Rounds) leased(s *session.Session) bool {
 	until, _ := r.cfg.Leases.Expiry(s)
 	return r.log.Now() < until
@@ -55,7 +52,7 @@ func (r *Rounds) obstacle() func() string {
 			}
 		}
 	}
-	if reason := r.cfg.Leases.PeerObstacle(r.publishedMap, r.counts); reason != nil {
+	if reason := r.cfg.Panels.Obstacle(r.target, r.mustClear); reason != nil {
 		return reason
 	}
 	for _, s := range r.nodes.All() {
@@ -81,12 +78,12 @@ func (r *Rounds) DescribeStall() string {
 	return ""
 }
 
-// groupHasTarget reports whether a majority of a group has its shards on disk through the target.
+// groupHasTarget reports whether a majority of a group has its shards on disk through the target. That makes it durable. No answer's truth depends on it.
 func (r *Rounds) groupHasTarget(group index.Group) bool {
 	complete, joining := 0, 0
 	for _, node := range group.Nodes {
 		switch s := r.nodes.Latest(node.Name); {
-		case !r.counts(s):
+		case !r.reachedTarget(s):
 		case r.nodes.Complete(s, r.targetMap):
 			complete++
 		case r.publishedMap == nil || r.publishedMap.GroupOf(node.Name) != group.ID:
@@ -101,11 +98,11 @@ func (r *Rounds) groupHasTarget(group index.Group) bool {
 }
 
 // groupKnowsTarget reports whether a majority of a group has followed the log to the target. A group that
-// loses its last slots must have: cut off from the catalog, it would otherwise go on answering for them.
+// loses its last slots must have: it would otherwise agree with a catalog that was rolled back to when it had them.
 func (r *Rounds) groupKnowsTarget(group index.Group) bool {
 	reached := 0
 	for _, node := range group.Nodes {
-		if r.counts(r.nodes.Latest(node.Name)) {
+		if r.reachedTarget(r.nodes.Latest(node.Name)) {
 			reached++
 		}
 	}
@@ -119,8 +116,6 @@ func (r *Rounds) describeGroup(group index.Group) string {
 			text += fmt.Sprintf("; node %q is down", node.Name)
 		} else if s.Trouble != "" {
 			text += fmt.Sprintf("; node %q: %s", node.Name, s.Trouble)
-		} else if s.Granting {
-			text += fmt.Sprintf("; node %q has just started, or does not hear the leader's replies", node.Name)
 		}
 	}
 	return text
@@ -143,7 +138,7 @@ func (r *Rounds) Lagging(s *session.Session) bool {
 	group := r.targetMap.Group(r.targetMap.GroupOf(s.Node.Name))
 	serving := 0
 	for _, node := range group.Nodes {
-		if other := r.nodes.Latest(node.Name); other != s && r.counts(other) && r.nodes.Complete(other, r.targetMap) && r.nodes.Up(other) && r.leased(other) {
+		if other := r.nodes.Latest(node.Name); other != s && r.reachedTarget(other) && r.nodes.Complete(other, r.targetMap) && r.nodes.Up(other) && r.leased(other) {
 			serving++
 		}
 	}

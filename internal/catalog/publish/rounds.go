@@ -27,12 +27,16 @@ const (
 	StallAfter = 2 * time.Second
 )
 
-// Leases says which nodes may be answering. Package lease implements it.
+// Leases says which nodes may be answering under a leader's lease. Package lease implements it.
 type Leases interface {
 	Expiry(*session.Session) (lease, grace time.Duration)
 	Overdue(*session.Session) bool
-	PeerObstacle(published *index.Map, aware func(*session.Session) bool) func() string
 	InheritedObstacle() func() string
+}
+
+// Panels says whether nodes may be answering without a lease. Package panel implements it.
+type Panels interface {
+	Obstacle(target index.Position, mustClear func(*session.Session) bool) func() string
 }
 
 // Rollback says how far the log can be trusted. Package rollback implements it.
@@ -52,6 +56,7 @@ type Backlog interface {
 // Config is what Rounds needs besides the log and the nodes' reports.
 type Config struct {
 	Leases   Leases
+	Panels   Panels
 	Rollback Rollback
 	Backlog  Backlog
 	// Followers returns the sessions of the nodes and of the fronts.
@@ -98,6 +103,8 @@ type round struct {
 	openedAt  time.Duration
 	// cutShort is set if the round left committed steps for the next, which then need not wait.
 	cutShort bool
+	// fetched is set once every node that the round needs has had the target on disk.
+	fetched bool
 	// prepare is zero until the nodes have the target. Of those that timed
 	// out, withdrawals counts the real ones, and failedProbes the others.
 	prepare                   prepare
@@ -190,6 +197,7 @@ func (r *Rounds) Notice(s *session.Session) replication.Notice {
 	if r.prepare.asks(s.Node.Name) {
 		notice.Prepare = r.prepare.id
 	}
+	notice.Panel = r.panelNotice(s, &notice)
 	return notice
 }
 

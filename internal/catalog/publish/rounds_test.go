@@ -30,7 +30,7 @@ func (f *fixture) Expiry(s *session.Session) (lease, grace time.Duration) {
 	return f.leasedUntil[s.Node.Name], f.leasedUntil[s.Node.Name]
 }
 func (*fixture) Overdue(*session.Session) bool                                      { return false }
-func (*fixture) PeerObstacle(*index.Map, func(*session.Session) bool) func() string { return nil }
+func (*fixture) Obstacle(index.Position, func(*session.Session) bool) func() string { return nil }
 func (*fixture) InheritedObstacle() func() string                                   { return nil }
 func (*fixture) Disputed() bool                                                     { return false }
 func (*fixture) DescribeDispute() string                                            { return "" }
@@ -43,7 +43,7 @@ func newFixture() *fixture {
 	f := &fixture{Log: logtest.New(1), leasedUntil: map[string]time.Duration{}, notices: map[string]replication.Notice{}}
 	nodes := session.NewTable(f.Leader)
 	f.Rounds = New(f.Leader, nodes, Config{
-		Leases: f, Rollback: f, Backlog: f, Followers: nodes.All, Wake: func(time.Duration) {}, Retention: 64 << 10,
+		Leases: f, Panels: f, Rollback: f, Backlog: f, Followers: nodes.All, Wake: func(time.Duration) {}, Retention: 64 << 10,
 		Send:      func(to loop.Addr, m replication.Message) { f.notices[string(to)] = m.(replication.Notice) },
 		RoundTime: prometheus.ObserverFunc(func(float64) {}), Withdrawn: prometheus.NewCounter(prometheus.CounterOpts{Name: "c"}),
 	})

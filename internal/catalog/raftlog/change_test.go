@@ -6,8 +6,6 @@ import (
 	"testing"
 	"time"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
@@ -134,23 +132,5 @@ func TestRetiredMembersDoNotMakeASecondCatalog(t *testing.T) {
 		if machineOf(p).leads {
 			t.Fatalf("%s leads", p.Addr)
 		}
-	}
-}
-
-func TestMembersAreUnsettledWhileAChangeMayBeCommittedElsewhere(t *testing.T) {
-	c := runningCluster(t, 3)
-	leader, followers := c.roles()
-	m, follower := machineOf(leader), machineOf(followers[0])
-	if got := follower.SettledMembers(); len(got) != 3 {
-		t.Fatalf("the settled members are %v", got)
-	}
-	c.w.Cut(followers, []*world.Process{leader})
-	c.w.Cut(followers, followers)
-	if err := m.proposeMembers(pb.ConfChangeAddNode, "x", membership{addrs: []loop.Addr{"a", "b", "c", "x"}}); err != nil {
-		t.Fatal(err)
-	}
-	c.w.After(0, m.finishEvent)
-	if c.w.Run(200 * time.Millisecond); follower.SettledMembers() != nil {
-		t.Fatalf("the settled members are %v", follower.SettledMembers())
 	}
 }

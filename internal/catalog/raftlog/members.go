@@ -74,17 +74,6 @@ func (m *Member) others() iter.Seq[*peer] {
 	}
 }
 
-// SettledMembers returns the members, or nil while the log holds a change of them that is not known to be committed.
-// Before a list is left behind, a majority of it holds that change. So if a majority of a list returns it, it is still in force.
-func (m *Member) SettledMembers() []loop.Addr {
-	for index := max(m.log.commit, m.log.base.index, m.members.index) + 1; m.log.holds(index); index++ {
-		if m.log.get(index).members {
-			return nil
-		}
-	}
-	return slices.Clone(m.members.addrs)
-}
-
 // MembersChangedAt returns the index of the entry that made the present list of members.
 func (m *Member) MembersChangedAt() uint64 { return m.members.index }
 

@@ -27,8 +27,8 @@ func (d *Detector) Disputed() bool {
 	return len(d.disputers) > 0
 }
 
-// Disputers returns their names in order, for the log to keep.
-func (d *Detector) Disputers() []string { return slices.Sorted(maps.Keys(d.disputers)) }
+// Disputers returns their names in order.
+func (d *Detector) Disputers() Disputers { return slices.Sorted(maps.Keys(d.disputers)) }
 
 // DescribeDispute tells operators what to do. The log must be disputed.
 func (d *Detector) DescribeDispute() string {

@@ -23,6 +23,9 @@ type Detector struct {
 	verified bool
 	// disputers holds the session that last contradicted the log under each name.
 	disputers map[string]*session.Session
+	// logged is the list of them that was last put in the log, at loggedAt if by this leader.
+	logged   Disputers
+	loggedAt index.Position
 	// reportedPublished is the newest position that a node knows to be published. Members that were rolled back may have only its steps.
 	reportedPublished index.Position
 	// possiblyPublished starts at the head of the log, and falls as nodes report.
@@ -34,9 +37,9 @@ type Detector struct {
 }
 
 // NewDetector starts with the nodes that contradicted earlier leaders.
-func NewDetector(log *logstate.Leader, nodes *session.Table, disputers []string) *Detector {
+func NewDetector(log *logstate.Leader, nodes *session.Table, disputers Disputers) *Detector {
 	d := &Detector{log: log, nodes: nodes, disputers: map[string]*session.Session{}, possiblyPublished: log.Head, prepared: map[string]index.Position{}}
-	d.continuous = map[loop.Addr]bool{}
+	d.continuous, d.logged = map[loop.Addr]bool{}, disputers
 	for _, name := range disputers {
 		d.disputers[name] = &session.Session{HeardAt: log.Since - session.SilentAfter}
 	}

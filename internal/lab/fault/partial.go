@@ -73,7 +73,7 @@ func (t *trial) separate(some, others []*local.Process) {
 	})
 }
 
-// strandNode lets publication resume while the third node still holds its peers' leases.
+// strandNode lets publication resume while the third node still holds any promises of theirs.
 func strandNode(t *trial) {
 	group, members := t.groupOfAny(), t.cluster.Role(catalog)
 	for round := range 3 {
@@ -97,16 +97,30 @@ func strandNode(t *trial) {
 	}
 }
 
+// awaitPanelWithout returns the seats of the first panel that is ready, and has none of some nodes that are down.
+func (t *trial) awaitPanelWithout(down ...*local.Process) (seats []*local.Process) {
+	t.hold(pastLease)
+	t.await("a panel of the nodes that are up", t.statusMeets(func(s control.Status) bool {
+		seats = slices.DeleteFunc(t.cluster.Role(node), func(p *local.Process) bool { return !slices.Contains(s.Panel.Seats, p.Name) })
+		return s.Panel.Ready() && len(without(seats, down...)) == len(seats)
+	}))
+	return seats
+}
+
 // cutOffPair leaves two nodes of a group as a pair that only readers and each other can reach, and the third with the catalog.
 func (t *trial) cutOffPair() (pair []*local.Process) {
 	group := t.groupOfAny()
 	third, pair := group[0], group[1:]
 	t.kill(third)
-	t.await("the other two are a pair", t.metricPasses(pair[0], paired, 0), t.metricPasses(pair[1], paired, 0))
+	isPanel := len(t.awaitPanelWithout(third)) == len(pair)
 	t.split(pair...)
 	t.restart(third)
 	t.hold(pastLease)
-	t.await("both are ready", pair[0].WaitReady, pair[1].WaitReady)
+	if isPanel {
+		t.await("both are ready", pair[0].WaitReady, pair[1].WaitReady)
+	} else {
+		t.expectRefusals(pair[0], false)
+	}
 	return pair
 }
 

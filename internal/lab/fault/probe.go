@@ -27,7 +27,6 @@ const (
 	storeBytes  = "hushdex_node_disk_bytes"
 	corruptions = "hushdex_node_corruptions_total"
 	copiedBytes = "hushdex_node_copied_bytes_total"
-	paired      = "hushdex_node_paired"
 	heapBytes   = "go_memstats_sys_bytes"
 
 	// quickRefusal is how long a refusal may take once the fault is older than a lease.

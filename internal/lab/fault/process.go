@@ -94,19 +94,22 @@ var outages = []Scenario{
 		t.hold(pastLease)
 		t.await("lookups are answered", t.answering(t.anyNode))
 	}},
-	{Name: "no-majority", About: "kill two of the catalog's members: lookups go on, until a group loses a node too", run: func(t *trial) {
-		members, group, hasOthers := t.cluster.Role(catalog), t.groupOfAny(), len(t.status().Map.Groups) > 1
-		t.kill(without(members, pick(t, members))...)
+	{Name: "no-majority", About: "kill two of the catalog's members: lookups go on, until the panel loses its quorum too", run: func(t *trial) {
+		members, seats := t.cluster.Role(catalog), t.awaitPanelWithout()
+		spare, quorum := seats[len(seats)/2+1:], seats[:len(seats)/2+1]
+		t.kill(slices.Concat(without(members, pick(t, members)), spare)...)
 		t.hold(pastLease)
-		t.await("every node is ready", group[0].WaitReady, group[1].WaitReady, group[2].WaitReady)
-		t.kill(group[0])
+		for _, p := range quorum {
+			t.await("the nodes that are left are ready", p.WaitReady)
+		}
+		t.kill(quorum[0])
 		t.hold(pastLease)
-		t.expectRefusals(group[1], hasOthers)
+		t.expectRefusals(quorum[1], false)
 	}},
 	{Name: "node-then-catalog", About: "kill a node, and later every member", run: func(t *trial) {
 		group := t.groupOfAny()
 		t.kill(group[0])
-		t.await("the other two are a pair", t.metricPasses(group[1], paired, 0), t.metricPasses(group[2], paired, 0))
+		t.awaitPanelWithout(group[0])
 		t.kill(t.cluster.Role(catalog)...)
 		t.hold(pastLease)
 		t.await("both are ready", group[1].WaitReady, group[2].WaitReady)

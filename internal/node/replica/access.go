@@ -76,7 +76,7 @@ func (r *Replica) Ready() error {
 	case len(at.Owned) == 0 && r.prober.Keys.Stale(at.Map):
 		return errOldKeys
 	case len(at.Owned) > 0 && now >= max(at.heardUntil, at.limits.HeldUntil):
-		return errors.New("this node is out of touch with the catalog, and cannot answer without it: that needs every node of its group that was up when the catalog was last heard, none restarted since and none ahead of this one, and after 35 s a majority of the members with their data too")
+		return errors.New("this node is out of touch with the catalog, and cannot answer without it: that needs most seats of the panel, not restarted since and not ahead of this node, and after the catalog's --outlast a majority of the members with their data too")
 	case at.Map == nil:
 		return errors.New("this node has no shard map yet")
 	case !at.Held.Includes(at.Owned):

@@ -10,8 +10,8 @@ import (
 )
 
 type metrics struct {
-	readIndexRequests, peerRequests                                                                            prometheus.Counter
-	leased, fromPeers, paired, group, position, behind, missing, entries, contexts, overrides, bytes, troubled prometheus.Gauge
+	readIndexRequests, promiseRequests                                                                         prometheus.Counter
+	leased, fromPanel, seated, group, position, behind, missing, entries, contexts, overrides, bytes, troubled prometheus.Gauge
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {
@@ -24,10 +24,10 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 	}
 	return &metrics{
 		readIndexRequests: counter("questions_total", "Read index requests sent to the catalog for lookups in doubt."),
-		peerRequests:      counter("peeholder_requests_total", "Requests for a peeholder, sent because the catalog was away."),
+		promiseRequests:   counter("peer_lease_requests_total", "Requests for a promise, sent to the panel's seats because the catalog was away."),
 		leased:            gauge("leased", "1 if the node has a lease from the catalog."),
-		fromPeers:         gauge("reading_from_peers", "1 if the node answers under its peers' leases, because the catalog is away."),
-		paired:            gauge("paired", "1 if the node would need only one peer without the catalog, since the third node of its group is down."),
+		fromPanel:         gauge("reading_from_peers", "1 if the node answers under the panel's promises, because the catalog is away."),
+		seated:            gauge("seated", "1 if the node has a seat in a panel. It loses that by a restart, and only the catalog gives it back."),
 		group:             gauge("group", "The node's group, or 0 for a spare."),
 		position:          gauge("position", "The log position of the node's store."),
 		behind:            gauge("positions_behind", "Published log records that the node has not stored."),
@@ -40,11 +40,11 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 	}
 }
 
-func (m *metrics) observe(d *disk.Disk, holder *lease.Holder, published index.Position) {
+func (m *metrics) observe(d *disk.Disk, holder *lease.Holder, seated bool, published index.Position) {
 	stored, stats := d.Manifest(), d.Stats()
 	m.leased.Set(oneIf(holder.Granted()))
-	m.fromPeers.Set(oneIf(!holder.Granted() && holder.Held()))
-	m.paired.Set(oneIf(holder.Paired()))
+	m.fromPanel.Set(oneIf(!holder.Granted() && holder.Held()))
+	m.seated.Set(oneIf(seated))
 	m.group.Set(float64(stored.Group))
 	m.position.Set(float64(stored.Position()))
 	m.behind.Set(float64(max(published, stored.Position()) - stored.Position()))

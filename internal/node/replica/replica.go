@@ -1,7 +1,7 @@
 // Package replica is a node's copy of its group's shards. It hands out readings that obey the reading rule.
 //
 // A Replica joins state machines that have packages of their own, and passes messages and ticks to them:
-// contact (the link to the catalog), lease, readindex, probe, and disk, which in turn joins follow, repair and health.
+// contact (the link to the catalog), lease, panel, readindex, probe, and disk, which in turn joins follow, repair and health.
 package replica
 
 import (
@@ -18,6 +18,7 @@ import (
 	"github.com/hushdex/hushdex/internal/node/replica/disk"
 	"github.com/hushdex/hushdex/internal/node/replica/lease"
 	"github.com/hushdex/hushdex/internal/node/replica/manifest"
+	"github.com/hushdex/hushdex/internal/node/replica/panel"
 	"github.com/hushdex/hushdex/internal/node/replica/probe"
 	"github.com/hushdex/hushdex/internal/node/replica/readindex"
 	"github.com/hushdex/hushdex/internal/node/replica/repair"
@@ -58,6 +59,8 @@ type Replica struct {
 
 	catalog   *contact.Catalog
 	lease     *lease.Holder
+	seat      *panel.Seat
+	asker     *panel.Asker
 	readIndex *readindex.Queue
 	workers   *contact.Workers
 	prober    *probe.Prober
@@ -71,7 +74,7 @@ type Replica struct {
 	disk       *disk.Disk
 	diskConfig disk.Config
 	warmup     disk.Warmup
-	// admitted is set once a leader has found this disk's log up to date. replayTo is what was published when the node last had no lease.
+	// admitted is set once a leader or a panel has found this disk's log up to date. replayTo is what was published when the node last had no lease.
 	admitted bool
 	replayTo index.Position
 
@@ -88,7 +91,9 @@ func Open(env loop.Env, cfg Config) (*Replica, error) {
 		r.front = &frontRole{env: env, catalog: r.catalog, prober: r.prober, fronts: &r.fronts, self: cfg.Node}
 		cfg.Node.Name = manifest.FrontPrefix + cfg.Node.Name
 	}
-	r.cfg, r.lease, r.workers = cfg, lease.New(env, cfg.Node, r.catalog), contact.NewWorkers(r.catalog, r.Map)
+	r.cfg, r.lease, r.workers = cfg, lease.New(env), contact.NewWorkers(r.catalog, r.Map)
+	r.seat = panel.NewSeat(env, r.catalog)
+	r.asker = panel.NewAsker(env, r.catalog, r.seat)
 	r.readIndex = readindex.New(env, r.catalog, r.lease, func() index.Position { return r.disk.Manifest().Position() }, r.metrics.readIndexRequests)
 	r.fronts.list.Store(new(replication.FrontList))
 	r.lookups.env, r.lookups.estimator = env, disk.NewEstimator(uint64(r.lease.Incarnation()))
@@ -104,7 +109,6 @@ func Open(env loop.Env, cfg Config) (*Replica, error) {
 		return nil, fmt.Errorf("open the node's data: %w", err)
 	}
 	r.warmup.Begin(env)
-	r.lease.WaitOutEarlierGrants(func() { r.report(replication.RequestNothing) })
 	r.adopt(d)
 	env.Post(r.tick)
 	return r, nil
@@ -148,8 +152,9 @@ func (r *Replica) receiveFromCatalog(from loop.Addr, m replication.Message) {
 	switch m := m.(type) {
 	case replication.Notice:
 		r.onNotice(from, m)
+	case replication.Vouch:
+		r.seat.OnVouch(from, m)
 	case replication.Redirect:
-		r.lease.OnRedirect(from, m)
 		r.catalog.OnRedirect(from, m, func() { r.report(replication.RequestNotice) })
 	case replication.ReadIndexReply:
 		r.readIndex.OnReply(m)
@@ -165,12 +170,17 @@ func (r *Replica) receiveFromCatalog(from loop.Addr, m replication.Message) {
 
 func (r *Replica) receiveFromNode(from loop.Addr, m replication.Message) {
 	switch m := m.(type) {
-	case replication.PeerRequest:
-		r.lease.OnPeerRequest(from, m)
-	case replication.PeerGrant:
-		if r.lease.OnPeerGrant(m) {
-			r.show()
+	case replication.PromiseRequest:
+		if promise, given := r.seat.Promise(m); given {
+			replication.Send(r.env, from, loop.Control, promise)
 		}
+	case replication.Promise:
+		r.asker.OnPromise(m)
+		r.show()
+	case replication.PanelQuery:
+		r.asker.OnQuery(from, m)
+	case replication.PanelList:
+		r.asker.OnList(m)
 	case replication.ReadyProbe:
 		r.onReadyProbe(from, m)
 	case replication.ReadIndexRequest:
@@ -186,12 +196,13 @@ func (r *Replica) tick() {
 	if r.disk != nil {
 		r.disk.WatchReads()
 		r.renew()
-		r.metrics.observe(r.disk, r.lease, r.catalog.Published())
+		r.metrics.observe(r.disk, r.lease, r.seat.Seated(), r.catalog.Published())
 		r.advance()
 	}
 	r.readIndex.Tick()
-	if !r.resigned {
-		r.metrics.peerRequests.Add(float64(r.lease.AskPeers()))
+	if r.catalog.Away() {
+		r.metrics.promiseRequests.Add(float64(r.asker.Tick()))
+		r.show() // The node's own seat promises at once.
 	}
 	r.env.After(r.untilTick(), r.tick)
 }
@@ -219,7 +230,11 @@ func (r *Replica) advance() {
 
 // show lets lookups see the node's present state. Before a view is released, show must have replaced it.
 func (r *Replica) show() {
-	next := snapshot{limits: r.lease.Limits(), heardUntil: r.catalog.HeardUntil(), contradicted: r.catalog.Contradicted(), disputed: r.catalog.Disputed()}
+	cover := r.asker.Cover()
+	if cover.Until > 0 && !r.admitted {
+		r.admitted, r.replayTo = true, r.catalog.Published()
+	}
+	next := snapshot{limits: r.lease.Limits(cover), heardUntil: r.catalog.HeardUntil(), contradicted: r.catalog.Contradicted(), disputed: r.catalog.Disputed()}
 	if d := r.disk; d != nil {
 		stored := d.Manifest().Position()
 		next.disk, next.Snapshot, next.replayed = d, d.Snapshot(next.limits.Bound), r.admitted && stored >= r.replayTo
@@ -232,6 +247,7 @@ func (r *Replica) show() {
 func (r *Replica) adopt(d *disk.Disk) {
 	r.disk, r.admitted, r.replayTo = d, false, 0
 	r.lease.Attach(d)
+	r.asker.Attach(d)
 	d.Start()
 }
 
@@ -242,6 +258,7 @@ func (r *Replica) retireDisk() *disk.Disk {
 		old.Retire()
 	}
 	r.lease.Detach()
+	r.asker.Attach(nil)
 	r.show()
 	return old
 }

@@ -9,7 +9,7 @@ import (
 // SetVitals gives what later reports say. Any goroutine may call it.
 func (r *Replica) SetVitals(v replication.Vitals) { r.vitals.Store(&v) }
 
-// Resign hands back the lease for good, so that the catalog need not wait for it to run out.
+// Resign hands back the lease and any seat for good, so that the catalog need not wait for them to run out.
 // A front leaves the list of fronts instead, and goes on following the log for the requests that it still has.
 func (r *Replica) Resign() {
 	if r.front != nil {
@@ -17,6 +17,7 @@ func (r *Replica) Resign() {
 		r.report(replication.RequestNotice)
 		return
 	}
+	r.seat.Stop()
 	r.release()
 	r.resigned = true
 }
@@ -38,11 +39,9 @@ func (r *Replica) renew() {
 	if !r.catalog.KeepAlive() {
 		return
 	}
-	// The peers' leases must come within half a second if the catalog goes away, so their connections stay open too.
-	for _, peer := range r.disk.Group() {
-		if peer.Name != r.cfg.Node.Name {
-			replication.Send(r.env, loop.Addr(peer.Mesh), loop.Control, replication.ReadyProbe{Cluster: r.catalog.Cluster()})
-		}
+	// The seats' promises must come within half a second if the catalog goes away, so their connections stay open too.
+	for _, seat := range r.asker.Seats() {
+		replication.Send(r.env, seat, loop.Control, replication.PanelQuery{Cluster: r.catalog.Cluster()})
 	}
 }
 
@@ -57,7 +56,7 @@ func (r *Replica) report(request replication.LeaseRequest) {
 		r.catalog.AwaitNotice()
 	}
 	d.Describe(&m)
-	m.Node, m.Footing, m.Fronts = r.cfg.Node, r.cfg.Footing, r.fronts.digest
+	m.Node, m.Footing, m.Fronts, m.Panel = r.cfg.Node, r.cfg.Footing, r.fronts.digest, r.seat.Describe()
 	m.Cluster, m.Published = r.catalog.Cluster(), max(r.catalog.Published(), d.Manifest().Position())
 	m.Lookups, m.SlowLookups = r.lookups.pacer.TakeCounts()
 	if v := r.vitals.Load(); v != nil {
@@ -92,13 +91,17 @@ func (r *Replica) onNotice(from loop.Addr, m replication.Notice) {
 	if !r.lease.Granted() {
 		r.replayTo = r.catalog.Published()
 	}
+	listed, awaited := r.seat.OnNotice(m, r.lease.Serial())
+	if listed {
+		r.asker.Replace(m.Panel.Panels)
+	}
 	reaction := r.lease.OnNotice(m)
 	if reaction.Release {
 		r.cfg.Log.Warn("handing back the lease, so as not to hold up ingestion", "trouble", r.disk.Trouble())
 		r.release()
 	}
 	r.show() // lookups must know of the doubt before the catalog knows of the prepare
-	if reaction.Report {
+	if reaction.Report || awaited {
 		r.report(reaction.Request)
 	}
 }

@@ -26,6 +26,7 @@ type Status struct {
 	// Undone tells of the operator's orders that a closed index is without, or is empty.
 	Undone  string        `json:"undone,omitempty"`
 	Archive ArchiveStatus `json:"archive"`
+	Panel   PanelStatus   `json:"panel"`
 	// Map is nil until enough nodes have shown up.
 	Map *index.Map `json:"map"`
 	// Moving is set until the map is published and no shard has a move target.
@@ -48,6 +49,20 @@ type Status struct {
 	// Clashes describes each name that two running nodes or fronts, or two running workers, share.
 	Clashes []string `json:"clashes,omitempty"`
 }
+
+// PanelStatus describes the nodes that let lookups outlast the catalog.
+type PanelStatus struct {
+	// Term is for how long.
+	Term time.Duration `json:"outlast_ns"`
+	// Seats names the nodes that have one and are up. Lookups would need Quorum of them, which is 0 if there is no panel.
+	Seats  []string `json:"seats"`
+	Quorum int      `json:"quorum"`
+	// Wait is about how long changes will still wait for an earlier panel that has lost most of its seats.
+	Wait time.Duration `json:"wait_ns,omitempty"`
+}
+
+// Ready reports whether lookups would go on if the catalog went away now.
+func (s PanelStatus) Ready() bool { return s.Quorum > 0 && len(s.Seats) >= s.Quorum }
 
 // MemberStatus describes one catalog member.
 type MemberStatus struct {
@@ -143,6 +158,9 @@ type Order struct {
 	AttachArchive bool   `json:"attach_archive,omitempty"`
 	DetachArchive bool   `json:"detach_archive,omitempty"`
 	VerifyArchive uint64 `json:"verify_archive,omitempty"`
+	// Ended is the operator's word that the silent processes of these nodes have ended, and AllEnded that of every node. Both can be repeated.
+	Ended    []string `json:"ended,omitempty"`
+	AllEnded bool     `json:"all_ended,omitempty"`
 	// RemoveMember and AddMember change the catalog's members. Such an order can be repeated.
 	RemoveMember loop.Addr `json:"remove_member,omitempty"`
 	AddMember    loop.Addr `json:"add_member,omitempty"`

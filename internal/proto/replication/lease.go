@@ -58,12 +58,8 @@ type Report struct {
 	WriteTime time.Duration
 	// Lookups were answered since the last report, and SlowLookups of them took long enough to worry readers.
 	Lookups, SlowLookups uint64
-	// Granting is set while a peer may hold a lease from this process or its predecessor. Its word then counts for no majority.
-	Granting bool
-	// LeftPairs is the newest Pair that the process will never be in again.
-	LeftPairs index.Position
-	Footing   Footing
-	Vitals    Vitals
+	Footing              Footing
+	Vitals               Vitals
 	// Full is set while the node lives on its disk's reserve, which must last through the shard maps that relieve it.
 	Full bool
 	// Backlog is the most unpublished bytes that a small disk's reserve could take, or 0 if it could take any.
@@ -72,12 +68,8 @@ type Report struct {
 	Published index.Position
 	// Prepared is the newest position that can have been published on the word of this node. A process that has not been told gives Durable.
 	Prepared index.Position
-	// MembersChange echoes the newest reply.
-	MembersChange MembersChange
+	Panel    PanelReport
 }
-
-// A MembersChange names a change of the catalog's members that is about to be made. 0 is none.
-type MembersChange uint64
 
 func (m Report) append(dst []byte) []byte { return m.appendFields(append(dst, kindReport)) }
 
@@ -90,9 +82,9 @@ func (m Report) appendFields(dst []byte) []byte {
 	dst = codec.AppendBytes(codec.AppendUint(codec.AppendUint(dst, m.Entries), m.DiskBytes), m.Trouble)
 	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, m.Fronts), m.Digest), uint64(m.WriteTime))
 	dst = codec.AppendUint(codec.AppendUint(dst, m.Lookups), m.SlowLookups)
-	dst = m.Footing.Append(codec.AppendUint(codec.AppendBool(dst, m.Granting), m.LeftPairs))
+	dst = m.Footing.Append(dst)
 	dst = codec.AppendUint(codec.AppendBool(m.Vitals.append(dst), m.Full), m.Backlog)
-	return codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, m.Published), m.Prepared), m.MembersChange)
+	return m.Panel.append(codec.AppendUint(codec.AppendUint(dst, m.Published), m.Prepared))
 }
 
 func readReport(r *codec.Reader) Message {
@@ -100,8 +92,8 @@ func readReport(r *codec.Reader) Message {
 		index.ReadNode(r), codec.Uint[ClusterID](r), codec.Uint[Incarnation](r), r.Uint64(),
 		codec.Uint[LeaseRequest](r), time.Duration(r.Uint64()), ReadMark(r), codec.Uint[PrepareID](r), r.Bool(), r.Bool(),
 		r.Uint64(), r.Bool(), r.Bool(), r.Uint64(), r.Uint64(), r.Text(), codec.Uint[FrontsDigest](r), codec.Uint[Digest](r), time.Duration(r.Uint64()),
-		r.Uint64(), r.Uint64(), r.Bool(), codec.Uint[index.Position](r), ReadFooting(r), readVitals(r),
-		r.Bool(), r.Uint64(), codec.Uint[index.Position](r), codec.Uint[index.Position](r), codec.Uint[MembersChange](r),
+		r.Uint64(), r.Uint64(), ReadFooting(r), readVitals(r),
+		r.Bool(), r.Uint64(), codec.Uint[index.Position](r), codec.Uint[index.Position](r), readPanelReport(r),
 	}
 }
 
@@ -143,19 +135,15 @@ type Notice struct {
 	// Authoritative is set in the reply of a leader that is confirmed, vouched for and open.
 	// What the node told any leader before that report can publish nothing past Prepared.
 	Authoritative bool
-	// An authoritative reply renews the node's Term, unless the process is Unlisted: the catalog's log does not name it yet.
-	Unlisted bool
 	// Wary shortens a grant's grace from Lease to ShortGrace. Once the grace of all its grants is over, a node doubts
 	// every change that it has on disk, so that a round need not wait for the rest of its lease if it has died.
-	Wary bool
-	// Pair, Members and the rest are set only in a reply.
-	Pair    Pair
+	Wary  bool
+	Panel PanelNotice
+	// Members and the rest are set only in a reply.
 	Members []loop.Addr
 	// MapVersion is that of the published shard map, and KeyIDs is as in a ReadyProbe.
 	MapVersion uint64
 	KeyIDs     string
-	// MembersChange, unless 0, stops the members from renewing the node's Term until a later reply lists them.
-	MembersChange MembersChange
 }
 
 // Grace returns how long after Sent a grant lets the node go by Prepared.
@@ -171,38 +159,27 @@ func (m Notice) append(dst []byte) []byte {
 	dst = codec.AppendUint(codec.AppendUint(dst, uint64(m.Sent)), m.LeaseDecision)
 	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, m.Published), m.Target), m.TargetDigest)
 	dst = codec.AppendBool(codec.AppendUint(codec.AppendUint(dst, m.Prepared), m.Prepare), m.Authoritative)
-	dst = codec.AppendBool(dst, m.Unlisted)
-	dst = codec.AppendList(m.Pair.append(codec.AppendBool(dst, m.Wary)), m.Members, func(a loop.Addr, dst []byte) []byte { return codec.AppendBytes(dst, a) })
-	return codec.AppendUint(codec.AppendBytes(codec.AppendUint(dst, m.MapVersion), m.KeyIDs), m.MembersChange)
+	dst = codec.AppendList(m.Panel.append(codec.AppendBool(dst, m.Wary)), m.Members, func(a loop.Addr, dst []byte) []byte { return codec.AppendBytes(dst, a) })
+	return codec.AppendBytes(codec.AppendUint(dst, m.MapVersion), m.KeyIDs)
 }
 
 func readNotice(r *codec.Reader) Message {
 	return Notice{
 		codec.Uint[ClusterID](r), codec.Uint[Incarnation](r), r.Uint64(), time.Duration(r.Uint64()), codec.Uint[LeaseDecision](r),
 		codec.Uint[index.Position](r), codec.Uint[index.Position](r), codec.Uint[Digest](r),
-		codec.Uint[index.Position](r), codec.Uint[PrepareID](r), r.Bool(), r.Bool(), r.Bool(), readPair(r),
-		codec.List(r, func(r *codec.Reader) loop.Addr { return loop.Addr(r.Text()) }), r.Uint64(), r.Text(), codec.Uint[MembersChange](r),
+		codec.Uint[index.Position](r), codec.Uint[PrepareID](r), r.Bool(), r.Bool(), readPanelNotice(r),
+		codec.List(r, func(r *codec.Reader) loop.Addr { return loop.Addr(r.Text()) }), r.Uint64(), r.Text(),
 	}
 }
 
 // A Redirect is a follower's reply to what only the leader can answer. Leader is empty if it knows of none.
-type Redirect struct {
-	Leader loop.Addr
-	// Incarnation and Sent echo a report if the member is of the node's cluster, and knows of no leader and of no pending
-	// change to Members. Such replies renew a Term if they come from a majority of the node's own list, and all name that list.
-	Incarnation Incarnation
-	Sent        time.Duration
-	Members     []loop.Addr
-}
+type Redirect struct{ Leader loop.Addr }
 
 func (m Redirect) append(dst []byte) []byte {
-	dst = codec.AppendUint(codec.AppendBytes(append(dst, kindRedirect), m.Leader), m.Incarnation)
-	return loop.AppendAddrs(codec.AppendUint(dst, uint64(m.Sent)), m.Members)
+	return codec.AppendBytes(append(dst, kindRedirect), m.Leader)
 }
 
-func readRedirect(r *codec.Reader) Message {
-	return Redirect{loop.Addr(r.Text()), codec.Uint[Incarnation](r), time.Duration(r.Uint64()), loop.ReadAddrs(r)}
-}
+func readRedirect(r *codec.Reader) Message { return Redirect{loop.Addr(r.Text())} }
 
 // A ReadIndexRequest asks the leader for the published position. Its ID is random.
 type ReadIndexRequest struct {

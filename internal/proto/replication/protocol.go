@@ -1,5 +1,5 @@
 // Package replication defines what nodes say to the catalog, and to each other for
-// repair. Any message may be lost, late or repeated. None carries plaintext.
+// repair and the panel. Any message may be lost, late or repeated. None carries plaintext.
 package replication
 
 import (
@@ -85,10 +85,13 @@ const (
 	kindFrontReport
 	kindFrontList
 	kindReadyProbe
-	kindPeerRequest
-	kindPeerGrant
+	kindPromiseRequest
+	kindPromise
 	kindReach
 	kindCutFeed
+	kindVouch
+	kindPanelQuery
+	kindPanelList
 )
 
 var decoders = [...]func(*codec.Reader) Message{
@@ -109,8 +112,11 @@ var decoders = [...]func(*codec.Reader) Message{
 	kindFrontReport:      readFrontReport,
 	kindFrontList:        readFrontList,
 	kindReadyProbe:       readReadyProbe,
-	kindPeerRequest:      readPeerRequest,
-	kindPeerGrant:        readPeerGrant,
+	kindPromiseRequest:   readPromiseRequest,
+	kindPromise:          readPromise,
+	kindVouch:            readVouch,
+	kindPanelQuery:       readPanelQuery,
+	kindPanelList:        readPanelList,
 	kindReach:            readReach,
 }
 

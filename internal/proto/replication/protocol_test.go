@@ -26,15 +26,18 @@ var (
 		RemovedProviders: []index.ProviderNumber{1},
 		Map:              someMap,
 	}
-	someFeed = Feed{1, 2, Mark{300, 4}, []index.Change{someChange}, 5, 6}
+	someBound = Bound{Mark{1, 2}, 3}
+	somePanel = Panel{1, 2, []Seat{{"a\xff", "a:1", 3, Footing{4, 5}}}, 6, 7, 8, []loop.Addr{"m:1"}}
+	someFeed  = Feed{1, 2, Mark{300, 4}, []index.Change{someChange}, 5, 6}
 
 	// samples holds one message of each kind, with every field set.
 	samples = []Message{
-		Report{someNode, 1, 2, 3, RequestLease, -4, Mark{5, 6}, 11, true, true, 7, true, true, 8, 9, "full", 10, 12, 13, 14, 15, true, 17, Footing{18, 19},
-			Vitals{SlowDisk, 18, []string{"n"}, []Outgrown{{19, 20}}, 21, true}, true, 22, 23, 24, 25},
-		Notice{1, 2, 6, 3, Lagging, 4, 5, 9, 7, 8, true, true, false, Pair{10, "b"}, []loop.Addr{"a:1", "b:2"}, 11, "\x01\x02", 12},
+		Report{someNode, 1, 2, 3, RequestLease, -4, Mark{5, 6}, 11, true, true, 7, true, true, 8, 9, "full", 10, 12, 13, 14, 15, Footing{18, 19},
+			Vitals{SlowDisk, 18, []string{"n"}, []Outgrown{{19, 20}}, 21, true}, true, 22, 23, 24,
+			PanelReport{1, 2, []KnownPanel{{3, 4, 5, true}}, someBound, 6, true, true, true}},
+		Notice{1, 2, 6, 3, Lagging, 4, 5, 9, 7, 8, true, true, PanelNotice{someBound, true, 1, true, []Panel{somePanel}, []PanelID{2}}, []loop.Addr{"a:1", "b:2"}, 11, "\x01\x02"},
 		CutFeed{index.Spans{{First: 7, Last: 8}}, someFeed},
-		Redirect{"a:1", 2, 3, []loop.Addr{"a:1", "b:1"}},
+		Redirect{"a:1"},
 		ReadIndexRequest{1, true},
 		ReadIndexReply{1, 2, 3, 4, true},
 		Fetch{1, Mark{2, 3}, 4, index.Spans{{First: 1, Last: 2}, {First: 9, Last: 9}}, 5, true},
@@ -49,8 +52,11 @@ var (
 		FrontReport{Report{Node: someNode, Serial: 1}, FrontServing, []index.GroupID{2, 3}, []index.GroupID{4}},
 		FrontList{1, []index.Node{someNode}, []string{"http://a"}, []index.GroupID{4}, []index.GroupID{5}},
 		ReadyProbe{1, true, 2, "\x03\x04", 4},
-		PeerRequest{1, 2, -3, []string{"a", "b"}},
-		PeerGrant{PeerRequest{1, 2, 3, []string{"a"}}, "a", "a:1", 3, Pair{6, "b"}, 2, 4, 5},
+		Vouch{1, -2, []PanelID{3, 4}},
+		PromiseRequest{1, 2, 3, -4},
+		Promise{PromiseRequest{1, 2, 3, 4}, 5, someBound, 6, 7},
+		PanelQuery{1},
+		PanelList{1, []Panel{somePanel}},
 	}
 )
 

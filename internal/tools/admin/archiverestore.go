@@ -18,6 +18,7 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/archiving"
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/lineage"
+	"github.com/hushdex/hushdex/internal/catalog/panel"
 	"github.com/hushdex/hushdex/internal/catalog/raftlog"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/proto/replication"
@@ -193,12 +194,21 @@ func (r *restoreAttempt) edit(t table.Writer) error {
 		return err
 	}
 	left, err := r.known.showLeft(r.tail, restored)
-	switch later := r.known.laterThan(restored); {
-	case err != nil:
+	if err != nil {
 		return err
+	}
+	left = left || r.tail.Detached()
+	// After a reindex no old node reports, so none could tell of a panel that the archive has lost.
+	nodes := panel.Restore{Exact: !left && !r.Reindex, NewCluster: r.Reindex, NodesStopped: r.Outlast == nil}
+	return keepingPanels(t, nodes, r.Keep, func() error { return r.resumeOrRefound(t, restored, left) })
+}
+
+// resumeOrRefound is told whether the cluster has left the archive.
+func (r *restoreAttempt) resumeOrRefound(t table.Writer, restored lineage.Lineage, left bool) error {
+	switch later := r.known.laterThan(restored); {
 	case r.Reindex && (r.Keep != nil || r.AcceptRollback):
 		return editRestored(t, true, r.Keep)
-	case left || r.tail.Detached():
+	case left:
 		return fmt.Errorf("after position %d the cluster has gone on without this archive, by a detach or a reindex. So it is only an old backup, "+
 			"and restoring it takes --reindex, with --keep or --accept-rollback", r.tail.Through())
 	case r.Reindex && later != nil: // Without the nodes, nothing shows whether those orders had been published.

@@ -12,16 +12,16 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/hushdex/hushdex/internal/catalog/former"
 	"github.com/hushdex/hushdex/internal/catalog/raftlog"
 	"github.com/hushdex/hushdex/internal/platform/loop"
-	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
 func TestRestoreOutlastsATermFromItsStart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		began, ready := time.Now(), OutlastOldNodes(t.Context(), io.Discard)
-		time.Sleep(replication.Term / 2) // as a large backup is read
-		if err, took := ready(), time.Since(began); err != nil || took < replication.Term+replication.PeerLease || took > 40*time.Second {
+		time.Sleep(former.Term / 2) // as a large backup is read
+		if err, took := ready(), time.Since(began); err != nil || took < former.Term || took > 40*time.Second {
 			t.Fatalf("it took %v, with %v", took, err)
 		}
 	})

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/hushdex/hushdex/internal/catalog/placement"
 	"github.com/hushdex/hushdex/internal/index"
@@ -52,6 +53,10 @@ func problems(s control.Status) []string {
 		if !strings.Contains(s.Stalled, problem) {
 			found.add("%s", problem)
 		}
+	}
+	if s.Panel.Wait > 0 && s.Stalled == "" {
+		found.add("changes would wait about %v, since most seats of an earlier panel are silent: if those processes have surely ended, run `hushdex catalog ended --all`",
+			s.Panel.Wait.Round(time.Second))
 	}
 	if s.Stalled != "" {
 		found.add("nothing is being acknowledged: %s", s.Stalled)

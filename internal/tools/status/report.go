@@ -44,7 +44,17 @@ func newReport(cluster control.Status, providers []admin.Summary) Report {
 }
 
 func (r Report) summary() string {
-	return fmt.Sprintf("Format %s. Committed to position %d, acknowledged to %d. %s", r.Format, r.Committed, r.Published, describeArchive(r.Archive))
+	return fmt.Sprintf("Format %s. Committed to position %d, acknowledged to %d. %s%s", r.Format, r.Committed, r.Published, describeArchive(r.Archive), r.describePanel())
+}
+
+func (r Report) describePanel() string {
+	switch p := r.Panel; {
+	case r.Leader == "":
+		return ""
+	case p.Ready():
+		return fmt.Sprintf(" Lookups would outlast the catalog by %v, with %d of the panel's %d seats.", p.Term, p.Quorum, len(p.Seats))
+	}
+	return " Lookups would not outlast the catalog, since no panel is ready."
 }
 
 func describeArchive(a control.ArchiveStatus) string {

@@ -3,7 +3,7 @@
 
 C10 lets one node be down for as long as it likes. But `group drain` dissolves the pair of the two that are left, so for
 as long as the move lasts, the loss of the catalog fails every lookup of that group. A rate limit between the two groups
-makes the move last, as it does with real amounts of data.
+makes the move last, as it does with real amounts of data. It ends with the catalog, since the panel has seats in both groups.
 CONTROL=1 leaves out the drain.
 """
 
@@ -37,6 +37,7 @@ def scenario(c):
     hx.say("with the catalog (found, absent, failed):", before)
     for m in c.members:
         m.kill()
+    c.nft("delete table inet slow\n")
     time.sleep(5)
     after = c.count(cids[:200], nodes=alive)
     hx.say("without it:", after, "; /ready:", [n.why()[:70] for n in leaving[1:]])

@@ -119,7 +119,7 @@ func (l *Log) Report(name string, durable index.Position) replication.Report {
 	return replication.Report{
 		Node: node(name), Cluster: Cluster, Incarnation: replication.Incarnation(id), Footing: replication.Footing{id, id}, Serial: uint64(l.Clock),
 		LeaseRequest: replication.RequestLease, Durable: replication.Mark{Position: durable, Epoch: l.Mark(min(durable, l.Head)).Epoch},
-		MapVersion: l.MapVersion, HoldsOwned: true,
+		MapVersion: l.MapVersion, HoldsOwned: true, Panel: replication.PanelReport{Process: replication.ProcessID(id)},
 	}
 }
 

@@ -18,15 +18,30 @@ func (d *Disk) Manifest() *manifest.Manifest { return &d.manifest }
 // Durable implements lease.Log.
 func (d *Disk) Durable() replication.Mark { return d.log.Durable() }
 
-// Group implements lease.Log. A group that owns nothing has no nodes here, since it is not waited for.
-func (d *Disk) Group() []index.Node {
-	if len(d.manifest.Owned) == 0 {
-		return nil
+// Stored implements panel.Log.
+func (d *Disk) Stored() index.Position { return d.manifest.Position() }
+
+// Includes implements panel.Log. A node may not know where legacy epochs lie.
+func (d *Disk) Includes(b replication.Bound) bool {
+	durable := d.log.Durable().Position
+	if b.Position > durable || b.Position == durable && b.Digest.Differs(d.log.Digest()) {
+		return false
 	}
-	return d.manifest.Map.Group(d.manifest.Group).Nodes
+	return b.Epoch.Legacy() || d.log.History().Includes(b.Mark)
 }
 
-// Remaps implements lease.Log.
+// ServingMap implements panel.Log.
+func (d *Disk) ServingMap() *index.Map {
+	if len(d.manifest.Owned) > 0 {
+		return d.manifest.Map
+	}
+	if ahead := d.log.Ahead(); len(ahead.Owned) > 0 { // After a restart, the store may have yet to get its map from the log again.
+		return ahead.Map
+	}
+	return nil
+}
+
+// Remaps implements panel.Log.
 func (d *Disk) Remaps(through index.Position) bool { return d.log.Remaps(through) }
 
 // Unfit reports whether the store is so damaged that nothing of it may be served.

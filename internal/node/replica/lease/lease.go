@@ -1,14 +1,14 @@
 // Package lease decides when a node may answer without asking the catalog, and how far the log may be published meanwhile.
 //
 // A lease comes from the catalog's leader, which then publishes nothing that the node has not prepared for.
-// While the catalog is away it comes from the node's peers, for a limited term.
+// While the catalog is away it comes from the promises of a panel.
 package lease
 
 import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/index"
-	"github.com/hushdex/hushdex/internal/node/replica/contact"
+	"github.com/hushdex/hushdex/internal/node/replica/panel"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
@@ -17,16 +17,11 @@ import (
 type Log interface {
 	// Durable returns how far the log is on disk.
 	Durable() replication.Mark
-	// Group returns the nodes of the node's group, by the store's shard map. It is empty if the group owns no shard.
-	Group() []index.Node
-	// Remaps reports whether a shard map between the store and a position changes the node's group or its slots.
-	Remaps(through index.Position) bool
 }
 
 // A Holder is one process's leases. Its methods run on the loop.
 type Holder struct {
-	env     loop.Env
-	catalog *contact.Catalog
+	env loop.Env
 	// log is nil while the node has no data.
 	log Log
 
@@ -39,15 +34,13 @@ type Holder struct {
 	enrollingUntil time.Duration
 
 	prepared prepared
-	peers    peerLeases
+	// cover is what the panel's promises gave at the last call of Limits.
+	cover panel.Cover
 }
 
 // New returns a Holder without a lease, and without a log.
-func New(env loop.Env, self index.Node, catalog *contact.Catalog) *Holder {
-	return &Holder{
-		env: env, catalog: catalog, incarnation: replication.Incarnation(env.Rand().Uint64()),
-		peers: peerLeases{env: env, self: self, catalog: catalog, held: map[string]replication.PeerGrant{}},
-	}
+func New(env loop.Env) *Holder {
+	return &Holder{env: env, incarnation: replication.Incarnation(env.Rand().Uint64())}
 }
 
 // Attach gives the holder the node's data.
@@ -59,26 +52,26 @@ func (h *Holder) Detach() { h.log, h.prepared.known = nil, false }
 // Incarnation names the node's present series of reports. A notice to another is void.
 func (h *Holder) Incarnation() replication.Incarnation { return h.incarnation }
 
+// Serial returns that of the last report.
+func (h *Holder) Serial() uint64 { return h.serial }
+
 // Granted reports whether the node has a lease from the leader.
 func (h *Holder) Granted() bool { return h.env.Now() < h.until }
 
-// Held reports whether the node has a lease from the leader or, as of the last call of Limits, from its peers.
-func (h *Holder) Held() bool { return h.env.Now() < max(h.until, h.peers.usableUntil) }
-
-// Paired reports whether the node would need only one peer's lease.
-func (h *Holder) Paired() bool { return h.peers.pair.At != 0 }
+// Held reports whether the node has a lease from the leader or, as of the last call of Limits, from a panel.
+func (h *Holder) Held() bool { return h.env.Now() < max(h.until, h.cover.Until) }
 
 // Bound returns the furthest that publication can have come by now, if a lease is Held.
 func (h *Holder) Bound() index.Position {
-	bound := max(h.prepared.position, h.peers.bound)
+	bound := max(h.prepared.position, h.cover.Bound)
 	if h.env.Now() >= h.graceEnd() {
 		bound = max(bound, h.log.Durable().Position)
 	}
 	return bound
 }
 
-// graceEnd counts peer leases too: a node's silence makes no majority, so they bound publication by themselves.
-func (h *Holder) graceEnd() time.Duration { return max(h.graceUntil, h.peers.usableUntil) }
+// graceEnd counts the panel's promises too, which bound publication by themselves.
+func (h *Holder) graceEnd() time.Duration { return max(h.graceUntil, h.cover.Until) }
 
 // Limits say what lookups may do, so that they need only read the clock.
 type Limits struct {
@@ -89,10 +82,10 @@ type Limits struct {
 	AskableUntil time.Duration
 }
 
-// Limits works out the present ones. It must be called after each change to the holder or its log.
-func (h *Holder) Limits() Limits {
-	h.peers.settle(h.log, h.group(), h.prepared.position)
-	l := Limits{HeldUntil: max(h.until, h.peers.usableUntil), GraceUntil: h.graceEnd(), AskableUntil: h.enrollingUntil}
+// Limits works out the present ones. It must be called after each change to the holder, its log or the cover.
+func (h *Holder) Limits(cover panel.Cover) Limits {
+	h.cover = cover
+	l := Limits{HeldUntil: max(h.until, h.cover.Until), GraceUntil: h.graceEnd(), AskableUntil: h.enrollingUntil}
 	if h.log != nil {
 		l.Bound = h.Bound()
 	}
@@ -109,8 +102,7 @@ func (h *Holder) NextReport(request replication.LeaseRequest, holdsSlots bool) r
 	now, durable := h.env.Now(), h.log.Durable()
 	m := replication.Report{
 		Incarnation: h.incarnation, Serial: h.serial, LeaseRequest: request, Sent: now, Durable: durable, Leased: h.Granted(),
-		Prepare: h.prepared.id, Prepared: durable.Position, Granting: now < h.peers.grantedUntil, LeftPairs: h.peers.leftPairs,
-		MembersChange: h.peers.term.change,
+		Prepare: h.prepared.id, Prepared: durable.Position,
 	}
 	if h.prepared.known {
 		m.Prepared = min(m.Prepared, h.prepared.position)
@@ -130,7 +122,6 @@ type Reaction struct {
 // OnNotice takes a notice to the present incarnation, from a leader whose log agrees with the node's.
 func (h *Holder) OnNotice(m replication.Notice) (r Reaction) {
 	r.Request, r.Report = h.prepared.onNotice(m, h.serial)
-	h.peers.onNotice(m)
 	switch m.LeaseDecision {
 	case replication.Disputed:
 		h.until, h.enrollingUntil, h.prepared.known = 0, 0, false
@@ -152,48 +143,6 @@ func (h *Holder) OnContradiction() { h.prepared.known = false }
 // Grants still on their way name that incarnation, and so are void.
 func (h *Holder) Release(tell func()) {
 	h.until, h.graceUntil, h.enrollingUntil = 0, 0, 0
-	h.peers.release()
 	tell()
 	h.incarnation = replication.Incarnation(h.env.Rand().Uint64())
-}
-
-// group returns the node's group if this process may speak for its name in it, and otherwise nothing.
-func (h *Holder) group() []index.Node {
-	if h.prepared.known && h.env.Now() < h.peers.term.until && h.log != nil {
-		return h.log.Group()
-	}
-	return nil
-}
-
-// WaitOutEarlierGrants keeps a new process's word from counting while a peer may hold its predecessor's lease, and then calls done.
-func (h *Holder) WaitOutEarlierGrants(done func()) {
-	h.peers.grantedUntil = h.env.Now() + peerLeaseWait
-	h.env.After(peerLeaseWait, done)
-}
-
-// OnRedirect takes a member's reply that may say that it has no leader.
-func (h *Holder) OnRedirect(from loop.Addr, m replication.Redirect) {
-	if m.Incarnation == h.incarnation {
-		h.peers.term.onLeaderless(from, m, h.env.Now())
-	}
-}
-
-// AskPeers renews the peer leases while the catalog is away, and returns how many requests that took. Their cost does not depend on the lookups.
-func (h *Holder) AskPeers() (requests int) {
-	if !h.catalog.Away() {
-		return 0
-	}
-	return h.peers.ask(h.group(), h.incarnation)
-}
-
-// OnPeerRequest grants a peer a lease, if this node misses the catalog too. Otherwise one that is cut off could stop publication.
-func (h *Holder) OnPeerRequest(from loop.Addr, m replication.PeerRequest) {
-	if h.peers.agrees(h.group(), m) && h.catalog.AwayIn(grantLead) {
-		h.peers.grant(from, m, h.prepared.position)
-	}
-}
-
-// OnPeerGrant takes a peer's lease, and reports whether it counts.
-func (h *Holder) OnPeerGrant(m replication.PeerGrant) bool {
-	return m.Request.Incarnation == h.incarnation && h.peers.agrees(h.group(), m.Request) && h.peers.take(m)
 }

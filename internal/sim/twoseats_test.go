@@ -9,10 +9,10 @@ import (
 	"github.com/hushdex/hushdex/internal/sim/world"
 )
 
-// These tests take the catalog away from a group that has already lost a node.
+// These tests take the catalog away from a group that has already lost a node. The pair that is left is then the panel.
 
-// pairedCluster returns one group with a node that has been down for some seconds, and the numbers of the other two.
-func pairedCluster(t *testing.T, w *world.World) (c *cluster, down *world.Process, pair []int) {
+// twoSeatCluster returns one group with a node that has been down for some seconds, and the numbers of the other two.
+func twoSeatCluster(t *testing.T, w *world.World) (c *cluster, down *world.Process, pair []int) {
 	c = quietCluster(t, w, 3, 0)
 	order := w.Rand.Perm(3)
 	crash(c.nodes[order[0]])
@@ -37,7 +37,7 @@ func (c *cluster) startSpares() {
 
 func TestWithoutTheCatalogAPairAnswers(t *testing.T) {
 	world.ForSeeds(t, 3, func(t *testing.T, w *world.World) {
-		c, _, numbers := pairedCluster(t, w)
+		c, _, numbers := twoSeatCluster(t, w)
 		pair := c.numbered(numbers)
 		if w.Chance(0.5) { // its successor takes its place in the pair
 			c.restartAfter(pair[0], time.Second)
@@ -57,7 +57,7 @@ func TestWithoutTheCatalogAPairAnswers(t *testing.T) {
 // The third node returns on the catalog's side, and makes a majority with a twin or with spares.
 func TestWithoutTheCatalogAPairIsNotPassedOver(t *testing.T) {
 	world.ForSeeds(t, 6, func(t *testing.T, w *world.World) {
-		c, down, numbers := pairedCluster(t, w)
+		c, down, numbers := twoSeatCluster(t, w)
 		pair := c.numbered(numbers)
 		mend := w.Split(pair, append(slices.Clone(c.members), down))
 		start(down)
@@ -87,7 +87,7 @@ func TestWithoutTheCatalogAPairIsNotPassedOver(t *testing.T) {
 // One of the pair hears that it has ended, and the other is cut off with the first process of its name.
 func TestWithoutTheCatalogAPairNeedsBothItsProcesses(t *testing.T) {
 	world.ForSeeds(t, 3, func(t *testing.T, w *world.World) {
-		c, down, numbers := pairedCluster(t, w)
+		c, down, numbers := twoSeatCluster(t, w)
 		pair := c.numbered(numbers)
 		w.Split(pair[:1], c.members)
 		w.Split(pair, []*world.Process{down})
@@ -103,7 +103,7 @@ func TestWithoutTheCatalogAPairNeedsBothItsProcesses(t *testing.T) {
 
 func TestAPairEndsOnceTheThirdNodeIsBack(t *testing.T) {
 	world.ForSeeds(t, 2, func(t *testing.T, w *world.World) {
-		c, down, numbers := pairedCluster(t, w)
+		c, down, numbers := twoSeatCluster(t, w)
 		start(down)
 		w.Run(pastLease)
 		crash(c.servers()...)
@@ -115,7 +115,7 @@ func TestAPairEndsOnceTheThirdNodeIsBack(t *testing.T) {
 
 func TestAPairEndsWhenOneOfItIsRestartedInPlace(t *testing.T) {
 	world.ForSeeds(t, 3, func(t *testing.T, w *world.World) {
-		c, down, numbers := pairedCluster(t, w)
+		c, down, numbers := twoSeatCluster(t, w)
 		crash(c.numbered(numbers)...)
 		start(down, c.nodes[numbers[0]])
 		c.publishChanges()
@@ -124,14 +124,14 @@ func TestAPairEndsWhenOneOfItIsRestartedInPlace(t *testing.T) {
 
 func TestAPairThatIsLostNeedsNoOperator(t *testing.T) {
 	world.ForSeeds(t, 4, func(t *testing.T, w *world.World) {
-		c, down, numbers := pairedCluster(t, w)
+		c, down, numbers := twoSeatCluster(t, w)
 		pair := c.numbered(numbers)
 		crash(pair...)
 		start(down)
 		c.change()
 		if w.Chance(0.5) {
 			c.moveNode(numbers[0])
-			c.await("the status to name the pair", func() bool { return strings.Contains(c.status.Stalled, "may still be answering together") })
+			c.await("the status to name the pair", func() bool { return strings.Contains(c.status.Stalled, "may be cut off and still answering") })
 		} else {
 			pair[0].Disk.Restore(world.Image{})
 			start(pair[0])
@@ -140,7 +140,7 @@ func TestAPairThatIsLostNeedsNoOperator(t *testing.T) {
 	})
 }
 
-// Each fault of this test lasts for about as long as a pair takes to form or a peer lease to begin.
+// Each fault of this test lasts for about as long as a panel takes to change or its promises to begin.
 func TestWithoutTheCatalogRandomPartitionsHideNothing(t *testing.T) {
 	world.ForSeeds(t, 4, func(t *testing.T, w *world.World) {
 		s := randomShape(w)

@@ -1,0 +1,40 @@
+package main
+
+import (
+	"context"
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"github.com/hushdex/hushdex/internal/platform/process"
+	"github.com/hushdex/hushdex/internal/proto/control"
+)
+
+func endedCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "ended NODE...",
+		Short: "Stop waiting for node processes that have surely ended",
+		Long: `If most seats of the panel fall silent at once, they may be cut off and still
+answering, so changes wait for --outlast and a tenth. This command is your word that
+every process of these nodes which does not report to the catalog has ended, as after
+a power cut. Processes that report are not affected.
+
+If one of them is in fact running, or is only paused, nodes can answer from the past.`,
+	}
+	flags := process.AddAdminFlags(cmd.Flags())
+	all := cmd.Flags().Bool("all", false, "say so of every node, also of those that a restored catalog does not know")
+	addReasonFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, names []string) error {
+		if *all == (len(names) > 0) {
+			return errors.New("give either the nodes' names or --all")
+		}
+		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *control.Client) error {
+			err := insist(ctx, client, control.Order{Ended: names, AllEnded: *all}, cmd.OutOrStdout())
+			if err == nil {
+				addToHistory(ctx, cmd, client)
+			}
+			return err
+		})
+	}
+	return cmd
+}

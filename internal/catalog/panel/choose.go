@@ -1,0 +1,68 @@
+package panel
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/catalog/session"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/proto/replication"
+)
+
+const (
+	// maxSeats lets lookups go on without a zone and one more seat.
+	maxSeats = 9
+	// A promise lasts a second for each nodesPerSecond nodes, up to maxPromise. That keeps each seat to about 500 requests
+	// a second up to 1,000 nodes. Shorter is better otherwise, since changes wait that long when the catalog returns.
+	nodesPerSecond = 125
+	maxPromise     = 4 * time.Second
+)
+
+type candidate struct {
+	*session.Session
+	group index.GroupID
+}
+
+// choose returns seats that are spread over the zones, and then over the groups. The same candidates give the same seats.
+func choose(candidates []candidate) (seats []replication.Seat) {
+	candidates = slices.SortedFunc(slices.Values(candidates), func(a, b candidate) int { return cmp.Compare(a.Panel.Process, b.Panel.Process) })
+	var chosen []candidate
+	inZone, inGroup := map[string]int{}, map[index.GroupID]int{}
+	crowding := func(a, b candidate) int {
+		return cmp.Or(cmp.Compare(inZone[a.Node.Zone], inZone[b.Node.Zone]), cmp.Compare(inGroup[a.group], inGroup[b.group]))
+	}
+	for len(chosen) < maxSeats && len(candidates) > 0 {
+		next := slices.MinFunc(candidates, crowding)
+		chosen, candidates = append(chosen, next), slices.DeleteFunc(candidates, func(c candidate) bool { return c == next })
+		inZone[next.Node.Zone]++
+		inGroup[next.group]++
+	}
+	// If a group or a zone has a bare quorum, its loss would make changes wait for a term. With one seat less it has only half.
+	if quorum := quorumOf(len(chosen)); len(chosen) > 3 && len(chosen)%2 == 1 {
+		excess := func(c candidate) (score int) {
+			if inGroup[c.group] == quorum {
+				score += 2
+			}
+			if inZone[c.Node.Zone] == quorum {
+				score++
+			}
+			return score
+		}
+		worst := slices.MaxFunc(chosen, func(a, b candidate) int { return cmp.Or(cmp.Compare(excess(a), excess(b)), crowding(a, b)) })
+		chosen = slices.DeleteFunc(chosen, func(c candidate) bool { return c == worst && excess(c) > 0 })
+	}
+	for _, c := range chosen {
+		seats = append(seats, replication.Seat{Name: c.Node.Name, Mesh: c.Node.Mesh, Process: c.Panel.Process, Footing: c.Footing})
+	}
+	slices.SortFunc(seats, func(a, b replication.Seat) int { return cmp.Compare(a.Name, b.Name) })
+	return seats
+}
+
+// quorumOf returns how many promises an answer needs. A publication needs the other seats and one more, which is half or a majority.
+func quorumOf(seats int) int { return seats/2 + 1 }
+
+// promiseFor returns how long promises last in a cluster of so many nodes.
+func promiseFor(nodes int) time.Duration {
+	return min(time.Duration(1+(nodes-1)/nodesPerSecond)*time.Second, maxPromise)
+}

@@ -1,0 +1,53 @@
+package panel
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/hushdex/hushdex/internal/catalog/former"
+	"github.com/hushdex/hushdex/internal/catalog/table"
+	"github.com/hushdex/hushdex/internal/proto/replication"
+)
+
+// RestoreWait is how long a restore takes. It outlasts the default term, and that of release f9691e9.
+// The restored catalog waits for what is left of a longer one.
+const RestoreWait = former.Term + former.Term/10
+
+// A Restore says what is known of the nodes that a restored catalog's predecessor has left.
+type Restore struct {
+	// Exact is set if the table has every panel that was ever opened, as an attached archive does.
+	Exact bool
+	// NewCluster is set for a reindex, which the old nodes take no part in.
+	NewCluster bool
+	// NodesStopped is the operator's word that none of them is running.
+	NodesStopped bool
+}
+
+// Row returns the row of Key for a restored table. newest, which may be nil, has the latest orders.
+func (how Restore) Row(restored, newest table.Reader) ([]byte, error) {
+	r, _, err := loadRoster(restored)
+	if newest != nil {
+		later, _, laterErr := loadRoster(newest)
+		r.term, err = max(r.term, later.term), cmp.Or(err, laterErr)
+	}
+	r.id = unloggedRoster
+	for i := range r.panels {
+		l := &r.panels[i]
+		l.Members = nil // The old members have stopped, and the new ones renew no term of theirs.
+		if l.stage == named {
+			l.stage = open // The record that opened it may be lost.
+		}
+		if how.NewCluster || how.NodesStopped {
+			l.stage = dismissed
+		}
+		if how.NodesStopped {
+			l.Term = min(l.Term, former.Term)
+		}
+	}
+	if how.NodesStopped {
+		r.panels = slices.DeleteFunc(r.panels, func(l listing) bool { return l.ID == sinceBackup })
+	} else if !how.Exact && r.find(sinceBackup) == nil {
+		r.panels = append(r.panels, listing{Panel: replication.Panel{ID: sinceBackup, Term: r.term, Promise: maxPromise}, stage: dismissed})
+	}
+	return r.append(nil), err
+}

@@ -1,0 +1,122 @@
+package replication
+
+import (
+	"time"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+)
+
+// WithDrift returns when a time has surely run out on another machine, whose clock may be slower by a tenth.
+func WithDrift(d time.Duration) time.Duration { return d + d/10 }
+
+// A ProcessID names one run of a node. It is random, and kept only in memory.
+type ProcessID uint64
+
+// A PanelID is random, so that a catalog which was rolled back does not use one again.
+type PanelID uint64
+
+// A RosterID names one version of the log's list of panels. It is random too.
+type RosterID uint64
+
+// A Footing names what a process holds on its machine, and no other can meanwhile: its folder and its port, in one boot.
+type Footing [2]uint64
+
+// Shares reports whether two footings have something in common, so that they are of one process, or one began after the other had ended.
+func (f Footing) Shares(other Footing) bool { return f[0] == other[0] || f[1] == other[1] }
+
+// A Seat is one node process in a panel. No other process takes its place, not even a restart.
+type Seat struct {
+	Name, Mesh string
+	Process    ProcessID
+	Footing    Footing
+}
+
+// A Panel is the nodes that bound the published position while the catalog is away. A node may answer with the promises of
+// Quorum seats, and nothing is published until fewer than Quorum could promise an earlier position.
+type Panel struct {
+	ID PanelID
+	// Number counts the log's panels.
+	Number uint64
+	Seats  []Seat
+	Quorum int
+	// Term is how long a renewal lets a seat give promises, and Promise how long each lasts at most.
+	Term, Promise time.Duration
+	// Members are those of the catalog whose majority can renew the term while it has no leader.
+	Members []loop.Addr
+}
+
+// A Bound is a position, with what tells its log from any other.
+type Bound struct {
+	Mark
+	Digest Digest
+}
+
+// A KnownPanel is one that the leader has told a node of. Seated is set while the node has a seat in it whose term runs.
+type KnownPanel struct {
+	ID     PanelID
+	Number uint64
+	Term   time.Duration
+	Seated bool
+}
+
+// A PanelReport is the part of a Report that is about panels.
+type PanelReport struct {
+	Process ProcessID
+	// Panels are those that Roster lets it keep. The process has given up every other seat.
+	Roster RosterID
+	Panels []KnownPanel
+	// Bound is what the process would promise now. None of its promises, running or to come, is before Cleared.
+	Bound   Bound
+	Cleared index.Position
+	// Promising is set while one runs, Away while the process misses the leader, and Stopping once it will give no more.
+	Promising, Away, Stopping bool
+}
+
+// A PanelNotice is the part of a Notice that is about panels.
+type PanelNotice struct {
+	// Bound is at or past the notice's Prepared. The process raises its own to that if Raise is set, or as it takes a seat.
+	Bound Bound
+	Raise bool
+	// The rest is set only in a reply. If the node lacks Roster, Listed is set, and Panels has those that it is to keep.
+	Roster RosterID
+	Listed bool
+	Panels []Panel
+	// Renewed are the panels in which the node's seat lasts for a term from the report's Sent.
+	Renewed []PanelID
+}
+
+// A Vouch is a member's reply to a seat's report: it has no leader, and does not know these panels to be closed.
+// Those of a majority of a panel's Members renew a term that still runs.
+type Vouch struct {
+	Process ProcessID
+	Sent    time.Duration
+	Panels  []PanelID
+}
+
+// A PromiseRequest asks a seat for a Promise. Sent is the asker's clock.
+type PromiseRequest struct {
+	Cluster ClusterID
+	Panel   PanelID
+	Asker   ProcessID
+	Sent    time.Duration
+}
+
+// A Promise says that nothing past Bound is published on the word of a seat, until Lasts after the request was sent.
+type Promise struct {
+	Request PromiseRequest
+	Seat    ProcessID
+	Bound   Bound
+	Lasts   time.Duration
+	// Published is the newest position up to Bound that the seat knows to be published.
+	Published index.Position
+}
+
+// A PanelQuery asks any node for a PanelList. It is how a node that has restarted finds the seats without the catalog.
+type PanelQuery struct{ Cluster ClusterID }
+
+// A PanelList has the panels whose promises let the sender answer.
+type PanelList struct {
+	Cluster ClusterID
+	Panels  []Panel
+}

@@ -1,0 +1,146 @@
+package replication
+
+import (
+	"time"
+
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/codec"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/proto/replication/panelpb"
+)
+
+// This file converts the types of panel.go to protobuf and back.
+
+func each[From, To any](items []From, convert func(From) To) (converted []To) {
+	for _, item := range items {
+		converted = append(converted, convert(item))
+	}
+	return converted
+}
+
+func numbers[To, From ~uint64](items []From) []To {
+	return each(items, func(n From) To { return To(n) })
+}
+
+// Append encodes f.
+func (f Footing) Append(dst []byte) []byte {
+	return codec.AppendUint(codec.AppendUint(dst, f[0]), f[1])
+}
+
+// ReadFooting decodes a Footing.
+func ReadFooting(r *codec.Reader) Footing { return Footing{r.Uint64(), r.Uint64()} }
+
+// Proto converts p.
+func (p Panel) Proto() *panelpb.Panel {
+	return &panelpb.Panel{
+		Id: uint64(p.ID), Number: p.Number, Quorum: uint32(p.Quorum), Term: int64(p.Term), Promise: int64(p.Promise),
+		Seats: each(p.Seats, func(s Seat) *panelpb.Seat {
+			return &panelpb.Seat{Name: []byte(s.Name), Mesh: []byte(s.Mesh), Process: uint64(s.Process), Folder: s.Footing[0], Port: s.Footing[1]}
+		}),
+		Members: each(p.Members, func(a loop.Addr) []byte { return []byte(a) }),
+	}
+}
+
+// PanelOf converts a Panel back.
+func PanelOf(m *panelpb.Panel) Panel {
+	return Panel{
+		ID: PanelID(m.GetId()), Number: m.GetNumber(), Quorum: int(m.GetQuorum()), Term: time.Duration(m.GetTerm()), Promise: time.Duration(m.GetPromise()),
+		Seats: each(m.GetSeats(), func(s *panelpb.Seat) Seat {
+			return Seat{string(s.Name), string(s.Mesh), ProcessID(s.Process), Footing{s.Folder, s.Port}}
+		}),
+		Members: each(m.GetMembers(), func(a []byte) loop.Addr { return loop.Addr(a) }),
+	}
+}
+
+func (b Bound) proto() *panelpb.Bound {
+	return &panelpb.Bound{Position: uint64(b.Position), Epoch: uint64(b.Epoch), Digest: uint64(b.Digest)}
+}
+
+func boundOf(m *panelpb.Bound) Bound {
+	return Bound{Mark{index.Position(m.GetPosition()), Epoch(m.GetEpoch())}, Digest(m.GetDigest())}
+}
+
+func (m PanelReport) append(dst []byte) []byte {
+	return codec.AppendProto(dst, &panelpb.PanelReport{
+		Process: uint64(m.Process), Roster: uint64(m.Roster), Bound: m.Bound.proto(), Cleared: uint64(m.Cleared),
+		Promising: m.Promising, Away: m.Away, Stopping: m.Stopping,
+		Panels: each(m.Panels, func(p KnownPanel) *panelpb.KnownPanel {
+			return &panelpb.KnownPanel{Id: uint64(p.ID), Number: p.Number, Term: int64(p.Term), Seated: p.Seated}
+		}),
+	})
+}
+
+func readPanelReport(r *codec.Reader) PanelReport {
+	m := codec.Proto(r, new(panelpb.PanelReport))
+	return PanelReport{
+		Process: ProcessID(m.Process), Roster: RosterID(m.Roster), Bound: boundOf(m.Bound), Cleared: index.Position(m.Cleared),
+		Promising: m.Promising, Away: m.Away, Stopping: m.Stopping,
+		Panels: each(m.Panels, func(p *panelpb.KnownPanel) KnownPanel {
+			return KnownPanel{PanelID(p.Id), p.Number, time.Duration(p.Term), p.Seated}
+		}),
+	}
+}
+
+func (m PanelNotice) append(dst []byte) []byte {
+	return codec.AppendProto(dst, &panelpb.PanelNotice{
+		Bound: m.Bound.proto(), Raise: m.Raise, Roster: uint64(m.Roster), Listed: m.Listed, Panels: each(m.Panels, Panel.Proto), Renewed: numbers[uint64](m.Renewed),
+	})
+}
+
+func readPanelNotice(r *codec.Reader) PanelNotice {
+	m := codec.Proto(r, new(panelpb.PanelNotice))
+	return PanelNotice{boundOf(m.Bound), m.Raise, RosterID(m.Roster), m.Listed, each(m.Panels, PanelOf), numbers[PanelID](m.Renewed)}
+}
+
+func (m Vouch) append(dst []byte) []byte {
+	return codec.AppendProto(append(dst, kindVouch), &panelpb.Vouch{Process: uint64(m.Process), Sent: int64(m.Sent), Panels: numbers[uint64](m.Panels)})
+}
+
+func readVouch(r *codec.Reader) Message {
+	m := codec.Proto(r, new(panelpb.Vouch))
+	return Vouch{ProcessID(m.Process), time.Duration(m.Sent), numbers[PanelID](m.Panels)}
+}
+
+func (m PromiseRequest) proto() *panelpb.PromiseRequest {
+	return &panelpb.PromiseRequest{Cluster: uint64(m.Cluster), Panel: uint64(m.Panel), Asker: uint64(m.Asker), Sent: int64(m.Sent)}
+}
+
+func promiseRequestOf(m *panelpb.PromiseRequest) PromiseRequest {
+	return PromiseRequest{ClusterID(m.GetCluster()), PanelID(m.GetPanel()), ProcessID(m.GetAsker()), time.Duration(m.GetSent())}
+}
+
+func (m PromiseRequest) append(dst []byte) []byte {
+	return codec.AppendProto(append(dst, kindPromiseRequest), m.proto())
+}
+
+func readPromiseRequest(r *codec.Reader) Message {
+	return promiseRequestOf(codec.Proto(r, new(panelpb.PromiseRequest)))
+}
+
+func (m Promise) append(dst []byte) []byte {
+	return codec.AppendProto(append(dst, kindPromise), &panelpb.Promise{
+		Request: m.Request.proto(), Seat: uint64(m.Seat), Bound: m.Bound.proto(), Lasts: int64(m.Lasts), Published: uint64(m.Published),
+	})
+}
+
+func readPromise(r *codec.Reader) Message {
+	m := codec.Proto(r, new(panelpb.Promise))
+	return Promise{promiseRequestOf(m.Request), ProcessID(m.Seat), boundOf(m.Bound), time.Duration(m.Lasts), index.Position(m.Published)}
+}
+
+func (m PanelQuery) append(dst []byte) []byte {
+	return codec.AppendProto(append(dst, kindPanelQuery), &panelpb.PanelQuery{Cluster: uint64(m.Cluster)})
+}
+
+func readPanelQuery(r *codec.Reader) Message {
+	return PanelQuery{ClusterID(codec.Proto(r, new(panelpb.PanelQuery)).Cluster)}
+}
+
+func (m PanelList) append(dst []byte) []byte {
+	return codec.AppendProto(append(dst, kindPanelList), &panelpb.PanelList{Cluster: uint64(m.Cluster), Panels: each(m.Panels, Panel.Proto)})
+}
+
+func readPanelList(r *codec.Reader) Message {
+	m := codec.Proto(r, new(panelpb.PanelList))
+	return PanelList{ClusterID(m.Cluster), each(m.Panels, PanelOf)}
+}
