@@ -26,6 +26,7 @@ Again the aimed cases found the bugs, and nearly all came from reading the code 
 | 513004, one run in 14 | A skipped advertisement lacked its first pieces. | The swap had dropped them, and the skip came before they were fetched again. A swap now ends that wait. |
 | 606000 | A rebuild lost the end of a chain that was still served. | A mirror had applied that stretch, so the publisher's own cursor was short of it. The mirror then left the chain, and revoking it did the same. A live chain now passes such a stretch before the swap. Doing so always would have every mirror fetch every advertisement. |
 | 617001 | After a rebuild, an acknowledged addition was missing. | An earlier publisher had forked, and only the rebuild followed that. It read that chain first, so a later publisher's older removal won. The live answers showed no difference. It now asks. |
+| 638000 | A rebuild changed a context's metadata unasked. | A publisher's only turn was the first pieces of an advertisement that was then skipped, and only whole ones counted. |
 | 619001 | A lost advertisement read `waiting`. | The generator checked before the mirror had skipped it too. |
 | 501004, 612000 | A rebuild wanted more providers named. | The generator. Its mirror had gone over to another chain or branch, so the demand was right. It now names them, in that case only. |
 | 502002 | A chain waited at a 404. | The generator. It served pruned entries again on request, but not those that also had a lost chunk. |

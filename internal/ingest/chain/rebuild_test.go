@@ -537,3 +537,20 @@ func TestANewHeadThatOnlyARebuildFollowsIsATurn(t *testing.T) {
 	w.syncAll()
 	w.wantRebuild(p.id, ledger.NeedsAcceptance, "taken turns")
 }
+
+func TestThePiecesOfASkippedAdvertisementAreATurn(t *testing.T) {
+	w := newWorld(t)
+	p := w.publisher("p")
+	earlier := p.twoPublishers()
+	entries := w.link([]int{4}, []int{5})
+	w.failing[name(entries, byte(1))] = fetch.ErrMissing
+	earlier.publishFor(p.id, ledger.Ad{ContextID: []byte("removed"), Metadata: []byte("m"), Entries: entries})
+	_ = earlier.try()
+	earlier.skipStuck()
+	w.forget(p.id)
+	_ = earlier.try()
+	earlier.skipStuck()
+	w.syncAll()
+	w.wantShown(0, 2, 3, 4)
+	w.wantRebuild(p.id, ledger.NeedsAcceptance, "took turns")
+}
