@@ -63,6 +63,9 @@ func TestGenerationSet(t *testing.T) {
 			t.Errorf("Has(%d) is %t", g, s.Has(g))
 		}
 	}
+	if rest := s.Through(8).Without([]Generation{2, 4, 5}); !slices.Equal(rest, GenerationSet{{1, 1}, {3, 3}, {8, 8}}) || s.Last() != 9 {
+		t.Errorf("%v is left of %v", rest, s)
+	}
 	for _, bad := range []GenerationSet{{{0, 1}}, {{1, MaxGeneration + 1}}, {{5, 6}, {2, 3}}} {
 		r := codec.NewReader(bad.Append(nil))
 		if ReadGenerationSet(r); r.Close() == nil {

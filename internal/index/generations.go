@@ -40,6 +40,31 @@ func (s GenerationSet) Last() Generation {
 	return s[len(s)-1].Last
 }
 
+// Through returns those that are not past last. It may share the set's memory.
+func (s GenerationSet) Through(last Generation) GenerationSet {
+	n := sort.Search(len(s), func(i int) bool { return s[i].Last > last })
+	if n < len(s) && s[n].First <= last {
+		return append(s[:n:n], GenerationRange{s[n].First, last})
+	}
+	return s[:n]
+}
+
+// Without returns a set that lacks some generations, which are in order.
+func (s GenerationSet) Without(gone []Generation) (rest GenerationSet) {
+	for _, r := range s {
+		for ; len(gone) > 0 && gone[0] <= r.Last; gone = gone[1:] {
+			if gone[0] > r.First {
+				rest = append(rest, GenerationRange{r.First, gone[0] - 1})
+			}
+			r.First = max(r.First, gone[0]+1)
+		}
+		if r.First <= r.Last {
+			rest = append(rest, r)
+		}
+	}
+	return rest
+}
+
 // All yields the generations in order.
 func (s GenerationSet) All() iter.Seq[Generation] {
 	return func(yield func(Generation) bool) {

@@ -35,6 +35,8 @@ type history struct {
 	opened  map[row]opened
 	newest  index.Position
 	states  []state
+
+	transitions transitions
 }
 
 // A state is the whole index from one position until the next state's.
@@ -103,6 +105,7 @@ func (h *history) Apply(t table.Writer, sealing control.Sealing, at index.Positi
 }
 
 func (h *history) extend(format index.Format, at index.Position, change index.Change) {
+	h.transitions.note(&change)
 	h.model = h.model.After(store.Update{Changes: []index.Change{change}})
 	for _, p := range change.Providers {
 		h.records[p.Number] = p

@@ -21,6 +21,7 @@ func (c *cluster) bootOperator(int, loop.Addr) world.Boot {
 		if c.shape.Policing {
 			w.Start(w.police)
 			w.Start(w.takeDown)
+			w.Start(w.moveSmallLimit)
 		}
 		return w, nil
 	}

@@ -81,7 +81,8 @@ func NewestRules() RuleSet {
 		SampleBits: 12,
 		RecentAds:  10_000, SweepShare: 8, SweepRows: 1024, RefreshRows: 4096, RefreshBytes: 1 << 20,
 		SweepBytes: 4 << 20, TextSize: maxTextSize, UnclassedBytes: 48 << 10,
-		SmallRecord: 1024,
+		// A gateway of 2 GiB holds the records of 2 million contexts. journal/small-contexts.md has the measurements.
+		SmallTiers: []SmallTier{{0, 16}, {2_000_000, 128}, {50_000_000, 1024}}, SmallRecord: 1024,
 	}
 }
 

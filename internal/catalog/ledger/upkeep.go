@@ -31,10 +31,10 @@ func (u *upkeep) apply(x *tx) *Refusal {
 		x.refresh()
 	} else if x.global.Merging != 0 {
 		x.merge()
-	} else if x.global.Sweep.due(u.Settled) {
-		x.sweep(u.Settled)
 	} else if x.global.Sizing.Pending {
 		x.judgeSizes()
+	} else if x.global.Sweep.due(u.Settled) {
+		x.sweep(u.Settled)
 	}
 	return nil
 }

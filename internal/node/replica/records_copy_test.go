@@ -59,6 +59,10 @@ func copyingRecords(t *testing.T) (s *stage, providers []index.Provider) {
 
 // finishRecords gives the other contexts as they were at position 5.
 func (s *stage) finishRecords(epoch replication.Epoch) {
+	s.finishRecordsWith(epoch, index.Change{Contexts: []index.Context{contextOf(2, 1, "old"), contextOf(3, 1, "old"), contextOf(4, 1, "old"), contextOf(5, 2, "old")}})
+}
+
+func (s *stage) finishRecordsWith(epoch replication.Epoch, rest index.Change) {
 	s.runAnswering(5*time.Second, func(_ *speaker, m replication.Message) replication.Message {
 		request, ok := m.(replication.RecordsRequest)
 		if !ok {
@@ -66,7 +70,7 @@ func (s *stage) finishRecords(epoch replication.Epoch) {
 		}
 		page := replication.RecordsPage{ID: request.ID, Records: index.Change{Position: 5, Map: mapOf(1, "a", "b", "c")}, Newest: 5, Epoch: epoch}
 		if request.AfterGeneration == 1 {
-			page.Records.Contexts = []index.Context{contextOf(2, 1, "old"), contextOf(3, 1, "old"), contextOf(4, 1, "old"), contextOf(5, 2, "old")}
+			page.Records.Contexts, page.Records.Small = rest.Contexts, rest.Small
 		}
 		return page
 	}, s.b, s.c)
@@ -98,5 +102,16 @@ func TestRecordsFromAnotherLogAreNotKept(t *testing.T) {
 	s.finishRecords(2)
 	if d := s.replica().disk; d.Manifest().Exact() || d.Manifest().Position() != 0 {
 		t.Fatalf("the manifest is %+v", d.Manifest())
+	}
+}
+
+func TestAnOldPageDoesNotUndoWhatTheLogDidToSmallContexts(t *testing.T) {
+	s, _ := copyingRecords(t)
+	s.publish(index.Change{Contexts: []index.Context{contextOf(2, 1, "grown")}, Removed: []index.Generation{4}})
+	s.finishRecordsWith(0, index.Change{Small: index.GenerationSet{{First: 2, Last: 6}}})
+	view := s.replica().lookups.snapshot().View
+	large, err := view.Contexts(1, 10)
+	if small := slices.Collect(view.Small(0, 10).All()); err != nil || len(large) != 1 || !slices.Equal(small, []index.Generation{3, 5}) || !s.replica().disk.Manifest().Exact() {
+		t.Fatalf("the large contexts are %+v, and the small ones %v: %v", large, small, err)
 	}
 }

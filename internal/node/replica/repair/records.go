@@ -8,7 +8,8 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
-// A recordsCopy fills an empty store with the provider and context records. Each page is at whatever
+// A recordsCopy fills an empty store with the records of providers and large contexts, and the bits of small ones.
+// Each page is at whatever
 // position its source has reached, and replaying the log from the first page's position makes them exact.
 type recordsCopy struct {
 	pageStream
@@ -47,6 +48,19 @@ func (c *recordsCopy) onReplayed(changes []index.Change) {
 	}
 }
 
+// replayedThrough returns, in order, those of c.replayed that are not past last.
+func (c *recordsCopy) replayedThrough(last index.Generation) (list []index.Generation) {
+	for g := range c.replayed {
+		if g <= c.next.AfterGeneration {
+			delete(c.replayed, g)
+		} else if g <= last {
+			list = append(list, g)
+		}
+	}
+	slices.Sort(list)
+	return list
+}
+
 // take returns what to store of the waiting page, and turns next into the manifest for that. Once it is stored, stored must be called.
 func (c *recordsCopy) take(next *manifest.Manifest, cluster replication.ClusterID) (_ index.Change, stored func()) {
 	page := c.page
@@ -60,11 +74,14 @@ func (c *recordsCopy) take(next *manifest.Manifest, cluster replication.ClusterI
 	if i := slices.IndexFunc(contexts, func(context index.Context) bool { return context.Generation > c.newest }); i >= 0 {
 		contexts = contexts[:i]
 	}
+	small := page.Records.Small.Through(c.newest)
+	reached := (&index.Change{Contexts: contexts, Small: small}).Newest()
 	// A page of providers alone says nothing of the contexts.
-	next.CopyingRecords, next.ExactFrom = len(contexts)+len(providers) > 0, max(next.ExactFrom, page.ReadAt().Position)
+	next.CopyingRecords, next.ExactFrom = reached > 0 || len(providers) > 0, max(next.ExactFrom, page.ReadAt().Position)
 	change := index.Change{Contexts: slices.DeleteFunc(slices.Clone(contexts), func(context index.Context) bool {
 		return c.replayed[context.Generation] || c.erased[context.Provider]
 	})}
+	change.Small = small.Without(c.replayedThrough(reached))
 	if !c.replaying { // any that are left after that were born since the first page
 		change.Providers = providers
 	}
@@ -72,8 +89,8 @@ func (c *recordsCopy) take(next *manifest.Manifest, cluster replication.ClusterI
 		if n := len(providers); n > 0 {
 			c.next.AfterProvider = providers[n-1].Number
 		}
-		if n := len(contexts); n > 0 {
-			c.next.AfterGeneration, c.replaying = contexts[n-1].Generation, true
+		if reached > 0 {
+			c.next.AfterGeneration, c.replaying = reached, true
 		}
 		if c.page = nil; first {
 			c.next.AtLeast = page.ReadAt().Position

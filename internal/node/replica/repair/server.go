@@ -17,6 +17,8 @@ const (
 	// A page ends once it has pageSize bytes, which take a small machine's network 3 ms. Records are read pageStep at a time.
 	pageSize = 512 << 10
 	pageStep = 1024
+	// pageRanges bounds its ranges of small generations, which take about two bytes each.
+	pageRanges = 1 << 16
 )
 
 // A Server makes a store a source for other nodes. Its methods run on the loop.
@@ -77,21 +79,33 @@ func readRecords(view store.View, at *manifest.Manifest, req replication.Records
 			records.Providers, size = append(records.Providers, p), size+len(p.Sealed)+1
 		}
 	}
-	for after := req.AfterGeneration; size < pageSize; {
-		contexts, err := view.Contexts(after, pageStep)
-		if err != nil {
+	if size < pageSize {
+		if err := addContexts(&records, view, req.AfterGeneration, pageSize-size); err != nil {
 			return nil, err
-		}
-		for _, c := range contexts {
-			if size < pageSize {
-				records.Contexts, size, after = append(records.Contexts, c), size+len(c.Sealed)+1, c.Generation
-			}
-		}
-		if len(contexts) < pageStep {
-			break
 		}
 	}
 	return replication.RecordsPage{ID: req.ID, Records: records, Newest: at.Newest, Epoch: at.Mark.Epoch}, nil
+}
+
+// addContexts adds every live generation that follows one, large or small, until either kind has filled the page.
+func addContexts(records *index.Change, view store.View, after index.Generation, room int) error {
+	last := index.MaxGeneration
+	if records.Small = view.Small(after, pageRanges); len(records.Small) == pageRanges {
+		last = records.Small.Last()
+	}
+	for {
+		contexts, err := view.Contexts(after, pageStep)
+		for _, c := range contexts {
+			if c.Generation > last || room <= 0 {
+				records.Small = records.Small.Through(c.Generation)
+				return err
+			}
+			records.Contexts, room, after = append(records.Contexts, c), room-len(c.Sealed)-1, c.Generation
+		}
+		if err != nil || len(contexts) < pageStep {
+			return err
+		}
+	}
 }
 
 // readEntries returns nil if the store lacks the first slot.

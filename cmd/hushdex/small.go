@@ -1,0 +1,67 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
+	"github.com/hushdex/hushdex/internal/platform/process"
+	"github.com/hushdex/hushdex/internal/proto/control"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "small-contexts [ENTRIES | auto]",
+		Short: "Show or set how many entries a small context may have",
+		Long: `Show or set how many entries a small context may have. A small context's record is
+stored beside each of its entries. Every node, front and gateway holds a large one's.
+
+By default, and with "auto", the limit rises with the number of contexts. 0 makes all
+contexts large. Setting the limit converts the existing contexts in the background,
+and changes no answer. Check first that the nodes have room: see docs/scale.md.`,
+		Example: "  hushdex catalog small-contexts 128 --dir demo",
+		Args:    cobra.MaximumNArgs(1),
+	}
+	flags := process.AddAdminFlags(cmd.Flags())
+	addReasonFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		order := ledger.Order{Verb: ledger.SetSmallLimit}
+		if len(args) > 0 && args[0] != "auto" {
+			entries, err := strconv.ParseUint(args[0], 10, 64)
+			if err != nil || entries > ledger.MaxSmallLimit {
+				return fmt.Errorf("%q is neither \"auto\" nor a whole number from 0 to %d", args[0], ledger.MaxSmallLimit)
+			}
+			order.SmallLimit = ledger.SmallLimit{Fixed: true, Entries: entries}
+		}
+		return withCatalog(cmd.Context(), flags, func(ctx context.Context, catalog *control.Client) error {
+			if len(args) > 0 {
+				if _, err := ledgerFor(cmd, catalog).Send(time.Now(), &order)(ctx); err != nil {
+					return err
+				}
+				noteOrders(ctx, cmd, flags, catalog)
+			}
+			status, err := ledgerFor(cmd, catalog).SmallStatus(ctx)
+			if err == nil {
+				printSmallStatus(cmd.OutOrStdout(), status)
+			}
+			return err
+		})
+	}
+	catalogCommand.AddCommand(cmd)
+}
+
+func printSmallStatus(out io.Writer, status ledger.SmallStatus) {
+	source := "auto"
+	if status.Limit.Fixed {
+		source = "set by the operator"
+	}
+	fmt.Fprintf(out, "Limit: %d entries (%s)\nLive contexts: %d\n", status.Limit.Entries, source, status.Contexts)
+	if status.Converting {
+		fmt.Fprintf(out, "Converting: %d of them are done\n", status.Judged)
+	}
+}
