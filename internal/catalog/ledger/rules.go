@@ -79,7 +79,7 @@ func NewestRules() RuleSet {
 		DenseKeys: 16, DenseFactor: 64,
 		// Twice the default crowding quota gives 20 samples, just over DenseKeys. A node reads that many entries in 7 ms.
 		SampleBits: 12,
-		RecentAds:  10_000, SweepShare: 8, SweepRows: 1024, RefreshRows: 4096, RefreshBytes: 1 << 20,
+		RecentAds:  10_000, SweepShare: 8, SweepRows: 256, RefreshRows: 4096, RefreshBytes: 1 << 20,
 		SweepBytes: 4 << 20, TextSize: maxTextSize, UnclassedBytes: 48 << 10,
 		// A gateway of 2 GiB holds the records of 2 million contexts. journal/small-contexts.md has the measurements.
 		SmallTiers: []SmallTier{{0, 16}, {2_000_000, 128}, {50_000_000, 1024}}, SmallRecord: 1024,

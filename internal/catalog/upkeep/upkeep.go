@@ -16,10 +16,10 @@ const (
 	// settleTime is how long a position must have been published before the ledger may forget what happened there.
 	settleTime = time.Minute
 	// Gap separates steps that are not urgent, which keeps them under a hundredth of a core. After busyCommands
-	// bytes of other commands, about a hundred advertisements, busyGap is enough, so that upkeep keeps up with them.
-	Gap          = 4 * time.Second
-	busyGap      = 500 * time.Millisecond
-	busyCommands = 32 << 10
+	// bytes of other commands, about 25 advertisements, busyGap is enough, so that upkeep keeps up with them.
+	Gap          = time.Second
+	busyGap      = 125 * time.Millisecond
+	busyCommands = 8 << 10
 )
 
 // Ask returns the command that the ledger wants next, or nil, given a position that has long been published. It runs off the loop.
