@@ -204,6 +204,8 @@ type Chain struct {
 	Accepted Acceptance
 	// Guess is the cursor that an upgrade gave it, if the earlier release had kept none.
 	Guess cid.Cid
+	// Settles is set once it has gone past an advertisement without applying it. Until then, no mark need be read to find that out.
+	Settles bool
 
 	// old is set if the row was an earlier release's. It is not stored.
 	old *oldChain
@@ -217,6 +219,7 @@ func (ch *Chain) known() bool {
 func (ch *Chain) code(c *coder) {
 	if !c.has(fifthEncoding) {
 		ch.readOld(c)
+		ch.Settles = true // for all that is known
 		return
 	}
 	ch.Reading.code(c)
@@ -235,6 +238,7 @@ func (ch *Chain) code(c *coder) {
 	number(c, &ch.Forgets)
 	ch.Accepted.code(c)
 	c.cid(&ch.Guess)
+	c.flag(&ch.Settles)
 }
 
 // resumable reports whether the generation that took p's pieces still lives.
@@ -325,6 +329,9 @@ func (x *tx) mark(ad cid.Cid, publisher peer.ID, m mark) {
 	if x.listOf != "" {
 		old, _ := x.markOf(ad, publisher)
 		m.Sequence = old.Sequence // which keeps its place in the chain
+	}
+	if m.Kind >= markRejected && !ch.Settles {
+		x.editChain(publisher).Settles = true
 	}
 	x.set(markKey(ad, publisher), &m)
 	x.noteRows(1)

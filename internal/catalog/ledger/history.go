@@ -215,7 +215,7 @@ func (s *state) age(publisher peer.ID, ad cid.Cid, row applied, found bool) Age 
 
 // passedLongAgo reports whether publisher's chain went past ad without applying it, and a fork may no longer start there.
 func (s *state) passedLongAgo(ad cid.Cid, publisher peer.ID) bool {
-	if m, _ := s.markOf(ad, publisher); m.Reason == Overtaken && s.settled(ad, publisher) && ad != s.chain(publisher).Cursor {
+	if s.settled(ad, publisher) && s.markFor(ad, publisher).Reason == Overtaken && ad != s.chain(publisher).Cursor {
 		return true
 	}
 	return s.settled(ad, publisher) && slices.ContainsFunc(s.sharingWith(publisher), func(other peer.ID) bool {

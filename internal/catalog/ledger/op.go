@@ -158,13 +158,12 @@ func (s *state) decide(publisher peer.ID, ad *Ad, open bool) (Action, string) {
 		return Pass, ""
 	}
 	l := s.openList(publisher, ad.Provider)
-	m, _ := s.markOf(ad.CID, publisher)
 	switch reason := s.judge(publisher, ad, open); {
 	case reason != "":
 		return Reject, reason
 	case s.foreign(ad), s.listOf == "" && (l != nil || s.otherListsPending(publisher, ad.Provider)):
 		return Defer, ""
-	case l != nil && l.overtakes(&m):
+	case l != nil && l.overtakes(s.markFor(ad.CID, publisher)):
 		return Reject, Overtaken
 	case s.takenBack(ad):
 		return Supersede, ""
@@ -233,8 +232,8 @@ func (a *Advance) change(x *tx, reading *Reading, op *Op) *Refusal {
 		return refuse(Outdated, "the first pieces of advertisement %s were removed meanwhile", ad.CID)
 	}
 	sequence := x.chain(a.Publisher).Sequence + 1
-	if m, _ := x.markOf(ad.CID, a.Publisher); x.listOf != "" {
-		sequence = m.Sequence // it keeps its place in the chain
+	if x.listOf != "" {
+		sequence = x.markFor(ad.CID, a.Publisher).Sequence // it keeps its place in the chain
 	}
 	firstOfRun := x.startsRun(op)
 	p, refusal := x.effect(a.Publisher, op, sequence)

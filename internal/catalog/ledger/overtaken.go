@@ -61,8 +61,7 @@ func (p *provider) noteFurthest(last lastAd) {
 // overtaken reports whether some chain has gone past ad, and has then applied a later advertisement of its provider.
 func (s *state) overtaken(ad *Ad) bool {
 	return slices.ContainsFunc(s.provider(ad.Provider).Furthest, func(l lastAd) bool {
-		m, _ := s.markOf(ad.CID, l.Publisher)
-		return s.settled(ad.CID, l.Publisher) && m.Sequence < l.Sequence
+		return s.settled(ad.CID, l.Publisher) && s.markFor(ad.CID, l.Publisher).Sequence < l.Sequence
 	})
 }
 

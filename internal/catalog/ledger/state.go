@@ -211,8 +211,17 @@ func (s *state) markOf(ad cid.Cid, publisher peer.ID) (m mark, found bool) {
 	return last.mark, last.found
 }
 
+// markFor is markOf where the zero mark will do for none.
+func (s *state) markFor(ad cid.Cid, publisher peer.ID) *mark {
+	m, _ := s.markOf(ad, publisher)
+	return &m
+}
+
 // settled reports whether publisher's chain has gone past ad without applying it.
 func (s *state) settled(ad cid.Cid, publisher peer.ID) bool {
+	if !s.chain(publisher).Settles {
+		return false
+	}
 	m, found := s.markOf(ad, publisher)
 	return found && m.Kind >= markRejected && m.holds(s.chain(publisher))
 }

@@ -91,6 +91,9 @@ func (x *tx) swapProvider(id peer.ID, d draft) {
 // swapChain gives a live chain what a part has learnt of its past.
 func (x *tx) swapChain(d draft, p *part) {
 	publisher := p.Publisher
+	if d.chain(publisher).Settles { // its marks become the live chain's
+		x.editChain(publisher).Settles = true
+	}
 	if !x.chain(publisher).known() {
 		return
 	}
