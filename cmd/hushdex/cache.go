@@ -33,6 +33,11 @@ func (s *cacheSize) Set(text string) error {
 
 // orDefault returns the size that was given, or else what suits this machine or container.
 func (s cacheSize) orDefault() (cacheSize, error) {
+	return s.or(defaultCacheSize)
+}
+
+// or returns the size that was given, or else a share of the machine's or container's memory.
+func (s cacheSize) or(share func(memory uint64) cacheSize) (cacheSize, error) {
 	if s > 0 {
 		return s, nil
 	}
@@ -40,7 +45,7 @@ func (s cacheSize) orDefault() (cacheSize, error) {
 	if err != nil {
 		return 0, fmt.Errorf("cannot tell how much memory there is, so give --cache-mib: %w", err)
 	}
-	return defaultCacheSize(memory), nil
+	return share(memory), nil
 }
 
 // defaultCacheSize leaves 2 GiB for the rest of the process, and a quarter of what remains for the system and for growth.
@@ -48,3 +53,6 @@ func defaultCacheSize(memory uint64) cacheSize {
 	mib := cacheSize(memory >> 20)
 	return max((mib-2048)*3/4, mib/4, 1)
 }
+
+// defaultTableCacheSize is a catalog member's. It leaves most memory to the page cache, which holds the same blocks compressed.
+func defaultTableCacheSize(memory uint64) cacheSize { return cacheSize(memory>>20) / 4 }

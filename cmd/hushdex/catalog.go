@@ -38,6 +38,8 @@ func init() {
 	set.DurationVar(&cfg.ReplaceAfter, "replace-after", catalog.DefaultReplaceAfter, "how long a node may be silent before a spare takes its place")
 	set.DurationVar(&cfg.Outlast, "outlast", 0, fmt.Sprintf("how long lookups go on without the catalog, and changes wait if most nodes of its panel are lost at once; "+
 		"the log keeps what a majority of the members was last given (at first %v)", panel.DefaultTerm))
+	var cache cacheSize
+	set.Var(&cache, "cache-mib", "`MiB` of memory for what was read from the table (default: a quarter of the machine's or container's)")
 	gone := set.StringSlice("gone", nil, "`address` of a member that is lost for good, so that this one, whose disk was not rolled back, starts without it")
 	set.StringVar(&cfg.Archive.URL, "archive", "", "publish nothing until it is in the archive at this `URL`: "+archiveURLs)
 
@@ -59,6 +61,10 @@ func init() {
 		if _, err := objects.Parse(cfg.Archive.URL); err != nil && cmd.Flags().Changed("archive") {
 			return fmt.Errorf("--archive: %w", err)
 		}
+		if cache, err = cache.or(defaultTableCacheSize); err != nil {
+			return err
+		}
+		cfg.CacheSize = int64(cache) << 20
 		for _, addr := range *gone {
 			cfg.Gone = append(cfg.Gone, loop.Addr(addr))
 		}

@@ -62,6 +62,8 @@ type Config struct {
 
 	// Retention is how many bytes of published log are kept for a node that is behind. 0 means DefaultRetention.
 	Retention int64
+	// CacheSize is the bytes of memory for blocks of the table.
+	CacheSize int64
 	// ReplaceAfter is how long a node may be silent before a spare takes its place. 0 means DefaultReplaceAfter.
 	ReplaceAfter time.Duration
 	// Outlast is the panel's term: how long lookups outlast the catalog. The log takes it once a majority of the members has it. 0 keeps the log's.
@@ -134,7 +136,7 @@ func Open(env loop.Env, cfg Config) (*Catalog, error) {
 	c.readiness.set("starting")
 	member, err := raftlog.Open(env, raftlog.Config{
 		Self: cfg.Self, Peers: cfg.Members, Gone: cfg.Gone, FS: cfg.FS, Dir: cfg.Dir, Log: cfg.Log,
-		SegmentSize: min(cfg.Retention/8, 32<<20), Slack: cfg.Retention,
+		SegmentSize: min(cfg.Retention/8, 32<<20), Slack: cfg.Retention, CacheSize: cfg.CacheSize,
 	}, machine{c})
 	if err != nil {
 		return nil, fmt.Errorf("open the catalog's data: %w", err)

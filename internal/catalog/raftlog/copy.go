@@ -15,9 +15,15 @@ const (
 	maxPageSize = 1_000_000
 	pagePause   = 10 * time.Millisecond
 	fetchRetry  = time.Second
-	// copyTimeout is how long either end of a copy waits for the other.
-	copyTimeout = 8 * time.Second
+	// copyTimeout is how long either end of a copy waits for the other at first, and maxCopyTimeout at most.
+	copyTimeout, maxCopyTimeout = 8 * time.Second, 10 * time.Minute
 )
+
+// copyExpired reports whether a copy that last advanced at some time should be given up. It waits a tenth
+// of what starting again would cost, so that a short stall does not lose the hours that a large table takes.
+func copyExpired(began, moved, now time.Duration) bool {
+	return now-moved > min(max((moved-began)/10, copyTimeout), maxCopyTimeout)
+}
 
 // A fetch asks for the page of a copy that starts at the key first.
 type fetch struct {
@@ -50,10 +56,10 @@ type tableCopy struct {
 	want   fetch
 	index  uint64 // that the copy has applied, once a page has told
 	// asked is when want was last sent, and moved when the copy last advanced.
-	asked, moved time.Duration
-	writing      bool
-	installing   bool
-	outdated     bool
+	began, asked, moved time.Duration
+	writing             bool
+	installing          bool
+	outdated            bool
 }
 
 func (m *Member) installing() bool { return m.copying != nil && m.copying.installing }
@@ -85,7 +91,7 @@ func (m *Member) startCopy(source *peer, atLeast uint64) {
 	}
 	m.cfg.Log.Info("copying the table", "from", source.addr)
 	want := fetch{copyID: m.env.Rand().Uint64(), atLeast: max(atLeast, m.applier.delivered, m.log.base.index)}
-	m.copying = &tableCopy{source: source, want: want, moved: m.env.Now()}
+	m.copying = &tableCopy{source: source, want: want, began: m.env.Now(), moved: m.env.Now()}
 	m.sendFetch(m.copying)
 }
 
@@ -97,7 +103,7 @@ func (m *Member) sendFetch(c *tableCopy) {
 func (m *Member) tickCopy() {
 	switch c, now := m.copying, m.env.Now(); {
 	case c == nil || c.writing:
-	case now-c.moved > copyTimeout || m.leader == m.id:
+	case copyExpired(c.began, c.moved, now) || m.leader == m.id:
 		m.abandonCopy()
 	case now-c.asked > fetchRetry:
 		m.sendFetch(c)

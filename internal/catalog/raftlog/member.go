@@ -81,6 +81,8 @@ type Config struct {
 	SegmentSize int64
 	// Slack is how large the log may grow for the sake of a member that is down or cannot write, or 0 for the default.
 	Slack int64
+	// CacheSize is the memory for blocks of the table. They also get what its memtables leave free.
+	CacheSize int64
 }
 
 // A Member is one replica of the log and the table. Its methods are for use on

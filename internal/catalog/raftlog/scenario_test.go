@@ -195,6 +195,29 @@ func TestCopySurvivesItsSource(t *testing.T) {
 	}
 }
 
+func TestALongCopyOutlastsAStall(t *testing.T) {
+	c := runningCluster(t, 5)
+	source, followers := c.roles()
+	c.await("a trim", func() bool {
+		return !slices.ContainsFunc(c.processes, func(p *world.Process) bool { return machineOf(p).First() == 1 })
+	})
+	empty := followers[0]
+	restartWith(empty, world.Image{})
+	m := machineOf(empty)
+	c.await("some pages", func() bool { return m.copying != nil && len(m.copying.want.first) > 1 })
+	first := m.copying
+	first.began -= time.Hour
+	machineOf(source).snapshotSessions[empty.Addr].began -= time.Hour
+	thaw := empty.Freeze()
+	c.w.Run(2 * copyTimeout)
+	thaw()
+	c.await("the end of the copy", func() bool { return m.copying != first })
+	if !first.installing {
+		t.Error("the copy was given up")
+	}
+	c.awaitProgress(followers...)
+}
+
 func TestCopyThatANewLeaderCannotExtendIsGivenUp(t *testing.T) {
 	c := runningCluster(t, 5)
 	c.w.Run(15 * time.Second)

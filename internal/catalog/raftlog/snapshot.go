@@ -19,10 +19,11 @@ var errSnapshotReleased = errors.New("this member no longer holds the state that
 // A snapshotSession is one state of the table, held while a member or a backup copies it. For a member,
 // the log after that state is held too, or a long copy would never catch up.
 type snapshotSession struct {
-	copyID  uint64
-	index   uint64 // the state has applied at least this
-	used    time.Duration
-	reading bool
+	copyID uint64
+	index  uint64 // the state has applied at least this
+	// began is when the copy did or, once its last page has been read, when that was.
+	began, used time.Duration
+	reading     bool
 }
 
 // A Rewrite returns the value that a backup has for a row.
@@ -43,13 +44,20 @@ func (m *Member) ReadSnapshot(client loop.Addr, copyID uint64, first []byte, rew
 		return
 	}
 	if fresh {
-		l = &snapshotSession{copyID: copyID, index: m.applier.applied.index}
+		l = &snapshotSession{copyID: copyID, index: m.applier.applied.index, began: m.env.Now()}
 		m.snapshotSessions[client] = l
 	}
 	l.reading, l.used = true, m.env.Now()
+	var last bool
 	m.env.Work(snapshotQueue, func() {
-		done(m.tables.readSnapshot(client, fresh, first, int(min(m.cfg.SegmentSize, maxPageSize)), rewriter))
-	}, func() { l.reading = false })
+		pairs, next, err := m.tables.readSnapshot(client, fresh, first, int(min(m.cfg.SegmentSize, maxPageSize)), rewriter)
+		last = next == nil
+		done(pairs, next, err)
+	}, func() {
+		if l.reading = false; last {
+			l.began = l.used
+		}
+	})
 }
 
 func (m *Member) serveFetch(p *peer, f fetch) {
@@ -111,7 +119,7 @@ func (t *tables) releaseSnapshot(to loop.Addr) {
 
 func (m *Member) expireSnapshots() {
 	for _, client := range slices.Sorted(maps.Keys(m.snapshotSessions)) {
-		if l := m.snapshotSessions[client]; !l.reading && m.env.Now()-l.used > copyTimeout {
+		if l := m.snapshotSessions[client]; !l.reading && copyExpired(l.began, l.used, m.env.Now()) {
 			delete(m.snapshotSessions, client)
 			m.env.Work(snapshotQueue, func() { m.tables.releaseSnapshot(client) }, nil)
 		}

@@ -22,6 +22,10 @@ const (
 	tableFormat = "table-%d"
 	// completeFile marks a table version that is whole. The newest one with it is the table.
 	completeFile = "COMPLETE"
+
+	memTables, memTableSize = 4, 32 << 20
+	// maxOpenFiles suits a table of a terabyte. Keys are random, so every file is in use.
+	maxOpenFiles = 1 << 17
 )
 
 var errClosed = errors.New("the table is closed")
@@ -155,10 +159,16 @@ func (t *tables) removeOthers() error {
 
 func (t *tables) open(number uint64) (g *tableDB, err error) {
 	g = &tableDB{number: number, snapshots: map[loop.Addr]*pebble.Snapshot{}}
+	var files syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
+		return g, err
+	}
 	options := &pebble.Options{
 		FS: t.disk, DisableWAL: true, FormatMajorVersion: pebble.FormatTableFormatV6,
-		CacheSize: 128 << 20, MemTableSize: 32 << 20, MemTableStopWritesThreshold: 4,
-		Logger: libraryLog{t.cfg.Log},
+		// Pebble takes its memtables out of the cache.
+		CacheSize: t.cfg.CacheSize + memTables*memTableSize, MemTableSize: memTableSize, MemTableStopWritesThreshold: memTables,
+		MaxOpenFiles: int(min(files.Cur/2, maxOpenFiles)),
+		Logger:       libraryLog{t.cfg.Log},
 		EventListener: &pebble.EventListener{
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = g.check(info.Details) },
 			WriteStallBegin: func(pebble.WriteStallBeginInfo) { t.pace.hurried.Store(true) },
@@ -171,6 +181,10 @@ func (t *tables) open(number uint64) (g *tableDB, err error) {
 		},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	// Every advertisement deletes its mark, and no scan crosses those tombstones.
+	options.Experimental.TombstoneDenseCompactionThreshold = -1
+	// A copy or a restore writes in order, so its files keep the size that they are flushed with.
+	options.TargetFileSizes = [...]int64{16 << 20, 16 << 20, 16 << 20, 16 << 20, 32 << 20, 64 << 20, 128 << 20}
 	if disk, ok := t.cfg.FS.(interface{ Tune(*pebble.Options) }); ok { // as a simulated one does
 		disk.Tune(options)
 	}

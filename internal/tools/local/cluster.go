@@ -187,6 +187,9 @@ func (c *Cluster) plan(role auth.Role, number int) *Process {
 	switch role {
 	case auth.Catalog:
 		flags = []string{"--format", string(c.settings.Format), "--nodes", strconv.Itoa(c.settings.Nodes)}
+		if c.options.CacheMiB != nil { // which shares the machine's memory out among the nodes
+			flags = append(flags, "--cache-mib", "128")
+		}
 		if c.settings.Archive != "" {
 			flags = append(flags, "--archive", c.settings.Archive)
 		}
