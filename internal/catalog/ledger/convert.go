@@ -173,7 +173,7 @@ func convert(t table.Writer, rules *RuleSet) error {
 		}
 		return true
 	})
-	x.global.Sizing.Pending = x.global.Contexts > 0
+	x.global.Sizing = sizing{Pending: x.global.Contexts > 0, Upgrade: true}
 	unfinished := map[peer.ID]bool{}
 	var providers []peer.ID
 	x.scan(key(chainSpace), "", func(publisher string, _ []byte) bool {

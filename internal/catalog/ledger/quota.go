@@ -23,9 +23,10 @@ type Quota struct {
 // largest honest provider for many years. Take one with a quarter of a network:
 // 30 billion entries in 10 million contexts, and each week 10 billion more hashes,
 // mostly repeats, in 100,000 advertisements. It
-// reaches none of these in 18 years. Honest second hashes never crowd, except for
+// reaches none of these in 18 years. One that advertises each upload may have 100 million
+// contexts, and send 1,000 advertisements a second for three years. Honest second hashes never crowd, except for
 // one popular block in many contexts: the 26,000 seen in public fit with room to spare.
-var DefaultQuota = Quota{Hashes: 10_000_000_000_000, Contexts: 200_000_000, Crowding: 40_000, Ads: 100_000_000}
+var DefaultQuota = Quota{Hashes: 10_000_000_000_000, Contexts: 200_000_000, Crowding: 40_000, Ads: 100_000_000_000}
 
 func (q *Quota) code(c *coder) {
 	number(c, &q.Hashes)

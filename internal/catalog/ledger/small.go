@@ -106,6 +106,8 @@ func (x *tx) setSmallLimit(limit SmallLimit) *Refusal {
 // A sizing is a pass that judges every context by the present limit. It changes no answer, so nothing waits for it.
 type sizing struct {
 	Pending bool
+	// Upgrade is set if no operator has asked for it. It then makes only contexts of the first tier small, which takes little disk.
+	Upgrade bool
 	// Provider and Context are where the pass goes on, and Judged counts the contexts before.
 	Provider peer.ID
 	Context  string
@@ -114,6 +116,7 @@ type sizing struct {
 
 func (s *sizing) code(c *coder) {
 	c.flag(&s.Pending)
+	c.flag(&s.Upgrade)
 	text(c, &s.Provider)
 	text(c, &s.Context)
 	number(c, &s.Judged)
@@ -136,13 +139,16 @@ func (x *tx) judgeSizes() {
 
 func (x *tx) judgeSizesOfProvider(pass *sizing, left *allowance) (finished bool) {
 	limit, finished := x.smallLimit(&x.global), true
+	if pass.Upgrade {
+		limit = x.smallLimit(&globals{})
+	}
 	x.scanFrom(key(contextSpace, ordered(x.provider(pass.Provider).Number)), pass.Context, func(id string, value []byte) bool {
 		if pass.Context, finished = id, left.takeRow(); !finished {
 			return false
 		}
 		var c contextRecord
 		mustDecode(value, &c)
-		if within := limit > 0 && c.Distinct.Count <= limit; c.life() != 0 && within != c.WithinLimit {
+		if within := limit > 0 && c.Distinct.Count <= limit || pass.Upgrade && c.WithinLimit; c.life() != 0 && within != c.WithinLimit {
 			x.editContext(pass.Provider, []byte(id)).WithinLimit = within
 			left.bytes -= len(encode(&c.description))
 		}

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 	"github.com/hushdex/hushdex/internal/platform/process"
@@ -19,6 +21,18 @@ import (
 var changes = []Scenario{
 	{Name: "rolling-restart", About: "stop and start every process in turn", Seamless: true, run: func(t *trial) {
 		t.roll(t.cluster.Processes)
+	}},
+	{Name: "small-contexts", About: "make contexts small, large and small again, while a node loses its disk and the leader dies", run: func(t *trial) {
+		p := aNode.choose(t)
+		t.setSmallLimit(ledger.MaxSmallLimit)
+		wipe(t, p)
+		t.restart(p)
+		t.endure()
+		t.setSmallLimit(16)
+		t.kill(t.leader())
+		t.endure()
+		t.setSmallLimit(4096) // which stays, so that later scenarios have contexts that outgrow it
+		t.endure()
 	}},
 	{Name: "grow", About: "grow to 12 nodes, and kill an old and a new one during the move", Seamless: true, run: func(t *trial) {
 		old := aNode.choose(t)
@@ -208,5 +222,13 @@ func (t *trial) reconfigure(flags ...string) {
 		}
 		t.roll(members)
 		t.recover()
+	})
+}
+
+func (t *trial) setSmallLimit(entries int) {
+	t.note("make contexts of up to %d entries small", entries)
+	t.await("the limit is set", func(ctx context.Context) error {
+		_, err := t.command(ctx, "catalog", "small-contexts", strconv.Itoa(entries))
+		return err
 	})
 }
