@@ -15,7 +15,7 @@ const (
 	queue loop.Queue = "upkeep"
 	// settleTime is how long a position must have been published before the ledger may forget what happened there.
 	settleTime = time.Minute
-	// Gap separates steps that are not urgent, which keeps them under a hundredth of a core. After busyCommands
+	// Gap separates steps that are not urgent, which keeps a sweep under a hundredth of a core. After busyCommands
 	// bytes of other commands, about 25 advertisements, busyGap is enough, so that upkeep keeps up with them.
 	Gap          = time.Second
 	busyGap      = 125 * time.Millisecond
@@ -35,6 +35,8 @@ type Scheduler struct {
 	// ingesting is set if a worker has been heard since the last backup. Until then only urgent steps are
 	// proposed, since any step moves the nodes past the backup, and restoring it would take a reindex.
 	ingesting bool
+	// diskFull is set while a group must keep its last room for a new shard map.
+	diskFull bool
 	// lastAt is the position of the last step, lastTime when it was proposed, and commandBytes the size of the commands received since.
 	lastAt       index.Position
 	lastTime     time.Duration
@@ -54,6 +56,9 @@ func (s *Scheduler) NoteWorker() { s.ingesting = true }
 
 // NoteBackup holds back the steps that are not urgent, until a worker is heard again.
 func (s *Scheduler) NoteBackup() { s.ingesting = false }
+
+// NoteDisks holds back the steps that are not urgent, while some group's disks are full.
+func (s *Scheduler) NoteDisks(full bool) { s.diskFull = full }
 
 // NoteCommand counts the bytes of another step's command.
 func (s *Scheduler) NoteCommand(size int) { s.commandBytes += size }
@@ -80,7 +85,7 @@ func (s *Scheduler) Tick() {
 	var urgent bool
 	s.work(queue, func() { command, urgent = s.ask(settled) }, func() {
 		s.asking = false
-		if command != nil && (urgent || s.ingesting && s.rested()) {
+		if command != nil && (urgent || s.ingesting && !s.diskFull && s.rested()) {
 			s.lastTime, s.commandBytes = s.log.Now(), 0
 			s.lastAt, _ = s.log.Propose(logstate.EncodeStep(s.log.Epoch, auth.Catalog, control.Step{Command: command}.Append(nil)))
 		}

@@ -30,6 +30,9 @@ func TestStepsGoOneAtATimeAndOnlyUrgentOnesFollowABackup(t *testing.T) {
 	s.NoteCommand(busyCommands)
 	expect("under ingestion", 0, 1)
 	log.Publish()
+	s.NoteDisks(true)
+	expect("while a group is full", Gap, 0)
+	s.NoteDisks(false)
 	s.NoteBackup()
 	expect("after a backup", Gap, 0)
 	urgent = true
