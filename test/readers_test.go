@@ -53,6 +53,9 @@ func askGateway(t *testing.T, gateway string, hash multihash.Multihash) (records
 func TestAGatewayThatHoldsRecordsSeesEveryChangeAtOnce(t *testing.T) {
 	t.Parallel()
 	c := localtest.Start(t, local.Options{Fronts: 2})
+	if o := hushdex(t, "catalog", "small-contexts", "0", "--dir", c.Dir); o.code != 0 { // since only large ones are held
+		t.Fatalf("%+v", o)
+	}
 	p := newProvider(t, "", c.URLs(auth.Ingest)[0])
 	hashes, bulky := p.hashes(8), strings.Repeat("m", 900)
 	p.add("steady", bulky, hashes)

@@ -55,7 +55,7 @@ func (m Model) After(u store.Update) Model {
 			if len(record.Alias) > 0 {
 				m.aliasKeys[record.Generation] = index.AliasKey(record.Alias)
 			}
-			if _, ok := m.providers[record.Provider]; ok && c.Small.Has(record.Generation) {
+			if _, ok := m.providers[record.Provider]; ok && (c.Small.Has(record.Generation) || m.small[record.Generation] && !m.live(record.Generation)) {
 				m.contexts[record.Generation] = record
 			}
 		}
