@@ -56,3 +56,32 @@ Readers' copies have only large records. So the history of changes that serves t
 The stock reader asks for a record by its *alias*, the metadata key, and that lookup was already routed by the alias's first bytes. A small context has one more entry there, which no bucket shows. It moves and is repaired with its slot.
 
 A removed context's metadata answers for 10 s more. A node cannot find an alias from a generation, so the removal brings the record along, to the alias's group alone.
+
+## Which contexts are small
+
+**Counting.** The ledger's count of hashes includes repeats, so a context that was advertised often enough would have turned large for good. Judging each advertisement alone would keep a context of millions small, if it came in little pieces. So a context's row has the 17 lowest values of its keys' last two bytes. Repeats cannot change that sketch, and it takes 3 bytes for an upload of one hash. Our first version let the count rise by at most the size of the run that changed the sketch. A context that grew one hash at a time then never passed 128.
+
+**The limit.** `BenchmarkSmallLimits` gave [the table in the manual](../docs/scale.md#small-contexts), in single runs. Its times were useless on a machine with a load of over 200, but its sizes do not depend on that. One store had not finished merging, and showed 31.7 bytes an entry where its twin had 29.6.
+
+No one limit is right:
+
+- 16 leaves 6 to 14% of two billion contexts on every node, or 18 to 41 GB.
+- 1,024 makes an index of a million middling contexts six times as large, and its answers seven times, to save 150 MB.
+- 128 leaves 10 GB of the power law, and still costs that index 70%.
+
+The benefit grows with the number of contexts, and the cost does not. So the default has three steps, by the number of live contexts. The first ends about where a gateway of 2 GiB stops holding them all. The second ends where the 3.3% that it leaves large would fill that gateway again. Neither threshold was measured further.
+
+A step changes only how later contexts are judged. Converting the earlier ones would multiply their disk at a moment that nobody chose. For the same reason an upgrade converts only those of up to 16 entries.
+
+The conversion was first urgent upkeep. It then made the sweep run flat out too, went on after a backup, and could have taken the last room of a full group.
+
+## Other walls
+
+**A gateway's download** copied the list of all chunks for each page. With two levels, user CPU in three runs each:
+
+| Records | Before | After |
+|---|---|---|
+| 10 million | 4.1, 3.7, 3.9 s | 1.5, 2.0, 2.1 s |
+| 40 million | 38, 35, 37 s | 6.7, 7.8, 7.4 s |
+
+**The preferred replica** changed every 64 slots, and past 341 groups a group has under three such runs. They now shrink from 129 groups on. Below that, released clients still agree with new ones.
