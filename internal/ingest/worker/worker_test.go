@@ -47,6 +47,7 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/control"
 	"github.com/hushdex/hushdex/internal/tools/admin"
 	"github.com/hushdex/hushdex/internal/tools/local/localtest"
+	"github.com/hushdex/hushdex/ipnibatch"
 )
 
 func must[T any](v T, err error) T {
@@ -144,6 +145,9 @@ type provider struct {
 	mu    sync.RWMutex
 	hangs atomic.Value
 	hung  atomic.Bool
+	// batches is whether it offers them.
+	batches  atomic.Bool
+	requests atomic.Int64
 }
 
 func newProvider(t *testing.T, seed byte) *provider {
@@ -161,7 +165,11 @@ func newProvider(t *testing.T, seed byte) *provider {
 		}
 		p.mu.RLock()
 		defer p.mu.RUnlock()
-		p.stock.ServeHTTP(w, r)
+		if p.requests.Add(1); p.batches.Load() {
+			ipnibatch.Wrap(p.stock).ServeHTTP(w, r)
+		} else {
+			p.stock.ServeHTTP(w, r)
+		}
 	}))
 	t.Cleanup(server.Close)
 	p.addr = must(maurl.FromURL(must(url.Parse(server.URL))))
@@ -374,6 +382,25 @@ func TestAHangingDiskStallsNoChain(t *testing.T) {
 	startWorker(t, c, "sound").await(p.head, ledger.Acknowledged)
 	thaw()
 	localtest.Eventually(t, frozen.ready)
+}
+
+func TestAWrappedStockPublisherIsReadInBatches(t *testing.T) {
+	t.Parallel()
+	c := ledgertest.New(t, index.Compact)
+	w, p := startWorker(t, c, "a"), newProvider(t, 0)
+	p.batches.Store(true)
+	for n := range 300 {
+		p.publish(p.draft(fmt.Sprint(n), n))
+	}
+	p.publish(p.draft("in chunks", 1000, 1001, 1002))
+	must(0, p.announce(w))
+	w.await(p.head, ledger.Acknowledged)
+	for n, context := range map[int]string{0: "0", 299: "299", 1000: "in chunks", 1002: "in chunks"} {
+		wantFound(t, c, n, context+"=m@/dns4/p.example/tcp/1")
+	}
+	if n := p.requests.Load(); n > 100 {
+		t.Errorf("604 blocks took %d requests", n)
+	}
 }
 
 // A memoGiver is a catalog that wants a memo kept, and passes on each heartbeat.

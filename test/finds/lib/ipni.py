@@ -170,6 +170,9 @@ def hashes(name, n):
 class Chain:
     """One publisher's blocks and head."""
 
+    # The advertisement before each that any chain has made, by the CIDs' text.
+    previous: dict[str, str | None] = {}
+
     def __init__(self, key=None):
         self.key, self.blocks, self.head, self.entries_of = key or Key(), {}, None, {}
         self.id, self.as_json = self.key.id, False
@@ -231,6 +234,7 @@ class Chain:
                 ],
             }
         c = self.put(ad)
+        Chain.previous[str(c)] = self.head and str(self.head)
         self.entries_of[c], self.head = link, c
         return c
 
@@ -244,6 +248,7 @@ class Server:
 
     def __init__(self, chain, port):
         self.chain, self.port, self.hook, self.missing, self.frozen_head, self.httpd, self.requests = chain, port, None, set(), None, None, 0
+        self.headers: dict[str, str] = {}
         self.start()
 
     def start(self):
@@ -257,7 +262,8 @@ class Server:
 
             def answer(self, code, body=b""):
                 self.send_response(code)
-                self.send_header("Content-Length", str(len(body)))
+                for name, value in {"Content-Length": str(len(body)), **outer.headers}.items():
+                    self.send_header(name, value)
                 self.end_headers()
                 self.wfile.write(body)
                 return True

@@ -3,10 +3,11 @@
 import collections
 import random
 
+from batches import Refusals, offer_batches
 from ipni import *
 from model import EXTENDED_ADDRS, Ad
 
-ALL = "multi mirror ext bad fork replay move handover turns reset forget cancel deny quota rights skip prune outage flaky silence reindex sweep"
+ALL = "multi mirror ext bad fork replay move handover turns reset forget cancel deny quota rights skip prune outage flaky silence reindex sweep batches"
 F = set(os.environ.get("F", "").replace("all", ALL.replace(" ", ",")).split(","))
 CONTEXTS = [b"", b"a", b"b", b"\xff\x00", b"x" * 64]
 stats = collections.Counter()
@@ -49,6 +50,8 @@ class Publishers:
         chain.blocks = self.blocks
         server = self.c.serve(chain)
         server.hook = self.misbehave
+        if "batches" in F:
+            offer_batches(server)
         return server
 
     def followed(self):
@@ -56,6 +59,8 @@ class Publishers:
         return [self.server] + self.earlier + [self.mirror] * bool(self.mirror)
 
     def misbehave(self, name, handler):
+        if "far" in F and not isinstance(handler, Refusals):
+            time.sleep(0.04)
         if time.time() < self.failing.get(name, 0):
             return handler.answer(500)
         pruned = name in self.by_link and name not in self.restored and all(map(self.prunable, self.by_link[name]))
