@@ -422,6 +422,33 @@ func TestNoChainWaitsForAnothersPublisher(t *testing.T) {
 	}
 }
 
+func TestBacklogsOfSmallAdvertisementsDoNotAllQueueAtTheCatalog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const chains = 20
+		w, turns, throttle := newWorld(t), NewTurns(4), NewThrottle()
+		catalog := &farCatalog{Catalog: w.Client(auth.Ingest).Catalog, delay: time.Second}
+		throttle.LimitSteps(adWork)
+		var publishers []*source
+		for i := range chains {
+			p := w.publisher(fmt.Sprint(i))
+			p.stopAt(p.uploads(cid.Undef, 100*i, 20)[0]) // so that the walk's steps are over
+			cfg := &p.follower.Config
+			cfg.Ledger.Catalog, cfg.Runtime, cfg.Turns, cfg.Throttle, p.follower.turn.turns = catalog, Goroutines{}, turns, throttle, turns
+			publishers = append(publishers, p)
+		}
+		var all sync.WaitGroup
+		for _, p := range publishers {
+			all.Go(func() { _, _ = p.follower.Round(t.Context()) })
+		}
+		if all.Wait(); catalog.most > chains+4*stepsInFlight {
+			t.Errorf("%d steps were in flight", catalog.most)
+		}
+		for _, p := range publishers {
+			w.wantState(ledger.Acknowledged, p.head)
+		}
+	})
+}
+
 func TestAPieceThatFindsNoRoomIsFetchedAgainWithATurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t)

@@ -172,6 +172,7 @@ func (a *applier) awaitPublisher(wait func()) error {
 	if err := a.flushOps(); err != nil {
 		return err
 	}
+	a.giveTurn() // which sending may have taken again
 	<-done
 	return nil
 }

@@ -117,6 +117,11 @@ func (a *applier) flushOps() error {
 // flush sends the draft and starts another. If other chains are waiting for a turn, they go first.
 func (a *applier) flush() error {
 	s := a.draft
+	if a.turn.busy && len(s.Ops) > 0 { // or thousands of backlogs could all queue at the catalog, ahead of any new advertisement
+		if err := a.takeTurn(); err != nil {
+			return err
+		}
+	}
 	if s.refills() {
 		a.progress.Unfilled = ""
 	} else if len(s.Ops) > 0 {

@@ -5,9 +5,9 @@ import (
 	"sync/atomic"
 )
 
-// Turns bounds how many chains hold more than lightWork of entries at the same time, and so
-// the memory that they take. Chains get turns in the order they ask. If another is waiting, they give
-// them up after a step, or while they wait for their publisher. Small advertisements need no turn.
+// Turns bounds how many chains hold more than lightWork of entries or commit a backlog at the same time, and so
+// the memory that they take and the steps that queue at the catalog. Chains get turns in the order they ask. If another is waiting, they give
+// them up after a step, or while they wait for their publisher. A round's first step needs none if it is light.
 //
 // A quarter of the turns are only for a round's first step, so that a new
 // advertisement does not queue behind every chain that has a backlog.

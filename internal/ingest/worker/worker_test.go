@@ -1,6 +1,7 @@
 package worker_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -26,6 +28,7 @@ import (
 	"github.com/ipld/go-ipld-prime/storage/memstore"
 	"github.com/ipni/go-libipni/announce"
 	"github.com/ipni/go-libipni/announce/httpsender"
+	"github.com/ipni/go-libipni/announce/message"
 	"github.com/ipni/go-libipni/dagsync/ipnisync"
 	"github.com/ipni/go-libipni/ingest/schema"
 	"github.com/ipni/go-libipni/maurl"
@@ -401,6 +404,45 @@ func TestAWrappedStockPublisherIsReadInBatches(t *testing.T) {
 	if n := p.requests.Load(); n > 100 {
 		t.Errorf("604 blocks took %d requests", n)
 	}
+}
+
+// A pausedCatalog answers no query until it is resumed.
+type pausedCatalog struct {
+	ledgertest.Conn
+	resumed chan struct{}
+	asked   *atomic.Int64
+}
+
+func (c pausedCatalog) Query(query []byte, done func(control.Answer, error)) {
+	c.asked.Add(1)
+	<-c.resumed
+	c.Conn.Query(query, done)
+}
+
+func TestThousandsMayAnnounceAtOnceToOneWorker(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		catalog := pausedCatalog{ledgertest.Conn{Catalog: ledgertest.New(t, index.Compact), Role: auth.Ingest}, make(chan struct{}), new(atomic.Int64)}
+		handler := worker.New(worker.Config{Catalog: catalog, Open: true, FS: vfs.NewMem(), Metrics: prometheus.NewRegistry()}).Handler()
+		var all sync.WaitGroup
+		var taken atomic.Int64
+		for n := range 5000 {
+			all.Go(func() {
+				addr, body := multiaddr.StringCast("/dns4/p.example/http/p2p/"+peer.ID(hash(n)).String()), &bytes.Buffer{}
+				must(0, (&message.Message{Cid: cid.NewCidV1(cid.DagJSON, hash(n)), Addrs: [][]byte{addr.Bytes()}}).MarshalCBOR(body))
+				r, answer := httptest.NewRequest(http.MethodPut, "/announce", body), httptest.NewRecorder()
+				r.RemoteAddr = fmt.Sprintf("10.0.%d.%d:1", n/256, n%256)
+				if handler.ServeHTTP(answer, r); answer.Code == http.StatusNoContent {
+					taken.Add(1)
+				}
+			})
+		}
+		synctest.Wait()
+		asked := catalog.asked.Load()
+		close(catalog.resumed)
+		if all.Wait(); taken.Load() != 5000 || asked > 1024 {
+			t.Errorf("%d were taken, and %d were at the catalog at once", taken.Load(), asked)
+		}
+	})
 }
 
 // A memoGiver is a catalog that wants a memo kept, and passes on each heartbeat.
