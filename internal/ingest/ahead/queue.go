@@ -14,21 +14,21 @@ const maxWaiting = 8192
 type queue struct {
 	waiting []*stretch // sorted by number
 	running int
-	// Stretches are numbered up to last. Those up to lastDue are due.
-	last, lastDue uint64
+	// Stretches are numbered up to last. Those up to lastBefore are from before the round, and those up to lastDue are due.
+	last, lastBefore, lastDue uint64
 	// halted is set from when the publisher fails to answer until a walk gets further.
 	halted bool
 	// offers counts new starting points, of which one in 1<<thinned is taken.
 	offers, thinned uint
-	// meanLength is about that of the last stretches to end.
-	meanLength float64
 }
 
 func (q *queue) nextNumber() uint64    { q.last++; return q.last }
-func (q *queue) makeAllDue()           { q.lastDue = q.last }
+func (q *queue) beginRound()           { q.lastBefore, q.lastDue = q.last, q.last }
 func (q *queue) isDue(s *stretch) bool { return s.number <= q.lastDue }
 func (q *queue) isEmpty() bool         { return len(q.waiting) == 0 }
-func (q *queue) noteLength(n int)      { q.meanLength += (float64(n) - q.meanLength) / 16 }
+
+// reach is for a stretch that the walk has come to. Older ones lie below it, although they may have been heard of only in this round.
+func (q *queue) reach(s *stretch) { q.lastDue = max(q.lastDue, s.number) }
 
 // upTo counts the waiting stretches up to a number.
 func (q *queue) upTo(number uint64) int {
@@ -46,12 +46,18 @@ func (q *queue) remove(s *stretch) {
 	}
 }
 
-// first returns the stretch to start next, or nil.
-func (q *queue) first() *stretch {
-	if q.isEmpty() {
-		return nil
+// first returns the stretch to start next among those that may, or nil.
+func (q *queue) first(may func(*stretch) bool) *stretch {
+	due := q.upTo(q.lastDue)
+	for _, s := range slices.Backward(q.waiting[:due]) {
+		if may(s) {
+			return s
+		}
 	}
-	return q.waiting[max(q.upTo(q.lastDue)-1, 0)]
+	if i := slices.IndexFunc(q.waiting[due:], may); i >= 0 {
+		return q.waiting[due+i]
+	}
+	return nil
 }
 
 func (q *queue) keep(wanted func(*stretch) bool) {

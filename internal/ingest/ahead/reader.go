@@ -115,7 +115,7 @@ func (r *Reader) Begin(ends ...cid.Cid) {
 	for _, id := range r.ends {
 		r.passed.add(id)
 	}
-	r.queue.makeAllDue()
+	r.queue.beginRound()
 	r.delay.begin()
 	r.schedule()
 }
@@ -142,6 +142,7 @@ func (r *Reader) Take(ctx context.Context, id cid.Cid) (Link, bool) {
 		if !known {
 			break
 		}
+		r.queue.reach(s.stretch)
 		if r.confirm(s.stretch); s.fetched() {
 			r.free(id)
 			return s.link, true
@@ -177,7 +178,7 @@ func (r *Reader) Walked() {
 	defer r.mu.Unlock()
 	for id, s := range r.slots {
 		switch {
-		case !r.queue.isDue(s.stretch):
+		case s.stretch.number > r.queue.lastBefore:
 		case s.stretch.origin == walked, time.Since(s.stretch.made) > keptUnused:
 			r.free(id)
 		case s.stretch.origin == sampled:

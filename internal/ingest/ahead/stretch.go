@@ -2,6 +2,7 @@ package ahead
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -20,7 +21,7 @@ const (
 
 	// Anyone can announce anything. So an announced stretch pays a credit for each fetch, and gets those back once a signed head
 	// leads to it, or it leads to the chain. That bounds what strangers can make a worker ask of a publisher.
-	mostCredit      = 2048
+	mostCredit      = 4096
 	creditPerSecond = 4
 	// missCost is what it pays for a CID that the publisher does not serve.
 	missCost = 64
@@ -49,8 +50,8 @@ type stretch struct {
 	// until is a guess at its end, and limit is the size of its next batch.
 	until cid.Cid
 	limit int
-	// length counts what it has fetched, slots those that it has now, and owed the credits that it has paid.
-	length, slots, owed int
+	// slots counts those that it has, and owed the credits that it has paid.
+	slots, owed int
 	// older is the stretch that it has met, and newer the last that has met it. They are kept only for announced ones.
 	older, newer *stretch
 	// extends is whether it is known to add to the chain that is followed.
@@ -60,7 +61,7 @@ type stretch struct {
 	awaited  bool
 }
 
-// The methods below need r.mu, apart from follow.
+// The methods below need r.mu.
 
 func (r *Reader) newStretch(from cid.Cid, origin origin) *stretch {
 	s := &stretch{origin: origin, extends: origin != announced, made: time.Now(), next: from, limit: firstBatch}
@@ -141,79 +142,58 @@ func (r *Reader) isOpen(s *stretch) bool {
 	return slot.stretch == s && !slot.fetched()
 }
 
-// schedule starts the stretches that there is room for. A quarter of the requests that the publisher takes are left for entries.
+// schedule starts fetches for the stretches that are needed first. A quarter of the requests that the publisher takes are left for entries.
+//
+// Fewer run at once as the memory or the credit runs low. Otherwise each of many would get a little, and the walk would have to finish them one by one.
 func (r *Reader) schedule() {
-	if r.queue.isEmpty() {
+	if r.queue.isEmpty() || r.queue.halted || r.ctx.Err() != nil {
 		return
 	}
 	most := r.publisher.Pace().Allowed * 3 / 4
 	if r.publisher.SendsAdBatches() {
 		most = min(most, batchesAtOnce)
 	}
-	// More stretches than fit whole would each get a part of the memory, and the walk would have to finish them one by one.
-	most = min(most, r.memory.fitting(r.queue.meanLength))
-	for r.queue.running < most {
-		s := r.queue.first()
-		if s == nil || !r.hasRoom(s) {
+	allows := func(shareLeft float64) bool { return float64(r.queue.running) < float64(most)*min(2*shareLeft, 1) }
+	for memory := r.memory.shareLeft(); allows(memory); {
+		hasCredit := allows(math.Floor(r.credit.level()) / mostCredit)
+		s := r.queue.first(func(s *stretch) bool { return hasCredit || s.origin != announced })
+		// Half of the memory is kept for those that are due. The others free nothing until the next round.
+		if s == nil || !r.queue.isDue(s) && memory < 0.5 {
 			return
 		}
-		if r.queue.remove(s); r.pay(s) {
-			r.start(s)
-		}
+		r.start(s)
 	}
 }
 
-func (r *Reader) hasRoom(s *stretch) bool {
-	return r.ctx.Err() == nil && !r.queue.halted && r.memory.hasRoom(r.queue.isDue(s))
-}
-
-// pay takes the credit for a fetch. It ends a stretch that cannot pay.
-func (r *Reader) pay(s *stretch) bool {
-	if s.origin != announced {
-		return true
-	}
-	if !r.credit.take() {
-		r.free(s.next)
-		return false
-	}
-	s.owed++
-	return true
-}
-
+// start begins a stretch's next fetch.
 func (r *Reader) start(s *stretch) {
+	from, until, limit := s.next, s.until, s.limit
+	if s.origin == announced {
+		r.credit.add(-1)
+		limit, s.owed = 1, s.owed+1
+	} else if r.memory.shareLeft() <= 0 {
+		limit = firstBatch
+	}
 	s.fetching = make(chan struct{})
+	r.queue.remove(s)
 	r.queue.running++
-	r.running.Go(func() { r.follow(s) })
-}
-
-// follow fetches a stretch until it is over or must wait.
-func (r *Reader) follow(s *stretch) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for s.fetching != nil {
-		from, until, limit := s.next, s.until, s.limit
-		if s.origin == announced {
-			limit = 1
-		} else if !r.memory.hasRoom(true) {
-			limit = firstBatch
-		}
-		r.mu.Unlock()
+	r.running.Go(func() {
 		links, err := r.publisher.PeekLinks(r.ctx, from, until, limit)
 		r.mu.Lock()
-		if r.isOpen(s) && err != nil {
-			r.fail(s, err)
-		} else if r.isOpen(s) {
-			r.extend(s, links)
-		}
-		close(s.fetching)
-		s.fetching, s.awaited = nil, false
-		switch {
-		case !r.isOpen(s):
-		case !r.hasRoom(s):
-			r.queue.put(s)
-		case r.pay(s):
-			s.fetching = make(chan struct{})
-		}
+		defer r.mu.Unlock()
+		r.receive(s, links, err)
+	})
+}
+
+func (r *Reader) receive(s *stretch, links []Link, err error) {
+	if r.isOpen(s) && err != nil {
+		r.fail(s, err)
+	} else if r.isOpen(s) {
+		r.extend(s, links)
+	}
+	close(s.fetching)
+	if s.fetching, s.awaited = nil, false; r.isOpen(s) {
+		r.queue.put(s)
 	}
 	r.queue.running--
 	r.schedule()
@@ -237,7 +217,7 @@ func (r *Reader) extend(s *stretch, links []Link) {
 		r.slots[s.next] = slot{s, link}
 		r.memory.add(cost(link))
 		r.watch.samples.add(samplesPerAd)
-		s.next, s.length = link.Previous, s.length+1
+		s.next = link.Previous
 		met, known := r.slots[s.next]
 		// A walk may go where an earlier one has been.
 		if known || !s.next.Defined() || slices.Contains(r.ends, s.next) || s.origin != walked && r.passed.has(s.next) {
@@ -259,8 +239,5 @@ func (r *Reader) finish(s, met *stretch) {
 		if s.older, met.newer = met, s; met.extends {
 			r.refund(met)
 		}
-	}
-	if s.origin != walked {
-		r.queue.noteLength(s.length)
 	}
 }

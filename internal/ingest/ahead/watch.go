@@ -101,7 +101,7 @@ func (r *Reader) sampleHead(ctx context.Context) {
 func (r *Reader) collectAnnounces(ctx context.Context) {
 	for pause := r.firstPause(); sleep(ctx, pause); pause = max(r.pause(), announcesPause) {
 		r.mu.Lock()
-		bookmark, wanted := r.watch.bookmark, r.credit.level() >= 1 && !r.publisher.SendsAdBatches()
+		bookmark, wanted := r.watch.bookmark, r.credit.level() >= 1 && r.unconfirmed < maxWaiting/4 && !r.publisher.SendsAdBatches()
 		r.mu.Unlock()
 		if !wanted {
 			continue

@@ -26,6 +26,8 @@ const farTrip = 80 * time.Millisecond
 type busySource struct {
 	*source
 	batches bool
+	// padding is added to the size of each advertisement.
+	padding int
 	// places bounds the requests under way.
 	places chan struct{}
 	memory ahead.Memory
@@ -140,7 +142,9 @@ func (s *busySource) Advertisement(ctx context.Context, id cid.Cid) (Link, error
 	} else if _, has := s.ads[id]; !has {
 		return Link{}, fetch.ErrMissing
 	}
-	return s.source.Advertisement(ctx, id)
+	link, err := s.source.Advertisement(ctx, id)
+	link.Size += s.padding
+	return link, err
 }
 
 func (s *busySource) Entries(root cid.Cid, effort fetch.Effort) ReadEntries {
@@ -283,6 +287,21 @@ func TestASuccessorStartsFromTheAnnouncesThatItHasMissed(t *testing.T) {
 	})
 }
 
+// What is to be fetched is more than the memory holds, and more than announces have credit for.
+func TestASuccessorCatchesUpWithALongAbsence(t *testing.T) {
+	withBusySource(t, 5400, 160, false, func(s *busySource, ads []cid.Cid) {
+		s.play(ads[:1], 1, 1)
+		time.Sleep(time.Second)
+		s.kill()
+		s.padding = 3000
+		s.play(ads[1:5000], 300, 50)
+		s.work(nil)
+		s.play(ads[5000:], 300, 50)
+		s.wantWithin(35*time.Second, ads[len(ads)-1:])
+		s.wantEachFetchedOnce()
+	})
+}
+
 func TestAnOutageLosesNoStartingPoints(t *testing.T) {
 	withBusySource(t, 800, 160, false, func(s *busySource, ads []cid.Cid) {
 		s.play(ads[:300], 100, 5)
@@ -312,7 +331,7 @@ func TestWrongAnnouncesCostLittle(t *testing.T) {
 				stranger()
 				s.wantWithin(8*time.Second, ads)
 				s.wantFound(10_000)
-				if extra := s.requests.Load() - s.heads.Load() - int64(2*len(ads)); extra > 2200 {
+				if extra := s.requests.Load() - s.heads.Load() - int64(2*len(ads)); extra > 4200 {
 					s.t.Errorf("the stranger has caused %d requests", extra)
 				}
 			})

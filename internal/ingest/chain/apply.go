@@ -187,7 +187,11 @@ func (a *applier) loadAhead() {
 		}
 		bundles := a.bundles()
 		b.loaded = a.Runtime.Start(func() {
-			if b.verdicts, b.askErr = a.Ledger.Verdicts(a.ctx, a.Publisher, a.Open, b.ads); bundles {
+			b.askErr = a.Turns.judge(a.fetching, len(b.ads), func() (err error) {
+				b.verdicts, err = a.Ledger.Verdicts(a.ctx, a.Publisher, a.Open, b.ads)
+				return err
+			})
+			if bundles {
 				b.bundles = a.startBundles(b.wanted())
 			}
 		})

@@ -193,13 +193,13 @@ func New(cfg Config) *Follower {
 
 // Close ends the follower's fetches, and deletes its spools.
 func (f *Follower) Close() {
-	f.early.Stop()
 	f.closeSides(nil)
 	f.startOver()
 }
 
 // startOver drops what the follower has found of its own reading.
 func (f *Follower) startOver() {
+	f.early.Stop()
 	f.backlog.clear()
 	f.dropWalk()
 	f.dropAside()

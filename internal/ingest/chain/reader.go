@@ -139,11 +139,15 @@ func (rd *reader) fetch(s *stretch, from cid.Cid, n int) *stretch {
 }
 
 func (rd *reader) check(s *stretch) {
-	for _, link := range s.links {
-		s.ads = append(s.ads, link.Ad())
+	if len(s.links) == 0 {
+		return
 	}
-	s.links = nil
-	if len(s.ads) > 0 {
-		s.verdicts, s.checkErr = rd.Ledger.Verdicts(rd.ctx, rd.Publisher, rd.Open, s.ads)
-	}
+	s.checkErr = rd.Turns.judge(rd.ctx, len(s.links), func() (err error) {
+		for _, link := range s.links {
+			s.ads = append(s.ads, link.Ad())
+		}
+		s.links = nil
+		s.verdicts, err = rd.Ledger.Verdicts(rd.ctx, rd.Publisher, rd.Open, s.ads)
+		return err
+	})
 }

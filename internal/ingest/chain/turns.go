@@ -14,13 +14,15 @@ import (
 type Turns struct {
 	common, reserved chan struct{}
 	waiting          atomic.Int64
+	// judging has a token for each long stretch that is being verified or put to the ledger.
+	judging chan struct{}
 	// lent is how much of SharedPrefetch is in use.
 	lent atomic.Int64
 }
 
 // NewTurns returns Turns for n chains at a time.
 func NewTurns(n int) *Turns {
-	return &Turns{common: make(chan struct{}, n-n/4), reserved: make(chan struct{}, n/4)}
+	return &Turns{common: make(chan struct{}, n-n/4), reserved: make(chan struct{}, n/4), judging: make(chan struct{}, (n+1)/2)}
 }
 
 // Load returns how many chains have a turn, and how many wait for one.
@@ -50,6 +52,24 @@ func (t *Turns) canLend(n int) bool { return t != nil && t.waiting.Load() == 0 &
 // canSpare reports whether a chain may hold n more bytes while it waits for its publisher without a turn.
 // The other half of SharedPrefetch is for pieces that turn out larger than expected.
 func (t *Turns) canSpare(n int) bool { return t.canKeep(n + SharedPrefetch/2) }
+
+// shortStretch is how many advertisements may be judged without a wait.
+const shortStretch = 16
+
+// judge runs f, which verifies so many advertisements or puts them to the ledger. Long stretches wait
+// for each other, or many backlogs would take all cores, and fill the catalog's queue ahead of a new advertisement.
+func (t *Turns) judge(ctx context.Context, ads int, f func() error) error {
+	if t == nil || ads <= shortStretch {
+		return f()
+	}
+	select {
+	case t.judging <- struct{}{}:
+		defer func() { <-t.judging }()
+		return f()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
 
 // A turn is one follower's claim on Turns. With no Turns it does nothing.
 type turn struct {
