@@ -54,6 +54,8 @@ With most members down, every lookup stopped after 35 s, though every node was w
 
 Each of the 14 shortcuts of the first fails, and each of the 12 of the second. Nine seats did not finish in eight minutes.
 
+The simulation catches 15 faults planted in the panel's code. `operator/upgrade-passes-old-nodes` leaves nodes of two releases running through an upgrade. `operator/archive-restore-stops-lookups` destroys and restores the catalog under readers: none of 56,200 lookups failed, and acknowledgements resumed 3 s after the members started.
+
 ## What it costs
 
 In the simulation, 90288f9 against this change. There were three seeds at 6 and 48 nodes, and one at 999. Messages are those to or from a node, for each node and second. The load is two advertisements a second.

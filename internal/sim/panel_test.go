@@ -260,3 +260,20 @@ func TestWithoutTheCatalogAMomentsContactCostsNoPanel(t *testing.T) {
 		}
 	})
 }
+
+// The restored catalog grants no lease until it has published the backup's last steps, and the seats promise until it does.
+func TestARestoredCatalogPublishesWhileTheSeatsPromise(t *testing.T) {
+	forSizes(t, []int{3}, func(t *testing.T, c *cluster) {
+		mend := c.w.Split(c.nodes, c.members)
+		c.change()
+		c.w.Run(time.Second)
+		crash(c.workers...)
+		if c.w.Run(pastLease); c.status.Published == c.status.Committed {
+			t.Fatal("no step is unpublished")
+		}
+		c.startMembersFrom(c.restored(c.backup(), false))
+		mend()
+		start(c.workers...)
+		c.publishChangesSoon()
+	})
+}
