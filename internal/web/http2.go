@@ -1,15 +1,15 @@
 package web
 
 import (
+	"cmp"
 	"errors"
 	"io"
-	"maps"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
 
 	"github.com/hushdex/hushdex/internal/platform/contain"
 	"github.com/hushdex/hushdex/internal/platform/socket"
@@ -36,27 +36,29 @@ const (
 // and writes its header and body apart, which makes a lookup cost four times as much.
 type http2Conn struct {
 	*Conn
-	framer *http2.Framer
-	in     headerReader
+	in headerReader
 	// received counts the bytes of bodies that the client has not been given back, and reading the streams whose requests are not whole.
 	received, reading int
 	// lastRefused is the highest stream that the server has reset. Frames up to it may have been on their way.
 	lastRefused uint32
-	request     Request
 	// greeted is set once the preface has been read, and continued once continuedMemory is held.
 	greeted, continued bool
 	// headerBegun is when the last header began, in Unix nanoseconds.
 	headerBegun int64
 
 	// The rest needs writing.
-	lastID  uint32
-	streams map[uint32]*http2Stream
+	lastID uint32
+	// streams is in the order of their IDs.
+	streams []*http2Stream
 	// blocked lists the streams whose bodies wait for flow control.
 	blocked []*http2Stream
 	// flow is how much the client will take, and streamFlow the same for a new stream.
 	flow, streamFlow int
 	// closing is set once the client has been told the last stream, and tableShrunk while it awaits word of the smaller header table that it has asked for.
 	closing, tableShrunk bool
+	// These spare a client with one request at a time its allocations.
+	lone     http2Stream
+	loneList [1]*http2Stream
 }
 
 // An http2Stream is one request, and its Response.
@@ -77,14 +79,10 @@ type http2Stream struct {
 }
 
 func newHTTP2(conn *Conn) *http2Conn {
-	c := &http2Conn{Conn: conn, streams: map[uint32]*http2Stream{}, flow: initialWindow, streamFlow: initialWindow}
-	c.in.stream = (*input)(conn)
-	c.framer = http2.NewFramer(frameWriter{conn}, &c.in)
-	c.framer.SetReuseFrames()
-	c.framer.SetMaxReadFrameSize(maxFrame)
-	c.framer.ReadMetaHeaders, c.framer.MaxHeaderListSize = hpack.NewDecoder(headerTable, nil), maxDecodedHeader
-	c.control(func() error {
-		return c.framer.WriteSettings(http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: maxStreams}, http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: maxHeader})
+	c := &http2Conn{Conn: conn, flow: initialWindow, streamFlow: initialWindow}
+	c.streams = c.loneList[:0]
+	c.control(func(out *framer) error {
+		return out.WriteSettings(http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: maxStreams}, http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: maxHeader})
 	})
 	c.farewell.Store(c)
 	c.begun.Store(time.Now().UnixNano())
@@ -93,11 +91,11 @@ func newHTTP2(conn *Conn) *http2Conn {
 
 // stopping implements farewell. Requests that are on their way are still served.
 func (c *http2Conn) stopping() {
-	c.control(func() error {
+	c.control(func(out *framer) error {
 		if c.closing {
 			return nil
 		}
-		return c.framer.WriteGoAway(maxFlow, http2.ErrCodeNo, nil)
+		return out.WriteGoAway(maxFlow, http2.ErrCodeNo, nil)
 	})
 }
 
@@ -127,12 +125,18 @@ func (c *http2Conn) hangUp(err error) {
 // readFrames returns any error that ends the connection.
 func (c *http2Conn) readFrames() (err error) {
 	defer contain.Panic(&err)
-	for ; err == nil && len(c.unread) > 0 && !c.Closed(); c.step() {
-		if err = c.takeNext(); err != nil {
-			err = c.resetIfOfStream(err)
+	in := borrowFramer(nil, (*input)(c.Conn))
+	for ; len(c.unread) > 0 && !c.Closed(); c.step() {
+		if err := c.takeNext(in); err != nil {
+			if err := c.resetIfOfStream(err); err != nil {
+				return err
+			}
+			in = borrowFramer(nil, (*input)(c.Conn))
 		}
 	}
-	return err
+	in.giveBack()
+	c.in.pack()
+	return nil
 }
 
 // resetIfOfStream returns err unless that ends only one stream.
@@ -143,24 +147,24 @@ func (c *http2Conn) resetIfOfStream(err error) error {
 	}
 	c.reset(bad.StreamID)
 	c.lastRefused = max(c.lastRefused, bad.StreamID)
-	c.control(func() error {
+	c.control(func(out *framer) error {
 		if bad.Cause != nil { // a header that the framer has refused, which has used up its stream
 			c.lastID = max(c.lastID, bad.StreamID)
 		}
-		return c.framer.WriteRSTStream(bad.StreamID, bad.Code)
+		return out.WriteRSTStream(bad.StreamID, bad.Code)
 	})
 	return nil
 }
 
 // takePreface takes the client's first bytes, and the settings that must follow them.
-func (c *http2Conn) takePreface() error {
+func (c *http2Conn) takePreface(in *framer) error {
 	preface := make([]byte, len(http2.ClientPreface))
-	if _, err := io.ReadFull(&c.in, preface); err != nil {
+	if _, err := io.ReadFull(in, preface); err != nil {
 		return err
 	} else if string(preface) != http2.ClientPreface {
 		return errProtocol
 	}
-	frame, err := c.framer.ReadFrame()
+	frame, err := in.ReadFrame()
 	if _, ofStream := errors.AsType[http2.StreamError](err); ofStream {
 		return errProtocol
 	} else if _, ok := frame.(*http2.SettingsFrame); !ok {
@@ -173,9 +177,9 @@ func (c *http2Conn) takePreface() error {
 
 // goAway tells the client which streams have been taken, so that it may send the others again elsewhere.
 func (c *http2Conn) goAway(code http2.ErrCode) {
-	c.control(func() error {
+	c.control(func(out *framer) error {
 		c.closing = true
-		return c.framer.WriteGoAway(c.lastID, code, nil)
+		return out.WriteGoAway(c.lastID, code, nil)
 	})
 }
 
@@ -187,30 +191,32 @@ func (w frameWriter) Write(frame []byte) (int, error) {
 }
 
 // control writes frames that are not part of a response.
-func (c *http2Conn) control(write func() error) {
+func (c *http2Conn) control(write func(*framer) error) {
+	out := borrowFramer(frameWriter{c.Conn}, nil)
+	defer out.giveBack()
 	c.writing.Lock()
 	defer c.writing.Unlock()
-	if write() != nil {
+	if write(out) != nil {
 		c.Abort()
 	}
 }
 
-func (c *http2Conn) takeNext() error {
+func (c *http2Conn) takeNext(in *framer) error {
 	if !c.greeted {
-		return c.takePreface()
+		return c.takePreface(in)
 	}
-	h, err := c.framer.ReadFrameHeader()
+	h, err := in.ReadFrameHeader()
 	if err != nil {
 		return err
 	}
 	if h.Type == http2.FrameHeaders {
-		header, err := c.readHeader(h)
+		header, err := c.readHeader(in, h)
 		if err != nil {
 			return err
 		}
 		return c.takeHeaders(h.StreamID, header, h.Flags.Has(http2.FlagHeadersEndStream))
 	}
-	frame, err := c.framer.ReadFrameForHeader(h)
+	frame, err := in.ReadFrameForHeader(h)
 	if err != nil {
 		return err
 	}
@@ -218,7 +224,7 @@ func (c *http2Conn) takeNext() error {
 }
 
 // readHeader keeps the clock running, and the memory counted, while a header is not whole.
-func (c *http2Conn) readHeader(h http2.FrameHeader) (*http2Header, error) {
+func (c *http2Conn) readHeader(in *framer, h http2.FrameHeader) (*http2Header, error) {
 	if !c.continued && !h.Flags.Has(http2.FlagHeadersEndHeaders) {
 		c.continued = true
 		c.Hold(continuedMemory)
@@ -227,7 +233,7 @@ func (c *http2Conn) readHeader(h http2.FrameHeader) (*http2Header, error) {
 		c.begun.Store(c.headerBegun)
 		defer c.begun.Store(0)
 	}
-	return c.in.readHeader(c.framer, h)
+	return c.in.readHeader(in, h)
 }
 
 func (c *http2Conn) take(frame http2.Frame) error {
@@ -250,7 +256,7 @@ func (c *http2Conn) take(frame http2.Frame) error {
 		return c.takeSettings(f)
 	case *http2.PingFrame:
 		if !f.IsAck() {
-			c.control(func() error { return c.framer.WritePing(true, f.Data) })
+			c.control(func(out *framer) error { return out.WritePing(true, f.Data) })
 		}
 	case *http2.PriorityFrame:
 		if f.StreamDep == f.StreamID {
@@ -282,9 +288,9 @@ func (c *http2Conn) takeSettings(f *http2.SettingsFrame) error {
 	if change < 0 {
 		err = c.addFlow(0, 0, change)
 	}
-	c.control(func() error {
+	c.control(func(out *framer) error {
 		c.tableShrunk = c.tableShrunk || shrunk
-		return c.framer.WriteSettingsAck()
+		return out.WriteSettingsAck()
 	})
 	if change > 0 {
 		err = c.addFlow(0, 0, change)
@@ -295,7 +301,35 @@ func (c *http2Conn) takeSettings(f *http2.SettingsFrame) error {
 func (c *http2Conn) find(id uint32) *http2Stream {
 	c.writing.Lock()
 	defer c.writing.Unlock()
-	return c.streams[id]
+	return c.findLocked(id)
+}
+
+// findLocked returns nil if there is none. It needs writing.
+func (c *http2Conn) findLocked(id uint32) *http2Stream {
+	if i, found := slices.BinarySearchFunc(c.streams, id, func(s *http2Stream, id uint32) int { return cmp.Compare(s.id, id) }); found {
+		return c.streams[i]
+	}
+	return nil
+}
+
+// open returns nil if the stream is refused.
+func (c *http2Conn) open(id uint32, h *http2Header) *http2Stream {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	if c.closing {
+		return nil
+	}
+	if c.lastID = id; len(c.streams) >= maxStreams {
+		return nil
+	}
+	s := &c.lone
+	if c.findLocked(s.id) == s {
+		s = new(http2Stream)
+	}
+	*s = http2Stream{conn: c, id: id, header: h, begun: c.headerBegun, bodiless: h.method == http.MethodHead, flow: c.streamFlow}
+	c.streams = append(c.streams, s)
+	c.requests.Add(1)
+	return s
 }
 
 func malformed(id uint32) error { return http2.StreamError{StreamID: id, Code: http2.ErrCodeProtocol} }
@@ -307,18 +341,8 @@ func (c *http2Conn) takeHeaders(id uint32, h *http2Header, ended bool) error {
 	if id <= c.lastID {
 		return c.takeTrailers(id, h, ended)
 	}
-	s := &http2Stream{conn: c, id: id, header: h, begun: c.headerBegun, bodiless: h.method == http.MethodHead}
-	c.writing.Lock()
-	refused := len(c.streams) >= maxStreams || c.closing
-	if !c.closing {
-		c.lastID = id
-	}
-	if !refused {
-		s.flow, c.streams[id] = c.streamFlow, s
-		c.requests.Add(1)
-	}
-	c.writing.Unlock()
-	if refused {
+	s := c.open(id, h)
+	if s == nil {
 		return http2.StreamError{StreamID: id, Code: http2.ErrCodeRefusedStream}
 	}
 	c.beginReading()
@@ -330,7 +354,7 @@ func (c *http2Conn) takeHeaders(id uint32, h *http2Header, ended bool) error {
 	case h.length > c.server.config.MaxBody:
 		c.refuse(s, c.server.failTooLarge)
 	case !ended && h.expectsContinue:
-		c.control(func() error { c.write(s.appendHeaders(nil, continueHead, 0, false), nil); return nil })
+		c.control(func(*framer) error { c.write(s.appendHeaders(nil, continueHead, 0, false), nil); return nil })
 	}
 	if ended {
 		return c.dispatch(s)
@@ -347,7 +371,7 @@ func (c *http2Conn) takeTrailers(id uint32, h *http2Header, ended bool) error {
 		return http2.ConnectionError(http2.ErrCodeStreamClosed)
 	case s == nil || s.header == nil:
 		return c.unexpected(id)
-	case !ended || slices.ContainsFunc(h.fields, hpack.HeaderField.IsPseudo):
+	case !ended || h.hasPseudo:
 		return malformed(s.id)
 	default:
 		return c.dispatch(s)
@@ -364,7 +388,7 @@ func (c *http2Conn) unexpected(id uint32) error {
 
 // refuse answers a request at once, and has the rest of it thrown away. Resetting the stream would make curl 7 lose the answer.
 func (c *http2Conn) refuse(s *http2Stream, fail func(Response)) {
-	c.control(func() error { s.discarding = true; return nil })
+	c.control(func(*framer) error { s.discarding = true; return nil })
 	fail(s)
 }
 
@@ -406,7 +430,11 @@ func (c *http2Conn) takeData(f *http2.DataFrame) error {
 		c.refuse(s, c.server.failTooLarge)
 	default:
 		c.Hold(len(f.Data()))
-		s.body = append(s.body, f.Data()...)
+		if s.body == nil && f.StreamEnded() { // it is only lent to the handler
+			s.body = f.Data()
+		} else {
+			s.body = append(s.body, f.Data()...)
+		}
 	}
 	if f.StreamEnded() {
 		return c.dispatch(s)
@@ -418,28 +446,32 @@ func (c *http2Conn) takeData(f *http2.DataFrame) error {
 // giveBack opens a window again once half of it is used. MaxBody and the count of memory bound what is kept.
 func (c *http2Conn) giveBack(id uint32, received *int, more uint32) {
 	if *received += int(more); *received > initialWindow/2 {
-		c.control(func() error { return c.framer.WriteWindowUpdate(id, uint32(*received)) })
+		c.control(func(out *framer) error { return out.WriteWindowUpdate(id, uint32(*received)) })
 		*received = 0
 	}
 }
+
+var http2Requests = sync.Pool{New: func() any { return new(Request) }}
 
 // dispatch passes on a request that is whole.
 func (c *http2Conn) dispatch(s *http2Stream) error {
 	if s.discarding {
 		c.endReading(s)
-		c.control(func() error { s.discarding = false; s.endIfDone(); return nil })
+		c.control(func(*framer) error { s.discarding = false; s.endIfDone(); return nil })
 		return nil
 	}
 	if s.header.length >= 0 && s.header.length != len(s.body) {
 		return malformed(s.id)
 	}
-	c.request = Request{Method: s.header.method, Body: s.body, Response: s, header: s.header}
-	if !c.request.setTarget(s.header.path) {
+	r := http2Requests.Get().(*Request)
+	*r = Request{Method: s.header.method, Body: s.body, Response: s, header: s.header}
+	if !r.setTarget(s.header.path) {
 		c.server.failMalformed(s)
-	} else if !c.handle(&c.request) {
+	} else if !c.handle(r) {
 		return contain.ErrBug // and the stream is dropped as one that was never passed on
 	}
-	c.request = Request{}
+	*r = Request{}
+	http2Requests.Put(r)
 	c.endReading(s)
 	return nil
 }
@@ -465,9 +497,9 @@ func (c *http2Conn) reset(id uint32) {
 
 func (c *http2Conn) dropAll() {
 	c.writing.Lock()
-	ids := slices.Collect(maps.Keys(c.streams))
+	streams := slices.Clone(c.streams)
 	c.writing.Unlock()
-	for _, id := range ids {
-		c.reset(id)
+	for _, s := range streams {
+		c.reset(s.id)
 	}
 }

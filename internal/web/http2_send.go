@@ -11,7 +11,7 @@ import (
 // addFlow adds to the window of a stream or, for 0, of the connection, and to that of every stream. It then sends what it can.
 func (c *http2Conn) addFlow(id uint32, one, every int) (err error) {
 	c.writing.Lock()
-	if s := c.streams[id]; s != nil {
+	if s := c.findLocked(id); s != nil {
 		if s.flow += one; s.flow > maxFlow {
 			err = http2.StreamError{StreamID: id, Code: http2.ErrCodeFlowControl}
 		}
@@ -137,8 +137,8 @@ func (s *http2Stream) appendFrameHeader(dst []byte, kind http2.FrameType, flags 
 }
 
 func (s *http2Stream) endIfDone() {
-	if s.answered && !s.discarding && len(s.unsent) == 0 && s.conn.streams[s.id] == s {
-		delete(s.conn.streams, s.id)
+	if i := slices.Index(s.conn.streams, s); s.answered && !s.discarding && len(s.unsent) == 0 && i >= 0 {
+		s.conn.streams = slices.Delete(s.conn.streams, i, i+1)
 		s.conn.Hold(-streamMemory)
 		s.conn.endRequest()
 	}

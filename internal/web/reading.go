@@ -83,12 +83,15 @@ func (o *socketOwner) Readable() (open bool) {
 // An input is a Conn as its protocol reads it.
 type input Conn
 
-func (c *input) Read(p []byte) (n int, err error) {
-	if len(c.unread) == 0 {
-		return c.stream.Read(p)
+func (c *input) Read(p []byte) (int, error) { return readFirst(&c.unread, c.stream, p) }
+
+// readFirst reads from what is unread, or if that is nothing from the stream.
+func readFirst(unread *[]byte, stream io.Reader, p []byte) (int, error) {
+	if len(*unread) == 0 {
+		return stream.Read(p)
 	}
-	n = copy(p, c.unread)
-	c.unread = c.unread[n:]
+	n := copy(p, *unread)
+	*unread = (*unread)[n:]
 	return n, nil
 }
 
