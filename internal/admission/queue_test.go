@@ -207,6 +207,28 @@ func TestManyReadersWithoutABacklogAreRefusedTogether(t *testing.T) {
 	}
 }
 
+func TestACrowdsBacklogIsRefusedToTheLastOfEachPart(t *testing.T) {
+	d, apps := newDesk(), connections(NewNetwork(1), 100)
+	part := func() {
+		for _, r := range apps {
+			d.add(r, 15*time.Microsecond).Arrived = d.now.Add(-3 * Timely)
+		}
+		d.run(2*ms, func(int) {})
+	}
+	for d.now.Sub(opening) < Patience+calm {
+		part()
+	}
+	clear(d.served)
+	if part(); len(d.served) > 0 {
+		t.Errorf("%d late lookups were served in an overload", len(d.served))
+	}
+	d.now = d.now.Add(crowdCalm)
+	clear(d.refused)
+	if part(); len(d.refused) > 0 {
+		t.Errorf("%d of a later burst were refused", len(d.refused))
+	}
+}
+
 func TestAFewReadersThatAreLateForAnotherReasonAreServed(t *testing.T) {
 	d := newDesk()
 	d.run(4*time.Second, func(int) {
