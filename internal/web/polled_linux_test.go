@@ -284,6 +284,27 @@ func TestAConnectionThatMustWaitHoldsUpNoOther(t *testing.T) {
 	})
 }
 
+func TestALoopThatIsStuckBehindALockIsRelieved(t *testing.T) {
+	onSockets(t, func(t *testing.T, s *socketServer) {
+		if runtime.GOMAXPROCS(0) == 1 {
+			t.Skip("whoever holds such a lock is using the one processor")
+		}
+		conn, _ := s.dial("http/1.1", nil)
+		must(io.WriteString(conn, queued("a")))
+		readBody(bufio.NewReader(conn))
+		eventually(t, "the connection is parked", func() bool { return serverGoroutines() == 0 })
+		stuck := s.conns.list()[0]
+		stuck.writing.Lock()
+		defer stuck.writing.Unlock()
+		eventually(t, "its request has ended", func() bool { return stuck.requests.Load() == 0 })
+		must(io.WriteString(conn, get("/noise?1")))
+		eventually(t, "its next is read", func() bool { return stuck.requests.Load() == 1 })
+		if echo, _ := s.echoer(2, nil); echo("b")+echo("c") != "bc" {
+			t.Error("another got other answers")
+		}
+	})
+}
+
 // A read stops short of the end of the input, and of urgent data, although no later event tells of the rest.
 func TestWhatArrivesWithARequestIsNotMissed(t *testing.T) {
 	onSockets(t, func(t *testing.T, s *socketServer) {

@@ -53,7 +53,7 @@ func newEpoll() (*epoll, error) {
 		err = unix.EpollCtl(e.gate.fd, unix.EPOLL_CTL_ADD, sockets, &unix.EpollEvent{Events: unix.EPOLLIN})
 	}
 	if err == nil { // these fail unless Go's poller has taken the descriptors
-		err = e.setDeadline(time.Time{})
+		err = errors.Join(e.gate.file.SetReadDeadline(time.Time{}), e.timer.file.SetReadDeadline(time.Time{}))
 	}
 	if err != nil {
 		e.close()
@@ -119,12 +119,8 @@ func (e *epoll) setGate(shut bool) {
 	_ = unix.EpollCtl(e.gate.fd, unix.EPOLL_CTL_MOD, e.sockets, &event) // changing a member allocates nothing, and cannot fail
 }
 
-// interrupt ends wait and sleep, now and for good.
-func (e *epoll) interrupt() { _ = e.setDeadline(time.Unix(1, 0)) }
-
-func (e *epoll) setDeadline(t time.Time) error {
-	return errors.Join(e.gate.file.SetReadDeadline(t), e.timer.file.SetReadDeadline(t))
-}
+// interrupt ends wait, now and for good.
+func (e *epoll) interrupt() { _ = e.gate.file.SetReadDeadline(time.Unix(1, 0)) }
 
 func (e *epoll) close() {
 	e.gate.file.Close()
