@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// maxConnections bounds clients' connections. An idle one takes about 15 kB. One that fills every
+	// maxConnections bounds clients' connections. An idle one takes about 10 kB. One that fills every
 	// buffer of TLS and HTTP takes connectionMemory, and all of those may have half of the memory.
 	maxConnections   = 1 << 15
 	connectionMemory = 64 << 10

@@ -1,0 +1,61 @@
+# Idle connections have no goroutine
+
+## The problem
+
+With 10,000 apps connected, a garbage collection cost a node 105 to 225 ms of CPU, against 8 without them. A one-core node at 20,000 lookups a second had a p99 of 29 to 303 ms, and 5 to 10 with the collector off.
+
+All figures here are from a virtual machine (AMD EPYC) whose other cores were overloaded, over loopback. Its speed changed by a fifth between runs. So a *race* runs two builds at once, as the two fronts and the odd and even nodes of one cluster: `lookup-apps --idle --rate 24000` on 3 cores, with 2^23 hashes in 500,000 contexts. Races repeat within about 1%.
+
+## What a connection left the collector
+
+A bare `web.Server` with 5,000 idle TLS connections, collected on one core with cold caches. Cells are for each connection.
+
+| | Objects | Heap, bytes | Of that, scanned | Stack | µs in a collection |
+|---|---|---|---|---|---|
+| HTTP/1.1, before | 40 | 10,755 | 4,889 | 8,185 | 11.4 |
+| **Now** | 21 | 8,834 | 3,231 | 0 | 2.5 |
+| HTTP/2, before | 81 | 13,379 | 6,448 | 8,199 | 18.1 |
+| Without its goroutine | 60 | 12,572 | 5,740 | 0 | 7.7 |
+| **And without a framer or a decoder** | 24 | 10,781 | 3,630 | 0 | 2.8 |
+
+17 of the objects that are left are `crypto/tls`'s: keys, secrets, and two buffers that the handshake has grown. It also allocates 24 bytes whenever it reads, which is twice for a request and all that the server allocates. Only sealing the records ourselves would change either, and we leave TLS to the library.
+
+## Libraries
+
+gnet reads the sockets itself, so the queue would lose the kernel's time of arrival. We did not run it. nbio can report readiness alone. Bare servers on one core, with 3,500 connections and 15,000 requests a second, in turn. Cells are µs a request, of one run.
+
+| | 200 bytes | 7,500 from 32 records | 7,500 and 0.7 disk reads | The last one's median and p99, ms |
+|---|---|---|---|---|
+| A goroutine for each connection | 21.6 | 25.8 | 37.0 | 0.14, 0.6 |
+| nbio 1.6.8 | 31.9 | 36.7 | 44.4 | 0.55, 6.0 |
+| **An epoll set inside Go's poller** | 20.5 | 24.5 | 35.7 | 0.14, 2.4 |
+| A bare loop that seals its own records, with no Go scheduler | 16.0 | 20.5 | 30.2 | 0.13, 0.9 |
+| The same in rounds of 1 ms | 15.4 | 18.8 | 23.7 | 1.6, 2.7 |
+
+nbio costs more than goroutines do. It waits in `epoll_wait` as an ordinary system call, which wakes the runtime's monitor, and keeps the processor from the disk's goroutine until that notices. So the poller is our own, in `platform/socket`.
+
+## One server, not two
+
+[The earlier loops](event-loops.md) had a parser of their own for usual requests, and handed the rest to another server. Parsers that never block would have meant rewriting all three protocols as state machines.
+
+Instead the loop runs the same blocking code. Only the first read of a request does not wait. When anything else must wait, such as for the rest of a request, for a turn or for the last answer, **the connection keeps the goroutine and the loop goes on in a new one.** That goroutine ends when its connection is next idle. Off Linux, and for the tests' connections in memory, the first read waits too, and nothing else differs.
+
+| Question | Chosen | Why |
+|---|---|---|
+| Who owns the descriptor? | We take a copy, and close Go's. | Otherwise each arrival still wakes a thread in Go's poller. One mutex covers each call and the close, so no call reaches a reused number. |
+| A set for each core? | One set. One loop watches, and wakes another when it finds 64 events or has worked for 1 ms. | Earlier, two loops for five processors took 6% less than five. |
+| How does a read know that it has all? | It did not fill its buffer. | That saves the read that only finds nothing. It is untrue after a FIN or urgent data, which events tell of. |
+| When do jobs run? | After the round's reads, in one pass. | A reading of the store serves only lookups that were received before it began. |
+| A loop that waits for a lock | Another takes over within 10 ms. | A connection's lock is held while a huge answer is encrypted. Trying each lock first would have spread over three packages. |
+
+## What each part gained
+
+| Race | Fronts' CPU | Nodes' | |
+|---|---|---|---|
+| The loops, against goroutines | 0.90, 0.90 | 0.95, 0.95 | Kept |
+| HTTP/2 with lent framers, a packed table and a reused stream | 0.98 | | Kept, for the collector |
+
+## Wrong turns
+
+- The first poller started with the server, and hung every test that uses `testing/synctest`, where a wait for a real descriptor stops the clock. It now starts with the first socket.
+- The WebSocket library resets the reader that it is given, so streams lost the bytes of their first read. On real sockets the lab still reported no failure, and we nearly took that run's figures. The tests in memory caught it.
