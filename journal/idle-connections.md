@@ -4,7 +4,7 @@
 
 With 10,000 apps connected, a garbage collection cost a node 105 to 225 ms of CPU, against 8 without them. A one-core node at 20,000 lookups a second had a p99 of 29 to 303 ms, and 5 to 10 with the collector off.
 
-All figures here are from a virtual machine (AMD EPYC) whose other cores were overloaded, over loopback. Its speed changed by a fifth between runs. So a *race* runs two builds at once, as the two fronts and the odd and even nodes of one cluster: `lookup-apps --idle --rate 24000` on 3 cores, with 2^23 hashes in 500,000 contexts. Races repeat within about 1%.
+All figures here are from a virtual machine (AMD EPYC) whose other cores were overloaded, over loopback. Its speed changed by a fifth between runs. So a *race* runs two builds at once, as the two fronts and the odd and even nodes of one cluster: `lookup-apps --idle --rate 24000` on 3 cores, with 2^23 hashes in 500,000 contexts. Races repeat within about 2%.
 
 ## What a connection left the collector
 

@@ -67,7 +67,8 @@ func addLine(lines *strings.Builder, text string) string {
 }
 
 func (h *http2Header) each(yield func(name, value string) bool) {
-	for rest, name, value := h.fields, "", ""; rest != ""; {
+	for rest := h.fields; rest != ""; {
+		var name, value string
 		name, rest, _ = strings.Cut(rest, "\n")
 		value, rest, _ = strings.Cut(rest, "\n")
 		if !yield(name, value) {
