@@ -14,8 +14,10 @@ import (
 const (
 	// A promise is renewed renewMargin before half its time is over.
 	renewMargin = 250 * time.Millisecond
-	// queryPeriod is how often a node that cannot answer asks some other which panel it uses.
-	queryPeriod = 300 * time.Millisecond
+	// A node that cannot answer asks some other which panel it uses. Each query may cost
+	// a handshake, so the gap between them grows by queryGapStep, up to maxQueryGap.
+	queryGapStep = 100 * time.Millisecond
+	maxQueryGap  = 3 * time.Second
 	// maxPanels bounds those that a node asks. There is usually one, and two during a change.
 	maxPanels = 4
 )
@@ -40,9 +42,10 @@ type Asker struct {
 	// seat is that of this process, which is asked without a message.
 	seat *Seat
 	// log is nil while the node has no data.
-	log     Log
-	panels  []*askedPanel
-	queryAt time.Duration
+	log    Log
+	panels []*askedPanel
+	// queryAt is when the next query is due, which is queryGap after the last.
+	queryAt, queryGap time.Duration
 }
 
 type askedPanel struct {
@@ -121,12 +124,7 @@ func (a *Asker) Tick() (requests int) {
 		return 0
 	}
 	now := a.env.Now()
-	if now >= a.queryAt && a.Cover().Until == 0 {
-		groups := a.log.ServingMap().Groups
-		nodes := groups[a.env.Rand().IntN(len(groups))].Nodes
-		a.queryAt = now + queryPeriod
-		replication.Send(a.env, loop.Addr(nodes[a.env.Rand().IntN(len(nodes))].Mesh), loop.Control, replication.PanelQuery{Cluster: a.catalog.Cluster()})
-	}
+	a.query()
 	for _, p := range a.panels {
 		request := replication.PromiseRequest{Cluster: a.catalog.Cluster(), Panel: p.ID, Asker: a.seat.id, Sent: now}
 		for i, seat := range p.Seats {
@@ -143,6 +141,19 @@ func (a *Asker) Tick() (requests int) {
 		}
 	}
 	return requests
+}
+
+// query asks a random node for its panels, if the known ones have had their time and do not cover this one.
+func (a *Asker) query() {
+	if a.Cover().Until > 0 || len(a.panels) > 0 && !a.catalog.AwayIn(contact.Silence-replication.Lease) {
+		a.queryGap = 0
+	} else if now := a.env.Now(); now >= a.queryAt {
+		a.queryGap = min(a.queryGap+queryGapStep, maxQueryGap)
+		a.queryAt = now + a.queryGap
+		groups := a.log.ServingMap().Groups
+		nodes := groups[a.env.Rand().IntN(len(groups))].Nodes
+		replication.Send(a.env, loop.Addr(nodes[a.env.Rand().IntN(len(nodes))].Mesh), loop.Control, replication.PanelQuery{Cluster: a.catalog.Cluster()})
+	}
 }
 
 func (p *askedPanel) renewAfter() time.Duration { return p.Promise/2 - renewMargin }

@@ -182,3 +182,17 @@ func TestWhichPromisesCoverANode(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatNoPanelCoversAsksOthersLessAndLess(t *testing.T) {
+	r := newRig(t)
+	queriesIn := func(d time.Duration) int {
+		for end := r.env.Now() + d; r.env.Now() < end; r.env.Run(100 * time.Millisecond) {
+			r.asker.Tick()
+		}
+		return len(scripted.Take[replication.PanelQuery](r.env))
+	}
+	leased, soon, _, later := queriesIn(replication.Lease), queriesIn(3*time.Second), queriesIn(time.Minute), queriesIn(30*time.Second)
+	if leased > 0 || soon < 5 || later != 10 {
+		t.Fatalf("it asked %d times while it had a lease, %d in the next 3 s, and later %d in 30 s", leased, soon, later)
+	}
+}
