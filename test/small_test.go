@@ -1,12 +1,16 @@
 package test
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/mr-tron/base58"
 	"github.com/multiformats/go-multihash"
 
 	"github.com/hushdex/hushdex/client"
@@ -83,7 +87,16 @@ func TestSmallContextsStayOutOfCopiesAndInAnswers(t *testing.T) {
 			want[i+1] = nil
 		}
 		advertise(2, "grown", 50)
+		removed := time.Now()
 		p.publish()
+		// The stock reader may have found a context just before its removal.
+		for i := 1; i < uploads && c.Format() == index.IPNI; i += 3 {
+			alias := sha256.Sum256(fmt.Append([]byte(p.id), i))
+			r := getAnswer(t, nodes[i%len(nodes)]+"/metadata/"+base58.Encode(alias[:]))
+			if r.StatusCode != http.StatusOK && time.Since(removed) < 10*time.Second {
+				t.Fatalf("the metadata of a context that was just removed: %+v", r)
+			}
+		}
 		expect(1)
 
 	})

@@ -134,6 +134,7 @@ var shortcuts = []shortcut{
 	wrongAnswer("name a provider that has changed", "node/scan/scan.go", "m.ProviderChanged <= n.held.Mark.Position && ", ""),
 	wrongAnswer("name records for a holder from before a restart", "node/replica/records.go", " && m.Position >= version.Oldest", ""),
 	wrongAnswer("let a hidden provider pass the filter", "node/store/filestore/tags.go", "f.StopProvider(n)", "_ = n"),
+	{"copy no bits of small contexts", "node/replica/repair/records.go", "change.Small = small.Without(c.replayedThrough(reached))", "", ".", "SmallContexts", "WRONG ANSWER"},
 	wrongAnswer("leave changed contexts out of the feed", "records/serve.go", "if held.HasContext(g) {", "if false {"),
 	{"name records for a holder from another cluster", "node/scan/scan.go", "if records.Knows(held.Mark) {", "if true {",
 		".", "NameRecords", "WRONG ANSWER"},
