@@ -37,6 +37,7 @@ func BenchmarkGenerations(b *testing.B) {
 		binary.BigEndian.PutUint64(k[:], random.Uint64())
 		return k
 	}
+	gap := func(mean int) index.Generation { return 1 + index.Generation(random.IntN(2*mean-1)) }
 	s, position := open(), index.Position(0)
 	apply := func(c index.Change) {
 		position++
@@ -51,31 +52,28 @@ func BenchmarkGenerations(b *testing.B) {
 	perGeneration, sealed := entries/float64(*generationCount), make([]byte, 150)
 	for first := index.Generation(1); int(first) <= *generationCount; first += perStep {
 		var c index.Change
-		for g := first; g < first+perStep; g++ {
-			record := index.Context{Generation: g, Provider: 1 + index.ProviderNumber(g%providers), Class: 1, Sealed: sealed}
-			draw, mean := random.IntN(100), perGeneration*0.014/0.89
-			switch {
-			case draw == 0:
-				record.Sealed, mean = sealed[:1], perGeneration*98.6
-				c.Contexts = append(c.Contexts, record)
-			case draw <= 10:
-				c.Removed, mean = append(c.Removed, g), 0
-				fallthrough
-			default:
-				c.Small.Add(g)
+		record := func(g index.Generation, size int) index.Context {
+			return index.Context{Generation: g, Provider: 1 + index.ProviderNumber(g%providers), Class: 1, Sealed: sealed[:size]}
+		}
+		next := first
+		for g := first + gap(100); g < first+perStep; g += gap(100) {
+			if c.Contexts = append(c.Contexts, record(g, 1)); next < g {
+				c.Small.AddRange(index.GenerationRange{First: next, Last: g - 1})
 			}
-			var keys []index.Key
-			for range int(mean + random.Float64()) {
-				keys = append(keys, anyKey())
+			for next = g + 1; random.Float64() < 1-1/(1+perGeneration*98.6); {
+				c.Runs = append(c.Runs, storetest.MakeRun(g, 16, []index.Key{anyKey()}))
 			}
-			if len(keys) > 0 {
-				if c.Runs = append(c.Runs, storetest.MakeRun(g, 16, keys)); draw > 0 {
-					c.Inline = append(c.Inline, record)
-				}
+		}
+		for _, r := range c.Small {
+			for g := r.First + gap(10)/2; g <= r.Last; g += gap(10) {
+				c.Removed = append(c.Removed, g)
+			}
+			if random.Float64() < perGeneration*1.4 {
+				c.Inline, c.Runs = append(c.Inline, record(r.First, len(sealed))), append(c.Runs, storetest.MakeRun(r.First, 16, []index.Key{anyKey()}))
 			}
 		}
 		apply(c)
-		for more := true; more; {
+		for more := position%16 == 0; more; {
 			var err error
 			more, err = s.Maintain(false)
 			storetest.Must(b, err)

@@ -194,7 +194,7 @@ type Buffer struct {
 type Pressure struct {
 	// Flush asks for one soon: merges drop only the twins that are in files.
 	Flush bool
-	// Merge asks that merging keep up, since twins or a bulk load are coming in, or much has been removed. Other merges only tidy, and can wait.
+	// Merge asks that merging keep up, since twins or a bulk load are coming in, or much has been removed or renewed. Other merges only tidy, and can wait.
 	Merge bool
 	// Wait asks that nothing more be deduped. Calls of Maintain or Reclaim that succeed end it.
 	Wait bool

@@ -87,7 +87,7 @@ func (s *fileStore) maintain(rules policy) (worked bool, err error) {
 		planner := &s.planners[tree]
 		survey := planner.survey(v.disk, tree, rules, s.piece)
 		survey.stale = stale
-		if tree == entryTree && survey.muchDead {
+		if tree == entryTree && (survey.muchDead || s.sweep.urgent) {
 			s.reclaiming.Store(true)
 		}
 		if planner.removalPending(v, survey) {

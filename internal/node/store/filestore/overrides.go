@@ -27,6 +27,8 @@ type overrideSweep struct {
 	// through is the last override that the present sweep is for. Later ones do not prolong it.
 	through uint64
 	waited  int
+	// urgent is set while overrides come so fast that they weigh over a serving store's share of waste.
+	urgent bool
 }
 
 // covers reports whether a file holds overrides that the sweep is for.
@@ -36,7 +38,7 @@ func (o *overrideSweep) covers(f *recordFile) bool {
 
 // plan returns the files of entries that the sweep has yet to rewrite. It begins one if that is due.
 func (o *overrideSweep) plan(l *layout, rules policy, maxWait int) (stale map[fileNumber]bool) {
-	if rules.keepsOutdated || l.state.Copying {
+	if o.urgent = false; rules.keepsOutdated || l.state.Copying {
 		return nil
 	}
 	var all, covered []*recordFile
@@ -49,6 +51,7 @@ func (o *overrideSweep) plan(l *layout, rules policy, maxWait int) (stale map[fi
 			}
 		}
 	}
+	o.urgent = bytes > l.fileSets[entryTree].weight*serving.waste
 	if len(all) == 0 || len(covered) > 0 {
 		o.waited = 0
 		stale, _ = l.needing(covered)

@@ -120,8 +120,8 @@ func (j job) bytesIn(keys keyRange, scales []float64) (bytes float64) {
 type planner struct {
 	cursor   index.Slot
 	sweeping bool // the last job ended just before the cursor
-	// dead remembers each file's dead share, while the layout's removals and overrides add up to the same.
-	dead    map[fileNumber]float64
+	// effects remembers effectOn, while the layout's removals and overrides add up to the same.
+	effects map[fileNumber]mergeEffect
 	changes uint64
 	turn    int
 }
@@ -130,8 +130,8 @@ type planner struct {
 type survey struct {
 	policy
 	*fileSet
-	tree int
-	dead map[fileNumber]float64
+	tree    int
+	effects map[fileNumber]mergeEffect
 	// stale has the files that are to be rewritten for the sake of overrides.
 	stale map[fileNumber]bool
 	// tooMuchSuperseded is set if files that are partly merged away hold too much space.
@@ -148,18 +148,20 @@ func supersededShare(p *part) float64 { return 1 - float64(p.count)/float64(max(
 
 func (pl *planner) survey(l *layout, tree int, rules policy, piece int) *survey {
 	fileSet := l.fileSets[tree]
-	s := &survey{policy: rules, fileSet: fileSet, tree: tree, dead: make(map[fileNumber]float64, len(fileSet.parts))}
+	s := &survey{policy: rules, fileSet: fileSet, tree: tree}
 	var total, superseded, deadBytes float64
+	effects := make(map[fileNumber]mergeEffect, len(fileSet.parts))
 	for i := range fileSet.parts {
 		p := &fileSet.parts[i]
-		dead, known := pl.dead[p.number]
+		effect, known := pl.effects[p.number]
 		if !known || pl.changes != l.removals+l.overridesPut {
-			dead = l.effectOn(p.entryFile, tree).dead
+			effect = l.effectOn(p.entryFile, tree)
 		}
-		s.dead[p.number], deadBytes = dead, deadBytes+dead*float64(p.size)*(1-supersededShare(p))
+		effects[p.number], deadBytes = effect, deadBytes+effect.dead*float64(p.size)*(1-supersededShare(p))
 		total, superseded = total+float64(p.size), superseded+float64(p.size)*supersededShare(p)
 	}
-	pl.dead, pl.changes, s.muchDead = s.dead, l.removals+l.overridesPut, deadBytes > total*serving.waste
+	s.effects = effects
+	pl.effects, pl.changes, s.muchDead = effects, l.removals+l.overridesPut, deadBytes > total*serving.waste
 	s.tooMuchSuperseded, s.piece = superseded > total*rules.superseded, min(max(float64(piece), total/maxFiles), maxPiece/2)
 	return s
 }
@@ -239,7 +241,7 @@ func (s *survey) due(parts []*part, span index.Span, sweeping bool) []*part {
 	}
 	list := make([]weighed, len(parts))
 	for i, p := range parts {
-		list[i] = weighed{p, runWeight(parts, p, func(q *part) float64 { return q.weight(span) * (1 - s.dead[q.number]) })}
+		list[i] = weighed{p, runWeight(parts, p, func(q *part) float64 { return q.weight(span) * (1 - s.effects[q.number].dead) })}
 	}
 	slices.SortStableFunc(list, func(a, b weighed) int {
 		return cmp.Or(cmp.Compare(b.run, a.run), cmp.Compare(a.runNumber(), b.runNumber()))
@@ -250,7 +252,7 @@ func (s *survey) due(parts []*part, span index.Span, sweeping bool) []*part {
 	}
 	first, lighter, wanted := len(list), 0.0, false
 	for i, p := range slices.Backward(list) {
-		wasteful := s.dead[p.number] >= s.waste || (s.tooMuchSuperseded && supersededShare(p.part) > s.superseded)
+		wasteful := s.effects[p.number].dead >= s.waste || (s.tooMuchSuperseded && supersededShare(p.part) > s.superseded)
 		wanted = wanted || wasteful || s.outdated(p.fileInfo) || s.stale[p.number]
 		if i > 0 && list[i-1].runNumber() == p.runNumber() {
 			continue
@@ -261,8 +263,13 @@ func (s *survey) due(parts []*part, span index.Span, sweeping bool) []*part {
 		lighter, wanted = lighter+p.run, false
 	}
 	var due []*part
+	growth := 0.0
 	for _, p := range list[first:] {
-		due = append(due, p.part)
+		effect := s.effects[p.number]
+		due, growth = append(due, p.part), growth+p.weight(span)*(effect.added-effect.dead-supersededShare(p.part))
+	}
+	if s.keepsOutdated && growth > 0 {
+		return nil
 	}
 	return due
 }
@@ -285,7 +292,7 @@ func (pl *planner) removalPending(v *view, s *survey) bool {
 	}
 	pl.turn++
 	p := &s.parts[pl.turn%len(s.parts)]
-	return float64(p.size) >= s.piece/smallShare && v.effectOn(p.entryFile, s.tree).dead-s.dead[p.number] >= s.waste
+	return float64(p.size) >= s.piece/smallShare && v.effectOn(p.entryFile, s.tree).dead-s.effects[p.number].dead >= s.waste
 }
 
 // planRecords returns the places of the record files to rewrite as one, or nil.

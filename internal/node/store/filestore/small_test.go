@@ -358,3 +358,25 @@ func TestAKeyOfManySmallContextsIsNeverInMemoryWhole(t *testing.T) {
 	must(t, errors.Join(s.Apply(store.Update{Imports: []store.Import{imported}, State: s.model.State}), scrubRound(s.Store)))
 	verify()
 }
+
+func TestAConversionIsUrgentButNeverGrowsAFullDisk(t *testing.T) {
+	s := newScript(t, uncached)
+	s.change(index.Change{Contexts: recordsOf(1, 200, 1), Runs: runsOf(1, 200, 20)})
+	s.settle()
+	conversion := renewal(1, 100, 1)
+	conversion.Removed = slices.Collect(index.GenerationSet{{First: 101, Last: 130}}.All())
+	s.change(conversion)
+	must(t, s.Flush())
+	before := s.Stats().DiskBytes
+	for more := true; more; {
+		var err error
+		more, err = s.Reclaim()
+		must(t, err)
+	}
+	if after := s.Stats().DiskBytes; after > before {
+		t.Errorf("reclaiming grew the store from %d to %d bytes", before, after)
+	}
+	if _, err := s.Maintain(false); err != nil || !s.Pressure().Merge {
+		t.Errorf("the pressure is %+v, error %v", s.Pressure(), err)
+	}
+}

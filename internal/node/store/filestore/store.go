@@ -72,7 +72,7 @@ type fileStore struct {
 	recentTwins atomic.Int64
 	// lightRoom is the memory that directories and records leave for entries.
 	lightRoom atomic.Int64
-	// reclaiming is set while a large removal's space is still to be won back.
+	// reclaiming is set while the space of a large removal, or of many overrides, is still to be won back.
 	reclaiming atomic.Bool
 
 	mu      sync.Mutex // never held across a call to the disk
