@@ -80,13 +80,26 @@ func TestChangesToASmallContextPutItsAnswersInDoubt(t *testing.T) {
 // The bucket is read in pages and remembered: first with overrides, and then once merges have dropped them.
 func TestALongBucketHasTheSameAnswerWithSmallContexts(t *testing.T) {
 	t.Parallel()
-	crowd, converted, n := start(t, deep(3, 2, 1500))
+	crowd, converted, n := start(t, func(c *crowd) {
+		for _, key := range crowdOf(6) {
+			p := c.provider()
+			for range 1500 {
+				c.context(p, 1, 150, key)
+			}
+		}
+	})
 	want := answer(t, n, crowdedBucket, lookup.Held{})
 	same := func(n *replicatest.Node, when string) {
 		t.Helper()
-		for range 2 {
-			if got := answer(t, n, crowdedBucket, lookup.Held{}); !slices.EqualFunc(got, want, sameContent) {
-				t.Fatalf("%s, the answer differs", when)
+		v, err := n.Begin()
+		must(t, err)
+		defer v.Release()
+		var s scan.Scanner // whose memory each query uses again
+		for _, q := range []lookup.Query{{Key: hot, Bits: 23}, crowdedBucket, {Key: want[len(want)-1].Key, Bits: index.KeyBits}, crowdedBucket} {
+			bucket, err := s.Append(nil, v, q, &lookup.Held{}, scan.MaxBudget)
+			must(t, err)
+			if got, err := lookup.Bucket(bucket).AppendEntries(nil); q == crowdedBucket && !slices.EqualFunc(got, want, sameContent) {
+				t.Fatalf("%s, the answer differs: %v", when, err)
 			}
 		}
 	}

@@ -23,3 +23,15 @@ func TestAManifestOfVersion1Opens(t *testing.T) {
 		t.Fatalf("saved again, it is %+v, %v", again, err)
 	}
 }
+
+func TestTheStoreIsCopyingUntilItHasItsRecordsAndSlots(t *testing.T) {
+	all := index.Spans{index.Everything}
+	whole := Manifest{Assignment: Assignment{Map: &index.Map{}, Group: 1, Held: all, Wanted: all}}
+	lacksSlots, lacksRecords, lacksLog := whole, whole, whole
+	lacksSlots.Held, lacksRecords.CopyingRecords, lacksLog.ExactFrom = index.Spans{{Last: 5}}, true, 1
+	for i, m := range []Manifest{whole, lacksSlots, lacksRecords, lacksLog} {
+		if got := m.State().Copying; got != (i > 0) {
+			t.Errorf("manifest %d: copying is %v", i, got)
+		}
+	}
+}

@@ -132,17 +132,17 @@ func TestAFewOverridesWaitButNotForEver(t *testing.T) {
 
 func TestOverridesAreDroppedWhileMoreKeepComing(t *testing.T) {
 	t.Parallel()
-	s := newScript(t, uncached)
+	s := newScript(t, sizes{piece: 24 << 10, unsavedLimit: 8 << 20, filterWords: 1 << 10})
 	s.change(uploads(1, 1000))
 	s.settle()
-	for first := index.Generation(1); first < 1000; first += 10 {
-		s.change(renewal(first, first+9, 2))
+	for first := index.Generation(1); first < 500; first += 2 {
+		s.change(renewal(first, first+1, 2))
 		must(t, s.Flush())
-		for range 3 { // which is less than a sweep
+		for range 2 { // which is less than a sweep
 			_, err := s.Maintain(false)
 			must(t, err)
 		}
-		if n := s.Stats().Overrides; n > 200 {
+		if n := s.Stats().Overrides; n > 90 {
 			t.Fatalf("%d overrides are held", n)
 		}
 	}
