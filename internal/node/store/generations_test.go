@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -29,7 +30,7 @@ func BenchmarkGenerations(b *testing.B) {
 	const perStep, entries, providers = 1_000_000, 1 << 22, 420
 	dir, random := b.TempDir(), rand.New(rand.NewPCG(1, 1))
 	open := func() store.Store {
-		s, err := filestore.Options{}.Open(diskio.Disk, dir, slog.New(slog.DiscardHandler))
+		s, err := filestore.Options{CacheBytes: 16 << 20}.Open(diskio.Disk, dir, slog.New(slog.DiscardHandler))
 		storetest.Must(b, err)
 		return s
 	}
@@ -98,14 +99,20 @@ func BenchmarkGenerations(b *testing.B) {
 	v, buf := s.View(), store.Buffer{Filter: new(store.Filter)}
 	buf.Filter.Reset(0, index.MaxGeneration)
 	v.StopChanged(buf.Filter, position)
-	for range lookups {
+	var before int64
+	for i := range 2 * lookups {
+		for more := i == lookups; more; before = s.Activity().Lookups.Reads { // the first half shows it what to keep
+			var err error
+			more, err = s.Cache()
+			storetest.Must(b, err)
+		}
 		_, err := v.Scan(index.Bucket(anyKey(), 17), store.Limit{Matches: 2048, Skipped: 2048, AllOrNothing: true}, &buf)
 		storetest.Must(b, err)
 		_, err = v.ReadContexts(buf.Matches, func(m *store.Match) bool { return m.ContextChanged > position }, math.MaxInt, &buf)
 		storetest.Must(b, err)
 	}
 	v.Release()
-	b.ReportMetric(float64(s.Activity().Lookups.Reads)/lookups, "reads/lookup")
+	b.ReportMetric(float64(s.Activity().Lookups.Reads-before)/lookups, "reads/lookup")
 
 	var removal index.Change
 	for range 1000 {
@@ -118,4 +125,44 @@ func BenchmarkGenerations(b *testing.B) {
 	b.ReportMetric(float64(s.Stats().DiskBytes>>20), "disk-MiB")
 	storetest.Must(b, errors.Join(err, s.Close()))
 	b.ReportMetric(float64(manifest.Size()>>10), "manifest-KiB")
+}
+
+// BenchmarkConversion makes -contexts large contexts of 5 entries small, in no order, in a store that caches little.
+func BenchmarkConversion(b *testing.B) {
+	const each, perStep = 5, 50_000
+	s, err := filestore.Options{CacheBytes: 16 << 20}.Open(diskio.Disk, b.TempDir(), slog.New(slog.DiscardHandler))
+	storetest.Must(b, err)
+	random, sealed := rand.New(rand.NewPCG(1, 1)), make([]byte, 150)
+	pass := func(order []int, fill func(*index.Change, index.Generation)) {
+		for some := range slices.Chunk(order, perStep) {
+			c := index.Change{Providers: []index.Provider{{Number: 1, Sealed: sealed}}}
+			for _, n := range slices.Sorted(slices.Values(some)) {
+				c.Contexts = append(c.Contexts, index.Context{Generation: index.Generation(n + 1), Provider: 1, Class: 1, Sealed: sealed})
+				fill(&c, index.Generation(n+1))
+			}
+			storetest.Must(b, errors.Join(s.Apply(store.Update{Changes: []index.Change{c}}), s.Flush()))
+			for range 4 {
+				_, err := s.Maintain(false)
+				storetest.Must(b, err)
+			}
+		}
+		storetest.Settle(b, s)
+	}
+	pass(slices.Sorted(slices.Values(random.Perm(*contexts))), func(c *index.Change, g index.Generation) {
+		keys := make([]index.Key, each)
+		for i := range keys {
+			binary.BigEndian.PutUint64(keys[i][:], random.Uint64())
+		}
+		c.Runs = append(c.Runs, storetest.MakeRun(g, 16, keys))
+	})
+	before, reads := s.Stats().DiskBytes, s.Activity().Background.Reads
+	for b.Loop() {
+		pass(random.Perm(*contexts), func(c *index.Change, g index.Generation) { c.Small.Add(g) })
+	}
+	after := s.Stats()
+	b.ReportMetric(float64(before>>20), "MiB-before")
+	b.ReportMetric(float64(after.DiskBytes>>20), "MiB-after")
+	b.ReportMetric(float64(after.Contexts+after.Overrides), "records-left")
+	b.ReportMetric(float64(s.Activity().Background.Reads-reads)/float64(each**contexts*b.N), "reads/entry")
+	storetest.Must(b, s.Close())
 }

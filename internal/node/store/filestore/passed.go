@@ -40,7 +40,7 @@ func (v *view) passAll(b *batch, buf *store.Buffer) (done bool) {
 	for i := range rows {
 		r := &rows[i]
 		g := r.generation()
-		twin := r.twin(previous)
+		twin := r.tag == previous.tag && r.key() == previous.key() // the tag first, since keys often repeat
 		previous = r
 		if usual[i%maxPassed] == 0 || !f.Allows(g) || twin || r.hasInline() {
 			if r.hasInline() || !twin && !dead(g, v.tags.get(g)) && (g < maxTagged || v.contexts.get(g) != nil) {

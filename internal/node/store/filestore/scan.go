@@ -287,6 +287,9 @@ func (v *view) readContexts(matches []store.Match, wanted func(*store.Match) boo
 		for i := range some {
 			if m := &some[i]; !wanted(m) {
 				continue
+			} else if read == nil && !m.Inline {
+				picked[n], generations[n] = m, m.Generation
+				n++
 			} else if record, found := read[m.Generation]; m.Inline {
 				if !found {
 					size += len(m.Context)
