@@ -458,6 +458,7 @@ func TestWithoutTheCatalogARestoreThatIsNotOpenStaysClosed(t *testing.T) {
 		w.Run(2 * pastLease)
 		c.expectRefusing(c.nodes...)
 		mend()
+		w.Run(time.Second) // The cut has closed the panel. Its successor's seats must then come with the first leases.
 		c.closed, c.orders = false, []control.Order{{Open: true}}
 		c.awaitRecovery()
 		crash(c.members...)
