@@ -174,6 +174,7 @@ func (l *leader) tick() {
 	l.planner.Tick()
 	l.rounds.Tick()
 	l.nodes.FindSlowDisks()
+	l.upkeep.NoteDisks(l.steps.FullGroup() != 0)
 	l.upkeep.Tick()
 	l.steps.Tick()
 	l.watchers.wake(l.env.Now())
