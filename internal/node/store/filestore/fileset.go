@@ -25,7 +25,7 @@ func (p *part) liveWeight() (bytes float64) {
 
 // rowsIn estimates the rows in some of the file's blocks.
 func (p *part) rowsIn(e extent) int {
-	return int(float64(e.size()) * float64(p.count) / max(p.liveWeight(), 1))
+	return int(uint64(e.size()) * p.entries / uint64(p.body))
 }
 
 // without returns p less some slots, and false if no entry is left.

@@ -85,3 +85,21 @@ func FuzzImport(f *testing.F) {
 		must(t, s.Close())
 	})
 }
+
+// The file's cells are for all slots, and one slot has all its entries.
+func TestAnUnevenFileDoesNotMakeAScanGiveUp(t *testing.T) {
+	keys := randomKeys(1, 500)
+	for i := range keys {
+		keys[i][0], keys[i][1] = 7, 7
+	}
+	s, u := openTiny(t, vfs.NewMem()), uniform(1, 0)
+	imported, err := s.Import(index.Everything, exported(t, adding(storetest.MakeRun(1, 16, keys))))
+	u.Imports = []store.Import{imported}
+	must(t, errors.Join(err, s.Apply(u)))
+	v, buf := s.View(), new(store.Buffer)
+	more, err := v.Scan(index.Bucket(keys[0], 16), store.Limit{Matches: 2048, Skipped: 2048, AllOrNothing: true}, buf)
+	if v.Release(); more || err != nil || len(buf.Matches) != len(keys) {
+		t.Errorf("%d matches, more is %v, error %v", len(buf.Matches), more, err)
+	}
+	must(t, s.Close())
+}
