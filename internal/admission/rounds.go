@@ -27,6 +27,7 @@ func (r *Rounds) Begin(now time.Time, busy bool) *Pass {
 	}
 	if r.Due() {
 		r.Awaited.Resume(p)
+		p.Now = time.Now()
 	}
 	return p
 }

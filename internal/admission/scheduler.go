@@ -16,6 +16,8 @@ const (
 	Stint = 500 * time.Microsecond
 	// A worker goes on for as long as all other goroutines have just had, up to maxStint. However many those are, jobs then get half of its core.
 	maxStint = 8 * Stint
+	// A worker that finds fewJobs waiting is busy, in the sense of Rounds.Begin.
+	fewJobs = 4
 	// A Bulk slot rests for bulkRest times the cost of each job, and maxRest at most. All such work thus takes a quarter of a core for each slot.
 	bulkRest = 3
 )
@@ -253,19 +255,34 @@ func (s *Scheduler) wakeWorker() {
 }
 
 func (s *Scheduler) work() {
-	for {
-		select {
-		case <-s.closing:
-			return
-		case <-s.wake:
-		}
+	var rounds Rounds
+	for s.sleep(&rounds) {
 		for awake := true; awake; {
 			yielded := time.Now()
 			yield.ToNetwork() // so that all that has arrived is in the queue, and none of it behind this goroutine
-			p := Begin(time.Now())
+			waiting, _, _ := s.use(CPU)
+			p := rounds.Begin(time.Now(), waiting >= fewJobs)
 			awake = s.stint(p, min(max(p.Now.Sub(yielded), Stint), maxStint))
 			p.End()
 		}
+	}
+}
+
+// sleep returns once the worker is woken, or false if the scheduler is closed. Meanwhile it sees to what its rounds have left.
+func (s *Scheduler) sleep(rounds *Rounds) (woken bool) {
+	for rounds.Due() {
+		select {
+		case <-s.wake:
+			return true
+		case <-time.After(Round):
+			rounds.Begin(time.Now(), false).End()
+		}
+	}
+	select {
+	case <-s.wake:
+		return true
+	case <-s.closing:
+		return false
 	}
 }
 
