@@ -104,23 +104,6 @@ func TestASlowReplicaIsLeftByDegreesAndGetsItsSlotsBack(t *testing.T) {
 	}
 }
 
-func TestAReplicaIsLeftLessReadilyForBusyOnes(t *testing.T) {
-	r := newRig(t, 1)
-	for _, p := range r.peers {
-		p.word.Room = 2
-	}
-	for _, step := range []struct {
-		delay     time.Duration
-		low, high float64
-	}{{8 * ms, 1, 1}, {45 * ms, 0, 0.01}} {
-		r.peers[0].delay = step.delay
-		r.steady(time.Second)
-		if share := r.steady(time.Second); share < step.low || share > step.high {
-			t.Errorf("at %v it has a share of %.2f", step.delay, share)
-		}
-	}
-}
-
 func TestAReplicaThatFailsOrIsBehindIsLeftForASecond(t *testing.T) {
 	for name, harm := range map[string]func(*peer){"fails": func(p *peer) { p.failure = errReset }, "is behind": func(p *peer) { p.word.Behind = true }} {
 		r := newRig(t, 1)

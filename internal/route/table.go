@@ -43,18 +43,6 @@ func clearlyBetter(other, preferred time.Duration, slot index.Slot) bool {
 	return preferred > 2*other+time.Millisecond+time.Duration(slot%64)*60*time.Microsecond
 }
 
-// ampleRoom is what a node grants unless requests queue for its CPU.
-const ampleRoom = 4
-
-// overlookedBeside returns the part of t's expected time that is no reason to leave it for another. Busy targets stand still in turn,
-// and lookups that move cost more reads, which makes all of them busier. A backlog counts in full. See journal/cold-at-full-size.md.
-func (t *Target[Q]) overlookedBeside(other *Target[Q], expected time.Duration) time.Duration {
-	if other.room >= ampleRoom || other.heard == 0 {
-		return 0
-	}
-	return min(expected-time.Duration(t.open+len(t.waiting))*queryTime, usualPause)
-}
-
 // choose returns the target for c's next try, or nil. It needs mu.
 func (r *Router[Q]) choose(c *Call[Q], now time.Duration) (best *Target[Q]) {
 	fresh, tries := r.table.Fresh, maxTries
@@ -80,7 +68,7 @@ func (r *Router[Q]) chooseKept(c *Call[Q], now time.Duration) (best *Target[Q]) 
 		if c.tryAt(t) != nil || shed && now-t.shedAt < lostAfter {
 			return
 		}
-		if own := t.expected(now); best == nil || clearlyBetter(own, expected-best.overlookedBeside(t, expected), c.Slot) {
+		if own := t.expected(now); best == nil || clearlyBetter(own, expected, c.Slot) {
 			best, expected = t, own
 		}
 	}

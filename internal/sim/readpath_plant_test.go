@@ -26,7 +26,7 @@ var readPathShortcuts = []shortcut{
 	inReadPath("never hedge", "route/router.go", "if c.tries[c.tried-1].target != at ||", "if true ||", "Failover/a_node_is_frozen", "FAILED LOOKUPS|TOO SLOW|PAST ITS"),
 	inReadPath("hedge without a budget", "route/router.go", "r.hedgeDebt += hedgeShare", "", "Overload/by_gateways|AQuarter|SlowDisks", "OVER BUDGET"),
 	inReadPath("never try again", "route/router.go", "to != nil && !r.expired(c, now)", "to != nil && false", "LastNode|Failover/a_node_is_killed", "FAILED LOOKUPS"),
-	inReadPath("never leave a replica", "route/table.go", "best == nil || clearlyBetter(own, expected-best.overlookedBeside(t, expected), c.Slot)", "best == nil || expected < 0", "Thousand|ReturnsEmpty", "TOO SLOW|FAILED LOOKUPS|NOT LEFT"),
+	inReadPath("never leave a replica", "route/table.go", "best == nil || clearlyBetter(own, expected, c.Slot)", "best == nil || expected < 0", "Thousand|ReturnsEmpty", "TOO SLOW|FAILED LOOKUPS|NOT LEFT"),
 	inReadPath("ask a failed replica alone", "route/router.go", "r.cover(c, now)", "", "LostZone", "TOO SLOW"),
 	inReadPath("never come back to the own disk", "route/table.go", "if c.Own != nil {", "if c.Own != nil && c.tried == 0 {", "OutliveItsPeers", "FAILED LOOKUPS|TOO SLOW"),
 	inReadPath("keep a hot key at one replica, unshared", "route/target.go", "|| r.Queries[guess] != c.Query {", "|| true {", "HotKey", "TOO SLOW|FAILED LOOKUPS"),
