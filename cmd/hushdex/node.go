@@ -75,9 +75,7 @@ func runNode(ctx context.Context, common *process.Flags, cache cacheSize, zone s
 	if err != nil {
 		return err
 	}
-	if isFront {
-		process.UseHugePages()
-	}
+	process.UseHugePages()
 	p, err := common.Start(ctx)
 	if err != nil {
 		return err
