@@ -60,6 +60,18 @@ func TestAFrontThatIsNotReadyTurnsItsReadersAway(t *testing.T) {
 	})
 }
 
+func TestANodeThatIsCopyingItsFirstShardsTakesStreams(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, index.Compact)
+		n, before := c.nodes[3], *c.shards
+		before.Shards = []index.Shard{c.shards.Shards[0], {Span: n.owned, Owner: 1, MoveTarget: 2}}
+		n.oldMap.Store(&before)
+		n.notReady.Store(true)
+		time.Sleep(2 * unfitAfter)
+		n.wantAnswer(low, n.openStream().ask(low))
+	})
+}
+
 func TestAWipedFrontAnswersNothingBeforeItIsReady(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, index.IPNI)

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -199,6 +200,11 @@ func (s *Server) place() *placement {
 
 func (p *placement) owns(slot index.Slot) bool {
 	return p.grouped && p.Overlapping(index.Span{First: slot, Last: slot})[0].Owner == p.group
+}
+
+// joining reports whether the process is in a group that owns no shard. p may be nil.
+func (p *placement) joining() bool {
+	return p != nil && p.grouped && !slices.ContainsFunc(p.Shards, func(s index.Shard) bool { return s.Owner == p.group })
 }
 
 // frontRoom is how many times a node's room a front grants. Its replies take a round trip to a node longer.

@@ -31,8 +31,9 @@ type readerStream struct {
 func (st *readerStream) carry(frame []byte, _, _ bool, _ lookup.Status) { st.socket.Send(frame) }
 
 // turnsAway reports whether a connection may have no stream. A balancer does not move one, so one that only refuses would keep its reader for good.
+// A node that is copying its first shards gets no lookups yet, and takes the streams of those who connect ahead.
 func (s *Server) turnsAway(conn *web.Conn) bool {
-	return !conn.Peer() && s.unfit.Load() && s.replica.Ready() != nil
+	return !conn.Peer() && s.unfit.Load() && s.replica.Ready() != nil && !s.place().joining()
 }
 
 func (s *Server) stream(r *web.Request) {
