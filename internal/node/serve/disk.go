@@ -126,12 +126,8 @@ func retry(p *admission.Pass, fetches []*store.Fetch) {
 	for _, f := range fetches {
 		r.began = append(r.began, f.Owner.(*diskWait).began)
 	}
-	fetches[0].Prefetch()
 	s.queue.Fetched(p, r.began...)
-	for i, f := range fetches {
-		if i+1 < len(fetches) {
-			fetches[i+1].Prefetch()
-		}
+	for _, f := range fetches {
 		w := f.Owner.(*diskWait)
 		pin := w.pin
 		diskWaits.Put(sc.next)

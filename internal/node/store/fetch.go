@@ -25,7 +25,6 @@ type Fetch struct {
 // FetchWork is a store's side of a Fetch.
 type FetchWork interface {
 	Lacks() (reads, bytes int)
-	Prefetch()
 	Release()
 }
 
@@ -35,13 +34,6 @@ func (f *Fetch) Lacks() (reads, bytes int) {
 		return 0, 0
 	}
 	return f.Work.Lacks()
-}
-
-// Prefetch hints that f's call is about to be repeated. What the disk has delivered is in no processor's cache.
-func (f *Fetch) Prefetch() {
-	if f.Work != nil {
-		f.Work.Prefetch()
-	}
 }
 
 // Release drops what f holds and lacks, which readies it for another lookup. Results never point into a Fetch.

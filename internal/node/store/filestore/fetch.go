@@ -8,7 +8,6 @@ import (
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/store"
-	"github.com/hushdex/hushdex/internal/platform/cpucache"
 	"github.com/hushdex/hushdex/internal/platform/diskio"
 )
 
@@ -75,12 +74,6 @@ func (f *fetch) Lacks() (reads, bytes int) {
 		bytes += p.File.Transfer(p.Offset, p.Size)
 	}
 	return len(f.pieces) - f.held, bytes
-}
-
-func (f *fetch) Prefetch() {
-	if f.held > 0 {
-		cpucache.Prefetch(f.pieces[0].Data)
-	}
 }
 
 func (f *fetch) Release() {
