@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/race"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
 )
 
@@ -428,5 +429,29 @@ func TestRequestsAreSpacedOnlyForATargetThatIsShortOfCPUAndLookupsThatOverlap(t 
 		if r.wait(2 * gatherFor); len(p.got)-50 <= 42 != spaced || p.queries != 450 {
 			t.Errorf("with room %d, %d lookups made %d requests", room, p.queries-50, len(p.got)-50)
 		}
+	}
+}
+
+func TestALookupWhoseRequestIsReleasedAllocatesNothing(t *testing.T) {
+	if race.Enabled {
+		t.Skip("pools drop some of what they are given")
+	}
+	r := newRig(t, 1)
+	var sent *Request[int]
+	r.config.Send = func(request *Request[int]) { sent = request }
+	var c Call[int]
+	allocations := testing.AllocsPerRun(100, func() {
+		c = Call[int]{Deadline: r.Now().Add(timeout)}
+		r.Start(&c, r.Now())
+		r.Flush()
+		for range sent.Answered(0) {
+			if !c.Reusable() {
+				t.Fatal("a call that was tried once is not reusable")
+			}
+		}
+		sent.Release()
+	})
+	if allocations > 0 {
+		t.Errorf("%v allocations", allocations)
 	}
 }
