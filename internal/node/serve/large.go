@@ -1,7 +1,6 @@
 package serve
 
 import (
-	"bytes"
 	"errors"
 	"sync"
 	"time"
@@ -33,7 +32,7 @@ type longBucket struct {
 type sharedReading struct {
 	*pinnedReading
 	began time.Time
-	// bucket, unless it is nil, is its answer to query for a reader that has held.
+	// bucket, unless it is nil, is its answer to query for a reader that has held. It needs the turn, since the next reading takes its memory.
 	query  lookup.Query
 	held   lookup.Held
 	bucket []byte
@@ -126,22 +125,27 @@ func (s *Server) readShared(r *largeRead, received, deadline time.Time) error {
 		defer func() { <-b.turn }()
 		return s.readAnew(r, deadline, func(v *pinnedReading) { s.share(r, v, began) })
 	}
+	if last.bucket != nil && last.query == r.query.Query && last.held == *r.held && r.query.Published <= last.bound {
+		r.bucket, r.cost = append(r.bucket[:0], last.bucket...), Cost(0, len(last.bucket))
+		<-b.turn
+		return nil
+	}
 	last.Retain()
 	defer last.Release()
 	<-b.turn
-	if last.bucket == nil || last.query != r.query.Query || last.held != *r.held || r.query.Published > last.bound {
-		return r.from(last.pinnedReading)
-	}
-	r.bucket, r.cost = append(r.bucket[:0], last.bucket...), Cost(0, len(last.bucket))
-	return nil
+	return r.from(last.pinnedReading)
 }
 
 // share needs the bucket's turn.
 func (s *Server) share(r *largeRead, v *pinnedReading, began time.Time) {
 	b, done := s.longBuckets.use(r.query.Range())
 	shared := &sharedReading{pinnedReading: v, began: began, query: r.query.Query, held: *r.held}
+	var spare []byte
+	if b.last != nil {
+		spare, b.last.bucket = b.last.bucket[:0], nil
+	}
 	if len(r.bucket) <= maxShared {
-		shared.bucket = bytes.Clone(r.bucket)
+		shared.bucket = append(spare, r.bucket...)
 	}
 	v.Retain()
 	b.last = shared

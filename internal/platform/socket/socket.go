@@ -168,6 +168,7 @@ func (c *Conn) drain() {
 			if backlog[i] = nil; failure == nil {
 				_, failure = c.Conn.Write(piece)
 			}
+			recycle(piece)
 			c.owner.Drained(len(piece))
 		}
 	}
