@@ -25,7 +25,7 @@ type carrier interface {
 	carry(frame []byte, behind, last bool, refusal lookup.Status)
 }
 
-// An output makes the frames of one POST, or of all the requests on a stream. They leave at the end of a pass.
+// An output makes the frames of one POST, or of all the requests on a stream. They leave at the end of a pass, or with a POST's last answer.
 type output struct {
 	server   *Server
 	conn     *web.Conn
@@ -110,7 +110,10 @@ func (o *output) add(p *admission.Pass, sc *serve.Scratch, x *exchange, r *resul
 	} else if !o.pending.builder.Add(lookup.Answer{ID: r.ID, Entries: entries}) {
 		return scan.ErrTooLarge
 	}
-	o.count(r)
+	// A POST that is complete has nothing to share. Sent now, it leaves its buffers to the next while they are in the processor's cache.
+	if o.count(r); o.open == 0 && o.protocol != lookup.Protocol3 {
+		o.send()
+	}
 	return nil
 }
 
