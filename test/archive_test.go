@@ -43,7 +43,12 @@ func startArchived(t *testing.T, o local.Options) *archivedCluster {
 }
 
 func (c *archivedCluster) start(o local.Options) {
-	o.Prepare = func(p *local.Process) { p.Env = append(p.Env, c.env...) }
+	prepare := o.Prepare
+	o.Prepare = func(p *local.Process) {
+		if p.Env = append(p.Env, c.env...); prepare != nil {
+			prepare(p)
+		}
+	}
 	c.Cluster = localtest.Start(c.t, o)
 	c.members, c.p = c.Role(auth.Catalog), newProvider(c.t, "", c.URLs(auth.Ingest)[0])
 	c.r = newReader(c.t, append(c.URLs(auth.Node), c.URLs(local.Front)...))
@@ -281,7 +286,14 @@ func TestARunningClusterGainsAnArchive(t *testing.T) {
 		member.SetFlags("--archive", c.url)
 		startAll(t, member)
 	}
-	awaitStatus(t, c.Cluster, 0, "the table's copy is")
+	awaitStatus(t, c.Cluster, 1, `entries cannot be copied to the archive: node "node-.": it was started without --archive`)
+	c.order(1, "no whole copy", "archive", "verify")
+	for _, node := range c.Role(auth.Node) {
+		node.Stop()
+		node.SetFlags("--archive", c.url)
+		startAll(t, node)
+	}
+	awaitStatus(t, c.Cluster, 0, "the table's copy is .* old, and the entries' ")
 	checks = append(checks, c.publish("archived"))
 
 	t.Log("members that are started empty by mistake leave the archive alone")

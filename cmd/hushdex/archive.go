@@ -8,10 +8,14 @@ import (
 	"io"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"github.com/hushdex/hushdex/internal/archive"
+	"github.com/hushdex/hushdex/internal/archive/objects"
 	"github.com/hushdex/hushdex/internal/catalog/archiving"
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/node/replica/archival"
 	"github.com/hushdex/hushdex/internal/platform/auth"
 	"github.com/hushdex/hushdex/internal/platform/mesh"
 	"github.com/hushdex/hushdex/internal/platform/process"
@@ -23,19 +27,22 @@ const (
 	archiveURLs = "file:///PATH, or s3://BUCKET[/PREFIX] with the usual AWS settings"
 	// archiveWait is how long a command waits to see what has reached the archive. A sound one takes a tenth of that.
 	archiveWait = 3 * time.Second
+	// `archive snapshot` gives up on a copy that has been stuck for snapshotPatience, and says how far it is every progressPeriod.
+	snapshotPatience = 30 * time.Second
+	progressPeriod   = 10 * time.Second
 )
 
 func init() {
-	cmd := newParent("archive", "Verify, detach or attach the cluster's archive")
-	cmd.AddCommand(verifyArchiveCommand(), detachArchiveCommand(), attachArchiveCommand())
+	cmd := newParent("archive", "Verify, refresh, detach or attach the cluster's archive")
+	cmd.AddCommand(verifyArchiveCommand(), snapshotArchiveCommand(), detachArchiveCommand(), attachArchiveCommand())
 	root.AddCommand(cmd)
 }
 
 func verifyArchiveCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "verify",
-		Short: "Check that the catalog could be restored from the archive",
-		Long: `Check that the catalog could be restored from the archive.
+		Short: "Check that the cluster could be restored from the archive",
+		Long: `Check that the cluster could be restored from the archive.
 
 The catalog's leader reads every object that a restore would, and checks that the
 log has all that was published. With --archive, this command reads them itself,
@@ -71,9 +78,12 @@ Exits with 0 if a restore would work, 1 if not, and 2 if it could not ask.`,
 			cmd.PrintErrln("The archive fails:", asText(result.Problem))
 			return exitCode(1)
 		}
-		fmt.Fprintf(cmd.OutOrStdout(), "The catalog can be restored up to position %d, from %d objects: its table of %s, and the log since.\n",
-			result.Through, result.Objects, result.TableCopied.Format(time.RFC3339))
-		fmt.Fprintln(cmd.OutOrStdout(), "The archive has no copy of the nodes' entries.")
+		entries := ""
+		if !result.IndexCopied.IsZero() {
+			entries = fmt.Sprintf(" the entries of %s,", result.IndexCopied.Format(time.RFC3339))
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "The cluster can be restored up to position %d, from %d objects: the catalog's table of %s,%s and the log since.\n",
+			result.Through, result.Objects, result.TableCopied.Format(time.RFC3339), entries)
 		return nil
 	}
 	return cmd
@@ -88,12 +98,65 @@ func withArchive(cmd *cobra.Command, url, credentials string, run func(admin.Arc
 	if err != nil {
 		return err
 	}
-	opened, store, err := admin.OpenArchive(cmd.Context(), url, credential)
+	key, err := admin.ArchiveKey(credential)
+	if err != nil {
+		return err
+	}
+	store, err := objects.Open(cmd.Context(), url)
 	if err != nil {
 		return fmt.Errorf("--archive: %w", err)
 	}
 	defer store.Close()
-	return run(admin.ArchiveRestore{Archive: opened, OrdersFile: process.AdminFlags{Credentials: credentials}.OrdersFile(), Out: cmd.ErrOrStderr()})
+	return run(admin.ArchiveRestore{
+		Archive: archive.New(store), Credential: key, OrdersFile: process.AdminFlags{Credentials: credentials}.OrdersFile(), Out: cmd.ErrOrStderr(),
+	})
+}
+
+// nodeArchive returns how a node that was started with a URL, or with none, reaches archives.
+func nodeArchive(ctx context.Context, stores *objects.Pool, own string) archival.Location {
+	return archival.Location{Context: ctx, Open: func(url string) (archive.Archive, error) {
+		if url = cmp.Or(url, own); url == "" {
+			return archive.Archive{}, archival.ErrNoArchive
+		}
+		store, err := stores.Open(ctx, url)
+		return archive.New(store), err
+	}}
+}
+
+func snapshotArchiveCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "snapshot",
+		Short: "Copy the nodes' entries to the archive now, and wait until the copy is whole",
+		Long: `Copy the nodes' entries to the archive now, and wait until the copy is whole.
+
+The cluster does this by itself every week. A fresh copy makes a restore quicker,
+since there is less log to read. The copy yields to lookups, and goes on if this
+command is interrupted. The command fails once the copy has been stuck for 30 s.`,
+		Args: cobra.NoArgs,
+	}
+	flags := process.AddAdminFlags(cmd.Flags())
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		return withCatalog(cmd.Context(), flags, func(ctx context.Context, client *control.Client) error {
+			movedAt, toldAt := time.Now(), time.Now()
+			s, err := admin.SnapshotArchive(ctx, client, func(s control.Snapshot) error {
+				if s.Obstacle == "" {
+					movedAt = time.Now()
+				} else if time.Since(movedAt) >= snapshotPatience {
+					return fmt.Errorf("the copy is stuck, and goes on once that is mended: %s", asText(s.Obstacle))
+				}
+				if time.Since(toldAt) >= progressPeriod {
+					toldAt = time.Now()
+					cmd.PrintErrf("%d%% copied\n", s.Percent)
+				}
+				return nil
+			})
+			if err == nil {
+				fmt.Fprintf(cmd.OutOrStdout(), "The archive has a whole new copy of the entries, of %.1f MiB.\n", float64(s.Bytes)/(1<<20))
+			}
+			return err
+		})
+	}
+	return cmd
 }
 
 func detachArchiveCommand() *cobra.Command {
@@ -187,7 +250,7 @@ func restoreFromArchive(cmd *cobra.Command, f restoreFlags) error {
 		if err := process.ClaimCatalogFolder(f.dir); err != nil {
 			return err
 		}
-		tail, err := restore.Run(cmd.Context(), f.dir)
+		tail, err := restore.Run(cmd.Context(), vfs.Default, f.dir)
 		if err != nil {
 			return fmt.Errorf("nothing was restored: %w", err)
 		}

@@ -8,8 +8,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"github.com/hushdex/hushdex/internal/archive"
 	"github.com/hushdex/hushdex/internal/archive/objects"
 	"github.com/hushdex/hushdex/internal/catalog"
+	"github.com/hushdex/hushdex/internal/catalog/archiving"
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/catalog/panel"
 	"github.com/hushdex/hushdex/internal/catalog/placement"
@@ -42,6 +44,7 @@ func init() {
 	set.Var(&cache, "cache-mib", "`MiB` of memory for what was read from the table (default: a quarter of the machine's or container's)")
 	gone := set.StringSlice("gone", nil, "`address` of a member that is lost for good, so that this one, whose disk was not rolled back, starts without it")
 	set.StringVar(&cfg.Archive.URL, "archive", "", "publish nothing until it is in the archive at this `URL`: "+archiveURLs)
+	set.DurationVar(&cfg.Archive.History, "archive-history", archiving.DefaultHistory, "how much of the past the archive keeps, at least")
 
 	catalogCommand.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		cfg.Format, err = index.ParseFormat(*format)
@@ -65,6 +68,9 @@ func init() {
 			return err
 		}
 		cfg.CacheSize = int64(cache) << 20
+		if cfg.Archive.History < 0 {
+			return errors.New("--archive-history must be 0 or more")
+		}
 		for _, addr := range *gone {
 			cfg.Gone = append(cfg.Gone, loop.Addr(addr))
 		}
@@ -81,11 +87,15 @@ func runCatalog(ctx context.Context, common *process.Flags, cfg catalog.Config) 
 	defer p.Close()
 	cfg.Self, cfg.URL, cfg.Members, cfg.Dir, cfg.Log, cfg.Metrics = p.Mesh, p.URL, p.Catalog, p.Dir, p.Log, p.Metrics
 	if cfg.Archive.URL != "" {
-		var store objects.Store
-		if cfg.Archive.Archive, store, err = admin.OpenArchive(ctx, cfg.Archive.URL, p.Credential); err != nil {
+		store, err := objects.Open(ctx, cfg.Archive.URL)
+		if err != nil {
 			return fmt.Errorf("--archive: %w", err)
 		}
 		defer store.Close()
+		cfg.Archive.Archive, cfg.Archive.Context = archive.New(store), p.Loop.Context()
+		if cfg.Archive.Credential, err = admin.ArchiveKey(p.Credential); err != nil {
+			return err
+		}
 	}
 	member, err := catalog.Open(p.Loop, cfg)
 	if err != nil {

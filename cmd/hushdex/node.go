@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/hushdex/hushdex/internal/archive/objects"
 	"github.com/hushdex/hushdex/internal/front"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/node/replica"
@@ -51,13 +52,20 @@ func addNodeCommand(command *cobra.Command, isFront bool) {
 		"`CIDR=N`: in overload, let the relay at this address or network have as much work as N other readers")
 	scrapers := addMetricsAllow(command)
 	cache := addCacheFlag(command, " (default 3/4 of the memory past 2 GiB, and at least 1/4 of all)")
+	var archiveURL string
+	if !isFront {
+		command.Flags().StringVar(&archiveURL, "archive", "", "the `URL` of the catalog's archive, to copy entries to and be refilled from: "+archiveURLs)
+	}
 	command.RunE = func(cmd *cobra.Command, _ []string) error {
-		return runNode(cmd.Context(), common, *cache, *zone, isFront, *proxies, *relays, *scrapers)
+		if _, err := objects.Parse(archiveURL); err != nil && cmd.Flags().Changed("archive") {
+			return fmt.Errorf("--archive: %w", err)
+		}
+		return runNode(cmd.Context(), common, *cache, *zone, archiveURL, isFront, *proxies, *relays, *scrapers)
 	}
 	root.AddCommand(command)
 }
 
-func runNode(ctx context.Context, common *process.Flags, cache cacheSize, zone string, isFront bool, proxies, relays, scrapers []string) error {
+func runNode(ctx context.Context, common *process.Flags, cache cacheSize, zone, archiveURL string, isFront bool, proxies, relays, scrapers []string) error {
 	trusted, err := parseNetworks(proxies)
 	if err != nil {
 		return fmt.Errorf("--trusted-proxy: %w", err)
@@ -89,9 +97,12 @@ func runNode(ctx context.Context, common *process.Flags, cache cacheSize, zone s
 	if err != nil {
 		return err
 	}
+	var stores objects.Pool
+	defer stores.Close()
 	shards, err := replica.Open(p.Loop, replica.Config{
 		Node: index.Node{Name: p.Name, Zone: zone, Mesh: string(p.Mesh), URL: p.URL}, Footing: footing,
-		Front: isFront, Catalog: p.Catalog, FS: diskio.Disk, Dir: p.Dir, OpenStore: filestore.Options{CacheBytes: int64(cache) << 20}.Open, Log: p.Log, Metrics: p.Metrics,
+		Archive: nodeArchive(p.Loop.Context(), &stores, archiveURL),
+		Front:   isFront, Catalog: p.Catalog, FS: diskio.Disk, Dir: p.Dir, OpenStore: filestore.Options{CacheBytes: int64(cache) << 20}.Open, Log: p.Log, Metrics: p.Metrics,
 	})
 	if err != nil {
 		return err

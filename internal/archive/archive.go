@@ -7,12 +7,13 @@ package archive
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"iter"
 	"sync"
-
-	"google.golang.org/protobuf/proto"
+	"time"
 
 	"github.com/hushdex/hushdex/internal/archive/objects"
 )
@@ -47,27 +48,33 @@ func isMissing(err error) bool {
 
 // An Archive is one cluster's objects in a store. It is safe for concurrent use.
 type Archive struct {
+	// Now and Random are replaced by a simulation.
+	Now    func() time.Time
+	Random func() uint64
+
 	store   objects.Store
-	key     *Key
 	cluster uint64
+	// catalogKey is nil on a node.
+	catalogKey, nodeKey *Key
 }
 
-// New returns the archive in a store. Without a key, as on a node, only copies of the index can be read or written.
-// It takes objects of any cluster, until Of has named one.
-func New(store objects.Store, key *Key) Archive { return Archive{store: store, key: key} }
+// New returns the archive in a store. It opens no object before OfCatalog, OfNode or Unlock.
+func New(store objects.Store) Archive {
+	return Archive{Now: time.Now, Random: secretRandom, store: store}
+}
 
-// Of returns the same archive, in which objects of any other cluster are damage.
-func (a Archive) Of(cluster uint64) Archive {
-	a.cluster = cluster
-	return a
+func secretRandom() uint64 {
+	var random [8]byte
+	rand.Read(random[:])
+	return binary.BigEndian.Uint64(random[:])
 }
 
 // errTaken reports that another object has the name.
 var errTaken = errors.New("another process has written it")
 
 // put stores an object, and returns its checksum.
-func (a Archive) put(ctx context.Context, name string, body []byte) ([]byte, error) {
-	data, err := a.encode(name, body)
+func (a Archive) put(ctx context.Context, name string, b body) ([]byte, error) {
+	data, err := a.encode(name, b)
 	if err != nil {
 		return nil, err
 	}
@@ -83,14 +90,6 @@ func (a Archive) put(ctx context.Context, name string, body []byte) ([]byte, err
 		return nil, fmt.Errorf("write archive object %s: %w", name, err)
 	}
 	return bytes.Clone(checksumOf(data)), nil
-}
-
-func (a Archive) putMessage(ctx context.Context, name string, m proto.Message) ([]byte, error) {
-	body, err := proto.Marshal(m)
-	if err != nil {
-		return nil, err
-	}
-	return a.put(ctx, name, body)
 }
 
 func (a Archive) get(ctx context.Context, name string) (object, error) {

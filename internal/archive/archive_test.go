@@ -15,6 +15,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/hushdex/hushdex/internal/archive/archivepb"
 	"github.com/hushdex/hushdex/internal/archive/objects"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/fuzzing"
@@ -26,8 +27,9 @@ const (
 )
 
 var (
-	testKey  = &Key{1}
-	attached = Attachment{ID: 11, Writer: 12}
+	testSecret = [32]byte{1}
+	testKey    = &Key{2}
+	attached   = Attachment{ID: 11, Writer: 12}
 )
 
 func must[T any](v T, err error) T {
@@ -49,12 +51,16 @@ type fixture struct {
 	writer *Writer
 }
 
-func newFixture(t *testing.T, cluster uint64, key *Key) *fixture {
+func newFixture(t *testing.T) *fixture {
 	f := &fixture{ctx: t.Context(), dir: t.TempDir()}
-	f.Archive = New(must(objects.Open(f.ctx, "file://"+f.dir)), key).Of(cluster)
+	f.Archive = ofCatalog(must(objects.Open(f.ctx, "file://"+f.dir)))
 	f.writer = must(f.Start(f.ctx, attached, 0, entries(1)))
 	return f
 }
+
+func ofCatalog(store objects.Store) Archive { return New(store).OfCatalog(testCluster, testSecret) }
+
+func (f *fixture) node() Archive { return New(f.store).OfNode(f.NodeAccess()) }
 
 func entries(n int) []*Entry { return slices.Repeat([]*Entry{{Term: 1, Data: []byte(plaintext)}}, n) }
 
@@ -73,25 +79,38 @@ func piece(w *PieceWriter, data []byte, after, through uint64) *Piece {
 func (f *fixture) copyTable(data []byte) Copy {
 	tail := f.writer.Tail()
 	folder := must(f.BeginCopy(f.ctx, TableCopy, tail, tail.After))
-	return must(f.FinishCopy(f.ctx, folder, []*Piece{piece(f.WriteTable(f.ctx, folder), data, tail.After, tail.Through())}, tail))
+	return must(f.FinishTable(f.ctx, folder, piece(f.WriteTable(f.ctx, folder), data, tail.After, tail.Through()), tail))
 }
 
-// beginIndexCopy writes pieces as nodes would, without the key.
+// beginIndexCopy writes pieces as nodes would.
 func (f *fixture) beginIndexCopy(spans ...index.Span) (Folder, []*Piece) {
-	tail, node := f.writer.Tail(), New(f.store, nil).Of(f.cluster)
-	folder := must(f.BeginCopy(f.ctx, IndexCopy, tail, tail.After))
-	pieces := []*Piece{piece(node.WriteRecords(f.ctx, folder), []byte("sealed records"), tail.After, tail.Through())}
+	tail := f.writer.Tail()
+	folder, pieces := f.NewFolder(IndexCopy, tail.Number), []*Piece{{Kind: archivepb.Piece_KIND_RECORDS}}
 	for _, span := range spans {
-		pieces = append(pieces, piece(node.WriteEntries(f.ctx, folder, span), fmt.Append(nil, "sealed entries ", span), tail.After, tail.Through()))
+		pieces = append(pieces, &Piece{Kind: archivepb.Piece_KIND_ENTRIES, FirstSlot: uint32(span.First), LastSlot: uint32(span.Last)})
+	}
+	for _, p := range pieces {
+		p.Attempt, p.Parts, p.NeedsAfter, p.FirstRead, p.NeedsThrough = f.Random(), 1, tail.After, tail.Through(), tail.Through()
+		check(f.node().WritePages(f.ctx, folder, p, 0, []*Page{{Reply: fmt.Append(nil, "sealed ", SlotsOf(p))}}))
 	}
 	return folder, pieces
 }
 
+func (f *fixture) finishIndexCopy(folder Folder, pieces []*Piece) (Copy, error) {
+	for _, p := range pieces {
+		if err := f.Accept(f.ctx, folder, p); err != nil {
+			return Copy{}, err
+		}
+	}
+	return f.FinishIndex(f.ctx, folder, f.writer.Tail())
+}
+
 var halves = []index.Span{{First: 0, Last: 0x7fff}, {First: 0x8000, Last: 0xffff}}
 
-func (f *fixture) copyIndex() Copy {
-	folder, pieces := f.beginIndexCopy(halves...)
-	return must(f.FinishCopy(f.ctx, folder, pieces, f.writer.Tail()))
+func (f *fixture) copyIndex() Copy { return must(f.finishIndexCopy(f.beginIndexCopy(halves...))) }
+
+func (f *fixture) verifyCopy(c Copy) error {
+	return errors.Join(errorOf(f.verifyPieces(f.ctx, c.Folder, c.Pieces)), errorOf(f.verifyLog(f.ctx, c, f.writer.Tail())))
 }
 
 func (f *fixture) verify(kinds ...CopyKind) error {
@@ -118,13 +137,14 @@ func (f *fixture) path(name string) string { return filepath.Join(f.dir, name) }
 
 func TestWhatIsWrittenIsReadBack(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, testCluster, testKey)
-	table := make([]byte, 2*partSize+100)
+	f := newFixture(t)
+	table := make([]byte, 2*PartSize+100)
 	must(rand.NewChaCha8([32]byte{}).Read(table))
 	f.copyTable(table)
 	f.grow(1200) // into a second folder
 
-	reader := New(f.store, testKey)
+	check(f.StoreKey(f.ctx, testKey))
+	reader := must(New(f.store).Unlock(f.ctx, testKey))
 	tail := must(reader.Tail(f.ctx))
 	c := must(reader.NewestCopy(f.ctx, TableCopy, tail.Attachment))
 	r := reader.ReadPiece(f.ctx, c.Folder, c.Pieces[0])
@@ -148,32 +168,31 @@ func TestWhatIsWrittenIsReadBack(t *testing.T) {
 
 func TestEveryDamagedObjectIsNamed(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, testCluster, testKey)
+	f := newFixture(t)
 	f.copyTable([]byte(plaintext))
 	f.copyIndex()
 	f.grow(3)
-	names := f.names()
+	names := slices.DeleteFunc(f.names(), func(name string) bool { return strings.Contains(name, acceptedFolder) }) // No restore reads those.
 	if len(names) != 10 {
 		t.Fatalf("the objects are %q", names)
 	}
 	newest := f.writer.Tail().Name()
 	for i, name := range names {
 		sound := must(os.ReadFile(f.path(name)))
-		body := must(f.get(f.ctx, name)).body
+		b := must(f.get(f.ctx, name)).body
 		flipped := bytes.Clone(sound)
-		flipped[len(flipped)/2] ^= 1
+		flipped[len(flipped)-sha256.Size-1] ^= 1
 		harms := map[string][]byte{
 			"emptied": {}, "cut": sound[:len(sound)-1], "extended": append(bytes.Clone(sound), 0), "flipped": flipped,
+			"altered":            withChecksum(flipped[:len(flipped)-sha256.Size]),
 			"misplaced":          must(os.ReadFile(f.path(names[(i+1)%len(names)]))),
-			"of another cluster": must(f.Of(testCluster+1).encode(name, body)),
-		}
-		if encrypted(name) {
-			harms["under another key"] = must(New(nil, &Key{2}).Of(testCluster).encode(name, body))
+			"of another cluster": must(f.OfCatalog(testCluster+1, testSecret).encode(name, b)),
+			"under another key":  must(f.OfCatalog(testCluster, [32]byte{2}).encode(name, b)),
 		}
 		if name != newest { // Nothing in the archive comes after that one.
 			harms["missing"] = nil
-			if !strings.HasSuffix(name, "manifest") {
-				harms["of another history"] = must(f.encode(name, append(body, 0xf8, 1, 1))) // an unknown field
+			if segmentNumber(name) != 0 { // Other names have a random part.
+				harms["of another history"] = must(f.encode(name, b))
 			}
 		}
 		for harm, data := range harms {
@@ -193,7 +212,7 @@ func TestEveryDamagedObjectIsNamed(t *testing.T) {
 
 func TestALogThatEndsBeforeACopyIsDamage(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, testCluster, testKey)
+	f := newFixture(t)
 	f.grow(2)
 	f.copyTable(nil)
 	newest := f.writer.Tail().Name()
@@ -203,62 +222,128 @@ func TestALogThatEndsBeforeACopyIsDamage(t *testing.T) {
 	}
 }
 
-func TestANodeOpensOnlyTheIndex(t *testing.T) {
+// step returns an entry with plaintext around the run that it adds.
+func step(at index.Position, run []byte) *Entry {
+	c := Change{index.Change{Position: at, Runs: []index.Run{{Generation: 1, Data: run}}}, 2, 3}
+	return &Entry{Term: 1, Data: slices.Concat([]byte(plaintext), run, []byte(plaintext)), Change: c.Message()}
+}
+
+func TestANodeOpensOnlyWhatIsSealed(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, testCluster, testKey)
+	f := newFixture(t)
+	run := bytes.Repeat([]byte{9}, 1000*index.KeySize)
+	check(errors.Join(f.StoreKey(f.ctx, testKey), f.writer.Append(f.ctx, []*Entry{step(2, run)})))
 	f.copyTable([]byte(plaintext))
-	f.copyIndex()
-	node := New(f.store, nil).Of(testCluster)
+	c := f.copyIndex()
 	for _, name := range f.names() {
-		if _, err := node.get(f.ctx, name); (err == nil) != strings.HasPrefix(name, "index/") {
-			t.Errorf("a node reads %s: %v", name, err)
-		}
-		if bytes.Contains(must(os.ReadFile(f.path(name))), []byte(plaintext)) {
-			t.Errorf("%s holds plaintext", name)
+		o, _ := f.node().get(f.ctx, name)
+		if bytes.Contains(slices.Concat(must(os.ReadFile(f.path(name))), o.sealed, o.secret), []byte(plaintext)) {
+			t.Errorf("%s shows plaintext", name)
 		}
 	}
-	c := must(node.NewestCopy(f.ctx, IndexCopy, attached.ID))
-	r := node.ReadPiece(f.ctx, c.Folder, c.Pieces[2])
-	defer r.Close()
-	if got, want := string(must(io.ReadAll(r))), fmt.Sprint("sealed entries ", halves[1]); got != want {
-		t.Errorf("the piece is %q, want %q", got, want)
+	if got := must(f.node().ReadPages(f.ctx, c.Folder, c.PieceWith(0x8000), 0))[0].Reply; string(got) != fmt.Sprint("sealed ", halves[1]) {
+		t.Errorf("the page is %q", got)
+	}
+	if got := must(must(f.node().Tail(f.ctx)).Changes()); len(got) != 1 || !bytes.Equal(got[0].Runs[0].Data, run) {
+		t.Errorf("the changes are %v", got)
+	}
+	if !bytes.Equal(must(f.Tail(f.ctx)).Entries[0].Data, step(2, run).Data) {
+		t.Error("the catalog reads another entry than it wrote")
+	}
+	if size := len(must(os.ReadFile(f.path(segmentName(2))))); size > len(run)+500 {
+		t.Errorf("a run of %d bytes takes %d", len(run), size)
+	}
+	want(t, "a node's write to the log", must(f.node().Resume(f.ctx, attached)).Append(f.ctx, nil), errNoKey)
+}
+
+func TestTheArchiveOutlastsTheCredentials(t *testing.T) {
+	t.Parallel()
+	f, newer := newFixture(t), &Key{3}
+	check(f.StoreKey(f.ctx, testKey))
+	if _, err := New(f.store).Unlock(f.ctx, newer); !strings.Contains(fmt.Sprint(err), "with these credentials") {
+		t.Fatal(err)
+	}
+	check(errors.Join(os.WriteFile(f.path(keyName(newer)), nil, 0o600), f.StoreKey(f.ctx, newer), os.Remove(f.path(keyName(testKey)))))
+	if got := must(must(New(f.store).Unlock(f.ctx, newer)).Tail(f.ctx)).Entries[0].Data; string(got) != plaintext {
+		t.Fatalf("the first entry is %q", got)
+	}
+}
+
+func TestChangesAreReadFromAnyPositionAndOnlyOfTheCatalogsHistory(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	c := f.copyIndex()
+	var all []index.Position
+	for i := range 40 {
+		all = append(all, index.Position(f.writer.Tail().Through()+1))
+		check(errors.Join(f.writer.Append(f.ctx, append([]*Entry{step(all[i], make([]byte, index.KeySize))}, entries(i%3)...)), f.writer.Append(f.ctx, entries(i%2))))
+	}
+	tail := f.writer.Tail()
+	contents := f.Describe(c.Folder, tail, all[39])
+	read := func(after index.Position) (got []index.Position, err error) {
+		r, err := f.node().ReadChanges(f.ctx, c, contents, after)
+		for changes := []Change{{}}; err == nil && len(changes) > 0; {
+			changes, err = r.Next(f.ctx, contents)
+			for _, change := range changes {
+				got = append(got, change.Position)
+			}
+		}
+		return got, err
+	}
+	for i, at := range all {
+		if got := must(read(at - 1)); !slices.Equal(got, all[i:]) {
+			t.Fatalf("after position %d come %v", at-1, got)
+		}
+	}
+	for _, name := range []string{segmentName(20), tail.Name()} {
+		sound := must(os.ReadFile(f.path(name)))
+		check(os.WriteFile(f.path(name), must(f.encode(name, must(f.get(f.ctx, name)).body)), 0o600))
+		if got, err := read(1); !strings.Contains(fmt.Sprint(err), name) || name != tail.Name() && len(got) >= 10 {
+			t.Errorf("with %s of another history, %d changes were read: %v", name, len(got), err)
+		}
+		check(os.WriteFile(f.path(name), sound, 0o600))
 	}
 }
 
 func TestACopyNeedsEverySlotOnceAndItsLog(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, testCluster, testKey)
+	f := newFixture(t)
 	for _, spans := range [][]index.Span{nil, halves[:1], halves[1:], {halves[0], {First: 0x7fff, Last: 0xffff}}, {halves[0], {First: 0x8001, Last: 0xffff}}} {
 		folder, pieces := f.beginIndexCopy(spans...)
-		if _, err := f.FinishCopy(f.ctx, folder, pieces, f.writer.Tail()); !IsDamage(err) {
+		if _, err := f.finishIndexCopy(folder, pieces); !IsDamage(err) {
 			t.Errorf("slots %v: %v", spans, err)
 		}
 	}
 	f.grow(1)
 	for name, spoil := range map[string]func(*Piece){
 		"an earlier log": func(p *Piece) { p.NeedsAfter-- }, "a later log": func(p *Piece) { p.NeedsThrough++ }, "a lost part": func(p *Piece) { p.Attempt++ },
+		"older records": func(p *Piece) { p.FirstRead-- },
 	} {
 		folder, pieces := f.beginIndexCopy(halves...)
 		spoil(pieces[1])
-		if _, err := f.FinishCopy(f.ctx, folder, pieces, f.writer.Tail()); !IsDamage(err) {
+		if _, err := f.finishIndexCopy(folder, pieces); !IsDamage(err) {
 			t.Errorf("a piece needs %s: %v", name, err)
 		}
 	}
-	if err := f.verify(IndexCopy); !errors.Is(err, ErrNoCopy) {
+	if _, err := f.NewestCopy(f.ctx, IndexCopy, attached.ID); !errors.Is(err, ErrNoCopy) {
 		t.Fatal(err)
 	}
 }
 
+func withChecksum(data []byte) []byte {
+	sum := sha256.Sum256(data)
+	return append(bytes.Clone(data), sum[:]...)
+}
+
 func FuzzDecode(f *testing.F) {
-	a := New(nil, testKey).Of(testCluster)
+	a := ofCatalog(nil)
 	for _, name := range []string{"log/000000/000/001", "index/1/manifest"} {
-		data := must(a.encode(name, []byte(plaintext)))
-		f.Add(name, data[:len(data)-len(checksumOf(data))])
+		data := must(a.encode(name, body{sealed: []byte(plaintext)}))
+		f.Add(name, data[:len(data)-sha256.Size])
 	}
 	f.Fuzz(func(t *testing.T, name string, data []byte) {
 		defer fuzzing.Bound(t, len(name)+len(data))()
-		sum := sha256.Sum256(data)
-		if o, err := a.decode(name, append(bytes.Clone(data), sum[:]...)); err == nil && encrypted(name) && string(o.body) != plaintext {
+		if o, err := a.decode(name, withChecksum(data)); err == nil && string(o.sealed)+string(o.secret) != plaintext {
 			t.Errorf("a forged object holds %q", o.body)
 		}
 	})

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"math/rand/v2"
 	"slices"
+	"sort"
 	"strconv"
 	"strings"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/hushdex/hushdex/internal/archive/archivepb"
 	"github.com/hushdex/hushdex/internal/index"
@@ -19,11 +21,47 @@ import (
 type CopyKind string
 
 const (
-	// TableCopy is of the catalog's table, and is encrypted.
+	// TableCopy is of the catalog's table, which nodes cannot open.
 	TableCopy CopyKind = "table/"
-	// IndexCopy is of the nodes' records and entries, which are sealed. It can be read without the key.
+	// IndexCopy is of the nodes' records and entries, which are sealed.
 	IndexCopy CopyKind = "index/"
 )
+
+// nodesWrite reports whether an object has no secret section. It goes by the name, so that neither a caller nor a header can choose.
+func nodesWrite(name string) bool { return strings.HasPrefix(name, string(IndexCopy)) }
+
+// inCopy returns the one section that an object of a copy uses.
+func (o object) inCopy() []byte {
+	if nodesWrite(o.name) {
+		return o.sealed
+	}
+	return o.secret
+}
+
+func (a Archive) putInCopy(ctx context.Context, name string, data []byte) error {
+	b := body{secret: data}
+	if nodesWrite(name) {
+		b = body{sealed: data}
+	}
+	_, err := a.put(ctx, name, b)
+	return err
+}
+
+func (a Archive) putMessage(ctx context.Context, name string, m proto.Message) error {
+	data, err := proto.Marshal(m)
+	if err != nil {
+		return err
+	}
+	return a.putInCopy(ctx, name, data)
+}
+
+func (a Archive) getMessage(ctx context.Context, name string, m proto.Message) error {
+	o, err := a.get(ctx, name)
+	if err != nil {
+		return err
+	}
+	return o.unmarshal(o.inCopy(), m)
+}
 
 // ErrNoCopy reports that no copy has been finished since the archive was attached.
 var ErrNoCopy = errors.New("the archive has no whole copy yet")
@@ -32,11 +70,20 @@ var ErrNoCopy = errors.New("the archive has no whole copy yet")
 // which keeps the log from expiring while the copy is being made.
 type Folder string
 
-func (f Folder) firstSegment() (number uint64, valid bool) {
-	_, rest, _ := strings.Cut(string(f), "/")
-	digits, _, _ := strings.Cut(rest, "-")
+// FirstSegment returns 0 for a name that is no copy's.
+func (f Folder) FirstSegment() uint64 {
+	digits, _, _ := strings.Cut(f.begun(), "-")
 	number, err := strconv.ParseUint(digits, 10, 64)
-	return number, err == nil && strings.HasSuffix(rest, "/")
+	if err != nil || !strings.HasSuffix(string(f), "/") {
+		return 0
+	}
+	return number
+}
+
+// begun orders copies of either kind.
+func (f Folder) begun() string {
+	_, rest, _ := strings.Cut(string(f), "/")
+	return rest
 }
 
 func (f Folder) manifestName() string { return string(f) + "manifest" }
@@ -50,6 +97,38 @@ type Copy struct {
 // Made returns when the copy was finished, by its writer's clock.
 func (c Copy) Made() time.Time { return time.UnixMilli(c.GetUnixMillis()) }
 
+// Draft returns what a copy has so far, for CheckFit.
+func Draft(folder Folder, attachment uint64, pieces []*Piece) Copy {
+	return Copy{folder, &archivepb.Manifest{Attachment: attachment, Pieces: pieces}}
+}
+
+// Empty reports whether c stands for the index before its first change, which needs no objects.
+func (c Copy) Empty() bool { return len(c.GetPieces()) == 0 }
+
+// ReadFrom returns the position at which a copy of the index read its first page. Its log has every later change.
+// In a quiet cluster, that may be long before its first segment.
+func (c Copy) ReadFrom() index.Position {
+	if c.Empty() {
+		return 0
+	}
+	return index.Position(c.Pieces[0].FirstRead)
+}
+
+// PieceWith returns the piece that has a slot, of a copy of the index that is not Empty.
+func (c Copy) PieceWith(slot index.Slot) *Piece {
+	entries := c.Pieces[1:]
+	return entries[sort.Search(len(entries), func(i int) bool { return SlotsOf(entries[i]).Last >= slot })]
+}
+
+// emptyIndex returns the Empty copy, or ErrNoCopy unless the log still starts with the cluster.
+func (a Archive) emptyIndex(ctx context.Context, attachment uint64) (Copy, error) {
+	first, err := a.segment(ctx, 1)
+	if isMissing(err) || err == nil && (!slices.ContainsFunc(first.Entries, (*Entry).GetFounds) || first.Attachment != attachment) {
+		err = a.explainNoCopy(ctx, IndexCopy)
+	}
+	return Draft(Folder(IndexCopy+"1-empty/"), attachment, nil), err
+}
+
 // Size counts the bytes in the copy's pieces.
 func (c Copy) Size() (size uint64) {
 	for _, piece := range c.GetPieces() {
@@ -61,27 +140,50 @@ func (c Copy) Size() (size uint64) {
 // BeginCopy names the folder for a copy whose pieces will need no log up to the position after.
 func (a Archive) BeginCopy(ctx context.Context, kind CopyKind, tail Segment, after uint64) (Folder, error) {
 	first, err := a.locate(ctx, tail, after)
-	return Folder(fmt.Sprintf("%s%012d-%s-%08x/", kind, first, time.Now().UTC().Format("20060102T150405.000"), rand.Uint32())), err
+	return a.NewFolder(kind, first), err
 }
 
-// FinishCopy reads the pieces back, and the log that they need up to tail. Only if all is sound does it write the manifest.
-func (a Archive) FinishCopy(ctx context.Context, folder Folder, pieces []*Piece, tail Segment) (Copy, error) {
+// NewFolder names the folder for a copy that will need the log from a segment on.
+func (a Archive) NewFolder(kind CopyKind, firstSegment uint64) Folder {
+	return Folder(fmt.Sprintf("%s%012d-%s-%08x/", kind, firstSegment, a.Now().UTC().Format("20060102T150405.000"), uint32(a.Random())))
+}
+
+// FinishTable reads a table back, and the log that it needs up to tail. Only if all is sound does it write the manifest.
+func (a Archive) FinishTable(ctx context.Context, folder Folder, table *Piece, tail Segment) (Copy, error) {
+	if _, err := a.verifyPieces(ctx, folder, []*Piece{table}); err != nil {
+		return Copy{}, err
+	}
+	return a.finishCopy(ctx, folder, []*Piece{table}, tail)
+}
+
+// FinishIndex does the same for the accepted pieces of an index, which their nodes have read back.
+func (a Archive) FinishIndex(ctx context.Context, folder Folder, tail Segment) (Copy, error) {
+	if c, err := a.readManifest(ctx, folder); !isMissing(err) { // The reply to its write may have been lost.
+		return c, err
+	}
+	pieces, err := a.Accepted(ctx, folder)
+	if err != nil {
+		return Copy{}, err
+	}
+	return a.finishCopy(ctx, folder, pieces, tail)
+}
+
+func (a Archive) finishCopy(ctx context.Context, folder Folder, pieces []*Piece, tail Segment) (Copy, error) {
 	c := Copy{folder, &archivepb.Manifest{Attachment: tail.Attachment, LastSegment: tail.Number, LogBytes: tail.LogBytes, Pieces: pieces}}
 	if err := c.checkCoverage(); err != nil {
 		return Copy{}, err
 	}
-	if _, err := a.verifyCopy(ctx, c, tail); err != nil {
+	if _, err := a.verifyLog(ctx, c, tail); err != nil {
 		return Copy{}, err
 	}
-	c.UnixMillis = time.Now().UnixMilli()
-	_, err := a.putMessage(ctx, folder.manifestName(), c.Manifest)
-	return c, err
+	c.UnixMillis = a.Now().UnixMilli()
+	return c, a.putMessage(ctx, folder.manifestName(), c.Manifest)
 }
 
 // checkCoverage returns an error unless the pieces are the table, or the records and then every slot once.
 func (c Copy) checkCoverage() error {
 	first, wantSlots := archivepb.Piece_KIND_TABLE, 0
-	if strings.HasPrefix(string(c.Folder), string(IndexCopy)) {
+	if nodesWrite(string(c.Folder)) {
 		first, wantSlots = archivepb.Piece_KIND_RECORDS, index.Everything.Len()
 	}
 	if len(c.Pieces) == 0 || c.Pieces[0].Kind != first {
@@ -104,7 +206,7 @@ func (c Copy) checkCoverage() error {
 func (a Archive) Folders(ctx context.Context, kind CopyKind) (folders []Folder, err error) {
 	names, err := a.list(ctx, string(kind))
 	for _, name := range names {
-		if _, valid := Folder(name).firstSegment(); valid {
+		if Folder(name).FirstSegment() != 0 {
 			folders = append(folders, Folder(name))
 		}
 	}
@@ -150,10 +252,7 @@ func (a Archive) explainNoCopy(ctx context.Context, kind CopyKind) error {
 
 func (a Archive) readManifest(ctx context.Context, folder Folder) (Copy, error) {
 	c := Copy{folder, new(archivepb.Manifest)}
-	o, err := a.get(ctx, folder.manifestName())
-	if err == nil {
-		err = o.unmarshal(c.Manifest)
-	}
+	err := a.getMessage(ctx, folder.manifestName(), c.Manifest)
 	if err == nil {
 		err = c.checkCoverage()
 	}
@@ -174,7 +273,7 @@ func (a Archive) TailFor(ctx context.Context, c Copy) (Segment, error) {
 		if err != nil && !IsDamage(err) {
 			return Segment{}, err
 		}
-		if first, _ := folder.firstSegment(); !isMissing(err) && max(first, other.LastSegment) > reached {
+		if first := folder.FirstSegment(); !isMissing(err) && max(first, other.LastSegment) > reached {
 			reached, shownBy = max(first, other.LastSegment), folder
 		}
 	}
@@ -188,7 +287,7 @@ func (a Archive) TailFor(ctx context.Context, c Copy) (Segment, error) {
 // CheckFit returns Damage unless the log that ends at tail starts where a copy needs it to, and is as long.
 // It is not if the store has lost segments, and the catalog has written their entries again in fewer.
 func (a Archive) CheckFit(ctx context.Context, c Copy, tail Segment) error {
-	first, _ := c.Folder.firstSegment()
+	first := c.Folder.FirstSegment()
 	if tail.Number < max(first, c.LastSegment) {
 		return tail.NextIsMissing()
 	}
@@ -202,7 +301,7 @@ func (a Archive) CheckFit(ctx context.Context, c Copy, tail Segment) error {
 // LogOf yields the segments that a copy needs, up to tail. It fails if they do not cover every piece's needs.
 func (a Archive) LogOf(ctx context.Context, c Copy, tail Segment) iter.Seq2[Segment, error] {
 	return func(yield func(Segment, error) bool) {
-		first, _ := c.Folder.firstSegment()
+		first := c.Folder.FirstSegment()
 		if tail.Number < max(first, c.LastSegment) {
 			yield(Segment{}, tail.NextIsMissing())
 			return

@@ -19,9 +19,6 @@ const logFolder = "log/"
 // ErrEmpty reports a store without a log.
 var ErrEmpty = errors.New("there is no archive at this URL")
 
-// An Entry is one of the catalog's log.
-type Entry = archivepb.Entry
-
 // A Segment is one link of the log. The first has number 1.
 type Segment struct {
 	*archivepb.Segment
@@ -63,7 +60,10 @@ func segmentNumber(name string) uint64 {
 
 func segmentIn(o object) (Segment, error) {
 	s := Segment{new(archivepb.Segment), segmentNumber(o.name), o.cluster, o.sum}
-	if err := o.unmarshal(s.Segment); err != nil {
+	if err := o.unmarshal(o.sealed, s.Segment); err != nil {
+		return Segment{}, err
+	}
+	if err := o.fillEntries(s.Entries); err != nil {
 		return Segment{}, err
 	}
 	if _, known := archivepb.Segment_Kind_name[int32(s.Kind)]; !known {
@@ -94,7 +94,7 @@ func (a Archive) Tail(ctx context.Context) (Segment, error) {
 
 // CheckUnused returns an error unless a store can be reached, and has neither a log nor a copy.
 func CheckUnused(ctx context.Context, store objects.Store) error {
-	a := New(store, nil)
+	a := New(store)
 	switch number, err := a.newestIn(ctx, logFolder); {
 	case err != nil:
 		return err

@@ -4,70 +4,56 @@ import (
 	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
-	"crypto/hkdf"
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"fmt"
-	"strings"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/hushdex/hushdex/internal/archive/archivepb"
 )
 
-// An object is magic, the header's length in four bytes, the header, the body, and the SHA-256 of all that.
+// An object is magic, the header's length in four bytes, the header, the body's two sections, and the SHA-256 of all that.
 const (
 	magic         = "hushdex archive\n"
 	headerStart   = len(magic) + 4
 	formatVersion = 1
 	saltSize      = 32
-	keyIDSize     = 8
+	tagSize       = 16
 )
 
-// KeyPurpose is the label under which a Key is derived from the catalog's credential, which nodes lack.
-const KeyPurpose = "hushdex archive 1"
+// nonce can be zero, since each key is used once.
+var nonce [12]byte
 
-// A Key encrypts all but the copies of the index, whose pages are sealed already.
-type Key [32]byte
-
-var errNoKey = errors.New("this part of the archive needs the catalog's credential")
-
-func (k *Key) derive(salt []byte, purpose string) []byte {
-	derived, err := hkdf.Key(sha256.New, k[:], salt, purpose, len(k))
+// cipher returns AES-256-GCM under a key that only one section of one object has.
+func (k *Key) cipher(salt []byte) cipher.AEAD {
+	block, err := aes.NewCipher(k.derive(salt, "object")[:])
 	if err != nil {
 		panic(err) // It fails only for other lengths.
 	}
-	return derived
-}
-
-func (k *Key) id() []byte { return k.derive(nil, "key id")[:keyIDSize] }
-
-// cipher returns AES-256-GCM under a key that only one object has, so the nonce can be zero.
-func (k *Key) cipher(salt []byte) (aead cipher.AEAD, nonce []byte, err error) {
-	block, err := aes.NewCipher(k.derive(salt, "object"))
-	if err == nil {
-		aead, err = cipher.NewGCM(block)
-	}
+	aead, err := cipher.NewGCM(block)
 	if err != nil {
-		return nil, nil, err
+		panic(err) // It fails only for other ciphers.
 	}
-	return aead, make([]byte, aead.NonceSize()), nil
+	return aead
 }
 
-// encrypted goes by the name, so that neither a caller nor a header can choose.
-func encrypted(name string) bool { return !strings.HasPrefix(name, string(IndexCopy)) }
+// A body is what an object holds. Either section may be empty.
+type body struct {
+	// sealed is what nodes may see. secret is the catalog's alone, and its encryption authenticates the whole object.
+	sealed, secret []byte
+}
 
-// An object has passed every check that it can pass alone.
+// An object has passed every check that it can pass alone. On a node, it lacks its secret section.
 type object struct {
-	name      string
-	cluster   uint64
-	body, sum []byte
+	body
+	name    string
+	cluster uint64
+	sum     []byte
 }
 
-func (o object) unmarshal(m proto.Message) error {
-	if proto.Unmarshal(o.body, m) != nil {
+func (o object) unmarshal(section []byte, m proto.Message) error {
+	if proto.Unmarshal(section, m) != nil {
 		return damage(o.name, "is malformed")
 	}
 	return nil
@@ -75,29 +61,23 @@ func (o object) unmarshal(m proto.Message) error {
 
 func checksumOf(data []byte) []byte { return data[len(data)-sha256.Size:] }
 
-func (a Archive) encode(name string, body []byte) ([]byte, error) {
-	header := &archivepb.Header{Version: formatVersion, Name: name, Cluster: a.cluster}
-	if encrypted(name) {
-		if a.key == nil {
-			return nil, errNoKey
-		}
-		header.KeyId, header.Salt = a.key.id(), make([]byte, saltSize)
-		rand.Read(header.Salt)
+func (a Archive) encode(name string, b body) ([]byte, error) {
+	if a.catalogKey == nil && !nodesWrite(name) {
+		return nil, errNoKey
+	}
+	header := &archivepb.Header{Version: formatVersion, Name: name, Cluster: a.cluster, KeyId: a.nodeKey.id(), SealedSize: uint32(len(b.sealed) + tagSize)}
+	for len(header.Salt) < saltSize {
+		header.Salt = binary.BigEndian.AppendUint64(header.Salt, a.Random())
 	}
 	head, err := proto.Marshal(header)
 	if err != nil {
 		return nil, err
 	}
-	data := append(make([]byte, 0, headerStart+len(head)+len(body)+2*sha256.Size), magic...)
+	data := append(make([]byte, 0, headerStart+len(head)+len(b.sealed)+len(b.secret)+2*tagSize+sha256.Size), magic...)
 	data = append(binary.BigEndian.AppendUint32(data, uint32(len(head))), head...)
-	if encrypted(name) {
-		aead, nonce, err := a.key.cipher(header.Salt)
-		if err != nil {
-			return nil, err
-		}
-		data = aead.Seal(data, nonce, body, head)
-	} else {
-		data = append(data, body...)
+	data = a.nodeKey.cipher(header.Salt).Seal(data, nonce[:], b.sealed, head)
+	if !nodesWrite(name) {
+		data = a.catalogKey.cipher(header.Salt).Seal(data, nonce[:], b.secret, data)
 	}
 	sum := sha256.Sum256(data)
 	return append(data, sum[:]...), nil
@@ -124,20 +104,25 @@ func (a Archive) decode(name string, data []byte) (object, error) {
 	case header.Name != name:
 		return object{}, damage(name, "is in the wrong place: it was written as %.200q", header.Name)
 	}
-	o := object{name, header.Cluster, rest[size:], bytes.Clone(data[end:])}
+	sealedStart := headerStart + int(size)
 	switch {
-	case !encrypted(name):
-		return o, nil
-	case a.key == nil:
+	case a.nodeKey == nil:
 		return object{}, errNoKey
-	case !bytes.Equal(header.KeyId, a.key.id()):
-		return object{}, damage(name, "was written under other credentials than these")
+	case !bytes.Equal(header.KeyId, a.nodeKey.id()):
+		return object{}, damage(name, "was written under another key")
+	case uint64(header.SealedSize) > uint64(end-sealedStart):
+		return object{}, damage(name, "is malformed")
 	}
-	aead, nonce, err := a.key.cipher(header.Salt)
+	o, secretStart := object{name: name, cluster: header.Cluster, sum: bytes.Clone(data[end:])}, sealedStart+int(header.SealedSize)
+	sealed, secret := data[sealedStart:secretStart], data[secretStart:end]
+	var err error
+	if a.catalogKey != nil && !nodesWrite(name) {
+		o.secret, err = a.catalogKey.cipher(header.Salt).Open(secret[:0], nonce[:], secret, data[:secretStart])
+	}
+	if err == nil {
+		o.sealed, err = a.nodeKey.cipher(header.Salt).Open(sealed[:0], nonce[:], sealed, rest[:size])
+	}
 	if err != nil {
-		return object{}, err
-	}
-	if o.body, err = aead.Open(o.body[:0], nonce, o.body, rest[:size]); err != nil {
 		return object{}, damage(name, "has been altered: it does not decrypt")
 	}
 	return o, nil

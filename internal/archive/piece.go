@@ -1,24 +1,28 @@
 package archive
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"io"
 	"iter"
-	"math/rand/v2"
 
 	"github.com/hushdex/hushdex/internal/archive/archivepb"
 	"github.com/hushdex/hushdex/internal/index"
 )
 
-// partSize is under the 16 MiB from which the AWS SDK uploads an object in several requests.
-const partSize = 4 << 20
+// PartSize is under the 16 MiB from which the AWS SDK uploads an object in several requests.
+const PartSize = 4 << 20
 
 // A Piece is the bytes that one process wrote for a copy, stored as numbered parts. What they mean is up to that process.
 type Piece = archivepb.Piece
 
-func partName(folder Folder, piece *Piece, i uint64) string {
+// SlotsOf returns the slots of a piece of entries.
+func SlotsOf(piece *Piece) index.Span {
+	return index.Span{First: index.Slot(piece.GetFirstSlot()), Last: index.Slot(piece.GetLastSlot())}
+}
+
+// pieceName has the piece's random attempt. So a part that decrypts under its name is the one that was meant.
+func pieceName(piece *Piece) string {
 	what := "table"
 	switch piece.Kind {
 	case archivepb.Piece_KIND_RECORDS:
@@ -26,7 +30,11 @@ func partName(folder Folder, piece *Piece, i uint64) string {
 	case archivepb.Piece_KIND_ENTRIES:
 		what = fmt.Sprintf("slots-%04x-%04x", piece.FirstSlot, piece.LastSlot)
 	}
-	return fmt.Sprintf("%s%s-%016x/%06d", folder, what, piece.Attempt, i)
+	return fmt.Sprintf("%s-%016x", what, piece.Attempt)
+}
+
+func partName(folder Folder, piece *Piece, i uint64) string {
+	return fmt.Sprintf("%s%s/%06d", folder, pieceName(piece), i)
 }
 
 // A PieceWriter stores what is written to it. After any error it must be dropped.
@@ -40,29 +48,14 @@ type PieceWriter struct {
 
 // WriteTable starts the only piece of a TableCopy.
 func (a Archive) WriteTable(ctx context.Context, folder Folder) *PieceWriter {
-	return a.writePiece(ctx, folder, &Piece{Kind: archivepb.Piece_KIND_TABLE})
-}
-
-// WriteRecords starts the first piece of an IndexCopy.
-func (a Archive) WriteRecords(ctx context.Context, folder Folder) *PieceWriter {
-	return a.writePiece(ctx, folder, &Piece{Kind: archivepb.Piece_KIND_RECORDS})
-}
-
-// WriteEntries starts the piece of an IndexCopy that has some slots.
-func (a Archive) WriteEntries(ctx context.Context, folder Folder, slots index.Span) *PieceWriter {
-	return a.writePiece(ctx, folder, &Piece{Kind: archivepb.Piece_KIND_ENTRIES, FirstSlot: uint32(slots.First), LastSlot: uint32(slots.Last)})
-}
-
-func (a Archive) writePiece(ctx context.Context, folder Folder, piece *Piece) *PieceWriter {
-	piece.Attempt = rand.Uint64()
-	return &PieceWriter{ctx: ctx, archive: a, folder: folder, piece: piece}
+	return &PieceWriter{ctx: ctx, archive: a, folder: folder, piece: &Piece{Kind: archivepb.Piece_KIND_TABLE, Attempt: a.Random()}}
 }
 
 func (w *PieceWriter) Write(data []byte) (n int, err error) {
 	for n < len(data) && err == nil {
-		taken := min(partSize-len(w.part), len(data)-n)
+		taken := min(PartSize-len(w.part), len(data)-n)
 		w.part, n = append(w.part, data[n:n+taken]...), n+taken
-		if len(w.part) == partSize {
+		if len(w.part) == PartSize {
 			err = w.storePart()
 		}
 	}
@@ -70,8 +63,8 @@ func (w *PieceWriter) Write(data []byte) (n int, err error) {
 }
 
 func (w *PieceWriter) storePart() error {
-	sum, err := w.archive.put(w.ctx, partName(w.folder, w.piece, uint64(len(w.piece.Parts))), w.part)
-	w.piece.Parts, w.piece.Size, w.part = append(w.piece.Parts, sum), w.piece.Size+uint64(len(w.part)), w.part[:0]
+	err := w.archive.putInCopy(w.ctx, partName(w.folder, w.piece, w.piece.Parts), w.part)
+	w.piece.Parts, w.piece.Size, w.part = w.piece.Parts+1, w.piece.Size+uint64(len(w.part)), w.part[:0]
 	return err
 }
 
@@ -87,12 +80,8 @@ func (w *PieceWriter) Finish(needsAfter, needsThrough uint64) (*Piece, error) {
 
 func (a Archive) parts(ctx context.Context, folder Folder, piece *Piece) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
-		i := 0
-		for o, err := range a.getAll(ctx, uint64(len(piece.Parts)), func(i uint64) string { return partName(folder, piece, i) }) {
-			if err == nil && !bytes.Equal(o.sum, piece.Parts[i]) {
-				err = damage(o.name, "is not the one that %s lists", folder.manifestName())
-			}
-			if i++; !yield(o.body, err) || err != nil {
+		for o, err := range a.getAll(ctx, piece.Parts, func(i uint64) string { return partName(folder, piece, i) }) {
+			if !yield(o.inCopy(), err) {
 				return
 			}
 		}

@@ -1,51 +1,74 @@
 package archive
 
-import "context"
+import (
+	"context"
+	"errors"
+	"sort"
+)
 
 // Verified describes a copy and a log that were read whole, and found sound.
 type Verified struct {
-	Copy    Copy
-	Tail    Segment
-	Objects uint64
+	Copy Copy
+	Tail Segment
+	// Parts counts the copy's objects, and Segments those of its log.
+	Parts, Segments uint64
 }
 
 // Verify reads all that a restore from the newest copy of one kind would read, up to tail or a later one. It writes nothing.
 func (a Archive) Verify(ctx context.Context, kind CopyKind, tail Segment) (Verified, error) {
 	for {
 		c, err := a.NewestCopy(ctx, kind, tail.Attachment)
+		if kind == IndexCopy && errors.Is(err, ErrNoCopy) {
+			c, err = a.emptyIndex(ctx, tail.Attachment)
+		}
 		if err == nil && c.LastSegment > tail.Number { // It may have been finished since the caller found the tail.
 			tail, err = a.Tail(ctx)
 		}
 		if err != nil {
 			return Verified{}, err
 		}
-		if count, err := a.verifyCopy(ctx, c, tail); !a.Expired(ctx, c, err) {
-			return Verified{c, tail, count + 1}, err
+		v := Verified{Copy: c, Tail: tail}
+		if v.Parts, err = a.verifyPieces(ctx, c.Folder, c.Pieces); err == nil {
+			v.Segments, err = a.verifyLog(ctx, c, tail)
+		}
+		if !a.Expired(ctx, c, err) {
+			return v, err
 		}
 	}
 }
 
 // Expired reports whether an error in reading a copy or its log comes from their expiry meanwhile, and is no damage.
 func (a Archive) Expired(ctx context.Context, c Copy, err error) bool {
-	if !isMissing(err) {
+	if !isMissing(err) || c.Empty() {
 		return false
 	}
 	exists, err := a.store.Exists(ctx, c.Folder.manifestName())
 	return err == nil && !exists
 }
 
-func (a Archive) verifyCopy(ctx context.Context, c Copy, tail Segment) (objects uint64, err error) {
-	for _, piece := range c.Pieces {
-		for _, err := range a.parts(ctx, c.Folder, piece) {
-			if objects++; err != nil {
-				return 0, err
-			}
-		}
+func (a Archive) verifyPieces(ctx context.Context, folder Folder, pieces []*Piece) (parts uint64, _ error) {
+	ends := make([]uint64, len(pieces))
+	for i, piece := range pieces {
+		parts += piece.Parts
+		ends[i] = parts
 	}
-	for _, err := range a.LogOf(ctx, c, tail) {
-		if objects++; err != nil {
+	name := func(part uint64) string {
+		i := sort.Search(len(ends), func(i int) bool { return ends[i] > part })
+		return partName(folder, pieces[i], part+pieces[i].Parts-ends[i])
+	}
+	for _, err := range a.getAll(ctx, parts, name) {
+		if err != nil {
 			return 0, err
 		}
 	}
-	return objects, nil
+	return parts, nil
+}
+
+func (a Archive) verifyLog(ctx context.Context, c Copy, tail Segment) (segments uint64, _ error) {
+	for _, err := range a.LogOf(ctx, c, tail) {
+		if segments++; err != nil {
+			return 0, err
+		}
+	}
+	return segments, nil
 }

@@ -2,10 +2,8 @@ package archive
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/hushdex/hushdex/internal/archive/archivepb"
 	"github.com/hushdex/hushdex/internal/archive/objects"
@@ -135,12 +133,15 @@ func (w *Writer) append(ctx context.Context, next *archivepb.Segment) error {
 	if w.tail.Detached() && !s.starts() {
 		return errors.New("the archive is marked as detached")
 	}
-	s.Previous, s.LogBytes, s.UnixMillis = w.tail.sum, w.tail.GetLogBytes(), time.Now().UnixMilli()
+	s.Previous, s.LogBytes, s.UnixMillis = w.tail.sum, w.tail.GetLogBytes(), w.archive.Now().UnixMilli()
 	for _, e := range s.Entries {
-		s.LastTerm, s.LogBytes = e.Term, s.LogBytes+uint64(len(e.Data))
+		s.LastTerm, s.LogBytes = e.Term, s.LogBytes+uint64(len(e.Data)+len(e.Change.GetOutcome()))
 	}
-	var err error
-	if s.sum, err = w.archive.putMessage(ctx, s.Name(), next); errors.Is(err, errTaken) {
+	b, err := segmentBody(next)
+	if err != nil {
+		return err
+	}
+	if s.sum, err = w.archive.put(ctx, s.Name(), b); errors.Is(err, errTaken) {
 		return ErrOvertaken
 	}
 	// A name is also free once its segment has expired, or the store has been emptied or unmounted.
@@ -168,7 +169,7 @@ func (a Archive) require(ctx context.Context, number uint64) error {
 
 // checkConditionalWrites tests what fencing rests on. A server may take S3's If-None-Match, and ignore it.
 func (a Archive) checkConditionalWrites(ctx context.Context) error {
-	name := "probe-" + rand.Text()
+	name := fmt.Sprintf("probe-%016x", a.Random())
 	for range 2 {
 		if err := a.store.Create(ctx, name, []byte(magic)); errors.Is(err, objects.ErrExists) {
 			return a.delete(ctx, name)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/hushdex/hushdex/internal/archive/objects"
 )
@@ -23,7 +24,7 @@ func errorOf[T any](_ T, err error) error { return err }
 
 func TestADeposedLeaderIsOvertaken(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, testCluster, testKey)
+	f := newFixture(t)
 	next := must(f.Resume(f.ctx, attached))
 	check(next.Append(f.ctx, entries(1)))
 	want(t, "Check", f.writer.Check(f.ctx), ErrOvertaken)
@@ -33,7 +34,7 @@ func TestADeposedLeaderIsOvertaken(t *testing.T) {
 
 func TestARestoreFencesTheOldCatalog(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, testCluster, testKey)
+	f := newFixture(t)
 	f.copyTable(nil)
 	restored, stale := Attachment{ID: attached.ID, Writer: 99}, f.writer.Tail()
 	f.grow(1)
@@ -53,7 +54,7 @@ func TestARestoreFencesTheOldCatalog(t *testing.T) {
 		f.grow(3)
 		f.copyTable(nil)
 	}
-	check(f.Expire(f.ctx, attached.ID))
+	check(f.Expire(f.ctx, attached.ID, 0))
 	if err := old.Append(f.ctx, entries(1)); !isMissing(err) {
 		t.Fatalf("Append: %v", err)
 	}
@@ -63,7 +64,7 @@ func TestARestoreFencesTheOldCatalog(t *testing.T) {
 
 func TestNothingCountsAsWrittenToAnEmptiedStore(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, testCluster, testKey)
+	f := newFixture(t)
 	f.grow(2)
 	check(os.RemoveAll(f.dir))
 	want(t, "Resume", errorOf(f.Resume(f.ctx, attached)), ErrNotStarted)
@@ -71,7 +72,7 @@ func TestNothingCountsAsWrittenToAnEmptiedStore(t *testing.T) {
 		t.Fatalf("Append: %v", err)
 	}
 	want(t, "Resume after that", errorOf(f.Resume(f.ctx, attached)), ErrNotStarted)
-	must(f.putMessage(f.ctx, segmentName(4), f.writer.Tail().Segment)) // as if the writer had died before deleting it
+	must(f.put(f.ctx, segmentName(4), must(segmentBody(f.writer.Tail().Segment)))) // as if the writer had died before deleting it
 	if _, err := f.Resume(f.ctx, attached); !isMissing(err) {
 		t.Fatalf("Resume at the segment that this left: %v", err)
 	}
@@ -79,7 +80,7 @@ func TestNothingCountsAsWrittenToAnEmptiedStore(t *testing.T) {
 
 func TestADetachedLogIsNeverJoinedToTheNext(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, testCluster, testKey)
+	f := newFixture(t)
 	old := f.copyTable(nil)
 	check(f.writer.MarkDetached(f.ctx))
 	if !must(f.Tail(f.ctx)).Detached() || f.writer.Append(f.ctx, entries(1)) == nil {
@@ -89,7 +90,7 @@ func TestADetachedLogIsNeverJoinedToTheNext(t *testing.T) {
 	want(t, "Resume", errorOf(f.Resume(f.ctx, again)), ErrNotStarted)
 	f.writer = must(f.Start(f.ctx, again, 1, entries(1)))
 	want(t, "Verify", f.verify(TableCopy), ErrNoCopy)
-	if _, err := f.verifyCopy(f.ctx, old, f.writer.Tail()); !IsDamage(err) {
+	if err := f.verifyCopy(old); !IsDamage(err) {
 		t.Fatalf("the old copy with the new log: %v", err)
 	}
 	f.copyTable(nil)
@@ -126,23 +127,23 @@ func (s faultyStore) Delete(ctx context.Context, name string) error {
 
 func TestAWriteThatMeetsItselfHasSucceeded(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, testCluster, testKey)
-	repeating := New(faultyStore{Store: f.store, create: func(string, error) error { return objects.ErrExists }}, testKey).Of(testCluster)
+	f := newFixture(t)
+	repeating := ofCatalog(faultyStore{Store: f.store, create: func(string, error) error { return objects.ErrExists }})
 	check(must(repeating.Resume(f.ctx, attached)).Append(f.ctx, entries(1)))
 }
 
 func TestAStoreWithoutConditionalWritesIsRefused(t *testing.T) {
 	t.Parallel()
 	store := faultyStore{Store: must(objects.Open(t.Context(), "file://"+t.TempDir())), create: func(string, error) error { return nil }}
-	if _, err := New(store, testKey).Start(t.Context(), attached, 0, nil); err == nil || !strings.Contains(err.Error(), "conditional writes") {
+	if _, err := ofCatalog(store).Start(t.Context(), attached, 0, nil); err == nil || !strings.Contains(err.Error(), "conditional writes") {
 		t.Fatal(err)
 	}
 }
 
 func TestExpiryKeepsAllThatIsNeededWhereverItStops(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, testCluster, testKey)
-	want(t, "Expire without a copy", f.Expire(f.ctx, attached.ID), ErrNoCopy)
+	f := newFixture(t)
+	want(t, "Expire without a copy", f.Expire(f.ctx, attached.ID, 0), ErrNoCopy)
 	var tables []Copy
 	f.copyIndex()
 	for range 4 {
@@ -159,14 +160,14 @@ func TestExpiryKeepsAllThatIsNeededWhereverItStops(t *testing.T) {
 				}
 				return nil
 			}}
-			err := New(dying, testKey).Of(testCluster).Expire(f.ctx, attached.ID)
+			err := ofCatalog(dying).Expire(f.ctx, attached.ID, 0)
 			if stopped = errors.Is(err, errStop); !stopped {
 				check(err)
 			}
-			for kind := range keptCopies {
+			for _, kind := range []CopyKind{TableCopy, IndexCopy} {
 				for c, err := range f.Copies(f.ctx, kind, attached.ID) {
 					check(err)
-					must(f.verifyCopy(f.ctx, c, f.writer.Tail()))
+					check(f.verifyCopy(c))
 				}
 			}
 		}
@@ -182,14 +183,40 @@ func TestExpiryKeepsAllThatIsNeededWhereverItStops(t *testing.T) {
 	expireByDegrees()
 	wantLeft(1, TableCopy, tables[2].Folder, tables[3].Folder) // for the first copy of the index
 
-	must(f.FinishCopy(f.ctx, unfinished, pieces, f.writer.Tail()))
+	must(f.finishIndexCopy(unfinished, pieces))
 	expireByDegrees()
 	wantLeft(9, IndexCopy, unfinished) // for the older table
 }
 
+func TestExpiryKeepsTheHistoryAndLittleMore(t *testing.T) {
+	t.Parallel()
+	const history = 10 * time.Hour
+	for _, hoursApart := range []int{1, 7, 24} {
+		f, now := newFixture(t), time.Unix(0, 0)
+		f.Now = func() time.Time { return now }
+		for hour := range 50 {
+			now = now.Add(time.Hour)
+			f.grow(1)
+			if f.copyTable(nil); hour%hoursApart == 0 {
+				now = now.Add(time.Millisecond)
+				f.copyIndex()
+			}
+			check(f.Expire(f.ctx, attached.ID, history))
+			for kind, most := range map[CopyKind]int{TableCopy: 5, IndexCopy: 3} {
+				folders := must(f.Folders(f.ctx, kind))
+				oldest := must(f.readManifest(f.ctx, folders[0]))
+				check(f.verifyCopy(oldest))
+				if age := now.Sub(oldest.Made()); len(folders) > most || age < min(history, time.Duration(hour)*time.Hour) || age > 2*history+time.Duration(hoursApart)*time.Hour {
+					t.Fatalf("with copies %d hours apart, the oldest of %q is %v old", hoursApart, folders, age)
+				}
+			}
+		}
+	}
+}
+
 func TestACopyThatExpiresWhileItIsReadIsNoDamage(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, testCluster, testKey)
+	f := newFixture(t)
 	first, tail := f.copyTable([]byte("table")), f.writer.Tail()
 	slow := faultyStore{Store: f.store, get: func(name string) {
 		if name == partName(first.Folder, first.Pieces[0], 0) {
@@ -197,19 +224,19 @@ func TestACopyThatExpiresWhileItIsReadIsNoDamage(t *testing.T) {
 				f.grow(3)
 				f.copyTable([]byte("table"))
 			}
-			check(f.Expire(f.ctx, attached.ID))
+			check(f.Expire(f.ctx, attached.ID, 0))
 		}
 	}}
-	if v := must(New(slow, testKey).Verify(f.ctx, TableCopy, tail)); v.Copy.Folder == first.Folder {
+	if v := must(ofCatalog(slow).Verify(f.ctx, TableCopy, tail)); v.Copy.Folder == first.Folder {
 		t.Fatal("the first copy has not expired")
 	}
 }
 
 func TestNoLogIsStartedBesideTheCopiesOfALostOne(t *testing.T) {
-	f := newFixture(t, testCluster, testKey)
+	f := newFixture(t)
 	f.copyTable([]byte(plaintext))
 	check(os.RemoveAll(filepath.Join(f.dir, logFolder)))
-	if _, err := f.Of(testCluster+1).Start(f.ctx, Attachment{ID: 21, Writer: 22}, 0, nil); !IsDamage(err) {
+	if _, err := f.OfCatalog(testCluster+1, testSecret).Start(f.ctx, Attachment{ID: 21, Writer: 22}, 0, nil); !IsDamage(err) {
 		t.Errorf("starting gives %v", err)
 	}
 	if CheckUnused(f.ctx, f.store) == nil {
@@ -218,7 +245,7 @@ func TestNoLogIsStartedBesideTheCopiesOfALostOne(t *testing.T) {
 }
 
 func TestAWriteThatFindsTheNewestSegmentsLostLeavesNoGap(t *testing.T) {
-	f := newFixture(t, testCluster, testKey)
+	f := newFixture(t)
 	f.grow(4)
 	check(errors.Join(f.store.Delete(f.ctx, segmentName(4)), f.store.Delete(f.ctx, segmentName(5))))
 	if err := f.writer.Append(f.ctx, entries(1)); !IsDamage(err) {

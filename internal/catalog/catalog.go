@@ -188,10 +188,7 @@ func (c *Catalog) await(condition func() bool, then func()) {
 }
 
 // Close releases the member's files, after its loop has stopped.
-func (c *Catalog) Close() error {
-	c.archiveState.Close()
-	return c.member.Close()
-}
+func (c *Catalog) Close() error { return c.member.Close() }
 
 // Receive handles a message of loop.ConsensusProtocol, loop.FollowProtocol or loop.CatalogProtocol.
 func (c *Catalog) Receive(m loop.Message) {
@@ -245,6 +242,8 @@ func (c *Catalog) receiveFromNode(m loop.Message) {
 		c.lead.onFrontReport(m.From, request)
 	case replication.ReadIndexRequest:
 		c.lead.onReadIndexRequest(m.From, request)
+	case replication.ArchiveMessage:
+		c.lead.archive.Receive(m.From, request)
 	default:
 		c.drop(m, fmt.Errorf("a %T is not for the catalog", request))
 	}

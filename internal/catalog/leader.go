@@ -68,7 +68,7 @@ func newLeader(c *Catalog) *leader {
 	})
 	l.agreement = agreement.NewTracker(log, c.cfg.Self, c.rules)
 	l.archive = archiving.NewGate(log, c.archiveState, archiving.Config{
-		Self: c.cfg.Self, Log: c.member, Fetched: l.fetched, Wake: func() { c.env.Post(l.review) },
+		Env: c.env, Self: c.cfg.Self, Log: c.member, Nodes: l.nodes, Fetched: l.fetched, Wake: l.review,
 	})
 	l.panels = panel.NewKeeper(log, l.nodes, &c.panelState, panel.Config{
 		Self: c.cfg.Self, Term: c.cfg.Outlast, Trusted: l.rollback.Trusted, Answering: l.answering, Unarchived: l.archive.Awaits, Ask: c.askAboutTerms,

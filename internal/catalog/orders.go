@@ -36,7 +36,11 @@ func (l *leader) onOrder(from caller, order control.Order) {
 	case order.DetachArchive:
 		l.changeArchive(from, l.archive.Detach, "the archive is detached, and changes no longer wait for it")
 	case order.VerifyArchive != 0:
-		l.verifyArchive(from, order.VerifyArchive)
+		result, err := l.archive.Verify(order.VerifyArchive)
+		l.replyOrRefuse(from, result, err)
+	case order.SnapshotArchive != nil:
+		result, err := l.archive.Snapshot(*order.SnapshotArchive)
+		l.replyOrRefuse(from, result, err)
 	case order.ForgetWorker != "":
 		l.forget(from, l.workers, "worker", order.ForgetWorker)
 	case order.ForgetFront != "":
@@ -123,8 +127,8 @@ func (l *leader) changeArchive(from caller, change func() error, effect string) 
 	}
 }
 
-func (l *leader) verifyArchive(from caller, id uint64) {
-	if result, err := l.archive.Verify(id); err != nil {
+func (l *leader) replyOrRefuse(from caller, result any, err error) {
+	if err != nil {
 		l.refuse(from, err.Error())
 	} else {
 		l.replyJSON(from, result)

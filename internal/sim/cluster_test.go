@@ -69,6 +69,8 @@ type cluster struct {
 	buffer     store.Buffer
 	holders    *holders
 	copies     *copies
+	// bucket holds the archive, if the shape has one.
+	bucket *bucket
 }
 
 type lapse struct {
@@ -93,6 +95,9 @@ type shape struct {
 	Pace time.Duration
 	// Sluggish is the most that a healthy member's disk takes, which holds publications open for longer.
 	Sluggish time.Duration
+	// Archived gives it an archive, which keeps so much History.
+	Archived bool
+	History  time.Duration
 	// Outlast is what members are started with, or 0.
 	Outlast time.Duration
 }
@@ -115,6 +120,7 @@ func randomShape(w *world.World) shape {
 func newCluster(t *testing.T, w *world.World, s shape) *cluster {
 	c := &cluster{T: t, w: w, shape: s, acknowledged: map[*provider]int{}, forgetful: map[auth.Role]lapse{}}
 	w.Drift, c.copies = 0.04, newCopies()
+	c.bucket = &bucket{w: w, objects: map[string][]byte{}}
 	for n := range 3 {
 		c.providers = append(c.providers, newProvider(n))
 		c.repeat(s.Pace, func() { c.providers[n].advertise(w) })
@@ -194,7 +200,7 @@ func (m member) Close() error {
 func (c *cluster) bootMember(_ int, self loop.Addr) world.Boot {
 	return func(env loop.Env, fs vfs.FS, log *slog.Logger) (world.Program, error) {
 		opened, err := catalog.Open(env, catalog.Config{
-			Self: self, Members: c.catalog, FS: fs, Dir: "catalog", Ledger: cmp.Or[control.Ledger](c.ledgers[self], c.history), Log: log,
+			Self: self, Members: c.catalog, FS: fs, Dir: "catalog", Archive: c.memberArchive(env), Ledger: cmp.Or[control.Ledger](c.ledgers[self], c.history), Log: log,
 			Format: c.shape.Format, Nodes: c.shape.Nodes, Retention: c.shape.Retention, ReplaceAfter: 6 * time.Second, Outlast: c.shape.Outlast,
 		})
 		return member{opened, c}, err
@@ -219,7 +225,7 @@ func (c *cluster) bootNode(n int, self loop.Addr) world.Boot {
 		opened, err := replica.Open(reportingEnv{env, func(r replication.Report) { c.noteCopy(self, r) }}, replica.Config{
 			Node:    index.Node{Name: fmt.Sprint(auth.Node, n+1), Mesh: string(self), URL: "http://" + string(self), Zone: c.zone(n)},
 			Footing: replication.Footing{machine, machine},
-			Catalog: c.catalog, FS: fs, Dir: "node", OpenStore: c.openStore(self), Log: log,
+			Catalog: c.catalog, FS: fs, Dir: "node", Archive: c.nodeArchive(env), OpenStore: c.openStore(self), Log: log,
 		})
 		return node{opened}, err
 	}

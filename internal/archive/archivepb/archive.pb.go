@@ -125,7 +125,59 @@ func (x Piece_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Piece_Kind.Descriptor instead.
 func (Piece_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{4, 0}
+	return file_archive_proto_rawDescGZIP(), []int{5, 0}
+}
+
+type RefillOffer_Need int32
+
+const (
+	// Some node of the group is whole, or may be.
+	RefillOffer_NEED_NONE RefillOffer_Need = 0
+	// No node that is up is whole, and the others have been down for a while.
+	RefillOffer_NEED_LIKELY RefillOffer_Need = 1
+	// All are up, and none is whole.
+	RefillOffer_NEED_CERTAIN RefillOffer_Need = 2
+)
+
+// Enum value maps for RefillOffer_Need.
+var (
+	RefillOffer_Need_name = map[int32]string{
+		0: "NEED_NONE",
+		1: "NEED_LIKELY",
+		2: "NEED_CERTAIN",
+	}
+	RefillOffer_Need_value = map[string]int32{
+		"NEED_NONE":    0,
+		"NEED_LIKELY":  1,
+		"NEED_CERTAIN": 2,
+	}
+)
+
+func (x RefillOffer_Need) Enum() *RefillOffer_Need {
+	p := new(RefillOffer_Need)
+	*p = x
+	return p
+}
+
+func (x RefillOffer_Need) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RefillOffer_Need) Descriptor() protoreflect.EnumDescriptor {
+	return file_archive_proto_enumTypes[2].Descriptor()
+}
+
+func (RefillOffer_Need) Type() protoreflect.EnumType {
+	return &file_archive_proto_enumTypes[2]
+}
+
+func (x RefillOffer_Need) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RefillOffer_Need.Descriptor instead.
+func (RefillOffer_Need) EnumDescriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{13, 0}
 }
 
 // Header starts every object, and is never encrypted.
@@ -137,10 +189,12 @@ type Header struct {
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// Cluster is the ID of the cluster that wrote it.
 	Cluster uint64 `protobuf:"fixed64,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	// KeyId tells which key encrypts the body, and is empty if none does.
+	// KeyId tells which keys encrypt the object.
 	KeyId []byte `protobuf:"bytes,4,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
-	// Salt makes the key of each encrypted object its own.
-	Salt          []byte `protobuf:"bytes,5,opt,name=salt,proto3" json:"salt,omitempty"`
+	// Salt makes the keys of each object its own.
+	Salt []byte `protobuf:"bytes,5,opt,name=salt,proto3" json:"salt,omitempty"`
+	// SealedSize is the length of the section that nodes can open. The catalog's follows it.
+	SealedSize    uint32 `protobuf:"varint,6,opt,name=sealed_size,json=sealedSize,proto3" json:"sealed_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -210,7 +264,15 @@ func (x *Header) GetSalt() []byte {
 	return nil
 }
 
-// Segment is one link of the archived log.
+func (x *Header) GetSealedSize() uint32 {
+	if x != nil {
+		return x.SealedSize
+	}
+	return 0
+}
+
+// Segment is one link of the archived log. The section for nodes has all of it but each entry's data and runs_at.
+// The catalog's section is a second Segment with only those.
 type Segment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  Segment_Kind           `protobuf:"varint,1,opt,name=kind,proto3,enum=hushdex.archive.Segment_Kind" json:"kind,omitempty"`
@@ -328,9 +390,15 @@ func (x *Segment) GetUnixMillis() int64 {
 
 // Entry is an entry of the catalog's replicated log.
 type Entry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Data  []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	// Change is set for a step or a shard map.
+	Change *Change `protobuf:"bytes,3,opt,name=change,proto3" json:"change,omitempty"`
+	// RunsAt says where in data the change's first runs belong. They are left out of it, so that they are stored once.
+	RunsAt []uint32 `protobuf:"varint,4,rep,packed,name=runs_at,json=runsAt,proto3" json:"runs_at,omitempty"`
+	// Founds is set for the entry that founds the cluster. No change comes before it.
+	Founds        bool `protobuf:"varint,5,opt,name=founds,proto3" json:"founds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -379,6 +447,98 @@ func (x *Entry) GetData() []byte {
 	return nil
 }
 
+func (x *Entry) GetChange() *Change {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+func (x *Entry) GetRunsAt() []uint32 {
+	if x != nil {
+		return x.RunsAt
+	}
+	return nil
+}
+
+func (x *Entry) GetFounds() bool {
+	if x != nil {
+		return x.Founds
+	}
+	return false
+}
+
+// Change is what an entry does to the nodes.
+type Change struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Epoch is the leader's that wrote the entry, and Digest is that of all outcomes so far.
+	Epoch  uint64 `protobuf:"fixed64,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Digest uint64 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	// Outcome is an index.Change whose runs have no data, or is empty if nothing changes. Runs has that data.
+	Outcome       []byte   `protobuf:"bytes,3,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	Runs          [][]byte `protobuf:"bytes,4,rep,name=runs,proto3" json:"runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change) Reset() {
+	*x = Change{}
+	mi := &file_archive_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change) ProtoMessage() {}
+
+func (x *Change) ProtoReflect() protoreflect.Message {
+	mi := &file_archive_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change.ProtoReflect.Descriptor instead.
+func (*Change) Descriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Change) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Change) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *Change) GetOutcome() []byte {
+	if x != nil {
+		return x.Outcome
+	}
+	return nil
+}
+
+func (x *Change) GetRuns() [][]byte {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
 // Manifest makes a copy whole. It is written once all that it lists has been read back.
 type Manifest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -395,7 +555,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_archive_proto_msgTypes[3]
+	mi := &file_archive_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +567,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[3]
+	mi := &file_archive_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,7 +580,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{3}
+	return file_archive_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Manifest) GetAttachment() uint64 {
@@ -467,19 +627,22 @@ type Piece struct {
 	LastSlot  uint32 `protobuf:"varint,3,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
 	// Attempt is random, so that two processes can write the same piece without harm.
 	Attempt uint64 `protobuf:"fixed64,4,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	// Parts has the checksum of each object, in order. Size counts the bytes in their bodies.
-	Parts [][]byte `protobuf:"bytes,5,rep,name=parts,proto3" json:"parts,omitempty"`
-	Size  uint64   `protobuf:"varint,6,opt,name=size,proto3" json:"size,omitempty"`
+	// Parts counts its objects, and Size the bytes in their bodies.
+	Parts uint64 `protobuf:"varint,5,opt,name=parts,proto3" json:"parts,omitempty"`
+	Size  uint64 `protobuf:"varint,6,opt,name=size,proto3" json:"size,omitempty"`
 	// The piece is of use only with the log from after NeedsAfter up to at least NeedsThrough.
-	NeedsAfter    uint64 `protobuf:"varint,7,opt,name=needs_after,json=needsAfter,proto3" json:"needs_after,omitempty"`
-	NeedsThrough  uint64 `protobuf:"varint,8,opt,name=needs_through,json=needsThrough,proto3" json:"needs_through,omitempty"`
+	NeedsAfter   uint64 `protobuf:"varint,7,opt,name=needs_after,json=needsAfter,proto3" json:"needs_after,omitempty"`
+	NeedsThrough uint64 `protobuf:"varint,8,opt,name=needs_through,json=needsThrough,proto3" json:"needs_through,omitempty"`
+	// A node read its first page at FirstRead, and its last at NeedsThrough, which LastEpoch wrote.
+	FirstRead     uint64 `protobuf:"varint,9,opt,name=first_read,json=firstRead,proto3" json:"first_read,omitempty"`
+	LastEpoch     uint64 `protobuf:"fixed64,10,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_archive_proto_msgTypes[4]
+	mi := &file_archive_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -491,7 +654,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[4]
+	mi := &file_archive_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -504,7 +667,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{4}
+	return file_archive_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Piece) GetKind() Piece_Kind {
@@ -535,11 +698,11 @@ func (x *Piece) GetAttempt() uint64 {
 	return 0
 }
 
-func (x *Piece) GetParts() [][]byte {
+func (x *Piece) GetParts() uint64 {
 	if x != nil {
 		return x.Parts
 	}
-	return nil
+	return 0
 }
 
 func (x *Piece) GetSize() uint64 {
@@ -563,6 +726,65 @@ func (x *Piece) GetNeedsThrough() uint64 {
 	return 0
 }
 
+func (x *Piece) GetFirstRead() uint64 {
+	if x != nil {
+		return x.FirstRead
+	}
+	return 0
+}
+
+func (x *Piece) GetLastEpoch() uint64 {
+	if x != nil {
+		return x.LastEpoch
+	}
+	return 0
+}
+
+// Pages is a part of a node's piece.
+type Pages struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pages         []*Pages_Page          `protobuf:"bytes,1,rep,name=pages,proto3" json:"pages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pages) Reset() {
+	*x = Pages{}
+	mi := &file_archive_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pages) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pages) ProtoMessage() {}
+
+func (x *Pages) ProtoReflect() protoreflect.Message {
+	mi := &file_archive_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pages.ProtoReflect.Descriptor instead.
+func (*Pages) Descriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Pages) GetPages() []*Pages_Page {
+	if x != nil {
+		return x.Pages
+	}
+	return nil
+}
+
 // Attachment is a record in the catalog's log, and the row that keeps the newest.
 type Attachment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -580,7 +802,7 @@ type Attachment struct {
 
 func (x *Attachment) Reset() {
 	*x = Attachment{}
-	mi := &file_archive_proto_msgTypes[5]
+	mi := &file_archive_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +814,7 @@ func (x *Attachment) String() string {
 func (*Attachment) ProtoMessage() {}
 
 func (x *Attachment) ProtoReflect() protoreflect.Message {
-	mi := &file_archive_proto_msgTypes[5]
+	mi := &file_archive_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +827,7 @@ func (x *Attachment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attachment.ProtoReflect.Descriptor instead.
 func (*Attachment) Descriptor() ([]byte, []int) {
-	return file_archive_proto_rawDescGZIP(), []int{5}
+	return file_archive_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Attachment) GetId() uint64 {
@@ -643,17 +865,592 @@ func (x *Attachment) GetFenced() bool {
 	return false
 }
 
+// Message is what a node and the catalog's leader say to each other about the archive. None is stored.
+type Message struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Body:
+	//
+	//	*Message_Task
+	//	*Message_TaskReport
+	//	*Message_RefillRequest
+	//	*Message_RefillOffer
+	Body          isMessage_Body `protobuf_oneof:"body"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Message) Reset() {
+	*x = Message{}
+	mi := &file_archive_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Message) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Message) ProtoMessage() {}
+
+func (x *Message) ProtoReflect() protoreflect.Message {
+	mi := &file_archive_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Message.ProtoReflect.Descriptor instead.
+func (*Message) Descriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Message) GetBody() isMessage_Body {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+func (x *Message) GetTask() *Task {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Task); ok {
+			return x.Task
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetTaskReport() *TaskReport {
+	if x != nil {
+		if x, ok := x.Body.(*Message_TaskReport); ok {
+			return x.TaskReport
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetRefillRequest() *RefillRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Message_RefillRequest); ok {
+			return x.RefillRequest
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetRefillOffer() *RefillOffer {
+	if x != nil {
+		if x, ok := x.Body.(*Message_RefillOffer); ok {
+			return x.RefillOffer
+		}
+	}
+	return nil
+}
+
+type isMessage_Body interface {
+	isMessage_Body()
+}
+
+type Message_Task struct {
+	Task *Task `protobuf:"bytes,1,opt,name=task,proto3,oneof"`
+}
+
+type Message_TaskReport struct {
+	TaskReport *TaskReport `protobuf:"bytes,2,opt,name=task_report,json=taskReport,proto3,oneof"`
+}
+
+type Message_RefillRequest struct {
+	RefillRequest *RefillRequest `protobuf:"bytes,3,opt,name=refill_request,json=refillRequest,proto3,oneof"`
+}
+
+type Message_RefillOffer struct {
+	RefillOffer *RefillOffer `protobuf:"bytes,4,opt,name=refill_offer,json=refillOffer,proto3,oneof"`
+}
+
+func (*Message_Task) isMessage_Body() {}
+
+func (*Message_TaskReport) isMessage_Body() {}
+
+func (*Message_RefillRequest) isMessage_Body() {}
+
+func (*Message_RefillOffer) isMessage_Body() {}
+
+// Access lets a node use the sealed part of an archive.
+type Access struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Cluster uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Key     []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// Url is empty for the archive that the node was started with.
+	Url           string `protobuf:"bytes,3,opt,name=url,proto3" json:"url,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Access) Reset() {
+	*x = Access{}
+	mi := &file_archive_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Access) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Access) ProtoMessage() {}
+
+func (x *Access) ProtoReflect() protoreflect.Message {
+	mi := &file_archive_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Access.ProtoReflect.Descriptor instead.
+func (*Access) Descriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Access) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
+	}
+	return 0
+}
+
+func (x *Access) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Access) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+// Task asks a node to write one piece of a copy. The leader repeats it until it has ended.
+type Task struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Access *Access                `protobuf:"bytes,1,opt,name=access,proto3" json:"access,omitempty"`
+	Folder string                 `protobuf:"bytes,2,opt,name=folder,proto3" json:"folder,omitempty"`
+	// Piece has only its kind, its slots and its attempt.
+	Piece *Piece `protobuf:"bytes,3,opt,name=piece,proto3" json:"piece,omitempty"`
+	// AtLeast is the oldest position that a page may be read at.
+	AtLeast       uint64 `protobuf:"varint,4,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Task) Reset() {
+	*x = Task{}
+	mi := &file_archive_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Task) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Task) ProtoMessage() {}
+
+func (x *Task) ProtoReflect() protoreflect.Message {
+	mi := &file_archive_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Task.ProtoReflect.Descriptor instead.
+func (*Task) Descriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Task) GetAccess() *Access {
+	if x != nil {
+		return x.Access
+	}
+	return nil
+}
+
+func (x *Task) GetFolder() string {
+	if x != nil {
+		return x.Folder
+	}
+	return ""
+}
+
+func (x *Task) GetPiece() *Piece {
+	if x != nil {
+		return x.Piece
+	}
+	return nil
+}
+
+func (x *Task) GetAtLeast() uint64 {
+	if x != nil {
+		return x.AtLeast
+	}
+	return 0
+}
+
+// TaskReport answers a Task. It has neither a piece nor a failure while the node is at work.
+type TaskReport struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Attempt uint64                 `protobuf:"fixed64,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Piece   *Piece                 `protobuf:"bytes,2,opt,name=piece,proto3" json:"piece,omitempty"`
+	Failure string                 `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	// Parts counts those stored so far.
+	Parts         uint64 `protobuf:"varint,4,opt,name=parts,proto3" json:"parts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TaskReport) Reset() {
+	*x = TaskReport{}
+	mi := &file_archive_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TaskReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TaskReport) ProtoMessage() {}
+
+func (x *TaskReport) ProtoReflect() protoreflect.Message {
+	mi := &file_archive_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TaskReport.ProtoReflect.Descriptor instead.
+func (*TaskReport) Descriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *TaskReport) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *TaskReport) GetPiece() *Piece {
+	if x != nil {
+		return x.Piece
+	}
+	return nil
+}
+
+func (x *TaskReport) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
+func (x *TaskReport) GetParts() uint64 {
+	if x != nil {
+		return x.Parts
+	}
+	return 0
+}
+
+// RefillRequest comes from a node that lacks data.
+type RefillRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RefillRequest) Reset() {
+	*x = RefillRequest{}
+	mi := &file_archive_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefillRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefillRequest) ProtoMessage() {}
+
+func (x *RefillRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_archive_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefillRequest.ProtoReflect.Descriptor instead.
+func (*RefillRequest) Descriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RefillRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+// RefillOffer says what the archive has, and whether the node's group needs it.
+type RefillOffer struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Need     RefillOffer_Need       `protobuf:"varint,1,opt,name=need,proto3,enum=hushdex.archive.RefillOffer_Need" json:"need,omitempty"`
+	Contents *Contents              `protobuf:"bytes,2,opt,name=contents,proto3" json:"contents,omitempty"`
+	// Map is the shard map at the Published position. The log reaches that far, in the archive or at the members.
+	Published     uint64 `protobuf:"varint,3,opt,name=published,proto3" json:"published,omitempty"`
+	Map           []byte `protobuf:"bytes,4,opt,name=map,proto3" json:"map,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RefillOffer) Reset() {
+	*x = RefillOffer{}
+	mi := &file_archive_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefillOffer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefillOffer) ProtoMessage() {}
+
+func (x *RefillOffer) ProtoReflect() protoreflect.Message {
+	mi := &file_archive_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefillOffer.ProtoReflect.Descriptor instead.
+func (*RefillOffer) Descriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RefillOffer) GetNeed() RefillOffer_Need {
+	if x != nil {
+		return x.Need
+	}
+	return RefillOffer_NEED_NONE
+}
+
+func (x *RefillOffer) GetContents() *Contents {
+	if x != nil {
+		return x.Contents
+	}
+	return nil
+}
+
+func (x *RefillOffer) GetPublished() uint64 {
+	if x != nil {
+		return x.Published
+	}
+	return 0
+}
+
+func (x *RefillOffer) GetMap() []byte {
+	if x != nil {
+		return x.Map
+	}
+	return nil
+}
+
+// Contents names a copy of the index, and the log since.
+type Contents struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Access     *Access                `protobuf:"bytes,1,opt,name=access,proto3" json:"access,omitempty"`
+	Attachment uint64                 `protobuf:"fixed64,2,opt,name=attachment,proto3" json:"attachment,omitempty"`
+	// Folder is empty if there is no copy yet. The log may then start with the cluster.
+	Folder       string `protobuf:"bytes,3,opt,name=folder,proto3" json:"folder,omitempty"`
+	LastSegment  uint64 `protobuf:"varint,4,opt,name=last_segment,json=lastSegment,proto3" json:"last_segment,omitempty"`
+	LastChecksum []byte `protobuf:"bytes,5,opt,name=last_checksum,json=lastChecksum,proto3" json:"last_checksum,omitempty"`
+	// Through is the last position that counts.
+	Through       uint64 `protobuf:"varint,6,opt,name=through,proto3" json:"through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Contents) Reset() {
+	*x = Contents{}
+	mi := &file_archive_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Contents) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Contents) ProtoMessage() {}
+
+func (x *Contents) ProtoReflect() protoreflect.Message {
+	mi := &file_archive_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Contents.ProtoReflect.Descriptor instead.
+func (*Contents) Descriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Contents) GetAccess() *Access {
+	if x != nil {
+		return x.Access
+	}
+	return nil
+}
+
+func (x *Contents) GetAttachment() uint64 {
+	if x != nil {
+		return x.Attachment
+	}
+	return 0
+}
+
+func (x *Contents) GetFolder() string {
+	if x != nil {
+		return x.Folder
+	}
+	return ""
+}
+
+func (x *Contents) GetLastSegment() uint64 {
+	if x != nil {
+		return x.LastSegment
+	}
+	return 0
+}
+
+func (x *Contents) GetLastChecksum() []byte {
+	if x != nil {
+		return x.LastChecksum
+	}
+	return nil
+}
+
+func (x *Contents) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+type Pages_Page struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Request and Reply are as one node sends them to another for repair, without IDs.
+	Request       []byte `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	Reply         []byte `protobuf:"bytes,2,opt,name=reply,proto3" json:"reply,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pages_Page) Reset() {
+	*x = Pages_Page{}
+	mi := &file_archive_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pages_Page) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pages_Page) ProtoMessage() {}
+
+func (x *Pages_Page) ProtoReflect() protoreflect.Message {
+	mi := &file_archive_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pages_Page.ProtoReflect.Descriptor instead.
+func (*Pages_Page) Descriptor() ([]byte, []int) {
+	return file_archive_proto_rawDescGZIP(), []int{6, 0}
+}
+
+func (x *Pages_Page) GetRequest() []byte {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *Pages_Page) GetReply() []byte {
+	if x != nil {
+		return x.Reply
+	}
+	return nil
+}
+
 var File_archive_proto protoreflect.FileDescriptor
 
 const file_archive_proto_rawDesc = "" +
 	"\n" +
-	"\rarchive.proto\x12\x0fhushdex.archive\"{\n" +
+	"\rarchive.proto\x12\x0fhushdex.archive\"\x9c\x01\n" +
 	"\x06Header\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\acluster\x18\x03 \x01(\x06R\acluster\x12\x15\n" +
 	"\x06key_id\x18\x04 \x01(\fR\x05keyId\x12\x12\n" +
-	"\x04salt\x18\x05 \x01(\fR\x04salt\"\x83\x03\n" +
+	"\x04salt\x18\x05 \x01(\fR\x04salt\x12\x1f\n" +
+	"\vsealed_size\x18\x06 \x01(\rR\n" +
+	"sealedSize\"\x83\x03\n" +
 	"\aSegment\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.hushdex.archive.Segment.KindR\x04kind\x12\x1a\n" +
 	"\bprevious\x18\x02 \x01(\fR\bprevious\x12\x1e\n" +
@@ -672,10 +1469,18 @@ const file_archive_proto_rawDesc = "" +
 	"\n" +
 	"KIND_START\x10\x01\x12\x11\n" +
 	"\rKIND_TAKEOVER\x10\x02\x12\x11\n" +
-	"\rKIND_DETACHED\x10\x03\"/\n" +
+	"\rKIND_DETACHED\x10\x03\"\x91\x01\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xbb\x01\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12/\n" +
+	"\x06change\x18\x03 \x01(\v2\x17.hushdex.archive.ChangeR\x06change\x12\x17\n" +
+	"\aruns_at\x18\x04 \x03(\rR\x06runsAt\x12\x16\n" +
+	"\x06founds\x18\x05 \x01(\bR\x06founds\"d\n" +
+	"\x06Change\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x18\n" +
+	"\aoutcome\x18\x03 \x01(\fR\aoutcome\x12\x12\n" +
+	"\x04runs\x18\x04 \x03(\fR\x04runs\"\xbb\x01\n" +
 	"\bManifest\x12\x1e\n" +
 	"\n" +
 	"attachment\x18\x01 \x01(\x06R\n" +
@@ -684,30 +1489,82 @@ const file_archive_proto_rawDesc = "" +
 	"\tlog_bytes\x18\x03 \x01(\x04R\blogBytes\x12\x1f\n" +
 	"\vunix_millis\x18\x04 \x01(\x03R\n" +
 	"unixMillis\x12.\n" +
-	"\x06pieces\x18\x05 \x03(\v2\x16.hushdex.archive.PieceR\x06pieces\"\xba\x02\n" +
+	"\x06pieces\x18\x05 \x03(\v2\x16.hushdex.archive.PieceR\x06pieces\"\xf8\x02\n" +
 	"\x05Piece\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.hushdex.archive.Piece.KindR\x04kind\x12\x1d\n" +
 	"\n" +
 	"first_slot\x18\x02 \x01(\rR\tfirstSlot\x12\x1b\n" +
 	"\tlast_slot\x18\x03 \x01(\rR\blastSlot\x12\x18\n" +
 	"\aattempt\x18\x04 \x01(\x06R\aattempt\x12\x14\n" +
-	"\x05parts\x18\x05 \x03(\fR\x05parts\x12\x12\n" +
+	"\x05parts\x18\x05 \x01(\x04R\x05parts\x12\x12\n" +
 	"\x04size\x18\x06 \x01(\x04R\x04size\x12\x1f\n" +
 	"\vneeds_after\x18\a \x01(\x04R\n" +
 	"needsAfter\x12#\n" +
-	"\rneeds_through\x18\b \x01(\x04R\fneedsThrough\":\n" +
+	"\rneeds_through\x18\b \x01(\x04R\fneedsThrough\x12\x1d\n" +
+	"\n" +
+	"first_read\x18\t \x01(\x04R\tfirstRead\x12\x1d\n" +
+	"\n" +
+	"last_epoch\x18\n" +
+	" \x01(\x06R\tlastEpoch\":\n" +
 	"\x04Kind\x12\x0e\n" +
 	"\n" +
 	"KIND_TABLE\x10\x00\x12\x10\n" +
 	"\fKIND_RECORDS\x10\x01\x12\x10\n" +
-	"\fKIND_ENTRIES\x10\x02\"~\n" +
+	"\fKIND_ENTRIES\x10\x02\"r\n" +
+	"\x05Pages\x121\n" +
+	"\x05pages\x18\x01 \x03(\v2\x1b.hushdex.archive.Pages.PageR\x05pages\x1a6\n" +
+	"\x04Page\x12\x18\n" +
+	"\arequest\x18\x01 \x01(\fR\arequest\x12\x14\n" +
+	"\x05reply\x18\x02 \x01(\fR\x05reply\"~\n" +
 	"\n" +
 	"Attachment\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\x06R\x06writer\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12\x1a\n" +
 	"\bdetached\x18\x04 \x01(\bR\bdetached\x12\x16\n" +
-	"\x06fenced\x18\x05 \x01(\bR\x06fencedB7Z5github.com/hushdex/hushdex/internal/archive/archivepbb\x06proto3"
+	"\x06fenced\x18\x05 \x01(\bR\x06fenced\"\x8a\x02\n" +
+	"\aMessage\x12+\n" +
+	"\x04task\x18\x01 \x01(\v2\x15.hushdex.archive.TaskH\x00R\x04task\x12>\n" +
+	"\vtask_report\x18\x02 \x01(\v2\x1b.hushdex.archive.TaskReportH\x00R\n" +
+	"taskReport\x12G\n" +
+	"\x0erefill_request\x18\x03 \x01(\v2\x1e.hushdex.archive.RefillRequestH\x00R\rrefillRequest\x12A\n" +
+	"\frefill_offer\x18\x04 \x01(\v2\x1c.hushdex.archive.RefillOfferH\x00R\vrefillOfferB\x06\n" +
+	"\x04body\"F\n" +
+	"\x06Access\x12\x18\n" +
+	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
+	"\x03url\x18\x03 \x01(\tR\x03url\"\x98\x01\n" +
+	"\x04Task\x12/\n" +
+	"\x06access\x18\x01 \x01(\v2\x17.hushdex.archive.AccessR\x06access\x12\x16\n" +
+	"\x06folder\x18\x02 \x01(\tR\x06folder\x12,\n" +
+	"\x05piece\x18\x03 \x01(\v2\x16.hushdex.archive.PieceR\x05piece\x12\x19\n" +
+	"\bat_least\x18\x04 \x01(\x04R\aatLeast\"\x84\x01\n" +
+	"\n" +
+	"TaskReport\x12\x18\n" +
+	"\aattempt\x18\x01 \x01(\x06R\aattempt\x12,\n" +
+	"\x05piece\x18\x02 \x01(\v2\x16.hushdex.archive.PieceR\x05piece\x12\x18\n" +
+	"\afailure\x18\x03 \x01(\tR\afailure\x12\x14\n" +
+	"\x05parts\x18\x04 \x01(\x04R\x05parts\"#\n" +
+	"\rRefillRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\"\xe5\x01\n" +
+	"\vRefillOffer\x125\n" +
+	"\x04need\x18\x01 \x01(\x0e2!.hushdex.archive.RefillOffer.NeedR\x04need\x125\n" +
+	"\bcontents\x18\x02 \x01(\v2\x19.hushdex.archive.ContentsR\bcontents\x12\x1c\n" +
+	"\tpublished\x18\x03 \x01(\x04R\tpublished\x12\x10\n" +
+	"\x03map\x18\x04 \x01(\fR\x03map\"8\n" +
+	"\x04Need\x12\r\n" +
+	"\tNEED_NONE\x10\x00\x12\x0f\n" +
+	"\vNEED_LIKELY\x10\x01\x12\x10\n" +
+	"\fNEED_CERTAIN\x10\x02\"\xd5\x01\n" +
+	"\bContents\x12/\n" +
+	"\x06access\x18\x01 \x01(\v2\x17.hushdex.archive.AccessR\x06access\x12\x1e\n" +
+	"\n" +
+	"attachment\x18\x02 \x01(\x06R\n" +
+	"attachment\x12\x16\n" +
+	"\x06folder\x18\x03 \x01(\tR\x06folder\x12!\n" +
+	"\flast_segment\x18\x04 \x01(\x04R\vlastSegment\x12#\n" +
+	"\rlast_checksum\x18\x05 \x01(\fR\flastChecksum\x12\x18\n" +
+	"\athrough\x18\x06 \x01(\x04R\athroughB7Z5github.com/hushdex/hushdex/internal/archive/archivepbb\x06proto3"
 
 var (
 	file_archive_proto_rawDescOnce sync.Once
@@ -721,28 +1578,51 @@ func file_archive_proto_rawDescGZIP() []byte {
 	return file_archive_proto_rawDescData
 }
 
-var file_archive_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_archive_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_archive_proto_goTypes = []any{
-	(Segment_Kind)(0),  // 0: hushdex.archive.Segment.Kind
-	(Piece_Kind)(0),    // 1: hushdex.archive.Piece.Kind
-	(*Header)(nil),     // 2: hushdex.archive.Header
-	(*Segment)(nil),    // 3: hushdex.archive.Segment
-	(*Entry)(nil),      // 4: hushdex.archive.Entry
-	(*Manifest)(nil),   // 5: hushdex.archive.Manifest
-	(*Piece)(nil),      // 6: hushdex.archive.Piece
-	(*Attachment)(nil), // 7: hushdex.archive.Attachment
+	(Segment_Kind)(0),     // 0: hushdex.archive.Segment.Kind
+	(Piece_Kind)(0),       // 1: hushdex.archive.Piece.Kind
+	(RefillOffer_Need)(0), // 2: hushdex.archive.RefillOffer.Need
+	(*Header)(nil),        // 3: hushdex.archive.Header
+	(*Segment)(nil),       // 4: hushdex.archive.Segment
+	(*Entry)(nil),         // 5: hushdex.archive.Entry
+	(*Change)(nil),        // 6: hushdex.archive.Change
+	(*Manifest)(nil),      // 7: hushdex.archive.Manifest
+	(*Piece)(nil),         // 8: hushdex.archive.Piece
+	(*Pages)(nil),         // 9: hushdex.archive.Pages
+	(*Attachment)(nil),    // 10: hushdex.archive.Attachment
+	(*Message)(nil),       // 11: hushdex.archive.Message
+	(*Access)(nil),        // 12: hushdex.archive.Access
+	(*Task)(nil),          // 13: hushdex.archive.Task
+	(*TaskReport)(nil),    // 14: hushdex.archive.TaskReport
+	(*RefillRequest)(nil), // 15: hushdex.archive.RefillRequest
+	(*RefillOffer)(nil),   // 16: hushdex.archive.RefillOffer
+	(*Contents)(nil),      // 17: hushdex.archive.Contents
+	(*Pages_Page)(nil),    // 18: hushdex.archive.Pages.Page
 }
 var file_archive_proto_depIdxs = []int32{
-	0, // 0: hushdex.archive.Segment.kind:type_name -> hushdex.archive.Segment.Kind
-	4, // 1: hushdex.archive.Segment.entries:type_name -> hushdex.archive.Entry
-	6, // 2: hushdex.archive.Manifest.pieces:type_name -> hushdex.archive.Piece
-	1, // 3: hushdex.archive.Piece.kind:type_name -> hushdex.archive.Piece.Kind
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	0,  // 0: hushdex.archive.Segment.kind:type_name -> hushdex.archive.Segment.Kind
+	5,  // 1: hushdex.archive.Segment.entries:type_name -> hushdex.archive.Entry
+	6,  // 2: hushdex.archive.Entry.change:type_name -> hushdex.archive.Change
+	8,  // 3: hushdex.archive.Manifest.pieces:type_name -> hushdex.archive.Piece
+	1,  // 4: hushdex.archive.Piece.kind:type_name -> hushdex.archive.Piece.Kind
+	18, // 5: hushdex.archive.Pages.pages:type_name -> hushdex.archive.Pages.Page
+	13, // 6: hushdex.archive.Message.task:type_name -> hushdex.archive.Task
+	14, // 7: hushdex.archive.Message.task_report:type_name -> hushdex.archive.TaskReport
+	15, // 8: hushdex.archive.Message.refill_request:type_name -> hushdex.archive.RefillRequest
+	16, // 9: hushdex.archive.Message.refill_offer:type_name -> hushdex.archive.RefillOffer
+	12, // 10: hushdex.archive.Task.access:type_name -> hushdex.archive.Access
+	8,  // 11: hushdex.archive.Task.piece:type_name -> hushdex.archive.Piece
+	8,  // 12: hushdex.archive.TaskReport.piece:type_name -> hushdex.archive.Piece
+	2,  // 13: hushdex.archive.RefillOffer.need:type_name -> hushdex.archive.RefillOffer.Need
+	17, // 14: hushdex.archive.RefillOffer.contents:type_name -> hushdex.archive.Contents
+	12, // 15: hushdex.archive.Contents.access:type_name -> hushdex.archive.Access
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_archive_proto_init() }
@@ -750,13 +1630,19 @@ func file_archive_proto_init() {
 	if File_archive_proto != nil {
 		return
 	}
+	file_archive_proto_msgTypes[8].OneofWrappers = []any{
+		(*Message_Task)(nil),
+		(*Message_TaskReport)(nil),
+		(*Message_RefillRequest)(nil),
+		(*Message_RefillOffer)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_archive_proto_rawDesc), len(file_archive_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   6,
+			NumEnums:      3,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -5,13 +5,13 @@ import (
 	"context"
 	"io"
 	"log/slog"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
 	"github.com/hushdex/hushdex/internal/archive"
+	"github.com/hushdex/hushdex/internal/platform/loop"
 )
 
 // A Position is how far a catalog has come.
@@ -25,7 +25,7 @@ type Position struct {
 // neededAfter returns the position after which a new attachment's log begins. A restore takes the entries of unpublished steps from there, since no node is sure to have them.
 func (p Position) neededAfter() uint64 { return max(p.Published, p.Base) }
 
-// A Source is a catalog member. Its methods are called from several goroutines, and may block.
+// A Source is a catalog member. Its methods are called off the loop, and may block.
 type Source interface {
 	// Read returns entries from first up to last: at least one, and no more once they pass maxBytes.
 	Read(first, last uint64, maxBytes int) ([]*archive.Entry, error)
@@ -38,20 +38,25 @@ type Source interface {
 
 // Config describes an Archiver.
 type Config struct {
-	Archive    archive.Archive
+	Env     loop.Env
+	Archive archive.Archive
+	// Credential is the key by which a restore is to unlock the archive.
+	Credential *archive.Key
 	Attachment archive.Attachment
 	// AttachedAfter is the newest position that could be published without the archive. Until a later one is, the log may be started anew.
 	AttachedAfter uint64
 	// Detached makes the archiver only mark the archive as such.
 	Detached bool
 	Source   Source
-	// Changed is called, from any goroutine, after the Progress has changed.
+	// Changed is called after the Progress has changed.
 	Changed func()
 	Log     *slog.Logger
 	// AppendTime observes the seconds that each segment took.
 	AppendTime prometheus.Observer
 	// CopyAfter is the least weight of log for which the table is copied again, or 0 for the default.
 	CopyAfter uint64
+	// History is how far back in time a restore must be able to go.
+	History time.Duration
 }
 
 // Progress is what an Archiver has achieved.
@@ -66,87 +71,65 @@ type Progress struct {
 	TableTrouble error
 }
 
-// An Archiver works in goroutines of its own, and tries for ever. Its methods do not block, unless they say so.
+// An Archiver is a state machine on a loop.Env, and tries for ever. Its methods run on the loop.
 type Archiver struct {
-	cfg  Config
-	ctx  context.Context
-	pace *rate.Limiter
-
-	mu       sync.Mutex
+	cfg      Config
+	ctx      context.Context
 	position Position
 	progress Progress
-	// segmentWanted asks for a segment although no change waits, and copyWanted for a copy although none is due.
-	segmentWanted, copyWanted bool
-	// changed is closed and replaced whenever any of the above changes.
-	changed chan struct{}
+	log      logState
+	table    tableState
 }
 
-// Start runs an archiver until ctx ends. Its goroutines are added to running.
-func Start(ctx context.Context, running *sync.WaitGroup, cfg Config, at Position) *Archiver {
-	a := &Archiver{cfg: cfg, ctx: ctx, pace: rate.NewLimiter(segmentsPerSecond, segmentBurst), position: at, changed: make(chan struct{})}
+// Start runs an archiver until ctx ends.
+func Start(ctx context.Context, cfg Config, at Position) *Archiver {
+	a := &Archiver{cfg: cfg, ctx: ctx, position: at}
+	a.log.pace, a.log.retry, a.table.retry = rate.NewLimiter(segmentsPerSecond, segmentBurst), firstRetry, firstCopyRetry
 	if cfg.Detached {
-		running.Go(a.markDetached)
-	} else {
-		running.Go(a.keepLog)
-		running.Go(a.keepTable)
+		a.markDetached()
 	}
+	a.drive()
 	return a
 }
 
 // Advance tells the archiver how far the catalog has come.
-func (a *Archiver) Advance(to Position) { a.update(func() { a.position = to }) }
+func (a *Archiver) Advance(to Position) {
+	a.position = to
+	a.drive()
+}
 
 // Progress returns the present one.
-func (a *Archiver) Progress() Progress { return a.look().Progress }
+func (a *Archiver) Progress() Progress { return a.progress }
 
-func (a *Archiver) update(change func()) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	change()
-	close(a.changed)
-	a.changed = make(chan struct{})
-}
-
-func (a *Archiver) report(change func(*Progress)) {
-	a.update(func() { change(&a.progress) })
-	a.cfg.Changed()
-}
-
-// A view is the archiver's shared state at one time.
-type view struct {
-	Position
-	Progress
-	segmentWanted, copyWanted bool
-	outdated                  <-chan struct{}
-}
-
-func (a *Archiver) look() view {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return view{a.position, a.progress, a.segmentWanted, a.copyWanted, a.changed}
-}
-
-// await returns the first view that is ready, or else the one at the deadline, which may be nil. It fails once the archiver is stopped.
-func (a *Archiver) await(deadline <-chan time.Time, ready func(view) bool) (view, error) {
-	for {
-		v := a.look()
-		if a.ctx.Err() != nil || ready(v) {
-			return v, a.ctx.Err()
-		}
-		select {
-		case <-v.outdated:
-		case <-a.ctx.Done():
-		case <-deadline:
-			return a.look(), a.ctx.Err()
-		}
+// drive starts whatever has become due.
+func (a *Archiver) drive() {
+	if a.ctx.Err() == nil && !a.cfg.Detached {
+		a.keepTable()
+		a.keepLog()
 	}
 }
 
-// pause reports whether the archiver is still running after a while.
-func (a *Archiver) pause(d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-a.ctx.Done():
-	}
-	return a.ctx.Err() == nil
+// Work runs a job that uses the store off the loop, and then done, unless the archiver has been stopped.
+func (a *Archiver) Work(q loop.Queue, job func(context.Context, archive.Archive) error, done func(error)) {
+	var err error
+	a.cfg.Env.Work(q, func() {
+		if err = a.ctx.Err(); err == nil {
+			err = job(a.ctx, a.cfg.Archive)
+		}
+	}, func() {
+		if a.ctx.Err() == nil {
+			done(err)
+			a.drive()
+			a.cfg.Changed()
+		}
+	})
+}
+
+// rest keeps busy set for a while.
+func (a *Archiver) rest(busy *bool, d time.Duration) {
+	*busy = true
+	a.cfg.Env.After(d, func() {
+		*busy = false
+		a.drive()
+	})
 }

@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -18,6 +17,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/archive"
 	"github.com/hushdex/hushdex/internal/archive/objects"
+	"github.com/hushdex/hushdex/internal/sim/world"
 )
 
 func must[T any](v T, err error) T {
@@ -27,13 +27,19 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func eventually(t *testing.T, what string, holds func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("still not so: ", what)
-		}
+func (r *rig) eventually(what string, holds func() bool) {
+	r.Helper()
+	if !r.world.RunUntil(time.Minute, holds) {
+		r.Fatal("still not so: ", what)
 	}
+}
+
+func (r *rig) verify(a *Archiver) (v archive.Verified, err error) {
+	r.Helper()
+	done := false
+	a.Verify(func(got archive.Verified, gotErr error) { v, err, done = got, gotErr, true })
+	r.eventually("verified", func() bool { return done })
+	return v, err
 }
 
 // A fakeCatalog has a log whose entries are their own positions, all in one term, and publishes only when told to.
@@ -86,6 +92,7 @@ func (s *failingStore) Create(ctx context.Context, name string, data []byte) err
 type rig struct {
 	*testing.T
 	Config
+	world   *world.World
 	dir     string
 	store   *failingStore
 	catalog *fakeCatalog
@@ -93,24 +100,19 @@ type rig struct {
 
 func newRig(t *testing.T) *rig {
 	t.Parallel()
-	r := &rig{T: t, dir: t.TempDir(), catalog: &fakeCatalog{term: 1}}
+	r := &rig{T: t, world: world.New(1), dir: t.TempDir(), catalog: &fakeCatalog{term: 1}}
 	r.store = &failingStore{Store: must(objects.Open(t.Context(), "file://"+r.dir))}
 	r.Config = Config{
-		Archive: archive.New(r.store, &archive.Key{1}).Of(7), Attachment: archive.Attachment{ID: 1, Writer: 2}, Source: r.catalog,
+		Env: r.world.Env("member"), Archive: archive.New(r.store).OfCatalog(7, [32]byte{1}), Credential: &archive.Key{2},
+		Attachment: archive.Attachment{ID: 1, Writer: 2}, Source: r.catalog,
 		Changed: func() {}, Log: slog.New(slog.DiscardHandler), AppendTime: prometheus.ObserverFunc(func(float64) {}),
 	}
 	return r
 }
 
 func (r *rig) start() (a *Archiver, stop func()) {
-	var running sync.WaitGroup
-	ctx, cancel := context.WithCancel(r.Context())
-	stop = func() {
-		cancel()
-		running.Wait()
-	}
-	r.Cleanup(stop)
-	return Start(ctx, &running, r.Config, r.catalog.position()), stop
+	ctx, stop := context.WithCancel(r.Context())
+	return Start(ctx, r.Config, r.catalog.position()), stop
 }
 
 // publish applies some entries, and publishes them once they are archived.
@@ -118,14 +120,14 @@ func (r *rig) publish(a *Archiver, entries uint64) {
 	r.Helper()
 	through := r.catalog.applied.Add(entries)
 	a.Advance(r.catalog.position())
-	eventually(r.T, "archived", func() bool { p := a.Progress(); return p.Tail.Through() == through && p.Table.Manifest != nil })
+	r.eventually("archived", func() bool { p := a.Progress(); return p.Tail.Through() == through && p.Table.Manifest != nil })
 	r.catalog.published.Store(through)
 	a.Advance(r.catalog.position())
 }
 
 func (r *rig) awaitTrouble(a *Archiver, text string) {
 	r.Helper()
-	eventually(r.T, text, func() bool { return strings.Contains(fmt.Sprint(a.Progress().LogTrouble), text) })
+	r.eventually(text, func() bool { return strings.Contains(fmt.Sprint(a.Progress().LogTrouble), text) })
 }
 
 func (r *rig) glob(pattern string) []string {
@@ -164,7 +166,7 @@ func TestEveryEntryIsArchivedOnceThroughFaultsAndElections(t *testing.T) {
 	if next != 14 {
 		t.Fatalf("%d entries are archived", next-1)
 	}
-	must(leader.Verify())
+	must(r.verify(leader))
 }
 
 func TestARolledBackCatalogWritesNothing(t *testing.T) {
@@ -190,7 +192,7 @@ func TestAnIdleArchiverNoticesATakeover(t *testing.T) {
 	r := newRig(t)
 	a, _ := r.start()
 	r.publish(a, 1)
-	eventually(t, "taken over", func() bool { return r.Archive.TakeOver(t.Context(), must(r.Archive.Tail(t.Context())), 3) == nil })
+	r.eventually("taken over", func() bool { return r.Archive.TakeOver(t.Context(), must(r.Archive.Tail(t.Context())), 3) == nil })
 	r.awaitTrouble(a, archive.ErrFenced.Error())
 }
 
@@ -211,12 +213,12 @@ func TestTheArchiveStaysBounded(t *testing.T) {
 	for a.Progress().Tail.Number < 25 {
 		r.publish(a, 1)
 	}
-	eventually(t, "expired", func() bool { return len(r.glob("table/*")) == 2 && len(r.glob("log/*/*/*")) <= 12 })
-	must(a.Verify())
+	r.eventually("expired", func() bool { return len(r.glob("table/*")) == 2 && len(r.glob("log/*/*/*")) <= 12 })
+	must(r.verify(a))
 }
 
 func TestDamageThatVerifyFindsIsOutgrown(t *testing.T) {
-	for name, pattern := range map[string]string{"a part": "table/*/*/000000", "a manifest": "table/*/manifest", "a segment": "log/*/*/003"} {
+	for name, pattern := range map[string]string{"a part": "table/*/*/000000", "a manifest": "table/*/manifest", "a segment": "log/*/*/003", "the key": "keys/*"} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
 			a, _ := r.start()
@@ -225,11 +227,11 @@ func TestDamageThatVerifyFindsIsOutgrown(t *testing.T) {
 			}
 			victim := r.glob(pattern)[0]
 			must(0, os.Truncate(victim, 50))
-			if _, err := a.Verify(); err == nil || !strings.Contains(err.Error(), must(filepath.Rel(r.dir, victim))) {
+			if _, err := r.verify(a); err == nil || !strings.Contains(err.Error(), must(filepath.Rel(r.dir, victim))) {
 				t.Fatal(err)
 			}
-			eventually(t, "sound again", func() bool { return a.Progress().TableTrouble == nil })
-			must(a.Verify())
+			r.eventually("sound again", func() bool { return a.Progress().TableTrouble == nil })
+			must(r.verify(a))
 		})
 	}
 }
@@ -244,7 +246,7 @@ func TestADetachedArchiveIsMarkedOnceItIsBack(t *testing.T) {
 	a, _ = r.start()
 	r.awaitTrouble(a, errAway.Error())
 	r.store.failing.Store(false)
-	eventually(t, "marked", func() bool { return must(r.Archive.Tail(t.Context())).Detached() })
+	r.eventually("marked", func() bool { return must(r.Archive.Tail(t.Context())).Detached() })
 }
 
 func TestACopyWhoseLogWasLostIsReplaced(t *testing.T) {
@@ -256,8 +258,8 @@ func TestACopyWhoseLogWasLostIsReplaced(t *testing.T) {
 				r.publish(a, 1)
 			}
 			first := a.Progress().Table.Folder
-			a.update(func() { a.copyWanted = true })
-			eventually(t, "copied", func() bool { return a.Progress().Table.Folder != first })
+			a.table.wanted = true
+			r.eventually("copied", func() bool { return a.Progress().Table.Folder != first })
 			stale := a.Progress().Table.Folder
 			if election {
 				stop()
@@ -271,7 +273,7 @@ func TestACopyWhoseLogWasLostIsReplaced(t *testing.T) {
 			if election {
 				a, _ = r.start()
 			}
-			eventually(t, "restorable, without an operator's verify", func() bool {
+			r.eventually("restorable, without an operator's verify", func() bool {
 				tail, err := r.Archive.Tail(t.Context())
 				verified, verifyErr := r.Archive.Verify(t.Context(), archive.TableCopy, tail)
 				return err == nil && verifyErr == nil && tail.Through() == 8 && verified.Copy.Folder != stale
@@ -286,14 +288,14 @@ func TestKnownIssueACopyOfTheMembersStallsTheRealCatalog(t *testing.T) {
 	live, stop := r.start()
 	r.publish(live, 3)
 
-	copied := &rig{T: t, Config: r.Config, catalog: &fakeCatalog{term: 1}}
+	copied := &rig{T: t, world: r.world, Config: r.Config, catalog: &fakeCatalog{term: 1}}
 	copied.Source = copied.catalog
 	copied.catalog.applied.Store(3)
 	copied.catalog.published.Store(3)
 	other, stopOther := copied.start()
 	copied.publish(other, 1)
 	stopOther()
-	eventually(t, "stalled; if the bug is gone, take it off the README's known issues", func() bool {
+	r.eventually("stalled; if the bug is gone, take it off the README's known issues", func() bool {
 		return strings.Contains(fmt.Sprint(live.Progress().LogTrouble), "that this catalog lacks")
 	})
 	stop()
@@ -302,5 +304,5 @@ func TestKnownIssueACopyOfTheMembersStallsTheRealCatalog(t *testing.T) {
 	r.Attachment.ID, r.AttachedAfter = 2, 3
 	live, _ = r.start()
 	r.publish(live, 2)
-	must(live.Verify())
+	must(r.verify(live))
 }

@@ -1,14 +1,19 @@
 package archiver
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/hushdex/hushdex/internal/archive"
+	"github.com/hushdex/hushdex/internal/platform/loop"
 )
 
 const (
+	logQueue loop.Queue = "archive the log"
 	// segmentSize ends a segment. One is written at a time, so a store that takes 100 ms for it takes 80 MB/s.
 	segmentSize = 8 << 20
 	// Stores charge by the request. There are no more rounds than this either, and the burst keeps a lone change from waiting.
@@ -21,72 +26,97 @@ const (
 	markRetry = 5 * time.Second
 )
 
-// keepLog ends only with the archiver, or once a restored catalog has taken over.
+type logState struct {
+	// writer is nil until the log has been opened, and after any error. While busy is set, a job may be using it.
+	writer *archive.Writer
+	busy   bool
+	// unproven is set until the writer has added a segment of its own. What it has found in the archive
+	// counts only then, since an earlier leader may have died before its last write was durable.
+	unproven bool
+	pace     *rate.Limiter
+	checkAt  time.Duration
+	retry    time.Duration
+	flushes  []flush
+}
+
+type flush struct {
+	through uint64
+	then    func(tail archive.Segment)
+}
+
+// Flush calls then once a new segment ends the log, at a position or past it.
+func (a *Archiver) Flush(through uint64, then func(tail archive.Segment)) {
+	a.log.flushes = append(a.log.flushes, flush{through, then})
+	a.keepLog()
+}
+
+// keepLog takes the next step in writing the log, if one is due. None is once a restored catalog has taken over.
 func (a *Archiver) keepLog() {
-	for wait := firstRetry; ; wait = min(2*wait, checkPeriod) {
-		before := a.look().Tail.Number
-		err := a.followLog()
-		if a.ctx.Err() != nil {
-			return
-		}
-		a.report(func(p *Progress) { p.LogTrouble = err })
-		if a.look().Tail.Number != before {
-			wait = firstRetry
-		}
-		if errors.Is(err, archive.ErrFenced) || !a.pause(wait) {
-			return
-		}
+	l, at, through := &a.log, a.position, a.progress.Tail.Through()
+	switch checkDue := a.cfg.Env.Now() >= l.checkAt; {
+	case l.busy || errors.Is(a.progress.LogTrouble, archive.ErrFenced):
+	case l.writer == nil:
+		a.openLog()
+	case l.unproven || len(l.flushes) > 0 || min(at.Head, at.Applied) > through || checkDue && at.Applied > through:
+		a.appendSegment()
+	case checkDue:
+		a.workOnLog(l.writer.Check, func() {})
 	}
 }
 
-// followLog returns its first error. What it finds in the archive counts only once it has added a segment of its
-// own, since an earlier leader may have died before its last write was durable.
-func (a *Archiver) followLog() error {
-	w, err := a.openLog()
-	if err != nil {
-		return err
-	}
-	if w.Tail().Number < a.look().Tail.Number { // The store has lost segments, and the newest copy may need them.
-		a.update(func() { a.copyWanted = true })
-	}
-	for due := true; ; {
-		if due {
-			err = a.appendSegment(w)
-		} else {
-			err = w.Check(a.ctx)
-		}
+// workOnLog runs a job, and then succeeded. After an error, the log is opened anew.
+func (a *Archiver) workOnLog(job func(context.Context) error, succeeded func()) {
+	l := &a.log
+	l.busy = true
+	a.Work(logQueue, func(ctx context.Context, _ archive.Archive) error { return job(ctx) }, func(err error) {
 		if err != nil {
-			return err
+			a.rest(&l.busy, l.retry)
+			a.progress.LogTrouble, l.writer, l.retry = err, nil, min(2*l.retry, checkPeriod)
+			return
 		}
-		through := w.Tail().Through()
-		v, err := a.await(time.After(checkPeriod), func(v view) bool { return v.segmentWanted || min(v.Head, v.Applied) > through })
-		if err != nil {
-			return err
-		}
-		due = v.segmentWanted || v.Applied > through
-	}
+		succeeded()
+		l.busy, l.checkAt = false, a.cfg.Env.Now()+checkPeriod
+		a.cfg.Env.After(checkPeriod, a.drive)
+	})
 }
 
-func (a *Archiver) openLog() (*archive.Writer, error) {
-	w, err := a.cfg.Archive.Resume(a.ctx, a.cfg.Attachment)
-	if at := a.look(); errors.Is(err, archive.ErrNotStarted) && at.Published <= a.cfg.AttachedAfter {
-		entries, err := a.read(at.neededAfter(), at.Applied)
+func (a *Archiver) openLog() {
+	var w *archive.Writer
+	at := a.position
+	a.workOnLog(func(ctx context.Context) (err error) {
+		if w, err = a.cfg.resumeOrStart(ctx, at); err != nil {
+			return err
+		}
+		return a.cfg.Archive.StoreKey(ctx, a.cfg.Credential)
+	}, func() {
+		a.log.writer, a.log.unproven = w, true
+		if w.Tail().Number < a.progress.Tail.Number { // The store has lost segments, and the newest copy may need them.
+			a.table.wanted = true
+		}
+	})
+}
+
+// resumeOrStart runs off the loop, as all methods of Config do.
+func (c Config) resumeOrStart(ctx context.Context, at Position) (*archive.Writer, error) {
+	w, err := c.Archive.Resume(ctx, c.Attachment)
+	if errors.Is(err, archive.ErrNotStarted) && at.Published <= c.AttachedAfter {
+		entries, err := c.read(at.neededAfter(), at.Applied)
 		if err != nil {
 			return nil, err
 		}
-		return a.cfg.Archive.Start(a.ctx, a.cfg.Attachment, at.neededAfter(), entries)
+		return c.Archive.Start(ctx, c.Attachment, at.neededAfter(), entries)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return w, a.checkHistory(w.Tail())
+	return w, c.checkHistory(w.Tail(), at)
 }
 
 // checkHistory returns an error unless the catalog's log has the archive's last entry, and so all before it.
 // It has not if the members were rolled back. For a moment, a new leader may also not have applied it.
-func (a *Archiver) checkHistory(tail archive.Segment) error {
-	if tail.Through() <= a.look().Applied {
-		term, err := a.cfg.Source.TermAt(tail.Through())
+func (c Config) checkHistory(tail archive.Segment, at Position) error {
+	if tail.Through() <= at.Applied {
+		term, err := c.Source.TermAt(tail.Through())
 		if err != nil || term == tail.LastTerm || term == 0 || tail.LastTerm == 0 {
 			return err
 		}
@@ -95,59 +125,56 @@ func (a *Archiver) checkHistory(tail archive.Segment) error {
 		"`hushdex catalog restore --archive` brings them back. If a copy of the members' folders wrote them, stop it, detach and attach", tail.Through())
 }
 
-func (a *Archiver) read(after, through uint64) ([]*archive.Entry, error) {
+func (c Config) read(after, through uint64) ([]*archive.Entry, error) {
 	if after >= through {
 		return nil, nil
 	}
-	entries, err := a.cfg.Source.Read(after+1, through, segmentSize)
+	entries, err := c.Source.Read(after+1, through, segmentSize)
 	if err != nil {
 		return nil, fmt.Errorf("the archive ends at position %d, and the catalog cannot read its log from there: %w", after, err)
 	}
 	return entries, nil
 }
 
-func (a *Archiver) appendSegment(w *archive.Writer) error {
-	if err := a.pace.Wait(a.ctx); err != nil {
-		return err
+func (a *Archiver) appendSegment() {
+	l, began := &a.log, a.cfg.Env.Now()
+	if now := time.Unix(0, int64(began)); !l.pace.AllowN(now, 1) {
+		a.rest(&l.busy, time.Duration((1-l.pace.TokensAt(now))*float64(time.Second)/segmentsPerSecond)+time.Microsecond)
+		return
 	}
-	a.update(func() { a.segmentWanted = false })
-	entries, err := a.read(w.Tail().Through(), a.look().Applied)
-	if err != nil {
-		return err
-	}
-	began := time.Now()
-	if err := w.Append(a.ctx, entries); err != nil {
-		return err
-	}
-	a.cfg.AppendTime.Observe(time.Since(began).Seconds())
-	a.report(func(p *Progress) { p.Tail, p.LogTrouble = w.Tail(), nil })
-	return nil
-}
-
-// flush blocks until a new segment ends the log, at a position or past it.
-func (a *Archiver) flush(through uint64) (archive.Segment, error) {
-	for before := a.look().Tail; ; {
-		a.update(func() { a.segmentWanted = true })
-		v, err := a.await(nil, func(v view) bool { return v.Tail.Segment != before.Segment })
-		if before = v.Tail; err != nil || v.Tail.Through() >= through {
-			return v.Tail, err
+	w, applied := l.writer, a.position.Applied
+	a.workOnLog(func(ctx context.Context) error {
+		entries, err := a.cfg.read(w.Tail().Through(), applied)
+		if err != nil {
+			return err
 		}
-	}
+		return w.Append(ctx, entries)
+	}, func() {
+		a.cfg.AppendTime.Observe((a.cfg.Env.Now() - began).Seconds())
+		tail, flushes := w.Tail(), l.flushes
+		a.progress.Tail, a.progress.LogTrouble, l.unproven, l.retry, l.flushes = tail, nil, false, firstRetry, nil
+		for _, f := range flushes {
+			if tail.Through() >= f.through {
+				f.then(tail)
+			} else {
+				l.flushes = append(l.flushes, f)
+			}
+		}
+	})
 }
 
 func (a *Archiver) markDetached() {
-	for {
-		w, err := a.cfg.Archive.Resume(a.ctx, a.cfg.Attachment)
-		if err == nil {
-			err = w.MarkDetached(a.ctx)
+	var w *archive.Writer
+	a.Work(logQueue, func(ctx context.Context, store archive.Archive) (err error) {
+		if w, err = store.Resume(ctx, a.cfg.Attachment); err != nil {
+			return err
 		}
-		if err == nil {
-			a.report(func(p *Progress) { p.Tail, p.LogTrouble = w.Tail(), nil })
-			return
+		return w.MarkDetached(ctx)
+	}, func(err error) {
+		if a.progress.LogTrouble = err; err == nil {
+			a.progress.Tail = w.Tail()
+		} else if !errors.Is(err, archive.ErrFenced) {
+			a.cfg.Env.After(markRetry, a.markDetached)
 		}
-		a.report(func(p *Progress) { p.LogTrouble = err })
-		if errors.Is(err, archive.ErrFenced) || !a.pause(markRetry) {
-			return
-		}
-	}
+	})
 }

@@ -10,17 +10,20 @@ import (
 	"github.com/hushdex/hushdex/internal/archive"
 	"github.com/hushdex/hushdex/internal/archive/archiver"
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
+	"github.com/hushdex/hushdex/internal/catalog/session"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/loop"
 )
 
 // Config connects a Gate to the rest of its leader.
 type Config struct {
-	Self loop.Addr
-	Log  Log
+	Env   loop.Env
+	Self  loop.Addr
+	Log   Log
+	Nodes *session.Table
 	// Fetched returns the newest position that some node has on its disk.
 	Fetched func() index.Position
-	// Wake has Limit called again soon. Any goroutine may call it.
+	// Wake has Limit called again soon.
 	Wake func()
 }
 
@@ -50,9 +53,10 @@ type Gate struct {
 // A run is the archiver for one Attachment.
 type run struct {
 	*archiver.Archiver
-	of   Attachment
-	told archiver.Position
-	stop context.CancelFunc
+	of    Attachment
+	told  archiver.Position
+	stop  context.CancelFunc
+	index *indexCopier
 	verifications
 }
 
@@ -137,15 +141,23 @@ func (g *Gate) drive() {
 	}
 	switch {
 	case g.run == nil && want.ID != 0 && !want.Fenced && g.member.Located():
-		ctx, stop := context.WithCancel(g.member.ctx)
-		g.run = &run{of: want, told: at, stop: stop, Archiver: archiver.Start(ctx, &g.member.running, archiver.Config{
-			Archive: g.member.location.Archive.Of(uint64(g.log.Cluster)), Attachment: want.Attachment, AttachedAfter: uint64(want.After), Detached: want.Detached,
-			Source: source{g.cfg.Log}, Changed: g.cfg.Wake, Log: g.log.Log, AppendTime: g.member.appendTime,
-		}, at)}
+		g.start(want, at)
 	case g.run != nil && g.run.told != at:
 		g.run.told = at
 		g.run.Advance(at)
 	}
+}
+
+func (g *Gate) start(of Attachment, at archiver.Position) {
+	location := g.member.location
+	ctx, stop := context.WithCancel(location.Context)
+	opened := location.Archive.OfCatalog(uint64(g.log.Cluster), g.log.Sealing.Secret)
+	g.run = &run{of: of, told: at, stop: stop, Archiver: archiver.Start(ctx, archiver.Config{
+		Env: g.cfg.Env, Archive: opened, Credential: location.Credential, History: location.History,
+		Attachment: of.Attachment, AttachedAfter: uint64(of.After), Detached: of.Detached,
+		Source: source{g.cfg.Log}, Changed: g.cfg.Wake, Log: g.log.Log, AppendTime: g.member.appendTime,
+	}, at)}
+	g.run.index = &indexCopier{log: g.log, nodes: g.cfg.Nodes, network: g.cfg.Env, archiver: g.run.Archiver, archive: opened, attachment: of.Attachment}
 }
 
 // Tick attaches the archive the first time that every member has one, and logs a takeover.
@@ -154,6 +166,9 @@ func (g *Gate) Tick() {
 	trouble := g.progress().LogTrouble
 	g.noteTrouble(trouble)
 	g.noteLag()
+	if c := g.copier(); c != nil {
+		c.tick()
+	}
 	switch {
 	case g.log.Cluster == 0 || g.proposedAt > g.log.Committed:
 	case g.proposed == Attachment{} && g.unlocated() == "":
@@ -165,6 +180,14 @@ func (g *Gate) Tick() {
 			g.log.Log.Error(fencedProblem)
 		}
 	}
+}
+
+// copier returns nil unless this leader writes to an attached archive.
+func (g *Gate) copier() *indexCopier {
+	if g.run == nil || !g.run.of.Attached() {
+		return nil
+	}
+	return g.run.index
 }
 
 func (g *Gate) progress() archiver.Progress {

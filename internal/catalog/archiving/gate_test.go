@@ -15,9 +15,11 @@ import (
 	"github.com/hushdex/hushdex/internal/catalog/logstate"
 	"github.com/hushdex/hushdex/internal/catalog/logstate/logtest"
 	"github.com/hushdex/hushdex/internal/catalog/raftlog"
+	"github.com/hushdex/hushdex/internal/catalog/session"
 	"github.com/hushdex/hushdex/internal/catalog/table"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/sim/world"
 )
 
 // A refusingStore fails the writes whose names start with a prefix, if one is set.
@@ -38,6 +40,8 @@ type rig struct {
 	*testing.T
 	*logtest.Log
 	*Gate
+	world   *world.World
+	env     loop.Env
 	member  *Member
 	store   *refusingStore
 	applied atomic.Uint64
@@ -53,6 +57,11 @@ func (rigLog) Read(first, last uint64, _ int) ([]raftlog.Entry, error) {
 	return make([]raftlog.Entry, last-first+1), nil
 }
 
+func (l rigLog) View(read func(table.Reader, uint64)) error {
+	read(table.Rows{}, l.applied.Load())
+	return nil
+}
+
 func (l rigLog) CopyTable(begin func(table.Reader, uint64) (io.Writer, error)) error {
 	_, err := begin(table.Rows{string(logstate.StateKey): new(logstate.State).Encode()}, l.applied.Load())
 	return err
@@ -65,8 +74,9 @@ func newRig(t *testing.T, groups int) *rig {
 		t.Fatal(err)
 	}
 	r := &rig{T: t, Log: logtest.New(groups, Readers), store: &refusingStore{Store: store}}
-	r.member = NewMember(Location{"file:///archive", archive.New(r.store, &archive.Key{})}, nil)
-	t.Cleanup(r.member.Close)
+	r.world = world.New(1)
+	r.env = r.world.Env("m1")
+	r.member = NewMember(Location{URL: "file:///archive", Archive: archive.New(r.store), Credential: new(archive.Key), Context: t.Context()}, nil)
 	r.OnCommit = func(record any) {
 		r.member.Commit(record)
 		r.applied.Store(uint64(r.Applied))
@@ -81,7 +91,7 @@ func (r *rig) lead(located ...loop.Addr) {
 		r.Close()
 	}
 	r.Since = r.Clock
-	r.Gate = NewGate(r.Leader, r.member, Config{Self: "m1", Log: rigLog{&r.applied}, Fetched: func() index.Position { return r.fetched }, Wake: func() {}})
+	r.Gate = NewGate(r.Leader, r.member, Config{Env: r.env, Nodes: session.NewTable(r.Leader), Self: "m1", Log: rigLog{&r.applied}, Fetched: func() index.Position { return r.fetched }, Wake: func() {}})
 	for _, addr := range located {
 		r.NoteMember(addr, true)
 	}
@@ -90,13 +100,13 @@ func (r *rig) lead(located ...loop.Addr) {
 // until runs the leader until something holds. A second of its clock passes with every tick.
 func (r *rig) until(what string, holds func() bool) {
 	r.Helper()
-	for deadline := time.Now().Add(time.Minute); ; time.Sleep(2 * time.Millisecond) {
+	for deadline := r.world.Now() + time.Minute; ; r.world.Run(2 * time.Millisecond) {
 		r.Clock += time.Second
 		r.Tick()
 		r.CommitAll()
 		if r.Limit(r.Head); holds() {
 			return
-		} else if time.Now().After(deadline) {
+		} else if r.world.Now() > deadline {
 			r.Fatalf("still not so: %s; %+v", what, r.Status())
 		}
 	}
@@ -194,7 +204,7 @@ func TestANewLeaderEndsTheLastRoundWithoutTheStore(t *testing.T) {
 func TestATakeoverIsLogged(t *testing.T) {
 	r := newRig(t, 1)
 	r.publishStep()
-	restoring := r.member.location.Archive.Of(uint64(logtest.Cluster))
+	restoring := r.member.location.Archive.OfCatalog(uint64(logtest.Cluster), r.Sealing.Secret)
 	r.until("taken over", func() bool {
 		tail, err := restoring.Tail(t.Context())
 		return err == nil && restoring.TakeOver(t.Context(), tail, 2) == nil

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hushdex/hushdex/internal/archive"
 	"github.com/hushdex/hushdex/internal/catalog/publish"
+	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
@@ -83,10 +84,50 @@ func (g *Gate) Status() control.ArchiveStatus {
 	} else if s.TableCopied.IsZero() && progress.Tail.Number != 0 && g.log.Age() >= publish.StallAfter {
 		add("the archive is still being given a copy of the catalog's table, without which nothing can be restored from it")
 	}
+	if c := g.copier(); c != nil {
+		c.describe(&s)
+	}
 	for _, addr := range g.log.Members() {
 		if located, reported := g.located[addr]; reported && !located && addr != g.cfg.Self {
 			add("catalog member %s was started without --archive, so nothing is acknowledged while it leads: restart it with that flag", addr)
 		}
 	}
 	return s
+}
+
+// stuckAfter is how long a copy of the index may get nowhere before operators are told.
+const stuckAfter = 5 * time.Second
+
+// obstacle says why a copy of the index is getting nowhere, or returns nil.
+func (c *indexCopier) obstacle() error {
+	switch d := c.draft; {
+	case c.trouble != nil && c.log.Age() >= stuckAfter && c.tail.Number != 0:
+		return c.trouble
+	case d == nil || d.complete() || c.log.Now()-d.progressAt < stuckAfter:
+		return nil
+	case d.failure == nil && len(d.tasks) == 0:
+		return errors.New("it waits for a group that has no whole node, or for a change to be published")
+	default:
+		return d.failure
+	}
+}
+
+// percent returns how much of the slots the copy that is being made has.
+func (c *indexCopier) percent() int {
+	if c.draft == nil {
+		return 0
+	}
+	return 100 * c.draft.slots.Len() / index.Slots
+}
+
+func (c *indexCopier) describe(s *control.ArchiveStatus) {
+	if s.Copying, s.CopiedPercent = c.draft != nil, c.percent(); c.newest.Manifest != nil {
+		s.IndexCopied = c.newest.Made()
+	}
+	if err := c.obstacle(); err != nil && len(s.Problems) == 0 {
+		s.Problems = append(s.Problems, fmt.Sprintf("the nodes' entries cannot be copied to the archive: %v", err))
+	}
+	if c.damage != nil {
+		s.Problems = append(s.Problems, fmt.Sprintf("the archive cannot refill a group until the nodes' entries have been copied again: %v", c.damage))
+	}
 }

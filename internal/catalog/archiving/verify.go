@@ -1,10 +1,13 @@
 package archiving
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"slices"
 
 	"github.com/hushdex/hushdex/internal/archive"
+	"github.com/hushdex/hushdex/internal/archive/archiver"
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
@@ -16,54 +19,92 @@ const keptVerifications = 16
 type verifications []*verification
 
 type verification struct {
-	id   uint64
-	done chan struct{}
-	// result may be read once done is closed.
+	id     uint64
 	result control.Verification
 }
 
-func (v *verification) poll() control.Verification {
-	select {
-	case <-v.done:
-		return v.result
-	default:
-		return control.Verification{}
+// checkAttached returns an error unless this leader can use the archive for an operator's order.
+func (g *Gate) checkAttached() error {
+	switch g.drive(); {
+	case g.member.Detached:
+		return errors.New("the archive is detached: `hushdex archive attach` starts it anew")
+	case !g.member.Attached():
+		return errors.New("this cluster has no archive: start every member and node with --archive")
+	case g.run == nil:
+		return errors.New(g.obstacle())
 	}
+	return nil
 }
 
 // Verify starts to read the archive for a new id, once no other reading is running, and says how that has ended.
 func (g *Gate) Verify(id uint64) (control.Verification, error) {
-	g.drive()
-	switch {
-	case g.member.Detached:
-		return control.Verification{}, errors.New("the archive is detached: `hushdex archive attach` starts it anew")
-	case !g.member.Attached():
-		return control.Verification{}, errors.New("this cluster has no archive: start every member with --archive")
-	case g.run == nil:
-		return control.Verification{}, errors.New(g.obstacle())
+	if err := g.checkAttached(); err != nil {
+		return control.Verification{}, err
 	}
 	r, all := g.run, g.run.verifications
 	if i := slices.IndexFunc(all, func(v *verification) bool { return v.id == id }); i >= 0 {
-		return all[i].poll(), nil
+		return all[i].result, nil
 	}
-	if progress := r.Progress(); progress.Table.Manifest == nil && progress.TableTrouble == nil && !g.failing() {
-		return control.Verification{}, nil // The first copy is being made, or looked for.
+	progress := r.Progress()
+	firstCopies := progress.Table.Manifest == nil || r.index.newest.Manifest == nil && g.log.Published > 0 && r.index.obstacle() == nil
+	if firstCopies && progress.TableTrouble == nil && !g.failing() {
+		return control.Verification{}, nil // They are being made, or looked for.
 	}
-	if len(all) == 0 || all[len(all)-1].poll().Done {
-		v := &verification{id: id, done: make(chan struct{})}
+	if len(all) == 0 || all[len(all)-1].result.Done {
+		v := &verification{id: id}
 		r.verifications = append(all[max(len(all)-keptVerifications, 0):], v)
-		g.member.running.Go(func() {
-			defer close(v.done)
-			v.result = Describe(r.Verify())
-		})
+		r.verify(func(result control.Verification) { v.result = result })
 	}
 	return control.Verification{}, nil
 }
 
+// verify reads the copies of the table and of the index, even if the first is damaged, so that each is replaced if it has to be.
+func (r *run) verify(done func(control.Verification)) {
+	r.Verify(func(table archive.Verified, tableErr error) {
+		var entries archive.Verified
+		tail := r.index.newestTail()
+		if tail.Number == 0 {
+			done(Describe(table, entries, cmp.Or(tableErr, r.index.trouble, archive.ErrNoCopy)))
+			return
+		}
+		r.Work(archiver.VerifyQueue, func(ctx context.Context, a archive.Archive) (err error) {
+			entries, err = a.Verify(ctx, archive.IndexCopy, tail)
+			return err
+		}, func(err error) {
+			if archive.IsDamage(err) {
+				r.index.replace(err)
+			}
+			r.index.reviewAt = 0 // in case the manifest has gone
+			done(Describe(table, entries, cmp.Or(tableErr, err)))
+		})
+	})
+}
+
 // Describe puts the result of reading an archive into the form that operators get.
-func Describe(v archive.Verified, err error) control.Verification {
+func Describe(table, entries archive.Verified, err error) control.Verification {
 	if err != nil {
 		return control.Verification{Done: true, Problem: err.Error()}
 	}
-	return control.Verification{Done: true, Objects: v.Objects, Through: index.Position(v.Tail.Through()), TableCopied: v.Copy.Made()}
+	v := control.Verification{Done: true, Through: index.Position(table.Tail.Through()), TableCopied: table.Copy.Made()}
+	if v.Objects = table.Parts + entries.Parts + max(table.Segments, entries.Segments); !entries.Copy.Empty() {
+		v.IndexCopied = entries.Copy.Made()
+	}
+	return v
+}
+
+// Snapshot asks for a copy of the index that begins at a segment or later, or now if that is 0, and says how far it is.
+func (g *Gate) Snapshot(from uint64) (control.Snapshot, error) {
+	if err := g.checkAttached(); err != nil {
+		return control.Snapshot{}, err
+	}
+	c := g.run.index
+	s := control.Snapshot{From: from, Percent: c.percent(), Obstacle: g.obstacle()}
+	if err := c.obstacle(); err != nil && s.Obstacle == "" {
+		s.Obstacle = err.Error()
+	}
+	if c.tail.Number != 0 {
+		s.From = c.want(from)
+		s.Done, s.Bytes = c.newest.Folder.FirstSegment() >= s.From, c.newest.Size()
+	}
+	return s, nil
 }

@@ -1,6 +1,7 @@
 package logstate
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -106,6 +107,9 @@ func EncodeRules(rules control.Rules) []byte {
 
 // Header returns the bytes that a record of a kind starts with.
 func Header(kind Kind) []byte { return []byte{FormatVersion, byte(kind)} }
+
+// IsKind reports whether a record is of a kind.
+func IsKind(data []byte, kind Kind) bool { return bytes.HasPrefix(data, Header(kind)) }
 
 // EncodeStep makes a record of a step that is already encoded.
 func EncodeStep(epoch replication.Epoch, by auth.Role, step []byte) []byte {

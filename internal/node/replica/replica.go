@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/node/replica/archival"
 	"github.com/hushdex/hushdex/internal/node/replica/contact"
 	"github.com/hushdex/hushdex/internal/node/replica/disk"
 	"github.com/hushdex/hushdex/internal/node/replica/lease"
@@ -47,6 +48,8 @@ type Config struct {
 	Dir       string
 	OpenStore func(fs vfs.FS, dir string, log *slog.Logger) (store.Store, error)
 	Log       *slog.Logger
+	// Archive is zero for a front.
+	Archive archival.Location
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
 }
@@ -101,7 +104,8 @@ func Open(env loop.Env, cfg Config) (*Replica, error) {
 	r.diskConfig = disk.Config{
 		Name: cfg.Node.Name, FS: cfg.FS, Dir: cfg.Dir, OpenStore: cfg.OpenStore, Reserve: !cfg.Front,
 		Env: env, Logger: cfg.Log, Metrics: disk.NewMetrics(cfg.Metrics), Catalog: r.catalog, Sources: repair.Peers{Network: env, Self: cfg.Node.Name},
-		Pacer: &r.lookups.pacer, Estimator: r.lookups.estimator, Warmup: &r.warmup,
+		Archive: &archival.Reader{Env: env, Location: cfg.Archive, Catalog: r.catalog, Logger: cfg.Log, Name: cfg.Node.Name},
+		Pacer:   &r.lookups.pacer, Estimator: r.lookups.estimator, Warmup: &r.warmup,
 		Node: disk.Node{Show: r.show, Stored: r.readIndex.OnStored, Report: r.report, Release: r.release, Advance: r.advance, Replace: r.replaceDisk},
 	}
 	d, err := disk.Load(r.diskConfig, disk.Replacement{})

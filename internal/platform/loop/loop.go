@@ -56,6 +56,9 @@ func (l *Loop) Run(ctx context.Context) error {
 // Done is closed once nothing more will run on the loop.
 func (l *Loop) Done() <-chan struct{} { return l.ctx.Done() }
 
+// Context ends when Done is closed. A job that may block for long must heed it, since Run waits for jobs.
+func (l *Loop) Context() context.Context { return l.ctx }
+
 // Deliver runs f on the loop and waits for it to start. A connection that
 // delivers its messages this way cannot fill the loop's memory. The caller must hold no lock.
 func (l *Loop) Deliver(f func()) {

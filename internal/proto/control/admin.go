@@ -161,6 +161,8 @@ type Order struct {
 	// Ended is the operator's word that the silent processes of these nodes have ended, and AllEnded that of every node. Both can be repeated.
 	Ended    []string `json:"ended,omitempty"`
 	AllEnded bool     `json:"all_ended,omitempty"`
+	// SnapshotArchive is for Client.SnapshotArchive.
+	SnapshotArchive *uint64 `json:"snapshot_archive,omitempty"`
 	// RemoveMember and AddMember change the catalog's members. Such an order can be repeated.
 	RemoveMember loop.Addr `json:"remove_member,omitempty"`
 	AddMember    loop.Addr `json:"add_member,omitempty"`

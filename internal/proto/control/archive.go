@@ -26,6 +26,10 @@ type ArchiveStatus struct {
 	Lag      time.Duration  `json:"lag_ns"`
 	// TableCopied is when the newest whole copy of the catalog's table was finished, or zero if none is known.
 	TableCopied time.Time `json:"table_copied,omitzero"`
+	// IndexCopied is the same for the nodes' entries. While Copying is set, a new copy has CopiedPercent of the slots.
+	IndexCopied   time.Time `json:"index_copied,omitzero"`
+	Copying       bool      `json:"copying,omitempty"`
+	CopiedPercent int       `json:"copied_percent,omitempty"`
 	// Unmarked is set while a detached archive is not known to say so itself.
 	Unmarked bool     `json:"unmarked,omitempty"`
 	Problems []string `json:"problems,omitempty"`
@@ -40,9 +44,28 @@ type Verification struct {
 	Objects     uint64         `json:"objects,omitempty"`
 	Through     index.Position `json:"through,omitempty"`
 	TableCopied time.Time      `json:"table_copied,omitzero"`
+	// IndexCopied is zero if the log alone has all entries.
+	IndexCopied time.Time `json:"index_copied,omitzero"`
 }
 
 // VerifyArchive asks the leader to read the archive. It is called with the same random id until the result is Done.
 func (c *Client) VerifyArchive(id uint64, done func(Verification, error)) {
 	callJSON(c, Administer, Order{VerifyArchive: id}, done)
+}
+
+// A Snapshot says how far a new copy of the nodes' entries is.
+type Snapshot struct {
+	// From names the request, or is 0 while the leader cannot take it yet.
+	From uint64 `json:"from"`
+	// Bytes is the size of a copy that is Done, and Percent is how much of the slots an unfinished one has.
+	Done    bool   `json:"done"`
+	Bytes   uint64 `json:"bytes"`
+	Percent int    `json:"percent"`
+	// Obstacle says why the copy is getting nowhere, or is empty.
+	Obstacle string `json:"obstacle,omitempty"`
+}
+
+// SnapshotArchive asks for a new copy of the nodes' entries. It is called with 0, and then with the last result's From until that is Done.
+func (c *Client) SnapshotArchive(from uint64, done func(Snapshot, error)) {
+	callJSON(c, Administer, Order{SnapshotArchive: &from}, done)
 }

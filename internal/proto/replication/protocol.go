@@ -92,6 +92,7 @@ const (
 	kindVouch
 	kindPanelQuery
 	kindPanelList
+	kindArchiveMessage
 )
 
 var decoders = [...]func(*codec.Reader) Message{
@@ -109,6 +110,7 @@ var decoders = [...]func(*codec.Reader) Message{
 	kindEntriesRequest:   readEntriesRequest,
 	kindEntriesPage:      readEntriesPage,
 	kindDecline:          readDecline,
+	kindArchiveMessage:   readArchiveMessage,
 	kindFrontReport:      readFrontReport,
 	kindFrontList:        readFrontList,
 	kindReadyProbe:       readReadyProbe,

@@ -48,6 +48,7 @@ var (
 		RecordsPage{1, someChange, 2, 3},
 		EntriesRequest{Request{1, 2, 3}, index.Cursor{Key: index.Key{0, 1, 2}, Generation: 4}, 5, true},
 		EntriesPage{1, Mark{2, 4}, 3, index.Page{Data: []byte("entries"), Next: index.Cursor{Key: index.Key{9}, Generation: 2}, Done: true}},
+		ArchiveMessage{1, []byte{2}},
 		Decline{1},
 		FrontReport{Report{Node: someNode, Serial: 1}, FrontServing, []index.GroupID{2, 3}, []index.GroupID{4}},
 		FrontList{1, []index.Node{someNode}, []string{"http://a"}, []index.GroupID{4}, []index.GroupID{5}},

@@ -39,7 +39,16 @@ func readRecordsRequest(r *codec.Reader) Message {
 	return RecordsRequest{readRequest(r), codec.Uint[index.ProviderNumber](r), codec.Uint[index.Generation](r)}
 }
 
-// A RecordsPage holds the next records. A page without any is the last.
+// After returns the request for the page that follows m's.
+func (m RecordsRequest) After(page RecordsPage) RecordsRequest {
+	if providers := page.Records.Providers; len(providers) > 0 {
+		m.AfterProvider = providers[len(providers)-1].Number
+	}
+	m.AfterGeneration = max(m.AfterGeneration, page.Records.Newest())
+	return m
+}
+
+// A RecordsPage holds the next records. A page without any is the last. Archives store its encoding, and its request's.
 type RecordsPage struct {
 	ID uint64
 	// Records also carries the position that it was read at, and the shard map there.
@@ -87,7 +96,7 @@ func readEntriesRequest(r *codec.Reader) Message {
 	return m
 }
 
-// An EntriesPage holds the entries that follow a request's cursor.
+// An EntriesPage holds the entries that follow a request's cursor. Archives store its encoding, and its request's.
 type EntriesPage struct {
 	ID     uint64
 	ReadAt Mark
@@ -114,3 +123,17 @@ type Decline struct{ ID uint64 }
 func (m Decline) append(dst []byte) []byte { return codec.AppendUint(append(dst, kindDecline), m.ID) }
 
 func readDecline(r *codec.Reader) Message { return Decline{r.Uint64()} }
+
+// An ArchiveMessage goes between a node and the catalog's leader. Package archive defines its body.
+type ArchiveMessage struct {
+	Cluster ClusterID
+	Body    []byte
+}
+
+func (m ArchiveMessage) append(dst []byte) []byte {
+	return codec.AppendBytes(codec.AppendUint(append(dst, kindArchiveMessage), m.Cluster), m.Body)
+}
+
+func readArchiveMessage(r *codec.Reader) Message {
+	return ArchiveMessage{codec.Uint[ClusterID](r), r.Bytes()}
+}

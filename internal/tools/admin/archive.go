@@ -7,19 +7,28 @@ import (
 	"time"
 
 	"github.com/hushdex/hushdex/internal/archive"
-	"github.com/hushdex/hushdex/internal/archive/objects"
 	"github.com/hushdex/hushdex/internal/catalog/ledger"
 	"github.com/hushdex/hushdex/internal/platform/mesh"
 	"github.com/hushdex/hushdex/internal/proto/control"
 )
 
-// OpenArchive returns the archive at a URL, with the key of the catalog's credential. It neither contacts nor changes the store.
-func OpenArchive(ctx context.Context, url string, catalog *mesh.Credential) (a archive.Archive, store objects.Store, err error) {
+// ArchiveKey returns the key by which the catalog's credential unlocks an archive.
+func ArchiveKey(catalog *mesh.Credential) (*archive.Key, error) {
 	secret, err := catalog.Secret(archive.KeyPurpose)
-	if err == nil {
-		store, err = objects.Open(ctx, url)
+	return (*archive.Key)(&secret), err
+}
+
+// SnapshotArchive has the nodes make a whole new copy of their entries. progress sees each state on the way, and may end the wait.
+func SnapshotArchive(ctx context.Context, client *control.Client, progress func(control.Snapshot) error) (s control.Snapshot, err error) {
+	for ; ; time.Sleep(2 * pollPeriod) {
+		from := s.From
+		if s, err = ledger.Promise(func(done func(control.Snapshot, error)) { client.SnapshotArchive(from, done) })(ctx); err != nil || s.Done {
+			return s, err
+		}
+		if err := progress(s); err != nil {
+			return s, err
+		}
 	}
-	return archive.New(store, (*archive.Key)(&secret)), store, err
 }
 
 // VerifyArchive has the catalog's leader read all that a restore would. A new leader starts again.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"math/rand/v2"
 	"os"
 	"time"
 
@@ -30,6 +29,8 @@ const takeOverFor = 30 * time.Second
 // An ArchiveRestore makes a member's folder from an archive.
 type ArchiveRestore struct {
 	Archive archive.Archive
+	// Credential unlocks it.
+	Credential *archive.Key
 	// Reindex founds a new cluster for empty nodes. Keep and AcceptRollback go with it, for an archive that was detached.
 	Reindex        bool
 	Keep           *Orders
@@ -43,17 +44,16 @@ type ArchiveRestore struct {
 }
 
 // Run returns the last segment of the log that the folder has. It writes to the archive only once nothing else can fail but the disk.
-func (r ArchiveRestore) Run(ctx context.Context, dir string) (archive.Segment, error) {
-	tail, err := r.Archive.Tail(ctx)
+func (r ArchiveRestore) Run(ctx context.Context, fs vfs.FS, dir string) (archive.Segment, error) {
+	tail, err := r.unlock(ctx)
 	if err != nil {
 		return tail, err
 	}
-	r.Archive = r.Archive.Of(tail.Cluster)
 	var damage error
 	for from, err := range r.Archive.Copies(ctx, archive.TableCopy, tail.Attachment) {
 		attempt := restoreAttempt{ArchiveRestore: r, ctx: ctx}
 		if err == nil {
-			err = attempt.run(dir, from)
+			err = attempt.run(fs, dir, from)
 		}
 		if r.Archive.Expired(ctx, from, err) {
 			return attempt.tail, errors.New("the old catalog is still replacing the archive's copies: stop its members, and restore again")
@@ -68,31 +68,39 @@ func (r ArchiveRestore) Run(ctx context.Context, dir string) (archive.Segment, e
 	return tail, cmp.Or(damage, err, archive.ErrNoCopy)
 }
 
+// unlock returns the archive's newest segment.
+func (r *ArchiveRestore) unlock(ctx context.Context) (_ archive.Segment, err error) {
+	if r.Archive, err = r.Archive.Unlock(ctx, r.Credential); err != nil {
+		return archive.Segment{}, err
+	}
+	return r.Archive.Tail(ctx)
+}
+
 var errRehearsed = errors.New("the restore would work")
 
-// Rehearse reads the archive, and replays it in a temporary folder. It writes nothing to the archive.
-func (r ArchiveRestore) Rehearse(ctx context.Context) (archive.Verified, error) {
-	tail, err := r.Archive.Tail(ctx)
-	if err != nil {
-		return archive.Verified{}, err
+// Rehearse reads the archive, and replays its log in a temporary folder. It writes nothing to the archive.
+func (r ArchiveRestore) Rehearse(ctx context.Context) (catalog, entries archive.Verified, _ error) {
+	tail, err := r.unlock(ctx)
+	if err == nil {
+		catalog, err = r.Archive.Verify(ctx, archive.TableCopy, tail)
 	}
-	r.Archive = r.Archive.Of(tail.Cluster)
-	verified, err := r.Archive.Verify(ctx, archive.TableCopy, tail)
 	if err != nil {
-		return verified, err
+		return catalog, entries, err
 	}
 	dir, err := os.MkdirTemp("", "hushdex-verify")
 	if err != nil {
-		return verified, err
+		return catalog, entries, err
 	}
 	attempt := restoreAttempt{ArchiveRestore: r, ctx: ctx, rehearsal: true}
-	if err = attempt.run(dir, verified.Copy); errors.Is(err, errRehearsed) {
+	if err = attempt.run(vfs.Default, dir, catalog.Copy); errors.Is(err, errRehearsed) {
 		err = nil
 	}
-	if err = errors.Join(err, os.RemoveAll(dir)); r.Archive.Expired(ctx, verified.Copy, err) {
+	if err = errors.Join(err, os.RemoveAll(dir)); r.Archive.Expired(ctx, catalog.Copy, err) {
 		return r.Rehearse(ctx)
+	} else if err == nil {
+		entries, err = r.Archive.Verify(ctx, archive.IndexCopy, attempt.tail)
 	}
-	return verified, err
+	return catalog, entries, err
 }
 
 // A restoreAttempt starts from one copy of the table.
@@ -109,11 +117,11 @@ type restoreAttempt struct {
 	writer uint64
 }
 
-func (r *restoreAttempt) run(dir string, from archive.Copy) error {
-	r.replay, r.writer = catalog.Replay{Ledger: ledger.New()}, rand.Uint64()|1
+func (r *restoreAttempt) run(fs vfs.FS, dir string, from archive.Copy) error {
+	r.replay, r.writer = catalog.Replay{Ledger: ledger.New()}, r.Archive.Random()|1
 	backup := r.Archive.ReadPiece(r.ctx, from.Folder, from.Pieces[0])
 	defer backup.Close()
-	return raftlog.RestoreAndReplay(vfs.Default, dir, backup, func(draft raftlog.Draft) error {
+	return raftlog.RestoreAndReplay(fs, dir, backup, func(draft raftlog.Draft) error {
 		r.tableRead = true
 		if err := r.catchUp(draft, from); err != nil {
 			return err

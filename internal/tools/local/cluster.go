@@ -190,9 +190,6 @@ func (c *Cluster) plan(role auth.Role, number int) *Process {
 		if c.options.CacheMiB != nil { // which shares the machine's memory out among the nodes
 			flags = append(flags, "--cache-mib", "128")
 		}
-		if c.settings.Archive != "" {
-			flags = append(flags, "--archive", c.settings.Archive)
-		}
 	case auth.Ingest:
 		flags = []string{"--open", "--allow-private"}
 	default:
@@ -204,6 +201,9 @@ func (c *Cluster) plan(role auth.Role, number int) *Process {
 		if c.options.TLS {
 			scheme, flags = "https://", append(flags, "--tls-cert", c.CertificateFile(), "--tls-key", c.KeyFile())
 		}
+	}
+	if c.settings.Archive != "" && (role == auth.Catalog || role == auth.Node) {
+		flags = append(flags, "--archive", c.settings.Archive)
 	}
 	listen := loopback(c.settings.BasePort + 2*i)
 	p.Name = fmt.Sprintf("%s-%d", p.Role, number+1)

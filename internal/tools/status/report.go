@@ -68,8 +68,15 @@ func describeArchive(a control.ArchiveStatus) string {
 	case a.TableCopied.IsZero():
 		return fmt.Sprintf("Archived to %d, %v behind; no copy of the table is known.", a.Archived, a.Lag.Round(100*time.Millisecond))
 	}
-	return fmt.Sprintf("Archived to %d, %v behind; the table's copy is %v old.",
-		a.Archived, a.Lag.Round(100*time.Millisecond), max(time.Since(a.TableCopied), 0).Round(time.Second))
+	age := func(t time.Time) time.Duration { return max(time.Since(t), 0).Round(time.Second) }
+	entries := "the entries have none"
+	if !a.IndexCopied.IsZero() {
+		entries = fmt.Sprintf("the entries' %v", age(a.IndexCopied))
+	}
+	if a.Copying {
+		entries += fmt.Sprintf(" (a new one is at %d%%)", a.CopiedPercent)
+	}
+	return fmt.Sprintf("Archived to %d, %v behind; the table's copy is %v old, and %s.", a.Archived, a.Lag.Round(100*time.Millisecond), age(a.TableCopied), entries)
 }
 
 func (r Report) pin() string { return cmp.Or(r.Pin, "unknown, since "+printable(r.NoPin, maxCell)) }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/hushdex/hushdex/internal/node/replica/archival"
 	"github.com/hushdex/hushdex/internal/node/replica/contact"
 	"github.com/hushdex/hushdex/internal/node/replica/pace"
 	"github.com/hushdex/hushdex/internal/node/replica/repair"
@@ -34,6 +35,7 @@ type Config struct {
 	Metrics   *Metrics
 	Catalog   *contact.Catalog
 	Sources   repair.Sources
+	Archive   *archival.Reader
 	Pacer     *pace.Pacer
 	Estimator *Estimator
 	Warmup    *Warmup

@@ -5,7 +5,9 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/archive"
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/node/replica/archival"
 	"github.com/hushdex/hushdex/internal/node/replica/changeset"
 	"github.com/hushdex/hushdex/internal/node/replica/follow"
 	"github.com/hushdex/hushdex/internal/node/replica/health"
@@ -27,6 +29,7 @@ type Disk struct {
 	follower *follow.Follower
 	repairer *repair.Repairer
 	server   *repair.Server
+	uploader *archival.Uploader
 	writer   *writer
 	upkeep   *upkeep
 
@@ -56,10 +59,11 @@ func Load(cfg Config, how Replacement) (*Disk, error) {
 		Env: cfg.Env, Catalog: cfg.Catalog, Logger: cfg.Logger, Job: d.jobs.on(logQueue), Dedup: d.jobs.withoutRepeats, Extended: d.onExtended,
 	})
 	d.repairer = repair.New(repair.Config{
-		Env: cfg.Env, Catalog: cfg.Catalog, Sources: cfg.Sources, Logger: cfg.Logger, Pacer: cfg.Pacer, Copied: cfg.Metrics.copied,
+		Env: cfg.Env, Catalog: cfg.Catalog, Sources: cfg.Sources, Archive: cfg.Archive, Logger: cfg.Logger, Pacer: cfg.Pacer, Copied: cfg.Metrics.copied,
 		Stored: &f.manifest, Log: d.follower, Damage: d.damage, Placeholder: f.unopened != nil, Import: d.importPages, Wake: cfg.Node.Advance,
 	})
 	d.server = &repair.Server{Env: cfg.Env, Catalog: cfg.Catalog, Pacer: cfg.Pacer, Damage: d.damage, Job: d.jobs.on(sourceQueue)}
+	d.uploader = &archival.Uploader{Env: cfg.Env, Location: cfg.Archive.Location, Store: d.server, Pacer: cfg.Pacer}
 	d.writer = &writer{files: f, cfg: cfg, jobs: d.jobs, follower: d.follower, repairer: d.repairer, reserve: &d.reserve}
 	d.upkeep = &upkeep{cfg: cfg, jobs: d.jobs, store: f.store, writer: d.writer}
 	return d, nil
@@ -70,6 +74,7 @@ func (d *Disk) Start() {
 	if d.loadedAs.recovered { // what the placeholder was told may be of a log that the data contradicts
 		d.cfg.Catalog.Forget()
 	}
+	d.cfg.Archive.Attach(d.receiveFromArchive)
 	if from := d.loadedAs.from; from != nil {
 		d.repairer.CopyRecords(*from)
 	}
@@ -91,7 +96,10 @@ func (d *Disk) Start() {
 }
 
 // Retire starts no more work, and ignores the end of what is under way.
-func (d *Disk) Retire() { d.jobs.retired = true }
+func (d *Disk) Retire() {
+	d.jobs.retired = true
+	d.uploader.Stop()
+}
 
 // Busy reports whether any work still uses the files.
 func (d *Disk) Busy() bool { return d.jobs.running > 0 }
@@ -102,7 +110,7 @@ func (d *Disk) Close() error {
 	return d.close()
 }
 
-// ReceiveFromCatalog takes a member's message, if that is about fetching the log.
+// ReceiveFromCatalog takes a member's message, if that is about fetching the log, or about the archive.
 func (d *Disk) ReceiveFromCatalog(from loop.Addr, m replication.Message) {
 	switch m := m.(type) {
 	case replication.Feed:
@@ -118,16 +126,36 @@ func (d *Disk) ReceiveFromCatalog(from loop.Addr, m replication.Message) {
 			d.newestMap = max(d.newestMap, m.Map.Version)
 			d.repairer.OnReach(from, m)
 		}
+	case replication.ArchiveMessage:
+		if body := archive.Unwrap(d.cfg.Catalog.Cluster(), m); body.GetTask() != nil {
+			d.uploader.OnTask(from, body.GetTask())
+		} else if body.GetRefillOffer() != nil {
+			d.repairer.OnOffer(body.GetRefillOffer())
+		}
 	}
+}
+
+// receiveFromArchive takes a feed, a page or a decline.
+func (d *Disk) receiveFromArchive(m replication.Message) {
+	if d.jobs.retired {
+		return
+	}
+	if feed, isFeed := m.(replication.CutFeed); isFeed {
+		d.ReceiveFromCatalog("", feed)
+	} else {
+		d.repairer.OnReply(m)
+	}
+	d.cfg.Node.Advance()
 }
 
 // ReceiveFromNode takes another node's message, if that is about repair.
 func (d *Disk) ReceiveFromNode(from loop.Addr, m replication.Message) {
+	reply := func(page replication.Message) { replication.Send(d.cfg.Env, from, loop.Bulk, page) }
 	switch m := m.(type) {
 	case replication.RecordsRequest:
-		d.server.OnRecordsRequest(from, m)
+		d.server.ReadRecords(m, reply)
 	case replication.EntriesRequest:
-		d.server.OnEntriesRequest(from, m)
+		d.server.ReadEntries(m, reply)
 	default:
 		d.repairer.OnReply(m)
 	}
@@ -184,7 +212,7 @@ func (d *Disk) write() { d.writer.write() }
 
 // follow fetches no more while the store asks for a wait. Rounds then slow to the pace of the merges.
 func (d *Disk) follow() {
-	if d.follower.FetchDue() && d.repairer.MayFollow() && d.mayLog() && !d.store.Pressure().Wait {
+	if d.follower.FetchDue() && d.repairer.MayFollow() && d.mayLog() && !d.store.Pressure().Wait && !d.repairer.FetchFromArchive() {
 		d.follower.Fetch()
 	}
 	d.follower.Trim(d.writer.flushed)

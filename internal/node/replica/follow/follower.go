@@ -126,7 +126,9 @@ func (f *Follower) OnFeed(feed replication.Feed, omitted index.Spans) {
 		}
 		return
 	}
-	feed.Changes = withoutMapsBefore(f.mapsFrom, feed.Changes)
+	if m := f.stored.Map; m != nil { // A store that is filled from the archive starts with a later map than its position's.
+		feed.Changes = withoutMapsBefore(max(f.mapsFrom, m.Version+1), feed.Changes)
+	}
 	env, name := f.cfg.Env, f.stored.Name
 	began := env.Now()
 	f.appending, f.unanswered, f.trimmed, f.refetchAt, f.mismatch = true, 0, false, 0, nil
@@ -221,7 +223,7 @@ func (f *Follower) deleteAll() {
 	})
 }
 
-// withoutMapsBefore returns the changes without the maps that a rewind passes over.
+// withoutMapsBefore returns the changes without the maps that the node passes over.
 func withoutMapsBefore(version uint64, changes []index.Change) []index.Change {
 	if n := len(changes); n > 0 && changes[n-1].Map != nil && changes[n-1].Map.Version < version { // a map ends its feed
 		changes = slices.Clone(changes)

@@ -12,8 +12,8 @@ import (
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
 
-// version is a manifest's first byte. Version 1 ends before Surplus.
-const version = 2
+// version is a manifest's first byte. Version 1 ends before Surplus, and 2 before Followed.
+const version = 3
 
 // A Manifest describes a store's contents: whose they are, and as of which position and map. It is saved atomically with them.
 type Manifest struct {
@@ -31,6 +31,8 @@ type Manifest struct {
 	Assignment
 	// Surplus is the slots that a shard map has taken away, and that are still to be dropped.
 	Surplus index.Spans
+	// FollowedFrom is where a store that is filled from the archive began.
+	FollowedFrom index.Position
 }
 
 // An Assignment is a node's part in one shard map.
@@ -39,6 +41,8 @@ type Assignment struct {
 	Group index.GroupID
 	// Held is the wanted slots of which the node has every entry.
 	Held index.Spans
+	// Followed is the other wanted slots of which it has every change past FollowedFrom. An archived page makes such a slot whole.
+	Followed index.Spans
 	// Owned and Wanted follow from Map.
 	Owned, Wanted index.Spans
 	// encodedMap spares each write to the store the encoding of every node's name and addresses.
@@ -49,7 +53,7 @@ type Assignment struct {
 func (a Assignment) Under(next *index.Map, name string) Assignment {
 	a.Map, a.Group, a.encodedMap = next, next.GroupOf(name), next.Append(nil)
 	a.Owned, a.Wanted = next.DutiesOf(name)
-	a.Held = a.Held.Within(a.Wanted)
+	a.Held, a.Followed = a.Held.Within(a.Wanted), a.Followed.Within(a.Wanted)
 	return a
 }
 
@@ -97,6 +101,7 @@ func (m *Manifest) State() store.State {
 	buf = codec.AppendUint(codec.AppendBool(buf, m.CopyingRecords), m.ExactFrom)
 	buf = append(codec.AppendBool(buf, m.Map != nil), m.encodedMap...)
 	buf = m.Surplus.Append(m.Held.Append(codec.AppendUint(buf, m.Group)))
+	buf = codec.AppendUint(m.Followed.Append(buf), m.FollowedFrom)
 	return store.State{Position: m.Mark.Position, Note: buf, Copying: !m.Exact() || len(m.Missing()) > 0}
 }
 
@@ -120,6 +125,9 @@ func Decode(s store.State) (Manifest, error) {
 	}
 	if s.Note[0] > 1 {
 		m.Surplus = index.ReadSpans(r)
+	}
+	if s.Note[0] > 2 {
+		m.Followed, m.FollowedFrom = index.ReadSpans(r), codec.Uint[index.Position](r)
 	}
 	if err := r.Close(); err != nil {
 		return Manifest{}, fmt.Errorf("read the store's note: %w", err)

@@ -20,6 +20,8 @@ const (
 	// node that is overloaded anyway still helps its group back to three copies.
 	minGap = 100 * time.Microsecond
 	maxGap = 16 * time.Millisecond
+	// A copy for the archive is in no hurry, and slows to 2 MiB a second. A group then copies 2 TB in four days.
+	maxArchiveGap = 250 * time.Millisecond
 
 	// MaxRestFactor is the floor: a merge is followed by at most this many times its length in rest.
 	MaxRestFactor = 8
@@ -29,9 +31,9 @@ const (
 
 // A Pacer paces one node. Its methods run on the loop unless they say otherwise. The zero value is ready for use.
 type Pacer struct {
-	times  lookupTimes
-	pages  pagePacer
-	merges restPacer
+	times           lookupTimes
+	pages, archived pagePacer
+	merges          restPacer
 	// seen is the count of lookups that Idle last saw, and busyUntil when it will be true if that stays.
 	seen      int64
 	busyUntil time.Duration
@@ -69,7 +71,12 @@ func (p *Pacer) Idle(now time.Duration) bool {
 }
 
 // PageWait returns how long the next page that the node gives or takes has to wait.
-func (p *Pacer) PageWait(now time.Duration) time.Duration { return p.pages.turn(&p.times, now) }
+func (p *Pacer) PageWait(now time.Duration) time.Duration { return p.pages.turn(&p.times, now, maxGap) }
+
+// ArchiveWait returns how long the next page for the archive has to wait.
+func (p *Pacer) ArchiveWait(now time.Duration) time.Duration {
+	return p.archived.turn(&p.times, now, maxArchiveGap)
+}
 
 // MergeRest returns how long to rest after a merge that took so long.
 func (p *Pacer) MergeRest(took time.Duration) time.Duration { return p.merges.rest(&p.times, took) }
@@ -107,7 +114,7 @@ type pagePacer struct {
 }
 
 // turn returns how long the next page has to wait.
-func (p *pagePacer) turn(t *lookupTimes, now time.Duration) time.Duration {
+func (p *pagePacer) turn(t *lookupTimes, now, maxGap time.Duration) time.Duration {
 	if p.suffered(t) {
 		p.gap = min(2*p.gap+time.Millisecond, maxGap)
 	} else {

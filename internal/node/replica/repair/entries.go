@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hushdex/hushdex/internal/archive"
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/node/replica/archival"
 	"github.com/hushdex/hushdex/internal/node/replica/manifest"
 	"github.com/hushdex/hushdex/internal/node/store"
 	"github.com/hushdex/hushdex/internal/proto/replication"
@@ -38,6 +40,7 @@ type entriesCopy struct {
 	pager    *pager
 	stored   *manifest.Manifest
 	importer Importer
+	archive  *archival.Reader
 
 	transfers []*transfer
 	lanes     [lanes]lane
@@ -58,6 +61,8 @@ type lane struct {
 type transfer struct {
 	span index.Span
 	next replication.EntriesRequest
+	// archived is set if span is a piece of the archive, which may have more slots than the node needs.
+	archived bool
 	// fetched is set once no page is to come. abandoned is set if the slots were dropped meanwhile.
 	fetched, abandoned bool
 	// readAt is the newest position of its pages, which the store must reach first.
@@ -92,7 +97,11 @@ func (c *entriesCopy) advance(cluster replication.ClusterID, sources func(index.
 			}
 		}
 		if t := l.transfer; t != nil && t.pagesSize < maxTransferMemory && now >= l.askAt {
-			c.pager.askEntries(&l.pageStream, sources(t.span), t.next)
+			from := []Source{c.archive}
+			if !t.archived {
+				from = sources(t.span)
+			}
+			c.pager.askEntries(&l.pageStream, from, t.next)
 		}
 	}
 }
@@ -114,6 +123,9 @@ func (c *entriesCopy) nextTransfer(cluster replication.ClusterID) *transfer {
 	if len(free) == 0 || unwritten >= maxUnwritten {
 		return nil
 	}
+	if t := c.nextArchived(free); t != nil {
+		return t
+	}
 	// At random, so that slots which nobody can give do not hold up the rest.
 	span := free[c.pager.env.Rand().IntN(len(free))]
 	span.Last = min(span.First+index.Slot(min(c.stride, span.Len()-1)), c.stored.Map.Overlapping(span)[0].Last)
@@ -122,6 +134,25 @@ func (c *entriesCopy) nextTransfer(cluster replication.ClusterID) *transfer {
 		Request: replication.Request{Cluster: cluster, AtLeast: c.since},
 		From:    index.Cursor{Key: span.Range().First},
 		Last:    span.Last,
+	}}
+	c.transfers = append(c.transfers, t)
+	return t
+}
+
+// nextArchived claims a piece of the archive that makes some free slots whole, or returns nil.
+func (c *entriesCopy) nextArchived(free index.Spans) *transfer {
+	offer, readable := c.archive.Offer()
+	if free = free.Within(archivedSlots(c.stored, offer)); !readable || len(free) == 0 {
+		return nil
+	}
+	random := c.pager.env.Rand()
+	span := free[random.IntN(len(free))]
+	if c.archive.Trouble() != nil { // so that a damaged piece does not hold up the rest
+		span.First += index.Slot(random.IntN(span.Len()))
+	}
+	span = archive.SlotsOf(offer.Copy.PieceWith(span.First))
+	t := &transfer{span: span, archived: true, next: replication.EntriesRequest{
+		Request: replication.Request{AtLeast: c.stored.FollowedFrom}, From: index.Cursor{Key: span.Range().First}, Last: span.Last,
 	}}
 	c.transfers = append(c.transfers, t)
 	return t
@@ -144,7 +175,9 @@ func (c *entriesCopy) onPage(l *lane, m replication.EntriesPage) {
 	}
 	c.pager.received(&l.pageStream, size)
 	t.pages, t.pagesSize, t.size = append(t.pages, m.Page.Data), t.pagesSize+size, t.size+size
-	t.readAt, t.readOn, t.next.From = max(t.readAt, m.ReadAt.Position), t.readOn.With(m.ReadAt), m.Page.Next
+	if t.readAt, t.next.From = max(t.readAt, m.ReadAt.Position), m.Page.Next; !t.archived { // The leader has checked those.
+		t.readOn = t.readOn.With(m.ReadAt)
+	}
 	if m.Page.Done {
 		t.fetched, t.span.Last, l.transfer = true, min(t.span.Last, m.Last), nil
 		// A few slots say little of the rest, so the stride grows by steps.
@@ -159,6 +192,8 @@ func (c *entriesCopy) onDecline(l *lane) {
 	if l.fallbackUntil = l.askAt + sourceBackoff; l.transfer.size == 0 {
 		c.transfers = slices.DeleteFunc(c.transfers, func(t *transfer) bool { return t == l.transfer })
 		l.transfer = nil
+	} else if l.transfer.archived { // No other source has the same pages.
+		c.abandon(l.transfer)
 	}
 }
 
@@ -233,12 +268,16 @@ func (c *entriesCopy) take(next *manifest.Manifest, own replication.History) (u 
 			u.Drop = u.Drop.With(t.span)
 		} else if t.abandoned {
 			u.Drop = u.Drop.With(index.Spans{t.span}.Without(next.Wanted)...)
+		} else if slots := (index.Spans{t.span}); t.archived {
+			u.Drop, next.Held = u.Drop.With(slots.Without(next.Wanted)...), next.Held.With(slots.Within(next.Followed)...)
 		} else {
 			next.Held = next.Held.With(t.span)
 		}
 		// Should the write fail, the imports are gone, and the slots are to be copied again.
 		t.imports, t.readOn, t.abandoned = nil, nil, true
 	}
+	next.Held = next.Held.Without(u.Drop) // An archived piece may overlap another transfer.
+	next.Followed = next.Followed.Without(next.Held).Without(u.Drop)
 	c.storeAt = c.pager.env.Now() + storeEvery
 	return u, func() {
 		c.transfers = slices.DeleteFunc(c.transfers, func(t *transfer) bool { return slices.Contains(taken, t) })

@@ -38,6 +38,8 @@ type pager struct {
 	wake   func()
 	// extraWait is added to pageTimeout.
 	extraWait time.Duration
+	// receivedAt is when the last page came.
+	receivedAt time.Duration
 }
 
 func (p *pager) due(s *pageStream) bool { return p.env.Now() >= s.askAt }
@@ -74,7 +76,7 @@ func (p *pager) received(s *pageStream, size int) {
 	p.copied.Add(float64(size))
 	now := p.env.Now()
 	wait := p.pacer.PageWait(now)
-	s.request, s.askAt = 0, now+wait
+	s.request, s.askAt, p.receivedAt = 0, now+wait, now
 	p.extraWait -= p.extraWait / 32
 	if wait > 0 {
 		p.env.After(wait, p.wake)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/node/replica/archival"
 	"github.com/hushdex/hushdex/internal/node/replica/manifest"
 	"github.com/hushdex/hushdex/internal/proto/replication"
 )
@@ -14,7 +15,9 @@ import (
 type recordsCopy struct {
 	pageStream
 	sources []Source
-	next    replication.RecordsRequest
+	// archived is set if the source is the archive.
+	archived *archival.Offer
+	next     replication.RecordsRequest
 	// page, unless it is nil, waits for the store.
 	page *replication.RecordsPage
 	// newest is the newest generation at the first page. Later ones come from the log alone.
@@ -86,12 +89,7 @@ func (c *recordsCopy) take(next *manifest.Manifest, cluster replication.ClusterI
 		change.Providers = providers
 	}
 	return change, func() {
-		if n := len(providers); n > 0 {
-			c.next.AfterProvider = providers[n-1].Number
-		}
-		if reached > 0 {
-			c.next.AfterGeneration, c.replaying = reached, true
-		}
+		c.next, c.replaying = c.next.After(*page), c.replaying || reached > 0
 		if c.page = nil; first {
 			c.next.AtLeast = page.ReadAt().Position
 		}

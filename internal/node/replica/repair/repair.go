@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/node/replica/archival"
 	"github.com/hushdex/hushdex/internal/node/replica/contact"
 	"github.com/hushdex/hushdex/internal/node/replica/health"
 	"github.com/hushdex/hushdex/internal/node/replica/manifest"
@@ -48,6 +49,7 @@ type Config struct {
 	Env     loop.Env
 	Catalog *contact.Catalog
 	Sources Sources
+	Archive *archival.Reader
 	Logger  *slog.Logger
 	Pacer   *pace.Pacer
 	// Copied counts the bytes of pages.
@@ -80,12 +82,14 @@ type Repairer struct {
 	// recordsFrom is where the pages of records were read, until the node has found that on its own log.
 	recordsFrom replication.History
 	entries     entriesCopy
+	// replaysArchive is set while the log comes from the archive.
+	replaysArchive bool
 }
 
 // New returns a Repairer, which does nothing until it is called.
 func New(cfg Config) *Repairer {
-	p := &pager{env: cfg.Env, pacer: cfg.Pacer, copied: cfg.Copied, wake: cfg.Wake}
-	return &Repairer{cfg: cfg, pager: p, entries: entriesCopy{pager: p, stored: cfg.Stored, importer: cfg.Import}}
+	p := &pager{env: cfg.Env, pacer: cfg.Pacer, copied: cfg.Copied, wake: cfg.Wake, receivedAt: cfg.Env.Now()}
+	return &Repairer{cfg: cfg, pager: p, entries: entriesCopy{pager: p, stored: cfg.Stored, importer: cfg.Import, archive: cfg.Archive}}
 }
 
 // A Restart says that the node's data is to be replaced by an empty store.
@@ -99,10 +103,15 @@ type Restart struct {
 type Start struct {
 	Map     *index.Map
 	AtLeast index.Position
+	// Archived, unless it is nil, takes the place of both.
+	Archived *archival.Offer
 }
 
 // Plan takes the next step toward replacing what the node cannot use. It returns nil unless that is the whole store, and the time has come.
 func (r *Repairer) Plan() *Restart {
+	if restart := r.planRefill(); restart != nil {
+		return restart
+	}
 	catalog, damage, stored := r.cfg.Catalog, r.cfg.Damage, r.cfg.Stored
 	switch fatal, lost := damage.Fatal(), damage.Lost().Within(stored.Held); {
 	case catalog.Contradicted(): // what it holds may exist nowhere else
@@ -115,13 +124,15 @@ func (r *Repairer) Plan() *Restart {
 			return &Restart{Reason: fatal}
 		}
 	case r.records != nil:
+	case r.cfg.Log.Trimmed() && r.awaitsArchivedLog():
+		r.proof = nil
 	case r.cfg.Log.Trimmed():
 		if s := r.surveyFrom(r.cfg.Log.Durable()); !s.outOfReach() {
 			r.proof = nil
 		} else if s.after > 0 {
 			return r.proveStore(s, errOutOfReach)
 		} else {
-			r.CopyRecords(Start{s.shards, s.oldest})
+			r.CopyRecords(Start{Map: s.shards, AtLeast: s.oldest})
 		}
 	case len(lost) > 0:
 		if !r.proof.ofSlots() {
@@ -164,7 +175,7 @@ func (r *Repairer) proveStore(s *survey, reason error) *Restart {
 		}
 	case !r.cfg.Damage.Rechecking():
 		// The start of the log may seem to be there, and would lead to the same gap.
-		return &Restart{reason, &Start{s.shards, p.atLeast}}
+		return &Restart{reason, &Start{Map: s.shards, AtLeast: p.atLeast}}
 	}
 	return nil
 }
@@ -175,8 +186,11 @@ func (r *Repairer) entrySources(span index.Span) []Source {
 
 // CopyRecords starts to fill an empty store.
 func (r *Repairer) CopyRecords(from Start) {
-	r.cfg.Logger.Info("the catalog's log does not reach an empty store; copying from another node")
-	r.records, r.survey, r.proof = &recordsCopy{sources: r.cfg.Sources.Records(from.Map)}, nil, nil
+	r.records, r.survey, r.proof = &recordsCopy{sources: []Source{r.cfg.Archive}, archived: from.Archived}, nil, nil
+	if from.Archived == nil {
+		r.cfg.Logger.Info("the catalog's log does not reach an empty store; copying from another node")
+		r.records.sources = r.cfg.Sources.Records(from.Map)
+	}
 	r.records.next.Request = replication.Request{Cluster: r.cfg.Catalog.Cluster(), AtLeast: from.AtLeast}
 }
 
@@ -185,7 +199,7 @@ func (r *Repairer) RequestPages() {
 	if c := r.records; c == nil {
 		r.entries.advance(r.cfg.Catalog.Cluster(), r.entrySources)
 	} else if c.page == nil && r.pager.due(&c.pageStream) {
-		if c.request != 0 { // the sources may have moved
+		if c.request != 0 && c.archived == nil { // the sources may have moved
 			if m := r.surveyFrom(replication.Mark{}).shards; m != nil {
 				c.sources = r.cfg.Sources.Records(m)
 			}
@@ -283,8 +297,12 @@ func (r *Repairer) TakeRecords() (_ Write, due bool) {
 		return Write{}, false
 	}
 	next, first := *r.cfg.Stored, !r.cfg.Stored.CopyingRecords
-	r.recordsFrom = r.recordsFrom.With(r.records.page.ReadAt())
 	change, stored := r.records.take(&next, r.cfg.Catalog.Cluster())
+	if offer := r.records.archived; offer == nil { // The leader has checked where archived pages were read.
+		r.recordsFrom = r.recordsFrom.With(r.records.page.ReadAt())
+	} else if first {
+		beginRefill(&next, offer)
+	}
 	return Write{store.Update{Changes: []index.Change{change}}, next, func() {
 		if stored(); first { // reporting the position at once keeps the catalog from trimming what is to be replayed
 			r.cfg.Log.StartAt(next.Mark)
@@ -336,7 +354,9 @@ func (r *Repairer) OnSaveFailed() {
 
 // Describe tells an operator what is being repaired, or returns "".
 func (r *Repairer) Describe() string {
-	switch missing := r.cfg.Stored.Missing(); {
+	switch refill, missing := r.describeRefill(), r.cfg.Stored.Missing(); {
+	case refill != "":
+		return refill
 	case r.records != nil:
 		return "copying records from another node"
 	case r.proof != nil:

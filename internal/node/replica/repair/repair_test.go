@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/node/replica/archival"
 	"github.com/hushdex/hushdex/internal/node/replica/contact"
 	"github.com/hushdex/hushdex/internal/node/replica/health"
 	"github.com/hushdex/hushdex/internal/node/replica/internal/scripted"
@@ -91,8 +92,9 @@ func newRig(t *testing.T) *rig {
 	t.Cleanup(r.saved.view.Release)
 	r.saved.at.Assignment = r.saved.at.After(&index.Change{Map: shards}, "a")
 	counter := prometheus.NewCounter(prometheus.CounterOpts{Name: "any"})
+	catalog := contact.New(r.env, []loop.Addr{"m1"}, scripted.Log)
 	r.Repairer = New(Config{
-		Env: r.env, Catalog: contact.New(r.env, []loop.Addr{"m1"}, scripted.Log), Sources: r, Logger: scripted.Log, Pacer: new(pace.Pacer), Copied: counter,
+		Env: r.env, Catalog: catalog, Archive: &archival.Reader{Env: r.env, Catalog: catalog}, Sources: r, Logger: scripted.Log, Pacer: new(pace.Pacer), Copied: counter,
 		Stored: &r.stored, Log: r, Damage: health.NewDamage(scripted.Log, counter), Wake: func() {},
 		Import: func(span index.Span, pages [][]byte, done func(store.Import, error)) {
 			r.env.Post(func() { done(r.store.Import(span, pages)) })

@@ -33,24 +33,24 @@ type Server struct {
 	serving int
 }
 
-// OnRecordsRequest sends a page, or a Decline.
-func (s *Server) OnRecordsRequest(from loop.Addr, m replication.RecordsRequest) {
-	s.serve(from, m.Request, func(view store.View, at *manifest.Manifest) (replication.Message, error) {
+// ReadRecords calls reply with a page, or a Decline. It may do so off the loop, and the page lasts only for the call.
+func (s *Server) ReadRecords(m replication.RecordsRequest, reply func(replication.Message)) {
+	s.serve(reply, m.Request, func(view store.View, at *manifest.Manifest) (replication.Message, error) {
 		return readRecords(view, at, m)
 	})
 }
 
-// OnEntriesRequest sends a page, or a Decline.
-func (s *Server) OnEntriesRequest(from loop.Addr, m replication.EntriesRequest) {
-	s.serve(from, m.Request, func(view store.View, at *manifest.Manifest) (replication.Message, error) {
+// ReadEntries does the same for entries.
+func (s *Server) ReadEntries(m replication.EntriesRequest, reply func(replication.Message)) {
+	s.serve(reply, m.Request, func(view store.View, at *manifest.Manifest) (replication.Message, error) {
 		return readEntries(view, at, m)
 	})
 }
 
-// serve sends the page that read returns, or a Decline if that is nil.
-func (s *Server) serve(to loop.Addr, req replication.Request, read func(store.View, *manifest.Manifest) (replication.Message, error)) {
+// serve replies with the page that read returns, or a Decline if that is nil.
+func (s *Server) serve(reply func(replication.Message), req replication.Request, read func(store.View, *manifest.Manifest) (replication.Message, error)) {
 	if req.Cluster != s.Catalog.Cluster() || s.Catalog.Contradicted() || s.Damage.Unfit() || s.serving >= maxServing {
-		replication.Send(s.Env, to, loop.Bulk, replication.Decline{ID: req.ID})
+		reply(replication.Decline{ID: req.ID})
 		return
 	}
 	s.serving++
@@ -65,7 +65,7 @@ func (s *Server) serve(to loop.Addr, req replication.Request, read func(store.Vi
 		if page == nil {
 			page = replication.Decline{ID: req.ID}
 		}
-		replication.Send(s.Env, to, loop.Bulk, page)
+		reply(page)
 		return err
 	}
 	s.Env.After(s.Pacer.PageWait(s.Env.Now()), func() { s.Job(work, func(error) { s.serving-- }) })

@@ -38,6 +38,9 @@ func (p Peers) Records(m *index.Map) []Source {
 	var all []index.Node
 	for _, g := range m.Groups {
 		all = append(all, g.Nodes...)
+		for _, leaver := range g.Leavers { // It may be the last node that is whole.
+			all = append(all, leaver.Node)
+		}
 	}
 	order := rand.New(rand.NewPCG(uint64(crc32.ChecksumIEEE([]byte(p.Self))), 0))
 	order.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })

@@ -1,0 +1,56 @@
+package archiving
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hushdex/hushdex/internal/archive"
+	"github.com/hushdex/hushdex/internal/archive/archivepb"
+	"github.com/hushdex/hushdex/internal/index"
+	"github.com/hushdex/hushdex/internal/platform/loop"
+	"github.com/hushdex/hushdex/internal/proto/replication"
+)
+
+// lostAfter is how long a node must have been down before the empty nodes of its group turn to the archive. It outlasts a restart.
+const lostAfter = 10 * time.Second
+
+// Receive handles a node's message.
+func (g *Gate) Receive(from loop.Addr, wrapped replication.ArchiveMessage) {
+	c, m := g.copier(), archive.Unwrap(g.log.Cluster, wrapped)
+	if report := m.GetTaskReport(); report != nil && c != nil && c.draft != nil {
+		c.draft.onReport(report)
+	}
+	published := g.log.PublishedMap()
+	if request := m.GetRefillRequest(); request != nil && published != nil && c != nil && c.tail.Number != 0 {
+		offer := &archivepb.RefillOffer{
+			Need:     g.needOf(published.Group(published.GroupOf(request.Node)), published),
+			Contents: c.archive.Describe(c.newest.Folder, c.newestTail(), g.log.Published), Published: uint64(g.log.Published), Map: published.Append(nil),
+		}
+		replication.Send(g.cfg.Env, from, loop.Control, archive.Wrap(g.log.Cluster, &archivepb.Message{Body: &archivepb.Message_RefillOffer{RefillOffer: offer}}))
+	}
+}
+
+// needOf says whether only the archive can fill a group. A node that the members' log no longer reaches is not whole.
+func (g *Gate) needOf(group index.Group, published *index.Map) archivepb.RefillOffer_Need {
+	owned, _ := published.Duties(group.ID)
+	nodes, need := slices.Clone(group.Nodes), archivepb.RefillOffer_NEED_CERTAIN
+	for _, leaver := range group.Leavers {
+		nodes = append(nodes, leaver.Node)
+	}
+	for _, node := range nodes {
+		switch s := g.cfg.Nodes.Latest(node.Name); {
+		case g.cfg.Nodes.Up(s):
+			if g.cfg.Nodes.Holds(s, published, owned) && s.Durable.Position >= g.log.Oldest {
+				return archivepb.RefillOffer_NEED_NONE
+			}
+		case g.cfg.Nodes.Silence(node.Name) < lostAfter && (s == nil || !s.Contradicted):
+			return archivepb.RefillOffer_NEED_NONE
+		case published.GroupOf(node.Name) != 0:
+			need = archivepb.RefillOffer_NEED_LIKELY
+		}
+	}
+	if len(owned) == 0 {
+		return archivepb.RefillOffer_NEED_NONE
+	}
+	return need
+}
