@@ -143,6 +143,8 @@ type Client struct {
 	fetching bool
 	// direct is set once the client follows the layout.
 	direct bool
+	// zone has the URLs of the given URLs' zones, if the index wants readers to keep to their own.
+	zone map[string]bool
 
 	life      context.Context
 	end       context.CancelFunc

@@ -69,6 +69,13 @@ func (c *Client) newTable(layout lookup.Layout) *route.Table[lookup.Query] {
 	for _, group := range layout.Groups {
 		table.Groups = append(table.Groups, targetsAt(group))
 	}
+	// A given URL that is down is not listed, so its zone stays as it last was.
+	if zone := layout.ZonesOf(c.given); len(zone) > 0 || len(layout.Zones) == 0 {
+		c.zone = zone
+	}
+	if len(c.zone) > 0 {
+		table.PreferZone(func(t *target) bool { return c.zone[t.Addr] })
+	}
 	return table
 }
 

@@ -41,50 +41,77 @@ shard map has that name, even with an empty --dir, and otherwise as a spare.`,
 	}, false)
 }
 
+// nodeFlags are those of a node or a front.
+type nodeFlags struct {
+	isFront          bool
+	common           *process.Flags
+	cache            *cacheSize
+	scrapers         *[]string
+	zone, archiveURL string
+	proxies, relays  []string
+	// preferZone saves traffic between close zones. It is off by default, since each node then serves all of its group's slots.
+	// Turn it on where that traffic costs more than disk reads do. Distant zones are avoided anyway. See journal/nearness.md.
+	preferZone bool
+}
+
 // addNodeCommand adds a command that runs a node or a front.
 func addNodeCommand(command *cobra.Command, isFront bool) {
 	command.Args = cobra.NoArgs
-	common := process.AddFlags(command.Flags(), auth.Node)
-	zone := command.Flags().String("zone", "", "the failure zone of this machine; a group takes its nodes from different zones")
-	proxies := command.Flags().StringSlice("trusted-proxy", nil,
+	flags := command.Flags()
+	f := &nodeFlags{
+		isFront: isFront, common: process.AddFlags(flags, auth.Node), scrapers: addMetricsAllow(command),
+		cache: addCacheFlag(command, " (default 3/4 of the memory past 2 GiB, and at least 1/4 of all)"),
+	}
+	flags.StringVar(&f.zone, "zone", "", "the failure zone of this machine; a group takes its nodes from different zones")
+	flags.BoolVar(&f.preferZone, "prefer-own-zone", false,
+		"keep lookups in --zone while its servers are well; this saves traffic between close zones, and costs more disk reads")
+	flags.StringSliceVar(&f.proxies, "trusted-proxy", nil,
 		"address or `CIDR` of a load balancer whose X-Forwarded-For says who a reader is, so that each gets a share of its own")
-	relays := command.Flags().StringSlice("relay-share", nil,
+	flags.StringSliceVar(&f.relays, "relay-share", nil,
 		"`CIDR=N`: in overload, let the relay at this address or network have as much work as N other readers")
-	scrapers := addMetricsAllow(command)
-	cache := addCacheFlag(command, " (default 3/4 of the memory past 2 GiB, and at least 1/4 of all)")
-	var archiveURL string
 	if !isFront {
-		command.Flags().StringVar(&archiveURL, "archive", "", "the `URL` of the catalog's archive, to copy entries to and be refilled from: "+archiveURLs)
+		flags.StringVar(&f.archiveURL, "archive", "", "the `URL` of the catalog's archive, to copy entries to and be refilled from: "+archiveURLs)
 	}
 	command.RunE = func(cmd *cobra.Command, _ []string) error {
-		if _, err := objects.Parse(archiveURL); err != nil && cmd.Flags().Changed("archive") {
+		if _, err := objects.Parse(f.archiveURL); err != nil && flags.Changed("archive") {
 			return fmt.Errorf("--archive: %w", err)
 		}
-		return runNode(cmd.Context(), common, *cache, *zone, archiveURL, isFront, *proxies, *relays, *scrapers)
+		if f.preferZone && f.zone == "" {
+			return errors.New("--prefer-own-zone needs --zone")
+		}
+		return f.run(cmd.Context())
 	}
 	root.AddCommand(command)
 }
 
-func runNode(ctx context.Context, common *process.Flags, cache cacheSize, zone, archiveURL string, isFront bool, proxies, relays, scrapers []string) error {
-	trusted, err := parseNetworks(proxies)
+// ownZone returns the zone that lookups are to keep to, or "".
+func (f *nodeFlags) ownZone() string {
+	if f.preferZone {
+		return f.zone
+	}
+	return ""
+}
+
+func (f *nodeFlags) run(ctx context.Context) error {
+	trusted, err := parseNetworks(f.proxies)
 	if err != nil {
 		return fmt.Errorf("--trusted-proxy: %w", err)
 	}
-	allowed, err := parseNetworks(scrapers)
+	allowed, err := parseNetworks(*f.scrapers)
 	if err != nil {
 		return fmt.Errorf("--metrics-allow: %w", err)
 	}
 	audience := &process.Audience{Allowed: allowed, Proxies: trusted}
-	relayShares, err := parseRelayShares(relays)
+	relayShares, err := parseRelayShares(f.relays)
 	if err != nil {
 		return fmt.Errorf("--relay-share: %w", err)
 	}
-	cache, err = cache.orDefault()
+	cache, err := f.cache.orDefault()
 	if err != nil {
 		return err
 	}
 	process.UseHugePages()
-	p, err := common.Start(ctx)
+	p, err := f.common.Start(ctx)
 	if err != nil {
 		return err
 	}
@@ -100,16 +127,16 @@ func runNode(ctx context.Context, common *process.Flags, cache cacheSize, zone, 
 	var stores objects.Pool
 	defer stores.Close()
 	shards, err := replica.Open(p.Loop, replica.Config{
-		Node: index.Node{Name: p.Name, Zone: zone, Mesh: string(p.Mesh), URL: p.URL}, Footing: footing,
-		Archive: nodeArchive(p.Loop.Context(), &stores, archiveURL),
-		Front:   isFront, Catalog: p.Catalog, FS: diskio.Disk, Dir: p.Dir, OpenStore: filestore.Options{CacheBytes: int64(cache) << 20}.Open, Log: p.Log, Metrics: p.Metrics,
+		Node: index.Node{Name: p.Name, Zone: f.zone, Mesh: string(p.Mesh), URL: p.URL}, Footing: footing,
+		Archive: nodeArchive(p.Loop.Context(), &stores, f.archiveURL),
+		Front:   f.isFront, Catalog: p.Catalog, FS: diskio.Disk, Dir: p.Dir, OpenStore: filestore.Options{CacheBytes: int64(cache) << 20}.Open, Log: p.Log, Metrics: p.Metrics,
 	})
 	if err != nil {
 		return err
 	}
 	local := serve.New(serve.ReplicaOf(shards), p.Queue, p.Metrics)
 	server := front.New(front.Config{
-		Name: p.Name, URL: p.URL, Replica: shards, Local: local, Queue: p.Queue, OHTTPSecret: ohttpSecret,
+		Name: p.Name, URL: p.URL, OwnZone: f.ownZone(), Replica: shards, Local: local, Queue: p.Queue, OHTTPSecret: ohttpSecret,
 		Dial: new(net.Dialer).DialContext, TLS: p.Credential.LookupTLS(), Metrics: p.Metrics, Log: p.Log,
 		Report: func(v replication.Vitals) {
 			v.CertificateExpiry = p.CertificateExpiry()

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -70,7 +71,7 @@ const meshScheme = "https://"
 
 // follow makes the routers' tables from m, and keeps what they know of each address.
 func (f *forwarder) follow(m *index.Map) {
-	shards := lookup.NewLayout(m, 0).Shards
+	shards, zones := lookup.NewLayout(m, 0).Shards, map[string]string{}
 	for _, l := range f.lanes() {
 		known := map[string]*nodeTarget{}
 		if old := l.router.Table(); old != nil {
@@ -81,12 +82,16 @@ func (f *forwarder) follow(m *index.Map) {
 		table := &route.Table[forward.Query]{Shards: shards, Groups: make([][]*nodeTarget, len(m.Groups))}
 		for i, group := range m.Groups {
 			for _, n := range group.Nodes {
+				zones[meshScheme+n.Mesh] = n.Zone
 				if url := meshScheme + n.Mesh; n.Name != f.server.name && known[url] != nil {
 					table.Groups[i] = append(table.Groups[i], known[url])
 				} else if n.Name != f.server.name {
 					table.Groups[i] = append(table.Groups[i], l.streams.NewTarget(url))
 				}
 			}
+		}
+		if own := f.server.ownZone; own != "" {
+			table.PreferZone(func(t *nodeTarget) bool { return strings.EqualFold(zones[t.Addr], own) })
 		}
 		l.router.SetTable(table)
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/hushdex/hushdex/internal/index"
 	"github.com/hushdex/hushdex/internal/proto/lookup"
@@ -28,13 +29,19 @@ func (s *Server) layout() response {
 	}
 	layout := lookup.NewLayout(p.Map, s.keys())
 	layout.Cluster, layout.Protocol = p.identity.cluster, lookup.Protocol4
+	var servers []index.Node
+	for _, g := range p.Groups {
+		servers = append(servers, g.Nodes...)
+	}
 	if s.replica.IsFront() {
-		fronts := s.replica.Fronts()
-		if len(fronts) == 0 {
-			fronts = []index.Node{{URL: s.url}}
+		if servers = s.replica.Fronts(); len(servers) == 0 {
+			servers = []index.Node{{URL: s.url}}
 		}
-		layout.Groups, layout.Shards = frontLayout(fronts)
+		layout.Groups, layout.Shards = frontLayout(servers, s.ownZone != "")
 		layout.Away = slices.Clone(p.nodeDigests())
+	}
+	if s.ownZone != "" {
+		layout.Zones = urlsByZone(servers)
 	}
 	listed := slices.Concat(layout.Groups...)
 	for _, url := range s.replica.KnownURLs() {
@@ -53,13 +60,32 @@ func nodeDigests(m *index.Map) (digests []string) {
 	return slices.Compact(digests)
 }
 
-// frontLayout gives each front an equal span of slots, which it shares with the next two. A reader that
-// keeps to it sends a node's lookups through few fronts, so that more of them share a request.
-func frontLayout(fronts []index.Node) (groups [][]string, shards []lookup.Shard) {
+// urlsByZone keeps the servers' order. Those without a zone are listed together.
+func urlsByZone(servers []index.Node) (zones [][]string) {
+	places := map[string]int{}
+	for _, n := range servers {
+		name := strings.ToLower(n.Zone)
+		if _, known := places[name]; !known {
+			places[name], zones = len(zones), append(zones, nil)
+		}
+		zones[places[name]] = append(zones[places[name]], n.URL)
+	}
+	return zones
+}
+
+// frontLayout cuts the slots into an equal span for each front. A reader that keeps to it sends a node's lookups through few fronts, so that
+// more of them share a request. Each span has a front in every zone, so that one is near, and at least frontsPerSpan in all.
+// If readers keep to their zones it has two in each, so that they can while one is down.
+func frontLayout(fronts []index.Node, keepToZones bool) (groups [][]string, shards []lookup.Shard) {
+	zones := urlsByZone(fronts)
 	for i := range fronts {
 		var urls []string
-		for j := range min(frontsPerSpan, len(fronts)) {
-			urls = append(urls, fronts[(i+j)%len(fronts)].URL)
+		for turn := 0; len(urls) < min(frontsPerSpan, len(fronts)) || keepToZones && turn < 2; turn++ {
+			for z := range zones {
+				if zone := zones[(i+z)%len(zones)]; turn < len(zone) {
+					urls = append(urls, zone[(i*len(zone)/len(fronts)+turn)%len(zone)])
+				}
+			}
 		}
 		groups = append(groups, urls)
 		shards = append(shards, lookup.Shard{Last: index.Slot((i+1)*index.Slots/len(fronts) - 1), Group: i})

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -70,7 +71,7 @@ func TestEachNodeHearsFromOneFront(t *testing.T) {
 			fronts = append(fronts, index.Node{URL: fmt.Sprint("front ", i)})
 		}
 		var layout lookup.Layout
-		layout.Groups, layout.Shards = frontLayout(fronts)
+		layout.Groups, layout.Shards = frontLayout(fronts, false)
 		if err := layout.Check(); err != nil {
 			t.Fatal(n, err)
 		}
@@ -141,4 +142,30 @@ func TestAFrontVouchesForTheNodesWithoutNamingThem(t *testing.T) {
 			t.Errorf("got %v, %v from %+v", sure, err, layout)
 		}
 	})
+}
+
+func TestEverySpanHasFrontsInEveryZone(t *testing.T) {
+	var fronts []index.Node
+	for i, zone := range strings.Fields("a a A a b b c c c") {
+		fronts = append(fronts, index.Node{URL: fmt.Sprint(strings.ToLower(zone), i), Zone: zone})
+	}
+	for keepToZones, want := range map[bool]string{false: "abc", true: "aabbcc"} {
+		groups, _ := frontLayout(fronts, keepToZones)
+		for _, urls := range groups {
+			zones := ""
+			for _, url := range slices.Compact(slices.Sorted(slices.Values(urls))) {
+				zones += url[:1]
+			}
+			if zones != want {
+				t.Errorf("a span has the fronts %v", urls)
+			}
+		}
+		if used := slices.Compact(slices.Sorted(slices.Values(slices.Concat(groups...)))); len(used) != len(fronts) {
+			t.Errorf("only %v have a span", used)
+		}
+	}
+	zone := lookup.Layout{Zones: urlsByZone(fronts)}.ZonesOf([]string{"b4", "another"})
+	if len(zone) != 2 || !zone["b5"] {
+		t.Errorf("a reader of b4 keeps to %v", zone)
+	}
 }

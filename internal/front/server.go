@@ -47,7 +47,9 @@ type Replica interface {
 type Config struct {
 	// Name is the process's name, and URL its find URL.
 	Name, URL string
-	Replica   Replica
+	// OwnZone, if set, is the zone whose nodes are asked while they are well. Readers are then told to keep to theirs.
+	OwnZone string
+	Replica Replica
 	// Local answers from Replica.
 	Local *serve.Server
 	Queue *admission.Scheduler
@@ -65,6 +67,7 @@ type Config struct {
 // A Server answers readers, and the cluster's other processes.
 type Server struct {
 	name, url   string
+	ownZone     string
 	replica     Replica
 	local       *serve.Server
 	queue       *admission.Scheduler
@@ -94,7 +97,7 @@ type Server struct {
 // New returns a Server.
 func New(c Config) *Server {
 	s := &Server{
-		name: c.Name, url: c.URL, replica: c.Replica, local: c.Local, queue: c.Queue, ohttpSecret: c.OHTTPSecret, log: c.Log,
+		name: c.Name, url: c.URL, ownZone: c.OwnZone, replica: c.Replica, local: c.Local, queue: c.Queue, ohttpSecret: c.OHTTPSecret, log: c.Log,
 		warnings: rate.Sometimes{First: 5, Interval: 10 * time.Second},
 	}
 	s.metrics = newMetrics(c.Metrics, s)

@@ -134,6 +134,8 @@ type Router[Q comparable] struct {
 	heardAt time.Duration
 	// hedgeDebt is what hedges have spent of their budget, in lookups.
 	hedgeDebt, maxHedgeDebt int
+	// sinceProbe counts the lookups since one could last be a probe.
+	sinceProbe int
 	// active holds the targets that have lookups, and stirred those that may have a request to send.
 	active, stirred []*Target[Q]
 	failed          []*Call[Q]
@@ -174,6 +176,7 @@ func (r *Router[Q]) Start(c *Call[Q], at time.Time) {
 	defer r.mu.Unlock()
 	r.hedgeDebt = max(r.hedgeDebt-1, 0)
 	if to := r.choose(c, now); to != nil {
+		r.probe(c, to, now)
 		if to.enqueue(c, now); to.failedLast() {
 			r.cover(c, now)
 		}

@@ -19,6 +19,19 @@ type Table[Q comparable] struct {
 	// Fresh, if set, takes any lookup by a connection that is not kept. It is asked when all
 	// other targets are silent, as they are once a middlebox has forgotten their connections.
 	Fresh *Target[Q]
+
+	// inZone, unless it is nil, counts the targets at the start of each group that are in the asker's zone.
+	inZone []int
+}
+
+// PreferZone keeps lookups to the targets in the asker's own zone, while those are well. Each then caches all of its group's slots.
+func (t *Table[Q]) PreferZone(inZone func(*Target[Q]) bool) {
+	t.inZone = make([]int, len(t.Groups))
+	for i, group := range t.Groups {
+		outside := slices.DeleteFunc(slices.Clone(group), inZone)
+		inside := slices.DeleteFunc(slices.Clone(group), func(t *Target[Q]) bool { return !inZone(t) })
+		t.Groups[i], t.inZone[i] = append(inside, outside...), len(inside)
+	}
 }
 
 func (t *Table[Q]) group(slot index.Slot) int {
@@ -63,12 +76,13 @@ func (r *Router[Q]) chooseKept(c *Call[Q], now time.Duration) (best *Target[Q]) 
 	replicas := r.table.Groups[group]
 	var expected time.Duration
 	shed := c.err != nil && errors.Is(c.err, ErrOverloaded)
+	var penalty time.Duration
 	consider := func(t *Target[Q]) {
 		// What one replica has shed goes only to another that is shedding nothing. So retries never add to an overload.
 		if c.tryAt(t) != nil || shed && now-t.shedAt < lostAfter {
 			return
 		}
-		if own := t.expected(now); best == nil || clearlyBetter(own, expected, c.Slot) {
+		if own := t.expected(now) + penalty; best == nil || clearlyBetter(own, expected, c.Slot) {
 			best, expected = t, own
 		}
 	}
@@ -78,10 +92,21 @@ func (r *Router[Q]) chooseKept(c *Call[Q], now time.Duration) (best *Target[Q]) 
 	if len(replicas) == 0 {
 		return best
 	}
-	// The slots of a replica that is left go to the others in equal parts.
-	first, step := lookup.Preferred(c.Slot, len(replicas), len(r.table.Groups)), 1+int(c.Slot%2)*(len(replicas)-2)
-	for i := range replicas {
-		consider(replicas[(first+i*step)%len(replicas)])
+	near := len(replicas)
+	if r.table.inZone != nil {
+		near = r.table.inZone[group]
+	}
+	for _, some := range [...][]*Target[Q]{replicas[:near], replicas[near:]} {
+		if len(some) > 0 {
+			// The slots of a replica that is left go to the others in equal parts.
+			first, step := lookup.Preferred(c.Slot, len(some), len(r.table.Groups)), 1+int(c.Slot%2)*(len(some)-2)
+			for i := range some {
+				consider(some[(first+i*step)%len(some)])
+			}
+		}
+		if r.table.inZone != nil {
+			penalty = otherZoneDelay
+		}
 	}
 	inReach := func(t *Target[Q]) bool { return !t.lost(now) && now >= t.shunnedUntil }
 	// A target that says it is behind may be a front that is cut off, which speaks only for itself.
@@ -113,7 +138,7 @@ func (r *Router[Q]) chooseKept(c *Call[Q], now time.Duration) (best *Target[Q]) 
 		}
 	}
 	if best == nil && c.open == 0 && !c.refused {
-		return replicas[first] // by a new connection, which a load balancer may give to another server
+		return replicas[lookup.Preferred(c.Slot, len(replicas), len(r.table.Groups))] // by a new connection, which a load balancer may give to another server
 	}
 	return best
 }

@@ -54,6 +54,7 @@ type Target[Q comparable] struct {
 	// delay is a moving average of the time to an answer, as of measuredAt, and quickest is the least.
 	delay, measuredAt, quickest time.Duration
 	shunnedUntil, shedAt        time.Duration
+	distance                    distance
 	// lag is Config.Lag for this target alone.
 	lag Lag
 }
@@ -101,7 +102,7 @@ func (t *Target[Q]) Expected() time.Duration {
 
 // expected counts the wait of what is unanswered, so that a target which stalls is left before anything is late.
 func (t *Target[Q]) expected(now time.Duration) time.Duration {
-	d := t.fadedDelay(now)
+	d := max(t.fadedDelay(now), t.distance.far())
 	if t.awaitedSince != 0 {
 		d = max(d, now-t.awaitedSince)
 	}
@@ -126,6 +127,9 @@ func (t *Target[Q]) fadedDelay(now time.Duration) time.Duration {
 
 // measure takes the time to an answer that has just been heard.
 func (t *Target[Q]) measure(took time.Duration) {
+	if !t.own { // which is in no table, and so would get no probe
+		t.distance.measure(took, t.heardAt)
+	}
 	d := t.fadedDelay(t.heardAt)
 	t.delay, t.measuredAt = d+(min(took, lostAfter)-d)/8, t.heardAt
 }

@@ -29,7 +29,7 @@ var (
 // regions finds the held rate with no delay, and then moves the zones apart. It returns the worst window of any connected region.
 func regions(ctx context.Context, r *rig) (value float64, err error) {
 	r.quickly("apart", "cut")
-	parts, err := r.chosen("near", "apart", "cut")
+	parts, err := r.chosen("apart", "cut", "near")
 	if err != nil {
 		return 0, err
 	}
@@ -61,6 +61,9 @@ func regions(ctx context.Context, r *rig) (value float64, err error) {
 		if err := r.section(part, func() error {
 			if network.separate(farApart); part == "near" {
 				network.separate(nearApart)
+				if err := r.keepToZones(ctx); err != nil {
+					return err
+				}
 			}
 			if err := r.warm(ctx, rate); err != nil {
 				return err
@@ -78,6 +81,29 @@ func regions(ctx context.Context, r *rig) (value float64, err error) {
 		}
 	}
 	return value, r.sample(ctx)
+}
+
+// keepToZones restarts the nodes and fronts in turn with --prefer-own-zone, if the build has that, and lets readers fetch the layout again.
+func (r *rig) keepToZones(ctx context.Context) error {
+	const flag, layoutAge = "--prefer-own-zone", 31 * time.Second
+	if !local.HasFlag(ctx, r.index.binary, auth.Node, flag) {
+		return nil
+	}
+	for _, p := range slices.Concat(r.index.cluster.Role(auth.Node), r.index.cluster.Role(local.Front)) {
+		p.Stop()
+		p.Argv = append(p.Argv, flag)
+		if err := p.Start(); err != nil {
+			return err
+		}
+		if err := p.WaitReady(ctx); err != nil {
+			return err
+		}
+	}
+	select {
+	case <-ctx.Done():
+	case <-time.After(layoutAge):
+	}
+	return ctx.Err()
 }
 
 // inEachRegion has each region offer a third of a rate, and returns the worst p99 of a window, in ms.
@@ -99,7 +125,11 @@ func (r *rig) inEachRegion(ctx context.Context, network *zoneNetwork, rate float
 	defer network.cut(cutZone, false)
 	var results [len(zoneNames)]*load.Result
 	var samples []sample
-	before := r.chains.Stats()
+	before, nodes := r.chains.Stats(), r.index.cluster.Role(auth.Node)
+	counted, err := scrapeAll(ctx, nodes)
+	if err != nil {
+		return 0, err
+	}
 	used, err := r.measure(func() (err error) {
 		samples, err = r.sampled(ctx, func(ctx context.Context) error {
 			var asking sync.WaitGroup
@@ -114,8 +144,21 @@ func (r *rig) inEachRegion(ctx context.Context, network *zoneNetwork, rate float
 	if err != nil {
 		return 0, err
 	}
+	recounted, err := scrapeAll(ctx, nodes)
+	if err != nil {
+		return 0, err
+	}
 	for zone, result := range results {
-		region := map[string]any{"lookups": result, "cut_off": cut && zone == cutZone}
+		grew := func(metric string) (sum float64) {
+			for i, p := range nodes {
+				if network.zoneOf(p) == zone {
+					sum += recounted[i].values[metric] - counted[i].values[metric]
+				}
+			}
+			return sum
+		}
+		inDoubt := round(grew("hushdex_lookups_asked_total") / max(grew("hushdex_lookups_read_total"), 1))
+		region := map[string]any{"lookups": result, "share_in_doubt": inDoubt, "cut_off": cut && zone == cutZone}
 		if !cut || zone != cutZone {
 			worst = max(worst, load.Milliseconds(load.WorstP99(result.Windows)))
 			region["held"], region["slow_seconds"] = result.Held(1) == nil, explain(result, samples)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/hushdex/hushdex/internal/index"
 )
@@ -29,6 +30,21 @@ type Layout struct {
 	Shards []Shard    `json:"shards"`
 	// Away has the URLDigest of each of the index's fronts and nodes that Groups lacks, such as a front that is down.
 	Away []string `json:"away,omitempty"`
+	// Zones has the URLs of Groups, zone by zone, if the operator wants readers to keep to their own.
+	Zones [][]string `json:"zones,omitempty"`
+}
+
+// ZonesOf returns the URLs of every zone that has one of the given URLs.
+func (l Layout) ZonesOf(given []string) map[string]bool {
+	urls := map[string]bool{}
+	for _, zone := range l.Zones {
+		if slices.ContainsFunc(given, func(url string) bool { return slices.Contains(zone, url) }) {
+			for _, url := range zone {
+				urls[url] = true
+			}
+		}
+	}
+	return urls
 }
 
 // URLDigest lets a reader that has a URL recognize it, and gives others no address to ask.
