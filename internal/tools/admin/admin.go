@@ -68,6 +68,35 @@ func views(ctx context.Context, c ledger.Client) (map[peer.ID]*view, error) {
 	return all, err
 }
 
+// viewOf returns what views has for one peer, or nil. Listing thousands would hold up the workers' queries.
+func viewOf(ctx context.Context, c ledger.Client, id peer.ID) (v *view, err error) {
+	v = &view{}
+	if v.provider, err = c.Provider(ctx, id); err != nil {
+		return nil, err
+	}
+	if p, err := c.Publisher(ctx, id, true); err != nil { // in the middle of an upgrade, the catalog gives only the list
+		all, err := views(ctx, c)
+		return all[id], err
+	} else if p.Contact.Position != 0 {
+		v.publisher = p
+	}
+	silent, err := c.Silent(ctx)
+	if err != nil {
+		return nil, err
+	}
+	v.silent = slices.Contains(silent, id)
+	if v.rebuild, err = c.Rebuild(ctx, id); err != nil {
+		return nil, err
+	}
+	rules, err := c.Rules(ctx)
+	if i := slices.IndexFunc(rules, func(r ledger.Rule) bool { return r.Peer == id }); i >= 0 {
+		v.policy = rules[i].Policy
+	} else if v.provider.ID == "" && v.publisher.ID == "" && v.rebuild.State == "" && !v.silent {
+		return nil, err
+	}
+	return v, err
+}
+
 // summary tells of the provider if there is one, and otherwise of the publisher.
 func (v *view) summary() (state string, lag uint64, progress ledger.Progress) {
 	switch {
@@ -161,11 +190,10 @@ func List(ctx context.Context, c ledger.Client, out io.Writer, _ []peer.ID) erro
 
 // Show writes all that is known of the peer ids[0]. Text that came from a publisher is quoted.
 func Show(ctx context.Context, c ledger.Client, out io.Writer, ids []peer.ID) error {
-	all, err := views(ctx, c)
+	v, err := viewOf(ctx, c, ids[0])
 	if err != nil {
 		return err
 	}
-	v := all[ids[0]]
 	if v == nil {
 		return fmt.Errorf("%s is unknown: it has not been announced, and no policy names it", ids[0])
 	}
